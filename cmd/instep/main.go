@@ -1,0 +1,38 @@
+// Command instep checks a design, compiles it, runs it as a cluster and checks the recording.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commands is the command line. Each command is a type in its own file, with
+// a method Run(context.Context, *Output) error.
+type commands struct {
+	JSON bool `help:"Print one JSON object on standard output, and nothing else."`
+
+	// Designs.
+
+	// Clusters.
+
+	// Recordings.
+}
+
+func main() {
+	var cli commands
+	parser := kong.Must(&cli, kong.Name("instep"),
+		kong.Description("Check a design, compile it, run it as a cluster, and check that each run stayed inside it."))
+	call, err := parser.Parse(os.Args[1:])
+	out := &Output{JSON: cli.JSON, Stdout: os.Stdout, Stderr: os.Stderr}
+	if err == nil {
+		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+		call.BindTo(ctx, (*context.Context)(nil))
+		err = call.Run(out)
+		stop()
+	}
+	os.Exit(int(out.finish(err)))
+}

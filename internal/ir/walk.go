@@ -1,0 +1,65 @@
+package ir
+
+// Walk calls visit on e and, while visit returns true, on the expressions in
+// it. It enters LET definitions and lambdas, but not the Def of a call.
+func Walk(e *Expr, visit func(*Expr) bool) {
+	if e == nil || !visit(e) {
+		return
+	}
+	for _, b := range e.Binders {
+		Walk(b.Set, visit)
+	}
+	for _, d := range e.Defs {
+		Walk(d.Body, visit)
+	}
+	if e.Op == OpLambda {
+		Walk(e.Def.Body, visit)
+	}
+	for _, a := range e.Args {
+		Walk(a, visit)
+	}
+}
+
+// WalkStmts calls visit on each statement in source order, branches included.
+// It does not enter the Model of a Read or a Write.
+func WalkStmts(body []Stmt, visit func(Stmt)) {
+	for _, s := range body {
+		visit(s)
+		switch s := s.(type) {
+		case *If:
+			WalkStmts(s.Then, visit)
+			WalkStmts(s.Else, visit)
+		case *Either:
+			for _, b := range s.Branches {
+				WalkStmts(b.Body, visit)
+			}
+		}
+	}
+}
+
+// Operands lists the expressions that s itself evaluates. Some may be nil.
+func Operands(s Stmt) []*Expr {
+	switch s := s.(type) {
+	case *Await:
+		return []*Expr{s.Cond}
+	case *Assert:
+		return []*Expr{s.Cond}
+	case *Print:
+		return []*Expr{s.Value}
+	case *If:
+		return []*Expr{s.Cond}
+	case *Let:
+		return []*Expr{s.Value}
+	case *Choose:
+		return []*Expr{s.Set}
+	case *Assign:
+		return append(s.Path[:len(s.Path):len(s.Path)], s.Args...)
+	case *Read:
+		return []*Expr{s.Index}
+	case *Yield:
+		return []*Expr{s.Value}
+	case *Write:
+		return []*Expr{s.Index, s.Value}
+	}
+	return nil
+}

@@ -1,0 +1,119 @@
+// Package project finds a design's files and reads its instep.toml.
+package project
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"instep/internal/diag"
+)
+
+// FileName is the name of the settings file beside a design.
+const FileName = "instep.toml"
+
+// Project is a design's root module and its settings.
+type Project struct {
+	Dir    string // the folder of the root module
+	Module string // the root module's file
+	Settings
+}
+
+// Settings is the content of instep.toml. All of it is optional.
+type Settings struct {
+	// Root is the root module's file, for a folder that holds several.
+	Root string `toml:"root"`
+	// Constants gives constants and definitions their production values, as TLA+ text.
+	Constants map[string]string `toml:"constants"`
+	// Replicas names the constant that --replicas sets.
+	Replicas string `toml:"replicas"`
+	// Nodes lists the processes that share a node. Any other archetype instance is a node by itself.
+	Nodes []Node `toml:"node"`
+	// ModelOnly lists the archetype instances that are never compiled. Plain processes never are.
+	ModelOnly []string `toml:"model_only"`
+	// Resources has each resource's settings, by the name of its global variable.
+	Resources map[string]Resource `toml:"resource"`
+}
+
+// Node is a set of processes whose instances are grouped into nodes by the
+// order of their ids: the lowest id of each, then the next, and so on.
+type Node struct {
+	Processes []string `toml:"processes"`
+}
+
+// Resource is the settings of one resource.
+type Resource struct {
+	// Kind is the real resource behind a global that has the design's own macros, or none.
+	Kind string `toml:"kind"`
+	// Views says which standard macro each of the design's own macros stands for.
+	Views map[string]string `toml:"views"`
+	// Period is a timer's time from rearming to expiry, and Jitter a random extra of up to that much.
+	Period string `toml:"period"`
+	Jitter string `toml:"jitter"`
+	// Protocol is what a port speaks: "redis", or "orders" for the tools' own.
+	Protocol string `toml:"protocol"`
+}
+
+// Open finds the design at path, which is a folder or a .tla file.
+func Open(path string) (*Project, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	p := &Project{Dir: path}
+	if !info.IsDir() {
+		p.Dir, p.Module = filepath.Dir(path), path
+	}
+	if err := p.readSettings(); err != nil {
+		return nil, err
+	}
+	if p.Module == "" {
+		err = p.findRoot()
+	}
+	return p, err
+}
+
+// Config is the .cfg file that goes with the root module.
+func (p *Project) Config() string { return strings.TrimSuffix(p.Module, ".tla") + ".cfg" }
+
+func (p *Project) readSettings() error {
+	name := filepath.Join(p.Dir, FileName)
+	text, err := os.ReadFile(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	text = bytes.TrimPrefix(text, []byte("\uFEFF"))
+	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&p.Settings)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, col := unknown.Errors[0].Position()
+		return diag.Errorf(diag.Pos{File: name, Line: line, Col: col}, "unknown setting %q", strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, col := bad.Position()
+		return diag.Errorf(diag.Pos{File: name, Line: line, Col: col}, "%v", bad)
+	}
+	return err
+}
+
+// findRoot takes the module that the settings name, the only module, or the only one with a .cfg file.
+func (p *Project) findRoot() error {
+	if p.Root != "" {
+		p.Module = filepath.Join(p.Dir, p.Root)
+		return nil
+	}
+	for _, ext := range []string{".tla", ".cfg"} {
+		if names, _ := fs.Glob(os.DirFS(p.Dir), "*"+ext); len(names) == 1 {
+			p.Module = filepath.Join(p.Dir, strings.TrimSuffix(names[0], ext)+".tla")
+			return nil
+		}
+	}
+	return diag.Errorf(diag.Pos{File: p.Dir}, "cannot tell which .tla file is the design").
+		Notef(diag.Pos{}, "name the file, or set root in %s", FileName)
+}

@@ -1,0 +1,47 @@
+------------------------------- MODULE Instep -------------------------------
+(* What real services need beyond the standard modules. The definitions here *)
+(* are the meaning; the evaluator and the generator each have a fast one.    *)
+EXTENDS Integers, Sequences, FiniteSets, TLC, Resources
+
+(* Byte strings. FromInt gives the canonical decimal, IsInt says whether s   *)
+(* is that of a 64-bit integer, and ToInt reads it. TLC's integers are       *)
+(* narrower, so these definitions range over SmallInts only.                 *)
+LOCAL SmallInts == -64..64
+FromInt(i) == ToString(i)
+IsInt(s) == \E i \in SmallInts : FromInt(i) = s
+ToInt(s) == CHOOSE i \in SmallInts : FromInt(i) = s
+AddFits(a, b) == a + b \in SmallInts
+
+(* The bytes in a string, or in all keys and values of a function from       *)
+(* strings to strings.                                                       *)
+Size(x) ==
+    LET RECURSIVE Sum(_)
+        Sum(keys) == IF keys = {} THEN 0
+                     ELSE LET k == CHOOSE k \in keys : TRUE
+                          IN Len(k) + Len(x[k]) + Sum(keys \ {k})
+    IN IF SubSeq(ToString(x), 1, 1) = "\"" THEN Len(x) ELSE Sum(DOMAIN x)
+
+RemoveAll(f, keys) == [k \in DOMAIN f \ keys |-> f[k]]
+Remove(f, key) == RemoveAll(f, {key})
+
+(* Piece i of f, for i \in 0..n-1. Each key is in exactly one piece, picked  *)
+(* by its digest. This definition, which TLC can run, puts all in piece 0.   *)
+Bucket(f, i, n) == IF i = 0 THEN f ELSE <<>>
+
+(* A log is a sequence that can drop its front. It holds the indices         *)
+(* LogBase(l)+1 .. LogLast(l).                                               *)
+NewLog(base) == [base |-> base, items |-> <<>>]
+LogBase(l) == l.base
+LogLast(l) == l.base + Len(l.items)
+LogAt(l, i) == l.items[i - l.base]
+LogSlice(l, from, to) == SubSeq(l.items, from - l.base, to - l.base)
+LogAppend(l, x) == [l EXCEPT !.items = Append(@, x)]
+LogConcat(l, s) == [l EXCEPT !.items = @ \o s]
+(* Keep the indices up to i, or those after i, for i \in LogBase(l)..LogLast(l). *)
+LogTruncate(l, i) == [l EXCEPT !.items = SubSeq(@, 1, i - l.base)]
+LogDrop(l, i) == [base |-> i, items |-> SubSeq(l.items, i - l.base + 1, Len(l.items))]
+
+(* A durable variable as of the node's last flush. The unsplit model flushes *)
+(* at once.                                                                  *)
+Flushed(x) == x
+=============================================================================

@@ -1,0 +1,81 @@
+// Package digest defines the 64-bit digest of a value and of a run of steps.
+// It depends on the TLA+ value alone, never on how a program holds it.
+//
+//	boolean, integer, string   Bool, Int, String
+//	model value                Model
+//	set                        EmptySet + the sum of Member(element)
+//	function                   EmptyFunc + the sum of Entry(key, value)
+//
+// A sequence is a function on 1..n, a record a function on strings, and a log
+// the record [base, items].
+//
+// A node has one chain, which starts at its boot's nonce. A committed step
+// folds into it with Mix, in the order in which they ran:
+//
+//	an assignment   Edit(variable, edit), each key of the path, each argument
+//	a copy          Edit(variable, edit), each key of the path, String(source variable)
+//	a write         Send(variable), the index if there is one, the value
+//	a goto          String(label)
+//
+// Variables go by their short names. A variable's own self is not part of the
+// path, and ghost variables are left out.
+package digest
+
+import (
+	"math/bits"
+
+	"github.com/zeebo/xxh3"
+)
+
+// The digests of the empty set and of the empty function.
+const (
+	EmptySet  uint64 = 0x6a09e667f3bcc909
+	EmptyFunc uint64 = 0xbb67ae8584caa73b
+)
+
+// Mix folds x into the chain h. The order of calls matters.
+func Mix(h, x uint64) uint64 {
+	hi, lo := bits.Mul64(h^0x3c6ef372fe94f82b, x^0xa54ff53a5f1d36f1)
+	return hi ^ lo
+}
+
+// Bool is the digest of a boolean.
+func Bool(b bool) uint64 {
+	if b {
+		return 0x510e527fade682d1
+	}
+	return 0x9b05688c2b3e6c1f
+}
+
+// Int is the digest of an integer.
+func Int(i int64) uint64 { return uint64(i) * 0x9e3779b97f4a7c15 }
+
+// String is the digest of a string of bytes.
+func String(s string) uint64 {
+	if s == "" {
+		return 0x1f83d9abfb41bd6b
+	}
+	return xxh3.HashString(s)
+}
+
+// Model is the digest of a model value.
+func Model(name string) uint64 { return ^String(name) }
+
+// Member is what an element with digest x adds to its set's digest.
+func Member(x uint64) uint64 { return Mix(EmptySet, x) }
+
+// Entry is what a key and its value, given by their digests, add to their function's digest.
+func Entry(key, value uint64) uint64 { return Mix(key, value) }
+
+// Edit names one kind of edit of a variable.
+func Edit(variable string, edit uint8) uint64 { return String(variable) + uint64(edit) }
+
+// Send names a write to the resource behind a variable.
+func Send(variable string) uint64 { return String(variable) - 1 }
+
+// Bucket says which of n buckets, counted from 0, holds a key with this
+// digest. Each bucket is a range of digests.
+func Bucket(key uint64, n int64) int64 {
+	hi, _ := bits.Mul64(key, uint64(n))
+	return int64(hi)
+}

@@ -1,0 +1,37 @@
+// Package port is the meeting point between a node's steps and whatever speaks
+// to its clients. Both run on one thread. Bodies are encoded as the design's
+// schema says.
+package port
+
+import "time"
+
+// Request is one request, or the closing of a connection.
+type Request struct {
+	Conn int64 // counts from 1 at each boot; the node adds a base drawn from its nonce
+	Seq  int64 // counts from 1 on each connection
+	Body string
+}
+
+// Frontend is the clients' side of one port of one node.
+type Frontend interface {
+	// Requests returns what has arrived since the last call, in order, and the
+	// connections that have closed. The node reads a closing only after that
+	// connection's requests. The slices are valid until the next call.
+	// The front end bounds the requests that have no reply yet.
+	Requests() (requests []Request, closed []int64)
+	// Reply answers a request; body is valid only during the call. Replies may come in any
+	// order. One to a closed connection, or a second one, is dropped.
+	Reply(conn, seq int64, body []byte)
+	// Tick is called about every 20 ms, with what the node reports of itself.
+	Tick(now time.Duration, status Status)
+	// Shutdown stops accepting, and answers what is in flight as being of unknown outcome.
+	Shutdown()
+}
+
+// Status is the design's @status variables that the tools give a meaning.
+type Status struct {
+	Role    string // role; "leader" for one
+	Leader  int64  // leader: the id of the node that this one believes to lead, or 0
+	Term    int64  // term: of two beliefs, the one with the higher term is newer
+	Serving bool   // serving: it is answering requests
+}

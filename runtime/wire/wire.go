@@ -1,0 +1,105 @@
+// Package wire writes and reads the primitives of which messages, recordings
+// and checkpoints are made. Package schema says how values are built from them.
+package wire
+
+import "encoding/binary"
+
+// AppendUint appends u as a base-128 varint.
+func AppendUint(b []byte, u uint64) []byte { return binary.AppendUvarint(b, u) }
+
+// AppendInt appends i as a zigzag varint.
+func AppendInt(b []byte, i int64) []byte { return binary.AppendUvarint(b, uint64(i<<1^i>>63)) }
+
+// AppendBool appends one byte, 0 or 1.
+func AppendBool(b []byte, v bool) []byte {
+	if v {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+// AppendString appends the length of s and then its bytes.
+func AppendString(b []byte, s string) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(s))), s...)
+}
+
+// Reader reads from immutable bytes, so the strings it returns are not copies.
+// After malformed input every read gives zero, and Bad reports it.
+type Reader struct {
+	data string
+	at   int
+	bad  bool
+}
+
+// NewReader reads data from its start.
+func NewReader(data string) Reader { return Reader{data: data} }
+
+// Bad reports whether any read so far met malformed input.
+func (r *Reader) Bad() bool { return r.bad }
+
+// Fail marks the input as malformed and skips the rest of it.
+func (r *Reader) Fail() { r.bad, r.at = true, len(r.data) }
+
+// Offset is the number of bytes read.
+func (r *Reader) Offset() int { return r.at }
+
+// Rest is the input that has not been read.
+func (r *Reader) Rest() string { return r.data[r.at:] }
+
+// Byte reads one byte.
+func (r *Reader) Byte() byte {
+	if r.at >= len(r.data) {
+		r.bad = true
+		return 0
+	}
+	r.at++
+	return r.data[r.at-1]
+}
+
+// Bool reads what AppendBool wrote.
+func (r *Reader) Bool() bool { return r.Byte() != 0 }
+
+// Uint reads what AppendUint wrote.
+func (r *Reader) Uint() uint64 {
+	var u uint64
+	for at, shift := r.at, uint(0); at < len(r.data) && shift < 64; at, shift = at+1, shift+7 {
+		c := r.data[at]
+		u |= uint64(c&0x7f) << shift
+		if c < 0x80 {
+			r.at = at + 1
+			return u
+		}
+	}
+	r.Fail()
+	return 0
+}
+
+// Int reads what AppendInt wrote.
+func (r *Reader) Int() int64 {
+	u := r.Uint()
+	return int64(u>>1) ^ -int64(u&1)
+}
+
+// Count reads the size of a string or a collection. It is never more than the
+// bytes that remain, so it is safe to allocate by.
+func (r *Reader) Count() int {
+	n := r.Uint()
+	if n > uint64(len(r.data)-r.at) {
+		r.Fail()
+		return 0
+	}
+	return int(n)
+}
+
+// Text reads what AppendString wrote.
+func (r *Reader) Text() string { return r.Take(r.Count()) }
+
+// Take reads n bytes.
+func (r *Reader) Take(n int) string {
+	if n > len(r.data)-r.at {
+		r.Fail()
+		return ""
+	}
+	r.at += n
+	return r.data[r.at-n : r.at]
+}
