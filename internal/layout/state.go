@@ -1,0 +1,180 @@
+package layout
+
+import (
+	"slices"
+
+	"instep/internal/diag"
+	"instep/internal/ir"
+	"instep/internal/project"
+)
+
+// use is one mention of a variable in compiled code.
+type use struct {
+	role  *Role
+	pos   diag.Pos
+	write bool
+	own   bool     // of the process's own part of a PerSelf variable
+	index *ir.Expr // the first key, if there is one
+	self  bool     // that key is self
+}
+
+// finder collects the uses of variables by one process.
+type finder struct {
+	*builder
+	role  *Role
+	self  *ir.Bound
+	alias map[*ir.Bound]*ir.Expr
+	defs  map[*ir.Def]bool // being walked
+	uses  map[*ir.Var][]use
+}
+
+// findState sorts the globals that compiled code uses by why nodes do not share them.
+func (b *builder) findState() {
+	uses := map[*ir.Var][]use{}
+	for _, role := range b.Roles {
+		for _, p := range role.Processes {
+			f := &finder{b, role, p.Self, map[*ir.Bound]*ir.Expr{}, map[*ir.Def]bool{}, uses}
+			for _, step := range p.Steps {
+				f.stmts(step.Body)
+			}
+		}
+	}
+	for _, v := range b.design.Vars {
+		if !v.Ghost && len(uses[v]) > 0 {
+			b.place(v, uses[v])
+		}
+	}
+}
+
+func (b *builder) place(v *ir.Var, uses []use) {
+	var roles []*Role
+	read, written, indexed := false, false, true
+	for _, u := range uses {
+		if !slices.Contains(roles, u.role) {
+			roles = append(roles, u.role)
+		}
+		read, written = read || !u.write, written || u.write
+		// In a node of several processes, one may use another's id. That is checked as the node runs.
+		indexed = indexed && (u.self || u.index != nil && len(u.role.Processes) > 1)
+		if v.PerSelf && !u.own && !u.self {
+			b.errs = append(b.errs, diag.Errorf(u.pos, "compiled code cannot use another process's %s", v.Short))
+			return
+		}
+	}
+	sharing := Sole
+	switch {
+	case b.ResourceOf(v) != nil:
+		b.errs = append(b.errs, diag.Errorf(uses[0].pos, "%s is a resource, so compiled code must use it through a mapping macro", v.Short))
+		return
+	case v.Process != nil || v == b.design.PC:
+		return
+	case v.PerSelf:
+		for _, r := range roles {
+			r.Frames = append(r.Frames, v)
+		}
+		return
+	case Kind(b.settings.Resources[v.Name].Kind) == kindPrivate:
+		sharing = Private
+	case indexed:
+		sharing = Indexed
+	case !written:
+		sharing = ReadOnly
+	case !read:
+		sharing = Private
+	case len(roles) > 1:
+		other := uses[slices.IndexFunc(uses, func(u use) bool { return u.role == roles[1] })]
+		b.errs = append(b.errs, shared(v, uses[0].pos).Notef(other.pos, "%s uses it here", roles[1].Name))
+		return
+	}
+	for _, r := range roles {
+		r.Globals = append(r.Globals, Global{v, sharing})
+	}
+}
+
+func shared(v *ir.Var, pos diag.Pos) *diag.Error {
+	return diag.Errorf(pos, "several nodes use %s, but nodes can share only resources", v.Short).
+		Notef(diag.Pos{}, "map it via a standard macro, or set kind under [resource.%s] in %s; kind = \"private\" gives each node its own", v.Name, project.FileName)
+}
+
+func (f *finder) stmts(body []ir.Stmt) {
+	ir.WalkStmts(body, func(s ir.Stmt) {
+		switch s := s.(type) {
+		case *ir.Let:
+			// A name counts where it is used, since it may feed only ghosts.
+			f.alias[s.Name] = s.Value
+			return
+		case *ir.Assign:
+			if s.Var.Ghost {
+				return
+			}
+			u := use{pos: s.Pos, write: true, own: s.Own}
+			if len(s.Path) > 0 {
+				u.index = s.Path[0]
+			}
+			f.add(s.Var, u)
+			if s.Edit != ir.EditSet && s.Edit != ir.EditCopy {
+				u.write = false
+				f.add(s.Var, u)
+			}
+		case *ir.Read:
+			if f.views[s.View] == Inline {
+				f.stmts(s.Model)
+			}
+		case *ir.Write:
+			if f.views[s.View] == Inline {
+				f.stmts(s.Model)
+			}
+		}
+		for _, e := range ir.Operands(s) {
+			f.expr(e)
+		}
+	})
+}
+
+func (f *finder) expr(e *ir.Expr) {
+	ir.Walk(e, func(e *ir.Expr) bool {
+		switch e.Op {
+		case ir.OpApply:
+			if e.Args[0].Op == ir.OpVar {
+				f.add(e.Args[0].Var, use{pos: e.Pos, index: e.Args[1]})
+				f.expr(e.Args[1])
+				return false
+			}
+		case ir.OpVar, ir.OpOwn:
+			f.add(e.Var, use{pos: e.Pos, own: e.Op == ir.OpOwn})
+		case ir.OpBound:
+			f.expr(f.alias[e.Bound])
+		case ir.OpCall:
+			f.call(e)
+		}
+		return true
+	})
+}
+
+// call walks a definition, knowing which of its parameters are self.
+func (f *finder) call(e *ir.Expr) {
+	if f.defs[e.Def] {
+		return
+	}
+	var bound []*ir.Bound
+	for i, p := range e.Def.Params {
+		if i < len(e.Args) && f.isSelf(e.Args[i]) {
+			f.alias[p], bound = &ir.Expr{Op: ir.OpBound, Bound: f.self}, append(bound, p)
+		}
+	}
+	f.defs[e.Def] = true
+	f.expr(e.Def.Body)
+	delete(f.defs, e.Def)
+	for _, p := range bound {
+		delete(f.alias, p)
+	}
+}
+
+func (f *finder) isSelf(e *ir.Expr) bool {
+	return e != nil && e.Op == ir.OpBound && (e.Bound == f.self || f.isSelf(f.alias[e.Bound]))
+}
+
+func (f *finder) add(v *ir.Var, u use) {
+	u.role, u.self = f.role, f.isSelf(u.index)
+	f.uses[v] = append(f.uses[v], u)
+}
