@@ -1,0 +1,268 @@
+// Package deploy is the cluster file: which processes make up a cluster, where
+// they listen, and which nodes each one holds. Every process reads the same file.
+package deploy
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+const (
+	// FileName is the cluster file's name in a cluster folder.
+	FileName = "cluster.toml"
+	// Version is the version of the cluster file's format.
+	Version = 1
+	// Slots is the number of hash slots that the groups divide among themselves.
+	Slots = 16384
+)
+
+// Cluster is the content of a cluster file.
+type Cluster struct {
+	Version int    `toml:"version"`
+	ID      string `toml:"id"`
+	// Revision rises with each change. A running host takes only a newer file.
+	Revision int `toml:"revision"`
+	// Secret is what hosts and tools prove that they know.
+	Secret string `toml:"secret"`
+	// Password is what clients must give, if it is not empty.
+	Password string `toml:"password,omitempty"`
+	Layout   Layout `toml:"layout"`
+	Groups   int    `toml:"groups"`
+	Replicas int    `toml:"replicas"` // nodes in each group
+	TLS      TLS    `toml:"tls,omitempty"`
+	Hosts    []Host `toml:"host"` // by ID
+	Nodes    []Node `toml:"node"` // by ID: by group, then by index
+
+	// Dir is the folder that the file is in.
+	Dir string `toml:"-"`
+}
+
+// TLS says which streams are encrypted, and holds the cluster's own certificate as PEM text.
+type TLS struct {
+	Clients   bool   `toml:"clients,omitempty"`
+	Peers     bool   `toml:"peers,omitempty"` // links and admin endpoints
+	Authority string `toml:"authority,multiline,omitempty"`
+	Cert      string `toml:"cert,multiline,omitempty"`
+	Key       string `toml:"key,multiline,omitempty"`
+}
+
+// Host is one OS process.
+type Host struct {
+	ID      int    `toml:"id"`
+	Machine string `toml:"machine,omitempty"` // empty in a cluster on one machine
+	Peer    string `toml:"peer"`              // links by TCP, leader hints by UDP
+	Admin   string `toml:"admin"`
+	// Generation rises when the host is replaced. Peers refuse an older one.
+	Generation int    `toml:"generation"`
+	Data       string `toml:"data"` // its folder, relative to the cluster folder
+}
+
+// Node is one member of one group.
+type Node struct {
+	ID     int    `toml:"id"`
+	Group  int    `toml:"group"`
+	Index  int    `toml:"index"` // into the schema's nodes; 0 is the preferred leader
+	Host   int    `toml:"host"`
+	Client string `toml:"client"` // its first port for clients
+}
+
+// ClientAddr is the address of the node's k-th port for clients, counting from 0.
+func (n Node) ClientAddr(k int) string {
+	host, port, _ := SplitAddr(n.Client)
+	return joinAddr(host, port+k)
+}
+
+// Group is the nodes of group g, by index.
+func (c *Cluster) Group(g int) []Node { return c.Nodes[g*c.Replicas : (g+1)*c.Replicas] }
+
+// NodesOn is the nodes that a host holds, by group.
+func (c *Cluster) NodesOn(host int) []Node {
+	var nodes []Node
+	for _, n := range c.Nodes {
+		if n.Host == host {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// DataDir is a host's data folder.
+func (c *Cluster) DataDir(host int) string { return filepath.Join(c.Dir, c.Hosts[host].Data) }
+
+// WitnessDir is a folder in memory that outlives the cluster's processes but not the machine's boot.
+func (c *Cluster) WitnessDir() string {
+	return fmt.Sprintf("/dev/shm/instep-%d-%s", os.Getuid(), c.ID)
+}
+
+// Witness is the file, in WitnessDir, that vouches for a host's data folder.
+func (c *Cluster) Witness(host int) string {
+	return filepath.Join(c.WitnessDir(), fmt.Sprintf("host-%d.%d", host, c.Hosts[host].Generation))
+}
+
+// SlotRange is the first and the last hash slot of group g.
+func (c *Cluster) SlotRange(g int) (first, last int) {
+	return (g*Slots + c.Groups - 1) / c.Groups, ((g+1)*Slots+c.Groups-1)/c.Groups - 1
+}
+
+// GroupOf is the group that holds a hash slot.
+func (c *Cluster) GroupOf(slot int) int { return slot * c.Groups / Slots }
+
+// Load reads the cluster file in dir.
+func Load(dir string) (*Cluster, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	name := filepath.Join(dir, FileName)
+	text, err := os.ReadFile(name)
+	if err != nil {
+		return nil, err
+	}
+	c, err := Parse(name, text)
+	if err != nil {
+		return nil, err
+	}
+	c.Dir = dir
+	return c, nil
+}
+
+// Parse reads the text of a cluster file; name is for errors.
+func Parse(name string, text []byte) (*Cluster, error) {
+	c := new(Cluster)
+	if err := decode(name, text, c); err != nil {
+		return nil, err
+	}
+	if err := c.validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return c, nil
+}
+
+// Text is the cluster file's text.
+func (c *Cluster) Text() ([]byte, error) { return toml.Marshal(c) }
+
+// Save replaces the cluster file in c.Dir.
+func (c *Cluster) Save() error {
+	text, err := c.Text()
+	if err != nil {
+		return err
+	}
+	return WriteFile(filepath.Join(c.Dir, FileName), text, 0o600)
+}
+
+// WriteFile replaces a file so that a crash leaves either the old content or the new.
+func WriteFile(name string, content []byte, mode os.FileMode) error {
+	f, err := os.CreateTemp(filepath.Dir(name), "."+filepath.Base(name)+"-")
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(content)
+	if err = errors.Join(err, f.Chmod(mode), f.Sync(), f.Close()); err != nil {
+		return errors.Join(err, os.Remove(f.Name()))
+	}
+	if err := os.Rename(f.Name(), name); err != nil {
+		return err
+	}
+	return SyncDir(filepath.Dir(name))
+}
+
+// SyncDir makes a folder's list of names durable.
+func SyncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+func decode(name string, text []byte, into any) error {
+	text = bytes.TrimPrefix(text, []byte("\uFEFF"))
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, col := unknown.Errors[0].Position()
+		key := unknown.Errors[0].Key()
+		return fmt.Errorf("%s:%d:%d: unknown setting %q", name, line, col, key[len(key)-1])
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, col := bad.Position()
+		return fmt.Errorf("%s:%d:%d: %w", name, line, col, bad)
+	}
+	return err
+}
+
+func (c *Cluster) validate() error {
+	switch {
+	case c.Version != Version:
+		return fmt.Errorf("the file has version %d, and this program reads version %d", c.Version, Version)
+	case !plainName.MatchString(c.ID) || c.Secret == "":
+		return errors.New("the cluster needs an id and a secret")
+	case c.Groups < 1 || c.Groups > Slots || c.Replicas < 1 || len(c.Nodes) != c.Groups*c.Replicas:
+		return fmt.Errorf("%d nodes are not %d groups of %d", len(c.Nodes), c.Groups, c.Replicas)
+	}
+	var addrs []string
+	for id, h := range c.Hosts {
+		if h.ID != id || !filepath.IsLocal(h.Data) {
+			return fmt.Errorf("host %d is out of order, or its data folder is outside the cluster folder", h.ID)
+		}
+		addrs = append(addrs, h.Peer, h.Admin)
+	}
+	type seat struct {
+		group   int
+		machine string
+		host    int
+	}
+	taken := map[seat]bool{}
+	for id, n := range c.Nodes {
+		if n.ID != id || n.Group != id/c.Replicas || n.Index != id%c.Replicas || n.Host < 0 || n.Host >= len(c.Hosts) {
+			return fmt.Errorf("node %d is out of order, or on a host that is not listed", n.ID)
+		}
+		s := seat{group: n.Group, machine: c.Hosts[n.Host].Machine}
+		if s.machine == "" {
+			s.host = n.Host
+		}
+		if taken[s] {
+			return fmt.Errorf("node %d would fail together with another node of group %d", n.ID, n.Group)
+		}
+		taken[s] = true
+		addrs = append(addrs, n.Client)
+	}
+	return c.validateAddrs(addrs)
+}
+
+func (c *Cluster) validateAddrs(addrs []string) error {
+	seen := make(map[string]bool, len(addrs))
+	for _, addr := range addrs {
+		host, _, err := SplitAddr(addr)
+		switch {
+		case err != nil:
+			return err
+		case seen[addr]:
+			return fmt.Errorf("address %s is used twice", addr)
+		case c.Password == "" && host != "localhost" && !net.ParseIP(host).IsLoopback():
+			return fmt.Errorf("address %s is beyond loopback, so the cluster needs a password for its clients", addr)
+		}
+		seen[addr] = true
+	}
+	return nil
+}
+
+// SplitAddr gives the two parts of host:port.
+func SplitAddr(addr string) (host string, port int, err error) {
+	host, digits, err := net.SplitHostPort(addr)
+	if err != nil {
+		return "", 0, err
+	}
+	if port, err = strconv.Atoi(digits); err != nil || port < 1 || port > 65535 || !hostName.MatchString(host) {
+		return "", 0, fmt.Errorf("address %q needs a host and a port from 1 to 65535", addr)
+	}
+	return host, port, nil
+}
+
+func joinAddr(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }

@@ -1,0 +1,126 @@
+package deploy
+
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Layout is a way of putting nodes into processes.
+type Layout string
+
+// The layouts.
+const (
+	NodeLayout Layout = "node" // each node is a process
+	HostLayout Layout = "host" // a process holds one node of many groups
+)
+
+// Machine is a computer of a cluster that spans several.
+type Machine struct {
+	Name    string `toml:"name"`
+	Address string `toml:"address"` // an IP address or a host name
+	Port    int    `toml:"port"`    // its first port, if not the plan's
+}
+
+// Plan is what a cluster is made from.
+type Plan struct {
+	Groups   int    `toml:"groups"`
+	Replicas int    `toml:"replicas"`
+	Layout   Layout `toml:"layout"`
+	// Hosts is the number of processes on each machine in the host layout.
+	Hosts int `toml:"hosts"`
+	// Port is the first port on each machine. Nodes take the first ones, and each host two more.
+	Port int `toml:"port"`
+	// Ports is the number of ports for clients that each node has, if more than one.
+	Ports    int    `toml:"-"`
+	Password string `toml:"password"`
+	// TLS lists the streams to encrypt: "clients", "peers" or both.
+	TLS []string `toml:"tls"`
+	// Machines is empty for a cluster on this machine's loopback address.
+	Machines []Machine `toml:"machine"`
+}
+
+var (
+	plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+	hostName  = regexp.MustCompile(`^[A-Za-z0-9:._-]+$`)
+)
+
+// seat is where a node goes: a machine, and one of its processes.
+type seat struct{ machine, process int }
+
+// Place makes a new cluster. Groups lie on a ring of machines (or of hosts, on
+// one machine), each on neighbours and with their first nodes evenly spaced. So
+// leaders are spread, and a host has few peers with much to send to each.
+func Place(p Plan) (*Cluster, error) {
+	if err := p.validate(); err != nil {
+		return nil, err
+	}
+	c := &Cluster{Version: Version, ID: strings.ToLower(rand.Text()[:16]), Revision: 1, Secret: rand.Text(),
+		Password: p.Password, Layout: p.Layout, Groups: p.Groups, Replicas: p.Replicas}
+	machines := p.Machines
+	if len(machines) == 0 {
+		machines = []Machine{{Address: "127.0.0.1"}}
+	}
+	used := make([]int, len(machines))
+	take := func(m, ports int) string {
+		used[m] += ports
+		return joinAddr(machines[m].Address, cmp.Or(machines[m].Port, p.Port)+used[m]-ports)
+	}
+	seats := make([]seat, p.Groups*p.Replicas)
+	for id := range seats {
+		seats[id] = p.seat(id)
+	}
+	order := func(a, b seat) int { return cmp.Or(a.machine-b.machine, a.process-b.process) }
+	hosts := slices.Compact(slices.SortedFunc(slices.Values(seats), order))
+	for id, s := range seats {
+		host, _ := slices.BinarySearchFunc(hosts, s, order)
+		c.Nodes = append(c.Nodes, Node{ID: id, Group: id / p.Replicas, Index: id % p.Replicas, Host: host,
+			Client: take(s.machine, max(p.Ports, 1))})
+	}
+	for id, s := range hosts {
+		c.Hosts = append(c.Hosts, Host{ID: id, Machine: machines[s.machine].Name, Generation: 1,
+			Peer: take(s.machine, 1), Admin: take(s.machine, 1), Data: fmt.Sprintf("host-%d", id)})
+	}
+	return c, c.validate()
+}
+
+func (p Plan) seat(id int) seat {
+	group, index := id/p.Replicas, id%p.Replicas
+	onRing := func(size int) int { return (group*size/p.Groups + index) % size }
+	s := seat{process: id}
+	if len(p.Machines) > 0 {
+		s.machine = onRing(len(p.Machines))
+	}
+	if p.Layout == HostLayout && len(p.Machines) > 0 {
+		s.process = group % p.Hosts
+	} else if p.Layout == HostLayout {
+		s.process = onRing(p.Hosts)
+	}
+	return s
+}
+
+func (p Plan) validate() error {
+	switch {
+	case p.Groups < 1 || p.Groups > Slots:
+		return fmt.Errorf("a cluster has from 1 to %d groups, not %d", Slots, p.Groups)
+	case p.Replicas < 1 || p.Replicas > 1024:
+		return fmt.Errorf("a group has from 1 to 1024 nodes, not %d", p.Replicas)
+	case p.Layout != NodeLayout && p.Layout != HostLayout:
+		return fmt.Errorf("the layout is %q or %q, not %q", NodeLayout, HostLayout, p.Layout)
+	case len(p.Machines) > 0 && len(p.Machines) < p.Replicas:
+		return fmt.Errorf("groups of %d need as many machines, not %d", p.Replicas, len(p.Machines))
+	case p.Layout == HostLayout && len(p.Machines) == 0 && p.Hosts < p.Replicas:
+		return fmt.Errorf("groups of %d need as many hosts, not %d", p.Replicas, p.Hosts)
+	case p.Layout == HostLayout && p.Hosts < 1:
+		return fmt.Errorf("each machine needs at least one host, not %d", p.Hosts)
+	}
+	for i, m := range p.Machines {
+		if !plainName.MatchString(m.Name) || slices.ContainsFunc(p.Machines[:i], func(o Machine) bool { return o.Name == m.Name }) {
+			return fmt.Errorf("machine %q needs a name of its own, made of letters, digits and . _ -", m.Name)
+		}
+	}
+	return nil
+}

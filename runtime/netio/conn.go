@@ -1,0 +1,209 @@
+package netio
+
+import (
+	"io"
+	"net/netip"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// readSize is the most that one connection delivers in one Poll.
+	readSize   = 256 << 10
+	connEvents = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP
+)
+
+// conn is a connection of an Epoll.
+type conn struct {
+	net     *Epoll
+	handler Handler
+	fd      int
+	out     []byte // out[sent:] is the queue
+	sent    int
+	in      []byte // what the handler left
+	err     error  // to be reported by Closed
+
+	isReady, isDirty bool // it is in the Epoll's list of that name
+	readable         bool // the kernel may hold bytes
+	hungUp           bool // the kernel holds the end of the stream, and will not say so again
+	blocked          bool // the kernel takes nothing until it says so
+	paused, resumed  bool
+	closing          bool
+}
+
+func (c *conn) connect(to netip.AddrPort) {
+	fd, sa, err := newSocket(to)
+	if err == nil {
+		c.fd = fd
+		if err = unix.Connect(fd, sa); err == nil || err == unix.EINPROGRESS {
+			err = c.net.watch(fd, c, connEvents)
+		}
+	}
+	if err != nil {
+		c.fail(err)
+	}
+}
+
+func (c *conn) event(mask uint32) {
+	if mask&unix.EPOLLOUT != 0 && c.blocked {
+		c.blocked = false
+		c.markDirty()
+	}
+	if mask&^unix.EPOLLOUT != 0 {
+		c.readable = true
+		c.hungUp = c.hungUp || mask&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
+		if c.paused && mask&(unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+			c.err = unix.ECONNRESET
+		}
+		c.markReady()
+	}
+}
+
+func (c *conn) markReady() {
+	if !c.isReady && (!c.paused || c.err != nil) {
+		c.isReady, c.net.ready = true, append(c.net.ready, c)
+	}
+}
+
+func (c *conn) markDirty() {
+	if !c.isDirty {
+		c.isDirty, c.net.dirty = true, append(c.net.dirty, c)
+	}
+}
+
+func (c *conn) fail(err error) {
+	c.err, c.blocked = err, true
+	c.markReady()
+}
+
+// deliver makes at most one receive, and one call of the handler.
+func (c *conn) deliver() {
+	c.isReady = false
+	switch {
+	case c.closing:
+	case c.err != nil:
+		c.Close()
+		c.handler.Closed(c.err)
+	case c.paused:
+	case c.resumed:
+		// What was left goes first, so that pausing bounds it.
+		c.resumed = false
+		if len(c.in) > 0 {
+			c.offer(c.in)
+		}
+		c.markReady()
+	case c.readable:
+		room := c.room()
+		n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(c.fd), uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)), 0, 0, 0)
+		c.received(room, int(n), errno)
+	}
+}
+
+// room is where the next bytes go: after what the handler left, or in the shared buffer.
+func (c *conn) room() []byte {
+	if len(c.in) <= readSize/16 {
+		return c.net.scratch[len(c.in):]
+	}
+	c.in = slices.Grow(c.in, readSize)
+	return c.in[len(c.in):][:readSize]
+}
+
+func (c *conn) received(room []byte, n int, errno unix.Errno) {
+	switch {
+	case errno == unix.EAGAIN:
+		c.readable = false
+		return
+	case errno != 0:
+		c.fail(errno)
+		return
+	case n == 0:
+		c.err = io.EOF
+		c.markReady()
+		return
+	}
+	if c.readable = n == len(room) || c.hungUp; c.readable {
+		c.markReady()
+	}
+	if left := len(c.in); left <= readSize/16 {
+		copy(c.net.scratch, c.in)
+		c.offer(c.net.scratch[:left+n])
+	} else {
+		c.offer(c.in[:left+n])
+	}
+}
+
+// offer gives p, which is all unused bytes, to the handler and keeps what it leaves.
+func (c *conn) offer(p []byte) {
+	used := c.handler.Received(p)
+	switch {
+	case used == len(p):
+		c.in = recycle(c.in)
+	case used == 0 && len(c.in) > 0 && &p[0] == &c.in[0]:
+		c.in = p
+	default:
+		c.in = append(c.in[:0], p[used:]...)
+	}
+}
+
+// recycle empties a buffer, and drops a large one that its last use did not need.
+func recycle(b []byte) []byte {
+	if cap(b) > 64<<10 && len(b) < cap(b)/16 {
+		return nil
+	}
+	return b[:0]
+}
+
+func (c *conn) flush() {
+	c.isDirty = false
+	if queue := c.out[c.sent:]; len(queue) > 0 && !c.blocked {
+		n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(c.fd), uintptr(unsafe.Pointer(&queue[0])), uintptr(len(queue)), unix.MSG_NOSIGNAL, 0, 0)
+		c.taken(int(n), errno)
+	}
+	if c.closing && c.fd >= 0 {
+		c.net.forget(c.fd)
+		c.fd, c.blocked, c.in, c.out, c.sent = -1, true, nil, nil, 0
+	}
+}
+
+// taken notes the result of offering the whole queue to the kernel.
+func (c *conn) taken(n int, errno unix.Errno) {
+	switch {
+	case errno == unix.EAGAIN:
+		c.blocked = true
+	case errno != 0:
+		// The stream's last bytes may still be readable; the receiving side reports the end.
+		c.blocked = true
+		c.event(unix.EPOLLERR)
+	case n == c.Queued():
+		c.out, c.sent = recycle(c.out), 0
+	default:
+		c.blocked = true
+		if c.sent += n; c.sent >= len(c.out)/2 {
+			c.out, c.sent = append(c.out[:0], c.out[c.sent:]...), 0
+		}
+	}
+}
+
+func (c *conn) Write(p []byte) {
+	if !c.closing {
+		c.out = append(c.out, p...)
+		c.markDirty()
+	}
+}
+
+func (c *conn) Queued() int { return len(c.out) - c.sent }
+
+func (c *conn) Pause(paused bool) {
+	was := c.paused
+	if c.paused = paused; was && !paused {
+		c.resumed = true
+		c.markReady()
+	}
+}
+
+func (c *conn) Close() {
+	c.closing = true
+	c.markDirty()
+}

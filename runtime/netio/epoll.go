@@ -1,0 +1,281 @@
+package netio
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Epoll is the kernel's TCP. Sockets are registered once, edge-triggered, so a
+// request and its reply cost one receive and one send, and an idle connection nothing.
+type Epoll struct {
+	poller, waker int
+	events        []unix.EpollEvent
+	sockets       []socket    // by descriptor
+	ready, turn   []*conn     // with something to deliver; those of this Poll
+	dirty         []*conn     // with something to send, or closing
+	waiting       []*listener // with connections that could not be accepted yet
+	scratch       []byte
+	start         time.Time
+	now           time.Duration
+	state         atomic.Int32
+
+	mu       sync.Mutex
+	resolved []func() // the second halves of dials by name
+	closed   bool
+}
+
+// What the polling thread is doing, so that Wake makes a system call only when it must.
+const (
+	running int32 = iota
+	sleeping
+	woken
+)
+
+// socket is a connection or a listener.
+type socket interface {
+	event(mask uint32)
+}
+
+// NewEpoll makes a Net on the kernel's sockets.
+func NewEpoll() (*Epoll, error) {
+	e := &Epoll{events: make([]unix.EpollEvent, 1024), scratch: make([]byte, readSize), start: time.Now()}
+	var err error
+	if e.poller, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	if e.waker, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err == nil {
+		err = e.watch(e.waker, nil, unix.EPOLLIN)
+	}
+	return e, os.NewSyscallError("eventfd", err)
+}
+
+// Close closes every socket. No handler is called.
+func (e *Epoll) Close() {
+	for fd, s := range e.sockets {
+		if s != nil {
+			e.forget(fd)
+		}
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.closed = true
+	_, _ = unix.Close(e.waker), unix.Close(e.poller)
+}
+
+func (e *Epoll) watch(fd int, s socket, mask uint32) error {
+	if fd >= len(e.sockets) {
+		e.sockets = append(e.sockets, make([]socket, fd+1-len(e.sockets))...)
+	}
+	e.sockets[fd] = s
+	return unix.EpollCtl(e.poller, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: mask | unix.EPOLLET, Fd: int32(fd)})
+}
+
+func (e *Epoll) forget(fd int) {
+	if fd < len(e.sockets) {
+		e.sockets[fd] = nil
+	}
+	// A child between fork and exec shares the socket, so closing alone may not unregister it.
+	_, _ = unix.EpollCtl(e.poller, unix.EPOLL_CTL_DEL, fd, nil), unix.Close(fd)
+}
+
+// Now implements Net.
+func (e *Epoll) Now() time.Duration { return e.now }
+
+// Wake implements Net.
+func (e *Epoll) Wake() {
+	if e.state.Swap(woken) != sleeping {
+		return
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if one := uint64(1); !e.closed {
+		_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(e.waker), uintptr(unsafe.Pointer(&one)), 8)
+	}
+}
+
+// Poll implements Net.
+func (e *Epoll) Poll(timeout time.Duration) {
+	if len(e.ready) > 0 || timeout < 0 || timeout > 0 && !e.state.CompareAndSwap(running, sleeping) {
+		timeout = 0
+	}
+	n := e.wait(timeout)
+	e.now = time.Since(e.start)
+	// Events only mark sockets. Handlers run afterwards, so none can reuse a descriptor that has an event pending.
+	for _, ev := range e.events[:n] {
+		if s := e.sockets[ev.Fd]; s != nil {
+			s.event(ev.Events)
+		}
+	}
+	if e.state.Swap(running) == woken {
+		e.finishDials()
+	}
+	listeners := e.waiting
+	e.waiting = nil
+	for _, l := range listeners {
+		l.acceptAll()
+	}
+	e.ready, e.turn = e.turn[:0], e.ready
+	for _, c := range e.turn {
+		c.deliver()
+	}
+	clear(e.turn)
+}
+
+func (e *Epoll) wait(timeout time.Duration) int {
+	ts, events := unix.NsecToTimespec(int64(timeout)), unsafe.Pointer(&e.events[0])
+	var n uintptr
+	var errno unix.Errno
+	if timeout == 0 {
+		n, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(e.poller), uintptr(events), uintptr(len(e.events)), 0, 0, 0)
+	} else {
+		n, _, errno = unix.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(e.poller), uintptr(events), uintptr(len(e.events)), uintptr(unsafe.Pointer(&ts)), 0, 0)
+	}
+	if errno == unix.EINTR {
+		return 0
+	} else if errno != 0 {
+		panic(fmt.Sprintf("epoll_pwait2, which needs Linux 5.11 or later: %v", errno))
+	}
+	return int(n)
+}
+
+// Flush implements Net.
+func (e *Epoll) Flush() {
+	for _, c := range e.dirty {
+		c.flush()
+	}
+	clear(e.dirty)
+	e.dirty = e.dirty[:0]
+}
+
+// Dial implements Net. A host name is looked up on another thread.
+func (e *Epoll) Dial(addr string, h Handler) Conn {
+	c := &conn{net: e, fd: -1, handler: h, blocked: true}
+	if to, err := netip.ParseAddrPort(addr); err == nil {
+		c.connect(to)
+		return c
+	}
+	go func() {
+		to, err := net.ResolveTCPAddr("tcp", addr)
+		e.mu.Lock()
+		e.resolved = append(e.resolved, func() {
+			if err != nil {
+				c.fail(err)
+			} else if !c.closing {
+				c.connect(to.AddrPort())
+			}
+		})
+		e.mu.Unlock()
+		e.Wake()
+	}()
+	return c
+}
+
+func (e *Epoll) finishDials() {
+	e.mu.Lock()
+	resolved := e.resolved
+	e.resolved = nil
+	e.mu.Unlock()
+	for _, finish := range resolved {
+		finish()
+	}
+}
+
+// newSocket makes a TCP socket that suits addr. Accepted sockets inherit a listener's options.
+func newSocket(addr netip.AddrPort) (int, unix.Sockaddr, error) {
+	family, sa := unix.AF_INET6, unix.Sockaddr(&unix.SockaddrInet6{Port: int(addr.Port()), Addr: addr.Addr().As16()})
+	if ip := addr.Addr().Unmap(); ip.Is4() {
+		family, sa = unix.AF_INET, &unix.SockaddrInet4{Port: int(addr.Port()), Addr: ip.As4()}
+	}
+	fd, err := unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return -1, nil, err
+	}
+	for _, option := range [][3]int{
+		{unix.SOL_SOCKET, unix.SO_REUSEADDR, 1},
+		{unix.IPPROTO_TCP, unix.TCP_NODELAY, 1},
+		{unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1},
+		{unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, 120},
+		{unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, 20},
+	} {
+		if err := unix.SetsockoptInt(fd, option[0], option[1], option[2]); err != nil {
+			return -1, nil, errors.Join(err, unix.Close(fd))
+		}
+	}
+	return fd, sa, nil
+}
+
+type listener struct {
+	net     *Epoll
+	fd      int
+	accept  func(Conn) Handler
+	pending bool // it is in net.waiting
+}
+
+// Listen implements Net.
+func (e *Epoll) Listen(addr string, accept func(Conn) Handler) (Listener, error) {
+	at, err := net.ResolveTCPAddr("tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	fd, sa, err := newSocket(at.AddrPort())
+	if err != nil {
+		return nil, fmt.Errorf("listen on %s: %w", addr, err)
+	}
+	l := &listener{net: e, fd: fd, accept: accept}
+	if err = unix.Bind(fd, sa); err == nil {
+		if err = unix.Listen(fd, 65535); err == nil {
+			err = e.watch(fd, l, unix.EPOLLIN)
+		}
+	}
+	if err != nil {
+		l.Close()
+		return nil, fmt.Errorf("listen on %s: %w", addr, err)
+	}
+	return l, nil
+}
+
+func (l *listener) event(uint32) {
+	if !l.pending {
+		l.pending, l.net.waiting = true, append(l.net.waiting, l)
+	}
+}
+
+// acceptAll takes a bounded number of connections. If more may be left, as when
+// descriptors have run out, it tries again in the next Poll.
+func (l *listener) acceptAll() {
+	l.pending = false
+	for range 256 {
+		if l.fd < 0 {
+			return
+		}
+		fd, _, err := unix.Accept4(l.fd, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+		if err == unix.EAGAIN {
+			return
+		} else if err != nil {
+			break
+		}
+		c := &conn{net: l.net, fd: fd}
+		if l.net.watch(fd, c, connEvents) != nil {
+			l.net.forget(fd)
+			break
+		}
+		c.handler = l.accept(c)
+	}
+	l.event(0)
+}
+
+func (l *listener) Close() {
+	if l.fd >= 0 {
+		l.net.forget(l.fd)
+		l.fd = -1
+	}
+}

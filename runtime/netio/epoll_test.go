@@ -1,0 +1,132 @@
+package netio
+
+import (
+	"bytes"
+	"crypto/rand"
+	"net"
+	"strings"
+	"testing"
+	"time"
+)
+
+// peer collects a stream, using only whole units of it.
+type peer struct {
+	conn   Conn
+	unit   int
+	echo   bool
+	got    []byte
+	closed bool
+}
+
+func (p *peer) Received(b []byte) int {
+	b = b[:len(b)/p.unit*p.unit]
+	if p.got = append(p.got, b...); p.echo {
+		p.conn.Write(b)
+	}
+	return len(b)
+}
+
+func (p *peer) Closed(error) { p.closed = true }
+
+func freeAddr(t *testing.T) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = l.Close() }()
+	return l.Addr().String()
+}
+
+func newEpoll(t *testing.T) *Epoll {
+	e, err := NewEpoll()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(e.Close)
+	return e
+}
+
+func until(t *testing.T, n Net, done func() bool) {
+	t.Helper()
+	for end := time.Now().Add(20 * time.Second); !done(); n.Poll(10 * time.Millisecond) {
+		if n.Flush(); time.Now().After(end) {
+			t.Fatal("no progress")
+		}
+	}
+}
+
+func listen(t *testing.T, n Net, server *peer) string {
+	addr := freeAddr(t)
+	if _, err := n.Listen(addr, func(c Conn) Handler { server.conn = c; return server }); err != nil {
+		t.Fatal(err)
+	}
+	return addr
+}
+
+// nets runs a test on each implementation.
+func nets(t *testing.T, test func(*testing.T, Net)) {
+	t.Run("epoll", func(t *testing.T) { test(t, newEpoll(t)) })
+}
+
+func TestEchoOfMoreThanTheKernelHolds(t *testing.T) {
+	nets(t, func(t *testing.T, n Net) {
+		for _, unit := range []int{1, 1000, 600_000} {
+			server, client, data := &peer{unit: unit, echo: true}, &peer{unit: 3}, make([]byte, 12_000_000)
+			_, _ = rand.Read(data)
+			c := n.Dial(strings.Replace(listen(t, n, server), "127.0.0.1", "localhost", unit%2), client)
+			c.Write(data)
+			until(t, n, func() bool { return len(client.got) == len(data) })
+			if !bytes.Equal(client.got, data) || c.Queued() != 0 {
+				t.Fatalf("unit %d: the echo differs", unit)
+			}
+			c.Close()
+			until(t, n, func() bool { return server.closed })
+			if client.closed {
+				t.Fatal("Closed was called after Close")
+			}
+		}
+	})
+}
+
+func TestPauseHoldsBytesAndResumeOffersWhatWasLeft(t *testing.T) {
+	nets(t, func(t *testing.T, n Net) {
+		server := &peer{unit: 4}
+		c := n.Dial(listen(t, n, server), &peer{unit: 1})
+		c.Write([]byte("abcdef"))
+		until(t, n, func() bool { return len(server.got) == 4 })
+		server.conn.Pause(true)
+		server.unit = 1
+		server.conn.Pause(false)
+		until(t, n, func() bool { return len(server.got) == 6 })
+		server.conn.Pause(true)
+		c.Write([]byte("gh"))
+		c.Close()
+		n.Flush()
+		if n.Poll(10 * time.Millisecond); len(server.got) != 6 {
+			t.Fatal("a paused connection delivered")
+		}
+		server.conn.Pause(false)
+		if until(t, n, func() bool { return server.closed }); string(server.got) != "abcdefgh" {
+			t.Fatalf("got %q", server.got)
+		}
+	})
+}
+
+func TestRefusedDialIsClosed(t *testing.T) {
+	nets(t, func(t *testing.T, n Net) {
+		p := &peer{unit: 1}
+		n.Dial(freeAddr(t), p).Write([]byte("x"))
+		until(t, n, func() bool { return p.closed })
+	})
+}
+
+func TestWakeEndsPoll(t *testing.T) {
+	e := newEpoll(t)
+	for range 1000 {
+		go e.Wake()
+		if e.Poll(time.Minute); e.Now() >= time.Minute {
+			t.Fatal("a Wake was lost")
+		}
+		time.Sleep(time.Microsecond)
+	}
+}
