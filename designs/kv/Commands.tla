@@ -1,0 +1,83 @@
+------------------------------ MODULE Commands ------------------------------
+(* What each command answers and writes, given the table. A command is       *)
+(* [op, key, args, id, ticket]: its first key, then its other arguments.     *)
+EXTENDS Integers, Sequences, FiniteSets, TLC, Instep
+
+CONSTANT MaxReplyBytes
+
+Reply(kind, n, text, items) == [kind |-> kind, n |-> n, text |-> text, items |-> items]
+Ok          == Reply("ok", 0, "", <<>>)
+Null        == Reply("nil", 0, "", <<>>)
+Number(n)   == Reply("int", n, "", <<>>)
+Bulk(text)  == Reply("bulk", 0, text, <<>>)
+Array(s)    == Reply("array", 0, "", s)
+Failure(e)  == Reply("error", 0, e, <<>>)
+Moved(node) == Reply("moved", node, "", <<>>)
+
+Unknown     == Failure("ERR outcome unknown: the write may still take effect")
+Interrupted == Failure("ERR read interrupted by a change of leader")
+TooOld      == Failure("ERR ticket too old: this request may or may not have been applied")
+NotIssued   == Failure("ERR ticket was not issued by this key's group")
+
+RECURSIVE BytesIn(_, _, _), Pairs(_, _, _), BytesAt(_, _, _, _)
+
+BytesIn(s, lo, hi) ==
+    IF lo = hi THEN Size(s[lo])
+    ELSE IF lo > hi THEN 0
+    ELSE BytesIn(s, lo, (lo + hi) \div 2) + BytesIn(s, (lo + hi) \div 2 + 1, hi)
+
+(* About what a command takes in memory. *)
+Weight(c) == 96 + Size(c.key) + BytesIn(c.args, 1, Len(c.args))
+
+(* Word i of a command, where word 1 is its key. *)
+Word(c, i) == IF i = 1 THEN c.key ELSE c.args[i - 1]
+Words(c) == 1 + Len(c.args)
+Keys(c) == {Word(c, i) : i \in 1..Words(c)}
+
+Lookup(t, k) == IF k \in DOMAIN t THEN Bulk(t[k]) ELSE Null
+
+-----------------------------------------------------------------------------
+IsRead(c) == c.op = "get" \/ c.op = "exists" \/ c.op = "mget" \/ c.op = "ticket"
+
+BytesAt(t, c, lo, hi) ==
+    IF lo = hi THEN (IF Word(c, lo) \in DOMAIN t THEN Size(t[Word(c, lo)]) ELSE 0)
+    ELSE BytesAt(t, c, lo, (lo + hi) \div 2) + BytesAt(t, c, (lo + hi) \div 2 + 1, hi)
+
+ReadReply(t, ticket, c) ==
+    CASE c.op = "get"    -> Lookup(t, c.key)
+      [] c.op = "exists" -> Number(Cardinality({i \in 1..Words(c) : Word(c, i) \in DOMAIN t}))
+      [] c.op = "ticket" -> Number(ticket)
+      [] c.op = "mget"   ->
+            IF BytesAt(t, c, 1, Words(c)) > MaxReplyBytes THEN Failure("ERR reply too large: ask for fewer keys")
+            ELSE Array([i \in 1..Words(c) |-> IF Word(c, i) \in DOMAIN t THEN <<t[Word(c, i)]>> ELSE <<>>])
+
+-----------------------------------------------------------------------------
+(* setif has the arguments <<value, condition, comparand, get>>. *)
+Holds(t, c) ==
+    CASE c.args[2] = "nx"   -> c.key \notin DOMAIN t
+      [] c.args[2] = "xx"   -> c.key \in DOMAIN t
+      [] c.args[2] = "ifeq" -> c.key \in DOMAIN t /\ t[c.key] = c.args[3]
+      [] OTHER              -> TRUE
+
+Counted(t, c) ==
+    LET old == IF c.key \in DOMAIN t THEN t[c.key] ELSE "0"
+        NotInt == Failure("ERR value is not an integer or out of range")
+        Plus(by) == IF AddFits(ToInt(old), by) THEN Number(ToInt(old) + by)
+                    ELSE Failure("ERR increment or decrement would overflow")
+    IN  IF ~IsInt(c.args[1]) THEN NotInt
+        ELSE IF c.op = "decrby" /\ c.args[1] = "-9223372036854775808" THEN Failure("ERR decrement would overflow")
+        ELSE IF ~IsInt(old) THEN NotInt
+        ELSE Plus(IF c.op = "decrby" THEN 0 - ToInt(c.args[1]) ELSE ToInt(c.args[1]))
+
+(* Pairs lo..hi of an mset, as a function. The last value of a key wins. *)
+Pairs(c, lo, hi) ==
+    IF lo = hi THEN Word(c, 2 * lo - 1) :> Word(c, 2 * lo)
+    ELSE Pairs(c, (lo + hi) \div 2 + 1, hi) @@ Pairs(c, lo, (lo + hi) \div 2)
+
+WriteReply(t, c) ==
+    CASE c.op = "set" \/ c.op = "mset"      -> Ok
+      [] c.op = "incrby" \/ c.op = "decrby" -> Counted(t, c)
+      [] c.op = "del"   -> Number(Cardinality({k \in Keys(c) : k \in DOMAIN t}))
+      [] c.op = "setif" -> IF c.args[4] = "get" THEN Lookup(t, c.key) ELSE IF Holds(t, c) THEN Ok ELSE Null
+      [] OTHER          -> Failure("ERR unknown command")
+=============================================================================
