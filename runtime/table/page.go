@@ -1,0 +1,179 @@
+package table
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"strings"
+
+	"instep/runtime/digest"
+)
+
+const (
+	splitCount = 350       // a crowded page with this many entries splits
+	maxInline  = 1024      // longer entries get their own allocation
+	header     = 3         // an inline entry's key and value lengths, 12 bits each
+	maxOffset  = 1<<23 - 1 // of an inline entry
+)
+
+// page is an open-addressed index over entries packed as header, key, value.
+type page struct {
+	slots []slot // a power of two, never full
+	data  []byte
+	owner uint64
+	large []pair
+	count int // entries
+	taken int // slots that are not free
+	waste int // bytes of data and large that no slot refers to
+	depth uint
+}
+
+type pair struct{ key, value string }
+
+// slot is 8 bits of the digest, a bit for large, and an offset into data or
+// large. Those 8 bits are zero only in a free or a deleted slot.
+type slot uint32
+
+const (
+	free     slot = 0
+	deleted  slot = 1
+	largeBit slot = 1 << 23
+)
+
+func (s slot) used() bool  { return s > deleted }
+func (s slot) large() bool { return s&largeBit != 0 }
+func (s slot) offset() int { return int(s & maxOffset) }
+func (s slot) tag() slot   { return s &^ (largeBit | maxOffset) }
+
+func tagOf(h uint64) slot { return slot(max(uint8(h>>24), 1)) << 24 }
+
+func newPage(owner uint64, depth uint, count, bytes int) *page {
+	slots := max(8, 1<<bits.Len(uint(count+count/2)))
+	return &page{owner: owner, depth: depth, slots: make([]slot, slots), data: slices.Grow([]byte(nil), bytes)}
+}
+
+func (p *page) clone(owner uint64) *page {
+	c := *p
+	c.owner, c.slots, c.data, c.large = owner, slices.Clone(p.slots), slices.Clone(p.data), slices.Clone(p.large)
+	return &c
+}
+
+// find returns the slot of key, or the free slot where it would go.
+func (p *page) find(h uint64, key string) (i int, found bool) {
+	mask, tag := len(p.slots)-1, tagOf(h)
+	for i = int(h) & mask; p.slots[i] != free; i = (i + 1) & mask {
+		if s := p.slots[i]; s.tag() == tag {
+			if k, _ := p.entry(s); k == key {
+				return i, true
+			}
+		}
+	}
+	return i, false
+}
+
+// entry returns strings that point into the page.
+func (p *page) entry(s slot) (key, value string) {
+	if s.large() {
+		e := p.large[s.offset()]
+		return e.key, e.value
+	}
+	b := p.data[s.offset():]
+	lengths := int(binary.LittleEndian.Uint16(b)) | int(b[2])<<16
+	k, v := lengths&0xfff, lengths>>12
+	text := view(b[header : header+k+v])
+	return text[:k], text[k:]
+}
+
+func (p *page) insert(i int, h uint64, key, value string) {
+	p.slots[i] = tagOf(h) | p.store(key, value)
+	p.count++
+	p.taken++
+}
+
+func (p *page) replace(i int, key, value string) {
+	s := p.slots[i]
+	_, old := p.entry(s)
+	switch {
+	case s.large() && len(key)+len(value) > maxInline:
+		p.large[s.offset()].value = strings.Clone(value)
+	case !s.large() && len(value) == len(old):
+		copy(p.data[s.offset()+header+len(key):], value)
+	default:
+		p.discard(s)
+		p.slots[i] = s.tag() | p.store(key, value)
+	}
+}
+
+func (p *page) remove(i int) {
+	p.discard(p.slots[i])
+	p.slots[i] = deleted
+	p.count--
+}
+
+func (p *page) discard(s slot) {
+	if s.large() {
+		p.large[s.offset()] = pair{}
+		p.waste += 32
+		return
+	}
+	key, value := p.entry(s)
+	p.waste += header + len(key) + len(value)
+}
+
+// store adds an entry and returns the place that its slot should name.
+func (p *page) store(key, value string) slot {
+	need := header + len(key) + len(value)
+	if need > header+maxInline || len(p.data) > maxOffset {
+		return p.storeLarge(pair{strings.Clone(key), strings.Clone(value)})
+	}
+	at := len(p.data)
+	if at+need > cap(p.data) {
+		// Grow by a sixteenth, where append would add a quarter: slack is most of the table's overhead.
+		p.data = append(slices.Grow([]byte(nil), at+need+at/16), p.data...)
+	}
+	lengths := len(key) | len(value)<<12
+	p.data = append(append(append(p.data, byte(lengths), byte(lengths>>8), byte(lengths>>16)), key...), value...)
+	return slot(at)
+}
+
+func (p *page) storeLarge(e pair) slot {
+	p.large = append(p.large, e)
+	return largeBit | slot(len(p.large)-1)
+}
+
+func (p *page) untidy() bool {
+	return p.taken*5 > len(p.slots)*4 || p.waste > 256+len(p.data)/4+len(p.large)*8
+}
+
+// rebuild makes a page of the entries whose digest, masked, is want.
+func (p *page) rebuild(depth uint, mask, want uint64) *page {
+	type kept struct {
+		slot slot
+		hash uint64
+	}
+	entries, bytes := make([]kept, 0, 512), 0
+	for _, s := range p.slots {
+		if !s.used() {
+			continue
+		}
+		key, value := p.entry(s)
+		if h := digest.String(key); h&mask == want {
+			entries = append(entries, kept{s, h})
+			if !s.large() {
+				bytes += header + len(key) + len(value)
+			}
+		}
+	}
+	q := newPage(p.owner, depth, len(entries), bytes)
+	q.count, q.taken = len(entries), len(entries)
+	for _, e := range entries {
+		key, value := p.entry(e.slot)
+		i, _ := q.find(e.hash, key)
+		if e.slot.large() {
+			q.slots[i] = e.slot.tag() | q.storeLarge(pair{key, value})
+		} else {
+			q.slots[i] = e.slot.tag() | q.store(key, value)
+		}
+	}
+	return q
+}

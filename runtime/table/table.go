@@ -1,0 +1,255 @@
+// Package table holds a function from byte strings to byte strings, in memory
+// that the garbage collector need not scan.
+//
+// A directory, indexed by the top bits of a key's digest, points to pages of a
+// few hundred entries (extendible hashing). Nothing ever moves more than one
+// page, a clone shares pages until one side writes to them, and a bucket is a
+// run of pages.
+package table
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+	"sync/atomic"
+	"unsafe"
+
+	"instep/runtime/digest"
+)
+
+// Table is empty as its zero value. A plain copy is a second name for the same
+// table; use Clone for a second table. One goroutine may use it at a time.
+type Table struct {
+	*state
+}
+
+type state struct {
+	pages []*page // a power of two; a page of lesser depth fills a run
+	depth uint
+	count int
+	size  int64
+	owner uint64 // pages that carry it may be edited in place
+	chunk []byte // where strings are copied out to
+}
+
+const chunkSize = 8 << 10
+
+var owners atomic.Uint64
+
+// Len is the number of keys.
+func (t Table) Len() int {
+	if t.state == nil {
+		return 0
+	}
+	return t.count
+}
+
+// Size is the number of bytes in all keys and values.
+func (t Table) Size() int64 {
+	if t.state == nil {
+		return 0
+	}
+	return t.size
+}
+
+// Has reports whether key is present.
+func (t Table) Has(key string) bool {
+	if t.state == nil {
+		return false
+	}
+	h := digest.String(key)
+	_, found := t.pages[t.place(h)].find(h, key)
+	return found
+}
+
+// Get returns the value of key. Later edits do not change the string.
+func (t Table) Get(key string) (string, bool) {
+	if t.state == nil {
+		return "", false
+	}
+	h := digest.String(key)
+	p := t.pages[t.place(h)]
+	i, found := p.find(h, key)
+	if !found {
+		return "", false
+	}
+	_, value := p.entry(p.slots[i])
+	if p.slots[i].large() {
+		return value, true
+	}
+	return t.keep(value), true
+}
+
+// Put sets the value of key. It keeps neither string.
+func (t *Table) Put(key, value string) {
+	if t.state == nil {
+		t.state = &state{owner: owners.Add(1)}
+		t.pages = []*page{newPage(t.owner, 0, 0, 0)}
+	}
+	h := digest.String(key)
+	p := t.own(h)
+	i, found := p.find(h, key)
+	if found {
+		_, old := p.entry(p.slots[i])
+		t.size += int64(len(value) - len(old))
+		p.replace(i, key, value)
+	} else {
+		t.count++
+		t.size += int64(len(key) + len(value))
+		p.insert(i, h, key, value)
+	}
+	t.tidy(p, h)
+}
+
+// Delete removes key if it is present.
+func (t *Table) Delete(key string) {
+	if !t.Has(key) {
+		return
+	}
+	h := digest.String(key)
+	p := t.own(h)
+	i, _ := p.find(h, key)
+	_, old := p.entry(p.slots[i])
+	t.count--
+	t.size -= int64(len(key) + len(old))
+	p.remove(i)
+	t.tidy(p, h)
+}
+
+// Merge puts every entry of other into t.
+func (t *Table) Merge(other *Table) {
+	if t.state == other.state {
+		return
+	}
+	for key, value := range other.Scan() {
+		t.Put(key, value)
+	}
+}
+
+// Clone returns a table with the same content, at the cost of a pointer for
+// each page. It may be handed to another goroutine.
+func (t Table) Clone() Table {
+	if t.state == nil {
+		return t
+	}
+	t.owner = owners.Add(1)
+	return Table{&state{pages: slices.Clone(t.pages), depth: t.depth, count: t.count, size: t.size, owner: owners.Add(1)}}
+}
+
+// All yields each key and value. The table must not be edited meanwhile.
+func (t Table) All() iter.Seq2[string, string] {
+	return func(yield func(string, string) bool) {
+		for key, value := range t.Scan() {
+			if !yield(t.keep(key), t.keep(value)) {
+				return
+			}
+		}
+	}
+}
+
+// Scan is All without the copies: its strings are valid only until the table is edited.
+func (t Table) Scan() iter.Seq2[string, string] {
+	return t.between(0, 1<<64-1)
+}
+
+// Bucket returns the entries that digest.Bucket puts in bucket i of n.
+func (t Table) Bucket(i, n int64) Table {
+	var part Table
+	if i < 0 || i >= n {
+		return part
+	}
+	low, _ := bits.Div64(uint64(i), 0, uint64(n))
+	high, _ := bits.Div64(uint64(i), 1<<64-1, uint64(n))
+	for key, value := range t.between(low, high) {
+		if digest.Bucket(digest.String(key), n) == i {
+			part.Put(key, value)
+		}
+	}
+	return part
+}
+
+// Digest is the digest of the table as a function.
+func (t Table) Digest() uint64 {
+	sum := digest.EmptyFunc
+	for key, value := range t.Scan() {
+		sum += digest.Entry(digest.String(key), digest.String(value))
+	}
+	return sum
+}
+
+// between yields the entries of each page that holds digests in low..high.
+func (t Table) between(low, high uint64) iter.Seq2[string, string] {
+	return func(yield func(string, string) bool) {
+		if t.state == nil {
+			return
+		}
+		var last *page
+		for _, p := range t.pages[t.place(low) : t.place(high)+1] {
+			if p == last {
+				continue
+			}
+			last = p
+			for _, s := range p.slots {
+				if s.used() && !yield(p.entry(s)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s *state) place(h uint64) int { return int(h >> (64 - s.depth)) }
+
+// keep copies text out of a page.
+func (s *state) keep(text string) string {
+	if len(text) > cap(s.chunk)-len(s.chunk) {
+		s.chunk = make([]byte, 0, max(chunkSize, len(text)))
+	}
+	at := len(s.chunk)
+	s.chunk = append(s.chunk, text...)
+	return view(s.chunk[at:])
+}
+
+// own returns the page for h, copied first if a clone may share it.
+func (s *state) own(h uint64) *page {
+	p := s.pages[s.place(h)]
+	if p.owner != s.owner {
+		p = p.clone(s.owner)
+		s.install(p, h)
+	}
+	return p
+}
+
+// install points p's whole run of the directory, which includes h, at p.
+func (s *state) install(p *page, h uint64) {
+	run := 1 << (s.depth - p.depth)
+	first := s.place(h) &^ (run - 1)
+	for i := range run {
+		s.pages[first+i] = p
+	}
+}
+
+// tidy rebuilds p, the page for h, once it is crowded or wasteful. A full page
+// splits, unless the directory would then outgrow the keys: digests that share
+// their top bits get one larger page instead.
+func (s *state) tidy(p *page, h uint64) {
+	if !p.untidy() {
+		return
+	}
+	if p.count < splitCount || p.depth == s.depth && 2*len(s.pages) > s.count {
+		s.install(p.rebuild(p.depth, 0, 0), h)
+		return
+	}
+	if p.depth == s.depth {
+		doubled := make([]*page, 2*len(s.pages))
+		for i := range doubled {
+			doubled[i] = s.pages[i/2]
+		}
+		s.pages, s.depth = doubled, s.depth+1
+	}
+	bit := uint64(1) << (63 - p.depth)
+	s.install(p.rebuild(p.depth+1, bit, 0), h&^bit)
+	s.install(p.rebuild(p.depth+1, bit, bit), h|bit)
+}
+
+func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }

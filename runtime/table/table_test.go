@@ -1,0 +1,143 @@
+package table
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"strings"
+	"testing"
+
+	"instep/runtime/digest"
+)
+
+// twin is a table and the map that it should equal.
+type twin struct {
+	table Table
+	want  map[string]string
+}
+
+func (w *twin) check(t *testing.T) {
+	t.Helper()
+	size, sum := int64(0), digest.EmptyFunc
+	for k, v := range w.want {
+		size += int64(len(k) + len(v))
+		sum += digest.Entry(digest.String(k), digest.String(v))
+		if got, ok := w.table.Get(k); !ok || got != v {
+			t.Fatalf("Get(%q) = %q, %v; want %q", k, got, ok, v)
+		}
+	}
+	if !maps.Equal(maps.Collect(w.table.All()), w.want) {
+		t.Fatal("All differs from the map")
+	}
+	if w.table.Len() != len(w.want) || w.table.Size() != size || w.table.Digest() != sum {
+		t.Fatalf("Len %d, Size %d, Digest %x; want %d, %d, %x", w.table.Len(), w.table.Size(), w.table.Digest(), len(w.want), size, sum)
+	}
+}
+
+func TestRandomEditsAndClonesMatchAMap(t *testing.T) {
+	for seed := range uint64(12) {
+		r := rand.New(rand.NewPCG(seed, 1))
+		twins := []*twin{{want: map[string]string{}}}
+		keys := 1 << (seed + 2)
+		held := map[string]string{} // strings from Get, by a private copy of each
+		for i := range 60_000 {
+			w := twins[r.IntN(len(twins))]
+			key := strings.Repeat("k", 1500*(r.IntN(50)/49)) + fmt.Sprint(r.IntN(keys))[r.IntN(2):]
+			switch p := r.IntN(10_000); {
+			case p < 6000:
+				value := strings.Repeat(string(rune('a'+i%26)), []int{0, 8, 8, 8, 100, 1020, 5000}[r.IntN(7)])
+				w.table.Put(key, value)
+				w.want[key] = value
+			case p < 8000:
+				w.table.Delete(key)
+				delete(w.want, key)
+			case p < 9998:
+				got, ok := w.table.Get(key)
+				if want, there := w.want[key]; got != want || ok != there || w.table.Has(key) != there {
+					t.Fatalf("seed %d: Get(%q) = %q, %v; want %q, %v", seed, key, got, ok, want, there)
+				}
+				held[strings.Clone(got)] = got
+			default:
+				twins = append(twins, &twin{w.table.Clone(), maps.Clone(w.want)})
+			}
+		}
+		for _, w := range twins {
+			w.check(t)
+		}
+		for want, got := range held {
+			if got != want {
+				t.Fatalf("seed %d: a string from Get changed", seed)
+			}
+		}
+	}
+}
+
+func TestBucketsPartitionTheTable(t *testing.T) {
+	whole := twin{want: map[string]string{}}
+	for i := range 20_000 {
+		key := fmt.Sprint(i)
+		whole.table.Put(key, key+"v")
+		whole.want[key] = key + "v"
+	}
+	for _, n := range []int64{1, 3, 64, 1000} {
+		merged, count := twin{want: whole.want}, 0
+		for i := range n {
+			part := whole.table.Bucket(i, n)
+			for key := range part.All() {
+				if got := digest.Bucket(digest.String(key), n); got != i {
+					t.Fatalf("key %q of bucket %d is in piece %d of %d", key, got, i, n)
+				}
+			}
+			count += part.Len()
+			merged.table.Merge(&part)
+		}
+		if count != len(whole.want) {
+			t.Fatalf("%d pieces hold %d keys; want %d", n, count, len(whole.want))
+		}
+		merged.check(t)
+	}
+}
+
+func fill(n int) (Table, []string) {
+	var table Table
+	keys := make([]string, n)
+	for i := range keys {
+		keys[i] = fmt.Sprintf("k%019d", i)
+		table.Put(keys[i], string(make([]byte, 100)))
+	}
+	rand.Shuffle(n, func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
+	return table, keys
+}
+
+func BenchmarkFill(b *testing.B) {
+	for _, n := range []int{300_000, 420_000, 550_000} {
+		b.Run(fmt.Sprint(n), func(b *testing.B) {
+			var before, after runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&before)
+			var table Table
+			for b.Loop() {
+				table, _ = fill(n)
+			}
+			runtime.GC()
+			runtime.ReadMemStats(&after)
+			b.ReportMetric(float64(int64(after.HeapAlloc-before.HeapAlloc)-table.Size())/float64(n), "overhead-B/key")
+		})
+	}
+}
+
+func BenchmarkGet(b *testing.B) {
+	table, keys := fill(420_000)
+	for i := 0; b.Loop(); i++ {
+		table.Get(keys[i%len(keys)])
+	}
+}
+
+func BenchmarkOverwrite(b *testing.B) {
+	table, keys := fill(420_000)
+	value := strings.Repeat("v", 100)
+	for i := 0; b.Loop(); i++ {
+		table.Put(keys[i%len(keys)], value)
+	}
+}
