@@ -1,0 +1,270 @@
+package node
+
+import (
+	"errors"
+	"time"
+
+	"instep/runtime/record"
+	"instep/runtime/wire"
+)
+
+// This file is a step's access to resources. Each res is an index into
+// Schema.Resources, and each node an index into Schema.Nodes. Reads record
+// themselves. The step folds its writes into the chain. A reader is valid until
+// the next read, and a nil one means that the step cannot go on.
+
+// clockTick is how often a step that is blocked on a clock or a detector is tried.
+const clockTick = 5 * time.Millisecond
+
+func (tx *Tx) touch(res int) *resource {
+	tx.touched |= 1 << (res & 63)
+	return &tx.node.resources[res]
+}
+
+// open records an encoded answer and starts to read it.
+func (tx *Tx) open(value string) *wire.Reader {
+	tx.checkInput()
+	tx.Rec = append(tx.Rec, value...)
+	tx.in = wire.NewReader(value)
+	return &tx.in
+}
+
+func (tx *Tx) checkInput() {
+	if tx.in.Bad() {
+		panic(errors.New("a resource gave a value that is not of its type"))
+	}
+}
+
+// Receive reads a message from a link. The oldest is tried first, and then the
+// first message of each other sender and lane.
+func (tx *Tx) Receive(res int) *wire.Reader {
+	if tx.replay != nil {
+		record.ReadSource(tx.replay)
+		return tx.replay
+	}
+	r := tx.touch(res)
+	if len(r.ready) == 0 {
+		return nil
+	}
+	s := r.ready[0]
+	if len(r.ready) > 1 {
+		s = r.ready[tx.choose(len(r.ready)).i]
+	}
+	m := s.messages.peek()
+	if m == nil {
+		return nil
+	}
+	next := s.next
+	if last := s.messages.last(); last != nil {
+		next = position{last.Nonce, last.Seq + 1}
+	}
+	s.messages.taken++
+	tx.takes = append(tx.takes, take{from: r, stream: s, taken: &s.messages.taken})
+	tx.Rec = record.AppendSource(tx.Rec, record.Source{
+		Sender: s.sender, Lane: s.lane, Jump: next != position{m.Nonce, m.Seq}, Nonce: m.Nonce, Seq: m.Seq,
+	})
+	return tx.open(m.Body)
+}
+
+// Pending reads the number of messages that wait on a link.
+func (tx *Tx) Pending(res int) int64 {
+	if tx.replay != nil {
+		return tx.replay.Int()
+	}
+	var n int64
+	for _, s := range tx.touch(res).ready {
+		n += int64(s.messages.len() - s.messages.taken)
+	}
+	return tx.answerInt(n)
+}
+
+// Request reads a port's next request.
+func (tx *Tx) Request(res int) (conn, seq int64, body *wire.Reader) {
+	base := int64(tx.node.nonce)
+	if r := tx.replay; r != nil {
+		return base + int64(r.Uint()), int64(r.Uint()), r
+	}
+	r := tx.touch(res)
+	q := r.requests.peek()
+	if q == nil {
+		return 0, 0, nil
+	}
+	r.requests.taken++
+	tx.takes = append(tx.takes, take{from: r, taken: &r.requests.taken})
+	tx.Rec = wire.AppendUint(wire.AppendUint(tx.Rec, uint64(q.Conn)), uint64(q.Seq))
+	return base + q.Conn, q.Seq, tx.open(q.Body)
+}
+
+// Closed reads a connection that has closed, and whose requests have all been read.
+func (tx *Tx) Closed(res int) (conn int64, ok bool) {
+	base := int64(tx.node.nonce)
+	if tx.replay != nil {
+		return base + int64(tx.replay.Uint()), true
+	}
+	r := tx.touch(res)
+	c := r.closings.peek()
+	if c == nil || c.after > r.served {
+		return 0, false
+	}
+	r.closings.taken++
+	tx.takes = append(tx.takes, take{from: r, taken: &r.closings.taken})
+	tx.Rec = wire.AppendUint(tx.Rec, uint64(c.conn))
+	return base + c.conn, true
+}
+
+// Timer reads whether a timer has expired since it was last rearmed.
+func (tx *Tx) Timer(res int) bool {
+	if tx.replay != nil {
+		return tx.replay.Bool()
+	}
+	r := tx.touch(res)
+	return tx.answerBool(r.expired && !tx.rearmed(res))
+}
+
+func (tx *Tx) rearmed(res int) bool {
+	for _, e := range tx.effects {
+		if e.res == res {
+			return true
+		}
+	}
+	return false
+}
+
+// Suspects reads whether a failure detector suspects a node.
+func (tx *Tx) Suspects(res, node int) bool {
+	if tx.replay != nil {
+		return tx.replay.Bool()
+	}
+	n := tx.node
+	n.pollSoon(tx.touch(res))
+	return tx.answerBool(n.env.Silence(node) > n.design.Settings[res].period())
+}
+
+// Clock reads milliseconds since the node's boot.
+func (tx *Tx) Clock(res int) int64 {
+	if tx.replay != nil {
+		return tx.replay.Int()
+	}
+	n := tx.node
+	n.pollSoon(tx.touch(res))
+	return tx.answerInt((n.now - n.booted).Milliseconds())
+}
+
+// Nonce reads a positive integer that no node has seen before.
+func (tx *Tx) Nonce() int64 {
+	if tx.replay != nil {
+		return tx.replay.Int()
+	}
+	return tx.answerInt(int64(NewNonce(tx.node.env.Random())))
+}
+
+// Boot reads the boot state, as an index into Schema.Symbols, which must have all four.
+func (tx *Tx) Boot() uint64 {
+	if tx.replay != nil {
+		return tx.replay.Uint()
+	}
+	tx.Rec = wire.AppendUint(tx.Rec, tx.node.bootSymbol)
+	return tx.node.bootSymbol
+}
+
+// Read reads a Supplied resource.
+func (tx *Tx) Read(res int) *wire.Reader {
+	if tx.replay != nil {
+		return tx.replay
+	}
+	r := tx.touch(res)
+	value, ok := r.supplied.Peek(r.peeked)
+	if !ok {
+		return nil
+	}
+	r.peeked++
+	tx.takes = append(tx.takes, take{from: r, taken: &r.peeked})
+	return tx.open(value)
+}
+
+func (tx *Tx) answerBool(v bool) bool {
+	tx.Rec = wire.AppendBool(tx.Rec, v)
+	return v
+}
+
+func (tx *Tx) answerInt(v int64) int64 {
+	tx.Rec = wire.AppendInt(tx.Rec, v)
+	return v
+}
+
+// Body is the buffer to which a step appends an encoded output.
+func (tx *Tx) Body() []byte { return tx.bodies }
+
+// Compose takes back the buffer from Body. What was appended is the body of each
+// Send, Reply or Write until the next Compose.
+func (tx *Tx) Compose(b []byte) {
+	tx.body, tx.bodies = span{len(tx.bodies), len(b)}, b
+}
+
+// Send sends the body on a link. Call it once for each destination.
+func (tx *Tx) Send(res int, lane record.Lane, to int) {
+	tx.outs = append(tx.outs, Output{Resource: res, Lane: lane, To: to, body: tx.body})
+}
+
+// Room reports whether a reliable link takes another message. If not, the step cannot go on.
+func (tx *Tx) Room(res, to int) bool {
+	if tx.replay != nil {
+		return true
+	}
+	unread := tx.touch(res).unread[to]
+	for i := tx.node.begin.outs; i < len(tx.outs); i++ {
+		if o := &tx.outs[i]; o.Resource == res && o.To == to {
+			unread++
+		}
+	}
+	return unread < tx.node.design.Settings[res].capacity()
+}
+
+// Reply answers a port's request with the body.
+func (tx *Tx) Reply(res int, lane record.Lane, conn, seq int64) {
+	tx.outs = append(tx.outs, Output{Resource: res, Lane: lane, Conn: conn - int64(tx.node.nonce), Seq: seq, body: tx.body})
+}
+
+// Write writes the body to a Supplied resource.
+func (tx *Tx) Write(res int) {
+	tx.outs = append(tx.outs, Output{Resource: res, Lane: Held, body: tx.body})
+}
+
+// Rearm writes to a timer.
+func (tx *Tx) Rearm(res int) { tx.effects = append(tx.effects, effect{kind: rearm, res: res}) }
+
+// Arm writes to Boot. It counts as a durable write.
+func (tx *Tx) Arm(armed bool) {
+	tx.effects = append(tx.effects, effect{kind: arm, res: -1, armed: armed})
+	tx.dirty = true
+}
+
+// Print shows a line if the step commits.
+func (tx *Tx) Print(text string) {
+	tx.effects = append(tx.effects, effect{kind: show, res: -1, text: text})
+}
+
+// effect is a write that is applied when its step commits.
+type effect struct {
+	kind  effectKind
+	res   int
+	armed bool
+	text  string
+}
+
+type effectKind uint8
+
+const (
+	rearm effectKind = iota
+	arm
+	show
+)
+
+// take is a read that is consumed when its step commits.
+type take struct {
+	from   *resource
+	stream *stream // nil unless from is a link
+	taken  *int    // the count that the read raised
+}
+
+func (t take) undo() { *t.taken-- }

@@ -1,0 +1,147 @@
+// Package node runs the steps of one node. It is all that generated code knows
+// of the runtime: a generated package implements Machine, exports a Design, and
+// reaches resources through a Tx. A Node does no I/O and reads no clock.
+//
+// A step is tried until one way through it commits. Each Either, Pick and
+// Receive is a choice point. When a step returns false, the Tx forgets what the
+// step read, sent and recorded, moves the last choice point to its next
+// alternative, and runs the step again. The step undoes its own writes. When no
+// alternative is left, the process sleeps until a resource that it touched, or
+// a variable in Role.Reads, changes.
+package node
+
+import (
+	"io"
+	"time"
+
+	"instep/runtime/port"
+	"instep/runtime/record"
+	"instep/runtime/schema"
+	"instep/runtime/wire"
+)
+
+// Design is a compiled design.
+type Design struct {
+	Schema *schema.Schema
+	// Settings goes with Schema.Resources, and Roles with Schema.Roles.
+	Settings []Settings
+	Roles    []Role
+	// New makes node i of Schema.Nodes, in its initial state.
+	New func(i int) Machine
+	// Coarse makes each step that writes a durable variable wait for its own flush.
+	Coarse bool
+}
+
+// Settings is the production settings of one resource.
+type Settings struct {
+	// Period is a timer's time from rearming to expiry, and Jitter a random extra
+	// of up to that much. For a detector, Period is the silence that makes a suspect.
+	Period, Jitter time.Duration
+	// Protocol is what a port speaks.
+	Protocol string
+	// Capacity is how many unread messages a reliable link holds from one node to another. 0 means 1024.
+	Capacity int
+}
+
+// The kinds of schema.Resource that the runtime implements. Any other is Supplied.
+const (
+	KindLink     = "link"
+	KindReliable = "reliable-link"
+	KindPort     = "port"
+	KindTimer    = "timer"
+	KindDetector = "detector"
+	KindClock    = "clock"
+	KindNonce    = "nonce"
+	KindBoot     = "boot"
+)
+
+// Role is what the scheduler knows of one kind of node.
+type Role struct {
+	// Processes is their number. Each runs until it blocks, in order.
+	Processes int
+	// Reads has, for each of the role's steps, the variables that it may read.
+	Reads []Vars
+}
+
+// Vars is a set of a role's variables. The generator assigns the bits other
+// than Flushed, and several variables may share one.
+type Vars uint64
+
+// Flushed stands for every Flushed(x).
+const Flushed Vars = 1 << 63
+
+// Done is the Label of a process that has ended.
+const Done = -1
+
+// The lanes of an output.
+const (
+	Held  = record.Held
+	Early = record.Early
+)
+
+// Machine is the state and steps of one node. A failed assertion or a value
+// outside a domain is a panic with an error, which stops the node.
+type Machine interface {
+	// Label is the index of the step at which a process stands, or Done.
+	Label(process int) int
+	// Step tries a step. If it returns false, no variable has changed.
+	Step(tx *Tx, step int) bool
+	// Restart resets labels and volatile variables, and makes each Flushed(x) equal to x.
+	Restart()
+	// FlushBegun copies each x that has a Flushed(x), and FlushDone publishes the copies.
+	FlushBegun()
+	FlushDone()
+	// Durable is the sum of digest.Entry(digest.String(name), value) over the durable and lazy variables.
+	Durable() uint64
+	// Snapshot cheaply copies the whole state. Another goroutine calls the result,
+	// which encodes the role's Vars in order.
+	Snapshot() func(*Encoder)
+	// Load reads what a Snapshot encoded. A string that it keeps should be a copy.
+	Load(r *wire.Reader)
+	// Status gives the @status variables that the tools give a meaning.
+	Status() port.Status
+	// Report gives all @status variables, as values that encoding/json takes.
+	Report() map[string]any
+}
+
+// Supplied is a resource of one node that an embedding program implements.
+// Values are encoded as the schema says. The loop's thread makes the calls.
+type Supplied interface {
+	// Peek gives the answer to a read, after skip reads that are not consumed yet.
+	// If there is none, the step sleeps until the program notifies the host.
+	Peek(skip int) (value string, ok bool)
+	// Consume says that a step that made one read has committed.
+	// It reports whether that changed the resource.
+	Consume() bool
+	// Write is a held output. The value is valid only during the call.
+	Write(value []byte)
+}
+
+// Encoder streams a checkpoint. Append to Buf, and call Spill between the elements of anything large.
+type Encoder struct {
+	Buf []byte
+	w   io.Writer
+	err error
+}
+
+// Encode writes a snapshot to w.
+func Encode(w io.Writer, snapshot func(*Encoder)) error {
+	e := &Encoder{w: w}
+	snapshot(e)
+	e.write()
+	return e.err
+}
+
+// Spill writes Buf out if it is large.
+func (e *Encoder) Spill() {
+	if len(e.Buf) >= 256<<10 {
+		e.write()
+	}
+}
+
+func (e *Encoder) write() {
+	if e.err == nil {
+		_, e.err = e.w.Write(e.Buf)
+	}
+	e.Buf = e.Buf[:0]
+}

@@ -1,0 +1,111 @@
+package node
+
+import "instep/runtime/record"
+
+// maxHeld is the size of the held outputs, in bytes, at which a node stops taking steps.
+const maxHeld = 32 << 20
+
+// heldOverhead is about the size of an Output.
+const heldOverhead = 64
+
+// Output is a message, a reply or a write to a Supplied resource.
+type Output struct {
+	Resource int
+	Lane     record.Lane
+	To       int   // a message's destination
+	Conn     int64 // a reply's connection, as the front end numbers it
+	Seq      int64 // a reply's request, or a message's place in its stream
+
+	body  span
+	flush uint64 // how many flushes must be done before it leaves
+}
+
+// Sink takes a node's outputs. Neither argument is valid after the call.
+type Sink interface {
+	Output(o *Output, body []byte)
+}
+
+// Dirty reports whether the node has durable writes that no flush has begun to cover.
+func (n *Node) Dirty() bool { return n.dirty }
+
+// Armed reports whether the node's last write to Boot, or else its boot, armed the witness.
+func (n *Node) Armed() bool { return n.armed }
+
+// FlushBegun says that a flush will cover the node's steps so far.
+func (n *Node) FlushBegun() {
+	n.note(record.Event{Tag: record.TagFlushBegun})
+	n.machine.FlushBegun()
+	n.dirty = false
+	n.begun++
+}
+
+// FlushDone says that the flush is on disk, and that the witness knows.
+func (n *Node) FlushDone() {
+	n.note(record.Event{Tag: record.TagFlushDone})
+	n.machine.FlushDone()
+	n.done++
+	n.wake(Flushed, 0)
+}
+
+// Release records that the held outputs which need no further flush are leaving.
+func (n *Node) Release() {
+	tx := &n.tx
+	for i := n.sorted; i < len(tx.outs); i++ {
+		if o := tx.outs[i]; o.Lane == Held {
+			from := len(n.heldBodies)
+			n.heldBodies = append(n.heldBodies, tx.bodies[o.body.from:o.body.to]...)
+			o.body = span{from, len(n.heldBodies)}
+			n.held = append(n.held, o)
+		}
+	}
+	n.sorted = len(tx.outs)
+	k := n.released
+	for k < len(n.held) && n.held[k].flush <= n.done {
+		k++
+	}
+	if k > n.released {
+		n.note(record.Event{Tag: record.TagRelease, Value: uint64(k - n.released)})
+		n.released = k
+	}
+}
+
+// Emit passes on the early outputs and those that Release let go. It follows a
+// Release, and the recording must reach the kernel before they leave the process.
+func (n *Node) Emit(sink Sink) {
+	if k := n.released; k > 0 {
+		for i := range k {
+			o := &n.held[i]
+			sink.Output(o, n.heldBodies[o.body.from:o.body.to])
+		}
+		cut := n.held[k-1].body.to
+		n.heldBodies = n.heldBodies[:copy(n.heldBodies, n.heldBodies[cut:])]
+		n.held, n.released = n.held[:copy(n.held, n.held[k:])], 0
+		for i := range n.held {
+			n.held[i].body.from -= cut
+			n.held[i].body.to -= cut
+		}
+		if len(n.held) == 0 {
+			n.heldBodies = reuse(n.heldBodies)
+		}
+	}
+	tx := &n.tx
+	for i := range tx.outs {
+		if o := &tx.outs[i]; o.Lane == Early {
+			sink.Output(o, tx.bodies[o.body.from:o.body.to])
+		}
+	}
+	tx.outs, tx.bodies, n.sorted = tx.outs[:0], reuse(tx.bodies), 0
+}
+
+// Held is the number of outputs that wait for a flush.
+func (n *Node) Held() int { return len(n.held) }
+
+func (n *Node) stalled() bool { return len(n.heldBodies)+heldOverhead*len(n.held) >= maxHeld }
+
+// reuse empties a buffer, and lets go of one that a burst made large.
+func reuse(b []byte) []byte {
+	if cap(b) > 1<<20 && len(b) < cap(b)/16 {
+		return nil
+	}
+	return b[:0]
+}

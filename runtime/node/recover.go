@@ -1,0 +1,92 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+
+	"instep/runtime/record"
+	"instep/runtime/wire"
+)
+
+// Checkpoint records a checkpoint event, which must end its chunk. It returns
+// what a reader needs to go on from there, and the encoder of the state.
+func (n *Node) Checkpoint() (record.Progress, func(*Encoder)) {
+	n.Release()
+	n.note(record.Event{Tag: record.TagCheckpoint, Value: n.tx.chain})
+	p := record.Progress{
+		Nonce: n.nonce, Chain: n.tx.chain, Events: n.events, Dirty: n.dirty, Flushing: n.begun > n.done,
+		Sent: make([][]uint64, len(n.resources)),
+	}
+	for _, o := range n.held[n.released:] {
+		if p.Held++; o.flush <= n.begun {
+			p.Covered++
+		}
+	}
+	for i := range n.resources {
+		r := &n.resources[i]
+		p.Sent[i] = append(p.Sent[i], r.sent...)
+		for j := range r.streams {
+			r.streams[j].next = position{}
+		}
+	}
+	return p, n.machine.Snapshot()
+}
+
+// Restore loads a checkpoint into a new node.
+func (n *Node) Restore(p record.Progress, state string) error {
+	r := wire.NewReader(state)
+	n.machine.Load(&r)
+	if r.Bad() || r.Rest() != "" {
+		return errors.New("the state does not fit the design")
+	}
+	n.nonce, n.tx.chain, n.events = p.Nonce, p.Chain, p.Events
+	return nil
+}
+
+// Replay runs recorded events again, before Boot. It checks their digests and drops their outputs.
+func (n *Node) Replay(events string) (err error) {
+	r := wire.NewReader(events)
+	tx := &n.tx
+	tx.replay = &r
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = n.failure(cause)
+		}
+		if tx.replay = nil; err != nil {
+			err = fmt.Errorf("event %d: %w", n.events, err)
+		}
+	}()
+	for r.Offset() < len(events) {
+		if !n.replayEvent(record.ReadEvent(&r)) || r.Bad() {
+			return errors.New("this program does not do what was recorded")
+		}
+		n.events++
+	}
+	return nil
+}
+
+func (n *Node) replayEvent(e record.Event) bool {
+	tx := &n.tx
+	switch e.Tag {
+	case record.TagBoot:
+		n.machine.Restart()
+		n.nonce, tx.chain = e.Nonce, e.Nonce
+		return n.machine.Durable() == e.Value
+	case record.TagFlushBegun:
+		n.machine.FlushBegun()
+	case record.TagFlushDone:
+		n.machine.FlushDone()
+	case record.TagRelease:
+	case record.TagCheckpoint, record.TagChain, record.TagStop:
+		return tx.chain == e.Value
+	default:
+		if e.Tag < record.TagStep || e.Step() >= len(n.names) {
+			return false
+		}
+		n.running = e.Step()
+		ok := n.machine.Step(tx, e.Step())
+		tx.Rec, tx.outs, tx.bodies, tx.effects = tx.Rec[:0], tx.outs[:0], tx.bodies[:0], tx.effects[:0]
+		return ok && record.ReadCheck(tx.replay) == uint16(tx.chain)
+	}
+	return true
+}

@@ -1,0 +1,234 @@
+package node
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"instep/runtime/port"
+	"instep/runtime/record"
+)
+
+// Never is the deadline of a node that has none.
+const Never = time.Duration(math.MaxInt64)
+
+// A stream that holds this much drops what arrives. One message of any size fits.
+const (
+	maxStreamBytes    = 32 << 20
+	maxStreamMessages = 1 << 16
+	// Closings beyond this are dropped, since a design need not read them.
+	maxClosings = 1 << 16
+)
+
+func (s Settings) period() time.Duration { return cmp.Or(s.Period, time.Second) }
+func (s Settings) capacity() int         { return cmp.Or(s.Capacity, 1024) }
+
+// NewNonce makes a nonce from random bits. It is positive, and leaves room to add connection numbers.
+func NewNonce(random uint64) uint64 { return random>>2 | 1 }
+
+// resource is one node's end of a resource. Its kind decides which fields are used.
+type resource struct {
+	index            int
+	isLink, reliable bool
+	deadline         time.Duration
+	expired          bool
+
+	streams []stream  // by sender and lane
+	ready   []*stream // those with messages, oldest first
+	sent    []uint64  // by destination and lane
+	unread  []int     // by destination, on a reliable link
+
+	requests queue[port.Request]
+	served   uint64 // requests consumed
+	closings queue[closing]
+
+	supplied Supplied
+	peeked   int
+}
+
+type closing struct {
+	conn  int64
+	after uint64 // requests that come before it
+}
+
+// Message is a message that has arrived.
+type Message struct {
+	Nonce, Seq uint64 // its place in its stream
+	Body       string
+	arrival    uint64
+}
+
+type position struct{ nonce, seq uint64 }
+
+type stream struct {
+	sender   int
+	lane     record.Lane
+	messages queue[Message]
+	bytes    int
+	next     position // what a reader of the recording expects
+}
+
+// queue is a FIFO whose first taken items have been read by the running step.
+type queue[T any] struct {
+	items       []T
+	head, taken int
+}
+
+func (q *queue[T]) len() int { return len(q.items) - q.head }
+
+func (q *queue[T]) peek() *T {
+	if i := q.head + q.taken; i < len(q.items) {
+		return &q.items[i]
+	}
+	return nil
+}
+
+// last is the item that the running step read last, if any.
+func (q *queue[T]) last() *T {
+	if q.taken == 0 {
+		return nil
+	}
+	return &q.items[q.head+q.taken-1]
+}
+
+func (q *queue[T]) push(items ...T) {
+	if q.head > 0 && q.head >= q.len() {
+		n := copy(q.items, q.items[q.head:])
+		clear(q.items[n:])
+		q.items, q.head = q.items[:n], 0
+	}
+	q.items = append(q.items, items...)
+}
+
+// pop consumes the first item, which has been taken.
+func (q *queue[T]) pop() T {
+	var zero T
+	item := q.items[q.head]
+	q.items[q.head] = zero
+	q.taken--
+	if q.head++; q.head == len(q.items) {
+		q.items, q.head = q.items[:0], 0
+	}
+	return item
+}
+
+// Deliver queues a message from a node of the group. It reports false if the
+// stream is full and the message was dropped.
+func (n *Node) Deliver(res, sender int, lane record.Lane, m Message) bool {
+	r := &n.resources[res]
+	s := &r.streams[sender*2+int(lane)]
+	if !r.reliable && (s.bytes >= maxStreamBytes || s.messages.len() >= maxStreamMessages) {
+		return false
+	}
+	if s.messages.len() == 0 {
+		r.ready = append(r.ready, s)
+	}
+	n.arrivals++
+	m.arrival = n.arrivals
+	s.messages.push(m)
+	s.bytes += len(m.Body)
+	n.Notify(res)
+	return true
+}
+
+// Submit queues what a port's front end has gathered.
+func (n *Node) Submit(res int, requests []port.Request, closed []int64) {
+	r := &n.resources[res]
+	r.requests.push(requests...)
+	for _, conn := range closed {
+		if r.closings.len() < maxClosings {
+			r.closings.push(closing{conn, r.served + uint64(r.requests.len())})
+		}
+	}
+	n.Notify(res)
+}
+
+// Acknowledged says that a node has read k more messages of a reliable link.
+func (n *Node) Acknowledged(res, to, k int) {
+	n.resources[res].unread[to] -= k
+	n.Notify(res)
+}
+
+// Supply sets the implementation of a resource that is not a standard one.
+func (n *Node) Supply(res int, s Supplied) { n.resources[res].supplied = s }
+
+// Notify wakes the steps that wait for a resource.
+func (n *Node) Notify(res int) { n.wake(0, 1<<(res&63)) }
+
+// consume makes a committed read final, and reports whether it changed the resource.
+func (n *Node) consume(t take) bool {
+	r := t.from
+	switch {
+	case t.stream != nil:
+		m := r.consumeMessage(t.stream)
+		if r.reliable {
+			n.env.Consumed(r.index, t.stream.sender, t.stream.lane, m)
+		}
+	case t.taken == &r.requests.taken:
+		r.requests.pop()
+		r.served++
+	case t.taken == &r.closings.taken:
+		r.closings.pop()
+	default:
+		r.peeked--
+		return r.supplied.Consume()
+	}
+	return true
+}
+
+func (r *resource) consumeMessage(s *stream) Message {
+	m := s.messages.pop()
+	s.bytes -= len(m.Body)
+	s.next = position{m.Nonce, m.Seq + 1}
+
+	// Move the stream back to where its next message belongs, or off the end.
+	arrival := uint64(math.MaxUint64)
+	if s.messages.len() > 0 {
+		arrival = s.messages.items[s.messages.head].arrival
+	}
+	i := 0
+	for r.ready[i] != s {
+		i++
+	}
+	for ; i+1 < len(r.ready); i++ {
+		other := &r.ready[i+1].messages
+		if other.items[other.head].arrival > arrival {
+			break
+		}
+		r.ready[i], r.ready[i+1] = r.ready[i+1], s
+	}
+	if s.messages.len() == 0 {
+		r.ready = r.ready[:i]
+	}
+	return m
+}
+
+func (n *Node) rearm(r *resource) {
+	s := &n.design.Settings[r.index]
+	r.expired, r.deadline = false, n.now+s.period()
+	if s.Jitter > 0 {
+		r.deadline += time.Duration(n.env.Random() % uint64(s.Jitter))
+	}
+	n.deadline = min(n.deadline, r.deadline)
+}
+
+// pollSoon wakes the readers of a resource whose answer changes with time alone.
+func (n *Node) pollSoon(r *resource) {
+	r.deadline = min(r.deadline, n.now+clockTick)
+	n.deadline = min(n.deadline, r.deadline)
+}
+
+// Deadline is a time before which no timer expires.
+func (n *Node) Deadline() time.Duration { return n.deadline }
+
+func (n *Node) expire() {
+	n.deadline = Never
+	for i := range n.resources {
+		r := &n.resources[i]
+		if r.deadline <= n.now {
+			r.expired, r.deadline = true, Never
+			n.Notify(i)
+		}
+		n.deadline = min(n.deadline, r.deadline)
+	}
+}

@@ -1,0 +1,150 @@
+package node
+
+import (
+	"instep/runtime/digest"
+	"instep/runtime/wire"
+)
+
+// Tx is one attempt at a step. During recovery it gives the recorded choices
+// and answers instead, and drops outputs.
+type Tx struct {
+	// Rec is the node's recording. A step appends to it the value that it picked.
+	Rec []byte
+
+	chain   uint64
+	changed Vars
+	dirty   bool
+	touched uint64 // resources, by bit
+	takes   []take
+	effects []effect
+	outs    []Output
+	bodies  []byte
+	body    span // the body that Compose last saw
+
+	points []point // the first depth of them have been passed in this attempt
+	depth  int
+	turn   uint // where a Pick starts
+	shift  uint // where an Either starts; 0 unless the node never runs out of work
+
+	in     wire.Reader
+	replay *wire.Reader
+	node   *Node
+}
+
+type span struct{ from, to int }
+
+// point is a choice point, which is at alternative i of n.
+type point struct {
+	i, n int
+	mark mark // Either only
+}
+
+// mark is a place in an attempt to go back to.
+type mark struct {
+	rec, takes, effects, outs, bodies int
+	chain                             uint64
+	changed                           Vars
+	dirty                             bool
+}
+
+// Mix folds x into the node's digest chain.
+func (tx *Tx) Mix(x uint64) { tx.chain = digest.Mix(tx.chain, x) }
+
+// Changed says that the step changed these variables, and wakes their readers.
+// A step that changes no variable, label or resource is not recorded, so call it
+// for every write, except perhaps one that stores the value already there.
+func (tx *Tx) Changed(v Vars) { tx.changed |= v }
+
+// Dirty says that the step wrote a durable variable.
+func (tx *Tx) Dirty() { tx.dirty = true }
+
+// Replay is nil, except during recovery. Then a step reads from it the value
+// that it picked, in place of calling Pick and appending to Rec.
+func (tx *Tx) Replay() *wire.Reader { return tx.replay }
+
+// Pick chooses one of n elements, counted from 0. It gives -1 if n is 0.
+func (tx *Tx) Pick(n int) int {
+	if n == 0 {
+		return -1
+	}
+	return int((uint(tx.choose(n).i) + tx.turn) % uint(n))
+}
+
+// Either chooses and records one of n branches. The result at is for Retry.
+func (tx *Tx) Either(n int) (branch, at int) {
+	if tx.replay != nil {
+		return int(min(tx.replay.Uint(), uint64(n))), 0
+	}
+	p := tx.choose(n)
+	tx.setMark(&p.mark)
+	return tx.branch(p), tx.depth - 1
+}
+
+// Retry is a faster way to fail inside a branch than returning false. The step
+// must have undone its writes since Either. Retry gives the branch to run next,
+// which may be the same one with other choices inside it, or n if none is left;
+// then the step returns false. During recovery it gives a number above any branch.
+func (tx *Tx) Retry(at int) (branch int) {
+	if tx.replay != nil {
+		return 1 << 30
+	}
+	p := &tx.points[at]
+	if !tx.advance(at) {
+		tx.depth = at
+		return p.n
+	}
+	tx.depth = at + 1
+	tx.rewind(&p.mark)
+	return tx.branch(p)
+}
+
+func (tx *Tx) branch(p *point) int {
+	b := p.i
+	if tx.shift != 0 {
+		b = int((uint(b) + tx.shift) % uint(p.n))
+	}
+	tx.Rec = wire.AppendUint(tx.Rec, uint64(b))
+	return b
+}
+
+// choose passes a choice point with n > 0 alternatives.
+func (tx *Tx) choose(n int) *point {
+	d := tx.depth
+	tx.depth++
+	if d == len(tx.points) {
+		if d == cap(tx.points) {
+			tx.points = append(tx.points, point{})
+		}
+		tx.points = tx.points[:d+1]
+		tx.points[d].i, tx.points[d].n = 0, n
+	}
+	return &tx.points[d]
+}
+
+// advance moves to the next alternative of the last choice point that has one,
+// ignoring the first floor points.
+func (tx *Tx) advance(floor int) bool {
+	for d := len(tx.points) - 1; d >= floor; d-- {
+		if p := &tx.points[d]; p.i+1 < p.n {
+			p.i++
+			tx.points = tx.points[:d+1]
+			return true
+		}
+	}
+	tx.points = tx.points[:floor]
+	return false
+}
+
+func (tx *Tx) setMark(m *mark) {
+	m.rec, m.takes, m.effects, m.outs, m.bodies = len(tx.Rec), len(tx.takes), len(tx.effects), len(tx.outs), len(tx.bodies)
+	m.chain, m.changed, m.dirty = tx.chain, tx.changed, tx.dirty
+}
+
+func (tx *Tx) rewind(m *mark) {
+	for _, t := range tx.takes[m.takes:] {
+		t.undo()
+	}
+	tx.Rec, tx.takes, tx.effects = tx.Rec[:m.rec], tx.takes[:m.takes], tx.effects[:m.effects]
+	tx.outs, tx.bodies = tx.outs[:m.outs], tx.bodies[:m.bodies]
+	tx.chain, tx.changed, tx.dirty = m.chain, m.changed, m.dirty
+}

@@ -1,0 +1,169 @@
+package record
+
+import (
+	"encoding/binary"
+
+	"instep/runtime/wire"
+)
+
+// Tag begins an event, as a Uint. Tags from TagStep up are steps.
+type Tag uint64
+
+// The tags, and what follows each. A Word is eight bytes, low byte first.
+const (
+	// TagBoot: Word nonce, a BootState byte, Word digest of the durable state.
+	// The digest is the sum of digest.Entry(digest.String(name), value) over the
+	// durable and lazy variables. The node has lost its volatile state and its
+	// held outputs, its chain is the nonce, and its streams count from 0.
+	TagBoot Tag = iota
+	// TagFlushBegun: nothing. The flush covers the node's steps so far. A node
+	// has one flush at a time, and has one only after a durable write or a write to Boot.
+	TagFlushBegun
+	// TagFlushDone: nothing.
+	TagFlushDone
+	// TagRelease: Uint k. The oldest k held outputs leave. A message counts once
+	// for each destination, and a reply or a write to a supplied resource counts once.
+	TagRelease
+	// TagCheckpoint: Word chain. A checkpoint file may hold the state at this point.
+	// It is the last event of its chunk. The next read from each stream gives its position.
+	TagCheckpoint
+	// TagChain: Word chain.
+	TagChain
+	// TagStop: Word chain. The node was stopped on purpose.
+	TagStop
+	_
+	// TagStep + i is step i of the node's role. Then comes what each site recorded,
+	// in the order in which they ran, and then the low 16 bits of the chain, low byte first.
+	//
+	//	either                Uint branch
+	//	with                  the value
+	//	read of a link        a Source, then the message
+	//	read of a port        Uint conn less the boot's nonce, Uint seq, then the body
+	//	read of PortClosed    Uint conn less the boot's nonce
+	//	any other read        the value
+	//	write                 nothing
+	TagStep
+)
+
+// BootState is what a node is told about its disk.
+type BootState uint8
+
+// The boot states.
+const (
+	Founded BootState = iota // the cluster is being created
+	Intact                   // the witness was armed, and the disk holds the last flush
+	Unknown                  // the disk may be old
+	Blank                    // the disk was empty
+)
+
+// String is the state's name in a design.
+func (s BootState) String() string {
+	if s > Blank {
+		return "invalid"
+	}
+	return [...]string{"founded", "intact", "unknown", "blank"}[s]
+}
+
+// Lane says whether an output waits for a flush.
+type Lane uint8
+
+// The lanes.
+const (
+	Held Lane = iota
+	Early
+)
+
+// Source says where a message came from. A stream is one link, sender, receiver
+// and lane. Its messages are numbered from 0 in each boot of the sender, in the
+// order of the steps that wrote them.
+type Source struct {
+	Sender int // index in the group
+	Lane   Lane
+	// Jump says that Nonce and Seq are given. If not, the message is the one
+	// after the last that the node read from this stream.
+	Jump  bool
+	Nonce uint64 // of the sender's boot
+	Seq   uint64
+}
+
+// AppendSource appends Uint(sender<<2 | lane<<1 | jump) and, for a jump, Word nonce and Uint seq.
+func AppendSource(b []byte, s Source) []byte {
+	head := uint64(s.Sender)<<2 | uint64(s.Lane)<<1
+	if !s.Jump {
+		return wire.AppendUint(b, head)
+	}
+	return wire.AppendUint(AppendWord(wire.AppendUint(b, head|1), s.Nonce), s.Seq)
+}
+
+// ReadSource reads what AppendSource wrote. The caller checks Sender's range.
+func ReadSource(r *wire.Reader) Source {
+	head := r.Uint()
+	s := Source{Sender: int(head >> 2), Lane: Lane(head >> 1 & 1), Jump: head&1 != 0}
+	if s.Jump {
+		s.Nonce, s.Seq = ReadWord(r), r.Uint()
+	}
+	return s
+}
+
+// AppendWord appends eight bytes.
+func AppendWord(b []byte, w uint64) []byte { return binary.LittleEndian.AppendUint64(b, w) }
+
+// ReadWord reads what AppendWord wrote.
+func ReadWord(r *wire.Reader) uint64 {
+	s := r.Take(8)
+	if len(s) < 8 {
+		return 0
+	}
+	return binary.LittleEndian.Uint64([]byte(s))
+}
+
+// ReadCheck reads the 16 bits that end a step.
+func ReadCheck(r *wire.Reader) uint16 { return uint16(r.Byte()) | uint16(r.Byte())<<8 }
+
+// Event is the start of a step, or the whole of any other event.
+type Event struct {
+	Tag   Tag
+	Nonce uint64    // TagBoot
+	State BootState // TagBoot
+	// Value is a boot's digest, a release's count, or the chain.
+	Value uint64
+}
+
+// Step is the index of a step event's step.
+func (e Event) Step() int { return int(e.Tag - TagStep) }
+
+// AppendEvent appends e.
+func AppendEvent(b []byte, e Event) []byte {
+	b = wire.AppendUint(b, uint64(e.Tag))
+	switch e.Tag {
+	case TagBoot:
+		return AppendWord(append(AppendWord(b, e.Nonce), byte(e.State)), e.Value)
+	case TagRelease:
+		return wire.AppendUint(b, e.Value)
+	case TagCheckpoint, TagChain, TagStop:
+		return AppendWord(b, e.Value)
+	}
+	return b
+}
+
+// ReadEvent reads what AppendEvent wrote. Only running a step tells where its event ends.
+func ReadEvent(r *wire.Reader) Event {
+	e := Event{Tag: Tag(r.Uint())}
+	switch e.Tag {
+	case TagFlushBegun, TagFlushDone:
+	case TagBoot:
+		e.Nonce, e.State, e.Value = ReadWord(r), BootState(r.Byte()), ReadWord(r)
+		if e.State > Blank {
+			r.Fail()
+		}
+	case TagRelease:
+		e.Value = r.Uint()
+	case TagCheckpoint, TagChain, TagStop:
+		e.Value = ReadWord(r)
+	default:
+		if e.Tag < TagStep || e.Tag > 1<<30 {
+			r.Fail()
+		}
+	}
+	return e
+}
