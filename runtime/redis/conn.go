@@ -1,0 +1,421 @@
+package redis
+
+import (
+	"slices"
+	"time"
+
+	"instep/runtime/netio"
+	"instep/runtime/port"
+	"instep/runtime/wire"
+)
+
+// Bounds on one connection. At any of the first three it is not read for a while.
+const (
+	maxOwed = 4096 // requests without a reply
+	// maxInFlight bounds the bytes of those requests, and of the replies that they are expected to get.
+	maxInFlight = 8 << 20
+	// maxUnread is large because many clients write a whole pipeline before they read.
+	maxUnread = 32 << 20
+	// Past dropUnread, large replies that were already under way are replaced by an error.
+	dropUnread = 256 << 20
+	// Past hostBuffered for all connections together, the bounds on bytes fall to smallBuffer.
+	hostBuffered   = 512 << 20
+	smallBuffer    = 64 << 10
+	firstReplySize = 128 << 10
+)
+
+const (
+	errOutcome = "ERR outcome unknown: the write may still take effect"
+	errTimeout = "ERR the group did not answer the read in time"
+	errBusy    = "ERR the node is overloaded, and the command was not run"
+	errDropped = "ERR the command ran, but its reply was dropped: too many replies are unread"
+	errReply   = "ERR outcome unknown: the design's reply is not one that Redis has"
+)
+
+// state is how far a request has got.
+type state uint8
+
+const (
+	waiting  state = iota
+	answered       // its text is ready
+	refused        // it is to be redirected
+)
+
+// entry is a request whose reply has not been written.
+type entry struct {
+	// text is its reply once it is answered. Until then, and after that reply,
+	// come the gateway's own replies to the commands that follow it.
+	text    []byte
+	arrived time.Duration
+	size    int32
+	slot    uint16
+	state   state
+	op      Op
+	resp3   bool
+	asFlag  bool
+}
+
+// conn is one client's connection.
+type conn struct {
+	g      *Gateway
+	stream netio.Conn
+	id     int64
+	parser
+
+	ring      []entry // the requests from first on, by sequence number; a power of two long
+	first     int64
+	owed      int
+	pending   int // the sizes of the entries
+	stashed   int // the lengths of their texts
+	partial   int // bytes of an incomplete request
+	charged   int // its part of Stats.Buffered
+	replySize int // of recent large replies, fading
+	active    time.Duration
+
+	known, resp3, inMulti bool
+	barred                bool // the node refuses all its requests
+	ending                bool // it is to be closed once its replies are out
+	isWatched, isPaused   bool // it is in the gateway's list of that name
+	gone                  bool
+	name                  string
+}
+
+func (c *conn) entry(seq int64) *entry { return &c.ring[int(seq)&(len(c.ring)-1)] }
+
+// Received implements netio.Handler.
+func (c *conn) Received(p []byte) (used int) {
+	r := c.g.router
+	for used < len(p) && !c.ending {
+		if c.full() {
+			c.pause()
+			break
+		}
+		limit := MaxRequest
+		if !c.known {
+			limit = maxAnonymous
+		} else if r.stats.Buffered-c.charged > 2*hostBuffered {
+			limit = smallBuffer
+		}
+		args, n, outcome := c.next(p[used:], r.args[:0], limit)
+		r.args, used = args, used+n
+		if outcome == incomplete {
+			break
+		} else if outcome != complete {
+			c.reject(outcome, limit)
+		} else if len(args) > 0 {
+			c.run(args)
+		}
+	}
+	if c.ending {
+		return len(p)
+	}
+	c.partial = len(p) - used
+	c.charge()
+	return used
+}
+
+func (c *conn) reject(o outcome, limit int) {
+	switch {
+	case o == malformed || !c.known:
+		c.g.router.stats.Malformed++
+		c.refuse("ERR Protocol error: expected an array of bulk strings, of a size that is allowed")
+		c.end()
+	case o == valueTooLarge:
+		c.refuse(errValue)
+	case limit < MaxRequest:
+		c.refuse(errBusy)
+	default:
+		c.refuse(errRequest)
+	}
+}
+
+// run carries out one command, or starts to.
+func (c *conn) run(args [][]byte) {
+	r := c.g.router
+	cmd, refusal := lookup(args)
+	switch {
+	case cmd == nil && (is(args[0], "post") || is(args[0], "host:")):
+		// A web page can make a browser send commands in the body of an HTTP request.
+		c.reject(malformed, 0)
+	case cmd == nil:
+		c.refuse(refusal)
+	case !c.known && !cmd.open:
+		c.refuse(errNoAuth)
+	case cmd.local != nil:
+		e := r.encoder(c.resp3)
+		cmd.local(c, e, args)
+		c.say(e.b)
+	default:
+		if refusal = r.request.fill(cmd, args); refusal != "" {
+			c.refuse(refusal)
+		} else {
+			c.route(&r.request, args[0])
+		}
+	}
+}
+
+func (c *conn) route(q *request, name []byte) {
+	g, r := c.g, c.g.router
+	switch group, now := r.cluster.GroupOf(q.slot), r.net.Now(); {
+	case r.codec.ops[q.op] < 0:
+		c.refuse(errUnknown(name))
+	case c.inMulti && q.op.Writes():
+		c.refuse(errTransaction)
+	case group != g.node.Group:
+		e := r.encoder(c.resp3)
+		e.moved(q.slot, r.member(r.master(group)).addr)
+		r.stats.Redirects++
+		c.say(e.b)
+	case g.abandoned.bytes >= maxPending && now < g.probed+probeEvery:
+		c.refuse(errBusy)
+	default:
+		g.probed, c.active = now, now
+		c.submit(q)
+	}
+}
+
+// submit encodes a request for the node.
+func (c *conn) submit(q *request) {
+	g, r := c.g, c.g.router
+	const length = 3 // bytes that any length or symbol fits in
+	most := len(q.id) + len(q.key) + 4*length + 10
+	for _, arg := range q.args {
+		most += length + len(arg)
+	}
+	chunk := &r.reads
+	if most > chunkSize/4 {
+		chunk = new(make([]byte, 0, most))
+	} else if q.op.Writes() {
+		chunk = &r.writes
+	}
+	if cap(*chunk) < most {
+		*chunk = make([]byte, 0, chunkSize)
+	}
+	b := wire.AppendUint(*chunk, uint64(len(q.args)))
+	for _, arg := range q.args {
+		b = wire.AppendString(b, view(arg))
+	}
+	b = wire.AppendString(wire.AppendString(b, view(q.id)), view(q.key))
+	b = wire.AppendInt(wire.AppendUint(b, uint64(r.codec.ops[q.op])), q.ticket)
+	*chunk = b[len(b):]
+
+	if c.owed == len(c.ring) {
+		c.grow()
+	}
+	seq, size := c.first+int64(c.owed), len(b)+perRequest
+	e := c.entry(seq)
+	e.arrived, e.size, e.slot, e.state, e.op, e.resp3, e.asFlag = c.active, int32(size), uint16(q.slot), waiting, q.op, c.resp3, q.asFlag
+	c.owed, c.pending, g.pending = c.owed+1, c.pending+size, g.pending+size
+	r.stats.Owed++
+	r.stats.Requests++
+	if len(g.requests) == 0 {
+		g.oldest = c.active
+	}
+	g.requests = append(g.requests, port.Request{Conn: c.id, Seq: seq, Body: view(b)})
+	c.watch()
+}
+
+func (c *conn) grow() {
+	old := c.ring
+	c.ring = make([]entry, max(1, 2*len(old)))
+	for seq := c.first; seq < c.first+int64(c.owed); seq++ {
+		*c.entry(seq) = old[int(seq)&(len(old)-1)]
+	}
+}
+
+func (c *conn) refuse(text string) {
+	e := c.g.router.encoder(c.resp3)
+	e.error(text)
+	c.g.router.stats.Refusals++
+	c.say(e.b)
+}
+
+// say writes a reply of the gateway's own, after all that are owed.
+func (c *conn) say(text []byte) {
+	if c.owed == 0 {
+		c.stream.Write(text)
+		return
+	}
+	last := c.entry(c.first + int64(c.owed) - 1)
+	last.text = append(last.text, text...)
+	c.stashed += len(text)
+}
+
+func (c *conn) awaits(seq int64) bool {
+	return seq >= c.first && seq < c.first+int64(c.owed) && c.entry(seq).state == waiting
+}
+
+// reply takes the node's answer.
+func (c *conn) reply(seq int64, body []byte) {
+	r, e := c.g.router, c.entry(seq)
+	out := r.encoder(e.resp3)
+	if leader, moved := r.codec.render(out, view(body), e.asFlag); moved {
+		e.state, c.barred = refused, true
+		if leader = int64(r.codec.index(leader, r.cluster.Replicas)); int(leader) != c.g.target {
+			// The refusal is newer than the node's last report.
+			c.g.status.Role, c.g.status.Serving = "refusing", true
+			c.g.aim(int(leader))
+		}
+		c.release()
+		return
+	}
+	c.g.answered++
+	c.replySize = max(len(out.b), c.replySize-c.replySize/16)
+	if len(out.b) > 512 && (c.unread() > dropUnread || c.unread() > smallBuffer && r.stats.Buffered > 2*hostBuffered) {
+		out = r.encoder(e.resp3)
+		out.error(errDropped)
+	}
+	if e.state = answered; seq == c.first {
+		c.stream.Write(out.b)
+		c.release()
+		return
+	}
+	e.text = slices.Insert(e.text, 0, out.b...)
+	c.stashed += len(out.b)
+	c.charge()
+}
+
+// release writes the replies that are due, in order.
+func (c *conn) release() {
+	g, r := c.g, c.g.router
+	for c.owed > 0 {
+		e := c.entry(c.first)
+		if e.state != answered && !c.settle(e) {
+			break
+		}
+		if len(e.text) > 0 {
+			c.stream.Write(e.text)
+			c.stashed -= len(e.text)
+			if e.text = e.text[:0]; cap(e.text) > 512 {
+				e.text = nil
+			}
+		}
+		c.first, c.owed, c.pending, g.pending = c.first+1, c.owed-1, c.pending-int(e.size), g.pending-int(e.size)
+		r.stats.Owed--
+	}
+	c.charge()
+	if c.barred && c.owed == 0 && g.leads() && !g.unsure && !g.stopping {
+		// Its client is sent back to this node, and must come on a new connection.
+		if c.end(); c.stream.Queued() <= smallBuffer {
+			c.close()
+		}
+	}
+	if c.isPaused && !c.full() {
+		c.stream.Pause(false)
+	}
+}
+
+// settle writes a redirect or a timeout for the first request, if it is time to.
+func (c *conn) settle(e *entry) bool {
+	g, r := c.g, c.g.router
+	if e.state == waiting && !g.stopping && r.net.Now() < e.arrived+answerTimeout || e.state == refused && g.unsure && g.holds(e.arrived) {
+		return false
+	}
+	out := r.encoder(e.resp3)
+	if e.state == refused {
+		if g.leads() && (g.unsure || g.stopping) {
+			g.target = g.guess(g.target)
+		}
+		out.moved(int(e.slot), r.member(r.master(g.node.Group)).addr)
+		r.stats.Redirects++
+		c.active = r.net.Now()
+	} else {
+		if e.op.Writes() {
+			out.error(errOutcome)
+		} else {
+			out.error(errTimeout)
+		}
+		g.abandoned.add(1, int(e.size))
+		r.stats.Timeouts++
+	}
+	c.stream.Write(out.b)
+	return true
+}
+
+func (c *conn) unread() int { return c.stashed + c.stream.Queued() }
+
+// full reports whether the connection should not be read for now.
+func (c *conn) full() bool {
+	if c.owed >= maxOwed || c.pending+c.owed*c.replySize >= maxInFlight || c.g.pending >= maxPending {
+		return true
+	}
+	unread := c.unread()
+	return unread > maxUnread || unread > smallBuffer && c.g.router.stats.Buffered > hostBuffered
+}
+
+// charge counts the connection's buffers against the host, if they are not small.
+func (c *conn) charge() {
+	held := c.partial + c.unread()
+	if held <= smallBuffer {
+		held = 0
+	}
+	if held != c.charged && !c.gone {
+		c.g.router.stats.Buffered += held - c.charged
+		c.charged = held
+		c.watch()
+	}
+}
+
+func (c *conn) pause() {
+	c.stream.Pause(true)
+	if !c.isPaused {
+		c.isPaused, c.g.paused = true, append(c.g.paused, c)
+	}
+}
+
+// resume reads the connection again if it has room, and reports whether it may leave the paused list.
+func (c *conn) resume() bool {
+	if !c.gone && c.full() {
+		return false
+	}
+	c.isPaused = false
+	c.stream.Pause(false)
+	return true
+}
+
+func (c *conn) watch() {
+	if !c.isWatched {
+		c.isWatched, c.g.watched = true, append(c.g.watched, c)
+	}
+}
+
+// tick does what time makes due, and reports whether the connection may leave the watched list.
+func (c *conn) tick() bool {
+	if c.gone {
+		return true
+	}
+	c.release()
+	idle := c.g.router.net.Now() - c.active
+	done := c.owed == 0 && c.stream.Queued() == 0
+	if done && (c.ending || c.barred && idle > barredIdle && c.partial == 0) || (c.ending || !c.known) && idle > patience {
+		c.close()
+	}
+	c.isWatched = c.owed > 0 || c.charged > 0 || c.barred || c.ending || !c.known
+	return c.gone || !c.isWatched
+}
+
+// end ignores all further commands.
+func (c *conn) end() {
+	c.ending = true
+	c.watch()
+}
+
+func (c *conn) close() {
+	if !c.gone {
+		c.stream.Close()
+		c.Closed(nil)
+	}
+}
+
+// Closed implements netio.Handler.
+func (c *conn) Closed(error) {
+	g, stats := c.g, &c.g.router.stats
+	if c.first+int64(c.owed) > 1 {
+		g.closed = append(g.closed, c.id)
+	}
+	delete(g.conns, c.id)
+	g.pending -= c.pending
+	g.abandoned.add(c.owed, c.pending)
+	stats.Connections, stats.Owed, stats.Buffered = stats.Connections-1, stats.Owed-c.owed, stats.Buffered-c.charged
+	c.gone, c.ending, c.ring, c.owed, c.pending, c.charged = true, true, nil, 0, 0, 0
+}

@@ -1,0 +1,256 @@
+// Package redis speaks the Redis Cluster protocol for a store. It parses
+// commands into a port's requests, routes by hash slot, and puts the replies
+// back in order. What a command does, and whether a node may do it, is the
+// store's business.
+//
+// A host has one Router, and a Gateway for each of its nodes. All of them
+// belong to the thread that polls their Net.
+package redis
+
+import (
+	"slices"
+	"time"
+
+	"instep/runtime/deploy"
+	"instep/runtime/hints"
+	"instep/runtime/netio"
+	"instep/runtime/port"
+)
+
+const (
+	// electionHold is how long after losing its leader a node waits for the next, before it redirects to a guess.
+	electionHold = 800 * time.Millisecond
+	// guessHold is the least delay of a redirect to a guess: clients follow one without a pause.
+	guessHold = 100 * time.Millisecond
+	// answerTimeout is inside the shortest timeout after which a stock client resends, which is 2 s.
+	answerTimeout = 1500 * time.Millisecond
+	// barredIdle is the silence after which a barred connection can be closed without meeting a request.
+	barredIdle = 500 * time.Millisecond
+	// probeEvery is how often a request goes to a node that has stopped answering.
+	probeEvery = 2 * time.Second
+	// patience is the time that a client has to log in, or to read its last replies.
+	patience = 30 * time.Second
+
+	maxConns   = 20_000   // of a host
+	maxPending = 32 << 20 // bytes of requests that one node owes answers to
+	perRequest = 128      // what a request counts for beyond its body
+	chunkSize  = 32 << 10
+)
+
+// Stats counts what a host's gateways have done.
+type Stats struct {
+	Connections int   // open now
+	Owed        int   // requests that wait for their reply now
+	Buffered    int   // bytes held now for clients that are slow, or that send large requests
+	Requests    int64 // given to a node
+	Redirects   int64
+	Timeouts    int64
+	Refusals    int64 // errors of the gateway's own
+	Malformed   int64 // connections closed for their bytes
+}
+
+// Router is what the gateways of one host share.
+type Router struct {
+	// Port says which of each node's ports for clients this is. Set it before Open.
+	Port int
+
+	net      netio.Net
+	cluster  *deploy.Cluster
+	hints    *hints.Table
+	codec    *Codec
+	gateways []*Gateway // by group
+	members  []*member  // by node
+	stats    Stats
+
+	// Space that connections use in turn.
+	args    [][]byte
+	request request
+	out     encoder
+	// Bodies are cut from these. A store keeps writes for long, so they do not share a chunk with reads.
+	reads, writes []byte
+}
+
+// NewRouter makes a host's router. Its gateways announce their leaders in table, and route by it.
+func NewRouter(net netio.Net, c *deploy.Cluster, table *hints.Table, codec *Codec) *Router {
+	return &Router{net: net, cluster: c, hints: table, codec: codec,
+		gateways: make([]*Gateway, c.Groups), members: make([]*member, len(c.Nodes))}
+}
+
+// Reconfigure takes the nodes' addresses from a newer cluster file.
+func (r *Router) Reconfigure(c *deploy.Cluster) {
+	r.cluster = c
+	clear(r.members)
+}
+
+// Stats is the counts so far.
+func (r *Router) Stats() Stats { return r.stats }
+
+// Open listens on a node's client address.
+func (r *Router) Open(n deploy.Node) (*Gateway, error) {
+	g := &Gateway{router: r, node: n, conns: map[int64]*conn{}, target: n.Index}
+	var err error
+	if g.listener, err = r.net.Listen(n.ClientAddr(r.Port), g.accept); err != nil {
+		return nil, err
+	}
+	r.gateways[n.Group] = g
+	return g, nil
+}
+
+// encoder is the shared encoder, emptied.
+func (r *Router) encoder(resp3 bool) *encoder {
+	if cap(r.out.b) > 2*MaxValue {
+		r.out.b = nil
+	}
+	r.out.b, r.out.resp3 = r.out.b[:0], resp3
+	return &r.out
+}
+
+// Gateway is one node's port for Redis clients.
+type Gateway struct {
+	router   *Router
+	node     deploy.Node
+	listener netio.Listener
+	conns    map[int64]*conn
+	last     *conn // the one that was last replied to
+	nextID   int64
+	watched  []*conn // all that are not idle
+	paused   []*conn
+
+	requests, requestsTaken []port.Request
+	closed, closedTaken     []int64
+	oldest                  time.Duration // when requests[0] arrived
+
+	pending   int // bytes of requests that are owed an answer
+	abandoned backlog
+	probed    time.Duration
+	answered  int64
+
+	status   port.Status
+	target   int           // the index of the node to which the group's clients are sent
+	unsure   bool          // target is not known to lead
+	lostAt   time.Duration // since when
+	stopping bool
+}
+
+// backlog is the requests that the node may still hold, though no client waits
+// for them. An answer that comes in time shows that the node has caught up.
+type backlog struct{ count, bytes int }
+
+func (b *backlog) add(count, bytes int) { b.count, b.bytes = b.count+count, b.bytes+bytes }
+
+var _ port.Frontend = (*Gateway)(nil)
+
+func (g *Gateway) leads() bool { return g.target == g.node.Index }
+
+func (g *Gateway) accept(stream netio.Conn) netio.Handler {
+	r := g.router
+	g.nextID++
+	c := &conn{g: g, stream: stream, id: g.nextID, first: 1, known: r.cluster.Password == "", replySize: firstReplySize, active: r.net.Now()}
+	g.conns[c.id] = c
+	if r.stats.Connections++; r.stats.Connections > maxConns {
+		c.refuse("ERR max number of clients reached")
+		c.close()
+	} else if !c.known {
+		c.watch()
+	}
+	return c
+}
+
+// Requests implements port.Frontend. During an election it keeps requests back
+// for a while, so that a node that wins need not have refused them.
+func (g *Gateway) Requests() (requests []port.Request, closed []int64) {
+	if len(g.paused) > 0 && g.pending < maxPending {
+		g.paused = slices.DeleteFunc(g.paused, (*conn).resume)
+	}
+	if len(g.requests)+len(g.closed) == 0 || g.unsure && len(g.requests) > 0 && g.holds(g.oldest) {
+		return nil, nil
+	}
+	clear(g.requestsTaken)
+	g.requests, g.requestsTaken = g.requestsTaken[:0], g.requests
+	g.closed, g.closedTaken = g.closedTaken[:0], g.closed
+	return g.requestsTaken, g.closedTaken
+}
+
+// holds reports whether a request that arrived at a time should still wait for a leader.
+func (g *Gateway) holds(arrived time.Duration) bool {
+	return !g.stopping && g.router.net.Now() < max(arrived+guessHold, min(arrived, g.lostAt)+electionHold)
+}
+
+// Reply implements port.Frontend.
+func (g *Gateway) Reply(conn, seq int64, body []byte) {
+	if g.last == nil || g.last.id != conn {
+		g.last = g.conns[conn]
+	}
+	if c := g.last; c != nil && c.awaits(seq) {
+		g.abandoned = backlog{}
+		c.reply(seq, body)
+	} else if g.abandoned.count > 0 {
+		g.abandoned.add(-1, -g.abandoned.bytes/g.abandoned.count)
+	}
+}
+
+// Tick implements port.Frontend.
+func (g *Gateway) Tick(_ time.Duration, status port.Status) {
+	g.status = status
+	if status.Role == "leader" {
+		g.router.hints.Announce(g.node.Group, g.node.Index, status.Term)
+	}
+	g.aim(g.router.codec.index(status.Leader, g.router.cluster.Replicas))
+	g.watched = slices.DeleteFunc(g.watched, (*conn).tick)
+}
+
+// aim decides where the group's clients go, given the index of the leader that the node names, or -1.
+func (g *Gateway) aim(leader int) {
+	self, replicas, now := g.node.Index, g.router.cluster.Replicas, g.router.net.Now()
+	hinted, term := g.router.hints.Leader(g.node.Group)
+	if g.status.Role == "leader" {
+		leader = self
+	}
+	if term > g.status.Term && hinted != self && leader != self {
+		leader = hinted
+	}
+	if leader >= 0 && (leader != self || g.status.Serving) || g.status.Role == "" {
+		g.unsure = false
+		if leader >= 0 {
+			g.target = leader
+		}
+		return
+	}
+	if !g.unsure {
+		g.unsure, g.lostAt = true, now
+	}
+	// While an election may be running, this node is a good place to wait. Later it
+	// may be the one that is cut off, so it names each of the others in turn.
+	g.target = self
+	if waited := now - g.lostAt; waited >= electionHold {
+		g.target = g.guess(hinted + int(waited/electionHold-1)%replicas)
+	}
+}
+
+// guess is the first node from index i on that is not this one.
+func (g *Gateway) guess(i int) int {
+	replicas := g.router.cluster.Replicas
+	if i%replicas == g.node.Index {
+		i++
+	}
+	return i % replicas
+}
+
+// Shutdown implements port.Frontend.
+func (g *Gateway) Shutdown() {
+	if g.stopping {
+		return
+	}
+	g.stopping = true
+	g.listener.Close()
+	for _, request := range g.requests {
+		if c := g.conns[request.Conn]; c != nil && c.awaits(request.Seq) {
+			c.entry(request.Seq).state = refused
+		}
+	}
+	g.requests = nil
+	for _, c := range g.conns {
+		c.release()
+		c.close()
+	}
+}

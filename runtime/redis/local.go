@@ -1,0 +1,218 @@
+package redis
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"fmt"
+	"os"
+	"slices"
+)
+
+// redisVersion is the release whose handshake the gateway follows.
+const redisVersion = "7.2.0"
+
+const (
+	errNoAuth      = "NOAUTH Authentication required."
+	errWrongPass   = "WRONGPASS invalid username-password pair or user is disabled."
+	errTransaction = "ERR transactions are not supported; writes are refused until EXEC or DISCARD"
+	maxName        = 256
+)
+
+func errSubcommand(args [][]byte) string {
+	return "ERR unknown subcommand or wrong number of arguments for " + quote(args[1])
+}
+
+func (c *conn) agree(e *encoder, _ [][]byte) { e.ok() }
+
+func (c *conn) ping(e *encoder, args [][]byte) {
+	switch len(args) {
+	case 1:
+		e.raw("+PONG\r\n")
+	case 2:
+		e.bulk(view(args[1]))
+	default:
+		e.error("ERR wrong number of arguments for 'ping' command")
+	}
+}
+
+func (c *conn) quit(e *encoder, _ [][]byte) {
+	e.ok()
+	c.end()
+}
+
+func (c *conn) selectDB(e *encoder, args [][]byte) {
+	if is(args[1], "0") {
+		e.ok()
+	} else {
+		e.error("ERR SELECT is not allowed in cluster mode")
+	}
+}
+
+// transaction refuses MULTI. Clients send the whole transaction before they
+// read that, so the writes inside it must be refused as well.
+func (c *conn) transaction(e *encoder, args [][]byte) {
+	if c.inMulti = is(args[0], "multi"); c.inMulti {
+		e.error(errTransaction)
+	} else {
+		e.error("ERR transactions are not supported")
+	}
+}
+
+// login checks a user and password, and reports a refusal.
+func (c *conn) login(e *encoder, user, password []byte) bool {
+	want := c.g.router.cluster.Password
+	given, wanted := sha256.Sum256(password), sha256.Sum256([]byte(want))
+	if view(user) != "default" || want != "" && subtle.ConstantTimeCompare(given[:], wanted[:]) == 0 {
+		e.error(errWrongPass)
+		return false
+	}
+	c.known = true
+	return true
+}
+
+func (c *conn) auth(e *encoder, args [][]byte) {
+	switch {
+	case len(args) > 3:
+		e.error(errSyntax)
+	case len(args) == 2 && c.g.router.cluster.Password == "":
+		e.error("ERR AUTH <password> called without any password configured for the default user")
+	case len(args) == 2 && c.login(e, []byte("default"), args[1]), len(args) == 3 && c.login(e, args[1], args[2]):
+		e.ok()
+	}
+}
+
+func (c *conn) hello(e *encoder, args [][]byte) {
+	if len(args) > 1 && !is(args[1], "2") && !is(args[1], "3") {
+		e.error("NOPROTO unsupported protocol version")
+		return
+	}
+	for rest := args[min(2, len(args)):]; len(rest) > 0; {
+		switch {
+		case is(rest[0], "auth") && len(rest) >= 3:
+			if !c.login(e, rest[1], rest[2]) {
+				return
+			}
+			rest = rest[3:]
+		case is(rest[0], "setname") && len(rest) >= 2 && len(rest[1]) <= maxName:
+			c.name, rest = string(rest[1]), rest[2:]
+		default:
+			e.error(errSyntax)
+			return
+		}
+	}
+	if !c.known {
+		e.error(errNoAuth)
+		return
+	}
+	if len(args) > 1 {
+		c.resp3 = is(args[1], "3")
+	}
+	proto := 2
+	if e.resp3 = c.resp3; c.resp3 {
+		proto = 3
+	}
+	e.pairs(7)
+	e.bulks("server", "redis", "version", redisVersion, "proto")
+	e.int(proto)
+	e.bulk("id")
+	e.head(':', c.id)
+	e.bulks("mode", "cluster", "role", role(c.g.leads(), "replica"), "modules")
+	e.array(0)
+}
+
+// role is "master" for a leader. Commands differ in their word for the others.
+func role(leads bool, other string) string {
+	if leads {
+		return "master"
+	}
+	return other
+}
+
+func (c *conn) client(e *encoder, args [][]byte) {
+	switch sub := args[1]; {
+	case is(sub, "setinfo") && len(args) == 4:
+		e.ok()
+	case is(sub, "setname") && len(args) == 3 && len(args[2]) <= maxName:
+		c.name = string(args[2])
+		e.ok()
+	case is(sub, "getname") && c.name == "":
+		e.null()
+	case is(sub, "getname"):
+		e.bulk(c.name)
+	case is(sub, "id"):
+		e.head(':', c.id)
+	case is(sub, "tracking"):
+		e.error("ERR client-side caching is not supported; turn it off in the client")
+	default:
+		e.error(errSubcommand(args))
+	}
+}
+
+func (c *conn) command(e *encoder, args [][]byte) {
+	switch {
+	case len(args) == 1 || len(args) == 2 && is(args[1], "info"):
+		e.array(len(commands))
+		for _, cmd := range commands {
+			cmd.describe(e)
+		}
+	case is(args[1], "info"):
+		e.array(len(args) - 2)
+		for _, name := range args[2:] {
+			if i := slices.IndexFunc(commands, func(cmd command) bool { return is(name, cmd.name) }); i >= 0 {
+				commands[i].describe(e)
+			} else {
+				e.null()
+			}
+		}
+	case is(args[1], "count"):
+		e.int(len(commands))
+	default:
+		e.error(errSubcommand(args))
+	}
+}
+
+func (cmd command) describe(e *encoder) {
+	flag, first, last := "+readonly\r\n", 1, 1
+	switch {
+	case cmd.local != nil:
+		flag, first, last = "+fast\r\n", 0, 0
+	case cmd.op.Writes():
+		flag = "+write\r\n"
+	}
+	if cmd.step > 0 {
+		last = -1
+	}
+	e.array(10)
+	e.bulk(cmd.name)
+	e.int(cmd.arity)
+	e.array(1)
+	e.raw(flag)
+	e.int(first)
+	e.int(last)
+	e.int(max(first, cmd.step))
+	e.raw("*0\r\n*0\r\n*0\r\n*0\r\n")
+}
+
+// config answers the two settings that redis-benchmark prints.
+func (c *conn) config(e *encoder, args [][]byte) {
+	switch {
+	case !is(args[1], "get"):
+		e.error(errSubcommand(args))
+	case is(args[2], "save"):
+		e.pairs(1)
+		e.bulks("save", "")
+	case is(args[2], "appendonly"):
+		e.pairs(1)
+		e.bulks("appendonly", "yes")
+	default:
+		e.pairs(0)
+	}
+}
+
+func (c *conn) info(e *encoder, _ [][]byte) {
+	g := c.g
+	e.bulk(fmt.Sprintf("# Server\r\nredis_version:%s\r\nredis_mode:cluster\r\nserver_name:instep\r\nprocess_id:%d\r\ntcp_port:%d\r\n\r\n"+
+		"# Clients\r\nconnected_clients:%d\r\n\r\n# Persistence\r\nloading:0\r\n\r\n# Stats\r\ntotal_commands_processed:%d\r\n\r\n"+
+		"# Replication\r\nrole:%s\r\n\r\n# Cluster\r\ncluster_enabled:1\r\n",
+		redisVersion, os.Getpid(), g.router.member(g.node.ID).port, len(g.conns), g.answered, role(g.leads(), "slave")))
+}
