@@ -59,6 +59,8 @@ type Marks struct {
 	// Type is the text of an `@type: ...;` comment, and TypePos is where it starts.
 	Type    string
 	TypePos diag.Pos
+	// Doc is the rest of the comments, one line of text for each.
+	Doc string
 }
 
 // Var is a state variable.
@@ -109,6 +111,7 @@ type Process struct {
 // Step is what one label does, atomically. It is enabled only at pc = Label.
 type Step struct {
 	Label    string // the value of pc
+	Doc      string // the comments on the label
 	Pos      diag.Pos
 	Process  *Process
 	Fairness Fairness // with the label's + or - applied
@@ -126,6 +129,7 @@ type View struct {
 	Macro    string // the mapping macro's name
 	Standard bool   // the macro is the standard module's
 	Indexed  bool   // mapped as x[_]
+	Depth    int    // how many [_]; above 1, the Index of a Read or Write is the tuple of the keys
 }
 
 // Def is an operator, a function definition or a constant with its configured value.

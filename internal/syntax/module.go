@@ -69,8 +69,9 @@ func (p *parser) unit() []*Decl {
 		return p.declarations(DeclVariable, from)
 	case p.accept("ASSUME", "ASSUMPTION", "AXIOM"):
 		d := &Decl{Kind: DeclAssume, Name: Name{p.statementName(), t.pos}}
-		d.Body = p.expr()
-		return []*Decl{d}
+		if d.Body = p.expr(); !t.is("AXIOM") { // TLC does not check an axiom
+			return []*Decl{d}
+		}
 	case p.accept("THEOREM", "LEMMA", "PROPOSITION", "COROLLARY"):
 		p.statementName()
 		p.skipClaim()

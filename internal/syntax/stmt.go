@@ -1,5 +1,7 @@
 package syntax
 
+import "instep/internal/diag"
+
 // Compound = "{" Statements "}"
 func (p *parser) compound() []*Stmt {
 	p.expect("{")
@@ -34,6 +36,10 @@ func (p *parser) statements() (list []*Stmt) {
 func (p *parser) statement() []*Stmt {
 	defer p.restore(p.depth, p.bullet)
 	p.deeper()
+	if p.atVariable() && p.peek(1).is("::") {
+		panic(bailout{diag.Errorf(p.peek(2).pos, "the label of this statement is written with two colons").
+			Notef(p.peek(1).pos, "write `%s:`", p.peek(0).text)})
+	}
 	var label *Label
 	if p.atVariable() && p.peek(1).is(":") {
 		at := p.at

@@ -1,0 +1,280 @@
+package lower
+
+import (
+	"maps"
+	"slices"
+
+	"instep/internal/diag"
+	"instep/internal/ir"
+	"instep/internal/syntax"
+)
+
+// configure reads the configuration, and applies it and Options.Constants to the definitions.
+func (l *lowerer) configure() *syntax.Config {
+	config := &syntax.Config{}
+	if path := l.opts.Config; path != "" {
+		text := l.read(path)
+		l.addSource(path, text)
+		var err error
+		config, err = syntax.ParseConfig(path, text)
+		l.parsed(err)
+	}
+	for _, s := range config.Constants {
+		l.applySetting(s)
+	}
+	root := scope{mod: l.root}
+	for _, name := range slices.Sorted(maps.Keys(l.opts.Constants)) {
+		origin := "the value of " + name
+		value, err := syntax.ParseExpr(origin, l.opts.Constants[name])
+		l.parsed(err)
+		l.replace(syntax.Name{Text: name, Pos: diag.Pos{File: origin}}, l.root, func(params []*ir.Bound) *ir.Expr {
+			if value.IsName() && value.Text == name {
+				return configValue(value)
+			}
+			return l.applyTo(value, params, root)
+		})
+	}
+	return config
+}
+
+func (l *lowerer) applySetting(s syntax.Setting) {
+	modules := []*module{l.root}
+	if s.Module.Text != "" {
+		modules = l.modulesNamed(s.Module)
+	}
+	for _, m := range modules {
+		// TLC ignores a value for a name that the module lacks, and configurations rely on it.
+		if s.Value != nil && (m.names[s.Name.Text] == nil || s.Name.Text == defaultInitValue && s.Value.Text == defaultInitValue) {
+			continue
+		}
+		l.replace(s.Name, m, func(params []*ir.Bound) *ir.Expr {
+			if s.Value != nil {
+				return configValue(s.Value)
+			}
+			return l.applyTo(&syntax.Expr{Pos: s.Replacement.Pos, Text: s.Replacement.Text}, params, scope{mod: l.root})
+		})
+	}
+}
+
+// modulesNamed returns every elaboration of a module.
+func (l *lowerer) modulesNamed(name syntax.Name) []*module {
+	found := slices.DeleteFunc(slices.Clone(l.modules), func(m *module) bool { return m.Name.Text != name.Text })
+	if len(found) == 0 {
+		l.errorf(name.Pos, "the design does not use a module `%s`", name.Text)
+	}
+	return found
+}
+
+// replace gives a constant or definition of m another body.
+func (l *lowerer) replace(name syntax.Name, m *module, body func([]*ir.Bound) *ir.Expr) {
+	switch e := l.lookup(name, scope{mod: m}).(type) {
+	case nil:
+	case *definition:
+		e.body, e.recursive = body, false
+	case *builtin:
+		d := newDefinition(name, m, len(e.params), body)
+		for i, arity := range e.params {
+			d.def.Params[i].Arity = arity
+		}
+		if e.replacement = d; m != l.root {
+			l.replaced[name.Text] = d
+		}
+	default:
+		l.errorf(name.Pos, "`%s` is not a constant or a definition, so it cannot be given a value", name.Text)
+	}
+}
+
+func configValue(e *syntax.Expr) *ir.Expr {
+	switch {
+	case e.Kind == syntax.Number:
+		return &ir.Expr{Op: ir.OpInt, Pos: e.Pos, Int: e.Int}
+	case e.Kind == syntax.String:
+		return str(e.Pos, e.Text)
+	case e.Kind == syntax.Set:
+		set := op(ir.OpSet, e.Pos)
+		for _, a := range e.Args {
+			set.Args = append(set.Args, configValue(a))
+		}
+		return set
+	case e.Text == "TRUE" || e.Text == "FALSE":
+		return boolean(e.Pos, e.Text == "TRUE")
+	}
+	return &ir.Expr{Op: ir.OpModelValue, Pos: e.Pos, Str: e.Text}
+}
+
+// formula lowers a name in the configuration. It returns nil if none was given.
+func (l *lowerer) formula(name syntax.Name) *ir.Expr {
+	if name.Text == "" {
+		return nil
+	}
+	e := l.expr(&syntax.Expr{Pos: name.Pos, Text: name.Text}, scope{mod: l.root})
+	if e.Op == ir.OpCall {
+		e.Pos = e.Def.Pos
+	}
+	return e
+}
+
+// formulas lowers the names of one section of the configuration, whose level must be at most limit.
+func (l *lowerer) formulas(names []syntax.Name, what string, limit level) (list []ir.Named) {
+	for _, name := range names {
+		e := l.formula(name)
+		if got := levelOf(e); got > limit {
+			err := l.errorf(name.Pos, "`%s` cannot be %s, because it %s", name.Text, what,
+				map[level]string{actionLevel: "reads the next state", temporalLevel: "is a temporal formula"}[got])
+			err.Notef(e.Pos, "it is defined here")
+		}
+		list = append(list, ir.Named{Name: name.Text, Expr: e})
+	}
+	return list
+}
+
+func (l *lowerer) lowerModel(c *syntax.Config) {
+	m := &l.design.Model
+	m.CheckDeadlock = !c.SkipDeadlock
+	m.Invariants = l.formulas(c.Invariants, "an invariant", stateLevel)
+	m.Constraints = l.formulas(c.Constraints, "a constraint", stateLevel)
+	m.ActionConstraints = l.formulas(c.ActionConstraints, "an action constraint", actionLevel)
+	m.Properties = l.formulas(c.Properties, "a property", temporalLevel)
+	m.Symmetry, m.View = l.formula(c.Symmetry), l.formula(c.View)
+	l.lowerBehaviour(c)
+	if l.opts.Config == "" {
+		return
+	}
+	for _, mod := range l.root.closure() {
+		for _, d := range mod.definitions {
+			if d.def.Body == nil {
+				l.errorf(d.def.Pos, "constant `%s` has no value", d.def.Name).
+					Notef(diag.Pos{}, "add `CONSTANT %s = ...` to %s", d.def.Name, l.opts.Config)
+			}
+		}
+	}
+}
+
+// lowerBehaviour sets the model's Init, Next and Fairness.
+func (l *lowerer) lowerBehaviour(c *syntax.Config) {
+	m, spec := &l.design.Model, c.Specification
+	switch given := c.Init.Text != "" || c.Next.Text != ""; {
+	case given && (spec.Text != "" || c.Init.Text == "" || c.Next.Text == ""):
+		l.errorf(diag.Pos{File: l.opts.Config, Line: max(c.Init.Pos.Line, c.Next.Pos.Line), Col: 1}, "give either SPECIFICATION, or both INIT and NEXT")
+		return
+	case given:
+		m.Init = unwrap(l.formulas([]syntax.Name{c.Init}, "the initial predicate", stateLevel)[0].Expr)
+		m.Next = unwrap(l.formulas([]syntax.Name{c.Next}, "the next-state action", actionLevel)[0].Expr)
+		return
+	case spec.Text == "" && l.root.names["Spec"] != nil:
+		spec = syntax.Name{Text: "Spec", Pos: l.root.Name.Pos}
+	case spec.Text == "" && len(l.design.Vars) == 0:
+		// There is no behaviour, only assumptions and definitions.
+		m.Init, m.Next = boolean(l.root.Name.Pos, false), boolean(l.root.Name.Pos, false)
+		return
+	case spec.Text == "":
+		l.errorf(l.root.Name.Pos, "the module has no algorithm, and no configuration names a SPECIFICATION")
+		return
+	}
+	formula := l.formula(spec)
+	l.stopOnErrors()
+	var inits []*ir.Expr
+	for _, e := range l.conjuncts(formula) {
+		action := squareAction(e)
+		switch level := levelOf(e); {
+		case level == stateLevel:
+			inits = append(inits, unwrap(e))
+		case action != nil && m.Next == nil:
+			m.Next = unwrap(action)
+		case level == temporalLevel && action == nil:
+			m.Fairness = append(m.Fairness, e)
+		default:
+			l.errorf(e.Pos, "a specification has one `[][Next]_vars`, and no other action")
+		}
+	}
+	if m.Init = junction(ir.OpAnd, formula.Pos, inits...); len(inits) == 0 || m.Next == nil {
+		l.errorf(spec.Pos, "`%s` does not have the form `Init /\\ [][Next]_vars`", spec.Text).Notef(formula.Pos, "it is defined here")
+	}
+}
+
+// conjuncts splits a temporal formula, looking through definitions.
+func (l *lowerer) conjuncts(e *ir.Expr) (list []*ir.Expr) {
+	switch {
+	case levelOf(e) != temporalLevel:
+	case e.Op == ir.OpCall && !e.Def.Recursive:
+		return l.conjuncts(l.inline(e.Def, e.Args))
+	case e.Op == ir.OpAnd:
+		for _, a := range e.Args {
+			list = append(list, l.conjuncts(a)...)
+		}
+		return list
+	case e.Op == ir.OpLet:
+		for _, c := range l.conjuncts(e.Args[0]) {
+			if action := squareAction(c); action != nil {
+				c = op(ir.OpAlways, c.Pos, square(c.Pos, let(e.Defs, action), unwrapAll(c.Args[0]).Args[1].Args[0]))
+			} else {
+				c = let(e.Defs, c)
+			}
+			list = append(list, c)
+		}
+		return list
+	}
+	return []*ir.Expr{e}
+}
+
+// squareAction returns A if e is [][A]_v, and otherwise nil.
+func squareAction(e *ir.Expr) *ir.Expr {
+	if e.Op != ir.OpAlways {
+		return nil
+	}
+	if e = unwrapAll(e.Args[0]); e.Op == ir.OpOr && len(e.Args) == 2 && e.Args[1].Op == ir.OpUnchanged {
+		return e.Args[0]
+	}
+	return nil
+}
+
+// unwrapAll looks through names for other expressions.
+func unwrapAll(e *ir.Expr) *ir.Expr {
+	for e.Op == ir.OpCall && len(e.Args) == 0 && e.Def.Body != nil && !e.Def.Recursive {
+		e = e.Def.Body
+	}
+	return e
+}
+
+// unwrap looks through names for the algorithm's Init or Next.
+func unwrap(e *ir.Expr) *ir.Expr {
+	if inner := unwrapAll(e); inner.Op == ir.OpInit || inner.Op == ir.OpNext {
+		return inner
+	}
+	return e
+}
+
+// level is how much of a behaviour a formula looks at.
+type level uint8
+
+const (
+	stateLevel level = iota
+	actionLevel
+	temporalLevel
+)
+
+func levelOf(e *ir.Expr) (found level) {
+	seen := map[*ir.Def]bool{}
+	var visit func(*ir.Expr) bool
+	visit = func(e *ir.Expr) bool {
+		switch e.Op {
+		case ir.OpEnabled:
+			return false
+		case ir.OpPrime, ir.OpUnchanged, ir.OpNext, ir.OpStep:
+			found = max(found, actionLevel)
+		case ir.OpAlways, ir.OpEventually, ir.OpLeadsTo, ir.OpWF, ir.OpSF:
+			found = temporalLevel
+		case ir.OpLet: // a definition counts only if it is used
+			ir.Walk(e.Args[0], visit)
+			return false
+		case ir.OpCall:
+			if !seen[e.Def] {
+				seen[e.Def] = true
+				ir.Walk(e.Def.Body, visit)
+			}
+		}
+		return true
+	}
+	ir.Walk(e, visit)
+	return found
+}

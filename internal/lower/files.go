@@ -1,0 +1,95 @@
+package lower
+
+import (
+	"embed"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"instep/internal/diag"
+	"instep/internal/ir"
+	"instep/internal/std"
+	"instep/internal/syntax"
+)
+
+// tlaModules has the modules that come with TLA+. Their built-in operators are in builtins.
+//
+//go:embed modules/*.tla
+var tlaModules embed.FS
+
+// StandardDir is the folder in the positions and source names of standard modules.
+const StandardDir = "<standard>"
+
+// file is a parsed module.
+type file struct {
+	*syntax.Module
+	standard bool
+}
+
+// read returns the text of a file that the user named, or gives up.
+func (l *lowerer) read(path string) []byte {
+	text, err := os.ReadFile(path)
+	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
+		err = pathErr.Err
+	}
+	if err != nil {
+		l.errorf(diag.Pos{File: path}, "cannot read this file: %v", err)
+		panic(giveUp{})
+	}
+	return text
+}
+
+// parsed gives up if a parser returned an error.
+func (l *lowerer) parsed(err error) {
+	if list, ok := errors.AsType[diag.List](err); ok {
+		l.errs = append(l.errs, list...)
+		panic(giveUp{})
+	}
+}
+
+func (l *lowerer) addSource(path string, text []byte) {
+	l.design.Sources = append(l.design.Sources, ir.Source{Name: path, Text: string(text)})
+}
+
+func (l *lowerer) parseModule(path string, text []byte, standard bool) *file {
+	l.addSource(path, text)
+	m, err := syntax.ParseModule(path, text)
+	l.parsed(err)
+	return &file{m, standard}
+}
+
+func (l *lowerer) readRoot() *file {
+	f := l.parseModule(l.opts.Module, l.read(l.opts.Module), false)
+	l.files[f.Name.Text] = f
+	return f
+}
+
+// findFile finds a module beside the root module, in a library folder or among
+// the standard ones. No file can replace a module of TLA+ that has built-in operators.
+func (l *lowerer) findFile(name syntax.Name) *file {
+	if f := l.files[name.Text]; f != nil {
+		return f
+	}
+	base := name.Text + ".tla"
+	text, err := tlaModules.ReadFile("modules/" + base)
+	if err != nil || builtins[name.Text] == nil {
+		for _, dir := range append([]string{filepath.Dir(l.opts.Module)}, l.opts.Lib...) {
+			path := filepath.Join(dir, base)
+			if _, err := os.Stat(path); err == nil {
+				l.files[name.Text] = l.parseModule(path, l.read(path), false)
+				return l.files[name.Text]
+			}
+		}
+	}
+	if err != nil {
+		text, err = std.Modules.ReadFile(base)
+	}
+	if err != nil {
+		l.errorf(name.Pos, "cannot find module `%s`", name.Text).
+			Notef(diag.Pos{}, "put %s beside the root module, or name its folder with --lib", base)
+		panic(giveUp{})
+	}
+	l.files[name.Text] = l.parseModule(StandardDir+"/"+base, text, true)
+	return l.files[name.Text]
+}

@@ -1,0 +1,3 @@
+---- MODULE FiniteSets ----
+\* Cardinality and IsFiniteSet are built in.
+====

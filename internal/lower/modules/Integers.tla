@@ -1,0 +1,4 @@
+---- MODULE Integers ----
+\* Int and unary minus are built in.
+EXTENDS Naturals
+====

@@ -1,0 +1,3 @@
+---- MODULE Naturals ----
+\* Nat, + - * \div % ^ .. < <= > >= are built in.
+====
