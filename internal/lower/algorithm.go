@@ -18,19 +18,19 @@ const (
 // algorithm is the algorithm of one module in one world.
 type algorithm struct {
 	*syntax.Algorithm
-	l          *lowerer
-	mod        *module
-	multi      bool // it has processes
-	labeller   *labeller
-	bodies     map[*syntax.Routine]*body // of archetypes
-	procedures map[string]*procedure
-	called     []*procedure // those whose variables are in the state
-	processes  []*process
-	globals    []*declared
-	pc, stack  *variable // pc is nil if the translation has none
-	state      []*variable
-	procSet    *definition
-	lowered    bool
+	l                 *lowerer
+	mod               *module
+	multi             bool // it has processes
+	labeller          *labeller
+	bodies            map[*syntax.Routine]*body // of archetypes
+	procedures        map[string]*procedure
+	called            []*procedure // those whose variables are in the state
+	processes         []*process
+	globals           []*declared
+	pc, stack         *variable // pc is nil if the translation has none
+	state             []*variable
+	procSet           *definition
+	started, finished bool // lowering
 }
 
 // declared is a variable with its declaration.
@@ -90,6 +90,9 @@ func (l *lowerer) declareAlgorithm(m *module) {
 		l.add(m, v.Name, member{entity: v.variable, pos: v.Pos, param: true})
 	}
 	a.declareProcedures()
+	for _, r := range a.Archetypes {
+		a.archetypeBody(r)
+	}
 	for _, p := range a.Processes {
 		a.declareProcess(p)
 	}
@@ -272,10 +275,14 @@ func (a *algorithm) declareState() {
 
 // lower gives the variables their initial values and the processes their steps.
 func (a *algorithm) lower() {
-	if a.lowered || !runnable(a.Algorithm) {
+	if a.finished || !runnable(a.Algorithm) {
 		return
 	}
-	a.lowered = true
+	if a.started {
+		a.l.errorf(a.Name.Pos, "the algorithm uses `%s`, which is defined by the algorithm itself", a.l.lowering[len(a.l.lowering)-1].def.Name)
+		panic(giveUp{})
+	}
+	a.started = true
 	for _, v := range a.globals {
 		v.Init = a.initial(v, scope{mod: a.mod})
 	}
@@ -297,7 +304,7 @@ func (a *algorithm) lower() {
 	if a.pc != nil {
 		a.pc.Init = a.forEach(nil, a.firstLabel)
 	}
-	if a != a.l.main {
+	if a.finished = true; a != a.l.main {
 		return
 	}
 	for _, p := range a.processes {
@@ -387,7 +394,7 @@ func (a *algorithm) lowerLocals(p *process) {
 // checkUnused lowers the archetypes and procedures that nothing runs, only to report their mistakes.
 func (a *algorithm) checkUnused() {
 	for _, r := range a.Archetypes {
-		if a.bodies[r] != nil {
+		if slices.ContainsFunc(a.processes, func(p *process) bool { return p.body == a.bodies[r] }) {
 			continue
 		}
 		p := a.newProcess(r.Name, a.archetypeBody(r))

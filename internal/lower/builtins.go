@@ -8,7 +8,7 @@ type builtin struct {
 	params []int // the arity of each parameter
 	truth  int64 // of an OpBool
 	text   string
-	// unsupported says that only TLC can evaluate it.
+	// unsupported says that the name exists, but cannot be evaluated.
 	unsupported bool
 	// replacement is what the configuration puts in its place.
 	replacement entity
@@ -18,7 +18,7 @@ func (b *builtin) arities() []int { return b.params }
 
 func prim(op ir.Op, params int) builtin { return builtin{op: op, params: make([]int, params)} }
 
-func tlcOnly(params int) builtin { return builtin{unsupported: true, params: make([]int, params)} }
+func unevaluable(params int) builtin { return builtin{unsupported: true, params: make([]int, params)} }
 
 // language has the operators that need no module.
 var language = map[string]builtin{
@@ -42,6 +42,7 @@ var builtins = map[string]map[string]builtin{
 		"<": prim(ir.OpLt, 2), "<=": prim(ir.OpLe, 2), ">": prim(ir.OpGt, 2), ">=": prim(ir.OpGe, 2),
 	},
 	"Integers": {"Int": prim(ir.OpInts, 0), "-.": prim(ir.OpNeg, 1)},
+	"Reals":    {"Real": unevaluable(0), "/": unevaluable(2), "Infinity": unevaluable(0)},
 	"Sequences": {
 		"Seq": prim(ir.OpSeqSet, 1), "Len": prim(ir.OpLen, 1), "Append": prim(ir.OpAppend, 2), `\o`: prim(ir.OpConcat, 2),
 		"Head": prim(ir.OpHead, 1), "Tail": prim(ir.OpTail, 1), "SubSeq": prim(ir.OpSubSeq, 3),
@@ -52,12 +53,12 @@ var builtins = map[string]map[string]builtin{
 		":>": prim(ir.OpPair, 2), "@@": prim(ir.OpMerge, 2), "Print": prim(ir.OpPrint, 2), "PrintT": prim(ir.OpPrint, 1),
 		"Assert": prim(ir.OpAssert, 2), "ToString": prim(ir.OpToString, 1), "Permutations": prim(ir.OpPermutations, 1),
 		"SortSeq": {op: ir.OpSortSeq, params: []int{0, 2}}, "TLCGet": prim(ir.OpTLCGet, 1), "TLCSet": prim(ir.OpTLCSet, 2),
-		"Any": tlcOnly(0),
+		"Any": unevaluable(0),
 	},
 	"TLCExt": {
-		"AssertError": tlcOnly(2), "CounterExample": tlcOnly(0), "PickSuccessor": tlcOnly(1),
-		"TLCFP": tlcOnly(1), "TLCGetAndSet": {unsupported: true, params: []int{0, 2, 0, 0}}, "TLCGetOrDefault": tlcOnly(2),
-		"TLCModelValue": tlcOnly(1), "ToTrace": tlcOnly(1), "Trace": tlcOnly(0),
+		"AssertError": unevaluable(2), "CounterExample": unevaluable(0), "PickSuccessor": unevaluable(1),
+		"TLCFP": unevaluable(1), "TLCGetAndSet": {unsupported: true, params: []int{0, 2, 0, 0}}, "TLCGetOrDefault": unevaluable(2),
+		"TLCModelValue": unevaluable(1), "ToTrace": unevaluable(1), "Trace": unevaluable(0),
 	},
 	"Instep": {
 		"IsInt": prim(ir.OpIsInt, 1), "ToInt": prim(ir.OpToInt, 1), "FromInt": prim(ir.OpFromInt, 1),

@@ -76,6 +76,7 @@ func (l *lowerer) replace(name syntax.Name, m *module, body func([]*ir.Bound) *i
 		for i, arity := range e.params {
 			d.def.Params[i].Arity = arity
 		}
+		l.root.definitions = append(l.root.definitions, d)
 		if e.replacement = d; m != l.root {
 			l.replaced[name.Text] = d
 		}
@@ -136,10 +137,13 @@ func (l *lowerer) lowerModel(c *syntax.Config) {
 	m.ActionConstraints = l.formulas(c.ActionConstraints, "an action constraint", actionLevel)
 	m.Properties = l.formulas(c.Properties, "a property", temporalLevel)
 	m.Symmetry, m.View = l.formula(c.Symmetry), l.formula(c.View)
-	l.lowerBehaviour(c)
-	if l.opts.Config == "" {
-		return
+	if l.opts.Config != "" {
+		l.requireConstants()
 	}
+	l.lowerBehaviour(c)
+}
+
+func (l *lowerer) requireConstants() {
 	for _, mod := range l.root.closure() {
 		for _, d := range mod.definitions {
 			if d.def.Body == nil {

@@ -43,11 +43,12 @@ type module struct {
 
 // member is one name of a module.
 type member struct {
-	entity entity
-	pos    diag.Pos
-	local  bool // not passed on by EXTENDS or INSTANCE
-	param  bool // a constant or variable, not passed on by INSTANCE
-	weak   bool // from a standard module or a translation: the user's own meaning wins
+	entity   entity
+	pos      diag.Pos
+	local    bool // not passed on by EXTENDS or INSTANCE
+	param    bool // a constant or variable, not passed on by INSTANCE
+	imported bool // from another module
+	weak     bool // from a standard module or a translation: the user's own meaning wins
 }
 
 // instance is `Name(params) == INSTANCE M`.
@@ -92,6 +93,8 @@ func (l *lowerer) add(m *module, name string, e member) {
 		old.local = old.local && e.local
 	case old.weak && (!e.weak || old.local):
 		*old = e
+	case e.imported && !e.param && !old.param && slices.Equal(e.entity.arities(), old.entity.arities()):
+		// TLC keeps the first of two such definitions, and modules rely on it.
 	case !e.weak:
 		l.errorf(e.pos, "`%s` is already defined", name).Notef(old.pos, "the other definition is here")
 	}
@@ -142,6 +145,7 @@ func (l *lowerer) elaborate(f *file, w *world, outer *module) *module {
 		m.library.inherit(base.library)
 		for _, name := range base.order {
 			if e := *base.names[name]; !e.local {
+				e.imported = true
 				l.add(m, name, e)
 			}
 		}
@@ -276,7 +280,7 @@ func (l *lowerer) declareInstance(m *module, d *syntax.Decl) entity {
 		if b, ok := e.entity.(*builtin); ok {
 			e.entity = new(*b)
 		}
-		e.local = d.Local
+		e.local, e.imported = d.Local, true
 		l.add(m, name, e)
 	}
 	return nil

@@ -17,17 +17,8 @@ func (a *algorithm) generate(name string, params int, body func(params []*ir.Exp
 		p.Name = "self"
 	}
 	d.generated = true
-	if old := a.mod.names[name]; old == nil {
-		a.l.add(a.mod, name, member{entity: d, pos: pos, weak: true})
-	} else if old.weak && !isGenerated(old.entity) {
-		*old = member{entity: d, pos: pos, weak: true}
-	}
+	a.l.add(a.mod, name, member{entity: d, pos: pos, weak: true})
 	return d
-}
-
-func isGenerated(e entity) bool {
-	d, ok := e.(*definition)
-	return ok && d.generated
 }
 
 func (a *algorithm) call(d *definition) *ir.Expr {

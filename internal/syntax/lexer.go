@@ -207,6 +207,8 @@ func scan(s string) (kind tokenKind, text string, size int) {
 		if w := s[:1+wordLen(s[1:])]; w == "$variable" || w == "$value" {
 			return tName, w, len(w)
 		}
+	case strings.HasPrefix(s, "=<<") && (len(s)-len(strings.TrimLeft(s[1:], "<")))%2 == 1:
+		return tSymbol, "=", 1 // `q=<<>>` has no =< in it
 	case s[0] == '<':
 		if m := proofStep.FindStringSubmatch(s); m != nil && !strings.HasPrefix(s[len(m[0]):], ">") {
 			return tStep, m[1], len(m[0])

@@ -62,6 +62,7 @@ func TestExpressions(t *testing.T) {
 		`k :> v @@ f`:                    `(@@ (:> k v) f)`,
 		`DOMAIN f \ {k}`:                 `(\ (DOMAIN f) (set k))`,
 		`f[a, b].c'`:                     `(' (.c (index f (tuple a b))))`,
+		`q=<<<<>>>>`:                     `(= q (tuple (tuple)))`,
 		`<<x<1>>`:                        `(tuple (< x 1))`,
 		`{x \in S : P}`:                  `(filter x in S P)`,
 		`{<<x, y>> \in S : P}`:           `(filter x y in S P)`,

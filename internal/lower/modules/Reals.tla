@@ -1,0 +1,4 @@
+---- MODULE Reals ----
+\* Real, / and Infinity can be named, but not evaluated.
+EXTENDS Integers
+====
