@@ -44,15 +44,6 @@ type Cluster struct {
 	Dir string `toml:"-"`
 }
 
-// TLS says which streams are encrypted, and holds the cluster's own certificate as PEM text.
-type TLS struct {
-	Clients   bool   `toml:"clients,omitempty"`
-	Peers     bool   `toml:"peers,omitempty"` // links and admin endpoints
-	Authority string `toml:"authority,multiline,omitempty"`
-	Cert      string `toml:"cert,multiline,omitempty"`
-	Key       string `toml:"key,multiline,omitempty"`
-}
-
 // Host is one OS process.
 type Host struct {
 	ID      int    `toml:"id"`
@@ -233,7 +224,7 @@ func (c *Cluster) validate() error {
 		taken[s] = true
 		addrs = append(addrs, n.Client)
 	}
-	return c.validateAddrs(addrs)
+	return errors.Join(c.validateAddrs(addrs), c.TLS.validate())
 }
 
 func (c *Cluster) validateAddrs(addrs []string) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"fmt"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,6 +18,9 @@ const (
 	NodeLayout Layout = "node" // each node is a process
 	HostLayout Layout = "host" // a process holds one node of many groups
 )
+
+// DefaultPort is a cluster's first port, unless another is named.
+const DefaultPort = 7000
 
 // Machine is a computer of a cluster that spans several.
 type Machine struct {
@@ -48,6 +52,19 @@ var (
 	hostName  = regexp.MustCompile(`^[A-Za-z0-9:._-]+$`)
 )
 
+// LoadPlan reads a file that names a cluster's machines.
+func LoadPlan(name string) (Plan, error) {
+	p := Plan{Groups: 1, Layout: NodeLayout, Hosts: 1, Port: DefaultPort}
+	text, err := os.ReadFile(name)
+	if err == nil {
+		err = decode(name, text, &p)
+	}
+	if err == nil && len(p.Machines) == 0 {
+		err = fmt.Errorf("%s: no [[machine]] is listed", name)
+	}
+	return p, err
+}
+
 // seat is where a node goes: a machine, and one of its processes.
 type seat struct{ machine, process int }
 
@@ -60,6 +77,10 @@ func Place(p Plan) (*Cluster, error) {
 	}
 	c := &Cluster{Version: Version, ID: strings.ToLower(rand.Text()[:16]), Revision: 1, Secret: rand.Text(),
 		Password: p.Password, Layout: p.Layout, Groups: p.Groups, Replicas: p.Replicas}
+	var err error
+	if c.TLS, err = newTLS(c.ID, p.TLS); err != nil {
+		return nil, err
+	}
 	machines := p.Machines
 	if len(machines) == 0 {
 		machines = []Machine{{Address: "127.0.0.1"}}

@@ -3,10 +3,13 @@ package netio
 import (
 	"bytes"
 	"crypto/rand"
+	"crypto/tls"
 	"net"
 	"strings"
 	"testing"
 	"time"
+
+	"instep/runtime/deploy"
 )
 
 // peer collects a stream, using only whole units of it.
@@ -66,6 +69,7 @@ func listen(t *testing.T, n Net, server *peer) string {
 // nets runs a test on each implementation.
 func nets(t *testing.T, test func(*testing.T, Net)) {
 	t.Run("epoll", func(t *testing.T) { test(t, newEpoll(t)) })
+	t.Run("tls", func(t *testing.T) { test(t, NewTLS(newEpoll(t), tlsConfig(t))) })
 }
 
 func TestEchoOfMoreThanTheKernelHolds(t *testing.T) {
@@ -128,5 +132,29 @@ func TestWakeEndsPoll(t *testing.T) {
 			t.Fatal("a Wake was lost")
 		}
 		time.Sleep(time.Microsecond)
+	}
+}
+
+func tlsConfig(t *testing.T) *tls.Config {
+	c, err := deploy.Place(deploy.Plan{Groups: 1, Replicas: 1, Layout: deploy.NodeLayout, Port: 1, TLS: []string{"peers"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	config, err := c.TLS.Config(c.Hosts[0].Peer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return config
+}
+
+func TestTLSRefusesPlainTextAndAnotherAuthority(t *testing.T) {
+	e := newEpoll(t)
+	n := NewTLS(e, tlsConfig(t))
+	for _, other := range []Net{e, NewTLS(e, tlsConfig(t))} {
+		server, client := &peer{unit: 1}, &peer{unit: 1}
+		other.Dial(listen(t, n, server), client).Write([]byte("plain text"))
+		if until(t, other, func() bool { return server.closed && client.closed }); len(server.got) > 0 {
+			t.Fatalf("got %q", server.got)
+		}
 	}
 }

@@ -208,9 +208,6 @@ func (c *conn) submit(q *request) {
 	c.owed, c.pending, g.pending = c.owed+1, c.pending+size, g.pending+size
 	r.stats.Owed++
 	r.stats.Requests++
-	if len(g.requests) == 0 {
-		g.oldest = c.active
-	}
 	g.requests = append(g.requests, port.Request{Conn: c.id, Seq: seq, Body: view(b)})
 	c.watch()
 }

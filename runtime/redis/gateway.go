@@ -118,7 +118,6 @@ type Gateway struct {
 
 	requests, requestsTaken []port.Request
 	closed, closedTaken     []int64
-	oldest                  time.Duration // when requests[0] arrived
 
 	pending   int // bytes of requests that are owed an answer
 	abandoned backlog
@@ -156,13 +155,12 @@ func (g *Gateway) accept(stream netio.Conn) netio.Handler {
 	return c
 }
 
-// Requests implements port.Frontend. During an election it keeps requests back
-// for a while, so that a node that wins need not have refused them.
+// Requests implements port.Frontend.
 func (g *Gateway) Requests() (requests []port.Request, closed []int64) {
 	if len(g.paused) > 0 && g.pending < maxPending {
 		g.paused = slices.DeleteFunc(g.paused, (*conn).resume)
 	}
-	if len(g.requests)+len(g.closed) == 0 || g.unsure && len(g.requests) > 0 && g.holds(g.oldest) {
+	if len(g.requests)+len(g.closed) == 0 {
 		return nil, nil
 	}
 	clear(g.requestsTaken)
@@ -171,7 +169,7 @@ func (g *Gateway) Requests() (requests []port.Request, closed []int64) {
 	return g.requestsTaken, g.closedTaken
 }
 
-// holds reports whether a request that arrived at a time should still wait for a leader.
+// holds reports whether the redirect of a request that arrived at a time should still wait for a leader.
 func (g *Gateway) holds(arrived time.Duration) bool {
 	return !g.stopping && g.router.net.Now() < max(arrived+guessHold, min(arrived, g.lostAt)+electionHold)
 }

@@ -174,14 +174,7 @@ func TestLargeRequestsAreRefusedAtOnceAndPassedOver(t *testing.T) {
 
 func TestAnElectionIsWaitedFor(t *testing.T) {
 	r, candidate := newRig(""), port.Status{Role: "candidate", Term: 2}
-	r.after(0, candidate)
 	r.send("set b v\n")
-	if r.after(electionHold/2, candidate); len(r.take()) > 0 {
-		t.Fatal("a request reached a node that has no leader")
-	}
-	if r.after(0, leading); len(r.take()) != 1 {
-		t.Fatal("the winner did not get the request")
-	}
 	r.answer(1, Reply{Kind: KindMoved})
 	r.after(guessHold, candidate)
 	r.expect(t, "")

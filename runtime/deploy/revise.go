@@ -1,0 +1,75 @@
+package deploy
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Roster is the part of a cluster file that changes while the cluster runs. It holds no secret.
+type Roster struct {
+	ID       string
+	Revision int
+	Hosts    []Host
+	Nodes    []Node
+}
+
+// Roster is the cluster's hosts and nodes.
+func (c *Cluster) Roster() Roster { return Roster{c.ID, c.Revision, c.Hosts, c.Nodes} }
+
+// With is the cluster under another roster, or c itself if that is not newer.
+func (c *Cluster) With(r Roster) (*Cluster, error) {
+	switch {
+	case r.ID != c.ID || len(r.Hosts) != len(c.Hosts):
+		return nil, fmt.Errorf("the roster is of cluster %s, not %s", r.ID, c.ID)
+	case r.Revision == c.Revision && !slices.Equal(r.Hosts, c.Hosts):
+		return nil, fmt.Errorf("two different cluster files have revision %d", r.Revision)
+	case r.Revision <= c.Revision:
+		return c, nil
+	}
+	for id, h := range r.Hosts {
+		if old := c.Hosts[id]; h.Generation < old.Generation || h.Generation == old.Generation && h != old {
+			return nil, fmt.Errorf("the roster would undo the replacement of host %d", id)
+		}
+	}
+	next := *c
+	next.Revision, next.Hosts, next.Nodes = r.Revision, r.Hosts, r.Nodes
+	return &next, next.validate()
+}
+
+// HostsOf is the ids of a machine's hosts. In a cluster on one machine, its name is empty.
+func (c *Cluster) HostsOf(machine string) []int {
+	var hosts []int
+	for _, h := range c.Hosts {
+		if h.Machine == machine {
+			hosts = append(hosts, h.ID)
+		}
+	}
+	return hosts
+}
+
+// Replace is the cluster with a machine at a new address, and its hosts in a
+// new generation. If the machine is there already, it is c itself.
+func (c *Cluster) Replace(machine, address string) (*Cluster, error) {
+	hosts := c.HostsOf(machine)
+	if machine == "" || len(hosts) == 0 {
+		return nil, fmt.Errorf("the cluster has no machine %q", machine)
+	}
+	move := func(addr string) string {
+		_, port, _ := SplitAddr(addr)
+		return joinAddr(address, port)
+	}
+	if peer := c.Hosts[hosts[0]].Peer; move(peer) == peer {
+		return c, nil
+	}
+	r := Roster{c.ID, c.Revision + 1, slices.Clone(c.Hosts), slices.Clone(c.Nodes)}
+	for _, id := range hosts {
+		h := &r.Hosts[id]
+		h.Peer, h.Admin, h.Generation = move(h.Peer), move(h.Admin), h.Generation+1
+	}
+	for id, n := range r.Nodes {
+		if slices.Contains(hosts, n.Host) {
+			r.Nodes[id].Client = move(n.Client)
+		}
+	}
+	return c.With(r)
+}

@@ -1,0 +1,198 @@
+// Package jsonport is the protocol of a port that names none. A client sends
+// one JSON value on each line: a request's body. It gets lines such as
+//
+//	{"line":1,"reply":true}
+//	{"line":2,"error":"..."}
+//
+// in the order in which the design answers. If the cluster has a password, the
+// first line is that, as a JSON string.
+package jsonport
+
+import (
+	"bytes"
+	"crypto/subtle"
+	"encoding/json"
+	"time"
+
+	"instep/runtime/netio"
+	"instep/runtime/port"
+	"instep/runtime/schema"
+)
+
+const (
+	maxLine    = 1 << 20
+	maxConns   = 1024
+	maxOwed    = 1024     // requests of one connection that have no reply
+	maxPending = 32 << 20 // bytes of those of all connections
+	maxUnread  = 1 << 20
+	perRequest = 128
+	// linger is how long a closed connection's requests still count, and how long a client has to log in.
+	linger = 10 * time.Second
+)
+
+// Port is a port.Frontend.
+type Port struct {
+	net      netio.Net
+	schema   *schema.Schema
+	resource schema.Resource
+	password string
+	listener netio.Listener
+	conns    map[int64]*conn
+	lastID   int64
+	pending  int
+	requests []port.Request
+	closed   []int64
+}
+
+type conn struct {
+	port        *Port
+	stream      netio.Conn
+	id          int64
+	line, seq   int64
+	owed        map[int64]owed // by sequence number
+	known, gone bool
+	since       time.Duration // its start, or its end
+}
+
+type owed struct {
+	line int64
+	size int
+}
+
+type answer struct {
+	Line  int64           `json:"line"`
+	Reply json.RawMessage `json:"reply,omitempty"`
+	Error string          `json:"error,omitempty"`
+}
+
+// Open listens on addr for the clients of one node's port.
+func Open(net netio.Net, addr, password string, s *schema.Schema, resource schema.Resource) (*Port, error) {
+	p := &Port{net: net, schema: s, resource: resource, password: password, conns: map[int64]*conn{}}
+	var err error
+	p.listener, err = net.Listen(addr, p.accept)
+	return p, err
+}
+
+func (p *Port) accept(stream netio.Conn) netio.Handler {
+	p.lastID++
+	c := &conn{port: p, stream: stream, id: p.lastID, owed: map[int64]owed{}, known: p.password == "", since: p.net.Now()}
+	if p.conns[c.id] = c; len(p.conns) > maxConns {
+		c.end("too many connections")
+	}
+	return c
+}
+
+// Requests implements port.Frontend.
+func (p *Port) Requests() (requests []port.Request, closed []int64) {
+	requests, closed, p.requests, p.closed = p.requests, p.closed, nil, nil
+	return requests, closed
+}
+
+// Reply implements port.Frontend.
+func (p *Port) Reply(conn, seq int64, body []byte) {
+	c := p.conns[conn]
+	if c == nil {
+		return
+	}
+	if o, ok := c.owed[seq]; ok {
+		delete(c.owed, seq)
+		p.pending -= o.size
+		c.say(answer{Line: o.line, Reply: Decode(p.schema, p.resource.Write, string(body))})
+		c.stream.Pause(c.full())
+	}
+}
+
+// Tick implements port.Frontend.
+func (p *Port) Tick(now time.Duration, _ port.Status) {
+	for _, c := range p.conns {
+		switch expired := now > c.since+linger; {
+		case c.gone && (expired || len(c.owed) == 0):
+			for _, o := range c.owed {
+				p.pending -= o.size
+			}
+			delete(p.conns, c.id)
+		case !c.known && expired:
+			c.end("the password did not come")
+		default:
+			c.stream.Pause(c.full())
+		}
+	}
+}
+
+// Shutdown implements port.Frontend.
+func (p *Port) Shutdown() {
+	p.listener.Close()
+	for _, c := range p.conns {
+		for _, o := range c.owed {
+			c.say(answer{Line: o.line, Error: "outcome unknown: the node is stopping"})
+		}
+		c.stream.Close()
+	}
+	clear(p.conns)
+}
+
+func (c *conn) full() bool {
+	return len(c.owed) >= maxOwed || c.port.pending >= maxPending || c.stream.Queued() >= maxUnread
+}
+
+func (c *conn) say(a answer) {
+	text, _ := json.Marshal(a) // it holds only what JSON has
+	c.stream.Write(append(text, '\n'))
+}
+
+// end says why the connection is closed.
+func (c *conn) end(why string) {
+	c.say(answer{Line: c.line, Error: why})
+	c.stream.Close()
+	c.Closed(nil)
+}
+
+func (c *conn) Closed(error) {
+	if c.gone, c.since = true, c.port.net.Now(); c.seq > 0 {
+		c.port.closed = append(c.port.closed, c.id)
+	}
+}
+
+func (c *conn) Received(p []byte) (used int) {
+	for !c.gone {
+		line, _, whole := bytes.Cut(p[used:], []byte{'\n'})
+		switch {
+		case c.full():
+			c.stream.Pause(true)
+			return used
+		case len(line) > maxLine:
+			c.end("the line is longer than 1 MiB")
+		case !whole:
+			return used
+		default:
+			used += len(line) + 1
+			c.take(line)
+		}
+	}
+	return len(p)
+}
+
+func (c *conn) take(line []byte) {
+	p := c.port
+	if c.line++; !c.known {
+		var password string
+		if json.Unmarshal(line, &password) != nil || subtle.ConstantTimeCompare([]byte(password), []byte(p.password)) == 0 {
+			c.end("the first line must be the password, as a JSON string")
+		}
+		c.known = true
+		return
+	}
+	if !json.Valid(line) {
+		c.end("the line is not one JSON value")
+		return
+	}
+	body, err := Encode(p.schema, p.resource.Read, line)
+	if err != nil {
+		c.say(answer{Line: c.line, Error: err.Error()})
+		return
+	}
+	c.seq++
+	c.owed[c.seq] = owed{c.line, len(body) + perRequest}
+	p.pending += len(body) + perRequest
+	p.requests = append(p.requests, port.Request{Conn: c.id, Seq: c.seq, Body: body})
+}

@@ -1,0 +1,229 @@
+package netio
+
+import (
+	"crypto/tls"
+	"errors"
+	"iter"
+	"net"
+	"os"
+	"time"
+)
+
+// handshakeTimeout is the time after which an unfinished handshake is given up.
+const handshakeTimeout = 10 * time.Second
+
+// TLS is a Net whose streams are encrypted. Several may share the Net under them.
+// Its connections have their bytes encrypted by Seal, which Flush calls.
+type TLS struct {
+	Net
+	config   *tls.Config
+	dirty    []*tlsConn
+	resumed  []*tlsConn
+	starting []*tlsConn // oldest first
+	scratch  []byte
+}
+
+// NewTLS encrypts the streams that are made through it. The config serves for both ends.
+func NewTLS(under Net, config *tls.Config) *TLS {
+	return &TLS{Net: under, config: config, scratch: make([]byte, 32<<10)}
+}
+
+// Listen implements Net.
+func (t *TLS) Listen(addr string, accept func(Conn) Handler) (Listener, error) {
+	return t.Net.Listen(addr, func(under Conn) Handler {
+		c := &tlsConn{net: t, under: under}
+		c.start(tls.Server)
+		c.handler = accept(c)
+		return c
+	})
+}
+
+// Dial implements Net.
+func (t *TLS) Dial(addr string, h Handler) Conn {
+	c := &tlsConn{net: t, handler: h}
+	c.under = t.Net.Dial(addr, c)
+	c.start(tls.Client)
+	return c
+}
+
+// Flush implements Net.
+func (t *TLS) Flush() {
+	t.Seal()
+	t.Net.Flush()
+}
+
+// Poll implements Net.
+func (t *TLS) Poll(timeout time.Duration) {
+	if t.CatchUp() {
+		timeout = 0
+	}
+	t.Net.Poll(timeout)
+}
+
+// Seal is the part of Flush that is not the underlying Net's. It makes one run
+// of records from all that each connection was given.
+func (t *TLS) Seal() {
+	for _, c := range t.dirty {
+		c.seal()
+	}
+	clear(t.dirty)
+	t.dirty = t.dirty[:0]
+}
+
+// CatchUp is the part of Poll that is not the underlying Net's. It reports whether it called a handler.
+func (t *TLS) CatchUp() (called bool) {
+	for len(t.starting) > 0 && (t.starting[0].proceed == nil || t.Now() > t.starting[0].began+handshakeTimeout) {
+		c := t.starting[0]
+		if t.starting[0], t.starting = nil, t.starting[1:]; c.proceed != nil {
+			c.Closed(os.ErrDeadlineExceeded)
+			called = true
+		}
+	}
+	resumed := t.resumed
+	t.resumed = nil
+	for _, c := range resumed {
+		c.offer()
+	}
+	return called || len(resumed) > 0
+}
+
+// tlsConn is a Conn to the layer above and a Handler to the one below.
+type tlsConn struct {
+	net     *TLS
+	under   Conn
+	handler Handler
+	tls     *tls.Conn
+	cipher  []byte // received and not yet decrypted; set only during Received
+	in, out []byte // plain text
+
+	// The library's handshake blocks, so it runs as a coroutine that yields when it has no bytes.
+	proceed func() (struct{}, bool)
+	abandon func()
+	yield   func(struct{}) bool
+	began   time.Duration
+	err     error
+
+	isDirty, paused, closed bool
+}
+
+func (c *tlsConn) start(side func(net.Conn, *tls.Config) *tls.Conn) {
+	c.tls, c.began = side(transport{c: c}, c.net.config), c.net.Now()
+	c.proceed, c.abandon = iter.Pull(func(yield func(struct{}) bool) {
+		c.yield = yield
+		c.err = c.tls.Handshake()
+		c.yield = nil
+	})
+	c.proceed()
+	c.net.starting = append(c.net.starting, c)
+}
+
+func (c *tlsConn) Received(p []byte) int {
+	c.cipher = p
+	if c.proceed != nil {
+		if _, waiting := c.proceed(); waiting {
+			return len(p)
+		}
+		c.proceed = nil
+		c.markDirty()
+	}
+	for c.err == nil {
+		n, err := c.tls.Read(c.net.scratch)
+		if c.in = append(c.in, c.net.scratch[:n]...); errors.Is(err, os.ErrDeadlineExceeded) {
+			break
+		}
+		c.err = err
+	}
+	c.cipher = nil
+	if c.offer(); c.err != nil {
+		c.Closed(c.err)
+	}
+	return len(p)
+}
+
+func (c *tlsConn) offer() {
+	if len(c.in) == 0 || c.paused || c.closed {
+		return
+	}
+	if used := c.handler.Received(c.in); used == len(c.in) {
+		c.in = recycle(c.in)
+	} else if used > 0 {
+		c.in = append(c.in[:0], c.in[used:]...)
+	}
+}
+
+func (c *tlsConn) Closed(err error) {
+	if !c.closed {
+		c.Close()
+		c.handler.Closed(err)
+	}
+}
+
+func (c *tlsConn) markDirty() {
+	if !c.isDirty {
+		c.isDirty, c.net.dirty = true, append(c.net.dirty, c)
+	}
+}
+
+func (c *tlsConn) seal() {
+	if c.isDirty = false; c.proceed == nil && len(c.out) > 0 {
+		// It can fail only after the stream has, which the reading side reports.
+		_, _ = c.tls.Write(c.out)
+		c.out = recycle(c.out)
+	}
+}
+
+func (c *tlsConn) Write(p []byte) {
+	if !c.closed {
+		c.out = append(c.out, p...)
+		c.markDirty()
+	}
+}
+
+func (c *tlsConn) Queued() int { return len(c.out) + c.under.Queued() }
+
+func (c *tlsConn) Pause(paused bool) {
+	if c.paused && !paused {
+		c.net.resumed = append(c.net.resumed, c)
+	}
+	c.paused = paused
+	c.under.Pause(paused)
+}
+
+func (c *tlsConn) Close() {
+	if c.closed {
+		return
+	}
+	c.closed = true
+	c.abandon()
+	c.proceed = nil
+	c.seal()
+	_ = c.tls.CloseWrite()
+	c.under.Close()
+}
+
+// transport is what the library takes for a socket.
+type transport struct {
+	net.Conn
+	c *tlsConn
+}
+
+// Read says "not yet" with a timeout, the one error after which the library reads on.
+func (t transport) Read(p []byte) (int, error) {
+	for len(t.c.cipher) == 0 {
+		if t.c.yield == nil || !t.c.yield(struct{}{}) {
+			return 0, os.ErrDeadlineExceeded
+		}
+	}
+	n := copy(p, t.c.cipher)
+	t.c.cipher = t.c.cipher[n:]
+	return n, nil
+}
+
+func (t transport) Write(p []byte) (int, error) {
+	t.c.under.Write(p)
+	return len(p), nil
+}
+
+func (transport) SetWriteDeadline(time.Time) error { return nil }
+func (transport) RemoteAddr() net.Addr             { return &net.TCPAddr{} }
+func (transport) LocalAddr() net.Addr              { return &net.TCPAddr{} }
