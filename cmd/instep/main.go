@@ -19,6 +19,9 @@ type commands struct {
 
 	// Clusters.
 
+	// Testing a cluster.
+	Load loadCmd `cmd:"" help:"Offer a load to a cluster, and check every answer."`
+
 	// Recordings.
 }
 

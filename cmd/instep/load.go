@@ -1,0 +1,115 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"instep/internal/load"
+	"instep/runtime/deploy"
+)
+
+type loadCmd struct {
+	Dir      string   `xor:"target" required:"" placeholder:"D" help:"The cluster's folder."`
+	Addr     []string `xor:"target" required:"" placeholder:"HOST:PORT" help:"Or any nodes of a Redis Cluster."`
+	Merge    []string `xor:"target" required:"" placeholder:"FILE" help:"Or run nothing, and add up the JSON reports of several load machines."`
+	Password string   `env:"INSTEP_PASSWORD" help:"The clients' password, with --addr."`
+
+	Rate        float64       `help:"Requests a second, in an open loop. Without it each connection sends as soon as it has room."`
+	Duration    time.Duration `default:"10s" help:"The measured time. With 0, only --preload is done."`
+	Warm        time.Duration `default:"1s" help:"The time before that."`
+	Connections int           `default:"64" help:"Connections in all. Each group gets at least one."`
+	Pipeline    int           `default:"64" help:"The most requests in flight on one connection."`
+	Batch       time.Duration `help:"In an open loop, gather requests for this long before sending them."`
+	Writes      float64       `default:"0.21" help:"The share of requests that are writes."`
+	Hot         float64       `help:"The share of writes that go to one key, besides its share by popularity."`
+	Keys        int           `default:"400000" help:"The number of keys. They are named account:000000000000 and up, and are overwritten."`
+	Skew        float64       `default:"0.99" help:"The Zipf exponent of the keys' popularity; 0 is uniform."`
+	ValueSize   int           `default:"100" help:"Bytes in a value."`
+	Preload     bool          `help:"Write every key once first."`
+	ReadBack    bool          `default:"true" negatable:"" help:"Read every written key at the end."`
+	Seed        uint64        `help:"The seed of the requests (default: a fresh one)."`
+
+	Threads  int           `help:"Threads (default: half of the cores)."`
+	Spin     bool          `help:"Never let a thread sleep."`
+	Timeout  time.Duration `default:"1s" help:"The silence after which another node is tried."`
+	Machines int           `default:"1" help:"The number of machines that share this load. Rate and connections are their totals."`
+	Machine  int           `help:"This machine's number among them, from 0."`
+	Shared   bool          `help:"Another load writes the same keys meanwhile, so its values are not stale."`
+}
+
+func (c *loadCmd) Run(ctx context.Context, out *Output) error {
+	get := c.offer
+	if len(c.Merge) > 0 {
+		get = c.merge
+	}
+	report, err := get(ctx, out)
+	if err != nil {
+		return err
+	}
+	if err := out.Result(report); err != nil {
+		return err
+	}
+	return map[string]Exit{"pass": Good, "fail": Violation, "incomplete": Incomplete}[report.Result]
+}
+
+func (c *loadCmd) offer(ctx context.Context, out *Output) (*load.Report, error) {
+	if c.Duration == 0 && !c.Preload {
+		return nil, errors.New("--duration 0 needs --preload")
+	}
+	if c.Dir != "" {
+		cluster, err := deploy.Load(c.Dir)
+		if err != nil {
+			return nil, err
+		}
+		c.Password = cluster.Password
+		for _, n := range cluster.Nodes {
+			c.Addr = append(c.Addr, n.Client)
+		}
+	}
+	g, err := load.New(ctx, load.Options{Addrs: c.Addr, Password: c.Password, Keys: c.Keys, Skew: c.Skew, ValueSize: c.ValueSize,
+		Threads: cmp.Or(c.Threads, load.DefaultThreads()), Machine: c.Machine, Machines: c.Machines, Shared: c.Shared, Timeout: c.Timeout, Spin: c.Spin})
+	if err != nil {
+		return nil, err
+	}
+	if c.Preload {
+		report, err := g.Preload(ctx)
+		if err != nil || c.Duration == 0 || report.Result != "pass" {
+			return report, err
+		}
+		out.Progress("wrote %d keys in %.1f s", report.Ops, report.Seconds)
+	}
+	report, err := g.Run(ctx, load.Shape{Rate: c.Rate, Writes: c.Writes, Hot: c.Hot, Connections: c.Connections, Pipeline: c.Pipeline,
+		Batch: c.Batch, Warm: c.Warm, Duration: c.Duration, Seed: cmp.Or(c.Seed, rand.Uint64()>>11)})
+	if err == nil && c.ReadBack && ctx.Err() == nil {
+		err = g.ReadBack(ctx, report)
+	}
+	return report, err
+}
+
+func (c *loadCmd) merge(context.Context, *Output) (*load.Report, error) {
+	var total *load.Report
+	for _, name := range c.Merge {
+		text, err := os.ReadFile(name)
+		if err != nil {
+			return nil, err
+		}
+		part := new(load.Report)
+		if err = json.Unmarshal(text, part); err == nil {
+			if total == nil {
+				total = &load.Report{Seed: part.Seed, Version: load.ReportVersion, Start: part.Start,
+					GapsMs: make([]float64, len(part.GapsMs)), Series: make([]load.Second, len(part.Series))}
+			}
+			err = total.Merge(part)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return total, nil
+}

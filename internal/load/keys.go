@@ -1,0 +1,61 @@
+package load
+
+import (
+	"math"
+	"math/rand/v2"
+)
+
+// keySize is the length of every key.
+const keySize = 20
+
+// appendKey appends the name of key k. A lower number is a more popular key.
+func appendKey(b []byte, k uint32) []byte {
+	b = append(b, "account:000000000000"...)
+	for i := len(b) - 1; k > 0; i, k = i-1, k/10 {
+		b[i] = '0' + byte(k%10)
+	}
+	return b
+}
+
+// popularity is the relative weight of key k.
+func popularity(k uint32, skew float64) float64 { return math.Exp(-skew * math.Log(float64(k)+1)) }
+
+// sampler draws keys by weight in constant time, by Walker's alias method.
+type sampler []column
+
+// column yields key with probability cut / 2^32, and otherwise alias.
+type column struct{ cut, key, alias uint32 }
+
+func newSampler(keys []uint32, skew float64) sampler {
+	s, height, total := make(sampler, len(keys)), make([]float64, len(keys)), 0.0
+	for i, k := range keys {
+		s[i], height[i] = column{key: k, alias: k}, popularity(k, skew)
+		total += height[i]
+	}
+	var short, tall []int
+	for i := range height {
+		if height[i] *= float64(len(keys)) / total; height[i] < 1 {
+			short = append(short, i)
+		} else {
+			tall = append(tall, i)
+		}
+	}
+	for len(short) > 0 && len(tall) > 0 {
+		low, high := short[len(short)-1], tall[len(tall)-1]
+		short = short[:len(short)-1]
+		s[low].cut, s[low].alias = uint32(height[low]*(1<<32)), keys[high]
+		if height[high] -= 1 - height[low]; height[high] < 1 {
+			tall, short = tall[:len(tall)-1], append(short, high)
+		}
+	}
+	return s
+}
+
+func (s sampler) draw(r *rand.Rand) uint32 {
+	u := r.Uint64()
+	c := &s[(u>>32)*uint64(len(s))>>32]
+	if uint32(u) < c.cut {
+		return c.key
+	}
+	return c.alias
+}

@@ -1,0 +1,223 @@
+// Package load drives a Redis Cluster with GET and SET over real sockets, and
+// checks every answer.
+//
+// Each node has its own address, so each group gets connections in proportion
+// to its share of the requests. The connections are laid out in group order and
+// cut into equal runs, one for each machine and within it one for each thread.
+// A thread's connections to one group are a lane. A lane makes its own Poisson
+// arrivals, so threads share nothing but the checker's floors.
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	goredis "github.com/redis/go-redis/v9"
+)
+
+// Options describes the cluster and the data. All machines of one load must be given the same, but for Machine.
+type Options struct {
+	Addrs     []string // any nodes of the cluster
+	Password  string
+	Keys      int
+	Skew      float64 // the exponent of Zipf's law; 0 is uniform
+	ValueSize int
+	Threads   int
+	// Machine counts from 0 among the Machines that share the load.
+	Machine, Machines int
+	// Shared says that some other load writes these keys meanwhile.
+	Shared bool
+	// Timeout is the silence after which a connection is given up and another node is tried.
+	Timeout time.Duration
+	// Spin keeps threads from sleeping, which on one machine spares the servers the cost of waking them.
+	Spin bool
+}
+
+// Shape describes one run. Rate and Connections are totals over all machines.
+type Shape struct {
+	Rate        float64 // requests a second in an open loop; 0 is a closed loop
+	Writes      float64 // the share of requests that are writes
+	Hot         float64 // the share of writes that go to one key, besides its share by popularity
+	Connections int
+	Pipeline    int           // the most requests in flight on a connection
+	Batch       time.Duration // the least time between a lane's sends, in an open loop
+	Warm        time.Duration
+	Duration    time.Duration
+	// MaxLag, if not 0, ends an open loop once a request is sent that much too late.
+	MaxLag time.Duration
+	Seed   uint64
+}
+
+// Generator runs loads on one cluster, one at a time. It remembers what it
+// wrote, so that later runs are checked against earlier ones.
+type Generator struct {
+	Options
+	groups  []*group
+	checker *checker
+	epoch   time.Time
+}
+
+// group is one replica group, and its keys.
+type group struct {
+	nodes   []string
+	leader  atomic.Pointer[string] // as last known
+	keys    []uint32               // ascending
+	share   float64                // of the requests that go by popularity
+	sampler func() sampler
+}
+
+// New finds the cluster's groups and works out which keys each holds.
+func New(ctx context.Context, o Options) (*Generator, error) {
+	switch {
+	case o.Keys < 1 || o.Keys > math.MaxInt32:
+		return nil, fmt.Errorf("the number of keys must be from 1 to %d", math.MaxInt32)
+	case o.ValueSize < MinValue || o.ValueSize > MaxValue:
+		return nil, fmt.Errorf("the value size must be from %d to %d bytes", MinValue, MaxValue)
+	case !(o.Skew >= 0 && o.Skew <= 10):
+		return nil, errors.New("the skew must be from 0 to 10")
+	case o.Machine < 0 || o.Machine >= o.Machines:
+		return nil, errors.New("the machine's number must be from 0 to one less than the number of machines")
+	case o.Threads < 1 || o.Timeout <= 0:
+		return nil, errors.New("the number of threads and the timeout must be positive")
+	}
+	topology, err := Discover(ctx, o.Addrs, goredis.Options{Password: o.Password})
+	if err != nil {
+		return nil, err
+	}
+	g := &Generator{Options: o, checker: newChecker(o.Keys), epoch: time.Now()}
+	for _, nodes := range topology.Groups {
+		gr := &group{nodes: nodes}
+		gr.leader.Store(&nodes[0])
+		gr.sampler = sync.OnceValue(func() sampler { return newSampler(gr.keys, o.Skew) })
+		g.groups = append(g.groups, gr)
+	}
+	name, total := make([]byte, 0, keySize), 0.0
+	for k := range uint32(o.Keys) {
+		gr, weight := g.groups[topology.GroupOf(appendKey(name, k))], popularity(k, o.Skew)
+		gr.keys = append(gr.keys, k)
+		gr.share += weight
+		total += weight
+	}
+	for _, gr := range g.groups {
+		gr.share /= total
+	}
+	return g, nil
+}
+
+// now is the time on the generator's clock, on which values are stamped.
+func (g *Generator) now() time.Duration { return time.Since(g.epoch) }
+
+// Run offers one load. If ctx ends first, the report covers the time until then.
+func (g *Generator) Run(ctx context.Context, s Shape) (*Report, error) {
+	switch {
+	case !(s.Writes >= 0 && s.Writes <= 1 && s.Hot >= 0 && s.Hot <= 1):
+		return nil, errors.New("the shares of writes and of the hot key must be from 0 to 1")
+	case s.Connections < 1 || s.Pipeline < 1 || s.Duration <= 0:
+		return nil, errors.New("the number of connections, the pipeline's depth and the duration must be positive")
+	case !(s.Rate >= 0 && s.Rate <= 1e9) || s.Warm < 0:
+		return nil, errors.New("the rate must be from 0 to 1e9, and the warm-up cannot be negative")
+	}
+	r := g.newRun(s)
+	hot := s.Writes * s.Hot
+	shares := make([]float64, len(g.groups))
+	for i, gr := range g.groups {
+		if shares[i] = gr.share * (1 - hot); len(gr.keys) > 0 && gr.keys[0] == 0 {
+			shares[i] += hot
+		}
+	}
+	conns := apportion(s.Connections, shares)
+	mine := cut(conns, g.Machine, g.Machines)
+	r.layOut(mine, func(l *lane) {
+		share, gr := shares[l.index], l.group
+		l.shared = g.Shared || mine[l.index] < conns[l.index]
+		l.rate = s.Rate * share * float64(l.want) / float64(conns[l.index])
+		m := &mix{sampler: gr.sampler(), hot: 1 - gr.share*(1-hot)/share}
+		if hot < 1 {
+			m.writes = (s.Writes - hot) / (1 - hot)
+		}
+		l.source = m
+	})
+	return r.run(ctx)
+}
+
+// Preload writes this machine's share of the keys once.
+func (g *Generator) Preload(ctx context.Context) (*Report, error) {
+	return g.sweep(ctx, opWrite, func(k uint32) bool { return int(k)%g.Machines == g.Machine })
+}
+
+// ReadBack reads every key that the generator has written, and adds what it finds to report.
+func (g *Generator) ReadBack(ctx context.Context, report *Report) error {
+	back, err := g.sweep(ctx, opRead, func(k uint32) bool { return g.checker.floor(k) > 0 })
+	if err != nil {
+		return err
+	}
+	report.ReadBack, back.Ops = back.Ops, 0
+	report.Counts.add(&back.Counts)
+	report.summarize()
+	return nil
+}
+
+// sweepBytes is about what a sweep keeps in flight on one connection.
+const sweepBytes = 64 << 10
+
+// sweep makes one request for each chosen key, as fast as the cluster answers.
+func (g *Generator) sweep(ctx context.Context, kind opKind, chosen func(uint32) bool) (*Report, error) {
+	perGroup := (8 + len(g.groups) - 1) / len(g.groups)
+	r := g.newRun(Shape{Pipeline: 1 + sweepBytes/(g.ValueSize+128), Duration: forever})
+	conns, taken := make([]int, len(g.groups)), make([]int, len(g.groups))
+	for i := range conns {
+		conns[i] = perGroup
+	}
+	r.layOut(conns, func(l *lane) {
+		keys, from := l.group.keys, taken[l.index]
+		taken[l.index] += l.want
+		l.shared = g.Shared || g.Machines > 1
+		l.source = &sweep{kind: kind, chosen: chosen, keys: keys[len(keys)*from/perGroup : len(keys)*(from+l.want)/perGroup]}
+	})
+	return r.run(ctx)
+}
+
+// apportion gives each group with a share one connection, and each further one
+// to the group whose connections would otherwise carry the most.
+func apportion(total int, shares []float64) []int {
+	conns := make([]int, len(shares))
+	for i, share := range shares {
+		if share > 0 {
+			conns[i] = 1
+			total--
+		}
+	}
+	for ; total > 0; total-- {
+		best, most := 0, 0.0
+		for i, share := range shares {
+			if share > most*float64(conns[i]) {
+				best, most = i, share/float64(conns[i])
+			}
+		}
+		conns[best]++
+	}
+	return conns
+}
+
+// cut lays the connections out in group order, and gives the i-th of n equal runs.
+func cut(conns []int, i, n int) []int {
+	total := 0
+	for _, c := range conns {
+		total += c
+	}
+	part, from, to, at := make([]int, len(conns)), total*i/n, total*(i+1)/n, 0
+	for g, c := range conns {
+		part[g] = max(min(at+c, to)-max(at, from), 0)
+		at += c
+	}
+	return part
+}
+
+// DefaultThreads leaves half of the cores to servers on the same machine.
+func DefaultThreads() int { return max(runtime.GOMAXPROCS(0)/2, 1) }

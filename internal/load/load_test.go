@@ -1,0 +1,204 @@
+package load
+
+import (
+	"encoding/json"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+const testKeys = 500
+
+var testShape = Shape{Writes: 0.3, Connections: 6, Pipeline: 4, Duration: 400 * time.Millisecond, Seed: 1}
+
+func must[T any](x T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return x
+}
+
+func preloaded(t *testing.T, f *fake, machine, machines int) *Generator {
+	g := must(New(t.Context(), Options{Addrs: []string{f.addrs[1][1]}, Keys: testKeys, Skew: 0.99, ValueSize: 100,
+		Threads: 3, Machine: machine, Machines: machines, Timeout: 300 * time.Millisecond}))
+	if r := must(g.Preload(t.Context())); r.Result != "pass" || r.Ops != int64(testKeys/machines) {
+		t.Fatal(r)
+	}
+	return g
+}
+
+func runAndReadBack(t *testing.T, g *Generator, s Shape) *Report {
+	r := must(g.Run(t.Context(), s))
+	if err := g.ReadBack(t.Context(), r); err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func TestOpenLoopOffersItsRateAndMix(t *testing.T) {
+	f := newFake(t)
+	s := testShape
+	s.Rate, s.Duration = 4000, time.Second
+	r := runAndReadBack(t, preloaded(t, f, 0, 1), s)
+	reads, writes := r.Read.Histogram.Count(), r.Write.Histogram.Count()
+	if r.Result != "pass" || r.ReadBack != testKeys || math.Abs(float64(reads)-2800) > 300 || math.Abs(float64(writes)-1200) > 200 {
+		t.Fatalf("%d reads, %d writes: %v", reads, writes, r)
+	}
+	f.change(func() {
+		if first, tenth := f.reads["account:000000000000"], f.reads["account:000000000009"]; first < 5*tenth || tenth < 2 {
+			t.Errorf("the first key was read %d times, the tenth %d", first, tenth)
+		}
+	})
+}
+
+func TestCatchesAMisbehavingStore(t *testing.T) {
+	for name, c := range map[string]struct {
+		plant func(f *fake)
+		want  string
+	}{
+		"drops writes": {func(f *fake) { f.set = func(string, string) string { return "+OK\r\n" } }, "replaced"},
+		"reads one write behind": {func(f *fake) {
+			before := map[string]string{}
+			f.set = func(k, v string) string { before[k], f.data[k] = f.data[k], v; return "+OK\r\n" }
+			f.get = func(k string) (string, bool) {
+				if v, ok := before[k]; ok {
+					return v, true
+				}
+				return f.data[k], true
+			}
+		}, "replaced"},
+		"forgets keys": {func(f *fake) { clear(f.data) }, "absent"},
+		"mixes keys":   {func(f *fake) { f.get = func(string) (string, bool) { return f.data["account:000000000007"], true } }, "value of"},
+		"cuts values":  {func(f *fake) { f.get = func(k string) (string, bool) { return f.data[k][:99], true } }, "no load wrote"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFake(t)
+			g := preloaded(t, f, 0, 1)
+			f.change(func() { c.plant(f) })
+			if r := runAndReadBack(t, g, testShape); r.Result != "fail" || !strings.Contains(r.Examples[0], c.want) {
+				t.Fatal(r)
+			}
+		})
+	}
+}
+
+func TestAWriteOfUnknownOutcomeMayLandLate(t *testing.T) {
+	f := newFake(t)
+	g := preloaded(t, f, 0, 1)
+	late := map[string]string{}
+	f.change(func() {
+		f.set = func(k, v string) string {
+			if _, ok := late[k]; !ok && len(late) < 5 {
+				late[k] = v
+				return "-ERR outcome unknown: the write may still take effect\r\n"
+			}
+			f.data[k] = v
+			return "+OK\r\n"
+		}
+	})
+	r := must(g.Run(t.Context(), testShape))
+	f.change(func() {
+		for k, v := range late {
+			f.data[k] = v
+		}
+	})
+	if err := g.ReadBack(t.Context(), r); err != nil || r.Result != "pass" || r.Unknown == 0 {
+		t.Fatal(r, err)
+	}
+}
+
+func TestFollowsANewLeader(t *testing.T) {
+	for name, fault := range map[string]func(f *fake){
+		"deposed": func(*fake) {},
+		"dead":    func(f *fake) { f.dead[0][0] = true },
+		"silent":  func(f *fake) { f.silent[0][0] = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFake(t)
+			g := preloaded(t, f, 0, 1)
+			f.change(func() {
+				f.set = func(k, v string) string {
+					if f.data[k] = v; f.sets == testKeys+50 {
+						f.leader[0] = 1
+						fault(f)
+					}
+					return "+OK\r\n"
+				}
+			})
+			s := testShape
+			s.Rate = 2000
+			r := runAndReadBack(t, g, s)
+			if r.Result != "pass" || *g.groups[0].leader.Load() != f.addrs[0][1] || name == "silent" && (r.GapsMs[0] < 300 || r.Read.Max < 300) {
+				t.Fatal(r)
+			}
+		})
+	}
+}
+
+func TestErrorsAreNotAPass(t *testing.T) {
+	f := newFake(t)
+	g := preloaded(t, f, 0, 1)
+	f.change(func() { f.set = func(string, string) string { return "-ERR full\r\n" } })
+	if r := runAndReadBack(t, g, testShape); r.Result != "incomplete" || !strings.Contains(r.Examples[0], "ERR full") {
+		t.Fatal(r)
+	}
+}
+
+func TestMachinesShareOneLoad(t *testing.T) {
+	f := newFake(t)
+	generators := []*Generator{preloaded(t, f, 0, 2), preloaded(t, f, 1, 2)}
+	s := testShape
+	s.Rate = 3000
+	texts := make(chan []byte)
+	for _, g := range generators {
+		go func() { texts <- must(json.Marshal(runAndReadBack(t, g, s))) }()
+	}
+	var a, b Report
+	if json.Unmarshal(<-texts, &a) != nil || json.Unmarshal(<-texts, &b) != nil {
+		t.Fatal("unreadable reports")
+	}
+	reads := a.Read.Histogram.Count() + b.Read.Histogram.Count()
+	if err := a.Merge(&b); err != nil || a.Result != "pass" || a.Connections != 6 || math.Abs(a.Offered-3000) > 1 || reads < 600 || a.Read.Histogram.Count() != reads {
+		t.Fatal(&a, err)
+	}
+}
+
+func TestSamplerFollowsZipf(t *testing.T) {
+	keys, counts := []uint32{0, 3, 4, 99}, map[uint32]float64{}
+	s, r := newSampler(keys, 1), rand.New(rand.NewPCG(1, 2))
+	for range 1460000 {
+		counts[s.draw(r)]++
+	}
+	for _, k := range keys {
+		if want := 1e6 / float64(k+1); math.Abs(counts[k]/want-1) > 0.03 {
+			t.Errorf("key %d was drawn %.0f times, not about %.0f", k, counts[k], want)
+		}
+	}
+}
+
+func TestConnectionsFollowShares(t *testing.T) {
+	conns := apportion(101, []float64{0.6, 0, 0.399, 0.001})
+	if !slices.Equal(conns, []int{60, 0, 40, 1}) || !slices.Equal(cut(conns, 1, 2), []int{10, 0, 40, 1}) {
+		t.Fatal(conns, cut(conns, 1, 2))
+	}
+}
+
+func TestQuantilesAreTightUpperBounds(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var h Histogram
+		all := rapid.SliceOfN(rapid.Int64Range(0, int64(time.Minute)), 1, 300).Draw(t, "latencies")
+		for _, d := range all {
+			h.Add(time.Duration(d))
+		}
+		slices.Sort(all)
+		exact, got := all[int(math.Ceil(0.99*float64(len(all))))-1], int64(h.Quantile(0.99))
+		if got < exact || got > exact+exact/64+1000 {
+			t.Fatalf("p99 is %d, and was given as %d", exact, got)
+		}
+	})
+}

@@ -1,0 +1,67 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	goredis "github.com/redis/go-redis/v9"
+
+	"instep/runtime/deploy"
+	"instep/runtime/redis"
+)
+
+// Topology is a cluster's slot map.
+type Topology struct {
+	// Groups has the client addresses of each group's nodes, its leader's first.
+	Groups [][]string
+	owner  [deploy.Slots]int32
+}
+
+// GroupOf is the group that holds key.
+func (t *Topology) GroupOf(key []byte) int { return int(t.owner[redis.Slot(key)]) }
+
+// Discover asks the first of addrs that answers for the slot map. The options' address is ignored.
+func Discover(ctx context.Context, addrs []string, options goredis.Options) (*Topology, error) {
+	err := errors.New("no address was given")
+	for _, addr := range addrs {
+		options := options
+		options.Addr, options.MaxRetries, options.DialerRetries = addr, -1, 1
+		client := goredis.NewClient(&options)
+		var ranges []goredis.ClusterSlot
+		ranges, err = client.ClusterSlots(ctx).Result()
+		_ = client.Close()
+		if err == nil {
+			return newTopology(ranges)
+		}
+	}
+	return nil, fmt.Errorf("cannot get the slot map: %w", err)
+}
+
+func newTopology(ranges []goredis.ClusterSlot) (*Topology, error) {
+	slices.SortFunc(ranges, func(a, b goredis.ClusterSlot) int { return cmp.Compare(a.Start, b.Start) })
+	t, byLeader, next := &Topology{}, map[string]int{}, 0
+	for _, r := range ranges {
+		if r.Start != next || r.End >= deploy.Slots || len(r.Nodes) == 0 {
+			break
+		}
+		group, ok := byLeader[r.Nodes[0].Addr]
+		if !ok {
+			group = len(t.Groups)
+			byLeader[r.Nodes[0].Addr] = group
+			t.Groups = append(t.Groups, nil)
+			for _, node := range r.Nodes {
+				t.Groups[group] = append(t.Groups[group], node.Addr)
+			}
+		}
+		for ; next <= r.End; next++ {
+			t.owner[next] = int32(group)
+		}
+	}
+	if next != deploy.Slots {
+		return nil, fmt.Errorf("the slot map has no one owner for slot %d", next)
+	}
+	return t, nil
+}
