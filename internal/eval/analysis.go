@@ -19,6 +19,7 @@ const (
 	symbolic  // a set that membership need not build
 	infinite  // Nat, Int, STRING or Seq
 	costly    // it may take long, so it is evaluated only on demand
+	ghostly   // it reads a ghost variable
 	changeful = variables | primes | temporal | bound | effects
 )
 
@@ -84,6 +85,10 @@ func (a *analysis) expr(e *ir.Expr) summary {
 		s = s.without(b.Names...)
 	}
 	switch e.Op {
+	case ir.OpVar, ir.OpOwn:
+		if e.Var.Ghost {
+			s.traits |= ghostly
+		}
 	case ir.OpBound:
 		s.add(summary{free: []*ir.Bound{e.Bound}})
 	case ir.OpExcept:

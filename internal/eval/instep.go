@@ -59,19 +59,11 @@ func parseInt(s string) (int64, bool) {
 	return i, err == nil && string(strconv.AppendInt(room[:0], i, 10)) == s
 }
 
-// byteTable is a value.Big that is quick at Size and Bucket.
-type byteTable interface {
-	size() (int64, bool)
-	bucket(i, n int64) value.Value
-}
-
 func size(e *ir.Expr, v value.Value) int64 {
 	if v.Kind() == value.KindString {
 		return int64(v.Len())
-	} else if v.Kind() == value.KindBig {
-		if n, ok := v.Big().(byteTable).size(); ok {
-			return n
-		}
+	} else if t := asByteTable(v); t != nil {
+		return int64(t.bytes)
 	}
 	v = asFunc(e, v).Plain()
 	total := 0
@@ -84,8 +76,8 @@ func size(e *ir.Expr, v value.Value) int64 {
 func bucket(a *value.Arena, e *ir.Expr, f value.Value, i, n int64) value.Value {
 	if i < 0 || i >= n {
 		panic(errorf(e.Pos, "there is no bucket %d among %d", i, n))
-	} else if f.Kind() == value.KindBig {
-		return f.Big().(byteTable).bucket(i, n)
+	} else if t := asByteTable(f); t != nil {
+		return t.bucket(a, i, n)
 	}
 	return a.Restrict(f, func(key value.Value) bool { return digest.Bucket(key.Digest(), n) == i })
 }

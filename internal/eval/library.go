@@ -105,7 +105,9 @@ func subSeq(e *ir.Expr, s value.Value, from, to int64) value.Value {
 	} else if from < 1 || to > int64(s.Len()) {
 		panic(errorf(e.Pos, "%d..%d is not within the %d items of %v", from, to, s.Len(), s))
 	}
-	if text {
+	if text && s.Temporary() {
+		return value.Borrow(s.Text()[from-1 : to])
+	} else if text {
 		return value.String(s.Text()[from-1 : to])
 	}
 	return s.Slice(int(from-1), int(to))
@@ -120,7 +122,10 @@ func tail(e *ir.Expr, s value.Value) value.Value {
 
 func concat(a *value.Arena, e *ir.Expr, s, t value.Value) value.Value {
 	if s.Kind() == value.KindString {
-		return value.String(s.Text() + as(value.KindString, e, t).Text())
+		if s.Len() == 0 || as(value.KindString, e, t).Len() == 0 {
+			return value.Borrow(s.Text() + as(value.KindString, e, t).Text()) // Go may not have copied
+		}
+		return value.String(s.Text() + t.Text())
 	}
 	return a.Concat(as(value.KindSeq, e, s), as(value.KindSeq, e, t))
 }

@@ -34,12 +34,9 @@ type frame struct {
 	initial   bool // cur is being filled in, and may hold None
 	open      bool // so is next
 	primes    int
-	// start is set in a step. It is what definitions see: they are outside the
-	// algorithm, so the step's earlier assignments are not visible in them.
-	start  *frame
-	self   value.Value // in a step
-	node   *nodeFrame  // in replay, in place of cur
-	primed *frame      // made once, so that frames can be compared
+	self      value.Value // in a step
+	node      *nodeFrame  // in replay, in place of cur
+	primed    *frame      // made once, so that frames can be compared
 }
 
 // scope is where an expression is compiled.
@@ -157,9 +154,6 @@ func (c scope) operator(e *ir.Expr) operator {
 		return operator{e.Def, n.seenFrom(c)}
 	} else if e.Op == ir.OpCall || e.Def.Recursive {
 		c.env = nil
-		if c.frame.start != nil {
-			c.frame = c.frame.start
-		}
 	}
 	return operator{e.Def, c}
 }

@@ -62,7 +62,7 @@ func (c scope) instances(work State, then cont) (all []*instance) {
 }
 
 func (c scope) instance(process *ir.Process, self value.Value, work State, then cont) *instance {
-	in := scope{m: c.m, frame: &frame{cur: work, next: work, self: self, start: &frame{cur: c.frame.cur, self: self}}}
+	in := scope{m: c.m, frame: &frame{cur: work, next: work, self: self}}
 	if process.Self != nil && !self.IsNone() {
 		in = in.withConstant(process.Self, self)
 	}

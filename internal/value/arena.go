@@ -2,6 +2,7 @@ package value
 
 import (
 	"slices"
+	"strings"
 	"unsafe"
 )
 
@@ -48,7 +49,9 @@ func Keep(v Value) Value {
 }
 
 func keep(v Value) Value {
-	if v.Kind() == KindBig {
+	if v.Kind() == KindString {
+		return String(strings.Clone(v.Text()))
+	} else if v.Kind() == KindBig {
 		b := v.Big().Clone()
 		return Value{unsafe.Pointer(&b), v.n &^ flagTemp}
 	}

@@ -8,8 +8,8 @@ type Big interface {
 	Get(key Value) (Value, bool)
 	Len() int
 	Digest() uint64
-	// All visits the entries in any order.
-	All(visit func(key, value Value) bool)
+	// Plain is the same function as a lasting Seq or Func.
+	Plain() Value
 	// Clone makes a copy that later edits of either one do not affect.
 	Clone() Big
 }
@@ -23,23 +23,44 @@ func Lend(b *Big) Value {
 }
 
 // Big is the content of a value of KindBig.
-func (v Value) Big() Big { return *(*Big)(v.p) }
+func (v Value) Big() Big { return *v.Lent() }
+
+// Lent is what was given to Lend.
+func (v Value) Lent() *Big { return (*Big)(v.p) }
 
 // Plain turns a value of KindBig into a Seq or Func, and returns any other as it is.
 func (v Value) Plain() Value {
 	if v.Kind() != KindBig {
 		return v
 	}
-	return v.flatten()
+	return v.Big().Plain()
 }
 
-func (v Value) flatten() Value {
-	keys, values := make([]Value, 0, v.Len()), make([]Value, 0, v.Len())
-	for k, x := range v.Big().All {
-		keys, values = append(keys, k), append(values, x)
+// Borrow makes a temporary string: Keep copies its bytes.
+func Borrow(s string) Value {
+	v := String(s)
+	if s != "" {
+		v.n |= flagTemp
 	}
-	return Func(keys, values)
+	return v
 }
+
+// Own gives a Seq or Func that Store may change. It is temporary, so whoever
+// keeps it gets a copy, but it is in no arena. f must be lasting, or owned already.
+func Own(f Value) Value {
+	if f.Temporary() {
+		return f
+	}
+	var heap Arena
+	g, items := heap.alloc(f.Kind(), f.Len())
+	if copy(items, f.Items()); f.Kind() == KindFunc {
+		g.header().p = f.header().p
+	}
+	return g
+}
+
+// Store makes x, which is lasting or owned, the i-th item of an owned function.
+func (v Value) Store(i int, x Value) { v.Items()[i], v.header().n = x, 0 }
 
 // The slots after a roomy sequence's items are free, and the last of them is a wall.
 var free, wall = tagged(KindNone, 1), tagged(KindNone, 2)

@@ -1,0 +1,298 @@
+package eval
+
+import (
+	"slices"
+
+	"instep/internal/ir"
+	"instep/internal/value"
+	"instep/runtime/digest"
+)
+
+// World is the recording and the resources, as the steps of one Node see them.
+// Each method is asked once for a statement, and the function that it returns
+// is called whenever the statement runs. Those may fail the step with Reject.
+type World interface {
+	Either(*ir.Step, *ir.Either) func() int
+	// Choose's values may be temporary, and so may Read's.
+	Choose(*ir.Step, *ir.Choose) func() value.Value
+	// Read and Write give nil for a view whose Model is to be run. index is None if there is none.
+	Read(*ir.Step, *ir.Read) func(index value.Value) value.Value
+	Write(*ir.Step, *ir.Write) func(index, v value.Value, digest uint64)
+}
+
+// Reject fails the running step. Only a World's functions may call it.
+func Reject(s ir.Stmt, format string, args ...any) { panic(errorf(s.Position(), format, args...)) }
+
+// Effect is one thing that a replayed step did. Its values are temporary.
+type Effect struct {
+	Stmt ir.Stmt       // an Either, Choose, Read, Write, Assign or Goto
+	Keys []value.Value // an Assign's path, or a resource's index
+	// Values is the branch's number, the value chosen, read or written, or an Assign's Args.
+	Values []value.Value
+}
+
+// Slot is one variable of a Node.
+type Slot struct {
+	Var     *ir.Var     // nil for a label
+	Process *ir.Process // nil for a global
+	// Value, and the copies behind Flushed. They change in place: Keep what must last.
+	Value, Flushing, Flushed value.Value
+
+	initial value.Value
+	copied  bool // some step asks for Flushed of it
+}
+
+// Survives reports whether a restart leaves the slot as it is.
+func (s *Slot) Survives() bool { return s.Var != nil && (s.Var.Durable || s.Var.Lazy) }
+
+// Node is the state of one node, on which recorded steps are run again. It may
+// move between goroutines, but only one may use it at a time.
+type Node struct {
+	// Chain is the digest chain. Dirty is set by each write to a durable variable.
+	Chain uint64
+	Dirty bool
+	// Trace, if set, is told what steps do.
+	Trace func(Effect)
+	// Slots has the variables, and each process's label.
+	Slots []*Slot
+
+	m         *Machine
+	world     World
+	processes []*ir.Process
+	ids       []value.Value
+	failed    *Guard
+}
+
+// nodeFrame says where one replayed process finds its variables.
+type nodeFrame struct {
+	variable func(*ir.Expr) code
+	flushed  func(*ir.Expr) code
+}
+
+// Node makes a node in its initial state. It hosts one instance of each of
+// processes, with the given ids, and holds vars.
+func (p *Program) Node(processes []*ir.Process, ids []value.Value, vars []*ir.Var, world World) (n *Node, err error) {
+	n = &Node{m: p.machine(new(value.Arena)), world: world, processes: processes, ids: ids}
+	defer n.m.leave(height{}, 0, &err)
+	copied := map[*ir.Var]bool{}
+	for _, process := range processes {
+		n.Slots = append(n.Slots, &Slot{Process: process, initial: value.Symbol(process.Steps[0].Label)})
+		for _, step := range process.Steps {
+			reachSteps(step.Body, func(e *ir.Expr) {
+				if e.Op == ir.OpFlushed {
+					copied[e.Args[0].Var] = true
+				}
+			})
+		}
+	}
+	for _, v := range vars {
+		owners := []*ir.Process{v.Process}
+		if v.PerSelf && v.Process == nil {
+			owners = processes
+		}
+		for _, owner := range owners {
+			n.Slots = append(n.Slots, &Slot{Var: v, Process: owner, initial: n.initial(v, owner), copied: copied[v]})
+		}
+	}
+	for _, s := range n.Slots {
+		s.Value = s.initial
+	}
+	n.Restart()
+	return n, nil
+}
+
+// reachSteps visits the expressions in body, in its models, and in the definitions that they call.
+func reachSteps(body []ir.Stmt, visit func(*ir.Expr)) {
+	seen := map[*ir.Def]bool{}
+	var walk func([]ir.Stmt)
+	walk = func(body []ir.Stmt) {
+		ir.WalkStmts(body, func(s ir.Stmt) {
+			for _, e := range ir.Operands(s) {
+				reach(e, seen, visit)
+			}
+			if r, ok := s.(*ir.Read); ok && !r.View.Standard {
+				walk(r.Model)
+			} else if w, ok := s.(*ir.Write); ok && !w.View.Standard {
+				walk(w.Model)
+			}
+		})
+	}
+	walk(body)
+}
+
+func reach(e *ir.Expr, seen map[*ir.Def]bool, visit func(*ir.Expr)) {
+	ir.Walk(e, func(e *ir.Expr) bool {
+		if visit(e); e.Op == ir.OpCall && !seen[e.Def] {
+			seen[e.Def] = true
+			reach(e.Def.Body, seen, visit)
+		}
+		return true
+	})
+}
+
+// Mentions lists the variables that e reads, in itself or in what it calls.
+func Mentions(e *ir.Expr) (vars []*ir.Var) {
+	reach(e, map[*ir.Def]bool{}, func(e *ir.Expr) {
+		if e.Var != nil && !slices.Contains(vars, e.Var) {
+			vars = append(vars, e.Var)
+		}
+	})
+	return vars
+}
+
+// Initial is the value with which a global starts: the first, if there is a choice.
+func (n *Node) Initial(v *ir.Var) (start value.Value, err error) {
+	defer n.m.leave(n.m.height(), n.m.arena.Mark(), &err)
+	return n.initial(v, nil), nil
+}
+
+// initial is the value that v, or owner's part of it, starts with.
+func (n *Node) initial(v *ir.Var, owner *ir.Process) value.Value {
+	start := func(e *ir.Expr) code {
+		return closure(func() value.Value {
+			if e.Op == ir.OpOwn {
+				return n.initial(e.Var, owner)
+			}
+			return n.initial(e.Var, nil)
+		})
+	}
+	c, e := n.scope(owner, &nodeFrame{start, start}), v.Init
+	switch {
+	case e == nil:
+		panic(errorf(v.Pos, "%s has no initial value", v.Name))
+	case owner != nil && v.Own != nil:
+		e = v.Own
+	case owner != nil && v.PerSelf && e.Op == ir.OpFunc:
+		c, e = c.withConstant(e.Binders[0].Names[0], c.frame.self), e.Args[0]
+	}
+	k := c.value(e)
+	if v.InitIn {
+		for _, first := range as(value.KindSet, e, k.get()).Items() {
+			return value.Keep(first)
+		}
+		panic(errorf(v.Pos, "%s has no initial value", v.Name))
+	}
+	return value.Keep(k.get())
+}
+
+func (n *Node) scope(p *ir.Process, f *nodeFrame) scope {
+	c := scope{m: n.m, frame: &frame{node: f, self: value.None}}
+	if i := slices.Index(n.processes, p); i >= 0 && p.Self != nil {
+		c.frame.self = n.ids[i]
+		return c.withConstant(p.Self, n.ids[i])
+	}
+	return c
+}
+
+// slot finds a global, or p's part of a variable. The label is under nil.
+func (n *Node) slot(v *ir.Var, p *ir.Process) *Slot {
+	if v == n.m.prog.Design.PC {
+		v = nil
+	}
+	for _, s := range n.Slots {
+		if s.Var == v && (s.Process == nil || s.Process == p) {
+			return s
+		}
+	}
+	return nil
+}
+
+// live is the scope in which p's steps see the node's state.
+func (n *Node) live(p *ir.Process) scope {
+	reader := func(part func(*Slot) *value.Value) func(*ir.Expr) code {
+		return func(e *ir.Expr) code {
+			if e.Op == ir.OpOwn || !e.Var.PerSelf {
+				if s := n.slot(e.Var, p); s != nil {
+					return code{slot: part(s)}
+				}
+			}
+			return closure(func() value.Value { return n.whole(e, part) })
+		}
+	}
+	return n.scope(p, &nodeFrame{
+		variable: reader(func(s *Slot) *value.Value { return &s.Value }),
+		flushed:  reader(func(s *Slot) *value.Value { return &s.Flushed }),
+	})
+}
+
+// whole is a variable of processes, as a function on the node's own ids.
+func (n *Node) whole(e *ir.Expr, part func(*Slot) *value.Value) value.Value {
+	f := value.EmptySeq
+	for i, p := range n.processes {
+		if s := n.slot(e.Var, p); s != nil {
+			f = n.m.arena.Put(f, n.ids[i], *part(s))
+		}
+	}
+	if f.Len() == 0 || e.Op == ir.OpOwn {
+		panic(errorf(e.Pos, "%s is not part of this node's state", e.Var.Short))
+	}
+	return f
+}
+
+// Arena is where the node makes temporary values, and where its World should.
+// Between steps, the caller may overwrite it with a copy of a larger, empty one.
+func (n *Node) Arena() *value.Arena { return n.m.arena }
+
+// Restart resets labels and volatile variables.
+func (n *Node) Restart() {
+	for _, s := range n.Slots {
+		if !s.Survives() {
+			s.Value = s.initial
+		}
+	}
+	n.FlushBegun()
+	n.FlushDone()
+}
+
+// FlushBegun copies the variables of which steps ask for Flushed.
+func (n *Node) FlushBegun() {
+	for _, s := range n.Slots {
+		if s.copied {
+			s.Flushing = value.Keep(s.Value)
+		}
+	}
+}
+
+// FlushDone publishes those copies.
+func (n *Node) FlushDone() {
+	for _, s := range n.Slots {
+		if s.copied {
+			s.Flushed = s.Flushing
+		}
+	}
+}
+
+// Durable is the digest of what survives a restart, as a boot event records it.
+func (n *Node) Durable() (sum uint64) {
+	for _, s := range n.Slots {
+		if s.Survives() {
+			sum += digest.Entry(digest.String(s.Var.Short), s.Value.Digest())
+		}
+	}
+	return sum
+}
+
+// Value evaluates e on the node's state. A variable of a process stands for that process's own value.
+func (n *Node) Value(e *ir.Expr) (v value.Value, err error) {
+	defer n.m.leave(n.m.height(), n.m.arena.Mark(), &err)
+	own := func(part func(*Slot) value.Value) func(*ir.Expr) code {
+		return func(e *ir.Expr) code {
+			for _, p := range n.processes {
+				if s := n.slot(e.Var, p); s != nil {
+					return code{slot: new(part(s))}
+				}
+			}
+			return failing(errorf(e.Pos, "%s is not part of this node's state", e.Var.Short))
+		}
+	}
+	k := n.scope(nil, &nodeFrame{
+		variable: own(func(s *Slot) value.Value { return s.Value }),
+		flushed: own(func(s *Slot) value.Value {
+			if s.copied {
+				return s.Flushed
+			}
+			return value.None
+		}),
+	}).value(e)
+	return value.Keep(k.get()), nil
+}

@@ -1,0 +1,271 @@
+package eval
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"unsafe"
+
+	"instep/internal/value"
+	"instep/runtime/digest"
+)
+
+// table is a large function that replay edits in place. Clones share storage
+// until one of them is edited, which then copies it all.
+type table interface {
+	value.Big
+	// put reports false, and changes nothing, if the table cannot hold such an entry.
+	put(key, v value.Value) bool
+	remove(key value.Value)
+}
+
+// flat remembers a table's Plain form until the next edit.
+type flat struct {
+	plain value.Value // the zero Value if not known
+}
+
+func (f *flat) flatten(all func(func(key, v value.Value) bool)) value.Value {
+	if f.plain.IsInt() {
+		var keys, values []value.Value
+		for k, v := range all {
+			keys, values = append(keys, k), append(values, v)
+		}
+		f.plain = value.Func(keys, values)
+	}
+	return f.plain
+}
+
+// byteTable maps strings to strings, and holds no pointer for the collector to follow.
+type byteTable struct {
+	flat
+	// index is probed linearly from the low bits of a key's digest. A slot is
+	// empty, vacated, or the digest's high bits above an offset into data.
+	index []uint64
+	// data has entries: the key's length and the value's in four bytes each, the key, the value.
+	data   []byte
+	count  int
+	used   int // slots that are not empty
+	bytes  int // of live keys and values
+	shared bool
+}
+
+const (
+	vacated    = 1
+	offsetMask = 1<<40 - 1
+	entryHead  = 8
+)
+
+func asByteTable(v value.Value) *byteTable {
+	if v.Kind() != value.KindBig {
+		return nil
+	}
+	t, _ := v.Big().(*byteTable)
+	return t
+}
+
+func (t *byteTable) entry(slot uint64) (key, v []byte) {
+	b := t.data[slot&offsetMask:]
+	k, n := int(binary.LittleEndian.Uint32(b)), int(binary.LittleEndian.Uint32(b[4:]))
+	return b[entryHead:][:k], b[entryHead+k:][:n]
+}
+
+func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
+// find gives the key's slot, or the empty one that ends its probe.
+func (t *byteTable) find(key string, hash uint64) *uint64 {
+	for i := hash; ; i++ {
+		slot := &t.index[i&uint64(len(t.index)-1)]
+		if *slot == 0 {
+			return slot
+		} else if *slot != vacated && (*slot^hash)&^offsetMask == 0 {
+			if k, _ := t.entry(*slot); view(k) == key {
+				return slot
+			}
+		}
+	}
+}
+
+func (t *byteTable) Get(key value.Value) (value.Value, bool) {
+	if key.Kind() == value.KindString && t.count > 0 {
+		if slot := *t.find(key.Text(), key.Digest()); slot != 0 {
+			_, v := t.entry(slot)
+			return value.Borrow(view(v)), true
+		}
+	}
+	return value.None, false
+}
+
+// prepare makes the table private, with room for one more entry and little waste.
+func (t *byteTable) prepare() {
+	t.plain = value.Value{}
+	live := t.bytes + entryHead*t.count
+	if !t.shared && 4*t.used < 3*len(t.index) && len(t.data) < 2*live+4096 {
+		return
+	}
+	old, slots := *t, 64
+	for slots < 2*t.count {
+		slots *= 2
+	}
+	*t = byteTable{index: make([]uint64, slots), data: make([]byte, entryHead, live+live/4+256)}
+	for k, v := range old.all {
+		hash := k.Digest()
+		t.add(t.find(k.Text(), hash), hash, k.Text(), v.Text())
+	}
+}
+
+func (t *byteTable) add(slot *uint64, hash uint64, key, v string) {
+	if *slot == 0 {
+		t.used++
+	}
+	*slot = hash&^offsetMask | uint64(len(t.data))
+	t.data = binary.LittleEndian.AppendUint64(t.data, uint64(len(key))|uint64(len(v))<<32)
+	t.data = append(append(t.data, key...), v...)
+	t.count++
+	t.bytes += len(key) + len(v)
+}
+
+func (t *byteTable) put(key, v value.Value) bool {
+	if key.Kind() != value.KindString || v.Kind() != value.KindString {
+		return false
+	}
+	t.prepare()
+	hash := key.Digest()
+	slot := t.find(key.Text(), hash)
+	if *slot != 0 {
+		_, old := t.entry(*slot)
+		if len(old) == v.Len() {
+			copy(old, v.Text())
+			return true
+		}
+		t.count--
+		t.bytes -= key.Len() + len(old)
+	}
+	t.add(slot, hash, key.Text(), v.Text())
+	return true
+}
+
+func (t *byteTable) remove(key value.Value) {
+	if old, ok := t.Get(key); ok {
+		t.prepare()
+		*t.find(key.Text(), key.Digest()) = vacated
+		t.count--
+		t.bytes -= key.Len() + old.Len()
+	}
+}
+
+func (t *byteTable) all(visit func(key, v value.Value) bool) {
+	for _, slot := range t.index {
+		if slot > vacated {
+			if k, v := t.entry(slot); !visit(value.Borrow(view(k)), value.Borrow(view(v))) {
+				return
+			}
+		}
+	}
+}
+
+// bucket is Bucket(t, i, n). The digests' high bits in the index rule out most entries.
+func (t *byteTable) bucket(a *value.Arena, i, n int64) value.Value {
+	var keys, values []value.Value
+	for _, slot := range t.index {
+		if slot > vacated && digest.Bucket(slot&^offsetMask, n) <= i && i <= digest.Bucket(slot|offsetMask, n) {
+			if k, v := t.entry(slot); digest.Bucket(digest.String(view(k)), n) == i {
+				keys, values = append(keys, value.Borrow(view(k))), append(values, value.Borrow(view(v)))
+			}
+		}
+	}
+	return a.Func(keys, values)
+}
+
+func (t *byteTable) Len() int           { return t.count }
+func (t *byteTable) Digest() uint64     { return digestOf(t.all) }
+func (t *byteTable) Plain() value.Value { return t.flatten(t.all) }
+
+func (t *byteTable) Clone() value.Big {
+	t.shared = true
+	return new(*t)
+}
+
+func digestOf(all func(func(key, v value.Value) bool)) uint64 {
+	h := digest.EmptyFunc
+	for k, v := range all {
+		h += digest.Entry(k.Digest(), v.Digest())
+	}
+	return h
+}
+
+// mapTable holds any keys and lasting values.
+type mapTable struct {
+	flat
+	entries map[uint64]entry // by the key's digest
+	spill   []entry          // keys whose digest was taken
+	shared  bool
+}
+
+type entry struct{ key, v value.Value }
+
+func (t *mapTable) spilled(key value.Value) int {
+	return slices.IndexFunc(t.spill, func(e entry) bool { return value.Equal(e.key, key) })
+}
+
+func (t *mapTable) Get(key value.Value) (value.Value, bool) {
+	if e, ok := t.entries[key.Digest()]; ok && value.Equal(e.key, key) {
+		return e.v, true
+	} else if i := t.spilled(key); i >= 0 {
+		return t.spill[i].v, true
+	}
+	return value.None, false
+}
+
+func (t *mapTable) prepare() {
+	if t.plain = (value.Value{}); t.shared {
+		t.entries, t.spill, t.shared = maps.Clone(t.entries), slices.Clone(t.spill), false
+	}
+}
+
+func (t *mapTable) put(key, v value.Value) bool {
+	key, v = value.Keep(key), value.Keep(v)
+	t.prepare()
+	hash := key.Digest()
+	if i := t.spilled(key); i >= 0 {
+		t.spill[i].v = v
+	} else if e, ok := t.entries[hash]; ok && !value.Equal(e.key, key) {
+		t.spill = append(t.spill, entry{key, v})
+	} else {
+		t.entries[hash] = entry{key, v}
+	}
+	return true
+}
+
+func (t *mapTable) remove(key value.Value) {
+	if _, ok := t.Get(key); !ok {
+		return
+	}
+	t.prepare()
+	if i := t.spilled(key); i >= 0 {
+		t.spill = slices.Delete(t.spill, i, i+1)
+	} else {
+		delete(t.entries, key.Digest())
+	}
+}
+
+func (t *mapTable) all(visit func(key, v value.Value) bool) {
+	for _, e := range t.entries {
+		if !visit(e.key, e.v) {
+			return
+		}
+	}
+	for _, e := range t.spill {
+		if !visit(e.key, e.v) {
+			return
+		}
+	}
+}
+
+func (t *mapTable) Len() int           { return len(t.entries) + len(t.spill) }
+func (t *mapTable) Digest() uint64     { return digestOf(t.all) }
+func (t *mapTable) Plain() value.Value { return t.flatten(t.all) }
+
+func (t *mapTable) Clone() value.Big {
+	t.shared = true
+	return new(*t)
+}
