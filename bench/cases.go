@@ -1,0 +1,193 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"instep/internal/load"
+	"instep/runtime/deploy"
+)
+
+const (
+	replicas  = 5
+	keySize   = 20
+	writes    = 0.21
+	tight     = 20 * time.Millisecond
+	loose     = 100 * time.Millisecond
+	slowFlush = "INSTEP_FLUSH_DELAY=5ms"
+)
+
+// benchCase is a cluster, a load, and what to measure.
+type benchCase struct {
+	name      string
+	groups    int
+	layout    deploy.Layout
+	keys      int
+	valueSize int
+	shape     load.Shape
+	// systems are the ones that can run the case, each with the best settings found for it.
+	systems []string
+	measure func(*trial, context.Context) error
+}
+
+func allCases() []benchCase {
+	unpipelined := load.Shape{Writes: writes, Connections: 2000, Pipeline: 1}
+	pipelined := load.Shape{Writes: writes, Connections: 240, Pipeline: 1024, Batch: time.Millisecond}
+	allWrites, hot := unpipelined, unpipelined
+	allWrites.Writes, hot.Hot = 1, 0.1
+	stores := []string{"instep", "etcd", "dragonboat"}
+	splits := []string{"instep --no-split", "instep design=flush-split", "instep"}
+	cases := []benchCase{
+		{name: "headline", shape: unpipelined, systems: stores, measure: (*trial).peakAndKill},
+		{name: "pipelined", shape: pipelined, systems: stores, measure: (*trial).peak},
+		{name: "writes", shape: allWrites, systems: stores, measure: (*trial).peak},
+		{name: "hot", shape: hot, systems: stores, measure: (*trial).peak},
+		{name: "large", keys: 100_000, valueSize: 4096, shape: unpipelined, systems: stores, measure: (*trial).peak},
+		{name: "single", groups: 1, keys: 400_000, shape: load.Shape{Writes: writes, Connections: 16, Pipeline: 4096, Batch: 200 * time.Microsecond},
+			systems: []string{"instep", "etcd", "dragonboat --tan", "floor"}, measure: (*trial).peak},
+		{name: "latency", groups: 1, keys: 10_000, shape: load.Shape{Writes: writes, Connections: 1, Pipeline: 1},
+			systems: []string{"instep", "etcd", "dragonboat --tan", "floor"}, measure: (*trial).latency},
+		{name: "processes", layout: deploy.NodeLayout, shape: load.Shape{Rate: 380_000, Writes: writes, Connections: 480, Pipeline: 1024, Batch: time.Millisecond},
+			systems: []string{"instep cores=all INSTEP_PACE=5ms", "floor cores=all -interval 5ms"}, measure: (*trial).cores},
+		{name: "idle", layout: deploy.NodeLayout, keys: 10_000, systems: []string{"instep"}, measure: (*trial).idle},
+		{name: "idle-hosts", keys: 10_000, systems: stores, measure: (*trial).idle},
+		{name: "memory", keys: 10_000_000, systems: stores, measure: (*trial).memory},
+		{name: "split", groups: 1, keys: 1000, systems: splits, measure: (*trial).split},
+		{name: "split-slow", groups: 1, keys: 1000, measure: (*trial).split,
+			systems: []string{splits[0] + " " + slowFlush, splits[1] + " " + slowFlush, splits[2] + " " + slowFlush}},
+	}
+	for i := range cases {
+		c := &cases[i]
+		c.groups, c.layout = cmp.Or(c.groups, 120), cmp.Or(c.layout, deploy.HostLayout)
+		c.keys, c.valueSize = cmp.Or(c.keys, 1_000_000), cmp.Or(c.valueSize, 100)
+	}
+	return cases
+}
+
+// peak finds the highest rates that are held within the two limits.
+func (t *trial) peak(ctx context.Context) error {
+	_, err := t.peaks(ctx)
+	return err
+}
+
+func (t *trial) peaks(ctx context.Context) (tightRate float64, err error) {
+	if err := t.preload(ctx); err != nil {
+		return 0, err
+	}
+	// A closed loop with a tenth of a second's worth in flight would only measure queues.
+	closed := t.shape
+	closed.Pipeline = max(closed.Pipeline/8, 1)
+	top, err := t.offer(ctx, closed, t.Probe)
+	if err != nil {
+		return 0, err
+	}
+	t.note("closed loop, ops/s", higher, top.rate)
+	if t.Quick {
+		t.note("closed loop p99, ms", lower, top.p99())
+		return 0, nil
+	}
+	s := search{start: top.rate, probe: t.Probe, hold: t.Hold, offer: func(rate float64, d time.Duration) (sample, error) {
+		shape := t.shape
+		shape.Rate, shape.MaxLag = rate, 5*loose
+		return t.offer(ctx, shape, d)
+	}}
+	within, err := s.highest(tight, sample{})
+	if err != nil {
+		return 0, err
+	}
+	t.note("ops/s at 20 ms", higher, within.offered)
+	t.note("  server cores there", neither, within.cores)
+	if t.system.name != "floor" {
+		t.note("  p99.9 there, ms", lower, within.p999)
+	}
+	relaxed, err := s.highest(loose, within)
+	t.note("ops/s at 100 ms", higher, relaxed.offered)
+	return within.offered, err
+}
+
+// peakAndKill goes on to kill a host, and with it an equal share of the leaders, at the highest rate.
+func (t *trial) peakAndKill(ctx context.Context) error {
+	shape, err := t.shape, error(nil)
+	if shape.Rate, err = t.peaks(ctx); err != nil || shape.Rate == 0 {
+		return err
+	}
+	defer time.AfterFunc(warmUp+time.Second, t.servers.killOne).Stop()
+	s, err := t.offer(ctx, shape, max(t.Hold, 5*time.Second))
+	t.note("p99.9 through a kill, ms", lower, s.p999)
+	t.note("longest gap then, ms", lower, s.gap)
+	return err
+}
+
+func (t *trial) latency(ctx context.Context) error {
+	t.sleepy = true
+	if err := t.preload(ctx); err != nil {
+		return err
+	}
+	s, err := t.offer(ctx, t.shape, t.Hold/2)
+	t.note("read p50, ms", lower, s.read50)
+	t.note("read p99, ms", lower, s.read99)
+	t.note("write p50, ms", lower, s.write50)
+	t.note("write p99, ms", lower, s.write99)
+	return err
+}
+
+// cores measures the cost of a fixed rate. Keys are uniform over groups for the
+// floor, whose load has no other way, so they are uniform here.
+func (t *trial) cores(ctx context.Context) error {
+	t.skew, t.threads = 0, 4
+	if err := t.preload(ctx); err != nil {
+		return err
+	}
+	s, err := t.offer(ctx, t.shape, t.Hold)
+	t.note("server cores", lower, s.cores)
+	t.note("ops/s", neither, s.rate)
+	t.note("read p99, ms", lower, s.read99)
+	t.note("write p99, ms", lower, s.write99)
+	return err
+}
+
+func (t *trial) idle(ctx context.Context) error {
+	if err := t.preload(ctx); err != nil {
+		return err
+	}
+	time.Sleep(t.Probe)
+	before := t.servers.cpu()
+	time.Sleep(t.Hold)
+	t.note("cores", lower, float64(t.servers.cpu()-before)/float64(t.Hold))
+	t.note("resident MiB", lower, float64(t.servers.resident())/(1<<20))
+	return nil
+}
+
+// memory is the growth of the servers' resident sets from a fifth of the keys to all, which leaves out their fixed buffers.
+func (t *trial) memory(ctx context.Context) error {
+	all := t.keys
+	var resident [2]int64
+	for i, keys := range []int{all / 5, all} {
+		t.keys = keys
+		if err := t.preload(ctx); err != nil {
+			return err
+		}
+		time.Sleep(t.Hold / 2)
+		resident[i] = t.servers.resident()
+	}
+	t.note("resident bytes per key and replica, beyond key and value", lower, float64(resident[1]-resident[0])/float64(replicas*(all-all/5))-float64(keySize+t.valueSize))
+	return nil
+}
+
+// split has so few writes in flight that a build which flushes for each can still answer them in time.
+func (t *trial) split(ctx context.Context) error {
+	t.sleepy = true
+	if err := t.connect(ctx); err != nil {
+		return err
+	}
+	busy, err := t.offer(ctx, load.Shape{Writes: 1, Connections: 32, Pipeline: 2}, t.Hold/2)
+	if err != nil {
+		return err
+	}
+	light, err := t.offer(ctx, load.Shape{Rate: 100, Writes: writes, Connections: 32, Pipeline: 1}, t.Hold)
+	t.note("writes/s, 64 in flight", higher, busy.rate)
+	t.note("write p50 at 100 ops/s, ms", lower, light.write50)
+	t.note("read p99 at 100 ops/s, ms", lower, light.read99)
+	return err
+}

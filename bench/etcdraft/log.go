@@ -1,0 +1,255 @@
+package etcdraft
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sys/unix"
+
+	"instep/bench/peer"
+	"instep/runtime/deploy"
+	"instep/runtime/table"
+)
+
+const (
+	segmentSize = 32 << 20
+	// Overwriting is faster than appending, so this many segments are zeroed at the start, and all are used again.
+	zeroedSegments = 3
+	pageSize       = 4096
+	blockHead      = 16 // the block's number, length and checksum
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// held is messages that wait for a flush.
+type held struct {
+	group    *group
+	messages []pb.Message
+}
+
+// image is one group's part of a checkpoint.
+type image struct {
+	group, index, term uint64
+	table              table.Table
+}
+
+// block is one write to the log.
+type block struct {
+	data   []byte
+	images []image // if not nil, the segments before this block are free once these are saved
+}
+
+// sharedLog is the log of all of a host's groups, with one flush in flight.
+type sharedLog struct {
+	open, flying         []byte
+	waiting, riding, out []held // for the open block, for the one in flight, and just released
+	busy                 bool
+	images               []image
+	sinceCheckpoint      int64
+
+	blocks chan block
+	done   chan error
+	writer writer
+}
+
+// writer belongs to the goroutine that writes the log.
+type writer struct {
+	dir        string
+	flags      int
+	aligned    []byte
+	live       []*os.File // the last is being written
+	free       chan *os.File
+	made       int
+	at         int64
+	number     uint64
+	saving     atomic.Bool
+	saveFailed chan error
+}
+
+func openLog(dir string, direct bool, wake func()) (*sharedLog, error) {
+	l := &sharedLog{blocks: make(chan block, 1), done: make(chan error, 1)}
+	w := &l.writer
+	w.dir, w.flags, w.free, w.saveFailed = dir, os.O_WRONLY|os.O_CREATE, make(chan *os.File, 1<<16), make(chan error, 1)
+	if direct {
+		w.flags |= unix.O_DIRECT | unix.O_DSYNC
+	}
+	var err error
+	if w.aligned, err = unix.Mmap(-1, 0, 4<<20, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	for range zeroedSegments {
+		f, err := w.create()
+		// Small writes keep the page cache's folios small, and so later flushes cheap.
+		zeros := w.aligned[:pageSize]
+		if direct {
+			zeros = w.aligned
+		}
+		for at := 0; at < segmentSize && err == nil; at += len(zeros) {
+			_, err = f.Write(zeros)
+		}
+		if err = errors.Join(err, f.Sync()); err != nil {
+			return nil, err
+		}
+		w.free <- f
+	}
+	go func() {
+		for b := range l.blocks {
+			l.done <- w.write(b)
+			wake()
+		}
+	}()
+	return l, w.rotate()
+}
+
+// hold keeps messages until all that has been logged is flushed. It reports false if it already is.
+func (l *sharedLog) hold(g *group, messages []pb.Message) bool {
+	if len(l.open) > 0 {
+		l.waiting = append(l.waiting, held{g, messages})
+	} else if l.busy {
+		l.riding = append(l.riding, held{g, messages})
+	}
+	return len(l.open) > 0 || l.busy
+}
+
+// start begins a flush, if one is needed and none is running.
+func (l *sharedLog) start() {
+	if !l.busy && len(l.open) > 0 {
+		l.sinceCheckpoint += int64(len(l.open))
+		l.blocks <- block{l.open, l.images}
+		l.busy, l.images = true, nil
+		l.open, l.flying = l.flying[:0], l.open
+		l.waiting, l.riding = l.riding, l.waiting
+	}
+}
+
+// flushed gives the messages that a finished flush releases.
+func (l *sharedLog) flushed() ([]held, error) {
+	select {
+	case err := <-l.done:
+		clear(l.out)
+		l.busy, l.riding, l.out = false, l.out[:0], l.riding
+		if err != nil {
+			return nil, err
+		}
+		return l.out, nil
+	case err := <-l.writer.saveFailed:
+		return nil, err
+	default:
+		return nil, nil
+	}
+}
+
+func (l *sharedLog) wantsCheckpoint(after int64) bool {
+	return l.sinceCheckpoint >= after && !l.writer.saving.Load()
+}
+
+func (l *sharedLog) checkpoint(images []image) {
+	l.images, l.sinceCheckpoint = images, 0
+	l.writer.saving.Store(true)
+}
+
+func (w *writer) create() (*os.File, error) {
+	w.made++
+	f, err := os.OpenFile(filepath.Join(w.dir, fmt.Sprintf("%d.log", w.made)), w.flags, 0o600)
+	return f, errors.Join(err, deploy.SyncDir(w.dir))
+}
+
+func (w *writer) rotate() (err error) {
+	var f *os.File
+	select {
+	case f = <-w.free:
+	default:
+		if f, err = w.create(); err == nil {
+			err = unix.Fallocate(int(f.Fd()), 0, 0, segmentSize)
+		}
+	}
+	w.live, w.at = append(w.live, f), 0
+	return err
+}
+
+func (w *writer) write(b block) error {
+	var old []*os.File
+	if b.images != nil {
+		old, w.live = w.live, nil
+	}
+	for data := b.data; len(data) > 0; {
+		n := copy(w.aligned[blockHead:], data)
+		w.number++
+		binary.LittleEndian.PutUint64(w.aligned, w.number)
+		binary.LittleEndian.PutUint64(w.aligned[8:], uint64(n)<<32|uint64(crc32.Checksum(data[:n], castagnoli)))
+		if err := w.put(blockHead + n); err != nil {
+			return err
+		}
+		data = data[n:]
+	}
+	if b.images != nil {
+		go w.save(b.images, old)
+	}
+	return nil
+}
+
+// put makes the first size bytes of the aligned buffer durable.
+func (w *writer) put(size int) error {
+	direct := w.flags&unix.O_DIRECT != 0
+	if direct {
+		size = (size + pageSize - 1) &^ (pageSize - 1)
+	}
+	if len(w.live) == 0 || w.at+int64(size) > segmentSize {
+		if err := w.rotate(); err != nil {
+			return err
+		}
+	}
+	f := w.live[len(w.live)-1]
+	_, err := f.WriteAt(w.aligned[:size], w.at)
+	if w.at += int64(size); err != nil || direct {
+		return err
+	}
+	return unix.Fdatasync(int(f.Fd()))
+}
+
+// save writes a checkpoint, and then frees the segments that it replaces.
+func (w *writer) save(images []image, old []*os.File) {
+	name := filepath.Join(w.dir, "checkpoint")
+	f, err := os.Create(name + ".new")
+	sum := crc32.New(castagnoli)
+	out := io.MultiWriter(&trickle{file: f}, sum)
+	for _, im := range images {
+		err = errors.Join(err, binary.Write(out, binary.LittleEndian, []uint64{im.group, im.index, im.term, uint64(im.table.Len())}), peer.Save(out, im.table))
+	}
+	if err = errors.Join(err, binary.Write(f, binary.LittleEndian, sum.Sum32()), f.Sync(), f.Close()); err == nil {
+		err = errors.Join(os.Rename(f.Name(), name), deploy.SyncDir(w.dir))
+	}
+	if err != nil {
+		w.saveFailed <- err
+		return
+	}
+	for _, f := range old {
+		w.free <- f
+	}
+	w.saving.Store(false)
+}
+
+// trickle sends a file to the disk a little at a time, so that no flush of the log queues behind all of it.
+type trickle struct {
+	file          *os.File
+	written, sent int64
+}
+
+func (t *trickle) Write(p []byte) (int, error) {
+	n, err := t.file.Write(p)
+	if t.written += int64(n); err == nil && t.written-t.sent >= 1<<20 {
+		err = unix.SyncFileRange(int(t.file.Fd()), t.sent, t.written-t.sent, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+		t.sent = t.written
+	}
+	return n, err
+}

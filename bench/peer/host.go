@@ -1,0 +1,116 @@
+// Package peer is what the hand-written stores share: instep's own gateway,
+// sockets and table, and the batching of requests. An Engine adds consensus.
+// The stores run GET and SET, and never restart: they write all that a
+// recovery would need, but have no code to read it.
+package peer
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"instep/runtime/deploy"
+	"instep/runtime/hints"
+	"instep/runtime/netio"
+	"instep/runtime/redis"
+)
+
+const tickEvery = 20 * time.Millisecond
+
+// Tuning is the settings that both stores have.
+type Tuning struct {
+	Pace      time.Duration `help:"The least time from one turn of the loop to the next."`
+	Proposals int           `default:"2" help:"The most batches of writes that a group has in flight."`
+	Ride      bool          `help:"Let a batch of writes confirm the reads that came with it, in place of a ReadIndex round."`
+}
+
+// Engine replicates the groups of one host. All its methods are called on the
+// host's thread, and it calls those of Replica on that thread only.
+type Engine interface {
+	// Propose appends an entry to a group's log. It keeps data.
+	Propose(r *Replica, data []byte)
+	// Confirm asks a majority whether r still leads, and then calls r.Confirmed(round).
+	Confirm(r *Replica, round uint64)
+	// Work does all that can be done without waiting.
+	Work() error
+	// Tick is called every 20 ms.
+	Tick(now time.Duration)
+}
+
+// Host is one process, with one replica of many groups.
+type Host struct {
+	Tuning
+	Cluster  *deploy.Cluster
+	ID       int
+	Net      *netio.Epoll
+	Replicas []*Replica
+
+	engine Engine
+	reply  []byte
+	args   redis.Request
+}
+
+// NewHost opens a host's ports for clients.
+func NewHost(dir string, id int, tuning Tuning) (*Host, error) {
+	c, err := deploy.Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{Tuning: tuning, Cluster: c, ID: id}
+	if h.Net, err = netio.NewEpoll(); err != nil {
+		return nil, err
+	}
+	leaders := hints.NewTable(c.Groups)
+	if _, err := hints.Spread(leaders, c, id); err != nil {
+		return nil, err
+	}
+	router := redis.NewRouter(h.Net, c, leaders, redis.Plain())
+	for _, n := range c.NodesOn(id) {
+		r := &Replica{Node: n, Place: len(h.Replicas), host: h, batch: 1}
+		if r.gateway, err = router.Open(n); err != nil {
+			return nil, err
+		}
+		h.Replicas = append(h.Replicas, r)
+	}
+	return h, nil
+}
+
+// Run serves until ctx ends.
+func (h *Host) Run(ctx context.Context, engine Engine) error {
+	h.engine = engine
+	for nextTick := time.Duration(0); ; {
+		start := time.Now()
+		h.Net.Poll(nextTick - h.Net.Now())
+		if now := h.Net.Now(); now >= nextTick {
+			if nextTick = now + tickEvery; ctx.Err() != nil {
+				return nil
+			}
+			engine.Tick(now)
+			for _, r := range h.Replicas {
+				r.tick(now)
+			}
+		}
+		// Answers first, so that the batches that they make room for leave in this turn.
+		if err := engine.Work(); err != nil {
+			return err
+		}
+		for _, r := range h.Replicas {
+			r.take()
+		}
+		if err := engine.Work(); err != nil {
+			return err
+		}
+		h.Net.Flush()
+		if h.Pace > 0 {
+			nap(h.Pace - time.Since(start))
+		}
+	}
+}
+
+// nap sleeps on this thread: the runtime's timers are too coarse.
+func nap(d time.Duration) {
+	if ts := unix.NsecToTimespec(int64(d)); d > 0 {
+		_ = unix.Nanosleep(&ts, nil)
+	}
+}

@@ -1,0 +1,214 @@
+package peer
+
+import (
+	"bufio"
+	"io"
+	"math"
+	"slices"
+	"time"
+	"unsafe"
+
+	"instep/runtime/deploy"
+	"instep/runtime/port"
+	"instep/runtime/redis"
+	"instep/runtime/table"
+	"instep/runtime/wire"
+)
+
+const (
+	maxBatch = 256 << 10 // bytes of writes, past which a batch is proposed without waiting for room
+	patience = time.Second
+	barred   = math.MaxUint64
+)
+
+// Replica is one node. All the writes that arrive while the group has no room
+// for another proposal become one log entry: the proposer's index, the batch's
+// number, then keys and values.
+//
+// A read on a connection that is owed no write waits for a ReadIndex round that
+// began after it came, or for a later batch to commit, which proves as much. Any
+// other read takes its place among the writes, and is answered as they are applied.
+type Replica struct {
+	deploy.Node
+	Place int // in Host.Replicas
+	Table table.Table
+
+	host    *Host
+	gateway *redis.Gateway
+	status  port.Status
+
+	reads, ordered []request
+	conns          []uint64 // by connection: the last batch that it has a request in, or barred
+	entry          []byte   // the open batch
+	open           bool
+	batch, applied uint64 // the number of the open batch, and of the last one that is done with
+	round, proven  uint64 // the last ReadIndex round begun, and the last one ended
+	progress       time.Duration
+}
+
+type request struct {
+	conn, seq    int64
+	key, value   string
+	write        bool
+	batch, round uint64
+}
+
+// Lead reports the group's leader, by index or -1, and whether it is this replica and ready to serve.
+func (r *Replica) Lead(index int, term uint64, serving bool) {
+	if r.status.Serving && (!serving || int64(term) != r.status.Term) {
+		r.abandon()
+	}
+	if r.status = (port.Status{Role: "follower", Leader: int64(index + 1), Term: int64(term), Serving: serving}); index == r.Index {
+		r.status.Role = "leader"
+	}
+}
+
+// Leader is the index of the leader, or -1.
+func (r *Replica) Leader() int { return int(r.status.Leader) - 1 }
+
+func (r *Replica) tick(now time.Duration) {
+	if len(r.reads)+len(r.ordered) == 0 {
+		r.progress = now
+	} else if now-r.progress > 3*patience {
+		r.abandon()
+	}
+	r.gateway.Tick(now, r.status)
+}
+
+func (r *Replica) abandon() {
+	for _, q := range slices.Concat(r.reads, r.ordered) {
+		r.lose(&q)
+	}
+	r.reads, r.ordered, r.open = nil, nil, false
+	r.applied, r.proven = r.batch-1, r.round
+}
+
+func (r *Replica) lose(q *request) {
+	r.answer(q, redis.Reply{Kind: redis.KindError, Text: "ERR outcome unknown: the leader changed"})
+}
+
+func (r *Replica) answer(q *request, reply redis.Reply) {
+	r.host.reply = redis.AppendReply(r.host.reply[:0], reply)
+	r.gateway.Reply(q.conn, q.seq, r.host.reply)
+}
+
+// take queues the new requests, and starts a proposal and a round if they are needed and there is room.
+func (r *Replica) take() {
+	h := r.host
+	requests, _ := r.gateway.Requests()
+	for _, in := range requests {
+		for int(in.Conn) >= len(r.conns) {
+			r.conns = append(r.conns, 0)
+		}
+		redis.DecodeRequest(in.Body, &h.args)
+		q, last := request{conn: in.Conn, seq: in.Seq, key: h.args.Key, batch: r.batch, round: r.round + 1}, &r.conns[in.Conn]
+		switch q.write = h.args.Op == redis.OpSet; {
+		case !r.status.Serving || *last == barred:
+			*last = barred
+			r.answer(&q, redis.Reply{Kind: redis.KindMoved, N: r.status.Leader})
+		case !q.write && h.args.Op != redis.OpGet:
+			r.answer(&q, redis.Reply{Kind: redis.KindError, Text: "ERR this store has only GET and SET"})
+		case !q.write && *last <= r.applied:
+			r.reads = append(r.reads, q)
+		default:
+			if !r.open {
+				r.open, r.entry = true, wire.AppendUint(wire.AppendUint(r.entry[:0], uint64(r.Index)), r.batch)
+			}
+			if q.write {
+				q.value = h.args.Args[0]
+				r.entry = wire.AppendString(wire.AppendString(r.entry, q.key), q.value)
+			}
+			if r.ordered, *last = append(r.ordered, q), r.batch; len(r.entry) >= maxBatch {
+				r.propose()
+			}
+		}
+	}
+	if r.open && r.batch-r.applied <= uint64(h.Proposals) {
+		r.propose()
+	}
+	if n := len(r.reads); n > 0 && r.proven == r.round && r.reads[n-1].round > r.round && (!h.Ride || r.reads[n-1].batch == r.batch && !r.open) {
+		r.round++
+		h.engine.Confirm(r, r.round)
+	}
+}
+
+func (r *Replica) propose() {
+	r.open = false
+	r.batch++
+	r.host.engine.Propose(r, slices.Clone(r.entry))
+}
+
+// Confirmed ends a round. One that failed is made again.
+func (r *Replica) Confirmed(round uint64, ok bool) {
+	if round <= r.proven {
+		return
+	} else if !ok {
+		r.host.engine.Confirm(r, round)
+		return
+	}
+	r.proven = round
+	r.serve(&r.reads, func(q *request) bool { return q.round <= round })
+}
+
+// serve runs the requests at the front of a queue for as long as they are due.
+func (r *Replica) serve(queue *[]request, due func(*request) bool) {
+	n := 0
+	for ; n < len(*queue) && due(&(*queue)[n]); n++ {
+		if q := &(*queue)[n]; q.write {
+			r.Table.Put(q.key, q.value)
+			r.answer(q, redis.Reply{Kind: redis.KindOK})
+		} else if value, ok := r.Table.Get(q.key); ok {
+			r.answer(q, redis.Reply{Kind: redis.KindBulk, Text: value})
+		} else {
+			r.answer(q, redis.Reply{Kind: redis.KindNil})
+		}
+	}
+	if n > 0 {
+		*queue, r.progress = slices.Delete(*queue, 0, n), r.host.Net.Now()
+	}
+}
+
+// Proposer is the index of the replica that made an entry.
+func Proposer(entry []byte) int {
+	in := wire.NewReader(view(entry))
+	return int(in.Uint())
+}
+
+// Apply runs a committed entry.
+func (r *Replica) Apply(entry []byte) {
+	in := wire.NewReader(view(entry))
+	proposer, batch := int(in.Uint()), in.Uint()
+	if proposer != r.Index || batch <= r.applied {
+		r.put(in)
+		return
+	}
+	r.applied = batch
+	r.serve(&r.reads, func(q *request) bool { return q.batch <= batch })
+	for ; len(r.ordered) > 0 && r.ordered[0].batch < batch; r.ordered = r.ordered[1:] {
+		r.lose(&r.ordered[0])
+	}
+	r.serve(&r.ordered, func(q *request) bool { return q.batch == batch })
+}
+
+func (r *Replica) put(in wire.Reader) {
+	for in.Rest() != "" {
+		r.Table.Put(in.Text(), in.Text())
+	}
+}
+
+// Restore replaces the table with what Save wrote.
+func (r *Replica) Restore(snapshot []byte) {
+	r.Table = table.Table{}
+	r.put(wire.NewReader(view(snapshot)))
+}
+
+// Save writes a table's keys and values.
+func Save(w io.Writer, t table.Table) error {
+	out := bufio.NewWriterSize(w, 256<<10)
+	for key, value := range t.Scan() {
+		_, _ = out.Write(wire.AppendString(wire.AppendString(out.AvailableBuffer(), key), value))
+	}
+	return out.Flush()
+}
+
+func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }

@@ -1,0 +1,153 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// runCmd is the benchmark.
+type runCmd struct {
+	Cases   []string      `placeholder:"NAME" help:"The cases to run (default: all)."`
+	Systems []string      `placeholder:"NAME" help:"Of instep, etcd, dragonboat and floor, the ones to run (default: all)."`
+	Try     []string      `sep:"none" placeholder:"SYSTEM" help:"Run this in place of a case's own systems, such as 'etcd hosts=5 --ride'. It can be repeated."`
+	Rounds  int           `default:"3" help:"How often each case runs on each system."`
+	Probe   time.Duration `default:"2s" help:"The length of a probe of the search."`
+	Hold    time.Duration `default:"10s" help:"How long a rate must be held to count."`
+	Quick   bool          `help:"Run only the closed loop with which a search begins."`
+	Verify  bool          `help:"Check instep's recording after each trial."`
+	Keys    int           `help:"The number of keys, if not the case's own."`
+
+	Root        string `default:".." type:"existingdir" help:"instep's source."`
+	Instep      string `type:"existingfile" help:"An instep binary (default: build it)."`
+	Floor       string `type:"existingdir" help:"The source of the I/O floor. Without it the floor is left out."`
+	ServerCores string `default:"0-7" help:"The servers' cores, as FIRST-LAST."`
+	LoadCores   string `help:"The load's cores (default: the rest)."`
+	Threads     int    `help:"The load's threads (default: up to 16, leaving one core)."`
+	Dir         string `type:"existingdir" help:"Where the servers' folders go (default: the temporary folder). It must be on a real disk."`
+	Port        int    `default:"13000" help:"The first of up to 1,800 ports."`
+	JSON        string `placeholder:"FILE" help:"Also write every value to this file."`
+	Verbose     bool   `short:"v" help:"Print each probe."`
+
+	serverCores           int
+	scratch, floorProgram string
+	results               results
+}
+
+func (c *runCmd) Run(ctx context.Context) (err error) {
+	trials, err := c.plan()
+	if err != nil {
+		return err
+	}
+	if c.scratch, err = os.MkdirTemp(c.Dir, "instep-bench-"); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(c.scratch)) }()
+	if err := c.build(trials); err != nil {
+		return err
+	}
+	if err := c.pin(); err != nil {
+		return err
+	}
+	for round := 1; round <= c.Rounds && ctx.Err() == nil; round++ {
+		for i := 0; i < len(trials) && ctx.Err() == nil; i++ {
+			t := trials[i]
+			t.threads = c.Threads
+			fmt.Fprintf(os.Stderr, "round %d: %s on %s\n", round, t.name, t.system.text)
+			if failure := t.run(ctx); failure != nil {
+				err = errors.Join(err, fmt.Errorf("%s on %s: %w", t.name, t.system.text, failure))
+			}
+		}
+	}
+	fmt.Print(&c.results)
+	if c.JSON != "" {
+		text, bad := json.MarshalIndent(&c.results, "", " ")
+		err = errors.Join(err, bad, os.WriteFile(c.JSON, text, 0o644))
+	}
+	return err
+}
+
+// plan lists one round's trials.
+func (c *runCmd) plan() (trials []trial, err error) {
+	cases, names := allCases(), []string(nil)
+	for _, bc := range cases {
+		names = append(names, bc.name)
+	}
+	for _, name := range c.Cases {
+		if !slices.Contains(names, name) {
+			return nil, fmt.Errorf("there is no case %q; the cases are %s", name, strings.Join(names, ", "))
+		}
+	}
+	for _, bc := range cases {
+		if bc.keys = cmp.Or(c.Keys, bc.keys); len(c.Cases) > 0 && !slices.Contains(c.Cases, bc.name) {
+			continue
+		} else if len(c.Try) > 0 {
+			bc.systems = c.Try
+		}
+		for _, text := range bc.systems {
+			s, err := parseSystem(text)
+			if err != nil {
+				return nil, err
+			}
+			if (len(c.Systems) == 0 || slices.Contains(c.Systems, s.name)) && (s.name != "floor" || c.Floor != "") {
+				trials = append(trials, trial{runCmd: c, benchCase: bc, system: s, skew: 0.99})
+			}
+		}
+	}
+	if len(trials) == 0 {
+		return nil, errors.New("none of those systems runs any of those cases")
+	}
+	return trials, nil
+}
+
+// build compiles the programs that the trials need.
+func (c *runCmd) build(trials []trial) error {
+	for _, p := range []struct {
+		name, dir, pkg string
+		program        *string
+	}{{"instep", c.Root, "./cmd/instep", &c.Instep}, {"floor", c.Floor, ".", &c.floorProgram}} {
+		if *p.program != "" || !slices.ContainsFunc(trials, func(t trial) bool { return t.system.name == p.name }) {
+			continue
+		}
+		*p.program = filepath.Join(c.scratch, p.name)
+		cmd := exec.Command("go", "build", "-buildvcs=false", "-o", *p.program, p.pkg)
+		cmd.Dir, cmd.Env = p.dir, append(os.Environ(), "CGO_ENABLED=0")
+		if _, err := output(cmd); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pin moves this program, which is the load, off the servers' cores.
+func (c *runCmd) pin() error {
+	first, last, err := coreRange(c.ServerCores)
+	if err != nil {
+		return err
+	}
+	c.serverCores, c.LoadCores = last-first+1, cmp.Or(c.LoadCores, fmt.Sprintf("%d-%d", last+1, runtime.NumCPU()-1))
+	if first, last, err = coreRange(c.LoadCores); err != nil {
+		return fmt.Errorf("the load needs cores of its own: %w", err)
+	}
+	c.Threads = cmp.Or(c.Threads, min(max(last-first, 1), 16))
+	runtime.GOMAXPROCS(max(last-first+1, c.Threads+1))
+	_, err = output(exec.Command("taskset", "-a", "-p", "-c", c.LoadCores, strconv.Itoa(os.Getpid())))
+	return err
+}
+
+func coreRange(text string) (first, last int, err error) {
+	if _, err := fmt.Sscanf(text, "%d-%d", &first, &last); err != nil || first > last {
+		return 0, 0, fmt.Errorf("%q is not a range of cores", text)
+	}
+	return first, last, nil
+}

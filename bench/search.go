@@ -1,0 +1,97 @@
+package main
+
+import (
+	"math"
+	"time"
+)
+
+// sample is the result of offering one load. Latencies are in milliseconds.
+type sample struct {
+	offered, rate, cores             float64
+	read50, read99, write50, write99 float64
+	p999, gap                        float64
+	complete                         bool // every request was answered, and none with an error
+	long                             bool // it lasted the whole holding time
+}
+
+func (s sample) p99() float64 { return max(s.read99, s.write99) }
+
+func (s sample) holds(limit time.Duration) bool {
+	return s.complete && s.rate >= 0.97*s.offered && s.p99() <= float64(limit)/float64(time.Millisecond)
+}
+
+const (
+	resolution = 1.06 // the search ends when a rate that failed is within this factor of one that held
+	maxProbes  = 8
+	maxHolds   = 6
+)
+
+// search finds the highest rate that a system holds. Short probes bisect, and
+// serve both limits. Only a rate that then holds for the long time is a figure.
+type search struct {
+	offer       func(rate float64, d time.Duration) (sample, error)
+	start       float64 // a guess
+	probe, hold time.Duration
+	seen        []sample
+}
+
+// bounds is the highest rate that has held and has not been contradicted by a long run, and the lowest above it that failed.
+func (s *search) bounds(limit time.Duration) (low, high float64) {
+	high = math.Inf(1)
+	for _, x := range s.seen {
+		if x.long && !x.holds(limit) {
+			high = min(high, x.offered)
+		}
+	}
+	for _, x := range s.seen {
+		if x.holds(limit) && x.offered < high {
+			low = max(low, x.offered)
+		}
+	}
+	for _, x := range s.seen {
+		if !x.holds(limit) && x.offered > low {
+			high = min(high, x.offered)
+		}
+	}
+	return low, high
+}
+
+func (s *search) try(rate float64, d time.Duration) (sample, error) {
+	x, err := s.offer(rate, d)
+	x.offered, x.long = rate, d == s.hold
+	s.seen = append(s.seen, x)
+	return x, err
+}
+
+// highest gives a long run within limit, or best, which is one already, if it finds none higher.
+func (s *search) highest(limit time.Duration, best sample) (sample, error) {
+	low, high := s.bounds(limit)
+	for i := 0; i < maxProbes && !(high <= low*resolution); i++ {
+		rate := math.Sqrt(low * high)
+		switch {
+		case low == 0 && math.IsInf(high, 1):
+			rate = 0.85 * s.start
+		case low == 0:
+			rate = high / (1.2 + 0.3*float64(i-1))
+		case math.IsInf(high, 1):
+			rate = low * (1.15 + 0.1*float64(i/2))
+		}
+		if _, err := s.try(rate, s.probe); err != nil {
+			return best, err
+		}
+		low, high = s.bounds(limit)
+	}
+	for _, x := range s.seen {
+		if x.long && x.holds(limit) && x.offered > best.offered {
+			best = x
+		}
+	}
+	for i := 0; i < maxHolds && low > best.offered*1.02; i++ {
+		x, err := s.try(low, s.hold)
+		if err != nil || x.holds(limit) {
+			return x, err
+		}
+		low /= 1 + (resolution-1)*float64(int(1)<<i)
+	}
+	return best, nil
+}

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"runtime/pprof"
+	"strconv"
+
+	"instep/bench/dragonboat"
+	"instep/bench/etcdraft"
+	"instep/bench/peer"
+)
+
+// serveCmd runs one host of a hand-written store.
+type serveCmd struct {
+	Store     string `arg:"" enum:"etcd,dragonboat"`
+	Dir       string `required:"" help:"The folder of the cluster file."`
+	Host      int    `required:""`
+	Procs     int    `help:"GOMAXPROCS, if not the number of cores."`
+	GCPercent int    `name:"gc" default:"200" help:"GOGC."`
+	Ballast   int    `default:"128" help:"MiB that are allocated and never touched, so that a small heap is not collected often."`
+	Profile   string `help:"A folder for CPU profiles."`
+	peer.Tuning
+	Etcd       etcdraft.Tuning   `embed:""`
+	Dragonboat dragonboat.Tuning `embed:""`
+}
+
+func (c *serveCmd) Run(ctx context.Context) error {
+	runtime.GOMAXPROCS(c.Procs)
+	debug.SetGCPercent(c.GCPercent)
+	defer runtime.KeepAlive(make([]byte, c.Ballast<<20))
+	if c.Profile != "" {
+		f, err := os.Create(filepath.Join(c.Profile, c.Store+"-"+strconv.Itoa(c.Host)+".pprof"))
+		if err == nil {
+			err = pprof.StartCPUProfile(f)
+		}
+		if err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	h, err := peer.NewHost(c.Dir, c.Host, c.Tuning)
+	if err != nil {
+		return err
+	}
+	var engine peer.Engine
+	if c.Store == "etcd" {
+		engine, err = etcdraft.New(h, c.Etcd)
+	} else {
+		engine, err = dragonboat.New(h, c.Dragonboat)
+	}
+	if err != nil {
+		return err
+	}
+	return h.Run(ctx, engine)
+}

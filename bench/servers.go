@@ -1,0 +1,239 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"instep/runtime/deploy"
+)
+
+// system is a store and its settings, written as words: its name, then any of
+// hosts=N, cores=all, design=DIR, NAME=value for the environment, and its own flags.
+type system struct {
+	text, name string
+	hosts      int
+	anyCore    bool
+	design     string
+	env, flags []string
+}
+
+func parseSystem(text string) (s system, err error) {
+	words := strings.Fields(text)
+	if len(words) == 0 || starters[words[0]] == nil {
+		return s, fmt.Errorf("system %q must begin with instep, etcd, dragonboat or floor", text)
+	}
+	s = system{text: strings.Join(words, " "), name: words[0]}
+	for _, word := range words[1:] {
+		switch name, value, isSetting := strings.Cut(word, "="); {
+		case !isSetting || strings.HasPrefix(name, "-"):
+			s.flags = append(s.flags, word)
+		case name == "hosts":
+			if s.hosts, err = strconv.Atoi(value); err != nil {
+				return s, fmt.Errorf("system %q: %w", text, err)
+			}
+		case word == "cores=all":
+			s.anyCore = true
+		case name == "design":
+			s.design = value
+		default:
+			s.env = append(s.env, word)
+		}
+	}
+	return s, nil
+}
+
+var starters = map[string]func(*trial, context.Context) error{
+	"instep": (*trial).startInstep, "etcd": (*trial).startPeer, "dragonboat": (*trial).startPeer, "floor": (*trial).startFloor,
+}
+
+// servers is the processes of one running system.
+type servers struct {
+	cluster  *deploy.Cluster
+	pids     []int
+	children []*exec.Cmd // those that this program must wait for
+}
+
+// cpu is the processor time that the living servers have used.
+func (s *servers) cpu() (total time.Duration) {
+	for _, pid := range s.pids {
+		var ts unix.Timespec
+		if unix.ClockGettime(int32(^pid<<3|2), &ts) == nil { // as clock_getcpuclockid makes it
+			total += time.Duration(ts.Nano())
+		}
+	}
+	return total
+}
+
+func (s *servers) resident() (bytes int64) {
+	for _, pid := range s.pids {
+		var size, pages int64
+		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
+		_, _ = fmt.Sscan(string(text), &size, &pages)
+		bytes += pages * int64(os.Getpagesize())
+	}
+	return bytes
+}
+
+// killOne kills the host of the first group's first node.
+func (s *servers) killOne() { _ = syscall.Kill(s.pids[0], syscall.SIGKILL) }
+
+// command is a program that runs on the servers' cores.
+func (t *trial) command(program string, args ...string) *exec.Cmd {
+	cores := t.ServerCores
+	if t.system.anyCore {
+		cores += "," + t.LoadCores
+	}
+	cmd := exec.Command("taskset", append([]string{"-c", cores, program}, args...)...)
+	cmd.Env = append(os.Environ(), t.system.env...)
+	return cmd
+}
+
+func (t *trial) spawn(program string, args ...string) error {
+	cmd := t.command(program, args...)
+	cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	t.servers.pids, t.servers.children = append(t.servers.pids, cmd.Process.Pid), append(t.servers.children, cmd)
+	return nil
+}
+
+func output(cmd *exec.Cmd) ([]byte, error) {
+	var complaints bytes.Buffer
+	cmd.Stderr = &complaints
+	text, err := cmd.Output()
+	if err != nil {
+		err = fmt.Errorf("%v: %w\n%s%s", cmd, err, &complaints, text)
+	}
+	return text, err
+}
+
+// hosts is the number of processes in the host layout: one for each of the servers' cores.
+func (t *trial) hosts() int {
+	switch {
+	case t.system.hosts > 0:
+		return t.system.hosts
+	case t.groups == 1:
+		return replicas
+	}
+	return max(t.serverCores, replicas)
+}
+
+func (t *trial) place(layout deploy.Layout) (err error) {
+	t.servers.cluster, err = deploy.Place(deploy.Plan{Groups: t.groups, Replicas: replicas, Layout: layout, Hosts: t.hosts(), Port: t.Port})
+	if err != nil {
+		return err
+	}
+	t.servers.cluster.Dir = t.dir
+	return t.servers.cluster.Save()
+}
+
+func (t *trial) startPeer(context.Context) error {
+	self, err := os.Executable()
+	if err == nil {
+		err = t.place(t.layout)
+	}
+	for i := 0; err == nil && i < len(t.servers.cluster.Hosts); i++ {
+		err = t.spawn(self, append([]string{"serve", t.system.name, "--dir", t.dir, "--host", strconv.Itoa(i)}, t.system.flags...)...)
+	}
+	return err
+}
+
+func (t *trial) startInstep(context.Context) error {
+	design, err := t.design()
+	if err != nil {
+		return err
+	}
+	dir := filepath.Join(t.dir, "cluster")
+	args := []string{"up", design, "--dir", dir, "--unchecked", "--groups", strconv.Itoa(t.groups), "--replicas", strconv.Itoa(replicas),
+		"--port", strconv.Itoa(t.Port), "--layout", string(t.layout)}
+	if t.layout == deploy.HostLayout {
+		args = append(args, "--hosts", strconv.Itoa(t.hosts()))
+	}
+	_, err = output(t.command(t.Instep, append(args, t.system.flags...)...))
+	if t.servers.cluster, _ = deploy.Load(dir); err != nil {
+		return err
+	}
+	text, err := output(exec.Command(t.Instep, "status", "--dir", dir, "--json"))
+	if err != nil {
+		return err
+	}
+	var status struct{ Nodes []struct{ Pid int } }
+	err = json.Unmarshal(text, &status)
+	seen := map[int]bool{0: true}
+	for _, n := range status.Nodes {
+		if !seen[n.Pid] {
+			seen[n.Pid], t.servers.pids = true, append(t.servers.pids, n.Pid)
+		}
+	}
+	return err
+}
+
+var declaredSplit = regexp.MustCompile(`via Early|\bFlushed\(`)
+
+// design is the folder of the design to run. "flush-split" is the store with its declared splits taken out.
+func (t *trial) design() (string, error) {
+	store := filepath.Join(t.Root, "designs", "kv")
+	if t.system.design == "" {
+		return store, nil
+	} else if t.system.design != "flush-split" {
+		return t.system.design, nil
+	}
+	dir := filepath.Join(t.dir, "design")
+	if err := os.CopyFS(dir, os.DirFS(store)); err != nil {
+		return "", err
+	}
+	text, err := os.ReadFile(filepath.Join(dir, "kv.tla"))
+	if err != nil {
+		return "", err
+	}
+	text = declaredSplit.ReplaceAllFunc(text, func(use []byte) []byte {
+		return []byte(strings.NewReplacer("Early", "", "Flushed", "").Replace(string(use)))
+	})
+	return dir, os.WriteFile(filepath.Join(dir, "kv.tla"), text, 0o600)
+}
+
+// stop ends the servers and, if asked to, checks instep's recording.
+func (t *trial) stop(verify bool) (err error) {
+	for _, cmd := range t.servers.children {
+		_ = cmd.Process.Signal(syscall.SIGTERM)
+	}
+	for _, cmd := range t.servers.children {
+		force := time.AfterFunc(5*time.Second, func() { _ = cmd.Process.Kill() })
+		_ = cmd.Wait()
+		force.Stop()
+	}
+	if c := t.servers.cluster; c != nil && t.system.name == "instep" {
+		_, err = output(exec.Command(t.Instep, "down", "--dir", c.Dir))
+		if err = errors.Join(err, os.RemoveAll(c.WitnessDir())); err == nil && verify {
+			err = t.verify(c.Dir)
+		}
+	}
+	return err
+}
+
+func (t *trial) verify(dir string) error {
+	cmd := exec.Command(t.Instep, "verify", "--dir", dir, "--json")
+	text, err := output(cmd)
+	if err != nil {
+		return err
+	}
+	var verdict struct{ Events, Bytes float64 }
+	err = json.Unmarshal(text, &verdict)
+	t.note("verify, events/s per core", higher, verdict.Events/(cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime()).Seconds())
+	t.note("recording, bytes per event", lower, verdict.Bytes/verdict.Events)
+	return err
+}

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"syscall"
+	"time"
+
+	"instep/internal/load"
+)
+
+const (
+	warmUp    = 500 * time.Millisecond
+	startTime = time.Minute
+)
+
+// trial is one case on one system, from fresh folders.
+type trial struct {
+	*runCmd
+	benchCase
+	system  system
+	dir     string
+	servers servers
+
+	skew      float64
+	threads   int
+	sleepy    bool // the load sleeps between requests, as a lone client would
+	generator *load.Generator
+}
+
+func (t *trial) run(ctx context.Context) (err error) {
+	if t.dir, err = os.MkdirTemp(t.scratch, t.name); err != nil {
+		return err
+	}
+	if err = starters[t.system.name](t, ctx); err == nil {
+		err = t.measure(t, ctx)
+	}
+	if err == nil && t.generator != nil && !t.Quick {
+		report := new(load.Report)
+		if err = t.generator.ReadBack(ctx, report); err == nil && report.Result != "pass" {
+			err = fmt.Errorf("reading back: %v", report)
+		}
+	}
+	err = errors.Join(err, t.stop(t.Verify && err == nil), os.RemoveAll(t.dir))
+	syscall.Sync() // or the next trial pays for this one's files
+	return err
+}
+
+func (t *trial) note(name string, better direction, value float64) {
+	t.results.add(t.name, name, better, t.system.text, value)
+}
+
+// connect waits for every node to listen, and makes the generator.
+func (t *trial) connect(ctx context.Context) (err error) {
+	nodes, deadline := t.servers.cluster.Nodes, time.Now().Add(startTime)
+	for _, n := range nodes {
+		conn, err := net.Dial("tcp", n.Client)
+		for ; err != nil; conn, err = net.Dial("tcp", n.Client) {
+			if time.Sleep(50 * time.Millisecond); ctx.Err() != nil || time.Now().After(deadline) {
+				return err
+			}
+		}
+		_ = conn.Close()
+	}
+	t.generator, err = load.New(ctx, load.Options{Addrs: []string{nodes[0].Client, nodes[1].Client, nodes[2].Client}, Keys: t.keys, Skew: t.skew,
+		ValueSize: t.valueSize, Threads: t.threads, Machines: 1, Timeout: 2 * time.Second, Spin: !t.sleepy})
+	return err
+}
+
+func (t *trial) preload(ctx context.Context) error {
+	if t.system.name == "floor" {
+		return nil
+	}
+	if err := t.connect(ctx); err != nil {
+		return err
+	}
+	report, err := t.generator.Preload(ctx)
+	if err == nil && report.Result != "pass" {
+		err = fmt.Errorf("preloading: %v", report)
+	}
+	time.Sleep(time.Second) // for leaders to settle
+	return err
+}
+
+// offer runs one load. A wrong answer is an error.
+func (t *trial) offer(ctx context.Context, shape load.Shape, d time.Duration) (s sample, err error) {
+	if t.system.name == "floor" {
+		s, err = t.offerFloor(ctx, shape, d)
+	} else {
+		s, err = t.offerRedis(ctx, shape, d)
+	}
+	if t.Verbose {
+		fmt.Fprintf(os.Stderr, "  %4.1fs offered %.0f got %.0f on %.1f cores; p50 %.2f/%.2f p99 %.1f/%.1f ms; complete %v\n",
+			d.Seconds(), s.offered, s.rate, s.cores, s.read50, s.write50, s.read99, s.write99, s.complete)
+	}
+	return s, errors.Join(err, ctx.Err())
+}
+
+func (t *trial) offerRedis(ctx context.Context, shape load.Shape, d time.Duration) (sample, error) {
+	shape.Warm, shape.Duration, shape.Seed = warmUp, d, rand.Uint64()
+	before, start := t.servers.cpu(), time.Now()
+	r, err := t.generator.Run(ctx, shape)
+	if err != nil {
+		return sample{}, err
+	} else if r.Wrong > 0 {
+		return sample{}, errors.New(r.String())
+	}
+	return sample{offered: shape.Rate, rate: r.Rate, cores: float64(t.servers.cpu()-before) / float64(time.Since(start)),
+		read50: r.Read.P50, read99: r.Read.P99, write50: r.Write.P50, write99: r.Write.P99, p999: max(r.Read.P999, r.Write.P999),
+		gap: r.LongestGapMs(), complete: r.Result == "pass" && r.Seconds >= d.Seconds()}, nil
+}
