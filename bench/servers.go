@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"instep/bench/dragonboat"
 	"instep/runtime/deploy"
 )
 
@@ -58,6 +59,9 @@ func parseSystem(text string) (s system, err error) {
 var starters = map[string]func(*trial, context.Context) error{
 	"instep": (*trial).startInstep, "etcd": (*trial).startPeer, "dragonboat": (*trial).startPeer, "floor": (*trial).startFloor,
 }
+
+// serversLog is the file, in a trial's folder, in which its servers complain.
+const serversLog = "servers.log"
 
 // servers is the processes of one running system.
 type servers struct {
@@ -103,8 +107,12 @@ func (t *trial) command(program string, args ...string) *exec.Cmd {
 
 func (t *trial) spawn(program string, args ...string) error {
 	cmd := t.command(program, args...)
-	cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := cmd.Start(); err != nil {
+	log, err := os.OpenFile(filepath.Join(t.dir, serversLog), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	cmd.Dir, cmd.Stderr, cmd.SysProcAttr = t.dir, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := errors.Join(cmd.Start(), log.Close()); err != nil {
 		return err
 	}
 	t.servers.pids, t.servers.children = append(t.servers.pids, cmd.Process.Pid), append(t.servers.children, cmd)
@@ -144,7 +152,7 @@ func (t *trial) place(layout deploy.Layout) (err error) {
 func (t *trial) startPeer(context.Context) error {
 	self, err := os.Executable()
 	if err == nil {
-		err = t.place(t.layout)
+		err = errors.Join(t.place(t.layout), os.WriteFile(filepath.Join(t.dir, dragonboat.SettingsFile), []byte(dragonboat.Settings), 0o600))
 	}
 	for i := 0; err == nil && i < len(t.servers.cluster.Hosts); i++ {
 		err = t.spawn(self, append([]string{"serve", t.system.name, "--dir", t.dir, "--host", strconv.Itoa(i)}, t.system.flags...)...)

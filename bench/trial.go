@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -44,6 +45,9 @@ func (t *trial) run(ctx context.Context) (err error) {
 		if err = t.generator.ReadBack(ctx, report); err == nil && report.Result != "pass" {
 			err = fmt.Errorf("reading back: %v", report)
 		}
+	}
+	if log, _ := os.ReadFile(filepath.Join(t.dir, serversLog)); err != nil {
+		err = fmt.Errorf("%w\n%s", err, log[max(len(log)-2000, 0):])
 	}
 	err = errors.Join(err, t.stop(t.Verify && err == nil), os.RemoveAll(t.dir))
 	syscall.Sync() // or the next trial pays for this one's files

@@ -33,6 +33,14 @@ const (
 	beatMs         = 100
 )
 
+// Dragonboat reads further settings from a file in its working folder. Small
+// slices of entries suit groups with few in flight, and one connection to each peer makes for larger packets.
+const (
+	SettingsFile = "dragonboat-soft-settings.json"
+	Settings     = `{"InMemEntrySliceSize": 16, "MinEntrySliceFreeSize": 4, "StreamConnections": 1, "SendQueueLength": 16384,
+		"PendingProposalShards": 1, "IncomingProposalQueueLength": 256, "IncomingReadIndexQueueLength": 64}`
+)
+
 // Engine implements peer.Engine.
 type Engine struct {
 	Tuning
