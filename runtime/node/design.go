@@ -61,6 +61,11 @@ type Role struct {
 	Processes int
 	// Reads has, for each of the role's steps, the variables that it may read.
 	Reads []Vars
+	// Branches is nil, or has an entry for each step. If a step is one either of at most
+	// 64 branches, its entry may list the variables that each branch reads. The step then
+	// calls Tx.Branch in place of Either, and each branch sleeps by itself. A branch runs
+	// until it blocks, and then the first one that is awake.
+	Branches [][]Vars
 }
 
 // Vars is a set of a role's variables. The generator assigns the bits other

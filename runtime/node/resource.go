@@ -232,3 +232,15 @@ func (n *Node) expire() {
 		n.deadline = min(n.deadline, r.deadline)
 	}
 }
+
+// Inputs is the number of messages and requests that no step has read yet.
+func (n *Node) Inputs() (count int) {
+	for i := range n.resources {
+		r := &n.resources[i]
+		count += r.requests.len()
+		for _, s := range r.ready {
+			count += s.messages.len()
+		}
+	}
+	return count
+}

@@ -23,8 +23,9 @@ type Tx struct {
 
 	points []point // the first depth of them have been passed in this attempt
 	depth  int
-	turn   uint // where a Pick starts
-	shift  uint // where an Either starts; 0 unless the node never runs out of work
+	chosen uint8 // for Branch
+	turn   uint  // where a Pick starts
+	shift  uint  // where an Either starts; 0 unless the node never runs out of work
 
 	in     wire.Reader
 	replay *wire.Reader
@@ -78,6 +79,15 @@ func (tx *Tx) Either(n int) (branch, at int) {
 	p := tx.choose(n)
 	tx.setMark(&p.mark)
 	return tx.branch(p), tx.depth - 1
+}
+
+// Branch records the branch that the scheduler has chosen, in a step that has Role.Branches.
+func (tx *Tx) Branch() int {
+	if tx.replay != nil {
+		return int(min(tx.replay.Uint(), 64))
+	}
+	tx.Rec = append(tx.Rec, tx.chosen)
+	return int(tx.chosen)
 }
 
 // Retry is a faster way to fail inside a branch than returning false. The step

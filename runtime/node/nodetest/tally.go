@@ -7,8 +7,8 @@
 //	Start: state := boot[self]; boot[self] := TRUE;
 //	Serve: while (TRUE) {
 //	    either { with (r = port[self]) {
-//	        if (r.body = 0) { early[self] := [r EXCEPT !.body = Flushed(total)] }
-//	        else { total := total + r.body; port[self] := [r EXCEPT !.body = total] } } }
+//	        either { await r.body = 0; early[self] := [r EXCEPT !.body = Flushed(total)] }
+//	        or { total := total + r.body; port[self] := [r EXCEPT !.body = total] } } }
 //	    or { with (m = net[self]) { await m.total >= 0; seen[m.from] := m.total } }
 //	    or { await tick; tick := TRUE;
 //	         with (to \in Nodes \ {self}) net[to] := [from |-> self, total |-> total] }
@@ -76,7 +76,7 @@ func Design(size int, link string) *node.Design {
 			},
 			Steps: []schema.Step{
 				{Process: "Tally", Label: "Start", Sites: []*schema.Type{symbol, nil}},
-				{Process: "Tally", Label: "Serve", Sites: []*schema.Type{nil, integer, nil, nil, message, boolean, nil, integer, nil}},
+				{Process: "Tally", Label: "Serve", Sites: []*schema.Type{nil, integer, nil, nil, nil, message, boolean, nil, integer, nil}},
 			},
 		}},
 	}
@@ -87,7 +87,11 @@ func Design(size int, link string) *node.Design {
 	return &node.Design{
 		Schema:   s,
 		Settings: []node.Settings{Net: {Capacity: 4}, Port: {Protocol: "tally"}, Tick: {Period: 10 * time.Millisecond}, Boot: {}},
-		Roles:    []node.Role{{Processes: 1, Reads: []node.Vars{0, varTotal | node.Flushed}}},
+		Roles: []node.Role{{
+			Processes: 1,
+			Reads:     []node.Vars{stepServe: varTotal | node.Flushed},
+			Branches:  [][]node.Vars{stepServe: {varTotal | node.Flushed, 0, varTotal}},
+		}},
 		New: func(i int) node.Machine {
 			return &Tally{self: int64(i + 1), reliable: link == node.KindReliable, Seen: make([]int64, size)}
 		},
@@ -136,74 +140,95 @@ func (t *Tally) start(tx *node.Tx) bool {
 	return true
 }
 
-// serve abbreviates the digests of records to those of their last fields.
-func (t *Tally) serve(tx *node.Tx) bool {
-	for branch, at := tx.Either(3); ; branch = tx.Retry(at) {
+// serve and its branches abbreviate the digest of a record to that of its last field.
+func (t *Tally) serve(tx *node.Tx) (taken bool) {
+	switch tx.Branch() {
+	case 0:
+		taken = t.answer(tx)
+	case 1:
+		taken = t.hear(tx)
+	case 2:
+		taken = t.tell(tx)
+	}
+	tx.Mix(gotoServe)
+	return taken
+}
+
+func (t *Tally) answer(tx *node.Tx) bool {
+	conn, seq, r := tx.Request(Port)
+	if r == nil {
+		return false
+	}
+	amount, answer, lane := r.Int(), t.flushed, node.Early
+	for branch, at := tx.Either(2); ; branch = tx.Retry(at) {
 		switch branch {
 		case 0:
-			conn, seq, r := tx.Request(Port)
-			if r == nil {
+			if amount != 0 {
 				continue
 			}
-			answer, lane := t.flushed, node.Early
-			if amount := r.Int(); amount != 0 {
-				t.Total += amount
-				tx.Changed(varTotal)
-				tx.Dirty()
-				tx.Mix(setTotal)
-				tx.Mix(digest.Int(t.Total))
-				answer, lane = t.Total, node.Held
-			}
-			tx.Compose(wire.AppendInt(tx.Body(), answer))
-			tx.Reply(Port, lane, conn, seq)
-			tx.Mix(sendPort)
-			tx.Mix(digest.Int(answer))
 		case 1:
-			r := tx.Receive(Net)
-			if r == nil {
-				continue
-			}
-			from, total := r.Int(), r.Int()
-			if total < 0 {
-				continue
-			}
-			t.Seen[from-1] = total
-			tx.Changed(varSeen)
-			tx.Mix(setSeen)
-			tx.Mix(digest.Int(from))
-			tx.Mix(digest.Int(total))
-		case 2:
-			if !tx.Timer(Tick) {
-				continue
-			}
-			tx.Rearm(Tick)
-			tx.Mix(sendTick)
-			tx.Mix(digest.Bool(true))
-			var to int64
-			if r := tx.Replay(); r != nil {
-				to = r.Int()
-			} else {
-				i := tx.Pick(len(t.Seen) - 1)
-				if i < 0 {
-					continue
-				}
-				to = (t.self+int64(i))%int64(len(t.Seen)) + 1
-				tx.Rec = wire.AppendInt(tx.Rec, to)
-			}
-			if t.reliable && !tx.Room(Net, int(to-1)) {
-				continue
-			}
-			tx.Compose(wire.AppendInt(wire.AppendInt(tx.Body(), t.self), t.Total))
-			tx.Send(Net, node.Held, int(to-1))
-			tx.Mix(sendNet)
-			tx.Mix(digest.Int(to))
+			t.Total += amount
+			tx.Changed(varTotal)
+			tx.Dirty()
+			tx.Mix(setTotal)
 			tx.Mix(digest.Int(t.Total))
+			answer, lane = t.Total, node.Held
 		default:
 			return false
 		}
-		tx.Mix(gotoServe)
-		return true
+		break
 	}
+	tx.Compose(wire.AppendInt(tx.Body(), answer))
+	tx.Reply(Port, lane, conn, seq)
+	tx.Mix(sendPort)
+	tx.Mix(digest.Int(answer))
+	return true
+}
+
+func (t *Tally) hear(tx *node.Tx) bool {
+	r := tx.Receive(Net)
+	if r == nil {
+		return false
+	}
+	from, total := r.Int(), r.Int()
+	if total < 0 {
+		return false
+	}
+	t.Seen[from-1] = total
+	tx.Changed(varSeen)
+	tx.Mix(setSeen)
+	tx.Mix(digest.Int(from))
+	tx.Mix(digest.Int(total))
+	return true
+}
+
+func (t *Tally) tell(tx *node.Tx) bool {
+	if !tx.Timer(Tick) {
+		return false
+	}
+	tx.Rearm(Tick)
+	tx.Mix(sendTick)
+	tx.Mix(digest.Bool(true))
+	var to int64
+	if r := tx.Replay(); r != nil {
+		to = r.Int()
+	} else {
+		i := tx.Pick(len(t.Seen) - 1)
+		if i < 0 {
+			return false
+		}
+		to = (t.self+int64(i))%int64(len(t.Seen)) + 1
+		tx.Rec = wire.AppendInt(tx.Rec, to)
+	}
+	if t.reliable && !tx.Room(Net, int(to-1)) {
+		return false
+	}
+	tx.Compose(wire.AppendInt(wire.AppendInt(tx.Body(), t.self), t.Total))
+	tx.Send(Net, node.Held, int(to-1))
+	tx.Mix(sendNet)
+	tx.Mix(digest.Int(to))
+	tx.Mix(digest.Int(t.Total))
+	return true
 }
 
 // Restart implements node.Machine.

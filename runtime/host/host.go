@@ -1,0 +1,313 @@
+// Package host runs nodes of a compiled design in one process: one thread, one
+// log, and one connection to each peer.
+//
+// Each iteration polls the network, runs the nodes that have work, writes their
+// events as one block, starts a flush if one is needed and none is running, and
+// only then lets outputs go. So an event reaches the kernel before anything that
+// it caused leaves, and one flush serves every step since the last.
+package host
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	mathrand "math/rand/v2"
+	"slices"
+	"time"
+
+	"instep/runtime/deploy"
+	"instep/runtime/link"
+	"instep/runtime/netio"
+	"instep/runtime/node"
+	"instep/runtime/port"
+	"instep/runtime/record"
+	"instep/runtime/wal"
+)
+
+// Options are a host's settings. The zero value of each is its default.
+type Options struct {
+	// Retain is how many bytes of recording are kept. The default is 2 GiB.
+	Retain int64
+	// FlushDelay is added to each flush, to measure what a slower disk would do.
+	FlushDelay time.Duration
+	// Pace is the least time between the starts of two flushes. The default is none.
+	Pace time.Duration
+}
+
+// Config is what a host needs.
+type Config struct {
+	Options
+	Design  *node.Design
+	Cluster *deploy.Cluster
+	Host    int
+	// Found says that the cluster is being created. It has no effect on a host that has run before.
+	Found bool
+	Net   netio.Net
+	Disk  wal.Disk
+	// Frontend opens a node's port, which is an index into the schema's resources.
+	// A port without one has no clients.
+	Frontend func(n deploy.Node, res int) (port.Frontend, error)
+	// Supply gives a node's resource of a kind that the runtime does not implement.
+	Supply func(n deploy.Node, res int) (node.Supplied, error)
+	Log    *slog.Logger
+	// Seed and Epoch, the wall time at which Net's clock was 0, make a simulation repeatable. Leave them zero otherwise.
+	Seed  [32]byte
+	Epoch time.Time
+}
+
+// Host is running nodes. One thread calls all its methods, and polls its Net through Step.
+type Host struct {
+	Config
+	random *mathrand.ChaCha8
+	epoch  int64 // in microseconds
+	log    *wal.Log
+	mesh   *link.Mesh
+	err    error
+
+	members []*member // by slot
+	byID    []*member // by the cluster's node id; nil for those elsewhere
+	ports   []memberPort
+
+	active, turn    []*member // with work for the next iteration; those of this one
+	dirty, flushing []*member // that need a flush; that the running one is for
+
+	now, deadline       time.Duration // no node's timer expires before deadline
+	nextTick, lastBusy  time.Duration
+	dirtyAt, flushingAt time.Duration // since when the nodes in those lists have waited
+	flushAt             time.Duration // when the last flush began
+	stats               Stats
+}
+
+type memberPort struct {
+	port.Frontend
+	member *member
+	res    int
+}
+
+// New recovers a host's nodes from its disk, boots them, and opens its ports.
+func New(cfg Config) (*Host, error) {
+	h, found, err := open(cfg)
+	if err != nil {
+		return nil, err
+	}
+	cfg.Net.Poll(0) // recovery took time
+	h.now = cfg.Net.Now()
+	if h.Epoch.IsZero() {
+		h.Epoch = time.Now().Add(-h.now)
+	}
+	h.epoch = h.Epoch.UnixMicro()
+	// Listening comes first, so that a port in use does not cost a new cluster its founding boot.
+	if err = h.connect(); err == nil {
+		err = h.boot(found)
+	}
+	if err != nil {
+		h.disconnect()
+		return nil, cmp.Or(err, h.log.Close())
+	}
+	return h, nil
+}
+
+// Settle recovers a host's nodes and stops them at once. That leaves their state
+// in checkpoints, which a changed design can open. It needs no Net.
+func Settle(cfg Config) error {
+	if folder, err := record.List(cfg.Disk); err != nil || len(folder.Segments) == 0 {
+		return err
+	}
+	cfg.Net, cfg.Found = nil, false
+	h, found, err := open(cfg)
+	if err != nil {
+		return err
+	}
+	h.epoch = time.Now().UnixMicro()
+	h.err = h.boot(found)
+	return h.Stop()
+}
+
+func open(cfg Config) (*Host, wal.Found, error) {
+	h := &Host{Config: cfg, byID: make([]*member, len(cfg.Cluster.Nodes))}
+	if size := len(cfg.Design.Schema.Nodes); size != cfg.Cluster.Replicas {
+		return nil, wal.Found{}, fmt.Errorf("the design has %d nodes, and the cluster has %d in each group", size, cfg.Cluster.Replicas)
+	}
+	h.Log = cmp.Or(h.Log, slog.New(slog.DiscardHandler))
+	if h.Seed == [32]byte{} {
+		_, _ = rand.Read(h.Seed[:]) // it never fails
+	}
+	h.random = mathrand.NewChaCha8(h.Seed)
+	id := record.Identity{Cluster: cfg.Cluster.ID, Host: cfg.Host, Log: h.random.Uint64()}
+	for slot, n := range cfg.Cluster.NodesOn(cfg.Host) {
+		m := newMember(h, slot, n)
+		h.members, h.byID[n.ID] = append(h.members, m), m
+		id.Nodes = append(id.Nodes, record.NodeID{Group: n.Group, Index: n.Index})
+	}
+	if len(h.members) == 0 {
+		return nil, wal.Found{}, fmt.Errorf("host %d has no nodes", cfg.Host)
+	}
+	wake := func() {}
+	if cfg.Net != nil {
+		wake = cfg.Net.Wake
+	}
+	log, found, err := wal.Open(wal.Config{
+		Options: wal.Options{Retain: cfg.Retain, FlushDelay: cfg.FlushDelay},
+		Disk:    cfg.Disk, Identity: id, Generation: cfg.Cluster.Hosts[cfg.Host].Generation,
+		Schema: cfg.Design.Schema, Logger: h.Log, Wake: wake, Random: h.random.Uint64,
+	}, recovering{h})
+	h.log = log
+	return h, found, err
+}
+
+func (h *Host) boot(found wal.Found) error {
+	for _, m := range h.members {
+		switch {
+		case found.New && h.Found:
+			m.state = record.Founded
+		case found.Empty:
+			m.state = record.Blank
+		case found.Witness != nil && found.Witness.IsArmed(m.slot):
+			m.state = record.Intact
+		default:
+			m.state = record.Unknown
+		}
+		m.Boot(m.state, h.now)
+		m.activate()
+	}
+	h.Log.Info("booted", "nodes", len(h.members), "state", h.members[0].state.String())
+	return cmp.Or(h.record(h.members), h.log.Flush())
+}
+
+func (h *Host) connect() error {
+	for _, m := range h.members {
+		if err := m.openResources(); err != nil {
+			return err
+		}
+	}
+	mesh, err := link.New(link.Config{
+		Net: h.Net, Cluster: h.Cluster, Host: h.Host, Design: wireName(h.Design.Schema),
+		Receiver: receiver{h}, Logger: h.Log, Random: h.random.Uint64,
+	})
+	if err == nil {
+		h.mesh = mesh
+	}
+	return err
+}
+
+func (h *Host) disconnect() {
+	for _, p := range h.ports {
+		p.Shutdown()
+	}
+	if h.mesh != nil {
+		h.mesh.Close()
+	}
+	if h.Net != nil {
+		h.Net.Flush()
+	}
+}
+
+// Reconfigure takes the other hosts' addresses and generations from a newer cluster file.
+func (h *Host) Reconfigure(c *deploy.Cluster) error {
+	same := func(a, b deploy.Node) bool { return a.Host == b.Host }
+	if c.ID != h.Cluster.ID || len(c.Hosts) != len(h.Cluster.Hosts) || !slices.EqualFunc(c.Nodes, h.Cluster.Nodes, same) {
+		return errors.New("a running host cannot take a cluster file with other nodes or hosts")
+	}
+	if c.Hosts[h.Host].Generation != h.Cluster.Hosts[h.Host].Generation {
+		h.err = fmt.Errorf("host %d has been replaced", h.Host)
+		return h.err
+	}
+	h.Cluster = c
+	h.mesh.Reconfigure(c)
+	return nil
+}
+
+// Notify says that a supplied resource of one of the host's nodes may have a new answer.
+func (h *Host) Notify(id, res int) {
+	m := h.byID[id]
+	m.Node.Notify(res)
+	m.activate()
+}
+
+// Stop ends the host. Unless Step has failed, it lets held outputs go, and leaves
+// each node's state in a checkpoint. It returns Step's error, if there was one.
+func (h *Host) Stop() error {
+	if h.err == nil {
+		h.err = h.drain()
+	}
+	h.disconnect()
+	if h.err == nil {
+		h.err = h.saveAll()
+	}
+	err := cmp.Or(h.err, h.log.Close())
+	h.err = cmp.Or(err, errors.New("the host has stopped"))
+	return err
+}
+
+// drain flushes everything and releases what was held.
+func (h *Host) drain() error {
+	flushed, err := h.log.Wait()
+	if err != nil {
+		return err
+	}
+	if flushed {
+		h.flushDone()
+	}
+	if err := h.flushNow(h.members); err != nil {
+		return err
+	}
+	if err := h.record(h.members); err != nil {
+		return err
+	}
+	if h.mesh != nil {
+		h.emit(h.members)
+	}
+	return nil
+}
+
+func (h *Host) saveAll() error {
+	if _, err := h.log.Wait(); err != nil {
+		return err
+	}
+	progress, snapshots := make([]record.Progress, len(h.members)), make([]func(*node.Encoder), len(h.members))
+	for i, m := range h.members {
+		m.Node.Stop()
+		progress[i], snapshots[i] = m.Checkpoint()
+	}
+	if err := cmp.Or(h.record(h.members), h.log.Flush()); err != nil {
+		return err
+	}
+	for i := range h.members {
+		h.save(i, progress[i], snapshots[i])
+		if _, err := h.log.Wait(); err != nil {
+			return err
+		}
+	}
+	return h.log.Stop()
+}
+
+func (h *Host) save(slot int, p record.Progress, snapshot func(*node.Encoder)) {
+	h.log.Checkpoint(slot, p, func(w io.Writer) error { return node.Encode(w, snapshot) })
+}
+
+// recovering rebuilds a host's nodes for its log.
+type recovering struct{ *Host }
+
+func (r recovering) Reset() {
+	for _, m := range r.members {
+		m.Node = node.New(r.Design, m.place.Index, m)
+	}
+}
+
+func (r recovering) Restore(c *record.Checkpoint, state string) (err error) {
+	m := r.members[c.Slot]
+	if !record.SameSchema(c.Schema, r.Design.Schema) {
+		if state, err = convert(c.Schema, state, r.Design, m.place.Index); err != nil {
+			return fmt.Errorf("it was written by another design, and %w", err)
+		}
+	}
+	return m.Restore(c.Progress, state)
+}
+
+func (r recovering) Replay(slot int, events string) error {
+	m := r.members[slot]
+	return m.blame(m.Replay(events))
+}

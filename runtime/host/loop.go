@@ -1,0 +1,248 @@
+package host
+
+import (
+	"cmp"
+	"time"
+
+	"instep/runtime/node"
+)
+
+const (
+	// Front ends are ticked every busyTick while there are clients, and else every idleTick.
+	busyTick  = 20 * time.Millisecond
+	idleTick  = 100 * time.Millisecond
+	idleAfter = 2 * time.Second
+	// Timers expire on multiples of this, so that many nodes share one waking.
+	timerGrain = time.Millisecond
+)
+
+// Step runs one iteration. If there is no work it waits for some, for a tenth of a
+// second at most, or until Net.Wake. After an error, call only Stop.
+func (h *Host) Step() error {
+	if h.err == nil {
+		h.Net.Poll(h.Idle())
+		h.now = h.Net.Now()
+		h.err = h.iterate()
+	}
+	return h.err
+}
+
+// Idle is how long the host has nothing to do, unless something arrives.
+func (h *Host) Idle() time.Duration {
+	if len(h.active) > 0 {
+		return 0
+	}
+	next := min(h.deadline, h.nextTick, h.mesh.Deadline())
+	next += timerGrain - 1 - (next+timerGrain-1)%timerGrain
+	if h.needsFlush() {
+		next = min(next, h.flushAt+h.Pace)
+	}
+	return max(0, next-h.now)
+}
+
+func (h *Host) iterate() error {
+	h.stats.Iterations++
+	if err := h.gather(); err != nil {
+		return err
+	}
+	h.turn, h.active = h.active, h.turn[:0]
+	if err := h.run(); err != nil {
+		// The steps that did commit are worth keeping. Their outputs are lost, as in a crash.
+		return cmp.Or(err, h.record(h.turn))
+	}
+	if h.Design.Coarse && h.needsFlush() {
+		if err := h.flushNow(h.turn); err != nil {
+			return err
+		}
+	}
+	flush := h.needsFlush() && h.now >= h.flushAt+h.Pace
+	if flush {
+		h.flushBegun()
+	}
+	if err := h.recordTurn(); err != nil {
+		return err
+	}
+	if flush {
+		h.log.StartFlush()
+	}
+	h.emit(h.turn)
+	for _, m := range h.turn {
+		m.inTurn = false
+		if h.deadline = min(h.deadline, m.Deadline()); m.Runnable() {
+			m.activate()
+		}
+	}
+	h.Net.Flush()
+	return nil
+}
+
+// gather wakes the nodes that a flush, a client or a timer has work for.
+func (h *Host) gather() error {
+	flushed, err := h.log.Poll()
+	if err != nil {
+		return err
+	}
+	if flushed {
+		h.flushDone()
+	}
+	if h.now >= h.nextTick {
+		h.tick()
+	} else if h.now >= h.mesh.Deadline() {
+		h.mesh.Tick()
+	}
+	for i := range h.ports {
+		p := &h.ports[i]
+		if requests, closed := p.Requests(); len(requests)+len(closed) > 0 {
+			p.member.Submit(p.res, requests, closed)
+			p.member.activate()
+			h.stats.Requests += int64(len(requests))
+			h.lastBusy = h.now
+		}
+	}
+	if h.now >= h.deadline {
+		h.deadline = node.Never
+		for _, m := range h.members {
+			if at := m.Deadline(); at <= h.now {
+				m.activate()
+			} else {
+				h.deadline = min(h.deadline, at)
+			}
+		}
+	}
+	return nil
+}
+
+func (h *Host) tick() {
+	h.mesh.Tick()
+	for _, p := range h.ports {
+		p.Tick(h.now, p.member.status)
+	}
+	if h.nextTick = h.now + busyTick; h.now-h.lastBusy > idleAfter {
+		h.nextTick = h.now + idleTick
+	}
+}
+
+func (h *Host) run() error {
+	if len(h.turn) == 0 {
+		return nil
+	}
+	began := time.Now()
+	for _, m := range h.turn {
+		m.isActive, m.inTurn = false, true
+		if err := m.Run(h.now); err != nil {
+			return m.blame(err)
+		}
+		if m.Dirty() && !m.isDirty {
+			if len(h.dirty) == 0 {
+				h.dirtyAt = h.now
+			}
+			m.isDirty, h.dirty = true, append(h.dirty, m)
+		}
+		if status := m.Machine().Status(); status != m.status {
+			m.status = status
+			for _, f := range m.frontends {
+				if f != nil {
+					f.Tick(h.now, status)
+				}
+			}
+		}
+	}
+	h.stats.StepTime += time.Since(began)
+	return nil
+}
+
+// join adds a node to this iteration, for the sake of an event that is not a step.
+func (h *Host) join(m *member) {
+	if !m.inTurn {
+		m.inTurn, h.turn = true, append(h.turn, m)
+	}
+}
+
+func (h *Host) needsFlush() bool {
+	return !h.log.Flushing() && (len(h.dirty) > 0 || h.log.WantsFlush())
+}
+
+func (h *Host) flushBegun() {
+	h.flushing, h.dirty = h.dirty, h.flushing[:0]
+	h.flushAt, h.flushingAt = h.now, h.dirtyAt
+	for _, m := range h.flushing {
+		m.FlushBegun()
+		m.isDirty, m.arming = false, m.Armed()
+		h.join(m)
+	}
+}
+
+// flushDone tells the witness and the nodes. The next block stores the one before it releases the others' outputs.
+func (h *Host) flushDone() {
+	h.stats.FlushTime.add(h.now - h.flushAt)
+	if len(h.flushing) > 0 {
+		h.stats.HoldTime.add(h.now - h.flushingAt)
+	}
+	for _, m := range h.flushing {
+		h.log.Arm(m.slot, m.arming)
+		m.FlushDone()
+		m.activate()
+	}
+	h.flushing = h.flushing[:0]
+}
+
+// flushNow flushes on this thread. All dirty nodes are among members.
+func (h *Host) flushNow(members []*member) error {
+	h.flushBegun()
+	if err := cmp.Or(h.record(members), h.log.Flush()); err != nil {
+		return err
+	}
+	h.flushDone()
+	return nil
+}
+
+// recordTurn writes this iteration's block, and starts a checkpoint at its end if one is due.
+func (h *Host) recordTurn() error {
+	slot := h.log.Due()
+	if slot < 0 {
+		return h.record(h.turn)
+	}
+	h.join(h.members[slot])
+	progress, snapshot := h.members[slot].Checkpoint()
+	if err := h.record(h.turn); err != nil {
+		return err
+	}
+	h.save(slot, progress, snapshot)
+	return nil
+}
+
+// record releases what may leave, and writes the nodes' events as one block, if they have any.
+func (h *Host) record(members []*member) error {
+	begun := false
+	for _, m := range members {
+		m.Release()
+		events := m.Recording()
+		if len(events) == 0 {
+			continue
+		}
+		if !begun {
+			clock := uint64(h.epoch + h.now.Microseconds())
+			if h.mesh != nil {
+				clock = max(clock, h.mesh.Clock()+1)
+			}
+			h.log.Begin(clock)
+			begun = true
+		}
+		h.log.Add(m.slot, events)
+	}
+	if !begun {
+		return nil
+	}
+	return h.log.End()
+}
+
+func (h *Host) emit(members []*member) {
+	h.mesh.Stamp(h.log.Clock())
+	for _, m := range members {
+		m.Emit(m)
+		if m.reliable != nil {
+			m.reliable.acknowledge()
+		}
+	}
+	h.mesh.Flush()
+}

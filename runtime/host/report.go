@@ -1,0 +1,78 @@
+package host
+
+import (
+	"math/bits"
+	"time"
+
+	"instep/runtime/deploy"
+	"instep/runtime/link"
+	"instep/runtime/port"
+	"instep/runtime/record"
+	"instep/runtime/wal"
+)
+
+// Stats counts what a host has done since it started.
+type Stats struct {
+	Iterations, Steps, Requests int64
+	// StepTime is the time spent on steps, aborted ones included.
+	StepTime time.Duration
+	// FlushTime has each flush. HoldTime has, for each, the time from its first durable write to its end.
+	FlushTime, HoldTime Histogram
+	// Held outputs and Inputs wait in the nodes now.
+	Held, Inputs int
+	// Overflowed messages were dropped because a node had too many waiting.
+	Overflowed int64
+	Log        wal.Stats
+	Links      link.Stats
+}
+
+// Histogram counts durations. Buckets[i] has those below Bound(i) and not below the bound before; the last has the rest.
+type Histogram struct {
+	Count   int64
+	Sum     time.Duration
+	Buckets [20]int64
+}
+
+// Bound is the end of bucket i.
+func (*Histogram) Bound(i int) time.Duration { return 16 * time.Microsecond << i }
+
+func (h *Histogram) add(d time.Duration) {
+	h.Count++
+	h.Sum += d
+	h.Buckets[min(bits.Len64(uint64(d/h.Bound(0))), len(h.Buckets)-1)]++
+}
+
+// Stats is the counts so far.
+func (h *Host) Stats() Stats {
+	s := h.stats
+	s.Log, s.Links = h.log.Stats(), h.mesh.Stats()
+	for _, m := range h.members {
+		s.Steps += int64(m.Steps())
+		s.Held += m.Held()
+		s.Inputs += m.Inputs()
+	}
+	return s
+}
+
+// NodeReport is what a node says of itself.
+type NodeReport struct {
+	Node   deploy.Node
+	Boot   record.BootState
+	Status port.Status
+	Vars   map[string]any // the @status variables
+	Steps  uint64
+	// Held outputs and Inputs wait in the node now.
+	Held, Inputs int
+}
+
+// Nodes reports on the host's nodes.
+func (h *Host) Nodes() []NodeReport {
+	reports := make([]NodeReport, len(h.members))
+	for i, m := range h.members {
+		reports[i] = NodeReport{
+			Node: m.place, Boot: m.state, Status: m.Machine().Status(), Vars: m.Machine().Report(),
+			Steps: m.Steps(), Held: m.Held(), Inputs: m.Inputs(),
+		}
+	}
+	return reports
+}

@@ -1,0 +1,95 @@
+package link
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+
+	"instep/runtime/record"
+	"instep/runtime/wire"
+)
+
+// Version is the version of the protocol.
+const Version = 1
+
+// The kinds of frame.
+const (
+	kindHello   = 'H' // a hello as JSON
+	kindWelcome = 'W' // a proof, then a hello as JSON
+	kindProof   = 'P' // a proof
+	kindRefusal = 'R' // the reason, as text
+	kindData    = 'D' // Word clock, then messages; a ping has none
+)
+
+const (
+	frameHead = 8 // length and checksum
+	dataHead  = frameHead + 1 + 8
+	// A frame is ended when it reaches fullFrame, since one kept message keeps all of it in memory.
+	fullFrame    = 48 << 10
+	maxHandshake = 4 << 10
+	// MaxMessage is the size of the largest message. A larger one is dropped.
+	MaxMessage = 64 << 20
+	maxFrame   = MaxMessage + 2*fullFrame
+)
+
+var (
+	castagnoli   = crc32.MakeTable(crc32.Castagnoli)
+	errMalformed = errors.New("malformed bytes")
+)
+
+// Envelope says what a message is.
+type Envelope struct {
+	Group, From, To int // From and To are indices in the group
+	Resource        int
+	Lane            record.Lane
+	// Nonce and Seq are the message's place in its stream.
+	Nonce, Seq uint64
+	// Ack says that this is no message. From has read, of To's stream, all before Seq.
+	Ack bool
+}
+
+func appendMessage(b []byte, e *Envelope, body []byte) []byte {
+	flags := uint64(e.Resource)<<2 | uint64(e.Lane)<<1
+	if e.Ack {
+		flags |= 1
+	}
+	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, uint64(e.Group)), uint64(e.From)), uint64(e.To))
+	b = wire.AppendUint(record.AppendWord(wire.AppendUint(b, flags), e.Nonce), e.Seq)
+	return append(wire.AppendUint(b, uint64(len(body))), body...)
+}
+
+func readMessage(r *wire.Reader, e *Envelope) (body string) {
+	const most = 1 << 30
+	e.Group, e.From, e.To = int(min(r.Uint(), most)), int(min(r.Uint(), most)), int(min(r.Uint(), most))
+	flags := min(r.Uint(), most)
+	e.Resource, e.Lane, e.Ack = int(flags>>2), record.Lane(flags>>1&1), flags&1 != 0
+	e.Nonce, e.Seq = record.ReadWord(r), r.Uint()
+	return r.Text()
+}
+
+func beginFrame(b []byte, kind byte) []byte { return append(record.AppendWord(b[:0], 0), kind) }
+
+func sealFrame(frame []byte) []byte {
+	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHead))
+	binary.LittleEndian.PutUint32(frame[4:], crc32.Checksum(frame[frameHead:], castagnoli))
+	return frame
+}
+
+// nextFrame gives the kind and body of the frame at the start of p, or nil if it is not whole yet.
+func nextFrame(p []byte, limit int) ([]byte, error) {
+	if len(p) < frameHead {
+		return nil, nil
+	}
+	length := int(binary.LittleEndian.Uint32(p))
+	if length == 0 || length > limit {
+		return nil, errMalformed
+	}
+	if len(p) < frameHead+length {
+		return nil, nil
+	}
+	frame := p[frameHead : frameHead+length]
+	if crc32.Checksum(frame, castagnoli) != binary.LittleEndian.Uint32(p[4:]) {
+		return nil, errMalformed
+	}
+	return frame, nil
+}

@@ -1,0 +1,246 @@
+// Package link carries messages between hosts, on one connection for each pair
+// that shares a group. The host with the lower id dials.
+//
+// A stream is frames. Numbers of fixed size have their low byte first.
+//
+//	+--------+--------+------+------------+
+//	| length | CRC32C | kind | body       |
+//	| 4      | 4      | 1    | length - 1 |
+//	+--------+--------+------+------------+
+//
+// The dialer sends a hello, the other a welcome, and the dialer a proof. Each
+// proof is an HMAC of both hellos under the cluster's secret. Either end may send a
+// refusal instead. Data frames follow, with the sender's clock and messages:
+//
+//	Uint group, Uint from, Uint to, Uint resource<<2|lane<<1|ack, Word nonce, Uint seq, String body
+//
+// A message is lost if its peer is not connected, if too much is queued, or if
+// the connection breaks. None is repeated or overtaken, across connections too.
+package link
+
+import (
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"instep/runtime/deploy"
+	"instep/runtime/netio"
+	"instep/runtime/record"
+)
+
+const (
+	// pingAfter is the silence after which a host sends an empty frame, and
+	// deadAfter that after which it gives up on a connection or a handshake.
+	pingAfter = 250 * time.Millisecond
+	deadAfter = 2 * time.Second
+	// A dial is repeated after a pause that doubles between these. One that was refused waits longer.
+	minRedial     = 5 * time.Millisecond
+	maxRedial     = 100 * time.Millisecond
+	refusedRedial = time.Second
+	// maxQueued is how many bytes may wait for one peer before messages are dropped.
+	maxQueued = 32 << 20
+	// maxStrangers is how many accepted connections may be in their handshake. The oldest makes room.
+	maxStrangers = 1024
+)
+
+// Receiver takes what arrives.
+type Receiver interface {
+	// Receive takes a message from a host. It reports false if the envelope makes no sense.
+	Receive(host int, e *Envelope, body string) bool
+	// Connected says that there is a new connection to a host. Earlier messages may have been lost.
+	Connected(host int)
+}
+
+// Config is what a Mesh needs.
+type Config struct {
+	Net     netio.Net
+	Cluster *deploy.Cluster
+	Host    int
+	// Design stands for all that two hosts must agree on to understand each other's messages.
+	Design   string
+	Receiver Receiver
+	Logger   *slog.Logger
+	// Random gives 64 unpredictable bits.
+	Random func() uint64
+}
+
+// Stats counts what a Mesh has done.
+type Stats struct {
+	Sent, Received, Dropped  int64 // messages
+	SentBytes, ReceivedBytes int64
+	Connects, Refusals       int64
+	Peers, Connected         int // now
+	Queued                   int // bytes, now
+}
+
+// Mesh is one host's connections to the others. It belongs to the thread that polls its Net.
+type Mesh struct {
+	Config
+	listener  netio.Listener
+	byHost    []*peer // nil for a host that shares no group
+	peers     []*peer
+	pending   []*peer // with a frame under way
+	strangers []*conn
+	greeted   uint64 // hellos answered
+	clock     uint64 // the highest received
+	sentClock uint64
+	deadline  time.Duration
+	complaint string // the last reason that was logged for a stranger
+	stats     Stats
+}
+
+type peer struct {
+	host       int
+	conn       *conn // perhaps still in its handshake, if this host dials
+	generation int   // the highest known
+	greeting   uint64
+	frame      []byte
+	heard      time.Duration
+	sent       time.Duration
+	redial     time.Duration // when
+	pause      time.Duration
+	complaint  string
+}
+
+func (p *peer) connected() bool { return p.conn != nil && p.conn.open }
+
+// New listens on the host's peer address. The first Tick dials.
+func New(cfg Config) (*Mesh, error) {
+	m := &Mesh{Config: cfg, byHost: make([]*peer, len(cfg.Cluster.Hosts))}
+	for _, own := range cfg.Cluster.NodesOn(cfg.Host) {
+		for _, n := range cfg.Cluster.Group(own.Group) {
+			if n.Host != cfg.Host && m.byHost[n.Host] == nil {
+				p := &peer{host: n.Host, generation: cfg.Cluster.Hosts[n.Host].Generation, heard: cfg.Net.Now()}
+				m.byHost[n.Host], m.peers = p, append(m.peers, p)
+			}
+		}
+	}
+	var err error
+	m.listener, err = cfg.Net.Listen(cfg.Cluster.Hosts[cfg.Host].Peer, m.accept)
+	return m, err
+}
+
+// Reconfigure takes addresses and generations from a newer cluster file, with the same nodes on the same hosts.
+func (m *Mesh) Reconfigure(c *deploy.Cluster) {
+	old := m.Cluster
+	m.Cluster = c
+	for _, p := range m.peers {
+		h := c.Hosts[p.host]
+		p.generation = max(p.generation, h.Generation)
+		if p.conn != nil && (h.Peer != old.Hosts[p.host].Peer || p.conn.generation < p.generation) {
+			p.conn.close(errors.New("the host was replaced"))
+		}
+		p.redial, m.deadline = 0, 0
+	}
+}
+
+// Close closes the listener and every connection.
+func (m *Mesh) Close() {
+	m.listener.Close()
+	for _, c := range m.strangers {
+		c.stream.Close()
+	}
+	for _, p := range m.peers {
+		if p.conn != nil {
+			p.conn.stream.Close()
+		}
+	}
+}
+
+// Clock is the highest clock that has been received.
+func (m *Mesh) Clock() uint64 { return m.clock }
+
+// Silence is how long a host has not been heard from.
+func (m *Mesh) Silence(host int) time.Duration {
+	if p := m.byHost[host]; p != nil {
+		return m.Net.Now() - p.heard
+	}
+	return 0
+}
+
+// Stats is the counts so far.
+func (m *Mesh) Stats() Stats {
+	s := m.stats
+	s.Peers = len(m.peers)
+	for _, p := range m.peers {
+		if p.connected() {
+			s.Connected++
+			s.Queued += p.conn.stream.Queued()
+		}
+	}
+	return s
+}
+
+// Stamp sets the clock of the frames that follow. Call it after Flush and before Send.
+func (m *Mesh) Stamp(clock uint64) { m.sentClock = clock }
+
+// Send queues a message for another host. The caller bounds those that are not droppable.
+func (m *Mesh) Send(host int, e *Envelope, body []byte, droppable bool) {
+	p := m.byHost[host]
+	if !p.connected() || len(body) > MaxMessage || droppable && p.conn.stream.Queued() > maxQueued {
+		m.stats.Dropped++
+		return
+	}
+	if len(p.frame) > dataHead && len(p.frame)+len(body) > fullFrame {
+		m.write(p)
+	}
+	if len(p.frame) == 0 {
+		p.frame, m.pending = record.AppendWord(beginFrame(p.frame, kindData), 0), append(m.pending, p)
+	}
+	p.frame = appendMessage(p.frame, e, body)
+	m.stats.Sent++
+}
+
+// Flush writes the queued messages to their connections.
+func (m *Mesh) Flush() {
+	for _, p := range m.pending {
+		if len(p.frame) > 0 {
+			m.write(p)
+		}
+	}
+	m.pending = m.pending[:0]
+}
+
+func (m *Mesh) write(p *peer) {
+	binary.LittleEndian.PutUint64(p.frame[frameHead+1:], m.sentClock)
+	p.conn.stream.Write(sealFrame(p.frame))
+	m.stats.SentBytes += int64(len(p.frame))
+	if p.frame, p.sent = p.frame[:0], m.Net.Now(); cap(p.frame) > 1<<20 {
+		p.frame = nil
+	}
+}
+
+// Deadline is when Tick next has work that should not wait.
+func (m *Mesh) Deadline() time.Duration { return m.deadline }
+
+// Tick dials, pings, and closes connections that have gone silent. Call it at the Deadline, or more often.
+func (m *Mesh) Tick() {
+	now := m.Net.Now()
+	m.deadline = now + pingAfter
+	for _, c := range slices.Clone(m.strangers) {
+		if now-c.heard > deadAfter {
+			c.close(errSilent)
+		}
+	}
+	for _, p := range m.peers {
+		if p.conn != nil && now-p.conn.heard > deadAfter {
+			p.conn.close(errSilent)
+		}
+		switch {
+		case p.connected():
+			if now-p.sent >= pingAfter && len(p.frame) == 0 && p.conn.stream.Queued() == 0 {
+				p.frame = record.AppendWord(beginFrame(p.frame, kindData), 0)
+				m.write(p)
+			}
+		case p.conn != nil || p.host < m.Host:
+		case now >= p.redial:
+			m.dial(p)
+		default:
+			m.deadline = min(m.deadline, p.redial)
+		}
+	}
+}
+
+var errSilent = errors.New("nothing heard for " + deadAfter.String())

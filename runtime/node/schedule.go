@@ -1,0 +1,268 @@
+package node
+
+import (
+	"fmt"
+	"math/bits"
+	"time"
+
+	"instep/runtime/record"
+	"instep/runtime/wire"
+)
+
+const (
+	// A Run takes at most runSteps steps, and one process or branch at most turnSteps in a row.
+	runSteps  = 1 << 14
+	turnSteps = 1 << 12
+	// runBytes ends a Run that has recorded or sent this much.
+	runBytes = 4 << 20
+	// chainEvery is the number of steps between records of the whole chain.
+	chainEvery = 1024
+)
+
+type process struct {
+	label  int
+	asleep bool
+	// What it has read since it last changed anything but its label.
+	vars      Vars
+	resources uint64
+	idle      int // steps in a row that changed only its label
+
+	// For a step that has Role.Branches. A uint64 is a set of branches.
+	branches *branches
+	awake    uint64
+	branch   uint8    // the one that ran last
+	waiting  []uint64 // by resource, those that have blocked after touching it
+}
+
+// branches is a step's entry of Role.Branches, turned round.
+type branches struct {
+	all     uint64
+	readers [64]uint64 // by bit of Vars
+}
+
+func newBranches(reads []Vars) *branches {
+	if len(reads) == 0 {
+		return nil
+	}
+	b := new(branches)
+	for i, vars := range reads {
+		b.all |= 1 << i
+		for v := uint64(vars); v != 0; v &= v - 1 {
+			b.readers[bits.TrailingZeros64(v)] |= 1 << i
+		}
+	}
+	return b
+}
+
+// Runnable reports whether Run may have a step to take, timers aside.
+func (n *Node) Runnable() bool { return n.awake && !n.stalled() }
+
+// Run takes steps until none is enabled or the node has had its share. In a
+// coarse design it also returns after a durable write. After an error the state
+// is undefined, but the recording and outputs of earlier steps are whole.
+func (n *Node) Run(now time.Duration) (err error) {
+	if n.now = now; now >= n.deadline {
+		n.expire()
+	}
+	if !n.Runnable() {
+		return nil
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			n.tx.rewind(&n.begin)
+			err = n.failure(cause)
+		}
+	}()
+	tx := &n.tx
+	for budget := runSteps; n.awake; {
+		n.awake = false
+		for i := range n.processes {
+			p := &n.processes[i]
+			for turn := turnSteps; !p.asleep && p.label != Done && n.try(i, p); turn-- {
+				budget--
+				if budget == 0 || len(tx.Rec)+len(tx.bodies) >= runBytes {
+					// Favour other branches and processes next time, so that none starves.
+					tx.shift++
+					p.yield()
+					n.awake = true
+					return nil
+				}
+				if n.design.Coarse && n.dirty {
+					n.awake = true
+					return nil
+				}
+				if turn == 1 {
+					p.yield()
+					n.awake = true
+					break
+				}
+			}
+		}
+	}
+	tx.shift = 0
+	return nil
+}
+
+func (n *Node) failure(cause any) error {
+	step := n.names[n.running]
+	if err, ok := cause.(error); ok {
+		return fmt.Errorf("%w (step %s of %s)", err, step.Label, step.Process)
+	}
+	return fmt.Errorf("%v (step %s of %s)", cause, step.Label, step.Process)
+}
+
+// try takes a process's step if some way through it has an effect. If not, the process sleeps.
+func (n *Node) try(i int, p *process) bool {
+	tx := &n.tx
+	if p.branches == nil {
+		if n.attempt(i, p) {
+			return true
+		}
+		p.asleep, p.vars = true, p.vars|n.role.Reads[p.label]
+		return false
+	}
+	for p.awake != 0 {
+		if p.awake>>p.branch&1 == 0 {
+			p.branch = uint8(bits.TrailingZeros64(p.awake))
+		}
+		if tx.chosen = p.branch; n.attempt(i, p) {
+			return true
+		}
+		p.awake &^= 1 << p.branch
+		for t := tx.touched; t != 0; t &= t - 1 {
+			p.waiting[bits.TrailingZeros64(t)] |= 1 << p.branch
+		}
+	}
+	p.asleep, p.branch = true, 0
+	return false
+}
+
+// attempt runs a step with each of its choices in turn, until it commits.
+func (n *Node) attempt(i int, p *process) bool {
+	tx, step := &n.tx, p.label
+	tx.changed, tx.dirty, tx.touched, tx.points = 0, false, 0, tx.points[:0]
+	tx.setMark(&n.begin)
+	n.running = step
+	for {
+		tx.depth = 0
+		tx.Rec = wire.AppendUint(tx.Rec, uint64(record.TagStep)+uint64(step))
+		if n.machine.Step(tx, step) {
+			tx.checkInput()
+			label := n.machine.Label(i)
+			if changed := n.apply(); changed || label != step {
+				n.commit(p, step, changed)
+				if label != step {
+					n.enter(p, label)
+				}
+				return true
+			}
+		}
+		tx.rewind(&n.begin)
+		if !tx.advance(0) {
+			p.resources |= tx.touched
+			return false
+		}
+	}
+}
+
+func (n *Node) enter(p *process, label int) {
+	if p.label, p.branches = label, nil; label != Done && n.branches[label] != nil {
+		p.branches = n.branches[label]
+		p.awake, p.branch = p.branches.all, 0
+		clear(p.waiting)
+		if n.tx.shift != 0 {
+			p.branch = uint8(n.tx.shift % uint(bits.Len64(p.awake)))
+		}
+	}
+}
+
+// yield moves a busy process on to its next branch that is awake.
+func (p *process) yield() {
+	if later := p.awake >> p.branch >> 1; later != 0 {
+		p.branch += 1 + uint8(bits.TrailingZeros64(later))
+	} else {
+		p.branch = 0
+	}
+}
+
+// apply makes a step's reads and writes of resources final, and reports whether it changed anything but its label.
+func (n *Node) apply() bool {
+	tx := &n.tx
+	var resources uint64
+	for _, t := range tx.takes {
+		if n.consume(t) {
+			resources |= 1 << (t.from.index & 63)
+		}
+	}
+	for i := range tx.effects {
+		switch e := &tx.effects[i]; e.kind {
+		case rearm:
+			n.rearm(&n.resources[e.res])
+			resources |= 1 << (e.res & 63)
+		case arm:
+			n.armed = e.armed
+		case show:
+			n.env.Print(e.text)
+		}
+	}
+	changed := tx.changed != 0 || resources != 0 || len(tx.effects) > 0 || len(tx.outs) > n.begin.outs
+	tx.takes, tx.effects = tx.takes[:0], tx.effects[:0]
+	n.wake(tx.changed, resources)
+	return changed
+}
+
+func (n *Node) commit(p *process, step int, changed bool) {
+	tx := &n.tx
+	tx.Rec = append(tx.Rec, byte(tx.chain), byte(tx.chain>>8))
+	tx.turn++
+	n.events++
+	if n.steps++; n.steps%chainEvery == 0 {
+		n.note(record.Event{Tag: record.TagChain, Value: tx.chain})
+	}
+	n.dirty = n.dirty || tx.dirty
+	for i := n.begin.outs; i < len(tx.outs); i++ {
+		o := &tx.outs[i]
+		if o.flush = n.begun; n.dirty {
+			o.flush++
+		}
+		if r := &n.resources[o.Resource]; r.isLink {
+			sent := &r.sent[o.To*2+int(o.Lane)]
+			o.Seq = int64(*sent)
+			*sent++
+			r.unread[o.To]++
+		}
+	}
+	if changed {
+		p.vars, p.resources, p.idle = 0, 0, 0
+		return
+	}
+	// A process that goes round a loop of labels and changes nothing sleeps too.
+	p.vars |= n.role.Reads[step]
+	p.resources |= tx.touched
+	if p.idle++; p.idle > 2*len(n.role.Reads) {
+		p.asleep = true
+	} else if p.idle > len(n.role.Reads) {
+		tx.shift++
+	}
+}
+
+func (n *Node) wake(vars Vars, resources uint64) {
+	for i := range n.processes {
+		p := &n.processes[i]
+		woken := p.vars&vars != 0 || p.resources&resources != 0
+		if b := p.branches; b != nil {
+			awake := p.awake
+			for v := uint64(vars); v != 0; v &= v - 1 {
+				awake |= b.readers[bits.TrailingZeros64(v)&63]
+			}
+			for r := resources; r != 0; r &= r - 1 {
+				awake |= p.waiting[bits.TrailingZeros64(r)]
+			}
+			woken, p.awake = woken || awake != p.awake, awake
+		}
+		if woken {
+			p.asleep, p.vars, p.resources, p.idle = false, 0, 0, 0
+			n.awake = true
+		}
+	}
+}

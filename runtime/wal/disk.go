@@ -1,0 +1,178 @@
+package wal
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// Disk is a data folder, its witness, and the threads that wait for them.
+type Disk interface {
+	fs.FS
+	// Write opens a file for writing, and makes it if there is none.
+	Write(name string) (File, error)
+	Rename(from, to string) error
+	Remove(name string) error
+	// SyncDir makes the folder's list of names durable.
+	SyncDir() error
+	// Space gives the free and the total bytes of the file system.
+	Space() (free, total int64, err error)
+	// Witness gives memory that outlives the process but not the machine's boot. It starts as zeros.
+	Witness(size int) ([]byte, error)
+	// Go runs a job on another thread, and Wait waits for all jobs.
+	Go(job func())
+	Wait()
+}
+
+// File is a file that is open for writing.
+type File interface {
+	io.WriterAt
+	io.Closer
+	// Sync makes the file's content and size durable.
+	Sync() error
+	Truncate(size int64) error
+}
+
+// Dir is a Disk in the operating system's files.
+type Dir struct {
+	fs.FS
+	path, witness string
+	mapped        []byte
+	jobs          sync.WaitGroup
+}
+
+// OpenDir opens a data folder, which it makes if need be. The witness file
+// belongs on a file system in memory. The caller keeps other processes out.
+func OpenDir(path, witness string) (*Dir, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	return &Dir{FS: os.DirFS(path), path: path, witness: witness}, syncPath(filepath.Dir(path))
+}
+
+// Close waits for jobs and lets go of the witness's memory.
+func (d *Dir) Close() error {
+	d.Wait()
+	if d.mapped == nil {
+		return nil
+	}
+	mapped := d.mapped
+	d.mapped = nil
+	return unix.Munmap(mapped)
+}
+
+// Write implements Disk.
+func (d *Dir) Write(name string) (File, error) {
+	f, err := os.OpenFile(filepath.Join(d.path, name), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{f, int(f.Fd())}, nil
+}
+
+// Rename implements Disk.
+func (d *Dir) Rename(from, to string) error {
+	return os.Rename(filepath.Join(d.path, from), filepath.Join(d.path, to))
+}
+
+// Remove implements Disk.
+func (d *Dir) Remove(name string) error { return os.Remove(filepath.Join(d.path, name)) }
+
+// SyncDir implements Disk.
+func (d *Dir) SyncDir() error { return syncPath(d.path) }
+
+func syncPath(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// Space implements Disk.
+func (d *Dir) Space() (free, total int64, err error) {
+	var s unix.Statfs_t
+	err = unix.Statfs(d.path, &s)
+	return int64(s.Bavail) * s.Bsize, int64(s.Blocks) * s.Bsize, os.NewSyscallError("statfs", err)
+}
+
+// Witness implements Disk.
+func (d *Dir) Witness(size int) ([]byte, error) {
+	if err := os.MkdirAll(filepath.Dir(d.witness), 0o700); err != nil {
+		return nil, err
+	}
+	f, err := os.OpenFile(d.witness, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	// Allocating now turns a full file system into an error, not a signal at the first store.
+	if err = os.NewSyscallError("fallocate", unix.Fallocate(int(f.Fd()), 0, 0, int64(size))); err == nil {
+		d.mapped, err = unix.Mmap(int(f.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	}
+	return d.mapped, errors.Join(err, f.Close())
+}
+
+// Go implements Disk.
+func (d *Dir) Go(job func()) { d.jobs.Go(job) }
+
+// Wait implements Disk.
+func (d *Dir) Wait() { d.jobs.Wait() }
+
+type osFile struct {
+	*os.File
+	fd int
+}
+
+func (f osFile) Sync() error {
+	if err := unix.Fdatasync(f.fd); err != nil {
+		return &fs.PathError{Op: "flush", Path: f.Name(), Err: err}
+	}
+	return nil
+}
+
+// pacedWriter writes a large file from its start, and flushes as it goes, so
+// that a flush of the log never queues behind much of it.
+type pacedWriter struct {
+	file       File
+	at, synced int64
+}
+
+const (
+	pacedBytes = 2 << 20
+	// Larger writes get larger pages in the kernel's cache, and overwriting a few bytes of one costs more.
+	pacedWrite = 64 << 10
+)
+
+func (w *pacedWriter) Write(p []byte) (int, error) {
+	for done := 0; done < len(p); {
+		n, err := w.file.WriteAt(p[done:min(len(p), done+pacedWrite)], w.at)
+		if done, w.at = done+n, w.at+int64(n); err == nil && w.at-w.synced >= pacedBytes {
+			w.synced, err = w.at, w.file.Sync()
+		}
+		if err != nil {
+			return done, err
+		}
+	}
+	return len(p), nil
+}
+
+// create makes a durable file, which it leaves open. It removes one that it could not finish.
+func create(disk Disk, name string, content func(io.Writer) error) (File, int64, error) {
+	f, err := disk.Write(name)
+	if err != nil {
+		return nil, 0, err
+	}
+	w := &pacedWriter{file: f}
+	if err = content(w); err == nil {
+		err = f.Sync()
+	}
+	if err != nil {
+		return nil, 0, errors.Join(err, f.Close(), disk.Remove(name))
+	}
+	return f, w.at, nil
+}

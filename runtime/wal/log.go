@@ -1,0 +1,333 @@
+// Package wal writes a host's log, checkpoints and witness in the formats of
+// package record, and recovers them.
+//
+// One thread owns a Log. It writes each block with one system call, into a segment
+// that was filled with zeros beforehand, so that a flush has no metadata to write.
+// Flushes, new segments, checkpoints and deletions are jobs on other threads, and
+// Poll collects their results. After any error the Log takes no more writes.
+package wal
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"instep/runtime/record"
+	"instep/runtime/schema"
+	"instep/runtime/wire"
+)
+
+// Options are the settings of a Log. The zero value of each is its default.
+type Options struct {
+	// Retain is how many bytes of log are kept, unless recovery needs more or the disk is nearly full. The default is 2 GiB.
+	Retain int64
+	// FlushDelay is added to each flush, to measure what a slower disk would do.
+	FlushDelay time.Duration
+}
+
+// Config is what a Log needs.
+type Config struct {
+	Options
+	Disk Disk
+	// Identity's Log is used only if the disk is empty.
+	Identity   record.Identity
+	Generation int
+	Schema     *schema.Schema
+	Logger     *slog.Logger
+	// Wake is called, on another thread, when Poll has something to collect.
+	Wake func()
+	// Random gives 64 random bits.
+	Random func() uint64
+}
+
+// Stats counts what a Log has done.
+type Stats struct {
+	Blocks, Bytes, Flushes       int64
+	Checkpoints, CheckpointBytes int64
+	Position                     int64 // the end of the log
+	Kept                         int64 // bytes of log on disk
+	Unchecked                    int64 // bytes of log that were deleted before they were checked
+}
+
+// Log is an open log.
+type Log struct {
+	Config
+	stats Stats
+	err   error
+
+	header record.Header // of the segment that is being written
+	file   File
+	place  record.Place
+	clock  uint64
+	block  []byte // being built
+
+	spare     task
+	spareFile File // set by that task
+	spareSize int64
+	full      []fullSegment // not flushed yet
+	segments  []int64       // the start of each on disk; the last is header.Number
+
+	flush             task
+	flushing, flushed int64
+
+	witness record.Witness
+	memory  []byte
+	half    int
+
+	checkpoints
+}
+
+type fullSegment struct {
+	file File
+	used int64
+}
+
+// task is a job that runs at most once at a time.
+type task struct {
+	running bool
+	done    atomic.Bool
+	err     error
+}
+
+func (l *Log) start(t *task, job func() error) {
+	t.running = true
+	l.Disk.Go(func() {
+		t.err = job()
+		t.done.Store(true)
+		l.Wake()
+	})
+}
+
+// finished reports, once, that a task has ended well.
+func (l *Log) finished(t *task) bool {
+	if !t.running || !t.done.Load() {
+		return false
+	}
+	t.running = false
+	t.done.Store(false)
+	return l.check(t.err) == nil
+}
+
+// check keeps the first error.
+func (l *Log) check(err error) error {
+	if l.err == nil {
+		l.err = err
+	}
+	return l.err
+}
+
+// Stats is the counts so far.
+func (l *Log) Stats() Stats {
+	s := l.stats
+	s.Position, s.Kept = l.place.Position, l.place.Position-l.segments[0]
+	return s
+}
+
+// Clock is the clock of the last block.
+func (l *Log) Clock() uint64 { return l.clock }
+
+// Begin starts a block, whose clock is at least the given one.
+func (l *Log) Begin(clock uint64) { l.begin(record.KindEvents, clock) }
+
+func (l *Log) begin(kind record.Kind, clock uint64) {
+	if cap(l.block) > 1<<20 && len(l.block) < cap(l.block)/16 {
+		l.block = nil
+	}
+	if l.spareFree() && l.offset() >= l.header.Size-min(l.header.Size/32, 64<<10) {
+		l.roll()
+	}
+	clock = max(clock, l.clock+1)
+	l.block = wire.AppendUint(record.BeginBlock(l.block, kind), clock-l.clock)
+	l.clock = clock
+}
+
+// Add adds a node's events to the block.
+func (l *Log) Add(slot int, events []byte) { l.block = record.AppendChunk(l.block, slot, events) }
+
+// End hands the block to the kernel, and tells the witness.
+func (l *Log) End() error {
+	if l.write(l.block) != nil {
+		return l.err
+	}
+	l.witness.Place = l.place
+	l.witness.Store(l.memory, l.half)
+	l.half ^= 1
+	if l.spareSize == 0 && l.offset() >= l.header.Size/2 {
+		l.prepare()
+	}
+	return nil
+}
+
+func (l *Log) offset() int64 { return l.place.Position - l.header.Start.Position }
+
+// write appends a block. A segment grows past its size until the next is ready.
+func (l *Log) write(block []byte) error {
+	if l.err != nil {
+		return l.err
+	}
+	end := record.Seal(block, l.place)
+	if _, err := l.file.WriteAt(block, l.offset()); err != nil {
+		return l.check(err)
+	}
+	l.place = end
+	l.stats.Blocks++
+	l.stats.Bytes += int64(len(block))
+	return nil
+}
+
+// Arm sets a node's bit in the witness, as of the next block.
+func (l *Log) Arm(slot int, armed bool) {
+	l.witness.Armed[slot/8] &^= 1 << (slot % 8)
+	if armed {
+		l.witness.Armed[slot/8] |= 1 << (slot % 8)
+	}
+}
+
+// Segments are sized to last some seconds, so that a quiet host takes little room.
+func (l *Log) minSegment() int64 { return min(1<<20, l.Retain/8) }
+func (l *Log) maxSegment() int64 { return min(32<<20, l.Retain/8) }
+
+func (l *Log) prepare() {
+	l.spareSize = l.header.Size
+	if age := time.Duration(l.clock-l.header.Clock) * time.Microsecond; age < 5*time.Second {
+		l.spareSize = min(4*l.spareSize, l.maxSegment())
+	} else if age > time.Minute {
+		l.spareSize = max(l.spareSize/2, l.minSegment())
+	}
+	number, size := l.header.Number+1, l.spareSize
+	l.start(&l.spare, func() (err error) {
+		l.spareFile, err = createSegment(l.Disk, number, size)
+		return err
+	})
+}
+
+func (l *Log) spareFree() bool { return l.spareSize > 0 && !l.spare.running && l.err == nil }
+
+var zeros [pacedWrite]byte
+
+func createSegment(disk Disk, number int, size int64) (File, error) {
+	f, _, err := create(disk, record.SegmentName(number), func(w io.Writer) (err error) {
+		for left := size; left > 0 && err == nil; left -= pacedWrite {
+			_, err = w.Write(zeros[:min(left, pacedWrite)])
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return f, disk.SyncDir()
+}
+
+// roll moves to the spare segment.
+func (l *Log) roll() {
+	l.full = append(l.full, fullSegment{l.file, l.offset()})
+	l.header.Boot = nil
+	l.enter(l.spareFile, l.header.Number+1, l.spareSize)
+	l.spareFile, l.spareSize, l.untidy = nil, 0, true
+}
+
+func (l *Log) enter(f File, number int, size int64) {
+	l.file, l.segments = f, append(l.segments, l.place.Position)
+	l.header.Number, l.header.Size, l.header.Start, l.header.Clock = number, size, l.place, l.clock
+	if block, err := l.header.Block(); l.check(err) == nil {
+		_ = l.write(block) // l.err has it
+	}
+}
+
+// Flushing reports whether a flush is running.
+func (l *Log) Flushing() bool { return l.flush.running }
+
+// WantsFlush reports whether a full segment or a checkpoint waits for a flush.
+func (l *Log) WantsFlush() bool {
+	return len(l.full) > 0 || l.written != nil && !l.writing.running && l.flushing < l.written.Position
+}
+
+// StartFlush begins to flush the blocks so far. No flush may be running.
+func (l *Log) StartFlush() { l.start(&l.flush, l.flushJob()) }
+
+// Flush flushes the blocks so far, on this thread. No flush may be running.
+func (l *Log) Flush() error {
+	if l.err == nil {
+		l.flush.err = l.flushJob()()
+		l.flushEnded(l.check(l.flush.err) == nil)
+	}
+	return l.err
+}
+
+func (l *Log) flushJob() func() error {
+	full, file := l.full, l.file
+	l.full, l.flushing = nil, l.place.Position
+	return func() error {
+		time.Sleep(l.FlushDelay)
+		var err error
+		for _, s := range full {
+			err = errors.Join(err, s.file.Sync())
+		}
+		err = errors.Join(err, file.Sync())
+		for _, s := range full {
+			if err == nil {
+				// From here on a reader can tell if the segments after this one are missing.
+				err = s.file.Truncate(s.used)
+			}
+			err = errors.Join(err, s.file.Close())
+		}
+		return err
+	}
+}
+
+func (l *Log) flushEnded(well bool) {
+	if well {
+		l.flushed = l.flushing
+		l.stats.Flushes++
+	} else if l.flush.err != nil {
+		// The kernel may now show bytes that the disk lacks, so nothing can vouch for it.
+		clear(l.memory)
+	}
+}
+
+// Poll collects the results of jobs, and starts those that were waiting for them.
+// It reports whether a flush has ended.
+func (l *Log) Poll() (flushed bool, err error) {
+	if l.flush.running && l.flush.done.Load() {
+		flushed = l.finished(&l.flush)
+		l.flushEnded(flushed)
+	}
+	l.finished(&l.spare)
+	l.pollCheckpoints()
+	return flushed, l.err
+}
+
+// Wait waits for all jobs. It reports whether a flush ended meanwhile.
+func (l *Log) Wait() (flushed bool, err error) {
+	for {
+		l.Disk.Wait()
+		ended, err := l.Poll()
+		if flushed = flushed || ended; err != nil || !l.writing.running && !l.tidying.running {
+			return flushed, err
+		}
+	}
+}
+
+// Stop marks the log as ended on purpose, and flushes it. No flush may be running.
+func (l *Log) Stop() error {
+	l.begin(record.KindStop, 0)
+	return errors.Join(l.End(), l.Flush())
+}
+
+// Close closes the files, and returns the Log's first error.
+func (l *Log) Close() error {
+	l.Disk.Wait()
+	if l.flush.running {
+		l.flushEnded(l.finished(&l.flush))
+	}
+	err := errors.Join(l.err, l.file.Close())
+	for _, s := range l.full {
+		err = errors.Join(err, s.file.Close())
+	}
+	if l.spareFile != nil {
+		err = errors.Join(err, l.spareFile.Close(), l.Disk.Remove(record.SegmentName(l.header.Number+1)))
+	}
+	return err
+}
