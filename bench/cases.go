@@ -37,6 +37,7 @@ func allCases() []benchCase {
 	allWrites, hot := unpipelined, unpipelined
 	allWrites.Writes, hot.Hot = 1, 0.1
 	stores := []string{"instep", "etcd", "dragonboat"}
+	lean := []string{"instep", "etcd --ballast 0 --gc 25", "dragonboat --ballast 0 --gc 25"}
 	splits := []string{"instep --no-split", "instep design=flush-split", "instep"}
 	cases := []benchCase{
 		{name: "headline", shape: unpipelined, systems: stores, measure: (*trial).peakAndKill},
@@ -51,8 +52,8 @@ func allCases() []benchCase {
 		{name: "processes", layout: deploy.NodeLayout, shape: load.Shape{Rate: 380_000, Writes: writes, Connections: 480, Pipeline: 1024, Batch: time.Millisecond},
 			systems: []string{"instep cores=all INSTEP_PACE=5ms", "floor cores=all -interval 5ms"}, measure: (*trial).cores},
 		{name: "idle", layout: deploy.NodeLayout, keys: 10_000, systems: []string{"instep"}, measure: (*trial).idle},
-		{name: "idle-hosts", keys: 10_000, systems: stores, measure: (*trial).idle},
-		{name: "memory", keys: 10_000_000, systems: stores, measure: (*trial).memory},
+		{name: "idle-hosts", keys: 10_000, systems: lean, measure: (*trial).idle},
+		{name: "memory", keys: 10_000_000, systems: lean, measure: (*trial).memory},
 		{name: "split", groups: 1, keys: 1000, systems: splits, measure: (*trial).split},
 		{name: "split-slow", groups: 1, keys: 1000, measure: (*trial).split,
 			systems: []string{splits[0] + " " + slowFlush, splits[1] + " " + slowFlush, splits[2] + " " + slowFlush}},

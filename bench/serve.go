@@ -21,7 +21,7 @@ type serveCmd struct {
 	Host      int    `required:""`
 	Procs     int    `help:"GOMAXPROCS, if not the number of cores."`
 	GCPercent int    `name:"gc" default:"200" help:"GOGC."`
-	Ballast   int    `default:"128" help:"MiB that are allocated and never touched, so that a small heap is not collected often."`
+	Ballast   int    `default:"64" help:"MiB that are allocated and never touched, so that a small heap is not collected often."`
 	Profile   string `help:"A folder for CPU profiles."`
 	peer.Tuning
 	Etcd       etcdraft.Tuning   `embed:""`
@@ -32,6 +32,11 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	runtime.GOMAXPROCS(c.Procs)
 	debug.SetGCPercent(c.GCPercent)
 	defer runtime.KeepAlive(make([]byte, c.Ballast<<20))
+	// The heap will grow into this much. Touching it now keeps page faults out of the measurements.
+	for room, at := make([]byte, c.Ballast<<20*c.GCPercent/100), 0; at < len(room); at += os.Getpagesize() {
+		room[at] = 1
+	}
+	runtime.GC()
 	if c.Profile != "" {
 		f, err := os.Create(filepath.Join(c.Profile, c.Store+"-"+strconv.Itoa(c.Host)+".pprof"))
 		if err == nil {
