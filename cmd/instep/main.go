@@ -16,6 +16,8 @@ type commands struct {
 	JSON bool `help:"Print one JSON object on standard output, and nothing else."`
 
 	// Designs.
+	Check  checkCommand  `cmd:"" help:"Model-check a design."`
+	Export exportCommand `cmd:"" help:"Write a design as plain TLA+ for TLC."`
 
 	// Clusters.
 

@@ -38,9 +38,9 @@ func (c scope) disjunct(e *ir.Expr, then cont, top bool) cont {
 		for i, arg := range e.Args {
 			parts[i] = part(c, arg)
 		}
-		return junction(parts, true)
+		return c.m.anyBranch(e.Pos, len(parts), func(i int) bool { return parts[i]() })
 	case ir.OpExists:
-		return c.all(e, e.Binders, func(in scope) cont { return part(in, e.Args[0]) })
+		return c.exists(e, e.Binders, func(in scope) cont { return part(in, e.Args[0]) })
 	case ir.OpForall:
 		return c.conjoin(e, e.Binders, then)
 	case ir.OpIf, ir.OpCase:
@@ -107,17 +107,12 @@ func (c scope) assign(slot *value.Value, e *ir.Expr, in bool, then cont) cont {
 	if !in {
 		return func() bool { return settle(slot, k.get(), then) }
 	}
-	has := c.member(e)
+	has, each := c.member(e), c.m.anyElement(e, k, func(v value.Value) bool { return settle(slot, v, then) })
 	return func() bool {
 		if !slot.IsNone() {
 			return !has(*slot) || then()
 		}
-		for _, v := range as(value.KindSet, e, k.get()).Items() {
-			if !settle(slot, v, then) {
-				return false
-			}
-		}
-		return true
+		return each()
 	}
 }
 
@@ -174,7 +169,10 @@ func (c scope) generated(e *ir.Expr, then cont) cont {
 				then = c.assign(&f.cur[i], v.Init, v.InitIn, then)
 			}
 		}
-		return then
+		return func() bool {
+			c.m.effect()
+			return then()
+		}
 	}
 	work, filled := c.m.blank(), make([]int, 0, len(vars))
 	run := c.algorithm(e, work, func() bool {
@@ -196,6 +194,7 @@ func (c scope) generated(e *ir.Expr, then cont) cont {
 		return more
 	})
 	return func() bool {
+		c.m.effect()
 		copy(work, f.cur)
 		return run()
 	}

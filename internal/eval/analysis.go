@@ -26,11 +26,13 @@ const (
 // summary is an expression's traits, and the names that it uses but does not bind.
 type summary struct {
 	traits traits
+	reads  uint64 // see Program.Reads
 	free   []*ir.Bound
 }
 
 func (s *summary) add(t summary) {
 	s.traits |= t.traits
+	s.reads |= t.reads
 	for _, name := range t.free {
 		if !slices.Contains(s.free, name) {
 			s.free = append(s.free, name)
@@ -86,6 +88,7 @@ func (a *analysis) expr(e *ir.Expr) summary {
 	}
 	switch e.Op {
 	case ir.OpVar, ir.OpOwn:
+		s.reads = 1 << (e.Var.Index % 64)
 		if e.Var.Ghost {
 			s.traits |= ghostly
 		}
@@ -95,6 +98,8 @@ func (a *analysis) expr(e *ir.Expr) summary {
 		s = s.without(e.Bound)
 	case ir.OpCall, ir.OpLambda:
 		s.add(a.def(e.Def))
+	case ir.OpInit, ir.OpNext, ir.OpStep, ir.OpPrint, ir.OpTLCGet, ir.OpTLCSet:
+		s.reads = ^uint64(0)
 	case ir.OpEnabled:
 		s.traits &^= primes
 	}
@@ -117,7 +122,7 @@ func (a *analysis) def(d *ir.Def) summary {
 	for from := len(a.trail); ; {
 		before := *guess
 		guess.add(a.expr(d.Body).without(d.Params...))
-		if guess.traits == before.traits && len(guess.free) == len(before.free) {
+		if guess.traits == before.traits && guess.reads == before.reads && len(guess.free) == len(before.free) {
 			return *guess
 		}
 		for _, e := range a.trail[from:] {

@@ -82,6 +82,8 @@ type Machine struct {
 	operators map[operatorKey]*env
 	registers map[uint64]value.Value // of TLCSet, by digest
 
+	watcher  Watcher
+	chooser  Chooser
 	instance *instance
 	step     *ir.Step
 	action   *ir.Def

@@ -143,6 +143,8 @@ func (c scope) compute(e *ir.Expr) code {
 	case ir.OpApply:
 		if k, ok := c.applyDefinition(e); ok {
 			return k
+		} else if k, ok := c.applyWatched(e); ok {
+			return k
 		}
 		return apply(e, c.value(e.Args[0]), c.value(e.Args[1]))
 	}
@@ -177,9 +179,9 @@ func (c scope) variable(e *ir.Expr) code {
 		})
 	}
 	if e.Op == ir.OpOwn {
-		return apply(e, whole, fixed(f.self))
+		return c.m.touching(e.Var, f.self, apply(e, whole, fixed(f.self)))
 	}
-	return whole
+	return c.m.touching(e.Var, value.None, whole)
 }
 
 // decided is the arm that an IF takes if its condition is constant, or nil.

@@ -197,6 +197,7 @@ func (c scope) sequence(e *ir.Expr) func() value.Value {
 
 func (m *Machine) print(v value.Value) {
 	if m.Print != nil {
+		m.effect()
 		m.Print(v.String())
 	}
 }
@@ -227,6 +228,7 @@ func (c scope) tlc(e *ir.Expr) func() value.Value {
 	case ir.OpTLCGet:
 		key := c.value(e.Args[0])
 		return func() value.Value {
+			m.effect()
 			k := key.get()
 			if v, ok := m.registers[k.Digest()]; ok {
 				return v
@@ -238,6 +240,7 @@ func (c scope) tlc(e *ir.Expr) func() value.Value {
 	case ir.OpTLCSet:
 		key, v := c.value(e.Args[0]), c.value(e.Args[1])
 		return func() value.Value {
+			m.effect()
 			m.registers[key.get().Digest()] = value.Keep(v.get())
 			return value.True
 		}

@@ -75,7 +75,7 @@ func (c scope) instance(process *ir.Process, self value.Value, work State, then 
 	} else if pc.PerSelf {
 		p.pc = in.variable(&ir.Expr{Op: ir.OpOwn, Pos: process.Pos, Var: pc})
 	} else {
-		p.pc = code{slot: &work[pc.Index]}
+		p.pc = in.variable(&ir.Expr{Op: ir.OpVar, Pos: process.Pos, Var: pc})
 	}
 	return p
 }
@@ -208,15 +208,11 @@ func (c scope) block(list []ir.Stmt, x exits) cont {
 		return c.let(s.Name, s.Value, rest)
 	case *ir.Choose:
 		in, slot := c.withSlot(s.Name)
-		set, next := c.value(s.Set), rest(in)
-		return func() bool {
-			for _, *slot = range as(value.KindSet, s.Set, set.get()).Items() {
-				if !m.choose(Choice{Name: s.Name, Value: *slot}, next) {
-					return false
-				}
-			}
-			return true
-		}
+		next := rest(in)
+		return m.anyElement(s.Set, c.value(s.Set), func(x value.Value) bool {
+			*slot = x
+			return m.choose(Choice{Name: s.Name, Value: x}, next)
+		})
 	case *ir.Goto:
 		pc := m.prog.Design.PC
 		if pc == nil {
@@ -252,14 +248,7 @@ func (c scope) either(s *ir.Either, x exits) cont {
 	for i, b := range s.Branches {
 		branches[i] = c.block(b.Body, x)
 	}
-	return func() bool {
-		for i, branch := range branches {
-			if !m.choose(Choice{Branch: &s.Branches[i]}, branch) {
-				return false
-			}
-		}
-		return true
-	}
+	return m.anyBranch(s.Pos, len(branches), func(i int) bool { return m.choose(Choice{Branch: &s.Branches[i]}, branches[i]) })
 }
 
 // store compiles the assignment of v to s's target.
@@ -269,6 +258,7 @@ func (c scope) store(s *ir.Assign, v code, next cont) cont {
 		path = append([]code{fixed(c.frame.self)}, path...)
 	}
 	if len(path) == 0 {
+		v = c.m.touching(s.Var, value.None, v)
 		return func() bool {
 			old := *slot
 			*slot = v.get()
@@ -277,6 +267,7 @@ func (c scope) store(s *ir.Assign, v code, next cont) cont {
 			return more
 		}
 	}
+	path[0] = c.m.touchingAt(s.Var, path[0])
 	change := except(c.m.arena, &ir.Expr{Pos: s.Pos}, path, new(value.Value), v)
 	return func() bool {
 		old := *slot

@@ -35,6 +35,7 @@ type Model struct {
 	Properties        []Named
 	Constraints       []Named
 	ActionConstraints []Named
+	Goals             []Named // state predicates that the exploration must reach; package fault fills it
 	Symmetry, View    *Expr // nil if absent
 	CheckDeadlock     bool
 }

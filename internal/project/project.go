@@ -38,6 +38,23 @@ type Settings struct {
 	ModelOnly []string `toml:"model_only"`
 	// Resources has each resource's settings, by the name of its global variable.
 	Resources map[string]Resource `toml:"resource"`
+	// Checks lists what `check` runs, and what `build` requires. Without any, that is the root module's .cfg file.
+	Checks []Check `toml:"check"`
+}
+
+// Check is one run of the model checker. Its files are named relative to the settings file.
+type Check struct {
+	// Config is the .cfg file, and Module its root module if that is not the design's.
+	Config string `toml:"config"`
+	Module string `toml:"module"`
+	// Goals are formulas, as TLA+ text, that must each be true of some state or step that the run reaches.
+	Goals []string `toml:"goals"`
+	// Walks, if above 0, makes the run a simulation of that many random walks of up to Depth states.
+	Walks int64  `toml:"walks"`
+	Depth int    `toml:"depth"`
+	Seed  uint64 `toml:"seed"`
+	// Replay, if set, makes the run a replay of this saved counterexample.
+	Replay string `toml:"replay"`
 }
 
 // Node is a set of processes whose instances are grouped into nodes by the

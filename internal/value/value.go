@@ -200,6 +200,9 @@ func (v Value) Field(name string) Value {
 // Has reports whether x is in the set v.
 func (v Value) Has(x Value) bool { return find(v.Items(), x) >= 0 }
 
+// Place is the index of x among the Items of the set v, or -1.
+func (v Value) Place(x Value) int { return find(v.Items(), x) }
+
 // find is the index of x in a sorted list, or -1.
 func find(sorted []Value, x Value) int {
 	if len(sorted) == 0 {

@@ -1,0 +1,116 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"instep/internal/check"
+	"instep/internal/explore"
+	"instep/internal/project"
+)
+
+// modelFlags name a design and one of its configurations.
+type modelFlags struct {
+	Design string   `arg:"" help:"The design's folder or .tla file."`
+	Config string   `help:"The .cfg file. The default is each one that instep.toml lists, or else the module's own." placeholder:"FILE"`
+	Lib    []string `help:"A folder to search for modules." placeholder:"DIR" sep:"none"`
+}
+
+// plan gives the project's checks or, with --config, those of that file.
+func (f *modelFlags) plan() (*project.Project, []project.Check, error) {
+	p, err := project.Open(f.Design)
+	if err != nil {
+		return nil, nil, err
+	}
+	// A module that is named outright, and is not the root, has no part in the root's checks.
+	if p.Root != "" && filepath.Base(p.Module) != filepath.Base(p.Root) {
+		p.Checks = nil
+	}
+	checks := check.Plan(p)
+	if f.Config == "" {
+		return p, checks, nil
+	}
+	config := f.Config
+	if beside := filepath.Join(p.Dir, config); !exists(config) && exists(beside) {
+		config = beside
+	}
+	checks = slices.DeleteFunc(checks, func(c project.Check) bool { return !sameFile(c.Config, config) || c.Replay != "" })
+	if len(checks) == 0 {
+		checks = []project.Check{{Module: p.Module, Config: config}}
+	}
+	return p, checks, nil
+}
+
+func exists(path string) bool { return sameFile(path, path) }
+
+func sameFile(a, b string) bool {
+	x, errA := os.Stat(a)
+	y, errB := os.Stat(b)
+	return errA == nil && errB == nil && os.SameFile(x, y)
+}
+
+type checkCommand struct {
+	modelFlags
+	Workers     int           `help:"The number of threads. The default is one for each core." placeholder:"N"`
+	TimeLimit   time.Duration `help:"Give up after this long, such as 10m." placeholder:"TIME"`
+	MemoryLimit uint32        `help:"Give up at this many MiB. The default is three quarters of the machine's memory." placeholder:"MIB"`
+	Goal        []string      `help:"A formula that some state must satisfy, or the check is incomplete." placeholder:"FORMULA" sep:"none"`
+	Simulate    bool          `help:"Take random walks instead of visiting every state." xor:"mode"`
+	Walks       int64         `help:"The number of random walks (default 10000). It implies --simulate." placeholder:"N"`
+	Depth       int           `help:"The most states in one walk (default 400)." placeholder:"N"`
+	Seed        uint64        `help:"The seed of the walks." placeholder:"N"`
+	Save        string        `help:"Write the counterexample, if there is one, to this file." placeholder:"FILE"`
+	Replay      string        `help:"Take the steps of a saved counterexample." placeholder:"FILE" xor:"mode"`
+}
+
+const defaultWalks = 10000
+
+func (c *checkCommand) Run(ctx context.Context, out *Output) error {
+	p, checks, err := c.plan()
+	if err != nil {
+		return err
+	}
+	if c.Replay != "" {
+		checks = checks[:1]
+	}
+	for i := range checks {
+		run := &checks[i]
+		run.Goals, run.Replay = slices.Concat(run.Goals, c.Goal), cmp.Or(c.Replay, run.Replay)
+		run.Walks, run.Depth, run.Seed = cmp.Or(c.Walks, run.Walks), cmp.Or(c.Depth, run.Depth), cmp.Or(c.Seed, run.Seed)
+		if c.Simulate {
+			run.Walks = cmp.Or(run.Walks, defaultWalks)
+		}
+	}
+	say := func(line string) { out.Progress("%s", line) }
+	report, err := check.All(ctx, p, checks, check.Options{
+		Options: explore.Options{Workers: c.Workers, Progress: say, Print: say},
+		Limits:  check.Limits{Time: c.TimeLimit, Memory: int64(c.MemoryLimit) << 20},
+		Lib:     c.Lib,
+	})
+	if err != nil {
+		return err
+	}
+	if c.Save != "" && report.Trace != nil {
+		if err := check.SaveTrace(c.Save, report.Result); err != nil {
+			out.Progress("the counterexample cannot be saved: %v", err)
+		}
+	}
+	if err := out.Result(report); err != nil {
+		return err
+	}
+	return checkExit(report)
+}
+
+// checkExit is nil for a report that passed, and else its exit code.
+func checkExit(r *check.Report) error {
+	if r.Violation() {
+		return Violation
+	} else if r.Verdict == explore.Incomplete {
+		return Incomplete
+	}
+	return nil
+}

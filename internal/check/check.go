@@ -1,0 +1,149 @@
+// Package check runs the model checker on a project: it loads each
+// configuration that the settings list, bounds the run, and remembers what has passed.
+package check
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"instep/internal/diag"
+	"instep/internal/explore"
+	"instep/internal/ir"
+	"instep/internal/lower"
+	"instep/internal/project"
+)
+
+// Options is how to run checks. The zero value is a good one.
+type Options struct {
+	explore.Options
+	Limits
+	Lib []string // folders to search for modules
+}
+
+// Report is the outcome of a project's checks. Its Result is that of the first
+// run with a violation, or else the first that is incomplete, or else the last.
+type Report struct {
+	*explore.Result
+	Runs []Run `json:"runs"`
+}
+
+// Run is the outcome of one check.
+type Run struct {
+	Config string `json:"config"`
+	Cached bool   `json:"cached,omitempty"`
+	*explore.Result
+}
+
+// String is the report for a person to read.
+func (r *Report) String() string {
+	if len(r.Runs) == 1 {
+		return r.Result.String()
+	}
+	var parts []string
+	for _, run := range r.Runs {
+		parts = append(parts, fmt.Sprintf("== %s\n%s", run.Config, run.Result))
+	}
+	return strings.Join(parts, "\n")
+}
+
+func (r *Report) add(run Run) {
+	r.Runs = append(r.Runs, run)
+	if r.Result == nil || r.Verdict == explore.OK || run.Violation() {
+		r.Result = run.Result
+	}
+}
+
+// Plan lists p's checks, with every file named by a path that can be opened.
+func Plan(p *project.Project) []project.Check {
+	checks := slices.Clone(p.Checks)
+	if len(checks) == 0 {
+		checks = []project.Check{{}}
+	}
+	for i := range checks {
+		c := &checks[i]
+		for _, path := range []*string{&c.Config, &c.Module, &c.Replay} {
+			if *path != "" && !filepath.IsAbs(*path) {
+				*path = filepath.Join(p.Dir, *path)
+			}
+		}
+		c.Module = cmp.Or(c.Module, p.Module)
+		c.Config = cmp.Or(c.Config, strings.TrimSuffix(c.Module, ".tla")+".cfg")
+	}
+	return checks
+}
+
+// Load gives the model that c checks: the design with its goals, its fault steps and its declared splits.
+func Load(p *project.Project, c project.Check, lib []string) (*ir.Design, error) {
+	loaded, err := lower.Open(lower.Options{Module: c.Module, Config: c.Config, Lib: append(slices.Clip(lib), p.Dir)})
+	if err != nil {
+		return nil, err
+	}
+	d := *loaded.Design
+	for _, text := range c.Goals {
+		e, err := loaded.Expr(filepath.Join(p.Dir, project.FileName)+": goal "+text, text)
+		if err != nil {
+			return nil, err
+		}
+		d.Model.Goals = append(d.Model.Goals, ir.Named{Name: text, Expr: e})
+	}
+	return &d, nil
+}
+
+// All runs checks, up to the first violation. An error means that the input is at fault.
+func All(ctx context.Context, p *project.Project, checks []project.Check, opts Options) (*Report, error) {
+	return all(ctx, p, checks, opts, nil)
+}
+
+func all(ctx context.Context, p *project.Project, checks []project.Check, opts Options, known *cache) (*Report, error) {
+	ctx, stop := opts.apply(ctx)
+	defer stop()
+	var designs []*ir.Design
+	for _, c := range checks {
+		d, err := Load(p, c, opts.Lib)
+		if err != nil {
+			return nil, err
+		}
+		designs = append(designs, d)
+	}
+	report := &Report{}
+	for i, c := range checks {
+		run := Run{Config: c.Config}
+		key, err := contentKey(p, c, designs[i])
+		if err != nil {
+			return nil, err
+		}
+		if run.Result = known.get(key); run.Result != nil {
+			run.Cached = true
+		} else if run.Result, err = one(ctx, designs[i], c, opts, known != nil || len(checks) > 1); err != nil {
+			return nil, err
+		}
+		known.put(key, run)
+		if report.add(run); run.Violation() {
+			break
+		}
+	}
+	return report, nil
+}
+
+func one(ctx context.Context, d *ir.Design, c project.Check, opts Options, announce bool) (*explore.Result, error) {
+	if announce && opts.Progress != nil {
+		opts.Progress("checking " + cmp.Or(c.Replay, c.Config))
+	}
+	switch {
+	case c.Walks < 0 || c.Depth < 0 || opts.Workers < 0:
+		return nil, diag.Errorf(diag.Pos{}, "the numbers of walks, of states in a walk and of workers cannot be negative")
+	case c.Replay != "":
+		trace, err := readTrace(c.Replay)
+		if err != nil {
+			return nil, err
+		}
+		return explore.Replay(ctx, d, opts.Options, trace)
+	case c.Walks > 0:
+		return explore.Simulate(ctx, d, opts.Options, explore.Walks{Count: c.Walks, Depth: c.Depth, Seed: c.Seed})
+	}
+	return explore.Check(ctx, d, opts.Options)
+}

@@ -1,0 +1,55 @@
+package check
+
+import (
+	"context"
+	"fmt"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+// Limits end a check as incomplete.
+type Limits struct {
+	Time time.Duration // 0 means none
+	// Memory is in bytes. 0 means three quarters of the machine's or the container's.
+	Memory int64
+}
+
+// apply gives a context that ends at a limit, with the limit as its cause.
+func (l Limits) apply(parent context.Context) (context.Context, func()) {
+	if l.Memory == 0 {
+		total, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+		if err != nil {
+			total = 8 << 30
+		}
+		l.Memory = int64(total / 4 * 3)
+	}
+	ctx, cancel := context.WithCancelCause(parent)
+	before := debug.SetMemoryLimit(l.Memory)
+	var timeout <-chan time.Time
+	if l.Time > 0 {
+		timeout = time.After(l.Time)
+	}
+	go func() {
+		// The collector keeps garbage under the limit, and needs some room to do so.
+		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		for tick := time.Tick(20 * time.Millisecond); ; {
+			select {
+			case <-tick:
+				if metrics.Read(live); live[0].Value.Uint64() > uint64(l.Memory)/100*85 {
+					cancel(fmt.Errorf("the memory limit of %d MiB was reached", l.Memory>>20))
+				}
+			case <-timeout:
+				cancel(fmt.Errorf("the time limit of %v was reached", l.Time))
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return ctx, func() {
+		cancel(nil)
+		debug.SetMemoryLimit(before)
+	}
+}

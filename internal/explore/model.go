@@ -1,0 +1,185 @@
+// Package explore is the model checker. Check visits every state of a design
+// breadth first, Simulate takes random walks, and Replay follows a saved
+// counterexample.
+//
+// Check does not run the evaluator on most states. It holds a state as a vector
+// of numbers (store.go), remembers what each step and formula gave for the few
+// slots that it read (memo.go), and keeps only a fingerprint of each state that
+// it has left behind (table.go). A counterexample is made afterwards, by the
+// evaluator alone (trace.go).
+package explore
+
+import (
+	"slices"
+
+	"instep/internal/diag"
+	"instep/internal/eval"
+	"instep/internal/explore/ltl"
+	"instep/internal/ir"
+	"instep/internal/value"
+)
+
+// model is a design's configuration, taken apart for checking. Workers share it.
+type model struct {
+	design *ir.Design
+	prog   *eval.Program
+	opts   Options
+	main   *eval.Machine // for constants, initial states and counterexamples
+
+	parts []part
+	// The conjuncts of what each initial state, each state and each step must satisfy.
+	initially, invariants, stepwise []claim
+	constraints, stepConstraints    []claim
+	goals                           []claim
+	liveness                        []liveness
+	atoms                           []atom
+}
+
+// claim is a formula that is not temporal, from the configuration's formula called name.
+type claim struct {
+	name    string
+	verdict Verdict // if it is false
+	term    eval.Term
+	reads   varSet
+	primed  bool
+}
+
+// liveness is a property that is violated by any behaviour that satisfies bad.
+type liveness struct {
+	name string
+	pos  diag.Pos
+	bad  *ltl.Formula
+}
+
+// newModel also checks the assumptions.
+func newModel(d *ir.Design, opts Options) (*model, error) {
+	m := &model{design: d, prog: eval.New(d), opts: opts}
+	m.main = m.machine()
+	if err := m.main.Assumes(); err != nil {
+		return nil, err
+	}
+	if d.Model.Next == nil {
+		return m, nil
+	}
+	if err := m.addParts(part{action: eval.Term{Expr: d.Model.Next}}); err != nil {
+		return nil, err
+	}
+	for _, c := range []struct {
+		into  *[]claim
+		named []ir.Named
+	}{{&m.invariants, d.Model.Invariants}, {&m.constraints, d.Model.Constraints}, {&m.stepConstraints, d.Model.ActionConstraints}} {
+		for _, n := range c.named {
+			t := eval.Term{Expr: n.Expr}
+			if level := m.prog.Level(t); level == eval.Temporal || level == eval.ActionLevel && c.into != &m.stepConstraints {
+				return nil, diag.Errorf(position(t), "%s speaks of more than one state", n.Name).
+					Notef(diag.Pos{}, "list it under PROPERTY")
+			}
+			*c.into = append(*c.into, m.claims(n.Name, Invariant, t)...)
+		}
+	}
+	for _, g := range d.Model.Goals {
+		t := eval.Term{Expr: g.Expr}
+		if m.prog.Level(t) == eval.Temporal {
+			return nil, diag.Errorf(position(t), "the goal %s is temporal; it must be true of a state or of a step", g.Name)
+		}
+		m.goals = append(m.goals, m.claim(g.Name, OK, t))
+	}
+	return m, m.addProperties()
+}
+
+func (m *model) machine() *eval.Machine {
+	machine := m.prog.Machine()
+	machine.Print = m.opts.Print
+	return machine
+}
+
+// unfold opens calls and LETs until it meets an operator.
+func unfold(t eval.Term) eval.Term {
+	for t.Expr.Op != ir.OpCall || !t.Expr.Def.Recursive {
+		inner, ok := t.Unfold()
+		if !ok {
+			break
+		}
+		t = inner
+	}
+	return t
+}
+
+func position(t eval.Term) diag.Pos { return unfold(t).Expr.Pos }
+
+func (m *model) constantSet(t eval.Term) ([]value.Value, error) {
+	if m.prog.Level(t) != eval.Constant {
+		return nil, diag.Errorf(t.Expr.Pos, "this set must be constant")
+	}
+	set, err := m.main.Formula(t).Value(nil, nil)
+	if err != nil {
+		return nil, err
+	} else if set.Kind() != value.KindSet {
+		return nil, diag.Errorf(t.Expr.Pos, "expected a set, found %s", set.Brief(80))
+	}
+	return value.Keep(set).Items(), nil
+}
+
+// claims splits t into its conjuncts, each of which reads less of the state.
+func (m *model) claims(name string, verdict Verdict, t eval.Term) []claim {
+	open := unfold(t)
+	if open.Expr.Op != ir.OpAnd {
+		return []claim{m.claim(name, verdict, t)}
+	}
+	var all []claim
+	for _, a := range open.Expr.Args {
+		all = append(all, m.claims(name, verdict, open.Sub(a))...)
+	}
+	return all
+}
+
+func (m *model) claim(name string, verdict Verdict, t eval.Term) claim {
+	return claim{name, verdict, t, varSet(m.prog.Reads(t)), m.prog.Level(t) == eval.ActionLevel}
+}
+
+// maxPermutations bounds the symmetry group: eight interchangeable values.
+const maxPermutations = 40320
+
+// symmetry gives the group that the configuration's permutations generate, without the identity.
+func (m *model) symmetry() ([]value.Value, error) {
+	e := m.design.Model.Symmetry
+	if e == nil {
+		return nil, nil
+	}
+	given, err := m.constantSet(eval.Term{Expr: e})
+	if err != nil {
+		return nil, err
+	}
+	var arena value.Arena
+	moved := value.EmptySet
+	for _, p := range given {
+		if !p.IsFunc() || !value.Equal(arena.Domain(p), arena.Set(slices.Clone(p.Items()))) ||
+			slices.ContainsFunc(p.Items(), func(x value.Value) bool { return x.Kind() != value.KindModel }) {
+			return nil, diag.Errorf(position(eval.Term{Expr: e}), "symmetry needs permutations of model values, and %s is not one", p.Brief(80))
+		}
+		moved = arena.Union(moved, arena.Domain(p))
+	}
+	group := []value.Value{value.Func(moved.Items(), moved.Items())}
+	known := map[uint64]bool{group[0].Digest(): true}
+	var generators []value.Value
+	times := func(p, q value.Value) value.Value {
+		return value.Func(moved.Items(), arena.Permute(arena.Seq(p.Items()), q).Items())
+	}
+	for _, g := range given {
+		if known[times(group[0], g).Digest()] {
+			continue
+		}
+		generators = append(generators, g)
+		for i := 0; i < len(group); i++ {
+			for _, g := range generators {
+				if p := times(group[i], g); !known[p.Digest()] {
+					known[p.Digest()], group = true, append(group, p)
+				}
+			}
+			if len(group) > maxPermutations {
+				return nil, diag.Errorf(position(eval.Term{Expr: e}), "the symmetry has more than %d permutations", maxPermutations)
+			}
+		}
+	}
+	return group[1:], nil
+}

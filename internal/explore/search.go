@@ -1,0 +1,272 @@
+package explore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"instep/internal/eval"
+	"instep/internal/ir"
+	"instep/internal/value"
+)
+
+// Check visits every state of d. If ctx ends first the result is Incomplete,
+// with ctx's cause as the reason. An error means that the input is at fault.
+func Check(ctx context.Context, d *ir.Design, opts Options) (*Result, error) {
+	return run(ctx, d, opts, Exhaustive, func(m *model, r *Result) error {
+		perms, err := m.symmetry()
+		if err != nil {
+			return err
+		}
+		live := len(m.liveness) > 0
+		if err := newSearch(ctx, m, perms, live && len(perms) == 0).run(r); err != nil || r.Verdict != OK || !live || len(perms) == 0 {
+			return err
+		}
+		// A cycle among classes of symmetric states need not be a fair one among states.
+		plain := Result{}
+		err = newSearch(ctx, m, nil, true).run(&plain)
+		r.Verdict, r.Violated, r.Errors, r.Trace, r.TraceLength = plain.Verdict, plain.Violated, plain.Errors, plain.Trace, plain.TraceLength
+		r.Notes = append(r.Notes, fmt.Sprintf("liveness was checked without the symmetry, on %d states", plain.Distinct))
+		return err
+	})
+}
+
+const noInitialState = "there is no initial state"
+
+// run does what the modes have in common.
+func run(ctx context.Context, d *ir.Design, opts Options, mode Mode, check func(*model, *Result) error) (*Result, error) {
+	start, r := time.Now(), &Result{Verdict: OK, Mode: mode}
+	opts.Workers = cmp.Or(opts.Workers, runtime.GOMAXPROCS(0))
+	m, err := newModel(d, opts)
+	if err == nil && d.Model.Next != nil {
+		err = check(m, r)
+	}
+	r.Seconds = time.Since(start).Seconds()
+	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
+		r.Verdict, r.Reason = Incomplete, err.Error()
+		return r, nil
+	}
+	return r, r.blame(err)
+}
+
+// report calls the options' Progress with line's text until the function that it returns is called.
+func (m *model) report(line func() string) (stop func()) {
+	done := make(chan struct{})
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		for tick := time.Tick(progressEvery); m.opts.Progress != nil; {
+			select {
+			case <-tick:
+				m.opts.Progress(line())
+			case <-done:
+				return
+			}
+		}
+	})
+	return func() { close(done); wg.Wait() }
+}
+
+// memoEdges bounds the memos together, to about 300 MB.
+const memoEdges = 1 << 23
+
+// search is one breadth-first search. It takes a level at a time, so the first violation is a nearest one.
+type search struct {
+	*model
+	ctx     context.Context
+	perms   []value.Value
+	store   *store
+	seen    *seenSet
+	memos   []memo
+	workers []*worker
+	levels  [][]chunk // the finished ones keep only their origins
+	graph   bool      // record the edges, for liveness
+	// everyStep says that a step to a known state must be looked at too.
+	everyStep bool
+
+	distinct, expanded, depth atomic.Int64
+}
+
+func newSearch(ctx context.Context, m *model, perms []value.Value, graph bool) *search {
+	s := &search{model: m, ctx: ctx, perms: perms, seen: newSeenSet(), memos: make([]memo, m.memoCount()), graph: graph}
+	s.everyStep = graph || len(m.stepwise) > 0 || slices.ContainsFunc(m.goals, func(c claim) bool { return c.primed })
+	for i := range s.memos {
+		s.memos[i].limit = memoEdges / max(len(m.parts), 8)
+		s.memos[i].tree.Store(&tree{})
+	}
+	return s
+}
+
+// finding is a failure and the way to it: the last origin is in the level being made.
+type finding struct {
+	err  error
+	from origin
+}
+
+func (s *search) run(r *Result) error {
+	start := time.Now()
+	defer s.report(func() string {
+		n := s.distinct.Load()
+		return fmt.Sprintf("depth %d: %d distinct states, %d to expand, %.0f a second",
+			s.depth.Load(), n, n-s.expanded.Load(), float64(n)/time.Since(start).Seconds())
+	})()
+	found := s.initial()
+	for found == nil && s.ctx.Err() == nil && s.nextLevel() {
+		found = s.expandLevel()
+	}
+	total := newCoverage(s.model)
+	r.Depth = len(s.levels)
+	for _, w := range s.workers {
+		w.output.flush()
+		for _, c := range w.output.done {
+			r.Distinct += int64(len(c.origins))
+		}
+		r.Generated += w.generated
+		total.merge(w.coverage)
+	}
+	for _, level := range s.levels {
+		last := level[len(level)-1]
+		r.Distinct += int64(last.first) + int64(len(last.origins))
+	}
+	switch {
+	case s.ctx.Err() != nil:
+		return context.Cause(s.ctx)
+	case found != nil:
+		if path := s.path(found.from); len(path) > 0 {
+			r.show(s.trace(len(path), found.from.ordinal == atState, func(step, ordinal int, _ eval.State) bool { return ordinal == path[step] }))
+		}
+		return r.blame(found.err)
+	}
+	r.conclude(s.model, total)
+	if r.Distinct == 0 {
+		r.Verdict, r.Reason = Incomplete, noInitialState
+	} else if s.graph {
+		return s.checkLiveness(r)
+	}
+	return nil
+}
+
+// initial visits the initial states. The first one settles how states are stored.
+func (s *search) initial() (found *finding) {
+	s.main.Level = 1
+	ordinal := uint32(0)
+	err := s.main.Init(func(state eval.State) bool {
+		if s.store == nil {
+			s.store = newStore(state, s.perms)
+			s.workers = []*worker{s.newWorker()}
+		}
+		w := s.workers[0]
+		w.at.load(state)
+		w.generated++
+		same := &outcome{vars: allVars}
+		fp, err := w.fingerprint(same)
+		if err == nil {
+			err = w.visit(successor{same, fp}, origin{0, ordinal}, 1)
+		}
+		if err != nil {
+			found = &finding{err, origin{0, ordinal}}
+		}
+		ordinal++
+		return err == nil && s.ctx.Err() == nil
+	})
+	if err != nil {
+		return &finding{err, origin{0, atState}}
+	}
+	return found
+}
+
+// nextLevel gathers what the workers found, and reports whether there is anything.
+func (s *search) nextLevel() bool {
+	var level []chunk
+	count := uint32(0)
+	for _, w := range s.workers {
+		w.output.flush()
+		for _, c := range w.output.done {
+			c.first = count
+			level, count = append(level, c), count+uint32(len(c.origins))
+		}
+		w.output.done = nil
+	}
+	if count == 0 {
+		return false
+	}
+	s.levels = append(s.levels, level)
+	s.depth.Store(int64(len(s.levels)))
+	return true
+}
+
+// expandLevel gives the failure in the earliest chunk, if any has one.
+func (s *search) expandLevel() *finding {
+	level := s.levels[len(s.levels)-1]
+	var (
+		taken atomic.Int64
+		mu    sync.Mutex
+		first *finding
+		wg    sync.WaitGroup
+	)
+	work := func(w *worker) {
+		for i := taken.Add(1) - 1; i < int64(len(level)) && s.ctx.Err() == nil; i = taken.Add(1) - 1 {
+			if f := w.expandChunk(&level[i]); f != nil {
+				taken.Store(math.MaxInt32)
+				mu.Lock()
+				if first == nil || f.from.parent < first.from.parent {
+					first = f
+				}
+				mu.Unlock()
+			}
+		}
+	}
+	busy := min(s.opts.Workers, len(level))
+	for len(s.workers) < busy {
+		s.workers = append(s.workers, s.newWorker())
+	}
+	for _, w := range s.workers[1:busy] {
+		wg.Go(func() { work(w) })
+	}
+	work(s.workers[0])
+	wg.Wait()
+	return first
+}
+
+func (w *worker) expandChunk(c *chunk) *finding {
+	before := w.output.count()
+	data := c.data
+	c.data = nil
+	for i := range uint32(len(c.origins)) {
+		data = readState(data, w.at)
+		if ordinal, err := w.expand(c.first+i, len(w.levels)); err != nil {
+			return &finding{err, origin{c.first + i, ordinal}}
+		} else if i%32 == 0 && w.ctx.Err() != nil {
+			break
+		}
+	}
+	w.expanded.Add(int64(len(c.origins)))
+	w.distinct.Add(int64(w.output.count() - before))
+	return nil
+}
+
+// path lists the ordinals that lead from the initial predicate through from.
+func (s *search) path(from origin) []int {
+	var path []int
+	for depth := len(s.levels); ; depth-- {
+		if from.ordinal != atState {
+			path = append(path, int(from.ordinal))
+		}
+		if depth == 0 {
+			slices.Reverse(path)
+			return path
+		}
+		level := s.levels[depth-1]
+		i, exact := slices.BinarySearchFunc(level, from.parent, func(c chunk, index uint32) int { return cmp.Compare(c.first, index) })
+		if !exact {
+			i--
+		}
+		from = level[i].origins[from.parent-level[i].first]
+	}
+}

@@ -1,0 +1,319 @@
+package explore
+
+import (
+	"math"
+	"slices"
+
+	"instep/internal/eval"
+	"instep/internal/value"
+)
+
+// worker expands states. It belongs to one goroutine.
+type worker struct {
+	*search
+	*coverage
+	watched, plain *eval.Machine // the first reports its reads to tracker
+	tracker        tracker
+	at, next       *vector // the state being expanded, and the successor at hand
+	stale          bool    // next has not been made from pending yet
+	pending        *outcome
+	images         []uint64
+
+	parts                           []cachedAction
+	anyStep                         *eval.Action
+	view                            *eval.Formula
+	initially, invariants, stepwise []cachedClaim
+	constraints, stepConstraints    []cachedClaim
+	targets, atoms                  []cachedClaim
+
+	successors []successor
+	generated  int64
+	output     chunkWriter
+	recorder   recorder
+}
+
+type cachedAction struct {
+	cursor
+	action *eval.Action
+}
+
+type cachedClaim struct {
+	cursor
+	*claim
+	formula *eval.Formula
+}
+
+type successor struct {
+	*outcome
+	fingerprint uint64
+}
+
+func (s *search) newWorker() *worker {
+	w := &worker{search: s, coverage: newCoverage(s.model), watched: s.machine(), plain: s.machine(),
+		at: s.store.vector(), next: s.store.vector(), images: make([]uint64, len(s.store.perms))}
+	w.tracker.marked = make([]bool, len(s.store.slots))
+	w.watched.Watch(&w.tracker)
+	w.output.last = make([]uint32, len(s.store.slots))
+	memos := s.memos
+	// use hands out the memos in an order that is the same for every worker.
+	use := func(on bool) (cursor, *eval.Machine) {
+		c := cursor{memo: &memos[0], off: !on}
+		if memos = memos[1:]; on {
+			return c, w.watched
+		}
+		return c, w.plain
+	}
+	for _, p := range s.model.parts {
+		c, machine := use(p.algorithmic)
+		w.parts = append(w.parts, cachedAction{c, p.compile(machine)})
+	}
+	compile := func(claims []claim) (list []cachedClaim) {
+		for i := range claims {
+			c, machine := use(!claims[i].primed)
+			list = append(list, cachedClaim{c, &claims[i], machine.Formula(claims[i].term)})
+		}
+		return list
+	}
+	m := s.model
+	w.initially, w.invariants, w.stepwise = compile(m.initially), compile(m.invariants), compile(m.stepwise)
+	w.constraints, w.stepConstraints, w.targets = compile(m.constraints), compile(m.stepConstraints), compile(m.goals)
+	for _, a := range m.atoms {
+		w.atoms = append(w.atoms, compile([]claim{a.claim})...)
+	}
+	w.anyStep = w.plain.Action(eval.Term{Expr: m.design.Model.Next})
+	if e := m.design.Model.View; e != nil {
+		w.view = w.plain.Formula(eval.Term{Expr: e})
+	}
+	return w
+}
+
+func (m *model) memoCount() int {
+	return len(m.parts) + len(m.initially) + len(m.invariants) + len(m.stepwise) +
+		len(m.constraints) + len(m.stepConstraints) + len(m.goals) + len(m.atoms)
+}
+
+func (w *worker) setLevel(level int) { w.watched.Level, w.plain.Level = level, level }
+
+// consider makes o the successor at hand.
+func (w *worker) consider(o *outcome) { w.pending, w.stale = o, true }
+
+func (w *worker) successor() *vector {
+	if w.stale {
+		w.next.become(w.at, w.pending.changes)
+		w.stale = false
+	}
+	return w.next
+}
+
+// outcomes gives a part's successors of w.at. With an error, it gives those found before it.
+func (w *worker) outcomes(p *cachedAction) ([]outcome, error) {
+	if l := p.find(w.at.ids); l != nil {
+		return l.outcomes, nil
+	}
+	machine := w.watched
+	if p.off {
+		machine = w.plain
+	}
+	var found []outcome
+	var scratch [16]change
+	w.tracker.start(w.at)
+	err := p.action.Successors(w.at.values(), func(next eval.State) bool {
+		if machine.Step() != nil {
+			w.note(machine.Move())
+		}
+		o := outcome{changes: slices.Clone(w.at.diff(scratch[:0], next))}
+		for _, c := range o.changes {
+			o.hash += w.store.entry(c.slot, c.id).hash - w.store.entry(c.slot, w.at.ids[c.slot]).hash
+			o.vars |= oneVar(w.store.slots[c.slot].variable)
+		}
+		found = append(found, o)
+		return len(found)%1024 != 0 || w.ctx.Err() == nil
+	})
+	if err == nil && !p.off && !w.tracker.impure {
+		p.add(w.at.ids, w.tracker.read, leaf{outcomes: found})
+	}
+	return found, err
+}
+
+// holds evaluates c in the state v or, if it has primes, on the step from w.at to v.
+func (w *worker) holds(c *cachedClaim, v *vector) (bool, error) {
+	if c.primed {
+		return c.formula.Holds(w.at.values(), v.values())
+	} else if l := c.find(v.ids); l != nil {
+		return l.holds, nil
+	}
+	w.tracker.start(v)
+	ok, err := c.formula.Holds(v.values(), nil)
+	if err == nil && !c.off && !w.tracker.impure {
+		c.add(v.ids, w.tracker.read, leaf{holds: ok})
+	}
+	return ok, err
+}
+
+// firstFalse checks claims on the successor at hand. Those that read nothing it changed are still true.
+func (w *worker) firstFalse(claims []cachedClaim) (*claim, error) {
+	for i := range claims {
+		if c := &claims[i]; c.affectedBy(w.pending.vars) {
+			if ok, err := w.holds(c, w.successor()); !ok || err != nil {
+				return c.claim, err
+			}
+		}
+	}
+	return nil, nil
+}
+
+func (c *claim) affectedBy(changed varSet) bool {
+	return c.reads&changed != 0 || c.reads == allVars || changed == allVars
+}
+
+func (w *worker) require(claims []cachedClaim) error {
+	c, err := w.firstFalse(claims)
+	if c != nil && err == nil {
+		return c.failure()
+	}
+	return err
+}
+
+// seek notes the goals, of states or of steps, that the successor at hand meets.
+func (w *worker) seek(primed bool, depth int) error {
+	for i := range w.targets {
+		if c := &w.targets[i]; w.coverage.goals[i] == 0 && c.primed == primed && c.affectedBy(w.pending.vars) {
+			ok, err := w.holds(c, w.successor())
+			if err != nil {
+				return err
+			} else if ok {
+				w.reach(i, depth)
+			}
+		}
+	}
+	return nil
+}
+
+// fingerprint identifies the state that o leads to from w.at, up to the view and the symmetry.
+func (w *worker) fingerprint(o *outcome) (uint64, error) {
+	if w.view != nil {
+		w.consider(o)
+		v, err := w.view.Value(w.successor().values(), nil)
+		if err != nil {
+			return 0, err
+		}
+		return w.leastDigest(v), nil
+	}
+	least := w.at.hash + o.hash
+	if len(w.images) == 0 {
+		return least, nil
+	}
+	copy(w.images, w.at.images)
+	for _, c := range o.changes {
+		addDifference(w.images, *w.store.entry(c.slot, c.id).images, *w.store.entry(c.slot, w.at.ids[c.slot]).images)
+	}
+	return min(least, slices.Min(w.images)), nil
+}
+
+func (w *worker) leastDigest(v value.Value) uint64 {
+	least, arena := v.Digest(), w.at.scratch
+	for _, p := range w.store.perms {
+		mark := arena.Mark()
+		least = min(least, arena.Permute(v, p).Digest())
+		arena.Release(mark)
+	}
+	return least
+}
+
+// atState is the ordinal of a failure that belongs to the state being expanded, not to a successor.
+const atState = math.MaxUint32
+
+// expand visits the successors of w.at, which is the state with this index at this depth.
+// A failure comes with the ordinal of the successor that shows it.
+func (w *worker) expand(index uint32, depth int) (uint32, error) {
+	w.setLevel(depth)
+	w.successors = w.successors[:0]
+	var stepErr error
+	for i := 0; i < len(w.parts) && stepErr == nil; i++ {
+		var list []outcome
+		list, stepErr = w.outcomes(&w.parts[i])
+		for j := range list {
+			fp, err := w.fingerprint(&list[j])
+			if err != nil {
+				return uint32(len(w.successors)), err
+			}
+			w.successors = append(w.successors, successor{&list[j], fp})
+		}
+	}
+	for _, s := range w.successors {
+		w.seen.warm(s.fingerprint)
+	}
+	w.generated += int64(len(w.successors))
+	if w.graph {
+		if err := w.recordState(); err != nil {
+			return atState, err
+		}
+	}
+	for i, s := range w.successors {
+		if err := w.visit(s, origin{index, uint32(i)}, depth+1); err != nil {
+			return uint32(i), err
+		}
+	}
+	if stepErr == nil && len(w.successors) == 0 && w.design.Model.CheckDeadlock {
+		stepErr = deadlocked(w.anyStep, w.at.values())
+	}
+	return atState, stepErr
+}
+
+// deadlocked asks the whole next-state action, which lets a finished algorithm stutter.
+func deadlocked(next *eval.Action, s eval.State) error {
+	stuck := true
+	err := next.Successors(s, func(eval.State) bool { stuck = false; return false })
+	if err == nil && stuck {
+		return deadlock
+	}
+	return err
+}
+
+// visit checks one successor, and queues it if it is new. As in TLC, one that
+// fails a constraint is checked too, but is neither counted nor expanded.
+func (w *worker) visit(s successor, from origin, depth int) error {
+	fresh := !w.seen.has(s.fingerprint)
+	if !fresh && !w.everyStep {
+		return nil
+	}
+	w.consider(s.outcome)
+	w.setLevel(depth)
+	var outside *claim
+	var err error
+	if fresh {
+		outside, err = w.firstFalse(w.constraints)
+	}
+	initial := depth == 1
+	if outside == nil && !initial {
+		outside, err = w.firstFalse(w.stepConstraints)
+	}
+	if err != nil {
+		return err
+	}
+	if outside == nil && fresh {
+		if fresh = w.seen.add(s.fingerprint); fresh {
+			w.output.add(w.successor().ids, from)
+			err = w.seek(false, depth)
+		}
+	}
+	if err == nil && fresh {
+		err = w.require(w.invariants)
+	}
+	if err != nil {
+		return err
+	} else if initial {
+		return w.require(w.initially)
+	}
+	if outside == nil {
+		if err := w.seek(true, depth); err != nil {
+			return err
+		}
+		if w.graph {
+			if err := w.recordEdge(s); err != nil {
+				return err
+			}
+		}
+	}
+	return w.require(w.stepwise)
+}
