@@ -68,7 +68,9 @@ type origin struct {
 type procedure struct {
 	unit
 	*syntax.Routine
-	params  int // how many of vars are parameters
+	params int // how many of vars are parameters
+	// slots has the variable of each parameter that some call gives a value, ref or not.
+	slots   map[*syntax.VarDecl]*declared
 	checked bool
 }
 
@@ -99,6 +101,7 @@ func (l *lowerer) declareAlgorithm(m *module) {
 	if !a.multi {
 		a.processes = []*process{a.newProcess(a.Name, a.expand(a.Body, nil))}
 	}
+	a.addValueSlots()
 	pos := a.Name.Pos
 	a.stack = &variable{Var: &ir.Var{Name: "stack", Short: "stack", Pos: pos, PerSelf: a.multi}}
 	if a.needsPC() {
@@ -172,6 +175,10 @@ func (a *algorithm) declareProcedures() {
 		p := &procedure{unit: newUnit(r.Name, a.expand(r.Body, r)), Routine: r}
 		a.addLocals(&p.unit, slices.DeleteFunc(slices.Clone(r.Params), func(d *syntax.VarDecl) bool { return d.Ref }), nil, a.multi)
 		p.params = len(p.vars)
+		p.slots = map[*syntax.VarDecl]*declared{}
+		for _, v := range p.vars {
+			p.slots[v.decl] = v
+		}
 		a.addLocals(&p.unit, r.Vars, nil, a.multi)
 		for _, d := range r.Vars {
 			if d.Choice {
@@ -192,8 +199,8 @@ func (a *algorithm) findCalled() {
 	called := map[*procedure]bool{}
 	var visit func(*body)
 	visit = func(b *body) {
-		for _, name := range b.calls {
-			if p := a.procedures[name]; p != nil && !called[p] {
+		for _, n := range b.calls {
+			if p := a.procedures[n.Name.Text]; p != nil && !called[p] {
 				called[p] = true
 				visit(p.body)
 			}

@@ -13,7 +13,7 @@ import (
 type body struct {
 	nodes  []*node
 	labels []*syntax.Label
-	calls  []string // the procedures that it names
+	calls  []*node
 }
 
 // labeller enforces PlusCal's rules on where a label is needed, adding those
@@ -37,7 +37,7 @@ func (lb *labeller) body(nodes []*node, procedure *syntax.Routine) *body {
 	places := map[string]diag.Pos{}
 	walk(nodes, func(n *node) {
 		if n.Kind == syntax.StmtCall {
-			b.calls = append(b.calls, n.Name.Text)
+			b.calls = append(b.calls, n)
 		}
 		if n.label == nil {
 			return

@@ -28,6 +28,30 @@ type pendingReturn struct {
 	label *ir.Expr
 }
 
+// addValueSlots gives a variable to each ref parameter that some call passes a plain value.
+func (a *algorithm) addValueSlots() {
+	var calls []*node
+	for _, p := range a.called {
+		calls = append(calls, p.body.calls...)
+	}
+	for _, r := range a.Archetypes {
+		calls = append(calls, a.bodies[r].calls...)
+	}
+	for _, p := range a.processes {
+		calls = append(calls, p.body.calls...)
+	}
+	for _, n := range calls {
+		p := a.procedures[n.Name.Text]
+		for i := 0; p != nil && i < min(len(n.Args), len(p.Params)); i++ {
+			if param := p.Params[i]; !n.Args[i].Ref && p.slots[param] == nil {
+				p.slots[param] = a.newVariable(param, nil, a.multi)
+				p.vars = slices.Insert(p.vars, p.params, p.slots[param])
+				p.params++
+			}
+		}
+	}
+}
+
 // codeFor returns the copy of a procedure whose ref parameters are refs.
 func (b *stepBuilder) codeFor(p *procedure, refs []*reference) *code {
 	copies := 0
@@ -84,15 +108,18 @@ func (b *stepBuilder) refArgument(arg syntax.Arg, n *node) *reference {
 }
 
 // arguments lowers the arguments of a call of p.
-func (b *stepBuilder) arguments(n *node, p *procedure) (values []*ir.Expr, refs []*reference, ok bool) {
+func (b *stepBuilder) arguments(n *node, p *procedure) (values map[*declared]*ir.Expr, refs []*reference, ok bool) {
 	if !b.l.argumentsFit("procedure", n.Name, p.Routine, n.Args) {
 		return nil, nil, false
 	}
-	ok = true
+	values, ok = map[*declared]*ir.Expr{}, true
 	for i, arg := range n.Args {
 		param := p.Params[i]
-		if !arg.Ref && !param.Ref {
-			values = append(values, b.expr(arg.Value, n))
+		if slot := p.slots[param]; !arg.Ref {
+			values[slot] = b.bind(slot.Short, b.expr(arg.Value, n))
+			if param.Ref {
+				refs = append(refs, &reference{place: b.own(slot.variable), depth: param.Depth})
+			}
 			continue
 		}
 		b.l.checkRef(arg, param)
@@ -122,9 +149,6 @@ func (b *stepBuilder) call(n, tail *node, resume string) {
 	if tail != nil && !returning {
 		resume = b.code.label(tail.Name.Text)
 	}
-	for i, v := range values {
-		values[i] = b.bind(p.vars[i].Short, v)
-	}
 	pos, caller := n.Pos, b.code.procedure
 	if returning && slices.ContainsFunc(refs, func(r *reference) bool { return caller.locals[r.Short] == r.variable }) {
 		b.l.errorf(tail.Pos, "this `return` needs a label, because the call before it takes one of this procedure's variables by `ref`")
@@ -145,9 +169,9 @@ func (b *stepBuilder) call(n, tail *node, resume string) {
 	callee := b.codeFor(p, refs)
 	inside := scope{mod: b.a.mod, actor: b.actorFor(callee)}
 	for i, v := range p.vars {
-		if i < p.params {
-			b.assign(b.own(v.variable), pos, values[i])
-		} else {
+		if values[v] != nil {
+			b.assign(b.own(v.variable), pos, values[v])
+		} else if i >= p.params {
 			b.assign(b.own(v.variable), pos, b.settle(b.a.initial(v, inside)))
 		}
 	}
