@@ -28,6 +28,7 @@ type Source struct {
 // Model is what the .cfg file asks the model checker to do.
 type Model struct {
 	// Init and Next are OpInit and OpNext, unless the specification is written by hand.
+	// They are nil for a module without variables.
 	Init, Next *Expr
 	// Fairness is the specification's temporal conjuncts, other than [][Next]_v.
 	Fairness          []*Expr

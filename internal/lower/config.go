@@ -168,9 +168,7 @@ func (l *lowerer) lowerBehaviour(c *syntax.Config) {
 	case spec.Text == "" && l.root.names["Spec"] != nil:
 		spec = syntax.Name{Text: "Spec", Pos: l.root.Name.Pos}
 	case spec.Text == "" && len(l.design.Vars) == 0:
-		// There is no behaviour, only assumptions and definitions.
-		m.Init, m.Next = boolean(l.root.Name.Pos, false), boolean(l.root.Name.Pos, false)
-		return
+		return // there is no behaviour, only assumptions and definitions
 	case spec.Text == "":
 		l.errorf(l.root.Name.Pos, "the module has no algorithm, and no configuration names a SPECIFICATION")
 		return

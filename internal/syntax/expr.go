@@ -287,7 +287,7 @@ func (p *parser) arguments() []*Expr {
 func (p *parser) argument() *Expr {
 	t := p.peek(0)
 	operator := infixOps[t.text] != nil || prefixOps[t.text] != nil || isPostfix(t.text) || t.text == "-."
-	if operator && t.kind != tString && p.peek(1).is(",", ")") {
+	if operator && t.kind != tString && p.peek(1).is(",", ")", "IN") {
 		return &Expr{Pos: t.pos, Text: p.next().text}
 	}
 	return p.enclosed()
