@@ -77,6 +77,9 @@ func (b *stepBuilder) target(e *syntax.Expr, sc scope) target {
 			b.l.errorf(root.expr.Pos, "`pc` cannot be assigned").Notef(diag.Pos{}, "use `goto`")
 		}
 		t.place = b.l.placeOf(found, root.expr, root.sc)
+		if found == b.a.stack { // PlusCal reads the whole stack, but assigns the process's own
+			t.own = found.PerSelf
+		}
 	case *reference:
 		if found.view != nil && len(keys) > found.depth {
 			b.l.errorf(root.expr.Pos, "`%s%s` is mapped, so it can only be assigned as a whole", name, holes(found.depth)).

@@ -2,6 +2,7 @@ package lower
 
 import (
 	"maps"
+	"os"
 	"slices"
 
 	"instep/internal/diag"
@@ -10,10 +11,12 @@ import (
 )
 
 // configure reads the configuration, and applies it and Options.Constants to the definitions.
-func (l *lowerer) configure() *syntax.Config {
-	config := &syntax.Config{}
+// A file that cannot be read counts as empty, and gives readErr.
+func (l *lowerer) configure() (config *syntax.Config, readErr error) {
+	config = &syntax.Config{}
 	if path := l.opts.Config; path != "" {
-		text := l.read(path)
+		var text []byte
+		text, readErr = os.ReadFile(path)
 		l.addSource(path, text)
 		var err error
 		config, err = syntax.ParseConfig(path, text)
@@ -34,7 +37,7 @@ func (l *lowerer) configure() *syntax.Config {
 			return l.applyTo(value, params, root)
 		})
 	}
-	return config
+	return config, readErr
 }
 
 func (l *lowerer) applySetting(s syntax.Setting) {

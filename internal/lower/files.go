@@ -30,14 +30,18 @@ type file struct {
 // read returns the text of a file that the user named, or gives up.
 func (l *lowerer) read(path string) []byte {
 	text, err := os.ReadFile(path)
+	if err != nil {
+		l.unreadable(path, err)
+	}
+	return text
+}
+
+func (l *lowerer) unreadable(path string, err error) {
 	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
 		err = pathErr.Err
 	}
-	if err != nil {
-		l.errorf(diag.Pos{File: path}, "cannot read this file: %v", err)
-		panic(giveUp{})
-	}
-	return text
+	l.errorf(diag.Pos{File: path}, "cannot read this file: %v", err)
+	panic(giveUp{})
 }
 
 // parsed gives up if a parser returned an error.

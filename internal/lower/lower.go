@@ -121,18 +121,27 @@ func (l *lowerer) run(pass func()) (err error) {
 }
 
 // errorf reports a mistake, unless its place already has one: a macro's text is lowered once for each use.
-func (l *lowerer) errorf(pos diag.Pos, format string, args ...any) *diag.Error {
-	return l.report(diag.Errorf(pos, format, args...))
+func (l *lowerer) errorf(pos diag.Pos, format string, args ...any) mistake {
+	e := diag.Errorf(pos, format, args...)
+	l.report(e)
+	return mistake{e}
 }
 
-func (l *lowerer) report(e *diag.Error) *diag.Error {
+// mistake is an error that has been reported, and can still be given notes.
+type mistake struct{ err *diag.Error }
+
+// Notef adds a related place or, with a zero pos, a hint.
+func (m mistake) Notef(pos diag.Pos, format string, args ...any) mistake {
+	return mistake{m.err.Notef(pos, format, args...)}
+}
+
+func (l *lowerer) report(e *diag.Error) {
 	if len(l.errs) == maxErrors {
 		panic(giveUp{})
 	}
 	if !slices.ContainsFunc(l.errs, func(old *diag.Error) bool { return old.Pos == e.Pos && (e.Line > 0 || old.Msg == e.Msg) }) {
 		l.errs = append(l.errs, e)
 	}
-	return e
 }
 
 func (l *lowerer) stopOnErrors() {
@@ -157,7 +166,7 @@ func (l *lowerer) lowerDesign() {
 	l.root = l.elaborate(l.readRoot(), l.top, nil)
 	l.design.Name = l.root.Name.Text
 	l.stopOnErrors()
-	config := l.configure()
+	config, readErr := l.configure()
 	for _, m := range l.root.closure() {
 		if m.algorithm != nil && !m.standard {
 			m.algorithm.lower()
@@ -171,6 +180,9 @@ func (l *lowerer) lowerDesign() {
 		}
 	}
 	l.stopOnErrors()
+	if readErr != nil { // mistakes in the design come first: it may have no configuration yet
+		l.unreadable(l.opts.Config, readErr)
+	}
 	l.lowerModel(config)
 	for _, name := range l.root.order {
 		if d, ok := l.root.names[name].entity.(*definition); ok && (d.done || !d.generated) {

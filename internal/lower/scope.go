@@ -180,7 +180,7 @@ func nearest(name string, candidates iter.Seq[string]) (best string) {
 	return best
 }
 
-func suggest(err *diag.Error, name string, candidates iter.Seq[string]) {
+func suggest(err mistake, name string, candidates iter.Seq[string]) {
 	if best := nearest(name, candidates); best != "" {
 		err.Notef(diag.Pos{}, "did you mean `%s`?", best)
 	}

@@ -211,7 +211,7 @@ func FuzzParse(f *testing.F) {
 		_, exprErr := ParseExpr("f", src)
 		for _, err := range []error{moduleErr, configErr, exprErr} {
 			var list diag.List
-			if err != nil && (!errors.As(err, &list) || list[0].Pos.Line < 1 || list[0].Pos.Col < 1) {
+			if err != nil && (!errors.As(err, &list) || list[0].Line < 1 || list[0].Col < 1) {
 				t.Errorf("error without a position: %v", err)
 			}
 		}
