@@ -36,9 +36,11 @@ type Cluster struct {
 	Layout   Layout `toml:"layout"`
 	Groups   int    `toml:"groups"`
 	Replicas int    `toml:"replicas"` // nodes in each group
-	TLS      TLS    `toml:"tls,omitempty"`
-	Hosts    []Host `toml:"host"` // by ID
-	Nodes    []Node `toml:"node"` // by ID: by group, then by index
+	// RetainMiB is how much recording each host keeps, if not the default.
+	RetainMiB int64  `toml:"retain_mib,omitempty"`
+	TLS       TLS    `toml:"tls,omitempty"`
+	Hosts     []Host `toml:"host"` // by ID
+	Nodes     []Node `toml:"node"` // by ID: by group, then by index
 
 	// Dir is the folder that the file is in.
 	Dir string `toml:"-"`
@@ -194,6 +196,8 @@ func (c *Cluster) validate() error {
 		return fmt.Errorf("the file has version %d, and this program reads version %d", c.Version, Version)
 	case !plainName.MatchString(c.ID) || c.Secret == "":
 		return errors.New("the cluster needs an id and a secret")
+	case c.RetainMiB < 0 || c.RetainMiB > 1<<40:
+		return fmt.Errorf("a host cannot keep %d MiB of recording", c.RetainMiB)
 	case c.Groups < 1 || c.Groups > Slots || c.Replicas < 1 || len(c.Nodes) != c.Groups*c.Replicas:
 		return fmt.Errorf("%d nodes are not %d groups of %d", len(c.Nodes), c.Groups, c.Replicas)
 	}

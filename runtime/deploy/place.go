@@ -41,6 +41,8 @@ type Plan struct {
 	// Ports is the number of ports for clients that each node has, if more than one.
 	Ports    int    `toml:"-"`
 	Password string `toml:"password"`
+	// RetainMiB is how much recording each host keeps, if not the default.
+	RetainMiB int64 `toml:"retain_mib"`
 	// TLS lists the streams to encrypt: "clients", "peers" or both.
 	TLS []string `toml:"tls"`
 	// Machines is empty for a cluster on this machine's loopback address.
@@ -76,7 +78,7 @@ func Place(p Plan) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{Version: Version, ID: strings.ToLower(rand.Text()[:16]), Revision: 1, Secret: rand.Text(),
-		Password: p.Password, Layout: p.Layout, Groups: p.Groups, Replicas: p.Replicas}
+		Password: p.Password, Layout: p.Layout, Groups: p.Groups, Replicas: p.Replicas, RetainMiB: p.RetainMiB}
 	var err error
 	if c.TLS, err = newTLS(c.ID, p.TLS); err != nil {
 		return nil, err

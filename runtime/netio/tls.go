@@ -12,8 +12,7 @@ import (
 // handshakeTimeout is the time after which an unfinished handshake is given up.
 const handshakeTimeout = 10 * time.Second
 
-// TLS is a Net whose streams are encrypted. Several may share the Net under them.
-// Its connections have their bytes encrypted by Seal, which Flush calls.
+// TLS is a Net whose streams are encrypted.
 type TLS struct {
 	Net
 	config   *tls.Config
@@ -48,21 +47,20 @@ func (t *TLS) Dial(addr string, h Handler) Conn {
 
 // Flush implements Net.
 func (t *TLS) Flush() {
-	t.Seal()
+	t.sealAll()
 	t.Net.Flush()
 }
 
 // Poll implements Net.
 func (t *TLS) Poll(timeout time.Duration) {
-	if t.CatchUp() {
+	if t.catchUp() {
 		timeout = 0
 	}
 	t.Net.Poll(timeout)
 }
 
-// Seal is the part of Flush that is not the underlying Net's. It makes one run
-// of records from all that each connection was given.
-func (t *TLS) Seal() {
+// sealAll makes one run of records from all that each connection was given.
+func (t *TLS) sealAll() {
 	for _, c := range t.dirty {
 		c.seal()
 	}
@@ -70,8 +68,8 @@ func (t *TLS) Seal() {
 	t.dirty = t.dirty[:0]
 }
 
-// CatchUp is the part of Poll that is not the underlying Net's. It reports whether it called a handler.
-func (t *TLS) CatchUp() (called bool) {
+// catchUp ends slow handshakes and serves resumed connections. It reports whether it called a handler.
+func (t *TLS) catchUp() (called bool) {
 	for len(t.starting) > 0 && (t.starting[0].proceed == nil || t.Now() > t.starting[0].began+handshakeTimeout) {
 		c := t.starting[0]
 		if t.starting[0], t.starting = nil, t.starting[1:]; c.proceed != nil {

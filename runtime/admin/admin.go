@@ -1,0 +1,159 @@
+// Package admin is the HTTP interface through which tools ask a host for its
+// state and give it orders. Package serve has the other end.
+package admin
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"instep/runtime/deploy"
+	"instep/runtime/port"
+)
+
+// The paths. Those that change something are POSTed, and need the Token.
+const (
+	StatusPath  = "/v1/status"
+	RosterPath  = "/v1/roster"
+	OrderPath   = "/v1/order"
+	RestartPath = "/v1/restart"
+)
+
+// ClusterHeader names the cluster that a tool means to reach.
+const ClusterHeader = "Instep-Cluster"
+
+// Report is a host's state.
+type Report struct {
+	Host     int          `json:"host"`
+	Pid      int          `json:"pid"`
+	Started  time.Time    `json:"started"`
+	Revision int          `json:"revision"` // of its cluster file
+	Design   string       `json:"design"`   // the schema's hash
+	Nodes    []NodeReport `json:"nodes"`
+}
+
+// NodeReport is one node's state.
+type NodeReport struct {
+	ID     int            `json:"id"`
+	Status port.Status    `json:"status"`
+	Vars   map[string]any `json:"vars"` // all its @status variables
+}
+
+// Order is a request on a node's port for orders. The answer is whether it was accepted.
+type Order struct {
+	Node int    `json:"node"`
+	Op   string `json:"op"`
+	N    int64  `json:"n"`
+}
+
+// Token is the bearer token of a cluster's tools. It does not reveal the secret.
+func Token(c *deploy.Cluster) string {
+	mac := hmac.New(sha256.New, []byte(c.Secret))
+	mac.Write([]byte("admin"))
+	return hex.EncodeToString(mac.Sum(nil))
+}
+
+// Client reaches the hosts of one cluster.
+type Client struct {
+	cluster *deploy.Cluster
+	scheme  string
+	http    http.Client
+}
+
+// NewClient makes a client whose calls each take at most timeout.
+func NewClient(c *deploy.Cluster, timeout time.Duration) (*Client, error) {
+	transport := &http.Transport{DisableKeepAlives: true}
+	client := &Client{cluster: c, scheme: "http://", http: http.Client{Transport: transport, Timeout: timeout}}
+	var err error
+	if c.TLS.Peers {
+		client.scheme = "https://"
+		transport.TLSClientConfig, err = c.TLS.Config(c.Hosts[0].Admin)
+	}
+	return client, err
+}
+
+// Status asks a host for its state.
+func (c *Client) Status(ctx context.Context, host int) (*Report, error) {
+	r := new(Report)
+	if err := c.call(ctx, host, StatusPath, nil, r); err != nil {
+		return nil, err
+	} else if r.Host != host {
+		return nil, fmt.Errorf("host %d answers at the address of host %d", r.Host, host)
+	}
+	return r, nil
+}
+
+// Exchange offers a roster to a host, which keeps it if it is newer. The answer is the one that the host then has.
+func (c *Client) Exchange(ctx context.Context, host int, offer deploy.Roster) (held deploy.Roster, err error) {
+	err = c.call(ctx, host, RosterPath, offer, &held)
+	return held, err
+}
+
+// Order gives a node an order.
+func (c *Client) Order(ctx context.Context, o Order) (accepted bool, err error) {
+	err = c.call(ctx, c.cluster.Nodes[o.Node].Host, OrderPath, o, &accepted)
+	return accepted, err
+}
+
+// Restart tells a host to drain, stop and start again. It does not wait for that.
+func (c *Client) Restart(ctx context.Context, host int) error {
+	return c.call(ctx, host, RestartPath, true, new(bool))
+}
+
+func (c *Client) call(ctx context.Context, host int, path string, in, out any) error {
+	method, body := http.MethodGet, new(bytes.Buffer)
+	if in != nil {
+		method = http.MethodPost
+		if err := json.NewEncoder(body).Encode(in); err != nil {
+			return err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, c.scheme+c.cluster.Hosts[host].Admin+path, body)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+Token(c.cluster))
+	request.Header.Set(ClusterHeader, c.cluster.ID)
+	response, err := c.http.Do(request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode != http.StatusOK {
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, 512))
+		return fmt.Errorf("host %d: %s", host, bytes.TrimSpace(reason))
+	}
+	decoder := json.NewDecoder(response.Body)
+	decoder.UseNumber()
+	return decoder.Decode(out)
+}
+
+// Each calls do for many hosts at once, and gives the errors by host.
+func Each(hosts []int, do func(host int) error) map[int]error {
+	var mu sync.Mutex
+	var all errgroup.Group
+	all.SetLimit(256)
+	failed := map[int]error{}
+	for _, host := range hosts {
+		all.Go(func() error {
+			if err := do(host); err != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				failed[host] = err
+			}
+			return nil
+		})
+	}
+	_ = all.Wait() // no call fails
+	return failed
+}

@@ -1,0 +1,229 @@
+// Package machine starts, finds and stops the processes of a cluster folder on
+// this machine. A process holds a lock on a file in run/ for as long as it
+// lives, and the kernel says who holds it, so no stale pid is ever signalled.
+package machine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"instep/runtime/deploy"
+)
+
+// Machine is a cluster folder on this machine.
+type Machine struct {
+	*deploy.Cluster
+}
+
+// Open reads the cluster file in dir.
+func Open(dir string) (Machine, error) {
+	c, err := deploy.Load(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%s holds no cluster: it has no %s", dir, deploy.FileName)
+	}
+	return Machine{c}, err
+}
+
+// Binary is the compiled design.
+func (m Machine) Binary() string { return filepath.Join(m.Dir, "bin", "node") }
+
+// LogFile is where a host's messages go.
+func (m Machine) LogFile(host int) string { return filepath.Join(m.Dir, "logs", HostLock(host)+".log") }
+
+// HostLock is the name of the lock that a running host holds.
+func HostLock(host int) string { return "host-" + strconv.Itoa(host) }
+
+// Lock takes a lock of the cluster folder dir, until it is closed or the process ends.
+// The process that holds a lock must not ask for its Holder, which would release it.
+func Lock(dir, name string) (*os.File, error) {
+	if err := os.MkdirAll(filepath.Join(dir, "run"), 0o700); err != nil {
+		return nil, err
+	}
+	f, err := os.OpenFile(filepath.Join(dir, "run", name), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.FcntlFlock(f.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s is in use by process %d", f.Name(), Holder(dir, name)), f.Close())
+	}
+	return f, nil
+}
+
+// Holder is the pid of the process that holds a lock, or 0.
+func Holder(dir, name string) int {
+	f, err := os.Open(filepath.Join(dir, "run", name))
+	if err != nil {
+		return 0
+	}
+	defer func() { _ = f.Close() }()
+	lock := unix.Flock_t{Type: unix.F_WRLCK}
+	if unix.FcntlFlock(f.Fd(), unix.F_GETLK, &lock) != nil || lock.Type == unix.F_UNLCK {
+		return 0
+	}
+	return max(int(lock.Pid), 0)
+}
+
+// Pid is a host's process id, or 0 if it is not running here.
+func (m Machine) Pid(host int) int { return Holder(m.Dir, HostLock(host)) }
+
+// PrepareWitnesses makes the witnesses' folder. It is in a place that all users share, so it must be ours alone.
+func (m Machine) PrepareWitnesses() error {
+	if err := os.Mkdir(m.WitnessDir(), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	var stat unix.Stat_t
+	if err := unix.Lstat(m.WitnessDir(), &stat); err != nil || int(stat.Uid) != os.Getuid() || stat.Mode&(unix.S_IFMT|0o077) != unix.S_IFDIR {
+		return fmt.Errorf("%s must be a folder that only this user can reach", m.WitnessDir())
+	}
+	return nil
+}
+
+// Ticket is the file that lets a host found its nodes, once. It is in memory, so no backup can bring it back.
+func (m Machine) Ticket(host int) string { return m.Witness(host) + ".found" }
+
+// Found gives tickets to the hosts of a machine that has never run.
+func (m Machine) Found(machine string) error {
+	hosts := m.HostsOf(machine)
+	for _, host := range hosts {
+		if data, _ := os.ReadDir(m.DataDir(host)); len(data) > 0 || m.Revision > 1 {
+			return errors.New("the cluster has run before, and is founded only once; start without --found")
+		}
+	}
+	err := m.PrepareWitnesses()
+	for i := 0; i < len(hosts) && err == nil; i++ {
+		err = os.WriteFile(m.Ticket(hosts[i]), nil, 0o600)
+	}
+	return err
+}
+
+// Process is a host that this process started.
+type Process struct {
+	*os.Process
+	// Exited is closed at its end. Err then says why it ended.
+	Exited chan struct{}
+	Err    error
+}
+
+// maxLog is the size past which a log file is set aside at the next start.
+const maxLog = 8 << 20
+
+// Start runs a host in a session of its own, so that it outlives the caller.
+func (m Machine) Start(host int, args ...string) (*Process, error) {
+	name := m.LogFile(host)
+	err := os.MkdirAll(filepath.Dir(name), 0o700)
+	if info, missing := os.Stat(name); missing == nil && info.Size() > maxLog {
+		err = os.Rename(name, name+".old")
+	}
+	if err != nil {
+		return nil, err
+	}
+	log, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = log.Close() }()
+	cmd := exec.Command(m.Binary(), append([]string{"host", "--dir", m.Dir, "--id", strconv.Itoa(host)}, args...)...)
+	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = m.Dir, log, log, &syscall.SysProcAttr{Setsid: true}
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	p := &Process{Process: cmd.Process, Exited: make(chan struct{})}
+	go func() {
+		err := cmd.Wait()
+		p.Err = fmt.Errorf("host %d stopped (%s); the end of %s:\n%s", host, cmd.ProcessState, name, lastLine(name))
+		if err == nil {
+			p.Err = fmt.Errorf("host %d was told to stop", host)
+		}
+		close(p.Exited)
+	}()
+	return p, nil
+}
+
+func lastLine(name string) []byte {
+	text, _ := os.ReadFile(name)
+	text = bytes.TrimSpace(text)
+	return text[bytes.LastIndexByte(text, '\n')+1:]
+}
+
+// The signals that end a host cleanly.
+const (
+	Drain = syscall.SIGTERM // hand over leadership first
+	Halt  = syscall.SIGINT
+)
+
+// stopTimeout is how long a process may take to stop before it is killed.
+const stopTimeout = time.Minute
+
+// Stop ends the holders of some locks, waits for that, and gives their number.
+func (m Machine) Stop(ctx context.Context, signal syscall.Signal, locks ...string) (int, error) {
+	send := func(signals ...syscall.Signal) (running int, err error) {
+		for _, lock := range locks {
+			if pid := Holder(m.Dir, lock); pid != 0 {
+				running++
+				for _, s := range signals {
+					if failed := syscall.Kill(pid, s); failed != nil && failed != syscall.ESRCH {
+						err = fmt.Errorf("stop process %d: %w", pid, failed)
+					}
+				}
+			}
+		}
+		return running, err
+	}
+	stopped, err := send(signal, syscall.SIGCONT)
+	for left, start := stopped, time.Now(); left > 0 && err == nil; {
+		if err = Sleep(ctx, 10*time.Millisecond); err != nil {
+			break
+		} else if time.Since(start) < stopTimeout {
+			left, err = send()
+		} else {
+			left, err = send(syscall.SIGKILL)
+		}
+	}
+	return stopped, err
+}
+
+// Sleep waits for d, or until ctx ends.
+func Sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// Adopt saves a roster in the cluster file if it is newer, and gives the cluster as it then is.
+func (m Machine) Adopt(r deploy.Roster) (Machine, error) {
+	// The hosts of a machine share the file, and another may have got further.
+	dir, err := os.Open(m.Dir)
+	if err != nil {
+		return m, err
+	}
+	defer func() { _ = dir.Close() }()
+	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX); err != nil {
+		return m, err
+	}
+	saved, err := deploy.Load(m.Dir)
+	if err != nil {
+		return m, err
+	}
+	next, err := saved.With(r)
+	if err == nil && next != saved {
+		err = next.Save()
+	}
+	if err != nil {
+		return m, err
+	}
+	return Machine{next}, nil
+}

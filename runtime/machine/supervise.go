@@ -1,0 +1,108 @@
+package machine
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"instep/runtime/admin"
+)
+
+const (
+	firstRetry  = 100 * time.Millisecond
+	lastRetry   = 30 * time.Second
+	rosterEvery = 3 * time.Second
+)
+
+// SupervisorLock is the name of the lock that a machine's supervisor holds.
+func SupervisorLock(machine string) string { return "machine-" + machine }
+
+// Supervise keeps a machine's hosts running until ctx ends, or until it learns
+// that the machine was replaced. Then it drains and stops them.
+func (m Machine) Supervise(ctx context.Context, name string, found bool, log *slog.Logger) error {
+	hosts := m.HostsOf(name)
+	if len(hosts) == 0 {
+		return fmt.Errorf("the cluster has no machine %q", name)
+	}
+	lock, err := Lock(m.Dir, SupervisorLock(name))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }()
+	if found {
+		if err := m.Found(name); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var keepers sync.WaitGroup
+	var locks []string
+	for _, host := range hosts {
+		locks = append(locks, HostLock(host))
+		keepers.Go(func() { m.keep(ctx, host, log) })
+	}
+	log.Info("supervising", "machine", name, "hosts", len(hosts))
+	err = m.followRoster(ctx, hosts, log)
+	cancel()
+	keepers.Wait()
+	if _, failed := m.Stop(context.Background(), Drain, locks...); failed != nil {
+		return failed
+	}
+	return err
+}
+
+// keep restarts a host whenever it is down, more slowly if it keeps failing.
+// A host that an earlier supervisor started is left running.
+func (m Machine) keep(ctx context.Context, host int, log *slog.Logger) {
+	for retry := firstRetry; ctx.Err() == nil; _ = Sleep(ctx, retry) {
+		if m.Pid(host) != 0 {
+			continue
+		}
+		started := time.Now()
+		p, err := m.Start(host)
+		if err == nil {
+			select {
+			case <-ctx.Done():
+				_ = p.Signal(Drain) // it may not hold its lock yet
+				return
+			case <-p.Exited:
+				err = p.Err
+			}
+		}
+		if retry = min(2*retry, lastRetry); time.Since(started) > 10*time.Second {
+			retry = firstRetry
+		}
+		log.Warn("restarting", "host", host, "after", retry, "reason", err)
+	}
+}
+
+// followRoster compares rosters with a random host now and then, so that a
+// machine that missed a replacement hears of it, its own included.
+func (m Machine) followRoster(ctx context.Context, own []int, log *slog.Logger) error {
+	generation := m.Hosts[own[0]].Generation
+	for told := m.Revision; ctx.Err() == nil; _ = Sleep(ctx, rosterEvery) {
+		client, err := admin.NewClient(m.Cluster, rosterEvery)
+		if err != nil {
+			return err
+		}
+		theirs, err := client.Exchange(ctx, rand.N(len(m.Hosts)), m.Roster())
+		if err == nil && theirs.Revision > m.Revision {
+			if m, err = m.Adopt(theirs); err != nil {
+				log.Warn("cannot save a newer roster", "reason", err)
+			}
+		}
+		if now := m.Hosts[own[0]]; now.Generation != generation {
+			return fmt.Errorf("machine %s was replaced by the one at %s", now.Machine, now.Peer)
+		}
+		if told < m.Revision && len(admin.Each(own, func(host int) error {
+			_, err := client.Exchange(ctx, host, m.Roster())
+			return err
+		})) == 0 {
+			told = m.Revision
+		}
+	}
+	return nil
+}

@@ -1,0 +1,142 @@
+package serve
+
+import (
+	"context"
+	"crypto/subtle"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"time"
+
+	"instep/runtime/admin"
+	"instep/runtime/deploy"
+)
+
+const maxAdminBody = 32 << 20 // a roster of the largest cluster
+
+func (s *server) openAdmin() error {
+	c := s.config.Cluster
+	addr := c.Hosts[s.config.Host].Admin
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return err
+	}
+	if c.TLS.Peers {
+		config, err := c.TLS.Config(addr)
+		if err != nil {
+			return err
+		}
+		listener = tls.NewListener(listener, config)
+	}
+	mux := http.NewServeMux()
+	mux.Handle("GET "+admin.StatusPath, endpoint(s.status))
+	mux.Handle("POST "+admin.RosterPath, endpoint(s.exchange))
+	mux.Handle("POST "+admin.OrderPath, endpoint(s.order))
+	mux.Handle("POST "+admin.RestartPath, endpoint(s.restart))
+	mux.HandleFunc("GET /metrics", s.metrics)
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	web := &http.Server{Handler: guard(c, mux), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+		ErrorLog: slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug)}
+	go func() { s.config.Log.Error("the admin endpoint stopped", "reason", web.Serve(listener)) }()
+	return nil
+}
+
+// guard lets tools do anything. Whoever may use the store may also look: with
+// its password as that of basic authentication, if it has one.
+func guard(c *deploy.Cluster, next http.Handler) http.Handler {
+	same := func(a, b string) bool { return subtle.ConstantTimeCompare([]byte(a), []byte(b)) == 1 }
+	token := "Bearer " + admin.Token(c)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, password, _ := r.BasicAuth()
+		switch meant := r.Header.Get(admin.ClusterHeader); {
+		case meant != "" && meant != c.ID:
+			http.Error(w, "the process at this address belongs to another cluster", http.StatusMisdirectedRequest)
+		case same(r.Header.Get("Authorization"), token), r.Method == http.MethodGet && same(password, c.Password):
+			next.ServeHTTP(w, r)
+		default:
+			w.Header().Set("WWW-Authenticate", `Basic realm="instep"`)
+			http.Error(w, "the credentials are wrong or missing", http.StatusUnauthorized)
+		}
+	})
+}
+
+// endpoint serves a function whose argument and result are JSON.
+func endpoint[In, Out any](f func(context.Context, In) (Out, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var in In
+		if r.Method == http.MethodPost {
+			if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxAdminBody)).Decode(&in); err != nil {
+				http.Error(w, err.Error(), http.StatusBadRequest)
+				return
+			}
+		}
+		out, err := f(r.Context(), in)
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusConflict)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(out) // the caller sees a broken answer
+	}
+}
+
+func (s *server) status(ctx context.Context, _ struct{}) (*admin.Report, error) {
+	report := &admin.Report{Host: s.config.Host, Pid: os.Getpid(), Started: s.started, Design: s.config.Design.Schema.Hash}
+	return report, s.do(ctx, func() {
+		report.Revision = s.config.Cluster.Revision
+		for _, n := range s.host.Nodes() {
+			report.Nodes = append(report.Nodes, admin.NodeReport{ID: n.Node.ID, Status: n.Status, Vars: n.Vars})
+		}
+	})
+}
+
+// exchange answers only once a newer roster is on disk and in force: the caller relies on that to fence a machine.
+func (s *server) exchange(ctx context.Context, offer deploy.Roster) (deploy.Roster, error) {
+	m, err := s.machine.Adopt(offer)
+	if err != nil {
+		return deploy.Roster{}, err
+	}
+	var refusal error
+	if err := s.do(ctx, func() { refusal = s.reconfigure(m.Cluster) }); err != nil {
+		return deploy.Roster{}, err
+	}
+	return m.Roster(), refusal
+}
+
+func (s *server) order(ctx context.Context, o admin.Order) (bool, error) {
+	var answer <-chan bool
+	refusal := fmt.Errorf("node %d is not here, or its design has no port for orders", o.Node)
+	if err := s.do(ctx, func() {
+		if port := s.orders[o.Node]; port != nil {
+			answer, refusal = port.give(o.Op, o.N)
+			s.config.Log.Info("order", "node", o.Node, "op", o.Op)
+			s.config.Net.Wake()
+		}
+	}); err != nil {
+		return false, err
+	} else if refusal != nil {
+		return false, refusal
+	}
+	select {
+	case accepted := <-answer:
+		return accepted, nil
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+}
+
+func (s *server) restart(ctx context.Context, _ bool) (bool, error) {
+	return true, s.do(ctx, func() {
+		s.again = s.again || !s.draining
+		s.drain()
+		// The answer must leave before the process does.
+		s.stopAt = max(s.stopAt, s.config.Net.Now()+drainLinger/10)
+	})
+}

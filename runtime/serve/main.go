@@ -1,0 +1,143 @@
+// Package serve is the main function of a compiled design. It joins a host to
+// the network, to its clients' protocols and to the operator.
+package serve
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"instep/runtime/host"
+	"instep/runtime/machine"
+	"instep/runtime/node"
+	"instep/runtime/wal"
+)
+
+const usage = `This program is the design %[1]s, compiled by instep.
+
+  %[2]s run --dir D --machine NAME [--found]
+        start one machine's share of the cluster in folder D, and keep it running;
+        --found is for each machine's first start, when the cluster is created
+  %[2]s host --dir D --id N [--route HOST=ADDR]...
+        be one process of the cluster; a route dials a peer at another address
+  %[2]s settle --dir D --id N
+        turn a stopped process's log into checkpoints of this design
+
+"instep up" and "instep plan" make cluster folders.
+`
+
+// options is the command line.
+type options struct {
+	dir, machine string
+	id           int
+	found        bool
+	routes       map[int]string
+	host.Options
+}
+
+// Main runs the command line, and exits.
+func Main(d *node.Design) {
+	syscall.Umask(0o077)
+	if os.Getenv("GOMAXPROCS") == "" {
+		// One thread runs the nodes. A few more flush, checkpoint and collect garbage.
+		runtime.GOMAXPROCS(min(max(runtime.GOMAXPROCS(0), 3), 4))
+	}
+	command, o, err := parse(os.Args[1:])
+	if err != nil {
+		fmt.Fprintf(os.Stderr, usage, d.Schema.Design, os.Args[0])
+		if errors.Is(err, flag.ErrHelp) {
+			return
+		}
+		fmt.Fprintf(os.Stderr, "\n%v\n", err)
+		os.Exit(2)
+	}
+	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	if err := run(d, command, o, log); err != nil {
+		log.Error("stopped", "reason", err)
+		os.Exit(1)
+	}
+}
+
+func parse(args []string) (command string, o options, err error) {
+	if len(args) == 0 || args[0] == "-h" || args[0] == "--help" {
+		return "", o, flag.ErrHelp
+	}
+	flags := flag.NewFlagSet(args[0], flag.ContinueOnError)
+	flags.Usage, o.routes = func() {}, map[int]string{}
+	flags.StringVar(&o.dir, "dir", ".", "")
+	switch command = args[0]; command {
+	case "run":
+		flags.StringVar(&o.machine, "machine", "", "")
+		flags.BoolVar(&o.found, "found", false, "")
+	case "host", "settle":
+		flags.IntVar(&o.id, "id", -1, "")
+		flags.Func("route", "", func(route string) error {
+			id, addr, _ := strings.Cut(route, "=")
+			peer, err := strconv.Atoi(id)
+			o.routes[peer] = addr
+			return err
+		})
+	default:
+		return "", o, fmt.Errorf("unknown command %q", command)
+	}
+	for name, into := range map[string]*time.Duration{"INSTEP_FLUSH_DELAY": &o.FlushDelay, "INSTEP_PACE": &o.Pace} {
+		if text := os.Getenv(name); text != "" {
+			if *into, err = time.ParseDuration(text); err != nil {
+				return "", o, fmt.Errorf("%s: %w", name, err)
+			}
+		}
+	}
+	if err = flags.Parse(args[1:]); err == nil && flags.NArg() > 0 {
+		err = fmt.Errorf("unexpected argument %q", flags.Arg(0))
+	}
+	return command, o, err
+}
+
+func run(d *node.Design, command string, o options, log *slog.Logger) error {
+	m, err := machine.Open(o.dir)
+	if err != nil {
+		return err
+	} else if len(d.Schema.Nodes) != m.Replicas {
+		return fmt.Errorf("the design has %d nodes, and the cluster's groups have %d", len(d.Schema.Nodes), m.Replicas)
+	}
+	if command == "run" {
+		ctx, stop := signal.NotifyContext(context.Background(), machine.Drain, machine.Halt)
+		defer stop()
+		return m.Supervise(ctx, o.machine, o.found, log)
+	}
+	if o.id < 0 || o.id >= len(m.Hosts) {
+		return fmt.Errorf("--id is from 0 to %d", len(m.Hosts)-1)
+	}
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, machine.Drain, machine.Halt)
+	lock, err := machine.Lock(m.Dir, machine.HostLock(o.id))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }()
+	if err := m.PrepareWitnesses(); err != nil {
+		return err
+	}
+	o.Retain = m.RetainMiB << 20
+	config := host.Config{Design: d, Cluster: m.Cluster, Host: o.id, Log: log.With("host", o.id), Options: o.Options}
+	if config.Disk, err = wal.OpenDir(m.DataDir(o.id), m.Witness(o.id)); err != nil {
+		return err
+	}
+	if command == "settle" {
+		return host.Settle(config)
+	}
+	s := &server{config: config, machine: m, started: time.Now()}
+	if err := s.serve(o.routes, signals); err != nil || !s.again {
+		return err
+	}
+	return syscall.Exec(m.Binary(), os.Args, os.Environ())
+}
