@@ -1,0 +1,117 @@
+// Package cluster creates cluster folders, and starts, watches, changes and stops their clusters.
+//
+// A folder holds cluster.toml, design/ (the sources and settings that were
+// compiled), bin/node, a data folder for each host, logs/ and run/.
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"instep/runtime/admin"
+	"instep/runtime/machine"
+)
+
+// askTimeout is how long a host has to answer before it counts as unreachable.
+const askTimeout = 2 * time.Second
+
+// Folder is a cluster's folder.
+type Folder struct {
+	machine.Machine
+	admin *admin.Client
+}
+
+// Open reads the cluster in dir.
+func Open(dir string) (*Folder, error) {
+	m, err := machine.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	client, err := admin.NewClient(m.Cluster, askTimeout)
+	return &Folder{Machine: m, admin: client}, err
+}
+
+// Local reports whether the whole cluster runs on this machine.
+func (f *Folder) Local() bool { return f.Hosts[0].Machine == "" }
+
+func (f *Folder) allHosts() []int {
+	hosts := make([]int, len(f.Hosts))
+	for i := range hosts {
+		hosts[i] = i
+	}
+	return hosts
+}
+
+// Start starts one host with extra arguments, and returns once it has a Pid.
+func (f *Folder) Start(host int, args ...string) error {
+	p, err := f.Machine.Start(host, args...)
+	for err == nil && f.Pid(host) != p.Pid {
+		select {
+		case <-p.Exited:
+			err = p.Err
+		case <-time.After(2 * time.Millisecond):
+		}
+	}
+	return err
+}
+
+// Down stops the cluster's processes on this machine, and gives their number.
+func (f *Folder) Down(ctx context.Context) (int, error) {
+	var supervisors, hosts []string
+	running := 0
+	for _, h := range f.Hosts {
+		supervisors, hosts = append(supervisors, machine.SupervisorLock(h.Machine)), append(hosts, machine.HostLock(h.ID))
+		if f.Pid(h.ID) != 0 {
+			running++
+		}
+	}
+	if _, err := f.Stop(ctx, machine.Halt, slices.Compact(supervisors)...); err != nil {
+		return 0, err
+	}
+	_, err := f.Stop(ctx, machine.Halt, hosts...)
+	return running, err
+}
+
+// Remove stops the cluster and deletes its folder and its witnesses.
+func (f *Folder) Remove(ctx context.Context) error {
+	if _, err := f.Down(ctx); err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(f.WitnessDir()), os.RemoveAll(f.Dir))
+}
+
+// Wait returns once every group serves.
+func (f *Folder) Wait(ctx context.Context) error {
+	_, err := f.await(ctx, func(s *Status) (bool, error) { return s.Serving == s.Groups, nil })
+	return err
+}
+
+// NotReady is the error of a wait that ran out of time.
+type NotReady struct {
+	Last *Status
+}
+
+func (e *NotReady) Error() string {
+	return fmt.Sprintf("the cluster was not ready in time: %s", e.Last.summary())
+}
+
+// await asks for the status until it is good enough.
+func (f *Folder) await(ctx context.Context, done func(*Status) (bool, error)) (*Status, error) {
+	for {
+		began := time.Now()
+		s := f.Status(context.WithoutCancel(ctx))
+		if ok, err := done(s); ok || err != nil {
+			return s, err
+		}
+		// Asking takes a share of the machine from the hosts, so it gets half of the time at most.
+		if err := machine.Sleep(ctx, min(max(20*time.Millisecond, time.Since(began)), time.Second)); errors.Is(err, context.DeadlineExceeded) {
+			return s, &NotReady{Last: s}
+		} else if err != nil {
+			return s, err
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"syscall"
+	"text/tabwriter"
+
+	"instep/runtime/admin"
+)
+
+// The roles that the tool gives a node, beside the design's own.
+const (
+	RoleDown        = "down"        // nothing listens at its host's address
+	RoleUnreachable = "unreachable" // its host gives no answer, or not a good one
+	RoleRunning     = "running"     // the design has no roles
+	RoleDeposed     = "deposed"     // it believes that it leads, but there is a later term
+	RoleLeader      = "leader"
+)
+
+// Status is the state of a cluster, as its hosts report it.
+type Status struct {
+	Groups  int    `json:"groups"`
+	Serving int    `json:"serving"` // groups
+	Nodes   []Node `json:"nodes"`
+
+	reports []*admin.Report // by host; nil for one that did not answer
+}
+
+// Node is the state of one node.
+type Node struct {
+	ID      int    `json:"id"`
+	Group   int    `json:"group"`
+	Host    int    `json:"host"`
+	Machine string `json:"machine,omitempty"`
+	Pid     int    `json:"pid"` // 0 if it is down
+	Role    string `json:"role"`
+	Serving bool   `json:"serving"`
+	Unsure  bool   `json:"unsure"` // its @status variable sure is false
+	// Lag is how far its @status variable applied is behind the group's highest.
+	// Hosts are asked at slightly different times, so under load it is rough.
+	Lag     int64          `json:"lag"`
+	Addr    string         `json:"addr"`
+	Admin   string         `json:"admin"`
+	DataDir string         `json:"data_dir"`
+	Vars    map[string]any `json:"vars,omitempty"`
+	Problem string         `json:"problem,omitempty"`
+
+	term, leader int64
+}
+
+// Up reports whether the node's host answered.
+func (n Node) Up() bool { return n.Role != RoleDown && n.Role != RoleUnreachable }
+
+// Well reports whether the node is up, is sure, and knows its leader, as far as its design has those notions.
+func (n Node) Well() bool {
+	return n.Up() && !n.Unsure && (n.Vars["leader"] == nil || n.leader != 0) && n.Role != RoleDeposed
+}
+
+func (n Node) applied() int64 {
+	number, _ := n.Vars["applied"].(json.Number)
+	applied, _ := number.Int64()
+	return applied
+}
+
+// Status asks every host.
+func (f *Folder) Status(ctx context.Context) *Status {
+	s := &Status{Groups: f.Groups, reports: make([]*admin.Report, len(f.Hosts))}
+	pids := make([]int, len(f.Hosts))
+	failed := admin.Each(f.allHosts(), func(host int) (err error) {
+		if pids[host] = f.Pid(host); pids[host] == 0 && f.Local() {
+			return syscall.ECONNREFUSED
+		}
+		if s.reports[host], err = f.admin.Status(ctx, host); err == nil {
+			pids[host] = s.reports[host].Pid
+		}
+		return err
+	})
+	for _, n := range f.Nodes {
+		h := f.Hosts[n.Host]
+		node := Node{ID: n.ID, Group: n.Group, Host: h.ID, Machine: h.Machine, Pid: pids[h.ID], Role: RoleDown,
+			Addr: n.Client, Admin: h.Admin, DataDir: f.DataDir(h.ID)}
+		if err := failed[h.ID]; err != nil && (node.Pid != 0 || !errors.Is(err, syscall.ECONNREFUSED)) {
+			node.Role, node.Problem = RoleUnreachable, err.Error()
+		}
+		s.Nodes = append(s.Nodes, node)
+	}
+	for host, report := range s.reports {
+		for i := 0; report != nil && i < len(report.Nodes); i++ {
+			if r := report.Nodes[i]; r.ID >= 0 && r.ID < len(s.Nodes) && s.Nodes[r.ID].Host == host {
+				n := &s.Nodes[r.ID]
+				n.Role, n.Serving, n.term, n.leader = cmp.Or(r.Status.Role, RoleRunning), r.Status.Serving, r.Status.Term, r.Status.Leader
+				n.Vars, n.Unsure = r.Vars, r.Vars["sure"] == false
+			}
+		}
+	}
+	for group := range slices.Chunk(s.Nodes, f.Replicas) {
+		if compare(group) {
+			s.Serving++
+		}
+	}
+	return s
+}
+
+// compare fills in what a group's nodes say about each other, and reports whether the group serves.
+func compare(group []Node) (serves bool) {
+	var applied, term int64
+	for _, n := range group {
+		if applied = max(applied, n.applied()); n.Role == RoleLeader {
+			term = max(term, n.term)
+		}
+	}
+	saysServing, allUp := false, true
+	for i := range group {
+		n := &group[i]
+		if n.Role == RoleLeader && n.term < term {
+			n.Role, n.Serving = RoleDeposed, false
+		}
+		if n.Up() {
+			n.Lag = applied - n.applied()
+		}
+		serves, saysServing, allUp = serves || n.Serving, saysServing || n.Vars["serving"] != nil, allUp && n.Up()
+	}
+	return serves || !saysServing && allUp
+}
+
+func (s *Status) summary() string {
+	text := fmt.Sprintf("%d of %d groups serve", s.Serving, s.Groups)
+	counts := map[string]int{}
+	for _, n := range s.Nodes {
+		if !n.Up() {
+			counts[n.Role]++
+		} else if n.Unsure {
+			counts["unsure"]++
+		}
+	}
+	for _, state := range slices.Sorted(maps.Keys(counts)) {
+		text += fmt.Sprintf("; %d of %d nodes are %s", counts[state], len(s.Nodes), state)
+	}
+	return text
+}
+
+// String is a table of the nodes, and a line that sums it up.
+func (s *Status) String() string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	_, _ = fmt.Fprintln(table, "NODE\tGROUP\tHOST\tPID\tADDRESS\tROLE\tLAG\tSTATE")
+	for _, n := range s.Nodes {
+		host, state := fmt.Sprint(n.Host), n.Problem
+		if n.Machine != "" {
+			host += " on " + n.Machine
+		}
+		for _, name := range slices.Sorted(maps.Keys(n.Vars)) {
+			if name != "role" {
+				state += fmt.Sprintf("%s=%v ", name, n.Vars[name])
+			}
+		}
+		_, _ = fmt.Fprintf(table, "%d\t%d\t%s\t%d\t%s\t%s\t%d\t%s\n", n.ID, n.Group, host, n.Pid, n.Addr, n.Role, n.Lag, strings.TrimSpace(state))
+	}
+	_ = table.Flush() // into memory
+	return text.String() + s.summary()
+}
