@@ -17,6 +17,7 @@ type commands struct {
 
 	// Designs.
 	Check  checkCommand  `cmd:"" help:"Model-check a design."`
+	Split  splitCommand  `cmd:"" help:"Judge whether clients can tell that a design's steps are split."`
 	Export exportCommand `cmd:"" help:"Write a design as plain TLA+ for TLC."`
 
 	// Clusters.

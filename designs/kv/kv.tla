@@ -9,7 +9,7 @@
 (* vote counts only if the campaign named its nonce when it began, and its   *)
 (* acknowledgement only for a "join" entry that names the nonce. It is sure  *)
 (* again once it holds such an entry, of its current term and committed.     *)
-EXTENDS Integers, Sequences, FiniteSets, TLC, Instep, Commands
+EXTENDS Integers, Sequences, FiniteSets, TLC, Instep, Commands, Workload
 
 CONSTANTS
     Replicas,
@@ -19,7 +19,7 @@ CONSTANTS
     OnceBytes,     \* replies remembered for request ids
     DeadBeats      \* silent beats after which a leader keeps no entries for a follower
 
-(* Bounds of the model: how often each timer fires. *)
+(* Bounds of the model: how often each timer fires. Workload has the others. *)
 CONSTANTS Elections, Beats, Impatience, Settlings
 
 Node == 1..Replicas
@@ -281,6 +281,7 @@ Zeros == [p \in Node |-> 0]
                 commit := joined;
             };
         };
+        chosen := Chosen(chosen, log, commit, term);
     }
 
     macro Admit() {
@@ -668,6 +669,54 @@ Zeros == [p \in Node |-> 0]
         };
     }
 
+    (************************ Only in the model ************************)
+
+    macro Submit() {
+        await issued < Requests /\ Len(owed) < Pipeline;
+        with (n \in IF owed = <<>> THEN Targets ELSE {node}, name \in Menu(self, issued + 1),
+              id = <<IF owed = <<>> THEN 100 * self + issued ELSE owed[1][1], Len(owed)>>,
+              cmd = Command(name, self, issued, payment)) {
+            await owed = <<>> \/ (PortIsOpen(clients[n], id[1]) /\ owed[1][2] = 0);
+            clients[n] := PortSend(clients[n], id[1], id[2], cmd);
+            monitor := LinInvoke(monitor, id, cmd);
+            owed := Append(owed, id);
+            node := n;
+            issued := issued + 1;
+        };
+    }
+
+    \* The gateway hands out a connection's replies in order.
+    macro Collect() {
+        await owed # <<>>;
+        with (id = Head(owed), r \in {x \in PortReplies(clients[node], id[1]) : x.seq = id[2]}) {
+            if (r.body.kind \notin {"moved", "error"}) {
+                answered := answered \cup {[client |-> self, node |-> node, faults |-> FaultsSoFar]};
+                if (monitor.pending[id].op.op = "ticket") { payment := [number |-> issued, ticket |-> r.body.n]; };
+            };
+            monitor := Judge(monitor, id, r.body);
+            owed := Tail(owed);
+            clients[node] := PortTake(clients[node], r);
+            if (owed = <<>>) { clients[node] := PortClose(clients[node], id[1]); node := 0; };
+        };
+    }
+
+    macro Abandon() {
+        clients[node] := PortClose(clients[node], Head(owed)[1]);
+        monitor := Abandoned(monitor, owed);
+        owed := <<>>;
+        node := 0;
+    }
+
+    macro Broken() {
+        await owed # <<>> /\ ~PortIsOpen(clients[node], Head(owed)[1]);
+        Abandon();
+    }
+
+    macro HangUp() {
+        await HangUps /\ owed # <<>>;
+        Abandon();
+    }
+
     variables
         links = Links(Node),
         \* @type: {op: Str, key: Bytes, args: Seq(Bytes), id: Bytes, ticket: Int}
@@ -681,7 +730,13 @@ Zeros == [p \in Node |-> 0]
         quietTimer = Unlimited,
         beatTimer = Beats,
         patienceTimer = Impatience,
-        settleTimer = Settlings;
+        settleTimer = Settlings,
+
+        chosen = <<>>,  \* @ghost
+        monitor = LinInit(EmptyStore),
+        answered = {},
+        apart \in FirstApart,
+        regroupings = Regroupings;
 
     process (Server \in Node) == instance Replica(ref links[_], ref links[_], ref links, ref links,
             ref clients[_], ref clients[_], ref clients[_], ref operator[_], ref boots[_], ref nonceSource,
@@ -701,6 +756,80 @@ Zeros == [p \in Node |-> 0]
         mapping @13 via Timer
         mapping @14 via Timer
         mapping @15 via Timer;
+
+    process (Client \in ClientIds)
+    variables issued = 0, owed = <<>>, node = 0, payment = [number |-> 0, ticket |-> 0];
+    {
+    client:
+        while (TRUE) {
+            either { Submit(); } or { Collect(); } or { Broken(); } or { HangUp(); };
+        };
+    }
+
+    \* No message passes between the nodes in `apart` and the others. It may wait, or be lost.
+    process (Network = 0)
+    {
+    regroup:
+        while (TRUE) {
+            await regroupings > 0 /\ MayRegroup;
+            with (nodes \in Sides \ {apart}) { apart := nodes; };
+            regroupings := regroupings - 1;
+        };
+    }
+
+    process (Operator = 99)
+    variables drained = {};
+    {
+    drain:
+        while (TRUE) {
+            await Cardinality(drained) < Drains;
+            with (n \in Node \ drained) {
+                operator[n] := PortSend(operator[n], 1, 0, [op |-> "drain", n |-> 0]);
+                drained := drained \cup {n};
+            };
+        };
+    }
 }
 *)
+
+(******************************* Invariants **********************************)
+
+HistoryIsLinearizable == LinHolds(monitor)
+
+Leaders == {n \in Node : role[n] = "leader"}
+Held(n) == LogBase(log[n]) + 1..LogLast(log[n])
+HasChosen(n, i) == i <= LogBase(log[n]) \/ (i <= LogLast(log[n]) /\ LogAt(log[n], i) = chosen[i].entry)
+
+OneLeaderPerTerm == \A a, b \in Leaders : term[a] = term[b] => a = b
+
+LogsMatch ==
+    \A a, b \in Node : a < b => \A i \in Held(a) \cap Held(b) :
+        LogAt(log[a], i).term = LogAt(log[b], i).term => LogAt(log[a], i) = LogAt(log[b], i)
+
+CommittedEntriesAgree == \A n \in Node : commit[n] <= Len(chosen) /\ \A i \in 1..commit[n] : HasChosen(n, i)
+
+NothingCommittedIsLost == \A n \in Leaders : \A i \in DOMAIN chosen : term[n] >= chosen[i].term => HasChosen(n, i)
+
+(* No majority would confirm a read for a deposed leader. *)
+NoStaleRead ==
+    chosen # <<>> => Cardinality({n \in Node : sure[n] /\ term[n] < chosen[Len(chosen)].term}) < Majority
+
+TablesAgree ==
+    \A a, b \in Node : (a < b /\ applied[a] = applied[b]) =>
+        table[a] = table[b] /\ (onceBytes[a] > OnceBytes \/ onceBytes[b] > OnceBytes \/ replies[a] = replies[b])
+
+(************************* Choices for the .cfg files ************************)
+
+Unparted(from, to) == (from \in apart) = (to \in apart)
+Serving == {n \in Node : serving[n]}
+AllNodes == Node
+Minorities == {nodes \in SUBSET Node : Cardinality(nodes) < Majority}
+OneNode == {{n} : n \in Node}
+LastNode == {{Replicas}}
+
+(********************************** Goals ************************************)
+
+Crashed == FaultsSoFar > 0
+LeaderChanged == \E a, b \in answered : a.node # b.node
+AnsweredAcrossFailover == \E a, b \in answered : a.client # b.client /\ a.node # b.node /\ a.faults = 0 /\ b.faults > 0
 =============================================================================

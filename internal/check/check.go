@@ -12,6 +12,7 @@ import (
 
 	"instep/internal/diag"
 	"instep/internal/explore"
+	"instep/internal/fault"
 	"instep/internal/ir"
 	"instep/internal/lower"
 	"instep/internal/project"
@@ -90,7 +91,7 @@ func Load(p *project.Project, c project.Check, lib []string) (*ir.Design, error)
 		}
 		d.Model.Goals = append(d.Model.Goals, ir.Named{Name: text, Expr: e})
 	}
-	return &d, nil
+	return fault.Apply(&d, p.Settings, fault.Options{})
 }
 
 // All runs checks, up to the first violation. An error means that the input is at fault.

@@ -53,7 +53,9 @@ func (w *worker) recordEdge(s successor) error {
 	}
 	r := &w.recorder
 	label, ok := r.labels[ltl.Label(r.label)]
-	if !ok {
+	if w.labelled {
+		label = int32(s.label)
+	} else if !ok {
 		label = int32(len(r.labels))
 		r.labels[ltl.Label(r.label)] = label
 	}

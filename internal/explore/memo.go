@@ -43,6 +43,7 @@ type outcome struct {
 	changes []change
 	hash    uint64 // what it adds to the state's hash
 	vars    varSet // the variables it changes
+	label   uint32 // for Labelled
 }
 
 // varSet is a set of variables that may have too many members: their indices are taken modulo 64.

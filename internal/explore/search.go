@@ -89,6 +89,10 @@ type search struct {
 	graph   bool      // record the edges, for liveness
 	// everyStep says that a step to a known state must be looked at too.
 	everyStep bool
+	// For Labelled: the last variable labels the edges, and the first failing step is only noted.
+	labelled bool
+	stumbled sync.Once
+	failure  *Result
 
 	distinct, expanded, depth atomic.Int64
 }
@@ -146,7 +150,7 @@ func (s *search) run(r *Result) error {
 	r.conclude(s.model, total)
 	if r.Distinct == 0 {
 		r.Verdict, r.Reason = Incomplete, noInitialState
-	} else if s.graph {
+	} else if s.graph && !s.labelled {
 		return s.checkLiveness(r)
 	}
 	return nil

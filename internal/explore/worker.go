@@ -122,6 +122,9 @@ func (w *worker) outcomes(p *cachedAction) ([]outcome, error) {
 			w.note(machine.Move())
 		}
 		o := outcome{changes: slices.Clone(w.at.diff(scratch[:0], next))}
+		if w.labelled {
+			w.takeLabel(&o)
+		}
 		for _, c := range o.changes {
 			o.hash += w.store.entry(c.slot, c.id).hash - w.store.entry(c.slot, w.at.ids[c.slot]).hash
 			o.vars |= oneVar(w.store.slots[c.slot].variable)
@@ -253,6 +256,10 @@ func (w *worker) expand(index uint32, depth int) (uint32, error) {
 		if err := w.visit(s, origin{index, uint32(i)}, depth+1); err != nil {
 			return uint32(i), err
 		}
+	}
+	if stepErr != nil && w.labelled {
+		w.stumble(stepErr, index)
+		return atState, nil
 	}
 	if stepErr == nil && len(w.successors) == 0 && w.design.Model.CheckDeadlock {
 		stepErr = deadlocked(w.anyStep, w.at.values())

@@ -30,7 +30,7 @@ func clone(d *ir.Design) (*ir.Design, map[*ir.Expr]*ir.Expr) {
 	m := &n.Model
 	m.Init, m.Next, m.Symmetry, m.View = c.expr(m.Init), c.expr(m.Next), c.expr(m.Symmetry), c.expr(m.View)
 	m.Fairness = each(m.Fairness, c.expr)
-	for _, list := range []*[]ir.Named{&m.Invariants, &m.Properties, &m.Constraints, &m.ActionConstraints} {
+	for _, list := range []*[]ir.Named{&m.Invariants, &m.Properties, &m.Constraints, &m.ActionConstraints, &m.Goals} {
 		*list = each(*list, func(f ir.Named) ir.Named { f.Expr = c.expr(f.Expr); return f })
 	}
 	return &n, c.exprs

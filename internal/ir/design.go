@@ -36,8 +36,8 @@ type Model struct {
 	Properties        []Named
 	Constraints       []Named
 	ActionConstraints []Named
-	Goals             []Named // state predicates that the exploration must reach; package fault fills it
-	Symmetry, View    *Expr // nil if absent
+	Goals             []Named // formulas that the exploration must reach
+	Symmetry, View    *Expr   // nil if absent
 	CheckDeadlock     bool
 }
 

@@ -17,6 +17,11 @@ MayFail(node) == TRUE    \* an override may read variables
 (* lost together with the last.                                              *)
 MaxUnflushed == 2
 
+(* Labels, and macros that are whole branches of a label's either, that run  *)
+(* as soon as they can: nothing else happens while one is enabled. This      *)
+(* leaves out real schedules, and makes the model much smaller.              *)
+Urgent == {}
+
 (* For constraints and goals. The model checker supplies their values.       *)
 FaultsSoFar == 0
 UnflushedSteps(node) == 0

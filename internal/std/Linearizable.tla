@@ -16,7 +16,7 @@ LinInit(state) == [pending |-> <<>>, worlds |-> {[state |-> state, done |-> <<>>
 LinHolds(m) == m.worlds # {}
 
 LinInvoke(m, id, op) ==
-    [pending |-> (id :> op) @@ m.pending,
+    [pending |-> (id :> [op |-> op, awaited |-> TRUE]) @@ m.pending,
      worlds |-> {[w EXCEPT !.open = @ \cup {id}] : w \in m.worlds}]
 
 LinWithout(f, id) == [k \in DOMAIN f \ {id} |-> f[k]]
@@ -28,17 +28,24 @@ LinKeep(m, id, worlds) ==
 (* only now, and only those that go before this one.                         *)
 LinReturn(m, id, reply, Apply(_, _)) ==
     LET Take(w, k) ==
-            LET r == Apply(w.state, m.pending[k])
-            IN [state |-> r.state, done |-> (k :> r.reply) @@ w.done,
+            LET r == Apply(w.state, m.pending[k].op)
+            IN [state |-> r.state,
+                done |-> IF m.pending[k].awaited THEN (k :> r.reply) @@ w.done ELSE w.done,
                 open |-> {j \in w.open : j[1] # k[1] \/ j[2] > k[2]}]
         RECURSIVE Reach(_)
-        Reach(w) == IF id \in DOMAIN w.done THEN {w} ELSE UNION {Reach(Take(w, k)) : k \in w.open}
-    IN LinKeep(m, id, {w \in UNION {Reach(v) : v \in m.worlds} : w.done[id] = reply})
+        Reach(worlds) ==
+            IF worlds = {} THEN {}
+            ELSE {w \in worlds : id \in DOMAIN w.done}
+                 \cup Reach(UNION {{Take(w, k) : k \in w.open} : w \in {v \in worlds : id \in v.open}})
+    IN LinKeep(m, id, {w \in Reach(m.worlds) : w.done[id] = reply})
 
 (* The reply says that the operation was never applied, and never will be.   *)
 LinRefuse(m, id) == LinKeep(m, id, {w \in m.worlds : id \notin DOMAIN w.done})
 
 (* The outcome is unknown: the operation may take effect at any later time,  *)
 (* or never. So it stays pending, unless it changes nothing.                 *)
-LinUnknown(m, id, readOnly) == IF readOnly THEN LinKeep(m, id, m.worlds) ELSE m
+LinUnknown(m, id, readOnly) ==
+    IF readOnly THEN LinKeep(m, id, m.worlds)
+    ELSE [pending |-> [m.pending EXCEPT ![id].awaited = FALSE],
+          worlds |-> {[w EXCEPT !.done = LinWithout(@, id)] : w \in m.worlds}]
 =============================================================================

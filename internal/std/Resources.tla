@@ -9,6 +9,7 @@ EXTENDS Integers, Sequences, TLC, Faults
 (* order. A reader may skip any, which are then lost. Messages may outlive   *)
 (* a restart of either end. A full lane loses its oldest message.            *)
 LinkCapacity == Unlimited
+MayDeliver(from, to) == TRUE   \* an override may read variables
 
 Links(nodes) == [n \in nodes |-> <<>>]
 LinkLane(inbox, lane) == IF lane \in DOMAIN inbox THEN inbox[lane] ELSE <<>>
@@ -38,16 +39,13 @@ PortPut(p, r) == IF r.conn \in p.open THEN [p EXCEPT !.replies = @ \cup {r}] ELS
 (* up. What PortSend adds and PortTake removes is the client-visible history. *)
 PortSend(p, conn, seq, body) ==
     [p EXCEPT !.open = @ \cup {conn}, !.requests = @ \cup {[conn |-> conn, seq |-> seq, body |-> body]}]
-PortReplies(p, conn) == {r \in p.replies : r.conn = conn}
+PortReplies(p, conn) == IF conn \in p.open THEN {r \in p.replies : r.conn = conn} ELSE {}
 PortTake(p, r) == [p EXCEPT !.replies = @ \ {r}]
 PortIsOpen(p, conn) == conn \in p.open
-PortClose(p, conn) ==
-    IF conn \in p.open
-    THEN [p EXCEPT !.open = @ \ {conn}, !.closed = @ \cup {conn}, !.replies = @ \ PortReplies(p, conn)]
-    ELSE p
+PortClose(p, conn) == IF conn \in p.open THEN [p EXCEPT !.open = @ \ {conn}, !.closed = @ \cup {conn}] ELSE p
 PortHistory(old, new) ==
     [sent |-> UNION {{<<n, r>> : r \in new[n].requests \ old[n].requests} : n \in DOMAIN new},
-     taken |-> UNION {{<<n, r>> : r \in {x \in old[n].replies \ new[n].replies : x.conn \notin new[n].closed}} : n \in DOMAIN new}]
+     taken |-> UNION {{<<n, r>> : r \in old[n].replies \ new[n].replies} : n \in DOMAIN new}]
 
 (* A timer's or a detector's variable is how often it may still say TRUE.    *)
 Spend(budget) == IF budget > 0 THEN budget - 1 ELSE budget
@@ -79,7 +77,8 @@ BootRelease(boot, outs) ==
 --mpcal Resources {
     mapping macro Link {
         read {
-            with (lane \in DOMAIN $variable, i \in 1..Len($variable[lane]), m = $variable[lane][i]) {
+            with (lane \in {l \in DOMAIN $variable : MayDeliver(l[1], self)},
+                  i \in 1..Len($variable[lane]), m = $variable[lane][i]) {
                 $variable := LinkSkip($variable, lane, i);
                 yield m;
             }
@@ -140,7 +139,8 @@ BootRelease(boot, outs) ==
     mapping macro PortClosed {
         read {
             with (c \in $variable.closed) {
-                $variable := [$variable EXCEPT !.closed = @ \ {c}, !.requests = {r \in @ : r.conn # c}];
+                $variable := [$variable EXCEPT !.closed = @ \ {c}, !.requests = {r \in @ : r.conn # c},
+                                               !.replies = {r \in @ : r.conn # c}];
                 yield c;
             }
         }

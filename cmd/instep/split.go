@@ -1,0 +1,41 @@
+package main
+
+import (
+	"context"
+
+	"instep/internal/project"
+	"instep/internal/split"
+)
+
+type splitCommand struct {
+	Design  string   `arg:"" help:"A design's folder or .tla file."`
+	Config  []string `placeholder:"FILE" sep:"none" help:"Use the bounds of this .cfg file, not the design's own. May be repeated."`
+	Lib     []string `placeholder:"DIR" sep:"none" help:"Also look for modules here."`
+	Workers uint     `placeholder:"N" help:"Threads to explore with (default: one for each core)."`
+	Compare bool     `help:"Compare the two models even if the design declares no split."`
+}
+
+// Run judges each split, and saves a pass for build.
+func (c *splitCommand) Run(ctx context.Context, out *Output) error {
+	p, err := project.Open(c.Design)
+	if err != nil {
+		return err
+	}
+	result, err := split.CheckAndStamp(ctx, p, split.Options{
+		Lib: c.Lib, Configs: c.Config, Compare: c.Compare, Workers: int(c.Workers),
+		Progress: func(line string) { out.Progress("%s", line) },
+	})
+	if err != nil {
+		return err
+	}
+	if err := out.Result(result); err != nil {
+		return err
+	}
+	switch result.Verdict {
+	case split.Refuse:
+		return Violation
+	case split.Incomplete:
+		return Incomplete
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+------------------------------ MODULE Workload ------------------------------
+(* Only for the model: what clients ask, and what one correct server would   *)
+(* answer. Nothing here is compiled. The .cfg files override the bounds.     *)
+EXTENDS Integers, Sequences, FiniteSets, TLC, Instep, Commands, Linearizable
+
+Clients == 2
+Requests == 1        \* of each client
+Pipeline == 1        \* requests that a client sends on one connection without waiting
+HangUps == FALSE     \* whether a client may close a connection that is owed replies
+Targets == {1}       \* the nodes that a client may turn to
+Choices == {"get", "incr"}
+Menu(client, i) == Choices   \* what the client's i-th request may be
+
+Regroupings == 0     \* how often the partition changes
+MayRegroup == TRUE
+FirstApart == {{}}   \* the sets of nodes that can be cut off at first,
+Sides == {{}}        \* and later
+Drains == 0
+
+ClientIds == 101..100 + Clients
+
+(* A client retries its payment under one id, until a new ticket starts the next. *)
+Command(name, client, i, payment) ==
+    LET plain(op, args) == [op |-> op, key |-> "k", args |-> args, id |-> "", ticket |-> 0]
+    IN CASE name = "get"    -> plain("get", <<>>)
+         [] name = "ticket" -> plain("ticket", <<>>)
+         [] name = "del"    -> plain("del", <<>>)
+         [] name = "incr"   -> plain("incrby", <<"1">>)
+         [] name = "set"    -> plain("set", <<FromInt(-10 * (client - 100) - i)>>)
+         [] name = "pay"    -> [plain("incrby", <<"1">>) EXCEPT !.id = ToString(100 * client + payment.number),
+                                                                !.ticket = payment.ticket]
+
+(* The sequential specification. Unlike a node, it forgets no request id.    *)
+EmptyStore == [table |-> <<>>, replies |-> <<>>]
+Serve(s, c) ==
+    IF IsRead(c) THEN [state |-> s, reply |-> ReadReply(s.table, Cardinality(DOMAIN s.replies), c)]
+    ELSE IF c.id \in DOMAIN s.replies THEN [state |-> s, reply |-> s.replies[c.id]]
+    ELSE LET r == WriteReply(s.table, c)
+             written == CASE c.op = "set"    -> (c.key :> c.args[1]) @@ s.table
+                          [] c.op = "incrby" -> (c.key :> FromInt(r.n)) @@ s.table
+                          [] c.op = "del"    -> Remove(s.table, c.key)
+         IN [state |-> [table |-> written, replies |-> IF c.id = "" THEN s.replies ELSE (c.id :> r) @@ s.replies],
+             reply |-> r]
+
+Judge(m, id, reply) ==
+    IF reply.kind = "moved" \/ reply \in {Interrupted, TooOld} THEN LinRefuse(m, id)
+    ELSE IF reply = Unknown THEN LinUnknown(m, id, FALSE)
+    ELSE LinReturn(m, id, reply, Serve)
+
+RECURSIVE Abandoned(_, _)
+Abandoned(m, ids) ==
+    IF ids = <<>> THEN m ELSE Abandoned(LinUnknown(m, ids[1], IsRead(m.pending[ids[1]].op)), Tail(ids))
+
+(* Every entry that was ever committed, with the term in which it first was. *)
+Chosen(chosen, log, commit, term) ==
+    chosen \o [i \in 1..commit - Len(chosen) |-> [entry |-> LogAt(log, Len(chosen) + i), term |-> term]]
+=============================================================================

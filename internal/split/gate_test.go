@@ -1,0 +1,40 @@
+package split
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"instep/internal/project"
+)
+
+func TestGate(t *testing.T) {
+	judged := false
+	opts := small
+	opts.Progress = func(string) { judged = true }
+	gate := func(p *project.Project, wantJudged bool, wantErr string) {
+		t.Helper()
+		judged = false
+		err := Gate(t.Context(), p, opts)
+		if judged != wantJudged || (err == nil) != (wantErr == "") || err != nil && !strings.Contains(err.Error(), wantErr) {
+			t.Fatalf("judged: %v; error: %v", judged, err)
+		}
+	}
+
+	plain := variant(t, "testdata/counter")
+	gate(plain, false, "")
+	if _, err := os.Stat(filepath.Join(plain.Dir, StampName)); err == nil {
+		t.Error("a design with no declared split got a stamp")
+	}
+
+	safe := variant(t, "testdata/counter", earlyPing)
+	gate(safe, true, "")
+	gate(safe, false, "")
+	gate(variant(t, safe.Dir), false, "") // the stamp moves with the design
+
+	unsafe := variant(t, safe.Dir, earlyAdd)
+	gate(unsafe, true, "counter.tla:19:21: early send early: refused")
+	gate(unsafe, true, "refused")
+	gate(variant(t, safe.Dir, edit{"MaxCrashes = 1", "MaxCrashes = 0"}), true, "never reach its hard case")
+}
