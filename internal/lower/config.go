@@ -73,6 +73,14 @@ func (l *lowerer) replace(name syntax.Name, m *module, body func([]*ir.Bound) *i
 	switch e := l.lookup(name, scope{mod: m}).(type) {
 	case nil:
 	case *definition:
+		// As in TLC, a definition is replaced in the instances of its module too.
+		for _, other := range l.modules {
+			if copied := other.names[name.Text]; copied != nil && !copied.param {
+				if d, ok := copied.entity.(*definition); ok && d.def.Pos == e.def.Pos {
+					d.body, d.recursive = body, false
+				}
+			}
+		}
 		e.body, e.recursive = body, false
 	case *builtin:
 		d := newDefinition(name, m, len(e.params), body)

@@ -73,9 +73,12 @@ func (p *parser) unit() []*Decl {
 			return []*Decl{d}
 		}
 	case p.accept("THEOREM", "LEMMA", "PROPOSITION", "COROLLARY"):
-		p.statementName()
+		name := Name{p.statementName(), t.pos}
 		p.skipClaim()
 		p.skipProof()
+		if name.Text != "" {
+			return []*Decl{{Kind: DeclOperator, Name: name, Body: &Expr{Kind: Opaque, Pos: t.pos, Text: "using a theorem as a formula"}}}
+		}
 	case t.is("USE", "HIDE") && !p.peek(1).is("=="):
 		p.next()
 		p.skipFacts()

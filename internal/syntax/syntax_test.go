@@ -152,6 +152,7 @@ func TestNotesProofsAndTranslations(t *testing.T) {
 	}
 	want := map[string]Notes{
 		"N":    {Doc: "How many there are.", Type: "Int -> Bool"},
+		"T":    {},
 		"K":    {Type: "Str"},
 		"a":    {Doc: "Mentioning @ghost in prose marks nothing."},
 		"b":    {Doc: "the log", Marks: []string{"durable", "ghost"}, Type: "Seq(Int)"},
