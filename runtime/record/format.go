@@ -10,11 +10,12 @@
 // A segment is filled with zeros before it is used. It holds blocks, each written
 // with one system call. Numbers of fixed size have their low byte first.
 //
-//	+--------+--------+--------+-----------------+
-//	| length | sum    | kind   | body            |
-//	| 4      | 8      | 1      | length - 1      |
-//	+--------+--------+--------+-----------------+
+//	+--------+-----+--------+------+------------+
+//	| length | sum | parity | kind | body       |
+//	| 4      | 8   | 1      | 1    | length - 1 |
+//	+--------+-----+--------+------+------------+
 //
+// parity is the complement of the XOR of length's bytes. It tells a damaged length from a torn block.
 // sum is the XXH3 of kind and body, seeded with the sum of the block before, so a
 // block is valid only in its own place in its own log. A segment's first block is
 // seeded with 0; its body is a Header as JSON, which names the sum before it. The
@@ -61,8 +62,8 @@ const (
 )
 
 const (
-	// frameSize is the size of a block's length and sum.
-	frameSize = 12
+	// frameSize is the size of a block's length, sum and parity.
+	frameSize = 13
 	// maxBlock bounds the length that a reader believes.
 	maxBlock = 1 << 30
 )
@@ -150,8 +151,11 @@ func Seal(block []byte, after Place) Place {
 	sum := xxh3.HashSeed(block[frameSize:], after.Sum)
 	binary.LittleEndian.PutUint32(block, uint32(len(block)-frameSize))
 	binary.LittleEndian.PutUint64(block[4:], sum)
+	block[frameSize-1] = parity(block)
 	return Place{after.Position + int64(len(block)), sum}
 }
+
+func parity[T string | []byte](frame T) byte { return ^(frame[0] ^ frame[1] ^ frame[2] ^ frame[3]) }
 
 // Block is the unsealed first block of a segment.
 func (h *Header) Block() ([]byte, error) { return jsonBlock(h) }
@@ -174,7 +178,7 @@ func readJSONBlock[T any](f io.ReaderAt, size int64, into *T) (Place, error) {
 		return Place{}, err
 	}
 	length, sum := int64(binary.LittleEndian.Uint32(frame[:])), binary.LittleEndian.Uint64(frame[4:])
-	if length == 0 || length > size-frameSize {
+	if length == 0 || length > size-frameSize || frame[frameSize-1] != parity(frame[:]) {
 		return Place{}, ErrDamaged
 	}
 	body := make([]byte, length)

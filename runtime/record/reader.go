@@ -133,12 +133,12 @@ func (r *Reader) block() bool {
 		return false
 	}
 	length := binary.LittleEndian.Uint32([]byte(r.window[:4]))
-	if length == 0 || length > maxBlock || !r.fill(frameSize+int(length)) {
+	if length == 0 || length > maxBlock || r.window[frameSize-1] != parity(r.window) || !r.fill(frameSize+int(length)) {
 		return false
 	}
 	body := r.window[frameSize : frameSize+length]
 	sum := xxh3.HashStringSeed(body, r.Place.Sum)
-	if sum != binary.LittleEndian.Uint64([]byte(r.window[4:frameSize])) {
+	if sum != binary.LittleEndian.Uint64([]byte(r.window[4:12])) {
 		return false
 	}
 	in := wire.NewReader(body)
@@ -173,9 +173,6 @@ func (r *Reader) End() (End, error) {
 	}
 	end := tail(data, int(min(r.Offset(), int64(len(data)))))
 	if end == Damaged {
-		if int64(len(data)) < r.Segment.Size && overruns(data[r.Offset():]) {
-			return Shortened, nil
-		}
 		return Damaged, nil
 	}
 	for _, number := range folder.Numbers {
@@ -215,13 +212,8 @@ func (r *Reader) later(folder *Folder, number int) (End, error) {
 	return Holed, nil
 }
 
-// overruns reports whether the block at the start of b claims to be longer than b.
-func overruns(b []byte) bool {
-	return len(b) < frameSize || frameSize+int64(binary.LittleEndian.Uint32(b)) > int64(len(b))
-}
-
 // tail judges the bytes of a file from at on, where no valid block starts. A write
-// that a kill or a power cut interrupts leaves whole sectors blank.
+// that a kill or a power cut interrupts leaves whole sectors blank, or the file short.
 func tail(data []byte, at int) End {
 	used := len(data)
 	for used-sectorSize > at && blank(data[used-sectorSize:used]) {
@@ -234,7 +226,7 @@ func tail(data []byte, at int) End {
 		return Open
 	}
 	claimed := at + frameSize
-	if len(data) >= claimed {
+	if len(data) >= claimed && data[claimed-1] == parity(data[at:]) {
 		claimed += int(binary.LittleEndian.Uint32(data[at:]))
 	}
 	for from := at; from < min(claimed, len(data)); from += sectorSize - from%sectorSize {
@@ -244,6 +236,9 @@ func tail(data []byte, at int) End {
 			}
 			return Holed
 		}
+	}
+	if claimed > len(data) {
+		return Open
 	}
 	return Damaged
 }

@@ -57,11 +57,12 @@ type Log struct {
 	stats Stats
 	err   error
 
-	header record.Header // of the segment that is being written
-	file   File
-	place  record.Place
-	clock  uint64
-	block  []byte // being built
+	header     record.Header // of the segment that is being written
+	headerSize int64         // roughly
+	file       File
+	place      record.Place
+	clock      uint64
+	block      []byte // being built
 
 	spare     task
 	spareFile File // set by that task
@@ -135,7 +136,7 @@ func (l *Log) begin(kind record.Kind, clock uint64) {
 	if cap(l.block) > 1<<20 && len(l.block) < cap(l.block)/16 {
 		l.block = nil
 	}
-	if l.spareFree() && l.offset() >= l.header.Size-min(l.header.Size/32, 64<<10) {
+	if l.spareFree() && l.offset() >= l.header.Size-min((l.header.Size-l.headerSize)/32, 64<<10) {
 		l.roll()
 	}
 	clock = max(clock, l.clock+1)
@@ -154,7 +155,7 @@ func (l *Log) End() error {
 	l.witness.Place = l.place
 	l.witness.Store(l.memory, l.half)
 	l.half ^= 1
-	if l.spareSize == 0 && l.offset() >= l.header.Size/2 {
+	if l.spareSize == 0 && l.offset() >= (l.header.Size+l.headerSize)/2 {
 		l.prepare()
 	}
 	return nil
@@ -186,8 +187,8 @@ func (l *Log) Arm(slot int, armed bool) {
 }
 
 // Segments are sized to last some seconds, so that a quiet host takes little room.
-func (l *Log) minSegment() int64 { return min(1<<20, l.Retain/8) }
-func (l *Log) maxSegment() int64 { return min(32<<20, l.Retain/8) }
+func (l *Log) minSegment() int64 { return min(1<<20, l.Retain/8) + l.headerSize }
+func (l *Log) maxSegment() int64 { return min(32<<20, l.Retain/8) + l.headerSize }
 
 func (l *Log) prepare() {
 	l.spareSize = l.header.Size

@@ -57,7 +57,7 @@ type recovery struct {
 // Open recovers the nodes from a disk, and begins a new segment. The caller then
 // records their boots, and flushes before any of them takes a step.
 func Open(cfg Config, nodes Nodes) (*Log, Found, error) {
-	cfg.Retain = max(cmp.Or(cfg.Retain, 2<<30), 64<<10)
+	cfg.Retain = max(cmp.Or(cfg.Retain, 2<<30), 16<<10)
 	r := &recovery{Log: &Log{Config: cfg}, target: nodes}
 	memory, err := cfg.Disk.Witness(record.WitnessSize(len(cfg.Identity.Nodes)))
 	if err != nil {
@@ -219,6 +219,10 @@ func (r *recovery) resume() error {
 	r.header = record.Header{
 		Version: record.Version, Identity: r.Identity, Schema: r.Schema,
 		Boot: &record.Boot{Generation: r.Generation, End: r.end, Vouched: r.vouched},
+	}
+	block, err := r.header.Block()
+	if r.headerSize = int64(len(block)); err != nil {
+		return err
 	}
 	if err := r.Disk.Remove(tempFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
