@@ -96,11 +96,6 @@ func (c *conn) deliver() {
 		c.markReady()
 	case c.readable:
 		room := c.room()
-		if mode == "cooked" {
-			n, _, errno := unix.Syscall(unix.SYS_READ, uintptr(c.fd), uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)))
-			c.received(room, int(n), errno)
-			return
-		}
 		n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(c.fd), uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)), 0, 0, 0)
 		c.received(room, int(n), errno)
 	}
@@ -162,10 +157,7 @@ func recycle(b []byte) []byte {
 
 func (c *conn) flush() {
 	c.isDirty = false
-	if queue := c.out[c.sent:]; len(queue) > 0 && !c.blocked && mode == "cooked" {
-		n, _, errno := unix.Syscall(unix.SYS_WRITE, uintptr(c.fd), uintptr(unsafe.Pointer(&queue[0])), uintptr(len(queue)))
-		c.taken(int(n), errno)
-	} else if len(queue) > 0 && !c.blocked {
+	if queue := c.out[c.sent:]; len(queue) > 0 && !c.blocked {
 		n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(c.fd), uintptr(unsafe.Pointer(&queue[0])), uintptr(len(queue)), unix.MSG_NOSIGNAL, 0, 0)
 		c.taken(int(n), errno)
 	}

@@ -18,7 +18,6 @@ import (
 // request and its reply cost one receive and one send, and an idle connection nothing.
 type Epoll struct {
 	poller, waker int
-	ring          *ring
 	events        []unix.EpollEvent
 	sockets       []socket    // by descriptor
 	ready, turn   []*conn     // with something to deliver; those of this Poll
@@ -55,12 +54,6 @@ func NewEpoll() (*Epoll, error) {
 	}
 	if e.waker, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err == nil {
 		err = e.watch(e.waker, nil, unix.EPOLLIN)
-	}
-	if mode == "batch" || mode == "multishot" {
-		e.ring = newRing()
-	}
-	if mode == "multishot" {
-		e.ring.push(sqe{op: 6, fd: int32(e.poller), len: 1, rw: unix.POLLIN, data: 2 << 32})
 	}
 	return e, os.NewSyscallError("eventfd", err)
 }
@@ -114,12 +107,7 @@ func (e *Epoll) Poll(timeout time.Duration) {
 	if len(e.ready) > 0 || timeout < 0 || timeout > 0 && !e.state.CompareAndSwap(running, sleeping) {
 		timeout = 0
 	}
-	n := 0
-	if mode != "multishot" {
-		n = e.wait(timeout)
-	} else if e.multishot(timeout) {
-		n = e.wait(0)
-	}
+	n := e.wait(timeout)
 	e.now = time.Since(e.start)
 	// Events only mark sockets. Handlers run afterwards, so none can reuse a descriptor that has an event pending.
 	for _, ev := range e.events[:n] {
@@ -136,10 +124,6 @@ func (e *Epoll) Poll(timeout time.Duration) {
 		l.acceptAll()
 	}
 	e.ready, e.turn = e.turn[:0], e.ready
-	if mode == "batch" {
-		e.batchReceive()
-		return
-	}
 	for _, c := range e.turn {
 		c.deliver()
 	}
@@ -152,8 +136,6 @@ func (e *Epoll) wait(timeout time.Duration) int {
 	var errno unix.Errno
 	if timeout == 0 {
 		n, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(e.poller), uintptr(events), uintptr(len(e.events)), 0, 0, 0)
-	} else if mode == "rawwait" {
-		n, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT2, uintptr(e.poller), uintptr(events), uintptr(len(e.events)), uintptr(unsafe.Pointer(&ts)), 0, 0)
 	} else {
 		n, _, errno = unix.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(e.poller), uintptr(events), uintptr(len(e.events)), uintptr(unsafe.Pointer(&ts)), 0, 0)
 	}
@@ -167,9 +149,6 @@ func (e *Epoll) wait(timeout time.Duration) int {
 
 // Flush implements Net.
 func (e *Epoll) Flush() {
-	if e.ring != nil {
-		e.batchSend()
-	}
 	for _, c := range e.dirty {
 		c.flush()
 	}
@@ -285,12 +264,7 @@ func (l *listener) acceptAll() {
 			break
 		}
 		c := &conn{net: l.net, fd: fd}
-		mask := uint32(connEvents)
-		if mode == "multishot" {
-			mask = unix.EPOLLOUT
-			l.net.arm(fd)
-		}
-		if l.net.watch(fd, c, mask) != nil {
+		if l.net.watch(fd, c, connEvents) != nil {
 			l.net.forget(fd)
 			break
 		}
