@@ -777,6 +777,21 @@ Zeros == [p \in Node |-> 0]
         };
     }
 
+    \* Timers that can always fire keep a random walk in one long election. So in a
+    \* simulation they gain their budgets here, whenever no message can be delivered.
+    process (Time = 98)
+    {
+    tick:
+        while (TRUE) {
+            await Ticks /\ \A n \in Node : \A lane \in DOMAIN links[n] : ~Unparted(lane[1], n);
+            either { with (n \in 1..2) { electionTimer := n; }; }
+            or { await Leaders # {}; beatTimer := 1; }
+            or { await Leaders # {}; beatTimer := 2; settleTimer := 1; }
+            or { patienceTimer := 1; }
+            or { regroupings := 1; };
+        };
+    }
+
     process (Operator = 99)
     variables drained = {};
     {
@@ -827,9 +842,22 @@ Minorities == {nodes \in SUBSET Node : Cardinality(nodes) < Majority}
 OneNode == {{n} : n \in Node}
 LastNode == {{Replicas}}
 
+(* A random walk would spend its faults and requests before anything is committed. *)
+PacedFaults(n) == FaultsSoFar < Len(chosen)
+PacedMenu(c, i) == IF i <= 2 * Len(chosen) /\ Cardinality(DOMAIN monitor.pending) < 6 THEN Choices ELSE {}
+PacedHangUps == Len(chosen) % 4 = 0
+LikelyNodes == IF Serving = {} THEN {} ELSE Serving \cup {1 + (Len(chosen) % Replicas)}
+
+(* The work that a node does without waiting for a message, a timer or a flush. *)
+Prompt == {"start", "Answer", "AnswerLater", "Apply", "Commit", "Take", "Replicate", "Probe", "Forget", "CatchUp",
+           "Admit", "Lead", "Open", "Stand", "DropRead", "Close", "Obey", "Collect", "Broken"}
+
 (********************************** Goals ************************************)
 
 Crashed == FaultsSoFar > 0
+Rejoined == \E n \in Node : sure[n] /\ boots[n].state = "unknown"
+Rebuilt == \E n \in Node : sure[n] /\ boots[n].state = "blank" /\ LogBase(log[n]) > 0
+IdForgotten == \E n \in Node : LogBase(ids[n]) > 0
 LeaderChanged == \E a, b \in answered : a.node # b.node
 AnsweredAcrossFailover == \E a, b \in answered : a.client # b.client /\ a.node # b.node /\ a.faults = 0 /\ b.faults > 0
 =============================================================================
