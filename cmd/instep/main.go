@@ -26,6 +26,8 @@ type commands struct {
 	Load loadCmd `cmd:"" help:"Offer a load to a cluster, and check every answer."`
 
 	// Recordings.
+	Verify verifyCmd `cmd:"" help:"Check a cluster's recording against its design."`
+	Log    logCmd    `cmd:"" help:"Print a node's recorded events as JSON lines."`
 }
 
 func main() {

@@ -38,6 +38,8 @@ type Settings struct {
 	ModelOnly []string `toml:"model_only"`
 	// SplitConfigs lists the .cfg files whose bounds `instep split` uses. By default it is the design's own.
 	SplitConfigs []string `toml:"split_configs"`
+	// Invariants lists formulas that verify evaluates on consistent cuts of each group.
+	Invariants []string `toml:"invariants"`
 	// Resources has each resource's settings, by the name of its global variable.
 	Resources map[string]Resource `toml:"resource"`
 	// Checks lists what `check` runs, and what `build` requires. Without any, that is the root module's .cfg file.

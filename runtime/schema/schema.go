@@ -77,6 +77,9 @@ type Resource struct {
 	Kind  string `json:"kind"`
 	Read  *Type  `json:"read,omitempty"`  // for a port, a request's body
 	Write *Type  `json:"write,omitempty"` // for a port, a reply's body
+	// Addresses is set for a link with several mailboxes, which is one Resource for each. It has,
+	// for each node, the index that names this mailbox, as TLA+ text, or "" if the node has none.
+	Addresses []string `json:"addresses,omitempty"`
 }
 
 // Role is the code and state of one kind of node.

@@ -1,0 +1,137 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"time"
+
+	"instep/internal/verify"
+	"instep/runtime/deploy"
+)
+
+// recordingFlags say which recording is read, and with which design.
+type recordingFlags struct {
+	Dir    string `required:"" placeholder:"D" help:"The cluster's folder."`
+	Design string `placeholder:"DESIGN" help:"Use this design, and not the one that the cluster was built from."`
+	Redact bool   `help:"Leave recorded keys and values out."`
+}
+
+func (f *recordingFlags) open() (*verify.Design, verify.Recording, error) {
+	cluster, err := deploy.Load(f.Dir)
+	if err != nil {
+		return nil, verify.Recording{}, err
+	}
+	path := f.Design
+	if path == "" {
+		path = filepath.Join(f.Dir, "design")
+	}
+	design, err := verify.Open(path, cluster.Replicas)
+	return design, verify.OfCluster(cluster), err
+}
+
+type verifyCmd struct {
+	recordingFlags
+	Follow    bool     `help:"Keep up with a running cluster until it stops or Ctrl-C, and let it delete what has been checked."`
+	Invariant []string `sep:"none" placeholder:"FORMULA" help:"Also evaluate this on consistent cuts of each group. May be repeated."`
+	Lost      *[]int   `placeholder:"HOST" help:"The hosts that lost power or a disk; -1 for none. A gap on any other is then a failure."`
+	Workers   int      `placeholder:"N" help:"How many cores to use. The default is all."`
+}
+
+// progressEvery is the time between lines of progress.
+const progressEvery = 5 * time.Second
+
+func (c *verifyCmd) Run(ctx context.Context, out *Output) error {
+	if c.Workers < 0 {
+		return errors.New("--workers cannot be negative")
+	}
+	design, recording, err := c.open()
+	if err != nil {
+		return err
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(200)
+	}
+	shown := time.Now()
+	opts := verify.Options{
+		Workers: c.Workers, Follow: c.Follow, Foreign: c.Design != "", Redact: c.Redact,
+		Invariants: append(design.Settings.Invariants, c.Invariant...),
+		Progress: func(events, bytes int64) {
+			if time.Since(shown) >= progressEvery {
+				shown = time.Now()
+				out.Progress("%d events checked (%.0f MB)", events, float64(bytes)/1e6)
+			}
+		},
+	}
+	if c.Lost != nil {
+		opts.Losses = append([]int{}, *c.Lost...)
+	}
+	result, err := verify.Run(ctx, design, recording, opts)
+	if errors.Is(err, context.Canceled) {
+		out.Progress("interrupted before a verdict")
+		return Incomplete
+	} else if err != nil {
+		return err
+	} else if err := out.Result(result); err != nil {
+		return err
+	}
+	return map[verify.Verdict]error{verify.Fail: Violation, verify.Gaps: Incomplete}[result.Result]
+}
+
+type logCmd struct {
+	recordingFlags
+	Node int    `required:"" help:"The node, as status numbers it."`
+	From int64  `default:"1" help:"The first event."`
+	To   int64  `help:"The last event. The default is the end of the log."`
+	At   int64  `placeholder:"EVENT" help:"Only this event."`
+	Eval string `placeholder:"EXPR" help:"Add the value of a TLA+ expression on the node's variables after each event."`
+}
+
+func (c *logCmd) Run(ctx context.Context, out *Output) error {
+	q := verify.Query{Node: c.Node, From: c.From, To: c.To, Expr: c.Eval, Redact: c.Redact}
+	if c.At != 0 {
+		q.From, q.To = c.At, c.At
+	}
+	if q.From < 1 || q.To != 0 && q.To < q.From {
+		return errors.New("events count from 1, and the last cannot come before the first")
+	}
+	design, recording, err := c.open()
+	if err != nil {
+		return err
+	}
+	buffered, events := bufio.NewWriter(out.Stdout), []verify.Event{}
+	lines, shown := json.NewEncoder(buffered), 0
+	lines.SetEscapeHTML(false)
+	failure, err := verify.Events(ctx, design, recording, q, func(e verify.Event) error {
+		if shown++; !out.JSON {
+			return lines.Encode(e)
+		} else if shown > maxListed {
+			return errors.New("too many events for one JSON object: give a range, or leave out --json to get a line for each")
+		}
+		events = append(events, e)
+		return nil
+	})
+	if err == nil && failure == nil && shown == 0 {
+		err = errors.New("the node's log has no such event")
+	} else if err == nil && out.JSON {
+		err = lines.Encode(listing{events, failure})
+	}
+	if err = errors.Join(err, buffered.Flush()); err != nil || failure == nil {
+		return err
+	}
+	out.Progress("%v", failure)
+	return Violation
+}
+
+// maxListed bounds the events that log holds in memory for --json.
+const maxListed = 100_000
+
+// listing is the result of log with --json.
+type listing struct {
+	Events   []verify.Event  `json:"events"`
+	FirstBad *verify.Failure `json:"first_bad"`
+}

@@ -1,0 +1,173 @@
+package verify
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+	"strings"
+
+	"instep/internal/eval"
+	"instep/internal/value"
+	"instep/runtime/record"
+	"instep/runtime/schema"
+	"instep/runtime/wire"
+)
+
+// place finds where the replay holds a stored variable. It gives nil if the design has none of that name.
+func (n *node) place(v schema.Var) (*eval.Slot, *value.Value) {
+	name, part, _ := strings.Cut(v.Name, "@")
+	i := slices.IndexFunc(n.state.Slots, func(s *eval.Slot) bool {
+		return (s.Var == nil && name == "pc" || s.Var != nil && s.Var.Short == name) &&
+			(s.Process == nil && v.Process == "" || s.Process != nil && s.Process.Name == v.Process)
+	})
+	if i < 0 {
+		return nil, nil
+	}
+	switch s := n.state.Slots[i]; part {
+	case "flushing":
+		return s, &s.Flushing
+	case "flushed":
+		return s, &s.Flushed
+	default:
+		return s, &s.Value
+	}
+}
+
+// compareCheckpoint checks the file of the current checkpoint event, if the host has kept it.
+func (n *node) compareCheckpoint() {
+	file := record.CheckpointFile{Slot: n.slot, Position: n.item.end}
+	c, state, err := record.ReadCheckpoint(n.log.Dir, file)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return
+	case errors.Is(err, record.ErrDamaged):
+		n.fail("%v", err).Layer = LayerLog
+		return
+	case err != nil:
+		n.err = err
+		return
+	case !record.SameSchema(c.Schema, n.model.schema) || c.Log != n.log.folder.Segments[0].Log:
+		n.fail("%s belongs to another log", file.Name()).Layer = LayerLog
+		return
+	case c.Chain != n.state.Chain || c.Nonce != n.boot.nonce || int64(c.Events) != n.events:
+		n.fail("%s is not of this point in the recording", file.Name())
+		return
+	}
+	n.checkpoints++
+	r := wire.NewReader(state)
+	for _, v := range n.stored.Vars {
+		before := r
+		stored := readDigest(&r, n.arena, v.Type, n.model.symbols)
+		slot, replayed := n.place(v)
+		if r.Bad() {
+			break
+		} else if slot != nil && replayed.Digest() != stored {
+			f := n.fail("checkpoint %s has another value of %s than the recorded steps leave", file.Name(), v.Name)
+			f.Allowed, f.Recorded = difference(v.Name, *replayed, newDecoder(v.Type, n.model.symbols)(&before, new(value.Arena)))
+			if f.values = true; slot.Var != nil {
+				f.Pos = slot.Var.Pos
+			}
+			return
+		}
+	}
+	if r.Bad() || r.Rest() != "" {
+		n.fail("%s does not hold the node's variables", file.Name())
+	}
+}
+
+// difference shows two values of one name, narrowed to a part in which they differ.
+func difference(name string, a, b value.Value) (string, string) {
+	if a.IsFunc() && b.IsFunc() {
+		a, b = a.Plain(), b.Plain()
+		for _, f := range []value.Value{a, b} {
+			for i := range f.Len() {
+				x, _ := a.Get(f.Key(i))
+				if y, _ := b.Get(f.Key(i)); !value.Equal(x, y) {
+					return difference(name+"["+f.Key(i).Brief(brief)+"]", x, y)
+				}
+			}
+		}
+	}
+	return name + " = " + a.Brief(brief), name + " = " + b.Brief(brief)
+}
+
+// checkpointFiles lists the node's checkpoints, oldest first.
+func (n *node) checkpointFiles() []record.CheckpointFile {
+	return slices.DeleteFunc(slices.Clone(n.log.folder.Checkpoints), func(c record.CheckpointFile) bool { return c.Slot != n.slot })
+}
+
+// resume starts a node whose log has lost its beginning at its oldest usable checkpoint.
+func (n *node) resume() error {
+	files := n.checkpointFiles()
+	files = slices.DeleteFunc(files, func(c record.CheckpointFile) bool { return c.Position < n.log.start })
+	reason := "its older segments were deleted before they were checked"
+	if n.log.upgraded {
+		reason = "its older events were recorded by another design"
+	}
+	for _, file := range files {
+		if err := n.load(file, math.MaxInt64); err != nil {
+			return err
+		} else if !n.started {
+			continue
+		}
+		n.lost = &Gap{} // what is read from before here is not reported unless the gap is
+		if file.Position <= n.log.trusted && !n.log.upgraded {
+			n.checkedBefore = n.events
+		} else {
+			n.lost = n.gap(false, fmt.Sprintf("%s, so it is followed from event %d", reason, n.events+1))
+			n.lost.After = 0
+		}
+		n.boot.before = n.lost
+		return nil
+	}
+	n.lost = n.gap(false, reason+", and it has no checkpoint to be followed from")
+	return nil
+}
+
+// load starts the node at a checkpoint, unless that is gone or comes after the given event.
+func (n *node) load(file record.CheckpointFile, last int64) error {
+	c, state, err := record.ReadCheckpoint(n.log.Dir, file)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && (int64(c.Events) > last || n.log.upgraded && !record.SameSchema(c.Schema, n.model.schema)) {
+		return nil
+	} else if errors.Is(err, record.ErrDamaged) {
+		n.fail("%v", err).Layer = LayerLog
+		return nil
+	} else if err != nil {
+		return err
+	} else if !record.SameSchema(c.Schema, n.model.schema) || c.Log != n.log.folder.Segments[0].Log || c.Held > maxUnread<<4 {
+		n.fail("%s belongs to another log", file.Name()).Layer = LayerLog
+		return nil
+	}
+	r := wire.NewReader(state)
+	for _, v := range n.stored.Vars {
+		stored := newDecoder(v.Type, n.model.symbols)(&r, new(value.Arena))
+		if _, replayed := n.place(v); replayed != nil && !r.Bad() {
+			*replayed = value.Keep(stored)
+		}
+	}
+	if r.Bad() || r.Rest() != "" {
+		n.fail("%s does not hold the node's variables", file.Name())
+		return nil
+	}
+	n.started, n.from, n.events, n.skipped = true, file.Position, int64(c.Events), int64(c.Events)
+	n.state.Chain, n.state.Dirty = c.Chain, c.Dirty
+	if c.Flushing {
+		n.begun = 1
+	}
+	// The recording does not say which flush the oldest held outputs wait for, so they may leave at any time.
+	for i := range c.Held {
+		if n.held = append(n.held, output{}); i >= c.Covered {
+			n.held[i].flush = n.begun + 1
+		}
+	}
+	n.beginBoot(c.Nonce, value.None)
+	for res, sent := range c.Sent[:min(len(c.Sent), len(n.model.schema.Resources))] {
+		for i, next := range sent[:min(len(sent), 2*len(n.model.members))] {
+			box := &n.boot.outboxes[n.model.stream(res, i/2, record.Lane(i%2))]
+			box.origin, box.first, box.left = next, next, next
+		}
+	}
+	return nil
+}

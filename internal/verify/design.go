@@ -1,0 +1,194 @@
+package verify
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"instep/internal/eval"
+	"instep/internal/fault"
+	"instep/internal/ir"
+	"instep/internal/layout"
+	"instep/internal/lower"
+	"instep/internal/project"
+	"instep/internal/value"
+	"instep/runtime/record"
+	"instep/runtime/schema"
+)
+
+// Design is a design's source, with its production constants.
+type Design struct {
+	Settings project.Settings
+	loaded   *lower.Loaded
+}
+
+// Open loads the design at path, a folder or a .tla file, for groups of this many nodes.
+func Open(path string, replicas int) (*Design, error) {
+	p, err := project.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	constants := map[string]string{}
+	maps.Copy(constants, p.Constants)
+	if p.Replicas != "" {
+		constants[p.Replicas] = strconv.Itoa(replicas)
+	}
+	loaded, err := lower.Open(lower.Options{Module: p.Module, Constants: constants})
+	if err != nil {
+		return nil, err
+	}
+	return &Design{p.Settings, loaded}, nil
+}
+
+// model is a design matched, by names, with the schema of a recording.
+type model struct {
+	design     *Design
+	program    *eval.Program
+	layout     *layout.Layout
+	schema     *schema.Schema
+	symbols    []value.Value
+	members    []member // by index in a group
+	invariants []invariant
+}
+
+// member is one node of a group.
+type member struct {
+	role   *layout.Role
+	ids    []value.Value // one for each of the role's processes
+	stored *schema.Role
+	steps  []*ir.Step // by the schema's index; nil if the design has no such step
+}
+
+// bindLogs matches a design with the schema that most logs end in. It gives nil if no log has one.
+func bindLogs(d *Design, logs []*hostLog, replicas int) (*model, error) {
+	var latest *schema.Schema
+	votes := map[string]int{}
+	for _, l := range logs {
+		if l.schema != nil {
+			if votes[l.schema.Hash]++; latest == nil || votes[l.schema.Hash] > votes[latest.Hash] {
+				latest = l.schema
+			}
+		}
+	}
+	if latest == nil {
+		return nil, nil
+	} else if len(latest.Nodes) != replicas {
+		return nil, fmt.Errorf("the recording has groups of %d nodes, and the cluster of %d", len(latest.Nodes), replicas)
+	}
+	for _, l := range logs {
+		if l.schema != nil && !record.SameSchema(l.schema, latest) {
+			l.refuse("its log was written by another design than the other hosts' logs")
+		}
+	}
+	return bind(d, latest)
+}
+
+func bind(d *Design, s *schema.Schema) (m *model, err error) {
+	if err := validSchema(s); err != nil {
+		return nil, fmt.Errorf("the recording's schema is malformed: %w", err)
+	}
+	design := d.loaded.Design
+	if cut := fault.Cuts(design); hasCuts(s, design, cut) {
+		design = cut
+	}
+	m = &model{design: d, program: eval.New(design), schema: s, symbols: symbolsOf(s)}
+	if m.layout, err = layout.Of(design, d.Settings); err != nil {
+		return nil, err
+	}
+	unplaced := map[*layout.Role][][]value.Value{}
+	for _, role := range m.layout.Roles {
+		if unplaced[role], err = m.nodesOf(role); err != nil {
+			return nil, err
+		}
+	}
+	for _, n := range s.Nodes {
+		stored := &s.Roles[n.Role]
+		i := slices.IndexFunc(m.layout.Roles, func(r *layout.Role) bool { return r.Name == stored.Name })
+		if i < 0 || len(unplaced[m.layout.Roles[i]]) == 0 {
+			return nil, fmt.Errorf("the recording has a node %s of process %s, and the design does not", n.Name, stored.Name)
+		}
+		role := m.layout.Roles[i]
+		m.members = append(m.members, member{role, unplaced[role][0], stored, stepsOf(role, stored)})
+		unplaced[role] = unplaced[role][1:]
+	}
+	for _, role := range m.layout.Roles {
+		if len(unplaced[role]) > 0 {
+			return nil, fmt.Errorf("the design has more nodes of process %s than the recording", role.Name)
+		}
+	}
+	return m, nil
+}
+
+// hasCuts reports whether the recorded program was compiled with its cuts.
+func hasCuts(s *schema.Schema, whole, cut *ir.Design) bool {
+	for i, p := range cut.Processes {
+		for _, step := range p.Steps[len(whole.Processes[i].Steps):] {
+			for _, role := range s.Roles {
+				if slices.ContainsFunc(role.Steps, func(s schema.Step) bool { return s.Label == step.Label }) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+func (m *model) nodesOf(role *layout.Role) ([][]value.Value, error) {
+	machine := m.program.Machine()
+	var ids [][]value.Value
+	for _, p := range role.Processes {
+		set, err := machine.Const(p.IDs)
+		if failure, ok := err.(*eval.Error); ok {
+			return nil, failure.Diag()
+		} else if set.Kind() != value.KindSet {
+			return nil, fmt.Errorf("%s: the ids of %s are not a set", p.Pos, p.Name)
+		}
+		ids = append(ids, set.Items())
+	}
+	return layout.Nodes(role, ids)
+}
+
+func stepsOf(role *layout.Role, stored *schema.Role) []*ir.Step {
+	steps := make([]*ir.Step, len(stored.Steps))
+	for _, p := range role.Processes {
+		for _, step := range p.Steps {
+			if i := slices.IndexFunc(stored.Steps, func(s schema.Step) bool { return s.Process == p.Name && s.Label == step.Label }); i >= 0 {
+				steps[i] = step
+			}
+		}
+	}
+	return steps
+}
+
+// resource is the index of v's first entry in the schema, or -1.
+func (m *model) resource(v *ir.Var) int {
+	return slices.IndexFunc(m.schema.Resources, func(r schema.Resource) bool { return r.Name == v.Name })
+}
+
+// mailbox is one node's inbox on a link.
+type mailbox struct{ resource, node int }
+
+// mailbox finds the inbox that an index of the link v names.
+func (m *model) mailbox(v *ir.Var, index value.Value) (mailbox, bool) {
+	squeeze := strings.NewReplacer(" ", "").Replace
+	text := squeeze(index.String())
+	for res, r := range m.schema.Resources {
+		if r.Name != v.Name {
+			continue
+		}
+		node := slices.IndexFunc(r.Addresses, func(address string) bool { return squeeze(address) == text })
+		if len(r.Addresses) == 0 {
+			node = slices.IndexFunc(m.members, func(n member) bool { return n.hosts(index) })
+		}
+		if node >= 0 && node < len(m.members) {
+			return mailbox{res, node}, true
+		}
+	}
+	return mailbox{}, false
+}
+
+func (n *member) hosts(id value.Value) bool {
+	return slices.ContainsFunc(n.ids, func(own value.Value) bool { return value.Equal(own, id) })
+}

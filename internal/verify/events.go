@@ -1,0 +1,268 @@
+package verify
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"instep/internal/diag"
+	"instep/internal/eval"
+	"instep/internal/ir"
+	"instep/internal/value"
+	"instep/runtime/record"
+)
+
+// brief is how many bytes of a value a report shows.
+const brief = 300
+
+// Event is one recorded event, in the design's terms.
+type Event struct {
+	Node  int    `json:"node"`
+	Event int64  `json:"event"`
+	Clock uint64 `json:"clock"` // the Lamport clock of its block, about microseconds since 1970
+	// Kind is step, boot, flush-begun, flush-done, release, checkpoint, chain or stop.
+	Kind    string   `json:"kind"`
+	Detail  string   `json:"detail,omitempty"` // a boot's state, or how many outputs are released
+	Step    string   `json:"step,omitempty"`
+	Branch  string   `json:"branch,omitempty"` // the named branches that it took
+	Line    int      `json:"line,omitempty"`
+	Effects []Effect `json:"effects,omitempty"`
+	// Value is that of the Query's expression after the event, or Error says why there is none.
+	Value string `json:"value,omitempty"`
+	Error string `json:"error,omitempty"`
+
+	pos diag.Pos
+}
+
+// Effect is one choice, read, write or edit of a step. Values are TLA+ text.
+type Effect struct {
+	Kind   string   `json:"kind"`           // choose, read, write, goto, or an edit such as set, put or append
+	Name   string   `json:"name"`           // of the bound name, resource, label or variable
+	Keys   []string `json:"keys,omitempty"` // an index, or a path into the variable
+	Values []string `json:"values,omitempty"`
+	Line   int      `json:"line"`
+	From   *Origin  `json:"from,omitempty"` // for a read of a link
+
+	digest uint64 // of a message
+}
+
+// Origin says which message a read took.
+type Origin struct {
+	Node  int    `json:"node"`
+	Early bool   `json:"early"`
+	Boot  uint64 `json:"boot,string"` // the sender's nonce
+	Seq   uint64 `json:"seq"`         // from 1 on each stream
+}
+
+var (
+	eventKinds = [...]string{"boot", "flush-begun", "flush-done", "release", "checkpoint", "chain", "stop", "unknown", "step"}
+	editKinds  = [...]string{
+		ir.EditSet: "set", ir.EditCopy: "copy", ir.EditPut: "put", ir.EditMerge: "merge", ir.EditRemove: "remove",
+		ir.EditRemoveAll: "remove-all", ir.EditAppend: "append", ir.EditConcat: "concat", ir.EditTail: "tail",
+		ir.EditSubSeq: "subseq", ir.EditUnion: "union", ir.EditMinus: "minus", ir.EditLogAppend: "log-append",
+		ir.EditLogConcat: "log-concat", ir.EditLogTruncate: "log-truncate", ir.EditLogDrop: "log-drop",
+	}
+)
+
+func (e Event) String() string {
+	text := fmt.Sprintf("  node %d, event %d: %s", e.Node, e.Event, strings.TrimSpace(e.Kind+" "+e.Detail))
+	if e.Step != "" {
+		text += fmt.Sprintf(" %s (%s:%d)", strings.TrimSuffix(e.Step+"/"+e.Branch, "/"), filepath.Base(e.pos.File), e.Line)
+	}
+	for _, effect := range e.Effects {
+		text += fmt.Sprintf("\n      %4d  %s", effect.Line, effect)
+	}
+	return text
+}
+
+func (e Effect) String() string {
+	target, values := e.Name, strings.Join(e.Values, ", ")
+	for _, key := range e.Keys {
+		target += "[" + key + "]"
+	}
+	switch {
+	case e.Kind == "goto":
+		return "goto " + target
+	case e.Kind == "choose":
+		return "with " + target + " = " + values
+	case e.From != nil:
+		return fmt.Sprintf("%s yields %s, from node %d", target, values, e.From.Node)
+	case e.Kind == "read":
+		return target + " yields " + values
+	case e.Kind == "write" || e.Kind == "set" || e.Kind == "copy":
+		return target + " := " + values
+	}
+	return strings.TrimSpace(target + ": " + e.Kind + " " + values)
+}
+
+// Query picks events of one node.
+type Query struct {
+	Node     int
+	From, To int64  // the first and the last; a To of 0 is the end
+	Expr     string // if set, it is evaluated on the node's state after each
+	Redact   bool   // leave out the values
+	Limit    int    // of the bytes shown of a value; 0 is none
+}
+
+// tracer turns what a node replays into Events.
+type tracer struct {
+	Query
+	expr    *ir.Expr
+	visit   func(Event) error
+	err     error
+	stopped bool
+	event   Event
+	from    *Origin
+	guard   *eval.Guard
+	written map[string]int64 // by variable: the last event that wrote it
+}
+
+func (t *tracer) begin(n *node, e record.Event) {
+	t.event = Event{Node: n.id, Event: n.events, Clock: n.item.clock, Kind: eventKinds[min(e.Tag, record.TagStep)]}
+	switch {
+	case n.events < t.From:
+	case e.Tag == record.TagBoot:
+		t.event.Detail = e.State.String()
+	case e.Tag == record.TagRelease:
+		t.event.Detail = fmt.Sprint(e.Value)
+	case e.Tag >= record.TagStep && e.Step() < len(n.replays) && n.member.steps[e.Step()] != nil:
+		step := n.member.steps[e.Step()]
+		t.event.Step, t.event.pos, t.event.Line = step.Label, step.Pos, step.Pos.Line
+	}
+	if e.Tag == record.TagBoot {
+		for _, s := range n.state.Slots {
+			if s.Var != nil && !s.Survives() {
+				t.written[s.Var.Short] = n.events
+			}
+		}
+	}
+}
+
+func (t *tracer) received(n *node, sender int, lane record.Lane, p position) {
+	t.from = &Origin{n.id - n.index + sender, lane == record.Early, p.nonce, p.seq + 1}
+}
+
+func (t *tracer) text(v value.Value) string {
+	if t.Redact {
+		return "(left out)"
+	}
+	return v.Brief(cmp.Or(t.Limit, math.MaxInt))
+}
+
+func (t *tracer) effect(e eval.Effect) {
+	out := Effect{Line: e.Stmt.Position().Line, From: t.from}
+	t.from = nil
+	if s, ok := e.Stmt.(*ir.Assign); ok {
+		out.Kind, out.Name, t.written[s.Var.Short] = editKinds[s.Edit], s.Var.Short, t.event.Event
+	}
+	if t.event.Event < t.From {
+		return
+	}
+	switch s := e.Stmt.(type) {
+	case *ir.Either:
+		b := s.Branches[e.Values[0].Int()]
+		if b.Name != "" {
+			t.event.Branch = strings.TrimPrefix(t.event.Branch+"/"+b.Name, "/")
+		}
+		t.event.pos, t.event.Line = b.Pos, b.Pos.Line
+		return
+	case *ir.Choose:
+		out.Kind, out.Name = "choose", s.Name.Name
+	case *ir.Read:
+		out.Kind, out.Name = "read", s.View.Param
+	case *ir.Write:
+		out.Kind, out.Name, out.digest = "write", s.View.Param, e.Values[0].Digest()
+		if body := e.Values[0].Field("body"); s.Index == nil && !body.IsNone() {
+			out.digest = body.Digest()
+		}
+	case *ir.Goto:
+		out.Kind, out.Name = "goto", s.Label
+	}
+	for _, key := range e.Keys {
+		out.Keys = append(out.Keys, t.text(key))
+	}
+	for _, v := range e.Values {
+		out.Values = append(out.Values, t.text(v))
+	}
+	t.event.Effects = append(t.event.Effects, out)
+}
+
+// end passes on a good event, and reports whether more are wanted.
+func (t *tracer) end(n *node) bool {
+	if n.events < t.From {
+		return true
+	} else if t.expr != nil {
+		if v, err := n.state.Value(t.expr); err != nil {
+			t.event.Error = err.Error()
+		} else {
+			t.event.Value = v.String()
+		}
+	}
+	t.err = t.visit(t.event)
+	t.stopped = t.err != nil || n.events == t.To
+	return !t.stopped
+}
+
+// Events replays one node, and passes the events that q picks to visit. If the
+// design cannot follow the recording that far, the Failure says where and why.
+func Events(ctx context.Context, d *Design, recording Recording, q Query, visit func(Event) error) (*Failure, error) {
+	n, err := trace(ctx, d, recording, q, visit)
+	if err != nil {
+		return nil, err
+	} else if n.failure != nil && q.Redact {
+		n.failure.redact()
+	}
+	return n.failure, nil
+}
+
+func trace(ctx context.Context, d *Design, recording Recording, q Query, visit func(Event) error) (*node, error) {
+	place := record.NodeID{Group: q.Node / recording.Replicas, Index: q.Node % recording.Replicas}
+	host := slices.IndexFunc(recording.Hosts, func(h Host) bool { return slices.Contains(h.Nodes, place) })
+	if host < 0 {
+		return nil, fmt.Errorf("there is no node %d: the cluster has nodes 0 to %d", q.Node, recording.Groups*recording.Replicas-1)
+	}
+	l, err := openLog(recording, host, false)
+	if err != nil {
+		return nil, err
+	}
+	defer l.close()
+	if l.failure != nil {
+		return nil, fmt.Errorf("%s", l.failure.Reason)
+	} else if l.reader == nil {
+		return nil, fmt.Errorf("host %d has no log", host)
+	}
+	m, err := bindLogs(d, []*hostLog{l}, recording.Replicas)
+	if err != nil {
+		return nil, err
+	}
+	n, err := newNode(m, nil, l, slices.Index(l.Nodes, place))
+	if err != nil {
+		return nil, err
+	}
+	t := &tracer{Query: q, visit: visit, written: map[string]int64{}}
+	if q.Expr != "" {
+		if t.expr, err = m.lower("expression", q.Expr); err != nil {
+			return nil, err
+		}
+	}
+	n.tracer, n.state.Trace = t, t.effect
+	for arena := value.NewArena(1 << 16); !l.dry && !t.stopped && n.failure == nil; {
+		if err := cmp.Or(ctx.Err(), l.fill(1<<20)); err != nil {
+			return nil, err
+		}
+		var items []item
+		l.take(math.MaxUint64, 0, func(slot int, it item) {
+			if slot == n.slot {
+				items = append(items, it)
+			}
+		})
+		if n.replay(items, arena); n.err != nil {
+			return nil, n.err
+		}
+	}
+	return n, t.err
+}

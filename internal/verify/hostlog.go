@@ -1,0 +1,277 @@
+package verify
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"instep/runtime/record"
+	"instep/runtime/schema"
+	"instep/runtime/wal"
+)
+
+// item is a chunk of one node's events, or the start of a host's process.
+type item struct {
+	events string
+	boot   *record.Boot // then there are no events, and it is for every slot
+	clock  uint64
+	order  int64 // among the log's items
+	end    int64 // the position of the end of its block
+	slot   int
+}
+
+// itemSize is about what an item takes in memory.
+const itemSize = 64
+
+// hostLog reads one host's log, and judges its beginning and its end.
+type hostLog struct {
+	Host
+	id      int
+	folder  *record.Folder
+	reader  *record.Reader // nil if there is nothing to read
+	schema  *schema.Schema
+	witness *record.Witness // as it was before reading
+
+	start    int64 // of the first segment that is read
+	upgraded bool  // the segments before that are another design's
+	trusted  int64 // an earlier check passed the log up to here
+
+	pending  []item // read, but in no round yet
+	buffered int
+	items    int64
+	dry      bool // the reader has found nothing more
+	listed   time.Time
+
+	checked, marked int64
+	markedAt        time.Time
+	failure         *Failure
+	lostTail        string // why events may be missing at the end
+}
+
+func openLog(recording Recording, id int, trustMarks bool) (*hostLog, error) {
+	l := &hostLog{Host: recording.Hosts[id], id: id}
+	l.witness = l.readWitness()
+	var err error
+	if l.folder, err = record.List(l.Dir); errors.Is(err, fs.ErrNotExist) {
+		l.folder = new(record.Folder)
+	} else if err != nil {
+		return l, fmt.Errorf("host %d: %w", id, err)
+	}
+	segments := l.folder.Segments
+	if len(segments) == 0 {
+		l.lostTail = "its log is missing"
+		if len(l.folder.Numbers) > 0 && (l.witness != nil || len(l.folder.Checkpoints) > 0 || len(l.folder.Numbers) > 1) {
+			l.refuse("no segment of its log has a whole header")
+		}
+		return l, nil
+	}
+	for _, s := range segments {
+		if s.Cluster != recording.Cluster || s.Host != id || !slices.Equal(s.Nodes, l.Nodes) {
+			l.refuse(fmt.Sprintf("%s belongs to host %d of cluster %q", record.SegmentName(s.Number), s.Host, s.Cluster))
+			return l, nil
+		}
+	}
+	if number := l.folder.Numbers[0]; number < segments[0].Number {
+		l.refuse(record.SegmentName(number) + " has no whole header")
+		return l, nil
+	}
+	l.schema = segments[len(segments)-1].Schema
+	first := len(segments) - 1
+	for first > 0 && record.SameSchema(segments[first-1].Schema, l.schema) {
+		first--
+	}
+	l.start, l.upgraded = segments[first].Start.Position, first > 0
+	l.reader = l.folder.Read(l.start)
+	if text, err := fs.ReadFile(l.Dir, wal.CheckedFile); err == nil && trustMarks {
+		l.trusted, _ = strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64) // a bad mark vouches for nothing
+	}
+	return l, nil
+}
+
+func (l *hostLog) readWitness() *record.Witness {
+	if l.Witness == nil {
+		return nil
+	}
+	return record.ReadWitness(l.Witness())
+}
+
+// refuse fails the log as a whole, and reads no more of it.
+func (l *hostLog) refuse(reason string) {
+	l.failure = &Failure{Reason: fmt.Sprintf("host %d: %s", l.id, reason)}
+	l.close()
+	l.reader = nil
+}
+
+func (l *hostLog) close() {
+	if l != nil && l.reader != nil {
+		l.reader.Close()
+	}
+}
+
+// length is about how many bytes there are to read.
+func (l *hostLog) length() int64 {
+	if l.reader == nil {
+		return 0
+	}
+	end := l.folder.Segments[len(l.folder.Segments)-1].Start.Position
+	if l.witness != nil {
+		end = max(end, l.witness.Place.Position)
+	}
+	for _, c := range l.folder.Checkpoints {
+		end = max(end, c.Position)
+	}
+	return end - l.start
+}
+
+// clock and position are those of the last block that was read.
+func (l *hostLog) clock() uint64 {
+	if l.reader == nil {
+		return 0
+	}
+	return l.reader.Clock
+}
+
+func (l *hostLog) position() int64 {
+	if l.reader == nil {
+		return 0
+	}
+	return l.reader.Place.Position
+}
+
+// fill reads until the log is dry or limit bytes are pending.
+func (l *hostLog) fill(limit int) error {
+	r := l.reader
+	for l.dry = false; l.buffered < limit; {
+		if r == nil || !r.Next() {
+			l.dry = true
+			break
+		}
+		if boot := r.Segment.Boot; r.Kind == record.KindHeader && boot != nil {
+			if !record.SameSchema(r.Segment.Schema, l.schema) {
+				return errReplaced
+			}
+			l.push(item{boot: boot})
+		}
+		for _, c := range r.Chunks {
+			l.push(item{events: c.Events, slot: c.Slot})
+		}
+	}
+	if r != nil && r.Err() != nil {
+		return fmt.Errorf("host %d: %w", l.id, r.Err())
+	}
+	return nil
+}
+
+func (l *hostLog) push(it item) {
+	l.items++
+	it.clock, it.order, it.end = l.reader.Clock, l.items, l.reader.Place.Position
+	l.pending = append(l.pending, it)
+	l.buffered += len(it.events) + itemSize
+}
+
+// take hands out the pending items up to a clock, and gives the position up to which the log has been handed out.
+func (l *hostLog) take(clock uint64, before int64, give func(slot int, it item)) int64 {
+	n := 0
+	for ; n < len(l.pending) && l.pending[n].clock <= clock; n++ {
+		it := l.pending[n]
+		l.buffered, before = l.buffered-len(it.events)-itemSize, it.end
+		if it.boot == nil {
+			give(it.slot, it)
+			continue
+		}
+		for slot := range l.Nodes {
+			give(slot, it)
+		}
+	}
+	if l.pending = slices.Delete(l.pending, 0, n); len(l.pending) == 0 {
+		return l.position()
+	}
+	return before
+}
+
+// errReplaced says that a log that was being followed is no longer the one in its folder.
+var errReplaced = errors.New("a log was replaced")
+
+// replaced reports whether a host whose log has gone quiet has started on another one.
+func (l *hostLog) replaced() bool {
+	if time.Since(l.listed) < time.Second || l.failure != nil {
+		return false
+	}
+	l.listed = time.Now()
+	folder, err := record.List(l.Dir)
+	if err != nil || len(folder.Segments) == 0 {
+		return false
+	} else if l.reader == nil {
+		return true
+	}
+	now := l.reader.Segment
+	if folder.Segments[0].Number > now.Number+1 {
+		return true // the host has deleted what was to be read next
+	}
+	return slices.ContainsFunc(folder.Segments, func(s record.Segment) bool {
+		return s.Boot != nil && (s.Log != now.Log || s.Number == now.Number && s.Body != now.Body ||
+			s.Number > now.Number && s.Start.Position < l.position())
+	})
+}
+
+// finish judges the end of a log that has been read to its end.
+func (l *hostLog) finish() error {
+	if l.reader == nil || !l.dry || l.reader.Segment == nil {
+		return nil
+	}
+	r, w := l.reader, l.witness
+	end, err := r.End()
+	if err != nil {
+		return fmt.Errorf("host %d: %w", l.id, err)
+	}
+	place, where := r.Place, fmt.Sprintf("byte %d of %s", r.Offset(), record.SegmentName(r.Segment.Number))
+	fail := func(reason string) {
+		l.failure = &Failure{Reason: fmt.Sprintf("host %d: %s", l.id, reason)}
+	}
+	own := w != nil && w.Log == r.Segment.Log
+	if own && w.Place.Position <= place.Position && end != record.Stopped && end != record.Open && l.grows() {
+		return nil
+	}
+	switch {
+	case end == record.Damaged:
+		fail("its log is damaged at " + where)
+	case end == record.Shortened:
+		fail("its log has been cut short: it breaks off at " + where)
+	case w != nil && !own:
+		fail("its log is not the one that it last wrote, as its witness shows")
+	case own && w.Place.Position > place.Position:
+		fail(fmt.Sprintf("its log ends at %s, but its witness shows that %d more bytes were written", where, w.Place.Position-place.Position))
+	case own && w.Place.Position == place.Position && w.Place != place:
+		fail("its log has been rewritten: its last checksum is not the one in its witness")
+	case slices.ContainsFunc(l.folder.Checkpoints, func(c record.CheckpointFile) bool { return c.Position > place.Position }):
+		fail("its log ends at " + where + ", before one of its checkpoints")
+	case end == record.Holed:
+		l.lostTail = "its log ends in blank sectors, as a power cut leaves it"
+	case end == record.Open && !own:
+		l.lostTail = "its host did not stop on purpose, and no witness shows that its log is whole"
+	}
+	return nil
+}
+
+// grows reports whether the log is being written, so that its end cannot be judged.
+func (l *hostLog) grows() bool {
+	time.Sleep(pollEvery)
+	w := l.readWitness()
+	return w != nil && w.Place.Position > l.position()
+}
+
+// mark tells the host how far its log has been checked: about once a second, and at the end.
+func (l *hostLog) mark(last bool) error {
+	if l.Mark == nil || l.checked <= l.marked || !last && time.Since(l.markedAt) < time.Second {
+		return nil
+	}
+	l.marked, l.markedAt = l.checked, time.Now()
+	if err := l.Mark(l.checked); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

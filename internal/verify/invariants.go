@@ -1,0 +1,128 @@
+package verify
+
+import (
+	"fmt"
+	"slices"
+
+	"instep/internal/diag"
+	"instep/internal/eval"
+	"instep/internal/ir"
+	"instep/internal/layout"
+	"instep/internal/value"
+)
+
+// invariant is a formula that layer 3 evaluates.
+type invariant struct {
+	text string
+	expr *ir.Expr
+	vars []*ir.Var
+}
+
+// lower makes an expression about the design as it is replayed.
+func (m *model) lower(origin, text string) (*ir.Expr, error) {
+	return m.design.loaded.Expr(origin, text)
+}
+
+func (m *model) addInvariants(texts []string) error {
+	for _, text := range texts {
+		e, err := m.lower("invariant", text)
+		if err != nil {
+			return err
+		} else if m.program.Level(eval.Term{Expr: e}) > eval.StateLevel {
+			return diag.Errorf(e.Pos, "%s is not a formula about one state", text)
+		}
+		inv := invariant{text: text, expr: e}
+		for _, v := range eval.Mentions(e) {
+			// Cutting steps copies the design, and keeps each variable's index.
+			if v = m.program.Design.Vars[v.Index]; !m.recorded(v) {
+				return diag.Errorf(v.Pos, "the invariant %s needs %s, which no recording holds", text, v.Name).
+					Notef(diag.Pos{}, "an invariant of a run can use the nodes' own state, but no ghost or resource")
+			}
+			inv.vars = append(inv.vars, v)
+		}
+		m.invariants = append(m.invariants, inv)
+	}
+	return nil
+}
+
+// recorded reports whether the nodes' states together give v's value.
+func (m *model) recorded(v *ir.Var) bool {
+	return v == m.program.Design.PC || slices.ContainsFunc(m.layout.Roles, func(r *layout.Role) bool {
+		return slices.Contains(m.layout.Vars(r), v) && !slices.Contains(r.Globals, layout.Global{Var: v, Sharing: layout.Private})
+	})
+}
+
+// assemble is v's value in the group's present state.
+func (g *group) assemble(a *value.Arena, v *ir.Var) value.Value {
+	whole := value.None
+	for _, n := range g.nodes {
+		for _, s := range n.state.Slots {
+			if s.Var != v && (s.Var != nil || v != g.model.program.Design.PC) {
+				continue
+			} else if s.Process != nil && v.PerSelf {
+				if whole.IsNone() {
+					whole = value.EmptySeq
+				}
+				whole = a.Put(whole, n.ids[slices.Index(n.role.Processes, s.Process)], s.Value)
+			} else if whole.IsNone() {
+				whole = s.Value
+			} else if whole.IsFunc() && slices.Contains(n.role.Globals, layout.Global{Var: v, Sharing: layout.Indexed}) {
+				for _, id := range n.ids {
+					if own, ok := s.Value.Get(id); ok {
+						whole = a.Put(whole, id, own)
+					}
+				}
+			}
+		}
+	}
+	return whole
+}
+
+// checkInvariants evaluates the invariants at the cut that ends a round. After
+// a gap the nodes' states need not belong together, so it then does nothing.
+func (g *group) checkInvariants(r *round) {
+	var last *node
+	for _, n := range g.nodes {
+		if n.failure != nil || len(n.gaps) > 0 || n.log.reader == nil || r.taken[n.log.id] < n.from ||
+			slices.ContainsFunc(n.inboxes, func(in inbox) bool { return len(in.reads) > 0 }) {
+			return
+		} else if len(r.items[n.id]) > 0 && (last == nil || n.item.clock > last.item.clock) {
+			last = n
+		}
+	}
+	if last == nil || len(g.model.invariants) == 0 {
+		return
+	}
+	if g.formulas == nil {
+		machine := g.model.program.Machine()
+		for _, inv := range g.model.invariants {
+			g.formulas = append(g.formulas, machine.Formula(eval.Term{Expr: inv.expr}))
+		}
+	}
+	g.cuts++
+	state, arena := make(eval.State, len(g.model.program.Design.Vars)), new(value.Arena)
+	for i, inv := range g.model.invariants {
+		for _, v := range inv.vars {
+			state[v.Index] = g.assemble(arena, v)
+		}
+		holds, err := g.formulas[i].Holds(state, nil)
+		if holds {
+			continue
+		}
+		f := last.failureAt(LayerInvariant, last.now())
+		f.Reason, f.Pos, f.values = fmt.Sprintf("the invariant %s is false at the cut after this event", inv.text), inv.expr.Pos, true
+		if failure, ok := err.(*eval.Error); ok {
+			f.Reason, f.Pos = fmt.Sprintf("the invariant %s has no value at the cut after this event: %s", inv.text, failure.Msg), failure.Pos
+		} else if inv.expr.Op == ir.OpCall {
+			f.Pos = inv.expr.Def.Pos
+		}
+		for _, v := range inv.vars {
+			f.Recorded += fmt.Sprintf("%s = %s; ", v.Name, state[v.Index].Brief(brief))
+		}
+		for _, n := range g.nodes {
+			f.Recorded += fmt.Sprintf("node %d is after event %d; ", n.id, n.events)
+		}
+		f.Recorded, last.failure = f.Recorded[:len(f.Recorded)-2], f
+		return
+	}
+}

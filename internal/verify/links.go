@@ -1,0 +1,276 @@
+package verify
+
+import (
+	"fmt"
+	"slices"
+
+	"instep/internal/eval"
+	"instep/internal/layout"
+	"instep/internal/value"
+	"instep/runtime/record"
+)
+
+const (
+	// maxUnread is how many messages of one stream are remembered while nobody reads them.
+	// It is well above what the runtime's queues hold.
+	maxUnread = 1 << 18
+	// maxBoots is how many of a node's boots keep their unread messages.
+	maxBoots = 16
+	// maxNonces is how many nonces a group remembers.
+	maxNonces = 1 << 16
+)
+
+// boot is one life of a node, and the messages that it sent.
+type boot struct {
+	number   int
+	nonce    uint64
+	state    value.Value // None if the replay began after the boot
+	outboxes []outbox    // by resource, receiver and lane
+	// before and lost are the gaps that took its first and its last events, if any.
+	before, lost *Gap
+}
+
+// outbox is the sender's end of a stream.
+type outbox struct {
+	to       int
+	origin   uint64 // the number of the first message whose sending was replayed
+	first    uint64 // of messages[0]
+	left     uint64 // the messages before this number have left the node
+	messages []message
+}
+
+type message struct {
+	digest uint64
+	event  int64
+	left   uint64 // when, as stamp gives it
+}
+
+// position is a message's place in a stream.
+type position struct{ nonce, seq uint64 }
+
+// source names a message, for its receiver.
+type source struct {
+	resource, sender int
+	lane             record.Lane
+	position
+}
+
+// inbox is the receiver's end of a stream.
+type inbox struct {
+	expected position  // what the recording means if it gives no position
+	reads    []receipt // that layer 2 has not judged
+
+	last     position // of the last read that was judged
+	lastBoot int      // the number of its boot, or 0 if that is not recorded
+}
+
+type receipt struct {
+	position
+	digest uint64
+	at     moment
+}
+
+type nonceRead struct {
+	nonce int64
+	at    moment
+}
+
+func (m *model) stream(resource, peer int, lane record.Lane) int {
+	return (resource*len(m.members)+peer)*2 + int(lane)
+}
+
+func (n *node) beginBoot(nonce uint64, state value.Value) {
+	n.boot = &boot{number: len(n.boots) + 1, nonce: nonce, state: state, outboxes: make([]outbox, len(n.inboxes))}
+	if n.boots = append(n.boots, n.boot); len(n.boots) > maxBoots {
+		n.boots[len(n.boots)-maxBoots-1].outboxes = nil
+	}
+}
+
+func (n *node) bootOf(nonce uint64) *boot {
+	for _, b := range slices.Backward(n.boots) {
+		if b.nonce == nonce {
+			return b
+		}
+	}
+	return nil
+}
+
+// stamp is a time of n's that can be compared with one of peer's.
+func (n *node) stamp(peer *node, at moment) uint64 {
+	if peer == n {
+		return uint64(at.event)
+	} else if peer.log == n.log {
+		return uint64(at.order)
+	}
+	return at.clock
+}
+
+func (n *node) send(to mailbox, lane record.Lane, digest uint64) {
+	var box *outbox
+	if n.group != nil {
+		box = &n.boot.outboxes[n.model.stream(to.resource, to.node, lane)]
+		box.to, box.messages = to.node, append(box.messages, message{digest: digest, event: n.events})
+	}
+	if lane == record.Held {
+		n.unsettled = append(n.unsettled, output{box: box})
+	} else if box != nil {
+		box.leave(n)
+	}
+}
+
+// leave notes that the next message leaves its sender now.
+func (b *outbox) leave(n *node) {
+	if b.left >= b.first {
+		b.messages[b.left-b.first].left = n.stamp(n.group.nodes[b.to], n.now())
+	}
+	b.left++
+}
+
+// forget drops the messages before a number.
+func (b *outbox) forget(seq uint64) {
+	if seq = min(seq, b.first+uint64(len(b.messages))); seq > b.first {
+		b.messages, b.first = slices.Delete(b.messages, 0, int(seq-b.first)), seq
+	}
+}
+
+// group is layers 2 and 3 for one group.
+type group struct {
+	model    *model
+	nodes    []*node
+	messages int64
+	nonces   map[int64]bool
+	macros   *macros
+
+	cuts     int64
+	formulas []*eval.Formula
+}
+
+// check judges what the group's nodes read in a round.
+func (g *group) check(r *round) {
+	g.checkMacros()
+	g.checkLinks(func(sender *node, at moment) bool { return r.seen[sender.log.id] < at.clock })
+	g.checkNonces()
+	g.checkInvariants(r)
+}
+
+// finish judges the reads that depend on how their senders' logs end.
+func (g *group) finish() {
+	for _, n := range g.nodes {
+		if n.log.lostTail != "" {
+			n.lost = n.gap(true, n.log.lostTail)
+			if len(n.boots) > 0 && n.boots[len(n.boots)-1].lost == nil {
+				n.boots[len(n.boots)-1].lost = n.lost
+			}
+		}
+	}
+	g.checkLinks(func(sender *node, _ moment) bool { return sender.log.failure != nil })
+}
+
+// checkLinks judges the reads of each stream. It leaves for later a read of what
+// was not sent, if the sender's log may yet turn out to have lost its end.
+func (g *group) checkLinks(undecided func(sender *node, at moment) bool) {
+	for _, n := range g.nodes {
+		for i := range n.inboxes {
+			in := &n.inboxes[i]
+			resource, sender := i/2/len(g.nodes), g.nodes[i/2%len(g.nodes)]
+			out := g.model.stream(resource, n.index, record.Lane(i%2))
+			judged := 0
+			for judged < len(in.reads) && g.judge(n, sender, resource, out, in, in.reads[judged], undecided) {
+				judged++
+			}
+			in.reads = slices.Delete(in.reads, 0, judged)
+			for _, b := range sender.boots[max(len(sender.boots)-maxBoots, 0):] {
+				box := &b.outboxes[out]
+				if b.nonce == in.last.nonce {
+					box.forget(in.last.seq + 1)
+				}
+				if len(box.messages) > 2*maxUnread {
+					box.forget(box.first + uint64(len(box.messages)) - maxUnread)
+				}
+			}
+		}
+	}
+}
+
+// judge reports whether a read is good, or lies in a gap.
+func (g *group) judge(n, sender *node, resource, out int, in *inbox, read receipt, undecided func(*node, moment) bool) bool {
+	b, link := sender.bootOf(read.nonce), &g.model.schema.Resources[resource]
+	fail := func(format string, args ...any) *Failure {
+		f := n.failureAt(LayerResource, read.at)
+		f.Reason = fmt.Sprintf("it reads from %s message %d of node %d, ", link.Name, read.seq+1, sender.id) + fmt.Sprintf(format, args...)
+		n.failure = earlier(f, n.failure)
+		return f
+	}
+	same := read.nonce == in.last.nonce
+	if same && read.seq <= in.last.seq {
+		fail("after it has read message %d: a link neither repeats nor reorders", in.last.seq+1)
+		return false
+	} else if b != nil && b.number < in.lastBoot {
+		fail("after one from a later boot of that node")
+		return false
+	} else if link.Kind == string(layout.KindReliableLink) && len(n.boots) == 1 && n.lost == nil &&
+		(same && read.seq != in.last.seq+1 || !same && read.seq != 0) {
+		fail("and not the one before it: a reliable link loses nothing")
+		return false
+	}
+
+	gap, sent, problem := sender.lost, (*message)(nil), "which that node never sent"
+	if b != nil && (b.outboxes == nil || read.seq >= b.outboxes[out].origin && read.seq < b.outboxes[out].first) {
+		gap = sender.gap(false, "a message was read too long after it was sent to be compared")
+	} else if b != nil {
+		box := &b.outboxes[out]
+		if gap = b.lost; read.seq < box.origin {
+			gap = b.before
+		} else if read.seq-box.first < uint64(len(box.messages)) {
+			sent, problem = &box.messages[read.seq-box.first], "before that node let it leave"
+		}
+		if sent != nil && sent.digest != read.digest {
+			fail("and it is not what that node sent").sent = &sending{sender.id, sent.event, sent.digest}
+			return false
+		} else if sent != nil && read.seq < box.left {
+			if gap = nil; sent.left < n.stamp(sender, read.at) {
+				g.messages++
+				in.last, in.lastBoot = read.position, b.number
+				return true
+			}
+		}
+	}
+	if gap != nil {
+		gap.Messages++
+		in.last = read.position
+		return true
+	} else if sender.failure != nil && earlier(sender.failure, n.failureAt(LayerResource, read.at)) == sender.failure {
+		return false
+	} else if !undecided(sender, read.at) {
+		if f := fail("%s", problem); sent != nil {
+			f.sent = &sending{sender.id, sent.event, sent.digest}
+		}
+	}
+	return false
+}
+
+func (g *group) checkNonces() {
+	type owned struct {
+		nonceRead
+		node *node
+	}
+	var reads []owned
+	for _, n := range g.nodes {
+		for _, read := range n.nonces {
+			reads = append(reads, owned{read, n})
+		}
+		n.nonces = n.nonces[:0]
+	}
+	slices.SortStableFunc(reads, func(a, b owned) int { return int(int64(a.at.clock - b.at.clock)) })
+	for _, read := range reads {
+		if g.nonces == nil || len(g.nonces) >= maxNonces {
+			g.nonces = map[int64]bool{}
+		}
+		if g.nonces[read.nonce] {
+			f := read.node.failureAt(LayerResource, read.at)
+			f.Reason = fmt.Sprintf("it reads the nonce %d, which has been read before", read.nonce)
+			read.node.failure = earlier(f, read.node.failure)
+		}
+		g.nonces[read.nonce] = true
+	}
+}

@@ -1,0 +1,301 @@
+package verify
+
+import (
+	"fmt"
+
+	"instep/internal/eval"
+	"instep/internal/ir"
+	"instep/internal/value"
+	"instep/runtime/record"
+	"instep/runtime/wire"
+)
+
+// node is layer 1 for one node: it replays the node's events, and notes for
+// layer 2 what they sent and read.
+type node struct {
+	*member
+	model *model
+	group *group // nil if layer 2 is not checked
+	log   *hostLog
+	id    int
+	index int // in its group
+	slot  int // in its log
+
+	state   *eval.Node
+	replays []*eval.Replay // by the schema's index
+	arena   *value.Arena
+	in      wire.Reader
+	item    item
+	step    *ir.Step // the one being replayed, if any
+	tracer  *tracer
+
+	// from is the position at which the node's state is known. Before it, its events are passed over.
+	from          int64
+	started       bool
+	events        int64 // the number of the last one, counted over the whole log
+	skipped       int64 // those before from
+	checkedBefore int64
+	steps         int64
+	restarts      int64
+	checkpoints   int64
+
+	boots       []*boot
+	boot        *boot // the last, or nil if no event may come but a boot
+	begun, done uint64
+	held        []output
+	unsettled   []output // sent by the running step
+	inboxes     []inbox  // by resource, sender and lane
+	ports       ports
+	clock       int64 // the last reading of a Clock
+	nonces      []nonceRead
+	accesses    []access
+	source      source // of the last message read
+
+	gaps    []*Gap
+	lost    *Gap // the last gap in which whole boots may have been lost
+	failure *Failure
+	err     error
+}
+
+// output is a held message, reply or write.
+type output struct {
+	box   *outbox // nil unless it is a message that the recording has
+	flush uint64  // how many flushes must be done before it leaves
+}
+
+func newNode(m *model, g *group, l *hostLog, slot int) (*node, error) {
+	place := l.Nodes[slot]
+	n := &node{
+		member: &m.members[place.Index], model: m, group: g, log: l,
+		id: place.Group*len(m.members) + place.Index, index: place.Index, slot: slot,
+		inboxes: make([]inbox, 2*len(m.schema.Resources)*len(m.members)),
+	}
+	var err error
+	n.state, err = m.program.Node(n.role.Processes, n.ids, m.layout.Vars(n.role), n)
+	if failure, ok := err.(*eval.Error); ok {
+		return nil, failure.Diag()
+	}
+	n.arena, n.replays = n.state.Arena(), make([]*eval.Replay, len(n.member.steps))
+	for i, step := range n.member.steps {
+		if step != nil {
+			n.replays[i] = n.state.Step(step)
+		}
+	}
+	if n.started = l.start == 0 || l.reader == nil; !n.started {
+		return n, n.resume()
+	}
+	return n, nil
+}
+
+func (n *node) checked() int64 { return n.events - n.skipped }
+
+func (n *node) gap(lost bool, reason string) *Gap {
+	g := &Gap{Host: n.log.id, Node: n.id, After: n.events, Reason: reason, Lost: lost}
+	n.gaps = append(n.gaps, g)
+	return g
+}
+
+func (n *node) allGaps() (gaps []Gap) {
+	for _, g := range n.gaps {
+		gaps = append(gaps, *g)
+	}
+	return gaps
+}
+
+// fail notes that the current event is bad.
+func (n *node) fail(format string, args ...any) *Failure {
+	f := n.failureAt(LayerNode, n.now())
+	f.Reason = fmt.Sprintf(format, args...)
+	if n.step != nil {
+		f.Step, f.Pos = n.step.Label, n.step.Pos
+	}
+	n.failure = f
+	return f
+}
+
+// moment is when an event happened.
+type moment struct {
+	event, order int64
+	clock        uint64
+}
+
+func (n *node) now() moment { return moment{n.events, n.item.order, n.item.clock} }
+
+func (n *node) failureAt(layer Layer, at moment) *Failure {
+	return &Failure{
+		Node: n.id, Group: n.id / len(n.model.members), Host: n.log.id, Event: at.event, Layer: layer,
+		clock: at.clock, order: at.order,
+	}
+}
+
+// replay checks items, and stops at the first bad event. It borrows arena.
+func (n *node) replay(items []item, arena *value.Arena) {
+	if n.failure != nil || n.err != nil {
+		return
+	}
+	*n.arena = *arena
+	err, guard := n.state.Try(func() {
+		for _, n.item = range items {
+			if !n.started || n.item.end <= n.from {
+				continue
+			} else if n.item.boot != nil {
+				n.hostBoot(n.item.boot)
+			}
+			for n.in = wire.NewReader(n.item.events); n.in.Offset() < len(n.item.events); {
+				if !n.event() || n.tracer != nil && !n.tracer.end(n) {
+					return
+				}
+			}
+		}
+	})
+	if err != nil {
+		f := n.fail("%s", err.Msg)
+		f.Pos, f.values = err.Pos, true
+		if n.tracer != nil {
+			n.tracer.guard = guard
+		}
+	}
+	*n.arena, n.in, n.item.events = value.Arena{}, wire.Reader{}, ""
+}
+
+// hostBoot notes that the node's process has started, perhaps without the end of its log.
+func (n *node) hostBoot(b *record.Boot) {
+	if !b.Vouched && b.End != "" {
+		n.lost = n.gap(true, fmt.Sprintf("its host restarted with no witness that its log (%s) was whole", b.End))
+		if len(n.boots) > 0 && n.boots[len(n.boots)-1].lost == nil {
+			n.boots[len(n.boots)-1].lost = n.lost
+		}
+	}
+	n.boot = nil
+}
+
+// event checks one event, and reports whether it is good.
+func (n *node) event() bool {
+	n.events++
+	n.step = nil
+	e := record.ReadEvent(&n.in)
+	if n.tracer != nil {
+		n.tracer.begin(n, e)
+	}
+	switch {
+	case n.in.Bad():
+		n.fail("the event is malformed")
+	case n.boot == nil && e.Tag != record.TagBoot:
+		n.fail("the node is not running: only a boot can come here")
+	case e.Tag >= record.TagStep:
+		return n.runStep(e.Step())
+	default:
+		n.runtimeEvent(e)
+	}
+	return n.failure == nil && n.err == nil
+}
+
+func (n *node) runStep(i int) bool {
+	if i >= len(n.replays) {
+		n.fail("the recording has no step number %d", i)
+		return false
+	} else if n.step = n.member.steps[i]; n.step == nil {
+		n.fail("the design has no step %s of %s", n.stored.Steps[i].Label, n.stored.Steps[i].Process)
+		return false
+	}
+	n.replays[i].Run()
+	n.steps++
+	if check := record.ReadCheck(&n.in); n.in.Bad() {
+		n.fail("the step's record is shorter than the design's step")
+		return false
+	} else if check != uint16(n.state.Chain) {
+		f := n.fail("the node's edits and sends are not the design's")
+		f.Allowed, f.Recorded = fmt.Sprintf("digest %04x", uint16(n.state.Chain)), fmt.Sprintf("digest %04x", check)
+		return false
+	}
+	for _, o := range n.unsettled {
+		if o.flush = n.begun; n.state.Dirty {
+			o.flush++
+		}
+		n.held = append(n.held, o)
+	}
+	n.unsettled = n.unsettled[:0]
+	return true
+}
+
+func (n *node) runtimeEvent(e record.Event) {
+	switch e.Tag {
+	case record.TagBoot:
+		n.restart(e)
+	case record.TagFlushBegun:
+		if n.begun > n.done {
+			n.fail("a flush begins while another is running")
+		}
+		n.begun++
+		n.state.Dirty = false
+		n.state.FlushBegun()
+	case record.TagFlushDone:
+		if n.begun == n.done {
+			n.fail("a flush ends that never began")
+		}
+		n.done++
+		n.state.FlushDone()
+	case record.TagRelease:
+		n.release(e.Value)
+	default:
+		if e.Value != n.state.Chain {
+			f := n.fail("the digest of the node's steps so far is not the design's")
+			f.Allowed, f.Recorded = fmt.Sprintf("digest %016x", n.state.Chain), fmt.Sprintf("digest %016x", e.Value)
+		} else if e.Tag == record.TagCheckpoint {
+			n.compareCheckpoint()
+		}
+	}
+}
+
+func (n *node) restart(e record.Event) {
+	switch first := n.events == 1; {
+	case n.boot != nil:
+		n.fail("the node boots, but its host did not")
+	case first && e.State != record.Founded:
+		n.lost = n.gap(true, "it started on an empty disk, so what it recorded before is lost")
+		n.lost.After = 0
+	case !first && (e.State == record.Founded || e.State == record.Blank):
+		n.fail("the node is told that its boot is %q, but it has run on this disk before", e.State)
+	case e.State == record.Intact && n.lost != nil && n.lost.After == n.events-1:
+		n.fail("the node is told that its disk is intact, but its host had no witness to that")
+	case n.bootOf(e.Nonce) != nil:
+		n.fail("the boot's nonce is that of an earlier boot")
+	}
+	if n.events > 1 {
+		n.restarts++
+	}
+	n.state.Restart()
+	if sum := n.state.Durable(); sum != e.Value && n.failure == nil {
+		f := n.fail("the node recovered another durable state than its recorded steps left")
+		f.Allowed, f.Recorded = fmt.Sprintf("digest %016x", sum), fmt.Sprintf("digest %016x", e.Value)
+	}
+	n.state.Chain, n.state.Dirty = e.Nonce, false
+	n.begun, n.done, n.held, n.clock, n.ports = 0, 0, nil, 0, ports{whole: true}
+	n.beginBoot(e.Nonce, value.Symbol(e.State.String()))
+	for i := range n.inboxes {
+		n.inboxes[i].expected = position{}
+	}
+}
+
+// release lets the oldest k held outputs leave.
+func (n *node) release(k uint64) {
+	if k > uint64(len(n.held)) {
+		f := n.fail("outputs leave that no step made")
+		f.Allowed, f.Recorded = fmt.Sprintf("%d outputs are held", len(n.held)), fmt.Sprintf("%d leave", k)
+		return
+	}
+	for i, o := range n.held[:k] {
+		if o.flush > n.done {
+			f := n.fail("an output leaves before the flush that covers its step")
+			f.Allowed, f.Recorded = fmt.Sprintf("%d outputs may leave", i), fmt.Sprintf("%d leave", k)
+			return
+		} else if o.box != nil {
+			o.box.leave(n)
+		}
+	}
+	if int(k) == len(n.held) {
+		n.held = n.held[:0]
+	} else {
+		n.held = n.held[k:]
+	}
+}

@@ -1,0 +1,170 @@
+package verify
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"instep/internal/diag"
+)
+
+// Verdict is the outcome of a check.
+type Verdict string
+
+// The verdicts.
+const (
+	Pass Verdict = "pass" // every event was recorded, and the design allows it
+	Gaps Verdict = "gaps" // the design allows what is there, but something could not be checked
+	Fail Verdict = "fail"
+)
+
+// Result is a verdict and what it rests on.
+type Result struct {
+	Result   Verdict  `json:"result"`
+	Events   int64    `json:"events"`
+	Bytes    int64    `json:"bytes"`
+	FirstBad *Failure `json:"first_bad"`
+	Gaps     []Gap    `json:"gaps"`
+	// Unrecorded counts the messages that were read, but whose sending is in a gap.
+	Unrecorded int64 `json:"unrecorded_messages"`
+
+	Nodes       int   `json:"nodes"`
+	Steps       int64 `json:"steps"`
+	Messages    int64 `json:"messages"` // matched with their sending
+	Restarts    int64 `json:"restarts"`
+	Checkpoints int64 `json:"checkpoints"` // compared with the replayed state
+	// CheckedBefore counts events whose segments are gone, and which an earlier check had passed.
+	CheckedBefore int64    `json:"events_checked_before,omitempty"`
+	Invariants    []string `json:"invariants,omitempty"`
+	Cuts          int64    `json:"cuts"` // at which the invariants were evaluated, over all groups
+	Seconds       float64  `json:"seconds"`
+}
+
+// Gap is a part of a run that could not be checked.
+type Gap struct {
+	Host   int    `json:"host"` // -1 for all
+	Node   int    `json:"node"` // -1 for all
+	After  int64  `json:"after_event"`
+	Reason string `json:"reason"`
+	// Lost says that a power cut or a lost disk would explain it.
+	Lost bool `json:"lost"`
+	// Messages were read by other nodes, and were sent in this gap.
+	Messages int64 `json:"unrecorded_messages"`
+}
+
+// Layer is the part of the check that found a failure.
+type Layer string
+
+// The layers.
+const (
+	LayerLog       Layer = "log"       // the files are not a whole log of this cluster
+	LayerNode      Layer = "node"      // layer 1
+	LayerResource  Layer = "resource"  // layer 2
+	LayerInvariant Layer = "invariant" // layer 3
+)
+
+// Failure is the first event whose record disagrees with the design.
+type Failure struct {
+	Node  int   `json:"node"` // as the cluster file numbers it
+	Group int   `json:"group"`
+	Host  int   `json:"host"`
+	Event int64 `json:"event"` // among the node's, counted from 1
+	Layer Layer `json:"layer"`
+	// Step is the event's label, and Branch the named branches that it took.
+	Step   string `json:"step,omitempty"`
+	Branch string `json:"branch,omitempty"`
+	diag.Pos
+	Reason   string `json:"reason"`
+	Allowed  string `json:"allowed,omitempty"`
+	Recorded string `json:"recorded,omitempty"`
+	// Trail is the events that led there, in causal order. The last is the bad one, as far as the design could follow it.
+	Trail []Event `json:"trail,omitempty"`
+
+	clock  uint64
+	order  int64    // in its log
+	sent   *sending // of the message that the event should have read
+	values bool     // Reason may quote recorded values
+}
+
+// sending names a write to a link.
+type sending struct {
+	node   int
+	event  int64
+	digest uint64
+}
+
+// earlier is the one of two failures that cannot depend on the other. Either may be nil.
+func earlier(a, b *Failure) *Failure {
+	if a == nil || b != nil && cmp.Or(cmp.Compare(b.clock, a.clock), b.Host-a.Host, cmp.Compare(b.order, a.order), cmp.Compare(b.Event, a.Event)) < 0 {
+		return b
+	}
+	return a
+}
+
+// shownGaps is how many gaps the text of a result lists.
+const shownGaps = 20
+
+func (r *Result) String() string {
+	var b strings.Builder
+	if r.FirstBad != nil {
+		b.WriteString(r.FirstBad.String() + "\n\n")
+	}
+	for _, g := range r.Gaps[:min(len(r.Gaps), shownGaps)] {
+		b.WriteString(g.String() + "\n")
+	}
+	if more := len(r.Gaps) - shownGaps; more > 0 {
+		fmt.Fprintf(&b, "and %d more gaps; --json lists them all\n", more)
+	}
+	fmt.Fprintf(&b, "%s: %d events of %d nodes (%.1f MB) in %.1f s\n", r.Result, r.Events, r.Nodes, float64(r.Bytes)/1e6, r.Seconds)
+	fmt.Fprintf(&b, "    %d steps replayed, %d messages matched, %d restarts, %d checkpoints compared\n", r.Steps, r.Messages, r.Restarts, r.Checkpoints)
+	if r.Unrecorded > 0 {
+		fmt.Fprintf(&b, "    %d messages were read whose sending is not recorded\n", r.Unrecorded)
+	}
+	if r.CheckedBefore > 0 {
+		fmt.Fprintf(&b, "    %d older events passed an earlier check, and their segments are gone\n", r.CheckedBefore)
+	}
+	if len(r.Invariants) == 0 {
+		b.WriteString("    invariants skipped: none was chosen")
+	} else {
+		fmt.Fprintf(&b, "    %s evaluated at %d consistent cuts", strings.Join(r.Invariants, ", "), r.Cuts)
+	}
+	return b.String()
+}
+
+func (g Gap) String() string {
+	text := "gap: " + g.Reason
+	if g.Node >= 0 {
+		text = fmt.Sprintf("gap at node %d after event %d: %s", g.Node, g.After, g.Reason)
+	} else if g.Host >= 0 {
+		text = fmt.Sprintf("gap at host %d: %s", g.Host, g.Reason)
+	}
+	if g.Messages > 0 {
+		text += fmt.Sprintf(" (%d messages sent there were read)", g.Messages)
+	}
+	return text
+}
+
+func (f *Failure) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "node %d, event %d: ", f.Node, f.Event)
+	if f.Step != "" {
+		b.WriteString("step " + strings.TrimSuffix(f.Step+"/"+f.Branch, "/") + " ")
+	}
+	if f.Line > 0 {
+		fmt.Fprintf(&b, "(%s): ", f.Pos)
+	}
+	b.WriteString(f.Reason)
+	if f.Allowed != "" {
+		b.WriteString("\n    the design:    " + f.Allowed)
+	}
+	if f.Recorded != "" {
+		b.WriteString("\n    the recording: " + f.Recorded)
+	}
+	if len(f.Trail) > 0 {
+		b.WriteString("\n\nthe events that led there:")
+	}
+	for _, e := range f.Trail {
+		b.WriteString("\n" + e.String())
+	}
+	return b.String()
+}

@@ -1,0 +1,311 @@
+// Package verify checks a cluster's recording against a design, by replay.
+//
+// The logs are read in rounds. A round has, from every log, the blocks up to
+// one reading of the Lamport clock, so it ends at a consistent cut. In a round,
+//
+//  1. each node's events are run again in the evaluator, nodes in parallel;
+//  2. each group compares the messages that were read with those that were sent;
+//  3. each group's invariants are evaluated.
+//
+// The next round is read meanwhile. Memory depends on the nodes' state and the
+// size of a round, and not on the length of the recording. The first round with
+// a failure is the last, and its failure with the lowest clock is causally first.
+package verify
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"instep/internal/value"
+	"instep/runtime/deploy"
+	"instep/runtime/record"
+	"instep/runtime/wal"
+)
+
+// Recording is the logs of one cluster.
+type Recording struct {
+	Cluster          string // its id
+	Groups, Replicas int
+	Hosts            []Host // by id
+}
+
+// Host is one process's data folder.
+type Host struct {
+	Dir   fs.FS
+	Nodes []record.NodeID // by slot
+	// Witness, if set, reads the host's witness file. It gives nil if there is none.
+	Witness func() []byte
+	// Mark, if set, tells the host that its log has been checked up to a position.
+	Mark func(position int64) error
+}
+
+// OfCluster is the recording in a cluster folder.
+func OfCluster(c *deploy.Cluster) Recording {
+	r := Recording{Cluster: c.ID, Groups: c.Groups, Replicas: c.Replicas}
+	for id := range c.Hosts {
+		h := Host{
+			Dir: os.DirFS(c.DataDir(id)),
+			Witness: func() []byte {
+				file, _ := os.ReadFile(c.Witness(id)) // without one, the log's end is reported as a gap
+				return file
+			},
+			Mark: func(position int64) error {
+				return deploy.WriteFile(filepath.Join(c.DataDir(id), wal.CheckedFile), strconv.AppendInt(nil, position, 10), 0o600)
+			},
+		}
+		for _, n := range c.NodesOn(id) {
+			h.Nodes = append(h.Nodes, record.NodeID{Group: n.Group, Index: n.Index})
+		}
+		r.Hosts = append(r.Hosts, h)
+	}
+	return r
+}
+
+// Options says how to check. The zero value checks what has been recorded so far.
+type Options struct {
+	Workers int // 0 means one for each core
+	// Follow goes on checking until the context ends or every host has stopped, and marks what it has checked.
+	Follow bool
+	// Foreign says that the design is not the cluster's own, so no mark is made or believed.
+	Foreign bool
+	// Invariants are TLA+ formulas over the state of a group's nodes.
+	Invariants []string
+	// Losses, unless nil, lists the hosts that lost power or a disk. A gap on any other is a failure.
+	Losses []int
+	// Redact leaves recorded values out of the result.
+	Redact bool
+	// Progress, if set, is called after each round with the totals so far.
+	Progress func(events, bytes int64)
+	// RoundBytes is how much of each log a round takes at most. 0 picks a size.
+	RoundBytes int
+}
+
+// run is one check of a recording.
+type run struct {
+	Options
+	recording Recording
+	model     *model // nil if no log has a header
+	logs      []*hostLog
+	nodes     []*node // by id: by group, then by index
+	groups    []*group
+	arenas    []*value.Arena // by worker
+}
+
+// Run checks a recording. An error means that it could not: the design does
+// not load, a file cannot be read, or the context ended without Follow.
+func Run(ctx context.Context, d *Design, recording Recording, opts Options) (*Result, error) {
+	opts.Workers = cmp.Or(opts.Workers, runtime.GOMAXPROCS(0))
+	began := time.Now()
+	for {
+		r := &run{Options: opts, recording: recording}
+		result, err := r.check(ctx, d)
+		for _, l := range r.logs {
+			l.close()
+		}
+		if errors.Is(err, errReplaced) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if result.FirstBad != nil {
+			r.explain(ctx, d, result.FirstBad)
+		}
+		result.Seconds = time.Since(began).Seconds()
+		return result, nil
+	}
+}
+
+// parallel calls do(worker, i) for each i below n.
+func parallel(workers, n int, do func(worker, i int)) {
+	var next atomic.Int64
+	var all sync.WaitGroup
+	for w := range min(workers, n) {
+		all.Go(func() {
+			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+				do(w, i)
+			}
+		})
+	}
+	all.Wait()
+}
+
+func (r *run) check(ctx context.Context, d *Design) (*Result, error) {
+	if err := r.prepare(d); err != nil {
+		return nil, err
+	}
+	reading, cancel := context.WithCancel(ctx)
+	defer cancel()
+	rounds := make(chan *round)
+	var readErr error
+	go func() {
+		defer close(rounds)
+		readErr = r.read(reading, rounds)
+	}()
+	var err error
+	failed := false
+	for next := range rounds {
+		if failed || err != nil {
+			continue
+		}
+		if failed, err = r.checkRound(next); failed || err != nil {
+			cancel()
+		}
+	}
+	if err = cmp.Or(err, readErr); err != nil {
+		return nil, err
+	} else if ctx.Err() != nil && !r.Follow {
+		return nil, ctx.Err()
+	}
+	return r.conclude(failed)
+}
+
+func (r *run) prepare(d *Design) (err error) {
+	hosts := r.recording.Hosts
+	r.logs = make([]*hostLog, len(hosts))
+	errs := make([]error, len(hosts))
+	parallel(r.Workers, len(hosts), func(_, id int) { r.logs[id], errs[id] = openLog(r.recording, id, !r.Foreign) })
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	if r.model, err = bindLogs(d, r.logs, r.recording.Replicas); r.model == nil {
+		return err
+	} else if err := r.model.addInvariants(r.Invariants); err != nil {
+		return err
+	}
+	if r.RoundBytes == 0 {
+		r.RoundBytes = r.roundBytes()
+	}
+	for range r.Workers {
+		r.arenas = append(r.arenas, value.NewArena(1<<16))
+	}
+	r.nodes = make([]*node, r.recording.Groups*r.recording.Replicas)
+	for g := range r.recording.Groups {
+		r.groups = append(r.groups, &group{model: r.model, nodes: r.nodes[g*r.recording.Replicas:][:r.recording.Replicas]})
+	}
+	parallel(r.Workers, len(hosts), func(_, id int) {
+		for slot, place := range hosts[id].Nodes {
+			g := r.groups[place.Group]
+			if g.nodes[place.Index], errs[id] = newNode(r.model, g, r.logs[id], slot); errs[id] != nil {
+				return
+			}
+		}
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return err
+	} else if slices.Contains(r.nodes, nil) {
+		return errors.New("a node of the cluster is on no host")
+	}
+	return nil
+}
+
+// roundBytes keeps a round near 192 MiB, and makes enough rounds for invariants to be sampled.
+func (r *run) roundBytes() int {
+	size := min(max((192<<20)/len(r.logs), 256<<10), 4<<20)
+	if len(r.model.invariants) > 0 {
+		var longest int64
+		for _, l := range r.logs {
+			longest = max(longest, l.length())
+		}
+		size = min(size, max(int(longest/200), 256))
+	}
+	return size
+}
+
+// checkRound reports whether anything failed.
+func (r *run) checkRound(next *round) (failed bool, err error) {
+	// The busiest nodes go first, so that no worker is left with one at the end.
+	order := slices.Clone(r.nodes)
+	slices.SortFunc(order, func(a, b *node) int { return next.bytes[b.id] - next.bytes[a.id] })
+	parallel(r.Workers, len(order), func(worker, i int) { order[i].replay(next.items[order[i].id], r.arenas[worker]) })
+	parallel(r.Workers, len(r.groups), func(_, g int) { r.groups[g].check(next) })
+	var events, bytes int64
+	for _, n := range r.nodes {
+		events, failed, err = events+n.checked(), failed || n.failure != nil, cmp.Or(err, n.err)
+	}
+	for id, l := range r.logs {
+		l.checked = next.taken[id]
+		bytes += max(l.checked-l.start, 0)
+		if r.Follow && !r.Foreign && !failed && err == nil {
+			err = l.mark(false)
+		}
+	}
+	if r.Progress != nil {
+		r.Progress(events, bytes)
+	}
+	return failed, err
+}
+
+// conclude judges the ends of the logs, and gives the verdict.
+func (r *run) conclude(failed bool) (*Result, error) {
+	errs := make([]error, len(r.logs))
+	parallel(r.Workers, len(r.logs), func(_, id int) { errs[id] = r.logs[id].finish() })
+	if err := errors.Join(errs...); err != nil {
+		return nil, err
+	}
+	result := &Result{Result: Pass, Nodes: r.recording.Groups * r.recording.Replicas, Gaps: []Gap{}, Invariants: r.Invariants}
+	for _, g := range r.groups {
+		g.finish()
+		result.Messages, result.Cuts = result.Messages+g.messages, result.Cuts+g.cuts
+		result.Gaps = append(result.Gaps, g.doubts()...)
+	}
+	for _, n := range r.nodes {
+		result.Events, result.Steps = result.Events+n.checked(), result.Steps+n.steps
+		result.Checkpoints, result.Restarts = result.Checkpoints+n.checkpoints, result.Restarts+n.restarts
+		result.CheckedBefore += n.checkedBefore
+		result.Gaps = append(result.Gaps, n.allGaps()...)
+		result.FirstBad = earlier(result.FirstBad, n.failure)
+	}
+	for _, l := range r.logs {
+		result.Bytes += max(l.checked-l.start, 0)
+		if l.failure != nil && (l.checked >= l.position() || result.FirstBad == nil) {
+			result.FirstBad = earlier(result.FirstBad, r.logFailure(l, l.failure))
+		} else if r.model == nil {
+			result.Gaps = append(result.Gaps, Gap{Host: l.id, Node: -1, Lost: true, Reason: l.lostTail})
+		}
+	}
+	for _, gap := range result.Gaps {
+		result.Unrecorded += gap.Messages
+		if gap.Lost && r.Losses != nil && !slices.Contains(r.Losses, gap.Host) && result.FirstBad == nil {
+			result.FirstBad = r.logFailure(r.logs[gap.Host], &Failure{Reason: gap.Reason + ", and no listed fault explains that"})
+			if gap.Node >= 0 {
+				result.FirstBad.Node, result.FirstBad.Group, result.FirstBad.Event = gap.Node, gap.Node/r.recording.Replicas, gap.After+1
+			}
+		}
+	}
+	if result.Steps == 0 && result.CheckedBefore == 0 && len(result.Gaps) == 0 {
+		result.Gaps = append(result.Gaps, Gap{Host: -1, Node: -1, Reason: "the recording holds no step"})
+	}
+	if result.FirstBad != nil {
+		result.Result = Fail
+	} else if len(result.Gaps) > 0 {
+		result.Result = Gaps
+	}
+	for _, l := range r.logs {
+		if r.Follow && !r.Foreign && !failed && result.FirstBad == nil {
+			errs[l.id] = l.mark(true)
+		}
+	}
+	return result, errors.Join(errs...)
+}
+
+// logFailure places a fault of a whole log after the last good event of its first node.
+func (r *run) logFailure(l *hostLog, f *Failure) *Failure {
+	f.Layer, f.Host, f.Node, f.Event, f.clock = LayerLog, l.id, -1, 1, l.clock()+1
+	if len(l.Nodes) > 0 {
+		f.Group = l.Nodes[0].Group
+		if f.Node = f.Group*r.recording.Replicas + l.Nodes[0].Index; r.model != nil {
+			f.Event = r.nodes[f.Node].events + 1
+		}
+	}
+	return f
+}

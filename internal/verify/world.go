@@ -1,0 +1,279 @@
+package verify
+
+import (
+	"slices"
+
+	"instep/internal/eval"
+	"instep/internal/ir"
+	"instep/internal/layout"
+	"instep/internal/value"
+	"instep/runtime/record"
+	"instep/runtime/schema"
+)
+
+// This file makes a node an eval.World: it answers a step's choices and reads
+// from the recording, and checks the answers that need no other node.
+
+var (
+	requestShape = value.Shape("body", "conn", "seq")
+	toField      = value.Symbol("to")
+	bodyField    = value.Symbol("body")
+)
+
+// whole fails the step if its record could not be read.
+func (n *node) whole(s ir.Stmt) {
+	if n.in.Bad() {
+		eval.Reject(s, "the step's record does not hold what the design reads here")
+	}
+}
+
+// reader compiles the reading of a recorded value.
+func (n *node) reader(s ir.Stmt, t *schema.Type) func() value.Value {
+	if t == nil {
+		return func() value.Value {
+			eval.Reject(s, "the recorded program reads nothing here")
+			return value.None
+		}
+	}
+	decode := newDecoder(t, n.model.symbols)
+	return func() value.Value {
+		v := decode(&n.in, n.arena)
+		n.whole(s)
+		return v
+	}
+}
+
+// Either implements eval.World.
+func (n *node) Either(_ *ir.Step, s *ir.Either) func() int {
+	return func() int {
+		branch := n.in.Uint()
+		n.whole(s)
+		return int(min(branch, 1<<30))
+	}
+}
+
+// Choose implements eval.World.
+func (n *node) Choose(step *ir.Step, s *ir.Choose) func() value.Value {
+	if sites := n.stored.Steps[slices.Index(n.member.steps, step)].Sites; s.Site < len(sites) {
+		return n.reader(s, sites[s.Site])
+	}
+	return n.reader(s, nil)
+}
+
+// Read implements eval.World.
+func (n *node) Read(step *ir.Step, s *ir.Read) func(value.Value) value.Value {
+	view := n.model.layout.ViewOf(s.View)
+	if view == layout.Inline {
+		return nil
+	}
+	return n.noteReads(step, s, view, n.read(s, view))
+}
+
+func (n *node) read(s *ir.Read, view layout.View) func(value.Value) value.Value {
+	res := n.model.resource(s.View.Var)
+	var payload *schema.Type
+	if res >= 0 {
+		payload = n.model.schema.Resources[res].Read
+	}
+	// checked reads a value of one kind that must satisfy allowed.
+	checked := func(kind schema.Kind, rule string, allowed func(value.Value) bool) func(value.Value) value.Value {
+		read := n.reader(s, &schema.Type{Kind: kind})
+		return func(value.Value) value.Value {
+			v := read()
+			if allowed != nil && !allowed(v) {
+				eval.Reject(s, "%s yields %v, but %s", s.View.Param, v, rule)
+			}
+			return v
+		}
+	}
+	switch view {
+	case layout.Link, layout.ReliableLink:
+		return n.receive(s)
+	case layout.Port:
+		return n.request(s, res, n.reader(s, payload))
+	case layout.PortClosed:
+		return func(value.Value) value.Value {
+			conn := n.in.Uint()
+			if n.whole(s); !n.ports.close(res, conn) {
+				eval.Reject(s, "connection %d closes twice", conn)
+			}
+			return value.Int(int64(n.boot.nonce + conn))
+		}
+	case layout.Timer, layout.Detector:
+		return checked(schema.Bool, "", nil)
+	case layout.LinkEnabled:
+		return checked(schema.Bool, "a running node is always connected", value.Value.Bool)
+	case layout.LinkLength:
+		return checked(schema.Int, "a length is never negative", func(v value.Value) bool { return v.Int() >= 0 })
+	case layout.Clock:
+		return checked(schema.Int, "a clock never goes back", func(v value.Value) bool {
+			last := n.clock
+			n.clock = v.Int()
+			return n.clock >= last
+		})
+	case layout.Nonce:
+		return checked(schema.Int, "a nonce is positive", func(v value.Value) bool {
+			if n.group != nil {
+				n.nonces = append(n.nonces, nonceRead{v.Int(), n.now()})
+			}
+			return v.Int() > 0
+		})
+	case layout.Boot:
+		return checked(schema.Symbol, "the node's boot was another", func(v value.Value) bool {
+			return n.boot.state.IsNone() || value.Equal(v, n.boot.state)
+		})
+	case layout.External:
+		read := n.reader(s, payload)
+		return func(value.Value) value.Value { return read() }
+	}
+	return func(value.Value) value.Value {
+		eval.Reject(s, "%s cannot be read", s.View.Param)
+		return value.None
+	}
+}
+
+func (n *node) request(s *ir.Read, res int, body func() value.Value) func(value.Value) value.Value {
+	return func(value.Value) value.Value {
+		conn, seq := n.in.Uint(), n.in.Uint()
+		v, fields := n.arena.NewFunc(requestShape)
+		fields[0], fields[1], fields[2] = body(), value.Int(int64(n.boot.nonce+conn)), value.Int(int64(seq))
+		switch want := n.ports.request(res, conn, seq); want {
+		case seq:
+		case closed:
+			eval.Reject(s, "a request comes on connection %d after its closing", conn)
+		default:
+			eval.Reject(s, "request %d of connection %d is read where request %d is next", seq, conn, want)
+		}
+		return v
+	}
+}
+
+// addresser compiles the search for the mailbox that an index names.
+func (n *node) addresser(s ir.Stmt, link *ir.Var) func(value.Value) mailbox {
+	var small [16]*mailbox
+	known := map[uint64]mailbox{} // by digest
+	return func(index value.Value) mailbox {
+		isSmall := index.IsInt() && uint64(index.Int()) < uint64(len(small))
+		if isSmall && small[index.Int()] != nil {
+			return *small[index.Int()]
+		}
+		box, ok := known[index.Digest()]
+		if ok {
+			return box
+		} else if box, ok = n.model.mailbox(link, index); !ok {
+			eval.Reject(s, "no node has the address %v on %s", index, link.Short)
+		} else if isSmall {
+			small[index.Int()] = new(box)
+		}
+		known[index.Digest()] = box
+		return box
+	}
+}
+
+func (n *node) receive(s *ir.Read) func(value.Value) value.Value {
+	address := n.addresser(s, s.View.Var)
+	bodies := make([]func() value.Value, len(n.model.schema.Resources))
+	return func(index value.Value) value.Value {
+		box, from := address(index), record.ReadSource(&n.in)
+		if box.node != n.index {
+			eval.Reject(s, "the node reads %s[%v], which is another node's", s.View.Param, index)
+		} else if from.Sender < 0 || from.Sender >= len(n.model.members) {
+			n.in.Fail()
+		}
+		if bodies[box.resource] == nil {
+			bodies[box.resource] = n.reader(s, n.model.schema.Resources[box.resource].Read)
+		}
+		m := bodies[box.resource]()
+		in := &n.inboxes[n.model.stream(box.resource, from.Sender, from.Lane)]
+		if from.Jump {
+			in.expected = position{from.Nonce, from.Seq}
+		}
+		if n.group != nil {
+			in.reads = append(in.reads, receipt{in.expected, m.Digest(), n.now()})
+		}
+		if n.tracer != nil {
+			n.tracer.received(n, from.Sender, from.Lane, in.expected)
+		}
+		n.source = source{box.resource, from.Sender, from.Lane, in.expected}
+		in.expected.seq++
+		return m
+	}
+}
+
+// Write implements eval.World.
+func (n *node) Write(step *ir.Step, s *ir.Write) func(index, v value.Value, digest uint64) {
+	view := n.model.layout.ViewOf(s.View)
+	if view == layout.Inline {
+		return nil
+	}
+	return n.noteWrites(step, s, view, n.write(s, view))
+}
+
+func (n *node) write(s *ir.Write, view layout.View) func(index, v value.Value, digest uint64) {
+	lane, address := record.Held, n.addresser(s, s.View.Var)
+	if view.Early() {
+		lane = record.Early
+	}
+	switch view {
+	case layout.Link, layout.EarlyLink, layout.ReliableLink:
+		return func(index, _ value.Value, digest uint64) { n.send(address(index), lane, digest) }
+	case layout.Multicast, layout.EarlyMulticast:
+		return func(_, v value.Value, _ uint64) {
+			to, body := v.Field(toField.Text()), v.Field(bodyField.Text())
+			if to.Kind() != value.KindSet || body.IsNone() {
+				eval.Reject(s, "%v is not a record with a set `to` and a `body`", v)
+			}
+			digest := body.Digest()
+			for _, index := range to.Items() {
+				n.send(address(index), lane, digest)
+			}
+		}
+	case layout.Port, layout.External:
+		return func(_, _ value.Value, _ uint64) { n.unsettled = append(n.unsettled, output{}) }
+	case layout.Boot:
+		return func(_, _ value.Value, _ uint64) { n.state.Dirty = true }
+	}
+	return func(_, _ value.Value, _ uint64) {}
+}
+
+// ports knows where each connection stands.
+type ports struct {
+	next  map[uint64]uint64 // by resource and connection: the next request, or closed
+	whole bool              // it has every connection of this boot
+}
+
+const (
+	closed = ^uint64(0)
+	// maxConnections bounds next. Beyond it, a connection's order is checked from its next request on.
+	maxConnections = 1 << 18
+)
+
+func (p *ports) key(res int, conn uint64) uint64 {
+	if p.next == nil {
+		p.next = map[uint64]uint64{}
+	} else if len(p.next) >= maxConnections {
+		p.next, p.whole = map[uint64]uint64{}, false
+	}
+	return uint64(res)<<48 ^ conn
+}
+
+// request notes a request, and gives the number that it must have.
+func (p *ports) request(res int, conn, seq uint64) uint64 {
+	key := p.key(res, conn)
+	want := p.next[key]
+	if want == 0 && p.whole {
+		want = 1
+	} else if want == 0 {
+		want = seq
+	}
+	p.next[key] = seq + 1
+	return want
+}
+
+// close reports whether the connection was open.
+func (p *ports) close(res int, conn uint64) bool {
+	key := p.key(res, conn)
+	open := p.next[key] != closed
+	p.next[key] = closed
+	return open
+}
