@@ -55,8 +55,11 @@ func (c *loadCmd) Run(ctx context.Context, out *Output) error {
 	if err := out.Result(report); err != nil {
 		return err
 	}
-	return map[string]Exit{"pass": Good, "fail": Violation, "incomplete": Incomplete}[report.Result]
+	return clientVerdicts[report.Result]
 }
+
+// clientVerdicts has the exit code for each result of load and chaos.
+var clientVerdicts = map[string]Exit{"pass": Good, "fail": Violation, "incomplete": Incomplete}
 
 func (c *loadCmd) offer(ctx context.Context, out *Output) (*load.Report, error) {
 	if c.Duration == 0 && !c.Preload {

@@ -23,7 +23,8 @@ type commands struct {
 	// Clusters.
 
 	// Testing a cluster.
-	Load loadCmd `cmd:"" help:"Offer a load to a cluster, and check every answer."`
+	Load  loadCmd  `cmd:"" help:"Offer a load to a cluster, and check every answer."`
+	Chaos chaosCmd `cmd:"" help:"Break a running cluster under load, and judge what its clients saw."`
 
 	// Recordings.
 	Verify verifyCmd `cmd:"" help:"Check a cluster's recording against its design."`

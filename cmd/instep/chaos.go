@@ -1,0 +1,41 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"instep/internal/chaos"
+	"instep/internal/cluster"
+)
+
+type chaosCmd struct {
+	Dir      string        `required:"" placeholder:"D" help:"The folder of a running cluster of the store. Its hosts' disks will be wiped and damaged, a minority at a time."`
+	Duration time.Duration `default:"1m" help:"How long to go on starting faults."`
+	Faults   []string      `placeholder:"NAME" help:"Of kill, stop, pause, reboot, wipe, restore, flip, isolate, mute, deafen, fray, kill-group and reboot-group (default: all)."`
+	Seed     uint64        `help:"The seed of the faults and commands (default: a fresh one)."`
+	Clients  int           `default:"24" help:"Clients whose history is checked with Porcupine."`
+	Rate     float64       `default:"2000" help:"Their commands a second, at most."`
+	LoadRate float64       `default:"20000" help:"Requests a second of the load that runs beside them."`
+	LoadKeys int           `default:"100000" help:"The keys of that load."`
+	Timeout  time.Duration `default:"300ms" help:"The silence after which the load tries another node."`
+	Recovery time.Duration `default:"1m" help:"How long the cluster may take to be well again after a fault."`
+}
+
+func (c *chaosCmd) Run(ctx context.Context, out *Output) error {
+	f, err := cluster.Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	report, err := chaos.Run(ctx, f, chaos.Options{Duration: c.Duration, Faults: c.Faults, Seed: cmp.Or(c.Seed, rand.Uint64()>>11), Clients: c.Clients,
+		Rate: c.Rate, LoadRate: c.LoadRate, LoadKeys: c.LoadKeys, Timeout: c.Timeout, Recovery: c.Recovery, Progress: out.Progress})
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(report.Save(f.Dir), out.Result(report)); err != nil {
+		return err
+	}
+	return clientVerdicts[report.Result]
+}

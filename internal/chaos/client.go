@@ -1,0 +1,274 @@
+package chaos
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"instep/internal/chaos/history"
+	"instep/internal/load"
+)
+
+const (
+	// A tag is retired after this many attempts, or before more writes than
+	// maxOpen could be of unknown outcome. That keeps Porcupine's searches short.
+	tagLife, maxOpen = 400, 10
+
+	maxPipeline = 4
+	onceTries   = 6
+	// replyTimeout is longer than a node holds a request, so that its refusals are seen too.
+	replyTimeout = 1500 * time.Millisecond
+	// greetTimeout is how long a node has to answer a new connection.
+	greetTimeout = 300 * time.Millisecond
+)
+
+// tag is a few keys in one hash slot, which several clients use at once.
+type tag struct {
+	name  string
+	group int
+
+	// The rest is guarded by recorder.mu.
+	attempts int
+	open     int    // writes in flight or of unknown outcome
+	seen     string // a value that was read lately
+}
+
+// recorder hands out tags, and keeps what the clients sent and got.
+type recorder struct {
+	topology *load.Topology
+	password string
+	prefix   string // of this run's tags and request ids
+	start    time.Time
+
+	mu        sync.Mutex
+	active    []*tag
+	all       []*tag
+	attempts  []history.Attempt
+	conns     int
+	malformed error
+}
+
+func newRecorder(topology *load.Topology, password string, start time.Time) *recorder {
+	r := &recorder{topology: topology, password: password, prefix: fmt.Sprintf("chaos:%x:", rand.Uint64()), start: start}
+	for i := range max(len(topology.Groups), 6) {
+		r.active = append(r.active, r.newTag(i%len(topology.Groups)))
+	}
+	return r
+}
+
+func (r *recorder) newTag(group int) *tag {
+	for i := 0; ; i++ {
+		if name := fmt.Sprintf("%s%d.%d", r.prefix, len(r.all), i); r.topology.GroupOf([]byte(name)) == group {
+			r.all = append(r.all, &tag{name: name, group: group})
+			return r.all[len(r.all)-1]
+		}
+	}
+}
+
+// borrow gives a tag on which size more writes may be open, and a value to compare with.
+func (r *recorder) borrow(i, size int) (*tag, string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t := r.active[i]
+	if t.attempts >= tagLife || t.open+size > maxOpen {
+		t = r.newTag(t.group)
+		r.active[i] = t
+	}
+	t.open += size
+	return t, t.seen
+}
+
+// giveBack ends a borrowing. The writes of unknown outcome stay open.
+func (r *recorder) giveBack(t *tag, closed int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t.open -= closed
+}
+
+func (r *recorder) record(t *tag, attempts []history.Attempt, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.attempts = append(r.attempts, attempts...)
+	for _, a := range attempts {
+		if t.attempts++; a.Reply != nil && strings.HasPrefix(a.Reply.Text, "$") {
+			t.seen = a.Reply.Text[1:]
+		}
+	}
+	if errors.Is(err, history.ErrMalformed) {
+		r.malformed = err
+	}
+}
+
+// client has its own belief about each group's leader, so that some clients
+// go on talking to a deposed one. It sends nothing twice but under a request id.
+type client struct {
+	*recorder
+	rand     *rand.Rand
+	name     string
+	made     int
+	sessions []session // by group
+}
+
+// session is a client's connection to the node that it believes to lead a group.
+type session struct {
+	addr   string
+	number int
+	conn   net.Conn
+	in     *bufio.Reader
+}
+
+func (r *recorder) newClient(seed uint64, id int) *client {
+	c := &client{recorder: r, rand: rand.New(rand.NewPCG(seed, uint64(id)+1)), name: strconv.Itoa(id)}
+	for _, nodes := range r.topology.Groups {
+		c.sessions = append(c.sessions, session{addr: nodes[0]})
+	}
+	return c
+}
+
+func (s *session) moveTo(addr string) {
+	if s.conn != nil {
+		_ = s.conn.Close()
+	}
+	*s = session{addr: addr}
+}
+
+func (c *client) close() {
+	for i := range c.sessions {
+		c.sessions[i].moveTo("")
+	}
+}
+
+// fresh is a string that no client has made before.
+func (c *client) fresh() string {
+	c.made++
+	return fmt.Sprintf("%s-%d", c.name, c.made)
+}
+
+// run sends about rate commands a second until ctx ends.
+func (c *client) run(ctx context.Context, rate float64) {
+	defer c.close()
+	for ctx.Err() == nil {
+		size := 1
+		if c.rand.IntN(4) == 0 {
+			size = 2 + c.rand.IntN(maxPipeline-1)
+		}
+		// Most commands go to a few tags, whatever the number of groups, so that they overlap.
+		i := c.rand.IntN(len(c.active))
+		if c.rand.IntN(2) == 0 {
+			i = int(time.Since(c.start)/(100*time.Millisecond)) % len(c.active)
+		}
+		t, seen := c.borrow(i, size)
+		if nodes := c.topology.Groups[t.group]; c.rand.IntN(100) == 0 {
+			c.sessions[t.group].moveTo(nodes[c.rand.IntN(len(nodes))])
+		}
+		commands := make([][]string, size)
+		for i := range commands {
+			commands[i] = history.RandomCommand(c.rand, t.name, c.fresh(), seen)
+		}
+		c.giveBack(t, size-c.perform(t, commands))
+		time.Sleep(time.Duration(c.rand.ExpFloat64() * float64(size) / rate * float64(time.Second)))
+	}
+}
+
+// perform sends commands, some under a request id, and gives the number of writes left in doubt.
+func (c *client) perform(t *tag, commands [][]string) (open int) {
+	if last := &commands[len(commands)-1]; !history.IsRead(*last) && c.rand.IntN(4) == 0 {
+		for _, a := range c.exchange(t, []string{"TICKET", (*last)[1]}) {
+			if a.Reply != nil && a.Reply.Text[0] == ':' {
+				*last = history.Once(a.Reply.Text[1:], c.prefix+c.fresh(), *last)
+			}
+		}
+	}
+	for _, a := range c.exchange(t, commands...) {
+		doubt := a.Outcome() == history.Unknown && !history.IsRead(a.Words)
+		// A request with an id is sent until it is answered, and sometimes once more.
+		for try := 0; a.Words[0] == "ONCE" && try < onceTries && (doubt || try == 0 && c.rand.IntN(4) == 0); try++ {
+			for _, again := range c.exchange(t, a.Words) {
+				doubt = again.Outcome() == history.Unknown || doubt && again.Outcome() == history.Refused
+			}
+		}
+		if doubt {
+			open++
+		}
+	}
+	return open
+}
+
+// exchange sends commands as one pipeline and records them. It sends nothing if it cannot reach the node.
+func (c *client) exchange(t *tag, commands ...[]string) []history.Attempt {
+	s, nodes := &c.sessions[t.group], c.topology.Groups[t.group]
+	next := nodes[(slices.Index(nodes, s.addr)+1)%len(nodes)]
+	if s.conn == nil && c.connect(s) != nil {
+		s.moveTo(next)
+		time.Sleep(10 * time.Millisecond)
+		return nil
+	}
+	attempts, err := c.pipeline(s, replyTimeout, commands...)
+	c.record(t, attempts, err)
+	for _, a := range attempts {
+		if a.Outcome() != history.Answered {
+			if a.Reply != nil {
+				if _, addr := load.Classify(a.Reply.Text[1:]); addr != "" {
+					next = addr
+				}
+			}
+			s.moveTo(next)
+			break
+		}
+	}
+	return attempts
+}
+
+func (c *client) pipeline(s *session, timeout time.Duration, commands ...[]string) ([]history.Attempt, error) {
+	var text []byte
+	attempts, call := make([]history.Attempt, len(commands)), time.Since(c.start)
+	for i, words := range commands {
+		text, attempts[i] = history.AppendCommand(text, words), history.Attempt{Conn: s.number, Words: words, Call: call}
+	}
+	_ = s.conn.SetDeadline(time.Now().Add(timeout))
+	_, err := s.conn.Write(text)
+	for i := 0; i < len(attempts) && err == nil; i++ {
+		var reply history.Reply
+		if reply, err = history.ReadReply(s.in); err == nil {
+			attempts[i].Reply, attempts[i].Return = &reply, time.Since(c.start)
+		}
+	}
+	return attempts, err
+}
+
+func (c *client) connect(s *session) (err error) {
+	if s.conn, err = net.DialTimeout("tcp", s.addr, greetTimeout); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	c.conns++
+	s.number, s.in = c.conns, bufio.NewReader(s.conn)
+	c.mu.Unlock()
+	greeting := []string{"PING"}
+	if c.password != "" {
+		greeting = []string{"AUTH", c.password}
+	}
+	_, err = c.pipeline(s, greetTimeout, greeting)
+	return err
+}
+
+// readBack reads the keys of every tag, and gives the number of tags that it could not read by the deadline.
+func (c *client) readBack(tags []*tag, patience time.Duration) int {
+	defer c.close()
+	for deadline := time.Now().Add(patience); len(tags) > 0 && time.Now().Before(deadline); {
+		for _, a := range c.exchange(tags[0], append([]string{"MGET"}, history.Keys(tags[0].name)...)) {
+			if a.Outcome() == history.Answered {
+				tags, deadline = tags[1:], time.Now().Add(patience)
+			}
+		}
+	}
+	return len(tags)
+}
