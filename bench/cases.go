@@ -86,7 +86,7 @@ func (t *trial) peaks(ctx context.Context) (tightRate float64, err error) {
 	t.note("closed loop, ops/s", higher, top.rate)
 	if t.Quick {
 		t.note("closed loop p99, ms", lower, top.p99())
-		return 0, nil
+		return 0, t.fixedRate(ctx)
 	}
 	s := search{start: top.rate, probe: t.Probe, hold: t.Hold, offer: func(rate float64, d time.Duration) (sample, error) {
 		shape := t.shape
@@ -105,6 +105,18 @@ func (t *trial) peaks(ctx context.Context) (tightRate float64, err error) {
 	relaxed, err := s.highest(loose, within)
 	t.note("ops/s at 100 ms", higher, relaxed.offered)
 	return within.offered, err
+}
+
+// fixedRate offers the rate that was asked for, if any.
+func (t *trial) fixedRate(ctx context.Context) error {
+	shape := t.shape
+	if shape.Rate, shape.MaxLag = t.Rate, 5*loose; t.Rate == 0 {
+		return nil
+	}
+	s, err := t.offer(ctx, shape, t.Probe)
+	t.note("open loop p99, ms", lower, s.p99())
+	t.note("  server cores there", lower, s.cores)
+	return err
 }
 
 // peakAndKill goes on to kill a host, and with it an equal share of the leaders, at the highest rate.

@@ -24,6 +24,7 @@ type runCmd struct {
 	Rounds  int           `default:"3" help:"How often each case runs on each system."`
 	Probe   time.Duration `default:"2s" help:"The length of a probe of the search."`
 	Hold    time.Duration `default:"10s" help:"How long a rate must be held to count."`
+	Rate    float64       `help:"With --quick, also offer this rate in an open loop."`
 	Quick   bool          `help:"Run only the closed loop with which a search begins."`
 	Verify  bool          `help:"Check instep's recording after each trial."`
 	Keys    int           `help:"The number of keys, if not the case's own."`
@@ -34,6 +35,7 @@ type runCmd struct {
 	ServerCores string `default:"0-7" help:"The servers' cores, as FIRST-LAST."`
 	LoadCores   string `help:"The load's cores (default: the rest)."`
 	Threads     int    `help:"The load's threads (default: up to 16, leaving one core)."`
+	Spin        bool   `default:"true" negatable:"" help:"Never let the load's threads sleep, so that servers do not pay to wake them."`
 	Dir         string `type:"existingdir" help:"Where the servers' folders go (default: the temporary folder). It must be on a real disk."`
 	Port        int    `default:"13000" help:"The first of up to 1,800 ports."`
 	JSON        string `placeholder:"FILE" help:"Also write every value to this file."`

@@ -71,7 +71,7 @@ func (t *trial) connect(ctx context.Context) (err error) {
 		_ = conn.Close()
 	}
 	t.generator, err = load.New(ctx, load.Options{Addrs: []string{nodes[0].Client, nodes[1].Client, nodes[2].Client}, Keys: t.keys, Skew: t.skew,
-		ValueSize: t.valueSize, Threads: t.threads, Machines: 1, Timeout: 2 * time.Second, Spin: !t.sleepy})
+		ValueSize: t.valueSize, Threads: t.threads, Machines: 1, Timeout: 2 * time.Second, Spin: t.Spin && !t.sleepy})
 	return err
 }
 

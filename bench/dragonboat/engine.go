@@ -25,7 +25,7 @@ type Tuning struct {
 	Tan       bool   `help:"Keep the log in Tan, which has a file for each group, and not in Pebble."`
 	LogShards uint64 `default:"1" help:"Pebble databases."`
 	Workers   uint64 `default:"1" help:"Step workers, and apply workers. It must be a multiple of the log's shards."`
-	Snapshot  int64  `default:"268435456" help:"The least bytes of a host's log between a group's snapshots. It is twice the data if that is more."`
+	Snapshot  int64  `default:"67108864" help:"The least bytes of a host's log between a group's snapshots. It is three times the data if that is more."`
 }
 
 const (
@@ -187,7 +187,7 @@ func (e *Engine) Tick(now time.Duration) {
 		if g.sawPreferred = g.sawPreferred || g.Leader() == 0; !g.sawPreferred && g.Leader() == g.Index {
 			_ = e.nodeHost.RequestLeaderTransfer(g.shard, 1)
 		}
-		if g.logged >= max(e.Snapshot/int64(len(e.groups)), 2*g.Table.Size()) {
+		if g.logged >= max(e.Snapshot/int64(len(e.groups)), 3*g.Table.Size()) {
 			g.logged = 0
 			_, _ = e.nodeHost.RequestSnapshot(g.shard, db.SnapshotOption{}, time.Minute)
 		}

@@ -22,7 +22,7 @@ import (
 type Tuning struct {
 	Direct     bool  `default:"true" negatable:"" help:"Write the log with O_DIRECT and O_DSYNC, and not with write and fdatasync."`
 	Thrifty    bool  `default:"true" negatable:"" help:"Send ReadIndex rounds to a bare majority, and empty appends only once a beat."`
-	Checkpoint int64 `default:"268435456" help:"The least bytes of log between checkpoints. It is twice the data if that is more."`
+	Checkpoint int64 `default:"67108864" help:"The least bytes of log between checkpoints. It is three times the data if that is more."`
 }
 
 const (
@@ -124,7 +124,7 @@ func (e *Engine) Tick(now time.Duration) {
 		g.compact()
 		e.touch(g)
 	}
-	if e.log.wantsCheckpoint(max(e.Checkpoint, 2*e.size())) {
+	if e.log.wantsCheckpoint(max(e.Checkpoint, 3*e.size())) {
 		e.checkpoint()
 	}
 }

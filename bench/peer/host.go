@@ -6,6 +6,7 @@ package peer
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,6 +23,7 @@ const tickEvery = 20 * time.Millisecond
 type Tuning struct {
 	Pace      time.Duration `help:"The least time from one turn of the loop to the next."`
 	Proposals int           `default:"2" help:"The most batches of writes that a group has in flight."`
+	Pin       bool          `help:"Keep each host's loop on a core of its own."`
 	Ride      bool          `help:"Let a batch of writes confirm the reads that came with it, in place of a ReadIndex round."`
 }
 
@@ -78,7 +80,11 @@ func NewHost(dir string, id int, tuning Tuning) (*Host, error) {
 
 // Run serves until ctx ends.
 func (h *Host) Run(ctx context.Context, engine Engine) error {
-	h.engine = engine
+	if h.engine = engine; h.Pin {
+		if err := pin(h.ID); err != nil {
+			return err
+		}
+	}
 	for nextTick := time.Duration(0); ; {
 		start := time.Now()
 		h.Net.Poll(nextTick - h.Net.Now())
@@ -113,4 +119,22 @@ func nap(d time.Duration) {
 	if ts := unix.NsecToTimespec(int64(d)); d > 0 {
 		_ = unix.Nanosleep(&ts, nil)
 	}
+}
+
+// pin keeps this goroutine on the n-th of the cores that the process may use.
+func pin(n int) error {
+	runtime.LockOSThread()
+	var allowed, one unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return err
+	}
+	n %= allowed.Count()
+	for core := 0; one.Count() == 0; core++ {
+		if allowed.IsSet(core) {
+			if n--; n < 0 {
+				one.Set(core)
+			}
+		}
+	}
+	return unix.SchedSetaffinity(0, &one)
 }
