@@ -1,0 +1,40 @@
+package host
+
+import (
+	"strings"
+	"testing"
+
+	"instep/runtime/schema"
+	"instep/runtime/wire"
+)
+
+func TestConversionMatchesSymbolsAndShapesByName(t *testing.T) {
+	integer, symbol, text := &schema.Type{Kind: schema.Int}, &schema.Type{Kind: schema.Symbol}, &schema.Type{Kind: schema.Bytes}
+	boxed := &schema.Type{Kind: schema.Boxed}
+	record := func(shapes ...[]schema.Field) *schema.Type { return &schema.Type{Kind: schema.Record, Shapes: shapes} }
+	log := func(elem *schema.Type) *schema.Type { return &schema.Type{Kind: schema.Log, Elem: elem} }
+	table := func(key *schema.Type) *schema.Type { return &schema.Type{Kind: schema.Func, Key: key, Elem: boxed} }
+	put, del := []schema.Field{{Name: "n", Type: integer}, {Name: "op", Type: symbol}}, []schema.Field{{Name: "op", Type: symbol}}
+	from := &schema.Schema{Symbols: []schema.Literal{{Text: "put"}, {Text: "gone"}}}
+	to := &schema.Schema{Symbols: []schema.Literal{{Text: "del"}, {Text: "new"}, {Text: "put"}}}
+
+	for _, test := range []struct {
+		from, to          *schema.Type
+		in, want, refusal string
+	}{
+		{from: log(record(put)), to: log(record(del, put)), in: "\x08\x02\x06\x00\x04\x00", want: "\x08\x02\x01\x06\x02\x01\x04\x02"},
+		{from: table(symbol), to: table(text), in: "\x01\x01\x05\x02\x01\x03\x01x", want: "\x01\x04gone\x05\x02\x01\x03\x01x"},
+		{from: integer, to: &schema.Type{Kind: schema.Optional, Elem: integer}, in: "\x06", want: "\x01\x06"},
+		{from: log(record(put)), to: log(record(del)), in: "\x08\x00", want: "\x08\x00"},
+		{from: log(record(put)), to: log(record(del)), in: "\x08\x01\x06\x00", refusal: "the fields n, op"},
+		{from: symbol, to: symbol, in: "\x01", refusal: `"gone" is no longer`},
+		{from: text, to: integer, in: "\x00", refusal: "a stored bytes is now"},
+	} {
+		c := converter{from: from, to: to, in: wire.NewReader(test.in)}
+		c.value(test.from, test.to)
+		if test.refusal != "" && (c.err == nil || !strings.Contains(c.err.Error(), test.refusal)) ||
+			test.refusal == "" && (c.err != nil || string(c.out) != test.want || c.in.Rest() != "") {
+			t.Errorf("%q became %q, with error %v", test.in, c.out, c.err)
+		}
+	}
+}
