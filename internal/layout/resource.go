@@ -7,6 +7,7 @@ import (
 
 	"instep/internal/diag"
 	"instep/internal/ir"
+	"instep/internal/project"
 )
 
 // Kind is the real thing behind a resource.
@@ -25,7 +26,10 @@ const (
 	// KindExternal is supplied by a program that embeds the compiled design.
 	KindExternal Kind = "external"
 	// kindPrivate is no resource: in the settings it gives each node its own copy of a global.
-	kindPrivate Kind = "private"
+	kindPrivate Kind = project.Private
+	// These two are only in the settings. A Resource has the kind of their view.
+	kindTicker  Kind = project.Ticker
+	kindChannel Kind = project.Channel
 )
 
 // View is a way of using a resource. The standard ones are named as their macros.
@@ -70,12 +74,14 @@ var kinds = map[Kind][]View{
 	KindBoot:         {Boot},
 	KindExternal:     {External},
 	kindPrivate:      {Inline},
+	kindTicker:       {Timer},
+	kindChannel:      {External},
 }
 
 // kindOf gives the first kind, by name, that has the view.
 func kindOf(v View) Kind {
 	for _, k := range slices.Sorted(maps.Keys(kinds)) {
-		if slices.Contains(kinds[k], v) {
+		if k != kindTicker && k != kindChannel && slices.Contains(kinds[k], v) {
 			return k
 		}
 	}
@@ -138,6 +144,12 @@ func (b *builder) findResource(v *ir.Var, views []*ir.View) {
 			b.errs = append(b.errs, diag.Errorf(view.Pos, "%s is a %s, and %s is not a view of one", v.Short, kind, b.views[view]).
 				Notef(diag.Pos{}, "the views of a %s are %s", kind, join(kinds[kind])))
 		}
+	}
+	switch kind {
+	case kindTicker:
+		kind = KindTimer
+	case kindChannel:
+		kind, settings.Protocol = KindExternal, project.Channel
 	}
 	b.Resources = append(b.Resources, &Resource{Var: v, Kind: kind, Index: len(b.Resources), Settings: settings})
 }

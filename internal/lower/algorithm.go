@@ -119,6 +119,9 @@ func (l *lowerer) declareAlgorithm(m *module) {
 	a.findCalled()
 	a.rename()
 	a.declareState()
+	if a == l.main {
+		a.applyBindings()
+	}
 	a.declareTranslation()
 }
 

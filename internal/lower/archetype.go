@@ -16,6 +16,9 @@ type reference struct {
 	depth int // how many keys each use must give
 	view  *ir.View
 	macro *mappingMacro
+	// What a Binding says.
+	derived         *syntax.Expr
+	ticks, deriving bool
 }
 
 func holes(depth int) string { return strings.Repeat("[_]", depth) }
@@ -161,9 +164,16 @@ func (l *lowerer) readReference(r *reference, root located, keys []located, sc s
 		}
 		path[i] = b.settle(key)
 	}
+	if r.derived != nil {
+		return index(b.readDerived(r, pos, path), l.keys(keys[r.depth:])...)
+	}
 	read := &ir.Read{At: ir.At{Pos: pos}, View: r.view, Index: viewIndex(path), Into: &ir.Bound{Name: name, Pos: pos}}
 	read.Model = b.model(r, path, r.macro.read, nil)
 	b.emit(read)
+	if r.ticks {
+		b.emit(&ir.Await{At: read.At, Cond: use(pos, read.Into)})
+		b.writeReference(r, pos, slices.Clone(path), boolean(pos, true))
+	}
 	return index(use(pos, read.Into), l.keys(keys[r.depth:])...)
 }
 
@@ -219,6 +229,9 @@ func (b *stepBuilder) model(r *reference, path []*ir.Expr, nodes []*node, value 
 
 // writeReference lowers an assignment to a mapped parameter.
 func (b *stepBuilder) writeReference(r *reference, pos diag.Pos, path []*ir.Expr, value *ir.Expr) {
+	if r.derived != nil {
+		return
+	}
 	write := &ir.Write{At: ir.At{Pos: pos}, View: r.view, Index: viewIndex(path), Value: value, Arg: &ir.Bound{Name: "value", Pos: pos}}
 	write.Model = b.model(r, path, r.macro.write, write.Arg)
 	b.emit(write)

@@ -26,6 +26,11 @@ type Options struct {
 	// Constants gives constants and definitions values, as TLA+ text in the
 	// root module's scope. They take precedence over Config.
 	Constants map[string]string
+	// Never disables each branch of an either that is a call of one of these
+	// macros, or that goes straight to one of these labels.
+	Never []string
+	// Bindings adapts variables, by their names in the translation.
+	Bindings map[string]Binding
 }
 
 // Load reads and lowers a design. The error is a diag.List.
@@ -96,6 +101,7 @@ type lowerer struct {
 	standIns    map[*ir.Def]bool         // what an instance substitutes for its variables
 	unsupported map[*ir.Expr]*diag.Error // errors, if anything evaluates these
 	replaced    map[string]entity        // built-in operators replaced in every module
+	ruledOut    []string                 // the names in Options.Never that disabled a branch
 
 	errs         diag.List
 	nodes, depth int
@@ -180,6 +186,7 @@ func (l *lowerer) lowerDesign() {
 		}
 	}
 	l.stopOnErrors()
+	l.checkNever()
 	if readErr != nil { // mistakes in the design come first: it may have no configuration yet
 		l.unreadable(l.opts.Config, readErr)
 	}

@@ -253,6 +253,9 @@ func (b *stepBuilder) stmt(n *node, after string) {
 			if source := n.Blocks[i]; len(source) == 1 && source[0].Kind == syntax.StmtMacro {
 				branch.Name = source[0].Name.Text
 			}
+			if b.l.never(branch.Name, n.blocks[i]) {
+				branch.Body = []ir.Stmt{&ir.Await{At: ir.At{Pos: branch.Pos}, Cond: boolean(branch.Pos, false)}}
+			}
 			either.Branches = append(either.Branches, branch)
 		}
 		b.emit(either)

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"instep/internal/diag"
+	"instep/internal/lower"
 )
 
 // FileName is the name of the settings file beside a design.
@@ -36,6 +38,8 @@ type Settings struct {
 	Nodes []Node `toml:"node"`
 	// ModelOnly lists the archetype instances that are never compiled. Plain processes never are.
 	ModelOnly []string `toml:"model_only"`
+	// Never names branches that are only for the model, by their macro or by the label that they go to.
+	Never []string `toml:"never,omitempty"`
 	// SplitConfigs lists the .cfg files whose bounds `instep split` uses. By default it is the design's own.
 	SplitConfigs []string `toml:"split_configs"`
 	// Invariants lists formulas that verify evaluates on consistent cuts of each group.
@@ -78,6 +82,31 @@ type Resource struct {
 	Jitter string `toml:"jitter"`
 	// Protocol is what a port speaks: "redis", or "orders" for the tools' own.
 	Protocol string `toml:"protocol"`
+	// Capacity is how many unread messages a reliable link holds from one node to another.
+	Capacity int `toml:"capacity,omitempty"`
+	// Read is TLA+ text that stands for each read of the variable, which is then no resource.
+	Read string `toml:"read,omitempty"`
+	// Type stands for the variable's @type comment.
+	Type string `toml:"type,omitempty"`
+}
+
+// The values of Resource.Kind that are no kind of the runtime's.
+const (
+	// Private gives each node its own copy of a global.
+	Private = "private"
+	// Ticker is a timer whose reads wait for it to expire, and rearm it.
+	Ticker = "ticker"
+	// Channel is an external resource that a node's own process connects to its clients.
+	Channel = "channel"
+)
+
+// Production says how to lower the design as it is compiled and replayed.
+func (p *Project) Production(lib []string) lower.Options {
+	o := lower.Options{Module: p.Module, Lib: lib, Constants: maps.Clone(p.Constants), Never: p.Never, Bindings: map[string]lower.Binding{}}
+	for name, r := range p.Resources {
+		o.Bindings[name] = lower.Binding{Resource: r.Kind != "" && r.Kind != Private, Ticks: r.Kind == Ticker, Read: r.Read, Type: r.Type}
+	}
+	return o
 }
 
 // Open finds the design at path, which is a folder or a .tla file.
