@@ -34,7 +34,7 @@ type runCmd struct {
 	Floor       string `type:"existingdir" help:"The source of the I/O floor. Without it the floor is left out."`
 	ServerCores string `default:"0-7" help:"The servers' cores, as FIRST-LAST."`
 	LoadCores   string `help:"The load's cores (default: the rest)."`
-	Threads     int    `help:"The load's threads (default: up to 16, leaving one core)."`
+	Threads     int    `help:"The load's threads (default: up to 8, leaving one core)."`
 	Spin        bool   `default:"true" negatable:"" help:"Never let the load's threads sleep, so that servers do not pay to wake them."`
 	Dir         string `type:"existingdir" help:"Where the servers' folders go (default: the temporary folder). It must be on a real disk."`
 	Port        int    `default:"13000" help:"The first of up to 1,800 ports."`
@@ -141,7 +141,7 @@ func (c *runCmd) pin() error {
 	if first, last, err = coreRange(c.LoadCores); err != nil {
 		return fmt.Errorf("the load needs cores of its own: %w", err)
 	}
-	c.Threads = cmp.Or(c.Threads, min(max(last-first, 1), 16))
+	c.Threads = cmp.Or(c.Threads, min(max(last-first, 1), 8))
 	runtime.GOMAXPROCS(max(last-first+1, c.Threads+1))
 	_, err = output(exec.Command("taskset", "-a", "-p", "-c", c.LoadCores, strconv.Itoa(os.Getpid())))
 	return err

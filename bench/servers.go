@@ -22,11 +22,11 @@ import (
 )
 
 // system is a store and its settings, written as words: its name, then any of
-// hosts=N, cores=all, design=DIR, NAME=value for the environment, and its own flags.
+// hosts=N, cores=all or cores=one, design=DIR, NAME=value for the environment, and its own flags.
 type system struct {
 	text, name string
 	hosts      int
-	anyCore    bool
+	cores      string
 	design     string
 	env, flags []string
 }
@@ -45,8 +45,8 @@ func parseSystem(text string) (s system, err error) {
 			if s.hosts, err = strconv.Atoi(value); err != nil {
 				return s, fmt.Errorf("system %q: %w", text, err)
 			}
-		case word == "cores=all":
-			s.anyCore = true
+		case word == "cores=all" || word == "cores=one":
+			s.cores = value
 		case name == "design":
 			s.design = value
 		default:
@@ -97,12 +97,22 @@ func (s *servers) killOne() { _ = syscall.Kill(s.pids[0], syscall.SIGKILL) }
 // command is a program that runs on the servers' cores.
 func (t *trial) command(program string, args ...string) *exec.Cmd {
 	cores := t.ServerCores
-	if t.system.anyCore {
+	if t.system.cores == "all" {
 		cores += "," + t.LoadCores
 	}
 	cmd := exec.Command("taskset", append([]string{"-c", cores, program}, args...)...)
 	cmd.Env = append(os.Environ(), t.system.env...)
 	return cmd
+}
+
+// confine keeps each process, with all its threads, on one of the servers' cores.
+func (t *trial) confine() (err error) {
+	first, _, _ := coreRange(t.ServerCores)
+	time.Sleep(100 * time.Millisecond) // for the taskset that started it to have had its say
+	for i := 0; i < len(t.servers.pids) && err == nil; i++ {
+		_, err = output(exec.Command("taskset", "-a", "-p", "-c", strconv.Itoa(first+i%t.serverCores), strconv.Itoa(t.servers.pids[i])))
+	}
+	return err
 }
 
 func (t *trial) spawn(program string, args ...string) error {

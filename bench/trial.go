@@ -37,7 +37,10 @@ func (t *trial) run(ctx context.Context) (err error) {
 	if t.dir, err = os.MkdirTemp(t.scratch, t.name); err != nil {
 		return err
 	}
-	if err = starters[t.system.name](t, ctx); err == nil {
+	if err = starters[t.system.name](t, ctx); err == nil && t.system.cores == "one" {
+		err = t.confine()
+	}
+	if err == nil {
 		err = t.measure(t, ctx)
 	}
 	if err == nil && t.generator != nil && !t.Quick {
