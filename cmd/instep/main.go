@@ -19,6 +19,7 @@ type commands struct {
 	Check  checkCommand  `cmd:"" help:"Model-check a design."`
 	Split  splitCommand  `cmd:"" help:"Judge whether clients can tell that a design's steps are split."`
 	Export exportCommand `cmd:"" help:"Write a design as plain TLA+ for TLC."`
+	Build  buildCommand  `cmd:"" help:"Compile a design that has passed its checks."`
 
 	// Clusters.
 

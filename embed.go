@@ -1,0 +1,9 @@
+// Package instep holds the files that the tool carries with it, so that it works in any folder.
+package instep
+
+import "embed"
+
+// Files has the module's go.mod and go.sum, the source of the runtime, and the bundled designs.
+//
+//go:embed go.mod go.sum runtime designs
+var Files embed.FS

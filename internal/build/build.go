@@ -1,0 +1,177 @@
+// Package build turns a design into a node binary: it requires that the design's
+// checks and splits have passed, generates Go, and compiles that with the runtime.
+package build
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"go/token"
+	"maps"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"instep/internal/check"
+	"instep/internal/diag"
+	"instep/internal/explore"
+	"instep/internal/fault"
+	"instep/internal/gogen"
+	"instep/internal/ir"
+	"instep/internal/layout"
+	"instep/internal/lower"
+	"instep/internal/project"
+	"instep/internal/split"
+	"instep/internal/types"
+	"instep/runtime/schema"
+)
+
+// Options says what to build.
+type Options struct {
+	Project *project.Project
+	Lib     []string // folders to search for modules
+	// Constants has values, as TLA+ text, that replace the settings'.
+	Constants map[string]string
+	// Output is where the binary goes. Without it, the binary stays in the cache.
+	Output string
+	// Emit is a folder for the Go module: the generated package, its main, and the runtime.
+	Emit string
+	// Unchecked skips the checks and the judging of splits.
+	Unchecked bool
+	// NoSplit ignores cuts, and makes each durable write wait for its own flush.
+	NoSplit  bool
+	Progress func(format string, args ...any) // may be nil
+}
+
+// Result is a compiled design.
+type Result struct {
+	Binary    string // empty if only source was asked for
+	Package   string // the generated package's import path
+	Schema    *schema.Schema
+	Sources   []ir.Source
+	Constants map[string]string // the settings', with those of the options
+	// Notes lists the boxed values, the hidden copies and the expressions that can only fail.
+	Notes  []diag.Note
+	Cached bool // the binary had been built before
+
+	files map[string][]byte // of the whole module
+}
+
+// Refusal is the error for a design that has not passed its checks or its splits.
+type Refusal struct {
+	// Report is set if a check did not pass, and Split if a split did not.
+	Report *check.Report
+	Split  error
+}
+
+func (r *Refusal) Error() string {
+	if r.Report != nil {
+		return r.Report.String() + "\nthe design has not passed its checks, so it is not built"
+	}
+	return r.Split.Error()
+}
+
+func (r *Refusal) Unwrap() error { return r.Split }
+
+func (o *Options) progress(format string, args ...any) {
+	if o.Progress != nil {
+		o.Progress(format, args...)
+	}
+}
+
+// Binary builds a design's node binary.
+func Binary(ctx context.Context, o Options) (*Result, error) {
+	result, err := Source(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	return result, result.compile(ctx, o)
+}
+
+// Source does all that Binary does but run the Go compiler.
+func Source(ctx context.Context, o Options) (*Result, error) {
+	result, err := generate(o)
+	if err == nil && !o.Unchecked {
+		err = gate(ctx, o)
+	}
+	if err == nil && o.Emit != "" {
+		err = result.emit(o.Emit)
+	}
+	return result, err
+}
+
+func gate(ctx context.Context, o Options) error {
+	say := func(line string) { o.progress("%s", line) }
+	report, err := check.Cached(ctx, o.Project, check.Options{Lib: o.Lib, Options: explore.Options{Progress: say}})
+	if err != nil {
+		return err
+	}
+	if report.Violation() || report.Verdict == explore.Incomplete {
+		return &Refusal{Report: report}
+	}
+	if o.NoSplit {
+		return nil
+	}
+	err = split.Gate(ctx, o.Project, split.Options{Lib: o.Lib, Progress: say})
+	if _, badInput := errors.AsType[diag.List](err); err == nil || badInput {
+		return err
+	}
+	return &Refusal{Split: err}
+}
+
+func generate(o Options) (*Result, error) {
+	production := o.Project.Production(o.Lib)
+	if production.Constants == nil {
+		production.Constants = map[string]string{}
+	}
+	maps.Copy(production.Constants, o.Constants)
+	design, err := lower.Load(production)
+	if err != nil {
+		return nil, err
+	}
+	if !o.NoSplit {
+		design = fault.Cuts(design)
+	}
+	placed, err := layout.Of(design, o.Project.Settings)
+	if err != nil {
+		return nil, err
+	}
+	if len(placed.Roles) == 0 {
+		return nil, diag.Errorf(diag.Pos{File: o.Project.Module}, "there is nothing to compile: no process is an instance of an MPCal archetype")
+	}
+	program, err := types.Infer(design, placed)
+	if err != nil {
+		return nil, err
+	}
+	inputs, err := describeInputs(design, o.Project.Settings, production.Constants)
+	if err != nil {
+		return nil, err
+	}
+	name := packageName(design.Name)
+	out, err := gogen.Generate(program, gogen.Options{Package: name, Inputs: inputs, Coarse: o.NoSplit})
+	if err != nil {
+		return nil, err
+	}
+	result := &Result{Package: "instep/designs/" + name, Schema: out.Schema, Sources: design.Sources, Constants: production.Constants, Notes: out.Notes}
+	return result, result.assemble(name, out.Files)
+}
+
+// describeInputs is all that a compiled design depends on, wherever its files are.
+func describeInputs(design *ir.Design, settings project.Settings, constants map[string]string) ([]byte, error) {
+	settings.Root, settings.Checks, settings.Constants = "", nil, constants
+	sources := map[string]string{}
+	for _, s := range design.Sources {
+		sources[filepath.Base(s.Name)] = s.Text
+	}
+	return json.Marshal([]any{sources, settings})
+}
+
+var notInName = regexp.MustCompile(`^[^a-z]+|[^a-z0-9]`)
+
+func packageName(design string) string {
+	name := notInName.ReplaceAllString(strings.ToLower(design), "")
+	if token.IsKeyword(name) || map[string]bool{"": true, "main": true, "init": true, "internal": true, "vendor": true, "testdata": true}[name] {
+		return name + "design"
+	}
+	return name
+}

@@ -1,0 +1,209 @@
+package gogen
+
+import (
+	"bytes"
+	"fmt"
+	"go/scanner"
+	"go/token"
+	"regexp"
+	"strings"
+)
+
+// This file looks at Go text. An expression that begins with * is a place behind a pointer.
+
+type lexeme struct {
+	token  token.Token
+	text   string
+	offset int
+	depth  int // of brackets around it
+}
+
+func scan(code string) []lexeme {
+	var s scanner.Scanner
+	file := token.NewFileSet().AddFile("", 1, len(code))
+	s.Init(file, []byte(code), nil, 0)
+	var all []lexeme
+	for depth := 0; ; {
+		pos, t, text := s.Scan()
+		switch t {
+		case token.EOF:
+			return all
+		case token.RPAREN, token.RBRACK, token.RBRACE:
+			depth--
+		}
+		all = append(all, lexeme{t, text, file.Offset(pos), depth})
+		if t == token.LPAREN || t == token.LBRACK || t == token.LBRACE {
+			depth++
+		}
+	}
+}
+
+// The precedences of Go's operators.
+const (
+	precOr = iota + 1
+	precAnd
+	precCompare
+	precAdd
+	precMul
+	precUnary
+	precPrimary
+)
+
+// operand puts code in parentheses unless it binds at least this tightly.
+func operand(code string, precedence int) string {
+	for i, l := range scan(code) {
+		p := l.token.Precedence()
+		if i == 0 && (p > 0 || l.token == token.NOT) {
+			p = precUnary
+		}
+		if l.depth == 0 && p > 0 && p < precedence {
+			return "(" + code + ")"
+		}
+	}
+	return code
+}
+
+// header makes code safe between if, for or switch and their brace.
+func header(code string) string {
+	for _, l := range scan(code) {
+		if l.token == token.LBRACE && l.depth == 0 {
+			return "(" + code + ")"
+		}
+	}
+	return code
+}
+
+// negate is the opposite of a condition.
+func negate(code string) string {
+	opposite := map[token.Token]string{token.EQL: "!=", token.NEQ: "==", token.LSS: ">=", token.GEQ: "<", token.GTR: "<=", token.LEQ: ">"}
+	lexemes := scan(code)
+	for _, op := range []token.Token{token.LOR, token.LAND} {
+		var parts []string
+		from := 0
+		for _, l := range lexemes {
+			if l.depth == 0 && l.token == op {
+				parts, from = append(parts, code[from:l.offset]), l.offset+2
+			}
+		}
+		if parts == nil {
+			continue
+		}
+		parts = append(parts, code[from:])
+		for i := range parts {
+			if parts[i] = negate(bare(strings.TrimSpace(parts[i]))); op == token.LOR {
+				parts[i] = operand(parts[i], precAnd)
+			}
+		}
+		return strings.Join(parts, map[token.Token]string{token.LOR: " && ", token.LAND: " || "}[op])
+	}
+	for _, l := range lexemes {
+		if l.depth == 0 && opposite[l.token] != "" {
+			return code[:l.offset] + opposite[l.token] + code[l.offset+len(l.token.String()):]
+		}
+	}
+	if rest, ok := strings.CutPrefix(code, "!"); ok {
+		return bare(rest)
+	}
+	return "!" + code
+}
+
+// bare takes off parentheses that enclose all of code.
+func bare(code string) string {
+	for _, l := range scan(code) {
+		if l.depth == 0 && l.offset > 0 && l.offset < len(code)-1 {
+			return code
+		}
+	}
+	if strings.HasPrefix(code, "(") {
+		return code[1 : len(code)-1]
+	}
+	return code
+}
+
+// dot is code.member.
+func dot(code, member string) string {
+	if strings.HasPrefix(code, "*") && operand(code, precUnary) == code {
+		return code[1:] + "." + member
+	}
+	return operand(code, precPrimary) + "." + member
+}
+
+// call is code.method(args).
+func call(code, method string, args ...string) string {
+	return dot(code, method) + "(" + strings.Join(args, ", ") + ")"
+}
+
+var (
+	plainPlace = regexp.MustCompile(`^[A-Za-z_]\w*(\.\w+|\[\w+\])*$`)
+	constant   = regexp.MustCompile(`^(-?\d+|true|false|"([^"\\]|\\.)*"|sym[A-Z]\w*|[A-Z]\w*)$`)
+	identifier = regexp.MustCompile(`^\w+$`)
+	pointers   = map[string]bool{"has": true, "Ref": true, "Must": true, "Edit": true}
+)
+
+// addressable reports whether & can be applied to code.
+func addressable(code string) bool {
+	ok, name := !constant.MatchString(code), ""
+	for _, l := range scan(code) {
+		switch {
+		case l.depth > 0:
+		case l.token == token.IDENT:
+			name = l.text
+		case l.token == token.LPAREN:
+			ok = pointers[name]
+		case l.token == token.LBRACE:
+			ok = false
+		}
+	}
+	return ok
+}
+
+// qualifiers lists the names that come before a dot and after none.
+func qualifiers(code string) map[string]bool {
+	found := map[string]bool{}
+	all := scan(code)
+	for i, l := range all {
+		if l.token == token.IDENT && i+1 < len(all) && all[i+1].token == token.PERIOD && (i == 0 || all[i-1].token != token.PERIOD) {
+			found[l.text] = true
+		}
+	}
+	return found
+}
+
+// dropUnused rewrites the declarations of those names that code never reads, which Go forbids.
+func dropUnused(code string, names []string) string {
+	read := map[string]bool{}
+	all := scan(code)
+	for i, l := range all {
+		if l.token == token.IDENT && i > 0 && all[i-1].token != token.PERIOD && all[i-1].token != token.VAR && i+1 < len(all) {
+			next := all[i+1].token
+			read[l.text] = read[l.text] || next != token.DEFINE && next != token.ASSIGN && next != token.COLON
+		}
+	}
+	for _, name := range names {
+		if !read[name] {
+			code = strings.NewReplacer("\nfor "+name+" := range ", "\nfor range ", "\nfor _, "+name+" := range ", "\nfor range ",
+				"\n"+name+" := ", "\n_ = ").Replace(code)
+			code = regexp.MustCompile(`\nvar `+name+` .*`).ReplaceAllString(code, "$0\n_ = "+name)
+		}
+	}
+	return code
+}
+
+// markPrefix begins a comment line that gives the position of the lines after it.
+const markPrefix = "//line:"
+
+// takeMarks takes the marks out of a file, and gives them as the items of a []data.Line.
+func takeMarks(source []byte) (rest []byte, lines string) {
+	var table strings.Builder
+	next, last := 1, ""
+	for line := range bytes.Lines(source) {
+		pos, ok := strings.CutPrefix(strings.TrimSpace(string(line)), markPrefix)
+		if !ok {
+			rest, next = append(rest, line...), next+1
+		} else if pos != last {
+			fmt.Fprintf(&table, "{Go: %d, Pos: %s},\n", next, pos)
+			last = pos
+		}
+	}
+	return rest, table.String()
+}

@@ -1,0 +1,282 @@
+package types
+
+import (
+	"fmt"
+	"slices"
+
+	"instep/internal/diag"
+	"instep/internal/ir"
+	"instep/internal/layout"
+)
+
+// maxPasses bounds the passes over the steps. Types stop growing long before it.
+const maxPasses = 200
+
+// checker holds what one pass over the steps needs, and the types that outlast it.
+type checker struct {
+	*Program
+	layout     *layout.Layout
+	signatures map[signatureKey]*signature
+	boxedAt    []diag.Note
+	grew       bool
+
+	role      *Role
+	process   *Process
+	initial   bool     // an initial value is being typed
+	pos       diag.Pos // of the expression or statement being typed
+	depth     int
+	functions map[signatureKey]*Function
+	calling   []*activation
+	errs      diag.List
+}
+
+// Infer types the processes that the layout compiles. Its errors are a diag.List.
+func Infer(design *ir.Design, l *layout.Layout) (*Program, error) {
+	c := &checker{Program: &Program{Design: design}, layout: l, signatures: map[signatureKey]*signature{}}
+	c.functions = map[signatureKey]*Function{}
+	for _, r := range l.Resources {
+		c.declareResource(r)
+	}
+	for _, r := range l.Roles {
+		c.declareRole(r)
+	}
+	if len(c.errs) > 0 {
+		return nil, c.errs
+	}
+	for pass := 0; pass == 0 || c.grew; pass++ {
+		if pass == maxPasses {
+			return nil, diag.List{diag.Errorf(c.pos, "the types of the design do not settle").Notef(diag.Pos{}, "give its variables @type comments")}
+		}
+		c.grew, c.errs, c.Notes, c.functions = false, nil, nil, map[signatureKey]*Function{}
+		for _, c.role = range c.Roles {
+			c.typeRole()
+		}
+	}
+	c.Notes = append(c.boxedAt, c.Notes...)
+	if len(c.errs) > 0 {
+		return nil, c.errs
+	}
+	return c.Program, nil
+}
+
+// errorf reports a mistake, once for each place.
+func (c *checker) errorf(pos diag.Pos, format string, args ...any) *diag.Error {
+	err := diag.Errorf(pos, format, args...)
+	if !slices.ContainsFunc(c.errs, func(e *diag.Error) bool { return e.Pos == pos }) {
+		c.errs = append(c.errs, err)
+	}
+	return err
+}
+
+func (c *checker) notef(format string, args ...any) {
+	if note := (diag.Note{Pos: c.pos, Msg: fmt.Sprintf(format, args...)}); !slices.Contains(c.Notes, note) {
+		c.Notes = append(c.Notes, note)
+	}
+}
+
+// declared reads an @type comment. It gives nil if there is none.
+func (c *checker) declared(marks ir.Marks) *Type {
+	if marks.Type == "" {
+		return nil
+	}
+	t, err := parseType(marks.Type, marks.TypePos)
+	if err != nil {
+		c.errs = append(c.errs, err)
+	}
+	return t
+}
+
+func (c *checker) declareResource(lr *layout.Resource) {
+	r := &Resource{Resource: lr, Read: NoneType, Write: NoneType}
+	c.Resources = append(c.Resources, r)
+	switch r.Kind {
+	case layout.KindTimer, layout.KindDetector:
+		r.Read = BoolType
+	case layout.KindClock, layout.KindNonce:
+		r.Read = IntType
+	case layout.KindBoot:
+		r.Read = SymbolType
+	case layout.KindLink, layout.KindReliableLink:
+		if t := c.declared(r.Var.Marks); t != nil {
+			r.Read, r.Write, r.declared = t, t, true
+		}
+	case layout.KindExternal:
+		r.Read, r.Write, r.declared = boxed("it is external and has no @type"), BoxedType, true
+		if t := c.declared(r.Var.Marks); t != nil {
+			r.Read, r.Write = t, t
+		} else {
+			c.pos = r.Var.Pos
+			c.noteBoxes(r.Var.Short, NoneType, r.Read)
+		}
+	case layout.KindPort:
+		if t := c.declared(r.Var.Marks); t != nil && t.Kind == Func {
+			r.Read, r.Write, r.declared = t.Key, t.Elem, true
+		} else {
+			c.errorf(r.Var.Pos, "the port %s needs the types of its requests and replies", r.Var.Short).
+				Notef(diag.Pos{}, `put a comment such as \* @type: {op: Str, key: Bytes} -> Int; before it`)
+		}
+	}
+}
+
+func (c *checker) declareRole(lr *layout.Role) {
+	role := &Role{Name: lr.Name}
+	c.Roles = append(c.Roles, role)
+	declare := func(v *ir.Var, owner *Process) *Var {
+		tv := &Var{Var: v, Owner: owner, Type: NoneType}
+		if t := c.declared(v.Marks); t != nil {
+			tv.Type, tv.declared = t, true
+		}
+		role.Vars = append(role.Vars, tv)
+		return tv
+	}
+	for _, g := range lr.Globals {
+		declare(g.Var, nil).indexed = g.Sharing == layout.Indexed
+	}
+	var ids [][]*Expr
+	for _, lp := range lr.Processes {
+		p := &Process{Process: lp}
+		role.Processes = append(role.Processes, p)
+		ids = append(ids, c.ids(p))
+		for _, v := range c.layout.Vars(lr) {
+			if v.Process == lp || v.Process == nil && v.PerSelf {
+				declare(v, p)
+			}
+		}
+	}
+	var err error
+	if role.Nodes, err = layout.Nodes(lr, ids); err != nil {
+		c.errs = append(c.errs, err.(*diag.Error))
+	}
+}
+
+// ids lists a process's ids in order, and sets its type.
+func (c *checker) ids(p *Process) []*Expr {
+	if p.IDs == nil {
+		c.errorf(p.Pos, "%s has no id", p.Name)
+		return nil
+	}
+	set := c.expr(p.IDs, nil)
+	ids, ok := constants(set)
+	if p.ID = set.Type.Values(); !ok || p.ID.Kind == Boxed {
+		c.errorf(p.Pos, "the ids of %s must be a constant set of integers or of strings, with at most %d members", p.Name, maxConstants)
+	}
+	return ids
+}
+
+func (c *checker) typeRole() {
+	c.initial = true
+	for _, v := range c.role.Vars {
+		c.process, c.pos = v.Owner, v.Pos
+		init := c.initialValue(v.Var)
+		if v.declared && init.Type.Kind == Unset {
+			v.Type = optionalOf(v.Type)
+		}
+		c.grow(&v.Type, init.Type, v.declared, v.Short)
+		v.Init = c.convert(init, v.Type)
+	}
+	c.initial = false
+	for _, c.process = range c.role.Processes {
+		c.process.Steps = nil
+		for _, step := range c.process.Process.Steps {
+			c.process.Steps = append(c.process.Steps, &Step{step, c.stmts(step.Body, c.selfScope())})
+		}
+	}
+}
+
+func (c *checker) self(p *Process) *Expr {
+	return &Expr{Op: OpSelf, Pos: c.pos, Type: p.ID, Process: p}
+}
+
+func (c *checker) selfScope() *scope {
+	if c.process == nil {
+		return nil
+	}
+	return (*scope)(nil).with(c.process.Self, c.self(c.process))
+}
+
+// initialValue is a global's initial value, or the present process's own.
+func (c *checker) initialValue(v *ir.Var) *Expr {
+	init := v.Init
+	switch {
+	case init == nil:
+		c.errorf(v.Pos, "%s has no initial value", v.Short)
+		return c.fail("")
+	case v.Own != nil:
+		init = v.Own
+	case v.PerSelf:
+		init = &ir.Expr{Op: ir.OpApply, Pos: v.Pos, Args: []*ir.Expr{init, {Op: ir.OpBound, Pos: v.Pos, Bound: c.process.Self}}}
+	}
+	e := c.expr(init, c.selfScope())
+	if v.InitIn {
+		e = c.each(ir.OpChoose, e, "first", func(*Expr) *Expr { return c.boolean(true) })
+	}
+	return e
+}
+
+// variable finds the state that stands for v in the present process.
+func (c *checker) variable(v *ir.Var) *Var {
+	if c.role == nil {
+		return nil
+	}
+	for _, tv := range c.role.Vars {
+		if tv.Var == v && (tv.Owner == nil || tv.Owner == c.process) {
+			return tv
+		}
+	}
+	return nil
+}
+
+// load is the value of a global, or the process's own value of a variable.
+func (c *checker) load(v *ir.Var) *Expr {
+	tv := c.variable(v)
+	switch {
+	case c.initial && !v.PerSelf && (tv == nil || v.Durable || v.Lazy):
+		return c.initialValue(v)
+	case tv != nil:
+		return c.node(Expr{Op: ir.OpVar, Type: tv.Type, Var: tv})
+	case v.Ghost:
+		c.errorf(c.pos, "%s is a ghost, so compiled code cannot depend on it", v.Short)
+	default:
+		c.errorf(c.pos, "compiled code cannot read %s here", v.Short)
+	}
+	return c.fail("")
+}
+
+// grow makes *t hold the values of u too. A declared type stays as it is.
+func (c *checker) grow(t **Type, u *Type, declared bool, name string) {
+	if declared {
+		if !fits(u, *t) {
+			c.errorf(c.pos, "%s has the @type %s, but here it gets %s", name, *t, u)
+		}
+		return
+	}
+	if wider := bounded(join(*t, u)); wider.id != (*t).id {
+		c.noteBoxes(name, *t, wider)
+		*t, c.grew = wider, true
+	}
+}
+
+// noteBoxes lists the parts of a type that have just become boxed.
+func (c *checker) noteBoxes(name string, before, after *Type) {
+	before, after = before.present(), after.present()
+	switch {
+	case before.Kind == Boxed || name == "":
+	case after.Kind == Boxed:
+		why := after.Why
+		if why == "" {
+			why = "it comes from a boxed value"
+		}
+		c.boxedAt = append(c.boxedAt, diag.Note{Pos: c.pos, Msg: fmt.Sprintf("%s is boxed: %s", name, why)})
+	case after.Kind == Record:
+		for _, field := range after.Names {
+			c.noteBoxes(name+"."+field, before.Field(field), after.Field(field))
+		}
+	case after.Parts() != nil:
+		if after.Key != nil {
+			c.noteBoxes("each key of "+name, before.keys(), after.Key)
+		}
+		if after.Kind != Tuple || slices.ContainsFunc(after.Items, func(t *Type) bool { return t.Kind == Boxed }) {
+			c.noteBoxes(name+"[_]", before.Values(), after.Values())
+		}
+	}
+}

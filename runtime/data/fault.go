@@ -1,0 +1,123 @@
+package data
+
+import (
+	"fmt"
+	"runtime"
+	"sort"
+	"strings"
+)
+
+// Fault is a failed assertion or an undefined operation. It stops the node.
+type Fault struct {
+	Pos   string // in the design, as file:line:column
+	Cause string
+}
+
+func (f *Fault) Error() string { return f.Pos + ": " + f.Cause }
+
+// Fail raises a fault.
+func Fail(format string, args ...any) {
+	panic(&Fault{Cause: fmt.Sprintf(format, args...)})
+}
+
+// Failure is a fault for generated code to panic with.
+func Failure(cause string) *Fault { return &Fault{Cause: cause} }
+
+// Never stands for an expression that has no value.
+func Never[T any](cause string) T { panic(Failure(cause)) }
+
+// Assert raises a fault unless ok.
+func Assert(ok bool) {
+	if !ok {
+		panic(&Fault{Cause: "assertion failed"})
+	}
+}
+
+// Line says that generated code, from line Go on, comes from Pos in the design.
+type Line struct {
+	Go  int
+	Pos string
+}
+
+// Positions maps one generated file to its design.
+type Positions struct {
+	File  string // the end of the file's path
+	Lines []Line // in ascending order
+}
+
+// Locate is deferred around generated code. It gives a fault, or an index that
+// Go found out of range, the design's position, and lets it go on. Looking at
+// the stack only then keeps positions out of the code that runs.
+func (p *Positions) Locate() {
+	if cause := recover(); cause != nil {
+		panic(p.fault(cause))
+	}
+}
+
+// fault must be called while the panic's stack is still there.
+func (p *Positions) fault(cause any) *Fault {
+	var fault *Fault
+	switch cause := cause.(type) {
+	case *Fault:
+		fault = cause
+	case runtime.Error:
+		if !strings.Contains(cause.Error(), "out of range") {
+			panic(cause)
+		}
+		fault = &Fault{Cause: "an index is outside the domain"}
+	default:
+		panic(cause)
+	}
+	stack := make([]uintptr, 64)
+	frames := runtime.CallersFrames(stack[:runtime.Callers(2, stack)])
+	for more := true; more && fault.Pos == ""; {
+		var frame runtime.Frame
+		frame, more = frames.Next()
+		after := sort.Search(len(p.Lines), func(i int) bool { return p.Lines[i].Go > frame.Line })
+		if strings.HasSuffix(frame.File, p.File) && after > 0 {
+			fault.Pos = p.Lines[after-1].Pos
+		}
+	}
+	return fault
+}
+
+// Tried is a value that had to be computed before it was known to be needed.
+type Tried[T any] struct {
+	value T
+	fault *Fault
+}
+
+// Try computes a value, and keeps a fault for the moment when the value is used.
+func Try[T any](p *Positions, compute func() T) (t Tried[T]) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			t.fault = p.fault(cause)
+		}
+	}()
+	return Tried[T]{value: compute()}
+}
+
+// Get gives the value, or raises the fault.
+func (t *Tried[T]) Get() T {
+	if t.fault != nil {
+		panic(t.fault)
+	}
+	return t.value
+}
+
+// Opt is a T or, as its zero value, defaultInitValue.
+type Opt[T any] struct {
+	V  T
+	Ok bool
+}
+
+// Some makes an Opt that has a value.
+func Some[T any](v T) Opt[T] { return Opt[T]{v, true} }
+
+// Must gives the place of the value, which there must be.
+func (o *Opt[T]) Must() *T {
+	if !o.Ok {
+		panic(&Fault{Cause: "a variable is used before it has a value"})
+	}
+	return &o.V
+}

@@ -1,0 +1,283 @@
+package data
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"instep/runtime/digest"
+)
+
+// Order is the order of a container's keys. Its zero value must work.
+type Order[K any] interface {
+	// Search is slices.BinarySearch in this order.
+	Search(keys []K, key K) (at int, found bool)
+}
+
+// Natural is the order of integers, symbols and strings.
+type Natural[K cmp.Ordered] struct{}
+
+// Search implements Order.
+func (Natural[K]) Search(keys []K, key K) (int, bool) {
+	lo, hi := 0, len(keys)
+	for lo < hi {
+		if mid := (lo + hi) >> 1; keys[mid] < key {
+			lo = mid + 1
+		} else {
+			hi = mid
+		}
+	}
+	return lo, lo < len(keys) && keys[lo] == key
+}
+
+// Map is a function with a finite domain, as a B-tree. Iteration is in the order
+// of keys, so it never depends on history. After Share an edit copies only the
+// pages on its path.
+type Map[K, V any, O Order[K]] struct {
+	root *page[K, V]
+	size int64
+}
+
+// pageKeys is the most keys that a page holds.
+const pageKeys = 32
+
+// page is a leaf, with a value for each key, or a branch, in which keys[i]
+// separates kids[i] from kids[i+1]. Pages are dropped when empty and never merged.
+type page[K, V any] struct {
+	owner  *owner
+	keys   []K
+	values []V
+	kids   []*page[K, V]
+}
+
+// owner marks the pages that one map may write, until it is shared.
+type owner struct{ shared bool }
+
+// Share lets the result be kept while m is edited.
+func (m Map[K, V, O]) Share() Map[K, V, O] {
+	if m.root != nil {
+		m.root.owner.shared = true
+	}
+	return m
+}
+
+// Len is the number of keys.
+func (m Map[K, V, O]) Len() int64 { return m.size }
+
+// search finds a key in a leaf, or the kid that would hold it in a branch.
+func search[K, V any, O Order[K]](p *page[K, V], key K) (int, bool) {
+	var order O
+	at, found := order.Search(p.keys, key)
+	if found && p.kids != nil {
+		at++
+	}
+	return at, found
+}
+
+func (m Map[K, V, O]) find(key K) *V {
+	if m.size == 0 {
+		return nil
+	}
+	for p := m.root; ; {
+		at, found := search[K, V, O](p, key)
+		switch {
+		case p.kids != nil:
+			p = p.kids[at]
+		case found:
+			return &p.values[at]
+		default:
+			return nil
+		}
+	}
+}
+
+// Has is key \in DOMAIN m.
+func (m Map[K, V, O]) Has(key K) bool { return m.find(key) != nil }
+
+func outside() *Fault { return &Fault{Cause: "a key is outside the function's domain"} }
+
+// At is m[key].
+func (m Map[K, V, O]) At(key K) V {
+	v := m.find(key)
+	if v == nil {
+		panic(outside())
+	}
+	return *v
+}
+
+// own gives p, or a copy of it, that o may write.
+func (p *page[K, V]) own(o *owner) *page[K, V] {
+	if p.owner == o {
+		return p
+	}
+	return &page[K, V]{o, slices.Clone(p.keys), slices.Clone(p.values), slices.Clone(p.kids)}
+}
+
+// ownRoot makes the root writable.
+func (m *Map[K, V, O]) ownRoot() {
+	if m.root == nil {
+		m.root = &page[K, V]{owner: new(owner)}
+	} else if m.root.owner.shared {
+		m.root = m.root.own(new(owner))
+	}
+}
+
+// split moves the upper half of the full page p.kids[at] to a new one.
+func (p *page[K, V]) split(at int) {
+	const half = pageKeys / 2
+	left := p.kids[at]
+	right, separator := &page[K, V]{owner: p.owner}, left.keys[half]
+	if left.kids == nil {
+		right.keys, right.values = slices.Clone(left.keys[half:]), slices.Clone(left.values[half:])
+		left.values = slices.Delete(left.values, half, pageKeys)
+	} else {
+		right.keys, right.kids = slices.Clone(left.keys[half+1:]), slices.Clone(left.kids[half+1:])
+		left.kids = slices.Delete(left.kids, half+1, pageKeys+1)
+	}
+	left.keys = slices.Delete(left.keys, half, pageKeys)
+	p.keys, p.kids = slices.Insert(p.keys, at, separator), slices.Insert(p.kids, at+1, right)
+}
+
+// slot gives the writable place of a key's value, adding the key if need be.
+func (m *Map[K, V, O]) slot(key K) (value *V, found bool) {
+	m.ownRoot()
+	if len(m.root.keys) == pageKeys {
+		m.root = &page[K, V]{owner: m.root.owner, kids: []*page[K, V]{m.root}}
+		m.root.split(0)
+	}
+	p := m.root
+	for p.kids != nil {
+		at, _ := search[K, V, O](p, key)
+		p.kids[at] = p.kids[at].own(p.owner)
+		if len(p.kids[at].keys) == pageKeys {
+			p.split(at)
+		} else {
+			p = p.kids[at]
+		}
+	}
+	at, found := search[K, V, O](p, key)
+	if !found {
+		var zero V
+		p.keys, p.values = slices.Insert(p.keys, at, key), slices.Insert(p.values, at, zero)
+		m.size++
+	}
+	return &p.values[at], found
+}
+
+// Put is m := (key :> value) @@ m.
+func (m *Map[K, V, O]) Put(key K, value V) {
+	place, _ := m.slot(key)
+	*place = value
+}
+
+// Edit gives the place of m[key], for writing.
+func (m *Map[K, V, O]) Edit(key K) *V {
+	place, found := m.slot(key)
+	if !found {
+		panic(outside())
+	}
+	return place
+}
+
+// Merge is m := f @@ m.
+func (m *Map[K, V, O]) Merge(f Map[K, V, O]) {
+	if f.root == m.root {
+		return
+	}
+	for key, value := range f.All() {
+		m.Put(key, value)
+	}
+}
+
+// Remove is m := Remove(m, key).
+func (m *Map[K, V, O]) Remove(key K) {
+	if m.size == 0 {
+		return
+	}
+	m.ownRoot()
+	m.remove(m.root, key)
+	for len(m.root.kids) == 1 {
+		m.root = m.root.kids[0]
+	}
+}
+
+// remove takes key from under the writable page p, and reports whether p is then empty.
+func (m *Map[K, V, O]) remove(p *page[K, V], key K) (empty bool) {
+	at, found := search[K, V, O](p, key)
+	if p.kids == nil {
+		if found {
+			p.keys, p.values = slices.Delete(p.keys, at, at+1), slices.Delete(p.values, at, at+1)
+			m.size--
+		}
+		return len(p.keys) == 0
+	}
+	p.kids[at] = p.kids[at].own(p.owner)
+	if !m.remove(p.kids[at], key) {
+		return false
+	}
+	if p.kids = slices.Delete(p.kids, at, at+1); len(p.kids) > 0 {
+		at = max(at, 1)
+		p.keys = slices.Delete(p.keys, at-1, at)
+	}
+	return len(p.kids) == 0
+}
+
+// walk yields the entries under p.
+func (p *page[K, V]) walk(yield func(K, V) bool) bool {
+	for _, kid := range p.kids {
+		if !kid.walk(yield) {
+			return false
+		}
+	}
+	for i := range p.values {
+		if !yield(p.keys[i], p.values[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+// All yields the entries in order. m must not be edited meanwhile.
+func (m Map[K, V, O]) All() iter.Seq2[K, V] {
+	return func(yield func(K, V) bool) {
+		if m.size > 0 {
+			m.root.walk(yield)
+		}
+	}
+}
+
+// Keys yields the domain in order.
+func (m Map[K, V, O]) Keys() iter.Seq[K] {
+	return func(yield func(K) bool) {
+		if m.size > 0 {
+			m.root.walk(func(key K, _ V) bool { return yield(key) })
+		}
+	}
+}
+
+// Nth gives key i, counted from 0.
+func (m Map[K, V, O]) Nth(i int) K { return *m.root.nth(&i) }
+
+// nth gives key *i under p, or takes the number of p's keys from *i.
+func (p *page[K, V]) nth(i *int) *K {
+	for _, kid := range p.kids {
+		if key := kid.nth(i); key != nil {
+			return key
+		}
+	}
+	if *i < len(p.values) {
+		return &p.keys[*i]
+	}
+	*i -= len(p.values)
+	return nil
+}
+
+// Bucket is Bucket(m, i, n), given the digest of a key.
+func (m Map[K, V, O]) Bucket(i, n int64, hash func(K) uint64) (part Map[K, V, O]) {
+	for key, value := range m.All() {
+		if n > 0 && digest.Bucket(hash(key), n) == i {
+			part.Put(key, value)
+		}
+	}
+	return part
+}

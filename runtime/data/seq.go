@@ -1,0 +1,214 @@
+package data
+
+import "slices"
+
+// Seq is a sequence. Append and Tail take constant time, and a Seq that is used
+// as a queue allocates nothing once it has reached its size.
+type Seq[T any] struct {
+	items []T
+	buf   *buffer[T] // nil if the items must never be written
+}
+
+// buffer is the array behind one or more sequences.
+type buffer[T any] struct {
+	array []T
+	// spare counts the slots at the end that no sequence has used. One that ends
+	// just before them may take the next, even if the buffer is shared.
+	spare  int
+	shared bool
+}
+
+// SeqOf makes a sequence of items, which the caller gives up.
+func SeqOf[T any](items ...T) Seq[T] { return Seq[T]{items: items} }
+
+// Share lets the result be kept while s is edited.
+func (s Seq[T]) Share() Seq[T] {
+	if s.buf != nil {
+		s.buf.shared = true
+	}
+	return s
+}
+
+// Len is the number of items.
+func (s Seq[T]) Len() int64 { return int64(len(s.items)) }
+
+// Items gives the items, for reading.
+func (s Seq[T]) Items() []T { return s.items }
+
+// At is s[i].
+func (s Seq[T]) At(i int64) T { return s.items[i-1] }
+
+// Ref gives the place of s[i], for reading.
+func (s Seq[T]) Ref(i int64) *T { return &s.items[i-1] }
+
+// Sub is SubSeq(s, from, to). It borrows from s.
+func (s Seq[T]) Sub(from, to int64) Seq[T] {
+	if from > to {
+		return Seq[T]{}
+	}
+	_ = s.items[to-1]
+	return Seq[T]{s.items[from-1 : to], s.buf}
+}
+
+// Tail is Tail(s). It borrows from s.
+func (s Seq[T]) Tail() Seq[T] { return Seq[T]{s.items[1:], s.buf} }
+
+func (s *Seq[T]) owned() bool { return s.buf != nil && !s.buf.shared }
+
+// reserve makes room for n more items.
+func (s *Seq[T]) reserve(n int) {
+	if room := cap(s.items) - len(s.items); s.buf == nil || room < n || room != s.buf.spare {
+		s.move(n)
+	}
+	s.buf.spare -= n
+}
+
+// move puts the items at the start of an array that is ours, with room for n more.
+func (s *Seq[T]) move(n int) {
+	need := len(s.items) + n
+	if s.owned() && 2*need <= len(s.buf.array) && len(s.buf.array) <= 16*need+1024 {
+		old := s.items
+		s.items = s.buf.array[:copy(s.buf.array, old)]
+		clear(old[max(0, len(old)-(len(s.buf.array)-cap(old))):])
+	} else {
+		s.buf = &buffer[T]{array: make([]T, need+len(s.items))}
+		s.items = s.buf.array[:copy(s.buf.array, s.items)]
+	}
+	s.buf.spare = cap(s.items) - len(s.items)
+}
+
+// Append is s := Append(s, v).
+func (s *Seq[T]) Append(v T) {
+	s.reserve(1)
+	s.items = append(s.items, v)
+}
+
+// Concat is s := s \o t.
+func (s *Seq[T]) Concat(t Seq[T]) {
+	if len(t.items) == 0 {
+		return
+	}
+	if t.buf == s.buf {
+		t.Share()
+	}
+	s.reserve(len(t.items))
+	s.items = append(s.items, t.items...)
+}
+
+// Pop is s := Tail(s).
+func (s *Seq[T]) Pop() {
+	if len(s.items) > 1 && s.owned() {
+		var zero T
+		s.items[0], s.items = zero, s.items[1:]
+		return
+	}
+	_ = s.items[0]
+	s.Keep(2, s.Len())
+}
+
+// Keep is s := SubSeq(s, from, to).
+func (s *Seq[T]) Keep(from, to int64) {
+	kept := s.Sub(from, to)
+	switch {
+	case !s.owned():
+		*s = kept
+		return
+	case from > to:
+		clear(s.items)
+		s.items = s.buf.array[:0]
+	default:
+		clear(s.items[:from-1])
+		clear(s.items[to:])
+		s.items = kept.items
+	}
+	s.buf.spare = cap(s.items) - len(s.items)
+}
+
+// Clear is s := <<>>.
+func (s *Seq[T]) Clear() { s.Keep(1, 0) }
+
+// Edit gives the place of s[i], for writing.
+func (s *Seq[T]) Edit(i int64) *T {
+	if !s.owned() {
+		s.move(0)
+	}
+	return &s.items[i-1]
+}
+
+// Sorted is SortSeq(s, less).
+func (s Seq[T]) Sorted(less func(a, b T) bool) Seq[T] {
+	items := slices.Clone(s.items)
+	// Each item goes after those that it is not less than, whatever kind of relation less is.
+	for i := 1; i < len(items); i++ {
+		for j := i; j > 0 && less(items[j], items[j-1]); j-- {
+			items[j], items[j-1] = items[j-1], items[j]
+		}
+	}
+	return SeqOf(items...)
+}
+
+// Log is a sequence that can drop its front. It holds the indices Base()+1..Last().
+type Log[T any] struct {
+	base  int64
+	items Seq[T]
+}
+
+// LogOf makes a log whose first item has the index base+1.
+func LogOf[T any](base int64, items Seq[T]) Log[T] { return Log[T]{base, items} }
+
+// Share lets the result be kept while l is edited.
+func (l Log[T]) Share() Log[T] { return Log[T]{l.base, l.items.Share()} }
+
+// Base is the last index that was dropped.
+func (l Log[T]) Base() int64 { return l.base }
+
+// Last is the highest index.
+func (l Log[T]) Last() int64 { return Add(l.base, int64(len(l.items.items))) }
+
+// Seq borrows the items.
+func (l Log[T]) Seq() Seq[T] { return l.items }
+
+// At is LogAt(l, i).
+func (l Log[T]) At(i int64) T { return l.items.items[Sub(i, l.base)-1] }
+
+// Ref gives the place of LogAt(l, i), for reading.
+func (l Log[T]) Ref(i int64) *T { return &l.items.items[Sub(i, l.base)-1] }
+
+// Slice is LogSlice(l, from, to). It borrows from l.
+func (l Log[T]) Slice(from, to int64) Seq[T] { return l.items.Sub(Sub(from, l.base), Sub(to, l.base)) }
+
+// Append is l := LogAppend(l, v).
+func (l *Log[T]) Append(v T) { l.items.Append(v) }
+
+// Concat is l := LogConcat(l, s).
+func (l *Log[T]) Concat(s Seq[T]) { l.items.Concat(s) }
+
+// Truncate keeps the indices up to i.
+func (l *Log[T]) Truncate(i int64) { l.items.Keep(1, Sub(i, l.base)) }
+
+// Drop keeps the indices after i.
+func (l *Log[T]) Drop(i int64) {
+	l.items.Keep(Add(Sub(i, l.base), 1), l.items.Len())
+	l.base = i
+}
+
+// Slab carves the sequences of decoded values out of larger allocations.
+type Slab[T any] struct{ free []T }
+
+// slabItems is how many items a Slab allocates at once.
+const slabItems = 256
+
+// Make gives n zero items.
+func (s *Slab[T]) Make(n int) []T {
+	switch {
+	case n == 0:
+		return nil
+	case n > slabItems/4:
+		return make([]T, n)
+	case n > len(s.free):
+		s.free = make([]T, slabItems)
+	}
+	items := s.free[:n:n]
+	s.free = s.free[n:]
+	return items
+}

@@ -1,0 +1,79 @@
+package data
+
+import (
+	"iter"
+	"slices"
+
+	"instep/runtime/table"
+)
+
+// Table is a function from strings to strings, with the methods of a Map.
+type Table struct{ entries table.Table }
+
+// Share lets the result be kept while t is edited. It takes a moment for each page of t.
+func (t Table) Share() Table { return Table{t.entries.Clone()} }
+
+// Len is the number of keys.
+func (t Table) Len() int64 { return int64(t.entries.Len()) }
+
+// Size is the number of bytes in all keys and values.
+func (t Table) Size() int64 { return t.entries.Size() }
+
+// Digest is the digest of t.
+func (t Table) Digest() uint64 { return t.entries.Digest() }
+
+// Has is key \in DOMAIN t.
+func (t Table) Has(key string) bool { return t.entries.Has(key) }
+
+// Get gives t[key], if there is one.
+func (t Table) Get(key string) (string, bool) { return t.entries.Get(key) }
+
+// At is t[key].
+func (t Table) At(key string) string {
+	value, ok := t.entries.Get(key)
+	if !ok {
+		panic(outside())
+	}
+	return value
+}
+
+// Put is t := (key :> value) @@ t.
+func (t *Table) Put(key, value string) { t.entries.Put(key, value) }
+
+// Replace is t[key] := value.
+func (t *Table) Replace(key, value string) {
+	if !t.Has(key) {
+		panic(outside())
+	}
+	t.Put(key, value)
+}
+
+// Remove is t := Remove(t, key).
+func (t *Table) Remove(key string) { t.entries.Delete(key) }
+
+// Merge is t := f @@ t.
+func (t *Table) Merge(f Table) { t.entries.Merge(&f.entries) }
+
+// Bucket is Bucket(t, i, n).
+func (t Table) Bucket(i, n int64) Table { return Table{t.entries.Bucket(i, n)} }
+
+// All yields the entries in no fixed order.
+func (t Table) All() iter.Seq2[string, string] { return t.entries.All() }
+
+// Scan is All with strings that are valid only until t is edited.
+func (t Table) Scan() iter.Seq2[string, string] { return t.entries.Scan() }
+
+func (t Table) sortedKeys() []string {
+	keys := make([]string, 0, t.Len())
+	for key := range t.All() {
+		keys = append(keys, key)
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+// Keys yields the domain in order, which means sorting it.
+func (t Table) Keys() iter.Seq[string] { return slices.Values(t.sortedKeys()) }
+
+// Nth gives key i, counted from 0.
+func (t Table) Nth(i int) string { return t.sortedKeys()[i] }
