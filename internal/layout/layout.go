@@ -170,6 +170,9 @@ func (b *builder) findRoles() {
 	for _, name := range b.settings.ModelOnly {
 		modelOnly[b.process(name)] = true
 	}
+	for _, name := range b.settings.Embedded {
+		b.process(name)
+	}
 	grouped := map[*ir.Process]*Role{}
 	for _, node := range b.settings.Nodes {
 		role := &Role{}

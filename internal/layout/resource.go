@@ -8,6 +8,7 @@ import (
 	"instep/internal/diag"
 	"instep/internal/ir"
 	"instep/internal/project"
+	"instep/runtime/channel"
 )
 
 // Kind is the real thing behind a resource.
@@ -27,9 +28,10 @@ const (
 	KindExternal Kind = "external"
 	// kindPrivate is no resource: in the settings it gives each node its own copy of a global.
 	kindPrivate Kind = project.Private
-	// These two are only in the settings. A Resource has the kind of their view.
-	kindTicker  Kind = project.Ticker
-	kindChannel Kind = project.Channel
+	// These are only in the settings. A Resource has the kind of their view.
+	kindTicker Kind = project.Ticker
+	kindInput  Kind = project.Input
+	kindOutput Kind = project.Output
 )
 
 // View is a way of using a resource. The standard ones are named as their macros.
@@ -75,13 +77,14 @@ var kinds = map[Kind][]View{
 	KindExternal:     {External},
 	kindPrivate:      {Inline},
 	kindTicker:       {Timer},
-	kindChannel:      {External},
+	kindInput:        {External},
+	kindOutput:       {External},
 }
 
 // kindOf gives the first kind, by name, that has the view.
 func kindOf(v View) Kind {
 	for _, k := range slices.Sorted(maps.Keys(kinds)) {
-		if k != kindTicker && k != kindChannel && slices.Contains(kinds[k], v) {
+		if k != kindTicker && k != kindInput && k != kindOutput && slices.Contains(kinds[k], v) {
 			return k
 		}
 	}
@@ -99,7 +102,11 @@ func (b *builder) findResources() {
 	}
 	for _, name := range slices.Sorted(maps.Keys(b.settings.Resources)) {
 		if !slices.ContainsFunc(b.design.Vars, func(v *ir.Var) bool { return v.Name == name }) {
-			b.badSetting("resource.%s: the design has no variable %s", name, name)
+			b.badSetting("resource.%s: the design has no variable %s", name, name).
+				Notef(diag.Pos{}, "its variables are %s", b.variableNames())
+		}
+		if r := b.settings.Resources[name]; r.Replies != "" && (r.Kind != project.Input || b.settings.Resources[r.Replies].Kind != project.Output) {
+			b.badSetting("resource.%s: only an input has replies, and they are a resource of kind \"output\"", name)
 		}
 	}
 	for _, v := range b.design.Vars {
@@ -148,8 +155,11 @@ func (b *builder) findResource(v *ir.Var, views []*ir.View) {
 	switch kind {
 	case kindTicker:
 		kind = KindTimer
-	case kindChannel:
-		kind, settings.Protocol = KindExternal, project.Channel
+	case kindInput, kindOutput:
+		kind, settings.Protocol = KindExternal, string(kind)
+		if b.settings.IsReply(v.Name) {
+			settings.Protocol = channel.Reply
+		}
 	}
 	b.Resources = append(b.Resources, &Resource{Var: v, Kind: kind, Index: len(b.Resources), Settings: settings})
 }
@@ -160,4 +170,12 @@ func join[S ~string](names []S) string {
 		texts[i] = string(name)
 	}
 	return strings.Join(texts, ", ")
+}
+
+func (b *builder) variableNames() string {
+	var names []string
+	for _, v := range b.design.Vars {
+		names = append(names, v.Name)
+	}
+	return join(names)
 }

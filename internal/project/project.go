@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -38,6 +39,8 @@ type Settings struct {
 	Nodes []Node `toml:"node"`
 	// ModelOnly lists the archetype instances that are never compiled. Plain processes never are.
 	ModelOnly []string `toml:"model_only"`
+	// Embedded lists the processes whose nodes a program of the user's runs, and instep does not.
+	Embedded []string `toml:"embedded,omitempty"`
 	// Never names branches that are only for the model, by their macro or by the label that they go to.
 	Never []string `toml:"never,omitempty"`
 	// SplitConfigs lists the .cfg files whose bounds `instep split` uses. By default it is the design's own.
@@ -82,6 +85,8 @@ type Resource struct {
 	Jitter string `toml:"jitter"`
 	// Protocol is what a port speaks: "redis", or "orders" for the tools' own.
 	Protocol string `toml:"protocol"`
+	// Replies names the output whose values answer an input's, in order.
+	Replies string `toml:"replies,omitempty"`
 	// Capacity is how many unread messages a reliable link holds from one node to another.
 	Capacity int `toml:"capacity,omitempty"`
 	// Read is TLA+ text that stands for each read of the variable, which is then no resource.
@@ -96,9 +101,15 @@ const (
 	Private = "private"
 	// Ticker is a timer whose reads wait for it to expire, and rearm it.
 	Ticker = "ticker"
-	// Channel is an external resource that a node's own process connects to its clients.
-	Channel = "channel"
+	// Input and Output are external resources that a node's own process connects to its clients.
+	Input  = "input"
+	Output = "output"
 )
+
+// IsReply reports whether a resource is the output that answers some input.
+func (s Settings) IsReply(name string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.Resources)), func(r Resource) bool { return r.Replies == name })
+}
 
 // Production says how to lower the design as it is compiled and replayed.
 func (p *Project) Production(lib []string) lower.Options {

@@ -55,6 +55,8 @@ type Host struct {
 	// Generation rises when the host is replaced. Peers refuse an older one.
 	Generation int    `toml:"generation"`
 	Data       string `toml:"data"` // its folder, relative to the cluster folder
+	// Embedded says that a program of the user's is this host. The tools neither start nor stop it.
+	Embedded bool `toml:"embedded,omitempty"`
 }
 
 // Node is one member of one group.

@@ -39,6 +39,8 @@ type Settings struct {
 	Period, Jitter time.Duration
 	// Protocol is what a port speaks.
 	Protocol string
+	// Replies names the output channel that answers an input channel.
+	Replies string
 	// Capacity is how many unread messages a reliable link holds from one node to another. 0 means 1024.
 	Capacity int
 }
@@ -120,6 +122,9 @@ type Supplied interface {
 	Consume() bool
 	// Write is a held output. The value is valid only during the call.
 	Write(value []byte)
+	// Full reports whether it takes no more writes for now. The node then takes
+	// no steps, until the program notifies the host.
+	Full() bool
 }
 
 // Encoder streams a checkpoint. Append to Buf, and call Spill between the elements of anything large.

@@ -32,6 +32,7 @@ type Node struct {
 	processes []process
 	branches  []*branches // by step
 	resources []resource
+	supplied  []Supplied
 	awake     bool
 
 	now, booted, deadline time.Duration

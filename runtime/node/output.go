@@ -1,6 +1,10 @@
 package node
 
-import "instep/runtime/record"
+import (
+	"slices"
+
+	"instep/runtime/record"
+)
 
 // maxHeld is the size of the held outputs, in bytes, at which a node stops taking steps.
 const maxHeld = 32 << 20
@@ -100,7 +104,9 @@ func (n *Node) Emit(sink Sink) {
 // Held is the number of outputs that wait for a flush.
 func (n *Node) Held() int { return len(n.held) }
 
-func (n *Node) stalled() bool { return len(n.heldBodies)+heldOverhead*len(n.held) >= maxHeld }
+func (n *Node) stalled() bool {
+	return len(n.heldBodies)+heldOverhead*len(n.held) >= maxHeld || slices.ContainsFunc(n.supplied, Supplied.Full)
+}
 
 // reuse empties a buffer, and lets go of one that a burst made large.
 func reuse(b []byte) []byte {

@@ -150,7 +150,9 @@ func (n *Node) Acknowledged(res, to, k int) {
 }
 
 // Supply sets the implementation of a resource that is not a standard one.
-func (n *Node) Supply(res int, s Supplied) { n.resources[res].supplied = s }
+func (n *Node) Supply(res int, s Supplied) {
+	n.resources[res].supplied, n.supplied = s, append(n.supplied, s)
+}
 
 // Notify wakes the steps that wait for a resource.
 func (n *Node) Notify(res int) { n.wake(0, 1<<(res&63)) }

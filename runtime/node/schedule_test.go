@@ -150,6 +150,8 @@ func TestClosingFollowsItsRequests(t *testing.T) {
 
 type queue []string
 
+func (*queue) Full() bool { return false }
+
 func (q *queue) Consume() bool { *q = (*q)[1:]; return true }
 func (q *queue) Write([]byte)  {}
 

@@ -5,6 +5,7 @@ import (
 	"crypto/subtle"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -44,7 +45,12 @@ func (s *server) openAdmin() error {
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	web := &http.Server{Handler: guard(c, mux), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug)}
-	go func() { s.config.Log.Error("the admin endpoint stopped", "reason", web.Serve(listener)) }()
+	s.closers = append(s.closers, func() { _ = web.Close() })
+	go func() {
+		if err := web.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			s.config.Log.Error("the admin endpoint stopped", "reason", err)
+		}
+	}()
 	return nil
 }
 
@@ -111,25 +117,13 @@ func (s *server) exchange(ctx context.Context, offer deploy.Roster) (deploy.Rost
 }
 
 func (s *server) order(ctx context.Context, o admin.Order) (bool, error) {
-	var answer <-chan bool
-	refusal := fmt.Errorf("node %d is not here, or its design has no port for orders", o.Node)
-	if err := s.do(ctx, func() {
-		if port := s.orders[o.Node]; port != nil {
-			answer, refusal = port.give(o.Op, o.N)
-			s.config.Log.Info("order", "node", o.Node, "op", o.Op)
-			s.config.Net.Wake()
-		}
-	}); err != nil {
-		return false, err
-	} else if refusal != nil {
-		return false, refusal
+	port := s.orders[o.Node]
+	if port == nil {
+		return false, fmt.Errorf("node %d is not here, or its design has no port for orders", o.Node)
 	}
-	select {
-	case accepted := <-answer:
-		return accepted, nil
-	case <-ctx.Done():
-		return false, ctx.Err()
-	}
+	s.config.Log.Info("order", "node", o.Node, "op", o.Op)
+	accepted, err := s.call(ctx, port, orderText(o.Op, o.N))
+	return string(accepted) == "true", err
 }
 
 func (s *server) restart(ctx context.Context, _ bool) (bool, error) {

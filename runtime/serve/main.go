@@ -19,7 +19,6 @@ import (
 	"instep/runtime/host"
 	"instep/runtime/machine"
 	"instep/runtime/node"
-	"instep/runtime/wal"
 )
 
 const usage = `This program is the design %[1]s, compiled by instep.
@@ -102,41 +101,44 @@ func parse(args []string) (command string, o options, err error) {
 	return command, o, err
 }
 
+// openMachine reads the cluster in dir, which must be one of this design.
+func openMachine(d *node.Design, dir string) (machine.Machine, error) {
+	m, err := machine.Open(dir)
+	if err == nil && len(d.Schema.Nodes) != m.Replicas {
+		err = fmt.Errorf("the design has %d nodes, and the cluster's groups have %d", len(d.Schema.Nodes), m.Replicas)
+	}
+	return m, err
+}
+
 func run(d *node.Design, command string, o options, log *slog.Logger) error {
-	m, err := machine.Open(o.dir)
+	m, err := openMachine(d, o.dir)
 	if err != nil {
 		return err
-	} else if len(d.Schema.Nodes) != m.Replicas {
-		return fmt.Errorf("the design has %d nodes, and the cluster's groups have %d", len(d.Schema.Nodes), m.Replicas)
 	}
 	if command == "run" {
 		ctx, stop := signal.NotifyContext(context.Background(), machine.Drain, machine.Halt)
 		defer stop()
 		return m.Supervise(ctx, o.machine, o.found, log)
 	}
-	if o.id < 0 || o.id >= len(m.Hosts) {
-		return fmt.Errorf("--id is from 0 to %d", len(m.Hosts)-1)
-	}
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, machine.Drain, machine.Halt)
-	lock, err := machine.Lock(m.Dir, machine.HostLock(o.id))
+	s, err := newServer(d, m, o, log)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = lock.Close() }()
-	if err := m.PrepareWitnesses(); err != nil {
-		return err
-	}
-	o.Retain = m.RetainMiB << 20
-	config := host.Config{Design: d, Cluster: m.Cluster, Host: o.id, Log: log.With("host", o.id), Options: o.Options}
-	if config.Disk, err = wal.OpenDir(m.DataDir(o.id), m.Witness(o.id)); err != nil {
-		return err
-	}
+	defer s.close()
 	if command == "settle" {
-		return host.Settle(config)
+		return host.Settle(s.config)
 	}
-	s := &server{config: config, machine: m, started: time.Now()}
-	if err := s.serve(o.routes, signals); err != nil || !s.again {
+	if err := s.open(o.routes); err != nil {
+		return err
+	}
+	go func() {
+		for signal := range signals {
+			s.stop(signal == machine.Halt)
+		}
+	}()
+	if err := s.serve(); err != nil || !s.again {
 		return err
 	}
 	return syscall.Exec(m.Binary(), os.Args, os.Environ())

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"slices"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"instep/runtime/port"
 	"instep/runtime/redis"
 	"instep/runtime/schema"
+	"instep/runtime/wal"
 )
 
 const (
@@ -41,7 +43,13 @@ type server struct {
 	leaders   *hints.Table
 	gossip    *hints.Gossip
 	routers   map[int]*redis.Router // by resource
-	orders    map[int]*orders       // by node
+	orders    map[int]*caller       // by node
+	channels  []nodeChannel
+	closers   []func() // of what outlives the host, in the order of opening
+
+	program Program            // zero unless the host is embedded
+	callers map[string]*caller // the program's, by resource
+	stopped chan struct{}
 
 	draining bool
 	stopAt   time.Duration // once draining
@@ -49,23 +57,53 @@ type server struct {
 	giveUpAt time.Duration
 	halt     bool
 	again    bool  // start again after stopping
-	fenced   error // it stops because another has replaced it
+	failure  error // why it halts, if not because it was told to
 }
 
-// serve runs the host until it is told to stop.
-func (s *server) serve(routes map[int]string, signals <-chan os.Signal) error {
-	s.calls, s.routers, s.orders = make(chan func(), 16), map[int]*redis.Router{}, map[int]*orders{}
-	if err := s.open(routes); err != nil {
-		return err
+// newServer takes a host's lock and opens its disk.
+func newServer(d *node.Design, m machine.Machine, o options, log *slog.Logger) (*server, error) {
+	if o.id < 0 || o.id >= len(m.Hosts) {
+		return nil, fmt.Errorf("--id is from 0 to %d", len(m.Hosts)-1)
 	}
-	go func() {
-		for signal := range signals {
-			_ = s.do(context.Background(), func() {
-				s.again, s.halt = false, signal == machine.Halt
-				s.drain()
-			})
-		}
-	}()
+	lock, err := machine.Lock(m.Dir, machine.HostLock(o.id))
+	if err != nil {
+		return nil, err
+	}
+	o.Retain = m.RetainMiB << 20
+	s := &server{
+		config:  host.Config{Design: d, Cluster: m.Cluster, Host: o.id, Log: log.With("host", o.id), Options: o.Options},
+		machine: m, started: time.Now(), calls: make(chan func(), 16), stopped: make(chan struct{}),
+		routers: map[int]*redis.Router{}, orders: map[int]*caller{}, closers: []func(){func() { _ = lock.Close() }},
+	}
+	var disk *wal.Dir
+	if err = m.PrepareWitnesses(); err == nil {
+		disk, err = wal.OpenDir(m.DataDir(o.id), m.Witness(o.id))
+	}
+	if err != nil {
+		s.close()
+		return nil, err
+	}
+	s.config.Disk, s.closers = disk, append(s.closers, func() { _ = disk.Close() })
+	return s, nil
+}
+
+func (s *server) close() {
+	for _, closer := range slices.Backward(s.closers) {
+		closer()
+	}
+	close(s.stopped)
+}
+
+// stop ends the loop, at once or after draining. Any goroutine may call it.
+func (s *server) stop(halt bool) {
+	_ = s.do(context.Background(), func() {
+		s.again, s.halt = false, s.halt || halt
+		s.drain()
+	})
+}
+
+// serve runs the open host until it is told to stop.
+func (s *server) serve() error {
 	for !s.halt && (!s.draining || !s.drained()) {
 		if s.host.Step() != nil {
 			return s.host.Stop()
@@ -73,8 +111,13 @@ func (s *server) serve(routes map[int]string, signals <-chan os.Signal) error {
 		for len(s.calls) > 0 {
 			(<-s.calls)()
 		}
+		if s.pumpChannels(); s.program.Idle != nil {
+			if err := s.program.Idle(); err != nil {
+				s.halt, s.failure = true, err
+			}
+		}
 	}
-	if err := errors.Join(s.host.Stop(), s.fenced); err != nil {
+	if err := errors.Join(s.host.Stop(), s.failure); err != nil {
 		return err
 	}
 	s.config.Log.Info("stopped")
@@ -88,8 +131,11 @@ func (s *server) open(routes map[int]string) error {
 		return err
 	}
 	s.leaders = hints.NewTable(c.Groups)
-	frontends := map[[2]int]port.Frontend{}
+	frontends, supplied := map[[2]int]port.Frontend{}, map[[2]int]node.Supplied{}
 	for _, n := range c.NodesOn(id) {
+		if err := s.openExternal(n, supplied); err != nil {
+			return err
+		}
 		for res, resource := range s.config.Design.Schema.Resources {
 			if resource.Kind != node.KindPort {
 				continue
@@ -102,9 +148,12 @@ func (s *server) open(routes map[int]string) error {
 		}
 	}
 	s.config.Frontend = func(n deploy.Node, res int) (port.Frontend, error) { return frontends[[2]int{n.ID, res}], nil }
+	s.config.Supply = func(n deploy.Node, res int) (node.Supplied, error) { return supplied[[2]int{n.ID, res}], nil }
 	err := s.openAdmin()
 	if err == nil && len(s.routers) > 0 {
-		s.gossip, err = hints.Spread(s.leaders, c, id)
+		if s.gossip, err = hints.Spread(s.leaders, c, id); err == nil {
+			s.closers = append(s.closers, s.gossip.Close)
+		}
 	}
 	if err != nil {
 		return err
@@ -145,6 +194,7 @@ func (s *server) openNet(routes map[int]string) error {
 	if err != nil {
 		return err
 	}
+	s.closers = append(s.closers, kernel.Close)
 	if s.clientNet = kernel; c.TLS.Clients {
 		config, err := c.TLS.ClientsConfig(addr)
 		if err != nil {
@@ -173,21 +223,30 @@ func (s *server) openNet(routes map[int]string) error {
 // clientPorts is the resources of a design that listen for clients, in the order of their addresses.
 func clientPorts(d *node.Design) (ports []int) {
 	for res, resource := range d.Schema.Resources {
-		if resource.Kind == node.KindPort && d.Settings[res].Protocol != "orders" {
+		if resource.Kind == node.KindPort && d.Settings[res].Protocol != "orders" || isChannel(d.Settings[res]) {
 			ports = append(ports, res)
 		}
 	}
 	return ports
 }
 
+// openJSON opens a port or a channel for clients that speak JSON, or for the embedding program.
+func (s *server) openJSON(n deploy.Node, res int, resource schema.Resource) (port.Frontend, error) {
+	d := s.config.Design
+	if s.callers != nil {
+		s.callers[resource.Name] = newCaller(d.Schema, resource)
+		return s.callers[resource.Name], nil
+	}
+	return jsonport.Open(s.clientNet, n.ClientAddr(slices.Index(clientPorts(d), res)), s.config.Cluster.Password, d.Schema, resource)
+}
+
 func (s *server) openPort(n deploy.Node, res int, resource schema.Resource) (port.Frontend, error) {
 	d, c := s.config.Design, s.config.Cluster
-	k := slices.Index(clientPorts(d), res)
 	switch protocol := d.Settings[res].Protocol; protocol {
 	case "", "json":
-		return jsonport.Open(s.clientNet, n.ClientAddr(k), c.Password, d.Schema, resource)
+		return s.openJSON(n, res, resource)
 	case "orders":
-		s.orders[n.ID] = &orders{schema: d.Schema, resource: resource, waiting: map[int64]chan<- bool{}}
+		s.orders[n.ID] = newCaller(d.Schema, resource)
 		return s.orders[n.ID], nil
 	case "redis":
 		if s.routers[res] == nil {
@@ -196,7 +255,7 @@ func (s *server) openPort(n deploy.Node, res int, resource schema.Resource) (por
 				return nil, err
 			}
 			s.routers[res] = redis.NewRouter(s.clientNet, c, s.leaders, codec)
-			s.routers[res].Port = k
+			s.routers[res].Port = slices.Index(clientPorts(d), res)
 		}
 		return s.routers[res].Open(n)
 	default:
@@ -210,11 +269,14 @@ func (s *server) do(ctx context.Context, f func()) error {
 	select {
 	case s.calls <- func() { f(); close(done) }:
 		s.config.Net.Wake()
+	case <-s.stopped:
 	case <-ctx.Done():
 	}
 	select {
 	case <-done:
 		return nil
+	case <-s.stopped:
+		return errStopped
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -227,7 +289,7 @@ func (s *server) drain() {
 	}
 	s.draining, s.giveUpAt = true, s.config.Net.Now()
 	for _, o := range s.orders {
-		if _, err := o.give("drain", 0); err == nil {
+		if _, err := o.give(orderText("drain", 0)); err == nil {
 			s.giveUpAt = s.config.Net.Now() + drainTimeout
 		}
 	}
@@ -252,7 +314,7 @@ func (s *server) reconfigure(c *deploy.Cluster) error {
 	if c.Revision <= old.Revision {
 		return nil
 	} else if c.Hosts[id].Generation != old.Hosts[id].Generation {
-		s.halt, s.again, s.fenced = true, false, fmt.Errorf("this host was replaced by the one at %s", c.Hosts[id].Peer)
+		s.halt, s.again, s.failure = true, false, fmt.Errorf("this host was replaced by the one at %s", c.Hosts[id].Peer)
 		return nil
 	} else if err := s.host.Reconfigure(c); err != nil {
 		return err

@@ -1,0 +1,85 @@
+package serve
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+
+	"instep/runtime/node"
+	"instep/runtime/schema"
+)
+
+// Program is what a program that embeds a node brings. Package app is its user.
+type Program struct {
+	// Resources has its external resources, by name.
+	Resources map[string]node.Supplied
+	// Idle is called on the loop's thread whenever no step is running. An error stops the node.
+	Idle func() error
+	Log  *slog.Logger
+}
+
+// Embedded is a host of one node that runs in this process. Any goroutine may call its methods.
+type Embedded struct {
+	server *server
+	node   int
+	err    error // valid once the server has stopped
+}
+
+// Embed starts node id of the cluster in dir. Its JSON ports and channels do not listen: Call reaches them.
+func Embed(d *node.Design, dir string, id int, p Program) (*Embedded, error) {
+	m, err := openMachine(d, dir)
+	if err != nil {
+		return nil, err
+	} else if id < 0 || id >= len(m.Nodes) {
+		return nil, fmt.Errorf("the cluster's nodes are 0 to %d, and there is no node %d", len(m.Nodes)-1, id)
+	} else if len(m.NodesOn(m.Nodes[id].Host)) > 1 {
+		return nil, fmt.Errorf("node %d shares a process with others; embedding needs the node layout", id)
+	}
+	s, err := newServer(d, m, options{id: m.Nodes[id].Host}, p.Log)
+	if err != nil {
+		return nil, err
+	}
+	s.program, s.callers = p, map[string]*caller{}
+	if err := s.open(nil); err != nil {
+		s.close()
+		return nil, err
+	}
+	e := &Embedded{server: s, node: id}
+	go func() {
+		defer s.close()
+		e.err = s.serve()
+	}()
+	return e, nil
+}
+
+// Call sends a request, in the form of package jsonport, to a port or a channel, and waits for the reply.
+func (e *Embedded) Call(ctx context.Context, port string, request json.RawMessage) (json.RawMessage, error) {
+	c := e.server.callers[port]
+	if c == nil {
+		return nil, fmt.Errorf("the design has no port or channel %s; it has %v", port, slices.Sorted(maps.Keys(e.server.callers)))
+	}
+	reply, err := e.server.call(ctx, c, request)
+	if err == errStopped && e.err != nil {
+		err = fmt.Errorf("%w: %w", err, e.err)
+	}
+	return reply, err
+}
+
+// Notify wakes the steps that wait for an external resource.
+func (e *Embedded) Notify(resource string) error {
+	res := slices.IndexFunc(e.server.config.Design.Schema.Resources, func(r schema.Resource) bool { return r.Name == resource })
+	if res < 0 {
+		return fmt.Errorf("the design has no resource %s", resource)
+	}
+	return e.server.do(context.Background(), func() { e.server.host.Notify(e.node, res) })
+}
+
+// Stop drains the node and stops it. It returns the error that stopped the node, if one did.
+func (e *Embedded) Stop() error {
+	e.server.stop(false)
+	<-e.server.stopped
+	return e.err
+}
