@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -39,6 +40,7 @@ type verifyCmd struct {
 	Follow    bool     `help:"Keep up with a running cluster until it stops or Ctrl-C, and let it delete what has been checked."`
 	Invariant []string `sep:"none" placeholder:"FORMULA" help:"Also evaluate this on consistent cuts of each group. May be repeated."`
 	Lost      *[]int   `placeholder:"HOST" help:"The hosts that lost power or a disk; -1 for none. A gap on any other is then a failure."`
+	HTML      string   `name:"html" placeholder:"FILE" help:"Also write the report as one HTML page, with a diagram around the bad event."`
 	Workers   int      `placeholder:"N" help:"How many cores to use. The default is all."`
 }
 
@@ -78,6 +80,14 @@ func (c *verifyCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	} else if err := out.Result(result); err != nil {
 		return err
+	}
+	if c.HTML != "" {
+		var page bytes.Buffer
+		if err := verify.WritePage(context.WithoutCancel(ctx), &page, design, recording, result, c.Redact); err != nil {
+			return err
+		} else if err := os.WriteFile(c.HTML, page.Bytes(), 0o600); err != nil {
+			return err
+		}
 	}
 	return map[verify.Verdict]error{verify.Fail: Violation, verify.Gaps: Incomplete}[result.Result]
 }

@@ -55,6 +55,9 @@ func asFunc(e *ir.Expr, v value.Value) value.Value {
 
 // value compiles e.
 func (c scope) value(e *ir.Expr) code {
+	if e == c.frame.index {
+		return code{slot: &c.frame.key}
+	}
 	switch e.Op {
 	case ir.OpBool:
 		return fixed(value.Bool(e.Int != 0))

@@ -36,7 +36,9 @@ type frame struct {
 	primes    int
 	self      value.Value // in a step
 	node      *nodeFrame  // in replay, in place of cur
-	primed    *frame      // made once, so that frames can be compared
+	index     *ir.Expr    // in a Macro: the resource's index, whose value is in key
+	key       value.Value
+	primed    *frame // made once, so that frames can be compared
 }
 
 // scope is where an expression is compiled.

@@ -152,7 +152,7 @@ func (n *node) load(file record.CheckpointFile, last int64) error {
 		return nil
 	}
 	n.started, n.from, n.events, n.skipped = true, file.Position, int64(c.Events), int64(c.Events)
-	n.state.Chain, n.state.Dirty = c.Chain, c.Dirty
+	n.state.Chain, n.state.Dirty, n.begun, n.held = c.Chain, c.Dirty, 0, nil
 	if c.Flushing {
 		n.begun = 1
 	}

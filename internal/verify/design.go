@@ -51,6 +51,8 @@ type model struct {
 	symbols    []value.Value
 	members    []member // by index in a group
 	invariants []invariant
+	executed   map[*ir.Var]bool // links whose mapping macros are the design's own
+	unexecuted []string         // the design's other macros on resources
 }
 
 // member is one node of a group.
@@ -97,6 +99,7 @@ func bind(d *Design, s *schema.Schema) (m *model, err error) {
 	if m.layout, err = layout.Of(design, d.Settings); err != nil {
 		return nil, err
 	}
+	m.findMacros()
 	unplaced := map[*layout.Role][][]value.Value{}
 	for _, role := range m.layout.Roles {
 		if unplaced[role], err = m.nodesOf(role); err != nil {

@@ -45,17 +45,19 @@ type Effect struct {
 	Keys   []string `json:"keys,omitempty"` // an index, or a path into the variable
 	Values []string `json:"values,omitempty"`
 	Line   int      `json:"line"`
-	From   *Origin  `json:"from,omitempty"` // for a read of a link
+	From   *Peer    `json:"from,omitempty"` // for a read of a link
+	To     []Peer   `json:"to,omitempty"`   // for a write to one
 
 	digest uint64 // of a message
 }
 
-// Origin says which message a read took.
-type Origin struct {
+// Peer is the other end of a message, and the message's place in its stream.
+type Peer struct {
 	Node  int    `json:"node"`
+	Link  int    `json:"link"` // among the resources of the recording's schema
 	Early bool   `json:"early"`
 	Boot  uint64 `json:"boot,string"` // the sender's nonce
-	Seq   uint64 `json:"seq"`         // from 1 on each stream
+	Seq   uint64 `json:"seq"`         // from 1
 }
 
 var (
@@ -106,6 +108,8 @@ type Query struct {
 	Expr     string // if set, it is evaluated on the node's state after each
 	Redact   bool   // leave out the values
 	Limit    int    // of the bytes shown of a value; 0 is none
+
+	until uint64 // if set, the replay ends with the last block up to this clock
 }
 
 // tracer turns what a node replays into Events.
@@ -116,7 +120,7 @@ type tracer struct {
 	err     error
 	stopped bool
 	event   Event
-	from    *Origin
+	from    *Peer
 	guard   *eval.Guard
 	written map[string]int64 // by variable: the last event that wrote it
 }
@@ -142,8 +146,15 @@ func (t *tracer) begin(n *node, e record.Event) {
 	}
 }
 
-func (t *tracer) received(n *node, sender int, lane record.Lane, p position) {
-	t.from = &Origin{n.id - n.index + sender, lane == record.Early, p.nonce, p.seq + 1}
+func (n *node) peer(index, link int, lane record.Lane, p position) Peer {
+	return Peer{n.id - n.index + index, link, lane == record.Early, p.nonce, p.seq + 1}
+}
+
+// sent adds a destination to the write that has just been noted.
+func (t *tracer) sent(to Peer) {
+	if last := len(t.event.Effects) - 1; last >= 0 {
+		t.event.Effects[last].To = append(t.event.Effects[last].To, to)
+	}
 }
 
 func (t *tracer) text(v value.Value) string {
@@ -249,20 +260,39 @@ func trace(ctx context.Context, d *Design, recording Recording, q Query, visit f
 			return nil, err
 		}
 	}
+	if err := n.skipTo(q); err != nil {
+		return nil, err
+	}
 	n.tracer, n.state.Trace = t, t.effect
 	for arena := value.NewArena(1 << 16); !l.dry && !t.stopped && n.failure == nil; {
 		if err := cmp.Or(ctx.Err(), l.fill(1<<20)); err != nil {
 			return nil, err
 		}
 		var items []item
-		l.take(math.MaxUint64, 0, func(slot int, it item) {
+		l.take(cmp.Or(q.until, math.MaxUint64), 0, func(slot int, it item) {
 			if slot == n.slot {
 				items = append(items, it)
 			}
 		})
 		if n.replay(items, arena); n.err != nil {
 			return nil, n.err
+		} else if len(l.pending) > 0 {
+			break
 		}
 	}
 	return n, t.err
+}
+
+// skipTo starts the node at its last checkpoint before the events of q.
+func (n *node) skipTo(q Query) error {
+	for _, file := range slices.Backward(n.checkpointFiles()) {
+		if file.Position <= max(n.from, n.log.start) || n.failure != nil || q.until != 0 {
+			break
+		} else if err := n.load(file, q.From-1); err != nil {
+			return err
+		} else if n.from == file.Position {
+			n.log.reader = n.log.folder.Read(file.Position)
+		}
+	}
+	return nil
 }

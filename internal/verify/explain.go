@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -24,9 +25,9 @@ func (r *run) explain(ctx context.Context, d *Design, f *Failure) {
 		f.Trail = append(f.Trail, e)
 		return nil
 	}
-	if s := f.sent; s != nil {
+	if s := cmp.Or(f.sent, f.cause); s != nil {
 		q := Query{Node: s.node, From: s.event, To: s.event, Redact: r.Redact, Limit: brief}
-		if _, err := trace(ctx, d, r.recording, q, keep); err == nil && len(f.Trail) > 0 {
+		if _, err := trace(ctx, d, r.recording, q, keep); err == nil && len(f.Trail) > 0 && s == f.sent {
 			if i := slices.IndexFunc(f.Trail[0].Effects, func(e Effect) bool { return e.Kind == "write" && e.digest == s.digest }); i >= 0 {
 				f.Allowed = fmt.Sprintf("%s, in event %d of node %d", f.Trail[0].Effects[i], s.event, s.node)
 			}

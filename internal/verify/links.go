@@ -48,13 +48,6 @@ type message struct {
 // position is a message's place in a stream.
 type position struct{ nonce, seq uint64 }
 
-// source names a message, for its receiver.
-type source struct {
-	resource, sender int
-	lane             record.Lane
-	position
-}
-
 // inbox is the receiver's end of a stream.
 type inbox struct {
 	expected position  // what the recording means if it gives no position
@@ -106,10 +99,14 @@ func (n *node) stamp(peer *node, at moment) uint64 {
 }
 
 func (n *node) send(to mailbox, lane record.Lane, digest uint64) {
-	var box *outbox
-	if n.group != nil {
-		box = &n.boot.outboxes[n.model.stream(to.resource, to.node, lane)]
-		box.to, box.messages = to.node, append(box.messages, message{digest: digest, event: n.events})
+	box := &n.boot.outboxes[n.model.stream(to.resource, to.node, lane)]
+	next := position{n.boot.nonce, box.first + uint64(len(box.messages))}
+	if n.group == nil {
+		box.first++
+		box = nil
+		n.tracer.sent(n.peer(to.node, to.resource, lane, next))
+	} else if box.to, box.messages = to.node, append(box.messages, message{digest: digest, event: n.events}); len(n.model.executed) > 0 {
+		n.accesses = append(n.accesses, access{path: path{to, n.index, lane}, position: next, node: n, at: n.now()})
 	}
 	if lane == record.Held {
 		n.unsettled = append(n.unsettled, output{box: box})
@@ -147,8 +144,8 @@ type group struct {
 
 // check judges what the group's nodes read in a round.
 func (g *group) check(r *round) {
-	g.checkMacros()
 	g.checkLinks(func(sender *node, at moment) bool { return r.seen[sender.log.id] < at.clock })
+	g.checkMacros()
 	g.checkNonces()
 	g.checkInvariants(r)
 }

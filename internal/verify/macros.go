@@ -1,23 +1,323 @@
 package verify
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"instep/internal/eval"
 	"instep/internal/ir"
 	"instep/internal/layout"
 	"instep/internal/value"
+	"instep/runtime/record"
 )
 
-type access struct{}
+// This file is layer 2 for a link whose mapping macros are the design's own.
+//
+// A recording does not say in which order concurrent messages reached a
+// mailbox, so each write is given to the model as late as causality allows:
+// when its message is read, or one whose sending it preceded. The read macro
+// must then be able to yield that message. The macros' own choices are solved
+// by keeping every state of the mailbox that is still possible.
 
-type macros struct{}
+// maxCandidates bounds those states. Beyond it the mailbox is reported as ambiguous.
+const maxCandidates = 512
 
-func (n *node) noteReads(_ *ir.Step, _ *ir.Read, _ layout.View, read func(value.Value) value.Value) func(value.Value) value.Value {
-	return read
+// findMacros sorts the design's own macros on resources into those that are executed and the rest.
+func (m *model) findMacros() {
+	m.executed = map[*ir.Var]bool{}
+	for _, r := range m.layout.Resources {
+		var own []*ir.View
+		simple := true
+		for _, p := range m.program.Design.Processes {
+			for _, v := range p.Views {
+				if v.Var != r.Var || m.layout.RoleOf(p) == nil {
+					continue
+				} else if !v.Standard {
+					own = append(own, v)
+				}
+				view := m.layout.ViewOf(v)
+				simple = simple && view != layout.Multicast && view != layout.EarlyMulticast && (!carries(view) || v.Depth == 1)
+			}
+		}
+		for _, v := range own {
+			if simple && carries(m.layout.ViewOf(v)) {
+				m.executed[r.Var] = true
+			} else if !slices.Contains(m.unexecuted, v.Macro) {
+				m.unexecuted = append(m.unexecuted, v.Macro)
+			}
+		}
+	}
 }
 
-func (n *node) noteWrites(_ *ir.Step, _ *ir.Write, _ layout.View, write func(index, v value.Value, digest uint64)) func(index, v value.Value, digest uint64) {
-	return write
+func carries(v layout.View) bool {
+	return v == layout.Link || v == layout.EarlyLink || v == layout.ReliableLink
 }
 
-func (g *group) checkMacros() {}
+// path is a stream, whatever its sender's boot.
+type path struct {
+	to     mailbox
+	sender int
+	lane   record.Lane
+}
 
-func (g *group) doubts() []Gap { return nil }
+// access is a send or a read on any link of a design that has macros to execute.
+type access struct {
+	path
+	position
+	read bool
+	node *node
+	at   moment
+	// The rest is set if this link's macros are executed.
+	site           *site
+	index, message value.Value
+	past           []int64 // of a send: for each node, the last event that it depends on
+}
+
+// site is a Read or a Write in one node's code.
+type site struct {
+	stmt    ir.Stmt
+	view    *ir.View
+	process *ir.Process
+	macro   *eval.Macro
+}
+
+// note completes the access that the statement has just made.
+func (n *node) note(s *site, index, message value.Value) {
+	a := &n.accesses[len(n.accesses)-1]
+	a.site, a.index, a.message = s, value.Keep(index), value.Keep(message)
+}
+
+func (n *node) executes(v *ir.View, view layout.View) bool {
+	return n.group != nil && n.model.executed[v.Var] && carries(view)
+}
+
+func (n *node) noteReads(step *ir.Step, s *ir.Read, view layout.View, read func(value.Value) value.Value) func(value.Value) value.Value {
+	if !n.executes(s.View, view) {
+		return read
+	}
+	at := &site{stmt: s, view: s.View, process: step.Process}
+	return func(index value.Value) value.Value {
+		m := read(index)
+		n.note(at, index, m)
+		return m
+	}
+}
+
+func (n *node) noteWrites(step *ir.Step, s *ir.Write, view layout.View, write func(index, v value.Value, digest uint64)) func(index, v value.Value, digest uint64) {
+	if !n.executes(s.View, view) {
+		return write
+	}
+	at := &site{stmt: s, view: s.View, process: step.Process}
+	return func(index, v value.Value, digest uint64) {
+		write(index, v, digest)
+		n.note(at, index, v)
+	}
+}
+
+// macros is the model's side of a group's links.
+type macros struct {
+	machine *eval.Machine
+	pasts   [][]int64 // each node's vector clock
+	boxes   map[mailbox]*modelBox
+}
+
+// modelBox is one mailbox.
+type modelBox struct {
+	states  []value.Value // that it may be in
+	waiting [][]*access   // by sender: the sends that the model has not been given, in order
+	given   []*access     // those that it has, and that have not been read
+	gaveUp  bool
+}
+
+// checkMacros goes through the round's accesses in a causal order.
+func (g *group) checkMacros() {
+	var all []*access
+	for _, n := range g.nodes {
+		for _, a := range n.accesses {
+			all = append(all, &a)
+		}
+		n.accesses = n.accesses[:0]
+	}
+	if g.macros == nil && len(all) > 0 {
+		g.macros = &macros{machine: g.model.program.Machine(), boxes: map[mailbox]*modelBox{}}
+		for range g.nodes {
+			g.macros.pasts = append(g.macros.pasts, make([]int64, len(g.nodes)))
+		}
+	}
+	slices.SortStableFunc(all, func(a, b *access) int {
+		return cmp.Or(cmp.Compare(a.at.clock, b.at.clock), cmp.Compare(a.at.order, b.at.order))
+	})
+	for _, a := range all {
+		box, past := g.macros.boxes[a.to], g.macros.pasts[a.node.index]
+		if box == nil {
+			box = &modelBox{waiting: make([][]*access, len(g.nodes))}
+			g.macros.boxes[a.to] = box
+		}
+		if past[a.node.index] = a.at.event; a.read && !g.receive(box, a, past) {
+			return
+		} else if !a.read && !box.gaveUp {
+			a.past, box.waiting[a.sender] = slices.Clone(past), append(box.waiting[a.sender], a)
+			if len(box.waiting[a.sender]) > maxUnread {
+				box.waiting[a.sender] = box.waiting[a.sender][1:]
+				g.giveUp(box, a, "too many messages are unread")
+			}
+		}
+	}
+}
+
+// giveUp stops executing a mailbox's macros, and reports a gap.
+func (g *group) giveUp(box *modelBox, a *access, reason string) {
+	if a.site != nil {
+		box.gaveUp = true
+		g.nodes[a.to.node].gap(false, fmt.Sprintf("its reads are no longer held against the macro %s: %s", a.site.view.Macro, reason)).After = a.at.event - 1
+	}
+}
+
+// receive reports false if the model could not have yielded the message.
+func (g *group) receive(box *modelBox, read *access, past []int64) bool {
+	if box.gaveUp {
+		return true
+	}
+	isSent := func(a *access) bool {
+		return a.lane == read.lane && a.sender == read.sender && a.position == read.position
+	}
+	var sent *access
+	var due [][]*access // by sender
+	if i := slices.IndexFunc(box.given, isSent); i >= 0 {
+		sent, box.given = box.given[i], slices.Delete(box.given, i, i+1)
+	} else if i := slices.IndexFunc(box.waiting[read.sender], isSent); i >= 0 {
+		sent = box.waiting[read.sender][i]
+		for sender, waiting := range box.waiting {
+			k := i + 1
+			if sender != read.sender {
+				for k = 0; k < len(waiting) && waiting[k].at.event <= sent.past[sender]; {
+					k++
+				}
+			}
+			due, box.waiting[sender] = append(due, waiting[:k]), waiting[k:]
+			box.given = append(box.given, waiting[:k]...)
+		}
+		box.given = slices.DeleteFunc(box.given, func(a *access) bool { return a == sent })
+		box.given = box.given[max(len(box.given)-maxCandidates, 0):]
+	} else {
+		g.giveUp(box, read, "the sending of a message is not recorded")
+		return true
+	}
+	for i, event := range sent.past {
+		past[i] = max(past[i], event)
+	}
+	return read.site == nil || g.execute(box, due, read)
+}
+
+// execute gives the model some writes and then a read.
+func (g *group) execute(box *modelBox, due [][]*access, read *access) bool {
+	if box.states == nil {
+		whole, err := read.node.state.Initial(read.site.view.Var)
+		start, ok := value.None, false
+		if err == nil && whole.IsFunc() {
+			start, ok = whole.Get(read.index)
+		}
+		if !ok || slices.ContainsFunc(g.nodes, func(n *node) bool { return n.log.start > 0 }) {
+			g.giveUp(box, read, "the state in which the mailbox starts is not known")
+			return true
+		}
+		box.states = []value.Value{start}
+	}
+	before, err := g.deliver(box.states, due)
+	var after, yields []value.Value
+	for _, state := range before {
+		err = cmp.Or(err, g.run(read, state, func(next, yielded value.Value) {
+			if yields = withValue(yields, yielded); value.Equal(yielded, read.message) {
+				after = withValue(after, next)
+			}
+		}))
+	}
+	if box.states = after; err != nil {
+		g.giveUp(box, read, err.Error())
+	}
+	if err != nil || len(after) > 0 {
+		return true
+	}
+	f := read.node.failureAt(LayerResource, read.at)
+	f.Reason = fmt.Sprintf("the macro %s cannot yield this message: it promises more than the real link gives", read.site.view.Macro)
+	texts := []string{"no message"}
+	for i, v := range yields[:min(len(yields), 4)] {
+		texts = append(texts[:i], v.Brief(brief))
+	}
+	f.Allowed, f.values = fmt.Sprintf("%s[%v] yields %s", read.site.view.Param, read.index, strings.Join(texts, " or ")), true
+	if len(box.given) > 0 {
+		skipped := box.given[0]
+		f.cause = &sending{node: skipped.node.id, event: skipped.at.event}
+	}
+	read.node.failure = earlier(read.node.failure, f)
+	return false
+}
+
+func withValue(values []value.Value, v value.Value) []value.Value {
+	if slices.ContainsFunc(values, func(w value.Value) bool { return value.Equal(v, w) }) {
+		return values
+	}
+	return append(values, v)
+}
+
+// run executes an access's macro. A way through it that fails an assertion is no way.
+func (g *group) run(a *access, state value.Value, yield func(after, yielded value.Value)) error {
+	s := a.site
+	if s.macro == nil {
+		s.macro = g.macros.machine.Macro(s.stmt, s.process, a.node.ids[slices.Index(a.node.role.Processes, s.process)])
+	}
+	if err, ok := s.macro.Run(a.index, state, a.message, yield).(*eval.Error); ok && !err.Assertion {
+		return fmt.Errorf("it has no value at %s", err.Pos)
+	}
+	return nil
+}
+
+// deliver gives the states after all the writes in due, in each order that causality allows.
+func (g *group) deliver(states []value.Value, due [][]*access) ([]value.Value, error) {
+	type candidate struct {
+		done  []int // by sender
+		state value.Value
+	}
+	var level []candidate
+	for _, state := range states {
+		level = append(level, candidate{make([]int, len(due)), state})
+	}
+	ready := func(done []int, sender int) bool {
+		for other, writes := range due {
+			if other != sender && done[other] < len(writes) && writes[done[other]].at.event <= due[sender][done[sender]].past[other] {
+				return false
+			}
+		}
+		return true
+	}
+	for range slices.Concat(due...) {
+		var next []candidate
+		for _, c := range level {
+			for sender, writes := range due {
+				if c.done[sender] == len(writes) || !ready(c.done, sender) {
+					continue
+				}
+				done := slices.Clone(c.done)
+				done[sender]++
+				err := g.run(writes[c.done[sender]], c.state, func(after, _ value.Value) {
+					if !slices.ContainsFunc(next, func(o candidate) bool { return slices.Equal(o.done, done) && value.Equal(o.state, after) }) {
+						next = append(next, candidate{done, after})
+					}
+				})
+				if err != nil {
+					return nil, err
+				} else if len(next) > maxCandidates {
+					return nil, fmt.Errorf("more than %d states of the mailbox fit the recording", maxCandidates)
+				}
+			}
+		}
+		level = next
+	}
+	states = nil
+	for _, c := range level {
+		states = append(states, c.state)
+	}
+	return states, nil
+}

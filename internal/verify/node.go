@@ -15,7 +15,7 @@ import (
 type node struct {
 	*member
 	model *model
-	group *group // nil if layer 2 is not checked
+	group *group // nil if it is replayed alone, with a tracer
 	log   *hostLog
 	id    int
 	index int // in its group
@@ -49,7 +49,6 @@ type node struct {
 	clock       int64 // the last reading of a Clock
 	nonces      []nonceRead
 	accesses    []access
-	source      source // of the last message read
 
 	gaps    []*Gap
 	lost    *Gap // the last gap in which whole boots may have been lost

@@ -34,10 +34,12 @@ type Result struct {
 	Restarts    int64 `json:"restarts"`
 	Checkpoints int64 `json:"checkpoints"` // compared with the replayed state
 	// CheckedBefore counts events whose segments are gone, and which an earlier check had passed.
-	CheckedBefore int64    `json:"events_checked_before,omitempty"`
-	Invariants    []string `json:"invariants,omitempty"`
-	Cuts          int64    `json:"cuts"` // at which the invariants were evaluated, over all groups
-	Seconds       float64  `json:"seconds"`
+	CheckedBefore int64 `json:"events_checked_before,omitempty"`
+	// Unexecuted lists the design's own mapping macros that reads were not held against.
+	Unexecuted []string `json:"macros_not_executed,omitempty"`
+	Invariants []string `json:"invariants,omitempty"`
+	Cuts       int64    `json:"cuts"` // at which the invariants were evaluated, over all groups
+	Seconds    float64  `json:"seconds"`
 }
 
 // Gap is a part of a run that could not be checked.
@@ -83,6 +85,7 @@ type Failure struct {
 	clock  uint64
 	order  int64    // in its log
 	sent   *sending // of the message that the event should have read
+	cause  *sending // of another message that bears on it
 	values bool     // Reason may quote recorded values
 }
 
@@ -122,6 +125,9 @@ func (r *Result) String() string {
 	}
 	if r.CheckedBefore > 0 {
 		fmt.Fprintf(&b, "    %d older events passed an earlier check, and their segments are gone\n", r.CheckedBefore)
+	}
+	if len(r.Unexecuted) > 0 {
+		fmt.Fprintf(&b, "    reads through %s were held against the real resource's rules, not the macro's\n", strings.Join(r.Unexecuted, ", "))
 	}
 	if len(r.Invariants) == 0 {
 		b.WriteString("    invariants skipped: none was chosen")

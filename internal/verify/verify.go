@@ -256,7 +256,7 @@ func (r *run) conclude(failed bool) (*Result, error) {
 	for _, g := range r.groups {
 		g.finish()
 		result.Messages, result.Cuts = result.Messages+g.messages, result.Cuts+g.cuts
-		result.Gaps = append(result.Gaps, g.doubts()...)
+		result.Unexecuted = r.model.unexecuted
 	}
 	for _, n := range r.nodes {
 		result.Events, result.Steps = result.Events+n.checked(), result.Steps+n.steps

@@ -192,9 +192,11 @@ func (n *node) receive(s *ir.Read) func(value.Value) value.Value {
 			in.reads = append(in.reads, receipt{in.expected, m.Digest(), n.now()})
 		}
 		if n.tracer != nil {
-			n.tracer.received(n, from.Sender, from.Lane, in.expected)
+			n.tracer.from = new(n.peer(from.Sender, box.resource, from.Lane, in.expected))
 		}
-		n.source = source{box.resource, from.Sender, from.Lane, in.expected}
+		if n.group != nil && len(n.model.executed) > 0 {
+			n.accesses = append(n.accesses, access{path: path{box, from.Sender, from.Lane}, position: in.expected, read: true, node: n, at: n.now()})
+		}
 		in.expected.seq++
 		return m
 	}

@@ -1,0 +1,55 @@
+---- MODULE Edits ----
+(* Every kind of edit, and every way in which an edited value could be shared. *)
+EXTENDS Integers, Sequences, FiniteSets, TLC, Instep
+CONSTANT Keys
+(*
+--mpcal Edits {
+    macro Put(k, n) { table := (FromInt(k) :> FromInt(n * n)) @@ table; }
+
+    archetype Editor()
+    variables
+        table = <<>>, copy = <<>>, other = <<>>, queue = <<>>, older = <<>>, set = {}, log = NewLog(0),
+        nest = [table |-> <<>>, queues |-> <<<<>>, <<>>>>], array = [i \in 1..Keys |-> 0], text = "";
+    {
+    run:
+        while (TRUE) {
+            with (k \in 1..Keys, n \in 1..Keys, key = FromInt(k)) {
+                either { Put(k, n); } or { Put(n, k); Put(k, k); }
+                or { table := Remove(table, key); }
+                or { table := RemoveAll(table, {key, FromInt(n)}); }
+                or { await key \in DOMAIN table; table[key] := FromInt(n); }
+                or { await key \in DOMAIN table; text := table[key]; }
+                or { await key \in DOMAIN table; text := SubSeq(table[key], 1, 1) \o ""; table[key] := FromInt(n); }
+                or { await key \in DOMAIN table; with (v = table[key]) { table[key] := FromInt(n); text := v; }; }
+                or { with (was = table) { Put(k, n); copy := was; }; }
+                or { copy := table; }
+                or { copy := (key :> "x") @@ copy; }
+                or { table := Bucket(copy, k % 3, 3) @@ table; }
+                or { other := (k :> <<n>>) @@ other; }
+                or { other := [i \in {k, n} |-> <<Size(table)>>] @@ other; }
+                or { await k \in DOMAIN other; other[k] := Append(other[k], Cardinality(DOMAIN table)); }
+                or { other := Remove(other, k); }
+                or { queue := Append(queue, n); } or { queue := queue \o <<k, n>>; }
+                or { await queue # <<>>; queue := Tail(queue); }
+                or { await queue # <<>>; queue := SubSeq(queue, 1, Len(queue) - 1); }
+                or { await queue # <<>>; queue[1] := k; }
+                or { older := queue; } or { older := Append(older, k); }
+                or { set := set \cup {k, n}; } or { set := set \ {k}; }
+                or { log := LogAppend(log, [n |-> n]); } or { log := LogConcat(log, <<[n |-> k]>>); }
+                or { await LogLast(log) > LogBase(log); log := LogTruncate(log, LogLast(log) - 1); }
+                or { await LogLast(log) > LogBase(log); log := LogDrop(log, LogBase(log) + 1); }
+                or { nest.table := (key :> FromInt(n)) @@ nest.table; }
+                or { nest.table := table; }
+                or { copy := nest.table; }
+                or { nest.queues[(k % 2) + 1] := Append(nest.queues[(k % 2) + 1], n); }
+                or { nest.queues[1] := nest.queues[2]; }
+                or { array[k] := n; }
+                or { with (was = array) { array[k] := n; array[n] := was[k]; }; };
+            };
+        };
+    }
+
+    process (P \in {1}) == instance Editor();
+}
+*)
+====
