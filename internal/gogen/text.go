@@ -190,7 +190,8 @@ func dropUnused(code string, names []string) string {
 }
 
 // markPrefix begins a comment line that gives the position of the lines after it.
-const markPrefix = "//line:"
+// No comment from a design can begin so, since those are made printable.
+const markPrefix = "// \u2060"
 
 // takeMarks takes the marks out of a file, and gives them as the items of a []data.Line.
 func takeMarks(source []byte) (rest []byte, lines string) {
