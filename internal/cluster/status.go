@@ -29,8 +29,17 @@ type Status struct {
 	Groups  int    `json:"groups"`
 	Serving int    `json:"serving"` // groups
 	Nodes   []Node `json:"nodes"`
+	// Recordings has those of the hosts that answered.
+	Recordings []Recording `json:"recordings"`
 
 	reports []*admin.Report // by host; nil for one that did not answer
+}
+
+// Recording is how many bytes a host has recorded, and how many of them the checker has passed.
+type Recording struct {
+	Host     int   `json:"host"`
+	Recorded int64 `json:"recorded"`
+	Checked  int64 `json:"checked"`
 }
 
 // Node is the state of one node.
@@ -71,7 +80,7 @@ func (n Node) applied() int64 {
 
 // Status asks every host.
 func (f *Folder) Status(ctx context.Context) *Status {
-	s := &Status{Groups: f.Groups, reports: make([]*admin.Report, len(f.Hosts))}
+	s := &Status{Groups: f.Groups, Recordings: []Recording{}, reports: make([]*admin.Report, len(f.Hosts))}
 	pids := make([]int, len(f.Hosts))
 	failed := admin.Each(f.allHosts(), func(host int) (err error) {
 		if pids[host] = f.Pid(host); pids[host] == 0 && f.Local() {
@@ -92,8 +101,12 @@ func (f *Folder) Status(ctx context.Context) *Status {
 		s.Nodes = append(s.Nodes, node)
 	}
 	for host, report := range s.reports {
-		for i := 0; report != nil && i < len(report.Nodes); i++ {
-			if r := report.Nodes[i]; r.ID >= 0 && r.ID < len(s.Nodes) && s.Nodes[r.ID].Host == host {
+		if report == nil {
+			continue
+		}
+		s.Recordings = append(s.Recordings, Recording{host, report.Recorded, report.Checked})
+		for _, r := range report.Nodes {
+			if r.ID >= 0 && r.ID < len(s.Nodes) && s.Nodes[r.ID].Host == host {
 				n := &s.Nodes[r.ID]
 				n.Role, n.Serving, n.term, n.leader = cmp.Or(r.Status.Role, RoleRunning), r.Status.Serving, r.Status.Term, r.Status.Leader
 				n.Vars, n.Unsure = r.Vars, r.Vars["sure"] == false
@@ -164,5 +177,9 @@ func (s *Status) String() string {
 		_, _ = fmt.Fprintf(table, "%d\t%d\t%s\t%d\t%s\t%s\t%d\t%s\n", n.ID, n.Group, host, n.Pid, n.Addr, n.Role, n.Lag, strings.TrimSpace(state))
 	}
 	_ = table.Flush() // into memory
-	return text.String() + s.summary()
+	var all Recording
+	for _, r := range s.Recordings {
+		all.Recorded, all.Checked = all.Recorded+r.Recorded, all.Checked+r.Checked
+	}
+	return fmt.Sprintf("%s%s; %.1f of %.1f MB of recording checked", &text, s.summary(), float64(all.Checked)/1e6, float64(all.Recorded)/1e6)
 }

@@ -34,11 +34,14 @@ const ClusterHeader = "Instep-Cluster"
 
 // Report is a host's state.
 type Report struct {
-	Host     int          `json:"host"`
-	Pid      int          `json:"pid"`
-	Started  time.Time    `json:"started"`
-	Revision int          `json:"revision"` // of its cluster file
-	Design   string       `json:"design"`   // the schema's hash
+	Host     int       `json:"host"`
+	Pid      int       `json:"pid"`
+	Started  time.Time `json:"started"`
+	Revision int       `json:"revision"` // of its cluster file
+	Design   string    `json:"design"`   // the schema's hash
+	// Recorded is the end of its log, in bytes, and Checked how far the checker has passed it.
+	Recorded int64        `json:"recorded"`
+	Checked  int64        `json:"checked"`
 	Nodes    []NodeReport `json:"nodes"`
 }
 

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 
 	"instep/runtime/admin"
 	"instep/runtime/deploy"
+	"instep/runtime/wal"
 )
 
 const maxAdminBody = 32 << 20 // a roster of the largest cluster
@@ -95,8 +97,10 @@ func endpoint[In, Out any](f func(context.Context, In) (Out, error)) http.Handle
 
 func (s *server) status(ctx context.Context, _ struct{}) (*admin.Report, error) {
 	report := &admin.Report{Host: s.config.Host, Pid: os.Getpid(), Started: s.started, Design: s.config.Design.Schema.Hash}
+	checked, _ := fs.ReadFile(s.config.Disk, wal.CheckedFile) // without it, nothing has been checked
+	_, _ = fmt.Sscan(string(checked), &report.Checked)
 	return report, s.do(ctx, func() {
-		report.Revision = s.config.Cluster.Revision
+		report.Revision, report.Recorded = s.config.Cluster.Revision, s.host.Stats().Log.Position
 		for _, n := range s.host.Nodes() {
 			report.Nodes = append(report.Nodes, admin.NodeReport{ID: n.Node.ID, Status: n.Status, Vars: n.Vars})
 		}
