@@ -22,6 +22,13 @@ type commands struct {
 	Build  buildCommand  `cmd:"" help:"Compile a design that has passed its checks."`
 
 	// Clusters.
+	Up      upCmd      `cmd:"" help:"Start a design as a cluster on this machine, or start whichever of its nodes are down."`
+	Status  statusCmd  `cmd:"" help:"Show a cluster's nodes."`
+	Down    downCmd    `cmd:"" help:"Stop a cluster's processes on this machine."`
+	Plan    planCmd    `cmd:"" help:"Make the folder of a cluster that spans machines."`
+	Restart restartCmd `cmd:"" help:"Restart a cluster's processes in turn, handing leadership over first."`
+	Replace replaceCmd `cmd:"" help:"Give a machine's share to a new one at another address, and fence the old."`
+	Trust   trustCmd   `cmd:"" help:"Let unsure nodes count, in a group that cannot gather all its nodes."`
 
 	// Testing a cluster.
 	Load  loadCmd  `cmd:"" help:"Offer a load to a cluster, and check every answer."`

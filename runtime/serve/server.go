@@ -163,7 +163,7 @@ func (s *server) open(routes map[int]string) error {
 		return err
 	}
 	if s.host, err = host.New(s.config); err == nil {
-		s.config.Log.Info("started", "pid", os.Getpid(), "nodes", len(c.NodesOn(id)), "founded", s.config.Found, "took", time.Since(s.started))
+		s.config.Log.Info("started", "pid", os.Getpid(), "took", time.Since(s.started))
 	}
 	return err
 }

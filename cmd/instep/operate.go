@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"instep/internal/cluster"
+)
+
+type restartCmd struct {
+	folderFlag
+	Machine []string      `placeholder:"NAME" help:"Only these machines."`
+	Timeout time.Duration `default:"2m" help:"How long each round may take."`
+}
+
+func (c *restartCmd) Run(ctx context.Context, out *Output) error {
+	f, err := cluster.Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	restarted, err := f.Restart(ctx, c.Machine, c.Timeout, out.Progress)
+	if err != nil {
+		return out.clusterError(err)
+	}
+	return out.Result(notice{"restarted", fmt.Sprintf("Restarted %d processes.", restarted)})
+}
+
+type replaceCmd struct {
+	Machines []string `arg:"" name:"name=address" help:"Each machine, and the address of its replacement."`
+	folderFlag
+}
+
+func (c *replaceCmd) Run(ctx context.Context, out *Output) error {
+	addresses := map[string]string{}
+	for _, arg := range c.Machines {
+		name, address, _ := strings.Cut(arg, "=")
+		if addresses[name] = address; address == "" {
+			return fmt.Errorf("%q is not NAME=ADDRESS", arg)
+		}
+	}
+	f, err := cluster.Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	r, err := f.Replace(ctx, addresses)
+	if err != nil {
+		return err
+	}
+	if err := out.Result(r); err != nil || r.Fenced {
+		return err
+	}
+	return Incomplete
+}
+
+type trustCmd struct {
+	Nodes []int `arg:"" name:"node" help:"Node ids, as status shows them."`
+	folderFlag
+	AcceptLoss bool `help:"Confirm that writes which these nodes' disks lack may be lost."`
+}
+
+func (c *trustCmd) Run(ctx context.Context, out *Output) error {
+	if !c.AcceptLoss {
+		return errors.New("a trusted node counts towards a majority as it is, so acknowledged writes that its disk lacks may be lost; confirm with --accept-loss")
+	}
+	f, err := cluster.Open(c.Dir)
+	if err == nil {
+		err = f.Trust(ctx, c.Nodes)
+	}
+	if err != nil {
+		return err
+	}
+	return out.Result(notice{"trusted", fmt.Sprintf("Trusted %d nodes.", len(c.Nodes))})
+}

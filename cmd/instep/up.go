@@ -1,0 +1,159 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"instep/internal/build"
+	"instep/internal/cluster"
+	"instep/internal/project"
+	"instep/runtime/deploy"
+)
+
+// folderFlag names a cluster.
+type folderFlag struct {
+	Dir string `required:"" placeholder:"D" help:"The cluster's folder."`
+}
+
+// deployFlags is what the commands that put a design into a cluster folder share.
+type deployFlags struct {
+	folderFlag
+	Lib       []string `placeholder:"DIR" help:"Another folder of modules."`
+	Unchecked bool     `help:"Do not model-check the design first."`
+	NoSplit   bool     `help:"Make each step that writes a durable variable wait for its own flush."`
+}
+
+func (d deployFlags) options(design string, plan deploy.Plan, out *Output) (o cluster.Options, err error) {
+	o = cluster.Options{Dir: d.Dir, Plan: plan, Build: build.Options{Lib: d.Lib, Unchecked: d.Unchecked, NoSplit: d.NoSplit, Progress: out.Progress}}
+	if design != "" {
+		o.Build.Project, err = project.Open(design)
+	}
+	return o, err
+}
+
+type upCmd struct {
+	Design string `arg:"" optional:"" help:"A design's folder or .tla file. Without it, the cluster keeps its design."`
+	deployFlags
+	Groups   *int          `placeholder:"N" help:"Independent copies of the design (default: 1)."`
+	Replicas *int          `placeholder:"N" help:"Nodes in each group (default: the design's)."`
+	Port     *int          `placeholder:"P" help:"The first port (default: 7000, or the first free run above it)."`
+	Layout   string        `placeholder:"node|host" help:"A process for each node (the default), or processes that hold one node of many groups."`
+	Hosts    *int          `placeholder:"N" help:"Processes in the host layout (default: one for each core or group, and no fewer than the replicas)."`
+	Password string        `env:"INSTEP_PASSWORD" help:"What clients must give."`
+	TLS      []string      `name:"tls" placeholder:"clients,peers" help:"The streams to encrypt."`
+	Retain   int64         `placeholder:"MIB" help:"How much recording each process keeps (default: 2048)."`
+	Timeout  time.Duration `default:"1m" help:"How long to wait for the groups to serve."`
+}
+
+// started is the result of up.
+type started struct {
+	Result string `json:"result"`
+	*cluster.Status
+	processes int
+}
+
+func (s started) String() string {
+	return fmt.Sprintf("%d of %d groups serve: %d nodes in %d processes. The first is at %s.", s.Serving, s.Groups, len(s.Nodes), s.processes, s.Nodes[0].Addr)
+}
+
+func (c *upCmd) Run(ctx context.Context, out *Output) error {
+	plan := deploy.Plan{Layout: deploy.Layout(c.Layout), Password: c.Password, TLS: c.TLS, RetainMiB: c.Retain}
+	for _, flag := range []struct {
+		name        string
+		given, into *int
+	}{{"groups", c.Groups, &plan.Groups}, {"replicas", c.Replicas, &plan.Replicas}, {"port", c.Port, &plan.Port}, {"hosts", c.Hosts, &plan.Hosts}} {
+		if flag.given == nil {
+			continue
+		} else if *flag.into = *flag.given; *flag.given < 1 {
+			return fmt.Errorf("--%s must be at least 1", flag.name)
+		}
+	}
+	if plan.Layout == "" && plan.Hosts > 0 {
+		plan.Layout = deploy.HostLayout
+	}
+	if plan.Layout != "" && plan.Layout != deploy.HostLayout && (plan.Layout != deploy.NodeLayout || plan.Hosts > 0) {
+		return errors.New("--layout is node or host, and --hosts goes with host")
+	}
+	o, err := c.options(c.Design, plan, out)
+	if err != nil {
+		return err
+	}
+	o.Timeout = c.Timeout
+	f, err := cluster.Up(ctx, o)
+	if err != nil {
+		return out.clusterError(err)
+	}
+	return out.Result(started{Result: "up", Status: f.Status(ctx), processes: len(f.Hosts)})
+}
+
+// notice is a result that is one sentence.
+type notice struct {
+	Result  string `json:"result"`
+	Message string `json:"message"`
+}
+
+func (n notice) String() string { return n.Message }
+
+// clusterError gives the errors that are not bad input their own exit codes.
+func (o *Output) clusterError(err error) error {
+	if refusal, refused := errors.AsType[*build.Refusal](err); refused {
+		return refuseBuild(o, refusal)
+	} else if _, late := errors.AsType[*cluster.NotReady](err); !late {
+		return err
+	}
+	return errors.Join(o.Result(notice{"incomplete", err.Error()}), Incomplete)
+}
+
+type planCmd struct {
+	Design   string `arg:"" help:"A design's folder or .tla file."`
+	Machines string `arg:"" help:"The file that names the machines."`
+	deployFlags
+}
+
+func (c *planCmd) Run(ctx context.Context, out *Output) error {
+	plan, err := deploy.LoadPlan(c.Machines)
+	if err != nil {
+		return err
+	}
+	if _, err := deploy.Load(c.Dir); err != nil && plan.Password == "" {
+		plan.Password = rand.Text()
+	}
+	o, err := c.options(c.Design, plan, out)
+	if err != nil {
+		return err
+	}
+	f, err := cluster.Prepare(ctx, o)
+	if err != nil {
+		return out.clusterError(err)
+	}
+	return out.Result(notice{"planned", fmt.Sprintf("%d groups of %d in %d processes. The clients' password is in cluster.toml.\n"+
+		"Copy %s to each machine, and run there, with --found only at the cluster's very first start:\n  bin/node run --dir . --machine NAME --found",
+		f.Groups, f.Replicas, len(f.Hosts), f.Dir)})
+}
+
+type statusCmd struct{ folderFlag }
+
+func (c *statusCmd) Run(ctx context.Context, out *Output) error {
+	f, err := cluster.Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	return out.Result(f.Status(ctx))
+}
+
+type downCmd struct{ folderFlag }
+
+func (c *downCmd) Run(ctx context.Context, out *Output) error {
+	f, err := cluster.Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	stopped, err := f.Down(ctx)
+	if err != nil {
+		return err
+	}
+	return out.Result(notice{"down", fmt.Sprintf("Stopped %d processes on this machine.", stopped)})
+}
