@@ -17,9 +17,10 @@ import (
 
 // recordingFlags say which recording is read, and with which design.
 type recordingFlags struct {
-	Dir    string `required:"" placeholder:"D" help:"The cluster's folder."`
-	Design string `placeholder:"DESIGN" help:"Use this design, and not the one that the cluster was built from."`
-	Redact bool   `help:"Leave recorded keys and values out."`
+	Dir    string   `required:"" placeholder:"D" help:"The cluster's folder."`
+	Design string   `placeholder:"DESIGN" help:"Use this design, and not the one that the cluster was built from."`
+	Lib    []string `placeholder:"DIR" help:"Also search this folder for modules."`
+	Redact bool     `help:"Leave recorded keys and values out."`
 }
 
 func (f *recordingFlags) open() (*verify.Design, verify.Recording, error) {
@@ -31,7 +32,7 @@ func (f *recordingFlags) open() (*verify.Design, verify.Recording, error) {
 	if path == "" {
 		path = filepath.Join(f.Dir, "design")
 	}
-	design, err := verify.Open(path, cluster.Replicas)
+	design, err := verify.Open(path, cluster.Replicas, f.Lib...)
 	return design, verify.OfCluster(cluster), err
 }
 

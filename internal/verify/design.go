@@ -2,7 +2,6 @@ package verify
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,18 +23,21 @@ type Design struct {
 	loaded   *lower.Loaded
 }
 
-// Open loads the design at path, a folder or a .tla file, for groups of this many nodes.
-func Open(path string, replicas int) (*Design, error) {
+// Open loads the design at path, a folder or a .tla file, for groups of this many
+// nodes. lib has more folders to search for modules.
+func Open(path string, replicas int, lib ...string) (*Design, error) {
 	p, err := project.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	constants := map[string]string{}
-	maps.Copy(constants, p.Constants)
-	if p.Replicas != "" {
-		constants[p.Replicas] = strconv.Itoa(replicas)
+	production := p.Production(lib)
+	if production.Constants == nil {
+		production.Constants = map[string]string{}
 	}
-	loaded, err := lower.Open(lower.Options{Module: p.Module, Constants: constants})
+	if p.Replicas != "" {
+		production.Constants[p.Replicas] = strconv.Itoa(replicas)
+	}
+	loaded, err := lower.Open(production)
 	if err != nil {
 		return nil, err
 	}

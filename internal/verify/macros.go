@@ -9,6 +9,7 @@ import (
 	"instep/internal/eval"
 	"instep/internal/ir"
 	"instep/internal/layout"
+	"instep/internal/lower"
 	"instep/internal/value"
 	"instep/runtime/record"
 )
@@ -34,11 +35,11 @@ func (m *model) findMacros() {
 			for _, v := range p.Views {
 				if v.Var != r.Var || m.layout.RoleOf(p) == nil {
 					continue
-				} else if !v.Standard {
+				} else if !v.Standard && v.Macro != lower.Unmapped {
 					own = append(own, v)
 				}
 				view := m.layout.ViewOf(v)
-				simple = simple && view != layout.Multicast && view != layout.EarlyMulticast && (!carries(view) || v.Depth == 1)
+				simple = simple && v.Macro != lower.Unmapped && view != layout.Multicast && view != layout.EarlyMulticast && (!carries(view) || v.Depth == 1)
 			}
 		}
 		for _, v := range own {
