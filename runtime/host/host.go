@@ -223,7 +223,7 @@ func (h *Host) Reconfigure(c *deploy.Cluster) error {
 // Notify says that a supplied resource of one of the host's nodes may have a new answer.
 func (h *Host) Notify(id, res int) {
 	m := h.byID[id]
-	m.Node.Notify(res)
+	m.Notify(res)
 	m.activate()
 }
 
@@ -269,7 +269,7 @@ func (h *Host) saveAll() error {
 	}
 	progress, snapshots := make([]record.Progress, len(h.members)), make([]func(*node.Encoder), len(h.members))
 	for i, m := range h.members {
-		m.Node.Stop()
+		m.Stop()
 		progress[i], snapshots[i] = m.Checkpoint()
 	}
 	if err := cmp.Or(h.record(h.members), h.log.Flush()); err != nil {

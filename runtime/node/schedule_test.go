@@ -163,7 +163,10 @@ func (q *queue) Peek(skip int) (string, bool) {
 }
 
 func TestSuppliedReadsAreConsumedOnCommit(t *testing.T) {
-	r, _ := scripted(1, func(tx *node.Tx) bool { return tx.Read(supplied) != nil && tx.Read(supplied) != nil })
+	r, _ := scripted(1, func(tx *node.Tx) bool {
+		first := tx.Read(supplied)
+		return first != nil && tx.Read(supplied) != nil
+	})
 	q := queue{"a", "b", "c"}
 	r.Supply(supplied, &q)
 	if r.turn(t, 0); !slices.Equal(q, queue{"c"}) || !strings.Contains(string(r.log), "ab") {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -11,7 +10,7 @@ import (
 // Fault is a kind of thing that goes wrong.
 type Fault string
 
-// The faults. The last five can lose recorded events.
+// The faults.
 const (
 	Kill      Fault = "kill"
 	KillAll   Fault = "kill-all"
@@ -33,9 +32,6 @@ const (
 // Faults lists them all.
 var Faults = []Fault{Kill, KillAll, Stop, Pause, Partition, OneWay, Reset, Hang, FullDisk, BadFlush, Power, PowerAll, Wipe, Rollback, BitFlip}
 
-// LosesEvents reports whether a recording may have gaps after the fault.
-func (f Fault) LosesEvents() bool { return slices.Index(Faults, f) >= slices.Index(Faults, Power) }
-
 // Nemesis injects faults into a cluster. It never lets more than a minority of a group
 // be without flushed data at once; a host counts so until its nodes arm their witness again.
 type Nemesis struct {
@@ -43,6 +39,8 @@ type Nemesis struct {
 	Target func() int
 	// Counts has the faults so far.
 	Counts map[Fault]int
+	// Losses lists the hosts that may have lost recorded events, or the witness that shows they have not.
+	Losses []int
 
 	cluster *Cluster
 	menu    []Fault
@@ -54,7 +52,7 @@ type Nemesis struct {
 // Unleash starts to inject faults, about gap apart. Each run draws its own mix of the given kinds.
 func (c *Cluster) Unleash(gap time.Duration, kinds []Fault) *Nemesis {
 	n := &Nemesis{
-		Counts: map[Fault]int{}, cluster: c,
+		Counts: map[Fault]int{}, Losses: []int{}, cluster: c,
 		copies: make([]map[string][]byte, len(c.Machines)), lost: make([]bool, len(c.Machines)),
 	}
 	for len(n.menu) == 0 {
@@ -129,6 +127,11 @@ func (n *Nemesis) strike() {
 	}
 	if n.inject(f, m) {
 		n.Counts[f]++
+		for id := range c.Machines {
+			if f == PowerAll || id == m.id && slices.Contains([]Fault{BadFlush, Power, Wipe, Rollback, BitFlip}, f) {
+				n.Losses = append(n.Losses, id)
+			}
+		}
 	}
 	if i := c.Rand.IntN(len(c.Machines)); slices.Contains(n.menu, Rollback) && c.Rand.IntN(2) == 0 {
 		n.copies[i] = c.Machines[i].Disk.Copy()
@@ -248,9 +251,4 @@ func (n *Nemesis) flip(d *Disk) {
 		files[record.SegmentName(s.Number)][from+r.Int64N(in.Place.Position-from)-s.Start.Position] ^= 1 << r.IntN(8)
 		d.Restore(files)
 	}
-}
-
-// LostEvents reports whether any fault so far may have left a gap in a recording.
-func (n *Nemesis) LostEvents() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Keys(n.Counts)), Fault.LosesEvents)
 }

@@ -1,0 +1,207 @@
+// Package storesim runs a compiled store, with its real host and Redis gateway, in
+// the simulator. Each seed draws a layout, a load and a mix of faults. A run passes if
+// the history is linearizable, the store recovers once the faults stop, and the
+// recording passes the trace checker.
+package storesim
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strconv"
+	"time"
+
+	"instep/internal/chaos/history"
+	"instep/internal/verify"
+	"instep/runtime/deploy"
+	"instep/runtime/hints"
+	"instep/runtime/host"
+	"instep/runtime/node"
+	"instep/runtime/port"
+	"instep/runtime/redis"
+	"instep/runtime/sim"
+)
+
+const (
+	// faultTime is how long faults go on, and recoveryTime how long the store then has to be whole again.
+	faultTime, recoveryTime = 6 * time.Second, 20 * time.Second
+	// searchTime bounds the real time that the search for an order takes on one hash slot.
+	searchTime = time.Minute
+)
+
+// Store is a compiled design, and its source for the trace checker.
+type Store struct {
+	Design *node.Design
+	Source *verify.Design
+}
+
+// Result is what a run did.
+type Result struct {
+	Attempts, Answered int
+	Events             int64 // that were checked
+	Gaps               bool  // that a fault or the limit on the disk accounts for
+	Faults             map[sim.Fault]int
+	// Recovery is the simulated time from the last fault until every node was sure and every key had been read.
+	Recovery time.Duration
+}
+
+type run struct {
+	*sim.Cluster
+	file           *deploy.Cluster
+	tags, active   []*tag // active is by group
+	attempts       []history.Attempt
+	made, sessions int
+	over           bool
+}
+
+// Run runs one seed. The hosts log to log, which may be nil.
+func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
+	w := sim.NewWorld(seed)
+	pick := func(values ...time.Duration) time.Duration { return values[w.Rand.IntN(len(values))] }
+	replicas := len(s.Design.Schema.Nodes)
+	file, err := deploy.Place(deploy.Plan{Groups: 1 + w.Rand.IntN(4)/3, Replicas: replicas, Layout: deploy.HostLayout, Hosts: replicas, Port: 7000})
+	if err != nil {
+		return Result{}, err
+	}
+	file.ID, file.Secret = strconv.FormatUint(seed, 10), "secret"
+	r := &run{file: file}
+	options := host.Options{Retain: 16 << 10 << (3 * w.Rand.IntN(3))}
+	r.Cluster = w.NewCluster(file, func(cfg *host.Config) {
+		cfg.Design, cfg.Options, cfg.Frontend = s.Design, options, gateways(s.Design, cfg)
+		if log != nil {
+			cfg.Log = log.With("at", w.Now(), "host", cfg.Host)
+		}
+	})
+	w.Latency = pick(100*time.Microsecond, time.Millisecond, 5*time.Millisecond)
+	for _, m := range r.Machines {
+		m.Disk.Latency = pick(200*time.Microsecond, 2*time.Millisecond, 20*time.Millisecond)
+	}
+	// Faults begin once the cluster has been created.
+	r.StartAll()
+	if !r.Until(recoveryTime, r.whole) {
+		return Result{}, cmp.Or(r.Err, errors.New("a new cluster does not serve"))
+	}
+	for g := range file.Groups {
+		r.active = append(r.active, r.newTag(g))
+		for range 3 {
+			r.newClient(g).work(pick(5*time.Millisecond, 30*time.Millisecond))
+		}
+	}
+	nemesis := r.Unleash(pick(150*time.Millisecond, 400*time.Millisecond, time.Second), sim.Faults)
+	nemesis.Target = r.leader
+	r.Run(faultTime)
+	nemesis.Calm()
+
+	result := Result{Faults: nemesis.Counts}
+	recovered := r.recover()
+	verdict := history.Check(r.attempts, searchTime)
+	result.Attempts, result.Answered = verdict.Attempts, verdict.Answered
+	switch {
+	case r.Err != nil:
+		return result, r.Err
+	case verdict.Result != "pass":
+		return result, fmt.Errorf("history: %s: %s", verdict.Result, verdict.Reason)
+	case recovered < 0:
+		return result, fmt.Errorf("the store is not whole %v after the last fault: %s", recoveryTime, r.describe())
+	}
+	result.Recovery = recovered
+	recording := verify.OfCluster(file)
+	for id, m := range r.Machines {
+		if w.Rand.IntN(2) == 0 {
+			m.Stop()
+		}
+		m.Kill()
+		h := &recording.Hosts[id]
+		h.Dir, h.Witness, h.Mark = m.Disk, m.Disk.Witness, nil
+	}
+	checked, err := verify.Run(context.Background(), s.Source, recording, verify.Options{Workers: 1, Losses: nemesis.Losses})
+	if err = cmp.Or(r.Err, err); err != nil {
+		return result, err
+	}
+	if result.Events, result.Gaps = checked.Events, checked.Result == verify.Gaps; checked.Result == verify.Fail {
+		text, _ := json.MarshalIndent(checked.FirstBad, "", "  ")
+		return result, fmt.Errorf("the recording fails: %s", text)
+	}
+	return result, nil
+}
+
+// gateways gives a host the front ends of its Redis ports.
+func gateways(d *node.Design, cfg *host.Config) func(deploy.Node, int) (port.Frontend, error) {
+	var router *redis.Router
+	return func(n deploy.Node, res int) (port.Frontend, error) {
+		if d.Settings[res].Protocol != "redis" {
+			return nil, nil
+		}
+		if router == nil {
+			codec, err := redis.NewCodec(d.Schema, d.Schema.Resources[res])
+			if err != nil {
+				return nil, err
+			}
+			router = redis.NewRouter(cfg.Net, cfg.Cluster, hints.NewTable(cfg.Cluster.Groups), codec)
+		}
+		return router.Open(n)
+	}
+}
+
+// recover ends the load, and waits until each group has taken a write, every key has
+// been read, and every node is sure. It gives the time that took, or -1.
+func (r *run) recover() time.Duration {
+	began, left := r.Now(), r.file.Groups
+	r.over = true
+	for g := range r.file.Groups {
+		commands := [][]string{{"SET", history.Keys(r.newTag(g).name)[0], "last"}}
+		for _, t := range r.tags {
+			if t.group == g {
+				commands = append(commands, append([]string{"MGET"}, history.Keys(t.name)...))
+			}
+		}
+		r.newClient(g).readBack(commands, func() { left-- })
+	}
+	for r.Now()-began < recoveryTime && r.Err == nil {
+		if r.Run(50 * time.Millisecond); left == 0 && r.whole() {
+			return r.Now() - began
+		}
+	}
+	return -1
+}
+
+// whole reports whether every node is running and sure, and has applied as much as its group's leader.
+func (r *run) whole() bool {
+	applied, serving := map[int]any{}, 0
+	for _, m := range r.Machines {
+		if m.Host == nil {
+			return false
+		}
+		for _, n := range m.Host.Nodes() {
+			if n.Status.Serving {
+				serving++
+			}
+			if other, seen := applied[n.Node.Group]; n.Vars["sure"] != true || seen && other != n.Vars["applied"] {
+				return false
+			}
+			applied[n.Node.Group] = n.Vars["applied"]
+		}
+	}
+	return serving == r.file.Groups
+}
+
+func (r *run) leader() int {
+	return slices.IndexFunc(r.Machines, func(m *sim.Machine) bool { return m.Host != nil && m.Host.Nodes()[0].Status.Role == "leader" })
+}
+
+func (r *run) describe() (text string) {
+	for i, m := range r.Machines {
+		if m.Host == nil {
+			text += fmt.Sprintf("\n\thost %d is down", i)
+			continue
+		}
+		for _, n := range m.Host.Nodes() {
+			text += fmt.Sprintf("\n\thost %d, group %d, booted %v: %v", i, n.Node.Group, n.Boot, n.Vars)
+		}
+	}
+	return text
+}
