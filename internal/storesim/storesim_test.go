@@ -1,0 +1,105 @@
+package storesim_test
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"instep/internal/build"
+	"instep/internal/project"
+)
+
+var (
+	first = flag.Int("first", 1, "the first seed")
+	seeds = flag.Int("seeds", 100, "how many seeds to run for each size of group; 1 shows the hosts' logs")
+)
+
+// small has limits so low that a few hundred operations compact the log, send snapshots in pieces and forget request ids.
+var small = map[string]string{"BatchBytes": "256", "KeepBytes": "2048", "MaxKeepBytes": "16384", "OnceBytes": "4096", "DeadBeats": "4"}
+
+const mainText = `package main
+
+import (
+	"instep/internal/storesim"
+	design %q
+)
+
+func main() { storesim.Main(design.Design, %q) }
+`
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// compile builds the simulator around a copy of the store, in which each pair of edits is a text and its replacement.
+func compile(t *testing.T, replicas int, edits ...string) (binary string) {
+	dir := t.TempDir()
+	source, module := filepath.Join(dir, "kv"), filepath.Join(dir, "module")
+	root, err := filepath.Abs("../..")
+	must(t, err)
+	must(t, os.CopyFS(source, os.DirFS(filepath.Join(root, "designs/kv"))))
+	p, err := project.Open(source)
+	must(t, err)
+	for name, value := range small {
+		p.Constants[name] = value
+	}
+	p.Constants[p.Replicas] = strconv.Itoa(replicas)
+	settings, err := toml.Marshal(p.Settings)
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(source, project.FileName), settings, 0o600))
+	text, err := os.ReadFile(p.Module)
+	must(t, err)
+	edited := strings.NewReplacer(edits...).Replace(string(text))
+	if len(edits) > 0 && edited == string(text) {
+		t.Fatalf("the design has no %q", edits[0])
+	}
+	must(t, os.WriteFile(p.Module, []byte(edited), 0o600))
+	built, err := build.Source(t.Context(), build.Options{Project: p, Emit: module, Unchecked: true})
+	must(t, err)
+
+	// An overlay puts the generated package and a main inside this module, which may import internal packages.
+	main := filepath.Join(dir, "main.go")
+	must(t, os.WriteFile(main, fmt.Appendf(nil, mainText, "instep/overlay/design", source), 0o600))
+	overlay := map[string]string{filepath.Join(root, "overlay/main.go"): main}
+	files, err := filepath.Glob(filepath.Join(module, strings.TrimPrefix(built.Package, "instep/"), "*"))
+	must(t, err)
+	for _, file := range files {
+		overlay[filepath.Join(root, "overlay/design", filepath.Base(file))] = file
+	}
+	text, err = json.Marshal(map[string]map[string]string{"Replace": overlay})
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(dir, "overlay.json"), text, 0o600))
+	binary = filepath.Join(dir, "simulate")
+	cmd := exec.Command("go", "build", "-buildvcs=false", "-overlay", filepath.Join(dir, "overlay.json"), "-o", binary, "./overlay")
+	cmd.Dir = root
+	if said, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, said)
+	}
+	return binary
+}
+
+func simulate(t *testing.T, binary string, first, seeds int) (string, error) {
+	said, err := exec.CommandContext(t.Context(), binary, "-first", strconv.Itoa(first), "-seeds", strconv.Itoa(seeds)).CombinedOutput()
+	return string(said), err
+}
+
+func TestStore(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		t.Run(strconv.Itoa(replicas), func(t *testing.T) {
+			said, err := simulate(t, compile(t, replicas), *first, *seeds)
+			t.Log("\n" + said)
+			must(t, err)
+		})
+	}
+}
