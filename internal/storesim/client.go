@@ -78,6 +78,7 @@ func (c *client) fresh() string {
 // work sends commands, about pause apart, until the run is over.
 func (c *client) work(pause time.Duration) {
 	if c.over {
+		c.working--
 		return
 	}
 	size := max(1, c.Rand.IntN(8)-3)

@@ -35,7 +35,7 @@ func Main(design *node.Design, path string) {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(2)
 	}
-	var log *slog.Logger
+	log := slog.New(slog.DiscardHandler)
 	if *count == 1 {
 		log = slog.New(slog.NewTextHandler(os.Stdout, nil))
 	}

@@ -31,6 +31,8 @@ const (
 	faultTime, recoveryTime = 6 * time.Second, 20 * time.Second
 	// searchTime bounds the real time that the search for an order takes on one hash slot.
 	searchTime = time.Minute
+	// keepAll is more log than a run writes.
+	keepAll = 2 << 20
 )
 
 // Store is a compiled design, and its source for the trace checker.
@@ -56,9 +58,10 @@ type run struct {
 	attempts       []history.Attempt
 	made, sessions int
 	over           bool
+	working        int // clients that may have attempts which are not recorded yet
 }
 
-// Run runs one seed. The hosts log to log, which may be nil.
+// Run runs one seed. The hosts log to log.
 func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
 	w := sim.NewWorld(seed)
 	pick := func(values ...time.Duration) time.Duration { return values[w.Rand.IntN(len(values))] }
@@ -69,12 +72,15 @@ func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
 	}
 	file.ID, file.Secret = strconv.FormatUint(seed, 10), "secret"
 	r := &run{file: file}
-	options := host.Options{Retain: 16 << 10 << (3 * w.Rand.IntN(3))}
+	// Most runs keep their whole recording. The others roll segments and write checkpoints all the time.
+	options := host.Options{Retain: []int64{16 << 10, 128 << 10, keepAll, keepAll}[w.Rand.IntN(4)]}
+	faults := sim.Faults
+	if w.Rand.IntN(4) == 0 {
+		faults = slices.DeleteFunc(slices.Clone(faults), sim.Fault.LosesEvents)
+	}
 	r.Cluster = w.NewCluster(file, func(cfg *host.Config) {
 		cfg.Design, cfg.Options, cfg.Frontend = s.Design, options, gateways(s.Design, cfg)
-		if log != nil {
-			cfg.Log = log.With("at", w.Now(), "host", cfg.Host)
-		}
+		cfg.Log = log.With("host", cfg.Host, "booted", w.Now())
 	})
 	w.Latency = pick(100*time.Microsecond, time.Millisecond, 5*time.Millisecond)
 	for _, m := range r.Machines {
@@ -88,22 +94,27 @@ func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
 	for g := range file.Groups {
 		r.active = append(r.active, r.newTag(g))
 		for range 3 {
+			r.working++
 			r.newClient(g).work(pick(5*time.Millisecond, 30*time.Millisecond))
 		}
 	}
-	nemesis := r.Unleash(pick(150*time.Millisecond, 400*time.Millisecond, time.Second), sim.Faults)
+	nemesis := r.Unleash(pick(150*time.Millisecond, 400*time.Millisecond, time.Second), faults)
 	nemesis.Target = r.leader
 	r.Run(faultTime)
 	nemesis.Calm()
 
 	result := Result{Faults: nemesis.Counts}
 	recovered := r.recover()
+	r.Until(recoveryTime, func() bool { return r.working == 0 })
 	verdict := history.Check(r.attempts, searchTime)
 	result.Attempts, result.Answered = verdict.Attempts, verdict.Answered
 	switch {
 	case r.Err != nil:
 		return result, r.Err
 	case verdict.Result != "pass":
+		for _, a := range verdict.Bad {
+			log.Info("attempt", "conn", a.Conn, "call", a.Call, "return", a.Return, "words", a.Words, "reply", a.Reply)
+		}
 		return result, fmt.Errorf("history: %s: %s", verdict.Result, verdict.Reason)
 	case recovered < 0:
 		return result, fmt.Errorf("the store is not whole %v after the last fault: %s", recoveryTime, r.describe())
@@ -125,6 +136,9 @@ func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
 	if result.Events, result.Gaps = checked.Events, checked.Result == verify.Gaps; checked.Result == verify.Fail {
 		text, _ := json.MarshalIndent(checked.FirstBad, "", "  ")
 		return result, fmt.Errorf("the recording fails: %s", text)
+	}
+	if result.Gaps && options.Retain == keepAll && len(nemesis.Losses) == 0 {
+		return result, fmt.Errorf("the recording has gaps that nothing accounts for: %+v", checked.Gaps)
 	}
 	return result, nil
 }

@@ -32,6 +32,11 @@ const (
 // Faults lists them all.
 var Faults = []Fault{Kill, KillAll, Stop, Pause, Partition, OneWay, Reset, Hang, FullDisk, BadFlush, Power, PowerAll, Wipe, Rollback, BitFlip}
 
+// LosesEvents reports whether a host may lose recorded events, or the witness that shows it has not.
+func (f Fault) LosesEvents() bool {
+	return slices.Contains([]Fault{BadFlush, Power, PowerAll, Wipe, Rollback, BitFlip}, f)
+}
+
 // Nemesis injects faults into a cluster. It never lets more than a minority of a group
 // be without flushed data at once; a host counts so until its nodes arm their witness again.
 type Nemesis struct {
@@ -128,7 +133,7 @@ func (n *Nemesis) strike() {
 	if n.inject(f, m) {
 		n.Counts[f]++
 		for id := range c.Machines {
-			if f == PowerAll || id == m.id && slices.Contains([]Fault{BadFlush, Power, Wipe, Rollback, BitFlip}, f) {
+			if f == PowerAll || id == m.id && f.LosesEvents() {
 				n.Losses = append(n.Losses, id)
 			}
 		}
