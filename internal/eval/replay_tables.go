@@ -3,6 +3,8 @@ package eval
 import (
 	"encoding/binary"
 	"maps"
+	"math"
+	"math/bits"
 	"slices"
 	"unsafe"
 
@@ -38,10 +40,10 @@ func (f *flat) flatten(all func(func(key, v value.Value) bool)) value.Value {
 // byteTable maps strings to strings, and holds no pointer for the collector to follow.
 type byteTable struct {
 	flat
-	// index is probed linearly from the low bits of a key's digest. A slot is
-	// empty, vacated, or the digest's high bits above an offset into data.
+	// index is probed linearly. A slot is empty, vacated, or a tag above an entry's
+	// offset in words. The tag is the high half of the key's digest, and its low bits say where probing starts.
 	index []uint64
-	// data has entries: the key's length and the value's in four bytes each, the key, the value.
+	// data has entries, padded to words: the key's length and the value's in four bytes each, the key, the value.
 	data   []byte
 	count  int
 	used   int // slots that are not empty
@@ -51,7 +53,9 @@ type byteTable struct {
 
 const (
 	vacated    = 1
-	offsetMask = 1<<40 - 1
+	tagShift   = 32
+	offsetMask = 1<<tagShift - 1
+	word       = 8
 	entryHead  = 8
 )
 
@@ -64,7 +68,7 @@ func asByteTable(v value.Value) *byteTable {
 }
 
 func (t *byteTable) entry(slot uint64) (key, v []byte) {
-	b := t.data[slot&offsetMask:]
+	b := t.data[slot&offsetMask*word:]
 	k, n := int(binary.LittleEndian.Uint32(b)), int(binary.LittleEndian.Uint32(b[4:]))
 	return b[entryHead:][:k], b[entryHead+k:][:n]
 }
@@ -73,7 +77,7 @@ func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
 // find gives the key's slot, or the empty one that ends its probe.
 func (t *byteTable) find(key string, hash uint64) *uint64 {
-	for i := hash; ; i++ {
+	for i := hash >> tagShift; ; i++ {
 		slot := &t.index[i&uint64(len(t.index)-1)]
 		if *slot == 0 {
 			return slot
@@ -98,30 +102,46 @@ func (t *byteTable) Get(key value.Value) (value.Value, bool) {
 // prepare makes the table private, with room for one more entry and little waste.
 func (t *byteTable) prepare() {
 	t.plain = value.Value{}
-	live := t.bytes + entryHead*t.count
-	if !t.shared && 4*t.used < 3*len(t.index) && len(t.data) < 2*live+4096 {
+	compact := len(t.data) == 0 || len(t.data) > 2*(t.bytes+(entryHead+word)*t.count)+4096
+	if !t.shared && !compact && 4*t.used < 3*len(t.index) {
 		return
 	}
 	old, slots := *t, 64
 	for slots < 2*t.count {
 		slots *= 2
 	}
-	*t = byteTable{index: make([]uint64, slots), data: make([]byte, entryHead, live+live/4+256)}
-	for k, v := range old.all {
-		hash := k.Digest()
-		t.add(t.find(k.Text(), hash), hash, k.Text(), v.Text())
+	t.index, t.used, t.shared = make([]uint64, slots), t.count, false
+	if compact {
+		t.data = make([]byte, 2*word, 2*word+t.bytes+(entryHead+word)*t.count) // no offset looks like an empty or vacated slot
+	} else if old.shared {
+		t.data = slices.Clone(t.data)
+	}
+	for _, slot := range old.index {
+		if slot <= vacated {
+			continue
+		} else if compact {
+			k, v := old.entry(slot)
+			slot = slot&^offsetMask | t.store(view(k), view(v))
+		}
+		i := slot >> tagShift
+		for t.index[i&uint64(slots-1)] != 0 {
+			i++
+		}
+		t.index[i&uint64(slots-1)] = slot
 	}
 }
 
-func (t *byteTable) add(slot *uint64, hash uint64, key, v string) {
-	if *slot == 0 {
-		t.used++
+// store appends an entry to data, and gives its offset in words.
+func (t *byteTable) store(key, v string) uint64 {
+	at := len(t.data)
+	end := at + (entryHead+len(key)+len(v)+word-1)/word*word
+	if end > cap(t.data) {
+		t.data = append(make([]byte, 0, end+end/2), t.data...)
 	}
-	*slot = hash&^offsetMask | uint64(len(t.data))
-	t.data = binary.LittleEndian.AppendUint64(t.data, uint64(len(key))|uint64(len(v))<<32)
-	t.data = append(append(t.data, key...), v...)
-	t.count++
-	t.bytes += len(key) + len(v)
+	t.data = t.data[:end]
+	binary.LittleEndian.PutUint64(t.data[at:], uint64(len(key))|uint64(len(v))<<32)
+	copy(t.data[at+entryHead+copy(t.data[at+entryHead:], key):], v)
+	return uint64(at / word)
 }
 
 func (t *byteTable) put(key, v value.Value) bool {
@@ -139,8 +159,12 @@ func (t *byteTable) put(key, v value.Value) bool {
 		}
 		t.count--
 		t.bytes -= key.Len() + len(old)
+	} else {
+		t.used++
 	}
-	t.add(slot, hash, key.Text(), v.Text())
+	*slot = hash&^offsetMask | t.store(key.Text(), v.Text())
+	t.count++
+	t.bytes += key.Len() + v.Len()
 	return true
 }
 
@@ -163,11 +187,13 @@ func (t *byteTable) all(visit func(key, v value.Value) bool) {
 	}
 }
 
-// bucket is Bucket(t, i, n). The digests' high bits in the index rule out most entries.
+// bucket is Bucket(t, i, n). The tags rule out most entries.
 func (t *byteTable) bucket(a *value.Arena, i, n int64) value.Value {
 	var keys, values []value.Value
+	low, _ := bits.Div64(uint64(i), 0, uint64(n))
+	width := (math.MaxUint64/uint64(n))>>tagShift + 1
 	for _, slot := range t.index {
-		if slot > vacated && digest.Bucket(slot&^offsetMask, n) <= i && i <= digest.Bucket(slot|offsetMask, n) {
+		if slot>>tagShift-low>>tagShift <= width && slot > vacated {
 			if k, v := t.entry(slot); digest.Bucket(digest.String(view(k)), n) == i {
 				keys, values = append(keys, value.Borrow(view(k))), append(values, value.Borrow(view(v)))
 			}

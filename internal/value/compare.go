@@ -3,13 +3,14 @@ package value
 import (
 	"cmp"
 	"strings"
+	"unsafe"
 
 	"instep/runtime/digest"
 )
 
 // Equal reports whether a and b are the same TLA+ value.
 func Equal(a, b Value) bool {
-	return a == b || a.p != nil && (a.n^b.n)&lenMask == 0 && equal(a, b)
+	return a == b || a.p != nil && (a.n^b.n)&lenMask|a.n&b.n&flagSymbol == 0 && equal(a, b)
 }
 
 // equal compares values that differ in form and agree in length.
@@ -98,6 +99,9 @@ func (v Value) Digest() uint64 {
 //
 //go:norace
 func (v Value) digest() uint64 {
+	if v.n&flagSymbol != 0 {
+		return v.symbolDigest()
+	}
 	k := Kind(v.n >> kindShift)
 	switch k {
 	case KindNone:
@@ -131,7 +135,11 @@ func (v Value) digest() uint64 {
 	default:
 		keys := v.keys()
 		for i, x := range v.Items() {
-			h += digest.Entry(keys[i].Digest(), x.Digest())
+			if key := keys[i]; key.n&flagSymbol != 0 && key.p != nil {
+				h += digest.Entry(key.symbolDigest(), x.Digest())
+			} else {
+				h += digest.Entry(key.Digest(), x.Digest())
+			}
 		}
 	}
 	if cached {
@@ -139,6 +147,8 @@ func (v Value) digest() uint64 {
 	}
 	return h
 }
+
+func (v Value) symbolDigest() uint64 { return *(*uint64)(unsafe.Add(v.p, -8)) }
 
 // knownDigest is the digest in the header of a collection that is not empty, or 0.
 //

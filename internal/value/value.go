@@ -49,6 +49,7 @@ const (
 	flagTempDomain = 1 << 49
 	flagView       = 1 << 50 // no header
 	flagRoomy      = 1 << 51 // the slot after the last item exists; see Grow
+	flagSymbol     = 1 << 52 // the only copy of a text that has this flag; its digest is in the eight bytes before it
 
 	slot = int(unsafe.Sizeof(Value{}))
 )
@@ -84,10 +85,26 @@ func Bool(b bool) Value {
 func String(s string) Value { return text(KindString, s) }
 
 // Model makes a model value.
-func Model(name string) Value { return Intern(text(KindModel, name)) }
+func Model(name string) Value { return symbol(text(KindModel, name)) }
 
 // Symbol makes a string that compares quickly with other symbols. Symbols are never freed.
-func Symbol(s string) Value { return Intern(String(s)) }
+func Symbol(s string) Value { return symbol(String(s)) }
+
+var symbols [KindString + 1]sync.Map // by kind: text to Value
+
+func symbol(v Value) Value {
+	if v.Len() == 0 {
+		return v
+	} else if known, ok := symbols[v.Kind()].Load(v.Text()); ok {
+		return known.(Value)
+	}
+	words := make([]uint64, 2+v.Len()/8)
+	words[0] = v.Digest()
+	copy(unsafe.Slice((*byte)(unsafe.Pointer(&words[1])), v.Len()), v.Text())
+	v = Value{unsafe.Pointer(&words[1]), v.n | flagSymbol}
+	known, _ := symbols[v.Kind()].LoadOrStore(v.Text(), v)
+	return known.(Value)
+}
 
 func text(k Kind, s string) Value {
 	if s == "" {

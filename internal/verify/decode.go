@@ -143,7 +143,7 @@ func readBoxed(r *wire.Reader, a *value.Arena, depth int) value.Value {
 	case tag == schema.TagString:
 		return readBytes(r, a)
 	case tag == schema.TagModel:
-		return value.Model(value.Keep(readBytes(r, a)).Text())
+		return value.Model(r.Text())
 	case tag == schema.TagSeq:
 		return readSeq(r, a, inner)
 	case tag == schema.TagSet:
