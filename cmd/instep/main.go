@@ -16,19 +16,21 @@ type commands struct {
 	JSON bool `help:"Print one JSON object on standard output, and nothing else."`
 
 	// Designs.
+	New    newCommand    `cmd:"" help:"Start a design in a new folder."`
 	Check  checkCommand  `cmd:"" help:"Model-check a design."`
 	Split  splitCommand  `cmd:"" help:"Judge whether clients can tell that a design's steps are split."`
 	Export exportCommand `cmd:"" help:"Write a design as plain TLA+ for TLC."`
 	Build  buildCommand  `cmd:"" help:"Compile a design that has passed its checks."`
 
 	// Clusters.
-	Up      upCmd      `cmd:"" help:"Start a design as a cluster on this machine, or start whichever of its nodes are down."`
-	Status  statusCmd  `cmd:"" help:"Show a cluster's nodes."`
-	Down    downCmd    `cmd:"" help:"Stop a cluster's processes on this machine."`
-	Plan    planCmd    `cmd:"" help:"Make the folder of a cluster that spans machines."`
-	Restart restartCmd `cmd:"" help:"Restart a cluster's processes in turn, handing leadership over first."`
-	Replace replaceCmd `cmd:"" help:"Give a machine's share to a new one at another address, and fence the old."`
-	Trust   trustCmd   `cmd:"" help:"Let unsure nodes count, in a group that cannot gather all its nodes."`
+	Up      upCmd       `cmd:"" help:"Start a design as a cluster on this machine, or start whichever of its nodes are down."`
+	Status  statusCmd   `cmd:"" help:"Show a cluster's nodes."`
+	Down    downCmd     `cmd:"" help:"Stop a cluster's processes on this machine."`
+	Call    callCommand `cmd:"" help:"Send one JSON request to a node, and print the reply."`
+	Plan    planCmd     `cmd:"" help:"Make the folder of a cluster that spans machines."`
+	Restart restartCmd  `cmd:"" help:"Restart a cluster's processes in turn, handing leadership over first."`
+	Replace replaceCmd  `cmd:"" help:"Give a machine's share to a new one at another address, and fence the old."`
+	Trust   trustCmd    `cmd:"" help:"Let unsure nodes count, in a group that cannot gather all its nodes."`
 
 	// Testing a cluster.
 	Load  loadCmd  `cmd:"" help:"Offer a load to a cluster, and check every answer."`

@@ -39,7 +39,7 @@ type upCmd struct {
 	deployFlags
 	Groups   *int          `placeholder:"N" help:"Independent copies of the design (default: 1)."`
 	Replicas *int          `placeholder:"N" help:"Nodes in each group (default: the design's)."`
-	Port     *int          `placeholder:"P" help:"The first port (default: 7000, or the first free run above it)."`
+	Port     *int          `placeholder:"P" env:"INSTEP_PORT" help:"The first port (default: 7000, or the first free run above it)."`
 	Layout   string        `placeholder:"node|host" help:"A process for each node (the default), or processes that hold one node of many groups."`
 	Hosts    *int          `placeholder:"N" help:"Processes in the host layout (default: one for each core or group, and no fewer than the replicas)."`
 	Password string        `env:"INSTEP_PASSWORD" help:"What clients must give."`

@@ -64,6 +64,9 @@ func (f *Folder) Down(ctx context.Context) (int, error) {
 	var supervisors, hosts []string
 	running := 0
 	for _, h := range f.Hosts {
+		if h.Embedded {
+			continue
+		}
 		supervisors, hosts = append(supervisors, machine.SupervisorLock(h.Machine)), append(hosts, machine.HostLock(h.ID))
 		if f.Pid(h.ID) != 0 {
 			running++

@@ -51,7 +51,9 @@ type Node struct {
 	Pid     int    `json:"pid"` // 0 if it is down
 	Role    string `json:"role"`
 	Serving bool   `json:"serving"`
-	Unsure  bool   `json:"unsure"` // its @status variable sure is false
+	// Embedded says that a program of the user's runs it. Its group serves without it.
+	Embedded bool `json:"embedded,omitempty"`
+	Unsure   bool `json:"unsure"` // its @status variable sure is false
 	// Lag is how far its @status variable applied is behind the group's highest.
 	// Hosts are asked at slightly different times, so under load it is rough.
 	Lag     int64          `json:"lag"`
@@ -93,7 +95,7 @@ func (f *Folder) Status(ctx context.Context) *Status {
 	})
 	for _, n := range f.Nodes {
 		h := f.Hosts[n.Host]
-		node := Node{ID: n.ID, Group: n.Group, Host: h.ID, Machine: h.Machine, Pid: pids[h.ID], Role: RoleDown,
+		node := Node{ID: n.ID, Group: n.Group, Host: h.ID, Machine: h.Machine, Pid: pids[h.ID], Role: RoleDown, Embedded: h.Embedded,
 			Addr: n.Client, Admin: h.Admin, DataDir: f.DataDir(h.ID)}
 		if err := failed[h.ID]; err != nil && (node.Pid != 0 || !errors.Is(err, syscall.ECONNREFUSED)) {
 			node.Role, node.Problem = RoleUnreachable, err.Error()
@@ -138,7 +140,7 @@ func compare(group []Node) (serves bool) {
 		if n.Up() {
 			n.Lag = applied - n.applied()
 		}
-		serves, saysServing, allUp = serves || n.Serving, saysServing || n.Vars["serving"] != nil, allUp && n.Up()
+		serves, saysServing, allUp = serves || n.Serving, saysServing || n.Vars["serving"] != nil, allUp && (n.Up() || n.Embedded)
 	}
 	return serves || !saysServing && allUp
 }

@@ -17,6 +17,7 @@ import (
 	"instep/internal/build"
 	"instep/runtime/deploy"
 	"instep/runtime/machine"
+	"instep/runtime/schema"
 )
 
 // Options says which cluster to make or bring up.
@@ -75,7 +76,7 @@ func (f *Folder) bringUp(ctx context.Context) error {
 		waiting := false
 		for host := range f.Hosts {
 			p := started[host]
-			if p == nil && f.Pid(host) == 0 {
+			if p == nil && f.Pid(host) == 0 && !f.Hosts[host].Embedded {
 				var err error
 				if started[host], err = f.Machine.Start(host); err != nil {
 					return false, err
@@ -94,7 +95,7 @@ func (f *Folder) bringUp(ctx context.Context) error {
 			return false, nil
 		}
 		served = cmp.Or(served, time.Now())
-		return time.Since(served) > settleGrace || !slices.ContainsFunc(s.Nodes, func(n Node) bool { return !n.Well() }), nil
+		return time.Since(served) > settleGrace || !slices.ContainsFunc(s.Nodes, func(n Node) bool { return !n.Well() && !n.Embedded }), nil
 	})
 	return err
 }
@@ -205,13 +206,16 @@ func place(o Options, built *build.Result) (*deploy.Cluster, error) {
 	p.Groups, p.Replicas, p.Layout = cmp.Or(p.Groups, 1), len(built.Schema.Nodes), cmp.Or(p.Layout, deploy.NodeLayout)
 	p.Hosts = cmp.Or(p.Hosts, max(p.Replicas, min(runtime.NumCPU(), p.Groups)))
 	for _, r := range built.Schema.Resources {
-		if r.Kind == "port" && o.Build.Project.Resources[r.Name].Protocol != "orders" {
+		if o.Build.Project.Listens(r.Name, r.Kind == "port") {
 			p.Ports++
 		}
 	}
 	for p.Port = cmp.Or(p.Port, deploy.DefaultPort); ; p.Port += 100 {
 		c, err := deploy.Place(p)
 		if err != nil {
+			return nil, err
+		}
+		if err := markEmbedded(c, built.Schema, o.Build.Project.Embedded); err != nil {
 			return nil, err
 		}
 		if c.Dir = o.Dir; len(p.Machines) > 0 {
@@ -221,6 +225,20 @@ func place(o Options, built *build.Result) (*deploy.Cluster, error) {
 			return c, err
 		}
 	}
+}
+
+// markEmbedded leaves to the user's program the hosts that run one of these processes.
+func markEmbedded(c *deploy.Cluster, s *schema.Schema, processes []string) error {
+	for _, n := range c.Nodes {
+		steps := s.Roles[s.Nodes[n.Index].Role].Steps
+		if !slices.ContainsFunc(steps, func(step schema.Step) bool { return slices.Contains(processes, step.Process) }) {
+			continue
+		} else if c.Layout != deploy.NodeLayout {
+			return errors.New("a design with embedded processes needs the node layout")
+		}
+		c.Hosts[n.Host].Embedded = true
+	}
+	return nil
 }
 
 const lastDefaultPort = 30000

@@ -80,7 +80,7 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 	}
 	m := &model{bounds: bounds, machine: eval.New(d).Machine(), shadows: map[*ir.Var]*ir.Var{}}
 	m.Design, m.exprs = clone(d)
-	if m.layout, err = layout.Of(m.Design, settings); err != nil {
+	if m.layout, err = layout.OfModel(m.Design, settings); err != nil {
 		return nil, err
 	}
 	if err := CheckAssumptions(m.layout); err != nil {

@@ -100,6 +100,9 @@ func (g *generator) settings(r *types.Resource) string {
 	if r.Settings.Protocol != "" {
 		fields = append(fields, fmt.Sprintf("Protocol: %q", r.Settings.Protocol))
 	}
+	if r.Settings.Replies != "" {
+		fields = append(fields, fmt.Sprintf("Replies: %q", r.Settings.Replies))
+	}
 	if r.Settings.Capacity < 0 {
 		bad("capacity cannot be negative")
 	} else if r.Settings.Capacity > 0 {

@@ -4,6 +4,7 @@
 package layout
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -75,6 +76,25 @@ func Of(design *ir.Design, settings project.Settings) (*Layout, error) {
 		return nil, b.errs
 	}
 	return b.Layout, nil
+}
+
+// OfModel is Of for a design that was lowered for the model checker, and so without
+// the settings' bindings. What only those make a resource counts as each node's own.
+func OfModel(design *ir.Design, settings project.Settings) (*Layout, error) {
+	mapped := map[string]bool{}
+	for _, p := range design.Processes {
+		for _, v := range p.Views {
+			mapped[v.Var.Name] = true
+		}
+	}
+	settings.Resources = maps.Clone(settings.Resources)
+	for name, r := range settings.Resources {
+		if r.Replies = ""; r.Read != "" || r.Kind != "" && !mapped[name] {
+			r.Kind = project.Private
+		}
+		settings.Resources[name] = r
+	}
+	return Of(design, settings)
 }
 
 // RoleOf gives the role that hosts p, or nil if p is only in the model.

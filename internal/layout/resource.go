@@ -140,7 +140,7 @@ func (b *builder) findResource(v *ir.Var, views []*ir.View) {
 		return
 	}
 	if len(views) == 0 && settings.Kind != "" {
-		b.badSetting("resource.%s: no compiled process maps %s, so it cannot be a %s", v.Name, v.Name, kind)
+		b.badSetting("resource.%s: no compiled process takes %s by ref, so it cannot be of kind %q", v.Name, v.Name, kind)
 		return
 	}
 	for _, view := range views {

@@ -111,6 +111,12 @@ func (s Settings) IsReply(name string) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(s.Resources)), func(r Resource) bool { return r.Replies == name })
 }
 
+// Listens reports whether a resource has an address for clients.
+func (s Settings) Listens(name string, isPort bool) bool {
+	r := s.Resources[name]
+	return isPort && r.Protocol != "orders" || r.Kind == Input || r.Kind == Output && !s.IsReply(name)
+}
+
 // Production says how to lower the design as it is compiled and replayed.
 func (p *Project) Production(lib []string) lower.Options {
 	o := lower.Options{Module: p.Module, Lib: lib, Constants: maps.Clone(p.Constants), Never: p.Never, Bindings: map[string]lower.Binding{}}

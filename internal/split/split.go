@@ -99,7 +99,7 @@ func Check(ctx context.Context, p *project.Project, opts Options) (*Result, erro
 
 // load lowers the design with no configuration.
 func load(p *project.Project, opts Options) (*ir.Design, *layout.Layout, error) {
-	d, err := lower.Load(lower.Options{Module: p.Module, Lib: opts.Lib})
+	d, err := lower.Load(p.Production(opts.Lib))
 	if err != nil {
 		return nil, nil, err
 	}

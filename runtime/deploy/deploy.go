@@ -36,6 +36,8 @@ type Cluster struct {
 	Layout   Layout `toml:"layout"`
 	Groups   int    `toml:"groups"`
 	Replicas int    `toml:"replicas"` // nodes in each group
+	// Ports is the number of ports for clients that each node has, if more than one.
+	Ports int `toml:"ports,omitempty"`
 	// RetainMiB is how much recording each host keeps, if not the default.
 	RetainMiB int64  `toml:"retain_mib,omitempty"`
 	TLS       TLS    `toml:"tls,omitempty"`

@@ -78,7 +78,7 @@ func Place(p Plan) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{Version: Version, ID: strings.ToLower(rand.Text()[:16]), Revision: 1, Secret: rand.Text(),
-		Password: p.Password, Layout: p.Layout, Groups: p.Groups, Replicas: p.Replicas, RetainMiB: p.RetainMiB}
+		Password: p.Password, Layout: p.Layout, Groups: p.Groups, Replicas: p.Replicas, Ports: p.Ports, RetainMiB: p.RetainMiB}
 	var err error
 	if c.TLS, err = newTLS(c.ID, p.TLS); err != nil {
 		return nil, err

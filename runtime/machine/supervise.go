@@ -41,6 +41,9 @@ func (m Machine) Supervise(ctx context.Context, name string, found bool, log *sl
 	var keepers sync.WaitGroup
 	var locks []string
 	for _, host := range hosts {
+		if m.Hosts[host].Embedded {
+			continue
+		}
 		locks = append(locks, HostLock(host))
 		keepers.Go(func() { m.keep(ctx, host, log) })
 	}

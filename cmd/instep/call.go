@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"instep/runtime/deploy"
+	"instep/runtime/jsonport"
+)
+
+type callCommand struct {
+	folderFlag
+	Request string        `arg:"" help:"The request's body, as JSON."`
+	Node    int           `placeholder:"N" help:"The node, as status numbers it (default: 0)."`
+	Nth     int           `placeholder:"K" help:"Which of the design's ports and channels, counting from 0 in the order of their variables."`
+	Timeout time.Duration `default:"10s" help:"How long to wait for the reply."`
+}
+
+// called is the result of call.
+type called struct {
+	Result string          `json:"result"`
+	Reply  json.RawMessage `json:"reply"`
+}
+
+func (c called) String() string { return string(c.Reply) }
+
+func (c *callCommand) Run(ctx context.Context, out *Output) error {
+	cluster, err := deploy.Load(c.Dir)
+	if err != nil {
+		return err
+	} else if c.Node < 0 || c.Node >= len(cluster.Nodes) {
+		return fmt.Errorf("--node is from 0 to %d", len(cluster.Nodes)-1)
+	} else if ports := max(cluster.Ports, 1); c.Nth < 0 || c.Nth >= ports {
+		return fmt.Errorf("--nth is from 0 to %d", ports-1)
+	} else if !json.Valid([]byte(c.Request)) {
+		return errors.New(`the request is not JSON; a string needs its quotes, as in '"take"'`)
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	conn, err := dialClient(ctx, cluster, cluster.Nodes[c.Node].ClientAddr(c.Nth))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = conn.Close() }()
+	context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })
+	result := called{Result: "ok"}
+	err = jsonport.NewClient(conn, cluster.Password).Call(json.RawMessage(c.Request), &result.Reply)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return errors.Join(out.Result(notice{"incomplete", "No reply came. The request may still take effect."}), Incomplete)
+	} else if err != nil {
+		return err
+	}
+	return out.Result(result)
+}
+
+func dialClient(ctx context.Context, cluster *deploy.Cluster, addr string) (net.Conn, error) {
+	if !cluster.TLS.Clients {
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}
+	config, err := cluster.TLS.Config(addr)
+	if err != nil {
+		return nil, err
+	}
+	return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", addr)
+}

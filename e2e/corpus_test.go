@@ -1,0 +1,229 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// corpus gives one of the corpus's systems, unchanged, with our instep.toml beside it.
+func corpus(t testing.TB, name string) string {
+	t.Helper()
+	source := "../../shared/corpus/mpcal-" + name
+	if _, err := os.Stat(source); err != nil {
+		t.Skip("the corpus is not present")
+	}
+	dir := design(t, source)
+	settings, err := os.ReadFile("testdata/corpus/" + name + ".toml")
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(dir, "instep.toml"), settings, 0o600))
+	return dir
+}
+
+// system is one of the corpus's, and a client's view of it.
+type system struct {
+	name  string
+	flags []string
+	// open gives a function that does the i-th operation, from 0, and checks its result.
+	open func(*cluster) func(i int)
+}
+
+var (
+	dqueue       = system{"dqueue", nil, openQueue}
+	loadBalancer = system{"load_balancer", nil, openBalancer}
+	// The corpus's configuration shows that this design's invariant needs a perfect failure detector.
+	proxy   = system{"proxy", []string{"--unchecked"}, openProxy}
+	pbkvs   = system{"pbkvs", nil, openPrimaryBackup}
+	raftkvs = system{"raftkvs", nil, openRaft}
+	systems = []system{dqueue, loadBalancer, proxy, pbkvs, raftkvs}
+)
+
+func (s system) up(t testing.TB) (*cluster, func(int)) {
+	c := up(t, corpus(t, s.name), s.flags...)
+	return c, s.open(c)
+}
+
+// Nodes 0 to 2 consume, and node 3 produces. The item goes to whichever consumer asked first.
+func openQueue(c *cluster) func(int) {
+	items := make(chan int, 1)
+	for consumer := range 3 {
+		port := c.client(consumer, 0)
+		ask := func(item *int) error { return port.call(true, item) }
+		go func() {
+			for item := 0; ask(&item) == nil; {
+				items <- item
+			}
+			items <- -1
+		}()
+	}
+	// The consumers' connections end with their nodes.
+	c.t.Cleanup(func() {
+		instep(c.t, 0, "down", "--dir", c.Dir)
+		for range 3 {
+			<-items
+		}
+	})
+	stream := c.client(3, 1)
+	return func(i int) {
+		if ask[bool](c.t, stream, i); <-items != i {
+			c.t.Fatalf("item %d did not come out", i)
+		}
+	}
+}
+
+func openBalancer(c *cluster) func(int) {
+	clients := []*client{c.client(3, 0), c.client(4, 0)}
+	return func(i int) {
+		if path := fmt.Sprint("/", i); ask[string](c.t, clients[i%2], path) != "the page at "+path {
+			c.t.Fatalf("%s gave another page", path)
+		}
+	}
+}
+
+// A server answers with its id, and the proxy with 100 if it suspects them all.
+type proxied struct{ Body int }
+
+func openProxy(c *cluster) func(int) {
+	port := c.client(3, 0)
+	return func(i int) {
+		if r := ask[proxied](c.t, port, i); r.Body != 1 && r.Body != 2 {
+			c.t.Fatalf("no server answered request %d", i)
+		}
+	}
+}
+
+type object = map[string]string
+
+// Even operations put, and odd ones get what was just put.
+func openPrimaryBackup(c *cluster) func(int) {
+	puts, gets := c.client(3, 0), c.client(4, 1)
+	type response struct{ Body struct{ Content string } }
+	return func(i int) {
+		key, value := fmt.Sprint("key", i/2%100), fmt.Sprint("value", i/2)
+		if i%2 == 0 {
+			ask[response](c.t, puts, object{"key": key, "value": value})
+		} else if got := ask[response](c.t, gets, object{"key": key}).Body.Content; got != value {
+			c.t.Fatalf("%s is %q, not %q", key, got, value)
+		}
+	}
+}
+
+type raftResponse struct {
+	MSource   int
+	MResponse struct{ Value any }
+}
+
+// As above. Each key is put once, since this design's put keeps an old value.
+func openRaft(c *cluster) func(int) {
+	puts, gets := c.client(3, 0), c.client(4, 0)
+	return func(i int) {
+		key, value := fmt.Sprint("key", i/2), fmt.Sprint("value", i/2)
+		if i%2 == 0 {
+			ask[raftResponse](c.t, puts, object{"type": "put", "key": key, "value": value})
+		} else if got := ask[raftResponse](c.t, gets, object{"type": "get", "key": key}).MResponse.Value; got != value {
+			c.t.Fatalf("%s is %v, not %q", key, got, value)
+		}
+	}
+}
+
+func repeat(do func(int), from, to int) {
+	for i := from; i < to; i++ {
+		do(i)
+	}
+}
+
+func TestTheCorpusSystemsRun(t *testing.T) {
+	t.Parallel()
+	for _, s := range systems {
+		t.Run(s.name, func(t *testing.T) {
+			t.Parallel()
+			c, do := s.up(t)
+			if repeat(do, 0, 200); c.verify().Messages < 400 {
+				t.Error("too few messages were matched with their sending")
+			}
+		})
+	}
+}
+
+func TestTheProxyTurnsToTheNextServer(t *testing.T) {
+	t.Parallel()
+	c, _ := proxy.up(t)
+	port := c.client(3, 0)
+	for server, next := range []int{2, 100} {
+		c.kill(1 + server)
+		if r := ask[proxied](t, port, 0); r.Body != next {
+			t.Fatalf("the answer is %d, not %d", r.Body, next)
+		}
+	}
+	c.verify()
+}
+
+func TestABackupTakesOver(t *testing.T) {
+	t.Parallel()
+	c, do := pbkvs.up(t)
+	repeat(do, 0, 21)
+	c.kill(0)
+	repeat(do, 21, 41)
+	c.kill(1)
+	repeat(do, 41, 60)
+	c.verify()
+}
+
+func TestTheCorpusRaftElectsAnotherLeader(t *testing.T) {
+	t.Parallel()
+	c, do := raftkvs.up(t)
+	repeat(do, 0, 21)
+	c.kill(ask[raftResponse](t, c.client(4, 0), object{"type": "get", "key": "key0"}).MSource - 1)
+	repeat(do, 21, 40)
+	c.verify("--invariant", "ElectionSafety")
+}
+
+// The design has `sm @@ (key :> value)`, in which TLA+ keeps the left side's value.
+func TestTheCorpusRaftKeepsTheFirstValueOfAKey(t *testing.T) {
+	t.Parallel()
+	c, _ := raftkvs.up(t)
+	port := c.client(3, 0)
+	ask[raftResponse](t, port, object{"type": "put", "key": "k", "value": "first"})
+	if r := ask[raftResponse](t, port, object{"type": "put", "key": "k", "value": "second"}); r.MResponse.Value != "first" {
+		t.Fatalf("the value is %v", r.MResponse.Value)
+	}
+	c.verify()
+}
+
+func TestMistakesInSettingsAreExplained(t *testing.T) {
+	t.Parallel()
+	for _, mistake := range []struct{ old, text, want string }{
+		{`["failLabel"]`, `["failLable"]`, "no branch of an `either` is the macro `failLable`"},
+		{`[resource.fd]`, `[resource.fdd]`, "the design has no variable fdd"},
+		{`kind = "detector"`, `read = "~fd[key]"`, "needs the value that it stands for"},
+		{`kind = "detector"`, `read = "1 +"`, "the read of fd:1:4"},
+		{`kind = "detector"`, `kind = "private"`, "PracticalFD makes a choice"},
+		{`replies = "output"`, `replies = "fd"`, "only an input has replies"},
+		{`type = "Int"`, `type = "Integer"`, "the type of input:1:1: bad @type"},
+		{`"LinkEnabled"`, `"Timer"`, "Timer is not a view of one"},
+	} {
+		dir := corpus(t, "proxy")
+		edit(t, filepath.Join(dir, "instep.toml"), mistake.old, mistake.text)
+		if _, said := instep(t, 2, "build", dir, "--unchecked", "--emit", t.TempDir()); !strings.Contains(said, mistake.want) {
+			t.Errorf("with %s:\n%s", mistake.text, said)
+		}
+	}
+}
+
+// BenchmarkCorpus times one client's operations, one after another, with recording on.
+func BenchmarkCorpus(b *testing.B) {
+	for _, s := range systems {
+		b.Run(s.name, func(b *testing.B) {
+			c, do := s.up(b)
+			repeat(do, 0, 2)
+			for i := 2; b.Loop(); i++ {
+				do(i)
+			}
+			v := c.verify()
+			b.ReportMetric(float64(v.Events), "events")
+			b.ReportMetric(float64(v.Events)/v.Seconds, "verified/s")
+		})
+	}
+}
