@@ -18,7 +18,60 @@ Sides == {{}}        \* and later
 Drains == 0
 Ticks == FALSE       \* whether the budgets of timers and regroupings are refilled
 
+Plots == {<<>>}
+
 ClientIds == 101..100 + Clients
+
+(* Some faults take too many steps for a free search. A plot narrows it to   *)
+(* one story. Each scene fixes who is cut off, who may run for election and  *)
+(* how many election timers fire, who may fail, which node the clients ask,  *)
+(* and what. Within a scene, all of that comes in any order.                 *)
+Scene(apart, runs, elections, fails, asked, first, second) ==
+    [apart |-> apart, runs |-> runs, elections |-> elections, fails |-> fails,
+     asked |-> asked, asks |-> <<first, second>>, beats |-> 0, settlings |-> elections, calm |-> FALSE]
+Calmly(scene) == [scene EXCEPT !.calm = TRUE]   \* it ends only with all delivered and flushed
+Interlude(apart, runs, elections) == Calmly(Scene(apart, runs, elections, {}, 1, <<>>, <<>>))
+Plot(scenes) == <<Interlude({}, {}, 0)>> \o scenes
+
+(* A write is acknowledged, one of its two copies fails, and that node forms the next majority. *)
+CopyFails(n) == Plot(<<
+    Scene({3},     {1}, 1, {n}, 1, <<"pay">>, <<>>),
+    Scene({3 - n}, {n}, 1, {},  n, <<>>,      <<"get">>)>>)
+
+(* A voter fails, and then meets a second candidate. *)
+VoterFails == Plot(<<
+    Scene({3}, {1}, 1, {2}, 1, <<>>,       <<>>),
+    Scene({1}, {3}, 1, {},  3, <<"incr">>, <<>>),
+    Scene({3}, {},  0, {},  1, <<>>,       <<"get">>)>>)
+
+(* A leader's flushed entries are overwritten. It leads again, at lower indices, and fails. *)
+LeadsAgain == Plot(<<
+    Interlude({3}, {1}, 1),
+    Calmly(Scene({1}, {}, 0, {}, 1, <<"incr", "incr", "incr">>, <<>>)),
+    Interlude({1}, {2}, 1),
+    Interlude({3}, {}, 0),
+    Interlude({3}, {}, 1),
+    Scene({3}, {1}, 1, {1}, 1, <<>>, <<"set">>),
+    Scene({2}, {1}, 1, {},  1, <<>>, <<"get">>)>>)
+
+(* A leader hands over to the preferred node, and fails. *)
+HandsOver == Plot(<<
+    [Scene({3}, {2}, 1, {2}, 1, <<"get">>, <<>>) EXCEPT !.beats = 1, !.settlings = 2]>>)
+
+(* A node that is still writing an entry serves a read or takes part in an election, and fails. *)
+StillWriting == Plot(<<
+    Interlude({3}, {1}, 1),
+    Scene({3}, {},  0, {},     1, <<"incr">>, <<"get">>),
+    Scene({3}, {1}, 3, {1, 2}, 1, <<>>,       <<"get">>)>>)
+
+(* A node that fell behind is sent a snapshot, and either end fails. *)
+FallsBehind == Plot(<<
+    Calmly(Scene({3}, {1}, 1, {}, 1, <<"pay">>, <<>>)),
+    Scene({2}, {},  0, {1, 3}, 1, <<>>,      <<"incr">>),
+    Scene({2}, {1}, 1, {},     1, <<"pay">>, <<>>)>>)
+
+LeaderPlots == {CopyFails(1), CopyFails(2), VoterFails, LeadsAgain, HandsOver, StillWriting}
+SnapshotPlots == {FallsBehind}
 
 (* A client retries its payment under one id, until a new ticket starts the next. *)
 Command(name, client, i, payment) ==

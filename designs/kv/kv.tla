@@ -347,7 +347,7 @@ Zeros == [p \in Node |-> 0]
             if (m.index # inboundAt) { inbound := <<>>; inboundAt := m.index; pieces := 0; };
             if (m.i = pieces) { inbound := m.part @@ inbound; pieces := pieces + 1; };
             if (pieces = m.n) { Install(m); Ack(m, TRUE, m.index); }
-            else { early[m.from] := [type |-> "more", from |-> self, term |-> term, index |-> m.index, i |-> pieces]; };
+            else { net[m.from] := [type |-> "more", from |-> self, term |-> term, index |-> m.index, i |-> pieces]; };
         };
     }
 
@@ -736,7 +736,9 @@ Zeros == [p \in Node |-> 0]
         monitor = LinInit(EmptyStore),
         answered = {},
         apart \in FirstApart,
-        regroupings = Regroupings;
+        regroupings = Regroupings,
+        plot \in Plots,
+        script = [c \in ClientIds |-> <<>>];
 
     process (Server \in Node) == instance Replica(ref links[_], ref links[_], ref links, ref links,
             ref clients[_], ref clients[_], ref clients[_], ref operator[_], ref boots[_], ref nonceSource,
@@ -777,13 +779,31 @@ Zeros == [p \in Node |-> 0]
         };
     }
 
+    \* A scene ends at any time after its elections and requests have begun.
+    process (Director = 97)
+    {
+    scene:
+        while (TRUE) {
+            await Len(plot) > 1 /\ electionTimer = 0 /\ AllAsked;
+            await Head(plot).calm => Silent /\ \A n \in Node : UnflushedSteps(n) = 0 /\ clients[n].requests = {};
+            plot := Tail(plot);
+            with (s = Head(plot)) {
+                apart := s.apart;
+                electionTimer := s.elections;
+                beatTimer := s.beats;
+                settleTimer := s.settlings;
+                script := [c \in ClientIds |-> script[c] \o s.asks[c - 100]];
+            };
+        };
+    }
+
     \* Timers that can always fire keep a random walk in one long election. So in a
     \* simulation they gain their budgets here, whenever no message can be delivered.
     process (Time = 98)
     {
     tick:
         while (TRUE) {
-            await Ticks /\ \A n \in Node : \A lane \in DOMAIN links[n] : ~Unparted(lane[1], n);
+            await Ticks /\ Silent;
             either { with (n \in 1..2) { electionTimer := n; }; }
             or { await Leaders # {}; beatTimer := 1; }
             or { await Leaders # {}; beatTimer := 2; settleTimer := 1; }
@@ -836,6 +856,7 @@ TablesAgree ==
 (************************* Choices for the .cfg files ************************)
 
 Unparted(from, to) == (from \in apart) = (to \in apart)
+Silent == \A n \in Node : \A lane \in DOMAIN links[n] : ~Unparted(lane[1], n)
 Serving == {n \in Node : serving[n]}
 AllNodes == Node
 Minorities == {nodes \in SUBSET Node : Cardinality(nodes) < Majority}
@@ -848,6 +869,13 @@ PacedMenu(c, i) == IF i <= 2 * Len(chosen) /\ Cardinality(DOMAIN monitor.pending
 PacedHangUps == Len(chosen) % 4 = 0
 LikelyNodes == IF Serving = {} THEN {} ELSE Serving \cup {1 + (Len(chosen) % Replicas)}
 
+(* Following a plot. *)
+PlottedMenu(c, i) == IF i <= Len(script[c]) THEN {script[c][i]} ELSE {}
+AllAsked == \A c \in ClientIds : issued[c] = Len(script[c])
+PlottedTargets == {Head(plot).asked}
+PlottedFaults(n) == n \in Head(plot).fails
+PlottedCandidates == \A n \in Node : role[n] = "hopeful" => n \in Head(plot).runs
+
 (* The work that a node does without waiting for a message, a timer or a flush. *)
 Prompt == {"start", "Answer", "AnswerLater", "Apply", "Commit", "Take", "Replicate", "Probe", "Forget", "CatchUp",
            "Admit", "Lead", "Open", "Stand", "DropRead", "Close", "Obey", "Collect", "Broken"}
@@ -857,6 +885,8 @@ Prompt == {"start", "Answer", "AnswerLater", "Apply", "Commit", "Take", "Replica
 Crashed == FaultsSoFar > 0
 Rejoined == \E n \in Node : sure[n] /\ boots[n].state = "unknown"
 Rebuilt == \E n \in Node : sure[n] /\ boots[n].state = "blank" /\ LogBase(log[n]) > 0
+(* A step that completes a snapshot of several pieces. *)
+Installed == \E n \in Node : pieces[n] > 0 /\ pieces'[n] = 0 /\ applied'[n] > applied[n]
 IdForgotten == \E n \in Node : LogBase(ids[n]) > 0
 LeaderChanged == \E a, b \in answered : a.node # b.node
 AnsweredAcrossFailover == \E a, b \in answered : a.client # b.client /\ a.node # b.node /\ a.faults = 0 /\ b.faults > 0

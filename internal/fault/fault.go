@@ -108,11 +108,11 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 		m.notes = addVar(m.Design, "notes", tuple())
 	}
 	m.supplyValues()
-	m.findUrgent()
+	m.findUrgent(opts.Observe && opts.Mode == Unsplit)
 	m.instrument(halves)
 	m.addFlushes()
-	m.addFaults()
 	m.prioritize()
+	m.addFaults() // which can interrupt urgent work
 	if m.Model.View != nil {
 		m.Model.View = tuple(append(view, m.Model.View)...)
 	}

@@ -32,7 +32,10 @@ func leadingEither(step *ir.Step) *ir.Either {
 	return nil
 }
 
-func (m *model) findUrgent() {
+// findUrgent lists the urgent work. With patientPorts it leaves out the clients'
+// work and any that reads a port. The unsplit model of a comparison needs that:
+// it matches a slow or lost flush by leaving requests and replies in the port.
+func (m *model) findUrgent(patientPorts bool) {
 	if m.busy == nil {
 		return
 	}
@@ -57,6 +60,16 @@ func (m *model) findUrgent() {
 			m.errs = append(m.errs, diag.Errorf(definition(m.Design, "Urgent").Pos,
 				"Urgent names %s, which is neither a label nor a macro that is a whole branch of a label's either", name))
 		}
+	}
+	if patientPorts {
+		m.urgent = slices.DeleteFunc(m.urgent, func(w urgentWork) bool {
+			outside := m.layout.RoleOf(w.step.Process) == nil
+			ir.WalkStmts(w.body, func(s ir.Stmt) {
+				r, ok := s.(*ir.Read)
+				outside = outside || ok && m.layout.ViewOf(r.View) == layout.Port
+			})
+			return outside
+		})
 	}
 	m.busy.Init = tuple()
 	for _, p := range m.Processes {

@@ -32,13 +32,15 @@ func newGraph(g *explore.Graph) *graph {
 	return n
 }
 
+const replyText = "reply from"
+
 func eventsIn(notes []fault.Note) string {
 	var lines []string
 	for _, n := range notes {
 		if n.Kind != fault.PortEvents {
 			continue
 		}
-		for _, way := range []struct{ field, text string }{{"taken", "reply from"}, {"sent", "request to"}} {
+		for _, way := range []struct{ field, text string }{{"taken", replyText}, {"sent", "request to"}} {
 			for _, e := range n.Value.Field(way.field).Items() {
 				node, m := e.Items()[0], e.Items()[1]
 				lines = append(lines, fmt.Sprintf("%s %s[%s], conn %s, seq %s: %s",
@@ -112,8 +114,10 @@ func hashOf(states []uint32) xxh3.Uint128 {
 }
 
 // extraHistory finds a shortest history that split has and unsplit has not, or
-// nil. It follows each history with the set of states that it can lead to in
-// each graph, and counts the pairs of sets that it met.
+// nil. It prefers one that ends in a reply: a request can differ only because a
+// client of the model looks at more than its port. It follows each history with
+// the set of states that it can lead to in each graph, and counts the pairs of
+// sets that it met.
 func extraHistory(ctx context.Context, split, unsplit *graph) (extra []string, classes int) {
 	type pair struct {
 		history        []string
@@ -127,14 +131,19 @@ func extraHistory(ctx context.Context, split, unsplit *graph) (extra []string, c
 		for _, event := range slices.Sorted(maps.Keys(has)) {
 			history := append(slices.Clip(p.history), event)
 			if allowed[event] == nil {
-				return history, len(seen) + 1
+				if strings.Contains(event, replyText) {
+					return history, len(seen) + 1
+				} else if extra == nil {
+					extra = history
+				}
+				continue
 			}
 			if key := [2]xxh3.Uint128{hashOf(has[event]), hashOf(allowed[event])}; !seen[key] {
 				seen[key], queue = true, append(queue, pair{history, has[event], allowed[event]})
 			}
 		}
 	}
-	return nil, len(seen) + 1
+	return extra, len(seen) + 1
 }
 
 // pathOf finds a shortest path with the history, which g must have.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"instep/internal/diag"
 	"instep/internal/fault"
 	"instep/internal/project"
 )
@@ -69,7 +70,7 @@ func stamp(p *project.Project, opts Options) ([]byte, error) {
 	for _, name := range opts.configs(p) {
 		text, err := os.ReadFile(name)
 		if err != nil {
-			return nil, fmt.Errorf("the design declares splits, and judging them needs bounds: %w", err)
+			return nil, diag.List{diag.Errorf(diag.Pos{File: name}, "the design declares splits, and judging them needs bounds: %v", err)}
 		}
 		parts = append(parts, string(text))
 	}

@@ -236,5 +236,5 @@ func (r *Result) Err() error {
 	}
 	errs[len(errs)-1].Notef(diag.Pos{}, "%s", r.Reason).
 		Notef(diag.Pos{}, "instep split shows the details; --no-split builds the design without its splits")
-	return errs
+	return errors.New(errs.Error()) // not a diag.List, which would mean bad input
 }

@@ -18,8 +18,8 @@ MayFail(node) == TRUE    \* an override may read variables
 MaxUnflushed == 2
 
 (* Labels, and macros that are whole branches of a label's either, that run  *)
-(* as soon as they can: nothing else happens while one is enabled. This      *)
-(* leaves out real schedules, and makes the model much smaller.              *)
+(* as soon as they can: only a fault can come first. This leaves out real    *)
+(* schedules, and makes the model much smaller.                              *)
 Urgent == {}
 
 (* For constraints and goals. The model checker supplies their values.       *)
