@@ -58,7 +58,6 @@ type group struct {
 	*peer.Replica
 	engine       *Engine
 	shard        uint64
-	user         db.INodeUser
 	session      *client.Session
 	rounds       chan round
 	logged       int64 // bytes since the last snapshot
@@ -110,9 +109,6 @@ func New(h *peer.Host, tuning Tuning) (*Engine, error) {
 		if err != nil {
 			return nil, err
 		}
-		if g.user, err = e.nodeHost.GetNodeUser(g.shard); err != nil {
-			return nil, err
-		}
 		g.session = e.nodeHost.GetNoOPSession(g.shard)
 		go g.awaitRounds()
 	}
@@ -137,13 +133,13 @@ func (e *Engine) LeaderUpdated(info raftio.LeaderInfo) {
 // Propose implements peer.Engine. The entry's own return is the answer, so its request is not watched.
 func (e *Engine) Propose(r *peer.Replica, data []byte) {
 	g := e.groups[r.Place]
-	_, _ = g.user.Propose(g.session, data, requestTimeout)
+	_, _ = e.nodeHost.Propose(g.session, data, requestTimeout)
 }
 
 // Confirm implements peer.Engine.
 func (e *Engine) Confirm(r *peer.Replica, number uint64) {
 	g := e.groups[r.Place]
-	if state, err := g.user.ReadIndex(requestTimeout); err == nil {
+	if state, err := e.nodeHost.ReadIndex(g.shard, requestTimeout); err == nil {
 		g.rounds <- round{number, state}
 	}
 }
