@@ -74,9 +74,7 @@ func (m *model) stream(resource, peer int, lane record.Lane) int {
 
 func (n *node) beginBoot(nonce uint64, state value.Value) {
 	n.boot = &boot{number: len(n.boots) + 1, nonce: nonce, state: state, outboxes: make([]outbox, len(n.inboxes))}
-	if n.boots = append(n.boots, n.boot); len(n.boots) > maxBoots {
-		n.boots[len(n.boots)-maxBoots-1].outboxes = nil
-	}
+	n.boots = append(n.boots, n.boot)
 }
 
 func (n *node) bootOf(nonce uint64) *boot {
@@ -148,6 +146,17 @@ func (g *group) check(r *round) {
 	g.checkMacros()
 	g.checkNonces()
 	g.checkInvariants(r)
+	for _, n := range g.nodes {
+		// A boot that sent nothing, as in a crash loop, pushes no other out.
+		kept := 0
+		for _, b := range slices.Backward(n.boots) {
+			if kept >= maxBoots {
+				b.outboxes = nil
+			} else if slices.ContainsFunc(b.outboxes, func(o outbox) bool { return len(o.messages) > 0 }) {
+				kept++
+			}
+		}
+	}
 }
 
 // finish judges the reads that depend on how their senders' logs end.
@@ -176,7 +185,10 @@ func (g *group) checkLinks(undecided func(sender *node, at moment) bool) {
 				judged++
 			}
 			in.reads = slices.Delete(in.reads, 0, judged)
-			for _, b := range sender.boots[max(len(sender.boots)-maxBoots, 0):] {
+			for _, b := range sender.boots {
+				if b.outboxes == nil {
+					continue
+				}
 				box := &b.outboxes[out]
 				if b.nonce == in.last.nonce {
 					box.forget(in.last.seq + 1)
