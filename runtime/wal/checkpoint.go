@@ -18,7 +18,7 @@ const (
 
 	// A node's checkpoint is due when the log has grown by this many times the size of all
 	// of them, so that checkpoints cost a fixed share of the writing and of a recovery.
-	spanFactor = 3
+	spanFactor = 2
 	minSpan    = 64 << 20
 	// The disk is nearly full with less than a twentieth free, or this much if that is less.
 	maxReserve = 8 << 30
@@ -58,7 +58,7 @@ func (s *saved) last() int64 {
 }
 
 // stagger draws when a node's next checkpoint is due, so that a group's nodes do not all write at once.
-func (l *Log) stagger(s *saved) { s.share = 0.5 + float64(l.Random()%512)/1024 }
+func (l *Log) stagger(s *saved) { s.share = 0.75 + float64(l.Random()%256)/1024 }
 
 // Due gives the slot of a node that should be checkpointed now, or -1.
 func (l *Log) Due() int {
