@@ -12,6 +12,9 @@ import (
 // Never is the deadline of a node that has none.
 const Never = time.Duration(math.MaxInt64)
 
+// maxGrain bounds the rounding of a timer that has no jitter.
+const maxGrain = 25 * time.Millisecond
+
 // A stream that holds this much drops what arrives. One message of any size fits.
 const (
 	maxStreamBytes    = 32 << 20
@@ -210,6 +213,10 @@ func (n *Node) rearm(r *resource) {
 	r.expired, r.deadline = false, n.now+s.period()
 	if s.Jitter > 0 {
 		r.deadline += time.Duration(n.env.Random() % uint64(s.Jitter))
+	} else if grain := min(s.period()/4, maxGrain); grain > 0 {
+		// Timers that expire together share one waking and one packet. One that is rearmed as it expires keeps its period.
+		r.deadline += grain - grain/8
+		r.deadline -= r.deadline % grain
 	}
 	n.deadline = min(n.deadline, r.deadline)
 }
