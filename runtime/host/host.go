@@ -24,6 +24,7 @@ import (
 	"instep/runtime/node"
 	"instep/runtime/port"
 	"instep/runtime/record"
+	"instep/runtime/schema"
 	"instep/runtime/wal"
 )
 
@@ -62,7 +63,8 @@ type Config struct {
 type Host struct {
 	Config
 	random *mathrand.ChaCha8
-	epoch  int64 // in microseconds
+	epoch  int64          // in microseconds
+	schema *schema.Schema // the design's, as readers share it
 	log    *wal.Log
 	mesh   *link.Mesh
 	err    error
@@ -145,6 +147,7 @@ func open(cfg Config) (*Host, wal.Found, error) {
 	if len(h.members) == 0 {
 		return nil, wal.Found{}, fmt.Errorf("host %d has no nodes", cfg.Host)
 	}
+	h.schema = record.Shared(cfg.Design.Schema)
 	wake := func() {}
 	if cfg.Net != nil {
 		wake = cfg.Net.Wake
@@ -152,7 +155,7 @@ func open(cfg Config) (*Host, wal.Found, error) {
 	log, found, err := wal.Open(wal.Config{
 		Options: wal.Options{Retain: cfg.Retain, FlushDelay: cfg.FlushDelay},
 		Disk:    cfg.Disk, Identity: id, Generation: cfg.Cluster.Hosts[cfg.Host].Generation,
-		Schema: cfg.Design.Schema, Logger: h.Log, Wake: wake, Random: h.random.Uint64,
+		Schema: h.schema, Logger: h.Log, Wake: wake, Random: h.random.Uint64,
 	}, recovering{h})
 	h.log = log
 	return h, found, err
@@ -299,7 +302,7 @@ func (r recovering) Reset() {
 
 func (r recovering) Restore(c *record.Checkpoint, state string) (err error) {
 	m := r.members[c.Slot]
-	if !record.SameSchema(c.Schema, r.Design.Schema) {
+	if !record.SameSchema(c.Schema, r.schema) {
 		if state, err = convert(c.Schema, state, r.Design, m.place.Index); err != nil {
 			return fmt.Errorf("it was written by another design, and %w", err)
 		}

@@ -85,7 +85,7 @@ func readCheckpoint(dir fs.FS, file CheckpointFile) (*Checkpoint, string, error)
 	}
 	defer closeFile(f)
 	c := new(Checkpoint)
-	head, err := readJSONBlock(f, size, c)
+	head, err := readJSONBlock(f, size, c, &c.Schema)
 	if err != nil {
 		return nil, "", err
 	}

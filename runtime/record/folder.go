@@ -52,13 +52,9 @@ func List(dir fs.FS) (*Folder, error) {
 		if err != nil {
 			return nil, err
 		}
-		if s == nil {
-			continue
+		if s != nil {
+			f.Segments = append(f.Segments, *s)
 		}
-		if n := len(f.Segments); n > 0 && SameSchema(f.Segments[n-1].Schema, s.Schema) {
-			s.Schema = f.Segments[n-1].Schema
-		}
-		f.Segments = append(f.Segments, *s)
 	}
 	return f, nil
 }
@@ -73,7 +69,7 @@ func readSegment(dir fs.FS, number int) (*Segment, error) {
 	}
 	defer closeFile(f)
 	s := new(Segment)
-	s.Body, err = readJSONBlock(f, size, &s.Header)
+	s.Body, err = readJSONBlock(f, size, &s.Header, &s.Schema)
 	if errors.Is(err, ErrDamaged) || err == nil && (s.Number != number || s.Schema == nil) {
 		return nil, nil
 	} else if err != nil {

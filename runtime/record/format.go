@@ -36,6 +36,7 @@
 package record
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -98,7 +99,8 @@ type Header struct {
 	// Clock is that of the block before.
 	Clock uint64 `json:"clock"`
 	// Boot is set if a process began this segment as it started.
-	Boot   *Boot          `json:"boot,omitempty"`
+	Boot *Boot `json:"boot,omitempty"`
+	// Schema, once read, is shared with other readers, so it must not be changed.
 	Schema *schema.Schema `json:"schema"`
 }
 
@@ -169,7 +171,8 @@ func jsonBlock[T any](v *T) ([]byte, error) {
 var ErrDamaged = errors.New("its checksum is wrong")
 
 // readJSONBlock reads the first block of a file of the given size, and returns its end.
-func readJSONBlock[T any](f io.ReaderAt, size int64, into *T) (Place, error) {
+// The schema, which is the last field and most of the text, goes to design.
+func readJSONBlock[T any](f io.ReaderAt, size int64, into *T, design **schema.Schema) (Place, error) {
 	var frame [frameSize]byte
 	if size <= frameSize {
 		return Place{}, ErrDamaged
@@ -188,18 +191,20 @@ func readJSONBlock[T any](f io.ReaderAt, size int64, into *T) (Place, error) {
 	if xxh3.HashSeed(body, 0) != sum || Kind(body[0]) != KindHeader {
 		return Place{}, ErrDamaged
 	}
+	head, text, found := bytes.Cut(body[1:len(body):len(body)], []byte(`,"schema":`))
+	if found {
+		head, text = append(head, '}'), bytes.TrimSuffix(text, []byte("}"))
+	}
 	var versioned struct{ Version int }
-	if err := json.Unmarshal(body[1:], &versioned); err != nil {
+	if err := json.Unmarshal(head, &versioned); err != nil {
 		return Place{}, err
 	}
 	if versioned.Version != Version {
 		return Place{}, fmt.Errorf("it has version %d, and this program reads version %d", versioned.Version, Version)
 	}
-	return Place{frameSize + length, sum}, json.Unmarshal(body[1:], into)
-}
-
-// schemaText is a schema as JSON, which cannot fail for its types.
-func schemaText(s *schema.Schema) []byte {
-	text, _ := json.Marshal(s)
-	return text
+	err := json.Unmarshal(head, into)
+	if err == nil {
+		*design, err = parseSchema(text)
+	}
+	return Place{frameSize + length, sum}, err
 }

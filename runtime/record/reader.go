@@ -11,7 +11,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"instep/runtime/schema"
 	"instep/runtime/wire"
 )
 
@@ -19,11 +18,6 @@ const (
 	windowSize = 512 << 10
 	sectorSize = 512
 )
-
-// SameSchema reports whether two schemas describe one compiled design.
-func SameSchema(a, b *schema.Schema) bool {
-	return a == b || a.Hash == b.Hash && bytes.Equal(schemaText(a), schemaText(b))
-}
 
 // Chunk is events of one node. Its bytes stay valid, and keep up to 512 KiB of the log in memory.
 type Chunk struct {
@@ -75,9 +69,6 @@ func (r *Reader) Next() bool {
 	r.window = ""
 	if next == nil || next.Start != r.Place || !reflect.DeepEqual(next.Identity, r.Segment.Identity) {
 		return false
-	}
-	if SameSchema(next.Schema, r.Segment.Schema) {
-		next.Schema = r.Segment.Schema
 	}
 	return r.enter(next)
 }
