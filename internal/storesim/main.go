@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -30,6 +31,7 @@ type totals struct {
 func Main(design *node.Design, path string) {
 	first, count := flag.Uint64("first", 1, "the first seed"), flag.Uint64("seeds", 1, "how many seeds")
 	flag.Parse()
+	debug.SetGCPercent(400) // a run keeps little
 	source, err := verify.Open(path, len(design.Schema.Nodes))
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
