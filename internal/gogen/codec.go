@@ -291,7 +291,11 @@ func (g *generator) comparer(t *types.Type) string {
 
 // equal compares two values of one layout.
 func (w *writer) equal(a, b string, t *types.Type) string {
-	if isPlain(t) {
+	if b == "true" {
+		return a
+	} else if b == "false" {
+		return negate(a)
+	} else if isPlain(t) {
 		return operand(a, precAdd) + " == " + operand(b, precAdd)
 	}
 	return fmt.Sprintf("%s(%s, %s) == 0", w.comparer(t), a, b)

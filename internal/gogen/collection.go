@@ -38,9 +38,9 @@ func (w *writer) loop(e *types.Expr, body func(leave string)) {
 		if lo, hi, ok := b.Set.Bounds(); ok && hi < 1<<62 {
 			head = fmt.Sprintf("for %s := int64(%d); %[1]s <= %[3]s; %[1]s++", x, lo, w.expr(b.Set.Args[1]))
 		} else if e.Op == ir.OpSelectSeq {
-			head = fmt.Sprintf("for _, %s := range %s", x, header(call(w.expr(b.Set), "Items")))
+			head = fmt.Sprintf("for _, %s := range %s", x, w.header(call(w.expr(b.Set), "Items")))
 		} else {
-			head = fmt.Sprintf("for %s := range %s", x, header(call(w.view(b.Set), "Keys")))
+			head = fmt.Sprintf("for %s := range %s", x, w.header(call(w.view(b.Set), "Keys")))
 		}
 		if label != "" && len(binders) == len(e.Binders) {
 			w.line("%s:", label)
@@ -58,7 +58,7 @@ func (w *writer) cardinality(set *types.Expr) string {
 		return call(w.view(set), "Len")
 	}
 	count := w.zero("count", types.IntType)
-	w.loop(set, func(string) { w.line("if %s {\n%s++\n}", header(w.expr(set.Args[0])), count) })
+	w.loop(set, func(string) { w.line("if %s {\n%s++\n}", w.header(w.expr(set.Args[0])), count) })
 	return count
 }
 
@@ -79,14 +79,14 @@ func (w *writer) collection(e *types.Expr) string {
 			if all {
 				cond = negate(cond)
 			}
-			w.line("if %s {\n%s = %t\n%s\n}", header(cond), answer, !all, leave)
+			w.line("if %s {\n%s = %t\n%s\n}", w.header(cond), answer, !all, leave)
 		})
 		return answer
 	case ir.OpChoose:
 		chosen := w.name("chosen")
 		w.line("var %s data.Opt[%s]", chosen, w.goType(t))
 		w.loop(e, func(leave string) {
-			w.line("if %s {\n%s = data.Some(%s)\n%s\n}", header(w.expr(e.Args[0])), chosen, w.local(e.Binders[0].Local), leave)
+			w.line("if %s {\n%s = data.Some(%s)\n%s\n}", w.header(w.expr(e.Args[0])), chosen, w.local(e.Binders[0].Local), leave)
 		})
 		w.line("if !%s.Ok {\npanic(data.Failure(\"CHOOSE has no candidate\"))\n}", chosen)
 		return chosen + ".V"
@@ -150,11 +150,11 @@ func (w *writer) fill(out string, e *types.Expr) {
 	case ir.OpRange, ir.OpDomain:
 		w.checkSize(e)
 		x := w.name("x")
-		w.line("for %s := range %s {\n%s.Add(%[1]s)\n}", x, header(call(w.view(e), "Keys")), out)
+		w.line("for %s := range %s {\n%s.Add(%[1]s)\n}", x, w.header(call(w.view(e), "Keys")), out)
 	case ir.OpFilter, ir.OpSelectSeq:
 		add := map[ir.Op]string{ir.OpFilter: "Add", ir.OpSelectSeq: "Append"}[e.Op]
 		w.loop(e, func(string) {
-			w.line("if %s {\n%s.%s(%s)\n}", header(w.expr(e.Args[0])), out, add, w.local(e.Binders[0].Local))
+			w.line("if %s {\n%s.%s(%s)\n}", w.header(w.expr(e.Args[0])), out, add, w.local(e.Binders[0].Local))
 		})
 	case ir.OpMap:
 		w.loop(e, func(string) { w.line("%s.Add(%s)", out, w.keep(e.Args[0])) })

@@ -124,7 +124,7 @@ func (w *writer) unbox(code string, t *types.Type) string {
 	return ""
 }
 
-const wrongType = `panic(data.Failure("a value is not of the type that is needed here"))`
+const wrongType = `data.Fail("a value is not of the type that is needed here")`
 
 // rebuild sets out to v, part by part.
 func (w *writer) rebuild(from, to *types.Type) {

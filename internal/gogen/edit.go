@@ -140,7 +140,7 @@ func (e *editor) whole(place string, nested bool) {
 	case e.changed == "":
 	case e.Op == ir.EditSet && isPlain(t):
 		if place != args[0] {
-			e.line("if %s {\n%s = %s\n%s\n}", header(negate(e.equal(place, args[0], t))), place, args[0], e.changed)
+			e.line("if %s {\n%s = %s\n%s\n}", e.header(negate(e.equal(place, args[0], t))), place, args[0], e.changed)
 		}
 		return
 	case t.IsMask():

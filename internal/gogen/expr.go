@@ -1,6 +1,7 @@
 package gogen
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -151,7 +152,8 @@ func (w *writer) operator(e *types.Expr, args []string) string {
 	case (e.Op == ir.OpLogAt || e.Op == ir.OpApply && first.Kind == types.Seq) && isStruct(e.Type):
 		return "*" + call(args[0], "Ref", args[1])
 	}
-	return call(args[0], methods[e.Op], args[1:]...)
+	code := call(args[0], methods[e.Op], args[1:]...)
+	return cmp.Or(w.scope.found[code], code)
 }
 
 // arrayItem is an array's item. A constant key goes through a variable, since Go refuses a constant that is out of range.
@@ -217,8 +219,11 @@ func (w *writer) result(e *types.Expr, sink string) {
 	case types.OpFail:
 		w.line("panic(data.Failure(%q))", e.Str)
 	case ir.OpIf:
-		cond := header(w.expr(e.Args[0]))
-		then := w.capture(func() { w.result(e.Args[1], sink) })
+		cond, lookup, found := w.test(e.Args[0], e.Args[1])
+		then := w.capture(func() {
+			w.scope.found[lookup] = found
+			w.result(e.Args[1], sink)
+		})
 		if sink == "return" {
 			w.line("if %s {\n%s}", cond, then)
 			w.result(e.Args[2], sink)
@@ -230,6 +235,25 @@ func (w *writer) result(e *types.Expr, sink string) {
 	}
 }
 
+// test compiles the condition of an IF. If that is k \in DOMAIN f and the first branch needs
+// f[k], one lookup serves both: the variable found then stands for the code lookup.
+func (w *writer) test(cond, then *types.Expr) (code, lookup, found string) {
+	if cond.Op != ir.OpIn || cond.Args[1].Op != ir.OpDomain {
+		return w.header(w.expr(cond)), "", ""
+	}
+	f, key := w.expr(cond.Args[1].Args[0]), w.expr(cond.Args[0])
+	applies := false
+	types.Walk(func(e *types.Expr) {
+		applies = applies || e.Op == ir.OpApply && e.Args[0].Type.Layout() == cond.Args[1].Args[0].Type.Layout()
+	}, then)
+	if !applies {
+		return w.header(call(f, "Has", key)), "", ""
+	}
+	found, code = w.name("found"), w.name("ok")
+	w.line("%s, %s := %s", found, code, call(f, "Get", key))
+	return code, call(f, "At", key), found
+}
+
 // ifElse writes an if statement whose branches have been written.
 func (w *writer) ifElse(cond, then, otherwise string) {
 	lexemes := scan(otherwise)
@@ -239,7 +263,7 @@ func (w *writer) ifElse(cond, then, otherwise string) {
 	case otherwise == "":
 		w.line("if %s {\n%s}", cond, then)
 	case then == "":
-		w.line("if %s {\n%s}", header(negate(bare(cond))), otherwise)
+		w.line("if %s {\n%s}", w.header(negate(bare(cond))), otherwise)
 	case isChain:
 		comments, rest := otherwise[:lexemes[0].offset], otherwise[lexemes[0].offset:]
 		var marks string

@@ -90,7 +90,9 @@ func (m *machine) declare() {
 		if v.Owner != nil {
 			described.Process = v.Owner.Name
 		}
-		fields.WriteString(comment(v.Doc))
+		if i == 0 || v.Doc != m.role.Vars[i-1].Doc {
+			fields.WriteString(comment(v.Doc))
+		}
 		m.fields[v], m.bits[v] = member(v.Short, goType, remark), m.globals.fresh("var"+upper(v.Short))
 		fmt.Fprintf(&bits, "%s node.Vars = 1 << %d\n", m.bits[v], i%63)
 		m.described.Vars = append(m.described.Vars, described)

@@ -221,9 +221,7 @@ func (w *writer) read(s *types.Stmt) {
 		conn, ok := w.name(l.Name), w.name("ok")
 		w.line("%s, %s := tx.Closed(%s)", conn, ok, res)
 		w.unless(ok)
-		if w.scope.values[l] = conn; w.uses(operands(w.step.Body...)...)[l] == 0 {
-			w.drop(conn)
-		}
+		w.scope.values[l] = conn
 	case layout.LinkLength:
 		answer("tx.Pending(" + w.inbox(s) + ")")
 	case layout.LinkEnabled:

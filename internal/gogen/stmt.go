@@ -54,7 +54,7 @@ func (w *writer) abandon() string {
 	return strings.Join(append(slices.Clone(w.step.restore), "return false"), "\n")
 }
 
-func (w *writer) unless(cond string) { w.line("if %s {\n%s\n}", header(negate(cond)), w.abandon()) }
+func (w *writer) unless(cond string) { w.line("if %s {\n%s\n}", w.header(negate(cond)), w.abandon()) }
 
 // list writes statements as a block, and reports whether they always return.
 func (w *writer) list(body []*types.Stmt) (text string, returns bool) {
@@ -140,7 +140,7 @@ func (w *writer) statement(s *types.Stmt, rest []*types.Stmt) (returns bool) {
 	case types.Print:
 		w.line("tx.Print(%s)", w.expr(s.Value))
 	case types.If:
-		cond := header(w.expr(s.Value))
+		cond := w.header(w.expr(s.Value))
 		then, thenReturns := w.list(s.Branches[0].Body)
 		otherwise, elseReturns := w.list(s.Branches[1].Body)
 		w.ifElse(cond, then, otherwise)

@@ -63,16 +63,6 @@ func operand(code string, precedence int) string {
 	return code
 }
 
-// header makes code safe between if, for or switch and their brace.
-func header(code string) string {
-	for _, l := range scan(code) {
-		if l.token == token.LBRACE && l.depth == 0 {
-			return "(" + code + ")"
-		}
-	}
-	return code
-}
-
 // negate is the opposite of a condition.
 func negate(code string) string {
 	opposite := map[token.Token]string{token.EQL: "!=", token.NEQ: "==", token.LSS: ">=", token.GEQ: "<", token.GTR: "<=", token.LEQ: ">"}
@@ -136,7 +126,6 @@ func call(code, method string, args ...string) string {
 var (
 	plainPlace = regexp.MustCompile(`^[A-Za-z_]\w*(\.\w+|\[\w+\])*$`)
 	constant   = regexp.MustCompile(`^(-?\d+|true|false|"([^"\\]|\\.)*"|sym[A-Z]\w*|[A-Z]\w*)$`)
-	identifier = regexp.MustCompile(`^\w+$`)
 	pointers   = map[string]bool{"has": true, "Ref": true, "Must": true, "Edit": true}
 )
 
@@ -176,13 +165,14 @@ func dropUnused(code string, names []string) string {
 	for i, l := range all {
 		if l.token == token.IDENT && i > 0 && all[i-1].token != token.PERIOD && all[i-1].token != token.VAR && i+1 < len(all) {
 			next := all[i+1].token
-			read[l.text] = read[l.text] || next != token.DEFINE && next != token.ASSIGN && next != token.COLON
+			declares := next == token.COMMA && i+3 < len(all) && all[i+3].token == token.DEFINE
+			read[l.text] = read[l.text] || all[i-1].token == token.MUL || next != token.DEFINE && !declares && next != token.ASSIGN && next != token.COLON
 		}
 	}
 	for _, name := range names {
 		if !read[name] {
 			code = strings.NewReplacer("\nfor "+name+" := range ", "\nfor range ", "\nfor _, "+name+" := range ", "\nfor range ",
-				"\n"+name+" := ", "\n_ = ").Replace(code)
+				"\n"+name+" := ", "\n_ = ", "\n"+name+", ", "\n_, ").Replace(code)
 			code = regexp.MustCompile(`\nvar `+name+` .*`).ReplaceAllString(code, "$0\n_ = "+name)
 		}
 	}

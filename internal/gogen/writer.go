@@ -2,6 +2,7 @@ package gogen
 
 import (
 	"fmt"
+	"go/token"
 	"maps"
 	"slices"
 	"strconv"
@@ -31,11 +32,13 @@ type scope struct {
 	memos    map[*types.Local]string // computed if the variable of this name is Ok
 	pending  []*types.Local          // bound, and perhaps not computed
 	closures map[*types.Function]string
+	found    map[string]string // lookups that have been made, within one expression
 }
 
 func (g *generator) newWriter(params ...string) *writer {
 	return &writer{generator: g, out: &strings.Builder{}, names: newNamer(params...), scope: scope{
 		values: map[*types.Local]string{}, memos: map[*types.Local]string{}, closures: map[*types.Function]string{},
+		found: map[string]string{},
 	}}
 }
 
@@ -55,7 +58,7 @@ func (w *writer) mark(pos diag.Pos) {
 func (w *writer) capture(write func()) string {
 	out, outer, pos := w.out, w.scope, w.pos
 	w.out = &strings.Builder{}
-	w.scope = scope{maps.Clone(outer.values), maps.Clone(outer.memos), slices.Clip(outer.pending), maps.Clone(outer.closures)}
+	w.scope = scope{maps.Clone(outer.values), maps.Clone(outer.memos), slices.Clip(outer.pending), maps.Clone(outer.closures), maps.Clone(outer.found)}
 	write()
 	text := w.out.String()
 	w.out, w.scope, w.pos = out, outer, pos
@@ -115,6 +118,14 @@ func (w *writer) place(hint, code string) string {
 	return w.define(hint, code, nil)
 }
 
+// header gives code in a form that can stand between if or for and their brace.
+func (w *writer) header(code string) string {
+	if slices.ContainsFunc(scan(code), func(l lexeme) bool { return l.token == token.LBRACE }) {
+		return w.define("test", code, nil)
+	}
+	return code
+}
+
 // drop evaluates code whose value does not matter.
 func (w *writer) drop(code string) {
 	if code != unit {
@@ -133,7 +144,7 @@ func (w *writer) local(l *types.Local) string {
 	if memo := w.scope.memos[l]; memo != "" {
 		w.block("if !"+memo+".Ok", func() { w.line("%s.V, %[1]s.Ok = %s, true", memo, w.expr(l.Value)) })
 		code = memo + ".V"
-	} else if code = w.expr(l.Value); !identifier.MatchString(code) {
+	} else if code = w.expr(l.Value); !constant.MatchString(code) && (!plainPlace.MatchString(code) || strings.HasPrefix(code, "n.")) {
 		code = w.define(l.Name, code, l.Type)
 	}
 	w.scope.values[l] = code

@@ -156,6 +156,9 @@ func (c *checker) convert(e *Expr, t *Type) *Expr {
 		return parts(func(int) *Type { return t.Elem })
 	case e.Op == ir.OpPair && t.Kind == Func:
 		return parts(func(i int) *Type { return t.Parts()[i] })
+	case e.Op == ir.OpCall && !e.Function.Recursive && from.Kind == Record && t.Kind == Record:
+		out.Function = c.returning(e.Function, t)
+		return &out
 	case e.Op == ir.OpNewLog && t.Kind == Log:
 		return &out
 	case e.Op == ir.OpFunc && (t.Kind == Func || t.Kind == Seq && from.isSeq() || t.Kind == Array && from.Kind == Array && t.Lo == from.Lo && t.Len == from.Len):

@@ -183,7 +183,7 @@ func (c *checker) operator(e *ir.Expr, args []*Expr) *Expr {
 	case ir.OpLogBase, ir.OpLogLast, ir.OpLogAt, ir.OpLogSlice:
 		l := c.convert(args[0], LogOf(args[0].Type.present().Values()))
 		t := map[ir.Op]*Type{ir.OpLogBase: IntType, ir.OpLogLast: IntType, ir.OpLogAt: l.Type.Elem, ir.OpLogSlice: SeqOf(l.Type.Elem)}[e.Op]
-		if t.Kind == Empty {
+		if e.Op == ir.OpLogSlice && t.Kind == Empty {
 			return c.choice(c.arithmetic(ir.OpGt, BoolType, args[1], args[2]), c.tuple(), c.fail("an index is outside the domain"))
 		}
 		return c.op(e.Op, t, append([]*Expr{l}, c.convertAll(args[1:], IntType)...)...)

@@ -65,6 +65,8 @@ type Local struct {
 	Name  string
 	Type  *Type
 	Value *Expr
+
+	unnamed bool // it is a resource's answer, which takes the first name that a with gives it
 }
 
 // Function is an operator, typed for one list of arguments, all of which it needs.

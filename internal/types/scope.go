@@ -1,6 +1,7 @@
 package types
 
 import (
+	"fmt"
 	"strings"
 
 	"instep/internal/diag"
@@ -47,6 +48,9 @@ func (c *checker) use(b *binding) *Expr {
 		b.value = c.expr(b.source, b.scope)
 	}
 	l, v := b.local, b.value
+	if b.pinned && v.Op == ir.OpBound && v.Local.unnamed {
+		v.Local.Name, v.Local.unnamed = l.Name, false
+	}
 	if l == nil || l.Value != nil || isLiteral(v) || v.Op == OpSelf || v.Op == ir.OpBound || v.Op == OpFail {
 		return v
 	}
@@ -271,6 +275,15 @@ func (c *checker) function(def *ir.Def, bindings []*binding) *Expr {
 		}
 	}
 	return c.node(Expr{Op: ir.OpCall, Type: f.Result, Function: f, Args: args})
+}
+
+// returning gives a copy of f that builds its result in the type t.
+func (c *checker) returning(f *Function, t *Type) *Function {
+	key := signatureKey{f.Def, fmt.Sprintf("%p %s", f, t.id)}
+	if c.functions[key] == nil {
+		c.functions[key] = &Function{Def: f.Def, Params: f.Params, Result: t, Body: c.convert(f.Body, t)}
+	}
+	return c.functions[key]
 }
 
 // recursive types a call of a recursive operator. All the calls inside it share one signature.

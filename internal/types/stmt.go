@@ -224,7 +224,7 @@ var (
 
 func (c *checker) read(r *ir.Read, sc *scope) ([]*Stmt, *scope) {
 	s := c.access(Read, r.Site, r.View, r.Index, sc)
-	s.Local = &Local{Name: r.Into.Name, Type: s.Resource.Read}
+	s.Local = &Local{Name: r.Into.Name, Type: s.Resource.Read, unnamed: true}
 	switch s.View {
 	case layout.Link, layout.ReliableLink:
 		c.findBox(s)

@@ -96,6 +96,14 @@ func (m Map[K, V, O]) Has(key K) bool { return m.find(key) != nil }
 
 func outside() *Fault { return &Fault{Cause: "a key is outside the function's domain"} }
 
+// Get gives m[key], if there is one.
+func (m Map[K, V, O]) Get(key K) (value V, ok bool) {
+	if v := m.find(key); v != nil {
+		return *v, true
+	}
+	return value, false
+}
+
 // At is m[key].
 func (m Map[K, V, O]) At(key K) V {
 	v := m.find(key)

@@ -40,14 +40,6 @@ func (t Table) At(key string) string {
 // Put is t := (key :> value) @@ t.
 func (t *Table) Put(key, value string) { t.entries.Put(key, value) }
 
-// Replace is t[key] := value.
-func (t *Table) Replace(key, value string) {
-	if !t.Has(key) {
-		panic(outside())
-	}
-	t.Put(key, value)
-}
-
 // Remove is t := Remove(t, key).
 func (t *Table) Remove(key string) { t.entries.Delete(key) }
 

@@ -1,0 +1,297 @@
+package gogen_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the seed of the first random design")
+	seeds     = flag.Uint64("seeds", 4, "the number of random designs")
+)
+
+// TestRandomDesigns compares generated code with the evaluator on designs that
+// cannot fail: every partial operator in them is behind a guard.
+func TestRandomDesigns(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if steps := compileAndRun(t, randomDesign(seed)).agree(t); !t.Failed() && steps < processes*rounds*labels {
+				t.Errorf("only %d steps ran", steps)
+			}
+		})
+	}
+}
+
+const processes, rounds, labels = 6, 12, 5
+
+// shape is a type, as the author of a design would think of it.
+type shape struct {
+	kind string
+	a, b *shape
+}
+
+var intShape, boolShape, textShape, anyShape = &shape{kind: "int"}, &shape{kind: "bool"}, &shape{kind: "text"}, &shape{kind: "any"}
+
+// mixed reports whether = can fail on two values of the shape.
+func (s *shape) mixed() bool { return s != nil && (s == anyShape || s.a.mixed() || s.b.mixed()) }
+
+type name struct {
+	text string
+	*shape
+}
+
+type author struct {
+	*rand.Rand
+	shapes      []*shape // with all their parts
+	vars, names []name
+	count       int
+}
+
+func pick[T any](a *author, all ...T) T { return all[a.IntN(len(all))] }
+
+func randomDesign(seed uint64) string {
+	var archetypes, instances strings.Builder
+	for i := 1; i <= processes; i++ {
+		a := &author{Rand: rand.New(rand.NewPCG(seed, uint64(i))), shapes: []*shape{intShape, boolShape, textShape}}
+		fmt.Fprintf(&archetypes, "archetype A%d(ref tick)\n%s\n", i, a.archetype())
+		fmt.Fprintf(&instances, "process (P%d = %[1]d) == instance A%[1]d(ref timer) mapping timer via Timer;\n", i)
+	}
+	return `---- MODULE T ----
+EXTENDS Integers, Sequences, FiniteSets, TLC, Instep
+Same(x) == x
+Pick(c, x, y) == IF c THEN x ELSE y
+Both(x, y) == <<x, y, x>>
+Twice(Op(_), x) == Op(Op(x))
+RECURSIVE Last(_, _), Reversed(_), Fold(_, _, _)
+Last(s, x) == IF s = <<>> THEN x ELSE Last(Tail(s), Head(s))
+Reversed(s) == IF Len(s) = 0 THEN <<>> ELSE Append(Reversed(Tail(s)), Head(s))
+Fold(Op(_, _), x, S) == IF S = {} THEN x ELSE LET e == CHOOSE e \in S : TRUE IN Fold(Op, Op(x, e), S \ {e})
+(* --mpcal T {
+` + archetypes.String() + "variables timer = Unlimited;\n" + instances.String() + "} *)\n====\n"
+}
+
+func (a *author) archetype() string {
+	if a.IntN(3) == 0 {
+		a.shapes = append(a.shapes, anyShape)
+	}
+	for range 4 {
+		s := &shape{kind: pick(a, "seq", "seq", "set", "set", "func", "func", "array", "array0", "record", "union", "tuple", "log"), a: pick(a, a.shapes...)}
+		if s.kind == "func" || s.kind == "record" || s.kind == "union" || s.kind == "tuple" {
+			s.b = pick(a, a.shapes...)
+		}
+		if s.kind == "func" && s.b.mixed() || s.kind == "set" && s.a.mixed() && a.IntN(2) == 0 {
+			s.b, s.a = s.a, pick(a, intShape, textShape)
+		}
+		a.shapes = append(a.shapes, s)
+	}
+	text := "variables round = 0,\n"
+	var vars []name
+	for _, s := range slices.Concat(a.shapes, a.shapes[3:]) {
+		v := name{a.fresh("v"), s}
+		text, vars = text+fmt.Sprintf("  %s = %s, \\* @durable\n", v.text, a.expr(s, 1)), append(vars, v)
+	}
+	late := name{"late", pick(a, a.shapes...)}
+	text += fmt.Sprintf("  late; \\* @durable\n{\nstart: late := %s;\nloop: while (round < %d) {\nawait tick; tick := TRUE; round := round + 1;\n", a.expr(late.shape, 1), rounds)
+	a.vars = append(vars, late)
+	a.names = append(slices.Clone(a.vars), name{"round", intShape})
+	for range labels {
+		text += a.fresh("l") + ":\n" + a.stmts(2)
+	}
+	return text + "};\n}"
+}
+
+func (a *author) fresh(prefix string) string {
+	a.count++
+	return fmt.Sprint(prefix, a.count)
+}
+
+// bind gives a new name, and what write makes with it in scope.
+func (a *author) bind(s *shape, write func() string) (string, string) {
+	x := a.fresh("x")
+	a.names = append(a.names, name{x, s}, name{x, s})
+	defer func() { a.names = a.names[:len(a.names)-2] }()
+	return x, write()
+}
+
+// fill expands a template. $a and $b are expressions of the parts of s, $s one of s itself,
+// and $i, $c and $t an integer, a condition and a text. %x, %y and %z are new names.
+func (a *author) fill(template string, s *shape, depth int) string {
+	var b strings.Builder
+	template = strings.NewReplacer("%x", a.fresh("x"), "%y", a.fresh("x"), "%z", a.fresh("x")).Replace(template)
+	for i, piece := range strings.Split(template, "$") {
+		if i > 0 {
+			of := map[byte]*shape{'a': s.a, 'b': s.b, 's': s, 'i': intShape, 'c': boolShape, 't': textShape}[piece[0]]
+			piece = a.expr(of, depth-1) + piece[1:]
+		}
+		b.WriteString(piece)
+	}
+	return b.String()
+}
+
+var literals = map[string][]string{
+	"int": {"0", "1", "2", "3", "63", "64", "(0 - 5)", "self"}, "bool": {"TRUE", "FALSE"}, "text": {`"a"`, `"b"`, `""`, `"12"`, "FromInt(7)"},
+	"any": {"$i", "$t", "$c", "<<$i>>", "{$t}", "[f |-> $i]", "<<>>"},
+	"seq": {"<<>>", "<<$a>>", "<<$a, $a>>", "[%x \\in 1..2 |-> $a]"}, "set": {"{}", "{$a}", "{$a, $a}"}, "func": {"<<>>", "($a :> $b)"},
+	"array": {"[%x \\in 1..3 |-> $a]", "<<$a, $a, $a>>"}, "array0": {"[%x \\in 0..2 |-> $a]"}, "record": {"[p |-> $a, q |-> $b]"},
+	"union": {`[tag |-> "l", p |-> $a]`, `[tag |-> "r", q |-> $b, n |-> $i]`}, "tuple": {"<<$a, $b>>"}, "log": {"NewLog($i)", "LogAppend(NewLog(2), $a)"},
+}
+
+var compounds = map[string][]string{
+	"int": {"($i + $i) % 1000", "($i - $i) % 7", "(($i * $i) % 100) - 50", "$i \\div 3", "-$i", "($i % 5) ^ 2", "Len($t)", "Size($t)", "$i % 4",
+		"LET %x == $t IN IF IsInt(%x) THEN ToInt(%x) % 100 ELSE 0", "Cardinality({%x \\in 1..($i % 9) : %x % 2 = 0})",
+		"LET %x[%y \\in Nat] == IF %y = 0 THEN $i ELSE %x[%y - 1] + 1 IN %x[$i % 4]", "Cardinality(SUBSET {$i, $i})", "Cardinality([{1, 2} -> {$t, $t}])"},
+	"bool": {"$c /\\ $c", "$c \\/ $c", "~$c", "$c => $c", "$c <=> $c", "$i < $i", "$i >= $i", "$i \\in $i..$i", "$i \\in Nat \\ {0}", "$t \\in STRING",
+		"IsInt($t)", "AddFits($i, $i)", "\\E %x \\in 1..3, %y \\in {$i} : %x = %y", "<<$i, $t>> \\in (0..9) \\X STRING", "[n |-> $i] \\in [n : Nat]"},
+	"text": {"FromInt($i)", "LET %x == $t \\o $t IN IF Len(%x) > 4 THEN SubSeq(%x, 2, 4) ELSE %x"},
+	"seq": {"SubSeq(<<$a>> \\o $s, 1, 1)", "Reversed($s)", "LET %x == $s IN IF Len(%x) > 6 THEN Tail(%x) ELSE Append(%x, $a)", "SelectSeq($s, LAMBDA %x : $c)",
+		"LET %x == $s \\o $s IN SubSeq(%x, 2, IF Len(%x) > 6 THEN 6 ELSE Len(%x))", "[$s EXCEPT ![$i % 3] = $a]", "[%x \\in 1..($i % 3) |-> $a]",
+		"SortSeq($s, LAMBDA %x, %y : Len(ToString(%x)) < Len(ToString(%y)))"},
+	"set":   {"$s \\cup {$a}", "$s \\cap $s", "$s \\ $s", "$s \\ {$a}", "UNION {$s, $s}", "Fold(LAMBDA %x, %y : %x \\cup {%y}, {}, $s)", "DOMAIN [%x \\in $s |-> 0]"},
+	"func":  {"($a :> $b) @@ $s", "$s @@ ($a :> $b)", "$s @@ $s", "Remove($s, $a)", "RemoveAll($s, {$a, $a})", "[$s EXCEPT ![$a] = $b]", "[%x \\in {$a, $a} |-> $b]", "Bucket($s, $i % 2, 2)"},
+	"array": {"[$s EXCEPT ![$i % 5] = $a]", "[$s EXCEPT ![2] = Same(@)]"}, "array0": {"[$s EXCEPT ![$i % 4] = $a]"},
+	"record": {"[$s EXCEPT !.p = $a]", "[$s EXCEPT !.q = $b, !.p = @]"}, "union": {"[$s EXCEPT !.p = $a]"}, "tuple": {"[$s EXCEPT ![2] = $b]"},
+	"log": {"LET %x == $s IN IF LogLast(%x) - LogBase(%x) > 3 THEN LogDrop(%x, LogBase(%x) + 2) ELSE LogConcat(%x, <<$a, $a>>)", "LET %x == $s IN LogTruncate(%x, LogBase(%x))"},
+}
+
+// uses are expressions over a value %x of a compound shape, by the part or scalar that they give.
+var uses = map[string]map[byte][]string{
+	"seq": {'a': {"IF %x = <<>> THEN $a ELSE Head(%x)", "Last(%x, $a)", "LET %y == %x[2] IN IF Len(%x) > 1 THEN %y ELSE $a", "Pick(Len(%x) > 0, %x[Len(%x)], $a)"},
+		'i': {"Len(%x)", "Cardinality(DOMAIN %x)"}, 'c': {"%x # <<>>", "$i \\in DOMAIN %x"}},
+	"set": {'a': {"IF %x = {} THEN $a ELSE CHOOSE %y \\in %x : TRUE"}, 'i': {"Cardinality(%x)"}, 'c': {"%x = {}", "$a \\in %x", "%x \\subseteq $s", "%x \\in SUBSET $s"}},
+	"func": {'b': {"LET %y == $a IN IF %y \\in DOMAIN %x THEN %x[%y] ELSE $b"}, 'a': {"IF %x = <<>> THEN $a ELSE CHOOSE %y \\in DOMAIN %x : TRUE"},
+		'i': {"Cardinality(DOMAIN %x)"}, 'c': {"$a \\notin DOMAIN %x"}},
+	"array": {'a': {"%x[1 + ($i % 3)]", "%x[3]", "Head(Tail(%x))"}, 'i': {"Len(%x)"}}, "array0": {'a': {"%x[$i % 3]", "%x[0]"}},
+	"record": {'a': {"%x.p"}, 'b': {"%x.q"}, 'c': {"$t \\in DOMAIN %x"}}, "tuple": {'a': {"%x[1]"}, 'b': {"%x[2]"}},
+	"union": {'a': {`IF %x.tag = "l" THEN %x.p ELSE $a`}, 'b': {`IF "q" \in DOMAIN %x THEN %x.q ELSE $b`}},
+	"log":   {'a': {"IF LogLast(%x) > LogBase(%x) THEN LogAt(%x, LogLast(%x)) ELSE $a", "Last(LogSlice(%x, LogBase(%x) + 1, LogLast(%x)), $a)"}, 'i': {"LogLast(%x) % 1000"}},
+}
+
+func (a *author) expr(s *shape, depth int) string {
+	var named []name
+	for _, n := range a.names {
+		if n.shape == s {
+			named = append(named, n)
+		}
+	}
+	other := pick(a, a.shapes...)
+	switch r := a.IntN(20); {
+	case named != nil && (r < 5 || depth <= 0 && r < 16):
+		return pick(a, named...).text
+	case depth <= 0 || r < 7:
+	case r < 9:
+		return "(" + a.fill(pick(a, "IF $c THEN $s ELSE $s", "CASE $c -> $s [] $c -> $s [] OTHER -> $s", "Same($s)", "Pick($c, $s, $s)", "Both($s, $i)[3]", "Twice(LAMBDA %x : %x, $s)"), s, depth) + ")"
+	case r < 10:
+		x, body := a.bind(other, func() string { return a.expr(s, depth-1) })
+		return fmt.Sprintf("(LET %s == %s IN %s)", x, a.expr(other, depth-1), body)
+	case r < 15:
+		if use := a.use(s, other, depth); use != "" {
+			return "(" + use + ")"
+		}
+		fallthrough
+	default:
+		if compounds[s.kind] != nil && !(s.a.mixed() && (s.kind == "set" || s.kind == "func")) {
+			return "(" + a.fill(pick(a, compounds[s.kind]...), s, depth) + ")"
+		}
+	}
+	return a.fill(pick(a, literals[s.kind]...), s, depth)
+}
+
+// use gives an expression of shape s that looks into a value of another shape, or "".
+func (a *author) use(s, of *shape, depth int) string {
+	var templates []string
+	for _, part := range []struct {
+		letter byte
+		*shape
+	}{{'a', of.a}, {'b', of.b}, {'i', intShape}, {'c', boolShape}} {
+		if part.shape == s && !(of.a.mixed() && (of.kind == "set" || of.kind == "func") && part.letter != 'i') {
+			templates = append(templates, uses[of.kind][part.letter]...)
+		}
+	}
+	switch {
+	case of.kind == "set" && s.kind == "set" || of.kind == "set" && s == boolShape && a.IntN(2) == 0:
+		inner, form := boolShape, pick(a, "\\A %s \\in %s : %s", "\\E %s \\in %s : %s")
+		if s == of {
+			form = "{%s \\in %s : %s}"
+		} else if s.kind == "set" {
+			inner, form = s.a, "{%[3]s : %[1]s \\in %[2]s}"
+		}
+		x, body := a.bind(of.a, func() string { return a.expr(inner, depth-1) })
+		return fmt.Sprintf(form, x, a.expr(of, depth-1), "("+body+")")
+	case s == boolShape && !of.mixed():
+		templates = append(templates, "%x = $s", "%x # $s")
+	case s == intShape:
+		templates = append(templates, "Cardinality({%x, $s})", "Len(ToString(%x)) % 1000")
+	case s == anyShape && !of.mixed():
+		templates = append(templates, "%x")
+	case templates == nil:
+		return ""
+	}
+	return a.fill("LET %x == $s IN "+pick(a, templates...), of, depth)
+}
+
+// changes are statements that edit the place @, which has a compound shape.
+var changes = map[string][]string{
+	"seq": {"if (Len(@) < 40) { @ := Append(@, $a); }", "if (Len(@) < 40) { @ := Append(@, $a); }", "if (Len(@) < 9) { @ := @ \\o $s; }", "if (@ # <<>>) { @ := Tail(@); }",
+		"@ := SubSeq(@, 2, Len(@) - 1)", "@ := <<>>", "if (Len(@) > 0) { @[Len(@)] := $a; }", "if (Len(@) < 9) { @ := @ \\o @; }"},
+	"set":  {"if (Cardinality(@) < 9) { @ := @ \\cup {$a}; }", "if (Cardinality(@) < 9) { @ := $s \\cup @; }", "@ := @ \\ {$a}", "@ := @ \\ $s"},
+	"func": {"@ := ($a :> $b) @@ @", "@ := ($a :> $b) @@ @", "@ := $s @@ @", "@ := Remove(@, $a)", "@ := RemoveAll(@, DOMAIN $s)", "with (%x = $a) { if (%x \\in DOMAIN @) { @[%x] := $b; }; }"},
+	"log": {"@ := LogAppend(@, $a)", "@ := LogConcat(@, <<$a, $a>>)", "@ := LogDrop(@, (LogBase(@) + LogLast(@) + 1) \\div 2)",
+		"@ := LogTruncate(@, (LogBase(@) + LogLast(@)) \\div 2)"},
+}
+
+// change writes a statement that edits a place, or a part of it.
+func (a *author) change(place string, s *shape) string {
+	switch r := a.IntN(8); {
+	case r == 0:
+	case s.kind == "array":
+		return a.change(place+"[2]", s.a)
+	case s.kind == "array0":
+		return a.change(place+"[round % 3]", s.a)
+	case s.kind == "record":
+		return a.change(place+".p", s.a)
+	case s.kind == "tuple":
+		return a.change(place+"[2]", s.b)
+	case s.kind == "union":
+		return fmt.Sprintf(`if (%s.tag = "l") { %s; }`, place, a.change(place+".p", s.a))
+	case s.kind == "seq" && r < 3:
+		return fmt.Sprintf("if (Len(%s) > 0) { %s; }", place, a.change(place+"[1]", s.a))
+	case s.kind == "func" && r < 3 && !s.a.mixed():
+		key := a.fresh("x")
+		return fmt.Sprintf("if (%s # <<>>) { with (%s = CHOOSE k \\in DOMAIN %[1]s : TRUE) { %[3]s; }; }", place, key, a.change(place+"["+key+"]", s.b))
+	case changes[s.kind] != nil && !(s.a.mixed() && (s.kind == "set" || s.kind == "func")):
+		return a.fill(strings.NewReplacer("@@", "@@", "@", place).Replace(pick(a, changes[s.kind]...)), s, 2)
+	}
+	return place + " := " + a.expr(s, 3)
+}
+
+func (a *author) stmts(depth int) (text string) {
+	for range 1 + a.IntN(3) {
+		v, inner := pick(a, a.vars...), func() string { return a.stmts(depth - 1) }
+		switch r := a.IntN(12); {
+		case depth == 0 || r < 5:
+			text += a.change(v.text, v.shape)
+		case r < 6:
+			text += fmt.Sprintf("if (%s) {\n%s} else {\n%s}", a.expr(boolShape, 2), inner(), inner())
+		case r < 7:
+			text += fmt.Sprintf("either {\n%s%s;\nawait %s;\n%s} or {\n%s}", inner(), a.change(v.text, v.shape), a.expr(boolShape, 2), inner(), inner())
+		case r < 8:
+			x, body := a.bind(intShape, inner)
+			text += fmt.Sprintf("with (%s \\in %s) {\n%sawait %[1]s # 1;\n}", x, a.fill(pick(a, "0..2", "{1, 2, $i + 0}", "1..(2 + ($i % 3))"), intShape, 2), body)
+		case r < 9 && v.kind == "seq":
+			// The name has no value if the sequence is empty, and is used after the sequence has changed.
+			had := a.fresh("x")
+			x, body := a.bind(v.a, inner)
+			text += fmt.Sprintf("with (%s = %s # <<>>, %s = Head(%[2]s)) {\n%[4]s;\nif (%[1]s) {\n%[5]s};\n}", had, v.text, x, a.change(v.text, v.shape), body)
+		default:
+			x, body := a.bind(v.shape, inner)
+			text += fmt.Sprintf("with (%s = %s) {\n%s;\n%s}", x, pick(a, v.text, a.expr(v.shape, 2)), a.change(v.text, v.shape), body)
+		}
+		text += ";\n"
+	}
+	return text
+}
