@@ -34,13 +34,13 @@ func clears(ed *types.Edit) bool {
 	return ed.Op == ir.EditSet && ed.View.Kind == types.Seq && ed.Args[0].Op == ir.OpTuple && len(ed.Args[0].Args) == 0
 }
 
-// newEditor compiles an edit's operands, in a form that the edit does not disturb.
+// newEditor compiles an edit's operands.
 func (w *writer) newEditor(ed *types.Edit, target *types.Var) *editor {
 	e := &editor{writer: w, Edit: ed, lasting: target != nil}
 	for _, k := range ed.Path {
 		key := ""
 		if !isStruct(k.View) {
-			key = w.stable("key", w.keep(k.Key))
+			key = w.cheap("key", w.keep(k.Key))
 		}
 		e.keys = append(e.keys, key)
 	}
@@ -56,7 +56,7 @@ func (w *writer) newEditor(ed *types.Edit, target *types.Var) *editor {
 		}
 		code := compile(a)
 		if !clears(ed) {
-			code = w.stable("value", code)
+			code = w.cheap("value", code)
 		}
 		e.args = append(e.args, code)
 	}

@@ -102,14 +102,6 @@ func (w *writer) cheap(hint, code string) string {
 	return w.define(hint, code, nil)
 }
 
-// stable gives code in a form that can be repeated while the node's variables change.
-func (w *writer) stable(hint, code string) string {
-	if strings.Contains(code, "n.") && !strings.HasPrefix(code, "n.self") && !constant.MatchString(code) {
-		return w.define(hint, code, nil)
-	}
-	return w.cheap(hint, code)
-}
-
 // place gives code in a form that can take a pointer method.
 func (w *writer) place(hint, code string) string {
 	if addressable(code) {
