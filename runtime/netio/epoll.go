@@ -17,7 +17,13 @@ import (
 // Epoll is the kernel's TCP. Sockets are registered once, edge-triggered, so a
 // request and its reply cost one receive and one send, and an idle connection nothing.
 type Epoll struct {
+	// KeepSlot lets a busy Poll wait without telling Go's scheduler. Set it
+	// only if GOMAXPROCS leaves enough slots for all other goroutines.
+	KeepSlot bool
+
 	poller, waker int
+	timeout       unix.Timespec
+	pulse         pulse
 	events        []unix.EpollEvent
 	sockets       []socket    // by descriptor
 	ready, turn   []*conn     // with something to deliver; those of this Poll
@@ -128,23 +134,6 @@ func (e *Epoll) Poll(timeout time.Duration) {
 		c.deliver()
 	}
 	clear(e.turn)
-}
-
-func (e *Epoll) wait(timeout time.Duration) int {
-	ts, events := unix.NsecToTimespec(int64(timeout)), unsafe.Pointer(&e.events[0])
-	var n uintptr
-	var errno unix.Errno
-	if timeout == 0 {
-		n, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(e.poller), uintptr(events), uintptr(len(e.events)), 0, 0, 0)
-	} else {
-		n, _, errno = unix.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(e.poller), uintptr(events), uintptr(len(e.events)), uintptr(unsafe.Pointer(&ts)), 0, 0)
-	}
-	if errno == unix.EINTR {
-		return 0
-	} else if errno != 0 {
-		panic(fmt.Sprintf("epoll_pwait2, which needs Linux 5.11 or later: %v", errno))
-	}
-	return int(n)
 }
 
 // Flush implements Net.

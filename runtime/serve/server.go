@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"runtime"
 	"slices"
 	"time"
 
@@ -195,6 +196,7 @@ func (s *server) openNet(routes map[int]string) error {
 		return err
 	}
 	s.closers = append(s.closers, kernel.Close)
+	kernel.KeepSlot = runtime.GOMAXPROCS(0) >= 3
 	if s.clientNet = kernel; c.TLS.Clients {
 		config, err := c.TLS.ClientsConfig(addr)
 		if err != nil {
