@@ -12,6 +12,7 @@ import (
 	"instep/runtime/record"
 	"instep/runtime/schema"
 	"instep/runtime/wal"
+	"instep/runtime/wire"
 )
 
 // item is a chunk of one node's events, or the start of a host's process.
@@ -38,6 +39,7 @@ type hostLog struct {
 
 	start    int64 // of the first segment that is read
 	upgraded bool  // the segments before that are another design's
+	blank    bool  // it began on an empty disk, in a cluster that had been founded before
 	trusted  int64 // an earlier check passed the log up to here
 
 	pending  []item // read, but in no round yet
@@ -85,11 +87,24 @@ func openLog(recording Recording, id int, trustMarks bool) (*hostLog, error) {
 		first--
 	}
 	l.start, l.upgraded = segments[first].Start.Position, first > 0
-	l.reader = l.folder.Read(l.start)
+	l.reader, l.blank = l.folder.Read(l.start), l.start == 0 && beginsBlank(l.folder)
 	if text, err := fs.ReadFile(l.Dir, wal.CheckedFile); err == nil && trustMarks {
 		l.trusted, _ = strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64) // a bad mark vouches for nothing
 	}
 	return l, nil
+}
+
+// beginsBlank looks ahead to a log's first boot, since other logs read from the lost one before then.
+func beginsBlank(folder *record.Folder) bool {
+	r := folder.Read(0)
+	defer r.Close()
+	for r.Next() {
+		if len(r.Chunks) > 0 {
+			in := wire.NewReader(r.Chunks[0].Events)
+			return record.ReadEvent(&in).State != record.Founded
+		}
+	}
+	return false
 }
 
 func (l *hostLog) readWitness() *record.Witness {

@@ -162,7 +162,7 @@ func (g *group) check(r *round) {
 // finish judges the reads that depend on how their senders' logs end.
 func (g *group) finish() {
 	for _, n := range g.nodes {
-		if n.log.lostTail != "" {
+		if n.log.lostTail != "" && n.log.reader != nil {
 			n.lost = n.gap(true, n.log.lostTail)
 			if len(n.boots) > 0 && n.boots[len(n.boots)-1].lost == nil {
 				n.boots[len(n.boots)-1].lost = n.lost

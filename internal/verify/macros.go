@@ -187,7 +187,8 @@ func (g *group) receive(box *modelBox, read *access, past []int64) bool {
 	var sent *access
 	var due [][]*access // by sender
 	if i := slices.IndexFunc(box.given, isSent); i >= 0 {
-		sent, box.given = box.given[i], slices.Delete(box.given, i, i+1)
+		sent = box.given[i]
+		box.given = slices.Delete(box.given, i, i+1)
 	} else if i := slices.IndexFunc(box.waiting[read.sender], isSent); i >= 0 {
 		sent = box.waiting[read.sender][i]
 		for sender, waiting := range box.waiting {

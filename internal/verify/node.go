@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"fmt"
 
 	"instep/internal/eval"
@@ -62,6 +63,8 @@ type output struct {
 	flush uint64  // how many flushes must be done before it leaves
 }
 
+const emptyDisk = "it started on an empty disk, so what it recorded before is lost"
+
 func newNode(m *model, g *group, l *hostLog, slot int) (*node, error) {
 	place := l.Nodes[slot]
 	n := &node{
@@ -82,6 +85,8 @@ func newNode(m *model, g *group, l *hostLog, slot int) (*node, error) {
 	}
 	if n.started = l.start == 0 || l.reader == nil; !n.started {
 		return n, n.resume()
+	} else if l.blank || l.lostTail != "" {
+		n.lost = n.gap(true, cmp.Or(l.lostTail, emptyDisk))
 	}
 	return n, nil
 }
@@ -251,8 +256,10 @@ func (n *node) restart(e record.Event) {
 	case n.boot != nil:
 		n.fail("the node boots, but its host did not")
 	case first && e.State != record.Founded:
-		n.lost = n.gap(true, "it started on an empty disk, so what it recorded before is lost")
-		n.lost.After = 0
+		if !n.log.blank {
+			n.lost = n.gap(true, emptyDisk)
+			n.lost.After = 0
+		}
 	case !first && (e.State == record.Founded || e.State == record.Blank):
 		n.fail("the node is told that its boot is %q, but it has run on this disk before", e.State)
 	case e.State == record.Intact && n.lost != nil && n.lost.After == n.events-1:

@@ -1,0 +1,29 @@
+package verify_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"instep/internal/verify"
+)
+
+// The driver finds where a bug first changes a record by running the same seed
+// without it. That owes nothing to the checker, which must name the same event.
+func TestPlantedBugsAreCaughtAtTheirFirstEvent(t *testing.T) {
+	for _, b := range readBugs() {
+		if b.name == "" {
+			continue
+		}
+		t.Run(b.name, func(t *testing.T) {
+			t.Parallel()
+			r := simulate(t, "restarts", b.name)
+			for _, roundBytes := range []int{0, 300} {
+				bad := r.expect(verify.Options{RoundBytes: roundBytes}, verify.Fail).FirstBad
+				if fmt.Sprintln(bad.Node, bad.Event) != r.output || !strings.Contains(bad.Reason, b.reason) {
+					t.Fatalf("want node and event %q, for %q; got:\n%v", r.output, b.reason, bad)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,170 @@
+package verify_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"instep/internal/build"
+	"instep/internal/project"
+	"instep/internal/verify"
+	"instep/runtime/deploy"
+)
+
+// The tests check recordings of real generated code. They compile the designs
+// in testdata once, with all of bugs.txt planted, and run them in the simulator.
+
+var workDir string
+
+func TestMain(m *testing.M) {
+	workDir = must(os.MkdirTemp("", "verify-test-"))
+	code := m.Run()
+	check(os.RemoveAll(workDir))
+	os.Exit(code)
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+type bug struct{ name, files, declaration, reason, code string }
+
+func readBugs() (bugs []*bug) {
+	for line := range strings.Lines(string(must(os.ReadFile("testdata/bugs.txt")))) {
+		if line[0] == '\t' {
+			bugs[len(bugs)-1].code += line
+		} else if fields := strings.Split(line+"|", "|"); line[0] != '#' && len(fields) > 3 {
+			bugs = append(bugs, &bug{strings.TrimSpace(fields[0]), strings.TrimSpace(fields[1]), strings.TrimSpace(fields[2]), strings.TrimSpace(fields[3]), ""})
+		}
+	}
+	return bugs
+}
+
+// plant puts the bug's code at the top of its function.
+func (b *bug) plant(module string) error {
+	for _, name := range must(filepath.Glob(filepath.Join(module, b.files))) {
+		text := string(must(os.ReadFile(name)))
+		at := strings.Index(text, b.declaration)
+		if at < 0 {
+			continue
+		}
+		at += strings.Index(text[at:], "{") + 1
+		env := "plant.Running"
+		if strings.HasPrefix(b.declaration, "func (n *Node)") {
+			env = "n.env"
+		}
+		text = text[:at] + "\n" + strings.ReplaceAll(b.code, "ON", fmt.Sprintf("plant.Is(%q, %s)", b.name, env)) + text[at:]
+		if imports := "\nimport \"instep/plant\"\n"; !strings.Contains(text, imports) {
+			clause := strings.Index("\n"+text, "\npackage ")
+			clause += strings.Index(text[clause:], "\n")
+			text = text[:clause] + imports + text[clause:]
+		}
+		return os.WriteFile(name, []byte(text), 0o600)
+	}
+	return fmt.Errorf("bugs.txt is out of date: %s has no %q", b.files, b.declaration)
+}
+
+var driver = sync.OnceValues(func() (string, error) {
+	module := filepath.Join(workDir, "module")
+	for _, design := range []string{"testdata/lab", "testdata/fifo"} {
+		if _, err := build.Source(context.Background(), build.Options{Project: must(project.Open(design)), Emit: module, Unchecked: true}); err != nil {
+			return "", err
+		}
+	}
+	check(os.CopyFS(filepath.Join(module, "driver"), os.DirFS("testdata/driver")))
+	check(os.CopyFS(filepath.Join(module, "plant"), os.DirFS("testdata/plant")))
+	for _, b := range readBugs() {
+		if err := b.plant(module); err != nil {
+			return "", err
+		}
+	}
+	binary := filepath.Join(workDir, "driver")
+	compile := exec.Command("go", "build", "-trimpath", "-o", binary, "./driver")
+	compile.Dir = module
+	if said, err := compile.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("%w\n%s", err, said)
+	}
+	return binary, nil
+})
+
+// recorded is the cluster folder of one simulated run.
+type recorded struct {
+	*deploy.Cluster
+	t      *testing.T
+	design string
+	output string // the driver's
+}
+
+func simulate(t *testing.T, scenario string, bug ...string) *recorded {
+	t.Helper()
+	binary, err := driver()
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, dir := &recorded{t: t, design: "testdata/lab"}, t.TempDir()
+	said, err := exec.Command(binary, append([]string{dir, scenario}, bug...)...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, said)
+	} else if strings.HasPrefix(scenario, "fifo") {
+		r.design = "testdata/fifo"
+	}
+	r.Cluster, r.output = must(deploy.Load(dir)), string(said)
+	return r
+}
+
+func (r *recorded) witness(host int) string { return r.DataDir(host) + ".witness" }
+
+func (r *recorded) recording() verify.Recording {
+	recording := verify.OfCluster(r.Cluster)
+	for id := range recording.Hosts {
+		recording.Hosts[id].Witness = func() []byte {
+			data, _ := os.ReadFile(r.witness(id))
+			return data
+		}
+	}
+	return recording
+}
+
+func (r *recorded) open() *verify.Design { return must(verify.Open(r.design, r.Replicas)) }
+
+// expect verifies, and requires a verdict whose text has the given parts.
+func (r *recorded) expect(opts verify.Options, verdict verify.Verdict, parts ...string) *verify.Result {
+	r.t.Helper()
+	result, err := verify.Run(r.t.Context(), r.open(), r.recording(), opts)
+	if err != nil {
+		r.t.Fatal(err)
+	} else if result.Result != verdict {
+		r.t.Fatalf("want %s, got:\n%v", verdict, result)
+	}
+	for _, part := range parts {
+		if !strings.Contains(result.String(), part) {
+			r.t.Fatalf("want %q in:\n%v", part, result)
+		}
+	}
+	return result
+}
+
+// edit makes the design a copy in which one text replaces another.
+func (r *recorded) edit(old, text string) {
+	dir := r.t.TempDir()
+	check(os.CopyFS(dir, os.DirFS(r.design)))
+	name := must(filepath.Glob(filepath.Join(dir, "*.tla")))[0]
+	source := string(must(os.ReadFile(name)))
+	if !strings.Contains(source, old) {
+		r.t.Fatalf("the design has no %q", old)
+	}
+	check(os.WriteFile(name, []byte(strings.Replace(source, old, text, 1)), 0o600))
+	r.design = dir
+}
