@@ -75,7 +75,7 @@ func (c *Codec) Append(b []byte, v Value) []byte {
 	switch v = v.Plain(); v.Kind() {
 	case KindInt:
 		if z := uint64(v.Int()<<1 ^ v.Int()>>63); z < 1<<61 {
-			return binary.AppendUvarint(b, z<<3|codeInt)
+			return binary.AppendUvarint(b, z<<3) // codeInt is 0
 		}
 		return binary.LittleEndian.AppendUint64(append(b, codeWide), v.n)
 	case KindBool:

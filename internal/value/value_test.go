@@ -73,7 +73,7 @@ func TestDigestFollowsItsDefinition(t *testing.T) {
 	want := digest.EmptyFunc +
 		digest.Entry(digest.String("s"), digest.EmptySet+digest.Member(digest.Bool(true))) +
 		digest.Entry(digest.String("q"), digest.EmptyFunc+digest.Entry(digest.Int(1), digest.Model("m")))
-	if v.Digest() != want || v.Digest() != want {
+	if computed, cached := v.Digest(), v.Digest(); computed != want || cached != want {
 		t.Errorf("the digest of %v is %x, not %x", v, v.Digest(), want)
 	}
 }
