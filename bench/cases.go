@@ -36,17 +36,18 @@ func allCases() []benchCase {
 	pipelined := load.Shape{Writes: writes, Connections: 240, Pipeline: 1024, Batch: time.Millisecond}
 	allWrites, hot := unpipelined, unpipelined
 	allWrites.Writes, hot.Hot = 1, 0.1
-	stores := []string{"instep", "etcd", "dragonboat"}
+	stores := []string{"instep", "etcd --pin", "dragonboat hosts=5 --ride"}
+	batching := []string{"instep", "etcd --pin --ride", "dragonboat hosts=5 --ride"}
 	lean := []string{"instep", "etcd --ballast 0 --gc 25", "dragonboat --ballast 0 --gc 25"}
 	splits := []string{"instep --no-split", "instep design=flush-split", "instep"}
 	cases := []benchCase{
 		{name: "headline", shape: unpipelined, systems: stores, measure: (*trial).peakAndKill},
-		{name: "pipelined", shape: pipelined, systems: stores, measure: (*trial).peak},
+		{name: "pipelined", shape: pipelined, systems: batching, measure: (*trial).peak},
 		{name: "writes", shape: allWrites, systems: stores, measure: (*trial).peak},
 		{name: "hot", shape: hot, systems: stores, measure: (*trial).peak},
-		{name: "large", keys: 100_000, valueSize: 4096, shape: unpipelined, systems: stores, measure: (*trial).peak},
+		{name: "large", keys: 100_000, valueSize: 4096, shape: unpipelined, systems: batching, measure: (*trial).peak},
 		{name: "single", groups: 1, keys: 400_000, shape: load.Shape{Writes: writes, Connections: 16, Pipeline: 4096, Batch: 200 * time.Microsecond},
-			systems: []string{"instep", "etcd", "dragonboat --tan", "floor"}, measure: (*trial).peak},
+			systems: []string{"instep", "etcd --pin --ride", "dragonboat --tan --ride", "floor"}, measure: (*trial).peak},
 		{name: "latency", groups: 1, keys: 10_000, shape: load.Shape{Writes: writes, Connections: 1, Pipeline: 1},
 			systems: []string{"instep", "etcd", "dragonboat --tan", "floor"}, measure: (*trial).latency},
 		{name: "processes", layout: deploy.NodeLayout, shape: load.Shape{Rate: 380_000, Writes: writes, Connections: 480, Pipeline: 1024, Batch: time.Millisecond},
@@ -188,18 +189,25 @@ func (t *trial) memory(ctx context.Context) error {
 	return nil
 }
 
-// split has so few writes in flight that a build which flushes for each can still answer them in time.
+// split measures latency at a light load, and then writes with ever more in
+// flight, for as long as they are answered within a second.
 func (t *trial) split(ctx context.Context) error {
 	t.sleepy = true
 	if err := t.connect(ctx); err != nil {
 		return err
 	}
-	busy, err := t.offer(ctx, load.Shape{Writes: 1, Connections: 32, Pipeline: 2}, t.Hold/2)
-	if err != nil {
-		return err
-	}
 	light, err := t.offer(ctx, load.Shape{Rate: 100, Writes: writes, Connections: 32, Pipeline: 1}, t.Hold)
-	t.note("writes/s, 64 in flight", higher, busy.rate)
+	best := 0.0
+	for depth := 1; depth <= 1024 && err == nil; depth *= 4 {
+		var busy sample
+		if busy, err = t.offer(ctx, load.Shape{Writes: 1, Connections: 8, Pipeline: depth}, t.Probe); !busy.holds(time.Second) {
+			break
+		}
+		if best = max(best, busy.rate); !busy.holds(time.Second / 4) {
+			break
+		}
+	}
+	t.note("writes/s", higher, best)
 	t.note("write p50 at 100 ops/s, ms", lower, light.write50)
 	t.note("read p99 at 100 ops/s, ms", lower, light.read99)
 	return err

@@ -22,7 +22,7 @@ func (s sample) holds(limit time.Duration) bool {
 
 const (
 	resolution = 1.06 // the search ends when a rate that failed is within this factor of one that held
-	maxProbes  = 8
+	maxProbes  = 11
 	maxHolds   = 6
 )
 
@@ -66,7 +66,7 @@ func (s *search) try(rate float64, d time.Duration) (sample, error) {
 // highest gives a long run within limit, or best, which is one already, if it finds none higher.
 func (s *search) highest(limit time.Duration, best sample) (sample, error) {
 	low, high := s.bounds(limit)
-	for i := 0; i < maxProbes && !(high <= low*resolution); i++ {
+	for i := 0; i < maxProbes && high > max(low*resolution, s.start/20); i++ {
 		rate := math.Sqrt(low * high)
 		switch {
 		case low == 0 && math.IsInf(high, 1):

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -41,7 +42,9 @@ func (t *trial) run(ctx context.Context) (err error) {
 		err = t.confine()
 	}
 	if err == nil {
+		stolenBefore, start := stolen(), time.Now()
 		err = t.measure(t, ctx)
+		t.note("cores stolen by the hypervisor", neither, float64(stolen()-stolenBefore)/float64(time.Since(start)))
 	}
 	if err == nil && t.generator != nil && !t.Quick {
 		report := new(load.Report)
@@ -55,6 +58,14 @@ func (t *trial) run(ctx context.Context) (err error) {
 	err = errors.Join(err, t.stop(t.Verify && err == nil), os.RemoveAll(t.dir))
 	syscall.Sync() // or the next trial pays for this one's files
 	return err
+}
+
+// stolen is the time for which the machine's cores have waited for real ones. Much of it spoils a trial.
+func stolen() time.Duration {
+	var ticks [8]time.Duration
+	text, _ := os.ReadFile("/proc/stat")
+	_, _ = fmt.Sscan(strings.TrimPrefix(string(text), "cpu"), &ticks[0], &ticks[1], &ticks[2], &ticks[3], &ticks[4], &ticks[5], &ticks[6], &ticks[7])
+	return ticks[7] * 10 * time.Millisecond
 }
 
 func (t *trial) note(name string, better direction, value float64) {

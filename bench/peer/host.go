@@ -22,7 +22,7 @@ const tickEvery = 20 * time.Millisecond
 // Tuning is the settings that both stores have.
 type Tuning struct {
 	Pace      time.Duration `help:"The least time from one turn of the loop to the next."`
-	Proposals int           `default:"2" help:"The most batches of writes that a group has in flight."`
+	Proposals int           `default:"4" help:"The most batches of writes that a group has in flight."`
 	Pin       bool          `help:"Keep each host's loop on a core of its own."`
 	Ride      bool          `help:"Let a batch of writes confirm the reads that came with it, in place of a ReadIndex round."`
 }

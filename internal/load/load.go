@@ -158,7 +158,7 @@ func (g *Generator) ReadBack(ctx context.Context, report *Report) error {
 		return err
 	}
 	report.ReadBack, back.Ops = back.Ops, 0
-	report.Counts.add(&back.Counts)
+	report.add(&back.Counts)
 	report.summarize()
 	return nil
 }

@@ -128,7 +128,7 @@ func (r *Report) Merge(o *Report) error {
 	if o.Version != ReportVersion || len(o.GapsMs) != len(r.GapsMs) {
 		return fmt.Errorf("not a version %d report of a load on the same cluster", ReportVersion)
 	}
-	r.Counts.add(&o.Counts)
+	r.add(&o.Counts)
 	r.Seconds = max(r.Seconds, o.Seconds)
 	r.Connections += o.Connections
 	r.Offered += o.Offered

@@ -105,7 +105,10 @@ func (r *run) run(ctx context.Context) (*Report, error) {
 	wg.Wait()
 	report := r.report
 	report.Start = r.epoch.Add(r.from)
-	report.Seconds = max(min(time.Duration(r.to.Load()), r.now())-r.from, 0).Seconds()
+	if r.Duration == forever {
+		r.endNow()
+	}
+	report.Seconds = max(time.Duration(r.to.Load())-r.from, 0).Seconds()
 	for _, h := range r.seconds {
 		report.Series = append(report.Series, Second{h[opRead].Count() + h[opWrite].Count(), millis(h[opRead].Quantile(.99)), millis(h[opWrite].Quantile(.99))})
 	}
@@ -188,7 +191,7 @@ func (t *thread) finish() {
 	t.closeSecond()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.report.Counts.add(&t.counts)
+	t.report.add(&t.counts)
 	t.report.Read.Histogram.Merge(&t.latency[opRead])
 	t.report.Write.Histogram.Merge(&t.latency[opWrite])
 	for _, l := range t.lanes {

@@ -31,7 +31,7 @@ func Discover(ctx context.Context, addrs []string, options goredis.Options) (*To
 		options.Addr, options.MaxRetries, options.DialerRetries = addr, -1, 1
 		client := goredis.NewClient(&options)
 		var ranges []goredis.ClusterSlot
-		ranges, err = client.ClusterSlots(ctx).Result()
+		ranges, err = client.ClusterSlots(ctx).Result() //nolint:staticcheck // it is what stock clients route by
 		_ = client.Close()
 		if err == nil {
 			return newTopology(ranges)

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"instep/internal/load"
+	"instep/runtime/deploy"
+)
+
+// TestMain lets the test binary stand in for this program as a store's host.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && os.Args[1] == "serve" {
+		main()
+		return
+	}
+	os.Exit(m.Run())
+}
+
+// A peer that lost writes or served stale reads would be no yardstick.
+func TestPeersAnswerRightlyThroughAKill(t *testing.T) {
+	for _, text := range []string{"etcd --checkpoint 100000", "etcd --ride --no-direct", "dragonboat --ride --snapshot 100000"} {
+		t.Run(text, func(t *testing.T) {
+			s, err := parseSystem(text + " --ballast 0")
+			if err != nil {
+				t.Fatal(err)
+			}
+			run := &runCmd{ServerCores: fmt.Sprint("0-", runtime.NumCPU()-1), Port: 13000 + 40*rand.IntN(50), scratch: t.TempDir()}
+			var after sample
+			c := benchCase{groups: 3, layout: deploy.HostLayout, keys: 500, valueSize: 100, measure: func(t *trial, ctx context.Context) error {
+				shape := load.Shape{Rate: 5000, Writes: 0.5, Connections: 12, Pipeline: 64}
+				if err := t.preload(ctx); err != nil {
+					return err
+				}
+				time.AfterFunc(time.Second, t.servers.killOne)
+				if _, err := t.offer(ctx, shape, 3*time.Second); err != nil {
+					return err
+				}
+				after, err = t.offer(ctx, shape, time.Second)
+				return err
+			}}
+			if err := (&trial{runCmd: run, benchCase: c, system: s, skew: 0.99, threads: 1, sleepy: true}).run(t.Context()); err != nil || !after.complete {
+				t.Fatalf("%+v: %v", after, err)
+			}
+		})
+	}
+}
+
+func TestSearchFindsBothLimits(t *testing.T) {
+	// Short probes look better than long runs, as when a checkpoint falls in only the latter.
+	for _, c := range []struct{ guess, tight, loose, flattery float64 }{{100, 70, 95, 1}, {100, 12, 90, 1}, {100, 150, 240, 1}, {100, 60, 80, 1.3}} {
+		probes := 0
+		s := search{start: c.guess, probe: 1, hold: 2, offer: func(rate float64, d time.Duration) (sample, error) {
+			x, felt := sample{rate: rate, complete: true, write99: 500}, rate
+			if probes++; d == 1 {
+				felt /= c.flattery
+			}
+			if felt <= c.tight {
+				x.write99 = 10
+			} else if felt <= c.loose {
+				x.write99 = 50
+			}
+			return x, nil
+		}}
+		first, _ := s.highest(tight, sample{})
+		second, _ := s.highest(loose, first)
+		slack := resolution * c.flattery
+		if first.offered > c.tight || first.offered*slack < c.tight || second.offered > c.loose || second.offered*slack < c.loose || !first.long || !second.long {
+			t.Errorf("%+v: found %.1f and %.1f in %d runs", c, first.offered, second.offered, probes)
+		}
+	}
+}
+
+func TestRatioIsToTheBetterPeer(t *testing.T) {
+	var r results
+	for system, values := range map[string][]float64{"instep": {300, 200, 240}, "etcd --pin": {100, 120, 150}, "dragonboat": {50, 60, 400}} {
+		for _, v := range values {
+			r.add("case", "rate", higher, system, v)
+			r.add("case", "delay", lower, system, v)
+		}
+	}
+	for _, want := range []string{"240 (200–300)", "instep/better peer 2.00 (1.33–3.00)", "instep/better peer 4.00"} {
+		if !strings.Contains(r.String(), want) {
+			t.Errorf("no %q in\n%v", want, &r)
+		}
+	}
+}

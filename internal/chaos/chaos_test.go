@@ -1,0 +1,132 @@
+package chaos
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"instep/internal/build"
+	"instep/internal/cluster"
+	"instep/internal/project"
+	"instep/runtime/deploy"
+)
+
+func must[T any](x T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return x
+}
+
+// runs numbers the runs of ports, so that tests which start together do not take the same one.
+var runs atomic.Int32
+
+func freePorts() int {
+	for {
+		first, free := 15000+40*((os.Getpid()*4+int(runs.Add(1)))%24), true
+		for port := first; port < first+40 && free; port++ {
+			l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+			free = err == nil && l.Close() == nil
+		}
+		if free {
+			return first
+		}
+	}
+}
+
+// store starts the account store, with one piece of its design replaced if old is not empty.
+func store(t *testing.T, plan deploy.Plan, old, flaw string) *cluster.Folder {
+	plan.Port = freePorts()
+	design := t.TempDir()
+	if err := os.CopyFS(design, os.DirFS("../../designs/kv")); err != nil {
+		t.Fatal(err)
+	}
+	if file := filepath.Join(design, "kv.tla"); old != "" {
+		text := must(os.ReadFile(file))
+		if !bytes.Contains(text, []byte(old)) || os.WriteFile(file, bytes.Replace(text, []byte(old), []byte(flaw), 1), 0o600) != nil {
+			t.Fatalf("cannot replace %q in the design", old)
+		}
+	}
+	f, err := cluster.Up(t.Context(), cluster.Options{Dir: filepath.Join(t.TempDir(), "cluster"), Plan: plan,
+		Build: build.Options{Project: must(project.Open(design)), Unchecked: true}})
+	if f != nil {
+		t.Cleanup(func() { _ = f.Remove(context.Background()) })
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+func options(t *testing.T, d time.Duration, faults ...string) Options {
+	return Options{Duration: d, Faults: faults, Seed: 1, Clients: 12, Rate: 1000, LoadRate: 2000, LoadKeys: 1000,
+		Timeout: 300 * time.Millisecond, Recovery: time.Minute, Progress: t.Logf}
+}
+
+func TestTheStoreKeepsItsPromises(t *testing.T) {
+	for name, c := range map[string]struct {
+		plan   deploy.Plan
+		faults []string
+	}{
+		"disks":           {deploy.Plan{Layout: deploy.NodeLayout}, []string{"wipe", "restore", "flip", "reboot", "reboot-group"}},
+		"links and hosts": {deploy.Plan{Layout: deploy.HostLayout, Groups: 3, Hosts: 5, Password: "sesame"}, []string{"isolate", "mute", "deafen", "pause", "kill-group"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := store(t, c.plan, "", "")
+			r := must(Run(t.Context(), f, options(t, 14*time.Second, c.faults...)))
+			if err := r.Save(f.Dir); err != nil || r.Result != "pass" || len(r.Rounds) == 0 || r.History.Answered == 0 || r.Load.ReadBack == 0 {
+				t.Fatal(r, err)
+			}
+			if s := f.Status(t.Context()); s.Serving != s.Groups {
+				t.Errorf("the cluster was not left running:\n%v", s)
+			}
+		})
+	}
+}
+
+func TestAFlawInTheDesignFails(t *testing.T) {
+	t.Parallel()
+	f := store(t, deploy.Plan{}, `c.id \in DOMAIN replies`, `c.id \in DOMAIN replies /\ c.op = "get"`)
+	r := must(Run(t.Context(), f, options(t, 2*time.Second, "kill")))
+	if r.Result != "fail" || r.History.Result != "fail" {
+		t.Fatal(r)
+	}
+	if _, err := Run(t.Context(), f, options(t, time.Second, "flood")); err == nil || !strings.Contains(err.Error(), `no fault "flood"`) {
+		t.Error(err)
+	}
+}
+
+func TestACutHoldsOneDirection(t *testing.T) {
+	far := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer func() { _ = far.Close() }()
+	c := must(deploy.Place(deploy.Plan{Groups: 1, Replicas: 2, Layout: deploy.NodeLayout, Port: 15950}))
+	c.Hosts[1].Peer = far.Addr().String()
+	n := must(newNetwork(c))
+	defer n.close()
+	zero := must(net.Dial("tcp", n.routes[0][1]))
+	one := must(far.Accept())
+	defer func() { _, _ = zero.Close(), one.Close() }()
+	arrives := func(at net.Conn, wait time.Duration) bool {
+		_ = at.SetReadDeadline(time.Now().Add(wait))
+		_, err := io.ReadFull(at, make([]byte, 1))
+		return err == nil
+	}
+	heal := n.cut([]link{{1, 0}})
+	must(zero.Write([]byte{0}))
+	must(one.Write([]byte{1}))
+	if !arrives(one, time.Minute) || arrives(zero, 200*time.Millisecond) {
+		t.Fatal("the cut stopped the wrong direction")
+	}
+	if heal(); !arrives(zero, time.Minute) {
+		t.Fatal("what was held never came")
+	}
+}
