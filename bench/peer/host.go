@@ -24,6 +24,7 @@ type Tuning struct {
 	Pace      time.Duration `help:"The least time from one turn of the loop to the next."`
 	Proposals int           `default:"4" help:"The most batches of writes that a group has in flight."`
 	Pin       bool          `help:"Keep each host's loop on a core of its own."`
+	KeepSlot  bool          `default:"true" negatable:"" help:"Keep the loop's place in Go's scheduler while it waits, as instep's hosts do."`
 	Ride      bool          `help:"Let a batch of writes confirm the reads that came with it, in place of a ReadIndex round."`
 }
 
@@ -63,6 +64,7 @@ func NewHost(dir string, id int, tuning Tuning) (*Host, error) {
 	if h.Net, err = netio.NewEpoll(); err != nil {
 		return nil, err
 	}
+	h.Net.KeepSlot = tuning.KeepSlot && runtime.GOMAXPROCS(0) >= 3
 	leaders := hints.NewTable(c.Groups)
 	if _, err := hints.Spread(leaders, c, id); err != nil {
 		return nil, err
