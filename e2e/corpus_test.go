@@ -227,3 +227,14 @@ func BenchmarkCorpus(b *testing.B) {
 		})
 	}
 }
+
+func TestAProgramEmbedsTheCorpusRaftsClients(t *testing.T) {
+	t.Parallel()
+	dir := corpus(t, "raftkvs")
+	edit(t, filepath.Join(dir, "instep.toml"), "[constants]", "embedded = [\"client\"]\n[constants]")
+	c := up(t, dir)
+	sh := shell{t: t, dir: design(t, "testdata/raftclient")}
+	sh.run("instep build "+dir+" --emit gen && go mod init example.com/client && go work init . gen", "")
+	sh.run("go run . "+c.Dir, "a running node is refused: true\na aa\nb bb\nc cc\na bad request is refused: true\na stopped node refuses: true")
+	c.verify()
+}

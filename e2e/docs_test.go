@@ -1,0 +1,106 @@
+package e2e
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+)
+
+var fenced = regexp.MustCompile("(?ms)^```(\\w+)(?: file=(\\S+))?\n(.*?)^```$")
+
+// follow does what a page tells its reader to, in an empty folder. A block with
+// file=NAME is saved. In a console block, each line that begins with $ is run, and
+// the lines after it must be in its output, in order.
+func follow(t *testing.T, page string) {
+	text, err := os.ReadFile(page)
+	must(t, err)
+	sh := shell{t: t, dir: t.TempDir(), port: freePorts(t)}
+	t.Cleanup(func() { remove(t, filepath.Join(sh.dir, "run")) })
+	commands := 0
+	for _, block := range fenced.FindAllStringSubmatch(string(text), -1) {
+		if kind, file, body := block[1], filepath.Join(sh.dir, block[2]), block[3]; block[2] != "" {
+			must(t, os.MkdirAll(filepath.Dir(file), 0o700))
+			must(t, os.WriteFile(file, []byte(body), 0o600))
+		} else if kind == "console" {
+			for _, part := range strings.Split("\n"+body, "\n$ ")[1:] {
+				command, want, _ := strings.Cut(part, "\n")
+				sh.run(command, want)
+				commands++
+			}
+		}
+	}
+	if commands == 0 || sh.code != 0 {
+		t.Fatalf("%d commands ran, and the last gave exit code %d", commands, sh.code)
+	}
+}
+
+type shell struct {
+	t         *testing.T
+	dir, port string
+	code      int
+	output    string
+}
+
+// run runs a command. Only `echo $?` may follow one that fails.
+func (s *shell) run(command, want string) {
+	if s.code != 0 && command != "echo $?" {
+		s.t.Fatalf("the command before %q failed:\n%s", command, s.output)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, "bash", "-c", "(exit "+strconv.Itoa(s.code)+"); "+command)
+	cmd.Dir, cmd.Env = s.dir, append(os.Environ(), "PATH="+filepath.Dir(tool)+":"+os.Getenv("PATH"), "INSTEP_PORT="+s.port)
+	output, _ := cmd.CombinedOutput() // the exit code tells
+	s.code, s.output = cmd.ProcessState.ExitCode(), string(output)
+	rest := s.output
+	for line := range strings.Lines(want) {
+		pattern := strings.ReplaceAll(regexp.QuoteMeta(strings.TrimSuffix(line, "\n")), `\.\.\.`, ".*")
+		if pattern == ".*" {
+			continue
+		}
+		at := regexp.MustCompile("(?m)^" + pattern + "$").FindStringIndex(rest)
+		if at == nil {
+			s.t.Fatalf("$ %s\n%s\nlacks the line\n%s", command, output, line)
+		}
+		rest = rest[at[1]:]
+	}
+}
+
+func TestTheTutorial(t *testing.T) {
+	t.Parallel()
+	follow(t, "../docs/tutorial.md")
+}
+
+func TestTheEmbeddingExample(t *testing.T) {
+	t.Parallel()
+	follow(t, "../docs/embedding.md")
+}
+
+func TestNewKeepsWhatIsThere(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	instep(t, 0, "new", dir)
+	edit(t, filepath.Join(dir, "tickets.cfg"), "MaxCrashes = 1", "MaxCrashes = 2")
+	if _, said := instep(t, 2, "new", dir); !strings.Contains(said, "is not empty") {
+		t.Errorf("it said %s", said)
+	}
+	edit(t, filepath.Join(dir, "tickets.cfg"), "MaxCrashes = 2", "")
+}
+
+func TestCallThroughAPasswordAndTLS(t *testing.T) {
+	t.Parallel()
+	c := up(t, design(t, "../designs/tickets"), "--password", "open sesame", "--tls", "clients")
+	if out, _ := instep(t, 0, "call", "--dir", c.Dir, `"take"`); string(out) != "1\n" {
+		t.Errorf("the reply is %s", out)
+	}
+	for _, bad := range [][]string{{"take"}, {"7"}, {`"take"`, "--node", "1"}, {`"take"`, "--nth", "1"}} {
+		instep(t, 2, append([]string{"call", "--dir", c.Dir}, bad...)...)
+	}
+	c.verify()
+}
