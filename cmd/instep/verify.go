@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -23,16 +24,15 @@ type recordingFlags struct {
 	Redact bool     `help:"Leave recorded keys and values out."`
 }
 
+// built is the cluster's copy of its design.
+func (f *recordingFlags) built() string { return filepath.Join(f.Dir, "design") }
+
 func (f *recordingFlags) open() (*verify.Design, verify.Recording, error) {
 	cluster, err := deploy.Load(f.Dir)
 	if err != nil {
 		return nil, verify.Recording{}, err
 	}
-	path := f.Design
-	if path == "" {
-		path = filepath.Join(f.Dir, "design")
-	}
-	design, err := verify.Open(path, cluster.Replicas, f.Lib...)
+	design, err := verify.Open(cmp.Or(f.Design, f.built()), cluster.Replicas, f.Lib...)
 	return design, verify.OfCluster(cluster), err
 }
 
@@ -69,6 +69,9 @@ func (c *verifyCmd) Run(ctx context.Context, out *Output) error {
 				out.Progress("%d events checked (%.0f MB)", events, float64(bytes)/1e6)
 			}
 		},
+	}
+	if opts.Foreign {
+		opts.Built, _ = verify.Open(c.built(), recording.Replicas, c.Lib...) // it only adds to a report
 	}
 	if c.Lost != nil {
 		opts.Losses = append([]int{}, *c.Lost...)

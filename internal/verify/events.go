@@ -13,6 +13,7 @@ import (
 	"instep/internal/eval"
 	"instep/internal/ir"
 	"instep/internal/value"
+	"instep/runtime/digest"
 	"instep/runtime/record"
 )
 
@@ -48,7 +49,9 @@ type Effect struct {
 	From   *Peer    `json:"from,omitempty"` // for a read of a link
 	To     []Peer   `json:"to,omitempty"`   // for a write to one
 
-	digest uint64 // of a message
+	pos     diag.Pos
+	digest  uint64 // of all the rest but the position
+	message uint64 // the digest of what a write sends
 }
 
 // Peer is the other end of a message, and the message's place in its stream.
@@ -165,7 +168,7 @@ func (t *tracer) text(v value.Value) string {
 }
 
 func (t *tracer) effect(e eval.Effect) {
-	out := Effect{Line: e.Stmt.Position().Line, From: t.from}
+	out := Effect{Line: e.Stmt.Position().Line, From: t.from, pos: e.Stmt.Position()}
 	t.from = nil
 	if s, ok := e.Stmt.(*ir.Assign); ok {
 		out.Kind, out.Name, t.written[s.Var.Short] = editKinds[s.Edit], s.Var.Short, t.event.Event
@@ -179,25 +182,29 @@ func (t *tracer) effect(e eval.Effect) {
 		if b.Name != "" {
 			t.event.Branch = strings.TrimPrefix(t.event.Branch+"/"+b.Name, "/")
 		}
-		t.event.pos, t.event.Line = b.Pos, b.Pos.Line
+		if t.event.pos = b.Pos; len(b.Body) > 0 {
+			t.event.pos = b.Body[0].Position() // for a macro call, that is in the macro
+		}
+		t.event.Line = t.event.pos.Line
 		return
 	case *ir.Choose:
 		out.Kind, out.Name = "choose", s.Name.Name
 	case *ir.Read:
 		out.Kind, out.Name = "read", s.View.Param
 	case *ir.Write:
-		out.Kind, out.Name, out.digest = "write", s.View.Param, e.Values[0].Digest()
+		out.Kind, out.Name, out.message = "write", s.View.Param, e.Values[0].Digest()
 		if body := e.Values[0].Field("body"); s.Index == nil && !body.IsNone() {
-			out.digest = body.Digest()
+			out.message = body.Digest()
 		}
 	case *ir.Goto:
 		out.Kind, out.Name = "goto", s.Label
 	}
+	out.digest = digest.String(out.Kind + " " + out.Name)
 	for _, key := range e.Keys {
-		out.Keys = append(out.Keys, t.text(key))
+		out.Keys, out.digest = append(out.Keys, t.text(key)), digest.Mix(out.digest, key.Digest())
 	}
 	for _, v := range e.Values {
-		out.Values = append(out.Values, t.text(v))
+		out.Values, out.digest = append(out.Values, t.text(v)), digest.Mix(out.digest, v.Digest())
 	}
 	t.event.Effects = append(t.event.Effects, out)
 }

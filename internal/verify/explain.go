@@ -8,8 +8,34 @@ import (
 	"strings"
 )
 
-// trailLength is how many of a node's events are shown before its bad one.
-const trailLength = 8
+// lookBack is how many of a node's events are searched for those that led to its last one.
+const lookBack = 4096
+
+// recent gives a node's last events up to q.To, and the node as that one leaves it.
+func recent(ctx context.Context, d *Design, recording Recording, q Query) (events []Event, n *node, err error) {
+	q.From = q.To - lookBack
+	n, err = trace(ctx, d, recording, q, func(e Event) error {
+		events = append(events, e)
+		return nil
+	})
+	if err == nil && n.failure != nil && n.tracer.event.Event == q.To {
+		events = append(events, n.tracer.event)
+	}
+	return events, n, err
+}
+
+// telling picks the last few of events, and before those the last few that sent or read a message.
+func telling(events []Event, last, talking int) (picked []Event) {
+	for i, e := range slices.Backward(events) {
+		if i >= len(events)-last {
+			picked = append(picked, e)
+		} else if talking > 0 && slices.ContainsFunc(e.Effects, func(e Effect) bool { return e.From != nil || e.To != nil }) {
+			picked, talking = append(picked, e), talking-1
+		}
+	}
+	slices.Reverse(picked)
+	return picked
+}
 
 // explain replays the failed node once more, this time noting what its last
 // events did. If the log has gone meanwhile, the failure stays as it is.
@@ -28,20 +54,18 @@ func (r *run) explain(ctx context.Context, d *Design, f *Failure) {
 	if s := cmp.Or(f.sent, f.cause); s != nil {
 		q := Query{Node: s.node, From: s.event, To: s.event, Redact: r.Redact, Limit: brief}
 		if _, err := trace(ctx, d, r.recording, q, keep); err == nil && len(f.Trail) > 0 && s == f.sent {
-			if i := slices.IndexFunc(f.Trail[0].Effects, func(e Effect) bool { return e.Kind == "write" && e.digest == s.digest }); i >= 0 {
+			if i := slices.IndexFunc(f.Trail[0].Effects, func(e Effect) bool { return e.Kind == "write" && e.message == s.digest }); i >= 0 {
 				f.Allowed = fmt.Sprintf("%s, in event %d of node %d", f.Trail[0].Effects[i], s.event, s.node)
 			}
 		}
 	}
-	q := Query{Node: f.Node, From: f.Event - trailLength, To: f.Event, Redact: r.Redact, Limit: brief}
-	n, err := trace(ctx, d, r.recording, q, keep)
-	if err != nil || n.events != f.Event {
+	q := Query{Node: f.Node, To: f.Event, Redact: r.Redact, Limit: brief}
+	events, n, err := recent(ctx, d, r.recording, q)
+	if err != nil || len(events) == 0 || events[len(events)-1].Event != f.Event {
 		return
 	}
-	bad := n.tracer.event
-	if n.failure != nil {
-		f.Trail = append(f.Trail, bad)
-	}
+	bad := events[len(events)-1]
+	f.Trail = append(f.Trail, telling(events, 4, 3)...)
 	if f.Layer == LayerInvariant {
 		return
 	}
@@ -62,7 +86,32 @@ func (r *run) explain(ctx context.Context, d *Design, f *Failure) {
 	} else if bad.Step != "" && !f.values {
 		f.Pos = bad.pos
 		f.describeEdits(bad)
+		if r.Built != nil {
+			f.contrast(ctx, r.Built, r.recording, q, bad)
+		}
 	}
+}
+
+// contrast finds the first thing that the design does otherwise than built, if that explains the recording.
+func (f *Failure) contrast(ctx context.Context, built *Design, recording Recording, q Query, bad Event) {
+	q.From = q.To
+	_, _ = trace(ctx, built, recording, q, func(did Event) error { // if it cannot, the digests stay
+		i := 0
+		for i < len(bad.Effects) && i < len(did.Effects) && bad.Effects[i].digest == did.Effects[i].digest {
+			i++
+		}
+		if i == len(bad.Effects) && i == len(did.Effects) {
+			return nil
+		}
+		f.Allowed, f.Recorded = "nothing more", "nothing more"
+		if i < len(bad.Effects) {
+			f.Allowed, f.Pos = bad.Effects[i].String(), bad.Effects[i].pos
+		}
+		if i < len(did.Effects) {
+			f.Recorded = fmt.Sprintf("%s (%s)", did.Effects[i], did.Effects[i].pos)
+		}
+		return nil
+	})
 }
 
 // describeRead shows what the bad event read.

@@ -165,7 +165,11 @@ func (n *node) replay(items []item, arena *value.Arena) {
 // hostBoot notes that the node's process has started, perhaps without the end of its log.
 func (n *node) hostBoot(b *record.Boot) {
 	if !b.Vouched && b.End != "" {
-		n.lost = n.gap(true, fmt.Sprintf("its host restarted with no witness that its log (%s) was whole", b.End))
+		reason := "its host restarted, and no witness showed that its log was whole"
+		if b.End != record.Open && b.End != record.Stopped {
+			reason += fmt.Sprintf("; recovery found it %s", b.End)
+		}
+		n.lost = n.gap(true, reason)
 		if len(n.boots) > 0 && n.boots[len(n.boots)-1].lost == nil {
 			n.boots[len(n.boots)-1].lost = n.lost
 		}

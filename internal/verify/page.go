@@ -18,12 +18,11 @@ var pageSource string
 
 var pageTemplate = template.Must(template.New("page").Parse(pageSource))
 
-// The diagram shows up to laneEvents of each node's events before the bad one. Its sizes are in pixels.
+// The diagram's sizes are in pixels.
 const (
-	laneEvents = 12
-	laneWidth  = 200
-	rowHeight  = 22
-	margin     = 48
+	laneWidth = 200
+	rowHeight = 22
+	margin    = 48
 	// sourceLines is how many lines of the design are shown on each side of the failing one.
 	sourceLines = 6
 )
@@ -88,21 +87,41 @@ func neighbourhood(ctx context.Context, d *Design, recording Recording, f *Failu
 	parallel(runtime.GOMAXPROCS(0), len(lanes), func(_, i int) {
 		q := Query{Node: f.Group*recording.Replicas + i, From: math.MaxInt64, Redact: redact, Limit: brief, until: f.clock}
 		if q.Node == f.Node {
-			return
+			q.To = f.Event
+		} else if n, err := trace(ctx, d, recording, q, nil); err == nil {
+			q.To = n.events
 		}
-		if n, err := trace(ctx, d, recording, q, nil); err == nil && n.events > 0 {
-			q.From, q.To, q.until = n.events-laneEvents+1, n.events, 0
-			_, _ = trace(ctx, d, recording, q, func(e Event) error {
-				lanes[i] = append(lanes[i], e)
-				return nil
-			})
+		if q.until = 0; q.To > 0 {
+			lanes[i], _, _ = recent(ctx, d, recording, q)
 		}
 	})
-	events := slices.Concat(append(lanes, f.Trail)...)
+	// Of the other nodes' events, the last few are shown, and the last few that talk. So is the sending of whatever is read.
+	events := slices.Clone(f.Trail)
+	for i, lane := range lanes {
+		if i != f.Node%recording.Replicas {
+			events = append(events, telling(lane, 2, 4)...)
+		}
+	}
+	for _, e := range events {
+		for _, effect := range e.Effects {
+			if from := effect.From; from != nil {
+				to := *from
+				to.Node = e.Node
+				lane := lanes[from.Node%recording.Replicas]
+				if i := slices.IndexFunc(lane, func(e Event) bool { return e.sends(to) }); i >= 0 {
+					events = append(events, lane[i])
+				}
+			}
+		}
+	}
 	slices.SortFunc(events, func(a, b Event) int {
 		return cmp.Or(cmp.Compare(a.Clock, b.Clock), a.Node-b.Node, cmp.Compare(a.Event, b.Event))
 	})
 	return slices.CompactFunc(events, func(a, b Event) bool { return a.Node == b.Node && a.Event == b.Event })
+}
+
+func (e Event) sends(to Peer) bool {
+	return slices.ContainsFunc(e.Effects, func(effect Effect) bool { return slices.Contains(effect.To, to) })
 }
 
 func (p *page) draw(f *Failure, events []Event) {

@@ -78,6 +78,8 @@ type Options struct {
 	Follow bool
 	// Foreign says that the design is not the cluster's own, so no mark is made or believed.
 	Foreign bool
+	// Built, if set, is the cluster's own. It lets a report say what a node did in place of what the design does.
+	Built *Design
 	// Invariants are TLA+ formulas over the state of a group's nodes.
 	Invariants []string
 	// Losses, unless nil, lists the hosts that lost power or a disk. A gap on any other is a failure.

@@ -187,6 +187,10 @@ func TestAnEditedDesignIsCaughtWhereItFirstMatters(t *testing.T) {
 	if bad.Node != 1 || bad.Event != want || bad.Trail[len(bad.Trail)-1].Event != want || len(bad.Trail) < 2 {
 		t.Errorf("want event %d of node 1, got %v", want, bad)
 	}
+	bad = r.expect(verify.Options{Built: must(verify.Open("testdata/lab", 3))}, verify.Fail).FirstBad
+	if bad.Line != 17 || bad.Allowed != "ticks := 0" || !strings.HasPrefix(bad.Recorded, "ticks := 40 ") {
+		t.Error(bad)
+	}
 
 	r.design = "testdata/lab"
 	r.edit("await tick;", "await self # 2 \\/ ticks < 39; await tick;")
