@@ -47,6 +47,8 @@ type client struct {
 	group   int
 	addr    string
 	session *session
+	// A reader is never stuck on a write, so it goes on asking a leader that has been cut off.
+	reader bool
 }
 
 // session is one connection.
@@ -92,7 +94,9 @@ func (c *client) work(pause time.Duration) {
 	}
 	commands := make([][]string, size)
 	for i := range commands {
-		commands[i] = history.RandomCommand(c.Rand, t.name, c.fresh(), t.seen)
+		for commands[i] == nil || c.reader && !history.IsRead(commands[i]) {
+			commands[i] = history.RandomCommand(c.Rand, t.name, c.fresh(), t.seen)
+		}
 	}
 	t.open += size
 	c.perform(commands, func(attempts []history.Attempt) {
@@ -172,6 +176,8 @@ func (s *session) send(commands [][]string, then func([]history.Attempt)) {
 	first, timeout := &s.waiting[0], replyTimeout
 	if commands[0][0] == "PING" {
 		timeout /= 8
+	} else if c.Rand.IntN(2) == 0 {
+		timeout /= 4
 	}
 	c.After(timeout, func() {
 		if len(s.waiting) > 0 && first == &s.waiting[0] {

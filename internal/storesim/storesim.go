@@ -93,9 +93,11 @@ func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
 	}
 	for g := range file.Groups {
 		r.active = append(r.active, r.newTag(g))
-		for range 3 {
+		for i := range 4 {
 			r.working++
-			r.newClient(g).work(pick(5*time.Millisecond, 30*time.Millisecond))
+			c := r.newClient(g)
+			c.reader = i == 0
+			c.work(pick(5*time.Millisecond, 30*time.Millisecond))
 		}
 	}
 	nemesis := r.Unleash(pick(150*time.Millisecond, 400*time.Millisecond, time.Second), faults)

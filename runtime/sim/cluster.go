@@ -128,7 +128,7 @@ func (m *Machine) wake(p *process, after time.Duration) {
 		}
 		if p.wakeAt = -1; m.process == p && !p.paused {
 			if h := m.Host; m.survived(p, h.Step()) {
-				m.wake(p, h.Idle()+c.About(stepTime))
+				m.wake(p, h.Idle()*100/p.net.speed+c.About(stepTime))
 			}
 		}
 	})
@@ -164,6 +164,14 @@ func (m *Machine) end(silently bool) {
 func (m *Machine) Pause(paused bool) {
 	if p := m.process; p != nil {
 		p.paused = paused
+		m.wake(p, 0)
+	}
+}
+
+// Skew makes the process's clock run at a percentage of its proper speed.
+func (m *Machine) Skew(percent int) {
+	if p := m.process; p != nil {
+		p.net.SetSpeed(percent)
 		m.wake(p, 0)
 	}
 }

@@ -16,6 +16,7 @@ const (
 	KillAll   Fault = "kill-all"
 	Stop      Fault = "stop"
 	Pause     Fault = "pause"
+	Skew      Fault = "skew" // of a clock, fast or slow
 	Partition Fault = "partition"
 	OneWay    Fault = "one-way"
 	Reset     Fault = "reset" // of a connection, in the middle of a message
@@ -30,7 +31,7 @@ const (
 )
 
 // Faults lists them all.
-var Faults = []Fault{Kill, KillAll, Stop, Pause, Partition, OneWay, Reset, Hang, FullDisk, BadFlush, Power, PowerAll, Wipe, Rollback, BitFlip}
+var Faults = []Fault{Kill, KillAll, Stop, Pause, Skew, Partition, OneWay, Reset, Hang, FullDisk, BadFlush, Power, PowerAll, Wipe, Rollback, BitFlip}
 
 // LosesEvents reports whether a host may lose recorded events, or the witness that shows it has not.
 func (f Fault) LosesEvents() bool {
@@ -89,6 +90,7 @@ func (n *Nemesis) Calm() {
 			p.fuse = 0
 		}
 		m.Pause(false)
+		m.Skew(100)
 		m.Hang(false)
 		// A host may be about to stop for a flush that has already failed.
 		m.Start()
@@ -163,6 +165,9 @@ func (n *Nemesis) inject(f Fault, m *Machine) bool {
 	case Hang:
 		m.Hang(true)
 		n.later(func() { m.Hang(false) })
+	case Skew:
+		m.Skew([]int{5, 50, 200, 1000}[c.Rand.IntN(4)])
+		n.later(func() { m.Skew(100) })
 	case Partition, OneWay:
 		n.partition(m, f == OneWay)
 	case Reset:
@@ -183,9 +188,16 @@ func (n *Nemesis) inject(f Fault, m *Machine) bool {
 func (n *Nemesis) partition(m *Machine, oneWay bool) {
 	c := n.cluster
 	inside := make([]bool, len(c.Machines))
-	inside[m.id], inside[c.Rand.IntN(len(inside))] = true, true
-	outward := c.Rand.IntN(2) == 0
+	inside[c.Rand.IntN(len(inside))] = c.Rand.IntN(2) == 0
+	inside[m.id] = true
+	// With a slow clock, a machine that is cut off goes on believing what it did.
+	outward, slow := c.Rand.IntN(2) == 0, slices.Contains(n.menu, Skew) && c.Rand.IntN(2) == 0
 	set := func(cut bool) {
+		if slow && cut {
+			m.Skew(5)
+		} else if slow {
+			m.Skew(100)
+		}
 		for i := range inside {
 			for j := range inside {
 				if inside[i] != inside[j] && (!oneWay || inside[i] == outward) {

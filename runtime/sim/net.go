@@ -21,8 +21,10 @@ const window = 256 << 10
 type Net struct {
 	world   *World
 	machine int
-	began   time.Duration
-	ready   func()
+	// The process's clock read base at the world's time since, and runs at speed percent.
+	base, since time.Duration
+	speed       time.Duration
+	ready       func()
 	// beforeSend may end the process, between any two connections of a Flush.
 	beforeSend func()
 
@@ -33,7 +35,7 @@ type Net struct {
 
 // NewNet starts a process on a machine.
 func (w *World) NewNet(machine int, ready func()) *Net {
-	return &Net{world: w, machine: machine, began: w.now, ready: ready, beforeSend: func() {}}
+	return &Net{world: w, machine: machine, since: w.now, speed: 100, ready: ready, beforeSend: func() {}}
 }
 
 // End ends the process. Its peers are told, unless the whole machine has gone silent;
@@ -154,7 +156,12 @@ func (n *Net) Wake() {
 }
 
 // Now implements netio.Net.
-func (n *Net) Now() time.Duration { return n.world.now - n.began }
+func (n *Net) Now() time.Duration { return n.base + (n.world.now-n.since)*n.speed/100 }
+
+// SetSpeed makes the process's clock run at a percentage of the world's.
+func (n *Net) SetSpeed(percent int) {
+	n.base, n.since, n.speed = n.Now(), n.world.now, time.Duration(percent)
+}
 
 // packet is bytes on their way, or the end of their stream.
 type packet struct {
