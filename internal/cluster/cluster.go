@@ -16,9 +16,6 @@ import (
 	"instep/runtime/machine"
 )
 
-// askTimeout is how long a host has to answer before it counts as unreachable.
-const askTimeout = 2 * time.Second
-
 // Folder is a cluster's folder.
 type Folder struct {
 	machine.Machine
@@ -31,7 +28,7 @@ func Open(dir string) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	client, err := admin.NewClient(m.Cluster, askTimeout)
+	client, err := admin.NewClient(m.Cluster)
 	return &Folder{Machine: m, admin: client}, err
 }
 

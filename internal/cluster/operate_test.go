@@ -94,7 +94,7 @@ func machines(t *testing.T) (operator *Folder, folders []*Folder, ended []<-chan
 func loopback() string { return fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250)) }
 
 func get(f *Folder, host int, method, path, password string) (int, string) {
-	client := http.Client{Transport: &http.Transport{TLSClientConfig: must(f.TLS.Config(f.Hosts[0].Admin)), DisableKeepAlives: true}, Timeout: askTimeout}
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: must(f.TLS.Config(f.Hosts[0].Admin)), DisableKeepAlives: true}, Timeout: admin.AskTimeout}
 	request := must(http.NewRequest(method, "https://"+f.Hosts[host].Admin+path, nil))
 	request.SetBasicAuth("", password)
 	response, err := client.Do(request)

@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -73,10 +74,17 @@ type Client struct {
 	http    http.Client
 }
 
-// NewClient makes a client whose calls each take at most timeout.
-func NewClient(c *deploy.Cluster, timeout time.Duration) (*Client, error) {
-	transport := &http.Transport{DisableKeepAlives: true}
-	client := &Client{cluster: c, scheme: "http://", http: http.Client{Transport: transport, Timeout: timeout}}
+const (
+	// AskTimeout is how long a host has to take a connection, or to give its status.
+	AskTimeout = 2 * time.Second
+	// changeTimeout is how long it has to carry out a change.
+	changeTimeout = 20 * time.Second
+)
+
+// NewClient makes a client.
+func NewClient(c *deploy.Cluster) (*Client, error) {
+	transport := &http.Transport{DisableKeepAlives: true, DialContext: (&net.Dialer{Timeout: AskTimeout}).DialContext}
+	client := &Client{cluster: c, scheme: "http://", http: http.Client{Transport: transport, Timeout: changeTimeout}}
 	var err error
 	if c.TLS.Peers {
 		client.scheme = "https://"
@@ -87,6 +95,8 @@ func NewClient(c *deploy.Cluster, timeout time.Duration) (*Client, error) {
 
 // Status asks a host for its state.
 func (c *Client) Status(ctx context.Context, host int) (*Report, error) {
+	ctx, cancel := context.WithTimeout(ctx, AskTimeout)
+	defer cancel()
 	r := new(Report)
 	if err := c.call(ctx, host, StatusPath, nil, r); err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strconv"
 	"sync"
 	"time"
 
@@ -65,7 +66,7 @@ func (m Machine) keep(ctx context.Context, host int, log *slog.Logger) {
 			continue
 		}
 		started := time.Now()
-		p, err := m.Start(host)
+		p, err := m.Start(host, "--generation", strconv.Itoa(m.Hosts[host].Generation))
 		if err == nil {
 			select {
 			case <-ctx.Done():
@@ -87,14 +88,18 @@ func (m Machine) keep(ctx context.Context, host int, log *slog.Logger) {
 func (m Machine) followRoster(ctx context.Context, own []int, log *slog.Logger) error {
 	generation := m.Hosts[own[0]].Generation
 	for told := m.Revision; ctx.Err() == nil; _ = Sleep(ctx, rosterEvery) {
-		client, err := admin.NewClient(m.Cluster, rosterEvery)
+		client, err := admin.NewClient(m.Cluster)
 		if err != nil {
 			return err
 		}
-		theirs, err := client.Exchange(ctx, rand.N(len(m.Hosts)), m.Roster())
-		if err == nil && theirs.Revision > m.Revision {
-			if m, err = m.Adopt(theirs); err != nil {
-				log.Warn("cannot save a newer roster", "reason", err)
+		other := rand.N(len(m.Hosts))
+		if report, err := client.Status(ctx, other); err == nil && report.Revision != m.Revision {
+			theirs, err := client.Exchange(ctx, other, m.Roster())
+			if err == nil {
+				m, err = m.Adopt(theirs)
+			}
+			if err != nil {
+				log.Warn("cannot agree on the cluster file", "with", other, "reason", err)
 			}
 		}
 		if now := m.Hosts[own[0]]; now.Generation != generation {

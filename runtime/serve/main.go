@@ -26,8 +26,9 @@ const usage = `This program is the design %[1]s, compiled by instep.
   %[2]s run --dir D --machine NAME [--found]
         start one machine's share of the cluster in folder D, and keep it running;
         --found is for each machine's first start, when the cluster is created
-  %[2]s host --dir D --id N [--route HOST=ADDR]...
-        be one process of the cluster; a route dials a peer at another address
+  %[2]s host --dir D --id N [--generation G] [--route HOST=ADDR]...
+        be one process of the cluster, unless it has been replaced since generation G;
+        a route dials a peer at another address
   %[2]s settle --dir D --id N
         turn a stopped process's log into checkpoints of this design
 
@@ -38,6 +39,7 @@ const usage = `This program is the design %[1]s, compiled by instep.
 type options struct {
 	dir, machine string
 	id           int
+	generation   int
 	found        bool
 	routes       map[int]string
 	host.Options
@@ -79,6 +81,7 @@ func parse(args []string) (command string, o options, err error) {
 		flags.BoolVar(&o.found, "found", false, "")
 	case "host", "settle":
 		flags.IntVar(&o.id, "id", -1, "")
+		flags.IntVar(&o.generation, "generation", 0, "")
 		flags.Func("route", "", func(route string) error {
 			id, addr, _ := strings.Cut(route, "=")
 			peer, err := strconv.Atoi(id)

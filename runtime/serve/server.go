@@ -65,6 +65,8 @@ type server struct {
 func newServer(d *node.Design, m machine.Machine, o options, log *slog.Logger) (*server, error) {
 	if o.id < 0 || o.id >= len(m.Hosts) {
 		return nil, fmt.Errorf("--id is from 0 to %d", len(m.Hosts)-1)
+	} else if h := m.Hosts[o.id]; o.generation != 0 && o.generation != h.Generation {
+		return nil, replaced(h)
 	}
 	lock, err := machine.Lock(m.Dir, machine.HostLock(o.id))
 	if err != nil {
@@ -310,13 +312,17 @@ func (s *server) drained() bool {
 	return now >= s.stopAt
 }
 
+func replaced(by deploy.Host) error {
+	return fmt.Errorf("this host was replaced by the one at %s", by.Peer)
+}
+
 // reconfigure follows a newer cluster file.
 func (s *server) reconfigure(c *deploy.Cluster) error {
 	old, id := s.config.Cluster, s.config.Host
 	if c.Revision <= old.Revision {
 		return nil
 	} else if c.Hosts[id].Generation != old.Hosts[id].Generation {
-		s.halt, s.again, s.failure = true, false, fmt.Errorf("this host was replaced by the one at %s", c.Hosts[id].Peer)
+		s.halt, s.again, s.failure = true, false, replaced(c.Hosts[id])
 		return nil
 	} else if err := s.host.Reconfigure(c); err != nil {
 		return err
