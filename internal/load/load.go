@@ -205,15 +205,29 @@ func apportion(total int, shares []float64) []int {
 	return conns
 }
 
-// cut lays the connections out in group order, and gives the i-th of n equal runs.
+// sliver is a number of connections so small that, without pipelining, requests would queue for them while others stood idle.
+const sliver = 8
+
+// cut lays the connections out in group order, and gives the i-th of n nearly
+// equal runs. Where runs are long, they leave no group's sliver to another.
 func cut(conns []int, i, n int) []int {
 	total := 0
 	for _, c := range conns {
 		total += c
 	}
-	part, from, to, at := make([]int, len(conns)), total*i/n, total*(i+1)/n, 0
+	part, at := make([]int, len(conns)), 0
 	for g, c := range conns {
-		part[g] = max(min(at+c, to)-max(at, from), 0)
+		before := func(run int) int {
+			count := min(max(total*run/n-at, 0), c)
+			if total/n < 4*sliver || min(count, c-count) >= sliver {
+				return count
+			}
+			if 2*count < c {
+				return 0
+			}
+			return c
+		}
+		part[g] = before(i+1) - before(i)
 		at += c
 	}
 	return part

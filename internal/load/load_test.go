@@ -186,6 +186,21 @@ func TestConnectionsFollowShares(t *testing.T) {
 	if !slices.Equal(conns, []int{60, 0, 40, 1}) || !slices.Equal(cut(conns, 1, 2), []int{10, 0, 40, 1}) {
 		t.Fatal(conns, cut(conns, 1, 2))
 	}
+	if part := cut([]int{38, 12, 30}, 0, 2); !slices.Equal(part, []int{38, 0, 0}) {
+		t.Fatal("a run took a sliver:", part)
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		conns, n := rapid.SliceOf(rapid.IntRange(0, 200)).Draw(t, "conns"), rapid.IntRange(1, 20).Draw(t, "runs")
+		left := slices.Clone(conns)
+		for i := range n {
+			for g, c := range cut(conns, i, n) {
+				left[g] -= max(c, 0)
+			}
+		}
+		if slices.ContainsFunc(left, func(c int) bool { return c != 0 }) {
+			t.Fatal("not dealt exactly once:", left)
+		}
+	})
 }
 
 func TestQuantilesAreTightUpperBounds(t *testing.T) {
