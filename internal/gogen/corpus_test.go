@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"instep/internal/build"
 	"instep/internal/gogen"
 	"instep/internal/ir"
 	"instep/internal/layout"
@@ -60,7 +59,7 @@ func TestCorpusCompiles(t *testing.T) {
 		t.Fatal(err)
 	}
 	module := workDir(t)
-	must(build.Source(t.Context(), build.Options{Project: must(project.Open("../../designs/kv")), Emit: module, Unchecked: true}))
+	emit(t, "../../designs/kv", module)
 	count := 0
 	for _, c := range cases {
 		if c.Result != "ok" || !strings.Contains(c.Name, "mpcal") && !strings.HasPrefix(c.Name, "pgo") {
@@ -86,9 +85,6 @@ func TestCorpusCompiles(t *testing.T) {
 		}
 		for name, text := range out.Files {
 			writeFile(t, filepath.Join(module, "designs", c.Name, name), string(text))
-		}
-		for _, note := range out.Notes {
-			t.Logf("%s: %s", note.Pos, note.Msg)
 		}
 		count++
 	}

@@ -13,7 +13,7 @@ type editor struct {
 	*writer
 	*types.Edit
 	keys, args []string
-	lasting    bool   // it edits a variable, so strings that go into a map or a set are copied
+	lasting    bool   // it edits a variable, so strings that go into a map or a set, or by themselves into a sequence, are copied
 	changed    string // the statement that says that the variable changed
 }
 
@@ -133,6 +133,12 @@ func (e *editor) whole(place string, nested bool) {
 		for i, part := range t.Parts() {
 			args[i] = e.detach(args[i], part)
 		}
+	}
+	appends := e.Op == ir.EditAppend || e.Op == ir.EditLogAppend
+	if e.lasting && appends && t.Elem.Kind == types.Bytes {
+		args[0] = e.detach(args[0], t.Elem)
+	} else if e.lasting && e.Op == ir.EditSet && slices.ContainsFunc(e.Path, func(k types.Key) bool { return k.View.Kind == types.Func && !k.View.IsTable() }) {
+		args[0] = e.detach(args[0], t)
 	}
 	// An edit that changes nothing says so, or a loop that repeats it would never sleep.
 	before, after := "", ""

@@ -217,7 +217,11 @@ func (w *writer) result(e *types.Expr, sink string) {
 		w.result(e.Args[0], sink)
 		w.leave(e)
 	case types.OpFail:
-		w.line("panic(data.Failure(%q))", e.Str)
+		if sink == "return" {
+			w.line("panic(data.Failure(%q))", e.Str)
+		} else {
+			w.line("data.Fail(%q)", e.Str)
+		}
 	case ir.OpIf:
 		cond, lookup, found := w.test(e.Args[0], e.Args[1])
 		then := w.capture(func() {
@@ -300,6 +304,10 @@ func (w *writer) function(f *types.Function) string {
 	inner := w.newWriter()
 	inner.located = true
 	text := inner.operatorBody(f) + " " + inner.body()
+	if len(f.Params) == 0 && freezable(f.Result) {
+		w.functions[f] = w.once(f, strings.TrimSpace(text))
+		return w.functions[f]
+	}
 	if !f.Recursive {
 		// Arguments whose types differ may still be held in the same way.
 		if w.functions[f] = w.bodies[text]; w.functions[f] != "" {
@@ -310,6 +318,41 @@ func (w *writer) function(f *types.Function) string {
 	}
 	fmt.Fprintf(&w.operators, "// %s is the operator %s (%s).\n%sfunc %[1]s%[5]s", w.functions[f], f.Def.Name, cite(f.Def.Pos), comment(f.Def.Doc), text)
 	return w.functions[f]
+}
+
+// freezable reports whether the values of t, once shared, are never written to, so that threads can share them.
+func freezable(t *types.Type) bool {
+	return t.Kind != types.Seq && t.Kind != types.Log && t.Kind != types.Boxed && !t.IsTable() &&
+		!slices.ContainsFunc(t.Parts(), func(t *types.Type) bool { return !freezable(t) })
+}
+
+// once declares a constant that is computed when it is first needed, and gives its name.
+func (g *generator) once(f *types.Function, function string) string {
+	name, w := g.globals.fresh(upper(f.Def.Name)), g.newWriter("v")
+	var freeze func(code string, t *types.Type)
+	freeze = func(code string, t *types.Type) {
+		if isContainer(t) {
+			w.line("%s", call(code, "Share"))
+		}
+		switch nested := slices.ContainsFunc(t.Parts(), func(t *types.Type) bool { return holds(t, isContainer) }); {
+		case nested && t.Kind == types.Optional:
+			freeze(dot(code, "V"), t.Elem)
+		case nested:
+			w.parts(code, t, func(p part) {
+				if t.Kind == types.Func {
+					w.line("_, _ = %s, %s", p.key, p.value)
+					freeze(p.key, p.keyT)
+				}
+				freeze(p.value, p.valueT)
+			})
+		}
+	}
+	w.line("v := func%s()", function)
+	freeze("v", f.Result)
+	w.line("return v")
+	fmt.Fprintf(&g.operators, "// %s is the constant %s (%s).\n%svar %[1]s = sync.OnceValue(func() %[5]s %[6]s)\n\n",
+		name, f.Def.Name, cite(f.Def.Pos), comment(f.Def.Doc), g.goType(f.Result), strings.TrimSpace(w.body()))
+	return name
 }
 
 // operatorBody writes an operator's statements, and gives its signature.

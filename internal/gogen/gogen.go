@@ -123,7 +123,7 @@ func (g *generator) assemble(design string) (*Output, error) {
 }
 
 var imports = []string{
-	"cmp", "embed", "encoding/json", "slices", "strings", "time", "",
+	"cmp", "embed", "encoding/json", "slices", "strings", "sync", "time", "",
 	"instep/runtime/data", "instep/runtime/digest", "instep/runtime/node", "instep/runtime/port", "instep/runtime/schema", "instep/runtime/wire",
 }
 

@@ -44,7 +44,7 @@ func goTool(t testing.TB, dir string, args ...string) []byte {
 	cmd.Dir, cmd.Stderr, cmd.Env = dir, &said, append(os.Environ(), "GOWORK=off", "GOFLAGS=-trimpath")
 	out, err := cmd.Output()
 	if err != nil {
-		t.Fatalf("go %s: %v\n%s", args[0], err, &said)
+		t.Fatalf("go %s: %v\n%s%s", args[0], err, out, &said)
 	}
 	return out
 }
@@ -57,7 +57,17 @@ func workDir(t testing.TB) string {
 	return t.TempDir()
 }
 
-// outcome is what testdata/driver says of one node.
+// emit writes a design's Go module.
+func emit(t testing.TB, design, module string) *build.Result {
+	t.Helper()
+	result, err := build.Source(t.Context(), build.Options{Project: must(project.Open(design)), Emit: module, Unchecked: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result
+}
+
+// outcome is what the driver says of one node.
 type outcome struct {
 	Recording      []byte
 	Durable        uint64
@@ -80,11 +90,8 @@ func compileAndRun(t *testing.T, source string) compiled {
 	writeFile(t, filepath.Join(dir, "T.tla"), source)
 	c := compiled{project: must(project.Open(filepath.Join(dir, "T.tla")))}
 	module := filepath.Join(dir, "go")
-	var err error
-	if c.result, err = build.Source(t.Context(), build.Options{Project: c.project, Emit: module, Unchecked: true}); err != nil {
-		t.Fatal(err)
-	}
-	driver := strings.Replace(string(must(os.ReadFile("testdata/driver/main.go.txt"))), "PACKAGE", c.result.Package, 1)
+	c.result = emit(t, c.project.Module, module)
+	driver := strings.Replace(string(must(os.ReadFile("testdata/driver.go.txt"))), "PACKAGE", c.result.Package, 1)
 	writeFile(t, filepath.Join(module, "driver", "main.go"), driver)
 	goTool(t, module, "vet", c.result.Package)
 	if err := json.Unmarshal(goTool(t, module, "run", "./driver"), &c.outcomes); err != nil {

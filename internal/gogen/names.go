@@ -43,7 +43,7 @@ func (n namer) fresh(name string) string {
 var (
 	notWord  = regexp.MustCompile(`[^A-Za-z0-9]+`)
 	prefixed = regexp.MustCompile(`^(sym|hash|edit|var|step|res|by|digest|encode|decode|compare|to|own|address|new)[A-Z0-9]`)
-	reserved = newNamer("n", "tx", "data", "digest", "node", "port", "schema", "wire", "cmp", "slices", "strings", "time", "json",
+	reserved = newNamer("n", "tx", "data", "digest", "node", "port", "schema", "wire", "cmp", "slices", "strings", "sync", "time", "json",
 		"positions", "symbols", "symbolCount", "symbolDigests", "description", "schemaJSON", "send", "decoder")
 )
 

@@ -20,7 +20,7 @@ func TestRandomDesigns(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if steps := compileAndRun(t, randomDesign(seed)).agree(t); !t.Failed() && steps < processes*rounds*labels {
+			if steps := compileAndRun(t, randomDesign(seed, 0)).agree(t); !t.Failed() && steps < processes*rounds*labels {
 				t.Errorf("only %d steps ran", steps)
 			}
 		})
@@ -40,6 +40,17 @@ var intShape, boolShape, textShape, anyShape = &shape{kind: "int"}, &shape{kind:
 // mixed reports whether = can fail on two values of the shape.
 func (s *shape) mixed() bool { return s != nil && (s == anyShape || s.a.mixed() || s.b.mixed()) }
 
+// annotation is the shape as an @type.
+func (s *shape) annotation() string {
+	if s == nil {
+		return "nil"
+	}
+	form := map[string]string{"int": "Int", "bool": "Bool", "text": "Bytes", "any": "Any", "seq": "Seq($a)", "array": "Seq($a)", "array0": "(Int -> $a)",
+		"set": "Set($a)", "log": "Log($a)", "func": "($a -> $b)", "record": "{p: $a, q: $b}", "tuple": "<<$a, $b>>",
+		"union": "({tag: Bytes, p: $a} | {tag: Bytes, q: $b, n: Int})"}[s.kind]
+	return strings.NewReplacer("$a", s.a.annotation(), "$b", s.b.annotation()).Replace(form)
+}
+
 type name struct {
 	text string
 	*shape
@@ -47,17 +58,32 @@ type name struct {
 
 type author struct {
 	*rand.Rand
-	shapes      []*shape // with all their parts
-	vars, names []name
-	count       int
+	shapes           []*shape // with all their parts
+	vars, names      []name
+	count, confusion int
 }
 
 func pick[T any](a *author, all ...T) T { return all[a.IntN(len(all))] }
 
-func randomDesign(seed uint64) string {
+// TestConfusedDesigns puts values of the wrong shape here and there. What the compiler accepts must be good Go.
+func TestConfusedDesigns(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+(*seeds+1)/2; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			for _, o := range compileAndRun(t, randomDesign(seed, 30)).outcomes {
+				if o.Problem != "" || o.Fault != "" && !strings.HasPrefix(o.Fault, "T.tla:") {
+					t.Errorf("fault %q, problem %q", o.Fault, o.Problem)
+				}
+			}
+		})
+	}
+}
+
+// randomDesign writes a design in which one expression in confusion, if that is not 0, has the wrong shape.
+func randomDesign(seed uint64, confusion int) string {
 	var archetypes, instances strings.Builder
 	for i := 1; i <= processes; i++ {
-		a := &author{Rand: rand.New(rand.NewPCG(seed, uint64(i))), shapes: []*shape{intShape, boolShape, textShape}}
+		a := &author{confusion: confusion, Rand: rand.New(rand.NewPCG(seed, uint64(i))), shapes: []*shape{intShape, boolShape, textShape}}
 		fmt.Fprintf(&archetypes, "archetype A%d(ref tick)\n%s\n", i, a.archetype())
 		fmt.Fprintf(&instances, "process (P%d = %[1]d) == instance A%[1]d(ref timer) mapping timer via Timer;\n", i)
 	}
@@ -67,6 +93,8 @@ Same(x) == x
 Pick(c, x, y) == IF c THEN x ELSE y
 Both(x, y) == <<x, y, x>>
 Twice(Op(_), x) == Op(Op(x))
+Pairs == {S \in SUBSET (1..4) : Cardinality(S) = 2}
+Squares == [i \in {1, 5, 70} |-> {i * i, 99}]
 RECURSIVE Last(_, _), Reversed(_), Fold(_, _, _)
 Last(s, x) == IF s = <<>> THEN x ELSE Last(Tail(s), Head(s))
 Reversed(s) == IF Len(s) = 0 THEN <<>> ELSE Append(Reversed(Tail(s)), Head(s))
@@ -93,6 +121,11 @@ func (a *author) archetype() string {
 	var vars []name
 	for _, s := range slices.Concat(a.shapes, a.shapes[3:]) {
 		v := name{a.fresh("v"), s}
+		if r := a.IntN(10); r == 0 {
+			text += "  \\* @type: Any;\n"
+		} else if r == 1 && a.confusion == 0 {
+			text += "  \\* @type: " + s.annotation() + ";\n"
+		}
 		text, vars = text+fmt.Sprintf("  %s = %s, \\* @durable\n", v.text, a.expr(s, 1)), append(vars, v)
 	}
 	late := name{"late", pick(a, a.shapes...)}
@@ -146,7 +179,7 @@ var compounds = map[string][]string{
 		"LET %x == $t IN IF IsInt(%x) THEN ToInt(%x) % 100 ELSE 0", "Cardinality({%x \\in 1..($i % 9) : %x % 2 = 0})",
 		"LET %x[%y \\in Nat] == IF %y = 0 THEN $i ELSE %x[%y - 1] + 1 IN %x[$i % 4]", "Cardinality(SUBSET {$i, $i})", "Cardinality([{1, 2} -> {$t, $t}])"},
 	"bool": {"$c /\\ $c", "$c \\/ $c", "~$c", "$c => $c", "$c <=> $c", "$i < $i", "$i >= $i", "$i \\in $i..$i", "$i \\in Nat \\ {0}", "$t \\in STRING",
-		"IsInt($t)", "AddFits($i, $i)", "\\E %x \\in 1..3, %y \\in {$i} : %x = %y", "<<$i, $t>> \\in (0..9) \\X STRING", "[n |-> $i] \\in [n : Nat]"},
+		"IsInt($t)", "\\E %x \\in Pairs : $i \\in %x", "$i \\in Squares[5] \\cup {3}", "AddFits($i, $i)", "\\E %x \\in 1..3, %y \\in {$i} : %x = %y", "<<$i, $t>> \\in (0..9) \\X STRING", "[n |-> $i] \\in [n : Nat]"},
 	"text": {"FromInt($i)", "LET %x == $t \\o $t IN IF Len(%x) > 4 THEN SubSeq(%x, 2, 4) ELSE %x"},
 	"seq": {"SubSeq(<<$a>> \\o $s, 1, 1)", "Reversed($s)", "LET %x == $s IN IF Len(%x) > 6 THEN Tail(%x) ELSE Append(%x, $a)", "SelectSeq($s, LAMBDA %x : $c)",
 		"LET %x == $s \\o $s IN SubSeq(%x, 2, IF Len(%x) > 6 THEN 6 ELSE Len(%x))", "[$s EXCEPT ![$i % 3] = $a]", "[%x \\in 1..($i % 3) |-> $a]",
@@ -172,6 +205,9 @@ var uses = map[string]map[byte][]string{
 }
 
 func (a *author) expr(s *shape, depth int) string {
+	if a.confusion > 0 && a.vars != nil && a.IntN(a.confusion) == 0 {
+		s = pick(a, a.shapes...)
+	}
 	var named []name
 	for _, n := range a.names {
 		if n.shape == s {

@@ -170,11 +170,16 @@ func dropUnused(code string, names []string) string {
 		}
 	}
 	for _, name := range names {
-		if !read[name] {
+		if read[name] {
+			continue
+		}
+		if strings.Contains(code, "\n"+name+" = ") {
+			code = regexp.MustCompile(`\n`+name+` := .*`).ReplaceAllString(code, "$0\n_ = "+name)
+		} else {
 			code = strings.NewReplacer("\nfor "+name+" := range ", "\nfor range ", "\nfor _, "+name+" := range ", "\nfor range ",
 				"\n"+name+" := ", "\n_ = ", "\n"+name+", ", "\n_, ").Replace(code)
-			code = regexp.MustCompile(`\nvar `+name+` .*`).ReplaceAllString(code, "$0\n_ = "+name)
 		}
+		code = regexp.MustCompile(`\nvar `+name+` .*`).ReplaceAllString(code, "$0\n_ = "+name)
 	}
 	return code
 }

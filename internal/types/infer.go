@@ -26,6 +26,7 @@ type checker struct {
 	pos       diag.Pos // of the expression or statement being typed
 	depth     int
 	functions map[signatureKey]*Function
+	constants map[*ir.Def]*Expr
 	calling   []*activation
 	errs      diag.List
 }
@@ -33,7 +34,7 @@ type checker struct {
 // Infer types the processes that the layout compiles. Its errors are a diag.List.
 func Infer(design *ir.Design, l *layout.Layout) (*Program, error) {
 	c := &checker{Program: &Program{Design: design}, layout: l, signatures: map[signatureKey]*signature{}}
-	c.functions = map[signatureKey]*Function{}
+	c.forget()
 	for _, r := range l.Resources {
 		c.declareResource(r)
 	}
@@ -47,7 +48,7 @@ func Infer(design *ir.Design, l *layout.Layout) (*Program, error) {
 		if pass == maxPasses {
 			return nil, diag.List{diag.Errorf(c.pos, "the types of the design do not settle").Notef(diag.Pos{}, "give its variables @type comments")}
 		}
-		c.grew, c.errs, c.Notes, c.functions = false, nil, nil, map[signatureKey]*Function{}
+		c.forget()
 		for _, c.role = range c.Roles {
 			c.typeRole()
 		}
@@ -57,6 +58,12 @@ func Infer(design *ir.Design, l *layout.Layout) (*Program, error) {
 		return nil, c.errs
 	}
 	return c.Program, nil
+}
+
+// forget begins a pass.
+func (c *checker) forget() {
+	c.grew, c.errs, c.Notes = false, nil, nil
+	c.functions, c.constants = map[signatureKey]*Function{}, map[*ir.Def]*Expr{}
 }
 
 // errorf reports a mistake, once for each place.
@@ -230,7 +237,8 @@ func (c *checker) variable(v *ir.Var) *Var {
 func (c *checker) load(v *ir.Var) *Expr {
 	tv := c.variable(v)
 	switch {
-	case c.initial && !v.PerSelf && (tv == nil || v.Durable || v.Lazy):
+	case c.initial && (tv == nil && !v.PerSelf || tv != nil && (v.Durable || v.Lazy)):
+		// At a restart these have moved on, but an initial value is always the same.
 		return c.initialValue(v)
 	case tv != nil:
 		return c.node(Expr{Op: ir.OpVar, Type: tv.Type, Var: tv})

@@ -202,7 +202,9 @@ func (c *checker) call(def *ir.Def, home *scope, args []*binding) *Expr {
 		return c.recursive(def, def.Params, def.Body, home, args, closure)
 	case def.Recursive && isMapping(def):
 		return c.tabulate(def, home)
-	case !closure && len(args) > 0:
+	case !closure && len(args) == 0:
+		return c.constant(def)
+	case !closure:
 		if e := c.function(def, args); e != nil {
 			return e
 		}
@@ -218,13 +220,25 @@ func (c *checker) inline(def *ir.Def, home *scope, args []*binding) *Expr {
 		}
 		home = home.bind(p, args[i])
 	}
-	e := c.around(args, c.expr(def.Body, home))
-	if len(args) == 0 && home == nil && e.Op == ir.OpInt {
-		named := *e
-		named.Str = def.Name
-		return &named
+	return c.around(args, c.expr(def.Body, home))
+}
+
+// constant types a definition that depends on nothing. One that takes a loop to compute becomes a function.
+func (c *checker) constant(def *ir.Def) *Expr {
+	if e := c.constants[def]; e != nil {
+		return e
 	}
-	return e
+	e, loops := *c.expr(def.Body, nil), false
+	Walk(func(e *Expr) {
+		loops = loops || e.Op == ir.OpCall || e.Op == ir.OpPowerSet || e.Op == ir.OpFuncSet || e.Binders != nil && e.Type.Kind != Array
+	}, &e)
+	if e.Op == ir.OpInt {
+		e.Str = def.Name
+	} else if body := e; loops && e.Op != OpFail {
+		e = Expr{Op: ir.OpCall, Pos: e.Pos, Type: e.Type, Function: &Function{Def: def, Result: e.Type, Body: &body}, test: e.test}
+	}
+	c.constants[def] = &e
+	return &e
 }
 
 func typesKey(args []*Expr) string {

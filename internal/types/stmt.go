@@ -140,6 +140,11 @@ func (c *checker) assign(s *ir.Assign, sc *scope) []*Stmt {
 	}
 	c.grow(&v.Type, grown, v.declared, v.Short)
 	typed.Edit = c.edit(v.Type, path, op, args)
+	for i, arg := range typed.Edit.Args {
+		if v.declared && !fits(args[i].Type, arg.Type) {
+			c.errorf(s.Pos, "%s has the @type %s, but here it gets %s", v.Short, v.Type, args[i].Type)
+		}
+	}
 	return c.one(typed)
 }
 

@@ -330,8 +330,11 @@ func fits(t, declared *Type) bool {
 	switch {
 	case t.Kind == None || t.Kind == Boxed || join(t, declared).id == declared.id:
 		return true
-	case t.Kind == Record && declared.Kind == Record, t.Kind == Tuple && declared.Kind == Tuple:
-		ok := slices.Equal(t.Names, declared.Names) && len(t.Items) == len(declared.Items)
+	case t.Kind == Record && declared.Kind == Record:
+		return !slices.ContainsFunc(t.Shapes, func(shape []string) bool { return declared.Shape(shape) < 0 }) &&
+			!slices.ContainsFunc(t.Names, func(name string) bool { return !fits(t.Field(name), declared.Field(name)) })
+	case t.Kind == Tuple && declared.Kind == Tuple:
+		ok := len(t.Items) == len(declared.Items)
 		for i := 0; ok && i < len(t.Items); i++ {
 			ok = fits(t.Items[i], declared.Items[i])
 		}

@@ -16,9 +16,9 @@ type Fault struct {
 func (f *Fault) Error() string { return f.Pos + ": " + f.Cause }
 
 // Fail raises a fault.
-func Fail(format string, args ...any) {
-	panic(&Fault{Cause: fmt.Sprintf(format, args...)})
-}
+func Fail(cause string) { panic(Failure(cause)) }
+
+func failf(format string, args ...any) { Fail(fmt.Sprintf(format, args...)) }
 
 // Failure is a fault for generated code to panic with.
 func Failure(cause string) *Fault { return &Fault{Cause: cause} }
@@ -29,7 +29,7 @@ func Never[T any](cause string) T { panic(Failure(cause)) }
 // Assert raises a fault unless ok.
 func Assert(ok bool) {
 	if !ok {
-		panic(&Fault{Cause: "assertion failed"})
+		panic(Failure("assertion failed"))
 	}
 }
 
@@ -64,7 +64,7 @@ func (p *Positions) fault(cause any) *Fault {
 		if !strings.Contains(cause.Error(), "out of range") {
 			panic(cause)
 		}
-		fault = &Fault{Cause: "an index is outside the domain"}
+		fault = Failure("an index is outside the domain")
 	default:
 		panic(cause)
 	}
@@ -117,7 +117,7 @@ func Some[T any](v T) Opt[T] { return Opt[T]{v, true} }
 // Must gives the place of the value, which there must be.
 func (o *Opt[T]) Must() *T {
 	if !o.Ok {
-		panic(&Fault{Cause: "a variable is used before it has a value"})
+		panic(Failure("a variable is used before it has a value"))
 	}
 	return &o.V
 }

@@ -19,15 +19,16 @@ type Natural[K cmp.Ordered] struct{}
 
 // Search implements Order.
 func (Natural[K]) Search(keys []K, key K) (int, bool) {
-	lo, hi := 0, len(keys)
-	for lo < hi {
-		if mid := (lo + hi) >> 1; keys[mid] < key {
-			lo = mid + 1
-		} else {
-			hi = mid
+	// The loop's one decision compiles to arithmetic, since no predictor can guess it.
+	at := 0
+	for n := len(keys); n > 0; n >>= 1 {
+		below := 0
+		if keys[at+n>>1] < key {
+			below = 1
 		}
+		at += -below & ((n + 1) >> 1)
 	}
-	return lo, lo < len(keys) && keys[lo] == key
+	return at, at < len(keys) && keys[at] == key
 }
 
 // Map is a function with a finite domain, as a B-tree. Iteration is in the order
@@ -55,7 +56,7 @@ type owner struct{ shared bool }
 
 // Share lets the result be kept while m is edited.
 func (m Map[K, V, O]) Share() Map[K, V, O] {
-	if m.root != nil {
+	if m.root != nil && !m.root.owner.shared {
 		m.root.owner.shared = true
 	}
 	return m
@@ -78,9 +79,11 @@ func (m Map[K, V, O]) find(key K) *V {
 	if m.size == 0 {
 		return nil
 	}
+	var order O
 	for p := m.root; ; {
-		at, found := search[K, V, O](p, key)
-		switch {
+		switch at, found := order.Search(p.keys, key); {
+		case p.kids != nil && found:
+			p = p.kids[at+1]
 		case p.kids != nil:
 			p = p.kids[at]
 		case found:
@@ -94,7 +97,7 @@ func (m Map[K, V, O]) find(key K) *V {
 // Has is key \in DOMAIN m.
 func (m Map[K, V, O]) Has(key K) bool { return m.find(key) != nil }
 
-func outside() *Fault { return &Fault{Cause: "a key is outside the function's domain"} }
+func outside() *Fault { return Failure("a key is outside the function's domain") }
 
 // Get gives m[key], if there is one.
 func (m Map[K, V, O]) Get(key K) (value V, ok bool) {

@@ -5,7 +5,7 @@ import (
 	"strconv"
 )
 
-func overflow() *Fault { return &Fault{Cause: "integer overflow"} }
+func overflow() *Fault { return Failure("integer overflow") }
 
 // AddFits reports whether a + b is a 64-bit integer.
 func AddFits(a, b int64) bool { return (a^(a+b))&(b^(a+b)) >= 0 }
@@ -38,7 +38,7 @@ func Mul(a, b int64) int64 {
 func Div(a, b int64) int64 {
 	switch {
 	case b == 0:
-		panic(&Fault{Cause: "division by zero"})
+		panic(Failure("division by zero"))
 	case b == -1:
 		return Sub(0, a)
 	case a%b != 0 && (a < 0) != (b < 0):
@@ -50,7 +50,7 @@ func Div(a, b int64) int64 {
 // Mod is a % b, which is never negative.
 func Mod(a, b int64) int64 {
 	if b <= 0 {
-		panic(&Fault{Cause: "the divisor of % must be positive"})
+		panic(Failure("the divisor of % must be positive"))
 	}
 	if a %= b; a < 0 {
 		return a + b
@@ -61,7 +61,7 @@ func Mod(a, b int64) int64 {
 // Pow is a ^ b.
 func Pow(a, b int64) int64 {
 	if b < 0 || a == 0 && b == 0 {
-		Fail("%d ^ %d is undefined", a, b)
+		failf("%d ^ %d is undefined", a, b)
 	}
 	power := int64(1)
 	for ; b > 0; b >>= 1 {
@@ -98,7 +98,7 @@ func IsInt(s string) bool {
 func ToInt(s string) int64 {
 	n, ok := parseInt(s)
 	if !ok {
-		Fail("%q is not an integer", s)
+		failf("%q is not an integer", s)
 	}
 	return n
 }

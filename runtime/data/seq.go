@@ -71,7 +71,7 @@ func (s *Seq[T]) move(n int) {
 		s.items = s.buf.array[:copy(s.buf.array, old)]
 		clear(old[max(0, len(old)-(len(s.buf.array)-cap(old))):])
 	} else {
-		s.buf = &buffer[T]{array: make([]T, need+len(s.items))}
+		s.buf = &buffer[T]{array: make([]T, 2*need)}
 		s.items = s.buf.array[:copy(s.buf.array, s.items)]
 	}
 	s.buf.spare = cap(s.items) - len(s.items)

@@ -41,7 +41,7 @@ type Mask uint64
 // Bit is {x}.
 func Bit(x int64) Mask {
 	if uint64(x) >= MaskLimit {
-		panic(&Fault{Cause: "a member is outside 0..63, which the design cannot produce here"})
+		panic(Failure("a member is outside 0..63, which the design cannot produce here"))
 	}
 	return 1 << x
 }
@@ -111,6 +111,6 @@ const maxMembers = 10_000_000
 // CheckSize raises a fault if a set of n members is too large to build.
 func CheckSize(n int64) {
 	if n > maxMembers {
-		Fail("a set of %d members is too large to build", n)
+		failf("a set of %d members is too large to build", n)
 	}
 }

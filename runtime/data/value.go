@@ -84,7 +84,7 @@ func BoxFunc(m ValueMap) Value {
 
 func (v Value) expect(k kind, what string) {
 	if v.kind != k {
-		Fail("%.200s is not %s", v, what)
+		failf("%.200s is not %s", v, what)
 	}
 }
 

@@ -1,0 +1,127 @@
+package gogen_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"instep/runtime/schema"
+)
+
+// module makes a design of archetypes, each on a line of its own from line 5 on.
+func module(definitions, prelude, globals string, archetypes ...string) string {
+	var declared, instances string
+	for i, text := range archetypes {
+		params, mapping, _ := strings.Cut(text[1:strings.Index(text, ")")], " via ")
+		if mapping != "" {
+			text, mapping = strings.Replace(text, " via "+mapping, "", 1), " mapping @1 via "+mapping
+		}
+		declared += fmt.Sprintf("archetype A%d%s\n", i+1, text)
+		instances += fmt.Sprintf("process (P%d = %[1]d) == instance A%[1]d(%s)%s;\n", i+1, params, mapping)
+	}
+	return "---- MODULE T ----\nEXTENDS Integers, Sequences, FiniteSets, TLC, Instep\n" + definitions + "\n(* --mpcal T { " + prelude + "\n" +
+		declared + globals + "\n" + instances + "} *)\n====\n"
+}
+
+func TestFaultsNameTheirPlace(t *testing.T) {
+	t.Parallel()
+	cases := []struct{ statement, cause string }{
+		{"x := big + 1", "integer overflow"},
+		{"x := (0 - big) - 2", "integer overflow"},
+		{"x := big * 2", "integer overflow"},
+		{"x := 2 ^ (x + 63)", "integer overflow"},
+		{"x := 1 \\div x", "division by zero"},
+		{"x := 1 % x", "must be positive"},
+		{"assert x = 1", "assertion failed"},
+		{"x := s[x]", "outside the domain"},
+		{"s := SubSeq(s, 1, 4)", "outside the domain"},
+		{"s := Tail(Tail(Tail(s)))", "outside the domain"},
+		{"a[x] := 1", "outside the domain"},
+		{"x := f[x]", "outside the function's domain"},
+		{"f[x] := 1", "outside the function's domain"},
+		{"x := r.b", "no such field"},
+		{"x := unset + 1", "before it has a value"},
+		{"x := ToInt(FromInt(x) \\o \"1\")", "not an integer"},
+		{"x := CHOOSE i \\in 1..3 : i < x", "no candidate"},
+		{"x := CASE x = 1 -> 2", "no arm"},
+		{"x := LogAt(LogDrop(LogAppend(NewLog(0), 7), 1), 1)", "outside the domain"},
+		{"x := Cardinality({i + 1 : i \\in 1..big})", "too large"},
+		{"with (h = s[9]) { s := <<>>; if (x = 0) { x := h; }; }", "outside the domain"},
+	}
+	var archetypes []string
+	for _, c := range cases {
+		archetypes = append(archetypes, "() variables x = 0, big = 9223372036854775807, s = Append(<<1>>, 2), a = [i \\in 1..3 |-> 0], f = (5 :> 1), r = [a |-> 1], unset; "+
+			"{ l: "+c.statement+"; m: x := unset + 1; unset := 1; r := [b |-> 1]; }")
+	}
+	for i, o := range compileAndRun(t, module("", "", "", archetypes...)).outcomes {
+		if want := fmt.Sprintf("T.tla:%d:", 5+i); !strings.HasPrefix(o.Fault, want) || !strings.Contains(o.Fault, cases[i].cause) || !strings.Contains(o.Fault, "step l") {
+			t.Errorf("%s: the fault is %q, not %q at %s", cases[i].statement, o.Fault, cases[i].cause, want)
+		}
+	}
+}
+
+func TestFeaturesAgreeWithTheEvaluator(t *testing.T) {
+	t.Parallel()
+	const durable = " (* @durable *) "
+	c := compileAndRun(t, module(
+		"RECURSIVE Even(_), Odd(_)  Even(n) == n = 0 \\/ Odd(n - 1)  Odd(n) == n # 0 /\\ Even(n - 1)  fact[n \\in 0..9] == IF n = 0 THEN 1 ELSE n * fact[n - 1]",
+		"mapping macro Counter { read { $variable := $variable + 1; if ($variable % 2 = 0) { yield \"even\"; } else { yield $variable; }; } write { yield $variable + $value; } }"+
+			" procedure Sum(k, ref total) variables half = 0; { p: if (k > 0) { half := k \\div 2; call Sum(k - 1, ref total); q: total := total + k + half; }; r: return; }",
+		"variables counter = 0, sums = 0,\n history = <<>>; (* @ghost *)",
+		// A design's own macro on a node's state.
+		"(ref counter via Counter) variables seen = <<>>;"+durable+"{ l: while (Len(seen) < 5) { seen := Append(seen, counter); counter := 2; } }",
+		// Procedures and their stack.
+		"(ref sums) variables out = 0;"+durable+"{ l: call Sum(4, ref sums); m: out := sums; }",
+		// Ghosts leave no trace.
+		"(ref history) variables x = 0;"+durable+"{ l: with (n = Len(history)) { history := Append(history, n); if (n > 0) { history := <<>>; }; assert n >= 0; }; x := 1; }",
+		// Recursion of several kinds.
+		"() variables x = 7, y = <<>>;"+durable+"{ l: y := <<Even(x), Odd(x), fact[x], fact, [i, j \\in 1..2 |-> i - j][1, 2], {a + b : <<a, b>> \\in {1, x} \\X {5}}, Permutations({1, x})>>; }",
+		// Values that nest without limit, and names that are Go's.
+		"() variables type = 0,"+durable+"n = 0, len = [func |-> 1, shape |-> 2, Shape |-> 3];"+durable+
+			"{ range: while (n < 30) { with (tx = n, data = len.func) { type := <<type, tx + data>>; len.Shape := len.shape + tx; }; n := n + 1; } }",
+		// The arithmetic at the edges.
+		"() variables min = -9223372036854775807 - 1, y = <<>>;"+durable+
+			"{ l: y := <<min \\div 2, (min + 1) \\div (-1), min % 7, (-7) \\div 2, AddFits(min, -1), IsInt(FromInt(min)), IsInt(\"-0\"), IsInt(\"+1\"), IsInt(\"01\"), IsInt(\"9223372036854775808\")>>; print y; }",
+	))
+	c.agree(t)
+	if want := "<<-4611686018427387904, 9223372036854775807, 6, -4, FALSE, TRUE, FALSE, FALSE, FALSE, FALSE>>"; !slices.Equal(c.outcomes[5].Printed, []string{want}) {
+		t.Errorf("printed %q, not %s", c.outcomes[5].Printed, want)
+	}
+	if slices.ContainsFunc(c.result.Schema.Roles[2].Vars, func(v schema.Var) bool { return v.Name == "history" }) {
+		t.Error("a ghost is part of a node's state")
+	}
+}
+
+func TestLoopsThatChangeNothingSleep(t *testing.T) {
+	t.Parallel()
+	c := compileAndRun(t, module("", "", "",
+		"() variables x = 0; { l: while (TRUE) { x := 1; } }",
+		"() variables s = {}; { l: while (TRUE) { either { skip; } or { s := s \\cup {1}; } or { s := s \\ {2}; } } }",
+		"() variables s = {}, q = <<>>; { k: q := Append(q, 1); l: while (TRUE) { s := s \\cup {100}; q := <<>>; } }",
+	))
+	for i, o := range c.outcomes {
+		if o.Fault != "" || len(o.Recording) > 64 {
+			t.Errorf("process %d recorded %d bytes; fault %q", i+1, len(o.Recording), o.Fault)
+		}
+	}
+}
+
+func TestOutputDependsOnlyOnTheDesign(t *testing.T) {
+	t.Parallel()
+	var outputs [2][]byte
+	for i := range outputs {
+		dir := t.TempDir()
+		writeFile(t, filepath.Join(dir, "T.tla"), randomDesign(99, 0))
+		emit(t, filepath.Join(dir, "T.tla"), filepath.Join(dir, "go"))
+		for _, name := range must(filepath.Glob(filepath.Join(dir, "go", "designs", "t", "*"))) {
+			outputs[i] = append(outputs[i], must(os.ReadFile(name))...)
+		}
+	}
+	if len(outputs[0]) == 0 || !bytes.Equal(outputs[0], outputs[1]) {
+		t.Error("two builds in different folders differ")
+	}
+}
