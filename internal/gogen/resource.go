@@ -124,8 +124,9 @@ func (w *writer) literal(e *types.Expr, t *types.Type) string {
 }
 
 // addresser names a function from a process id to its node, and its place in that node's list of processes.
-func (g *generator) addresser(t *types.Type) string {
-	return g.helper("address "+t.Layout(), "addressOf"+g.title(t), "(v "+g.goType(t)+") (to, slot int)", func(w *writer) {
+// For any other id it runs the statement otherwise.
+func (g *generator) addresser(t *types.Type, otherwise string) string {
+	return g.helper("address "+otherwise+t.Layout(), "addressOf"+g.title(t), "(v "+g.goType(t)+") (to, slot int)", func(w *writer) {
 		var ids, answers []string
 		index := 0
 		for _, role := range g.Roles {
@@ -136,12 +137,12 @@ func (g *generator) addresser(t *types.Type) string {
 				index++
 			}
 		}
-		w.lookUp(t, ids, answers, "no node has this id")
+		w.lookUp(t, ids, answers, otherwise)
 	})
 }
 
 // lookUp returns the answer that goes with the first key that equals v.
-func (w *writer) lookUp(t *types.Type, keys, answers []string, failure string) {
+func (w *writer) lookUp(t *types.Type, keys, answers []string, otherwise string) {
 	seen := map[string]bool{"": true}
 	w.block(map[bool]string{true: "switch v", false: "switch"}[isPlain(t)], func() {
 		for i, key := range keys {
@@ -154,7 +155,7 @@ func (w *writer) lookUp(t *types.Type, keys, answers []string, failure string) {
 			w.line("case %s:\nreturn %s", key, answers[i])
 		}
 	})
-	w.line("panic(data.Failure(%q))", failure)
+	w.line("%s", otherwise)
 }
 
 // address writes the node and the resource that an index of a link names.
@@ -171,7 +172,7 @@ func (w *writer) address(r *types.Resource, code string, t *types.Type) (to, res
 			for i, k := range r.Boxes {
 				keys, answers = append(keys, w.literal(k, kind)), append(answers, fmt.Sprint(i))
 			}
-			w.lookUp(kind, keys, answers, "no process reads this mailbox")
+			w.lookUp(kind, keys, answers, `panic(data.Failure("no process reads this mailbox"))`)
 		})
 		res += " + " + box + "(" + dot(code, fields[1]) + ")"
 		code, t = dot(code, fields[0]), t.Items[0]
@@ -181,7 +182,7 @@ func (w *writer) address(r *types.Resource, code string, t *types.Type) (to, res
 		slot = w.names.fresh("slot")
 		res += fmt.Sprintf(" + %s*%d", slot, kinds)
 	}
-	w.line("%s, %s := %s(%s)", to, slot, w.addresser(t), code)
+	w.line("%s, %s := %s(%s)", to, slot, w.addresser(t, `panic(data.Failure("no node has this id"))`), code)
 	return to, res
 }
 
@@ -231,8 +232,9 @@ func (w *writer) read(s *types.Stmt) {
 	case layout.Timer:
 		answer("tx.Timer(" + res + ")")
 	case layout.Detector:
+		// A read is made even where its statement does not look at it, so its index may be no node's.
 		to := w.names.fresh("dest")
-		w.line("%s, _ := %s(%s)", to, w.addresser(s.Index.Type), w.expr(s.Index))
+		w.line("%s, _ := %s(%s)", to, w.addresser(s.Index.Type, "return -1, 0"), w.expr(s.Index))
 		answer("tx.Suspects(" + res + ", " + to + ")")
 	case layout.Clock:
 		answer("tx.Clock(" + res + ")")

@@ -175,6 +175,15 @@ func (c *checker) except(f *Expr, path []*Expr, value func(old *Expr) *Expr) *Ex
 				return f
 			}
 			changed := c.except(c.apply(f, key), path[1:], value)
+			if t := f.Type.present(); len(t.Shapes) == 1 && item(t, key) >= 0 {
+				// The record is built anew, so that the field may change its type.
+				fields := make([]*Expr, len(t.Names))
+				for i, name := range t.Names {
+					fields[i] = c.apply(f, c.text(name))
+				}
+				fields[item(t, key)] = changed
+				return c.record(t.Names, fields...)
+			}
 			return c.choice(inside, c.changeAt(f, []*Expr{key}, ir.EditSet, []*Expr{changed}), f)
 		})
 	})

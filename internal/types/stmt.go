@@ -198,7 +198,7 @@ func (c *checker) access(kind StmtKind, site int, view *ir.View, index *ir.Expr,
 	s := &Stmt{Kind: kind, Pos: c.pos, Site: site, Resource: c.Resources[c.layout.ResourceOf(view.Var).Index], View: c.layout.ViewOf(view)}
 	if index != nil {
 		s.Index = c.expr(index, sc)
-		if t := s.Index.Type.present(); t.Kind != Tuple {
+		if t := s.Index.Type.present(); t.Kind != Tuple && s.View != layout.Detector {
 			s.Index = c.convert(s.Index, t)
 		}
 	}

@@ -18,6 +18,7 @@ CONSTANT Limit \* ERROR the constant Limit has no value
         x := Len(history); \* ERROR history is a ghost
         x := early[self]; \* ERROR can only be written
         port[self] := [conn |-> 1, seq |-> 1, body |-> "yes"]; \* ERROR but here it gets {body: Str
+        with (r = port[self]) { port[self] := [r EXCEPT !.body = r.body > 0]; };
         x := CHOOSE n : n > 0; \* ERROR ranges over no set
         x := TLCGet(1); \* ERROR only for the model checker
         x := flaky;
