@@ -221,9 +221,11 @@ Zeros == [p \in Node |-> 0]
                       entries |-> LogSlice(log, prev + 1, last)]];
     }
 
-    \* Entries leave while the leader is still writing them.
+    \* Entries leave while the leader is still writing them. They gather until
+    \* the last batch is on its disk or committed, or they fill a message.
     macro Replicate() {
         await role = "leader" /\ LogLast(log) > sent.index;
+        await commit >= sent.index \/ Flushed(sent) = sent \/ unsent >= BatchBytes \/ joined > sent.index;
         SendEntries(inStep, sent.index, LogLast(log));
         sent.index := LogLast(log);
         unsent := 0;

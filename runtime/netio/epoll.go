@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -136,9 +137,10 @@ func (e *Epoll) Poll(timeout time.Duration) {
 	clear(e.turn)
 }
 
-// Flush implements Net.
+// Flush implements Net. The last connections to be written go first: a host writes
+// to its peers last, and they can then work while it answers its clients.
 func (e *Epoll) Flush() {
-	for _, c := range e.dirty {
+	for _, c := range slices.Backward(e.dirty) {
 		c.flush()
 	}
 	clear(e.dirty)

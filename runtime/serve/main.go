@@ -11,14 +11,17 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"time"
 
+	"instep/runtime/deploy"
 	"instep/runtime/host"
 	"instep/runtime/machine"
 	"instep/runtime/node"
+	"instep/runtime/tune"
 )
 
 const usage = `This program is the design %[1]s, compiled by instep.
@@ -51,6 +54,9 @@ func Main(d *node.Design) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		// One thread runs the nodes. A few more flush, checkpoint and collect garbage.
 		runtime.GOMAXPROCS(min(max(runtime.GOMAXPROCS(0), 3), 4))
+	}
+	if os.Getenv("GOGC") == "" {
+		tune.Collector()
 	}
 	command, o, err := parse(os.Args[1:])
 	if err != nil {
@@ -141,8 +147,22 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 			s.stop(signal == machine.Halt)
 		}
 	}()
-	if err := s.serve(); err != nil || !s.again {
+	if err := s.servePinned(); err != nil || !s.again {
 		return err
 	}
 	return syscall.Exec(m.Binary(), os.Args, os.Environ())
+}
+
+// servePinned serves on a core of its own, if the machine has just one host for each core.
+func (s *server) servePinned() error {
+	c, id := s.config.Cluster, s.config.Host
+	here := slices.DeleteFunc(slices.Clone(c.Hosts), func(h deploy.Host) bool { return h.Machine != c.Hosts[id].Machine })
+	if c.Layout == deploy.HostLayout && len(here) == runtime.NumCPU() {
+		undo, err := tune.Pin(slices.IndexFunc(here, func(h deploy.Host) bool { return h.ID == id }))
+		if err != nil {
+			return err
+		}
+		defer undo()
+	}
+	return s.serve()
 }

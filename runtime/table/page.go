@@ -71,6 +71,18 @@ func (p *page) find(h uint64, key string) (i int, found bool) {
 	return i, false
 }
 
+// touch reads the first cache lines of the entry that probably has digest h, whose first slot holds s.
+func (p *page) touch(h uint64, s slot) byte {
+	for i := int(h) + 1; s != free && s.tag() != tagOf(h); i++ {
+		s = p.slots[i&(len(p.slots)-1)]
+	}
+	if s == free || s.large() {
+		return 0
+	}
+	at, last := s.offset(), len(p.data)-1
+	return p.data[at] + p.data[min(at+64, last)] + p.data[min(at+120, last)]
+}
+
 // entry returns strings that point into the page.
 func (p *page) entry(s slot) (key, value string) {
 	if s.large() {

@@ -30,15 +30,20 @@ type state struct {
 	size  int64
 	owner uint64 // pages that carry it may be edited in place
 	chunk []byte // where strings are copied out to
+	queue []pair // Puts that have not been made yet
+	sink  byte   // keeps the compiler from dropping a load that only warms the cache
 }
 
-const chunkSize = 8 << 10
+const (
+	chunkSize = 8 << 10
+	queueSize = 16
+)
 
 var owners atomic.Uint64
 
 // Len is the number of keys.
 func (t Table) Len() int {
-	if t.state == nil {
+	if !t.settled() {
 		return 0
 	}
 	return t.count
@@ -46,7 +51,7 @@ func (t Table) Len() int {
 
 // Size is the number of bytes in all keys and values.
 func (t Table) Size() int64 {
-	if t.state == nil {
+	if !t.settled() {
 		return 0
 	}
 	return t.size
@@ -54,7 +59,7 @@ func (t Table) Size() int64 {
 
 // Has reports whether key is present.
 func (t Table) Has(key string) bool {
-	if t.state == nil {
+	if !t.settled() {
 		return false
 	}
 	h := digest.String(key)
@@ -64,7 +69,7 @@ func (t Table) Has(key string) bool {
 
 // Get returns the value of key. Later edits do not change the string.
 func (t Table) Get(key string) (string, bool) {
-	if t.state == nil {
+	if !t.settled() {
 		return "", false
 	}
 	h := digest.String(key)
@@ -80,25 +85,63 @@ func (t Table) Get(key string) (string, bool) {
 	return t.keep(value), true
 }
 
-// Put sets the value of key. It keeps neither string.
+// Put sets the value of key. It holds on to the strings until the next read, or a few more Puts.
 func (t *Table) Put(key, value string) {
 	if t.state == nil {
 		t.state = &state{owner: owners.Add(1)}
 		t.pages = []*page{newPage(t.owner, 0, 0, 0)}
 	}
-	h := digest.String(key)
-	p := t.own(h)
+	if t.queue = append(t.queue, pair{key, value}); len(t.queue) == queueSize || len(value) > maxInline {
+		t.drain()
+	}
+}
+
+// settled makes the queued Puts, and reports whether the table ever had any.
+func (t Table) settled() bool {
+	if t.state != nil && len(t.queue) > 0 {
+		t.drain()
+	}
+	return t.state != nil
+}
+
+// drain makes the queued Puts. Each misses the cache three times in a row, so it first
+// touches the memory of all of them, a level at a time, and the misses overlap.
+func (s *state) drain() {
+	var hashes [queueSize]uint64
+	var pages [queueSize]*page
+	var slots [queueSize]slot
+	for i, e := range s.queue {
+		hashes[i] = digest.String(e.key)
+	}
+	for i := range s.queue {
+		pages[i] = s.pages[s.place(hashes[i])]
+	}
+	for i, p := range pages[:len(s.queue)] {
+		slots[i] = p.slots[int(hashes[i])&(len(p.slots)-1)]
+	}
+	for i, p := range pages[:len(s.queue)] {
+		s.sink += p.touch(hashes[i], slots[i])
+	}
+	for i, e := range s.queue {
+		s.put(hashes[i], e.key, e.value)
+	}
+	clear(s.queue)
+	s.queue = s.queue[:0]
+}
+
+func (s *state) put(h uint64, key, value string) {
+	p := s.own(h)
 	i, found := p.find(h, key)
 	if found {
 		_, old := p.entry(p.slots[i])
-		t.size += int64(len(value) - len(old))
+		s.size += int64(len(value) - len(old))
 		p.replace(i, key, value)
 	} else {
-		t.count++
-		t.size += int64(len(key) + len(value))
+		s.count++
+		s.size += int64(len(key) + len(value))
 		p.insert(i, h, key, value)
 	}
-	t.tidy(p, h)
+	s.tidy(p, h)
 }
 
 // Delete removes key if it is present.
@@ -124,12 +167,13 @@ func (t *Table) Merge(other *Table) {
 	for key, value := range other.Scan() {
 		t.Put(key, value)
 	}
+	t.settled()
 }
 
 // Clone returns a table with the same content, at the cost of a pointer for
 // each page. It may be handed to another goroutine.
 func (t Table) Clone() Table {
-	if t.state == nil {
+	if !t.settled() {
 		return t
 	}
 	t.owner = owners.Add(1)
@@ -165,6 +209,7 @@ func (t Table) Bucket(i, n int64) Table {
 			part.Put(key, value)
 		}
 	}
+	part.settled()
 	return part
 }
 
@@ -180,7 +225,7 @@ func (t Table) Digest() uint64 {
 // between yields the entries of each page that holds digests in low..high.
 func (t Table) between(low, high uint64) iter.Seq2[string, string] {
 	return func(yield func(string, string) bool) {
-		if t.state == nil {
+		if !t.settled() {
 			return
 		}
 		var last *page
