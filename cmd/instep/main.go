@@ -15,6 +15,8 @@ import (
 type commands struct {
 	JSON bool `help:"Print one JSON object on standard output, and nothing else."`
 
+	Demo demoCmd `cmd:"" help:"Check, build, start, load, break, verify and stop the account store."`
+
 	// Designs.
 	New    newCommand    `cmd:"" help:"Start a design in a new folder."`
 	Check  checkCommand  `cmd:"" help:"Model-check a design."`

@@ -1,0 +1,148 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"instep"
+	"instep/internal/build"
+	"instep/internal/check"
+	"instep/internal/cluster"
+	"instep/internal/load"
+	"instep/internal/project"
+	"instep/internal/verify"
+	"instep/runtime/deploy"
+)
+
+type demoCmd struct {
+	Port int `placeholder:"P" env:"INSTEP_PORT" help:"The first port (default: 7000, or the first free run above it)."`
+}
+
+const (
+	demoGroups = 3
+	demoRate   = 20_000
+	demoLength = 5 * time.Second
+	// demoConfig is the store's quickest exhaustive check. The build requires the others, whose results come with the design.
+	demoConfig = "leaders.cfg"
+)
+
+// demoResult is what each stage found.
+type demoResult struct {
+	Result string         `json:"result"`
+	Check  *check.Report  `json:"check"`
+	Load   *load.Report   `json:"load"`
+	Verify *verify.Result `json:"verify"`
+}
+
+func (r demoResult) String() string { return "demo: " + r.Result }
+
+func (c *demoCmd) Run(ctx context.Context, out *Output) (err error) {
+	dir, err := os.MkdirTemp("", "instep-demo-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
+	p, err := unpackStore(filepath.Join(dir, "kv"))
+	if err != nil {
+		return err
+	}
+	var r demoResult
+
+	out.Progress("== Check the account store's design")
+	quick := slices.DeleteFunc(check.Plan(p), func(c project.Check) bool { return filepath.Base(c.Config) != demoConfig })
+	if r.Check, err = check.All(ctx, p, quick, check.Options{}); err != nil {
+		return err
+	}
+	if out.Progress("%v", r.Check); checkExit(r.Check) != nil {
+		return checkExit(r.Check)
+	}
+
+	out.Progress("\n== Compile it, and start %d groups", demoGroups)
+	options := cluster.Options{Dir: filepath.Join(dir, "cluster"), Plan: deploy.Plan{Groups: demoGroups, Port: c.Port},
+		Build: build.Options{Project: p, Progress: out.Progress}}
+	defer func() {
+		if f, absent := cluster.Open(options.Dir); absent == nil {
+			err = errors.Join(err, f.Remove(context.WithoutCancel(ctx)))
+		}
+	}()
+	f, err := cluster.Up(ctx, options)
+	if err != nil {
+		return out.clusterError(err)
+	}
+	out.Progress("%v", f.Status(ctx))
+
+	out.Progress("\n== Offer %d requests a second, and kill a leader meanwhile", demoRate)
+	if r.Load, err = loadThroughKill(ctx, f, out); err != nil {
+		return err
+	}
+	out.Progress("%v", r.Load)
+
+	out.Progress("\n== Restart it, stop the cluster, and replay the recording against the design")
+	if _, err = cluster.Up(ctx, options); err != nil {
+		return out.clusterError(err)
+	} else if _, err = f.Down(ctx); err != nil {
+		return err
+	}
+	design, recording, err := (&recordingFlags{Dir: f.Dir}).open()
+	if err != nil {
+		return err
+	} else if r.Verify, err = verify.Run(ctx, design, recording, verify.Options{Losses: []int{}}); err != nil {
+		return err
+	}
+	out.Progress("%v\n", r.Verify)
+
+	if r.Result = r.Load.Result; r.Verify.Result != verify.Pass {
+		r.Result = "fail"
+	}
+	if err := out.Result(r); err != nil {
+		return err
+	}
+	return clientVerdicts[r.Result]
+}
+
+// unpackStore writes the bundled design of the store to dir.
+func unpackStore(dir string) (*project.Project, error) {
+	files, err := fs.Sub(instep.Files, "designs/kv")
+	if err != nil {
+		return nil, err
+	} else if err := os.CopyFS(dir, files); err != nil {
+		return nil, err
+	}
+	return project.Open(dir)
+}
+
+func loadThroughKill(ctx context.Context, f *cluster.Folder, out *Output) (*load.Report, error) {
+	nodes := f.Status(ctx).Nodes
+	leader := slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.Role == cluster.RoleLeader })
+	if leader < 0 {
+		return nil, errors.New("the cluster has no leader")
+	}
+	var addrs []string
+	for _, n := range nodes {
+		addrs = append(addrs, n.Addr)
+	}
+	g, err := load.New(ctx, load.Options{Addrs: addrs, Keys: 10_000, Skew: 0.99, ValueSize: 100, Threads: 1, Machines: 1, Timeout: time.Second})
+	if err != nil {
+		return nil, err
+	}
+	defer time.AfterFunc(demoLength/3, func() {
+		n := nodes[leader]
+		if err := syscall.Kill(n.Pid, syscall.SIGKILL); err != nil {
+			out.Progress("node %d cannot be killed: %v", n.ID, err)
+		} else {
+			out.Progress("killed node %d, the leader of group %d", n.ID, n.Group)
+		}
+	}).Stop()
+	report, err := g.Run(ctx, load.Shape{Rate: demoRate, Writes: 0.21, Connections: 12, Pipeline: 64, Duration: demoLength, Seed: rand.Uint64() >> 11})
+	if err != nil {
+		return nil, err
+	}
+	return report, g.ReadBack(ctx, report)
+}
