@@ -34,7 +34,8 @@ type Options struct {
 	Retain int64
 	// FlushDelay is added to each flush, to measure what a slower disk would do.
 	FlushDelay time.Duration
-	// Pace is the least time between the starts of two flushes. The default is none.
+	// Pace is the least time from an iteration that takes clients' requests to the next.
+	// It trades latency for larger batches. The default is none.
 	Pace time.Duration
 }
 
@@ -80,6 +81,7 @@ type Host struct {
 	nextTick, lastBusy  time.Duration
 	dirtyAt, flushingAt time.Duration // since when the nodes in those lists have waited
 	flushAt             time.Duration // when the last flush began
+	began               time.Time     // when the last steps did
 	stats               Stats
 }
 

@@ -3,6 +3,9 @@ package host
 import (
 	"cmp"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"instep/runtime/node"
 )
@@ -20,11 +23,24 @@ const (
 // second at most, or until Net.Wake. After an error, call only Stop.
 func (h *Host) Step() error {
 	if h.err == nil {
+		h.pace()
 		h.Net.Poll(h.Idle())
 		h.now = h.Net.Now()
 		h.err = h.iterate()
 	}
 	return h.err
+}
+
+// pace lets requests and answers gather, if the last iteration took requests. The sleep
+// is short, so it bypasses Go's scheduler, and a signal may end it early.
+func (h *Host) pace() {
+	if h.Pace == 0 || h.lastBusy != h.now || len(h.active) > 0 {
+		return
+	}
+	if left := h.Pace - time.Since(h.began); left > 0 {
+		ts := unix.NsecToTimespec(int64(left))
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&ts)), 0, 0)
+	}
 }
 
 // Idle is how long the host has nothing to do, unless something arrives.
@@ -34,9 +50,6 @@ func (h *Host) Idle() time.Duration {
 	}
 	next := min(h.deadline, h.nextTick, h.mesh.Deadline())
 	next += timerGrain - 1 - (next+timerGrain-1)%timerGrain
-	if h.needsFlush() {
-		next = min(next, h.flushAt+h.Pace)
-	}
 	return max(0, next-h.now)
 }
 
@@ -55,7 +68,7 @@ func (h *Host) iterate() error {
 			return err
 		}
 	}
-	flush := h.needsFlush() && h.now >= h.flushAt+h.Pace
+	flush := h.needsFlush()
 	if flush {
 		h.flushBegun()
 	}
@@ -126,7 +139,7 @@ func (h *Host) run() error {
 	if len(h.turn) == 0 {
 		return nil
 	}
-	began := time.Now()
+	h.began = time.Now()
 	for _, m := range h.turn {
 		m.isActive, m.inTurn = false, true
 		if err := m.Run(h.now); err != nil {
@@ -147,7 +160,7 @@ func (h *Host) run() error {
 			}
 		}
 	}
-	h.stats.StepTime += time.Since(began)
+	h.stats.StepTime += time.Since(h.began)
 	return nil
 }
 
