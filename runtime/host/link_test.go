@@ -12,6 +12,7 @@ import (
 	"instep/runtime/node"
 	"instep/runtime/node/nodetest"
 	"instep/runtime/record"
+	"instep/runtime/schema"
 	"instep/runtime/sim"
 	"instep/runtime/wire"
 )
@@ -158,5 +159,35 @@ func TestRunsRepeat(t *testing.T) {
 	}
 	if a, b := run(), run(); !slices.Equal(a, b) {
 		t.Fatalf("one seed gave %v and %v", a, b)
+	}
+}
+
+// watcher is a Tally that also reads a detector and a clock, which are its last two resources.
+type watcher struct {
+	node.Machine
+	suspected *bool
+	clock     *int64
+}
+
+func (w watcher) Step(tx *node.Tx, step int) bool {
+	*w.suspected, *w.clock = tx.Suspects(nodetest.Boot+1, 1), tx.Clock(nodetest.Boot+2)
+	return w.Machine.Step(tx, step)
+}
+
+func TestDetectorFollowsSilence(t *testing.T) {
+	r := newRig(t, 1, 1, 2, node.KindLink)
+	d, plain := r.design, r.design.New
+	d.Schema.Resources = append(d.Schema.Resources, schema.Resource{Kind: node.KindDetector}, schema.Resource{Kind: node.KindClock})
+	d.Settings = append(d.Settings, node.Settings{}, node.Settings{})
+	d.Settings[nodetest.Tick].Period = time.Hour
+	w := watcher{plain(0), new(bool), new(int64)}
+	d.New = func(i int) node.Machine { return []node.Machine{w, plain(1)}[i] }
+	r.StartAll()
+	for _, paused := range []bool{false, true, false} {
+		r.Machines[1].Pause(paused)
+		r.Run(3 * time.Second)
+		if lag := r.Now().Milliseconds() - *w.clock; *w.suspected != paused || lag < 0 || lag > 20 {
+			t.Fatalf("paused %v: suspected %v, and the clock read %d at %v", paused, *w.suspected, *w.clock, r.Now())
+		}
 	}
 }

@@ -158,6 +158,9 @@ func (m *Mount) Go(run func()) {
 	})
 }
 
+// GoFlush implements wal.Disk.
+func (m *Mount) GoFlush(run func()) { m.Go(run) }
+
 func (m *Mount) runDue() {
 	for !m.hung && !m.dead {
 		i := slices.IndexFunc(m.jobs, func(j *job) bool { return j.due })

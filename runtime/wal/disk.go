@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"instep/runtime/blocking"
 )
 
 // Disk is a data folder, its witness, and the threads that wait for them.
@@ -24,8 +26,10 @@ type Disk interface {
 	Space() (free, total int64, err error)
 	// Witness gives memory that outlives the process but not the machine's boot. It starts as zeros.
 	Witness(size int) ([]byte, error)
-	// Go runs a job on another thread, and Wait waits for all jobs.
+	// Go runs a job on another thread. GoFlush is the same for the log's flushes,
+	// which are frequent and come one at a time. Wait waits for all jobs.
 	Go(job func())
+	GoFlush(job func())
 	Wait()
 }
 
@@ -44,6 +48,7 @@ type Dir struct {
 	path, witness string
 	mapped        []byte
 	jobs          sync.WaitGroup
+	flusher       *flusher
 }
 
 // OpenDir opens a data folder, which it makes if need be. The witness file
@@ -57,7 +62,10 @@ func OpenDir(path, witness string) (*Dir, error) {
 
 // Close waits for jobs and lets go of the witness's memory.
 func (d *Dir) Close() error {
-	d.Wait()
+	if d.Wait(); d.flusher != nil {
+		d.flusher.close()
+		d.flusher = nil
+	}
 	if d.mapped == nil {
 		return nil
 	}
@@ -120,6 +128,14 @@ func (d *Dir) Witness(size int) ([]byte, error) {
 // Go implements Disk.
 func (d *Dir) Go(job func()) { d.jobs.Go(job) }
 
+// GoFlush implements Disk.
+func (d *Dir) GoFlush(job func()) {
+	if d.flusher == nil {
+		d.flusher = newFlusher(&d.jobs)
+	}
+	d.flusher.start(job)
+}
+
 // Wait implements Disk.
 func (d *Dir) Wait() { d.jobs.Wait() }
 
@@ -129,10 +145,15 @@ type osFile struct {
 }
 
 func (f osFile) Sync() error {
-	if err := unix.Fdatasync(f.fd); err != nil {
-		return &fs.PathError{Op: "flush", Path: f.Name(), Err: err}
+	for {
+		switch _, _, errno := blocking.Syscall6(unix.SYS_FDATASYNC, uintptr(f.fd), 0, 0, 0, 0, 0); errno {
+		case 0:
+			return nil
+		case unix.EINTR:
+		default:
+			return &fs.PathError{Op: "flush", Path: f.Name(), Err: errno}
+		}
 	}
-	return nil
 }
 
 // pacedWriter writes a large file from its start, and flushes as it goes, so

@@ -92,13 +92,15 @@ type task struct {
 	err     error
 }
 
-func (l *Log) start(t *task, job func() error) {
+func (l *Log) start(t *task, job func() error) { l.Disk.Go(l.track(t, job)) }
+
+func (l *Log) track(t *task, job func() error) func() {
 	t.running = true
-	l.Disk.Go(func() {
+	return func() {
 		t.err = job()
 		t.done.Store(true)
 		l.Wake()
-	})
+	}
 }
 
 // finished reports, once, that a task has ended well.
@@ -246,7 +248,7 @@ func (l *Log) WantsFlush() bool {
 }
 
 // StartFlush begins to flush the blocks so far. No flush may be running.
-func (l *Log) StartFlush() { l.start(&l.flush, l.flushJob()) }
+func (l *Log) StartFlush() { l.Disk.GoFlush(l.track(&l.flush, l.flushJob())) }
 
 // Flush flushes the blocks so far, on this thread. No flush may be running.
 func (l *Log) Flush() error {
