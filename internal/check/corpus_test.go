@@ -87,8 +87,6 @@ func must(t testing.TB, err error) {
 
 // accidents corrects the answers that come from a slip in TLC or its translator. docs/checking.md has the reasons.
 var accidents = map[string]func(*corpusCase){
-	// The translator writes stack[self][self] for stack[self], so the assignment has no effect.
-	"pcal-StackTest": func(c *corpusCase) { c.Result, c.TraceLength = explore.OK, nil },
 	// TLC drops this symmetry. It swaps two replicas, which pairs off all states but the first.
 	"ex-MultiPaxos": func(c *corpusCase) { c.Distinct = new((*c.Distinct-1)/2 + 1) },
 }

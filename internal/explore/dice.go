@@ -1,6 +1,7 @@
 package explore
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 
@@ -27,20 +28,22 @@ type dice struct {
 	stubborn  float64 // the share of actors that are
 	cutOff    float64 // the share of actors on the small side of the partition
 
+	momentum  float64     // multiplies the weights of the actors of the last step
+	favourite value.Value // the actor for whose trait the leg set out
+	favour    float64     // multiplies its weights
+
 	// boost multiplies the chance of trying something rare. It grows while nothing can be done.
-	boost float64
-	part  *part // the one being tried
+	boost    float64
+	declined bool  // something was not tried
+	part     *part // the one being tried
 	// outermost is the first branch on the way to the choice at hand, or 0.
 	outermost uint64
 	weights   []float64 // a stack
 }
 
-// habits is what all walks know about a model.
-type habits struct {
-	actors map[uint64]bool // by digest
-	// eager is the share of states in which a part or an outermost branch can loop. Timeouts,
-	// faults and new requests are like that, and drown everything else unless they are made rare.
-	eager map[uint64]float64
+// reset prepares to try p, which may be nil.
+func (d *dice) reset(p *part, boost float64) {
+	d.part, d.boost, d.weights, d.outermost = p, boost, d.weights[:0], 0
 }
 
 func newDice(h *habits) *dice {
@@ -57,23 +60,33 @@ func fraction(salt, key uint64) float64 { return float64(scramble(scramble(key)+
 
 func (d *dice) between(low, high float64) float64 { return low + (high-low)*d.Float64() }
 
-func (d *dice) startWalk(seed uint64, walk int64) {
-	d.source.Seed(scramble(seed), scramble(uint64(walk)+1))
-	d.walk, d.spread, d.rarity = d.Uint64(), d.between(0, 4), d.between(1, 7)
-	d.turnover = math.Exp2(-d.between(2, 6))
-	d.startEra()
+// Seed starts one of a seed's streams of choices.
+func (d *dice) Seed(seed uint64, stream int64) {
+	d.source.Seed(scramble(seed+1), scramble(uint64(stream)))
 }
 
-func (d *dice) startEra() {
+// drawHabits starts a walk, or a leg of one.
+func (d *dice) drawHabits() {
+	d.walk, d.spread, d.rarity = d.Uint64(), d.between(0, 4), d.between(1, 7)
+	d.momentum, d.favour, d.favourite = math.Exp2(d.between(0, 4)), math.Exp2(d.between(0, 4)), value.None
+	d.turnover = math.Exp2(-d.between(2, 6))
+}
+
+func (d *dice) drawEra() {
 	d.era, d.stubborn, d.cutOff = d.Uint64(), d.between(0, 0.6), d.between(-0.3, 0.5)
+}
+
+// eagerness is near 1 for what is nearly always enabled, and near 0 for the rest.
+func (d *dice) eagerness(key uint64) float64 {
+	e := d.habits.eager[key]
+	return e * e * e * e
 }
 
 func (d *dice) weight(key uint64) float64 { return math.Exp2(-d.spread * fraction(d.walk, key)) }
 
 // rare is the chance that an actor takes a part or an outermost branch when it could.
 func (d *dice) rare(key uint64) float64 {
-	e := d.habits.eager[key]
-	chance := math.Exp2(-d.rarity * e * e * (0.5 + fraction(d.walk+1, key)))
+	chance := math.Exp2(-d.rarity * d.eagerness(key) * (0.5 + fraction(d.walk+1, key)))
 	if len(d.part.actors) > 0 {
 		if actor := d.part.actors[0].Digest(); fraction(d.era, actor) < d.stubborn && fraction(d.era+actor, key) < 0.7 {
 			chance /= 256
@@ -82,11 +95,19 @@ func (d *dice) rare(key uint64) float64 {
 	return chance
 }
 
-// apart reports whether the partition separates the part's actor from x, or from an actor named in the record x.
+// eagerCost is what an eager step costs beyond the 1 that any step does.
+const eagerCost = 20.0
+
+// cost is that of the step that is being taken.
+func (d *dice) cost() float64 {
+	return 1 + eagerCost*d.eagerness(cmp.Or(d.outermost, posKey(d.part.pos)))
+}
+
+// apart reports whether the partition separates the part's actor from x, or from an actor named in the record or tuple x.
 func (d *dice) apart(x value.Value) bool {
 	if d.cutOff <= 0 || len(d.part.actors) == 0 {
 		return false
-	} else if x.Kind() == value.KindFunc {
+	} else if x.IsFunc() {
 		for _, field := range x.Items() {
 			if !field.IsFunc() && d.apart(field) {
 				return true
@@ -95,7 +116,7 @@ func (d *dice) apart(x value.Value) bool {
 		return false
 	}
 	small := func(actor uint64) bool { return fraction(d.era+1, actor) < d.cutOff }
-	return d.habits.actors[x.Digest()] && small(x.Digest()) != small(d.part.actors[0].Digest())
+	return d.habits.isActor[x.Digest()] && small(x.Digest()) != small(d.part.actors[0].Digest())
 }
 
 const acrossPartition = 1.0 / 256
@@ -106,6 +127,9 @@ func (d *dice) partWeight(p *part) float64 {
 	key := posKey(p.pos)
 	w := d.weight(key) * d.rare(key)
 	for i, actor := range p.actors {
+		if actor == d.favourite && !actor.IsNone() {
+			w *= d.favour
+		}
 		if i == 0 {
 			w *= d.weight(actor.Digest() + 1)
 		} else if d.apart(actor) {
@@ -141,7 +165,11 @@ func (d *dice) inOrder(base int, try func(int) bool) bool {
 }
 
 // dare says whether to try something that has this chance.
-func (d *dice) dare(chance float64) bool { return chance*d.boost >= 1 || d.Float64() < chance*d.boost }
+func (d *dice) dare(chance float64) bool {
+	yes := chance*d.boost >= 1 || d.Float64() < chance*d.boost
+	d.declined = d.declined || !yes
+	return yes
+}
 
 // Branch implements eval.Chooser.
 func (d *dice) Branch(at diag.Pos, n int, try func(int) bool) bool {
@@ -179,13 +207,17 @@ func (d *dice) Element(at diag.Pos, set []value.Value, try func(int) bool) bool 
 	}
 	base, key := len(d.weights), posKey(at)
 	taste, w := fraction(d.walk+2, key), 1.0
+	// A lone element is no choice. The first of several is often the orderly one, such as a queue's head.
+	if len(set) == 1 && set[0].IsInt() {
+		return try(0)
+	}
 	for _, x := range set {
 		switch {
-		case taste < 0.25:
-			w = max(w/2, 1e-9)
-		case taste < 0.5:
+		case taste < 0.4:
+			w = max(w*(0.02+taste), 1e-9)
+		case taste < 0.6:
 			w = min(w*2, 1e9)
-		case taste < 0.75:
+		case taste < 0.8:
 			w = d.weight(key + x.Digest())
 		}
 		if d.part != nil && d.apart(x) && !d.dare(acrossPartition) {

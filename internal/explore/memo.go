@@ -8,34 +8,50 @@ import (
 )
 
 // A process's step, or a formula, reads a few slots of a state, and has the
-// same result in every state that agrees on those. A memo is a decision tree
-// that the evaluator's own reads have grown: each inner node names the slot
-// that was read next, and each leaf holds the result. A slot that a step
-// assigns counts as read.
+// same result in every state that agrees on those. A slot that a step assigns
+// counts as read. Which slot is read next depends only on what was read before,
+// so a memo can be a decision tree that the evaluator's own reads have grown.
+// It has an inner node only where two evaluations first saw different values,
+// and each leaf lists all its reads, to be compared in one sweep.
 type memo struct {
 	tree  atomic.Pointer[tree]
-	limit int // of a tree's edges; a full tree is replaced by an empty one
+	limit int // of a tree's size; a full tree is replaced by an empty one
 }
 
 type tree struct {
-	// edges maps a node's number and a slot's value to a node. Key 0 leads to the root.
 	leaves list[leaf]
-	edges  table
+	edges  table // from an inner node and its slot's value to a node; key 0 leads to the root
 	mu     sync.Mutex
+	size   int // about its bytes
 }
 
-// node is a leaf's index, or an inner node's number and slot.
+// node is a leaf, or the inner node that was added with that leaf, and the slot that it tests.
 type node uint64
 
-const leafBit = 1 << 63
+const leafBit = 1 << 31
 
-func (n node) slot() uint32         { return uint32(n) }
-func (n node) key(id uint32) uint64 { return uint64(n)>>32<<32 | uint64(id) }
+func newNode(leaf, slot uint32) node { return node(leaf+1)<<32 | node(slot) }
+func (n node) leaf() uint32          { return uint32(n>>32) - 1 }
+func (n node) slot() uint32          { return uint32(n) }
+func (n node) inner() bool           { return n != 0 && n&leafBit == 0 }
+func (n node) key(id uint32) uint64  { return uint64(n)>>32<<32 | uint64(id) }
 
 // leaf is the result of an action or of a formula.
 type leaf struct {
+	read     []change // the slots, with the values they had
 	outcomes []outcome
 	holds    bool
+	fork     uint32 // the index in read of the slot that its inner node tests
+}
+
+// agreed is the number of l's reads, from the first, that would see the same in ids.
+func (l *leaf) agreed(ids []uint32) int {
+	for i, r := range l.read {
+		if ids[r.slot] != r.id {
+			return i
+		}
+	}
+	return len(l.read)
 }
 
 // outcome is one successor, as a difference from the state.
@@ -53,71 +69,82 @@ const allVars = ^varSet(0)
 
 func oneVar(index int) varSet { return 1 << (index % 64) }
 
-// cursor is one worker's last way down a memo. The states that a worker visits
-// in a row are alike, so most of the way is usually the same again.
+// cursor is one worker's use of a memo. The states that a worker visits in a
+// row are alike, so the last leaf is often the next one too.
 type cursor struct {
 	*memo
-	in   *tree
-	path []change // the slots that were tested, with the values they had
-	from []node   // the node that tested each
-	leaf *leaf    // where the path ended, if at a leaf
-	off  bool     // the memo is not in use
+	last *leaf
+	off  bool // the memo is not in use
 }
 
 // find gives the result for the state ids, or nil.
 func (c *cursor) find(ids []uint32) *leaf {
-	same := 0
-	for same < len(c.path) && ids[c.path[same].slot] == c.path[same].id {
-		same++
+	if l := c.last; c.off || l != nil && l.agreed(ids) == len(l.read) {
+		return l
 	}
-	if same == len(c.path) && c.leaf != nil || c.off {
-		return c.leaf
-	}
-	var n node
-	if t := c.tree.Load(); t != c.in || len(c.path) == 0 {
-		c.in, same, n = t, 0, node(t.edges.get(0))
-	} else {
-		same = min(same, len(c.path)-1)
-		n = c.from[same]
-	}
-	c.path, c.from, c.leaf = c.path[:same], c.from[:same], nil
-	for n != 0 && n&leafBit == 0 {
-		id := ids[n.slot()]
-		c.path, c.from = append(c.path, change{n.slot(), id}), append(c.from, n)
-		n = node(c.in.edges.get(n.key(id)))
+	t := c.tree.Load()
+	n := node(t.edges.get(0))
+	for n.inner() {
+		n = node(t.edges.get(n.key(ids[n.slot()])))
 	}
 	if n != 0 {
-		c.leaf = c.in.leaves.at(uint32(n))
+		if l := t.leaves.at(n.leaf()); l.agreed(ids) == len(l.read) {
+			c.last = l
+			return l
+		}
 	}
-	return c.leaf
+	return nil
 }
 
 // add notes the result of an evaluation that read these slots of ids, in this order.
 func (c *cursor) add(ids []uint32, read []uint32, result leaf) {
+	result.read = make([]change, len(read))
+	for i, slot := range read {
+		result.read[i] = change{slot, ids[slot]}
+	}
 	t := c.tree.Load()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.edges.used > c.limit {
+	if t.size > c.limit {
 		c.tree.CompareAndSwap(t, &tree{})
 		return
 	}
-	key, known := uint64(0), true
-	for _, slot := range read {
-		var n node
-		if known {
-			n = node(t.edges.get(key))
+	t.size += 128 + 8*len(read) + 96*len(result.outcomes)
+
+	// Any leaf below the last node on the way is as like the new one as any in the tree.
+	root := node(t.edges.get(0))
+	nearest := root
+	for n := root; n.inner(); {
+		if n = node(t.edges.get(n.key(ids[n.slot()]))); n != 0 {
+			nearest = n
 		}
-		if n == 0 {
-			known, n = false, node(t.edges.used+1)<<32|node(slot)
-			t.edges.put(key, uint64(n))
-		} else if n&leafBit != 0 || n.slot() != slot {
-			panic("explore: two evaluations that saw the same values read different slots")
-		}
-		key = n.key(ids[slot])
 	}
-	if !known || t.edges.get(key) == 0 {
-		t.edges.put(key, leafBit|uint64(t.leaves.add(result)))
+	if root == 0 {
+		t.edges.put(0, uint64(newNode(t.leaves.add(result), leafBit)))
+		return
 	}
+	other := t.leaves.at(nearest.leaf())
+	fork := other.agreed(ids)
+	if fork == len(other.read) {
+		return // another worker was quicker
+	} else if fork >= len(read) || read[fork] != other.read[fork].slot {
+		panic("explore: two evaluations that saw the same values read different slots")
+	}
+	result.fork = uint32(fork)
+	index := t.leaves.add(result)
+	key, below := uint64(0), root
+	for below.inner() && t.leaves.at(below.leaf()).fork <= result.fork {
+		key = below.key(ids[below.slot()])
+		below = node(t.edges.get(key))
+	}
+	added := newNode(index, leafBit)
+	if below != 0 {
+		split := newNode(index, read[fork])
+		t.edges.put(split.key(other.read[fork].id), uint64(below))
+		t.edges.put(split.key(ids[read[fork]]), uint64(added))
+		added = split
+	}
+	t.edges.put(key, uint64(added))
 }
 
 // tracker lists the slots that one evaluation reads, in the order of their first reading.

@@ -69,12 +69,7 @@ func newModel(d *ir.Design, opts Options) (*model, error) {
 		named []ir.Named
 	}{{&m.invariants, d.Model.Invariants}, {&m.constraints, d.Model.Constraints}, {&m.stepConstraints, d.Model.ActionConstraints}} {
 		for _, n := range c.named {
-			t := eval.Term{Expr: n.Expr}
-			if level := m.prog.Level(t); level == eval.Temporal || level == eval.ActionLevel && c.into != &m.stepConstraints {
-				return nil, diag.Errorf(position(t), "%s speaks of more than one state", n.Name).
-					Notef(diag.Pos{}, "list it under PROPERTY")
-			}
-			*c.into = append(*c.into, m.claims(n.Name, Invariant, t)...)
+			*c.into = append(*c.into, m.claims(n.Name, Invariant, eval.Term{Expr: n.Expr})...)
 		}
 	}
 	for _, g := range d.Model.Goals {

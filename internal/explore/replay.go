@@ -93,10 +93,10 @@ func sameKind(want, got Step) bool {
 func (f *follower) closest(state eval.State, depth int, want Step) (next eval.State, step Step, err error) {
 	best, exact := 0, likeness(want, want)
 	consider := func(s eval.State) bool {
-		if f.work++; state != nil && !sameKind(want, f.name()) {
+		if f.work++; state != nil && !sameKind(want, f.name(f.cause())) {
 			return true
 		}
-		got := f.describe(state, s)
+		got := f.describe(f.cause(), state, s)
 		if score := likeness(want, got); next == nil || score > best {
 			next, step, best = s.Clone(), got, score
 		}
@@ -126,7 +126,7 @@ func (f *follower) follow(steps []Step, failing *Step) (t *Trace, refused []int,
 	for i, want := range steps {
 		next, step, err := f.closest(state, len(t.Steps), want)
 		if err != nil && state != nil {
-			t.Failing = new(f.name())
+			t.Failing = new(f.name(f.cause()))
 		}
 		if err != nil || next == nil && state == nil {
 			return t, refused, err
@@ -149,7 +149,7 @@ func (f *follower) follow(steps []Step, failing *Step) (t *Trace, refused []int,
 	for f.part = range f.parts {
 		if failing != nil && f.parts[f.part].mayTake(*failing) {
 			if err := f.actions[f.part].Successors(state, func(eval.State) bool { return true }); err != nil {
-				t.Failing = new(f.name())
+				t.Failing = new(f.name(f.cause()))
 				return t, refused, err
 			}
 		}

@@ -73,8 +73,8 @@ func (m *model) report(line func() string) (stop func()) {
 	return func() { close(done); wg.Wait() }
 }
 
-// memoEdges bounds the memos together, to about 300 MB.
-const memoEdges = 1 << 23
+// memoBytes bounds one memo. Few of a design's memos come near it.
+const memoBytes = 64 << 20
 
 // search is one breadth-first search. It takes a level at a time, so the first violation is a nearest one.
 type search struct {
@@ -101,7 +101,7 @@ func newSearch(ctx context.Context, m *model, perms []value.Value, graph bool) *
 	s := &search{model: m, ctx: ctx, perms: perms, seen: newSeenSet(), memos: make([]memo, m.memoCount()), graph: graph}
 	s.everyStep = graph || len(m.stepwise) > 0 || slices.ContainsFunc(m.goals, func(c claim) bool { return c.primed })
 	for i := range s.memos {
-		s.memos[i].limit = memoEdges / max(len(m.parts), 8)
+		s.memos[i].limit = memoBytes
 		s.memos[i].tree.Store(&tree{})
 	}
 	return s

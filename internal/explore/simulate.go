@@ -3,21 +3,19 @@ package explore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 
-	"instep/internal/eval"
 	"instep/internal/ir"
-	"instep/internal/value"
 )
 
-// Walks says which random walks to take. The same Walks give the same result with any number of workers.
+// Walks says which random walks to take. The same Walks give the same verdict with any number of workers.
 type Walks struct {
 	Count int64
-	Depth int // the most states in one walk; 0 means DefaultDepth
+	// Depth is the most steps in one walk, and the furthest it gets from an initial state. 0 means DefaultDepth.
+	Depth int
 	Seed  uint64
 }
 
@@ -33,196 +31,115 @@ func Simulate(ctx context.Context, d *ir.Design, opts Options, walks Walks) (*Re
 		if len(m.liveness) > 0 {
 			r.Notes = append(r.Notes, "a simulation does not check liveness")
 		}
-		s := &simulation{model: m, Walks: walks, habits: m.learnHabits(ctx, walks), total: newCoverage(m), failed: math.MaxInt64}
-		defer m.report(func() string { return fmt.Sprintf("%d walks, %d steps", s.done.Load(), s.steps.Load()) })()
-		var wg sync.WaitGroup
-		for range m.opts.Workers {
-			wg.Go(func() { s.work(ctx) })
-		}
-		wg.Wait()
-		r.Walks, r.Generated, r.Depth = s.done.Load(), s.steps.Load(), s.deepest
-		if s.failed < math.MaxInt64 {
-			w := s.newWalker()
-			w.trace = &Trace{}
-			_, err := w.walk(s.failed)
-			trace, err := m.shorten(ctx, w.trace, err)
-			r.show(trace)
-			r.Notes = append(r.Notes, fmt.Sprintf("walk %d failed after %d states", s.failed+1, len(w.trace.Steps)))
-			return r.blame(err)
-		} else if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-		if r.conclude(m, s.total); s.deepest == 0 {
-			r.Verdict, r.Reason = Incomplete, noInitialState
-		}
-		return nil
+		s := &simulation{model: m, Walks: walks, habits: m.learnHabits(ctx, walks)}
+		return s.run(ctx, r)
 	})
 }
 
+// simulation hands out the walks in expeditions, which share nothing.
 type simulation struct {
 	*model
 	Walks
-	habits             *habits
-	taken, done, steps atomic.Int64
-
-	mu      sync.Mutex
-	failed  int64 // the first walk that did
-	deepest int
-	total   *coverage
+	habits                   *habits
+	expeditions, done, steps atomic.Int64
 }
 
-func (s *simulation) work(ctx context.Context) {
-	w, deepest, failed := s.newWalker(), 0, int64(math.MaxInt64)
-	for i := s.taken.Add(1) - 1; i < s.Count && ctx.Err() == nil; i = s.taken.Add(1) - 1 {
-		depth, err := w.walk(i)
-		deepest = max(deepest, depth)
+// next gives the number of an expedition, and its walks. The longer one is, the deeper it can dig.
+func (s *simulation) next() (number, walks int64) {
+	size := min(max(s.Count/32, 16), 2048)
+	number = s.expeditions.Add(1) - 1
+	return number, min(size, s.Count-number*size)
+}
+
+func (s *simulation) run(outer context.Context, r *Result) error {
+	defer s.report(func() string { return fmt.Sprintf("%d walks, %d steps", s.done.Load(), s.steps.Load()) })()
+	ctx, stop := context.WithCancel(outer)
+	defer stop()
+	var (
+		total     = newCoverage(s.model)
+		failed    *walker
+		violation error
+		mu        sync.Mutex
+		wg        sync.WaitGroup
+	)
+	for range s.opts.Workers {
+		wg.Go(func() {
+			w := s.newWalker(s.habits)
+			var err error
+			for number, walks := s.next(); walks > 0 && err == nil && ctx.Err() == nil; number, walks = s.next() {
+				err = s.expedition(ctx, w, number, walks)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil && failed == nil {
+				failed, violation = w, err
+				stop()
+			}
+			total.merge(w.coverage)
+			r.Depth = max(r.Depth, w.deepest)
+		})
+	}
+	wg.Wait()
+	r.Walks, r.Generated = s.done.Load(), s.steps.Load()
+	switch {
+	case failed != nil && failed.at != nil:
+		trace := failed.retrace()
+		if failed.next == nil && !errors.Is(violation, deadlock) {
+			trace.Failing = new(s.name(failed.cause()))
+		}
+		trace, violation = s.shorten(outer, trace, violation)
+		r.show(trace)
+		fallthrough
+	case failed != nil:
+		return violation
+	case outer.Err() != nil:
+		return context.Cause(outer)
+	}
+	if r.conclude(s.model, total); r.Depth == 0 {
+		r.Verdict, r.Reason = Incomplete, noInitialState
+	}
+	return nil
+}
+
+// plainEvery says that one expedition in so many takes whole walks from an initial state.
+const plainEvery = 4
+
+// The steps of a short leg: up to so many while it clings, and then so many more.
+const clingingSteps, freeSteps = 20, 6
+
+// nearHorizon is the least depth to which an expedition keeps. Steps grow dearer with depth.
+const nearHorizon = 80
+
+// expedition takes walks with one sketcher and one pool. Unless it is a plain
+// one, each walk is spent on legs that set out from the pool's states.
+func (s *simulation) expedition(ctx context.Context, w *walker, number, walks int64) error {
+	w.Seed(s.Seed, number)
+	w.sketcher, w.pool, w.horizon = s.habits.newSketcher(w.Rand), newPool(w.Rand), s.Depth
+	plain, stride := number%plainEvery == plainEvery-1, 1
+	if plain {
+		w.sketcher.shaped, w.sketcher.compared = nil, nil
+	} else if w.IntN(3) > 0 {
+		w.horizon = min(s.Depth, max(s.Depth/5, nearHorizon))
+	} else {
+		stride = max(s.Depth/200, 1)
+	}
+	for ; walks > 0 && ctx.Err() == nil; walks-- {
 		s.done.Add(1)
-		s.steps.Add(int64(depth))
-		if err != nil {
-			failed = i
-			s.taken.Store(s.Count)
-		}
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.deepest, s.failed = max(s.deepest, deepest), min(s.failed, failed)
-	s.total.merge(w.coverage)
-}
-
-// walker takes walks for one goroutine.
-type walker struct {
-	*judge
-	*dice
-	Walks
-	liking []float64 // of each part, in this era
-	trace  *Trace    // if set, the walk is written to it
-
-	state, next eval.State // next is nil until a step has been found
-	depth       int
-	err         error
-	yield       func(eval.State) bool
-}
-
-func (m *model) newWalker(walks Walks, h *habits) *walker {
-	d, machine := newDice(h), m.prog.Machine()
-	machine.Choose(d)
-	w := &walker{judge: m.newJudge(machine), dice: d, Walks: walks, liking: make([]float64, len(m.parts))}
-	w.yield = w.take
-	return w
-}
-
-func (s *simulation) newWalker() *walker { return s.model.newWalker(s.Walks, s.habits) }
-
-// walk gives the number of states that it visited.
-func (w *walker) walk(index int64) (int, error) {
-	w.startWalk(w.Seed, index)
-	w.state, w.next, w.err, w.depth, w.dice.part = nil, nil, nil, 0, nil
-	w.weights, w.outermost = w.weights[:0], 0
-	err := w.each(nil, 0, w.yield)
-	for err == nil && w.err == nil && w.next != nil {
-		if w.state, w.next, w.depth = w.next, nil, w.depth+1; w.depth == w.Depth {
-			break
-		}
-		if w.depth == 1 || w.Float64() < w.turnover {
-			w.startEra()
-			for i := range w.liking {
-				w.liking[i] = w.partWeight(&w.parts[i])
+		for left := s.Depth; left > 0; {
+			w.drawHabits()
+			clinging, tries := 0, left
+			if w.at = nil; !plain {
+				clinging = w.IntN(stride*clingingSteps + 1)
+				tries = min(left, clinging+stride*freeSteps)
+				w.setOut()
 			}
-		}
-		err = w.step()
-	}
-	if w.err != nil {
-		return w.depth + 1, w.err
-	} else if err != nil && w.trace != nil && w.state != nil && err != error(deadlock) {
-		w.trace.Failing = new(w.name())
-	}
-	return w.depth, err
-}
-
-// step looks for a successor, more boldly each time that it finds none.
-func (w *walker) step() (err error) {
-	w.machine.Level = w.depth
-	try := func(i int) bool {
-		w.stepper.part, w.dice.part = i, &w.parts[i]
-		err = w.actions[i].Successors(w.state, w.yield)
-		return err == nil && w.err == nil && w.next == nil
-	}
-	for _, w.boost = range [...]float64{1, 8, 64, math.Inf(1)} {
-		w.weights = append(w.weights, w.liking...)
-		if !w.inOrder(0, try) {
-			return err
-		}
-	}
-	return w.deadlocked(w.state)
-}
-
-// take makes next the walk's next state, unless it changes nothing or fails a constraint.
-func (w *walker) take(next eval.State) bool {
-	if w.state != nil && slices.EqualFunc(w.state, next, value.Equal) {
-		return true
-	}
-	inside, err := w.check(w.state, next, w.depth+1)
-	if !inside && err == nil {
-		return true
-	} else if w.trace != nil {
-		w.trace.Steps = append(w.trace.Steps, w.describe(w.state, next))
-	}
-	if w.state != nil && w.machine.Step() != nil {
-		w.note(w.machine.Move())
-	}
-	w.next, w.err = next.Clone(), err
-	return false
-}
-
-// learnHabits takes a few walks with no habits, and looks at every successor along them.
-func (m *model) learnHabits(ctx context.Context, walks Walks) *habits {
-	h := &habits{actors: map[uint64]bool{}, eager: map[uint64]float64{}}
-	for _, p := range m.parts {
-		for _, actor := range p.actors {
-			h.actors[actor.Digest()] = true
-		}
-	}
-	type option struct {
-		part int
-		key  uint64
-	}
-	w := m.newWalker(walks, h)
-	enabled, watched := map[uint64]int{}, map[uint64]int{}
-	for i := int64(0); i < 8 && ctx.Err() == nil; i++ {
-		w.startWalk(walks.Seed, -1-i)
-		w.boost, w.weights, w.outermost, w.dice.part = math.Inf(1), w.weights[:0], 0, nil
-		var state, next eval.State
-		err := w.each(nil, 0, func(s eval.State) bool { next = s.Clone(); return false })
-		// A budget disables what is otherwise always enabled, so only states up to the last chance count.
-		lastEnabled := map[option]int{}
-		for depth := 1; depth <= min(walks.Depth, 200) && next != nil && err == nil; depth++ {
-			state, next = next, nil
-			choices := 0
-			for p := 0; p < len(m.parts) && err == nil; p++ {
-				w.dice.part = &m.parts[p]
-				seen := 0
-				err = w.actions[p].Successors(state, func(s eval.State) bool {
-					if slices.EqualFunc(state, s, value.Equal) {
-						return true
-					}
-					if seen++; seen == 1 {
-						if choices++; w.IntN(choices) == 0 {
-							next = s.Clone()
-						}
-					}
-					o := option{p, cmp.Or(w.outermost, posKey(m.parts[p].pos))}
-					if pc := m.design.PC; lastEnabled[o] < depth && (pc == nil || value.Equal(state[pc.Index], s[pc.Index])) {
-						enabled[o.key]++
-						watched[o.key] += depth - lastEnabled[o]
-						lastEnabled[o] = depth
-					}
-					return seen < 1000
-				})
+			steps, err := w.walk(tries, clinging)
+			if s.steps.Add(int64(steps)); err != nil {
+				return err
+			} else if left -= max(steps, 1); plain {
+				break
 			}
 		}
 	}
-	for key, n := range enabled {
-		h.eager[key] = float64(n) / float64(watched[key])
-	}
-	return h
+	return nil
 }

@@ -44,7 +44,7 @@ func (t *table) get(key uint64) uint64 {
 	return 0
 }
 
-// put adds a key that is absent.
+// put adds a key, or changes its value.
 func (t *table) put(key, value uint64) {
 	set := func(cells []cell, key, value uint64) {
 		c := place(cells, key)
@@ -55,7 +55,10 @@ func (t *table) put(key, value uint64) {
 	if p := t.cells.Load(); p != nil {
 		cells = *p
 	}
-	if t.used++; 3*t.used > 2*len(cells) {
+	if t.get(key) == 0 {
+		t.used++
+	}
+	if 3*t.used > 2*len(cells) {
 		larger := make([]cell, max(8, 2*len(cells)))
 		for i := range cells {
 			if v := cells[i].value.Load(); v != 0 {

@@ -118,19 +118,27 @@ func (m *model) trace(n int, failing bool, pick func(step, ordinal int, next eva
 			if ordinal++; !pick(step, ordinal, next) {
 				return true
 			}
-			t.Steps, state = append(t.Steps, s.describe(state, next)), next.Clone()
+			t.Steps, state = append(t.Steps, s.describe(s.cause(), state, next)), next.Clone()
 			return false
 		})
 	}
 	if failing && s.each(state, n, func(eval.State) bool { return true }) != nil {
-		t.Failing = new(s.name())
+		t.Failing = new(s.name(s.cause()))
 	}
 	return t
 }
 
-// name says which step is being taken, or has just failed.
-func (s *stepper) name() Step {
-	p, move := &s.parts[s.part], s.machine.Move()
+// cause is how a successor came about.
+type cause struct {
+	eval.Move
+	part int
+}
+
+// cause is that of the successor at hand, or of the step that has just failed.
+func (s *stepper) cause() cause { return cause{s.machine.Move(), s.part} }
+
+func (m *model) name(move cause) Step {
+	p := &m.parts[move.part]
 	step := Step{With: slices.Clone(p.with)}
 	if move.Step != nil {
 		step.Process, step.Name, step.Pos = instanceName(move.Step.Process, move.Self), move.Step.Label, move.Step.Pos
@@ -154,13 +162,13 @@ func instanceName(p *ir.Process, self value.Value) string {
 	return p.Name + "[" + self.String() + "]"
 }
 
-// describe tells of the step that is being taken.
-func (s *stepper) describe(from, to eval.State) Step {
+// describe tells of a step, or of an initial state if from is nil.
+func (m *model) describe(c cause, from, to eval.State) Step {
 	var step Step
 	if from != nil {
-		step = s.name()
+		step = m.name(c)
 	}
-	for i, v := range s.design.Vars {
+	for i, v := range m.design.Vars {
 		old := value.None
 		if from != nil {
 			old = from[i]

@@ -151,7 +151,12 @@ func (w *writer) design() (module, config string) {
 	list("PROPERTY", m.Properties...)
 	list("CONSTRAINT", m.Constraints...)
 	list("ACTION_CONSTRAINT", m.ActionConstraints...)
-	list("SYMMETRY", ir.Named{Name: "Symmetry", Expr: m.Symmetry})
+	if m.Symmetry != nil {
+		// TLC drops a symmetry whose definition has as many operands as it has permutations, so this one has none.
+		permutations, name := w.formula("Permuted", m.Symmetry), w.global("Symmetry")
+		w.define(name, block{permutations})
+		fmt.Fprintf(&cfg, "SYMMETRY %s\n", name)
+	}
 	list("VIEW", ir.Named{Name: "View", Expr: m.View})
 	if !m.CheckDeadlock {
 		cfg.WriteString("CHECK_DEADLOCK FALSE\n")
