@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -75,6 +76,9 @@ func (c *checkCommand) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	if c.Replay != "" {
+		if slices.ContainsFunc(checks, func(other project.Check) bool { return other.Config != checks[0].Config }) {
+			return errors.New("this design has several configurations: say with --config which one to replay in")
+		}
 		checks = checks[:1]
 	}
 	for i := range checks {

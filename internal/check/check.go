@@ -119,7 +119,9 @@ func all(ctx context.Context, p *project.Project, checks []project.Check, opts O
 		}
 		if run.Result = known.get(key); run.Result != nil {
 			run.Cached = true
-		} else if run.Result, err = one(ctx, designs[i], c, opts, known != nil || len(checks) > 1); err != nil {
+		} else if run.Result, err = abandonable(ctx, func() (*explore.Result, error) {
+			return one(ctx, designs[i], c, opts, known != nil || len(checks) > 1)
+		}); err != nil {
 			return nil, err
 		}
 		known.put(key, run)

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"instep/internal/explore"
 )
 
 // Limits end a check as incomplete.
@@ -51,5 +53,30 @@ func (l Limits) apply(parent context.Context) (context.Context, func()) {
 	return ctx, func() {
 		cancel(nil)
 		debug.SetMemoryLimit(before)
+	}
+}
+
+// grace is how long a check may take to notice that it must end.
+const grace = 3 * time.Second
+
+// abandonable leaves check behind if one evaluation keeps it from ending with ctx.
+func abandonable(ctx context.Context, check func() (*explore.Result, error)) (*explore.Result, error) {
+	var r *explore.Result
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		r, err = check()
+	}()
+	select {
+	case <-done:
+		return r, err
+	case <-ctx.Done():
+	}
+	select {
+	case <-done:
+		return r, err
+	case <-time.After(grace):
+		return &explore.Result{Verdict: explore.Incomplete, Reason: context.Cause(ctx).Error() + " in the middle of one evaluation"}, nil
 	}
 }

@@ -40,8 +40,8 @@ type claim struct {
 	name    string
 	verdict Verdict // if it is false
 	term    eval.Term
-	reads   varSet
-	primed  bool
+	reads   varSet // a step that changes none of these cannot make it false
+	primed  bool   // it is about a step
 }
 
 // liveness is a property that is violated by any behaviour that satisfies bad.
@@ -67,10 +67,13 @@ func newModel(d *ir.Design, opts Options) (*model, error) {
 	for _, c := range []struct {
 		into  *[]claim
 		named []ir.Named
-	}{{&m.invariants, d.Model.Invariants}, {&m.constraints, d.Model.Constraints}, {&m.stepConstraints, d.Model.ActionConstraints}} {
+	}{{&m.invariants, d.Model.Invariants}, {&m.constraints, d.Model.Constraints}} {
 		for _, n := range c.named {
 			*c.into = append(*c.into, m.claims(n.Name, Invariant, eval.Term{Expr: n.Expr})...)
 		}
+	}
+	for _, n := range d.Model.ActionConstraints {
+		m.stepConstraints = append(m.stepConstraints, claim{name: n.Name, term: eval.Term{Expr: n.Expr}, reads: allVars, primed: true})
 	}
 	for _, g := range d.Model.Goals {
 		t := eval.Term{Expr: g.Expr}
@@ -129,7 +132,10 @@ func (m *model) claims(name string, verdict Verdict, t eval.Term) []claim {
 }
 
 func (m *model) claim(name string, verdict Verdict, t eval.Term) claim {
-	return claim{name, verdict, t, varSet(m.prog.Reads(t)), m.prog.Level(t) == eval.ActionLevel}
+	if m.prog.Level(t) == eval.ActionLevel {
+		return claim{name, verdict, t, allVars, true}
+	}
+	return claim{name, verdict, t, varSet(m.prog.Reads(t)), false}
 }
 
 // maxPermutations bounds the symmetry group: eight interchangeable values.

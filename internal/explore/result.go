@@ -158,9 +158,10 @@ func (r *Result) String() string {
 	if len(r.Errors) > 0 {
 		fmt.Fprintf(&b, "%s\n", r.Errors)
 	}
-	fmt.Fprintf(&b, "%s: ", r.Verdict)
-	if r.Reason != "" {
-		fmt.Fprintf(&b, "%s; ", r.Reason)
+	if fmt.Fprintf(&b, "%s: %s", r.Verdict, r.Reason); r.Mode == "" {
+		return b.String()
+	} else if r.Reason != "" {
+		b.WriteString("; ")
 	}
 	switch r.Mode {
 	case Exhaustive:

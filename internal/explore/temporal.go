@@ -67,7 +67,11 @@ func (m *model) addProperty(name string, always Verdict, t eval.Term) error {
 			m.invariants = append(m.invariants, m.claims(name, always, body)...)
 			return nil
 		case eval.ActionLevel:
-			m.stepwise = append(m.stepwise, m.claim(name, Property, body))
+			c := m.claim(name, Property, body)
+			if e := body.Expr; e.Op == ir.OpOr && len(e.Args) == 2 && e.Args[1].Op == ir.OpUnchanged {
+				c.reads = varSet(m.prog.Reads(body.Sub(e.Args[1])))
+			}
+			m.stepwise = append(m.stepwise, c)
 			return nil
 		}
 	}
