@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io/fs"
@@ -327,5 +328,34 @@ func TestRealFiles(t *testing.T) {
 		if err = errors.Join(err, disk.Close()); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestNoFlippedBitGoesUnnoticed(t *testing.T) {
+	r := newRig(t, 1, 1, 1, node.KindLink)
+	r.options.Retain = 64 << 10
+	m := r.Machines[0]
+	m.Start()
+	for range 150 {
+		r.add(0, 1)
+	}
+	m.Kill()
+	whole, witness := m.Disk.Copy(), slices.Clone(m.Disk.Witness())
+	_, in, _ := r.scan(m.Disk)
+	for range 1000 {
+		name := record.SegmentName(1 + r.Rand.IntN(in.Segment.Number))
+		used := len(bytes.TrimRight(whole[name], "\x00"))
+		at, bit := r.Rand.IntN(used), byte(1)<<r.Rand.IntN(8)
+		whole[name][at] ^= bit
+		m.Disk.Restore(whole)
+		whole[name][at] ^= bit
+		copy(m.Disk.Witness(), witness)
+		if m.Start(); r.Err != nil || m.Host.Nodes()[0].Boot == record.Intact {
+			t.Fatalf("a flip at %d of %s: intact, or error %v", at, name, r.Err)
+		}
+		if kept, _ := fs.Glob(m.Disk, "damaged-*"); len(kept) == 0 {
+			t.Fatalf("a flip at %d of %s: no copy was kept", at, name)
+		}
+		m.Kill()
 	}
 }
