@@ -11,19 +11,22 @@ import (
 
 const (
 	// readSize is the most that one connection delivers in one Poll.
-	readSize   = 256 << 10
+	readSize = 256 << 10
+	// A queue that the network is slow to take grows by pieces of about pieceSize, and is never copied whole.
+	pieceSize  = 256 << 10
 	connEvents = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP
 )
 
 // conn is a connection of an Epoll.
 type conn struct {
-	net     *Epoll
-	handler Handler
-	fd      int
-	out     []byte // out[sent:] is the queue
-	sent    int
-	in      []byte // what the handler left
-	err     error  // to be reported by Closed
+	net          *Epoll
+	handler      Handler
+	fd           int
+	older        [][]byte // the queue is these pieces and then out, less the first sent bytes
+	out          []byte
+	sent, queued int
+	in           []byte // what the handler left
+	err          error  // to be reported by Closed
 
 	isReady, isDirty bool // it is in the Epoll's list of that name
 	readable         bool // the kernel may hold bytes
@@ -157,43 +160,52 @@ func recycle(b []byte) []byte {
 
 func (c *conn) flush() {
 	c.isDirty = false
-	if queue := c.out[c.sent:]; len(queue) > 0 && !c.blocked {
-		n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(c.fd), uintptr(unsafe.Pointer(&queue[0])), uintptr(len(queue)), unix.MSG_NOSIGNAL, 0, 0)
-		c.taken(int(n), errno)
+	for !c.blocked && c.queued > 0 {
+		c.send()
 	}
 	if c.closing && c.fd >= 0 {
 		c.net.forget(c.fd)
-		c.fd, c.blocked, c.in, c.out, c.sent = -1, true, nil, nil, 0
+		c.fd, c.blocked, c.in, c.older, c.out, c.queued = -1, true, nil, nil, nil, 0
 	}
 }
 
-// taken notes the result of offering the whole queue to the kernel.
-func (c *conn) taken(n int, errno unix.Errno) {
-	switch {
-	case errno == unix.EAGAIN:
-		c.blocked = true
-	case errno != 0:
-		// The stream's last bytes may still be readable; the receiving side reports the end.
-		c.blocked = true
-		c.event(unix.EPOLLERR)
-	case n == c.Queued():
-		c.out, c.sent = recycle(c.out), 0
-	default:
-		c.blocked = true
-		if c.sent += n; c.sent >= len(c.out)/2 {
-			c.out, c.sent = append(c.out[:0], c.out[c.sent:]...), 0
+// send offers the queue's first piece to the kernel.
+func (c *conn) send() {
+	piece := c.out
+	if len(c.older) > 0 {
+		piece = c.older[0]
+	}
+	piece = piece[c.sent:]
+	n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(c.fd), uintptr(unsafe.Pointer(&piece[0])), uintptr(len(piece)), unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		if c.blocked = true; errno != unix.EAGAIN {
+			// The stream's last bytes may still be readable; the receiving side reports the end.
+			c.event(unix.EPOLLERR)
 		}
+		return
+	}
+	switch c.queued -= int(n); {
+	case int(n) < len(piece):
+		c.blocked, c.sent = true, c.sent+int(n)
+	case len(c.older) > 0:
+		c.older[0], c.older, c.sent = nil, c.older[1:], 0
+	default:
+		c.out, c.sent = recycle(c.out), 0
 	}
 }
 
 func (c *conn) Write(p []byte) {
-	if !c.closing {
-		c.out = append(c.out, p...)
-		c.markDirty()
+	if c.closing {
+		return
 	}
+	if len(c.out) >= pieceSize && len(c.out)+len(p) > cap(c.out) && (c.blocked || c.sent > 0 || len(c.older) > 0) {
+		c.older, c.out = append(c.older, c.out), make([]byte, 0, max(pieceSize, len(p)))
+	}
+	c.out, c.queued = append(c.out, p...), c.queued+len(p)
+	c.markDirty()
 }
 
-func (c *conn) Queued() int { return len(c.out) - c.sent }
+func (c *conn) Queued() int { return c.queued }
 
 func (c *conn) Pause(paused bool) {
 	was := c.paused

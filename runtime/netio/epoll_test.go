@@ -158,3 +158,21 @@ func TestTLSRefusesPlainTextAndAnotherAuthority(t *testing.T) {
 		}
 	}
 }
+
+func TestABackedUpQueueKeepsItsOrder(t *testing.T) {
+	nets(t, func(t *testing.T, n Net) {
+		server, data := &peer{unit: 1}, make([]byte, 40<<20)
+		_, _ = rand.Read(data)
+		c := n.Dial(listen(t, n, server), &peer{unit: 1})
+		for rest, turn := data, 0; len(rest) > 0; turn++ {
+			size := min(len(rest), []int{10 << 20, 100, 300_000, 7, 2 << 20, 50_000}[turn%6])
+			c.Write(rest[:size])
+			rest = rest[size:]
+			n.Flush()
+			n.Poll(time.Millisecond)
+		}
+		if until(t, n, func() bool { return len(server.got) == len(data) }); !bytes.Equal(server.got, data) || c.Queued() != 0 {
+			t.Fatal("the stream differs")
+		}
+	})
+}

@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"instep/runtime/blocking"
 )
 
 // An ordinary system call keeps its slot in Go's scheduler until the runtime's
@@ -40,7 +42,7 @@ func (e *Epoll) wait(timeout time.Duration) int {
 	e.timeout = unix.NsecToTimespec(int64(timeout))
 	call := syscall.Syscall6
 	if timeout > 0 && !e.pulse.beat(e.now) {
-		call = sleepingSyscall
+		call = blocking.Syscall6
 	} else if timeout == 0 || e.KeepSlot {
 		call = syscall.RawSyscall6
 	}
@@ -52,21 +54,4 @@ func (e *Epoll) wait(timeout time.Duration) int {
 		panic(fmt.Sprintf("epoll_pwait2, which needs Linux 5.11 or later: %v", errno))
 	}
 	return int(n)
-}
-
-// The runtime keeps both of these for outside use: see go.dev/issue/67401.
-
-//go:linkname entersyscallblock runtime.entersyscallblock
-func entersyscallblock()
-
-//go:linkname exitsyscall runtime.exitsyscall
-func exitsyscall()
-
-//go:nosplit
-//go:norace
-func sleepingSyscall(trap, a1, a2, a3, a4, a5, a6 uintptr) (r1, r2 uintptr, errno syscall.Errno) {
-	entersyscallblock()
-	r1, r2, errno = syscall.RawSyscall6(trap, a1, a2, a3, a4, a5, a6)
-	exitsyscall()
-	return r1, r2, errno
 }

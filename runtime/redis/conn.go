@@ -206,7 +206,7 @@ func (c *conn) submit(q *request) {
 	e := c.entry(seq)
 	e.arrived, e.size, e.slot, e.state, e.op, e.resp3, e.asFlag = c.active, int32(size), uint16(q.slot), waiting, q.op, c.resp3, q.asFlag
 	c.owed, c.pending, g.pending = c.owed+1, c.pending+size, g.pending+size
-	r.stats.Owed++
+	g.owed++
 	r.stats.Requests++
 	g.requests = append(g.requests, port.Request{Conn: c.id, Seq: seq, Body: view(b)})
 	c.watch()
@@ -257,6 +257,7 @@ func (c *conn) reply(seq int64, body []byte) {
 		return
 	}
 	c.g.answered++
+	c.g.replySize += (len(out.b) - c.g.replySize) / 16
 	c.replySize = max(len(out.b), c.replySize-c.replySize/16)
 	if len(out.b) > 512 && (c.unread() > dropUnread || c.unread() > smallBuffer && r.stats.Buffered > 2*hostBuffered) {
 		out = r.encoder(e.resp3)
@@ -274,7 +275,7 @@ func (c *conn) reply(seq int64, body []byte) {
 
 // release writes the replies that are due, in order.
 func (c *conn) release() {
-	g, r := c.g, c.g.router
+	g := c.g
 	for c.owed > 0 {
 		e := c.entry(c.first)
 		if e.state != answered && !c.settle(e) {
@@ -288,7 +289,7 @@ func (c *conn) release() {
 			}
 		}
 		c.first, c.owed, c.pending, g.pending = c.first+1, c.owed-1, c.pending-int(e.size), g.pending-int(e.size)
-		r.stats.Owed--
+		g.owed--
 	}
 	c.charge()
 	if c.barred && c.owed == 0 && g.leads() && !g.unsure && !g.stopping {
@@ -333,7 +334,7 @@ func (c *conn) unread() int { return c.stashed + c.stream.Queued() }
 
 // full reports whether the connection should not be read for now.
 func (c *conn) full() bool {
-	if c.owed >= maxOwed || c.pending+c.owed*c.replySize >= maxInFlight || c.g.pending >= maxPending {
+	if c.owed >= maxOwed || c.pending+c.owed*c.replySize >= maxInFlight || c.g.full() {
 		return true
 	}
 	unread := c.unread()
@@ -411,8 +412,8 @@ func (c *conn) Closed(error) {
 		g.closed = append(g.closed, c.id)
 	}
 	delete(g.conns, c.id)
-	g.pending -= c.pending
+	g.pending, g.owed = g.pending-c.pending, g.owed-c.owed
 	g.abandoned.add(c.owed, c.pending)
-	stats.Connections, stats.Owed, stats.Buffered = stats.Connections-1, stats.Owed-c.owed, stats.Buffered-c.charged
+	stats.Connections, stats.Buffered = stats.Connections-1, stats.Buffered-c.charged
 	c.gone, c.ending, c.ring, c.owed, c.pending, c.charged = true, true, nil, 0, 0, 0
 }

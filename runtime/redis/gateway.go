@@ -32,7 +32,7 @@ const (
 	patience = 30 * time.Second
 
 	maxConns   = 20_000   // of a host
-	maxPending = 32 << 20 // bytes of requests that one node owes answers to
+	maxPending = 32 << 20 // bytes of requests that one node owes answers to, with their expected replies
 	perRequest = 128      // what a request counts for beyond its body
 	chunkSize  = 32 << 10
 )
@@ -83,11 +83,19 @@ func (r *Router) Reconfigure(c *deploy.Cluster) {
 }
 
 // Stats is the counts so far.
-func (r *Router) Stats() Stats { return r.stats }
+func (r *Router) Stats() Stats {
+	stats := r.stats
+	for _, g := range r.gateways {
+		if g != nil {
+			stats.Owed += g.owed
+		}
+	}
+	return stats
+}
 
 // Open listens on a node's client address.
 func (r *Router) Open(n deploy.Node) (*Gateway, error) {
-	g := &Gateway{router: r, node: n, conns: map[int64]*conn{}, target: n.Index}
+	g := &Gateway{router: r, node: n, conns: map[int64]*conn{}, target: n.Index, replySize: firstReplySize}
 	var err error
 	if g.listener, err = r.net.Listen(n.ClientAddr(r.Port), g.accept); err != nil {
 		return nil, err
@@ -123,6 +131,8 @@ type Gateway struct {
 	abandoned backlog
 	probed    time.Duration
 	answered  int64
+	owed      int // requests that have no reply yet
+	replySize int // the mean of recent replies
 
 	status   port.Status
 	target   int           // the index of the node to which the group's clients are sent
@@ -141,6 +151,9 @@ var _ port.Frontend = (*Gateway)(nil)
 
 func (g *Gateway) leads() bool { return g.target == g.node.Index }
 
+// full reports whether the node has as much to answer as it may.
+func (g *Gateway) full() bool { return g.pending+g.owed*g.replySize >= maxPending }
+
 func (g *Gateway) accept(stream netio.Conn) netio.Handler {
 	r := g.router
 	g.nextID++
@@ -157,7 +170,7 @@ func (g *Gateway) accept(stream netio.Conn) netio.Handler {
 
 // Requests implements port.Frontend.
 func (g *Gateway) Requests() (requests []port.Request, closed []int64) {
-	if len(g.paused) > 0 && g.pending < maxPending {
+	if len(g.paused) > 0 && !g.full() {
 		g.paused = slices.DeleteFunc(g.paused, (*conn).resume)
 	}
 	if len(g.requests)+len(g.closed) == 0 {

@@ -308,3 +308,13 @@ func BenchmarkGetAndSet(b *testing.B) {
 		run()
 	}
 }
+
+func TestManyConnectionsShareTheBoundOnExpectedReplies(t *testing.T) {
+	r := newRig("")
+	for range 100 {
+		r.accept(r).Received([]byte(strings.Repeat("get b\n", 100)))
+	}
+	if n := len(r.take()); n > maxPending/firstReplySize {
+		t.Fatalf("%d requests of unknown cost at once", n)
+	}
+}
