@@ -139,7 +139,8 @@ func output(cmd *exec.Cmd) ([]byte, error) {
 	return text, err
 }
 
-// hosts is the number of processes in the host layout: one for each of the servers' cores.
+// hosts is the number of processes in the host layout: one for each of the
+// servers' cores, but for as many as a negative setting leaves spare.
 func (t *trial) hosts() int {
 	switch {
 	case t.system.hosts > 0:
@@ -147,7 +148,7 @@ func (t *trial) hosts() int {
 	case t.groups == 1:
 		return replicas
 	}
-	return max(t.serverCores, replicas)
+	return max(t.serverCores+t.system.hosts, replicas)
 }
 
 func (t *trial) place(layout deploy.Layout) (err error) {
