@@ -84,8 +84,10 @@ func (t *trial) connect(ctx context.Context) (err error) {
 		}
 		_ = conn.Close()
 	}
-	t.generator, err = load.New(ctx, load.Options{Addrs: []string{nodes[0].Client, nodes[1].Client, nodes[2].Client}, Keys: t.keys, Skew: t.skew,
-		ValueSize: t.valueSize, Threads: t.threads, Machines: 1, Timeout: 2 * time.Second, Spin: t.Spin && !t.sleepy})
+	options := load.Options{Keys: t.keys, Skew: t.skew, ValueSize: t.valueSize, Threads: t.threads, Machines: 1, Timeout: 2 * time.Second, Spin: t.Spin && !t.sleepy}
+	if err = options.AimAt(t.servers.cluster); err == nil {
+		t.generator, err = load.New(ctx, options)
+	}
 	return err
 }
 

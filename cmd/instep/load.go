@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"instep/internal/load"
-	"instep/runtime/deploy"
+	"instep/runtime/machine"
 )
 
 type loadCmd struct {
@@ -65,18 +65,18 @@ func (c *loadCmd) offer(ctx context.Context, out *Output) (*load.Report, error) 
 	if c.Duration == 0 && !c.Preload {
 		return nil, errors.New("--duration 0 needs --preload")
 	}
+	options := load.Options{Addrs: c.Addr, Password: c.Password, Keys: c.Keys, Skew: c.Skew, ValueSize: c.ValueSize,
+		Threads: cmp.Or(c.Threads, load.DefaultThreads()), Machine: c.Machine, Machines: c.Machines, Shared: c.Shared, Timeout: c.Timeout, Spin: c.Spin}
 	if c.Dir != "" {
-		cluster, err := deploy.Load(c.Dir)
+		m, err := machine.Open(c.Dir)
+		if err == nil {
+			err = options.AimAt(m.Cluster)
+		}
 		if err != nil {
 			return nil, err
 		}
-		c.Password = cluster.Password
-		for _, n := range cluster.Nodes {
-			c.Addr = append(c.Addr, n.Client)
-		}
 	}
-	g, err := load.New(ctx, load.Options{Addrs: c.Addr, Password: c.Password, Keys: c.Keys, Skew: c.Skew, ValueSize: c.ValueSize,
-		Threads: cmp.Or(c.Threads, load.DefaultThreads()), Machine: c.Machine, Machines: c.Machines, Shared: c.Shared, Timeout: c.Timeout, Spin: c.Spin})
+	g, err := load.New(ctx, options)
 	if err != nil {
 		return nil, err
 	}

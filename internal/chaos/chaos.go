@@ -18,8 +18,6 @@ import (
 	"sync"
 	"time"
 
-	goredis "github.com/redis/go-redis/v9"
-
 	"instep/internal/chaos/history"
 	"instep/internal/cluster"
 	"instep/internal/load"
@@ -111,8 +109,8 @@ func (r *runner) choose() error {
 		}
 	}
 	switch {
-	case !r.folder.Local() || r.folder.TLS.Clients:
-		return errors.New("the cluster must be on this machine, and without TLS for its clients")
+	case !r.folder.Local():
+		return errors.New("the cluster must be on this machine")
 	case len(r.kinds) == 0:
 		return fmt.Errorf("a group of %d does not survive the loss of a node; choose kill-group or reboot-group", r.folder.Replicas)
 	case r.Duration <= 0 || r.Clients < 1 || !(r.Rate > 0 && r.LoadRate > 0):
@@ -157,21 +155,16 @@ func (r *runner) recover(ctx context.Context) (*cluster.Status, error) {
 }
 
 func (r *runner) run(ctx context.Context) error {
-	var addrs []string
-	for _, n := range r.folder.Nodes {
-		addrs = append(addrs, n.Client)
-	}
-	topology, err := load.Discover(ctx, addrs, goredis.Options{Password: r.folder.Password})
-	if err != nil {
+	options := load.Options{Keys: r.LoadKeys, Skew: 0.99, ValueSize: 100, Threads: 1 + int(r.LoadRate/200_000), Machines: 1, Timeout: r.Timeout}
+	if err := options.AimAt(r.folder.Cluster); err != nil {
 		return err
 	}
-	generator, err := load.New(ctx, load.Options{Addrs: addrs, Password: r.folder.Password, Keys: r.LoadKeys, Skew: 0.99, ValueSize: 100,
-		Threads: 1 + int(r.LoadRate/200_000), Machines: 1, Timeout: r.Timeout})
+	generator, err := load.New(ctx, options)
 	if err != nil {
 		return err
 	}
 	r.report.Start = time.Now()
-	recorder := newRecorder(topology, r.folder.Password, r.report.Start)
+	recorder := newRecorder(generator, r.report.Start)
 	using, stop := context.WithCancel(context.WithoutCancel(ctx))
 	var clients sync.WaitGroup
 	var loadErr error

@@ -77,7 +77,7 @@ func TestTheStoreKeepsItsPromises(t *testing.T) {
 		faults []string
 	}{
 		"disks":           {deploy.Plan{Layout: deploy.NodeLayout}, []string{"wipe", "restore", "flip", "reboot", "reboot-group"}},
-		"links and hosts": {deploy.Plan{Layout: deploy.HostLayout, Groups: 3, Hosts: 5, Password: "sesame"}, []string{"isolate", "mute", "deafen", "pause", "kill-group"}},
+		"links and hosts": {deploy.Plan{Layout: deploy.HostLayout, Groups: 3, Hosts: 5, Password: "sesame", TLS: []string{"clients", "peers"}}, []string{"isolate", "mute", "deafen", "pause", "kill-group"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

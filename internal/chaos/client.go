@@ -3,6 +3,7 @@ package chaos
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -45,6 +46,7 @@ type tag struct {
 type recorder struct {
 	topology *load.Topology
 	password string
+	tls      *tls.Config
 	prefix   string // of this run's tags and request ids
 	start    time.Time
 
@@ -56,8 +58,9 @@ type recorder struct {
 	malformed error
 }
 
-func newRecorder(topology *load.Topology, password string, start time.Time) *recorder {
-	r := &recorder{topology: topology, password: password, prefix: fmt.Sprintf("chaos:%x:", rand.Uint64()), start: start}
+func newRecorder(g *load.Generator, start time.Time) *recorder {
+	topology := g.Topology
+	r := &recorder{topology: topology, password: g.Password, tls: g.TLS, prefix: fmt.Sprintf("chaos:%x:", rand.Uint64()), start: start}
 	for i := range max(len(topology.Groups), 6) {
 		r.active = append(r.active, r.newTag(i%len(topology.Groups)))
 	}
@@ -247,6 +250,9 @@ func (c *client) pipeline(s *session, timeout time.Duration, commands ...[]strin
 func (c *client) connect(s *session) (err error) {
 	if s.conn, err = net.DialTimeout("tcp", s.addr, greetTimeout); err != nil {
 		return err
+	}
+	if c.tls != nil {
+		s.conn = tls.Client(s.conn, c.tls)
 	}
 	c.mu.Lock()
 	c.conns++

@@ -24,6 +24,8 @@ type kind struct {
 	whole bool
 	// links says that it needs the links to pass through this process.
 	links bool
+	// loses says that part of the host's recording goes with it.
+	loses bool
 	// strike does the harm, and returns once it has been undone as far as it can be.
 	strike func(s *strike) error
 }
@@ -33,9 +35,9 @@ var kinds = []kind{
 	{name: "stop", strike: func(s *strike) error { return s.restart(machine.Drain, nil) }},
 	{name: "pause", strike: (*strike).pause},
 	{name: "reboot", strike: func(s *strike) error { return s.restart(syscall.SIGKILL, s.forget) }},
-	{name: "wipe", strike: func(s *strike) error { return s.restart(syscall.SIGKILL, s.wipe) }},
-	{name: "restore", strike: (*strike).restore},
-	{name: "flip", strike: func(s *strike) error { return s.restart(syscall.SIGKILL, s.flip) }},
+	{name: "wipe", loses: true, strike: func(s *strike) error { return s.restart(syscall.SIGKILL, s.wipe) }},
+	{name: "restore", loses: true, strike: (*strike).restore},
+	{name: "flip", loses: true, strike: func(s *strike) error { return s.restart(syscall.SIGKILL, s.flip) }},
 	{name: "isolate", links: true, strike: func(s *strike) error { return s.cut(true, true, 1) }},
 	{name: "mute", links: true, strike: func(s *strike) error { return s.cut(true, false, 1) }},
 	{name: "deafen", links: true, strike: func(s *strike) error { return s.cut(false, true, 1) }},

@@ -3,6 +3,7 @@ package chaos
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ type Report struct {
 	Failover []Failover      `json:"failover"`
 	History  history.Verdict `json:"history"`
 	Load     *load.Report    `json:"load"`
+	// Lost is the hosts that lost some of their recording. A gap in any other's is a failure.
+	Lost []int `json:"lost_hosts"`
 	// Folder is where Save put the history.
 	Folder   string            `json:"folder,omitempty"`
 	Attempts []history.Attempt `json:"-"`
@@ -110,7 +113,13 @@ func (r *Report) judge(v history.Verdict, broken error) {
 	bySort := map[string][]*Round{}
 	for _, round := range r.Rounds {
 		bySort[round.sort()] = append(bySort[round.sort()], round)
+		for _, f := range round.Faults {
+			if f.kind.loses {
+				r.Lost = append(r.Lost, f.Hosts...)
+			}
+		}
 	}
+	r.Lost = slices.Compact(slices.Sorted(slices.Values(r.Lost)))
 	for sort, rounds := range bySort {
 		f, outages := Failover{Sort: sort, Rounds: len(rounds)}, []float64(nil)
 		for _, round := range rounds {
@@ -161,7 +170,9 @@ func (r *Report) String() string {
 		_, _ = fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%.0f ms\n", f.Sort, f.Rounds, outage(f.MedianMs), outage(f.WorstMs), f.WorstRecoveryMs)
 	}
 	_ = table.Flush() // into memory
-	return b.String() + "\nThe history is in " + r.Folder
+	lost := cmp.Or(strings.ReplaceAll(strings.Trim(fmt.Sprint(r.Lost), "[]"), " ", ","), "-1")
+	fmt.Fprintf(&b, "\nThe history is in %s\nCheck the recording with instep verify --lost=%s", r.Folder, lost)
+	return b.String()
 }
 
 func outage(ms float64) string {

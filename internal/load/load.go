@@ -10,6 +10,7 @@ package load
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math"
@@ -19,12 +20,15 @@ import (
 	"time"
 
 	goredis "github.com/redis/go-redis/v9"
+
+	"instep/runtime/deploy"
 )
 
 // Options describes the cluster and the data. All machines of one load must be given the same, but for Machine.
 type Options struct {
 	Addrs     []string // any nodes of the cluster
 	Password  string
+	TLS       *tls.Config // nil for none
 	Keys      int
 	Skew      float64 // the exponent of Zipf's law; 0 is uniform
 	ValueSize int
@@ -37,6 +41,18 @@ type Options struct {
 	Timeout time.Duration
 	// Spin keeps threads from sleeping, which on one machine spares the servers the cost of waking them.
 	Spin bool
+}
+
+// AimAt sets the options that say how to reach a cluster.
+func (o *Options) AimAt(c *deploy.Cluster) (err error) {
+	o.Addrs, o.Password = nil, c.Password
+	for _, n := range c.Nodes {
+		o.Addrs = append(o.Addrs, n.Client)
+	}
+	if c.TLS.Clients {
+		o.TLS, err = c.TLS.Config(o.Addrs[0])
+	}
+	return err
 }
 
 // Shape describes one run. Rate and Connections are totals over all machines.
@@ -58,9 +74,10 @@ type Shape struct {
 // wrote, so that later runs are checked against earlier ones.
 type Generator struct {
 	Options
-	groups  []*group
-	checker *checker
-	epoch   time.Time
+	Topology *Topology
+	groups   []*group
+	checker  *checker
+	epoch    time.Time
 }
 
 // group is one replica group, and its keys.
@@ -86,11 +103,11 @@ func New(ctx context.Context, o Options) (*Generator, error) {
 	case o.Threads < 1 || o.Timeout <= 0:
 		return nil, errors.New("the number of threads and the timeout must be positive")
 	}
-	topology, err := Discover(ctx, o.Addrs, goredis.Options{Password: o.Password})
+	topology, err := discover(ctx, o.Addrs, goredis.Options{Password: o.Password, TLSConfig: o.TLS})
 	if err != nil {
 		return nil, err
 	}
-	g := &Generator{Options: o, checker: newChecker(o.Keys), epoch: time.Now()}
+	g := &Generator{Options: o, Topology: topology, checker: newChecker(o.Keys), epoch: time.Now()}
 	for _, nodes := range topology.Groups {
 		gr := &group{nodes: nodes}
 		gr.leader.Store(&nodes[0])

@@ -117,13 +117,15 @@ func (r *run) run(ctx context.Context) (*Report, error) {
 }
 
 func (t *thread) loop(start time.Duration) error {
-	net, err := netio.NewEpoll()
+	kernel, err := netio.NewEpoll()
 	if err != nil {
 		t.endNow()
 		return err
 	}
-	defer net.Close()
-	t.net = net
+	defer kernel.Close()
+	if t.net = kernel; t.TLS != nil {
+		t.net = netio.NewTLS(kernel, t.TLS)
+	}
 	for _, l := range t.lanes {
 		l.due = float64(start)
 		l.advance()
@@ -146,11 +148,11 @@ func (t *thread) loop(start time.Duration) error {
 		for _, l := range t.lanes {
 			wake = min(wake, l.send())
 		}
-		net.Flush()
+		t.net.Flush()
 		if t.Spin {
-			net.Poll(0)
+			t.net.Poll(0)
 		} else {
-			net.Poll(max(wake-t.now(), 0))
+			t.net.Poll(max(wake-t.now(), 0))
 		}
 	}
 }

@@ -23,8 +23,8 @@ type Topology struct {
 // GroupOf is the group that holds key.
 func (t *Topology) GroupOf(key []byte) int { return int(t.owner[redis.Slot(key)]) }
 
-// Discover asks the first of addrs that answers for the slot map. The options' address is ignored.
-func Discover(ctx context.Context, addrs []string, options goredis.Options) (*Topology, error) {
+// discover asks the first of addrs that answers for the slot map. The options' address is ignored.
+func discover(ctx context.Context, addrs []string, options goredis.Options) (*Topology, error) {
 	err := errors.New("no address was given")
 	for _, addr := range addrs {
 		options := options

@@ -1,0 +1,30 @@
+# Checking answers from outside
+
+## Millions of answers a second
+
+The load must notice stale and lost writes at rates that no search for a linearization can follow. A version number
+for each key does not work: writes to one key travel on different connections, so the store may order them either way,
+and a hot key always has some in flight.
+
+So a value carries the time at which it was sent, and each key has one floor. An acknowledged write raises the floor to
+the time before which all requests to its group had been answered when it was sent. That is sound with any number of
+threads, needs eight bytes a key, and compares no clocks between machines. It is blind to staleness within about one write's
+latency. In the tests it catches a store that drops writes, and one that reads one write behind.
+
+Each node has its own address, so connections are dealt to groups by load and then cut into runs for threads. The
+first cut fell anywhere, and could leave a thread one connection of a group: a queue with a single server, whose
+waits would be counted against the store. That was seen by reading, not measured. Cuts now avoid slivers.
+
+## Exact histories
+
+Porcupine's search can double with each write of unknown outcome, and a fault makes several. So the recording clients
+retire a hash tag after 400 attempts, or before more than ten of its writes could be open, and read every tag back at the end.
+Porcupine orders by time only, and a pipeline's commands share their times, so each passes a token to the next through
+the model's state. All attempts under one request id are folded into one operation.
+
+## Cutting links
+
+Packet filters and network namespaces need root, and the fault command is for users. The hosts are instead restarted
+with a route to each peer through the command's own process, which holds bytes back in one direction or both. Under
+a real one-way loss, missing acknowledgements soon stop TCP's other direction too. Here a leader can go on being heard
+while it hears nothing, which is the harder case.
