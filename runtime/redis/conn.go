@@ -203,6 +203,12 @@ func (c *conn) submit(q *request) {
 		c.grow()
 	}
 	seq, size := c.first+int64(c.owed), len(b)+perRequest
+	if q.op == OpGet || q.op == OpMget || q.op == OpSetIf && len(q.args[3]) > 0 {
+		size += min(int(r.large[q.slot])*largeUnit*(1+len(q.args)), maxInFlight)
+	}
+	if len(b) >= largeUnit {
+		r.saw(uint16(q.slot), len(b))
+	}
 	e := c.entry(seq)
 	e.arrived, e.size, e.slot, e.state, e.op, e.resp3, e.asFlag = c.active, int32(size), uint16(q.slot), waiting, q.op, c.resp3, q.asFlag
 	c.owed, c.pending, g.pending = c.owed+1, c.pending+size, g.pending+size
@@ -257,6 +263,9 @@ func (c *conn) reply(seq int64, body []byte) {
 		return
 	}
 	c.g.answered++
+	if !e.op.Writes() {
+		r.saw(e.slot, len(out.b))
+	}
 	c.g.replySize += (len(out.b) - c.g.replySize) / 16
 	c.replySize = max(len(out.b), c.replySize-c.replySize/16)
 	if len(out.b) > 512 && (c.unread() > dropUnread || c.unread() > smallBuffer && r.stats.Buffered > 2*hostBuffered) {

@@ -34,6 +34,7 @@ const (
 	maxConns   = 20_000   // of a host
 	maxPending = 32 << 20 // bytes of requests that one node owes answers to, with their expected replies
 	perRequest = 128      // what a request counts for beyond its body
+	largeUnit  = 8 << 10
 	chunkSize  = 32 << 10
 )
 
@@ -61,6 +62,9 @@ type Router struct {
 	gateways []*Gateway // by group
 	members  []*member  // by node
 	stats    Stats
+	// large is, for each slot, about the largest value that has passed lately, in units of
+	// largeUnit. A burst of requests for large values is then paced before the first reply.
+	large [deploy.Slots]uint8
 
 	// Space that connections use in turn.
 	args    [][]byte
@@ -102,6 +106,15 @@ func (r *Router) Open(n deploy.Node) (*Gateway, error) {
 	}
 	r.gateways[n.Group] = g
 	return g, nil
+}
+
+// saw notes the size of a request or a reply. Small ones wear down the memory of a large one.
+func (r *Router) saw(slot uint16, size int) {
+	if units := uint8(min(size, MaxValue) / largeUnit); units >= r.large[slot] {
+		r.large[slot] = units
+	} else {
+		r.large[slot]--
+	}
 }
 
 // encoder is the shared encoder, emptied.

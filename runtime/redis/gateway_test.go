@@ -318,3 +318,17 @@ func TestManyConnectionsShareTheBoundOnExpectedReplies(t *testing.T) {
 		t.Fatalf("%d requests of unknown cost at once", n)
 	}
 }
+
+func TestReadsOfAKnownLargeValueArePaced(t *testing.T) {
+	r := newRig("")
+	r.send(resp("set", "b", strings.Repeat("v", MaxValue)))
+	r.answer(1, Reply{})
+	for seq := int64(2); seq < 500; seq++ {
+		r.send("get f\n")
+		r.answer(seq, Reply{Kind: KindNil})
+	}
+	r.take()
+	if r.send(strings.Repeat("get b\n", 4000)); len(r.take()) != maxInFlight/MaxValue {
+		t.Fatal("the reads were not paced by the value's size")
+	}
+}
