@@ -70,10 +70,10 @@ func (g *generator) digester(t *types.Type) string {
 func (w *writer) sumParts(t *types.Type) {
 	w.line("sum := digest.%s", map[bool]string{true: "EmptySet", false: "EmptyFunc"}[t.Kind == types.Set])
 	w.parts("v", t, func(p part) {
-		switch value := w.digest(p.value, p.valueT); {
-		case t.Kind == types.Set:
+		switch value := w.digest(p.value, p.valueT); t.Kind {
+		case types.Set:
 			w.line("sum += digest.Member(%s)", value)
-		case t.Kind == types.Record:
+		case types.Record:
 			w.line("sum += digest.Entry(%s, %s)", w.hash(p.name), value)
 		default:
 			w.line("sum += digest.Entry(%s, %s)", w.digest(p.key, p.keyT), value)

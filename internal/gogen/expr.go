@@ -45,9 +45,10 @@ func (w *writer) expr(e *types.Expr) string {
 	case ir.OpInt:
 		return w.integer(e)
 	case ir.OpString, ir.OpModelValue:
-		if e.Type.Kind == types.Bytes {
+		switch e.Type.Kind {
+		case types.Bytes:
 			return strconv.Quote(e.Str)
-		} else if e.Type.Kind == types.Unset {
+		case types.Unset:
 			return unit
 		}
 		return w.symbol(e.Str, e.Op == ir.OpModelValue)

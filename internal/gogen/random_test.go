@@ -40,6 +40,9 @@ var intShape, boolShape, textShape, anyShape = &shape{kind: "int"}, &shape{kind:
 // mixed reports whether = can fail on two values of the shape.
 func (s *shape) mixed() bool { return s != nil && (s == anyShape || s.a.mixed() || s.b.mixed()) }
 
+// mixedKeys reports whether \in can fail on a set of the shape, or on its domain.
+func (s *shape) mixedKeys() bool { return (s.kind == "set" || s.kind == "func") && s.a.mixed() }
+
 // annotation is the shape as an @type.
 func (s *shape) annotation() string {
 	if s == nil {
@@ -230,7 +233,7 @@ func (a *author) expr(s *shape, depth int) string {
 		}
 		fallthrough
 	default:
-		if compounds[s.kind] != nil && !(s.a.mixed() && (s.kind == "set" || s.kind == "func")) {
+		if compounds[s.kind] != nil && !s.mixedKeys() {
 			return "(" + a.fill(pick(a, compounds[s.kind]...), s, depth) + ")"
 		}
 	}
@@ -244,7 +247,7 @@ func (a *author) use(s, of *shape, depth int) string {
 		letter byte
 		*shape
 	}{{'a', of.a}, {'b', of.b}, {'i', intShape}, {'c', boolShape}} {
-		if part.shape == s && !(of.a.mixed() && (of.kind == "set" || of.kind == "func") && part.letter != 'i') {
+		if part.shape == s && (!of.mixedKeys() || part.letter == 'i') {
 			templates = append(templates, uses[of.kind][part.letter]...)
 		}
 	}
@@ -299,7 +302,7 @@ func (a *author) change(place string, s *shape) string {
 	case s.kind == "func" && r < 3 && !s.a.mixed():
 		key := a.fresh("x")
 		return fmt.Sprintf("if (%s # <<>>) { with (%s = CHOOSE k \\in DOMAIN %[1]s : TRUE) { %[3]s; }; }", place, key, a.change(place+"["+key+"]", s.b))
-	case changes[s.kind] != nil && !(s.a.mixed() && (s.kind == "set" || s.kind == "func")):
+	case changes[s.kind] != nil && !s.mixedKeys():
 		return a.fill(strings.NewReplacer("@@", "@@", "@", place).Replace(pick(a, changes[s.kind]...)), s, 2)
 	}
 	return place + " := " + a.expr(s, 3)

@@ -266,12 +266,9 @@ func (w *writer) assign(s *types.Stmt) {
 
 // mix folds the digest of e, which has been compiled to code, into the chain.
 func (w *writer) mix(code string, e *types.Expr) {
-	switch {
-	case e.Op == ir.OpString:
+	if e.Op == ir.OpString {
 		w.line("tx.Mix(%s)", w.hash(e.Str))
-	case e.Op == ir.OpInt:
-		w.line("tx.Mix(digest.Int(%s))", w.expr(e))
-	default:
+	} else {
 		w.line("tx.Mix(%s)", w.digest(code, e.Type))
 	}
 }

@@ -165,11 +165,11 @@ type builder struct {
 	errs     diag.List
 }
 
+var settingsFile = diag.Pos{File: project.FileName}
+
 // badSetting reports a mistake in the settings file.
-func (b *builder) badSetting(format string, args ...any) *diag.Error {
-	err := diag.Errorf(diag.Pos{File: project.FileName}, format, args...)
-	b.errs = append(b.errs, err)
-	return err
+func (b *builder) badSetting(format string, args ...any) {
+	b.errs = append(b.errs, diag.Errorf(settingsFile, format, args...))
 }
 
 // process finds a process that the settings name.
@@ -181,7 +181,7 @@ func (b *builder) process(name string) *ir.Process {
 		}
 		names = append(names, p.Name)
 	}
-	b.badSetting("the design has no process %s", name).Notef(diag.Pos{}, "its processes are %s", strings.Join(names, ", "))
+	b.errs = append(b.errs, diag.Errorf(settingsFile, "the design has no process %s", name).Notef(diag.Pos{}, "its processes are %s", strings.Join(names, ", ")))
 	return nil
 }
 

@@ -102,8 +102,8 @@ func (b *builder) findResources() {
 	}
 	for _, name := range slices.Sorted(maps.Keys(b.settings.Resources)) {
 		if !slices.ContainsFunc(b.design.Vars, func(v *ir.Var) bool { return v.Name == name }) {
-			b.badSetting("resource.%s: the design has no variable %s", name, name).
-				Notef(diag.Pos{}, "its variables are %s", b.variableNames())
+			b.errs = append(b.errs, diag.Errorf(settingsFile, "resource.%s: the design has no variable %s", name, name).
+				Notef(diag.Pos{}, "its variables are %s", b.variableNames()))
 		}
 		if r := b.settings.Resources[name]; r.Replies != "" && (r.Kind != project.Input || b.settings.Resources[r.Replies].Kind != project.Output) {
 			b.badSetting("resource.%s: only an input has replies, and they are a resource of kind \"output\"", name)
@@ -119,8 +119,8 @@ func (b *builder) findResource(v *ir.Var, views []*ir.View) {
 	settings := b.settings.Resources[v.Name]
 	kind := Kind(settings.Kind)
 	if kind != "" && kinds[kind] == nil {
-		b.badSetting("resource.%s: unknown kind %q", v.Name, kind).
-			Notef(diag.Pos{}, "the kinds are %s", join(slices.Sorted(maps.Keys(kinds))))
+		b.errs = append(b.errs, diag.Errorf(settingsFile, "resource.%s: unknown kind %q", v.Name, kind).
+			Notef(diag.Pos{}, "the kinds are %s", join(slices.Sorted(maps.Keys(kinds)))))
 		return
 	}
 	for _, view := range views {

@@ -66,13 +66,15 @@ func (c *checker) forget() {
 	c.functions, c.constants = map[signatureKey]*Function{}, map[*ir.Def]*Expr{}
 }
 
-// errorf reports a mistake, once for each place.
-func (c *checker) errorf(pos diag.Pos, format string, args ...any) *diag.Error {
-	err := diag.Errorf(pos, format, args...)
-	if !slices.ContainsFunc(c.errs, func(e *diag.Error) bool { return e.Pos == pos }) {
+// report reports a mistake, once for each place.
+func (c *checker) report(err *diag.Error) {
+	if !slices.ContainsFunc(c.errs, func(e *diag.Error) bool { return e.Pos == err.Pos }) {
 		c.errs = append(c.errs, err)
 	}
-	return err
+}
+
+func (c *checker) errorf(pos diag.Pos, format string, args ...any) {
+	c.report(diag.Errorf(pos, format, args...))
 }
 
 func (c *checker) notef(format string, args ...any) {
@@ -119,8 +121,8 @@ func (c *checker) declareResource(lr *layout.Resource) {
 		if t := c.declared(r.Var.Marks); t != nil && t.Kind == Func {
 			r.Read, r.Write, r.declared = t.Key, t.Elem, true
 		} else {
-			c.errorf(r.Var.Pos, "the port %s needs the types of its requests and replies", r.Var.Short).
-				Notef(diag.Pos{}, `put a comment such as \* @type: {op: Str, key: Bytes} -> Int; before it`)
+			c.report(diag.Errorf(r.Var.Pos, "the port %s needs the types of its requests and replies", r.Var.Short).
+				Notef(diag.Pos{}, `put a comment such as \* @type: {op: Str, key: Bytes} -> Int; before it`))
 		}
 	}
 }

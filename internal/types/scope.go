@@ -189,8 +189,8 @@ func (c *checker) arguments(params []*ir.Bound, args []*ir.Expr, sc *scope) []*b
 // call types a call of def, whose body is in the scope home.
 func (c *checker) call(def *ir.Def, home *scope, args []*binding) *Expr {
 	if def.Body == nil {
-		c.errorf(def.Pos, "the constant %s has no value", def.Name).Notef(c.pos, "compiled code uses it here").
-			Notef(diag.Pos{}, "give it one under [constants] in instep.toml")
+		c.report(diag.Errorf(def.Pos, "the constant %s has no value", def.Name).Notef(c.pos, "compiled code uses it here").
+			Notef(diag.Pos{}, "give it one under [constants] in instep.toml"))
 		return c.fail("")
 	}
 	closure := home != nil || mentions(def.Body, nil, map[any]bool{}, func(*ir.Var) bool { return true })
@@ -343,7 +343,7 @@ func (c *checker) active(def *ir.Def, operators []*binding) *activation {
 	insideFunction := false
 	for i := len(c.calling) - 1; i >= 0; i-- {
 		a := c.calling[i]
-		same := a.Def == def && !(a.Closure && insideFunction)
+		same := a.Def == def && (!a.Closure || !insideFunction)
 		for j := 0; same && j < len(operators); j++ {
 			same = operators[j] == a.operators[j]
 		}

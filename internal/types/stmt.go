@@ -3,6 +3,7 @@ package types
 import (
 	"slices"
 
+	"instep/internal/diag"
 	"instep/internal/ir"
 	"instep/internal/layout"
 )
@@ -167,8 +168,8 @@ func (c *checker) ownMacro(view *ir.View, body []ir.Stmt, sc *scope) []*Stmt {
 	typed := c.stmts(body, sc)
 	WalkStmts(typed, func(s *Stmt) {
 		if s.Kind == Either || s.Kind == Choose {
-			c.errorf(view.Pos, "the macro %s makes a choice, so it needs a real resource behind it", view.Macro).
-				Notef(s.Pos, "the choice is here; set kind under [resource.%s] in the settings", view.Var.Name)
+			c.report(diag.Errorf(view.Pos, "the macro %s makes a choice, so it needs a real resource behind it", view.Macro).
+				Notef(s.Pos, "the choice is here; set kind under [resource.%s] in the settings", view.Var.Name))
 		}
 	})
 	return typed
