@@ -2,6 +2,7 @@ package gogen
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"instep/internal/types"
@@ -223,15 +224,20 @@ func (w *writer) decodeParts(t *types.Type) {
 			w.decodeInto("v[i]", "r", "*d", t.Elem)
 		})
 	case t.Kind == types.Seq:
-		slab := fmt.Sprintf("slab%d", len(w.slabs))
-		w.slabs = append(w.slabs, fmt.Sprintf("%s data.Slab[%s]", slab, w.goType(t.Elem)))
+		slab, kind := fmt.Sprintf("slab%d", len(w.slabs)), "Slab"
+		if w.passing(t) {
+			kind, w.resets = "Scratch", w.resets+"d."+slab+".Reset()\n"
+		}
+		w.slabs = append(w.slabs, fmt.Sprintf("%s data.%s[%s]", slab, kind, w.goType(t.Elem)))
 		w.line("items := d.%s.Make(r.Count())", slab)
 		w.block("for i := range items", func() { w.decodeInto("items[i]", "r", "*d", t.Elem) })
 		w.line("v = data.SeqOf(items...)")
 	case t.Kind == types.Log && t.Elem.Kind == types.None:
 		w.line("v = data.LogOf(r.Int(), v.Seq())\ndata.Expect(r, 0)")
 	case t.Kind == types.Log:
-		w.line("v = data.LogOf(r.Int(), %s)", next(types.SeqOf(t.Elem)))
+		w.line("base, items := r.Int(), make([]%s, r.Count())", w.goType(t.Elem))
+		w.block("for i := range items", func() { w.decodeInto("items[i]", "r", "*d", t.Elem) })
+		w.line("v = data.LogOf(base, data.SeqOf(items...))")
 	case t.IsMask():
 		w.block(each, func() { w.line("v.Add(data.IntIn(r, 0, data.MaskLimit-1))") })
 	case t.Kind == types.Set:
@@ -241,6 +247,16 @@ func (w *writer) decodeParts(t *types.Type) {
 	default:
 		w.block(each, func() { w.line("v.Put(%s, %s)", w.detach(next(t.Key), t.Key), w.detach(next(t.Elem), t.Elem)) })
 	}
+}
+
+// passing reports whether a decoded sequence of type t is never kept beyond its
+// step: no variable can hold one, and boxing it makes a copy.
+func (g *generator) passing(t *types.Type) bool {
+	var has func(*types.Type) bool
+	has = func(in *types.Type) bool { return in.Layout() == t.Layout() || slices.ContainsFunc(in.Parts(), has) }
+	return t.Elem.Kind != types.Boxed && !slices.ContainsFunc(g.Roles, func(role *types.Role) bool {
+		return slices.ContainsFunc(role.Vars, func(v *types.Var) bool { return has(v.Type) })
+	})
 }
 
 // comparer names a func(a, b T) int that follows the order of values.

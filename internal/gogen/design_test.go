@@ -86,6 +86,8 @@ func TestFeaturesAgreeWithTheEvaluator(t *testing.T) {
 		// The arithmetic at the edges.
 		"() variables min = -9223372036854775807 - 1, y = <<>>;"+durable+
 			"{ l: y := <<min \\div 2, (min + 1) \\div (-1), min % 7, (-7) \\div 2, AddFits(min, -1), IsInt(FromInt(min)), IsInt(\"-0\"), IsInt(\"+1\"), IsInt(\"01\"), IsInt(\"9223372036854775808\")>>; print y; }",
+		// A slice of a log outlives edits of the log.
+		"() variables log = NewLog(0), kept = <<>>;"+durable+"{ l: log := LogConcat(log, <<1, 2, 3>>); kept := LogSlice(log, 1, 2); log := LogDrop(log, 2); }",
 	))
 	c.agree(t)
 	if want := "<<-4611686018427387904, 9223372036854775807, 6, -4, FALSE, TRUE, FALSE, FALSE, FALSE, FALSE>>"; !slices.Equal(c.outcomes[5].Printed, []string{want}) {

@@ -211,4 +211,7 @@ func (g *generator) noteInPlace(ed *types.Edit) {
 	if ed.Op != ir.EditSet || clears(ed) {
 		g.inPlace[ed.View.Layout()] = true
 	}
+	if ed.View.Kind == types.Log {
+		g.inPlace[types.SeqOf(ed.View.Elem).Layout()] = true // a slice borrows from its log
+	}
 }

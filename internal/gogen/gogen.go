@@ -51,7 +51,8 @@ type generator struct {
 	constants map[string]string // the design's, by name and value
 	inPlace   map[string]bool   // the layouts that some step edits in place
 	resources map[*types.Resource]*resource
-	slabs     []string
+	slabs     []string // the decoder's fields
+	resets    string   // the statements that reset those that are scratch
 	schema    schema.Schema
 	notes     []diag.Note
 	errs      diag.List
@@ -186,6 +187,10 @@ type decoder struct {
 	keep bool // strings are copied, so that they do not hold on to their input
 ` + strings.Join(g.slabs, "\n") + `
 }
+
+// reset begins a step.
+func (d *decoder) reset() {
+` + g.resets + `}
 
 func (d *decoder) text(r *wire.Reader) string {
 	if d.keep {

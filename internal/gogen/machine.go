@@ -129,7 +129,7 @@ func (m *machine) generate() {
 		}
 	}
 	m.implement("Step(tx *node.Tx, step int) bool", func(w *writer) {
-		w.line("defer positions.Locate()\nswitch step {\n%s}\nreturn false", &cases)
+		w.line("defer positions.Locate()\nn.decoder.reset()\nswitch step {\n%s}\nreturn false", &cases)
 	})
 	m.implement("Label(process int) int", func(w *writer) {
 		for i, p := range m.role.Processes[1:] {

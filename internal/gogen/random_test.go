@@ -1,12 +1,18 @@
 package gogen_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"instep/internal/build"
+	"instep/internal/diag"
+	"instep/internal/project"
 )
 
 var (
@@ -82,6 +88,19 @@ func TestConfusedDesigns(t *testing.T) {
 	}
 }
 
+// With more confusion, and types declared, most designs are refused. That must be with a list of mistakes.
+func TestHopelessDesignsAreRefusedCleanly(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+3**seeds; seed++ {
+		file := filepath.Join(t.TempDir(), "T.tla")
+		writeFile(t, file, randomDesign(seed, 7))
+		_, err := build.Source(t.Context(), build.Options{Project: must(project.Open(file)), Unchecked: true})
+		if _, ok := errors.AsType[diag.List](err); err != nil && !ok {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 // randomDesign writes a design in which one expression in confusion, if that is not 0, has the wrong shape.
 func randomDesign(seed uint64, confusion int) string {
 	var archetypes, instances strings.Builder
@@ -118,7 +137,9 @@ func (a *author) archetype() string {
 		if s.kind == "func" && s.b.mixed() || s.kind == "set" && s.a.mixed() && a.IntN(2) == 0 {
 			s.b, s.a = s.a, pick(a, intShape, textShape)
 		}
-		a.shapes = append(a.shapes, s)
+		if a.shapes = append(a.shapes, s); s.kind == "log" {
+			a.shapes = append(a.shapes, &shape{kind: "seq", a: s.a})
+		}
 	}
 	text := "variables round = 0,\n"
 	var vars []name
@@ -126,7 +147,7 @@ func (a *author) archetype() string {
 		v := name{a.fresh("v"), s}
 		if r := a.IntN(10); r == 0 {
 			text += "  \\* @type: Any;\n"
-		} else if r == 1 && a.confusion == 0 {
+		} else if r == 1 && a.confusion < 10 {
 			text += "  \\* @type: " + s.annotation() + ";\n"
 		}
 		text, vars = text+fmt.Sprintf("  %s = %s, \\* @durable\n", v.text, a.expr(s, 1)), append(vars, v)
@@ -261,6 +282,8 @@ func (a *author) use(s, of *shape, depth int) string {
 		}
 		x, body := a.bind(of.a, func() string { return a.expr(inner, depth-1) })
 		return fmt.Sprintf(form, x, a.expr(of, depth-1), "("+body+")")
+	case of.kind == "log" && s.kind == "seq" && s.a == of.a:
+		templates = append(templates, "LogSlice(%x, LogBase(%x) + 1, LogLast(%x))")
 	case s == boolShape && !of.mixed():
 		templates = append(templates, "%x = $s", "%x # $s")
 	case s == intShape:

@@ -1,7 +1,6 @@
 package gogen
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -77,12 +76,15 @@ func (w *writer) settle(s *types.Stmt, rest []*types.Stmt) {
 			continue
 		}
 		switch code := w.scope.values[l]; {
-		case strings.HasSuffix(code, ".Get()"):
+		case strings.HasSuffix(code, ".Must()"): // tried, and shared then
 		case code != "" || types.Total(l.Value, w.known) || needs(append([]*types.Stmt{s}, rest...), l):
 			w.shareInPlace(w.local(l), l.Type, w.edited)
 		default:
-			body := w.capture(func() { w.line("return %s", w.share(w.local(l), l.Type, w.edited)) })
-			w.scope.values[l] = w.define(l.Name, fmt.Sprintf("data.Try(&positions, func() %s {\n%s})", w.goType(l.Type), body), nil) + ".Get()"
+			tried := w.name(l.Name)
+			body := w.capture(func() { w.line("%s.V = %s", tried, w.keep(l.Value)) })
+			w.line("var %s data.Tried[%s]\n%[1]s.Try(&positions, func() {\n%[3]s})", tried, w.goType(l.Type), body)
+			w.mark(s.Pos)
+			w.scope.values[l] = "*" + tried + ".Must()"
 		}
 	}
 }
@@ -264,11 +266,14 @@ func (w *writer) assign(s *types.Stmt) {
 	}
 }
 
-// mix folds the digest of e, which has been compiled to code, into the chain.
+// mix folds the digest of e, which has been compiled to code unless it is a literal, into the chain.
 func (w *writer) mix(code string, e *types.Expr) {
-	if e.Op == ir.OpString {
+	switch e.Op {
+	case ir.OpString:
 		w.line("tx.Mix(%s)", w.hash(e.Str))
-	} else {
+	case ir.OpInt:
+		w.line("tx.Mix(digest.Int(%s))", w.expr(e))
+	default:
 		w.line("tx.Mix(%s)", w.digest(code, e.Type))
 	}
 }

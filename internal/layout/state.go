@@ -93,7 +93,7 @@ func (b *builder) place(v *ir.Var, uses []use) {
 
 func shared(v *ir.Var, pos diag.Pos) *diag.Error {
 	return diag.Errorf(pos, "several nodes use %s, but nodes can share only resources", v.Short).
-		Notef(diag.Pos{}, "map it via a standard macro, or set kind under [resource.%s] in %s; kind = \"private\" gives each node its own", v.Name, project.FileName)
+		Notef(diag.Pos{}, `say what it is under [resource.%s] in %s: kind = "reliable-link" for FIFO mailboxes, "private" for a copy on each node`, v.Name, project.FileName)
 }
 
 func (f *finder) stmts(body []ir.Stmt) {

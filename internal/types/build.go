@@ -14,8 +14,11 @@ import (
 // DefaultInitValue is the name of the model value that Unset holds.
 const DefaultInitValue = "defaultInitValue"
 
-// maxConstants bounds the constant sets that are listed at compile time.
-const maxConstants = 4096
+// Bounds on the constant sets that are listed, and that are filtered or mapped, at compile time.
+const (
+	maxConstants = 4096
+	maxUnrolled  = 128
+)
 
 func (c *checker) node(e Expr) *Expr {
 	if e.Type.Kind == None && e.Op != OpFail {

@@ -1,12 +1,15 @@
 package types
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"instep/internal/diag"
+	"instep/internal/eval"
 	"instep/internal/ir"
 	"instep/internal/layout"
+	"instep/internal/value"
 )
 
 // maxPasses bounds the passes over the steps. Types stop growing long before it.
@@ -158,17 +161,31 @@ func (c *checker) declareRole(lr *layout.Role) {
 	}
 }
 
-// ids lists a process's ids in order, and sets its type.
-func (c *checker) ids(p *Process) []*Expr {
-	if p.IDs == nil {
-		c.errorf(p.Pos, "%s has no id", p.Name)
+// ids lists a process's ids in order, and sets its type. It asks the evaluator,
+// because the checkers must agree with the compiler on which nodes there are.
+func (c *checker) ids(p *Process) (ids []*Expr) {
+	c.pos, p.ID = p.Pos, NoneType
+	set, err := eval.New(c.Design).Machine().Const(p.IDs)
+	if failure, ok := errors.AsType[*eval.Error](err); ok {
+		c.report(failure.Diag())
+		return nil
+	} else if err != nil || set.Kind() != value.KindSet || set.Len() > maxConstants {
+		c.errorf(p.Pos, "the ids of %s must be a constant set of at most %d members", p.Name, maxConstants)
 		return nil
 	}
-	set := c.expr(p.IDs, nil)
-	ids, ok := constants(set)
-	if p.ID = set.Type.Values(); !ok || p.ID.Kind == Boxed {
-		c.errorf(p.Pos, "the ids of %s must be a constant set of integers or of strings, with at most %d members", p.Name, maxConstants)
+	for _, id := range set.Items() {
+		switch id.Kind() {
+		case value.KindInt:
+			ids = append(ids, c.integer(id.Int()))
+		case value.KindString:
+			ids = append(ids, c.text(id.Text()))
+		case value.KindModel:
+			ids = append(ids, c.model(id.Text()))
+		default:
+			c.errorf(p.Pos, "an id of %s is %s, but a compiled process's id is an integer or a string", p.Name, id.Brief(40))
+		}
 	}
+	p.ID = Join(typesOf(ids)...)
 	return ids
 }
 

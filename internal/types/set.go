@@ -250,6 +250,7 @@ func (c *checker) comprehension(e *ir.Expr, sc *scope) *Expr {
 // mapConstants applies f to each member of a constant set, if each result is a literal.
 func mapConstants(set *Expr, f func(*Expr) *Expr) ([]*Expr, bool) {
 	members, ok := constants(set)
+	ok = ok && len(members) <= maxUnrolled
 	for i := 0; ok && i < len(members); i++ {
 		members[i] = f(members[i])
 		ok = isLiteral(members[i])

@@ -199,7 +199,9 @@ func (c *checker) access(kind StmtKind, site int, view *ir.View, index *ir.Expr,
 	s := &Stmt{Kind: kind, Pos: c.pos, Site: site, Resource: c.Resources[c.layout.ResourceOf(view.Var).Index], View: c.layout.ViewOf(view)}
 	if index != nil {
 		s.Index = c.expr(index, sc)
-		if t := s.Index.Type.present(); t.Kind != Tuple && s.View != layout.Detector {
+		if t := s.Index.Type.present(); s.Resource.Boxes != nil && (t.Kind != Tuple || len(t.Items) != 2) {
+			s.Index = c.convert(s.Index, tupleOf(BoxedType, BoxedType))
+		} else if s.View != layout.Detector {
 			s.Index = c.convert(s.Index, t)
 		}
 	}
@@ -251,7 +253,7 @@ func (c *checker) read(r *ir.Read, sc *scope) ([]*Stmt, *scope) {
 
 // findBox notes the mailbox k of a read of net[<<id, k>>].
 func (c *checker) findBox(s *Stmt) {
-	if s.Index.Type.Kind != Tuple {
+	if s.Index.Type.Kind != Tuple || s.Index.Op == OpFail {
 		return
 	}
 	if s.Index.Op != ir.OpTuple || len(s.Index.Args) != 2 || !isLiteral(s.Index.Args[1]) {
@@ -259,7 +261,7 @@ func (c *checker) findBox(s *Stmt) {
 		return
 	}
 	if at, found := slices.BinarySearchFunc(s.Resource.Boxes, s.Index.Args[1], compareLiterals); !found {
-		s.Resource.Boxes = slices.Insert(s.Resource.Boxes, at, s.Index.Args[1])
+		s.Resource.Boxes, c.grew = slices.Insert(s.Resource.Boxes, at, s.Index.Args[1]), true
 	}
 }
 

@@ -83,26 +83,28 @@ func (p *Positions) fault(cause any) *Fault {
 
 // Tried is a value that had to be computed before it was known to be needed.
 type Tried[T any] struct {
-	value T
+	V     T
 	fault *Fault
 }
 
-// Try computes a value, and keeps a fault for the moment when the value is used.
-func Try[T any](p *Positions, compute func() T) (t Tried[T]) {
+// Try calls compute, which sets V, and keeps a fault for the moment when the value is used.
+func (t *Tried[T]) Try(p *Positions, compute func()) {
+	done := false
 	defer func() {
-		if cause := recover(); cause != nil {
-			t.fault = p.fault(cause)
+		if !done {
+			t.fault = p.fault(recover())
 		}
 	}()
-	return Tried[T]{value: compute()}
+	compute()
+	done = true
 }
 
-// Get gives the value, or raises the fault.
-func (t *Tried[T]) Get() T {
+// Must gives the place of the value, or raises the fault.
+func (t *Tried[T]) Must() *T {
 	if t.fault != nil {
 		panic(t.fault)
 	}
-	return t.value
+	return &t.V
 }
 
 // Opt is a T or, as its zero value, defaultInitValue.

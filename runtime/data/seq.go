@@ -212,3 +212,22 @@ func (s *Slab[T]) Make(n int) []T {
 	s.free = s.free[n:]
 	return items
 }
+
+// Scratch is a Slab for sequences that do not outlive the step that decodes them.
+type Scratch[T any] struct {
+	items []T
+	used  int
+}
+
+// Reset lets the memory be used again.
+func (s *Scratch[T]) Reset() { s.used = 0 }
+
+// Make gives n zero items.
+func (s *Scratch[T]) Make(n int) []T {
+	if s.used += n; s.used > len(s.items) {
+		s.items = make([]T, s.used+s.used/2)
+	} else {
+		clear(s.items[s.used-n : s.used])
+	}
+	return s.items[s.used-n : s.used : s.used]
+}
