@@ -28,9 +28,11 @@ ClientIds == 101..100 + Clients
 (* and what. Within a scene, all of that comes in any order.                 *)
 Scene(apart, runs, elections, fails, asked, first, second) ==
     [apart |-> apart, runs |-> runs, elections |-> elections, fails |-> fails,
-     asked |-> asked, asks |-> <<first, second>>, beats |-> 0, settlings |-> elections, calm |-> FALSE]
-Calmly(scene) == [scene EXCEPT !.calm = TRUE]   \* it ends only with all delivered and flushed
+     asked |-> asked, asks |-> <<first, second>>, beats |-> 0, settlings |-> elections, calm |-> FALSE,
+     deaf |-> {}]   \* the nodes whose waiting messages are lost as it begins
+Calmly(scene) == [scene EXCEPT !.calm = TRUE]   \* it ends only after its fault, with all delivered and flushed
 Interlude(apart, runs, elections) == Calmly(Scene(apart, runs, elections, {}, 1, <<>>, <<>>))
+Beating(apart, beats) == [Interlude(apart, {}, 0) EXCEPT !.beats = beats]
 Plot(scenes) == <<Interlude({}, {}, 0)>> \o scenes
 
 (* A write is acknowledged, one of its two copies fails, and that node forms the next majority. *)
@@ -64,6 +66,43 @@ StillWriting == Plot(<<
     Scene({3}, {},  0, {},     1, <<"incr">>, <<"get">>),
     Scene({3}, {1}, 3, {1, 2}, 1, <<>>,       <<"get">>)>>)
 
+(* A leader that has served a read is cut off and replaced, and is asked again. *)
+Deposed == Plot(<<
+    Calmly(Scene({3}, {1}, 1, {}, 1, <<"get">>, <<>>)),
+    Scene({1}, {2}, 1, {},  2, <<>>, <<"incr">>),
+    [Scene({2}, {}, 0, {3}, 1, <<"get">>, <<>>) EXCEPT !.beats = 1]>>)
+
+(* One copy of a write loses its disk or its witness, and meets the node that lacks the write. *)
+Forgets(n) == Plot(<<
+    Calmly(Scene({3}, {1}, 1, {}, 1, <<"pay">>, <<>>)),
+    Scene({3 - n}, {n, 3}, 1, {n}, n, <<>>, <<"get">>)>>)
+
+(* A follower does so, rejoins, and then helps to commit. *)
+Returns == Plot(<<
+    Interlude({3}, {1}, 1),
+    Interlude({2}, {}, 0),
+    Calmly(Scene({3}, {}, 0, {2}, 1, <<>>, <<>>)),
+    Beating({3}, 1),
+    Beating({2}, 1),
+    Beating({3}, 1),
+    Scene({3}, {}, 0, {}, 1, <<"incr">>, <<"get">>)>>)
+
+(* With five nodes: node 1 or 5 is cut off, and the others come to it one at a time, each with an old disk. *)
+Visit(host, n) == [Calmly(Scene({host, n}, {}, 0, {n}, 1, <<>>, <<>>)) EXCEPT !.deaf = {host}]
+OldLeaderIsVisited == Plot(<<
+    Scene({4, 5}, {1}, 1, {}, 1, <<>>, <<>>),
+    Interlude({1, 2}, {5}, 1),
+    Visit(1, 3), Beating({1}, 1), Beating({1}, 1),
+    Visit(1, 4),
+    Visit(1, 5)>>)
+OldCandidateIsVisited == Plot(<<
+    Scene({1, 2}, {5}, 1, {}, 1, <<>>, <<>>),
+    [Interlude({5}, {1}, 1) EXCEPT !.deaf = {5}],
+    Visit(5, 2), Beating({5}, 1), Beating({5}, 1),
+    Visit(5, 3), Beating({5}, 1), Beating({5}, 1),
+    Visit(5, 4),
+    Visit(5, 1)>>)
+
 (* A node that fell behind is sent a snapshot, and either end fails. *)
 FallsBehind == Plot(<<
     Calmly(Scene({3}, {1}, 1, {}, 1, <<"pay">>, <<>>)),
@@ -71,6 +110,8 @@ FallsBehind == Plot(<<
     Scene({2}, {1}, 1, {},     1, <<"pay">>, <<>>)>>)
 
 LeaderPlots == {CopyFails(1), CopyFails(2), VoterFails, LeadsAgain, HandsOver, StillWriting}
+RejoinPlots == {Forgets(1), Forgets(2), Returns, Deposed}
+FivePlots == {OldLeaderIsVisited, OldCandidateIsVisited}
 SnapshotPlots == {FallsBehind}
 
 (* A client retries its payment under one id, until a new ticket starts the next. *)

@@ -740,6 +740,7 @@ Zeros == [p \in Node |-> 0]
         apart \in FirstApart,
         regroupings = Regroupings,
         plot \in Plots,
+        faultsBefore = 0,
         script = [c \in ClientIds |-> <<>>];
 
     process (Server \in Node) == instance Replica(ref links[_], ref links[_], ref links, ref links,
@@ -787,10 +788,12 @@ Zeros == [p \in Node |-> 0]
     scene:
         while (TRUE) {
             await Len(plot) > 1 /\ electionTimer = 0 /\ AllAsked;
-            await Head(plot).calm => Silent /\ \A n \in Node : UnflushedSteps(n) = 0 /\ clients[n].requests = {};
+            await Head(plot).calm => Calm;
+            faultsBefore := FaultsSoFar;
             plot := Tail(plot);
             with (s = Head(plot)) {
                 apart := s.apart;
+                if (s.deaf # {}) { links := [n \in Node |-> IF n \in s.deaf THEN <<>> ELSE links[n]]; };
                 electionTimer := s.elections;
                 beatTimer := s.beats;
                 settleTimer := s.settlings;
@@ -875,12 +878,17 @@ LikelyNodes == IF Serving = {} THEN {} ELSE Serving \cup {1 + (Len(chosen) % Rep
 PlottedMenu(c, i) == IF i <= Len(script[c]) THEN {script[c][i]} ELSE {}
 AllAsked == \A c \in ClientIds : issued[c] = Len(script[c])
 PlottedTargets == {Head(plot).asked}
-PlottedFaults(n) == n \in Head(plot).fails
+Calm ==
+    /\ Silent /\ beatTimer = 0 /\ (Head(plot).fails = {} \/ FaultsSoFar > faultsBefore)
+    /\ \A n \in Node : UnflushedSteps(n) = 0 /\ clients[n].requests = {}
+PlottedFaults(n) == n \in Head(plot).fails /\ FaultsSoFar = faultsBefore
 PlottedCandidates == \A n \in Node : role[n] = "hopeful" => n \in Head(plot).runs
 
 (* The work that a node does without waiting for a message, a timer or a flush. *)
 Prompt == {"start", "Answer", "AnswerLater", "Apply", "Commit", "Take", "Replicate", "Probe", "Forget", "CatchUp",
            "Admit", "Lead", "Open", "Stand", "DropRead", "Close", "Obey", "Collect", "Broken"}
+(* Messages are delivered at once too, so that five nodes stay within reach. *)
+Lockstep == (Prompt \cup {"Receive", "scene"}) \ {"Admit"}
 
 (********************************** Goals ************************************)
 

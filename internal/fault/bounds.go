@@ -22,7 +22,7 @@ type Bounds struct {
 
 // BoundsOf reads the bounds of d. A design that does not extend Faults has none.
 func BoundsOf(d *ir.Design) (Bounds, error) {
-	var b Bounds
+	b := Bounds{Unflushed: 1}
 	if definition(d, "DiskWrite") == nil {
 		return b, nil
 	}
@@ -39,7 +39,7 @@ func BoundsOf(d *ir.Design) (Bounds, error) {
 	}
 	count := func(name string, least int64) int {
 		ok := func(v value.Value) bool { return v.IsInt() && v.Int() >= least }
-		return int(read(name, fmt.Sprintf("a number, %d or more", max(least, 0)), ok, value.Int(0)).Int())
+		return int(read(name, "a number, 0 or more", ok, value.Int(0)).Int())
 	}
 	for _, k := range kinds {
 		*k.budget(&b) = count("Max"+k.plural, 0)
@@ -48,7 +48,7 @@ func BoundsOf(d *ir.Design) (Bounds, error) {
 	if limit := count("MaxFaults", -1); limit >= 0 {
 		b.Faults = min(b.Faults, limit)
 	}
-	b.Unflushed = count("MaxUnflushed", 1)
+	b.Unflushed = count("MaxUnflushed", 0)
 	isSet := func(v value.Value) bool { return v.Kind() == value.KindSet }
 	for _, name := range read("Urgent", "a set of strings", isSet, value.EmptySet).Items() {
 		b.Urgent = append(b.Urgent, strings.Trim(name.String(), `"`))

@@ -100,7 +100,8 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 	if len(bounds.Urgent) > 0 {
 		m.busy = addVar(m.Design, "busy", nil)
 	}
-	if opts.Mode == Split || opts.Mode == Declared && slices.ContainsFunc(m.splits, Declaration.needsDisk) {
+	wanted := opts.Mode == Split || opts.Mode == Declared && slices.ContainsFunc(m.splits, Declaration.needsDisk)
+	if wanted && bounds.Unflushed > 0 {
 		m.addDisks()
 	}
 	view := each(m.Vars[len(d.Vars):], whole)

@@ -78,6 +78,7 @@ func TestFaults(t *testing.T) {
 			goals{forgotTold, "UnflushedSteps(1) = 0 /\\ count'[1] < count[1]"}},
 		{"unflushed steps beyond the bound go together", "MaxCrashes = 1 MaxUnflushed = 1", fault.Split,
 			goals{"count[1] = 2 /\\ count'[1] = 0"}, goals{forgotTold, "UnflushedSteps(1) = 2"}},
+		{"a bound of 0 flushes at once", "MaxCrashes = 1 MaxUnflushed = 0", fault.Split, goals{intact}, goals{forgot}},
 		{"the unsplit model loses nothing", "MaxCrashes = 1", fault.Declared, goals{intact}, goals{forgot}},
 		{"a reboot loses the witness", "MaxReboots = 1", fault.Split, goals{forgot, `woke[1] = "unknown"`}, goals{intact, forgotTold}},
 		{"one of two is no minority", "MaxWipes = 1 MaxRollbacks = 1", fault.Unsplit, nil, goals{"FaultsSoFar > 0"}},
@@ -110,10 +111,10 @@ func TestUrgentWorkGoesFirst(t *testing.T) {
 
 func TestBadBounds(t *testing.T) {
 	for bounds, want := range map[string]string{
-		`MaxKills = "one"`:   "must set MaxKills to a number",
-		"MaxUnflushed = 0":   "MaxUnflushed to a number, 1 or more",
-		"Urgent = 3":         "a set of strings",
-		`Urgent = {"Heard"}`: "Urgent names Heard",
+		`MaxKills = "one"`:          "must set MaxKills to a number",
+		"MaxUnflushed <- Unlimited": "MaxUnflushed to a number, 0 or more",
+		"Urgent = 3":                "a set of strings",
+		`Urgent = {"Heard"}`:        "Urgent names Heard",
 	} {
 		d := open(t, probe, "CONSTANTS Nodes = 2 Limit = 1 "+bounds).Design
 		if _, err := fault.Apply(d, project.Settings{}, fault.Options{}); err == nil || !strings.Contains(err.Error(), want) {

@@ -186,6 +186,33 @@ func varsIn(e *ir.Expr, vars map[*ir.Var]bool, seen map[*ir.Def]bool) {
 	})
 }
 
+// readsState reports whether d reads variables and can be written out in place.
+func readsState(d *ir.Def) bool {
+	vars := map[*ir.Var]bool{}
+	varsIn(d.Body, vars, map[*ir.Def]bool{})
+	return len(vars) > 0 && !d.Recursive && !slices.ContainsFunc(d.Params, func(p *ir.Bound) bool { return p.Arity > 0 })
+}
+
+// ahead says that no node's process that comes before p's instance self has urgent work.
+func (m *model) ahead(p *ir.Process) *ir.Expr {
+	if m.layout.RoleOf(p) == nil {
+		return truth(true)
+	}
+	var turns, earlier []*ir.Expr
+	for _, q := range m.Processes {
+		if m.layout.RoleOf(q) == nil || !slices.ContainsFunc(m.urgent, func(w urgentWork) bool { return w.step.Process == q }) {
+			continue
+		}
+		for _, id := range each(m.idsOf[q], literal) {
+			if q == p {
+				turns = append(turns, op(ir.OpAnd, op(ir.OpEq, named(p.Self), id), op(ir.OpNot, anyOf(slices.Clone(earlier)...))))
+			}
+			earlier = append(earlier, op(ir.OpNe, at(whole(m.busy), id), num(0)))
+		}
+	}
+	return anyOf(turns...)
+}
+
 // prioritize makes each step wait while other work is more urgent.
 func (m *model) prioritize() {
 	if m.busy == nil {
@@ -198,7 +225,7 @@ func (m *model) prioritize() {
 		for _, step := range p.Steps {
 			gate := func(branch int) stmts {
 				if i := slices.IndexFunc(m.urgent, func(w urgentWork) bool { return w.step == step && w.branch == branch }); i >= 0 {
-					return stmts{await(op(ir.OpEq, at(whole(m.busy), named(p.Self)), num(i+1)))}
+					return stmts{await(op(ir.OpEq, at(whole(m.busy), named(p.Self)), num(i+1))), await(m.ahead(p))}
 				}
 				return stmts{copyStmt(idle)}
 			}
@@ -298,6 +325,13 @@ func (g guard) expr(e *ir.Expr) *ir.Expr {
 			return at(whole(e.Var), g.self)
 		case e.Op == ir.OpBound && g.names[e.Bound] != nil:
 			return g.names[e.Bound]
+		case e.Op == ir.OpCall && defs[e.Def] == nil && readsState(e.Def):
+			// A call would see the state at the start of the step.
+			inner := g
+			for i, p := range e.Def.Params {
+				inner = inner.with(p, fill(e.Args[i]))
+			}
+			return inner.expr(e.Def.Body)
 		}
 		n := *e
 		for _, d := range e.Defs {

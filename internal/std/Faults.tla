@@ -14,7 +14,7 @@ MaxFaults == Unlimited   \* of all kinds together
 MayFail(node) == TRUE    \* an override may read variables
 
 (* How many unflushed steps of a node are told apart. Later ones are kept or *)
-(* lost together with the last.                                              *)
+(* lost together with the last. With 0, every step is flushed at once.       *)
 MaxUnflushed == 2
 
 (* Labels, and macros that are whole branches of a label's either, that run  *)

@@ -9,6 +9,7 @@ EXTENDS Integers, Sequences, TLC, Faults
 (* order. A reader may skip any, which are then lost. Messages may outlive   *)
 (* a restart of either end. A full lane loses its oldest message.            *)
 LinkCapacity == Unlimited
+MaySkip == TRUE
 MayDeliver(from, to) == TRUE   \* an override may read variables
 
 Links(nodes) == [n \in nodes |-> <<>>]
@@ -78,7 +79,7 @@ BootRelease(boot, outs) ==
     mapping macro Link {
         read {
             with (lane \in {l \in DOMAIN $variable : MayDeliver(l[1], self)},
-                  i \in 1..Len($variable[lane]), m = $variable[lane][i]) {
+                  i \in 1..(IF MaySkip THEN Len($variable[lane]) ELSE 1), m = $variable[lane][i]) {
                 $variable := LinkSkip($variable, lane, i);
                 yield m;
             }
