@@ -3,9 +3,15 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"instep/runtime/machine"
 )
 
 // corpus gives one of the corpus's systems, unchanged, with our instep.toml beside it.
@@ -96,15 +102,19 @@ func openProxy(c *cluster) func(int) {
 
 type object = map[string]string
 
+type backupResponse struct {
+	From int
+	Body struct{ Content string }
+}
+
 // Even operations put, and odd ones get what was just put.
 func openPrimaryBackup(c *cluster) func(int) {
 	puts, gets := c.client(3, 0), c.client(4, 1)
-	type response struct{ Body struct{ Content string } }
 	return func(i int) {
 		key, value := fmt.Sprint("key", i/2%100), fmt.Sprint("value", i/2)
 		if i%2 == 0 {
-			ask[response](c.t, puts, object{"key": key, "value": value})
-		} else if got := ask[response](c.t, gets, object{"key": key}).Body.Content; got != value {
+			ask[backupResponse](c.t, puts, object{"key": key, "value": value})
+		} else if got := ask[backupResponse](c.t, gets, object{"key": key}).Body.Content; got != value {
 			c.t.Fatalf("%s is %q, not %q", key, got, value)
 		}
 	}
@@ -160,13 +170,19 @@ func TestTheProxyTurnsToTheNextServer(t *testing.T) {
 	c.verify()
 }
 
+// allSuspect is longer than pbkvs.toml's detector needs. The design assumes that all nodes learn of a failure
+// at once, and a backup that a client turns to first fails an assertion. So clients must wait this long.
+const allSuspect = 4 * time.Second
+
 func TestABackupTakesOver(t *testing.T) {
 	t.Parallel()
 	c, do := pbkvs.up(t)
 	repeat(do, 0, 21)
 	c.kill(0)
+	time.Sleep(allSuspect)
 	repeat(do, 21, 41)
 	c.kill(1)
+	time.Sleep(allSuspect)
 	repeat(do, 41, 60)
 	c.verify()
 }
@@ -190,6 +206,49 @@ func TestTheCorpusRaftKeepsTheFirstValueOfAKey(t *testing.T) {
 		t.Fatalf("the value is %v", r.MResponse.Value)
 	}
 	c.verify()
+}
+
+func TestTheCorpusRaftWithoutAStoreElectsALeader(t *testing.T) {
+	t.Parallel()
+	c := up(t, corpus(t, "raft"))
+	eventually(t, "a node printed that it leads", func() bool {
+		return slices.ContainsFunc([]int{0, 1, 2}, func(host int) bool {
+			text, _ := os.ReadFile(machine.Machine{Cluster: c.Cluster}.LogFile(host))
+			return strings.Contains(string(text), "BecomeLeader")
+		})
+	})
+	c.verify("--invariant", "ElectionSafety")
+}
+
+// Its clients put and get by themselves, without end. Each is three processes that share a clock.
+func TestTheCorpusReplicatedStoreRuns(t *testing.T) {
+	t.Parallel()
+	c := up(t, corpus(t, "replicated_kv"))
+	for _, results := range []*client{c.client(2, 0), c.client(3, 0)} {
+		eventually(t, "a get saw a put", func() bool { return ask[any](t, results, true) == "value" })
+	}
+	// Its macro FIFOChannel keeps one order across all senders. Under load, about every other real run does not.
+	instep(t, 0, "down", "--dir", c.Dir)
+	out, _ := exec.Command(tool, "verify", "--dir", c.Dir).Output()
+	if !regexp.MustCompile(`^pass: |^node .*the macro FIFOChannel cannot yield this message`).Match(out) {
+		t.Errorf("%s", out)
+	}
+}
+
+// The corpus's check of pbkvs passes only because its macros promise more than a network can give.
+func TestWeakerMacrosBreakThePrimaryBackupStore(t *testing.T) {
+	t.Parallel()
+	for name, weaker := range map[string][3]string{
+		"a detector can be wrong":         {"mapping @3[_] via PerfectFD", "mapping @3[_] via PracticalFD", "ConsistencyOK is violated"},
+		"a message can be on its way yet": {"yield Len($variable.queue);", "with (n \\in 0..Len($variable.queue)) { yield n; };", "assertion failed"},
+	} {
+		dir := corpus(t, "pbkvs")
+		edit(t, filepath.Join(dir, "pbkvs.tla"), weaker[0], weaker[1])
+		out, _ := instep(t, 1, "check", dir)
+		if !strings.Contains(string(out), weaker[2]) {
+			t.Errorf("when %s:\n%s", name, out)
+		}
+	}
 }
 
 func TestMistakesInSettingsAreExplained(t *testing.T) {

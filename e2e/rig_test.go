@@ -22,6 +22,7 @@ import (
 
 	"instep/runtime/deploy"
 	"instep/runtime/jsonport"
+	"instep/runtime/machine"
 )
 
 // tool is the instep command, built once.
@@ -142,7 +143,7 @@ func remove(t testing.TB, dir string) {
 
 type nodeStatus struct {
 	Pid  int
-	Vars map[string]any
+	Role string
 }
 
 func (c *cluster) status() []nodeStatus {
@@ -167,6 +168,14 @@ func (c *cluster) kill(node int) {
 func (c *cluster) restart() {
 	c.t.Helper()
 	instep(c.t, 0, "up", "--dir", c.Dir)
+}
+
+// start starts one node, and leaves the others as they are.
+func (c *cluster) start(node int) {
+	c.t.Helper()
+	_, err := machine.Machine{Cluster: c.Cluster}.Start(c.Nodes[node].Host)
+	must(c.t, err)
+	eventually(c.t, "the node answered", func() bool { return c.status()[node].Role == "running" })
 }
 
 type verdict struct {

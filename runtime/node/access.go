@@ -130,14 +130,14 @@ func (tx *Tx) rearmed(res int) bool {
 	return false
 }
 
-// Suspects reads whether a failure detector suspects a node.
+// Suspects reads whether a failure detector suspects a node. A negative one, for an id that no node has, is always suspected.
 func (tx *Tx) Suspects(res, node int) bool {
 	if tx.replay != nil {
 		return tx.replay.Bool()
 	}
 	n := tx.node
 	n.pollSoon(tx.touch(res))
-	return tx.answerBool(n.env.Silence(node) > n.design.Settings[res].period())
+	return tx.answerBool(node < 0 || n.env.Silence(node) > n.design.Settings[res].period())
 }
 
 // Clock reads milliseconds since the node's boot.

@@ -1,0 +1,32 @@
+# Running designs that were written for PGo
+
+**Problem.** The corpus's systems were written for a model checker, and PGo users add Go by hand to run them.
+Reading dqueue, load_balancer, proxy, pbkvs and raftkvs showed five things that no standard resource covered:
+unmapped globals that are really channels (`in`, `out`), timers that nothing writes, `while (in)` as a pacing
+loop, a `primary` global that every node reads, and branches that inject failures.
+
+**Where to adapt.** The generator and the trace checker must agree on every site of a step. Teaching both about
+unmapped resources, tickers and disabled branches would have been the same logic twice, and neither existed yet.
+So the adaptation is done while lowering: an unmapped parameter gets an identity macro, a ticker's read becomes
+read, await and write, a `never` branch becomes `await FALSE`, and `read` replaces a read by an expression.
+All five designs then compiled and passed `verify` at the first try.
+
+- `never` disables a branch, and does not replace a macro call by `skip`. Disabling only removes behaviours, whatever
+  the macro holds.
+- A "leader" view of the detector would have served pbkvs alone. `read` also serves the load balancer's pages.
+  The price is that the expression lists the replicas, since a mapped read cannot have a bound key.
+- A timer that rearms itself but does not block was not enough: `while (in)` ends the process at the first `FALSE`.
+
+**Channels** reuse the JSON port's front end. Dropping outputs that nobody takes was the simple bound, but
+dqueue would lose items, so a full output stops the node's steps instead.
+
+**What the runs showed.**
+
+- replicated_kv failed `verify` in 5 of 9 loaded runs: its macro is one queue for all senders, and a busy replica
+  reads its connections in batches. The test accepts a pass or that verdict. Giving real links a causal order
+  was not tried.
+- I expected a paused pbkvs primary to serve a stale read on waking. In 8 of 8 runs it failed one of the design's
+  assertions first. In another run the client suspected the primary before the backup did, and the backup failed
+  an assertion. That can happen after a kill too, so the failover test waits until all detectors agree.
+- raft.tla reads `fd[leader]` while `leader` is 0. TLC never evaluates that, but a node makes its reads before the
+  statement, and all three stopped. A detector now suspects an id that no node has.
