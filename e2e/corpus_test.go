@@ -167,6 +167,8 @@ func TestTheProxyTurnsToTheNextServer(t *testing.T) {
 			t.Fatalf("the answer is %d, not %d", r.Body, next)
 		}
 	}
+	instep(t, 0, "up", "--dir", c.Dir, "--revive")
+	eventually(t, "a revived server answered", func() bool { return ask[proxied](t, port, 0).Body != 100 })
 	c.verify()
 }
 
@@ -193,6 +195,9 @@ func TestTheCorpusRaftElectsAnotherLeader(t *testing.T) {
 	repeat(do, 0, 21)
 	c.kill(ask[raftResponse](t, c.client(4, 0), object{"type": "get", "key": "key0"}).MSource - 1)
 	repeat(do, 21, 40)
+	if _, said := instep(t, 2, "up", "--dir", c.Dir); !strings.Contains(said, "--revive") {
+		t.Errorf("a node that forgot its vote was not refused: %s", said)
+	}
 	c.verify("--invariant", "ElectionSafety")
 }
 

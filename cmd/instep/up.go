@@ -45,6 +45,7 @@ type upCmd struct {
 	Password string        `env:"INSTEP_PASSWORD" help:"What clients must give."`
 	TLS      []string      `name:"tls" placeholder:"clients,peers" help:"The streams to encrypt."`
 	Retain   int64         `placeholder:"MIB" help:"How much recording each process keeps (default: 2048)."`
+	Revive   bool          `help:"Also restart failed nodes that keep nothing on disk."`
 	Timeout  time.Duration `default:"1m" help:"How long to wait for the groups to serve."`
 }
 
@@ -81,7 +82,7 @@ func (c *upCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	o.Timeout = c.Timeout
+	o.Timeout, o.Revive = c.Timeout, c.Revive
 	f, err := cluster.Up(ctx, o)
 	if err != nil {
 		return out.clusterError(err)

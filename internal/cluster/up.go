@@ -27,6 +27,8 @@ type Options struct {
 	Build build.Options
 	// Plan's zero fields take their defaults, or an existing cluster's values. The others must match those.
 	Plan deploy.Plan
+	// Revive restarts failed nodes that have nothing durable, while others run.
+	Revive bool
 	// Timeout bounds the wait for the groups, after the build. 0 means a minute.
 	Timeout time.Duration
 }
@@ -53,6 +55,9 @@ func Up(ctx context.Context, o Options) (*Folder, error) {
 	defer unlock()
 	if !f.Local() {
 		return nil, fmt.Errorf("the cluster spans machines; on each, run %s run --dir %s --machine NAME", f.Binary(), f.Dir)
+	}
+	if err := f.refuseRevival(); err != nil && !o.Revive {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(o.Timeout, time.Minute))
 	defer cancel()
@@ -215,7 +220,7 @@ func place(o Options, built *build.Result) (*deploy.Cluster, error) {
 		if err != nil {
 			return nil, err
 		}
-		if err := markEmbedded(c, built.Schema, o.Build.Project.Embedded); err != nil {
+		if err := markHosts(c, built.Schema, o.Build.Project.Embedded); err != nil {
 			return nil, err
 		}
 		if c.Dir = o.Dir; len(p.Machines) > 0 {
@@ -227,16 +232,29 @@ func place(o Options, built *build.Result) (*deploy.Cluster, error) {
 	}
 }
 
-// markEmbedded leaves to the user's program the hosts that run one of these processes.
-func markEmbedded(c *deploy.Cluster, s *schema.Schema, processes []string) error {
+// markHosts finds the hosts that are forgetful, and those that run one of the embedded processes.
+func markHosts(c *deploy.Cluster, s *schema.Schema, embedded []string) error {
 	for _, n := range c.Nodes {
-		steps := s.Roles[s.Nodes[n.Index].Role].Steps
-		if !slices.ContainsFunc(steps, func(step schema.Step) bool { return slices.Contains(processes, step.Process) }) {
-			continue
-		} else if c.Layout != deploy.NodeLayout {
+		role, h := s.Roles[s.Nodes[n.Index].Role], &c.Hosts[n.Host]
+		h.Forgetful = h.Forgetful || !slices.ContainsFunc(role.Vars, func(v schema.Var) bool { return v.Durable })
+		h.Embedded = slices.ContainsFunc(role.Steps, func(step schema.Step) bool { return slices.Contains(embedded, step.Process) })
+		if h.Embedded && c.Layout != deploy.NodeLayout {
 			return errors.New("a design with embedded processes needs the node layout")
 		}
-		c.Hosts[n.Host].Embedded = true
+	}
+	return nil
+}
+
+// refuseRevival keeps a node that has forgotten everything from joining nodes that remember it.
+func (f *Folder) refuseRevival() error {
+	if !slices.ContainsFunc(f.allHosts(), func(host int) bool { return f.Pid(host) != 0 }) {
+		return nil
+	}
+	for _, h := range f.Hosts {
+		if data, _ := os.ReadDir(f.DataDir(h.ID)); h.Forgetful && !h.Embedded && len(data) > 0 && f.Pid(h.ID) == 0 {
+			return fmt.Errorf("host %d is down, and its design keeps nothing on disk, so it would come back in its initial state; "+
+				"use --revive if the design allows that, or else \"instep down\" first, to start all nodes afresh", h.ID)
+		}
 	}
 	return nil
 }

@@ -59,6 +59,8 @@ type Host struct {
 	Data       string `toml:"data"` // its folder, relative to the cluster folder
 	// Embedded says that a program of the user's is this host. The tools neither start nor stop it.
 	Embedded bool `toml:"embedded,omitempty"`
+	// Forgetful says that it has a node with nothing durable. If it fails, the tools start it again only when told to.
+	Forgetful bool `toml:"forgetful,omitempty"`
 }
 
 // Node is one member of one group.

@@ -75,6 +75,10 @@ func (m Machine) keep(ctx context.Context, host int, log *slog.Logger) {
 			case <-p.Exited:
 				err = p.Err
 			}
+			if m.Hosts[host].Forgetful {
+				log.Error("not restarting a host whose design keeps nothing on disk", "host", host, "reason", err)
+				return
+			}
 		}
 		if retry = min(2*retry, lastRetry); time.Since(started) > 10*time.Second {
 			retry = firstRetry
