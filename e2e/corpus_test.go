@@ -51,6 +51,26 @@ func (s system) up(t testing.TB) (*cluster, func(int)) {
 	return c, s.open(c)
 }
 
+func (s system) verify(c *cluster) verdict {
+	if s.name == raftkvs.name {
+		return c.verifyPerSender()
+	}
+	return c.verify()
+}
+
+var overtaken = regexp.MustCompile(`^pass: |^node .*the macro \w*FIFO\w* cannot yield this message`)
+
+// verifyPerSender is for a design in which one sender's message can overtake another's. The corpus's link macros
+// rule that out, and real links do not. So that is the one failure allowed, and the rest must pass without the macros.
+func (c *cluster) verifyPerSender(flags ...string) verdict {
+	c.t.Helper()
+	v := c.verify(append(flags, "--skip-macros")...)
+	if out, _ := exec.Command(tool, "verify", "--dir", c.Dir).Output(); !overtaken.Match(out) {
+		c.t.Errorf("%s", out)
+	}
+	return v
+}
+
 // Nodes 0 to 2 consume, and node 3 produces. The item goes to whichever consumer asked first.
 func openQueue(c *cluster) func(int) {
 	items := make(chan int, 1)
@@ -150,7 +170,7 @@ func TestTheCorpusSystemsRun(t *testing.T) {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
 			c, do := s.up(t)
-			if repeat(do, 0, 200); c.verify().Messages < 400 {
+			if repeat(do, 0, 200); s.verify(c).Messages < 400 {
 				t.Error("too few messages were matched with their sending")
 			}
 		})
@@ -198,7 +218,7 @@ func TestTheCorpusRaftElectsAnotherLeader(t *testing.T) {
 	if _, said := instep(t, 2, "up", "--dir", c.Dir); !strings.Contains(said, "--revive") {
 		t.Errorf("a node that forgot its vote was not refused: %s", said)
 	}
-	c.verify("--invariant", "ElectionSafety")
+	c.verifyPerSender("--invariant", "ElectionSafety")
 }
 
 // The design has `sm @@ (key :> value)`, in which TLA+ keeps the left side's value.
@@ -210,7 +230,7 @@ func TestTheCorpusRaftKeepsTheFirstValueOfAKey(t *testing.T) {
 	if r := ask[raftResponse](t, port, object{"type": "put", "key": "k", "value": "second"}); r.MResponse.Value != "first" {
 		t.Fatalf("the value is %v", r.MResponse.Value)
 	}
-	c.verify()
+	c.verifyPerSender()
 }
 
 func TestTheCorpusRaftWithoutAStoreElectsALeader(t *testing.T) {
@@ -222,7 +242,7 @@ func TestTheCorpusRaftWithoutAStoreElectsALeader(t *testing.T) {
 			return strings.Contains(string(text), "BecomeLeader")
 		})
 	})
-	c.verify("--invariant", "ElectionSafety")
+	c.verifyPerSender("--invariant", "ElectionSafety")
 }
 
 // Its clients put and get by themselves, without end. Each is three processes that share a clock.
@@ -232,12 +252,7 @@ func TestTheCorpusReplicatedStoreRuns(t *testing.T) {
 	for _, results := range []*client{c.client(2, 0), c.client(3, 0)} {
 		eventually(t, "a get saw a put", func() bool { return ask[any](t, results, true) == "value" })
 	}
-	// Its macro FIFOChannel keeps one order across all senders. Under load, about every other real run does not.
-	instep(t, 0, "down", "--dir", c.Dir)
-	out, _ := exec.Command(tool, "verify", "--dir", c.Dir).Output()
-	if !regexp.MustCompile(`^pass: |^node .*the macro FIFOChannel cannot yield this message`).Match(out) {
-		t.Errorf("%s", out)
-	}
+	c.verifyPerSender()
 }
 
 // The corpus's check of pbkvs passes only because its macros promise more than a network can give.
@@ -285,7 +300,7 @@ func BenchmarkCorpus(b *testing.B) {
 			for i := 2; b.Loop(); i++ {
 				do(i)
 			}
-			v := c.verify()
+			v := s.verify(c)
 			b.ReportMetric(float64(v.Events), "events")
 			b.ReportMetric(float64(v.Events)/v.Seconds, "verified/s")
 		})
@@ -300,5 +315,5 @@ func TestAProgramEmbedsTheCorpusRaftsClients(t *testing.T) {
 	sh := shell{t: t, dir: design(t, "testdata/raftclient")}
 	sh.run("instep build "+dir+" --emit gen && go mod init example.com/client && go work init . gen", "")
 	sh.run("go run . "+c.Dir, "a running node is refused: true\na aa\nb bb\nc cc\na bad request is refused: true\na stopped node refuses: true")
-	c.verify()
+	c.verifyPerSender()
 }
