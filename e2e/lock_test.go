@@ -106,6 +106,9 @@ func TestChecksCatchWeakenedDesigns(t *testing.T) {
 		{"lock", ` /\ m.token > promised`, ``, "TokensRise"},
 		{"ledger", `\* @durable By payer and id`, `\* By payer and id`, "MoneyIsConserved"},
 		{"ledger", `outgoing[m.id].committed := TRUE;`, ``, "MoneyIsConserved"},
+		{"register", `if (m.seen > newest) { newest := m.seen; old := m.value; };`, ``, "HistoryIsLinearizable"},
+		{"register", `value = 0,     \* @durable`, `value = 0,     \*`, "HistoryIsLinearizable"},
+		{"replicated", ` : a.at > ourClock[a.by]}`, ` : TRUE}`, "SetFollowsUpdates"},
 	} {
 		dir := design(t, "../designs/"+weak.design)
 		edit(t, filepath.Join(dir, weak.design+".tla"), weak.old, weak.text)
