@@ -100,7 +100,7 @@ func All(ctx context.Context, p *project.Project, checks []project.Check, opts O
 }
 
 func all(ctx context.Context, p *project.Project, checks []project.Check, opts Options, known *cache) (*Report, error) {
-	ctx, stop := opts.apply(ctx)
+	ctx, stop := opts.Apply(ctx)
 	defer stop()
 	var designs []*ir.Design
 	for _, c := range checks {

@@ -19,8 +19,8 @@ type Limits struct {
 	Memory int64
 }
 
-// apply gives a context that ends at a limit, with the limit as its cause.
-func (l Limits) apply(parent context.Context) (context.Context, func()) {
+// Apply gives a context that ends at a limit, with the limit as its cause.
+func (l Limits) Apply(parent context.Context) (context.Context, func()) {
 	if l.Memory == 0 {
 		total, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
 		if err != nil {

@@ -73,7 +73,7 @@ func (m *model) addFaults() {
 		}
 		victim := &ir.Either{}
 		for _, n := range m.nodes {
-			victim.Branches = append(victim.Branches, ir.Branch{Name: "node " + n.name, Body: m.restart(k, n)})
+			victim.Branches = append(victim.Branches, ir.Branch{Name: "node " + n.name, Pos: n.role.Processes[0].Pos, Body: m.restart(k, n)})
 		}
 		body := slices.Concat(stmts{await(m.remains(k))}, m.forgiveDamage(), stmts{victim}, m.spend(k))
 		m.addProcess(k.name, m.nodes[0].role.Processes[0].Pos, body)

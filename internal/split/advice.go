@@ -107,7 +107,6 @@ func (a *adviser) size(e *ir.Expr, names map[*ir.Bound]*ir.Var, calls []*ir.Def)
 		return names[e.Bound]
 	case ir.OpCall:
 		if slices.Contains(calls, e.Def) {
-			a.loop(follows)
 			return nil
 		}
 		inner := maps.Clone(names)
@@ -115,6 +114,10 @@ func (a *adviser) size(e *ir.Expr, names map[*ir.Bound]*ir.Var, calls []*ir.Def)
 			inner[p] = args[i]
 		}
 		return a.size(e.Def.Body, inner, append(slices.Clip(calls), e.Def))
+	case ir.OpEq, ir.OpNe, ir.OpLt, ir.OpLe, ir.OpGt, ir.OpGe:
+		if len(calls) > 0 && calls[len(calls)-1].Recursive { // the test that ends a recursion
+			a.loop(follows)
+		}
 	case ir.OpSelectSeq, ir.OpSortSeq:
 		a.loop(follows)
 		return follows

@@ -10,15 +10,15 @@ import (
 )
 
 func TestGate(t *testing.T) {
-	judged := false
+	explored := false
 	opts := small
-	opts.Progress = func(string) { judged = true }
+	opts.Progress = func(string) { explored = true }
 	gate := func(p *project.Project, wantJudged bool, wantErr string) {
 		t.Helper()
-		judged = false
+		explored = false
 		err := Gate(t.Context(), p, opts)
-		if judged != wantJudged || (err == nil) != (wantErr == "") || err != nil && !strings.Contains(err.Error(), wantErr) {
-			t.Fatalf("judged: %v; error: %v", judged, err)
+		if explored != wantJudged || (err == nil) != (wantErr == "") || err != nil && !strings.Contains(err.Error(), wantErr) {
+			t.Fatalf("judged: %v; error: %v", explored, err)
 		}
 	}
 
@@ -34,7 +34,7 @@ func TestGate(t *testing.T) {
 	gate(variant(t, safe.Dir), false, "") // the stamp moves with the design
 
 	unsafe := variant(t, safe.Dir, earlyAdd)
-	gate(unsafe, true, "counter.tla:19:21: early send early: refused")
+	gate(unsafe, true, "counter.tla:19:21: early send (early): refused")
 	gate(unsafe, true, "refused")
 	gate(variant(t, safe.Dir, edit{"MaxCrashes = 1", "MaxCrashes = 0"}), true, "never reach its hard case")
 }

@@ -99,12 +99,12 @@ func TestTheFlushSplitOfRandomDesigns(t *testing.T) {
 	opts.Compare = true
 	refused, states := 0, 0
 	for seed := range *designs {
-		r := check(t, randomProject(t, seed, ""), opts)
+		r := judged(t, randomProject(t, seed, ""), opts)
 		if r.Verdict != Pass {
 			t.Fatalf("seed %d:\n%s", seed, r)
 		}
 		states += r.Comparisons[0].SplitStates
-		if check(t, randomProject(t, seed, "Early"), opts).Verdict == Refuse {
+		if judged(t, randomProject(t, seed, "Early"), opts).Verdict == Refuse {
 			refused++
 		}
 	}

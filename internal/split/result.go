@@ -2,6 +2,7 @@ package split
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"instep/internal/diag"
@@ -98,8 +99,8 @@ func (r *Result) String() string {
 		fmt.Fprintf(&b, "%s (%s): %d unsplit states, %d split states, %d classes of history\n",
 			c.Config, c.Bounds, c.UnsplitStates, c.SplitStates, c.Classes)
 	}
-	for _, s := range r.Splits {
-		fmt.Fprintf(&b, "%s: %s %s: %s\n", s.Pos, s.Kind, s.Name, s.outcome())
+	for _, s := range slices.SortedStableFunc(slices.Values(r.Splits), func(a, b Split) int { return a.Pos.Line - b.Pos.Line }) {
+		fmt.Fprintf(&b, "%s: %s (%s): %s\n", s.Pos, s.Kind, s.Name, s.outcome())
 	}
 	b.WriteString(string(r.Verdict))
 	if r.Reason != "" {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"instep/internal/check"
 	"instep/internal/diag"
 	"instep/internal/explore"
 	"instep/internal/fault"
@@ -27,6 +28,7 @@ type Options struct {
 	Configs []string
 	// Compare makes the comparison even for a design that declares no split.
 	Compare  bool
+	Limits   check.Limits
 	Workers  int
 	Progress func(string)
 }
@@ -66,6 +68,8 @@ func Check(ctx context.Context, p *project.Project, opts Options) (*Result, erro
 	if err != nil {
 		return nil, err
 	}
+	ctx, stop := opts.Limits.Apply(ctx)
+	defer stop()
 	j := &judge{Result: &Result{Verdict: Pass, Splits: []Split{}, Advice: advise(d, l)}, ctx: ctx, project: p, opts: opts}
 	for i, decl := range fault.Declarations(d, l) {
 		j.Splits = append(j.Splits, Split{Kind: string(decl.Kind), Name: decl.Name, Pos: decl.Pos})
@@ -158,7 +162,11 @@ func (j *judge) compare(config string) error {
 	case extra != nil:
 		path := split.pathOf(extra)
 		j.History, j.Trace = split.describe(path), split.Trace(path)
-		j.refuse(split.along(path), "clients can see a history that the unsplit design does not have, within the bounds of "+config)
+		reason := "clients can see a history that the unsplit design does not have, within the bounds of " + config
+		if len(bounds.Urgent) > 0 || len(d.Model.Constraints)+len(d.Model.ActionConstraints) > 0 {
+			reason += "; if it is a legal history, Urgent or a constraint keeps the unsplit model from it"
+		}
+		j.refuse(split.along(path), reason)
 	case split.Failure != nil:
 		j.Errors, j.Trace = split.Failure.Errors, split.Failure.Trace
 		j.refuse(nil, "a node stops, which it never does in the unsplit design, within the bounds of "+config)
@@ -228,13 +236,14 @@ func (r *Result) Err() error {
 	var errs diag.List
 	for _, s := range r.Splits {
 		if s.Status == Refused || r.Verdict == Incomplete && (s.Status == NotReached || s.Status == NotJudged) {
-			errs = append(errs, diag.Errorf(s.Pos, "%s %s: %s", s.Kind, s.Name, s.outcome()))
+			errs = append(errs, diag.Errorf(s.Pos, "%s (%s): %s", s.Kind, s.Name, s.outcome()))
 		}
 	}
 	if len(errs) == 0 {
 		return errors.New(r.Reason)
 	}
-	errs[len(errs)-1].Notef(diag.Pos{}, "%s", r.Reason).
+	last := len(errs) - 1
+	errs[last] = errs[last].Notef(diag.Pos{}, "%s", r.Reason).
 		Notef(diag.Pos{}, "instep split shows the details; --no-split builds the design without its splits")
 	return errors.New(errs.Error()) // not a diag.List, which would mean bad input
 }

@@ -46,7 +46,7 @@ func variant(t *testing.T, dir string, edits ...edit) *project.Project {
 
 var small = Options{Lib: []string{"testdata"}, Workers: 2}
 
-func check(t *testing.T, p *project.Project, opts Options) *Result {
+func judged(t *testing.T, p *project.Project, opts Options) *Result {
 	t.Helper()
 	r, err := Check(t.Context(), p, opts)
 	if err != nil {
@@ -86,7 +86,7 @@ func TestUnsafeSplitsAreRefused(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			r := check(t, variant(t, "testdata/"+c.design, c.edits...), small)
+			r := judged(t, variant(t, "testdata/"+c.design, c.edits...), small)
 			blamed := slices.ContainsFunc(r.Splits, func(s Split) bool { return s.Status == Refused && s.Kind == c.kind && s.Pos.Line > 0 })
 			if r.Verdict != Refuse || !blamed || len(r.History) == 0 || r.Err() == nil {
 				t.Fatalf("got\n%s", r)
@@ -119,7 +119,7 @@ func TestSafeSplitsPass(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			r := check(t, variant(t, "testdata/"+c.design, c.edits...), small)
+			r := judged(t, variant(t, "testdata/"+c.design, c.edits...), small)
 			if r.Verdict != Pass || r.Splits[0].Status != Checked || r.Err() != nil {
 				t.Fatalf("got\n%s", r)
 			}
@@ -135,7 +135,7 @@ func TestBoundsThatMissTheHardCaseDoNotPass(t *testing.T) {
 		"no reply follows": {earlyAdd, bound("Clients = {102}")},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := check(t, variant(t, "testdata/counter", edits...), small)
+			r := judged(t, variant(t, "testdata/counter", edits...), small)
 			if r.Verdict != Incomplete || r.Splits[0].Status != NotReached || r.Err() == nil {
 				t.Fatalf("got\n%s", r)
 			}
@@ -144,25 +144,35 @@ func TestBoundsThatMissTheHardCaseDoNotPass(t *testing.T) {
 }
 
 func TestAFailureOfOnlyTheSplitModelIsARefusal(t *testing.T) {
-	r := check(t, variant(t, "testdata/bank", edit{"current := current - 1", "Cut(); assert current > 0; current := current - 1"}), small)
+	r := judged(t, variant(t, "testdata/bank", edit{"current := current - 1", "Cut(); assert current > 0; current := current - 1"}), small)
 	if r.Verdict != Refuse || len(r.Errors) == 0 || r.Trace == nil {
 		t.Fatalf("got\n%s", r)
 	}
 }
 
 func TestTheFlushSplitNeedsNoExploration(t *testing.T) {
-	r := check(t, variant(t, "testdata/mirror"), small)
+	r := judged(t, variant(t, "testdata/mirror"), small)
 	if r.Verdict != Pass || len(r.Splits) != 2 || r.Splits[0].Status != ByConstruction || len(r.Comparisons) != 0 {
 		t.Fatalf("got\n%s", r)
 	}
 }
 
 func TestAdvice(t *testing.T) {
-	r := check(t, variant(t, "testdata/counter",
+	r := judged(t, variant(t, "testdata/counter",
 		edit{"count = 0, ", "seen = <<>>, count = 0, "},
 		edit{"looks := looks + 1", `seen := Append(seen, r.conn); looks := Cardinality({i \in DOMAIN seen : seen[i] = r.conn})`}), small)
 	text := r.Advice.Error()
 	if strings.Count(text, "waits for the node's flush") != 4 || strings.Count(text, "loops over seen") != 1 {
+		t.Fatalf("got\n%s", text)
+	}
+}
+
+func TestAdviceFollowsARecursion(t *testing.T) {
+	r := judged(t, variant(t, "testdata/counter",
+		edit{"(*\n--mpcal", "RECURSIVE Sum(_)\nSum(s) == IF s = <<>> THEN 0 ELSE Head(s) + Sum(Tail(s))\n(*\n--mpcal"},
+		edit{"count = 0, ", "seen = <<>>, count = 0, "},
+		edit{"looks := looks + 1", "seen := Append(seen, r.conn); looks := Sum(seen)"}), small)
+	if text := r.Advice.Error(); !strings.Contains(text, "loops over seen") {
 		t.Fatalf("got\n%s", text)
 	}
 }

@@ -20,7 +20,7 @@ func TestUnsafeSplitsOfTheStoreAreRefused(t *testing.T) {
 		"a flush of overwritten entries is taken": {own, "own = Flushed(sent).index"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := check(t, variant(t, store, mistake), Options{})
+			r := judged(t, variant(t, store, mistake), Options{})
 			if r.Verdict != Refuse || len(r.History) == 0 || !slices.ContainsFunc(r.Splits, func(s Split) bool { return s.Status == Refused }) {
 				t.Fatalf("got\n%s", r)
 			}
