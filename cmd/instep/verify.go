@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"instep/internal/verify"
+	"instep/runtime/admin"
 	"instep/runtime/deploy"
 )
 
@@ -22,6 +23,8 @@ type recordingFlags struct {
 	Design string   `placeholder:"DESIGN" help:"Use this design, and not the one that the cluster was built from."`
 	Lib    []string `placeholder:"DIR" help:"Also search this folder for modules."`
 	Redact bool     `help:"Leave recorded keys and values out."`
+
+	cluster *deploy.Cluster // set by open
 }
 
 // built is the cluster's copy of its design.
@@ -33,16 +36,22 @@ func (f *recordingFlags) open() (*verify.Design, verify.Recording, error) {
 		return nil, verify.Recording{}, err
 	}
 	design, err := verify.Open(cmp.Or(f.Design, f.built()), cluster.Replicas, f.Lib...)
+	f.cluster = cluster
 	return design, verify.OfCluster(cluster), err
 }
 
 type verifyCmd struct {
 	recordingFlags
-	Follow    bool     `help:"Keep up with a running cluster until it stops or Ctrl-C, and let it delete what has been checked."`
-	Invariant []string `sep:"none" placeholder:"FORMULA" help:"Also evaluate this on consistent cuts of each group. May be repeated."`
-	Lost      *[]int   `placeholder:"HOST" help:"The hosts that lost power or a disk; -1 for none. A gap on any other is then a failure."`
-	HTML      string   `name:"html" placeholder:"FILE" help:"Also write the report as one HTML page, with a diagram around the bad event."`
-	Workers   int      `placeholder:"N" help:"How many cores to use. The default is all."`
+	Follow     bool     `help:"Keep up with a running cluster until it stops or Ctrl-C, and let it delete what has been checked."`
+	Invariant  []string `sep:"none" xor:"cuts" placeholder:"FORMULA" help:"Also evaluate this on consistent cuts of each group. May be repeated."`
+	Lost       *[]int   `placeholder:"HOST" help:"The hosts that lost power or a disk; -1 for none. A gap on any other is then a failure."`
+	SkipMacros bool     `help:"Hold links to the real link's rules only, and do not execute the design's own mapping macros."`
+	HTML       string   `name:"html" placeholder:"FILE" help:"Also write the report as one HTML page, with a diagram around the bad event."`
+	Workers    int      `placeholder:"N" help:"How many cores to use. The default is all."`
+
+	Serve  string `xor:"cuts" placeholder:"MACHINE" help:"Replay this machine's logs for a --remote check, until Ctrl-C."`
+	Remote bool   `xor:"cuts" help:"Check a cluster on several machines, on each of which verify --serve is running."`
+	Port   int    `default:"6999" help:"The port of --serve on each machine."`
 }
 
 // progressEvery is the time between lines of progress.
@@ -61,7 +70,7 @@ func (c *verifyCmd) Run(ctx context.Context, out *Output) error {
 	}
 	shown := time.Now()
 	opts := verify.Options{
-		Workers: c.Workers, Follow: c.Follow, Foreign: c.Design != "", Redact: c.Redact,
+		Workers: c.Workers, Follow: c.Follow, Foreign: c.Design != "", Redact: c.Redact, SkipMacros: c.SkipMacros,
 		Invariants: append(design.Settings.Invariants, c.Invariant...),
 		Progress: func(events, bytes int64) {
 			if time.Since(shown) >= progressEvery {
@@ -76,7 +85,10 @@ func (c *verifyCmd) Run(ctx context.Context, out *Output) error {
 	if c.Lost != nil {
 		opts.Losses = append([]int{}, *c.Lost...)
 	}
-	result, err := verify.Run(ctx, design, recording, opts)
+	if c.Serve != "" {
+		return serveAgent(ctx, out, c.cluster, c.Serve, c.Port, verify.NewAgent(design, recording, admin.Token(c.cluster), opts))
+	}
+	result, err := c.check(ctx, design, recording, opts)
 	if errors.Is(err, context.Canceled) {
 		out.Progress("interrupted before a verdict")
 		return Incomplete
@@ -94,6 +106,17 @@ func (c *verifyCmd) Run(ctx context.Context, out *Output) error {
 		}
 	}
 	return map[verify.Verdict]error{verify.Fail: Violation, verify.Gaps: Incomplete}[result.Result]
+}
+
+func (c *verifyCmd) check(ctx context.Context, design *verify.Design, recording verify.Recording, opts verify.Options) (*verify.Result, error) {
+	if !c.Remote {
+		return verify.Run(ctx, design, recording, opts)
+	}
+	remote, err := remoteOf(c.cluster, c.Port)
+	if err != nil {
+		return nil, err
+	}
+	return verify.RunRemote(ctx, design, recording, remote, opts)
 }
 
 type logCmd struct {

@@ -66,7 +66,7 @@ func (n *node) compareCheckpoint() {
 		} else if slot != nil && replayed.Digest() != stored {
 			f := n.fail("checkpoint %s has another value of %s than the recorded steps leave", file.Name(), v.Name)
 			f.Allowed, f.Recorded = difference(v.Name, *replayed, newDecoder(v.Type, n.model.symbols)(&before, new(value.Arena)))
-			if f.values = true; slot.Var != nil {
+			if f.Values = true; slot.Var != nil {
 				f.Pos = slot.Var.Pos
 			}
 			return

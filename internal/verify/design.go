@@ -13,6 +13,7 @@ import (
 	"instep/internal/lower"
 	"instep/internal/project"
 	"instep/internal/value"
+	"instep/runtime/digest"
 	"instep/runtime/record"
 	"instep/runtime/schema"
 )
@@ -44,6 +45,17 @@ func Open(path string, replicas int, lib ...string) (*Design, error) {
 	return &Design{p.Settings, loaded}, nil
 }
 
+// digest tells designs apart, wherever their files are.
+func (d *Design) digest() (sum uint64) {
+	for _, source := range d.loaded.Design.Sources {
+		sum += digest.String(source.Text)
+	}
+	for name, text := range d.Settings.Constants {
+		sum += digest.Entry(digest.String(name), digest.String(text))
+	}
+	return sum
+}
+
 // model is a design matched, by names, with the schema of a recording.
 type model struct {
 	design     *Design
@@ -65,6 +77,8 @@ type member struct {
 	steps  []*ir.Step // by the schema's index; nil if the design has no such step
 }
 
+const otherDesign = "its log was written by another design than the other hosts' logs"
+
 // bindLogs matches a design with the schema that most logs end in. It gives nil if no log has one.
 func bindLogs(d *Design, logs []*hostLog, replicas int) (*model, error) {
 	var latest *schema.Schema
@@ -83,7 +97,7 @@ func bindLogs(d *Design, logs []*hostLog, replicas int) (*model, error) {
 	}
 	for _, l := range logs {
 		if l.schema != nil && !record.SameSchema(l.schema, latest) {
-			l.refuse("its log was written by another design than the other hosts' logs")
+			l.refuse(otherDesign)
 		}
 	}
 	return bind(d, latest)
@@ -101,7 +115,6 @@ func bind(d *Design, s *schema.Schema) (m *model, err error) {
 	if m.layout, err = layout.Of(design, d.Settings); err != nil {
 		return nil, err
 	}
-	m.findMacros()
 	unplaced := map[*layout.Role][][]value.Value{}
 	for _, role := range m.layout.Roles {
 		if unplaced[role], err = m.nodesOf(role); err != nil {

@@ -36,7 +36,7 @@ type Event struct {
 	Value string `json:"value,omitempty"`
 	Error string `json:"error,omitempty"`
 
-	pos diag.Pos
+	Pos diag.Pos `json:"-"` // of Line
 }
 
 // Effect is one choice, read, write or edit of a step. Values are TLA+ text.
@@ -76,7 +76,7 @@ var (
 func (e Event) String() string {
 	text := fmt.Sprintf("  node %d, event %d: %s", e.Node, e.Event, strings.TrimSpace(e.Kind+" "+e.Detail))
 	if e.Step != "" {
-		text += fmt.Sprintf(" %s (%s:%d)", strings.TrimSuffix(e.Step+"/"+e.Branch, "/"), filepath.Base(e.pos.File), e.Line)
+		text += fmt.Sprintf(" %s (%s:%d)", strings.TrimSuffix(e.Step+"/"+e.Branch, "/"), filepath.Base(e.Pos.File), e.Line)
 	}
 	for _, effect := range e.Effects {
 		text += fmt.Sprintf("\n      %4d  %s", effect.Line, effect)
@@ -138,7 +138,7 @@ func (t *tracer) begin(n *node, e record.Event) {
 		t.event.Detail = fmt.Sprint(e.Value)
 	case e.Tag >= record.TagStep && e.Step() < len(n.replays) && n.member.steps[e.Step()] != nil:
 		step := n.member.steps[e.Step()]
-		t.event.Step, t.event.pos, t.event.Line = step.Label, step.Pos, step.Pos.Line
+		t.event.Step, t.event.Pos, t.event.Line = step.Label, step.Pos, step.Pos.Line
 	}
 	if e.Tag == record.TagBoot {
 		for _, s := range n.state.Slots {
@@ -182,10 +182,10 @@ func (t *tracer) effect(e eval.Effect) {
 		if b.Name != "" {
 			t.event.Branch = strings.TrimPrefix(t.event.Branch+"/"+b.Name, "/")
 		}
-		if t.event.pos = b.Pos; len(b.Body) > 0 {
-			t.event.pos = b.Body[0].Position() // for a macro call, that is in the macro
+		if t.event.Pos = b.Pos; len(b.Body) > 0 {
+			t.event.Pos = b.Body[0].Position() // for a macro call, that is in the macro
 		}
-		t.event.Line = t.event.pos.Line
+		t.event.Line = t.event.Pos.Line
 		return
 	case *ir.Choose:
 		out.Kind, out.Name = "choose", s.Name.Name
@@ -271,7 +271,7 @@ func trace(ctx context.Context, d *Design, recording Recording, q Query, visit f
 		return nil, err
 	}
 	n.tracer, n.state.Trace = t, t.effect
-	for arena := value.NewArena(1 << 16); !l.dry && !t.stopped && n.failure == nil; {
+	for arena := value.NewArena(arenaSize); !l.dry && !t.stopped && n.failure == nil; {
 		if err := cmp.Or(ctx.Err(), l.fill(1<<20)); err != nil {
 			return nil, err
 		}

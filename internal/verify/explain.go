@@ -37,9 +37,24 @@ func telling(events []Event, last, talking int) (picked []Event) {
 	return picked
 }
 
-// explain replays the failed node once more, this time noting what its last
-// events did. If the log has gone meanwhile, the failure stays as it is.
-func (r *run) explain(ctx context.Context, d *Design, f *Failure) {
+// explainSending adds to a failure the event that sent its message. If the log has gone meanwhile, it adds nothing.
+func (r *run) explainSending(ctx context.Context, d *Design, f *Failure) {
+	s := cmp.Or(f.Sent, f.Cause)
+	if s == nil {
+		return
+	}
+	q := Query{Node: s.Node, From: s.Event, To: s.Event, Redact: r.Redact, Limit: brief}
+	_, _ = trace(context.WithoutCancel(ctx), d, r.recording, q, func(e Event) error {
+		f.Trail = append(f.Trail, e)
+		if i := slices.IndexFunc(e.Effects, func(e Effect) bool { return e.Kind == "write" && e.message == s.Digest }); i >= 0 && s == f.Sent {
+			f.Allowed = fmt.Sprintf("%s, in event %d of node %d", e.Effects[i], s.Event, s.Node)
+		}
+		return nil
+	})
+}
+
+// explainEvent replays the failed node once more, this time noting what its last events did.
+func (r *run) explainEvent(ctx context.Context, d *Design, f *Failure) {
 	if r.Redact {
 		defer f.redact()
 	}
@@ -47,18 +62,6 @@ func (r *run) explain(ctx context.Context, d *Design, f *Failure) {
 		return
 	}
 	ctx = context.WithoutCancel(ctx)
-	keep := func(e Event) error {
-		f.Trail = append(f.Trail, e)
-		return nil
-	}
-	if s := cmp.Or(f.sent, f.cause); s != nil {
-		q := Query{Node: s.node, From: s.event, To: s.event, Redact: r.Redact, Limit: brief}
-		if _, err := trace(ctx, d, r.recording, q, keep); err == nil && len(f.Trail) > 0 && s == f.sent {
-			if i := slices.IndexFunc(f.Trail[0].Effects, func(e Effect) bool { return e.Kind == "write" && e.message == s.digest }); i >= 0 {
-				f.Allowed = fmt.Sprintf("%s, in event %d of node %d", f.Trail[0].Effects[i], s.event, s.node)
-			}
-		}
-	}
 	q := Query{Node: f.Node, To: f.Event, Redact: r.Redact, Limit: brief}
 	events, n, err := recent(ctx, d, r.recording, q)
 	if err != nil || len(events) == 0 || events[len(events)-1].Event != f.Event {
@@ -71,7 +74,7 @@ func (r *run) explain(ctx context.Context, d *Design, f *Failure) {
 	}
 	f.Step, f.Branch = bad.Step, bad.Branch
 	if f.Layer == LayerResource {
-		f.Pos = bad.pos
+		f.Pos = bad.Pos
 		f.describeRead(bad)
 	} else if g := n.tracer.guard; g != nil {
 		var facts []string
@@ -83,8 +86,8 @@ func (r *run) explain(ctx context.Context, d *Design, f *Failure) {
 			facts = append(facts, fact)
 		}
 		f.Allowed, f.Recorded = strings.Join(facts, "; "), "the step was taken"
-	} else if bad.Step != "" && !f.values {
-		f.Pos = bad.pos
+	} else if bad.Step != "" && !f.Values {
+		f.Pos = bad.Pos
 		f.describeEdits(bad)
 		if r.Built != nil {
 			f.contrast(ctx, r.Built, r.recording, q, bad)
@@ -140,7 +143,7 @@ func (f *Failure) describeEdits(bad Event) {
 
 // redact takes out the texts that may quote recorded values.
 func (f *Failure) redact() {
-	if f.values {
+	if f.Values {
 		f.Reason, f.Allowed, f.Recorded = "the design does not allow this event (values are left out)", "", ""
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -42,6 +43,10 @@ type hostLog struct {
 	blank    bool  // it began on an empty disk, in a cluster that had been founded before
 	trusted  int64 // an earlier check passed the log up to here
 
+	clock    uint64 // of the last block that was read
+	position int64  // of its end
+	settled  uint64 // what was read up to this clock has its sending at hand, if that is recorded
+
 	pending  []item // read, but in no round yet
 	buffered int
 	items    int64
@@ -55,7 +60,7 @@ type hostLog struct {
 }
 
 func openLog(recording Recording, id int, trustMarks bool) (*hostLog, error) {
-	l := &hostLog{Host: recording.Hosts[id], id: id}
+	l := &hostLog{Host: recording.Hosts[id], id: id, settled: math.MaxUint64}
 	l.witness = l.readWitness()
 	var err error
 	if l.folder, err = record.List(l.Dir); errors.Is(err, fs.ErrNotExist) {
@@ -142,21 +147,6 @@ func (l *hostLog) length() int64 {
 	return end - l.start
 }
 
-// clock and position are those of the last block that was read.
-func (l *hostLog) clock() uint64 {
-	if l.reader == nil {
-		return 0
-	}
-	return l.reader.Clock
-}
-
-func (l *hostLog) position() int64 {
-	if l.reader == nil {
-		return 0
-	}
-	return l.reader.Place.Position
-}
-
 // fill reads until the log is dry or limit bytes are pending.
 func (l *hostLog) fill(limit int) error {
 	r := l.reader
@@ -165,6 +155,7 @@ func (l *hostLog) fill(limit int) error {
 			l.dry = true
 			break
 		}
+		l.clock, l.position = r.Clock, r.Place.Position
 		if boot := r.Segment.Boot; r.Kind == record.KindHeader && boot != nil {
 			if !record.SameSchema(r.Segment.Schema, l.schema) {
 				return errReplaced
@@ -203,7 +194,7 @@ func (l *hostLog) take(clock uint64, before int64, give func(slot int, it item))
 		}
 	}
 	if l.pending = slices.Delete(l.pending, 0, n); len(l.pending) == 0 {
-		return l.position()
+		return l.position
 	}
 	return before
 }
@@ -229,7 +220,7 @@ func (l *hostLog) replaced() bool {
 	}
 	return slices.ContainsFunc(folder.Segments, func(s record.Segment) bool {
 		return s.Boot != nil && (s.Log != now.Log || s.Number == now.Number && s.Body != now.Body ||
-			s.Number > now.Number && s.Start.Position < l.position())
+			s.Number > now.Number && s.Start.Position < l.position)
 	})
 }
 
@@ -276,7 +267,7 @@ func (l *hostLog) finish() error {
 func (l *hostLog) grows() bool {
 	time.Sleep(pollEvery)
 	w := l.readWitness()
-	return w != nil && w.Place.Position > l.position()
+	return w != nil && w.Place.Position > l.position
 }
 
 // mark tells the host how far its log has been checked: about once a second, and at the end.

@@ -81,6 +81,9 @@ func (g *group) assemble(a *value.Arena, v *ir.Var) value.Value {
 // checkInvariants evaluates the invariants at the cut that ends a round. After
 // a gap the nodes' states need not belong together, so it then does nothing.
 func (g *group) checkInvariants(r *round) {
+	if len(g.model.invariants) == 0 {
+		return
+	}
 	var last *node
 	for _, n := range g.nodes {
 		if n.failure != nil || len(n.gaps) > 0 || n.log.reader == nil || r.taken[n.log.id] < n.from ||
@@ -90,7 +93,7 @@ func (g *group) checkInvariants(r *round) {
 			last = n
 		}
 	}
-	if last == nil || len(g.model.invariants) == 0 {
+	if last == nil {
 		return
 	}
 	if g.formulas == nil {
@@ -110,7 +113,7 @@ func (g *group) checkInvariants(r *round) {
 			continue
 		}
 		f := last.failureAt(LayerInvariant, last.now())
-		f.Reason, f.Pos, f.values = fmt.Sprintf("the invariant %s is false at the cut after this event", inv.text), inv.expr.Pos, true
+		f.Reason, f.Pos, f.Values = fmt.Sprintf("the invariant %s is false at the cut after this event", inv.text), inv.expr.Pos, true
 		if failure, ok := err.(*eval.Error); ok {
 			f.Reason, f.Pos = fmt.Sprintf("the invariant %s has no value at the cut after this event: %s", inv.text, failure.Msg), failure.Pos
 		} else if inv.expr.Op == ir.OpCall {

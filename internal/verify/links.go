@@ -28,6 +28,7 @@ type boot struct {
 	outboxes []outbox    // by resource, receiver and lane
 	// before and lost are the gaps that took its first and its last events, if any.
 	before, lost *Gap
+	stale        bool // the log is being read anew, and has not shown this boot yet
 }
 
 // outbox is the sender's end of a stream.
@@ -87,10 +88,10 @@ func (n *node) bootOf(nonce uint64) *boot {
 }
 
 // stamp is a time of n's that can be compared with one of peer's.
-func (n *node) stamp(peer *node, at moment) uint64 {
-	if peer == n {
+func (n *node) stamp(peer int, at moment) uint64 {
+	if peer == n.index {
 		return uint64(at.event)
-	} else if peer.log == n.log {
+	} else if n.group.hosts[peer] == n.log.id {
 		return uint64(at.order)
 	}
 	return at.clock
@@ -116,7 +117,7 @@ func (n *node) send(to mailbox, lane record.Lane, digest uint64) {
 // leave notes that the next message leaves its sender now.
 func (b *outbox) leave(n *node) {
 	if b.left >= b.first {
-		b.messages[b.left-b.first].left = n.stamp(n.group.nodes[b.to], n.now())
+		b.messages[b.left-b.first].left = n.stamp(b.to, n.now())
 	}
 	b.left++
 }
@@ -132,12 +133,27 @@ func (b *outbox) forget(seq uint64) {
 type group struct {
 	model    *model
 	nodes    []*node
+	hosts    []int // of each node
 	messages int64
 	nonces   map[int64]bool
 	macros   *macros
 
 	cuts     int64
 	formulas []*eval.Formula
+}
+
+// newGroups makes a recording's groups, with no nodes yet.
+func newGroups(m *model, recording Recording) []*group {
+	groups := make([]*group, recording.Groups)
+	for i := range groups {
+		groups[i] = &group{model: m, nodes: make([]*node, recording.Replicas), hosts: make([]int, recording.Replicas)}
+	}
+	for id, h := range recording.Hosts {
+		for _, n := range h.Nodes {
+			groups[n.Group].hosts[n.Index] = id
+		}
+	}
+	return groups
 }
 
 // check judges what the group's nodes read in a round.
@@ -147,14 +163,18 @@ func (g *group) check(r *round) {
 	g.checkNonces()
 	g.checkInvariants(r)
 	for _, n := range g.nodes {
-		// A boot that sent nothing, as in a crash loop, pushes no other out.
-		kept := 0
-		for _, b := range slices.Backward(n.boots) {
-			if kept >= maxBoots {
-				b.outboxes = nil
-			} else if slices.ContainsFunc(b.outboxes, func(o outbox) bool { return len(o.messages) > 0 }) {
-				kept++
-			}
+		n.forgetOldBoots()
+	}
+}
+
+// forgetOldBoots bounds the unread messages. A boot that has none, as in a crash loop, pushes no other out.
+func (n *node) forgetOldBoots() {
+	kept := 0
+	for _, b := range slices.Backward(n.boots) {
+		if kept >= maxBoots {
+			b.outboxes = nil
+		} else if slices.ContainsFunc(b.outboxes, func(o outbox) bool { return len(o.messages) > 0 }) {
+			kept++
 		}
 	}
 }
@@ -162,11 +182,8 @@ func (g *group) check(r *round) {
 // finish judges the reads that depend on how their senders' logs end.
 func (g *group) finish() {
 	for _, n := range g.nodes {
-		if n.log.lostTail != "" && n.log.reader != nil {
-			n.lost = n.gap(true, n.log.lostTail)
-			if len(n.boots) > 0 && n.boots[len(n.boots)-1].lost == nil {
-				n.boots[len(n.boots)-1].lost = n.lost
-			}
+		if tail := n.log.lostTail; tail != "" && (n.lost == nil || n.lost.Reason != tail) {
+			n.lose(n.gap(true, tail))
 		}
 	}
 	g.checkLinks(func(sender *node, _ moment) bool { return sender.log.failure != nil })
@@ -181,7 +198,7 @@ func (g *group) checkLinks(undecided func(sender *node, at moment) bool) {
 			resource, sender := i/2/len(g.nodes), g.nodes[i/2%len(g.nodes)]
 			out := g.model.stream(resource, n.index, record.Lane(i%2))
 			judged := 0
-			for judged < len(in.reads) && g.judge(n, sender, resource, out, in, in.reads[judged], undecided) {
+			for judged < len(in.reads) && in.reads[judged].at.clock <= n.log.settled && g.judge(n, sender, resource, out, in, in.reads[judged], undecided) {
 				judged++
 			}
 			in.reads = slices.Delete(in.reads, 0, judged)
@@ -234,10 +251,10 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read receip
 			sent, problem = &box.messages[read.seq-box.first], "before that node let it leave"
 		}
 		if sent != nil && sent.digest != read.digest {
-			fail("and it is not what that node sent").sent = &sending{sender.id, sent.event, sent.digest}
+			fail("and it is not what that node sent").Sent = &Sending{sender.id, sent.event, sent.digest}
 			return false
 		} else if sent != nil && read.seq < box.left {
-			if gap = nil; sent.left < n.stamp(sender, read.at) {
+			if gap = nil; sent.left < n.stamp(sender.index, read.at) {
 				g.messages++
 				in.last, in.lastBoot = read.position, b.number
 				return true
@@ -252,7 +269,7 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read receip
 		return false
 	} else if !undecided(sender, read.at) {
 		if f := fail("%s", problem); sent != nil {
-			f.sent = &sending{sender.id, sent.event, sent.digest}
+			f.Sent = &Sending{sender.id, sent.event, sent.digest}
 		}
 	}
 	return false

@@ -26,11 +26,11 @@ import (
 const maxCandidates = 512
 
 // findMacros sorts the design's own macros on resources into those that are executed and the rest.
-func (m *model) findMacros() {
+func (m *model) findMacros(execute bool) {
 	m.executed = map[*ir.Var]bool{}
 	for _, r := range m.layout.Resources {
 		var own []*ir.View
-		simple := true
+		simple := execute
 		for _, p := range m.program.Design.Processes {
 			for _, v := range p.Views {
 				if v.Var != r.Var || m.layout.RoleOf(p) == nil {
@@ -243,15 +243,15 @@ func (g *group) execute(box *modelBox, due [][]*access, read *access) bool {
 		return true
 	}
 	f := read.node.failureAt(LayerResource, read.at)
-	f.Reason = fmt.Sprintf("the macro %s cannot yield this message: it promises more than the real link gives", read.site.view.Macro)
+	f.Reason = fmt.Sprintf("the macro %s cannot yield this message: it promises more than the real link gives (--skip-macros checks the rest)", read.site.view.Macro)
 	texts := []string{"no message"}
 	for i, v := range yields[:min(len(yields), 4)] {
 		texts = append(texts[:i], v.Brief(brief))
 	}
-	f.Allowed, f.values = fmt.Sprintf("%s[%v] yields %s", read.site.view.Param, read.index, strings.Join(texts, " or ")), true
+	f.Allowed, f.Values = fmt.Sprintf("%s[%v] yields %s", read.site.view.Param, read.index, strings.Join(texts, " or ")), true
 	if len(box.given) > 0 {
 		skipped := box.given[0]
-		f.cause = &sending{node: skipped.node.id, event: skipped.at.event}
+		f.Cause = &Sending{Node: skipped.node.id, Event: skipped.at.event}
 	}
 	read.node.failure = earlier(read.node.failure, f)
 	return false

@@ -41,6 +41,7 @@ type node struct {
 	checkpoints   int64
 
 	boots       []*boot
+	reported    int   // the boots that a coordinator has been told all about
 	boot        *boot // the last, or nil if no event may come but a boot
 	begun, done uint64
 	held        []output
@@ -65,14 +66,18 @@ type output struct {
 
 const emptyDisk = "it started on an empty disk, so what it recorded before is lost"
 
-func newNode(m *model, g *group, l *hostLog, slot int) (*node, error) {
+// bareNode has what layer 2 needs, and cannot replay.
+func bareNode(m *model, g *group, l *hostLog, slot int) *node {
 	place := l.Nodes[slot]
-	n := &node{
+	return &node{
 		member: &m.members[place.Index], model: m, group: g, log: l,
 		id: place.Group*len(m.members) + place.Index, index: place.Index, slot: slot,
 		inboxes: make([]inbox, 2*len(m.schema.Resources)*len(m.members)),
 	}
-	var err error
+}
+
+func newNode(m *model, g *group, l *hostLog, slot int) (n *node, err error) {
+	n = bareNode(m, g, l, slot)
 	n.state, err = m.program.Node(n.role.Processes, n.ids, m.layout.Vars(n.role), n)
 	if failure, ok := err.(*eval.Error); ok {
 		return nil, failure.Diag()
@@ -97,6 +102,13 @@ func (n *node) gap(lost bool, reason string) *Gap {
 	g := &Gap{Host: n.log.id, Node: n.id, After: n.events, Reason: reason, Lost: lost}
 	n.gaps = append(n.gaps, g)
 	return g
+}
+
+// lose notes that a gap has taken the end of the node's last boot, and perhaps whole boots after it.
+func (n *node) lose(g *Gap) {
+	if n.lost = g; len(n.boots) > 0 && n.boots[len(n.boots)-1].lost == nil {
+		n.boots[len(n.boots)-1].lost = g
+	}
 }
 
 func (n *node) allGaps() (gaps []Gap) {
@@ -128,7 +140,7 @@ func (n *node) now() moment { return moment{n.events, n.item.order, n.item.clock
 func (n *node) failureAt(layer Layer, at moment) *Failure {
 	return &Failure{
 		Node: n.id, Group: n.id / len(n.model.members), Host: n.log.id, Event: at.event, Layer: layer,
-		clock: at.clock, order: at.order,
+		Clock: at.clock, Order: at.order,
 	}
 }
 
@@ -154,7 +166,7 @@ func (n *node) replay(items []item, arena *value.Arena) {
 	})
 	if err != nil {
 		f := n.fail("%s", err.Msg)
-		f.Pos, f.values = err.Pos, true
+		f.Pos, f.Values = err.Pos, true
 		if n.tracer != nil {
 			n.tracer.guard = guard
 		}
@@ -169,10 +181,7 @@ func (n *node) hostBoot(b *record.Boot) {
 		if b.End != record.Open && b.End != record.Stopped {
 			reason += fmt.Sprintf("; recovery found it %s", b.End)
 		}
-		n.lost = n.gap(true, reason)
-		if len(n.boots) > 0 && n.boots[len(n.boots)-1].lost == nil {
-			n.boots[len(n.boots)-1].lost = n.lost
-		}
+		n.lose(n.gap(true, reason))
 	}
 	n.boot = nil
 }

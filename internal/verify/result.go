@@ -82,23 +82,25 @@ type Failure struct {
 	// Trail is the events that led there, in causal order. The last is the bad one, as far as the design could follow it.
 	Trail []Event `json:"trail,omitempty"`
 
-	clock  uint64
-	order  int64    // in its log
-	sent   *sending // of the message that the event should have read
-	cause  *sending // of another message that bears on it
-	values bool     // Reason may quote recorded values
+	Clock uint64 `json:"clock"` // of the event's block
+
+	// The rest is for the checker, which may send it between machines.
+	Order  int64    `json:"-"` // in its log
+	Sent   *Sending `json:"-"` // of the message that the event should have read
+	Cause  *Sending `json:"-"` // of another message that bears on it
+	Values bool     `json:"-"` // Reason may quote recorded values
 }
 
-// sending names a write to a link.
-type sending struct {
-	node   int
-	event  int64
-	digest uint64
+// Sending names a write to a link.
+type Sending struct {
+	Node   int
+	Event  int64
+	Digest uint64
 }
 
 // earlier is the one of two failures that cannot depend on the other. Either may be nil.
 func earlier(a, b *Failure) *Failure {
-	if a == nil || b != nil && cmp.Or(cmp.Compare(b.clock, a.clock), b.Host-a.Host, cmp.Compare(b.order, a.order), cmp.Compare(b.Event, a.Event)) < 0 {
+	if a == nil || b != nil && cmp.Or(cmp.Compare(b.Clock, a.Clock), b.Host-a.Host, cmp.Compare(b.Order, a.Order), cmp.Compare(b.Event, a.Event)) < 0 {
 		return b
 	}
 	return a

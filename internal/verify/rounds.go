@@ -89,8 +89,8 @@ func (r *run) cut() (uint64, error) {
 		}
 		var highest uint64
 		for _, l := range r.logs {
-			if highest = max(highest, l.clock()); !l.dry {
-				cut = min(cut, l.clock())
+			if highest = max(highest, l.clock); !l.dry {
+				cut = min(cut, l.clock)
 			}
 		}
 		cut = min(cut, highest)
@@ -111,7 +111,7 @@ func (r *run) take(cut uint64, before []int64) *round {
 		for slot := range items {
 			items[slot] = make([]item, 0, len(l.pending)/len(items)+1)
 		}
-		next.seen[id] = l.clock()
+		next.seen[id] = l.clock
 		next.taken[id] = l.take(cut, before[id], func(slot int, it item) {
 			items[slot] = append(items[slot], it)
 			bytes[slot] += len(it.events)

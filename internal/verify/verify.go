@@ -82,6 +82,8 @@ type Options struct {
 	Built *Design
 	// Invariants are TLA+ formulas over the state of a group's nodes.
 	Invariants []string
+	// SkipMacros holds reads of links against the real link's rules only, and not the design's own macros.
+	SkipMacros bool
 	// Losses, unless nil, lists the hosts that lost power or a disk. A gap on any other is a failure.
 	Losses []int
 	// Redact leaves recorded values out of the result.
@@ -91,6 +93,9 @@ type Options struct {
 	// RoundBytes is how much of each log a round takes at most. 0 picks a size.
 	RoundBytes int
 }
+
+// arenaSize is how many items a step can make before it must use the heap.
+const arenaSize = 1 << 16
 
 // run is one check of a recording.
 type run struct {
@@ -120,7 +125,8 @@ func Run(ctx context.Context, d *Design, recording Recording, opts Options) (*Re
 			return nil, err
 		}
 		if result.FirstBad != nil {
-			r.explain(ctx, d, result.FirstBad)
+			r.explainSending(ctx, d, result.FirstBad)
+			r.explainEvent(ctx, d, result.FirstBad)
 		}
 		result.Seconds = time.Since(began).Seconds()
 		return result, nil
@@ -184,16 +190,14 @@ func (r *run) prepare(d *Design) (err error) {
 	} else if err := r.model.addInvariants(r.Invariants); err != nil {
 		return err
 	}
+	r.model.findMacros(!r.SkipMacros)
 	if r.RoundBytes == 0 {
 		r.RoundBytes = r.roundBytes()
 	}
 	for range r.Workers {
-		r.arenas = append(r.arenas, value.NewArena(1<<16))
+		r.arenas = append(r.arenas, value.NewArena(arenaSize))
 	}
-	r.nodes = make([]*node, r.recording.Groups*r.recording.Replicas)
-	for g := range r.recording.Groups {
-		r.groups = append(r.groups, &group{model: r.model, nodes: r.nodes[g*r.recording.Replicas:][:r.recording.Replicas]})
-	}
+	r.groups = newGroups(r.model, r.recording)
 	parallel(r.Workers, len(hosts), func(_, id int) {
 		for slot, place := range hosts[id].Nodes {
 			g := r.groups[place.Group]
@@ -202,9 +206,14 @@ func (r *run) prepare(d *Design) (err error) {
 			}
 		}
 	})
-	if err := cmp.Or(errs...); err != nil {
-		return err
-	} else if slices.Contains(r.nodes, nil) {
+	return cmp.Or(cmp.Or(errs...), r.listNodes())
+}
+
+func (r *run) listNodes() error {
+	for _, g := range r.groups {
+		r.nodes = append(r.nodes, g.nodes...)
+	}
+	if slices.Contains(r.nodes, nil) {
 		return errors.New("a node of the cluster is on no host")
 	}
 	return nil
@@ -254,6 +263,16 @@ func (r *run) conclude(failed bool) (*Result, error) {
 	if err := errors.Join(errs...); err != nil {
 		return nil, err
 	}
+	result := r.verdict()
+	for _, l := range r.logs {
+		if r.Follow && !r.Foreign && !failed && result.FirstBad == nil {
+			errs[l.id] = l.mark(true)
+		}
+	}
+	return result, errors.Join(errs...)
+}
+
+func (r *run) verdict() *Result {
 	result := &Result{Result: Pass, Nodes: r.recording.Groups * r.recording.Replicas, Gaps: []Gap{}, Invariants: r.Invariants}
 	for _, g := range r.groups {
 		g.finish()
@@ -269,7 +288,7 @@ func (r *run) conclude(failed bool) (*Result, error) {
 	}
 	for _, l := range r.logs {
 		result.Bytes += max(l.checked-l.start, 0)
-		if l.failure != nil && (l.checked >= l.position() || result.FirstBad == nil) {
+		if l.failure != nil && (l.checked >= l.position || result.FirstBad == nil) {
 			result.FirstBad = earlier(result.FirstBad, r.logFailure(l, l.failure))
 		} else if r.model == nil {
 			result.Gaps = append(result.Gaps, Gap{Host: l.id, Node: -1, Lost: true, Reason: l.lostTail})
@@ -292,17 +311,12 @@ func (r *run) conclude(failed bool) (*Result, error) {
 	} else if len(result.Gaps) > 0 {
 		result.Result = Gaps
 	}
-	for _, l := range r.logs {
-		if r.Follow && !r.Foreign && !failed && result.FirstBad == nil {
-			errs[l.id] = l.mark(true)
-		}
-	}
-	return result, errors.Join(errs...)
+	return result
 }
 
 // logFailure places a fault of a whole log after the last good event of its first node.
 func (r *run) logFailure(l *hostLog, f *Failure) *Failure {
-	f.Layer, f.Host, f.Node, f.Event, f.clock = LayerLog, l.id, -1, 1, l.clock()+1
+	f.Layer, f.Host, f.Node, f.Event, f.Clock = LayerLog, l.id, -1, 1, l.clock+1
 	if len(l.Nodes) > 0 {
 		f.Group = l.Nodes[0].Group
 		if f.Node = f.Group*r.recording.Replicas + l.Nodes[0].Index; r.model != nil {

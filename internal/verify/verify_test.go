@@ -231,6 +231,7 @@ func TestAMacroThatPromisesOneOrderFails(t *testing.T) {
 	if bad.Node != 2 || !strings.Contains(bad.Allowed, "from |-> 1") || !strings.Contains(bad.Recorded, "from |-> 2") {
 		t.Error(bad)
 	}
+	r.expect(verify.Options{SkipMacros: true}, verify.Pass, "reads through Queue")
 	r.edit("via Queue", "via PerSender")
 	r.expect(defaults, verify.Pass)
 	r.expect(verify.Options{RoundBytes: 1}, verify.Pass)

@@ -1,0 +1,217 @@
+package verify
+
+import (
+	"cmp"
+	"crypto/subtle"
+	"encoding/gob"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"runtime"
+	"sync"
+
+	"instep/internal/value"
+	"instep/runtime/record"
+)
+
+// agentPath has the version of what an agent and its coordinator exchange, which is gob.
+const agentPath = "/v1/verify"
+
+// request is one call on an agent.
+type request struct {
+	Design uint64 // its digest
+	Follow bool
+	Redact bool
+	Pulls  []pull
+	// Explain, if set, is to be given the events of one node: its sender's or its own.
+	Explain *Failure
+	Sender  bool
+}
+
+// pull asks for the next stretch of one host's log to be replayed.
+type pull struct {
+	Host int
+	// Reading names one pass over the log. A new name starts it from the beginning.
+	Reading uint64
+	Checked int64 // if above 0, layer 2 has passed the log up to here
+	Finish  bool  // replay nothing, and judge the log's end
+}
+
+type response struct {
+	Hosts     []hostReport // one for each pull
+	Explained *Failure
+}
+
+// hostReport is the answer to a pull.
+type hostReport struct {
+	Fresh              bool   // the log is being read from its beginning
+	Schema             []byte // as JSON, if Fresh
+	Log                uint64
+	Start, Position    int64
+	Clock              uint64
+	Dry, Owes, Running bool
+	LostTail           string
+	Failure            *Failure
+	Nodes              []nodeReport // by slot; none without a log
+}
+
+// Agent is layer 1 for the logs on one machine. A coordinator, which is RunRemote, calls it over HTTP.
+type Agent struct {
+	design    *Design
+	options   Options
+	recording Recording
+	token     string
+	arenas    chan *value.Arena // one for each worker
+
+	mu       sync.Mutex // one call runs at a time
+	readings map[int]*reading
+	binding  sync.Mutex
+	model    *model
+}
+
+// reading is one pass over one host's log.
+type reading struct {
+	name  uint64
+	log   *hostLog
+	nodes []*node
+}
+
+// NewAgent makes an agent that obeys callers with this bearer token. Of opts it uses Workers, Foreign, Built and RoundBytes.
+func NewAgent(d *Design, recording Recording, token string, opts Options) *Agent {
+	opts.Workers, opts.RoundBytes = cmp.Or(opts.Workers, runtime.GOMAXPROCS(0)), cmp.Or(opts.RoundBytes, 2<<20)
+	a := &Agent{design: d, options: opts, recording: recording, token: token, arenas: make(chan *value.Arena, opts.Workers), readings: map[int]*reading{}}
+	for range opts.Workers {
+		a.arenas <- value.NewArena(arenaSize)
+	}
+	return a
+}
+
+func (a *Agent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var in request
+	if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+a.token)) != 1 {
+		http.Error(w, "it serves another cluster, or has another secret", http.StatusUnauthorized)
+	} else if r.Method != http.MethodPost || r.URL.Path != agentPath {
+		http.Error(w, "it runs another version of instep", http.StatusNotFound)
+	} else if err := gob.NewDecoder(http.MaxBytesReader(w, r.Body, 16<<20)).Decode(&in); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+	} else if out, err := a.answer(r, in); err != nil {
+		http.Error(w, err.Error(), http.StatusUnprocessableEntity)
+	} else {
+		_ = gob.NewEncoder(w).Encode(out) // a coordinator that hears nothing starts a new reading
+	}
+}
+
+func (a *Agent) answer(r *http.Request, in request) (out response, err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if in.Design != a.design.digest() {
+		return out, errors.New("it was started with another design")
+	} else if f := in.Explain; f != nil {
+		explainer := &run{Options: a.options, recording: a.recording}
+		if explainer.Redact = in.Redact; in.Sender {
+			explainer.explainSending(r.Context(), a.design, f)
+		} else {
+			explainer.explainEvent(r.Context(), a.design, f)
+		}
+		return response{Explained: f}, nil
+	}
+	asked := map[int]bool{}
+	for _, p := range in.Pulls {
+		if p.Host < 0 || p.Host >= len(a.recording.Hosts) || asked[p.Host] {
+			return out, fmt.Errorf("it cannot read host %d", p.Host)
+		} else if asked[p.Host] = true; a.readings[p.Host] == nil {
+			a.readings[p.Host] = new(reading)
+		}
+	}
+	errs := make([]error, len(in.Pulls))
+	out.Hosts = make([]hostReport, len(in.Pulls))
+	parallel(a.options.Workers, len(in.Pulls), func(_, i int) { out.Hosts[i], errs[i] = a.pull(in.Pulls[i], in.Follow) })
+	return out, errors.Join(errs...)
+}
+
+// open starts to read a host's log from its beginning.
+func (a *Agent) open(r *reading, p pull) (err error) {
+	r.log.close()
+	*r = reading{}
+	l, err := openLog(a.recording, p.Host, !a.options.Foreign)
+	if err != nil {
+		return err
+	}
+	if l.reader != nil {
+		m, err := a.bind(l)
+		if err != nil {
+			return err
+		}
+		groups := newGroups(m, a.recording)
+		for slot, place := range l.Nodes {
+			n, err := newNode(m, groups[place.Group], l, slot)
+			if err != nil {
+				return err
+			}
+			r.nodes = append(r.nodes, n)
+		}
+	}
+	r.name, r.log = p.Reading, l
+	return nil
+}
+
+func (a *Agent) bind(l *hostLog) (*model, error) {
+	a.binding.Lock()
+	defer a.binding.Unlock()
+	if a.model == nil || !record.SameSchema(a.model.schema, l.schema) {
+		m, err := bindLogs(a.design, []*hostLog{l}, a.recording.Replicas)
+		if err != nil {
+			return nil, err
+		}
+		a.model = m
+	}
+	return a.model, nil
+}
+
+func (a *Agent) pull(p pull, follow bool) (out hostReport, err error) {
+	r := a.readings[p.Host]
+	if out.Fresh = r.log == nil || r.name != p.Reading || follow && !p.Finish && r.log.dry && r.log.replaced(); out.Fresh {
+		if err := a.open(r, p); err != nil {
+			return out, err
+		}
+		if out.Schema, err = json.Marshal(r.log.schema); err != nil {
+			return out, err
+		}
+	}
+	l := r.log
+	if !out.Fresh && p.Checked > 0 && !a.options.Foreign {
+		l.checked = min(p.Checked, l.position)
+		err = l.mark(p.Finish)
+	}
+	if p.Finish && !out.Fresh {
+		err = cmp.Or(err, l.finish())
+	} else if err = cmp.Or(err, a.replay(r)); errors.Is(err, errReplaced) {
+		r.name++
+		return a.pull(p, follow)
+	}
+	if l.reader != nil {
+		out.Log = l.folder.Segments[0].Log
+	}
+	out.Start, out.Position, out.Clock, out.LostTail, out.Failure = l.start, l.position, l.clock, l.lostTail, l.failure
+	out.Dry, out.Owes, out.Running = l.dry, l.owes(l.position), l.running()
+	for _, n := range r.nodes {
+		out.Nodes, err = append(out.Nodes, n.report()), cmp.Or(err, n.err)
+	}
+	return out, err
+}
+
+func (a *Agent) replay(r *reading) error {
+	if err := r.log.fill(a.options.RoundBytes); err != nil {
+		return err
+	}
+	items := make([][]item, len(r.log.Nodes))
+	r.log.take(math.MaxUint64, 0, func(slot int, it item) { items[slot] = append(items[slot], it) })
+	parallel(a.options.Workers, len(r.nodes), func(_, slot int) {
+		arena := <-a.arenas
+		r.nodes[slot].replay(items[slot], arena)
+		a.arenas <- arena
+	})
+	return nil
+}

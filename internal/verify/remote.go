@@ -1,0 +1,335 @@
+package verify
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/gob"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"runtime"
+	"slices"
+	"time"
+
+	"instep/runtime/record"
+)
+
+// Across machines, each one's Agent replays its own logs and reports digests.
+// The coordinator keeps a bare node for each real one, and runs layer 2 on those.
+// Logs are not read in step, so a read is judged only once every other log has
+// been replayed up to its clock, or has been found dry since. What has been
+// judged stays with the coordinator if a machine or its disk is then lost.
+
+// Machine is an Agent, and the hosts whose logs it has.
+type Machine struct {
+	Name  string
+	URL   string // the scheme, address and port
+	Hosts []int
+}
+
+// Remote says how to reach the agents.
+type Remote struct {
+	Machines []Machine
+	Client   *http.Client
+	Token    string
+}
+
+// silenceLimit is how long Follow waits for a machine before it reports a gap.
+const silenceLimit = 30 * time.Second
+
+// coordinator is a run whose logs are elsewhere.
+type coordinator struct {
+	run
+	Remote
+	design *Design
+	far    []farLog // by host
+}
+
+// farLog is what is known of a log on another machine.
+type farLog struct {
+	hostReport
+	reading uint64
+	began   uint64    // the clock before the last pull
+	settled uint64    // as in its hostLog, after the last round
+	floor   uint64    // the clock before the last fresh start
+	heard   time.Time // when its agent last answered
+	silent  error     // why it did not, the last time
+	places  []place   // the ends of the pulls that have not all been judged
+	bytes   int64     // of its earlier logs
+	earlier []tally   // by slot, of those
+	tallies []tally   // by slot, of this one
+}
+
+type place struct {
+	clock    uint64
+	position int64
+}
+
+// RunRemote is Run for logs that agents hold. Of recording it uses only the numbers of nodes and hosts.
+// No machine sees a whole group, so it evaluates no invariant and executes no macro of the design's own.
+func RunRemote(ctx context.Context, d *Design, recording Recording, remote Remote, opts Options) (*Result, error) {
+	began := time.Now()
+	opts.Workers, opts.Invariants = cmp.Or(opts.Workers, runtime.GOMAXPROCS(0)), nil
+	c := &coordinator{run: run{Options: opts, recording: recording}, Remote: remote, design: d}
+	for id, h := range recording.Hosts {
+		c.logs = append(c.logs, &hostLog{Host: Host{Nodes: h.Nodes}, id: id})
+		c.far = append(c.far, farLog{reading: rand.Uint64(), heard: began, earlier: make([]tally, len(h.Nodes)), tallies: make([]tally, len(h.Nodes))})
+	}
+	// Once there is reason to end, one more round settles what has been read.
+	for ending := false; ; {
+		if ctx.Err() != nil && !c.Follow {
+			return nil, ctx.Err()
+		} else if err := c.round(ctx, false); err != nil {
+			return nil, err
+		} else if ending {
+			break
+		}
+		if ending = c.enough() || c.Follow && ctx.Err() != nil; !ending && c.horizon() == math.MaxUint64 {
+			time.Sleep(pollEvery)
+		}
+	}
+	if err := c.round(ctx, true); err != nil {
+		return nil, err
+	}
+	result := c.verdict()
+	result.Bytes = c.bytes()
+	if f := result.FirstBad; f != nil {
+		if s := cmp.Or(f.Sent, f.Cause); s != nil {
+			f = c.explain(ctx, f, c.nodes[s.Node].log.id, true)
+		}
+		if result.FirstBad = c.explain(ctx, f, f.Host, false); c.Redact {
+			result.FirstBad.redact()
+		}
+	}
+	result.Seconds = time.Since(began).Seconds()
+	return result, nil
+}
+
+// refusal is an agent's answer that it cannot do what was asked.
+type refusal struct{ error }
+
+func (c *coordinator) call(ctx context.Context, m Machine, in request) (out response, err error) {
+	in.Design, in.Follow, in.Redact = c.design.digest(), c.Follow, c.Redact
+	var body bytes.Buffer
+	if err := gob.NewEncoder(&body).Encode(in); err != nil {
+		return out, err
+	}
+	post, err := http.NewRequestWithContext(context.WithoutCancel(ctx), http.MethodPost, m.URL+agentPath, &body)
+	if err != nil {
+		return out, err
+	}
+	post.Header.Set("Authorization", "Bearer "+c.Token)
+	answer, err := c.Client.Do(post)
+	if err != nil {
+		return out, err
+	}
+	defer func() { _ = answer.Body.Close() }()
+	if answer.StatusCode != http.StatusOK {
+		reason, _ := io.ReadAll(io.LimitReader(answer.Body, 4096))
+		return out, refusal{fmt.Errorf("machine %s: %s", m.Name, bytes.TrimSpace(reason))}
+	} else if err = gob.NewDecoder(answer.Body).Decode(&out); err == nil && len(out.Hosts) != len(in.Pulls) {
+		err = refusal{fmt.Errorf("machine %s: %w", m.Name, errMalformed)}
+	}
+	return out, err
+}
+
+// horizon is the clock that all logs with more to read have reached.
+func (c *coordinator) horizon() uint64 {
+	clock := uint64(math.MaxUint64)
+	for _, far := range c.far {
+		if !far.Dry {
+			clock = min(clock, far.Clock)
+		}
+	}
+	return clock
+}
+
+func (c *coordinator) firstFailure() (first *Failure) {
+	for _, n := range c.nodes {
+		first = earlier(first, n.failure)
+	}
+	return first
+}
+
+// enough reports whether reading further can change the verdict no more.
+func (c *coordinator) enough() bool {
+	if f := c.firstFailure(); f != nil {
+		return c.horizon() >= f.Clock
+	}
+	return !slices.ContainsFunc(c.far, func(far farLog) bool { return far.Owes || c.Follow && far.Running })
+}
+
+// round pulls from each machine, and judges what can be judged.
+func (c *coordinator) round(ctx context.Context, finish bool) error {
+	horizon, healthy := c.horizon(), c.firstFailure() == nil
+	pulls, answers := make([][]pull, len(c.Machines)), make([]response, len(c.Machines))
+	errs := make([]error, len(c.Machines))
+	for i, m := range c.Machines {
+		for _, id := range m.Hosts {
+			// A log that is a whole pull ahead of the others waits for them, which bounds the memory.
+			far, l := &c.far[id], c.logs[id]
+			if l.settled = far.Clock; far.Dry || far.began <= horizon || finish {
+				p := pull{Host: id, Reading: far.reading, Finish: finish}
+				if c.Follow && healthy {
+					p.Checked = l.checked
+				}
+				pulls[i] = append(pulls[i], p)
+			}
+		}
+	}
+	parallel(len(c.Machines), len(c.Machines), func(_, i int) {
+		answers[i], errs[i] = c.call(ctx, c.Machines[i], request{Pulls: pulls[i]})
+	})
+	for i, m := range c.Machines {
+		if _, refused := errors.AsType[refusal](errs[i]); refused {
+			return errs[i]
+		}
+		for j, p := range pulls[i] {
+			if errs[i] != nil {
+				c.miss(p.Host, fmt.Errorf("machine %s does not answer (%w)", m.Name, errs[i]))
+			} else if err := c.accept(p.Host, answers[i].Hosts[j]); err != nil {
+				return fmt.Errorf("machine %s: %w", m.Name, err)
+			}
+		}
+	}
+	return c.judge(finish)
+}
+
+// miss notes that a pull had no answer. The answer may have been lost, so the log must be read anew.
+func (c *coordinator) miss(id int, why error) {
+	far := &c.far[id]
+	far.reading, far.silent, far.Nodes = rand.Uint64(), why, nil
+	if far.Dry, far.Owes = true, false; far.Log == 0 {
+		far.Running = true
+	}
+	c.logs[id].lostTail = why.Error()
+}
+
+func (c *coordinator) accept(id int, report hostReport) error {
+	far, l := &c.far[id], c.logs[id]
+	if len(report.Nodes) != 0 && len(report.Nodes) != len(l.Nodes) {
+		return errMalformed
+	}
+	if report.Fresh {
+		far.floor, far.places, l.checked, l.schema = max(far.floor, far.Clock), nil, 0, nil
+		if err := json.Unmarshal(report.Schema, &l.schema); err != nil {
+			return err
+		}
+		if far.Clock = 0; report.Log != far.Log {
+			far.bytes += max(far.Position-far.Start, 0)
+			for slot, t := range far.tallies {
+				far.earlier[slot], far.tallies[slot] = far.earlier[slot].plus(t), tally{}
+			}
+		}
+	}
+	far.hostReport, far.began, far.heard, far.silent = report, far.Clock, time.Now(), nil
+	far.places = append(far.places, place{report.Clock, report.Position})
+	l.clock, l.position, l.start, l.lostTail, l.failure = report.Clock, report.Position, report.Start, report.LostTail, report.Failure
+	return nil
+}
+
+func (t tally) plus(u tally) tally {
+	return tally{t.Events + u.Events, t.Skipped + u.Skipped, t.CheckedBefore + u.CheckedBefore, t.Steps + u.Steps, t.Restarts + u.Restarts, t.Checkpoints + u.Checkpoints}
+}
+
+// begin makes the bare nodes, once some log has shown its schema.
+func (c *coordinator) begin() (err error) {
+	if c.model, err = bindLogs(c.design, c.logs, c.recording.Replicas); c.model == nil {
+		return err
+	}
+	c.model.findMacros(false)
+	c.groups = newGroups(c.model, c.recording)
+	for _, l := range c.logs {
+		for slot, at := range l.Nodes {
+			c.groups[at.Group].nodes[at.Index] = bareNode(c.model, c.groups[at.Group], l, slot)
+		}
+	}
+	return c.listNodes()
+}
+
+// absorb merges the last reports of a host's nodes.
+func (c *coordinator) absorb(id int) error {
+	far, l := &c.far[id], c.logs[id]
+	if l.schema != nil && !record.SameSchema(l.schema, c.model.schema) {
+		l.refuse(otherDesign)
+		far.Nodes, far.Dry, far.Owes, far.Running = nil, true, false, false
+	} else if l.schema != nil {
+		l.schema = c.model.schema
+	}
+	for slot, at := range l.Nodes {
+		n := c.groups[at.Group].nodes[at.Index]
+		if far.silent != nil && time.Since(far.heard) > silenceLimit && (n.lost == nil || n.lost.Reason != l.lostTail) {
+			n.lose(n.gap(true, l.lostTail))
+		}
+		if len(far.Nodes) == 0 {
+			continue
+		} else if far.Fresh && n.boot != nil {
+			n.boot.stale = true
+		}
+		if err := n.merge(far.Nodes[slot], far.floor); err != nil {
+			return fmt.Errorf("host %d: %w", id, err)
+		} else if t := far.Nodes[slot].Tally; t.Events >= far.tallies[slot].Events {
+			far.tallies[slot] = t
+		}
+		t := far.earlier[slot].plus(far.tallies[slot])
+		n.events, n.skipped, n.checkedBefore, n.steps, n.restarts, n.checkpoints = t.Events, t.Skipped, t.CheckedBefore, t.Steps, t.Restarts, t.Checkpoints
+	}
+	far.Nodes = nil
+	return nil
+}
+
+func (c *coordinator) judge(finish bool) error {
+	if c.model == nil {
+		if err := c.begin(); c.model == nil || err != nil {
+			return err
+		}
+	}
+	errs := make([]error, len(c.logs))
+	parallel(c.Workers, len(c.logs), func(_, id int) { errs[id] = c.absorb(id) })
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	next, horizon := &round{seen: make([]uint64, len(c.logs))}, c.horizon()
+	for id, l := range c.logs {
+		next.seen[id] = l.clock
+		if l.settled = min(l.settled, horizon); finish {
+			l.settled = c.far[id].settled
+		}
+		far := &c.far[id]
+		for far.settled = l.settled; len(far.places) > 0 && far.places[0].clock <= l.settled; far.places = far.places[1:] {
+			l.checked = far.places[0].position
+		}
+	}
+	parallel(c.Workers, len(c.groups), func(_, g int) { c.groups[g].check(next) })
+	if c.Progress != nil {
+		var events int64
+		for _, n := range c.nodes {
+			events += n.checked()
+		}
+		c.Progress(events, c.bytes())
+	}
+	return nil
+}
+
+func (c *coordinator) bytes() (total int64) {
+	for _, far := range c.far {
+		total += far.bytes + max(far.Position-far.Start, 0)
+	}
+	return total
+}
+
+// explain has a host's agent add to a failure. If it cannot, the failure stays as it is.
+func (c *coordinator) explain(ctx context.Context, f *Failure, host int, sender bool) *Failure {
+	for _, m := range c.Machines {
+		if slices.Contains(m.Hosts, host) {
+			out, _ := c.call(ctx, m, request{Explain: f, Sender: sender})
+			return cmp.Or(out.Explained, f)
+		}
+	}
+	return f
+}
