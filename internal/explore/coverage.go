@@ -28,7 +28,7 @@ func (u Unused) String() string {
 type coverage struct {
 	steps    map[*ir.Step]bool
 	branches map[*ir.Branch]bool
-	goals    []int // the least depth at which each was true, or 0
+	reached  []int // the least depth at which each goal was true, or 0
 }
 
 func newCoverage(m *model) *coverage {
@@ -43,15 +43,15 @@ func (c *coverage) note(move eval.Move) {
 }
 
 func (c *coverage) reach(goal, depth int) {
-	if depth > 0 && (c.goals[goal] == 0 || depth < c.goals[goal]) {
-		c.goals[goal] = depth
+	if depth > 0 && (c.reached[goal] == 0 || depth < c.reached[goal]) {
+		c.reached[goal] = depth
 	}
 }
 
 func (c *coverage) merge(other *coverage) {
 	maps.Copy(c.steps, other.steps)
 	maps.Copy(c.branches, other.branches)
-	for i, depth := range other.goals {
+	for i, depth := range other.reached {
 		c.reach(i, depth)
 	}
 }

@@ -34,8 +34,8 @@ type dice struct {
 
 	// boost multiplies the chance of trying something rare. It grows while nothing can be done.
 	boost    float64
-	declined bool  // something was not tried
-	part     *part // the one being tried
+	declined bool // something was not tried
+	trying   *part
 	// outermost is the first branch on the way to the choice at hand, or 0.
 	outermost uint64
 	weights   []float64 // a stack
@@ -43,7 +43,7 @@ type dice struct {
 
 // reset prepares to try p, which may be nil.
 func (d *dice) reset(p *part, boost float64) {
-	d.part, d.boost, d.weights, d.outermost = p, boost, d.weights[:0], 0
+	d.trying, d.boost, d.weights, d.outermost = p, boost, d.weights[:0], 0
 }
 
 func newDice(h *habits) *dice {
@@ -51,8 +51,9 @@ func newDice(h *habits) *dice {
 	return &dice{Rand: rand.New(source), source: source, habits: h}
 }
 
+// posKey leaves out the file, whose name depends on where the design is.
 func posKey(p diag.Pos) uint64 {
-	return scramble(uint64(p.Line)<<32 + uint64(p.Col)<<16 + uint64(len(p.File)))
+	return scramble(uint64(p.Line)<<32 + uint64(p.Col)<<16)
 }
 
 // fraction is a number from 0 up to 1 that depends only on its arguments.
@@ -87,8 +88,8 @@ func (d *dice) weight(key uint64) float64 { return math.Exp2(-d.spread * fractio
 // rare is the chance that an actor takes a part or an outermost branch when it could.
 func (d *dice) rare(key uint64) float64 {
 	chance := math.Exp2(-d.rarity * d.eagerness(key) * (0.5 + fraction(d.walk+1, key)))
-	if len(d.part.actors) > 0 {
-		if actor := d.part.actors[0].Digest(); fraction(d.era, actor) < d.stubborn && fraction(d.era+actor, key) < 0.7 {
+	if len(d.trying.actors) > 0 {
+		if actor := d.trying.actors[0].Digest(); fraction(d.era, actor) < d.stubborn && fraction(d.era+actor, key) < 0.7 {
 			chance /= 256
 		}
 	}
@@ -100,12 +101,12 @@ const eagerCost = 20.0
 
 // cost is that of the step that is being taken.
 func (d *dice) cost() float64 {
-	return 1 + eagerCost*d.eagerness(cmp.Or(d.outermost, posKey(d.part.pos)))
+	return 1 + eagerCost*d.eagerness(cmp.Or(d.outermost, posKey(d.trying.pos)))
 }
 
 // apart reports whether the partition separates the part's actor from x, or from an actor named in the record or tuple x.
 func (d *dice) apart(x value.Value) bool {
-	if d.cutOff <= 0 || len(d.part.actors) == 0 {
+	if d.cutOff <= 0 || len(d.trying.actors) == 0 {
 		return false
 	} else if x.IsFunc() {
 		for _, field := range x.Items() {
@@ -116,14 +117,14 @@ func (d *dice) apart(x value.Value) bool {
 		return false
 	}
 	small := func(actor uint64) bool { return fraction(d.era+1, actor) < d.cutOff }
-	return d.habits.isActor[x.Digest()] && small(x.Digest()) != small(d.part.actors[0].Digest())
+	return d.habits.isActor[x.Digest()] && small(x.Digest()) != small(d.trying.actors[0].Digest())
 }
 
 const acrossPartition = 1.0 / 256
 
 // partWeight is how much the era likes p.
 func (d *dice) partWeight(p *part) float64 {
-	d.part = p
+	d.trying = p
 	key := posKey(p.pos)
 	w := d.weight(key) * d.rare(key)
 	for i, actor := range p.actors {
@@ -173,7 +174,7 @@ func (d *dice) dare(chance float64) bool {
 
 // Branch implements eval.Chooser.
 func (d *dice) Branch(at diag.Pos, n int, try func(int) bool) bool {
-	base, key, outermost := len(d.weights), posKey(at)+1, d.outermost == 0 && d.part != nil
+	base, key, outermost := len(d.weights), posKey(at)+1, d.outermost == 0 && d.trying != nil
 	for i := range uint64(n) {
 		w := d.weight(key + i)
 		if outermost && !d.dare(d.rare(key+i)) {
@@ -220,7 +221,7 @@ func (d *dice) Element(at diag.Pos, set []value.Value, try func(int) bool) bool 
 		case taste < 0.8:
 			w = d.weight(key + x.Digest())
 		}
-		if d.part != nil && d.apart(x) && !d.dare(acrossPartition) {
+		if d.trying != nil && d.apart(x) && !d.dare(acrossPartition) {
 			d.weights = append(d.weights, 0)
 		} else {
 			d.weights = append(d.weights, w)

@@ -59,9 +59,9 @@ func (j *judge) check(from, to eval.State, depth int) (inside bool, err error) {
 	if c := firstFalse(j.invariants, onStep); c != nil && err == nil {
 		err = c.failure()
 	}
-	for i := range j.model.goals {
+	for i := range j.goals {
 		// A goal is looked for only where it would improve on the depth known.
-		c, known := &j.model.goals[i], j.coverage.goals[i]
+		c, known := &j.goals[i], j.reached[i]
 		if inside && err == nil && (known == 0 || depth < known) && c.affectedBy(changed) && (from != nil || !c.primed) {
 			var ok bool
 			if ok, err = j.holds(c, from, to); ok {

@@ -128,8 +128,8 @@ func (r *Result) conclude(m *model, c *coverage) {
 	r.Verdict, r.NeverRan = OK, c.unused(m.design)
 	var missed []string
 	for i, g := range m.goals {
-		r.Goals = append(r.Goals, Goal{g.name, c.goals[i] > 0, c.goals[i]})
-		if c.goals[i] == 0 {
+		r.Goals = append(r.Goals, Goal{g.name, c.reached[i] > 0, c.reached[i]})
+		if c.reached[i] == 0 {
 			missed = append(missed, g.name)
 		}
 	}

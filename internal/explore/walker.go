@@ -85,7 +85,7 @@ func (w *walker) step(first bool) (err error) {
 	}
 	w.machine.Level = w.at.depth
 	try := func(i int) bool {
-		w.stepper.part, w.dice.part = i, &w.parts[i]
+		w.part, w.trying = i, &w.parts[i]
 		err = w.actions[i].Successors(w.at.state, w.yield)
 		return err == nil && w.next == nil
 	}

@@ -63,7 +63,7 @@ func (s *search) newWorker() *worker {
 		}
 		return c, w.plain
 	}
-	for _, p := range s.model.parts {
+	for _, p := range s.parts {
 		c, machine := use(p.algorithmic)
 		w.parts = append(w.parts, cachedAction{c, p.compile(machine)})
 	}
@@ -180,7 +180,7 @@ func (w *worker) require(claims []cachedClaim) error {
 // seek notes the goals, of states or of steps, that the successor at hand meets.
 func (w *worker) seek(primed bool, depth int) error {
 	for i := range w.targets {
-		if c := &w.targets[i]; w.coverage.goals[i] == 0 && c.primed == primed && c.affectedBy(w.pending.vars) {
+		if c := &w.targets[i]; w.reached[i] == 0 && c.primed == primed && c.affectedBy(w.pending.vars) {
 			ok, err := w.holds(c, w.successor())
 			if err != nil {
 				return err
