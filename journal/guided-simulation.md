@@ -30,3 +30,10 @@ It showed as pools of 1,000 traits for some seeds and 5,000 for another. That fi
 
 **Chosen.** The last variant, with the projection drawn at random for each expedition. One expedition in four takes
 plain whole walks, for designs whose interesting states are far from the start.
+
+**On the store.** I planted five faults in the store's design and ran `walk3.cfg`. Two (an unsure acknowledgement
+counts; the leader counts its unflushed copy) turn up about once in 1 to 3 million steps, with or without the guidance.
+One run of 1.5 million steps each suggested that plain walks were far better there; more seeds showed that it was luck.
+Making faults 4 to 512 times rarer in every walk found 1 of 6 against 3 of 6, because that configuration paces its faults
+already, so a third of walks now leave them alone. The other three (committing an older term's entry, reading without
+a round, taking an old round's replies) were not found in 1.5 million steps by either kind of walk.

@@ -24,6 +24,8 @@ type dice struct {
 	walk, era uint64  // salts
 	spread    float64 // weights range over this many powers of two
 	rarity    float64 // an alternative that is always enabled is this many powers of two rarer
+	calm      float64 // multiplies the weights of faults
+	sluggish  float64 // the share of parts and outermost branches that are put off throughout
 	turnover  float64 // the chance that an era ends at a step
 	stubborn  float64 // the share of actors that are
 	cutOff    float64 // the share of actors on the small side of the partition
@@ -70,6 +72,7 @@ func (d *dice) Seed(seed uint64, stream int64) {
 func (d *dice) drawHabits() {
 	d.walk, d.spread, d.rarity = d.Uint64(), d.between(0, 4), d.between(1, 7)
 	d.momentum, d.favour, d.favourite = math.Exp2(d.between(0, 4)), math.Exp2(d.between(0, 4)), value.None
+	d.calm, d.sluggish = math.Exp2(-max(d.between(-4, 8), 0)), d.between(0, 0.3)
 	d.turnover = math.Exp2(-d.between(2, 6))
 }
 
@@ -88,6 +91,9 @@ func (d *dice) weight(key uint64) float64 { return math.Exp2(-d.spread * fractio
 // rare is the chance that an actor takes a part or an outermost branch when it could.
 func (d *dice) rare(key uint64) float64 {
 	chance := math.Exp2(-d.rarity * d.eagerness(key) * (0.5 + fraction(d.walk+1, key)))
+	if fraction(d.walk+3, key) < d.sluggish {
+		chance /= 32
+	}
 	if len(d.trying.actors) > 0 {
 		if actor := d.trying.actors[0].Digest(); fraction(d.era, actor) < d.stubborn && fraction(d.era+actor, key) < 0.7 {
 			chance /= 256
@@ -101,7 +107,10 @@ const eagerCost = 20.0
 
 // cost is that of the step that is being taken.
 func (d *dice) cost() float64 {
-	return 1 + eagerCost*d.eagerness(cmp.Or(d.outermost, posKey(d.trying.pos)))
+	if d.trying.fault() {
+		return 1 + eagerCost
+	}
+	return 1 + eagerCost*d.eagerness(cmp.Or(d.outermost, d.trying.key))
 }
 
 // apart reports whether the partition separates the part's actor from x, or from an actor named in the record or tuple x.
@@ -125,8 +134,11 @@ const acrossPartition = 1.0 / 256
 // partWeight is how much the era likes p.
 func (d *dice) partWeight(p *part) float64 {
 	d.trying = p
-	key := posKey(p.pos)
+	key := p.key
 	w := d.weight(key) * d.rare(key)
+	if p.fault() {
+		w *= d.calm
+	}
 	for i, actor := range p.actors {
 		if actor == d.favourite && !actor.IsNone() {
 			w *= d.favour

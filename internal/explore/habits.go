@@ -93,7 +93,7 @@ func (w *walker) loops(yield func(option)) {
 		// The walk meets the same error if it takes this step.
 		_ = w.actions[i].Successors(state, func(next eval.State) bool {
 			if !slices.EqualFunc(state, next, value.Equal) && (pc == nil || value.Equal(state[pc.Index], next[pc.Index])) {
-				yield(option{i, cmp.Or(w.outermost, posKey(w.parts[i].pos))})
+				yield(option{i, cmp.Or(w.outermost, w.parts[i].key)})
 			}
 			count++
 			return count < trialSuccessors

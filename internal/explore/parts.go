@@ -3,10 +3,10 @@ package explore
 import (
 	"slices"
 
-	"instep/internal/diag"
 	"instep/internal/eval"
 	"instep/internal/ir"
 	"instep/internal/value"
+	"instep/runtime/digest"
 )
 
 // maxUnrolled is the number of parts after which \E over a constant set is left to the evaluator.
@@ -23,8 +23,10 @@ type part struct {
 	with   []string
 	def    *ir.Def // the last operator that was opened on the way to the action
 	name   string  // of its steps, if they all have the same one
-	pos    diag.Pos
+	key    uint64  // for its weights; the same for all instances of a process or an action
 }
+
+func (p *part) fault() bool { return p.process != nil && p.process.Fault }
 
 func (p *part) compile(m *eval.Machine) *eval.Action {
 	if p.process != nil {
@@ -71,7 +73,7 @@ func (m *model) addParts(p part) error {
 	if e.Op == ir.OpAnd && def != nil && len(m.design.Processes) == 0 {
 		p.name = def.Name
 	}
-	p.pos = e.Pos
+	p.key = posKey(e.Pos)
 	m.parts = append(m.parts, p)
 	return nil
 }
@@ -112,7 +114,7 @@ func (m *model) addInstances() (err error) {
 			}
 		}
 		for _, self := range ids {
-			m.parts = append(m.parts, part{process: p, algorithmic: true, actors: []value.Value{self}, pos: p.Pos})
+			m.parts = append(m.parts, part{process: p, algorithmic: true, actors: []value.Value{self}, key: digest.String(p.Name)})
 		}
 	}
 	return nil

@@ -146,10 +146,10 @@ func (m *model) name(move cause) Step {
 		step.Name, step.Pos = def.Name, def.Pos
 	}
 	for _, c := range move.Choices {
-		if c.Branch != nil {
-			step.Branches = append(step.Branches, branchName(c.Branch))
-		} else {
+		if c.Branch == nil {
 			step.With = append(step.With, c.Name.Name+" = "+c.Value.Brief(60))
+		} else if c.Branch.Name != "" || c.Branch.Pos.File == step.Pos.File { // a line of another file would mislead
+			step.Branches = append(step.Branches, branchName(c.Branch))
 		}
 	}
 	return step

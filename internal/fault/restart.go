@@ -76,7 +76,7 @@ func (m *model) addFaults() {
 			victim.Branches = append(victim.Branches, ir.Branch{Name: "node " + n.name, Pos: n.role.Processes[0].Pos, Body: m.restart(k, n)})
 		}
 		body := slices.Concat(stmts{await(m.remains(k))}, m.forgiveDamage(), stmts{victim}, m.spend(k))
-		m.addProcess(k.name, m.nodes[0].role.Processes[0].Pos, body)
+		m.addProcess(k.name, m.nodes[0].role.Processes[0].Pos, body).Process.Fault = true
 	}
 }
 
