@@ -28,3 +28,11 @@ Packet filters and network namespaces need root, and the fault command is for us
 with a route to each peer through the command's own process, which holds bytes back in one direction or both. Under
 a real one-way loss, missing acknowledgements soon stop TCP's other direction too. Here a leader can go on being heard
 while it hears nothing, which is the harder case.
+
+## Clients that are too patient
+
+To test the fault command, the store was built to answer reads without a majority round. A minute of cuts and pauses
+passed. The likely reason: every client soon had a write stuck on the old leader and waited 1.5 s for it, so nobody
+wrote to the new leader, or read from the old one, in the moment when both were serving. Now a quarter of the clients
+only read and a quarter give up after 100 ms. The same minute then failed, with a slot that no order explains. The
+load's looser check saw nothing either time.

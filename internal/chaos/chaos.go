@@ -183,7 +183,7 @@ func (r *runner) run(ctx context.Context) error {
 		return errors.Join(err, loadErr)
 	}
 	r.Progress("reading back, and checking %d attempts", len(recorder.attempts))
-	unread := recorder.newClient(r.Seed, r.Clients).readBack(recorder.all, r.Recovery/4)
+	unread := recorder.newClient(r.Seed, 4*r.Clients).readBack(recorder.all, r.Recovery/4)
 	if unread == 0 {
 		loadErr = generator.ReadBack(context.WithoutCancel(ctx), r.report.Load)
 	} else {

@@ -27,6 +27,8 @@ const (
 	onceTries   = 6
 	// replyTimeout is longer than a node holds a request, so that its refusals are seen too.
 	replyTimeout = 1500 * time.Millisecond
+	// hastyTimeout is shorter than any election, so that a new leader has writes at once.
+	hastyTimeout = 100 * time.Millisecond
 	// greetTimeout is how long a node has to answer a new connection.
 	greetTimeout = 300 * time.Millisecond
 )
@@ -114,10 +116,13 @@ func (r *recorder) record(t *tag, attempts []history.Attempt, err error) {
 // go on talking to a deposed one. It sends nothing twice but under a request id.
 type client struct {
 	*recorder
-	rand     *rand.Rand
-	name     string
-	made     int
-	sessions []session // by group
+	rand    *rand.Rand
+	name    string
+	made    int
+	timeout time.Duration
+	// A client that only reads is never held up by a write, so it stays with a leader that is cut off.
+	readsOnly bool
+	sessions  []session // by group
 }
 
 // session is a client's connection to the node that it believes to lead a group.
@@ -129,7 +134,10 @@ type session struct {
 }
 
 func (r *recorder) newClient(seed uint64, id int) *client {
-	c := &client{recorder: r, rand: rand.New(rand.NewPCG(seed, uint64(id)+1)), name: strconv.Itoa(id)}
+	c := &client{recorder: r, rand: rand.New(rand.NewPCG(seed, uint64(id)+1)), name: strconv.Itoa(id), timeout: replyTimeout, readsOnly: id%4 == 3}
+	if id%4 == 1 {
+		c.timeout = hastyTimeout
+	}
 	for _, nodes := range r.topology.Groups {
 		c.sessions = append(c.sessions, session{addr: nodes[0]})
 	}
@@ -169,12 +177,14 @@ func (c *client) run(ctx context.Context, rate float64) {
 			i = int(time.Since(c.start)/(100*time.Millisecond)) % len(c.active)
 		}
 		t, seen := c.borrow(i, size)
-		if nodes := c.topology.Groups[t.group]; c.rand.IntN(100) == 0 {
+		if nodes := c.topology.Groups[t.group]; c.rand.IntN(100) == 0 && !c.readsOnly {
 			c.sessions[t.group].moveTo(nodes[c.rand.IntN(len(nodes))])
 		}
 		commands := make([][]string, size)
 		for i := range commands {
-			commands[i] = history.RandomCommand(c.rand, t.name, c.fresh(), seen)
+			if commands[i] = history.RandomCommand(c.rand, t.name, c.fresh(), seen); c.readsOnly {
+				commands[i] = readAll(t)
+			}
 		}
 		c.giveBack(t, size-c.perform(t, commands))
 		time.Sleep(time.Duration(c.rand.ExpFloat64() * float64(size) / rate * float64(time.Second)))
@@ -214,7 +224,7 @@ func (c *client) exchange(t *tag, commands ...[]string) []history.Attempt {
 		time.Sleep(10 * time.Millisecond)
 		return nil
 	}
-	attempts, err := c.pipeline(s, replyTimeout, commands...)
+	attempts, err := c.pipeline(s, c.timeout, commands...)
 	c.record(t, attempts, err)
 	for _, a := range attempts {
 		if a.Outcome() != history.Answered {
@@ -266,11 +276,13 @@ func (c *client) connect(s *session) (err error) {
 	return err
 }
 
+func readAll(t *tag) []string { return append([]string{"MGET"}, history.Keys(t.name)...) }
+
 // readBack reads the keys of every tag, and gives the number of tags that it could not read by the deadline.
 func (c *client) readBack(tags []*tag, patience time.Duration) int {
 	defer c.close()
 	for deadline := time.Now().Add(patience); len(tags) > 0 && time.Now().Before(deadline); {
-		for _, a := range c.exchange(tags[0], append([]string{"MGET"}, history.Keys(tags[0].name)...)) {
+		for _, a := range c.exchange(tags[0], readAll(tags[0])) {
 			if a.Outcome() == history.Answered {
 				tags, deadline = tags[1:], time.Now().Add(patience)
 			}

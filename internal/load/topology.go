@@ -8,10 +8,14 @@ import (
 	"slices"
 
 	goredis "github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/logging"
 
 	"instep/runtime/deploy"
 	"instep/runtime/redis"
 )
+
+// The client would print each failure to connect, which discover reports itself.
+func init() { logging.Disable() }
 
 // Topology is a cluster's slot map.
 type Topology struct {
