@@ -145,7 +145,7 @@ func (a *author) archetype() string {
 	var vars []name
 	for _, s := range slices.Concat(a.shapes, a.shapes[3:]) {
 		v := name{a.fresh("v"), s}
-		if r := a.IntN(10); r == 0 {
+		if r := a.IntN(10); r == 0 && a.confusion < 10 {
 			text += "  \\* @type: Any;\n"
 		} else if r == 1 && a.confusion < 10 {
 			text += "  \\* @type: " + s.annotation() + ";\n"
