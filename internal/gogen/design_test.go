@@ -86,6 +86,11 @@ func TestFeaturesAgreeWithTheEvaluator(t *testing.T) {
 		// The arithmetic at the edges.
 		"() variables min = -9223372036854775807 - 1, y = <<>>;"+durable+
 			"{ l: y := <<min \\div 2, (min + 1) \\div (-1), min % 7, (-7) \\div 2, AddFits(min, -1), IsInt(FromInt(min)), IsInt(\"-0\"), IsInt(\"+1\"), IsInt(\"01\"), IsInt(\"9223372036854775808\")>>; print y; }",
+		// Neither a name nor another variable sees an edit inside a container's item.
+		"() variables a = <<>>, b = <<>>, c = <<>>, d = <<>>;"+durable+"{ l: a := (100 :> {100}) @@ a; a[100] := a[100] \\cup {200}; b := a; a[100] := a[100] \\cup {300};"+
+			" c := Append(c, 1); with (old = c) { c[1] := 2; d := old; }; }",
+		// A guard stays behind the assignment that it depends on.
+		"() variables x = 0;"+durable+"{ l: x := 1; await x = 1; }",
 		// A slice of a log outlives edits of the log.
 		"() variables log = NewLog(0), kept = <<>>;"+durable+"{ l: log := LogConcat(log, <<1, 2, 3>>); kept := LogSlice(log, 1, 2); log := LogDrop(log, 2); }",
 	))

@@ -141,7 +141,7 @@ func (a *author) archetype() string {
 			a.shapes = append(a.shapes, &shape{kind: "seq", a: s.a})
 		}
 	}
-	text := "variables round = 0,\n"
+	text := "variables round = 0, sum = 0,\n"
 	var vars []name
 	for _, s := range slices.Concat(a.shapes, a.shapes[3:]) {
 		v := name{a.fresh("v"), s}
@@ -331,6 +331,14 @@ func (a *author) change(place string, s *shape) string {
 	return place + " := " + a.expr(s, 3)
 }
 
+// twin gives a variable of v's shape, which is another one if there is one.
+func (a *author) twin(v name) name {
+	if i := slices.IndexFunc(a.vars, func(u name) bool { return u != v && u.shape == v.shape }); i >= 0 {
+		return a.vars[i]
+	}
+	return v
+}
+
 func (a *author) stmts(depth int) (text string) {
 	for range 1 + a.IntN(3) {
 		v, inner := pick(a, a.vars...), func() string { return a.stmts(depth - 1) }
@@ -340,7 +348,8 @@ func (a *author) stmts(depth int) (text string) {
 		case r < 6:
 			text += fmt.Sprintf("if (%s) {\n%s} else {\n%s}", a.expr(boolShape, 2), inner(), inner())
 		case r < 7:
-			text += fmt.Sprintf("either {\n%s%s;\nawait %s;\n%s} or {\n%s}", inner(), a.change(v.text, v.shape), a.expr(boolShape, 2), inner(), inner())
+			text += fmt.Sprintf("either {\n%s%s;\nawait %s;\n%s} or {\n%s}", inner(), a.change(v.text, v.shape),
+				pick(a, a.expr(boolShape, 2), "Len(ToString("+v.text+")) % 2 = 0"), inner(), inner())
 		case r < 8:
 			x, body := a.bind(intShape, inner)
 			text += fmt.Sprintf("with (%s \\in %s) {\n%sawait %[1]s # 1;\n}", x, a.fill(pick(a, "0..2", "{1, 2, $i + 0}", "1..(2 + ($i % 3))"), intShape, 2), body)
@@ -351,7 +360,8 @@ func (a *author) stmts(depth int) (text string) {
 			text += fmt.Sprintf("with (%s = %s # <<>>, %s = Head(%[2]s)) {\n%[4]s;\nif (%[1]s) {\n%[5]s};\n}", had, v.text, x, a.change(v.text, v.shape), body)
 		default:
 			x, body := a.bind(v.shape, inner)
-			text += fmt.Sprintf("with (%s = %s) {\n%s;\n%s}", x, pick(a, v.text, a.expr(v.shape, 2)), a.change(v.text, v.shape), body)
+			text += fmt.Sprintf("with (%s = %s) {\n%s;\n%s;\n%ssum := (sum + Len(ToString(%[1]s))) %% 1000;\n%[6]s := %[1]s;\n}",
+				x, pick(a, v.text, v.text, a.expr(v.shape, 2)), a.change(v.text, v.shape), a.change(v.text, v.shape), body, a.twin(v).text)
 		}
 		text += ";\n"
 	}
