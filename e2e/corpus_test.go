@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -59,15 +58,14 @@ func (s system) verify(c *cluster) verdict {
 	return c.verify()
 }
 
-var overtaken = regexp.MustCompile(`the macro \w*FIFO\w* cannot yield this message`)
+var overtaken = regexp.MustCompile(`^pass: |^node .*the macro \w*FIFO\w* cannot yield this message`)
 
 // verifyPerSender is for a design in which one sender's message can overtake another's. The corpus's link macros
-// rule that out, and real links do not. So that is the one failure allowed.
-func (c *cluster) verifyPerSender(flags ...string) (v verdict) {
+// rule that out, and real links do not. So that is the one failure allowed, and the rest must pass without the macros.
+func (c *cluster) verifyPerSender(flags ...string) verdict {
 	c.t.Helper()
-	instep(c.t, 0, "down", "--dir", c.Dir)
-	out, _ := exec.Command(tool, append([]string{"verify", "--json", "--dir", c.Dir}, flags...)...).Output()
-	if must(c.t, json.Unmarshal(out, &v)); v.Result != "pass" && !overtaken.Match(out) {
+	v := c.verify(append(flags, "--skip-macros")...)
+	if out, _ := exec.Command(tool, "verify", "--dir", c.Dir).Output(); !overtaken.Match(out) {
 		c.t.Errorf("%s", out)
 	}
 	return v

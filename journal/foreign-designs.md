@@ -23,8 +23,8 @@ dqueue would lose items, so a full output stops the node's steps instead.
 **What the runs showed.**
 
 - replicated_kv failed `verify` in 5 of 9 loaded runs: its macro is one queue for all senders, and a busy replica
-  reads its connections in batches. A raftkvs run failed the same way. Their tests allow only that failure.
-  Giving real links a causal order
+  reads its connections in batches. A raftkvs run failed the same way. Their tests allow only that failure, and
+  require a pass under the standard link's model. Giving real links a causal order
   was not tried.
 - I expected a paused pbkvs primary to serve a stale read on waking. In 8 of 8 runs it failed one of the design's
   assertions first. In another run the client suspected the primary before the backup did, and the backup failed
