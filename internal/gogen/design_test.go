@@ -91,6 +91,8 @@ func TestFeaturesAgreeWithTheEvaluator(t *testing.T) {
 			" c := Append(c, 1); with (old = c) { c[1] := 2; d := old; }; }",
 		// A guard stays behind the assignment that it depends on.
 		"() variables x = 0;"+durable+"{ l: x := 1; await x = 1; }",
+		// An edit reaches through a variable that began without a value.
+		"() variables x;"+durable+"{ l: x := [i \\in 1..2 |-> IF i = 1 THEN [a |-> 1] ELSE [b |-> 2]]; x[2].b := 3; }",
 		// A slice of a log outlives edits of the log.
 		"() variables log = NewLog(0), kept = <<>>;"+durable+"{ l: log := LogConcat(log, <<1, 2, 3>>); kept := LogSlice(log, 1, 2); log := LogDrop(log, 2); }",
 	))

@@ -83,7 +83,11 @@ func (w *writer) expr(e *types.Expr) string {
 	case types.OpEdit:
 		return w.editCopy(e)
 	case types.OpField:
-		return w.field(w.expr(e.Args[0]), e.Args[0].Type, e.Str)
+		record := w.expr(e.Args[0])
+		if !e.Args[0].Type.Always(e.Str) {
+			record = w.place("record", record)
+		}
+		return w.field(record, e.Args[0].Type, e.Str)
 	case types.OpItem:
 		return dot(w.expr(e.Args[0]), w.record(e.Args[0].Type, "").fields[e.Int])
 	case ir.OpIn:

@@ -156,7 +156,7 @@ func (g *generator) fieldName(t *types.Type, name string) string {
 	return g.record(t, "").fields[slices.Index(t.Names, name)]
 }
 
-// field is code.name, checked if some shapes lack the field.
+// field is code.name, checked if some shapes lack the field. In that case code must be addressable.
 func (w *writer) field(code string, t *types.Type, name string) string {
 	if !t.Always(name) {
 		key := "shapes " + name + t.Layout()
@@ -170,7 +170,7 @@ func (w *writer) field(code string, t *types.Type, name string) string {
 			w.helpers[key] = w.globals.fresh(w.title(t) + "With" + upper(name))
 			fmt.Fprintf(&w.values, "// %s is the shapes that have the field %s.\nconst %[1]s = %#[3]b\n\n", w.helpers[key], name, mask)
 		}
-		code = call(w.place("record", code), "has", w.helpers[key])
+		code = call(code, "has", w.helpers[key])
 	}
 	return dot(code, w.fieldName(t, name))
 }

@@ -138,7 +138,7 @@ func addressable(code string) bool {
 		case l.token == token.IDENT:
 			name = l.text
 		case l.token == token.LPAREN:
-			ok = pointers[name]
+			ok = pointers[name] || strings.HasPrefix(code[l.offset:], "(*") && l.offset == 0
 		case l.token == token.LBRACE:
 			ok = false
 		}
