@@ -18,7 +18,10 @@ waits would be counted against the store. That was seen by reading, not measured
 ## Exact histories
 
 Porcupine's search can double with each write of unknown outcome, and a fault makes several. So the recording clients
-retire a hash tag after 400 attempts, or before more than ten of its writes could be open, and read every tag back at the end.
+retire a hash tag early, and read every tag back at the end. The first rule was 400 attempts or ten open writes, with
+the history split by hash slot. A 15-minute run with 12 groups was then still being judged after five minutes and 19 GB, and was
+killed without a verdict. Two causes were found by reading: a tag could run its whole life with nine writes open, and tags that fell in one slot
+multiplied each other's searches. Histories are now split by tag, states are hashed, and a tag's life is spent twice as fast for each open write past three.
 Porcupine orders by time only, and a pipeline's commands share their times, so each passes a token to the next through
 the model's state. All attempts under one request id are folded into one operation.
 

@@ -45,8 +45,8 @@ const (
 	longestFault = 3 * time.Second
 	// calm is the time between rounds, in which clients catch up.
 	calm = 700 * time.Millisecond
-	// searchTime bounds Porcupine on one hash slot.
-	searchTime = 2 * time.Minute
+	// searchTime bounds Porcupine on one hash tag.
+	searchTime = time.Minute
 )
 
 // violation is the cluster's failure, as opposed to one of this program.

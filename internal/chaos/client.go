@@ -19,9 +19,10 @@ import (
 )
 
 const (
-	// A tag is retired after this many attempts, or before more writes than
-	// maxOpen could be of unknown outcome. That keeps Porcupine's searches short.
-	tagLife, maxOpen = 400, 10
+	// Each write that may turn out to be of unknown outcome can double the cost of
+	// ordering every later command. So a command on a tag is charged double for each
+	// open write past cheapOpen, and the tag is retired when it has spent tagLife.
+	tagLife, cheapOpen, maxOpen = 400, 3, 9
 
 	maxPipeline = 4
 	onceTries   = 6
@@ -39,9 +40,9 @@ type tag struct {
 	group int
 
 	// The rest is guarded by recorder.mu.
-	attempts int
-	open     int    // writes in flight or of unknown outcome
-	seen     string // a value that was read lately
+	spent int
+	open  int    // writes in flight or of unknown outcome
+	seen  string // a value that was read lately
 }
 
 // recorder hands out tags, and keeps what the clients sent and got.
@@ -83,10 +84,11 @@ func (r *recorder) borrow(i, size int) (*tag, string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	t := r.active[i]
-	if t.attempts >= tagLife || t.open+size > maxOpen {
+	if t.spent >= tagLife || t.open+size > maxOpen {
 		t = r.newTag(t.group)
 		r.active[i] = t
 	}
+	t.spent += size << max(t.open-cheapOpen, 0)
 	t.open += size
 	return t, t.seen
 }
@@ -103,7 +105,7 @@ func (r *recorder) record(t *tag, attempts []history.Attempt, err error) {
 	defer r.mu.Unlock()
 	r.attempts = append(r.attempts, attempts...)
 	for _, a := range attempts {
-		if t.attempts++; a.Reply != nil && strings.HasPrefix(a.Reply.Text, "$") {
+		if a.Reply != nil && strings.HasPrefix(a.Reply.Text, "$") {
 			t.seen = a.Reply.Text[1:]
 		}
 	}

@@ -24,7 +24,7 @@ type kind struct {
 	whole bool
 	// links says that it needs the links to pass through this process.
 	links bool
-	// loses says that part of the host's recording goes with it.
+	// loses says that the host's recording may have a gap afterwards.
 	loses bool
 	// strike does the harm, and returns once it has been undone as far as it can be.
 	strike func(s *strike) error
@@ -34,7 +34,7 @@ var kinds = []kind{
 	{name: "kill", strike: func(s *strike) error { return s.restart(syscall.SIGKILL, nil) }},
 	{name: "stop", strike: func(s *strike) error { return s.restart(machine.Drain, nil) }},
 	{name: "pause", strike: (*strike).pause},
-	{name: "reboot", strike: func(s *strike) error { return s.restart(syscall.SIGKILL, s.forget) }},
+	{name: "reboot", loses: true, strike: func(s *strike) error { return s.restart(syscall.SIGKILL, s.forget) }},
 	{name: "wipe", loses: true, strike: func(s *strike) error { return s.restart(syscall.SIGKILL, s.wipe) }},
 	{name: "restore", loses: true, strike: (*strike).restore},
 	{name: "flip", loses: true, strike: func(s *strike) error { return s.restart(syscall.SIGKILL, s.flip) }},
@@ -43,7 +43,7 @@ var kinds = []kind{
 	{name: "deafen", links: true, strike: func(s *strike) error { return s.cut(false, true, 1) }},
 	{name: "fray", links: true, strike: func(s *strike) error { return s.cut(true, true, 0.5) }},
 	{name: "kill-group", whole: true, strike: func(s *strike) error { return s.restart(syscall.SIGKILL, nil) }},
-	{name: "reboot-group", whole: true, strike: func(s *strike) error { return s.restart(syscall.SIGKILL, s.forget) }},
+	{name: "reboot-group", whole: true, loses: true, strike: func(s *strike) error { return s.restart(syscall.SIGKILL, s.forget) }},
 }
 
 // Kinds is the names of the faults.

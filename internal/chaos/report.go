@@ -30,7 +30,7 @@ type Report struct {
 	Failover []Failover      `json:"failover"`
 	History  history.Verdict `json:"history"`
 	Load     *load.Report    `json:"load"`
-	// Lost is the hosts that lost some of their recording. A gap in any other's is a failure.
+	// Lost is the hosts that lost a disk or a witness. A gap in any other's is a failure.
 	Lost []int `json:"lost_hosts"`
 	// Folder is where Save put the history.
 	Folder   string            `json:"folder,omitempty"`
@@ -132,7 +132,7 @@ func (r *Report) judge(v history.Verdict, broken error) {
 	slices.SortFunc(r.Failover, func(a, b Failover) int { return strings.Compare(a.Sort, b.Sort) })
 }
 
-// Save writes the report and the history into a new folder under dir, and a page about the first slot that did not pass.
+// Save writes the report and the history into a new folder under dir, and a page about the first tag that did not pass.
 func (r *Report) Save(dir string) error {
 	r.Folder = filepath.Join(dir, "chaos", fmt.Sprintf("%s-%d", r.Start.UTC().Format("20060102-150405"), r.Seed))
 	if err := os.MkdirAll(r.Folder, 0o700); err != nil {
@@ -150,7 +150,7 @@ func (r *Report) Save(dir string) error {
 	err = errors.Join(err, bad, out.Flush(), f.Close(), os.WriteFile(filepath.Join(r.Folder, "report.json"), text, 0o600))
 	// Attempts under one id that were answered differently have no page; the reason names them.
 	if page := new(bytes.Buffer); r.History.Bad != nil && history.Visualize(r.History.Bad, searchTime, page) == nil {
-		err = errors.Join(err, os.WriteFile(filepath.Join(r.Folder, "slot.html"), page.Bytes(), 0o600))
+		err = errors.Join(err, os.WriteFile(filepath.Join(r.Folder, "tag.html"), page.Bytes(), 0o600))
 	}
 	return err
 }

@@ -18,7 +18,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"instep/internal/load"
-	"instep/runtime/redis"
 )
 
 // Attempt is one sending of one command. A history lists each connection's attempts in the order sent.
@@ -67,28 +66,28 @@ type Verdict struct {
 	Answered int    `json:"answered"`
 	Refused  int    `json:"refused"`
 	Unknown  int    `json:"unknown"`
-	// Reason says what is wrong, and Bad has the attempts on the hash slot concerned.
+	// Reason says what is wrong, and Bad has the attempts on the hash tag concerned.
 	Reason string    `json:"reason,omitempty"`
 	Bad    []Attempt `json:"-"`
 }
 
-// Check judges a history, one hash slot at a time, and gives each slot up to timeout (0 is no limit).
-// A slot's search can grow exponentially with its writes of unknown outcome; about ten are safe.
+// Check judges a history, one hash tag at a time, and gives each up to timeout (0 is no limit).
+// The keys of one command must have the same tag. A tag's search can grow exponentially with its writes of unknown outcome; about ten are safe.
 func Check(attempts []Attempt, timeout time.Duration) Verdict {
-	v, bySlot := Verdict{Result: "pass", Attempts: len(attempts)}, map[int][]Attempt{}
+	v, byTag := Verdict{Result: "pass", Attempts: len(attempts)}, map[string][]Attempt{}
 	for _, a := range attempts {
 		*[]*int{&v.Answered, &v.Refused, &v.Unknown}[a.Outcome()]++
-		slot := redis.Slot([]byte(a.Words[1]))
-		bySlot[slot] = append(bySlot[slot], a)
+		tag := tagOf(a.Words[1])
+		byTag[tag] = append(byTag[tag], a)
 	}
-	slots := slices.Sorted(maps.Keys(bySlot))
-	results, reasons := make([]porcupine.CheckResult, len(slots)), make([]error, len(slots))
+	tags := slices.Sorted(maps.Keys(byTag))
+	results, reasons := make([]porcupine.CheckResult, len(tags)), make([]error, len(tags))
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
-	for i, slot := range slots {
+	for i, tag := range tags {
 		workers.Go(func() error {
 			var ops []porcupine.Operation
-			if ops, reasons[i] = Operations(bySlot[slot]); reasons[i] != nil {
+			if ops, reasons[i] = Operations(byTag[tag]); reasons[i] != nil {
 				results[i] = porcupine.Illegal
 			} else {
 				results[i] = porcupine.CheckOperationsTimeout(Model, ops, timeout)
@@ -98,13 +97,22 @@ func Check(attempts []Attempt, timeout time.Duration) Verdict {
 	}
 	_ = workers.Wait()
 	if i := slices.Index(results, porcupine.Illegal); i >= 0 {
-		v.Result, v.Bad = "fail", bySlot[slots[i]]
-		v.Reason = cmp.Or(reasons[i], fmt.Errorf("no order of the commands on the slot of %s explains their replies", v.Bad[0].Words[1])).Error()
+		v.Result, v.Bad = "fail", byTag[tags[i]]
+		v.Reason = cmp.Or(reasons[i], fmt.Errorf("no order of the commands on the tag of %s explains their replies", v.Bad[0].Words[1])).Error()
 	} else if i := slices.Index(results, porcupine.Unknown); i >= 0 {
-		v.Result, v.Bad = "incomplete", bySlot[slots[i]]
-		v.Reason = fmt.Sprintf("the search for an order on the slot of %s took more than %v", v.Bad[0].Words[1], timeout)
+		v.Result, v.Bad = "incomplete", byTag[tags[i]]
+		v.Reason = fmt.Sprintf("the search for an order on the tag of %s took more than %v", v.Bad[0].Words[1], timeout)
 	}
 	return v
+}
+
+// tagOf is a key's hash tag, or the key if it has none.
+func tagOf(key string) string {
+	_, rest, _ := strings.Cut(key, "{")
+	if tag, _, closed := strings.Cut(rest, "}"); closed && tag != "" {
+		return tag
+	}
+	return key
 }
 
 // Operations turns attempts into operations of Model. All attempts under one
@@ -160,7 +168,7 @@ func fold(op *porcupine.Operation, again porcupine.Operation) bool {
 	return first == nil || second == nil || first.Equal(*second)
 }
 
-// Visualize writes a page that shows how far the attempts on one slot can be ordered.
+// Visualize writes a page that shows how far the attempts on one tag can be ordered.
 func Visualize(attempts []Attempt, timeout time.Duration, page io.Writer) error {
 	ops, err := Operations(attempts)
 	if err != nil {

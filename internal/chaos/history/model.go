@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/anishathalye/porcupine"
+
+	"instep/runtime/digest"
 )
 
 // Store is the meaning of the commands: a map that runs one at a time.
@@ -142,6 +144,12 @@ var Model = porcupine.Model{
 		return want == nil || got.Equal(*want), s
 	},
 	Equal: func(a, b any) bool { return maps.Equal(a.(Store), b.(Store)) },
+	Hash: func(state any) (sum uint64) {
+		for key, value := range state.(Store) {
+			sum += digest.Entry(digest.String(key), digest.String(value))
+		}
+		return sum
+	},
 	DescribeOperation: func(input, output any) string {
 		command := strings.Join(input.(step).words, " ")
 		if reply := output.(*Reply); reply != nil {
