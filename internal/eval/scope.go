@@ -401,11 +401,11 @@ func (c scope) recurse(e *ir.Expr, op operator) code {
 	}).call(c.m, e, args)
 }
 
-// applyDefinition compiles f[x] without building f, if f is recursive or has an infinite domain.
+// applyDefinition compiles f[x] where f is defined by a constructor. As in TLC, that needs f to have a value only at x.
 func (c scope) applyDefinition(e *ir.Expr) (code, bool) {
 	in, f := c.resolve(e.Args[0])
-	if f.Op == ir.OpFunc && slices.ContainsFunc(f.Binders, func(b ir.Binder) bool { return in.traits(b.Set)&infinite != 0 }) {
-		return in.applyConstructor(f, c.value(e.Args[1])), true
+	if f.Op == ir.OpFunc {
+		return c.applyBuilt(e, in, f), true
 	} else if f.Op != ir.OpCall || !f.Def.Recursive || len(f.Args) > 0 || f.Def.Body.Op != ir.OpFunc {
 		return code{}, false
 	}
@@ -414,6 +414,38 @@ func (c scope) applyDefinition(e *ir.Expr) (code, bool) {
 		a.body = in.applyConstructor(f.Def.Body, a.argument(0))
 		return a
 	}).call(c.m, e, []code{c.value(e.Args[1])}), true
+}
+
+// applyBuilt compiles e, whose function is f in the scope in. It builds the whole function only if that is kept.
+func (c scope) applyBuilt(e *ir.Expr, in scope, f *ir.Expr) code {
+	key := c.value(e.Args[1])
+	pointwise := func() code { return in.applyConstructor(f, key) }
+	domain, constant := in.traits(domainOf(f)), in.traits(f)&changeful == 0
+	if domain&infinite != 0 || !constant && (domain&costly != 0 || !c.cached(e.Args[0])) {
+		return pointwise()
+	}
+	whole, m := c.value(e.Args[0]), c.m
+	if whole.slot != nil {
+		return apply(e, whole, key)
+	}
+	var point code
+	var err *Error
+	return closure(func() value.Value {
+		if constant && point.run != nil {
+			return point.run()
+		} else if v := m.try(whole.run, &err); !v.IsNone() {
+			return lookup(e, v, key.get())
+		} else if point.run == nil {
+			point = pointwise()
+		}
+		return point.run()
+	})
+}
+
+// cached reports whether e is a name whose value is kept once it has been computed.
+func (c scope) cached(e *ir.Expr) bool {
+	o, ok := c.open(e)
+	return ok && (o.cell != nil || o.scope.cached(o.body))
 }
 
 // callable compiles an operator argument, to be run after filling the slots.

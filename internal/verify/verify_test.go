@@ -2,8 +2,10 @@ package verify_test
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +14,7 @@ import (
 
 	"instep/internal/verify"
 	"instep/runtime/record"
+	"instep/runtime/wire"
 )
 
 var defaults verify.Options
@@ -235,4 +238,49 @@ func TestAMacroThatPromisesOneOrderFails(t *testing.T) {
 	r.edit("via Queue", "via PerSender")
 	r.expect(defaults, verify.Pass)
 	r.expect(verify.Options{RoundBytes: 1}, verify.Pass)
+}
+
+// reseal flips one bit in the events of a host's log, and gives the rest of that segment valid checksums.
+func (r *recorded) reseal(host int, random *rand.Rand) (undo func()) {
+	const frame = 13 // the bytes before a block's kind
+	files, offsets := r.blocks(host)
+	name := files[len(files)-1]
+	offsets = offsets[slices.Index(files, name):]
+	original := must(os.ReadFile(name))
+	data, victim := slices.Clone(original), 2+random.IntN(len(offsets)-2)
+	var place record.Place
+	for i, at := range offsets {
+		block := data[at : at+frame+int(binary.LittleEndian.Uint32(data[at:]))]
+		if i == victim {
+			body := wire.NewReader(string(block[frame+1:]))
+			body.Uint()
+			body.Uint()
+			size := body.Count()
+			block[frame+1+body.Offset()+random.IntN(size)] ^= 1 << random.IntN(8)
+		}
+		place = record.Seal(block, place)
+	}
+	check(os.WriteFile(name, data, 0o600))
+	return func() { check(os.WriteFile(name, original, 0o600)) }
+}
+
+// Without a witness the run has a gap, so an edit that went unnoticed would leave it at that.
+func TestEditedEventsFailEvenWithValidChecksums(t *testing.T) {
+	r := simulate(t, "killed")
+	check(os.Remove(r.witness(0)))
+	r.expect(defaults, verify.Gaps)
+	random, design, missed := rand.New(rand.NewPCG(1, 2)), r.open(), 0
+	const edits = 150
+	for range edits {
+		undo := r.reseal(0, random)
+		if must(verify.Run(t.Context(), design, r.recording(), verify.Options{Workers: 1})).Result != verify.Fail {
+			missed++
+		}
+		undo()
+	}
+	// A few edits make another legal run, such as one that releases an output later.
+	if missed > edits/20 {
+		t.Errorf("%d of %d edits were not noticed", missed, edits)
+	}
+	t.Logf("%d of %d edits made a legal run", missed, edits)
 }

@@ -9,6 +9,8 @@ Forever(n) == Forever(n + 1)
 fact[n \in Nat] == IF n = 0 THEN 1 ELSE n * fact[n - 1]
 choose[n \in 0..9, k \in 0..9] == IF k = 0 \/ k >= n THEN 1 ELSE choose[n - 1, k - 1] + choose[n - 1, k]
 double[n \in Int] == 2 * n
+part[i \in 0..3] == 6 \div i
+size[s \in SUBSET (1..40)] == Cardinality(s)
 First(a, b) == a
 Twice(F(_), x) == F(F(x))
 Maybe(S) == S \cup {-1}
