@@ -37,3 +37,7 @@ One run of 1.5 million steps each suggested that plain walks were far better the
 Making faults 4 to 512 times rarer in every walk found 1 of 6 against 3 of 6, because that configuration paces its faults
 already, so a third of walks now leave them alone. The other three (committing an older term's entry, reading without
 a round, taking an old round's replies) were not found in 1.5 million steps by either kind of walk.
+
+**Last figures** (seeds 1 and 2, 4 workers, a busy machine; steps until the violation): trusting 3,452 and 1,328;
+nobarrier 101,612 and 361,623; uncommitted 31,561 and 76,159; unnamed 519,886 and 2,788,514; reask 146,087 and
+3,568,848; anyentry 2,183,738 and 3,827,760.

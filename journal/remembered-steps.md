@@ -20,6 +20,14 @@ was seen before then costs one addition and one probe. Symmetry fits the same su
 **Numbers** (first run, 8 workers on a shared 32-core Xeon virtual machine): Boulanger 2.97 s and 297 MB, pbkvs
 0.59 s and 101 MB, raftkvs 0.74 s and 103 MB. The corpus gives TLC 50.0, 20.2 and 33.2 s and over 3 GB, on another machine.
 
+Side by side later, 8 workers each, with a load average of 55 to 75 on the machine (wall time, user time, peak memory):
+
+| Case | TLC, one run | instep, the worst of three |
+| --- | --- | --- |
+| pbkvs | 97.4 s, 139 s, 3.4 GB | 1.73 s, 2.0 s, 107 MB |
+| raftkvs | 88.7 s, 219 s, 3.5 GB | 1.87 s, 3.2 s, 117 MB |
+| Boulanger | 121.8 s, 210 s, 3.7 GB | 4.80 s, 9.8 s, 306 MB |
+
 **What failed.** The first memo was a plain decision tree with a hash probe for each slot read. The store's steps
 read dozens of slots, and 41% of the time went to cache misses in that table: 320,000 states a second on 3 cores.
 With inner nodes only where two evaluations differ, and the rest compared in one sweep at the leaf, it did 590,000.

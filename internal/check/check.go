@@ -85,7 +85,7 @@ func Load(p *project.Project, c project.Check, lib []string) (*ir.Design, error)
 	}
 	d := *loaded.Design
 	for _, text := range c.Goals {
-		e, err := loaded.Expr(filepath.Join(p.Dir, project.FileName)+": goal "+text, text)
+		e, err := loaded.Expr("goal `"+text+"`", text)
 		if err != nil {
 			return nil, err
 		}
