@@ -158,7 +158,8 @@ func generate(o Options) (*Result, error) {
 
 // describeInputs is all that a compiled design depends on, wherever its files are.
 func describeInputs(design *ir.Design, settings project.Settings, constants map[string]string) ([]byte, error) {
-	settings.Root, settings.Checks, settings.Constants = "", nil, constants
+	settings.Root, settings.Constants = "", constants
+	settings.Checks, settings.SplitConfigs, settings.Invariants = nil, nil, nil
 	sources := map[string]string{}
 	for _, s := range design.Sources {
 		sources[filepath.Base(s.Name)] = s.Text

@@ -3,6 +3,7 @@ package gogen
 import (
 	"cmp"
 	"fmt"
+	"go/token"
 	"slices"
 	"strconv"
 	"strings"
@@ -186,18 +187,14 @@ func (w *writer) construct(e *types.Expr, inline func(*types.Expr) string) strin
 
 // junction is an And or an Or. An operand that needs statements runs them only if it is reached.
 func (w *writer) junction(e *types.Expr) string {
-	op, precedence := " && ", precAnd
-	if e.Op == ir.OpOr {
-		op, precedence = " || ", precOr
-	}
-	codes, flag := []string{operand(w.expr(e.Args[0]), precedence)}, ""
+	joiner := map[ir.Op]token.Token{ir.OpAnd: token.LAND, ir.OpOr: token.LOR}[e.Op]
+	op := " " + joiner.String() + " "
+	codes, flag := addTerms(nil, w.expr(e.Args[0]), joiner), ""
 	for _, a := range e.Args[1:] {
 		var code string
 		before := w.capture(func() { code = w.expr(a) })
 		if before == "" {
-			if code = operand(code, precedence); !slices.Contains(codes, code) {
-				codes = append(codes, code)
-			}
+			codes = addTerms(codes, code, joiner)
 			continue
 		}
 		if so := bare(strings.Join(codes, op)); flag == "" {

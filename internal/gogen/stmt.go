@@ -1,6 +1,7 @@
 package gogen
 
 import (
+	"go/token"
 	"slices"
 	"strings"
 
@@ -182,15 +183,14 @@ func (w *writer) await(cond *types.Expr) (returns bool) {
 	for _, c := range conjuncts {
 		out := w.out
 		w.out = &strings.Builder{}
-		code := operand(w.expr(c), precAnd)
+		code := w.expr(c)
 		before := w.out.String()
 		if w.out = out; before != "" && codes != nil {
 			w.unless(strings.Join(codes, " && "))
 			codes = nil
 		}
-		if w.out.WriteString(before); !slices.Contains(codes, code) {
-			codes = append(codes, code)
-		}
+		w.out.WriteString(before)
+		codes = addTerms(codes, code, token.LAND)
 	}
 	w.unless(bare(strings.Join(codes, " && ")))
 	return false

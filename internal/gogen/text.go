@@ -6,6 +6,7 @@ import (
 	"go/scanner"
 	"go/token"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -40,9 +41,8 @@ func scan(code string) []lexeme {
 
 // The precedences of Go's operators.
 const (
-	precOr = iota + 1
-	precAnd
-	precCompare
+	precAnd = iota + 2
+	_
 	precAdd
 	precMul
 	precUnary
@@ -63,30 +63,43 @@ func operand(code string, precedence int) string {
 	return code
 }
 
+// terms splits code at each && or || that is outside all brackets.
+func terms(code string, op token.Token) (parts []string) {
+	from := 0
+	for _, l := range scan(code) {
+		if l.depth == 0 && l.token == op {
+			parts, from = append(parts, strings.TrimSpace(code[from:l.offset])), l.offset+len(op.String())
+		}
+	}
+	return append(parts, strings.TrimSpace(code[from:]))
+}
+
+// addTerms adds code to the operands of an && or an ||, without the repeats to which go vet objects.
+func addTerms(codes []string, code string, op token.Token) []string {
+	for _, term := range terms(operand(code, op.Precedence()), op) {
+		if !slices.Contains(codes, term) {
+			codes = append(codes, term)
+		}
+	}
+	return codes
+}
+
 // negate is the opposite of a condition.
 func negate(code string) string {
 	opposite := map[token.Token]string{token.EQL: "!=", token.NEQ: "==", token.LSS: ">=", token.GEQ: "<", token.GTR: "<=", token.LEQ: ">"}
-	lexemes := scan(code)
 	for _, op := range []token.Token{token.LOR, token.LAND} {
-		var parts []string
-		from := 0
-		for _, l := range lexemes {
-			if l.depth == 0 && l.token == op {
-				parts, from = append(parts, code[from:l.offset]), l.offset+2
-			}
-		}
-		if parts == nil {
+		parts := terms(code, op)
+		if len(parts) == 1 {
 			continue
 		}
-		parts = append(parts, code[from:])
 		for i := range parts {
-			if parts[i] = negate(bare(strings.TrimSpace(parts[i]))); op == token.LOR {
+			if parts[i] = negate(bare(parts[i])); op == token.LOR {
 				parts[i] = operand(parts[i], precAnd)
 			}
 		}
 		return strings.Join(parts, map[token.Token]string{token.LOR: " && ", token.LAND: " || "}[op])
 	}
-	for _, l := range lexemes {
+	for _, l := range scan(code) {
 		if l.depth == 0 && opposite[l.token] != "" {
 			return code[:l.offset] + opposite[l.token] + code[l.offset+len(l.token.String()):]
 		}
