@@ -99,8 +99,10 @@ func (t *trial) peaks(ctx context.Context) (tightRate float64, err error) {
 		return 0, err
 	}
 	t.note("ops/s at 20 ms", higher, within.offered)
-	t.note("  server cores there", neither, within.cores)
-	if t.system.name != "floor" {
+	if within.long {
+		t.note("  server cores there", neither, within.cores)
+	}
+	if within.p999 > 0 {
 		t.note("  p99.9 there, ms", lower, within.p999)
 	}
 	relaxed, err := s.highest(loose, within)

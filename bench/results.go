@@ -83,6 +83,9 @@ func (f *figure) best(stores ...string) (best *series) {
 
 // ratio is the ratio of two medians, and the least and the most that any two runs give.
 func ratio(a, b *series) string {
+	if b.median() == 0 {
+		return "none"
+	}
 	return fmt.Sprintf("%.2f (%.2f–%.2f)", a.median()/b.median(), slices.Min(a.Values)/slices.Max(b.Values), slices.Max(a.Values)/slices.Min(b.Values))
 }
 
