@@ -22,6 +22,7 @@ retire a hash tag early, and read every tag back at the end. The first rule was 
 the history split by hash slot. A 15-minute run with 12 groups was then still being judged after five minutes and 19 GB, and was
 killed without a verdict. Two causes were found by reading: a tag could run its whole life with nine writes open, and tags that fell in one slot
 multiplied each other's searches. Histories are now split by tag, states are hashed, and a tag's life is spent twice as fast for each open write past three.
+An 8-minute run of the same shape, with 726,000 attempts of which 21,000 were of unknown outcome, was then judged in a few seconds.
 Porcupine orders by time only, and a pipeline's commands share their times, so each passes a token to the next through
 the model's state. All attempts under one request id are folded into one operation.
 
