@@ -87,6 +87,7 @@ type group struct {
 	keys    []uint32               // ascending
 	share   float64                // of the requests that go by popularity
 	sampler func() sampler
+	shared  bool // another machine of this load may have written it since the generator began
 }
 
 // New finds the cluster's groups and works out which keys each holds.
@@ -152,7 +153,8 @@ func (g *Generator) Run(ctx context.Context, s Shape) (*Report, error) {
 	mine := cut(conns, g.Machine, g.Machines)
 	r.layOut(mine, func(l *lane) {
 		share, gr := shares[l.index], l.group
-		l.shared = g.Shared || mine[l.index] < conns[l.index]
+		gr.shared = gr.shared || mine[l.index] < conns[l.index]
+		l.shared = g.Shared || gr.shared
 		l.rate = s.Rate * share * float64(l.want) / float64(conns[l.index])
 		m := &mix{sampler: gr.sampler(), hot: 1 - gr.share*(1-hot)/share}
 		if hot < 1 {
@@ -165,6 +167,9 @@ func (g *Generator) Run(ctx context.Context, s Shape) (*Report, error) {
 
 // Preload writes this machine's share of the keys once.
 func (g *Generator) Preload(ctx context.Context) (*Report, error) {
+	for _, gr := range g.groups {
+		gr.shared = g.Machines > 1
+	}
 	return g.sweep(ctx, opWrite, func(k uint32) bool { return int(k)%g.Machines == g.Machine })
 }
 
@@ -194,7 +199,7 @@ func (g *Generator) sweep(ctx context.Context, kind opKind, chosen func(uint32) 
 	r.layOut(conns, func(l *lane) {
 		keys, from := l.group.keys, taken[l.index]
 		taken[l.index] += l.want
-		l.shared = g.Shared || g.Machines > 1
+		l.shared = g.Shared || l.group.shared
 		l.source = &sweep{kind: kind, chosen: chosen, keys: keys[len(keys)*from/perGroup : len(keys)*(from+l.want)/perGroup]}
 	})
 	return r.run(ctx)

@@ -2,6 +2,7 @@ package load
 
 import (
 	"encoding/json"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -165,6 +166,22 @@ func TestMachinesShareOneLoad(t *testing.T) {
 	reads := a.Read.Histogram.Count() + b.Read.Histogram.Count()
 	if err := a.Merge(&b); err != nil || a.Result != "pass" || a.Connections != 6 || math.Abs(a.Offered-3000) > 1 || reads < 600 || a.Read.Histogram.Count() != reads {
 		t.Fatal(&a, err)
+	}
+}
+
+// A machine that has a group to itself knows that no other load's value can be newer than its own.
+func TestAMachineFindsItsWritesRolledBack(t *testing.T) {
+	f := newFake(t)
+	options := preloaded(t, f, 0, 1).Options
+	options.Machines = 2
+	var before map[string]string
+	f.change(func() { before = maps.Clone(f.data) })
+	g, s := must(New(t.Context(), options)), testShape
+	s.Connections = 2
+	r := must(g.Run(t.Context(), s))
+	f.change(func() { f.data = before })
+	if err := g.ReadBack(t.Context(), r); err != nil || r.Result != "fail" || !strings.Contains(r.Examples[0], "earlier load") {
+		t.Fatal(r, err)
 	}
 }
 
