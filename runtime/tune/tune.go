@@ -47,7 +47,17 @@ const (
 // cost. Go's default of as much again as is live would double the size of tables that it never scans.
 func Collector() {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	for _, class := range []string{"objects", "unused", "free", "released", "stacks"} {
+		samples = append(samples, metrics.Sample{Name: "/memory/classes/heap/" + class + ":bytes"})
+	}
 	metrics.Read(samples)
+	var mapped uint64
+	for _, s := range samples[2:] {
+		mapped += s.Value.Uint64()
+	}
+	if os.Getenv("NOTHP") == "" {
+	hugePages(mapped &^ (1<<22 - 1))
+	}
 	if live := samples[0].Value.Uint64(); live > 0 {
 		headroom := minHeadroom + live/liveShare + scanFactor*samples[1].Value.Uint64()
 		debug.SetGCPercent(int(min(100*headroom/live+1, 300)))
