@@ -14,10 +14,11 @@ EXTENDS Integers, Sequences, FiniteSets, TLC, Instep, Commands, Workload
 CONSTANTS
     Replicas,
     BatchBytes,    \* one message of entries, or one piece of a snapshot
-    KeepBytes,     \* applied entries that every node keeps, for nodes that lag
-    MaxKeepBytes,  \* applied entries that a leader keeps for a follower that it still hears
+    KeepBytes,     \* applied entries that are dropped from the log at once
+    AbsentBytes,   \* applied entries that are kept for a follower that has gone silent
+    MaxKeepBytes,  \* applied entries that are kept for one that only lags
     OnceBytes,     \* replies remembered for request ids
-    DeadBeats      \* silent beats after which a leader keeps no entries for a follower
+    DeadBeats      \* beats after which a follower counts as silent
 
 (* Bounds of the model: how often each timer fires. Workload has the others. *)
 CONSTANTS Elections, Beats, Impatience, Settlings
@@ -217,7 +218,7 @@ Zeros == [p \in Node |-> 0]
 
     macro SendEntries(nodes, prev, last) {
         earlyCast := [to |-> nodes, body |-> [type |-> "append", from |-> self, term |-> term, commit |-> commit,
-                      index |-> prev, logTerm |-> TermAt(log, baseTerm, prev),
+                      base |-> LogBase(log), index |-> prev, logTerm |-> TermAt(log, baseTerm, prev),
                       entries |-> LogSlice(log, prev + 1, last)]];
     }
 
@@ -250,6 +251,7 @@ Zeros == [p \in Node |-> 0]
                     log := LogConcat(log, m.entries);
                 };
                 commit := Max(commit, Min(m.commit, last));
+                if (leaderBase # m.base) { leaderBase := m.base; };
                 Ack(m, TRUE, last);
             };
         };
@@ -360,10 +362,13 @@ Zeros == [p \in Node |-> 0]
         };
     }
 
+    \* A follower keeps what its leader keeps, in case it has to lead.
     macro Compact() {
         await kept >= KeepBytes;
-        await \/ role # "leader" \/ kept >= MaxKeepBytes
-              \/ \A p \in Node \ {self} : match[p] >= mark \/ silent[p] >= DeadBeats;
+        await \/ kept >= MaxKeepBytes
+              \/ role # "leader" /\ mark <= leaderBase
+              \/ role = "leader" /\ \A p \in Node \ {self} :
+                    match[p] >= mark \/ (silent[p] >= DeadBeats /\ kept >= AbsentBytes);
         baseTerm := TermAt(log, baseTerm, mark);
         log := LogDrop(log, mark);
         if (snapAt # 0 /\ snapAt < mark) { snapAt := 0; snapTable := <<>>; };
@@ -469,6 +474,7 @@ Zeros == [p \in Node |-> 0]
             with (behind = conns[r.conn]) {
                 if (behind = Barred) { Respond(r, Moved(leader)); }
                 else if (IsRead(r.body)) {
+                    await Expect(table, r.body.key);
                     with (q = [conn |-> r.conn, seq |-> r.seq, index |-> LogLast(log), round |-> round + 1, cmd |-> r.body]) {
                         if (behind <= applied) { reads := Append(reads, q); }
                         else { later := Append(later, q); conns[r.conn] := LogLast(log); };
@@ -631,6 +637,7 @@ Zeros == [p \in Node |-> 0]
         sure = FALSE,       \* @status
         nonce = 0, commit = 0, draining = FALSE,
         mark = 0, kept = 0,  \* the next cut of the log, and the bytes applied since
+        leaderBase = 0,
         votes = {}, nonces = Zeros, blanks = {},
 
         \* A leader's view: its first entry, its last join entry, and the nonces in that.

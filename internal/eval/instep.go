@@ -115,6 +115,8 @@ func (c scope) instep(e *ir.Expr) func() value.Value {
 		return func() value.Value { return value.String(strconv.FormatInt(asInt(first, x.get()), 10)) }
 	case ir.OpAddFits:
 		return func() value.Value { return value.Bool(addFits(asInt(first, x.get()), asInt(last, y.get()))) }
+	case ir.OpExpect:
+		return func() value.Value { return value.True }
 	case ir.OpSize:
 		return func() value.Value { return value.Int(size(first, x.get())) }
 	case ir.OpRemove:

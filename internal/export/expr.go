@@ -67,7 +67,7 @@ var named = map[ir.Op]string{
 
 var instepOps = map[ir.Op]string{
 	ir.OpIsInt: "IsInt", ir.OpToInt: "ToInt", ir.OpFromInt: "FromInt", ir.OpAddFits: "AddFits", ir.OpSize: "Size",
-	ir.OpRemove: "Remove", ir.OpRemoveAll: "RemoveAll", ir.OpBucket: "Bucket", ir.OpNewLog: "NewLog",
+	ir.OpRemove: "Remove", ir.OpRemoveAll: "RemoveAll", ir.OpBucket: "Bucket", ir.OpExpect: "Expect", ir.OpNewLog: "NewLog",
 	ir.OpLogBase: "LogBase", ir.OpLogLast: "LogLast", ir.OpLogAt: "LogAt", ir.OpLogSlice: "LogSlice",
 	ir.OpLogAppend: "LogAppend", ir.OpLogConcat: "LogConcat", ir.OpLogTruncate: "LogTruncate",
 	ir.OpLogDrop: "LogDrop", ir.OpFlushed: "Flushed",

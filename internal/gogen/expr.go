@@ -124,7 +124,7 @@ var (
 		ir.OpPowerSet: "Subsets", ir.OpFuncSet: "Funcs", ir.OpPermutations: "Permutations",
 	}
 	methods = map[ir.Op]string{
-		ir.OpLen: "Len", ir.OpSubSeq: "Sub", ir.OpTail: "Tail", ir.OpSize: "Size", ir.OpToString: "String", ir.OpBucket: "Bucket",
+		ir.OpLen: "Len", ir.OpSubSeq: "Sub", ir.OpTail: "Tail", ir.OpSize: "Size", ir.OpToString: "String", ir.OpBucket: "Bucket", ir.OpExpect: "Expect",
 		ir.OpApply: "At", ir.OpLogBase: "Base", ir.OpLogLast: "Last", ir.OpLogAt: "At", ir.OpLogSlice: "Slice",
 	}
 )

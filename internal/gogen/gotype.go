@@ -203,6 +203,14 @@ func holds(t *types.Type, match func(*types.Type) bool) bool {
 	return match(t) || !isContainer(t) && slices.ContainsFunc(t.Parts(), func(part *types.Type) bool { return holds(part, match) })
 }
 
+// contains reports whether t or any part of it matches, however deep.
+func contains(t *types.Type, match func(*types.Type) bool) bool {
+	return match(t) || slices.ContainsFunc(t.Parts(), func(part *types.Type) bool { return contains(part, match) })
+}
+
+// isText reports whether a value of t may be a string of bytes.
+func isText(t *types.Type) bool { return t.Kind == types.Bytes || t.Kind == types.Boxed }
+
 // isPlain reports whether == compares the values of t.
 func isPlain(t *types.Type) bool {
 	return !holds(t, func(t *types.Type) bool { return isContainer(t) || t.Kind == types.Boxed })

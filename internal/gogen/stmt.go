@@ -2,6 +2,7 @@ package gogen
 
 import (
 	"go/token"
+	"maps"
 	"slices"
 	"strings"
 
@@ -25,6 +26,7 @@ func (w *writer) transaction(body []*types.Stmt) {
 	body = w.hoist(body)
 	w.step.undone, w.step.saved = map[*types.Stmt]bool{}, varSet{}
 	findUndone(body, false, w.step.undone)
+	w.borrow(body)
 	for i, s := range body {
 		w.save(s)
 		if w.statement(s, body[i+1:]) {
@@ -32,6 +34,31 @@ func (w *writer) transaction(body []*types.Stmt) {
 		}
 	}
 	w.line("return true")
+}
+
+// borrow lets a step read strings from the node's tables without copying them, if it stores none and edits no table.
+func (w *writer) borrow(body []*types.Stmt) {
+	keeps, read := false, varSet{}
+	types.WalkStmts(body, func(s *types.Stmt) {
+		for _, e := range s.Operands() {
+			maps.Copy(read, w.reads(e))
+			keeps = keeps || s.Kind == types.Assign && contains(e.Type, isText)
+		}
+		if s.Kind == types.Let {
+			maps.Copy(read, w.reads(s.Local.Value))
+		}
+		keeps = keeps || s.Kind == types.Assign && contains(s.Var.Type, (*types.Type).IsTable)
+	})
+	var tables []string
+	for v := range read {
+		if v.Type.IsTable() && !keeps {
+			tables = append(tables, w.machine.fields[v])
+		}
+	}
+	slices.Sort(tables)
+	for _, field := range tables {
+		w.line("%s.Lend(true)\ndefer %[1]s.Lend(false)", field)
+	}
 }
 
 // save keeps the old values of the variables that s may write before the step is abandoned.

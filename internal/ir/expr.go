@@ -125,6 +125,7 @@ const (
 	OpRemove
 	OpRemoveAll
 	OpBucket
+	OpExpect
 	OpNewLog
 	OpLogBase
 	OpLogLast

@@ -28,6 +28,9 @@ Remove(f, key) == RemoveAll(f, {key})
 (* by its digest. This definition, which TLC can run, puts all in piece 0.   *)
 Bucket(f, i, n) == IF i = 0 THEN f ELSE <<>>
 
+(* Always true. It tells compiled code that f[key] will be read soon.        *)
+Expect(f, key) == TRUE
+
 (* A log is a sequence that can drop its front. It holds the indices         *)
 (* LogBase(l)+1 .. LogLast(l).                                               *)
 NewLog(base) == [base |-> base, items |-> <<>>]

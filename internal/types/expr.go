@@ -177,6 +177,11 @@ func (c *checker) operator(e *ir.Expr, args []*Expr) *Expr {
 			return c.op(e.Op, IntType, c.convert(args[0], FuncOf(BytesType, BytesType)))
 		}
 		return c.op(ir.OpLen, IntType, c.convert(args[0], BytesType))
+	case ir.OpExpect:
+		if args[0].Type.IsTable() && args[1].Type.Kind == Bytes {
+			return c.op(e.Op, BoolType, args...)
+		}
+		return c.boolean(true)
 	case ir.OpBucket:
 		f := c.mapping(args[0])
 		return c.op(e.Op, f.Type, append([]*Expr{f}, c.convertAll(args[1:], IntType)...)...)

@@ -37,6 +37,15 @@ func (t Table) At(key string) string {
 	return value
 }
 
+// Expect is Expect(t, key).
+func (t Table) Expect(key string) bool {
+	t.entries.Expect(key)
+	return true
+}
+
+// Lend says whether the strings that t gives need be valid only until it is edited.
+func (t Table) Lend(lend bool) { t.entries.Lend(lend) }
+
 // Put is t := (key :> value) @@ t.
 func (t *Table) Put(key, value string) { t.entries.Put(key, value) }
 

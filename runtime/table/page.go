@@ -71,16 +71,12 @@ func (p *page) find(h uint64, key string) (i int, found bool) {
 	return i, false
 }
 
-// touch reads the first cache lines of the entry that probably has digest h, whose first slot holds s.
-func (p *page) touch(h uint64, s slot) byte {
+// guess is the likely offset in data of the entry with digest h, whose first slot holds s.
+func (p *page) guess(h uint64, s slot) int {
 	for i := int(h) + 1; s != free && s.tag() != tagOf(h); i++ {
 		s = p.slots[i&(len(p.slots)-1)]
 	}
-	if s == free || s.large() {
-		return 0
-	}
-	at, last := s.offset(), len(p.data)-1
-	return p.data[at] + p.data[min(at+64, last)] + p.data[min(at+120, last)]
+	return s.offset()
 }
 
 // entry returns strings that point into the page.

@@ -28,10 +28,12 @@ type state struct {
 	depth uint
 	count int
 	size  int64
-	owner uint64 // pages that carry it may be edited in place
-	chunk []byte // where strings are copied out to
-	queue []pair // Puts that have not been made yet
-	sink  byte   // keeps the compiler from dropping a load that only warms the cache
+	owner uint64   // pages that carry it may be edited in place
+	chunk []byte   // where strings are copied out to
+	queue []pair   // Puts that have not been made yet
+	hints []uint64 // digests of keys that are expected
+	lends bool
+	sink  byte // keeps the compiler from dropping a load that only warms the cache
 }
 
 const (
@@ -79,10 +81,27 @@ func (t Table) Get(key string) (string, bool) {
 		return "", false
 	}
 	_, value := p.entry(p.slots[i])
-	if p.slots[i].large() {
+	if t.lends || p.slots[i].large() {
 		return value, true
 	}
 	return t.keep(value), true
+}
+
+// Lend says whether the strings from Get need be valid only until the table is edited, which saves a copy.
+func (t Table) Lend(lend bool) {
+	if t.state != nil {
+		t.lends = lend
+	}
+}
+
+// Expect says that key will be read soon.
+func (t Table) Expect(key string) {
+	if t.state == nil {
+		return
+	}
+	if t.hints = append(t.hints, digest.String(key)); len(t.hints) == queueSize {
+		t.catchUp()
+	}
 }
 
 // Put sets the value of key. It holds on to the strings until the next read, or a few more Puts.
@@ -92,41 +111,54 @@ func (t *Table) Put(key, value string) {
 		t.pages = []*page{newPage(t.owner, 0, 0, 0)}
 	}
 	if t.queue = append(t.queue, pair{key, value}); len(t.queue) == queueSize || len(value) > maxInline {
-		t.drain()
+		t.catchUp()
 	}
 }
 
-// settled makes the queued Puts, and reports whether the table ever had any.
+// settled does what was put off, and reports whether the table ever had an entry.
 func (t Table) settled() bool {
-	if t.state != nil && len(t.queue) > 0 {
-		t.drain()
+	if t.state != nil && len(t.queue)+len(t.hints) > 0 {
+		t.catchUp()
 	}
 	return t.state != nil
 }
 
-// drain makes the queued Puts. Each misses the cache three times in a row, so it first
-// touches the memory of all of them, a level at a time, and the misses overlap.
-func (s *state) drain() {
-	var hashes [queueSize]uint64
-	var pages [queueSize]*page
-	var slots [queueSize]slot
-	for i, e := range s.queue {
-		hashes[i] = digest.String(e.key)
+// catchUp takes the hints and makes the queued Puts.
+func (s *state) catchUp() {
+	first := len(s.hints)
+	for _, e := range s.queue {
+		s.hints = append(s.hints, digest.String(e.key))
 	}
-	for i := range s.queue {
-		pages[i] = s.pages[s.place(hashes[i])]
-	}
-	for i, p := range pages[:len(s.queue)] {
-		slots[i] = p.slots[int(hashes[i])&(len(p.slots)-1)]
-	}
-	for i, p := range pages[:len(s.queue)] {
-		s.sink += p.touch(hashes[i], slots[i])
+	if len(s.hints) > 1 {
+		s.warm(s.hints)
 	}
 	for i, e := range s.queue {
-		s.put(hashes[i], e.key, e.value)
+		s.put(s.hints[first+i], e.key, e.value)
 	}
 	clear(s.queue)
-	s.queue = s.queue[:0]
+	s.queue, s.hints = s.queue[:0], s.hints[:0]
+}
+
+// warm brings entries into the cache. Finding one misses it three times in a
+// row, so this goes through all of them a level at a time, and the misses overlap.
+func (s *state) warm(hashes []uint64) {
+	var pages [2 * queueSize]*page
+	var slots [2 * queueSize]slot
+	var offsets [2 * queueSize]int
+	for i, h := range hashes {
+		pages[i] = s.pages[s.place(h)]
+	}
+	for i, h := range hashes {
+		slots[i] = pages[i].slots[int(h)&(len(pages[i].slots)-1)]
+	}
+	for i, h := range hashes {
+		offsets[i] = pages[i].guess(h, slots[i])
+	}
+	for i, at := range offsets[:len(hashes)] {
+		if data := pages[i].data; at < len(data) {
+			s.sink += data[at] + data[min(at+64, len(data)-1)] + data[min(at+127, len(data)-1)]
+		}
+	}
 }
 
 func (s *state) put(h uint64, key, value string) {
