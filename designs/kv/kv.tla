@@ -27,6 +27,7 @@ Node == 1..Replicas
 Majority == Replicas \div 2 + 1
 Preferred == 1  \* placement spreads node 1 of each group over the machines
 Barred == -1
+Lookahead == 24  \* how many reads ahead the table is told what to expect
 
 Min(a, b) == IF a < b THEN a ELSE b
 Max(a, b) == IF a > b THEN a ELSE b
@@ -470,11 +471,11 @@ Zeros == [p \in Node |-> 0]
     macro Take() {
         await serving /\ heir = 0 /\ unsent < BatchBytes;
         with (r = port[self]) {
+            await Len(reads) + Len(later) >= Lookahead \/ Expect(table, r.body.key);
             if (r.conn \notin DOMAIN conns) { conns := (r.conn :> 0) @@ conns; };
             with (behind = conns[r.conn]) {
                 if (behind = Barred) { Respond(r, Moved(leader)); }
                 else if (IsRead(r.body)) {
-                    await Expect(table, r.body.key);
                     with (q = [conn |-> r.conn, seq |-> r.seq, index |-> LogLast(log), round |-> round + 1, cmd |-> r.body]) {
                         if (behind <= applied) { reads := Append(reads, q); }
                         else { later := Append(later, q); conns[r.conn] := LogLast(log); };
@@ -490,6 +491,7 @@ Zeros == [p \in Node |-> 0]
     }
 
     macro AnswerFirst(queue) {
+        await Len(queue) <= Lookahead \/ Expect(table, queue[Lookahead + 1].cmd.key);
         with (q = Head(queue)) { Respond(q, ReadReply(table, LogLast(ids), q.cmd)); };
         queue := Tail(queue);
     }

@@ -10,9 +10,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
-	"syscall"
 	"time"
-	"unsafe"
 
 	"instep/runtime/deploy"
 	"instep/runtime/hints"
@@ -109,17 +107,10 @@ func (s *server) stop(halt bool) {
 
 // serve runs the open host until it is told to stop.
 func (s *server) serve() error {
-	turn, _ := time.ParseDuration(os.Getenv("INSTEP_TURN"))
-	began := time.Now()
 	for !s.halt && (!s.draining || !s.drained()) {
 		if s.host.Step() != nil {
 			return s.host.Stop()
 		}
-		if d := turn - time.Since(began); d > 0 {
-			ts := syscall.NsecToTimespec(int64(d))
-			syscall.RawSyscall(syscall.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&ts)), 0, 0)
-		}
-		began = time.Now()
 		for len(s.calls) > 0 {
 			(<-s.calls)()
 		}

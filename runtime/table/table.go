@@ -28,18 +28,20 @@ type state struct {
 	depth uint
 	count int
 	size  int64
-	owner uint64   // pages that carry it may be edited in place
-	chunk []byte   // where strings are copied out to
-	queue []pair   // Puts that have not been made yet
-	hints []uint64 // digests of keys that are expected
+	owner uint64 // pages that carry it may be edited in place
+	chunk []byte // where strings are copied out to
 	lends bool
-	sink  byte // keeps the compiler from dropping a load that only warms the cache
+	last  lookup // void if it has no page
+	deferred
 }
 
-const (
-	chunkSize = 8 << 10
-	queueSize = 16
-)
+type lookup struct {
+	key  string
+	page *page
+	slot slot
+}
+
+const chunkSize = 8 << 10
 
 var owners atomic.Uint64
 
@@ -60,31 +62,34 @@ func (t Table) Size() int64 {
 }
 
 // Has reports whether key is present.
-func (t Table) Has(key string) bool {
-	if !t.settled() {
-		return false
-	}
-	h := digest.String(key)
-	_, found := t.pages[t.place(h)].find(h, key)
-	return found
-}
+func (t Table) Has(key string) bool { return t.state != nil && t.locate(key).used() }
 
 // Get returns the value of key. Later edits do not change the string.
 func (t Table) Get(key string) (string, bool) {
-	if !t.settled() {
+	if t.state == nil {
 		return "", false
 	}
-	h := digest.String(key)
-	p := t.pages[t.place(h)]
-	i, found := p.find(h, key)
-	if !found {
+	s := t.locate(key)
+	if !s.used() {
 		return "", false
 	}
-	_, value := p.entry(p.slots[i])
-	if t.lends || p.slots[i].large() {
+	_, value := t.last.page.entry(s)
+	if t.lends || s.large() {
 		return value, true
 	}
 	return t.keep(value), true
+}
+
+// locate gives key's slot in s.last.page. A design tests a key and then reads it, so the last answer is kept.
+func (s *state) locate(key string) slot {
+	if s.last.page == nil || key != s.last.key {
+		h := digest.String(key)
+		s.prepare(h)
+		p := s.pages[s.place(h)]
+		i, _ := p.find(h, key)
+		s.last = lookup{key, p, p.slots[i]}
+	}
+	return s.last.slot
 }
 
 // Lend says whether the strings from Get need be valid only until the table is edited, which saves a copy.
@@ -94,74 +99,17 @@ func (t Table) Lend(lend bool) {
 	}
 }
 
-// Expect says that key will be read soon.
-func (t Table) Expect(key string) {
-	if t.state == nil {
-		return
-	}
-	if t.hints = append(t.hints, digest.String(key)); len(t.hints) == queueSize {
-		t.catchUp()
-	}
-}
-
-// Put sets the value of key. It holds on to the strings until the next read, or a few more Puts.
+// Put sets the value of key. It may hold on to the strings for a few more Puts.
 func (t *Table) Put(key, value string) {
 	if t.state == nil {
 		t.state = &state{owner: owners.Add(1)}
 		t.pages = []*page{newPage(t.owner, 0, 0, 0)}
 	}
-	if t.queue = append(t.queue, pair{key, value}); len(t.queue) == queueSize || len(value) > maxInline {
-		t.catchUp()
-	}
-}
-
-// settled does what was put off, and reports whether the table ever had an entry.
-func (t Table) settled() bool {
-	if t.state != nil && len(t.queue)+len(t.hints) > 0 {
-		t.catchUp()
-	}
-	return t.state != nil
-}
-
-// catchUp takes the hints and makes the queued Puts.
-func (s *state) catchUp() {
-	first := len(s.hints)
-	for _, e := range s.queue {
-		s.hints = append(s.hints, digest.String(e.key))
-	}
-	if len(s.hints) > 1 {
-		s.warm(s.hints)
-	}
-	for i, e := range s.queue {
-		s.put(s.hints[first+i], e.key, e.value)
-	}
-	clear(s.queue)
-	s.queue, s.hints = s.queue[:0], s.hints[:0]
-}
-
-// warm brings entries into the cache. Finding one misses it three times in a
-// row, so this goes through all of them a level at a time, and the misses overlap.
-func (s *state) warm(hashes []uint64) {
-	var pages [2 * queueSize]*page
-	var slots [2 * queueSize]slot
-	var offsets [2 * queueSize]int
-	for i, h := range hashes {
-		pages[i] = s.pages[s.place(h)]
-	}
-	for i, h := range hashes {
-		slots[i] = pages[i].slots[int(h)&(len(pages[i].slots)-1)]
-	}
-	for i, h := range hashes {
-		offsets[i] = pages[i].guess(h, slots[i])
-	}
-	for i, at := range offsets[:len(hashes)] {
-		if data := pages[i].data; at < len(data) {
-			s.sink += data[at] + data[min(at+64, len(data)-1)] + data[min(at+127, len(data)-1)]
-		}
-	}
+	t.enqueue(key, value)
 }
 
 func (s *state) put(h uint64, key, value string) {
+	s.last = lookup{}
 	p := s.own(h)
 	i, found := p.find(h, key)
 	if found {
@@ -181,6 +129,7 @@ func (t *Table) Delete(key string) {
 	if !t.Has(key) {
 		return
 	}
+	t.last = lookup{}
 	h := digest.String(key)
 	p := t.own(h)
 	i, _ := p.find(h, key)

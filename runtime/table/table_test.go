@@ -53,6 +53,7 @@ func TestRandomEditsAndClonesMatchAMap(t *testing.T) {
 				w.table.Delete(key)
 				delete(w.want, key)
 			case p < 9998:
+				w.table.Expect(fmt.Sprint(r.IntN(keys)))
 				got, ok := w.table.Get(key)
 				if want, there := w.want[key]; got != want || ok != there || w.table.Has(key) != there {
 					t.Fatalf("seed %d: Get(%q) = %q, %v; want %q, %v", seed, key, got, ok, want, there)
