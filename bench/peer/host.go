@@ -15,6 +15,7 @@ import (
 	"instep/runtime/hints"
 	"instep/runtime/netio"
 	"instep/runtime/redis"
+	"instep/runtime/tune"
 )
 
 const tickEvery = 20 * time.Millisecond
@@ -83,7 +84,7 @@ func NewHost(dir string, id int, tuning Tuning) (*Host, error) {
 // Run serves until ctx ends.
 func (h *Host) Run(ctx context.Context, engine Engine) error {
 	if h.engine = engine; h.Pin {
-		if err := pin(h.ID); err != nil {
+		if _, err := tune.Pin(h.ID); err != nil {
 			return err
 		}
 	}
@@ -121,22 +122,4 @@ func nap(d time.Duration) {
 	if ts := unix.NsecToTimespec(int64(d)); d > 0 {
 		_ = unix.Nanosleep(&ts, nil)
 	}
-}
-
-// pin keeps this goroutine on the n-th of the cores that the process may use.
-func pin(n int) error {
-	runtime.LockOSThread()
-	var allowed, one unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
-		return err
-	}
-	n %= allowed.Count()
-	for core := 0; one.Count() == 0; core++ {
-		if allowed.IsSet(core) {
-			if n--; n < 0 {
-				one.Set(core)
-			}
-		}
-	}
-	return unix.SchedSetaffinity(0, &one)
 }

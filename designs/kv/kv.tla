@@ -471,7 +471,7 @@ Zeros == [p \in Node |-> 0]
     macro Take() {
         await serving /\ heir = 0 /\ unsent < BatchBytes;
         with (r = port[self]) {
-            await Len(reads) + Len(later) >= Lookahead \/ Expect(table, r.body.key);
+            assert Len(reads) + Len(later) >= Lookahead \/ Expect(table, r.body.key);
             if (r.conn \notin DOMAIN conns) { conns := (r.conn :> 0) @@ conns; };
             with (behind = conns[r.conn]) {
                 if (behind = Barred) { Respond(r, Moved(leader)); }
@@ -491,7 +491,7 @@ Zeros == [p \in Node |-> 0]
     }
 
     macro AnswerFirst(queue) {
-        await Len(queue) <= Lookahead \/ Expect(table, queue[Lookahead + 1].cmd.key);
+        assert Len(queue) <= Lookahead \/ Expect(table, queue[Lookahead + 1].cmd.key);
         with (q = Head(queue)) { Respond(q, ReadReply(table, LogLast(ids), q.cmd)); };
         queue := Tail(queue);
     }

@@ -82,6 +82,7 @@ type Host struct {
 	dirtyAt, flushingAt time.Duration // since when the nodes in those lists have waited
 	flushAt             time.Duration // when the last flush began
 	began               time.Time     // when the last steps did
+	taken               int           // requests, in the last iteration
 	stats               Stats
 }
 

@@ -31,10 +31,10 @@ func (h *Host) Step() error {
 	return h.err
 }
 
-// pace lets requests and answers gather, if the last iteration took requests. The sleep
-// is short, so it bypasses Go's scheduler, and a signal may end it early.
+// pace lets requests and answers gather, if the last iteration took several requests: a lone
+// client that waits for each reply would gain nothing. The sleep is short, so it bypasses Go's scheduler, and a signal may end it early.
 func (h *Host) pace() {
-	if h.Pace == 0 || h.lastBusy != h.now || len(h.active) > 0 {
+	if h.Pace == 0 || h.taken < 2 || len(h.active) > 0 {
 		return
 	}
 	if left := h.Pace - time.Since(h.began); left > 0 {
@@ -103,13 +103,14 @@ func (h *Host) gather() error {
 	} else if h.now >= h.mesh.Deadline() {
 		h.mesh.Tick()
 	}
+	h.taken = 0
 	for i := range h.ports {
 		p := &h.ports[i]
 		if requests, closed := p.Requests(); len(requests)+len(closed) > 0 {
 			p.member.Submit(p.res, requests, closed)
 			p.member.activate()
 			h.stats.Requests += int64(len(requests))
-			h.lastBusy = h.now
+			h.lastBusy, h.taken = h.now, h.taken+len(requests)
 		}
 	}
 	if h.now >= h.deadline {

@@ -147,22 +147,26 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 			s.stop(signal == machine.Halt)
 		}
 	}()
-	if err := s.servePinned(); err != nil || !s.again {
+	if err := s.serveTuned(); err != nil || !s.again {
 		return err
 	}
 	return syscall.Exec(m.Binary(), os.Args, os.Environ())
 }
 
-// servePinned serves on a core of its own, if the machine has just one host for each core.
-func (s *server) servePinned() error {
+// serveTuned serves on a core of its own if the machine has about one host for
+// each core. Otherwise it paces itself by how scarce cores are, unless a pace was given.
+func (s *server) serveTuned() error {
 	c, id := s.config.Cluster, s.config.Host
 	here := slices.DeleteFunc(slices.Clone(c.Hosts), func(h deploy.Host) bool { return h.Machine != c.Hosts[id].Machine })
-	if c.Layout == deploy.HostLayout && len(here) == runtime.NumCPU() {
+	if spare := runtime.NumCPU() - len(here); c.Layout == deploy.HostLayout && spare >= 0 && spare <= 1 {
 		undo, err := tune.Pin(slices.IndexFunc(here, func(h deploy.Host) bool { return h.ID == id }))
 		if err != nil {
 			return err
 		}
 		defer undo()
+	} else if os.Getenv("INSTEP_PACE") == "" {
+		s.pacer = tune.NewPacer()
+		defer s.pacer.Close()
 	}
 	return s.serve()
 }

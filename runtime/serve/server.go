@@ -22,6 +22,7 @@ import (
 	"instep/runtime/port"
 	"instep/runtime/redis"
 	"instep/runtime/schema"
+	"instep/runtime/tune"
 	"instep/runtime/wal"
 )
 
@@ -39,6 +40,7 @@ type server struct {
 	started time.Time
 	host    *host.Host
 	calls   chan func()
+	pacer   *tune.Pacer // nil if the pace is fixed
 
 	clientNet netio.Net
 	leaders   *hints.Table
@@ -108,6 +110,9 @@ func (s *server) stop(halt bool) {
 // serve runs the open host until it is told to stop.
 func (s *server) serve() error {
 	for !s.halt && (!s.draining || !s.drained()) {
+		if s.pacer != nil {
+			s.host.Pace = s.pacer.Pace(s.config.Net.Now())
+		}
 		if s.host.Step() != nil {
 			return s.host.Stop()
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"instep/runtime/record"
 )
@@ -20,6 +21,10 @@ const (
 	// of them, so that checkpoints cost a fixed share of the writing and of a recovery.
 	spanFactor = 2
 	minSpan    = 64 << 20
+	// A log that grows so fast that they would come more often than calmPeriod gets up to
+	// maxStretch times the span: the disk is then the bottleneck, and a recovery takes longer.
+	calmPeriod = 20 * time.Second
+	maxStretch = 4
 	// The disk is nearly full with less than a twentieth free, or this much if that is less.
 	maxReserve = 8 << 30
 )
@@ -47,6 +52,7 @@ type checkpoints struct {
 type saved struct {
 	positions []int64 // rising
 	size      int64   // of the last
+	clock     uint64  // when it was written
 	share     float64 // of the span, after which the next is due
 }
 
@@ -75,11 +81,16 @@ func (l *Log) Due() int {
 		if s.last() < l.changed {
 			return i
 		}
-		if at := s.last() + int64(s.share*float64(span)); first < 0 || at < l.due {
+		own := span
+		if s.clock != 0 && time.Duration(l.clock-s.clock)*time.Microsecond < time.Duration(s.share*float64(calmPeriod)) {
+			own = max(span, min(maxStretch*span, l.Retain/4))
+		}
+		if at := s.last() + int64(s.share*float64(own)); first < 0 || at < l.due {
 			first, l.due = i, at
 		}
 	}
 	if l.place.Position < l.due {
+		l.due = min(l.due, l.place.Position+span/64) // a stretch ends with time
 		return -1
 	}
 	return first
@@ -91,7 +102,7 @@ func (l *Log) Checkpoint(slot int, p record.Progress, state func(io.Writer) erro
 	c := &record.Checkpoint{Version: record.Version, Log: l.header.Log, Slot: slot, Place: l.place, Progress: p, Schema: l.Schema}
 	l.written = &record.CheckpointFile{Slot: slot, Position: l.place.Position}
 	l.start(&l.writing, func() error {
-		f, size, err := create(l.Disk, tempFile, func(w io.Writer) error { return record.WriteCheckpoint(w, c, state) })
+		f, size, err := create(l.Disk, tempFile, func(w *pacedWriter) error { return record.WriteCheckpoint(w, c, state) })
 		if l.writtenSize = size; err != nil {
 			return err
 		}
@@ -113,6 +124,7 @@ func (l *Log) pollCheckpoints() {
 	if c := l.written; c != nil && !l.writing.running && l.flushed >= c.Position {
 		s := &l.nodes[c.Slot]
 		s.positions, s.size, l.written, l.due = append(s.positions, c.Position), l.writtenSize, nil, 0
+		s.clock = l.clock
 		l.stagger(s)
 		l.stats.Checkpoints++
 		l.stats.CheckpointBytes += s.size

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"runtime"
 	"slices"
@@ -236,7 +235,7 @@ func (r *recovery) resume() error {
 	if err := r.Disk.SyncDir(); err != nil {
 		return err
 	}
-	f, err := createSegment(r.Disk, r.header.Number+1, r.minSegment())
+	f, err := createSegment(r.Disk, r.header.Number+1, r.minSegment(), true)
 	if err != nil {
 		return err
 	}
@@ -333,7 +332,7 @@ func (r *recovery) copyAside(name string) error {
 	if err != nil {
 		return err
 	}
-	f, _, err := create(r.Disk, to, func(w io.Writer) error {
+	f, _, err := create(r.Disk, to, func(w *pacedWriter) error {
 		_, err := w.Write(data)
 		return err
 	})
