@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -29,9 +28,6 @@ func Pin(n int) (undo func(), err error) {
 		}
 	}
 	runtime.LockOSThread()
-	if t, _ := time.ParseDuration(os.Getenv("SLICE")); t > 0 {
-		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Runtime: uint64(t)}, 0)
-	}
 	undo = func() {
 		_ = unix.SchedSetaffinity(0, &allowed)
 		runtime.UnlockOSThread()
@@ -59,9 +55,7 @@ func Collector() {
 	for _, s := range samples[2:] {
 		mapped += s.Value.Uint64()
 	}
-	if os.Getenv("NOTHP") == "" {
-		hugePages(mapped &^ (1<<22 - 1))
-	}
+	hugePages(mapped &^ (1<<22 - 1))
 	if live := samples[0].Value.Uint64(); live > 0 {
 		headroom := minHeadroom + live/liveShare + scanFactor*samples[1].Value.Uint64()
 		debug.SetGCPercent(int(min(100*headroom/live+1, 300)))

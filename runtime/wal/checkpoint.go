@@ -102,7 +102,7 @@ func (l *Log) Checkpoint(slot int, p record.Progress, state func(io.Writer) erro
 	c := &record.Checkpoint{Version: record.Version, Log: l.header.Log, Slot: slot, Place: l.place, Progress: p, Schema: l.Schema}
 	l.written = &record.CheckpointFile{Slot: slot, Position: l.place.Position}
 	l.start(&l.writing, func() error {
-		f, size, err := create(l.Disk, tempFile, func(w *pacedWriter) error { return record.WriteCheckpoint(w, c, state) })
+		f, size, err := create(l.Disk, tempFile, func(w io.Writer) error { return record.WriteCheckpoint(w, c, state) })
 		if l.writtenSize = size; err != nil {
 			return err
 		}

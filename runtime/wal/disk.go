@@ -183,7 +183,7 @@ func (w *pacedWriter) Write(p []byte) (int, error) {
 }
 
 // create makes a durable file, which it leaves open. It removes one that it could not finish.
-func create(disk Disk, name string, content func(*pacedWriter) error) (File, int64, error) {
+func create(disk Disk, name string, content func(io.Writer) error) (File, int64, error) {
 	f, err := disk.Write(name)
 	if err != nil {
 		return nil, 0, err

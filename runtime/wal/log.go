@@ -8,11 +8,9 @@
 package wal
 
 import (
-	"cmp"
 	"errors"
+	"io"
 	"log/slog"
-	"os"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -69,7 +67,6 @@ type Log struct {
 	spare     task
 	spareFile File // set by that task
 	spareSize int64
-	prepared  Stats         // as of that task's start
 	full      []fullSegment // not flushed yet
 	segments  []int64       // the start of each on disk; the last is header.Number
 
@@ -202,28 +199,19 @@ func (l *Log) prepare() {
 	} else if age > time.Minute {
 		l.spareSize = max(l.spareSize/2, l.minSegment())
 	}
-	// Zeros spare each flush the file's metadata, but double what is written. That pays only for small flushes.
-	zeroed := l.stats.Bytes-l.prepared.Bytes < largeFlush*(l.stats.Flushes-l.prepared.Flushes)
-	l.prepared = l.stats
 	number, size := l.header.Number+1, l.spareSize
 	l.start(&l.spare, func() (err error) {
-		l.spareFile, err = createSegment(l.Disk, number, size, zeroed)
+		l.spareFile, err = createSegment(l.Disk, number, size)
 		return err
 	})
 }
 
 func (l *Log) spareFree() bool { return l.spareSize > 0 && !l.spare.running && l.err == nil }
 
-var largeFlush = func() int64 { n, _ := strconv.Atoi(os.Getenv("LARGE")); return int64(cmp.Or(n, 48)) << 10 }()
-
 var zeros [pacedWrite]byte
 
-// createSegment makes a file that reads as zeros. Unless zeroed, it is one hole.
-func createSegment(disk Disk, number int, size int64, zeroed bool) (File, error) {
-	f, _, err := create(disk, record.SegmentName(number), func(w *pacedWriter) (err error) {
-		if !zeroed {
-			return w.file.Truncate(size)
-		}
+func createSegment(disk Disk, number int, size int64) (File, error) {
+	f, _, err := create(disk, record.SegmentName(number), func(w io.Writer) (err error) {
 		for left := size; left > 0 && err == nil; left -= pacedWrite {
 			_, err = w.Write(zeros[:min(left, pacedWrite)])
 		}

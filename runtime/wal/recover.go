@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"runtime"
 	"slices"
@@ -235,7 +236,7 @@ func (r *recovery) resume() error {
 	if err := r.Disk.SyncDir(); err != nil {
 		return err
 	}
-	f, err := createSegment(r.Disk, r.header.Number+1, r.minSegment(), true)
+	f, err := createSegment(r.Disk, r.header.Number+1, r.minSegment())
 	if err != nil {
 		return err
 	}
@@ -332,7 +333,7 @@ func (r *recovery) copyAside(name string) error {
 	if err != nil {
 		return err
 	}
-	f, _, err := create(r.Disk, to, func(w *pacedWriter) error {
+	f, _, err := create(r.Disk, to, func(w io.Writer) error {
 		_, err := w.Write(data)
 		return err
 	})
