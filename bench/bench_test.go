@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"runtime"
 	"strings"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"instep/internal/load"
+	"instep/internal/porttest"
 	"instep/runtime/deploy"
 )
 
@@ -31,7 +31,7 @@ func TestPeersAnswerRightlyThroughAKill(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			run := &runCmd{ServerCores: fmt.Sprint("0-", runtime.NumCPU()-1), Port: 13000 + 40*rand.IntN(50), scratch: t.TempDir()}
+			run := &runCmd{ServerCores: fmt.Sprint("0-", runtime.NumCPU()-1), Port: porttest.Reserve(t), scratch: t.TempDir()}
 			var after sample
 			c := benchCase{groups: 3, layout: deploy.HostLayout, keys: 500, valueSize: 100, measure: func(t *trial, ctx context.Context) error {
 				shape := load.Shape{Rate: 5000, Writes: 0.5, Connections: 12, Pipeline: 64}

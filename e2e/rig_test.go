@@ -1,5 +1,5 @@
-// Package e2e tests the instep command from outside, on designs other than the
-// store. Each test runs real processes, and ends by checking their recording.
+// Package e2e tests the instep command from outside. A test that starts a cluster
+// runs real processes, and ends by checking their recording.
 package e2e
 
 import (
@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -20,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"instep/internal/porttest"
 	"instep/runtime/deploy"
 	"instep/runtime/jsonport"
 	"instep/runtime/machine"
@@ -80,34 +80,7 @@ func edit(t testing.TB, file, old, text string) {
 	must(t, os.WriteFile(file, bytes.Replace(content, []byte(old), []byte(text), 1), 0o600))
 }
 
-// Tests take runs of ports from a range below the kernel's own.
-const firstPort, portsEach, portRuns = 20000, 40, 250
-
-var nextRun = struct {
-	sync.Mutex
-	n int
-}{n: rand.N(portRuns)}
-
-func freePorts(t testing.TB) string {
-	t.Helper()
-	nextRun.Lock()
-	defer nextRun.Unlock()
-runs:
-	for range portRuns {
-		nextRun.n = (nextRun.n + 1) % portRuns
-		first := firstPort + portsEach*nextRun.n
-		for port := first; port < first+portsEach; port++ {
-			l, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
-			if err != nil {
-				continue runs
-			}
-			must(t, l.Close())
-		}
-		return strconv.Itoa(first)
-	}
-	t.Fatal("no run of ports is free")
-	return ""
-}
+func freePorts(t testing.TB) string { return strconv.Itoa(porttest.Reserve(t)) }
 
 // cluster is a running design.
 type cluster struct {
@@ -118,8 +91,9 @@ type cluster struct {
 func up(t testing.TB, design string, flags ...string) *cluster {
 	t.Helper()
 	dir := filepath.Join(t.TempDir(), "cluster")
+	port := freePorts(t)
 	t.Cleanup(func() { remove(t, dir) })
-	instep(t, 0, append([]string{"up", design, "--dir", dir, "--port", freePorts(t)}, flags...)...)
+	instep(t, 0, append([]string{"up", design, "--dir", dir, "--port", port}, flags...)...)
 	file, err := deploy.Load(dir)
 	must(t, err)
 	return &cluster{file, t}

@@ -140,7 +140,8 @@ func (r *runner) recover(ctx context.Context) (*cluster.Status, error) {
 	for deadline := time.Now().Add(r.Recovery); ; {
 		s := r.folder.Status(context.WithoutCancel(ctx))
 		if i := slices.IndexFunc(s.Nodes, func(n cluster.Node) bool { return n.Role == cluster.RoleDown && n.Pid == 0 }); i >= 0 {
-			return nil, violation{fmt.Errorf("host %d is down; its messages are in %s", s.Nodes[i].Host, r.folder.LogFile(s.Nodes[i].Host))}
+			host := s.Nodes[i].Host
+			return nil, violation{fmt.Errorf("host %d is down; the end of %s:\n%s", host, r.folder.LogFile(host), r.folder.LastMessage(host))}
 		}
 		if s.Serving == s.Groups && !slices.ContainsFunc(s.Nodes, func(n cluster.Node) bool { return !n.Well() }) {
 			return s, nil

@@ -3,18 +3,17 @@ package chaos
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"instep/internal/build"
 	"instep/internal/cluster"
+	"instep/internal/porttest"
 	"instep/internal/project"
 	"instep/runtime/deploy"
 )
@@ -26,25 +25,9 @@ func must[T any](x T, err error) T {
 	return x
 }
 
-// runs numbers the runs of ports, so that tests which start together do not take the same one.
-var runs atomic.Int32
-
-func freePorts() int {
-	for {
-		first, free := 15000+40*((os.Getpid()*4+int(runs.Add(1)))%24), true
-		for port := first; port < first+40 && free; port++ {
-			l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
-			free = err == nil && l.Close() == nil
-		}
-		if free {
-			return first
-		}
-	}
-}
-
 // store starts the account store, with one piece of its design replaced if old is not empty.
 func store(t *testing.T, plan deploy.Plan, old, flaw string) *cluster.Folder {
-	plan.Port = freePorts()
+	plan.Port = porttest.Reserve(t)
 	design := t.TempDir()
 	if err := os.CopyFS(design, os.DirFS("../../designs/kv")); err != nil {
 		t.Fatal(err)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,6 +19,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"instep/internal/build"
+	"instep/internal/porttest"
 	"instep/internal/project"
 	"instep/runtime/deploy"
 )
@@ -27,9 +27,7 @@ import (
 const storeDesign = "../../designs/kv"
 
 func store(t *testing.T, plan deploy.Plan) (*Folder, Options) {
-	for plan.Port == 0 || portsFree(plan.Port, 50) != nil {
-		plan.Port = 12000 + 50*rand.N(16)
-	}
+	plan.Port = porttest.Reserve(t)
 	o := Options{Dir: filepath.Join(t.TempDir(), "a cluster"), Plan: plan, Build: build.Options{Project: must(project.Open(storeDesign)), Unchecked: true}}
 	t.Cleanup(func() {
 		if f, err := Open(o.Dir); err == nil {

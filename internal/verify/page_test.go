@@ -41,8 +41,12 @@ func TestPageInABrowser(t *testing.T) {
 	name := filepath.Join(dir, "report.html")
 	// Without its policy, the page must be safe by escaping alone.
 	check(os.WriteFile(name, []byte(strings.Replace(page, "Content-Security-Policy", "none", 1)), 0o600))
-	dom := string(must(exec.CommandContext(t.Context(), browser, "--headless", "--no-sandbox", "--disable-background-networking",
-		"--user-data-dir="+filepath.Join(dir, "profile"), "--dump-dom", "file://"+name).Output()))
+	args := []string{"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
+		"--disable-component-update", "--disable-sync", "--user-data-dir=" + filepath.Join(dir, "profile"), "--dump-dom"}
+	if os.Geteuid() == 0 {
+		args = append(args, "--no-sandbox") // Chromium does not start as root with it
+	}
+	dom := string(must(exec.CommandContext(t.Context(), browser, append(args, "file://"+name)...).Output()))
 	for _, part := range []string{"<title>instep verify: fail</title>", "&lt;script&gt;document.title", `class="message`, `class="bad"><circle`, "node 0</text>", "node 2</text>"} {
 		if !strings.Contains(dom, part) {
 			t.Errorf("the page lacks %s", part)

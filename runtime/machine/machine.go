@@ -141,7 +141,7 @@ func (m Machine) Start(host int, args ...string) (*Process, error) {
 	p := &Process{Process: cmd.Process, Exited: make(chan struct{})}
 	go func() {
 		err := cmd.Wait()
-		p.Err = fmt.Errorf("host %d stopped (%s); the end of %s:\n%s", host, cmd.ProcessState, name, lastLine(name))
+		p.Err = fmt.Errorf("host %d stopped (%s); the end of %s:\n%s", host, cmd.ProcessState, name, m.LastMessage(host))
 		if err == nil {
 			p.Err = fmt.Errorf("host %d was told to stop", host)
 		}
@@ -150,8 +150,9 @@ func (m Machine) Start(host int, args ...string) (*Process, error) {
 	return p, nil
 }
 
-func lastLine(name string) []byte {
-	text, _ := os.ReadFile(name)
+// LastMessage is the last line of a host's LogFile.
+func (m Machine) LastMessage(host int) []byte {
+	text, _ := os.ReadFile(m.LogFile(host))
 	text = bytes.TrimSpace(text)
 	return text[bytes.LastIndexByte(text, '\n')+1:]
 }
