@@ -63,6 +63,8 @@ func LoadPlan(name string) (Plan, error) {
 	}
 	if err == nil && len(p.Machines) == 0 {
 		err = fmt.Errorf("%s: no [[machine]] is listed", name)
+	} else if err == nil && p.Hosts > 1 && p.Layout != HostLayout {
+		err = fmt.Errorf("%s: hosts goes with layout = %q", name, HostLayout)
 	}
 	return p, err
 }
