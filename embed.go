@@ -3,6 +3,9 @@ package instep
 
 import "embed"
 
+// Version is the release. CHANGELOG.md has a section for it.
+const Version = "0.1.0"
+
 // Files has the module's go.mod and go.sum, the source of the runtime, and the bundled designs.
 //
 //go:embed go.mod go.sum runtime designs

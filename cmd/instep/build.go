@@ -11,7 +11,7 @@ import (
 	"instep/internal/project"
 )
 
-type buildCommand struct {
+type buildCmd struct {
 	Design    string   `arg:"" help:"The design's folder or .tla file."`
 	Output    string   `short:"o" help:"Write the node binary here." placeholder:"BIN"`
 	Emit      string   `help:"Write the Go source here, as a module. Without -o, it is not compiled." placeholder:"DIR"`
@@ -55,7 +55,7 @@ func (b built) String() string {
 	return text.String()
 }
 
-func (c *buildCommand) Run(ctx context.Context, out *Output) error {
+func (c *buildCmd) Run(ctx context.Context, out *Output) error {
 	p, err := project.Open(c.Design)
 	if err != nil {
 		return err

@@ -14,7 +14,7 @@ import (
 	"instep/runtime/jsonport"
 )
 
-type callCommand struct {
+type callCmd struct {
 	folderFlag
 	Request string        `arg:"" help:"The request's body, as JSON."`
 	Node    int           `placeholder:"N" help:"The node, as status numbers it (default: 0)."`
@@ -30,7 +30,7 @@ type called struct {
 
 func (c called) String() string { return string(c.Reply) }
 
-func (c *callCommand) Run(ctx context.Context, out *Output) error {
+func (c *callCmd) Run(ctx context.Context, out *Output) error {
 	cluster, err := deploy.Load(c.Dir)
 	if err != nil {
 		return err

@@ -54,7 +54,7 @@ func sameFile(a, b string) bool {
 	return errA == nil && errB == nil && os.SameFile(x, y)
 }
 
-type checkCommand struct {
+type checkCmd struct {
 	modelFlags
 	Workers     int           `help:"The number of threads. The default is one for each core." placeholder:"N"`
 	TimeLimit   time.Duration `help:"Give up after this long, such as 10m." placeholder:"TIME"`
@@ -70,7 +70,7 @@ type checkCommand struct {
 
 const defaultWalks = 10000
 
-func (c *checkCommand) Run(ctx context.Context, out *Output) error {
+func (c *checkCmd) Run(ctx context.Context, out *Output) error {
 	p, checks, err := c.plan()
 	if err != nil {
 		return err

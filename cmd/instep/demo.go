@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -11,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"instep"
 	"instep/internal/build"
 	"instep/internal/check"
 	"instep/internal/cluster"
@@ -55,12 +53,15 @@ func (c *demoCmd) Run(ctx context.Context, out *Output) (err error) {
 	}
 	var r demoResult
 
-	out.Progress("== Check the account store's design")
+	out.Progress("== Check the account store's design, within the bounds of %s", demoConfig)
 	quick := slices.DeleteFunc(check.Plan(p), func(c project.Check) bool { return filepath.Base(c.Config) != demoConfig })
 	if r.Check, err = check.All(ctx, p, quick, check.Options{}); err != nil {
 		return err
 	}
-	if out.Progress("%v", r.Check); checkExit(r.Check) != nil {
+	// This configuration leaves some steps to the others, so it is no news that they never ran.
+	brief := *r.Check.Result
+	brief.NeverRan = nil
+	if out.Progress("%v", &brief); checkExit(r.Check) != nil {
 		return checkExit(r.Check)
 	}
 
@@ -109,10 +110,7 @@ func (c *demoCmd) Run(ctx context.Context, out *Output) (err error) {
 
 // unpackStore writes the bundled design of the store to dir.
 func unpackStore(dir string) (*project.Project, error) {
-	files, err := fs.Sub(instep.Files, "designs/kv")
-	if err != nil {
-		return nil, err
-	} else if err := os.CopyFS(dir, files); err != nil {
+	if err := unpack("kv", dir); err != nil {
 		return nil, err
 	}
 	return project.Open(dir)

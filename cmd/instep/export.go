@@ -8,7 +8,7 @@ import (
 	"instep/internal/export"
 )
 
-type exportCommand struct {
+type exportCmd struct {
 	modelFlags
 	Out string `short:"o" required:"" help:"The folder to write to." placeholder:"DIR"`
 }
@@ -24,7 +24,7 @@ func (e exported) String() string {
 	return fmt.Sprintf("wrote the model of %s to %s\nin that folder, run: java -cp tla2tools.jar tlc2.TLC %s", e.Config, e.Files[0], filepath.Base(e.Files[0]))
 }
 
-func (c *exportCommand) Run(out *Output) error {
+func (c *exportCmd) Run(out *Output) error {
 	p, checks, err := c.plan()
 	if err != nil {
 		return err

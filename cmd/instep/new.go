@@ -9,23 +9,33 @@ import (
 	"instep"
 )
 
-// starter is the bundled design that a new one begins as.
-const starter = "designs/tickets"
+// starter is the bundled design that a new one begins as, unless another is named.
+const starter = "tickets"
 
-type newCommand struct {
-	Dir string `arg:"" help:"The folder to make. It may exist if it is empty."`
+type newCmd struct {
+	Dir  string `arg:"" help:"The folder to make. It may exist if it is empty."`
+	From string `default:"tickets" enum:"tickets,kv,lock,ledger,register,replicated" placeholder:"NAME" help:"The bundled design to copy: ${enum} (default: ${default})."`
 }
 
-func (c *newCommand) Run(_ context.Context, out *Output) error {
+func (c *newCmd) Run(_ context.Context, out *Output) error {
 	if held, _ := os.ReadDir(c.Dir); len(held) > 0 {
 		return fmt.Errorf("%s is not empty; a new design needs a folder of its own", c.Dir)
 	}
-	files, err := fs.Sub(instep.Files, starter)
-	if err == nil {
-		err = os.CopyFS(c.Dir, files)
+	if err := unpack(c.From, c.Dir); err != nil {
+		return err
 	}
+	what := "a design that hands out tickets"
+	if c.From != starter {
+		what = "a copy of the design " + c.From
+	}
+	return out.Result(notice{"ok", fmt.Sprintf("%s has %s. Check it with:\n  instep check %[1]s", c.Dir, what)})
+}
+
+// unpack writes a bundled design to dir.
+func unpack(design, dir string) error {
+	files, err := fs.Sub(instep.Files, "designs/"+design)
 	if err != nil {
 		return err
 	}
-	return out.Result(notice{"ok", fmt.Sprintf("%s has a design that hands out tickets. Check it with:\n  instep check %[1]s", c.Dir)})
+	return os.CopyFS(dir, files)
 }

@@ -9,7 +9,7 @@ import (
 	"instep/internal/split"
 )
 
-type splitCommand struct {
+type splitCmd struct {
 	Design      string        `arg:"" help:"A design's folder or .tla file."`
 	Config      []string      `placeholder:"FILE" sep:"none" help:"Use the bounds of this .cfg file, not the design's own. May be repeated."`
 	Lib         []string      `placeholder:"DIR" sep:"none" help:"Also look for modules here."`
@@ -20,7 +20,7 @@ type splitCommand struct {
 }
 
 // Run judges each split, and saves a pass for build.
-func (c *splitCommand) Run(ctx context.Context, out *Output) error {
+func (c *splitCmd) Run(ctx context.Context, out *Output) error {
 	p, err := project.Open(c.Design)
 	if err != nil {
 		return err

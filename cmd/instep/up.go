@@ -21,7 +21,7 @@ type folderFlag struct {
 // deployFlags is what the commands that put a design into a cluster folder share.
 type deployFlags struct {
 	folderFlag
-	Lib       []string `placeholder:"DIR" help:"Another folder of modules."`
+	Lib       []string `placeholder:"DIR" sep:"none" help:"A folder to search for modules."`
 	Unchecked bool     `help:"Do not model-check the design first."`
 	NoSplit   bool     `help:"Make each step that writes a durable variable wait for its own flush."`
 }

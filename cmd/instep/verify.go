@@ -21,7 +21,7 @@ import (
 type recordingFlags struct {
 	Dir    string   `required:"" placeholder:"D" help:"The cluster's folder."`
 	Design string   `placeholder:"DESIGN" help:"Use this design, and not the one that the cluster was built from."`
-	Lib    []string `placeholder:"DIR" help:"Also search this folder for modules."`
+	Lib    []string `placeholder:"DIR" sep:"none" help:"A folder to search for modules."`
 	Redact bool     `help:"Leave recorded keys and values out."`
 
 	cluster *deploy.Cluster // set by open

@@ -67,8 +67,11 @@ func (f *Folder) install(ctx context.Context, o Options, built *build.Result) er
 
 // convert settles the data with the old binary and then the new. It keeps the old design, for its recordings.
 func (f *Folder) convert(ctx context.Context, binary, keep string) error {
-	if err := f.settle(ctx, f.Binary()); err != nil {
-		return fmt.Errorf("the earlier design cannot read its own data: %w", err)
+	// Data that was left by a clean stop is settled already, and needs no old binary.
+	if _, missing := os.Stat(f.Binary()); missing == nil {
+		if err := f.settle(ctx, f.Binary()); err != nil {
+			return fmt.Errorf("the earlier design cannot read its own data: %w", err)
+		}
 	}
 	if err := f.settle(ctx, binary); err != nil {
 		return fmt.Errorf("the changed design cannot take over the data, so the cluster keeps its design: %w", err)

@@ -18,10 +18,11 @@ type Unused struct {
 }
 
 func (u Unused) String() string {
+	what := "step " + u.Label
 	if u.Branch != "" {
-		return fmt.Sprintf("%s: branch %s of step %s never ran", u.Pos, u.Branch, u.Label)
+		what = "branch " + u.Branch + " of " + what
 	}
-	return fmt.Sprintf("%s: step %s never ran", u.Pos, u.Label)
+	return diag.Errorf(u.Pos, "%s never ran", what).Error()
 }
 
 // coverage is what one worker has seen happen.

@@ -1,0 +1,122 @@
+package main
+
+// This file has the longer text of each command's --help. Indented lines are not rewrapped.
+
+const description = `Check a design, compile it, run it as a cluster, and check that each run stayed inside it.
+
+Exit codes: 0 good, 1 a violation, 2 bad input, 3 incomplete (gaps, or a limit was reached).`
+
+func (*demoCmd) Help() string {
+	return `It starts 15 processes on loopback, in a temporary folder, and removes all of that at the end. It needs the go command.`
+}
+
+func (*newCmd) Help() string {
+	return `The folder gets a module, its TLC configuration and an instep.toml. docs/tutorial.md goes on from there.
+
+	instep new tickets
+	instep new accounts --from kv`
+}
+
+func (*checkCmd) Help() string {
+	return `It visits every reachable state of PlusCal, MPCal or plain TLA+, with the faults and splits that the design declares, and prints a shortest counterexample. See docs/checking.md.
+
+	instep check designs/lock
+	instep check designs/kv --config walk5.cfg --walks 100000 --seed 7
+	instep check tickets --save bug.json`
+}
+
+func (*splitCmd) Help() string {
+	return `It compares the clients' histories with and without the design's early sends, lazy writes and cuts. A pass is saved in splits.sum, which build requires. See docs/splitting.md.
+
+	instep split designs/kv`
+}
+
+func (*exportCmd) Help() string {
+	return `It writes NAME_tlc.tla and NAME_tlc.cfg, with the constants filled in and the fault steps included.
+
+	instep export designs/lock -o lock-tlc`
+}
+
+func (*buildCmd) Help() string {
+	return `It runs the checks that have not passed in this form, and generates Go. It needs the go command. Constants come from instep.toml. See docs/compiling.md.
+
+	instep build designs/kv -o kv-node
+	instep build designs/kv --emit gen --explain`
+}
+
+func (*upCmd) Help() string {
+	return `It builds the design, and returns when every group serves. The processes run on until "instep down". See docs/operating.md.
+
+	instep up designs/kv --dir D --groups 3
+	instep up --dir D`
+}
+
+func (*statusCmd) Help() string {
+	return `It lists each node's address, role and lag, and the variables that the design marks @status.
+
+	instep status --dir D`
+}
+
+func (*downCmd) Help() string {
+	return `Each process writes its checkpoints first. The data stays, and "instep up --dir D" starts the cluster again.
+
+	instep down --dir D`
+}
+
+func (*callCmd) Help() string {
+	return `It is for a design whose ports speak JSON. For the store, use a Redis client. See docs/settings.md.
+
+	instep call --dir D '"take"'
+	instep call --dir D --node 3 '{"op": "read", "token": 1, "value": 0}'`
+}
+
+func (*planCmd) Help() string {
+	return `It starts nothing: copy the folder to each machine, and run its bin/node there. The file is TOML, with a [[machine]] table of name and address for each. See docs/operating.md.
+
+	instep plan designs/kv machines.toml --dir D`
+}
+
+func (*restartCmd) Help() string {
+	return `Processes that share no group go together. A round begins only when its groups are whole.
+
+	instep restart --dir D --machine m2`
+}
+
+func (*replaceCmd) Help() string {
+	return `Afterwards, copy cluster.toml, bin and design to the new machine, and run it without --found. Exit code 3 means that it must not start yet. See docs/operating.md.
+
+	instep replace --dir D m3=10.0.0.9`
+}
+
+func (*trustCmd) Help() string {
+	return `This is a last resort: acknowledged writes that none of these nodes holds are lost. First try a blank replacement in each empty seat. See docs/operating.md.
+
+	instep trust --dir D --accept-loss 5 6 7`
+}
+
+func (*loadCmd) Help() string {
+	return `It sends GET and SET, and reports the rate, the latencies and any wrong or stale answer. See docs/testing.md.
+
+	instep load --dir D --preload --rate 100000 --duration 1m
+	instep load --merge 0.json,1.json`
+}
+
+func (*chaosCmd) Help() string {
+	return `It kills, pauses and cuts off the store's processes, and wipes and damages their disks. Do not aim it at data that has no other copy. See docs/testing.md.
+
+	instep chaos --dir D --duration 10m --faults kill,pause,isolate`
+}
+
+func (*verifyCmd) Help() string {
+	return `It replays each recorded step from the design's source, and names the first event that the design does not allow. The cluster may be running. Exit code 3 means that events are missing. See docs/recording.md.
+
+	instep verify --dir D
+	instep verify --dir D --design other --html report.html`
+}
+
+func (*logCmd) Help() string {
+	return `Events are numbered as verify numbers them. See docs/recording.md.
+
+	instep log --dir D --node 3 --from 81190 --to 81204
+	instep log --dir D --node 3 --at 81204 --eval 'LogLast(log)'`
+}

@@ -1,0 +1,73 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func TestTheDemo(t *testing.T) {
+	var out, said bytes.Buffer
+	dir := t.TempDir()
+	cmd := exec.Command(tool, "demo", "--json", "--port", freePorts(t))
+	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = dir, append(os.Environ(), "TMPDIR="+dir), &out, &said
+	if err := cmd.Run(); err != nil {
+		t.Fatalf("%v\n%s", err, &said)
+	}
+	var r struct {
+		Result string
+		Check  struct{ Result string }
+		Load   struct{ Result string }
+		Verify verdict
+	}
+	must(t, json.Unmarshal(out.Bytes(), &r))
+	if r.Result != "pass" || r.Check.Result != "ok" || r.Load.Result != "pass" || r.Verify.Result != "pass" || r.Verify.Restarts == 0 {
+		t.Errorf("the result is %+v", r)
+	}
+	if text := said.String(); !strings.Contains(text, "killed node") || strings.Contains(text, "never ran") {
+		t.Errorf("it said:\n%s", text)
+	}
+	if left, _ := os.ReadDir(dir); len(left) > 0 {
+		t.Errorf("it left %v", left)
+	}
+}
+
+var (
+	listedCommand = regexp.MustCompile(`(?m)^  ([a-z]+)  +[A-Z]`)
+	namedPage     = regexp.MustCompile(`docs/\w+\.md`)
+)
+
+func TestEachCommandHasAnExample(t *testing.T) {
+	t.Parallel()
+	help, _ := instep(t, 0)
+	commands := listedCommand.FindAllStringSubmatch(string(help), -1)
+	if len(commands) < 2 || commands[0][1] != "demo" {
+		t.Fatalf("the help is:\n%s", help)
+	}
+	for _, command := range commands[1:] {
+		text, _ := instep(t, 0, command[1], "--help")
+		if !regexp.MustCompile(`(?m)^\s+instep ` + command[1] + ` `).Match(text) {
+			t.Errorf("no example in:\n%s", text)
+		}
+		for _, page := range namedPage.FindAllString(string(text), -1) {
+			_, err := os.Stat(filepath.Join("..", page))
+			must(t, err)
+		}
+	}
+}
+
+func TestNewCopiesEachBundledDesign(t *testing.T) {
+	t.Parallel()
+	bundled, err := os.ReadDir("../designs")
+	must(t, err)
+	for _, d := range bundled {
+		dir := t.TempDir()
+		instep(t, 0, "new", dir, "--from", d.Name())
+		instep(t, 0, "build", dir, "--unchecked", "--emit", t.TempDir())
+	}
+}
