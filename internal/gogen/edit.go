@@ -195,6 +195,8 @@ func (e *editor) statement(place string, args []string, nested bool) {
 	case e.Op == ir.EditMinus || e.Op == ir.EditRemoveAll:
 		x := e.name("x")
 		e.line("for %s := range %s {\n%s\n}", x, call(args[0], "Keys"), call(place, "Remove", x))
+	case (e.Op == ir.EditAppend || e.Op == ir.EditLogAppend) && isStruct(t.Elem):
+		e.line("*%s = %s", call(place, "Extend"), args[0])
 	default:
 		e.line("%s", call(place, editMethods[e.Op], args...))
 	}

@@ -66,7 +66,13 @@ func (w *writer) expr(e *types.Expr) string {
 	case types.OpConvert:
 		return w.conversion(e)
 	case ir.OpCall:
-		return w.function(e.Function) + "(" + strings.Join(w.exprs(e.Args, w.expr), ", ") + ")"
+		name, args := w.function(e.Function), w.exprs(e.Args, w.expr)
+		for i, p := range e.Function.Params {
+			if byPointer(e.Function, p) {
+				args[i] = addressOf(w.place("arg", args[i]))
+			}
+		}
+		return name + "(" + strings.Join(args, ", ") + ")"
 	case ir.OpLet:
 		w.enter(e)
 		defer w.leave(e)
@@ -132,6 +138,9 @@ var (
 // operator applies an operator to operands that have been compiled.
 func (w *writer) operator(e *types.Expr, args []string) string {
 	first := e.Args[0].Type
+	if e.Op == ir.OpLogLast || e.Op == ir.OpLogAt {
+		args[0] = w.place("log", args[0])
+	}
 	switch {
 	case infix[e.Op] != "":
 		return operand(args[0], precAdd) + infix[e.Op] + operand(args[1], precAdd)
@@ -357,12 +366,25 @@ func (g *generator) once(f *types.Function, function string) string {
 	return name
 }
 
+// byPointer reports whether an operator reads an argument where it lies, since Go would copy it through memory.
+// A closure does not: the argument would move to the heap.
+func byPointer(f *types.Function, p *types.Local) bool { return !f.Closure && isBulky(p.Type) }
+
+// isBulky reports whether t is a log or a record that is worth reading through a pointer.
+// Sharing a table writes to its place, so a value that holds one is always copied.
+func isBulky(t *types.Type) bool {
+	return (t.Kind == types.Log || isStruct(t) && len(t.Items) > 1) && !holds(t, (*types.Type).IsTable)
+}
+
 // operatorBody writes an operator's statements, and gives its signature.
 func (w *writer) operatorBody(f *types.Function) string {
 	var params []string
 	for _, p := range f.Params {
-		w.scope.values[p] = w.names.fresh(localName(p.Name))
-		params = append(params, w.scope.values[p]+" "+w.goType(p.Type))
+		name, star := w.names.fresh(localName(p.Name)), ""
+		if byPointer(f, p) {
+			star = "*"
+		}
+		w.scope.values[p], params = star+name, append(params, name+" "+star+w.goType(p.Type))
 	}
 	w.nameTypes(f.Result, f.Def.Name+" result")
 	w.result(f.Body, "return")

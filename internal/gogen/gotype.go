@@ -186,7 +186,8 @@ func (g *generator) order(t *types.Type) string {
 	key := "order " + t.Layout()
 	if g.helpers[key] == "" {
 		g.helpers[key] = g.globals.fresh("by" + g.title(t))
-		text := fmt.Sprintf("type %s struct{}\n\nfunc (%[1]s) Search(keys []%[2]s, key %[2]s) (int, bool) {\nreturn slices.BinarySearchFunc(keys, key, %s)\n}\n\n",
+		text := fmt.Sprintf("type %s struct{}\n\nfunc (%[1]s) Search(keys []%[2]s, key %[2]s) (int, bool) {\nreturn slices.BinarySearchFunc(keys, key, %s)\n}\n\n"+
+			"func (%[1]s) Is(a, b %[2]s) bool { return %[3]s(a, b) == 0 }\n\n",
 			g.helpers[key], g.goType(t), g.comparer(t))
 		g.support.WriteString(text)
 	}

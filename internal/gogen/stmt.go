@@ -17,14 +17,15 @@ type stepState struct {
 	process *types.Process
 	undone  map[*types.Stmt]bool
 	saved   varSet
-	restore []string // the statements that undo the writes so far
-	quoted  diag.Pos // the last line of the design that was quoted
+	lent    map[*types.Local]bool // names that may point into a container, in place of holding a copy
+	restore []string              // the statements that undo the writes so far
+	quoted  diag.Pos              // the last line of the design that was quoted
 }
 
 // transaction writes the statements of a step, or of one branch of it.
 func (w *writer) transaction(body []*types.Stmt) {
 	body = w.hoist(body)
-	w.step.undone, w.step.saved = map[*types.Stmt]bool{}, varSet{}
+	w.step.undone, w.step.saved, w.step.lent = map[*types.Stmt]bool{}, varSet{}, map[*types.Local]bool{}
 	findUndone(body, false, w.step.undone)
 	w.borrow(body)
 	for i, s := range body {
@@ -117,6 +118,17 @@ func (w *writer) settle(s *types.Stmt, rest []*types.Stmt) {
 	}
 }
 
+// staysPut reports whether l is an item of a sequence or a log, and body is done with it before it edits a container that l reads.
+func (w *writer) staysPut(l *types.Local, body []*types.Stmt) bool {
+	if op := l.Value.Op; !isBulky(l.Type) || op != ir.OpLogAt && op != ir.OpApply {
+		return false
+	}
+	containers := w.reads(l.Value)
+	maps.DeleteFunc(containers, func(v *types.Var, _ bool) bool { return !contains(v.Type, isContainer) && v.Type.Kind != types.Boxed })
+	edit := slices.IndexFunc(body, func(s *types.Stmt) bool { return writes(s).meets(containers) })
+	return edit < 0 || w.uses(operands(body[edit:]...)...)[l] == 0
+}
+
 // needs reports whether statements always use a name, before they can be abandoned.
 func needs(body []*types.Stmt, l *types.Local) bool {
 	for i, s := range body {
@@ -149,7 +161,7 @@ func (w *writer) quote(pos diag.Pos) {
 // statement writes s, which rest follows in its list, and reports whether it always returns.
 func (w *writer) statement(s *types.Stmt, rest []*types.Stmt) (returns bool) {
 	if s.Kind == types.Let {
-		w.scope.pending = append(w.scope.pending, s.Local)
+		w.scope.pending, w.step.lent[s.Local] = append(w.scope.pending, s.Local), w.staysPut(s.Local, rest)
 		if needs(rest, s.Local) {
 			w.quote(s.Pos)
 			w.mark(s.Pos)

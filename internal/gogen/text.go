@@ -131,6 +131,14 @@ func dot(code, member string) string {
 	return operand(code, precPrimary) + "." + member
 }
 
+// addressOf is &code.
+func addressOf(code string) string {
+	if strings.HasPrefix(code, "*") {
+		return code[1:]
+	}
+	return "&" + code
+}
+
 // call is code.method(args).
 func call(code, method string, args ...string) string {
 	return dot(code, method) + "(" + strings.Join(args, ", ") + ")"

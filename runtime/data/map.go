@@ -12,10 +12,15 @@ import (
 type Order[K any] interface {
 	// Search is slices.BinarySearch in this order.
 	Search(keys []K, key K) (at int, found bool)
+	// Is reports whether two keys are the same.
+	Is(a, b K) bool
 }
 
 // Natural is the order of integers, symbols and strings.
 type Natural[K cmp.Ordered] struct{}
+
+// Is implements Order.
+func (Natural[K]) Is(a, b K) bool { return a == b }
 
 // Search implements Order.
 func (Natural[K]) Search(keys []K, key K) (int, bool) {
@@ -49,6 +54,9 @@ type page[K, V any] struct {
 	keys   []K
 	values []V
 	kids   []*page[K, V]
+	// A step tests a key, reads it and edits it, so a root remembers where the last key was found.
+	recent   *page[K, V] // nil once a key may have moved
+	recentAt int
 }
 
 // owner marks the pages that one map may write, until it is shared.
@@ -80,6 +88,9 @@ func (m Map[K, V, O]) find(key K) *V {
 		return nil
 	}
 	var order O
+	if p, at := m.root.recent, m.root.recentAt; p != nil && order.Is(p.keys[at], key) {
+		return &p.values[at]
+	}
 	for p := m.root; ; {
 		switch at, found := order.Search(p.keys, key); {
 		case p.kids != nil && found:
@@ -87,6 +98,9 @@ func (m Map[K, V, O]) find(key K) *V {
 		case p.kids != nil:
 			p = p.kids[at]
 		case found:
+			if !m.root.owner.shared {
+				m.root.recent, m.root.recentAt = p, at
+			}
 			return &p.values[at]
 		default:
 			return nil
@@ -121,16 +135,17 @@ func (p *page[K, V]) own(o *owner) *page[K, V] {
 	if p.owner == o {
 		return p
 	}
-	return &page[K, V]{o, slices.Clone(p.keys), slices.Clone(p.values), slices.Clone(p.kids)}
+	return &page[K, V]{owner: o, keys: slices.Clone(p.keys), values: slices.Clone(p.values), kids: slices.Clone(p.kids)}
 }
 
-// ownRoot makes the root writable.
+// ownRoot makes the root writable, before an edit that may move keys.
 func (m *Map[K, V, O]) ownRoot() {
 	if m.root == nil {
 		m.root = &page[K, V]{owner: new(owner)}
 	} else if m.root.owner.shared {
 		m.root = m.root.own(new(owner))
 	}
+	m.root.recent = nil
 }
 
 // split moves the upper half of the full page p.kids[at] to a new one.
@@ -151,6 +166,10 @@ func (p *page[K, V]) split(at int) {
 
 // slot gives the writable place of a key's value, adding the key if need be.
 func (m *Map[K, V, O]) slot(key K) (value *V, found bool) {
+	var order O
+	if r := m.root; r != nil && r.recent != nil && r.recent.owner == r.owner && !r.owner.shared && order.Is(r.recent.keys[r.recentAt], key) {
+		return &r.recent.values[r.recentAt], true
+	}
 	m.ownRoot()
 	if len(m.root.keys) == pageKeys {
 		m.root = &page[K, V]{owner: m.root.owner, kids: []*page[K, V]{m.root}}
@@ -172,6 +191,7 @@ func (m *Map[K, V, O]) slot(key K) (value *V, found bool) {
 		p.keys, p.values = slices.Insert(p.keys, at, key), slices.Insert(p.values, at, zero)
 		m.size++
 	}
+	m.root.recent, m.root.recentAt = p, at
 	return &p.values[at], found
 }
 

@@ -78,9 +78,14 @@ func (s *Seq[T]) move(n int) {
 }
 
 // Append is s := Append(s, v).
-func (s *Seq[T]) Append(v T) {
+func (s *Seq[T]) Append(v T) { *s.Extend() = v }
+
+// Extend adds an item, and gives its place, which the caller must fill.
+func (s *Seq[T]) Extend() *T {
 	s.reserve(1)
-	s.items = append(s.items, v)
+	last := len(s.items)
+	s.items = s.items[:last+1]
+	return &s.items[last]
 }
 
 // Concat is s := s \o t.
@@ -99,7 +104,8 @@ func (s *Seq[T]) Concat(t Seq[T]) {
 func (s *Seq[T]) Pop() {
 	if len(s.items) > 1 && s.owned() {
 		var zero T
-		s.items[0], s.items = zero, s.items[1:]
+		s.items[0] = zero
+		s.items = s.items[1:]
 		return
 	}
 	_ = s.items[0]
@@ -163,22 +169,25 @@ func (l Log[T]) Share() Log[T] { return Log[T]{l.base, l.items.Share()} }
 func (l Log[T]) Base() int64 { return l.base }
 
 // Last is the highest index.
-func (l Log[T]) Last() int64 { return Add(l.base, int64(len(l.items.items))) }
+func (l *Log[T]) Last() int64 { return Add(l.base, int64(len(l.items.items))) }
 
 // Seq borrows the items.
 func (l Log[T]) Seq() Seq[T] { return l.items }
 
 // At is LogAt(l, i).
-func (l Log[T]) At(i int64) T { return l.items.items[Sub(i, l.base)-1] }
+func (l *Log[T]) At(i int64) T { return l.items.items[Sub(i, l.base)-1] }
 
 // Ref gives the place of LogAt(l, i), for reading.
-func (l Log[T]) Ref(i int64) *T { return &l.items.items[Sub(i, l.base)-1] }
+func (l *Log[T]) Ref(i int64) *T { return &l.items.items[Sub(i, l.base)-1] }
 
 // Slice is LogSlice(l, from, to). It borrows from l.
 func (l Log[T]) Slice(from, to int64) Seq[T] { return l.items.Sub(Sub(from, l.base), Sub(to, l.base)) }
 
 // Append is l := LogAppend(l, v).
 func (l *Log[T]) Append(v T) { l.items.Append(v) }
+
+// Extend adds an item, and gives its place, which the caller must fill.
+func (l *Log[T]) Extend() *T { return l.items.Extend() }
 
 // Concat is l := LogConcat(l, s).
 func (l *Log[T]) Concat(s Seq[T]) { l.items.Concat(s) }

@@ -31,6 +31,9 @@ const defaultInitValue = "defaultInitValue"
 // ByValue is the Order of boxed values.
 type ByValue struct{}
 
+// Is implements Order.
+func (ByValue) Is(a, b Value) bool { return Compare(a, b) == 0 }
+
 // Search implements Order.
 func (ByValue) Search(keys []Value, key Value) (int, bool) {
 	return slices.BinarySearchFunc(keys, key, Compare)

@@ -203,7 +203,15 @@ func (tx *Tx) Compose(b []byte) {
 
 // Send sends the body on a link. Call it once for each destination.
 func (tx *Tx) Send(res int, lane record.Lane, to int) {
-	tx.outs = append(tx.outs, Output{Resource: res, Lane: lane, To: to, body: tx.body})
+	tx.output(res, lane).To = to
+}
+
+// output adds an output of the body. Filling it where it lies saves a copy that stalls the processor.
+func (tx *Tx) output(res int, lane record.Lane) *Output {
+	tx.outs = append(tx.outs, Output{})
+	o := &tx.outs[len(tx.outs)-1]
+	o.Resource, o.Lane, o.body.from, o.body.to = res, lane, tx.body.from, tx.body.to
+	return o
 }
 
 // Room reports whether a reliable link takes another message. If not, the step cannot go on.
@@ -222,13 +230,12 @@ func (tx *Tx) Room(res, to int) bool {
 
 // Reply answers a port's request with the body.
 func (tx *Tx) Reply(res int, lane record.Lane, conn, seq int64) {
-	tx.outs = append(tx.outs, Output{Resource: res, Lane: lane, Conn: conn - int64(tx.node.nonce), Seq: seq, body: tx.body})
+	o := tx.output(res, lane)
+	o.Conn, o.Seq = conn-int64(tx.node.nonce), seq
 }
 
 // Write writes the body to a Supplied resource.
-func (tx *Tx) Write(res int) {
-	tx.outs = append(tx.outs, Output{Resource: res, Lane: Held, body: tx.body})
-}
+func (tx *Tx) Write(res int) { tx.output(res, Held) }
 
 // Rearm writes to a timer.
 func (tx *Tx) Rearm(res int) { tx.effects = append(tx.effects, effect{kind: rearm, res: res}) }

@@ -55,8 +55,8 @@ func (n *Node) FlushDone() {
 func (n *Node) Release() {
 	tx := &n.tx
 	for i := n.sorted; i < len(tx.outs); i++ {
-		if o := tx.outs[i]; o.Lane == Held {
-			from := len(n.heldBodies)
+		if tx.outs[i].Lane == Held {
+			o, from := tx.outs[i], len(n.heldBodies)
 			n.heldBodies = append(n.heldBodies, tx.bodies[o.body.from:o.body.to]...)
 			o.body = span{from, len(n.heldBodies)}
 			n.held = append(n.held, o)

@@ -141,6 +141,10 @@ func (e *encoder) raw(s string) { e.b = append(e.b, s...) }
 func (e *encoder) ok() { e.raw("+OK\r\n") }
 
 func (e *encoder) head(mark byte, n int64) {
+	if n >= 100 && n < 1000 { // strconv is quick only below this
+		e.b = append(e.b, mark, '0'+byte(n/100), '0'+byte(n/10%10), '0'+byte(n%10), '\r', '\n')
+		return
+	}
 	e.b = append(strconv.AppendInt(append(e.b, mark), n, 10), '\r', '\n')
 }
 

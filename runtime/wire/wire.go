@@ -92,7 +92,14 @@ func (r *Reader) Count() int {
 }
 
 // Text reads what AppendString wrote.
-func (r *Reader) Text() string { return r.Take(r.Count()) }
+func (r *Reader) Text() string {
+	if rest := r.data[r.at:]; len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < len(rest) {
+		end := 1 + int(rest[0])
+		r.at += end
+		return rest[1:end]
+	}
+	return r.Take(r.Count())
+}
 
 // Take reads n bytes.
 func (r *Reader) Take(n int) string {
