@@ -41,7 +41,13 @@ func store(t *testing.T, plan deploy.Plan, old, flaw string) *cluster.Folder {
 	f, err := cluster.Up(t.Context(), cluster.Options{Dir: filepath.Join(t.TempDir(), "cluster"), Plan: plan,
 		Build: build.Options{Project: must(project.Open(design)), Unchecked: true}})
 	if f != nil {
-		t.Cleanup(func() { _ = f.Remove(context.Background()) })
+		t.Cleanup(func() {
+			for host := 0; t.Failed() && host < len(f.Hosts); host++ {
+				text, _ := os.ReadFile(f.LogFile(host))
+				t.Logf("host %d:\n%s", host, text[max(0, len(text)-4000):])
+			}
+			_ = f.Remove(context.Background())
+		})
 	}
 	if err != nil {
 		t.Fatal(err)
