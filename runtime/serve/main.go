@@ -139,6 +139,13 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 	if command == "settle" {
 		return host.Settle(s.config)
 	}
+	// A TLS handshake is a coroutine, which must end as it began, tied to this thread or not.
+	// So the thread is tied before any connection is opened, and until all are closed.
+	untie, err := s.tune()
+	if err != nil {
+		return err
+	}
+	s.closers = append(s.closers, untie)
 	if err := s.open(o.routes); err != nil {
 		return err
 	}
@@ -147,26 +154,23 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 			s.stop(signal == machine.Halt)
 		}
 	}()
-	if err := s.serveTuned(); err != nil || !s.again {
+	if err := s.serve(); err != nil || !s.again {
 		return err
 	}
+	untie() // or the next program would inherit the one core
 	return syscall.Exec(m.Binary(), os.Args, os.Environ())
 }
 
-// serveTuned serves on a core of its own if the machine has about one host for
-// each core. Otherwise it paces itself by how scarce cores are, unless a pace was given.
-func (s *server) serveTuned() error {
+// tune gives the calling goroutine a core of its own if the machine has about one host for
+// each core. Otherwise the host paces itself by how scarce cores are, unless a pace was given.
+func (s *server) tune() (undo func(), err error) {
 	c, id := s.config.Cluster, s.config.Host
 	here := slices.DeleteFunc(slices.Clone(c.Hosts), func(h deploy.Host) bool { return h.Machine != c.Hosts[id].Machine })
 	if spare := runtime.NumCPU() - len(here); c.Layout == deploy.HostLayout && spare >= 0 && spare <= 1 {
-		undo, err := tune.Pin(slices.IndexFunc(here, func(h deploy.Host) bool { return h.ID == id }))
-		if err != nil {
-			return err
-		}
-		defer undo()
+		return tune.Pin(slices.IndexFunc(here, func(h deploy.Host) bool { return h.ID == id }))
 	} else if os.Getenv("INSTEP_PACE") == "" {
 		s.pacer = tune.NewPacer()
-		defer s.pacer.Close()
+		return s.pacer.Close, nil
 	}
-	return s.serve()
+	return func() {}, nil
 }
