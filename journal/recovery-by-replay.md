@@ -1,7 +1,7 @@
 # Recovery by replay
 
 The starting design had one log hold both the recording and the durable writes, with each write referring
-back to the recorded bytes. The lead chose instead, before any of the runtime was written, to log no durable
+back to the recorded bytes. We chose instead, before any of the runtime was written, to log no durable
 writes at all. A step is deterministic given its recorded choices and answers, so recovery loads a checkpoint
 and runs the steps again with the generated code. Redo records were not built, so there is no measured comparison.
 
