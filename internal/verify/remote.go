@@ -21,8 +21,8 @@ import (
 
 // Across machines, each one's Agent replays its own logs and reports digests.
 // The coordinator keeps a bare node for each real one, and runs layer 2 on those.
-// Logs are not read in step, so a read is judged only once the logs of its node's
-// peers have been replayed up to its clock, or found dry since. What has been
+// Logs are not read in step, so a read is judged only once every other log has
+// been replayed up to its clock, or has been found dry since. What has been
 // judged stays with the coordinator if a machine or its disk is then lost.
 
 // Machine is an Agent, and the hosts whose logs it has.
@@ -149,26 +149,6 @@ func (c *coordinator) horizon() uint64 {
 	return clock
 }
 
-// horizons has, for each host, the horizon of the logs that share a group with it. The clocks
-// of other logs have nothing to do with its own, so waiting for those would leave most cores idle.
-func (c *coordinator) horizons() []uint64 {
-	byGroup := slices.Repeat([]uint64{math.MaxUint64}, c.recording.Groups)
-	byHost := slices.Repeat([]uint64{math.MaxUint64}, len(c.logs))
-	for id, l := range c.logs {
-		for _, n := range l.Nodes {
-			if !c.far[id].Dry {
-				byGroup[n.Group] = min(byGroup[n.Group], c.far[id].Clock)
-			}
-		}
-	}
-	for id, l := range c.logs {
-		for _, n := range l.Nodes {
-			byHost[id] = min(byHost[id], byGroup[n.Group])
-		}
-	}
-	return byHost
-}
-
 func (c *coordinator) firstFailure() (first *Failure) {
 	for _, n := range c.nodes {
 		first = earlier(first, n.failure)
@@ -186,14 +166,14 @@ func (c *coordinator) enough() bool {
 
 // round pulls from each machine, and judges what can be judged.
 func (c *coordinator) round(ctx context.Context, finish bool) error {
-	horizons, healthy := c.horizons(), c.firstFailure() == nil
+	horizon, healthy := c.horizon(), c.firstFailure() == nil
 	pulls, answers := make([][]pull, len(c.Machines)), make([]response, len(c.Machines))
 	errs := make([]error, len(c.Machines))
 	for i, m := range c.Machines {
 		for _, id := range m.Hosts {
-			// A log that is a whole pull ahead of its peers' waits for them, which bounds the memory.
+			// A log that is a whole pull ahead of the others waits for them, which bounds the memory.
 			far, l := &c.far[id], c.logs[id]
-			if l.settled = far.Clock; far.Dry || far.began <= horizons[id] || finish {
+			if l.settled = far.Clock; far.Dry || far.began <= horizon || finish {
 				p := pull{Host: id, Reading: far.reading, Finish: finish}
 				if c.Follow && healthy {
 					p.Checked = l.checked
@@ -314,10 +294,10 @@ func (c *coordinator) judge(finish bool) error {
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	next, horizons := &round{seen: make([]uint64, len(c.logs))}, c.horizons()
+	next, horizon := &round{seen: make([]uint64, len(c.logs))}, c.horizon()
 	for id, l := range c.logs {
 		next.seen[id] = l.clock
-		if l.settled = min(l.settled, horizons[id]); finish {
+		if l.settled = min(l.settled, horizon); finish {
 			l.settled = c.far[id].settled
 		}
 		far := &c.far[id]
