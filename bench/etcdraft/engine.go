@@ -16,12 +16,14 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"instep/bench/peer"
+	"instep/runtime/tune"
 )
 
 // Tuning is this store's own settings.
 type Tuning struct {
 	Direct     bool  `default:"true" negatable:"" help:"Write the log with O_DIRECT and O_DSYNC, and not with write and fdatasync."`
 	Thrifty    bool  `default:"true" negatable:"" help:"Send ReadIndex rounds to a bare majority, and empty appends only once a beat."`
+	Gap        bool  `negatable:"" help:"Space flushes that serve many groups, as instep does."`
 	Checkpoint int64 `default:"67108864" help:"The least bytes of log between checkpoints. It is three times the data if that is more."`
 }
 
@@ -34,6 +36,7 @@ const (
 
 // Engine implements peer.Engine.
 type Engine struct {
+	nextFlush time.Duration
 	Tuning
 	host     *peer.Host
 	groups   []*group // by place
@@ -164,7 +167,9 @@ func (e *Engine) Work() error {
 		g.listed = false
 	}
 	e.ready = e.ready[:0]
-	e.log.start()
+	if now := e.host.Net.Now(); now >= e.nextFlush && e.log.start() && e.Gap {
+		e.nextFlush = now + tune.FlushGap(len(e.log.riding))
+	}
 	return err
 }
 

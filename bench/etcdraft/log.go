@@ -122,14 +122,15 @@ func (l *sharedLog) hold(g *group, messages []pb.Message) bool {
 }
 
 // start begins a flush, if one is needed and none is running.
-func (l *sharedLog) start() {
-	if !l.busy && len(l.open) > 0 {
+func (l *sharedLog) start() (started bool) {
+	if started = !l.busy && len(l.open) > 0; started {
 		l.sinceCheckpoint += int64(len(l.open))
 		l.blocks <- block{l.open, l.images}
 		l.busy, l.images = true, nil
 		l.open, l.flying = l.flying[:0], l.open
 		l.waiting, l.riding = l.riding, l.waiting
 	}
+	return started
 }
 
 // flushed gives the messages that a finished flush releases.

@@ -80,7 +80,7 @@ type Host struct {
 	now, deadline       time.Duration // no node's timer expires before deadline
 	nextTick, lastBusy  time.Duration
 	dirtyAt, flushingAt time.Duration // since when the nodes in those lists have waited
-	flushAt             time.Duration // when the last flush began
+	flushAt, nextFlush  time.Duration // when the last flush began; the next may
 	began               time.Time     // when the last steps did
 	taken               int           // requests, in the last iteration
 	stats               Stats

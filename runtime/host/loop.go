@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"instep/runtime/node"
+	"instep/runtime/tune"
 )
 
 const (
@@ -50,6 +51,9 @@ func (h *Host) Idle() time.Duration {
 	}
 	next := min(h.deadline, h.nextTick, h.mesh.Deadline())
 	next += timerGrain - 1 - (next+timerGrain-1)%timerGrain
+	if h.needsFlush() {
+		next = min(next, h.nextFlush)
+	}
 	return max(0, next-h.now)
 }
 
@@ -68,7 +72,7 @@ func (h *Host) iterate() error {
 			return err
 		}
 	}
-	flush := h.needsFlush()
+	flush := h.needsFlush() && h.now >= h.nextFlush
 	if flush {
 		h.flushBegun()
 	}
@@ -178,7 +182,7 @@ func (h *Host) needsFlush() bool {
 
 func (h *Host) flushBegun() {
 	h.flushing, h.dirty = h.dirty, h.flushing[:0]
-	h.flushAt, h.flushingAt = h.now, h.dirtyAt
+	h.flushAt, h.flushingAt, h.nextFlush = h.now, h.dirtyAt, h.now+tune.FlushGap(len(h.flushing))
 	for _, m := range h.flushing {
 		m.FlushBegun()
 		m.isDirty, m.arming = false, m.Armed()

@@ -61,3 +61,16 @@ func (p *Pacer) sample() {
 		p.waited, p.turns = waited, turns
 	}
 }
+
+// FlushGap is the least time from the start of a flush, which serves this many nodes, to the start
+// of the next. One node never waits. Many are a sign of a load that gains more from fewer flushes.
+func FlushGap(nodes int) time.Duration {
+	return min(time.Duration(max(nodes-1, 0))*150*time.Microsecond, maxGap)
+}
+
+var maxGap = func() time.Duration {
+	if d, err := time.ParseDuration(os.Getenv("GAP")); err == nil {
+		return d
+	}
+	return 2 * time.Millisecond
+}()
