@@ -36,16 +36,15 @@ const (
 
 // Engine implements peer.Engine.
 type Engine struct {
-	nextFlush time.Duration
 	Tuning
-	host     *peer.Host
-	groups   []*group // by place
-	byNumber []*group
-	ready    []*group
-	links    []link // by host
-	log      *sharedLog
-	nextBeat time.Duration
-	frame    []byte
+	host                *peer.Host
+	groups              []*group // by place
+	byNumber            []*group
+	ready               []*group
+	links               []link // by host
+	log                 *sharedLog
+	nextBeat, nextFlush time.Duration
+	frame               []byte
 }
 
 type group struct {

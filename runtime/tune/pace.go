@@ -13,6 +13,9 @@ const (
 	paceFactor = 12
 	minPace    = 500 * time.Microsecond
 	maxPace    = 5 * time.Millisecond
+
+	gapPerNode = 150 * time.Microsecond
+	maxGap     = 2 * time.Millisecond
 )
 
 // Pacer tells a loop how long to let work gather. While cores are free that is
@@ -65,12 +68,5 @@ func (p *Pacer) sample() {
 // FlushGap is the least time from the start of a flush, which serves this many nodes, to the start
 // of the next. One node never waits. Many are a sign of a load that gains more from fewer flushes.
 func FlushGap(nodes int) time.Duration {
-	return min(time.Duration(max(nodes-1, 0))*150*time.Microsecond, maxGap)
+	return min(time.Duration(max(nodes-1, 0))*gapPerNode, maxGap)
 }
-
-var maxGap = func() time.Duration {
-	if d, err := time.ParseDuration(os.Getenv("GAP")); err == nil {
-		return d
-	}
-	return 2 * time.Millisecond
-}()
