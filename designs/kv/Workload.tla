@@ -31,7 +31,9 @@ Scene(apart, runs, elections, fails, asked, first, second) ==
      asked |-> asked, asks |-> <<first, second>>, beats |-> 0, settlings |-> elections, calm |-> FALSE,
      deaf |-> {}]   \* the nodes whose waiting messages are lost as it begins
 Calmly(scene) == [scene EXCEPT !.calm = TRUE]   \* it ends only after its fault, with all delivered and flushed
-Interlude(apart, runs, elections) == Calmly(Scene(apart, runs, elections, {}, 1, <<>>, <<>>))
+Unheard(nodes, scene) == [scene EXCEPT !.deaf = nodes]
+Passage(apart, runs, elections) == Scene(apart, runs, elections, {}, 1, <<>>, <<>>)
+Interlude(apart, runs, elections) == Calmly(Passage(apart, runs, elections))
 Beating(apart, beats) == [Interlude(apart, {}, 0) EXCEPT !.beats = beats]
 Plot(scenes) == <<Interlude({}, {}, 0)>> \o scenes
 
@@ -88,7 +90,7 @@ Returns == Plot(<<
     Scene({3}, {}, 0, {}, 1, <<"incr">>, <<"get">>)>>)
 
 (* With five nodes: node 1 or 5 is cut off, and the others come to it one at a time, each with an old disk. *)
-Visit(host, n) == [Calmly(Scene({host, n}, {}, 0, {n}, 1, <<>>, <<>>)) EXCEPT !.deaf = {host}]
+Visit(host, n) == Unheard({host}, Calmly(Scene({host, n}, {}, 0, {n}, 1, <<>>, <<>>)))
 OldLeaderIsVisited == Plot(<<
     Scene({4, 5}, {1}, 1, {}, 1, <<>>, <<>>),
     Interlude({1, 2}, {5}, 1),
@@ -97,7 +99,7 @@ OldLeaderIsVisited == Plot(<<
     Visit(1, 5)>>)
 OldCandidateIsVisited == Plot(<<
     Scene({1, 2}, {5}, 1, {}, 1, <<>>, <<>>),
-    [Interlude({5}, {1}, 1) EXCEPT !.deaf = {5}],
+    Unheard({5}, Interlude({5}, {1}, 1)),
     Visit(5, 2), Beating({5}, 1), Beating({5}, 1),
     Visit(5, 3), Beating({5}, 1), Beating({5}, 1),
     Visit(5, 4),
@@ -109,6 +111,42 @@ FallsBehind == Plot(<<
     Scene({2}, {},  0, {1, 3}, 1, <<>>,      <<"incr">>),
     Scene({2}, {1}, 1, {},     1, <<"pay">>, <<>>)>>)
 
+(* A follower refuses two beats. The leader mends the gap, sends more, and only then hears the second refusal. *)
+RefusesTwice == Unheard({2}, [Passage({3}, {}, 0) EXCEPT !.beats = 2])
+ResentLate == Plot(<<
+    Interlude({3}, {1}, 1),
+    Calmly(Scene({1}, {}, 0, {}, 1, <<"incr">>, <<>>)),
+    RefusesTwice,
+    Scene({3}, {}, 0, {}, 1, <<>>, <<"incr">>)>>)
+
+(* The same, but by then the leader has dropped those entries, and sends a snapshot. *)
+SnapshotSentLate == Plot(<<
+    Interlude({2}, {1}, 1),
+    RefusesTwice,
+    Unheard({3}, Scene({1}, {}, 0, {}, 1, <<"incr", "incr">>, <<>>)),
+    Passage({3}, {}, 0),
+    Passage({2}, {}, 0),
+    Passage({3}, {}, 0)>>)
+
+(* Nodes 1 and 3 lead in turn, twice each, so that an entry reaches node 2 two terms late. *)
+LeadInTurn == Plot(<<
+    Passage({3}, {1}, 1),
+    Unheard({2, 3}, Passage({1}, {3}, 1)),
+    Unheard({1, 2}, Passage({3}, {1}, 2)),
+    Unheard({2, 3}, Passage({1}, {3}, 2))>>)
+
+(* A candidate is rolled back while its votes are on their way, and runs for the same term again. *)
+RunsAgain == Plot(<<
+    Interlude({3}, {1}, 1),
+    Interlude({2}, {}, 0),
+    Interlude({1}, {1}, 3),
+    Passage({3}, {1}, 0),
+    Passage({2}, {1}, 0),
+    Calmly(Scene({1}, {1}, 0, {1}, 1, <<>>, <<>>)),
+    Interlude({1}, {1}, 1),
+    Passage({}, {1}, 0)>>)
+
+LatePlots == {ResentLate, SnapshotSentLate, LeadInTurn, RunsAgain}
 LeaderPlots == {CopyFails(1), CopyFails(2), VoterFails, LeadsAgain, HandsOver, StillWriting}
 RejoinPlots == {Forgets(1), Forgets(2), Returns, Deposed}
 FivePlots == {OldLeaderIsVisited, OldCandidateIsVisited}

@@ -857,7 +857,17 @@ LogsMatch ==
 
 CommittedEntriesAgree == \A n \in Node : commit[n] <= Len(chosen) /\ \A i \in 1..commit[n] : HasChosen(n, i)
 
+(* The same without a ghost, for a recording. It compares the last entry that two nodes have both committed. *)
+LastCommitsAgree ==
+    \A a, b \in Node : a < b =>
+        LET i == Min(commit[a], commit[b])
+        IN (i > LogBase(log[a]) /\ i > LogBase(log[b])) => LogAt(log[a], i) = LogAt(log[b], i)
+
 NothingCommittedIsLost == \A n \in Leaders : \A i \in DOMAIN chosen : term[n] >= chosen[i].term => HasChosen(n, i)
+
+(* No majority could elect a leader that lacks the last committed entry. *)
+CommittedEntriesAreKept ==
+    chosen # <<>> => Cardinality({n \in Node : sure[n] /\ ~HasChosen(n, Len(chosen))}) < Majority
 
 (* No majority would confirm a read for a deposed leader. *)
 NoStaleRead ==
@@ -896,6 +906,7 @@ PlottedCandidates == \A n \in Node : role[n] = "hopeful" => n \in Head(plot).run
 (* The work that a node does without waiting for a message, a timer or a flush. *)
 Prompt == {"start", "Answer", "AnswerLater", "Apply", "Commit", "Take", "Replicate", "Probe", "Forget", "CatchUp",
            "Admit", "Lead", "Open", "Stand", "DropRead", "Close", "Obey", "Collect", "Broken"}
+Tidy == Prompt \cup {"Compact"}
 (* Messages are delivered at once too, so that five nodes stay within reach. *)
 Lockstep == (Prompt \cup {"Receive", "scene"}) \ {"Admit"}
 

@@ -6,21 +6,23 @@ import (
 	"testing"
 
 	"instep/internal/explore"
+	"instep/internal/storeplant"
 )
 
 const store = "../../designs/kv"
 
 // Each of these is refused at the bounds that the store ships with.
 func TestUnsafeSplitsOfTheStoreAreRefused(t *testing.T) {
-	const own = "own = IF Flushed(sent).term = term THEN Flushed(sent).index ELSE 0"
-	for name, mistake := range map[string]edit{
-		"an early vote":                           {`net[m.from] := [type |-> "vote"`, `early[m.from] := [type |-> "vote"`},
-		"an early acknowledgement":                {`net[m.from] := [type |-> "ack"`, `early[m.from] := [type |-> "ack"`},
-		"a leader counts its unflushed entry":     {own, "own = sent.index"},
-		"a flush of overwritten entries is taken": {own, "own = Flushed(sent).index"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := judged(t, variant(t, store, mistake), Options{})
+	for _, plant := range storeplant.All {
+		if !plant.Split {
+			continue
+		}
+		t.Run(plant.Name, func(t *testing.T) {
+			p, err := plant.Copy(store, t.TempDir())
+			if err != nil {
+				t.Fatal(err)
+			}
+			r := judged(t, p, Options{})
 			if r.Verdict != Refuse || len(r.History) == 0 || !slices.ContainsFunc(r.Splits, func(s Split) bool { return s.Status == Refused }) {
 				t.Fatalf("got\n%s", r)
 			}

@@ -15,6 +15,7 @@ import (
 
 	"instep/internal/build"
 	"instep/internal/project"
+	"instep/internal/storeplant"
 )
 
 var (
@@ -42,14 +43,13 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// compile builds the simulator around a copy of the store, in which each pair of edits is a text and its replacement.
-func compile(t *testing.T, replicas int, edits ...string) (binary string) {
+// compile builds the simulator around a copy of the store with this mistake, if any.
+func compile(t *testing.T, replicas int, plant storeplant.Plant) (binary string) {
 	dir := t.TempDir()
 	source, module := filepath.Join(dir, "kv"), filepath.Join(dir, "module")
 	root, err := filepath.Abs("../..")
 	must(t, err)
-	must(t, os.CopyFS(source, os.DirFS(filepath.Join(root, "designs/kv"))))
-	p, err := project.Open(source)
+	p, err := plant.Copy(filepath.Join(root, "designs/kv"), source)
 	must(t, err)
 	for name, value := range small {
 		p.Constants[name] = value
@@ -58,13 +58,6 @@ func compile(t *testing.T, replicas int, edits ...string) (binary string) {
 	settings, err := toml.Marshal(p.Settings)
 	must(t, err)
 	must(t, os.WriteFile(filepath.Join(source, project.FileName), settings, 0o600))
-	text, err := os.ReadFile(p.Module)
-	must(t, err)
-	edited := strings.NewReplacer(edits...).Replace(string(text))
-	if len(edits) > 0 && edited == string(text) {
-		t.Fatalf("the design has no %q", edits[0])
-	}
-	must(t, os.WriteFile(p.Module, []byte(edited), 0o600))
 	built, err := build.Source(t.Context(), build.Options{Project: p, Emit: module, Unchecked: true})
 	must(t, err)
 
@@ -77,7 +70,7 @@ func compile(t *testing.T, replicas int, edits ...string) (binary string) {
 	for _, file := range files {
 		overlay[filepath.Join(root, "overlay/design", filepath.Base(file))] = file
 	}
-	text, err = json.Marshal(map[string]map[string]string{"Replace": overlay})
+	text, err := json.Marshal(map[string]map[string]string{"Replace": overlay})
 	must(t, err)
 	must(t, os.WriteFile(filepath.Join(dir, "overlay.json"), text, 0o600))
 	binary = filepath.Join(dir, "simulate")
@@ -97,7 +90,7 @@ func simulate(t *testing.T, binary string, first, seeds int) (string, error) {
 func TestStore(t *testing.T) {
 	for _, replicas := range []int{3, 5} {
 		t.Run(strconv.Itoa(replicas), func(t *testing.T) {
-			said, err := simulate(t, compile(t, replicas), *first, *seeds)
+			said, err := simulate(t, compile(t, replicas, storeplant.Plant{}), *first, *seeds)
 			t.Log("\n" + said)
 			must(t, err)
 		})
