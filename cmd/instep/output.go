@@ -42,6 +42,14 @@ func (o *Output) Progress(format string, args ...any) {
 	_, _ = fmt.Fprintf(o.Stderr, format+"\n", args...)
 }
 
+// notice is a result that is one sentence.
+type notice struct {
+	Result  string `json:"result"`
+	Message string `json:"message"`
+}
+
+func (n notice) String() string { return n.Message }
+
 // rejection is the result of a command that was given bad input.
 type rejection struct {
 	Result string    `json:"result"`

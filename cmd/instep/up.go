@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
@@ -90,14 +89,6 @@ func (c *upCmd) Run(ctx context.Context, out *Output) error {
 	return out.Result(started{Result: "up", Status: f.Status(ctx), processes: len(f.Hosts)})
 }
 
-// notice is a result that is one sentence.
-type notice struct {
-	Result  string `json:"result"`
-	Message string `json:"message"`
-}
-
-func (n notice) String() string { return n.Message }
-
 // clusterError gives the errors that are not bad input their own exit codes.
 func (o *Output) clusterError(err error) error {
 	if refusal, refused := errors.AsType[*build.Refusal](err); refused {
@@ -106,55 +97,4 @@ func (o *Output) clusterError(err error) error {
 		return err
 	}
 	return errors.Join(o.Result(notice{"incomplete", err.Error()}), Incomplete)
-}
-
-type planCmd struct {
-	Design   string `arg:"" help:"A design's folder or .tla file."`
-	Machines string `arg:"" help:"The file that names the machines."`
-	deployFlags
-}
-
-func (c *planCmd) Run(ctx context.Context, out *Output) error {
-	plan, err := deploy.LoadPlan(c.Machines)
-	if err != nil {
-		return err
-	}
-	if _, err := deploy.Load(c.Dir); err != nil && plan.Password == "" {
-		plan.Password = rand.Text()
-	}
-	o, err := c.options(c.Design, plan, out)
-	if err != nil {
-		return err
-	}
-	f, err := cluster.Prepare(ctx, o)
-	if err != nil {
-		return out.clusterError(err)
-	}
-	return out.Result(notice{"planned", fmt.Sprintf("%d groups of %d in %d processes. The clients' password is in cluster.toml.\n"+
-		"Copy %s to each machine, and run there, with --found only at the cluster's very first start:\n  bin/node run --dir . --machine NAME --found",
-		f.Groups, f.Replicas, len(f.Hosts), f.Dir)})
-}
-
-type statusCmd struct{ folderFlag }
-
-func (c *statusCmd) Run(ctx context.Context, out *Output) error {
-	f, err := cluster.Open(c.Dir)
-	if err != nil {
-		return err
-	}
-	return out.Result(f.Status(ctx))
-}
-
-type downCmd struct{ folderFlag }
-
-func (c *downCmd) Run(ctx context.Context, out *Output) error {
-	f, err := cluster.Open(c.Dir)
-	if err != nil {
-		return err
-	}
-	stopped, err := f.Down(ctx)
-	if err != nil {
-		return err
-	}
-	return out.Result(notice{"down", fmt.Sprintf("Stopped %d processes on this machine.", stopped)})
 }

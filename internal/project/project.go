@@ -2,7 +2,6 @@
 package project
 
 import (
-	"bytes"
 	"errors"
 	"io/fs"
 	"maps"
@@ -11,10 +10,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/pelletier/go-toml/v2"
-
 	"instep/internal/diag"
 	"instep/internal/lower"
+	"instep/runtime/tomlfile"
 )
 
 // FileName is the name of the settings file beside a design.
@@ -156,15 +154,9 @@ func (p *Project) readSettings() error {
 	} else if err != nil {
 		return err
 	}
-	text = bytes.TrimPrefix(text, []byte("\uFEFF"))
-	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&p.Settings)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, col := unknown.Errors[0].Position()
-		return diag.Errorf(diag.Pos{File: name, Line: line, Col: col}, "unknown setting %q", strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, col := bad.Position()
-		return diag.Errorf(diag.Pos{File: name, Line: line, Col: col}, "%v", bad)
+	err = tomlfile.Decode(name, text, &p.Settings)
+	if bad, ok := errors.AsType[*tomlfile.Error](err); ok {
+		return diag.Errorf(diag.Pos{File: name, Line: bad.Line, Col: bad.Col}, "%s", bad.Msg)
 	}
 	return err
 }

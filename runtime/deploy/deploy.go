@@ -3,7 +3,6 @@
 package deploy
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"net"
@@ -12,6 +11,8 @@ import (
 	"strconv"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"instep/runtime/tomlfile"
 )
 
 const (
@@ -135,7 +136,7 @@ func Load(dir string) (*Cluster, error) {
 // Parse reads the text of a cluster file; name is for errors.
 func Parse(name string, text []byte) (*Cluster, error) {
 	c := new(Cluster)
-	if err := decode(name, text, c); err != nil {
+	if err := tomlfile.Decode(name, text, c); err != nil {
 		return nil, err
 	}
 	if err := c.validate(); err != nil {
@@ -179,21 +180,6 @@ func SyncDir(dir string) error {
 		return err
 	}
 	return errors.Join(f.Sync(), f.Close())
-}
-
-func decode(name string, text []byte, into any) error {
-	text = bytes.TrimPrefix(text, []byte("\uFEFF"))
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, col := unknown.Errors[0].Position()
-		key := unknown.Errors[0].Key()
-		return fmt.Errorf("%s:%d:%d: unknown setting %q", name, line, col, key[len(key)-1])
-	}
-	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, col := bad.Position()
-		return fmt.Errorf("%s:%d:%d: %w", name, line, col, bad)
-	}
-	return err
 }
 
 func (c *Cluster) validate() error {

@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"instep/runtime/tomlfile"
 )
 
 // Layout is a way of putting nodes into processes.
@@ -59,7 +61,7 @@ func LoadPlan(name string) (Plan, error) {
 	p := Plan{Groups: 1, Layout: NodeLayout, Hosts: 1, Port: DefaultPort}
 	text, err := os.ReadFile(name)
 	if err == nil {
-		err = decode(name, text, &p)
+		err = tomlfile.Decode(name, text, &p)
 	}
 	if err == nil && len(p.Machines) == 0 {
 		err = fmt.Errorf("%s: no [[machine]] is listed", name)

@@ -1,0 +1,22 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"instep/internal/cluster"
+)
+
+type downCmd struct{ folderFlag }
+
+func (c *downCmd) Run(ctx context.Context, out *Output) error {
+	f, err := cluster.Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	stopped, err := f.Down(ctx)
+	if err != nil {
+		return err
+	}
+	return out.Result(notice{"down", fmt.Sprintf("Stopped %d processes on this machine.", stopped)})
+}
