@@ -10,6 +10,7 @@ import (
 	"maps"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"instep/internal/check"
@@ -128,6 +129,9 @@ func generate(o Options) (*Result, error) {
 	design, err := lower.Load(production)
 	if err != nil {
 		return nil, err
+	}
+	if name := o.Project.Replicas; name != "" && !slices.ContainsFunc(design.Defs, func(d *ir.Def) bool { return d.Name == name }) {
+		return nil, diag.Errorf(diag.Pos{File: filepath.Join(o.Project.Dir, project.FileName)}, "replicas names `%s`, but the design has no such constant", name)
 	}
 	if !o.NoSplit {
 		design = fault.Cuts(design)

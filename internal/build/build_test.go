@@ -67,6 +67,13 @@ Small == count < 4
 	return must(project.Open(dir))
 }
 
+func TestReplicasMustNameAConstant(t *testing.T) {
+	must(generate(Options{Project: counter(t, 3, `replicas = "Limit"`)}))
+	if _, err := generate(Options{Project: counter(t, 3, `replicas = "LIMIT"`)}); err == nil || !strings.Contains(err.Error(), "`LIMIT`") {
+		t.Error(err)
+	}
+}
+
 func TestBinaryIsBuiltOnceAndRuns(t *testing.T) {
 	t.Setenv("GOCACHE", strings.TrimSpace(string(must(goCommand(t.Context(), "", "env", "GOCACHE")))))
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
