@@ -31,6 +31,7 @@ type conn struct {
 	isReady, isDirty bool // it is in the Epoll's list of that name
 	readable         bool // the kernel may hold bytes
 	hungUp           bool // the kernel holds the end of the stream, and will not say so again
+	ended            bool // the handler has been told so
 	blocked          bool // the kernel takes nothing until it says so
 	paused, resumed  bool
 	closing          bool
@@ -57,7 +58,7 @@ func (c *conn) event(mask uint32) {
 	if mask&^unix.EPOLLOUT != 0 {
 		c.readable = true
 		c.hungUp = c.hungUp || mask&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
-		if c.paused && mask&(unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+		if (c.paused || c.ended) && mask&(unix.EPOLLHUP|unix.EPOLLERR) != 0 {
 			c.err = unix.ECONNRESET
 		}
 		c.markReady()
@@ -122,8 +123,13 @@ func (c *conn) received(room []byte, n int, errno unix.Errno) {
 		c.fail(errno)
 		return
 	case n == 0:
-		c.err = io.EOF
-		c.markReady()
+		if f, ok := c.handler.(Finisher); ok {
+			c.readable, c.ended = false, true
+			f.Ended()
+		} else {
+			c.err = io.EOF
+			c.markReady()
+		}
 		return
 	}
 	if c.readable = n == len(room) || c.hungUp; c.readable {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/rand"
 	"crypto/tls"
+	"errors"
+	"io"
 	"net"
 	"strings"
 	"testing"
@@ -113,6 +115,43 @@ func TestPauseHoldsBytesAndResumeOffersWhatWasLeft(t *testing.T) {
 		if until(t, n, func() bool { return server.closed }); string(server.got) != "abcdefgh" {
 			t.Fatalf("got %q", server.got)
 		}
+	})
+}
+
+// finisher is a peer that outlives the other end's half.
+type finisher struct {
+	peer
+	ended bool
+}
+
+func (f *finisher) Ended() { f.ended = true }
+
+func TestAFinisherWritesAfterTheEndUntilTheStreamBreaks(t *testing.T) {
+	nets(t, func(t *testing.T, n Net) {
+		server, addr := &finisher{peer: peer{unit: 1}}, freeAddr(t)
+		if _, err := n.Listen(addr, func(c Conn) Handler { server.conn = c; return server }); err != nil {
+			t.Fatal(err)
+		}
+		client, err := net.Dial("tcp", addr)
+		if err != nil {
+			t.Fatal(err)
+		} else if secure, ok := n.(*TLS); ok {
+			client = tls.Client(client, secure.config)
+		}
+		done := make(chan error, 1)
+		go func() {
+			_, err := client.Write([]byte("question"))
+			err = errors.Join(err, client.(interface{ CloseWrite() error }).CloseWrite())
+			_, failure := io.ReadFull(client, make([]byte, len("answer")))
+			done <- errors.Join(err, failure, client.Close())
+		}()
+		until(t, n, func() bool { return server.ended })
+		server.conn.Write([]byte("answer"))
+		until(t, n, func() bool { return len(done) > 0 })
+		if err := <-done; err != nil || string(server.got) != "question" {
+			t.Fatalf("the server got %q, and the client %v", server.got, err)
+		}
+		until(t, n, func() bool { server.conn.Write([]byte("more")); return server.closed })
 	})
 }
 

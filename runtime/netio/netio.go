@@ -48,3 +48,11 @@ type Handler interface {
 	// Closed says that the other end, or an error, ended the stream.
 	Closed(err error)
 }
+
+// Finisher is a Handler that goes on writing after the other end has sent its last byte.
+type Finisher interface {
+	Handler
+	// Ended is called, once or more, in place of Closed. The handler must Close the connection
+	// when it is done. Closed is still called if the stream breaks before that.
+	Ended()
+}

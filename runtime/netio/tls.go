@@ -3,6 +3,7 @@ package netio
 import (
 	"crypto/tls"
 	"errors"
+	"io"
 	"iter"
 	"net"
 	"os"
@@ -101,7 +102,7 @@ type tlsConn struct {
 	began   time.Duration
 	err     error
 
-	isDirty, paused, closed bool
+	isDirty, paused, ended, closed bool
 }
 
 func (c *tlsConn) start(side func(net.Conn, *tls.Config) *tls.Conn) {
@@ -132,20 +133,33 @@ func (c *tlsConn) Received(p []byte) int {
 		c.err = err
 	}
 	c.cipher = nil
-	if c.offer(); c.err != nil {
+	if c.offer(); c.err == io.EOF {
+		c.Ended()
+	} else if c.err != nil {
 		c.Closed(c.err)
 	}
 	return len(p)
 }
 
 func (c *tlsConn) offer() {
-	if len(c.in) == 0 || c.paused || c.closed {
-		return
+	if len(c.in) > 0 && !c.paused && !c.closed {
+		if used := c.handler.Received(c.in); used == len(c.in) {
+			c.in = recycle(c.in)
+		} else if used > 0 {
+			c.in = append(c.in[:0], c.in[used:]...)
+		}
 	}
-	if used := c.handler.Received(c.in); used == len(c.in) {
-		c.in = recycle(c.in)
-	} else if used > 0 {
-		c.in = append(c.in[:0], c.in[used:]...)
+	if c.ended && !c.paused && !c.closed {
+		c.handler.(Finisher).Ended()
+	}
+}
+
+func (c *tlsConn) Ended() {
+	if _, finishes := c.handler.(Finisher); finishes && c.proceed == nil {
+		c.ended = true
+		c.offer()
+	} else {
+		c.Closed(io.EOF)
 	}
 }
 

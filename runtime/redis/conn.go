@@ -414,6 +414,16 @@ func (c *conn) close() {
 	}
 }
 
+// Ended implements netio.Finisher: a client that has closed its half still gets its replies.
+func (c *conn) Ended() {
+	if c.owed == 0 && c.stream.Queued() == 0 {
+		c.close()
+	} else if !c.ending {
+		c.active = c.g.router.net.Now()
+		c.end()
+	}
+}
+
 // Closed implements netio.Handler.
 func (c *conn) Closed(error) {
 	g, stats := c.g, &c.g.router.stats

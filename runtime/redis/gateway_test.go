@@ -1,7 +1,10 @@
 package redis
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -84,6 +87,45 @@ func (r *rig) expect(t *testing.T, want string) {
 		t.Fatalf("the client got %q, not %q", r.out, want)
 	}
 	r.out = nil
+}
+
+func TestAClientThatHalfClosesGetsItsReplies(t *testing.T) {
+	e, err := netio.NewEpoll()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer e.Close()
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, addr := newRig(""), free.Addr().String()
+	_ = free.Close()
+	if _, err := e.Listen(addr, r.accept); err != nil {
+		t.Fatal(err)
+	}
+	client, err := net.Dial("tcp", addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = client.Close() }()
+	_, err = io.WriteString(client, "GET b\r\nPING\r\nGET")
+	if err = errors.Join(err, client.(*net.TCPConn).CloseWrite(), client.SetReadDeadline(time.Now().Add(20*time.Second))); err != nil {
+		t.Fatal(err)
+	}
+	turns := func() {
+		for range 5 {
+			e.Poll(10 * time.Millisecond)
+			r.after(10*time.Millisecond, leading)
+			e.Flush()
+		}
+	}
+	turns()
+	r.Reply(2, 1, AppendReply(nil, Reply{}))
+	turns()
+	if got, err := io.ReadAll(client); err != nil || !strings.HasSuffix(string(got), "\r\n+PONG\r\n") {
+		t.Errorf("the client got %q, and then %v", got, err)
+	}
 }
 
 func TestSlots(t *testing.T) {
