@@ -31,3 +31,13 @@ overwritten before the boot, and in its second form was refused by recovery's ow
 **A design's own macros.** Which of two concurrent messages reached a mailbox first is not recorded. Giving each write to the model as late as causality allows
 avoids a search over orders in the usual case, and still refutes one order across all senders. It does not check bounds on a queue's length fully. The
 failure hides the rest of a verdict, which is why `--skip-macros` exists.
+
+## What a mark vouches for
+
+Progress was at first one number in each host's data folder. Tests showed that it gave three false passes: `--follow` over a log that had already
+lost its beginning marked all of it; a gap vanished with its segment; and after a log was cut back, the number covered other events. It also
+went with the disk, so a lost machine's checked messages were all reported as unrecorded again.
+
+Lowering the number in recovery was not enough, since a follower that is behind can write it again afterwards. A mark now holds the log's chained checksum
+and the gaps, and lives in the checker's folder. One mechanism serves a replaced disk, a new `--remote` and deleted segments. The price is that after a disk is replaced,
+a local `--follow` replays what the other logs still hold once more. The number in the data folder now only feeds the host's warnings.

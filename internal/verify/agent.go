@@ -17,7 +17,7 @@ import (
 )
 
 // agentPath has the version of what an agent and its coordinator exchange, which is gob.
-const agentPath = "/v1/verify"
+const agentPath = "/v2/verify"
 
 // request is one call on an agent.
 type request struct {
@@ -35,6 +35,7 @@ type pull struct {
 	Host int
 	// Reading names one pass over the log. A new name starts it from the beginning.
 	Reading uint64
+	Mark    *mark // the coordinator's for this host, if it has one
 	Checked int64 // if above 0, layer 2 has passed the log up to here
 	Finish  bool  // replay nothing, and judge the log's end
 }
@@ -54,6 +55,7 @@ type hostReport struct {
 	Dry, Owes, Running bool
 	LostTail           string
 	Failure            *Failure
+	Mark               *mark        // without gaps, for when layer 2 has passed all this; nil if it is no advance
 	Nodes              []nodeReport // by slot; none without a log
 }
 
@@ -135,7 +137,10 @@ func (a *Agent) answer(r *http.Request, in request) (out response, err error) {
 func (a *Agent) open(r *reading, p pull) (err error) {
 	r.log.close()
 	*r = reading{}
-	l, err := openLog(a.recording, p.Host, !a.options.Foreign)
+	if a.options.Foreign || !p.Mark.fits(a.recording.Hosts[p.Host]) {
+		p.Mark = nil
+	}
+	l, err := openLog(a.recording, p.Host, p.Mark)
 	if err != nil {
 		return err
 	}
@@ -196,6 +201,9 @@ func (a *Agent) pull(p pull, follow bool) (out hostReport, err error) {
 	}
 	out.Start, out.Position, out.Clock, out.LostTail, out.Failure = l.start, l.position, l.clock, l.lostTail, l.failure
 	out.Dry, out.Owes, out.Running = l.dry, l.owes(l.position), l.running()
+	if out.Mark = l.reached(); out.Mark != nil {
+		out.Mark.count(r.nodes)
+	}
 	for _, n := range r.nodes {
 		out.Nodes, err = append(out.Nodes, n.report()), cmp.Or(err, n.err)
 	}
@@ -207,7 +215,7 @@ func (a *Agent) replay(r *reading) error {
 		return err
 	}
 	items := make([][]item, len(r.log.Nodes))
-	r.log.take(math.MaxUint64, 0, func(slot int, it item) { items[slot] = append(items[slot], it) })
+	r.log.take(math.MaxUint64, func(slot int, it item) { items[slot] = append(items[slot], it) })
 	parallel(a.options.Workers, len(r.nodes), func(_, slot int) {
 		arena := <-a.arenas
 		r.nodes[slot].replay(items[slot], arena)

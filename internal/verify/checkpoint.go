@@ -106,18 +106,23 @@ func (n *node) resume() error {
 	if n.log.upgraded {
 		reason = "its older events were recorded by another design"
 	}
+	var checked int64 // the last event that an earlier check saw
+	if m := n.log.prior; m != nil && m.Log == n.log.folder.Segments[0].Log && !n.log.cutBack {
+		checked = m.Nodes[n.slot].Events
+	}
 	for _, file := range files {
 		if err := n.load(file, math.MaxInt64); err != nil {
 			return err
 		} else if !n.started {
 			continue
 		}
-		n.lost = &Gap{} // what is read from before here is not reported unless the gap is
+		n.lost = &Gap{} // it has no reason, and is not reported
 		if file.Position <= n.log.trusted && !n.log.upgraded {
-			n.checkedBefore = n.events
+			n.checkedBefore += n.events
 		} else {
-			n.lost = n.gap(false, fmt.Sprintf("%s, so it is followed from event %d", reason, n.events+1))
-			n.lost.After = 0
+			checked = min(checked, n.events)
+			n.checkedBefore += checked
+			n.lost = n.gapAfter(checked, false, fmt.Sprintf("%s, so it is followed from event %d", reason, n.events+1))
 		}
 		n.boot.before = n.lost
 		return nil

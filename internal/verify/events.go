@@ -243,7 +243,7 @@ func trace(ctx context.Context, d *Design, recording Recording, q Query, visit f
 	if host < 0 {
 		return nil, fmt.Errorf("there is no node %d: the cluster has nodes 0 to %d", q.Node, recording.Groups*recording.Replicas-1)
 	}
-	l, err := openLog(recording, host, false)
+	l, err := openLog(recording, host, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -276,7 +276,7 @@ func trace(ctx context.Context, d *Design, recording Recording, q Query, visit f
 			return nil, err
 		}
 		var items []item
-		l.take(cmp.Or(q.until, math.MaxUint64), 0, func(slot int, it item) {
+		l.take(cmp.Or(q.until, math.MaxUint64), func(slot int, it item) {
 			if slot == n.slot {
 				items = append(items, it)
 			}

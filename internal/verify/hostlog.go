@@ -6,13 +6,10 @@ import (
 	"io/fs"
 	"math"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"instep/runtime/record"
 	"instep/runtime/schema"
-	"instep/runtime/wal"
 	"instep/runtime/wire"
 )
 
@@ -21,8 +18,9 @@ type item struct {
 	events string
 	boot   *record.Boot // then there are no events, and it is for every slot
 	clock  uint64
-	order  int64 // among the log's items
-	end    int64 // the position of the end of its block
+	order  int64  // among the log's items
+	end    int64  // the position of the end of its block
+	sum    uint64 // of that block
 	slot   int
 }
 
@@ -41,10 +39,14 @@ type hostLog struct {
 	start    int64 // of the first segment that is read
 	upgraded bool  // the segments before that are another design's
 	blank    bool  // it began on an empty disk, in a cluster that had been founded before
-	trusted  int64 // an earlier check passed the log up to here
+
+	prior   *mark // the host's when the log was opened, if any
+	trusted int64 // it vouches for the log up to here
+	cutBack bool  // it is of this log, which no longer holds its end
 
 	clock    uint64 // of the last block that was read
 	position int64  // of its end
+	sum      uint64
 	settled  uint64 // what was read up to this clock has its sending at hand, if that is recorded
 
 	pending  []item // read, but in no round yet
@@ -53,14 +55,18 @@ type hostLog struct {
 	dry      bool // the reader has found nothing more
 	listed   time.Time
 
+	starts      []record.Place // of the last segments that were read
+	handed      record.Place   // the end of what take has handed out
+	handedClock uint64
+
 	checked, marked int64
 	markedAt        time.Time
 	failure         *Failure
 	lostTail        string // why events may be missing at the end
 }
 
-func openLog(recording Recording, id int, trustMarks bool) (*hostLog, error) {
-	l := &hostLog{Host: recording.Hosts[id], id: id, settled: math.MaxUint64}
+func openLog(recording Recording, id int, prior *mark) (*hostLog, error) {
+	l := &hostLog{Host: recording.Hosts[id], id: id, prior: prior, settled: math.MaxUint64}
 	l.witness = l.readWitness()
 	var err error
 	if l.folder, err = record.List(l.Dir); errors.Is(err, fs.ErrNotExist) {
@@ -93,10 +99,7 @@ func openLog(recording Recording, id int, trustMarks bool) (*hostLog, error) {
 	}
 	l.start, l.upgraded = segments[first].Start.Position, first > 0
 	l.reader, l.blank = l.folder.Read(l.start), l.start == 0 && beginsBlank(l.folder)
-	if text, err := fs.ReadFile(l.Dir, wal.CheckedFile); err == nil && trustMarks {
-		l.trusted, _ = strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64) // a bad mark vouches for nothing
-	}
-	return l, nil
+	return l, l.recognise()
 }
 
 // beginsBlank looks ahead to a log's first boot, since other logs read from the lost one before then.
@@ -155,7 +158,9 @@ func (l *hostLog) fill(limit int) error {
 			l.dry = true
 			break
 		}
-		l.clock, l.position = r.Clock, r.Place.Position
+		if l.clock, l.position, l.sum = r.Clock, r.Place.Position, r.Place.Sum; r.Kind == record.KindHeader {
+			l.starts = append(l.starts, r.Segment.Start)
+		}
 		if boot := r.Segment.Boot; r.Kind == record.KindHeader && boot != nil {
 			if !record.SameSchema(r.Segment.Schema, l.schema) {
 				return errReplaced
@@ -174,17 +179,18 @@ func (l *hostLog) fill(limit int) error {
 
 func (l *hostLog) push(it item) {
 	l.items++
-	it.clock, it.order, it.end = l.reader.Clock, l.items, l.reader.Place.Position
+	it.clock, it.order, it.end, it.sum = l.clock, l.items, l.position, l.sum
 	l.pending = append(l.pending, it)
 	l.buffered += len(it.events) + itemSize
 }
 
 // take hands out the pending items up to a clock, and gives the position up to which the log has been handed out.
-func (l *hostLog) take(clock uint64, before int64, give func(slot int, it item)) int64 {
+func (l *hostLog) take(clock uint64, give func(slot int, it item)) int64 {
 	n := 0
 	for ; n < len(l.pending) && l.pending[n].clock <= clock; n++ {
 		it := l.pending[n]
-		l.buffered, before = l.buffered-len(it.events)-itemSize, it.end
+		l.buffered -= len(it.events) + itemSize
+		l.handed, l.handedClock = record.Place{Position: it.end, Sum: it.sum}, it.clock
 		if it.boot == nil {
 			give(it.slot, it)
 			continue
@@ -194,9 +200,9 @@ func (l *hostLog) take(clock uint64, before int64, give func(slot int, it item))
 		}
 	}
 	if l.pending = slices.Delete(l.pending, 0, n); len(l.pending) == 0 {
-		return l.position
+		l.handed, l.handedClock = record.Place{Position: l.position, Sum: l.sum}, l.clock
 	}
-	return before
+	return l.handed.Position
 }
 
 // errReplaced says that a log that was being followed is no longer the one in its folder.
@@ -272,11 +278,12 @@ func (l *hostLog) grows() bool {
 
 // mark tells the host how far its log has been checked: about once a second, and at the end.
 func (l *hostLog) mark(last bool) error {
-	if l.Mark == nil || l.checked <= l.marked || !last && time.Since(l.markedAt) < time.Second {
+	position := max(l.checked, l.trusted)
+	if l.Mark == nil || position <= l.marked || !last && time.Since(l.markedAt) < time.Second {
 		return nil
 	}
-	l.marked, l.markedAt = l.checked, time.Now()
-	if err := l.Mark(l.checked); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	l.marked, l.markedAt = position, time.Now()
+	if err := l.Mark(position); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

@@ -85,7 +85,7 @@ func (n *node) merge(report nodeReport, after uint64) error {
 		i := slices.IndexFunc(n.gaps, func(old *Gap) bool { return old.After == g.After && old.Reason == g.Reason })
 		if i < 0 {
 			i, n.gaps = len(n.gaps), append(n.gaps, &g)
-			if g.After == 0 {
+			if g.After == 0 || g.Reason == replacedDisk {
 				n.lose(&g) // the disk before this one took the end of its last boot with it
 			}
 		}

@@ -262,7 +262,12 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read receip
 		}
 	}
 	if gap != nil {
-		gap.Messages++
+		if m := n.log.prior; m == nil || read.at.clock > m.Clock { // or else an earlier check has judged it
+			if gap.Reason == "" {
+				gap = sender.gapAfter(0, false, "messages that no check had compared were sent before its oldest segment")
+			}
+			gap.Messages++
+		}
 		in.last = read.position
 		return true
 	} else if sender.failure != nil && earlier(sender.failure, n.failureAt(LayerResource, read.at)) == sender.failure {

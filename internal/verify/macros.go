@@ -172,7 +172,7 @@ func (g *group) checkMacros() {
 func (g *group) giveUp(box *modelBox, a *access, reason string) {
 	if a.site != nil {
 		box.gaveUp = true
-		g.nodes[a.to.node].gap(false, fmt.Sprintf("its reads are no longer held against the macro %s: %s", a.site.view.Macro, reason)).After = a.at.event - 1
+		g.nodes[a.to.node].gapAfter(a.at.event-1, false, fmt.Sprintf("its reads are no longer held against the macro %s: %s", a.site.view.Macro, reason))
 	}
 }
 

@@ -1,8 +1,8 @@
 package verify
 
 import (
-	"cmp"
 	"fmt"
+	"slices"
 
 	"instep/internal/eval"
 	"instep/internal/ir"
@@ -36,6 +36,7 @@ type node struct {
 	events        int64 // the number of the last one, counted over the whole log
 	skipped       int64 // those before from
 	checkedBefore int64
+	earlier       int64 // the part of that which was on other disks
 	steps         int64
 	restarts      int64
 	checkpoints   int64
@@ -69,11 +70,13 @@ const emptyDisk = "it started on an empty disk, so what it recorded before is lo
 // bareNode has what layer 2 needs, and cannot replay.
 func bareNode(m *model, g *group, l *hostLog, slot int) *node {
 	place := l.Nodes[slot]
-	return &node{
+	n := &node{
 		member: &m.members[place.Index], model: m, group: g, log: l,
 		id: place.Group*len(m.members) + place.Index, index: place.Index, slot: slot,
 		inboxes: make([]inbox, 2*len(m.schema.Resources)*len(m.members)),
 	}
+	n.recall()
+	return n
 }
 
 func newNode(m *model, g *group, l *hostLog, slot int) (n *node, err error) {
@@ -88,18 +91,29 @@ func newNode(m *model, g *group, l *hostLog, slot int) (n *node, err error) {
 			n.replays[i] = n.state.Step(step)
 		}
 	}
+	if l.reader != nil {
+		n.rewind()
+	}
 	if n.started = l.start == 0 || l.reader == nil; !n.started {
 		return n, n.resume()
-	} else if l.blank || l.lostTail != "" {
-		n.lost = n.gap(true, cmp.Or(l.lostTail, emptyDisk))
+	} else if l.lostTail != "" {
+		n.lost = n.gap(true, l.lostTail)
+	} else if l.blank {
+		n.lost = n.diskGap()
 	}
 	return n, nil
 }
 
 func (n *node) checked() int64 { return n.events - n.skipped }
 
-func (n *node) gap(lost bool, reason string) *Gap {
-	g := &Gap{Host: n.log.id, Node: n.id, After: n.events, Reason: reason, Lost: lost}
+func (n *node) gap(lost bool, reason string) *Gap { return n.gapAfter(n.events, lost, reason) }
+
+// gapAfter notes a gap, unless it is known.
+func (n *node) gapAfter(event int64, lost bool, reason string) *Gap {
+	if i := slices.IndexFunc(n.gaps, func(g *Gap) bool { return g.After == event && g.Reason == reason }); i >= 0 {
+		return n.gaps[i]
+	}
+	g := &Gap{Host: n.log.id, Node: n.id, After: event, Reason: reason, Lost: lost}
 	n.gaps = append(n.gaps, g)
 	return g
 }
@@ -269,13 +283,10 @@ func (n *node) restart(e record.Event) {
 	case n.boot != nil:
 		n.fail("the node boots, but its host did not")
 	case first && e.State != record.Founded:
-		if !n.log.blank {
-			n.lost = n.gap(true, emptyDisk)
-			n.lost.After = 0
-		}
+		n.lost = n.diskGap()
 	case !first && (e.State == record.Founded || e.State == record.Blank):
 		n.fail("the node is told that its boot is %q, but it has run on this disk before", e.State)
-	case e.State == record.Intact && n.lost != nil && n.lost.After == n.events-1:
+	case e.State == record.Intact && n.lost != nil && n.lost.After == n.events-1 && n.lost.Reason != replacedDisk:
 		n.fail("the node is told that its disk is intact, but its host had no witness to that")
 	case n.bootOf(e.Nonce) != nil:
 		n.fail("the boot's nonce is that of an earlier boot")

@@ -23,7 +23,7 @@ import (
 // The coordinator keeps a bare node for each real one, and runs layer 2 on those.
 // Logs are not read in step, so a read is judged only once every other log has
 // been replayed up to its clock, or has been found dry since. What has been
-// judged stays with the coordinator if a machine or its disk is then lost.
+// judged stays in the coordinator's marks if a machine or its disk is then lost.
 
 // Machine is an Agent, and the hosts whose logs it has.
 type Machine struct {
@@ -61,13 +61,13 @@ type farLog struct {
 	silent  error     // why it did not, the last time
 	places  []place   // the ends of the pulls that have not all been judged
 	bytes   int64     // of its earlier logs
-	earlier []tally   // by slot, of those
 	tallies []tally   // by slot, of this one
 }
 
 type place struct {
 	clock    uint64
 	position int64
+	mark     *mark
 }
 
 // RunRemote is Run for logs that agents hold. Of recording it uses only the numbers of nodes and hosts.
@@ -75,10 +75,14 @@ type place struct {
 func RunRemote(ctx context.Context, d *Design, recording Recording, remote Remote, opts Options) (*Result, error) {
 	began := time.Now()
 	opts.Workers, opts.Invariants = cmp.Or(opts.Workers, runtime.GOMAXPROCS(0)), nil
-	c := &coordinator{run: run{Options: opts, recording: recording}, Remote: remote, design: d}
+	marks, err := loadMarks(recording, opts)
+	if err != nil {
+		return nil, err
+	}
+	c := &coordinator{run: run{Options: opts, recording: recording, marks: marks}, Remote: remote, design: d}
 	for id, h := range recording.Hosts {
-		c.logs = append(c.logs, &hostLog{Host: Host{Nodes: h.Nodes}, id: id})
-		c.far = append(c.far, farLog{reading: rand.Uint64(), heard: began, earlier: make([]tally, len(h.Nodes)), tallies: make([]tally, len(h.Nodes))})
+		c.logs = append(c.logs, &hostLog{Host: Host{Nodes: h.Nodes}, id: id, prior: marks.Hosts[id]})
+		c.far = append(c.far, farLog{reading: rand.Uint64(), heard: began, tallies: make([]tally, len(h.Nodes))})
 	}
 	// Once there is reason to end, one more round settles what has been read.
 	for ending := false; ; {
@@ -93,7 +97,7 @@ func RunRemote(ctx context.Context, d *Design, recording Recording, remote Remot
 			time.Sleep(pollEvery)
 		}
 	}
-	if err := c.round(ctx, true); err != nil {
+	if err := cmp.Or(c.round(ctx, true), marks.save(true)); err != nil {
 		return nil, err
 	}
 	result := c.verdict()
@@ -174,7 +178,7 @@ func (c *coordinator) round(ctx context.Context, finish bool) error {
 			// A log that is a whole pull ahead of the others waits for them, which bounds the memory.
 			far, l := &c.far[id], c.logs[id]
 			if l.settled = far.Clock; far.Dry || far.began <= horizon || finish {
-				p := pull{Host: id, Reading: far.reading, Finish: finish}
+				p := pull{Host: id, Reading: far.reading, Mark: c.marks.Hosts[id], Finish: finish}
 				if c.Follow && healthy {
 					p.Checked = l.checked
 				}
@@ -212,7 +216,7 @@ func (c *coordinator) miss(id int, why error) {
 
 func (c *coordinator) accept(id int, report hostReport) error {
 	far, l := &c.far[id], c.logs[id]
-	if len(report.Nodes) != 0 && len(report.Nodes) != len(l.Nodes) {
+	if len(report.Nodes) != 0 && len(report.Nodes) != len(l.Nodes) || report.Mark != nil && !report.Mark.fits(l.Host) {
 		return errMalformed
 	}
 	if report.Fresh {
@@ -222,19 +226,13 @@ func (c *coordinator) accept(id int, report hostReport) error {
 		}
 		if far.Clock = 0; report.Log != far.Log {
 			far.bytes += max(far.Position-far.Start, 0)
-			for slot, t := range far.tallies {
-				far.earlier[slot], far.tallies[slot] = far.earlier[slot].plus(t), tally{}
-			}
+			clear(far.tallies)
 		}
 	}
 	far.hostReport, far.began, far.heard, far.silent = report, far.Clock, time.Now(), nil
-	far.places = append(far.places, place{report.Clock, report.Position})
+	far.places = append(far.places, place{report.Clock, report.Position, report.Mark})
 	l.clock, l.position, l.start, l.lostTail, l.failure = report.Clock, report.Position, report.Start, report.LostTail, report.Failure
 	return nil
-}
-
-func (t tally) plus(u tally) tally {
-	return tally{t.Events + u.Events, t.Skipped + u.Skipped, t.CheckedBefore + u.CheckedBefore, t.Steps + u.Steps, t.Restarts + u.Restarts, t.Checkpoints + u.Checkpoints}
 }
 
 // begin makes the bare nodes, once some log has shown its schema.
@@ -276,7 +274,7 @@ func (c *coordinator) absorb(id int) error {
 		} else if t := far.Nodes[slot].Tally; t.Events >= far.tallies[slot].Events {
 			far.tallies[slot] = t
 		}
-		t := far.earlier[slot].plus(far.tallies[slot])
+		t := far.tallies[slot]
 		n.events, n.skipped, n.checkedBefore, n.steps, n.restarts, n.checkpoints = t.Events, t.Skipped, t.CheckedBefore, t.Steps, t.Restarts, t.Checkpoints
 	}
 	far.Nodes = nil
@@ -300,12 +298,17 @@ func (c *coordinator) judge(finish bool) error {
 		if l.settled = min(l.settled, horizon); finish {
 			l.settled = c.far[id].settled
 		}
-		far := &c.far[id]
-		for far.settled = l.settled; len(far.places) > 0 && far.places[0].clock <= l.settled; far.places = far.places[1:] {
-			l.checked = far.places[0].position
-		}
+		c.far[id].settled = l.settled
 	}
 	parallel(c.Workers, len(c.groups), func(_, g int) { c.groups[g].check(next) })
+	healthy := c.firstFailure() == nil
+	for id, l := range c.logs {
+		for far := &c.far[id]; len(far.places) > 0 && far.places[0].clock <= l.settled; far.places = far.places[1:] {
+			if l.checked = far.places[0].position; healthy && far.places[0].mark != nil && l.failure == nil {
+				c.marks.advance(id, *far.places[0].mark, c.nodesOf(l))
+			}
+		}
+	}
 	if c.Progress != nil {
 		var events int64
 		for _, n := range c.nodes {
@@ -313,7 +316,7 @@ func (c *coordinator) judge(finish bool) error {
 		}
 		c.Progress(events, c.bytes())
 	}
-	return nil
+	return c.marks.save(false)
 }
 
 func (c *coordinator) bytes() (total int64) {

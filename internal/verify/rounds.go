@@ -19,25 +19,25 @@ type round struct {
 	bytes []int    // by node
 	taken []int64  // by host: the position of the cut
 	seen  []uint64 // by host: the highest clock that its log is known to reach
+	marks []*mark  // by host: at the cut, or nil
 }
 
 // read sends rounds until it has caught up, or with Follow until every host has stopped.
 func (r *run) read(ctx context.Context, rounds chan<- *round) error {
-	taken := make([]int64, len(r.logs))
 	for r.model != nil || r.Follow {
 		cut, err := r.cut()
 		if err != nil {
 			return err
 		}
-		next := r.take(cut, taken)
-		if taken = next.taken; r.model != nil {
+		next := r.take(cut)
+		if r.model != nil {
 			select {
 			case rounds <- next:
 			case <-ctx.Done():
 				return nil
 			}
 		}
-		if !r.Follow && !slices.ContainsFunc(r.logs, func(l *hostLog) bool { return l.owes(taken[l.id]) }) {
+		if !r.Follow && !slices.ContainsFunc(r.logs, func(l *hostLog) bool { return l.owes(next.taken[l.id]) }) {
 			break
 		} else if !r.Follow {
 			continue
@@ -102,9 +102,9 @@ func (r *run) cut() (uint64, error) {
 	}
 }
 
-func (r *run) take(cut uint64, before []int64) *round {
+func (r *run) take(cut uint64) *round {
 	nodes := r.recording.Groups * r.recording.Replicas
-	next := &round{make([][]item, nodes), make([]int, nodes), make([]int64, len(r.logs)), make([]uint64, len(r.logs))}
+	next := &round{make([][]item, nodes), make([]int, nodes), make([]int64, len(r.logs)), make([]uint64, len(r.logs)), make([]*mark, len(r.logs))}
 	parallel(r.Workers, len(r.logs), func(_, id int) {
 		l := r.logs[id]
 		items, bytes := make([][]item, len(l.Nodes)), make([]int, len(l.Nodes))
@@ -112,10 +112,11 @@ func (r *run) take(cut uint64, before []int64) *round {
 			items[slot] = make([]item, 0, len(l.pending)/len(items)+1)
 		}
 		next.seen[id] = l.clock
-		next.taken[id] = l.take(cut, before[id], func(slot int, it item) {
+		next.taken[id] = l.take(cut, func(slot int, it item) {
 			items[slot] = append(items[slot], it)
 			bytes[slot] += len(it.events)
 		})
+		next.marks[id] = l.reached()
 		for slot, n := range l.Nodes {
 			node := n.Group*r.recording.Replicas + n.Index
 			next.items[node], next.bytes[node] = items[slot], bytes[slot]

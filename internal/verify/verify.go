@@ -37,6 +37,8 @@ type Recording struct {
 	Cluster          string // its id
 	Groups, Replicas int
 	Hosts            []Host // by id
+	// Marks, if set, is the file in which a check with Follow keeps its progress for later ones.
+	Marks string
 }
 
 // Host is one process's data folder.
@@ -51,7 +53,7 @@ type Host struct {
 
 // OfCluster is the recording in a cluster folder.
 func OfCluster(c *deploy.Cluster) Recording {
-	r := Recording{Cluster: c.ID, Groups: c.Groups, Replicas: c.Replicas}
+	r := Recording{Cluster: c.ID, Groups: c.Groups, Replicas: c.Replicas, Marks: filepath.Join(c.Dir, marksFile)}
 	for id := range c.Hosts {
 		h := Host{
 			Dir: os.DirFS(c.DataDir(id)),
@@ -101,6 +103,7 @@ const arenaSize = 1 << 16
 type run struct {
 	Options
 	recording Recording
+	marks     *marks
 	model     *model // nil if no log has a header
 	logs      []*hostLog
 	nodes     []*node // by id: by group, then by index
@@ -113,13 +116,17 @@ type run struct {
 func Run(ctx context.Context, d *Design, recording Recording, opts Options) (*Result, error) {
 	opts.Workers = cmp.Or(opts.Workers, runtime.GOMAXPROCS(0))
 	began := time.Now()
+	marks, err := loadMarks(recording, opts)
+	if err != nil {
+		return nil, err
+	}
 	for {
-		r := &run{Options: opts, recording: recording}
+		r := &run{Options: opts, recording: recording, marks: marks}
 		result, err := r.check(ctx, d)
 		for _, l := range r.logs {
 			l.close()
 		}
-		if errors.Is(err, errReplaced) {
+		if err = cmp.Or(marks.save(true), err); errors.Is(err, errReplaced) {
 			continue
 		} else if err != nil {
 			return nil, err
@@ -181,7 +188,7 @@ func (r *run) prepare(d *Design) (err error) {
 	hosts := r.recording.Hosts
 	r.logs = make([]*hostLog, len(hosts))
 	errs := make([]error, len(hosts))
-	parallel(r.Workers, len(hosts), func(_, id int) { r.logs[id], errs[id] = openLog(r.recording, id, !r.Foreign) })
+	parallel(r.Workers, len(hosts), func(_, id int) { r.logs[id], errs[id] = openLog(r.recording, id, r.marks.Hosts[id]) })
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
@@ -219,6 +226,14 @@ func (r *run) listNodes() error {
 	return nil
 }
 
+// nodesOf lists a host's nodes by slot.
+func (r *run) nodesOf(l *hostLog) (nodes []*node) {
+	for _, at := range l.Nodes {
+		nodes = append(nodes, r.groups[at.Group].nodes[at.Index])
+	}
+	return nodes
+}
+
 // roundBytes keeps a round near 192 MiB, and makes enough rounds for invariants to be sampled.
 func (r *run) roundBytes() int {
 	size := min(max((192<<20)/len(r.logs), 256<<10), 4<<20)
@@ -247,9 +262,14 @@ func (r *run) checkRound(next *round) (failed bool, err error) {
 		l.checked = next.taken[id]
 		bytes += max(l.checked-l.start, 0)
 		if r.Follow && !r.Foreign && !failed && err == nil {
+			if m := next.marks[id]; m != nil {
+				m.count(r.nodesOf(l))
+				r.marks.advance(id, *m, r.nodesOf(l))
+			}
 			err = l.mark(false)
 		}
 	}
+	err = cmp.Or(err, r.marks.save(false))
 	if r.Progress != nil {
 		r.Progress(events, bytes)
 	}

@@ -143,16 +143,6 @@ func (r *recorded) forgeCheckpoint(host int, pairs ...string) {
 	}), f.Close()))
 }
 
-func TestDeletedSegmentsPassOnlyIfTheyWereChecked(t *testing.T) {
-	r := simulate(t, "trimmed")
-	r.expect(defaults, verify.Gaps, "deleted before they were checked")
-	r.expect(verify.Options{Follow: true}, verify.Gaps)
-	if result := r.expect(defaults, verify.Pass, "passed an earlier check"); result.CheckedBefore == 0 || result.Messages == 0 {
-		t.Error(result)
-	}
-	r.expect(verify.Options{Foreign: true}, verify.Gaps)
-}
-
 func TestFollowEndsWithItsContext(t *testing.T) {
 	r := simulate(t, "killed")
 	want := r.expect(defaults, verify.Pass).Events

@@ -232,10 +232,15 @@ func TestDiskIsBoundedAndReportsUncheckedLosses(t *testing.T) {
 		r := newRig(t, 1, 3, 1, node.KindLink)
 		r.options.Retain = retain
 		m := r.Machines[0]
-		if checked {
-			m.Disk.Restore(map[string][]byte{wal.CheckedFile: []byte(strconv.Itoa(1 << 40))})
+		if m.Start(); checked {
+			f, err := m.Disk.Mount().Write(wal.CheckedFile)
+			if err == nil {
+				_, err = f.WriteAt([]byte(strconv.Itoa(1<<40)), 0)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
 		}
-		m.Start()
 		for range 2000 {
 			for range 20 {
 				r.clients[0].add(1)
@@ -257,6 +262,19 @@ func TestDiskIsBoundedAndReportsUncheckedLosses(t *testing.T) {
 		}
 		m.Kill()
 		r.expect(m, record.Intact, 40000)
+	}
+}
+
+func TestRecoveryLowersCheckedToTheEndOfTheLog(t *testing.T) {
+	r, m := single(t)
+	old, end := m.Disk.Copy(), m.Host.Stats().Log.Position
+	r.add(0, 1)
+	old[wal.CheckedFile] = strconv.AppendInt(nil, m.Host.Stats().Log.Position, 10)
+	m.Kill()
+	m.Disk.Restore(old)
+	r.expect(m, record.Unknown, 5)
+	if got := string(m.Disk.Copy()[wal.CheckedFile]); got != strconv.FormatInt(end, 10) {
+		t.Errorf("the log went back to %d, and is said to be checked up to %s", end, got)
 	}
 }
 

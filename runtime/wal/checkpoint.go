@@ -14,6 +14,7 @@ import (
 
 const (
 	// CheckedFile, in a data folder, holds in decimal the position up to which the log has been checked.
+	// It only feeds the host's counts and warnings: no verdict rests on it.
 	CheckedFile = "checked"
 	tempFile    = "checkpoint.tmp"
 

@@ -233,7 +233,7 @@ func (r *recovery) resume() error {
 			return err
 		}
 	}
-	if err := r.Disk.SyncDir(); err != nil {
+	if err := cmp.Or(r.lowerChecked(), r.Disk.SyncDir()); err != nil {
 		return err
 	}
 	f, err := createSegment(r.Disk, r.header.Number+1, r.minSegment())
@@ -245,6 +245,23 @@ func (r *recovery) resume() error {
 		r.stagger(&r.nodes[i])
 	}
 	return r.err
+}
+
+// lowerChecked keeps CheckedFile from reaching past the end of the log, where other events are about to be written.
+func (r *recovery) lowerChecked() error {
+	if checked(r.Disk) <= r.place.Position {
+		return nil
+	} else if err := r.Disk.Remove(CheckedFile); err != nil {
+		return err
+	}
+	f, _, err := create(r.Disk, CheckedFile, func(w io.Writer) error {
+		_, err := fmt.Fprint(w, r.place.Position)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return f.Close()
 }
 
 // cut drops what follows the last good block, and flushes the segments that may not be on disk.

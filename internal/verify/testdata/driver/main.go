@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"instep/designs/fifo"
@@ -68,7 +69,7 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 	}
 	file, err := deploy.Place(deploy.Plan{Groups: groups, Replicas: 3, Layout: deploy.HostLayout, Hosts: 3, Port: 10000})
 	check(err)
-	file.ID, file.Secret = "test-"+scenario, "secret"
+	file.ID, file.Secret = "test-"+strings.Split(scenario, "-")[0], "secret"
 	c := sim.NewWorld(1).NewCluster(file, func(cfg *host.Config) {
 		cfg.Design, cfg.Options, cfg.Log = design, options, slog.New(slog.DiscardHandler)
 		cfg.Frontend = func(deploy.Node, int) (port.Frontend, error) { return &client{net: cfg.Net}, nil }
@@ -105,6 +106,13 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		old := second.Disk.Copy()
 		pass()
 		restart(second, func() { second.Kill(); second.Disk.Restore(old) })
+	case "wipe-before":
+	case "fork-before", "fork-after":
+		old := second.Disk.Copy()
+		if c.Run(2 * time.Second); scenario == "fork-after" {
+			restart(second, func() { second.Kill(); second.Disk.Restore(old) })
+			restart(second, second.Kill)
+		}
 	case "trimmed":
 		c.Run(20 * time.Second)
 	default:
@@ -118,7 +126,7 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 			pass()
 		}
 	}
-	if scenario == "killed" {
+	if scenario == "killed" || scenario == "wipe-before" {
 		for _, m := range c.Machines {
 			m.Kill()
 		}

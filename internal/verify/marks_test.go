@@ -1,0 +1,140 @@
+package verify_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"instep/internal/verify"
+	"instep/runtime/record"
+	"instep/runtime/wal"
+)
+
+var following = verify.Options{Follow: true}
+
+// trim deletes a host's segments before the one that has its last checkpoint but one.
+func (r *recorded) trim(host int) {
+	folder := must(record.List(os.DirFS(r.DataDir(host))))
+	keep := folder.Checkpoints[max(len(folder.Checkpoints)-2, 0)].Position
+	for i, s := range folder.Segments[1:] {
+		if s.Start.Position < keep {
+			check(os.Remove(filepath.Join(r.DataDir(host), record.SegmentName(folder.Segments[i].Number))))
+		}
+	}
+}
+
+// become gives the hosts the disks and witnesses of another run, and keeps what the checker wrote.
+func (r *recorded) become(other *recorded) {
+	for id := range r.Hosts {
+		mark := filepath.Join(r.DataDir(id), wal.CheckedFile)
+		text := must(os.ReadFile(mark))
+		replace(r.DataDir(id), other.DataDir(id))
+		check(os.WriteFile(mark, text, 0o600))
+		check(os.WriteFile(r.witness(id), must(os.ReadFile(other.witness(id))), 0o600))
+	}
+}
+
+func TestDeletedSegmentsPassOnlyIfTheyWereChecked(t *testing.T) {
+	checkers(t, "restarts", func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result) {
+		whole := expect(following, verify.Pass)
+		r.trim(1)
+		if result := expect(defaults, verify.Pass); result.CheckedBefore == 0 || result.CheckedBefore+result.Events != whole.Events {
+			r.t.Errorf("got %v\nafter %v", result, whole)
+		}
+		expect(verify.Options{Foreign: true}, verify.Gaps)
+	})
+}
+
+func TestFollowingDoesNotVouchForWhatItNeverSaw(t *testing.T) {
+	checkers(t, "trimmed", func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result) {
+		want := expect(following, verify.Gaps)
+		if got := expect(defaults, verify.Gaps); !slices.Equal(got.Gaps, want.Gaps) {
+			r.t.Errorf("got %v\nwant %v", got, want)
+		}
+	})
+}
+
+func TestAGapOutlivesItsSegment(t *testing.T) {
+	checkers(t, "rollback", func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result) {
+		want := expect(following, verify.Gaps)
+		folder := must(record.List(os.DirFS(r.DataDir(1))))
+		for _, number := range folder.Numbers[:len(folder.Numbers)-1] {
+			check(os.Remove(filepath.Join(r.DataDir(1), record.SegmentName(number))))
+		}
+		if got := expect(defaults, verify.Gaps); got.CheckedBefore == 0 || !slices.Equal(got.Gaps, want.Gaps) {
+			r.t.Errorf("got %v\nwant %v", got, want)
+		}
+	})
+}
+
+// The two runs are the same at first. In the second, host 1 then goes back to an old disk, and writes less.
+func TestAMarkVouchesForNoOtherHistory(t *testing.T) {
+	checkers(t, "fork-before", func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result) {
+		expect(following, verify.Pass)
+		r.become(simulate(r.t, "fork-after"))
+		for _, name := range slices.Backward(r.files(1, "*.log")[:len(r.files(1, "*.log"))-1]) {
+			check(os.Remove(name))
+		}
+		result := expect(defaults, verify.Gaps)
+		if !strings.Contains(result.String(), "deleted before they were checked") || result.CheckedBefore != 0 {
+			r.t.Error(result)
+		}
+	})
+}
+
+func TestWhatWasCheckedOutlivesItsDiskAndItsChecker(t *testing.T) {
+	checkers(t, "restarts", func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result) {
+		whole := expect(following, verify.Pass)
+		check(os.RemoveAll(r.DataDir(1)))
+		got := expect(defaults, verify.Gaps)
+		if got.Unrecorded != 0 || got.Events+got.CheckedBefore != whole.Events || len(got.Gaps) != 1 || got.Gaps[0].After != got.CheckedBefore {
+			r.t.Errorf("got %v\nafter %v", got, whole)
+		}
+	})
+}
+
+func TestFollowGoesOnAfterADiskIsReplaced(t *testing.T) {
+	for _, remote := range []bool{false, true} {
+		r, later := simulate(t, "wipe-before"), simulate(t, "wipe")
+		before, alone := r.expect(defaults, verify.Pass), later.expect(defaults, verify.Gaps)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		caughtUp := 0
+		opts := verify.Options{Follow: true, Progress: func(events, _ int64) {
+			// A coordinator judges a machine's reads in the round after the one that reports them.
+			if events == before.Events {
+				if caughtUp++; caughtUp == 2 {
+					r.grow(later)
+				}
+			}
+		}}
+		var got *verify.Result
+		if remote {
+			got = r.remotely(ctx, r.agents(0, nil), opts)
+		} else {
+			got = must(verify.Run(ctx, r.open(), r.recording(), opts))
+		}
+		for _, got := range []*verify.Result{got, r.expect(defaults, verify.Gaps)} {
+			if len(got.Gaps) != 1 || got.Gaps[0].After == 0 || got.Gaps[0].After != got.CheckedBefore || got.Events != alone.Events || got.Unrecorded >= alone.Unrecorded {
+				t.Errorf("remote %t: got %v\nwithout the earlier check %v", remote, got, alone)
+			}
+		}
+	}
+}
+
+// grow turns the folders into those of a longer run, under a reader that has them open.
+func (r *recorded) grow(later *recorded) {
+	check(os.RemoveAll(r.DataDir(1)))
+	for _, id := range []int{0, 2, 1} {
+		check(os.MkdirAll(r.DataDir(id), 0o700))
+		for _, name := range later.files(id, "*") {
+			f := must(os.OpenFile(filepath.Join(r.DataDir(id), filepath.Base(name)), os.O_WRONLY|os.O_CREATE, 0o600))
+			must(f.Write(must(os.ReadFile(name))))
+			check(f.Close())
+		}
+		check(os.WriteFile(r.witness(id), must(os.ReadFile(later.witness(id))), 0o600))
+	}
+}
