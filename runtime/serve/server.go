@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -172,6 +173,8 @@ func (s *server) open(routes map[int]string) error {
 	}
 	if s.host, err = host.New(s.config); err == nil {
 		s.config.Log.Info("started", "pid", os.Getpid(), "took", time.Since(s.started))
+		// Recovery read whole files. A heap that is calm afterwards would keep their pages for minutes.
+		go debug.FreeOSMemory()
 	}
 	return err
 }
