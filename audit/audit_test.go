@@ -1,0 +1,180 @@
+package audit
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+)
+
+var (
+	long      = flag.Duration("long", 0, "start new clusters for this long, under more load, and judge the timing promises too")
+	firstPort = flag.Int("port", 5000, "the first of 500 ports that clusters may use")
+
+	binary string
+)
+
+func TestMain(m *testing.M) {
+	dir, err := os.MkdirTemp("", "audit-bin-")
+	if err != nil {
+		fmt.Println(err)
+		os.Exit(1)
+	}
+	binary = filepath.Join(dir, "instep")
+	code := 1
+	if out, err := exec.Command("go", "build", "-o", binary, "../cmd/instep").CombinedOutput(); err != nil {
+		fmt.Printf("building instep: %v\n%s", err, out)
+	} else {
+		code = m.Run()
+	}
+	_ = os.RemoveAll(dir)
+	os.Exit(code)
+}
+
+func pickByLength[T any](short, inLongRun T) T {
+	if *long > 0 {
+		return inLongRun
+	}
+	return short
+}
+
+func TestFaults(t *testing.T) {
+	for _, layout := range []string{"node", "host"} {
+		t.Run(layout, func(t *testing.T) {
+			t.Parallel()
+			end := now() + *long
+			for round := 1; round == 1 || now() < end; round++ {
+				t.Run(fmt.Sprint(round), func(t *testing.T) { audit(t, layout) })
+			}
+		})
+	}
+}
+
+// audit puts a new cluster through every fault, in a random order, and judges the record.
+func audit(t *testing.T, layout string) {
+	c := newCluster(t, layout, pickByLength(2, 3))
+	r := &trial{cluster: c, load: newLoad(c), lost: map[int]bool{}}
+	lateness := watchLateness(t)
+	defer func() {
+		if r.load.stop(); t.Failed() {
+			r.save()
+		}
+	}()
+	phase := func(faults []fault) {
+		r.load.start(pickByLength(20*time.Millisecond, 2*time.Millisecond))
+		for _, i := range rand.Perm(len(faults)) {
+			r.inflict(faults[i])
+		}
+		r.load.stop()
+	}
+
+	phase(processFaults)
+	whole := c.verify("--lost=-1")
+	if whole.Result != "pass" || whole.code != 0 || whole.Events == 0 {
+		t.Errorf("after kills, pauses and cuts, verify exited with %d: %s", whole.code, whole.text)
+	}
+	phase(diskFaults)
+	must(t, r.load.readBack())
+	c.end(syscall.SIGINT, c.all()...)
+	lost := strings.ReplaceAll(strings.Trim(fmt.Sprint(slices.Sorted(maps.Keys(r.lost))), "[]"), " ", ",")
+	gaps := c.verify("--lost", lost)
+	if gaps.Result != "gaps" || gaps.code != 3 {
+		t.Errorf("after hosts %s lost disks, verify exited with %d: %s", lost, gaps.code, gaps.text)
+	}
+	if v := c.verify("--lost=-1"); v.Result != "fail" || v.code != 1 {
+		t.Errorf("told that no disk was lost, verify exited with %d: %s", v.code, v.text)
+	}
+	t.Logf("verify: %s on %d events, then %s on %d", whole.Result, whole.Events, gaps.Result, gaps.Events)
+
+	rec := record{r.load.ops, r.barred, c.stopped}
+	r.report(rec, time.Duration(lateness.Load()))
+	doctorRealRecord(t, rec)
+}
+
+// watchLateness keeps the longest that this process has overslept, as a sign of a busy machine.
+func watchLateness(t *testing.T) *atomic.Int64 {
+	worst, ctx := new(atomic.Int64), t.Context()
+	go func() {
+		for ctx.Err() == nil {
+			due := now() + 10*time.Millisecond
+			time.Sleep(10 * time.Millisecond)
+			worst.Store(max(worst.Load(), int64(now()-due)))
+		}
+	}()
+	return worst
+}
+
+func (r *trial) report(rec record, lateness time.Duration) {
+	t := r.t
+	timing := pickByLength(t.Logf, t.Errorf)
+	broken := map[string][]string{}
+	for _, f := range judge(rec) {
+		broken[f.promise] = append(broken[f.promise], f.detail)
+	}
+	for promise, details := range broken {
+		say := t.Errorf
+		if promise == prompt {
+			say = timing
+		}
+		say("broken %d times: %s\n%s", len(details), promise, strings.Join(details[:min(len(details), 5)], "\n"))
+	}
+	var failovers []time.Duration
+	for _, s := range r.failovers {
+		failovers = append(failovers, (s.to - s.from).Round(time.Millisecond))
+		if s.to-s.from > limit {
+			timing("broken: a failover takes at most 2 s\n[%.4f %.4f] %s", s.from.Seconds(), s.to.Seconds(), s.why)
+		}
+	}
+	slices.Sort(failovers)
+
+	var slowest time.Duration
+	count := map[string]int{}
+	for _, o := range rec.ops {
+		slowest = max(slowest, rec.waited(o))
+		for kind, is := range map[string]bool{
+			"answered": o.outcome() == answered,
+			"refused":  o.outcome() == refused,
+			"unknown":  o.outcome() == unknown,
+			"receipts": o.onReceipts() && o.reply == "+OK",
+			"once":     o.args[0] == "ONCE",
+			"large":    slices.ContainsFunc(o.args, func(a string) bool { return strings.HasPrefix(a, "#") }),
+			"barred":   slices.ContainsFunc(rec.barred, func(s span) bool { return s.covers(o) }),
+		} {
+			if is {
+				count[kind]++
+			}
+		}
+	}
+	for _, kind := range []string{"answered", "refused", "unknown", "receipts", "once", "barred"} {
+		if count[kind] == 0 {
+			t.Errorf("the record proves too little: it has no ops of the kind %q", kind)
+		}
+	}
+	loadavg, _ := os.ReadFile("/proc/loadavg")
+	t.Logf("%d faults, %d ops: %v", len(processFaults)+len(diskFaults), len(rec.ops), count)
+	t.Logf("failovers: %v; longest wait for an answer: %v", failovers, slowest.Round(time.Millisecond))
+	t.Logf("the audit itself overslept by up to %v; load average %.5s", lateness.Round(time.Millisecond), loadavg)
+}
+
+// save leaves the faults and the ops in the cluster's folder.
+func (r *trial) save() {
+	var ops strings.Builder
+	for _, o := range r.load.ops {
+		ops.WriteString(o.String() + "\n")
+	}
+	diary := fmt.Sprintf("times are seconds after %s\n%s\n", epoch.Format(time.RFC3339Nano), strings.Join(r.diary, "\n"))
+	for name, text := range map[string]string{"audit-faults.txt": diary, "audit-ops.txt": ops.String()} {
+		if err := os.WriteFile(filepath.Join(r.dir, name), []byte(text), 0o600); err != nil {
+			r.t.Error(err)
+		}
+	}
+}

@@ -1,0 +1,326 @@
+package audit
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// node is a line of `instep status`.
+type node struct {
+	ID, Group, Host int
+	Role, Addr      string
+	Serving, Unsure bool
+	DataDir         string `json:"data_dir"`
+}
+
+// host is a process that the audit starts itself, with routes through its network.
+type host struct {
+	data   string
+	routes []string
+	cmd    *exec.Cmd     // nil while it is down
+	exited chan struct{} // closed when cmd has ended
+	paused time.Duration // since when, or 0
+}
+
+type cluster struct {
+	t         *testing.T
+	dir       string
+	witnesses string
+	groups    int
+	nodes     []node
+	hosts     []*host
+	slots     [16384]int // each slot's group
+	net       network
+	stopped   []span
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+var portBlocks atomic.Int64
+
+// freePorts returns the first of 100 ports that nothing listens on.
+func freePorts(t *testing.T) int {
+next:
+	for range 10 {
+		first := *firstPort + 100*int(portBlocks.Add(1)%5)
+		for port := first; port < first+100; port++ {
+			l, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
+			if err != nil {
+				continue next
+			}
+			must(t, l.Close())
+		}
+		return first
+	}
+	t.Fatal("no free ports; try another -port")
+	return 0
+}
+
+// newCluster creates the store with `up`, and starts it again with routes that can be cut.
+func newCluster(t *testing.T, layout string, groups int) *cluster {
+	dir, err := os.MkdirTemp("", "audit-")
+	must(t, err)
+	c := &cluster{t: t, dir: dir, groups: groups, net: network{cut: map[[2]int]bool{}, conns: map[net.Conn]bool{}}}
+	t.Cleanup(c.remove)
+	out, err := c.instep("up", "../designs/kv", "--unchecked", "--layout", layout,
+		"--groups", strconv.Itoa(groups), "--port", strconv.Itoa(freePorts(t)))
+	if err == nil {
+		c.nodes = c.status()
+	}
+	_, downErr := c.instep("down")
+	if err != nil || downErr != nil {
+		t.Fatalf("up: %v, down: %v: %s", err, downErr, out)
+	}
+	var file struct {
+		ID   string
+		Host []struct{ Peer, Data string }
+	}
+	text, err := os.ReadFile(filepath.Join(dir, "cluster.toml"))
+	must(t, err)
+	must(t, toml.Unmarshal(text, &file))
+	c.witnesses = fmt.Sprintf("/dev/shm/instep-%d-%s", os.Getuid(), file.ID)
+	for from, entry := range file.Host {
+		h := &host{data: filepath.Join(dir, entry.Data)}
+		for to := from + 1; to < len(file.Host); to++ { // The lower id dials.
+			l, err := net.Listen("tcp", "127.0.0.1:0")
+			must(t, err)
+			t.Cleanup(func() { _ = l.Close() })
+			go c.net.relay(l, from, to, file.Host[to].Peer)
+			h.routes = append(h.routes, "--route", fmt.Sprintf("%d=%s", to, l.Addr()))
+		}
+		c.hosts = append(c.hosts, h)
+	}
+	c.mend("the start")
+	c.readSlots()
+	return c
+}
+
+func (c *cluster) remove() {
+	c.net.heal()
+	c.kill(c.all()...)
+	_ = os.RemoveAll(c.witnesses)
+	if c.t.Failed() {
+		c.t.Log("the cluster's folder is kept:", c.dir)
+		return
+	}
+	must(c.t, os.RemoveAll(c.dir))
+}
+
+// instep runs a command on the cluster, and returns its JSON.
+func (c *cluster) instep(args ...string) ([]byte, error) {
+	return exec.Command(binary, append(args, "--json", "--dir", c.dir)...).Output()
+}
+
+func (c *cluster) status() []node {
+	out, err := c.instep("status") // Its exit code says whether all groups serve.
+	var s struct{ Nodes []node }
+	if json.Unmarshal(out, &s) != nil || len(s.Nodes) == 0 {
+		c.t.Fatalf("status: %v: %s", err, out)
+	}
+	return s.Nodes
+}
+
+func (c *cluster) readSlots() {
+	conn, err := dial(c.nodes[0])
+	must(c.t, err)
+	defer conn.close()
+	// Each range is two slots, and then a host, a port and an id for each of five nodes.
+	for r := range slices.Chunk(elements(conn.pipeline(0, time.Minute, []string{"CLUSTER", "SLOTS"})[0].reply), 2+3*5) {
+		var first, last int
+		_, err := fmt.Sscanf(r[0]+r[1], ":%d:%d", &first, &last)
+		must(c.t, err)
+		leader, ok := c.nodeAt(r[2][1:] + r[3])
+		if !ok {
+			c.t.Fatalf("CLUSTER SLOTS names an unknown node: %v", r)
+		}
+		for slot := first; slot <= last; slot++ {
+			c.slots[slot] = leader.Group
+		}
+	}
+}
+
+func (c *cluster) nodeAt(addr string) (node, bool) {
+	i := slices.IndexFunc(c.nodes, func(n node) bool { return n.Addr == addr })
+	return c.nodes[max(i, 0)], i >= 0
+}
+
+func (c *cluster) members(group int) []node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n node) bool { return n.Group != group })
+}
+
+func (c *cluster) all() (hosts []int) {
+	for i := range c.hosts {
+		hosts = append(hosts, i)
+	}
+	return hosts
+}
+
+func (c *cluster) nodesOn(hosts ...int) (ids []int) {
+	for _, n := range c.nodes {
+		if slices.Contains(hosts, n.Host) {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
+}
+
+// start starts those of the hosts that are down.
+func (c *cluster) start(hosts ...int) {
+	for _, i := range hosts {
+		h := c.hosts[i]
+		if h.cmd != nil {
+			continue
+		}
+		log, err := os.OpenFile(filepath.Join(c.dir, "logs", fmt.Sprintf("host-%d.log", i)), os.O_APPEND|os.O_WRONLY, 0)
+		must(c.t, err)
+		cmd := exec.Command(filepath.Join(c.dir, "bin", "node"), append([]string{"host", "--dir", c.dir, "--id", strconv.Itoa(i)}, h.routes...)...)
+		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		must(c.t, cmd.Start())
+		must(c.t, log.Close())
+		exited := make(chan struct{})
+		h.cmd, h.exited = cmd, exited
+		go func() {
+			_ = cmd.Wait()
+			close(exited)
+		}()
+	}
+}
+
+// reap reports each host that has ended without being told to.
+func (c *cluster) reap() {
+	for i, h := range c.hosts {
+		select {
+		case <-h.exited:
+			c.t.Errorf("host %d ended by itself, before %.3f: %v", i, now().Seconds(), h.cmd.ProcessState)
+			h.cmd, h.exited = nil, nil
+		default:
+		}
+	}
+}
+
+// end signals the hosts, and waits until they are gone.
+func (c *cluster) end(signal syscall.Signal, hosts ...int) {
+	c.reap()
+	for _, i := range hosts {
+		if h := c.hosts[i]; h.cmd != nil {
+			_ = h.cmd.Process.Signal(signal)
+		}
+	}
+	for _, i := range hosts {
+		if h := c.hosts[i]; h.cmd != nil {
+			c.resume(i)
+			select {
+			case <-h.exited:
+			case <-time.After(time.Minute):
+				c.t.Fatalf("host %d is still there a minute after the signal %q", i, signal)
+			}
+			h.cmd, h.exited = nil, nil
+		}
+	}
+}
+
+func (c *cluster) kill(hosts ...int) { c.end(syscall.SIGKILL, hosts...) }
+
+// pause returns when every thread of the hosts has stopped.
+func (c *cluster) pause(hosts ...int) {
+	for _, i := range hosts {
+		h := c.hosts[i]
+		if h.cmd == nil || h.paused != 0 {
+			continue
+		}
+		h.paused = now()
+		must(c.t, h.cmd.Process.Signal(syscall.SIGSTOP))
+		running := func(path string) bool {
+			stat, err := os.ReadFile(path)
+			return err == nil && !strings.Contains(string(stat), ") T ")
+		}
+		for {
+			threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", h.cmd.Process.Pid))
+			must(c.t, err)
+			if !slices.ContainsFunc(threads, running) {
+				break
+			}
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+func (c *cluster) resume(hosts ...int) {
+	for _, i := range hosts {
+		if h := c.hosts[i]; h.paused != 0 {
+			_ = h.cmd.Process.Signal(syscall.SIGCONT)
+			c.stopped = append(c.stopped, span{from: h.paused, to: now(), nodes: c.nodesOn(i)})
+			h.paused = 0
+		}
+	}
+}
+
+// forget deletes the hosts' witnesses, as a reboot does.
+func (c *cluster) forget(hosts ...int) {
+	for _, i := range hosts {
+		files, err := filepath.Glob(fmt.Sprintf("%s/host-%d.*", c.witnesses, i))
+		must(c.t, err)
+		for _, file := range files {
+			must(c.t, os.Remove(file))
+		}
+	}
+}
+
+// mend ends every fault, and waits until each group serves and each node is sure.
+func (c *cluster) mend(after string) []node {
+	c.net.heal()
+	c.resume(c.all()...)
+	c.start(c.all()...)
+	for deadline := now() + time.Minute; ; time.Sleep(100 * time.Millisecond) {
+		nodes, leaders, well := c.status(), 0, true
+		for _, n := range nodes {
+			well = well && !n.Unsure && (n.Role == "leader" && n.Serving || n.Role == "follower")
+			if n.Role == "leader" {
+				leaders++
+			}
+		}
+		if well && leaders == c.groups {
+			return nodes
+		}
+		if c.reap(); now() > deadline {
+			out, _ := c.instep("status")
+			c.t.Fatalf("the cluster is not whole a minute after %s: %s", after, out)
+		}
+	}
+}
+
+// verdict is the output of `instep verify`.
+type verdict struct {
+	Result string
+	Events int
+	code   int
+	text   string
+}
+
+func (c *cluster) verify(args ...string) verdict {
+	cmd := exec.Command(binary, append([]string{"verify", "--json", "--workers", "6", "--dir", c.dir}, args...)...)
+	out, _ := cmd.Output()
+	v := verdict{code: cmd.ProcessState.ExitCode(), text: fmt.Sprintf("%.3000s", out)}
+	if err := json.Unmarshal(out, &v); err != nil {
+		c.t.Errorf("verify exited with %d and printed no JSON: %s", v.code, out)
+	}
+	return v
+}

@@ -1,0 +1,238 @@
+package audit
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// trial is one cluster under load, and the faults that it has met.
+type trial struct {
+	*cluster
+	load      *load
+	barred    []span
+	failovers []span
+	diary     []string
+	lost      map[int]bool // hosts that lost a disk or a witness
+
+	// The current fault:
+	name  string
+	group int
+	h     []int // the group's hosts: its leader's, and then the others in a random order
+}
+
+type fault struct {
+	name string
+	do   func(*trial)
+}
+
+// Faults that lose nothing from a disk. Each is mended when its function returns.
+var processFaults = []fault{
+	{"kill the leader", func(r *trial) { r.failover(1, func() { r.kill(r.h[0]) }) }},
+	{"kill the leader and a follower", func(r *trial) { r.failover(2, func() { r.kill(r.h[:2]...) }) }},
+	{"stop the leader", func(r *trial) { r.failover(1, func() { r.end(pick(syscall.SIGTERM, syscall.SIGINT), r.h[0]) }) }},
+	{"pause the leader", func(r *trial) {
+		r.failover(1, func() { r.pause(r.h[0]) })
+		if oneIn(2) { // It wakes with no news of its successor.
+			r.net.split(r.h[:1], r.h[1:])
+			r.bar(r.h[:1], func() { r.resume(r.h[0]) })
+		}
+	}},
+	{"cut off the leader and perhaps a follower", func(r *trial) {
+		n := pick(1, 2)
+		r.net.split(r.h[:n], r.h[n:])
+		r.bar(r.h[:n], func() { r.failover(n, func() {}) })
+	}},
+	{"cut the leader off one way", func(r *trial) {
+		if oneIn(2) {
+			r.net.block(r.h[:1], r.h[1:])
+		} else {
+			r.net.block(r.h[1:], r.h[:1])
+		}
+		r.bar(r.h[:1], func() { r.failover(1, func() {}) })
+	}},
+	{"take three away", func(r *trial) {
+		for _, h := range pick(r.h[:3], r.h[2:]) {
+			pick(r.kill, r.pause, r.isolate)(h)
+		}
+		r.bar(r.h, func() {})
+	}},
+	{"kill all", func(r *trial) {
+		r.kill(r.h...)
+		r.start(r.h[2:]...) // Any three intact disks will do.
+		r.mustServe(r.h[2:])
+	}},
+	{"storm", func(r *trial) {
+		for range 12 {
+			h := pick(r.h...)
+			pick(r.kill, r.pause, r.isolate, func(...int) { r.net.reset() },
+				func(...int) { r.net.block([]int{h}, r.h[rand.N(5):]) })(h)
+			time.Sleep(rand.N(400 * time.Millisecond))
+			pick(r.start, r.start, r.resume, func(...int) { r.net.heal() })(r.h...)
+		}
+	}},
+}
+
+// Faults that lose a disk's contents, or the proof that it is current.
+var diskFaults = []fault{
+	{"the leader and a follower lose their disks", func(r *trial) {
+		r.copyDisks(r.h[:2]...)
+		r.mustServe(r.h)
+		r.failover(2, func() { r.kill(r.h[:2]...) })
+		r.spoil(r.h[:2]...)
+	}},
+	{"two lose their disks and the only other current node is down", func(r *trial) {
+		current, stale := r.h[:3], r.h[3:]
+		r.net.split(current, stale)
+		down := rand.N(3)
+		spoiled := slices.Delete(slices.Clone(current), down, down+1)
+		r.copyDisks(spoiled...)
+		r.mustServe(current)
+		time.Sleep(300 * time.Millisecond)
+		r.kill(current...)
+		r.spoil(spoiled...)
+		r.net.heal()
+		r.bar(r.h, func() { r.start(spoiled...) })
+	}},
+	{"two followers lose their disks and a third is down", func(r *trial) {
+		r.copyDisks(r.h[1:3]...)
+		r.mustServe(r.h)
+		r.kill(r.h[1:4]...)
+		r.spoil(r.h[1:3]...)
+		r.bar(r.h, func() { r.start(r.h[1:3]...) })
+	}},
+	{"one loses its disk and two are cut off", func(r *trial) {
+		r.copyDisks(r.h[1])
+		r.mustServe(r.h)
+		r.net.split(r.h[:3], r.h[3:])
+		r.kill(r.h[1])
+		r.spoil(r.h[1])
+		r.bar(r.h, func() { r.start(r.h[1]) })
+	}},
+	{"all reboot and up to two lose their disks", func(r *trial) {
+		spoiled := r.h[:rand.N(3)]
+		r.copyDisks(spoiled...)
+		r.mustServe(r.h)
+		r.kill(r.h...)
+		r.spoil(spoiled...)
+		r.forget(r.h...)
+		for _, h := range r.h {
+			r.lost[h] = true
+		}
+		r.bar(r.h, func() { r.start(r.h[:4]...) })
+	}},
+	{"a wiped node is killed again and again as it catches up", func(r *trial) {
+		for range 4 {
+			r.kill(r.h[0])
+			if oneIn(2) || !r.lost[r.h[0]] {
+				r.wipe(r.h[0])
+			}
+			r.start(r.h[0])
+			time.Sleep(rand.N(500 * time.Millisecond))
+			r.kill(r.h[1])
+			r.start(r.h[1])
+		}
+	}},
+}
+
+func (r *trial) note(format string, args ...any) {
+	r.diary = append(r.diary, fmt.Sprintf("[%.4f] ", now().Seconds())+fmt.Sprintf(format, args...))
+}
+
+// inflict aims a fault at a random group of a whole cluster, and then mends it.
+func (r *trial) inflict(f fault) {
+	r.name, r.group, r.h = f.name, rand.N(r.groups), nil
+	time.Sleep(rand.N(500 * time.Millisecond))
+	nodes := r.mend("a quiet time")
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	for _, n := range nodes {
+		if n.Group == r.group && n.Role == "leader" {
+			r.h = slices.Insert(r.h, 0, n.Host)
+		} else if n.Group == r.group {
+			r.h = append(r.h, n.Host)
+		}
+	}
+	r.note("%s: group %d, hosts %v", f.name, r.group, r.h)
+	f.do(r)
+	r.note("mending")
+	r.mend(f.name)
+	r.mustServe(r.h)
+}
+
+func (r *trial) isolate(hosts ...int) { r.net.split(hosts, r.all()) }
+
+// on returns the group's nodes on the hosts.
+func (r *trial) on(hosts []int) []node {
+	return slices.DeleteFunc(r.members(r.group), func(n node) bool { return !slices.Contains(hosts, n.Host) })
+}
+
+func (r *trial) mustServe(hosts []int) {
+	if !r.load.served(r.on(hosts), time.Minute) {
+		out, _ := r.instep("status")
+		r.t.Fatalf("%s: hosts %v of group %d took no write for a minute: %s", r.name, hosts, r.group, out)
+	}
+}
+
+// failover times how long the others need to take a write, when the first n hosts fail.
+func (r *trial) failover(n int, fail func()) {
+	s := span{from: now(), why: r.name}
+	fail()
+	r.mustServe(r.h[n:])
+	s.to = now()
+	r.failovers = append(r.failovers, s)
+	time.Sleep(rand.N(500 * time.Millisecond))
+}
+
+// bar notes that the hosts have no sure majority from now on, runs meanwhile,
+// and offers them writes for longer than an election takes.
+func (r *trial) bar(hosts []int, meanwhile func()) {
+	s := span{from: now(), why: r.name}
+	for _, n := range r.on(hosts) {
+		s.nodes = append(s.nodes, n.ID)
+	}
+	meanwhile()
+	r.load.served(r.on(hosts), 1800*time.Millisecond)
+	s.to = now()
+	r.barred = append(r.barred, s)
+}
+
+func (r *trial) oldDisk(h int) string { return filepath.Join(r.dir, fmt.Sprint("audit-copy-", h)) }
+
+// copyDisks takes a snapshot of each host's disk. Sometimes it keeps a much older one.
+func (r *trial) copyDisks(hosts ...int) {
+	for _, h := range hosts {
+		if _, err := os.Stat(r.oldDisk(h)); err == nil && oneIn(2) {
+			continue
+		}
+		must(r.t, os.RemoveAll(r.oldDisk(h)))
+		r.pause(h)
+		must(r.t, os.CopyFS(r.oldDisk(h), os.DirFS(r.hosts[h].data)))
+		r.resume(h)
+	}
+}
+
+func (r *trial) wipe(h int) {
+	r.lost[h] = true
+	must(r.t, os.RemoveAll(r.hosts[h].data))
+}
+
+// spoil gives each dead host an empty or an old disk. The witness stays or goes.
+func (r *trial) spoil(hosts ...int) {
+	for _, h := range hosts {
+		old, reboot := oneIn(2), oneIn(2)
+		// A copy that the host has not outgrown is no old disk, unless the witness goes too.
+		reboot = reboot || old && sameLog(r.t, r.hosts[h].data, r.oldDisk(h))
+		r.wipe(h)
+		if old {
+			must(r.t, os.CopyFS(r.hosts[h].data, os.DirFS(r.oldDisk(h))))
+		}
+		if reboot {
+			r.forget(h)
+		}
+		r.note("host %d: old disk %v, witness deleted %v", h, old, reboot)
+	}
+}

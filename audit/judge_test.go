@@ -1,0 +1,169 @@
+package audit
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// The promises that a record can break.
+const (
+	durable      = "no acknowledged write is lost"
+	neverApplied = "a refused write never applies"
+	linearizable = "linearizable, in each connection's order, with ONCE applied once"
+	sticky       = "nothing runs after MOVED on its connection"
+	redirected   = "every refusal after MOVED is MOVED too"
+	noMajority   = "nodes without a sure majority serve nothing"
+	prompt       = "answers come within 2 s"
+	decided      = "the checker reached a verdict"
+)
+
+const limit = 2 * time.Second // for an answer, and for a failover
+
+// span is a time during which something holds for some nodes.
+type span struct {
+	from, to time.Duration
+	nodes    []int
+	why      string
+}
+
+// record is all that clients saw, and what the faults imply. Each connection's ops are in order.
+type record struct {
+	ops     []op
+	barred  []span // these nodes have no majority
+	stopped []span // these nodes were paused
+}
+
+type finding struct{ promise, detail string }
+
+func judge(r record) []finding {
+	return slices.Concat(judgeReceipts(r), judgeCells(r), judgeRedirects(r), judgeBarred(r), judgeDelays(r))
+}
+
+// A receipt is a key that is written by one attempt only, so nothing can hide its fate.
+func (o op) onReceipts() bool { return strings.HasPrefix(o.args[1], "{receipt") }
+
+func judgeReceipts(r record) (found []finding) {
+	last := map[string]string{}
+	for _, o := range r.ops {
+		if o.onReceipts() && o.args[0] == "MGET" && strings.HasPrefix(o.reply, "*") {
+			for i, value := range elements(o.reply) {
+				last[o.args[1+i]] = value
+			}
+		}
+	}
+	for _, o := range r.ops {
+		if !o.onReceipts() || o.args[0] != "SET" {
+			continue
+		}
+		got := last[o.args[1]]
+		there, promise := got == "$"+o.args[2], ""
+		switch {
+		case got == "":
+			promise = decided
+		case o.outcome() == refused && got != null:
+			promise = neverApplied
+		case o.outcome() == answered && o.reply != "+OK", !there && got != null:
+			promise = linearizable
+		case !there && (o.outcome() == answered || o.outcome() == dropped):
+			promise = durable
+		default:
+			continue
+		}
+		found = append(found, finding{promise, fmt.Sprintf("%v; at the end it was %q", o, got)})
+	}
+	return found
+}
+
+func judgeCells(r record) (found []finding) {
+	cells := map[string][]op{}
+	for _, o := range r.ops {
+		if !o.onReceipts() && o.args[0] != "TICKET" {
+			cells[tagOf(o.args[1])] = append(cells[tagOf(o.args[1])], o)
+		}
+	}
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	workers := make(chan struct{}, min(runtime.GOMAXPROCS(0), 6))
+	for tag, ops := range cells {
+		workers <- struct{}{}
+		wg.Go(func() {
+			defer func() { <-workers }()
+			result := linearize(ops, time.Minute)
+			if result == porcupine.Ok {
+				return
+			}
+			f := finding{linearizable, "cell " + tag}
+			if result == porcupine.Unknown {
+				f.promise = decided
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			found = append(found, f)
+		})
+	}
+	wg.Wait()
+	return found
+}
+
+func judgeRedirects(r record) (found []finding) {
+	moved := map[int64]op{}
+	for _, o := range r.ops {
+		if !o.own || o.malformed() || o.reply == "" {
+			continue
+		}
+		if strings.HasPrefix(o.reply, "-MOVED ") {
+			moved[o.conn] = o
+		} else if earlier, ok := moved[o.conn]; ok {
+			f := finding{sticky, fmt.Sprintf("%v, after %v", o, earlier)}
+			if o.outcome() == refused {
+				f.promise = redirected
+			}
+			found = append(found, f)
+		}
+	}
+	return found
+}
+
+// covers says whether the op began and ended inside the span, at one of its nodes.
+func (s span) covers(o op) bool {
+	return o.own && s.from < o.call && o.done < s.to && slices.Contains(s.nodes, o.node)
+}
+
+func judgeBarred(r record) (found []finding) {
+	for _, o := range r.ops {
+		if o.outcome() == refused || o.outcome() == unknown || o.malformed() {
+			continue
+		}
+		for _, s := range r.barred {
+			if s.covers(o) {
+				found = append(found, finding{noMajority, fmt.Sprintf("%v, with %s", o, s.why)})
+			}
+		}
+	}
+	return found
+}
+
+// waited is how long a running node kept the client waiting, whether or not it then answered.
+func (r record) waited(o op) time.Duration {
+	for _, s := range r.stopped {
+		if o.call < s.to && s.from < o.done && slices.Contains(s.nodes, o.node) {
+			return 0
+		}
+	}
+	return o.done - o.call
+}
+
+func judgeDelays(r record) (found []finding) {
+	for _, o := range r.ops {
+		if o.done-o.call > limit && r.waited(o) > limit {
+			found = append(found, finding{prompt, o.String()})
+		}
+	}
+	return found
+}

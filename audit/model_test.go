@@ -1,0 +1,226 @@
+package audit
+
+import (
+	"math"
+	"math/big"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// outcome is what a reply says about its command's effect, by the table in docs/store.md.
+type outcome int
+
+const (
+	answered outcome = iota // it ran, and the reply is its result
+	refused                 // it never takes effect
+	unknown                 // it may take effect, now or later
+	dropped                 // it ran, and the result is not known
+)
+
+func (o op) outcome() outcome {
+	has := func(prefix string) bool { return strings.HasPrefix(o.reply, prefix) }
+	switch {
+	case o.reply == "", has("-ERR outcome unknown"):
+		return unknown
+	case has("-MOVED "), has("-ERR the node is overloaded"), has("-ERR ticket too old"),
+		has("-ERR read interrupted by a change of leader") && (o.isRead() || o.args[0] == "TICKET"):
+		return refused
+	case has("-ERR the command ran, but its reply was dropped"):
+		return dropped
+	}
+	return answered
+}
+
+func (o op) isRead() bool { return slices.Contains([]string{"GET", "MGET", "EXISTS"}, o.args[0]) }
+
+// malformed is the one command with a syntax error that clients send. Its reply needs no state.
+func (o op) malformed() bool {
+	return o.args[0] == "SET" && slices.Equal(o.args[3:], []string{"NX", "XX"})
+}
+
+// A cell is the keys {tag}a, {tag}b and {tag}c. They are checked together, so
+// that commands on several keys must be atomic.
+type cell struct {
+	value [3]string // each as GET would answer
+	once  string    // "\x00id\x01reply" for each id that has run
+}
+
+var emptyCell = cell{value: [3]string{null, null, null}}
+
+func (c *cell) at(key string) *string { return &c.value[key[len(key)-1]-'a'] }
+
+// apply runs a command, and returns its reply.
+func (c *cell) apply(args []string) string {
+	name, rest := args[0], args[1:]
+	switch name {
+	case "GET":
+		return *c.at(rest[0])
+	case "MGET":
+		reply := "*"
+		for _, key := range rest {
+			reply += *c.at(key) + "\n"
+		}
+		return reply
+	case "EXISTS", "DEL", "UNLINK":
+		n := 0
+		for _, key := range rest {
+			if *c.at(key) != null {
+				n++
+			}
+			if name != "EXISTS" {
+				*c.at(key) = null
+			}
+		}
+		return ":" + strconv.Itoa(n)
+	case "MSET":
+		for pair := range slices.Chunk(rest, 2) {
+			*c.at(pair[0]) = "$" + pair[1]
+		}
+		return "+OK"
+	case "SET":
+		return c.set(rest[0], rest[1], rest[2:]...)
+	case "GETSET":
+		return c.set(rest[0], rest[1], "GET")
+	case "SETNX":
+		if c.set(rest[0], rest[1], "NX") == null {
+			return ":0"
+		}
+		return ":1"
+	case "INCR":
+		return c.add(rest[0], "1")
+	case "DECR":
+		return c.add(rest[0], "-1")
+	case "INCRBY":
+		return c.add(rest[0], rest[1])
+	case "DECRBY": // Clients give it only positive amounts.
+		return c.add(rest[0], "-"+rest[1])
+	case "ONCE":
+		mark := "\x00" + rest[2] + "\x01"
+		if _, after, ran := strings.Cut(c.once, mark); ran {
+			reply, _, _ := strings.Cut(after, "\x00")
+			return reply
+		}
+		reply := c.apply(rest[3:])
+		c.once += mark + reply
+		return reply
+	}
+	panic("the model has no command " + name)
+}
+
+func (c *cell) set(key, value string, options ...string) string {
+	old, write := *c.at(key), true
+	switch {
+	case slices.Equal(options, []string{"NX", "XX"}):
+		return "-ERR syntax error"
+	case len(options) == 0:
+	case options[0] == "NX":
+		write = old == null
+	case options[0] == "XX":
+		write = old != null
+	case options[0] == "IFEQ":
+		write = old == "$"+options[1]
+	}
+	if write {
+		*c.at(key) = "$" + value
+	}
+	switch {
+	case slices.Contains(options, "GET"):
+		return old
+	case write:
+		return "+OK"
+	}
+	return null
+}
+
+func (c *cell) add(key, amount string) string {
+	text := "0"
+	if old := *c.at(key); old != null {
+		text = old[1:]
+	}
+	n, ok := new(big.Int).SetString(text, 10)
+	if !ok || !n.IsInt64() || n.String() != text {
+		return "-ERR value is not an integer or out of range"
+	}
+	by, _ := new(big.Int).SetString(amount, 10)
+	if !n.Add(n, by).IsInt64() {
+		return "-ERR increment or decrement would overflow"
+	}
+	*c.at(key) = "$" + n.String()
+	return ":" + n.String()
+}
+
+// turn is an op and its place among its connection's ops on the cell.
+type turn struct {
+	op
+	lane, place int
+}
+
+// world is every content that the cell may have, and how many ops of each connection have had their turn.
+type world struct {
+	cells []cell
+	turns []int
+}
+
+// step gives an op its turn. An op of unknown outcome runs then or never, so it
+// cannot overtake or fall behind the others of its connection.
+func step(w world, t turn) (world, bool) {
+	if w.turns[t.lane] != t.place {
+		return w, false
+	}
+	var next []cell
+	keep := func(c cell) {
+		if !slices.Contains(next, c) {
+			next = append(next, c)
+		}
+	}
+	for _, c := range w.cells {
+		if t.outcome() == unknown {
+			keep(c)
+		}
+		if reply := c.apply(t.args); t.outcome() != answered || reply == t.reply {
+			keep(c)
+		}
+	}
+	turns := slices.Clone(w.turns)
+	turns[t.lane]++
+	return world{next, turns}, len(next) > 0
+}
+
+// linearize judges one cell's ops, given in each connection's order. Refused
+// ops are left out, so an effect of one cannot be explained.
+func linearize(ops []op, limit time.Duration) porcupine.CheckResult {
+	var history []porcupine.Operation
+	var places []int
+	lanes := map[int64]int{}
+	for _, o := range ops {
+		if o.outcome() == refused || o.outcome() == unknown && o.isRead() {
+			continue
+		}
+		lane, ok := lanes[o.conn]
+		if !ok {
+			lane, lanes[o.conn], places = len(places), len(places), append(places, 0)
+		}
+		end := int64(o.done)
+		if o.outcome() == unknown {
+			end = math.MaxInt64
+		}
+		history = append(history, porcupine.Operation{Input: turn{o, lane, places[lane]}, Call: int64(o.call), Return: end})
+		places[lane]++
+	}
+	return porcupine.CheckOperationsTimeout(porcupine.Model{
+		Init: func() any { return world{[]cell{emptyCell}, make([]int, len(places))} },
+		Step: func(state, input, _ any) (bool, any) {
+			next, ok := step(state.(world), input.(turn))
+			return ok, next
+		},
+		// Porcupine compares only states that have seen the same ops, so their turns are equal.
+		Equal: func(a, b any) bool {
+			x, y := a.(world).cells, b.(world).cells
+			return len(x) == len(y) && !slices.ContainsFunc(x, func(c cell) bool { return !slices.Contains(y, c) })
+		},
+	}, history, limit)
+}
