@@ -83,7 +83,6 @@ func audit(t *testing.T, layout string) {
 		t.Errorf("after kills, pauses and cuts, verify exited with %d: %s", whole.code, whole.text)
 	}
 	phase(diskFaults)
-	must(t, r.load.readBack())
 	c.end(syscall.SIGINT, c.all()...)
 	lost := strings.ReplaceAll(strings.Trim(fmt.Sprint(slices.Sorted(maps.Keys(r.lost))), "[]"), " ", ",")
 	gaps := c.verify("--lost", lost)
@@ -94,6 +93,10 @@ func audit(t *testing.T, layout string) {
 		t.Errorf("told that no disk was lost, verify exited with %d: %s", v.code, v.text)
 	}
 	t.Logf("verify: %s on %d events, then %s on %d", whole.Result, whole.Events, gaps.Result, gaps.Events)
+	c.mend("a stop")
+	phase(damageFaults)
+	must(t, r.load.readBack())
+	c.end(syscall.SIGINT, c.all()...)
 
 	rec := record{r.load.ops, r.barred, c.stopped}
 	r.report(rec, time.Duration(lateness.Load()))
@@ -160,7 +163,7 @@ func (r *trial) report(rec record, lateness time.Duration) {
 		}
 	}
 	loadavg, _ := os.ReadFile("/proc/loadavg")
-	t.Logf("%d faults, %d ops: %v", len(processFaults)+len(diskFaults), len(rec.ops), count)
+	t.Logf("%d faults, %d ops: %v", r.inflicted, len(rec.ops), count)
 	t.Logf("failovers: %v; longest wait for an answer: %v", failovers, slowest.Round(time.Millisecond))
 	t.Logf("the audit itself overslept by up to %v; load average %.5s", lateness.Round(time.Millisecond), loadavg)
 }

@@ -86,7 +86,7 @@ func doctorRealRecord(t *testing.T, r record) {
 	for tag := range tags {
 		var ops []op
 		for _, o := range r.ops {
-			if tagOf(o.args[1]) == tag {
+			if tagOf(o.args[1]) == tag && o.args[0] != "TICKET" {
 				ops = append(ops, o)
 			}
 		}

@@ -17,6 +17,7 @@ type trial struct {
 	barred    []span
 	failovers []span
 	diary     []string
+	inflicted int
 	lost      map[int]bool // hosts that lost a disk or a witness
 
 	// The current fault:
@@ -65,6 +66,12 @@ var processFaults = []fault{
 		r.kill(r.h...)
 		r.start(r.h[2:]...) // Any three intact disks will do.
 		r.mustServe(r.h[2:])
+	}},
+	{"restart all in turn", func(r *trial) {
+		from := now()
+		if out, err := r.instep("restart"); err != nil {
+			r.t.Errorf("restart, from %.4f: %v: %s", from.Seconds(), err, out)
+		}
 	}},
 	{"storm", func(r *trial) {
 		for range 12 {
@@ -139,6 +146,25 @@ var diskFaults = []fault{
 	}},
 }
 
+// Faults that damage a log, after which the recording cannot be checked.
+var damageFaults = []fault{
+	{"two logs are damaged near their ends and the only other current node is down", func(r *trial) {
+		r.net.split(r.h[:3], r.h[3:])
+		r.mustServe(r.h[:3])
+		r.pause(r.h[:3]...)
+		r.kill(r.h[:3]...)
+		for _, h := range r.h[:2] {
+			path, whole, used := lastFile(r.t, r.hosts[h].data, ".log")
+			back := 1 + rand.N(min(len(used), 20_000))
+			edited := pick(used[:len(used)-back], flip(whole, len(used)-1-back%20))
+			must(r.t, os.WriteFile(path, edited, 0o600))
+			r.note("host %d: %s had %d bytes in use, and now has %d bytes", h, path, len(used), len(edited))
+		}
+		r.net.heal()
+		r.bar(r.h, func() { r.start(r.h[:2]...) })
+	}},
+}
+
 func (r *trial) note(format string, args ...any) {
 	r.diary = append(r.diary, fmt.Sprintf("[%.4f] ", now().Seconds())+fmt.Sprintf(format, args...))
 }
@@ -158,6 +184,7 @@ func (r *trial) inflict(f fault) {
 	}
 	r.note("%s: group %d, hosts %v", f.name, r.group, r.h)
 	f.do(r)
+	r.inflicted++
 	r.note("mending")
 	r.mend(f.name)
 	r.mustServe(r.h)
