@@ -140,9 +140,12 @@ func (r *trial) report(rec record, lateness time.Duration) {
 	slices.Sort(failovers)
 
 	var slowest time.Duration
-	count := map[string]int{}
+	count, refusals := map[string]int{}, map[string]int{}
 	for _, o := range rec.ops {
 		slowest = max(slowest, rec.waited(o))
+		if o.outcome() == refused && !strings.HasPrefix(o.reply, "-MOVED ") {
+			refusals[o.reply]++
+		}
 		for kind, is := range map[string]bool{
 			"answered": o.outcome() == answered,
 			"refused":  o.outcome() == refused,
@@ -164,6 +167,7 @@ func (r *trial) report(rec record, lateness time.Duration) {
 	}
 	loadavg, _ := os.ReadFile("/proc/loadavg")
 	t.Logf("%d faults, %d ops: %v", r.inflicted, len(rec.ops), count)
+	t.Logf("refusals other than MOVED: %v", refusals)
 	t.Logf("failovers: %v; longest wait for an answer: %v", failovers, slowest.Round(time.Millisecond))
 	t.Logf("the audit itself overslept by up to %v; load average %.5s", lateness.Round(time.Millisecond), loadavg)
 }

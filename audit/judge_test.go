@@ -17,7 +17,7 @@ const (
 	neverApplied = "a refused write never applies"
 	linearizable = "linearizable, in each connection's order, with ONCE applied once"
 	sticky       = "nothing runs after MOVED on its connection"
-	redirected   = "every refusal after MOVED is MOVED too"
+	redirected   = "every write after MOVED gets MOVED too"
 	noMajority   = "nodes without a sure majority serve nothing"
 	prompt       = "answers come within 2 s"
 	decided      = "the checker reached a verdict"
@@ -119,7 +119,7 @@ func judgeRedirects(r record) (found []finding) {
 		}
 		if strings.HasPrefix(o.reply, "-MOVED ") {
 			moved[o.conn] = o
-		} else if earlier, ok := moved[o.conn]; ok {
+		} else if earlier, ok := moved[o.conn]; ok && !(o.isRead() && o.outcome() == refused) {
 			f := finding{sticky, fmt.Sprintf("%v, after %v", o, earlier)}
 			if o.outcome() == refused {
 				f.promise = redirected

@@ -21,21 +21,29 @@ const (
 	dropped                 // it ran, and the result is not known
 )
 
+// The errors that are a command's own result.
+const (
+	notInteger = "-ERR value is not an integer or out of range"
+	overflow   = "-ERR increment or decrement would overflow"
+	badSyntax  = "-ERR syntax error"
+)
+
 func (o op) outcome() outcome {
 	has := func(prefix string) bool { return strings.HasPrefix(o.reply, prefix) }
 	switch {
 	case o.reply == "", has("-ERR outcome unknown"):
 		return unknown
-	case has("-MOVED "), has("-ERR the node is overloaded"), has("-ERR ticket too old"),
-		has("-ERR read interrupted by a change of leader") && (o.isRead() || o.args[0] == "TICKET"):
-		return refused
 	case has("-ERR the command ran, but its reply was dropped"):
 		return dropped
+	case has("-") && o.reply != notInteger && o.reply != overflow && o.reply != badSyntax:
+		return refused
 	}
 	return answered
 }
 
-func (o op) isRead() bool { return slices.Contains([]string{"GET", "MGET", "EXISTS"}, o.args[0]) }
+func (o op) isRead() bool {
+	return slices.Contains([]string{"GET", "MGET", "EXISTS", "TICKET"}, o.args[0])
+}
 
 // malformed is the one command with a syntax error that clients send. Its reply needs no state.
 func (o op) malformed() bool {
@@ -115,7 +123,7 @@ func (c *cell) set(key, value string, options ...string) string {
 	old, write := *c.at(key), true
 	switch {
 	case slices.Equal(options, []string{"NX", "XX"}):
-		return "-ERR syntax error"
+		return badSyntax
 	case len(options) == 0:
 	case options[0] == "NX":
 		write = old == null
@@ -143,11 +151,11 @@ func (c *cell) add(key, amount string) string {
 	}
 	n, ok := new(big.Int).SetString(text, 10)
 	if !ok || !n.IsInt64() || n.String() != text {
-		return "-ERR value is not an integer or out of range"
+		return notInteger
 	}
 	by, _ := new(big.Int).SetString(amount, 10)
 	if !n.Add(n, by).IsInt64() {
-		return "-ERR increment or decrement would overflow"
+		return overflow
 	}
 	*c.at(key) = "$" + n.String()
 	return ":" + n.String()
