@@ -148,20 +148,36 @@ var diskFaults = []fault{
 
 // Faults that damage a log, after which the recording cannot be checked.
 var damageFaults = []fault{
-	{"two logs are damaged near their ends and the only other current node is down", func(r *trial) {
+	{"two logs lose acknowledged writes from their ends and the only other current node is down", func(r *trial) {
 		r.net.split(r.h[:3], r.h[3:])
-		r.mustServe(r.h[:3])
-		r.pause(r.h[:3]...)
-		r.kill(r.h[:3]...)
+		ends := map[string]int{}
 		for _, h := range r.h[:2] {
-			path, whole, used := lastFile(r.t, r.hosts[h].data, ".log")
-			back := 1 + rand.N(min(len(used), 20_000))
-			edited := pick(used[:len(used)-back], flip(whole, len(used)-1-back%20))
-			must(r.t, os.WriteFile(path, edited, 0o600))
-			r.note("host %d: %s had %d bytes in use, and now has %d bytes", h, path, len(used), len(edited))
+			r.pause(h)
+			path, _, used := lastFile(r.t, r.hosts[h].data, ".log")
+			ends[path] = len(used)
+			r.resume(h)
+		}
+		r.mustServe(r.h[:3])
+		r.kill(r.h[:3]...)
+		for path, end := range ends {
+			must(r.t, os.Truncate(path, int64(end-1)))
+			later, err := filepath.Glob(filepath.Join(filepath.Dir(path), "[0-9]*.log"))
+			must(r.t, err)
+			for _, segment := range later[slices.Index(later, path)+1:] {
+				must(r.t, os.Remove(segment))
+			}
 		}
 		r.net.heal()
 		r.bar(r.h, func() { r.start(r.h[:2]...) })
+	}},
+	{"a bit flips in two logs", func(r *trial) {
+		r.kill(r.h...)
+		for _, h := range r.h[:2] {
+			path, whole, used := lastFile(r.t, r.hosts[h].data, ".log")
+			must(r.t, os.WriteFile(path, flip(whole, len(used)-1-rand.N(min(len(used), 100_000))), 0o600))
+		}
+		r.start(r.h[:3]...) // Recovery need not read the damage, so these three may serve or not.
+		r.load.served(r.on(r.h[:3]), time.Second)
 	}},
 }
 

@@ -11,17 +11,20 @@ import (
 	"time"
 )
 
-// lastFile returns the last file of a data folder with the suffix, and its
+// lastFile returns the last written file of a data folder with the suffix, and its
 // contents without the zeros that are set aside for later writes.
 func lastFile(t *testing.T, dir, suffix string) (path string, whole, used []byte) {
 	paths, err := filepath.Glob(filepath.Join(dir, "[0-9]*"+suffix))
-	if err != nil || len(paths) == 0 {
-		t.Fatalf("no %s file in %s: %v", suffix, dir, err)
-	}
-	path = paths[len(paths)-1]
-	whole, err = os.ReadFile(path)
 	must(t, err)
-	return path, whole, bytes.TrimRight(whole, "\x00")
+	for _, path := range slices.Backward(paths) {
+		whole, err = os.ReadFile(path)
+		must(t, err)
+		if used = bytes.TrimRight(whole, "\x00"); len(used) > 0 {
+			return path, whole, used
+		}
+	}
+	t.Fatalf("no %s file in %s", suffix, dir)
+	return "", nil, nil
 }
 
 func sameLog(t *testing.T, a, b string) bool {
