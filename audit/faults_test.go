@@ -102,6 +102,7 @@ var diskFaults = []fault{
 		time.Sleep(300 * time.Millisecond)
 		r.kill(current...)
 		r.spoil(spoiled...)
+		r.net.reset() // Otherwise the bytes that were held back would bring the stale nodes up to date.
 		r.net.heal()
 		r.bar(r.h, func() { r.start(spoiled...) })
 	}},
@@ -167,6 +168,7 @@ var damageFaults = []fault{
 				must(r.t, os.Remove(segment))
 			}
 		}
+		r.net.reset() // Otherwise the bytes that were held back would bring the stale nodes up to date.
 		r.net.heal()
 		r.bar(r.h, func() { r.start(r.h[:2]...) })
 	}},

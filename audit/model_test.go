@@ -3,6 +3,7 @@ package audit
 import (
 	"math"
 	"math/big"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -54,7 +55,7 @@ func (o op) malformed() bool {
 // that commands on several keys must be atomic.
 type cell struct {
 	value [3]string // each as GET would answer
-	once  string    // "\x00id\x01reply" for each id that has run
+	once  string    // "\x00id\x01reply" for each id that has run, sorted
 }
 
 var emptyCell = cell{value: [3]string{null, null, null}}
@@ -113,7 +114,9 @@ func (c *cell) apply(args []string) string {
 			return reply
 		}
 		reply := c.apply(rest[3:])
-		c.once += mark + reply
+		entries := append(strings.Split(c.once, "\x00"), mark[1:]+reply)
+		slices.Sort(entries)
+		c.once = strings.Join(entries, "\x00")
 		return reply
 	}
 	panic("the model has no command " + name)
@@ -198,9 +201,29 @@ func step(w world, t turn) (world, bool) {
 	return world{next, turns}, len(next) > 0
 }
 
-// linearize judges one cell's ops, given in each connection's order. Refused
-// ops are left out, so an effect of one cannot be explained.
+// linearize judges one cell's ops, given in each connection's order.
+//
+// Many unknown outcomes make the search long. Any of them may never have run,
+// so an order that is found without some is an order for the whole history.
+// Such guesses come first, and only the whole history can be found illegal.
 func linearize(ops []op, limit time.Duration) porcupine.CheckResult {
+	for end := now() + limit/2; now() < end; {
+		if result := search(ops, limit/200); result != porcupine.Unknown {
+			return result
+		}
+		for range 200 {
+			keep := rand.Float64()
+			guess := slices.DeleteFunc(slices.Clone(ops), func(o op) bool { return o.outcome() == unknown && rand.Float64() > keep })
+			if now() < end && search(guess, limit/1000) == porcupine.Ok {
+				return porcupine.Ok
+			}
+		}
+	}
+	return search(ops, limit/2)
+}
+
+// search leaves refused ops out, so an effect of one cannot be explained.
+func search(ops []op, limit time.Duration) porcupine.CheckResult {
 	var history []porcupine.Operation
 	var places []int
 	lanes := map[int64]int{}
