@@ -119,7 +119,7 @@ func judgeRedirects(r record) (found []finding) {
 		}
 		if strings.HasPrefix(o.reply, "-MOVED ") {
 			moved[o.conn] = o
-		} else if earlier, ok := moved[o.conn]; ok && !(o.isRead() && o.outcome() == refused) {
+		} else if earlier, ok := moved[o.conn]; ok && (!o.isRead() || o.outcome() != refused) {
 			f := finding{sticky, fmt.Sprintf("%v, after %v", o, earlier)}
 			if o.outcome() == refused {
 				f.promise = redirected
