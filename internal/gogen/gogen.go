@@ -192,12 +192,7 @@ type decoder struct {
 func (d *decoder) reset() {
 ` + g.resets + `}
 
-func (d *decoder) text(r *wire.Reader) string {
-	if d.keep {
-		return strings.Clone(r.Text())
-	}
-	return r.Text()
-}
+func (d *decoder) text(r *wire.Reader) string { return r.TextOrCopy(d.keep) }
 
 `)
 	return b.String()

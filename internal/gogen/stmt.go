@@ -27,8 +27,12 @@ func (w *writer) transaction(body []*types.Stmt) {
 	body = w.hoist(body)
 	w.step.undone, w.step.saved, w.step.lent = map[*types.Stmt]bool{}, varSet{}, map[*types.Local]bool{}
 	findUndone(body, false, w.step.undone)
-	w.borrow(body)
+	tables := w.borrowed(body)
 	for i, s := range body {
+		if s.Kind != types.Await || w.reads(s.Value).meets(tables) {
+			w.borrow(tables)
+			clear(tables)
+		}
 		w.save(s)
 		if w.statement(s, body[i+1:]) {
 			return
@@ -37,8 +41,8 @@ func (w *writer) transaction(body []*types.Stmt) {
 	w.line("return true")
 }
 
-// borrow lets a step read strings from the node's tables without copying them, if it stores none and edits no table.
-func (w *writer) borrow(body []*types.Stmt) {
+// borrowed is the tables from which a step may read strings without copying them: all, if it stores none and edits no table.
+func (w *writer) borrowed(body []*types.Stmt) varSet {
 	keeps, read := false, varSet{}
 	types.WalkStmts(body, func(s *types.Stmt) {
 		for _, e := range s.Operands() {
@@ -50,15 +54,16 @@ func (w *writer) borrow(body []*types.Stmt) {
 		}
 		keeps = keeps || s.Kind == types.Assign && contains(s.Var.Type, (*types.Type).IsTable)
 	})
-	var tables []string
-	for v := range read {
-		if v.Type.IsTable() && !keeps {
-			tables = append(tables, w.machine.fields[v])
+	maps.DeleteFunc(read, func(v *types.Var, _ bool) bool { return keeps || !v.Type.IsTable() })
+	return read
+}
+
+// borrow makes tables lend their strings until the step ends.
+func (w *writer) borrow(tables varSet) {
+	for _, v := range w.machine.role.Vars {
+		if tables[v] {
+			w.line("%s.Lend(true)\ndefer %[1]s.Lend(false)", w.machine.fields[v])
 		}
-	}
-	slices.Sort(tables)
-	for _, field := range tables {
-		w.line("%s.Lend(true)\ndefer %[1]s.Lend(false)", field)
 	}
 }
 

@@ -36,8 +36,23 @@ type process struct {
 
 // branches is a step's entry of Role.Branches, turned round.
 type branches struct {
-	all     uint64
-	readers [64]uint64 // by bit of Vars
+	all uint64
+	// A branch that runs many times in a row changes the same variables, so the last answer of readersOf is kept.
+	lastVars    Vars
+	lastReaders uint64
+	readers     [64]uint64 // by bit of Vars
+}
+
+// readersOf is the branches that read any of vars.
+func (b *branches) readersOf(vars Vars) uint64 {
+	if vars != b.lastVars {
+		var readers uint64
+		for v := uint64(vars); v != 0; v &= v - 1 {
+			readers |= b.readers[bits.TrailingZeros64(v)&63]
+		}
+		b.lastVars, b.lastReaders = vars, readers
+	}
+	return b.lastReaders
 }
 
 func newBranches(reads []Vars) *branches {
@@ -140,16 +155,28 @@ func (n *Node) try(i int, p *process) bool {
 // attempt runs a step with each of its choices in turn, until it commits.
 func (n *Node) attempt(i int, p *process) bool {
 	tx, step := &n.tx, p.label
-	tx.changed, tx.dirty, tx.touched, tx.points = 0, false, 0, tx.points[:0]
-	tx.setMark(&n.begin)
+	tx.changed, tx.dirty, tx.touched = 0, false, 0
+	tx.points = tx.points[:0]
+	// Between steps nothing is taken and no effect waits, so the mark's other fields stay zero.
+	n.begin.rec, n.begin.outs, n.begin.bodies, n.begin.chain = len(tx.Rec), len(tx.outs), len(tx.bodies), tx.chain
 	n.running = step
 	for {
 		tx.depth = 0
-		tx.Rec = wire.AppendUint(tx.Rec, uint64(record.TagStep)+uint64(step))
+		if tag := uint64(record.TagStep) + uint64(step); tag < 0x80 {
+			tx.Rec = append(tx.Rec, byte(tag))
+		} else {
+			tx.Rec = wire.AppendUint(tx.Rec, tag)
+		}
 		if n.machine.Step(tx, step) {
 			tx.checkInput()
 			label := n.machine.Label(i)
-			if changed := n.apply(); changed || label != step {
+			changed, resources := tx.changed != 0 || len(tx.outs) > n.begin.outs, uint64(0)
+			if len(tx.takes)+len(tx.effects) > 0 {
+				changed = changed || len(tx.effects) > 0
+				resources = n.apply()
+			}
+			n.wake(tx.changed, resources)
+			if changed = changed || resources != 0; changed || label != step {
 				n.commit(p, step, changed)
 				if label != step {
 					n.enter(p, label)
@@ -185,10 +212,9 @@ func (p *process) yield() {
 	}
 }
 
-// apply makes a step's reads and writes of resources final, and reports whether it changed anything but its label.
-func (n *Node) apply() bool {
+// apply makes a step's reads and writes of resources final, and gives those that it changed.
+func (n *Node) apply() (resources uint64) {
 	tx := &n.tx
-	var resources uint64
 	for _, t := range tx.takes {
 		if n.consume(t) {
 			resources |= 1 << (t.from.index & 63)
@@ -205,10 +231,9 @@ func (n *Node) apply() bool {
 			n.env.Print(e.text)
 		}
 	}
-	changed := tx.changed != 0 || resources != 0 || len(tx.effects) > 0 || len(tx.outs) > n.begin.outs
-	tx.takes, tx.effects = tx.takes[:0], tx.effects[:0]
-	n.wake(tx.changed, resources)
-	return changed
+	tx.takes = tx.takes[:0]
+	tx.effects = tx.effects[:0]
+	return resources
 }
 
 func (n *Node) commit(p *process, step int, changed bool) {
@@ -251,10 +276,7 @@ func (n *Node) wake(vars Vars, resources uint64) {
 		p := &n.processes[i]
 		woken := p.vars&vars != 0 || p.resources&resources != 0
 		if b := p.branches; b != nil {
-			awake := p.awake
-			for v := uint64(vars); v != 0; v &= v - 1 {
-				awake |= b.readers[bits.TrailingZeros64(v)&63]
-			}
+			awake := p.awake | b.readersOf(vars)
 			for r := resources; r != 0; r &= r - 1 {
 				awake |= p.waiting[bits.TrailingZeros64(r)]
 			}

@@ -84,7 +84,7 @@ func (tx *Tx) Either(n int) (branch, at int) {
 // Branch records the branch that the scheduler has chosen, in a step that has Role.Branches.
 func (tx *Tx) Branch() int {
 	if tx.replay != nil {
-		return int(min(tx.replay.Uint(), 64))
+		return int(min(tx.replay.Byte(), 64))
 	}
 	tx.Rec = append(tx.Rec, tx.chosen)
 	return int(tx.chosen)
@@ -154,7 +154,11 @@ func (tx *Tx) rewind(m *mark) {
 	for _, t := range tx.takes[m.takes:] {
 		t.undo()
 	}
-	tx.Rec, tx.takes, tx.effects = tx.Rec[:m.rec], tx.takes[:m.takes], tx.effects[:m.effects]
-	tx.outs, tx.bodies = tx.outs[:m.outs], tx.bodies[:m.bodies]
+	// One to a statement, Go stores only the lengths.
+	tx.Rec = tx.Rec[:m.rec]
+	tx.takes = tx.takes[:m.takes]
+	tx.effects = tx.effects[:m.effects]
+	tx.outs = tx.outs[:m.outs]
+	tx.bodies = tx.bodies[:m.bodies]
 	tx.chain, tx.changed, tx.dirty = m.chain, m.changed, m.dirty
 }

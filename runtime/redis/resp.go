@@ -78,7 +78,11 @@ func (s *parser) next(p []byte, args [][]byte, limit int) (_ [][]byte, used int,
 	}
 	for ; count > 0; count-- {
 		var n int
-		if n, at, o = header(p, at, '$'); o != complete {
+		if h := p[at:]; len(h) > 4 && h[0] == '$' && h[1]-'0' <= 9 && h[2] == '\r' && h[3] == '\n' {
+			n, at = int(h[1]-'0'), at+4
+		} else if len(h) > 4 && h[0] == '$' && h[1]-'0' <= 9 && h[2]-'0' <= 9 && h[3] == '\r' && h[4] == '\n' {
+			n, at = int(h[1]-'0')*10+int(h[2]-'0'), at+5
+		} else if n, at, o = header(p, at, '$'); o != complete {
 			break
 		}
 		end := at + n

@@ -29,7 +29,9 @@ func (t Table) Expect(key string) {
 }
 
 func (s *state) enqueue(key, value string) {
-	s.last, s.puts, s.putting = lookup{}, append(s.puts, pair{key, value}), append(s.putting, digest.String(key))
+	s.last.valid = false
+	s.puts = append(s.puts, pair{key, value})
+	s.putting = append(s.putting, digest.String(key))
 	if len(s.puts) == batchSize || len(value) > maxInline {
 		s.makePuts()
 	}

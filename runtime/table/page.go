@@ -26,6 +26,7 @@ type page struct {
 	taken int // slots that are not free
 	waste int // bytes of data and large that no slot refers to
 	depth uint
+	_     [16]byte // makes it 128 bytes, so that a lookup's fields are in one cache line
 }
 
 type pair struct{ key, value string }
@@ -58,17 +59,17 @@ func (p *page) clone(owner uint64) *page {
 	return &c
 }
 
-// find returns the slot of key, or the free slot where it would go.
-func (p *page) find(h uint64, key string) (i int, found bool) {
+// find returns the slot of key and its value, or the free slot where it would go.
+func (p *page) find(h uint64, key string) (i int, value string, found bool) {
 	mask, tag := len(p.slots)-1, tagOf(h)
 	for i = int(h) & mask; p.slots[i] != free; i = (i + 1) & mask {
 		if s := p.slots[i]; s.tag() == tag {
-			if k, _ := p.entry(s); k == key {
-				return i, true
+			if k, v := p.entry(s); k == key {
+				return i, v, true
 			}
 		}
 	}
-	return i, false
+	return i, "", false
 }
 
 // guess is the likely offset in data of the entry with digest h, whose first slot holds s.
@@ -100,16 +101,12 @@ func (p *page) insert(i int, h uint64, key, value string) {
 
 func (p *page) replace(i int, key, value string) {
 	s := p.slots[i]
-	_, old := p.entry(s)
-	switch {
-	case s.large() && len(key)+len(value) > maxInline:
+	if s.large() && len(key)+len(value) > maxInline {
 		p.large[s.offset()].value = strings.Clone(value)
-	case !s.large() && len(value) == len(old):
-		copy(p.data[s.offset()+header+len(key):], value)
-	default:
-		p.discard(s)
-		p.slots[i] = s.tag() | p.store(key, value)
+		return
 	}
+	p.discard(s)
+	p.slots[i] = s.tag() | p.store(key, value)
 }
 
 func (p *page) remove(i int) {
@@ -176,7 +173,7 @@ func (p *page) rebuild(depth uint, mask, want uint64) *page {
 	q.count, q.taken = len(entries), len(entries)
 	for _, e := range entries {
 		key, value := p.entry(e.slot)
-		i, _ := q.find(e.hash, key)
+		i, _, _ := q.find(e.hash, key)
 		if e.slot.large() {
 			q.slots[i] = e.slot.tag() | q.storeLarge(pair{key, value})
 		} else {

@@ -31,14 +31,14 @@ type state struct {
 	owner uint64 // pages that carry it may be edited in place
 	chunk []byte // where strings are copied out to
 	lends bool
-	last  lookup // void if it has no page
+	last  lookup
 	deferred
 }
 
 type lookup struct {
-	key  string
-	page *page
-	slot slot
+	key, value string
+	slot       slot
+	valid      bool
 }
 
 const chunkSize = 8 << 10
@@ -73,21 +73,21 @@ func (t Table) Get(key string) (string, bool) {
 	if !s.used() {
 		return "", false
 	}
-	_, value := t.last.page.entry(s)
+	value := t.last.value
 	if t.lends || s.large() {
 		return value, true
 	}
 	return t.keep(value), true
 }
 
-// locate gives key's slot in s.last.page. A design tests a key and then reads it, so the last answer is kept.
+// locate gives key's slot, and leaves its value in s.last. A design tests a key and then reads it, so the last answer is kept.
 func (s *state) locate(key string) slot {
-	if s.last.page == nil || key != s.last.key {
+	if !s.last.valid || key != s.last.key {
 		h := digest.String(key)
 		s.prepare(h)
 		p := s.pages[s.place(h)]
-		i, _ := p.find(h, key)
-		s.last = lookup{key, p, p.slots[i]}
+		i, value, _ := p.find(h, key)
+		s.last.key, s.last.value, s.last.slot, s.last.valid = key, value, p.slots[i], true
 	}
 	return s.last.slot
 }
@@ -109,11 +109,13 @@ func (t *Table) Put(key, value string) {
 }
 
 func (s *state) put(h uint64, key, value string) {
-	s.last = lookup{}
+	s.last.valid = false
 	p := s.own(h)
-	i, found := p.find(h, key)
-	if found {
-		_, old := p.entry(p.slots[i])
+	i, old, found := p.find(h, key)
+	if found && len(old) == len(value) && !p.slots[i].large() {
+		copy(unsafe.Slice(unsafe.StringData(old), len(old)), value) // old is a view of p.data
+		return
+	} else if found {
 		s.size += int64(len(value) - len(old))
 		p.replace(i, key, value)
 	} else {
@@ -129,11 +131,10 @@ func (t *Table) Delete(key string) {
 	if !t.Has(key) {
 		return
 	}
-	t.last = lookup{}
+	t.last.valid = false
 	h := digest.String(key)
 	p := t.own(h)
-	i, _ := p.find(h, key)
-	_, old := p.entry(p.slots[i])
+	i, old, _ := p.find(h, key)
 	t.count--
 	t.size -= int64(len(key) + len(old))
 	p.remove(i)

@@ -2,7 +2,10 @@
 // and checkpoints are made. Package schema says how values are built from them.
 package wire
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"strings"
+)
 
 // AppendUint appends u as a base-128 varint.
 func AppendUint(b []byte, u uint64) []byte { return binary.AppendUvarint(b, u) }
@@ -62,7 +65,7 @@ func (r *Reader) Bool() bool { return r.Byte() != 0 }
 // Uint reads what AppendUint wrote.
 func (r *Reader) Uint() uint64 {
 	var u uint64
-	for at, shift := r.at, uint(0); at < len(r.data) && shift < 64; at, shift = at+1, shift+7 {
+	for at, shift := r.at, uint(0); uint(at) < uint(len(r.data)) && shift < 64; at, shift = at+1, shift+7 {
 		c := r.data[at]
 		u |= uint64(c&0x7f) << shift
 		if c < 0x80 {
@@ -92,11 +95,18 @@ func (r *Reader) Count() int {
 }
 
 // Text reads what AppendString wrote.
-func (r *Reader) Text() string {
-	if rest := r.data[r.at:]; len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < len(rest) {
-		end := 1 + int(rest[0])
-		r.at += end
-		return rest[1:end]
+func (r *Reader) Text() string { return r.TextOrCopy(false) }
+
+// TextOrCopy is Text, or if asked a copy, which does not hold on to the input.
+func (r *Reader) TextOrCopy(copied bool) string {
+	if data, at := r.data, r.at; !copied && uint(at) < uint(len(data)) && data[at] < 0x80 {
+		if end := at + 1 + int(data[at]); end <= len(data) {
+			r.at = end
+			return data[at+1 : end]
+		}
+	}
+	if copied {
+		return strings.Clone(r.Text())
 	}
 	return r.Take(r.Count())
 }
