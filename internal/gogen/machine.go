@@ -31,6 +31,14 @@ type machine struct {
 	lines                     map[string][]string // of each source file
 	described                 schema.Role
 	stepReads, branchReads    []string // the items of node.Role's lists
+	branched                  []branched
+}
+
+// branched is a step whose branches sleep by themselves.
+type branched struct {
+	step   string
+	names  []string
+	bodies [][]*types.Stmt
 }
 
 func (g *generator) newMachine(role *types.Role) *machine {
@@ -131,6 +139,7 @@ func (m *machine) generate() {
 	m.implement("Step(tx *node.Tx, step int) bool", func(w *writer) {
 		w.line("defer positions.Locate()\nn.decoder.reset()\nswitch step {\n%s}\nreturn false", &cases)
 	})
+	m.implement("First(step int, branches uint64) int", m.first, "step", "branches")
 	m.implement("Label(process int) int", func(w *writer) {
 		for i, p := range m.role.Processes[1:] {
 			w.line("if process == %d {\nreturn %s\n}", i+1, m.labels[p])
@@ -180,13 +189,33 @@ func (m *machine) step(p *types.Process, step *types.Step) string {
 		}
 		w.line("}\nreturn false")
 	})
+	var bodies [][]*types.Stmt
 	for i, b := range branches {
 		body := slices.Concat(step.Body[:at], b.Body, step.Body[at+1:])
+		bodies = append(bodies, body)
 		m.method(fmt.Sprintf("// %s is a branch of step %s (%s).\n", names[i], step.Label, cite(b.Pos)), names[i]+signature, transaction(body))
 		reads += fmt.Sprintf("%s, // %s\n", m.readBits(body), names[i])
 	}
 	m.branchReads = append(m.branchReads, reads+"}")
+	m.branched = append(m.branched, branched{m.stepNames[stepKey{p, step.Label}], names, bodies})
 	return name
+}
+
+// first writes the body of First. Most branches that wake block at once, and
+// testing their first guards in one place costs far less than an attempt at each.
+func (m *machine) first(w *writer) {
+	if len(m.branched) > 0 {
+		w.line("defer positions.Locate()")
+	}
+	for _, b := range m.branched {
+		w.block("if step == "+b.step, func() {
+			for i, body := range b.bodies {
+				w.line("// %s", b.names[i])
+				w.block(fmt.Sprintf("if branches&(1<<%d) != 0", i), func() { w.ifGuards(w.hoist(body), fmt.Sprint("return ", i)) })
+			}
+		})
+	}
+	w.line("return %d", maxBranches)
 }
 
 // readBits is the node.Vars on which it depends whether statements have an effect.

@@ -219,12 +219,8 @@ func (w *writer) await(cond *types.Expr) (returns bool) {
 		return true
 	}
 	// Conjuncts that need no statements share one test.
-	conjuncts := []*types.Expr{cond}
-	if cond.Op == ir.OpAnd {
-		conjuncts = cond.Args
-	}
 	var codes []string
-	for _, c := range conjuncts {
+	for _, c := range conjuncts(cond) {
 		out := w.out
 		w.out = &strings.Builder{}
 		code := w.expr(c)
@@ -238,6 +234,38 @@ func (w *writer) await(cond *types.Expr) (returns bool) {
 	}
 	w.unless(bare(strings.Join(codes, " && ")))
 	return false
+}
+
+// ifGuards runs the statement then, unless body would block on a guard at its start that is a single Go expression.
+func (w *writer) ifGuards(body []*types.Stmt, then string) {
+	at := slices.IndexFunc(body, func(s *types.Stmt) bool { return s.Kind != types.Let })
+	if at < 0 || body[at].Kind != types.Await {
+		w.line("%s", then)
+		return
+	}
+	w.mark(body[at].Pos)
+	rest := body[at+1:]
+	var codes []string
+	for _, c := range conjuncts(body[at].Value) {
+		var code string
+		if w.capture(func() { code = w.expr(c) }) != "" || hasBrace(code) {
+			rest = nil
+			break
+		}
+		codes = addTerms(codes, code, token.LAND)
+	}
+	if codes == nil {
+		w.line("%s", then)
+		return
+	}
+	w.block("if "+bare(strings.Join(codes, " && ")), func() { w.ifGuards(rest, then) })
+}
+
+func conjuncts(cond *types.Expr) []*types.Expr {
+	if cond.Op == ir.OpAnd {
+		return cond.Args
+	}
+	return []*types.Expr{cond}
 }
 
 func (w *writer) either(s *types.Stmt) (returns bool) {

@@ -123,6 +123,10 @@ func bare(code string) string {
 	return code
 }
 
+func hasBrace(code string) bool {
+	return slices.ContainsFunc(scan(code), func(l lexeme) bool { return l.token == token.LBRACE })
+}
+
 // dot is code.member.
 func dot(code, member string) string {
 	if strings.HasPrefix(code, "*") && operand(code, precUnary) == code {

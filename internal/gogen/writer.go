@@ -2,7 +2,6 @@ package gogen
 
 import (
 	"fmt"
-	"go/token"
 	"maps"
 	"slices"
 	"strconv"
@@ -112,7 +111,7 @@ func (w *writer) place(hint, code string) string {
 
 // header gives code in a form that can stand between if or for and their brace.
 func (w *writer) header(code string) string {
-	if slices.ContainsFunc(scan(code), func(l lexeme) bool { return l.token == token.LBRACE }) {
+	if hasBrace(code) {
 		return w.define("test", code, nil)
 	}
 	return code

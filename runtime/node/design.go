@@ -93,6 +93,9 @@ type Machine interface {
 	Label(process int) int
 	// Step tries a step. If it returns false, no variable has changed.
 	Step(tx *Tx, step int) bool
+	// First is, for a step that has Role.Branches, the lowest of a set of branches that
+	// is worth trying, or 64. It passes over those that would block before they touch a resource.
+	First(step int, branches uint64) int
 	// Restart resets labels and volatile variables, and makes each Flushed(x) equal to x.
 	Restart()
 	// FlushBegun copies each x that has a Flushed(x), and FlushDone publishes the copies.

@@ -138,7 +138,11 @@ func (n *Node) try(i int, p *process) bool {
 	}
 	for p.awake != 0 {
 		if p.awake>>p.branch&1 == 0 {
-			p.branch = uint8(bits.TrailingZeros64(p.awake))
+			n.start(p.label)
+			first := uint8(n.machine.First(p.label, p.awake))
+			if p.branch, p.awake = first, p.awake>>first<<first; p.awake == 0 {
+				break
+			}
 		}
 		if tx.chosen = p.branch; n.attempt(i, p) {
 			return true
@@ -152,14 +156,19 @@ func (n *Node) try(i int, p *process) bool {
 	return false
 }
 
+// start marks the place to go back to if a step blocks or fails. Between steps
+// nothing is taken and no effect waits, so the mark's other fields stay zero.
+func (n *Node) start(step int) {
+	tx := &n.tx
+	n.running, n.begin.rec, n.begin.outs, n.begin.bodies, n.begin.chain = step, len(tx.Rec), len(tx.outs), len(tx.bodies), tx.chain
+}
+
 // attempt runs a step with each of its choices in turn, until it commits.
 func (n *Node) attempt(i int, p *process) bool {
 	tx, step := &n.tx, p.label
 	tx.changed, tx.dirty, tx.touched = 0, false, 0
 	tx.points = tx.points[:0]
-	// Between steps nothing is taken and no effect waits, so the mark's other fields stay zero.
-	n.begin.rec, n.begin.outs, n.begin.bodies, n.begin.chain = len(tx.Rec), len(tx.outs), len(tx.bodies), tx.chain
-	n.running = step
+	n.start(step)
 	for {
 		tx.depth = 0
 		if tag := uint64(record.TagStep) + uint64(step); tag < 0x80 {

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"errors"
+	"math/bits"
 	"slices"
 	"strings"
 	"testing"
@@ -22,6 +23,7 @@ type script struct {
 }
 
 func (s *script) Label(i int) int                 { return s.labels[i] }
+func (*script) First(_ int, b uint64) int         { return bits.TrailingZeros64(b) }
 func (s *script) Step(tx *node.Tx, step int) bool { return s.steps[step](tx) }
 
 // supplied is the resource that scripted adds to Tally's.

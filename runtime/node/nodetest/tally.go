@@ -16,6 +16,7 @@
 package nodetest
 
 import (
+	"math/bits"
 	"slices"
 	"strconv"
 	"time"
@@ -110,6 +111,9 @@ type Tally struct {
 
 // Label implements node.Machine.
 func (t *Tally) Label(int) int { return t.pc }
+
+// First implements node.Machine.
+func (*Tally) First(_ int, branches uint64) int { return bits.TrailingZeros64(branches) }
 
 // Step implements node.Machine.
 func (t *Tally) Step(tx *node.Tx, step int) bool {
