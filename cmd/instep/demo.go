@@ -99,8 +99,11 @@ func (c *demoCmd) Run(ctx context.Context, out *Output) (err error) {
 	}
 	out.Progress("%v\n", r.Verify)
 
-	if r.Result = r.Load.Result; r.Verify.Result != verify.Pass {
+	if r.Result = r.Load.Result; r.Verify.Result == verify.Fail {
 		r.Result = "fail"
+	} else if r.Verify.Result == verify.Gaps && r.Result == "pass" {
+		r.Result = "incomplete"
+		out.Progress("Hosts delete their recording early when the disk is nearly full. Set TMPDIR to a disk with more room.")
 	}
 	if err := out.Result(r); err != nil {
 		return err
