@@ -146,6 +146,7 @@ func (g *generator) design(machines []*machine) string {
 var Design = &node.Design{
 Schema: description,
 New: newNode,
+Explain: positions.Explain,
 Coarse: %t,
 Settings: []node.Settings{
 %s},

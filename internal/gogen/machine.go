@@ -137,9 +137,9 @@ func (m *machine) generate() {
 		}
 	}
 	m.implement("Step(tx *node.Tx, step int) bool", func(w *writer) {
-		w.line("defer positions.Locate()\nn.decoder.reset()\nswitch step {\n%s}\nreturn false", &cases)
+		w.line("n.decoder.reset()\nswitch step {\n%s}\nreturn false", &cases)
 	})
-	m.implement("First(step int, branches uint64) int", m.first, "step", "branches")
+	m.implement("First(tx *node.Tx, step int, branches uint64) int", m.first, "step", "branches")
 	m.implement("Label(process int) int", func(w *writer) {
 		for i, p := range m.role.Processes[1:] {
 			w.line("if process == %d {\nreturn %s\n}", i+1, m.labels[p])
@@ -204,14 +204,11 @@ func (m *machine) step(p *types.Process, step *types.Step) string {
 // first writes the body of First. Most branches that wake block at once, and
 // testing their first guards in one place costs far less than an attempt at each.
 func (m *machine) first(w *writer) {
-	if len(m.branched) > 0 {
-		w.line("defer positions.Locate()")
-	}
 	for _, b := range m.branched {
 		w.block("if step == "+b.step, func() {
 			for i, body := range b.bodies {
 				w.line("// %s", b.names[i])
-				w.block(fmt.Sprintf("if branches&(1<<%d) != 0", i), func() { w.ifGuards(w.hoist(body), fmt.Sprint("return ", i)) })
+				w.block(fmt.Sprintf("if branches&(1<<%d) != 0", i), func() { w.ifGuards(w.hoist(body), i) })
 			}
 		})
 	}

@@ -196,6 +196,12 @@ func (w *writer) inbox(s *types.Stmt) string {
 	return res
 }
 
+// readsQueue reports whether s reads a port, or a link of which the node has one mailbox, and computes no index.
+func (w *writer) readsQueue(s *types.Stmt) bool {
+	return s.Kind == types.Read && (s.View == layout.Port || s.View == layout.Link || s.View == layout.ReliableLink) &&
+		(s.Index == nil || s.Index.Op == types.OpSelf) && w.resources[s.Resource].count == 1 && s.Resource.Boxes == nil
+}
+
 func (w *writer) read(s *types.Stmt) {
 	l, res := s.Local, w.resources[s.Resource].name
 	answer := func(code string) { w.scope.values[l] = w.define(l.Name, code, nil) }

@@ -1,6 +1,7 @@
 package gogen
 
 import (
+	"fmt"
 	"go/token"
 	"maps"
 	"slices"
@@ -236,9 +237,15 @@ func (w *writer) await(cond *types.Expr) (returns bool) {
 	return false
 }
 
-// ifGuards runs the statement then, unless body would block on a guard at its start that is a single Go expression.
-func (w *writer) ifGuards(body []*types.Stmt, then string) {
+// ifGuards returns the number of a branch, unless its body would block at its start: on
+// a guard that is a single Go expression, or on a link or a port that has nothing.
+func (w *writer) ifGuards(body []*types.Stmt, branch int) {
+	then := fmt.Sprint("return ", branch)
 	at := slices.IndexFunc(body, func(s *types.Stmt) bool { return s.Kind != types.Let })
+	if at >= 0 && w.readsQueue(body[at]) {
+		w.line("if tx.Offers(%s, %d) {\n%s\n}", w.resources[body[at].Resource].name, branch, then)
+		return
+	}
 	if at < 0 || body[at].Kind != types.Await {
 		w.line("%s", then)
 		return
@@ -258,7 +265,7 @@ func (w *writer) ifGuards(body []*types.Stmt, then string) {
 		w.line("%s", then)
 		return
 	}
-	w.block("if "+bare(strings.Join(codes, " && ")), func() { w.ifGuards(rest, then) })
+	w.block("if "+bare(strings.Join(codes, " && ")), func() { w.ifGuards(rest, branch) })
 }
 
 func conjuncts(cond *types.Expr) []*types.Expr {

@@ -50,23 +50,24 @@ type Positions struct {
 // the stack only then keeps positions out of the code that runs.
 func (p *Positions) Locate() {
 	if cause := recover(); cause != nil {
-		panic(p.fault(cause))
+		panic(p.Explain(cause))
 	}
 }
 
-// fault must be called while the panic's stack is still there.
-func (p *Positions) fault(cause any) *Fault {
+// Explain is what Locate panics with: a *Fault, or the cause itself if the design is not to blame.
+// It must be called while the panic's stack is still there.
+func (p *Positions) Explain(cause any) any {
 	var fault *Fault
 	switch cause := cause.(type) {
 	case *Fault:
 		fault = cause
 	case runtime.Error:
 		if !strings.Contains(cause.Error(), "out of range") {
-			panic(cause)
+			return cause
 		}
 		fault = Failure("an index is outside the domain")
 	default:
-		panic(cause)
+		return cause
 	}
 	stack := make([]uintptr, 64)
 	frames := runtime.CallersFrames(stack[:runtime.Callers(2, stack)])
@@ -77,6 +78,9 @@ func (p *Positions) fault(cause any) *Fault {
 		if strings.HasSuffix(frame.File, p.File) && after > 0 {
 			fault.Pos = p.Lines[after-1].Pos
 		}
+	}
+	if fault.Pos == "" {
+		return cause
 	}
 	return fault
 }
@@ -91,8 +95,12 @@ type Tried[T any] struct {
 func (t *Tried[T]) Try(p *Positions, compute func()) {
 	done := false
 	defer func() {
-		if !done {
-			t.fault = p.fault(recover())
+		if done {
+			return
+		}
+		cause := p.Explain(recover())
+		if t.fault, _ = cause.(*Fault); t.fault == nil {
+			panic(cause)
 		}
 	}()
 	compute()

@@ -66,6 +66,15 @@ func (tx *Tx) Receive(res int) *wire.Reader {
 	return tx.open(m.Body)
 }
 
+// Offers is for Machine.First. It reports whether a link has a message, or a port a request. If not, the branch waits for one.
+func (tx *Tx) Offers(res, branch int) bool {
+	if r := &tx.node.resources[res]; len(r.ready)+r.requests.len() > 0 {
+		return true
+	}
+	tx.node.processes[tx.process].waiting[res&63] |= 1 << branch
+	return false
+}
+
 // Pending reads the number of messages that wait on a link.
 func (tx *Tx) Pending(res int) int64 {
 	if tx.replay != nil {

@@ -28,6 +28,8 @@ type Design struct {
 	Roles    []Role
 	// New makes node i of Schema.Nodes, in its initial state.
 	New func(i int) Machine
+	// Explain, if set, adds the design's position to what a step panicked with, while the panic's stack is still there.
+	Explain func(cause any) any
 	// Coarse makes each step that writes a durable variable wait for its own flush.
 	Coarse bool
 }
@@ -94,8 +96,8 @@ type Machine interface {
 	// Step tries a step. If it returns false, no variable has changed.
 	Step(tx *Tx, step int) bool
 	// First is, for a step that has Role.Branches, the lowest of a set of branches that
-	// is worth trying, or 64. It passes over those that would block before they touch a resource.
-	First(step int, branches uint64) int
+	// is worth trying, or 64. It passes over those that would block on a first guard or read.
+	First(tx *Tx, step int, branches uint64) int
 	// Restart resets labels and volatile variables, and makes each Flushed(x) equal to x.
 	Restart()
 	// FlushBegun copies each x that has a Flushed(x), and FlushDone publishes the copies.

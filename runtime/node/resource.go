@@ -95,24 +95,34 @@ func (q *queue[T]) last() *T {
 }
 
 func (q *queue[T]) push(items ...T) {
+	q.compact()
+	q.items = append(q.items, items...)
+}
+
+// extend adds a zero item, and gives its place.
+func (q *queue[T]) extend() *T {
+	var zero T
+	q.compact()
+	q.items = append(q.items, zero)
+	return &q.items[len(q.items)-1]
+}
+
+func (q *queue[T]) compact() {
 	if q.head > 0 && q.head >= q.len() {
 		n := copy(q.items, q.items[q.head:])
 		clear(q.items[n:])
 		q.items, q.head = q.items[:n], 0
 	}
-	q.items = append(q.items, items...)
 }
 
 // pop consumes the first item, which has been taken.
-func (q *queue[T]) pop() T {
+func (q *queue[T]) pop() {
 	var zero T
-	item := q.items[q.head]
 	q.items[q.head] = zero
 	q.taken--
 	if q.head++; q.head == len(q.items) {
 		q.items, q.head = q.items[:0], 0
 	}
-	return item
 }
 
 // Deliver queues a message from a node of the group. It reports false if the
@@ -127,8 +137,8 @@ func (n *Node) Deliver(res, sender int, lane record.Lane, m Message) bool {
 		r.ready = append(r.ready, s)
 	}
 	n.arrivals++
-	m.arrival = n.arrivals
-	s.messages.push(m)
+	queued := s.messages.extend()
+	queued.Nonce, queued.Seq, queued.Body, queued.arrival = m.Nonce, m.Seq, m.Body, n.arrivals
 	s.bytes += len(m.Body)
 	n.Notify(res)
 	return true
@@ -164,11 +174,12 @@ func (n *Node) Notify(res int) { n.wake(0, 1<<(res&63)) }
 func (n *Node) consume(t take) bool {
 	r := t.from
 	switch {
+	case t.stream != nil && r.reliable:
+		m := t.stream.messages.items[t.stream.messages.head]
+		r.consumeMessage(t.stream)
+		n.env.Consumed(r.index, t.stream.sender, t.stream.lane, m)
 	case t.stream != nil:
-		m := r.consumeMessage(t.stream)
-		if r.reliable {
-			n.env.Consumed(r.index, t.stream.sender, t.stream.lane, m)
-		}
+		r.consumeMessage(t.stream)
 	case t.taken == &r.requests.taken:
 		r.requests.pop()
 		r.served++
@@ -181,10 +192,11 @@ func (n *Node) consume(t take) bool {
 	return true
 }
 
-func (r *resource) consumeMessage(s *stream) Message {
-	m := s.messages.pop()
+func (r *resource) consumeMessage(s *stream) {
+	m := &s.messages.items[s.messages.head]
 	s.bytes -= len(m.Body)
 	s.next = position{m.Nonce, m.Seq + 1}
+	s.messages.pop()
 
 	// Move the stream back to where its next message belongs, or off the end.
 	arrival := uint64(math.MaxUint64)
@@ -205,7 +217,6 @@ func (r *resource) consumeMessage(s *stream) Message {
 	if s.messages.len() == 0 {
 		r.ready = r.ready[:i]
 	}
-	return m
 }
 
 func (n *Node) rearm(r *resource) {

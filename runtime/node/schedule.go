@@ -119,6 +119,9 @@ func (n *Node) Run(now time.Duration) (err error) {
 }
 
 func (n *Node) failure(cause any) error {
+	if n.design.Explain != nil {
+		cause = n.design.Explain(cause)
+	}
 	step := n.names[n.running]
 	if err, ok := cause.(error); ok {
 		return fmt.Errorf("%w (step %s of %s)", err, step.Label, step.Process)
@@ -139,7 +142,8 @@ func (n *Node) try(i int, p *process) bool {
 	for p.awake != 0 {
 		if p.awake>>p.branch&1 == 0 {
 			n.start(p.label)
-			first := uint8(n.machine.First(p.label, p.awake))
+			tx.process = i
+			first := uint8(n.machine.First(tx, p.label, p.awake))
 			if p.branch, p.awake = first, p.awake>>first<<first; p.awake == 0 {
 				break
 			}

@@ -22,9 +22,9 @@ type script struct {
 	steps  []func(*node.Tx) bool
 }
 
-func (s *script) Label(i int) int                 { return s.labels[i] }
-func (*script) First(_ int, b uint64) int         { return bits.TrailingZeros64(b) }
-func (s *script) Step(tx *node.Tx, step int) bool { return s.steps[step](tx) }
+func (s *script) Label(i int) int                     { return s.labels[i] }
+func (*script) First(_ *node.Tx, _ int, b uint64) int { return bits.TrailingZeros64(b) }
+func (s *script) Step(tx *node.Tx, step int) bool     { return s.steps[step](tx) }
 
 // supplied is the resource that scripted adds to Tally's.
 const supplied = nodetest.Boot + 1

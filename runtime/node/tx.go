@@ -21,11 +21,12 @@ type Tx struct {
 	bodies  []byte
 	body    span // the body that Compose last saw
 
-	points []point // the first depth of them have been passed in this attempt
-	depth  int
-	chosen uint8 // for Branch
-	turn   uint  // where a Pick starts
-	shift  uint  // where an Either starts; 0 unless the node never runs out of work
+	points  []point // the first depth of them have been passed in this attempt
+	depth   int
+	chosen  uint8 // for Branch
+	process int   // for Offers
+	turn    uint  // where a Pick starts
+	shift   uint  // where an Either starts; 0 unless the node never runs out of work
 
 	in     wire.Reader
 	replay *wire.Reader

@@ -113,7 +113,7 @@ type Tally struct {
 func (t *Tally) Label(int) int { return t.pc }
 
 // First implements node.Machine.
-func (*Tally) First(_ int, branches uint64) int { return bits.TrailingZeros64(branches) }
+func (*Tally) First(_ *node.Tx, _ int, branches uint64) int { return bits.TrailingZeros64(branches) }
 
 // Step implements node.Machine.
 func (t *Tally) Step(tx *node.Tx, step int) bool {
