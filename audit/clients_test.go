@@ -18,6 +18,8 @@ const (
 
 	// A cell is retired after this many ops that ran, or that may have. That bounds Porcupine's search.
 	cellOps, cellUnknowns = 150, 8
+	// Only ONCE may take a cell past cellUnknowns open writes, and only this far.
+	cellRetries = 12
 )
 
 // load is the clients of a cluster, and all that they have seen.
@@ -31,12 +33,13 @@ type load struct {
 	ops      []op
 	cells    [][]string        // by group; the last two are in use
 	wear     map[string]int    // by cell
+	open     map[string]int    // by cell: writes in flight or of unknown outcome
 	seen     map[string]string // by key: a value that it had lately
 	receipts []string          // each group's tag for them
 }
 
 func newLoad(c *cluster) *load {
-	l := &load{c: c, wear: map[string]int{}, seen: map[string]string{}}
+	l := &load{c: c, wear: map[string]int{}, open: map[string]int{}, seen: map[string]string{}}
 	for g := range c.groups {
 		l.cells = append(l.cells, []string{l.newTag("cell", g), l.newTag("cell", g)})
 		l.receipts = append(l.receipts, l.newTag("receipt", g))
@@ -93,6 +96,25 @@ func (l *load) cell(group int, anyAge bool) string {
 	return pick(cells[n-2:]...)
 }
 
+// admit counts a batch's writes as open, and puts a read in place of each that its cell has no room for.
+func (l *load) admit(batch [][]string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i, args := range batch {
+		o, tag, room := op{args: args}, tagOf(args[1]), cellUnknowns
+		if args[0] == "ONCE" {
+			room = cellRetries
+		}
+		switch {
+		case o.isRead() || o.onReceipts():
+		case l.open[tag] < room:
+			l.open[tag]++
+		default:
+			batch[i] = readAll(tag)
+		}
+	}
+}
+
 // send runs a pipeline and records it.
 func (l *load) send(c *conn, group int, patience time.Duration, commands ...[]string) []op {
 	ops := c.pipeline(group, patience, commands...)
@@ -100,6 +122,9 @@ func (l *load) send(c *conn, group int, patience time.Duration, commands ...[]st
 	defer l.mu.Unlock()
 	l.ops = append(l.ops, ops...)
 	for _, o := range ops {
+		if !o.isRead() && !o.onReceipts() && o.outcome() != unknown {
+			l.open[tagOf(o.args[1])]--
+		}
 		switch {
 		case o.outcome() == answered:
 			l.wear[tagOf(o.args[1])]++
@@ -224,6 +249,7 @@ func (l *load) client(group int, patience, think time.Duration) {
 				batch = append(batch, l.write(tag))
 			}
 		}
+		l.admit(batch)
 		ops := l.send(c, group, patience, batch...)
 		for i, o := range ops {
 			if o.args[0] == "TICKET" && strings.HasPrefix(o.reply, ":") {
