@@ -39,5 +39,6 @@ lost its beginning marked all of it; a gap vanished with its segment; and after 
 went with the disk, so a lost machine's checked messages were all reported as unrecorded again.
 
 Lowering the number in recovery was not enough, since a follower that is behind can write it again afterwards. A mark now holds the log's chained checksum
-and the gaps, and lives in the checker's folder. One mechanism serves a replaced disk, a new `--remote` and deleted segments. The price is that after a disk is replaced,
-a local `--follow` replays what the other logs still hold once more. The number in the data folder now only feeds the host's warnings.
+and the gaps, and lives in the checker's folder. One mechanism serves a replaced disk, a new `--remote` and deleted segments.
+At first a follower went back to the oldest segments when a disk was replaced. On a live cluster with 16 MiB retained those were deleted under it, and it died.
+It now resumes at the last checkpoints before its marks. The number in the data folder now only feeds the host's warnings.

@@ -133,14 +133,14 @@ func (a *Agent) answer(r *http.Request, in request) (out response, err error) {
 	return out, errors.Join(errs...)
 }
 
-// open starts to read a host's log from its beginning.
-func (a *Agent) open(r *reading, p pull) (err error) {
+// open starts to read a host's log anew.
+func (a *Agent) open(r *reading, p pull, follow bool) (err error) {
 	r.log.close()
 	*r = reading{}
 	if a.options.Foreign || !p.Mark.fits(a.recording.Hosts[p.Host]) {
 		p.Mark = nil
 	}
-	l, err := openLog(a.recording, p.Host, p.Mark)
+	l, err := openLog(a.recording, p.Host, p.Mark, follow)
 	if err != nil {
 		return err
 	}
@@ -178,7 +178,9 @@ func (a *Agent) bind(l *hostLog) (*model, error) {
 func (a *Agent) pull(p pull, follow bool) (out hostReport, err error) {
 	r := a.readings[p.Host]
 	if out.Fresh = r.log == nil || r.name != p.Reading || follow && !p.Finish && r.log.dry && r.log.replaced(); out.Fresh {
-		if err := a.open(r, p); err != nil {
+		if err := a.open(r, p, follow); errors.Is(err, errReplaced) {
+			return a.pull(p, follow)
+		} else if err != nil {
 			return out, err
 		}
 		if out.Schema, err = json.Marshal(r.log.schema); err != nil {

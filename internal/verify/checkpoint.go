@@ -117,7 +117,7 @@ func (n *node) resume() error {
 			continue
 		}
 		n.lost = &Gap{} // it has no reason, and is not reported
-		if file.Position <= n.log.trusted && !n.log.upgraded {
+		if file.Position <= n.log.trusted {
 			n.checkedBefore += n.events
 		} else {
 			checked = min(checked, n.events)

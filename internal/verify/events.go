@@ -243,7 +243,7 @@ func trace(ctx context.Context, d *Design, recording Recording, q Query, visit f
 	if host < 0 {
 		return nil, fmt.Errorf("there is no node %d: the cluster has nodes 0 to %d", q.Node, recording.Groups*recording.Replicas-1)
 	}
-	l, err := openLog(recording, host, nil)
+	l, err := openLog(recording, host, nil, false)
 	if err != nil {
 		return nil, err
 	}

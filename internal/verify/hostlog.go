@@ -65,7 +65,7 @@ type hostLog struct {
 	lostTail        string // why events may be missing at the end
 }
 
-func openLog(recording Recording, id int, prior *mark) (*hostLog, error) {
+func openLog(recording Recording, id int, prior *mark, follow bool) (*hostLog, error) {
 	l := &hostLog{Host: recording.Hosts[id], id: id, prior: prior, settled: math.MaxUint64}
 	l.witness = l.readWitness()
 	var err error
@@ -98,8 +98,21 @@ func openLog(recording Recording, id int, prior *mark) (*hostLog, error) {
 		first--
 	}
 	l.start, l.upgraded = segments[first].Start.Position, first > 0
+	if err := l.recognise(); err != nil {
+		return l, l.readError(err)
+	} else if follow {
+		l.skipChecked()
+	}
 	l.reader, l.blank = l.folder.Read(l.start), l.start == 0 && beginsBlank(l.folder)
-	return l, l.recognise()
+	return l, nil
+}
+
+// readError is errReplaced if the host has deleted a segment since it was listed.
+func (l *hostLog) readError(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return errReplaced
+	}
+	return fmt.Errorf("host %d: %w", l.id, err)
 }
 
 // beginsBlank looks ahead to a log's first boot, since other logs read from the lost one before then.
@@ -172,7 +185,7 @@ func (l *hostLog) fill(limit int) error {
 		}
 	}
 	if r != nil && r.Err() != nil {
-		return fmt.Errorf("host %d: %w", l.id, r.Err())
+		return l.readError(r.Err())
 	}
 	return nil
 }

@@ -19,6 +19,9 @@ const (
 	marksVersion = 1
 	// maxPlaces bounds a mark's Places.
 	maxPlaces = 64
+	// overlap is how much checked log is replayed again, for the messages that were on their way at the mark.
+	// It is one segment if those are smaller.
+	overlap = 1 << 20
 
 	replacedDisk = "its disk was replaced after it had been checked up to here"
 	cutBack      = "it had been checked up to here, and its log has since lost some of that"
@@ -129,6 +132,22 @@ func (l *hostLog) recognise() error {
 	}
 	l.cutBack = l.trusted < end.Position
 	return r.Err()
+}
+
+// skipChecked starts the log as late as its mark and its checkpoints allow. Its
+// oldest segments are the next to be deleted, so a follower must not be sent back there.
+func (l *hostLog) skipChecked() {
+	latest := make([]int64, len(l.Nodes))
+	for _, c := range l.folder.Checkpoints {
+		if c.Slot >= 0 && c.Slot < len(latest) && c.Position <= l.trusted-min(overlap, l.folder.Segments[0].Size) {
+			latest[c.Slot] = c.Position
+		}
+	}
+	for _, s := range l.folder.Segments {
+		if !slices.ContainsFunc(latest, func(at int64) bool { return at <= s.Start.Position }) {
+			l.start = max(l.start, s.Start.Position)
+		}
+	}
 }
 
 // reached is a mark, without its nodes, for what has been handed out. It is nil until that is all that was checked before.

@@ -2,6 +2,7 @@ package verify_test
 
 import (
 	"context"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -46,6 +47,41 @@ func TestDeletedSegmentsPassOnlyIfTheyWereChecked(t *testing.T) {
 		}
 		expect(verify.Options{Foreign: true}, verify.Gaps)
 	})
+}
+
+func TestFollowResumesNearItsMark(t *testing.T) {
+	checkers(t, "trimmed", func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result) {
+		whole := expect(following, verify.Gaps)
+		if again := expect(following, verify.Gaps); again.Events >= whole.Events || !slices.Equal(again.Gaps, whole.Gaps) {
+			r.t.Errorf("got %v\nafter %v", again, whole)
+		}
+	})
+}
+
+// deleting is a data folder whose host deletes the first segment just after its header has been listed.
+type deleting struct {
+	fs.FS
+	first string
+	opens int
+}
+
+func (d *deleting) Open(name string) (fs.File, error) {
+	if name == filepath.Base(d.first) {
+		if d.opens++; d.opens == 2 {
+			check(os.Remove(d.first))
+		}
+	}
+	return d.FS.Open(name)
+}
+
+func TestASegmentMayGoAsTheCheckBegins(t *testing.T) {
+	r := simulate(t, "restarts")
+	r.expect(following, verify.Pass)
+	recording := r.recording()
+	recording.Hosts[1].Dir = &deleting{FS: recording.Hosts[1].Dir, first: r.files(1, "*.log")[0]}
+	if result, err := verify.Run(t.Context(), r.open(), recording, following); err != nil || result.Result != verify.Pass || result.CheckedBefore == 0 {
+		t.Error(result, err)
+	}
 }
 
 func TestFollowingDoesNotVouchForWhatItNeverSaw(t *testing.T) {

@@ -33,7 +33,7 @@ type Result struct {
 	Messages    int64 `json:"messages"` // matched with their sending
 	Restarts    int64 `json:"restarts"`
 	Checkpoints int64 `json:"checkpoints"` // compared with the replayed state
-	// CheckedBefore counts events whose segments are gone, and which an earlier check had passed.
+	// CheckedBefore counts events that an earlier check had passed, and this one did not replay.
 	CheckedBefore int64 `json:"events_checked_before,omitempty"`
 	// Unexecuted lists the design's own mapping macros that reads were not held against.
 	Unexecuted []string `json:"macros_not_executed,omitempty"`
@@ -126,7 +126,7 @@ func (r *Result) String() string {
 		fmt.Fprintf(&b, "    %d messages were read whose sending is not recorded\n", r.Unrecorded)
 	}
 	if r.CheckedBefore > 0 {
-		fmt.Fprintf(&b, "    %d older events passed an earlier check, and their segments are gone\n", r.CheckedBefore)
+		fmt.Fprintf(&b, "    %d older events passed an earlier check, and were not replayed again\n", r.CheckedBefore)
 	}
 	if len(r.Unexecuted) > 0 {
 		fmt.Fprintf(&b, "    reads through %s were held against the real resource's rules, not the macro's\n", strings.Join(r.Unexecuted, ", "))

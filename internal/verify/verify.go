@@ -188,7 +188,7 @@ func (r *run) prepare(d *Design) (err error) {
 	hosts := r.recording.Hosts
 	r.logs = make([]*hostLog, len(hosts))
 	errs := make([]error, len(hosts))
-	parallel(r.Workers, len(hosts), func(_, id int) { r.logs[id], errs[id] = openLog(r.recording, id, r.marks.Hosts[id]) })
+	parallel(r.Workers, len(hosts), func(_, id int) { r.logs[id], errs[id] = openLog(r.recording, id, r.marks.Hosts[id], r.Follow) })
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
