@@ -50,6 +50,7 @@ func TestFaultsNameTheirPlace(t *testing.T) {
 		{"x := CASE x = 1 -> 2", "no arm"},
 		{"x := LogAt(LogDrop(LogAppend(NewLog(0), 7), 1), 1)", "outside the domain"},
 		{"x := Cardinality({i + 1 : i \\in 1..big})", "too large"},
+		{"either { await x = 1; } or { await x = 0 /\\ s[x] = 1; }", "outside the domain"},
 		{"with (h = s[9]) { s := <<>>; if (x = 0) { x := h; }; }", "outside the domain"},
 	}
 	var archetypes []string
@@ -95,6 +96,10 @@ func TestFeaturesAgreeWithTheEvaluator(t *testing.T) {
 		"() variables x;"+durable+"{ l: x := [i \\in 1..2 |-> IF i = 1 THEN [a |-> 1] ELSE [b |-> 2]]; x[2].b := 3; }",
 		// A slice of a log outlives edits of the log.
 		"() variables log = NewLog(0), kept = <<>>;"+durable+"{ l: log := LogConcat(log, <<1, 2, 3>>); kept := LogSlice(log, 1, 2); log := LogDrop(log, 2); }",
+		// A record that is read where it lies in a queue outlives its removal, also under another name.
+		"() variables q = <<>>, x = 0;"+durable+"{ l: q := Append(Append(Append(q, [a |-> 1, b |-> 2]), [a |-> 3, b |-> 4]), [a |-> 5, b |-> 6]);"+
+			" m: with (h = Head(q)) { x := h.a; q := Tail(q); }; n: with (h = Head(q), b = h.b) { x := x + h.a; q := Tail(q); x := x + b; };"+
+			" o: with (h = Head(q)) { if (h.a = 5) { q[1].b := 9; x := x + h.b; }; }; }",
 	))
 	c.agree(t)
 	if want := "<<-4611686018427387904, 9223372036854775807, 6, -4, FALSE, TRUE, FALSE, FALSE, FALSE, FALSE>>"; !slices.Equal(c.outcomes[5].Printed, []string{want}) {

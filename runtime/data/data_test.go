@@ -106,6 +106,37 @@ func faults(f func()) (faulted bool) {
 	return false
 }
 
+func TestMapsForgetTheirLastKeyWhenItMoves(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var trees [2]Map[int, int, Natural[int]]
+		models := [2]map[int]int{{}, {}}
+		for key := range rapid.IntRange(0, 40).Draw(t, "size") {
+			trees[0].Put(key, 0)
+			models[0][key] = 0
+		}
+		low := rapid.IntRange(0, 40).Draw(t, "low")
+		for step := range rapid.IntRange(1, 100).Draw(t, "steps") {
+			i, key := rapid.IntRange(0, 1).Draw(t, "i"), low+rapid.IntRange(0, 2).Draw(t, "key")
+			switch rapid.IntRange(0, 3).Draw(t, "op") {
+			case 0:
+				trees[i], models[i] = trees[1-i].Share(), maps.Clone(models[1-i])
+			case 1:
+				trees[i].Remove(key)
+				delete(models[i], key)
+			case 2:
+				trees[i].Put(key, step)
+				models[i][key] = step
+			}
+			for k, tree := range trees {
+				want, has := models[k][key]
+				if got, ok := tree.Get(key); got != want || ok != has {
+					t.Fatalf("map %d gives %d, %t for key %d, not %d, %t", k, got, ok, key, want, has)
+				}
+			}
+		}
+	})
+}
+
 func TestArithmeticIsExactOrFaults(t *testing.T) {
 	floor := func(z, a, b *big.Int) *big.Int {
 		if b.Sign() < 0 {
