@@ -133,42 +133,49 @@ func (s *server) serve() error {
 	return nil
 }
 
-// open takes every address before it founds or recovers anything, so that a port in use costs no ticket.
+// open recovers the host and starts to listen. Clients are refused until it can answer them, except
+// that a founding host, which has nothing to recover, listens first, so that a port in use costs no ticket.
 func (s *server) open(routes map[int]string) error {
-	c, id := s.config.Cluster, s.config.Host
+	c, id, d := s.config.Cluster, s.config.Host, s.config.Design
+	_, err := os.Stat(s.machine.Ticket(id))
+	if s.config.Found = err == nil; err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	if err := s.openNet(routes); err != nil {
 		return err
 	}
 	s.leaders = hints.NewTable(c.Groups)
 	frontends, supplied := map[[2]int]port.Frontend{}, map[[2]int]node.Supplied{}
+	s.config.Supply = func(n deploy.Node, res int) (node.Supplied, error) { return supplied[[2]int{n.ID, res}], nil }
+	s.config.Frontend = func(n deploy.Node, res int) (_ port.Frontend, err error) {
+		key := [2]int{n.ID, res}
+		if frontends[key] == nil {
+			frontends[key], err = s.openPort(n, res, d.Schema.Resources[res])
+		}
+		return frontends[key], err
+	}
 	for _, n := range c.NodesOn(id) {
 		if err := s.openExternal(n, supplied); err != nil {
 			return err
 		}
-		for res, resource := range s.config.Design.Schema.Resources {
-			if resource.Kind != node.KindPort {
-				continue
+		for res, resource := range d.Schema.Resources {
+			if resource.Kind == node.KindPort && s.config.Found {
+				if _, err := s.config.Frontend(n, res); err != nil {
+					return err
+				}
 			}
-			f, err := s.openPort(n, res, resource)
-			if err != nil {
-				return err
-			}
-			frontends[[2]int{n.ID, res}] = f
 		}
 	}
-	s.config.Frontend = func(n deploy.Node, res int) (port.Frontend, error) { return frontends[[2]int{n.ID, res}], nil }
-	s.config.Supply = func(n deploy.Node, res int) (node.Supplied, error) { return supplied[[2]int{n.ID, res}], nil }
-	err := s.openAdmin()
-	if err == nil && len(s.routers) > 0 {
+	err = s.openAdmin()
+	if err == nil && slices.ContainsFunc(clientPorts(d), func(res int) bool { return d.Settings[res].Protocol == "redis" }) {
 		if s.gossip, err = hints.Spread(s.leaders, c, id); err == nil {
 			s.closers = append(s.closers, s.gossip.Close)
 		}
 	}
-	if err != nil {
-		return err
+	if err == nil && s.config.Found {
+		err = os.Remove(s.machine.Ticket(id))
 	}
-	err = os.Remove(s.machine.Ticket(id))
-	if s.config.Found = err == nil; err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil {
 		return err
 	}
 	if s.host, err = host.New(s.config); err == nil {
