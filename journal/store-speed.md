@@ -1,0 +1,48 @@
+# Making the running store faster
+
+**Baseline.** Commit `46ac0c5`, tagged `baseline`, is the first that does the main job. On 8 cores of an otherwise idle
+32-core EPYC virtual machine, three closed-loop runs of 3 s gave 242–280k operations a second in the headline case,
+1.66–2.03M pipelined, and 577–659k on one group. The store on etcd's Raft gave 348–367k, 3.77–3.94M and 1.25–1.48M.
+
+**The profile.** In the headline case about 61% of a host's time was the kernel's: 34% sending, 7% receiving, 4%
+polling and 7% flushing. Steps took 27%, a quarter of that in the table's cache misses. Both stores pay the clients'
+sends and receives, so removing all else would give about 2.5 times our rate, and twice the peer's was never near.
+
+## What was tried
+
+"Idle" is that EPYC machine, three runs, closed loop. "Busy" is a 32-core Xeon shared with other work, single runs, which
+show a direction at best.
+
+| Change | Numbers | Kept |
+| --- | --- | --- |
+| Pin each loop, send to peers before clients, gather a group's writes until its last batch is flushed, and defer table writes | Idle headline: 242–280k to 405–414k. The same commit had the mistake below, and one group fell to 514–573k. | Yes |
+| Deferred table writes alone: 16 at a time, their memory touched a level at a time | 279 to 134 ns for a random overwrite | Yes |
+| Huge pages for the heap | Idle headline: 384–397k without, 405–414k with. Pipelined 2.10–2.11M and 2.12–2.19M. One group: no gain. | Yes |
+| Followers keep only the log that their leader keeps, cut every 32 KiB | Busy pipelined: heaps of 4.0 GB to 1.6 GB in all | Yes |
+| A collector headroom that follows scanning cost | Idle headline, against `GOGC=100`: 405–414k and 375–412k. Resident bytes per key beyond key and value went from 144 to 45–58, with the shorter logs. | Yes |
+| `Expect`, lending table values, and fewer checkpoints at high rates, with the mistake mended | Idle: pipelined 2.47–2.82M, one group 789k–1.01M | Yes |
+| Flushes up to 2 ms apart when they serve many nodes | Busy, open loop at 450k: p99 37 ms without, 13 ms with. Idle, but with a quarter to half of a core stolen: 314–352k without, 337–372k with, 326–378k at 3.5 ms. | Yes, and the peer has it too |
+| A least time for each turn of a pinned loop | Idle headline at 400 µs: 369–390k against 405–414k. Busy at 500 µs with 3 ms flush gaps: 450k was not held. | No |
+| Holes in place of zeroed segments when flushes are large (`c299535`) | Idle pipelined: 2.47–2.82M with holes, 2.69–3.11M with zeros. One group: 789k–1.01M and 860k–1.04M. Not tried with 4 KiB values. | No |
+| A 20 ms scheduler slice for the loop, so that other threads preempt it | Idle headline: 395–484k against 409–485k | No |
+| Pacing by the loop's wait for a core | The default for one process a node; see `docs/scale.md` | Yes |
+
+## Wrong guesses
+
+- I expected a step to take tens of nanoseconds. A hand-written test design takes 60. The store's take 180 to 290, and more
+  on a live host, where each node's state is cold after the kernel has served a few hundred sockets.
+- I took the pipelined case to be bound by the disk, since zeros, log and checkpoints came to 2.5 times the log. Leaving
+  out the zeros made it slower.
+- The first `Expect` was an `await` after a write to the map of connections. That made the generator keep the old map, and
+  every request then copied a page of it: 7% of the profile. `build --explain` lists such copies, and I had not run it.
+- I thought that a host with spare time should slow down, to send the others fewer and larger packets. With 2,000
+  connections and no pipelining, the rate is 2,000 over the latency, so every delay is paid for in throughput.
+
+## What limits it now
+
+With Zipf keys the busiest host takes about 17% of the requests, where an equal share is 12.5%. In an open loop that one
+host falls behind while the median stays under 2 ms. Moving leaders off it could give up to a third. It was not built:
+leaders that move in a healthy cluster end a run of `redis-benchmark`, and the peer could do the same.
+
+With pipelining the peer makes one log entry of a whole batch of writes and records no reads. The store takes two
+steps for a read and six for a write, and digests and records each. Closing that gap needs steps that take a batch.
