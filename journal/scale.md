@@ -1,0 +1,55 @@
+# The first runs on separate machines
+
+Until these runs, no test had cut a machine's power, so nothing had tested `fsync`. The figures are in
+`docs/scale.md`. This is what the runs changed, and what went wrong in them.
+
+## The read-back could not see a lost write
+
+Found by reading the load generator before the first power cut. With `--machines` above 1, the final read-back accepted
+any other load's value for any key. The preload is another load. So a key whose only write was lost would have shown
+its preloaded value, and passed. Most written keys at the target are of that kind.
+
+The read-back is now strict for each group that the machine had to itself, and a test rolls such writes back. It is
+still lenient where two load machines share a group. The five-machine run therefore used one load machine and even keys.
+
+To see that a power cut can fail a store at all, I also cut a build without `fdatasync`. I expected stale reads. Instead every node came
+back blank and refused to serve. So the control shows that the cut drops unflushed data, and only the unit test shows that the read-back notices.
+
+## A leader that only its clients cannot reach
+
+On 600 machines, the network between one leader and all load machines was down for over 30 s, while its group's links worked. The leader had its
+majority and stayed in term 1. Its followers kept redirecting to it. Nothing in the design can see this, since a leader with no requests looks idle. I recorded it as a limit.
+
+## A horizon for each group: tried, and taken out
+
+`verify --remote` checked a host-layout recording at 10 million events a second, and the one machine that I
+looked at was 80% idle. I guessed that the cause was the single horizon: a log waits for the slowest Lamport clock
+of the whole cluster, though groups that share no host have unrelated clocks. I made each log wait only for its peers, and
+landed that before measuring it.
+
+| Same recording, 1.87 billion events | Time |
+| --- | --- |
+| A horizon for each group (ran first) | 112 s |
+| One horizon (ran second, with a warmer page cache) | 99 s |
+
+With a horizon for each group, 1.73 billion events took 75 s and the last 7% took 37 s. That fits the hot group
+being left to the end, with its leader on one core. The order of the runs favoured the second, but nothing showed a gain, so
+I reverted the change. The fault runs' recording was checked while it was in. Why the machines idle is not known. Each round waits for the slowest machine and then for the judging, and that is the next thing to try.
+
+## Memory after a restart
+
+600 hosts held 83 GB in a steady run, and 139 to 183 GB some twenty seconds after a restart. Recovery reads whole files, and the
+pages stayed with the process. A host now returns them once it has started. With one group of 416,000 keys on one
+machine, a restarted host went from 152–170 MB to 76–112 MB. I did not measure it again on 40 machines.
+
+## Pace
+
+The adaptive pace follows a thread's wait for a core. Here the machines are 60% busy by their own count, and the pace
+stays short. In 20 s runs on the same machines the hosts used 36.6 cores with it, 28.5 with a fixed 3 ms, and 24.0 with 5 ms. The median went from 5.4 to 9.6 ms. I left the
+default alone, because p99 moved more between two runs of one setting (16.4 and 20.0 ms at 5 ms) than I could show between settings.
+
+## Mistakes in measuring
+
+- During the first ten-minute run I ran `go tool pprof` on one server, and it built itself there for about a minute. I ran the ten minutes again, and report both.
+- In two of the three pace runs, my script stopped the servers in the load's last second. Their p99 is of no use. Their medians and cores are.
+- I ran two clusters side by side to save time. They may have shared physical machines, and so disturbed each other.
