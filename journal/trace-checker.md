@@ -42,3 +42,27 @@ Lowering the number in recovery was not enough, since a follower that is behind 
 and the gaps, and lives in the checker's folder. One mechanism serves a replaced disk, a new `--remote` and deleted segments.
 At first a follower went back to the oldest segments when a disk was replaced. On a live cluster with 16 MiB retained those were deleted under it, and it died.
 It now resumes at the last checkpoints before its marks. The number in the data folder now only feeds the host's warnings.
+
+## A billion events
+
+The run had 233 million operations, 1,309 million events and 45.6 GB of log; docs/recording.md has the commands and the table. It passed at the first try, and
+the checker was not changed for speed.
+
+| Run | Cores | Page cache | Wall, s | CPU, s | Peak, GiB |
+| --- | --- | --- | --- | --- | --- |
+| Full, with timing added to each round, load average over 100 | 16 | mostly warm | 246 | 1,277 | 8.8 |
+| Full | 32 | cold, warm, cold | 94, 84, 84 | 1,699, 1,522, 1,604 | 8.8, 8.9, 9.1 |
+| A ninth of the events | 32 | cold, warm, cold | 15.9, 15.5, 16.0 | 233, 220, 230 | 7.3, 7.1, 7.3 |
+
+No run had the machine to itself: the load average was 15 before the first timed run and 31 to 43 afterwards, and the checker got about 18 cores' worth. Cold means that
+no byte of the files was in this machine's page cache; what the hypervisor cached is unknown. 9.3 times the events took 5 to 6 times as long and 7 times the CPU. Both runs
+load the same million keys and compare 600 checkpoints, and the short one has more kills for its length.
+
+I guessed that the leader of the hottest group would bound the time, and that memory was leaking. Neither held. Over the first 200 rounds the slowest node of each took 1.8% of the replay's CPU. The
+live heap was 1.7 GB from 120 to 240 million events: half is the tables, and a fifth the evaluator's closures, which each node compiles for itself.
+
+**Bytes.** Keys were counted in the files: 432.5 million, against 432.4 million for one copy of each read and five of each write. Without keys and values 12.0 GB remain, or 9.2 bytes an event
+against a target of 8. A read request has 13 such bytes, of which 3 are a sequence number that replay could work out. That alone would save about 0.5 bytes an event, so the format was left as it is.
+
+**Cost at peak.** Samples from `perf` were sorted by their call stacks, with inlined code placed by its source file. All hashing called from generated code counts as digests. Digests and events took 6.1% and 6.9% of the hosts' CPU in
+two runs, and 14.0% and 14.5% with the writing and zeroing of the log. How much of that writing a plain write-ahead log would do too was not measured, so the target of 10% is not shown to be met.
