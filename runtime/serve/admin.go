@@ -121,8 +121,10 @@ func (s *server) exchange(ctx context.Context, offer deploy.Roster) (deploy.Rost
 }
 
 func (s *server) order(ctx context.Context, o admin.Order) (bool, error) {
-	port := s.orders[o.Node]
-	if port == nil {
+	var port *caller
+	if err := s.do(ctx, func() { port = s.orders[o.Node] }); err != nil {
+		return false, err
+	} else if port == nil {
 		return false, fmt.Errorf("node %d is not here, or its design has no port for orders", o.Node)
 	}
 	s.config.Log.Info("order", "node", o.Node, "op", o.Op)

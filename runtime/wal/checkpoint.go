@@ -41,8 +41,9 @@ type checkpoints struct {
 	written     *record.CheckpointFile // in the temporary file
 	writtenSize int64                  // set by that task
 
-	tidying task
-	untidy  bool
+	tidying    task
+	untidy     bool
+	wasCrowded bool // as that task began
 	// Set by that task.
 	crowded   bool
 	unchecked int64
@@ -115,7 +116,7 @@ func (l *Log) pollCheckpoints() {
 	l.finished(&l.writing)
 	if l.finished(&l.tidying) && l.unchecked > 0 {
 		if l.stats.Unchecked += l.unchecked; !l.reported {
-			l.Logger.Warn("deleting recordings that have not been checked, to bound the disk", "retain_bytes", l.Retain, "disk_nearly_full", l.crowded)
+			l.Logger.Warn("deleting recordings that have not been checked, to bound the disk", "retain_bytes", l.Retain, "disk_nearly_full", l.wasCrowded)
 		}
 		l.unchecked, l.reported = 0, true
 	}
@@ -144,6 +145,7 @@ func (l *Log) tidy(name string) {
 	}
 	from, number := l.segments[0], l.header.Number+1-len(l.segments)
 	var segments []string
+	l.wasCrowded = l.crowded
 	for len(l.segments) > 1 && l.segments[1] <= needed && (l.crowded || l.place.Position-l.segments[0] > l.Retain) {
 		segments = append(segments, record.SegmentName(number+len(segments)))
 		l.segments = l.segments[1:]
