@@ -23,7 +23,7 @@ show a direction at best.
 | `Expect`, lending table values, and fewer checkpoints at high rates, with the mistake mended | Idle: pipelined 2.47–2.82M, one group 789k–1.01M | Yes |
 | Flushes up to 2 ms apart when they serve many nodes | Busy, open loop at 450k: p99 37 ms without, 13 ms with. Idle, but with a quarter to half of a core stolen: 314–352k without, 337–372k with, 326–378k at 3.5 ms. | Yes, and the peer has it too |
 | A least time for each turn of a pinned loop | Idle headline at 400 µs: 369–390k against 405–414k. Busy at 500 µs with 3 ms flush gaps: 450k was not held. | No |
-| Holes in place of zeroed segments when flushes are large (`c299535`) | Idle pipelined: 2.47–2.82M with holes, 2.69–3.11M with zeros. One group: 789k–1.01M and 860k–1.04M. Not tried with 4 KiB values. | No |
+| Holes in place of zeroed segments when flushes are large (`5665b05`) | Idle pipelined: 2.47–2.82M with holes, 2.69–3.11M with zeros. One group: 789k–1.01M and 860k–1.04M. Not tried with 4 KiB values. | No |
 | A 20 ms scheduler slice for the loop, so that other threads preempt it | Idle headline: 395–484k against 409–485k | No |
 | Pacing by the loop's wait for a core | The default for one process a node; see `docs/scale.md` | Yes |
 
