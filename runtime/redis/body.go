@@ -12,24 +12,36 @@ import (
 // Op is what a request asks of the store.
 type Op uint8
 
-// The operations. Request.Key is the first key; the comments give Request.Args.
+// The operations that the gateway itself names; the table of commands adds the others.
+// Request.Key is the first key, and the comments give Request.Args.
 const (
-	OpGet    Op = iota // none
-	OpExists           // more keys
-	OpMget             // more keys
-	OpTicket           // none
-	OpDel              // more keys
-	OpSet              // the value
-	OpSetIf            // the value; "", "nx", "xx" or "ifeq"; the value to compare with; "" or "get"
-	OpIncrBy           // the amount as sent
-	OpDecrBy           // the amount as sent
-	OpMset             // the first value, then keys and values
+	OpGet   Op = iota // none
+	OpMget            // more keys
+	OpSet             // the value
+	OpSetIf           // the value; "", "nx", "xx" or "ifeq"; the value to compare with; "" or "get"
 )
 
-var opNames = [...]string{"get", "exists", "mget", "ticket", "del", "set", "setif", "incrby", "decrby", "mset"}
+// operation is an Op as a design knows it.
+type operation struct {
+	name   string
+	writes bool
+}
+
+// operations is by Op. It is complete once the table of commands is.
+var operations = []operation{{"get", false}, {"mget", false}, {"set", true}, {"setif", true}}
+
+func reads(name string) Op  { return operation{name, false}.op() }
+func writes(name string) Op { return operation{name, true}.op() }
+
+func (o operation) op() Op {
+	if !slices.Contains(operations, o) {
+		operations = append(operations, o)
+	}
+	return Op(slices.Index(operations, o))
+}
 
 // Writes reports whether the operation may change the store.
-func (op Op) Writes() bool { return op >= OpDel }
+func (op Op) Writes() bool { return operations[op].writes }
 
 // Kind is the form of a reply.
 type Kind uint8
@@ -75,7 +87,7 @@ type Item struct {
 
 // Codec is the encoding of bodies for one store.
 type Codec struct {
-	ops   [len(opNames)]int // the symbol of each, or -1
+	ops   []int // the symbol of each, or -1
 	kinds []Kind            // by symbol
 	ids   []int64           // of a group's nodes, by index; nil for 1, 2, 3...
 }
@@ -84,8 +96,8 @@ type Codec struct {
 // and AppendReply, and the ids of a group's nodes count from 1.
 func Plain() *Codec {
 	c := &Codec{kinds: []Kind{KindOK, KindNil, KindInt, KindBulk, KindArray, KindError, KindMoved}}
-	for op := range c.ops {
-		c.ops[op] = op
+	for op := range operations {
+		c.ops = append(c.ops, op)
 	}
 	return c
 }
@@ -98,7 +110,7 @@ func DecodeRequest(body string, r *Request) (ok bool) {
 		r.Args = append(r.Args, in.Text())
 	}
 	r.ID, r.Key, r.Op, r.Ticket = in.Text(), in.Text(), Op(in.Uint()), in.Int()
-	return !in.Bad() && int(r.Op) < len(opNames)
+	return !in.Bad() && int(r.Op) < len(operations)
 }
 
 // AppendReply appends a Plain body.
@@ -125,8 +137,8 @@ func NewCodec(s *schema.Schema, port schema.Resource) (*Codec, error) {
 			port.Name, requestType, replyType, request, reply)
 	}
 	c := new(Codec)
-	for op, name := range opNames {
-		c.ops[op] = slices.Index(s.Symbols, schema.Literal{Text: name})
+	for _, o := range operations {
+		c.ops = append(c.ops, slices.Index(s.Symbols, schema.Literal{Text: o.name}))
 	}
 	for _, symbol := range s.Symbols {
 		kind := kindNone

@@ -76,7 +76,7 @@ func (r *rig) take() (all []string) {
 	for _, request := range requests {
 		var q Request
 		DecodeRequest(request.Body, &q)
-		all = append(all, fmt.Sprintf("%s %s %q %q %d", opNames[q.Op], q.Key, q.Args, q.ID, q.Ticket))
+		all = append(all, fmt.Sprintf("%s %s %q %q %d", operations[q.Op].name, q.Key, q.Args, q.ID, q.Ticket))
 	}
 	return all
 }
