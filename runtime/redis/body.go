@@ -87,9 +87,9 @@ type Item struct {
 
 // Codec is the encoding of bodies for one store.
 type Codec struct {
-	ops   []int // the symbol of each, or -1
-	kinds []Kind            // by symbol
-	ids   []int64           // of a group's nodes, by index; nil for 1, 2, 3...
+	ops   []int   // the symbol of each, or -1
+	kinds []Kind  // by symbol
+	ids   []int64 // of a group's nodes, by index; nil for 1, 2, 3...
 }
 
 // Plain is the codec of a store that has no schema. It goes with DecodeRequest
