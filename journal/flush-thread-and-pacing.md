@@ -20,6 +20,8 @@ With 120 groups in 5 hosts at 120,000 a second, two runs each: 3.5 and 4.3 cores
 Pacing is off by default. It would divide the rate of any client that waits for its replies, and no rule was found
 that tells such clients from independent arrivals. None was built. A saturated host batches without it.
 
+A later rule, which paces a host only while it queues for a core, became the default. See [store-speed.md](store-speed.md).
+
 ## The flush thread
 
 Each flush first ran in a new goroutine. At a 5 ms pace the profile had 19% in Go's scheduler and 4% in starting
