@@ -107,6 +107,12 @@ func (*chaosCmd) Help() string {
 	instep chaos --dir D --duration 10m --faults kill,pause,isolate`
 }
 
+func (*judgeCmd) Help() string {
+	return `It runs the clients of "instep chaos" and makes no faults, so the cluster may span machines. It writes only keys of its own, and can run beside other loads. Ctrl-C ends it early, with a verdict. See docs/testing.md.
+
+	instep judge --dir D --duration 5m`
+}
+
 func (*verifyCmd) Help() string {
 	return `It replays each recorded step from the design's source, and names the first event that the design does not allow. The cluster may be running. Exit code 3 means that events are missing. See docs/recording.md.
 

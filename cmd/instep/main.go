@@ -37,6 +37,7 @@ type commands struct {
 
 	Load  loadCmd  `cmd:"" group:"Testing a cluster" help:"Offer a load to a cluster, and check every answer."`
 	Chaos chaosCmd `cmd:"" group:"Testing a cluster" help:"Break a running cluster under load, and judge what its clients saw."`
+	Judge judgeCmd `cmd:"" group:"Testing a cluster" help:"Check exactly that a running cluster is linearizable, while someone else breaks it."`
 
 	Verify verifyCmd `cmd:"" group:"Recordings" help:"Check a cluster's recording against its design."`
 	Log    logCmd    `cmd:"" group:"Recordings" help:"Print a node's recorded events as JSON lines."`

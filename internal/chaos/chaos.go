@@ -6,6 +6,8 @@
 // is sure again, so the next round waits for that. Two kinds of client run
 // meanwhile. Recording clients use every command, and their history goes to
 // Porcupine. A load checks many more answers more loosely, and times the outages.
+//
+// Judge runs the same clients on any cluster, and leaves the faults to someone else.
 package chaos
 
 import (
@@ -18,9 +20,7 @@ import (
 	"sync"
 	"time"
 
-	"instep/internal/chaos/history"
 	"instep/internal/cluster"
-	"instep/internal/load"
 	"instep/runtime/machine"
 )
 
@@ -40,13 +40,18 @@ type Options struct {
 	Progress func(format string, args ...any)
 }
 
+func (o Options) validate() error {
+	if o.Duration <= 0 || o.Clients < 1 || !(o.Rate > 0 && o.LoadRate > 0) {
+		return errors.New("the duration, the number of clients and both rates must be positive")
+	}
+	return nil
+}
+
 const (
 	// A fault lasts from no time at all to longer than any election.
 	longestFault = 3 * time.Second
 	// calm is the time between rounds, in which clients catch up.
 	calm = 700 * time.Millisecond
-	// searchTime bounds Porcupine on one hash tag.
-	searchTime = time.Minute
 )
 
 // violation is the cluster's failure, as opposed to one of this program.
@@ -90,8 +95,12 @@ func Run(ctx context.Context, f *cluster.Folder, o Options) (report *Report, err
 			return nil, err
 		}
 	}
-	if err := r.run(ctx); err != nil {
+	w := observer{Options: o, report: r.report, patience: o.Recovery / 4}
+	if err := w.observe(ctx, f.Cluster, r.rounds); err != nil {
 		return nil, err
+	}
+	if w.unread != nil {
+		r.report.fail(w.unread)
 	}
 	return r.report, nil
 }
@@ -110,13 +119,11 @@ func (r *runner) choose() error {
 	}
 	switch {
 	case !r.folder.Local():
-		return errors.New("the cluster must be on this machine")
+		return errors.New(`the cluster must be on this machine; "instep judge" checks one that spans several, and makes no faults`)
 	case len(r.kinds) == 0:
 		return fmt.Errorf("a group of %d does not survive the loss of a node; choose kill-group or reboot-group", r.folder.Replicas)
-	case r.Duration <= 0 || r.Clients < 1 || !(r.Rate > 0 && r.LoadRate > 0):
-		return errors.New("the duration, the number of clients and both rates must be positive")
 	}
-	return nil
+	return r.validate()
 }
 
 func (r *runner) minority() int { return (r.folder.Replicas - 1) / 2 }
@@ -153,46 +160,6 @@ func (r *runner) recover(ctx context.Context) (*cluster.Status, error) {
 			return nil, err
 		}
 	}
-}
-
-func (r *runner) run(ctx context.Context) error {
-	options := load.Options{Keys: r.LoadKeys, Skew: 0.99, ValueSize: 100, Threads: 1 + int(r.LoadRate/200_000), Machines: 1, Timeout: r.Timeout}
-	if err := options.AimAt(r.folder.Cluster); err != nil {
-		return err
-	}
-	generator, err := load.New(ctx, options)
-	if err != nil {
-		return err
-	}
-	r.report.Start = time.Now()
-	recorder := newRecorder(generator, r.report.Start)
-	using, stop := context.WithCancel(context.WithoutCancel(ctx))
-	var clients sync.WaitGroup
-	var loadErr error
-	for id := range r.Clients {
-		clients.Go(func() { recorder.newClient(r.Seed, id).run(using, r.Rate/float64(r.Clients)) })
-	}
-	clients.Go(func() {
-		r.report.Load, loadErr = generator.Run(using, load.Shape{Rate: r.LoadRate, Writes: 0.21, Connections: max(2*r.folder.Groups, 8), Pipeline: 256,
-			Batch: time.Millisecond, Duration: r.Duration + 24*time.Hour, Seed: r.Seed})
-	})
-	err = r.rounds(ctx)
-	stop()
-	clients.Wait()
-	r.report.Seconds = time.Since(r.report.Start).Seconds()
-	if _, ours := errors.AsType[violation](err); loadErr != nil || err != nil && !ours {
-		return errors.Join(err, loadErr)
-	}
-	r.Progress("reading back, and checking %d attempts", len(recorder.attempts))
-	unread := recorder.newClient(r.Seed, 4*r.Clients).readBack(recorder.all, r.Recovery/4)
-	if unread == 0 {
-		loadErr = generator.ReadBack(context.WithoutCancel(ctx), r.report.Load)
-	} else {
-		err = errors.Join(err, fmt.Errorf("%d hash tags could not be read back", unread))
-	}
-	r.report.Attempts = recorder.attempts
-	r.report.judge(history.Check(recorder.attempts, searchTime), errors.Join(err, recorder.malformed))
-	return loadErr
 }
 
 func (r *runner) rounds(ctx context.Context) error {

@@ -16,6 +16,7 @@ import (
 
 	"instep/internal/chaos/history"
 	"instep/internal/load"
+	"instep/runtime/machine"
 )
 
 const (
@@ -54,7 +55,7 @@ type recorder struct {
 	start    time.Time
 
 	mu        sync.Mutex
-	active    []*tag
+	active    []*tag // the i-th is on group i, and any more go round again
 	all       []*tag
 	attempts  []history.Attempt
 	conns     int
@@ -114,6 +115,13 @@ func (r *recorder) record(t *tag, attempts []history.Attempt, err error) {
 	}
 }
 
+// count is the number of attempts so far.
+func (r *recorder) count() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.attempts)
+}
+
 // client has its own belief about each group's leader, so that some clients
 // go on talking to a deposed one. It sends nothing twice but under a request id.
 type client struct {
@@ -165,20 +173,24 @@ func (c *client) fresh() string {
 	return fmt.Sprintf("%s-%d", c.name, c.made)
 }
 
-// run sends about rate commands a second until ctx ends.
-func (c *client) run(ctx context.Context, rate float64) {
+// roam picks among the active tags. Half of the commands go to one of them at a
+// time, whatever the number of groups, so that they overlap.
+func (c *client) roam() int {
+	if c.rand.IntN(2) == 0 {
+		return int(time.Since(c.start)/(100*time.Millisecond)) % len(c.active)
+	}
+	return c.rand.IntN(len(c.active))
+}
+
+// run sends about rate commands a second until ctx ends, on the active tags that pick gives.
+func (c *client) run(ctx context.Context, rate float64, pick func() int) {
 	defer c.close()
 	for ctx.Err() == nil {
 		size := 1
 		if c.rand.IntN(4) == 0 {
 			size = 2 + c.rand.IntN(maxPipeline-1)
 		}
-		// Most commands go to a few tags, whatever the number of groups, so that they overlap.
-		i := c.rand.IntN(len(c.active))
-		if c.rand.IntN(2) == 0 {
-			i = int(time.Since(c.start)/(100*time.Millisecond)) % len(c.active)
-		}
-		t, seen := c.borrow(i, size)
+		t, seen := c.borrow(pick(), size)
 		if nodes := c.topology.Groups[t.group]; c.rand.IntN(100) == 0 && !c.readsOnly {
 			c.sessions[t.group].moveTo(nodes[c.rand.IntN(len(nodes))])
 		}
@@ -189,7 +201,7 @@ func (c *client) run(ctx context.Context, rate float64) {
 			}
 		}
 		c.giveBack(t, size-c.perform(t, commands))
-		time.Sleep(time.Duration(c.rand.ExpFloat64() * float64(size) / rate * float64(time.Second)))
+		_ = machine.Sleep(ctx, time.Duration(c.rand.ExpFloat64()*float64(size)/rate*float64(time.Second)))
 	}
 }
 

@@ -155,15 +155,21 @@ func (r *Report) Save(dir string) error {
 	return err
 }
 
-func (r *Report) String() string {
+// findings is what the clients saw, in lines.
+func (r *Report) findings() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "%s: %d rounds of faults in %.0f s, seed %d\n", r.Result, len(r.Rounds), r.Seconds, r.Seed)
 	for _, reason := range slices.Concat(r.Reasons, r.Load.Examples) {
 		fmt.Fprintf(&b, "  %s\n", reason)
 	}
 	h := r.History
 	fmt.Fprintf(&b, "history: %s; %d commands answered, %d refused, %d of unknown outcome\n", h.Result, h.Answered, h.Refused, h.Unknown)
-	fmt.Fprintf(&b, "load: %d answers checked, %d keys read back, %d wrong\n\n", r.Load.Ops, r.Load.ReadBack, r.Load.Wrong)
+	fmt.Fprintf(&b, "load: %d answers checked, %d keys read back, %d wrong\n", r.Load.Ops, r.Load.ReadBack, r.Load.Wrong)
+	return b.String()
+}
+
+func (r *Report) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%s: %d rounds of faults in %.0f s, seed %d\n%s\n", r.Result, len(r.Rounds), r.Seconds, r.Seed, r.findings())
 	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
 	_, _ = fmt.Fprintln(table, "FAULT\tROUNDS\tMEDIAN OUTAGE\tWORST OUTAGE\tWORST RECOVERY")
 	for _, f := range r.Failover {

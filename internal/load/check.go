@@ -47,6 +47,7 @@ type write struct {
 // floor, unless the outcome of that value's write was never learnt. No clock is
 // compared with another machine's.
 type checker struct {
+	keyspace
 	writer uint32
 	filler []byte
 	floors []atomic.Int64
@@ -55,8 +56,8 @@ type checker struct {
 	doubtful map[write]struct{} // writes of unknown outcome; any write may be one once it is full
 }
 
-func newChecker(keys int) *checker {
-	return &checker{writer: rand.Uint32(), filler: filler(), floors: make([]atomic.Int64, keys), doubtful: map[write]struct{}{}}
+func newChecker(space keyspace, keys int) *checker {
+	return &checker{keyspace: space, writer: rand.Uint32(), filler: filler(), floors: make([]atomic.Int64, keys), doubtful: map[write]struct{}{}}
 }
 
 func (c *checker) fill(w write, size int) []byte {
@@ -104,30 +105,30 @@ func (c *checker) doubted(w write) bool {
 func (c *checker) judge(key uint32, floor time.Duration, value []byte, shared bool) error {
 	if value == nil {
 		if floor > 0 {
-			return wrong(key, "is absent after an acknowledged write")
+			return c.wrong(key, "is absent after an acknowledged write")
 		}
 		return nil
 	}
 	var header [headerSize / 2]byte
 	if len(value) < MinValue || len(value) > MaxValue {
-		return wrong(key, "has a value of %d bytes, which no load wrote", len(value))
+		return c.wrong(key, "has a value of %d bytes, which no load wrote", len(value))
 	}
 	_, err := hex.Decode(header[:], value[:headerSize])
 	w := write{binary.BigEndian.Uint32(header[:]), time.Duration(binary.BigEndian.Uint64(header[8:]))}
 	ours := binary.BigEndian.Uint32(header[4:]) == c.writer
 	switch {
 	case err != nil || !bytes.Equal(value[headerSize:], c.fill(w, len(value))):
-		return wrong(key, "has a value that no load wrote: %.60q", value)
+		return c.wrong(key, "has a value that no load wrote: %.60q", value)
 	case w.key != key:
-		return wrong(key, "has the value of %s", appendKey(nil, w.key))
+		return c.wrong(key, "has the value of %s", c.appendKey(nil, w.key))
 	case !ours && !shared && floor > 0:
-		return wrong(key, "has an earlier load's value after an acknowledged write")
+		return c.wrong(key, "has an earlier load's value after an acknowledged write")
 	case ours && w.stamp < floor && !c.doubted(w):
-		return wrong(key, "has the value sent at %v, which an acknowledged write sent after %v replaced", w.stamp, floor)
+		return c.wrong(key, "has the value sent at %v, which an acknowledged write sent after %v replaced", w.stamp, floor)
 	}
 	return nil
 }
 
-func wrong(key uint32, format string, args ...any) error {
-	return fmt.Errorf("%s %s", appendKey(nil, key), fmt.Sprintf(format, args...))
+func (c *checker) wrong(key uint32, format string, args ...any) error {
+	return fmt.Errorf("%s %s", c.appendKey(nil, key), fmt.Sprintf(format, args...))
 }

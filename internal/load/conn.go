@@ -57,10 +57,10 @@ func (c *conn) appendRequest(b []byte, o op) []byte {
 	}
 	if o.kind == opRead {
 		o.floor = l.checker.floor(o.key)
-		b = appendKey(append(b, "*2\r\n$3\r\nGET\r\n$20\r\n"...), o.key)
+		b = l.checker.appendKey(append(b, "*2\r\n$3\r\nGET\r\n$20\r\n"...), o.key)
 	} else {
 		o.floor = l.groupSettled
-		b = appendKey(append(b, "*3\r\n$3\r\nSET\r\n$20\r\n"...), o.key)
+		b = l.checker.appendKey(append(b, "*3\r\n$3\r\nSET\r\n$20\r\n"...), o.key)
 		b = l.checker.appendValue(append(b, l.valueHead...), write{o.key, o.sent}, l.ValueSize)
 	}
 	c.flight.push(o)
@@ -106,7 +106,7 @@ func (c *conn) reply(o op, kind byte, body []byte) {
 	case o.kind == opRead && kind == '$':
 		err = l.checker.judge(o.key, o.floor, body, l.shared)
 	default:
-		err = wrong(o.key, "got a reply of the wrong type: %c%.60q", kind, body)
+		err = l.checker.wrong(o.key, "got a reply of the wrong type: %c%.60q", kind, body)
 	}
 	if err != nil {
 		l.counts.Wrong++

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 )
@@ -8,9 +9,19 @@ import (
 // keySize is the length of every key.
 const keySize = 20
 
+// keyspace names keys by number. It is the name of key 0, and ends in at least ten zeros.
+type keyspace string
+
+const accounts keyspace = "account:000000000000"
+
+// privateKeyspace has keys that no other load uses.
+func privateKeyspace() keyspace {
+	return keyspace(fmt.Sprintf("~%08x:0000000000", rand.Uint32()))
+}
+
 // appendKey appends the name of key k. A lower number is a more popular key.
-func appendKey(b []byte, k uint32) []byte {
-	b = append(b, "account:000000000000"...)
+func (s keyspace) appendKey(b []byte, k uint32) []byte {
+	b = append(b, s...)
 	for i := len(b) - 1; k > 0; i, k = i-1, k/10 {
 		b[i] = '0' + byte(k%10)
 	}

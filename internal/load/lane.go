@@ -125,7 +125,7 @@ func (l *lane) finished(o *op, now time.Duration, served bool) {
 // waited notes that requests of one kind went unserved until now.
 func (l *lane) waited(kind opKind, now time.Duration) {
 	since := max(l.waiting[kind], l.from)
-	if l.gap = max(l.gap, now-since); now-since >= minOutage && len(l.outages) < maxOutages {
+	if l.gap = max(l.gap, now-since); now-since >= MinOutage && len(l.outages) < maxOutages {
 		l.outages = append(l.outages, Outage{Group: l.index, From: l.epoch.Add(since), Ms: millis(now - since)})
 	}
 }

@@ -37,6 +37,8 @@ type Options struct {
 	Machine, Machines int
 	// Shared says that some other load writes these keys meanwhile.
 	Shared bool
+	// Private uses keys that are new to the cluster, in place of the accounts.
+	Private bool
 	// Timeout is the silence after which a connection is given up and another node is tried.
 	Timeout time.Duration
 	// Spin keeps threads from sleeping, which on one machine spares the servers the cost of waking them.
@@ -108,7 +110,11 @@ func New(ctx context.Context, o Options) (*Generator, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Generator{Options: o, Topology: topology, checker: newChecker(o.Keys), epoch: time.Now()}
+	space := accounts
+	if o.Private {
+		space = privateKeyspace()
+	}
+	g := &Generator{Options: o, Topology: topology, checker: newChecker(space, o.Keys), epoch: time.Now()}
 	for _, nodes := range topology.Groups {
 		gr := &group{nodes: nodes}
 		gr.leader.Store(&nodes[0])
@@ -117,7 +123,7 @@ func New(ctx context.Context, o Options) (*Generator, error) {
 	}
 	name, total := make([]byte, 0, keySize), 0.0
 	for k := range uint32(o.Keys) {
-		gr, weight := g.groups[topology.GroupOf(appendKey(name, k))], popularity(k, o.Skew)
+		gr, weight := g.groups[topology.GroupOf(space.appendKey(name, k))], popularity(k, o.Skew)
 		gr.keys = append(gr.keys, k)
 		gr.share += weight
 		total += weight

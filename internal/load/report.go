@@ -9,9 +9,10 @@ import (
 const (
 	// ReportVersion changes when a field of Report changes its meaning.
 	ReportVersion = 1
+	// MinOutage is the shortest gap that is listed as an Outage.
+	MinOutage = 200 * time.Millisecond
 
 	maxExamples = 10
-	minOutage   = 200 * time.Millisecond
 	maxOutages  = 10000 // of one lane
 )
 

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"instep/internal/chaos"
+	"instep/runtime/machine"
+)
+
+// judgeKeys is how many keys the load that times the gaps has in each group, on average.
+const judgeKeys = 200
+
+type judgeCmd struct {
+	folderFlag
+	Duration time.Duration `default:"1m" help:"How long to use the cluster."`
+	Seed     uint64        `help:"The seed of the commands (default: a fresh one)."`
+	Clients  int           `default:"4" help:"Clients of each group, whose history is checked with Porcupine."`
+	Rate     float64       `default:"6000" help:"Their commands a second, at most, over all groups."`
+	LoadRate float64       `default:"12000" help:"Requests a second of the load that times each group's gaps."`
+	Timeout  time.Duration `default:"300ms" help:"The silence after which that load tries another node."`
+	Recovery time.Duration `default:"1m" help:"How long the final read waits for a group."`
+}
+
+func (c *judgeCmd) Run(ctx context.Context, out *Output) error {
+	m, err := machine.Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	j, err := chaos.Judge(ctx, m.Cluster, chaos.Options{Duration: c.Duration, Seed: cmp.Or(c.Seed, rand.Uint64()>>11), Clients: c.Clients,
+		Rate: c.Rate, LoadRate: c.LoadRate, LoadKeys: judgeKeys * m.Groups, Timeout: c.Timeout, Recovery: c.Recovery, Progress: out.Progress})
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(j.Save(m.Dir), out.Result(j)); err != nil {
+		return err
+	}
+	return clientVerdicts[j.Result]
+}
