@@ -12,6 +12,8 @@ import (
 	"bytes"
 	"crypto/subtle"
 	"encoding/json"
+	"maps"
+	"slices"
 	"time"
 
 	"instep/runtime/netio"
@@ -26,7 +28,8 @@ const (
 	maxPending = 32 << 20 // bytes of those of all connections
 	maxUnread  = 1 << 20
 	perRequest = 128
-	// linger is how long a closed connection's requests still count, and how long a client has to log in.
+	// linger is how long a closed connection's requests still count, how long a client
+	// has to log in, and how long one that has closed its half waits for each reply.
 	linger = 10 * time.Second
 )
 
@@ -51,7 +54,8 @@ type conn struct {
 	line, seq   int64
 	owed        map[int64]owed // by sequence number
 	known, gone bool
-	since       time.Duration // its start, or its end
+	ending      bool          // the client has sent its last byte
+	since       time.Duration // its start or its end; while it is ending, its last progress
 }
 
 type owed struct {
@@ -98,7 +102,9 @@ func (p *Port) Reply(conn, seq int64, body []byte) {
 		delete(c.owed, seq)
 		p.pending -= o.size
 		c.say(answer{Line: o.line, Reply: Decode(p.schema, p.resource.Write, string(body))})
-		c.stream.Pause(c.full())
+		if c.stream.Pause(c.full()); c.ending && !c.gone {
+			c.since = p.net.Now()
+		}
 	}
 }
 
@@ -111,8 +117,12 @@ func (p *Port) Tick(now time.Duration, _ port.Status) {
 				p.pending -= o.size
 			}
 			delete(p.conns, c.id)
+		case c.gone:
 		case !c.known && expired:
 			c.end("the password did not come")
+		case c.ending && (expired || c.done()):
+			c.abandon("no reply came in time")
+			c.close()
 		default:
 			c.stream.Pause(c.full())
 		}
@@ -123,9 +133,7 @@ func (p *Port) Tick(now time.Duration, _ port.Status) {
 func (p *Port) Shutdown() {
 	p.listener.Close()
 	for _, c := range p.conns {
-		for _, o := range c.owed {
-			c.say(answer{Line: o.line, Error: "outcome unknown: the node is stopping"})
-		}
+		c.abandon("the node is stopping")
 		c.stream.Close()
 	}
 	clear(p.conns)
@@ -140,11 +148,35 @@ func (c *conn) say(a answer) {
 	c.stream.Write(append(text, '\n'))
 }
 
+// abandon answers the requests that have no reply.
+func (c *conn) abandon(why string) {
+	for _, seq := range slices.Sorted(maps.Keys(c.owed)) {
+		c.say(answer{Line: c.owed[seq].line, Error: "outcome unknown: " + why})
+	}
+}
+
+func (c *conn) done() bool { return len(c.owed) == 0 && c.stream.Queued() == 0 }
+
+// Ended implements netio.Finisher: a client that has closed its half still gets its replies.
+func (c *conn) Ended() {
+	if c.done() {
+		c.close()
+	} else if !c.ending {
+		c.ending, c.since = true, c.port.net.Now()
+	}
+}
+
 // end says why the connection is closed.
 func (c *conn) end(why string) {
 	c.say(answer{Line: c.line, Error: why})
-	c.stream.Close()
-	c.Closed(nil)
+	c.close()
+}
+
+func (c *conn) close() {
+	if !c.gone {
+		c.stream.Close()
+		c.Closed(nil)
+	}
 }
 
 func (c *conn) Closed(error) {

@@ -1,11 +1,15 @@
 package jsonport
 
 import (
+	"errors"
+	"io"
+	"net"
 	"strings"
 	"testing"
 	"time"
 
 	"instep/runtime/netio"
+	"instep/runtime/port"
 	"instep/runtime/schema"
 )
 
@@ -65,5 +69,58 @@ func TestAConversation(t *testing.T) {
 	want := `{"line":2,"error":"true is not a value of the design's type int"}` + "\n" + `{"line":4,"reply":7}` + "\n"
 	if s.String() != want || s.paused {
 		t.Fatalf("got %s", s)
+	}
+}
+
+func TestAClientThatClosesItsHalfGetsItsReplies(t *testing.T) {
+	loop, err := netio.NewEpoll()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer loop.Close()
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil || free.Close() != nil {
+		t.Fatal(err)
+	}
+	addr := free.Addr().String()
+	p, err := Open(loop, addr, "", design, schema.Resource{Read: integer, Write: integer})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.Shutdown()
+	turns := func(later time.Duration) {
+		for range 10 {
+			loop.Poll(time.Millisecond)
+			p.Tick(loop.Now()+later, port.Status{})
+			loop.Flush()
+		}
+	}
+	for _, c := range []struct {
+		answered int
+		later    time.Duration
+		want     string
+	}{
+		{2, 0, `{"line":1,"reply":7}` + "\n" + `{"line":2,"reply":8}` + "\n"},
+		{1, 2 * linger, `{"line":1,"reply":7}` + "\n" + `{"line":2,"error":"outcome unknown: no reply came in time"}` + "\n"},
+	} {
+		client, err := net.Dial("tcp", addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = io.WriteString(client, "7\n8\n")
+		if err = errors.Join(err, client.(*net.TCPConn).CloseWrite(), client.SetDeadline(time.Now().Add(time.Minute))); err != nil {
+			t.Fatal(err)
+		}
+		turns(0)
+		requests, early := p.Requests()
+		for _, r := range requests[:c.answered] {
+			p.Reply(r.Conn, r.Seq, []byte(r.Body))
+		}
+		turns(c.later)
+		got, err := io.ReadAll(client)
+		_, closed := p.Requests()
+		if err = errors.Join(err, client.Close()); err != nil || string(got) != c.want || len(early) != 0 || len(closed) != 1 {
+			t.Errorf("got %q, %v; closed before the replies %v, and after %v", got, err, early, closed)
+		}
 	}
 }
