@@ -13,10 +13,26 @@ type predicate = func(value.Value) bool
 func has(e *ir.Expr, set, x value.Value) bool {
 	if set.Has(x) {
 		return true
-	} else if items := set.Items(); len(items) > 0 && incomparable(x, items[0]) && incomparable(x, items[len(items)-1]) {
+	}
+	for _, y := range set.Items() {
+		if !incomparable(x, y) {
+			return false
+		}
+	}
+	if set.Len() > 0 {
 		panic(errorf(e.Pos, "cannot compare %v with the elements of %v", x, set))
 	}
 	return false
+}
+
+// inDomain is x \in DOMAIN f. It builds the domain of a table only if its keys may be of another kind than x.
+func inDomain(a *value.Arena, e *ir.Expr, f, x value.Value) bool {
+	if _, ok := f.Get(x); ok || f.Len() == 0 {
+		return ok
+	} else if f.Kind() == value.KindBig && !incomparable(x, f.Big().(table).anyKey()) || f.Kind() != value.KindBig && !incomparable(x, f.Key(0)) {
+		return false
+	}
+	return has(e, a.Domain(f), x)
 }
 
 // fits reports whether x is of the class of e's elements. Only a model value may be of another.
@@ -93,10 +109,7 @@ func (c scope) symbolic(e *ir.Expr) predicate {
 		}
 	case ir.OpDomain:
 		f := c.value(e.Args[0])
-		return func(x value.Value) bool {
-			_, ok := asFunc(e.Args[0], f.get()).Get(x)
-			return ok
-		}
+		return func(x value.Value) bool { return inDomain(c.m.arena, e, asFunc(e.Args[0], f.get()), x) }
 	case ir.OpSeqSet:
 		all := c.contains(e.Args[0])
 		return func(x value.Value) bool {

@@ -134,7 +134,7 @@ func edit(a *value.Arena, e *ir.Expr, kind ir.Edit, old, x, y value.Value) value
 		x = a.Union(as(value.KindSet, e, old), as(value.KindSet, e, x))
 	case ir.EditMinus:
 		gone := as(value.KindSet, e, x)
-		x = a.Filter(as(value.KindSet, e, old), func(v value.Value) bool { return !gone.Has(v) })
+		x = a.Filter(as(value.KindSet, e, old), func(v value.Value) bool { return !has(e, gone, v) })
 	case ir.EditLogAppend:
 		base, items := logParts(e, old)
 		return relog(a, old, base, grow(e, items, x))

@@ -19,6 +19,8 @@ type table interface {
 	// put reports false, and changes nothing, if the table cannot hold such an entry.
 	put(key, v value.Value) bool
 	remove(key value.Value)
+	// anyKey is a value of the kind of one of the keys.
+	anyKey() value.Value
 }
 
 // flat remembers a table's Plain form until the next edit.
@@ -202,6 +204,8 @@ func (t *byteTable) bucket(a *value.Arena, i, n int64) value.Value {
 	return a.Func(keys, values)
 }
 
+func (t *byteTable) anyKey() value.Value { return value.String("") }
+
 func (t *byteTable) Len() int           { return t.count }
 func (t *byteTable) Digest() uint64     { return digestOf(t.all) }
 func (t *byteTable) Plain() value.Value { return t.flatten(t.all) }
@@ -285,6 +289,13 @@ func (t *mapTable) all(visit func(key, v value.Value) bool) {
 			return
 		}
 	}
+}
+
+func (t *mapTable) anyKey() value.Value {
+	for key := range t.all {
+		return key
+	}
+	return value.None
 }
 
 func (t *mapTable) Len() int           { return len(t.entries) + len(t.spill) }

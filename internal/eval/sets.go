@@ -165,7 +165,7 @@ func (c scope) restriction(e *ir.Expr) func() value.Value {
 	t := c.setOperand(right)
 	return func() value.Value {
 		from, other := s(), t()
-		return a.Filter(from, func(x value.Value) bool { return other.Has(x) == want })
+		return a.Filter(from, func(x value.Value) bool { return has(e, other, x) == want })
 	}
 }
 

@@ -127,7 +127,7 @@ var (
 	functions = map[ir.Op]string{
 		ir.OpAdd: "Add", ir.OpSub: "Sub", ir.OpMul: "Mul", ir.OpDiv: "Div", ir.OpMod: "Mod", ir.OpPow: "Pow",
 		ir.OpIsInt: "IsInt", ir.OpToInt: "ToInt", ir.OpFromInt: "FromInt", ir.OpAddFits: "AddFits",
-		ir.OpPowerSet: "Subsets", ir.OpFuncSet: "Funcs", ir.OpPermutations: "Permutations",
+		ir.OpPowerSet: "Subsets", ir.OpFuncSet: "Funcs", ir.OpPermutations: "Permutations", types.OpComparable: "Comparable",
 	}
 	methods = map[ir.Op]string{
 		ir.OpLen: "Len", ir.OpSubSeq: "Sub", ir.OpTail: "Tail", ir.OpSize: "Size", ir.OpToString: "String", ir.OpBucket: "Bucket", ir.OpExpect: "Expect",
@@ -153,7 +153,7 @@ func (w *writer) operator(e *types.Expr, args []string) string {
 	case e.Op == ir.OpNewLog:
 		return fmt.Sprintf("data.LogOf(%s, data.Seq[%s]{})", args[0], w.goType(e.Type.Elem))
 	case e.Op == types.OpIs:
-		return call(args[0], map[types.Kind]string{types.Int: "IsInt", types.Bytes: "IsString"}[types.Kind(e.Int)])
+		return call(args[0], map[types.Kind]string{types.Int: "IsInt", types.Bytes: "IsString", types.Symbol: "IsModel"}[types.Kind(e.Int)])
 	case e.Op == ir.OpLen && first.Kind == types.Bytes:
 		return "int64(len(" + args[0] + "))"
 	case e.Op == ir.OpSubSeq && first.Kind == types.Bytes:

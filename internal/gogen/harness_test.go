@@ -83,11 +83,14 @@ type compiled struct {
 	outcomes []outcome
 }
 
-// compileAndRun takes the module T.
-func compileAndRun(t *testing.T, source string) compiled {
+// compileAndRun takes the module T, and the lines of its settings if it needs any.
+func compileAndRun(t *testing.T, source string, settings ...string) compiled {
 	t.Helper()
 	dir := workDir(t)
 	writeFile(t, filepath.Join(dir, "T.tla"), source)
+	if len(settings) > 0 {
+		writeFile(t, filepath.Join(dir, "instep.toml"), strings.Join(settings, "\n"))
+	}
 	c := compiled{project: must(project.Open(filepath.Join(dir, "T.tla")))}
 	module := filepath.Join(dir, "go")
 	c.result = emit(t, c.project.Module, module)

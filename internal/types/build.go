@@ -250,6 +250,7 @@ func (c *checker) not(e *Expr) *Expr {
 	return c.op(ir.OpNot, BoolType, e)
 }
 
+// equal is a = b, but FALSE for values of different kinds.
 func (c *checker) equal(a, b *Expr) *Expr {
 	isEmpty := func(e *Expr) bool { return (e.Op == ir.OpTuple || e.Op == ir.OpSet) && len(e.Args) == 0 }
 	if isEmpty(a) {

@@ -143,10 +143,12 @@ func (c *checker) operator(e *ir.Expr, args []*Expr) *Expr {
 	switch e.Op {
 	case ir.OpNot:
 		return c.not(args[0])
-	case ir.OpEq, ir.OpEquiv:
-		return c.equal(args[0], args[1])
+	case ir.OpEquiv:
+		return c.equal(c.convert(args[0], BoolType), c.convert(args[1], BoolType))
+	case ir.OpEq:
+		return c.compare(args[0], args[1])
 	case ir.OpNe:
-		return c.not(c.equal(args[0], args[1]))
+		return c.not(c.compare(args[0], args[1]))
 	case ir.OpAdd, ir.OpSub, ir.OpMul, ir.OpDiv, ir.OpMod, ir.OpPow:
 		return c.arithmetic(e.Op, IntType, args[0], args[1])
 	case ir.OpNeg:
@@ -213,7 +215,7 @@ func (c *checker) merge(f, g *Expr) *Expr {
 	}
 	return c.let("f", f, func(f *Expr) *Expr {
 		return c.let("key", g.Args[0], func(key *Expr) *Expr {
-			return c.choice(c.member(key, c.domain(f)), f, c.change(f, ir.EditPut, key, g.Args[1]))
+			return c.choice(c.has(key, c.domain(f)), f, c.change(f, ir.EditPut, key, g.Args[1]))
 		})
 	})
 }

@@ -88,13 +88,14 @@ type Binder struct {
 
 // The operators that only a Program has.
 const (
-	OpFail    ir.Op = iota + 192 // an error, which Str describes
-	OpConvert                    // Args[0] in this type; an error if it has no such value
-	OpEdit                       // a copy of Args[0], changed by Edit
-	OpField                      // Args[0].Str, of a record
-	OpItem                       // Args[0].Items[Int], of a tuple
-	OpSelf                       // the id of Process
-	OpIs                         // whether the boxed Args[0] is of the Kind in Int
+	OpFail       ir.Op = iota + 192 // an error, which Str describes
+	OpConvert                       // Args[0] in this type; an error if it has no such value
+	OpEdit                          // a copy of Args[0], changed by Edit
+	OpField                         // Args[0].Str, of a record
+	OpItem                          // Args[0].Items[Int], of a tuple
+	OpSelf                          // the id of Process
+	OpIs                            // whether the boxed Args[0] is of the Kind in Int; Symbol stands for a model value
+	OpComparable                    // whether TLC compares the boxed Args
 )
 
 // Expr is an expression. Beside the operators above, it has these of ir:

@@ -79,7 +79,18 @@ func (c *checker) member(x, s *Expr) *Expr {
 	if x.Type.Kind == None || s.Type.Kind == None {
 		return deadIn([]*Expr{x, s})
 	}
-	if s.test != nil {
+	if s.test != nil && s.Op != ir.OpSet {
+		return c.let("x", x, s.test)
+	}
+	s = c.set(s)
+	return c.searched(x, s, func(x *Expr) *Expr { return c.has(x, s) })
+}
+
+// has is x \in s for a set that can be built, but FALSE if x is of another kind than the members.
+func (c *checker) has(x, s *Expr) *Expr {
+	if x.Type.Kind == None || s.Type.Kind == None {
+		return deadIn([]*Expr{x, s})
+	} else if s.test != nil && s.Op == ir.OpSet {
 		return c.let("x", x, s.test)
 	}
 	if lo, hi, ok := s.Bounds(); ok && x.Op == ir.OpInt {
@@ -95,9 +106,9 @@ func (c *checker) member(x, s *Expr) *Expr {
 	case x.Type.Kind == Optional && elem.Kind != Optional || x.Type.Kind == Boxed && (elem.Kind == Int || elem.Kind == Bytes):
 		return c.let("x", x, func(x *Expr) *Expr {
 			if x.Type.Kind == Optional {
-				return c.ifSet(x, func(x *Expr) *Expr { return c.member(x, s) })
+				return c.ifSet(x, func(x *Expr) *Expr { return c.has(x, s) })
 			}
-			return c.junction(ir.OpAnd, c.is(x, elem.Kind), c.member(c.convert(x, elem), s))
+			return c.junction(ir.OpAnd, c.is(x, elem.Kind), c.has(c.convert(x, elem), s))
 		})
 	default:
 		return c.op(ir.OpIn, BoolType, c.convert(x, wide), c.convert(s, SetOf(wide)))
@@ -301,7 +312,7 @@ func (c *checker) subset(s, t *Expr) *Expr {
 // functionSet gives built a test for the functions on domain(f) whose values pass.
 func (c *checker) functionSet(built *Expr, domain func(f *Expr) *Expr, values func(f *Expr) *Expr) *Expr {
 	return c.tested(built, true, func(x *Expr) *Expr {
-		return c.ifSet(x, func(f *Expr) *Expr { return c.junction(ir.OpAnd, c.equal(c.domain(f), domain(f)), values(f)) })
+		return c.within(functions, x, func(f *Expr) *Expr { return c.junction(ir.OpAnd, c.equal(c.domain(f), domain(f)), values(f)) })
 	})
 }
 
@@ -342,6 +353,7 @@ func (c *checker) valuesIn(set *Expr) func(f *Expr) *Expr {
 }
 
 func (c *checker) setOperator(e *ir.Expr, args []*Expr) *Expr {
+	always := func(*Expr) *Expr { return c.boolean(true) }
 	switch e.Op {
 	case ir.OpSet:
 		return c.setOf(args...)
@@ -368,12 +380,12 @@ func (c *checker) setOperator(e *ir.Expr, args []*Expr) *Expr {
 	case ir.OpBooleans:
 		return c.setOf(c.boolean(false), c.boolean(true))
 	case ir.OpStrings:
-		return c.infinite(func(x *Expr) *Expr { return c.is(x, Bytes) })
+		return c.infinite(func(x *Expr) *Expr { return c.within(texts, x, always) })
 	case ir.OpInts:
-		return c.infinite(func(x *Expr) *Expr { return c.is(x, Int) })
+		return c.infinite(func(x *Expr) *Expr { return c.within(integers, x, always) })
 	case ir.OpNat:
 		return c.infinite(func(x *Expr) *Expr {
-			return c.choice(c.is(x, Int), c.arithmetic(ir.OpGe, BoolType, x, c.integer(0)), c.boolean(false))
+			return c.within(integers, x, func(x *Expr) *Expr { return c.arithmetic(ir.OpGe, BoolType, x, c.integer(0)) })
 		})
 	case ir.OpSeqSet:
 		indices := func(f *Expr) *Expr { return c.span(c.integer(1), c.cardinality(c.domain(f))) }
@@ -382,7 +394,7 @@ func (c *checker) setOperator(e *ir.Expr, args []*Expr) *Expr {
 		return c.product(e.Names, args)
 	case ir.OpPowerSet:
 		return c.tested(c.enumerate(e.Op, c.set(args[0]).Type, args[0]), true, func(x *Expr) *Expr {
-			return c.ifSet(x, func(x *Expr) *Expr { return c.subset(x, args[0]) })
+			return c.within(sets, x, func(x *Expr) *Expr { return c.subset(x, args[0]) })
 		})
 	case ir.OpFuncSet:
 		from, to := c.set(args[0]), c.set(args[1])
@@ -412,14 +424,16 @@ func (c *checker) combine(op ir.Op, s, t *Expr) *Expr {
 		}
 		return c.member(x, t)
 	}
-	lazy := s.Op == OpFail || t.Op == OpFail || s.Op == ir.OpRange || t.Op == ir.OpRange || s.test != nil
+	mixed := clash(s.Type.Elem.classes(), t.Type.Elem.classes())
+	lazy := s.Op == OpFail || t.Op == OpFail || s.Op == ir.OpRange || t.Op == ir.OpRange ||
+		s.test != nil && (s.Op != ir.OpSet || !mixed) || mixed && t.test != nil && t.Op != ir.OpSet
 	switch {
 	case op == ir.OpUnion && leftKnown && rightKnown:
 		return c.setOf(append(left, right...)...)
 	case op == ir.OpUnion:
 		return c.tested(c.change(s, ir.EditUnion, t), lazy, func(x *Expr) *Expr { return c.junction(ir.OpOr, c.member(x, s), inT(x)) })
 	case op == ir.OpMinus && !rightKnown && t.Op == ir.OpSet || op == ir.OpMinus && !leftKnown && t.Op != OpFail && t.Op != ir.OpRange && t.Op != ir.OpDomain:
-		if wide := join(s.Type, t.Type); wide.id == s.Type.id {
+		if wide := join(s.Type, t.Type); wide.id == s.Type.id && !mixed {
 			return c.tested(c.change(s, ir.EditMinus, t), lazy, func(x *Expr) *Expr { return c.junction(ir.OpAnd, c.member(x, s), inT(x)) })
 		}
 	}

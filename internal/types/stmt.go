@@ -40,7 +40,8 @@ func (c *checker) stmt(s ir.Stmt, sc *scope) ([]*Stmt, *scope) {
 		}
 	case *ir.Print:
 		if !readsGhost(s.Value, sc) {
-			return c.one(Stmt{Kind: Print, Value: c.op(ir.OpToString, BytesType, c.exprAs(s.Value, sc, BoxedType))}), sc
+			text := c.op(ir.OpToString, BytesType, c.exprAs(s.Value, sc, BoxedType))
+			return c.one(Stmt{Kind: Print, Value: c.convert(text, BytesType)}), sc
 		}
 	case *ir.If:
 		return c.ifStmt(s, sc), sc
@@ -145,6 +146,13 @@ func (c *checker) assign(s *ir.Assign, sc *scope) []*Stmt {
 		if v.declared && !fits(args[i].Type, arg.Type) {
 			c.errorf(s.Pos, "%s has the @type %s, but here it gets %s", v.Short, v.Type, args[i].Type)
 		}
+	}
+	if op == ir.EditMinus {
+		old := c.load(s.Var)
+		for _, key := range path {
+			old = c.apply(old, key)
+		}
+		return append(c.guard(Assert, c.subtractable(old, args[0])), c.one(typed)...)
 	}
 	return c.one(typed)
 }

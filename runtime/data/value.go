@@ -94,6 +94,9 @@ func (v Value) expect(k kind, what string) {
 // IsUnset reports whether v is defaultInitValue.
 func (v Value) IsUnset() bool { return v.kind == kindModel && v.ref == nil }
 
+// IsModel reports whether v is a model value.
+func (v Value) IsModel() bool { return v.kind == kindModel }
+
 // IsInt is v \in Int.
 func (v Value) IsInt() bool { return v.kind == kindInt }
 
@@ -208,12 +211,19 @@ func (v *Value) Concat(w Value) {
 	*v = BoxSeq(s)
 }
 
+func (v Value) isFunc() bool { return v.kind == kindSeq || v.kind == kindFunc }
+
+// Comparable reports whether a = b has a value: they are of one kind, or one is a model value.
+func Comparable(a, b Value) bool {
+	return a.kind == b.kind || a.isFunc() && b.isFunc() || a.IsModel() || b.IsModel()
+}
+
 // Compare is the order of values.
 func Compare(a, b Value) int {
 	switch {
 	case a.kind == kindSeq && b.kind == kindSeq:
 		return CompareSeqs(a.Seq(), b.Seq(), Compare)
-	case (a.kind == kindSeq || a.kind == kindFunc) && (b.kind == kindSeq || b.kind == kindFunc):
+	case a.isFunc() && b.isFunc():
 		return CompareFuncs(a.Func(), b.Func(), Compare, Compare)
 	case a.kind != b.kind:
 		return cmp.Compare(a.kind, b.kind)
