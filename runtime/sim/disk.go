@@ -20,6 +20,8 @@ type Disk struct {
 	Latency time.Duration
 	// Full makes writes that extend a file fail, and Failing makes flushes fail.
 	Full, Failing bool
+	// Crowded is how many of the next readings of its space find none free.
+	Crowded int
 
 	world   *World
 	files   map[string]*inode
@@ -232,7 +234,13 @@ func (m *Mount) SyncDir() error {
 }
 
 // Space implements wal.Disk.
-func (m *Mount) Space() (free, total int64, err error) { return 1 << 40, 1 << 40, nil }
+func (m *Mount) Space() (free, total int64, err error) {
+	if m.Crowded > 0 {
+		m.Crowded--
+		return 0, 1 << 40, nil
+	}
+	return 1 << 40, 1 << 40, nil
+}
 
 // Witness implements wal.Disk.
 func (m *Mount) Witness(size int) ([]byte, error) {
@@ -281,6 +289,15 @@ func (f file) Truncate(size int64) error {
 	}
 	return err
 }
+
+func (f file) Allocate(size int64) error {
+	if f.mount.Full {
+		return syscall.ENOSPC
+	}
+	return f.Truncate(size)
+}
+
+func (file) Evict() {}
 
 func (f file) Sync() error {
 	m := f.mount

@@ -21,7 +21,7 @@ type page struct {
 	slots []slot // a power of two, never full
 	data  []byte
 	owner uint64
-	large []pair
+	large []largeEntry
 	count int // entries
 	taken int // slots that are not free
 	waste int // bytes of data and large that no slot refers to
@@ -30,6 +30,12 @@ type page struct {
 }
 
 type pair struct{ key, value string }
+
+// largeEntry is an entry with allocations of its own.
+type largeEntry struct {
+	pair
+	owner uint64 // who may overwrite its value in place; 0 once the value has been given away
+}
 
 // slot is 8 bits of the digest, a bit for large, and an offset into data or
 // large. Those 8 bits are zero only in a free or a deleted slot.
@@ -93,6 +99,9 @@ func (p *page) entry(s slot) (key, value string) {
 	return text[:k], text[k:]
 }
 
+// writable reports whether a slot's value is the page's alone.
+func (p *page) writable(s slot) bool { return !s.large() || p.large[s.offset()].owner == p.owner }
+
 func (p *page) insert(i int, h uint64, key, value string) {
 	p.slots[i] = tagOf(h) | p.store(key, value)
 	p.count++
@@ -102,7 +111,8 @@ func (p *page) insert(i int, h uint64, key, value string) {
 func (p *page) replace(i int, key, value string) {
 	s := p.slots[i]
 	if s.large() && len(key)+len(value) > maxInline {
-		p.large[s.offset()].value = strings.Clone(value)
+		e := &p.large[s.offset()]
+		e.value, e.owner = strings.Clone(value), p.owner
 		return
 	}
 	p.discard(s)
@@ -117,7 +127,7 @@ func (p *page) remove(i int) {
 
 func (p *page) discard(s slot) {
 	if s.large() {
-		p.large[s.offset()] = pair{}
+		p.large[s.offset()] = largeEntry{}
 		p.waste += 32
 		return
 	}
@@ -129,7 +139,7 @@ func (p *page) discard(s slot) {
 func (p *page) store(key, value string) slot {
 	need := header + len(key) + len(value)
 	if need > header+maxInline || len(p.data) > maxOffset {
-		return p.storeLarge(pair{strings.Clone(key), strings.Clone(value)})
+		return p.storeLarge(largeEntry{pair{strings.Clone(key), strings.Clone(value)}, p.owner})
 	}
 	at := len(p.data)
 	if at+need > cap(p.data) {
@@ -141,7 +151,7 @@ func (p *page) store(key, value string) slot {
 	return slot(at)
 }
 
-func (p *page) storeLarge(e pair) slot {
+func (p *page) storeLarge(e largeEntry) slot {
 	p.large = append(p.large, e)
 	return largeBit | slot(len(p.large)-1)
 }
@@ -175,7 +185,7 @@ func (p *page) rebuild(depth uint, mask, want uint64) *page {
 		key, value := p.entry(e.slot)
 		i, _, _ := q.find(e.hash, key)
 		if e.slot.large() {
-			q.slots[i] = e.slot.tag() | q.storeLarge(pair{key, value})
+			q.slots[i] = e.slot.tag() | q.storeLarge(p.large[e.slot.offset()])
 		} else {
 			q.slots[i] = e.slot.tag() | q.store(key, value)
 		}

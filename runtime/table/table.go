@@ -37,6 +37,7 @@ type state struct {
 
 type lookup struct {
 	key, value string
+	page       *page
 	slot       slot
 	valid      bool
 }
@@ -74,10 +75,14 @@ func (t Table) Get(key string) (string, bool) {
 		return "", false
 	}
 	value := t.last.value
-	if t.lends || s.large() {
-		return value, true
+	switch p := t.last.page; {
+	case t.lends:
+	case !s.large():
+		value = t.keep(value)
+	case p.owner == t.owner:
+		p.large[s.offset()].owner = 0
 	}
-	return t.keep(value), true
+	return value, true
 }
 
 // locate gives key's slot, and leaves its value in s.last. A design tests a key and then reads it, so the last answer is kept.
@@ -87,7 +92,7 @@ func (s *state) locate(key string) slot {
 		s.prepare(h)
 		p := s.pages[s.place(h)]
 		i, value, _ := p.find(h, key)
-		s.last.key, s.last.value, s.last.slot, s.last.valid = key, value, p.slots[i], true
+		s.last.key, s.last.value, s.last.page, s.last.slot, s.last.valid = key, value, p, p.slots[i], true
 	}
 	return s.last.slot
 }
@@ -112,8 +117,8 @@ func (s *state) put(h uint64, key, value string) {
 	s.last.valid = false
 	p := s.own(h)
 	i, old, found := p.find(h, key)
-	if found && len(old) == len(value) && !p.slots[i].large() {
-		copy(unsafe.Slice(unsafe.StringData(old), len(old)), value) // old is a view of p.data
+	if found && len(old) == len(value) && p.writable(p.slots[i]) {
+		copy(unsafe.Slice(unsafe.StringData(old), len(old)), value)
 		return
 	} else if found {
 		s.size += int64(len(value) - len(old))

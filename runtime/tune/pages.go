@@ -12,16 +12,19 @@ import (
 // hugeFrom is the size of heap from which huge pages save more than they waste.
 const hugeFrom = 32 << 20
 
-// advised is the size of the heap when it was last given to the kernel's attention. Only Collector uses it.
-var advised uint64
-
 // hugePages asks the kernel to back the heap with huge pages. Random reads of a
-// large table otherwise miss the TLB as well as the cache. It is only advice, so errors are ignored.
-func hugePages(size uint64) {
-	if size < hugeFrom || size == advised {
+// large table otherwise miss the TLB as well as the cache.
+type hugePages struct {
+	size uint64  // of the heap when it was last advised
+	end  uintptr // of what has been advised
+}
+
+// advise covers what the heap has grown by. It is only advice, so errors are ignored.
+func (h *hugePages) advise(size uint64) {
+	if size < hugeFrom || size == h.size {
 		return
 	}
-	advised = size
+	h.size = size
 	probe := make([]byte, 1<<17) // too large for a stack
 	inHeap := uintptr(unsafe.Pointer(&probe[0]))
 	maps, _ := os.ReadFile("/proc/self/maps")
@@ -30,7 +33,8 @@ func hugePages(size uint64) {
 		var access string
 		// The heap grows upwards in adjoining mappings, with nothing else near it.
 		if _, err := fmt.Sscanf(string(line), "%x-%x %s", &from, &to, &access); err == nil && access == "rw-p" &&
-			from < inHeap+uintptr(size) && to+uintptr(size) > inHeap {
+			from < inHeap+uintptr(size) && to+uintptr(size) > inHeap && to > h.end {
+			from, h.end = max(from, h.end), to
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, from, to-from, unix.MADV_HUGEPAGE)
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, from, to-from, unix.MADV_COLLAPSE)
 		}

@@ -85,7 +85,7 @@ func (l *Log) Due() int {
 		}
 		own := span
 		if s.clock != 0 && time.Duration(l.clock-s.clock)*time.Microsecond < time.Duration(s.share*float64(calmPeriod)) {
-			own = max(span, min(maxStretch*span, l.Retain/4))
+			own = max(span, min(maxStretch*span, l.Retain/2))
 		}
 		if at := s.last() + int64(s.share*float64(own)); first < 0 || at < l.due {
 			first, l.due = i, at
@@ -104,7 +104,7 @@ func (l *Log) Checkpoint(slot int, p record.Progress, state func(io.Writer) erro
 	c := &record.Checkpoint{Version: record.Version, Log: l.header.Log, Slot: slot, Place: l.place, Progress: p, Schema: l.Schema}
 	l.written = &record.CheckpointFile{Slot: slot, Position: l.place.Position}
 	l.start(&l.writing, func() error {
-		f, size, err := create(l.Disk, tempFile, func(w io.Writer) error { return record.WriteCheckpoint(w, c, state) })
+		f, size, err := create(l.Disk, tempFile, func(w *pacedWriter) error { return record.WriteCheckpoint(w, c, state) })
 		if l.writtenSize = size; err != nil {
 			return err
 		}
@@ -114,7 +114,8 @@ func (l *Log) Checkpoint(slot int, p record.Progress, state func(io.Writer) erro
 
 func (l *Log) pollCheckpoints() {
 	l.finished(&l.writing)
-	if l.finished(&l.tidying) && l.unchecked > 0 {
+	tidied := l.finished(&l.tidying)
+	if tidied && l.unchecked > 0 {
 		if l.stats.Unchecked += l.unchecked; !l.reported {
 			l.Logger.Warn("deleting recordings that have not been checked, to bound the disk", "retain_bytes", l.Retain, "disk_nearly_full", l.wasCrowded)
 		}
@@ -123,6 +124,8 @@ func (l *Log) pollCheckpoints() {
 	if l.err != nil || l.tidying.running {
 		return
 	}
+	// A reading of the free space is acted on at once, or never.
+	crowded := tidied && l.crowded && l.oldestIsSpare()
 	if c := l.written; c != nil && !l.writing.running && l.flushed >= c.Position {
 		s := &l.nodes[c.Slot]
 		s.positions, s.size, l.written, l.due = append(s.positions, c.Position), l.writtenSize, nil, 0
@@ -130,23 +133,24 @@ func (l *Log) pollCheckpoints() {
 		l.stagger(s)
 		l.stats.Checkpoints++
 		l.stats.CheckpointBytes += s.size
-		l.tidy(c.Name())
-	} else if l.untidy {
-		l.tidy("")
+		l.tidy(c.Name(), crowded)
+	} else if l.untidy || crowded {
+		l.tidy("", crowded)
 	}
 }
 
+// oldestIsSpare reports whether recovery can do without the oldest segment.
+func (l *Log) oldestIsSpare() bool {
+	return len(l.segments) > 1 && !slices.ContainsFunc(l.nodes, func(s saved) bool { return s.last() < l.segments[1] })
+}
+
 // tidy gives the new checkpoint its name, if there is one, and then deletes what is no longer kept.
-func (l *Log) tidy(name string) {
-	l.untidy = false
-	needed := l.place.Position
-	for i := range l.nodes {
-		needed = min(needed, l.nodes[i].last())
-	}
+// A crowded disk loses one more segment, and its space is then read again.
+func (l *Log) tidy(name string, crowded bool) {
+	l.untidy, l.wasCrowded = false, crowded
 	from, number := l.segments[0], l.header.Number+1-len(l.segments)
 	var segments []string
-	l.wasCrowded = l.crowded
-	for len(l.segments) > 1 && l.segments[1] <= needed && (l.crowded || l.place.Position-l.segments[0] > l.Retain) {
+	for l.oldestIsSpare() && (crowded && segments == nil || l.place.Position-l.segments[0] > l.Retain) {
 		segments = append(segments, record.SegmentName(number+len(segments)))
 		l.segments = l.segments[1:]
 	}

@@ -40,6 +40,10 @@ type File interface {
 	// Sync makes the file's content and size durable.
 	Sync() error
 	Truncate(size int64) error
+	// Allocate makes the file this long, with room on the disk. The new part reads as zeros.
+	Allocate(size int64) error
+	// Evict lets the kernel forget its copy of what has been flushed.
+	Evict()
 }
 
 // Dir is a Disk in the operating system's files.
@@ -156,11 +160,19 @@ func (f osFile) Sync() error {
 	}
 }
 
+func (f osFile) Allocate(size int64) error {
+	return os.NewSyscallError("fallocate", unix.Fallocate(f.fd, 0, 0, size))
+}
+
+// Evict is only advice, so it has no error.
+func (f osFile) Evict() { _ = unix.Fadvise(f.fd, 0, 0, unix.FADV_DONTNEED) }
+
 // pacedWriter writes a large file from its start, and flushes as it goes, so
 // that a flush of the log never queues behind much of it.
 type pacedWriter struct {
 	file       File
 	at, synced int64
+	cached     bool // the file is about to be used again
 }
 
 const (
@@ -173,7 +185,7 @@ func (w *pacedWriter) Write(p []byte) (int, error) {
 	for done := 0; done < len(p); {
 		n, err := w.file.WriteAt(p[done:min(len(p), done+pacedWrite)], w.at)
 		if done, w.at = done+n, w.at+int64(n); err == nil && w.at-w.synced >= pacedBytes {
-			w.synced, err = w.at, w.file.Sync()
+			err = w.sync()
 		}
 		if err != nil {
 			return done, err
@@ -182,15 +194,23 @@ func (w *pacedWriter) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+func (w *pacedWriter) sync() error {
+	err := w.file.Sync()
+	if w.synced = w.at; !w.cached {
+		w.file.Evict()
+	}
+	return err
+}
+
 // create makes a durable file, which it leaves open. It removes one that it could not finish.
-func create(disk Disk, name string, content func(io.Writer) error) (File, int64, error) {
+func create(disk Disk, name string, content func(*pacedWriter) error) (File, int64, error) {
 	f, err := disk.Write(name)
 	if err != nil {
 		return nil, 0, err
 	}
 	w := &pacedWriter{file: f}
 	if err = content(w); err == nil {
-		err = f.Sync()
+		err = w.sync()
 	}
 	if err != nil {
 		return nil, 0, errors.Join(err, f.Close(), disk.Remove(name))

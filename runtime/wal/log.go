@@ -9,7 +9,6 @@ package wal
 
 import (
 	"errors"
-	"io"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -68,10 +67,12 @@ type Log struct {
 	spareFile File // set by that task
 	spareSize int64
 	full      []fullSegment // not flushed yet
+	closing   []fullSegment // in the running flush
 	segments  []int64       // the start of each on disk; the last is header.Number
 
 	flush             task
 	flushing, flushed int64
+	flushesBefore     int64 // this segment began
 
 	witness record.Witness
 	memory  []byte
@@ -200,8 +201,9 @@ func (l *Log) prepare() {
 		l.spareSize = max(l.spareSize/2, l.minSegment())
 	}
 	number, size := l.header.Number+1, l.spareSize
+	zeroed := l.offset() < (l.stats.Flushes-l.flushesBefore+1)*largeFlush
 	l.start(&l.spare, func() (err error) {
-		l.spareFile, err = createSegment(l.Disk, number, size)
+		l.spareFile, err = createSegment(l.Disk, number, size, zeroed)
 		return err
 	})
 }
@@ -210,8 +212,14 @@ func (l *Log) spareFree() bool { return l.spareSize > 0 && !l.spare.running && l
 
 var zeros [pacedWrite]byte
 
-func createSegment(disk Disk, number int, size int64) (File, error) {
-	f, _, err := create(disk, record.SegmentName(number), func(w io.Writer) (err error) {
+// largeFlush is the mean size of a flush from which writing zeros ahead costs more than the metadata that it saves.
+const largeFlush = 128 << 10
+
+func createSegment(disk Disk, number int, size int64, zeroed bool) (File, error) {
+	f, _, err := create(disk, record.SegmentName(number), func(w *pacedWriter) (err error) {
+		if w.cached = true; !zeroed {
+			return w.file.Allocate(size)
+		}
 		for left := size; left > 0 && err == nil; left -= pacedWrite {
 			_, err = w.Write(zeros[:min(left, pacedWrite)])
 		}
@@ -232,7 +240,7 @@ func (l *Log) roll() {
 }
 
 func (l *Log) enter(f File, number int, size int64) {
-	l.file, l.segments = f, append(l.segments, l.place.Position)
+	l.file, l.segments, l.flushesBefore = f, append(l.segments, l.place.Position), l.stats.Flushes
 	l.header.Number, l.header.Size, l.header.Start, l.header.Clock = number, size, l.place, l.clock
 	if block, err := l.header.Block(); l.check(err) == nil {
 		_ = l.write(block) // l.err has it
@@ -261,7 +269,7 @@ func (l *Log) Flush() error {
 
 func (l *Log) flushJob() func() error {
 	full, file := l.full, l.file
-	l.full, l.flushing = nil, l.place.Position
+	l.full, l.closing, l.flushing = nil, full, l.place.Position
 	return func() error {
 		time.Sleep(l.FlushDelay)
 		var err error
@@ -274,13 +282,20 @@ func (l *Log) flushJob() func() error {
 				// From here on a reader can tell if the segments after this one are missing.
 				err = s.file.Truncate(s.used)
 			}
-			err = errors.Join(err, s.file.Close())
 		}
 		return err
 	}
 }
 
 func (l *Log) flushEnded(well bool) {
+	for _, s := range l.closing {
+		// Nobody waits for this. The kernel can use the pages again while they are warm.
+		l.Disk.Go(func() {
+			s.file.Evict()
+			_ = s.file.Close() // the flush has reported what a close could
+		})
+	}
+	l.closing = nil
 	if well {
 		l.flushed = l.flushing
 		l.stats.Flushes++
@@ -324,6 +339,7 @@ func (l *Log) Close() error {
 	l.Disk.Wait()
 	if l.flush.running {
 		l.flushEnded(l.finished(&l.flush))
+		l.Disk.Wait()
 	}
 	err := errors.Join(l.err, l.file.Close())
 	for _, s := range l.full {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"runtime"
 	"slices"
@@ -236,7 +235,7 @@ func (r *recovery) resume() error {
 	if err := cmp.Or(r.lowerChecked(), r.Disk.SyncDir()); err != nil {
 		return err
 	}
-	f, err := createSegment(r.Disk, r.header.Number+1, r.minSegment())
+	f, err := createSegment(r.Disk, r.header.Number+1, r.minSegment(), true)
 	if err != nil {
 		return err
 	}
@@ -254,7 +253,7 @@ func (r *recovery) lowerChecked() error {
 	} else if err := r.Disk.Remove(CheckedFile); err != nil {
 		return err
 	}
-	f, _, err := create(r.Disk, CheckedFile, func(w io.Writer) error {
+	f, _, err := create(r.Disk, CheckedFile, func(w *pacedWriter) error {
 		_, err := fmt.Fprint(w, r.place.Position)
 		return err
 	})
@@ -350,7 +349,7 @@ func (r *recovery) copyAside(name string) error {
 	if err != nil {
 		return err
 	}
-	f, _, err := create(r.Disk, to, func(w io.Writer) error {
+	f, _, err := create(r.Disk, to, func(w *pacedWriter) error {
 		_, err := w.Write(data)
 		return err
 	})

@@ -1,0 +1,67 @@
+package tune
+
+import (
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+	"time"
+)
+
+const (
+	// The heap may grow between two collections by minHeadroom, by a share of what
+	// is live, and by a multiple of what a collection has to scan.
+	minHeadroom = 8 << 20
+	liveShare   = 16
+	scanFactor  = 4
+	// A process that would then collect more often than once a cycle gets up to maxBurst more.
+	// It gives that back once it has not needed it for calm.
+	cycle    = 250 * time.Millisecond
+	maxBurst = 64 << 20
+	calm     = 30 * time.Second
+)
+
+// Collector sets the heap's headroom after each collection by what the next will
+// cost. Go's default of as much again as is live would double the size of tables that it never scans.
+func Collector() {
+	c := &collector{at: time.Now()}
+	c.giveBack = time.AfterFunc(calm, debug.FreeOSMemory)
+	c.collected()
+}
+
+type collector struct {
+	sync.Mutex
+	pages     hugePages
+	giveBack  *time.Timer
+	at        time.Time // of the last collection
+	allocated uint64    // by then
+}
+
+func metric(name string) uint64 {
+	sample := []metrics.Sample{{Name: name}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
+}
+
+func (c *collector) collected() {
+	c.Lock()
+	defer c.Unlock()
+	var mapped uint64
+	for _, class := range []string{"objects", "unused", "free", "released", "stacks"} {
+		mapped += metric("/memory/classes/heap/" + class + ":bytes")
+	}
+	c.pages.advise(mapped &^ (1<<22 - 1))
+
+	now, allocated, live := time.Now(), metric("/gc/heap/allocs:bytes"), metric("/gc/heap/live:bytes")
+	perCycle := uint64(float64(allocated-c.allocated) * float64(cycle) / float64(now.Sub(c.at)+1))
+	c.at, c.allocated = now, allocated
+	if c.giveBack.Stop(); live > 0 {
+		headroom := minHeadroom + live/liveShare + scanFactor*metric("/gc/scan/heap:bytes")
+		if perCycle > headroom {
+			headroom = min(perCycle, headroom+maxBurst)
+			c.giveBack.Reset(calm)
+		}
+		debug.SetGCPercent(int(min(100*headroom/live+1, 400)))
+	}
+	runtime.AddCleanup(new([32]byte), (*collector).collected, c)
+}
