@@ -1,38 +1,59 @@
 package table
 
 import (
-	"slices"
+	"unsafe"
 
 	"instep/runtime/digest"
 )
 
-// batchSize is about how many cache misses a core can have under way.
-const batchSize = 16
+// Finding an entry misses the cache three times in a row: for its page, its slot and its
+// bytes. Only the misses of different entries can overlap. So keys that are known in advance
+// join a line, and each that joins starts the next level's load for those ahead of it.
+const (
+	slotLag  = 3
+	dataLag  = 10
+	lineSize = 32 // a power of two
+	// Puts wait until there are this many, and each is made putLag places after it has joined the line.
+	maxPuts = 64
+	putLag  = 18
+)
 
-// deferred is work that waits for company. Finding an entry misses the cache
-// three times in a row, and only the misses of different entries can overlap.
+// deferred is work that waits for company.
 type deferred struct {
-	puts    []pair
-	putting []uint64 // the digests of their keys
-	hints   []uint64 // the digests of keys that are expected
-	sink    byte     // keeps the compiler from dropping loads that only warm the cache
+	puts    []put
+	putting [4]uint64 // a bit for the low byte of each of their digests
+	line    [lineSize]uint64
+	joined  uint
+}
+
+type put struct {
+	pair
+	hash uint64
 }
 
 // Expect says that key will be read soon.
 func (t Table) Expect(key string) {
-	if t.state == nil {
-		return
-	}
-	if t.hints = append(t.hints, digest.String(key)); len(t.hints) == batchSize {
-		t.takeHints()
+	if t.state != nil {
+		t.join(digest.String(key))
 	}
 }
 
+func (s *state) join(h uint64) {
+	s.joined++
+	s.line[s.joined%lineSize] = h
+	second, third := s.line[(s.joined-slotLag)%lineSize], s.line[(s.joined-dataLag)%lineSize]
+	p, q := s.pages[s.place(second)], s.pages[s.place(third)]
+	prefetch(uintptr(unsafe.Pointer(s.pages[s.place(h)])), uintptr(unsafe.Pointer(&p.slots[int(second)&(len(p.slots)-1)])), q.guess(third))
+}
+
 func (s *state) enqueue(key, value string) {
+	h := digest.String(key)
 	s.last.valid = false
-	s.puts = append(s.puts, pair{key, value})
-	s.putting = append(s.putting, digest.String(key))
-	if len(s.puts) == batchSize || len(value) > maxInline {
+	s.puts = append(s.puts, put{})
+	p := &s.puts[len(s.puts)-1]
+	p.key, p.value, p.hash = key, value, h
+	s.putting[h>>6&3] |= 1 << (h & 63)
+	if len(s.puts) == maxPuts || len(value) > maxInline {
 		s.makePuts()
 	}
 }
@@ -45,49 +66,26 @@ func (t Table) settled() bool {
 	return t.state != nil
 }
 
-// prepare does the deferred work that a read of the key with digest h depends on.
-func (s *state) prepare(h uint64) {
-	if slices.Contains(s.putting, h) {
-		s.makePuts()
+// waiting is the last deferred Put of a key, or nil.
+func (s *state) waiting(h uint64, key string) *put {
+	if s.putting[h>>6&3]>>(h&63)&1 != 0 {
+		for i := len(s.puts) - 1; i >= 0; i-- {
+			if p := &s.puts[i]; p.hash == h && p.key == key {
+				return p
+			}
+		}
 	}
-	if len(s.hints) > 0 && s.hints[0] == h {
-		s.takeHints()
-	}
-}
-
-func (s *state) takeHints() {
-	s.warm(s.hints)
-	s.hints = s.hints[:0]
+	return nil
 }
 
 func (s *state) makePuts() {
-	s.warm(s.putting)
-	for i, e := range s.puts {
-		s.put(s.putting[i], e.key, e.value)
-	}
-	clear(s.puts)
-	s.puts, s.putting = s.puts[:0], s.putting[:0]
-}
-
-// warm brings entries into the cache, going through all of them a level at a time.
-func (s *state) warm(hashes []uint64) {
-	var pages [batchSize]*page
-	var slots [batchSize]slot
-	var offsets [batchSize]int
-	for i, h := range hashes {
-		pages[i] = s.pages[s.place(h)]
-	}
-	for i, h := range hashes {
-		slots[i] = pages[i].slots[int(h)&(len(pages[i].slots)-1)]
-	}
-	for i, h := range hashes {
-		offsets[i] = pages[i].guess(h, slots[i])
-	}
-	var sum byte
-	for i, at := range offsets[:len(hashes)] {
-		if data := pages[i].data; at < len(data) {
-			sum += data[at] + data[min(at+64, len(data)-1)] + data[min(at+127, len(data)-1)]
+	n := len(s.puts)
+	for i := range n + min(n, putLag) {
+		s.join(s.puts[min(i, n-1)].hash)
+		if i -= min(n, putLag); i >= 0 {
+			s.put(s.puts[i].hash, s.puts[i].key, s.puts[i].value)
 		}
 	}
-	s.sink = sum
+	clear(s.puts)
+	s.puts, s.putting = s.puts[:0], [4]uint64{}
 }

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"instep/runtime/digest"
 )
@@ -78,12 +79,16 @@ func (p *page) find(h uint64, key string) (i int, value string, found bool) {
 	return i, "", false
 }
 
-// guess is the likely offset in data of the entry with digest h, whose first slot holds s.
-func (p *page) guess(h uint64, s slot) int {
-	for i := int(h) + 1; s != free && s.tag() != tagOf(h); i++ {
+// guess is the likely address of the entry with digest h.
+func (p *page) guess(h uint64) uintptr {
+	s, tag := deleted, tagOf(h)
+	for i := int(h); s != free && s.tag() != tag; i++ {
 		s = p.slots[i&(len(p.slots)-1)]
 	}
-	return s.offset()
+	if s.large() {
+		return uintptr(unsafe.Pointer(&p.large[s.offset()]))
+	}
+	return uintptr(unsafe.Pointer(unsafe.SliceData(p.data))) + uintptr(s.offset())
 }
 
 // entry returns strings that point into the page.

@@ -37,7 +37,7 @@ type state struct {
 
 type lookup struct {
 	key, value string
-	page       *page
+	page       *page // nil if the value is that of a deferred Put
 	slot       slot
 	valid      bool
 }
@@ -77,7 +77,7 @@ func (t Table) Get(key string) (string, bool) {
 	value := t.last.value
 	switch p := t.last.page; {
 	case t.lends:
-	case !s.large():
+	case p == nil || !s.large():
 		value = t.keep(value)
 	case p.owner == t.owner:
 		p.large[s.offset()].owner = 0
@@ -89,10 +89,14 @@ func (t Table) Get(key string) (string, bool) {
 func (s *state) locate(key string) slot {
 	if !s.last.valid || key != s.last.key {
 		h := digest.String(key)
-		s.prepare(h)
-		p := s.pages[s.place(h)]
-		i, value, _ := p.find(h, key)
-		s.last.key, s.last.value, s.last.page, s.last.slot, s.last.valid = key, value, p, p.slots[i], true
+		if put := s.waiting(h, key); put != nil {
+			s.last.value, s.last.page, s.last.slot = put.value, nil, tagOf(h)
+		} else {
+			p := s.pages[s.place(h)]
+			i, value, _ := p.find(h, key)
+			s.last.value, s.last.page, s.last.slot = value, p, p.slots[i]
+		}
+		s.last.key, s.last.valid = key, true
 	}
 	return s.last.slot
 }
@@ -136,6 +140,7 @@ func (t *Table) Delete(key string) {
 	if !t.Has(key) {
 		return
 	}
+	t.settled()
 	t.last.valid = false
 	h := digest.String(key)
 	p := t.own(h)
