@@ -107,10 +107,16 @@ func compileAndRun(t *testing.T, source string, settings ...string) compiled {
 type recorded struct {
 	wire.Reader
 	layout *layout.Layout
+	branch int // in the step's tag
 }
 
 func (r *recorded) Either(*ir.Step, *ir.Either) func() int {
-	return func() int { return int(r.Uint()) }
+	return func() (branch int) {
+		if branch, r.branch = r.branch, record.NoBranch; branch == record.NoBranch {
+			return int(r.Uint())
+		}
+		return branch
+	}
 }
 
 func (r *recorded) Choose(*ir.Step, *ir.Choose) func() value.Value {
@@ -144,7 +150,7 @@ func (c compiled) agree(t *testing.T) (steps int) {
 			t.Errorf("%s: done %t, fault %q, problem %q", role.Name, o.Done, o.Fault, o.Problem)
 			continue
 		}
-		world := &recorded{wire.NewReader(string(o.Recording)), placed}
+		world := &recorded{wire.NewReader(string(o.Recording)), placed, record.NoBranch}
 		n := must(program.Node(role.Processes, []value.Value{value.Int(int64(i + 1))}, placed.Vars(role), world))
 		taken, err := replay(n, role.Processes[0], world)
 		if steps += taken; err != nil {
@@ -165,11 +171,13 @@ func replay(n *eval.Node, p *ir.Process, r *recorded) (steps int, err error) {
 				return steps, fmt.Errorf("the initial states differ")
 			}
 		case e.Tag >= record.TagStep:
-			step := p.Steps[e.Step()]
-			if replays[e.Step()] == nil {
-				replays[e.Step()] = n.Step(step)
+			var i int
+			i, r.branch = e.Step(len(p.Steps))
+			step := p.Steps[i]
+			if replays[i] == nil {
+				replays[i] = n.Step(step)
 			}
-			if err, _ := n.Try(replays[e.Step()].Run); err != nil {
+			if err, _ := n.Try(replays[i].Run); err != nil {
 				return steps, err
 			}
 			if steps++; record.ReadCheck(&r.Reader) != uint16(n.Chain) {

@@ -196,10 +196,22 @@ func (w *writer) inbox(s *types.Stmt) string {
 	return res
 }
 
-// readsQueue reports whether s reads a port, or a link of which the node has one mailbox, and computes no index.
-func (w *writer) readsQueue(s *types.Stmt) bool {
-	return s.Kind == types.Read && (s.View == layout.Port || s.View == layout.Link || s.View == layout.ReliableLink) &&
-		(s.Index == nil || s.Index.Op == types.OpSelf) && w.resources[s.Resource].count == 1 && s.Resource.Boxes == nil
+// readiness names the method of node.Tx that tells whether body would get past
+// the read with which it begins, if there is one that needs no index.
+func (w *writer) readiness(body []*types.Stmt) string {
+	if len(body) == 0 || body[0].Kind != types.Read {
+		return ""
+	}
+	switch s := body[0]; {
+	case s.Index != nil && s.Index.Op != types.OpSelf || w.resources[s.Resource].count != 1 || s.Resource.Boxes != nil:
+	case s.View == layout.Port || s.View == layout.Link || s.View == layout.ReliableLink:
+		return "Offers"
+	case s.View == layout.PortClosed:
+		return "Closes"
+	case s.View == layout.Timer && len(body) > 1 && body[1].Kind == types.Await && body[1].Value.Op == ir.OpBound && body[1].Value.Local == s.Local:
+		return "Expired"
+	}
+	return ""
 }
 
 func (w *writer) read(s *types.Stmt) {

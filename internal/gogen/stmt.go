@@ -238,12 +238,12 @@ func (w *writer) await(cond *types.Expr) (returns bool) {
 }
 
 // ifGuards returns the number of a branch, unless its body would block at its start: on
-// a guard that is a single Go expression, or on a link or a port that has nothing.
+// a guard that is a single Go expression, or on a resource that has nothing for it.
 func (w *writer) ifGuards(body []*types.Stmt, branch int) {
 	then := fmt.Sprint("return ", branch)
 	at := slices.IndexFunc(body, func(s *types.Stmt) bool { return s.Kind != types.Let })
-	if at >= 0 && w.readsQueue(body[at]) {
-		w.line("if tx.Offers(%s, %d) {\n%s\n}", w.resources[body[at].Resource].name, branch, then)
+	if test := w.readiness(body[max(at, 0):]); test != "" {
+		w.line("if tx.%s(%s, %d) {\n%s\n}", test, w.resources[body[at].Resource].name, branch, then)
 		return
 	}
 	if at < 0 || body[at].Kind != types.Await {

@@ -136,9 +136,11 @@ func (t *tracer) begin(n *node, e record.Event) {
 		t.event.Detail = e.State.String()
 	case e.Tag == record.TagRelease:
 		t.event.Detail = fmt.Sprint(e.Value)
-	case e.Tag >= record.TagStep && e.Step() < len(n.replays) && n.member.steps[e.Step()] != nil:
-		step := n.member.steps[e.Step()]
-		t.event.Step, t.event.Pos, t.event.Line = step.Label, step.Pos, step.Pos.Line
+	case e.Tag >= record.TagStep:
+		if i, _ := e.Step(len(n.replays)); i < len(n.replays) && n.member.steps[i] != nil {
+			step := n.member.steps[i]
+			t.event.Step, t.event.Pos, t.event.Line = step.Label, step.Pos, step.Pos.Line
+		}
 	}
 	if e.Tag == record.TagBoot {
 		for _, s := range n.state.Slots {

@@ -28,6 +28,8 @@ type node struct {
 	in      wire.Reader
 	item    item
 	step    *ir.Step // the one being replayed, if any
+	branch  int      // in its tag, until an either takes it
+	call    record.Call
 	tracer  *tracer
 
 	// from is the position at which the node's state is known. Before it, its events are passed over.
@@ -214,15 +216,15 @@ func (n *node) event() bool {
 	case n.boot == nil && e.Tag != record.TagBoot:
 		n.fail("the node is not running: only a boot can come here")
 	case e.Tag >= record.TagStep:
-		return n.runStep(e.Step())
+		return n.runStep(e.Step(len(n.replays)))
 	default:
 		n.runtimeEvent(e)
 	}
 	return n.failure == nil && n.err == nil
 }
 
-func (n *node) runStep(i int) bool {
-	if i >= len(n.replays) {
+func (n *node) runStep(i, branch int) bool {
+	if n.branch = branch; i >= len(n.replays) {
 		n.fail("the recording has no step number %d", i)
 		return false
 	} else if n.step = n.member.steps[i]; n.step == nil {
@@ -231,7 +233,10 @@ func (n *node) runStep(i int) bool {
 	}
 	n.replays[i].Run()
 	n.steps++
-	if check := record.ReadCheck(&n.in); n.in.Bad() {
+	if check := record.ReadCheck(&n.in); n.branch != record.NoBranch {
+		n.fail("the step's record has a branch, and the design's step has none")
+		return false
+	} else if n.in.Bad() {
 		n.fail("the step's record is shorter than the design's step")
 		return false
 	} else if check != uint16(n.state.Chain) {

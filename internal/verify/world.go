@@ -46,6 +46,10 @@ func (n *node) reader(s ir.Stmt, t *schema.Type) func() value.Value {
 // Either implements eval.World.
 func (n *node) Either(_ *ir.Step, s *ir.Either) func() int {
 	return func() int {
+		if branch := n.branch; branch != record.NoBranch {
+			n.branch = record.NoBranch
+			return branch
+		}
 		branch := n.in.Uint()
 		n.whole(s)
 		return int(min(branch, 1<<30))
@@ -134,7 +138,8 @@ func (n *node) read(s *ir.Read, view layout.View) func(value.Value) value.Value 
 
 func (n *node) request(s *ir.Read, res int, body func() value.Value) func(value.Value) value.Value {
 	return func(value.Value) value.Value {
-		conn, seq := n.in.Uint(), n.in.Uint()
+		n.call.Read(&n.in)
+		conn, seq := n.call.Conn, n.call.Seq
 		v, fields := n.arena.NewFunc(requestShape)
 		fields[0], fields[1], fields[2] = body(), value.Int(int64(n.boot.nonce+conn)), value.Int(int64(seq))
 		switch want := n.ports.request(res, conn, seq); want {

@@ -26,7 +26,7 @@ type spy struct {
 func (s spy) Step(tx *node.Tx, step int) bool {
 	from := len(tx.Rec)
 	ok := s.Machine.Step(tx, step)
-	if r := wire.NewReader(string(tx.Rec[from:])); ok && step == 1 && tx.Replay() == nil && r.Uint() == 1 {
+	if r := wire.NewReader(string(tx.Rec[from:])); ok && step == 1 && tx.Replay() == nil && tx.Branch() == 1 {
 		*s.read = append(*s.read, record.ReadSource(&r))
 	}
 	return ok

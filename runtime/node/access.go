@@ -68,9 +68,22 @@ func (tx *Tx) Receive(res int) *wire.Reader {
 
 // Offers is for Machine.First. It reports whether a link has a message, or a port a request. If not, the branch waits for one.
 func (tx *Tx) Offers(res, branch int) bool {
-	if r := &tx.node.resources[res]; len(r.ready)+r.requests.len() > 0 {
-		return true
-	}
+	r := &tx.node.resources[res]
+	return len(r.ready)+r.requests.len() > 0 || tx.await(res, branch)
+}
+
+// Closes is like Offers, for a port's closed connections.
+func (tx *Tx) Closes(res, branch int) bool {
+	return tx.node.resources[res].closings.len() > 0 || tx.await(res, branch)
+}
+
+// Expired is like Offers, for a timer.
+func (tx *Tx) Expired(res, branch int) bool {
+	return tx.node.resources[res].expired || tx.await(res, branch)
+}
+
+// await makes a branch wait for a resource, and gives false.
+func (tx *Tx) await(res, branch int) bool {
 	tx.node.processes[tx.process].waiting[res&63] |= 1 << branch
 	return false
 }
@@ -91,7 +104,8 @@ func (tx *Tx) Pending(res int) int64 {
 func (tx *Tx) Request(res int) (conn, seq int64, body *wire.Reader) {
 	base := int64(tx.node.nonce)
 	if r := tx.replay; r != nil {
-		return base + int64(r.Uint()), int64(r.Uint()), r
+		tx.call.Read(r)
+		return base + int64(tx.call.Conn), int64(tx.call.Seq), r
 	}
 	r := tx.touch(res)
 	q := r.requests.peek()
@@ -100,7 +114,8 @@ func (tx *Tx) Request(res int) (conn, seq int64, body *wire.Reader) {
 	}
 	r.requests.taken++
 	tx.takes = append(tx.takes, take{from: r, taken: &r.requests.taken})
-	tx.Rec = wire.AppendUint(wire.AppendUint(tx.Rec, uint64(q.Conn)), uint64(q.Seq))
+	call := record.Call{Conn: uint64(q.Conn), Seq: uint64(q.Seq)}
+	tx.Rec, tx.call = call.Append(tx.Rec, tx.call), call
 	return base + q.Conn, q.Seq, tx.open(q.Body)
 }
 

@@ -34,6 +34,7 @@ type Node struct {
 	resources []resource
 	supplied  []Supplied
 	awake     bool
+	woken     waking // whose readers have all been woken, and have not slept since
 
 	now, booted, deadline time.Duration
 	nonce, bootSymbol     uint64
@@ -88,7 +89,7 @@ func (n *Node) Steps() uint64 { return n.steps }
 // Boot starts the node, after any recovery. It is called once.
 func (n *Node) Boot(state record.BootState, now time.Duration) {
 	n.machine.Restart()
-	n.nonce = NewNonce(n.env.Random())
+	n.nonce, n.tx.call = NewNonce(n.env.Random()), record.Call{}
 	n.tx.chain, n.now, n.booted, n.armed = n.nonce, now, now, state == record.Intact
 	n.note(record.Event{Tag: record.TagBoot, Nonce: n.nonce, State: state, Value: n.machine.Durable()})
 	n.bootSymbol = uint64(max(0, slices.Index(n.design.Schema.Symbols, schema.Literal{Text: state.String()})))
@@ -111,7 +112,7 @@ func (n *Node) Stop() { n.note(record.Event{Tag: record.TagStop, Value: n.tx.cha
 // Recording gives the events since the last call. They are valid until the node is next used.
 func (n *Node) Recording() []byte {
 	events := n.tx.Rec
-	n.tx.Rec = reuse(events)
+	n.tx.Rec, n.tx.call = reuse(events), record.Call{}
 	return events
 }
 

@@ -80,11 +80,11 @@ func (n *Node) replayEvent(e record.Event) bool {
 	case record.TagCheckpoint, record.TagChain, record.TagStop:
 		return tx.chain == e.Value
 	default:
-		if e.Tag < record.TagStep || e.Step() >= len(n.names) {
+		if e.Tag < record.TagStep {
 			return false
 		}
-		n.running = e.Step()
-		ok := n.machine.Step(tx, e.Step())
+		n.running, tx.chosen = e.Step(len(n.names))
+		ok := n.machine.Step(tx, n.running)
 		tx.Rec, tx.outs, tx.bodies, tx.effects = tx.Rec[:0], tx.outs[:0], tx.bodies[:0], tx.effects[:0]
 		return ok && record.ReadCheck(tx.replay) == uint16(tx.chain)
 	}

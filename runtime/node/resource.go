@@ -34,6 +34,7 @@ type resource struct {
 	index            int
 	isLink, reliable bool
 	deadline         time.Duration
+	jitter           time.Duration // drawn again after each expiry
 	expired          bool
 
 	streams []stream  // by sender and lane
@@ -221,9 +222,12 @@ func (r *resource) consumeMessage(s *stream) {
 
 func (n *Node) rearm(r *resource) {
 	s := &n.design.Settings[r.index]
+	if s.Jitter > 0 && r.deadline == Never {
+		r.jitter = time.Duration(n.env.Random() % uint64(s.Jitter))
+	}
 	r.expired, r.deadline = false, n.now+s.period()
 	if s.Jitter > 0 {
-		r.deadline += time.Duration(n.env.Random() % uint64(s.Jitter))
+		r.deadline += r.jitter
 	} else if grain := min(s.period()/4, maxGrain); grain > 0 {
 		// Timers that expire together share one waking and one packet. One that is rearmed as it expires keeps its period.
 		r.deadline += grain - grain/8

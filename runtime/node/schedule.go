@@ -36,23 +36,22 @@ type process struct {
 
 // branches is a step's entry of Role.Branches, turned round.
 type branches struct {
-	all uint64
-	// A branch that runs many times in a row changes the same variables, so the last answer of readersOf is kept.
-	lastVars    Vars
-	lastReaders uint64
-	readers     [64]uint64 // by bit of Vars
+	all     uint64
+	readers [64]uint64 // by bit of Vars
+}
+
+// waking is what has changed.
+type waking struct {
+	vars      Vars
+	resources uint64
 }
 
 // readersOf is the branches that read any of vars.
-func (b *branches) readersOf(vars Vars) uint64 {
-	if vars != b.lastVars {
-		var readers uint64
-		for v := uint64(vars); v != 0; v &= v - 1 {
-			readers |= b.readers[bits.TrailingZeros64(v)&63]
-		}
-		b.lastVars, b.lastReaders = vars, readers
+func (b *branches) readersOf(vars Vars) (readers uint64) {
+	for v := uint64(vars); v != 0; v &= v - 1 {
+		readers |= b.readers[bits.TrailingZeros64(v)&63]
 	}
-	return b.lastReaders
+	return readers
 }
 
 func newBranches(reads []Vars) *branches {
@@ -133,7 +132,7 @@ func (n *Node) failure(cause any) error {
 func (n *Node) try(i int, p *process) bool {
 	tx := &n.tx
 	if p.branches == nil {
-		if n.attempt(i, p) {
+		if tx.chosen = record.NoBranch; n.attempt(i, p) {
 			return true
 		}
 		p.asleep, p.vars = true, p.vars|n.role.Reads[p.label]
@@ -142,13 +141,13 @@ func (n *Node) try(i int, p *process) bool {
 	for p.awake != 0 {
 		if p.awake>>p.branch&1 == 0 {
 			n.start(p.label)
-			tx.process = i
+			tx.process, n.woken = i, waking{}
 			first := uint8(n.machine.First(tx, p.label, p.awake))
 			if p.branch, p.awake = first, p.awake>>first<<first; p.awake == 0 {
 				break
 			}
 		}
-		if tx.chosen = p.branch; n.attempt(i, p) {
+		if tx.chosen = int(p.branch); n.attempt(i, p) {
 			return true
 		}
 		p.awake &^= 1 << p.branch
@@ -175,7 +174,7 @@ func (n *Node) attempt(i int, p *process) bool {
 	n.start(step)
 	for {
 		tx.depth = 0
-		if tag := uint64(record.TagStep) + uint64(step); tag < 0x80 {
+		if tag := uint64(record.StepTag(len(n.names), step, tx.chosen)); tag < 0x80 {
 			tx.Rec = append(tx.Rec, byte(tag))
 		} else {
 			tx.Rec = wire.AppendUint(tx.Rec, tag)
@@ -199,7 +198,7 @@ func (n *Node) attempt(i int, p *process) bool {
 		}
 		tx.rewind(&n.begin)
 		if !tx.advance(0) {
-			p.resources |= tx.touched
+			p.resources, n.woken = p.resources|tx.touched, waking{}
 			return false
 		}
 	}
@@ -236,8 +235,11 @@ func (n *Node) apply() (resources uint64) {
 	for i := range tx.effects {
 		switch e := &tx.effects[i]; e.kind {
 		case rearm:
-			n.rearm(&n.resources[e.res])
-			resources |= 1 << (e.res & 63)
+			r := &n.resources[e.res]
+			if r.expired {
+				resources |= 1 << (e.res & 63)
+			}
+			n.rearm(r)
 		case arm:
 			n.armed = e.armed
 		case show:
@@ -275,7 +277,7 @@ func (n *Node) commit(p *process, step int, changed bool) {
 		return
 	}
 	// A process that goes round a loop of labels and changes nothing sleeps too.
-	p.vars |= n.role.Reads[step]
+	p.vars, n.woken = p.vars|n.role.Reads[step], waking{}
 	p.resources |= tx.touched
 	if p.idle++; p.idle > 2*len(n.role.Reads) {
 		p.asleep = true
@@ -284,7 +286,15 @@ func (n *Node) commit(p *process, step int, changed bool) {
 	}
 }
 
+// wake wakes the readers of what has changed. A branch that runs many times in a row changes the same things.
 func (n *Node) wake(vars Vars, resources uint64) {
+	if vars&^n.woken.vars != 0 || resources&^n.woken.resources != 0 {
+		n.wakeReaders(vars, resources)
+	}
+}
+
+func (n *Node) wakeReaders(vars Vars, resources uint64) {
+	n.woken.vars, n.woken.resources = n.woken.vars|vars, n.woken.resources|resources
 	for i := range n.processes {
 		p := &n.processes[i]
 		woken := p.vars&vars != 0 || p.resources&resources != 0

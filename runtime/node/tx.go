@@ -2,6 +2,7 @@ package node
 
 import (
 	"instep/runtime/digest"
+	"instep/runtime/record"
 	"instep/runtime/wire"
 )
 
@@ -23,11 +24,12 @@ type Tx struct {
 
 	points  []point // the first depth of them have been passed in this attempt
 	depth   int
-	chosen  uint8 // for Branch
-	process int   // for Offers
-	turn    uint  // where a Pick starts
-	shift   uint  // where an Either starts; 0 unless the node never runs out of work
+	chosen  int  // for Branch
+	process int  // for Offers
+	turn    uint // where a Pick starts
+	shift   uint // where an Either starts; 0 unless the node never runs out of work
 
+	call   record.Call // the last that was recorded or replayed, if it is known
 	in     wire.Reader
 	replay *wire.Reader
 	node   *Node
@@ -82,13 +84,12 @@ func (tx *Tx) Either(n int) (branch, at int) {
 	return tx.branch(p), tx.depth - 1
 }
 
-// Branch records the branch that the scheduler has chosen, in a step that has Role.Branches.
+// Branch is the branch that the scheduler has chosen, in a step that has Role.Branches.
 func (tx *Tx) Branch() int {
-	if tx.replay != nil {
-		return int(min(tx.replay.Byte(), 64))
+	if tx.chosen == record.NoBranch {
+		return int(tx.replay.Byte())
 	}
-	tx.Rec = append(tx.Rec, tx.chosen)
-	return int(tx.chosen)
+	return tx.chosen
 }
 
 // Retry is a faster way to fail inside a branch than returning false. The step
@@ -154,6 +155,7 @@ func (tx *Tx) setMark(m *mark) {
 func (tx *Tx) rewind(m *mark) {
 	for _, t := range tx.takes[m.takes:] {
 		t.undo()
+		tx.call = record.Call{}
 	}
 	// One to a statement, Go stores only the lengths.
 	tx.Rec = tx.Rec[:m.rec]

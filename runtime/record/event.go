@@ -32,18 +32,25 @@ const (
 	// TagStop: Word chain. The node was stopped on purpose.
 	TagStop
 	_
-	// TagStep + i is step i of the node's role. Then comes what each site recorded,
-	// in the order in which they ran, and then the low 16 bits of the chain, low byte first.
+	// TagStep + i is step i of the node's role, and StepTag may add the branch of its first
+	// either. Then comes what each site recorded, in the order in which they ran, and
+	// then the low 16 bits of the chain, low byte first.
 	//
-	//	either                Uint branch
+	//	either                Uint branch, unless the tag has it
 	//	with                  the value
 	//	read of a link        a Source, then the message
-	//	read of a port        Uint conn less the boot's nonce, Uint seq, then the body
+	//	read of a port        a Call, then the body
 	//	read of PortClosed    Uint conn less the boot's nonce
 	//	any other read        the value
 	//	write                 nothing
 	TagStep
 )
+
+// NoBranch is the branch of a tag that has none.
+const NoBranch = -1
+
+// StepTag is the tag of a step, and of a branch or NoBranch, in a role that has this many steps.
+func StepTag(steps, step, branch int) Tag { return TagStep + Tag(step+steps*(branch+1)) }
 
 // BootState is what a node is told about its disk.
 type BootState uint8
@@ -105,6 +112,27 @@ func ReadSource(r *wire.Reader) Source {
 	return s
 }
 
+// Call says which request was read from a port. Conn is less the boot's nonce, and not 0.
+type Call struct{ Conn, Seq uint64 }
+
+// Append appends Uint conn and Uint seq. It appends only a 0 if c follows last, on the same connection.
+// last is the call before c in its chunk, or zero.
+func (c Call) Append(b []byte, last Call) []byte {
+	if c == (Call{last.Conn, last.Seq + 1}) {
+		return append(b, 0)
+	}
+	return wire.AppendUint(wire.AppendUint(b, c.Conn), c.Seq)
+}
+
+// Read moves c on to the call that Append wrote after it.
+func (c *Call) Read(r *wire.Reader) {
+	if conn := r.Uint(); conn != 0 {
+		c.Conn, c.Seq = conn, r.Uint()
+	} else if c.Seq++; c.Conn == 0 {
+		r.Fail()
+	}
+}
+
 // AppendWord appends eight bytes.
 func AppendWord(b []byte, w uint64) []byte { return binary.LittleEndian.AppendUint64(b, w) }
 
@@ -129,8 +157,11 @@ type Event struct {
 	Value uint64
 }
 
-// Step is the index of a step event's step.
-func (e Event) Step() int { return int(e.Tag - TagStep) }
+// Step gives back what went into StepTag.
+func (e Event) Step(steps int) (step, branch int) {
+	n, of := uint32(e.Tag-TagStep), uint32(max(steps, 1))
+	return int(n % of), int(n/of) - 1
+}
 
 // AppendEvent appends e.
 func AppendEvent(b []byte, e Event) []byte {

@@ -49,8 +49,9 @@ import (
 	"instep/runtime/wire"
 )
 
-// Version is the version of the formats in this package.
-const Version = 1
+// Version is the version of logs and checkpoints. Those of version 1 are also whole
+// in this one: they never have a branch in a tag, or a Call of one byte.
+const Version = 2
 
 // Kind is what a block holds.
 type Kind byte
@@ -199,8 +200,8 @@ func readJSONBlock[T any](f io.ReaderAt, size int64, into *T, design **schema.Sc
 	if err := json.Unmarshal(head, &versioned); err != nil {
 		return Place{}, err
 	}
-	if versioned.Version != Version {
-		return Place{}, fmt.Errorf("it has version %d, and this program reads version %d", versioned.Version, Version)
+	if versioned.Version < 1 || versioned.Version > Version {
+		return Place{}, fmt.Errorf("it has version %d, and this program reads versions 1 to %d", versioned.Version, Version)
 	}
 	err := json.Unmarshal(head, into)
 	if err == nil {

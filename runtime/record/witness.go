@@ -9,14 +9,14 @@ import (
 // Witness is what a host keeps outside its data folder, in memory that outlives
 // its process. The file has two halves, written in turn, so that a kill leaves one whole:
 //
-//	XXH3 of the rest, seeded with Version | log | position | sum | a bit for each slot
+//	XXH3 of the rest, seeded with witnessVersion | log | position | sum | a bit for each slot
 type Witness struct {
 	Log   uint64
 	Place Place  // the last block that reached the kernel
 	Armed []byte // bit i%8 of byte i/8 is for slot i
 }
 
-const witnessFixed = 32
+const witnessVersion, witnessFixed = 1, 32
 
 // WitnessSize is the size of the file for a host with this many nodes.
 func WitnessSize(nodes int) int { return 2 * (witnessFixed + (nodes+7)/8) }
@@ -33,14 +33,14 @@ func (w *Witness) Store(file []byte, half int) {
 	binary.LittleEndian.PutUint64(b[16:], uint64(w.Place.Position))
 	binary.LittleEndian.PutUint64(b[24:], w.Place.Sum)
 	copy(b[witnessFixed:], w.Armed)
-	binary.LittleEndian.PutUint64(b, xxh3.HashSeed(b[8:], Version))
+	binary.LittleEndian.PutUint64(b, xxh3.HashSeed(b[8:], witnessVersion))
 }
 
 // ReadWitness gives the later of the file's whole halves, or nil if it has none.
 func ReadWitness(file []byte) *Witness {
 	var latest *Witness
 	for _, b := range [][]byte{file[:len(file)/2], file[len(file)/2:]} {
-		if len(b) < witnessFixed || binary.LittleEndian.Uint64(b) != xxh3.HashSeed(b[8:], Version) {
+		if len(b) < witnessFixed || binary.LittleEndian.Uint64(b) != xxh3.HashSeed(b[8:], witnessVersion) {
 			continue
 		}
 		w := &Witness{

@@ -203,7 +203,7 @@ func (c *conn) submit(q *request) {
 		c.grow()
 	}
 	seq, size := c.first+int64(c.owed), len(b)+perRequest
-	if q.op == OpGet || q.op == OpMget || q.op == OpSetIf && len(q.args[3]) > 0 {
+	if r.largeSlots > 0 && (q.op == OpGet || q.op == OpMget || q.op == OpSetIf && len(q.args[3]) > 0) {
 		size += min(int(r.large[q.slot])*largeUnit*(1+len(q.args)), maxInFlight)
 	}
 	if len(b) >= largeUnit {

@@ -64,7 +64,8 @@ type Router struct {
 	stats    Stats
 	// large is, for each slot, about the largest value that has passed lately, in units of
 	// largeUnit. A burst of requests for large values is then paced before the first reply.
-	large [deploy.Slots]uint8
+	large      [deploy.Slots]uint8
+	largeSlots int // that are not 0 there; without any, it is not worth its cache misses
 
 	// Space that connections use in turn.
 	args    [][]byte
@@ -110,11 +111,12 @@ func (r *Router) Open(n deploy.Node) (*Gateway, error) {
 
 // saw notes the size of a request or a reply. Small ones wear down the memory of a large one.
 func (r *Router) saw(slot uint16, size int) {
-	if units := uint8(min(size, MaxValue) / largeUnit); units >= r.large[slot] {
-		r.large[slot] = units
-	} else {
-		r.large[slot]--
+	if size < largeUnit && r.largeSlots == 0 {
+		return
 	}
+	was, now := int(r.large[slot]), min(size, MaxValue)/largeUnit
+	now = max(now, was-1)
+	r.large[slot], r.largeSlots = uint8(now), r.largeSlots+min(now, 1)-min(was, 1)
 }
 
 // encoder is the shared encoder, emptied.
