@@ -89,6 +89,12 @@ func (t *trial) peaks(ctx context.Context) (tightRate float64, err error) {
 		t.note("closed loop p99, ms", lower, top.p99())
 		return 0, t.fixedRate(ctx)
 	}
+	// An open loop loads the hosts otherwise than a closed one, so leaders get time to move.
+	settling := t.shape
+	settling.Rate = 0.7 * top.rate
+	if _, err := t.offer(ctx, settling, t.Probe); err != nil {
+		return 0, err
+	}
 	s := search{start: top.rate, probe: t.Probe, hold: t.Hold, offer: func(rate float64, d time.Duration) (sample, error) {
 		shape := t.shape
 		shape.Rate, shape.MaxLag = rate, 5*loose

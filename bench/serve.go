@@ -12,6 +12,7 @@ import (
 	"instep/bench/dragonboat"
 	"instep/bench/etcdraft"
 	"instep/bench/peer"
+	"instep/runtime/tune"
 )
 
 // serveCmd runs one host of a hand-written store.
@@ -22,6 +23,7 @@ type serveCmd struct {
 	Procs     int    `help:"GOMAXPROCS, if not the number of cores."`
 	GCPercent int    `name:"gc" default:"200" help:"GOGC."`
 	Ballast   int    `default:"64" help:"MiB that are allocated and never touched, so that a small heap is not collected often."`
+	Huge      bool   `default:"true" negatable:"" help:"Ask for huge pages, as instep does."`
 	Profile   string `help:"A folder for CPU profiles."`
 	peer.Tuning
 	Etcd       etcdraft.Tuning   `embed:""`
@@ -37,6 +39,9 @@ func (c *serveCmd) Run(ctx context.Context) error {
 		room[at] = 1
 	}
 	runtime.GC()
+	if c.Huge {
+		tune.HugePages()
+	}
 	if c.Profile != "" {
 		f, err := os.Create(filepath.Join(c.Profile, c.Store+"-"+strconv.Itoa(c.Host)+".pprof"))
 		if err == nil {

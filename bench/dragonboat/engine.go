@@ -144,6 +144,11 @@ func (e *Engine) Confirm(r *peer.Replica, number uint64) {
 	}
 }
 
+// Move implements peer.Engine.
+func (e *Engine) Move(r *peer.Replica, index int) {
+	_ = e.nodeHost.RequestLeaderTransfer(e.groups[r.Place].shard, uint64(index+1))
+}
+
 func (g *group) awaitRounds() {
 	for r := range g.rounds {
 		result := <-r.state.ResultC()

@@ -107,6 +107,13 @@ func (e *Engine) Confirm(r *peer.Replica, round uint64) {
 	e.touch(g)
 }
 
+// Move implements peer.Engine.
+func (e *Engine) Move(r *peer.Replica, index int) {
+	g := e.groups[r.Place]
+	g.node.TransferLeader(uint64(index + 1))
+	e.touch(g)
+}
+
 // Tick implements peer.Engine.
 func (e *Engine) Tick(now time.Duration) {
 	if now < e.nextBeat {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"instep/runtime/balance"
 	"instep/runtime/deploy"
 	"instep/runtime/hints"
 	"instep/runtime/netio"
@@ -26,6 +27,7 @@ type Tuning struct {
 	Proposals int           `default:"4" help:"The most batches of writes that a group has in flight."`
 	Pin       bool          `help:"Keep each host's loop on a core of its own."`
 	KeepSlot  bool          `default:"true" negatable:"" help:"Keep the loop's place in Go's scheduler while it waits, as instep's hosts do."`
+	Balance   bool          `default:"true" negatable:"" help:"Move leaders off busy hosts, by instep's own rule."`
 	Ride      bool          `help:"Let a batch of writes confirm the reads that came with it, in place of a ReadIndex round."`
 }
 
@@ -36,6 +38,8 @@ type Engine interface {
 	Propose(r *Replica, data []byte)
 	// Confirm asks a majority whether r still leads, and then calls r.Confirmed(round).
 	Confirm(r *Replica, round uint64)
+	// Move asks r's leader to hand over to the replica with this index.
+	Move(r *Replica, index int)
 	// Work does all that can be done without waiting.
 	Work() error
 	// Tick is called every 20 ms.
@@ -50,9 +54,10 @@ type Host struct {
 	Net      *netio.Epoll
 	Replicas []*Replica
 
-	engine Engine
-	reply  []byte
-	args   redis.Request
+	engine   Engine
+	balancer *balance.Balancer
+	reply    []byte
+	args     redis.Request
 }
 
 // NewHost opens a host's ports for clients.
@@ -67,12 +72,14 @@ func NewHost(dir string, id int, tuning Tuning) (*Host, error) {
 	}
 	h.Net.KeepSlot = tuning.KeepSlot && runtime.GOMAXPROCS(0) >= 3
 	leaders := hints.NewTable(c.Groups)
-	if _, err := hints.Spread(leaders, c, id); err != nil {
+	gossip, err := hints.Spread(leaders, c, id)
+	if err != nil {
 		return nil, err
 	}
+	h.balancer = balance.New(c, id, gossip)
 	router := redis.NewRouter(h.Net, c, leaders, redis.Plain())
 	for _, n := range c.NodesOn(id) {
-		r := &Replica{Node: n, Place: len(h.Replicas), host: h, batch: 1}
+		r := &Replica{Node: n, Place: len(h.Replicas), host: h, batch: 1, heir: -1}
 		if r.gateway, err = router.Open(n); err != nil {
 			return nil, err
 		}
@@ -99,6 +106,9 @@ func (h *Host) Run(ctx context.Context, engine Engine) error {
 			for _, r := range h.Replicas {
 				r.tick(now)
 			}
+			if h.Balance && h.balancer.Due(now) {
+				h.rebalance(now)
+			}
 		}
 		// Answers first, so that the batches that they make room for leave in this turn.
 		if err := engine.Work(); err != nil {
@@ -114,6 +124,16 @@ func (h *Host) Run(ctx context.Context, engine Engine) error {
 		if h.Pace > 0 {
 			nap(h.Pace - time.Since(start))
 		}
+	}
+}
+
+func (h *Host) rebalance(now time.Duration) {
+	var nodes []balance.Node
+	for _, r := range h.Replicas {
+		nodes = append(nodes, balance.Node{Leads: r.status.Serving, Requests: r.requests})
+	}
+	for _, move := range h.balancer.Plan(now, balance.CPU(), nodes) {
+		h.Replicas[move.Slot].heir = move.To
 	}
 }
 

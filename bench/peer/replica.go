@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	maxBatch = 256 << 10 // bytes of writes, past which a batch is proposed without waiting for room
-	patience = time.Second
-	barred   = math.MaxUint64
+	maxBatch  = 256 << 10 // bytes of writes, past which a batch is proposed without waiting for room
+	patience  = time.Second
+	barred    = math.MaxUint64
+	lookahead = 24 // how many requests ahead the table is told what to expect
 )
 
 // Replica is one node. All the writes that arrive while the group has no room
@@ -44,6 +45,9 @@ type Replica struct {
 	batch, applied uint64 // the number of the open batch, and of the last one that is done with
 	round, proven  uint64 // the last ReadIndex round begun, and the last one ended
 	progress       time.Duration
+	requests       int64
+	heir           int           // the index of the replica that is to lead once this one owes nothing, or -1
+	quietUntil     time.Duration // requests wait for a handover until then
 }
 
 type request struct {
@@ -95,7 +99,11 @@ func (r *Replica) answer(q *request, reply redis.Reply) {
 // take queues the new requests, and starts a proposal and a round if they are needed and there is room.
 func (r *Replica) take() {
 	h := r.host
-	requests, _ := r.gateway.Requests()
+	var requests []port.Request
+	if !r.handsOver() {
+		requests, _ = r.gateway.Requests()
+	}
+	r.requests += int64(len(requests))
 	for _, in := range requests {
 		for int(in.Conn) >= len(r.conns) {
 			r.conns = append(r.conns, 0)
@@ -109,12 +117,16 @@ func (r *Replica) take() {
 		case !q.write && h.args.Op != redis.OpGet:
 			r.answer(&q, redis.Reply{Kind: redis.KindError, Text: "ERR this store has only GET and SET"})
 		case !q.write && *last <= r.applied:
-			r.reads = append(r.reads, q)
+			if r.reads = append(r.reads, q); len(r.reads) <= lookahead {
+				r.Table.Expect(q.key)
+			}
 		default:
 			if !r.open {
 				r.open, r.entry = true, wire.AppendUint(wire.AppendUint(r.entry[:0], uint64(r.Index)), r.batch)
 			}
-			if q.write {
+			if !q.write && len(r.ordered) < lookahead {
+				r.Table.Expect(q.key)
+			} else if q.write {
 				q.value = h.args.Args[0]
 				r.entry = wire.AppendString(wire.AppendString(r.entry, q.key), q.value)
 			}
@@ -130,6 +142,16 @@ func (r *Replica) take() {
 		r.round++
 		h.engine.Confirm(r, r.round)
 	}
+}
+
+// handsOver goes on with a handover, and reports whether new requests must wait for it.
+func (r *Replica) handsOver() bool {
+	now := r.host.Net.Now()
+	if r.heir >= 0 && len(r.reads)+len(r.ordered) == 0 {
+		r.host.engine.Move(r, r.heir)
+		r.heir, r.quietUntil = -1, now+patience
+	}
+	return r.heir >= 0 || now < r.quietUntil && (r.Leader() < 0 || r.Leader() == r.Index)
 }
 
 func (r *Replica) propose() {
@@ -153,7 +175,11 @@ func (r *Replica) Confirmed(round uint64, ok bool) {
 // serve runs the requests at the front of a queue for as long as they are due.
 func (r *Replica) serve(queue *[]request, due func(*request) bool) {
 	n := 0
+	r.Table.Lend(true)
 	for ; n < len(*queue) && due(&(*queue)[n]); n++ {
+		if ahead := n + lookahead; ahead < len(*queue) && !(*queue)[ahead].write {
+			r.Table.Expect((*queue)[ahead].key)
+		}
 		if q := &(*queue)[n]; q.write {
 			r.Table.Put(q.key, q.value)
 			r.answer(q, redis.Reply{Kind: redis.KindOK})

@@ -16,6 +16,7 @@ MayRegroup == TRUE
 FirstApart == {{}}   \* the sets of nodes that can be cut off at first,
 Sides == {{}}        \* and later
 Drains == 0
+Moves == 0           \* orders to hand over to a given node
 Ticks == FALSE       \* whether the budgets of timers and regroupings are refilled
 
 Plots == {<<>>}

@@ -67,6 +67,7 @@ Zeros == [p \in Node |-> 0]
     macro Follow(t) {
         if (t > term) { term := t; };
         role := "follower";
+        placed := FALSE;
         ForgetLeader();
     }
 
@@ -185,6 +186,7 @@ Zeros == [p \in Node |-> 0]
         fan := Node \ {self};
         due := {};
         heir := 0;
+        moving := FALSE;
         confirmed := round;
         election := TRUE;
         settle := TRUE;
@@ -210,7 +212,7 @@ Zeros == [p \in Node |-> 0]
     macro HandOver() {
         await role = "leader" /\ heir # 0 /\ match[heir] = LogLast(log);
         await reads = <<>> /\ later = <<>> /\ writes = <<>>;
-        early[heir] := [type |-> "takeover", from |-> self, term |-> term];
+        early[heir] := [type |-> "takeover", from |-> self, term |-> term, ok |-> moving];
         election := TRUE;
         Follow(term);
     }
@@ -421,9 +423,9 @@ Zeros == [p \in Node |-> 0]
                 if (serving /\ applied >= beatIndex) { patience := TRUE; };
             };
             \* A handover has one beat to finish.
-            if (heir # 0) { heir := 0; settle := TRUE; }
+            if (heir # 0) { heir := 0; moving := FALSE; settle := TRUE; }
             else if (draining /\ fit # {}) { heir := CHOOSE p \in fit : \A q \in fit : p <= q; }
-            else if (Preferred \notin fit) { settle := TRUE; }
+            else if (placed \/ Preferred \notin fit) { settle := TRUE; }
             else if (settle) { heir := Preferred; };
         };
         silent := [p \in Node |-> IF p = self THEN 0 ELSE Min(silent[p] + 1, DeadBeats)];
@@ -449,7 +451,7 @@ Zeros == [p \in Node |-> 0]
                 else if (m.type = "vote") { OnVote(m); }
                 else if (m.type = "piece") { OnPiece(m); }
                 else if (m.type = "more") { OnMore(m); }
-                else if (m.type = "takeover") { ForgetLeader(); Campaign(); };
+                else if (m.type = "takeover") { placed := m.ok; ForgetLeader(); Campaign(); };
             };
         };
     }
@@ -606,12 +608,16 @@ Zeros == [p \in Node |-> 0]
         with (c = closed[self]) { conns := Remove(conns, c); };
     }
 
-    \* "trust" is the operator's word that this disk is good enough.
+    \* "trust" is the operator's word that this disk is good enough. "move" gives
+    \* the lead to node n, which then keeps it from the preferred one.
     macro Obey() {
         with (o = orders[self]) {
             if (o.body.op = "drain") { draining := TRUE; }
-            else if (o.body.op = "trust") { BecomeSure(); };
-            orders[self] := [conn |-> o.conn, seq |-> o.seq, body |-> o.body.op = "drain" \/ o.body.op = "trust"];
+            else if (o.body.op = "trust") { BecomeSure(); }
+            else if (o.body.op = "move" /\ serving /\ heir = 0 /\ o.body.n \in inStep) {
+                if (nonces[o.body.n] = 0 /\ silent[o.body.n] <= 1) { heir := o.body.n; moving := TRUE; };
+            };
+            orders[self] := [conn |-> o.conn, seq |-> o.seq, body |-> o.body.op \in {"drain", "trust", "move"}];
         };
     }
 
@@ -648,6 +654,7 @@ Zeros == [p \in Node |-> 0]
         inStep = {}, due = {}, busy = {},  \* followers that get each batch, are owed one, got one this beat
         round = 0, confirmed = 0, echo = Zeros, fan = {},
         silent = Zeros, beatIndex = 0, heir = 0,
+        moving = FALSE, placed = FALSE,    \* the lead is going, or came, by order
 
         snapAt = 0, snapTerm = 0, snapTable = <<>>, piece = Zeros,
         snapOnce = [replies |-> <<>>, ids |-> NewLog(0), bytes |-> 0],
@@ -827,14 +834,22 @@ Zeros == [p \in Node |-> 0]
     }
 
     process (Operator = 99)
-    variables drained = {};
+    variables drained = {}, moves = 0;
     {
     drain:
         while (TRUE) {
-            await Cardinality(drained) < Drains;
-            with (n \in Node \ drained) {
-                operator[n] := PortSend(operator[n], 1, 0, [op |-> "drain", n |-> 0]);
-                drained := drained \cup {n};
+            either {
+                await Cardinality(drained) < Drains;
+                with (n \in Node \ drained) {
+                    operator[n] := PortSend(operator[n], 1, 0, [op |-> "drain", n |-> 0]);
+                    drained := drained \cup {n};
+                };
+            } or {
+                await moves < Moves /\ 2 * moves < Len(chosen);
+                with (n \in Serving, to \in Node) {
+                    moves := moves + 1;
+                    operator[n] := PortSend(operator[n], 1 + moves, 0, [op |-> "move", n |-> to]);
+                };
             };
         };
     }
@@ -918,6 +933,7 @@ Rebuilt == \E n \in Node : sure[n] /\ boots[n].state = "blank" /\ LogBase(log[n]
 (* A step that completes a snapshot of several pieces. *)
 Installed == \E n \in Node : pieces[n] > 0 /\ pieces'[n] = 0 /\ applied'[n] > applied[n]
 IdForgotten == \E n \in Node : LogBase(ids[n]) > 0
+Placed == \E n \in Serving : placed[n]
 LeaderChanged == \E a, b \in answered : a.node # b.node
 AnsweredAcrossFailover == \E a, b \in answered : a.client # b.client /\ a.node # b.node /\ a.faults = 0 /\ b.faults > 0
 =============================================================================

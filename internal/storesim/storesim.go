@@ -58,6 +58,7 @@ type run struct {
 	attempts       []history.Attempt
 	made, sessions int
 	over           bool
+	moveOdds       int // a node is ordered to hand over at one in so many ticks, or never if it is 0
 	working        int // clients that may have attempts which are not recorded yet
 }
 
@@ -79,7 +80,7 @@ func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
 		faults = slices.DeleteFunc(slices.Clone(faults), sim.Fault.LosesEvents)
 	}
 	r.Cluster = w.NewCluster(file, func(cfg *host.Config) {
-		cfg.Design, cfg.Options, cfg.Frontend = s.Design, options, gateways(s.Design, cfg)
+		cfg.Design, cfg.Options, cfg.Frontend = s.Design, options, r.frontends(s.Design, cfg)
 		cfg.Log = log.With("host", cfg.Host, "booted", w.Now())
 	})
 	w.Latency = pick(100*time.Microsecond, time.Millisecond, 5*time.Millisecond)
@@ -101,7 +102,7 @@ func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
 		}
 	}
 	nemesis := r.Unleash(pick(150*time.Millisecond, 400*time.Millisecond, time.Second), faults)
-	nemesis.Target = r.leader
+	nemesis.Target, r.moveOdds = r.leader, []int{0, 0, 10, 50}[w.Rand.IntN(4)]
 	r.Run(faultTime)
 	nemesis.Calm()
 
@@ -145,12 +146,12 @@ func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
 	return result, nil
 }
 
-// gateways gives a host the front ends of its Redis ports.
-func gateways(d *node.Design, cfg *host.Config) func(deploy.Node, int) (port.Frontend, error) {
+// frontends gives a host the front ends of its ports.
+func (r *run) frontends(d *node.Design, cfg *host.Config) func(deploy.Node, int) (port.Frontend, error) {
 	var router *redis.Router
 	return func(n deploy.Node, res int) (port.Frontend, error) {
-		if d.Settings[res].Protocol != "redis" {
-			return nil, nil
+		if d.Settings[res].Protocol == "orders" {
+			return &mover{run: r, schema: d.Schema, order: d.Schema.Resources[res].Read}, nil
 		}
 		if router == nil {
 			codec, err := redis.NewCodec(d.Schema, d.Schema.Resources[res])

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/pelletier/go-toml/v2"
@@ -81,6 +82,18 @@ func (n Node) ClientAddr(k int) string {
 
 // Group is the nodes of group g, by index.
 func (c *Cluster) Group(g int) []Node { return c.Nodes[g*c.Replicas : (g+1)*c.Replicas] }
+
+// Peers is the other hosts that share a group with a host.
+func (c *Cluster) Peers(host int) (peers []int) {
+	for _, own := range c.NodesOn(host) {
+		for _, n := range c.Group(own.Group) {
+			if n.Host != host && !slices.Contains(peers, n.Host) {
+				peers = append(peers, n.Host)
+			}
+		}
+	}
+	return peers
+}
 
 // NodesOn is the nodes that a host holds, by group.
 func (c *Cluster) NodesOn(host int) []Node {

@@ -3,7 +3,7 @@
 // A new leader's host sends one datagram to every other host. To repair losses
 // and restarts, each host now and then sends a sum of its table to a random
 // other, and the two exchange tables if they differ. Hints only route clients:
-// a wrong one costs a redirect.
+// a wrong one costs a redirect. Busy hosts also tell each other their loads.
 //
 // A datagram is a version, a kind, the sender's host id and generation, a
 // payload, and 16 bytes of HMAC under the cluster's secret.
@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"instep/runtime/balance"
 	"instep/runtime/deploy"
 	"instep/runtime/wire"
 )
@@ -84,6 +85,7 @@ const (
 	kindEntries byte = iota // pairs of group and entry
 	kindSum                 // the sum of the sender's table
 	kindAsk                 // asks for the receiver's table
+	kindLoad                // a balance.Report
 )
 
 // Gossip keeps a Table in step with those of the other hosts.
@@ -92,6 +94,8 @@ type Gossip struct {
 	self    int
 	cluster atomic.Pointer[deploy.Cluster]
 	socket  *net.UDPConn
+	load    chan balance.Report     // to be sent
+	loads   []atomic.Pointer[heard] // by host
 	stop    chan struct{}
 	done    sync.WaitGroup
 }
@@ -102,7 +106,7 @@ func Spread(t *Table, c *deploy.Cluster, host int) (*Gossip, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Gossip{table: t, self: host, stop: make(chan struct{})}
+	g := &Gossip{table: t, self: host, stop: make(chan struct{}), load: make(chan balance.Report, 1), loads: make([]atomic.Pointer[heard], len(c.Hosts))}
 	if g.socket, err = net.ListenUDP("udp", at); err != nil {
 		return nil, err
 	}
@@ -139,6 +143,8 @@ func (g *Gossip) speak() {
 			for host := range g.cluster.Load().Hosts {
 				g.send(host, datagrams...)
 			}
+		case report := <-g.load:
+			g.sendLoad(report)
 		case <-repair.C:
 			if others := len(g.cluster.Load().Hosts) - 1; others > 0 {
 				g.send((g.self+1+rand.N(others))%(others+1), g.seal(kindSum, wire.AppendUint(nil, g.table.sum())))
@@ -176,6 +182,8 @@ func (g *Gossip) handle(r wire.Reader) {
 		}
 	case kind == kindSum && r.Uint() != g.table.sum():
 		g.send(int(from), append(g.wholeTable(), g.seal(kindAsk, nil))...)
+	case kind == kindLoad:
+		g.receiveLoad(int(from), &r)
 	case kind == kindAsk:
 		g.send(int(from), g.wholeTable()...)
 	}

@@ -265,6 +265,33 @@ func TestDiskIsBoundedAndReportsUncheckedLosses(t *testing.T) {
 	}
 }
 
+func TestOneLowReadingOfSpaceCostsOneSegmentAtOnce(t *testing.T) {
+	r := newRig(t, 1, 1, 1, node.KindLink)
+	r.options.Retain = 256 << 10
+	m := r.Machines[0]
+	m.Start()
+	grow := func(to int64) (first int) {
+		for m.Host.Stats().Log.Position < to {
+			for range 20 {
+				r.clients[0].add(1)
+			}
+			r.Run(time.Millisecond)
+		}
+		r.Run(time.Second)
+		folder, _, _ := r.scan(m.Disk)
+		return folder.Segments[0].Number
+	}
+	grow(150 << 10)
+	m.Disk.Crowded = 1
+	size := m.Host.Stats().Log.Position
+	for ; m.Disk.Crowded > 0; size += 1 << 10 {
+		grow(size)
+	}
+	if soon, later := grow(size), grow(250<<10); soon != 2 || later != 2 {
+		t.Errorf("the log begins with segment %d, and later with %d", soon, later)
+	}
+}
+
 func TestRecoveryLowersCheckedToTheEndOfTheLog(t *testing.T) {
 	r, m := single(t)
 	old, end := m.Disk.Copy(), m.Host.Stats().Log.Position

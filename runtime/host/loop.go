@@ -113,7 +113,7 @@ func (h *Host) gather() error {
 		if requests, closed := p.Requests(); len(requests)+len(closed) > 0 {
 			p.member.Submit(p.res, requests, closed)
 			p.member.activate()
-			h.stats.Requests += int64(len(requests))
+			p.member.requests += int64(len(requests))
 			h.lastBusy, h.taken = h.now, h.taken+len(requests)
 		}
 	}

@@ -27,6 +27,7 @@ type member struct {
 	reliable  *reliable // nil without a reliable link
 
 	status                    port.Status
+	requests                  int64
 	isActive, inTurn, isDirty bool // it is in the host's list of that name
 	arming                    bool // what the running flush will tell the witness
 	envelope                  link.Envelope

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"iter"
 	"math/bits"
 	"time"
 
@@ -48,10 +49,22 @@ func (h *Host) Stats() Stats {
 	s.Log, s.Links = h.log.Stats(), h.mesh.Stats()
 	for _, m := range h.members {
 		s.Steps += int64(m.Steps())
+		s.Requests += m.requests
 		s.Held += m.Held()
 		s.Inputs += m.Inputs()
 	}
 	return s
+}
+
+// Loads yields, by slot, each node's status and the number of requests that it has been given.
+func (h *Host) Loads() iter.Seq2[port.Status, int64] {
+	return func(yield func(port.Status, int64) bool) {
+		for _, m := range h.members {
+			if !yield(m.status, m.requests) {
+				return
+			}
+		}
+	}
 }
 
 // NodeReport is what a node says of itself.

@@ -109,13 +109,9 @@ func (p *peer) connected() bool { return p.conn != nil && p.conn.open }
 // New listens on the host's peer address. The first Tick dials.
 func New(cfg Config) (*Mesh, error) {
 	m := &Mesh{Config: cfg, byHost: make([]*peer, len(cfg.Cluster.Hosts))}
-	for _, own := range cfg.Cluster.NodesOn(cfg.Host) {
-		for _, n := range cfg.Cluster.Group(own.Group) {
-			if n.Host != cfg.Host && m.byHost[n.Host] == nil {
-				p := &peer{host: n.Host, generation: cfg.Cluster.Hosts[n.Host].Generation, heard: cfg.Net.Now()}
-				m.byHost[n.Host], m.peers = p, append(m.peers, p)
-			}
-		}
+	for _, host := range cfg.Cluster.Peers(cfg.Host) {
+		p := &peer{host: host, generation: cfg.Cluster.Hosts[host].Generation, heard: cfg.Net.Now()}
+		m.byHost[host], m.peers = p, append(m.peers, p)
 	}
 	var err error
 	m.listener, err = cfg.Net.Listen(cfg.Cluster.Hosts[cfg.Host].Peer, m.accept)

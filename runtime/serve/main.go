@@ -55,7 +55,7 @@ func Main(d *node.Design) {
 		// One thread runs the nodes. A few more flush, checkpoint and collect garbage.
 		runtime.GOMAXPROCS(min(max(runtime.GOMAXPROCS(0), 3), 4))
 	}
-	if os.Getenv("GOGC") == "" {
+	if tune.HugePages(); os.Getenv("GOGC") == "" {
 		tune.Collector()
 	}
 	command, o, err := parse(os.Args[1:])

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"instep/runtime/balance"
 	"instep/runtime/deploy"
 	"instep/runtime/hints"
 	"instep/runtime/host"
@@ -46,6 +47,7 @@ type server struct {
 	clientNet netio.Net
 	leaders   *hints.Table
 	gossip    *hints.Gossip
+	balancer  *balance.Balancer     // nil if leaders stay where they are
 	routers   map[int]*redis.Router // by resource
 	orders    map[int]*caller       // by node
 	channels  []nodeChannel
@@ -120,6 +122,7 @@ func (s *server) serve() error {
 		for len(s.calls) > 0 {
 			(<-s.calls)()
 		}
+		s.rebalance()
 		if s.pumpChannels(); s.program.Idle != nil {
 			if err := s.program.Idle(); err != nil {
 				s.halt, s.failure = true, err
@@ -179,6 +182,7 @@ func (s *server) open(routes map[int]string) error {
 		return err
 	}
 	if s.host, err = host.New(s.config); err == nil {
+		s.balancer = s.newBalancer()
 		s.config.Log.Info("started", "pid", os.Getpid(), "took", time.Since(s.started))
 		// Recovery read whole files. A heap that is calm afterwards would keep their pages for minutes.
 		go debug.FreeOSMemory()

@@ -4,7 +4,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync"
 	"time"
 )
 
@@ -26,15 +25,20 @@ const (
 func Collector() {
 	c := &collector{at: time.Now()}
 	c.giveBack = time.AfterFunc(calm, debug.FreeOSMemory)
-	c.collected()
+	afterEachCollection(c.collected)
+}
+
+// afterEachCollection calls f now, and then once after each collection that begins after the last call.
+func afterEachCollection(f func()) {
+	f()
+	runtime.AddCleanup(new([32]byte), afterEachCollection, f)
 }
 
 type collector struct {
-	sync.Mutex
-	pages     hugePages
 	giveBack  *time.Timer
 	at        time.Time // of the last collection
 	allocated uint64    // by then
+	perCycle  uint64    // what it has lately allocated in a cycle, at most
 }
 
 func metric(name string) uint64 {
@@ -44,17 +48,11 @@ func metric(name string) uint64 {
 }
 
 func (c *collector) collected() {
-	c.Lock()
-	defer c.Unlock()
-	var mapped uint64
-	for _, class := range []string{"objects", "unused", "free", "released", "stacks"} {
-		mapped += metric("/memory/classes/heap/" + class + ":bytes")
-	}
-	c.pages.advise(mapped &^ (1<<22 - 1))
-
 	now, allocated, live := time.Now(), metric("/gc/heap/allocs:bytes"), metric("/gc/heap/live:bytes")
 	perCycle := uint64(float64(allocated-c.allocated) * float64(cycle) / float64(now.Sub(c.at)+1))
-	c.at, c.allocated = now, allocated
+	// It fades slowly, since memory that is given back and taken again costs more than a collection.
+	perCycle = max(perCycle, uint64(float64(c.perCycle)*max(0, 1-float64(now.Sub(c.at))/float64(calm))))
+	c.at, c.allocated, c.perCycle = now, allocated, min(perCycle, 2*maxBurst)
 	if c.giveBack.Stop(); live > 0 {
 		headroom := minHeadroom + live/liveShare + scanFactor*metric("/gc/scan/heap:bytes")
 		if perCycle > headroom {
@@ -63,5 +61,4 @@ func (c *collector) collected() {
 		}
 		debug.SetGCPercent(int(min(100*headroom/live+1, 400)))
 	}
-	runtime.AddCleanup(new([32]byte), (*collector).collected, c)
 }

@@ -12,16 +12,22 @@ import (
 // hugeFrom is the size of heap from which huge pages save more than they waste.
 const hugeFrom = 32 << 20
 
-// hugePages asks the kernel to back the heap with huge pages. Random reads of a
-// large table otherwise miss the TLB as well as the cache.
+// HugePages asks the kernel to back the heap with huge pages, as it grows. Random
+// reads of a large table otherwise miss the TLB as well as the cache.
+func HugePages() { afterEachCollection(new(hugePages).advise) }
+
 type hugePages struct {
 	size uint64  // of the heap when it was last advised
 	end  uintptr // of what has been advised
 }
 
 // advise covers what the heap has grown by. It is only advice, so errors are ignored.
-func (h *hugePages) advise(size uint64) {
-	if size < hugeFrom || size == h.size {
+func (h *hugePages) advise() {
+	var size uint64
+	for _, class := range []string{"objects", "unused", "free", "released", "stacks"} {
+		size += metric("/memory/classes/heap/" + class + ":bytes")
+	}
+	if size &^= 1<<22 - 1; size < hugeFrom || size == h.size {
 		return
 	}
 	h.size = size

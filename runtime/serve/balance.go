@@ -1,0 +1,45 @@
+package serve
+
+import (
+	"os"
+	"strconv"
+
+	"instep/runtime/balance"
+	"instep/runtime/jsonport"
+)
+
+// moveOrder asks a leader to hand over to the node whose id is the order's n.
+const moveOrder = "move"
+
+// newBalancer is nil unless the host has several groups, and their design takes the order to move.
+func (s *server) newBalancer() *balance.Balancer {
+	if s.gossip == nil || len(s.orders) < 2 || os.Getenv("INSTEP_BALANCE") == "off" {
+		return nil
+	}
+	for _, o := range s.orders {
+		if _, err := jsonport.Encode(o.schema, o.resource.Read, orderText(moveOrder, 0)); err != nil {
+			return nil
+		}
+	}
+	return balance.New(s.config.Cluster, s.config.Host, s.gossip)
+}
+
+// rebalance passes the balancer's advice on to the nodes, as orders.
+func (s *server) rebalance() {
+	now := s.config.Net.Now()
+	if s.balancer == nil || !s.balancer.Due(now) || s.draining {
+		return
+	}
+	var nodes []balance.Node
+	for status, requests := range s.host.Loads() {
+		nodes = append(nodes, balance.Node{Leads: status.Role == "leader", Requests: requests})
+	}
+	for _, move := range s.balancer.Plan(now, balance.CPU(), nodes) {
+		n := s.config.Cluster.NodesOn(s.config.Host)[move.Slot]
+		id, _ := strconv.ParseInt(s.config.Design.Schema.Nodes[move.To].Name, 10, 64) // the gateway has checked it
+		if _, err := s.orders[n.ID].give(orderText(moveOrder, id)); err == nil {
+			s.config.Log.Debug("moving a leader off this host", "group", n.Group, "to", id)
+			s.config.Net.Wake()
+		}
+	}
+}
