@@ -233,6 +233,17 @@ func (n *Node) whole(e *ir.Expr, part func(*Slot) *value.Value) value.Value {
 // Between steps, the caller may overwrite it with a copy of a larger, empty one.
 func (n *Node) Arena() *value.Arena { return n.m.arena }
 
+// Swap exchanges the states of two nodes that were made from the same arguments,
+// so that one can run its compiled steps on the state of many.
+func (n *Node) Swap(other *Node) {
+	n.Chain, other.Chain = other.Chain, n.Chain
+	n.Dirty, other.Dirty = other.Dirty, n.Dirty
+	n.Trace, other.Trace = other.Trace, n.Trace
+	for i, s := range n.Slots {
+		*s, *other.Slots[i] = *other.Slots[i], *s
+	}
+}
+
 // Restart resets labels and volatile variables.
 func (n *Node) Restart() {
 	for _, s := range n.Slots {

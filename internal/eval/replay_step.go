@@ -49,6 +49,7 @@ func (n *Node) Try(steps func()) (err *Error, guard *Guard) {
 		}
 	}()
 	n.failed = nil
+	n.m.arena.Release(0)
 	steps()
 	return nil, nil
 }
@@ -150,7 +151,7 @@ func (r replayer) block(c scope, list []ir.Stmt, w ways) func() {
 	case *ir.Read:
 		return r.read(c, s, rest)
 	case *ir.Yield:
-		return r.fill(c, w.into, s.Value, w.yield)
+		return r.fill(c, w.into, s.Value, w.yield, w.yield)
 	case *ir.Write:
 		return r.write(c, s, inner(rest(c)))
 	}
@@ -173,13 +174,16 @@ func (r replayer) either(c scope, s *ir.Either, w ways) func() {
 	}
 }
 
-// fill compiles the evaluation of e into b. A value that comes from variables
-// is kept, since later statements edit those in place.
-func (r replayer) fill(c scope, b *binding, e *ir.Expr, next func()) func() {
+// fill compiles the evaluation of e into b, which is followed by next or, if e has no
+// value, by failed. What later statements may edit in place is copied.
+func (r replayer) fill(c scope, b *binding, e *ir.Expr, next, failed func()) func() {
 	m, run, copies := r.m, c.closure(e), c.traits(e)&variables != 0
 	return func() {
-		if b.v = m.try(run, &b.err); copies {
-			b.v = value.Keep(b.v)
+		if b.v = m.try(run, &b.err); b.v.IsNone() {
+			failed()
+			return
+		} else if copies && !b.v.Stable() {
+			b.v = value.Pack(b.v)
 		}
 		next()
 	}
@@ -191,7 +195,8 @@ func (r replayer) let(c scope, name *ir.Bound, e *ir.Expr, rest func(scope) func
 		return rest(c.withArgument(name, e, c, nil))
 	}
 	b := new(binding)
-	return r.fill(c, b, e, rest(c.with(name, b.code())))
+	// The error counts only if the name is used. That rare case has code of its own, so that the usual one needs no test.
+	return r.fill(c, b, e, rest(c.with(name, code{slot: &b.v})), later(func() func() { return rest(c.with(name, b.code())) }))
 }
 
 // index compiles a resource's index.
@@ -284,7 +289,7 @@ func (r replayer) assign(c scope, s *ir.Assign, next func()) func() {
 			n.Trace(Effect{s, keys, operands[:len(args)]})
 		}
 		if len(keys) == 0 && kind == ir.EditSet {
-			*slot = value.Keep(operands[0])
+			*slot = value.Pack(operands[0])
 		} else {
 			*slot = editAt(a, e, kind, *slot, keys, operands[0], operands[1])
 		}

@@ -43,17 +43,18 @@ func (v Value) Temporary() bool { return v.n&flagTemp != 0 && v.p != nil }
 // Keep returns a lasting value equal to v. It copies only the temporary parts.
 func Keep(v Value) Value {
 	if v.Temporary() {
-		return keep(v)
+		return keep(v, Keep)
 	}
 	return v
 }
 
-func keep(v Value) Value {
+// keep copies v itself, and makes its items last with part.
+func keep(v Value, part func(Value) Value) Value {
 	if v.Kind() == KindString {
 		return String(strings.Clone(v.Text()))
 	} else if v.Kind() == KindBig {
 		b := v.Big().Clone()
-		return Value{unsafe.Pointer(&b), v.n &^ flagTemp}
+		return Value{unsafe.Pointer(&b), v.n &^ flagMask}
 	}
 	s := make([]Value, v.Len()+1)
 	s[0].n = v.knownDigest()
@@ -61,7 +62,9 @@ func keep(v Value) Value {
 		s[0].p = Keep(v.domain()).p
 	}
 	for i, x := range v.Items() {
-		s[i+1] = Keep(x)
+		if s[i+1] = x; x.Temporary() {
+			s[i+1] = part(x)
+		}
 	}
 	return Value{unsafe.Pointer(&s[1]), uint64(v.Kind())<<kindShift | v.n&lenMask}
 }

@@ -19,7 +19,7 @@ func Lend(b *Big) Value {
 	if (*b).Len() == 0 {
 		return EmptySeq
 	}
-	return Value{unsafe.Pointer(b), uint64(KindBig)<<kindShift | flagTemp | uint64((*b).Len())}
+	return Value{unsafe.Pointer(b), uint64(KindBig)<<kindShift | flagTemp | flagLent | uint64((*b).Len())}
 }
 
 // Big is the content of a value of KindBig.
@@ -36,13 +36,31 @@ func (v Value) Plain() Value {
 	return v.Big().Plain()
 }
 
-// Borrow makes a temporary string: Keep copies its bytes.
-func Borrow(s string) Value {
+// Quote makes a temporary string of bytes that never change: Keep copies them.
+func Quote(s string) Value { return temporary(s, flagTemp) }
+
+// Borrow is Quote for bytes that their owner may change.
+func Borrow(s string) Value { return temporary(s, flagTemp|flagLent) }
+
+func temporary(s string, flags uint64) Value {
 	v := String(s)
 	if s != "" {
-		v.n |= flagTemp
+		v.n |= flags
 	}
 	return v
+}
+
+// Stable reports whether v has no part from Lend, Borrow or Own, so that no edit in place can change it.
+func (v Value) Stable() bool {
+	if !v.Temporary() || v.n&flagLent != 0 || v.Kind() == KindString {
+		return !v.Temporary() || v.n&flagLent == 0
+	}
+	for _, x := range v.Items() {
+		if x.Temporary() && !x.Stable() {
+			return false
+		}
+	}
+	return v.n&flagTempDomain == 0 || v.domain().Stable()
 }
 
 // Own gives a Seq or Func that Store may change. It is temporary, so whoever
@@ -56,6 +74,7 @@ func Own(f Value) Value {
 	if copy(items, f.Items()); f.Kind() == KindFunc {
 		g.header().p = f.header().p
 	}
+	g.n |= flagLent
 	return g
 }
 
@@ -80,7 +99,7 @@ func Grow(seq Value, items ...Value) Value {
 			room[len(room)-1] = wall
 			seq = Value{unsafe.Pointer(&room[0]), uint64(KindSeq)<<kindShift | flagView | flagRoomy | uint64(n)}
 		}
-		*(*Value)(unsafe.Add(seq.p, n*slot)) = Keep(x)
+		*(*Value)(unsafe.Add(seq.p, n*slot)) = Pack(x)
 		seq.n++
 	}
 	return seq

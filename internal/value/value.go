@@ -50,6 +50,8 @@ const (
 	flagView       = 1 << 50 // no header
 	flagRoomy      = 1 << 51 // the slot after the last item exists; see Grow
 	flagSymbol     = 1 << 52 // the only copy of a text that has this flag; its digest is in the eight bytes before it
+	flagLent       = 1 << 53 // its owner may change it in place
+	flagMask       = 1<<kindShift - 1 - lenMask
 
 	slot = int(unsafe.Sizeof(Value{}))
 )
@@ -111,17 +113,6 @@ func text(k Kind, s string) Value {
 		return tagged(k, 0)
 	}
 	return Value{unsafe.Pointer(unsafe.StringData(s)), uint64(k)<<kindShift | uint64(len(s))}
-}
-
-var interned sync.Map // digest to Value
-
-// Intern returns the first value equal to v that it was given. It never frees one.
-func Intern(v Value) Value {
-	first, _ := interned.LoadOrStore(v.Digest(), Keep(v))
-	if w := first.(Value); Equal(v, w) {
-		return w
-	}
-	return Keep(v)
 }
 
 // Kind says what v is.
@@ -230,7 +221,7 @@ func find(sorted []Value, x Value) int {
 			return int(i)
 		}
 	}
-	if len(sorted) <= 8 {
+	if len(sorted) <= 8 || len(sorted) <= 16 && x.n&flagSymbol != 0 {
 		for i, y := range sorted {
 			if y == x {
 				return i
@@ -296,11 +287,23 @@ func Record(names []string, values ...Value) Value {
 	return Func(keys, values)
 }
 
-// Shape is the domain of records with these fields. All such records can share it.
+var shapes sync.Map // the names, as text, to Value
+
+// Shape is the domain of records with these fields. All such records can share it, and it is never freed.
 func Shape(names ...string) Value {
 	keys := make([]Value, len(names))
 	for i, name := range names {
 		keys[i] = Symbol(name)
 	}
-	return Intern(Set(keys...))
+	shape := Set(keys...)
+	if len(names) > 0 {
+		shape.header().p = unsafe.Pointer(&nothing[1]) // a set's header has no other use for it
+	}
+	first, _ := shapes.LoadOrStore(shape.String(), shape)
+	return first.(Value)
+}
+
+// hasShape reports whether the domain of a Func is one that Shape gave.
+func (v Value) hasShape() bool {
+	return v.n&flagTempDomain == 0 && v.domain().header().p == unsafe.Pointer(&nothing[1])
 }

@@ -12,7 +12,6 @@ import (
 	"runtime"
 	"sync"
 
-	"instep/internal/value"
 	"instep/runtime/record"
 )
 
@@ -65,7 +64,7 @@ type Agent struct {
 	options   Options
 	recording Recording
 	token     string
-	arenas    chan *value.Arena // one for each worker
+	workers   chan *worker // those that are idle
 
 	mu       sync.Mutex // one call runs at a time
 	readings map[int]*reading
@@ -83,9 +82,9 @@ type reading struct {
 // NewAgent makes an agent that obeys callers with this bearer token. Of opts it uses Workers, Foreign, Built and RoundBytes.
 func NewAgent(d *Design, recording Recording, token string, opts Options) *Agent {
 	opts.Workers, opts.RoundBytes = cmp.Or(opts.Workers, runtime.GOMAXPROCS(0)), cmp.Or(opts.RoundBytes, 2<<20)
-	a := &Agent{design: d, options: opts, recording: recording, token: token, arenas: make(chan *value.Arena, opts.Workers), readings: map[int]*reading{}}
+	a := &Agent{design: d, options: opts, recording: recording, token: token, workers: make(chan *worker, opts.Workers), readings: map[int]*reading{}}
 	for range opts.Workers {
-		a.arenas <- value.NewArena(arenaSize)
+		a.workers <- new(worker)
 	}
 	return a
 }
@@ -219,9 +218,9 @@ func (a *Agent) replay(r *reading) error {
 	items := make([][]item, len(r.log.Nodes))
 	r.log.take(math.MaxUint64, func(slot int, it item) { items[slot] = append(items[slot], it) })
 	parallel(a.options.Workers, len(r.nodes), func(_, slot int) {
-		arena := <-a.arenas
-		r.nodes[slot].replay(items[slot], arena)
-		a.arenas <- arena
+		w := <-a.workers
+		w.replay(r.nodes[slot], items[slot])
+		a.workers <- w
 	})
 	return nil
 }

@@ -59,7 +59,7 @@ func (n *node) compareCheckpoint() {
 	r := wire.NewReader(state)
 	for _, v := range n.stored.Vars {
 		before := r
-		stored := readDigest(&r, n.arena, v.Type, n.model.symbols)
+		stored := readDigest(&r, n.state.Arena(), v.Type, n.model.symbols)
 		slot, replayed := n.place(v)
 		if r.Bad() {
 			break

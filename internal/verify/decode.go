@@ -90,7 +90,7 @@ func readBool(r *wire.Reader, _ *value.Arena) value.Value {
 }
 
 func readInt(r *wire.Reader, _ *value.Arena) value.Value   { return value.Int(r.Int()) }
-func readBytes(r *wire.Reader, _ *value.Arena) value.Value { return value.Borrow(r.Text()) }
+func readBytes(r *wire.Reader, _ *value.Arena) value.Value { return value.Quote(r.Text()) }
 
 func readSeq(r *wire.Reader, a *value.Arena, elem decoder) value.Value {
 	v, items := a.NewSeq(r.Count())

@@ -153,6 +153,15 @@ func hasCuts(s *schema.Schema, whole, cut *ir.Design) bool {
 	return false
 }
 
+// initial makes the state in which a member starts. Its steps can be run if it has a world.
+func (m *model) initial(n *member, world eval.World) (*eval.Node, error) {
+	state, err := m.program.Node(n.role.Processes, n.ids, m.layout.Vars(n.role), world)
+	if failure, ok := err.(*eval.Error); ok {
+		return nil, failure.Diag()
+	}
+	return state, err
+}
+
 func (m *model) nodesOf(role *layout.Role) ([][]value.Value, error) {
 	machine := m.program.Machine()
 	var ids [][]value.Value

@@ -137,7 +137,7 @@ func (t *tracer) begin(n *node, e record.Event) {
 	case e.Tag == record.TagRelease:
 		t.event.Detail = fmt.Sprint(e.Value)
 	case e.Tag >= record.TagStep:
-		if i, _ := e.Step(len(n.replays)); i < len(n.replays) && n.member.steps[i] != nil {
+		if i, _ := e.Step(len(n.member.steps)); i < len(n.member.steps) && n.member.steps[i] != nil {
 			step := n.member.steps[i]
 			t.event.Step, t.event.Pos, t.event.Line = step.Label, step.Pos, step.Pos.Line
 		}
@@ -273,7 +273,7 @@ func trace(ctx context.Context, d *Design, recording Recording, q Query, visit f
 		return nil, err
 	}
 	n.tracer, n.state.Trace = t, t.effect
-	for arena := value.NewArena(arenaSize); !l.dry && !t.stopped && n.failure == nil; {
+	for w := new(worker); !l.dry && !t.stopped && n.failure == nil; {
 		if err := cmp.Or(ctx.Err(), l.fill(1<<20)); err != nil {
 			return nil, err
 		}
@@ -283,7 +283,7 @@ func trace(ctx context.Context, d *Design, recording Recording, q Query, visit f
 				items = append(items, it)
 			}
 		})
-		if n.replay(items, arena); n.err != nil {
+		if w.replay(n, items); n.err != nil {
 			return nil, n.err
 		} else if len(l.pending) > 0 {
 			break

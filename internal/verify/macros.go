@@ -81,7 +81,6 @@ type site struct {
 	stmt    ir.Stmt
 	view    *ir.View
 	process *ir.Process
-	macro   *eval.Macro
 }
 
 // note completes the access that the statement has just made.
@@ -94,7 +93,7 @@ func (n *node) executes(v *ir.View, view layout.View) bool {
 	return n.group != nil && n.model.executed[v.Var] && carries(view)
 }
 
-func (n *node) noteReads(step *ir.Step, s *ir.Read, view layout.View, read func(value.Value) value.Value) func(value.Value) value.Value {
+func (n *seat) noteReads(step *ir.Step, s *ir.Read, view layout.View, read func(value.Value) value.Value) func(value.Value) value.Value {
 	if !n.executes(s.View, view) {
 		return read
 	}
@@ -106,7 +105,7 @@ func (n *node) noteReads(step *ir.Step, s *ir.Read, view layout.View, read func(
 	}
 }
 
-func (n *node) noteWrites(step *ir.Step, s *ir.Write, view layout.View, write func(index, v value.Value, digest uint64)) func(index, v value.Value, digest uint64) {
+func (n *seat) noteWrites(step *ir.Step, s *ir.Write, view layout.View, write func(index, v value.Value, digest uint64)) func(index, v value.Value, digest uint64) {
 	if !n.executes(s.View, view) {
 		return write
 	}
@@ -119,9 +118,16 @@ func (n *node) noteWrites(step *ir.Step, s *ir.Write, view layout.View, write fu
 
 // macros is the model's side of a group's links.
 type macros struct {
-	machine *eval.Machine
-	pasts   [][]int64 // each node's vector clock
-	boxes   map[mailbox]*modelBox
+	machine  *eval.Machine
+	compiled map[placed]*eval.Macro
+	pasts    [][]int64 // each node's vector clock
+	boxes    map[mailbox]*modelBox
+}
+
+// placed is a statement in one node of a group.
+type placed struct {
+	stmt  ir.Stmt
+	index int
 }
 
 // modelBox is one mailbox.
@@ -142,7 +148,7 @@ func (g *group) checkMacros() {
 		n.accesses = n.accesses[:0]
 	}
 	if g.macros == nil && len(all) > 0 {
-		g.macros = &macros{machine: g.model.program.Machine(), boxes: map[mailbox]*modelBox{}}
+		g.macros = &macros{machine: g.model.program.Machine(), compiled: map[placed]*eval.Macro{}, boxes: map[mailbox]*modelBox{}}
 		for range g.nodes {
 			g.macros.pasts = append(g.macros.pasts, make([]int64, len(g.nodes)))
 		}
@@ -266,11 +272,11 @@ func withValue(values []value.Value, v value.Value) []value.Value {
 
 // run executes an access's macro. A way through it that fails an assertion is no way.
 func (g *group) run(a *access, state value.Value, yield func(after, yielded value.Value)) error {
-	s := a.site
-	if s.macro == nil {
-		s.macro = g.macros.machine.Macro(s.stmt, s.process, a.node.ids[slices.Index(a.node.role.Processes, s.process)])
+	s, at := a.site, placed{a.site.stmt, a.node.index}
+	if g.macros.compiled[at] == nil {
+		g.macros.compiled[at] = g.macros.machine.Macro(s.stmt, s.process, a.node.ids[slices.Index(a.node.role.Processes, s.process)])
 	}
-	if err, ok := s.macro.Run(a.index, state, a.message, yield).(*eval.Error); ok && !err.Assertion {
+	if err, ok := g.macros.compiled[at].Run(a.index, state, a.message, yield).(*eval.Error); ok && !err.Assertion {
 		return fmt.Errorf("it has no value at %s", err.Pos)
 	}
 	return nil

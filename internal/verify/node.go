@@ -22,15 +22,13 @@ type node struct {
 	index int // in its group
 	slot  int // in its log
 
-	state   *eval.Node
-	replays []*eval.Replay // by the schema's index
-	arena   *value.Arena
-	in      wire.Reader
-	item    item
-	step    *ir.Step // the one being replayed, if any
-	branch  int      // in its tag, until an either takes it
-	call    record.Call
-	tracer  *tracer
+	state  *eval.Node
+	in     wire.Reader
+	item   item
+	step   *ir.Step // the one being replayed, if any
+	branch int      // in its tag, until an either takes it
+	call   record.Call
+	tracer *tracer
 
 	// from is the position at which the node's state is known. Before it, its events are passed over.
 	from          int64
@@ -83,15 +81,8 @@ func bareNode(m *model, g *group, l *hostLog, slot int) *node {
 
 func newNode(m *model, g *group, l *hostLog, slot int) (n *node, err error) {
 	n = bareNode(m, g, l, slot)
-	n.state, err = m.program.Node(n.role.Processes, n.ids, m.layout.Vars(n.role), n)
-	if failure, ok := err.(*eval.Error); ok {
-		return nil, failure.Diag()
-	}
-	n.arena, n.replays = n.state.Arena(), make([]*eval.Replay, len(n.member.steps))
-	for i, step := range n.member.steps {
-		if step != nil {
-			n.replays[i] = n.state.Step(step)
-		}
+	if n.state, err = m.initial(n.member, nil); err != nil {
+		return nil, err
 	}
 	if l.reader != nil {
 		n.rewind()
@@ -160,21 +151,20 @@ func (n *node) failureAt(layer Layer, at moment) *Failure {
 	}
 }
 
-// replay checks items, and stops at the first bad event. It borrows arena.
-func (n *node) replay(items []item, arena *value.Arena) {
-	if n.failure != nil || n.err != nil {
-		return
-	}
-	*n.arena = *arena
+// replay checks items with a seat's steps, and stops at the first bad event.
+func (n *node) replay(items []item, replays []*eval.Replay) {
 	err, guard := n.state.Try(func() {
-		for _, n.item = range items {
+		for i := range items {
+			if n.item = items[i]; i%warmItems == 0 {
+				warm(items[i:min(i+warmItems, len(items))])
+			}
 			if !n.started || n.item.end <= n.from {
 				continue
 			} else if n.item.boot != nil {
 				n.hostBoot(n.item.boot)
 			}
 			for n.in = wire.NewReader(n.item.events); n.in.Offset() < len(n.item.events); {
-				if !n.event() || n.tracer != nil && !n.tracer.end(n) {
+				if !n.event(replays) || n.tracer != nil && !n.tracer.end(n) {
 					return
 				}
 			}
@@ -187,7 +177,7 @@ func (n *node) replay(items []item, arena *value.Arena) {
 			n.tracer.guard = guard
 		}
 	}
-	*n.arena, n.in, n.item.events = value.Arena{}, wire.Reader{}, ""
+	n.in, n.item.events = wire.Reader{}, ""
 }
 
 // hostBoot notes that the node's process has started, perhaps without the end of its log.
@@ -203,7 +193,7 @@ func (n *node) hostBoot(b *record.Boot) {
 }
 
 // event checks one event, and reports whether it is good.
-func (n *node) event() bool {
+func (n *node) event(replays []*eval.Replay) bool {
 	n.events++
 	n.step = nil
 	e := record.ReadEvent(&n.in)
@@ -216,22 +206,23 @@ func (n *node) event() bool {
 	case n.boot == nil && e.Tag != record.TagBoot:
 		n.fail("the node is not running: only a boot can come here")
 	case e.Tag >= record.TagStep:
-		return n.runStep(e.Step(len(n.replays)))
+		return n.runStep(replays, e)
 	default:
 		n.runtimeEvent(e)
 	}
 	return n.failure == nil && n.err == nil
 }
 
-func (n *node) runStep(i, branch int) bool {
-	if n.branch = branch; i >= len(n.replays) {
+func (n *node) runStep(replays []*eval.Replay, e record.Event) bool {
+	i, branch := e.Step(len(replays))
+	if n.branch = branch; i >= len(replays) {
 		n.fail("the recording has no step number %d", i)
 		return false
 	} else if n.step = n.member.steps[i]; n.step == nil {
 		n.fail("the design has no step %s of %s", n.stored.Steps[i].Label, n.stored.Steps[i].Process)
 		return false
 	}
-	n.replays[i].Run()
+	replays[i].Run()
 	n.steps++
 	if check := record.ReadCheck(&n.in); n.branch != record.NoBranch {
 		n.fail("the step's record has a branch, and the design's step has none")

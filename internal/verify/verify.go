@@ -26,7 +26,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"instep/internal/value"
 	"instep/runtime/deploy"
 	"instep/runtime/record"
 	"instep/runtime/wal"
@@ -96,9 +95,6 @@ type Options struct {
 	RoundBytes int
 }
 
-// arenaSize is how many items a step can make before it must use the heap.
-const arenaSize = 1 << 16
-
 // run is one check of a recording.
 type run struct {
 	Options
@@ -108,7 +104,7 @@ type run struct {
 	logs      []*hostLog
 	nodes     []*node // by id: by group, then by index
 	groups    []*group
-	arenas    []*value.Arena // by worker
+	workers   []worker
 }
 
 // Run checks a recording. An error means that it could not: the design does
@@ -201,9 +197,7 @@ func (r *run) prepare(d *Design) (err error) {
 	if r.RoundBytes == 0 {
 		r.RoundBytes = r.roundBytes()
 	}
-	for range r.Workers {
-		r.arenas = append(r.arenas, value.NewArena(arenaSize))
-	}
+	r.workers = make([]worker, r.Workers)
 	r.groups = newGroups(r.model, r.recording)
 	parallel(r.Workers, len(hosts), func(_, id int) {
 		for slot, place := range hosts[id].Nodes {
@@ -252,7 +246,7 @@ func (r *run) checkRound(next *round) (failed bool, err error) {
 	// The busiest nodes go first, so that no worker is left with one at the end.
 	order := slices.Clone(r.nodes)
 	slices.SortFunc(order, func(a, b *node) int { return next.bytes[b.id] - next.bytes[a.id] })
-	parallel(r.Workers, len(order), func(worker, i int) { order[i].replay(next.items[order[i].id], r.arenas[worker]) })
+	parallel(r.Workers, len(order), func(w, i int) { r.workers[w].replay(order[i], next.items[order[i].id]) })
 	parallel(r.Workers, len(r.groups), func(_, g int) { r.groups[g].check(next) })
 	var events, bytes int64
 	for _, n := range r.nodes {

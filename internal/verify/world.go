@@ -11,7 +11,7 @@ import (
 	"instep/runtime/schema"
 )
 
-// This file makes a node an eval.World: it answers a step's choices and reads
+// This file makes a seat an eval.World: it answers a step's choices and reads
 // from the recording, and checks the answers that need no other node.
 
 var (
@@ -21,14 +21,14 @@ var (
 )
 
 // whole fails the step if its record could not be read.
-func (n *node) whole(s ir.Stmt) {
+func (n *seat) whole(s ir.Stmt) {
 	if n.in.Bad() {
 		eval.Reject(s, "the step's record does not hold what the design reads here")
 	}
 }
 
 // reader compiles the reading of a recorded value.
-func (n *node) reader(s ir.Stmt, t *schema.Type) func() value.Value {
+func (n *seat) reader(s ir.Stmt, t *schema.Type) func() value.Value {
 	if t == nil {
 		return func() value.Value {
 			eval.Reject(s, "the recorded program reads nothing here")
@@ -44,7 +44,7 @@ func (n *node) reader(s ir.Stmt, t *schema.Type) func() value.Value {
 }
 
 // Either implements eval.World.
-func (n *node) Either(_ *ir.Step, s *ir.Either) func() int {
+func (n *seat) Either(_ *ir.Step, s *ir.Either) func() int {
 	return func() int {
 		if branch := n.branch; branch != record.NoBranch {
 			n.branch = record.NoBranch
@@ -57,7 +57,7 @@ func (n *node) Either(_ *ir.Step, s *ir.Either) func() int {
 }
 
 // Choose implements eval.World.
-func (n *node) Choose(step *ir.Step, s *ir.Choose) func() value.Value {
+func (n *seat) Choose(step *ir.Step, s *ir.Choose) func() value.Value {
 	if sites := n.stored.Steps[slices.Index(n.member.steps, step)].Sites; s.Site < len(sites) {
 		return n.reader(s, sites[s.Site])
 	}
@@ -65,7 +65,7 @@ func (n *node) Choose(step *ir.Step, s *ir.Choose) func() value.Value {
 }
 
 // Read implements eval.World.
-func (n *node) Read(step *ir.Step, s *ir.Read) func(value.Value) value.Value {
+func (n *seat) Read(step *ir.Step, s *ir.Read) func(value.Value) value.Value {
 	view := n.model.layout.ViewOf(s.View)
 	if view == layout.Inline {
 		return nil
@@ -73,7 +73,7 @@ func (n *node) Read(step *ir.Step, s *ir.Read) func(value.Value) value.Value {
 	return n.noteReads(step, s, view, n.read(s, view))
 }
 
-func (n *node) read(s *ir.Read, view layout.View) func(value.Value) value.Value {
+func (n *seat) read(s *ir.Read, view layout.View) func(value.Value) value.Value {
 	res := n.model.resource(s.View.Var)
 	var payload *schema.Type
 	if res >= 0 {
@@ -136,7 +136,7 @@ func (n *node) read(s *ir.Read, view layout.View) func(value.Value) value.Value 
 	}
 }
 
-func (n *node) request(s *ir.Read, res int, body func() value.Value) func(value.Value) value.Value {
+func (n *seat) request(s *ir.Read, res int, body func() value.Value) func(value.Value) value.Value {
 	return func(value.Value) value.Value {
 		n.call.Read(&n.in)
 		conn, seq := n.call.Conn, n.call.Seq
@@ -154,7 +154,7 @@ func (n *node) request(s *ir.Read, res int, body func() value.Value) func(value.
 }
 
 // addresser compiles the search for the mailbox that an index names.
-func (n *node) addresser(s ir.Stmt, link *ir.Var) func(value.Value) mailbox {
+func (n *seat) addresser(s ir.Stmt, link *ir.Var) func(value.Value) mailbox {
 	var small [16]*mailbox
 	known := map[uint64]mailbox{} // by digest
 	return func(index value.Value) mailbox {
@@ -175,7 +175,7 @@ func (n *node) addresser(s ir.Stmt, link *ir.Var) func(value.Value) mailbox {
 	}
 }
 
-func (n *node) receive(s *ir.Read) func(value.Value) value.Value {
+func (n *seat) receive(s *ir.Read) func(value.Value) value.Value {
 	address := n.addresser(s, s.View.Var)
 	bodies := make([]func() value.Value, len(n.model.schema.Resources))
 	return func(index value.Value) value.Value {
@@ -200,7 +200,7 @@ func (n *node) receive(s *ir.Read) func(value.Value) value.Value {
 			n.tracer.from = new(n.peer(from.Sender, box.resource, from.Lane, in.expected))
 		}
 		if n.group != nil && len(n.model.executed) > 0 {
-			n.accesses = append(n.accesses, access{path: path{box, from.Sender, from.Lane}, position: in.expected, read: true, node: n, at: n.now()})
+			n.accesses = append(n.accesses, access{path: path{box, from.Sender, from.Lane}, position: in.expected, read: true, node: n.node, at: n.now()})
 		}
 		in.expected.seq++
 		return m
@@ -208,7 +208,7 @@ func (n *node) receive(s *ir.Read) func(value.Value) value.Value {
 }
 
 // Write implements eval.World.
-func (n *node) Write(step *ir.Step, s *ir.Write) func(index, v value.Value, digest uint64) {
+func (n *seat) Write(step *ir.Step, s *ir.Write) func(index, v value.Value, digest uint64) {
 	view := n.model.layout.ViewOf(s.View)
 	if view == layout.Inline {
 		return nil
@@ -216,7 +216,7 @@ func (n *node) Write(step *ir.Step, s *ir.Write) func(index, v value.Value, dige
 	return n.noteWrites(step, s, view, n.write(s, view))
 }
 
-func (n *node) write(s *ir.Write, view layout.View) func(index, v value.Value, digest uint64) {
+func (n *seat) write(s *ir.Write, view layout.View) func(index, v value.Value, digest uint64) {
 	lane, address := record.Held, n.addresser(s, s.View.Var)
 	if view.Early() {
 		lane = record.Early

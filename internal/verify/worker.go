@@ -1,0 +1,89 @@
+package verify
+
+import (
+	"instep/internal/eval"
+	"instep/internal/value"
+)
+
+// arenaSize is how many items a step can make before it must use the heap.
+const arenaSize = 1 << 16
+
+// worker replays one node at a time. The nodes at one place in their groups
+// take turns in one seat, so that the compiled steps stay in the core's cache.
+type worker struct {
+	model *model
+	arena *value.Arena
+	seats []*seat // by index in a group
+}
+
+// seat is the steps of one member of a group, compiled, and the node that is running them.
+type seat struct {
+	*node
+	engine  *eval.Node
+	arena   *value.Arena
+	replays []*eval.Replay // by the schema's index
+}
+
+func (w *worker) seatFor(n *node) (s *seat, err error) {
+	if w.model != n.model {
+		*w = worker{n.model, value.NewArena(arenaSize), make([]*seat, len(n.model.members))}
+	} else if s = w.seats[n.index]; s != nil {
+		return s, nil
+	}
+	s = &seat{replays: make([]*eval.Replay, len(n.member.steps))}
+	if s.engine, err = n.model.initial(n.member, s); err != nil {
+		return nil, err
+	}
+	s.arena = s.engine.Arena()
+	*s.arena = *w.arena
+	for i, step := range n.member.steps {
+		if step != nil {
+			s.replays[i] = s.engine.Step(step)
+		}
+	}
+	w.seats[n.index] = s
+	return s, nil
+}
+
+// replay checks a node's items, and stops at the first bad event.
+func (w *worker) replay(n *node, items []item) {
+	if n.failure != nil || n.err != nil || len(items) == 0 {
+		return
+	}
+	s, err := w.seatFor(n)
+	if n.err = err; err != nil {
+		return
+	}
+	own := n.state
+	s.engine.Swap(own)
+	s.node, n.state = n, s.engine
+	n.replay(items, s.replays)
+	s.engine.Swap(own)
+	s.node, n.state = nil, own
+}
+
+const (
+	// warmItems is how many items are brought into the cache at once.
+	warmItems = 16
+	// warmBytes is how much of each. The processor foresees the reads of a longer one.
+	warmBytes = 1024
+	cacheLine = 64
+)
+
+// warm touches the items' bytes. A node's items lie scattered among those of its host's other nodes,
+// and the processor overlaps these misses, which it cannot do when a step runs between each two.
+//
+//go:noinline
+func warm(items []item) (sum byte) {
+	for i := range items {
+		events := items[i].events
+		events = events[:min(len(events), warmBytes)]
+		for at := len(events) - 1; at >= 0; at -= cacheLine {
+			sum += events[at]
+		}
+		if events != "" {
+			sum += events[0]
+		}
+	}
+	return sum
+}
