@@ -7,12 +7,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"time"
 
 	"instep/internal/verify"
 	"instep/runtime/admin"
 	"instep/runtime/deploy"
+	"instep/runtime/tune"
 )
 
 // recordingFlags say which recording is read, and with which design.
@@ -64,7 +64,7 @@ func (c *verifyCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(200)
+		tune.Collector()
 	}
 	shown := time.Now()
 	opts := verify.Options{

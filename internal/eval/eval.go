@@ -81,6 +81,7 @@ type Machine struct {
 	pools     map[poolKey]*pool
 	operators map[operatorKey]*env
 	registers map[uint64]value.Value // of TLCSet, by digest
+	forms     map[*value.Value]*form // in replay: of the records in slots
 
 	watcher  Watcher
 	chooser  Chooser
@@ -96,7 +97,7 @@ func (p *Program) Machine() *Machine { return p.machine(value.NewArena(1 << 15))
 func (p *Program) machine(a *value.Arena) *Machine {
 	return &Machine{
 		prog: p, arena: a, pools: map[poolKey]*pool{}, operators: map[operatorKey]*env{},
-		registers: map[uint64]value.Value{},
+		registers: map[uint64]value.Value{}, forms: map[*value.Value]*form{},
 	}
 }
 

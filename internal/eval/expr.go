@@ -126,6 +126,11 @@ func (c scope) constant(e *ir.Expr, t traits) code {
 }
 
 func (c scope) compute(e *ir.Expr) code {
+	if e.Op == ir.OpBound || e.Op == ir.OpApply {
+		if k, ok := c.place(e); ok {
+			return k
+		}
+	}
 	switch e.Op {
 	case ir.OpVar, ir.OpOwn:
 		return c.variable(e)
@@ -141,6 +146,8 @@ func (c scope) compute(e *ir.Expr) code {
 	case ir.OpIf, ir.OpCase:
 		if cond := c.decided(e); cond != nil {
 			return c.value(cond)
+		} else if args := c.liveArms(e); len(args) == 1 {
+			return c.value(args[0])
 		}
 		return closure(cases(c, e, scope.closure))
 	case ir.OpApply:
@@ -201,8 +208,11 @@ func (c scope) decided(e *ir.Expr) *ir.Expr {
 
 // cases compiles an IF or a CASE.
 func cases[T any](c scope, e *ir.Expr, compile func(scope, *ir.Expr) func() T) func() T {
-	if len(e.Args) == 3 {
-		cond, yes, no := c.test(e.Args[0]), compile(c, e.Args[1]), compile(c, e.Args[2])
+	args := c.liveArms(e)
+	if len(args) == 1 {
+		return compile(c, args[0])
+	} else if len(args) == 3 {
+		cond, yes, no := c.test(args[0]), compile(c, args[1]), compile(c, args[2])
 		return func() T {
 			if cond() {
 				return yes()
@@ -212,12 +222,12 @@ func cases[T any](c scope, e *ir.Expr, compile func(scope, *ir.Expr) func() T) f
 	}
 	var conds []func() bool
 	var arms []func() T
-	for i := 0; i+1 < len(e.Args); i += 2 {
-		conds, arms = append(conds, c.test(e.Args[i])), append(arms, compile(c, e.Args[i+1]))
+	for i := 0; i+1 < len(args); i += 2 {
+		conds, arms = append(conds, c.test(args[i])), append(arms, compile(c, args[i+1]))
 	}
 	other := func() T { panic(errorf(e.Pos, "no condition of this CASE is true")) }
-	if len(e.Args)%2 == 1 {
-		other = compile(c, e.Args[len(e.Args)-1])
+	if len(args)%2 == 1 {
+		other = compile(c, args[len(args)-1])
 	}
 	return func() T {
 		for i, cond := range conds {

@@ -36,14 +36,7 @@ func (c scope) logic(e *ir.Expr) func() bool {
 		p, q := c.test(e.Args[0]), c.test(e.Args[1])
 		return func() bool { return p() == q() }
 	case ir.OpEq, ir.OpNe:
-		x, y, want := c.value(e.Args[0]), c.value(e.Args[1]), e.Op == ir.OpEq
-		return func() bool {
-			a, b := x.get(), y.get()
-			if a == b {
-				return want
-			}
-			return equal(e, a, b) == want
-		}
+		return c.equality(e)
 	case ir.OpLt, ir.OpLe, ir.OpGt, ir.OpGe:
 		return c.comparison(e)
 	case ir.OpIn, ir.OpNotIn:
@@ -91,6 +84,20 @@ func equal(e *ir.Expr, a, b value.Value) bool {
 	return value.Equal(a, b)
 }
 
+func (c scope) equality(e *ir.Expr) func() bool {
+	x, y, want := c.value(e.Args[0]), c.value(e.Args[1]), e.Op == ir.OpEq
+	if p, q := x.slot, y.slot; p != nil && q != nil {
+		return func() bool {
+			a, b := *p, *q
+			return (a == b || !value.Unlike(a, b) && equal(e, a, b)) == want
+		}
+	}
+	return func() bool {
+		a, b := x.get(), y.get()
+		return (a == b || !value.Unlike(a, b) && equal(e, a, b)) == want
+	}
+}
+
 func (c scope) unchanged(e *ir.Expr) func() bool {
 	if in, tuple := c.resolve(e); tuple.Op == ir.OpTuple {
 		var parts []func() bool
@@ -104,9 +111,11 @@ func (c scope) unchanged(e *ir.Expr) func() bool {
 }
 
 func (c scope) junction(e *ir.Expr) func() bool {
-	tests := make([]func() bool, len(e.Args))
-	for i, arg := range e.Args {
-		tests[i] = c.test(arg)
+	var tests []func() bool
+	for _, arg := range e.Args {
+		if holds, ok := c.settled(arg); !ok || holds != (e.Op == ir.OpAnd) {
+			tests = append(tests, c.test(arg))
+		}
 	}
 	return junction(tests, e.Op == ir.OpAnd)
 }
@@ -134,15 +143,17 @@ func junction(tests []func() bool, and bool) func() bool {
 func (c scope) comparison(e *ir.Expr) func() bool {
 	l, r := e.Args[0], e.Args[1]
 	x, y := c.value(l), c.value(r)
-	switch e.Op {
-	case ir.OpLt:
-		return func() bool { return asInt(l, x.get()) < asInt(r, y.get()) }
-	case ir.OpLe:
-		return func() bool { return asInt(l, x.get()) <= asInt(r, y.get()) }
-	case ir.OpGt:
-		return func() bool { return asInt(l, x.get()) > asInt(r, y.get()) }
+	// Each of the four is x < y or x > y, perhaps negated.
+	greater, want := e.Op == ir.OpGt || e.Op == ir.OpLe, e.Op == ir.OpLt || e.Op == ir.OpGt
+	if p, q := x.slot, y.slot; p != nil && q != nil {
+		if greater {
+			return func() bool { return (asInt(l, *p) > asInt(r, *q)) == want }
+		}
+		return func() bool { return (asInt(l, *p) < asInt(r, *q)) == want }
+	} else if greater {
+		return func() bool { return (asInt(l, x.get()) > asInt(r, y.get())) == want }
 	}
-	return func() bool { return asInt(l, x.get()) >= asInt(r, y.get()) }
+	return func() bool { return (asInt(l, x.get()) < asInt(r, y.get())) == want }
 }
 
 // elements compiles the set of one of e's binders.

@@ -112,6 +112,11 @@ func (r replayer) block(c scope, list []ir.Stmt, w ways) func() {
 			break
 		}
 		after := inner(rest(c))
+		if holds, ok := c.settled(s.Cond); ok && holds {
+			return r.block(c, s.Then, after)
+		} else if ok {
+			return r.block(c, s.Else, after)
+		}
 		cond, yes, no := c.test(s.Cond), r.block(c, s.Then, after), r.block(c, s.Else, after)
 		return func() {
 			if cond() {
@@ -151,7 +156,7 @@ func (r replayer) block(c scope, list []ir.Stmt, w ways) func() {
 	case *ir.Read:
 		return r.read(c, s, rest)
 	case *ir.Yield:
-		return r.fill(c, w.into, s.Value, w.yield, w.yield)
+		return r.fill(c, w.into, s.Value, func(value.Value) { w.yield() })
 	case *ir.Write:
 		return r.write(c, s, inner(rest(c)))
 	}
@@ -174,29 +179,34 @@ func (r replayer) either(c scope, s *ir.Either, w ways) func() {
 	}
 }
 
-// fill compiles the evaluation of e into b, which is followed by next or, if e has no
-// value, by failed. What later statements may edit in place is copied.
-func (r replayer) fill(c scope, b *binding, e *ir.Expr, next, failed func()) func() {
+// fill compiles the evaluation of e into b, and passes that on. What later statements may edit in place is copied.
+func (r replayer) fill(c scope, b *binding, e *ir.Expr, next func(value.Value)) func() {
 	m, run, copies := r.m, c.closure(e), c.traits(e)&variables != 0
 	return func() {
-		if b.v = m.try(run, &b.err); b.v.IsNone() {
-			failed()
-			return
-		} else if copies && !b.v.Stable() {
-			b.v = value.Pack(b.v)
+		v := m.try(run, &b.err)
+		if copies && !v.Stable() {
+			v = value.Pack(v)
 		}
-		next()
+		b.v = v
+		next(v)
 	}
 }
 
 func (r replayer) let(c scope, name *ir.Bound, e *ir.Expr, rest func(scope) func()) func() {
 	t := c.traits(e)
-	if t&changeful == 0 || t&ghostly != 0 || t&variables == 0 && (t&infinite != 0 || e.Op == ir.OpBound) {
+	if _, placed := c.place(e); t&changeful == 0 || t&ghostly != 0 || t&variables == 0 && (t&infinite != 0 || e.Op == ir.OpBound || placed) {
 		return rest(c.withArgument(name, e, c, nil))
 	}
+	// An error counts only if the name is used. That rare case has code of its own, so that the usual one needs no test.
 	b := new(binding)
-	// The error counts only if the name is used. That rare case has code of its own, so that the usual one needs no test.
-	return r.fill(c, b, e, rest(c.with(name, code{slot: &b.v})), later(func() func() { return rest(c.with(name, b.code())) }))
+	next, failed := r.bind(c, name, rest), later(func() func() { return rest(c.with(name, b.code())) })
+	return r.fill(c, b, e, func(v value.Value) {
+		if v.IsNone() {
+			failed()
+		} else {
+			next(v)
+		}
+	})
 }
 
 // index compiles a resource's index.
@@ -222,14 +232,14 @@ func (r replayer) read(c scope, s *ir.Read, rest func(scope) func()) func() {
 		unyielded := func() { Reject(s, "the mapping macro %s yields nothing", s.View.Macro) }
 		return r.block(c, s.Model, ways{unyielded, into, rest(c.with(s.Into, into.code()))})
 	}
-	in, slot := c.withSlot(s.Into)
-	at, next := index(c, s.Index), later(func() func() { return rest(in) })
+	at, next := index(c, s.Index), r.bind(c, s.Into, rest)
 	return func() {
 		key := at.get()
-		if *slot = read(key); n.Trace != nil {
-			n.traceAccess(s, key, *slot)
+		v := read(key)
+		if n.Trace != nil {
+			n.traceAccess(s, key, v)
 		}
-		next()
+		next(v)
 	}
 }
 
@@ -272,6 +282,22 @@ func (r replayer) assign(c scope, s *ir.Assign, next func()) func() {
 	if kind == ir.EditCopy {
 		kind, source = ir.EditSet, digest.String(s.Args[0].Var.Short)
 	}
+	if len(path) == 0 && len(args) == 1 && source == 0 {
+		arg := args[0]
+		return func() {
+			v := arg.get()
+			if n.Chain, n.Dirty = digest.Mix(digest.Mix(n.Chain, name), v.Digest()), n.Dirty || durable; n.Trace != nil {
+				n.Trace(Effect{Stmt: s, Values: []value.Value{v}})
+			}
+			if kind != ir.EditSet {
+				v = edit(a, e, kind, *slot, v, value.None)
+			} else if v.Temporary() {
+				v = value.Pack(v)
+			}
+			*slot = v
+			next()
+		}
+	}
 	return func() {
 		chain := digest.Mix(n.Chain, name)
 		for i := range path {
@@ -288,11 +314,7 @@ func (r replayer) assign(c scope, s *ir.Assign, next func()) func() {
 		if n.Chain, n.Dirty = chain, n.Dirty || durable; n.Trace != nil {
 			n.Trace(Effect{s, keys, operands[:len(args)]})
 		}
-		if len(keys) == 0 && kind == ir.EditSet {
-			*slot = value.Pack(operands[0])
-		} else {
-			*slot = editAt(a, e, kind, *slot, keys, operands[0], operands[1])
-		}
+		*slot = editAt(a, e, kind, *slot, keys, operands[0], operands[1])
 		next()
 	}
 }

@@ -14,7 +14,7 @@ type code struct {
 	fixed bool // the slot never changes
 }
 
-func (c *code) get() value.Value {
+func (c code) get() value.Value {
 	if c.slot != nil {
 		return *c.slot
 	}
@@ -136,6 +136,9 @@ func (c scope) worthCaching(e *ir.Expr) bool {
 		if len(e.Args) == 0 {
 			return false
 		}
+	}
+	if _, ok := c.place(e); ok {
+		return false
 	}
 	t := c.traits(e)
 	return t&changeful != 0 && t&primes == 0 && (t&variables == 0 || !c.frame.initial)

@@ -13,6 +13,14 @@ func Equal(a, b Value) bool {
 	return a == b || a.p != nil && (a.n^b.n)&lenMask|a.n&b.n&flagSymbol == 0 && equal(a, b)
 }
 
+// Unlike reports whether two values that are not == are of one kind, and plainly unequal.
+func Unlike(a, b Value) bool {
+	if a.p == nil || b.p == nil {
+		return a.p == b.p
+	}
+	return (a.n^b.n)>>kindShift == 0 && (a.n^b.n)&lenMask|a.n&b.n&flagSymbol != 0
+}
+
 // equal compares values that differ in form and agree in length.
 func equal(a, b Value) bool {
 	k := a.Kind()
@@ -135,10 +143,15 @@ func (v Value) digest() uint64 {
 	default:
 		keys := v.keys()
 		for i, x := range v.Items() {
-			if key := keys[i]; key.n&flagSymbol != 0 && key.p != nil {
-				h += digest.Entry(key.symbolDigest(), x.Digest())
-			} else {
+			switch key := keys[i]; {
+			case !key.IsSymbol():
 				h += digest.Entry(key.Digest(), x.Digest())
+			case x.p == nil:
+				h += digest.Entry(key.symbolDigest(), digest.Int(x.Int()))
+			case x.n&flagSymbol != 0:
+				h += digest.Entry(key.symbolDigest(), x.symbolDigest())
+			default:
+				h += digest.Entry(key.symbolDigest(), x.digest())
 			}
 		}
 	}

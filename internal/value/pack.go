@@ -36,7 +36,7 @@ func (v Value) permanent() bool {
 // add counts a collection that is not empty, and reports whether it can be packed.
 func (e *extent) add(v Value) bool {
 	e.slots += (v.Len() + 1) * slot
-	if k := v.Kind(); k == KindBig || e.slots > maxPacked || k == KindFunc && !v.hasShape() {
+	if k := v.Kind(); k == KindBig || e.slots > maxPacked || k == KindFunc && !v.HasShape() {
 		return false
 	}
 	for _, x := range v.Items() {

@@ -126,6 +126,9 @@ func (v Value) Kind() Kind {
 // IsInt reports whether v is an integer.
 func (v Value) IsInt() bool { return v.p == nil }
 
+// IsSymbol reports whether v came from Symbol or Model, and has some text.
+func (v Value) IsSymbol() bool { return v.p != nil && v.n&flagSymbol != 0 }
+
 // IsNone reports whether v is None.
 func (v Value) IsNone() bool { return v.n == 0 && v.p != nil }
 
@@ -303,7 +306,12 @@ func Shape(names ...string) Value {
 	return first.(Value)
 }
 
-// hasShape reports whether the domain of a Func is one that Shape gave.
-func (v Value) hasShape() bool {
-	return v.n&flagTempDomain == 0 && v.domain().header().p == unsafe.Pointer(&nothing[1])
+// HasShape reports whether v is a record whose domain is one that Shape gave.
+func (v Value) HasShape() bool {
+	return v.Kind() == KindFunc && v.n&flagTempDomain == 0 && v.domain().header().p == unsafe.Pointer(&nothing[1])
+}
+
+// IsOn reports whether v is a record whose domain is this very Shape.
+func (v Value) IsOn(shape Value) bool {
+	return v.p != nil && Kind(v.n>>kindShift) == KindFunc && v.header().p == shape.p
 }

@@ -1,0 +1,179 @@
+package eval
+
+import (
+	"instep/internal/ir"
+	"instep/internal/value"
+)
+
+// When replay binds a name to a record, it compiles what follows anew for each
+// form of record that it meets. A field is then a slot, and a field that holds a
+// literal is a constant, so the tests that tell kinds of message apart fold away.
+
+// Bounds on the forms of one name, and of all names of a Node. Other values get the general code.
+const (
+	maxForms    = 24
+	maxAllForms = 1024
+)
+
+// form is a record's field names, which of its fields hold which literals, and the forms of the records in it.
+type form struct {
+	shape    value.Value
+	fields   []value.Value // of the record that was last loaded
+	literals []literalField
+	records  []recordField
+}
+
+type literalField struct {
+	index int
+	value value.Value
+}
+
+type recordField struct {
+	index int
+	*form
+}
+
+// newForm is the form of v, a record whose place is slot.
+func (m *Machine) newForm(slot *value.Value, v value.Value) *form {
+	f := &form{shape: m.arena.Domain(v), fields: make([]value.Value, v.Len())}
+	for i, x := range v.Items() {
+		if x.IsSymbol() {
+			f.literals = append(f.literals, literalField{i, x})
+		} else if x.HasShape() {
+			f.records = append(f.records, recordField{i, m.newForm(&f.fields[i], x)})
+		}
+	}
+	m.forms[slot] = f
+	return f
+}
+
+// load fills the fields from v, and reports whether v has this form.
+func (f *form) load(v value.Value) bool {
+	if !v.IsOn(f.shape) {
+		return false
+	}
+	items := v.Items()
+	for _, l := range f.literals {
+		if items[l.index] != l.value {
+			return false
+		}
+	}
+	for _, r := range f.records {
+		if !r.load(items[r.index]) {
+			return false
+		}
+	}
+	for i := range f.fields {
+		f.fields[i] = items[i]
+	}
+	return true
+}
+
+// field is the code for a field, if the form has it.
+func (f *form) field(name value.Value) (code, bool) {
+	i := f.shape.Place(name)
+	if i < 0 {
+		return code{}, false
+	}
+	for _, l := range f.literals {
+		if l.index == i {
+			return fixed(l.value), true
+		}
+	}
+	return code{slot: &f.fields[i]}, true
+}
+
+// variant is the rest of a step, for one form of the value in slot.
+type variant struct {
+	*form
+	slot *value.Value
+	run  func()
+}
+
+// bind compiles the giving of a value to name, followed by rest.
+func (r replayer) bind(c scope, name *ir.Bound, rest func(scope) func()) func(value.Value) {
+	in, slot := c.withSlot(name)
+	general := later(func() func() { return rest(in) })
+	var variants []variant
+	return func(v value.Value) {
+		for i := range variants {
+			if x := &variants[i]; v.IsOn(x.shape) && x.load(v) {
+				*x.slot = v
+				x.run()
+				return
+			}
+		}
+		if !v.HasShape() || len(variants) >= maxForms || len(r.m.forms) >= maxAllForms {
+			*slot = v
+			general()
+			return
+		}
+		in, slot := c.withSlot(name)
+		x := variant{r.m.newForm(slot, v), slot, rest(in)}
+		variants = append(variants, x)
+		*slot = v
+		x.load(v)
+		x.run()
+	}
+}
+
+// place is the code for e if, in replay, that is just a slot.
+func (c scope) place(e *ir.Expr) (k code, ok bool) {
+	switch {
+	case c.frame.node == nil:
+	case e.Op <= ir.OpModelValue || e.Op == ir.OpVar || e.Op == ir.OpOwn:
+		k = c.value(e)
+	case e.Op == ir.OpBound && len(e.Args) == 0:
+		n := c.lookup(e.Bound)
+		if k = n.code; n.expr != nil {
+			return n.seenFrom(c).place(n.expr)
+		}
+	case e.Op == ir.OpApply:
+		record, _ := c.place(e.Args[0])
+		if name, _ := c.place(e.Args[1]); name.fixed && c.m.forms[record.slot] != nil {
+			return c.m.forms[record.slot].field(*name.slot)
+		}
+	}
+	return k, k.slot != nil
+}
+
+// settled is the value of a condition that the forms of the names in it decide.
+func (c scope) settled(e *ir.Expr) (holds, ok bool) {
+	if c.frame.node == nil {
+		return false, false
+	}
+	switch e.Op {
+	case ir.OpEq, ir.OpNe:
+		x, _ := c.place(e.Args[0])
+		if y, _ := c.place(e.Args[1]); x.fixed && y.fixed && !incomparable(*x.slot, *y.slot) {
+			return value.Equal(*x.slot, *y.slot) == (e.Op == ir.OpEq), true
+		}
+	case ir.OpNot:
+		holds, ok = c.settled(e.Args[0])
+		return !holds, ok
+	case ir.OpAnd, ir.OpOr:
+		for _, arg := range e.Args {
+			if holds, ok = c.settled(arg); !ok || holds != (e.Op == ir.OpAnd) {
+				return holds, ok
+			}
+		}
+		return e.Op == ir.OpAnd, true
+	case ir.OpCall:
+		if o, ok := c.open(e); ok && o.scope.depth <= inlineDepth {
+			return o.scope.settled(o.body)
+		}
+	}
+	return false, false
+}
+
+// liveArms is the Args of an IF or a CASE, without the arms that settled conditions rule out.
+func (c scope) liveArms(e *ir.Expr) (args []*ir.Expr) {
+	for i := 0; i+1 < len(e.Args); i += 2 {
+		if holds, ok := c.settled(e.Args[i]); !ok {
+			args = append(args, e.Args[i:i+2]...)
+		} else if holds {
+			return append(args, e.Args[i+1])
+		}
+	}
+	return append(args, e.Args[len(e.Args)&^1:]...)
+}
