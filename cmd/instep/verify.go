@@ -12,7 +12,6 @@ import (
 	"instep/internal/verify"
 	"instep/runtime/admin"
 	"instep/runtime/deploy"
-	"instep/runtime/tune"
 )
 
 // recordingFlags say which recording is read, and with which design.
@@ -62,9 +61,6 @@ func (c *verifyCmd) Run(ctx context.Context, out *Output) error {
 	design, recording, err := c.open()
 	if err != nil {
 		return err
-	}
-	if os.Getenv("GOGC") == "" {
-		tune.Collector()
 	}
 	shown := time.Now()
 	opts := verify.Options{

@@ -313,7 +313,7 @@ func (c scope) function(e *ir.Expr) func() value.Value {
 	case ir.OpRecord:
 		parts, shape := c.values(e.Args), value.Shape(e.Names...)
 		return func() value.Value {
-			v, items := a.NewFunc(shape)
+			v, items := a.NewRecord(shape)
 			for i := range items {
 				items[i] = parts[i].get()
 			}

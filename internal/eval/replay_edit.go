@@ -53,7 +53,7 @@ func put(a *value.Arena, f, key, v value.Value) value.Value {
 	if isLarge(f) {
 		// An operand that holds f itself must be copied before f changes.
 		if key.Kind() != value.KindString || v.Kind() != value.KindString {
-			key, v = value.Keep(key), value.Keep(v)
+			key, v = value.Pack(key), value.Pack(v)
 		}
 		b := ownTable(f)
 		tablePut(b, key, v)
@@ -63,7 +63,7 @@ func put(a *value.Arena, f, key, v value.Value) value.Value {
 	if i < 0 {
 		return value.Keep(a.Put(f, key, v))
 	}
-	v, f = value.Keep(v), value.Own(f)
+	v, f = value.Pack(v), value.Own(f)
 	f.Store(i, v)
 	return f
 }
@@ -93,8 +93,16 @@ func removeAll(a *value.Arena, f, keys value.Value) value.Value {
 	return value.Lend(b)
 }
 
-func grow(e *ir.Expr, seq value.Value, items ...value.Value) value.Value {
-	return value.Grow(value.Keep(as(value.KindSeq, e, seq)), items...)
+// editor makes the edit of one Assign.
+type editor struct {
+	kind  ir.Edit
+	arena *value.Arena
+	e     *ir.Expr    // for errors
+	pool  *value.Pool // for appended items, or nil
+}
+
+func (ed *editor) grow(seq value.Value, items ...value.Value) value.Value {
+	return value.Grow(value.Keep(as(value.KindSeq, ed.e, seq)), ed.pool, items...)
 }
 
 // relog is log with another base and other items, which are lasting.
@@ -108,8 +116,9 @@ func relog(a *value.Arena, log value.Value, base int64, items value.Value) value
 	return log
 }
 
-// edit is old after an Assign's edit, whose arguments are x and y. e is for errors.
-func edit(a *value.Arena, e *ir.Expr, kind ir.Edit, old, x, y value.Value) value.Value {
+// apply is old after the edit, whose arguments are x and y.
+func (ed *editor) apply(old, x, y value.Value) value.Value {
+	a, e, kind := ed.arena, ed.e, ed.kind
 	switch kind {
 	case ir.EditPut:
 		return put(a, asFunc(e, old), x, y)
@@ -120,10 +129,10 @@ func edit(a *value.Arena, e *ir.Expr, kind ir.Edit, old, x, y value.Value) value
 	case ir.EditRemoveAll:
 		return removeAll(a, asFunc(e, old), as(value.KindSet, e, x))
 	case ir.EditAppend:
-		return grow(e, old, x)
+		return ed.grow(old, x)
 	case ir.EditConcat:
 		if old.Kind() != value.KindString {
-			return grow(e, old, as(value.KindSeq, e, x).Items()...)
+			return ed.grow(old, as(value.KindSeq, e, x).Items()...)
 		}
 		x = concat(a, e, old, x)
 	case ir.EditTail:
@@ -137,27 +146,28 @@ func edit(a *value.Arena, e *ir.Expr, kind ir.Edit, old, x, y value.Value) value
 		x = a.Filter(as(value.KindSet, e, old), func(v value.Value) bool { return !has(e, gone, v) })
 	case ir.EditLogAppend:
 		base, items := logParts(e, old)
-		return relog(a, old, base, grow(e, items, x))
+		return relog(a, old, base, ed.grow(items, x))
 	case ir.EditLogConcat:
 		base, items := logParts(e, old)
-		return relog(a, old, base, grow(e, items, as(value.KindSeq, e, x).Items()...))
+		return relog(a, old, base, ed.grow(items, as(value.KindSeq, e, x).Items()...))
 	case ir.EditLogTruncate, ir.EditLogDrop:
 		base, items := logParts(e, cutLog(a, e, old, asInt(e, x), kind == ir.EditLogDrop))
 		return relog(a, old, base, value.Keep(items))
 	}
-	return value.Keep(x)
+	return value.Pack(x)
 }
 
-// editAt is f after an edit of its part at path.
-func editAt(a *value.Arena, e *ir.Expr, kind ir.Edit, f value.Value, path []value.Value, x, y value.Value) value.Value {
+// at is f after the edit of its part at path.
+func (ed *editor) at(f value.Value, path []value.Value, x, y value.Value) value.Value {
+	a, e, kind := ed.arena, ed.e, ed.kind
 	if len(path) == 0 {
-		return edit(a, e, kind, f, x, y)
+		return ed.apply(f, x, y)
 	} else if !f.IsFunc() {
 		panic(outside(e, f, path[0]))
 	} else if f.Kind() == value.KindBig || isLarge(f) && f.Items()[0].Kind() < value.KindSeq {
 		part := lookup(e, f, path[0])
 		if len(path) > 1 || kind != ir.EditSet {
-			x = editAt(a, e, kind, value.Keep(part), path[1:], x, y)
+			x = ed.at(value.Keep(part), path[1:], x, y)
 		}
 		return put(a, f, path[0], x)
 	}
@@ -165,7 +175,7 @@ func editAt(a *value.Arena, e *ir.Expr, kind ir.Edit, f value.Value, path []valu
 	if i < 0 {
 		panic(outside(e, f, path[0]))
 	}
-	part := editAt(a, e, kind, f.Items()[i], path[1:], x, y)
+	part := ed.at(f.Items()[i], path[1:], x, y)
 	f = value.Own(f)
 	f.Store(i, part)
 	return f

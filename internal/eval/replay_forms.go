@@ -85,20 +85,23 @@ func (f *form) field(name value.Value) (code, bool) {
 
 // variant is the rest of a step, for one form of the value in slot.
 type variant struct {
-	*form
+	form
 	slot *value.Value
 	run  func()
+	uses int
 }
 
 // bind compiles the giving of a value to name, followed by rest.
 func (r replayer) bind(c scope, name *ir.Bound, rest func(scope) func()) func(value.Value) {
 	in, slot := c.withSlot(name)
 	general := later(func() func() { return rest(in) })
-	var variants []variant
+	var variants []*variant // the most used first
 	return func(v value.Value) {
 		for i := range variants {
-			if x := &variants[i]; v.IsOn(x.shape) && x.load(v) {
-				*x.slot = v
+			if x := variants[i]; v.IsOn(x.shape) && x.load(v) {
+				if *x.slot, x.uses = v, x.uses+1; i > 0 && x.uses > variants[i-1].uses {
+					variants[i-1], variants[i] = x, variants[i-1]
+				}
 				x.run()
 				return
 			}
@@ -109,7 +112,7 @@ func (r replayer) bind(c scope, name *ir.Bound, rest func(scope) func()) func(va
 			return
 		}
 		in, slot := c.withSlot(name)
-		x := variant{r.m.newForm(slot, v), slot, rest(in)}
+		x := &variant{*r.m.newForm(slot, v), slot, rest(in), 0}
 		variants = append(variants, x)
 		*slot = v
 		x.load(v)

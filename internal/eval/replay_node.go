@@ -39,7 +39,9 @@ type Slot struct {
 	Value, Flushing, Flushed value.Value
 
 	initial value.Value
-	copied  bool // some step asks for Flushed of it
+	batched bool       // puts may be postponed
+	puts    []entry    // those that have been
+	pool    value.Pool // for what is appended to it
 }
 
 // Survives reports whether a restart leaves the slot as it is.
@@ -61,6 +63,7 @@ type Node struct {
 	processes []*ir.Process
 	ids       []value.Value
 	failed    *Guard
+	copied    []*Slot // those of which some step asks for Flushed
 }
 
 // nodeFrame says where one replayed process finds its variables.
@@ -74,10 +77,15 @@ type nodeFrame struct {
 func (p *Program) Node(processes []*ir.Process, ids []value.Value, vars []*ir.Var, world World) (n *Node, err error) {
 	n = &Node{m: p.machine(new(value.Arena)), world: world, processes: processes, ids: ids}
 	defer n.m.leave(height{}, 0, &err)
-	copied := map[*ir.Var]bool{}
+	copied, put := map[*ir.Var]bool{}, map[*ir.Var]bool{}
 	for _, process := range processes {
 		n.Slots = append(n.Slots, &Slot{Process: process, initial: value.Symbol(process.Steps[0].Label)})
 		for _, step := range process.Steps {
+			ir.WalkStmts(step.Body, func(s ir.Stmt) {
+				if s, ok := s.(*ir.Assign); ok && s.Edit == ir.EditPut && len(s.Path) == 0 {
+					put[s.Var] = true
+				}
+			})
 			reachSteps(step.Body, func(e *ir.Expr) {
 				if e.Op == ir.OpFlushed {
 					copied[e.Args[0].Var] = true
@@ -91,7 +99,10 @@ func (p *Program) Node(processes []*ir.Process, ids []value.Value, vars []*ir.Va
 			owners = processes
 		}
 		for _, owner := range owners {
-			n.Slots = append(n.Slots, &Slot{Var: v, Process: owner, initial: n.initial(v, owner), copied: copied[v]})
+			s := &Slot{Var: v, Process: owner, initial: n.initial(v, owner), batched: put[v] && !copied[v]}
+			if n.Slots = append(n.Slots, s); copied[v] {
+				n.copied = append(n.copied, s)
+			}
 		}
 	}
 	for _, s := range n.Slots {
@@ -202,7 +213,12 @@ func (n *Node) live(p *ir.Process) scope {
 	reader := func(part func(*Slot) *value.Value) func(*ir.Expr) code {
 		return func(e *ir.Expr) code {
 			if e.Op == ir.OpOwn || !e.Var.PerSelf {
-				if s := n.slot(e.Var, p); s != nil {
+				if s := n.slot(e.Var, p); s != nil && s.batched {
+					return closure(func() value.Value {
+						s.settle()
+						return s.Value
+					})
+				} else if s != nil {
 					return code{slot: part(s)}
 				}
 			}
@@ -217,6 +233,7 @@ func (n *Node) live(p *ir.Process) scope {
 
 // whole is a variable of processes, as a function on the node's own ids.
 func (n *Node) whole(e *ir.Expr, part func(*Slot) *value.Value) value.Value {
+	n.Settle()
 	f := value.EmptySeq
 	for i, p := range n.processes {
 		if s := n.slot(e.Var, p); s != nil {
@@ -246,6 +263,7 @@ func (n *Node) Swap(other *Node) {
 
 // Restart resets labels and volatile variables.
 func (n *Node) Restart() {
+	n.Settle()
 	for _, s := range n.Slots {
 		if !s.Survives() {
 			s.Value = s.initial
@@ -257,24 +275,21 @@ func (n *Node) Restart() {
 
 // FlushBegun copies the variables of which steps ask for Flushed.
 func (n *Node) FlushBegun() {
-	for _, s := range n.Slots {
-		if s.copied {
-			s.Flushing = value.Keep(s.Value)
-		}
+	for _, s := range n.copied {
+		s.Flushing = value.Pack(s.Value)
 	}
 }
 
 // FlushDone publishes those copies.
 func (n *Node) FlushDone() {
-	for _, s := range n.Slots {
-		if s.copied {
-			s.Flushed = s.Flushing
-		}
+	for _, s := range n.copied {
+		s.Flushed = s.Flushing
 	}
 }
 
 // Durable is the digest of what survives a restart, as a boot event records it.
 func (n *Node) Durable() (sum uint64) {
+	n.Settle()
 	for _, s := range n.Slots {
 		if s.Survives() {
 			sum += digest.Entry(digest.String(s.Var.Short), s.Value.Digest())
@@ -286,6 +301,7 @@ func (n *Node) Durable() (sum uint64) {
 // Value evaluates e on the node's state. A variable of a process stands for that process's own value.
 func (n *Node) Value(e *ir.Expr) (v value.Value, err error) {
 	defer n.m.leave(n.m.height(), n.m.arena.Mark(), &err)
+	n.Settle()
 	own := func(part func(*Slot) value.Value) func(*ir.Expr) code {
 		return func(e *ir.Expr) code {
 			for _, p := range n.processes {
@@ -299,7 +315,7 @@ func (n *Node) Value(e *ir.Expr) (v value.Value, err error) {
 	k := n.scope(nil, &nodeFrame{
 		variable: own(func(s *Slot) value.Value { return s.Value }),
 		flushed: own(func(s *Slot) value.Value {
-			if s.copied {
+			if slices.Contains(n.copied, s) {
 				return s.Flushed
 			}
 			return value.None

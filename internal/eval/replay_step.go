@@ -44,6 +44,7 @@ func (r *Replay) Run() {
 // error the node's state is that of the middle of a step.
 func (n *Node) Try(steps func()) (err *Error, guard *Guard) {
 	defer func() {
+		n.Settle()
 		if r := recover(); r != nil {
 			err, guard = n.m.caught(r, height{}), n.failed
 		}
@@ -264,7 +265,7 @@ func (r replayer) write(c scope, s *ir.Write, w ways) func() {
 }
 
 func (r replayer) assign(c scope, s *ir.Assign, next func()) func() {
-	n, a, e := r.Node, r.m.arena, &ir.Expr{Pos: s.Pos}
+	n := r.Node
 	target, path, args := n.slot(s.Var, r.step.Process), c.values(s.Path), c.values(s.Args)
 	if s.Var.PerSelf && !s.Own {
 		if len(path) == 0 || !path[0].fixed || !value.Equal(*path[0].slot, c.frame.self) {
@@ -282,6 +283,11 @@ func (r replayer) assign(c scope, s *ir.Assign, next func()) func() {
 	if kind == ir.EditCopy {
 		kind, source = ir.EditSet, digest.String(s.Args[0].Var.Short)
 	}
+	ed := &editor{arena: r.m.arena, e: &ir.Expr{Pos: s.Pos}, kind: kind}
+	if len(path) == 0 {
+		ed.pool = &target.pool
+	}
+	batched := target.batched && kind == ir.EditPut && len(path) == 0
 	if len(path) == 0 && len(args) == 1 && source == 0 {
 		arg := args[0]
 		return func() {
@@ -289,9 +295,9 @@ func (r replayer) assign(c scope, s *ir.Assign, next func()) func() {
 			if n.Chain, n.Dirty = digest.Mix(digest.Mix(n.Chain, name), v.Digest()), n.Dirty || durable; n.Trace != nil {
 				n.Trace(Effect{Stmt: s, Values: []value.Value{v}})
 			}
-			if kind != ir.EditSet {
-				v = edit(a, e, kind, *slot, v, value.None)
-			} else if v.Temporary() {
+			if target.settle(); kind != ir.EditSet {
+				v = ed.apply(*slot, v, value.None)
+			} else {
 				v = value.Pack(v)
 			}
 			*slot = v
@@ -314,7 +320,10 @@ func (r replayer) assign(c scope, s *ir.Assign, next func()) func() {
 		if n.Chain, n.Dirty = chain, n.Dirty || durable; n.Trace != nil {
 			n.Trace(Effect{s, keys, operands[:len(args)]})
 		}
-		*slot = editAt(a, e, kind, *slot, keys, operands[0], operands[1])
+		if !batched || !target.postpone(operands[0], operands[1]) {
+			target.settle()
+			*slot = ed.at(*slot, keys, operands[0], operands[1])
+		}
 		next()
 	}
 }

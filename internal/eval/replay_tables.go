@@ -150,24 +150,42 @@ func (t *byteTable) put(key, v value.Value) bool {
 	if key.Kind() != value.KindString || v.Kind() != value.KindString {
 		return false
 	}
+	t.putString(key.Text(), v.Text(), key.Digest())
+	return true
+}
+
+// warm touches the slots at which the probes for some keys start, and then the entries that they hold.
+//
+//go:noinline
+func (t *byteTable) warm(hashes []uint64) (sum byte) {
+	var slots [maxBatch]uint64
+	for i, hash := range hashes {
+		slots[i] = t.index[hash>>tagShift&uint64(len(t.index)-1)]
+	}
+	for _, slot := range slots[:len(hashes)] {
+		at := int(slot & offsetMask * word)
+		sum += t.data[at] + t.data[min(at+64, len(t.data)-1)] + t.data[min(at+127, len(t.data)-1)]
+	}
+	return sum
+}
+
+func (t *byteTable) putString(key, v string, hash uint64) {
 	t.prepare()
-	hash := key.Digest()
-	slot := t.find(key.Text(), hash)
+	slot := t.find(key, hash)
 	if *slot != 0 {
 		_, old := t.entry(*slot)
-		if len(old) == v.Len() {
-			copy(old, v.Text())
-			return true
+		if len(old) == len(v) {
+			copy(old, v)
+			return
 		}
 		t.count--
-		t.bytes -= key.Len() + len(old)
+		t.bytes -= len(key) + len(old)
 	} else {
 		t.used++
 	}
-	*slot = hash&^offsetMask | t.store(key.Text(), v.Text())
+	*slot = hash&^offsetMask | t.store(key, v)
 	t.count++
-	t.bytes += key.Len() + v.Len()
-	return true
+	t.bytes += len(key) + len(v)
 }
 
 func (t *byteTable) remove(key value.Value) {
@@ -253,7 +271,7 @@ func (t *mapTable) prepare() {
 }
 
 func (t *mapTable) put(key, v value.Value) bool {
-	key, v = value.Keep(key), value.Keep(v)
+	key, v = value.Pack(key), value.Pack(v)
 	t.prepare()
 	hash := key.Digest()
 	if i := t.spilled(key); i >= 0 {

@@ -62,24 +62,29 @@ func TestReplayEditsAgreeWithTheModel(t *testing.T) {
 		node := must(program.Node(design.Processes, []value.Value{value.Int(1)}, process.Locals, world))
 		*node.Arena() = *value.NewArena(1 << 12)
 		next, replay := m.Action(eval.Term{Expr: design.Model.Next}), node.Step(process.Steps[0])
-		for step := range 5000 {
-			if err := next.Successors(state, func(s eval.State) bool {
-				state, world.choices = s.Clone(), m.Move().Choices
-				return false
+		for round := range 2000 {
+			// Some puts wait for the end of a Try, so it has several steps.
+			var taken []diag.Pos
+			for range 1 + world.IntN(4) {
+				if err := next.Successors(state, func(s eval.State) bool {
+					choices := m.Move().Choices
+					state, world.choices, taken = s.Clone(), append(world.choices, choices...), append(taken, choices[2].Branch.Pos)
+					return false
+				}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if err, _ := node.Try(func() {
+				for range taken {
+					replay.Run()
+				}
 			}); err != nil {
 				t.Fatal(err)
-			} else if world.choices == nil {
-				continue
 			}
-			taken := world.choices[2].Branch.Pos
-			if err, _ := node.Try(replay.Run); err != nil {
-				t.Fatal(err)
-			}
-			world.choices = nil
 			for _, slot := range node.Slots[1:] {
 				want := state[slot.Var.Index].Items()[0]
-				if slot.Value.Digest() != want.Digest() || step%16 == 0 && !value.Equal(slot.Value, want) {
-					t.Fatalf("%d keys, step %d at %s: %s is %v, want %v", keys, step, taken, slot.Var.Short, slot.Value, want)
+				if slot.Value.Digest() != want.Digest() || round%8 == 0 && !value.Equal(slot.Value, want) {
+					t.Fatalf("%d keys, round %d at %v: %s is %v, want %v", keys, round, taken, slot.Var.Short, slot.Value, want)
 				}
 			}
 		}

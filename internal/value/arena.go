@@ -62,7 +62,7 @@ func keep(v Value, part func(Value) Value) Value {
 		s[0].p = Keep(v.domain()).p
 	}
 	for i, x := range v.Items() {
-		if s[i+1] = x; x.Temporary() {
+		if s[i+1] = x; x.loose() {
 			s[i+1] = part(x)
 		}
 	}
@@ -96,6 +96,18 @@ func (a *Arena) NewFunc(domain Value) (Value, []Value) {
 	f.header().p = domain.p
 	f.n |= domain.n & flagTemp << 1
 	return f, values
+}
+
+// NewRecord is NewFunc for a domain that Shape gave, and that is not empty.
+func (a *Arena) NewRecord(shape Value) (Value, []Value) {
+	n := shape.Len()
+	end := a.used + n + 1
+	if end > len(a.block) {
+		return a.NewFunc(shape)
+	}
+	s := a.block[a.used:end]
+	s[0], a.used = Value{shape.p, 0}, end
+	return Value{unsafe.Pointer(&s[1]), uint64(KindFunc)<<kindShift | flagTemp | uint64(n)}, s[1:]
 }
 
 // Seq makes a sequence of items.

@@ -87,7 +87,8 @@ var free, wall = tagged(KindNone, 1), tagged(KindNone, 2)
 // Grow appends items to a lasting sequence in amortized constant time each,
 // and gives a lasting one. It fills spare slots after seq, which no other value
 // covers, so seq is unchanged; but only one goroutine may grow a sequence.
-func Grow(seq Value, items ...Value) Value {
+// The items are kept in pool, which may be nil.
+func Grow(seq Value, pool *Pool, items ...Value) Value {
 	for i, x := range items {
 		n := seq.Len()
 		if seq.n&flagRoomy == 0 || *(*Value)(unsafe.Add(seq.p, n*slot)) != free {
@@ -99,7 +100,7 @@ func Grow(seq Value, items ...Value) Value {
 			room[len(room)-1] = wall
 			seq = Value{unsafe.Pointer(&room[0]), uint64(KindSeq)<<kindShift | flagView | flagRoomy | uint64(n)}
 		}
-		*(*Value)(unsafe.Add(seq.p, n*slot)) = Pack(x)
+		*(*Value)(unsafe.Add(seq.p, n*slot)) = pool.Pack(x)
 		seq.n++
 	}
 	return seq

@@ -9,70 +9,123 @@ import "unsafe"
 // maxPacked bounds a block's bytes, since any part of it keeps all of it alive.
 const maxPacked = 1024
 
-// Pack is Keep for a value that shares little with others. A small one costs one allocation.
+// poolBlock is the bytes of a Pool's largest block.
+const poolBlock = 32 << 10
+
+// loose reports whether Pack would copy v.
+func (v Value) loose() bool { return v.n&(flagTemp|flagPooled) != 0 && v.p != nil }
+
+// Pack is Keep for a value that shares little with others. A small one costs one
+// allocation. It also copies what lies in a Pool, so as not to keep that block alive.
 func Pack(v Value) Value {
-	if !v.Temporary() {
-		return v
-	} else if k := v.Kind(); k == KindString || k == KindBig {
-		return keep(v, Keep)
+	if v.loose() {
+		return pack(v)
 	}
-	var room extent
-	if !room.add(v) {
-		return keep(v, Pack)
-	}
-	block := unsafe.Pointer(unsafe.SliceData(make([]uint64, (room.slots+room.text+7)/8)))
-	p := packer{block, extent{text: room.slots}}
-	return p.collection(v)
+	return v
 }
 
-// extent counts the bytes of collections and of strings.
-type extent struct{ slots, text int }
+func pack(v Value) Value {
+	if k := v.Kind(); k == KindString || k == KindBig {
+		return keep(v, Keep)
+	} else if size := packedSize(v, maxPacked); size <= maxPacked {
+		p := newPacker(size, 0)
+		packed, _ := p.collection(v)
+		return packed
+	}
+	return keep(v, Pack)
+}
+
+// Pool packs values that die in about the order in which they are made, as those of a queue do,
+// side by side in large blocks. The zero Pool is ready, and a nil one packs each value by itself.
+type Pool struct {
+	packer
+	size int // of the last block
+}
+
+// Pack gives a lasting value equal to v.
+func (p *Pool) Pack(v Value) Value {
+	if k := v.Kind(); p == nil || !v.loose() || k == KindString || k == KindBig {
+		return Pack(v)
+	}
+	if packed, ok := p.collection(v); ok {
+		return packed
+	} else if packedSize(v, maxPacked) > maxPacked {
+		return Pack(v)
+	}
+	p.size = min(max(2*p.size, maxPacked), poolBlock)
+	p.packer = newPacker(p.size, flagPooled)
+	packed, _ := p.collection(v)
+	return packed
+}
 
 // permanent reports whether v points at nothing that can be freed.
 func (v Value) permanent() bool {
 	return v.p == nil || v.p == unsafe.Pointer(&nothing[1]) || v.n&flagSymbol != 0
 }
 
-// add counts a collection that is not empty, and reports whether it can be packed.
-func (e *extent) add(v Value) bool {
-	e.slots += (v.Len() + 1) * slot
-	if k := v.Kind(); k == KindBig || e.slots > maxPacked || k == KindFunc && !v.HasShape() {
-		return false
+func (v Value) packable() bool {
+	k := Kind(v.n >> kindShift)
+	return k != KindBig && (k != KindFunc || v.HasShape())
+}
+
+// packedSize is the bytes that a collection takes. It is more than limit if it cannot be packed.
+func packedSize(v Value, limit int) int {
+	size := (v.Len() + 1) * slot
+	if !v.packable() || size > limit {
+		return limit + 1
 	}
 	for _, x := range v.Items() {
 		if x.permanent() {
 			continue
 		} else if Kind(x.n>>kindShift) == KindString {
-			e.text += x.Len()
-		} else if !e.add(x) {
-			return false
+			size += x.Len()
+		} else {
+			size += packedSize(x, limit-size)
 		}
 	}
-	return e.slots+e.text <= maxPacked
+	return size
 }
 
-// packer fills a block. next has the offsets of the next collection and the next string.
+// packer fills a block with collections from its start, and with strings from its end.
 type packer struct {
-	block unsafe.Pointer
-	next  extent
+	block    unsafe.Pointer
+	from, to int // the free bytes
+	flags    uint64
 }
 
-func (p *packer) collection(v Value) Value {
-	to := unsafe.Slice((*Value)(unsafe.Add(p.block, p.next.slots)), v.Len()+1)
-	p.next.slots += len(to) * slot
-	if to[0].n = v.knownDigest(); v.Kind() == KindFunc {
+func newPacker(size int, flags uint64) packer {
+	return packer{unsafe.Pointer(unsafe.SliceData(make([]uint64, (size+7)/8))), 0, size, flags}
+}
+
+// collection copies one that is not empty. It reports false if that cannot be packed or does not fit.
+func (p *packer) collection(v Value) (Value, bool) {
+	items, at := v.Items(), p.from
+	if at+(len(items)+1)*slot > p.to || !v.packable() {
+		return v, false
+	}
+	p.from += (len(items) + 1) * slot
+	to := unsafe.Slice((*Value)(unsafe.Add(p.block, at)), len(items)+1)
+	if to[0].n = v.knownDigest(); Kind(v.n>>kindShift) == KindFunc {
 		to[0].p = v.header().p
 	}
-	for i, x := range v.Items() {
-		if x.permanent() {
-			to[i+1] = x
-		} else if Kind(x.n>>kindShift) == KindString {
-			at := unsafe.Add(p.block, p.next.text)
-			p.next.text += copy(unsafe.Slice((*byte)(at), x.Len()), x.Text())
-			to[i+1] = Value{at, x.n &^ flagMask}
-		} else {
-			to[i+1] = p.collection(x)
+	for i, x := range items {
+		switch {
+		case x.permanent():
+		case Kind(x.n>>kindShift) == KindString:
+			if p.to-x.Len() < p.from {
+				return v, false
+			}
+			p.to -= x.Len()
+			text := unsafe.Add(p.block, p.to)
+			copy(unsafe.Slice((*byte)(text), x.Len()), x.Text())
+			x = Value{text, x.n&^flagMask | p.flags}
+		default:
+			var ok bool
+			if x, ok = p.collection(x); !ok {
+				return v, false
+			}
 		}
+		to[i+1] = x
 	}
-	return Value{unsafe.Pointer(&to[1]), v.n &^ flagMask}
+	return Value{unsafe.Pointer(&to[1]), v.n&^flagMask | p.flags}, true
 }

@@ -51,6 +51,7 @@ const (
 	flagRoomy      = 1 << 51 // the slot after the last item exists; see Grow
 	flagSymbol     = 1 << 52 // the only copy of a text that has this flag; its digest is in the eight bytes before it
 	flagLent       = 1 << 53 // its owner may change it in place
+	flagPooled     = 1 << 54 // it lies in a Pool's block
 	flagMask       = 1<<kindShift - 1 - lenMask
 
 	slot = int(unsafe.Sizeof(Value{}))

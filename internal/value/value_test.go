@@ -3,8 +3,11 @@ package value
 import (
 	"cmp"
 	"maps"
+	"runtime"
 	"slices"
+	"strings"
 	"testing"
+	"unsafe"
 
 	"pgregory.net/rapid"
 
@@ -149,11 +152,60 @@ func TestGrowLeavesOlderSequencesAlone(t *testing.T) {
 			if cut := rapid.IntRange(0, 9).Draw(t, "cut"); cut < 2 && s.Len() > 0 {
 				s, want = s.Slice(cut, s.Len()-1+cut), want[cut:len(want)-1+cut]
 			}
-			seqs, wants = append(seqs, Grow(s, Int(int64(n)))), append(wants, append(slices.Clone(want), Int(int64(n))))
+			seqs, wants = append(seqs, Grow(s, nil, Int(int64(n)))), append(wants, append(slices.Clone(want), Int(int64(n))))
 		}
 		for i, s := range seqs {
 			if !Equal(s, Tuple(wants[i]...)) {
 				t.Fatalf("%v should be %v", s, wants[i])
+			}
+		}
+	})
+}
+
+// temporaryCopy builds v anew in an arena, with its strings in bytes that the caller can overwrite.
+func temporaryCopy(a *Arena, v Value, texts *[][]byte) Value {
+	switch {
+	case v.Kind() == KindString:
+		b := []byte(v.Text())
+		*texts = append(*texts, b)
+		return Quote(unsafe.String(unsafe.SliceData(b), len(b)))
+	case v.Kind() < KindSeq:
+		return v
+	}
+	w, items := a.NewSet(v.Len())
+	if v.IsFunc() {
+		w, items = a.NewFunc(a.Domain(v))
+	}
+	for i, x := range v.Items() {
+		items[i] = temporaryCopy(a, x, texts)
+	}
+	return w
+}
+
+func TestPackedValuesOutliveWhatTheyWereMadeOf(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		a, pool := NewArena(1000), new(Pool)
+		var packed []Value
+		var want []string
+		for _, v := range rapid.SliceOfN(anyValue(2), 1, 30).Draw(t, "values") {
+			var texts [][]byte
+			record, fields := a.NewRecord(Shape("text", "value"))
+			fields[0], fields[1] = String(strings.Repeat("x", rapid.IntRange(0, 1200).Draw(t, "length"))), v
+			record = temporaryCopy(a, record, &texts)
+			pooled := pool.Pack(record)
+			packed, want = append(packed, Pack(record), pooled, Pack(pooled)), append(want, slices.Repeat([]string{record.String()}, 3)...)
+			if Pack(pooled).loose() || pooled.Temporary() || pooled.Digest() != record.Digest() {
+				t.Fatalf("%v is not packed", record)
+			}
+			for _, b := range texts {
+				clear(b)
+			}
+			a.Release(0)
+		}
+		runtime.GC()
+		for i, v := range packed {
+			if v.String() != want[i] {
+				t.Fatalf("%s became %v", want[i], v)
 			}
 		}
 	})

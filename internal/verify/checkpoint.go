@@ -56,6 +56,7 @@ func (n *node) compareCheckpoint() {
 		return
 	}
 	n.checkpoints++
+	n.state.Settle()
 	r := wire.NewReader(state)
 	for _, v := range n.stored.Vars {
 		before := r

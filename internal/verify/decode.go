@@ -205,14 +205,25 @@ func newDecoder(t *schema.Type, symbols []value.Value) decoder {
 }
 
 func productDecoder(domain value.Value, types []*schema.Type, symbols []value.Value) decoder {
-	var parts []decoder
+	type part struct {
+		decode         decoder
+		isInt, isBytes bool // these are read without a call
+	}
+	var parts []part
 	for _, t := range types {
-		parts = append(parts, newDecoder(t, symbols))
+		parts = append(parts, part{newDecoder(t, symbols), t.Kind == schema.Int, t.Kind == schema.Bytes})
 	}
 	return func(r *wire.Reader, a *value.Arena) value.Value {
 		v, items := a.NewFunc(domain)
-		for i, part := range parts {
-			items[i] = part(r, a)
+		for i, p := range parts {
+			switch {
+			case p.isInt:
+				items[i] = readInt(r, a)
+			case p.isBytes:
+				items[i] = readBytes(r, a)
+			default:
+				items[i] = p.decode(r, a)
+			}
 		}
 		return v
 	}

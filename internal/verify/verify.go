@@ -246,8 +246,13 @@ func (r *run) checkRound(next *round) (failed bool, err error) {
 	// The busiest nodes go first, so that no worker is left with one at the end.
 	order := slices.Clone(r.nodes)
 	slices.SortFunc(order, func(a, b *node) int { return next.bytes[b.id] - next.bytes[a.id] })
-	parallel(r.Workers, len(order), func(w, i int) { r.workers[w].replay(order[i], next.items[order[i].id]) })
-	parallel(r.Workers, len(r.groups), func(_, g int) { r.groups[g].check(next) })
+	replayed := make([]atomic.Int32, len(r.groups))
+	parallel(r.Workers, len(order), func(w, i int) {
+		n := order[i]
+		if r.workers[w].replay(n, next.items[n.id]); int(replayed[n.id/r.recording.Replicas].Add(1)) == len(n.group.nodes) {
+			n.group.check(next)
+		}
+	})
 	var events, bytes int64
 	for _, n := range r.nodes {
 		events, failed, err = events+n.checked(), failed || n.failure != nil, cmp.Or(err, n.err)

@@ -226,7 +226,7 @@ func (n *seat) write(s *ir.Write, view layout.View) func(index, v value.Value, d
 		return func(index, _ value.Value, digest uint64) { n.send(address(index), lane, digest) }
 	case layout.Multicast, layout.EarlyMulticast:
 		return func(_, v value.Value, _ uint64) {
-			to, body := v.Field(toField.Text()), v.Field(bodyField.Text())
+			to, body := field(v, 1, toField), field(v, 0, bodyField)
 			if to.Kind() != value.KindSet || body.IsNone() {
 				eval.Reject(s, "%v is not a record with a set `to` and a `body`", v)
 			}
@@ -241,6 +241,14 @@ func (n *seat) write(s *ir.Write, view layout.View) func(index, v value.Value, d
 		return func(_, _ value.Value, _ uint64) { n.state.Dirty = true }
 	}
 	return func(_, _ value.Value, _ uint64) {}
+}
+
+// field is v.name, or None. It is usually the i-th.
+func field(v value.Value, i int, name value.Value) value.Value {
+	if x, ok := v.At(i, name); ok {
+		return x
+	}
+	return v.Field(name.Text())
 }
 
 // ports knows where each connection stands.

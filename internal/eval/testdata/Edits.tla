@@ -2,14 +2,27 @@
 (* Every kind of edit, and every way in which an edited value could be shared. *)
 EXTENDS Integers, Sequences, FiniteSets, TLC, Instep
 CONSTANT Keys
+
+(* Records of more forms than replay has code for. *)
+Names == <<"a", "b", "c", "d", "e">>
+Message(k, n, key) ==
+    IF n % 7 = 0 THEN [type |-> key]
+    ELSE [type |-> Names[(k % 5) + 1], body |-> IF n % 7 = 1 THEN <<k>> ELSE [kind |-> Names[(n % 7) - 1], n |-> n]]
+IsFirst(name) == name = "a" \/ name = "b"
+Summary(m) ==
+    CASE "body" \notin DOMAIN m -> m.type
+      [] m.type = "e" \/ Cardinality(DOMAIN m.body) = 1 -> "short"
+      [] IsFirst(m.type) /\ ~IsFirst(m.body.kind) -> m.body.kind \o FromInt(m.body.n)
+      [] OTHER -> IF m.type # m.body.kind THEN m.type ELSE "same"
 (*
 --mpcal Edits {
     macro Put(k, n) { table := (FromInt(k) :> FromInt(n * n)) @@ table; }
+    macro Spread(k) { Put(k, 2); Put(k \div 2, 3); Put(k \div 3, 4); Put(k \div 4, 5); Put(k \div 5, 6); }
 
     archetype Editor()
     variables
         table = <<>>, copy = <<>>, other = <<>>, queue = <<>>, older = <<>>, set = {}, log = NewLog(0),
-        nest = [table |-> <<>>, queues |-> <<<<>>, <<>>>>], array = [i \in 1..Keys |-> 0], text = "";
+        nest = [table |-> <<>>, queues |-> <<<<>>, <<>>>>], array = [i \in 1..Keys |-> 0], text = "", mail = <<>>, last = <<>>;
     {
     run:
         while (TRUE) {
@@ -43,6 +56,11 @@ CONSTANT Keys
                 or { copy := nest.table; }
                 or { nest.queues[(k % 2) + 1] := Append(nest.queues[(k % 2) + 1], n); }
                 or { nest.queues[1] := nest.queues[2]; }
+                or { Spread(k); Spread(n); Spread(Keys + 1 - k); Spread(Keys + 1 - n); Put(k, 1); }
+                or { with (m = Message(k, n, key)) { mail := Append(mail, m); text := Summary(m); }; }
+                or { await mail # <<>>; with (m = Head(mail)) { mail := Tail(mail); text := Summary(m); last := m; }; }
+                or { await key \in DOMAIN table; with (m = [type |-> "a", text |-> table[key]]) { table[key] := FromInt(n); last := m; }; }
+                or { with (m = nest, lost = table[key]) { nest.queues[1] := <<n>>; older := m.queues[1]; if (key \in DOMAIN table) { text := lost; }; }; }
                 or { array[k] := n; }
                 or { with (was = array) { array[k] := n; array[n] := was[k]; }; };
             };

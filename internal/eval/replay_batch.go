@@ -1,0 +1,49 @@
+package eval
+
+import "instep/internal/value"
+
+// A put in a large table misses the cache twice. Puts of strings therefore wait in
+// their variable's Slot until something reads it, and the misses of a batch overlap.
+
+// maxBatch is about how many misses a core can have under way.
+const maxBatch = 16
+
+// postpone notes a put, and reports false if it has to be made now.
+func (s *Slot) postpone(key, v value.Value) bool {
+	if key.Kind() != value.KindString || v.Kind() != value.KindString || !key.Stable() || !v.Stable() ||
+		asByteTable(s.Value) == nil || !s.Value.Temporary() {
+		return false
+	}
+	if s.puts = append(s.puts, entry{key, v}); len(s.puts) == maxBatch {
+		s.putAll()
+	}
+	return true
+}
+
+// settle brings Value up to date.
+func (s *Slot) settle() {
+	if len(s.puts) > 0 {
+		s.putAll()
+	}
+}
+
+func (s *Slot) putAll() {
+	t := asByteTable(s.Value)
+	var hashes [maxBatch]uint64
+	for i, e := range s.puts {
+		hashes[i] = e.key.Digest()
+	}
+	t.warm(hashes[:len(s.puts)])
+	for i, e := range s.puts {
+		t.putString(e.key.Text(), e.v.Text(), hashes[i])
+	}
+	clear(s.puts)
+	s.Value, s.puts = value.Lend(s.Value.Lent()), s.puts[:0]
+}
+
+// Settle brings the Values of Slots up to date. Only code inside Try needs it.
+func (n *Node) Settle() {
+	for _, s := range n.Slots {
+		s.settle()
+	}
+}
