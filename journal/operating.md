@@ -10,7 +10,7 @@ creating a cluster and its first start leaves blank nodes, and the folder must b
 **Rolling restarts** need no supervisor and no remote shell: a host drains, stops and executes its binary again.
 Four restarts of six groups under 20,000 operations a second, two in each layout, gave no error and no unknown outcome,
 with gaps below 0.1 s. One of 1,000 processes on 16 overloaded cores took 15 s, with no error, one write of unknown
-outcome in 150,000 operations, and a longest gap of 0.57 s. I did not find that write's cause.
+outcome in 150,000 operations, and a longest gap of 0.57 s. [draining.md](draining.md) has a cause.
 
 **Fencing.** A replaced machine that is alive is a second copy of a voter. Refusing an old generation is not enough,
 because hosts that have not heard of the new one could form a majority with it. So `replace` counts, in each group, the

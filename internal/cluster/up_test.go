@@ -172,6 +172,26 @@ func TestARollingRestartCostsNoErrors(t *testing.T) {
 	writers.Wait()
 }
 
+// Between two leaders a node holds requests that it will never run. It must say so before it stops.
+func TestARestartAnswersWhatAFollowerHolds(t *testing.T) {
+	f, _ := store(t, deploy.Plan{Replicas: 3})
+	nodes := f.Status(t.Context()).Nodes
+	left := slices.IndexFunc(nodes, func(n Node) bool { return n.Role != RoleLeader })
+	client := redis.NewClient(&redis.Options{Addr: nodes[left].Addr, MaxRetries: -1})
+	defer func() { _ = client.Close() }()
+	for _, n := range slices.Delete(nodes, left, left+1) {
+		_ = syscall.Kill(n.Pid, syscall.SIGKILL)
+	}
+	eventually(t, "the follower missed its leader", func() bool { return f.Status(t.Context()).Nodes[left].leader == 0 })
+	must(client.Ping(t.Context()).Result())
+	if err := f.admin.Restart(t.Context(), left); err != nil {
+		t.Fatal(err)
+	}
+	if err := client.Set(t.Context(), "k", "v", 0).Err(); !redis.HasErrorPrefix(err, "MOVED") {
+		t.Errorf("the write got %v", err)
+	}
+}
+
 func TestTrustOpensAGroupThatCannotGather(t *testing.T) {
 	f, _ := store(t, deploy.Plan{Replicas: 3})
 	expect(t, connect(t, f), "set k v", "OK")

@@ -134,9 +134,13 @@ func (s *server) order(ctx context.Context, o admin.Order) (bool, error) {
 
 func (s *server) restart(ctx context.Context, _ bool) (bool, error) {
 	return true, s.do(ctx, func() {
-		s.again = s.again || !s.draining
-		s.drain()
+		timeout := restartTimeout
+		if s.config.Cluster.Replicas == 1 {
+			timeout = stopTimeout
+		}
+		s.again = s.again || s.drain == nil
+		s.startDrain(timeout)
 		// The answer must leave before the process does.
-		s.stopAt = max(s.stopAt, s.config.Net.Now()+drainLinger/10)
+		s.drain.stopAt = max(s.drain.stopAt, s.config.Net.Now()+drainLinger/10)
 	})
 }

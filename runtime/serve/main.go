@@ -129,8 +129,9 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 		defer stop()
 		return m.Supervise(ctx, o.machine, o.found, log)
 	}
-	signals := make(chan os.Signal, 1)
+	signals, told := make(chan os.Signal, 1), make(chan os.Signal, 1)
 	signal.Notify(signals, machine.Drain, machine.Halt)
+	signal.Notify(told, machine.Drain, machine.Halt)
 	s, err := newServer(d, m, o, log)
 	if err != nil {
 		return err
@@ -156,6 +157,11 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 	}()
 	if err := s.serve(); err != nil || !s.again {
 		return err
+	}
+	// A signal that came after the loop had ended cancels the restart too, and a later one ends the process.
+	signal.Stop(signals)
+	if signal.Stop(told); len(told) > 0 {
+		return nil
 	}
 	untie() // or the next program would inherit the one core
 	return syscall.Exec(m.Binary(), os.Args, os.Environ())

@@ -28,13 +28,6 @@ import (
 	"instep/runtime/wal"
 )
 
-const (
-	// drainTimeout bounds the wait for leadership to move.
-	drainTimeout = 3 * time.Second
-	// drainLinger is how long a host that has led goes on redirecting clients before it stops.
-	drainLinger = time.Second
-)
-
 // server is a running host. Its fields belong to the loop's thread; others use do.
 type server struct {
 	config  host.Config
@@ -49,6 +42,7 @@ type server struct {
 	gossip    *hints.Gossip
 	balancer  *balance.Balancer     // nil if leaders stay where they are
 	routers   map[int]*redis.Router // by resource
+	gateways  []port.Frontend       // of those routers
 	orders    map[int]*caller       // by node
 	channels  []nodeChannel
 	closers   []func() // of what outlives the host, in the order of opening
@@ -57,13 +51,10 @@ type server struct {
 	callers map[string]*caller // the program's, by resource
 	stopped chan struct{}
 
-	draining bool
-	stopAt   time.Duration // once draining
-	checkAt  time.Duration
-	giveUpAt time.Duration
-	halt     bool
-	again    bool  // start again after stopping
-	failure  error // why it halts, if not because it was told to
+	drain   *drain // nil until it is told to stop
+	halt    bool
+	again   bool  // start again after stopping
+	failure error // why it halts, if not because it was told to
 }
 
 // newServer takes a host's lock and opens its disk.
@@ -106,13 +97,13 @@ func (s *server) close() {
 func (s *server) stop(halt bool) {
 	_ = s.do(context.Background(), func() {
 		s.again, s.halt = false, s.halt || halt
-		s.drain()
+		s.startDrain(stopTimeout)
 	})
 }
 
 // serve runs the open host until it is told to stop.
 func (s *server) serve() error {
-	for !s.halt && (!s.draining || !s.drained()) {
+	for !s.halt && (s.drain == nil || !s.drained()) {
 		if s.pacer != nil {
 			s.host.Pace = s.pacer.Pace(s.config.Net.Now())
 		}
@@ -280,7 +271,12 @@ func (s *server) openPort(n deploy.Node, res int, resource schema.Resource) (por
 			s.routers[res] = redis.NewRouter(s.clientNet, c, s.leaders, codec)
 			s.routers[res].Port = slices.Index(clientPorts(d), res)
 		}
-		return s.routers[res].Open(n)
+		g, err := s.routers[res].Open(n)
+		if err != nil {
+			return nil, err
+		}
+		s.gateways = append(s.gateways, g)
+		return g, nil
 	default:
 		return nil, fmt.Errorf("port %s: the protocol is \"redis\", \"orders\" or \"json\", not %q", resource.Name, protocol)
 	}
@@ -303,32 +299,6 @@ func (s *server) do(ctx context.Context, f func()) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-// drain asks each node to give up leading.
-func (s *server) drain() {
-	if s.draining || s.halt {
-		return
-	}
-	s.draining, s.giveUpAt = true, s.config.Net.Now()
-	for _, o := range s.orders {
-		if _, err := o.give(orderText("drain", 0)); err == nil {
-			s.giveUpAt = s.config.Net.Now() + drainTimeout
-		}
-	}
-	s.config.Net.Wake()
-}
-
-// drained reports whether the host has led nothing for long enough, or has waited long enough.
-func (s *server) drained() bool {
-	now := s.config.Net.Now()
-	if now >= s.checkAt && now < s.giveUpAt {
-		s.checkAt = now + drainLinger/20
-		if slices.ContainsFunc(s.host.Nodes(), func(n host.NodeReport) bool { return n.Status.Role == "leader" }) {
-			s.stopAt = now + drainLinger
-		}
-	}
-	return now >= s.stopAt
 }
 
 func replaced(by deploy.Host) error {

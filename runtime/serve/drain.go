@@ -1,0 +1,80 @@
+package serve
+
+import (
+	"slices"
+	"time"
+
+	"instep/runtime/host"
+	"instep/runtime/redis"
+)
+
+const (
+	// A host that is told to stop waits for stopTimeout at most to be out of use. Nothing
+	// hurries a restart, which waits for restartTimeout if there are nodes to hand over to.
+	stopTimeout, restartTimeout = 3 * time.Second, 20 * time.Second
+	// drainLinger is how long a host goes on redirecting clients after it was last in use.
+	drainLinger = time.Second
+	drainCheck  = drainLinger / 20
+)
+
+// drain is a host's wait to be out of use. It is in use while a node of it leads, and also while
+// clients send it requests or wait for replies: a node that has just lost the lead still has both.
+type drain struct {
+	checkAt, stopAt, giveUpAt time.Duration
+	requests                  int64 // as of the last check
+}
+
+// startDrain asks each node to give up leading. A second call can only shorten the wait.
+func (s *server) startDrain(timeout time.Duration) {
+	now := s.config.Net.Now()
+	if s.drain != nil {
+		s.drain.giveUpAt = min(s.drain.giveUpAt, now+timeout)
+		return
+	}
+	clients := s.clients()
+	s.drain = &drain{giveUpAt: now, requests: clients.Requests}
+	for _, o := range s.orders {
+		if _, err := o.give(orderText("drain", 0)); err == nil {
+			s.drain.giveUpAt = now + timeout
+		}
+	}
+	if clients.Connections > 0 && s.drain.giveUpAt > now {
+		s.drain.stopAt = now + drainLinger
+	}
+	s.config.Net.Wake()
+}
+
+// drained reports whether the host has been out of use for long enough, or has waited long enough.
+func (s *server) drained() bool {
+	d, now := s.drain, s.config.Net.Now()
+	if now < d.checkAt && now < d.stopAt {
+		return false
+	}
+	clients := s.clients()
+	leads := slices.ContainsFunc(s.host.Nodes(), func(n host.NodeReport) bool { return n.Status.Role == "leader" })
+	if now < d.giveUpAt && (leads || clients.Owed > 0 || clients.Requests != d.requests) {
+		d.stopAt = now + drainLinger
+	}
+	if d.checkAt, d.requests = now+drainCheck, clients.Requests; now < d.stopAt {
+		return false
+	}
+	if clients.Owed > 0 {
+		s.config.Log.Warn("stopping with requests unanswered", "requests", clients.Owed, "leads", leads)
+		return true
+	}
+	// Stopping begins with a flush. A request that came meanwhile would be cut off unread.
+	for _, g := range s.gateways {
+		g.Shutdown()
+	}
+	s.config.Net.Flush()
+	return true
+}
+
+// clients adds up the connections and requests of the host's Redis ports.
+func (s *server) clients() (all redis.Stats) {
+	for _, r := range s.routers {
+		stats := r.Stats()
+		all.Connections, all.Owed, all.Requests = all.Connections+stats.Connections, all.Owed+stats.Owed, all.Requests+stats.Requests
+	}
+	return all
+}
