@@ -27,7 +27,7 @@ func (s *server) newBalancer() *balance.Balancer {
 // rebalance passes the balancer's advice on to the nodes, as orders.
 func (s *server) rebalance() {
 	now := s.config.Net.Now()
-	if s.balancer == nil || !s.balancer.Due(now) || s.draining {
+	if s.balancer == nil || !s.balancer.Due(now) || s.drain != nil {
 		return
 	}
 	var nodes []balance.Node
