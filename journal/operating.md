@@ -21,6 +21,3 @@ The first trial at 1,000 processes, with 40 loopback addresses as machines shari
 hosts each took a turn to parse the cluster file under a lock, and most missed the 2 s timeout. And a supervisor
 restarted a fenced host from the revised file, as its own replacement. Hosts now take a turn only to write, and a
 supervisor names the generation that it starts. The second trial fenced the machine in 10 s.
-
-**Metrics** are written by hand, in about twenty lines of formatting. A client library would be compiled into every
-design's binary; I did not measure what that costs.

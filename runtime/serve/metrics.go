@@ -1,20 +1,21 @@
 package serve
 
 import (
-	"bytes"
-	"fmt"
-	"maps"
 	"net/http"
 	"runtime"
-	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"instep/runtime/host"
 	"instep/runtime/redis"
 )
 
-// metrics answers in Prometheus's text format.
+// metrics answers Prometheus. The loop keeps plain counters, and they become metrics only here.
 func (s *server) metrics(w http.ResponseWriter, r *http.Request) {
 	var stats host.Stats
 	var nodes []host.NodeReport
@@ -32,34 +33,48 @@ func (s *server) metrics(w http.ResponseWriter, r *http.Request) {
 	p.nodes(nodes)
 	p.clients(clients)
 	p.process(s.started)
-	w.Header().Set("Content-Type", "text/plain; version=0.0.4")
-	_, _ = p.WriteTo(w) // the caller sees a broken answer
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(p)
+	// A compressor would take 2 MiB in each process, for a page of a few kilobytes.
+	promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(w, r)
 }
 
-type page struct{ bytes.Buffer }
+// page is the metrics of one scrape.
+type page []prometheus.Metric
 
-func (p *page) family(name, kind, help string) {
-	fmt.Fprintf(p, "# HELP instep_%s %s\n# TYPE instep_%[1]s %[3]s\n", name, help, kind)
+// Describe implements prometheus.Collector. It promises nothing, since labels depend on the design.
+func (page) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (p page) Collect(out chan<- prometheus.Metric) {
+	for _, m := range p {
+		out <- m
+	}
+}
+
+func describe(name, help string, labels prometheus.Labels) *prometheus.Desc {
+	return prometheus.NewDesc("instep_"+name, help, nil, labels)
+}
+
+func (p *page) add(d *prometheus.Desc, kind prometheus.ValueType, value float64) {
+	*p = append(*p, prometheus.MustNewConstMetric(d, kind, value))
 }
 
 func (p *page) counter(name, help string, value float64) {
-	p.family(name+"_total", "counter", help)
-	fmt.Fprintf(p, "instep_%s_total %v\n", name, value)
+	p.add(describe(name+"_total", help, nil), prometheus.CounterValue, value)
 }
 
 func (p *page) gauge(name, help string, value float64) {
-	p.family(name, "gauge", help)
-	fmt.Fprintf(p, "instep_%s %v\n", name, value)
+	p.add(describe(name, help, nil), prometheus.GaugeValue, value)
 }
 
 func (p *page) histogram(name, help string, h host.Histogram) {
-	p.family(name, "histogram", help)
-	var below int64
+	buckets, below := map[float64]uint64{}, uint64(0)
 	for i, n := range h.Buckets[:len(h.Buckets)-1] {
-		below += n
-		fmt.Fprintf(p, "instep_%s_bucket{le=\"%v\"} %d\n", name, h.Bound(i).Seconds(), below)
+		below += uint64(n)
+		buckets[h.Bound(i).Seconds()] = below
 	}
-	fmt.Fprintf(p, "instep_%s_bucket{le=\"+Inf\"} %d\ninstep_%[1]s_sum %[3]v\ninstep_%[1]s_count %[2]d\n", name, h.Count, h.Sum.Seconds())
+	*p = append(*p, prometheus.MustNewConstHistogram(describe(name, help, nil), uint64(h.Count), h.Sum.Seconds(), buckets))
 }
 
 func (p *page) host(s host.Stats) {
@@ -90,36 +105,41 @@ func (p *page) host(s host.Stats) {
 }
 
 func (p *page) nodes(nodes []host.NodeReport) {
-	p.family("node_status", "gauge", "The design's @status variables. Text is in the label value, and TRUE is 1.")
+	const help = "The design's @status variables. Text is in the label value, and TRUE is 1."
 	for _, n := range nodes {
-		for _, name := range slices.Sorted(maps.Keys(n.Vars)) {
-			labels := fmt.Sprintf("node=\"%d\",group=\"%d\",variable=%q", n.Node.ID, n.Node.Group, name)
-			switch v := n.Vars[name].(type) {
+		for name, v := range n.Vars {
+			labels, value := prometheus.Labels{"node": strconv.Itoa(n.Node.ID), "group": strconv.Itoa(n.Node.Group), "variable": name}, 0.0
+			switch v := v.(type) {
 			case int64:
-				fmt.Fprintf(p, "instep_node_status{%s} %d\n", labels, v)
+				value = float64(v)
 			case bool:
-				fmt.Fprintf(p, "instep_node_status{%s} %d\n", labels, map[bool]int{true: 1}[v])
+				if v {
+					value = 1
+				}
 			case string:
-				fmt.Fprintf(p, "instep_node_status{%s,value=%q} 1\n", labels, v)
+				labels["value"], value = strings.ToValidUTF8(v, "\uFFFD"), 1
+			default:
+				continue
 			}
+			p.add(describe("node_status", help, labels), prometheus.GaugeValue, value)
 		}
 	}
 }
 
 func (p *page) clients(ports map[string]redis.Stats) {
-	each := func(name, kind, help string, value func(redis.Stats) int64) {
-		p.family(name, kind, help)
-		for _, port := range slices.Sorted(maps.Keys(ports)) {
-			fmt.Fprintf(p, "instep_%s{port=%q} %d\n", name, port, value(ports[port]))
+	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+	each := func(name string, kind prometheus.ValueType, help string, value func(redis.Stats) int64) {
+		for port, stats := range ports {
+			p.add(describe(name, help, prometheus.Labels{"port": port}), kind, float64(value(stats)))
 		}
 	}
-	each("client_connections", "gauge", "Open connections.", func(s redis.Stats) int64 { return int64(s.Connections) })
-	each("client_owed_requests", "gauge", "Requests that wait for their reply.", func(s redis.Stats) int64 { return int64(s.Owed) })
-	each("client_buffered_bytes", "gauge", "Bytes held for slow clients and large requests.", func(s redis.Stats) int64 { return int64(s.Buffered) })
-	each("client_redirects_total", "counter", "MOVED replies.", func(s redis.Stats) int64 { return s.Redirects })
-	each("client_timeouts_total", "counter", "Requests that the node did not answer in time.", func(s redis.Stats) int64 { return s.Timeouts })
-	each("client_refusals_total", "counter", "Errors of the gateway's own.", func(s redis.Stats) int64 { return s.Refusals })
-	each("client_malformed_total", "counter", "Connections closed for their bytes.", func(s redis.Stats) int64 { return s.Malformed })
+	each("client_connections", gauge, "Open connections.", func(s redis.Stats) int64 { return int64(s.Connections) })
+	each("client_owed_requests", gauge, "Requests that wait for their reply.", func(s redis.Stats) int64 { return int64(s.Owed) })
+	each("client_buffered_bytes", gauge, "Bytes held for slow clients and large requests.", func(s redis.Stats) int64 { return int64(s.Buffered) })
+	each("client_redirects_total", counter, "MOVED replies.", func(s redis.Stats) int64 { return s.Redirects })
+	each("client_timeouts_total", counter, "Requests that the node did not answer in time.", func(s redis.Stats) int64 { return s.Timeouts })
+	each("client_refusals_total", counter, "Errors of the gateway's own.", func(s redis.Stats) int64 { return s.Refusals })
+	each("client_malformed_total", counter, "Connections closed for their bytes.", func(s redis.Stats) int64 { return s.Malformed })
 }
 
 func (p *page) process(started time.Time) {
