@@ -38,6 +38,8 @@ type frame struct {
 	node      *nodeFrame  // in replay, in place of cur
 	index     *ir.Expr    // in a Macro: the resource's index, whose value is in key
 	key       value.Value
+	yielded   *ir.Bound // in a Macro: the name whose value was read, which is in read
+	read      *value.Value
 	primed    *frame // made once, so that frames can be compared
 }
 

@@ -209,6 +209,10 @@ func (c scope) block(list []ir.Stmt, x exits) cont {
 	case *ir.Choose:
 		in, slot := c.withSlot(s.Name)
 		next := rest(in)
+		if s.Name == c.frame.yielded && c.traits(s.Set)&symbolic != 0 {
+			allowed, read := c.member(s.Set), c.frame.read
+			return guard(func() bool { *slot = *read; return allowed(*read) }, next)
+		}
 		return m.anyElement(s.Set, c.value(s.Set), func(x value.Value) bool {
 			*slot = x
 			return m.choose(Choice{Name: s.Name, Value: x}, next)

@@ -65,8 +65,9 @@ type model struct {
 	symbols    []value.Value
 	members    []member // by index in a group
 	invariants []invariant
-	executed   map[*ir.Var]bool // links whose mapping macros are the design's own
-	unexecuted []string         // the design's other macros on resources
+	executed   map[*ir.Var]bool       // links whose mapping macros are the design's own
+	executions map[*ir.View]execution // of those on other resources
+	unexecuted []string               // the design's other macros on resources
 }
 
 // member is one node of a group.

@@ -137,6 +137,9 @@ type group struct {
 	messages int64
 	nonces   map[int64]bool
 	macros   *macros
+	cells    map[cellKey]*cell
+	machine  *eval.Machine // that runs macros
+	compiled map[placed]*eval.Macro
 
 	cuts     int64
 	formulas []*eval.Formula
@@ -146,7 +149,7 @@ type group struct {
 func newGroups(m *model, recording Recording) []*group {
 	groups := make([]*group, recording.Groups)
 	for i := range groups {
-		groups[i] = &group{model: m, nodes: make([]*node, recording.Replicas), hosts: make([]int, recording.Replicas)}
+		groups[i] = &group{model: m, nodes: make([]*node, recording.Replicas), hosts: make([]int, recording.Replicas), cells: map[cellKey]*cell{}}
 	}
 	for id, h := range recording.Hosts {
 		for _, n := range h.Nodes {
@@ -160,6 +163,7 @@ func newGroups(m *model, recording Recording) []*group {
 func (g *group) check(r *round) {
 	g.checkLinks(func(sender *node, at moment) bool { return r.seen[sender.log.id] < at.clock })
 	g.checkMacros()
+	g.checkCells()
 	g.checkNonces()
 	g.checkInvariants(r)
 	for _, n := range g.nodes {

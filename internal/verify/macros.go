@@ -27,7 +27,7 @@ const maxCandidates = 512
 
 // findMacros sorts the design's own macros on resources into those that are executed and the rest.
 func (m *model) findMacros(execute bool) {
-	m.executed = map[*ir.Var]bool{}
+	m.executed, m.executions = map[*ir.Var]bool{}, map[*ir.View]execution{}
 	for _, r := range m.layout.Resources {
 		var own []*ir.View
 		simple := execute
@@ -42,10 +42,16 @@ func (m *model) findMacros(execute bool) {
 				simple = simple && v.Macro != lower.Unmapped && view != layout.Multicast && view != layout.EarlyMulticast && (!carries(view) || v.Depth == 1)
 			}
 		}
+		used := m.usageOf(r.Var)
 		for _, v := range own {
-			if simple && carries(m.layout.ViewOf(v)) {
+			link := carries(m.layout.ViewOf(v))
+			if link && simple {
 				m.executed[r.Var] = true
-			} else if !slices.Contains(m.unexecuted, v.Macro) {
+				continue
+			} else if !link && execute {
+				m.executions[v] = m.executionOf(r, v, used)
+			}
+			if m.executions[v] == unexecuted && !slices.Contains(m.unexecuted, v.Macro) {
 				m.unexecuted = append(m.unexecuted, v.Macro)
 			}
 		}
@@ -83,45 +89,28 @@ type site struct {
 	process *ir.Process
 }
 
-// note completes the access that the statement has just made.
-func (n *node) note(s *site, index, message value.Value) {
-	a := &n.accesses[len(n.accesses)-1]
-	a.site, a.index, a.message = s, value.Keep(index), value.Keep(message)
-}
-
-func (n *node) executes(v *ir.View, view layout.View) bool {
-	return n.group != nil && n.model.executed[v.Var] && carries(view)
-}
-
-func (n *seat) noteReads(step *ir.Step, s *ir.Read, view layout.View, read func(value.Value) value.Value) func(value.Value) value.Value {
-	if !n.executes(s.View, view) {
-		return read
+// noter gives what notes an access of s for its macro, or nil if that is not executed.
+func (n *seat) noter(step *ir.Step, s ir.Stmt) func(index, v value.Value) {
+	view, _ := viewOf(s)
+	at, how := &site{stmt: s, view: view, process: step.Process}, n.model.executions[view]
+	_, isRead := s.(*ir.Read)
+	switch {
+	case n.group == nil:
+	case n.model.executed[view.Var] && carries(n.model.layout.ViewOf(view)):
+		return func(index, message value.Value) {
+			a := &n.accesses[len(n.accesses)-1] // which the statement has just made
+			a.site, a.index, a.message = at, value.Keep(index), value.Keep(message)
+		}
+	case how > stateless || how == stateless && isRead:
+		return func(index, v value.Value) { n.noteUse(at, how, index, v) }
 	}
-	at := &site{stmt: s, view: s.View, process: step.Process}
-	return func(index value.Value) value.Value {
-		m := read(index)
-		n.note(at, index, m)
-		return m
-	}
-}
-
-func (n *seat) noteWrites(step *ir.Step, s *ir.Write, view layout.View, write func(index, v value.Value, digest uint64)) func(index, v value.Value, digest uint64) {
-	if !n.executes(s.View, view) {
-		return write
-	}
-	at := &site{stmt: s, view: s.View, process: step.Process}
-	return func(index, v value.Value, digest uint64) {
-		write(index, v, digest)
-		n.note(at, index, v)
-	}
+	return nil
 }
 
 // macros is the model's side of a group's links.
 type macros struct {
-	machine  *eval.Machine
-	compiled map[placed]*eval.Macro
-	pasts    [][]int64 // each node's vector clock
-	boxes    map[mailbox]*modelBox
+	pasts [][]int64 // each node's vector clock
+	boxes map[mailbox]*modelBox
 }
 
 // placed is a statement in one node of a group.
@@ -148,14 +137,12 @@ func (g *group) checkMacros() {
 		n.accesses = n.accesses[:0]
 	}
 	if g.macros == nil && len(all) > 0 {
-		g.macros = &macros{machine: g.model.program.Machine(), compiled: map[placed]*eval.Macro{}, boxes: map[mailbox]*modelBox{}}
+		g.macros = &macros{boxes: map[mailbox]*modelBox{}}
 		for range g.nodes {
 			g.macros.pasts = append(g.macros.pasts, make([]int64, len(g.nodes)))
 		}
 	}
-	slices.SortStableFunc(all, func(a, b *access) int {
-		return cmp.Or(cmp.Compare(a.at.clock, b.at.clock), cmp.Compare(a.at.order, b.at.order))
-	})
+	slices.SortStableFunc(all, func(a, b *access) int { return a.at.compare(b.at) })
 	for _, a := range all {
 		box, past := g.macros.boxes[a.to], g.macros.pasts[a.node.index]
 		if box == nil {
@@ -178,8 +165,13 @@ func (g *group) checkMacros() {
 func (g *group) giveUp(box *modelBox, a *access, reason string) {
 	if a.site != nil {
 		box.gaveUp = true
-		g.nodes[a.to.node].gapAfter(a.at.event-1, false, fmt.Sprintf("its reads are no longer held against the macro %s: %s", a.site.view.Macro, reason))
+		g.nodes[a.to.node].unheld(a, reason)
 	}
+}
+
+// unheld notes the gap that begins where an access's macro is given up.
+func (n *node) unheld(a *access, reason string) {
+	n.gapAfter(a.at.event-1, false, fmt.Sprintf("its reads are no longer held against the macro %s: %s", a.site.view.Macro, reason))
 }
 
 // receive reports false if the model could not have yielded the message.
@@ -222,26 +214,16 @@ func (g *group) receive(box *modelBox, read *access, past []int64) bool {
 // execute gives the model some writes and then a read.
 func (g *group) execute(box *modelBox, due [][]*access, read *access) bool {
 	if box.states == nil {
-		whole, err := read.node.state.Initial(read.site.view.Var)
-		start, ok := value.None, false
-		if err == nil && whole.IsFunc() {
-			start, ok = whole.Get(read.index)
-		}
-		if !ok || slices.ContainsFunc(g.nodes, func(n *node) bool { return n.log.start > 0 }) {
+		start, ok := g.initial(read)
+		if !ok {
 			g.giveUp(box, read, "the state in which the mailbox starts is not known")
 			return true
 		}
 		box.states = []value.Value{start}
 	}
 	before, err := g.deliver(box.states, due)
-	var after, yields []value.Value
-	for _, state := range before {
-		err = cmp.Or(err, g.run(read, state, func(next, yielded value.Value) {
-			if yields = withValue(yields, yielded); value.Equal(yielded, read.message) {
-				after = withValue(after, next)
-			}
-		}))
-	}
+	after, yields, readErr := g.advance(before, read)
+	err = cmp.Or(err, readErr)
 	if box.states = after; err != nil {
 		g.giveUp(box, read, err.Error())
 	}
@@ -250,17 +232,50 @@ func (g *group) execute(box *modelBox, due [][]*access, read *access) bool {
 	}
 	f := read.node.failureAt(LayerResource, read.at)
 	f.Reason = fmt.Sprintf("the macro %s cannot yield this message: it promises more than the real link gives (--skip-macros checks the rest)", read.site.view.Macro)
-	texts := []string{"no message"}
-	for i, v := range yields[:min(len(yields), 4)] {
-		texts = append(texts[:i], v.Brief(brief))
-	}
-	f.Allowed, f.Values = fmt.Sprintf("%s[%v] yields %s", read.site.view.Param, read.index, strings.Join(texts, " or ")), true
+	f.Allowed, f.Values = fmt.Sprintf("%s[%v] yields %s", read.site.view.Param, read.index, cmp.Or(alternatives(yields), "no message")), true
 	if len(box.given) > 0 {
 		skipped := box.given[0]
 		f.Cause = &Sending{Node: skipped.node.id, Event: skipped.at.event}
 	}
 	read.node.failure = earlier(read.node.failure, f)
 	return false
+}
+
+// initial is the value with which an access's variable starts, on the access's index alone if it can be.
+func (g *group) initial(a *access) (value.Value, bool) {
+	v := a.site.view.Var
+	whole, err := a.node.state.Initial(v)
+	if err != nil || slices.ContainsFunc(g.nodes, func(n *node) bool { return n.log.start > 0 }) {
+		return value.None, false
+	} else if a.index.IsNone() || v.PerSelf {
+		return whole, true
+	} else if !whole.IsFunc() {
+		return value.None, false
+	}
+	part, ok := whole.Get(a.index)
+	return value.Func([]value.Value{a.index}, []value.Value{part}), ok
+}
+
+// advance gives the states that an access can lead to, and what else a read could have yielded.
+func (g *group) advance(states []value.Value, a *access) (after, yields []value.Value, err error) {
+	for _, state := range states {
+		err = cmp.Or(err, g.run(a, state, func(next, yielded value.Value) {
+			if len(after) <= maxCandidates && (!a.read || value.Equal(yielded, a.message)) {
+				after = withValue(after, next)
+			} else if len(yields) < 4 {
+				yields = withValue(yields, yielded)
+			}
+		}))
+	}
+	return after, yields, err
+}
+
+func alternatives(values []value.Value) string {
+	var texts []string
+	for _, v := range values {
+		texts = append(texts, v.Brief(brief))
+	}
+	return strings.Join(texts, " or ")
 }
 
 func withValue(values []value.Value, v value.Value) []value.Value {
@@ -273,10 +288,13 @@ func withValue(values []value.Value, v value.Value) []value.Value {
 // run executes an access's macro. A way through it that fails an assertion is no way.
 func (g *group) run(a *access, state value.Value, yield func(after, yielded value.Value)) error {
 	s, at := a.site, placed{a.site.stmt, a.node.index}
-	if g.macros.compiled[at] == nil {
-		g.macros.compiled[at] = g.macros.machine.Macro(s.stmt, s.process, a.node.ids[slices.Index(a.node.role.Processes, s.process)])
+	if g.machine == nil {
+		g.machine, g.compiled = g.model.program.Machine(), map[placed]*eval.Macro{}
 	}
-	if err, ok := g.macros.compiled[at].Run(a.index, state, a.message, yield).(*eval.Error); ok && !err.Assertion {
+	if g.compiled[at] == nil {
+		g.compiled[at] = g.machine.Macro(s.stmt, s.process, a.node.ids[slices.Index(a.node.role.Processes, s.process)])
+	}
+	if err, ok := g.compiled[at].Run(a.index, state, a.message, yield).(*eval.Error); ok && !err.Assertion {
 		return fmt.Errorf("it has no value at %s", err.Pos)
 	}
 	return nil

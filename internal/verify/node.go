@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -52,6 +53,7 @@ type node struct {
 	clock       int64 // the last reading of a Clock
 	nonces      []nonceRead
 	accesses    []access
+	uses        []use
 
 	gaps    []*Gap
 	lost    *Gap // the last gap in which whole boots may have been lost
@@ -140,6 +142,11 @@ func (n *node) fail(format string, args ...any) *Failure {
 type moment struct {
 	event, order int64
 	clock        uint64
+}
+
+// compare is an order of the moments of one group that agrees with causality.
+func (a moment) compare(b moment) int {
+	return cmp.Or(cmp.Compare(a.clock, b.clock), cmp.Compare(a.order, b.order))
 }
 
 func (n *node) now() moment { return moment{n.events, n.item.order, n.item.clock} }

@@ -83,7 +83,7 @@ type Options struct {
 	Built *Design
 	// Invariants are TLA+ formulas over the state of a group's nodes.
 	Invariants []string
-	// SkipMacros holds reads of links against the real link's rules only, and not the design's own macros.
+	// SkipMacros holds reads against the real resources' rules only, and not the design's own macros.
 	SkipMacros bool
 	// Losses, unless nil, lists the hosts that lost power or a disk. A gap on any other is a failure.
 	Losses []int

@@ -70,7 +70,15 @@ func (n *seat) Read(step *ir.Step, s *ir.Read) func(value.Value) value.Value {
 	if view == layout.Inline {
 		return nil
 	}
-	return n.noteReads(step, s, view, n.read(s, view))
+	read, note := n.read(s, view), n.noter(step, s)
+	if note == nil {
+		return read
+	}
+	return func(index value.Value) value.Value {
+		v := read(index)
+		note(index, v)
+		return v
+	}
 }
 
 func (n *seat) read(s *ir.Read, view layout.View) func(value.Value) value.Value {
@@ -213,7 +221,14 @@ func (n *seat) Write(step *ir.Step, s *ir.Write) func(index, v value.Value, dige
 	if view == layout.Inline {
 		return nil
 	}
-	return n.noteWrites(step, s, view, n.write(s, view))
+	write, note := n.write(s, view), n.noter(step, s)
+	if note == nil {
+		return write
+	}
+	return func(index, v value.Value, digest uint64) {
+		write(index, v, digest)
+		note(index, v)
+	}
 }
 
 func (n *seat) write(s *ir.Write, view layout.View) func(index, v value.Value, digest uint64) {
