@@ -1,11 +1,14 @@
 package verify_test
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -52,28 +55,65 @@ func readBugs() (bugs []*bug) {
 	return bugs
 }
 
-// plant puts the bug's code at the top of its function.
-func (b *bug) plant(module string) error {
-	for _, name := range must(filepath.Glob(filepath.Join(module, b.files))) {
-		text := string(must(os.ReadFile(name)))
+func (b *bug) inGenerator() bool { return strings.HasPrefix(b.files, "internal/") }
+
+// plant puts the bug's code at the top of its function, in the Go files under root. It acts if the
+// expression on holds, which needs one import. changed has the files' new texts, by name.
+func (b *bug) plant(root, on, needs string, changed map[string]string) error {
+	for _, name := range must(filepath.Glob(filepath.Join(root, b.files))) {
+		text := cmp.Or(changed[name], string(must(os.ReadFile(name))))
 		at := strings.Index(text, b.declaration)
 		if at < 0 {
 			continue
 		}
 		at += strings.Index(text[at:], "{") + 1
-		env := "plant.Running"
-		if strings.HasPrefix(b.declaration, "func (n *Node)") {
-			env = "n.env"
-		}
-		text = text[:at] + "\n" + strings.ReplaceAll(b.code, "ON", fmt.Sprintf("plant.Is(%q, %s)", b.name, env)) + text[at:]
-		if imports := "\nimport \"instep/plant\"\n"; !strings.Contains(text, imports) {
+		text = text[:at] + "\n" + strings.ReplaceAll(b.code, "ON", on) + text[at:]
+		if imports := "\nimport " + needs + "\n"; !strings.Contains(text, imports) {
 			clause := strings.Index("\n"+text, "\npackage ")
 			clause += strings.Index(text[clause:], "\n")
 			text = text[:clause] + imports + text[clause:]
 		}
-		return os.WriteFile(name, []byte(text), 0o600)
+		changed[name] = text
+		return nil
 	}
 	return fmt.Errorf("bugs.txt is out of date: %s has no %q", b.files, b.declaration)
+}
+
+func goTool(dir string, args ...string) error {
+	cmd := exec.Command("go", args...)
+	cmd.Dir = dir
+	if said, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%w\n%s", err, said)
+	}
+	return nil
+}
+
+// miscompile builds a generator with its bugs planted, and adds to the driver the lab as it is written with each.
+func miscompile(module string) error {
+	bugs := slices.DeleteFunc(readBugs(), func(b *bug) bool { return !b.inGenerator() })
+	changed, replace, overlay := map[string]string{}, map[string]string{}, filepath.Join(workDir, "overlay.json")
+	args := []string{"run", "-overlay", overlay, "./testdata/emitter", "testdata/lab", workDir}
+	for _, b := range bugs {
+		if err := b.plant(must(filepath.Abs("../..")), fmt.Sprintf("env.Getenv(`PLANTED`) == %q", b.name), `env "os"`, changed); err != nil {
+			return err
+		}
+		args = append(args, b.name)
+	}
+	for name, text := range changed {
+		replace[name] = filepath.Join(workDir, filepath.Base(name))
+		check(os.WriteFile(replace[name], []byte(text), 0o600))
+	}
+	check(os.WriteFile(overlay, must(json.Marshal(map[string]any{"Replace": replace})), 0o600))
+	if err := goTool(".", args...); err != nil {
+		return err
+	}
+	for i, b := range bugs {
+		name := fmt.Sprint("lab", i)
+		check(os.Rename(filepath.Join(workDir, fmt.Sprint(i), "designs", "lab"), filepath.Join(module, "designs", name)))
+		source := fmt.Sprintf("package main\nimport lab \"instep/designs/%s\"\nfunc init() { miscompiled[%q] = lab.Design }\n", name, b.name)
+		check(os.WriteFile(filepath.Join(module, "driver", name+".go"), []byte(source), 0o600))
+	}
+	return nil
 }
 
 var driver = sync.OnceValues(func() (string, error) {
@@ -85,18 +125,24 @@ var driver = sync.OnceValues(func() (string, error) {
 	}
 	check(os.CopyFS(filepath.Join(module, "driver"), os.DirFS("testdata/driver")))
 	check(os.CopyFS(filepath.Join(module, "plant"), os.DirFS("testdata/plant")))
-	for _, b := range readBugs() {
-		if err := b.plant(module); err != nil {
+	changed := map[string]string{}
+	for _, b := range slices.DeleteFunc(readBugs(), (*bug).inGenerator) {
+		env := "plant.Running"
+		if strings.HasPrefix(b.declaration, "func (n *Node)") {
+			env = "n.env"
+		}
+		if err := b.plant(module, fmt.Sprintf("plant.Is(%q, %s)", b.name, env), `"instep/plant"`, changed); err != nil {
 			return "", err
 		}
 	}
-	binary := filepath.Join(workDir, "driver")
-	compile := exec.Command("go", "build", "-trimpath", "-o", binary, "./driver")
-	compile.Dir = module
-	if said, err := compile.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("%w\n%s", err, said)
+	for name, text := range changed {
+		check(os.WriteFile(name, []byte(text), 0o600))
 	}
-	return binary, nil
+	if err := miscompile(module); err != nil {
+		return "", err
+	}
+	binary := filepath.Join(workDir, "driver")
+	return binary, goTool(module, "build", "-trimpath", "-o", binary, "./driver")
 })
 
 // recorded is the cluster folder of one simulated run.

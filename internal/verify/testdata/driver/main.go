@@ -20,6 +20,7 @@ import (
 	"instep/runtime/deploy"
 	"instep/runtime/host"
 	"instep/runtime/netio"
+	"instep/runtime/node"
 	"instep/runtime/port"
 	"instep/runtime/sim"
 	"instep/runtime/wire"
@@ -34,6 +35,9 @@ type client struct {
 }
 
 var amount int64
+
+// miscompiled has the lab as the generator writes it with each of its bugs. The test adds files that fill it.
+var miscompiled = map[string]*node.Design{}
 
 func (c *client) Requests() ([]port.Request, []int64) {
 	queue, gone := c.queue, c.gone
@@ -72,6 +76,10 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 	file.ID, file.Secret = "test-"+strings.Split(scenario, "-")[0], "secret"
 	c := sim.NewWorld(1).NewCluster(file, func(cfg *host.Config) {
 		cfg.Design, cfg.Options, cfg.Log = design, options, slog.New(slog.DiscardHandler)
+		if miscompiled[plant.Bug] != nil && armed && cfg.Host == plant.Victim {
+			cfg.Design = miscompiled[plant.Bug]
+			cfg.Design.Schema.Hash = design.Schema.Hash // or the hosts would refuse each other
+		}
 		cfg.Frontend = func(deploy.Node, int) (port.Frontend, error) { return &client{net: cfg.Net}, nil }
 	})
 	plant.Due, plant.Armed, plant.Kept, plant.Events, amount = false, false, nil, nil, 1
@@ -121,7 +129,7 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		plant.Due, plant.Armed = true, armed
 		pass()
 		restart(third, third.Kill)
-		if plant.Bug == "wrapping add" {
+		if strings.HasSuffix(plant.Bug, "wrapping add") {
 			amount = 1<<63 - 1
 			pass()
 		}

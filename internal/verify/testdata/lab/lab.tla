@@ -28,9 +28,10 @@ Node == 1..3
         };
     }
 
-    \* The send must not leave unless the timer has expired.
+    \* The write and the send must not count unless the timer has expired.
     macro Tidy() {
         await ticks > 0;
+        tidied := tidied + 1;
         net[(self % 3) + 1] := [from |-> self, n |-> 0, text |-> "tidy"];
         await slow;
         slow := TRUE;
@@ -62,7 +63,7 @@ Node == 1..3
         byText = <<>>,    \* @lazy
         total = 0,        \* @ghost
         state = "", ticks = 0, heard = [p \in Node |-> 0], byNumber = <<>>, queue = <<>>, members = {}, sums = <<0, 0, 0>>,
-        oldNumbers = <<>>, oldTexts = <<>>, oldQueue = <<>>, stamp = <<0, 0>>, gone = 0, view;
+        oldNumbers = <<>>, oldTexts = <<>>, oldQueue = <<>>, stamp = <<0, 0>>, gone = 0, tidied = 0, view;
     {
     start:
         state := boot[self];
