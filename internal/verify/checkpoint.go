@@ -35,20 +35,50 @@ func (n *node) place(v schema.Var) (*eval.Slot, *value.Value) {
 	}
 }
 
+var errForeign = errors.New("belongs to another log")
+
+func isBadFile(err error) bool {
+	return errors.Is(err, record.ErrDamaged) || errors.Is(err, errForeign)
+}
+
+// readCheckpoint may be called for several slots at once.
+func (l *hostLog) readCheckpoint(file record.CheckpointFile) (*record.Checkpoint, string, error) {
+	if i := slices.Index(l.folder.Checkpoints, file); i >= 0 {
+		l.opened[i] = true
+	}
+	c, state, err := record.ReadCheckpoint(l.Dir, file)
+	if err == nil && c.Log != l.folder.Segments[0].Log {
+		err = fmt.Errorf("%s %w", file.Name(), errForeign)
+	}
+	return c, state, err
+}
+
+// strayCheckpoint gives the fault of a checkpoint file that no event has led to, if there is one.
+func (l *hostLog) strayCheckpoint() error {
+	for i, file := range l.folder.Checkpoints {
+		if l.opened[i] || file.Position < l.start {
+			continue
+		} else if _, _, err := l.readCheckpoint(file); isBadFile(err) {
+			return err
+		}
+	}
+	return nil
+}
+
 // compareCheckpoint checks the file of the current checkpoint event, if the host has kept it.
 func (n *node) compareCheckpoint() {
 	file := record.CheckpointFile{Slot: n.slot, Position: n.item.end}
-	c, state, err := record.ReadCheckpoint(n.log.Dir, file)
+	c, state, err := n.log.readCheckpoint(file)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return
-	case errors.Is(err, record.ErrDamaged):
+	case isBadFile(err):
 		n.fail("%v", err).Layer = LayerLog
 		return
 	case err != nil:
 		n.err = err
 		return
-	case !record.SameSchema(c.Schema, n.model.schema) || c.Log != n.log.folder.Segments[0].Log:
+	case !record.SameSchema(c.Schema, n.model.schema):
 		n.fail("%s belongs to another log", file.Name()).Layer = LayerLog
 		return
 	case c.Chain != n.state.Chain || c.Nonce != n.boot.nonce || int64(c.Events) != n.events:
@@ -134,15 +164,15 @@ func (n *node) resume() error {
 
 // load starts the node at a checkpoint, unless that is gone or comes after the given event.
 func (n *node) load(file record.CheckpointFile, last int64) error {
-	c, state, err := record.ReadCheckpoint(n.log.Dir, file)
+	c, state, err := n.log.readCheckpoint(file)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && (int64(c.Events) > last || n.log.upgraded && !record.SameSchema(c.Schema, n.model.schema)) {
 		return nil
-	} else if errors.Is(err, record.ErrDamaged) {
+	} else if isBadFile(err) {
 		n.fail("%v", err).Layer = LayerLog
 		return nil
 	} else if err != nil {
 		return err
-	} else if !record.SameSchema(c.Schema, n.model.schema) || c.Log != n.log.folder.Segments[0].Log || c.Held > maxUnread<<4 {
+	} else if !record.SameSchema(c.Schema, n.model.schema) || c.Held > maxUnread<<4 {
 		n.fail("%s belongs to another log", file.Name()).Layer = LayerLog
 		return nil
 	}

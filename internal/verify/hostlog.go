@@ -32,6 +32,7 @@ type hostLog struct {
 	Host
 	id      int
 	folder  *record.Folder
+	opened  []bool         // for each of its Checkpoints
 	reader  *record.Reader // nil if there is nothing to read
 	schema  *schema.Schema
 	witness *record.Witness // as it was before reading
@@ -75,6 +76,7 @@ func openLog(recording Recording, id int, prior *mark, follow bool) (*hostLog, e
 		return l, fmt.Errorf("host %d: %w", id, err)
 	}
 	segments := l.folder.Segments
+	l.opened = make([]bool, len(l.folder.Checkpoints))
 	if len(segments) == 0 {
 		l.lostTail = "its log is missing"
 		if len(l.folder.Numbers) > 0 && (l.witness != nil || len(l.folder.Checkpoints) > 0 || len(l.folder.Numbers) > 1) {
@@ -126,6 +128,14 @@ func beginsBlank(folder *record.Folder) bool {
 		}
 	}
 	return false
+}
+
+// maxBacklog is how much of a live log an interrupted follower may leave unchecked, and still pass.
+const maxBacklog = 64 << 20
+
+func (l *hostLog) farAhead() bool {
+	w := l.readWitness()
+	return w != nil && w.Place.Position-l.checked > maxBacklog
 }
 
 func (l *hostLog) readWitness() *record.Witness {
@@ -256,6 +266,9 @@ func (l *hostLog) finish() error {
 	place, where := r.Place, fmt.Sprintf("byte %d of %s", r.Offset(), record.SegmentName(r.Segment.Number))
 	fail := func(reason string) {
 		l.failure = &Failure{Reason: fmt.Sprintf("host %d: %s", l.id, reason)}
+	}
+	if err := l.strayCheckpoint(); err != nil {
+		fail(err.Error())
 	}
 	own := w != nil && w.Log == r.Segment.Log
 	if own && w.Place.Position <= place.Position && end != record.Stopped && end != record.Open && l.grows() {

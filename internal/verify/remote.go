@@ -100,6 +100,7 @@ func RunRemote(ctx context.Context, d *Design, recording Recording, remote Remot
 	if err := cmp.Or(c.round(ctx, true), marks.save(true)); err != nil {
 		return nil, err
 	}
+	c.behind = ctx.Err() != nil && slices.ContainsFunc(c.far, func(far farLog) bool { return far.Owes })
 	result := c.verdict()
 	result.Bytes = c.bytes()
 	if f := result.FirstBad; f != nil {

@@ -20,16 +20,19 @@ type round struct {
 	taken []int64  // by host: the position of the cut
 	seen  []uint64 // by host: the highest clock that its log is known to reach
 	marks []*mark  // by host: at the cut, or nil
+	owing bool     // some of what the logs held when the check began is in no round yet
 }
 
 // read sends rounds until it has caught up, or with Follow until every host has stopped.
 func (r *run) read(ctx context.Context, rounds chan<- *round) error {
-	for r.model != nil || r.Follow {
+	for owing := true; r.model != nil || r.Follow; {
 		cut, err := r.cut()
 		if err != nil {
 			return err
 		}
 		next := r.take(cut)
+		owing = owing && slices.ContainsFunc(r.logs, func(l *hostLog) bool { return l.owes(next.taken[l.id]) })
+		next.owing = owing
 		if r.model != nil {
 			select {
 			case rounds <- next:
@@ -37,7 +40,7 @@ func (r *run) read(ctx context.Context, rounds chan<- *round) error {
 				return nil
 			}
 		}
-		if !r.Follow && !slices.ContainsFunc(r.logs, func(l *hostLog) bool { return l.owes(next.taken[l.id]) }) {
+		if !r.Follow && !owing {
 			break
 		} else if !r.Follow {
 			continue
@@ -104,7 +107,10 @@ func (r *run) cut() (uint64, error) {
 
 func (r *run) take(cut uint64) *round {
 	nodes := r.recording.Groups * r.recording.Replicas
-	next := &round{make([][]item, nodes), make([]int, nodes), make([]int64, len(r.logs)), make([]uint64, len(r.logs)), make([]*mark, len(r.logs))}
+	next := &round{
+		items: make([][]item, nodes), bytes: make([]int, nodes),
+		taken: make([]int64, len(r.logs)), seen: make([]uint64, len(r.logs)), marks: make([]*mark, len(r.logs)),
+	}
 	parallel(r.Workers, len(r.logs), func(_, id int) {
 		l := r.logs[id]
 		items, bytes := make([][]item, len(l.Nodes)), make([]int, len(l.Nodes))

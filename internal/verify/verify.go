@@ -104,6 +104,7 @@ type run struct {
 	logs      []*hostLog
 	nodes     []*node // by id: by group, then by index
 	groups    []*group
+	behind    bool // it was interrupted, well short of the logs' ends
 	workers   []worker
 }
 
@@ -163,11 +164,12 @@ func (r *run) check(ctx context.Context, d *Design) (*Result, error) {
 		readErr = r.read(reading, rounds)
 	}()
 	var err error
-	failed := false
+	failed, owing := false, true
 	for next := range rounds {
 		if failed || err != nil {
 			continue
 		}
+		owing = next.owing
 		if failed, err = r.checkRound(next); failed || err != nil {
 			cancel()
 		}
@@ -177,6 +179,7 @@ func (r *run) check(ctx context.Context, d *Design) (*Result, error) {
 	} else if ctx.Err() != nil && !r.Follow {
 		return nil, ctx.Err()
 	}
+	r.behind = ctx.Err() != nil && r.model != nil && (owing || slices.ContainsFunc(r.logs, (*hostLog).farAhead))
 	return r.conclude(failed)
 }
 
@@ -321,6 +324,9 @@ func (r *run) verdict() *Result {
 				result.FirstBad.Node, result.FirstBad.Group, result.FirstBad.Event = gap.Node, gap.Node/r.recording.Replicas, gap.After+1
 			}
 		}
+	}
+	if r.behind {
+		result.Gaps = append(result.Gaps, Gap{Host: -1, Node: -1, Reason: "the check was interrupted before it had caught up with the logs"})
 	}
 	if result.Steps == 0 && result.CheckedBefore == 0 && len(result.Gaps) == 0 {
 		result.Gaps = append(result.Gaps, Gap{Host: -1, Node: -1, Reason: "the recording holds no step"})

@@ -107,6 +107,14 @@ func TestABadLogIsNeverAPass(t *testing.T) {
 		"a missing folder":           {"restarts", func(r *recorded) { check(os.RemoveAll(r.DataDir(1))) }, verify.Gaps, "missing"},
 		"another host's folder":      {"restarts", func(r *recorded) { replace(r.DataDir(1), r.DataDir(2)) }, verify.Fail, "belongs to host 2"},
 		"another cluster's folder":   {"restarts", func(r *recorded) { replace(r.DataDir(1), other.DataDir(1)) }, verify.Fail, `"test-power"`},
+		"another log's checkpoint": {"restarts", func(r *recorded) {
+			f := must(os.Create(filepath.Join(r.DataDir(1), record.CheckpointFile{Position: 5000}.Name())))
+			dir := os.DirFS(r.DataDir(2))
+			c, _, err := record.ReadCheckpoint(dir, must(record.List(dir)).Checkpoints[0])
+			check(err)
+			c.Place.Position = 5000
+			check(errors.Join(record.WriteCheckpoint(f, c, func(io.Writer) error { return nil }), f.Close()))
+		}, verify.Fail, "belongs to another log"},
 		"a damaged checkpoint": {"restarts", func(r *recorded) {
 			change(r.files(1, "*.checkpoint")[0], func(b []byte) []byte { b[len(b)-9] ^= 1; return b })
 		}, verify.Fail, "checksum"},
@@ -157,6 +165,24 @@ func TestFollowEndsWithItsContext(t *testing.T) {
 	} else if _, err := verify.Run(ctx, r.open(), r.recording(), defaults); !errors.Is(err, context.Canceled) {
 		t.Errorf("an interrupted check gives %v", err)
 	}
+}
+
+func TestFollowThatEndsBeforeItCatchesUpIsNoPass(t *testing.T) {
+	r := simulate(t, "restarts")
+	ctx, cancel := context.WithCancel(t.Context())
+	opts := verify.Options{Follow: true, RoundBytes: 200, Progress: func(events, _ int64) {
+		if events > 50 {
+			cancel()
+		}
+	}}
+	if result := must(verify.Run(ctx, r.open(), r.recording(), opts)); result.Result != verify.Gaps || !strings.Contains(result.String(), "interrupted") {
+		t.Error(result)
+	}
+	check(os.Remove(filepath.Join(r.Dir, "checked.json")))
+	if result := r.remotely(ctx, r.agents(200, nil), opts); result.Result != verify.Gaps || !strings.Contains(result.String(), "interrupted") {
+		t.Error(result)
+	}
+	r.expect(verify.Options{Follow: true}, verify.Pass)
 }
 
 // events lists all of a node's.
