@@ -47,13 +47,15 @@ func List(dir fs.FS) (*Folder, error) {
 	slices.SortFunc(f.Checkpoints, func(a, b CheckpointFile) int {
 		return cmp.Or(cmp.Compare(a.Position, b.Position), a.Slot-b.Slot)
 	})
-	for _, number := range f.Numbers {
+	for _, number := range slices.Clone(f.Numbers) {
 		s, err := readSegment(dir, number)
 		if err != nil {
 			return nil, err
 		}
 		if s != nil {
 			f.Segments = append(f.Segments, *s)
+		} else if _, err := fs.Stat(dir, SegmentName(number)); errors.Is(err, fs.ErrNotExist) {
+			f.Numbers = slices.DeleteFunc(f.Numbers, func(n int) bool { return n == number })
 		}
 	}
 	return f, nil

@@ -6,9 +6,10 @@
 //	00000007.log                        a segment
 //	0003-000000000a3f01c2.checkpoint    the node in slot 3, at that position
 //	damaged-*                           what recovery set aside
+//	retired-*                           old segments, to be written over
 //
-// A segment is filled with zeros before it is used. It holds blocks, each written
-// with one system call. Numbers of fixed size have their low byte first.
+// A segment starts as zeros, or as an old one whose header has been blanked. It holds
+// blocks, each written with one system call. Numbers of fixed size have their low byte first.
 //
 //	+--------+-----+--------+------+------------+
 //	| length | sum | parity | kind | body       |
@@ -97,6 +98,8 @@ type Header struct {
 	Number int   `json:"number"`
 	Size   int64 `json:"size"`  // of the file, at least, until the next segment is on disk
 	Start  Place `json:"start"` // where the last segment ended; zero for the first
+	// Reused says that the file was an older segment, so what follows its last block means nothing.
+	Reused bool `json:"reused,omitempty"`
 	// Clock is that of the block before.
 	Clock uint64 `json:"clock"`
 	// Boot is set if a process began this segment as it started.

@@ -68,6 +68,8 @@ func (r *Reader) Next() bool {
 	}
 	r.window = ""
 	if next == nil || next.Start != r.Place || !reflect.DeepEqual(next.Identity, r.Segment.Identity) {
+		// A segment that has left the folder may have been written over.
+		_, r.err = fs.Stat(r.dir, SegmentName(r.Segment.Number))
 		return false
 	}
 	return r.enter(next)
@@ -163,7 +165,9 @@ func (r *Reader) End() (End, error) {
 		return "", err
 	}
 	end := tail(data, int(min(r.Offset(), int64(len(data)))))
-	if end == Damaged {
+	if r.Segment.Reused {
+		end = Open // only a witness, a checkpoint or a later segment can show that there was more
+	} else if end == Damaged {
 		return Damaged, nil
 	}
 	for _, number := range folder.Numbers {
@@ -192,7 +196,7 @@ func (r *Reader) later(folder *Folder, number int) (End, error) {
 	i := slices.IndexFunc(folder.Segments, func(s Segment) bool { return s.Number == number })
 	if i < 0 {
 		data, err := fs.ReadFile(r.dir, SegmentName(number))
-		return tail(data, 0), err
+		return tail(data[:headEnd(data)], 0), err
 	}
 	switch s := &folder.Segments[i]; {
 	case !reflect.DeepEqual(s.Identity, r.Segment.Identity) || s.Start.Position <= r.Place.Position:
@@ -201,6 +205,15 @@ func (r *Reader) later(folder *Folder, number int) (End, error) {
 		return Shortened, nil
 	}
 	return Holed, nil
+}
+
+// headEnd is where a segment's header would end. An old segment's bytes may follow.
+func headEnd(data []byte) int {
+	end := frameSize
+	if len(data) >= end && data[end-1] == parity(data) {
+		end += int(binary.LittleEndian.Uint32(data))
+	}
+	return min(end, len(data))
 }
 
 // tail judges the bytes of a file from at on, where no valid block starts. A write

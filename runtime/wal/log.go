@@ -1,8 +1,7 @@
 // Package wal writes a host's log, checkpoints and witness in the formats of
 // package record, and recovers them.
 //
-// One thread owns a Log. It writes each block with one system call, into a segment
-// that was filled with zeros beforehand, so that a flush has no metadata to write.
+// One thread owns a Log. It writes each block with one system call.
 // Flushes, new segments, checkpoints and deletions are jobs on other threads, and
 // Poll collects their results. After any error the Log takes no more writes.
 package wal
@@ -10,6 +9,7 @@ package wal
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -63,27 +63,15 @@ type Log struct {
 	clock      uint64
 	block      []byte // being built
 
-	spare     task
-	spareFile File // set by that task
-	spareSize int64
-	full      []fullSegment // not flushed yet
-	closing   []fullSegment // in the running flush
-	segments  []int64       // the start of each on disk; the last is header.Number
-
 	flush             task
 	flushing, flushed int64
-	flushesBefore     int64 // this segment began
 
 	witness record.Witness
 	memory  []byte
 	half    int
 
+	segments
 	checkpoints
-}
-
-type fullSegment struct {
-	file File
-	used int64
 }
 
 // task is a job that runs at most once at a time.
@@ -125,7 +113,7 @@ func (l *Log) check(err error) error {
 // Stats is the counts so far.
 func (l *Log) Stats() Stats {
 	s := l.stats
-	s.Position, s.Kept = l.place.Position, l.place.Position-l.segments[0]
+	s.Position, s.Kept = l.place.Position, l.place.Position-l.starts[0]
 	return s
 }
 
@@ -152,7 +140,7 @@ func (l *Log) Add(slot int, events []byte) { l.block = record.AppendChunk(l.bloc
 
 // End hands the block to the kernel, and tells the witness.
 func (l *Log) End() error {
-	if l.write(l.block) != nil {
+	if l.block = slices.Grow(l.block, pageSize); l.write(l.block) != nil {
 		return l.err
 	}
 	l.witness.Place = l.place
@@ -172,7 +160,11 @@ func (l *Log) write(block []byte) error {
 		return l.err
 	}
 	end := record.Seal(block, l.place)
-	if _, err := l.file.WriteAt(block, l.offset()); err != nil {
+	padded := block
+	if from, to := l.offset(), l.offset()+int64(len(block)); l.header.Reused && to > toPageEnd(from) {
+		padded = append(block, zeros[:toPageEnd(to)-to]...)
+	}
+	if _, err := l.file.WriteAt(padded, l.offset()); err != nil {
 		return l.check(err)
 	}
 	l.place = end
@@ -186,64 +178,6 @@ func (l *Log) Arm(slot int, armed bool) {
 	l.witness.Armed[slot/8] &^= 1 << (slot % 8)
 	if armed {
 		l.witness.Armed[slot/8] |= 1 << (slot % 8)
-	}
-}
-
-// Segments are sized to last some seconds, so that a quiet host takes little room.
-func (l *Log) minSegment() int64 { return min(1<<20, l.Retain/8) + l.headerSize }
-func (l *Log) maxSegment() int64 { return min(32<<20, l.Retain/8) + l.headerSize }
-
-func (l *Log) prepare() {
-	l.spareSize = l.header.Size
-	if age := time.Duration(l.clock-l.header.Clock) * time.Microsecond; age < 5*time.Second {
-		l.spareSize = min(4*l.spareSize, l.maxSegment())
-	} else if age > time.Minute {
-		l.spareSize = max(l.spareSize/2, l.minSegment())
-	}
-	number, size := l.header.Number+1, l.spareSize
-	zeroed := l.offset() < (l.stats.Flushes-l.flushesBefore+1)*largeFlush
-	l.start(&l.spare, func() (err error) {
-		l.spareFile, err = createSegment(l.Disk, number, size, zeroed)
-		return err
-	})
-}
-
-func (l *Log) spareFree() bool { return l.spareSize > 0 && !l.spare.running && l.err == nil }
-
-var zeros [pacedWrite]byte
-
-// largeFlush is the mean size of a flush from which writing zeros ahead costs more than the metadata that it saves.
-const largeFlush = 128 << 10
-
-func createSegment(disk Disk, number int, size int64, zeroed bool) (File, error) {
-	f, _, err := create(disk, record.SegmentName(number), func(w *pacedWriter) (err error) {
-		if w.cached = true; !zeroed {
-			return w.file.Allocate(size)
-		}
-		for left := size; left > 0 && err == nil; left -= pacedWrite {
-			_, err = w.Write(zeros[:min(left, pacedWrite)])
-		}
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return f, disk.SyncDir()
-}
-
-// roll moves to the spare segment.
-func (l *Log) roll() {
-	l.full = append(l.full, fullSegment{l.file, l.offset()})
-	l.header.Boot = nil
-	l.enter(l.spareFile, l.header.Number+1, l.spareSize)
-	l.spareFile, l.spareSize, l.untidy = nil, 0, true
-}
-
-func (l *Log) enter(f File, number int, size int64) {
-	l.file, l.segments, l.flushesBefore = f, append(l.segments, l.place.Position), l.stats.Flushes
-	l.header.Number, l.header.Size, l.header.Start, l.header.Clock = number, size, l.place, l.clock
-	if block, err := l.header.Block(); l.check(err) == nil {
-		_ = l.write(block) // l.err has it
 	}
 }
 
@@ -341,7 +275,7 @@ func (l *Log) Close() error {
 		l.flushEnded(l.finished(&l.flush))
 		l.Disk.Wait()
 	}
-	err := errors.Join(l.err, l.file.Close())
+	err := errors.Join(l.err, l.file.Close(), removeRetired(l.Disk))
 	for _, s := range l.full {
 		err = errors.Join(err, s.file.Close())
 	}

@@ -232,7 +232,7 @@ func (r *recovery) resume() error {
 			return err
 		}
 	}
-	if err := cmp.Or(r.lowerChecked(), r.Disk.SyncDir()); err != nil {
+	if err := cmp.Or(removeRetired(r.Disk), r.lowerChecked(), r.Disk.SyncDir()); err != nil {
 		return err
 	}
 	f, err := createSegment(r.Disk, r.header.Number+1, r.minSegment(), true)
@@ -240,9 +240,7 @@ func (r *recovery) resume() error {
 		return err
 	}
 	r.enter(f, r.header.Number+1, r.minSegment())
-	for i := range r.nodes {
-		r.stagger(&r.nodes[i])
-	}
+	r.stagger()
 	return r.err
 }
 
@@ -266,7 +264,7 @@ func (r *recovery) lowerChecked() error {
 // cut drops what follows the last good block, and flushes the segments that may not be on disk.
 func (r *recovery) cut() error {
 	last := r.reader.Segment
-	if r.end != record.Open && r.end != record.Stopped {
+	if r.end != record.Stopped && (r.end != record.Open || last.Reused && !r.vouched) {
 		if err := r.copyAside(record.SegmentName(last.Number)); err != nil {
 			return err
 		}
@@ -288,9 +286,9 @@ func (r *recovery) cut() error {
 			r.changed = end + 1
 		}
 		if i > 0 && kept[i-1].Number+1 != s.Number {
-			r.segments = nil // those before a hole are left for the operator
+			r.starts = nil // those before a hole are left for the operator
 		}
-		r.segments = append(r.segments, s.Start.Position)
+		r.starts = append(r.starts, s.Start.Position)
 		if end < safe {
 			continue
 		}
@@ -307,7 +305,7 @@ func (r *recovery) cut() error {
 	return nil
 }
 
-// dropSegments removes the segments after a number that are blank, and sets the others aside.
+// dropSegments removes the segments after a number that were never begun, and sets the others aside.
 func (r *recovery) dropSegments(after int) error {
 	for _, number := range slices.Backward(r.folder.Numbers) {
 		if number <= after {
@@ -318,7 +316,7 @@ func (r *recovery) dropSegments(after int) error {
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(data, func(b byte) bool { return b != 0 }) {
+		if written := slices.IndexFunc(data, func(b byte) bool { return b != 0 }); written >= 0 && (r.end != record.Stopped && r.end != record.Open || written < pageSize && !r.vouched) {
 			err = r.setAside(name)
 		} else {
 			err = r.Disk.Remove(name)

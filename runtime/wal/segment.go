@@ -1,0 +1,139 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"instep/runtime/record"
+)
+
+// A flush is cheapest over bytes that the disk has already been given, since it then has no
+// metadata to write. So a segment is an old one that is no longer kept, or else is filled with zeros.
+const (
+	// largeFlush is the mean size of a flush from which zeros cost more than the metadata that they save.
+	largeFlush = 64 << 10
+	// Up to maxRetired old segments wait to be used again, under names that no reader looks at.
+	maxRetired    = 3
+	retiredPrefix = "retired-"
+	// A write to an old segment goes on to the end of its page, or the kernel would read that page first.
+	pageSize = 4096
+	// A header may be this much longer than the first, as its numbers grow.
+	headerSlack = 256
+)
+
+// segments is the part of a Log that makes its files.
+type segments struct {
+	spare     task
+	spareSize int64 // 0 unless there is a spare, or that task is making one
+	spareFile File  // set by that task
+	spareUsed bool  // it is an old segment
+	retired   []retiredSegment
+
+	full          []fullSegment // not flushed yet
+	closing       []fullSegment // in the running flush
+	starts        []int64       // of each segment on disk; the last is header.Number
+	flushesBefore int64         // the last segment began
+}
+
+type fullSegment struct {
+	file File
+	used int64
+}
+
+type retiredSegment struct {
+	number int
+	size   int64
+}
+
+func (s retiredSegment) name() string { return fmt.Sprint(retiredPrefix, s.number) }
+
+// Segments are sized to last some seconds, so that a quiet host takes little room.
+func (l *Log) minSegment() int64 { return min(1<<20, l.Retain/8) + l.headerSize }
+func (l *Log) maxSegment() int64 { return min(32<<20, l.Retain/8) + l.headerSize }
+
+// prepare starts to make the next segment.
+func (l *Log) prepare() {
+	number, size := l.header.Number+1, l.header.Size
+	if age := time.Duration(l.clock-l.header.Clock) * time.Microsecond; age < 5*time.Second {
+		size = min(4*size, l.maxSegment())
+	} else if age > time.Minute {
+		size = max(size/2, l.minSegment())
+	}
+	zeroed := l.offset() < (l.stats.Flushes-l.flushesBefore+1)*largeFlush
+	makeFile := func() (File, error) { return createSegment(l.Disk, number, size, zeroed) }
+	if l.spareUsed = len(l.retired) > 0; l.spareUsed {
+		old, head := l.retired[0], l.headerSize+headerSlack
+		l.retired, size = l.retired[1:], min(old.size, l.maxSegment())
+		makeFile = func() (File, error) { return reuseSegment(l.Disk, old.name(), number, head) }
+	}
+	l.spareSize = size
+	l.start(&l.spare, func() (err error) {
+		l.spareFile, err = makeFile()
+		return err
+	})
+}
+
+func (l *Log) spareFree() bool { return l.spareSize > 0 && !l.spare.running && l.err == nil }
+
+var zeros [pacedWrite]byte
+
+func (w *pacedWriter) zero(size int64) (err error) {
+	for left := size; left > 0 && err == nil; left -= pacedWrite {
+		_, err = w.Write(zeros[:min(left, pacedWrite)])
+	}
+	return err
+}
+
+func createSegment(disk Disk, number int, size int64, zeroed bool) (File, error) {
+	f, _, err := create(disk, record.SegmentName(number), func(w *pacedWriter) error {
+		if w.cached = true; zeroed {
+			return w.zero(size)
+		}
+		return w.file.Allocate(size)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return f, disk.SyncDir()
+}
+
+// reuseSegment gives a retired segment a new number, once the place of its header is blank on disk.
+func reuseSegment(disk Disk, retired string, number int, head int64) (File, error) {
+	f, _, err := create(disk, retired, func(w *pacedWriter) error {
+		w.cached = true
+		return w.zero(toPageEnd(head))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return f, errors.Join(disk.Rename(retired, record.SegmentName(number)), disk.SyncDir())
+}
+
+func toPageEnd(offset int64) int64 { return (offset + pageSize - 1) &^ (pageSize - 1) }
+
+// roll moves to the spare segment.
+func (l *Log) roll() {
+	l.full = append(l.full, fullSegment{l.file, l.offset()})
+	l.header.Boot, l.header.Reused = nil, l.spareUsed
+	l.enter(l.spareFile, l.header.Number+1, l.spareSize)
+	l.spareFile, l.spareSize, l.untidy = nil, 0, true
+}
+
+func (l *Log) enter(f File, number int, size int64) {
+	l.file, l.starts, l.flushesBefore = f, append(l.starts, l.place.Position), l.stats.Flushes
+	l.header.Number, l.header.Size, l.header.Start, l.header.Clock = number, size, l.place, l.clock
+	if block, err := l.header.Block(); l.check(err) == nil {
+		_ = l.write(block) // l.err has it
+	}
+}
+
+// removeRetired removes the segments that wait to be used again.
+func removeRetired(disk Disk) error {
+	names, err := fs.Glob(disk, retiredPrefix+"*")
+	for _, name := range names {
+		err = errors.Join(err, disk.Remove(name))
+	}
+	return err
+}
