@@ -36,7 +36,7 @@ func allCases() []benchCase {
 	pipelined := load.Shape{Writes: writes, Connections: 240, Pipeline: 1024, Batch: time.Millisecond}
 	allWrites, hot := unpipelined, unpipelined
 	allWrites.Writes, hot.Hot = 1, 0.1
-	stores := []string{"instep hosts=-1", "etcd hosts=-1 --pin --no-keep-slot --gap", "dragonboat hosts=5 --ride"}
+	stores := []string{"instep", "etcd hosts=-1 --pin --no-keep-slot --gap", "dragonboat hosts=5 --ride"}
 	batching := []string{"instep", "etcd --pin --ride", "dragonboat hosts=5 --ride"}
 	lean := []string{"instep", "etcd --ballast 0 --gc 25", "dragonboat --ballast 0 --gc 25"}
 	splits := []string{"instep --no-split", "instep design=flush-split", "instep"}

@@ -5,6 +5,7 @@ package tune
 import (
 	"os"
 	"runtime"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,4 +32,17 @@ func Pin(n int) (undo func(), err error) {
 		runtime.UnlockOSThread()
 	}
 	return undo, os.NewSyscallError("sched_setaffinity", unix.SchedSetaffinity(0, &one))
+}
+
+// promptSlice is the shortest turn on a core that a thread can ask for.
+const promptSlice = 100 * time.Microsecond
+
+// Prompt ties the calling goroutine to its thread for good, and asks for short turns, which
+// come sooner: from Linux 6.12 it then need not wait for a busy loop's turn to end. It is only advice.
+func Prompt() {
+	runtime.LockOSThread()
+	if attr, err := unix.SchedGetAttr(0, 0); err == nil {
+		attr.Runtime = uint64(promptSlice)
+		_ = unix.SchedSetAttr(0, attr, 0)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"instep/runtime/blocking"
+	"instep/runtime/tune"
 )
 
 // The futex operations, private to the process.
@@ -28,6 +29,7 @@ func newFlusher(pending *sync.WaitGroup) *flusher {
 }
 
 func (f *flusher) run() {
+	tune.Prompt()
 	for {
 		seen := f.offered.Load()
 		select {
