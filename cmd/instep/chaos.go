@@ -15,7 +15,7 @@ type chaosCmd struct {
 	Dir      string        `required:"" placeholder:"D" help:"The folder of a running cluster of the store. Its hosts' disks will be wiped and damaged, a minority at a time."`
 	Duration time.Duration `default:"1m" help:"How long to go on starting faults."`
 	Faults   []string      `placeholder:"NAME" help:"Of kill, stop, pause, reboot, wipe, restore, flip, isolate, mute, deafen, fray, kill-group and reboot-group (default: all)."`
-	Seed     uint64        `help:"The seed of the faults and commands (default: a fresh one)."`
+	Seed     uint64        `placeholder:"N" help:"The seed of the faults and commands (default: a fresh one)."`
 	Clients  int           `default:"24" help:"Clients whose history is checked with Porcupine."`
 	Rate     float64       `default:"2000" help:"Their commands a second, at most."`
 	LoadRate float64       `default:"20000" help:"Requests a second of the load that runs beside them."`

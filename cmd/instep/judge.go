@@ -17,7 +17,7 @@ const judgeKeys = 200
 type judgeCmd struct {
 	folderFlag
 	Duration time.Duration `default:"1m" help:"How long to use the cluster."`
-	Seed     uint64        `help:"The seed of the commands (default: a fresh one)."`
+	Seed     uint64        `placeholder:"N" help:"The seed of the commands (default: a fresh one)."`
 	Clients  int           `default:"4" help:"Clients of each group, whose history is checked with Porcupine."`
 	Rate     float64       `default:"6000" help:"Their commands a second, at most, over all groups."`
 	LoadRate float64       `default:"12000" help:"Requests a second of the load that times each group's gaps."`

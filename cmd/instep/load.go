@@ -15,35 +15,38 @@ import (
 )
 
 type loadCmd struct {
-	Dir      string   `xor:"target" required:"" placeholder:"D" help:"The cluster's folder."`
-	Addr     []string `xor:"target" required:"" placeholder:"HOST:PORT" help:"Or any nodes of a Redis Cluster."`
-	Merge    []string `xor:"target" required:"" placeholder:"FILE" help:"Or run nothing, and add up the JSON reports of several load machines."`
+	Dir      string   `xor:"target" placeholder:"D" help:"The cluster's folder."`
+	Addr     []string `xor:"target" placeholder:"HOST:PORT" help:"Or any nodes of a Redis Cluster."`
+	Merge    []string `xor:"target" placeholder:"FILE" help:"Or run nothing, and add up the JSON reports of several load machines."`
 	Password string   `env:"INSTEP_PASSWORD" help:"The clients' password, with --addr."`
 
-	Rate        float64       `help:"Requests a second, in an open loop. Without it each connection sends as soon as it has room."`
+	Rate        float64       `placeholder:"N" help:"Requests a second, in an open loop. Without it each connection sends as soon as it has room."`
 	Duration    time.Duration `default:"10s" help:"The measured time. With 0, only --preload is done."`
 	Warm        time.Duration `default:"1s" help:"The time before that."`
 	Connections int           `default:"64" help:"Connections in all. Each group gets at least one."`
 	Pipeline    int           `default:"64" help:"The most requests in flight on one connection."`
-	Batch       time.Duration `help:"In an open loop, gather requests for this long before sending them."`
+	Batch       time.Duration `placeholder:"TIME" help:"In an open loop, gather requests for this long before sending them."`
 	Writes      float64       `default:"0.21" help:"The share of requests that are writes."`
-	Hot         float64       `help:"The share of writes that go to one key, besides its share by popularity."`
+	Hot         float64       `placeholder:"SHARE" help:"The share of writes that go to one key, besides its share by popularity."`
 	Keys        int           `default:"400000" help:"The number of keys. They are named account:000000000000 and up, and are overwritten."`
 	Skew        float64       `default:"0.99" help:"The Zipf exponent of the keys' popularity; 0 is uniform."`
 	ValueSize   int           `default:"100" help:"Bytes in a value."`
 	Preload     bool          `help:"Write every key once first."`
 	ReadBack    bool          `default:"true" negatable:"" help:"Read every written key at the end."`
-	Seed        uint64        `help:"The seed of the requests (default: a fresh one)."`
+	Seed        uint64        `placeholder:"N" help:"The seed of the requests (default: a fresh one)."`
 
-	Threads  int           `help:"Threads (default: half of the cores)."`
+	Threads  int           `placeholder:"N" help:"Threads (default: half of the cores)."`
 	Spin     bool          `help:"Never let a thread sleep."`
 	Timeout  time.Duration `default:"1s" help:"The silence after which another node is tried."`
 	Machines int           `default:"1" help:"The number of machines that share this load. Rate and connections are their totals."`
-	Machine  int           `help:"This machine's number among them, from 0."`
+	Machine  int           `placeholder:"N" help:"This machine's number among them, from 0."`
 	Shared   bool          `help:"Another load writes the same keys meanwhile, so its values are not stale."`
 }
 
 func (c *loadCmd) Run(ctx context.Context, out *Output) error {
+	if c.Dir == "" && len(c.Addr)+len(c.Merge) == 0 {
+		return errors.New("give --dir, --addr or --merge")
+	}
 	get := c.offer
 	if len(c.Merge) > 0 {
 		get = c.merge

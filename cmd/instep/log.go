@@ -11,9 +11,9 @@ import (
 
 type logCmd struct {
 	recordingFlags
-	Node int    `required:"" help:"The node, as status numbers it."`
+	Node int    `required:"" placeholder:"N" help:"The node, as status numbers it."`
 	From int64  `default:"1" help:"The first event."`
-	To   int64  `help:"The last event. The default is the end of the log."`
+	To   int64  `placeholder:"N" help:"The last event. The default is the end of the log."`
 	At   int64  `placeholder:"EVENT" help:"Only this event."`
 	Eval string `placeholder:"EXPR" help:"Add the value of a TLA+ expression on the node's variables after each event."`
 }

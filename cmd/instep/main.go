@@ -2,7 +2,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"os"
 	"os/signal"
 	"syscall"
@@ -50,6 +52,8 @@ func main() {
 	args := os.Args[1:]
 	if len(args) == 0 {
 		args = []string{"--help"}
+	} else if args[0] == "help" {
+		args = append(args[1:], "--help")
 	}
 	call, err := parser.Parse(args)
 	out := &Output{JSON: cli.JSON, Stdout: os.Stdout, Stderr: os.Stderr}
@@ -59,5 +63,9 @@ func main() {
 		err = call.Run(out)
 		stop()
 	}
-	os.Exit(int(out.finish(err)))
+	exit := out.finish(err)
+	if bad, ok := errors.AsType[*kong.ParseError](err); ok {
+		out.Progress("Run \"%s --help\" for the usage.", cmp.Or(bad.Context.Selected(), parser.Model.Node).FullPath())
+	}
+	os.Exit(int(exit))
 }

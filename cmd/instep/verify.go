@@ -12,6 +12,7 @@ import (
 	"instep/internal/verify"
 	"instep/runtime/admin"
 	"instep/runtime/deploy"
+	"instep/runtime/machine"
 )
 
 // recordingFlags say which recording is read, and with which design.
@@ -28,13 +29,13 @@ type recordingFlags struct {
 func (f *recordingFlags) built() string { return filepath.Join(f.Dir, "design") }
 
 func (f *recordingFlags) open() (*verify.Design, verify.Recording, error) {
-	cluster, err := deploy.Load(f.Dir)
+	m, err := machine.Open(f.Dir)
 	if err != nil {
 		return nil, verify.Recording{}, err
 	}
-	design, err := verify.Open(cmp.Or(f.Design, f.built()), cluster.Replicas, f.Lib...)
-	f.cluster = cluster
-	return design, verify.OfCluster(cluster), err
+	design, err := verify.Open(cmp.Or(f.Design, f.built()), m.Replicas, f.Lib...)
+	f.cluster = m.Cluster
+	return design, verify.OfCluster(m.Cluster), err
 }
 
 type verifyCmd struct {
@@ -82,7 +83,7 @@ func (c *verifyCmd) Run(ctx context.Context, out *Output) error {
 	if c.Serve != "" {
 		return serveAgent(ctx, out, c.cluster, c.Serve, c.Port, verify.NewAgent(design, recording, admin.Token(c.cluster), opts))
 	}
-	result, err := c.check(ctx, design, recording, opts)
+	result, err := c.check(ctx, out, design, recording, opts)
 	if errors.Is(err, context.Canceled) {
 		out.Progress("interrupted before a verdict")
 		return Incomplete
@@ -102,8 +103,11 @@ func (c *verifyCmd) Run(ctx context.Context, out *Output) error {
 	return map[verify.Verdict]error{verify.Fail: Violation, verify.Gaps: Incomplete}[result.Result]
 }
 
-func (c *verifyCmd) check(ctx context.Context, design *verify.Design, recording verify.Recording, opts verify.Options) (*verify.Result, error) {
+func (c *verifyCmd) check(ctx context.Context, out *Output, design *verify.Design, recording verify.Recording, opts verify.Options) (*verify.Result, error) {
 	if !c.Remote {
+		if c.cluster.Hosts[0].Machine != "" {
+			out.Progress("The cluster spans machines, and only the logs in this folder are read. --remote checks them where they are.")
+		}
 		return verify.Run(ctx, design, recording, opts)
 	}
 	remote, err := remoteOf(c.cluster, c.Port)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"instep"
 	"instep/internal/diag"
 	"instep/internal/lower"
 	"instep/runtime/tomlfile"
@@ -127,7 +128,9 @@ func (p *Project) Production(lib []string) lower.Options {
 // Open finds the design at path, which is a folder or a .tla file.
 func Open(path string) (*Project, error) {
 	info, err := os.Stat(path)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, missing(path)
+	} else if err != nil {
 		return nil, err
 	}
 	p := &Project{Dir: path}
@@ -141,6 +144,16 @@ func Open(path string) (*Project, error) {
 		err = p.findRoot()
 	}
 	return p, err
+}
+
+// missing is the error for a design that is not there. The docs name the bundled ones by their paths in instep's own source.
+func missing(path string) error {
+	err := diag.Errorf(diag.Pos{File: path}, "there is no such folder or file")
+	name := filepath.Base(path)
+	if info, absent := fs.Stat(instep.Files, "designs/"+name); absent == nil && info.IsDir() {
+		return err.Notef(diag.Pos{}, "to get a copy of the bundled design, run: instep new %s --from %s", path, name)
+	}
+	return err
 }
 
 // Config is the .cfg file that goes with the root module.
@@ -157,8 +170,15 @@ func (p *Project) readSettings() error {
 	err = tomlfile.Decode(name, text, &p.Settings)
 	if bad, ok := errors.AsType[*tomlfile.Error](err); ok {
 		return diag.Errorf(diag.Pos{File: name, Line: bad.Line, Col: bad.Col}, "%s", bad.Msg)
+	} else if err != nil {
+		return err
 	}
-	return err
+	for _, resource := range slices.Sorted(maps.Keys(p.Resources)) {
+		if protocol := p.Resources[resource].Protocol; !slices.Contains([]string{"", "json", "redis", "orders"}, protocol) {
+			return diag.Errorf(diag.Pos{File: name}, `resource.%s: the protocol is "json", "redis" or "orders", not %q`, resource, protocol)
+		}
+	}
+	return nil
 }
 
 // findRoot takes the module that the settings name, the only module, or the only one with a .cfg file.

@@ -2,6 +2,8 @@ package deploy
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -87,6 +89,43 @@ func TestFileRoundTripAndRefusals(t *testing.T) {
 		_, err := Parse("f", []byte(strings.Replace(string(text), bad[0], bad[1], 1)))
 		if err == nil || !strings.Contains(err.Error(), bad[2]) {
 			t.Errorf("%s: got %v", bad[1], err)
+		}
+	}
+}
+
+func TestMistakesInAPlanAreNamed(t *testing.T) {
+	const good = "groups = 2\nlayout = 'host'\nhosts = 2\ntls = ['peers']\npassword = 'p'\n" +
+		"[[machine]]\nname = 'a'\naddress = '10.0.0.1'\n[[machine]]\nname = 'b'\naddress = '10.0.0.2'\n"
+	load := func(old, changed string) (Plan, error) {
+		name := filepath.Join(t.TempDir(), "m.toml")
+		if err := os.WriteFile(name, []byte(strings.Replace(good, old, changed, 1)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return LoadPlan(name)
+	}
+	for _, bad := range [][3]string{
+		{"= 2", "= '2'", "m.toml:1:10: expected a whole number, without quotes; found a TOML string"},
+		{"'p'", "1234", "m.toml:5:12: expected text in quotes; found a TOML integer"},
+		{"['peers']", "true", "expected a list of texts"},
+		{"'host'", "'Host'", `not "Host"`},
+		{"hosts = 2", "hosts = 0", "at least one host"},
+		{"10.0.0.2", "10.0.0.1", "machines a and b are both at 10.0.0.1"},
+	} {
+		if _, err := load(bad[0], bad[1]); err == nil || !strings.Contains(err.Error(), bad[2]) {
+			t.Errorf("%s: got %v", bad[1], err)
+		}
+	}
+	p, _ := load("", "")
+	p.Replicas = 2
+	c, err := Place(p)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for address, valid := range map[string]bool{"db-2.example.": true, "fd00::2": true, "m2": true,
+		"10.0.0.2:7000": false, "10.0.0.256": false, "0.0.0.0": false, "[fd00::2]": false, "": false} {
+		_, planned := load("10.0.0.2", address)
+		if _, replaced := c.Replace("b", address); (planned == nil) != valid || (replaced == nil) != valid {
+			t.Errorf("%q: planning gave %v, and replacing %v", address, planned, replaced)
 		}
 	}
 }

@@ -3,7 +3,9 @@ package deploy
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"net"
 	"os"
 	"regexp"
 	"slices"
@@ -54,6 +56,8 @@ type Plan struct {
 var (
 	plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 	hostName  = regexp.MustCompile(`^[A-Za-z0-9:._-]+$`)
+	// dnsName has a last part that is no number, so a mistyped IP address is not one.
+	dnsName = regexp.MustCompile(`^([\w-]+\.)*[\w-]*[A-Za-z][\w-]*\.?$`)
 )
 
 // LoadPlan reads a file that names a cluster's machines.
@@ -63,12 +67,30 @@ func LoadPlan(name string) (Plan, error) {
 	if err == nil {
 		err = tomlfile.Decode(name, text, &p)
 	}
-	if err == nil && len(p.Machines) == 0 {
-		err = fmt.Errorf("%s: no [[machine]] is listed", name)
-	} else if err == nil && p.Hosts > 1 && p.Layout != HostLayout {
-		err = fmt.Errorf("%s: hosts goes with layout = %q", name, HostLayout)
+	if err != nil {
+		return p, err
 	}
-	return p, err
+	whole := p
+	switch whole.Replicas = cmp.Or(p.Replicas, 1); { // without replicas, the design says later
+	case len(p.Machines) == 0:
+		err = errors.New("no [[machine]] is listed")
+	case p.Hosts > 1 && p.Layout == NodeLayout:
+		err = fmt.Errorf("hosts goes with layout = %q", HostLayout)
+	default:
+		err = whole.validate()
+	}
+	if err != nil {
+		return p, fmt.Errorf("%s: %w", name, err)
+	}
+	return p, nil
+}
+
+// validateAddress refuses what other machines could not dial.
+func (m Machine) validateAddress() error {
+	if ip := net.ParseIP(m.Address); ip != nil && !ip.IsUnspecified() || dnsName.MatchString(m.Address) {
+		return nil
+	}
+	return fmt.Errorf("machine %s needs an address, as an IP address or a host name by which others reach it, with no port; %q is not one", m.Name, m.Address)
 }
 
 // seat is where a node goes: a machine, and one of its processes.
@@ -147,6 +169,12 @@ func (p Plan) validate() error {
 	for i, m := range p.Machines {
 		if !plainName.MatchString(m.Name) || slices.ContainsFunc(p.Machines[:i], func(o Machine) bool { return o.Name == m.Name }) {
 			return fmt.Errorf("machine %q needs a name of its own, made of letters, digits and . _ -", m.Name)
+		}
+		if err := m.validateAddress(); err != nil {
+			return err
+		}
+		if j := slices.IndexFunc(p.Machines[:i], func(o Machine) bool { return o.Address == m.Address && o.Port == m.Port }); j >= 0 {
+			return fmt.Errorf("machines %s and %s are both at %s", p.Machines[j].Name, m.Name, m.Address)
 		}
 	}
 	return nil

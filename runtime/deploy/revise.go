@@ -54,6 +54,9 @@ func (c *Cluster) Replace(machine, address string) (*Cluster, error) {
 	if machine == "" || len(hosts) == 0 {
 		return nil, fmt.Errorf("the cluster has no machine %q", machine)
 	}
+	if err := (Machine{Name: machine, Address: address}).validateAddress(); err != nil {
+		return nil, err
+	}
 	move := func(addr string) string {
 		_, port, _ := SplitAddr(addr)
 		return joinAddr(address, port)

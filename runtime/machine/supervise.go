@@ -25,7 +25,9 @@ func SupervisorLock(machine string) string { return "machine-" + machine }
 // that the machine was replaced. Then it drains and stops them.
 func (m Machine) Supervise(ctx context.Context, name string, found bool, log *slog.Logger) error {
 	hosts := m.HostsOf(name)
-	if len(hosts) == 0 {
+	if len(hosts) == 0 && name == "" {
+		return fmt.Errorf("say which machine this is, as in --machine %s", m.Hosts[0].Machine)
+	} else if len(hosts) == 0 {
 		return fmt.Errorf("the cluster has no machine %q", name)
 	}
 	lock, err := Lock(m.Dir, SupervisorLock(name))

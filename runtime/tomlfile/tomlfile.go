@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -29,7 +30,27 @@ func Decode(name string, text []byte, into any) error {
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, col := bad.Position()
-		return &Error{name, line, col, bad.Error()}
+		return &Error{name, line, col, plain(bad)}
 	}
 	return err
+}
+
+// mismatch is the decoder's message for a value of the wrong type. It ends with the Go type that was wanted.
+var mismatch = regexp.MustCompile(`^cannot decode TOML (\w+) into .*?(\S+)$`)
+
+var wanted = map[string]string{
+	"string":   "text in quotes",
+	"int":      "a whole number, without quotes",
+	"int64":    "a whole number, without quotes",
+	"uint64":   "a whole number, without quotes",
+	"[]string": `a list of texts, such as ["a", "b"]`,
+}
+
+// plain is the decoder's message, without Go's terms.
+func plain(bad error) string {
+	text := strings.TrimPrefix(bad.Error(), "toml: ")
+	if m := mismatch.FindStringSubmatch(text); m != nil && wanted[m[2]] != "" {
+		return fmt.Sprintf("expected %s; found a TOML %s", wanted[m[2]], m[1])
+	}
+	return text
 }
