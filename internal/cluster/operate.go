@@ -10,6 +10,7 @@ import (
 
 	"instep/runtime/admin"
 	"instep/runtime/deploy"
+	"instep/runtime/machine"
 )
 
 // Restart restarts every host, or those of some machines, without a stop in
@@ -144,6 +145,7 @@ func (f *Folder) Replace(ctx context.Context, addresses map[string]string) (*Rep
 			return nil, err
 		}
 	}
+	f.relieve(ctx, slices.DeleteFunc(f.allHosts(), func(h int) bool { return next.Hosts[h].Generation == f.Hosts[h].Generation }))
 	if f.Machine, err = f.Adopt(next.Roster()); err != nil {
 		return nil, err
 	}
@@ -164,6 +166,36 @@ func (f *Folder) Replace(ctx context.Context, addresses map[string]string) (*Rep
 		r.Unheard = slices.Compact(append(r.Unheard, f.Hosts[host].Machine))
 	}
 	return r, nil
+}
+
+// reliefTimeout is how long a host that is about to be fenced has to hand over what it leads.
+const reliefTimeout = 5 * time.Second
+
+// relieve has those of some hosts that still answer hand over their groups, so that fencing them cuts off no
+// request. It is a courtesy: they are fenced all the same if they cannot, or if their design takes no such order.
+func (f *Folder) relieve(ctx context.Context, hosts []int) {
+	ctx, cancel := context.WithTimeout(ctx, reliefTimeout)
+	defer cancel()
+	busy := func(n admin.NodeReport) bool {
+		return n.Status.Role == RoleLeader || n.Vars["leader"] != nil && n.Status.Leader == 0
+	}
+	admin.Each(hosts, func(host int) error {
+		report, err := f.admin.Status(ctx, host)
+		if err != nil {
+			return err
+		}
+		for _, n := range report.Nodes {
+			if accepted, err := f.admin.Order(ctx, admin.Order{Node: n.ID, Op: "drain"}); !accepted {
+				return err
+			}
+		}
+		for {
+			if report, err = f.admin.Status(ctx, host); err != nil || !slices.ContainsFunc(report.Nodes, busy) {
+				return err
+			}
+			_ = machine.Sleep(ctx, 20*time.Millisecond) // if ctx has ended, so will the next call
+		}
+	})
 }
 
 // tell offers the folder's roster to hosts, saves any newer one, and gives the hosts that do not hold it now.

@@ -192,6 +192,28 @@ func TestARestartAnswersWhatAFollowerHolds(t *testing.T) {
 	}
 }
 
+func TestALiveMachineHandsOverBeforeItIsReplaced(t *testing.T) {
+	plan := deploy.Plan{Replicas: 3, Port: porttest.Reserve(t)}
+	for m := range 3 {
+		plan.Machines = append(plan.Machines, deploy.Machine{Name: fmt.Sprint("m", m), Address: loopback()})
+	}
+	f := must(Prepare(t.Context(), Options{Dir: t.TempDir(), Plan: plan, Build: build.Options{Project: must(project.Open(storeDesign)), Unchecked: true}}))
+	t.Cleanup(func() { _ = f.Remove(context.Background()) })
+	for _, m := range plan.Machines {
+		supervise(f, m.Name, "--found")
+	}
+	eventually(t, "the group was whole", func() bool {
+		s := f.Status(t.Context())
+		return s.Serving == 1 && s.Nodes[0].Role == RoleLeader && s.Nodes[1].Well() && s.Nodes[2].Well()
+	})
+	if r := must(f.Replace(t.Context(), map[string]string{"m0": loopback()})); !r.Fenced {
+		t.Fatal(r)
+	}
+	if nodes := f.Status(t.Context()).Nodes; nodes[1].Role != RoleLeader && nodes[2].Role != RoleLeader {
+		t.Errorf("the machine was fenced while it led: %+v", nodes)
+	}
+}
+
 func TestTrustOpensAGroupThatCannotGather(t *testing.T) {
 	f, _ := store(t, deploy.Plan{Replicas: 3})
 	expect(t, connect(t, f), "set k v", "OK")
