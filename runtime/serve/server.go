@@ -175,10 +175,19 @@ func (s *server) open(routes map[int]string) error {
 	if s.host, err = host.New(s.config); err == nil {
 		s.balancer = s.newBalancer()
 		s.config.Log.Info("started", "pid", os.Getpid(), "took", time.Since(s.started))
-		// Recovery read whole files. A heap that is calm afterwards would keep their pages for minutes.
-		go debug.FreeOSMemory()
+		go releaseRecovery()
 	}
 	return err
+}
+
+// releaseRecovery gives back the pages of the files that recovery read, which a calm heap would keep for
+// minutes. A forced collection spins while it waits for a core, so it is not worth it for a small heap.
+func releaseRecovery() {
+	const worthwhile = 16 << 20
+	var memory runtime.MemStats
+	if runtime.ReadMemStats(&memory); memory.HeapSys-memory.HeapReleased >= worthwhile {
+		debug.FreeOSMemory()
+	}
 }
 
 // layer is a Net that polls and flushes through another, but makes its streams on the kernel's.
