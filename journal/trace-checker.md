@@ -28,9 +28,19 @@ same seed without the bug and taking the first record that differs. Three of my 
 events were first, and now a bug acts in one node; one changed only timing at first, which is legal, and was dropped. A fourth, a revived log entry, was
 overwritten before the boot, and in its second form was refused by recovery's own digest check; it is now planted after recovery.
 
+Nine more are in the generator's own source. The test builds it once with an overlay, and it writes the design once for each bug. Only one host runs that code. Two plantings were
+bad tests again: an escaped write that only disabled a later step, which is legal, and `>=` for `>` at a bound that the run never met.
+
 **A design's own macros.** Which of two concurrent messages reached a mailbox first is not recorded. Giving each write to the model as late as causality allows
 avoids a search over orders in the usual case, and still refutes one order across all senders. It does not check bounds on a queue's length fully. The
 failure hides the rest of a verdict, which is why `--skip-macros` exists.
+
+Executing every other macro would fail correct runs. An input's macro lists the model's workload, and a perfect detector's variable is set by a death that no step records. So those
+are left out, and named. For a variable that nodes share, the clock's order is one possible order: if it fits the run is legal, and if not I report a gap and do not search for another.
+
+**Trying to get a false pass.** I damaged a stopped cluster's folder in 41 ways, each with and without its witnesses, and interrupted a follower. Ctrl-C gave `pass` after 15% of a recording,
+and another cluster's checkpoint file went unnoticed; both are fixed. Three kinds of change still pass and are documented: missing checkpoints, bytes after a finished segment's last block, and all hosts put back to one
+clean stop with no witness.
 
 ## What a mark vouches for
 
