@@ -61,6 +61,27 @@ func TestEachCommandHasAnExample(t *testing.T) {
 	}
 }
 
+func TestMistakesGetAdvice(t *testing.T) {
+	t.Parallel()
+	if help, _ := instep(t, 0, "help", "up"); !strings.HasPrefix(string(help), "Usage: instep up") {
+		t.Errorf("the help is:\n%s", help)
+	}
+	dir := design(t, "../designs/tickets")
+	edit(t, filepath.Join(dir, "instep.toml"), `"json"`, `"JSON"`)
+	for advice, args := range map[string][]string{
+		`Run "instep up --help"`:          {"up"},
+		`Run "instep --help"`:             {"stauts"},
+		"give --dir, --addr or --merge":   {"load"},
+		"instep new designs/kv --from kv": {"check", "designs/kv"},
+		`or "orders", not "JSON"`:         {"build", dir},
+		"holds no cluster":                {"verify", "--dir", dir},
+	} {
+		if _, said := instep(t, 2, args...); !strings.Contains(said, advice) {
+			t.Errorf("%v said %s", args, said)
+		}
+	}
+}
+
 func TestNewCopiesEachBundledDesign(t *testing.T) {
 	t.Parallel()
 	bundled, err := os.ReadDir("../designs")
