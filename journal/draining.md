@@ -10,7 +10,7 @@ no such write in three restarts. What worked was to pause each of 150 processes 
 | --- | --- | --- | --- |
 | The pauses alone | 0 | 87,000 | 0 |
 | Lingering only after leading | 4, and 4 | 214,000 and 197,000 | 17 and 44 |
-| Lingering while in use | 8 | 425,000 | 0 |
+| Lingering while in use | 8, and 10 | 425,000 and 465,000 | 0 |
 
 **The cause.** I first suspected a handover that overran its 3 s, or a draining node that won an election. Neither left a
 request unanswered at a stop. All 44 came from one node that had lost the lead just *before* it was told to drain. As a
@@ -24,4 +24,7 @@ gateways close before the last flush, since a request that arrived during it wou
 **What is left.** A client that has sent nothing for a second can send just as its connection closes. And a leader that is
 starved for a second answers `outcome unknown` whether or not a restart is running.
 
-The test for this also found that a signal between the end of the loop and the `exec` was lost, so that `down` waited a minute and then killed the host.
+**Replacing** a machine that was alive and leading had the same fault on a larger scale: 220 writes of unknown outcome and a gap of 0.67 s, at
+20,000 requests a second. `replace` now gives the drain order first, and two runs had none, with gaps under 0.1 s.
+
+The test of the restart also found that a signal between the end of the loop and the `exec` was lost, so that `down` waited a minute and then killed the host.
