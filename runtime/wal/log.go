@@ -146,7 +146,7 @@ func (l *Log) End() error {
 	l.witness.Place = l.place
 	l.witness.Store(l.memory, l.half)
 	l.half ^= 1
-	if l.spareSize == 0 && l.offset() >= (l.header.Size+l.headerSize)/2 {
+	if l.spareSize == 0 && l.offset() >= l.prepareAt {
 		l.prepare()
 	}
 	return nil

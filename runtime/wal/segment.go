@@ -12,6 +12,8 @@ import (
 // A flush is cheapest over bytes that the disk has already been given, since it then has no
 // metadata to write. So a segment is an old one that is no longer kept, or else is filled with zeros.
 const (
+	// Segments are sized to last about this long, so that a quiet host takes little room.
+	segmentLife = 10 * time.Second
 	// largeFlush is the mean size of a flush from which zeros cost more than the metadata that they save.
 	largeFlush = 64 << 10
 	// Up to maxRetired old segments wait to be used again, under names that no reader looks at.
@@ -34,6 +36,7 @@ type segments struct {
 	full          []fullSegment // not flushed yet
 	closing       []fullSegment // in the running flush
 	starts        []int64       // of each segment on disk; the last is header.Number
+	prepareAt     int64         // the offset at which the next is made
 	flushesBefore int64         // the last segment began
 }
 
@@ -49,18 +52,14 @@ type retiredSegment struct {
 
 func (s retiredSegment) name() string { return fmt.Sprint(retiredPrefix, s.number) }
 
-// Segments are sized to last some seconds, so that a quiet host takes little room.
 func (l *Log) minSegment() int64 { return min(1<<20, l.Retain/8) + l.headerSize }
 func (l *Log) maxSegment() int64 { return min(32<<20, l.Retain/8) + l.headerSize }
 
 // prepare starts to make the next segment.
 func (l *Log) prepare() {
-	number, size := l.header.Number+1, l.header.Size
-	if age := time.Duration(l.clock-l.header.Clock) * time.Microsecond; age < 5*time.Second {
-		size = min(4*size, l.maxSegment())
-	} else if age > time.Minute {
-		size = max(size/2, l.minSegment())
-	}
+	age := time.Duration(l.clock-l.header.Clock+1) * time.Microsecond
+	wanted := min(float64(l.offset())*float64(segmentLife)/float64(age), 4*float64(l.header.Size))
+	number, size := l.header.Number+1, min(max(int64(wanted), l.minSegment()), l.maxSegment())
 	zeroed := l.offset() < (l.stats.Flushes-l.flushesBefore+1)*largeFlush
 	makeFile := func() (File, error) { return createSegment(l.Disk, number, size, zeroed) }
 	if l.spareUsed = len(l.retired) > 0; l.spareUsed {
@@ -124,6 +123,8 @@ func (l *Log) roll() {
 func (l *Log) enter(f File, number int, size int64) {
 	l.file, l.starts, l.flushesBefore = f, append(l.starts, l.place.Position), l.stats.Flushes
 	l.header.Number, l.header.Size, l.header.Start, l.header.Clock = number, size, l.place, l.clock
+	// Hosts that share a disk and a load would otherwise all write their zeros at once.
+	l.prepareAt = l.headerSize + (size-l.headerSize)*int64(8+l.Random()%40)/64
 	if block, err := l.header.Block(); l.check(err) == nil {
 		_ = l.write(block) // l.err has it
 	}
