@@ -97,8 +97,8 @@ func (m Machine) validateAddress() error {
 type seat struct{ machine, process int }
 
 // Place makes a new cluster. Groups lie on a ring of machines (or of hosts, on
-// one machine), each on neighbours and with their first nodes evenly spaced. So
-// leaders are spread, and a host has few peers with much to send to each.
+// one machine), each on neighbours, with their first nodes evenly spaced and in the middle.
+// So leaders are spread, and a host follows the same few peers that it leads.
 func Place(p Plan) (*Cluster, error) {
 	if err := p.validate(); err != nil {
 		return nil, err
@@ -138,7 +138,8 @@ func Place(p Plan) (*Cluster, error) {
 
 func (p Plan) seat(id int) seat {
 	group, index := id/p.Replicas, id%p.Replicas
-	onRing := func(size int) int { return (group*size/p.Groups + index) % size }
+	side := (index + 1) / 2 * (2*(index%2) - 1) // 0, 1, -1, 2, -2...
+	onRing := func(size int) int { return (group*size/p.Groups + side + size) % size }
 	s := seat{process: id}
 	if len(p.Machines) > 0 {
 		s.machine = onRing(len(p.Machines))
