@@ -45,7 +45,7 @@ func allCases() []benchCase {
 		{name: "pipelined", shape: pipelined, systems: batching, measure: (*trial).peak},
 		{name: "writes", shape: allWrites, systems: stores, measure: (*trial).peak},
 		{name: "hot", shape: hot, systems: stores, measure: (*trial).peak},
-		{name: "large", keys: 100_000, valueSize: 4096, shape: unpipelined, systems: batching, measure: (*trial).peak},
+		{name: "large", keys: 100_000, valueSize: 4096, shape: unpipelined, systems: []string{"instep", "etcd --pin --ride --no-huge", batching[2]}, measure: (*trial).peak},
 		{name: "single", groups: 1, keys: 400_000, shape: load.Shape{Writes: writes, Connections: 16, Pipeline: 4096, Batch: 200 * time.Microsecond},
 			systems: []string{"instep", "etcd --pin --ride", "dragonboat --tan --ride", "floor"}, measure: (*trial).peak},
 		{name: "latency", groups: 1, keys: 10_000, shape: load.Shape{Writes: writes, Connections: 1, Pipeline: 1},

@@ -226,6 +226,7 @@ func (w *writer) save(images []image, old []*os.File) {
 	out := io.MultiWriter(&trickle{file: f}, sum)
 	for _, im := range images {
 		err = errors.Join(err, binary.Write(out, binary.LittleEndian, []uint64{im.group, im.index, im.term, uint64(im.table.Len())}), peer.Save(out, im.table))
+		im.table.Release()
 	}
 	if err = errors.Join(err, binary.Write(f, binary.LittleEndian, sum.Sum32()), f.Sync(), f.Close()); err == nil {
 		err = errors.Join(os.Rename(f.Name(), name), deploy.SyncDir(w.dir))

@@ -80,7 +80,11 @@ func (m *machine) checkpoints() {
 				})
 			})
 		}
-		m.eachPlace(w.stream)
+		m.eachPlace(func(place string, t *types.Type) {
+			if w.stream(place, t); t.IsTable() && w.edited(t) {
+				w.line("%s", call(place, "Release"))
+			}
+		})
 	}, "e")
 	m.implement("Load(r *wire.Reader)", func(w *writer) {
 		w.line("d := &decoder{keep: true}")

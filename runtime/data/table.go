@@ -13,6 +13,9 @@ type Table struct{ entries table.Table }
 // Share lets the result be kept while t is edited. It takes a moment for each page of t.
 func (t Table) Share() Table { return Table{t.entries.Clone()} }
 
+// Release says that the result of a Share will not be used again.
+func (t Table) Release() { t.entries.Release() }
+
 // Len is the number of keys.
 func (t Table) Len() int64 { return int64(t.entries.Len()) }
 

@@ -105,7 +105,7 @@ type Machine interface {
 	FlushDone()
 	// Durable is the sum of digest.Entry(digest.String(name), value) over the durable and lazy variables.
 	Durable() uint64
-	// Snapshot cheaply copies the whole state. Another goroutine calls the result,
+	// Snapshot cheaply copies the whole state. Another goroutine calls the result, once,
 	// which encodes the role's Vars in order.
 	Snapshot() func(*Encoder)
 	// Load reads what a Snapshot encoded. A string that it keeps should be a copy.
@@ -139,9 +139,11 @@ type Encoder struct {
 	err error
 }
 
+const spillSize = 64 << 10
+
 // Encode writes a snapshot to w.
 func Encode(w io.Writer, snapshot func(*Encoder)) error {
-	e := &Encoder{w: w}
+	e := &Encoder{w: w, Buf: make([]byte, 0, spillSize+spillSize/4)}
 	snapshot(e)
 	e.write()
 	return e.err
@@ -149,7 +151,7 @@ func Encode(w io.Writer, snapshot func(*Encoder)) error {
 
 // Spill writes Buf out if it is large.
 func (e *Encoder) Spill() {
-	if len(e.Buf) >= 256<<10 {
+	if len(e.Buf) >= spillSize {
 		e.write()
 	}
 }

@@ -16,6 +16,8 @@ const (
 	// Puts wait until there are this many, and each is made putLag places after it has joined the line.
 	maxPuts = 64
 	putLag  = 18
+	// A longer value is stored at once, while it is in the cache.
+	maxDeferred = 1024
 )
 
 // deferred is work that waits for company.
@@ -53,7 +55,7 @@ func (s *state) enqueue(key, value string) {
 	p := &s.puts[len(s.puts)-1]
 	p.key, p.value, p.hash = key, value, h
 	s.putting[h>>6&3] |= 1 << (h & 63)
-	if len(s.puts) == maxPuts || len(value) > maxInline {
+	if len(s.puts) == maxPuts || len(value) > maxDeferred {
 		s.makePuts()
 	}
 }

@@ -11,11 +11,15 @@ import (
 )
 
 const (
-	splitCount = 350       // a crowded page with this many entries splits
-	maxInline  = 1024      // longer entries get their own allocation
-	header     = 3         // an inline entry's key and value lengths, 12 bits each
-	maxOffset  = 1<<23 - 1 // of an inline entry
+	// A crowded page splits if it has this many entries, or this many bytes.
+	splitCount, splitBytes = 350, 256 << 10
+	// An inline entry's header has the lengths of its key and value. A longer entry gets allocations of its own.
+	header, keyBits  = 3, 10
+	maxKey, maxValue = 1<<keyBits - 1, 1<<(8*header-keyBits) - 1
+	maxOffset        = 1<<23 - 1 // of an inline entry
 )
+
+func isLarge(key, value string) bool { return len(key) > maxKey || len(value) > maxValue }
 
 // page is an open-addressed index over entries packed as header, key, value.
 type page struct {
@@ -26,8 +30,9 @@ type page struct {
 	count int // entries
 	taken int // slots that are not free
 	waste int // bytes of data and large that no slot refers to
+	limit int // of data, past which it is crowded
 	depth uint
-	_     [16]byte // makes it 128 bytes, so that a lookup's fields are in one cache line
+	_     [8]byte // makes it 128 bytes, so that a lookup's fields are in one cache line
 }
 
 type pair struct{ key, value string }
@@ -57,7 +62,7 @@ func tagOf(h uint64) slot { return slot(max(uint8(h>>24), 1)) << 24 }
 
 func newPage(owner uint64, depth uint, count, bytes int) *page {
 	slots := max(8, 1<<bits.Len(uint(count+count/2)))
-	return &page{owner: owner, depth: depth, slots: make([]slot, slots), data: slices.Grow([]byte(nil), bytes)}
+	return &page{owner: owner, depth: depth, limit: max(splitBytes, bytes+bytes/2), slots: make([]slot, slots), data: slices.Grow([]byte(nil), bytes)}
 }
 
 func (p *page) clone(owner uint64) *page {
@@ -99,7 +104,7 @@ func (p *page) entry(s slot) (key, value string) {
 	}
 	b := p.data[s.offset():]
 	lengths := int(binary.LittleEndian.Uint16(b)) | int(b[2])<<16
-	k, v := lengths&0xfff, lengths>>12
+	k, v := lengths&maxKey, lengths>>keyBits
 	text := view(b[header : header+k+v])
 	return text[:k], text[k:]
 }
@@ -115,7 +120,7 @@ func (p *page) insert(i int, h uint64, key, value string) {
 
 func (p *page) replace(i int, key, value string) {
 	s := p.slots[i]
-	if s.large() && len(key)+len(value) > maxInline {
+	if s.large() && isLarge(key, value) {
 		e := &p.large[s.offset()]
 		e.value, e.owner = strings.Clone(value), p.owner
 		return
@@ -143,7 +148,7 @@ func (p *page) discard(s slot) {
 // store adds an entry and returns the place that its slot should name.
 func (p *page) store(key, value string) slot {
 	need := header + len(key) + len(value)
-	if need > header+maxInline || len(p.data) > maxOffset {
+	if isLarge(key, value) || len(p.data) > maxOffset {
 		return p.storeLarge(largeEntry{pair{strings.Clone(key), strings.Clone(value)}, p.owner})
 	}
 	at := len(p.data)
@@ -151,7 +156,7 @@ func (p *page) store(key, value string) slot {
 		// Grow by a sixteenth, where append would add a quarter: slack is most of the table's overhead.
 		p.data = append(slices.Grow([]byte(nil), at+need+at/16), p.data...)
 	}
-	lengths := len(key) | len(value)<<12
+	lengths := len(key) | len(value)<<keyBits
 	p.data = append(append(append(p.data, byte(lengths), byte(lengths>>8), byte(lengths>>16)), key...), value...)
 	return slot(at)
 }
@@ -162,7 +167,7 @@ func (p *page) storeLarge(e largeEntry) slot {
 }
 
 func (p *page) untidy() bool {
-	return p.taken*5 > len(p.slots)*4 || p.waste > 256+len(p.data)/4+len(p.large)*8
+	return p.taken*5 > len(p.slots)*4 || len(p.data) > p.limit || p.waste > 256+len(p.data)/4+len(p.large)*8
 }
 
 // rebuild makes a page of the entries whose digest, masked, is want.

@@ -29,10 +29,18 @@ type state struct {
 	count int
 	size  int64
 	owner uint64 // pages that carry it may be edited in place
-	chunk []byte // where strings are copied out to
-	lends bool
-	last  lookup
+	// The loans of its pages to its last clone, and of its original's pages to it.
+	lent, borrowed *loan
+	chunk          []byte // where strings are copied out to
+	lends          bool
+	last           lookup
 	deferred
+}
+
+// loan is the pages that one owner had when it was cloned.
+type loan struct {
+	owner    uint64
+	returned atomic.Bool
 }
 
 type lookup struct {
@@ -168,8 +176,29 @@ func (t Table) Clone() Table {
 	if !t.settled() {
 		return t
 	}
-	t.owner = owners.Add(1)
-	return Table{&state{pages: slices.Clone(t.pages), depth: t.depth, count: t.count, size: t.size, owner: owners.Add(1)}}
+	t.reclaim()
+	t.lent, t.borrowed, t.owner = &loan{owner: t.owner}, nil, owners.Add(1)
+	return Table{&state{pages: slices.Clone(t.pages), depth: t.depth, count: t.count, size: t.size, owner: owners.Add(1), borrowed: t.lent}}
+}
+
+// Release says that a clone will not be used again, so that its original need not copy the pages that they share.
+func (t Table) Release() {
+	if t.state != nil && t.borrowed != nil {
+		t.borrowed.returned.Store(true)
+	}
+}
+
+// reclaim takes back the pages of a clone that has been released.
+func (s *state) reclaim() {
+	if s.lent == nil || !s.lent.returned.Load() {
+		return
+	}
+	for _, p := range s.pages {
+		if p.owner == s.lent.owner {
+			p.owner = s.owner
+		}
+	}
+	s.lent = nil
 }
 
 // All yields each key and value. The table must not be edited meanwhile.
@@ -250,7 +279,10 @@ func (s *state) keep(text string) string {
 // own returns the page for h, copied first if a clone may share it.
 func (s *state) own(h uint64) *page {
 	p := s.pages[s.place(h)]
-	if p.owner != s.owner {
+	if p.owner == s.owner {
+		return p
+	}
+	if s.reclaim(); p.owner != s.owner {
 		p = p.clone(s.owner)
 		s.install(p, h)
 	}
@@ -273,7 +305,7 @@ func (s *state) tidy(p *page, h uint64) {
 	if !p.untidy() {
 		return
 	}
-	if p.count < splitCount || p.depth == s.depth && 2*len(s.pages) > s.count {
+	if p.count < splitCount && len(p.data)-p.waste < splitBytes*3/4 || p.depth == s.depth && 2*len(s.pages) > s.count {
 		s.install(p.rebuild(p.depth, 0, 0), h)
 		return
 	}

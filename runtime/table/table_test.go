@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -46,19 +47,24 @@ func TestRandomEditsAndClonesMatchAMap(t *testing.T) {
 			key := strings.Repeat("k", 1500*(r.IntN(50)/49)) + fmt.Sprint(r.IntN(keys))[r.IntN(2):]
 			switch p := r.IntN(10_000); {
 			case p < 6000:
-				value := strings.Repeat(string(rune('a'+i%26)), []int{0, 8, 8, 8, 100, 1020, 5000}[r.IntN(7)])
+				value := strings.Repeat(string(rune('a'+i%26)), []int{0, 8, 8, 8, 100, 1020, 5000, maxValue, maxValue + 1}[r.IntN(9)])
 				w.table.Put(key, value)
 				w.want[key] = value
 			case p < 8000:
 				w.table.Delete(key)
 				delete(w.want, key)
-			case p < 9998:
+			case p < 9995:
 				w.table.Expect(fmt.Sprint(r.IntN(keys)))
 				got, ok := w.table.Get(key)
 				if want, there := w.want[key]; got != want || ok != there || w.table.Has(key) != there {
 					t.Fatalf("seed %d: Get(%q) = %q, %v; want %q, %v", seed, key, got, ok, want, there)
 				}
 				held[strings.Clone(got)] = got
+			case p < 9998 && len(twins) > 1:
+				gone := len(twins) - 1 - r.IntN(2)
+				twins[gone].check(t)
+				twins[gone].table.Release()
+				twins = slices.Delete(twins, gone, gone+1)
 			default:
 				twins = append(twins, &twin{w.table.Clone(), maps.Clone(w.want)})
 			}
@@ -71,6 +77,19 @@ func TestRandomEditsAndClonesMatchAMap(t *testing.T) {
 				t.Fatalf("seed %d: a string from Get changed", seed)
 			}
 		}
+	}
+}
+
+func TestAReleasedCloneCostsNoCopies(t *testing.T) {
+	table, keys := fill(20_000)
+	value := strings.Repeat("w", 100)
+	if allocations := testing.AllocsPerRun(3, func() {
+		table.Clone().Release()
+		for _, key := range keys {
+			table.Put(key, value)
+		}
+	}); allocations > 5 {
+		t.Errorf("%v allocations", allocations)
 	}
 }
 
