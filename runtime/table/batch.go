@@ -24,6 +24,7 @@ const (
 type deferred struct {
 	puts    []put
 	putting [4]uint64 // a bit for the low byte of each of their digests
+	aside   Table     // earlier Puts, while the pages are on loan
 	line    [lineSize]uint64
 	joined  uint
 }
@@ -55,14 +56,18 @@ func (s *state) enqueue(key, value string) {
 	p := &s.puts[len(s.puts)-1]
 	p.key, p.value, p.hash = key, value, h
 	s.putting[h>>6&3] |= 1 << (h & 63)
-	if len(s.puts) == maxPuts || len(value) > maxDeferred {
+	switch {
+	case len(s.puts) < maxPuts && len(value) <= maxDeferred:
+	case s.waitsForPages():
+		s.putAside()
+	default:
 		s.makePuts()
 	}
 }
 
 // settled makes the deferred Puts, and reports whether the table ever had an entry.
 func (t Table) settled() bool {
-	if t.state != nil && len(t.puts) > 0 {
+	if t.state != nil && (len(t.puts) > 0 || t.aside.state != nil) {
 		t.makePuts()
 	}
 	return t.state != nil
@@ -81,6 +86,9 @@ func (s *state) waiting(h uint64, key string) *put {
 }
 
 func (s *state) makePuts() {
+	if s.aside.state != nil {
+		s.putBack()
+	}
 	n := len(s.puts)
 	for i := range n + min(n, putLag) {
 		s.join(s.puts[min(i, n-1)].hash)
@@ -88,6 +96,10 @@ func (s *state) makePuts() {
 			s.put(s.puts[i].hash, s.puts[i].key, s.puts[i].value)
 		}
 	}
+	s.forgetPuts()
+}
+
+func (s *state) forgetPuts() {
 	clear(s.puts)
 	s.puts, s.putting = s.puts[:0], [4]uint64{}
 }

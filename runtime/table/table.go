@@ -37,12 +37,6 @@ type state struct {
 	deferred
 }
 
-// loan is the pages that one owner had when it was cloned.
-type loan struct {
-	owner    uint64
-	returned atomic.Bool
-}
-
 type lookup struct {
 	key, value string
 	page       *page // nil if the value is that of a deferred Put
@@ -99,6 +93,8 @@ func (s *state) locate(key string) slot {
 		h := digest.String(key)
 		if put := s.waiting(h, key); put != nil {
 			s.last.value, s.last.page, s.last.slot = put.value, nil, tagOf(h)
+		} else if s.aside.Has(key) {
+			s.last.value, s.last.page, s.last.slot = s.aside.last.value, nil, tagOf(h)
 		} else {
 			p := s.pages[s.place(h)]
 			i, value, _ := p.find(h, key)
@@ -179,26 +175,6 @@ func (t Table) Clone() Table {
 	t.reclaim()
 	t.lent, t.borrowed, t.owner = &loan{owner: t.owner}, nil, owners.Add(1)
 	return Table{&state{pages: slices.Clone(t.pages), depth: t.depth, count: t.count, size: t.size, owner: owners.Add(1), borrowed: t.lent}}
-}
-
-// Release says that a clone will not be used again, so that its original need not copy the pages that they share.
-func (t Table) Release() {
-	if t.state != nil && t.borrowed != nil {
-		t.borrowed.returned.Store(true)
-	}
-}
-
-// reclaim takes back the pages of a clone that has been released.
-func (s *state) reclaim() {
-	if s.lent == nil || !s.lent.returned.Load() {
-		return
-	}
-	for _, p := range s.pages {
-		if p.owner == s.lent.owner {
-			p.owner = s.owner
-		}
-	}
-	s.lent = nil
 }
 
 // All yields each key and value. The table must not be edited meanwhile.

@@ -93,6 +93,39 @@ func TestAReleasedCloneCostsNoCopies(t *testing.T) {
 	}
 }
 
+func TestWritesWhileOnLoan(t *testing.T) {
+	for seed := range uint64(8) {
+		r := rand.New(rand.NewPCG(seed, 2))
+		table, keys := fill(40_000)
+		w, clone, wentAside := &twin{table, maps.Collect(table.All())}, (*twin)(nil), false
+		for i := range 100_000 {
+			key := keys[r.IntN(1+r.IntN(len(keys)))][:19+r.IntN(2)]
+			switch p := r.IntN(20_000); {
+			case p < 10_000:
+				w.want[key] = strings.Repeat(string(rune('a'+i%26)), []int{100, 100, 100, 7, 2000}[r.IntN(5)])
+				w.table.Put(key, w.want[key])
+			case p < 19_995:
+				if got, _ := w.table.Get(key); got != w.want[key] {
+					t.Fatalf("seed %d: Get(%q) = %q, want %q", seed, key, got, w.want[key])
+				}
+			case p == 19_995:
+				w.table.Delete(key)
+				delete(w.want, key)
+			case clone == nil:
+				clone = &twin{w.table.Clone(), maps.Clone(w.want)}
+			default:
+				wentAside = wentAside || w.table.aside.Len() > 0
+				clone.check(t)
+				clone.table.Release()
+				clone = nil
+			}
+		}
+		if w.check(t); !wentAside {
+			t.Errorf("seed %d: no write went aside", seed)
+		}
+	}
+}
+
 func TestBucketsPartitionTheTable(t *testing.T) {
 	whole := twin{want: map[string]string{}}
 	for i := range 20_000 {
