@@ -58,6 +58,10 @@ func (s *search) bounds(limit time.Duration) (low, high float64) {
 
 func (s *search) try(rate float64, d time.Duration) (sample, error) {
 	x, err := s.offer(rate, d)
+	if err == nil && d != s.hold && !x.holds(tight) && x.read50 < float64(tight.Milliseconds()) {
+		// One stall fails a short probe of a rate that the system keeps up with. A hold gets no second try.
+		x, err = s.offer(rate, d)
+	}
 	x.offered, x.long = rate, d == s.hold
 	s.seen = append(s.seen, x)
 	return x, err
