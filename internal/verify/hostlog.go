@@ -260,7 +260,8 @@ func (l *hostLog) finish() error {
 	}
 	r, w := l.reader, l.witness
 	end, err := r.End()
-	if err != nil {
+	gone := errors.Is(err, fs.ErrNotExist) // a host that writes on may have deleted the last segment that was read
+	if err != nil && !gone {
 		return fmt.Errorf("host %d: %w", l.id, err)
 	}
 	place, where := r.Place, fmt.Sprintf("byte %d of %s", r.Offset(), record.SegmentName(r.Segment.Number))
@@ -271,8 +272,10 @@ func (l *hostLog) finish() error {
 		fail(err.Error())
 	}
 	own := w != nil && w.Log == r.Segment.Log
-	if own && w.Place.Position <= place.Position && end != record.Stopped && end != record.Open && l.grows() {
+	if own && w.Place.Position <= place.Position && (gone || end != record.Stopped && end != record.Open) && l.grows() {
 		return nil
+	} else if gone {
+		return errReplaced
 	}
 	switch {
 	case end == record.Damaged:

@@ -84,6 +84,33 @@ func TestASegmentMayGoAsTheCheckBegins(t *testing.T) {
 	}
 }
 
+func TestTheLastSegmentReadMayGoBeforeTheVerdict(t *testing.T) {
+	// Only a host that has written on can have deleted it.
+	for wroteOn, want := range map[bool]verify.Verdict{true: verify.Pass, false: verify.Fail} {
+		r := simulate(t, "killed")
+		all, gone := r.expect(defaults, verify.Pass).Events, false
+		opts := verify.Options{Progress: func(events, _ int64) {
+			if events < all || gone {
+				return
+			}
+			gone = true
+			segments := must(record.List(os.DirFS(r.DataDir(1)))).Segments
+			check(os.Remove(filepath.Join(r.DataDir(1), record.SegmentName(segments[len(segments)-1].Number))))
+			if wroteOn {
+				change(r.witness(1), func(file []byte) []byte {
+					w := record.ReadWitness(file)
+					w.Place.Position += 1 << 20
+					w.Store(file, 0)
+					return file
+				})
+			}
+		}}
+		if result, err := verify.Run(t.Context(), r.open(), r.recording(), opts); err != nil || result.Result != want {
+			t.Errorf("wrote on %t: got %v, %v", wroteOn, result, err)
+		}
+	}
+}
+
 func TestFollowingDoesNotVouchForWhatItNeverSaw(t *testing.T) {
 	checkers(t, "trimmed", func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result) {
 		want := expect(following, verify.Gaps)
