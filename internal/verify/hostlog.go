@@ -79,10 +79,7 @@ func openLog(recording Recording, id int, prior *mark, follow bool) (*hostLog, e
 	l.opened = make([]bool, len(l.folder.Checkpoints))
 	if len(segments) == 0 {
 		l.lostTail = "its log is missing"
-		if len(l.folder.Numbers) > 0 && (l.witness != nil || len(l.folder.Checkpoints) > 0 || len(l.folder.Numbers) > 1) {
-			l.refuse("no segment of its log has a whole header")
-		}
-		return l, nil
+		return l, l.judgeHeadless()
 	}
 	for _, s := range segments {
 		if s.Cluster != recording.Cluster || s.Host != id || !slices.Equal(s.Nodes, l.Nodes) {
@@ -107,6 +104,27 @@ func openLog(recording Recording, id int, prior *mark, follow bool) (*hostLog, e
 	}
 	l.reader, l.blank = l.folder.Read(l.start), l.start == 0 && beginsBlank(l.folder)
 	return l, nil
+}
+
+// judgeHeadless judges a folder in which no segment has a header. A host that
+// starts on an empty disk has one such for a moment, and may still have its old witness.
+func (l *hostLog) judgeHeadless() error {
+	numbers, checkpoints := l.folder.Numbers, len(l.folder.Checkpoints)
+	if len(numbers) == 0 || len(numbers) == 1 && checkpoints == 0 && l.witness == nil {
+		return nil
+	}
+	if slices.Equal(numbers, []int{1}) && checkpoints == 0 {
+		data, err := fs.ReadFile(l.Dir, record.SegmentName(1))
+		if err != nil {
+			return l.readError(err)
+		} else if !slices.ContainsFunc(data, func(b byte) bool { return b != 0 }) {
+			return nil
+		} else if now, err := record.List(l.Dir); err == nil && len(now.Segments) > 0 {
+			return errReplaced
+		}
+	}
+	l.refuse("no segment of its log has a whole header")
+	return nil
 }
 
 // readError is errReplaced if the host has deleted a segment since it was listed.
@@ -283,6 +301,9 @@ func (l *hostLog) finish() error {
 	case end == record.Shortened:
 		fail("its log has been cut short: it breaks off at " + where)
 	case w != nil && !own:
+		if now := l.readWitness(); now != nil && now.Log != w.Log {
+			return errReplaced // its host was starting on an empty disk
+		}
 		fail("its log is not the one that it last wrote, as its witness shows")
 	case own && w.Place.Position > place.Position:
 		fail(fmt.Sprintf("its log ends at %s, but its witness shows that %d more bytes were written", where, w.Place.Position-place.Position))

@@ -3,10 +3,12 @@ package verify_test
 import (
 	"context"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"instep/internal/verify"
@@ -109,6 +111,34 @@ func TestTheLastSegmentReadMayGoBeforeTheVerdict(t *testing.T) {
 			t.Errorf("wrote on %t: got %v, %v", wroteOn, result, err)
 		}
 	}
+}
+
+// A wiped host makes its first segment, then writes the header, and then replaces its old witness.
+func TestAWipedHostMayBeStartingAsTheCheckBegins(t *testing.T) {
+	t.Run("no header yet", func(t *testing.T) {
+		r := simulate(t, "killed")
+		replace(r.DataDir(1), t.TempDir())
+		check(os.WriteFile(filepath.Join(r.DataDir(1), record.SegmentName(1)), make([]byte, 4096), 0o600))
+		r.expect(defaults, verify.Gaps, "missing")
+		change(r.files(1, "*.log")[0], func(b []byte) []byte { b[40] = 1; return b })
+		r.expect(defaults, verify.Fail, "whole header")
+	})
+	t.Run("the witness of its last log", func(t *testing.T) {
+		r := simulate(t, "killed")
+		for reads, want := range map[int64]verify.Verdict{1: verify.Pass, math.MaxInt64: verify.Fail} {
+			recording := r.recording()
+			own, count := recording.Hosts[1].Witness, new(atomic.Int64)
+			recording.Hosts[1].Witness = func() []byte {
+				if count.Add(1) <= reads {
+					return recording.Hosts[2].Witness()
+				}
+				return own()
+			}
+			if result, err := verify.Run(t.Context(), r.open(), recording, defaults); err != nil || result.Result != want {
+				t.Errorf("old for %d reads: got %v, %v", reads, result, err)
+			}
+		}
+	})
 }
 
 func TestFollowingDoesNotVouchForWhatItNeverSaw(t *testing.T) {
