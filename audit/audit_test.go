@@ -62,13 +62,8 @@ func TestFaults(t *testing.T) {
 // audit puts a new cluster through every fault, in a random order, and judges the record.
 func audit(t *testing.T, layout string) {
 	c := newCluster(t, layout, pickByLength(2, 3))
-	r := &trial{cluster: c, load: newLoad(c), lost: map[int]bool{}}
+	r := newTrial(c)
 	lateness := watchLateness(t)
-	defer func() {
-		if r.load.stop(); t.Failed() {
-			r.save()
-		}
-	}()
 	phase := func(faults []fault) {
 		r.load.start(pickByLength(20*time.Millisecond, 2*time.Millisecond))
 		for _, i := range rand.Perm(len(faults)) {
@@ -116,7 +111,32 @@ func watchLateness(t *testing.T) *atomic.Int64 {
 	return worst
 }
 
-func (r *trial) report(rec record, lateness time.Duration) {
+// newTrial gives the cluster its clients. If the test fails, their record is saved.
+func newTrial(c *cluster) *trial {
+	r := &trial{cluster: c, load: newLoad(c), lost: map[int]bool{}}
+	c.t.Cleanup(func() {
+		if r.load.stop(); c.t.Failed() {
+			r.save()
+		}
+	})
+	return r
+}
+
+// conclude reads every key back, and judges the record.
+func (r *trial) conclude() {
+	r.load.stop()
+	r.mend("the last fault")
+	must(r.t, r.load.readBack())
+	r.blame(record{r.load.ops, r.barred, r.stopped})
+	count := map[outcome]int{}
+	for _, o := range r.load.ops {
+		count[o.outcome()]++
+	}
+	r.t.Logf("%d faults, %d ops: %d answered, %d refused, %d unknown", r.inflicted, len(r.load.ops), count[answered], count[refused], count[unknown])
+}
+
+// blame reports each promise that the record breaks.
+func (r *trial) blame(rec record) {
 	t := r.t
 	timing := pickByLength(t.Logf, t.Errorf)
 	broken := map[string][]string{}
@@ -130,6 +150,12 @@ func (r *trial) report(rec record, lateness time.Duration) {
 		}
 		say("broken %d times: %s\n%s", len(details), promise, strings.Join(details[:min(len(details), 5)], "\n"))
 	}
+}
+
+func (r *trial) report(rec record, lateness time.Duration) {
+	t := r.t
+	timing := pickByLength(t.Logf, t.Errorf)
+	r.blame(rec)
 	var failovers []time.Duration
 	for _, s := range r.failovers {
 		failovers = append(failovers, (s.to - s.from).Round(time.Millisecond))

@@ -25,6 +25,8 @@ const (
 // load is the clients of a cluster, and all that they have seen.
 type load struct {
 	c       *cluster
+	polite  bool          // clients wait for every answer, follow each MOVED and ask no other node
+	values  func() string // replaces the usual mix of values
 	unique  atomic.Int64
 	stopped atomic.Bool
 	wg      sync.WaitGroup
@@ -53,9 +55,14 @@ func (l *load) start(think time.Duration) {
 	for g := range l.c.groups {
 		for i := range 5 {
 			patience := []time.Duration{patient, hasty}[i%2]
+			if l.polite {
+				patience = patient
+			}
 			l.wg.Go(func() { l.client(g, patience, think) })
 		}
-		l.wg.Go(func() { l.snoop(g) })
+		if !l.polite {
+			l.wg.Go(func() { l.snoop(g) })
+		}
 	}
 }
 
@@ -156,6 +163,9 @@ func (l *load) receipt(group int) []string {
 }
 
 func (l *load) value() string {
+	if l.values != nil {
+		return l.values()
+	}
 	id := l.fresh()
 	switch {
 	case oneIn(4000):
@@ -260,9 +270,9 @@ func (l *load) client(group int, patience, think time.Duration) {
 			}
 		}
 		last := ops[len(ops)-1]
-		if next, moved := l.redirect(last); moved && !oneIn(4) { // Sometimes stay, to see that MOVED sticks.
+		if next, moved := l.redirect(last); moved && (l.polite || !oneIn(4)) { // Sometimes stay, to see that MOVED sticks.
 			hangUp(next)
-		} else if last.reply == "" || last.outcome() == unknown && oneIn(2) || oneIn(300) {
+		} else if last.reply == "" || last.outcome() == unknown && oneIn(2) || !l.polite && oneIn(300) {
 			hangUp(pick(pick(l.c.members(group)...), pick(l.c.nodes...)))
 		}
 	}

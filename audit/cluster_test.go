@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -18,12 +20,15 @@ import (
 	"github.com/pelletier/go-toml/v2"
 )
 
+const design = "../designs/kv"
+
 // node is a line of `instep status`.
 type node struct {
 	ID, Group, Host int
 	Role, Addr      string
 	Serving, Unsure bool
 	DataDir         string `json:"data_dir"`
+	Vars            struct{ Term int }
 }
 
 // host is a process that the audit starts itself, with routes through its network.
@@ -37,6 +42,7 @@ type host struct {
 
 type cluster struct {
 	t         *testing.T
+	tool      string // the instep that commands use
 	dir       string
 	witnesses string
 	groups    int
@@ -56,12 +62,12 @@ func must(t *testing.T, err error) {
 
 var portBlocks atomic.Int64
 
-// freePorts returns the first of 100 ports that nothing listens on.
-func freePorts(t *testing.T) int {
+// freePorts returns the first of n ports that nothing listens on.
+func freePorts(t *testing.T, n int) int {
 next:
 	for range 10 {
-		first := *firstPort + 100*int(portBlocks.Add(1)%5)
-		for port := first; port < first+100; port++ {
+		first := *firstPort + n*(int(portBlocks.Add(1))%(500/n))
+		for port := first; port < first+n; port++ {
 			l, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
 			if err != nil {
 				continue next
@@ -74,14 +80,27 @@ next:
 	return 0
 }
 
+// recipe is how a cluster is made.
+type recipe struct {
+	tool, design string // today's, if empty
+	layout       string
+	groups       int
+	options      []string // for `up`
+	direct       bool     // no relays: they would be the bottleneck of a heavy load
+}
+
 // newCluster creates the store with `up`, and starts it again with routes that can be cut.
 func newCluster(t *testing.T, layout string, groups int) *cluster {
+	return recipe{layout: layout, groups: groups}.create(t)
+}
+
+func (r recipe) create(t *testing.T) *cluster {
 	dir, err := os.MkdirTemp("", "audit-")
 	must(t, err)
-	c := &cluster{t: t, dir: dir, groups: groups, net: network{cut: map[[2]int]bool{}, conns: map[net.Conn]bool{}}}
+	c := &cluster{t: t, tool: cmp.Or(r.tool, binary), dir: dir, groups: r.groups, net: network{cut: map[[2]int]bool{}, conns: map[net.Conn]bool{}}}
 	t.Cleanup(c.remove)
-	out, err := c.instep("up", "../designs/kv", "--unchecked", "--layout", layout,
-		"--groups", strconv.Itoa(groups), "--port", strconv.Itoa(freePorts(t)))
+	out, err := c.instep(append([]string{"up", cmp.Or(r.design, design), "--unchecked", "--layout", r.layout,
+		"--groups", strconv.Itoa(r.groups), "--port", strconv.Itoa(freePorts(t, max(100, 6*r.groups)))}, r.options...)...)
 	if err == nil {
 		c.nodes = c.status()
 	}
@@ -99,7 +118,7 @@ func newCluster(t *testing.T, layout string, groups int) *cluster {
 	c.witnesses = fmt.Sprintf("/dev/shm/instep-%d-%s", os.Getuid(), file.ID)
 	for from, entry := range file.Host {
 		h := &host{data: filepath.Join(dir, entry.Data)}
-		for to := from + 1; to < len(file.Host); to++ { // The lower id dials.
+		for to := from + 1; to < len(file.Host) && !r.direct; to++ { // The lower id dials.
 			l, err := net.Listen("tcp", "127.0.0.1:0")
 			must(t, err)
 			t.Cleanup(func() { _ = l.Close() })
@@ -126,7 +145,7 @@ func (c *cluster) remove() {
 
 // instep runs a command on the cluster, and returns its JSON.
 func (c *cluster) instep(args ...string) ([]byte, error) {
-	return exec.Command(binary, append(args, "--json", "--dir", c.dir)...).Output()
+	return exec.Command(c.tool, append(args, "--json", "--dir", c.dir)...).Output()
 }
 
 func (c *cluster) status() []node {
@@ -217,13 +236,20 @@ func (c *cluster) reap() {
 }
 
 // end signals the hosts, and waits until they are gone.
-func (c *cluster) end(signal syscall.Signal, hosts ...int) {
+func (c *cluster) end(signal syscall.Signal, hosts ...int) { c.signal(signal, hosts...)() }
+
+// signal signals the hosts. Its result waits until they are gone.
+func (c *cluster) signal(signal syscall.Signal, hosts ...int) (wait func()) {
 	c.reap()
 	for _, i := range hosts {
 		if h := c.hosts[i]; h.cmd != nil {
 			_ = h.cmd.Process.Signal(signal)
 		}
 	}
+	return func() { c.await(signal, hosts) }
+}
+
+func (c *cluster) await(signal syscall.Signal, hosts []int) {
 	for _, i := range hosts {
 		if h := c.hosts[i]; h.cmd != nil {
 			c.resume(i)
@@ -307,20 +333,94 @@ func (c *cluster) mend(after string) []node {
 	}
 }
 
+// job is a command that runs beside the test.
+type job struct {
+	cmd  *exec.Cmd
+	out  bytes.Buffer
+	done chan struct{}
+}
+
+func (c *cluster) launch(args ...string) *job {
+	j := &job{cmd: exec.CommandContext(c.t.Context(), c.tool, append(args, "--json", "--dir", c.dir)...), done: make(chan struct{})}
+	j.cmd.Stdout, j.cmd.SysProcAttr = &j.out, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	must(c.t, j.cmd.Start())
+	go func() {
+		_ = j.cmd.Wait()
+		close(j.done)
+	}()
+	return j
+}
+
+func (j *job) running() bool {
+	select {
+	case <-j.done:
+		return false
+	default:
+		return true
+	}
+}
+
+// wait decodes the job's JSON into result, and returns its exit code.
+func (j *job) wait(t *testing.T, result any) int {
+	select {
+	case <-j.done:
+	case <-time.After(5 * time.Minute):
+		t.Fatalf("%v has not ended after five minutes", j.cmd.Args)
+	}
+	code := j.cmd.ProcessState.ExitCode()
+	if err := json.Unmarshal(j.out.Bytes(), result); err != nil {
+		t.Errorf("%v exited with %d and printed no JSON: %s", j.cmd.Args, code, &j.out)
+	}
+	return code
+}
+
 // verdict is the output of `instep verify`.
 type verdict struct {
 	Result string
 	Events int
-	code   int
-	text   string
+	Gaps   []struct {
+		Reason string
+		Lost   bool
+	}
+	code int
+	text string
 }
 
-func (c *cluster) verify(args ...string) verdict {
-	cmd := exec.Command(binary, append([]string{"verify", "--json", "--workers", "6", "--dir", c.dir}, args...)...)
-	out, _ := cmd.Output()
-	v := verdict{code: cmd.ProcessState.ExitCode(), text: fmt.Sprintf("%.3000s", out)}
-	if err := json.Unmarshal(out, &v); err != nil {
-		c.t.Errorf("verify exited with %d and printed no JSON: %s", v.code, out)
-	}
+func (c *cluster) startVerify(args ...string) *job {
+	return c.launch(append([]string{"verify", "--workers", "6"}, args...)...)
+}
+
+func (j *job) verdict(t *testing.T) (v verdict) {
+	v.code = j.wait(t, &v)
+	v.text = fmt.Sprintf("%.3000s", &j.out)
 	return v
+}
+
+func (c *cluster) verify(args ...string) verdict { return c.startVerify(args...).verdict(c.t) }
+
+// onlyGaps says whether the verdict is a pass, or has only gaps whose reasons contain one of the phrases.
+func (v verdict) onlyGaps(phrases ...string) bool {
+	for _, gap := range v.Gaps {
+		if gap.Lost || !slices.ContainsFunc(phrases, func(p string) bool { return strings.Contains(gap.Reason, p) }) {
+			return false
+		}
+	}
+	return v.Result == "pass" && v.code == 0 || v.Result == "gaps" && v.code == 3 && len(v.Gaps) > 0
+}
+
+// traffic is the output of `instep load`.
+type traffic struct {
+	Ops, Wrong, Errors, Unanswered, Unknown, Redirects int
+	Examples                                           []any
+}
+
+func (c *cluster) startTraffic(d time.Duration, options string) *job {
+	return c.launch(append([]string{"load", "--warm", "0s", "--duration", d.String()}, strings.Fields(options)...)...)
+}
+
+func (j *job) traffic(t *testing.T) (r traffic) {
+	if code := j.wait(t, &r); r.Wrong > 0 || r.Ops == 0 || code != 0 && code != 3 {
+		t.Errorf("%v exited with %d: %+v", j.cmd.Args, code, r)
+	}
+	return r
 }

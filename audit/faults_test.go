@@ -35,7 +35,11 @@ type fault struct {
 var processFaults = []fault{
 	{"kill the leader", func(r *trial) { r.failover(1, func() { r.kill(r.h[0]) }) }},
 	{"kill the leader and a follower", func(r *trial) { r.failover(2, func() { r.kill(r.h[:2]...) }) }},
-	{"stop the leader", func(r *trial) { r.failover(1, func() { r.end(pick(syscall.SIGTERM, syscall.SIGINT), r.h[0]) }) }},
+	{"stop the leader", func(r *trial) {
+		var wait func() // After SIGTERM it redirects clients for seconds, while its successor already serves.
+		r.failover(1, func() { wait = r.signal(pick(syscall.SIGTERM, syscall.SIGINT), r.h[0]) })
+		wait()
+	}},
 	{"pause the leader", func(r *trial) {
 		r.failover(1, func() { r.pause(r.h[0]) })
 		if oneIn(2) { // It wakes with no news of its successor.
@@ -262,7 +266,12 @@ func (r *trial) copyDisks(hosts ...int) {
 
 func (r *trial) wipe(h int) {
 	r.lost[h] = true
-	must(r.t, os.RemoveAll(r.hosts[h].data))
+	// The folder goes in one step, since `verify --follow` may be writing to it.
+	gone := filepath.Join(r.dir, "audit-wiped-"+r.load.fresh())
+	if err := os.Rename(r.hosts[h].data, gone); !os.IsNotExist(err) {
+		must(r.t, err)
+	}
+	must(r.t, os.RemoveAll(gone))
 }
 
 // spoil gives each dead host an empty or an old disk. The witness stays or goes.
