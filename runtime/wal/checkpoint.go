@@ -144,8 +144,10 @@ func (l *Log) pollCheckpoints() {
 }
 
 // oldestIsSpare reports whether recovery can do without the oldest segment.
+// Besides the checkpoints, it needs the next one's header on disk.
 func (l *Log) oldestIsSpare() bool {
-	return len(l.starts) > 1 && !slices.ContainsFunc(l.nodes, func(s saved) bool { return s.last() < l.starts[1] })
+	return len(l.starts) > 1 && l.flushed > l.starts[1] &&
+		!slices.ContainsFunc(l.nodes, func(s saved) bool { return s.last() < l.starts[1] })
 }
 
 // tidy gives the new checkpoint its name, if there is one, and then deletes what is no longer kept.
