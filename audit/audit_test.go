@@ -64,20 +64,13 @@ func audit(t *testing.T, layout string) {
 	c := newCluster(t, layout, pickByLength(2, 3))
 	r := newTrial(c)
 	lateness := watchLateness(t)
-	phase := func(faults []fault) {
-		r.load.start(pickByLength(20*time.Millisecond, 2*time.Millisecond))
-		for _, i := range rand.Perm(len(faults)) {
-			r.inflict(faults[i])
-		}
-		r.load.stop()
-	}
 
-	phase(processFaults)
+	r.inflictAll(processFaults, 1)
 	whole := c.verify("--lost=-1")
 	if whole.Result != "pass" || whole.code != 0 || whole.Events == 0 {
 		t.Errorf("after kills, pauses and cuts, verify exited with %d: %s", whole.code, whole.text)
 	}
-	phase(diskFaults)
+	r.inflictAll(diskFaults, 1)
 	c.end(syscall.SIGINT, c.all()...)
 	lost := strings.ReplaceAll(strings.Trim(fmt.Sprint(slices.Sorted(maps.Keys(r.lost))), "[]"), " ", ",")
 	gaps := c.verify("--lost", lost)
@@ -89,13 +82,22 @@ func audit(t *testing.T, layout string) {
 	}
 	t.Logf("verify: %s on %d events, then %s on %d", whole.Result, whole.Events, gaps.Result, gaps.Events)
 	c.mend("a stop")
-	phase(damageFaults)
+	r.inflictAll(damageFaults, 1)
 	must(t, r.load.readBack())
 	c.end(syscall.SIGINT, c.all()...)
 
 	rec := record{r.load.ops, r.barred, c.stopped}
 	r.report(rec, time.Duration(lateness.Load()))
 	doctorRealRecord(t, rec)
+}
+
+// inflictAll runs the clients through every fault, some number of times, in a random order.
+func (r *trial) inflictAll(faults []fault, times int) {
+	r.load.start(pickByLength(20*time.Millisecond, 2*time.Millisecond))
+	for _, i := range rand.Perm(times * len(faults)) {
+		r.inflict(faults[i%len(faults)])
+	}
+	r.load.stop()
 }
 
 // watchLateness keeps the longest that this process has overslept, as a sign of a busy machine.
@@ -164,6 +166,9 @@ func (r *trial) report(rec record, lateness time.Duration) {
 		}
 	}
 	slices.Sort(failovers)
+	if len(failovers) > 0 && failovers[len(failovers)/2] > usual {
+		timing("broken: a failover usually takes at most 1 s")
+	}
 
 	var slowest time.Duration
 	count, refusals := map[string]int{}, map[string]int{}

@@ -3,6 +3,8 @@ package audit
 import (
 	"bytes"
 	"cmp"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -29,10 +31,13 @@ type node struct {
 	Serving, Unsure bool
 	DataDir         string `json:"data_dir"`
 	Vars            struct{ Term int }
+
+	access *access
 }
 
 // host is a process that the audit starts itself, with routes through its network.
 type host struct {
+	folder string // its copy of the cluster's folder
 	data   string
 	routes []string
 	cmd    *exec.Cmd     // nil while it is down
@@ -46,6 +51,7 @@ type cluster struct {
 	dir       string
 	witnesses string
 	groups    int
+	access    access
 	nodes     []node
 	hosts     []*host
 	slots     [16384]int // each slot's group
@@ -87,6 +93,7 @@ type recipe struct {
 	groups       int
 	options      []string // for `up`
 	direct       bool     // no relays: they would be the bottleneck of a heavy load
+	password     string   // with one, clients and peers use TLS too
 }
 
 // newCluster creates the store with `up`, and starts it again with routes that can be cut.
@@ -94,11 +101,21 @@ func newCluster(t *testing.T, layout string, groups int) *cluster {
 	return recipe{layout: layout, groups: groups}.create(t)
 }
 
-func (r recipe) create(t *testing.T) *cluster {
+// empty returns a cluster that has only a folder.
+func (r recipe) empty(t *testing.T) *cluster {
 	dir, err := os.MkdirTemp("", "audit-")
 	must(t, err)
 	c := &cluster{t: t, tool: cmp.Or(r.tool, binary), dir: dir, groups: r.groups, net: network{cut: map[[2]int]bool{}, conns: map[net.Conn]bool{}}}
+	c.access.password = r.password
 	t.Cleanup(c.remove)
+	return c
+}
+
+func (r recipe) create(t *testing.T) *cluster {
+	c := r.empty(t)
+	if r.password != "" {
+		r.options = append(slices.Clone(r.options), "--password", r.password, "--tls", "clients,peers")
+	}
 	out, err := c.instep(append([]string{"up", cmp.Or(r.design, design), "--unchecked", "--layout", r.layout,
 		"--groups", strconv.Itoa(r.groups), "--port", strconv.Itoa(freePorts(t, max(100, 6*r.groups)))}, r.options...)...)
 	if err == nil {
@@ -107,6 +124,19 @@ func (r recipe) create(t *testing.T) *cluster {
 	_, downErr := c.instep("down")
 	if err != nil || downErr != nil {
 		t.Fatalf("up: %v, down: %v: %s", err, downErr, out)
+	}
+	c.adopt(r.direct)
+	c.mend("the start")
+	c.readSlots()
+	return c
+}
+
+// adopt learns the hosts and the certificate authority from the cluster's folder.
+func (c *cluster) adopt(direct bool) {
+	t, dir := c.t, c.dir
+	if pem, err := os.ReadFile(filepath.Join(dir, "ca.pem")); err == nil {
+		c.access.tls = &tls.Config{RootCAs: x509.NewCertPool()}
+		c.access.tls.RootCAs.AppendCertsFromPEM(pem)
 	}
 	var file struct {
 		ID   string
@@ -117,8 +147,8 @@ func (r recipe) create(t *testing.T) *cluster {
 	must(t, toml.Unmarshal(text, &file))
 	c.witnesses = fmt.Sprintf("/dev/shm/instep-%d-%s", os.Getuid(), file.ID)
 	for from, entry := range file.Host {
-		h := &host{data: filepath.Join(dir, entry.Data)}
-		for to := from + 1; to < len(file.Host) && !r.direct; to++ { // The lower id dials.
+		h := &host{folder: dir, data: filepath.Join(dir, entry.Data)}
+		for to := from + 1; to < len(file.Host) && !direct; to++ { // The lower id dials.
 			l, err := net.Listen("tcp", "127.0.0.1:0")
 			must(t, err)
 			t.Cleanup(func() { _ = l.Close() })
@@ -127,9 +157,6 @@ func (r recipe) create(t *testing.T) *cluster {
 		}
 		c.hosts = append(c.hosts, h)
 	}
-	c.mend("the start")
-	c.readSlots()
-	return c
 }
 
 func (c *cluster) remove() {
@@ -154,6 +181,9 @@ func (c *cluster) status() []node {
 	if json.Unmarshal(out, &s) != nil || len(s.Nodes) == 0 {
 		c.t.Fatalf("status: %v: %s", err, out)
 	}
+	for i := range s.Nodes {
+		s.Nodes[i].access = &c.access
+	}
 	return s.Nodes
 }
 
@@ -161,8 +191,8 @@ func (c *cluster) readSlots() {
 	conn, err := dial(c.nodes[0])
 	must(c.t, err)
 	defer conn.close()
-	// Each range is two slots, and then a host, a port and an id for each of five nodes.
-	for r := range slices.Chunk(elements(conn.pipeline(0, time.Minute, []string{"CLUSTER", "SLOTS"})[0].reply), 2+3*5) {
+	// Each range is two slots, and then a host, a port and an id for each node.
+	for r := range slices.Chunk(elements(conn.pipeline(0, time.Minute, []string{"CLUSTER", "SLOTS"})[0].reply), 2+3*len(c.members(0))) {
 		var first, last int
 		_, err := fmt.Sscanf(r[0]+r[1], ":%d:%d", &first, &last)
 		must(c.t, err)
@@ -208,9 +238,9 @@ func (c *cluster) start(hosts ...int) {
 		if h.cmd != nil {
 			continue
 		}
-		log, err := os.OpenFile(filepath.Join(c.dir, "logs", fmt.Sprintf("host-%d.log", i)), os.O_APPEND|os.O_WRONLY, 0)
+		log, err := os.OpenFile(filepath.Join(c.dir, "logs", fmt.Sprintf("host-%d.log", i)), os.O_APPEND|os.O_WRONLY|os.O_CREATE, 0o600)
 		must(c.t, err)
-		cmd := exec.Command(filepath.Join(c.dir, "bin", "node"), append([]string{"host", "--dir", c.dir, "--id", strconv.Itoa(i)}, h.routes...)...)
+		cmd := exec.Command(filepath.Join(h.folder, "bin", "node"), append([]string{"host", "--dir", h.folder, "--id", strconv.Itoa(i)}, h.routes...)...)
 		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		must(c.t, cmd.Start())
 		must(c.t, log.Close())
@@ -261,6 +291,19 @@ func (c *cluster) await(signal syscall.Signal, hosts []int) {
 			h.cmd, h.exited = nil, nil
 		}
 	}
+}
+
+// mustEnd waits for a host that ought to stop by itself, and returns its exit code.
+func (c *cluster) mustEnd(i int, why string) int {
+	h := c.hosts[i]
+	select {
+	case <-h.exited:
+	case <-time.After(time.Minute):
+		c.t.Fatalf("host %d is still there a minute after %s", i, why)
+	}
+	code := h.cmd.ProcessState.ExitCode()
+	h.cmd, h.exited = nil, nil
+	return code
 }
 
 func (c *cluster) kill(hosts ...int) { c.end(syscall.SIGKILL, hosts...) }
@@ -315,6 +358,10 @@ func (c *cluster) mend(after string) []node {
 	c.net.heal()
 	c.resume(c.all()...)
 	c.start(c.all()...)
+	return c.awaitWhole(after)
+}
+
+func (c *cluster) awaitWhole(after string) []node {
 	for deadline := now() + time.Minute; ; time.Sleep(100 * time.Millisecond) {
 		nodes, leaders, well := c.status(), 0, true
 		for _, n := range nodes {
@@ -341,9 +388,13 @@ type job struct {
 }
 
 func (c *cluster) launch(args ...string) *job {
-	j := &job{cmd: exec.CommandContext(c.t.Context(), c.tool, append(args, "--json", "--dir", c.dir)...), done: make(chan struct{})}
+	return startJob(c.t, exec.CommandContext(c.t.Context(), c.tool, append(args, "--json", "--dir", c.dir)...))
+}
+
+func startJob(t *testing.T, cmd *exec.Cmd) *job {
+	j := &job{cmd: cmd, done: make(chan struct{})}
 	j.cmd.Stdout, j.cmd.SysProcAttr = &j.out, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	must(c.t, j.cmd.Start())
+	must(t, j.cmd.Start())
 	go func() {
 		_ = j.cmd.Wait()
 		close(j.done)

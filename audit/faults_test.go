@@ -35,11 +35,7 @@ type fault struct {
 var processFaults = []fault{
 	{"kill the leader", func(r *trial) { r.failover(1, func() { r.kill(r.h[0]) }) }},
 	{"kill the leader and a follower", func(r *trial) { r.failover(2, func() { r.kill(r.h[:2]...) }) }},
-	{"stop the leader", func(r *trial) {
-		var wait func() // After SIGTERM it redirects clients for seconds, while its successor already serves.
-		r.failover(1, func() { wait = r.signal(pick(syscall.SIGTERM, syscall.SIGINT), r.h[0]) })
-		wait()
-	}},
+	{"stop the leader", (*trial).stopLeader},
 	{"pause the leader", func(r *trial) {
 		r.failover(1, func() { r.pause(r.h[0]) })
 		if oneIn(2) { // It wakes with no news of its successor.
@@ -77,15 +73,7 @@ var processFaults = []fault{
 			r.t.Errorf("restart, from %.4f: %v: %s", from.Seconds(), err, out)
 		}
 	}},
-	{"storm", func(r *trial) {
-		for range 12 {
-			h := pick(r.h...)
-			pick(r.kill, r.pause, r.isolate, func(...int) { r.net.reset() },
-				func(...int) { r.net.block([]int{h}, r.h[rand.N(5):]) })(h)
-			time.Sleep(rand.N(400 * time.Millisecond))
-			pick(r.start, r.start, r.resume, func(...int) { r.net.heal() })(r.h...)
-		}
-	}},
+	{"storm", (*trial).storm},
 }
 
 // Faults that lose a disk's contents, or the proof that it is current.
@@ -234,6 +222,36 @@ func (r *trial) failover(n int, fail func()) {
 	s.to = now()
 	r.failovers = append(r.failovers, s)
 	time.Sleep(rand.N(500 * time.Millisecond))
+}
+
+func (r *trial) storm() {
+	for range 12 {
+		h := pick(r.h...)
+		pick(r.kill, r.pause, r.isolate, func(...int) { r.net.reset() },
+			func(...int) { r.net.block([]int{h}, r.h[rand.N(len(r.h)):]) })(h)
+		time.Sleep(rand.N(400 * time.Millisecond))
+		pick(r.start, r.start, r.resume, func(...int) { r.net.heal() })(r.h...)
+	}
+}
+
+// stopLeader times both the failover and the end of the process. Only SIGTERM lets it redirect clients first.
+func (r *trial) stopLeader() {
+	signal, allowed := syscall.SIGINT, limit
+	if oneIn(2) {
+		signal, allowed = syscall.SIGTERM, draining+limit
+	}
+	from, exited, took := now(), r.hosts[r.h[0]].exited, make(chan time.Duration, 1)
+	go func() {
+		<-exited
+		took <- now() - from
+	}()
+	var wait func()
+	r.failover(1, func() { wait = r.signal(signal, r.h[0]) })
+	wait()
+	d := (<-took).Round(time.Millisecond)
+	if r.t.Logf("the leader's process ended %v after the signal %q", d, signal); d > allowed && *long > 0 {
+		r.t.Errorf("broken: after the signal %q, a host ends within %v", signal, allowed)
+	}
 }
 
 // bar notes that the hosts have no sure majority from now on, runs meanwhile,

@@ -23,7 +23,11 @@ const (
 	decided      = "the checker reached a verdict"
 )
 
-const limit = 2 * time.Second // for an answer, and for a failover
+const (
+	limit    = 2 * time.Second // for an answer, and for a failover
+	usual    = time.Second     // for the median failover
+	draining = 4 * time.Second // for which a host may redirect clients after SIGTERM
+)
 
 // span is a time during which something holds for some nodes.
 type span struct {

@@ -3,6 +3,7 @@ package audit
 import (
 	"bufio"
 	"crypto/sha256"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -69,16 +70,47 @@ type conn struct {
 	in   *bufio.Reader
 	id   int64
 	node node
+
+	resp3 bool
+}
+
+// access is what a client needs to be let in.
+type access struct {
+	password string
+	tls      *tls.Config
 }
 
 var connections atomic.Int64
 
-func dial(n node) (*conn, error) {
+// connect opens a connection, and sends no command.
+func connect(n node) (*conn, error) {
 	c, err := net.DialTimeout("tcp", n.Addr, time.Second)
 	if err != nil {
 		return nil, err
 	}
-	return &conn{c, bufio.NewReader(c), connections.Add(1), n}, nil
+	if n.access.tls != nil {
+		config := n.access.tls.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(n.Addr)
+		c = tls.Client(c, config)
+	}
+	return &conn{Conn: c, in: bufio.NewReader(c), id: connections.Add(1), node: n}, nil
+}
+
+// dial connects and gives the password, if there is one. Half of those connections then speak RESP3.
+func dial(n node) (*conn, error) {
+	c, err := connect(n)
+	if err != nil || n.access.password == "" {
+		return c, err
+	}
+	greeting, want := []string{"AUTH", n.access.password}, "+OK"
+	if c.resp3 = oneIn(2); c.resp3 {
+		greeting, want = []string{"HELLO", "3", "AUTH", "default", n.access.password}, "$proto\n:3\n"
+	}
+	if reply := c.pipeline(n.Group, patient, greeting)[0].reply; !strings.Contains(reply, want) {
+		c.close()
+		return nil, fmt.Errorf("%s got %q", greeting[0], reply)
+	}
+	return c, nil
 }
 
 func (c *conn) close() { _ = c.Close() }
@@ -110,26 +142,35 @@ func (c *conn) pipeline(group int, patience time.Duration, commands ...[]string)
 	return ops
 }
 
-// read returns the next reply. Bytes that are not RESP2 come back as a reply that no model allows.
+// read returns the next reply. Bytes that are not the connection's RESP come back as a reply that no model allows.
 func (c *conn) read() (string, error) {
 	line, err := c.in.ReadString('\n')
 	if err != nil {
 		return "", err
 	}
 	line = strings.TrimSuffix(line, "\r\n")
-	if line == "" || !strings.Contains("+-:$*", line[:1]) {
+	kinds, none := "+-:$*", "$-1"
+	if c.resp3 {
+		kinds, none = "+-:$*%_", "_"
+	}
+	if line == "" || !strings.Contains(kinds, line[:1]) {
 		return "?" + line, nil
 	}
 	n, _ := strconv.Atoi(line[1:])
 	switch {
-	case line == "$-1":
+	case line == none:
 		return null, nil
+	case n < 0 && line[0] != ':':
+		return "?" + line, nil
 	case line[0] == '$':
 		body := make([]byte, n+2)
 		if _, err := io.ReadFull(c.in, body); err != nil {
 			return "", err
 		}
 		return "$" + brief(string(body[:n])), nil
+	case line[0] == '%':
+		n *= 2
+		fallthrough
 	case line[0] == '*':
 		var all strings.Builder
 		for range n {
