@@ -18,7 +18,7 @@ import (
 const CacheName = "instep.checked.json"
 
 // cacheVersion must change whenever a design that passed before might not pass now.
-const cacheVersion = 1
+const cacheVersion = 2
 
 // Cached runs those of p's checks that have not passed with these very sources and settings.
 func Cached(ctx context.Context, p *project.Project, opts Options) (*Report, error) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 
+	"instep/internal/diag"
 	"instep/internal/ir"
 	"instep/internal/layout"
 )
@@ -99,11 +100,13 @@ func (m *model) instrumentStep(step *ir.Step, n *node, halves []*ir.Step) {
 // output is the held form of a write.
 func (m *model) output(w *ir.Write, p *ir.Process) *ir.Expr {
 	to, value := w.Index, named(w.Arg)
-	switch m.layout.ViewOf(w.View) {
-	case layout.Link:
-		to = op(ir.OpSet, to)
-	case layout.Multicast:
+	switch view := m.layout.ViewOf(w.View); {
+	case view == layout.Multicast:
 		to, value = field(value, "to"), field(value, "body")
+	case to == nil:
+		m.errs = append(m.errs, diag.Errorf(w.View.Pos, "in a design that declares splits, %s must be mapped as %s[_]", view, w.View.Param))
+	case view == layout.Link:
+		to = op(ir.OpSet, to)
 	}
 	return record(fields{"via": num(m.layout.ResourceOf(w.View.Var).Index), "from": named(p.Self), "to": to, "value": value})
 }

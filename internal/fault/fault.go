@@ -8,6 +8,7 @@
 package fault
 
 import (
+	"cmp"
 	"slices"
 
 	"instep/internal/diag"
@@ -153,7 +154,7 @@ func (m *model) findNodes(original *ir.Design) error {
 			m.nodes = append(m.nodes, &node{role, each(ids, literal), ids[0].String()})
 		}
 	}
-	return nil
+	return cmp.Or(m.layout.CheckEnds(func(r *layout.Role) int { return len(idsOf[r.Processes[0]]) }), m.checkDisks())
 }
 
 // literal is an expression for v.
@@ -223,12 +224,37 @@ func (m *model) slots(n *node, keep func(*ir.Var) bool) []slot {
 	return slots
 }
 
-// hasKey reports whether v starts with id, one of n's, in its domain. It goes by
-// the role's first node, since all of a role's nodes must have images of one shape.
+// hasKey reports whether v starts with id, one of n's, in its domain. For a variable
+// that survives restarts it goes by the role's first node, since n may stand for any of them.
 func (m *model) hasKey(v *ir.Var, n *node, id *ir.Expr) bool {
-	first := m.nodes[slices.IndexFunc(m.nodes, func(o *node) bool { return o.role == n.role })]
-	has, err := m.machine.Const(op(ir.OpIn, first.ids[slices.Index(n.ids, id)], op(ir.OpDomain, v.Init)))
+	if survives(v) {
+		id = m.firstOf(n.role).ids[slices.Index(n.ids, id)]
+	}
+	return m.inDomain(v, id)
+}
+
+func (m *model) firstOf(role *layout.Role) *node {
+	return m.nodes[slices.IndexFunc(m.nodes, func(n *node) bool { return n.role == role })]
+}
+
+func (m *model) inDomain(v *ir.Var, id *ir.Expr) bool {
+	has, err := m.machine.Const(op(ir.OpIn, id, op(ir.OpDomain, v.Init)))
 	return err != nil || has.Bool()
+}
+
+// checkDisks requires that all the nodes of a role keep the same variables, since their images have one shape.
+func (m *model) checkDisks() error {
+	for _, n := range m.nodes {
+		for _, g := range n.role.Globals {
+			for i, id := range n.ids {
+				if first := m.firstOf(n.role); survives(g.Var) && g.Sharing == layout.Indexed && m.inDomain(g.Var, id) != m.inDomain(g.Var, first.ids[i]) {
+					return diag.Errorf(g.Var.Pos, "%s survives restarts, but only one of the nodes %s and %s has a part of it", g.Var.Short, first.name, n.name).
+						Notef(diag.Pos{}, "give it a key for each id of %s", n.role.Processes[i].Name)
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // call applies a definition of a standard module.

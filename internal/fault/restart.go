@@ -107,8 +107,12 @@ func (m *model) spend(spent *kind) stmts {
 func (m *model) ends(n *node, views ...layout.View) []slot {
 	var ends []slot
 	for _, r := range m.resourcesOf(n, func(v layout.View) bool { return slices.Contains(views, v) }) {
+		if m.layout.Unkeyed(r) {
+			ends = append(ends, slot{v: r.Var})
+			continue
+		}
 		for _, id := range n.ids {
-			if m.hasKey(r.Var, n, id) {
+			if m.inDomain(r.Var, id) {
 				ends = append(ends, slot{r.Var, id})
 			}
 		}

@@ -179,3 +179,46 @@ func (b *builder) variableNames() string {
 	}
 	return join(names)
 }
+
+// Unkeyed reports whether compiled code maps the whole of r's variable, and not a part of it for each id.
+func (l *Layout) Unkeyed(r *Resource) (unkeyed bool) {
+	l.eachView(r, func(_ *Role, v *ir.View) { unkeyed = unkeyed || !v.Indexed && !r.Var.PerSelf })
+	return unkeyed
+}
+
+func (l *Layout) eachView(r *Resource, visit func(*Role, *ir.View)) {
+	for _, role := range l.Roles {
+		for _, p := range role.Processes {
+			for _, v := range p.Views {
+				if v.Var == r.Var && v.Standard {
+					visit(role, v)
+				}
+			}
+		}
+	}
+}
+
+// ownEnds has the kinds of which each real node has its own, and the operators that make one for each id.
+var ownEnds = map[Kind]string{KindPort: "Ports", KindClock: "Clocks", KindBoot: "Boots"}
+
+// CheckEnds refuses a standard port, clock or boot of which the model has one for several
+// nodes: that would promise what no real one gives. nodes counts a role's.
+func (l *Layout) CheckEnds(nodes func(*Role) int) error {
+	var errs diag.List
+	for _, r := range l.Resources {
+		if ownEnds[r.Kind] == "" || !l.Unkeyed(r) {
+			continue
+		}
+		users, count := map[*Role]bool{}, 0
+		l.eachView(r, func(role *Role, _ *ir.View) {
+			if !users[role] {
+				users[role], count = true, count+nodes(role)
+			}
+		})
+		if count > 1 {
+			errs = append(errs, diag.Errorf(r.Var.Pos, "%d nodes share %s in the model, but each real node has its own %s", count, r.Var.Short, r.Kind).
+				Notef(diag.Pos{}, "declare it as %s(ids), map it as %s[_], and use it at self", ownEnds[r.Kind], r.Var.Short))
+		}
+	}
+	return errs.Err()
+}

@@ -19,7 +19,7 @@ import (
 const StampName = "splits.sum"
 
 // stampVersion changes when a new instep could judge the same content differently.
-const stampVersion = 1
+const stampVersion = 2
 
 // Gate returns nil if the design's declared splits have passed. It judges them
 // unless the design's stamp says that this very content did.

@@ -46,6 +46,8 @@ func Infer(design *ir.Design, l *layout.Layout) (*Program, error) {
 	}
 	if len(c.errs) > 0 {
 		return nil, c.errs
+	} else if err := l.CheckEnds(func(r *layout.Role) int { return len(c.Roles[slices.Index(l.Roles, r)].Nodes) }); err != nil {
+		return nil, err
 	}
 	for pass := 0; pass == 0 || c.grew; pass++ {
 		if pass == maxPasses {
