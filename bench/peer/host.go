@@ -13,6 +13,7 @@ import (
 
 	"instep/runtime/balance"
 	"instep/runtime/deploy"
+	"instep/runtime/front"
 	"instep/runtime/hints"
 	"instep/runtime/netio"
 	"instep/runtime/redis"
@@ -28,6 +29,7 @@ type Tuning struct {
 	Pin       bool          `help:"Keep each host's loop on a core of its own."`
 	KeepSlot  bool          `default:"true" negatable:"" help:"Keep the loop's place in Go's scheduler while it waits, as instep's hosts do."`
 	Balance   bool          `default:"true" negatable:"" help:"Move leaders off busy hosts, by instep's own rule."`
+	Apart     bool          `help:"Give the clients a thread of their own, as instep's hosts do when they are busy and a core is spare."`
 	Ride      bool          `help:"Let a batch of writes confirm the reads that came with it, in place of a ReadIndex round."`
 }
 
@@ -51,9 +53,10 @@ type Host struct {
 	Tuning
 	Cluster  *deploy.Cluster
 	ID       int
-	Net      *netio.Epoll
+	Net      netio.Net
 	Replicas []*Replica
 
+	front    *front.Front // nil unless Apart
 	engine   Engine
 	balancer *balance.Balancer
 	reply    []byte
@@ -67,25 +70,47 @@ func NewHost(dir string, id int, tuning Tuning) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{Tuning: tuning, Cluster: c, ID: id}
-	if h.Net, err = netio.NewEpoll(); err != nil {
+	clients, err := h.openNet()
+	if err != nil {
 		return nil, err
 	}
-	h.Net.KeepSlot = tuning.KeepSlot && runtime.GOMAXPROCS(0) >= 3
 	leaders := hints.NewTable(c.Groups)
 	gossip, err := hints.Spread(leaders, c, id)
 	if err != nil {
 		return nil, err
 	}
 	h.balancer = balance.New(c, id, gossip)
-	router := redis.NewRouter(h.Net, c, leaders, redis.Plain())
+	router := redis.NewRouter(clients, c, leaders, redis.Plain())
 	for _, n := range c.NodesOn(id) {
 		r := &Replica{Node: n, Place: len(h.Replicas), host: h, batch: 1, heir: -1}
 		if r.gateway, err = router.Open(n); err != nil {
 			return nil, err
 		}
+		if h.Apart {
+			r.gateway = h.front.Port(r.gateway)
+		}
 		h.Replicas = append(h.Replicas, r)
 	}
 	return h, nil
+}
+
+// openNet sets the loop's Net, and gives the clients'.
+func (h *Host) openNet() (netio.Net, error) {
+	loop, err := netio.NewEpoll()
+	if err != nil {
+		return nil, err
+	}
+	if h.Net, loop.KeepSlot = loop, h.KeepSlot && runtime.GOMAXPROCS(0) >= 3; !h.Apart {
+		return loop, nil
+	}
+	clients, err := netio.NewEpoll()
+	if err != nil {
+		return nil, err
+	}
+	clients.KeepSlot = loop.KeepSlot
+	h.front, err = front.New(loop, clients, clients)
+	h.Net = h.front
+	return clients, err
 }
 
 // Run serves until ctx ends.
@@ -120,7 +145,9 @@ func (h *Host) Run(ctx context.Context, engine Engine) error {
 		if err := engine.Work(); err != nil {
 			return err
 		}
-		h.Net.Flush()
+		if h.Net.Flush(); h.Apart {
+			h.front.Part()
+		}
 		if h.Pace > 0 {
 			nap(h.Pace - time.Since(start))
 		}

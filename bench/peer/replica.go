@@ -35,7 +35,7 @@ type Replica struct {
 	Table table.Table
 
 	host    *Host
-	gateway *redis.Gateway
+	gateway port.Frontend
 	status  port.Status
 
 	reads, ordered []request

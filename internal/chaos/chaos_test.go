@@ -70,15 +70,24 @@ func TestTheStoreKeepsItsPromises(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := store(t, c.plan, "", "")
-			r := must(Run(t.Context(), f, options(t, 14*time.Second, c.faults...)))
-			if err := r.Save(f.Dir); err != nil || r.Result != "pass" || len(r.Rounds) == 0 || r.History.Answered == 0 || r.Load.ReadBack == 0 {
-				t.Fatal(r, err)
-			}
-			if s := f.Status(t.Context()); s.Serving != s.Groups {
-				t.Errorf("the cluster was not left running:\n%v", s)
-			}
+			keepsItsPromises(t, c.plan, c.faults...)
 		})
+	}
+}
+
+func TestTheStoreKeepsItsPromisesWithAThreadForClients(t *testing.T) {
+	t.Setenv("INSTEP_CLIENT_THREAD", "on")
+	keepsItsPromises(t, deploy.Plan{Layout: deploy.HostLayout, Groups: 2, Hosts: 5, Password: "sesame", TLS: []string{"clients"}}, "kill", "stop", "pause", "isolate")
+}
+
+func keepsItsPromises(t *testing.T, plan deploy.Plan, faults ...string) {
+	f := store(t, plan, "", "")
+	r := must(Run(t.Context(), f, options(t, 14*time.Second, faults...)))
+	if err := r.Save(f.Dir); err != nil || r.Result != "pass" || len(r.Rounds) == 0 || r.History.Answered == 0 || r.Load.ReadBack == 0 {
+		t.Fatal(r, err)
+	}
+	if s := f.Status(t.Context()); s.Serving != s.Groups {
+		t.Errorf("the cluster was not left running:\n%v", s)
 	}
 }
 

@@ -14,6 +14,7 @@ const (
 	readSize = 256 << 10
 	// A queue that the network is slow to take grows by pieces of about pieceSize, and is never copied whole.
 	pieceSize  = 256 << 10
+	maxSlack   = 64
 	connEvents = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP
 )
 
@@ -25,6 +26,7 @@ type conn struct {
 	older        [][]byte // the queue is these pieces and then out, less the first sent bytes
 	out          []byte
 	sent, queued int
+	slack        int    // sends in a row that needed little of out
 	in           []byte // what the handler left
 	err          error  // to be reported by Closed
 
@@ -164,6 +166,16 @@ func recycle(b []byte) []byte {
 	return b[:0]
 }
 
+// recycleOut empties the queue. Batches vary in size, so a buffer of moderate size is dropped only after many small ones.
+func (c *conn) recycleOut() {
+	if recycle(c.out) != nil {
+		c.slack = 0
+	} else if c.slack++; c.slack >= maxSlack || cap(c.out) > 4*pieceSize {
+		c.out, c.slack = nil, 0
+	}
+	c.out = c.out[:0]
+}
+
 func (c *conn) flush() {
 	c.isDirty = false
 	for !c.blocked && c.queued > 0 {
@@ -196,7 +208,8 @@ func (c *conn) send() {
 	case len(c.older) > 0:
 		c.older[0], c.older, c.sent = nil, c.older[1:], 0
 	default:
-		c.out, c.sent = recycle(c.out), 0
+		c.sent = 0
+		c.recycleOut()
 	}
 }
 

@@ -22,6 +22,8 @@ type Epoll struct {
 	// only if GOMAXPROCS leaves enough slots for all other goroutines.
 	KeepSlot bool
 
+	outer         *Epoll // if it is not nil, it waits for this one, unless detached
+	detached      bool
 	poller, waker int
 	timeout       unix.Timespec
 	pulse         pulse
@@ -94,6 +96,27 @@ func (e *Epoll) forget(fd int) {
 	_, _ = unix.EpollCtl(e.poller, unix.EPOLL_CTL_DEL, fd, nil), unix.Close(fd)
 }
 
+// Nest gives e the owner and the clock of outer. A Poll of e then waits for
+// either, or for outer's Wake, and calls the handlers of both.
+func (e *Epoll) Nest(outer *Epoll) error {
+	e.outer, e.start = outer, outer.start
+	return os.NewSyscallError("epoll_ctl", e.link(unix.EPOLL_CTL_ADD, unix.EPOLLIN))
+}
+
+// Detach suspends or resumes the effect of Nest. While it is suspended, e may have another owner.
+func (e *Epoll) Detach(detached bool) {
+	events := uint32(unix.EPOLLIN)
+	if e.detached = detached; detached {
+		events = 0
+	}
+	_ = e.link(unix.EPOLL_CTL_MOD, events) // changing a watch takes no memory
+}
+
+// link watches e from outer. The event has only to end outer's wait, as one of its waker does.
+func (e *Epoll) link(op int, events uint32) error {
+	return unix.EpollCtl(e.outer.poller, op, e.poller, &unix.EpollEvent{Events: events, Fd: int32(e.outer.waker)})
+}
+
 // Now implements Net.
 func (e *Epoll) Now() time.Duration { return e.now }
 
@@ -111,7 +134,13 @@ func (e *Epoll) Wake() {
 
 // Poll implements Net.
 func (e *Epoll) Poll(timeout time.Duration) {
-	if len(e.ready) > 0 || timeout < 0 || timeout > 0 && !e.state.CompareAndSwap(running, sleeping) {
+	if len(e.ready) > 0 || timeout < 0 {
+		timeout = 0
+	}
+	if e.outer != nil && !e.detached {
+		e.outer.Poll(timeout)
+		timeout = 0
+	} else if timeout > 0 && !e.state.CompareAndSwap(running, sleeping) {
 		timeout = 0
 	}
 	n := e.wait(timeout)

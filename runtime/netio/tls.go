@@ -7,6 +7,7 @@ import (
 	"iter"
 	"net"
 	"os"
+	"sync"
 	"time"
 )
 
@@ -16,6 +17,9 @@ const handshakeTimeout = 10 * time.Second
 // TLS is a Net whose streams are encrypted.
 type TLS struct {
 	Net
+	// Roams lets threads take turns at owning the Net. Each step of a handshake then costs two wake-ups.
+	Roams bool
+
 	config   *tls.Config
 	dirty    []*tlsConn
 	resumed  []*tlsConn
@@ -107,19 +111,34 @@ type tlsConn struct {
 
 func (c *tlsConn) start(side func(net.Conn, *tls.Config) *tls.Conn) {
 	c.tls, c.began = side(transport{c: c}, c.net.config), c.net.Now()
-	c.proceed, c.abandon = iter.Pull(func(yield func(struct{}) bool) {
-		c.yield = yield
-		c.err = c.tls.Handshake()
-		c.yield = nil
+	c.net.enter(func() {
+		c.proceed, c.abandon = iter.Pull(func(yield func(struct{}) bool) {
+			c.yield = yield
+			c.err = c.tls.Handshake()
+			c.yield = nil
+		})
+		c.proceed()
 	})
-	c.proceed()
 	c.net.starting = append(c.net.starting, c)
+}
+
+// enter calls f, which uses a coroutine. One that began on a goroutine that is tied to
+// its thread can go on only there, so a Net that roams uses goroutines that are not.
+func (t *TLS) enter(f func()) {
+	if !t.Roams {
+		f()
+		return
+	}
+	var done sync.WaitGroup
+	done.Go(f)
+	done.Wait()
 }
 
 func (c *tlsConn) Received(p []byte) int {
 	c.cipher = p
 	if c.proceed != nil {
-		if _, waiting := c.proceed(); waiting {
+		var waiting bool
+		if c.net.enter(func() { _, waiting = c.proceed() }); waiting {
 			return len(p)
 		}
 		c.proceed = nil
@@ -206,8 +225,10 @@ func (c *tlsConn) Close() {
 		return
 	}
 	c.closed = true
-	c.abandon()
-	c.proceed = nil
+	if c.proceed != nil {
+		c.net.enter(c.abandon)
+		c.proceed = nil
+	}
 	c.seal()
 	_ = c.tls.CloseWrite()
 	c.under.Close()

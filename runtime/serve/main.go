@@ -168,14 +168,16 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 }
 
 // tune gives the calling goroutine a core of its own if the machine has about one host for
-// each core. Otherwise the host paces itself by how scarce cores are, unless a pace was given.
+// each core. Otherwise the host paces itself by how scarce cores are, unless a pace was given,
+// and its clients may get a thread of their own if a core is spare.
 func (s *server) tune() (undo func(), err error) {
 	c, id := s.config.Cluster, s.config.Host
 	here := slices.DeleteFunc(slices.Clone(c.Hosts), func(h deploy.Host) bool { return h.Machine != c.Hosts[id].Machine })
-	if spare := runtime.NumCPU() - len(here); c.Layout == deploy.HostLayout && spare >= 0 && spare <= 1 {
+	spare := runtime.NumCPU() - len(here)
+	if s.mayPart = clientThread == "on"; c.Layout == deploy.HostLayout && spare >= 0 && spare <= 1 {
 		return tune.Pin(slices.IndexFunc(here, func(h deploy.Host) bool { return h.ID == id }))
 	} else if os.Getenv("INSTEP_PACE") == "" {
-		s.pacer = tune.NewPacer()
+		s.pacer, s.mayPart = tune.NewPacer(), s.mayPart || spare > 0 && clientThread != "off"
 		return s.pacer.Close, nil
 	}
 	return func() {}, nil

@@ -2,7 +2,6 @@ package serve
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,6 +14,7 @@ import (
 
 	"instep/runtime/balance"
 	"instep/runtime/deploy"
+	"instep/runtime/front"
 	"instep/runtime/hints"
 	"instep/runtime/host"
 	"instep/runtime/jsonport"
@@ -36,6 +36,10 @@ type server struct {
 	host    *host.Host
 	calls   chan func()
 	pacer   *tune.Pacer // nil if the pace is fixed
+
+	mayPart bool         // the clients may get a thread of their own
+	front   *front.Front // nil if they may not
+	policy  front.Policy
 
 	clientNet netio.Net
 	leaders   *hints.Table
@@ -111,8 +115,10 @@ func (s *server) serve() error {
 			return s.host.Stop()
 		}
 		for len(s.calls) > 0 {
+			s.joinClients()
 			(<-s.calls)()
 		}
+		s.shareWork()
 		s.rebalance()
 		if s.pumpChannels(); s.program.Idle != nil {
 			if err := s.program.Idle(); err != nil {
@@ -190,59 +196,6 @@ func releaseRecovery() {
 	}
 }
 
-// layer is a Net that polls and flushes through another, but makes its streams on the kernel's.
-type layer struct {
-	netio.Net
-	kernel netio.Net
-	routes map[string]string
-}
-
-func (l layer) Listen(addr string, accept func(netio.Conn) netio.Handler) (netio.Listener, error) {
-	return l.kernel.Listen(addr, accept)
-}
-
-func (l layer) Dial(addr string, h netio.Handler) netio.Conn {
-	if via, ok := l.routes[addr]; ok {
-		addr = via
-	}
-	return l.kernel.Dial(addr, h)
-}
-
-// openNet stacks the peers' Net on the clients', so that the host's Poll and Flush serve both.
-func (s *server) openNet(routes map[int]string) error {
-	c := s.config.Cluster
-	addr := c.Hosts[s.config.Host].Peer
-	kernel, err := netio.NewEpoll()
-	if err != nil {
-		return err
-	}
-	s.closers = append(s.closers, kernel.Close)
-	kernel.KeepSlot = runtime.GOMAXPROCS(0) >= 3
-	if s.clientNet = kernel; c.TLS.Clients {
-		config, err := c.TLS.ClientsConfig(addr)
-		if err != nil {
-			return fmt.Errorf("tls for clients: %w", err)
-		}
-		s.clientNet = netio.NewTLS(kernel, config)
-	}
-	peers := layer{Net: s.clientNet, kernel: kernel, routes: map[string]string{}}
-	for peer, via := range routes {
-		if peer < 0 || peer >= len(c.Hosts) {
-			return fmt.Errorf("--route: there is no host %d", peer)
-		}
-		peers.routes[c.Hosts[peer].Peer] = via
-	}
-	if s.config.Net = peers; c.TLS.Peers {
-		config, err := c.TLS.Config(addr)
-		if err != nil {
-			return fmt.Errorf("tls for peers: %w", err)
-		}
-		config.ClientAuth, config.MinVersion = tls.RequireAndVerifyClientCert, tls.VersionTLS13
-		s.config.Net = netio.NewTLS(peers, config)
-	}
-	return nil
-}
-
 // clientPorts is the resources of a design that listen for clients, in the order of their addresses.
 func clientPorts(d *node.Design) (ports []int) {
 	for res, resource := range d.Schema.Resources {
@@ -260,7 +213,11 @@ func (s *server) openJSON(n deploy.Node, res int, resource schema.Resource) (por
 		s.callers[resource.Name] = newCaller(d.Schema, resource)
 		return s.callers[resource.Name], nil
 	}
-	return jsonport.Open(s.clientNet, n.ClientAddr(slices.Index(clientPorts(d), res)), s.config.Cluster.Password, d.Schema, resource)
+	p, err := jsonport.Open(s.clientNet, n.ClientAddr(slices.Index(clientPorts(d), res)), s.config.Cluster.Password, d.Schema, resource)
+	if err != nil {
+		return nil, err
+	}
+	return s.onLoop(p), nil
 }
 
 func (s *server) openPort(n deploy.Node, res int, resource schema.Resource) (port.Frontend, error) {
@@ -284,8 +241,8 @@ func (s *server) openPort(n deploy.Node, res int, resource schema.Resource) (por
 		if err != nil {
 			return nil, err
 		}
-		s.gateways = append(s.gateways, g)
-		return g, nil
+		s.gateways = append(s.gateways, s.onLoop(g))
+		return s.gateways[len(s.gateways)-1], nil
 	default:
 		return nil, fmt.Errorf("port %s: the protocol is \"redis\", \"orders\" or \"json\", not %q", resource.Name, protocol)
 	}

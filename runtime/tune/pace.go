@@ -24,8 +24,10 @@ const (
 type Pacer struct {
 	stats         *os.File
 	sampled       time.Duration
+	ran           int64
 	waited, turns int64
 	delay         time.Duration
+	share         float64
 }
 
 // NewPacer ties the calling goroutine to its thread, whose waits it follows.
@@ -45,8 +47,8 @@ func (p *Pacer) Close() {
 // Pace is the least time that a turn of the loop should take.
 func (p *Pacer) Pace(now time.Duration) time.Duration {
 	if now >= p.sampled+sampleEvery {
+		p.sample(now - p.sampled)
 		p.sampled = now
-		p.sample()
 	}
 	if pace := paceFactor * p.delay; pace >= minPace {
 		return min(pace, maxPace)
@@ -54,11 +56,17 @@ func (p *Pacer) Pace(now time.Duration) time.Duration {
 	return 0
 }
 
-func (p *Pacer) sample() {
+// Share is the part of its time for which the loop has lately run.
+func (p *Pacer) Share() float64 { return p.share }
+
+func (p *Pacer) sample(elapsed time.Duration) {
 	var text [64]byte
 	var ran, waited, turns int64
 	n, _ := p.stats.ReadAt(text[:], 0)
-	if _, err := fmt.Sscan(string(text[:n]), &ran, &waited, &turns); err == nil && turns > p.turns {
+	if _, err := fmt.Sscan(string(text[:n]), &ran, &waited, &turns); err != nil {
+		return
+	}
+	if p.share, p.ran = float64(ran-p.ran)/float64(elapsed), ran; turns > p.turns {
 		mean := time.Duration((waited - p.waited) / (turns - p.turns))
 		p.delay += (min(mean, maxPace/4) - p.delay) / 8
 		p.waited, p.turns = waited, turns

@@ -1,0 +1,121 @@
+package serve
+
+import (
+	"crypto/tls"
+	"fmt"
+	"os"
+	"runtime"
+
+	"instep/runtime/front"
+	"instep/runtime/netio"
+	"instep/runtime/port"
+)
+
+// layer is a Net that polls and flushes through another, but makes its streams on the kernel's.
+type layer struct {
+	netio.Net
+	kernel netio.Net
+	routes map[string]string
+}
+
+func (l layer) Listen(addr string, accept func(netio.Conn) netio.Handler) (netio.Listener, error) {
+	return l.kernel.Listen(addr, accept)
+}
+
+func (l layer) Dial(addr string, h netio.Handler) netio.Conn {
+	if via, ok := l.routes[addr]; ok {
+		addr = via
+	}
+	return l.kernel.Dial(addr, h)
+}
+
+// openNet stacks the peers' Net on the clients', so that the host's Poll and Flush serve both.
+func (s *server) openNet(routes map[int]string) error {
+	c := s.config.Cluster
+	kernel, err := s.openEpoll(3)
+	if err != nil {
+		return err
+	}
+	peers := layer{kernel: kernel, routes: map[string]string{}}
+	if peers.Net, err = s.openClientNet(kernel); err != nil {
+		return err
+	}
+	for peer, via := range routes {
+		if peer < 0 || peer >= len(c.Hosts) {
+			return fmt.Errorf("--route: there is no host %d", peer)
+		}
+		peers.routes[c.Hosts[peer].Peer] = via
+	}
+	if s.config.Net = peers; c.TLS.Peers {
+		config, err := c.TLS.Config(c.Hosts[s.config.Host].Peer)
+		if err != nil {
+			return fmt.Errorf("tls for peers: %w", err)
+		}
+		config.ClientAuth, config.MinVersion = tls.RequireAndVerifyClientCert, tls.VersionTLS13
+		s.config.Net = netio.NewTLS(peers, config)
+	}
+	return nil
+}
+
+// openEpoll makes an Epoll whose thread keeps its slot in Go's scheduler, if there are this many.
+func (s *server) openEpoll(slots int) (*netio.Epoll, error) {
+	e, err := netio.NewEpoll()
+	if err == nil {
+		e.KeepSlot, s.closers = runtime.GOMAXPROCS(0) >= slots, append(s.closers, e.Close)
+	}
+	return e, err
+}
+
+// openClientNet sets clientNet, and gives the Net through which the loop serves both it and kernel.
+func (s *server) openClientNet(kernel *netio.Epoll) (_ netio.Net, err error) {
+	c, sockets := s.config.Cluster, kernel
+	if s.mayPart {
+		if sockets, err = s.openEpoll(4); err != nil {
+			return nil, err
+		}
+	}
+	if s.clientNet = sockets; c.TLS.Clients {
+		config, err := c.TLS.ClientsConfig(c.Hosts[s.config.Host].Peer)
+		if err != nil {
+			return nil, fmt.Errorf("tls for clients: %w", err)
+		}
+		encrypted := netio.NewTLS(sockets, config)
+		s.clientNet, encrypted.Roams = encrypted, s.mayPart
+	}
+	if !s.mayPart {
+		return s.clientNet, nil
+	}
+	s.front, err = front.New(kernel, sockets, s.clientNet)
+	s.closers = append(s.closers, s.joinClients)
+	return s.front, err
+}
+
+// onLoop gives the loop's end of a front end on clientNet.
+func (s *server) onLoop(f port.Frontend) port.Frontend {
+	if s.front == nil {
+		return f
+	}
+	return s.front.Port(f)
+}
+
+// clientThread is "on" or "off" if a measurement or a test has fixed whether clients have a thread of their own.
+var clientThread = os.Getenv("INSTEP_CLIENT_THREAD")
+
+// shareWork gives the clients a thread of their own while that helps.
+func (s *server) shareWork() {
+	if s.front == nil || s.drain != nil {
+		return
+	}
+	if clientThread == "on" || s.policy.Apart(s.config.Net.Now(), s.front.Taken(), s.pacer.Share(), s.host.Pace > 0) {
+		s.front.Part()
+	} else {
+		s.front.Join()
+	}
+}
+
+// joinClients lets the loop use the routers and gateways, until the next shareWork.
+func (s *server) joinClients() {
+	if s.front != nil {
+		s.front.Join()
+	}
+}
