@@ -93,6 +93,17 @@ func TestNewKeepsWhatIsThere(t *testing.T) {
 	edit(t, filepath.Join(dir, "tickets.cfg"), "MaxCrashes = 2", "")
 }
 
+func TestAReplyMayBeMergedFromRecords(t *testing.T) {
+	t.Parallel()
+	dir := design(t, "../designs/tickets")
+	edit(t, filepath.Join(dir, "tickets.tla"), "[conn |-> request.conn, seq |-> request.seq, body |-> n]", "[body |-> n] @@ request")
+	c := up(t, dir)
+	if out, _ := instep(t, 0, "call", "--dir", c.Dir, `"take"`); string(out) != "1\n" {
+		t.Errorf("the reply is %s", out)
+	}
+	c.verify()
+}
+
 func TestCallThroughAPasswordAndTLS(t *testing.T) {
 	t.Parallel()
 	c := up(t, design(t, "../designs/tickets"), "--password", "open sesame", "--tls", "clients")

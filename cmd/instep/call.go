@@ -8,15 +8,17 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"syscall"
 	"time"
 
 	"instep/runtime/deploy"
 	"instep/runtime/jsonport"
+	"instep/runtime/machine"
 )
 
 type callCmd struct {
 	folderFlag
-	Request string        `arg:"" help:"The request's body, as JSON."`
+	Request string        `arg:"" help:"The request's body, as JSON. Put -- before a negative number."`
 	Node    int           `placeholder:"N" help:"The node, as status numbers it (default: 0)."`
 	Nth     int           `placeholder:"K" help:"Which of the design's ports and channels, counting from 0 in the order of their variables."`
 	Timeout time.Duration `default:"10s" help:"How long to wait for the reply."`
@@ -44,7 +46,10 @@ func (c *callCmd) Run(ctx context.Context, out *Output) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	conn, err := dialClient(ctx, cluster, cluster.Nodes[c.Node].ClientAddr(c.Nth))
-	if err != nil {
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return fmt.Errorf("nothing listens at %s: node %d is down, or its design has no port\n    hint: \"instep status\" tells which, and %s says why a node stopped",
+			cluster.Nodes[c.Node].ClientAddr(c.Nth), c.Node, machine.Machine{Cluster: cluster}.LogFile(cluster.Nodes[c.Node].Host))
+	} else if err != nil {
 		return err
 	}
 	defer func() { _ = conn.Close() }()
@@ -52,7 +57,7 @@ func (c *callCmd) Run(ctx context.Context, out *Output) error {
 	result := called{Result: "ok"}
 	err = jsonport.NewClient(conn, cluster.Password).Call(json.RawMessage(c.Request), &result.Reply)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return errors.Join(out.Result(notice{"incomplete", "No reply came. The request may still take effect."}), Incomplete)
+		return errors.Join(out.Result(notice{"incomplete", "No reply came. The request may still take effect, if this node reads the port."}), Incomplete)
 	} else if err != nil {
 		return err
 	}

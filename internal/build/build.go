@@ -110,6 +110,11 @@ func gate(ctx context.Context, o Options) error {
 	if report.Violation() || report.Verdict == explore.Incomplete {
 		return &Refusal{Report: report}
 	}
+	for _, run := range report.Runs {
+		for _, note := range run.Warnings {
+			o.progress("note: %s", note)
+		}
+	}
 	if o.NoSplit {
 		return nil
 	}

@@ -74,6 +74,17 @@ func TestReplicasMustNameAConstant(t *testing.T) {
 	}
 }
 
+func TestMistakenConstantsGetAdvice(t *testing.T) {
+	for want, constants := range map[string]map[string]string{
+		"did you mean `Limit`?": {"Limt": "3"},
+		"a string needs quotes": {"Limit": "{a, b}"},
+	} {
+		if _, err := generate(Options{Project: counter(t, 3, ""), Constants: constants}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%v: the error is %v", constants, err)
+		}
+	}
+}
+
 func TestBinaryIsBuiltOnceAndRuns(t *testing.T) {
 	t.Setenv("GOCACHE", strings.TrimSpace(string(must(goCommand(t.Context(), "", "env", "GOCACHE")))))
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())

@@ -36,6 +36,8 @@ type Report struct {
 type Run struct {
 	Config string `json:"config"`
 	Cached bool   `json:"cached,omitempty"`
+	// Warnings are those of the result's notes that are about the configuration.
+	Warnings []string `json:"-"`
 	*explore.Result
 }
 
@@ -125,6 +127,8 @@ func all(ctx context.Context, p *project.Project, checks []project.Check, opts O
 			return nil, err
 		}
 		known.put(key, run)
+		run.Warnings = designs[i].Model.Warnings
+		run.Notes = append(run.Notes, run.Warnings...)
 		if report.add(run); run.Violation() {
 			break
 		}

@@ -99,7 +99,8 @@ func (c *claim) failure() *failure {
 	return &failure{c.verdict, c.name, diag.Errorf(position(c.term), "%s %s is violated", what, c.name)}
 }
 
-var deadlock = &failure{verdict: Deadlock, cause: &diag.Error{Msg: "deadlock: no step can be taken"}}
+var deadlock = &failure{verdict: Deadlock, cause: diag.Errorf(diag.Pos{}, "deadlock: no step can be taken").
+	Notef(diag.Pos{}, "if the design may come to rest, as a server does without requests, put CHECK_DEADLOCK FALSE in the .cfg file")}
 
 // blame records err if it is a violation or an error of the evaluator, and returns any other error.
 func (r *Result) blame(err error) error {

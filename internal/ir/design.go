@@ -39,6 +39,8 @@ type Model struct {
 	Goals             []Named // formulas that the exploration must reach
 	Symmetry, View    *Expr   // nil if absent
 	CheckDeadlock     bool
+	// Warnings tells of the settings that have no effect.
+	Warnings []string
 }
 
 // Named is a formula that the configuration names.

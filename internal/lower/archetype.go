@@ -123,7 +123,7 @@ func (a *algorithm) bindMapping(m syntax.Mapping, in *syntax.Instance, r *syntax
 		l.errorf(pos, "this mapping has %d `[_]`, but the parameter is `ref %s%s`", m.Depth, param.Text, holes(ref.depth)).
 			Notef(param.Pos, "it is declared here")
 	case macro == nil:
-		suggest(l.errorf(m.Macro.Pos, "there is no mapping macro `%s`", m.Macro.Text), m.Macro.Text, maps.Keys(a.mod.library.mappings))
+		advise(l.errorf(m.Macro.Pos, "there is no mapping macro `%s`", m.Macro.Text), m.Macro.Text, maps.Keys(a.mod.library.mappings))
 	default:
 		ref.macro = macro
 		ref.view = &ir.View{

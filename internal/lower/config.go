@@ -1,6 +1,7 @@
 package lower
 
 import (
+	"fmt"
 	"maps"
 	"os"
 	"slices"
@@ -30,9 +31,20 @@ func (l *lowerer) configure() (config *syntax.Config, readErr error) {
 		origin := "the value of " + name
 		value, err := syntax.ParseExpr(origin, l.opts.Constants[name])
 		l.parsed(err)
+		if root.find(name) == nil {
+			advise(l.errorf(diag.Pos{File: "instep.toml"}, "[constants] has `%s`, but the design has no such constant or definition", name), name, root.visible())
+			continue
+		}
 		l.replace(syntax.Name{Text: name, Pos: diag.Pos{File: origin}}, l.root, func(params []*ir.Bound) *ir.Expr {
 			if value.IsName() && value.Text == name {
 				return configValue(value)
+			}
+			for _, member := range value.Args {
+				if value.Kind == syntax.Set && member.IsName() && root.find(member.Text) == nil {
+					l.errorf(member.Pos, "`%s` is not defined", member.Text).
+						Notef(diag.Pos{}, `instep.toml has TLA+ text, in which a string needs quotes: %s = '{"%s", ...}'`, name, member.Text)
+					return configValue(value)
+				}
 			}
 			return l.applyTo(value, params, root)
 		})
@@ -47,7 +59,10 @@ func (l *lowerer) applySetting(s syntax.Setting) {
 	}
 	for _, m := range modules {
 		// TLC ignores a value for a name that the module lacks, and configurations rely on it.
-		if s.Value != nil && (m.names[s.Name.Text] == nil || s.Name.Text == defaultInitValue && s.Value.Text == defaultInitValue) {
+		if s.Value != nil && m.names[s.Name.Text] == nil {
+			l.ignore(s, m)
+			continue
+		} else if s.Value != nil && s.Name.Text == defaultInitValue && s.Value.Text == defaultInitValue {
 			continue
 		}
 		l.replace(s.Name, m, func(params []*ir.Bound) *ir.Expr {
@@ -57,6 +72,19 @@ func (l *lowerer) applySetting(s syntax.Setting) {
 			return l.applyTo(&syntax.Expr{Pos: s.Replacement.Pos, Text: s.Replacement.Text}, params, scope{mod: l.root})
 		})
 	}
+}
+
+// ignore warns of a setting that has no effect, since it may be a misspelt budget of faults.
+// `a = a` only declares a model value.
+func (l *lowerer) ignore(s syntax.Setting, m *module) {
+	if s.Value.IsName() && s.Value.Text == s.Name.Text {
+		return
+	}
+	text := fmt.Sprintf("%s: the design has no `%s`, so its value is ignored", s.Name.Pos, s.Name.Text)
+	if hint := advice(s.Name.Text, maps.Keys(m.names)); hint != "" {
+		text += "; " + hint
+	}
+	l.design.Model.Warnings = append(l.design.Model.Warnings, text)
 }
 
 // modulesNamed returns every elaboration of a module.

@@ -133,7 +133,7 @@ func FuzzLoad(f *testing.F) {
 }
 
 func TestMissingConfigIsReportedAfterMistakes(t *testing.T) {
-	for chunk, want := range map[string]string{"A == B\n": "`B` is not defined", "A == 1\n": "none.cfg: cannot read this file"} {
+	for chunk, want := range map[string]string{"A == B\n": "`B` is not defined", "A == 1\n": "none.cfg: there is no such file"} {
 		opts, _ := writeChunk(t, chunk)
 		opts.Config = filepath.Join(t.TempDir(), "none.cfg")
 		if _, err := Load(opts); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "\n") {

@@ -11,6 +11,8 @@ package lower
 
 import (
 	"cmp"
+	"errors"
+	"io/fs"
 	"slices"
 
 	"instep/internal/diag"
@@ -188,6 +190,11 @@ func (l *lowerer) lowerDesign() {
 	l.stopOnErrors()
 	l.checkNever()
 	if readErr != nil { // mistakes in the design come first: it may have no configuration yet
+		if errors.Is(readErr, fs.ErrNotExist) {
+			l.errorf(diag.Pos{File: l.opts.Config}, "there is no such file").
+				Notef(diag.Pos{}, "a check needs a TLC configuration, with lines such as `CONSTANT N = 3` and `INVARIANT Safe`")
+			l.stopOnErrors()
+		}
 		l.unreadable(l.opts.Config, readErr)
 	}
 	l.lowerModel(config)

@@ -10,6 +10,7 @@ import (
 
 	"instep/internal/diag"
 	"instep/internal/ir"
+	"instep/internal/std"
 	"instep/internal/syntax"
 )
 
@@ -154,14 +155,7 @@ func (l *lowerer) lookup(name syntax.Name, sc scope) entity {
 	case `\cdot`, "-+->":
 		return &fixed{expr: l.unsupportedExpr(name.Pos, "`"+name.Text+"`")}
 	default:
-		err := l.errorf(name.Pos, "`%s` is not defined", strings.TrimSuffix(name.Text, "."))
-		for module, ops := range builtins {
-			if _, ok := ops[name.Text]; ok {
-				err.Notef(diag.Pos{}, "add %s to EXTENDS", module)
-				return nil
-			}
-		}
-		suggest(err, name.Text, sc.visible())
+		advise(l.errorf(name.Pos, "`%s` is not defined", strings.TrimSuffix(name.Text, ".")), name.Text, sc.visible())
 	}
 	return nil
 }
@@ -183,6 +177,27 @@ func nearest(name string, candidates iter.Seq[string]) (best string) {
 func suggest(err mistake, name string, candidates iter.Seq[string]) {
 	if best := nearest(name, candidates); best != "" {
 		err.Notef(diag.Pos{}, "did you mean `%s`?", best)
+	}
+}
+
+// advice says what to do about an operator or a mapping macro that is not there, or gives "".
+func advice(name string, candidates iter.Seq[string]) string {
+	for module, ops := range builtins {
+		if _, ok := ops[name]; ok {
+			return "add " + module + " to EXTENDS"
+		}
+	}
+	if module := std.Provider(name); module != "" {
+		return "add " + module + " to EXTENDS"
+	} else if best := nearest(name, candidates); best != "" {
+		return "did you mean `" + best + "`?"
+	}
+	return ""
+}
+
+func advise(err mistake, name string, candidates iter.Seq[string]) {
+	if text := advice(name, candidates); text != "" {
+		err.Notef(diag.Pos{}, "%s", text)
 	}
 }
 

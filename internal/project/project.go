@@ -193,6 +193,9 @@ func (p *Project) findRoot() error {
 			return nil
 		}
 	}
+	if names, _ := fs.Glob(os.DirFS(p.Dir), "*.tla"); len(names) == 0 {
+		return diag.Errorf(diag.Pos{File: p.Dir}, "this folder has no .tla file")
+	}
 	return diag.Errorf(diag.Pos{File: p.Dir}, "cannot tell which .tla file is the design").
 		Notef(diag.Pos{}, "name the file, or set root in %s", FileName)
 }

@@ -1,6 +1,7 @@
 package types
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -169,7 +170,11 @@ func (c *checker) ids(p *Process) (ids []*Expr) {
 	c.pos, p.ID = p.Pos, NoneType
 	set, err := eval.New(c.Design).Machine().Const(p.IDs)
 	if failure, ok := errors.AsType[*eval.Error](err); ok {
-		c.report(failure.Diag())
+		if def := unsetConstant(p.IDs); def != nil {
+			c.needsValue(def)
+		} else {
+			c.report(failure.Diag())
+		}
 		return nil
 	} else if err != nil || set.Kind() != value.KindSet || set.Len() > maxConstants {
 		c.errorf(p.Pos, "the ids of %s must be a constant set of at most %d members", p.Name, maxConstants)
@@ -189,6 +194,28 @@ func (c *checker) ids(p *Process) (ids []*Expr) {
 	}
 	p.ID = Join(typesOf(ids)...)
 	return ids
+}
+
+// unsetConstant finds a constant without a value that e depends on, or gives nil.
+func unsetConstant(e *ir.Expr) (found *ir.Def) {
+	seen := map[*ir.Def]bool{}
+	var visit func(*ir.Expr) bool
+	visit = func(e *ir.Expr) bool {
+		if e.Op == ir.OpCall && !seen[e.Def] {
+			if seen[e.Def] = true; e.Def.Body == nil {
+				found = cmp.Or(found, e.Def)
+			}
+			ir.Walk(e.Def.Body, visit)
+		}
+		return true
+	}
+	ir.Walk(e, visit)
+	return found
+}
+
+func (c *checker) needsValue(constant *ir.Def) {
+	c.report(diag.Errorf(constant.Pos, "the constant %s has no value", constant.Name).Notef(c.pos, "compiled code uses it here").
+		Notef(diag.Pos{}, `the .cfg file is only for the model; in instep.toml, put %s = "VALUE" under [constants]`, constant.Name))
 }
 
 func (c *checker) typeRole() {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 
-	"instep/internal/diag"
 	"instep/internal/ir"
 )
 
@@ -189,8 +188,7 @@ func (c *checker) arguments(params []*ir.Bound, args []*ir.Expr, sc *scope) []*b
 // call types a call of def, whose body is in the scope home.
 func (c *checker) call(def *ir.Def, home *scope, args []*binding) *Expr {
 	if def.Body == nil {
-		c.report(diag.Errorf(def.Pos, "the constant %s has no value", def.Name).Notef(c.pos, "compiled code uses it here").
-			Notef(diag.Pos{}, "give it one under [constants] in instep.toml"))
+		c.needsValue(def)
 		return c.fail("")
 	}
 	closure := home != nil || mentions(def.Body, nil, map[any]bool{}, func(*ir.Var) bool { return true })

@@ -280,7 +280,15 @@ func join(a, b *Type) *Type {
 	case a.isFunc() && b.isFunc():
 		return joinFuncs(a, b)
 	}
-	return boxed(fmt.Sprintf("%s meets %s", a, b))
+	return boxed(fmt.Sprintf("%s meets %s", a.described(), b.described()))
+}
+
+// described is String, but tells model values from strings.
+func (t *Type) described() string {
+	if t.Model {
+		return "a model value"
+	}
+	return t.String()
 }
 
 // joinFuncs joins two kinds of function, of which a has the lower Kind.
@@ -333,6 +341,9 @@ func fits(t, declared *Type) bool {
 	case t.Kind == Record && declared.Kind == Record:
 		return !slices.ContainsFunc(t.Shapes, func(shape []string) bool { return declared.Shape(shape) < 0 }) &&
 			!slices.ContainsFunc(t.Names, func(name string) bool { return !fits(t.Field(name), declared.Field(name)) })
+	case t.Kind == Func && declared.Kind == Record:
+		// Records that @@ has merged are a function of their fields' names.
+		return t.Key.Kind == Symbol && (t.Elem.Kind == Boxed || slices.ContainsFunc(declared.Items, func(field *Type) bool { return fits(t.Elem, field) }))
 	case t.Kind == Tuple && declared.Kind == Tuple:
 		ok := len(t.Items) == len(declared.Items)
 		for i := 0; ok && i < len(t.Items); i++ {

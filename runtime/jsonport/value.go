@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"instep/runtime/schema"
@@ -81,6 +82,9 @@ func (e *encoder) value(t *schema.Type, value any, depth int) error {
 		}
 	}
 	text, _ := json.Marshal(value)
+	if _, isText := value.(string); isText && t.Kind == schema.Symbol {
+		return fmt.Errorf("%.40s is not a string that the design's compiled code names, as a Str must be", text)
+	}
 	return fmt.Errorf("%.40s is not a value of the design's type %s", text, t.Kind)
 }
 
@@ -121,13 +125,13 @@ func (e *encoder) list(t *schema.Type, items []any, depth int) error {
 }
 
 func (e *encoder) record(t *schema.Type, object map[string]any, depth int) error {
-	var wanted [][]string
+	var wanted []string
 	for i, shape := range t.Shapes {
 		var names []string
 		for _, f := range shape {
 			names = append(names, f.Name)
 		}
-		if wanted = append(wanted, names); !slices.Equal(names, slices.Sorted(maps.Keys(object))) {
+		if wanted = append(wanted, "{"+strings.Join(names, ", ")+"}"); !slices.Equal(names, slices.Sorted(maps.Keys(object))) {
 			continue
 		}
 		if len(t.Shapes) > 1 {
@@ -140,7 +144,7 @@ func (e *encoder) record(t *schema.Type, object map[string]any, depth int) error
 		}
 		return nil
 	}
-	return fmt.Errorf("the object's fields must be one of %v", wanted)
+	return fmt.Errorf("the object's fields must be %s", strings.Join(wanted, " or "))
 }
 
 func (e *encoder) boxed(value any, depth int) error {
