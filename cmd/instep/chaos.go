@@ -1,10 +1,8 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"instep/internal/chaos"
@@ -29,7 +27,7 @@ func (c *chaosCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	report, err := chaos.Run(ctx, f, chaos.Options{Duration: c.Duration, Faults: c.Faults, Seed: cmp.Or(c.Seed, rand.Uint64()>>11), Clients: c.Clients,
+	report, err := chaos.Run(ctx, f, chaos.Options{Duration: c.Duration, Faults: c.Faults, Seed: freshSeed(c.Seed), Clients: c.Clients,
 		Rate: c.Rate, LoadRate: c.LoadRate, LoadKeys: c.LoadKeys, Timeout: c.Timeout, Recovery: c.Recovery, Progress: out.Progress})
 	if err != nil {
 		return err

@@ -54,18 +54,27 @@ func sameFile(a, b string) bool {
 	return errA == nil && errB == nil && os.SameFile(x, y)
 }
 
-type checkCmd struct {
-	modelFlags
-	Workers     int           `help:"The number of threads. The default is one for each core." placeholder:"N"`
+// limitFlags bound an exploration.
+type limitFlags struct {
 	TimeLimit   time.Duration `help:"Give up after this long, such as 10m." placeholder:"TIME"`
 	MemoryLimit uint32        `help:"Give up at this many MiB. The default is three quarters of the machine's memory." placeholder:"MIB"`
-	Goal        []string      `help:"A formula that some state must satisfy, or the check is incomplete." placeholder:"FORMULA" sep:"none"`
-	Simulate    bool          `help:"Take random walks instead of visiting every state." xor:"mode"`
-	Walks       int64         `help:"The number of random walks (default 10000). It implies --simulate." placeholder:"N"`
-	Depth       int           `help:"The most states in one walk (default 400)." placeholder:"N"`
-	Seed        uint64        `help:"The seed of the walks." placeholder:"N"`
-	Save        string        `help:"Write the counterexample, if there is one, to this file." placeholder:"FILE"`
-	Replay      string        `help:"Take the steps of a saved counterexample." placeholder:"FILE" xor:"mode"`
+}
+
+func (f limitFlags) limits() check.Limits {
+	return check.Limits{Time: f.TimeLimit, Memory: int64(f.MemoryLimit) << 20}
+}
+
+type checkCmd struct {
+	modelFlags
+	Workers int `help:"The number of threads. The default is one for each core." placeholder:"N"`
+	limitFlags
+	Goal     []string `help:"A formula that some state must satisfy, or the check is incomplete." placeholder:"FORMULA" sep:"none"`
+	Simulate bool     `help:"Take random walks instead of visiting every state." xor:"mode"`
+	Walks    int64    `help:"The number of random walks (default 10000). It implies --simulate." placeholder:"N"`
+	Depth    int      `help:"The most states in one walk (default 400)." placeholder:"N"`
+	Seed     uint64   `help:"The seed of the walks." placeholder:"N"`
+	Save     string   `help:"Write the counterexample, if there is one, to this file." placeholder:"FILE"`
+	Replay   string   `help:"Take the steps of a saved counterexample." placeholder:"FILE" xor:"mode"`
 }
 
 const defaultWalks = 10000
@@ -89,10 +98,9 @@ func (c *checkCmd) Run(ctx context.Context, out *Output) error {
 			run.Walks = cmp.Or(run.Walks, defaultWalks)
 		}
 	}
-	say := func(line string) { out.Progress("%s", line) }
 	report, err := check.All(ctx, p, checks, check.Options{
-		Options: explore.Options{Workers: c.Workers, Progress: say, Print: say},
-		Limits:  check.Limits{Time: c.TimeLimit, Memory: int64(c.MemoryLimit) << 20},
+		Options: explore.Options{Workers: c.Workers, Progress: out.say, Print: out.say},
+		Limits:  c.limits(),
 		Lib:     c.Lib,
 	})
 	if err != nil {

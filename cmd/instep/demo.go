@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -91,7 +90,7 @@ func (c *demoCmd) Run(ctx context.Context, out *Output) (err error) {
 	} else if _, err = f.Down(ctx); err != nil {
 		return err
 	}
-	design, recording, err := (&recordingFlags{Dir: f.Dir}).open()
+	design, recording, err := (&recordingFlags{folderFlag: folderFlag{f.Dir}}).open()
 	if err != nil {
 		return err
 	} else if r.Verify, err = verify.Run(ctx, design, recording, verify.Options{Losses: []int{}}); err != nil {
@@ -141,7 +140,7 @@ func loadThroughKill(ctx context.Context, f *cluster.Folder, out *Output) (*load
 			out.Progress("killed node %d, the leader of group %d", n.ID, n.Group)
 		}
 	}).Stop()
-	report, err := g.Run(ctx, load.Shape{Rate: demoRate, Writes: 0.21, Connections: 12, Pipeline: 64, Duration: demoLength, Seed: rand.Uint64() >> 11})
+	report, err := g.Run(ctx, load.Shape{Rate: demoRate, Writes: 0.21, Connections: 12, Pipeline: 64, Duration: demoLength, Seed: freshSeed(0)})
 	if err != nil {
 		return nil, err
 	}

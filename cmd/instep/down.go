@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"instep/internal/cluster"
+	"instep/internal/diag"
 )
 
 type downCmd struct{ folderFlag }
@@ -18,5 +19,5 @@ func (c *downCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	return out.Result(notice{"down", fmt.Sprintf("Stopped %d processes on this machine.", stopped)})
+	return out.Result(notice{"down", fmt.Sprintf("Stopped %s on this machine.", diag.Count(stopped, "process"))})
 }

@@ -1,10 +1,8 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"instep/internal/chaos"
@@ -30,7 +28,7 @@ func (c *judgeCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	j, err := chaos.Judge(ctx, m.Cluster, chaos.Options{Duration: c.Duration, Seed: cmp.Or(c.Seed, rand.Uint64()>>11), Clients: c.Clients,
+	j, err := chaos.Judge(ctx, m.Cluster, chaos.Options{Duration: c.Duration, Seed: freshSeed(c.Seed), Clients: c.Clients,
 		Rate: c.Rate, LoadRate: c.LoadRate, LoadKeys: judgeKeys * m.Groups, Timeout: c.Timeout, Recovery: c.Recovery, Progress: out.Progress})
 	if err != nil {
 		return err

@@ -61,6 +61,9 @@ func (c *loadCmd) Run(ctx context.Context, out *Output) error {
 	return clientVerdicts[report.Result]
 }
 
+// freshSeed is given, unless that is 0. A new seed has 53 bits, so that a reader of JSON keeps it exactly.
+func freshSeed(given uint64) uint64 { return cmp.Or(given, rand.Uint64()>>11) }
+
 // clientVerdicts has the exit code for each result of load and chaos.
 var clientVerdicts = map[string]Exit{"pass": Good, "fail": Violation, "incomplete": Incomplete}
 
@@ -91,7 +94,7 @@ func (c *loadCmd) offer(ctx context.Context, out *Output) (*load.Report, error) 
 		out.Progress("wrote %d keys in %.1f s", report.Ops, report.Seconds)
 	}
 	report, err := g.Run(ctx, load.Shape{Rate: c.Rate, Writes: c.Writes, Hot: c.Hot, Connections: c.Connections, Pipeline: c.Pipeline,
-		Batch: c.Batch, Warm: c.Warm, Duration: c.Duration, Seed: cmp.Or(c.Seed, rand.Uint64()>>11)})
+		Batch: c.Batch, Warm: c.Warm, Duration: c.Duration, Seed: freshSeed(c.Seed)})
 	if err == nil && c.ReadBack && ctx.Err() == nil {
 		err = g.ReadBack(ctx, report)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"instep/internal/cluster"
+	"instep/internal/diag"
 )
 
 type restartCmd struct {
@@ -25,7 +26,7 @@ func (c *restartCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return out.clusterError(err)
 	}
-	return out.Result(notice{"restarted", fmt.Sprintf("Restarted %d processes.", restarted)})
+	return out.Result(notice{"restarted", fmt.Sprintf("Restarted %s.", diag.Count(restarted, "process"))})
 }
 
 type replaceCmd struct {
@@ -72,5 +73,5 @@ func (c *trustCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	return out.Result(notice{"trusted", fmt.Sprintf("Trusted %d nodes.", len(c.Nodes))})
+	return out.Result(notice{"trusted", fmt.Sprintf("Trusted %s.", diag.Count(len(c.Nodes), "node"))})
 }

@@ -42,6 +42,9 @@ func (o *Output) Progress(format string, args ...any) {
 	_, _ = fmt.Fprintf(o.Stderr, format+"\n", args...)
 }
 
+// say is Progress for a finished line.
+func (o *Output) say(line string) { o.Progress("%s", line) }
+
 // notice is a result that is one sentence.
 type notice struct {
 	Result  string `json:"result"`

@@ -2,21 +2,18 @@ package main
 
 import (
 	"context"
-	"time"
 
-	"instep/internal/check"
 	"instep/internal/project"
 	"instep/internal/split"
 )
 
 type splitCmd struct {
-	Design      string        `arg:"" help:"A design's folder or .tla file."`
-	Config      []string      `placeholder:"FILE" sep:"none" help:"Use the bounds of this .cfg file, not the design's own. May be repeated."`
-	Lib         []string      `placeholder:"DIR" sep:"none" help:"Also look for modules here."`
-	Workers     uint          `placeholder:"N" help:"Threads to explore with (default: one for each core)."`
-	TimeLimit   time.Duration `help:"Give up after this long, such as 10m." placeholder:"TIME"`
-	MemoryLimit uint32        `help:"Give up at this many MiB. The default is three quarters of the machine's memory." placeholder:"MIB"`
-	Compare     bool          `help:"Compare the two models even if the design declares no split."`
+	Design  string   `arg:"" help:"A design's folder or .tla file."`
+	Config  []string `placeholder:"FILE" sep:"none" help:"Use the bounds of this .cfg file, not the design's own. May be repeated."`
+	Lib     []string `placeholder:"DIR" sep:"none" help:"Also look for modules here."`
+	Workers uint     `placeholder:"N" help:"Threads to explore with (default: one for each core)."`
+	limitFlags
+	Compare bool `help:"Compare the two models even if the design declares no split."`
 }
 
 // Run judges each split, and saves a pass for build.
@@ -27,8 +24,8 @@ func (c *splitCmd) Run(ctx context.Context, out *Output) error {
 	}
 	result, err := split.CheckAndStamp(ctx, p, split.Options{
 		Lib: c.Lib, Configs: c.Config, Compare: c.Compare, Workers: int(c.Workers),
-		Limits:   check.Limits{Time: c.TimeLimit, Memory: int64(c.MemoryLimit) << 20},
-		Progress: func(line string) { out.Progress("%s", line) },
+		Limits:   c.limits(),
+		Progress: out.say,
 	})
 	if err != nil {
 		return err

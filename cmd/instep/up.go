@@ -8,6 +8,7 @@ import (
 
 	"instep/internal/build"
 	"instep/internal/cluster"
+	"instep/internal/diag"
 	"instep/internal/project"
 	"instep/runtime/deploy"
 )
@@ -56,7 +57,8 @@ type started struct {
 }
 
 func (s started) String() string {
-	return fmt.Sprintf("%d of %d groups serve: %d nodes in %d processes. The first is at %s.", s.Serving, s.Groups, len(s.Nodes), s.processes, s.Nodes[0].Addr)
+	return fmt.Sprintf("%d of %d groups serve: %s in %s. The first is at %s.",
+		s.Serving, s.Groups, diag.Count(len(s.Nodes), "node"), diag.Count(s.processes, "process"), s.Nodes[0].Addr)
 }
 
 func (c *upCmd) Run(ctx context.Context, out *Output) error {

@@ -17,7 +17,7 @@ import (
 
 // recordingFlags say which recording is read, and with which design.
 type recordingFlags struct {
-	Dir    string   `required:"" placeholder:"D" help:"The cluster's folder."`
+	folderFlag
 	Design string   `placeholder:"DESIGN" help:"Use this design, and not the one that the cluster was built from."`
 	Lib    []string `placeholder:"DIR" sep:"none" help:"A folder to search for modules."`
 	Redact bool     `help:"Leave recorded keys and values out."`

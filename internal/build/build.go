@@ -127,9 +127,6 @@ func gate(ctx context.Context, o Options) error {
 
 func generate(o Options) (*Result, error) {
 	production := o.Project.Production(o.Lib)
-	if production.Constants == nil {
-		production.Constants = map[string]string{}
-	}
 	maps.Copy(production.Constants, o.Constants)
 	design, err := lower.Load(production)
 	if err != nil {

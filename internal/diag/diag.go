@@ -80,3 +80,15 @@ func (l List) Err() error {
 	}
 	return l
 }
+
+// Count puts a number before a noun: "1 node", "2 processes".
+func Count[N int | int64](n N, noun string) string {
+	switch {
+	case n == 1:
+	case strings.HasSuffix(noun, "s"):
+		noun += "es"
+	default:
+		noun += "s"
+	}
+	return fmt.Sprintf("%d %s", n, noun)
+}

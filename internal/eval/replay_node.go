@@ -114,13 +114,11 @@ func (p *Program) Node(processes []*ir.Process, ids []value.Value, vars []*ir.Va
 
 // reachSteps visits the expressions in body, in its models, and in the definitions that they call.
 func reachSteps(body []ir.Stmt, visit func(*ir.Expr)) {
-	seen := map[*ir.Def]bool{}
+	var roots []*ir.Expr
 	var walk func([]ir.Stmt)
 	walk = func(body []ir.Stmt) {
 		ir.WalkStmts(body, func(s ir.Stmt) {
-			for _, e := range ir.Operands(s) {
-				reach(e, seen, visit)
-			}
+			roots = append(roots, ir.Operands(s)...)
 			if r, ok := s.(*ir.Read); ok && !r.View.Standard {
 				walk(r.Model)
 			} else if w, ok := s.(*ir.Write); ok && !w.View.Standard {
@@ -129,26 +127,7 @@ func reachSteps(body []ir.Stmt, visit func(*ir.Expr)) {
 		})
 	}
 	walk(body)
-}
-
-func reach(e *ir.Expr, seen map[*ir.Def]bool, visit func(*ir.Expr)) {
-	ir.Walk(e, func(e *ir.Expr) bool {
-		if visit(e); e.Op == ir.OpCall && !seen[e.Def] {
-			seen[e.Def] = true
-			reach(e.Def.Body, seen, visit)
-		}
-		return true
-	})
-}
-
-// Mentions lists the variables that e reads, in itself or in what it calls.
-func Mentions(e *ir.Expr) (vars []*ir.Var) {
-	reach(e, map[*ir.Def]bool{}, func(e *ir.Expr) {
-		if e.Var != nil && !slices.Contains(vars, e.Var) {
-			vars = append(vars, e.Var)
-		}
-	})
-	return vars
+	ir.Reach(visit, roots...)
 }
 
 // Initial is the value with which a global starts: the first, if there is a choice.

@@ -2,6 +2,7 @@ package fault
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"instep/internal/diag"
@@ -58,7 +59,7 @@ func BoundsOf(d *ir.Design) (Bounds, error) {
 
 func (b Bounds) String() string {
 	var parts []string
-	for _, k := range append(kinds[:len(kinds):len(kinds)], total) {
+	for _, k := range append(slices.Clip(kinds), total) {
 		if n := *k.budget(&b); n > 0 || k == total {
 			parts = append(parts, fmt.Sprintf("Max%s = %d", k.plural, n))
 		}

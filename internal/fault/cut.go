@@ -154,7 +154,7 @@ func (c *cutter) carrier(label string, b *ir.Bound) *ir.Var {
 
 func namesIn(body stmts) map[*ir.Bound]bool {
 	used := map[*ir.Bound]bool{}
-	walkAll(body, func(s ir.Stmt) {
+	ir.WalkModels(body, func(s ir.Stmt) {
 		for _, e := range ir.Operands(s) {
 			ir.Walk(e, func(e *ir.Expr) bool { used[e.Bound] = true; return true })
 		}

@@ -60,7 +60,7 @@ func Declarations(d *ir.Design, l *layout.Layout) []Declaration {
 		vars := l.Vars(role)
 		for _, p := range role.Processes {
 			for _, step := range p.Steps {
-				walkAll(step.Body, func(s ir.Stmt) {
+				ir.WalkModels(step.Body, func(s ir.Stmt) {
 					switch s := s.(type) {
 					case *ir.Cut:
 						add(Declaration{Kind: CutPoint, Pos: s.Pos, Name: step.Label})

@@ -76,7 +76,7 @@ func (m *model) instrumentStep(step *ir.Step, n *node, halves []*ir.Step) {
 
 	var first, last stmts
 	written := map[*ir.Var]bool{}
-	walkAll(body, func(s ir.Stmt) {
+	ir.WalkModels(body, func(s ir.Stmt) {
 		if a, ok := s.(*ir.Assign); ok && survives(a.Var) {
 			written[a.Var] = true
 		}

@@ -77,7 +77,7 @@ func (m *model) observeClient(step *ir.Step) {
 	}
 	var first, last stmts
 	done := map[*ir.Var]bool{}
-	walkAll(step.Body, func(s ir.Stmt) {
+	ir.WalkModels(step.Body, func(s ir.Stmt) {
 		a, ok := s.(*ir.Assign)
 		if !ok || done[a.Var] {
 			return

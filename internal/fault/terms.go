@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"instep/internal/ir"
+	"instep/internal/value"
 )
 
 // Shorthands for the expressions and statements that the transformations add.
@@ -31,6 +32,29 @@ func truth(b bool) *ir.Expr {
 		return &ir.Expr{Op: ir.OpBool, Int: 1}
 	}
 	return &ir.Expr{Op: ir.OpBool}
+}
+
+// literal is an expression for v.
+func literal(v value.Value) *ir.Expr {
+	switch v.Kind() {
+	case value.KindModel:
+		return &ir.Expr{Op: ir.OpModelValue, Str: v.Text()}
+	case value.KindBool:
+		return truth(v.Bool())
+	case value.KindInt:
+		return &ir.Expr{Op: ir.OpInt, Int: v.Int()}
+	case value.KindString:
+		return str(v.Text())
+	case value.KindSet:
+		return op(ir.OpSet, each(v.Items(), literal)...)
+	case value.KindSeq:
+		return tuple(each(v.Items(), literal)...)
+	}
+	f := tuple()
+	for i, item := range v.Items() {
+		f = op(ir.OpMerge, f, op(ir.OpPair, literal(v.Key(i)), literal(item)))
+	}
+	return f
 }
 
 // anyOf is the disjunction of conds, of which there may be none.

@@ -114,7 +114,7 @@ func (m *model) refreshing(body stmts, n *node, self *ir.Expr) stmts {
 		return stmts{s}
 	})
 	written := map[*ir.Var]bool{}
-	walkAll(body, func(s ir.Stmt) {
+	ir.WalkModels(body, func(s ir.Stmt) {
 		if a, ok := s.(*ir.Assign); ok {
 			written[a.Var] = true
 		}
@@ -133,7 +133,9 @@ func (m *model) refreshing(body stmts, n *node, self *ir.Expr) stmts {
 		for _, id := range m.idsOf[p] {
 			if work := m.firstWork(p, literal(id)); work != nil {
 				updates = append(updates, slot{m.busy, literal(id)}.set(work))
-				varsIn(work, reads, map[*ir.Def]bool{})
+				for _, v := range ir.Mentions(work) {
+					reads[v] = true
+				}
 			}
 		}
 		var changes []*ir.Expr
@@ -173,24 +175,9 @@ func (m *model) reaches(v *ir.Var, n *node, role *layout.Role) []slot {
 	return []slot{{v: v}}
 }
 
-func varsIn(e *ir.Expr, vars map[*ir.Var]bool, seen map[*ir.Def]bool) {
-	ir.Walk(e, func(e *ir.Expr) bool {
-		if e.Var != nil {
-			vars[e.Var] = true
-		}
-		if e.Op == ir.OpCall && !seen[e.Def] {
-			seen[e.Def] = true
-			varsIn(e.Def.Body, vars, seen)
-		}
-		return true
-	})
-}
-
 // readsState reports whether d reads variables and can be written out in place.
 func readsState(d *ir.Def) bool {
-	vars := map[*ir.Var]bool{}
-	varsIn(d.Body, vars, map[*ir.Def]bool{})
-	return len(vars) > 0 && !d.Recursive && !slices.ContainsFunc(d.Params, func(p *ir.Bound) bool { return p.Arity > 0 })
+	return len(ir.Mentions(d.Body)) > 0 && !d.Recursive && !slices.ContainsFunc(d.Params, func(p *ir.Bound) bool { return p.Arity > 0 })
 }
 
 // ahead says that no node's process that comes before p's instance self has urgent work.

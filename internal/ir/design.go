@@ -151,6 +151,12 @@ type Def struct {
 	Recursive bool
 }
 
+// Name is what an expression can name in a scope: a *Bound, or the *Def of a LET.
+type Name interface{ name() }
+
+func (*Def) name()   {}
+func (*Bound) name() {}
+
 // Bound is a name bound by a parameter list, a quantifier or a statement.
 // Each binder has its own, so two with one name are told apart by pointer.
 type Bound struct {

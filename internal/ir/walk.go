@@ -1,5 +1,7 @@
 package ir
 
+import "slices"
+
 // Walk calls visit on e and, while visit returns true, on the expressions in
 // it. It enters LET definitions and lambdas, but not the Def of a call.
 func Walk(e *Expr, visit func(*Expr) bool) {
@@ -20,6 +22,31 @@ func Walk(e *Expr, visit func(*Expr) bool) {
 	}
 }
 
+// Reach calls visit on every expression in roots and, once each, in the definitions that they call.
+func Reach(visit func(*Expr), roots ...*Expr) {
+	seen := map[*Def]bool{}
+	for roots = slices.Clone(roots); len(roots) > 0; roots = roots[1:] {
+		Walk(roots[0], func(e *Expr) bool {
+			visit(e)
+			if e.Op == OpCall && !seen[e.Def] {
+				seen[e.Def] = true
+				roots = append(roots, e.Def.Body)
+			}
+			return true
+		})
+	}
+}
+
+// Mentions lists the variables that the expressions read, in themselves or in what they call.
+func Mentions(roots ...*Expr) (vars []*Var) {
+	Reach(func(e *Expr) {
+		if e.Var != nil && !slices.Contains(vars, e.Var) {
+			vars = append(vars, e.Var)
+		}
+	}, roots...)
+	return vars
+}
+
 // WalkStmts calls visit on each statement in source order, branches included.
 // It does not enter the Model of a Read or a Write.
 func WalkStmts(body []Stmt, visit func(Stmt)) {
@@ -35,6 +62,19 @@ func WalkStmts(body []Stmt, visit func(Stmt)) {
 			}
 		}
 	}
+}
+
+// WalkModels is WalkStmts, but it enters the Model of each Read and Write.
+func WalkModels(body []Stmt, visit func(Stmt)) {
+	WalkStmts(body, func(s Stmt) {
+		visit(s)
+		switch s := s.(type) {
+		case *Read:
+			WalkModels(s.Model, visit)
+		case *Write:
+			WalkModels(s.Model, visit)
+		}
+	})
 }
 
 // Operands lists the expressions that s itself evaluates. Some may be nil.
@@ -53,7 +93,7 @@ func Operands(s Stmt) []*Expr {
 	case *Choose:
 		return []*Expr{s.Set}
 	case *Assign:
-		return append(s.Path[:len(s.Path):len(s.Path)], s.Args...)
+		return slices.Concat(s.Path, s.Args)
 	case *Read:
 		return []*Expr{s.Index}
 	case *Yield:

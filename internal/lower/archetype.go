@@ -109,7 +109,7 @@ func (a *algorithm) bindMapping(m syntax.Mapping, in *syntax.Instance, r *syntax
 			return
 		}
 	} else if i < 0 || i >= len(refs) {
-		l.errorf(pos, "there is no argument %d: archetype `%s` takes %s", m.Position, r.Name.Text, count(len(refs), "argument"))
+		l.errorf(pos, "there is no argument %d: archetype `%s` takes %s", m.Position, r.Name.Text, diag.Count(len(refs), "argument"))
 		return
 	}
 	param, ref, macro := r.Params[i].Name, refs[i], a.mod.library.mappings[m.Macro.Text]
@@ -136,7 +136,7 @@ func (a *algorithm) bindMapping(m syntax.Mapping, in *syntax.Instance, r *syntax
 // enoughKeys reports whether a use of a ref parameter has a key for each [_].
 func (l *lowerer) enoughKeys(r *reference, name *syntax.Expr, keys int) bool {
 	if keys < r.depth {
-		l.errorf(name.Pos, "`%s` is declared as `ref %[1]s%s`, so each use needs %s", name.Text, holes(r.depth), count(r.depth, "key"))
+		l.errorf(name.Pos, "`%s` is declared as `ref %[1]s%s`, so each use needs %s", name.Text, holes(r.depth), diag.Count(r.depth, "key"))
 	}
 	return keys >= r.depth
 }

@@ -125,10 +125,3 @@ func (l *lowerer) let(e *syntax.Expr, sc scope) *ir.Expr {
 	}
 	return let(lowered, l.expr(e.Args[0], sc))
 }
-
-func count(n int, noun string) string {
-	if n != 1 {
-		noun += "s"
-	}
-	return fmt.Sprintf("%d %s", n, noun)
-}

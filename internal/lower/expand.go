@@ -142,7 +142,7 @@ func (x expander) inMacro(m *syntax.Routine) expander {
 
 func (l *lowerer) argumentsFit(kind string, name syntax.Name, r *syntax.Routine, args []syntax.Arg) bool {
 	if len(args) != len(r.Params) {
-		l.errorf(name.Pos, "%s `%s` takes %s, but is given %d", kind, name.Text, count(len(r.Params), "argument"), len(args)).
+		l.errorf(name.Pos, "%s `%s` takes %s, but is given %d", kind, name.Text, diag.Count(len(r.Params), "argument"), len(args)).
 			Notef(r.Name.Pos, "it is defined here")
 	}
 	return len(args) == len(r.Params)

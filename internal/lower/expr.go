@@ -215,7 +215,7 @@ func (l *lowerer) takes(operator entity, e *syntax.Expr, n int) bool {
 	if f, ok := operator.(*fixed); want == n || ok && l.unsupported[f.expr] != nil {
 		return true
 	}
-	err := l.errorf(e.Pos, "`%s` takes %s, but is given %d", e.Text, count(want, "argument"), n)
+	err := l.errorf(e.Pos, "`%s` takes %s, but is given %d", e.Text, diag.Count(want, "argument"), n)
 	if d, ok := operator.(*definition); ok {
 		err.Notef(d.def.Pos, "it is defined here")
 	}
@@ -279,7 +279,7 @@ func (l *lowerer) applyTo(e *syntax.Expr, params []*ir.Bound, sc scope) *ir.Expr
 			return let(local, result)
 		}
 	}
-	l.errorf(e.Pos, "expected an operator that takes %s", count(len(params), "argument"))
+	l.errorf(e.Pos, "expected an operator that takes %s", diag.Count(len(params), "argument"))
 	return boolean(e.Pos, false)
 }
 

@@ -217,36 +217,21 @@ func (l *lowerer) roots() []*ir.Expr {
 	for _, v := range d.Vars {
 		roots = append(roots, v.Init)
 	}
-	var visit func(ir.Stmt)
-	visit = func(s ir.Stmt) {
-		roots = append(roots, ir.Operands(s)...)
-		ir.WalkStmts(modelOf(s), visit)
-	}
 	for _, p := range d.Processes {
 		roots = append(roots, p.IDs)
 		for _, s := range p.Steps {
-			ir.WalkStmts(s.Body, visit)
+			ir.WalkModels(s.Body, func(s ir.Stmt) { roots = append(roots, ir.Operands(s)...) })
 		}
 	}
 	return roots
 }
 
-func modelOf(s ir.Stmt) []ir.Stmt {
-	switch s := s.(type) {
-	case *ir.Read:
-		return s.Model
-	case *ir.Write:
-		return s.Model
-	}
-	return nil
-}
-
 // refuseUnsupported reports the unsupported constructs that roots depend on.
 // One in a definition that nothing uses does no harm.
 func (l *lowerer) refuseUnsupported(roots []*ir.Expr) {
-	reach(roots, func(e *ir.Expr) {
+	ir.Reach(func(e *ir.Expr) {
 		if err := l.unsupported[e]; err != nil {
 			l.report(err)
 		}
-	})
+	}, roots...)
 }

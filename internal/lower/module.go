@@ -210,7 +210,7 @@ func (l *lowerer) recursiveNames(decls []*syntax.Decl) map[string]bool {
 		if !slices.ContainsFunc(decls[i:], func(o *syntax.Decl) bool {
 			return o.Body != nil && o.Name.Text == d.Name.Text && len(o.Params) == len(d.Params)
 		}) {
-			l.errorf(d.Name.Pos, "`%s` is declared RECURSIVE, but no definition with %s follows", d.Name.Text, count(len(d.Params), "parameter"))
+			l.errorf(d.Name.Pos, "`%s` is declared RECURSIVE, but no definition with %s follows", d.Name.Text, diag.Count(len(d.Params), "parameter"))
 		}
 	}
 	return names

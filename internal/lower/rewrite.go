@@ -6,24 +6,9 @@ import (
 	"instep/internal/ir"
 )
 
-// reach calls visit on every expression in roots and in the definitions that they call.
-func reach(roots []*ir.Expr, visit func(*ir.Expr)) {
-	seen := map[*ir.Def]bool{}
-	for roots = slices.Clone(roots); len(roots) > 0; roots = roots[1:] {
-		ir.Walk(roots[0], func(e *ir.Expr) bool {
-			visit(e)
-			if e.Op == ir.OpCall && !seen[e.Def] {
-				seen[e.Def] = true
-				roots = append(roots, e.Def.Body)
-			}
-			return true
-		})
-	}
-}
-
 // reaches reports whether e, or a definition that it calls, has an expression that matches.
 func reaches(e *ir.Expr, match func(*ir.Expr) bool) (found bool) {
-	reach([]*ir.Expr{e}, func(e *ir.Expr) { found = found || match(e) })
+	ir.Reach(func(e *ir.Expr) { found = found || match(e) }, e)
 	return found
 }
 
@@ -46,11 +31,9 @@ func (s varSet) readBy(e *ir.Expr) bool {
 func (l *lowerer) varsOf(d *ir.Def) varSet {
 	if l.reads[d] == nil {
 		vars := varSet{}
-		reach([]*ir.Expr{d.Body}, func(e *ir.Expr) {
-			if e.Var != nil {
-				vars[e.Var] = true
-			}
-		})
+		for _, v := range ir.Mentions(d.Body) {
+			vars[v] = true
+		}
 		l.reads[d] = vars
 	}
 	return l.reads[d]

@@ -118,7 +118,8 @@ func (s Settings) Listens(name string, isPort bool) bool {
 
 // Production says how to lower the design as it is compiled and replayed.
 func (p *Project) Production(lib []string) lower.Options {
-	o := lower.Options{Module: p.Module, Lib: lib, Constants: maps.Clone(p.Constants), Never: p.Never, Bindings: map[string]lower.Binding{}}
+	o := lower.Options{Module: p.Module, Lib: lib, Constants: map[string]string{}, Never: p.Never, Bindings: map[string]lower.Binding{}}
+	maps.Copy(o.Constants, p.Constants)
 	for name, r := range p.Resources {
 		o.Bindings[name] = lower.Binding{Resource: r.Kind != "" && r.Kind != Private, Ticks: r.Kind == Ticker, Read: r.Read, Type: r.Type}
 	}

@@ -1,7 +1,6 @@
 package types
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -198,18 +197,11 @@ func (c *checker) ids(p *Process) (ids []*Expr) {
 
 // unsetConstant finds a constant without a value that e depends on, or gives nil.
 func unsetConstant(e *ir.Expr) (found *ir.Def) {
-	seen := map[*ir.Def]bool{}
-	var visit func(*ir.Expr) bool
-	visit = func(e *ir.Expr) bool {
-		if e.Op == ir.OpCall && !seen[e.Def] {
-			if seen[e.Def] = true; e.Def.Body == nil {
-				found = cmp.Or(found, e.Def)
-			}
-			ir.Walk(e.Def.Body, visit)
+	ir.Reach(func(e *ir.Expr) {
+		if found == nil && e.Op == ir.OpCall && e.Def.Body == nil {
+			found = e.Def
 		}
-		return true
-	}
-	ir.Walk(e, visit)
+	}, e)
 	return found
 }
 

@@ -273,23 +273,11 @@ func (v Value) Slice(i, j int) Value {
 	return Value{unsafe.Pointer(&v.Items()[i:j][0]), v.n&^lenMask | flagView | uint64(j-i)}
 }
 
-// Tuple makes a lasting sequence.
-func Tuple(items ...Value) Value { return Keep(new(Arena).Seq(items)) }
-
 // Set makes a lasting set. It reorders items.
 func Set(items ...Value) Value { return Keep(new(Arena).Set(items)) }
 
 // Func makes a lasting function. The keys must differ.
 func Func(keys, values []Value) Value { return Keep(new(Arena).Func(keys, values)) }
-
-// Record makes a lasting record.
-func Record(names []string, values ...Value) Value {
-	keys := make([]Value, len(names))
-	for i, name := range names {
-		keys[i] = Symbol(name)
-	}
-	return Func(keys, values)
-}
 
 var shapes sync.Map // the names, as text, to Value
 

@@ -81,19 +81,6 @@ func TestDigestFollowsItsDefinition(t *testing.T) {
 	}
 }
 
-func TestCodecRoundTripsAndIsCanonical(t *testing.T) {
-	var dict Dictionary
-	one, other := dict.Codec(), dict.Codec()
-	rapid.Check(t, func(t *rapid.T) {
-		v := anyValue(3).Draw(t, "value")
-		b := one.Append(nil, v)
-		back, rest := other.Decode(NewArena(64), b)
-		if !Equal(v, back) || len(rest) > 0 || !slices.Equal(other.Append(nil, back), b) {
-			t.Fatalf("%v came back as %v", v, back)
-		}
-	})
-}
-
 func entries(f Value) map[string]string {
 	m := map[string]string{}
 	for i, x := range f.Items() {
@@ -219,4 +206,16 @@ func TestText(t *testing.T) {
 	if got := v.Brief(4); got != "<<[a..." {
 		t.Errorf("got %s", got)
 	}
+}
+
+// Tuple makes a lasting sequence.
+func Tuple(items ...Value) Value { return Keep(new(Arena).Seq(items)) }
+
+// Record makes a lasting record.
+func Record(names []string, values ...Value) Value {
+	keys := make([]Value, len(names))
+	for i, name := range names {
+		keys[i] = Symbol(name)
+	}
+	return Func(keys, values)
 }

@@ -32,9 +32,6 @@ func Open(path string, replicas int, lib ...string) (*Design, error) {
 		return nil, err
 	}
 	production := p.Production(lib)
-	if production.Constants == nil {
-		production.Constants = map[string]string{}
-	}
 	if p.Replicas != "" {
 		production.Constants[p.Replicas] = strconv.Itoa(replicas)
 	}

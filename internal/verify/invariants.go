@@ -32,7 +32,7 @@ func (m *model) addInvariants(texts []string) error {
 			return diag.Errorf(e.Pos, "%s is not a formula about one state", text)
 		}
 		inv := invariant{text: text, expr: e}
-		for _, v := range eval.Mentions(e) {
+		for _, v := range ir.Mentions(e) {
 			// Cutting steps copies the design, and keeps each variable's index.
 			if v = m.program.Design.Vars[v.Index]; !m.recorded(v) {
 				return diag.Errorf(v.Pos, "the invariant %s needs %s, which no recording holds", text, v.Name).

@@ -120,8 +120,9 @@ func (r *Result) String() string {
 	if more := len(r.Gaps) - shownGaps; more > 0 {
 		fmt.Fprintf(&b, "and %d more gaps; --json lists them all\n", more)
 	}
-	fmt.Fprintf(&b, "%s: %d events of %d nodes (%.1f MB) in %.1f s\n", r.Result, r.Events, r.Nodes, float64(r.Bytes)/1e6, r.Seconds)
-	fmt.Fprintf(&b, "    %d steps replayed, %d messages matched, %d restarts, %d checkpoints compared\n", r.Steps, r.Messages, r.Restarts, r.Checkpoints)
+	fmt.Fprintf(&b, "%s: %d events of %s (%.1f MB) in %.1f s\n", r.Result, r.Events, diag.Count(r.Nodes, "node"), float64(r.Bytes)/1e6, r.Seconds)
+	fmt.Fprintf(&b, "    %s replayed, %s matched, %s, %s compared\n",
+		diag.Count(r.Steps, "step"), diag.Count(r.Messages, "message"), diag.Count(r.Restarts, "restart"), diag.Count(r.Checkpoints, "checkpoint"))
 	if r.Unrecorded > 0 {
 		fmt.Fprintf(&b, "    %d messages were read whose sending is not recorded\n", r.Unrecorded)
 	}

@@ -1,0 +1,176 @@
+package eval
+
+import (
+	"slices"
+
+	"instep/internal/ir"
+	"instep/internal/value"
+)
+
+// maxDepth bounds recursion.
+const maxDepth = 20000
+
+// pool has a compiled copy of a recursive definition for each depth that it has reached.
+type pool struct {
+	copies  []*activation
+	busy    int
+	compile func() *activation
+}
+
+type activation struct {
+	args []value.Value // None until needed
+	lazy []func() value.Value
+	body code
+}
+
+type poolKey struct {
+	op      operator
+	applied bool // a function, applied to one argument
+}
+
+type operatorKey struct {
+	up   *env
+	name *ir.Bound
+	op   operator
+}
+
+func (m *Machine) pool(key poolKey, compile func(scope) *activation) *pool {
+	key.op.scope.depth = 0
+	if m.pools[key] == nil {
+		m.pools[key] = &pool{compile: func() *activation { return compile(key.op.scope) }}
+	}
+	return m.pools[key]
+}
+
+// call compiles a call of the definition in p.
+func (p *pool) call(m *Machine, e *ir.Expr, args []code) code {
+	return closure(func() value.Value {
+		if len(m.calls) >= maxDepth {
+			panic(errorf(e.Pos, "recursion is more than %d calls deep", maxDepth))
+		}
+		p.busy++
+		m.calls = append(m.calls, p)
+		for p.busy > len(p.copies) {
+			p.copies = append(p.copies, nil)
+		}
+		a := p.copies[p.busy-1]
+		if a == nil {
+			a = p.compile()
+			p.copies[p.busy-1] = a
+		}
+		for i := range args {
+			if arg := &args[i]; arg.slot != nil {
+				a.args[i] = *arg.slot
+			} else {
+				a.args[i], a.lazy[i] = value.None, arg.run
+			}
+		}
+		v := a.body.get()
+		p.busy--
+		m.calls = m.calls[:len(m.calls)-1]
+		return v
+	})
+}
+
+func newActivation(n int) *activation {
+	return &activation{args: make([]value.Value, n), lazy: make([]func() value.Value, n)}
+}
+
+func (a *activation) argument(i int) code {
+	arg, lazy := &a.args[i], &a.lazy[i]
+	return closure(func() value.Value {
+		if arg.IsNone() {
+			*arg = (*lazy)()
+		}
+		return *arg
+	})
+}
+
+// recurse compiles a call of a recursive definition.
+func (c scope) recurse(e *ir.Expr, op operator) code {
+	var args []code
+	for i, param := range op.def.Params {
+		if param.Arity == 0 {
+			args = append(args, c.value(e.Args[i]))
+			continue
+		}
+		// Calls that pass the same operators must find the same pool.
+		key := operatorKey{op.scope.env, param, c.operator(e.Args[i])}
+		key.op.scope.depth = 0
+		if c.m.operators[key] == nil {
+			c.m.operators[key] = op.scope.withArgument(param, e.Args[i], c, nil).env
+		}
+		op.scope.env = c.m.operators[key]
+	}
+	params := slices.DeleteFunc(slices.Clone(op.def.Params), func(p *ir.Bound) bool { return p.Arity > 0 })
+	return c.m.pool(poolKey{op: op}, func(in scope) *activation {
+		a := newActivation(len(params))
+		for i, param := range params {
+			in = in.with(param, a.argument(i))
+			in.env.scope.frame = in.frame
+		}
+		a.body = in.lazily(op.def.Body)
+		return a
+	}).call(c.m, e, args)
+}
+
+// applyDefinition compiles f[x] where f is defined by a constructor. As in TLC, that needs f to have a value only at x.
+func (c scope) applyDefinition(e *ir.Expr) (code, bool) {
+	in, f := c.resolve(e.Args[0])
+	if f.Op == ir.OpFunc {
+		return c.applyBuilt(e, in, f), true
+	} else if f.Op != ir.OpCall || !f.Def.Recursive || len(f.Args) > 0 || f.Def.Body.Op != ir.OpFunc {
+		return code{}, false
+	}
+	return c.m.pool(poolKey{in.operator(f), true}, func(in scope) *activation {
+		a := newActivation(1)
+		a.body = in.applyConstructor(f.Def.Body, a.argument(0))
+		return a
+	}).call(c.m, e, []code{c.value(e.Args[1])}), true
+}
+
+// applyBuilt compiles e, whose function is f in the scope in. It builds the whole function only if that is kept.
+func (c scope) applyBuilt(e *ir.Expr, in scope, f *ir.Expr) code {
+	key := c.value(e.Args[1])
+	pointwise := func() code { return in.applyConstructor(f, key) }
+	domain, constant := in.traits(domainOf(f)), in.traits(f)&changeful == 0
+	if domain&infinite != 0 || !constant && (domain&costly != 0 || !c.cached(e.Args[0])) {
+		return pointwise()
+	}
+	whole, m := c.value(e.Args[0]), c.m
+	if whole.slot != nil {
+		return apply(e, whole, key)
+	}
+	var point code
+	var err *Error
+	return closure(func() value.Value {
+		if constant && point.run != nil {
+			return point.run()
+		} else if v := m.try(whole.run, &err); !v.IsNone() {
+			return lookup(e, v, key.get())
+		} else if point.run == nil {
+			point = pointwise()
+		}
+		return point.run()
+	})
+}
+
+// cached reports whether e is a name whose value is kept once it has been computed.
+func (c scope) cached(e *ir.Expr) bool {
+	o, ok := c.open(e)
+	return ok && (o.cell != nil || o.scope.cached(o.body))
+}
+
+// callable compiles an operator argument, to be run after filling the slots.
+func (c scope) callable(op *ir.Expr, arity int) (func() bool, []value.Value) {
+	slots := make([]value.Value, arity)
+	callee := &ir.Bound{Arity: arity}
+	call := &ir.Expr{Op: ir.OpBound, Pos: op.Pos, Bound: callee}
+	in := c.withArgument(callee, op, c, nil)
+	for i := range slots {
+		name := new(ir.Bound)
+		in = in.with(name, code{slot: &slots[i]})
+		call.Args = append(call.Args, &ir.Expr{Op: ir.OpBound, Pos: op.Pos, Bound: name})
+	}
+	return in.test(call), slots
+}

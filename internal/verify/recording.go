@@ -1,0 +1,53 @@
+package verify
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"instep/runtime/deploy"
+	"instep/runtime/record"
+	"instep/runtime/wal"
+)
+
+// Recording is the logs of one cluster.
+type Recording struct {
+	Cluster          string // its id
+	Groups, Replicas int
+	Hosts            []Host // by id
+	// Marks, if set, is the file in which a check with Follow keeps its progress for later ones.
+	Marks string
+}
+
+// Host is one process's data folder.
+type Host struct {
+	Dir   fs.FS
+	Nodes []record.NodeID // by slot
+	// Witness, if set, reads the host's witness file. It gives nil if there is none.
+	Witness func() []byte
+	// Mark, if set, tells the host that its log has been checked up to a position.
+	Mark func(position int64) error
+}
+
+// OfCluster is the recording in a cluster folder.
+func OfCluster(c *deploy.Cluster) Recording {
+	r := Recording{Cluster: c.ID, Groups: c.Groups, Replicas: c.Replicas, Marks: filepath.Join(c.Dir, marksFile)}
+	for id := range c.Hosts {
+		h := Host{
+			Dir: os.DirFS(c.DataDir(id)),
+			Witness: func() []byte {
+				file, _ := os.ReadFile(c.Witness(id)) // without one, the log's end is reported as a gap
+				return file
+			},
+			Mark: func(position int64) error {
+				return deploy.WriteFile(filepath.Join(c.DataDir(id), wal.CheckedFile), strconv.AppendInt(nil, position, 10), 0o600)
+			},
+		}
+		for _, n := range c.NodesOn(id) {
+			h.Nodes = append(h.Nodes, record.NodeID{Group: n.Group, Index: n.Index})
+		}
+		r.Hosts = append(r.Hosts, h)
+	}
+	return r
+}
