@@ -14,40 +14,40 @@ func (*newCmd) Help() string {
 	return `The folder gets a module, its TLC configuration and an instep.toml. docs/tutorial.md goes on from there.
 
 	instep new tickets
-	instep new accounts --from kv`
+	instep new kv --from kv`
 }
 
 func (*checkCmd) Help() string {
 	return `It visits every reachable state of PlusCal, MPCal or plain TLA+, with the faults and splits that the design declares, and prints a shortest counterexample. See docs/checking.md.
 
-	instep check designs/lock
-	instep check designs/kv --config walk5.cfg --walks 100000 --seed 7
+	instep check lock
+	instep check kv --config walk5.cfg --walks 100000 --seed 7
 	instep check tickets --save bug.json`
 }
 
 func (*splitCmd) Help() string {
 	return `It compares the clients' histories with and without the design's early sends, lazy writes and cuts. A pass is saved in splits.sum, which build requires. See docs/splitting.md.
 
-	instep split designs/kv`
+	instep split kv`
 }
 
 func (*exportCmd) Help() string {
 	return `It writes NAME_tlc.tla and NAME_tlc.cfg, with the constants filled in and the fault steps included.
 
-	instep export designs/lock -o lock-tlc`
+	instep export lock -o lock-tlc`
 }
 
 func (*buildCmd) Help() string {
 	return `It runs the checks that have not passed in this form, and generates Go. It needs the go command. Constants come from instep.toml. See docs/compiling.md.
 
-	instep build designs/kv -o kv-node
-	instep build designs/kv --emit gen --explain`
+	instep build kv -o kv-node
+	instep build kv --emit gen --explain`
 }
 
 func (*upCmd) Help() string {
 	return `It builds the design, and returns when every group serves. The processes run on until "instep down". See docs/operating.md.
 
-	instep up designs/kv --dir D --groups 3
+	instep up kv --dir D --groups 3
 	instep up --dir D`
 }
 
@@ -73,7 +73,7 @@ func (*callCmd) Help() string {
 func (*planCmd) Help() string {
 	return `It starts nothing: copy the folder to each machine, and run its bin/node there. The file is TOML, with a [[machine]] table of name and address for each. See docs/operating.md.
 
-	instep plan designs/kv machines.toml --dir D`
+	instep plan kv machines.toml --dir D`
 }
 
 func (*restartCmd) Help() string {

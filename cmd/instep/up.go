@@ -22,8 +22,8 @@ type folderFlag struct {
 type deployFlags struct {
 	folderFlag
 	Lib       []string `placeholder:"DIR" sep:"none" help:"A folder to search for modules."`
-	Unchecked bool     `help:"Do not model-check the design first."`
-	NoSplit   bool     `help:"Make each step that writes a durable variable wait for its own flush."`
+	Unchecked bool     `help:"Do not require that the design's checks and splits pass."`
+	NoSplit   bool     `help:"Ignore cuts, and make each durable write wait for its own flush."`
 }
 
 func (d deployFlags) options(design string, plan deploy.Plan, out *Output) (o cluster.Options, err error) {

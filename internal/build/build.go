@@ -15,6 +15,7 @@ import (
 
 	"instep/internal/check"
 	"instep/internal/diag"
+	"instep/internal/eval"
 	"instep/internal/explore"
 	"instep/internal/fault"
 	"instep/internal/gogen"
@@ -135,6 +136,9 @@ func generate(o Options) (*Result, error) {
 	if name := o.Project.Replicas; name != "" && !slices.ContainsFunc(design.Defs, func(d *ir.Def) bool { return d.Name == name }) {
 		return nil, diag.Errorf(diag.Pos{File: filepath.Join(o.Project.Dir, project.FileName)}, "replicas names `%s`, but the design has no such constant", name)
 	}
+	for _, pos := range falseAssumptions(design) {
+		o.progress("note: %s: this assumption is false with the constants that are compiled, so the design's checks do not cover them", pos)
+	}
 	if !o.NoSplit {
 		design = fault.Cuts(design)
 	}
@@ -160,6 +164,17 @@ func generate(o Options) (*Result, error) {
 	}
 	result := &Result{Package: "instep/designs/" + name, Schema: out.Schema, Sources: design.Sources, Constants: production.Constants, Notes: out.Notes}
 	return result, result.assemble(name, out.Files)
+}
+
+// falseAssumptions passes over those that need a constant which only the model has.
+func falseAssumptions(design *ir.Design) (at []diag.Pos) {
+	machine := eval.New(design).Machine()
+	for _, e := range design.Assumes {
+		if holds, err := machine.Formula(eval.Term{Expr: e}).Holds(nil, nil); err == nil && !holds {
+			at = append(at, e.Pos)
+		}
+	}
+	return at
 }
 
 // describeInputs is all that a compiled design depends on, wherever its files are.

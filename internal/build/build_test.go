@@ -55,6 +55,7 @@ CONSTANT Limit
     process (P = 1) == instance A(ref count);
 } *)
 Small == count < 4
+ASSUME Limit > 0
 ====`,
 		"Counter.cfg":    fmt.Sprintf("SPECIFICATION Spec\nCONSTANT Limit = %d\nINVARIANT Small\n", modelLimit),
 		project.FileName: settings + "\n[constants]\nLimit = \"1000\"\n",
@@ -81,6 +82,17 @@ func TestMistakenConstantsGetAdvice(t *testing.T) {
 	} {
 		if _, err := generate(Options{Project: counter(t, 3, ""), Constants: constants}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%v: the error is %v", constants, err)
+		}
+	}
+}
+
+func TestAFalseAssumptionIsNoted(t *testing.T) {
+	for limit, want := range map[string]bool{"0": true, "1": false} {
+		var said string
+		must(generate(Options{Project: counter(t, 3, ""), Constants: map[string]string{"Limit": limit},
+			Progress: func(format string, args ...any) { said += fmt.Sprintf(format, args...) }}))
+		if strings.Contains(said, "Counter.tla:10:") != want {
+			t.Errorf("with the limit %s, it said %q", limit, said)
 		}
 	}
 }
