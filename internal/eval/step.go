@@ -37,7 +37,7 @@ func (c scope) algorithm(e *ir.Expr, work State, then cont) cont {
 			pc := p.pc.get()
 			if i := p.find(pc); i >= 0 && !p.run(i) {
 				return false
-			} else if i >= 0 || !value.Equal(pc, done) {
+			} else if !p.process.Added && (i >= 0 || !value.Equal(pc, done)) {
 				finished = false
 			}
 		}

@@ -219,7 +219,13 @@ func (w *writer) nextState() string {
 		pc := w.vars[w.d.PC.Index]
 		done := pc + ` = "Done"`
 		if w.d.PC.PerSelf {
-			done = fmt.Sprintf(`\A %s \in DOMAIN %s : %[2]s[%[1]s] = "Done"`, self, pc)
+			ids := "DOMAIN " + pc
+			for _, p := range w.d.Processes {
+				if p.Added {
+					ids = fmt.Sprintf(`(%s) \ %s`, ids, w.expr(p.IDs, nil))
+				}
+			}
+			done = fmt.Sprintf(`\A %s \in %s : %s[%[1]s] = "Done"`, self, ids, pc)
 		}
 		body = append(body, fmt.Sprintf(`\/ (%s) /\ UNCHANGED %s`, done, tuple(w.vars)))
 	}

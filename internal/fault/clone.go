@@ -15,13 +15,16 @@ type cloner struct {
 	views map[*ir.View]*ir.View
 }
 
-// clone returns a deep copy of d, and every expression in the copy.
-func clone(d *ir.Design) (*ir.Design, map[*ir.Expr]*ir.Expr) {
-	c := &cloner{
+func newCloner() *cloner {
+	return &cloner{
 		map[*ir.Expr]*ir.Expr{}, map[*ir.Def]*ir.Def{}, map[*ir.Var]*ir.Var{},
 		map[*ir.Process]*ir.Process{}, map[*ir.Step]*ir.Step{}, map[*ir.View]*ir.View{},
 	}
-	n := *d
+}
+
+// clone returns a deep copy of d, and every expression in the copy.
+func clone(d *ir.Design) (*ir.Design, map[*ir.Expr]*ir.Expr) {
+	c, n := newCloner(), *d
 	n.Vars, n.PC = each(d.Vars, c.variable), c.variable(d.PC)
 	n.Processes, n.Defs, n.Assumes = each(d.Processes, c.process), each(d.Defs, c.def), each(d.Assumes, c.expr)
 	m := &n.Model

@@ -149,7 +149,7 @@ func (m *model) addProcess(name string, pos diag.Pos, body stmts) *ir.Step {
 		}
 	}
 	m.ids = append(m.ids, id)
-	p := &ir.Process{Name: name, Pos: pos, IDs: op(ir.OpSet, literal(id)), Self: &ir.Bound{Name: "self"}}
+	p := &ir.Process{Name: name, Pos: pos, IDs: op(ir.OpSet, literal(id)), Self: &ir.Bound{Name: "self"}, Added: true}
 	step := &ir.Step{Label: freshName(m.Design, "Do"+name), Pos: pos, Process: p, Body: body}
 	number(step)
 	p.Steps, m.Processes = []*ir.Step{step}, append(m.Processes, p)

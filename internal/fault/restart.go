@@ -202,11 +202,46 @@ func (m *model) restart(k *kind, n *node) stmts {
 func reset(slots []slot) stmts {
 	var body stmts
 	for _, s := range slots {
-		init := s.v.Init
+		init := asAtFirst(s.v.Init)
 		if s.v.InitIn {
 			init = choose(&body, "initial_"+s.v.Name, init)
 		}
 		body = append(body, s.set(s.partOf(init)))
 	}
 	return body
+}
+
+// asAtFirst rewrites an initial value so that the variables in it stand for their own initial
+// values. At a restart they have moved on, but a real node starts as it did the first time.
+// A volatile one that was chosen from a set stays, since its reset has just chosen again.
+func asAtFirst(init *ir.Expr) *ir.Expr {
+	if len(ir.Mentions(init)) == 0 {
+		return init
+	}
+	c := newCloner()
+	var outer []*ir.Def // that are called, and defined outside init
+	inner := map[*ir.Def]bool{}
+	ir.Reach(func(e *ir.Expr) {
+		for _, d := range e.Defs {
+			inner[d] = true
+		}
+		switch v := e.Var; {
+		case v != nil && !v.InitIn:
+			c.exprs[e] = asAtFirst(v.Init)
+		case v != nil && survives(v):
+			c.exprs[e] = over(ir.OpChoose, asAtFirst(v.Init), func(*ir.Expr) *ir.Expr { return truth(true) })
+		case v != nil:
+			c.exprs[e] = e
+		case e.Op != ir.OpCall || inner[e.Def] || slices.Contains(outer, e.Def):
+		case len(ir.Mentions(e.Def.Body)) == 0:
+			c.defs[e.Def] = e.Def
+		default:
+			outer = append(outer, e.Def)
+		}
+	}, init)
+	if len(outer) == 0 {
+		return c.expr(init)
+	}
+	slices.Reverse(outer)
+	return &ir.Expr{Op: ir.OpLet, Pos: init.Pos, Defs: each(outer, c.def), Args: []*ir.Expr{c.expr(init)}}
 }

@@ -106,7 +106,8 @@ type Process struct {
 	IDs       *Expr  // the set of ids; {e} for `process (P = e)`
 	Self      *Bound // self, in Steps and in Var.Own
 	Fairness  Fairness
-	Fault     bool // added by the checker: its steps make nodes fail
+	Added     bool // by the checker; it is never done, and an algorithm ends without it
+	Fault     bool // added to make nodes fail
 	Locals    []*Var
 	// Steps begins with the first label, and ends with this process's copy of each procedure it can call.
 	Steps []*Step

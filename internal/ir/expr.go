@@ -145,7 +145,7 @@ const (
 	OpUnchanged
 	OpEnabled
 	OpInit       // the algorithm's initial predicate: every Var.Init
-	OpNext       // the algorithm's next-state action: any step, or stuttering once every pc is "Done"
+	OpNext       // the algorithm's next-state action: any step, or stuttering once every process but the added is "Done"
 	OpStep       // the action of Step, taken by the process whose id is Args[0] (no Args if uniprocess)
 	OpAlways     // []
 	OpEventually // <>

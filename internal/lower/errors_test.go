@@ -136,7 +136,7 @@ func TestMissingConfigIsReportedAfterMistakes(t *testing.T) {
 	for chunk, want := range map[string]string{"A == B\n": "`B` is not defined", "A == 1\n": "none.cfg: there is no such file"} {
 		opts, _ := writeChunk(t, chunk)
 		opts.Config = filepath.Join(t.TempDir(), "none.cfg")
-		if _, err := Load(opts); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "\n") {
+		if _, err := Load(opts); err == nil || !strings.Contains(err.Error(), want) || len(err.(diag.List)) != 1 {
 			t.Errorf("got %v, want %s", err, want)
 		}
 	}

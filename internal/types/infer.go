@@ -22,6 +22,7 @@ type checker struct {
 	signatures map[signatureKey]*signature
 	boxedAt    []diag.Note
 	grew       bool
+	owners     map[string]*Process // by id, as text
 
 	role      *Role
 	process   *Process
@@ -36,7 +37,7 @@ type checker struct {
 
 // Infer types the processes that the layout compiles. Its errors are a diag.List.
 func Infer(design *ir.Design, l *layout.Layout) (*Program, error) {
-	c := &checker{Program: &Program{Design: design}, layout: l, signatures: map[signatureKey]*signature{}}
+	c := &checker{Program: &Program{Design: design}, layout: l, signatures: map[signatureKey]*signature{}, owners: map[string]*Process{}}
 	c.forget()
 	for _, r := range l.Resources {
 		c.declareResource(r)
@@ -180,6 +181,10 @@ func (c *checker) ids(p *Process) (ids []*Expr) {
 		return nil
 	}
 	for _, id := range set.Items() {
+		if other := c.owners[id.String()]; other != nil {
+			c.report(diag.Errorf(p.Pos, "%s and %s both have the id %s", p.Name, other.Name, id.Brief(40)).Notef(other.Pos, "%s is declared here", other.Name))
+		}
+		c.owners[id.String()] = p
 		switch id.Kind() {
 		case value.KindInt:
 			ids = append(ids, c.integer(id.Int()))
