@@ -76,3 +76,12 @@ against a target of 8. A read request has 13 such bytes, of which 3 are a sequen
 
 **Cost at peak.** Samples from `perf` were sorted by their call stacks, with inlined code placed by its source file. All hashing called from generated code counts as digests. Digests and events took 6.1% and 6.9% of the hosts' CPU in
 two runs, and 14.0% and 14.5% with the writing and zeroing of the log. How much of that writing a plain write-ahead log would do too was not measured, so the target of 10% is not shown to be met.
+
+## Bytes per event
+
+The target is 8 beyond keys and values, and version 1 took 9.2. Version 2 puts a step's branch in its tag, and gives one byte to a request that
+follows the last on its connection. Every version 1 log is also a version 2 log, so there is one reader.
+
+I expected about 8. A full run has 9.0. Its batches differed, with 5.1 events for each operation where there had been 5.6, and its bytes for each operation fell from 195 to about 186. Reckoned from the counts of
+steps and messages, about a third is messages' fields, and 2.6 bytes are the tag and the digest. A digest of one byte would just meet the target, and name the wrong
+event once in 256 faults. Coding each message against the last of its lane would too, at the price of a second encoding for every type. I did neither.

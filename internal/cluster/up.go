@@ -209,7 +209,7 @@ func place(o Options, built *build.Result) (*deploy.Cluster, error) {
 	}
 	p := o.Plan
 	p.Groups, p.Replicas, p.Layout = cmp.Or(p.Groups, 1), len(built.Schema.Nodes), cmp.Or(p.Layout, deploy.NodeLayout)
-	p.Hosts = cmp.Or(p.Hosts, max(p.Replicas, min(runtime.NumCPU()-1, p.Groups)))
+	p.Hosts = cmp.Or(p.Hosts, max(p.Replicas, min(runtime.NumCPU(), p.Groups)))
 	for _, r := range built.Schema.Resources {
 		if o.Build.Project.Listens(r.Name, r.Kind == "port") {
 			p.Ports++
