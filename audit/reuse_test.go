@@ -159,6 +159,19 @@ func TestOutrunChecks(t *testing.T) {
 	t.Logf("%d ops of instep load; verdicts: %v", j.traffic(t).Ops, results)
 }
 
+// onlyLastCheckpoints says whether every log has lost its start, and every node has one checkpoint.
+// After a clean stop, that leaves no event to replay. It happens if the state is larger than the retention.
+func (c *cluster) onlyLastCheckpoints() bool {
+	for i, h := range c.hosts {
+		checkpoints, err := filepath.Glob(filepath.Join(h.data, "*.checkpoint"))
+		must(c.t, err)
+		if _, err := os.Stat(filepath.Join(h.data, "00000001.log")); err == nil || len(checkpoints) != len(c.nodesOn(i)) {
+			return false
+		}
+	}
+	return true
+}
+
 // allBootsIntact checks, in the hosts' messages, that none has doubted its disk.
 func (c *cluster) allBootsIntact() {
 	boots := 0

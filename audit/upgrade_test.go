@@ -42,9 +42,12 @@ func TestUpgrade(t *testing.T) {
 				}
 				r.conclude()
 				r.allBootsIntact()
-				r.end(syscall.SIGINT, r.all()...)
 				if v := r.verify("--lost=-1"); !v.onlyGaps(deleted, "another design") || v.Events == 0 {
 					t.Errorf("after the upgrade, verify exited with %d: %s", v.code, v.text)
+				}
+				r.end(syscall.SIGINT, r.all()...)
+				if v := r.verify("--lost=-1"); !v.onlyGaps(deleted, "another design") || v.Events == 0 && !r.onlyLastCheckpoints() {
+					t.Errorf("after the upgrade and a stop, verify exited with %d: %s", v.code, v.text)
 				}
 			})
 		}

@@ -48,11 +48,12 @@ func TestLargeValues(t *testing.T) {
 				ops += j.traffic(t).Ops
 			}
 			r.conclude()
+			running := r.verify()
 			r.end(syscall.SIGINT, r.all()...)
 			// Checkpoints are compared with the replayed state, so this also judges the tables of followers.
-			for _, v := range []verdict{follow.verdict(t), r.verify()} {
-				if v.Result != "gaps" || v.code != 3 || v.Events == 0 {
-					t.Errorf("after wipes, verify exited with %d: %s", v.code, v.text)
+			for name, v := range map[string]verdict{"running": running, "followed": follow.verdict(t), "stopped": r.verify()} {
+				if v.Result != "gaps" || v.code != 3 || v.Events == 0 && (name != "stopped" || !r.onlyLastCheckpoints()) {
+					t.Errorf("after wipes, verify of the %s cluster exited with %d: %s", name, v.code, v.text)
 				}
 			}
 			t.Log(ops, "ops of instep load")
