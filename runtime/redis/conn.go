@@ -74,6 +74,7 @@ type conn struct {
 
 	known, resp3, inMulti bool
 	barred                bool // the node refuses all its requests
+	redirected            bool // its client has been told so
 	ending                bool // it is to be closed once its replies are out
 	isWatched, isPaused   bool // it is in the gateway's list of that name
 	gone                  bool
@@ -318,22 +319,23 @@ func (c *conn) settle(e *entry) bool {
 	if e.state == waiting && !g.stopping && r.net.Now() < e.arrived+answerTimeout || e.state == refused && g.unsure && g.holds(e.arrived) {
 		return false
 	}
+	if e.state == waiting {
+		g.abandoned.add(1, int(e.size))
+		r.stats.Timeouts++
+	}
 	out := r.encoder(e.resp3)
-	if e.state == refused {
+	// The node runs nothing that follows a redirect, so that outcome is known without its answer.
+	if c.redirected = c.redirected || e.state == refused; c.redirected {
 		if g.leads() && (g.unsure || g.stopping) {
 			g.target = g.guess(g.target)
 		}
 		out.moved(int(e.slot), r.member(r.master(g.node.Group)).addr)
 		r.stats.Redirects++
 		c.active = r.net.Now()
+	} else if e.op.Writes() {
+		out.error(errOutcome)
 	} else {
-		if e.op.Writes() {
-			out.error(errOutcome)
-		} else {
-			out.error(errTimeout)
-		}
-		g.abandoned.add(1, int(e.size))
-		r.stats.Timeouts++
+		out.error(errTimeout)
 	}
 	c.stream.Write(out.b)
 	return true

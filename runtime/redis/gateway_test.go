@@ -374,3 +374,18 @@ func TestReadsOfAKnownLargeValueArePaced(t *testing.T) {
 		t.Fatal("the reads were not paced by the value's size")
 	}
 }
+
+func TestARedirectSticksThroughSilenceAndShutdown(t *testing.T) {
+	const moved = "-MOVED 3300 127.0.0.1:7002\r\n"
+	r, follower := newRig(""), port.Status{Role: "follower", Leader: 3, Term: 2}
+	r.after(0, follower)
+	r.send("incr b\nincr b\nincr b\n")
+	r.take()
+	r.answer(2, Reply{Kind: KindMoved, N: 3})
+	r.after(answerTimeout, follower)
+	r.expect(t, "-"+errOutcome+"\r\n"+moved+moved)
+	r.send("incr b\n")
+	r.take()
+	r.Shutdown()
+	r.expect(t, moved)
+}
