@@ -5,8 +5,8 @@ nearly idle. The leader's loop spent 47% of its time on steps, 37% on clients' s
 peers and the log. The peer has the same gateway on its one loop, but takes no step for each request.
 
 **First, the steps.** In memory and with a warm cache, a read's two steps take 165 to 185 ns. No function has more than
-12% of that. Copies of records that stall on their own stores are about 5% of a live loop, and would need operators that
-write their result in place. Nothing there gives a factor, so I left it.
+12% of that. Copies of records that stall on their own stores are about 5% of a live loop, and
+[were removed later](step-cost.md#results-in-place). Nothing there gives a factor.
 
 ## Options
 

@@ -62,6 +62,20 @@ The guess that better inlining would give the most was wrong. The first profile 
 ## What is left
 
 With 120 groups and pipelining, after the first of these changes: copying 8%, a table's cache misses 7%, the collector 4%, hashing 3%.
-The copies are spread over many callers, none above 1%. Not tried: prefetch instructions, which need assembly; passing a
-key's digest on to the table; operators that write their result in place; decoding entries straight into the log;
+The copies are spread over many callers, none above 1%. Not tried: passing a
+key's digest on to the table; decoding entries straight into the log;
 a loop in place of a retry for each member of `with p \in S`.
+
+## Results in place
+
+The hottest instructions of a read were still wide loads of narrow stores, now where an operator's record went to its caller: 40% of `ReadReply`.
+I edited the generated store by hand first, to see whether the generator was worth changing. Nanoseconds for a read on all five nodes, least and median of 15 runs in turn:
+
+| Code | |
+| --- | --- |
+| As it was | 149, 151 |
+| Operators write a record result through a pointer (kept) | 131, 133 |
+| Also the queue's item filled field by field, where it lies | 127, 128 |
+
+The last was left out: it needs the digest to be taken after the edit, and copying field by field is worse for a wide message. With the generator changed, and a busier
+machine, reads took 174, 185 before and 149, 168 after. Writes did not change: 1,089, 1,149 and 1,112, 1,178.

@@ -96,7 +96,7 @@ func (w *writer) collection(e *types.Expr) string {
 		a, b := w.names.fresh("a"), w.names.fresh("b")
 		less := w.capture(func() {
 			w.scope.values[e.Locals[0]], w.scope.values[e.Locals[1]] = a, b
-			w.result(e.Args[1], "return")
+			w.result(e.Args[1], sink{returns: true})
 		})
 		return w.define("sorted", call(s, "Sorted", fmt.Sprintf("func(%s, %s %s) bool {\n%s}", a, b, w.goType(t.Elem), less)), t)
 	case ir.OpSet:

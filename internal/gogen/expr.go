@@ -66,20 +66,17 @@ func (w *writer) expr(e *types.Expr) string {
 	case types.OpConvert:
 		return w.conversion(e)
 	case ir.OpCall:
-		name, args := w.function(e.Function), w.exprs(e.Args, w.expr)
-		for i, p := range e.Function.Params {
-			if byPointer(e.Function, p) {
-				args[i] = addressOf(w.place("arg", args[i]))
-			}
+		if fills(e.Function) {
+			return w.named(e.Function.Def.Name, e)
 		}
-		return name + "(" + strings.Join(args, ", ") + ")"
+		return w.invoke(e)
 	case ir.OpLet:
 		w.enter(e)
 		defer w.leave(e)
 		return w.expr(e.Args[0])
 	case ir.OpIf:
 		value := w.zero("value", e.Type)
-		w.result(e, value+" =")
+		w.result(e, sink{place: value})
 		return value
 	case ir.OpAnd, ir.OpOr:
 		return w.junction(e)
@@ -217,18 +214,18 @@ func (w *writer) junction(e *types.Expr) string {
 	return bare(strings.Join(codes, op))
 }
 
-// result writes statements that end by giving e's value to sink, which is "return" or "x =".
-func (w *writer) result(e *types.Expr, sink string) {
-	if sink == "return" {
+// result writes statements that end by giving e's value to a sink.
+func (w *writer) result(e *types.Expr, to sink) {
+	if to.returns {
 		w.mark(e.Pos)
 	}
 	switch e.Op {
 	case ir.OpLet:
 		w.enter(e)
-		w.result(e.Args[0], sink)
+		w.result(e.Args[0], to)
 		w.leave(e)
 	case types.OpFail:
-		if sink == "return" {
+		if to.returns {
 			w.line("panic(data.Failure(%q))", e.Str)
 		} else {
 			w.line("data.Fail(%q)", e.Str)
@@ -237,16 +234,16 @@ func (w *writer) result(e *types.Expr, sink string) {
 		cond, lookup, found := w.test(e.Args[0], e.Args[1])
 		then := w.capture(func() {
 			w.scope.found[lookup] = found
-			w.result(e.Args[1], sink)
+			w.result(e.Args[1], to)
 		})
-		if sink == "return" {
+		if to.returns {
 			w.line("if %s {\n%s}", cond, then)
-			w.result(e.Args[2], sink)
+			w.result(e.Args[2], to)
 		} else {
-			w.ifElse(cond, then, w.capture(func() { w.result(e.Args[2], sink) }))
+			w.ifElse(cond, then, w.capture(func() { w.result(e.Args[2], to) }))
 		}
 	default:
-		w.line("%s %s", sink, w.expr(e))
+		w.deliver(e, to)
 	}
 }
 
@@ -387,7 +384,12 @@ func (w *writer) operatorBody(f *types.Function) string {
 		w.scope.values[p], params = star+name, append(params, name+" "+star+w.goType(p.Type))
 	}
 	w.nameTypes(f.Result, f.Def.Name+" result")
-	w.result(f.Body, "return")
+	if fills(f) {
+		out := w.names.fresh("out")
+		w.result(f.Body, sink{"*" + out, true})
+		return fmt.Sprintf("(%s *%s, %s)", out, w.goType(f.Result), strings.Join(params, ", "))
+	}
+	w.result(f.Body, sink{returns: true})
 	return "(" + strings.Join(params, ", ") + ") " + w.goType(f.Result)
 }
 

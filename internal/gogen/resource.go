@@ -275,7 +275,7 @@ func (w *writer) write(s *types.Stmt) {
 	if s.Index != nil {
 		index = w.cheap("index", w.expr(s.Index))
 	}
-	value := w.cheap("out", w.expr(s.Value))
+	value := w.cheap("out", w.named("out", s.Value))
 	compose := func(code string) { w.line("tx.Compose(%s)", w.encode("tx.Body()", code, r.Write)) }
 	switch s.View {
 	case layout.Link, layout.EarlyLink, layout.ReliableLink:

@@ -116,7 +116,7 @@ func (w *writer) settle(s *types.Stmt, rest []*types.Stmt) {
 			w.shareInPlace(w.local(l), l.Type, w.edited)
 		default:
 			tried := w.name(l.Name)
-			body := w.capture(func() { w.line("%s.V = %s", tried, w.keep(l.Value)) })
+			body := w.capture(func() { w.into(tried+".V", l.Value, true) })
 			w.line("var %s data.Tried[%s]\n%[1]s.Try(&positions, func() {\n%[3]s})", tried, w.goType(l.Type), body)
 			w.mark(s.Pos)
 			w.scope.values[l] = "*" + tried + ".Must()"

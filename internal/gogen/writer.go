@@ -135,7 +135,7 @@ func (w *writer) local(l *types.Local) string {
 	if memo := w.scope.memos[l]; memo != "" {
 		w.block("if !"+memo+".Ok", func() { w.line("%s.V, %[1]s.Ok = %s, true", memo, w.expr(l.Value)) })
 		code = memo + ".V"
-	} else if code = w.expr(l.Value); w.step.lent[l] && strings.HasPrefix(code, "*") {
+	} else if code = w.named(l.Name, l.Value); w.step.lent[l] && strings.HasPrefix(code, "*") {
 		code = "*" + w.define(l.Name, addressOf(code), nil)
 	} else if !constant.MatchString(code) && (!plainPlace.MatchString(code) || strings.HasPrefix(code, "n.")) {
 		code = w.define(l.Name, code, l.Type)
