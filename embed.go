@@ -4,7 +4,7 @@ package instep
 import "embed"
 
 // Version is the release. CHANGELOG.md has a section for it.
-const Version = "0.1.0"
+const Version = "0.2.0"
 
 // Files has the module's go.mod and go.sum, the source of the runtime, and the bundled designs.
 //
