@@ -116,8 +116,8 @@ func remove(t testing.TB, dir string) {
 }
 
 type nodeStatus struct {
-	Pid  int
-	Role string
+	Pid           int
+	Role, Problem string
 }
 
 func (c *cluster) status() []nodeStatus {

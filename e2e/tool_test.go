@@ -92,3 +92,21 @@ func TestNewCopiesEachBundledDesign(t *testing.T) {
 		instep(t, 0, "build", dir, "--unchecked", "--emit", t.TempDir())
 	}
 }
+
+func TestStatusSaysWhyANodeStopped(t *testing.T) {
+	t.Parallel()
+	dir := design(t, "../designs/tickets")
+	edit(t, filepath.Join(dir, "tickets.tla"), "last := last + 1;", "assert last < 0;")
+	c := up(t, dir, "--unchecked")
+	if err := c.client(0, 0).call("take", new(int)); err == nil {
+		t.Fatal("the node answered")
+	}
+	eventually(t, "the node was down", func() bool { return c.status()[0].Role == "down" })
+	if got, want := c.status()[0].Problem, "node 0 (group 0, self = 1): tickets.tla:19:21: assertion failed"; !strings.HasPrefix(got, want) {
+		t.Errorf("the problem is %q, not %q", got, want)
+	}
+	c.restart()
+	if c.kill(0); c.status()[0].Problem != "" {
+		t.Errorf("a killed node has the problem %q", c.status()[0].Problem)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"text/tabwriter"
@@ -93,12 +94,20 @@ func (f *Folder) Status(ctx context.Context) *Status {
 		}
 		return err
 	})
+	reasons := map[int]string{}
+	for host := range f.Hosts {
+		if errors.Is(failed[host], syscall.ECONNREFUSED) {
+			reasons[host] = f.stopReason(host)
+		}
+	}
 	for _, n := range f.Nodes {
 		h := f.Hosts[n.Host]
 		node := Node{ID: n.ID, Group: n.Group, Host: h.ID, Machine: h.Machine, Pid: pids[h.ID], Role: RoleDown, Embedded: h.Embedded,
 			Addr: n.Client, Admin: h.Admin, DataDir: f.DataDir(h.ID)}
 		if err := failed[h.ID]; err != nil && (node.Pid != 0 || !errors.Is(err, syscall.ECONNREFUSED)) {
 			node.Role, node.Problem = RoleUnreachable, err.Error()
+		} else if err != nil {
+			node.Problem = reasons[h.ID]
 		}
 		s.Nodes = append(s.Nodes, node)
 	}
@@ -121,6 +130,15 @@ func (f *Folder) Status(ctx context.Context) *Status {
 		}
 	}
 	return s
+}
+
+// stopReason is the error with which a host stopped by itself, if its log is on this machine and ends so.
+func (f *Folder) stopReason(host int) string {
+	_, reason, _ := strings.Cut(string(f.LastMessage(host)), " level=ERROR msg=stopped reason=")
+	if unquoted, err := strconv.Unquote(reason); err == nil {
+		reason = unquoted
+	}
+	return strings.Join(strings.Fields(reason), " ")
 }
 
 // compare fills in what a group's nodes say about each other, and reports whether the group serves.

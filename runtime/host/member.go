@@ -94,7 +94,7 @@ func (m *member) blame(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("node %s of group %d: %w", m.name(), m.place.Group, err)
+	return fmt.Errorf("node %d (group %d, self = %s): %w", m.place.ID, m.place.Group, m.name(), err)
 }
 
 func (m *member) name() string { return m.host.Design.Schema.Nodes[m.place.Index].Name }
@@ -118,7 +118,7 @@ func (m *member) Consumed(res, sender int, lane record.Lane, message node.Messag
 
 // Print implements node.Env.
 func (m *member) Print(text string) {
-	m.host.Log.Info("print", "group", m.place.Group, "node", m.name(), "value", text)
+	m.host.Log.Info("print", "node", m.place.ID, "group", m.place.Group, "self", m.name(), "value", text)
 }
 
 // Output implements node.Sink.
