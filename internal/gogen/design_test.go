@@ -139,3 +139,60 @@ func TestOutputDependsOnlyOnTheDesign(t *testing.T) {
 		t.Error("two builds in different folders differ")
 	}
 }
+
+// A fold is usually a LET around a recursive operator. One inside another is no recursive call of the outer one.
+func TestFoldsNest(t *testing.T) {
+	t.Parallel()
+	const definitions = `
+Fold(op(_, _), base, S) == LET f[s \in SUBSET S] == IF s = {} THEN base ELSE LET x == CHOOSE x \in s : TRUE IN op(x, f[s \ {x}]) IN f[S]
+FoldSeq(op(_, _), base, s) == LET RECURSIVE go(_, _)  go(i, acc) == IF i > Len(s) THEN acc ELSE go(i + 1, op(acc, s[i])) IN go(1, base)
+Map(op(_), s) == [i \in DOMAIN s |-> op(s[i])]
+RECURSIVE Leaves(_)  Leaves(tree) == IF tree = <<>> THEN 1 ELSE FoldSeq(+, 0, Map(Leaves, tree))`
+	prints(t, definitions, [][2]string{
+		{`Fold(LAMBDA s, sum : Fold(+, 0, s) + sum, 0, {{1, n}, {2}})`, "6"},
+		{`Fold(+, Fold(+, 0, {100, 200}), {1, n})`, "304"},
+		{`FoldSeq(LAMBDA sum, s : sum + FoldSeq(+, 0, s), 0, <<<<1, 2>>, <<n>>>>)`, "6"},
+		{`FoldSeq(+, 0, FoldSeq(LAMBDA s, x : Append(s, 2 * x), <<>>, <<1, n>>))`, "8"},
+		{`Leaves([i \in 1..n |-> <<<<>>, <<>>>>])`, "6"},
+	})
+}
+
+// An infinite set is never taken for an empty one, however it is written.
+func TestInfiniteSets(t *testing.T) {
+	t.Parallel()
+	prints(t, `Above(k) == {i \in Int : i > k}  square[i \in Nat] == i * i  At(f, k) == f[k]`, [][2]string{
+		{`(Nat \ {0}) \cap {0, n}`, "{3}"},
+		{`{0, n} \ (Nat \ {0})`, "{0}"},
+		{`Above(n - 2) \cap {0, n}`, "{3}"},
+		{`({1} \X Nat) \cap {<<1, n>>, <<2, n>>}`, "{<<1, 3>>}"},
+		{`([a : {1}, b : Nat] \cup [c : Nat]) \cap {[a |-> 1, b |-> n], [c |-> -n]}`, "{[a |-> 1, b |-> 3]}"},
+		{`(IF n = 3 THEN Nat ELSE Int) \cap {n, -n}`, "{3}"},
+		{`0; with (P = Nat \ {0}, Q = {1} \X Nat) { assert n \in P /\ <<1, n>> \in Q }`, "0"},
+		{`<<n \in UNION {{-1}, Nat}, -n \in UNION {{-1}, Nat}>>`, "<<TRUE, FALSE>>"},
+		{`{k \in 1..5 : [a |-> k, b |-> n] \in UNION {[a : {i}, b : Nat] : i \in 2..n}}`, "{2, 3}"},
+		{`At(square, n)`, "9"},
+	})
+}
+
+// prints requires that each expression, in which n is 3, is compiled to code that prints the text beside it.
+func prints(t *testing.T, definitions string, cases [][2]string) {
+	t.Helper()
+	var archetypes []string
+	for _, c := range cases {
+		archetypes = append(archetypes, "() variables n = 3; { l: print "+c[0]+"; }")
+	}
+	for i, o := range compileAndRun(t, module(definitions, "", "", archetypes...)).outcomes {
+		if !slices.Equal(o.Printed, cases[i][1:]) {
+			t.Errorf("%s is %v (%s), not %s", cases[i][0], o.Printed, o.Fault, cases[i][1])
+		}
+	}
+}
+
+func TestACopiedEditGetsAdviceThatFits(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	writeFile(t, filepath.Join(dir, "T.tla"), module("", "", "", "() variables f = (100 :> 1), k = 200; { l: f := f @@ (k :> 2); }"))
+	if notes := emit(t, filepath.Join(dir, "T.tla"), filepath.Join(dir, "go")).Notes; len(notes) != 1 || !strings.Contains(notes[0].Msg, "f := (k :> v) @@ f") {
+		t.Errorf("the notes are %+v", notes)
+	}
+}

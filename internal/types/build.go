@@ -210,6 +210,9 @@ func (c *checker) choice(cond, a, b *Expr) *Expr {
 		return a
 	}
 	e := c.node(Expr{Op: ir.OpIf, Type: t, Args: []*Expr{cond, c.convert(a, t), c.convert(b, t)}})
+	if a.Op == OpFail && b.Op == OpFail && t.Kind == Set {
+		e = c.infinite(nil)
+	}
 	if a.test != nil || b.test != nil {
 		e.test = func(x *Expr) *Expr { return c.choice(cond, c.member(x, a), c.member(x, b)) }
 	}

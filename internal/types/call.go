@@ -23,6 +23,7 @@ type signature struct {
 type activation struct {
 	*Function
 	*signature
+	home      *scope // of a LET's operator: each use of the LET has an operator of its own
 	operators []*binding
 }
 
@@ -171,7 +172,7 @@ func (c *checker) recursive(def *ir.Def, params []*ir.Bound, body *ir.Expr, home
 	if dead := deadIn(args); dead != nil {
 		return dead
 	}
-	a := c.active(def, operators)
+	a := c.active(def, home, operators)
 	if a == nil {
 		key := signatureKey{def, typesKey(args)}
 		if c.signatures[key] == nil {
@@ -180,7 +181,7 @@ func (c *checker) recursive(def *ir.Def, params []*ir.Bound, body *ir.Expr, home
 				c.signatures[key].params[i] = arg.Type
 			}
 		}
-		if a = (&activation{c.functions[key], c.signatures[key], operators}); a.Function == nil {
+		if a = (&activation{c.functions[key], c.signatures[key], home, operators}); a.Function == nil {
 			a.Function = &Function{Def: def, Recursive: true, Closure: closure}
 			c.define(a, params, body, home, bindings)
 		}
@@ -196,11 +197,11 @@ func (c *checker) recursive(def *ir.Def, params []*ir.Bound, body *ir.Expr, home
 }
 
 // active finds the activation that a call belongs to, or nil.
-func (c *checker) active(def *ir.Def, operators []*binding) *activation {
+func (c *checker) active(def *ir.Def, home *scope, operators []*binding) *activation {
 	insideFunction := false
 	for i := len(c.calling) - 1; i >= 0; i-- {
 		a := c.calling[i]
-		same := a.Def == def && (!a.Closure || !insideFunction)
+		same := a.Def == def && a.home == home && (!a.Closure || !insideFunction)
 		for j := 0; same && j < len(operators); j++ {
 			same = operators[j] == a.operators[j]
 		}

@@ -69,8 +69,10 @@ func (c *checker) expr(e *ir.Expr, sc *scope) *Expr {
 		return c.junction(e.Op, c.exprs(e.Args, sc)...)
 	case ir.OpForall, ir.OpExists, ir.OpChoose, ir.OpFilter, ir.OpMap, ir.OpFunc:
 		return c.comprehension(e, sc)
+	case ir.OpBigUnion:
+		return c.bigUnion(e.Args[0], sc)
 	case ir.OpApply:
-		return c.application(e, sc)
+		return c.application(e.Args[0], sc, c.expr(e.Args[1], sc))
 	case ir.OpExcept:
 		return c.except(c.expr(e.Args[0], sc), c.exprs(e.Args[2:], sc), func(old *Expr) *Expr {
 			b := &binding{local: &Local{Name: "old"}, value: old}
@@ -107,8 +109,8 @@ func (c *checker) cases(arms []*ir.Expr, sc *scope) *Expr {
 	return c.choice(cond, c.expr(arms[1], sc), c.cases(arms[2:], sc))
 }
 
-func (c *checker) application(e *ir.Expr, sc *scope) *Expr {
-	f, key := e.Args[0], c.expr(e.Args[1], sc)
+// application types f[key].
+func (c *checker) application(f *ir.Expr, sc *scope, key *Expr) *Expr {
 	switch {
 	case f.Op == ir.OpFunc:
 		return c.applyLambda(f, sc, key)
@@ -120,6 +122,12 @@ func (c *checker) application(e *ir.Expr, sc *scope) *Expr {
 		return c.applyMapping(f.Def, home, key)
 	}
 	typed := c.expr(f, sc)
+	if f.Op == ir.OpBound && len(f.Args) == 0 && typed.Op == OpFail {
+		// An argument that cannot be built may be a function with an infinite domain.
+		if b := sc.find(f.Bound); b.source != nil && !b.pinned {
+			return c.application(b.source, b.scope, key)
+		}
+	}
 	if typed.Op == ir.OpVar && typed.Var.indexed && !c.initial {
 		key = c.ownID(key)
 	}

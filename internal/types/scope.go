@@ -133,7 +133,7 @@ func (c *checker) around(bindings []*binding, body *Expr) *Expr {
 			let.Locals = append(let.Locals, b.local)
 		}
 	}
-	if let.Locals == nil || body.Type.Kind == None || isLiteral(body) {
+	if let.Locals == nil || body.Op == OpFail || body.Type.Kind == None || isLiteral(body) {
 		return body
 	}
 	return c.node(let)

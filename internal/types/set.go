@@ -235,6 +235,17 @@ func (c *checker) domainOf(binders []ir.Binder, sc *scope) *Expr {
 	return c.product(nil, sets)
 }
 
+// binders types a quantifier's binders, and gives the scope of its body.
+func (c *checker) binders(all []ir.Binder, sc *scope) ([]Binder, *scope) {
+	var binders []Binder
+	for _, b := range all {
+		set := c.set(c.rangeOf(b, sc))
+		l := &Local{Name: b.Names[0].Name, Type: set.Type.Elem}
+		binders, sc = append(binders, Binder{l, set}), c.bindNames(b, sc, c.ref(l))
+	}
+	return binders, sc
+}
+
 func (c *checker) comprehension(e *ir.Expr, sc *scope) *Expr {
 	if e.Op == ir.OpFunc || e.Op == ir.OpFilter {
 		set := c.domainOf(e.Binders, sc)
@@ -244,12 +255,7 @@ func (c *checker) comprehension(e *ir.Expr, sc *scope) *Expr {
 		}
 		return c.each(e.Op, set, e.Binders[0].Names[0].Name, body)
 	}
-	var binders []Binder
-	for _, b := range e.Binders {
-		set := c.set(c.rangeOf(b, sc))
-		l := &Local{Name: b.Names[0].Name, Type: set.Type.Elem}
-		binders, sc = append(binders, Binder{l, set}), c.bindNames(b, sc, c.ref(l))
-	}
+	binders, sc := c.binders(e.Binders, sc)
 	if e.Op == ir.OpMap && len(binders) == 1 {
 		if images, ok := mapConstants(binders[0].Set, func(x *Expr) *Expr { return c.expr(e.Args[0], c.bindNames(e.Binders[0], sc, x)) }); ok {
 			return c.setOf(images...)
@@ -297,6 +303,9 @@ func (c *checker) tested(set *Expr, worthwhile bool, test func(*Expr) *Expr) *Ex
 	return &out
 }
 
+// isInfinite reports whether a set can be tested but not built.
+func isInfinite(set *Expr) bool { return set.Op == OpFail && set.test != nil }
+
 func (c *checker) infinite(test func(*Expr) *Expr) *Expr {
 	return c.tested(c.fail("an infinite set cannot be built"), true, test)
 }
@@ -332,7 +341,11 @@ func (c *checker) product(names []string, sets []*Expr) *Expr {
 	if names != nil {
 		body = c.record(names, items...)
 	}
-	return c.functionSet(c.bound(ir.OpMap, binders, body), func(*Expr) *Expr { return c.setOf(keys...) }, func(f *Expr) *Expr {
+	built := deadIn(sets)
+	if built == nil {
+		built = c.bound(ir.OpMap, binders, body)
+	}
+	return c.functionSet(built, func(*Expr) *Expr { return c.setOf(keys...) }, func(f *Expr) *Expr {
 		var tests []*Expr
 		for i, key := range keys {
 			tests = append(tests, c.member(c.apply(f, key), sets[i]))
@@ -371,12 +384,6 @@ func (c *checker) setOperator(e *ir.Expr, args []*Expr) *Expr {
 		return c.cardinality(args[0])
 	case ir.OpIsFiniteSet:
 		return c.boolean(args[0].Op != OpFail)
-	case ir.OpBigUnion:
-		outer := c.set(args[0])
-		s := &Local{Name: "s", Type: outer.Type.Elem}
-		inner := c.set(c.ref(s))
-		x := &Local{Name: "x", Type: inner.Type.Elem}
-		return c.bound(ir.OpMap, []Binder{{s, outer}, {x, inner}}, c.ref(x))
 	case ir.OpBooleans:
 		return c.setOf(c.boolean(false), c.boolean(true))
 	case ir.OpStrings:
@@ -409,6 +416,35 @@ func (c *checker) setOperator(e *ir.Expr, args []*Expr) *Expr {
 	}
 	c.errorf(e.Pos, "this operator has a meaning only for the model checker, so it cannot be compiled")
 	return c.fail("")
+}
+
+// bigUnion is UNION sets. If those are written out, some may be infinite.
+func (c *checker) bigUnion(sets *ir.Expr, sc *scope) *Expr {
+	var test func(x *Expr) *Expr
+	switch sets.Op {
+	case ir.OpSet:
+		if parts := c.exprs(sets.Args, sc); slices.ContainsFunc(parts, isInfinite) {
+			test = func(x *Expr) *Expr {
+				var tests []*Expr
+				for _, part := range parts {
+					tests = append(tests, c.member(x, part))
+				}
+				return c.junction(ir.OpOr, tests...)
+			}
+		}
+	case ir.OpMap:
+		if binders, inner := c.binders(sets.Binders, sc); isInfinite(c.expr(sets.Args[0], inner)) {
+			test = func(x *Expr) *Expr { return c.bound(ir.OpExists, binders, c.member(x, c.expr(sets.Args[0], inner))) }
+		}
+	}
+	if test != nil {
+		return c.infinite(test)
+	}
+	outer := c.set(c.expr(sets, sc))
+	s := &Local{Name: "s", Type: outer.Type.Elem}
+	inner := c.set(c.ref(s))
+	x := &Local{Name: "x", Type: inner.Type.Elem}
+	return c.bound(ir.OpMap, []Binder{{s, outer}, {x, inner}}, c.ref(x))
 }
 
 // combine is a union, a difference or an intersection.
