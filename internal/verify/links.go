@@ -268,7 +268,7 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read receip
 	if gap != nil {
 		if m := n.log.prior; m == nil || read.at.clock > m.Clock { // or else an earlier check has judged it
 			if gap.Reason == "" {
-				gap = sender.gapAfter(0, false, "messages that no check had compared were sent before its oldest segment")
+				gap = sender.gapAfter(0, false, "its older segments were deleted before all their messages had been compared")
 			}
 			gap.Messages++
 		}
