@@ -63,7 +63,9 @@ func (c scope) disjunct(e *ir.Expr, then cont, top bool) cont {
 		return c.generated(e, then)
 	}
 	o, ok := c.open(e)
-	if !ok {
+	if !ok && e.Op == ir.OpCall && e.Def.Recursive && c.m.prog.analysis.of(e.Def.Body).traits&primes != 0 {
+		return c.recursiveAction(e, part)
+	} else if !ok {
 		return guard(c.test(e), then)
 	}
 	m, body := c.m, enter(o, part)
@@ -75,6 +77,19 @@ func (c scope) disjunct(e *ir.Expr, then cont, top bool) cont {
 		m.action = e.Def
 		more := body()
 		m.action = outer
+		return more
+	}
+}
+
+// recursiveAction compiles a call of a recursive action. Each call is inlined when it is first reached.
+func (c scope) recursiveAction(e *ir.Expr, compile func(scope, *ir.Expr) cont) cont {
+	o := c.openCall(c.operator(e), e.Args)
+	o.scope.depth = inlineDepth + 1
+	body, calls := enter(o, compile), new(pool)
+	return func() bool {
+		calls.enter(c.m, e)
+		more := body()
+		calls.leave(c.m)
 		return more
 	}
 }

@@ -42,14 +42,23 @@ func (m *Machine) pool(key poolKey, compile func(scope) *activation) *pool {
 	return m.pools[key]
 }
 
+func (p *pool) enter(m *Machine, call *ir.Expr) {
+	if len(m.calls) >= maxDepth {
+		panic(limitf(call.Pos, "recursion is more than %d calls deep", maxDepth))
+	}
+	p.busy++
+	m.calls = append(m.calls, p)
+}
+
+func (p *pool) leave(m *Machine) {
+	p.busy--
+	m.calls = m.calls[:len(m.calls)-1]
+}
+
 // call compiles a call of the definition in p.
 func (p *pool) call(m *Machine, e *ir.Expr, args []code) code {
 	return closure(func() value.Value {
-		if len(m.calls) >= maxDepth {
-			panic(errorf(e.Pos, "recursion is more than %d calls deep", maxDepth))
-		}
-		p.busy++
-		m.calls = append(m.calls, p)
+		p.enter(m, e)
 		for p.busy > len(p.copies) {
 			p.copies = append(p.copies, nil)
 		}
@@ -66,8 +75,7 @@ func (p *pool) call(m *Machine, e *ir.Expr, args []code) code {
 			}
 		}
 		v := a.body.get()
-		p.busy--
-		m.calls = m.calls[:len(m.calls)-1]
+		p.leave(m)
 		return v
 	})
 }

@@ -26,6 +26,7 @@ type Error struct {
 	Pos       diag.Pos
 	Msg       string
 	Assertion bool // an assert statement or the Assert operator
+	Limit     bool // there may be a value, but it is beyond the evaluator
 }
 
 func (e *Error) Error() string { return e.Diag().Error() }
@@ -41,6 +42,13 @@ func errorf(pos diag.Pos, format string, args ...any) *Error {
 		}
 	}
 	return &Error{Pos: pos, Msg: fmt.Sprintf(format, args...)}
+}
+
+// limitf makes an Error for an expression that is too large or too deep.
+func limitf(pos diag.Pos, format string, args ...any) *Error {
+	err := errorf(pos, format, args...)
+	err.Limit = true
+	return err
 }
 
 // State has the value of each of a design's variables, by Var.Index.

@@ -191,12 +191,16 @@ func (c scope) open(e *ir.Expr) (o opened, ok bool) {
 	} else if n := c.local(op.def); n != nil && len(e.Args) == 0 {
 		return n.inside(op.def.Body, c), true
 	}
-	o = opened{body: op.def.Body, scope: op.scope, cells: make([]value.Value, 0, len(e.Args))}
-	for i, arg := range e.Args {
+	return c.openCall(op, e.Args), true
+}
+
+func (c scope) openCall(op operator, args []*ir.Expr) opened {
+	o := opened{body: op.def.Body, scope: op.scope, cells: make([]value.Value, 0, len(args))}
+	for i, arg := range args {
 		o.scope = o.scope.withArgument(op.def.Params[i], arg, c, o.cellFor(c, arg))
 	}
 	o.scope.depth = c.depth + 1
-	return o, true
+	return o
 }
 
 func (n *env) inside(body *ir.Expr, use scope) opened {
