@@ -110,3 +110,19 @@ func TestStatusSaysWhyANodeStopped(t *testing.T) {
 		t.Errorf("a killed node has the problem %q", c.status()[0].Problem)
 	}
 }
+
+// A procedure's variable may have the name of its caller's, and a node may recurse deeper than the evaluator.
+func TestVerifyFailsNoGoodRun(t *testing.T) {
+	t.Parallel()
+	c := up(t, design(t, "testdata/sums"), "--unchecked")
+	if sum := ask[int](t, c.client(0, 0), 4); sum != 10 {
+		t.Errorf("the sum is %d", sum)
+	}
+	c.verify()
+	c.restart()
+	ask[int](t, c.client(0, 0), 30000)
+	instep(t, 0, "down", "--dir", c.Dir)
+	if out, _ := instep(t, 3, "verify", "--dir", c.Dir); !strings.Contains(string(out), "recursion is more than") {
+		t.Errorf("verify says %s", out)
+	}
+}

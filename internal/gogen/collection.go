@@ -157,7 +157,11 @@ func (w *writer) fill(out string, e *types.Expr) {
 			w.line("if %s {\n%s.%s(%s)\n}", w.header(w.expr(e.Args[0])), out, add, w.local(e.Binders[0].Local))
 		})
 	case ir.OpMap:
-		w.loop(e, func(string) { w.line("%s.Add(%s)", out, w.keep(e.Args[0])) })
+		w.loop(e, func(string) {
+			if w.line("%s.Add(%s)", out, w.keep(e.Args[0])); len(e.Binders) > 1 && !e.Type.IsMask() {
+				w.line("data.CheckSize(%s.Len())", out) // small sets can have a huge product
+			}
+		})
 	case ir.OpFunc:
 		w.loop(e, func(string) {
 			switch key, value := e.Binders[0].Local, w.keep(e.Args[0]); e.Type.Kind {

@@ -11,28 +11,36 @@ import (
 	"instep/internal/eval"
 	"instep/internal/value"
 	"instep/runtime/record"
-	"instep/runtime/schema"
 	"instep/runtime/wire"
 )
 
-// place finds where the replay holds a stored variable. It gives nil if the design has none of that name.
-func (n *node) place(v schema.Var) (*eval.Slot, *value.Value) {
+// place finds where the replay holds the k-th stored variable. It gives nil if the design has none of that name.
+// A process and its procedures may each have a variable of one name. Those are matched in order.
+func (n *node) place(k int) (*eval.Slot, *value.Value) {
+	v := n.stored.Vars[k]
 	name, part, _ := strings.Cut(v.Name, "@")
-	i := slices.IndexFunc(n.state.Slots, func(s *eval.Slot) bool {
-		return (s.Var == nil && name == "pc" || s.Var != nil && s.Var.Short == name) &&
-			(s.Process == nil && v.Process == "" || s.Process != nil && s.Process.Name == v.Process)
-	})
-	if i < 0 {
-		return nil, nil
+	nth := 0
+	for _, other := range n.stored.Vars[:k+1] {
+		if other.Name == name && other.Process == v.Process {
+			nth++
+		}
 	}
-	switch s := n.state.Slots[i]; part {
-	case "flushing":
-		return s, &s.Flushing
-	case "flushed":
-		return s, &s.Flushed
-	default:
-		return s, &s.Value
+	for _, s := range n.state.Slots {
+		if (s.Var == nil && name == "pc" || s.Var != nil && s.Var.Short == name) &&
+			(s.Process == nil && v.Process == "" || s.Process != nil && s.Process.Name == v.Process) {
+			if nth--; nth > 0 {
+				continue
+			}
+			switch part {
+			case "flushing":
+				return s, &s.Flushing
+			case "flushed":
+				return s, &s.Flushed
+			}
+			return s, &s.Value
+		}
 	}
+	return nil, nil
 }
 
 var errForeign = errors.New("belongs to another log")
@@ -88,10 +96,10 @@ func (n *node) compareCheckpoint() {
 	n.checkpoints++
 	n.state.Settle()
 	r := wire.NewReader(state)
-	for _, v := range n.stored.Vars {
+	for k, v := range n.stored.Vars {
 		before := r
 		stored := readDigest(&r, n.state.Arena(), v.Type, n.model.symbols)
-		slot, replayed := n.place(v)
+		slot, replayed := n.place(k)
 		if r.Bad() {
 			break
 		} else if slot != nil && replayed.Digest() != stored {
@@ -177,9 +185,9 @@ func (n *node) load(file record.CheckpointFile, last int64) error {
 		return nil
 	}
 	r := wire.NewReader(state)
-	for _, v := range n.stored.Vars {
+	for k, v := range n.stored.Vars {
 		stored := newDecoder(v.Type, n.model.symbols)(&r, new(value.Arena))
-		if _, replayed := n.place(v); replayed != nil && !r.Bad() {
+		if _, replayed := n.place(k); replayed != nil && !r.Bad() {
 			*replayed = value.Keep(stored)
 		}
 	}

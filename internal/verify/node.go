@@ -179,7 +179,7 @@ func (n *node) replay(items []item, replays []*eval.Replay) {
 	})
 	if err != nil {
 		f := n.fail("%s", err.Msg)
-		f.Pos, f.Values = err.Pos, true
+		f.Pos, f.Values, f.Limit = err.Pos, true, err.Limit
 		if n.tracer != nil {
 			n.tracer.guard = guard
 		}

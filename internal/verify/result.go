@@ -89,6 +89,7 @@ type Failure struct {
 	Sent   *Sending `json:"-"` // of the message that the event should have read
 	Cause  *Sending `json:"-"` // of another message that bears on it
 	Values bool     `json:"-"` // Reason may quote recorded values
+	Limit  bool     `json:"-"` // the event is not bad, but beyond the evaluator
 }
 
 // Sending names a write to a link.

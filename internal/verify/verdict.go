@@ -2,6 +2,7 @@ package verify
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 )
 
@@ -42,6 +43,10 @@ func (r *run) verdict() *Result {
 		} else if r.model == nil {
 			result.Gaps = append(result.Gaps, Gap{Host: l.id, Node: -1, Lost: true, Reason: l.lostTail})
 		}
+	}
+	if f := result.FirstBad; f != nil && f.Limit {
+		reason := fmt.Sprintf("the check ends here, since the evaluator cannot follow: %s: %s", f.Pos, f.Reason)
+		result.FirstBad, result.Gaps = nil, append(result.Gaps, Gap{Host: f.Host, Node: f.Node, After: f.Event - 1, Reason: reason})
 	}
 	for _, gap := range result.Gaps {
 		result.Unrecorded += gap.Messages

@@ -11,6 +11,7 @@ CONSTANT Limit \* ERROR the constant Limit has no value
     variables
         \* @type: Seq(Int);
         numbers = <<>>,
+        ids = {1},
         x = 0;
     {
     l:  x := Limit;
@@ -22,6 +23,7 @@ CONSTANT Limit \* ERROR the constant Limit has no value
         x := CHOOSE n : n > 0; \* ERROR ranges over no set
         x := TLCGet(1); \* ERROR only for the model checker
         x := flaky;
+        ids := ids \ Nat; \* ERROR cannot be an infinite set
     }
     variables
         links = Links({1}),
