@@ -174,6 +174,23 @@ func TestInfiniteSets(t *testing.T) {
 	})
 }
 
+// A variable keeps its declared type through an edit that cannot be made in that type.
+func TestEditsOfDeclaredTypes(t *testing.T) {
+	t.Parallel()
+	var archetypes []string
+	for _, c := range [][3]string{
+		{`{a: Int, b: Bytes}`, `[a |-> 1, b |-> "s"]`, `x := [b |-> "t"] @@ x; x := ("a" :> n) @@ x`},
+		{`{a: Int, b: Int} | {a: Int}`, `[a |-> 1, b |-> 2]`, `x := Remove(x, "b")`},
+		{`Seq({a: Int, b: Int})`, `<<[a |-> 1, b |-> 2]>>`, `x[1] := [b |-> n] @@ x[1]`},
+		{`Int -> Int`, `<<1, 2>>`, `x := Append(x, n); x := Tail(x); x := x \o <<1>>; x := SubSeq(x, 1, 2)`},
+		{`{base: Int, items: Seq(Int)}`, `[base |-> 0, items |-> <<>>]`, `x := LogAppend(x, n)`},
+		{`<<Int, Int>>`, `<<1, 2>>`, `x[n - 1] := 5`},
+	} {
+		archetypes = append(archetypes, fmt.Sprintf("() variables n = 3,\n(* @type: %s; *) x = %s; (* @durable *)\n{ l: %s; }", c[0], c[1], c[2]))
+	}
+	compileAndRun(t, module("", "", "", archetypes...)).agree(t)
+}
+
 // prints requires that each expression, in which n is 3, is compiled to code that prints the text beside it.
 func prints(t *testing.T, definitions string, cases [][2]string) {
 	t.Helper()

@@ -94,7 +94,11 @@ func (c *checker) edit(t *Type, path []*Expr, op ir.Edit, args []*Expr) *Edit {
 		ed.Path, t = append(ed.Path, Key{c.convert(key, t.keys()), t}), t.Values()
 	}
 	if op != ir.EditSet {
+		// A declared type may not be one in which the edit can be made, as a record is not for @@.
 		t = t.present()
+		if wide, _ := edited(t, nil, op, args); wide.Kind != t.Kind {
+			t = wide
+		}
 	}
 	if t.Kind == Boxed {
 		t = boxedView(op)

@@ -350,6 +350,8 @@ func fits(t, declared *Type) bool {
 			ok = fits(t.Items[i], declared.Items[i])
 		}
 		return ok
+	case t.isSeq() && t.Kind == Array && declared.Kind == Tuple:
+		return t.Len == int64(len(declared.Items)) && !slices.ContainsFunc(declared.Items, func(item *Type) bool { return !fits(t.Elem, item) })
 	case t.isSeq() && declared.Kind == Seq, t.Kind == declared.Kind && (t.Kind == Set || t.Kind == Log):
 		return fits(t.Values(), declared.Elem)
 	}
