@@ -68,6 +68,7 @@ type Program struct {
 	Design    *ir.Design
 	analysis  analysis
 	constants sync.Map // *ir.Expr to value.Value
+	misses    sync.Map // an assignment's position to its variable's name
 }
 
 // New prepares to evaluate d.

@@ -333,7 +333,7 @@ func (c scope) function(e *ir.Expr) func() value.Value {
 		}
 	case ir.OpExcept:
 		in, at := c.withSlot(e.Bound)
-		f, change := c.value(e.Args[0]), except(a, e, c.values(e.Args[2:]), at, in.value(e.Args[1]))
+		f, change := c.value(e.Args[0]), except(a, e, c.values(e.Args[2:]), at, in.value(e.Args[1]), func() {})
 		return func() value.Value { return change(f.get()) }
 	case ir.OpDomain:
 		f := c.value(e.Args[0])
@@ -354,11 +354,12 @@ func (c scope) function(e *ir.Expr) func() value.Value {
 }
 
 // except compiles the change of a function at path to v, which finds the old value in at.
-func except(a *value.Arena, e *ir.Expr, path []code, at *value.Value, v code) func(value.Value) value.Value {
+// A path that leaves a domain calls missed, and changes nothing.
+func except(a *value.Arena, e *ir.Expr, path []code, at *value.Value, v code, missed func()) func(value.Value) value.Value {
 	key := path[0]
 	var rest func(value.Value) value.Value
 	if len(path) > 1 {
-		rest = except(a, e, path[1:], at, v)
+		rest = except(a, e, path[1:], at, v, missed)
 	}
 	return func(f value.Value) value.Value {
 		if !f.IsFunc() {
@@ -367,6 +368,7 @@ func except(a *value.Arena, e *ir.Expr, path []code, at *value.Value, v code) fu
 		f = f.Plain()
 		i := f.Index(key.get())
 		if i < 0 {
+			missed()
 			return f
 		} else if rest != nil {
 			return a.Replace(f, i, rest(f.Items()[i]))

@@ -47,6 +47,7 @@ func run(ctx context.Context, d *ir.Design, opts Options, mode Mode, check func(
 	m, err := newModel(d, opts)
 	if err == nil && d.Model.Next != nil {
 		err = check(m, r)
+		r.Notes = append(r.Notes, m.prog.Misses()...)
 	}
 	r.Seconds = time.Since(start).Seconds()
 	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
