@@ -95,10 +95,7 @@ func (c *cutter) cut(body stmts, bound []*ir.Bound, after stmts) stmts {
 }
 
 func (c *cutter) readsGhost(e *ir.Expr) (ghost bool) {
-	ir.Walk(e, func(e *ir.Expr) bool {
-		ghost = ghost || e.Var != nil && e.Var.Ghost || c.ghosts[e.Bound]
-		return true
-	})
+	ir.Reach(func(e *ir.Expr) { ghost = ghost || e.Var != nil && e.Var.Ghost || c.ghosts[e.Bound] }, e)
 	return ghost
 }
 

@@ -213,3 +213,11 @@ func TestACopiedEditGetsAdviceThatFits(t *testing.T) {
 		t.Errorf("the notes are %+v", notes)
 	}
 }
+
+func TestAGhostCrossesACutInADefinition(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	writeFile(t, filepath.Join(dir, "T.tla"), module("", "define { Next1 == steps + 1 }", "variables steps = 0; (* @ghost *)",
+		"(ref steps) { l: with (n = Next1) { Cut(); steps := n; } }"))
+	emit(t, filepath.Join(dir, "T.tla"), filepath.Join(dir, "go"))
+}

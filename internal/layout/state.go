@@ -135,8 +135,12 @@ func (f *finder) expr(e *ir.Expr) {
 	ir.Walk(e, func(e *ir.Expr) bool {
 		switch e.Op {
 		case ir.OpApply:
-			if e.Args[0].Op == ir.OpVar {
-				f.add(e.Args[0].Var, use{pos: e.Pos, index: e.Args[1]})
+			g := e.Args[0]
+			if g.Op == ir.OpFlushed && !g.Args[0].Var.PerSelf {
+				g = g.Args[0]
+			}
+			if g.Op == ir.OpVar {
+				f.add(g.Var, use{pos: e.Pos, index: e.Args[1]})
 				f.expr(e.Args[1])
 				return false
 			}

@@ -27,6 +27,13 @@ func (s varSet) readBy(e *ir.Expr) bool {
 	return len(s) > 0 && reaches(e, func(e *ir.Expr) bool { return s[e.Var] })
 }
 
+// readUnflushedBy is readBy, but for what e reads through Flushed.
+func (s varSet) readUnflushedBy(e *ir.Expr) (found bool) {
+	operand := false // Flushed's is visited directly after it
+	ir.Reach(func(e *ir.Expr) { found, operand = found || s[e.Var] && !operand, e.Op == ir.OpFlushed }, e)
+	return found
+}
+
 // varsOf returns the variables that a lowered definition reads.
 func (l *lowerer) varsOf(d *ir.Def) varSet {
 	if l.reads[d] == nil {

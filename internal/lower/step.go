@@ -289,10 +289,11 @@ func (b *stepBuilder) expr(e *syntax.Expr, n *node) *ir.Expr {
 
 // settle makes the definitions that e calls see the state in which the step
 // began. That is what PlusCal means: its translation primes the variables that
-// a statement names, but not those inside a definition.
+// a statement names, but not those inside a definition. No assignment changes what Flushed gives.
 func (b *stepBuilder) settle(e *ir.Expr) *ir.Expr {
 	stale := func(d *ir.Def) bool {
-		return slices.ContainsFunc(slices.Collect(maps.Keys(b.l.varsOf(d))), func(v *ir.Var) bool { return b.written[v] })
+		return slices.ContainsFunc(slices.Collect(maps.Keys(b.l.varsOf(d))), func(v *ir.Var) bool { return b.written[v] }) &&
+			b.written.readUnflushedBy(d.Body)
 	}
 	isStale := func(e *ir.Expr) bool { return e.Op == ir.OpCall && b.l.topLevel[e.Def] && stale(e.Def) }
 	if len(b.written) == 0 || !contains(e, isStale) {
@@ -302,7 +303,9 @@ func (b *stepBuilder) settle(e *ir.Expr) *ir.Expr {
 		l:     b.l,
 		enter: func(d *ir.Def) bool { return b.l.topLevel[d] && stale(d) },
 		replace: func(e *ir.Expr) *ir.Expr {
-			if e.Op != ir.OpVar || !b.written[e.Var] {
+			if e.Op == ir.OpFlushed {
+				return e
+			} else if e.Op != ir.OpVar || !b.written[e.Var] {
 				return nil
 			}
 			if b.old[e.Var] == nil {

@@ -128,7 +128,7 @@ func (c *checker) application(f *ir.Expr, sc *scope, key *Expr) *Expr {
 			return c.application(b.source, b.scope, key)
 		}
 	}
-	if typed.Op == ir.OpVar && typed.Var.indexed && !c.initial {
+	if (typed.Op == ir.OpVar || typed.Op == ir.OpFlushed) && typed.Var.indexed && !c.initial {
 		key = c.ownID(key)
 	}
 	return c.apply(typed, key)
