@@ -221,3 +221,11 @@ func TestAGhostCrossesACutInADefinition(t *testing.T) {
 		"(ref steps) { l: with (n = Next1) { Cut(); steps := n; } }"))
 	emit(t, filepath.Join(dir, "T.tla"), filepath.Join(dir, "go"))
 }
+
+// Nodes share nothing through a global that they use at self, however that is written, or beside a ghost.
+func TestOwnPartsOfAGlobal(t *testing.T) {
+	t.Parallel()
+	const archetype = "(ref g[_], ref gh) variables x = 0; (* @durable *)\n{ l: g[self] := self; x := Part(self); " +
+		"m: x := x + Part(self) + (LET part(i) == g[i] IN part(self)); assert g[1] + g[2] >= gh; }"
+	compileAndRun(t, module("", "define { Part(i) == g[i] }", "variables g = [i \\in 1..2 |-> 7],\n gh = 0; (* @ghost *)", archetype, archetype)).agree(t)
+}

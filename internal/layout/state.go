@@ -16,6 +16,8 @@ type use struct {
 	own   bool     // of the process's own part of a PerSelf variable
 	index *ir.Expr // the first key, if there is one
 	self  bool     // that key is self
+	// idle says that no node evaluates it: it is beside a ghost, or in a LET's definition as opposed to a call of that.
+	idle bool
 }
 
 // finder collects the uses of variables by one process.
@@ -26,6 +28,7 @@ type finder struct {
 	alias map[*ir.Bound]*ir.Expr
 	defs  map[*ir.Def]bool // being walked
 	uses  map[*ir.Var][]use
+	idle  bool
 }
 
 // findState sorts the globals that compiled code uses by why nodes do not share them.
@@ -33,7 +36,7 @@ func (b *builder) findState() {
 	uses := map[*ir.Var][]use{}
 	for _, role := range b.Roles {
 		for _, p := range role.Processes {
-			f := &finder{b, role, p.Self, map[*ir.Bound]*ir.Expr{}, map[*ir.Def]bool{}, uses}
+			f := &finder{b, role, p.Self, map[*ir.Bound]*ir.Expr{}, map[*ir.Def]bool{}, uses, false}
 			for _, step := range p.Steps {
 				f.stmts(step.Body)
 			}
@@ -49,11 +52,15 @@ func (b *builder) findState() {
 func (b *builder) place(v *ir.Var, uses []use) {
 	var roles []*Role
 	read, written, indexed := false, false, true
+	anyWrite := slices.ContainsFunc(uses, func(u use) bool { return u.write })
 	for _, u := range uses {
 		if !slices.Contains(roles, u.role) {
 			roles = append(roles, u.role)
 		}
 		read, written = read || !u.write, written || u.write
+		if u.idle && (anyWrite || v.PerSelf) {
+			continue
+		}
 		// In a node of several processes, one may use another's id. That is checked as the node runs.
 		indexed = indexed && (u.self || u.index != nil && len(u.role.Processes) > 1)
 		if v.PerSelf && !u.own && !u.self {
@@ -126,9 +133,21 @@ func (f *finder) stmts(body []ir.Stmt) {
 			}
 		}
 		for _, e := range ir.Operands(s) {
+			switch s.(type) {
+			case *ir.Assert, *ir.Print, *ir.If:
+				f.idle = f.readsGhost(e)
+			}
 			f.expr(e)
+			f.idle = false
 		}
 	})
+}
+
+func (f *finder) readsGhost(e *ir.Expr) (ghost bool) {
+	ir.Reach(func(e *ir.Expr) {
+		ghost = ghost || e.Var != nil && e.Var.Ghost || f.alias[e.Bound] != nil && f.readsGhost(f.alias[e.Bound])
+	}, e)
+	return ghost
 }
 
 func (f *finder) expr(e *ir.Expr) {
@@ -136,6 +155,9 @@ func (f *finder) expr(e *ir.Expr) {
 		switch e.Op {
 		case ir.OpApply:
 			g := e.Args[0]
+			if g.Op == ir.OpBound && f.alias[g.Bound] != nil && f.isSelf(e.Args[1]) {
+				g = f.alias[g.Bound]
+			}
 			if g.Op == ir.OpFlushed && !g.Args[0].Var.PerSelf {
 				g = g.Args[0]
 			}
@@ -150,6 +172,15 @@ func (f *finder) expr(e *ir.Expr) {
 			f.expr(f.alias[e.Bound])
 		case ir.OpCall:
 			f.call(e)
+		case ir.OpLet:
+			idle := f.idle
+			f.idle = true
+			for _, d := range e.Defs {
+				f.expr(d.Body)
+			}
+			f.idle = idle
+			f.expr(e.Args[0])
+			return false
 		}
 		return true
 	})
@@ -157,21 +188,27 @@ func (f *finder) expr(e *ir.Expr) {
 
 // call walks a definition, knowing which of its parameters are self.
 func (f *finder) call(e *ir.Expr) {
-	if f.defs[e.Def] {
-		return
-	}
-	var bound []*ir.Bound
-	for i, p := range e.Def.Params {
-		if i < len(e.Args) && f.isSelf(e.Args[i]) {
-			f.alias[p], bound = &ir.Expr{Op: ir.OpBound, Bound: f.self}, append(bound, p)
+	recursive, changed := f.defs[e.Def], map[*ir.Bound]*ir.Expr{}
+	for i, p := range e.Def.Params[:min(len(e.Args), len(e.Def.Params))] {
+		if isSelf := f.isSelf(e.Args[i]); isSelf && !recursive {
+			changed[p] = &ir.Expr{Op: ir.OpBound, Bound: f.self}
+		} else if !isSelf && f.alias[p] != nil {
+			changed[p] = nil // it was self only in the outer call
 		}
 	}
+	if recursive && len(changed) == 0 {
+		return
+	}
+	swap := func() {
+		for p := range changed {
+			f.alias[p], changed[p] = changed[p], f.alias[p]
+		}
+	}
+	swap()
 	f.defs[e.Def] = true
 	f.expr(e.Def.Body)
-	delete(f.defs, e.Def)
-	for _, p := range bound {
-		delete(f.alias, p)
-	}
+	f.defs[e.Def] = recursive
+	swap()
 }
 
 func (f *finder) isSelf(e *ir.Expr) bool {
@@ -179,6 +216,6 @@ func (f *finder) isSelf(e *ir.Expr) bool {
 }
 
 func (f *finder) add(v *ir.Var, u use) {
-	u.role, u.self = f.role, f.isSelf(u.index)
+	u.role, u.self, u.idle = f.role, f.isSelf(u.index), f.idle
 	f.uses[v] = append(f.uses[v], u)
 }
