@@ -18,6 +18,13 @@ import (
 // agentPath has the version of what an agent and its coordinator exchange, which is gob.
 const agentPath = "/v2/verify"
 
+// Each round waits for the slowest machine, so pulls should be long. What bounds them is the coordinator's
+// memory, which goes with messages. A pull replays RoundBytes in stretches, and ends early once it has pullMessages.
+const (
+	stretches    = 8
+	pullMessages = 1 << 15
+)
+
 // request is one call on an agent.
 type request struct {
 	Design uint64 // its digest
@@ -81,7 +88,7 @@ type reading struct {
 
 // NewAgent makes an agent that obeys callers with this bearer token. Of opts it uses Workers, Foreign, Built and RoundBytes.
 func NewAgent(d *Design, recording Recording, token string, opts Options) *Agent {
-	opts.Workers, opts.RoundBytes = cmp.Or(opts.Workers, runtime.GOMAXPROCS(0)), cmp.Or(opts.RoundBytes, 2<<20)
+	opts.Workers, opts.RoundBytes = cmp.Or(opts.Workers, runtime.GOMAXPROCS(0)), cmp.Or(opts.RoundBytes, 16<<20)
 	a := &Agent{design: d, options: opts, recording: recording, token: token, workers: make(chan *worker, opts.Workers), readings: map[int]*reading{}}
 	for range opts.Workers {
 		a.workers <- new(worker)
@@ -212,7 +219,32 @@ func (a *Agent) pull(p pull, follow bool) (out hostReport, err error) {
 }
 
 func (a *Agent) replay(r *reading) error {
-	if err := r.log.fill(a.options.RoundBytes); err != nil {
+	for range stretches {
+		if err := a.stretch(r); err != nil || r.log.dry || r.unreported() >= pullMessages {
+			return err
+		}
+	}
+	return nil
+}
+
+// unreported counts the messages that the next report would list as sent, or as read if those are more.
+func (r *reading) unreported() int {
+	var sent, read int
+	for _, n := range r.nodes {
+		for i := range n.inboxes {
+			read += len(n.inboxes[i].reads)
+		}
+		for _, b := range n.boots[n.reported:] {
+			for i := range b.outboxes {
+				sent += len(b.outboxes[i].messages)
+			}
+		}
+	}
+	return max(sent, read)
+}
+
+func (a *Agent) stretch(r *reading) error {
+	if err := r.log.fill(max(a.options.RoundBytes/stretches, 1)); err != nil {
 		return err
 	}
 	items := make([][]item, len(r.log.Nodes))
