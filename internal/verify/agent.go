@@ -19,10 +19,12 @@ import (
 const agentPath = "/v2/verify"
 
 // Each round waits for the slowest machine, so pulls should be long. What bounds them is the coordinator's
-// memory, which goes with messages. A pull replays RoundBytes in stretches, and ends early once it has pullMessages.
+// memory, which goes with messages. So a pull replays RoundBytes in stretches, and ends early once it has
+// its share of roundMessages, or pullMessages, which is well below maxUnread.
 const (
-	stretches    = 8
-	pullMessages = 1 << 15
+	stretches     = 8
+	roundMessages = 1 << 22
+	pullMessages  = 1 << 15
 )
 
 // request is one call on an agent.
@@ -219,8 +221,9 @@ func (a *Agent) pull(p pull, follow bool) (out hostReport, err error) {
 }
 
 func (a *Agent) replay(r *reading) error {
+	enough := min(roundMessages/len(a.recording.Hosts), pullMessages)
 	for range stretches {
-		if err := a.stretch(r); err != nil || r.log.dry || r.unreported() >= pullMessages {
+		if err := a.stretch(r); err != nil || r.log.dry || r.unreported() >= enough {
 			return err
 		}
 	}
