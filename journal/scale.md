@@ -1,7 +1,7 @@
 # The first runs on separate machines
 
-Until these runs, no test had cut a machine's power, so nothing had tested `fsync`. The figures are in
-`docs/scale.md`. This is what the runs changed, and what went wrong in them.
+Until these runs, no test had cut a machine's power, so nothing had tested `fsync`. This is what the runs
+changed, and what went wrong in them. `docs/scale.md` has the figures of [the second runs](#the-second-runs).
 
 ## The read-back could not see a lost write
 
@@ -53,3 +53,45 @@ default alone, because p99 moved more between two runs of one setting (16.4 and 
 - During the first ten-minute run I ran `go tool pprof` on one server, and it built itself there for about a minute. I ran the ten minutes again, and report both.
 - In two of the three pace runs, my script stopped the servers in the load's last second. Their p99 is of no use. Their medians and cores are.
 - I ran two clusters side by side to save time. They may have shared physical machines, and so disturbed each other.
+
+# The second runs
+
+These came after the log began to reuse segments, and `instep judge` could span machines. They found no lost write, no
+history that was not linearizable, and no bad event.
+
+## Cutting power in a reused segment
+
+A reused segment has old, well-formed blocks behind the log's end. To know that the cuts met that case, the script that started
+a machine again first read the header of each host's last segment: 183 of 196 said `reused`. Recovery keeps a copy of such a segment as `damaged-N-…`, with
+a warning, since it cannot tell a torn end from damage there. I took that for a fault at first. It is meant.
+
+`--follow` listed some nodes with a second gap, "did not stop on purpose", which a later check of the same logs did not. I did not find out why. Those hosts had all lost power.
+
+## Stalls that were not the store's
+
+The ten minutes in the node layout had p99 at 17 ms, where the first runs had 20.5 and 24. But p99.9 was 328 ms, where it had been 42, and leaders changed with no fault.
+I suspected checkpoints and new segments. Three things spoke against that:
+
+- The worst latencies of each second fell near 30, 60, 120, 240, 480 and 960 ms, as a retransmission's back-off gives.
+- The leaders with the most gaps were on machines with few or no flushes above 100 ms.
+- A plain TCP echo between the servers had round trips of 250, 500 and 1,000 ms, at the times and machines of the store's gaps, and also with the store stopped.
+
+So I changed nothing. These were other machines than in the first runs, with flushes of 0.5 to 1.7 ms against 2.8, so the better p99 cannot be credited to the code either.
+
+The stalls also spoilt the rolling restarts on 40 machines, since the load's timeout of 1 s makes unknown outcomes by itself. I added a run on 10 machines with a timeout of 3 s, which had none. All three are reported.
+
+## Longer pulls
+
+`verify --remote` was slower than in the first runs, though replay had become faster: 142 s for 1.99 billion events, on 12 of 160 cores. The busiest log sets the number of
+rounds, at 2 MiB each, and each round waits for the worst stall of 40 machines. A pull now goes on for up to 16 MiB. It cannot simply be that long, because the coordinator
+holds its messages, and forgets a stream's oldest beyond 2^19. So it ends early at a number of messages.
+
+| One recording in the host layout, 890 million events, in this order | Time |
+| --- | --- |
+| 2 MiB, soon after a power cut of all | 145 s |
+| Up to 16 MiB, and eight commits newer | 59 s, with 2.9 GB at the coordinator |
+| 2 MiB again | 127 s |
+
+## Not done
+
+The 600 machines could not be had, so that figure is still of release 0.1.0. The fixed paces and the build without `fdatasync` were not run again.
