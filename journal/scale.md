@@ -78,6 +78,8 @@ I suspected checkpoints and new segments. Three things spoke against that:
 
 So I changed nothing. These were other machines than in the first runs, with flushes of 0.5 to 1.7 ms against 2.8, so the better p99 cannot be credited to the code either.
 
+A last run of four minutes, on a fresh set of machines, had p99.9 at 18 ms and no gap above 54 ms.
+
 The stalls also spoilt the rolling restarts on 40 machines, since the load's timeout of 1 s makes unknown outcomes by itself. I added a run on 10 machines with a timeout of 3 s, which had none. All three are reported.
 
 ## Longer pulls
@@ -91,6 +93,8 @@ holds its messages, and forgets a stream's oldest beyond 2^19. So it ends early 
 | 2 MiB, soon after a power cut of all | 145 s |
 | Up to 16 MiB, and eight commits newer | 59 s, with 2.9 GB at the coordinator |
 | 2 MiB again | 127 s |
+
+With 600 logs, each gets a smaller share of messages, so pulls grow mostly in the preload. That check took 50 s for 964 million events, on the quieter machines, with nothing to compare it to.
 
 ## Not done
 
