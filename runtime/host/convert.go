@@ -51,9 +51,9 @@ func convert(old *schema.Schema, state string, d *node.Design, index int) (strin
 		if !v.Durable {
 			continue
 		}
-		j := slices.IndexFunc(to, func(w schema.Var) bool { return w.Name == v.Name && w.Process == v.Process && w.Durable })
-		if j < 0 {
-			return "", fmt.Errorf("this one has no durable variable %s to hold its data", v.Name)
+		j, err := counterpart(from, to, i)
+		if err != nil {
+			return "", err
 		}
 		c := converter{from: old, to: d.Schema, in: wire.NewReader(stored[i])}
 		if c.value(v.Type, to[j].Type); c.err != nil {
@@ -62,6 +62,26 @@ func convert(old *schema.Schema, state string, d *node.Design, index int) (strin
 		values[j] = string(c.out)
 	}
 	return strings.Join(values, ""), nil
+}
+
+// counterpart finds the durable variable from[i] in to. A process and its procedures may
+// have several of one name. Those are matched in order, and their number may not change.
+func counterpart(from, to []schema.Var, i int) (int, error) {
+	namesakes := func(vars []schema.Var) (found []int) {
+		for j, v := range vars {
+			if v.Durable && v.Name == from[i].Name && v.Process == from[i].Process {
+				found = append(found, j)
+			}
+		}
+		return found
+	}
+	old, now := namesakes(from), namesakes(to)
+	if len(now) == 0 {
+		return 0, fmt.Errorf("this one has no durable variable %s to hold its data", from[i].Name)
+	} else if len(now) != len(old) {
+		return 0, fmt.Errorf("this one has %d durable variables named %s, where that had %d", len(now), from[i].Name, len(old))
+	}
+	return now[slices.Index(old, i)], nil
 }
 
 // splitState cuts an encoded state into its variables.

@@ -38,3 +38,18 @@ func TestConversionMatchesSymbolsAndShapesByName(t *testing.T) {
 		}
 	}
 }
+
+func TestDurableVariablesOfOneNameKeepTheirOwnData(t *testing.T) {
+	x, volatile := schema.Var{Name: "x", Process: "P", Durable: true}, schema.Var{Name: "x", Process: "P"}
+	old := []schema.Var{x, x}
+	for i, want := range []int{1, 3} {
+		if got, err := counterpart(old, []schema.Var{volatile, x, volatile, x}, i); got != want || err != nil {
+			t.Errorf("variable %d goes to %d, %v", i, got, err)
+		}
+	}
+	for _, changed := range [][]schema.Var{{x, volatile}, {x, x, x}} {
+		if _, err := counterpart(old, changed, 0); err == nil {
+			t.Errorf("%v is taken for %v", changed, old)
+		}
+	}
+}
