@@ -99,3 +99,13 @@ With 600 logs, each gets a smaller share of messages, so pulls grow mostly in th
 ## Not done
 
 The 600 machines could not be had, so that figure is still of release 0.1.0. The fixed paces and the build without `fdatasync` were not run again.
+
+## The ten minutes again, with the longer pulls
+
+One more cluster of 40, at `2290101`, had no gap above 66 ms in ten minutes. `verify --remote` took 106 s for 1.94 billion events, which is within the two minutes. The run of 142 s had
+stalls as well as shorter pulls, so the gain cannot be credited to the pulls alone. It still uses only 16 of 160 cores. A later check of the same cluster took 94 s for 2.33 billion; I did not find out why it was faster.
+
+The rolling restart with a timeout of 3 s had no unknown outcome on 40 machines either. Its longest gap was 120 ms, so the timeout of 1 s would not have been reached.
+
+After the power cut of all, my script did not start `verify --serve` again on seven machines. That check gave `gaps`, named the seven, and found no bad event on the others, in 83 s.
+I started them and checked again, which is the 94 s.
