@@ -46,3 +46,25 @@ leaders that move in a healthy cluster end a run of `redis-benchmark`, and the p
 
 With pipelining the peer makes one log entry of a whole batch of writes and records no reads. The store takes two
 steps for a read and six for a write, and digests and records each. Closing that gap needs steps that take a batch.
+
+## The second round
+
+The work is in [segments](segments.md), [balancing](balancing.md), [the table](byte-table.md#under-a-pipelined-load), [the clients' thread](client-thread.md) and
+[results in place](step-cost.md#results-in-place). Moving leaders was built after all. Against release 0.1.0 in turn, the rate within 100 ms rose 1.7 times with pipelining, 1.7 times on
+one group, and 1.9 times with 4 KiB values. The peer was given each gain that applied to it, so the ratios moved less: 1.2 to 1.14 in the headline case, 0.6 to 0.51, 0.85 and 0.57 in those three.
+
+| Case | Profile of the servers' cores | What limits it |
+| --- | --- | --- |
+| Headline | Sends 59%, receives and polling 12%, steps 12% | The kernel's work for each request, which the peer pays too. With steps free, the ratio would be about 1.3. |
+| 120 groups, pipelined | Steps 44%, sockets and gateway 33%, the log 12%. No function has 5%. | Two steps for a read and six for a write, where the peer has none for either. |
+| One group | The loop: steps 72%, peers 9%, handing over replies 7%, the log 5% | The same, on one core. |
+| 4 KiB values | Not profiled where it failed | Probably the disk. In mid-search the rate fell from over 150k to about 70k, which is 300 MB/s of log. |
+| One client's reads | Not profiled | Probably the three writes of the recording on a read's path. The gap to the peer is 26 µs. |
+
+**The machine matters.** On an idle host that was 2.5 times as fast, single runs gave 4.69M and 7.28M pipelined against the peer's 4.18M and 8.11M, and 159k and 191k with 4 KiB values against 118k and 158k.
+That is 0.9 and 1.2. The documented figures are the repeated ones, from slower hosts.
+
+**A wrong guess.** I blamed the slow hosts' pipelined figure on the disk too, since the store writes through 16 GB of retention where the peer reuses a few segments. Closed loop, three runs: 3.03–3.17M as it is, 2.76–3.07M with
+`--retain 256`, 3.03–3.51M on tmpfs, 3.00–3.02M with no recording on another host, and the peer 3.46–4.44M. So it is the steps. I did not repeat that test with 4 KiB values.
+
+**What is left to try.** Steps that take and answer a whole batch of requests. That changes the port's model, the recording and the checker together, and was not begun.
