@@ -56,17 +56,8 @@ var processFaults = []fault{
 		}
 		r.bar(r.h[:1], func() { r.failover(1, func() {}) })
 	}},
-	{"take three away", func(r *trial) {
-		for _, h := range pick(r.h[:3], r.h[2:]) {
-			pick(r.kill, r.pause, r.isolate)(h)
-		}
-		r.bar(r.h, func() {})
-	}},
-	{"kill all", func(r *trial) {
-		r.kill(r.h...)
-		r.start(r.h[2:]...) // Any three intact disks will do.
-		r.mustServe(r.h[2:])
-	}},
+	{"take three away", takeAway(3)},
+	{"kill all", killAll(3)},
 	{"restart all in turn", func(r *trial) {
 		from := now()
 		if out, err := r.instep("restart"); err != nil {
@@ -201,6 +192,25 @@ func (r *trial) inflict(f fault) {
 }
 
 func (r *trial) isolate(hosts ...int) { r.net.split(hosts, r.all()) }
+
+// takeAway takes the first or the last majority from a group of 2*majority-1.
+func takeAway(majority int) func(*trial) {
+	return func(r *trial) {
+		for _, h := range pick(r.h[:majority], r.h[majority-1:]) {
+			pick(r.kill, r.pause, r.isolate)(h)
+		}
+		r.bar(r.h, func() {})
+	}
+}
+
+// killAll kills such a group, and starts its last majority. Any intact disks will do.
+func killAll(majority int) func(*trial) {
+	return func(r *trial) {
+		r.kill(r.h...)
+		r.start(r.h[majority-1:]...)
+		r.mustServe(r.h[majority-1:])
+	}
+}
 
 // on returns the group's nodes on the hosts.
 func (r *trial) on(hosts []int) []node {

@@ -17,17 +17,8 @@ var processFaultsOfThree = []fault{
 		r.isolate(r.h[0])
 		r.bar(r.h[:1], func() { r.resume(r.h[0]) })
 	}},
-	{"take two away", func(r *trial) {
-		for _, h := range pick(r.h[:2], r.h[1:]) {
-			pick(r.kill, r.pause, r.isolate)(h)
-		}
-		r.bar(r.h, func() {})
-	}},
-	{"kill all", func(r *trial) {
-		r.kill(r.h...)
-		r.start(r.h[1:]...)
-		r.mustServe(r.h[1:])
-	}},
+	{"take two away", takeAway(2)},
+	{"kill all", killAll(2)},
 	{"storm", (*trial).storm},
 }
 

@@ -94,9 +94,8 @@ func (c *cutter) cut(body stmts, bound []*ir.Bound, after stmts) stmts {
 	return out
 }
 
-func (c *cutter) readsGhost(e *ir.Expr) (ghost bool) {
-	ir.Reach(func(e *ir.Expr) { ghost = ghost || e.Var != nil && e.Var.Ghost || c.ghosts[e.Bound] }, e)
-	return ghost
+func (c *cutter) readsGhost(e *ir.Expr) bool {
+	return ir.Reaches(e, func(e *ir.Expr) bool { return e.Var != nil && e.Var.Ghost || c.ghosts[e.Bound] })
 }
 
 // jump makes the step that runs rest, and returns the statements that lead to it.

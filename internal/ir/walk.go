@@ -37,6 +37,12 @@ func Reach(visit func(*Expr), roots ...*Expr) {
 	}
 }
 
+// Reaches reports whether e, or a definition that it calls, has an expression that matches.
+func Reaches(e *Expr, match func(*Expr) bool) (found bool) {
+	Reach(func(e *Expr) { found = found || match(e) }, e)
+	return found
+}
+
 // Mentions lists the variables that the expressions read, in themselves or in what they call.
 func Mentions(roots ...*Expr) (vars []*Var) {
 	Reach(func(e *Expr) {

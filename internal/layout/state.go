@@ -143,11 +143,10 @@ func (f *finder) stmts(body []ir.Stmt) {
 	})
 }
 
-func (f *finder) readsGhost(e *ir.Expr) (ghost bool) {
-	ir.Reach(func(e *ir.Expr) {
-		ghost = ghost || e.Var != nil && e.Var.Ghost || f.alias[e.Bound] != nil && f.readsGhost(f.alias[e.Bound])
-	}, e)
-	return ghost
+func (f *finder) readsGhost(e *ir.Expr) bool {
+	return ir.Reaches(e, func(e *ir.Expr) bool {
+		return e.Var != nil && e.Var.Ghost || f.alias[e.Bound] != nil && f.readsGhost(f.alias[e.Bound])
+	})
 }
 
 func (f *finder) expr(e *ir.Expr) {

@@ -264,7 +264,7 @@ func (l *lowerer) unprime(e *ir.Expr, next valuation) *ir.Expr {
 	primed := rewriter{
 		l: l,
 		enter: func(d *ir.Def) bool {
-			return len(l.varsOf(d)) > 0 || reaches(d.Body, func(e *ir.Expr) bool { return l.standIns[e.Def] })
+			return len(l.varsOf(d)) > 0 || ir.Reaches(d.Body, func(e *ir.Expr) bool { return l.standIns[e.Def] })
 		},
 		replace: func(e *ir.Expr) *ir.Expr {
 			s, ok := l.slotOf(e)

@@ -6,13 +6,7 @@ import (
 	"instep/internal/ir"
 )
 
-// reaches reports whether e, or a definition that it calls, has an expression that matches.
-func reaches(e *ir.Expr, match func(*ir.Expr) bool) (found bool) {
-	ir.Reach(func(e *ir.Expr) { found = found || match(e) }, e)
-	return found
-}
-
-// contains is reaches for e alone.
+// contains is ir.Reaches for e alone.
 func contains(e *ir.Expr, match func(*ir.Expr) bool) (found bool) {
 	ir.Walk(e, func(e *ir.Expr) bool {
 		found = found || match(e)
@@ -24,7 +18,7 @@ func contains(e *ir.Expr, match func(*ir.Expr) bool) (found bool) {
 type varSet map[*ir.Var]bool
 
 func (s varSet) readBy(e *ir.Expr) bool {
-	return len(s) > 0 && reaches(e, func(e *ir.Expr) bool { return s[e.Var] })
+	return len(s) > 0 && ir.Reaches(e, func(e *ir.Expr) bool { return s[e.Var] })
 }
 
 // readUnflushedBy is readBy, but for what e reads through Flushed.

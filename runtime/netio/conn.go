@@ -14,8 +14,9 @@ const (
 	readSize = 256 << 10
 	// A queue that the network is slow to take grows by pieces of about pieceSize, and is never copied whole.
 	pieceSize  = 256 << 10
-	maxSlack   = 64
 	connEvents = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP
+	// maxSlack is how many sends in a row may find their buffer oversized before it is dropped.
+	maxSlack = 64
 )
 
 // conn is a connection of an Epoll.
@@ -158,9 +159,12 @@ func (c *conn) offer(p []byte) {
 	}
 }
 
-// recycle empties a buffer, and drops a large one that its last use did not need.
+// oversized reports whether a buffer is large, and its last use did not need that.
+func oversized(b []byte) bool { return cap(b) > 64<<10 && len(b) < cap(b)/16 }
+
+// recycle empties a buffer, and drops one that is oversized.
 func recycle(b []byte) []byte {
-	if cap(b) > 64<<10 && len(b) < cap(b)/16 {
+	if oversized(b) {
 		return nil
 	}
 	return b[:0]
@@ -168,7 +172,7 @@ func recycle(b []byte) []byte {
 
 // recycleOut empties the queue. Batches vary in size, so a buffer of moderate size is dropped only after many small ones.
 func (c *conn) recycleOut() {
-	if recycle(c.out) != nil {
+	if !oversized(c.out) {
 		c.slack = 0
 	} else if c.slack++; c.slack >= maxSlack || cap(c.out) > 4*pieceSize {
 		c.out, c.slack = nil, 0

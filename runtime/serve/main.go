@@ -174,10 +174,13 @@ func (s *server) tune() (undo func(), err error) {
 	c, id := s.config.Cluster, s.config.Host
 	here := slices.DeleteFunc(slices.Clone(c.Hosts), func(h deploy.Host) bool { return h.Machine != c.Hosts[id].Machine })
 	spare := runtime.NumCPU() - len(here)
-	if s.mayPart = clientThread == "on"; c.Layout == deploy.HostLayout && spare >= 0 && spare <= 1 {
+	pinned := c.Layout == deploy.HostLayout && spare >= 0 && spare <= 1
+	paced := !pinned && os.Getenv("INSTEP_PACE") == ""
+	s.mayPart = clientThread == "on" || clientThread != "off" && paced && spare > 0
+	if pinned {
 		return tune.Pin(slices.IndexFunc(here, func(h deploy.Host) bool { return h.ID == id }))
-	} else if os.Getenv("INSTEP_PACE") == "" {
-		s.pacer, s.mayPart = tune.NewPacer(), s.mayPart || spare > 0 && clientThread != "off"
+	} else if paced {
+		s.pacer = tune.NewPacer()
 		return s.pacer.Close, nil
 	}
 	return func() {}, nil
