@@ -61,3 +61,11 @@ the best setting above gave 138k, so it had not held the loaded runs back. Pipel
 
 In one sweep the hypervisor withheld about a core on average, and settings that differ little elsewhere gave from 163k to 303k. Only
 four proposals in flight, over two, and riding reads with 4 KiB values were chosen from it, so neither is well supported. The benchmark now prints stolen time.
+
+## Keeping up with the store
+
+Each gain that did not belong to the generated code went to the peers too: moving leaders (367k to 454k in the headline case, single runs), the table's prefetching and
+loans, and huge pages, which are off with 4 KiB values. [The clients' thread](client-thread.md) is an option, since one run showed no clear gain.
+
+Two changes to the search apply to every system. A run at 70% of the closed loop comes first, so that leaders have moved before a probe counts. A probe of 1.5 s that
+fails with a good median gets a second try, because one stall could otherwise cap the whole search. A hold gets none, so no figure rests on a retry.

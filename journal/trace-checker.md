@@ -85,3 +85,9 @@ follows the last on its connection. Every version 1 log is also a version 2 log,
 I expected about 8. A full run has 9.0. Its batches differed, with 5.1 events for each operation where there had been 5.6, and its bytes for each operation fell from 195 to about 186. Reckoned from the counts of
 steps and messages, about a third is messages' fields, and 2.6 bytes are the tag and the digest. A digest of one byte would just meet the target, and name the wrong
 event once in 256 faults. Coding each message against the last of its lane would too, at the price of a second encoding for every type. I did neither.
+
+## The cost of recording
+
+Shares of a profile had put it between 6% and 15%, which could not be held against a target of 10%. So I measured a patched build: `Tx.Mix` does nothing, the generator takes no
+digests, a step that wrote nothing durable leaves no event, and nor do flushes and releases. It cannot recover, and is not kept. Pipelined, it gave 3.00, 3.01 and 3.02 million
+a second against 2.55, 2.76 and 2.90, so 8% by the medians and 4% to 15% by run. Each recording run came straight after a heavy one of 4 KiB values, which may count against it.

@@ -41,7 +41,7 @@ type upCmd struct {
 	Replicas *int          `placeholder:"N" help:"Nodes in each group (default: the design's)."`
 	Port     *int          `placeholder:"P" env:"INSTEP_PORT" help:"The first port (default: 7000, or the first free run above it)."`
 	Layout   string        `placeholder:"node|host" help:"A process for each node (the default), or processes that hold one node of many groups."`
-	Hosts    *int          `placeholder:"N" help:"Processes in the host layout (default: one for each core but one, at most one for each group, and at least the replicas)."`
+	Hosts    *int          `placeholder:"N" help:"Processes in the host layout (default: one for each core, at most one for each group, and at least the replicas)."`
 	Password string        `env:"INSTEP_PASSWORD" help:"What clients must give."`
 	TLS      []string      `name:"tls" placeholder:"clients,peers" help:"The streams to encrypt."`
 	Retain   int64         `placeholder:"MIB" help:"How much recording each process keeps (default: 2048)."`

@@ -1,6 +1,6 @@
 // Package port is the meeting point between a node's steps and whatever speaks
-// to its clients. Both run on one thread. Bodies are encoded as the design's
-// schema says.
+// to its clients. Both run on one thread, unless package front stands between
+// them. Bodies are encoded as the design's schema says.
 package port
 
 import "time"
