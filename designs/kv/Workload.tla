@@ -20,6 +20,8 @@ Moves == 0           \* orders to hand over to a given node
 Ticks == FALSE       \* whether the budgets of timers and regroupings are refilled
 
 Plots == {<<>>}
+Weathers == {<<>>}
+NoPayment == [number |-> 0, ticket |-> 0]
 
 ClientIds == 101..100 + Clients
 
