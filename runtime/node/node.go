@@ -34,6 +34,7 @@ type Node struct {
 	resources []resource
 	supplied  []Supplied
 	awake     bool
+	next      int    // the process with which the next Run begins
 	woken     waking // whose readers have all been woken, and have not slept since
 
 	now, booted, deadline time.Duration
@@ -91,6 +92,7 @@ func (n *Node) Boot(state record.BootState, now time.Duration) {
 	n.machine.Restart()
 	n.nonce, n.tx.call = NewNonce(n.env.Random()), record.Call{}
 	n.tx.chain, n.now, n.booted, n.armed = n.nonce, now, now, state == record.Intact
+	n.tx.dice = dice(n.nonce)
 	n.note(record.Event{Tag: record.TagBoot, Nonce: n.nonce, State: state, Value: n.machine.Durable()})
 	n.bootSymbol = uint64(max(0, slices.Index(n.design.Schema.Symbols, schema.Literal{Text: state.String()})))
 	for i, s := range n.design.Schema.Resources {

@@ -25,7 +25,8 @@ type process struct {
 	// What it has read since it last changed anything but its label.
 	vars      Vars
 	resources uint64
-	idle      int // steps in a row that changed only its label
+	idle      int    // steps in a row that changed only its label
+	survey    survey // in use while idle is above the number of steps
 
 	// For a step that has Role.Branches. A uint64 is a set of branches.
 	branches *branches
@@ -36,6 +37,7 @@ type process struct {
 
 // branches is a step's entry of Role.Branches, turned round.
 type branches struct {
+	count   int
 	all     uint64
 	readers [64]uint64 // by bit of Vars
 }
@@ -58,7 +60,7 @@ func newBranches(reads []Vars) *branches {
 	if len(reads) == 0 {
 		return nil
 	}
-	b := new(branches)
+	b := &branches{count: len(reads)}
 	for i, vars := range reads {
 		b.all |= 1 << i
 		for v := uint64(vars); v != 0; v &= v - 1 {
@@ -88,21 +90,24 @@ func (n *Node) Run(now time.Duration) (err error) {
 		}
 	}()
 	tx := &n.tx
-	for budget := runSteps; n.awake; {
-		n.awake = false
-		for i := range n.processes {
+	first := n.next
+	n.next = 0
+	for budget := runSteps; n.awake; first = 0 {
+		n.awake = first > 0
+		for i := first; i < len(n.processes); i++ {
 			p := &n.processes[i]
 			for turn := turnSteps; !p.asleep && p.label != Done && n.try(i, p); turn-- {
 				budget--
 				if budget == 0 || len(tx.Rec)+len(tx.bodies) >= runBytes {
-					// Favour other branches and processes next time, so that none starves.
-					tx.shift++
-					p.yield()
-					n.awake = true
+					n.interrupt(i)
 					return nil
 				}
 				if n.design.Coarse && n.dirty {
 					n.awake = true
+					n.next = i
+					if tx.dice.rarely() {
+						n.interrupt(i)
+					}
 					return nil
 				}
 				if turn == 1 {
@@ -113,8 +118,14 @@ func (n *Node) Run(now time.Duration) (err error) {
 			}
 		}
 	}
-	tx.shift = 0
 	return nil
+}
+
+// interrupt ends the turn of process i and of its branch, so that the next Run favours the others.
+func (n *Node) interrupt(i int) {
+	n.processes[i].yield()
+	n.next = i + 1
+	n.awake = true
 }
 
 func (n *Node) failure(cause any) error {
@@ -131,7 +142,11 @@ func (n *Node) failure(cause any) error {
 // try takes a process's step if some way through it has an effect. If not, the process sleeps.
 func (n *Node) try(i int, p *process) bool {
 	tx := &n.tx
+	if p.idle > len(n.names) {
+		return n.surveyStep(i, p)
+	}
 	if p.branches == nil {
+		tx.points = tx.points[:0]
 		if tx.chosen = record.NoBranch; n.attempt(i, p) {
 			return true
 		}
@@ -147,6 +162,7 @@ func (n *Node) try(i int, p *process) bool {
 				break
 			}
 		}
+		tx.points = tx.points[:0]
 		if tx.chosen = int(p.branch); n.attempt(i, p) {
 			return true
 		}
@@ -155,7 +171,8 @@ func (n *Node) try(i int, p *process) bool {
 			p.waiting[bits.TrailingZeros64(t)] |= 1 << p.branch
 		}
 	}
-	p.asleep, p.branch = true, 0
+	p.asleep = true
+	p.branch = uint8(tx.dice.firstBranch(p.branches.count))
 	return false
 }
 
@@ -166,11 +183,10 @@ func (n *Node) start(step int) {
 	n.running, n.begin.rec, n.begin.outs, n.begin.bodies, n.begin.chain = step, len(tx.Rec), len(tx.outs), len(tx.bodies), tx.chain
 }
 
-// attempt runs a step with each of its choices in turn, until it commits.
+// attempt runs a step with each of its choices in turn, from those in Tx.points on, until it commits.
 func (n *Node) attempt(i int, p *process) bool {
 	tx, step := &n.tx, p.label
 	tx.changed, tx.dirty, tx.touched = 0, false, 0
-	tx.points = tx.points[:0]
 	n.start(step)
 	for {
 		tx.depth = 0
@@ -207,11 +223,9 @@ func (n *Node) attempt(i int, p *process) bool {
 func (n *Node) enter(p *process, label int) {
 	if p.label, p.branches = label, nil; label != Done && n.branches[label] != nil {
 		p.branches = n.branches[label]
-		p.awake, p.branch = p.branches.all, 0
+		p.awake = p.branches.all
+		p.branch = uint8(n.tx.dice.firstBranch(p.branches.count))
 		clear(p.waiting)
-		if n.tx.shift != 0 {
-			p.branch = uint8(n.tx.shift % uint(bits.Len64(p.awake)))
-		}
 	}
 }
 
@@ -254,7 +268,6 @@ func (n *Node) apply() (resources uint64) {
 func (n *Node) commit(p *process, step int, changed bool) {
 	tx := &n.tx
 	tx.Rec = append(tx.Rec, byte(tx.chain), byte(tx.chain>>8))
-	tx.turn++
 	n.events++
 	if n.steps++; n.steps%chainEvery == 0 {
 		n.note(record.Event{Tag: record.TagChain, Value: tx.chain})
@@ -276,13 +289,12 @@ func (n *Node) commit(p *process, step int, changed bool) {
 		p.vars, p.resources, p.idle = 0, 0, 0
 		return
 	}
-	// A process that goes round a loop of labels and changes nothing sleeps too.
+	// A process that goes round a loop of labels and changes nothing sleeps too, after a survey.
 	p.vars, n.woken = p.vars|n.role.Reads[step], waking{}
 	p.resources |= tx.touched
-	if p.idle++; p.idle > 2*len(n.role.Reads) {
-		p.asleep = true
-	} else if p.idle > len(n.role.Reads) {
-		tx.shift++
+	p.idle++
+	if p.idle == len(n.names)+1 {
+		p.survey.begin(len(n.names))
 	}
 }
 

@@ -31,12 +31,18 @@ const supplied = nodetest.Boot + 1
 
 // scripted boots a node whose steps all read variable 1.
 func scripted(processes int, steps ...func(*node.Tx) bool) (*rig, *script) {
+	return scriptedWith(func(*node.Design) {}, processes, steps...)
+}
+
+// scriptedWith is scripted, with a change to the design.
+func scriptedWith(change func(*node.Design), processes int, steps ...func(*node.Tx) bool) (*rig, *script) {
 	d := nodetest.Design(3, node.KindLink)
-	s := &script{Machine: d.New(0), labels: []int{0, 1, 2}[:processes], steps: steps}
+	s := &script{Machine: d.New(0), labels: []int{0, 1, 2, 3, 4, 5}[:processes], steps: steps}
 	d.Schema.Resources, d.Settings = append(d.Schema.Resources, schema.Resource{Kind: "queue"}), append(d.Settings, node.Settings{})
 	d.Schema.Roles[0].Steps = slices.Repeat([]schema.Step{{Process: "P", Label: "L"}}, len(steps))
 	d.Roles[0] = node.Role{Processes: processes, Reads: slices.Repeat([]node.Vars{1}, len(steps))}
 	d.New = func(int) node.Machine { return s }
+	change(d)
 	r := newRig(d)
 	r.Boot(record.Founded, 0)
 	r.Recording()

@@ -24,10 +24,9 @@ type Tx struct {
 
 	points  []point // the first depth of them have been passed in this attempt
 	depth   int
-	chosen  int  // for Branch
-	process int  // for Offers
-	turn    uint // where a Pick starts
-	shift   uint // where an Either starts; 0 unless the node never runs out of work
+	chosen  int // for Branch
+	process int // for Offers
+	dice    dice
 
 	call   record.Call // the last that was recorded or replayed, if it is known
 	in     wire.Reader
@@ -37,11 +36,23 @@ type Tx struct {
 
 type span struct{ from, to int }
 
-// point is a choice point, which is at alternative i of n.
+// point is a choice point with n alternatives, of which i have been tried.
 type point struct {
-	i, n int
-	mark mark // Either only
+	i, n  int
+	first int  // the alternative that is tried first; Pick and Either only
+	mark  mark // Either only
 }
+
+// alternative is the one that is being tried.
+func (p *point) alternative() int {
+	if at := p.first + p.i; at < p.n {
+		return at
+	}
+	return p.first + p.i - p.n
+}
+
+// undrawn is point.first until the dice have been thrown for it.
+const undrawn = -1
 
 // mark is a place in an attempt to go back to.
 type mark struct {
@@ -71,7 +82,11 @@ func (tx *Tx) Pick(n int) int {
 	if n == 0 {
 		return -1
 	}
-	return int((uint(tx.choose(n).i) + tx.turn) % uint(n))
+	p := tx.choose(n)
+	if p.first == undrawn {
+		p.first = tx.dice.below(n)
+	}
+	return p.alternative()
 }
 
 // Either chooses and records one of n branches. The result at is for Retry.
@@ -80,6 +95,9 @@ func (tx *Tx) Either(n int) (branch, at int) {
 		return int(min(tx.replay.Uint(), uint64(n))), 0
 	}
 	p := tx.choose(n)
+	if p.first == undrawn {
+		p.first = tx.dice.firstBranch(n)
+	}
 	tx.setMark(&p.mark)
 	return tx.branch(p), tx.depth - 1
 }
@@ -111,10 +129,7 @@ func (tx *Tx) Retry(at int) (branch int) {
 }
 
 func (tx *Tx) branch(p *point) int {
-	b := p.i
-	if tx.shift != 0 {
-		b = int((uint(b) + tx.shift) % uint(p.n))
-	}
+	b := p.alternative()
 	tx.Rec = wire.AppendUint(tx.Rec, uint64(b))
 	return b
 }
@@ -123,12 +138,16 @@ func (tx *Tx) branch(p *point) int {
 func (tx *Tx) choose(n int) *point {
 	d := tx.depth
 	tx.depth++
-	if d == len(tx.points) {
+	// A point changes its size between two tries only if it depends on a nonce.
+	if d == len(tx.points) || tx.points[d].n != n {
 		if d == cap(tx.points) {
 			tx.points = append(tx.points, point{})
 		}
 		tx.points = tx.points[:d+1]
-		tx.points[d].i, tx.points[d].n = 0, n
+		p := &tx.points[d]
+		p.i = 0
+		p.n = n
+		p.first = undrawn
 	}
 	return &tx.points[d]
 }
