@@ -50,9 +50,9 @@ import (
 	"instep/runtime/wire"
 )
 
-// Version is the version of logs and checkpoints. Those of version 1 are also whole
-// in this one: they never have a branch in a tag, or a Call of one byte.
-const Version = 2
+// Version is the version of logs and checkpoints. Those of versions 1 and 2 are also whole
+// in this one, which only adds to them.
+const Version = 3
 
 // Kind is what a block holds.
 type Kind byte
