@@ -65,6 +65,29 @@ func TestFaultsNameTheirPlace(t *testing.T) {
 	}
 }
 
+func TestEndlessRecursionIsAFault(t *testing.T) {
+	t.Parallel()
+	const definitions = `RECURSIVE Up(_), Ping(_), Pong(_), Wide(_, _), Fold(_, _, _), Sum(_)  Up(n) == 1 + Up(n + 1)  ` +
+		`Ping(n) == Pong(n + 1)  Hop(n) == Ping(n)  Pong(n) == Hop(n) + 1  Start(n) == Up(n)  ` +
+		`Wide(a, n) == [i \in 1..60 |-> [j \in 1..4 |-> Wide(a, n + 1)[i][j] + a[i]]]  ` +
+		`Fold(f, n, sum) == IF n = 0 THEN sum ELSE Fold(f, n - 1, sum + f[1])  Sum(n) == IF n = 0 THEN 0 ELSE n + Sum(n - 1)`
+	endless := []string{
+		"Up(x)", "Start(x)", "Ping(x)", "Wide([i \\in 1..60 |-> x], x)[1][1]", "Fold(<<1>>, x - 1, 0)",
+		"LET RECURSIVE Down(_) Down(n) == x + Down(n - 1) IN Down(x)", "LET f[n \\in Int] == x + f[n - 1] IN f[x]",
+	}
+	var archetypes []string
+	for _, e := range append(endless, "Sum(x + 500000)") {
+		archetypes = append(archetypes, "() variables x = 0; { l: x := "+e+"; }")
+	}
+	for i, o := range compileAndRun(t, module(definitions, "", "", archetypes...)).outcomes {
+		if i == len(endless) && o.Fault != "" {
+			t.Errorf("deep recursion that ends gives %q", o.Fault)
+		} else if i < len(endless) && (!strings.HasPrefix(o.Fault, "T.tla:") || !strings.Contains(o.Fault, "recursion is more than")) {
+			t.Errorf("%s gives %q", endless[i], o.Fault)
+		}
+	}
+}
+
 func TestFeaturesAgreeWithTheEvaluator(t *testing.T) {
 	t.Parallel()
 	const durable = " (* @durable *) "

@@ -383,6 +383,9 @@ func (w *writer) operatorBody(f *types.Function) string {
 		}
 		w.scope.values[p], params = star+name, append(params, name+" "+star+w.goType(p.Type))
 	}
+	if takesDepth(f) {
+		params = append(params, w.countDepth(f))
+	}
 	w.nameTypes(f.Result, f.Def.Name+" result")
 	if fills(f) {
 		out := w.names.fresh("out")

@@ -76,5 +76,8 @@ func (w *writer) invoke(e *types.Expr, out ...string) string {
 			args[i] = addressOf(w.place("arg", args[i]))
 		}
 	}
+	if takesDepth(e.Function) {
+		args = append(args, w.depth())
+	}
 	return name + "(" + strings.Join(append(out, args...), ", ") + ")"
 }

@@ -32,6 +32,7 @@ type scope struct {
 	pending  []*types.Local          // bound, and perhaps not computed
 	closures map[*types.Function]string
 	found    map[string]string // lookups that have been made, within one expression
+	depth    string            // the parameter that counts recursive calls, if there is one
 }
 
 func (g *generator) newWriter(params ...string) *writer {
@@ -57,7 +58,7 @@ func (w *writer) mark(pos diag.Pos) {
 func (w *writer) capture(write func()) string {
 	out, outer, pos := w.out, w.scope, w.pos
 	w.out = &strings.Builder{}
-	w.scope = scope{maps.Clone(outer.values), maps.Clone(outer.memos), slices.Clip(outer.pending), maps.Clone(outer.closures), maps.Clone(outer.found)}
+	w.scope = scope{maps.Clone(outer.values), maps.Clone(outer.memos), slices.Clip(outer.pending), maps.Clone(outer.closures), maps.Clone(outer.found), outer.depth}
 	write()
 	text := w.out.String()
 	w.out, w.scope, w.pos = out, outer, pos

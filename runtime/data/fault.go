@@ -33,6 +33,16 @@ func Assert(ok bool) {
 	}
 }
 
+// Deeper counts one more call of a recursive operator, and raises a fault beyond the limit.
+func Deeper(depth, limit int) int {
+	if depth >= limit {
+		tooDeep(limit)
+	}
+	return depth + 1
+}
+
+func tooDeep(limit int) { failf("recursion is more than %d calls deep", limit) }
+
 // Line says that generated code, from line Go on, comes from Pos in the design.
 type Line struct {
 	Go  int
@@ -45,8 +55,8 @@ type Positions struct {
 	Lines []Line // in ascending order
 }
 
-// Locate is deferred around generated code. It gives a fault, or an index that
-// Go found out of range, the design's position, and lets it go on. Looking at
+// Locate is deferred around generated code. It gives a fault, or an error
+// of Go's runtime, the design's position, and lets it go on. Looking at
 // the stack only then keeps positions out of the code that runs.
 func (p *Positions) Locate() {
 	if cause := recover(); cause != nil {
@@ -62,10 +72,10 @@ func (p *Positions) Explain(cause any) any {
 	case *Fault:
 		fault = cause
 	case runtime.Error:
-		if !strings.Contains(cause.Error(), "out of range") {
-			return cause
+		fault = Failure("the compiled code failed: " + cause.Error())
+		if strings.Contains(cause.Error(), "out of range") {
+			fault.Cause = "an index is outside the domain"
 		}
-		fault = Failure("an index is outside the domain")
 	default:
 		return cause
 	}
