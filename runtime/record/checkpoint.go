@@ -35,6 +35,8 @@ type Progress struct {
 	// Held outputs have not been released. The running flush covers the oldest Covered of them.
 	Held    int `json:"held"`
 	Covered int `json:"covered"`
+	// Failure says why the node takes no more steps, if a step of this boot has failed.
+	Failure string `json:"failure,omitempty"`
 	// Sent[resource][2*destination+lane] is the number of the next message on that stream.
 	Sent [][]uint64 `json:"sent"`
 }

@@ -7,7 +7,8 @@ import (
 )
 
 // Tag begins an event, as a Uint. Tags from TagStep up are steps.
-type Tag uint64
+// A negative one, which formats 1 and 2 do not have, is written as tagEscape and then Uint(-tag).
+type Tag int64
 
 // The tags, and what follows each. A Word is eight bytes, low byte first.
 const (
@@ -31,7 +32,7 @@ const (
 	TagChain
 	// TagStop: Word chain. The node was stopped on purpose.
 	TagStop
-	_
+	tagEscape
 	// TagStep + i is step i of the node's role, and StepTag may add the branch of its first
 	// either. Then comes what each site recorded, in the order in which they ran, and
 	// then the low 16 bits of the chain, low byte first.
@@ -44,6 +45,18 @@ const (
 	//	any other read        the value
 	//	write                 nothing
 	TagStep
+)
+
+// The tags of rare events. ReadEvent does not read the Strings.
+const (
+	// TagFailed: Uint step, String reason, String of Offers. The step could not be evaluated,
+	// and has had no effect. The node takes no more steps in this boot.
+	TagFailed Tag = -1 - iota
+	// TagIdle: String of Offers. The node can take no step with these inputs.
+	TagIdle
+	// TagLeft: Word sum of the digests of the outputs that have left since the boot or the last such event.
+	// Those are the early outputs of all steps so far, and the held ones that have been released.
+	TagLeft
 )
 
 // NoBranch is the branch of a tag that has none.
@@ -153,7 +166,7 @@ type Event struct {
 	Tag   Tag
 	Nonce uint64    // TagBoot
 	State BootState // TagBoot
-	// Value is a boot's digest, a release's count, or the chain.
+	// Value is a boot's digest, a release's count, the step that failed, a sum, or the chain.
 	Value uint64
 }
 
@@ -165,13 +178,17 @@ func (e Event) Step(steps int) (step, branch int) {
 
 // AppendEvent appends e.
 func AppendEvent(b []byte, e Event) []byte {
-	b = wire.AppendUint(b, uint64(e.Tag))
+	if e.Tag < 0 {
+		b = wire.AppendUint(append(b, byte(tagEscape)), uint64(-e.Tag))
+	} else {
+		b = wire.AppendUint(b, uint64(e.Tag))
+	}
 	switch e.Tag {
 	case TagBoot:
 		return AppendWord(append(AppendWord(b, e.Nonce), byte(e.State)), e.Value)
-	case TagRelease:
+	case TagRelease, TagFailed:
 		return wire.AppendUint(b, e.Value)
-	case TagCheckpoint, TagChain, TagStop:
+	case TagCheckpoint, TagChain, TagStop, TagLeft:
 		return AppendWord(b, e.Value)
 	}
 	return b
@@ -191,10 +208,26 @@ func ReadEvent(r *wire.Reader) Event {
 		e.Value = r.Uint()
 	case TagCheckpoint, TagChain, TagStop:
 		e.Value = ReadWord(r)
+	case tagEscape:
+		return readRareEvent(r)
 	default:
 		if e.Tag < TagStep || e.Tag > 1<<30 {
 			r.Fail()
 		}
+	}
+	return e
+}
+
+func readRareEvent(r *wire.Reader) Event {
+	e := Event{Tag: -Tag(r.Uint())}
+	switch e.Tag {
+	case TagFailed:
+		e.Value = r.Uint()
+	case TagIdle:
+	case TagLeft:
+		e.Value = ReadWord(r)
+	default:
+		r.Fail()
 	}
 	return e
 }
