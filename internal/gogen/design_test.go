@@ -67,13 +67,13 @@ func TestFaultsNameTheirPlace(t *testing.T) {
 
 func TestEndlessRecursionIsAFault(t *testing.T) {
 	t.Parallel()
-	const definitions = `RECURSIVE Up(_), Ping(_), Pong(_), Wide(_, _), Fold(_, _, _), Sum(_)  Up(n) == 1 + Up(n + 1)  ` +
-		`Ping(n) == Pong(n + 1)  Hop(n) == Ping(n)  Pong(n) == Hop(n) + 1  Start(n) == Up(n)  ` +
-		`Wide(a, n) == [i \in 1..60 |-> [j \in 1..4 |-> Wide(a, n + 1)[i][j] + a[i]]]  ` +
+	const definitions = `RECURSIVE Up(_), Ping(_), Pong(_), Wide(_, _), Fold(_, _, _), Sum(_)  Up(n) == IF n < 0 THEN 0 ELSE 1 + Up(n + 1)  ` +
+		`Ping(n) == IF n < 0 THEN 0 ELSE Pong(n + 1)  Hop(n) == Ping(n)  Pong(n) == Hop(n) + 1  Start(n) == Up(n)  ` +
+		`Wide(a, n) == IF n < 0 THEN a ELSE [Wide([a EXCEPT ![1][1] = n], n + 1) EXCEPT ![2][2] = n]  ` +
 		`Fold(f, n, sum) == IF n = 0 THEN sum ELSE Fold(f, n - 1, sum + f[1])  Sum(n) == IF n = 0 THEN 0 ELSE n + Sum(n - 1)`
 	endless := []string{
-		"Up(x)", "Start(x)", "Ping(x)", "Wide([i \\in 1..60 |-> x], x)[1][1]", "Fold(<<1>>, x - 1, 0)",
-		"LET RECURSIVE Down(_) Down(n) == x + Down(n - 1) IN Down(x)", "LET f[n \\in Int] == x + f[n - 1] IN f[x]",
+		"Up(x)", "Start(x)", "Ping(x)", "Wide([i \\in 1..30 |-> [j \\in 1..4 |-> x]], x)[1][1]", "Fold(<<1>>, x - 1, 0)",
+		"LET RECURSIVE Down(_) Down(n) == IF n > 0 THEN 0 ELSE x + Down(n - 1) IN Down(x)", "LET f[n \\in Int] == IF n > 0 THEN 0 ELSE x + f[n - 1] IN f[x]",
 	}
 	var archetypes []string
 	for _, e := range append(endless, "Sum(x + 500000)") {
