@@ -3,7 +3,9 @@
 package diag
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -79,6 +81,16 @@ func (l List) Err() error {
 		return nil
 	}
 	return l
+}
+
+// Merge joins errors that are each nil or a List, in the order of their lines.
+func Merge(errs ...error) (all List) {
+	for _, err := range errs {
+		list, _ := errors.AsType[List](err)
+		all = append(all, list...)
+	}
+	slices.SortStableFunc(all, func(a, b *Error) int { return a.Line - b.Line })
+	return all
 }
 
 // Count puts a number before a noun: "1 node", "2 processes".

@@ -157,7 +157,7 @@ func (r *relator) finish(now valuation) *ir.Expr {
 	return junction(ir.OpAnd, pos, parts...)
 }
 
-// hides reports whether some variable of w stands for an expression that is not a variable.
+// hides reports whether some variable of w stands for anything but a variable of its own.
 func (l *lowerer) hides(w *world) bool {
 	return slices.ContainsFunc(w.variables, func(v *variable) bool { return l.whole(v, v.Pos).Op != ir.OpVar })
 }

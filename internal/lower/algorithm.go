@@ -85,6 +85,9 @@ func (l *lowerer) declareAlgorithm(m *module) {
 		bodies: map[*syntax.Routine]*body{}, procedures: map[string]*procedure{},
 	}
 	m.algorithm = a
+	if a.SpareBrace.Line > 0 && m.world == l.top {
+		l.warn("%s: this `}` follows the end of the algorithm; does an earlier one close its block too soon?", a.SpareBrace)
+	}
 	a.labeller = &labeller{l: l, modular: a.Modular, insert: a.insertsLabels()}
 	for _, d := range a.Vars {
 		v := a.newVariable(d, nil, false)
@@ -200,17 +203,10 @@ func (a *algorithm) findCalled() {
 		return
 	}
 	called := map[*procedure]bool{}
-	var visit func(*body)
-	visit = func(b *body) {
-		for _, n := range b.calls {
-			if p := a.procedures[n.Name.Text]; p != nil && !called[p] {
-				called[p] = true
-				visit(p.body)
-			}
-		}
-	}
 	for _, p := range a.processes {
-		visit(p.body)
+		for _, n := range p.body.calls {
+			a.reach(n, called)
+		}
 	}
 	a.called = slices.DeleteFunc(a.called, func(p *procedure) bool { return !called[p] })
 }

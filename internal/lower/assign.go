@@ -34,11 +34,22 @@ func (l *lowerer) whole(v *variable, pos diag.Pos) *ir.Expr {
 	if v.standIn == nil {
 		return &ir.Expr{Op: ir.OpVar, Pos: pos, Var: v.Var}
 	}
-	l.lowerDef(v.standIn, pos)
-	if body := v.standIn.def.Body; body != nil && body.Op == ir.OpVar {
-		return &ir.Expr{Op: ir.OpVar, Pos: pos, Var: body.Var}
+	// Two variables that stand for one stay apart, since ENABLED gives each a next value of its own.
+	target := l.renamed(v, pos)
+	twin := func(other *variable) bool { return other != v && l.renamed(other, pos) == target }
+	if target != nil && !slices.ContainsFunc(v.world.variables, twin) {
+		return &ir.Expr{Op: ir.OpVar, Pos: pos, Var: target}
 	}
 	return call(pos, v.standIn.def)
+}
+
+// renamed returns the design's variable that an instance substitutes for v, or nil if that is another expression.
+func (l *lowerer) renamed(v *variable, pos diag.Pos) *ir.Var {
+	l.lowerDef(v.standIn, pos)
+	if body := v.standIn.def.Body; body != nil && body.Op == ir.OpVar {
+		return body.Var
+	}
+	return nil
 }
 
 // load is the value at a place.

@@ -18,7 +18,12 @@ func (l *lowerer) configure() (config *syntax.Config, readErr error) {
 	if path := l.opts.Config; path != "" {
 		var text []byte
 		text, readErr = os.ReadFile(path)
-		l.addSource(path, text)
+		if inside := syntax.ConfigIn(l.rootText, l.root.Name.Text); inside != nil && (readErr != nil || path == l.opts.Module) {
+			path = l.opts.Module
+			text, readErr = inside, nil
+		} else {
+			l.addSource(path, text)
+		}
 		var err error
 		config, err = syntax.ParseConfig(path, text)
 		l.parsed(err)
@@ -35,7 +40,7 @@ func (l *lowerer) configure() (config *syntax.Config, readErr error) {
 			advise(l.errorf(diag.Pos{File: "instep.toml"}, "[constants] has `%s`, but the design has no such constant or definition", name), name, root.visible())
 			continue
 		}
-		l.replace(syntax.Name{Text: name, Pos: diag.Pos{File: origin}}, l.root, func(params []*ir.Bound) *ir.Expr {
+		l.replaceEverywhere(syntax.Name{Text: name, Pos: diag.Pos{File: origin}}, func(params []*ir.Bound) *ir.Expr {
 			if value.IsName() && value.Text == name {
 				return configValue(value)
 			}
@@ -65,12 +70,25 @@ func (l *lowerer) applySetting(s syntax.Setting) {
 		} else if s.Value != nil && s.Name.Text == defaultInitValue && s.Value.Text == defaultInitValue {
 			continue
 		}
-		l.replace(s.Name, m, func(params []*ir.Bound) *ir.Expr {
-			if s.Value != nil {
-				return configValue(s.Value)
-			}
-			return l.applyTo(&syntax.Expr{Pos: s.Replacement.Pos, Text: s.Replacement.Text}, params, scope{mod: l.root})
-		})
+		if s.Module.Text == "" {
+			l.replaceName(s.Name, l.settingMeaning(s))
+		} else {
+			l.replaceDefinition(s.Name, m, l.settingMeaning(s))
+		}
+	}
+}
+
+// settingMeaning is the right side of a setting. TRUE and FALSE can replace an operator with any parameters.
+func (l *lowerer) settingMeaning(s syntax.Setting) meaning {
+	return func(params []*ir.Bound) *ir.Expr {
+		other := &syntax.Expr{Pos: s.Replacement.Pos, Text: s.Replacement.Text}
+		switch {
+		case s.Value != nil:
+			return configValue(s.Value)
+		case other.Text == "TRUE" || other.Text == "FALSE":
+			return configValue(other)
+		}
+		return l.applyTo(other, params, scope{mod: l.root})
 	}
 }
 
@@ -84,7 +102,11 @@ func (l *lowerer) ignore(s syntax.Setting, m *module) {
 	if hint := advice(s.Name.Text, maps.Keys(m.names)); hint != "" {
 		text += "; " + hint
 	}
-	l.design.Model.Warnings = append(l.design.Model.Warnings, text)
+	l.warn("%s", text)
+}
+
+func (l *lowerer) warn(format string, args ...any) {
+	l.design.Model.Warnings = append(l.design.Model.Warnings, fmt.Sprintf(format, args...))
 }
 
 // modulesNamed returns every elaboration of a module.
@@ -94,34 +116,6 @@ func (l *lowerer) modulesNamed(name syntax.Name) []*module {
 		l.errorf(name.Pos, "the design does not use a module `%s`", name.Text)
 	}
 	return found
-}
-
-// replace gives a constant or definition of m another body.
-func (l *lowerer) replace(name syntax.Name, m *module, body func([]*ir.Bound) *ir.Expr) {
-	switch e := l.lookup(name, scope{mod: m}).(type) {
-	case nil:
-	case *definition:
-		// As in TLC, a definition is replaced in the instances of its module too.
-		for _, other := range l.modules {
-			if copied := other.names[name.Text]; copied != nil && !copied.param {
-				if d, ok := copied.entity.(*definition); ok && d.def.Pos == e.def.Pos {
-					d.body, d.recursive = body, false
-				}
-			}
-		}
-		e.body, e.recursive = body, false
-	case *builtin:
-		d := newDefinition(name, m, len(e.params), body)
-		for i, arity := range e.params {
-			d.def.Params[i].Arity = arity
-		}
-		l.root.definitions = append(l.root.definitions, d)
-		if e.replacement = d; m != l.root {
-			l.replaced[name.Text] = d
-		}
-	default:
-		l.errorf(name.Pos, "`%s` is not a constant or a definition, so it cannot be given a value", name.Text)
-	}
 }
 
 func configValue(e *syntax.Expr) *ir.Expr {

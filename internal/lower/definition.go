@@ -13,9 +13,12 @@ import (
 type definition struct {
 	def       *ir.Def
 	world     *world // nil for a definition in a LET
-	body      func(params []*ir.Bound) *ir.Expr
-	recursive bool // it may use itself
-	generated bool // the algorithm's translation defines it
+	body      meaning
+	decl      *syntax.Decl // its text, if it has any
+	scope     *scope       // where that is written
+	recursive bool         // it may use itself
+	onDemand  bool         // it is a theorem or a name of the translation, and is lowered only if something uses it
+	replaces  bool         // the configuration put it in the place of another
 	done      bool
 }
 
@@ -28,7 +31,7 @@ func (d *definition) arities() []int {
 }
 
 // newDefinition makes a definition that has no text of its own.
-func newDefinition(name syntax.Name, m *module, params int, body func([]*ir.Bound) *ir.Expr) *definition {
+func newDefinition(name syntax.Name, m *module, params int, body meaning) *definition {
 	return &definition{
 		def:   &ir.Def{Name: name.Text, Module: m.Name.Text, Pos: name.Pos, Params: freshParams(name.Pos, params)},
 		world: m.world, body: body,
@@ -54,7 +57,7 @@ func (l *lowerer) define(d *syntax.Decl, sc *scope, w *world) *definition {
 		}
 		def.Params = append(def.Params, &ir.Bound{Name: p.Name.Text, Pos: p.Name.Pos, Arity: p.Arity})
 	}
-	return &definition{def: def, world: w, recursive: d.Kind == syntax.DeclFunction, body: func(params []*ir.Bound) *ir.Expr {
+	return &definition{def: def, world: w, decl: d, scope: sc, recursive: d.Kind == syntax.DeclFunction, body: func(params []*ir.Bound) *ir.Expr {
 		inner := *sc
 		for _, p := range params {
 			inner = inner.with(p.Name, &bound{Bound: p})
@@ -74,8 +77,11 @@ func (l *lowerer) lowerDef(d *definition, pos diag.Pos) {
 	if i := slices.Index(l.lowering, d); i >= 0 {
 		cycle := l.lowering[i:]
 		if !slices.ContainsFunc(cycle, func(d *definition) bool { return d.recursive }) {
-			l.errorf(pos, "`%s` is defined in terms of itself", d.def.Name).
-				Notef(diag.Pos{}, "if that is meant, declare it RECURSIVE first")
+			hint := "if that is meant, declare it RECURSIVE first"
+			if slices.ContainsFunc(cycle, func(d *definition) bool { return d.replaces }) {
+				hint = "to call what a replacement replaces, write `Original == INSTANCE Module`, and then `Original!Name`"
+			}
+			l.errorf(pos, "`%s` is defined in terms of itself", d.def.Name).Notef(diag.Pos{}, "%s", hint)
 		}
 		for _, d := range cycle {
 			d.def.Recursive = true

@@ -49,6 +49,8 @@ type node struct {
 	bound  *bound // what a with statement binds
 	// stuck marks an assert or await that ends a read block, which then has no value to yield.
 	stuck bool
+	// inTail marks a call that an unlabelled return follows.
+	inTail bool
 }
 
 // expander expands the macros in one body.

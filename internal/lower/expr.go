@@ -58,6 +58,8 @@ func (l *lowerer) expr(e *syntax.Expr, sc scope) *ir.Expr {
 			f = &ir.Expr{Op: ir.OpExcept, Pos: e.Pos, Bound: at, Args: append([]*ir.Expr{f, l.expr(u.Value, inner)}, path...)}
 		}
 		return f
+	case syntax.Labelled:
+		return l.expr(e.Args[0], sc)
 	case syntax.Let:
 		return l.let(e, sc)
 	case syntax.Square:
@@ -82,8 +84,12 @@ func (l *lowerer) exprs(list []*syntax.Expr, sc scope) (lowered []*ir.Expr) {
 
 // unsupportedExpr stands for legal TLA+ that cannot be evaluated. It is an error if anything needs it.
 func (l *lowerer) unsupportedExpr(pos diag.Pos, what string) *ir.Expr {
-	err := diag.Errorf(pos, "%s is not supported", what)
-	e := op(ir.OpAssert, pos, boolean(pos, false), str(pos, err.Msg))
+	return l.failingExpr(diag.Errorf(pos, "%s is not supported", what))
+}
+
+// failingExpr is an expression that gives err if anything needs it.
+func (l *lowerer) failingExpr(err *diag.Error) *ir.Expr {
+	e := op(ir.OpAssert, err.Pos, boolean(err.Pos, false), str(err.Pos, err.Msg))
 	l.unsupported[e] = err
 	return e
 }
@@ -183,14 +189,20 @@ func (l *lowerer) callee(e *syntax.Expr, sc scope, local *[]*ir.Def) (entity, []
 		return &fixed{expr: l.expr(e, sc)}, nil
 	}
 	left, args := l.callee(e.Args[0], sc, local)
-	in, ok := left.(*instance)
-	if left == nil {
+	if left == nil || !l.takes(left, e.Args[0], len(args)) {
 		return nil, nil
-	} else if !ok {
-		return &fixed{expr: l.unsupportedExpr(e.Pos, "a reference to part of a definition")}, nil
 	}
-	if !l.takes(in, e.Args[0], len(args)) {
-		return nil, nil
+	if d, ok := left.(*definition); ok {
+		if whole := l.partOf(d, args, sc); whole != nil {
+			left = whole
+		}
+	}
+	if whole, ok := left.(*part); ok {
+		return l.selectPart(whole, e, sc)
+	}
+	in, ok := left.(*instance)
+	if !ok {
+		return &fixed{expr: l.unsupportedExpr(e.Pos, "this reference to part of a definition")}, nil
 	}
 	m := in.mod
 	if m == nil {
@@ -203,7 +215,7 @@ func (l *lowerer) callee(e *syntax.Expr, sc scope, local *[]*ir.Def) (entity, []
 		m = l.instantiate(in.decl, at, local)
 	}
 	if found := m.names[e.Text]; found != nil && !found.local {
-		return found.entity, e.Args[1:]
+		return found.original, e.Args[1:]
 	}
 	suggest(l.errorf(e.Pos, "module `%s` does not define `%s`", m.Name.Text, e.Text), e.Text, slices.Values(m.order))
 	return nil, nil
@@ -299,6 +311,14 @@ func (l *lowerer) invoke(operator entity, e *syntax.Expr, args []*ir.Expr, sc sc
 			return use(pos, o.expr.Bound)
 		}
 		return o.expr
+	case *part:
+		return l.expr(o.expr, o.sc)
+	case *inlined:
+		inner := o.sc
+		d := l.define(o.decl, &inner, nil)
+		inner = inner.with(o.decl.Name.Text, d)
+		l.lowerDef(d, pos)
+		return let([]*ir.Def{d.def}, call(pos, d.def, args...))
 	case *variable:
 		return l.load(l.placeOf(o, e, sc), pos, sc.actor)
 	case *place:
@@ -310,10 +330,8 @@ func (l *lowerer) invoke(operator entity, e *syntax.Expr, args []*ir.Expr, sc sc
 
 func (l *lowerer) invokeBuiltin(b *builtin, e *syntax.Expr, args []*ir.Expr, sc scope) *ir.Expr {
 	pos := e.Pos
-	for _, other := range []entity{b.replacement, l.replaced[e.Text]} {
-		if other != nil && len(other.arities()) == len(args) {
-			return l.invoke(other, e, args, sc)
-		}
+	if b.replacement != nil {
+		return l.invoke(b.replacement, e, args, sc)
 	}
 	if b.unsupported {
 		return l.unsupportedExpr(pos, "`"+e.Text+"`")

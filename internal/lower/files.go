@@ -58,19 +58,24 @@ func (l *lowerer) addSource(path string, text []byte) {
 
 func (l *lowerer) parseModule(path string, text []byte, standard bool) *file {
 	l.addSource(path, text)
+	return l.parse(path, text, standard)
+}
+
+func (l *lowerer) parse(path string, text []byte, standard bool) *file {
 	m, err := syntax.ParseModule(path, text)
 	l.parsed(err)
 	return &file{m, standard}
 }
 
 func (l *lowerer) readRoot() *file {
-	f := l.parseModule(l.opts.Module, l.read(l.opts.Module), false)
+	l.rootText = l.read(l.opts.Module)
+	f := l.parseModule(l.opts.Module, l.rootText, false)
 	l.files[f.Name.Text] = f
 	return f
 }
 
-// findFile finds a module beside the root module, in a library folder or among
-// the standard ones. No file can replace a module of TLA+ that has built-in operators.
+// findFile finds a module beside the root module, in a library folder, later in the root
+// module's file, or among the standard ones. No file can replace a module of TLA+ that has built-in operators.
 func (l *lowerer) findFile(name syntax.Name) *file {
 	if f := l.files[name.Text]; f != nil {
 		return f
@@ -85,6 +90,10 @@ func (l *lowerer) findFile(name syntax.Name) *file {
 				return l.files[name.Text]
 			}
 		}
+	}
+	if sibling := syntax.ModuleIn(l.rootText, name.Text); sibling != nil && builtins[name.Text] == nil {
+		l.files[name.Text] = l.parse(l.opts.Module, sibling, false)
+		return l.files[name.Text]
 	}
 	if err != nil {
 		text, err = std.Modules.ReadFile(base)

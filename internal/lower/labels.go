@@ -86,6 +86,9 @@ func (lb *labeller) list(nodes []*node, why string, inWith bool, vars assigned) 
 		for _, v := range sets {
 			vars[v] = true
 		}
+		if tail := tailOf(nodes, i); tail != nil {
+			n.inTail = tail.Kind == syntax.StmtReturn
+		}
 		why = whyAfter(nodes, i)
 	}
 }

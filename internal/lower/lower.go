@@ -59,7 +59,7 @@ func Open(opts Options) (*Loaded, error) {
 		opts: opts, design: &ir.Design{}, top: newWorld(),
 		files: map[string]*file{}, reads: map[*ir.Def]varSet{},
 		standIns: map[*ir.Def]bool{}, unsupported: map[*ir.Expr]*diag.Error{},
-		replaced: map[string]entity{}, topLevel: map[*ir.Def]bool{},
+		overrides: map[nameID]*definition{}, redefined: map[nameID]meaning{}, topLevel: map[*ir.Def]bool{},
 	}
 	if err := l.run(l.lowerDesign); err != nil {
 		return nil, err
@@ -88,12 +88,13 @@ const (
 )
 
 type lowerer struct {
-	opts   Options
-	design *ir.Design
-	files  map[string]*file
-	top    *world
-	root   *module
-	main   *algorithm // the algorithm that the design runs, if any
+	opts     Options
+	design   *ir.Design
+	files    map[string]*file
+	rootText []byte
+	top      *world
+	root     *module
+	main     *algorithm // the algorithm that the design runs, if any
 
 	modules     []*module
 	open        []*syntax.Module // the modules being elaborated
@@ -102,7 +103,8 @@ type lowerer struct {
 	topLevel    map[*ir.Def]bool         // the lowered definitions that are not in a LET
 	standIns    map[*ir.Def]bool         // what an instance substitutes for its variables
 	unsupported map[*ir.Expr]*diag.Error // errors, if anything evaluates these
-	replaced    map[string]entity        // built-in operators replaced in every module
+	overrides   map[nameID]*definition   // what the configuration puts in the place of names
+	redefined   map[nameID]meaning       // and in the place of definitions
 	ruledOut    []string                 // the names in Options.Never that disabled a branch
 
 	errs         diag.List
@@ -199,7 +201,7 @@ func (l *lowerer) lowerDesign() {
 	}
 	l.lowerModel(config)
 	for _, name := range l.root.order {
-		if d, ok := l.root.names[name].entity.(*definition); ok && (d.done || !d.generated) {
+		if d, ok := l.root.names[name].entity.(*definition); ok && (d.done || !d.onDemand) {
 			l.lowerDef(d, d.def.Pos)
 			l.design.Defs = append(l.design.Defs, d.def)
 		}

@@ -44,6 +44,9 @@ type module struct {
 // member is one name of a module.
 type member struct {
 	entity   entity
+	original entity // what entity was before the configuration replaced the name
+	id       nameID
+	home     *module // where it is defined, or last given substitutions
 	pos      diag.Pos
 	local    bool // not passed on by EXTENDS or INSTANCE
 	param    bool // a constant or variable, not passed on by INSTANCE
@@ -84,6 +87,16 @@ func (m *module) closure() (list []*module) {
 }
 
 func (l *lowerer) add(m *module, name string, e member) {
+	if e.home == nil {
+		e.home = m
+		e.id = nameID{name, e.pos}
+		e.original = e.entity
+	}
+	// The module of an instance with parameters is elaborated after the configuration is applied.
+	l.redefine(name, &e)
+	if d := l.overrides[e.id]; d != nil {
+		e.entity = d
+	}
 	old := m.names[name]
 	switch {
 	case old == nil:
@@ -187,6 +200,10 @@ func (l *lowerer) declareAll(m *module, decls []*syntax.Decl) {
 			if e.entity = def; d.Name.Text != "" && !m.standard {
 				m.definitions = append(m.definitions, def)
 			}
+		case syntax.DeclTheorem:
+			theorem := l.define(d, &sc, m.world)
+			theorem.onDemand = true
+			e.entity = theorem
 		case syntax.DeclInstance:
 			e.entity = l.declareInstance(m, d)
 		case syntax.DeclModule:
@@ -234,6 +251,7 @@ func (l *lowerer) addToState(w *world, v *variable) {
 		return
 	}
 	v.standIn = l.substitute(w, v.Name, 0)
+	v.world = w
 	w.variables = append(w.variables, v)
 	l.standIns[v.standIn.def] = true
 }
@@ -272,16 +290,9 @@ func (l *lowerer) declareInstance(m *module, d *syntax.Decl) entity {
 		return in
 	}
 	for _, name := range in.mod.order {
-		e := *in.mod.names[name]
-		if e.local || e.param {
-			continue
+		if e := *in.mod.names[name]; !e.local && !e.param {
+			l.add(m, name, instanced(e, d, m))
 		}
-		// As in TLC, replacing an operator of the root module leaves this copy alone.
-		if b, ok := e.entity.(*builtin); ok {
-			e.entity = new(*b)
-		}
-		e.local, e.imported = d.Local, true
-		l.add(m, name, e)
 	}
 	return nil
 }

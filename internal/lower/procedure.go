@@ -161,9 +161,14 @@ func (b *stepBuilder) call(n, tail *node, resume string) {
 		}
 		b.push(p, str(pos, resume), stack)
 	case p != caller:
-		// The new frame replaces the caller's. The translation restores the caller's variables but not its parameters.
+		// The new frame replaces the caller's. PlusCal's translator does not restore the caller's parameters,
+		// which is wrong if an earlier call of the caller is waiting for this one to return.
 		frame := b.bind("frame", op(ir.OpHead, pos, stack))
-		b.restore(caller.vars[caller.params:], frame)
+		if b.a.awaitsItself(caller) {
+			b.restore(caller.vars, frame)
+		} else {
+			b.restore(caller.vars[caller.params:], frame)
+		}
 		b.push(p, index(frame, str(pos, "pc")), op(ir.OpTail, pos, stack))
 	}
 	callee := b.codeFor(p, refs)
@@ -176,6 +181,29 @@ func (b *stepBuilder) call(n, tail *node, resume string) {
 		}
 	}
 	b.jump(pos, callee.label(p.body.labels[0].Name.Text))
+}
+
+// awaitsItself reports whether p can be called while an earlier call of p waits for a return.
+func (a *algorithm) awaitsItself(p *procedure) bool {
+	reached := map[*procedure]bool{}
+	for _, n := range p.body.calls {
+		if !n.inTail {
+			a.reach(n, reached)
+		}
+	}
+	return reached[p]
+}
+
+// reach adds to reached the procedure that a call names, and all that this one can call.
+func (a *algorithm) reach(call *node, reached map[*procedure]bool) {
+	p := a.procedures[call.Name.Text]
+	if p == nil || reached[p] {
+		return
+	}
+	reached[p] = true
+	for _, n := range p.body.calls {
+		a.reach(n, reached)
+	}
 }
 
 // push sets the stack to a frame for p on top of rest.

@@ -15,7 +15,7 @@ import (
 )
 
 // entity is what a name means: a *builtin, *definition, *variable, *instance,
-// *bound, *fixed, *argument, *reference or *place.
+// *bound, *fixed, *argument, *part, *inlined, *reference or *place.
 type entity interface {
 	// arities has one element for each parameter: how many arguments that parameter takes.
 	arities() []int
@@ -53,6 +53,7 @@ type variable struct {
 	value
 	*ir.Var
 	standIn *definition
+	world   *world // of that instance
 }
 
 // binding is a list of local names, innermost first.
@@ -144,6 +145,11 @@ func (sc scope) visible() iter.Seq[string] {
 func (l *lowerer) lookup(name syntax.Name, sc scope) entity {
 	if e := sc.find(name.Text); e != nil {
 		return e
+	}
+	if slices.Contains(sc.mod.Translated, name.Text) && sc.actor == nil {
+		stale := diag.Errorf(name.Pos, "`%s` is not defined", name.Text).
+			Notef(diag.Pos{}, "only the algorithm's translation has it, and that is out of date")
+		return &fixed{expr: l.failingExpr(stale)}
 	}
 	switch name.Text {
 	case "@":

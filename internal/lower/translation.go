@@ -16,7 +16,7 @@ func (a *algorithm) generate(name string, params int, body func(params []*ir.Exp
 	for _, p := range d.def.Params {
 		p.Name = "self"
 	}
-	d.generated = true
+	d.onDemand = true
 	a.l.add(a.mod, name, member{entity: d, pos: pos, weak: true})
 	return d
 }

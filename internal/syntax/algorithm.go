@@ -32,7 +32,10 @@ func parseAlgorithm(file, src string) (a *Algorithm, err error) {
 	if start < 0 {
 		return nil, nil
 	}
-	if err := run(file, src, start, func(p *parser) { a = p.algorithm() }); err != nil {
+	if err := run(file, src, start, func(p *parser) {
+		a = p.algorithm()
+		p.refuseLeftover(a)
+	}); err != nil {
 		return nil, err
 	}
 	if m := optionsLine.FindStringSubmatch(src); m != nil {

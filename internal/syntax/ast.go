@@ -23,10 +23,11 @@ type Notes struct {
 
 // Module is one TLA+ module.
 type Module struct {
-	Name      Name
-	Extends   []Name
-	Decls     []*Decl
-	Algorithm *Algorithm // nil if the file has none
+	Name       Name
+	Extends    []Name
+	Decls      []*Decl
+	Algorithm  *Algorithm // nil if the file has none
+	Translated []string   // the words in the algorithm's translation, which is skipped
 }
 
 // DeclKind says what a Decl declares.
@@ -41,6 +42,7 @@ const (
 	DeclRecursive                 // RECURSIVE Name(Params)
 	DeclInstance                  // [Name(Params) ==] INSTANCE Module WITH With
 	DeclAssume                    // ASSUME [Name ==] Body
+	DeclTheorem                   // THEOREM or AXIOM Name == Body
 	DeclModule                    // a module inside a module: Inner
 )
 
@@ -85,7 +87,7 @@ const (
 	Apply     ExprKind = iota // Text(Args): a name, or any operator; /\, \/ and \X take many Args
 	Number                    // Int
 	String                    // Text
-	Select                    // Args[0]!Text(Args[1:])
+	Select                    // Args[0]!Text(Args[1:]); Text may be a number, or one of : << >> and ( for Args[0]!(Args[1:])
 	Index                     // Args[0][Args[1]]; several keys form a Tuple
 	Field                     // Args[0].Text
 	Tuple                     // <<Args>>
@@ -107,6 +109,7 @@ const (
 	Square                    // [Args[0]]_Args[1]
 	Angle                     // <<Args[0]>>_Args[1]
 	Fair                      // Text is WF_ or SF_, applied to action Args[0] with subscript Args[1]
+	Labelled                  // Text(Names):: Args[0]
 	Opaque                    // legal TLA+ that has no value here; Text says what it is
 )
 
@@ -121,6 +124,7 @@ type Expr struct {
 	Bounds  []Bound
 	Updates []Update
 	Defs    []*Decl
+	Chained bool // Args were written with the operator between them, and not as a bulleted list
 }
 
 // Update is `!Path = Value` in an EXCEPT. A field in Path is a String.
@@ -155,7 +159,8 @@ type Algorithm struct {
 	Archetypes []*Routine
 	Mappings   []*MappingMacro
 	Processes  []*Process
-	Body       []*Stmt // of an algorithm without processes
+	Body       []*Stmt  // of an algorithm without processes
+	SpareBrace diag.Pos // of a `}` after its end, if there is one
 }
 
 // VarDecl declares a variable or a parameter of an algorithm.

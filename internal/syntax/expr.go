@@ -49,6 +49,7 @@ func (p *parser) operand(prev *operator) *Expr {
 		right := p.operand(op)
 		if op == last && (op.name == `/\` || op.name == `\/` || op.name == `\X`) {
 			left.Args = append(left.Args, right)
+			left.Chained = op.name != `\X`
 			continue
 		}
 		p.deeper()
@@ -141,6 +142,8 @@ func (p *parser) primary() *Expr {
 		return p.selections(&Expr{Kind: Opaque, Pos: p.next().pos, Text: "a proof step"}, true)
 	case p.accept("@"):
 		return &Expr{Pos: t.pos, Text: "@"}
+	case t.kind == tSymbol && (infixOps[t.text] != nil || isPostfix(t.text)) && p.peek(1).is("("): // as in +(1, 2)
+		return &Expr{Pos: t.pos, Text: p.next().text, Args: p.arguments()}
 	case p.accept("("):
 		e := p.enclosed()
 		p.expect(")")
@@ -245,7 +248,11 @@ func (p *parser) application() *Expr {
 	t := p.next()
 	e := &Expr{Pos: t.pos, Text: t.text, Args: p.arguments()}
 	if p.accept("::") {
-		return p.expr()
+		label := &Expr{Kind: Labelled, Pos: t.pos, Text: t.text, Args: []*Expr{p.expr()}}
+		for _, param := range e.Args {
+			label.Names = append(label.Names, Name{param.Text, param.Pos})
+		}
+		return label
 	}
 	return p.selections(e, true)
 }
@@ -260,15 +267,15 @@ func (p *parser) selections(e *Expr, withArguments bool) *Expr {
 			if withArguments {
 				e.Args = append(e.Args, p.arguments()...)
 			}
-			continue
 		case t.is("("):
-			p.arguments()
-		case t.kind == tNumber || t.is(":", "<<", ">>", "@"):
-			p.next()
+			e = &Expr{Kind: Select, Pos: e.Pos, Text: "(", Args: append([]*Expr{e}, p.arguments()...)}
+		case t.kind == tNumber || t.is(":", "<<", ">>"):
+			e = &Expr{Kind: Select, Pos: e.Pos, Text: p.next().text, Args: []*Expr{e}}
+		case p.accept("@"):
+			e = &Expr{Kind: Opaque, Pos: e.Pos, Text: "a reference to part of a definition with `@`"}
 		default:
 			p.expected("a name")
 		}
-		e = &Expr{Kind: Opaque, Pos: e.Pos, Text: "a reference to part of a definition"}
 	}
 	return e
 }

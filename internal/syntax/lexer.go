@@ -55,6 +55,7 @@ type lexer struct {
 	pos             diag.Pos
 	indent          int
 	skipTranslation bool
+	translated      []string         // the words that were skipped
 	lastLine        int              // the line of the last token
 	trailing        map[int][]string // comments that follow a token, by line
 }
@@ -91,6 +92,7 @@ func (l *lexer) advance(n int) string {
 var (
 	translationStart = regexp.MustCompile(`^\\\*+\s*BEGIN TRANSLATION`)
 	translationEnd   = regexp.MustCompile(`\\\*+[ \t]*END TRANSLATION.*`)
+	identifier       = regexp.MustCompile(`\w+`)
 	proofStep        = regexp.MustCompile(`^<(\d+|[*+])>(\w*\.*)`)
 	number           = regexp.MustCompile(`^(\d+(\.\d+)?|\\[bB][01]+|\\[oO][0-7]+|\\[hH][0-9a-fA-F]+)`)
 	escapes          = map[byte]byte{'"': '"', '\\': '\\', 't': '\t', 'n': '\n', 'f': '\f', 'r': '\r'}
@@ -113,7 +115,7 @@ func (l *lexer) skipBlank() (lead []string, closed bool) {
 			comment, _, _ := strings.Cut(rest, "\n")
 			if l.skipTranslation && translationStart.MatchString(comment) {
 				if end := translationEnd.FindStringIndex(rest); end != nil {
-					l.advance(end[1])
+					l.translated = append(l.translated, identifier.FindAllString(l.advance(end[1]), -1)...)
 					continue
 				}
 				l.skipTranslation = false

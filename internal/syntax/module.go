@@ -11,21 +11,19 @@ var moduleStart = regexp.MustCompile(`-{4,}\s*MODULE\b`)
 // ParseModule parses the module in src, and the algorithm if the file has one.
 // The error is a diag.List.
 func ParseModule(file string, src []byte) (m *Module, err error) {
-	text := clean(src)
+	text := firstModule(clean(src))
 	start := moduleStart.FindStringIndex(text)
 	if start == nil {
 		return nil, diag.List{diag.Errorf(diag.Pos{File: file, Line: 1, Col: 1}, "no module here: expected a line like `---- MODULE Name ----`")}
 	}
-	algorithm, err := parseAlgorithm(file, text)
-	if err != nil {
-		return nil, err
-	}
-	err = run(file, text, start[0], func(p *parser) {
-		p.lex.skipTranslation = algorithm != nil
+	algorithm, algorithmErr := parseAlgorithm(file, text)
+	moduleErr := run(file, text, start[0], func(p *parser) {
+		p.lex.skipTranslation = algorithm != nil || algorithmErr != nil
 		m = p.module()
+		m.Translated = p.lex.translated
 	})
-	if err != nil {
-		return nil, err
+	if errs := diag.Merge(algorithmErr, moduleErr); len(errs) > 0 {
+		return nil, errs
 	}
 	m.Algorithm = algorithm
 	return m, nil
@@ -49,7 +47,7 @@ func (p *parser) module() *Module {
 		if p.peek(0).kind == tEOF {
 			p.expected("`====` to end the module")
 		}
-		m.Decls = append(m.Decls, p.unit()...)
+		p.recovering(func() { m.Decls = append(m.Decls, p.unit()...) }, p.nextUnit)
 	}
 	p.next()
 	return m
@@ -69,15 +67,17 @@ func (p *parser) unit() []*Decl {
 		return p.declarations(DeclVariable, from)
 	case p.accept("ASSUME", "ASSUMPTION", "AXIOM"):
 		d := &Decl{Kind: DeclAssume, Name: Name{p.statementName(), t.pos}}
-		if d.Body = p.expr(); !t.is("AXIOM") { // TLC does not check an axiom
-			return []*Decl{d}
+		d.Body = p.expr()
+		if t.is("AXIOM") { // TLC does not check an axiom
+			d.Kind = DeclTheorem
 		}
+		return []*Decl{d}
 	case p.accept("THEOREM", "LEMMA", "PROPOSITION", "COROLLARY"):
 		name := Name{p.statementName(), t.pos}
-		p.skipClaim()
+		claim := p.claim()
 		p.skipProof()
 		if name.Text != "" {
-			return []*Decl{{Kind: DeclOperator, Name: name, Body: &Expr{Kind: Opaque, Pos: t.pos, Text: "using a theorem as a formula"}}}
+			return []*Decl{{Kind: DeclTheorem, Name: name, Body: claim}}
 		}
 	case t.is("USE", "HIDE") && !p.peek(1).is("=="):
 		p.next()

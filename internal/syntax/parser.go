@@ -23,6 +23,7 @@ type parser struct {
 	modular     bool
 	braces      bool // the algorithm uses the C syntax
 	noted       []noted
+	errs        diag.List // the mistakes that parsing went on after
 }
 
 // noted is a declaration that still needs the comments after it on its lines.
@@ -36,18 +37,14 @@ type noted struct {
 type bailout struct{ err *diag.Error }
 
 // run calls parse on a parser that starts at the given offset.
-func run(file, src string, start int, parse func(*parser)) (err error) {
+func run(file, src string, start int, parse func(*parser)) error {
 	p := &parser{lex: newLexer(file, src, start), bullet: -1}
-	defer func() {
-		switch r := recover().(type) {
-		case nil:
-		case bailout:
-			err = diag.List{r.err}
-		default:
-			panic(r)
-		}
-	}()
-	parse(p)
+	if err := p.attempt(func() { parse(p) }); err != nil {
+		p.errs = append(p.errs, err)
+	}
+	if len(p.errs) > 0 {
+		return p.errs
+	}
 	p.peek(0) // reads the comments that follow the last token
 	for _, n := range p.noted {
 		comments := slices.Concat(n.lead, p.lex.trailing[n.first])

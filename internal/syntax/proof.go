@@ -1,26 +1,29 @@
 package syntax
 
 // Claim = Expr | "ASSUME" Hypothesis {"," Hypothesis} "PROVE" Expr
-func (p *parser) skipClaim() {
+func (p *parser) claim() *Expr {
 	defer p.restore(p.depth, p.bullet)
 	p.deeper()
 	if p.peek(1).is("::") && p.peek(2).is("ASSUME") {
 		p.at += 2
 	}
-	if p.accept("ASSUME") {
-		for p.skipHypothesis(); p.accept(","); {
-			p.skipHypothesis()
-		}
-		p.expect("PROVE")
+	t := p.peek(0)
+	if !p.accept("ASSUME") {
+		return p.expr()
 	}
+	for p.skipHypothesis(); p.accept(","); {
+		p.skipHypothesis()
+	}
+	p.expect("PROVE")
 	p.expr()
+	return &Expr{Kind: Opaque, Pos: t.pos, Text: "using ASSUME ... PROVE as a formula"}
 }
 
 // Hypothesis = Claim | ["NEW"] [Level] Param ["\in" Expr]
 func (p *parser) skipHypothesis() {
 	isNew := p.accept("NEW")
 	if !p.accept("CONSTANT", "VARIABLE", "STATE", "ACTION", "TEMPORAL") && !isNew {
-		p.skipClaim()
+		p.claim()
 		return
 	}
 	p.param()

@@ -20,7 +20,13 @@ func (p *parser) atBlockEnd() bool {
 // Statements = Statement {";" Statement} [";"]; no ";" is needed after a "}"
 func (p *parser) statements() (list []*Stmt) {
 	for {
-		list = append(list, p.statement()...)
+		if !p.recovering(func() { list = append(list, p.statement()...) }, p.nextStatement) {
+			list = append(list, &Stmt{})
+			if p.atBlockEnd() {
+				return list
+			}
+			continue
+		}
 		closed := p.braces && p.toks[p.at-1].is("}", ";")
 		separated := p.accept(";")
 		if p.atBlockEnd() {
