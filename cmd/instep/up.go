@@ -45,6 +45,7 @@ type upCmd struct {
 	Password string        `env:"INSTEP_PASSWORD" help:"What clients must give."`
 	TLS      []string      `name:"tls" placeholder:"clients,peers" help:"The streams to encrypt."`
 	Retain   int64         `placeholder:"MIB" help:"How much recording each process keeps (default: 2048)."`
+	Memory   int64         `placeholder:"MIB" help:"Each process's memory budget (default: its share of its cgroup's or machine's memory)."`
 	Revive   bool          `help:"Also restart failed nodes that keep nothing on disk."`
 	Timeout  time.Duration `default:"1m" help:"How long to wait for the groups to serve."`
 }
@@ -62,7 +63,10 @@ func (s started) String() string {
 }
 
 func (c *upCmd) Run(ctx context.Context, out *Output) error {
-	plan := deploy.Plan{Layout: deploy.Layout(c.Layout), Password: c.Password, TLS: c.TLS, RetainMiB: c.Retain}
+	plan := deploy.Plan{Layout: deploy.Layout(c.Layout), Password: c.Password, TLS: c.TLS, RetainMiB: c.Retain, MemoryMiB: c.Memory}
+	if c.Memory != 0 && c.Memory < deploy.MinMemoryMiB {
+		return fmt.Errorf("--memory must be at least %d", deploy.MinMemoryMiB)
+	}
 	for _, flag := range []struct {
 		name        string
 		given, into *int

@@ -256,6 +256,8 @@ func (w *writer) read(s *types.Stmt) {
 		answer("tx.Suspects(" + res + ", " + to + ")")
 	case layout.Clock:
 		answer("tx.Clock(" + res + ")")
+	case layout.MemoryPressure:
+		answer("tx.Pressure(" + res + ")")
 	case layout.Nonce:
 		answer("tx.Nonce()")
 	case layout.Boot:

@@ -24,6 +24,7 @@ const (
 	KindClock        Kind = "clock"
 	KindNonce        Kind = "nonce"
 	KindBoot         Kind = "boot"
+	KindMemory       Kind = "memory"
 	// KindExternal is supplied by a program that embeds the compiled design.
 	KindExternal Kind = "external"
 	// kindPrivate is no resource: in the settings it gives each node its own copy of a global.
@@ -59,6 +60,8 @@ const (
 	Nonce       View = "Nonce"
 	Boot        View = "Boot"
 	External    View = "External"
+	// MemoryPressure reads how near the node's host is to its memory budget.
+	MemoryPressure View = "MemoryPressure"
 )
 
 // Early reports whether writes through v leave without waiting for a flush.
@@ -74,6 +77,7 @@ var kinds = map[Kind][]View{
 	KindClock:        {Clock},
 	KindNonce:        {Nonce},
 	KindBoot:         {Boot},
+	KindMemory:       {MemoryPressure},
 	KindExternal:     {External},
 	kindPrivate:      {Inline},
 	kindTicker:       {Timer},

@@ -51,6 +51,11 @@ PortHistory(old, new) ==
 (* A timer's or a detector's variable is how often it may still say TRUE.    *)
 Spend(budget) == IF budget > 0 THEN budget - 1 ELSE budget
 
+(* The levels of memory pressure above 0. The resource's variable is how     *)
+(* often it may still give one of them.                                      *)
+MemoryTight == 1   \* give up what is kept only for convenience
+MemoryFull == 2    \* refuse work that needs more
+
 (* A clock starts again at each boot.                                        *)
 MaxClock == 2
 Clocks(nodes) == [n \in nodes |-> 0]
@@ -160,6 +165,18 @@ BootRelease(boot, outs) ==
         read {
             either { yield FALSE; }
             or { await $variable # 0; $variable := Spend($variable); yield TRUE; }
+        }
+        write { assert FALSE; yield $variable; }
+    }
+
+    mapping macro MemoryPressure {
+        read {
+            either { yield 0; }
+            or {
+                await $variable # 0;
+                $variable := Spend($variable);
+                with (level \in {MemoryTight, MemoryFull}) { yield level; }
+            }
         }
         write { assert FALSE; yield $variable; }
     }

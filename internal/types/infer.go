@@ -107,7 +107,7 @@ func (c *checker) declareResource(lr *layout.Resource) {
 	switch r.Kind {
 	case layout.KindTimer, layout.KindDetector:
 		r.Read = BoolType
-	case layout.KindClock, layout.KindNonce:
+	case layout.KindClock, layout.KindNonce, layout.KindMemory:
 		r.Read = IntType
 	case layout.KindBoot:
 		r.Read = SymbolType

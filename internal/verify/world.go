@@ -117,6 +117,8 @@ func (n *seat) read(s *ir.Read, view layout.View) func(value.Value) value.Value 
 		return checked(schema.Bool, "a running node is always connected", value.Value.Bool)
 	case layout.LinkLength:
 		return checked(schema.Int, "a length is never negative", func(v value.Value) bool { return v.Int() >= 0 })
+	case layout.MemoryPressure:
+		return checked(schema.Int, "memory pressure is 0, 1 or 2", func(v value.Value) bool { return v.Int() >= 0 && v.Int() <= 2 })
 	case layout.Clock:
 		return checked(schema.Int, "a clock never goes back", func(v value.Value) bool {
 			last := n.clock

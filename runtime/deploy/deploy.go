@@ -23,6 +23,8 @@ const (
 	Version = 1
 	// Slots is the number of hash slots that the groups divide among themselves.
 	Slots = 16384
+	// MinMemoryMiB is the least memory budget that a host can be given.
+	MinMemoryMiB = 64
 )
 
 // Cluster is the content of a cluster file.
@@ -41,7 +43,9 @@ type Cluster struct {
 	// Ports is the number of ports for clients that each node has, if more than one.
 	Ports int `toml:"ports,omitempty"`
 	// RetainMiB is how much recording each host keeps, if not the default.
-	RetainMiB int64  `toml:"retain_mib,omitempty"`
+	RetainMiB int64 `toml:"retain_mib,omitempty"`
+	// MemoryMiB is each host's memory budget, if that is less than its share of its real limits.
+	MemoryMiB int64  `toml:"memory_mib,omitempty"`
 	TLS       TLS    `toml:"tls,omitempty"`
 	Hosts     []Host `toml:"host"` // by ID
 	Nodes     []Node `toml:"node"` // by ID: by group, then by index
@@ -203,6 +207,8 @@ func (c *Cluster) validate() error {
 		return errors.New("the cluster needs an id and a secret")
 	case c.RetainMiB < 0 || c.RetainMiB > 1<<40:
 		return fmt.Errorf("a host cannot keep %d MiB of recording", c.RetainMiB)
+	case c.MemoryMiB != 0 && (c.MemoryMiB < MinMemoryMiB || c.MemoryMiB > 1<<40):
+		return fmt.Errorf("a host cannot have a memory budget of %d MiB; the least is %d", c.MemoryMiB, MinMemoryMiB)
 	case c.Groups < 1 || c.Groups > Slots || c.Replicas < 1 || len(c.Nodes) != c.Groups*c.Replicas:
 		return fmt.Errorf("%d nodes are not %d groups of %d", len(c.Nodes), c.Groups, c.Replicas)
 	}

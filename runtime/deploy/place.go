@@ -47,6 +47,8 @@ type Plan struct {
 	Password string `toml:"password"`
 	// RetainMiB is how much recording each host keeps, if not the default.
 	RetainMiB int64 `toml:"retain_mib"`
+	// MemoryMiB is each host's memory budget, if not the default.
+	MemoryMiB int64 `toml:"memory_mib"`
 	// TLS lists the streams to encrypt: "clients", "peers" or both.
 	TLS []string `toml:"tls"`
 	// Machines is empty for a cluster on this machine's loopback address.
@@ -104,7 +106,8 @@ func Place(p Plan) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{Version: Version, ID: strings.ToLower(rand.Text()[:16]), Revision: 1, Secret: rand.Text(),
-		Password: p.Password, Layout: p.Layout, Groups: p.Groups, Replicas: p.Replicas, Ports: p.Ports, RetainMiB: p.RetainMiB}
+		Password: p.Password, Layout: p.Layout, Groups: p.Groups, Replicas: p.Replicas, Ports: p.Ports, RetainMiB: p.RetainMiB,
+		MemoryMiB: p.MemoryMiB}
 	var err error
 	if c.TLS, err = newTLS(c.ID, p.TLS); err != nil {
 		return nil, err

@@ -70,6 +70,8 @@ type Host struct {
 	mesh   *link.Mesh
 	err    error
 
+	pressure node.Pressure
+
 	members []*member // by slot
 	byID    []*member // by the cluster's node id; nil for those elsewhere
 	ports   []memberPort

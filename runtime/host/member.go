@@ -60,7 +60,7 @@ func (m *member) openResources() (err error) {
 	h := m.host
 	for res, r := range h.Design.Schema.Resources {
 		switch r.Kind {
-		case node.KindTimer, node.KindDetector, node.KindClock, node.KindNonce, node.KindBoot:
+		case node.KindTimer, node.KindDetector, node.KindClock, node.KindNonce, node.KindBoot, node.KindMemory:
 		case node.KindLink:
 			m.kinds[res] = toLink
 		case node.KindReliable:

@@ -57,6 +57,7 @@ const (
 	KindClock    = "clock"
 	KindNonce    = "nonce"
 	KindBoot     = "boot"
+	KindMemory   = "memory"
 )
 
 // Role is what the scheduler knows of one kind of node.

@@ -33,6 +33,7 @@ type Node struct {
 	branches  []*branches // by step
 	resources []resource
 	supplied  []Supplied
+	pressure  Pressure
 	awake     bool
 	next      int    // the process with which the next Run begins
 	woken     waking // whose readers have all been woken, and have not slept since
