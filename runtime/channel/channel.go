@@ -45,6 +45,7 @@ type Channel struct {
 	reads, writes bool
 	unread        []port.Request
 	takers        []port.Request // each is owed the next value written
+	answered      port.Request   // the last that was given one; its Seq is 0 before that
 	untaken       []string
 	bytes         int
 	nextTick      time.Duration
@@ -95,6 +96,7 @@ func (c *Channel) match() {
 	for len(c.takers) > 0 && len(c.untaken) > 0 {
 		c.Frontend.Reply(c.takers[0].Conn, c.takers[0].Seq, []byte(c.untaken[0]))
 		c.bytes -= len(c.untaken[0]) + perValue
+		c.answered = c.takers[0]
 		c.takers, c.untaken = c.takers[1:], c.untaken[1:]
 	}
 }
@@ -118,9 +120,12 @@ func (c *Channel) Consume() bool {
 	return true
 }
 
-// Write implements node.Supplied. A reply to no request is dropped, as on a port.
+// Write implements node.Supplied. A reply that is not owed is one more to the last request.
 func (c *Channel) Write(value []byte) {
 	if c.reads && len(c.takers) == 0 {
+		if c.answered.Seq > 0 {
+			c.Frontend.Reply(c.answered.Conn, c.answered.Seq, value)
+		}
 		return
 	}
 	c.untaken, c.bytes = append(c.untaken, string(value)), c.bytes+len(value)+perValue

@@ -58,7 +58,8 @@ func TestRepliesGoToTheRequestsThatWereRead(t *testing.T) {
 	}
 	c.Write([]byte("A"))
 	c.Write([]byte("B"))
-	f.want(t, `1.1 "A"`, `2.1 "B"`)
+	c.Write([]byte("more"))
+	f.want(t, `1.1 "A"`, `2.1 "B"`, `2.1 "more"`)
 }
 
 func TestAnInputAloneAnswersWhenItIsRead(t *testing.T) {

@@ -11,6 +11,7 @@ type Client struct {
 	net.Conn
 	password string // until it is sent
 	in       *json.Decoder
+	line     int64 // the last that was sent
 }
 
 // NewClient speaks the protocol on conn. password is empty if the cluster has none.
@@ -18,7 +19,7 @@ func NewClient(conn net.Conn, password string) *Client {
 	return &Client{Conn: conn, password: password, in: json.NewDecoder(conn)}
 }
 
-// Call sends a request, and stores the answer in the value that reply points to.
+// Call sends a request, and stores its first answer in the value that reply points to.
 // After an error of the connection, the request's outcome is unknown and the client is of no use.
 func (c *Client) Call(request, reply any) error {
 	out := json.NewEncoder(c.Conn)
@@ -27,15 +28,22 @@ func (c *Client) Call(request, reply any) error {
 			return err
 		}
 		c.password = ""
+		c.line++
 	}
 	if err := out.Encode(request); err != nil {
 		return err
 	}
-	var a answer
-	if err := c.in.Decode(&a); err != nil {
-		return err
-	} else if a.Error != "" {
-		return errors.New(a.Error)
+	c.line++
+	for {
+		var a answer
+		if err := c.in.Decode(&a); err != nil {
+			return err
+		}
+		if a.Error != "" {
+			return errors.New(a.Error)
+		}
+		if a.Line == c.line {
+			return json.Unmarshal(a.Reply, reply)
+		}
 	}
-	return json.Unmarshal(a.Reply, reply)
 }

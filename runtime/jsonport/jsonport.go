@@ -4,7 +4,8 @@
 //	{"line":1,"reply":true}
 //	{"line":2,"error":"..."}
 //
-// in the order in which the design answers. If the cluster has a password, the
+// in the order in which the design answers. A request may get several replies, and
+// one that the design sends unasked has line 0. If the cluster has a password, the
 // first line is that, as a JSON string.
 package jsonport
 
@@ -27,6 +28,8 @@ const (
 	maxOwed    = 1024     // requests of one connection that have no reply
 	maxPending = 32 << 20 // bytes of those of all connections
 	maxUnread  = 1 << 20
+	// A connection is closed when this many bytes are unread, and the design sends more than is owed.
+	dropUnread = 32 << 20
 	perRequest = 128
 	// linger is how long a closed connection's requests still count, how long a client
 	// has to log in, and how long one that has closed its half waits for each reply.
@@ -52,15 +55,11 @@ type conn struct {
 	stream      netio.Conn
 	id          int64
 	line, seq   int64
-	owed        map[int64]owed // by sequence number
+	lines       lineIndex
+	owed        map[int64]int // by sequence number, the size of each request that has no reply
 	known, gone bool
 	ending      bool          // the client has sent its last byte
 	since       time.Duration // its start or its end; while it is ending, its last progress
-}
-
-type owed struct {
-	line int64
-	size int
 }
 
 type answer struct {
@@ -79,7 +78,7 @@ func Open(net netio.Net, addr, password string, s *schema.Schema, resource schem
 
 func (p *Port) accept(stream netio.Conn) netio.Handler {
 	p.lastID++
-	c := &conn{port: p, stream: stream, id: p.lastID, owed: map[int64]owed{}, known: p.password == "", since: p.net.Now()}
+	c := &conn{port: p, stream: stream, id: p.lastID, owed: map[int64]int{}, known: p.password == "", since: p.net.Now()}
 	if p.conns[c.id] = c; len(p.conns) > maxConns {
 		c.end("too many connections")
 	}
@@ -98,14 +97,27 @@ func (p *Port) Reply(conn, seq int64, body []byte) {
 	if c == nil {
 		return
 	}
-	if o, ok := c.owed[seq]; ok {
-		delete(c.owed, seq)
-		p.pending -= o.size
-		c.say(answer{Line: o.line, Reply: Decode(p.schema, p.resource.Write, string(body))})
-		if c.stream.Pause(c.full()); c.ending && !c.gone {
-			c.since = p.net.Now()
-		}
+	size, owed := c.owed[seq]
+	delete(c.owed, seq)
+	p.pending -= size
+	if !owed && c.stream.Queued() >= dropUnread {
+		c.close()
 	}
+	if c.gone {
+		return
+	}
+	c.say(answer{Line: c.lineOf(seq), Reply: Decode(p.schema, p.resource.Write, string(body))})
+	if c.stream.Pause(c.full()); c.ending {
+		c.since = p.net.Now()
+	}
+}
+
+// lineOf is the line of a request, or 0 if the client has sent no such request.
+func (c *conn) lineOf(seq int64) int64 {
+	if seq > c.seq {
+		return 0
+	}
+	return c.lines.find(seq)
 }
 
 // Tick implements port.Frontend.
@@ -113,8 +125,8 @@ func (p *Port) Tick(now time.Duration, _ port.Status) {
 	for _, c := range p.conns {
 		switch expired := now > c.since+linger; {
 		case c.gone && (expired || len(c.owed) == 0):
-			for _, o := range c.owed {
-				p.pending -= o.size
+			for _, size := range c.owed {
+				p.pending -= size
 			}
 			delete(p.conns, c.id)
 		case c.gone:
@@ -151,7 +163,7 @@ func (c *conn) say(a answer) {
 // abandon answers the requests that have no reply.
 func (c *conn) abandon(why string) {
 	for _, seq := range slices.Sorted(maps.Keys(c.owed)) {
-		c.say(answer{Line: c.owed[seq].line, Error: "outcome unknown: " + why})
+		c.say(answer{Line: c.lineOf(seq), Error: "outcome unknown: " + why})
 	}
 }
 
@@ -224,7 +236,8 @@ func (c *conn) take(line []byte) {
 		return
 	}
 	c.seq++
-	c.owed[c.seq] = owed{c.line, len(body) + perRequest}
+	c.lines.add(c.seq, c.line)
+	c.owed[c.seq] = len(body) + perRequest
 	p.pending += len(body) + perRequest
 	p.requests = append(p.requests, port.Request{Conn: c.id, Seq: c.seq, Body: body})
 }

@@ -124,3 +124,37 @@ func TestAClientThatClosesItsHalfGetsItsReplies(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryReplyIsDelivered(t *testing.T) {
+	s := new(stream)
+	p := &Port{net: s, schema: design, resource: schema.Resource{Read: integer, Write: integer}, conns: map[int64]*conn{}}
+	p.accept(s).Received([]byte("5\ntrue\n6\n"))
+	requests, _ := p.Requests()
+	s.Reset()
+	for _, seq := range []int64{1, 2, 1, 2, 0, 3} {
+		p.Reply(1, seq, []byte(requests[0].Body))
+	}
+	var want string
+	for _, line := range "131300" {
+		want += `{"line":` + string(line) + `,"reply":5}` + "\n"
+	}
+	if s.String() != want || p.pending != 0 {
+		t.Fatalf("%d bytes are pending, and the client got\n%s", p.pending, s)
+	}
+}
+
+func TestAClientPassesOverLaterReplies(t *testing.T) {
+	ours, theirs := net.Pipe()
+	defer func() { _ = ours.Close() }()
+	go func() { _, _ = io.Copy(io.Discard, theirs) }()
+	go func() {
+		_, _ = io.WriteString(theirs, `{"line":1,"reply":1} {"line":1,"reply":8} {"line":0,"reply":9} {"line":2,"reply":2}`)
+	}()
+	c := NewClient(ours, "")
+	for want := 1; want <= 2; want++ {
+		var got int
+		if err := c.Call(0, &got); err != nil || got != want {
+			t.Fatalf("call %d got %d, %v", want, got, err)
+		}
+	}
+}

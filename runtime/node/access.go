@@ -36,7 +36,7 @@ func (tx *Tx) checkInput() {
 }
 
 // Receive reads a message from a link. The oldest is tried first, and then the
-// first message of each other sender and lane.
+// first message of each other sender and lane. In a stream that is stuck, later ones follow.
 func (tx *Tx) Receive(res int) *wire.Reader {
 	if tx.replay != nil {
 		record.ReadSource(tx.replay)
@@ -58,6 +58,9 @@ func (tx *Tx) Receive(res int) *wire.Reader {
 	if last := s.messages.last(); last != nil {
 		next = position{last.Nonce, last.Seq + 1}
 	}
+	if s.reach > 0 {
+		m = tx.skip(r, s)
+	}
 	s.messages.taken++
 	tx.takes = append(tx.takes, take{from: r, stream: s, taken: &s.messages.taken})
 	tx.Rec = record.AppendSource(tx.Rec, record.Source{
@@ -69,7 +72,7 @@ func (tx *Tx) Receive(res int) *wire.Reader {
 // Offers is for Machine.First. It reports whether a link has a message, or a port a request. If not, the branch waits for one.
 func (tx *Tx) Offers(res, branch int) bool {
 	r := &tx.node.resources[res]
-	return len(r.ready)+r.requests.len() > 0 || tx.await(res, branch)
+	return len(r.ready)+r.requests.len()+len(r.turns) > 0 || tx.await(res, branch)
 }
 
 // Closes is like Offers, for a port's closed connections.
@@ -98,42 +101,6 @@ func (tx *Tx) Pending(res int) int64 {
 		n += int64(s.messages.len() - s.messages.taken)
 	}
 	return tx.answerInt(n)
-}
-
-// Request reads a port's next request.
-func (tx *Tx) Request(res int) (conn, seq int64, body *wire.Reader) {
-	base := int64(tx.node.nonce)
-	if r := tx.replay; r != nil {
-		tx.call.Read(r)
-		return base + int64(tx.call.Conn), int64(tx.call.Seq), r
-	}
-	r := tx.touch(res)
-	q := r.requests.peek()
-	if q == nil {
-		return 0, 0, nil
-	}
-	r.requests.taken++
-	tx.takes = append(tx.takes, take{from: r, taken: &r.requests.taken})
-	call := record.Call{Conn: uint64(q.Conn), Seq: uint64(q.Seq)}
-	tx.Rec, tx.call = call.Append(tx.Rec, tx.call), call
-	return base + q.Conn, q.Seq, tx.open(q.Body)
-}
-
-// Closed reads a connection that has closed, and whose requests have all been read.
-func (tx *Tx) Closed(res int) (conn int64, ok bool) {
-	base := int64(tx.node.nonce)
-	if tx.replay != nil {
-		return base + int64(tx.replay.Uint()), true
-	}
-	r := tx.touch(res)
-	c := r.closings.peek()
-	if c == nil || c.after > r.served {
-		return 0, false
-	}
-	r.closings.taken++
-	tx.takes = append(tx.takes, take{from: r, taken: &r.closings.taken})
-	tx.Rec = wire.AppendUint(tx.Rec, uint64(c.conn))
-	return base + c.conn, true
 }
 
 // Timer reads whether a timer has expired since it was last rearmed.
@@ -252,12 +219,6 @@ func (tx *Tx) Room(res, to int) bool {
 	return unread < tx.node.design.Settings[res].capacity()
 }
 
-// Reply answers a port's request with the body.
-func (tx *Tx) Reply(res int, lane record.Lane, conn, seq int64) {
-	o := tx.output(res, lane)
-	o.Conn, o.Seq = conn-int64(tx.node.nonce), seq
-}
-
 // Write writes the body to a Supplied resource.
 func (tx *Tx) Write(res int) { tx.output(res, Held) }
 
@@ -298,4 +259,7 @@ type take struct {
 	taken  *int    // the count that the read raised
 }
 
-func (t take) undo() { *t.taken-- }
+func (t take) undo() {
+	*t.taken--
+	t.from.refused = true
+}

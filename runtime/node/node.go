@@ -40,6 +40,8 @@ type Node struct {
 
 	now, booted, deadline time.Duration
 	nonce, bootSymbol     uint64
+	watch                 watch
+	portBits              int // the low bits of a connection's number, which tell the ports apart
 	arrivals              uint64
 	steps, events         uint64
 	running               int // the step, for errors
@@ -60,6 +62,7 @@ func New(d *Design, index int, env Env) *Node {
 		env: env, deadline: Never, resources: make([]resource, len(d.Schema.Resources)),
 	}
 	n.tx.node = n
+	n.numberPorts()
 	n.processes = make([]process, n.role.Processes)
 	n.branches = make([]*branches, len(n.names))
 	for step, reads := range n.role.Branches {

@@ -5,7 +5,6 @@ import (
 	"math"
 	"time"
 
-	"instep/runtime/port"
 	"instep/runtime/record"
 )
 
@@ -19,8 +18,6 @@ const maxGrain = 25 * time.Millisecond
 const (
 	maxStreamBytes    = 32 << 20
 	maxStreamMessages = 1 << 16
-	// Closings beyond this are dropped, since a design need not read them.
-	maxClosings = 1 << 16
 )
 
 func (s Settings) period() time.Duration { return cmp.Or(s.Period, time.Second) }
@@ -42,17 +39,11 @@ type resource struct {
 	sent    []uint64  // by destination and lane
 	unread  []int     // by destination, on a reliable link
 
-	requests queue[port.Request]
-	served   uint64 // requests consumed
-	closings queue[closing]
+	portEnd
+	refused bool // a step has read from it, and then blocked
 
 	supplied Supplied
 	peeked   int
-}
-
-type closing struct {
-	conn  int64
-	after uint64 // requests that come before it
 }
 
 // Message is a message that has arrived.
@@ -70,6 +61,8 @@ type stream struct {
 	messages queue[Message]
 	bytes    int
 	next     position // what a reader of the recording expects
+	reach    int      // how many messages a read may skip; 0 unless the stream is stuck
+	watched  uint64   // the arrival of the message that was first when the node's watch began
 }
 
 // queue is a FIFO whose first taken items have been read by the running step.
@@ -145,18 +138,6 @@ func (n *Node) Deliver(res, sender int, lane record.Lane, m Message) bool {
 	return true
 }
 
-// Submit queues what a port's front end has gathered.
-func (n *Node) Submit(res int, requests []port.Request, closed []int64) {
-	r := &n.resources[res]
-	r.requests.push(requests...)
-	for _, conn := range closed {
-		if r.closings.len() < maxClosings {
-			r.closings.push(closing{conn, r.served + uint64(r.requests.len())})
-		}
-	}
-	n.Notify(res)
-}
-
 // Acknowledged says that a node has read k more messages of a reliable link.
 func (n *Node) Acknowledged(res, to, k int) {
 	n.resources[res].unread[to] -= k
@@ -181,14 +162,17 @@ func (n *Node) consume(t take) bool {
 		n.env.Consumed(r.index, t.stream.sender, t.stream.lane, m)
 	case t.stream != nil:
 		r.consumeMessage(t.stream)
+		if t.stream.reach > 0 {
+			n.narrow()
+		}
 	case t.taken == &r.requests.taken:
 		r.requests.pop()
 		r.served++
-	case t.taken == &r.closings.taken:
-		r.closings.pop()
-	default:
+	case t.taken == &r.peeked:
 		r.peeked--
 		return r.supplied.Consume()
+	default:
+		r.consumeOutOfOrder(t.taken)
 	}
 	return true
 }
@@ -246,7 +230,7 @@ func (n *Node) pollSoon(r *resource) {
 func (n *Node) Deadline() time.Duration { return n.deadline }
 
 func (n *Node) expire() {
-	n.deadline = Never
+	n.deadline = n.endWatch()
 	for i := range n.resources {
 		r := &n.resources[i]
 		if r.deadline <= n.now {
@@ -261,7 +245,7 @@ func (n *Node) expire() {
 func (n *Node) Inputs() (count int) {
 	for i := range n.resources {
 		r := &n.resources[i]
-		count += r.requests.len()
+		count += r.unreadRequests()
 		for _, s := range r.ready {
 			count += s.messages.len()
 		}

@@ -117,6 +117,9 @@ func (n *Node) Run(now time.Duration) (err error) {
 				}
 			}
 		}
+		if !n.awake && (tx.refused || n.watch.ended) {
+			n.unblockIdle()
+		}
 	}
 	return nil
 }
@@ -126,6 +129,7 @@ func (n *Node) interrupt(i int) {
 	n.processes[i].yield()
 	n.next = i + 1
 	n.awake = true
+	n.unblockBusy()
 }
 
 func (n *Node) failure(cause any) error {

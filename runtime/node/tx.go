@@ -15,6 +15,7 @@ type Tx struct {
 	chain   uint64
 	changed Vars
 	dirty   bool
+	refused bool   // some resource has been, since the node was last idle
 	touched uint64 // resources, by bit
 	takes   []take
 	effects []effect
@@ -174,6 +175,7 @@ func (tx *Tx) setMark(m *mark) {
 func (tx *Tx) rewind(m *mark) {
 	for _, t := range tx.takes[m.takes:] {
 		t.undo()
+		tx.refused = true
 		tx.call = record.Call{}
 	}
 	// One to a statement, Go stores only the lengths.

@@ -20,7 +20,8 @@ type Frontend interface {
 	// The front end bounds the requests that have no reply yet.
 	Requests() (requests []Request, closed []int64)
 	// Reply answers a request; body is valid only during the call. Replies may come in any
-	// order. One to a closed connection, or a second one, is dropped.
+	// order. One to a connection that is not open is dropped. A front end whose protocol has one
+	// reply for each request drops any other too, and the design's checks refuse to send one.
 	Reply(conn, seq int64, body []byte)
 	// Tick is called about every 20 ms, with what the node reports of itself.
 	Tick(now time.Duration, status Status)

@@ -80,8 +80,8 @@ func (c *caller) Requests() (requests []port.Request, closed []int64) {
 	return requests, nil
 }
 
-func (c *caller) Reply(_, seq int64, body []byte) {
-	if reply, ok := c.waiting[seq]; ok {
+func (c *caller) Reply(conn, seq int64, body []byte) {
+	if reply, ok := c.waiting[seq]; ok && conn == 1 {
 		delete(c.waiting, seq)
 		reply <- jsonport.Decode(c.schema, c.resource.Write, string(body))
 	}
