@@ -238,6 +238,11 @@ func (h *Host) record(members []*member) error {
 		if len(events) == 0 {
 			continue
 		}
+		if !m.Armed() {
+			// No restart may find these events beside a witness that is still armed.
+			m.arming = false
+			h.log.Disarm(m.slot)
+		}
 		if !begun {
 			clock := uint64(h.epoch + h.now.Microseconds())
 			if h.mesh != nil {

@@ -181,6 +181,15 @@ func (l *Log) Arm(slot int, armed bool) {
 	}
 }
 
+// Disarm clears a node's bit in the witness at once.
+func (l *Log) Disarm(slot int) {
+	if l.witness.IsArmed(slot) {
+		l.Arm(slot, false)
+		l.witness.Store(l.memory, 0)
+		l.witness.Store(l.memory, 1)
+	}
+}
+
 // Flushing reports whether a flush is running.
 func (l *Log) Flushing() bool { return l.flush.running }
 
