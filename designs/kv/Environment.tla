@@ -1,54 +1,56 @@
 ---------------------------- MODULE Environment -----------------------------
 (* Only for the model: the steps of the clients, the network, time and the   *)
 (* operator. kv.tla declares their variables, and the processes that call them. *)
-EXTENDS Workload
+EXTENDS Workload, Plots
 
 (*
 --mpcal Environment {
     macro Submit() {
         await issued < Requests /\ Len(owed) < Pipeline;
-        with (n \in IF owed = <<>> THEN Targets ELSE {node}, name \in Menu(self, issued + 1),
-              id = <<IF owed = <<>> THEN 100 * self + issued ELSE owed[1][1], Len(owed)>>,
-              cmd = Command(name, self, issued, payment)) {
-            await owed = <<>> \/ (PortIsOpen(clients[n], id[1]) /\ owed[1][2] = 0);
-            clients[n] := PortSend(clients[n], id[1], id[2], cmd);
-            monitor := LinInvoke(monitor, id, cmd);
+        with (n \in IF node = 0 THEN Targets ELSE {node}, kind \in Menu(self, issued + 1),
+              request \in RequestsOf(kind, self, issued, session),
+              id = IF node = 0 THEN <<100 * self + issued, 0>> ELSE session.next) {
+            await node = 0 \/ (PortIsOpen(clients[n], id[1]) /\ (Lingers \/ owed[1][2] = 0));
+            clients[n] := PortSend(clients[n], id[1], id[2], request);
+            monitor := LinInvoke(monitor, id, request);
             owed := Append(owed, id);
+            session.next := <<id[1], id[2] + 1>>;
+            if (request.id # "") { session.identified := session.identified \cup {request}; };
             node := n;
             issued := issued + 1;
         };
     }
 
-    \* The gateway hands out a connection's replies in order.
-    macro Collect() {
-        await owed # <<>>;
-        with (id = Head(owed), r \in {x \in PortReplies(clients[node], id[1]) : x.seq = id[2]}) {
-            if (r.body.kind \notin {"moved", "error"}) {
-                answered := answered \cup {[client |-> self, node |-> node, faults |-> FaultsSoFar]};
-                if (monitor.pending[id].op.op = "ticket") { payment := [number |-> issued, ticket |-> r.body.n]; };
-            };
-            monitor := Judge(monitor, id, r.body);
-            owed := Tail(owed);
-            clients[node] := PortTake(clients[node], r);
-            if (owed = <<>>) { clients[node] := PortClose(clients[node], id[1]); node := 0; };
-        };
-    }
-
-    macro Abandon() {
-        clients[node] := PortClose(clients[node], Head(owed)[1]);
-        monitor := Abandoned(monitor, owed);
+    macro Disconnect() {
+        clients[node] := PortClose(clients[node], session.next[1]);
+        monitor := Abandoned(monitor, owed, session);
+        session := Disconnected(session);
         owed := <<>>;
         node := 0;
     }
 
+    \* The gateway hands out a connection's replies in order.
+    macro Collect() {
+        await owed # <<>>;
+        with (id = Head(owed), r \in {x \in PortReplies(clients[node], id[1]) : x.seq = id[2]},
+              request = monitor.pending[id].op) {
+            if (IsResult(r.body)) { answered := answered \cup {[client |-> self, node |-> node, faults |-> FaultsSoFar]}; };
+            monitor := Judge(monitor, id, r.body, session);
+            if (IsRedirect(r.body)) { session.redirected := session.redirected \cup {Access(request)}; };
+            owed := Tail(owed);
+            clients[node] := PortTake(clients[node], r);
+            if (owed = <<>> /\ ~Lingers) { Disconnect(); };
+        };
+    }
+
     macro Broken() {
-        await owed # <<>> /\ ~PortIsOpen(clients[node], Head(owed)[1]);
-        Abandon();
+        await node # 0 /\ ~PortIsOpen(clients[node], session.next[1]);
+        Disconnect();
     }
 
     macro HangUp() {
-        await HangUps /\ owed # <<>>;
-        Abandon();
+        await node # 0 /\ HangUps;
+        Disconnect();
     }
 
     macro UseTheStore() {
@@ -57,7 +59,7 @@ EXTENDS Workload
 
     \* No message passes between the nodes in `apart` and the others. It may wait, or be lost.
     macro Regroup() {
-        await regroupings > 0 /\ MayRegroup;
+        await regroupings > 0;
         with (nodes \in Sides \ {apart}) { apart := nodes; };
         regroupings := regroupings - 1;
     }
@@ -89,12 +91,13 @@ EXTENDS Workload
         or { regroupings := 1; };
     }
 
+    \* A move may name a node that does not exist.
     macro GiveOrder() {
-        await Len(ordered) < Drains + Moves /\ 2 * Len(ordered) < Len(chosen);
-        with (n \in Node, to \in 0..Replicas, body = [op |-> IF to = 0 THEN "drain" ELSE "move", n |-> to]) {
-            await IF to = 0 THEN \A i \in DOMAIN ordered : ordered[i].op # "drain" ELSE n \in Serving;
-            ordered := Append(ordered, body);
-            operator[n] := PortSend(operator[n], Len(ordered), 0, body);
+        await MayOrder(Len(ordered) + 1);
+        with (op \in Orders, n \in IF op = "move" THEN Leaders ELSE Node, to \in IF op = "move" THEN 0..Replicas ELSE {0}) {
+            await op = "drain" => \A i \in DOMAIN ordered : ordered[i] # "drain";
+            ordered := Append(ordered, op);
+            operator[n] := PortSend(operator[n], Len(ordered), 0, [op |-> op, n |-> to]);
         };
     }
 }

@@ -1,41 +1,111 @@
 ----------------------------- MODULE Invariants -----------------------------
-(* What is true in every state of the store.                                 *)
-EXTENDS Integers, Sequences, FiniteSets, Instep, Linearizable
+(* What is true in every state of the store. The first invariant is what     *)
+(* clients are promised. The others are why it holds, and they fail sooner.  *)
+EXTENDS Workload
 
-CONSTANTS Node, Majority, OnceBytes, Min(_, _)
-VARIABLES monitor, chosen, role, term, log, commit, sure, applied, table, replies, onceBytes
+CONSTANTS Node, Majority, OnceBytes
+VARIABLES clients, boots, monitor, chosen, owed, node,
+          term, log, baseTerm, blank, applied, table, replies, ids, onceBytes,
+          role, serving, sure, nonce, commit, nonces, blanks, match, round, confirmed, served, reads, later, writes
+
+Leaders == {n \in Node : role[n] = "leader"}
+Started == {n \in Node : role[n] # "new" \/ sure[n] \/ nonce[n] # 0}
+Lesser(a, b) == IF a < b THEN a ELSE b
+Elements(sequence) == {sequence[i] : i \in DOMAIN sequence}
+Held(n) == LogBase(log[n]) + 1..LogLast(log[n])
+TermOf(n, i) == IF i \in Held(n) THEN LogAt(log[n], i).term ELSE baseTerm[n]
+HasChosen(n, i) == i <= LogBase(log[n]) \/ (i <= LogLast(log[n]) /\ LogAt(log[n], i) = chosen[i].entry)
+NoSureMajority(Has(_)) == 2 * Cardinality({n \in Node : sure[n] /\ Has(n)}) <= Cardinality(Node)
+
+(********************************** Clients **********************************)
 
 HistoryIsLinearizable == LinHolds(monitor)
 
-Leaders == {n \in Node : role[n] = "leader"}
-Held(n) == LogBase(log[n]) + 1..LogLast(log[n])
-HasChosen(n, i) == i <= LogBase(log[n]) \/ (i <= LogLast(log[n]) /\ LogAt(log[n], i) = chosen[i].entry)
+(* With no request under way, the replies so far explain the committed log. *)
+RepliesExplainTheLog == monitor.pending = <<>> => \E w \in monitor.worlds : w.state = StoreAt(chosen, Len(chosen))
+
+(* Each request that a client waits for is in exactly one place, so it gets one reply. *)
+NoRequestIsLost ==
+    \A c \in ClientIds : (owed[c] # <<>> /\ PortIsOpen(clients[node[c]], owed[c][1][1])) =>
+        LET n == node[c]
+            Own(r) == r.conn = owed[c][1][1]
+            queued == SelectSeq(reads[n] \o later[n] \o writes[n], Own)
+            inPort == {r \in clients[n].requests \cup clients[n].replies : Own(r)}
+        IN /\ {<<r.conn, r.seq>> : r \in Elements(queued) \cup inPort} = Elements(owed[c])
+           /\ Len(queued) + Cardinality(inPort) = Len(owed[c])
+
+(********************************** Leaders **********************************)
 
 OneLeaderPerTerm == \A a, b \in Leaders : term[a] = term[b] => a = b
 
+(* No majority would vote again in a leader's term, or follow an earlier leader. *)
+LeadersWereElected == \A a \in Leaders : NoSureMajority(LAMBDA n : term[n] < term[a])
+
+(* No majority would confirm a read for a deposed leader. *)
+NoStaleRead == chosen # <<>> => NoSureMajority(LAMBDA n : term[n] < chosen[Len(chosen)].term)
+
+(* A node serves only as a leader that has applied all that earlier leaders committed. *)
+ServersAreCurrent ==
+    \A n \in Node : serving[n] =>
+        /\ role[n] = "leader" /\ sure[n] /\ served[n] = term[n]
+        /\ TermOf(n, applied[n]) = term[n]
+        /\ confirmed[n] <= round[n]
+
+(************************************ Logs ***********************************)
+
+(* Two entries with one term and index are the same, and so are the entries before them. *)
 LogsMatch ==
     \A a, b \in Node : a < b => \A i \in Held(a) \cap Held(b) :
-        LogAt(log[a], i).term = LogAt(log[b], i).term => LogAt(log[a], i) = LogAt(log[b], i)
+        LogAt(log[a], i).term = LogAt(log[b], i).term =>
+            LogAt(log[a], i) = LogAt(log[b], i) /\ TermOf(a, i - 1) = TermOf(b, i - 1)
 
-CommittedEntriesAgree == \A n \in Node : commit[n] <= Len(chosen) /\ \A i \in 1..commit[n] : HasChosen(n, i)
+CommittedEntriesAgree ==
+    \A n \in Node :
+        /\ commit[n] <= Len(chosen) /\ commit[n] <= LogLast(log[n])
+        /\ \A i \in LogBase(log[n]) + 1..commit[n] : LogAt(log[n], i) = chosen[i].entry
+        /\ LogBase(log[n]) <= applied[n] /\ (n \in Started => applied[n] <= commit[n])
+        /\ baseTerm[n] = IF LogBase(log[n]) = 0 THEN 0 ELSE chosen[LogBase(log[n])].entry.term
 
 (* The same without a ghost, for a recording. It compares the last entry that two nodes have both committed. *)
 LastCommitsAgree ==
     \A a, b \in Node : a < b =>
-        LET i == Min(commit[a], commit[b])
+        LET i == Lesser(commit[a], commit[b])
         IN (i > LogBase(log[a]) /\ i > LogBase(log[b])) => LogAt(log[a], i) = LogAt(log[b], i)
 
 NothingCommittedIsLost == \A n \in Leaders : \A i \in DOMAIN chosen : term[n] >= chosen[i].term => HasChosen(n, i)
 
 (* No majority could elect a leader that lacks the last committed entry. *)
-CommittedEntriesAreKept ==
-    chosen # <<>> => Cardinality({n \in Node : sure[n] /\ ~HasChosen(n, Len(chosen))}) < Majority
+CommittedEntriesAreKept == chosen # <<>> => NoSureMajority(LAMBDA n : ~HasChosen(n, Len(chosen)))
 
-(* No majority would confirm a read for a deposed leader. *)
-NoStaleRead ==
-    chosen # <<>> => Cardinality({n \in Node : sure[n] /\ term[n] < chosen[Len(chosen)].term}) < Majority
+(* A follower has what its leader counts it for, unless a later leader or a fault took that away. *)
+AcknowledgedEntriesAreKept ==
+    \A a \in Leaders : \A b \in Node \ {a} :
+        LET i == match[a][b]
+        IN (i > 0 /\ sure[b] /\ nonces[a][b] = 0 /\ term[b] <= term[a]) =>
+            /\ i <= LogLast(log[a]) /\ i <= LogLast(log[b])
+            /\ (i >= LogBase(log[a]) /\ i >= LogBase(log[b])) => TermOf(a, i) = TermOf(b, i)
 
-TablesAgree ==
-    \A a, b \in Node : (a < b /\ applied[a] = applied[b]) =>
-        table[a] = table[b] /\ (onceBytes[a] > OnceBytes \/ onceBytes[b] > OnceBytes \/ replies[a] = replies[b])
+(*********************************** Tables **********************************)
+
+(* A node's table and request ids are what the specification makes of the entries that it has applied. *)
+TablesFollowTheLog ==
+    \A n \in Node :
+        LET store == StoreAt(chosen, applied[n])
+            remembered == {store.used[i] : i \in LogBase(ids[n]) + 1..Len(store.used)}
+        IN /\ applied[n] <= Len(chosen)
+           /\ table[n] = store.data
+           /\ LogLast(ids[n]) = Len(store.used)
+           /\ {[id |-> id, reply |-> replies[n][id]] : id \in DOMAIN replies[n]} = remembered
+           /\ \A i \in LogBase(ids[n]) + 1..LogLast(ids[n]) : LogAt(ids[n], i) = store.used[i].id
+           /\ IF onceBytes[n] <= OnceBytes THEN LogBase(ids[n]) = Forgotten(store) ELSE LogBase(ids[n]) < Forgotten(store)
+
+(********************************* Old disks *********************************)
+
+(* A node counts itself as it would count another, and its witness vouches only for a sure one. *)
+UnsureNodesKnowIt ==
+    \A n \in Started :
+        /\ IF sure[n] THEN nonces[n][n] = 0 /\ ~blank[n] ELSE nonces[n][n] = nonce[n] /\ nonce[n] # 0 /\ ~boots[n].armed
+        /\ blank[n] = (n \in blanks[n])
+        /\ boots[n].state # "founded" => nonce[n] # 0
+        /\ (boots[n].state = "blank" /\ ~sure[n]) => blank[n]
 =============================================================================

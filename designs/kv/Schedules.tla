@@ -18,7 +18,12 @@ LastNode == {{Replicas}}
 PacedFaults(n) == FaultsSoFar < Len(chosen)
 PacedMenu(c, i) == IF i <= 2 * Len(chosen) /\ Cardinality(DOMAIN monitor.pending) < 6 THEN Choices ELSE {}
 PacedHangUps == Len(chosen) % 4 = 0
+PacedOrders(i) == 3 * i < Len(chosen)
 LikelyNodes == IF Serving = {} THEN {} ELSE Serving \cup {1 + (Len(chosen) % Replicas)}
+RecentTickets == LET count == Len(StoreAt(chosen, Len(chosen)).used) IN {t \in count - 2..count + 1 : t >= 0}
+
+(* Any first value, any command, and that command again if it has an id. *)
+CommandMenu(c, i) == <<{"begin"}, {"any", "any once"}, {"retry"}>>[i]
 
 (* Following a plot. *)
 PlottedMenu(c, i) == IF i <= Len(script[c]) THEN {script[c][i]} ELSE {}

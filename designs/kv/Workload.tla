@@ -1,193 +1,111 @@
 ------------------------------ MODULE Workload ------------------------------
-(* Only for the model: what clients ask, and what one correct server would   *)
-(* answer. Nothing here is compiled. The .cfg files override the bounds.     *)
-EXTENDS Integers, Sequences, FiniteSets, TLC, Instep, Commands, Linearizable
+(* Only for the model: what clients and the operator ask, and how a client   *)
+(* judges a reply. Nothing here is compiled. The .cfg files override the bounds. *)
+EXTENDS Integers, Sequences, FiniteSets, TLC, Instep, Linearizable, Specification
 
 Clients == 2
 Requests == 1        \* of each client
 Pipeline == 1        \* requests that a client sends on one connection without waiting
-HangUps == FALSE     \* whether a client may close a connection that is owed replies
+Lingers == FALSE     \* whether a client keeps a connection that is owed nothing
+HangUps == FALSE     \* whether a client may close its connection at any time
 Targets == {1}       \* the nodes that a client may turn to
-Choices == {"get", "incr"}
-Menu(client, i) == Choices   \* what the client's i-th request may be
+Choices == {"get", "incr"}   \* kinds of request; see RequestsOf
+Menu(client, i) == Choices   \* the kinds that the client's i-th request may have
+Tickets == {0}       \* that a new request id may come with
 
 Regroupings == 0     \* how often the partition changes
-MayRegroup == TRUE
 FirstApart == {{}}   \* the sets of nodes that can be cut off at first,
 Sides == {{}}        \* and later
-Drains == 0
-Moves == 0           \* orders to hand over to a given node
+Orders == {}         \* kinds of order that the operator gives,
+MayOrder(i) == FALSE \* and whether the i-th may come now
 Ticks == FALSE       \* whether the budgets of timers and regroupings are refilled
-
-Plots == {<<>>}
 Weathers == {<<>>}
-NoPayment == [number |-> 0, ticket |-> 0]
+Plots == {<<>>}
 
 ClientIds == 101..100 + Clients
 
-(* Some faults take too many steps for a free search. A plot narrows it to   *)
-(* one story. Each scene fixes who is cut off, who may run for election and  *)
-(* how many election timers fire, who may fail, which node the clients ask,  *)
-(* and what. Within a scene, all of that comes in any order.                 *)
-Scene(apart, runs, elections, fails, asked, first, second) ==
-    [apart |-> apart, runs |-> runs, elections |-> elections, fails |-> fails,
-     asked |-> asked, asks |-> <<first, second>>, beats |-> 0, settlings |-> elections, calm |-> FALSE,
-     deaf |-> {}]   \* the nodes whose waiting messages are lost as it begins
-Calmly(scene) == [scene EXCEPT !.calm = TRUE]   \* it ends only after its fault, with all delivered and flushed
-Unheard(nodes, scene) == [scene EXCEPT !.deaf = nodes]
-Passage(apart, runs, elections) == Scene(apart, runs, elections, {}, 1, <<>>, <<>>)
-Interlude(apart, runs, elections) == Calmly(Passage(apart, runs, elections))
-Beating(apart, beats) == [Interlude(apart, {}, 0) EXCEPT !.beats = beats]
-Plot(scenes) == <<Interlude({}, {}, 0)>> \o scenes
+(********************************* Requests **********************************)
 
-(* A write is acknowledged, one of its two copies fails, and that node forms the next majority. *)
-CopyFails(n) == Plot(<<
-    Scene({3},     {1}, 1, {n}, 1, <<"pay">>, <<>>),
-    Scene({3 - n}, {n}, 1, {},  n, <<>>,      <<"get">>)>>)
+Request(op, words) == [op |-> op, key |-> Head(words), args |-> Tail(words), id |-> "", ticket |-> 0]
+Each(ops, wordLists) == {Request(op, words) : op \in ops, words \in wordLists}
 
-(* A voter fails, and then meets a second candidate. *)
-VoterFails == Plot(<<
-    Scene({3}, {1}, 1, {2}, 1, <<>>,       <<>>),
-    Scene({1}, {3}, 1, {},  3, <<"incr">>, <<>>),
-    Scene({3}, {},  0, {},  1, <<>>,       <<"get">>)>>)
+Texts == {"", "x", "0", "1", "-1", "12", "007", "-0", "+1", " 1", "1.0", "4294967296",
+          "9223372036854775806", "9223372036854775807", "9223372036854775808",
+          "-9223372036854775807", "-9223372036854775808", "-9223372036854775809"}
+KeyLists == UNION {[1..n -> {"k", "b"}] : n \in 1..3} \cup {<<"">>, <<"c", "", "k", "b">>, <<"k", "c", "b", "", "k">>}
+Paired(keys) == [i \in 1..2 * Len(keys) |-> IF i % 2 = 1 THEN keys[(i + 1) \div 2] ELSE ToString(i)]
 
-(* A leader's flushed entries are overwritten. It leads again, at lower indices, and fails. *)
-LeadsAgain == Plot(<<
-    Interlude({3}, {1}, 1),
-    Calmly(Scene({1}, {}, 0, {}, 1, <<"incr", "incr", "incr">>, <<>>)),
-    Interlude({1}, {2}, 1),
-    Interlude({3}, {}, 0),
-    Interlude({3}, {}, 1),
-    Scene({3}, {1}, 1, {1}, 1, <<>>, <<"set">>),
-    Scene({2}, {1}, 1, {},  1, <<>>, <<"get">>)>>)
+EveryRead == Each({"exists", "mget"}, KeyLists) \cup Each({"get", "ticket"}, {<<"k">>, <<"b">>, <<"">>})
+EveryWrite ==
+    Each({"del"}, KeyLists) \cup Each({"mset"}, {Paired(keys) : keys \in KeyLists})
+    \cup Each({"set", "incrby", "decrby"}, {"k"} \X Texts) \cup Each({"set", "incrby", "no such op"}, {<<"", "1">>})
+    \cup Each({"setif"}, {"k"} \X {"new", ""} \X {"", "nx", "xx"} \X {""} \X {"", "get"})
+    \cup Each({"setif"}, {"k"} \X {"new", "1"} \X {"ifeq"} \X {"", "0", "1", "x", "k"} \X {"", "get"})
+(* One request that gives k any value or none, with or without other keys beside it. *)
+EveryBeginning ==
+    Each({"set"}, {"k"} \X Texts) \cup Each({"mset"}, {"k"} \X {"", "1", "x", "12"} \X {"b"} \X {"", "5", "yz"})
+    \cup Each({"mset"}, {<<"b", "1">>, <<"c", "1", "", "2", "b", "3">>})
 
-(* A leader hands over to the preferred node, and fails. *)
-HandsOver == Plot(<<
-    [Scene({3}, {2}, 1, {2}, 1, <<"get">>, <<>>) EXCEPT !.beats = 1, !.settlings = 2]>>)
+(* Writes whose results tell them apart, because no two requests have the same mark. *)
+MarkedWrites(mark) ==
+    Each({"set", "incrby"}, {"k", "b"} \X {mark}) \cup Each({"mset"}, {<<"k", mark, "b", mark, "c", mark>>})
+    \cup Each({"del"}, {<<"k">>, <<"b", "c">>}) \cup Each({"setif"}, {<<"c", mark, "nx", "", "get">>})
 
-(* A node that is still writing an entry serves a read or takes part in an election, and fails. *)
-StillWriting == Plot(<<
-    Interlude({3}, {1}, 1),
-    Scene({3}, {},  0, {},     1, <<"incr">>, <<"get">>),
-    Scene({3}, {1}, 3, {1, 2}, 1, <<>>,       <<"get">>)>>)
+RequestsOf(kind, client, i, session) ==
+    LET mark == ToString(10 * i + client - 100)
+        Once(writes) == {[w EXCEPT !.id = mark, !.ticket = t] : w \in writes, t \in Tickets}
+    IN CASE kind = "get"    -> {Request("get", <<"k">>)}
+         [] kind = "incr"   -> {Request("incrby", <<"k", "1">>)}
+         [] kind = "set"    -> {Request("set", <<"k", "-" \o mark>>)}
+         [] kind = "ticket" -> {Request("ticket", <<"k">>)}
+         [] kind = "pay"    -> {[Request("incrby", <<"k", "1">>) EXCEPT !.id = ToString(client)]}  \* always the same id
+         [] kind = "once"   -> Once({Request("incrby", <<"k", mark>>)})
+         [] kind = "retry"  -> session.identified
+         [] kind = "read"   -> {Request("mget", <<"k", "b", "c">>)}
+         [] kind = "write"  -> MarkedWrites(mark)
+         [] kind = "begin"  -> EveryBeginning
+         [] kind = "any"    -> EveryRead \cup EveryWrite
+         [] kind = "any once" -> Once(EveryWrite)
 
-(* A leader that has served a read is cut off and replaced, and is asked again. *)
-Deposed == Plot(<<
-    Calmly(Scene({3}, {1}, 1, {}, 1, <<"get">>, <<>>)),
-    Scene({1}, {2}, 1, {},  2, <<>>, <<"incr">>),
-    [Scene({2}, {}, 0, {3}, 1, <<"get">>, <<>>) EXCEPT !.beats = 1]>>)
+(********************************** Replies **********************************)
 
-(* One copy of a write loses its disk or its witness, and meets the node that lacks the write. *)
-Forgets(n) == Plot(<<
-    Calmly(Scene({3}, {1}, 1, {}, 1, <<"pay">>, <<>>)),
-    Scene({3 - n}, {n, 3}, 1, {n}, n, <<>>, <<"get">>)>>)
+(* What a client remembers: the name <<conn, seq>> for the next request on its *)
+(* connection, which of those on it were redirected, and its requests with ids. *)
+NewSession == [next |-> <<>>, redirected |-> {}, identified |-> {}]
+Disconnected(session) == [session EXCEPT !.next = <<>>, !.redirected = {}]
+Access(request) == IF OnlyReads(request) THEN "read" ELSE "write"
 
-(* A follower does so, rejoins, and then helps to commit. *)
-Returns == Plot(<<
-    Interlude({3}, {1}, 1),
-    Interlude({2}, {}, 0),
-    Calmly(Scene({3}, {}, 0, {2}, 1, <<>>, <<>>)),
-    Beating({3}, 1),
-    Beating({2}, 1),
-    Beating({3}, 1),
-    Scene({3}, {}, 0, {}, 1, <<"incr">>, <<"get">>)>>)
+(* A client sends again all that follows a redirect. So no later write on that *)
+(* connection may ever run, and no read may pass a write that did not run.     *)
+IsVoid(request, session) == "write" \in session.redirected \/ (session.redirected # {} /\ ~OnlyReads(request))
+Impossible(monitor) == [monitor EXCEPT !.worlds = {}]
 
-(* With five nodes: node 1 or 5 is cut off, and the others come to it one at a time, each with an old disk. *)
-Visit(host, n) == Unheard({host}, Calmly(Scene({host, n}, {}, 0, {n}, 1, <<>>, <<>>)))
-OldLeaderIsVisited == Plot(<<
-    Scene({4, 5}, {1}, 1, {}, 1, <<>>, <<>>),
-    Interlude({1, 2}, {5}, 1),
-    Visit(1, 3), Beating({1}, 1), Beating({1}, 1),
-    Visit(1, 4),
-    Visit(1, 5)>>)
-OldCandidateIsVisited == Plot(<<
-    Scene({1, 2}, {5}, 1, {}, 1, <<>>, <<>>),
-    Unheard({5}, Interlude({5}, {1}, 1)),
-    Visit(5, 2), Beating({5}, 1), Beating({5}, 1),
-    Visit(5, 3), Beating({5}, 1), Beating({5}, 1),
-    Visit(5, 4),
-    Visit(5, 1)>>)
+Unanswered(monitor, id, session) ==
+    LET request == monitor.pending[id].op
+    IN IF IsVoid(request, session) THEN LinRefuse(monitor, id) ELSE LinUnknown(monitor, id, OnlyReads(request))
 
-(* A node that fell behind is sent a snapshot, and either end fails. *)
-FallsBehind == Plot(<<
-    Calmly(Scene({3}, {1}, 1, {}, 1, <<"pay">>, <<>>)),
-    Scene({2}, {},  0, {1, 3}, 1, <<>>,      <<"incr">>),
-    Scene({2}, {1}, 1, {},     1, <<"pay">>, <<>>)>>)
+Judge(monitor, id, reply, session) ==
+    LET request == monitor.pending[id].op
+    IN CASE IsRedirect(reply)    -> LinRefuse(monitor, id)
+         [] IsInterrupted(reply) -> IF OnlyReads(request) THEN LinRefuse(monitor, id) ELSE Impossible(monitor)
+         [] IsUnknown(reply)     -> IF OnlyReads(request) THEN Impossible(monitor) ELSE Unanswered(monitor, id, session)
+         [] OTHER                -> IF IsVoid(request, session) THEN Impossible(monitor) ELSE LinReturn(monitor, id, reply, Serve)
 
-(* A follower refuses two beats. The leader mends the gap, sends more, and only then hears the second refusal. *)
-RefusesTwice == Unheard({2}, [Passage({3}, {}, 0) EXCEPT !.beats = 2])
-ResentLate == Plot(<<
-    Interlude({3}, {1}, 1),
-    Calmly(Scene({1}, {}, 0, {}, 1, <<"incr">>, <<>>)),
-    RefusesTwice,
-    Scene({3}, {}, 0, {}, 1, <<>>, <<"incr">>)>>)
+RECURSIVE Abandoned(_, _, _)
+Abandoned(monitor, ids, session) ==
+    IF ids = <<>> THEN monitor ELSE Abandoned(Unanswered(monitor, Head(ids), session), Tail(ids), session)
 
-(* The same, but by then the leader has dropped those entries, and sends a snapshot. *)
-SnapshotSentLate == Plot(<<
-    Interlude({2}, {1}, 1),
-    RefusesTwice,
-    Unheard({3}, Scene({1}, {}, 0, {}, 1, <<"incr", "incr">>, <<>>)),
-    Passage({3}, {}, 0),
-    Passage({2}, {}, 0),
-    Passage({3}, {}, 0)>>)
+(***************************** The committed log *****************************)
 
-(* Nodes 1 and 3 lead in turn, twice each, so that an entry reaches node 2 two terms late. *)
-LeadInTurn == Plot(<<
-    Passage({3}, {1}, 1),
-    Unheard({2, 3}, Passage({1}, {3}, 1)),
-    Unheard({1, 2}, Passage({3}, {1}, 2)),
-    Unheard({2, 3}, Passage({1}, {3}, 2))>>)
+(* The ghost `chosen` has every entry that was ever committed, with the term in *)
+(* which it first was, and what the specification makes of the log up to it.    *)
+StoreAt(chosen, i) == IF i = 0 THEN EmptyStore ELSE chosen[i].store
 
-(* A candidate is rolled back while its votes are on their way, and runs for the same term again. *)
-RunsAgain == Plot(<<
-    Interlude({3}, {1}, 1),
-    Interlude({2}, {}, 0),
-    Interlude({1}, {1}, 3),
-    Passage({3}, {1}, 0),
-    Passage({2}, {1}, 0),
-    Calmly(Scene({1}, {1}, 0, {1}, 1, <<>>, <<>>)),
-    Interlude({1}, {1}, 1),
-    Passage({}, {1}, 0)>>)
-
-LatePlots == {ResentLate, SnapshotSentLate, LeadInTurn, RunsAgain}
-LeaderPlots == {CopyFails(1), CopyFails(2), VoterFails, LeadsAgain, HandsOver, StillWriting}
-RejoinPlots == {Forgets(1), Forgets(2), Returns, Deposed}
-FivePlots == {OldLeaderIsVisited, OldCandidateIsVisited}
-SnapshotPlots == {FallsBehind}
-
-(* A client retries its payment under one id, until a new ticket starts the next. *)
-Command(name, client, i, payment) ==
-    LET plain(op, args) == [op |-> op, key |-> "k", args |-> args, id |-> "", ticket |-> 0]
-    IN CASE name = "get"    -> plain("get", <<>>)
-         [] name = "ticket" -> plain("ticket", <<>>)
-         [] name = "del"    -> plain("del", <<>>)
-         [] name = "incr"   -> plain("incrby", <<"1">>)
-         [] name = "set"    -> plain("set", <<FromInt(-10 * (client - 100) - i)>>)
-         [] name = "pay"    -> [plain("incrby", <<"1">>) EXCEPT !.id = ToString(100 * client + payment.number),
-                                                                !.ticket = payment.ticket]
-
-(* The sequential specification. Unlike a node, it forgets no request id.    *)
-EmptyStore == [table |-> <<>>, replies |-> <<>>]
-Serve(s, c) ==
-    IF IsRead(c) THEN [state |-> s, reply |-> ReadReply(s.table, Cardinality(DOMAIN s.replies), c)]
-    ELSE IF c.id \in DOMAIN s.replies THEN [state |-> s, reply |-> s.replies[c.id]]
-    ELSE LET r == WriteReply(s.table, c)
-             written == CASE c.op = "set"    -> (c.key :> c.args[1]) @@ s.table
-                          [] c.op = "incrby" -> (c.key :> FromInt(r.n)) @@ s.table
-                          [] c.op = "del"    -> Remove(s.table, c.key)
-         IN [state |-> [table |-> written, replies |-> IF c.id = "" THEN s.replies ELSE (c.id :> r) @@ s.replies],
-             reply |-> r]
-
-Judge(m, id, reply) ==
-    IF reply.kind = "moved" \/ reply \in {Interrupted, TooOld} THEN LinRefuse(m, id)
-    ELSE IF reply = Unknown THEN LinUnknown(m, id, FALSE)
-    ELSE LinReturn(m, id, reply, Serve)
-
-RECURSIVE Abandoned(_, _)
-Abandoned(m, ids) ==
-    IF ids = <<>> THEN m ELSE Abandoned(LinUnknown(m, ids[1], IsRead(m.pending[ids[1]].op)), Tail(ids))
-
-(* Every entry that was ever committed, with the term in which it first was. *)
+RECURSIVE Chosen(_, _, _, _)
 Chosen(chosen, log, commit, term) ==
-    chosen \o [i \in 1..commit - Len(chosen) |-> [entry |-> LogAt(log, Len(chosen) + i), term |-> term]]
+    IF Len(chosen) >= commit THEN chosen
+    ELSE LET entry == LogAt(log, Len(chosen) + 1)
+             before == StoreAt(chosen, Len(chosen))
+             after == IF entry.cmd.op = "join" THEN before ELSE Serve(before, entry.cmd).state
+         IN Chosen(Append(chosen, [entry |-> entry, term |-> term, store |-> after]), log, commit, term)
 =============================================================================

@@ -43,7 +43,7 @@ var All = []Plant{
 	{
 		Name:   "ids-missing-from-snapshot",
 		Edits:  []Edit{{"replies |-> replies, ids |-> ids, bytes |-> onceBytes", "replies |-> <<>>, ids |-> NewLog(LogBase(ids)), bytes |-> 0"}},
-		Config: "snapshot.cfg", Breaks: "TablesAgree", Simulated: true,
+		Config: "snapshot.cfg", Breaks: "TablesFollowTheLog", Simulated: true,
 	},
 
 	// The rule for old and empty disks, with one part left out.

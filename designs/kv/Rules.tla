@@ -1,0 +1,156 @@
+------------------------------- MODULE Rules --------------------------------
+(* What every step of a node must respect. These are the premises of the     *)
+(* argument that the store is safe. A step that breaks one may do no harm    *)
+(* until several rare faults follow, which a search would seldom find. Here  *)
+(* it fails at once. A rule says what a step needs, never that it must happen. *)
+EXTENDS Workload
+
+CONSTANT Node
+VARIABLES pc, links, clients, operator, boots, chosen,
+          term, log, baseTerm, blank, applied, role, serving, sure, nonce, commit, votes, nonces, blanks,
+          match, round, confirmed, echo, served, reads, later, writes
+
+IsMajority(nodes) == 2 * Cardinality(nodes) > Cardinality(Node)
+
+(* The step is neither the node's failure nor its start. *)
+Runs(n) == pc[n] # "start" /\ pc'[n] # "start"
+Leads(n) == role[n] = "leader" /\ role'[n] = "leader" /\ term'[n] = term[n]
+
+(* The messages that node n reads in this step: one or none. *)
+Read(n) ==
+    LET Left(lane) == Len(links[n][lane]) - Len(LinkLane(links'[n], lane))
+    IN {links[n][lane][Left(lane)] : lane \in {l \in DOMAIN links[n] : Left(l) > 0}}
+Reads(n, type, Is(_)) == \E m \in Read(n) : m.type = type /\ Is(m)
+
+(* The messages that enter a lane in this step, each with its sender. *)
+Sent == UNION {{[from |-> lane[1], early |-> lane[2] = "early", body |-> links'[n][lane][Len(links'[n][lane])]] :
+                   lane \in {l \in DOMAIN links'[n] : Len(links'[n][l]) > Len(LinkLane(links[n], l))}} :
+               n \in {p \in Node : links'[p] # links[p]}}
+
+EntryTerm(entries, termOfBase, i) == IF i > LogBase(entries) THEN LogAt(entries, i).term ELSE termOfBase
+FinalTerm(n) == EntryTerm(log[n], baseTerm[n], LogLast(log[n]))
+
+(* Node n takes note of whether the sender of m is sure or blank. *)
+Notes(n, m) == nonces'[n][m.from] = m.nonce /\ (m.blank => m.from \in blanks'[n])
+
+(********************************* Messages **********************************)
+
+(* What a message says of its sender is true. *)
+IsHonest(n, m) ==
+    /\ m.from = n /\ m.term = term'[n]
+    /\ "nonce" \in DOMAIN m => m.nonce = (IF sure[n] THEN 0 ELSE nonce[n]) /\ m.blank = blank[n]
+    /\ m.type \in {"append", "piece", "probe"} => Leads(n)
+    /\ m.type = "probe" => m.round = round'[n] /\ round'[n] > round[n]
+    /\ m.type = "confirm" => Reads(n, "probe", LAMBDA p : p.term = m.term /\ p.round = m.round) /\ (m.ok => sure[n])
+    /\ (m.type = "ack" /\ m.ok) => \E a \in Read(n) : a.term = m.term
+    /\ m.type = "ask" => /\ term'[n] > term[n] /\ m.boot = nonce[n]
+                         /\ m.index = LogLast(log[n]) /\ m.logTerm = FinalTerm(n)
+    /\ m.type = "vote" => Reads(n, "ask", LAMBDA a :
+                         /\ a.term = m.term /\ a.term > term[n] /\ a.boot = m.boot
+                         /\ a.logTerm >= FinalTerm(n) /\ (a.logTerm = FinalTerm(n) => a.index >= LogLast(log[n]))
+                         /\ ~sure[n] => a.names[n] = nonce[n])
+
+(* A flush releases the messages of earlier steps, so those are judged only where disks are not buffered. *)
+MessagesAreHonest ==
+    [][\A s \in Sent : (s.early \/ UnflushedSteps(s.from) = 0) => IsHonest(s.from, s.body)]_links
+
+(********************************* Elections *********************************)
+
+TermsOnlyRise ==
+    [][\A n \in Node : (term'[n] # term[n] /\ pc'[n] # "start") => term'[n] > term[n] /\ role'[n] # "leader"]_term
+
+(* A campaign has a new term, and counts only the votes for it. *)
+VotesAreCounted ==
+    [][\A n \in Node : role'[n] = "candidate" =>
+        IF role[n] # "candidate" \/ term'[n] # term[n] THEN term'[n] > term[n] /\ votes'[n] \subseteq {n}
+        ELSE \A p \in Node : (p \in votes'[n] \ votes[n] \/ nonces'[n][p] # nonces[n][p]) =>
+            \/ p = n
+            \/ Reads(n, "vote", LAMBDA m : m.from = p /\ m.term = term[n] /\ m.boot = nonce[n] /\ Notes(n, m))
+      ]_<<role, term, votes, nonces>>
+
+ElectionsNeedAQuorum ==
+    [][\A n \in Node : (role'[n] = "leader" /\ role[n] # "leader") =>
+        /\ role[n] = "candidate"
+        /\ IsMajority({p \in votes[n] : nonces[n][p] = 0}) \/ (votes[n] = Node /\ ~IsMajority(blanks[n]))
+        /\ \A p \in Node : match'[n][p] = 0]_role
+
+(******************************** Replication ********************************)
+
+(* A leader only appends. A follower takes entries only from the leader of its term, *)
+(* and its log gets shorter only where that leader's differs.                        *)
+LogsOnlyGrow ==
+    [][\A n \in Node : (log'[n] # log[n] /\ pc'[n] # "start") =>
+        LET old == LogLast(log[n])
+            new == LogLast(log'[n])
+            TermNow(i) == EntryTerm(log'[n], baseTerm'[n], i)
+        IN CASE new = old /\ TermNow(new) = FinalTerm(n) -> TRUE
+             [] role'[n] = "leader" -> /\ new > old /\ TermNow(old) = FinalTerm(n)
+                                       /\ \A i \in old + 1..new : TermNow(i) = term[n]
+             [] OTHER -> /\ \E m \in Read(n) : m.type \in {"append", "piece"} /\ m.term = term'[n]
+                         /\ new < old => TermNow(new) # EntryTerm(log[n], baseTerm[n], new)]_log
+
+AcknowledgementsAreCounted ==
+    [][\A n \in Node : Leads(n) => \A p \in Node \ {n} :
+        (match'[n][p] > 0 /\ (match'[n][p] # match[n][p] \/ nonces'[n][p] # nonces[n][p])) =>
+            Reads(n, "ack", LAMBDA m : m.from = p /\ m.term = term[n] /\ m.ok /\ m.index >= match'[n][p] /\ Notes(n, m))
+      ]_<<match, nonces>>
+
+(* A leader commits an entry of its own term that a majority of sure nodes has, or a join *)
+(* entry that all have and that names the unsure. A follower commits only what it was sent. *)
+CommitsNeedAQuorum ==
+    [][\A n \in Node : (commit'[n] # commit[n] /\ Runs(n)) =>
+        LET i == commit'[n]
+            entry == LogAt(log[n], i)
+            copies == {n} \cup {p \in Node : match[n][p] >= i}
+        IN /\ i > commit[n]
+           /\ IF Leads(n)
+              THEN /\ entry.term = term[n]
+                   /\ \/ IsMajority({p \in copies : nonces[n][p] = 0})
+                      \/ /\ copies = Node /\ ~IsMajority(blanks[n]) /\ entry.cmd.op = "join"
+                         /\ \A p \in Node : nonces[n][p] # 0 => entry.cmd.args[p] = ToString(nonces[n][p])
+              ELSE \/ Reads(n, "append", LAMBDA m : i <= m.commit /\ i <= m.index + Len(m.entries))
+                   \/ Reads(n, "piece", LAMBDA m : i = m.index)]_commit
+
+(* A node becomes sure by its witness, by an order, or by a committed entry of its term that names it. *)
+SurenessIsEarned ==
+    [][\A n \in Node : (sure'[n] /\ ~sure[n]) =>
+        IF pc[n] = "start" THEN boots[n].state \in {"founded", "intact"}
+        ELSE \/ \E o \in operator[n].requests \ operator'[n].requests : o.body.op = "trust"
+             \/ /\ applied'[n] > applied[n]
+                /\ LET entry == chosen[applied'[n]].entry
+                   IN entry.cmd.op = "join" /\ entry.term = term[n] /\ entry.cmd.args[n] = ToString(nonce[n])]_sure
+
+(*********************************** Reads ***********************************)
+
+(* A round is confirmed by a majority of sure nodes that heard of it, or of a later one, in the leader's term. *)
+RoundsNeedAQuorum ==
+    [][\A n \in Node : Runs(n) =>
+        /\ round'[n] >= round[n]
+        /\ \A p \in Node : echo'[n][p] > echo[n][p] =>
+            Reads(n, "confirm", LAMBDA m : m.from = p /\ m.term = term[n] /\ m.ok /\ m.round >= echo'[n][p])
+        /\ (confirmed'[n] > confirmed[n] /\ role[n] = "leader") =>
+            IsMajority({n} \cup {p \in Node : echo'[n][p] >= confirmed'[n]})]_<<round, echo, confirmed>>
+
+Queued(queue) == {queue[i] : i \in DOMAIN queue}
+Waiting(n) == Queued(reads[n]) \cup Queued(later[n])
+
+(* A read waits for a round that begins after it, under the leader that took it. *)
+ReadsWaitForANewRound ==
+    [][\A n \in Node :
+        /\ \A q \in Waiting(n)' \ Waiting(n) : serving[n] /\ q.round > round[n]
+        /\ (serving'[n] /\ ~serving[n]) => Waiting(n) = {} /\ writes[n] = <<>>]_<<reads, later, serving>>
+
+(********************************** Replies **********************************)
+
+(* An entry can never be committed once one of a later term has been, at or before its index. *)
+IsLost(index, itsTerm) == \E i \in DOMAIN chosen : i <= index /\ chosen[i].entry.term > itsTerm
+
+(* A read's result needs its round, a write's result its own committed entry, and a write's redirect a lost one. *)
+RepliesAreEarned ==
+    [][\A n \in Node : \A r \in clients'[n].replies \ clients[n].replies :
+        LET Own(q) == q.conn = r.conn /\ q.seq = r.seq
+        IN /\ \A q \in Waiting(n) : (Own(q) /\ IsResult(r.body)) => serving[n] /\ q.round <= confirmed[n]
+           /\ \A w \in Queued(writes[n]) : Own(w) =>
+                /\ IsResult(r.body) => w.index \in DOMAIN chosen /\ chosen[w.index].entry.term = served[n]
+                /\ IsRedirect(r.body) => IsLost(w.index, served[n])]_clients
+=============================================================================
