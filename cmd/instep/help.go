@@ -31,6 +31,14 @@ func (*splitCmd) Help() string {
 	instep split kv`
 }
 
+func (*mutateCmd) Help() string {
+	return `It drops assignments, sends and guards, flips comparisons and moves numbers by one, in compiled code only. A mutant that passes every check shows what the properties or the bounds cannot see. Exit code 1 means that some survived. See docs/coverage.md.
+
+	instep mutate lock
+	instep mutate kv --in Commit,OnAck
+	instep mutate kv --lines 200-260 --quick`
+}
+
 func (*exportCmd) Help() string {
 	return `It writes NAME_tlc.tla and NAME_tlc.cfg, with the constants filled in and the fault steps included.
 

@@ -25,6 +25,7 @@ type commands struct {
 	New    newCmd    `cmd:"" group:"Designs" help:"Start a design in a new folder."`
 	Check  checkCmd  `cmd:"" group:"Designs" help:"Model-check a design."`
 	Split  splitCmd  `cmd:"" group:"Designs" help:"Judge whether clients can tell that a design's steps are split."`
+	Mutate mutateCmd `cmd:"" group:"Designs" help:"Make small mistakes in a design, and list those that its checks miss."`
 	Export exportCmd `cmd:"" group:"Designs" help:"Write a design as plain TLA+ for TLC."`
 	Build  buildCmd  `cmd:"" group:"Designs" help:"Compile a design that has passed its checks."`
 

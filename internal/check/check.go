@@ -81,6 +81,11 @@ func Plan(p *project.Project) []project.Check {
 
 // Load gives the model that c checks: the design with its goals, its fault steps and its declared splits.
 func Load(p *project.Project, c project.Check, lib []string) (*ir.Design, error) {
+	return LoadEdited(p, c, lib, func(*ir.Design) {})
+}
+
+// LoadEdited is Load, but lets edit change the design before faults and splits are added to it.
+func LoadEdited(p *project.Project, c project.Check, lib []string, edit func(*ir.Design)) (*ir.Design, error) {
 	loaded, err := lower.Open(lower.Options{Module: c.Module, Config: c.Config, Lib: append(slices.Clip(lib), p.Dir)})
 	if err != nil {
 		return nil, err
@@ -93,6 +98,7 @@ func Load(p *project.Project, c project.Check, lib []string) (*ir.Design, error)
 		}
 		d.Model.Goals = append(d.Model.Goals, ir.Named{Name: text, Expr: e})
 	}
+	edit(&d)
 	return fault.Apply(&d, p.Settings, fault.Options{})
 }
 
@@ -121,10 +127,13 @@ func all(ctx context.Context, p *project.Project, checks []project.Check, opts O
 		}
 		if run.Result = known.get(key); run.Result != nil {
 			run.Cached = true
-		} else if run.Result, err = abandonable(ctx, func() (*explore.Result, error) {
-			return one(ctx, designs[i], c, opts, known != nil || len(checks) > 1)
-		}); err != nil {
-			return nil, err
+		} else {
+			if opts.Progress != nil && (known != nil || len(checks) > 1) {
+				opts.Progress("checking " + Name(c))
+			}
+			if run.Result, err = Explore(ctx, designs[i], c, opts.Options); err != nil {
+				return nil, err
+			}
 		}
 		known.put(key, run)
 		run.Warnings = designs[i].Model.Warnings
@@ -136,10 +145,15 @@ func all(ctx context.Context, p *project.Project, checks []project.Check, opts O
 	return report, nil
 }
 
-func one(ctx context.Context, d *ir.Design, c project.Check, opts Options, announce bool) (*explore.Result, error) {
-	if announce && opts.Progress != nil {
-		opts.Progress("checking " + cmp.Or(c.Replay, c.Config))
-	}
+// Name is the file that tells c from the other checks.
+func Name(c project.Check) string { return cmp.Or(c.Replay, c.Config) }
+
+// Explore runs c on its model d.
+func Explore(ctx context.Context, d *ir.Design, c project.Check, opts explore.Options) (*explore.Result, error) {
+	return abandonable(ctx, func() (*explore.Result, error) { return one(ctx, d, c, opts) })
+}
+
+func one(ctx context.Context, d *ir.Design, c project.Check, opts explore.Options) (*explore.Result, error) {
 	switch {
 	case c.Walks < 0 || c.Depth < 0 || opts.Workers < 0:
 		return nil, diag.Errorf(diag.Pos{}, "the numbers of walks, of states in a walk and of workers cannot be negative")
@@ -148,9 +162,9 @@ func one(ctx context.Context, d *ir.Design, c project.Check, opts Options, annou
 		if err != nil {
 			return nil, err
 		}
-		return explore.Replay(ctx, d, opts.Options, trace)
+		return explore.Replay(ctx, d, opts, trace)
 	case c.Walks > 0:
-		return explore.Simulate(ctx, d, opts.Options, explore.Walks{Count: c.Walks, Depth: c.Depth, Seed: c.Seed})
+		return explore.Simulate(ctx, d, opts, explore.Walks{Count: c.Walks, Depth: c.Depth, Seed: c.Seed})
 	}
-	return explore.Check(ctx, d, opts.Options)
+	return explore.Check(ctx, d, opts)
 }

@@ -67,7 +67,7 @@ var opTraits = map[ir.Op]traits{
 	ir.OpNat: symbolic | infinite, ir.OpInts: symbolic | infinite, ir.OpStrings: symbolic | infinite,
 	ir.OpSeqSet: symbolic | infinite, ir.OpRange: symbolic, ir.OpPermutations: costly,
 	ir.OpPowerSet: symbolic | costly, ir.OpFuncSet: symbolic | costly, ir.OpRecordSet: symbolic | costly,
-	ir.OpProduct: symbolic | costly,
+	ir.OpProduct: symbolic | costly, ir.OpProbe: bound, ir.OpPathProbe: bound,
 }
 
 func (a *analysis) expr(e *ir.Expr) summary {

@@ -69,6 +69,7 @@ type Program struct {
 	analysis  analysis
 	constants sync.Map // *ir.Expr to value.Value
 	misses    sync.Map // an assignment's position to its variable's name
+	probes    sync.Map // a probe's number to an *atomic.Bool that says whether it was hit
 }
 
 // New prepares to evaluate d.
@@ -98,6 +99,7 @@ type Machine struct {
 	step     *ir.Step
 	action   *ir.Def
 	choices  []Choice
+	path     Path
 }
 
 // Machine makes a machine.
@@ -305,6 +307,7 @@ func (a *Action) Successors(s State, yield func(next State) bool) (err error) {
 	}
 	a.yield = yield
 	m.instance, m.step, m.action, m.choices = nil, nil, nil, m.choices[:0]
+	m.path = m.path[:0]
 	a.run()
 	return nil
 }

@@ -55,6 +55,8 @@ func (c scope) logic(e *ir.Expr) func() bool {
 		}
 		size := c.cardinality(e.Args[0])
 		return func() bool { return size() >= 0 }
+	case ir.OpProbe, ir.OpPathProbe:
+		return c.m.probe(e)
 	case ir.OpUnchanged:
 		return c.unchanged(e.Args[0])
 	case ir.OpEnabled:

@@ -96,7 +96,9 @@ func (p *instance) run(i int) bool {
 	}
 	outer, outerStep := m.instance, m.step
 	m.instance, m.step = p, step
+	probes := len(m.path)
 	more := p.steps[i]()
+	m.path = m.path[:probes]
 	m.instance, m.step = outer, outerStep
 	return more
 }
@@ -243,7 +245,9 @@ func (c scope) block(list []ir.Stmt, x exits) cont {
 func (m *Machine) choose(choice Choice, next cont) bool {
 	n := len(m.choices)
 	m.choices = append(m.choices, choice)
+	probes := len(m.path)
 	more := next()
+	m.path = m.path[:probes]
 	m.choices = m.choices[:n]
 	return more
 }

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"instep/internal/eval"
 	"instep/internal/value"
 )
 
@@ -60,6 +61,7 @@ type outcome struct {
 	hash    uint64 // what it adds to the state's hash
 	vars    varSet // the variables it changes
 	label   uint32 // for Labelled
+	path    *eval.Path
 }
 
 // varSet is a set of variables that may have too many members: their indices are taken modulo 64.

@@ -18,6 +18,9 @@ type Options struct {
 	Progress func(string)
 	// Print, if set, is given what the design prints. Workers call it at once.
 	Print func(string)
+	// MaxStates and MaxDepth, if above 0, end an exhaustive search that passes them as incomplete.
+	MaxStates int64
+	MaxDepth  int
 }
 
 const progressEvery = 5 * time.Second
@@ -70,6 +73,8 @@ type Result struct {
 	Goals    []Goal   `json:"goals,omitempty"`
 	NeverRan []Unused `json:"never_ran,omitempty"`
 	Notes    []string `json:"notes,omitempty"`
+	// Hit lists the numbers of the design's probes that were hit, in order.
+	Hit []int `json:"-"`
 }
 
 // Goal is something that the check had to reach. Depth is that of the first state found, or 0.

@@ -48,6 +48,7 @@ func run(ctx context.Context, d *ir.Design, opts Options, mode Mode, check func(
 	if err == nil && d.Model.Next != nil {
 		err = check(m, r)
 		r.Notes = append(r.Notes, m.prog.Misses()...)
+		r.Hit = m.prog.Hit()
 	}
 	r.Seconds = time.Since(start).Seconds()
 	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
@@ -122,7 +123,7 @@ func (s *search) run(r *Result) error {
 			s.depth.Load(), n, n-s.expanded.Load(), float64(n)/time.Since(start).Seconds())
 	})()
 	found := s.initial()
-	for found == nil && s.ctx.Err() == nil && s.nextLevel() {
+	for found == nil && s.ctx.Err() == nil && !s.outgrown() && s.nextLevel() {
 		found = s.expandLevel()
 	}
 	total := newCoverage(s.model)
@@ -147,6 +148,9 @@ func (s *search) run(r *Result) error {
 			r.show(s.trace(len(path), found.from.ordinal == atState, func(step, ordinal int, _ eval.State) bool { return ordinal == path[step] }))
 		}
 		return r.blame(found.err)
+	case s.outgrown():
+		r.Verdict, r.Reason = Incomplete, "the states outgrew their limit"
+		return nil
 	}
 	r.conclude(s.model, total)
 	if r.Distinct == 0 {
@@ -155,6 +159,11 @@ func (s *search) run(r *Result) error {
 		return s.checkLiveness(r)
 	}
 	return nil
+}
+
+// outgrown reports whether the search has passed a limit of its options.
+func (s *search) outgrown() bool {
+	return s.opts.MaxStates > 0 && s.distinct.Load() > s.opts.MaxStates || s.opts.MaxDepth > 0 && len(s.levels) > s.opts.MaxDepth
 }
 
 // initial visits the initial states. The first one settles how states are stored.

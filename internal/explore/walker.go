@@ -110,6 +110,7 @@ func (w *walker) take(next eval.State) bool {
 	var from spot
 	if w.at != nil {
 		if from = *w.at; slices.EqualFunc(from.state, next, value.Equal) {
+			w.machine.Path().Hit()
 			return true
 		}
 	}
@@ -122,6 +123,7 @@ func (w *walker) take(next eval.State) bool {
 	if w.at != nil {
 		w.next.cause, w.next.cost = w.cause(), from.cost+w.cost()
 		w.note(w.next.cause.Move)
+		w.machine.Path().Hit()
 	}
 	return false
 }

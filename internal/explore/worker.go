@@ -121,7 +121,7 @@ func (w *worker) outcomes(p *cachedAction) ([]outcome, error) {
 		if machine.Step() != nil {
 			w.note(machine.Move())
 		}
-		o := outcome{changes: slices.Clone(w.at.diff(scratch[:0], next))}
+		o := outcome{changes: slices.Clone(w.at.diff(scratch[:0], next)), path: machine.Path()}
 		if w.labelled {
 			w.takeLabel(&o)
 		}
@@ -281,7 +281,7 @@ func deadlocked(next *eval.Action, s eval.State) error {
 // fails a constraint is checked too, but is neither counted nor expanded.
 func (w *worker) visit(s successor, from origin, depth int) error {
 	fresh := !w.seen.has(s.fingerprint)
-	if !fresh && !w.everyStep {
+	if !fresh && !w.everyStep && s.path.AllHit() {
 		return nil
 	}
 	w.consider(s.outcome)
@@ -313,6 +313,7 @@ func (w *worker) visit(s successor, from origin, depth int) error {
 		return w.require(w.initially)
 	}
 	if outside == nil {
+		s.path.Hit()
 		if err := w.seek(true, depth); err != nil {
 			return err
 		}

@@ -153,3 +153,9 @@ const (
 	OpWF         // WF_Args[0](Args[1])
 	OpSF         // SF_Args[0](Args[1])
 )
+
+// Probes, which only the model checker's copy of a design has. Each is TRUE, and Int is its number.
+const (
+	OpProbe     Op = iota + 192 // is hit when it is evaluated
+	OpPathProbe                 // is hit when the step that evaluated it is taken
+)

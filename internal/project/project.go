@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pelletier/go-toml/v2"
+
 	"instep"
 	"instep/internal/diag"
 	"instep/internal/lower"
@@ -160,18 +162,24 @@ func missing(path string) error {
 // Config is the .cfg file that goes with the root module.
 func (p *Project) Config() string { return strings.TrimSuffix(p.Module, ".tla") + ".cfg" }
 
-func (p *Project) readSettings() error {
-	name := filepath.Join(p.Dir, FileName)
+// ReadTOML fills into from a file beside a design. A file that is not there counts as empty.
+func ReadTOML[T any](name string, into *T) error {
 	text, err := os.ReadFile(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	err = tomlfile.Decode(name, text, &p.Settings)
+	err = tomlfile.Decode(name, text, into)
 	if bad, ok := errors.AsType[*tomlfile.Error](err); ok {
 		return diag.Errorf(diag.Pos{File: name, Line: bad.Line, Col: bad.Col}, "%s", bad.Msg)
-	} else if err != nil {
+	}
+	return err
+}
+
+func (p *Project) readSettings() error {
+	name := filepath.Join(p.Dir, FileName)
+	if err := ReadTOML(name, &p.Settings); err != nil {
 		return err
 	}
 	for _, resource := range slices.Sorted(maps.Keys(p.Resources)) {
@@ -199,4 +207,10 @@ func (p *Project) findRoot() error {
 	}
 	return diag.Errorf(diag.Pos{File: p.Dir}, "cannot tell which .tla file is the design").
 		Notef(diag.Pos{}, "name the file, or set root in %s", FileName)
+}
+
+// Quote is text as a TOML string.
+func Quote(text string) string {
+	line, _ := toml.Marshal(map[string]string{"x": text})
+	return strings.TrimSpace(strings.TrimPrefix(string(line), "x = "))
 }

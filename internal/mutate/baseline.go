@@ -1,0 +1,75 @@
+package mutate
+
+import (
+	"context"
+	"time"
+
+	"instep/internal/check"
+	"instep/internal/compiled"
+	"instep/internal/explore"
+	"instep/internal/ir"
+	"instep/internal/project"
+)
+
+// baseline is one check, and how it went on the design as it is.
+type baseline struct {
+	project.Check
+	result  *explore.Result
+	cost    time.Duration // its time, multiplied by its workers
+	reaches map[site]bool // what it evaluated; a mutant of anything else would pass it
+
+	// What its runs on mutants have achieved, under the lock of the campaign.
+	kills int
+	spent time.Duration
+}
+
+// runBaseline runs c with a probe at each site that has a mutant.
+func runBaseline(ctx context.Context, p *project.Project, c project.Check, mutants []*Mutant, opts Options) (*baseline, error) {
+	b := &baseline{Check: c, reaches: map[site]bool{}}
+	numbers := map[site]int{}
+	for i, m := range mutants {
+		numbers[m.site] = i
+	}
+	probe := func(at site) *ir.Expr {
+		if n, ok := numbers[at]; ok {
+			return &ir.Expr{Op: ir.OpProbe, Int: int64(n)}
+		}
+		return nil
+	}
+	probes := compiled.Rewriter{
+		Expr: func(e *ir.Expr) *ir.Expr {
+			if probe := probe(exprSite(e)); probe != nil {
+				return compiled.Probed(probe, e)
+			}
+			return e
+		},
+		Stmt: func(s ir.Stmt) []ir.Stmt {
+			if probe := probe(stmtSite(s)); probe != nil {
+				return []ir.Stmt{compiled.ProbeStmt(probe), s}
+			}
+			return []ir.Stmt{s}
+		},
+		// A probe would make the evaluator compute a constant again and again.
+		Constant: func(e *ir.Expr) {
+			ir.Reach(func(e *ir.Expr) { b.reaches[exprSite(e)] = true }, e)
+		},
+	}
+	d, err := check.LoadEdited(p, c, opts.Lib, func(d *ir.Design) { probes.Rewrite(d, p.Settings) })
+	if err != nil {
+		return nil, err
+	}
+	start := time.Now()
+	if b.result, err = check.Explore(ctx, d, c, explore.Options{Workers: opts.Workers}); err != nil {
+		return nil, err
+	}
+	b.cost = time.Since(start) * time.Duration(opts.Workers)
+	for _, n := range b.result.Hit {
+		b.reaches[mutants[n].site] = true
+	}
+	return b, nil
+}
+
+// yield estimates the mutants that the check kills in a second.
+func (b *baseline) yield() float64 {
+	return float64(b.kills+1) / (b.spent + min(b.cost, time.Second)).Seconds()
+}
