@@ -89,11 +89,6 @@ func HasDisk(l *layout.Layout, role *layout.Role) bool {
 	return slices.ContainsFunc(l.Vars(role), survives)
 }
 
-// Held reports whether a write through the view waits for the node's next flush.
-func Held(v layout.View) bool {
-	return v == layout.Link || v == layout.Multicast || v == layout.Port || v == layout.Boot
-}
-
 // CheckAssumptions refuses a design for which the automatic flush split is not
 // sound. A crash makes a node forget what it received and drop what it held, so
 // the model of each of its channels must allow loss, and only the standard
@@ -118,8 +113,7 @@ func CheckAssumptions(l *layout.Layout) error {
 				if r == nil {
 					continue
 				}
-				channel := r.Kind == layout.KindLink || r.Kind == layout.KindPort || r.Kind == layout.KindBoot
-				if r.Kind == layout.KindReliableLink || r.Kind == layout.KindExternal || channel && !v.Standard {
+				if rule := r.Kind.Traits().Disk; rule == layout.NoDisk || rule == layout.StandardMacros && !v.Standard {
 					errs = append(errs, diag.Errorf(v.Pos, "a node with a disk cannot use %s through %s: a crash loses messages, and only the standard Link and Port allow for that", v.Var.Short, v.Macro).
 						Notef(vars[i].Pos, "%s is kept on the disk", vars[i].Short))
 				}

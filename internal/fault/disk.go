@@ -65,7 +65,7 @@ func (m *model) instrument(halves []*ir.Step) {
 func (m *model) instrumentStep(step *ir.Step, n *node, halves []*ir.Step) {
 	var outputs []*layout.Resource
 	body := rewrite(step.Body, func(s ir.Stmt) stmts {
-		if w, ok := s.(*ir.Write); ok && m.buffered(n) && Held(m.layout.ViewOf(w.View)) {
+		if w, ok := s.(*ir.Write); ok && m.buffered(n) && m.layout.ViewOf(w.View).Held() {
 			if r := m.layout.ResourceOf(w.View.Var); !slices.Contains(outputs, r) {
 				outputs = append(outputs, r)
 			}
@@ -111,14 +111,12 @@ func (m *model) output(w *ir.Write, p *ir.Process) *ir.Expr {
 	return record(fields{"via": num(m.layout.ResourceOf(w.View.Var).Index), "from": named(p.Self), "to": to, "value": value})
 }
 
-var releasers = map[layout.Kind]string{layout.KindLink: "LinkRelease", layout.KindPort: "PortRelease", layout.KindBoot: "BootRelease"}
-
 // release hands held outputs to their resources.
 func (m *model) release(resources []*layout.Resource, outs *ir.Expr) stmts {
 	var body stmts
 	for _, r := range resources {
 		own := let(&body, "leaving"+strconv.Itoa(r.Index), m.call("HeldFor", num(r.Index), outs))
-		body = append(body, when(nonEmpty(own), set(r.Var, m.call(releasers[r.Kind], whole(r.Var), own))))
+		body = append(body, when(nonEmpty(own), set(r.Var, m.call(r.Kind.Traits().Release, whole(r.Var), own))))
 	}
 	return body
 }
@@ -175,7 +173,7 @@ func (m *model) addFlushes() {
 			body = append(body, restore(shadows, seen)...)
 		}
 		held := let(&body, "held", m.call("DiskHeld", entries, count))
-		body = append(body, m.release(m.resourcesOf(n, Held), held)...)
+		body = append(body, m.release(m.resourcesOf(n, layout.View.Held), held)...)
 		body = append(body, disk.set(op(ir.OpSubSeq, entries, op(ir.OpAdd, count, num(1)), length(entries))))
 		body = m.refreshing(append(body, m.note(Flush, -1, n, nil)...), n, nil)
 

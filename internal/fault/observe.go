@@ -100,10 +100,10 @@ func (m *model) observe(s ir.Stmt, n *node, halves []*ir.Step) stmts {
 		}
 	case *ir.Write:
 		view, sent := m.layout.ViewOf(s.View), named(s.Arg)
-		if view == layout.Multicast || view == layout.EarlyMulticast {
+		if view.Access().Index == layout.InValue {
 			sent = field(sent, "body")
 		}
-		if m.buffered(n) && (view.Early() || Held(view) && view != layout.Boot) {
+		if m.buffered(n) && (view.Early() || view.Held() && view != layout.Boot) {
 			s.Model = append(m.note(Send, m.splitAt(EarlySend, s), n, sent), s.Model...)
 		}
 	case *ir.Goto:

@@ -53,9 +53,9 @@ func blocks(s *types.Stmt) bool {
 	case types.Await, types.Choose:
 		return true
 	case types.Read:
-		return slices.Contains([]layout.View{layout.Link, layout.ReliableLink, layout.Port, layout.PortClosed, layout.External}, s.View)
+		return s.View.Access().Read == layout.Input
 	}
-	return s.Kind == types.Write && s.View == layout.ReliableLink
+	return s.Kind == types.Write && s.View.Access().Write == layout.Blocking
 }
 
 // hoist moves each guard ahead of the assignments before it on which it does not depend.

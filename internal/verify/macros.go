@@ -39,7 +39,7 @@ func (m *model) findMacros(execute bool) {
 					own = append(own, v)
 				}
 				view := m.layout.ViewOf(v)
-				simple = simple && v.Macro != lower.Unmapped && view != layout.Multicast && view != layout.EarlyMulticast && (!carries(view) || v.Depth == 1)
+				simple = simple && v.Macro != lower.Unmapped && view.Access().Index != layout.InValue && (!carries(view) || v.Depth == 1)
 			}
 		}
 		used := m.usageOf(r.Var)
@@ -59,7 +59,7 @@ func (m *model) findMacros(execute bool) {
 }
 
 func carries(v layout.View) bool {
-	return v == layout.Link || v == layout.EarlyLink || v == layout.ReliableLink
+	return v.Access().Index == layout.Mailbox && v.Access().Write != layout.NoWrite
 }
 
 // path is a stream, whatever its sender's boot.

@@ -87,9 +87,9 @@ func (n *seat) read(s *ir.Read, view layout.View) func(value.Value) value.Value 
 	if res >= 0 {
 		payload = n.model.schema.Resources[res].Read
 	}
-	// checked reads a value of one kind that must satisfy allowed.
-	checked := func(kind schema.Kind, rule string, allowed func(value.Value) bool) func(value.Value) value.Value {
-		read := n.reader(s, &schema.Type{Kind: kind})
+	// checked reads an answer that must satisfy allowed.
+	checked := func(rule string, allowed func(value.Value) bool) func(value.Value) value.Value {
+		read := n.reader(s, &schema.Type{Kind: view.Access().Answer})
 		return func(value.Value) value.Value {
 			v := read()
 			if allowed != nil && !allowed(v) {
@@ -112,28 +112,28 @@ func (n *seat) read(s *ir.Read, view layout.View) func(value.Value) value.Value 
 			return value.Int(int64(n.boot.nonce + conn))
 		}
 	case layout.Timer, layout.Detector:
-		return checked(schema.Bool, "", nil)
+		return checked("", nil)
 	case layout.LinkEnabled:
-		return checked(schema.Bool, "a running node is always connected", value.Value.Bool)
+		return checked("a running node is always connected", value.Value.Bool)
 	case layout.LinkLength:
-		return checked(schema.Int, "a length is never negative", func(v value.Value) bool { return v.Int() >= 0 })
+		return checked("a length is never negative", func(v value.Value) bool { return v.Int() >= 0 })
 	case layout.MemoryPressure:
-		return checked(schema.Int, "memory pressure is 0, 1 or 2", func(v value.Value) bool { return v.Int() >= 0 && v.Int() <= 2 })
+		return checked("memory pressure is 0, 1 or 2", func(v value.Value) bool { return v.Int() >= 0 && v.Int() <= 2 })
 	case layout.Clock:
-		return checked(schema.Int, "a clock never goes back", func(v value.Value) bool {
+		return checked("a clock never goes back", func(v value.Value) bool {
 			last := n.clock
 			n.clock = v.Int()
 			return n.clock >= last
 		})
 	case layout.Nonce:
-		return checked(schema.Int, "a nonce is positive", func(v value.Value) bool {
+		return checked("a nonce is positive", func(v value.Value) bool {
 			if n.group != nil {
 				n.nonces = append(n.nonces, nonceRead{v.Int(), n.now()})
 			}
 			return v.Int() > 0
 		})
 	case layout.Boot:
-		return checked(schema.Symbol, "the node's boot was another", func(v value.Value) bool {
+		return checked("the node's boot was another", func(v value.Value) bool {
 			return n.boot.state.IsNone() || value.Equal(v, n.boot.state)
 		})
 	case layout.External:

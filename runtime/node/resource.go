@@ -11,6 +11,9 @@ import (
 // Never is the deadline of a node that has none.
 const Never = time.Duration(math.MaxInt64)
 
+// DefaultCapacity is that of a reliable link whose settings give none.
+const DefaultCapacity = 1024
+
 // maxGrain bounds the rounding of a timer that has no jitter.
 const maxGrain = 25 * time.Millisecond
 
@@ -21,7 +24,7 @@ const (
 )
 
 func (s Settings) period() time.Duration { return cmp.Or(s.Period, time.Second) }
-func (s Settings) capacity() int         { return cmp.Or(s.Capacity, 1024) }
+func (s Settings) capacity() int         { return cmp.Or(s.Capacity, DefaultCapacity) }
 
 // NewNonce makes a nonce from random bits. It is positive, and leaves room to add connection numbers.
 func NewNonce(random uint64) uint64 { return random>>2 | 1 }
