@@ -17,6 +17,7 @@ import (
 	"instep/internal/diag"
 	"instep/internal/eval"
 	"instep/internal/explore"
+	"instep/internal/faithful"
 	"instep/internal/fault"
 	"instep/internal/gogen"
 	"instep/internal/ir"
@@ -40,6 +41,8 @@ type Options struct {
 	Emit string
 	// Unchecked skips the checks and the judging of splits.
 	Unchecked bool
+	// KeepDoomed compiles an assignment that can only fail, to a failing step. Tests of the generator need that.
+	KeepDoomed bool
 	// NoSplit ignores cuts, and makes each durable write wait for its own flush.
 	NoSplit  bool
 	Progress func(format string, args ...any) // may be nil
@@ -56,7 +59,8 @@ type Result struct {
 	Notes  []diag.Note
 	Cached bool // the binary had been built before
 
-	files map[string][]byte // of the whole module
+	files    map[string][]byte // of the whole module
+	compiled faithful.Compiled
 }
 
 // Refusal is the error for a design that has not passed its checks or its splits.
@@ -93,6 +97,9 @@ func Binary(ctx context.Context, o Options) (*Result, error) {
 // Source does all that Binary does but run the Go compiler.
 func Source(ctx context.Context, o Options) (*Result, error) {
 	result, err := generate(o)
+	if err == nil && !o.Unchecked {
+		err = sameAsModels(result.compiled, o)
+	}
 	if err == nil && !o.Unchecked {
 		err = gate(ctx, o)
 	}
@@ -153,6 +160,13 @@ func generate(o Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	compiled := faithful.Compiled{Design: design, Layout: placed, Settings: o.Project.Settings}
+	if err := compiled.Check(); err != nil {
+		return nil, err
+	}
+	if len(program.Doomed) > 0 && !o.KeepDoomed {
+		return nil, program.Doomed.Distinct()
+	}
 	inputs, err := describeInputs(design, o.Project.Settings, production.Constants)
 	if err != nil {
 		return nil, err
@@ -162,7 +176,7 @@ func generate(o Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := &Result{Package: "instep/designs/" + name, Schema: out.Schema, Sources: design.Sources, Constants: production.Constants, Notes: out.Notes}
+	result := &Result{Package: "instep/designs/" + name, Schema: out.Schema, Sources: design.Sources, Constants: production.Constants, Notes: out.Notes, compiled: compiled}
 	return result, result.assemble(name, out.Files)
 }
 

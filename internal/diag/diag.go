@@ -83,6 +83,16 @@ func (l List) Err() error {
 	return l
 }
 
+// Distinct returns l with only the first error at each place.
+func (l List) Distinct() (distinct List) {
+	for _, e := range l {
+		if !slices.ContainsFunc(distinct, func(old *Error) bool { return old.Pos == e.Pos }) {
+			distinct = append(distinct, e)
+		}
+	}
+	return distinct
+}
+
 // Merge joins errors that are each nil or a List, in the order of their lines.
 func Merge(errs ...error) (all List) {
 	for _, err := range errs {

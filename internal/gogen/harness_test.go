@@ -60,7 +60,7 @@ func workDir(t testing.TB) string {
 // emit writes a design's Go module.
 func emit(t testing.TB, design, module string) *build.Result {
 	t.Helper()
-	result, err := build.Source(t.Context(), build.Options{Project: must(project.Open(design)), Emit: module, Unchecked: true})
+	result, err := build.Source(t.Context(), build.Options{Project: must(project.Open(design)), Emit: module, Unchecked: true, KeepDoomed: true})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -94,7 +94,7 @@ func TestHopelessDesignsAreRefusedCleanly(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+3**seeds; seed++ {
 		file := filepath.Join(t.TempDir(), "T.tla")
 		writeFile(t, file, randomDesign(seed, 7))
-		_, err := build.Source(t.Context(), build.Options{Project: must(project.Open(file)), Unchecked: true})
+		_, err := build.Source(t.Context(), build.Options{Project: must(project.Open(file)), Unchecked: true, KeepDoomed: true})
 		if _, ok := errors.AsType[diag.List](err); err != nil && !ok {
 			t.Errorf("seed %d: %v", seed, err)
 		}

@@ -39,8 +39,19 @@ type Model struct {
 	Goals             []Named // formulas that the exploration must reach
 	Symmetry, View    *Expr   // nil if absent
 	CheckDeadlock     bool
+	// Overrides lists the constants and definitions to which the configuration gives a meaning.
+	Overrides []Override
 	// Warnings tells of the settings that have no effect.
 	Warnings []string
+}
+
+// Override is one `Name = value` or `Name <- Other` of a configuration.
+type Override struct {
+	Name    string
+	Pos     diag.Pos
+	With    string // the right side's text
+	Def     *Def   // what Name now stands for; it has the Pos of the definition that it replaces
+	Builtin *Op    // the operator that it replaces, if that is built in
 }
 
 // Named is a formula that the configuration names.

@@ -74,12 +74,8 @@ func WalkStmts(body []Stmt, visit func(Stmt)) {
 func WalkModels(body []Stmt, visit func(Stmt)) {
 	WalkStmts(body, func(s Stmt) {
 		visit(s)
-		switch s := s.(type) {
-		case *Read:
-			WalkModels(s.Model, visit)
-		case *Write:
-			WalkModels(s.Model, visit)
-		}
+		_, model := Access(s)
+		WalkModels(model, visit)
 	})
 }
 
@@ -108,4 +104,15 @@ func Operands(s Stmt) []*Expr {
 		return []*Expr{s.Index, s.Value}
 	}
 	return nil
+}
+
+// Access returns the view and the Model of a Read or a Write, and nils for any other statement.
+func Access(s Stmt) (*View, []Stmt) {
+	switch s := s.(type) {
+	case *Read:
+		return s.View, s.Model
+	case *Write:
+		return s.View, s.Model
+	}
+	return nil, nil
 }

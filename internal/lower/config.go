@@ -75,6 +75,7 @@ func (l *lowerer) applySetting(s syntax.Setting) {
 		} else {
 			l.replaceDefinition(s.Name, m, l.settingMeaning(s))
 		}
+		l.noteOverride(s, m)
 	}
 }
 

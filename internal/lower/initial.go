@@ -83,7 +83,7 @@ func (a *algorithm) initial(v *declared, sc scope) *ir.Expr {
 	if v.decl.Init == nil {
 		return &ir.Expr{Op: ir.OpModelValue, Pos: v.Pos, Str: defaultInitValue}
 	}
-	e := a.l.expr(v.decl.Init, sc)
+	e := a.chosen(v, a.l.expr(v.decl.Init, sc), sc)
 	if i := slices.Index(a.state, v.variable); i >= 0 && a == a.l.main {
 		ir.Reach(func(e *ir.Expr) {
 			if e.Var != nil && e.Var.Index >= v.Index {

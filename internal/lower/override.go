@@ -84,6 +84,26 @@ func (l *lowerer) replaceDefinition(name syntax.Name, m *module, lower meaning) 
 	}
 }
 
+// noteOverride lists in the model a setting that has been applied to m.
+func (l *lowerer) noteOverride(s syntax.Setting, m *module) {
+	e := m.names[s.Name.Text]
+	if e == nil {
+		return
+	}
+	o := ir.Override{Name: s.Name.Text, Pos: s.Name.Pos, With: s.Text}
+	replacement := e.entity
+	if b, ok := e.original.(*builtin); ok {
+		o.Builtin = &b.op
+		if s.Module.Text != "" {
+			replacement = b.replacement
+		}
+	}
+	if d, ok := replacement.(*definition); ok {
+		o.Def = d.def
+		l.design.Model.Overrides = append(l.design.Model.Overrides, o)
+	}
+}
+
 // replaceEverywhere gives a constant or definition its production value, under every name.
 func (l *lowerer) replaceEverywhere(name syntax.Name, lower meaning) {
 	l.replaceName(name, lower)

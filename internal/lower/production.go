@@ -20,6 +20,8 @@ type Binding struct {
 	Read string
 	// Type, if set, stands for the variable's @type comment.
 	Type string
+	// Initial, if set, is TLA+ text that chooses the value of a variable that is declared with \in.
+	Initial string
 }
 
 // Unmapped is the Macro of a view that a Binding made.
@@ -35,6 +37,11 @@ func plainAccess(m *module, pos diag.Pos) *mappingMacro {
 
 // applyBindings runs once the variables have their final names.
 func (a *algorithm) applyBindings() {
+	for _, name := range slices.Sorted(maps.Keys(a.l.opts.Bindings)) {
+		if a.l.opts.Bindings[name].Initial != "" && !slices.ContainsFunc(a.state, func(v *variable) bool { return v.Name == name && v.InitIn }) {
+			a.l.errorf(diag.Pos{File: "instep.toml"}, "[initial] has `%s`, but the design declares no such variable with `\\in`", name)
+		}
+	}
 	for _, v := range a.state {
 		if text := a.l.opts.Bindings[v.Name].Type; text != "" {
 			v.Type, v.TypePos = text, diag.Pos{File: "the type of " + v.Name, Line: 1, Col: 1}
@@ -62,6 +69,21 @@ func (a *algorithm) bind(p *process, param string, r *reference) {
 		a.l.parsed(err)
 		p.ir.Views = slices.DeleteFunc(p.ir.Views, func(v *ir.View) bool { return v == r.view })
 	}
+}
+
+// chosen is the element of set that the settings choose as v's initial value, or else set.
+func (a *algorithm) chosen(v *declared, set *ir.Expr, sc scope) *ir.Expr {
+	text := a.l.opts.Bindings[v.Name].Initial
+	if text == "" || a != a.l.main {
+		return set
+	}
+	choice, err := syntax.ParseExpr("the initial value of "+v.Name, text)
+	a.l.parsed(err)
+	v.InitIn = false
+	return named("chosen", a.l.expr(choice, sc), func(value *ir.Expr) *ir.Expr {
+		outside := str(v.Pos, "the value under [initial] is not among those that "+v.Short+" may start with")
+		return op(ir.OpIf, v.Pos, op(ir.OpAssert, v.Pos, op(ir.OpIn, v.Pos, value, set), outside), value, value)
+	})
 }
 
 // readDerived lowers the expression that stands for a read of r. In it, `key` is the read's index.

@@ -34,6 +34,8 @@ type Settings struct {
 	Root string `toml:"root"`
 	// Constants gives constants and definitions their production values, as TLA+ text.
 	Constants map[string]string `toml:"constants"`
+	// Initial chooses, as TLA+ text, the value of each compiled variable that is declared with \in.
+	Initial map[string]string `toml:"initial,omitempty"`
 	// Replicas names the constant that --replicas sets.
 	Replicas string `toml:"replicas"`
 	// Nodes lists the processes that share a node. Any other archetype instance is a node by itself.
@@ -124,6 +126,11 @@ func (p *Project) Production(lib []string) lower.Options {
 	maps.Copy(o.Constants, p.Constants)
 	for name, r := range p.Resources {
 		o.Bindings[name] = lower.Binding{Resource: r.Kind != "" && r.Kind != Private, Ticks: r.Kind == Ticker, Read: r.Read, Type: r.Type}
+	}
+	for name, text := range p.Initial {
+		binding := o.Bindings[name]
+		binding.Initial = text
+		o.Bindings[name] = binding
 	}
 	return o
 }

@@ -18,6 +18,7 @@ type Setting struct {
 	Module      Name
 	Value       *Expr
 	Replacement Name
+	Text        string // of the Value or the Replacement
 }
 
 var configKeywords = wordSet(`SPECIFICATION INIT NEXT SYMMETRY VIEW CONSTANT CONSTANTS INVARIANT INVARIANTS PROPERTY
@@ -108,10 +109,14 @@ func (p *parser) setting() Setting {
 		s.Module = p.name()
 		p.expect("]")
 	}
+	from := p.at
 	if replace {
 		s.Replacement = p.operatorName()
 	} else {
 		s.Value = p.configValue()
+	}
+	for _, t := range p.toks[from:p.at] {
+		s.Text += t.text
 	}
 	return s
 }

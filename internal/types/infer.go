@@ -69,6 +69,7 @@ func Infer(design *ir.Design, l *layout.Layout) (*Program, error) {
 // forget begins a pass.
 func (c *checker) forget() {
 	c.grew, c.errs, c.Notes = false, nil, nil
+	c.Doomed = nil
 	c.functions, c.constants = map[signatureKey]*Function{}, map[*ir.Def]*Expr{}
 }
 

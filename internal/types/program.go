@@ -14,6 +14,8 @@ type Program struct {
 	Resources []*Resource
 	// Notes lists the boxed values, and the expressions that can only fail.
 	Notes []diag.Note
+	// Doomed lists the assignments that can only fail. The model may pass over those, and a node cannot.
+	Doomed diag.List
 }
 
 // Role is one kind of node.

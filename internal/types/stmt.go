@@ -142,6 +142,7 @@ func (c *checker) assign(s *ir.Assign, sc *scope) []*Stmt {
 	}
 	grown, ok := edited(v.Type, path, op, args)
 	if !ok {
+		c.doom(v)
 		return c.guard(Assert, c.convert(c.mismatch("this assignment to "+v.Short, v.Type), BoolType))
 	}
 	c.grow(&v.Type, grown, v.declared, v.Short)
@@ -312,4 +313,13 @@ func (c *checker) write(w *ir.Write, sc *scope) []*Stmt {
 	}
 	s.Value = c.convert(value, want)
 	return []*Stmt{s}
+}
+
+// doom notes that the present assignment to v can only fail.
+func (c *checker) doom(v *Var) {
+	if v.Type.present().Kind == None {
+		return
+	}
+	err := diag.Errorf(c.pos, "this assignment to %s can only fail, since %[1]s always has the type %s", v.Short, v.Type)
+	c.Doomed = append(c.Doomed, err.Notef(diag.Pos{}, "f[k] := v changes a key that f has; f := (k :> v) @@ f adds one"))
 }
