@@ -123,7 +123,7 @@ type nodeStatus struct {
 func (c *cluster) status() []nodeStatus {
 	c.t.Helper()
 	var s struct{ Nodes []nodeStatus }
-	out, _ := instep(c.t, 0, "status", "--json", "--dir", c.Dir)
+	out, _ := exec.Command(tool, "status", "--json", "--dir", c.Dir).Output() // it exits with 3 while a group does not serve
 	must(c.t, json.Unmarshal(out, &s))
 	return s.Nodes
 }

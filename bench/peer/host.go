@@ -75,7 +75,7 @@ func NewHost(dir string, id int, tuning Tuning) (*Host, error) {
 		return nil, err
 	}
 	leaders := hints.NewTable(c.Groups)
-	gossip, err := hints.Spread(leaders, c, id)
+	gossip, err := hints.Spread(leaders, c, id, c.Hosts[id].Peer, func() hints.Ailments { return hints.Ailments{} })
 	if err != nil {
 		return nil, err
 	}

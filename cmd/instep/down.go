@@ -17,7 +17,7 @@ func (c *downCmd) Run(ctx context.Context, out *Output) error {
 	}
 	stopped, err := f.Down(ctx)
 	if err != nil {
-		return err
+		return out.clusterError(err)
 	}
 	return out.Result(notice{"down", fmt.Sprintf("Stopped %s on this machine.", diag.Count(stopped, "process"))})
 }

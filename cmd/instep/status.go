@@ -13,5 +13,9 @@ func (c *statusCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	return out.Result(f.Status(ctx))
+	s := f.Status(ctx)
+	if err := out.Result(s); err != nil || s.Serving == s.Groups {
+		return err
+	}
+	return Incomplete
 }

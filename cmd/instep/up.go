@@ -11,6 +11,7 @@ import (
 	"instep/internal/diag"
 	"instep/internal/project"
 	"instep/runtime/deploy"
+	"instep/runtime/machine"
 )
 
 // folderFlag names a cluster.
@@ -99,7 +100,7 @@ func (c *upCmd) Run(ctx context.Context, out *Output) error {
 func (o *Output) clusterError(err error) error {
 	if refusal, refused := errors.AsType[*build.Refusal](err); refused {
 		return refuseBuild(o, refusal)
-	} else if _, late := errors.AsType[*cluster.NotReady](err); !late {
+	} else if _, late := errors.AsType[*cluster.NotReady](err); !late && !errors.Is(err, machine.ErrOutOfReach) {
 		return err
 	}
 	return errors.Join(o.Result(notice{"incomplete", err.Error()}), Incomplete)

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -31,7 +32,7 @@ func (r *Result) compile(ctx context.Context, o Options) error {
 		return err
 	}
 	cache = filepath.Join(cache, "instep")
-	toolchain, err := goCommand(ctx, "", "env", "GOVERSION", "GOOS", "GOARCH", "GOAMD64", "GOFLAGS", "GOEXPERIMENT")
+	toolchain, err := goCommand(ctx, "", "env", "GOVERSION", "GOARCH")
 	if err != nil {
 		return err
 	}
@@ -83,9 +84,18 @@ func (r *Result) runCompiler(ctx context.Context, cache string) error {
 	return os.Rename(filepath.Join(dir, "node"), r.Binary)
 }
 
+// goSettings builds for this machine, whatever the user has set for their own programs. Only their settings
+// for fetching and caching count. No value is empty, since an empty one gives way to that of "go env -w".
+var goSettings = []string{
+	"GOOS=" + runtime.GOOS, "GOARCH=" + runtime.GOARCH, "GOAMD64=v1", "GOARM64=v8.0",
+	"GOFLAGS=-mod=readonly", "GOEXPERIMENT=,", "GOFIPS140=off", "GO111MODULE=on", "GOWORK=off",
+	"CGO_ENABLED=0", "GO_EXTLINK_ENABLED=0",
+}
+
 func goCommand(ctx context.Context, dir string, args ...string) ([]byte, error) {
 	cmd := exec.CommandContext(ctx, "go", args...)
-	cmd.Dir, cmd.Env = dir, append(os.Environ(), "GOWORK=off", "CGO_ENABLED=0")
+	cmd.Dir = dir
+	cmd.Env = append(os.Environ(), goSettings...)
 	said, err := cmd.CombinedOutput()
 	if errors.Is(err, exec.ErrNotFound) {
 		return nil, errors.New("compiling a design needs Go, and there is no go command on the PATH; see https://go.dev/dl/")

@@ -159,7 +159,7 @@ func (r *runner) end(signal syscall.Signal, hosts []int) error {
 	for _, host := range hosts {
 		locks = append(locks, machine.HostLock(host))
 	}
-	_, err := r.folder.Stop(context.Background(), signal, locks...)
+	err := r.folder.Stop(context.Background(), signal, locks...)
 	return err
 }
 

@@ -65,15 +65,14 @@ func (f *Folder) Down(ctx context.Context) (int, error) {
 			continue
 		}
 		supervisors, hosts = append(supervisors, machine.SupervisorLock(h.Machine)), append(hosts, machine.HostLock(h.ID))
-		if f.Pid(h.ID) != 0 {
+		if f.Running(h.ID) {
 			running++
 		}
 	}
-	if _, err := f.Stop(ctx, machine.Halt, slices.Compact(supervisors)...); err != nil {
+	if err := f.Stop(ctx, machine.Halt, slices.Compact(supervisors)...); err != nil {
 		return 0, err
 	}
-	_, err := f.Stop(ctx, machine.Halt, hosts...)
-	return running, err
+	return running, f.Stop(ctx, machine.Halt, hosts...)
 }
 
 // Remove stops the cluster and deletes its folder and its witnesses.

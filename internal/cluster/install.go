@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"syscall"
 
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/sync/errgroup"
@@ -21,95 +22,129 @@ import (
 	"instep/internal/lower"
 	"instep/internal/project"
 	"instep/runtime/deploy"
+	"instep/runtime/host"
+	"instep/runtime/machine"
+	"instep/runtime/quota"
+	"instep/runtime/record"
 )
+
+// A folder takes a build in one atomic step: the rename of change/node to bin/node. Before it, the
+// data is only read by the new binary, and change/ can be thrown away. After it, what is left in
+// change/ is moved into place, by this command or the next, and each host converts its data as it starts.
 
 // DesignDir holds the sources and settings of the design that the cluster runs.
 func (f *Folder) DesignDir() string { return filepath.Join(f.Dir, "design") }
 
-// hashFile holds the schema hash of bin/node. It is written last.
+// hashFile holds the schema hash of the design in DesignDir.
 func (f *Folder) hashFile() string { return filepath.Join(f.Dir, "bin", "design-hash") }
 
-// install makes a build the folder's binary and design. If it is another design
-// than the data's, the cluster must be down: the old binary turns the logs into
-// checkpoints, and the new one must be able to open those.
-func (f *Folder) install(ctx context.Context, o Options, built *build.Result) error {
-	binary, err := os.ReadFile(built.Binary)
-	if err != nil {
-		return err
-	}
-	old, _ := os.ReadFile(f.Binary())
-	oldHash, _ := os.ReadFile(f.hashFile())
-	same := string(oldHash) == built.Schema.Hash
-	if same && bytes.Equal(old, binary) {
-		return nil
-	}
-	if len(oldHash) > 0 && !same {
-		if slices.ContainsFunc(f.allHosts(), func(host int) bool { return f.Pid(host) != 0 }) {
-			return fmt.Errorf("the cluster runs another version of the design; stop it first with: instep down --dir %s", f.Dir)
-		}
-		o.progress("converting the data to the changed design")
-		if err := f.convert(ctx, built.Binary, filepath.Join(f.Dir, "earlier", string(oldHash))); err != nil {
+// staged is the place in change/ of the binary, the design's folder or the hash file.
+func (f *Folder) staged(final string) string {
+	return filepath.Join(f.changeDir(), filepath.Base(final))
+}
+
+func (f *Folder) changeDir() string { return filepath.Join(f.Dir, "change") }
+
+// stage is a part of an installation. A kill between two stages leaves the folder with one design or the other.
+type stage func() error
+
+func runStages(stages []stage) error {
+	for _, s := range stages {
+		if err := s(); err != nil {
 			return err
 		}
 	}
-	err = os.MkdirAll(filepath.Dir(f.Binary()), 0o700)
-	if err == nil {
-		err = f.copyDesign(o.Build.Project, built)
-	}
-	if err == nil {
-		err = deploy.WriteFile(f.Binary(), binary, 0o700)
-	}
-	if err != nil {
+	return nil
+}
+
+// installation is a build on its way into a folder.
+type installation struct {
+	*Folder
+	options Options
+	built   *build.Result
+	binary  []byte
+	oldHash string
+	// changing is the hosts here whose data is of another design than the build's, with that design's hash.
+	changing map[int]string
+	locks    []*machine.Held
+}
+
+// install makes a build the folder's binary and design. If it is another design
+// than the data's, the cluster must be down, and every host's data must be fit for it.
+func (f *Folder) install(ctx context.Context, o Options, built *build.Result) error {
+	in, err := f.newInstallation(o, built)
+	if in == nil {
 		return err
 	}
-	return deploy.WriteFile(f.hashFile(), []byte(built.Schema.Hash), 0o600)
+	defer in.unlockHosts()
+	if err := runStages(in.stages(ctx)); err != nil {
+		return errors.Join(err, f.resolveChange())
+	}
+	return nil
 }
 
-// convert settles the data with the old binary and then the new. It keeps the old design, for its recordings.
-func (f *Folder) convert(ctx context.Context, binary, keep string) error {
-	// Data that was left by a clean stop is settled already, and needs no old binary.
-	if _, missing := os.Stat(f.Binary()); missing == nil {
-		if err := f.settle(ctx, f.Binary()); err != nil {
-			return fmt.Errorf("the earlier design cannot read its own data: %w", err)
+// newInstallation gives nil if the folder has the build already.
+func (f *Folder) newInstallation(o Options, built *build.Result) (*installation, error) {
+	binary, err := os.ReadFile(built.Binary)
+	if err != nil {
+		return nil, err
+	}
+	old, _ := os.ReadFile(f.Binary())
+	oldHash, _ := os.ReadFile(f.hashFile())
+	if string(oldHash) == built.Schema.Hash && bytes.Equal(old, binary) {
+		return nil, nil
+	}
+	in := &installation{Folder: f, options: o, built: built, binary: binary, oldHash: string(oldHash), changing: map[int]string{}}
+	for id := range f.Hosts {
+		written, err := host.WrittenBy(os.DirFS(f.DataDir(id)))
+		if err != nil {
+			return nil, fmt.Errorf("host %d: %w", id, err)
+		}
+		if written != nil && !record.SameSchema(written, built.Schema) {
+			in.changing[id] = written.Hash
 		}
 	}
-	if err := f.settle(ctx, binary); err != nil {
-		return fmt.Errorf("the changed design cannot take over the data, so the cluster keeps its design: %w", err)
+	if in.changesDesign() && slices.ContainsFunc(f.allHosts(), f.Running) {
+		return nil, fmt.Errorf("the cluster runs another version of the design; stop it first with: instep down --dir %s", f.Dir)
 	}
-	if _, err := os.Stat(keep); err == nil {
-		return nil
-	}
-	return errors.Join(os.MkdirAll(filepath.Dir(keep), 0o700), os.Rename(f.DesignDir(), keep))
+	return in, nil
 }
 
-func (f *Folder) settle(ctx context.Context, binary string) error {
-	var all errgroup.Group
-	all.SetLimit(runtime.NumCPU())
-	for host := range f.Hosts {
-		if data, _ := os.ReadDir(f.DataDir(host)); len(data) == 0 {
-			continue
-		}
-		all.Go(func() error {
-			said, err := exec.CommandContext(ctx, binary, "settle", "--dir", f.Dir, "--id", strconv.Itoa(host)).CombinedOutput()
-			if err != nil {
-				return fmt.Errorf("host %d: %w\n%s", host, err, bytes.TrimSpace(said))
-			}
-			return nil
-		})
-	}
-	return all.Wait()
+func (in *installation) changesDesign() bool {
+	return len(in.changing) > 0 || in.oldHash != "" && in.oldHash != in.built.Schema.Hash
 }
 
-// copyDesign writes a design folder that needs no library, with the constants that were used.
-func (f *Folder) copyDesign(p *project.Project, built *build.Result) error {
+func (in *installation) stages(ctx context.Context) []stage {
+	return append([]stage{
+		in.stageBinary,
+		in.stageDesign,
+		func() error { return deploy.WriteFile(in.staged(in.hashFile()), []byte(in.built.Schema.Hash), 0o600) },
+		func() error { return in.settle(ctx) },
+		in.lockHosts,
+		func() error { return in.rehearse(ctx) },
+		func() error { return move(in.staged(in.Binary()), in.Binary()) },
+	}, in.stagesAfterCommit()...)
+}
+
+func (in *installation) stageBinary() error {
+	if err := errors.Join(os.MkdirAll(in.changeDir(), 0o700), deploy.SyncDir(in.Dir)); err != nil {
+		return err
+	}
+	return deploy.WriteFile(in.staged(in.Binary()), in.binary, 0o700)
+}
+
+// stageDesign writes a design folder that needs no library, with the constants that were used.
+func (in *installation) stageDesign() error {
+	p := in.options.Build.Project
 	settings := p.Settings
-	settings.Root, settings.Constants = filepath.Base(p.Module), maps.Clone(built.Constants)
+	settings.Root = filepath.Base(p.Module)
+	settings.Constants = maps.Clone(in.built.Constants)
 	text, err := toml.Marshal(settings)
 	if err != nil {
 		return err
 	}
 	files := map[string][]byte{project.FileName: text}
-	for _, source := range built.Sources {
+	for _, source := range in.built.Sources {
 		if filepath.Dir(source.Name) != lower.StandardDir {
 			files[filepath.Base(source.Name)] = []byte(source.Text)
 		}
@@ -120,9 +155,139 @@ func (f *Folder) copyDesign(p *project.Project, built *build.Result) error {
 			return err
 		}
 	}
-	err = os.MkdirAll(f.DesignDir(), 0o700)
+	dir := in.staged(in.DesignDir())
+	err = os.MkdirAll(dir, 0o700)
 	for name, content := range files {
-		err = errors.Join(err, deploy.WriteFile(filepath.Join(f.DesignDir(), name), content, 0o600))
+		err = errors.Join(err, deploy.WriteFile(filepath.Join(dir, name), content, 0o600))
 	}
 	return err
+}
+
+// settle has the old binary turn its logs into checkpoints, which are still its own.
+func (in *installation) settle(ctx context.Context) error {
+	if len(in.changing) > 0 {
+		in.options.progress("converting the data to the changed design")
+	}
+	if !exists(in.Binary()) {
+		return nil // data that was left by a clean stop is settled already
+	}
+	own := maps.Clone(in.changing)
+	maps.DeleteFunc(own, func(_ int, hash string) bool { return hash != in.oldHash })
+	if err := in.runForHosts(ctx, in.Binary(), "settle", own); err != nil {
+		return fmt.Errorf("the earlier design cannot read its own data: %w", err)
+	}
+	return nil
+}
+
+// lockHosts keeps the hosts from starting, and so from writing what the rehearsal has not seen.
+func (in *installation) lockHosts() error {
+	for id := range in.changing {
+		lock, err := machine.Lock(in.Dir, machine.HostLock(id))
+		if err != nil {
+			return err
+		}
+		in.locks = append(in.locks, lock)
+	}
+	return nil
+}
+
+func (in *installation) unlockHosts() {
+	for _, lock := range in.locks {
+		lock.Release()
+	}
+}
+
+func (in *installation) rehearse(ctx context.Context) error {
+	if err := in.runForHosts(ctx, in.staged(in.Binary()), "rehearse", in.changing); err != nil {
+		return fmt.Errorf("the changed design cannot take over the data, so the cluster keeps its design: %w", err)
+	}
+	return nil
+}
+
+// runForHosts runs a command of a node binary for each of some hosts.
+func (f *Folder) runForHosts(ctx context.Context, binary, command string, hosts map[int]string) error {
+	var all errgroup.Group
+	all.SetLimit(quota.Cores())
+	for id := range hosts {
+		all.Go(func() error {
+			// The child dies with this thread, so a tool that is killed leaves nothing at work on the data.
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			cmd := exec.CommandContext(ctx, binary, command, "--dir", f.Dir, "--id", strconv.Itoa(id))
+			cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+			if said, err := cmd.CombinedOutput(); err != nil {
+				if reason := stopReason(said); reason != "" {
+					return fmt.Errorf("host %d: %s", id, reason)
+				}
+				return fmt.Errorf("host %d: %w\n%s", id, err, bytes.TrimSpace(said))
+			}
+			return nil
+		})
+	}
+	return all.Wait()
+}
+
+// resolveChange finishes an installation that got as far as its commit, and undoes one that did not.
+func (f *Folder) resolveChange() error {
+	if !exists(f.changeDir()) {
+		return nil
+	}
+	if exists(f.staged(f.hashFile())) && !exists(f.staged(f.Binary())) {
+		return runStages(f.stagesAfterCommit())
+	}
+	// The hash goes first, or the rest could be taken for a change that has been committed.
+	if err := errors.Join(os.RemoveAll(f.staged(f.hashFile())), deploy.SyncDir(f.changeDir())); err != nil {
+		return err
+	}
+	return os.RemoveAll(f.changeDir())
+}
+
+// stagesAfterCommit can be run again from the first, wherever they were cut short.
+func (f *Folder) stagesAfterCommit() []stage {
+	return []stage{
+		f.retireDesign,
+		func() error {
+			if !exists(f.staged(f.DesignDir())) {
+				return nil
+			}
+			return move(f.staged(f.DesignDir()), f.DesignDir())
+		},
+		func() error { return move(f.staged(f.hashFile()), f.hashFile()) },
+		func() error { return os.RemoveAll(f.changeDir()) },
+	}
+}
+
+// retireDesign makes room for the staged design. It keeps one that differs, for its recordings.
+func (f *Folder) retireDesign() error {
+	if !exists(f.staged(f.DesignDir())) || !exists(f.DesignDir()) {
+		return nil
+	}
+	hash, err := os.ReadFile(f.staged(f.hashFile()))
+	if err != nil {
+		return err
+	}
+	oldHash, _ := os.ReadFile(f.hashFile())
+	keep := filepath.Join(f.Dir, "earlier", string(oldHash))
+	if len(oldHash) == 0 || bytes.Equal(oldHash, hash) || exists(keep) {
+		return os.RemoveAll(f.DesignDir())
+	}
+	return move(f.DesignDir(), keep)
+}
+
+// move renames a file or a folder, durably.
+func move(from, to string) error {
+	parent := filepath.Dir(to)
+	if err := errors.Join(os.MkdirAll(parent, 0o700), deploy.SyncDir(filepath.Dir(parent))); err != nil {
+		return err
+	}
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	return errors.Join(deploy.SyncDir(parent), deploy.SyncDir(filepath.Dir(from)))
+}
+
+// exists is false only if a file is known to be missing.
+func exists(name string) bool {
+	_, err := os.Stat(name)
+	return !errors.Is(err, fs.ErrNotExist)
 }

@@ -28,6 +28,9 @@ func (f *Folder) Restart(ctx context.Context, machines []string, timeout time.Du
 			hosts = append(hosts, h.ID)
 		}
 	}
+	if err := f.checkRestart(ctx, hosts); err != nil {
+		return 0, err
+	}
 	rounds := f.rounds(hosts)
 	for i, round := range rounds {
 		progress("round %d of %d: %d of %d hosts", i+1, len(rounds), len(round), len(hosts))
@@ -36,6 +39,17 @@ func (f *Folder) Restart(ctx context.Context, machines []string, timeout time.Du
 		}
 	}
 	return len(hosts), nil
+}
+
+// checkRestart refuses a restart after which some host could not start. Each machine has a cluster file of its own.
+func (f *Folder) checkRestart(ctx context.Context, hosts []int) error {
+	return firstError(admin.Each(hosts, func(host int) error {
+		// A host that gives no answer is waited for later, and checks again when its turn comes.
+		if report, err := f.admin.Check(ctx, host); err == nil && report.Obstacle != "" {
+			return fmt.Errorf("nothing was restarted, since host %d could not start again: %s", host, report.Obstacle)
+		}
+		return nil
+	}))
 }
 
 // rounds divides hosts into sets that share no group.

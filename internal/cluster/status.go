@@ -14,14 +14,16 @@ import (
 	"text/tabwriter"
 
 	"instep/runtime/admin"
+	"instep/runtime/machine"
 )
 
-// The roles that the tool gives a node, beside the design's own.
+// The roles that the tool gives a node, beside the design's own and the other values of admin.State.
 const (
-	RoleDown        = "down"        // nothing listens at its host's address
-	RoleUnreachable = "unreachable" // its host gives no answer, or not a good one
-	RoleRunning     = "running"     // the design has no roles
-	RoleDeposed     = "deposed"     // it believes that it leads, but there is a later term
+	RoleDown        = "down"             // nothing listens at its host's address
+	RoleUnreachable = "unreachable"      // its host cannot be connected to, or gives a bad answer
+	RoleHung        = string(admin.Hung) // its host is there, but its process, its loop or its disk is stuck
+	RoleRunning     = "running"          // the design has no roles
+	RoleDeposed     = "deposed"          // it believes that it leads, but there is a later term
 	RoleLeader      = "leader"
 )
 
@@ -33,7 +35,7 @@ type Status struct {
 	// Recordings has those of the hosts that answered.
 	Recordings []Recording `json:"recordings"`
 
-	reports []*admin.Report // by host; nil for one that did not answer
+	reports []*admin.Report // by host; nil for one that did not answer, or runs no steps
 }
 
 // Recording is how many bytes a host has recorded, and how many of them the checker has passed.
@@ -49,7 +51,7 @@ type Node struct {
 	Group   int    `json:"group"`
 	Host    int    `json:"host"`
 	Machine string `json:"machine,omitempty"`
-	Pid     int    `json:"pid"` // 0 if it is down
+	Pid     int    `json:"pid"` // 0 if it is down, or cannot be seen from this PID namespace
 	Role    string `json:"role"`
 	Serving bool   `json:"serving"`
 	// Embedded says that a program of the user's runs it. Its group serves without it.
@@ -64,11 +66,12 @@ type Node struct {
 	Vars    map[string]any `json:"vars,omitempty"`
 	Problem string         `json:"problem,omitempty"`
 
+	up           bool
 	term, leader int64
 }
 
-// Up reports whether the node's host answered.
-func (n Node) Up() bool { return n.Role != RoleDown && n.Role != RoleUnreachable }
+// Up reports whether the node's host answered, and runs its steps.
+func (n Node) Up() bool { return n.up }
 
 // Well reports whether the node is up, is sure, and knows its leader, as far as its design has those notions.
 func (n Node) Well() bool {
@@ -84,32 +87,16 @@ func (n Node) applied() int64 {
 // Status asks every host.
 func (f *Folder) Status(ctx context.Context) *Status {
 	s := &Status{Groups: f.Groups, Recordings: []Recording{}, reports: make([]*admin.Report, len(f.Hosts))}
-	pids := make([]int, len(f.Hosts))
-	failed := admin.Each(f.allHosts(), func(host int) (err error) {
-		if pids[host] = f.Pid(host); pids[host] == 0 && f.Local() {
-			return syscall.ECONNREFUSED
-		}
-		if s.reports[host], err = f.admin.Status(ctx, host); err == nil {
-			pids[host] = s.reports[host].Pid
-		}
-		return err
+	hosts := make([]hostStatus, len(f.Hosts))
+	admin.Each(f.allHosts(), func(host int) error {
+		hosts[host] = f.ask(ctx, host)
+		s.reports[host] = hosts[host].report
+		return nil
 	})
-	reasons := map[int]string{}
-	for host := range f.Hosts {
-		if errors.Is(failed[host], syscall.ECONNREFUSED) {
-			reasons[host] = f.stopReason(host)
-		}
-	}
 	for _, n := range f.Nodes {
-		h := f.Hosts[n.Host]
-		node := Node{ID: n.ID, Group: n.Group, Host: h.ID, Machine: h.Machine, Pid: pids[h.ID], Role: RoleDown, Embedded: h.Embedded,
-			Addr: n.Client, Admin: h.Admin, DataDir: f.DataDir(h.ID)}
-		if err := failed[h.ID]; err != nil && (node.Pid != 0 || !errors.Is(err, syscall.ECONNREFUSED)) {
-			node.Role, node.Problem = RoleUnreachable, err.Error()
-		} else if err != nil {
-			node.Problem = reasons[h.ID]
-		}
-		s.Nodes = append(s.Nodes, node)
+		h, state := f.Hosts[n.Host], hosts[n.Host]
+		s.Nodes = append(s.Nodes, Node{ID: n.ID, Group: n.Group, Host: h.ID, Machine: h.Machine, Embedded: h.Embedded,
+			Pid: state.pid, Role: state.role, Problem: state.problem, Addr: n.Client, Admin: h.Admin, DataDir: f.DataDir(h.ID)})
 	}
 	for host, report := range s.reports {
 		if report == nil {
@@ -120,6 +107,7 @@ func (f *Folder) Status(ctx context.Context) *Status {
 			if r.ID >= 0 && r.ID < len(s.Nodes) && s.Nodes[r.ID].Host == host {
 				n := &s.Nodes[r.ID]
 				n.Role, n.Serving, n.term, n.leader = cmp.Or(r.Status.Role, RoleRunning), r.Status.Serving, r.Status.Term, r.Status.Leader
+				n.up = true
 				n.Vars, n.Unsure = r.Vars, r.Vars["sure"] == false
 			}
 		}
@@ -132,9 +120,40 @@ func (f *Folder) Status(ctx context.Context) *Status {
 	return s
 }
 
-// stopReason is the error with which a host stopped by itself, if its log is on this machine and ends so.
-func (f *Folder) stopReason(host int) string {
-	_, reason, _ := strings.Cut(string(f.LastMessage(host)), " level=ERROR msg=stopped reason=")
+// hostStatus is a host's report or, if it runs no steps, the role and the problem of all its nodes.
+type hostStatus struct {
+	pid           int
+	report        *admin.Report
+	role, problem string
+}
+
+func (f *Folder) ask(ctx context.Context, host int) hostStatus {
+	pid, here := machine.Holder(f.Dir, machine.HostLock(host))
+	if !here && f.Local() {
+		return hostStatus{role: RoleDown, problem: stopReason(f.LastMessage(host))}
+	}
+	report, err := f.admin.Status(ctx, host)
+	// A host knows its pid only in its own PID namespace, which for a host on this machine may not be ours.
+	if err == nil && !here {
+		pid = report.Pid
+	}
+	refused := errors.Is(err, syscall.ECONNREFUSED)
+	switch {
+	case refused && !f.Running(host):
+		return hostStatus{role: RoleDown, problem: stopReason(f.LastMessage(host))}
+	case errors.Is(err, admin.ErrHung):
+		return hostStatus{pid: pid, role: RoleHung, problem: err.Error()}
+	case err != nil:
+		return hostStatus{pid: pid, role: RoleUnreachable, problem: err.Error()}
+	case report.State != "":
+		return hostStatus{pid: pid, role: string(report.State), problem: report.Problem}
+	}
+	return hostStatus{pid: pid, report: report, role: RoleDown}
+}
+
+// stopReason is the error with which a node binary stopped by itself, if its messages end so.
+func stopReason(messages []byte) string {
+	_, reason, _ := strings.Cut(strings.TrimSpace(string(messages)), " level=ERROR msg=stopped reason=")
 	if unquoted, err := strconv.Unquote(reason); err == nil {
 		reason = unquoted
 	}

@@ -9,7 +9,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"instep/internal/build"
 	"instep/runtime/deploy"
 	"instep/runtime/machine"
+	"instep/runtime/quota"
 	"instep/runtime/schema"
 )
 
@@ -81,7 +81,7 @@ func (f *Folder) bringUp(ctx context.Context) error {
 		waiting := false
 		for host := range f.Hosts {
 			p := started[host]
-			if p == nil && f.Pid(host) == 0 && !f.Hosts[host].Embedded {
+			if p == nil && !f.Running(host) && !f.Hosts[host].Embedded {
 				var err error
 				if started[host], err = f.Machine.Start(host); err != nil {
 					return false, err
@@ -112,7 +112,7 @@ func prepare(ctx context.Context, o Options) (f *Folder, unlock func(), err erro
 	}
 	if _, missing := os.Stat(filepath.Join(o.Dir, deploy.FileName)); !errors.Is(missing, fs.ErrNotExist) || o.Build.Project == nil {
 		if f, err = Open(o.Dir); err == nil {
-			err = f.matches(o.Plan)
+			err = errors.Join(f.matches(o.Plan), f.TLS.CheckCertificate())
 		}
 		if err != nil {
 			return nil, nil, err
@@ -133,7 +133,7 @@ func prepare(ctx context.Context, o Options) (f *Folder, unlock func(), err erro
 	if err != nil {
 		return nil, nil, err
 	}
-	unlock = func() { _ = lock.Close() }
+	unlock = lock.Release
 	if f == nil {
 		f, err = create(created)
 	}
@@ -144,6 +144,9 @@ func prepare(ctx context.Context, o Options) (f *Folder, unlock func(), err erro
 	if err == nil && o.Plan.MemoryMiB > 0 && o.Plan.MemoryMiB != f.MemoryMiB {
 		f.MemoryMiB = o.Plan.MemoryMiB
 		err = f.Save()
+	}
+	if err == nil {
+		err = f.resolveChange()
 	}
 	if err == nil && built != nil {
 		err = f.install(ctx, o, built)
@@ -213,7 +216,7 @@ func place(o Options, built *build.Result) (*deploy.Cluster, error) {
 	}
 	p := o.Plan
 	p.Groups, p.Replicas, p.Layout = cmp.Or(p.Groups, 1), len(built.Schema.Nodes), cmp.Or(p.Layout, deploy.NodeLayout)
-	p.Hosts = cmp.Or(p.Hosts, max(p.Replicas, min(runtime.NumCPU(), p.Groups)))
+	p.Hosts = cmp.Or(p.Hosts, max(p.Replicas, min(quota.Cores(), p.Groups)))
 	for _, r := range built.Schema.Resources {
 		if o.Build.Project.Listens(r.Name, r.Kind == "port") {
 			p.Ports++
@@ -251,11 +254,11 @@ func markHosts(c *deploy.Cluster, s *schema.Schema, embedded []string) error {
 
 // refuseRevival keeps a node that has forgotten everything from joining nodes that remember it.
 func (f *Folder) refuseRevival() error {
-	if !slices.ContainsFunc(f.allHosts(), func(host int) bool { return f.Pid(host) != 0 }) {
+	if !slices.ContainsFunc(f.allHosts(), f.Running) {
 		return nil
 	}
 	for _, h := range f.Hosts {
-		if data, _ := os.ReadDir(f.DataDir(h.ID)); h.Forgetful && !h.Embedded && len(data) > 0 && f.Pid(h.ID) == 0 {
+		if data, _ := os.ReadDir(f.DataDir(h.ID)); h.Forgetful && !h.Embedded && len(data) > 0 && !f.Running(h.ID) {
 			return fmt.Errorf("host %d is down, and its design keeps nothing on disk, so it would come back in its initial state; "+
 				"use --revive if the design allows that, or else \"instep down\" first, to start all nodes afresh", h.ID)
 		}

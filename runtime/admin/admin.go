@@ -9,11 +9,14 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,6 +36,23 @@ const (
 // ClusterHeader names the cluster that a tool means to reach.
 const ClusterHeader = "Instep-Cluster"
 
+// CheckQuery, added to StatusPath, asks the host also whether it could start again.
+const CheckQuery = "check"
+
+// State says why a host runs no steps.
+type State string
+
+// The states.
+const (
+	Starting State = "starting" // it is recovering
+	Waiting  State = "waiting"  // for other machines to take a changed design
+	Hung     State = "hung"     // its loop or its disk is stuck
+	Stopping State = "stopping"
+)
+
+// ErrHung says that a host took a connection, and then gave no answer.
+var ErrHung = errors.New("it takes connections, and did not answer in " + AskTimeout.String())
+
 // Report is a host's state.
 type Report struct {
 	Host     int       `json:"host"`
@@ -40,6 +60,13 @@ type Report struct {
 	Started  time.Time `json:"started"`
 	Revision int       `json:"revision"` // of its cluster file
 	Design   string    `json:"design"`   // the schema's hash
+	// State is empty if the host runs steps. Otherwise Problem says more, and there are no Nodes.
+	State   State  `json:"state,omitempty"`
+	Problem string `json:"problem,omitempty"`
+	// Unproven says that the host does not know yet whether its data is fit for its design.
+	Unproven bool `json:"unproven,omitempty"`
+	// Obstacle is why the host could not start again, if it was asked with CheckQuery.
+	Obstacle string `json:"obstacle,omitempty"`
 	// Recorded is the end of its log, in bytes, and Checked how far the checker has passed it.
 	Recorded int64        `json:"recorded"`
 	Checked  int64        `json:"checked"`
@@ -95,10 +122,24 @@ func NewClient(c *deploy.Cluster) (*Client, error) {
 
 // Status asks a host for its state.
 func (c *Client) Status(ctx context.Context, host int) (*Report, error) {
-	ctx, cancel := context.WithTimeout(ctx, AskTimeout)
+	return c.status(ctx, host, StatusPath)
+}
+
+// Check is Status, with the report's Obstacle.
+func (c *Client) Check(ctx context.Context, host int) (*Report, error) {
+	return c.status(ctx, host, StatusPath+"?"+CheckQuery)
+}
+
+func (c *Client) status(ctx context.Context, host int, path string) (*Report, error) {
+	var connected atomic.Bool
+	ask, cancel := context.WithTimeout(ctx, AskTimeout)
 	defer cancel()
+	ask = httptrace.WithClientTrace(ask, &httptrace.ClientTrace{ConnectDone: func(_, _ string, err error) { connected.Store(err == nil) }})
 	r := new(Report)
-	if err := c.call(ctx, host, StatusPath, nil, r); err != nil {
+	if err := c.call(ask, host, path, nil, r); err != nil {
+		if connected.Load() && ask.Err() != nil && ctx.Err() == nil {
+			return nil, ErrHung
+		}
 		return nil, err
 	} else if r.Host != host {
 		return nil, fmt.Errorf("host %d answers at the address of host %d", r.Host, host)

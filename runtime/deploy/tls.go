@@ -74,6 +74,18 @@ func (t TLS) validate() error {
 	return nil
 }
 
+// CheckCertificate refuses a Cert and Key with which a host could not start. It is no part of
+// reading the cluster file, so that a cluster can still be looked at and stopped.
+func (t TLS) CheckCertificate() error {
+	if !t.Clients || t.Cert == "" && t.Key == "" {
+		return nil
+	}
+	if _, err := tls.X509KeyPair([]byte(t.Cert), []byte(t.Key)); err != nil {
+		return fmt.Errorf("%s: cert and key under [tls] are not a certificate and its key: %w", FileName, err)
+	}
+	return nil
+}
+
 // Config trusts the cluster's authority, and shows a new certificate for the
 // host of addr. It serves for both ends of a connection.
 func (t TLS) Config(addr string) (*tls.Config, error) {

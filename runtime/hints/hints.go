@@ -3,7 +3,8 @@
 // A new leader's host sends one datagram to every other host. To repair losses
 // and restarts, each host now and then sends a sum of its table to a random
 // other, and the two exchange tables if they differ. Hints only route clients:
-// a wrong one costs a redirect. Busy hosts also tell each other their loads.
+// a wrong one costs a redirect. Busy hosts also tell each other their loads,
+// and all hosts find out which others are dead, to tell their clients.
 //
 // A datagram is a version, a kind, the sender's host id and generation, a
 // payload, and 16 bytes of HMAC under the cluster's secret.
@@ -15,6 +16,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +30,8 @@ import (
 type Table struct {
 	entries []atomic.Uint64 // term<<indexBits | index
 	news    chan int        // groups whose leader is on this host, to be announced
+
+	conditions atomic.Pointer[Conditions]
 }
 
 const indexBits = 10
@@ -86,6 +90,8 @@ const (
 	kindSum                 // the sum of the sender's table
 	kindAsk                 // asks for the receiver's table
 	kindLoad                // a balance.Report
+	kindPing                // see Gossip.news
+	kindPong                // the answer to a ping, in the same form
 )
 
 // Gossip keeps a Table in step with those of the other hosts.
@@ -94,15 +100,18 @@ type Gossip struct {
 	self    int
 	cluster atomic.Pointer[deploy.Cluster]
 	socket  *net.UDPConn
-	load    chan balance.Report     // to be sent
-	loads   []atomic.Pointer[heard] // by host
+	load    chan balance.Report        // to be sent
+	loads   []atomic.Pointer[heard]    // by host
+	addrs   []atomic.Pointer[resolved] // by host
 	stop    chan struct{}
 	done    sync.WaitGroup
+	watcher
 }
 
-// Spread starts to exchange hints, by UDP on the host's peer address.
-func Spread(t *Table, c *deploy.Cluster, host int) (*Gossip, error) {
-	at, err := net.ResolveUDPAddr("udp", c.Hosts[host].Peer)
+// Spread starts to exchange hints, by UDP. It listens on addr for what is sent to the host's peer address.
+// Its own goroutines call own, for what they tell other hosts about this one.
+func Spread(t *Table, c *deploy.Cluster, host int, addr string, own func() Ailments) (*Gossip, error) {
+	at, err := net.ResolveUDPAddr("udp", addr)
 	if err != nil {
 		return nil, err
 	}
@@ -111,6 +120,10 @@ func Spread(t *Table, c *deploy.Cluster, host int) (*Gossip, error) {
 		return nil, err
 	}
 	g.cluster.Store(c)
+	g.addrs = make([]atomic.Pointer[resolved], len(c.Hosts))
+	g.own = own
+	g.hosts = make([]watched, len(c.Hosts))
+	g.done.Go(g.watch)
 	g.done.Go(g.receive)
 	g.done.Go(g.speak)
 	return g, nil
@@ -158,16 +171,16 @@ func (g *Gossip) speak() {
 func (g *Gossip) receive() {
 	buffer := make([]byte, 2*maxPayload)
 	for {
-		n, err := g.socket.Read(buffer)
+		n, source, err := g.socket.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err == nil && n > macSize && hmac.Equal(g.mac(buffer[:n-macSize]), buffer[n-macSize:n]) {
-			g.handle(wire.NewReader(string(buffer[:n-macSize])))
+			g.handle(wire.NewReader(string(buffer[:n-macSize])), source)
 		}
 	}
 }
 
-func (g *Gossip) handle(r wire.Reader) {
+func (g *Gossip) handle(r wire.Reader, source netip.AddrPort) {
 	c := g.cluster.Load()
 	v, kind, from, generation := r.Byte(), r.Byte(), r.Uint(), r.Uint()
 	if v != version || from >= uint64(len(c.Hosts)) || generation < uint64(c.Hosts[from].Generation) {
@@ -184,6 +197,11 @@ func (g *Gossip) handle(r wire.Reader) {
 		g.send(int(from), append(g.wholeTable(), g.seal(kindAsk, nil))...)
 	case kind == kindLoad:
 		g.receiveLoad(int(from), &r)
+	case kind == kindPing:
+		g.receiveNews(int(from), &r)
+		g.answer(source)
+	case kind == kindPong:
+		g.receiveNews(int(from), &r)
 	case kind == kindAsk:
 		g.send(int(from), g.wholeTable()...)
 	}
@@ -222,9 +240,28 @@ func (g *Gossip) mac(b []byte) []byte {
 
 // send ignores errors: a lost datagram is repaired later.
 func (g *Gossip) send(host int, datagrams ...[]byte) {
-	if to, err := net.ResolveUDPAddr("udp", g.cluster.Load().Hosts[host].Peer); err == nil && host != g.self {
+	if to := g.resolve(host); to != nil && host != g.self {
 		for _, d := range datagrams {
 			_, _ = g.socket.WriteToUDP(d, to)
 		}
 	}
+}
+
+// resolved is the result of looking up a peer address. It is good for resolveEvery.
+type resolved struct {
+	peer string
+	addr *net.UDPAddr // nil if the name is unknown
+	at   time.Time
+}
+
+const resolveEvery = 5 * time.Second
+
+func (g *Gossip) resolve(host int) *net.UDPAddr {
+	peer := g.cluster.Load().Hosts[host].Peer
+	if last := g.addrs[host].Load(); last != nil && last.peer == peer && time.Since(last.at) < resolveEvery {
+		return last.addr
+	}
+	addr, _ := net.ResolveUDPAddr("udp", peer)
+	g.addrs[host].Store(&resolved{peer, addr, time.Now()})
+	return addr
 }

@@ -26,7 +26,7 @@ func cluster(t *testing.T) *deploy.Cluster {
 }
 
 func start(t *testing.T, c *deploy.Cluster, host int) *Gossip {
-	g, err := Spread(NewTable(c.Groups), c, host)
+	g, err := Spread(NewTable(c.Groups), c, host, c.Hosts[host].Peer, func() Ailments { return Ailments{} })
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -19,15 +19,17 @@ import (
 
 	"instep/runtime/netio"
 	"instep/runtime/port"
+	"instep/runtime/quota"
 	"instep/runtime/schema"
 )
 
 const (
 	maxLine    = 1 << 20
-	maxConns   = 1024
 	maxOwed    = 1024     // requests of one connection that have no reply
 	maxPending = 32 << 20 // bytes of those of all connections
 	maxUnread  = 1 << 20
+	// maxExpected bounds the replies that one connection is owed, if they are as large as its recent ones.
+	maxExpected = 32 << 20
 	// A connection is closed when this many bytes are unread, and the design sends more than is owed.
 	dropUnread = 32 << 20
 	perRequest = 128
@@ -43,6 +45,7 @@ type Port struct {
 	resource schema.Resource
 	password string
 	listener netio.Listener
+	clients  *quota.Clients
 	conns    map[int64]*conn
 	lastID   int64
 	pending  int
@@ -53,6 +56,9 @@ type Port struct {
 type conn struct {
 	port        *Port
 	stream      netio.Conn
+	seat        *quota.Seat
+	partial     int // bytes that have come, and have not been taken
+	replySize   int // of recent large replies, fading
 	id          int64
 	line, seq   int64
 	lines       lineIndex
@@ -68,9 +74,9 @@ type answer struct {
 	Error string          `json:"error,omitempty"`
 }
 
-// Open listens on addr for the clients of one node's port.
-func Open(net netio.Net, addr, password string, s *schema.Schema, resource schema.Resource) (*Port, error) {
-	p := &Port{net: net, schema: s, resource: resource, password: password, conns: map[int64]*conn{}}
+// Open listens on addr for the clients of one node's port. They draw on their host's budget, clients.
+func Open(net netio.Net, clients *quota.Clients, addr, password string, s *schema.Schema, resource schema.Resource) (*Port, error) {
+	p := &Port{net: net, clients: clients, schema: s, resource: resource, password: password, conns: map[int64]*conn{}}
 	var err error
 	p.listener, err = net.Listen(addr, p.accept)
 	return p, err
@@ -79,9 +85,8 @@ func Open(net netio.Net, addr, password string, s *schema.Schema, resource schem
 func (p *Port) accept(stream netio.Conn) netio.Handler {
 	p.lastID++
 	c := &conn{port: p, stream: stream, id: p.lastID, owed: map[int64]int{}, known: p.password == "", since: p.net.Now()}
-	if p.conns[c.id] = c; len(p.conns) > maxConns {
-		c.end("too many connections")
-	}
+	p.conns[c.id] = c
+	c.seat = p.clients.Arrive(c)
 	return c
 }
 
@@ -106,10 +111,14 @@ func (p *Port) Reply(conn, seq int64, body []byte) {
 	if c.gone {
 		return
 	}
-	c.say(answer{Line: c.lineOf(seq), Reply: Decode(p.schema, p.resource.Write, string(body))})
+	reply := Decode(p.schema, p.resource.Write, string(body))
+	c.replySize = max(len(reply), c.replySize-c.replySize/16)
+	c.say(answer{Line: c.lineOf(seq), Reply: reply})
 	if c.stream.Pause(c.full()); c.ending {
 		c.since = p.net.Now()
 	}
+	c.seat.Hold(c.Backlog(), p.net.Now())
+	p.clients.Shed(p.net.Now())
 }
 
 // lineOf is the line of a request, or 0 if the client has sent no such request.
@@ -139,6 +148,7 @@ func (p *Port) Tick(now time.Duration, _ port.Status) {
 			c.stream.Pause(c.full())
 		}
 	}
+	p.clients.Shed(p.net.Now())
 }
 
 // Shutdown implements port.Frontend.
@@ -147,12 +157,30 @@ func (p *Port) Shutdown() {
 	for _, c := range p.conns {
 		c.abandon("the node is stopping")
 		c.stream.Close()
+		c.seat.Leave()
 	}
 	clear(p.conns)
 }
 
 func (c *conn) full() bool {
-	return len(c.owed) >= maxOwed || c.port.pending >= maxPending || c.stream.Queued() >= maxUnread
+	unread, expected := c.stream.Queued(), len(c.owed)*c.replySize
+	return len(c.owed) >= maxOwed || c.port.pending >= maxPending || unread >= maxUnread || expected >= maxExpected ||
+		unread+expected > quota.Small && c.port.clients.Crowded()
+}
+
+// Backlog implements quota.Client.
+func (c *conn) Backlog() quota.Backlog {
+	unread := c.stream.Queued()
+	return quota.Backlog{Unread: unread, Partial: c.partial, Excused: unread == 0 && c.full()}
+}
+
+// TurnAway implements quota.Client.
+func (c *conn) TurnAway() { c.end("too many connections") }
+
+// Drop implements quota.Client.
+func (c *conn) Drop() {
+	netio.Abort(c.stream)
+	c.Closed(nil)
 }
 
 func (c *conn) say(a answer) {
@@ -192,12 +220,21 @@ func (c *conn) close() {
 }
 
 func (c *conn) Closed(error) {
+	c.seat.Leave()
 	if c.gone, c.since = true, c.port.net.Now(); c.seq > 0 {
 		c.port.closed = append(c.port.closed, c.id)
 	}
 }
 
+// Received implements netio.Handler.
 func (c *conn) Received(p []byte) (used int) {
+	used = c.takeLines(p)
+	c.partial = len(p) - used
+	c.seat.Hold(c.Backlog(), c.port.net.Now())
+	return used
+}
+
+func (c *conn) takeLines(p []byte) (used int) {
 	for !c.gone {
 		line, _, whole := bytes.Cut(p[used:], []byte{'\n'})
 		switch {
@@ -206,6 +243,8 @@ func (c *conn) Received(p []byte) (used int) {
 			return used
 		case len(line) > maxLine:
 			c.end("the line is longer than 1 MiB")
+		case !whole && len(line) > quota.Small && !c.seat.MayBeLarge():
+			c.end("the node is overloaded with long lines")
 		case !whole:
 			return used
 		default:
@@ -222,8 +261,12 @@ func (c *conn) take(line []byte) {
 		var password string
 		if json.Unmarshal(line, &password) != nil || subtle.ConstantTimeCompare([]byte(password), []byte(p.password)) == 0 {
 			c.end("the first line must be the password, as a JSON string")
+			return
 		}
 		c.known = true
+		return
+	}
+	if !c.seat.Admit() {
 		return
 	}
 	if !json.Valid(line) {

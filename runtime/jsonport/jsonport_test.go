@@ -10,6 +10,7 @@ import (
 
 	"instep/runtime/netio"
 	"instep/runtime/port"
+	"instep/runtime/quota"
 	"instep/runtime/schema"
 )
 
@@ -57,7 +58,7 @@ func (s *stream) Close()             { s.closed = true }
 
 func TestAConversation(t *testing.T) {
 	s, intruder := new(stream), new(stream)
-	p := &Port{net: s, schema: design, resource: schema.Resource{Read: integer, Write: integer}, password: "p", conns: map[int64]*conn{}}
+	p := &Port{net: s, clients: quota.NewClients(0, 0), schema: design, resource: schema.Resource{Read: integer, Write: integer}, password: "p", conns: map[int64]*conn{}}
 	h := p.accept(s)
 	h.Received([]byte("\"p\"\ntrue\n" + strings.Repeat("7\n", 2*maxOwed)))
 	p.accept(intruder).Received([]byte("\"q\"\n7\n"))
@@ -83,7 +84,7 @@ func TestAClientThatClosesItsHalfGetsItsReplies(t *testing.T) {
 		t.Fatal(err)
 	}
 	addr := free.Addr().String()
-	p, err := Open(loop, addr, "", design, schema.Resource{Read: integer, Write: integer})
+	p, err := Open(loop, quota.NewClients(0, 0), addr, "", design, schema.Resource{Read: integer, Write: integer})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -127,7 +128,7 @@ func TestAClientThatClosesItsHalfGetsItsReplies(t *testing.T) {
 
 func TestEveryReplyIsDelivered(t *testing.T) {
 	s := new(stream)
-	p := &Port{net: s, schema: design, resource: schema.Resource{Read: integer, Write: integer}, conns: map[int64]*conn{}}
+	p := &Port{net: s, clients: quota.NewClients(0, 0), schema: design, resource: schema.Resource{Read: integer, Write: integer}, conns: map[int64]*conn{}}
 	p.accept(s).Received([]byte("5\ntrue\n6\n"))
 	requests, _ := p.Requests()
 	s.Reset()

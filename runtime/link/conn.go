@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"instep/runtime/netio"
+	"instep/runtime/quota"
 	"instep/runtime/record"
 	"instep/runtime/wire"
 )
@@ -63,7 +64,8 @@ func (m *Mesh) dial(p *peer) {
 }
 
 func (m *Mesh) accept(stream netio.Conn) netio.Handler {
-	if len(m.strangers) >= maxStrangers {
+	// The oldest connection that is still in its handshake makes room.
+	if len(m.strangers) >= len(m.peers)+quota.Handshakes() {
 		m.strangers[0].close(errSilent)
 	}
 	c := &conn{mesh: m, stream: stream, heard: m.Net.Now()}
@@ -245,6 +247,8 @@ func (c *conn) close(cause error) {
 		}
 	} else if c.open {
 		m.Logger.Info("link lost", "peer", p.host, "error", cause)
+	} else if c.dialed {
+		p.dialError = cause
 	}
 	if p == nil || p.conn != c {
 		return

@@ -41,8 +41,8 @@ const (
 	refusedRedial = time.Second
 	// maxQueued is how many bytes may wait for one peer before messages are dropped.
 	maxQueued = 32 << 20
-	// maxStrangers is how many accepted connections may be in their handshake. The oldest makes room.
-	maxStrangers = 1024
+	// absentAfter is how long a peer may be without a connection before that is logged.
+	absentAfter = 3 * time.Second
 )
 
 // Receiver takes what arrives.
@@ -102,6 +102,8 @@ type peer struct {
 	redial     time.Duration // when
 	pause      time.Duration
 	complaint  string
+	dialError  error // why the last dial failed
+	missed     bool  // its absence has been logged
 }
 
 func (p *peer) connected() bool { return p.conn != nil && p.conn.open }
@@ -224,6 +226,7 @@ func (m *Mesh) Tick() {
 		if p.conn != nil && now-p.conn.heard > deadAfter {
 			p.conn.close(errSilent)
 		}
+		m.noteAbsence(p)
 		switch {
 		case p.connected():
 			if now-p.sent >= pingAfter && len(p.frame) == 0 && p.conn.stream.Queued() == 0 {
@@ -236,6 +239,22 @@ func (m *Mesh) Tick() {
 		default:
 			m.deadline = min(m.deadline, p.redial)
 		}
+	}
+}
+
+// noteAbsence logs that a peer has been without a connection for a while, and that it is back. A refusal has its own message.
+func (m *Mesh) noteAbsence(p *peer) {
+	switch {
+	case p.missed && p.connected():
+		p.missed = false
+		m.Logger.Info("link made", "peer", p.host)
+	case p.missed || p.connected() || p.complaint != "" || m.Silence(p.host) < absentAfter:
+	case p.host < m.Host:
+		p.missed = true
+		m.Logger.Warn("no link: the peer has not dialled this host", "peer", p.host, "own_addr", m.Cluster.Hosts[m.Host].Peer)
+	case p.dialError != nil:
+		p.missed = true
+		m.Logger.Warn("no link: the peer cannot be dialled", "peer", p.host, "addr", m.Cluster.Hosts[p.host].Peer, "error", p.dialError)
 	}
 }
 

@@ -44,38 +44,17 @@ func (m Machine) LogFile(host int) string { return filepath.Join(m.Dir, "logs", 
 // HostLock is the name of the lock that a running host holds.
 func HostLock(host int) string { return "host-" + strconv.Itoa(host) }
 
-// Lock takes a lock of the cluster folder dir, until it is closed or the process ends.
-// The process that holds a lock must not ask for its Holder, which would release it.
-func Lock(dir, name string) (*os.File, error) {
-	if err := os.MkdirAll(filepath.Join(dir, "run"), 0o700); err != nil {
-		return nil, err
-	}
-	f, err := os.OpenFile(filepath.Join(dir, "run", name), os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.FcntlFlock(f.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
-		return nil, errors.Join(fmt.Errorf("%s is in use by process %d", f.Name(), Holder(dir, name)), f.Close())
-	}
-	return f, nil
+// Pid is a host's process id, or 0 if it is not running here or cannot be seen from this PID namespace.
+func (m Machine) Pid(host int) int {
+	pid, _ := Holder(m.Dir, HostLock(host))
+	return pid
 }
 
-// Holder is the pid of the process that holds a lock, or 0.
-func Holder(dir, name string) int {
-	f, err := os.Open(filepath.Join(dir, "run", name))
-	if err != nil {
-		return 0
-	}
-	defer func() { _ = f.Close() }()
-	lock := unix.Flock_t{Type: unix.F_WRLCK}
-	if unix.FcntlFlock(f.Fd(), unix.F_GETLK, &lock) != nil || lock.Type == unix.F_UNLCK {
-		return 0
-	}
-	return max(int(lock.Pid), 0)
+// Running reports whether a host runs on this machine, in any PID namespace.
+func (m Machine) Running(host int) bool {
+	_, held := Holder(m.Dir, HostLock(host))
+	return held
 }
-
-// Pid is a host's process id, or 0 if it is not running here.
-func (m Machine) Pid(host int) int { return Holder(m.Dir, HostLock(host)) }
 
 // PrepareWitnesses makes the witnesses' folder. It is in a place that all users share, so it must be ours alone.
 func (m Machine) PrepareWitnesses() error {
@@ -155,43 +134,6 @@ func (m Machine) LastMessage(host int) []byte {
 	text, _ := os.ReadFile(m.LogFile(host))
 	text = bytes.TrimSpace(text)
 	return text[bytes.LastIndexByte(text, '\n')+1:]
-}
-
-// The signals that end a host cleanly.
-const (
-	Drain = syscall.SIGTERM // hand over leadership first
-	Halt  = syscall.SIGINT
-)
-
-// stopTimeout is how long a process may take to stop before it is killed.
-const stopTimeout = time.Minute
-
-// Stop ends the holders of some locks, waits for that, and gives their number.
-func (m Machine) Stop(ctx context.Context, signal syscall.Signal, locks ...string) (int, error) {
-	send := func(signals ...syscall.Signal) (running int, err error) {
-		for _, lock := range locks {
-			if pid := Holder(m.Dir, lock); pid != 0 {
-				running++
-				for _, s := range signals {
-					if failed := syscall.Kill(pid, s); failed != nil && failed != syscall.ESRCH {
-						err = fmt.Errorf("stop process %d: %w", pid, failed)
-					}
-				}
-			}
-		}
-		return running, err
-	}
-	stopped, err := send(signal, syscall.SIGCONT)
-	for left, start := stopped, time.Now(); left > 0 && err == nil; {
-		if err = Sleep(ctx, 10*time.Millisecond); err != nil {
-			break
-		} else if time.Since(start) < stopTimeout {
-			left, err = send()
-		} else {
-			left, err = send(syscall.SIGKILL)
-		}
-	}
-	return stopped, err
 }
 
 // Sleep waits for d, or until ctx ends.

@@ -22,19 +22,23 @@ const (
 func SupervisorLock(machine string) string { return "machine-" + machine }
 
 // Supervise keeps a machine's hosts running until ctx ends, or until it learns
-// that the machine was replaced. Then it drains and stops them.
-func (m Machine) Supervise(ctx context.Context, name string, found bool, log *slog.Logger) error {
+// that the machine was replaced. Then it drains and stops them. Each host is given the extra arguments.
+func (m Machine) Supervise(ctx context.Context, name string, found bool, log *slog.Logger, args ...string) error {
 	hosts := m.HostsOf(name)
 	if len(hosts) == 0 && name == "" {
 		return fmt.Errorf("say which machine this is, as in --machine %s", m.Hosts[0].Machine)
 	} else if len(hosts) == 0 {
 		return fmt.Errorf("the cluster has no machine %q", name)
 	}
+	if err := m.TLS.CheckCertificate(); err != nil {
+		return err
+	}
 	lock, err := Lock(m.Dir, SupervisorLock(name))
 	if err != nil {
 		return err
 	}
-	defer func() { _ = lock.Close() }()
+	defer lock.Release()
+	lock.ObeyStop()
 	if found {
 		if err := m.Found(name); err != nil {
 			return err
@@ -48,13 +52,13 @@ func (m Machine) Supervise(ctx context.Context, name string, found bool, log *sl
 			continue
 		}
 		locks = append(locks, HostLock(host))
-		keepers.Go(func() { m.keep(ctx, host, log) })
+		keepers.Go(func() { m.keep(ctx, host, args, log) })
 	}
 	log.Info("supervising", "machine", name, "hosts", len(hosts))
 	err = m.followRoster(ctx, hosts, log)
 	cancel()
 	keepers.Wait()
-	if _, failed := m.Stop(context.Background(), Drain, locks...); failed != nil {
+	if failed := m.Stop(context.Background(), Drain, locks...); failed != nil {
 		return failed
 	}
 	return err
@@ -62,13 +66,13 @@ func (m Machine) Supervise(ctx context.Context, name string, found bool, log *sl
 
 // keep restarts a host whenever it is down, more slowly if it keeps failing.
 // A host that an earlier supervisor started is left running.
-func (m Machine) keep(ctx context.Context, host int, log *slog.Logger) {
+func (m Machine) keep(ctx context.Context, host int, args []string, log *slog.Logger) {
 	for retry := firstRetry; ctx.Err() == nil; _ = Sleep(ctx, retry) {
-		if m.Pid(host) != 0 {
+		if m.Running(host) {
 			continue
 		}
 		started := time.Now()
-		p, err := m.Start(host, "--generation", strconv.Itoa(m.Hosts[host].Generation))
+		p, err := m.Start(host, append([]string{"--generation", strconv.Itoa(m.Hosts[host].Generation)}, args...)...)
 		if err == nil {
 			select {
 			case <-ctx.Done():

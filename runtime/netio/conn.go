@@ -239,6 +239,22 @@ func (c *conn) Pause(paused bool) {
 }
 
 func (c *conn) Close() {
+	if !c.closing {
+		c.net.closing++
+	}
 	c.closing = true
 	c.markDirty()
+}
+
+// Abort closes a connection, and frees its queue at once instead of offering it to the network.
+func Abort(c Conn) {
+	c.Close()
+	if secure, ok := c.(*tlsConn); ok {
+		c = secure.under
+	}
+	if plain, ok := c.(*conn); ok {
+		plain.older = nil
+		plain.out = nil
+		plain.queued = 0
+	}
 }

@@ -21,6 +21,8 @@ type Epoll struct {
 	// KeepSlot lets a busy Poll wait without telling Go's scheduler. Set it
 	// only if GOMAXPROCS leaves enough slots for all other goroutines.
 	KeepSlot bool
+	// ListenHost, if it is not empty, replaces the host in each address that is given to Listen.
+	ListenHost string
 
 	outer         *Epoll // if it is not nil, it waits for this one, unless detached
 	detached      bool
@@ -32,6 +34,8 @@ type Epoll struct {
 	ready, turn   []*conn     // with something to deliver; those of this Poll
 	dirty         []*conn     // with something to send, or closing
 	waiting       []*listener // with connections that could not be accepted yet
+	eager         bool        // one of those can go on without waiting
+	closing       int         // connections that keep their descriptors until the next Flush
 	scratch       []byte
 	start         time.Time
 	now           time.Duration
@@ -134,7 +138,7 @@ func (e *Epoll) Wake() {
 
 // Poll implements Net.
 func (e *Epoll) Poll(timeout time.Duration) {
-	if len(e.ready) > 0 || timeout < 0 {
+	if len(e.ready) > 0 || e.eager || timeout < 0 {
 		timeout = 0
 	}
 	if e.outer != nil && !e.detached {
@@ -154,8 +158,13 @@ func (e *Epoll) Poll(timeout time.Duration) {
 	if e.state.Swap(running) == woken {
 		e.finishDials()
 	}
+	// Listeners take turns at going first, so that a flood on one starves no other.
 	listeners := e.waiting
+	if len(listeners) > 1 {
+		listeners = append(listeners[1:], listeners[0])
+	}
 	e.waiting = nil
+	e.eager = false
 	for _, l := range listeners {
 		l.acceptAll()
 	}
@@ -174,6 +183,7 @@ func (e *Epoll) Flush() {
 	}
 	clear(e.dirty)
 	e.dirty = e.dirty[:0]
+	e.closing = 0
 }
 
 // Dial implements Net. A host name is looked up on another thread.
@@ -242,6 +252,9 @@ type listener struct {
 
 // Listen implements Net.
 func (e *Epoll) Listen(addr string, accept func(Conn) Handler) (Listener, error) {
+	if _, port, err := net.SplitHostPort(addr); err == nil && e.ListenHost != "" {
+		addr = net.JoinHostPort(e.ListenHost, port)
+	}
 	at, err := net.ResolveTCPAddr("tcp", addr)
 	if err != nil {
 		return nil, err
@@ -269,28 +282,40 @@ func (l *listener) event(uint32) {
 	}
 }
 
+// maxClosing bounds the connections that may be closed to make room for others between two flushes.
+const maxClosing = 4
+
 // acceptAll takes a bounded number of connections. If more may be left, as when
 // descriptors have run out, it tries again in the next Poll.
 func (l *listener) acceptAll() {
 	l.pending = false
-	for range 256 {
-		if l.fd < 0 {
+	for taken := 0; l.fd >= 0; taken++ {
+		if taken == 256 || l.net.closing >= maxClosing {
+			l.net.eager = true
+			l.event(0)
 			return
 		}
-		fd, _, err := unix.Accept4(l.fd, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
-		if err == unix.EAGAIN {
+		if err := l.acceptOne(); err == unix.EAGAIN {
 			return
 		} else if err != nil {
-			break
+			l.event(0)
+			return
 		}
-		c := &conn{net: l.net, fd: fd}
-		if l.net.watch(fd, c, connEvents) != nil {
-			l.net.forget(fd)
-			break
-		}
-		c.handler = l.accept(c)
 	}
-	l.event(0)
+}
+
+func (l *listener) acceptOne() error {
+	fd, _, err := unix.Accept4(l.fd, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+	if err != nil {
+		return err
+	}
+	c := &conn{net: l.net, fd: fd}
+	if err := l.net.watch(fd, c, connEvents); err != nil {
+		l.net.forget(fd)
+		return err
+	}
+	c.handler = l.accept(c)
+	return nil
 }
 
 func (l *listener) Close() {

@@ -6,6 +6,7 @@ import (
 
 	"instep/runtime/netio"
 	"instep/runtime/port"
+	"instep/runtime/quota"
 	"instep/runtime/wire"
 )
 
@@ -17,10 +18,7 @@ const (
 	// maxUnread is large because many clients write a whole pipeline before they read.
 	maxUnread = 32 << 20
 	// Past dropUnread, large replies that were already under way are replaced by an error.
-	dropUnread = 256 << 20
-	// Past hostBuffered for all connections together, the bounds on bytes fall to smallBuffer.
-	hostBuffered   = 512 << 20
-	smallBuffer    = 64 << 10
+	dropUnread     = 128 << 20
 	firstReplySize = 128 << 10
 )
 
@@ -29,6 +27,7 @@ const (
 	errTimeout = "ERR the group did not answer the read in time"
 	errBusy    = "ERR the node is overloaded, and the command was not run"
 	errDropped = "ERR the command ran, but its reply was dropped: too many replies are unread"
+	errClients = "ERR max number of clients reached"
 	errReply   = "ERR outcome unknown: the design's reply is not one that Redis has"
 )
 
@@ -59,6 +58,7 @@ type entry struct {
 type conn struct {
 	g      *Gateway
 	stream netio.Conn
+	seat   *quota.Seat
 	id     int64
 	parser
 
@@ -68,7 +68,6 @@ type conn struct {
 	pending   int // the sizes of the entries
 	stashed   int // the lengths of their texts
 	partial   int // bytes of an incomplete request
-	charged   int // its part of Stats.Buffered
 	replySize int // of recent large replies, fading
 	active    time.Duration
 
@@ -94,8 +93,8 @@ func (c *conn) Received(p []byte) (used int) {
 		limit := MaxRequest
 		if !c.known {
 			limit = maxAnonymous
-		} else if r.stats.Buffered-c.charged > 2*hostBuffered {
-			limit = smallBuffer
+		} else if !c.seat.MayBeLarge() {
+			limit = quota.Small
 		}
 		args, n, outcome := c.next(p[used:], r.args[:0], limit)
 		r.args, used = args, used+n
@@ -142,10 +141,14 @@ func (c *conn) run(args [][]byte) {
 		c.refuse(refusal)
 	case !c.known && !cmd.open:
 		c.refuse(errNoAuth)
+	case c.known && !c.seat.Admit():
 	case cmd.local != nil:
 		e := r.encoder(c.resp3)
 		cmd.local(c, e, args)
-		c.say(e.b)
+		// The command may have been the one that logs in.
+		if !c.known || c.seat.Admit() {
+			c.say(e.b)
+		}
 	default:
 		if refusal = r.request.fill(cmd, args); refusal != "" {
 			c.refuse(refusal)
@@ -269,7 +272,7 @@ func (c *conn) reply(seq int64, body []byte) {
 	}
 	c.g.replySize += (len(out.b) - c.g.replySize) / 16
 	c.replySize = max(len(out.b), c.replySize-c.replySize/16)
-	if len(out.b) > 512 && (c.unread() > dropUnread || c.unread() > smallBuffer && r.stats.Buffered > 2*hostBuffered) {
+	if len(out.b) > 512 && c.unread() > dropUnread {
 		out = r.encoder(e.resp3)
 		out.error(errDropped)
 	}
@@ -304,7 +307,7 @@ func (c *conn) release() {
 	c.charge()
 	if c.barred && c.owed == 0 && g.leads() && !g.unsure && !g.stopping {
 		// Its client is sent back to this node, and must come on a new connection.
-		if c.end(); c.stream.Queued() <= smallBuffer {
+		if c.end(); c.stream.Queued() <= quota.Small {
 			c.close()
 		}
 	}
@@ -345,24 +348,37 @@ func (c *conn) unread() int { return c.stashed + c.stream.Queued() }
 
 // full reports whether the connection should not be read for now.
 func (c *conn) full() bool {
-	if c.owed >= maxOwed || c.pending+c.owed*c.replySize >= maxInFlight || c.g.full() {
+	expected := c.pending + c.owed*c.replySize
+	if c.owed >= maxOwed || expected >= maxInFlight || c.g.full() {
 		return true
 	}
 	unread := c.unread()
-	return unread > maxUnread || unread > smallBuffer && c.g.router.stats.Buffered > hostBuffered
+	return unread > maxUnread || unread+expected > quota.Small && c.g.router.Clients.Crowded()
 }
 
-// charge counts the connection's buffers against the host, if they are not small.
+// charge counts the connection's buffers against the host.
 func (c *conn) charge() {
-	held := c.partial + c.unread()
-	if held <= smallBuffer {
-		held = 0
+	if c.partial+c.unread() > quota.Small {
+		c.seat.Hold(c.Backlog(), c.g.router.net.Now())
 	}
-	if held != c.charged && !c.gone {
-		c.g.router.stats.Buffered += held - c.charged
-		c.charged = held
-		c.watch()
-	}
+}
+
+// Backlog implements quota.Client.
+func (c *conn) Backlog() quota.Backlog {
+	return quota.Backlog{Unread: c.unread(), Partial: c.partial, Excused: c.stream.Queued() == 0 && (c.isPaused || c.owed > 0)}
+}
+
+// TurnAway implements quota.Client.
+func (c *conn) TurnAway() {
+	c.refuse(errClients)
+	c.close()
+}
+
+// Drop implements quota.Client.
+func (c *conn) Drop() {
+	netio.Abort(c.stream)
+	c.g.router.stats.Stalled++
+	c.Closed(nil)
 }
 
 func (c *conn) pause() {
@@ -399,7 +415,7 @@ func (c *conn) tick() bool {
 	if done && (c.ending || c.barred && idle > barredIdle && c.partial == 0) || (c.ending || !c.known) && idle > patience {
 		c.close()
 	}
-	c.isWatched = c.owed > 0 || c.charged > 0 || c.barred || c.ending || !c.known
+	c.isWatched = c.owed > 0 || c.barred || c.ending || !c.known
 	return c.gone || !c.isWatched
 }
 
@@ -428,13 +444,18 @@ func (c *conn) Ended() {
 
 // Closed implements netio.Handler.
 func (c *conn) Closed(error) {
-	g, stats := c.g, &c.g.router.stats
+	g := c.g
 	if c.first+int64(c.owed) > 1 {
 		g.closed = append(g.closed, c.id)
 	}
 	delete(g.conns, c.id)
 	g.pending, g.owed = g.pending-c.pending, g.owed-c.owed
 	g.abandoned.add(c.owed, c.pending)
-	stats.Connections, stats.Buffered = stats.Connections-1, stats.Buffered-c.charged
-	c.gone, c.ending, c.ring, c.owed, c.pending, c.charged = true, true, nil, 0, 0, 0
+	g.router.stats.Connections--
+	c.seat.Leave()
+	c.gone = true
+	c.ending = true
+	c.ring = nil
+	c.owed = 0
+	c.pending = 0
 }

@@ -15,6 +15,7 @@ import (
 	"instep/runtime/hints"
 	"instep/runtime/netio"
 	"instep/runtime/port"
+	"instep/runtime/quota"
 )
 
 const (
@@ -31,7 +32,6 @@ const (
 	// patience is the time that a client has to log in, or to read its last replies.
 	patience = 30 * time.Second
 
-	maxConns   = 20_000   // of a host
 	maxPending = 32 << 20 // bytes of requests that one node owes answers to, with their expected replies
 	perRequest = 128      // what a request counts for beyond its body
 	largeUnit  = 8 << 10
@@ -48,12 +48,15 @@ type Stats struct {
 	Timeouts    int64
 	Refusals    int64 // errors of the gateway's own
 	Malformed   int64 // connections closed for their bytes
+	Stalled     int64 // connections closed for their backlog
 }
 
 // Router is what the gateways of one host share.
 type Router struct {
 	// Port says which of each node's ports for clients this is. Set it before Open.
 	Port int
+	// Clients is the host's budget for connections and their buffers. To share one with other ports, set it before Open.
+	Clients *quota.Clients
 
 	net      netio.Net
 	cluster  *deploy.Cluster
@@ -77,7 +80,7 @@ type Router struct {
 
 // NewRouter makes a host's router. Its gateways announce their leaders in table, and route by it.
 func NewRouter(net netio.Net, c *deploy.Cluster, table *hints.Table, codec *Codec) *Router {
-	return &Router{net: net, cluster: c, hints: table, codec: codec,
+	return &Router{Clients: quota.NewClients(0, 0), net: net, cluster: c, hints: table, codec: codec,
 		gateways: make([]*Gateway, c.Groups), members: make([]*member, len(c.Nodes))}
 }
 
@@ -90,6 +93,7 @@ func (r *Router) Reconfigure(c *deploy.Cluster) {
 // Stats is the counts so far.
 func (r *Router) Stats() Stats {
 	stats := r.stats
+	stats.Buffered = r.Clients.Buffered()
 	for _, g := range r.gateways {
 		if g != nil {
 			stats.Owed += g.owed
@@ -174,10 +178,9 @@ func (g *Gateway) accept(stream netio.Conn) netio.Handler {
 	g.nextID++
 	c := &conn{g: g, stream: stream, id: g.nextID, first: 1, known: r.cluster.Password == "", replySize: firstReplySize, active: r.net.Now()}
 	g.conns[c.id] = c
-	if r.stats.Connections++; r.stats.Connections > maxConns {
-		c.refuse("ERR max number of clients reached")
-		c.close()
-	} else if !c.known {
+	c.seat = r.Clients.Arrive(c)
+	r.stats.Connections++
+	if !c.known {
 		c.watch()
 	}
 	return c
@@ -210,6 +213,7 @@ func (g *Gateway) Reply(conn, seq int64, body []byte) {
 	if c := g.last; c != nil && c.awaits(seq) {
 		g.abandoned = backlog{}
 		c.reply(seq, body)
+		g.router.Clients.Shed(g.router.net.Now())
 	} else if g.abandoned.count > 0 {
 		g.abandoned.add(-1, -g.abandoned.bytes/g.abandoned.count)
 	}
@@ -223,6 +227,7 @@ func (g *Gateway) Tick(_ time.Duration, status port.Status) {
 	}
 	g.aim(g.router.codec.index(status.Leader, g.router.cluster.Replicas))
 	g.watched = slices.DeleteFunc(g.watched, (*conn).tick)
+	g.router.Clients.Shed(g.router.net.Now())
 }
 
 // aim decides where the group's clients go, given the index of the leader that the node names, or -1.

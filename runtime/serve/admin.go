@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"container/list"
 	"context"
 	"crypto/subtle"
 	"crypto/tls"
@@ -25,7 +26,7 @@ const maxAdminBody = 32 << 20 // a roster of the largest cluster
 func (s *server) openAdmin() error {
 	c := s.config.Cluster
 	addr := c.Hosts[s.config.Host].Admin
-	listener, err := net.Listen("tcp", addr)
+	listener, err := net.Listen("tcp", s.listenAddr(addr))
 	if err != nil {
 		return err
 	}
@@ -37,7 +38,7 @@ func (s *server) openAdmin() error {
 		listener = tls.NewListener(listener, config)
 	}
 	mux := http.NewServeMux()
-	mux.Handle("GET "+admin.StatusPath, endpoint(s.status))
+	mux.HandleFunc("GET "+admin.StatusPath, s.status)
 	mux.Handle("POST "+admin.RosterPath, endpoint(s.exchange))
 	mux.Handle("POST "+admin.OrderPath, endpoint(s.order))
 	mux.Handle("POST "+admin.RestartPath, endpoint(s.restart))
@@ -45,7 +46,8 @@ func (s *server) openAdmin() error {
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	web := &http.Server{Handler: guard(c, mux), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+	conns := &adminConns{places: map[net.Conn]*list.Element{}}
+	web := &http.Server{Handler: guard(c, mux), ConnState: conns.track, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug)}
 	s.closers = append(s.closers, func() { _ = web.Close() })
 	go func() {
@@ -95,16 +97,58 @@ func endpoint[In, Out any](f func(context.Context, In) (Out, error)) http.Handle
 	}
 }
 
-func (s *server) status(ctx context.Context, _ struct{}) (*admin.Report, error) {
-	report := &admin.Report{Host: s.config.Host, Pid: os.Getpid(), Started: s.started, Design: s.config.Design.Schema.Hash}
+// status answers in time, even if the loop or the disk is stuck.
+func (s *server) status(w http.ResponseWriter, r *http.Request) {
+	endpoint(func(ctx context.Context, _ struct{}) (*admin.Report, error) {
+		report := s.report(ctx)
+		if r.URL.Query().Has(admin.CheckQuery) {
+			if err := s.checkRestart(); err != nil {
+				report.Obstacle = err.Error()
+			}
+		}
+		return report, nil
+	})(w, r)
+}
+
+func (s *server) report(ctx context.Context) *admin.Report {
+	report := &admin.Report{Host: s.config.Host, Pid: os.Getpid(), Started: s.started, Design: s.config.Design.Schema.Hash,
+		Revision: s.machine.Revision, Unproven: !s.health.fit.Load()}
+	if report.State, report.Problem = s.health.state(hungAfter); report.State != "" {
+		return report
+	}
+	ctx, cancel := context.WithTimeout(ctx, admin.AskTimeout*3/4)
+	defer cancel()
+	full := make(chan *admin.Report, 1)
+	go s.fill(ctx, *report, full)
+	select {
+	case report = <-full:
+	case <-ctx.Done():
+		report.State, report.Problem = s.health.state(0)
+	}
+	return report
+}
+
+// fill adds to a report what the disk and the loop know, and sends it on.
+func (s *server) fill(ctx context.Context, report admin.Report, to chan<- *admin.Report) {
 	checked, _ := fs.ReadFile(s.config.Disk, wal.CheckedFile) // without it, nothing has been checked
 	_, _ = fmt.Sscan(string(checked), &report.Checked)
-	return report, s.do(ctx, func() {
-		report.Revision, report.Recorded = s.config.Cluster.Revision, s.host.Stats().Log.Position
+	_ = s.do(ctx, func() { // the caller sees that nothing comes
+		report.Revision = s.config.Cluster.Revision
+		report.Recorded = s.host.Stats().Log.Position
 		for _, n := range s.host.Nodes() {
 			report.Nodes = append(report.Nodes, admin.NodeReport{ID: n.Node.ID, Status: n.Status, Vars: n.Vars})
 		}
+		to <- &report
 	})
+}
+
+// checkRestart reads the cluster file as the next start would.
+func (s *server) checkRestart() error {
+	c, err := deploy.Load(s.machine.Dir)
+	if err != nil {
+		return err
+	}
+	return c.TLS.CheckCertificate()
 }
 
 // exchange answers only once a newer roster is on disk and in force: the caller relies on that to fence a machine.
@@ -133,6 +177,9 @@ func (s *server) order(ctx context.Context, o admin.Order) (bool, error) {
 }
 
 func (s *server) restart(ctx context.Context, _ bool) (bool, error) {
+	if err := s.checkRestart(); err != nil {
+		return false, err
+	}
 	return true, s.do(ctx, func() {
 		timeout := restartTimeout
 		if s.config.Cluster.Replicas == 1 {

@@ -43,7 +43,7 @@ func Embed(d *node.Design, dir string, id int, p Program) (*Embedded, error) {
 		return nil, err
 	}
 	s.program, s.callers = p, map[string]*caller{}
-	if err := s.open(nil); err != nil {
+	if err := s.open(context.Background(), nil); err != nil {
 		s.close()
 		return nil, err
 	}

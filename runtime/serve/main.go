@@ -21,19 +21,23 @@ import (
 	"instep/runtime/host"
 	"instep/runtime/machine"
 	"instep/runtime/node"
+	"instep/runtime/quota"
 	"instep/runtime/tune"
 )
 
 const usage = `This program is the design %[1]s, compiled by instep.
 
-  %[2]s run --dir D --machine NAME [--found]
+  %[2]s run --dir D --machine NAME [--found] [--absent NAME]...
         start one machine's share of the cluster in folder D, and keep it running;
-        --found is for each machine's first start, when the cluster is created
-  %[2]s host --dir D --id N [--generation G] [--route HOST=ADDR]...
+        --found is for each machine's first start, when the cluster is created;
+        a change of design does not wait for a machine that is --absent
+  %[2]s host --dir D --id N [--generation G] [--absent NAME]... [--route HOST=ADDR]...
         be one process of the cluster, unless it has been replaced since generation G;
         a route dials a peer at another address
   %[2]s settle --dir D --id N
         turn a stopped process's log into checkpoints of this design
+  %[2]s rehearse --dir D --id N
+        say whether this design could take over a stopped process's data, and write nothing
 
 "instep up" and "instep plan" make cluster folders.
 `
@@ -44,6 +48,7 @@ type options struct {
 	id           int
 	generation   int
 	found        bool
+	absent       []string
 	routes       map[int]string
 	host.Options
 }
@@ -81,11 +86,15 @@ func parse(args []string) (command string, o options, err error) {
 	flags := flag.NewFlagSet(args[0], flag.ContinueOnError)
 	flags.Usage, o.routes = func() {}, map[int]string{}
 	flags.StringVar(&o.dir, "dir", ".", "")
+	flags.Func("absent", "", func(name string) error {
+		o.absent = append(o.absent, name)
+		return nil
+	})
 	switch command = args[0]; command {
 	case "run":
 		flags.StringVar(&o.machine, "machine", "", "")
 		flags.BoolVar(&o.found, "found", false, "")
-	case "host", "settle":
+	case "host", "settle", "rehearse":
 		flags.IntVar(&o.id, "id", -1, "")
 		flags.IntVar(&o.generation, "generation", 0, "")
 		flags.Func("route", "", func(route string) error {
@@ -124,10 +133,25 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	for _, name := range o.absent {
+		if len(m.HostsOf(name)) == 0 {
+			return fmt.Errorf("--absent: the cluster has no machine %q", name)
+		}
+	}
+	if command != "run" && (o.id < 0 || o.id >= len(m.Hosts)) {
+		return fmt.Errorf("--id is from 0 to %d", len(m.Hosts)-1)
+	}
+	if command == "rehearse" {
+		return rehearse(host.Config{Design: d, Cluster: m.Cluster, Host: o.id, Log: log})
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), machine.Drain, machine.Halt)
+	defer stop()
 	if command == "run" {
-		ctx, stop := signal.NotifyContext(context.Background(), machine.Drain, machine.Halt)
-		defer stop()
-		return m.Supervise(ctx, o.machine, o.found, log)
+		var args []string
+		for _, name := range o.absent {
+			args = append(args, "--absent", name)
+		}
+		return m.Supervise(ctx, o.machine, o.found, log, args...)
 	}
 	signals, told := make(chan os.Signal, 1), make(chan os.Signal, 1)
 	signal.Notify(signals, machine.Drain, machine.Halt)
@@ -140,6 +164,7 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 	if command == "settle" {
 		return host.Settle(s.config)
 	}
+	s.lock.ObeyStop()
 	// A TLS handshake is a coroutine, which must end as it began, tied to this thread or not.
 	// So the thread is tied before any connection is opened, and until all are closed.
 	untie, err := s.tune()
@@ -147,7 +172,9 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 		return err
 	}
 	s.closers = append(s.closers, untie)
-	if err := s.open(o.routes); err != nil {
+	if err := s.open(ctx, o.routes); ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	go func() {
@@ -159,6 +186,7 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 		return err
 	}
 	// A signal that came after the loop had ended cancels the restart too, and a later one ends the process.
+	stop()
 	signal.Stop(signals)
 	if signal.Stop(told); len(told) > 0 {
 		return nil
@@ -173,8 +201,9 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 func (s *server) tune() (undo func(), err error) {
 	c, id := s.config.Cluster, s.config.Host
 	here := slices.DeleteFunc(slices.Clone(c.Hosts), func(h deploy.Host) bool { return h.Machine != c.Hosts[id].Machine })
-	spare := runtime.NumCPU() - len(here)
-	pinned := c.Layout == deploy.HostLayout && spare >= 0 && spare <= 1
+	spare := quota.Cores() - len(here)
+	// Under a CPU quota the cores are shared with others, who would pick the same ones.
+	pinned := c.Layout == deploy.HostLayout && spare >= 0 && spare <= 1 && quota.Cores() == runtime.NumCPU()
 	paced := !pinned && os.Getenv("INSTEP_PACE") == ""
 	s.mayPart = clientThread == "on" || clientThread != "off" && paced && spare > 0
 	if pinned {

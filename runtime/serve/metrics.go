@@ -139,6 +139,7 @@ func (p *page) clients(ports map[string]redis.Stats) {
 	each("client_redirects_total", counter, "MOVED replies.", func(s redis.Stats) int64 { return s.Redirects })
 	each("client_timeouts_total", counter, "Requests that the node did not answer in time.", func(s redis.Stats) int64 { return s.Timeouts })
 	each("client_refusals_total", counter, "Errors of the gateway's own.", func(s redis.Stats) int64 { return s.Refusals })
+	each("client_stalled_total", counter, "Connections closed because their clients stopped reading or sending.", func(s redis.Stats) int64 { return s.Stalled })
 	each("client_malformed_total", counter, "Connections closed for their bytes.", func(s redis.Stats) int64 { return s.Malformed })
 }
 

@@ -61,6 +61,7 @@ func (s *server) openNet(routes map[int]string) error {
 func (s *server) openEpoll(slots int) (*netio.Epoll, error) {
 	e, err := netio.NewEpoll()
 	if err == nil {
+		e.ListenHost = s.listenHost
 		e.KeepSlot, s.closers = runtime.GOMAXPROCS(0) >= slots, append(s.closers, e.Close)
 	}
 	return e, err

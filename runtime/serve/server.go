@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"instep/runtime/admin"
 	"instep/runtime/balance"
 	"instep/runtime/deploy"
 	"instep/runtime/front"
@@ -22,6 +23,7 @@ import (
 	"instep/runtime/netio"
 	"instep/runtime/node"
 	"instep/runtime/port"
+	"instep/runtime/quota"
 	"instep/runtime/redis"
 	"instep/runtime/schema"
 	"instep/runtime/tune"
@@ -37,11 +39,18 @@ type server struct {
 	calls   chan func()
 	pacer   *tune.Pacer // nil if the pace is fixed
 
+	lock       *machine.Held
+	absent     []string // machines that a change of design does not wait for
+	listenHost string   // see that function
+	health     *health  // any goroutine may use it
+	nextSample time.Duration
+
 	mayPart bool         // the clients may get a thread of their own
 	front   *front.Front // nil if they may not
 	policy  front.Policy
 
 	clientNet netio.Net
+	seats     *quota.Clients
 	leaders   *hints.Table
 	gossip    *hints.Gossip
 	balancer  *balance.Balancer     // nil if leaders stay where they are
@@ -63,9 +72,7 @@ type server struct {
 
 // newServer takes a host's lock and opens its disk.
 func newServer(d *node.Design, m machine.Machine, o options, log *slog.Logger) (*server, error) {
-	if o.id < 0 || o.id >= len(m.Hosts) {
-		return nil, fmt.Errorf("--id is from 0 to %d", len(m.Hosts)-1)
-	} else if h := m.Hosts[o.id]; o.generation != 0 && o.generation != h.Generation {
+	if h := m.Hosts[o.id]; o.generation != 0 && o.generation != h.Generation {
 		return nil, replaced(h)
 	}
 	lock, err := machine.Lock(m.Dir, machine.HostLock(o.id))
@@ -76,7 +83,8 @@ func newServer(d *node.Design, m machine.Machine, o options, log *slog.Logger) (
 	s := &server{
 		config:  host.Config{Design: d, Cluster: m.Cluster, Host: o.id, Log: log.With("host", o.id), Options: o.Options},
 		machine: m, started: time.Now(), calls: make(chan func(), 16), stopped: make(chan struct{}),
-		routers: map[int]*redis.Router{}, orders: map[int]*caller{}, closers: []func(){func() { _ = lock.Close() }},
+		routers: map[int]*redis.Router{}, orders: map[int]*caller{}, closers: []func(){lock.Release},
+		lock: lock, absent: o.absent, health: newHealth(m.NodesOn(o.id)),
 	}
 	var disk *wal.Dir
 	if err = m.PrepareWitnesses(); err == nil {
@@ -112,8 +120,9 @@ func (s *server) serve() error {
 			s.host.Pace = s.pacer.Pace(s.config.Net.Now())
 		}
 		if s.host.Step() != nil {
-			return s.host.Stop()
+			break // Stop gives the error
 		}
+		s.sampleHealth()
 		for len(s.calls) > 0 {
 			s.joinClients()
 			(<-s.calls)()
@@ -126,6 +135,7 @@ func (s *server) serve() error {
 			}
 		}
 	}
+	s.health.enter(admin.Stopping, "")
 	if err := errors.Join(s.host.Stop(), s.failure); err != nil {
 		return err
 	}
@@ -135,12 +145,17 @@ func (s *server) serve() error {
 
 // open recovers the host and starts to listen. Clients are refused until it can answer them, except
 // that a founding host, which has nothing to recover, listens first, so that a port in use costs no ticket.
-func (s *server) open(routes map[int]string) error {
+func (s *server) open(ctx context.Context, routes map[int]string) error {
 	c, id, d := s.config.Cluster, s.config.Host, s.config.Design
 	_, err := os.Stat(s.machine.Ticket(id))
 	if s.config.Found = err == nil; err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	if s.listenHost = listenHost(c, id); s.listenHost != "" {
+		s.config.Log.Info("the machine's own name resolves to a loopback address, so it listens on every address", "peer", c.Hosts[id].Peer)
+	}
+	// Beside its nodes' ports, a host listens for peers, hints and tools.
+	s.seats = quota.NewClients(len(c.Peers(id)), len(c.NodesOn(id))*len(clientPorts(d))+3)
 	if err := s.openNet(routes); err != nil {
 		return err
 	}
@@ -168,9 +183,12 @@ func (s *server) open(routes map[int]string) error {
 	}
 	err = s.openAdmin()
 	if err == nil && slices.ContainsFunc(clientPorts(d), func(res int) bool { return d.Settings[res].Protocol == "redis" }) {
-		if s.gossip, err = hints.Spread(s.leaders, c, id); err == nil {
+		if s.gossip, err = hints.Spread(s.leaders, c, id, s.listenAddr(c.Hosts[id].Peer), s.health.ailments); err == nil {
 			s.closers = append(s.closers, s.gossip.Close)
 		}
+	}
+	if err == nil {
+		err = s.takeOver(ctx)
 	}
 	if err == nil && s.config.Found {
 		err = os.Remove(s.machine.Ticket(id))
@@ -213,7 +231,7 @@ func (s *server) openJSON(n deploy.Node, res int, resource schema.Resource) (por
 		s.callers[resource.Name] = newCaller(d.Schema, resource)
 		return s.callers[resource.Name], nil
 	}
-	p, err := jsonport.Open(s.clientNet, n.ClientAddr(slices.Index(clientPorts(d), res)), s.config.Cluster.Password, d.Schema, resource)
+	p, err := jsonport.Open(s.clientNet, s.seats, n.ClientAddr(slices.Index(clientPorts(d), res)), s.config.Cluster.Password, d.Schema, resource)
 	if err != nil {
 		return nil, err
 	}
@@ -235,6 +253,7 @@ func (s *server) openPort(n deploy.Node, res int, resource schema.Resource) (por
 				return nil, err
 			}
 			s.routers[res] = redis.NewRouter(s.clientNet, c, s.leaders, codec)
+			s.routers[res].Clients = s.seats
 			s.routers[res].Port = slices.Index(clientPorts(d), res)
 		}
 		g, err := s.routers[res].Open(n)

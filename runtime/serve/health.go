@@ -1,0 +1,101 @@
+package serve
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"instep/runtime/admin"
+	"instep/runtime/deploy"
+	"instep/runtime/hints"
+)
+
+const (
+	// hungAfter is how long an iteration or a flush may take before the host counts as hung.
+	hungAfter = 2 * time.Second
+	// leaderlessAfter is longer than an election takes.
+	leaderlessAfter = 2 * time.Second
+	sampleEvery     = 100 * time.Millisecond
+)
+
+// health is what other threads know of the loop. They can tell it also when the loop cannot.
+type health struct {
+	nodes []deploy.Node // by slot
+	fit   atomic.Bool   // the data is known to suit the design
+
+	mu        sync.Mutex
+	phase     admin.State // empty while the loop runs
+	detail    string
+	since     time.Time // the phase began, or the loop was last sampled
+	flushWait time.Duration
+	ledAt     []time.Time // by slot: when the node last knew of a leader, or needed none
+}
+
+func newHealth(nodes []deploy.Node) *health {
+	return &health{nodes: nodes, phase: admin.Starting, since: time.Now(), ledAt: make([]time.Time, len(nodes))}
+}
+
+// enter begins a phase in which the loop does not run.
+func (h *health) enter(phase admin.State, detail string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.phase = phase
+	h.detail = detail
+	h.since = time.Now()
+}
+
+// sampleHealth is called in each iteration of the loop.
+func (s *server) sampleHealth() {
+	if s.config.Net.Now() < s.nextSample {
+		return
+	}
+	s.nextSample = s.config.Net.Now() + sampleEvery
+	h := s.health
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.since = time.Now()
+	h.flushWait = s.host.FlushWait()
+	slot := 0
+	for status := range s.host.Loads() {
+		if h.phase != "" || status.Role == "" || status.Role == "leader" || status.Leader != 0 {
+			h.ledAt[slot] = h.since
+		}
+		slot++
+	}
+	h.phase = ""
+}
+
+// state is empty if the loop runs, and has turned within patience.
+func (h *health) state(patience time.Duration) (state admin.State, problem string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	const grain = 100 * time.Millisecond
+	switch age := time.Since(h.since); {
+	case h.phase != "" && h.detail != "":
+		return h.phase, h.detail
+	case h.phase != "":
+		return h.phase, fmt.Sprintf("for %v", age.Round(grain))
+	case age >= patience:
+		return admin.Hung, fmt.Sprintf("its loop has been stuck in a step or a write for %v", age.Round(grain))
+	case h.flushWait >= hungAfter:
+		return admin.Hung, fmt.Sprintf("its disk has not finished a flush in %v", h.flushWait.Round(grain))
+	}
+	return "", ""
+}
+
+// ailments is what the host tells the others about its nodes.
+func (h *health) ailments() hints.Ailments {
+	if state, _ := h.state(hungAfter); state != "" {
+		return hints.Ailments{All: true}
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var a hints.Ailments
+	for slot, n := range h.nodes {
+		if h.since.Sub(h.ledAt[slot]) >= leaderlessAfter {
+			a.Nodes = append(a.Nodes, hints.Ailment{Node: n.ID, Condition: hints.Leaderless})
+		}
+	}
+	return a
+}

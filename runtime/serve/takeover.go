@@ -1,0 +1,128 @@
+package serve
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"instep/runtime/admin"
+	"instep/runtime/deploy"
+	"instep/runtime/host"
+	"instep/runtime/machine"
+	"instep/runtime/record"
+)
+
+// A cluster on several machines changes its design by a two-phase commit without a coordinator. A host
+// whose data is of another design rehearses the conversion, saves its promise, and then says in its status
+// that it is fit. It converts only when it has heard the same from every other host. A host that has promised
+// runs no design, not even its old one, until all hosts are fit for that: some other host may have converted.
+
+// promiseFile, in a data folder, says that other hosts may be counting on this data to stay as it is.
+const promiseFile = "changing-design"
+
+// rehearse is the command of that name. It takes no lock, since the tool that runs it holds the host's.
+func rehearse(config host.Config) error {
+	return host.Rehearse(config, os.DirFS(config.Cluster.DataDir(config.Host)))
+}
+
+// takeOver converts the host's data, if that is of another design.
+func (s *server) takeOver(ctx context.Context) error {
+	c, id := s.config.Cluster, s.config.Host
+	written, err := host.WrittenBy(s.config.Disk)
+	if err != nil {
+		return err
+	}
+	changed := written != nil && !record.SameSchema(written, s.config.Design.Schema)
+	if changed {
+		if err := rehearse(s.config); err != nil {
+			return fmt.Errorf("this design cannot take over the data, which is unchanged; put the earlier design back on every machine: %w", err)
+		}
+	}
+	// On one machine, the tool has rehearsed all hosts. Embedded hosts come and go as their programs please.
+	promise := filepath.Join(c.DataDir(id), promiseFile)
+	_, missing := os.Stat(promise)
+	agrees := c.Hosts[id].Machine != "" && !c.Hosts[id].Embedded && (changed || !errors.Is(missing, fs.ErrNotExist))
+	if agrees {
+		if err := deploy.WriteFile(promise, nil, 0o600); err != nil {
+			return err
+		}
+	}
+	s.health.fit.Store(true)
+	if agrees {
+		if err := s.awaitOthers(ctx); err != nil {
+			return err
+		}
+	}
+	if changed {
+		// Checkpoints of this design let its recording be checked from its first step.
+		s.config.Log.Info("converting the data to a changed design")
+		if err := host.Settle(s.config); err != nil {
+			return err
+		}
+	}
+	if !agrees {
+		return nil
+	}
+	return errors.Join(os.Remove(promise), deploy.SyncDir(c.DataDir(id)))
+}
+
+// awaitOthers returns once each other host has been seen with this design, and with data that is fit for it.
+func (s *server) awaitOthers(ctx context.Context) error {
+	defer s.health.enter(admin.Starting, "")
+	var others []int
+	for _, h := range s.config.Cluster.Hosts {
+		if h.ID != s.config.Host && !h.Embedded && !slices.Contains(s.absent, h.Machine) {
+			others = append(others, h.ID)
+		}
+	}
+	var logged string
+	for pause := 50 * time.Millisecond; ; pause = min(2*pause, 2*time.Second) {
+		// The supervisor may have learnt meanwhile that a machine has moved.
+		c, err := deploy.Load(s.machine.Dir)
+		if err != nil {
+			return err
+		}
+		client, err := admin.NewClient(c)
+		if err != nil {
+			return err
+		}
+		unfit := admin.Each(others, func(id int) error { return s.askIfFit(ctx, client, id) })
+		if len(unfit) == 0 {
+			return nil
+		}
+		others = slices.Sorted(maps.Keys(unfit))
+		var machines []string
+		for _, id := range others {
+			machines = append(machines, c.Hosts[id].Machine)
+		}
+		names := strings.Join(slices.Compact(machines), ", ")
+		s.health.enter(admin.Waiting, "the design changes once it has been started on "+names)
+		if names != logged {
+			logged = names
+			s.config.Log.Info("waiting for other machines to take this design", "machines", names, "first_reason", unfit[others[0]])
+		}
+		if err := machine.Sleep(ctx, pause); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *server) askIfFit(ctx context.Context, client *admin.Client, id int) error {
+	report, err := client.Status(ctx, id)
+	switch {
+	case err != nil:
+		return err
+	case report.Design != s.config.Design.Schema.Hash:
+		return fmt.Errorf("host %d has another design", id)
+	case report.Unproven:
+		return fmt.Errorf("host %d is still reading its data", id)
+	}
+	return nil
+}
