@@ -7,9 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"instep/internal/check"
+	"instep/internal/coverage"
 	"instep/internal/explore"
 	"instep/internal/project"
 )
@@ -111,10 +113,35 @@ func (c *checkCmd) Run(ctx context.Context, out *Output) error {
 			out.Progress("the counterexample cannot be saved: %v", err)
 		}
 	}
-	if err := out.Result(report); err != nil {
+	result := checked{Report: report}
+	if report.Verdict == explore.OK && c.Replay == "" && len(checks) == len(check.Plan(p)) {
+		// A design that cannot be compiled can still be checked. It has nothing to cover.
+		result.covered, _ = report.Cover(p, p.Production(c.Lib))
+	}
+	if err := out.Result(result); err != nil {
 		return err
 	}
 	return checkExit(report)
+}
+
+// checked is the result of check.
+type checked struct {
+	*check.Report
+	covered *coverage.Report // nil unless all the design's checks have passed
+}
+
+func (c checked) String() string {
+	text := c.Report.String()
+	if c.covered == nil {
+		return text
+	}
+	for _, note := range c.covered.Notes {
+		text += "\nnote: " + note
+	}
+	if len(c.Uncovered) > 0 {
+		text += "\n\nThe checks pass, but `instep build` needs them to cover more:\n" + strings.TrimSpace(c.covered.String())
+	}
+	return text
 }
 
 // checkExit is nil for a report that passed, and else its exit code.

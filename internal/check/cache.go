@@ -2,29 +2,26 @@ package check
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"instep/internal/explore"
 	"instep/internal/ir"
 	"instep/internal/project"
+	"instep/internal/stamp"
 )
 
 // CacheName is the name of the file, beside a design, that lists the checks it has passed.
 const CacheName = "instep.checked.json"
 
-// cacheVersion must change whenever a design that passed before might not pass now.
-const cacheVersion = 2
-
-// Cached runs those of p's checks that have not passed with these very sources and settings.
+// Cached runs those of p's checks that have not passed with this design, these settings and this tool.
 func Cached(ctx context.Context, p *project.Project, opts Options) (*Report, error) {
 	path := filepath.Join(p.Dir, CacheName)
 	var old cacheFile
-	if text, err := os.ReadFile(path); err != nil || json.Unmarshal(text, &old) != nil || old.Version != cacheVersion {
+	if text, err := os.ReadFile(path); err != nil || json.Unmarshal(text, &old) != nil || old.Tool != stamp.Tool() {
 		old = cacheFile{}
 	}
 	known := &cache{old: old.Passed, now: map[string]passed{}}
@@ -32,15 +29,15 @@ func Cached(ctx context.Context, p *project.Project, opts Options) (*Report, err
 	if err != nil || len(known.now) == 0 || maps.Equal(known.old, known.now) {
 		return report, err
 	}
-	if err := writeJSON(path, cacheFile{cacheVersion, known.now}); err != nil && opts.Progress != nil {
+	if err := writeJSON(path, cacheFile{stamp.Tool(), known.now}); err != nil && opts.Progress != nil {
 		opts.Progress("the result cannot be remembered: " + err.Error())
 	}
 	return report, nil
 }
 
 type cacheFile struct {
-	Version int               `json:"version"`
-	Passed  map[string]passed `json:"passed"` // by contentKey
+	Tool   string            `json:"tool"`
+	Passed map[string]passed `json:"passed"` // by contentKey
 }
 
 type passed struct {
@@ -51,52 +48,46 @@ type passed struct {
 	Depth     int          `json:"depth"`
 	Walks     int64        `json:"walks,omitempty"`
 	Seed      uint64       `json:"seed,omitempty"`
+	// Hit has a character for each probe, up to the last that was hit: x if it was, and else a dot.
+	Hit string `json:"hit,omitempty"`
 }
 
-// cache has what the file held, and what has passed in this run. The nil cache knows nothing.
+// cache has what the file held, and what has passed in this run.
 type cache struct{ old, now map[string]passed }
 
 func (c *cache) get(key string) *explore.Result {
-	if c == nil {
+	p, ok := c.old[key]
+	if !ok {
 		return nil
-	} else if p, ok := c.old[key]; ok {
-		return &explore.Result{Verdict: explore.OK, Mode: p.Mode, Distinct: p.Distinct, Generated: p.Generated, Depth: p.Depth, Walks: p.Walks, Seed: p.Seed}
 	}
-	return nil
+	r := &explore.Result{Verdict: explore.OK, Mode: p.Mode, Distinct: p.Distinct, Generated: p.Generated, Depth: p.Depth, Walks: p.Walks, Seed: p.Seed}
+	for n, mark := range p.Hit {
+		if mark == 'x' {
+			r.Hit = append(r.Hit, n)
+		}
+	}
+	return r
 }
 
 func (c *cache) put(key string, r Run) {
-	if c != nil && r.Verdict == explore.OK {
-		c.now[key] = passed{filepath.Base(r.Config), r.Mode, r.Distinct, r.Generated, r.Depth, r.Walks, r.Seed}
+	if r.Verdict != explore.OK {
+		return
 	}
+	hit := ""
+	for _, n := range r.Hit {
+		hit += strings.Repeat(".", n-len(hit)) + "x"
+	}
+	c.now[key] = passed{filepath.Base(r.Config), r.Mode, r.Distinct, r.Generated, r.Depth, r.Walks, r.Seed, hit}
 }
 
-// contentKey covers all that a check's result depends on, and not where the files are.
-func contentKey(p *project.Project, c project.Check, d *ir.Design) (string, error) {
-	var texts []string
-	for _, s := range d.Sources {
-		texts = append(texts, s.Text)
+// contentKey covers all that the result of c, whose model is d, can depend on. It leaves out the other checks, and where the files are.
+func contentKey(p *project.Project, c project.Check, d *ir.Design) (key string, err error) {
+	var trace []byte
+	if c.Replay != "" {
+		trace, err = os.ReadFile(c.Replay)
 	}
-	for _, path := range []*string{&c.Module, &c.Config, &c.Replay} {
-		if *path != "" {
-			text, err := os.ReadFile(*path)
-			if err != nil {
-				return "", err
-			}
-			texts, *path = append(texts, string(text)), ""
-		}
-	}
-	// Production constants and periods play no part in the model.
+	c.Module, c.Config, c.Replay = "", "", ""
 	settings := p.Settings
-	settings.Checks, settings.Constants, settings.Resources = []project.Check{c}, nil, maps.Clone(settings.Resources)
-	for name, r := range settings.Resources {
-		r.Period, r.Jitter = "", ""
-		settings.Resources[name] = r
-	}
-	text, err := json.Marshal(struct {
-		Texts    []string
-		Settings project.Settings
-	}{texts, settings})
-	sum := sha256.Sum256(text)
-	return hex.EncodeToString(sum[:16]), err
+	settings.Checks = []project.Check{c}
+	return stamp.Of(settings, []*ir.Design{d}, trace), err
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"instep/internal/coverage"
 	"instep/internal/diag"
 	"instep/internal/explore"
 	"instep/internal/fault"
@@ -30,6 +31,8 @@ type Options struct {
 type Report struct {
 	*explore.Result
 	Runs []Run `json:"runs"`
+	// Uncovered is what build would refuse, after Cover.
+	Uncovered []coverage.Hole `json:"uncovered,omitempty"`
 }
 
 // Run is the outcome of one check.
@@ -39,6 +42,7 @@ type Run struct {
 	// Warnings are those of the result's notes that are about the configuration.
 	Warnings []string `json:"-"`
 	*explore.Result
+	probes *coverage.Probes
 }
 
 // String is the report for a person to read.
@@ -110,24 +114,29 @@ func All(ctx context.Context, p *project.Project, checks []project.Check, opts O
 func all(ctx context.Context, p *project.Project, checks []project.Check, opts Options, known *cache) (*Report, error) {
 	ctx, stop := opts.Apply(ctx)
 	defer stop()
-	var designs []*ir.Design
-	for _, c := range checks {
-		d, err := Load(p, c, opts.Lib)
+	designs := make([]*ir.Design, len(checks))
+	probes := make([]*coverage.Probes, len(checks))
+	for i, c := range checks {
+		var err error
+		designs[i], err = LoadEdited(p, c, opts.Lib, func(d *ir.Design) { probes[i] = coverage.ProbeBranches(d, p.Settings, c.Config) })
 		if err != nil {
 			return nil, err
 		}
-		designs = append(designs, d)
+		probes[i].ProbeFaults(designs[i])
 	}
 	report := &Report{}
 	for i, c := range checks {
-		run := Run{Config: c.Config}
-		key, err := contentKey(p, c, designs[i])
-		if err != nil {
-			return nil, err
+		run := Run{Config: c.Config, probes: probes[i]}
+		var key string
+		var err error
+		if known != nil {
+			if key, err = contentKey(p, c, designs[i]); err != nil {
+				return nil, err
+			}
+			run.Result = known.get(key)
+			run.Cached = run.Result != nil
 		}
-		if run.Result = known.get(key); run.Result != nil {
-			run.Cached = true
-		} else {
+		if !run.Cached {
 			if opts.Progress != nil && (known != nil || len(checks) > 1) {
 				opts.Progress("checking " + Name(c))
 			}
@@ -135,7 +144,9 @@ func all(ctx context.Context, p *project.Project, checks []project.Check, opts O
 				return nil, err
 			}
 		}
-		known.put(key, run)
+		if known != nil {
+			known.put(key, run)
+		}
 		run.Warnings = designs[i].Model.Warnings
 		run.Notes = append(run.Notes, run.Warnings...)
 		if report.add(run); run.Violation() {

@@ -17,6 +17,7 @@ type Source struct {
 	Stmts   map[diag.Pos]Written[*syntax.Stmt]
 	Assigns map[diag.Pos]Written[syntax.Assign]
 	Labels  map[diag.Pos]Written[*syntax.Label]
+	Arms    map[*syntax.Expr]Written[*syntax.Expr] // of a CASE, by their conditions
 
 	owner string
 	seen  map[[2]string]int
@@ -54,7 +55,7 @@ func SourceOf(d *ir.Design) (*Source, error) {
 	s := &Source{
 		Exprs: map[diag.Pos]Written[*syntax.Expr]{}, Stmts: map[diag.Pos]Written[*syntax.Stmt]{},
 		Assigns: map[diag.Pos]Written[syntax.Assign]{}, Labels: map[diag.Pos]Written[*syntax.Label]{},
-		seen: map[[2]string]int{},
+		Arms: map[*syntax.Expr]Written[*syntax.Expr]{}, seen: map[[2]string]int{},
 	}
 	for _, file := range d.Sources {
 		if filepath.Ext(file.Name) == ".cfg" || filepath.Dir(file.Name) == lower.StandardDir {
@@ -147,6 +148,9 @@ func (s *Source) expr(e *syntax.Expr, around string) {
 		s.Exprs[e.Pos] = written(s, e, "condition", e.Args[0].String())
 	default:
 		s.Exprs[e.Pos] = written(s, e, "expression "+e.Text, text)
+	}
+	for i := 0; e.Kind == syntax.Case && i+1 < len(e.Args); i += 2 {
+		s.Arms[e.Args[i]] = written(s, e.Args[i], "arm", e.Args[i].String())
 	}
 	for _, d := range e.Defs {
 		if d.Body != nil {

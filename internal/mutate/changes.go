@@ -76,7 +76,7 @@ func mutantsOf(d *ir.Design, settings project.Settings) ([]*Mutant, error) {
 	compiled.Rewriter{
 		Expr: func(e *ir.Expr) *ir.Expr {
 			if text, ok := source.Exprs[e.Pos]; ok {
-				add(exprSite(e), exprMutants(e, text))
+				add(exprSite(e), exprMutants(e, text, source))
 			}
 			return e
 		},
@@ -146,7 +146,7 @@ var spellings = map[ir.Op]string{
 	ir.OpIntersect: `\cap`, ir.OpForall: `\A`, ir.OpExists: `\E`, ir.OpImplies: "=>", ir.OpAnd: `/\`,
 }
 
-func exprMutants(e *ir.Expr, text compiled.Written[*syntax.Expr]) (mutants []*Mutant) {
+func exprMutants(e *ir.Expr, text compiled.Written[*syntax.Expr], source *compiled.Source) (mutants []*Mutant) {
 	// add takes an edit of the expression in place.
 	add := func(edit func(e *ir.Expr), format string, args ...any) {
 		m := describe(text, format, args...)
@@ -192,8 +192,8 @@ func exprMutants(e *ir.Expr, text compiled.Written[*syntax.Expr]) (mutants []*Mu
 	case ir.OpCase:
 		for i := 1; i+1 < len(operands); i += 2 {
 			next := min(i+2, len(operands)-1)
-			add(func(e *ir.Expr) { e.Args[i] = e.Args[next] },
-				"`CASE %s` gives the value of the next arm", compiled.Brief(operands[i-1].String()))
+			text = source.Arms[operands[i-1]]
+			add(func(e *ir.Expr) { e.Args[i] = e.Args[next] }, "`CASE %s` gives the value of the next arm", text.Text)
 		}
 	}
 	return mutants

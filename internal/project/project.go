@@ -54,6 +54,14 @@ type Settings struct {
 	Resources map[string]Resource `toml:"resource"`
 	// Checks lists what `check` runs, and what `build` requires. Without any, that is the root module's .cfg file.
 	Checks []Check `toml:"check"`
+	// Waivers lists what `build` does not require the checks to cover. Neither a stamp nor a binary depends on them.
+	Waivers []Waiver `toml:"waive,omitempty" json:"-"`
+}
+
+// Waiver is one thing that no check needs to cover, by the name that `build` gives it.
+type Waiver struct {
+	Name   string `toml:"name"`
+	Reason string `toml:"reason"`
 }
 
 // Check is one run of the model checker. Its files are named relative to the settings file.
@@ -188,6 +196,12 @@ func (p *Project) readSettings() error {
 	name := filepath.Join(p.Dir, FileName)
 	if err := ReadTOML(name, &p.Settings); err != nil {
 		return err
+	}
+	for _, w := range p.Waivers {
+		if strings.TrimSpace(w.Reason) == "" {
+			return diag.Errorf(diag.Pos{File: name}, "the waiver %s has no reason", Quote(w.Name)).
+				Notef(diag.Pos{}, "say why no check needs to cover it")
+		}
 	}
 	for _, resource := range slices.Sorted(maps.Keys(p.Resources)) {
 		if protocol := p.Resources[resource].Protocol; !slices.Contains([]string{"", "json", "redis", "orders"}, protocol) {
