@@ -89,12 +89,17 @@ func (f *Folder) Wait(ctx context.Context) error {
 	return err
 }
 
-// NotReady is the error of a wait that ran out of time.
+// NotReady is the error of a wait that ran out of time, or that failed steps have made hopeless.
 type NotReady struct {
 	Last *Status
 }
 
 func (e *NotReady) Error() string {
+	for _, n := range e.Last.Nodes {
+		if n.failed {
+			return fmt.Sprintf("the cluster is not ready: %s\n%s", e.Last.summary(), n.Problem)
+		}
+	}
 	return fmt.Sprintf("the cluster was not ready in time: %s", e.Last.summary())
 }
 

@@ -31,7 +31,7 @@ func (f *Folder) Restart(ctx context.Context, machines []string, timeout time.Du
 	if err := f.checkRestart(ctx, hosts); err != nil {
 		return 0, err
 	}
-	rounds := f.rounds(hosts)
+	rounds := f.rounds(f.Status(ctx).failedFirst(hosts))
 	for i, round := range rounds {
 		progress("round %d of %d: %d of %d hosts", i+1, len(rounds), len(round), len(hosts))
 		if err := f.restartTogether(ctx, round, timeout); err != nil {
@@ -87,7 +87,7 @@ func (f *Folder) restartTogether(ctx context.Context, hosts []int, timeout time.
 	defer cancel()
 	groups := f.groupsOn(hosts...)
 	whole := func(s *Status) (bool, error) {
-		return !slices.ContainsFunc(s.Nodes, func(n Node) bool { return !n.Well() && slices.Contains(groups, n.Group) }), nil
+		return !slices.ContainsFunc(s.Nodes, func(n Node) bool { return !n.Well() && !n.failed && slices.Contains(groups, n.Group) }), nil
 	}
 	before, err := f.await(ctx, whole)
 	if err != nil {

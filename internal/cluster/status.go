@@ -19,7 +19,7 @@ import (
 
 // The roles that the tool gives a node, beside the design's own and the other values of admin.State.
 const (
-	RoleDown        = "down"             // nothing listens at its host's address
+	RoleDown        = "down"             // nothing listens at its host's address, or a step that failed has stopped it
 	RoleUnreachable = "unreachable"      // its host cannot be connected to, or gives a bad answer
 	RoleHung        = string(admin.Hung) // its host is there, but its process, its loop or its disk is stuck
 	RoleRunning     = "running"          // the design has no roles
@@ -67,6 +67,7 @@ type Node struct {
 	Problem string         `json:"problem,omitempty"`
 
 	up           bool
+	failed       bool // a step has stopped it, and its host runs on
 	term, leader int64
 }
 
@@ -106,6 +107,10 @@ func (f *Folder) Status(ctx context.Context) *Status {
 		for _, r := range report.Nodes {
 			if r.ID >= 0 && r.ID < len(s.Nodes) && s.Nodes[r.ID].Host == host {
 				n := &s.Nodes[r.ID]
+				if r.Failure != "" {
+					n.Role, n.Problem, n.failed = RoleDown, r.Failure, true
+					continue
+				}
 				n.Role, n.Serving, n.term, n.leader = cmp.Or(r.Status.Role, RoleRunning), r.Status.Serving, r.Status.Term, r.Status.Leader
 				n.up = true
 				n.Vars, n.Unsure = r.Vars, r.Vars["sure"] == false

@@ -56,6 +56,9 @@ func Up(ctx context.Context, o Options) (*Folder, error) {
 	if !f.Local() {
 		return nil, fmt.Errorf("the cluster spans machines; on each, run %s run --dir %s --machine NAME", f.Binary(), f.Dir)
 	}
+	if err := f.stopFailed(ctx); err != nil {
+		return nil, err
+	}
 	if err := f.refuseRevival(); err != nil && !o.Revive {
 		return nil, err
 	}
@@ -95,6 +98,9 @@ func (f *Folder) bringUp(ctx context.Context) error {
 					waiting = waiting || s.reports[host] == nil
 				}
 			}
+		}
+		if !waiting && s.hopeless(f.Replicas) {
+			return false, &NotReady{Last: s}
 		}
 		if waiting || s.Serving < s.Groups {
 			return false, nil

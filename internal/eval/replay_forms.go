@@ -95,6 +95,12 @@ type variant struct {
 func (r replayer) bind(c scope, name *ir.Bound, rest func(scope) func()) func(value.Value) {
 	in, slot := c.withSlot(name)
 	general := later(func() func() { return rest(in) })
+	if r.probe != nil { // it runs too seldom to be worth a variant
+		return func(v value.Value) {
+			*slot = v
+			general()
+		}
+	}
 	var variants []*variant // the most used first
 	return func(v value.Value) {
 		for i := range variants {

@@ -55,6 +55,9 @@ type Node struct {
 	Dirty bool
 	// Trace, if set, is told what steps do.
 	Trace func(Effect)
+	// Unmixed, if set before a step first runs, picks the writes that the World folds into Chain itself.
+	// It is given no digest of their values.
+	Unmixed func(*ir.Write) bool
 	// Slots has the variables, and each process's label.
 	Slots []*Slot
 

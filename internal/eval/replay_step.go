@@ -33,7 +33,7 @@ func (r *Replay) Run() {
 	if !value.Equal(*r.pc, r.label) {
 		panic(errorf(r.step.Pos, "the process is at label %s, not at %s", r.pc.Text(), r.step.Label))
 	} else if r.body == nil {
-		r.body = replayer{r.node, r.step}.block(r.node.live(r.step.Process), r.step.Body, ways{next: func() {}})
+		r.body = replayer{Node: r.node, step: r.step}.block(r.node.live(r.step.Process), r.step.Body, ways{next: func() {}})
 	}
 	r.body()
 	r.node.m.arena.Release(0)
@@ -59,6 +59,9 @@ func (n *Node) Try(steps func()) (err *Error, guard *Guard) {
 type replayer struct {
 	*Node
 	step *ir.Step
+	// These are set if the step is compiled for a Probe instead.
+	probe     *Probe
+	prospects Prospects
 }
 
 // ways says where a list of statements can go.
@@ -82,6 +85,11 @@ func later(compile func() func()) func() {
 func (r replayer) block(c scope, list []ir.Stmt, w ways) func() {
 	if len(list) == 0 {
 		return w.next
+	}
+	if r.probe != nil {
+		if run := r.probed(c, list, w); run != nil {
+			return run
+		}
 	}
 	n := r.Node
 	rest := func(in scope) func() { return r.block(in, list[1:], w) }
@@ -182,7 +190,7 @@ func (r replayer) either(c scope, s *ir.Either, w ways) func() {
 
 // fill compiles the evaluation of e into b, and passes that on. What later statements may edit in place is copied.
 func (r replayer) fill(c scope, b *binding, e *ir.Expr, next func(value.Value)) func() {
-	m, run, copies := r.m, c.closure(e), c.traits(e)&variables != 0
+	m, run, copies := r.m, c.closure(e), c.traits(e)&variables != 0 && r.probe == nil
 	return func() {
 		v := m.try(run, &b.err)
 		if copies && !v.Stable() {
@@ -226,12 +234,22 @@ func (n *Node) traceAccess(s ir.Stmt, index, v value.Value) {
 	n.Trace(e)
 }
 
+// inlineRead compiles a read whose mapping macro is part of the step.
+func (r replayer) inlineRead(c scope, s *ir.Read, rest func(scope) func()) func() {
+	into := new(binding)
+	unyielded := func() { Reject(s, "the mapping macro %s yields nothing", s.View.Macro) }
+	return r.block(c, s.Model, ways{unyielded, into, rest(c.with(s.Into, into.code()))})
+}
+
+// inlineWrite compiles a write whose mapping macro is part of the step.
+func (r replayer) inlineWrite(c scope, s *ir.Write, w ways) func() {
+	return r.let(c, s.Arg, s.Value, func(in scope) func() { return r.block(in, s.Model, w) })
+}
+
 func (r replayer) read(c scope, s *ir.Read, rest func(scope) func()) func() {
 	n, read := r.Node, r.world.Read(r.step, s)
 	if read == nil {
-		into := new(binding)
-		unyielded := func() { Reject(s, "the mapping macro %s yields nothing", s.View.Macro) }
-		return r.block(c, s.Model, ways{unyielded, into, rest(c.with(s.Into, into.code()))})
+		return r.inlineRead(c, s, rest)
 	}
 	at, next := index(c, s.Index), r.bind(c, s.Into, rest)
 	return func() {
@@ -247,9 +265,19 @@ func (r replayer) read(c scope, s *ir.Read, rest func(scope) func()) func() {
 func (r replayer) write(c scope, s *ir.Write, w ways) func() {
 	n, write := r.Node, r.world.Write(r.step, s)
 	if write == nil {
-		return r.let(c, s.Arg, s.Value, func(in scope) func() { return r.block(in, s.Model, w) })
+		return r.inlineWrite(c, s, w)
 	}
 	at, written, name := index(c, s.Index), c.value(s.Value), digest.Send(s.View.Var.Short)
+	if n.Unmixed != nil && n.Unmixed(s) {
+		return func() {
+			key, v := at.get(), written.get()
+			if n.Trace != nil {
+				n.traceAccess(s, key, v)
+			}
+			write(key, v, 0)
+			w.next()
+		}
+	}
 	return func() {
 		key, v := at.get(), written.get()
 		if n.Chain = digest.Mix(n.Chain, name); s.Index != nil {
@@ -264,16 +292,21 @@ func (r replayer) write(c scope, s *ir.Write, w ways) func() {
 	}
 }
 
-func (r replayer) assign(c scope, s *ir.Assign, next func()) func() {
-	n := r.Node
-	target, path, args := n.slot(s.Var, r.step.Process), c.values(s.Path), c.values(s.Args)
+// target gives the slot that an assignment edits, or nil if the node has none, and the path inside it.
+func (r replayer) target(c scope, s *ir.Assign) (*Slot, []code) {
+	path := c.values(s.Path)
 	if s.Var.PerSelf && !s.Own {
 		if len(path) == 0 || !path[0].fixed || !value.Equal(*path[0].slot, c.frame.self) {
-			target = nil
-		} else {
-			path = path[1:]
+			return nil, nil
 		}
+		path = path[1:]
 	}
+	return r.slot(s.Var, r.step.Process), path
+}
+
+func (r replayer) assign(c scope, s *ir.Assign, next func()) func() {
+	n, args := r.Node, c.values(s.Args)
+	target, path := r.target(c, s)
 	if target == nil {
 		return func() { Reject(s, "%s is not part of this node's state", s.Var.Short) }
 	}

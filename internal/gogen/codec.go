@@ -101,7 +101,7 @@ func (w *writer) encode(b, code string, t *types.Type) string {
 		return fmt.Sprintf("append(%s, 0)", b)
 	}
 	write := func(w *writer) {
-		w.encodeParts("b", "v", t, func(p string, t *types.Type) { w.line("b = %s", w.encode("b", p, t)) })
+		w.encodeParts("b", "v", t, "Sorted", func(p string, t *types.Type) { w.line("b = %s", w.encode("b", p, t)) })
 		w.line("return b")
 	}
 	if isStruct(t) {
@@ -111,8 +111,9 @@ func (w *writer) encode(b, code string, t *types.Type) string {
 	return w.helper("encode "+t.Layout(), "encode"+w.title(t), "(b []byte, v "+w.goType(t)+") []byte", write) + "(" + b + ", " + code + ")"
 }
 
-// encodeParts appends a value that has parts to b, and leaves each part to inner.
-func (w *writer) encodeParts(b, code string, t *types.Type, inner func(string, *types.Type)) {
+// encodeParts appends a value that has parts to b, and leaves each part to inner. entries is the method
+// that goes through a table: a checkpoint takes any order, but a value that is sent has only one encoding.
+func (w *writer) encodeParts(b, code string, t *types.Type, entries string, inner func(string, *types.Type)) {
 	count := func(n string) { w.line("%s = wire.AppendUint(%[1]s, uint64(%s))", b, n) }
 	switch {
 	case t.Kind == types.Optional:
@@ -126,7 +127,7 @@ func (w *writer) encodeParts(b, code string, t *types.Type, inner func(string, *
 	case t.IsTable():
 		count(call(code, "Len"))
 		key, value := w.name("key"), w.name("value")
-		w.block(fmt.Sprintf("for %s, %s := range %s", key, value, call(code, "Scan")), func() {
+		w.block(fmt.Sprintf("for %s, %s := range %s", key, value, call(code, entries)), func() {
 			inner(key, t.Key)
 			inner(value, t.Elem)
 		})
@@ -152,7 +153,7 @@ func (w *writer) stream(code string, t *types.Type) {
 		w.line("e.Buf = %s", w.encode("e.Buf", code, t))
 		return
 	}
-	w.encodeParts("e.Buf", code, t, func(inner string, innerT *types.Type) {
+	w.encodeParts("e.Buf", code, t, "Scan", func(inner string, innerT *types.Type) {
 		if !isContainer(t) || t.Kind == types.Log {
 			w.stream(inner, innerT)
 			return

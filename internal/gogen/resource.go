@@ -301,10 +301,16 @@ func (w *writer) write(s *types.Stmt) {
 		w.line("tx.Write(%s)", res)
 	case layout.Timer:
 		w.line("tx.Rearm(%s)", res)
+		w.mixWrite(s, index, value)
 	case layout.Boot:
 		w.line("tx.Arm(%s)", value)
+		w.mixWrite(s, index, value)
 	}
-	w.line("tx.Mix(%s + send)", w.hash(r.Var.Short))
+}
+
+// mixWrite folds into the chain a write that stays in the node. The runtime digests those that leave.
+func (w *writer) mixWrite(s *types.Stmt, index, value string) {
+	w.line("tx.Mix(%s + send)", w.hash(s.Resource.Var.Short))
 	if s.Index != nil {
 		w.mix(index, s.Index)
 	}

@@ -206,6 +206,10 @@ func (n *node) load(file record.CheckpointFile, last int64) error {
 			n.held[i].flush = n.begun + 1
 		}
 	}
+	n.left.partial = true
+	if n.stopped = false; c.Failure != "" {
+		n.halt(c.Failure)
+	}
 	n.beginBoot(c.Nonce, value.None)
 	for res, sent := range c.Sent[:min(len(c.Sent), len(n.model.schema.Resources))] {
 		for i, next := range sent[:min(len(sent), 2*len(n.model.members))] {

@@ -59,6 +59,7 @@ type model struct {
 	program    *eval.Program
 	layout     *layout.Layout
 	schema     *schema.Schema
+	withBytes  bool // the recording has digests of the bytes of outputs
 	symbols    []value.Value
 	members    []member // by index in a group
 	invariants []invariant
@@ -98,7 +99,11 @@ func bindLogs(d *Design, logs []*hostLog, replicas int) (*model, error) {
 			l.refuse(otherDesign)
 		}
 	}
-	return bind(d, latest)
+	m, err := bind(d, latest)
+	if err == nil {
+		m.withBytes = slices.ContainsFunc(logs, func(l *hostLog) bool { return l.failure == nil && l.version >= firstWithBytes })
+	}
+	return m, err
 }
 
 func bind(d *Design, s *schema.Schema) (m *model, err error) {

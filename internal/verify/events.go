@@ -25,9 +25,9 @@ type Event struct {
 	Node  int    `json:"node"`
 	Event int64  `json:"event"`
 	Clock uint64 `json:"clock"` // the Lamport clock of its block, about microseconds since 1970
-	// Kind is step, boot, flush-begun, flush-done, release, checkpoint, chain or stop.
+	// Kind is step, boot, flush-begun, flush-done, release, checkpoint, chain, stop or failed.
 	Kind    string   `json:"kind"`
-	Detail  string   `json:"detail,omitempty"` // a boot's state, or how many outputs are released
+	Detail  string   `json:"detail,omitempty"` // a boot's state, how many outputs are released, or why a step failed
 	Step    string   `json:"step,omitempty"`
 	Branch  string   `json:"branch,omitempty"` // the named branches that it took
 	Line    int      `json:"line,omitempty"`
@@ -64,8 +64,12 @@ type Peer struct {
 }
 
 var (
-	eventKinds = [...]string{"boot", "flush-begun", "flush-done", "release", "checkpoint", "chain", "stop", "unknown", "step"}
-	editKinds  = [...]string{
+	eventKinds = map[record.Tag]string{
+		record.TagBoot: "boot", record.TagFlushBegun: "flush-begun", record.TagFlushDone: "flush-done", record.TagRelease: "release",
+		record.TagCheckpoint: "checkpoint", record.TagChain: "chain", record.TagStop: "stop", record.TagStep: "step",
+		record.TagFailed: "failed",
+	}
+	editKinds = [...]string{
 		ir.EditSet: "set", ir.EditCopy: "copy", ir.EditPut: "put", ir.EditMerge: "merge", ir.EditRemove: "remove",
 		ir.EditRemoveAll: "remove-all", ir.EditAppend: "append", ir.EditConcat: "concat", ir.EditTail: "tail",
 		ir.EditSubSeq: "subseq", ir.EditUnion: "union", ir.EditMinus: "minus", ir.EditLogAppend: "log-append",
@@ -134,6 +138,9 @@ func (t *tracer) begin(n *node, e record.Event) {
 	case n.events < t.From:
 	case e.Tag == record.TagBoot:
 		t.event.Detail = e.State.String()
+	case e.Tag == record.TagFailed && !t.Redact:
+		ahead := n.in
+		t.event.Detail = strings.Clone(ahead.Text())
 	case e.Tag == record.TagRelease:
 		t.event.Detail = fmt.Sprint(e.Value)
 	case e.Tag >= record.TagStep:
@@ -156,9 +163,10 @@ func (n *node) peer(index, link int, lane record.Lane, p position) Peer {
 }
 
 // sent adds a destination to the write that has just been noted.
-func (t *tracer) sent(to Peer) {
+func (t *tracer) sent(to Peer, body uint64) {
 	if last := len(t.event.Effects) - 1; last >= 0 {
 		t.event.Effects[last].To = append(t.event.Effects[last].To, to)
+		t.event.Effects[last].message = body
 	}
 }
 
@@ -180,13 +188,8 @@ func (t *tracer) effect(e eval.Effect) {
 	}
 	switch s := e.Stmt.(type) {
 	case *ir.Either:
-		b := s.Branches[e.Values[0].Int()]
-		if b.Name != "" {
-			t.event.Branch = strings.TrimPrefix(t.event.Branch+"/"+b.Name, "/")
-		}
-		if t.event.Pos = b.Pos; len(b.Body) > 0 {
-			t.event.Pos = b.Body[0].Position() // for a macro call, that is in the macro
-		}
+		b := &s.Branches[e.Values[0].Int()]
+		t.event.Branch, t.event.Pos = withBranch(t.event.Branch, b), startOf(b)
 		t.event.Line = t.event.Pos.Line
 		return
 	case *ir.Choose:
@@ -194,10 +197,7 @@ func (t *tracer) effect(e eval.Effect) {
 	case *ir.Read:
 		out.Kind, out.Name = "read", s.View.Param
 	case *ir.Write:
-		out.Kind, out.Name, out.message = "write", s.View.Param, e.Values[0].Digest()
-		if body := e.Values[0].Field("body"); s.Index == nil && !body.IsNone() {
-			out.message = body.Digest()
-		}
+		out.Kind, out.Name = "write", s.View.Param
 	case *ir.Goto:
 		out.Kind, out.Name = "goto", s.Label
 	}
@@ -209,6 +209,22 @@ func (t *tracer) effect(e eval.Effect) {
 		out.Values, out.digest = append(out.Values, t.text(v)), digest.Mix(out.digest, v.Digest())
 	}
 	t.event.Effects = append(t.event.Effects, out)
+}
+
+// withBranch adds a branch to a path of named ones.
+func withBranch(path string, b *ir.Branch) string {
+	if b.Name == "" {
+		return path
+	}
+	return strings.TrimPrefix(path+"/"+b.Name, "/")
+}
+
+// startOf is the place of a branch's first statement. For a macro call, that is in the macro.
+func startOf(b *ir.Branch) diag.Pos {
+	if len(b.Body) == 0 {
+		return b.Pos
+	}
+	return b.Body[0].Position()
 }
 
 // end passes on a good event, and reports whether more are wanted.

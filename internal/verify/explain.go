@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"instep/runtime/record"
 )
 
 // lookBack is how many of a node's events are searched for those that led to its last one.
@@ -69,7 +71,7 @@ func (r *run) explainEvent(ctx context.Context, d *Design, f *Failure) {
 	}
 	bad := events[len(events)-1]
 	f.Trail = append(f.Trail, telling(events, 4, 3)...)
-	if f.Layer == LayerInvariant {
+	if f.Layer == LayerInvariant || f.Afterwards || bad.Kind == eventKinds[record.TagFailed] {
 		return
 	}
 	f.Step, f.Branch = bad.Step, bad.Branch

@@ -35,6 +35,7 @@ type hostLog struct {
 	opened  []bool         // for each of its Checkpoints
 	reader  *record.Reader // nil if there is nothing to read
 	schema  *schema.Schema
+	version int             // of its last segment
 	witness *record.Witness // as it was before reading
 
 	start    int64 // of the first segment that is read
@@ -92,6 +93,7 @@ func openLog(recording Recording, id int, prior *mark, follow bool) (*hostLog, e
 		return l, nil
 	}
 	l.schema = segments[len(segments)-1].Schema
+	l.version = segments[len(segments)-1].Version
 	first := len(segments) - 1
 	for first > 0 && record.SameSchema(segments[first-1].Schema, l.schema) {
 		first--

@@ -15,6 +15,7 @@ type nodeReport struct {
 	Tally   tally
 	Gaps    []Gap
 	Failure *Failure
+	Stop    *Stop
 	// Ledger has what is new since the last report. A gap is 0 for none, 1 for one
 	// that is not reported, or 2 + an index into Gaps.
 	//
@@ -72,7 +73,7 @@ func (n *node) report() nodeReport {
 		b = appendMoment(wire.AppendInt(b, read.nonce), read.at)
 	}
 	n.nonces = n.nonces[:0]
-	return nodeReport{tally{n.events, n.skipped, n.checkedBefore, n.steps, n.restarts, n.checkpoints}, n.allGaps(), n.failure, b}
+	return nodeReport{tally{n.events, n.skipped, n.checkedBefore, n.steps, n.restarts, n.checkpoints}, n.allGaps(), n.failure, n.stop, b}
 }
 
 var errMalformed = errors.New("its report is malformed")
@@ -92,6 +93,9 @@ func (n *node) merge(report nodeReport, after uint64) error {
 		gaps = append(gaps, n.gaps[i])
 	}
 	n.failure = earlier(n.failure, report.Failure)
+	if report.Stop != nil {
+		n.stop = report.Stop
+	}
 	r := wire.NewReader(string(report.Ledger))
 	readGap := func(known *Gap) *Gap {
 		if i := r.Uint(); i >= uint64(len(gaps)) {

@@ -7,6 +7,7 @@ import (
 	"instep/internal/eval"
 	"instep/internal/layout"
 	"instep/internal/value"
+	"instep/runtime/digest"
 	"instep/runtime/record"
 )
 
@@ -97,21 +98,17 @@ func (n *node) stamp(peer int, at moment) uint64 {
 	return at.clock
 }
 
-func (n *node) send(to mailbox, lane record.Lane, digest uint64) {
+func (n *node) send(to mailbox, lane record.Lane, body uint64) {
 	box := &n.boot.outboxes[n.model.stream(to.resource, to.node, lane)]
 	next := position{n.boot.nonce, box.first + uint64(len(box.messages))}
 	if n.group == nil {
 		box.first++
 		box = nil
-		n.tracer.sent(n.peer(to.node, to.resource, lane, next))
-	} else if box.to, box.messages = to.node, append(box.messages, message{digest: digest, event: n.events}); len(n.model.executed) > 0 {
+		n.tracer.sent(n.peer(to.node, to.resource, lane, next), body)
+	} else if box.to, box.messages = to.node, append(box.messages, message{digest: body, event: n.events}); len(n.model.executed) > 0 {
 		n.accesses = append(n.accesses, access{path: path{to, n.index, lane}, position: next, node: n, at: n.now()})
 	}
-	if lane == record.Held {
-		n.unsettled = append(n.unsettled, output{box: box})
-	} else if box != nil {
-		box.leave(n)
-	}
+	n.queue(output{box: box, digest: digest.Output(to.resource, uint8(lane), int64(to.node), 0, body)}, lane)
 }
 
 // leave notes that the next message leaves its sender now.

@@ -47,24 +47,23 @@ type node struct {
 	boot        *boot // the last, or nil if no event may come but a boot
 	begun, done uint64
 	held        []output
-	unsettled   []output // sent by the running step
-	inboxes     []inbox  // by resource, sender and lane
+	unsettled   []output // the held ones of the running step
+	produced    []uint64 // the digests of all of its outputs
+	left        outflow
+	inboxes     []inbox // by resource, sender and lane
 	ports       ports
 	clock       int64 // the last reading of a Clock
 	nonces      []nonceRead
 	accesses    []access
 	uses        []use
 
+	stop    *Stop // the last time that a step failed
+	stopped bool  // that was in this boot
+
 	gaps    []*Gap
 	lost    *Gap // the last gap in which whole boots may have been lost
 	failure *Failure
 	err     error
-}
-
-// output is a held message, reply or write.
-type output struct {
-	box   *outbox // nil unless it is a message that the recording has
-	flush uint64  // how many flushes must be done before it leaves
 }
 
 const emptyDisk = "it started on an empty disk, so what it recorded before is lost"
@@ -159,7 +158,7 @@ func (n *node) failureAt(layer Layer, at moment) *Failure {
 }
 
 // replay checks items with a seat's steps, and stops at the first bad event.
-func (n *node) replay(items []item, replays []*eval.Replay) {
+func (n *node) replay(items []item, s *seat) {
 	err, guard := n.state.Try(func() {
 		for i := range items {
 			if n.item = items[i]; i%warmItems == 0 {
@@ -171,7 +170,11 @@ func (n *node) replay(items []item, replays []*eval.Replay) {
 				n.hostBoot(n.item.boot)
 			}
 			for n.in = wire.NewReader(n.item.events); n.in.Offset() < len(n.item.events); {
-				if !n.event(replays) || n.tracer != nil && !n.tracer.end(n) {
+				if e := record.ReadEvent(&n.in); e.Tag.IsNote() {
+					if !n.note(s, e) {
+						return
+					}
+				} else if !n.event(s, e) || n.tracer != nil && !n.tracer.end(n) {
 					return
 				}
 			}
@@ -199,11 +202,27 @@ func (n *node) hostBoot(b *record.Boot) {
 	n.boot = nil
 }
 
+// note checks what a node says of itself between two events, and reports whether it is true.
+func (n *node) note(s *seat, e record.Event) bool {
+	n.step = nil
+	switch {
+	case n.in.Bad() || n.boot == nil:
+		n.fail("a malformed note follows this event")
+	case e.Tag == record.TagLeft:
+		n.compareLeft(e.Value)
+	default:
+		s.prospects.checkIdle()
+	}
+	if n.failure != nil {
+		n.failure.Afterwards = true
+	}
+	return n.failure == nil
+}
+
 // event checks one event, and reports whether it is good.
-func (n *node) event(replays []*eval.Replay) bool {
+func (n *node) event(s *seat, e record.Event) bool {
 	n.events++
 	n.step = nil
-	e := record.ReadEvent(&n.in)
 	if n.tracer != nil {
 		n.tracer.begin(n, e)
 	}
@@ -212,8 +231,12 @@ func (n *node) event(replays []*eval.Replay) bool {
 		n.fail("the event is malformed")
 	case n.boot == nil && e.Tag != record.TagBoot:
 		n.fail("the node is not running: only a boot can come here")
+	case n.stopped && (e.Tag >= record.TagStep || e.Tag == record.TagFailed):
+		n.fail("the node goes on after a step has stopped it")
 	case e.Tag >= record.TagStep:
-		return n.runStep(replays, e)
+		return n.runStep(s.replays, e)
+	case e.Tag == record.TagFailed:
+		s.prospects.checkFailed(e.Value)
 	default:
 		n.runtimeEvent(e)
 	}
@@ -230,6 +253,7 @@ func (n *node) runStep(replays []*eval.Replay, e record.Event) bool {
 		return false
 	}
 	replays[i].Run()
+	n.digestOutputs()
 	n.steps++
 	if check := record.ReadCheck(&n.in); n.branch != record.NoBranch {
 		n.fail("the step's record has a branch, and the design's step has none")
@@ -242,13 +266,7 @@ func (n *node) runStep(replays []*eval.Replay, e record.Event) bool {
 		f.Allowed, f.Recorded = fmt.Sprintf("digest %04x", uint16(n.state.Chain)), fmt.Sprintf("digest %04x", check)
 		return false
 	}
-	for _, o := range n.unsettled {
-		if o.flush = n.begun; n.state.Dirty {
-			o.flush++
-		}
-		n.held = append(n.held, o)
-	}
-	n.unsettled = n.unsettled[:0]
+	n.hold()
 	return true
 }
 
@@ -304,31 +322,10 @@ func (n *node) restart(e record.Event) {
 	}
 	n.state.Chain, n.state.Dirty = e.Nonce, false
 	n.begun, n.done, n.held, n.clock, n.ports = 0, 0, nil, 0, ports{whole: true}
+	n.left = outflow{}
+	n.stopped = false
 	n.beginBoot(e.Nonce, value.Symbol(e.State.String()))
 	for i := range n.inboxes {
 		n.inboxes[i].expected = position{}
-	}
-}
-
-// release lets the oldest k held outputs leave.
-func (n *node) release(k uint64) {
-	if k > uint64(len(n.held)) {
-		f := n.fail("outputs leave that no step made")
-		f.Allowed, f.Recorded = fmt.Sprintf("%d outputs are held", len(n.held)), fmt.Sprintf("%d leave", k)
-		return
-	}
-	for i, o := range n.held[:k] {
-		if o.flush > n.done {
-			f := n.fail("an output leaves before the flush that covers its step")
-			f.Allowed, f.Recorded = fmt.Sprintf("%d outputs may leave", i), fmt.Sprintf("%d leave", k)
-			return
-		} else if o.box != nil {
-			o.box.leave(n)
-		}
-	}
-	if int(k) == len(n.held) {
-		n.held = n.held[:0]
-	} else {
-		n.held = n.held[k:]
 	}
 }

@@ -25,6 +25,8 @@ type Result struct {
 	Bytes    int64    `json:"bytes"`
 	FirstBad *Failure `json:"first_bad"`
 	Gaps     []Gap    `json:"gaps"`
+	// Stopped has, for each node that a step of the design has stopped, the last time that one did.
+	Stopped []Stop `json:"stopped,omitempty"`
 	// Unrecorded counts the messages that were read, but whose sending is in a gap.
 	Unrecorded int64 `json:"unrecorded_messages"`
 
@@ -54,6 +56,13 @@ type Gap struct {
 	Messages int64 `json:"unrecorded_messages"`
 }
 
+// Stop is a step that could not be evaluated. It had no effect, and its node took no more steps until it restarted.
+type Stop struct {
+	Node   int    `json:"node"`
+	Event  int64  `json:"event"`
+	Reason string `json:"reason"`
+}
+
 // Layer is the part of the check that found a failure.
 type Layer string
 
@@ -76,9 +85,11 @@ type Failure struct {
 	Step   string `json:"step,omitempty"`
 	Branch string `json:"branch,omitempty"`
 	diag.Pos
-	Reason   string `json:"reason"`
-	Allowed  string `json:"allowed,omitempty"`
-	Recorded string `json:"recorded,omitempty"`
+	// Afterwards says that the event itself is good, and that the fault lies between it and the next.
+	Afterwards bool   `json:"afterwards,omitempty"`
+	Reason     string `json:"reason"`
+	Allowed    string `json:"allowed,omitempty"`
+	Recorded   string `json:"recorded,omitempty"`
 	// Trail is the events that led there, in causal order. The last is the bad one, as far as the design could follow it.
 	Trail []Event `json:"trail,omitempty"`
 
@@ -107,7 +118,7 @@ func earlier(a, b *Failure) *Failure {
 	return a
 }
 
-// shownGaps is how many gaps the text of a result lists.
+// shownGaps is how many gaps, and how many stopped nodes, the text of a result lists.
 const shownGaps = 20
 
 func (r *Result) String() string {
@@ -120,6 +131,12 @@ func (r *Result) String() string {
 	}
 	if more := len(r.Gaps) - shownGaps; more > 0 {
 		fmt.Fprintf(&b, "and %d more gaps; --json lists them all\n", more)
+	}
+	for _, s := range r.Stopped[:min(len(r.Stopped), shownGaps)] {
+		fmt.Fprintf(&b, "node %d was stopped by a step that failed, at event %d: %s\n", s.Node, s.Event, s.Reason)
+	}
+	if more := len(r.Stopped) - shownGaps; more > 0 {
+		fmt.Fprintf(&b, "and %d more nodes; --json lists them all\n", more)
 	}
 	fmt.Fprintf(&b, "%s: %d events of %s (%.1f MB) in %.1f s\n", r.Result, r.Events, diag.Count(r.Nodes, "node"), float64(r.Bytes)/1e6, r.Seconds)
 	fmt.Fprintf(&b, "    %s replayed, %s matched, %s, %s compared\n",
@@ -156,7 +173,11 @@ func (g Gap) String() string {
 
 func (f *Failure) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "node %d, event %d: ", f.Node, f.Event)
+	if f.Afterwards {
+		fmt.Fprintf(&b, "node %d, after event %d: ", f.Node, f.Event)
+	} else {
+		fmt.Fprintf(&b, "node %d, event %d: ", f.Node, f.Event)
+	}
 	if f.Step != "" {
 		b.WriteString("step " + strings.TrimSuffix(f.Step+"/"+f.Branch, "/") + " ")
 	}

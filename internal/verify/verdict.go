@@ -35,6 +35,13 @@ func (r *run) verdict() *Result {
 		result.CheckedBefore += n.checkedBefore
 		result.Gaps = append(result.Gaps, n.allGaps()...)
 		result.FirstBad = earlier(result.FirstBad, n.failure)
+		if n.stop != nil {
+			stop := *n.stop
+			if r.Redact {
+				stop.Reason = "(left out)"
+			}
+			result.Stopped = append(result.Stopped, stop)
+		}
 	}
 	for _, l := range r.logs {
 		result.Bytes += max(l.checked-l.start, 0)

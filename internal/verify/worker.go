@@ -2,6 +2,7 @@ package verify
 
 import (
 	"instep/internal/eval"
+	"instep/internal/ir"
 	"instep/internal/value"
 )
 
@@ -22,6 +23,9 @@ type seat struct {
 	engine  *eval.Node
 	arena   *value.Arena
 	replays []*eval.Replay // by the schema's index
+
+	encoding  encoding // of the last output
+	prospects prospects
 }
 
 func (w *worker) seatFor(n *node) (s *seat, err error) {
@@ -34,6 +38,8 @@ func (w *worker) seatFor(n *node) (s *seat, err error) {
 	if s.engine, err = n.model.initial(n.member, s); err != nil {
 		return nil, err
 	}
+	s.engine.Unmixed = n.model.leavesAsBytes
+	s.prospects = prospects{seat: s, probes: map[*ir.Step]*eval.Probe{}}
 	s.arena = s.engine.Arena()
 	*s.arena = *w.arena
 	for i, step := range n.member.steps {
@@ -57,7 +63,7 @@ func (w *worker) replay(n *node, items []item) {
 	own := n.state
 	s.engine.Swap(own)
 	s.node, n.state = n, s.engine
-	n.replay(items, s.replays)
+	n.replay(items, s)
 	s.engine.Swap(own)
 	s.node, n.state = nil, own
 }

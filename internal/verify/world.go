@@ -14,11 +14,7 @@ import (
 // This file makes a seat an eval.World: it answers a step's choices and reads
 // from the recording, and checks the answers that need no other node.
 
-var (
-	requestShape = value.Shape("body", "conn", "seq")
-	toField      = value.Symbol("to")
-	bodyField    = value.Symbol("body")
-)
+var requestShape = value.Shape("body", "conn", "seq")
 
 // whole fails the step if its record could not be read.
 func (n *seat) whole(s ir.Stmt) {
@@ -198,13 +194,15 @@ func (n *seat) receive(s *ir.Read) func(value.Value) value.Value {
 		if bodies[box.resource] == nil {
 			bodies[box.resource] = n.reader(s, n.model.schema.Resources[box.resource].Read)
 		}
+		unread := n.in.Rest()
 		m := bodies[box.resource]()
 		in := &n.inboxes[n.model.stream(box.resource, from.Sender, from.Lane)]
 		if from.Jump {
 			in.expected = position{from.Nonce, from.Seq}
 		}
 		if n.group != nil {
-			in.reads = append(in.reads, receipt{in.expected, m.Digest(), n.now()})
+			encoded := unread[:len(unread)-len(n.in.Rest())]
+			in.reads = append(in.reads, receipt{in.expected, n.model.messageDigest(m, encoded), n.now()})
 		}
 		if n.tracer != nil {
 			n.tracer.from = new(n.peer(from.Sender, box.resource, from.Lane, in.expected))
@@ -234,27 +232,10 @@ func (n *seat) Write(step *ir.Step, s *ir.Write) func(index, v value.Value, dige
 }
 
 func (n *seat) write(s *ir.Write, view layout.View) func(index, v value.Value, digest uint64) {
-	lane, address := record.Held, n.addresser(s, s.View.Var)
-	if view.Early() {
-		lane = record.Early
-	}
-	switch view {
-	case layout.Link, layout.EarlyLink, layout.ReliableLink:
-		return func(index, _ value.Value, digest uint64) { n.send(address(index), lane, digest) }
-	case layout.Multicast, layout.EarlyMulticast:
-		return func(_, v value.Value, _ uint64) {
-			to, body := field(v, 1, toField), field(v, 0, bodyField)
-			if to.Kind() != value.KindSet || body.IsNone() {
-				eval.Reject(s, "%v is not a record with a set `to` and a `body`", v)
-			}
-			digest := body.Digest()
-			for _, index := range to.Items() {
-				n.send(address(index), lane, digest)
-			}
-		}
-	case layout.Port, layout.External:
-		return func(_, _ value.Value, _ uint64) { n.unsettled = append(n.unsettled, output{}) }
-	case layout.Boot:
+	switch {
+	case isOutput(view):
+		return n.output(s, view)
+	case view == layout.Boot:
 		return func(_, _ value.Value, _ uint64) { n.state.Dirty = true }
 	}
 	return func(_, _ value.Value, _ uint64) {}

@@ -78,6 +78,8 @@ type NodeReport struct {
 	ID     int            `json:"id"`
 	Status port.Status    `json:"status"`
 	Vars   map[string]any `json:"vars"` // all its @status variables
+	// Failure says which step has stopped the node, and where in the design.
+	Failure string `json:"failure,omitempty"`
 }
 
 // Order is a request on a node's port for orders. The answer is whether it was accepted.

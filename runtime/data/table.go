@@ -3,6 +3,7 @@ package data
 import (
 	"iter"
 	"slices"
+	"strings"
 
 	"instep/runtime/table"
 )
@@ -66,6 +67,23 @@ func (t Table) All() iter.Seq2[string, string] { return t.entries.All() }
 
 // Scan is All with strings that are valid only until t is edited.
 func (t Table) Scan() iter.Seq2[string, string] { return t.entries.Scan() }
+
+// Sorted is Scan in the order of the keys.
+func (t Table) Sorted() iter.Seq2[string, string] {
+	type entry struct{ key, value string }
+	entries := make([]entry, 0, t.Len())
+	for key, value := range t.Scan() {
+		entries = append(entries, entry{key, value})
+	}
+	slices.SortFunc(entries, func(a, b entry) int { return strings.Compare(a.key, b.key) })
+	return func(yield func(string, string) bool) {
+		for _, e := range entries {
+			if !yield(e.key, e.value) {
+				return
+			}
+		}
+	}
+}
 
 func (t Table) sortedKeys() []string {
 	keys := make([]string, 0, t.Len())

@@ -17,12 +17,17 @@
 //	a write         Send(variable), the index if there is one, the value
 //	a goto          String(label)
 //
+// A write that leaves the node is not among those. After the goto, the runtime
+// folds in the Output of each message, reply and write to a supplied resource.
+// In recordings of formats 1 and 2 they are writes like any other.
+//
 // Variables go by their short names. A variable's own self is not part of the
 // path, and ghost variables are left out.
 package digest
 
 import (
 	"math/bits"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 )
@@ -72,6 +77,16 @@ func Edit(variable string, edit uint8) uint64 { return String(variable) + uint64
 
 // Send names a write to the resource behind a variable.
 func Send(variable string) uint64 { return String(variable) - 1 }
+
+// Bytes is the digest of an encoded value. It is String's, without a copy.
+func Bytes(b []byte) uint64 { return String(unsafe.String(unsafe.SliceData(b), len(b))) }
+
+// Output is the digest of something that leaves a node, given the Bytes of its body. For a message, to is
+// the destination and seq is 0. For a reply they are the front end's connection and request. Otherwise both are 0.
+func Output(resource int, lane uint8, to, seq int64, body uint64) uint64 {
+	route := uint64(resource)<<8 | uint64(lane)
+	return Mix(Mix(body, Int(to)+route), uint64(seq))
+}
 
 // Bucket says which of n buckets, counted from 0, holds a key with this
 // digest. Each bucket is a range of digests.

@@ -54,6 +54,8 @@ type Config struct {
 	Frontend func(n deploy.Node, res int) (port.Frontend, error)
 	// Supply gives a node's resource of a kind that the runtime does not implement.
 	Supply func(n deploy.Node, res int) (node.Supplied, error)
+	// Failed, if set, is told of a node that a failed step has stopped, once its ports are shut.
+	Failed func(n deploy.Node, err error)
 	Log    *slog.Logger
 	// Seed and Epoch, the wall time at which Net's clock was 0, make a simulation repeatable. Leave them zero otherwise.
 	Seed  [32]byte
@@ -78,9 +80,11 @@ type Host struct {
 
 	active, turn    []*member // with work for the next iteration; those of this one
 	dirty, flushing []*member // that need a flush; that the running one is for
+	failing         []*member // stopped by a failed step, with outputs still held
 
 	now, deadline       time.Duration // no node's timer expires before deadline
 	nextTick, lastBusy  time.Duration
+	nextAttest          time.Duration
 	dirtyAt, flushingAt time.Duration // since when the nodes in those lists have waited
 	flushAt, nextFlush  time.Duration // when the last flush began; the next may
 	began               time.Time     // when the last steps did
@@ -239,6 +243,7 @@ func (h *Host) Notify(id, res int) {
 // each node's state in a checkpoint. It returns Step's error, if there was one.
 func (h *Host) Stop() error {
 	if h.err == nil {
+		h.attest()
 		h.err = h.drain()
 	}
 	h.disconnect()
@@ -305,14 +310,19 @@ func (r recovering) Reset() {
 	}
 }
 
-func (r recovering) Restore(c *record.Checkpoint, state string) (err error) {
+func (r recovering) Restore(c *record.Checkpoint, state string) error {
 	m := r.members[c.Slot]
-	if !record.SameSchema(c.Schema, r.schema) {
-		if state, err = convert(c.Schema, state, r.Design, m.place.Index); err != nil {
+	return m.restore(m.Node, c, state)
+}
+
+// restore loads one of the member's checkpoints into a new node.
+func (m *member) restore(n *node.Node, c *record.Checkpoint, state string) (err error) {
+	if h := m.host; !record.SameSchema(c.Schema, h.schema) {
+		if state, err = convert(c.Schema, state, h.Design, m.place.Index); err != nil {
 			return fmt.Errorf("it was written by another design, and %w", err)
 		}
 	}
-	return m.Restore(c.Progress, state)
+	return n.Restore(c.Progress, state)
 }
 
 func (r recovering) Replay(slot int, events string) error {

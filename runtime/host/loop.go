@@ -16,6 +16,8 @@ const (
 	busyTick  = 20 * time.Millisecond
 	idleTick  = 100 * time.Millisecond
 	idleAfter = 2 * time.Second
+	// Nodes tell the trace checker this often whether they are idle.
+	attestEvery = 250 * time.Millisecond
 	// Timers expire on multiples of this, so that many nodes share one waking.
 	timerGrain = time.Millisecond
 )
@@ -63,10 +65,7 @@ func (h *Host) iterate() error {
 		return err
 	}
 	h.turn, h.active = h.active, h.turn[:0]
-	if err := h.run(); err != nil {
-		// The steps that did commit are worth keeping. Their outputs are lost, as in a crash.
-		return cmp.Or(err, h.record(h.turn))
-	}
+	h.run()
 	if h.Design.Coarse && h.needsFlush() {
 		if err := h.flushNow(h.turn); err != nil {
 			return err
@@ -89,8 +88,24 @@ func (h *Host) iterate() error {
 			m.activate()
 		}
 	}
+	if len(h.failing) > 0 {
+		h.closeFailed()
+	}
+	if h.now >= h.nextAttest {
+		h.attest()
+	}
 	h.Net.Flush()
 	return nil
+}
+
+// attest has each node record what has left it and whether it is idle. The next iteration writes that.
+func (h *Host) attest() {
+	h.nextAttest = h.now + attestEvery
+	for _, m := range h.members {
+		if m.Attest() {
+			m.activate()
+		}
+	}
 }
 
 // gather wakes the nodes that a flush, a client or a timer has work for.
@@ -140,15 +155,15 @@ func (h *Host) tick() {
 	}
 }
 
-func (h *Host) run() error {
+func (h *Host) run() {
 	if len(h.turn) == 0 {
-		return nil
+		return
 	}
 	h.began = time.Now()
 	for _, m := range h.turn {
 		m.isActive, m.inTurn = false, true
 		if err := m.Run(h.now); err != nil {
-			return m.blame(err)
+			m.failed(err)
 		}
 		if m.Dirty() && !m.isDirty {
 			if len(h.dirty) == 0 {
@@ -166,7 +181,6 @@ func (h *Host) run() error {
 		}
 	}
 	h.stats.StepTime += time.Since(h.began)
-	return nil
 }
 
 // join adds a node to this iteration, for the sake of an event that is not a step.

@@ -31,6 +31,9 @@ type member struct {
 	isActive, inTurn, isDirty bool // it is in the host's list of that name
 	arming                    bool // what the running flush will tell the witness
 	envelope                  link.Envelope
+
+	closed       bool   // it has failed, and its ports are shut
+	stoppedPeers []bool // by index: the nodes of its group that have said so
 }
 
 // outlet is where a resource's outputs go.
@@ -53,6 +56,7 @@ func newMember(h *Host, slot int, place deploy.Node) *member {
 	for _, n := range h.Cluster.Group(place.Group) {
 		m.hosts = append(m.hosts, n.Host)
 	}
+	m.stoppedPeers = make([]bool, len(m.hosts))
 	return m
 }
 
@@ -109,7 +113,12 @@ func (m *member) activate() {
 func (m *member) Random() uint64 { return m.host.random.Uint64() }
 
 // Silence implements node.Env.
-func (m *member) Silence(index int) time.Duration { return m.host.mesh.Silence(m.hosts[index]) }
+func (m *member) Silence(index int) time.Duration {
+	if m.stoppedPeers[index] {
+		return node.Never
+	}
+	return m.host.mesh.Silence(m.hosts[index])
+}
 
 // Consumed implements node.Env.
 func (m *member) Consumed(res, sender int, lane record.Lane, message node.Message) {
@@ -157,10 +166,16 @@ func (r receiver) Receive(from int, e *link.Envelope, body string) bool {
 		return false
 	}
 	m := r.byID[e.Group*size+e.To]
-	if m == nil || m.hosts[e.From] != from || e.Resource >= len(m.kinds) {
+	if m == nil || m.hosts[e.From] != from || e.Resource > m.noticeResource() {
 		return false
 	}
+	if e.Resource == m.noticeResource() {
+		m.stoppedPeers[e.From] = true
+		return true
+	}
 	switch kind := m.kinds[e.Resource]; {
+	case m.Failure() != nil:
+		return true
 	case kind == toReliable:
 		m.reliable.receive(e, body)
 	case kind != toLink || e.Ack:
@@ -178,5 +193,6 @@ func (r receiver) Connected(host int) {
 		if m.reliable != nil {
 			m.reliable.resend(host)
 		}
+		m.renewNotices(host)
 	}
 }

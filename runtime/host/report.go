@@ -74,6 +74,8 @@ type NodeReport struct {
 	Status port.Status
 	Vars   map[string]any // the @status variables
 	Steps  uint64
+	// Failure says which step has stopped the node, and where in the design. Status and Vars are then empty.
+	Failure string
 	// Held outputs and Inputs wait in the node now.
 	Held, Inputs int
 }
@@ -85,6 +87,9 @@ func (h *Host) Nodes() []NodeReport {
 		reports[i] = NodeReport{
 			Node: m.place, Boot: m.state, Status: m.Machine().Status(), Vars: m.Machine().Report(),
 			Steps: m.Steps(), Held: m.Held(), Inputs: m.Inputs(),
+		}
+		if err := m.Failure(); err != nil {
+			reports[i].Failure = m.blame(err).Error()
 		}
 	}
 	return reports

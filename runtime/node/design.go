@@ -157,6 +157,9 @@ func (e *Encoder) Spill() {
 	}
 }
 
+// Fail makes Encode return an error.
+func (e *Encoder) Fail(err error) { e.err = err }
+
 func (e *Encoder) write() {
 	if e.err == nil {
 		_, e.err = e.w.Write(e.Buf)

@@ -50,8 +50,15 @@ type Node struct {
 	begun, done  uint64 // flushes
 	held         []Output
 	heldBodies   []byte
-	sorted       int // outputs in the Tx that Release has seen
-	released     int // held outputs that may leave
+	sorted       int    // outputs in the Tx that Release has seen
+	released     int    // held outputs that may leave
+	left         uint64 // the sum of the digests of the outputs that have left since the last TagLeft
+
+	idleAt     uint64 // the count of events at the last TagIdle
+	idleOffers []byte // that it listed
+
+	failure    error
+	lastChange uint64
 }
 
 // New makes node index of a group, in the design's initial state. It takes no step before Boot.
@@ -113,7 +120,10 @@ func (n *Node) Boot(state record.BootState, now time.Duration) {
 }
 
 // Stop records that the node takes no more steps.
-func (n *Node) Stop() { n.note(record.Event{Tag: record.TagStop, Value: n.tx.chain}) }
+func (n *Node) Stop() {
+	n.noteLeft()
+	n.note(record.Event{Tag: record.TagStop, Value: n.tx.chain})
+}
 
 // Recording gives the events since the last call. They are valid until the node is next used.
 func (n *Node) Recording() []byte {
@@ -124,5 +134,7 @@ func (n *Node) Recording() []byte {
 
 func (n *Node) note(e record.Event) {
 	n.tx.Rec = record.AppendEvent(n.tx.Rec, e)
-	n.events++
+	if !e.Tag.IsNote() {
+		n.events++
+	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 
+	"instep/runtime/digest"
 	"instep/runtime/record"
 )
 
@@ -22,6 +23,30 @@ type Output struct {
 
 	body  span
 	flush uint64 // how many flushes must be done before it leaves
+	sum   uint64 // its digest, as its step committed
+}
+
+// digest is the digest of o, given that of its body. It must not look at a message's Seq, which the step did not choose.
+func (o *Output) digest(r *resource, body uint64) uint64 {
+	if r.isLink {
+		return digest.Output(o.Resource, uint8(o.Lane), int64(o.To), 0, body)
+	}
+	return digest.Output(o.Resource, uint8(o.Lane), o.Conn, o.Seq, body)
+}
+
+// digestOutputs ends a step's part of the chain with its outputs, which are those from first on. This is the runtime's
+// work, so that the trace checker sees the bytes, the address and the lane that will be used, whatever the step meant.
+func (tx *Tx) digestOutputs(first int) {
+	hashed, body := span{-1, -1}, uint64(0)
+	for i := first; i < len(tx.outs); i++ {
+		o := &tx.outs[i]
+		if o.body != hashed { // a multicast has one body
+			hashed = o.body
+			body = digest.Bytes(tx.bodies[hashed.from:hashed.to])
+		}
+		o.sum = o.digest(&tx.node.resources[o.Resource], body)
+		tx.Mix(o.sum)
+	}
 }
 
 // Sink takes a node's outputs. Neither argument is valid after the call.
@@ -79,7 +104,10 @@ func (n *Node) Emit(sink Sink) {
 	if k := n.released; k > 0 {
 		for i := range k {
 			o := &n.held[i]
-			sink.Output(o, n.heldBodies[o.body.from:o.body.to])
+			// A held output has been moved since its step, so it is digested again.
+			body := n.heldBodies[o.body.from:o.body.to]
+			n.left += o.digest(&n.resources[o.Resource], digest.Bytes(body))
+			sink.Output(o, body)
 		}
 		cut := n.held[k-1].body.to
 		n.heldBodies = n.heldBodies[:copy(n.heldBodies, n.heldBodies[cut:])]
@@ -95,6 +123,7 @@ func (n *Node) Emit(sink Sink) {
 	tx := &n.tx
 	for i := range tx.outs {
 		if o := &tx.outs[i]; o.Lane == Early {
+			n.left += o.sum
 			sink.Output(o, tx.bodies[o.body.from:o.body.to])
 		}
 	}

@@ -17,6 +17,9 @@ func (n *Node) Checkpoint() (record.Progress, func(*Encoder)) {
 		Nonce: n.nonce, Chain: n.tx.chain, Events: n.events, Dirty: n.dirty, Flushing: n.begun > n.done,
 		Sent: make([][]uint64, len(n.resources)),
 	}
+	if n.failure != nil {
+		p.Failure = n.failure.Error()
+	}
 	for _, o := range n.held[n.released:] {
 		if p.Held++; o.flush <= n.begun {
 			p.Covered++
@@ -50,17 +53,20 @@ func (n *Node) Replay(events string) (err error) {
 	tx.replay = &r
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = n.failure(cause)
+			err = n.explain(cause)
 		}
 		if tx.replay = nil; err != nil {
 			err = fmt.Errorf("event %d: %w", n.events, err)
 		}
 	}()
 	for r.Offset() < len(events) {
-		if !n.replayEvent(record.ReadEvent(&r)) || r.Bad() {
+		e := record.ReadEvent(&r)
+		if !n.replayEvent(e) || r.Bad() {
 			return errors.New("this program does not do what was recorded")
 		}
-		n.events++
+		if !e.Tag.IsNote() {
+			n.events++
+		}
 	}
 	return nil
 }
@@ -76,7 +82,12 @@ func (n *Node) replayEvent(e record.Event) bool {
 		n.machine.FlushBegun()
 	case record.TagFlushDone:
 		n.machine.FlushDone()
-	case record.TagRelease:
+	case record.TagRelease, record.TagLeft:
+	case record.TagIdle:
+		tx.replay.Text()
+	case record.TagFailed:
+		tx.replay.Text()
+		tx.replay.Text()
 	case record.TagCheckpoint, record.TagChain, record.TagStop:
 		return tx.chain == e.Value
 	default:
@@ -85,6 +96,7 @@ func (n *Node) replayEvent(e record.Event) bool {
 		}
 		n.running, tx.chosen = e.Step(len(n.names))
 		ok := n.machine.Step(tx, n.running)
+		tx.digestOutputs(0)
 		tx.Rec, tx.outs, tx.bodies, tx.effects = tx.Rec[:0], tx.outs[:0], tx.bodies[:0], tx.effects[:0]
 		return ok && record.ReadCheck(tx.replay) == uint16(tx.chain)
 	}

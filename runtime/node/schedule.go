@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"math/bits"
 	"time"
 
@@ -74,8 +73,8 @@ func newBranches(reads []Vars) *branches {
 func (n *Node) Runnable() bool { return n.awake && !n.stalled() }
 
 // Run takes steps until none is enabled or the node has had its share. In a
-// coarse design it also returns after a durable write. After an error the state
-// is undefined, but the recording and outputs of earlier steps are whole.
+// coarse design it also returns after a durable write. An error is that of a step
+// which could not be evaluated. It has had no effect, and the node has stopped: see Failure.
 func (n *Node) Run(now time.Duration) (err error) {
 	if n.now = now; now >= n.deadline {
 		n.expire()
@@ -85,8 +84,7 @@ func (n *Node) Run(now time.Duration) (err error) {
 	}
 	defer func() {
 		if cause := recover(); cause != nil {
-			n.tx.rewind(&n.begin)
-			err = n.failure(cause)
+			err = n.fail(cause)
 		}
 	}()
 	tx := &n.tx
@@ -130,17 +128,6 @@ func (n *Node) interrupt(i int) {
 	n.next = i + 1
 	n.awake = true
 	n.unblockBusy()
-}
-
-func (n *Node) failure(cause any) error {
-	if n.design.Explain != nil {
-		cause = n.design.Explain(cause)
-	}
-	step := n.names[n.running]
-	if err, ok := cause.(error); ok {
-		return fmt.Errorf("%w (step %s of %s)", err, step.Label, step.Process)
-	}
-	return fmt.Errorf("%v (step %s of %s)", cause, step.Label, step.Process)
 }
 
 // try takes a process's step if some way through it has an effect. If not, the process sleeps.
@@ -209,6 +196,7 @@ func (n *Node) attempt(i int, p *process) bool {
 			}
 			n.wake(tx.changed, resources)
 			if changed = changed || resources != 0; changed || label != step {
+				tx.digestOutputs(n.begin.outs)
 				n.commit(p, step, changed)
 				if label != step {
 					n.enter(p, label)

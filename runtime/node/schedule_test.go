@@ -13,6 +13,7 @@ import (
 	"instep/runtime/port"
 	"instep/runtime/record"
 	"instep/runtime/schema"
+	"instep/runtime/wire"
 )
 
 // script is a machine whose process i stands at step i unless a step moves it.
@@ -187,7 +188,14 @@ func TestFailedStepIsReportedAndNotRecorded(t *testing.T) {
 		tx.Timer(nodetest.Tick)
 		panic(errors.New("d.tla:3:5: assertion failed"))
 	})
-	if err := r.Run(0); err == nil || err.Error() != "d.tla:3:5: assertion failed (step L of P)" || len(r.Recording()) != 0 {
+	if err := r.Run(0); err == nil || err.Error() != "d.tla:3:5: assertion failed (step L of P)" {
 		t.Fatalf("got %v", err)
+	}
+	in := wire.NewReader(string(r.Recording()))
+	if e := record.ReadEvent(&in); e.Tag != record.TagFailed || in.Text() != r.Failure().Error() || in.Text() != "" || in.Rest() != "" {
+		t.Fatalf("the recording has more than the failure: %+v", e)
+	}
+	if r.Notify(nodetest.Tick); r.Runnable() || r.Run(time.Hour) != nil || len(r.Recording()) != 0 {
+		t.Fatal("the node goes on")
 	}
 }

@@ -47,17 +47,21 @@ const (
 	TagStep
 )
 
-// The tags of rare events. ReadEvent does not read the Strings.
+// The tags of rare events, and of notes. ReadEvent does not read the Strings.
 const (
 	// TagFailed: Uint step, String reason, String of Offers. The step could not be evaluated,
 	// and has had no effect. The node takes no more steps in this boot.
 	TagFailed Tag = -1 - iota
 	// TagIdle: String of Offers. The node can take no step with these inputs.
 	TagIdle
-	// TagLeft: Word sum of the digests of the outputs that have left since the boot or the last such event.
+	// TagLeft: Word sum of the digests of the outputs that have left since the boot or the last such note.
 	// Those are the early outputs of all steps so far, and the held ones that have been released.
 	TagLeft
 )
+
+// IsNote reports whether a tag begins a note for the trace checker. Notes come by the clock, so they
+// are not counted among a node's events, whose numbers would otherwise differ from run to run.
+func (t Tag) IsNote() bool { return t == TagIdle || t == TagLeft }
 
 // NoBranch is the branch of a tag that has none.
 const NoBranch = -1

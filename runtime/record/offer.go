@@ -16,11 +16,11 @@ type OfferKind uint8
 
 // The kinds.
 const (
-	// OfferWaiting: N messages or requests wait. Those that a step would be given first have their own Offers, unless they are large.
+	// OfferWaiting: N messages, or requests and closings, wait. Some of those that a step may be given first have their own Offers.
 	OfferWaiting OfferKind = iota
 	// OfferMessage: Body is the next message of one sender and lane.
 	OfferMessage
-	// OfferRequest: Body is the port's next request, which is number Seq of connection N.
+	// OfferRequest: Body is the next request of connection N, and has the number Seq. N is as in a Call.
 	OfferRequest
 	// OfferClosing: connection N has closed, and its requests have been read.
 	OfferClosing

@@ -7,7 +7,8 @@ package schema
 // Every encoding takes at least one byte.
 type Kind string
 
-// The kinds and their encodings.
+// The kinds and their encodings. In what a step sends, the members of a set and the keys
+// of a function are in the order of values. A reader takes them in any order.
 const (
 	Bool     Kind = "bool"     // Bool
 	Int      Kind = "int"      // Int
@@ -15,8 +16,8 @@ const (
 	Bytes    Kind = "bytes"    // String
 	Seq      Kind = "seq"      // Uint count, then each Elem
 	Log      Kind = "log"      // Int base, Uint count, then each Elem
-	Set      Kind = "set"      // Uint count, then each Elem in any order
-	Func     Kind = "func"     // Uint count, then each Key and Elem in any order
+	Set      Kind = "set"      // Uint count, then each Elem
+	Func     Kind = "func"     // Uint count, then each Key and Elem
 	Tuple    Kind = "tuple"    // each of Items, of which there is at least one
 	Record   Kind = "record"   // Uint index into Shapes if there are several, then that shape's fields
 	Optional Kind = "optional" // Bool, then Elem if true; false is the model value defaultInitValue

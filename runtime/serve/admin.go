@@ -136,7 +136,7 @@ func (s *server) fill(ctx context.Context, report admin.Report, to chan<- *admin
 		report.Revision = s.config.Cluster.Revision
 		report.Recorded = s.host.Stats().Log.Position
 		for _, n := range s.host.Nodes() {
-			report.Nodes = append(report.Nodes, admin.NodeReport{ID: n.Node.ID, Status: n.Status, Vars: n.Vars})
+			report.Nodes = append(report.Nodes, admin.NodeReport{ID: n.Node.ID, Status: n.Status, Vars: n.Vars, Failure: n.Failure})
 		}
 		to <- &report
 	})

@@ -25,14 +25,18 @@ type caller struct {
 	seq      int64
 	requests []port.Request
 	waiting  map[int64]chan<- json.RawMessage
+	stopped  bool
 }
 
 func newCaller(s *schema.Schema, resource schema.Resource) *caller {
 	return &caller{schema: s, resource: resource, waiting: map[int64]chan<- json.RawMessage{}}
 }
 
-// give queues a request, in the form of package jsonport. The channel gets the reply.
+// give queues a request, in the form of package jsonport. The channel gets the reply, or is closed if the node stops.
 func (c *caller) give(request []byte) (<-chan json.RawMessage, error) {
+	if c.stopped {
+		return nil, errStopped
+	}
 	if len(c.waiting) >= maxCalls {
 		return nil, fmt.Errorf("%d requests to %s have no reply yet", maxCalls, c.resource.Name)
 	}
@@ -64,7 +68,10 @@ func (s *server) call(ctx context.Context, c *caller, request []byte) (json.RawM
 		return nil, refusal
 	}
 	select {
-	case body := <-reply:
+	case body, ok := <-reply:
+		if !ok {
+			return nil, errStopped
+		}
 		return body, nil
 	case <-s.stopped:
 		return nil, errStopped
@@ -89,4 +96,10 @@ func (c *caller) Reply(conn, seq int64, body []byte) {
 
 func (*caller) Tick(time.Duration, port.Status) {}
 
-func (*caller) Shutdown() {}
+func (c *caller) Shutdown() {
+	c.stopped = true
+	for _, reply := range c.waiting {
+		close(reply)
+	}
+	clear(c.waiting)
+}

@@ -62,7 +62,10 @@ func (e *Embedded) Call(ctx context.Context, port string, request json.RawMessag
 		return nil, fmt.Errorf("the design has no port or channel %s; it has %v", port, slices.Sorted(maps.Keys(e.server.callers)))
 	}
 	reply, err := e.server.call(ctx, c, request)
-	if err == errStopped && e.err != nil {
+	if err != errStopped {
+		return reply, err
+	}
+	if <-e.server.stopped; e.err != nil {
 		err = fmt.Errorf("%w: %w", err, e.err)
 	}
 	return reply, err

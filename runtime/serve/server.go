@@ -161,6 +161,7 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 	}
 	s.leaders = hints.NewTable(c.Groups)
 	frontends, supplied := map[[2]int]port.Frontend{}, map[[2]int]node.Supplied{}
+	s.config.Failed = s.nodeFailed
 	s.config.Supply = func(n deploy.Node, res int) (node.Supplied, error) { return supplied[[2]int{n.ID, res}], nil }
 	s.config.Frontend = func(n deploy.Node, res int) (_ port.Frontend, err error) {
 		key := [2]int{n.ID, res}

@@ -18,7 +18,7 @@ const stepTime = 50 * time.Microsecond
 type Cluster struct {
 	*World
 	Machines []*Machine
-	// Err is the first error of a host that no fault accounts for.
+	// Err is the first error of a host that no fault accounts for, or of a step that failed.
 	Err error
 
 	// prepare completes a host's Config each time that it starts.
@@ -89,6 +89,7 @@ func (m *Machine) start(fuse int, crash func()) {
 		Epoch: time.Unix(1e9, 0).Add(c.Now() + c.About(time.Millisecond)),
 	}
 	binary.LittleEndian.PutUint64(cfg.Seed[:], c.Rand.Uint64()|1)
+	cfg.Failed = func(_ deploy.Node, err error) { m.blame(err) }
 	c.prepare(&cfg)
 	m.process, m.founded = p, true
 	h, err := host.New(cfg)
@@ -107,12 +108,18 @@ func (p *process) burn() {
 // survived reports whether a process is still running, and ends one that has had an error.
 func (m *Machine) survived(p *process, err error) bool {
 	if m.process == p && err != nil {
-		if expected := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EIO); !expected && m.cluster.Err == nil {
-			m.cluster.Err = fmt.Errorf("host %d at %v: %w", m.id, m.cluster.Now(), err)
+		if expected := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EIO); !expected {
+			m.blame(err)
 		}
 		m.Stop()
 	}
 	return m.process == p
+}
+
+func (m *Machine) blame(err error) {
+	if m.cluster.Err == nil {
+		m.cluster.Err = fmt.Errorf("host %d at %v: %w", m.id, m.cluster.Now(), err)
+	}
 }
 
 func (m *Machine) wake(p *process, after time.Duration) {

@@ -1,0 +1,140 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"instep/runtime/link"
+	"instep/runtime/node"
+	"instep/runtime/record"
+)
+
+// A node whose step fails is stopped until its host next starts. To its group and its
+// clients it looks as if its process had ended. The host's other nodes go on.
+
+// failed begins to stop a node whose step has just failed.
+func (m *member) failed(err error) {
+	h := m.host
+	h.Log.Error("a step failed and had no effect; its node has stopped", "node", m.place.ID, "group", m.place.Group, "self", m.name(), "reason", err)
+	h.failing = append(h.failing, m)
+}
+
+// closeFailed closes the failed nodes whose earlier steps' outputs have all left.
+func (h *Host) closeFailed() {
+	h.failing = slices.DeleteFunc(h.failing, func(m *member) bool {
+		if m.Held() == 0 {
+			m.close()
+		}
+		return m.closed
+	})
+}
+
+// close sends a failed node's clients away, and tells its group.
+func (m *member) close() {
+	h := m.host
+	m.closed = true
+	h.ports = slices.DeleteFunc(h.ports, func(p memberPort) bool { return p.member == m })
+	for _, f := range m.frontends {
+		if f != nil {
+			f.Shutdown()
+		}
+	}
+	for to := range m.hosts {
+		m.tellStopped(to)
+	}
+	h.mesh.Flush()
+	if h.Failed != nil {
+		h.Failed(m.place, m.blame(m.Failure()))
+	}
+}
+
+// noticeResource is the resource of an envelope which says that its sender has stopped. It follows the design's.
+func (m *member) noticeResource() int { return len(m.kinds) }
+
+// tellStopped tells a node of the group. Its failure detectors could not know, since this host still answers.
+func (m *member) tellStopped(to int) {
+	h := m.host
+	notice := &link.Envelope{Group: m.place.Group, From: m.place.Index, To: to, Resource: m.noticeResource()}
+	if m.hosts[to] == h.Host {
+		receiver{h}.Receive(h.Host, notice, "")
+	} else {
+		h.mesh.Send(m.hosts[to], notice, nil, false)
+	}
+}
+
+// renewNotices follows a new connection to a host, which may have restarted. Each end repeats which of its nodes are stopped.
+func (m *member) renewNotices(host int) {
+	for index, on := range m.hosts {
+		if on != host {
+			continue
+		}
+		m.stoppedPeers[index] = false
+		if m.closed {
+			m.tellStopped(index)
+		}
+	}
+}
+
+// Checkpoint is the node's. A failed node has no variables in memory, so the thread that
+// writes its checkpoint first rebuilds them from the disk. It thus needs no more of the log than a running node.
+func (m *member) Checkpoint() (record.Progress, func(*node.Encoder)) {
+	progress, snapshot := m.Node.Checkpoint()
+	if m.Failure() == nil {
+		return progress, snapshot
+	}
+	events := m.LastChange()
+	return progress, func(e *node.Encoder) {
+		rebuilt, err := m.rebuild(events)
+		if err != nil {
+			e.Fail(m.blame(fmt.Errorf("cannot rebuild its state after the failed step: %w", err)))
+			return
+		}
+		rebuilt.Machine().Snapshot()(e)
+	}
+}
+
+// rebuild makes a copy of the node from its last checkpoint and the log, with at least this many of its events. Any thread may call it.
+func (m *member) rebuild(events uint64) (*node.Node, error) {
+	h := m.host
+	folder, err := record.List(h.Disk)
+	if err != nil {
+		return nil, err
+	}
+	n := node.New(h.Design, m.place.Index, nil)
+	last := record.CheckpointFile{Slot: m.slot}
+	for _, file := range folder.Checkpoints {
+		if file.Slot == m.slot {
+			last = file
+		}
+	}
+	if last.Position > 0 {
+		c, state, err := record.ReadCheckpoint(h.Disk, last)
+		if err != nil {
+			return nil, err
+		}
+		if err := m.restore(n, c, state); err != nil {
+			return nil, err
+		}
+	}
+	if len(folder.Segments) == 0 {
+		return nil, fs.ErrNotExist
+	}
+	in := folder.Read(last.Position)
+	defer in.Close()
+	for n.Events() < events {
+		if !in.Next() {
+			return nil, errors.Join(errors.New("the log ends too soon"), in.Err())
+		}
+		for _, c := range in.Chunks {
+			if c.Slot != m.slot || in.Start < last.Position {
+				continue
+			}
+			if err := n.Replay(c.Events); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return n, nil
+}
