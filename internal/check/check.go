@@ -175,7 +175,7 @@ func one(ctx context.Context, d *ir.Design, c project.Check, opts explore.Option
 		}
 		return explore.Replay(ctx, d, opts, trace)
 	case c.Walks > 0:
-		return explore.Simulate(ctx, d, opts, explore.Walks{Count: c.Walks, Depth: c.Depth, Seed: c.Seed})
+		return explore.Simulate(ctx, d, opts, explore.Walks{Count: c.Walks, Depth: c.Depth, Seed: c.Seed, Plain: c.Plain})
 	}
 	return explore.Check(ctx, d, opts)
 }

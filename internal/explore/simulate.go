@@ -17,6 +17,8 @@ type Walks struct {
 	// Depth is the most steps in one walk, and the furthest it gets from an initial state. 0 means DefaultDepth.
 	Depth int
 	Seed  uint64
+	// Plain makes every walk a whole one from an initial state, and none a series of short legs.
+	Plain bool
 }
 
 // DefaultDepth is the length of a walk, unless it is given.
@@ -47,6 +49,9 @@ type simulation struct {
 // next gives the number of an expedition, and its walks. The longer one is, the deeper it can dig.
 func (s *simulation) next() (number, walks int64) {
 	size := min(max(s.Count/32, 16), 2048)
+	if s.Plain { // plain walks learn nothing from each other
+		size = 1
+	}
 	number = s.expeditions.Add(1) - 1
 	return number, min(size, s.Count-number*size)
 }
@@ -115,7 +120,8 @@ const nearHorizon = 80
 func (s *simulation) expedition(ctx context.Context, w *walker, number, walks int64) error {
 	w.Seed(s.Seed, number)
 	w.sketcher, w.pool, w.horizon = s.habits.newSketcher(w.Rand), newPool(w.Rand), s.Depth
-	plain, stride := number%plainEvery == plainEvery-1, 1
+	plain := s.Plain || number%plainEvery == plainEvery-1
+	stride := 1
 	if plain {
 		w.sketcher.shaped, w.sketcher.compared = nil, nil
 	} else if w.IntN(3) > 0 {

@@ -75,6 +75,8 @@ type Check struct {
 	Walks int64  `toml:"walks"`
 	Depth int    `toml:"depth"`
 	Seed  uint64 `toml:"seed"`
+	// Plain makes each walk go all the way from an initial state, instead of digging near rare states.
+	Plain bool `toml:"plain" json:",omitempty"`
 	// Replay, if set, makes the run a replay of this saved counterexample.
 	Replay string `toml:"replay"`
 }
