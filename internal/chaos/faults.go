@@ -159,8 +159,7 @@ func (r *runner) end(signal syscall.Signal, hosts []int) error {
 	for _, host := range hosts {
 		locks = append(locks, machine.HostLock(host))
 	}
-	err := r.folder.Stop(context.Background(), signal, locks...)
-	return err
+	return r.folder.Stop(context.Background(), signal, locks...)
 }
 
 // start starts some hosts, with their links through the network if there is one.

@@ -93,7 +93,11 @@ func (f *Folder) bringUp(ctx context.Context) error {
 			} else if p != nil {
 				select {
 				case <-p.Exited:
-					return false, p.Err
+					// It may have lost its lock to a process that a killed tool had just started.
+					if !f.Running(host) {
+						return false, p.Err
+					}
+					waiting = waiting || s.reports[host] == nil
 				default:
 					waiting = waiting || s.reports[host] == nil
 				}

@@ -1,0 +1,88 @@
+package quota
+
+import (
+	"testing"
+	"time"
+)
+
+type client struct {
+	*Seat
+	backlog             Backlog
+	turnedAway, dropped bool
+}
+
+func (c *client) Backlog() Backlog { return c.backlog }
+func (c *client) TurnAway()        { c.turnedAway = true }
+func (c *client) Drop()            { c.dropped = true }
+
+func arrive(all *Clients) *client {
+	c := new(client)
+	c.Seat = all.Arrive(c)
+	return c
+}
+
+func holding(all *Clients, b Backlog, now time.Duration) *client {
+	c := arrive(all)
+	c.backlog = b
+	c.Hold(b, now)
+	all.Shed(now)
+	return c
+}
+
+func TestNewcomersMakeRoomAndAdmittedClientsStay(t *testing.T) {
+	all := NewClients(0, forClients(0, 0)-16) // 16 seats, of which 2 are for newcomers
+	var silent, served []*client
+	for range 100 {
+		silent = append(silent, arrive(all))
+	}
+	for c := arrive(all); c.Admit(); c = arrive(all) {
+		served = append(served, c)
+	}
+	if len(served) != 14 || !silent[98].turnedAway || silent[99].turnedAway {
+		t.Fatalf("%d clients were admitted, and the last silent ones are %+v and %+v", len(served), silent[98], silent[99])
+	}
+	for _, c := range served {
+		if c.turnedAway || !c.Admit() {
+			t.Fatal("an admitted client lost its seat")
+		}
+	}
+	served[0].Leave()
+	served[0].Leave()
+	if !arrive(all).Admit() || arrive(all).Admit() {
+		t.Error("a client that left did not free exactly one seat")
+	}
+}
+
+func TestOnlyAClientThatMovesNothingIsDropped(t *testing.T) {
+	all := NewClients(0, 0)
+	reader := holding(all, Backlog{Unread: 1 << 20}, 0)
+	sender := holding(all, Backlog{Partial: 1 << 20}, 0)
+	slow := holding(all, Backlog{Unread: 1 << 20}, 0)
+	delayed := holding(all, Backlog{Partial: 1 << 20, Excused: true}, 0)
+	small := holding(all, Backlog{Unread: Small}, 0)
+	for now := time.Second; now <= 2*patience; now += time.Second {
+		slow.backlog.Unread--
+		all.Shed(now)
+		if reader.dropped != (now > patience) || sender.dropped != (now > patience) || slow.dropped || delayed.dropped || small.dropped {
+			t.Fatalf("after %v: %+v %+v %+v %+v %+v", now, reader, sender, slow, delayed, small)
+		}
+	}
+	if want := slow.backlog.Unread + delayed.backlog.Partial; all.Buffered() != want {
+		t.Errorf("%d bytes are counted, not %d", all.Buffered(), want)
+	}
+}
+
+func TestTheBoundOnBuffersCostsTheWorstFirst(t *testing.T) {
+	all := NewClients(0, 0)
+	modest := holding(all, Backlog{Unread: 1 << 20}, 0)
+	for range 100 {
+		holding(all, Backlog{Unread: 16 << 20}, 0)
+		if all.Buffered() > all.Buffers || modest.dropped {
+			t.Fatalf("%d bytes are held, and the modest client is %+v", all.Buffered(), modest)
+		}
+	}
+	modest.backlog.Unread--
+	if all.Shed(2 * crowdedPatience); all.Crowded() || modest.dropped {
+		t.Errorf("%d bytes are still held, and the modest client is %+v", all.Buffered(), modest)
+	}
+}
