@@ -33,6 +33,8 @@ const (
 	searchTime = time.Minute
 	// keepAll is more log than a run writes.
 	keepAll = 2 << 20
+	// smallDisk is less than most runs write.
+	smallDisk = 384 << 10
 )
 
 // Store is a compiled design, and its source for the trace checker.
@@ -84,8 +86,11 @@ func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
 		cfg.Log = log.With("host", cfg.Host, "booted", w.Now())
 	})
 	w.Latency = pick(100*time.Microsecond, time.Millisecond, 5*time.Millisecond)
+	diskSize := []int{0, 0, 0, smallDisk}[w.Rand.IntN(4)]
 	for _, m := range r.Machines {
 		m.Disk.Latency = pick(200*time.Microsecond, 2*time.Millisecond, 20*time.Millisecond)
+		m.Disk.Size = diskSize
+		m.Disk.NoAllocate = w.Rand.IntN(4) == 0
 	}
 	// Faults begin once the cluster has been created.
 	r.StartAll()
@@ -123,6 +128,9 @@ func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
 		return result, fmt.Errorf("the store is not whole %v after the last fault: %s", recoveryTime, r.describe())
 	}
 	result.Recovery = recovered
+	if id := slices.IndexFunc(r.Machines, func(m *sim.Machine) bool { return m.Disk.Overflows > 0 }); id >= 0 && len(nemesis.Losses) == 0 {
+		return result, fmt.Errorf("host %d filled its own disk", id)
+	}
 	recording := verify.OfCluster(file)
 	for id, m := range r.Machines {
 		if w.Rand.IntN(2) == 0 {
@@ -132,6 +140,7 @@ func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
 		h := &recording.Hosts[id]
 		h.Dir, h.Witness, h.Mark = m.Disk, m.Disk.Witness, nil
 	}
+	nemesis.UndoRot()
 	checked, err := verify.Run(context.Background(), s.Source, recording, verify.Options{Workers: 1, Losses: nemesis.Losses})
 	if err = cmp.Or(r.Err, err); err != nil {
 		return result, err
@@ -140,10 +149,15 @@ func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
 		text, _ := json.MarshalIndent(checked.FirstBad, "", "  ")
 		return result, fmt.Errorf("the recording fails: %s", text)
 	}
-	if result.Gaps && options.Retain == keepAll && len(nemesis.Losses) == 0 {
+	if result.Gaps && options.Retain == keepAll && diskSize == 0 && len(nemesis.Losses) == 0 && !onlyDeletions(checked, nemesis) {
 		return result, fmt.Errorf("the recording has gaps that nothing accounts for: %+v", checked.Gaps)
 	}
 	return result, nil
+}
+
+// onlyDeletions reports whether all the gaps can be old segments, which a host deletes to start on a full disk.
+func onlyDeletions(checked *verify.Result, nemesis *sim.Nemesis) bool {
+	return nemesis.Counts[sim.FullDisk] > 0 && !slices.ContainsFunc(checked.Gaps, func(g verify.Gap) bool { return g.Lost })
 }
 
 // frontends gives a host the front ends of its ports.

@@ -263,18 +263,25 @@ func (r *recorded) reseal(host int, random *rand.Rand) (undo func()) {
 	name := files[len(files)-1]
 	offsets = offsets[slices.Index(files, name):]
 	original := must(os.ReadFile(name))
-	data, victim := slices.Clone(original), 2+random.IntN(len(offsets)-2)
-	var place record.Place
+	data, victim := slices.Clone(original), 3+random.IntN(len(offsets)-3)
+	segments := must(record.List(os.DirFS(r.DataDir(host)))).Segments
+	header := segments[len(segments)-1].Header
+	_, place, err := header.Blocks()
+	check(err)
 	for i, at := range offsets {
+		if i < 2 {
+			continue // the header and its copy
+		}
 		block := data[at : at+frame+int(binary.LittleEndian.Uint32(data[at:]))]
 		if i == victim {
 			body := wire.NewReader(string(block[frame+1:]))
-			body.Uint()
-			body.Uint()
+			body.Uint() // the clock
+			body.Uint() // the unflushed bytes
+			body.Uint() // the slot
 			size := body.Count()
 			block[frame+1+body.Offset()+random.IntN(size)] ^= 1 << random.IntN(8)
 		}
-		place = record.Seal(block, place)
+		place = header.Seal(block, place)
 	}
 	check(os.WriteFile(name, data, 0o600))
 	return func() { check(os.WriteFile(name, original, 0o600)) }

@@ -205,7 +205,7 @@ func TestReaderTellsHowALogEnded(t *testing.T) {
 			continue
 		}
 		kept, _ := fs.Glob(m.Disk, "damaged-*")
-		if boot, whole := m.Host.Nodes()[0].Boot, test.want == record.Open; (boot == record.Intact) != whole || (len(kept) == 0) != whole {
+		if boot, whole := m.Host.Nodes()[0].Boot, test.want == record.Open; (boot == record.Intact) != (whole || name == "header") || (len(kept) == 0) != whole {
 			t.Errorf("%s: booted %v, and kept %v", name, boot, kept)
 		}
 		m.Stop()
@@ -395,12 +395,23 @@ func TestNoFlippedBitGoesUnnoticed(t *testing.T) {
 		m.Disk.Restore(whole)
 		whole[name][at] ^= bit
 		copy(m.Disk.Witness(), witness)
-		if m.Start(); r.Err != nil || m.Host.Nodes()[0].Boot == record.Intact {
-			t.Fatalf("a flip at %d of %s: intact, or error %v", at, name, r.Err)
-		}
-		if kept, _ := fs.Glob(m.Disk, "damaged-*"); len(kept) == 0 {
-			t.Fatalf("a flip at %d of %s: no copy was kept", at, name)
-		}
-		m.Kill()
+		r.expectNoticed(m, at, frameEnd(whole[name]), 150)
 	}
+}
+
+// expectNoticed starts a host in one of whose segments a byte is wrong. It must keep a copy of
+// that. Its node may be intact only with its whole total, and only if the byte is among the first spare ones:
+// those of the header, which has a copy, and those before the last checkpoint.
+func (r *rig) expectNoticed(m *sim.Machine, at, spare int, total int64) {
+	r.t.Helper()
+	if m.Start(); r.Err != nil {
+		r.t.Fatalf("a flip at %d: %v", at, r.Err)
+	}
+	if n := m.Host.Nodes()[0]; n.Boot == record.Intact && (at >= spare || n.Vars["total"] != total) {
+		r.t.Fatalf("a flip at %d: intact, with %v of %d", at, n.Vars["total"], total)
+	}
+	if kept, _ := fs.Glob(m.Disk, "damaged-*"); len(kept) == 0 {
+		r.t.Fatalf("a flip at %d: no copy was kept", at)
+	}
+	m.Kill()
 }

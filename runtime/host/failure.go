@@ -9,6 +9,7 @@ import (
 	"instep/runtime/link"
 	"instep/runtime/node"
 	"instep/runtime/record"
+	"instep/runtime/wire"
 )
 
 // A node whose step fails is stopped until its host next starts. To its group and its
@@ -110,11 +111,8 @@ func (m *member) rebuild(events uint64) (*node.Node, error) {
 		}
 	}
 	if last.Position > 0 {
-		c, state, err := record.ReadCheckpoint(h.Disk, last)
-		if err != nil {
-			return nil, err
-		}
-		if err := m.restore(n, c, state); err != nil {
+		load := func(c *record.Checkpoint, state *wire.Reader) error { return m.restore(n, c, state) }
+		if err := record.StreamCheckpoint(h.Disk, last, load); err != nil {
 			return nil, err
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	mathrand "math/rand/v2"
 	"slices"
 	"time"
@@ -26,12 +27,17 @@ import (
 	"instep/runtime/record"
 	"instep/runtime/schema"
 	"instep/runtime/wal"
+	"instep/runtime/wire"
 )
 
 // Options are a host's settings. The zero value of each is its default.
 type Options struct {
 	// Retain is how many bytes of recording are kept. The default is 2 GiB.
 	Retain int64
+	// DiskBudget is the most bytes that the data folder should take. The default is its share of the free space.
+	DiskBudget int64
+	// DiskSharers is how many hosts have their data folders on the same file system. The default is 1.
+	DiskSharers int
 	// FlushDelay is added to each flush, to measure what a slower disk would do.
 	FlushDelay time.Duration
 	// Pace is the least time from an iteration that takes clients' requests to the next.
@@ -100,7 +106,7 @@ type memberPort struct {
 
 // New recovers a host's nodes from its disk, boots them, and opens its ports.
 func New(cfg Config) (*Host, error) {
-	h, found, err := open(cfg)
+	h, states, err := open(cfg)
 	if err != nil {
 		return nil, err
 	}
@@ -112,11 +118,12 @@ func New(cfg Config) (*Host, error) {
 	h.epoch = h.Epoch.UnixMicro()
 	// Listening comes first, so that a port in use does not cost a new cluster its founding boot.
 	if err = h.connect(); err == nil {
-		err = h.boot(found)
+		err = h.boot(states)
 	}
 	if err != nil {
 		h.disconnect()
-		return nil, cmp.Or(err, h.log.Close())
+		_ = h.log.Close() // the first error is the one to report
+		return nil, err
 	}
 	return h, nil
 }
@@ -128,19 +135,19 @@ func Settle(cfg Config) error {
 		return err
 	}
 	cfg.Net, cfg.Found = nil, false
-	h, found, err := open(cfg)
+	h, states, err := open(cfg)
 	if err != nil {
 		return err
 	}
 	h.epoch = time.Now().UnixMicro()
-	h.err = h.boot(found)
+	h.err = h.boot(states)
 	return h.Stop()
 }
 
-func open(cfg Config) (*Host, wal.Found, error) {
+func open(cfg Config) (*Host, []record.BootState, error) {
 	h := &Host{Config: cfg, byID: make([]*member, len(cfg.Cluster.Nodes))}
 	if size := len(cfg.Design.Schema.Nodes); size != cfg.Cluster.Replicas {
-		return nil, wal.Found{}, fmt.Errorf("the design has %d nodes, and the cluster has %d in each group", size, cfg.Cluster.Replicas)
+		return nil, nil, fmt.Errorf("the design has %d nodes, and the cluster has %d in each group", size, cfg.Cluster.Replicas)
 	}
 	h.Log = cmp.Or(h.Log, slog.New(slog.DiscardHandler))
 	if h.Seed == [32]byte{} {
@@ -154,39 +161,45 @@ func open(cfg Config) (*Host, wal.Found, error) {
 		id.Nodes = append(id.Nodes, record.NodeID{Group: n.Group, Index: n.Index})
 	}
 	if len(h.members) == 0 {
-		return nil, wal.Found{}, fmt.Errorf("host %d has no nodes", cfg.Host)
+		return nil, nil, fmt.Errorf("host %d has no nodes", cfg.Host)
 	}
 	h.schema = record.Shared(cfg.Design.Schema)
 	wake := func() {}
 	if cfg.Net != nil {
 		wake = cfg.Net.Wake
 	}
-	log, found, err := wal.Open(wal.Config{
-		Options: wal.Options{Retain: cfg.Retain, FlushDelay: cfg.FlushDelay},
+	log, states, err := wal.Open(wal.Config{
+		Options: wal.Options{Retain: cfg.Retain, Budget: cfg.DiskBudget, Sharers: cfg.DiskSharers, FlushDelay: cfg.FlushDelay},
 		Disk:    cfg.Disk, Identity: id, Generation: cfg.Cluster.Hosts[cfg.Host].Generation,
 		Schema: h.schema, Logger: h.Log, Wake: wake, Random: h.random.Uint64,
 	}, recovering{h})
 	h.log = log
-	return h, found, err
+	return h, states, err
 }
 
-func (h *Host) boot(found wal.Found) error {
+// boot starts the recovered nodes, and replaces what damage has made useless on the disk.
+func (h *Host) boot(states []record.BootState) error {
+	var stale []*member
+	counts := map[record.BootState]int{}
 	for _, m := range h.members {
-		switch {
-		case found.New && h.Found:
-			m.state = record.Founded
-		case found.Empty:
+		m.state = states[m.slot]
+		if m.state == record.Founded && !h.Found {
 			m.state = record.Blank
-		case found.Witness != nil && found.Witness.IsArmed(m.slot):
-			m.state = record.Intact
-		default:
-			m.state = record.Unknown
 		}
 		m.Boot(m.state, h.now)
 		m.activate()
+		counts[m.state]++
+		if h.log.Stale(m.slot) {
+			stale = append(stale, m)
+		}
 	}
-	h.Log.Info("booted", "nodes", len(h.members), "state", h.members[0].state.String())
-	return cmp.Or(h.record(h.members), h.log.Flush())
+	for _, state := range slices.Sorted(maps.Keys(counts)) {
+		h.Log.Info("booted", "nodes", counts[state], "state", state.String())
+	}
+	if err := h.recordAndFlush(h.members); err != nil || stale == nil {
+		return err
+	}
+	return h.saveNow(stale)
 }
 
 func (h *Host) connect() error {
@@ -250,7 +263,8 @@ func (h *Host) Stop() error {
 	if h.err == nil {
 		h.err = h.saveAll()
 	}
-	err := cmp.Or(h.err, h.log.Close())
+	closeErr := h.log.Close()
+	err := cmp.Or(h.err, closeErr)
 	h.err = cmp.Or(err, errors.New("the host has stopped"))
 	return err
 }
@@ -280,25 +294,42 @@ func (h *Host) saveAll() error {
 	if _, err := h.log.Wait(); err != nil {
 		return err
 	}
-	progress, snapshots := make([]record.Progress, len(h.members)), make([]func(*node.Encoder), len(h.members))
-	for i, m := range h.members {
+	for _, m := range h.members {
 		m.Stop()
-		progress[i], snapshots[i] = m.Checkpoint()
 	}
-	if err := cmp.Or(h.record(h.members), h.log.Flush()); err != nil {
+	if err := h.saveNow(h.members); err != nil {
 		return err
-	}
-	for i := range h.members {
-		h.save(i, progress[i], snapshots[i])
-		if _, err := h.log.Wait(); err != nil {
-			return err
-		}
 	}
 	return h.log.Stop()
 }
 
-func (h *Host) save(slot int, p record.Progress, snapshot func(*node.Encoder)) {
-	h.log.Checkpoint(slot, p, func(w io.Writer) error { return node.Encode(w, snapshot) })
+// saveNow writes checkpoints of nodes, and waits for them. No flush or checkpoint may be under way.
+func (h *Host) saveNow(members []*member) error {
+	progress := make([]record.Progress, len(members))
+	snapshots := make([]func(*node.Encoder), len(members))
+	for i, m := range members {
+		progress[i], snapshots[i] = m.Checkpoint()
+	}
+	if err := h.recordAndFlush(members); err != nil {
+		return err
+	}
+	for i, m := range members {
+		if err := h.log.Save(m.slot, progress[i], encoder(snapshots[i])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *Host) recordAndFlush(members []*member) error {
+	if err := h.record(members); err != nil {
+		return err
+	}
+	return h.log.Flush()
+}
+
+func encoder(snapshot func(*node.Encoder)) func(io.Writer) error {
+	return func(w io.Writer) error { return node.Encode(w, snapshot) }
 }
 
 // recovering rebuilds a host's nodes for its log.
@@ -310,17 +341,19 @@ func (r recovering) Reset() {
 	}
 }
 
-func (r recovering) Restore(c *record.Checkpoint, state string) error {
+func (r recovering) Restore(c *record.Checkpoint, state *wire.Reader) error {
 	m := r.members[c.Slot]
 	return m.restore(m.Node, c, state)
 }
 
 // restore loads one of the member's checkpoints into a new node.
-func (m *member) restore(n *node.Node, c *record.Checkpoint, state string) (err error) {
+func (m *member) restore(n *node.Node, c *record.Checkpoint, state *wire.Reader) error {
 	if h := m.host; !record.SameSchema(c.Schema, h.schema) {
-		if state, err = convert(c.Schema, state, h.Design, m.place.Index); err != nil {
+		converted, err := convert(c.Schema, state.Rest(), h.Design, m.place.Index)
+		if err != nil {
 			return fmt.Errorf("it was written by another design, and %w", err)
 		}
+		*state = wire.NewReader(converted)
 	}
 	return n.Restore(c.Progress, state)
 }

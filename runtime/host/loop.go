@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"time"
 	"unsafe"
 
@@ -48,7 +47,9 @@ func (h *Host) pace() {
 
 // Idle is how long the host has nothing to do, unless something arrives.
 func (h *Host) Idle() time.Duration {
-	if len(h.active) > 0 {
+	if h.log.Behind() {
+		return timerGrain
+	} else if len(h.active) > 0 {
 		return 0
 	}
 	next := min(h.deadline, h.nextTick, h.mesh.Deadline())
@@ -64,7 +65,10 @@ func (h *Host) iterate() error {
 	if err := h.gather(); err != nil {
 		return err
 	}
-	h.turn, h.active = h.active, h.turn[:0]
+	h.turn = h.turn[:0]
+	if !h.log.Behind() {
+		h.turn, h.active = h.active, h.turn
+	}
 	h.run()
 	if h.Design.Coarse && h.needsFlush() {
 		if err := h.flushNow(h.turn); err != nil {
@@ -146,6 +150,7 @@ func (h *Host) gather() error {
 }
 
 func (h *Host) tick() {
+	h.log.Tick(h.now)
 	h.mesh.Tick()
 	for _, p := range h.ports {
 		p.Tick(h.now, p.member.status)
@@ -221,7 +226,7 @@ func (h *Host) flushDone() {
 // flushNow flushes on this thread. All dirty nodes are among members.
 func (h *Host) flushNow(members []*member) error {
 	h.flushBegun()
-	if err := cmp.Or(h.record(members), h.log.Flush()); err != nil {
+	if err := h.recordAndFlush(members); err != nil {
 		return err
 	}
 	h.flushDone()
@@ -239,7 +244,7 @@ func (h *Host) recordTurn() error {
 	if err := h.record(h.turn); err != nil {
 		return err
 	}
-	h.save(slot, progress, snapshot)
+	h.log.Checkpoint(slot, progress, encoder(snapshot))
 	return nil
 }
 

@@ -72,11 +72,7 @@ func requireSettled(folder *record.Folder, last []record.CheckpointFile) error {
 }
 
 func (h *Host) rehearseNode(data fs.FS, file record.CheckpointFile) error {
-	c, state, err := record.ReadCheckpoint(data, file)
-	if err != nil {
-		return err
-	}
 	m := h.members[file.Slot]
 	m.Node = node.New(h.Design, m.place.Index, m)
-	return recovering{h}.Restore(c, state)
+	return record.StreamCheckpoint(data, file, recovering{h}.Restore)
 }

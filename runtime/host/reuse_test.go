@@ -60,21 +60,20 @@ func TestCrashAnywhereInReusedSegments(t *testing.T) {
 
 func TestNoFlippedBitInAReusedSegmentGoesUnnoticed(t *testing.T) {
 	r, m := reusing(t, 1)
+	total := m.Host.Nodes()[0].Vars["total"].(int64)
 	m.Kill()
 	whole, witness := m.Disk.Copy(), slices.Clone(m.Disk.Witness())
-	_, in, _ := r.scan(m.Disk)
+	folder, in, _ := r.scan(m.Disk)
 	name := record.SegmentName(in.Segment.Number)
+	checkpoint := folder.Checkpoints[len(folder.Checkpoints)-1]
+	spare := max(frameEnd(whole[name]), int(checkpoint.Position-in.Segment.Start.Position))
 	for range 500 {
 		at, bit := r.Rand.Int64N(in.Offset()), byte(1)<<r.Rand.IntN(8)
 		whole[name][at] ^= bit
 		m.Disk.Restore(whole)
 		whole[name][at] ^= bit
 		copy(m.Disk.Witness(), witness)
-		m.Start()
-		if kept, _ := fs.Glob(m.Disk, "damaged-*"); r.Err != nil || m.Host.Nodes()[0].Boot == record.Intact || kept == nil {
-			t.Fatalf("a flip at %d of %s: intact, or no copy was kept, or error %v", at, name, r.Err)
-		}
-		m.Kill()
+		r.expectNoticed(m, int(at), spare, total)
 	}
 }
 

@@ -147,7 +147,8 @@ func TestReplayRebuildsTheState(t *testing.T) {
 	}
 
 	whole, tail := newRig(d), newRig(d)
-	if err := tail.Restore(progress, state.String()); err != nil {
+	stored := wire.NewStream(strings.NewReader(state.String()), state.Len())
+	if err := tail.Restore(progress, &stored); err != nil {
 		t.Fatal(err)
 	}
 	for again, log := range map[*rig][]byte{whole: r.log, tail: r.log[cut:]} {

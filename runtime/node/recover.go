@@ -36,10 +36,9 @@ func (n *Node) Checkpoint() (record.Progress, func(*Encoder)) {
 }
 
 // Restore loads a checkpoint into a new node.
-func (n *Node) Restore(p record.Progress, state string) error {
-	r := wire.NewReader(state)
-	n.machine.Load(&r)
-	if r.Bad() || r.Rest() != "" {
+func (n *Node) Restore(p record.Progress, state *wire.Reader) error {
+	n.machine.Load(state)
+	if state.Bad() || state.Rest() != "" {
 		return errors.New("the state does not fit the design")
 	}
 	n.nonce, n.tx.chain, n.events = p.Nonce, p.Chain, p.Events

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"instep/runtime/schema"
+	"instep/runtime/wire"
 )
 
 // Checkpoint describes a copy of one node's whole state. The copy is as of the
@@ -20,6 +21,8 @@ type Checkpoint struct {
 	Log     uint64 `json:"log"`
 	Slot    int    `json:"slot"`
 	Place   Place  `json:"place"`
+	// Check is that of the node's last chunk.
+	Check uint32 `json:"check,omitempty"`
 	Progress
 	Schema *schema.Schema `json:"schema"`
 }
@@ -54,11 +57,10 @@ func (c CheckpointFile) Name() string { return fmt.Sprintf(checkpointPattern, c.
 
 // WriteCheckpoint writes a checkpoint file. state writes the variables.
 func WriteCheckpoint(w io.Writer, c *Checkpoint, state func(io.Writer) error) error {
-	block, err := jsonBlock(c)
+	block, err := jsonBlock(KindHeader, c)
 	if err != nil {
 		return err
 	}
-	Seal(block, Place{})
 	if _, err := w.Write(block); err != nil {
 		return err
 	}
@@ -73,37 +75,102 @@ func WriteCheckpoint(w io.Writer, c *Checkpoint, state func(io.Writer) error) er
 // ReadCheckpoint reads and checks a checkpoint file. The string is the encoded
 // variables. The error wraps ErrDamaged if the bytes are wrong.
 func ReadCheckpoint(dir fs.FS, file CheckpointFile) (*Checkpoint, string, error) {
-	c, state, err := readCheckpoint(dir, file)
+	r, err := OpenCheckpoint(dir, file)
 	if err != nil {
-		return nil, "", fmt.Errorf("%s: %w", file.Name(), err)
+		return nil, "", err
 	}
-	return c, state, nil
+	defer r.Close()
+	state := make([]byte, r.size)
+	if _, err := io.ReadFull(r, state); err != nil {
+		return nil, "", err
+	}
+	if err := r.finish(); err != nil {
+		return nil, "", err
+	}
+	return r.Checkpoint, frozen(state), nil
 }
 
-func readCheckpoint(dir fs.FS, file CheckpointFile) (*Checkpoint, string, error) {
+// StreamCheckpoint checks a checkpoint file, and then has load read its variables, of which only a few
+// bytes are in memory at a time. The sum gets a pass of its own, since generated code trusts the counts that it reads.
+func StreamCheckpoint(dir fs.FS, file CheckpointFile, load func(*Checkpoint, *wire.Reader) error) error {
+	check := func(*Checkpoint, *wire.Reader) error { return nil }
+	for _, pass := range []func(*Checkpoint, *wire.Reader) error{check, load} {
+		if err := passOver(dir, file, pass); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func passOver(dir fs.FS, file CheckpointFile, read func(*Checkpoint, *wire.Reader) error) error {
+	r, err := OpenCheckpoint(dir, file)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	state := wire.NewStream(r, int(r.size))
+	if err := read(r.Checkpoint, &state); err != nil {
+		return fmt.Errorf("%s: %w", r.name, err)
+	}
+	return r.finish()
+}
+
+// CheckpointReader streams a checkpoint's encoded variables. Their sum comes
+// last, so it is Read's error in place of io.EOF that tells of damage.
+type CheckpointReader struct {
+	*Checkpoint
+	size  int64 // of the encoded variables
+	name  string
+	file  *file
+	state io.Reader
+	sumAt int64
+	sum   *xxh3.Hasher
+}
+
+// OpenCheckpoint reads a checkpoint's description. The error wraps ErrDamaged if the bytes are wrong.
+func OpenCheckpoint(dir fs.FS, file CheckpointFile) (*CheckpointReader, error) {
 	f, size, err := openFile(dir, file.Name())
 	if err != nil {
-		return nil, "", err
+		return nil, err
 	}
-	defer closeFile(f)
 	c := new(Checkpoint)
 	head, err := readJSONBlock(f, size, c, &c.Schema)
+	if err == nil && (size-head.Position < 8 || c.Schema == nil || file != (CheckpointFile{c.Slot, c.Place.Position})) {
+		err = ErrDamaged
+	}
 	if err != nil {
-		return nil, "", err
+		closeFile(f)
+		return nil, fmt.Errorf("%s: %w", file.Name(), err)
 	}
-	if size-head.Position < 8 || c.Schema == nil || file != (CheckpointFile{c.Slot, c.Place.Position}) {
-		return nil, "", ErrDamaged
-	}
-	data := make([]byte, size-head.Position)
-	if _, err := f.ReadAt(data, head.Position); err != nil {
-		return nil, "", err
-	}
-	state := data[:len(data)-8]
-	if xxh3.Hash(state) != binary.LittleEndian.Uint64(data[len(state):]) {
-		return nil, "", ErrDamaged
-	}
-	return c, frozen(state), nil
+	r := &CheckpointReader{Checkpoint: c, size: size - 8 - head.Position, name: file.Name(), file: f, sumAt: size - 8, sum: xxh3.New()}
+	r.state = io.TeeReader(io.NewSectionReader(f, head.Position, r.size), r.sum)
+	return r, nil
 }
+
+// Read implements io.Reader.
+func (r *CheckpointReader) Read(p []byte) (int, error) {
+	n, err := r.state.Read(p)
+	if err != io.EOF {
+		return n, err
+	}
+	var stored [8]byte
+	if _, err := r.file.ReadAt(stored[:], r.sumAt); err != nil && err != io.EOF {
+		return n, err
+	}
+	if binary.LittleEndian.Uint64(stored[:]) != r.sum.Sum64() {
+		return n, fmt.Errorf("%s: %w", r.name, ErrDamaged)
+	}
+	return n, io.EOF
+}
+
+// finish reads what is left, and checks the sum.
+func (r *CheckpointReader) finish() error {
+	_, err := io.Copy(io.Discard, r)
+	return err
+}
+
+// Close closes the file.
+func (r *CheckpointReader) Close() { closeFile(r.file) }
 
 // frozen gives as a string bytes that are never written again.
 func frozen(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }

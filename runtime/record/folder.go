@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"slices"
 )
@@ -25,6 +24,8 @@ type Folder struct {
 type Segment struct {
 	Header
 	Body Place
+	// Headless says that the header is damaged, and this is its copy. Only Folder.Salvage gives such.
+	Headless bool
 }
 
 // List reads the names in a data folder, such as os.DirFS gives, and the headers of its segments.
@@ -72,7 +73,7 @@ func readSegment(dir fs.FS, number int) (*Segment, error) {
 	defer closeFile(f)
 	s := new(Segment)
 	s.Body, err = readJSONBlock(f, size, &s.Header, &s.Schema)
-	if errors.Is(err, ErrDamaged) || err == nil && (s.Number != number || s.Schema == nil) {
+	if errors.Is(err, ErrDamaged) || err == nil && (s.Number != number || !s.plausible()) {
 		return nil, nil
 	} else if err != nil {
 		return nil, fmt.Errorf("%s: %w", SegmentName(number), err)
@@ -91,24 +92,13 @@ func (f *Folder) Read(position int64) *Reader {
 	return &Reader{dir: f.dir, first: &f.Segments[i]}
 }
 
-type file interface {
-	io.ReaderAt
-	fs.File
-}
-
-func openFile(dir fs.FS, name string) (file, int64, error) {
-	opened, err := dir.Open(name)
+// ReadSegment starts to read at one segment. The error is ErrDamaged if that is gone, or has no whole header.
+func ReadSegment(dir fs.FS, number int) (*Reader, error) {
+	s, err := readSegment(dir, number)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
+	} else if s == nil {
+		return nil, ErrDamaged
 	}
-	info, err := opened.Stat()
-	f, ok := opened.(file)
-	if err != nil || !ok || !info.Mode().IsRegular() {
-		closeFile(opened)
-		return nil, 0, cmp.Or(err, fmt.Errorf("%s is not a regular file", name))
-	}
-	return f, info.Size(), nil
+	return &Reader{dir: dir, first: s}, nil
 }
-
-// closeFile closes a file that was only read, so an error means nothing.
-func closeFile(f fs.File) { _ = f.Close() }

@@ -17,16 +17,29 @@
 //	+--------+-----+--------+------+------------+
 //
 // parity is the complement of the XOR of length's bytes. It tells a damaged length from a torn block.
-// sum is the XXH3 of kind and body, seeded with the sum of the block before, so a
-// block is valid only in its own place in its own log. A segment's first block is
-// seeded with 0; its body is a Header as JSON, which names the sum before it. The
-// other bodies are:
+// sum is the XXH3 of kind and body. Its seed is the sum of the block before, plus the block's
+// position, plus Identity.Log, so a block is valid only in its own place in its own log.
+// A position counts the bytes of all blocks since the log began.
 //
-//	events   Uint clock less the last block's, then chunks: Uint slot, String events
-//	stop     Uint clock less the last block's; the host stopped on purpose
+// A segment begins with two blocks whose seed is 0. The first is its Header as JSON, which names
+// the sum before it. The second is a copy for when the first is damaged, with only the
+// hash of the schema. The other bodies are:
 //
-// A slot is an index into Header.Nodes. A chunk is whole events of one node, as Tag
-// describes. A position counts the bytes of all blocks since the log began.
+//	events   Uint clock less the last block's, Uint unflushed, then chunks
+//	stop     Uint clock less the last block's, Uint unflushed; the host stopped on purpose
+//
+// unflushed is how many bytes before the block were not yet known to be on the disk. A bad
+// block before those is rot. One among them may be a write that a power cut tore.
+//
+// A chunk is whole events of one node, as Tag describes:
+//
+//	Uint slot, String events, 4 bytes of check
+//
+// A slot is an index into Header.Nodes. The check covers the events and the node's check
+// before, so it shows whether a node had a chunk among bytes that cannot be read.
+// The log of a single node has no checks.
+//
+// Formats 1 and 2 have no copy of the header, no unflushed and no checks, and the seed is the sum before alone.
 //
 // The clock is a Lamport clock that never lags the wall clock, in microseconds
 // since 1970. A block that reads a message has a higher clock than the block that
@@ -37,21 +50,13 @@
 package record
 
 import (
-	"bytes"
-	"encoding/binary"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
-
-	"github.com/zeebo/xxh3"
 
 	"instep/runtime/schema"
-	"instep/runtime/wire"
 )
 
-// Version is the version of logs and checkpoints. Those of versions 1 and 2 are also whole
-// in this one, which only adds to them.
+// Version is the format in which logs and checkpoints are written. The earlier ones are
+// read too, and one log may have segments of several.
 const Version = 3
 
 // Kind is what a block holds.
@@ -60,15 +65,9 @@ type Kind byte
 // The kinds.
 const (
 	KindHeader Kind = 'H'
+	KindCopy   Kind = 'C'
 	KindEvents Kind = 'E'
 	KindStop   Kind = 'S'
-)
-
-const (
-	// frameSize is the size of a block's length, sum and parity.
-	frameSize = 13
-	// maxBlock bounds the length that a reader believes.
-	maxBlock = 1 << 30
 )
 
 // Place is the end of a block.
@@ -102,6 +101,8 @@ type Header struct {
 	Reused bool `json:"reused,omitempty"`
 	// Clock is that of the block before.
 	Clock uint64 `json:"clock"`
+	// Checks has, by slot, the check of each node's last chunk before this segment.
+	Checks []uint32 `json:"checks,omitempty"`
 	// Boot is set if a process began this segment as it started.
 	Boot *Boot `json:"boot,omitempty"`
 	// Schema, once read, is shared with other readers, so it must not be changed.
@@ -116,6 +117,11 @@ type Boot struct {
 	// Vouched says that the witness showed that no recorded event was lost, as after a kill.
 	// If not, events after this point of the log may have been lost with a power cut or a disk.
 	Vouched bool `json:"vouched"`
+	// Salvaged says that recovery stepped over damage, so the segments before this one are to be deleted.
+	Salvaged bool `json:"salvaged,omitempty"`
+	// Lost lists the slots whose nodes went back to an earlier state, or to none.
+	// What they do next follows from a new checkpoint, and not from their events so far.
+	Lost []int `json:"lost,omitempty"`
 }
 
 // End is a way in which a log ends.
@@ -138,77 +144,3 @@ const (
 
 // SegmentName is the name of a segment's file.
 func SegmentName(number int) string { return fmt.Sprintf("%08d.log", number) }
-
-// BeginBlock starts a block in b, which it empties. The body is appended to the result.
-func BeginBlock(b []byte, kind Kind) []byte {
-	return append(append(b[:0], make([]byte, frameSize)...), byte(kind))
-}
-
-// AppendChunk adds a node's events to a block.
-func AppendChunk(b []byte, slot int, events []byte) []byte {
-	return append(wire.AppendUint(wire.AppendUint(b, uint64(slot)), uint64(len(events))), events...)
-}
-
-// Seal fills in the length and sum of a block that follows after, and returns its end.
-func Seal(block []byte, after Place) Place {
-	if Kind(block[frameSize]) == KindHeader {
-		after.Sum = 0
-	}
-	sum := xxh3.HashSeed(block[frameSize:], after.Sum)
-	binary.LittleEndian.PutUint32(block, uint32(len(block)-frameSize))
-	binary.LittleEndian.PutUint64(block[4:], sum)
-	block[frameSize-1] = parity(block)
-	return Place{after.Position + int64(len(block)), sum}
-}
-
-func parity[T string | []byte](frame T) byte { return ^(frame[0] ^ frame[1] ^ frame[2] ^ frame[3]) }
-
-// Block is the unsealed first block of a segment.
-func (h *Header) Block() ([]byte, error) { return jsonBlock(h) }
-
-func jsonBlock[T any](v *T) ([]byte, error) {
-	text, err := json.Marshal(v)
-	return append(BeginBlock(nil, KindHeader), text...), err
-}
-
-// ErrDamaged marks a file whose bytes are not what was written.
-var ErrDamaged = errors.New("its checksum is wrong")
-
-// readJSONBlock reads the first block of a file of the given size, and returns its end.
-// The schema, which is the last field and most of the text, goes to design.
-func readJSONBlock[T any](f io.ReaderAt, size int64, into *T, design **schema.Schema) (Place, error) {
-	var frame [frameSize]byte
-	if size <= frameSize {
-		return Place{}, ErrDamaged
-	}
-	if _, err := f.ReadAt(frame[:], 0); err != nil {
-		return Place{}, err
-	}
-	length, sum := int64(binary.LittleEndian.Uint32(frame[:])), binary.LittleEndian.Uint64(frame[4:])
-	if length == 0 || length > size-frameSize || frame[frameSize-1] != parity(frame[:]) {
-		return Place{}, ErrDamaged
-	}
-	body := make([]byte, length)
-	if _, err := f.ReadAt(body, frameSize); err != nil {
-		return Place{}, err
-	}
-	if xxh3.HashSeed(body, 0) != sum || Kind(body[0]) != KindHeader {
-		return Place{}, ErrDamaged
-	}
-	head, text, found := bytes.Cut(body[1:len(body):len(body)], []byte(`,"schema":`))
-	if found {
-		head, text = append(head, '}'), bytes.TrimSuffix(text, []byte("}"))
-	}
-	var versioned struct{ Version int }
-	if err := json.Unmarshal(head, &versioned); err != nil {
-		return Place{}, err
-	}
-	if versioned.Version < 1 || versioned.Version > Version {
-		return Place{}, fmt.Errorf("it has version %d, and this program reads versions 1 to %d", versioned.Version, Version)
-	}
-	err := json.Unmarshal(head, into)
-	if err == nil {
-		*design, err = parseSchema(text)
-	}
-	return Place{frameSize + length, sum}, err
-}

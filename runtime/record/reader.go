@@ -1,28 +1,22 @@
 package record
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"reflect"
-	"slices"
-
-	"github.com/zeebo/xxh3"
 
 	"instep/runtime/wire"
 )
 
-const (
-	windowSize = 512 << 10
-	sectorSize = 512
-)
+const windowSize = 512 << 10
 
 // Chunk is events of one node. Its bytes stay valid, and keep up to 512 KiB of the log in memory.
 type Chunk struct {
 	Slot   int
 	Events string
+	Check  uint32 // 0 unless the segment HasChecks
 }
 
 // Reader reads a log's blocks in order, and checks their sums. It can follow a
@@ -36,11 +30,14 @@ type Reader struct {
 	Place   Place
 	Clock   uint64
 	Chunks  []Chunk
+	// Flushed is the position up to which, by the blocks so far, the log was once on the disk.
+	Flushed int64
 
 	dir    fs.FS
 	first  *Segment
-	file   file
+	file   *file
 	window string // the file's bytes from Place on
+	bytes  string // of the last block, unless it is a header
 	idle   bool   // the last Next found nothing
 	err    error
 }
@@ -96,7 +93,23 @@ func (r *Reader) enter(s *Segment) bool {
 	}
 	r.Segment, r.Kind, r.Start, r.Place, r.Clock = s, KindHeader, s.Start.Position, s.Body, s.Clock
 	r.Chunks, r.idle = r.Chunks[:0], false
+	r.window, r.bytes = "", ""
 	return true
+}
+
+// Bytes gives the last block as its file has it, from Start to Place.
+func (r *Reader) Bytes() (string, error) {
+	if r.Kind != KindHeader || r.Segment.Headless {
+		return r.bytes, nil
+	}
+	b := make([]byte, r.Offset())
+	if _, err := r.file.ReadAt(b, 0); err != nil {
+		return "", err
+	}
+	if _, whole := openBlock(frozen(b), 0); !whole {
+		return "", fmt.Errorf("%s changed while it was read: %w", SegmentName(r.Segment.Number), ErrDamaged)
+	}
+	return frozen(b), nil
 }
 
 // fill makes the window n bytes long, if the file has them.
@@ -121,133 +134,52 @@ func (r *Reader) fill(n int) bool {
 	return got >= n
 }
 
+// block reads the block at Place, if it is whole.
 func (r *Reader) block() bool {
 	if !r.fill(frameSize) {
 		return false
 	}
-	length := binary.LittleEndian.Uint32([]byte(r.window[:4]))
-	if length == 0 || length > maxBlock || r.window[frameSize-1] != parity(r.window) || !r.fill(frameSize+int(length)) {
+	size := blockSize(r.window)
+	if size == 0 || !r.fill(size) {
 		return false
 	}
-	body := r.window[frameSize : frameSize+length]
-	sum := xxh3.HashStringSeed(body, r.Place.Sum)
-	if sum != binary.LittleEndian.Uint64([]byte(r.window[4:12])) {
+	seed := r.Segment.seed(r.Place)
+	if Kind(r.window[frameSize]) == KindCopy && r.Kind == KindHeader {
+		seed = 0
+	}
+	body, whole := openBlock(r.window, seed)
+	if !whole || !r.parse(body) {
 		return false
 	}
-	in := wire.NewReader(body)
-	kind, clock := Kind(in.Byte()), r.Clock+in.Uint()
-	r.Chunks = r.Chunks[:0]
-	for in.Offset() < len(body) {
-		slot := in.Uint()
-		if slot >= uint64(len(r.Segment.Nodes)) {
-			return false
-		}
-		r.Chunks = append(r.Chunks, Chunk{int(slot), in.Text()})
-	}
-	if in.Bad() || kind != KindEvents && kind != KindStop {
-		return false
-	}
-	r.window = r.window[frameSize+length:]
-	r.Kind, r.Clock, r.Start = kind, clock, r.Place.Position
-	r.Place = Place{r.Start + frameSize + int64(length), sum}
+	r.bytes, r.window = r.window[:size], r.window[size:]
+	r.Start = r.Place.Position
+	r.Place = Place{r.Start + int64(size), storedSum(r.bytes)}
 	return true
 }
 
-// End says why Next returned false, when Err is nil and nothing is writing the log.
-func (r *Reader) End() (End, error) {
-	folder, err := List(r.dir)
-	if err != nil {
-		return "", err
+// parse takes the kind and body of the block at Place, if they are well formed.
+func (r *Reader) parse(body string) bool {
+	in := wire.NewReader(body)
+	kind := Kind(in.Byte())
+	r.Chunks = r.Chunks[:0]
+	if kind == KindCopy {
+		r.Kind = kind
+		return true
 	}
-	name := SegmentName(r.Segment.Number)
-	data, err := fs.ReadFile(r.dir, name)
-	if err != nil {
-		return "", err
+	clock := r.Clock + in.Uint()
+	unflushed := uint64(r.Place.Position)
+	if r.Segment.Version >= 3 {
+		unflushed = min(unflushed, in.Uint())
 	}
-	end := tail(data, int(min(r.Offset(), int64(len(data)))))
-	if r.Segment.Reused {
-		end = Open // only a witness, a checkpoint or a later segment can show that there was more
-	} else if end == Damaged {
-		return Damaged, nil
+	for in.Offset() < len(body) {
+		r.Chunks = append(r.Chunks, r.Segment.readChunk(&in))
 	}
-	for _, number := range folder.Numbers {
-		if number <= r.Segment.Number {
-			continue
-		}
-		later, err := r.later(folder, number)
-		if err != nil || later == Damaged || later == Shortened {
-			return later, err
-		}
-		if later == Holed {
-			end = Holed
-		}
+	if in.Bad() || kind != KindEvents && kind != KindStop {
+		r.Chunks = r.Chunks[:0]
+		return false
 	}
-	switch {
-	case int64(len(data)) < r.Segment.Size:
-		return Shortened, nil
-	case end == Open && r.Kind == KindStop:
-		return Stopped, nil
-	}
-	return end, nil
-}
-
-// later judges a segment file that the log does not reach.
-func (r *Reader) later(folder *Folder, number int) (End, error) {
-	i := slices.IndexFunc(folder.Segments, func(s Segment) bool { return s.Number == number })
-	if i < 0 {
-		data, err := fs.ReadFile(r.dir, SegmentName(number))
-		return tail(data[:headEnd(data)], 0), err
-	}
-	switch s := &folder.Segments[i]; {
-	case !reflect.DeepEqual(s.Identity, r.Segment.Identity) || s.Start.Position <= r.Place.Position:
-		return Damaged, nil
-	case !slices.Contains(folder.Numbers, number-1):
-		return Shortened, nil
-	}
-	return Holed, nil
-}
-
-// headEnd is where a segment's header would end. An old segment's bytes may follow.
-func headEnd(data []byte) int {
-	end := frameSize
-	if len(data) >= end && data[end-1] == parity(data) {
-		end += int(binary.LittleEndian.Uint32(data))
-	}
-	return min(end, len(data))
-}
-
-// tail judges the bytes of a file from at on, where no valid block starts. A write
-// that a kill or a power cut interrupts leaves whole sectors blank, or the file short.
-func tail(data []byte, at int) End {
-	used := len(data)
-	for used-sectorSize > at && blank(data[used-sectorSize:used]) {
-		used -= sectorSize
-	}
-	for used > at && data[used-1] == 0 {
-		used--
-	}
-	if used == at {
-		return Open
-	}
-	claimed := at + frameSize
-	if len(data) >= claimed && data[claimed-1] == parity(data[at:]) {
-		claimed += int(binary.LittleEndian.Uint32(data[at:]))
-	}
-	for from := at; from < min(claimed, len(data)); from += sectorSize - from%sectorSize {
-		if blank(data[from:min(from+sectorSize-from%sectorSize, len(data))]) {
-			if from >= used {
-				return Open
-			}
-			return Holed
-		}
-	}
-	if claimed > len(data) {
-		return Open
-	}
-	return Damaged
-}
-
-func blank(b []byte) bool {
-	var zeros [sectorSize]byte
-	return bytes.Equal(b, zeros[:len(b)])
+	r.Kind = kind
+	r.Clock = clock
+	r.Flushed = max(r.Flushed, r.Place.Position-int64(unflushed))
+	return true
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"io/fs"
 	"maps"
+	"math"
 	"slices"
 	"syscall"
 	"testing/fstest"
@@ -11,15 +12,24 @@ import (
 	"instep/runtime/wal"
 )
 
-const sectorSize = 512
+const sectorSize, pageSize = 512, 4096
 
 // Disk is a machine's data folder and witness. What has not been flushed is in
 // the kernel's cache: it outlives a process, but a power cut keeps only some of it.
+//
+// A flush fails as on Linux. Some of its pages never reach the disk, yet the cache marks them
+// as clean. Reads go on showing them and later flushes succeed, until the pages are evicted.
 type Disk struct {
 	// Latency is the usual time that a flush or any other job takes.
 	Latency time.Duration
 	// Full makes writes that extend a file fail, and Failing makes flushes fail.
 	Full, Failing bool
+	// Size, if not 0, is how many bytes the files can take in all.
+	Size int
+	// Overflows counts the writes that failed because of Size.
+	Overflows int
+	// NoAllocate makes it a file system without fallocate.
+	NoAllocate bool
 	// Crowded is how many of the next readings of its space find none free.
 	Crowded int
 
@@ -29,30 +39,6 @@ type Disk struct {
 	witness []byte
 	writes  uint64
 	hung    bool
-}
-
-type inode struct {
-	data, durable []byte
-	pending       []change
-}
-
-// change is a write or, if data is nil, a truncation.
-type change struct {
-	number uint64
-	job    *job
-	at     int
-	data   []byte
-}
-
-func (c change) apply(b []byte) []byte {
-	if end := c.at + len(c.data); end > len(b) {
-		b = append(b, make([]byte, end-len(b))...)
-	}
-	if c.data == nil {
-		return b[:c.at]
-	}
-	copy(b[c.at:], c.data)
-	return b
 }
 
 // NewDisk makes an empty disk.
@@ -118,6 +104,47 @@ func (d *Disk) PowerCut() {
 	}
 	d.witness = nil
 	d.Restore(files)
+}
+
+// DropCache evicts every clean page, as a kernel that needs memory does.
+func (d *Disk) DropCache() {
+	for _, f := range d.files {
+		f.evict(math.MaxInt64)
+	}
+}
+
+// Evict implements wal.Disk.
+func (d *Disk) Evict(name string, size int64) {
+	if f := d.files[name]; f != nil {
+		f.evict(size)
+	}
+}
+
+// Rot flips a bit of a file, on the disk and in the cache. A process may be using the disk.
+func (d *Disk) Rot(name string, offset int64) {
+	f, bit := d.files[name], byte(1)<<d.world.Rand.IntN(8)
+	f.data[offset] ^= bit
+	if offset < int64(len(f.durable)) {
+		f.durable[offset] ^= bit
+	}
+}
+
+// Used is the size of all files.
+func (d *Disk) Used() (size int) {
+	for _, f := range d.files {
+		size += len(f.data)
+	}
+	return size
+}
+
+// lacksRoom reports whether a file cannot grow to a size.
+func (d *Disk) lacksRoom(f *inode, size int) bool {
+	growth := size - len(f.data)
+	if growth > 0 && !d.Full && d.Size > 0 && d.Used()+growth > d.Size {
+		d.Overflows++
+		return true
+	}
+	return growth > 0 && d.Full
 }
 
 // Mount is one process's use of a Disk.
@@ -239,6 +266,9 @@ func (m *Mount) Space() (free, total int64, err error) {
 		m.Crowded--
 		return 0, 1 << 40, nil
 	}
+	if m.Size > 0 {
+		return int64(max(0, m.Size-m.Used())), int64(m.Size), nil
+	}
 	return 1 << 40, 1 << 40, nil
 }
 
@@ -249,72 +279,3 @@ func (m *Mount) Witness(size int) ([]byte, error) {
 	}
 	return m.witness, nil
 }
-
-type file struct {
-	mount *Mount
-	*inode
-}
-
-func (f file) add(at int64, data []byte) {
-	m := f.mount
-	m.writes++
-	c := change{m.writes, m.running, int(at), data}
-	f.data, f.pending = c.apply(f.data), append(f.pending, c)
-}
-
-func (f file) WriteAt(p []byte, at int64) (int, error) {
-	m := f.mount
-	if m.dead {
-		return 0, syscall.EIO
-	}
-	err := m.change()
-	if err == nil && m.Full && int(at)+len(p) > len(f.data) {
-		err = syscall.ENOSPC
-	}
-	if err != nil {
-		// The kernel may have copied some sectors.
-		end := int(at) + m.world.Rand.IntN(len(p)+1)
-		p = p[:max(0, end-end%sectorSize-int(at))]
-	}
-	if len(p) > 0 {
-		f.add(at, slices.Clone(p))
-	}
-	return len(p), err
-}
-
-func (f file) Truncate(size int64) error {
-	err := f.mount.change()
-	if err == nil {
-		f.add(size, nil)
-	}
-	return err
-}
-
-func (f file) Allocate(size int64) error {
-	if f.mount.Full {
-		return syscall.ENOSPC
-	}
-	return f.Truncate(size)
-}
-
-func (file) Evict() {}
-
-func (f file) Sync() error {
-	m := f.mount
-	if err := m.change(); err != nil || m.Failing {
-		return syscall.EIO
-	}
-	n := 0
-	for i, c := range f.pending {
-		if m.running == nil || c.job == m.running || c.number <= m.running.writes {
-			n = i + 1
-		}
-	}
-	for _, c := range f.pending[:n] {
-		f.durable = c.apply(f.durable)
-	}
-	f.pending = slices.Delete(f.pending, 0, n)
-	return nil
-}
-
-func (file) Close() error { return nil }

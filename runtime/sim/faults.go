@@ -3,8 +3,6 @@ package sim
 import (
 	"slices"
 	"time"
-
-	"instep/runtime/record"
 )
 
 // Fault is a kind of thing that goes wrong.
@@ -27,19 +25,30 @@ const (
 	PowerAll  Fault = "power-all"
 	Wipe      Fault = "wipe"
 	Rollback  Fault = "rollback"
-	BitFlip   Fault = "bit-flip"
+	BitFlip   Fault = "bit-flip" // in the log of a stopped host
+	// BadFlushAll fails the flushes of every machine for a while, as a shared volume can.
+	BadFlushAll Fault = "bad-flush-all"
+	// BadCheckpoints damages one node's checkpoints in each group, on different hosts, which then restart.
+	BadCheckpoints Fault = "bad-checkpoints"
+	// Rot flips a bit of any file under a running host.
+	Rot Fault = "rot"
+	// DropCache makes a kernel forget the files' clean pages.
+	DropCache Fault = "drop-cache"
 )
 
 // Faults lists them all.
-var Faults = []Fault{Kill, KillAll, Stop, Pause, Skew, Partition, OneWay, Reset, Hang, FullDisk, BadFlush, Power, PowerAll, Wipe, Rollback, BitFlip}
+var Faults = []Fault{
+	Kill, KillAll, Stop, Pause, Skew, Partition, OneWay, Reset, Hang, FullDisk, BadFlush, Power, PowerAll, Wipe, Rollback, BitFlip,
+	BadFlushAll, BadCheckpoints, Rot, DropCache,
+}
 
 // LosesEvents reports whether a host may lose recorded events, or the witness that shows it has not.
 func (f Fault) LosesEvents() bool {
-	return slices.Contains([]Fault{BadFlush, Power, PowerAll, Wipe, Rollback, BitFlip}, f)
+	return slices.Contains([]Fault{BadFlush, Power, PowerAll, Wipe, Rollback, BitFlip, BadFlushAll, BadCheckpoints, Rot}, f)
 }
 
 // Nemesis injects faults into a cluster. It never lets more than a minority of a group
-// be without flushed data at once; a host counts so until its nodes arm their witness again.
+// be without flushed data at once; a node counts so until it arms its witness again.
 type Nemesis struct {
 	// Target, if set, names a machine that is worth hitting, such as a leader's, or gives -1.
 	Target func() int
@@ -51,7 +60,8 @@ type Nemesis struct {
 	cluster *Cluster
 	menu    []Fault
 	copies  []map[string][]byte // by machine, an earlier copy of its folder
-	lost    []bool
+	lost    []bool              // by node
+	rots    []rot
 	stopped bool
 }
 
@@ -59,7 +69,7 @@ type Nemesis struct {
 func (c *Cluster) Unleash(gap time.Duration, kinds []Fault) *Nemesis {
 	n := &Nemesis{
 		Counts: map[Fault]int{}, Losses: []int{}, cluster: c,
-		copies: make([]map[string][]byte, len(c.Machines)), lost: make([]bool, len(c.Machines)),
+		copies: make([]map[string][]byte, len(c.Machines)), lost: make([]bool, len(c.file.Nodes)),
 	}
 	for len(n.menu) == 0 {
 		for _, f := range kinds {
@@ -135,7 +145,7 @@ func (n *Nemesis) strike() {
 	if n.inject(f, m) {
 		n.Counts[f]++
 		for id := range c.Machines {
-			if f == PowerAll || id == m.id && f.LosesEvents() {
+			if f == PowerAll || f == BadFlushAll || f == BadCheckpoints || id == m.id && f.LosesEvents() {
 				n.Losses = append(n.Losses, id)
 			}
 		}
@@ -173,16 +183,31 @@ func (n *Nemesis) inject(f Fault, m *Machine) bool {
 	case Reset:
 		c.Break(m.id)
 	case FullDisk, BadFlush:
-		m.Disk.Full, m.Disk.Failing = f == FullDisk, f == BadFlush
-		n.later(func() {
-			m.Disk.Full, m.Disk.Failing = false, false
-			n.after(time.Second, func() { n.revive(m) })
-			n.revive(m)
-		})
+		n.breakDisk(m, f == FullDisk)
+	case BadFlushAll:
+		for _, m := range c.Machines {
+			n.breakDisk(m, false)
+		}
+	case DropCache:
+		m.Disk.DropCache()
+	case BadCheckpoints:
+		return n.damageCheckpoints(m)
+	case Rot:
+		return n.rot(m)
 	default:
 		return n.damage(f, m)
 	}
 	return true
+}
+
+// breakDisk makes a disk full, or makes its flushes fail, for a while.
+func (n *Nemesis) breakDisk(m *Machine, full bool) {
+	m.Disk.Full, m.Disk.Failing = full, !full
+	n.later(func() {
+		m.Disk.Full, m.Disk.Failing = false, false
+		n.after(time.Second, func() { n.revive(m) })
+		n.revive(m)
+	})
 }
 
 func (n *Nemesis) partition(m *Machine, oneWay bool) {
@@ -208,64 +233,4 @@ func (n *Nemesis) partition(m *Machine, oneWay bool) {
 	}
 	set(true)
 	n.later(func() { set(false) })
-}
-
-// damage takes flushed data from a machine, if its groups can bear it.
-func (n *Nemesis) damage(f Fault, m *Machine) bool {
-	c, others := n.cluster, 0
-	for i, other := range c.Machines {
-		if n.lost[i] = n.lost[i] && !other.armed(); n.lost[i] && other != m {
-			others++
-		}
-	}
-	if 2*(others+1) >= c.file.Replicas || f == Rollback && n.copies[m.id] == nil {
-		return false
-	}
-	m.settle()
-	m.Kill()
-	switch n.lost[m.id] = true; f {
-	case Wipe:
-		m.Disk.Restore(nil)
-	case Rollback:
-		m.Disk.Restore(n.copies[m.id])
-	default:
-		n.flip(m.Disk)
-	}
-	n.revive(m)
-	return true
-}
-
-// armed reports whether a running host's witness is armed for all its nodes.
-func (m *Machine) armed() bool {
-	w := record.ReadWitness(m.Disk.witness)
-	if m.Host == nil || w == nil {
-		return false
-	}
-	for slot := range m.cluster.file.NodesOn(m.id) {
-		if !w.IsArmed(slot) {
-			return false
-		}
-	}
-	return true
-}
-
-// flip changes a bit of the log in the part that recovery reads: after the last checkpoint.
-func (n *Nemesis) flip(d *Disk) {
-	folder, err := record.List(d)
-	if err != nil || len(folder.Segments) == 0 {
-		return
-	}
-	s, r := folder.Segments[len(folder.Segments)-1], n.cluster.Rand
-	from := s.Body.Position
-	for _, c := range folder.Checkpoints {
-		from = max(from, c.Position)
-	}
-	in := folder.Read(from)
-	for in.Next() {
-	}
-	if in.Close(); in.Segment.Number == s.Number && in.Place.Position > from {
-		files := d.Copy()
-		files[record.SegmentName(s.Number)][from+r.Int64N(in.Place.Position-from)-s.Start.Position] ^= 1 << r.IntN(8)
-		d.Restore(files)
-	}
 }

@@ -1,22 +1,15 @@
 package wal
 
 import (
-	"errors"
 	"io"
-	"io/fs"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"instep/runtime/record"
 )
 
 const (
-	// CheckedFile, in a data folder, holds in decimal the position up to which the log has been checked.
-	// It only feeds the host's counts and warnings: no verdict rests on it.
-	CheckedFile = "checked"
-	tempFile    = "checkpoint.tmp"
+	tempFile = "checkpoint.tmp"
 
 	// A node's checkpoint is due when the log has grown by this many times the size of all
 	// of them, so that checkpoints cost a fixed share of the writing and of a recovery.
@@ -26,38 +19,37 @@ const (
 	// maxStretch times the span: the disk is then the bottleneck, and a recovery takes longer.
 	calmPeriod = 20 * time.Second
 	maxStretch = 4
-	// The disk is nearly full with less than a twentieth free, or this much if that is less.
-	maxReserve = 8 << 30
 )
 
-// checkpoints is the part of a Log that writes checkpoints and deletes old files.
+// checkpoints is the part of a Log that writes checkpoints.
 type checkpoints struct {
-	nodes   []saved // by slot
-	due     int64   // no checkpoint is due before this position
-	share   float64 // of a node's part of the span, after which the next is due
-	savedAt uint64  // the clock when the last began
+	nodes     []saved // by slot
+	due       int64   // no checkpoint is due before this position
+	notBefore int64   // nor before this one, after one that had no room
+	share     float64 // of a node's part of the span, after which the next is due
+	savedAt   uint64  // the clock when the last began
 	// changed is where the design last changed, or 0. Checking starts at each node's first checkpoint after it.
 	changed int64
 
-	writing     task
-	written     *record.CheckpointFile // in the temporary file
-	writtenSize int64                  // set by that task
-
-	tidying    task
-	untidy     bool
-	wasCrowded bool // as that task began
-	// Set by that task.
-	retiring  []retiredSegment
-	crowded   bool
-	unchecked int64
-	reported  bool
+	writing      task
+	written      *record.CheckpointFile // in the temporary file
+	writtenSize  int64                  // set by that task
+	expected     int64                  // the most that it should come to
+	loggedBefore int64                  // of its node, when it began
+	abandoned    error                  // why the last was not finished, if it had no room
 }
 
 // saved is one node's checkpoints.
 type saved struct {
 	positions []int64 // rising
 	size      int64   // of the last
+	logged    int64   // bytes of the node's events since the last
+	stale     bool    // the disk cannot rebuild the node as it is now
 }
+
+// nextSize is the most that the node's next checkpoint should take. What a
+// node gains comes from its events, and it may hold that twice for a while.
+func (s *saved) nextSize() int64 { return s.size + 2*s.logged }
 
 func (s *saved) last() int64 {
 	if len(s.positions) == 0 {
@@ -66,21 +58,29 @@ func (s *saved) last() int64 {
 	return s.positions[len(s.positions)-1]
 }
 
+// Stale reports whether damage has left a node in need of a new checkpoint.
+func (l *Log) Stale(slot int) bool { return l.nodes[slot].stale || l.nodes[slot].last() < l.wholeFrom }
+
 // Due gives the slot of a node that should be checkpointed now, or -1. Nodes take
 // turns, evenly spaced along the log, so that the disk's extra work never comes in bursts.
 func (l *Log) Due() int {
-	if l.place.Position < l.due || l.written != nil || l.tidying.running {
+	if l.place.Position < max(l.due, l.notBefore) || l.written != nil || l.tidying.running {
 		return -1
 	}
 	var size, latest int64
 	oldest := 0
 	for i := range l.nodes {
+		if l.Stale(i) {
+			return i
+		}
 		s := &l.nodes[i]
-		if size, latest = size+s.size, max(latest, s.last()); s.last() < l.nodes[oldest].last() {
+		size += s.size
+		latest = max(latest, s.last())
+		if s.last() < l.nodes[oldest].last() {
 			oldest = i
 		}
 	}
-	if l.nodes[oldest].last() < l.changed {
+	if l.nodes[oldest].last() < l.changed || l.makesRoom(&l.nodes[oldest]) {
 		return oldest
 	}
 	part := l.share / float64(len(l.nodes))
@@ -101,10 +101,17 @@ func (l *Log) Due() int {
 func (l *Log) stagger() { l.share = 0.75 + float64(l.Random()%256)/1024 }
 
 // Checkpoint starts to write a node's state as of the end of the log. No other
-// checkpoint may be under way: call it when Due says, or after Wait and Flush and Wait.
+// checkpoint may be under way: call it when Due says.
 func (l *Log) Checkpoint(slot int, p record.Progress, state func(io.Writer) error) {
-	c := &record.Checkpoint{Version: record.Version, Log: l.header.Log, Slot: slot, Place: l.place, Progress: p, Schema: l.Schema}
-	l.written, l.savedAt = &record.CheckpointFile{Slot: slot, Position: l.place.Position}, l.clock
+	c := &record.Checkpoint{
+		Version: record.Version, Log: l.header.Log, Slot: slot, Place: l.place,
+		Check: l.header.Checks[slot], Progress: p, Schema: l.Schema,
+	}
+	l.written = &record.CheckpointFile{Slot: slot, Position: l.place.Position}
+	l.savedAt = l.clock
+	l.expected = l.nodes[slot].nextSize()
+	l.loggedBefore = l.nodes[slot].logged
+	l.abandoned = nil
 	l.start(&l.writing, func() error {
 		f, size, err := create(l.Disk, tempFile, func(w *pacedWriter) error { return record.WriteCheckpoint(w, c, state) })
 		if l.writtenSize = size; err != nil {
@@ -114,97 +121,43 @@ func (l *Log) Checkpoint(slot int, p record.Progress, state func(io.Writer) erro
 	})
 }
 
-func (l *Log) pollCheckpoints() {
-	l.finished(&l.writing)
-	tidied := l.finished(&l.tidying)
-	if tidied {
-		l.retired, l.retiring = append(l.retired, l.retiring...), nil
-	}
-	if tidied && l.unchecked > 0 {
-		if l.stats.Unchecked += l.unchecked; !l.reported {
-			l.Logger.Warn("deleting recordings that have not been checked, to bound the disk", "retain_bytes", l.Retain, "disk_nearly_full", l.wasCrowded)
-		}
-		l.unchecked, l.reported = 0, true
-	}
-	if l.err != nil || l.tidying.running {
-		return
-	}
-	// A reading of the free space is acted on at once, or never.
-	crowded := tidied && l.crowded && l.oldestIsSpare()
-	if c := l.written; c != nil && !l.writing.running && l.flushed >= c.Position {
-		s := &l.nodes[c.Slot]
-		s.positions, s.size, l.written, l.due = append(s.positions, c.Position), l.writtenSize, nil, 0
-		l.stagger()
-		l.stats.Checkpoints++
-		l.stats.CheckpointBytes += s.size
-		l.tidy(c.Name(), crowded)
-	} else if l.untidy || crowded {
-		l.tidy("", crowded)
-	}
-}
-
-// oldestIsSpare reports whether recovery can do without the oldest segment.
-// Besides the checkpoints, it needs the next one's header on disk.
-func (l *Log) oldestIsSpare() bool {
-	return len(l.starts) > 1 && l.flushed > l.starts[1] &&
-		!slices.ContainsFunc(l.nodes, func(s saved) bool { return s.last() < l.starts[1] })
-}
-
-// tidy gives the new checkpoint its name, if there is one, and then deletes what is no longer kept.
-// A crowded disk loses one more segment, and its space is then read again.
-func (l *Log) tidy(name string, crowded bool) {
-	l.untidy, l.wasCrowded = false, crowded
-	from, number := l.starts[0], l.header.Number+1-len(l.starts)
-	var segments []retiredSegment
-	for l.oldestIsSpare() && (crowded && segments == nil || l.place.Position-l.starts[0] > l.Retain) {
-		segments = append(segments, retiredSegment{number + len(segments), l.starts[1] - l.starts[0]})
-		l.starts = l.starts[1:]
-	}
-	to, old := l.starts[0], l.oldCheckpoints()
-	for _, s := range segments {
-		if !crowded && len(l.retired)+len(l.retiring) < maxRetired && s.size >= l.header.Size/2 {
-			l.retiring = append(l.retiring, s)
-		}
-	}
-	l.start(&l.tidying, func() (err error) {
-		if name != "" {
-			if err := errors.Join(l.Disk.Rename(tempFile, name), l.Disk.SyncDir()); err != nil {
-				return err
-			}
-		}
-		if to > from {
-			l.unchecked = max(0, to-max(from, checked(l.Disk)))
-		}
-		for _, name := range old {
-			if err := l.Disk.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
-		}
-		if err := l.retire(segments); err != nil {
-			return err
-		}
-		free, total, err := l.Disk.Space()
-		l.crowded = free < min(total/20, maxReserve)
+// Save is Checkpoint, and waits until the file has its name. Call it after Wait and Flush.
+func (l *Log) Save(slot int, p record.Progress, state func(io.Writer) error) error {
+	l.Checkpoint(slot, p, state)
+	if _, err := l.Wait(); err != nil {
 		return err
-	})
+	}
+	return l.abandoned
 }
 
-// retire takes segments out of the log, oldest first. Those in l.retiring are kept to be used again.
-func (l *Log) retire(segments []retiredSegment) error {
-	for _, s := range segments {
-		name, i, err := record.SegmentName(s.number), slices.Index(l.retiring, s), error(nil)
-		if i < 0 {
-			err = l.Disk.Remove(name)
-		} else if err = l.Disk.Rename(name, s.name()); err == nil {
-			err = l.Disk.SyncDir() // or a power cut could leave new bytes under the old name
-		} else {
-			l.retiring = slices.Delete(l.retiring, i, i+1)
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+func (l *Log) pollCheckpoint() {
+	if err := l.ranOutOfRoom(&l.writing); err != nil {
+		l.Logger.Warn("the disk has no room for a checkpoint; trying again later", "error", err)
+		l.abandoned = err
+		l.written = nil
+		l.notBefore = l.place.Position + l.minSegment()
 	}
-	return nil
+	l.finished(&l.writing)
+}
+
+// adoptCheckpoint counts the written checkpoint as its node's last, once the log is on
+// disk up to it. It gives the name that the file is to have, or else "".
+func (l *Log) adoptCheckpoint() string {
+	c := l.written
+	if c == nil || l.writing.running || l.flushed < c.Position {
+		return ""
+	}
+	s := &l.nodes[c.Slot]
+	s.positions = append(s.positions, c.Position)
+	s.size = l.writtenSize
+	s.logged -= l.loggedBefore
+	s.stale = false
+	l.written = nil
+	l.due = 0
+	l.stagger()
+	l.stats.Checkpoints++
+	l.stats.CheckpointBytes += s.size
+	return c.Name()
 }
 
 // oldCheckpoints forgets the checkpoints that are not worth their room, and names them.
@@ -212,12 +165,12 @@ func (l *Log) retire(segments []retiredSegment) error {
 func (l *Log) oldCheckpoints() (names []string) {
 	for slot := range l.nodes {
 		s := &l.nodes[slot]
-		next, last, anchored := l.starts[0], s.last(), l.changed == 0
+		next, last, anchored := l.kept[0].start, s.last(), l.changed == 0
 		if next == 0 {
 			next = l.Retain / 4
 		}
 		s.positions = slices.DeleteFunc(s.positions, func(at int64) bool {
-			if at == last || at >= next || at >= l.changed && !anchored && at >= l.starts[0] {
+			if at == last || at >= next || at >= l.changed && !anchored && at >= l.kept[0].start {
 				next, anchored = at+l.Retain/4, anchored || at >= l.changed
 				return false
 			}
@@ -228,9 +181,13 @@ func (l *Log) oldCheckpoints() (names []string) {
 	return names
 }
 
-// checked reads CheckedFile. Without it, nothing has been checked.
-func checked(disk Disk) int64 {
-	text, _ := fs.ReadFile(disk, CheckedFile)
-	position, _ := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
-	return position
+// olderCheckpoints forgets all but each node's last checkpoint, and names them.
+func (l *Log) olderCheckpoints() (names []string) {
+	for slot := range l.nodes {
+		s := &l.nodes[slot]
+		for ; len(s.positions) > 1; s.positions = s.positions[1:] {
+			names = append(names, record.CheckpointFile{Slot: slot, Position: s.positions[0]}.Name())
+		}
+	}
+	return names
 }

@@ -22,6 +22,8 @@ type Disk interface {
 	Remove(name string) error
 	// SyncDir makes the folder's list of names durable.
 	SyncDir() error
+	// Evict lets the kernel forget its copy of a file's first bytes, so that they are next read from the disk.
+	Evict(name string, size int64)
 	// Space gives the free and the total bytes of the file system.
 	Space() (free, total int64, err error)
 	// Witness gives memory that outlives the process but not the machine's boot. It starts as zeros.
@@ -41,6 +43,7 @@ type File interface {
 	Sync() error
 	Truncate(size int64) error
 	// Allocate makes the file this long, with room on the disk. The new part reads as zeros.
+	// The error is errors.ErrUnsupported on a file system that cannot do so.
 	Allocate(size int64) error
 	// Evict lets the kernel forget its copy of what has been flushed.
 	Evict()
@@ -106,6 +109,14 @@ func syncPath(path string) error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
+// Evict implements Disk. It is only advice, so it has no error.
+func (d *Dir) Evict(name string, size int64) {
+	if f, err := os.Open(filepath.Join(d.path, name)); err == nil {
+		_ = unix.Fadvise(int(f.Fd()), 0, size, unix.FADV_DONTNEED)
+		_ = f.Close()
+	}
+}
+
 // Space implements Disk.
 func (d *Dir) Space() (free, total int64, err error) {
 	var s unix.Statfs_t
@@ -122,8 +133,12 @@ func (d *Dir) Witness(size int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Allocating now turns a full file system into an error, not a signal at the first store.
-	if err = os.NewSyscallError("fallocate", unix.Fallocate(int(f.Fd()), 0, 0, int64(size))); err == nil {
+	// Writing it now turns a full file system into an error, not a signal at the first store.
+	content := make([]byte, size)
+	if _, err = f.ReadAt(content, 0); err == io.EOF {
+		_, err = f.WriteAt(content, 0)
+	}
+	if err == nil {
 		d.mapped, err = unix.Mmap(int(f.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	}
 	return d.mapped, errors.Join(err, f.Close())
@@ -196,7 +211,8 @@ func (w *pacedWriter) Write(p []byte) (int, error) {
 
 func (w *pacedWriter) sync() error {
 	err := w.file.Sync()
-	if w.synced = w.at; !w.cached {
+	w.synced = w.at
+	if !w.cached {
 		w.file.Evict()
 	}
 	return err
@@ -216,4 +232,35 @@ func create(disk Disk, name string, content func(*pacedWriter) error) (File, int
 		return nil, 0, errors.Join(err, f.Close(), disk.Remove(name))
 	}
 	return f, w.at, nil
+}
+
+// writeFile makes a durable file that holds data.
+func writeFile(disk Disk, name string, data []byte) error {
+	f, _, err := create(disk, name, func(w *pacedWriter) error {
+		_, err := w.Write(data)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return f.Close()
+}
+
+// remove removes files, and does not mind those that are gone.
+func remove(disk Disk, names ...string) error {
+	for _, name := range names {
+		if err := disk.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeAll removes the files whose names have a prefix.
+func removeAll(disk Disk, prefix string) error {
+	names, err := fs.Glob(disk, prefix+"*")
+	if err != nil {
+		return err
+	}
+	return remove(disk, names...)
 }

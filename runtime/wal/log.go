@@ -3,7 +3,8 @@
 //
 // One thread owns a Log. It writes each block with one system call.
 // Flushes, new segments, checkpoints and deletions are jobs on other threads, and
-// Poll collects their results. After any error the Log takes no more writes.
+// Poll collects their results. After any error the Log takes no more writes,
+// except that a checkpoint or a segment for which there is no room is tried again later.
 package wal
 
 import (
@@ -15,13 +16,16 @@ import (
 
 	"instep/runtime/record"
 	"instep/runtime/schema"
-	"instep/runtime/wire"
 )
 
 // Options are the settings of a Log. The zero value of each is its default.
 type Options struct {
 	// Retain is how many bytes of log are kept, unless recovery needs more or the disk is nearly full. The default is 2 GiB.
 	Retain int64
+	// Budget is the most bytes that the data folder should take. It never takes more than its share of the disk's free space.
+	Budget int64
+	// Sharers is how many hosts have their data folders on this file system. The default is 1.
+	Sharers int
 	// FlushDelay is added to each flush, to measure what a slower disk would do.
 	FlushDelay time.Duration
 }
@@ -48,6 +52,8 @@ type Stats struct {
 	Position                     int64 // the end of the log
 	Kept                         int64 // bytes of log on disk
 	Unchecked                    int64 // bytes of log that were deleted before they were checked
+	Budget, Used                 int64 // bytes that the data folder may take, and does
+	Scrubbed, Rotten             int64 // bytes that the scrub has read, and files in which it found damage
 }
 
 // Log is an open log.
@@ -56,7 +62,7 @@ type Log struct {
 	stats Stats
 	err   error
 
-	header     record.Header // of the segment that is being written
+	header     record.Header // of the segment that is being written, but with the latest Checks
 	headerSize int64         // roughly
 	file       File
 	place      record.Place
@@ -72,6 +78,8 @@ type Log struct {
 
 	segments
 	checkpoints
+	tidier
+	scrubber
 }
 
 // task is a job that runs at most once at a time.
@@ -102,6 +110,17 @@ func (l *Log) finished(t *task) bool {
 	return l.check(t.err) == nil
 }
 
+// ranOutOfRoom collects a task that has failed for lack of space, and gives its error. The Log goes on.
+func (l *Log) ranOutOfRoom(t *task) error {
+	if !t.running || !t.done.Load() || !isFull(t.err) {
+		return nil
+	}
+	t.running = false
+	t.done.Store(false)
+	l.untidy = true
+	return t.err
+}
+
 // check keeps the first error.
 func (l *Log) check(err error) error {
 	if l.err == nil {
@@ -113,7 +132,8 @@ func (l *Log) check(err error) error {
 // Stats is the counts so far.
 func (l *Log) Stats() Stats {
 	s := l.stats
-	s.Position, s.Kept = l.place.Position, l.place.Position-l.starts[0]
+	s.Position, s.Kept = l.place.Position, l.place.Position-l.kept[0].start
+	s.Budget, s.Used = l.space.budget, l.space.used
 	return s
 }
 
@@ -131,17 +151,21 @@ func (l *Log) begin(kind record.Kind, clock uint64) {
 		l.roll()
 	}
 	clock = max(clock, l.clock+1)
-	l.block = wire.AppendUint(record.BeginBlock(l.block, kind), clock-l.clock)
+	l.block = record.BeginBlock(l.block, kind, clock-l.clock, l.place.Position-l.flushed)
 	l.clock = clock
 }
 
 // Add adds a node's events to the block.
-func (l *Log) Add(slot int, events []byte) { l.block = record.AppendChunk(l.block, slot, events) }
+func (l *Log) Add(slot int, events []byte) {
+	l.block = l.header.AppendChunk(l.block, slot, events, &l.header.Checks[slot])
+	l.nodes[slot].logged += int64(len(events))
+}
 
 // End hands the block to the kernel, and tells the witness.
 func (l *Log) End() error {
-	if l.block = slices.Grow(l.block, pageSize); l.write(l.block) != nil {
-		return l.err
+	l.block = slices.Grow(l.block, pageSize)
+	if err := l.write(l.block, l.header.Seal(l.block, l.place)); err != nil {
+		return err
 	}
 	l.witness.Place = l.place
 	l.witness.Store(l.memory, l.half)
@@ -149,17 +173,19 @@ func (l *Log) End() error {
 	if l.spareSize == 0 && l.offset() >= l.prepareAt {
 		l.prepare()
 	}
+	if l.place.Position >= l.measureFrom {
+		l.untidy = true
+	}
 	return nil
 }
 
 func (l *Log) offset() int64 { return l.place.Position - l.header.Start.Position }
 
-// write appends a block. A segment grows past its size until the next is ready.
-func (l *Log) write(block []byte) error {
+// write appends a sealed block. A segment grows past its size until the next is ready.
+func (l *Log) write(block []byte, end record.Place) error {
 	if l.err != nil {
 		return l.err
 	}
-	end := record.Seal(block, l.place)
 	padded := block
 	if from, to := l.offset(), l.offset()+int64(len(block)); l.header.Reused && to > toPageEnd(from) {
 		padded = append(block, zeros[:toPageEnd(to)-to]...)
@@ -215,18 +241,21 @@ func (l *Log) flushJob() func() error {
 	l.full, l.closing, l.flushing = nil, full, l.place.Position
 	return func() error {
 		time.Sleep(l.FlushDelay)
-		var err error
 		for _, s := range full {
-			err = errors.Join(err, s.file.Sync())
-		}
-		err = errors.Join(err, file.Sync())
-		for _, s := range full {
-			if err == nil {
-				// From here on a reader can tell if the segments after this one are missing.
-				err = s.file.Truncate(s.used)
+			if err := s.file.Sync(); err != nil {
+				return err
 			}
 		}
-		return err
+		if err := file.Sync(); err != nil {
+			return err
+		}
+		for _, s := range full {
+			// From here on a reader can tell if the segments after this one are missing.
+			if err := s.file.Truncate(s.used); err != nil {
+				return err
+			}
+		}
+		return nil
 	}
 }
 
@@ -255,8 +284,10 @@ func (l *Log) Poll() (flushed bool, err error) {
 		flushed = l.finished(&l.flush)
 		l.flushEnded(flushed)
 	}
-	l.finished(&l.spare)
-	l.pollCheckpoints()
+	l.pollSpare()
+	l.pollCheckpoint()
+	l.pollScrub()
+	l.pollTidy()
 	return flushed, l.err
 }
 
@@ -274,7 +305,10 @@ func (l *Log) Wait() (flushed bool, err error) {
 // Stop marks the log as ended on purpose, and flushes it. No flush may be running.
 func (l *Log) Stop() error {
 	l.begin(record.KindStop, 0)
-	return errors.Join(l.End(), l.Flush())
+	if err := l.End(); err != nil {
+		return err
+	}
+	return l.Flush()
 }
 
 // Close closes the files, and returns the Log's first error.
@@ -284,7 +318,8 @@ func (l *Log) Close() error {
 		l.flushEnded(l.finished(&l.flush))
 		l.Disk.Wait()
 	}
-	err := errors.Join(l.err, l.file.Close(), removeRetired(l.Disk))
+	l.closeScrubbed()
+	err := errors.Join(l.err, l.file.Close(), removeAll(l.Disk, retiredPrefix))
 	for _, s := range l.full {
 		err = errors.Join(err, s.file.Close())
 	}

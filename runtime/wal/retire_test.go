@@ -9,6 +9,7 @@ import (
 	"instep/runtime/schema"
 	"instep/runtime/sim"
 	"instep/runtime/wal"
+	"instep/runtime/wire"
 )
 
 // restored is the state of one node: that of its checkpoint.
@@ -16,8 +17,8 @@ type restored string
 
 func (s *restored) Reset()                   { *s = "" }
 func (s *restored) Replay(int, string) error { return nil }
-func (s *restored) Restore(_ *record.Checkpoint, state string) error {
-	*s = restored(state)
+func (s *restored) Restore(_ *record.Checkpoint, state *wire.Reader) error {
+	*s = restored(state.Rest())
 	return nil
 }
 

@@ -3,7 +3,6 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"time"
 
 	"instep/runtime/record"
@@ -21,8 +20,8 @@ const (
 	retiredPrefix = "retired-"
 	// A write to an old segment goes on to the end of its page, or the kernel would read that page first.
 	pageSize = 4096
-	// A header may be this much longer than the first, as its numbers grow.
-	headerSlack = 256
+	// A header and its copy may be this much longer than the first, and more for each node, as their numbers grow.
+	headerSlack, checkSlack = 512, 20
 )
 
 // segments is the part of a Log that makes its files.
@@ -35,9 +34,14 @@ type segments struct {
 
 	full          []fullSegment // not flushed yet
 	closing       []fullSegment // in the running flush
-	starts        []int64       // of each segment on disk; the last is header.Number
+	kept          []keptSegment // all on disk; the last is being written
 	prepareAt     int64         // the offset at which the next is made
 	flushesBefore int64         // the last segment began
+}
+
+type keptSegment struct {
+	number int
+	start  int64
 }
 
 type fullSegment struct {
@@ -52,8 +56,13 @@ type retiredSegment struct {
 
 func (s retiredSegment) name() string { return fmt.Sprint(retiredPrefix, s.number) }
 
-func (l *Log) minSegment() int64 { return min(1<<20, l.Retain/8) + l.headerSize }
-func (l *Log) maxSegment() int64 { return min(32<<20, l.Retain/8) + l.headerSize }
+func (l *Log) minSegment() int64 { return l.segmentUpTo(1 << 20) }
+func (l *Log) maxSegment() int64 { return l.segmentUpTo(32 << 20) }
+
+// segmentUpTo is the size of a segment for this many bytes of blocks, or for fewer if the retention or the budget is small.
+func (l *Log) segmentUpTo(size int64) int64 {
+	return l.headerSize + min(size, l.Retain/8, max(l.space.budget/32, pageSize))
+}
 
 // prepare starts to make the next segment.
 func (l *Log) prepare() {
@@ -63,7 +72,7 @@ func (l *Log) prepare() {
 	zeroed := l.offset() < (l.stats.Flushes-l.flushesBefore+1)*largeFlush
 	makeFile := func() (File, error) { return createSegment(l.Disk, number, size, zeroed) }
 	if l.spareUsed = len(l.retired) > 0; l.spareUsed {
-		old, head := l.retired[0], l.headerSize+headerSlack
+		old, head := l.retired[0], l.headerSize+headerSlack+checkSlack*int64(len(l.nodes))
 		l.retired, size = l.retired[1:], min(old.size, l.maxSegment())
 		makeFile = func() (File, error) { return reuseSegment(l.Disk, old.name(), number, head) }
 	}
@@ -87,15 +96,21 @@ func (w *pacedWriter) zero(size int64) (err error) {
 
 func createSegment(disk Disk, number int, size int64, zeroed bool) (File, error) {
 	f, _, err := create(disk, record.SegmentName(number), func(w *pacedWriter) error {
-		if w.cached = true; zeroed {
-			return w.zero(size)
+		w.cached = true
+		if !zeroed {
+			if err := w.file.Allocate(size); !errors.Is(err, errors.ErrUnsupported) {
+				return err
+			}
 		}
-		return w.file.Allocate(size)
+		return w.zero(size)
 	})
 	if err != nil {
 		return nil, err
 	}
-	return f, disk.SyncDir()
+	if err := disk.SyncDir(); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
 }
 
 // reuseSegment gives a retired segment a new number, once the place of its header is blank on disk.
@@ -107,34 +122,57 @@ func reuseSegment(disk Disk, retired string, number int, head int64) (File, erro
 	if err != nil {
 		return nil, err
 	}
-	return f, errors.Join(disk.Rename(retired, record.SegmentName(number)), disk.SyncDir())
+	if err := rename(disk, retired, record.SegmentName(number)); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+// rename gives a file another name, durably.
+func rename(disk Disk, from, to string) error {
+	if err := disk.Rename(from, to); err != nil {
+		return err
+	}
+	return disk.SyncDir()
+}
+
+// pollSpare collects the next segment. If the disk had no room for it, this one grows until the next try.
+func (l *Log) pollSpare() {
+	if l.ranOutOfRoom(&l.spare) != nil {
+		l.spareSize = 0
+		l.prepareAt = l.offset() + l.minSegment()/16
+	}
+	l.finished(&l.spare)
 }
 
 func toPageEnd(offset int64) int64 { return (offset + pageSize - 1) &^ (pageSize - 1) }
 
 // roll moves to the spare segment.
 func (l *Log) roll() {
+	if l.spoilt {
+		l.spoilt = false
+		l.wholeFrom = l.place.Position
+		l.due = 0
+	}
 	l.full = append(l.full, fullSegment{l.file, l.offset()})
 	l.header.Boot, l.header.Reused = nil, l.spareUsed
 	l.enter(l.spareFile, l.header.Number+1, l.spareSize)
-	l.spareFile, l.spareSize, l.untidy = nil, 0, true
+	l.spareFile, l.spareSize = nil, 0
+	l.untidy = true
 }
 
+// enter begins a segment in an empty file.
 func (l *Log) enter(f File, number int, size int64) {
-	l.file, l.starts, l.flushesBefore = f, append(l.starts, l.place.Position), l.stats.Flushes
-	l.header.Number, l.header.Size, l.header.Start, l.header.Clock = number, size, l.place, l.clock
+	l.file = f
+	l.kept = append(l.kept, keptSegment{number, l.place.Position})
+	l.flushesBefore = l.stats.Flushes
+	l.header.Number = number
+	l.header.Size = size
+	l.header.Start = l.place
+	l.header.Clock = l.clock
 	// Hosts that share a disk and a load would otherwise all write their zeros at once.
 	l.prepareAt = l.headerSize + (size-l.headerSize)*int64(8+l.Random()%40)/64
-	if block, err := l.header.Block(); l.check(err) == nil {
-		_ = l.write(block) // l.err has it
+	if blocks, end, err := l.header.Blocks(); l.check(err) == nil {
+		_ = l.write(blocks, end) // l.err has it
 	}
-}
-
-// removeRetired removes the segments that wait to be used again.
-func removeRetired(disk Disk) error {
-	names, err := fs.Glob(disk, retiredPrefix+"*")
-	for _, name := range names {
-		err = errors.Join(err, disk.Remove(name))
-	}
-	return err
 }

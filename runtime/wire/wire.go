@@ -32,6 +32,7 @@ type Reader struct {
 	data string
 	at   int
 	bad  bool
+	more *stream // nil if data is the whole input
 }
 
 // NewReader reads data from its start.
@@ -41,18 +42,37 @@ func NewReader(data string) Reader { return Reader{data: data} }
 func (r *Reader) Bad() bool { return r.bad }
 
 // Fail marks the input as malformed and skips the rest of it.
-func (r *Reader) Fail() { r.bad, r.at = true, len(r.data) }
+func (r *Reader) Fail() {
+	r.bad = true
+	r.at = len(r.data)
+	r.more = nil
+}
 
-// Offset is the number of bytes read.
+// Offset is the number of bytes read. It means nothing for a stream.
 func (r *Reader) Offset() int { return r.at }
 
 // Rest is the input that has not been read.
-func (r *Reader) Rest() string { return r.data[r.at:] }
+func (r *Reader) Rest() string {
+	if r.more != nil {
+		r.fetch(r.Left())
+	}
+	return r.data[r.at:]
+}
 
 // Byte reads one byte.
-func (r *Reader) Byte() byte {
+func (r *Reader) Byte() byte { return r.byteOr((*Reader).fetchByte) }
+
+// byteOr and uintOr take their slow paths as parameters, since Go then still inlines them.
+func (r *Reader) byteOr(slow func(*Reader) byte) byte {
 	if r.at >= len(r.data) {
-		r.bad = true
+		return slow(r)
+	}
+	r.at++
+	return r.data[r.at-1]
+}
+
+func (r *Reader) fetchByte() byte {
+	if !r.fetch(1) {
 		return 0
 	}
 	r.at++
@@ -63,7 +83,17 @@ func (r *Reader) Byte() byte {
 func (r *Reader) Bool() bool { return r.Byte() != 0 }
 
 // Uint reads what AppendUint wrote.
-func (r *Reader) Uint() uint64 {
+func (r *Reader) Uint() uint64 { return r.uintOr((*Reader).longUint) }
+
+func (r *Reader) uintOr(slow func(*Reader) uint64) uint64 {
+	if r.at >= len(r.data) || r.data[r.at] >= 0x80 {
+		return slow(r)
+	}
+	r.at++
+	return uint64(r.data[r.at-1])
+}
+
+func (r *Reader) longUint() uint64 {
 	var u uint64
 	for at, shift := r.at, uint(0); uint(at) < uint(len(r.data)) && shift < 64; at, shift = at+1, shift+7 {
 		c := r.data[at]
@@ -73,13 +103,16 @@ func (r *Reader) Uint() uint64 {
 			return u
 		}
 	}
+	if held := len(r.data) - r.at; held < binary.MaxVarintLen64 && r.fetch(held+1) {
+		return r.longUint()
+	}
 	r.Fail()
 	return 0
 }
 
 // Int reads what AppendInt wrote.
 func (r *Reader) Int() int64 {
-	u := r.Uint()
+	u := r.longUint()
 	return int64(u>>1) ^ -int64(u&1)
 }
 
@@ -87,7 +120,7 @@ func (r *Reader) Int() int64 {
 // bytes that remain, so it is safe to allocate by.
 func (r *Reader) Count() int {
 	n := r.Uint()
-	if n > uint64(len(r.data)-r.at) {
+	if n > uint64(r.Left()) {
 		r.Fail()
 		return 0
 	}
@@ -113,8 +146,7 @@ func (r *Reader) TextOrCopy(copied bool) string {
 
 // Take reads n bytes.
 func (r *Reader) Take(n int) string {
-	if n > len(r.data)-r.at {
-		r.Fail()
+	if n > len(r.data)-r.at && !r.fetch(n) {
 		return ""
 	}
 	r.at += n

@@ -1,0 +1,81 @@
+package record
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"syscall"
+)
+
+// pageSize is the unit in which the kernel fails to read a file.
+const pageSize = 4096
+
+type randomAccess interface {
+	io.ReaderAt
+	fs.File
+}
+
+// file reads a page that the disk cannot give as all ones. A bad sector is then
+// damage like any other, and costs only what it held.
+type file struct{ randomAccess }
+
+func (f *file) ReadAt(p []byte, at int64) (int, error) {
+	n, err := f.randomAccess.ReadAt(p, at)
+	for errors.Is(err, syscall.EIO) {
+		end := min(len(p), n+pageSize-int((at+int64(n))%pageSize))
+		for ; n < end; n++ {
+			p[n] = 0xff
+		}
+		if n == len(p) {
+			return n, nil
+		}
+		var more int
+		more, err = f.randomAccess.ReadAt(p[n:], at+int64(n))
+		n += more
+	}
+	return n, err
+}
+
+func openFile(dir fs.FS, name string) (*file, int64, error) {
+	opened, err := dir.Open(name)
+	if err != nil {
+		return nil, 0, err
+	}
+	info, err := opened.Stat()
+	f, ok := opened.(randomAccess)
+	if err == nil && (!ok || !info.Mode().IsRegular()) {
+		err = fmt.Errorf("%s is not a regular file", name)
+	}
+	if err != nil {
+		closeFile(opened)
+		return nil, 0, err
+	}
+	return &file{f}, info.Size(), nil
+}
+
+// closeFile closes a file that was only read, so an error means nothing.
+func closeFile(f fs.File) { _ = f.Close() }
+
+// ReadFile reads a whole file of a data folder, even one with bad sectors.
+func ReadFile(dir fs.FS, name string) ([]byte, error) {
+	f, size, err := openFile(dir, name)
+	if err != nil {
+		return nil, err
+	}
+	defer closeFile(f)
+	return f.readRange(0, size)
+}
+
+// readRange gives the bytes between two offsets, or those of them that the file has.
+func (f *file) readRange(from, to int64) ([]byte, error) {
+	if from >= to {
+		return nil, nil
+	}
+	b := make([]byte, to-from)
+	n, err := f.ReadAt(b, from)
+	if err == io.EOF {
+		err = nil
+	}
+	return b[:n], err
+}

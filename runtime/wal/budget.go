@@ -1,0 +1,101 @@
+package wal
+
+import (
+	"errors"
+	"io/fs"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// A data folder has a budget: what it takes now, plus its share of the free space. The budget must
+// hold each node's last checkpoint, the next one while it is written, the log since the oldest
+// of them, and a margin for the log's growth meanwhile. All else is kept only while there is room.
+const (
+	// The margin is four segments and this part of the budget.
+	marginShare = 8
+	// Other programs use the disk too. Nothing that recovery can do without is kept with
+	// less than a twentieth of it free, or this much if that is less.
+	maxReserve = 8 << 30
+	// measurePeriod is the longest time between two readings of the space.
+	measurePeriod = 5 * time.Second
+)
+
+// space is a reading of the disk.
+type space struct {
+	budget int64
+	used   int64 // without the checkpoint that is being written
+	low    bool  // less than the reserve is free
+	aside  bool  // there are files that were set aside
+}
+
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// measure reads the space. Any thread may call it.
+func (c *Config) measure() (space, error) {
+	entries, err := fs.ReadDir(c.Disk, ".")
+	if err != nil {
+		return space{}, err
+	}
+	var s space
+	for _, e := range entries {
+		info, err := e.Info()
+		if err != nil {
+			continue // it has been renamed or removed since
+		}
+		s.budget += info.Size()
+		if e.Name() != tempFile {
+			s.used += info.Size()
+		}
+		s.aside = s.aside || strings.HasPrefix(e.Name(), asidePrefix)
+	}
+	free, total, err := c.Disk.Space()
+	s.low = free < min(total/20, maxReserve)
+	s.budget += free / int64(max(c.Sharers, 1))
+	if c.Budget > 0 {
+		s.budget = min(s.budget, c.Budget)
+	}
+	return s, err
+}
+
+// room is what the budget has left once the next checkpoint is written.
+func (l *Log) room() int64 {
+	next := l.expected
+	if l.written == nil {
+		next = 0
+		for i := range l.nodes {
+			next = max(next, l.nodes[i].nextSize())
+		}
+	}
+	return l.space.budget - l.space.used - next
+}
+
+func (l *Log) margin() int64 { return l.space.budget/marginShare + 4*l.maxSegment() }
+
+// setSafeUntil works out how far the log can grow from the position at which the space was read.
+// Each byte may also add two to the next checkpoint.
+func (l *Log) setSafeUntil(position int64) { l.safeUntil = position + (l.room()-3*l.maxSegment())/3 }
+
+// Behind reports whether the log has outrun the work that makes room for it. Nodes should take no steps meanwhile.
+func (l *Log) Behind() bool {
+	return l.place.Position >= l.safeUntil && (l.tidying.running || l.spare.running || l.written != nil)
+}
+
+// Full reports whether the nodes' state is about as large as the budget can hold, so that it should not grow.
+func (l *Log) Full() bool {
+	var all, largest int64
+	for i := range l.nodes {
+		all += l.nodes[i].size
+		largest = max(largest, l.nodes[i].size)
+	}
+	return all > 0 && all+largest+l.margin()+l.space.budget/marginShare > l.space.budget
+}
+
+// makesRoom reports whether the node with the oldest checkpoint should have a new one early. That
+// lets segments go and, if the state was too large, shows whether it has shrunk.
+func (l *Log) makesRoom(oldest *saved) bool {
+	if l.pressed && l.place.Position-oldest.last() >= 2*l.maxSegment() {
+		return true
+	}
+	return time.Duration(l.clock-l.savedAt)*time.Microsecond > calmPeriod/time.Duration(len(l.nodes)) && l.Full()
+}
