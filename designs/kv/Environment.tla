@@ -72,7 +72,10 @@ EXTENDS Workload, Plots
         plot := Tail(plot);
         with (s = Head(plot)) {
             apart := s.apart;
-            if (s.deaf # {}) { links := [n \in Node |-> IF n \in s.deaf THEN <<>> ELSE links[n]]; };
+            if (s.deaf # {}) {
+                links := [n \in Node |-> IF n \in s.deaf THEN <<>> ELSE links[n]];
+                pulseLinks := [n \in Node |-> IF n \in s.deaf THEN <<>> ELSE pulseLinks[n]];
+            };
             electionTimer := s.elections;
             beatTimer := s.beats;
             settleTimer := s.settlings;

@@ -10,6 +10,7 @@ VARIABLES clients, boots, monitor, chosen, owed, node,
 
 Leaders == {n \in Node : role[n] = "leader"}
 Started == {n \in Node : role[n] # "new" \/ sure[n] \/ nonce[n] # 0}
+Whole == {n \in Node : applied[n] >= 0}  \* the others are taking a snapshot
 Lesser(a, b) == IF a < b THEN a ELSE b
 Elements(sequence) == {sequence[i] : i \in DOMAIN sequence}
 Held(n) == LogBase(log[n]) + 1..LogLast(log[n])
@@ -44,6 +45,9 @@ LeadersWereElected == \A a \in Leaders : NoSureMajority(LAMBDA n : term[n] < ter
 (* No majority would confirm a read for a deposed leader. *)
 NoStaleRead == chosen # <<>> => NoSureMajority(LAMBDA n : term[n] < chosen[Len(chosen)].term)
 
+(* A node that has dropped its table holds no entries, and does not lead. *)
+HollowNodesFollow == \A n \in Node \ Whole : Held(n) = {} /\ role[n] \in {"new", "follower"}
+
 (* A node serves only as a leader that has applied all that earlier leaders committed. *)
 ServersAreCurrent ==
     \A n \in Node : serving[n] =>
@@ -63,7 +67,7 @@ CommittedEntriesAgree ==
     \A n \in Node :
         /\ commit[n] <= Len(chosen) /\ commit[n] <= LogLast(log[n])
         /\ \A i \in LogBase(log[n]) + 1..commit[n] : LogAt(log[n], i) = chosen[i].entry
-        /\ LogBase(log[n]) <= applied[n] /\ (n \in Started => applied[n] <= commit[n])
+        /\ (n \in Whole => LogBase(log[n]) <= applied[n]) /\ (n \in Started => applied[n] <= commit[n])
         /\ baseTerm[n] = IF LogBase(log[n]) = 0 THEN 0 ELSE chosen[LogBase(log[n])].entry.term
 
 (* The same without a ghost, for a recording. It compares the last entry that two nodes have both committed. *)
@@ -89,7 +93,7 @@ AcknowledgedEntriesAreKept ==
 
 (* A node's table and request ids are what the specification makes of the entries that it has applied. *)
 TablesFollowTheLog ==
-    \A n \in Node :
+    \A n \in Whole :
         LET store == StoreAt(chosen, applied[n])
             remembered == {store.used[i] : i \in LogBase(ids[n]) + 1..Len(store.used)}
         IN /\ applied[n] <= Len(chosen)

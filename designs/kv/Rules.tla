@@ -6,7 +6,7 @@
 EXTENDS Workload
 
 CONSTANT Node
-VARIABLES pc, links, clients, operator, boots, chosen,
+VARIABLES pc, links, pulseLinks, clients, operator, boots, chosen,
           term, log, baseTerm, blank, applied, role, serving, sure, nonce, commit, votes, nonces, blanks,
           match, round, confirmed, echo, served, reads, later, writes
 
@@ -17,15 +17,18 @@ Runs(n) == pc[n] # "start" /\ pc'[n] # "start"
 Leads(n) == role[n] = "leader" /\ role'[n] = "leader" /\ term'[n] = term[n]
 
 (* The messages that node n reads in this step: one or none. *)
-Read(n) ==
-    LET Left(lane) == Len(links[n][lane]) - Len(LinkLane(links'[n], lane))
-    IN {links[n][lane][Left(lane)] : lane \in {l \in DOMAIN links[n] : Left(l) > 0}}
+ReadFrom(before, after) ==
+    LET Left(lane) == Len(before[lane]) - Len(LinkLane(after, lane))
+    IN {before[lane][Left(lane)] : lane \in {l \in DOMAIN before : Left(l) > 0}}
+Read(n) == ReadFrom(links[n], links'[n]) \cup ReadFrom(pulseLinks[n], pulseLinks'[n])
 Reads(n, type, Is(_)) == \E m \in Read(n) : m.type = type /\ Is(m)
 
 (* The messages that enter a lane in this step, each with its sender. *)
-Sent == UNION {{[from |-> lane[1], early |-> lane[2] = "early", body |-> links'[n][lane][Len(links'[n][lane])]] :
-                   lane \in {l \in DOMAIN links'[n] : Len(links'[n][l]) > Len(LinkLane(links[n], l))}} :
-               n \in {p \in Node : links'[p] # links[p]}}
+SentOn(before, after) ==
+    UNION {{[from |-> lane[1], early |-> lane[2] = "early", body |-> after[n][lane][Len(after[n][lane])]] :
+               lane \in {l \in DOMAIN after[n] : Len(after[n][l]) > Len(LinkLane(before[n], l))}} :
+           n \in {p \in Node : after[p] # before[p]}}
+Sent == SentOn(links, links') \cup SentOn(pulseLinks, pulseLinks')
 
 EntryTerm(entries, termOfBase, i) == IF i > LogBase(entries) THEN LogAt(entries, i).term ELSE termOfBase
 FinalTerm(n) == EntryTerm(log[n], baseTerm[n], LogLast(log[n]))
@@ -39,9 +42,12 @@ Notes(n, m) == nonces'[n][m.from] = m.nonce /\ (m.blank => m.from \in blanks'[n]
 IsHonest(n, m) ==
     /\ m.from = n /\ m.term = term'[n]
     /\ "nonce" \in DOMAIN m => m.nonce = (IF sure[n] THEN 0 ELSE nonce[n]) /\ m.blank = blank[n]
-    /\ m.type \in {"append", "piece", "probe"} => Leads(n)
-    /\ m.type = "probe" => m.round = round'[n] /\ round'[n] > round[n]
+    /\ m.type \in {"append", "piece", "probe", "beat"} => Leads(n)
+    /\ m.type \in {"probe", "beat"} => m.round = round'[n] /\ round'[n] > round[n]
     /\ m.type = "confirm" => Reads(n, "probe", LAMBDA p : p.term = m.term /\ p.round = m.round) /\ (m.ok => sure[n])
+    /\ m.type = "report" => /\ m.round = 0 \/ Reads(n, "beat", LAMBDA p : p.term = m.term /\ p.round = m.round)
+                            /\ m.ok => sure[n]
+    /\ m.type = "more" => m.commit = commit'[n]
     /\ (m.type = "ack" /\ m.ok) => \E a \in Read(n) : a.term = m.term
     /\ m.type = "ask" => /\ term'[n] > term[n] /\ m.boot = nonce[n]
                          /\ m.index = LogLast(log[n]) /\ m.logTerm = FinalTerm(n)
@@ -52,7 +58,7 @@ IsHonest(n, m) ==
 
 (* A flush releases the messages of earlier steps, so those are judged only where disks are not buffered. *)
 MessagesAreHonest ==
-    [][\A s \in Sent : (s.early \/ UnflushedSteps(s.from) = 0) => IsHonest(s.from, s.body)]_links
+    [][\A s \in Sent : (s.early \/ UnflushedSteps(s.from) = 0) => IsHonest(s.from, s.body)]_<<links, pulseLinks>>
 
 (********************************* Elections *********************************)
 
@@ -97,13 +103,15 @@ AcknowledgementsAreCounted ==
 
 (* A leader commits an entry of its own term that a majority of sure nodes has, or a join *)
 (* entry that all have and that names the unsure. A follower commits only what it was sent. *)
+(* A leader also learns from a follower what was committed before.                        *)
 CommitsNeedAQuorum ==
     [][\A n \in Node : (commit'[n] # commit[n] /\ Runs(n)) =>
         LET i == commit'[n]
             entry == LogAt(log[n], i)
             copies == {n} \cup {p \in Node : match[n][p] >= i}
         IN /\ i > commit[n]
-           /\ IF Leads(n)
+           /\ IF Reads(n, "more", LAMBDA m : m.term = term[n] /\ i = m.commit) THEN i <= Len(chosen)
+              ELSE IF Leads(n)
               THEN /\ entry.term = term[n]
                    /\ \/ IsMajority({p \in copies : nonces[n][p] = 0})
                       \/ /\ copies = Node /\ ~IsMajority(blanks[n]) /\ entry.cmd.op = "join"
@@ -127,7 +135,8 @@ RoundsNeedAQuorum ==
     [][\A n \in Node : Runs(n) =>
         /\ round'[n] >= round[n]
         /\ \A p \in Node : echo'[n][p] > echo[n][p] =>
-            Reads(n, "confirm", LAMBDA m : m.from = p /\ m.term = term[n] /\ m.ok /\ m.round >= echo'[n][p])
+            \E type \in {"confirm", "report"} :
+                Reads(n, type, LAMBDA m : m.from = p /\ m.term = term[n] /\ m.ok /\ m.round >= echo'[n][p])
         /\ (confirmed'[n] > confirmed[n] /\ role[n] = "leader") =>
             IsMajority({n} \cup {p \in Node : echo'[n][p] >= confirmed'[n]})]_<<round, echo, confirmed>>
 
@@ -153,4 +162,14 @@ RepliesAreEarned ==
            /\ \A w \in Queued(writes[n]) : Own(w) =>
                 /\ IsResult(r.body) => w.index \in DOMAIN chosen /\ chosen[w.index].entry.term = served[n]
                 /\ IsRedirect(r.body) => IsLost(w.index, served[n])]_clients
+
+(* A request id is refused for lack of memory only after a round, and only if it neither has run nor is in the log. *)
+RetriesAreNotRefused ==
+    [][\A n \in Node : \A r \in {x \in clients[n].requests \ clients'[n].requests : x.body.id # ""} :
+        LET Own(q) == q.conn = r.conn /\ q.seq = r.seq
+            used == StoreAt(chosen, applied[n]).used
+        IN /\ \A a \in clients'[n].replies : Own(a) => ~IsOutOfMemory(a.body)
+           /\ (\E q \in Waiting(n)' : Own(q) /\ q.cmd.op = "refused") =>
+                /\ \A i \in DOMAIN used : used[i].id # r.body.id
+                /\ \A i \in applied[n] + 1..LogLast(log[n]) : LogAt(log[n], i).cmd.id # r.body.id]_clients
 =============================================================================

@@ -3,11 +3,11 @@
 EXTENDS Workload
 
 CONSTANTS Replicas, Node, Majority, Leaders
-VARIABLES links, clients, boots, beatTimer, apart, plot, script, faultsBefore, issued, monitor, chosen, answered,
-          role, serving, sure, log, applied, ids, pieces, placed
+VARIABLES links, pulseLinks, clients, boots, beatTimer, apart, plot, script, faultsBefore, issued, monitor, chosen, answered,
+          role, serving, sure, log, applied, ids, cursor, placed
 
 Unparted(from, to) == (from \in apart) = (to \in apart)
-Silent == \A n \in Node : \A lane \in DOMAIN links[n] : ~Unparted(lane[1], n)
+Silent == \A n \in Node : \A lane \in DOMAIN links[n] \cup DOMAIN pulseLinks[n] : ~Unparted(lane[1], n)
 Serving == {n \in Node : serving[n]}
 AllNodes == Node
 Minorities == {nodes \in SUBSET Node : Cardinality(nodes) < Majority}
@@ -40,7 +40,7 @@ Prompt == {"start", "Answer", "AnswerLater", "Apply", "Commit", "Take", "Replica
            "Admit", "Lead", "Open", "Stand", "DropRead", "Close", "Obey", "Collect", "Broken"}
 Tidy == Prompt \cup {"Compact"}
 (* Messages are delivered at once too, so that five nodes stay within reach. *)
-Lockstep == (Prompt \cup {"Receive", "scene"}) \ {"Admit"}
+Lockstep == (Prompt \cup {"Listen", "Receive", "scene"}) \ {"Admit"}
 
 (********************************** Goals ************************************)
 
@@ -48,7 +48,7 @@ Crashed == FaultsSoFar > 0
 Rejoined == \E n \in Node : sure[n] /\ boots[n].state = "unknown"
 Rebuilt == \E n \in Node : sure[n] /\ boots[n].state = "blank" /\ LogBase(log[n]) > 0
 (* A step that completes a snapshot of several pieces. *)
-Installed == \E n \in Node : pieces[n] > 0 /\ pieces'[n] = 0 /\ applied'[n] > applied[n]
+Installed == \E n \in Node : cursor[n].i > 0 /\ applied'[n] > applied[n]
 IdForgotten == \E n \in Node : LogBase(ids[n]) > 0
 Placed == \E n \in Serving : placed[n]
 LeaderChanged == \E a, b \in answered : a.node # b.node

@@ -115,5 +115,6 @@ Serve(store, request) ==
 IsRedirect(reply) == reply.kind = "moved"
 IsUnknown(reply) == reply = SaysError("ERR outcome unknown: the write may still take effect")
 IsInterrupted(reply) == reply = SaysError("ERR read interrupted by a change of leader")
+IsOutOfMemory(reply) == reply = SaysError("OOM command not allowed when used memory > 'maxmemory'.")
 IsResult(reply) == ~IsRedirect(reply) /\ ~IsUnknown(reply) /\ ~IsInterrupted(reply)
 =============================================================================

@@ -87,6 +87,7 @@ Unanswered(monitor, id, session) ==
 Judge(monitor, id, reply, session) ==
     LET request == monitor.pending[id].op
     IN CASE IsRedirect(reply)    -> LinRefuse(monitor, id)
+         [] IsOutOfMemory(reply) -> IF OnlyReads(request) \/ request.op = "del" THEN Impossible(monitor) ELSE LinRefuse(monitor, id)
          [] IsInterrupted(reply) -> IF OnlyReads(request) THEN LinRefuse(monitor, id) ELSE Impossible(monitor)
          [] IsUnknown(reply)     -> IF OnlyReads(request) THEN Impossible(monitor) ELSE Unanswered(monitor, id, session)
          [] OTHER                -> IF IsVoid(request, session) THEN Impossible(monitor) ELSE LinReturn(monitor, id, reply, Serve)

@@ -37,7 +37,7 @@ var All = []Plant{
 	},
 	{
 		Name:   "late-snapshot-cuts",
-		Edits:  []Edit{{"else if (HasEntry(log, baseTerm, m.index, m.logTerm)) { Ack(m, TRUE, m.index); }", ""}},
+		Edits:  []Edit{{`else if (applied # Hollow /\ HasEntry(log, baseTerm, m.index, m.logTerm)) { Ack(m, TRUE, m.index); }`, ""}},
 		Config: "late.cfg", Breaks: "CommittedEntriesAreKept",
 	},
 	{
