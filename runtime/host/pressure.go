@@ -8,6 +8,7 @@ func (h *Host) SetPressure(p node.Pressure) {
 		return
 	}
 	h.pressure = p
+	h.mesh.Tight = p != node.MemoryAmple
 	for _, m := range h.members {
 		m.SetPressure(p)
 		m.activate()

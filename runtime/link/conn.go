@@ -11,8 +11,6 @@ import (
 
 	"instep/runtime/netio"
 	"instep/runtime/quota"
-	"instep/runtime/record"
-	"instep/runtime/wire"
 )
 
 // hello is what each end says of itself.
@@ -54,6 +52,8 @@ type conn struct {
 	greeting   uint64 // how many hellos the mesh had answered, with this one's
 	heard      time.Duration
 	envelope   Envelope
+	assemblies map[streamID]*assembly
+	announced  int // the sum of their sizes
 }
 
 func (m *Mesh) dial(p *peer) {
@@ -121,6 +121,8 @@ func (c *conn) handle(kind byte, body []byte) error {
 	switch {
 	case kind == kindData && c.open:
 		return c.data(body)
+	case kind == kindPart && c.open:
+		return c.part(body)
 	case kind == kindRefusal && c.peer != nil:
 		return refusal{string(body[:min(len(body), 256)]), true}
 	case c.open:
@@ -208,21 +210,6 @@ func (c *conn) establish() error {
 	return nil
 }
 
-func (c *conn) data(body []byte) error {
-	m := c.mesh
-	r := wire.NewReader(string(body))
-	m.clock = max(m.clock, record.ReadWord(&r))
-	m.stats.ReceivedBytes += int64(frameHead + 1 + len(body))
-	for r.Offset() < len(body) {
-		message := readMessage(&r, &c.envelope)
-		if r.Bad() || !m.Receiver.Receive(c.peer.host, &c.envelope, message) {
-			return errMalformed
-		}
-		m.stats.Received++
-	}
-	return nil
-}
-
 func (c *conn) close(cause error) {
 	if c.closed {
 		return
@@ -253,7 +240,10 @@ func (c *conn) close(cause error) {
 	if p == nil || p.conn != c {
 		return
 	}
-	p.conn, p.frame, p.pause = nil, p.frame[:0], min(max(2*p.pause, minRedial), maxRedial)
+	p.conn = nil
+	p.frame = p.frame[:0]
+	p.backlog = backlog{}
+	p.pause = min(max(2*p.pause, minRedial), maxRedial)
 	if p.redial = m.Net.Now() + p.pause; refused {
 		p.redial += refusedRedial
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // Version is the version of the protocol.
-const Version = 1
+const Version = 2
 
 // The kinds of frame.
 const (
@@ -19,17 +19,18 @@ const (
 	kindProof   = 'P' // a proof
 	kindRefusal = 'R' // the reason, as text
 	kindData    = 'D' // Word clock, then messages; a ping has none
+	kindPart    = 'M' // Word clock, Uint size of a message's body, then the message with the next part of that
 )
 
 const (
 	frameHead = 8 // length and checksum
 	dataHead  = frameHead + 1 + 8
-	// A frame is ended when it reaches fullFrame, since one kept message keeps all of it in memory.
+	// A frame is ended when it reaches fullFrame, so that it holds up no other stream for long.
 	fullFrame    = 48 << 10
 	maxHandshake = 4 << 10
 	// MaxMessage is the size of the largest message. A larger one is dropped.
 	MaxMessage = 64 << 20
-	maxFrame   = MaxMessage + 2*fullFrame
+	maxFrame   = 2 * fullFrame
 )
 
 var (
@@ -68,6 +69,9 @@ func readMessage(r *wire.Reader, e *Envelope) (body string) {
 }
 
 func beginFrame(b []byte, kind byte) []byte { return append(record.AppendWord(b[:0], 0), kind) }
+
+// beginData begins a frame that has a clock, which is filled in when it is sent.
+func beginData(b []byte, kind byte) []byte { return record.AppendWord(beginFrame(b, kind), 0) }
 
 func sealFrame(frame []byte) []byte {
 	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHead))

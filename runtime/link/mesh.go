@@ -14,8 +14,11 @@
 //
 //	Uint group, Uint from, Uint to, Uint resource<<2|lane<<1|ack, Word nonce, Uint seq, String body
 //
-// A message is lost if its peer is not connected, if too much is queued, or if
-// the connection breaks. None is repeated or overtaken, across connections too.
+// A message that is larger than a frame goes in parts. When the network is slower than
+// the sender, streams take turns, so a heartbeat does not wait behind another stream's data.
+//
+// A message is lost if its peer is not connected, if too much is queued, or if the connection
+// breaks. None is repeated, or overtaken by one of its own stream, across connections too.
 package link
 
 import (
@@ -27,7 +30,6 @@ import (
 
 	"instep/runtime/deploy"
 	"instep/runtime/netio"
-	"instep/runtime/record"
 )
 
 const (
@@ -39,8 +41,6 @@ const (
 	minRedial     = 5 * time.Millisecond
 	maxRedial     = 100 * time.Millisecond
 	refusedRedial = time.Second
-	// maxQueued is how many bytes may wait for one peer before messages are dropped.
-	maxQueued = 32 << 20
 	// absentAfter is how long a peer may be without a connection before that is logged.
 	absentAfter = 3 * time.Second
 )
@@ -78,6 +78,11 @@ type Stats struct {
 // Mesh is one host's connections to the others. It belongs to the thread that polls its Net.
 type Mesh struct {
 	Config
+	// Tight says that memory is short, so that less is queued for a slow peer.
+	Tight bool
+
+	congested []*peer  // with a backlog
+	spare     [][]byte // buffers for frames
 	listener  netio.Listener
 	byHost    []*peer // nil for a host that shares no group
 	peers     []*peer
@@ -97,6 +102,7 @@ type peer struct {
 	generation int   // the highest known
 	greeting   uint64
 	frame      []byte
+	backlog    backlog
 	heard      time.Duration
 	sent       time.Duration
 	redial     time.Duration // when
@@ -165,7 +171,7 @@ func (m *Mesh) Stats() Stats {
 	for _, p := range m.peers {
 		if p.connected() {
 			s.Connected++
-			s.Queued += p.conn.stream.Queued()
+			s.Queued += p.conn.stream.Queued() + p.backlog.bytes
 		}
 	}
 	return s
@@ -177,37 +183,56 @@ func (m *Mesh) Stamp(clock uint64) { m.sentClock = clock }
 // Send queues a message for another host. The caller bounds those that are not droppable.
 func (m *Mesh) Send(host int, e *Envelope, body []byte, droppable bool) {
 	p := m.byHost[host]
-	if !p.connected() || len(body) > MaxMessage || droppable && p.conn.stream.Queued() > maxQueued {
+	switch {
+	case !p.connected() || len(body) > MaxMessage:
 		m.stats.Dropped++
-		return
+	case p.mayPass(e, len(body)):
+		m.pass(p, e, body)
+		m.stats.Sent++
+	case droppable && !m.hasRoom(p):
+		m.stats.Dropped++
+	default:
+		m.enqueue(p, e, body)
+		m.stats.Sent++
 	}
-	if len(p.frame) > dataHead && len(p.frame)+len(body) > fullFrame {
-		m.write(p)
-	}
-	if len(p.frame) == 0 {
-		p.frame, m.pending = record.AppendWord(beginFrame(p.frame, kindData), 0), append(m.pending, p)
-	}
-	p.frame = appendMessage(p.frame, e, body)
-	m.stats.Sent++
 }
 
-// Flush writes the queued messages to their connections.
+// pass adds a message to the peer's frame, which leaves ahead of its backlog.
+func (m *Mesh) pass(p *peer, e *Envelope, body []byte) {
+	if len(p.frame) > dataHead && len(p.frame)+len(body) > fullFrame {
+		m.endFrame(p)
+	}
+	if len(p.frame) == 0 {
+		p.frame = beginData(p.frame, kindData)
+		m.pending = append(m.pending, p)
+	}
+	p.frame = appendMessage(p.frame, e, body)
+}
+
+// Flush writes the queued messages to their connections. If some must wait for room, it
+// also flushes the Net. Call it after each Poll, so that those leave as room comes.
 func (m *Mesh) Flush() {
 	for _, p := range m.pending {
 		if len(p.frame) > 0 {
-			m.write(p)
+			m.endFrame(p)
 		}
 	}
 	m.pending = m.pending[:0]
+	if len(m.congested) > 0 {
+		m.drain()
+	}
 }
 
-func (m *Mesh) write(p *peer) {
-	binary.LittleEndian.PutUint64(p.frame[frameHead+1:], m.sentClock)
-	p.conn.stream.Write(sealFrame(p.frame))
-	m.stats.SentBytes += int64(len(p.frame))
-	if p.frame, p.sent = p.frame[:0], m.Net.Now(); cap(p.frame) > 1<<20 {
-		p.frame = nil
-	}
+func (m *Mesh) endFrame(p *peer) {
+	m.write(p, p.frame)
+	p.frame = p.frame[:0]
+}
+
+func (m *Mesh) write(p *peer, frame []byte) {
+	binary.LittleEndian.PutUint64(frame[frameHead+1:], m.sentClock)
+	p.conn.stream.Write(sealFrame(frame))
+	m.stats.SentBytes += int64(len(frame))
+	p.sent = m.Net.Now()
 }
 
 // Deadline is when Tick next has work that should not wait.
@@ -230,8 +255,8 @@ func (m *Mesh) Tick() {
 		switch {
 		case p.connected():
 			if now-p.sent >= pingAfter && len(p.frame) == 0 && p.conn.stream.Queued() == 0 {
-				p.frame = record.AppendWord(beginFrame(p.frame, kindData), 0)
-				m.write(p)
+				p.frame = beginData(p.frame, kindData)
+				m.endFrame(p)
 			}
 		case p.conn != nil || p.host < m.Host:
 		case now >= p.redial:

@@ -272,6 +272,9 @@ func (c *conn) land() {
 	}
 	for len(c.flying) > 0 && c.flying[0].at <= w.now {
 		p := c.flying[0]
+		if c.flyingBytes > window {
+			c.net.Wake() // as the kernel does when a socket has room again
+		}
 		c.flying, c.flyingBytes = c.flying[1:], c.flyingBytes-len(p.data)
 		if !to.closed {
 			to.arrive(p)
