@@ -59,6 +59,7 @@ func (c *collector) collected() {
 			headroom = min(perCycle, headroom+maxBurst)
 			c.giveBack.Reset(calm)
 		}
+		headroom = min(headroom, mostHeadroom(live))
 		debug.SetGCPercent(int(min(100*headroom/live+1, 400)))
 	}
 }

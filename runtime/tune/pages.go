@@ -19,6 +19,7 @@ func HugePages() { afterEachCollection(new(hugePages).advise) }
 type hugePages struct {
 	size uint64  // of the heap when it was last advised
 	end  uintptr // of what has been advised
+	done bool    // the heap has grown too large for them
 }
 
 // advise covers what the heap has grown by. It is only advice, so errors are ignored.
@@ -27,10 +28,16 @@ func (h *hugePages) advise() {
 	for _, class := range []string{"objects", "unused", "free", "released", "stacks"} {
 		size += metric("/memory/classes/heap/" + class + ":bytes")
 	}
-	if size &^= 1<<22 - 1; size < hugeFrom || size == h.size {
+	if size &^= 1<<22 - 1; size < hugeFrom || size == h.size || h.done {
 		return
 	}
 	h.size = size
+	// A huge page brings back the parts of it that Go has released, so near the budget the heap gets no more.
+	if budget := ceiling.Load(); budget > 0 && size > uint64(budget)*3/4 {
+		_ = unix.Prctl(unix.PR_SET_THP_DISABLE, 1, 0, 0, 0)
+		h.done = true
+		return
+	}
 	probe := make([]byte, 1<<17) // too large for a stack
 	inHeap := uintptr(unsafe.Pointer(&probe[0]))
 	maps, _ := os.ReadFile("/proc/self/maps")

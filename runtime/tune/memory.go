@@ -1,0 +1,62 @@
+package tune
+
+import (
+	"context"
+	"math"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync/atomic"
+)
+
+// programBytes is about what is resident of a node's binary, which Go does not count.
+const programBytes = 16 << 20
+
+// ceiling is the resident size that the process is to stay under, or 0.
+var ceiling atomic.Int64
+
+// Fit keeps the process's resident size under a budget, for as long as what is live
+// allows. A tenth is left for the kernel, which charges a cgroup for sockets and dirty pages.
+func Fit(budget int64) {
+	ceiling.Store(budget)
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(budget - budget/10 - programBytes)
+	}
+}
+
+// Needed is the memory that the process cannot give back: what the last collection
+// found live, and what the program and Go's runtime take beside the heap.
+func Needed() int64 {
+	needed := programBytes + metric("/gc/heap/live:bytes") + metric("/memory/classes/total:bytes")
+	for _, class := range []string{"objects", "unused", "free", "released"} {
+		needed -= metric("/memory/classes/heap/" + class + ":bytes")
+	}
+	return int64(needed)
+}
+
+// mostHeadroom is how far the heap may grow before the next collection. Near the
+// budget that is little, since only a collection shows that the budget is running out.
+func mostHeadroom(live uint64) uint64 {
+	budget := ceiling.Load()
+	if budget == 0 {
+		return math.MaxUint64
+	}
+	return uint64(max(budget/24, budget*2/3-int64(live)))
+}
+
+// Collections signals soon after each garbage collection, until ctx is done.
+func Collections(ctx context.Context) <-chan struct{} {
+	signals := make(chan struct{}, 1)
+	var collected func(struct{})
+	collected = func(struct{}) {
+		select {
+		case signals <- struct{}{}:
+		default:
+		}
+		if ctx.Err() == nil {
+			runtime.AddCleanup(new([32]byte), collected, struct{}{})
+		}
+	}
+	collected(struct{}{})
+	return signals
+}
