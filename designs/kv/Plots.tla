@@ -47,6 +47,11 @@ StillWriting == Plot(<<
     Scene({3}, {},  0, {},     1, <<"incr">>, <<"get">>),
     Scene({3}, {1}, 3, {1, 2}, 1, <<>>,       <<"get">>)>>)
 
+(* A follower that is still writing an entry answers a beat, and fails. *)
+StillReporting == Plot(<<
+    Interlude({3}, {1}, 1),
+    [Scene({3}, {}, 0, {2}, 1, <<"incr">>, <<"get">>) EXCEPT !.beats = 1]>>)
+
 (* A leader that has served a read is cut off and replaced, and is asked again. *)
 Deposed == Plot(<<
     Calmly(Scene({3}, {1}, 1, {}, 1, <<"get">>, <<>>)),
@@ -126,7 +131,7 @@ RunsAgain == Plot(<<
     Passage({}, {1}, 0)>>)
 
 LatePlots == {ResentLate, SnapshotSentLate, LeadInTurn, RunsAgain}
-LeaderPlots == {CopyFails(1), CopyFails(2), VoterFails, LeadsAgain, HandsOver, StillWriting}
+LeaderPlots == {CopyFails(1), CopyFails(2), VoterFails, LeadsAgain, HandsOver, StillWriting, StillReporting}
 RejoinPlots == {Forgets(1), Forgets(2), Returns, Deposed}
 FivePlots == {OldLeaderIsVisited, OldCandidateIsVisited}
 SnapshotPlots == {FallsBehind}
