@@ -69,7 +69,13 @@ func (m *machine) checkpoints() {
 	encode := m.members.fresh("encode")
 	m.implement("Snapshot() func(*node.Encoder)", func(w *writer) {
 		w.line("frozen := *n")
-		m.eachPlace(func(place string, t *types.Type) { w.shareInPlace("frozen"+place[1:], t, w.edited) })
+		m.eachPlace(func(place string, t *types.Type) {
+			if t.IsTable() && w.edited(t) {
+				w.line("frozen%s = %s", place[1:], call(place, "Borrow"))
+			} else {
+				w.shareInPlace("frozen"+place[1:], t, w.edited)
+			}
+		})
 		w.line("return frozen.%s", encode)
 	}, "frozen")
 	m.method("", encode+"(e *node.Encoder)", func(w *writer) {

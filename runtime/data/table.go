@@ -14,7 +14,10 @@ type Table struct{ entries table.Table }
 // Share lets the result be kept while t is edited. It takes a moment for each page of t.
 func (t Table) Share() Table { return Table{t.entries.Clone()} }
 
-// Release says that the result of a Share will not be used again.
+// Borrow is Share for a copy that will soon be given back with Release. Edits meanwhile copy no pages.
+func (t Table) Borrow() Table { return Table{t.entries.Borrow()} }
+
+// Release says that the result of Borrow will not be used again.
 func (t Table) Release() { t.entries.Release() }
 
 // Len is the number of keys.

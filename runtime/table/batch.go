@@ -24,7 +24,6 @@ const (
 type deferred struct {
 	puts    []put
 	putting [4]uint64 // a bit for the low byte of each of their digests
-	aside   Table     // earlier Puts, while the pages are on loan
 	line    [lineSize]uint64
 	joined  uint
 }
@@ -56,21 +55,38 @@ func (s *state) enqueue(key, value string) {
 	p := &s.puts[len(s.puts)-1]
 	p.key, p.value, p.hash = key, value, h
 	s.putting[h>>6&3] |= 1 << (h & 63)
-	switch {
-	case len(s.puts) < maxPuts && len(value) <= maxDeferred:
-	case s.waitsForPages():
-		s.putAside()
-	default:
-		s.makePuts()
+	if len(s.puts) >= maxPuts || len(value) > maxDeferred {
+		s.settle(s.waitsForPages())
 	}
 }
 
 // settled makes the deferred Puts, and reports whether the table ever had an entry.
 func (t Table) settled() bool {
-	if t.state != nil && (len(t.puts) > 0 || t.aside.state != nil) {
-		t.makePuts()
+	if t.state != nil && (len(t.puts) > 0 || t.aside != nil) {
+		t.settle(t.waitsForPages())
 	}
 	return t.state != nil
+}
+
+// settle makes the deferred Puts, aside or in the pages. In the pages, they follow what was kept aside.
+func (s *state) settle(aside bool) {
+	if !aside {
+		if s.aside != nil {
+			s.putBack()
+		}
+		s.makePuts()
+		return
+	}
+	for _, p := range s.puts {
+		s.join(p.hash)
+	}
+	for _, p := range s.puts {
+		s.putAside(p.hash, p.key, p.value)
+	}
+	if s.aside != nil {
+		s.aside.written.settled()
+	}
+	s.forgetPuts()
 }
 
 // waiting is the last deferred Put of a key, or nil.
@@ -86,9 +102,6 @@ func (s *state) waiting(h uint64, key string) *put {
 }
 
 func (s *state) makePuts() {
-	if s.aside.state != nil {
-		s.putBack()
-	}
 	n := len(s.puts)
 	for i := range n + min(n, putLag) {
 		s.join(s.puts[min(i, n-1)].hash)

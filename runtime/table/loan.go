@@ -2,22 +2,36 @@ package table
 
 import "sync/atomic"
 
-// A checkpoint's clone lives for a moment, in which a busy table is written all over.
-// Copying each page would stop its node for long. So a large table keeps its writes aside
-// while its pages are on loan, unless they come to more than a share of it.
-const (
-	asideFrom  = 4 << 20 // bytes
-	asideShare = 4
-)
+// A checkpoint's clone lives for a moment, in which a busy table is written all over. Copying
+// each page would stop its node for long, and double its memory. So a table of at least
+// asideFrom bytes keeps its edits aside while its pages are on loan.
+const asideFrom = 4 << 20
 
-// loan is the pages that one owner had when it was cloned.
+// loan is the pages that one owner had when it lent them.
 type loan struct {
 	owner    uint64
 	returned atomic.Bool
-	overdue  bool // the original has stopped waiting for them
 }
 
-// Release says that a clone will not be used again, so that its original need not copy the pages that they share.
+// overlay is the edits that have been kept aside. No key is in both of its tables.
+type overlay struct {
+	written, removed Table
+	// What they add to the pages' count and size.
+	count int
+	size  int64
+}
+
+// Borrow is Clone for a copy that will soon be given back with Release.
+func (t Table) Borrow() Table {
+	clone, owner := t.clone()
+	if clone.state != nil {
+		clone.borrowed = &loan{owner: owner}
+		t.lent = clone.borrowed
+	}
+	return clone
+}
+
+// Release says that the result of Borrow will not be used again, so that its original need not copy the pages that they share.
 func (t Table) Release() {
 	if t.state != nil && t.borrowed != nil {
 		t.borrowed.returned.Store(true)
@@ -37,28 +51,60 @@ func (s *state) reclaim() {
 	s.lent = nil
 }
 
-// waitsForPages reports whether writes should go aside.
+// waitsForPages reports whether edits should go aside.
 func (s *state) waitsForPages() bool {
-	l := s.lent
-	return l != nil && !l.overdue && !l.returned.Load() && s.size >= asideFrom && s.aside.Size() < s.size/asideShare
+	return s.lent != nil && s.size >= asideFrom && !s.lent.returned.Load()
 }
 
-// putAside moves the deferred Puts aside.
-func (s *state) putAside() {
-	for _, p := range s.puts {
-		s.aside.Put(p.key, p.value)
+// overlaid reports whether an edit of key has been kept aside.
+func (o *overlay) overlaid(key string) bool {
+	return o != nil && (o.written.Has(key) || o.removed.Has(key))
+}
+
+// uncount starts an edit that goes aside, by taking the key's present entry out of the totals.
+func (s *state) uncount(h uint64, key string) *overlay {
+	if s.aside == nil {
+		s.aside = new(overlay)
 	}
-	s.forgetPuts()
+	if s.look(h, key); s.last.slot.used() {
+		s.aside.count--
+		s.aside.size -= int64(len(key) + len(s.last.value))
+	}
+	s.last.valid = false
+	return s.aside
 }
 
-// putBack makes the writes that were kept aside. They come before the deferred Puts.
+func (s *state) putAside(h uint64, key, value string) {
+	o := s.uncount(h, key)
+	o.count++
+	o.size += int64(len(key) + len(value))
+	o.removed.Delete(key)
+	o.written.Put(key, value)
+}
+
+func (s *state) removeAside(h uint64, key string) {
+	o := s.uncount(h, key)
+	o.written.Delete(key)
+	o.removed.Put(key, "")
+	o.removed.settled()
+}
+
+// putBack makes the edits that were kept aside. They come before the deferred Puts.
 func (s *state) putBack() {
-	aside, later := s.aside, s.puts
-	if s.aside, s.puts = (Table{}), nil; s.lent != nil {
-		s.lent.overdue = true
+	o := s.aside
+	later := s.puts
+	putting := s.putting
+	s.reclaim()
+	s.lent = nil
+	s.aside = nil
+	s.puts = nil
+	for key := range o.removed.Scan() {
+		s.remove(key)
 	}
-	for key, value := range aside.Scan() {
+	for key, value := range o.written.Scan() {
 		s.enqueue(key, value)
 	}
-	s.puts = append(s.puts, later...)
+	s.makePuts()
+	s.puts = later
+	s.putting = putting
 }

@@ -31,7 +31,8 @@ type state struct {
 	owner uint64 // pages that carry it may be edited in place
 	// The loans of its pages to its last clone, and of its original's pages to it.
 	lent, borrowed *loan
-	chunk          []byte // where strings are copied out to
+	aside          *overlay // nil unless edits were made while the pages were on loan
+	chunk          []byte   // where strings are copied out to
 	lends          bool
 	last           lookup
 	deferred
@@ -53,6 +54,9 @@ func (t Table) Len() int {
 	if !t.settled() {
 		return 0
 	}
+	if t.aside != nil {
+		return t.count + t.aside.count
+	}
 	return t.count
 }
 
@@ -60,6 +64,9 @@ func (t Table) Len() int {
 func (t Table) Size() int64 {
 	if !t.settled() {
 		return 0
+	}
+	if t.aside != nil {
+		return t.size + t.aside.size
 	}
 	return t.size
 }
@@ -93,16 +100,25 @@ func (s *state) locate(key string) slot {
 		h := digest.String(key)
 		if put := s.waiting(h, key); put != nil {
 			s.last.value, s.last.page, s.last.slot = put.value, nil, tagOf(h)
-		} else if s.aside.Has(key) {
-			s.last.value, s.last.page, s.last.slot = s.aside.last.value, nil, tagOf(h)
 		} else {
-			p := s.pages[s.place(h)]
-			i, value, _ := p.find(h, key)
-			s.last.value, s.last.page, s.last.slot = value, p, p.slots[i]
+			s.look(h, key)
 		}
 		s.last.key, s.last.valid = key, true
 	}
 	return s.last.slot
+}
+
+// look leaves key's slot and value in s.last, without regard to the deferred Puts.
+func (s *state) look(h uint64, key string) {
+	if o := s.aside; o != nil && o.written.Has(key) {
+		s.last.value, s.last.page, s.last.slot = o.written.last.value, nil, tagOf(h)
+	} else if o != nil && o.removed.Has(key) {
+		s.last.value, s.last.page, s.last.slot = "", nil, free
+	} else {
+		p := s.pages[s.place(h)]
+		i, value, _ := p.find(h, key)
+		s.last.value, s.last.page, s.last.slot = value, p, p.slots[i]
+	}
 }
 
 // Lend says whether the strings from Get need be valid only until the table is edited, which saves a copy.
@@ -144,15 +160,30 @@ func (t *Table) Delete(key string) {
 	if !t.Has(key) {
 		return
 	}
-	t.settled()
-	t.last.valid = false
+	waits := t.waitsForPages()
+	t.settle(waits)
+	if waits {
+		t.removeAside(digest.String(key), key)
+	} else {
+		t.remove(key)
+	}
+}
+
+func (s *state) remove(key string) {
+	s.last.valid = false
 	h := digest.String(key)
-	p := t.own(h)
-	i, old, _ := p.find(h, key)
-	t.count--
-	t.size -= int64(len(key) + len(old))
+	p := s.own(h)
+	i, old, found := p.find(h, key)
+	if !found {
+		return
+	}
+	s.count--
+	s.size -= int64(len(key) + len(old))
 	p.remove(i)
-	t.tidy(p, h)
+	// Deletes are how a full host makes room, so they give memory back sooner than other edits.
+	if p.waste > 256+len(p.data)/16+len(p.large)*8 {
+		s.install(p.rebuild(p.depth, 0, 0), h)
+	}
 }
 
 // Merge puts every entry of other into t.
@@ -169,12 +200,22 @@ func (t *Table) Merge(other *Table) {
 // Clone returns a table with the same content, at the cost of a pointer for
 // each page. It may be handed to another goroutine.
 func (t Table) Clone() Table {
-	if !t.settled() {
-		return t
+	clone, _ := t.clone()
+	return clone
+}
+
+// clone also gives the owner that the shared pages had.
+func (t Table) clone() (clone Table, owner uint64) {
+	if t.state == nil {
+		return t, 0
 	}
+	t.settle(false)
 	t.reclaim()
-	t.lent, t.borrowed, t.owner = &loan{owner: t.owner}, nil, owners.Add(1)
-	return Table{&state{pages: slices.Clone(t.pages), depth: t.depth, count: t.count, size: t.size, owner: owners.Add(1), borrowed: t.lent}}
+	owner = t.owner
+	t.lent = nil
+	t.borrowed = nil
+	t.owner = owners.Add(1)
+	return Table{&state{pages: slices.Clone(t.pages), depth: t.depth, count: t.count, size: t.size, owner: owners.Add(1)}}, owner
 }
 
 // All yields each key and value. The table must not be edited meanwhile.
@@ -219,7 +260,7 @@ func (t Table) Digest() uint64 {
 	return sum
 }
 
-// between yields the entries of each page that holds digests in low..high.
+// between yields each entry whose digest is in low..high, and others of the same pages.
 func (t Table) between(low, high uint64) iter.Seq2[string, string] {
 	return func(yield func(string, string) bool) {
 		if !t.settled() {
@@ -232,10 +273,16 @@ func (t Table) between(low, high uint64) iter.Seq2[string, string] {
 			}
 			last = p
 			for _, s := range p.slots {
-				if s.used() && !yield(p.entry(s)) {
+				if !s.used() {
+					continue
+				}
+				if key, value := p.entry(s); !t.aside.overlaid(key) && !yield(key, value) {
 					return
 				}
 			}
+		}
+		if t.aside != nil {
+			t.aside.written.between(low, high)(yield)
 		}
 	}
 }

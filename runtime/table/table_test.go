@@ -66,7 +66,8 @@ func TestRandomEditsAndClonesMatchAMap(t *testing.T) {
 				twins[gone].table.Release()
 				twins = slices.Delete(twins, gone, gone+1)
 			default:
-				twins = append(twins, &twin{w.table.Clone(), maps.Clone(w.want)})
+				copyOf := []func() Table{w.table.Clone, w.table.Borrow}[i%2]
+				twins = append(twins, &twin{copyOf(), maps.Clone(w.want)})
 			}
 		}
 		for _, w := range twins {
@@ -84,7 +85,7 @@ func TestAReleasedCloneCostsNoCopies(t *testing.T) {
 	table, keys := fill(20_000)
 	value := strings.Repeat("w", 100)
 	if allocations := testing.AllocsPerRun(3, func() {
-		table.Clone().Release()
+		table.Borrow().Release()
 		for _, key := range keys {
 			table.Put(key, value)
 		}
@@ -96,7 +97,7 @@ func TestAReleasedCloneCostsNoCopies(t *testing.T) {
 func TestWritesWhileOnLoan(t *testing.T) {
 	for seed := range uint64(8) {
 		r := rand.New(rand.NewPCG(seed, 2))
-		table, keys := fill(40_000)
+		table, keys := fill(50_000)
 		w, clone, wentAside := &twin{table, maps.Collect(table.All())}, (*twin)(nil), false
 		for i := range 100_000 {
 			key := keys[r.IntN(1+r.IntN(len(keys)))][:19+r.IntN(2)]
@@ -104,17 +105,19 @@ func TestWritesWhileOnLoan(t *testing.T) {
 			case p < 10_000:
 				w.want[key] = strings.Repeat(string(rune('a'+i%26)), []int{100, 100, 100, 7, 2000}[r.IntN(5)])
 				w.table.Put(key, w.want[key])
-			case p < 19_995:
+			case p < 18_000:
 				if got, _ := w.table.Get(key); got != w.want[key] {
 					t.Fatalf("seed %d: Get(%q) = %q, want %q", seed, key, got, w.want[key])
 				}
-			case p == 19_995:
+			case p < 19_995:
 				w.table.Delete(key)
 				delete(w.want, key)
+			case p == 19_995:
+				w.check(t)
 			case clone == nil:
-				clone = &twin{w.table.Clone(), maps.Clone(w.want)}
+				clone = &twin{w.table.Borrow(), maps.Clone(w.want)}
 			default:
-				wentAside = wentAside || w.table.aside.Len() > 0
+				wentAside = wentAside || w.table.aside != nil
 				clone.check(t)
 				clone.table.Release()
 				clone = nil
@@ -124,6 +127,48 @@ func TestWritesWhileOnLoan(t *testing.T) {
 			t.Errorf("seed %d: no write went aside", seed)
 		}
 	}
+}
+
+func liveBytes() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// A full host deletes keys, and a leader reads buckets, while a checkpoint is being written.
+func TestEditsWhileOnLoanCopyNoPages(t *testing.T) {
+	table, keys := fill(100_000)
+	clone := table.Borrow()
+	before := liveBytes()
+	for i, key := range keys[:4000] {
+		if i%2 == 0 {
+			table.Delete(key)
+		} else {
+			table.Put(key, "new")
+		}
+	}
+	var count int
+	for i := range int64(7) {
+		count += table.Bucket(i, 7).Len()
+	}
+	if grown := liveBytes() - before; grown > table.Size()/10 || count != 98_000 {
+		t.Errorf("a table of %d bytes grew by %d, and its buckets have %d keys", table.Size(), grown, count)
+	}
+	runtime.KeepAlive([]any{clone, keys})
+}
+
+func TestDeletesGiveMemoryBack(t *testing.T) {
+	table, keys := fill(100_000)
+	size := table.Size()
+	before := liveBytes()
+	for _, key := range keys[:15_000] {
+		table.Delete(key)
+	}
+	if freed := before - liveBytes(); freed < size/10 {
+		t.Errorf("deleting 15%% of %d bytes freed %d", size, freed)
+	}
+	runtime.KeepAlive([]any{table, keys})
 }
 
 func TestBucketsPartitionTheTable(t *testing.T) {
