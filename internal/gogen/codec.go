@@ -230,7 +230,7 @@ func (w *writer) decodeParts(t *types.Type) {
 			kind, w.resets = "Scratch", w.resets+"d."+slab+".Reset()\n"
 		}
 		w.slabs = append(w.slabs, fmt.Sprintf("%s data.%s[%s]", slab, kind, w.goType(t.Elem)))
-		w.line("items := d.%s.Make(r.Count())", slab)
+		w.line("items := d.%s.Read(r)", slab)
 		w.block("for i := range items", func() { w.decodeInto("items[i]", "r", "*d", t.Elem) })
 		w.line("v = data.SeqOf(items...)")
 	case t.Kind == types.Log && t.Elem.Kind == types.None:
