@@ -232,6 +232,8 @@ func newSocket(addr netip.AddrPort) (int, unix.Sockaddr, error) {
 	for _, option := range [][3]int{
 		{unix.SOL_SOCKET, unix.SO_REUSEADDR, 1},
 		{unix.IPPROTO_TCP, unix.TCP_NODELAY, 1},
+		// What the kernel has not sent yet can no longer be overtaken, so it gets little ahead of time.
+		{unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 256 << 10},
 		{unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1},
 		{unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, 120},
 		{unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, 20},

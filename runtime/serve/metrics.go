@@ -33,6 +33,7 @@ func (s *server) metrics(w http.ResponseWriter, r *http.Request) {
 	p.nodes(nodes)
 	p.clients(clients)
 	p.process(s.started)
+	p.memory(s.memory.Reading())
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(p)
 	// A compressor would take 2 MiB in each process, for a page of a few kilobytes.

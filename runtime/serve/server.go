@@ -14,6 +14,7 @@ import (
 
 	"instep/runtime/admin"
 	"instep/runtime/balance"
+	"instep/runtime/budget"
 	"instep/runtime/deploy"
 	"instep/runtime/front"
 	"instep/runtime/hints"
@@ -48,6 +49,8 @@ type server struct {
 	mayPart bool         // the clients may get a thread of their own
 	front   *front.Front // nil if they may not
 	policy  front.Policy
+
+	memory *budget.Gauge
 
 	clientNet netio.Net
 	seats     *quota.Clients
@@ -156,6 +159,7 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 	}
 	// Beside its nodes' ports, a host listens for peers, hints and tools.
 	s.seats = quota.NewClients(len(c.Peers(id)), len(c.NodesOn(id))*len(clientPorts(d))+3)
+	s.watchMemory()
 	if err := s.openNet(routes); err != nil {
 		return err
 	}
@@ -198,6 +202,7 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 		return err
 	}
 	if s.host, err = host.New(s.config); err == nil {
+		s.followMemory()
 		s.balancer = s.newBalancer()
 		s.config.Log.Info("started", "pid", os.Getpid(), "took", time.Since(s.started))
 		go releaseRecovery()

@@ -1,0 +1,51 @@
+package serve
+
+import (
+	"context"
+
+	"instep/runtime/budget"
+	"instep/runtime/node"
+	"instep/runtime/tune"
+)
+
+// One part in clientShare of the memory budget, within bounds, is for unread replies, and as much again for partial requests.
+const (
+	clientShare    = 12
+	minClientBytes = 24 << 20
+	maxClientBytes = 256 << 20
+)
+
+// watchMemory finds the host's budget, and passes the pressure on to its nodes. It comes before recovery, which must fit too.
+func (s *server) watchMemory() {
+	s.memory = budget.NewGauge(budget.NewLimits(s.config.Cluster, s.config.Host))
+	s.memory.OnBudget = func(bytes int64) {
+		s.config.Log.Info("memory budget", "mib", bytes>>20)
+		// An embedding program tunes its own collector.
+		if s.callers == nil {
+			tune.Fit(bytes)
+		}
+		go s.do(context.Background(), s.followMemory) //nolint:errcheck // it fails only if the host has stopped
+	}
+	s.memory.OnPressure = func(r budget.Reading) {
+		log := s.config.Log.Info
+		if r.Pressure == node.MemoryFull {
+			log = s.config.Log.Warn
+		}
+		log("memory is "+r.Pressure.String(), "used_mib", r.Used>>20, "budget_mib", r.Budget>>20)
+		go s.do(context.Background(), s.followMemory) //nolint:errcheck // as above
+	}
+	s.closers = append(s.closers, s.memory.Start())
+}
+
+// followMemory gives the gauge's last reading to the nodes and the clients' buffers.
+func (s *server) followMemory() {
+	r := s.memory.Reading()
+	s.host.SetPressure(r.Pressure)
+	s.seats.Buffers = int(min(max(r.Budget/clientShare, minClientBytes), maxClientBytes))
+}
+
+func (p *page) memory(r budget.Reading) {
+	p.gauge("memory_budget_bytes", "The host's memory budget.", float64(r.Budget))
+	p.gauge("memory_used_bytes", "Memory that the host could not give back, as of the last garbage collection.", float64(r.Used))
+	p.gauge("memory_pressure", "0 if memory is ample, 1 if it is tight, 2 if it is full.", float64(r.Pressure))
+}
