@@ -272,6 +272,7 @@ func TestClocksAndNoncesConform(t *testing.T) {
 	then := p.do("clock", 1, 0, 0)
 	p.await("clock", 1, 0, func(now int64) bool { return now > then })
 	p.bounds["MaxClock"] = p.rename("clock", slices.Sort)
+	p.bounds["NoncesInAnyOrder"] = 0
 	nonces := p.rename("nonce", func([]int64) {})
 	p.conforms(entry{"clock", 1, 0, 0, p.last().got - 1}, entry{"nonce", 2, 0, 0, int64(nonces)})
 	p.verify()

@@ -115,3 +115,44 @@ func (c *cloner) stmts(body []ir.Stmt) []ir.Stmt {
 		return []ir.Stmt{s}
 	})
 }
+
+// substitute copies body, with each expression for which replace gives one replaced. It leaves
+// alone the definitions that body calls and does not itself define, and lists them.
+func substitute(body stmts, replace func(*ir.Expr) *ir.Expr) (stmts, []*ir.Def) {
+	c := newCloner()
+	var called []*ir.Def
+	inner := map[*ir.Def]bool{}
+	visit := func(e *ir.Expr) bool {
+		if c.exprs[e] != nil {
+			return false
+		}
+		if with := replace(e); with != nil {
+			c.exprs[e] = with
+			return false
+		}
+		c.vars[e.Var] = e.Var
+		for _, d := range e.Defs {
+			inner[d] = true
+		}
+		if e.Op == ir.OpCall && !inner[e.Def] && c.defs[e.Def] == nil {
+			c.defs[e.Def] = e.Def
+			called = append(called, e.Def)
+		}
+		return true
+	}
+	ir.WalkModels(body, func(s ir.Stmt) {
+		switch s := s.(type) {
+		case *ir.Assign:
+			c.vars[s.Var] = s.Var
+			ir.Walk(s.Value, visit)
+		case *ir.Read:
+			c.views[s.View] = s.View
+		case *ir.Write:
+			c.views[s.View] = s.View
+		}
+		for _, e := range ir.Operands(s) {
+			ir.Walk(e, visit)
+		}
+	})
+	return c.stmts(body), called
+}

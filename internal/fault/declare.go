@@ -38,9 +38,7 @@ func Declarations(d *ir.Design, l *layout.Layout) []Declaration {
 	var role *layout.Role
 	add := func(decl Declaration) {
 		decl.Role = role
-		if !slices.ContainsFunc(all, func(o Declaration) bool {
-			return o.Kind == decl.Kind && o.Var == decl.Var && (o.Var != nil || o.Pos == decl.Pos)
-		}) {
+		if !slices.ContainsFunc(all, decl.isSame) {
 			all = append(all, decl)
 		}
 	}
@@ -84,6 +82,31 @@ func Declarations(d *ir.Design, l *layout.Layout) []Declaration {
 	return all
 }
 
+// inOrderOf puts the declarations of one lowering of a design in the order of another's. One that
+// only the other has leaves a gap, and those that it lacks come last.
+func inOrderOf(other, own []Declaration) []Declaration {
+	ordered := make([]Declaration, len(other))
+	for _, d := range own {
+		if i := slices.IndexFunc(other, d.isSame); i >= 0 {
+			ordered[i] = d
+		} else {
+			ordered = append(ordered, d)
+		}
+	}
+	return ordered
+}
+
+// isSame reports whether d and o, which may be of two lowerings, are one declaration of the source.
+func (d Declaration) isSame(o Declaration) bool {
+	if d.Kind != o.Kind {
+		return false
+	}
+	if d.Var != nil {
+		return d.Var.Name == o.Var.Name
+	}
+	return d.Pos == o.Pos
+}
+
 // HasDisk reports whether any state of the role's nodes survives a restart.
 func HasDisk(l *layout.Layout, role *layout.Role) bool {
 	return slices.ContainsFunc(l.Vars(role), survives)
@@ -102,7 +125,7 @@ func CheckAssumptions(l *layout.Layout) error {
 			continue
 		}
 		for _, g := range role.Globals {
-			if survives(g.Var) && g.Sharing == layout.Private {
+			if survives(g.Var) && (g.Sharing == layout.Private || g.Sharing == layout.Copied) {
 				errs = append(errs, diag.Errorf(g.Var.Pos, "%s survives restarts, but the model has one copy of it for all nodes", g.Var.Short).
 					Notef(diag.Pos{}, "make it a variable of the archetype, or index it by self"))
 			}

@@ -25,6 +25,21 @@ func (m *model) addDisks() {
 	}
 }
 
+// flushBetweenSteps is for a model without buffered disks, in which a step's flush
+// comes at its end. It makes Flushed(x) the value with which the step began.
+func (m *model) flushBetweenSteps() {
+	m.eachNodeStep(func(step *ir.Step, _ *node) {
+		var first stmts
+		body, _ := substitute(step.Body, func(e *ir.Expr) *ir.Expr {
+			if e.Op != ir.OpFlushed {
+				return nil
+			}
+			return let(&first, "flushed_"+e.Args[0].Var.Name, e.Args[0])
+		})
+		step.Body = append(first, body...)
+	})
+}
+
 func (m *model) isSeen(v *ir.Var) bool { return m.shadows[v] != nil }
 
 // buffered reports whether n's writes wait in a disk of the model.
@@ -69,7 +84,11 @@ func (m *model) instrumentStep(step *ir.Step, n *node, halves []*ir.Step) {
 			if r := m.layout.ResourceOf(w.View.Var); !slices.Contains(outputs, r) {
 				outputs = append(outputs, r)
 			}
-			w.Model = stmts{push(m.outbox, m.output(w, step.Process))}
+			held := stmts{push(m.outbox, m.output(w, step.Process))}
+			if m.layout.ViewOf(w.View) == layout.Boot {
+				held = m.bufferedBootWrite(w, n, held)
+			}
+			w.Model = held
 		}
 		return m.observe(s, n, halves)
 	})
@@ -83,6 +102,11 @@ func (m *model) instrumentStep(step *ir.Step, n *node, halves []*ir.Step) {
 	})
 	if len(written) > 0 && (m.buffered(n) || m.past != nil) {
 		first, last = m.trackWrites(n, written)
+	}
+	for _, r := range outputs {
+		if r.Kind == layout.KindBoot {
+			last = append(last, m.flushToArm(r, n))
+		}
 	}
 	if len(outputs) > 0 {
 		disk := slot{m.disk, n.key()}

@@ -3,6 +3,10 @@
 // buffered disk, held outputs and cuts of the split model. The result is an
 // ordinary ir.Design, so the explorer and the exporter need nothing special.
 //
+// It also adds what the standard macros cannot know, because it depends on how the
+// design is deployed: which ids are nodes, which processes share a port, and the
+// resources' settings.
+//
 // The bounds, and the operators that the added steps call, are in the standard
 // modules Faults and Resources.
 package fault
@@ -23,7 +27,7 @@ type Mode uint8
 
 // The modes.
 const (
-	// Declared is Split for a design that declares a split, and else Unsplit.
+	// Declared is Split for a design that declares a split or writes to Boot, and else Unsplit.
 	Declared Mode = iota
 	// Unsplit flushes inside each step, and ignores cuts.
 	Unsplit
@@ -37,6 +41,8 @@ type Options struct {
 	// Observe adds a last variable, to which each step appends its Notes. It
 	// must be emptied before a state is stored.
 	Observe bool
+	// Splits, if set, are the declarations that Note.Split counts, in place of the model's own.
+	Splits []Declaration
 }
 
 // model is a copy of a design, on its way to being the model.
@@ -46,6 +52,7 @@ type model struct {
 	layout  *layout.Layout
 	machine *eval.Machine
 	bounds  Bounds
+	mode    Mode
 	splits  []Declaration
 	nodes   []*node
 	idsOf   map[*ir.Process][]value.Value // of the design's own processes
@@ -55,23 +62,35 @@ type model struct {
 	budget, past, damaged *ir.Var // nil unless the bounds need them
 	disk, outbox          *ir.Var // nil unless disks are buffered
 	shadows               map[*ir.Var]*ir.Var
+	copies                map[*ir.Var]*ir.Var // of a private global, by node
+	lastRead              map[*ir.Var]*ir.Var // of a reliable link, by mailbox
+	unanswered            []*ir.Var           // one for each port whose replies are counted, by node
 	notes                 *ir.Var
 	busy                  *ir.Var // nil unless something is urgent
 	urgent                []urgentWork
 }
 
-// Apply returns the model of d. It is d itself if d has no fault budget and no split.
+// Apply returns the model of d. It is d itself if d has no fault budget, no split and no resource.
 func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, error) {
 	bounds, err := BoundsOf(d)
 	if err != nil {
 		return nil, err
 	}
-	if !opts.Observe && bounds.Faults == 0 && len(bounds.Urgent) == 0 && !maySplit(d) {
+	addsSteps := opts.Observe || bounds.Faults > 0 || len(bounds.Urgent) > 0 || maySplit(d)
+	if !addsSteps && !mayHaveResources(d, settings) {
 		return d, nil
 	}
-	m := &model{bounds: bounds, machine: eval.New(d).Machine(), shadows: map[*ir.Var]*ir.Var{}}
+	m := &model{
+		bounds: bounds, mode: opts.Mode, machine: eval.New(d).Machine(),
+		shadows: map[*ir.Var]*ir.Var{}, copies: map[*ir.Var]*ir.Var{}, lastRead: map[*ir.Var]*ir.Var{},
+	}
 	m.Design, m.exprs = clone(d)
-	if m.layout, err = layout.OfModel(m.Design, settings); err != nil {
+	if addsSteps {
+		m.layout, err = layout.OfModel(m.Design, settings)
+	} else if m.layout = layout.OfAnyModel(m.Design, settings); m.layout == nil {
+		return d, nil
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := CheckAssumptions(m.layout); err != nil {
@@ -80,38 +99,70 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 	if err := m.findNodes(d); err != nil {
 		return nil, err
 	}
-	m.splits = Declarations(m.Design, m.layout)
+	m.splits = inOrderOf(opts.Splits, Declarations(m.Design, m.layout))
 
 	var halves []*ir.Step
 	if opts.Mode != Unsplit {
 		halves = cutAll(m.Design, true)
 	}
-	needPC(m.Design)
+	if addsSteps {
+		needPC(m.Design)
+	}
 	m.addBudget()
 	if len(bounds.Urgent) > 0 {
 		m.busy = addVar(m.Design, "busy", nil)
 	}
-	wanted := opts.Mode == Split || opts.Mode == Declared && slices.ContainsFunc(m.splits, Declaration.needsDisk)
-	if wanted && bounds.Unflushed > 0 {
+	if m.wantsDisks() {
 		m.addDisks()
 	}
+	m.supplyValues()
+	m.deploy()
 	view := each(m.Vars[len(d.Vars):], whole)
 	if opts.Observe {
 		m.notes = addVar(m.Design, "notes", tuple())
 	}
-	m.supplyValues()
 	m.findUrgent(opts.Observe && opts.Mode == Unsplit)
 	m.instrument(halves)
 	m.addFlushes()
 	m.prioritize()
 	m.addFaults() // which can interrupt urgent work
-	if m.Model.View != nil {
+	m.extendBehaviour(m.Vars[len(d.Vars):], halves)
+	if m.Model.View != nil && len(view) > 0 {
 		m.Model.View = tuple(append(view, m.Model.View)...)
 	}
 	if len(m.errs) > 0 {
 		return nil, m.errs[0]
 	}
 	return m.Design, nil
+}
+
+// deploy makes the design's own steps do what they do on real nodes.
+func (m *model) deploy() {
+	if m.disk == nil {
+		m.flushBetweenSteps()
+	}
+	m.guardIndexes()
+	m.mergeEnds()
+	m.countReplies()
+	m.fitReliableLinks()
+	m.copyPrivates()
+}
+
+func (m *model) wantsDisks() bool {
+	switch {
+	case m.bounds.Unflushed == 0:
+		return false
+	case m.mode == Declared:
+		return slices.ContainsFunc(m.splits, Declaration.needsDisk) || (m.allows(kill) || m.allows(crash)) && m.writesBoot()
+	}
+	return m.mode == Split
+}
+
+// mayHaveResources reports whether d has an archetype instance, and the settings or a standard macro name a resource.
+func mayHaveResources(d *ir.Design, settings project.Settings) bool {
+	return slices.ContainsFunc(d.Processes, func(p *ir.Process) bool {
+		return p.Archetype != "" && (len(settings.Resources) > 0 || slices.ContainsFunc(p.Views, func(v *ir.View) bool { return v.Standard }))
+	})
 }
 
 func maySplit(d *ir.Design) bool {

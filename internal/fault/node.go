@@ -12,9 +12,10 @@ import (
 
 // node is one node of the model. Its first id is its key in the added variables.
 type node struct {
-	role *layout.Role
-	ids  []*ir.Expr // one for each of the role's processes
-	name string
+	role   *layout.Role
+	ids    []*ir.Expr    // one for each of the role's processes
+	values []value.Value // the same ids; nil for the node that nodeOf gives
+	name   string
 }
 
 func (n *node) key() *ir.Expr { return n.ids[0] }
@@ -40,7 +41,7 @@ func (m *model) findNodes(original *ir.Design) error {
 			return err
 		}
 		for _, ids := range groups {
-			m.nodes = append(m.nodes, &node{role, each(ids, literal), ids[0].String()})
+			m.nodes = append(m.nodes, &node{role, each(ids, literal), ids, ids[0].String()})
 		}
 	}
 	return cmp.Or(m.layout.CheckEnds(func(r *layout.Role) int { return len(idsOf[r.Processes[0]]) }), m.checkDisks())
@@ -68,6 +69,20 @@ func (m *model) nodeOf(p *ir.Process) *node {
 	return here
 }
 
+// eachNodeStep visits each step that is compiled, with the node that runs it.
+func (m *model) eachNodeStep(visit func(*ir.Step, *node)) {
+	for _, role := range m.layout.Roles {
+		for _, p := range role.Processes {
+			if len(m.idsOf[p]) == 0 {
+				continue
+			}
+			for _, step := range p.Steps {
+				visit(step, m.nodeOf(p))
+			}
+		}
+	}
+}
+
 // slots lists the parts of n's state, other than its labels, whose variables pass keep.
 func (m *model) slots(n *node, keep func(*ir.Var) bool) []slot {
 	var slots []slot
@@ -77,7 +92,9 @@ func (m *model) slots(n *node, keep func(*ir.Var) bool) []slot {
 		case !keep(v):
 		case v.Process != nil && v.PerSelf:
 			slots = append(slots, slot{v, n.ids[slices.Index(n.role.Processes, v.Process)]})
-		case v.Process != nil, g >= 0 && n.role.Globals[g].Sharing == layout.Sole:
+		case m.copies[v] != nil:
+			slots = append(slots, slot{m.copies[v], n.key()})
+		case v.Process != nil, g >= 0 && (n.role.Globals[g].Sharing == layout.Sole || n.role.Globals[g].Sharing == layout.Copied):
 			slots = append(slots, slot{v: v})
 		case g < 0, n.role.Globals[g].Sharing == layout.Indexed:
 			for _, id := range n.ids {

@@ -35,6 +35,16 @@ const (
 	Resume
 	// Run: the process whose id is Value took a step. Only designs with cuts report it.
 	Run
+	// Fault: the node failed, and Value says what that cost it. It is one of the strings below.
+	Fault
+)
+
+// The values of a Fault note.
+const (
+	LostMemory  = "restarts"
+	LostWitness = "restarts without its witness"
+	LostDisk    = "is wiped"
+	OldDisk     = "is rolled back"
 )
 
 // Note is one report. Split is an index into the design's Declarations, or -1.
@@ -64,6 +74,20 @@ func (m *model) note(kind NoteKind, split int, n *node, v *ir.Expr) stmts {
 		v = num(0)
 	}
 	return stmts{push(m.notes, tuple(num(int(kind)), num(split), key, v))}
+}
+
+// noteFault follows a fault of kind k at n.
+func (m *model) noteFault(k *kind, n *node) stmts {
+	cost := str(LostMemory)
+	switch boots := m.boots(n); {
+	case k == wipe:
+		cost = str(LostDisk)
+	case k == rollback:
+		cost = str(OldDisk)
+	case len(boots) > 0:
+		cost = op(ir.OpIf, field(boots[0].get(), "armed"), cost, str(LostWitness))
+	}
+	return m.note(Fault, -1, n, cost)
 }
 
 func (m *model) splitAt(kind SplitKind, s ir.Stmt) int {

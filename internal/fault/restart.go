@@ -67,6 +67,9 @@ func (m *model) addBudget() {
 }
 
 func (m *model) addFaults() {
+	if m.allows(total) {
+		m.checkOwnMacros()
+	}
 	for _, k := range kinds {
 		if !m.allows(k) || len(m.nodes) == 0 {
 			continue
@@ -96,6 +99,9 @@ func (m *model) spend(spent *kind) stmts {
 	}
 	forget(m.past, m.remains(rollback), func() *ir.Expr { return m.past.Init })
 	forget(m.damaged, m.remains(wipe, rollback), func() *ir.Expr { return m.damaged.Init })
+	for _, r := range m.layout.Resources {
+		forget(m.lastRead[r.Var], m.remains(total), func() *ir.Expr { return m.lastRead[r.Var].Init })
+	}
 	forget(m.disk, m.canTakeBack(), func() *ir.Expr {
 		keepLazy := slices.ContainsFunc(m.Vars, func(v *ir.Var) bool { return v.Lazy && m.isSeen(v) })
 		return over(ir.OpFunc, m.nodeKeys(), func(n *ir.Expr) *ir.Expr { return m.call("DiskForget", at(whole(m.disk), n), truth(keepLazy)) })
@@ -103,18 +109,24 @@ func (m *model) spend(spent *kind) stmts {
 	return body
 }
 
-// ends lists n's own parts of the resources that it uses through the view.
-func (m *model) ends(n *node, views ...layout.View) []slot {
+// boots lists n's own parts of the resources that it uses through Boot.
+func (m *model) boots(n *node) []slot {
+	var boots []slot
+	for _, r := range m.resourcesOf(n, func(v layout.View) bool { return v == layout.Boot }) {
+		boots = append(boots, m.endsOf(n, r)...)
+	}
+	return boots
+}
+
+// endsOf lists n's own parts of a resource.
+func (m *model) endsOf(n *node, r *layout.Resource) []slot {
+	if m.layout.Unkeyed(r) {
+		return []slot{{v: r.Var}}
+	}
 	var ends []slot
-	for _, r := range m.resourcesOf(n, func(v layout.View) bool { return slices.Contains(views, v) }) {
-		if m.layout.Unkeyed(r) {
-			ends = append(ends, slot{v: r.Var})
-			continue
-		}
-		for _, id := range n.ids {
-			if m.inDomain(r.Var, id) {
-				ends = append(ends, slot{r.Var, id})
-			}
+	for _, id := range n.ids {
+		if m.inDomain(r.Var, id) {
+			ends = append(ends, slot{r.Var, id})
 		}
 	}
 	return ends
@@ -124,7 +136,7 @@ func (m *model) ends(n *node, views ...layout.View) []slot {
 func (m *model) forgiveDamage() stmts {
 	var body stmts
 	for _, n := range m.nodes {
-		for _, boot := range m.ends(n, layout.Boot) {
+		for _, boot := range m.boots(n) {
 			if m.damaged != nil {
 				body = append(body, when(field(boot.get(), "armed"), set(m.damaged, op(ir.OpMinus, whole(m.damaged), op(ir.OpSet, n.key())))))
 			}
@@ -183,19 +195,30 @@ func (m *model) restart(k *kind, n *node) stmts {
 	for i, p := range n.role.Processes {
 		body = append(body, slot{m.PC, n.ids[i]}.set(str(p.Steps[0].Label)))
 	}
-	body = append(body, reset(m.ends(n, layout.Port, layout.EarlyPort, layout.PortClosed, layout.Clock))...)
-	for _, boot := range m.ends(n, layout.Boot) {
-		armed, state := truth(false), str("unknown")
-		switch k {
-		case kill, crash:
-			armed = field(boot.get(), "armed")
-			state = op(ir.OpIf, armed, str("intact"), state)
-		case wipe:
-			state = str("blank")
+	body = append(body, m.restartResources(k, n)...)
+	return m.refreshing(append(body, m.noteFault(k, n)...), n, nil)
+}
+
+// restartResources is what a fault of kind k does to the resources of n, as package layout declares it.
+func (m *model) restartResources(k *kind, n *node) stmts {
+	var body stmts
+	for _, r := range m.resourcesOf(n, func(layout.View) bool { return true }) {
+		switch r.Kind.Traits().Restart {
+		case layout.Untouched:
+		case layout.Reset:
+			body = append(body, reset(m.endsOf(n, r))...)
+		case layout.LosesMessages, layout.LosesOrRepeats:
+			body = append(body, m.breakLink(r, n)...)
+		case layout.Reports:
+			for _, boot := range m.endsOf(n, r) {
+				body = append(body, m.reportRestart(k, n, boot)...)
+			}
 		}
-		body = append(body, boot.set(record(fields{"state": state, "armed": armed})))
 	}
-	return m.refreshing(body, n, nil)
+	for _, v := range m.unanswered {
+		body = append(body, slot{v, n.key()}.set(op(ir.OpSet)))
+	}
+	return body
 }
 
 // reset gives slots their initial values.

@@ -21,6 +21,19 @@ func rewrite(body []ir.Stmt, f func(ir.Stmt) []ir.Stmt) []ir.Stmt {
 	return out
 }
 
+// rewriteModels is rewrite, but it enters the Model of each Read and Write.
+func rewriteModels(body []ir.Stmt, f func(ir.Stmt) []ir.Stmt) []ir.Stmt {
+	return rewrite(body, func(s ir.Stmt) []ir.Stmt {
+		switch s := s.(type) {
+		case *ir.Read:
+			s.Model = rewriteModels(s.Model, f)
+		case *ir.Write:
+			s.Model = rewriteModels(s.Model, f)
+		}
+		return f(s)
+	})
+}
+
 // branches points at the statement lists in s.
 func branches(s ir.Stmt) []*[]ir.Stmt {
 	var lists []*[]ir.Stmt

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"instep/internal/diag"
 	"instep/internal/ir"
 	"instep/internal/value"
 )
@@ -85,6 +86,12 @@ func constantOn(set, value *ir.Expr) *ir.Expr {
 }
 
 func await(cond *ir.Expr) ir.Stmt { return &ir.Await{Cond: cond} }
+
+// require asserts cond. If it is false, the message is the complaint followed by the culprit's value.
+func require(pos diag.Pos, cond *ir.Expr, complaint string, culprit *ir.Expr) ir.Stmt {
+	failure := &ir.Expr{Op: ir.OpAssert, Pos: pos, Args: []*ir.Expr{cond, op(ir.OpConcat, str(complaint), op(ir.OpToString, culprit))}}
+	return &ir.Assert{At: ir.At{Pos: pos}, Cond: failure}
+}
 
 func when(cond *ir.Expr, then ...ir.Stmt) ir.Stmt { return &ir.If{Cond: cond, Then: then} }
 

@@ -168,7 +168,7 @@ func (m *model) reaches(v *ir.Var, n *node, role *layout.Role) []slot {
 		if role != nil {
 			return nil
 		}
-		return slices.DeleteFunc(m.ends(n, layout.Port, layout.EarlyPort, layout.PortClosed, layout.Boot), func(s slot) bool { return s.v != v })
+		return m.endsOf(n, r)
 	case r != nil && r.Kind == layout.KindNonce:
 		return nil
 	}
@@ -287,7 +287,8 @@ func canBlock(body stmts) bool {
 				return true
 			}
 		case *ir.Read:
-			if canBlock(s.Model) {
+			answers := s.View.Standard && layout.View(s.View.Macro).Access().Read == layout.Answer
+			if !answers && canBlock(s.Model) {
 				return true
 			}
 		case *ir.Write:

@@ -54,6 +54,8 @@ const (
 	ReadOnly
 	// Private: no compiled step reads it, or the settings give each node its own.
 	Private
+	// Copied is in a model's layout only. It stands for Private if the settings ask for that and steps write it.
+	Copied
 )
 
 // Resource is a global that the runtime, or an embedding program, implements.
@@ -66,7 +68,57 @@ type Resource struct {
 
 // Of lays a design out. Its errors are a diag.List.
 func Of(design *ir.Design, settings project.Settings) (*Layout, error) {
-	b := &builder{Layout: &Layout{views: map[*ir.View]View{}}, design: design, settings: settings}
+	return newBuilder(design, settings).build()
+}
+
+// OfModel is Of for a design that was lowered for the model checker, and so without
+// the settings' bindings. What only those make a resource counts as each node's own.
+func OfModel(design *ir.Design, settings project.Settings) (*Layout, error) {
+	return newModelBuilder(design, settings).build()
+}
+
+// OfAnyModel is OfModel for a design that need not be fit to run: it leaves out the globals
+// that nodes may share. It gives nil if the settings do not describe this design.
+func OfAnyModel(design *ir.Design, settings project.Settings) *Layout {
+	b := newModelBuilder(design, settings)
+	b.findRoles()
+	b.findResources()
+	if len(b.errs) > 0 {
+		return nil
+	}
+	b.findState()
+	for _, r := range b.Roles {
+		r.Globals = slices.DeleteFunc(r.Globals, func(g Global) bool { return g.Sharing == Sole })
+	}
+	return b.Layout
+}
+
+func newBuilder(design *ir.Design, settings project.Settings) *builder {
+	return &builder{Layout: &Layout{views: map[*ir.View]View{}}, design: design, settings: settings}
+}
+
+func newModelBuilder(design *ir.Design, settings project.Settings) *builder {
+	mapped := map[string]bool{}
+	for _, p := range design.Processes {
+		for _, v := range p.Views {
+			mapped[v.Var.Name] = true
+		}
+	}
+	copied := map[string]bool{}
+	settings.Resources = maps.Clone(settings.Resources)
+	for name, r := range settings.Resources {
+		copied[name] = r.Kind == project.Private && r.Read == ""
+		if r.Replies = ""; r.Read != "" || r.Kind != "" && !mapped[name] {
+			r.Kind = project.Private
+		}
+		settings.Resources[name] = r
+	}
+	b := newBuilder(design, settings)
+	b.copied = copied
+	return b
+}
+
+func (b *builder) build() (*Layout, error) {
 	b.findRoles()
 	b.findResources()
 	if len(b.errs) == 0 {
@@ -76,25 +128,6 @@ func Of(design *ir.Design, settings project.Settings) (*Layout, error) {
 		return nil, b.errs
 	}
 	return b.Layout, nil
-}
-
-// OfModel is Of for a design that was lowered for the model checker, and so without
-// the settings' bindings. What only those make a resource counts as each node's own.
-func OfModel(design *ir.Design, settings project.Settings) (*Layout, error) {
-	mapped := map[string]bool{}
-	for _, p := range design.Processes {
-		for _, v := range p.Views {
-			mapped[v.Var.Name] = true
-		}
-	}
-	settings.Resources = maps.Clone(settings.Resources)
-	for name, r := range settings.Resources {
-		if r.Replies = ""; r.Read != "" || r.Kind != "" && !mapped[name] {
-			r.Kind = project.Private
-		}
-		settings.Resources[name] = r
-	}
-	return Of(design, settings)
 }
 
 // RoleOf gives the role that hosts p, or nil if p is only in the model.
@@ -162,6 +195,7 @@ type builder struct {
 	*Layout
 	design   *ir.Design
 	settings project.Settings
+	copied   map[string]bool // in a model, the globals that the user's settings call private
 	errs     diag.List
 }
 

@@ -80,6 +80,10 @@ func (b *builder) place(v *ir.Var, uses []use) {
 			r.Frames = append(r.Frames, v)
 		}
 		return
+	case b.copied[v.Name] && !slices.ContainsFunc(uses, func(u use) bool { return !u.self }):
+		sharing = Indexed
+	case b.copied[v.Name] && written:
+		sharing = Copied
 	case Kind(b.settings.Resources[v.Name].Kind) == kindPrivate:
 		sharing = Private
 	case indexed:

@@ -20,7 +20,9 @@ type graph struct {
 	*explore.Graph
 	notes  [][]fault.Note // by label
 	events []string       // by label: what clients see, a line for each event; empty if nothing
-	marked bitset         // all clear between uses
+	// restarts has the events that are faults, each with the event of a plain restart of the same node.
+	restarts map[string]string
+	marked   bitset // all clear between uses
 }
 
 func newGraph(g *explore.Graph) *graph {
@@ -30,6 +32,20 @@ func newGraph(g *explore.Graph) *graph {
 		n.notes, n.events = append(n.notes, notes), append(n.events, eventsIn(notes))
 	}
 	return n
+}
+
+// showFaults makes events of the faults that damage a node and, with plain, of all its restarts.
+// The unsplit model can then explain a history only with the faults that the split model had.
+func (g *graph) showFaults(plain bool) {
+	g.restarts = map[string]string{}
+	for label, notes := range g.notes {
+		for _, n := range notes {
+			if n.Kind == fault.Fault && (plain || n.Value.Text() != fault.LostMemory) {
+				g.events[label] = fmt.Sprintf("node %s %s", n.Node, n.Value.Text())
+				g.restarts[g.events[label]] = fmt.Sprintf("node %s %s", n.Node, fault.LostMemory)
+			}
+		}
+	}
 }
 
 const replyText = "reply from"
@@ -130,6 +146,12 @@ func extraHistory(ctx context.Context, split, unsplit *graph) (extra []string, c
 		has, allowed := split.after(p.split), unsplit.after(p.unsplit)
 		for _, event := range slices.Sorted(maps.Keys(has)) {
 			history := append(slices.Clip(p.history), event)
+			if restart, isFault := split.restarts[event]; isFault {
+				// Clients do not see a fault, so the unsplit model may have it, a milder one or none.
+				states := slices.Concat(allowed[event], allowed[restart], p.unsplit)
+				slices.Sort(states)
+				allowed[event] = slices.Compact(states)
+			}
 			if allowed[event] == nil {
 				if strings.Contains(event, replyText) {
 					return history, len(seen) + 1

@@ -56,10 +56,11 @@ func (o Options) configs(p *project.Project) []string {
 // judge is one run over a design's configurations.
 type judge struct {
 	*Result
-	ctx     context.Context
-	project *project.Project
-	opts    Options
-	cases   [][]*hardCase // for each declared split, which come first in Splits
+	ctx      context.Context
+	project  *project.Project
+	opts     Options
+	declared []fault.Declaration // in the compiled design
+	cases    [][]*hardCase       // for each declared split, which come first in Splits
 }
 
 // Check judges every split of the design. An error means that the input is at fault.
@@ -71,7 +72,8 @@ func Check(ctx context.Context, p *project.Project, opts Options) (*Result, erro
 	ctx, stop := opts.Limits.Apply(ctx)
 	defer stop()
 	j := &judge{Result: &Result{Verdict: Pass, Splits: []Split{}, Advice: advise(d, l)}, ctx: ctx, project: p, opts: opts}
-	for i, decl := range fault.Declarations(d, l) {
+	j.declared = fault.Declarations(d, l)
+	for i, decl := range j.declared {
 		j.Splits = append(j.Splits, Split{Kind: string(decl.Kind), Name: decl.Name, Pos: decl.Pos})
 		j.cases = append(j.cases, hardCases(i, decl, fault.HasDisk(l, decl.Role)))
 	}
@@ -116,7 +118,7 @@ func load(p *project.Project, opts Options) (*ir.Design, *layout.Layout, error) 
 
 // graph explores one of the two models, with nothing to check on the way.
 func (j *judge) graph(d *ir.Design, mode fault.Mode) (*graph, error) {
-	model, err := fault.Apply(d, j.project.Settings, fault.Options{Mode: mode, Observe: true})
+	model, err := fault.Apply(d, j.project.Settings, fault.Options{Mode: mode, Observe: true, Splits: j.declared})
 	if err != nil {
 		return nil, err
 	}
@@ -132,7 +134,8 @@ func (j *judge) graph(d *ir.Design, mode fault.Mode) (*graph, error) {
 
 // compare judges the splits within the bounds of one configuration.
 func (j *judge) compare(config string) error {
-	d, err := lower.Load(lower.Options{Module: j.project.Module, Config: config, Lib: j.opts.Lib})
+	// A branch that is never compiled must not explain what a split does.
+	d, err := lower.Load(lower.Options{Module: j.project.Module, Config: config, Lib: j.opts.Lib, Never: j.project.Never})
 	if err != nil {
 		return err
 	}
@@ -155,6 +158,9 @@ func (j *judge) compare(config string) error {
 	if err != nil {
 		return err
 	}
+	// With urgent work, the unsplit model may need an earlier restart just to keep a node from a step.
+	split.showFaults(len(bounds.Urgent) == 0)
+	unsplit.showFaults(len(bounds.Urgent) == 0)
 	extra, classes := extraHistory(j.ctx, split, unsplit)
 	j.Comparisons = append(j.Comparisons, Comparison{config, bounds.String(), unsplit.States(), split.States(), classes})
 	switch {

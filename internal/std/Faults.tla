@@ -42,6 +42,8 @@ DiskHold(disk, outs) ==
 RECURSIVE DiskHeld(_, _)
 DiskHeld(disk, n) == IF n = 0 THEN <<>> ELSE DiskHeld(disk, n - 1) \o disk[n].held
 HeldFor(via, outs) == SelectSeq(outs, LAMBDA o : o.via = via)
+HeldExcept(via, outs) == SelectSeq(outs, LAMBDA o : o.via # via)
+DiskCancel(disk, via) == [i \in DOMAIN disk |-> [disk[i] EXCEPT !.held = HeldExcept(via, @)]]
 
 (* Once no fault is left that can take a write back, images do not matter.   *)
 DiskForget(disk, keepLazy) ==

@@ -22,6 +22,31 @@ LinkSkip(inbox, lane, i) ==
     ELSE [inbox EXCEPT ![lane] = SubSeq(@, i + 1, Len(@))]
 LinkCast(net, lane, to, m) == [n \in DOMAIN net |-> IF n \in to THEN LinkPut(net[n], lane, m) ELSE net[n]]
 
+LinkHasRoom(inbox, lane) == LinkCapacity = Unlimited \/ Len(LinkLane(inbox, lane)) < LinkCapacity
+
+(* What a restart does to a link. The last messages of the node's lanes were *)
+(* still in its memory, and so were the first of its inbox. On a reliable    *)
+(* link, those that it had read but not acknowledged are sent again.         *)
+MaxRepeats == 1
+
+LinkWithout(inbox, senders) == [l \in {l \in DOMAIN inbox : l[1] \notin senders} |-> inbox[l]]
+LinkJoin(first, then) == [l \in DOMAIN first \cup DOMAIN then |-> LinkLane(first, l) \o LinkLane(then, l)]
+LinkSet(inbox, lane, q) == IF Len(q) = 0 THEN [l \in DOMAIN inbox \ {lane} |-> inbox[l]] ELSE (lane :> q) @@ inbox
+LinkRemember(read, old, new) ==
+    LET lane == CHOOSE l \in DOMAIN old : Len(LinkLane(new, l)) < Len(old[l])
+        q == Append(LinkLane(read, lane), old[lane][1])
+    IN LinkSet(read, lane, IF MaxRepeats # Unlimited /\ Len(q) > MaxRepeats THEN Tail(q) ELSE q)
+
+RECURSIVE LinkCuts(_, _, _)
+LinkCuts(inbox, lanes, keepFirst) ==
+    IF lanes = {} THEN {inbox}
+    ELSE LET lane == CHOOSE l \in lanes : TRUE
+             q == inbox[lane]
+             Part(i) == IF keepFirst THEN SubSeq(q, 1, i) ELSE SubSeq(q, i + 1, Len(q))
+         IN UNION {LinkCuts(LinkSet(inbox, lane, Part(i)), lanes \ {lane}, keepFirst) : i \in 0..Len(q)}
+LinkWithoutLast(inbox, senders) == LinkCuts(inbox, {l \in DOMAIN inbox : l[1] \in senders}, TRUE)
+LinkWithoutFirst(inbox) == LinkCuts(inbox, DOMAIN inbox, FALSE)
+
 RECURSIVE LinkCount(_)
 LinkCount(inbox) ==
     IF DOMAIN inbox = {} THEN 0
@@ -29,11 +54,14 @@ LinkCount(inbox) ==
          IN Len(inbox[lane]) + LinkCount(LinkSkip(inbox, lane, Len(inbox[lane])))
 
 (* Ports. Requests and replies are [conn, seq, body]. A restart breaks every *)
-(* connection and loses both queues.                                         *)
-NewPort == [open |-> {}, closed |-> {}, requests |-> {}, replies |-> {}]
+(* connection and loses both queues. repeats has the replies that wait twice. *)
+NewPort == [open |-> {}, closed |-> {}, requests |-> {}, replies |-> {}, repeats |-> {}]
 Ports(nodes) == [n \in nodes |-> NewPort]
 PortNext(p) == {r \in p.requests : \A q \in p.requests : q.conn = r.conn => q.seq >= r.seq}
-PortPut(p, r) == IF r.conn \in p.open THEN [p EXCEPT !.replies = @ \cup {r}] ELSE p
+PortPut(p, r) ==
+    IF r.conn \notin p.open THEN p
+    ELSE IF r \in p.replies THEN [p EXCEPT !.repeats = @ \cup {r}]
+    ELSE [p EXCEPT !.replies = @ \cup {r}]
 
 (* The clients' end, for processes that are only in the model. A client      *)
 (* picks a conn that nobody has used, opens it by sending seq 0, and counts  *)
@@ -41,12 +69,13 @@ PortPut(p, r) == IF r.conn \in p.open THEN [p EXCEPT !.replies = @ \cup {r}] ELS
 PortSend(p, conn, seq, body) ==
     [p EXCEPT !.open = @ \cup {conn}, !.requests = @ \cup {[conn |-> conn, seq |-> seq, body |-> body]}]
 PortReplies(p, conn) == IF conn \in p.open THEN {r \in p.replies : r.conn = conn} ELSE {}
-PortTake(p, r) == [p EXCEPT !.replies = @ \ {r}]
+PortTake(p, r) == IF r \in p.repeats THEN [p EXCEPT !.repeats = @ \ {r}] ELSE [p EXCEPT !.replies = @ \ {r}]
 PortIsOpen(p, conn) == conn \in p.open
 PortClose(p, conn) == IF conn \in p.open THEN [p EXCEPT !.open = @ \ {conn}, !.closed = @ \cup {conn}] ELSE p
 PortHistory(old, new) ==
     [sent |-> UNION {{<<n, r>> : r \in new[n].requests \ old[n].requests} : n \in DOMAIN new},
-     taken |-> UNION {{<<n, r>> : r \in old[n].replies \ new[n].replies} : n \in DOMAIN new}]
+     taken |-> UNION {{<<n, r>> : r \in (old[n].replies \ new[n].replies) \cup (old[n].repeats \ new[n].repeats)}
+                      : n \in DOMAIN new}]
 
 (* A timer's or a detector's variable is how often it may still say TRUE.    *)
 Spend(budget) == IF budget > 0 THEN budget - 1 ELSE budget
@@ -60,11 +89,17 @@ MemoryFull == 2    \* refuse work that needs more
 MaxClock == 2
 Clocks(nodes) == [n \in nodes |-> 0]
 
-(* The k-th nonce. They neither rise nor fall, so that a design which        *)
-(* compares them by size fails its check.                                    *)
-NthNonce(k) == IF k % 2 = 0 THEN 1000000 + k ELSE 1000000 - k
+(* What the k-th nonce can be. Each of the first few can fall into any gap   *)
+(* between the earlier ones. The rest are the largest and the smallest so    *)
+(* far, in turn.                                                             *)
+NoncesInAnyOrder == 3
+NthNonce(k) == IF k % 2 = 0 THEN 1000000 + 2^NoncesInAnyOrder + k ELSE 1000000 - k
+NthNonces(k) ==
+    IF k > NoncesInAnyOrder THEN {NthNonce(k)}
+    ELSE {1000000 + (2 * i - 1) * 2^(NoncesInAnyOrder - k) : i \in 1..2^(k - 1)}
 
 Boots(nodes) == [n \in nodes |-> [state |-> "founded", armed |-> FALSE]]
+BootArms(boot, outs) == \E i \in DOMAIN outs : ~boot[outs[i].to].armed
 
 (* The split model holds outputs as [via, from, to, value], and releases     *)
 (* them with these. via numbers the resource.                                *)
@@ -115,7 +150,7 @@ BootRelease(boot, outs) ==
             }
         }
         write {
-            await Len(LinkLane($variable, <<self, "held">>)) # LinkCapacity;
+            await LinkHasRoom($variable, <<self, "held">>);
             yield LinkPut($variable, <<self, "held">>, $value);
         }
     }
@@ -146,7 +181,7 @@ BootRelease(boot, outs) ==
         read {
             with (c \in $variable.closed) {
                 $variable := [$variable EXCEPT !.closed = @ \ {c}, !.requests = {r \in @ : r.conn # c},
-                                               !.replies = {r \in @ : r.conn # c}];
+                                               !.replies = {r \in @ : r.conn # c}, !.repeats = {r \in @ : r.conn # c}];
                 yield c;
             }
         }
@@ -187,7 +222,7 @@ BootRelease(boot, outs) ==
     }
 
     mapping macro Nonce {
-        read { $variable := $variable + 1; yield NthNonce($variable); }
+        read { $variable := $variable + 1; with (n \in NthNonces($variable)) { yield n; } }
         write { assert FALSE; yield $variable; }
     }
 

@@ -1,0 +1,131 @@
+package fault
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"instep/internal/diag"
+	"instep/internal/ir"
+	"instep/internal/layout"
+	"instep/internal/value"
+	runtime "instep/runtime/node"
+)
+
+// fitReliableLinks gives each standard reliable link what the real one has: one lane
+// for all the processes of a node, the capacity of its settings and, if nodes can
+// fail, a memory of the messages that were read last.
+func (m *model) fitReliableLinks() {
+	for _, r := range m.layout.Resources {
+		if r.Kind != layout.KindReliableLink {
+			continue
+		}
+		capacity := cmp.Or(r.Settings.Capacity, runtime.DefaultCapacity)
+		sends := false
+		m.eachNodeStep(func(step *ir.Step, n *node) {
+			step.Body = rewrite(step.Body, func(s ir.Stmt) stmts {
+				switch s := s.(type) {
+				case *ir.Write:
+					if m.isReliable(s.View, r) {
+						sends = true
+						s.Model = m.reliableSend(s, n, capacity)
+					}
+				case *ir.Read:
+					if m.isReliable(s.View, r) && m.allows(total) {
+						return m.rememberRead(s)
+					}
+				}
+				return stmts{s}
+			})
+		})
+		if sends {
+			m.noteCapacity(r, capacity)
+		}
+	}
+}
+
+func (m *model) isReliable(v *ir.View, r *layout.Resource) bool {
+	return v.Var == r.Var && v.Standard && v.Depth == 1 && m.layout.ViewOf(v) == layout.ReliableLink
+}
+
+func (m *model) reliableSend(w *ir.Write, n *node, capacity int) stmts {
+	var body stmts
+	inbox := slot{w.View.Var, let(&body, "to", w.Index)}
+	lane := tuple(n.key(), str("held"))
+	return append(body,
+		await(m.call("LinkHasRoom", inbox.get(), lane)),
+		await(op(ir.OpLt, length(m.call("LinkLane", inbox.get(), lane)), num(capacity))),
+		inbox.set(m.call("LinkPut", inbox.get(), lane, named(w.Arg))))
+}
+
+// noteCapacity warns if the model's lanes block sooner than the real ones.
+func (m *model) noteCapacity(r *layout.Resource, capacity int) {
+	bound, err := m.machine.Const(m.call("LinkCapacity"))
+	if err == nil && bound.IsInt() && bound.Int() >= 0 && bound.Int() < int64(capacity) {
+		m.Model.Warnings = append(slices.Clip(m.Model.Warnings), fmt.Sprintf(
+			"%s: the check blocks a write to %s at LinkCapacity = %d unread messages, but the real capacity is %d; if the design relies on that, set capacity = %[3]d under [resource.%[5]s]",
+			r.Var.Pos, r.Var.Short, bound.Int(), capacity, r.Var.Name))
+	}
+}
+
+// rememberRead follows a read with a note of its message, while a fault could make it come again.
+func (m *model) rememberRead(r *ir.Read) stmts {
+	link := r.View.Var
+	if m.lastRead[link] == nil {
+		m.lastRead[link] = addVar(m.Design, link.Name+"_lastRead", constantOn(op(ir.OpDomain, link.Init), tuple()))
+	}
+	var body stmts
+	key := let(&body, "key", r.Index)
+	inbox, last := slot{link, key}, slot{m.lastRead[link], key}
+	old := let(&body, "inbox", inbox.get())
+	return append(body, r, when(m.remains(total), last.set(m.call("LinkRemember", last.get(), old, inbox.get()))))
+}
+
+// breakLink is what a restart of n does to a link: the messages that were in its memory are gone.
+// A reader of a lossy link may leave any message unread, so there only liveness can tell.
+func (m *model) breakLink(r *layout.Resource, n *node) stmts {
+	keys, ok := m.keysOf(r.Var)
+	if !ok || r.Kind.Traits().Restart == layout.LosesMessages && len(m.Model.Fairness) == 0 {
+		return nil
+	}
+	var body stmts
+	own, senders := m.mailboxesOf(r.Var, n.values), op(ir.OpSet, n.ids...)
+	for _, key := range keys {
+		body = append(body, m.breakMailbox(r.Var, key, senders, contains(own, key))...)
+	}
+	return body
+}
+
+func (m *model) breakMailbox(link *ir.Var, key value.Value, senders *ir.Expr, isOwn bool) stmts {
+	var body stmts
+	inbox, last := slot{link, literal(key)}, slot{m.lastRead[link], literal(key)}
+	left := choose(&body, "sent", m.call("LinkWithoutLast", inbox.get(), senders))
+	if last.v != nil {
+		body = append(body, last.set(m.call("LinkWithout", last.get(), senders)))
+	}
+	if !isOwn {
+		return append(body, inbox.set(left))
+	}
+	if last.v != nil {
+		left = let(&body, "resent", m.call("LinkJoin", last.get(), left))
+		body = append(body, last.set(tuple()))
+	}
+	left = choose(&body, "kept", m.call("LinkWithoutFirst", left))
+	return append(body, inbox.set(left))
+}
+
+// checkOwnMacros refuses faults where a restart changes a resource that has the design's own macros.
+func (m *model) checkOwnMacros() {
+	for _, n := range m.nodes {
+		for _, p := range n.role.Processes {
+			for _, v := range p.Views {
+				r := m.layout.ResourceOf(v.Var)
+				if r == nil || v.Standard || r.Kind.Traits().Restart == layout.Untouched || r.Kind.Traits().Restart == layout.LosesMessages {
+					continue
+				}
+				m.errs = append(m.errs, diag.Errorf(v.Pos, "a restart changes the %s %s, and the model cannot do that through the design's own macro %s", r.Kind, r.Var.Short, v.Macro).
+					Notef(diag.Pos{}, "map it via %s, or check it without faults", m.layout.ViewOf(v)))
+			}
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package split
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"instep/internal/project"
+)
+
+var (
+	forgetOnUnknown = edit{"    serve:\n", "    start:\n        if (boot[self] = \"unknown\") { last := 0; };\n        boot[self] := TRUE;\n    serve:\n"}
+	answerEarly     = edit{"port[self] := Reply(r, last)", "early[self] := Reply(r, last)"}
+)
+
+func withSettings(t *testing.T, p *project.Project, text string) *project.Project {
+	t.Helper()
+	if err := os.WriteFile(filepath.Join(p.Dir, project.FileName), []byte(text), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	p, err := project.Open(p.Dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+func TestNoOtherFaultExplainsAnEarlyAnswer(t *testing.T) {
+	for name, edits := range map[string][]edit{
+		"a rollback":                  {bound("MaxRollbacks = 1 MaxFaults = 1")},
+		"a rollback and a crash":      {bound("MaxRollbacks = 1")},
+		"a wipe":                      {bound("MaxWipes = 1"), bound("Requests <- One")},
+		"a rollback, with urgency":    {bound(`MaxRollbacks = 1 Urgent = {"start"}`), forgetOnUnknown},
+		"a reboot that makes it drop": {bound("MaxReboots = 1"), forgetOnUnknown},
+		"a branch that is never run":  {{"await FALSE; last := 0", "await last > 0; last := last - 1"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := withSettings(t, variant(t, "testdata/tickets", append(edits, answerEarly)...), `never = ["Forget"]`)
+			if r := judged(t, p, small); r.Verdict != Refuse || r.Splits[0].Status != Refused {
+				t.Fatalf("got\n%s", r)
+			}
+		})
+	}
+}
+
+func TestASafeSplitPassesWithEveryFault(t *testing.T) {
+	p := variant(t, "testdata/tickets", forgetOnUnknown, bound("MaxKills = 1 MaxReboots = 1 MaxWipes = 1 MaxRollbacks = 1 MaxFaults = 2"))
+	if r := judged(t, p, small); r.Verdict != Pass {
+		t.Fatalf("got\n%s", r)
+	}
+}
+
+func TestAHardCaseCountsOnlyForItsOwnSplit(t *testing.T) {
+	// No client asks for the unsafe answer. It is the first split of the compiled design, and the second of the source.
+	p := variant(t, "testdata/tickets", edit{"await FALSE; last := 0", `with (r = port[self]) { await r.body = "fast"; last := last + 1; early[self] := Reply(r, last); }`})
+	r := judged(t, withSettings(t, p, `never = ["Touch"]`), small)
+	if r.Verdict != Incomplete || r.Splits[0].Status != NotReached {
+		t.Fatalf("got\n%s", r)
+	}
+}
+
+func TestFlushedIsTheValueBeforeTheStepEvenWithoutSplits(t *testing.T) {
+	p := variant(t, "testdata/tickets", edit{"port[self] := Reply(r, last)", "assert Flushed(last) < last; port[self] := Reply(r, last)"})
+	if r := judged(t, p, small); r.Verdict != Pass {
+		t.Fatalf("got\n%s", r)
+	}
+}
