@@ -75,8 +75,8 @@ func find(outcomes []Outcome, name string) *Outcome {
 func TestKillsAndSurvivors(t *testing.T) {
 	r := run(t, doubler, "", Options{})
 	for name, killer := range map[string]string{
-		"Double: 2 becomes 3 in `n * 2`":     "Right", // so the invariant's Double did not change
-		"Slot: 0 becomes 1 in `id + 0`":      "error", // so the port's model saw the changed key
+		"Double: 2 becomes 3 in `n * 2`":     "Right",     // so the invariant's Double did not change
+		"Slot: 0 becomes 1 in `id + 0`":      "assertion", // so the model saw the changed key
 		"serve: drop `await served < 2`":     "assertion",
 		"serve: drop `served := served + 1`": "assertion",
 	} {
