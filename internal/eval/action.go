@@ -59,6 +59,8 @@ func (c scope) disjunct(e *ir.Expr, then cont, top bool) cont {
 		}
 	case ir.OpUnchanged:
 		return c.keep(e.Args[0], then)
+	case ir.OpCompose:
+		return c.compose(e, then)
 	case ir.OpInit, ir.OpNext, ir.OpStep:
 		return c.generated(e, then)
 	}
@@ -78,6 +80,24 @@ func (c scope) disjunct(e *ir.Expr, then cont, top bool) cont {
 		more := body()
 		m.action = outer
 		return more
+	}
+}
+
+// compose compiles A \cdot B: a step of A to a middle state, and a step of B from there.
+func (c scope) compose(e *ir.Expr, then cont) cont {
+	f, middle := c.frame, c.m.blank()
+	first, second := c, c
+	first.frame = &frame{cur: f.cur, next: middle, open: true, primes: f.primes, self: f.self}
+	second.frame = &frame{cur: middle, next: f.next, open: true, primes: f.primes, self: f.self}
+	rest := second.disjunct(e.Args[1], then, false)
+	run := first.disjunct(e.Args[0], func() bool {
+		c.m.complete(middle, e, "the first action of this composition")
+		return rest()
+	}, false)
+	return func() bool {
+		c.m.effect()
+		unset(middle)
+		return run()
 	}
 }
 

@@ -15,12 +15,13 @@ const (
 	primes
 	temporal
 	bound     // it uses a name whose value changes while running
-	effects   // Print, TLCGet and TLCSet
+	effects   // TLCGet and TLCSet
+	prints    // Print
 	symbolic  // a set that membership need not build
 	infinite  // Nat, Int, STRING or Seq
 	costly    // it may take long, so it is evaluated only on demand
 	ghostly   // it reads a ghost variable
-	changeful = variables | primes | temporal | bound | effects
+	changeful = variables | primes | temporal | bound | effects | prints
 )
 
 // summary is an expression's traits, and the names that it uses but does not bind.
@@ -63,7 +64,7 @@ var opTraits = map[ir.Op]traits{
 	ir.OpVar: variables, ir.OpOwn: variables, ir.OpInit: variables, ir.OpEnabled: variables,
 	ir.OpPrime: primes, ir.OpUnchanged: primes, ir.OpNext: variables | primes, ir.OpStep: variables | primes,
 	ir.OpAlways: temporal, ir.OpEventually: temporal, ir.OpLeadsTo: temporal, ir.OpWF: temporal, ir.OpSF: temporal,
-	ir.OpPrint: effects, ir.OpTLCGet: effects, ir.OpTLCSet: effects,
+	ir.OpCompose: variables | primes, ir.OpNative: costly, ir.OpPrint: prints, ir.OpTLCGet: effects, ir.OpTLCSet: effects,
 	ir.OpNat: symbolic | infinite, ir.OpInts: symbolic | infinite, ir.OpStrings: symbolic | infinite,
 	ir.OpSeqSet: symbolic | infinite, ir.OpRange: symbolic, ir.OpPermutations: costly,
 	ir.OpPowerSet: symbolic | costly, ir.OpFuncSet: symbolic | costly, ir.OpRecordSet: symbolic | costly,
@@ -98,6 +99,10 @@ func (a *analysis) expr(e *ir.Expr) summary {
 		s = s.without(e.Bound)
 	case ir.OpCall, ir.OpLambda:
 		s.add(a.def(e.Def))
+		// As in TLC, a constant is computed once, even if it prints.
+		if len(e.Def.Params) == 0 && s.traits&changeful == prints && len(s.free) == 0 {
+			s = summary{traits: s.traits&^prints | costly}
+		}
 	case ir.OpInit, ir.OpNext, ir.OpStep, ir.OpPrint, ir.OpTLCGet, ir.OpTLCSet:
 		s.reads = ^uint64(0)
 	case ir.OpEnabled:

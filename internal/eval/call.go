@@ -15,6 +15,7 @@ type pool struct {
 	copies  []*activation
 	busy    int
 	compile func() *activation
+	known   map[uint64]value.Value // a function's values, by the digests of their keys
 }
 
 type activation struct {
@@ -130,11 +131,58 @@ func (c scope) applyDefinition(e *ir.Expr) (code, bool) {
 	} else if f.Op != ir.OpCall || !f.Def.Recursive || len(f.Args) > 0 || f.Def.Body.Op != ir.OpFunc {
 		return code{}, false
 	}
-	return c.m.pool(poolKey{in.operator(f), true}, func(in scope) *activation {
+	p := c.m.pool(poolKey{in.operator(f), true}, func(in scope) *activation {
 		a := newActivation(1)
 		a.body = in.applyConstructor(f.Def.Body, a.argument(0))
 		return a
-	}).call(c.m, e, []code{c.value(e.Args[1])}), true
+	})
+	key := c.value(e.Args[1])
+	if t := in.traits(f); t&(effects|prints) == 0 && branches(f.Def) {
+		return p.remembering(c.m, e, key, t&changeful == 0), true
+	}
+	return p.call(c.m, e, []code{key}), true
+}
+
+// branches reports whether one application of the recursive function f can apply f several times.
+func branches(f *ir.Def) bool {
+	calls := 0
+	ir.Walk(f.Body.Args[0], func(e *ir.Expr) bool {
+		if e.Op == ir.OpCall && e.Def == f {
+			calls++
+		} else if len(e.Binders) > 0 && ir.Reaches(e.Args[0], func(e *ir.Expr) bool { return e.Def == f }) {
+			calls += 2
+		}
+		return true
+	})
+	return calls > 1
+}
+
+// maxRemembered bounds the values that are kept of one constant function.
+const maxRemembered = 1 << 20
+
+// remembering is call for a function, which it evaluates once for each key. Unless the function
+// is constant, what is known of it holds only until its outermost application returns.
+func (p *pool) remembering(m *Machine, e *ir.Expr, key code, constant bool) code {
+	arg := new(value.Value)
+	call := p.call(m, e, []code{{slot: arg}})
+	if p.known == nil {
+		p.known = map[uint64]value.Value{}
+	}
+	return closure(func() value.Value {
+		k := key.get()
+		if p.busy == 0 && (!constant || len(p.known) > maxRemembered) {
+			clear(p.known)
+		}
+		v, ok := p.known[k.Digest()]
+		if !ok {
+			*arg = k
+			if v = call.get(); constant {
+				v = value.Keep(v)
+			}
+			p.known[k.Digest()] = v
+		}
+		return v
+	})
 }
 
 // applyBuilt compiles e, whose function is f in the scope in. It builds the whole function only if that is kept.
@@ -169,16 +217,16 @@ func (c scope) cached(e *ir.Expr) bool {
 	return ok && (o.cell != nil || o.scope.cached(o.body))
 }
 
-// callable compiles an operator argument, to be run after filling the slots.
-func (c scope) callable(op *ir.Expr, arity int) (func() bool, []value.Value) {
-	slots := make([]value.Value, arity)
+// calling makes a call of an operator argument, whose code is to be run after filling the slots.
+func (c scope) calling(op *ir.Expr, arity int) (in scope, call *ir.Expr, slots []value.Value) {
+	slots = make([]value.Value, arity)
 	callee := &ir.Bound{Arity: arity}
-	call := &ir.Expr{Op: ir.OpBound, Pos: op.Pos, Bound: callee}
-	in := c.withArgument(callee, op, c, nil)
+	call = &ir.Expr{Op: ir.OpBound, Pos: op.Pos, Bound: callee}
+	in = c.withArgument(callee, op, c, nil)
 	for i := range slots {
 		name := new(ir.Bound)
 		in = in.with(name, code{slot: &slots[i]})
 		call.Args = append(call.Args, &ir.Expr{Op: ir.OpBound, Pos: op.Pos, Bound: name})
 	}
-	return in.test(call), slots
+	return in, call, slots
 }

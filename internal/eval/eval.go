@@ -23,10 +23,11 @@ import (
 
 // Error says that a step failed an assertion or that an expression has no value.
 type Error struct {
-	Pos       diag.Pos
-	Msg       string
-	Assertion bool // an assert statement or the Assert operator
-	Limit     bool // there may be a value, but it is beyond the evaluator
+	Pos         diag.Pos
+	Msg         string
+	Assertion   bool // an assert statement or the Assert operator
+	Limit       bool // there may be a value, but it is beyond the evaluator
+	Unsupported bool // a Limit that TLC does not have, and so no fault of the design
 }
 
 func (e *Error) Error() string { return e.Diag().Error() }
@@ -83,6 +84,10 @@ type Machine struct {
 	Print func(string)
 	// Level is the answer to TLCGet("level").
 	Level int
+	// Run, if set, answers TLCGet's other questions.
+	Run Run
+	// Registers may be replaced, so that machines of one goroutine share them.
+	Registers Registers
 
 	prog      *Program
 	arena     *value.Arena
@@ -90,7 +95,6 @@ type Machine struct {
 	calls     []*pool       // the recursive calls in progress
 	pools     map[poolKey]*pool
 	operators map[operatorKey]*env
-	registers map[uint64]value.Value // of TLCSet, by digest
 	forms     map[*value.Value]*form // in replay: of the records in slots
 
 	watcher  Watcher
@@ -108,7 +112,7 @@ func (p *Program) Machine() *Machine { return p.machine(value.NewArena(1 << 15))
 func (p *Program) machine(a *value.Arena) *Machine {
 	return &Machine{
 		prog: p, arena: a, pools: map[poolKey]*pool{}, operators: map[operatorKey]*env{},
-		registers: map[uint64]value.Value{}, forms: map[*value.Value]*form{},
+		Registers: Registers{}, forms: map[*value.Value]*form{},
 	}
 }
 

@@ -159,7 +159,7 @@ func (c scope) compute(e *ir.Expr) code {
 		return apply(e, c.value(e.Args[0]), c.value(e.Args[1]))
 	}
 	for _, compile := range []func(scope, *ir.Expr) func() value.Value{
-		scope.function, scope.set, scope.arithmetic, scope.sequence, scope.tlc, scope.instep,
+		scope.function, scope.set, scope.arithmetic, scope.sequence, scope.tlc, scope.instep, scope.native,
 	} {
 		if run := compile(c, e); run != nil {
 			return closure(run)

@@ -168,7 +168,8 @@ func (c scope) sequence(e *ir.Expr) func() value.Value {
 			return subSeq(e, s.get(), asInt(e.Args[1], from.get()), asInt(e.Args[2], to.get()))
 		}
 	case ir.OpSelectSeq:
-		pass, args := c.callable(e.Args[1], 1)
+		in, call, args := c.calling(e.Args[1], 1)
+		pass := in.test(call)
 		return func() value.Value {
 			items := as(value.KindSeq, first, s.get()).Items()
 			from := len(m.stack)
@@ -182,7 +183,8 @@ func (c scope) sequence(e *ir.Expr) func() value.Value {
 			return v
 		}
 	}
-	before, args := c.callable(e.Args[1], 2)
+	in, call, args := c.calling(e.Args[1], 2)
+	before := in.test(call)
 	return func() value.Value {
 		sorted := a.Seq(as(value.KindSeq, first, s.get()).Items())
 		slices.SortStableFunc(sorted.Items(), func(x, y value.Value) int {
@@ -226,24 +228,9 @@ func (c scope) tlc(e *ir.Expr) func() value.Value {
 		v := c.value(e.Args[0])
 		return func() value.Value { return value.String(v.get().String()) }
 	case ir.OpTLCGet:
-		key := c.value(e.Args[0])
-		return func() value.Value {
-			m.effect()
-			k := key.get()
-			if v, ok := m.registers[k.Digest()]; ok {
-				return v
-			} else if value.Equal(k, value.String("level")) {
-				return value.Int(int64(m.Level))
-			}
-			panic(errorf(e.Pos, "TLCGet(%v) has no value", k))
-		}
+		return c.get(e)
 	case ir.OpTLCSet:
-		key, v := c.value(e.Args[0]), c.value(e.Args[1])
-		return func() value.Value {
-			m.effect()
-			m.registers[key.get().Digest()] = value.Keep(v.get())
-			return value.True
-		}
+		return c.put(e)
 	}
 	return nil
 }

@@ -67,6 +67,8 @@ func (c scope) logic(e *ir.Expr) func() bool {
 			unset(next)
 			return !none()
 		}
+	case ir.OpCompose:
+		return not(c.compose(e, stop))
 	case ir.OpInit, ir.OpNext, ir.OpStep:
 		return not(c.generated(e, stop))
 	}

@@ -186,7 +186,7 @@ func (c scope) open(e *ir.Expr) (o opened, ok bool) {
 		return o, false
 	}
 	op := c.operator(e)
-	if op.def.Body == nil || op.def.Recursive {
+	if op.def.Body == nil || op.def.Recursive || op.def.Native != 0 {
 		return o, false
 	} else if n := c.local(op.def); n != nil && len(e.Args) == 0 {
 		return n.inside(op.def.Body, c), true
@@ -295,7 +295,9 @@ func (c scope) name(e *ir.Expr) code {
 		return n.code
 	}
 	op := c.operator(e)
-	if op.def.Body == nil {
+	if op.def.Native != 0 {
+		return c.accelerated(e)
+	} else if op.def.Body == nil {
 		return failing(errorf(e.Pos, "the constant %s has no value", op.def.Name))
 	}
 	return c.recurse(e, op)

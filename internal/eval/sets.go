@@ -13,7 +13,7 @@ const maxSet = 4_000_000
 
 func checkSize(e *ir.Expr, size float64) int {
 	if size > maxSet {
-		panic(limitf(e.Pos, "this set is too large to build: it has more than %d elements", maxSet))
+		panic(unsupportedf(e, "this set is too large to build: it has more than %d elements", maxSet))
 	}
 	return int(size)
 }

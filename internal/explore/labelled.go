@@ -50,7 +50,7 @@ func (g *Graph) From(state uint32) []Edge {
 // d must have no invariants, properties, symmetry or view.
 func Labelled(ctx context.Context, d *ir.Design, opts Options) (*Graph, error) {
 	var g *Graph
-	r, err := run(ctx, d, opts, Exhaustive, func(m *model, r *Result) error {
+	r, err := run(ctx, d, opts, Exhaustive, func(ctx context.Context, m *model, r *Result) error {
 		s := newSearch(ctx, m, nil, true)
 		s.labelled = true
 		if err := s.run(r); err != nil || r.Verdict != OK {

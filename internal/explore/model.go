@@ -10,8 +10,6 @@
 package explore
 
 import (
-	"slices"
-
 	"instep/internal/diag"
 	"instep/internal/eval"
 	"instep/internal/explore/ltl"
@@ -25,6 +23,7 @@ type model struct {
 	prog   *eval.Program
 	opts   Options
 	main   *eval.Machine // for constants, initial states and counterexamples
+	facts  *facts
 
 	parts []part
 	// The conjuncts of what each initial state, each state and each step must satisfy.
@@ -52,8 +51,8 @@ type liveness struct {
 }
 
 // newModel also checks the assumptions.
-func newModel(d *ir.Design, opts Options) (*model, error) {
-	m := &model{design: d, prog: eval.New(d), opts: opts}
+func newModel(d *ir.Design, opts Options, f *facts) (*model, error) {
+	m := &model{design: d, prog: eval.New(d), opts: opts, facts: f}
 	m.main = m.machine()
 	if err := m.main.Assumes(); err != nil {
 		return nil, err
@@ -88,6 +87,10 @@ func newModel(d *ir.Design, opts Options) (*model, error) {
 func (m *model) machine() *eval.Machine {
 	machine := m.prog.Machine()
 	machine.Print = m.opts.Print
+	machine.Run = m.facts
+	if m.main != nil {
+		machine.Registers = m.main.Registers.Clone()
+	}
 	return machine
 }
 
@@ -136,51 +139,4 @@ func (m *model) claim(name string, verdict Verdict, t eval.Term) claim {
 		return claim{name, verdict, t, allVars, true}
 	}
 	return claim{name, verdict, t, varSet(m.prog.Reads(t)), false}
-}
-
-// maxPermutations bounds the symmetry group: eight interchangeable values.
-const maxPermutations = 40320
-
-// symmetry gives the group that the configuration's permutations generate, without the identity.
-func (m *model) symmetry() ([]value.Value, error) {
-	e := m.design.Model.Symmetry
-	if e == nil {
-		return nil, nil
-	}
-	given, err := m.constantSet(eval.Term{Expr: e})
-	if err != nil {
-		return nil, err
-	}
-	var arena value.Arena
-	moved := value.EmptySet
-	for _, p := range given {
-		if !p.IsFunc() || !value.Equal(arena.Domain(p), arena.Set(slices.Clone(p.Items()))) ||
-			slices.ContainsFunc(p.Items(), func(x value.Value) bool { return x.Kind() != value.KindModel }) {
-			return nil, diag.Errorf(position(eval.Term{Expr: e}), "symmetry needs permutations of model values, and %s is not one", p.Brief(80))
-		}
-		moved = arena.Union(moved, arena.Domain(p))
-	}
-	group := []value.Value{value.Func(moved.Items(), moved.Items())}
-	known := map[uint64]bool{group[0].Digest(): true}
-	var generators []value.Value
-	times := func(p, q value.Value) value.Value {
-		return value.Func(moved.Items(), arena.Permute(arena.Seq(p.Items()), q).Items())
-	}
-	for _, g := range given {
-		if known[times(group[0], g).Digest()] {
-			continue
-		}
-		generators = append(generators, g)
-		for i := 0; i < len(group); i++ {
-			for _, g := range generators {
-				if p := times(group[i], g); !known[p.Digest()] {
-					known[p.Digest()], group = true, append(group, p)
-				}
-			}
-			if len(group) > maxPermutations {
-				return nil, diag.Errorf(position(eval.Term{Expr: e}), "the symmetry has more than %d permutations", maxPermutations)
-			}
-		}
-	}
-	return group[1:], nil
 }

@@ -16,7 +16,7 @@ func Replay(ctx context.Context, d *ir.Design, opts Options, t *Trace) (*Result,
 	if t.Loop != nil {
 		return nil, diag.Errorf(diag.Pos{}, "a counterexample to a liveness property cannot be replayed")
 	}
-	return run(ctx, d, opts, Replayed, func(m *model, r *Result) error {
+	return run(ctx, d, opts, Replayed, func(ctx context.Context, m *model, r *Result) error {
 		f := m.newFollower()
 		if i := slices.IndexFunc(t.Steps, func(s Step) bool { return s.Process != "" && !f.knows(s) }); i >= 0 {
 			r.Verdict, r.Reason = Incomplete, "the design has no step "+t.Steps[i].Name+" of "+t.Steps[i].Process

@@ -110,7 +110,9 @@ var deadlock = &failure{verdict: Deadlock, cause: diag.Errorf(diag.Pos{}, "deadl
 // blame records err if it is a violation or an error of the evaluator, and returns any other error.
 func (r *Result) blame(err error) error {
 	f, ok := errors.AsType[*failure](err)
-	if e, evaluating := errors.AsType[*eval.Error](err); evaluating {
+	if e, evaluating := errors.AsType[*eval.Error](err); evaluating && e.Unsupported {
+		return diag.List{e.Diag()}
+	} else if evaluating {
 		f, ok = &failure{verdict: Error, cause: diag.Errorf(e.Pos, "%s", e.Msg)}, true
 		if e.Assertion {
 			f.verdict = Assertion

@@ -5,11 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"instep/internal/eval"
@@ -20,7 +18,21 @@ import (
 // Check visits every state of d. If ctx ends first the result is Incomplete,
 // with ctx's cause as the reason. An error means that the input is at fault.
 func Check(ctx context.Context, d *ir.Design, opts Options) (*Result, error) {
-	return run(ctx, d, opts, Exhaustive, func(m *model, r *Result) error {
+	if !countsInRegisters(d) {
+		return check(ctx, d, opts)
+	}
+	if opts.Workers > 1 {
+		r, err := check(ctx, d, opts)
+		if err != nil || !slices.ContainsFunc(d.Model.Postconditions, func(p ir.Named) bool { return p.Name == r.Violated }) {
+			return r, err
+		}
+	}
+	opts.Workers = 1
+	return check(ctx, d, opts)
+}
+
+func check(ctx context.Context, d *ir.Design, opts Options) (*Result, error) {
+	return run(ctx, d, opts, Exhaustive, func(ctx context.Context, m *model, r *Result) error {
 		perms, err := m.symmetry()
 		if err != nil {
 			return err
@@ -41,12 +53,14 @@ func Check(ctx context.Context, d *ir.Design, opts Options) (*Result, error) {
 const noInitialState = "there is no initial state"
 
 // run does what the modes have in common.
-func run(ctx context.Context, d *ir.Design, opts Options, mode Mode, check func(*model, *Result) error) (*Result, error) {
+func run(ctx context.Context, d *ir.Design, opts Options, mode Mode, check func(context.Context, *model, *Result) error) (*Result, error) {
 	start, r := time.Now(), &Result{Verdict: OK, Mode: mode}
 	opts.Workers = cmp.Or(opts.Workers, runtime.GOMAXPROCS(0))
-	m, err := newModel(d, opts)
+	ctx, exit := context.WithCancelCause(ctx)
+	defer exit(nil)
+	m, err := newModel(d, opts, &facts{mode: mode, workers: opts.Workers, deadlock: d.Model.CheckDeadlock, start: start, exit: exit})
 	if err == nil && d.Model.Next != nil {
-		err = check(m, r)
+		err = check(ctx, m, r)
 		r.Notes = append(r.Notes, m.prog.Misses()...)
 		r.Hit = m.prog.Hit()
 	}
@@ -96,7 +110,7 @@ type search struct {
 	stumbled sync.Once
 	failure  *Result
 
-	distinct, expanded, depth atomic.Int64
+	stateCost time.Duration // of expanding one state, in the level before
 }
 
 func newSearch(ctx context.Context, m *model, perms []value.Value, graph bool) *search {
@@ -117,10 +131,11 @@ type finding struct {
 
 func (s *search) run(r *Result) error {
 	start := time.Now()
+	s.facts.reset()
 	defer s.report(func() string {
-		n := s.distinct.Load()
+		n := s.facts.distinct.Load()
 		return fmt.Sprintf("depth %d: %d distinct states, %d to expand, %.0f a second",
-			s.depth.Load(), n, n-s.expanded.Load(), float64(n)/time.Since(start).Seconds())
+			s.facts.depth.Load(), n, n-s.facts.expanded.Load(), float64(n)/time.Since(start).Seconds())
 	})()
 	found := s.initial()
 	for found == nil && s.ctx.Err() == nil && !s.outgrown() && s.nextLevel() {
@@ -155,15 +170,22 @@ func (s *search) run(r *Result) error {
 	r.conclude(s.model, total)
 	if r.Distinct == 0 {
 		r.Verdict, r.Reason = Incomplete, noInitialState
-	} else if s.graph && !s.labelled {
-		return s.checkLiveness(r)
+		return nil
 	}
-	return nil
+	if s.graph && !s.labelled {
+		if err := s.checkLiveness(r); err != nil {
+			return err
+		}
+	}
+	if r.Verdict != OK || s.labelled {
+		return nil
+	}
+	return s.checkPostconditions(s.workers[0].plain.Registers)
 }
 
 // outgrown reports whether the search has passed a limit of its options.
 func (s *search) outgrown() bool {
-	return s.opts.MaxStates > 0 && s.distinct.Load() > s.opts.MaxStates || s.opts.MaxDepth > 0 && len(s.levels) > s.opts.MaxDepth
+	return s.opts.MaxStates > 0 && s.facts.distinct.Load() > s.opts.MaxStates || s.opts.MaxDepth > 0 && len(s.levels) > s.opts.MaxDepth
 }
 
 // initial visits the initial states. The first one settles how states are stored.
@@ -172,8 +194,10 @@ func (s *search) initial() (found *finding) {
 	ordinal := uint32(0)
 	err := s.main.Init(func(state eval.State) bool {
 		if s.store == nil {
-			s.store = newStore(state, s.perms)
+			viewed, _ := s.viewedVars()
+			s.store = newStore(state, s.perms, viewed)
 			s.workers = []*worker{s.newWorker()}
+			s.workers[0].useRegisters(s.main.Registers)
 		}
 		w := s.workers[0]
 		w.at.load(state)
@@ -191,6 +215,12 @@ func (s *search) initial() (found *finding) {
 	})
 	if err != nil {
 		return &finding{err, origin{0, atState}}
+	}
+	for _, w := range s.workers {
+		w.useRegisters(s.main.Registers.Clone())
+		s.facts.initial.Store(int64(w.output.count()))
+		s.facts.distinct.Store(int64(w.output.count()))
+		s.facts.generated.Store(w.generated)
 	}
 	return found
 }
@@ -211,58 +241,8 @@ func (s *search) nextLevel() bool {
 		return false
 	}
 	s.levels = append(s.levels, level)
-	s.depth.Store(int64(len(s.levels)))
+	s.facts.depth.Store(int64(len(s.levels)))
 	return true
-}
-
-// expandLevel gives the failure in the earliest chunk, if any has one.
-func (s *search) expandLevel() *finding {
-	level := s.levels[len(s.levels)-1]
-	var (
-		taken atomic.Int64
-		mu    sync.Mutex
-		first *finding
-		wg    sync.WaitGroup
-	)
-	work := func(w *worker) {
-		for i := taken.Add(1) - 1; i < int64(len(level)) && s.ctx.Err() == nil; i = taken.Add(1) - 1 {
-			if f := w.expandChunk(&level[i]); f != nil {
-				taken.Store(math.MaxInt32)
-				mu.Lock()
-				if first == nil || f.from.parent < first.from.parent {
-					first = f
-				}
-				mu.Unlock()
-			}
-		}
-	}
-	busy := min(s.opts.Workers, len(level))
-	for len(s.workers) < busy {
-		s.workers = append(s.workers, s.newWorker())
-	}
-	for _, w := range s.workers[1:busy] {
-		wg.Go(func() { work(w) })
-	}
-	work(s.workers[0])
-	wg.Wait()
-	return first
-}
-
-func (w *worker) expandChunk(c *chunk) *finding {
-	before := w.output.count()
-	data := c.data
-	c.data = nil
-	for i := range uint32(len(c.origins)) {
-		data = readState(data, w.at)
-		if ordinal, err := w.expand(c.first+i, len(w.levels)); err != nil {
-			return &finding{err, origin{c.first + i, ordinal}}
-		} else if i%32 == 0 && w.ctx.Err() != nil {
-			break
-		}
-	}
-	w.expanded.Add(int64(len(c.origins)))
-	w.distinct.Add(int64(w.output.count() - before))
-	return nil
 }
 
 // path lists the ordinals that lead from the initial predicate through from.

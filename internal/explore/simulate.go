@@ -28,7 +28,7 @@ const DefaultDepth = 400
 // OK means only that these walks found nothing.
 func Simulate(ctx context.Context, d *ir.Design, opts Options, walks Walks) (*Result, error) {
 	walks.Depth = cmp.Or(walks.Depth, DefaultDepth)
-	return run(ctx, d, opts, Simulated, func(m *model, r *Result) error {
+	return run(ctx, d, opts, Simulated, func(ctx context.Context, m *model, r *Result) error {
 		r.Seed = walks.Seed
 		if len(m.liveness) > 0 {
 			r.Notes = append(r.Notes, "a simulation does not check liveness")

@@ -22,12 +22,14 @@ type store struct {
 	vars  []variable
 	slots []slot
 	perms []value.Value // the symmetry group, without the identity
+	zeros []uint64      // one for each of perms
 }
 
 // variable has the slots from first up to end. domain is None unless it is stored key by key.
 type variable struct {
 	first, end int
 	domain     value.Value
+	hidden     bool // the VIEW leaves it out, so its hashes are 0
 }
 
 type slot struct {
@@ -49,8 +51,8 @@ type entry struct {
 // change gives a slot another value.
 type change struct{ slot, id uint32 }
 
-func newStore(first eval.State, perms []value.Value) *store {
-	st := &store{perms: perms}
+func newStore(first eval.State, perms []value.Value, viewed []bool) *store {
+	st := &store{perms: perms, zeros: make([]uint64, len(perms))}
 	var arena value.Arena
 	for i, v := range first {
 		keys, domain := []value.Value{value.None}, value.None
@@ -60,43 +62,26 @@ func newStore(first eval.State, perms []value.Value) *store {
 				keys, domain = d.Items(), d
 			}
 		}
-		st.vars = append(st.vars, variable{len(st.slots), len(st.slots) + len(keys), domain})
+		st.vars = append(st.vars, variable{len(st.slots), len(st.slots) + len(keys), domain, !viewed[i]})
 		for _, key := range keys {
 			st.slots = append(st.slots, slot{variable: i, key: key})
 		}
 	}
+	im := &imager{perms: perms}
 	for i := range st.slots {
-		st.number(i, value.None, false, &arena) // so that a vector of zeros is a state without values
+		st.number(i, value.None, false, im) // so that a vector of zeros is a state without values
 	}
 	return st
 }
 
 // number gives the number of v in slot i.
-func (st *store) number(i int, v value.Value, whole bool, arena *value.Arena) uint32 {
+func (st *store) number(i int, v value.Value, whole bool, im *imager) uint32 {
 	s := &st.slots[i]
-	digest := func(v value.Value) uint64 {
-		if whole {
-			return scramble(v.Digest() + 1)
-		}
-		return v.Digest()
-	}
-	key := digest(v)
+	key := slotDigest(v.Digest(), whole)
 	if id := s.ids.get(key); id != 0 {
 		return uint32(id - 1)
 	}
-	hash := func(key, v value.Value) uint64 {
-		return scramble(scramble(scramble(uint64(s.variable)+1)+key.Digest()) + digest(v))
-	}
-	e := entry{value: value.Keep(v), whole: whole, hash: hash(s.key, v)}
-	if len(st.perms) > 0 {
-		images := make([]uint64, len(st.perms))
-		for j, p := range st.perms {
-			mark := arena.Mark()
-			images[j] = hash(arena.Permute(s.key, p), arena.Permute(e.value, p))
-			arena.Release(mark)
-		}
-		e.images = &images
-	}
+	e := st.newEntry(s, value.Keep(v), whole, im)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if id := s.ids.get(key); id != 0 {
@@ -105,6 +90,35 @@ func (st *store) number(i int, v value.Value, whole bool, arena *value.Arena) ui
 	id := s.entries.add(e)
 	s.ids.put(key, uint64(id)+1)
 	return id
+}
+
+// slotDigest tells a whole variable from a part of one that has the same digest.
+func slotDigest(digest uint64, whole bool) uint64 {
+	if whole {
+		return scramble(digest + 1)
+	}
+	return digest
+}
+
+func (st *store) newEntry(s *slot, v value.Value, whole bool, im *imager) entry {
+	e := entry{value: v, whole: whole}
+	if st.vars[s.variable].hidden {
+		e.images = &st.zeros
+		return e
+	}
+	seed := scramble(uint64(s.variable) + 1)
+	hash := func(key, v uint64) uint64 { return scramble(scramble(seed+key) + slotDigest(v, whole)) }
+	key, own := s.key.Digest(), v.Digest()
+	e.hash = hash(key, own)
+	if len(st.perms) > 0 {
+		keys, values := im.images(s.key), im.images(v)
+		images := make([]uint64, len(st.perms))
+		for p := range images {
+			images[p] = hash(imageAt(keys, p, key), imageAt(values, p, own))
+		}
+		e.images = &images
+	}
+	return e
 }
 
 func (st *store) entry(slot, id uint32) *entry { return st.slots[slot].entries.at(id) }
@@ -121,11 +135,12 @@ type vector struct {
 	built   []uint32 // the ids that state has
 	rooms   []*value.Arena
 	scratch *value.Arena
+	imager  imager
 }
 
 func (st *store) vector() *vector {
 	v := &vector{store: st, ids: make([]uint32, len(st.slots)), built: make([]uint32, len(st.slots)),
-		images: make([]uint64, len(st.perms)), scratch: value.NewArena(1 << 14)}
+		images: make([]uint64, len(st.perms)), scratch: value.NewArena(1 << 14), imager: imager{perms: st.perms}}
 	for _, x := range st.vars {
 		v.state, v.rooms = append(v.state, value.None), append(v.rooms, value.NewArena(x.end-x.first+1))
 	}
@@ -191,7 +206,7 @@ func (v *vector) values() eval.State {
 // diff appends the changes that lead from v to next. v.values must be up to date.
 func (v *vector) diff(changes []change, next eval.State) []change {
 	note := func(slot int, x value.Value, whole bool) {
-		if id := v.number(slot, x, whole, v.scratch); id != v.ids[slot] {
+		if id := v.number(slot, x, whole, &v.imager); id != v.ids[slot] {
 			changes = append(changes, change{uint32(slot), id})
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"instep/internal/eval"
-	"instep/internal/value"
 )
 
 // worker expands states. It belongs to one goroutine.
@@ -53,6 +52,7 @@ func (s *search) newWorker() *worker {
 		at: s.store.vector(), next: s.store.vector(), images: make([]uint64, len(s.store.perms))}
 	w.tracker.marked = make([]bool, len(s.store.slots))
 	w.watched.Watch(&w.tracker)
+	w.useRegisters(w.plain.Registers)
 	w.output.last = make([]uint32, len(s.store.slots))
 	memos := s.memos
 	// use hands out the memos in an order that is the same for every worker.
@@ -81,8 +81,8 @@ func (s *search) newWorker() *worker {
 		w.atoms = append(w.atoms, compile([]claim{a.claim})...)
 	}
 	w.anyStep = w.plain.Action(eval.Term{Expr: m.design.Model.Next})
-	if e := m.design.Model.View; e != nil {
-		w.view = w.plain.Formula(eval.Term{Expr: e})
+	if _, plain := m.viewedVars(); !plain {
+		w.view = w.plain.Formula(eval.Term{Expr: m.design.Model.View})
 	}
 	return w
 }
@@ -93,6 +93,11 @@ func (m *model) memoCount() int {
 }
 
 func (w *worker) setLevel(level int) { w.watched.Level, w.plain.Level = level, level }
+
+func (w *worker) useRegisters(r eval.Registers) {
+	w.watched.Registers = r
+	w.plain.Registers = r
+}
 
 // consider makes o the successor at hand.
 func (w *worker) consider(o *outcome) { w.pending, w.stale = o, true }
@@ -200,7 +205,7 @@ func (w *worker) fingerprint(o *outcome) (uint64, error) {
 		if err != nil {
 			return 0, err
 		}
-		return w.leastDigest(v), nil
+		return w.at.imager.least(v), nil
 	}
 	least := w.at.hash + o.hash
 	if len(w.images) == 0 {
@@ -211,16 +216,6 @@ func (w *worker) fingerprint(o *outcome) (uint64, error) {
 		addDifference(w.images, *w.store.entry(c.slot, c.id).images, *w.store.entry(c.slot, w.at.ids[c.slot]).images)
 	}
 	return min(least, slices.Min(w.images)), nil
-}
-
-func (w *worker) leastDigest(v value.Value) uint64 {
-	least, arena := v.Digest(), w.at.scratch
-	for _, p := range w.store.perms {
-		mark := arena.Mark()
-		least = min(least, arena.Permute(v, p).Digest())
-		arena.Release(mark)
-	}
-	return least
 }
 
 // atState is the ordinal of a failure that belongs to the state being expanded, not to a successor.

@@ -49,7 +49,7 @@ var infix = map[ir.Op]string{
 	ir.OpIn: `\in`, ir.OpNotIn: `\notin`, ir.OpSubsetEq: `\subseteq`, ir.OpUnion: `\cup`, ir.OpIntersect: `\cap`,
 	ir.OpMinus: `\`, ir.OpAdd: "+", ir.OpSub: "-", ir.OpMul: "*", ir.OpDiv: `\div`, ir.OpMod: "%", ir.OpPow: "^",
 	ir.OpLt: "<", ir.OpLe: "<=", ir.OpGt: ">", ir.OpGe: ">=", ir.OpRange: "..", ir.OpConcat: `\o`,
-	ir.OpPair: ":>", ir.OpMerge: "@@", ir.OpProduct: `\X`, ir.OpLeadsTo: "~>",
+	ir.OpPair: ":>", ir.OpMerge: "@@", ir.OpProduct: `\X`, ir.OpLeadsTo: "~>", ir.OpCompose: `\cdot`,
 }
 
 var prefix = map[ir.Op]string{
@@ -107,7 +107,7 @@ func (w *writer) expr(e *ir.Expr, s *scope) string {
 	if op, ok := prefix[e.Op]; ok {
 		return "(" + op + args[0] + ")"
 	}
-	if name, ok := named[e.Op]; ok {
+	if name, ok := named[e.Op]; ok && (e.Op != ir.OpTLCGet || len(args) == 1) {
 		return applied(name, args)
 	}
 	if name, ok := instepOps[e.Op]; ok {

@@ -37,6 +37,7 @@ type Model struct {
 	Constraints       []Named
 	ActionConstraints []Named
 	Goals             []Named // formulas that the exploration must reach
+	Postconditions    []Named // constant formulas that must hold after the exploration
 	Symmetry, View    *Expr   // nil if absent
 	CheckDeadlock     bool
 	// Overrides lists the constants and definitions to which the configuration gives a meaning.
@@ -161,7 +162,18 @@ type Def struct {
 	Body      *Expr
 	Constant  bool // declared by CONSTANT
 	Recursive bool
+	// Native, if set, says that the evaluator has faster code with the same meaning as Body.
+	Native Native
 }
+
+// Native names a definition that the evaluator implements by itself.
+type Native uint8
+
+// The definitions.
+const (
+	NativeItems Native = iota + 1 // Items(S): the sequence of a set's elements, in order
+	NativeFold                    // Fold(op, base, s): op(... op(op(base, s[1]), s[2]) ..., s[Len(s)])
+)
 
 // Name is what an expression can name in a scope: a *Bound, or the *Def of a LET.
 type Name interface{ name() }

@@ -111,8 +111,9 @@ const (
 	OpToString
 	OpPermutations
 	OpSortSeq
-	OpTLCGet
+	OpTLCGet // with a second argument, TLCGetOrDefault
 	OpTLCSet
+	OpNative // the operator named Str, which only the model checker implements
 )
 
 // Operators of the standard module Instep, which defines each in plain TLA+.
@@ -152,6 +153,7 @@ const (
 	OpLeadsTo    // ~>
 	OpWF         // WF_Args[0](Args[1])
 	OpSF         // SF_Args[0](Args[1])
+	OpCompose    // Args[0] \cdot Args[1]
 )
 
 // Probes, which only the model checker's copy of a design has. Each is TRUE, and Int is its number.

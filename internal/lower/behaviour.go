@@ -114,7 +114,7 @@ func levelOf(e *ir.Expr) (found level) {
 		switch e.Op {
 		case ir.OpEnabled:
 			return false
-		case ir.OpPrime, ir.OpUnchanged, ir.OpNext, ir.OpStep:
+		case ir.OpPrime, ir.OpUnchanged, ir.OpNext, ir.OpStep, ir.OpCompose:
 			found = max(found, actionLevel)
 		case ir.OpAlways, ir.OpEventually, ir.OpLeadsTo, ir.OpWF, ir.OpSF:
 			found = temporalLevel

@@ -18,6 +18,10 @@ func (b *builtin) arities() []int { return b.params }
 
 func prim(op ir.Op, params int) builtin { return builtin{op: op, params: make([]int, params)} }
 
+func native(name string, params int) builtin {
+	return builtin{op: ir.OpNative, text: name, params: make([]int, params)}
+}
+
 func unevaluable(params int) builtin { return builtin{unsupported: true, params: make([]int, params)} }
 
 // language has the operators that need no module.
@@ -30,7 +34,7 @@ var language = map[string]builtin{
 	`\cup`: prim(ir.OpUnion, 2), `\cap`: prim(ir.OpIntersect, 2), `\`: prim(ir.OpMinus, 2), `\X`: prim(ir.OpProduct, 2),
 	"SUBSET": prim(ir.OpPowerSet, 1), "UNION": prim(ir.OpBigUnion, 1), "DOMAIN": prim(ir.OpDomain, 1),
 	"'": prim(ir.OpPrime, 1), "UNCHANGED": prim(ir.OpUnchanged, 1), "ENABLED": prim(ir.OpEnabled, 1),
-	"[]": prim(ir.OpAlways, 1), "<>": prim(ir.OpEventually, 1), "~>": prim(ir.OpLeadsTo, 2),
+	"[]": prim(ir.OpAlways, 1), "<>": prim(ir.OpEventually, 1), "~>": prim(ir.OpLeadsTo, 2), `\cdot`: prim(ir.OpCompose, 2),
 }
 
 // builtins has the built-in operators of each standard module. One takes the
@@ -56,9 +60,16 @@ var builtins = map[string]map[string]builtin{
 		"Any": unevaluable(0),
 	},
 	"TLCExt": {
-		"AssertError": unevaluable(2), "CounterExample": unevaluable(0), "PickSuccessor": unevaluable(1),
-		"TLCFP": unevaluable(1), "TLCGetAndSet": {unsupported: true, params: []int{0, 2, 0, 0}}, "TLCGetOrDefault": unevaluable(2),
-		"TLCModelValue": unevaluable(1), "ToTrace": unevaluable(1), "Trace": unevaluable(0),
+		"AssertError": native("AssertError", 2), "TLCFP": native("TLCFP", 1), "TLCModelValue": native("TLCModelValue", 1),
+		"TLCGetOrDefault": prim(ir.OpTLCGet, 2), "TLCEvalDefinition": unevaluable(1), "Trace": unevaluable(0),
+	},
+	"Randomization": {
+		"RandomSubset": native("RandomSubset", 2), "RandomSetOfSubsets": native("RandomSetOfSubsets", 3),
+	},
+	"Json": {
+		"ToJson": native("ToJson", 1), "ToJsonArray": native("ToJsonArray", 1), "ToJsonObject": native("ToJsonObject", 1),
+		"JsonDeserialize": native("JsonDeserialize", 1), "ndJsonDeserialize": native("ndJsonDeserialize", 1),
+		"JsonSerialize": native("JsonSerialize", 2), "ndJsonSerialize": native("ndJsonSerialize", 2),
 	},
 	"Instep": {
 		"IsInt": prim(ir.OpIsInt, 1), "ToInt": prim(ir.OpToInt, 1), "FromInt": prim(ir.OpFromInt, 1),

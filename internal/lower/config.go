@@ -170,6 +170,8 @@ func (l *lowerer) lowerModel(c *syntax.Config) {
 	m.Constraints = l.formulas(c.Constraints, "a constraint", stateLevel)
 	m.ActionConstraints = l.formulas(c.ActionConstraints, "an action constraint", actionLevel)
 	m.Properties = l.formulas(c.Properties, "a property", temporalLevel)
+	m.Postconditions = l.formulas(c.Postconditions, "a postcondition", stateLevel)
+	m.Goals = l.formulas(c.Possible, "possible", actionLevel)
 	m.Symmetry, m.View = l.formula(c.Symmetry), l.formula(c.View)
 	if l.opts.Config != "" {
 		l.requireConstants()

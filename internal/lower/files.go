@@ -81,8 +81,7 @@ func (l *lowerer) findFile(name syntax.Name) *file {
 		return f
 	}
 	base := name.Text + ".tla"
-	text, err := tlaModules.ReadFile("modules/" + base)
-	if err != nil || builtins[name.Text] == nil {
+	if _, err := fs.Stat(tlaModules, "modules/"+base); err != nil || builtins[name.Text] == nil {
 		for _, dir := range append([]string{filepath.Dir(l.opts.Module)}, l.opts.Lib...) {
 			path := filepath.Join(dir, base)
 			if _, err := os.Stat(path); err == nil {
@@ -90,19 +89,34 @@ func (l *lowerer) findFile(name syntax.Name) *file {
 				return l.files[name.Text]
 			}
 		}
+		if sibling := syntax.ModuleIn(l.rootText, name.Text); sibling != nil {
+			l.files[name.Text] = l.parse(l.opts.Module, sibling, false)
+			return l.files[name.Text]
+		}
 	}
-	if sibling := syntax.ModuleIn(l.rootText, name.Text); sibling != nil && builtins[name.Text] == nil {
-		l.files[name.Text] = l.parse(l.opts.Module, sibling, false)
-		return l.files[name.Text]
-	}
-	if err != nil {
-		text, err = std.Modules.ReadFile(base)
-	}
-	if err != nil {
+	f := l.standardFile(name.Text)
+	if f == nil {
 		l.errorf(name.Pos, "cannot find module `%s`", name.Text).
 			Notef(diag.Pos{}, "put %s beside the root module, or name its folder with --lib", base)
 		panic(giveUp{})
 	}
-	l.files[name.Text] = l.parseModule(StandardDir+"/"+base, text, true)
-	return l.files[name.Text]
+	return f
+}
+
+// standardFile returns a module of TLA+ or of instep, or nil if there is none of that name.
+func (l *lowerer) standardFile(name string) *file {
+	base := name + ".tla"
+	path := StandardDir + "/" + base
+	if f := l.files[path]; f != nil {
+		return f
+	}
+	text, err := tlaModules.ReadFile("modules/" + base)
+	if err != nil {
+		text, err = std.Modules.ReadFile(base)
+	}
+	if err != nil {
+		return nil
+	}
+	l.files[path] = l.parseModule(path, text, true)
+	return l.files[path]
 }

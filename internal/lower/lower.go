@@ -213,7 +213,7 @@ func (l *lowerer) lowerDesign() {
 func (l *lowerer) roots() []*ir.Expr {
 	d, m := l.design, l.design.Model
 	roots := slices.Concat(d.Assumes, m.Fairness, []*ir.Expr{m.Init, m.Next, m.Symmetry, m.View})
-	for _, n := range slices.Concat(m.Invariants, m.Properties, m.Constraints, m.ActionConstraints) {
+	for _, n := range slices.Concat(m.Invariants, m.Properties, m.Constraints, m.ActionConstraints, m.Postconditions, m.Goals) {
 		roots = append(roots, n.Expr)
 	}
 	for _, v := range d.Vars {

@@ -197,6 +197,7 @@ func (l *lowerer) declareAll(m *module, decls []*syntax.Decl) {
 			}
 			def := l.define(d, &sc, m.world)
 			def.recursive = def.recursive || recursive[d.Name.Text]
+			l.useBuiltIn(m, d.Name.Text, def)
 			if e.entity = def; d.Name.Text != "" && !m.standard {
 				m.definitions = append(m.definitions, def)
 			}

@@ -158,7 +158,7 @@ func (l *lowerer) lookup(name syntax.Name, sc scope) entity {
 		l.errorf(name.Pos, "`$variable` has a meaning only in a mapping macro")
 	case "$value":
 		l.errorf(name.Pos, "`$value` has a meaning only in the write block of a mapping macro")
-	case `\cdot`, "-+->":
+	case "-+->":
 		return &fixed{expr: l.unsupportedExpr(name.Pos, "`"+name.Text+"`")}
 	default:
 		advise(l.errorf(name.Pos, "`%s` is not defined", strings.TrimSuffix(name.Text, ".")), name.Text, sc.visible())

@@ -8,7 +8,9 @@ type Config struct {
 	Invariants, Properties    []Name
 	Constraints               []Name
 	ActionConstraints         []Name
-	SkipDeadlock              bool // CHECK_DEADLOCK FALSE
+	Postconditions            []Name
+	Possible                  []Name // _POSSIBLE: formulas that some state or step must satisfy
+	SkipDeadlock              bool   // CHECK_DEADLOCK FALSE
 }
 
 // Setting is `Name = Value` or `Name <- Replacement`, with an optional [Module]
@@ -22,7 +24,8 @@ type Setting struct {
 }
 
 var configKeywords = wordSet(`SPECIFICATION INIT NEXT SYMMETRY VIEW CONSTANT CONSTANTS INVARIANT INVARIANTS PROPERTY
-	PROPERTIES CONSTRAINT CONSTRAINTS ACTION_CONSTRAINT ACTION_CONSTRAINTS CHECK_DEADLOCK ALIAS POSTCONDITION POSTCONDITIONS`)
+	PROPERTIES CONSTRAINT CONSTRAINTS ACTION_CONSTRAINT ACTION_CONSTRAINTS CHECK_DEADLOCK ALIAS POSTCONDITION POSTCONDITIONS
+	_POSSIBLE _PERIODIC _RL_REWARD`)
 
 // ParseConfig parses a TLC configuration. The error is a diag.List.
 func ParseConfig(file string, src []byte) (*Config, error) {
@@ -72,7 +75,7 @@ func (p *parser) configSection(c *Config) {
 		p.configName(t, &c.Symmetry)
 	case p.accept("VIEW"):
 		p.configName(t, &c.View)
-	case p.accept("ALIAS"): // changes only how TLC prints a trace
+	case p.accept("ALIAS", "_PERIODIC", "_RL_REWARD"): // for how TLC prints, reports and simulates
 		p.configName(t, new(Name))
 	case p.accept("INVARIANT", "INVARIANTS"):
 		p.configNames(&c.Invariants)
@@ -91,8 +94,10 @@ func (p *parser) configSection(c *Config) {
 			c.Constants = append(c.Constants, p.setting())
 			p.accept(",")
 		}
-	case t.is("POSTCONDITION", "POSTCONDITIONS"):
-		p.failAt(t.pos, "%s is not supported", t.text)
+	case p.accept("POSTCONDITION", "POSTCONDITIONS"):
+		p.configNames(&c.Postconditions)
+	case p.accept("_POSSIBLE"):
+		p.configNames(&c.Possible)
 	default:
 		p.expected("a keyword such as SPECIFICATION, CONSTANT or INVARIANT")
 	}
