@@ -15,7 +15,8 @@ const (
 	maxClientBytes = 256 << 20
 )
 
-// watchMemory finds the host's budget, and passes the pressure on to its nodes. It comes before recovery, which must fit too.
+// watchMemory finds the host's budget, and passes the pressure on to its nodes. It needs
+// the Net, to wake the loop, and comes before recovery, which must fit too.
 func (s *server) watchMemory() {
 	s.memory = budget.NewGauge(budget.NewLimits(s.config.Cluster, s.config.Host))
 	s.memory.OnBudget = func(bytes int64) {

@@ -159,10 +159,10 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 	}
 	// Beside its nodes' ports, a host listens for peers, hints and tools.
 	s.seats = quota.NewClients(len(c.Peers(id)), len(c.NodesOn(id))*len(clientPorts(d))+3)
-	s.watchMemory()
 	if err := s.openNet(routes); err != nil {
 		return err
 	}
+	s.watchMemory()
 	s.leaders = hints.NewTable(c.Groups)
 	frontends, supplied := map[[2]int]port.Frontend{}, map[[2]int]node.Supplied{}
 	s.config.Failed = s.nodeFailed
