@@ -60,6 +60,7 @@ type conn struct {
 	stream netio.Conn
 	seat   *quota.Seat
 	id     int64
+	place  place
 	parser
 
 	ring      []entry // the requests from first on, by sequence number; a power of two long
@@ -85,6 +86,7 @@ func (c *conn) entry(seq int64) *entry { return &c.ring[int(seq)&(len(c.ring)-1)
 // Received implements netio.Handler.
 func (c *conn) Received(p []byte) (used int) {
 	r := c.g.router
+	c.beginTurn()
 	for used < len(p) && !c.ending {
 		if c.full() {
 			c.pause()
@@ -97,7 +99,13 @@ func (c *conn) Received(p []byte) (used int) {
 			limit = quota.Small
 		}
 		args, n, outcome := c.next(p[used:], r.args[:0], limit)
-		r.args, used = args, used+n
+		r.args = args
+		// A request is read to its end before it waits, unless the buffers are crowded.
+		if c.g.line.busy() && (outcome == complete && len(args) > 0 || outcome == incomplete && r.Clients.Crowded()) && c.waitsInLine(max(n, c.need)) {
+			break
+		}
+		used += n
+		c.place.turn -= n
 		if outcome == incomplete {
 			break
 		} else if outcome != complete {
@@ -217,6 +225,9 @@ func (c *conn) submit(q *request) {
 	e.arrived, e.size, e.slot, e.state, e.op, e.resp3, e.asFlag = c.active, int32(size), uint16(q.slot), waiting, q.op, c.resp3, q.asFlag
 	c.owed, c.pending, g.pending = c.owed+1, c.pending+size, g.pending+size
 	g.owed++
+	if q.op.Writes() {
+		g.line.writing += size
+	}
 	r.stats.Requests++
 	g.requests = append(g.requests, port.Request{Conn: c.id, Seq: seq, Body: view(b)})
 	c.watch()
@@ -303,6 +314,12 @@ func (c *conn) release() {
 		}
 		c.first, c.owed, c.pending, g.pending = c.first+1, c.owed-1, c.pending-int(e.size), g.pending-int(e.size)
 		g.owed--
+		if e.op.Writes() {
+			g.line.writing -= int(e.size)
+		}
+	}
+	if len(g.line.conns) > 0 {
+		g.line.advance()
 	}
 	c.charge()
 	if c.barred && c.owed == 0 && g.leads() && !g.unsure && !g.stopping {
@@ -319,7 +336,7 @@ func (c *conn) release() {
 // settle writes a redirect or a timeout for the first request, if it is time to.
 func (c *conn) settle(e *entry) bool {
 	g, r := c.g, c.g.router
-	if e.state == waiting && !g.stopping && r.net.Now() < e.arrived+answerTimeout || e.state == refused && g.unsure && g.holds(e.arrived) {
+	if e.state == waiting && !g.stopping && r.net.Now() < g.givesUp(e.arrived) || e.state == refused && g.unsure && g.holds(e.arrived) {
 		return false
 	}
 	if e.state == waiting {
@@ -365,7 +382,7 @@ func (c *conn) charge() {
 
 // Backlog implements quota.Client.
 func (c *conn) Backlog() quota.Backlog {
-	return quota.Backlog{Unread: c.unread(), Partial: c.partial, Excused: c.stream.Queued() == 0 && (c.isPaused || c.owed > 0)}
+	return quota.Backlog{Unread: c.unread(), Partial: c.partial, Excused: c.stream.Queued() == 0 && (c.isPaused || c.place.inLine || c.owed > 0)}
 }
 
 // TurnAway implements quota.Client.
@@ -451,6 +468,12 @@ func (c *conn) Closed(error) {
 	delete(g.conns, c.id)
 	g.pending, g.owed = g.pending-c.pending, g.owed-c.owed
 	g.abandoned.add(c.owed, c.pending)
+	c.beginTurn()
+	for seq := c.first; seq < c.first+int64(c.owed); seq++ {
+		if e := c.entry(seq); e.op.Writes() {
+			g.line.writing -= int(e.size)
+		}
+	}
 	g.router.stats.Connections--
 	c.seat.Leave()
 	c.gone = true

@@ -29,7 +29,7 @@ const (
 	barredIdle = 500 * time.Millisecond
 	// probeEvery is how often a request goes to a node that has stopped answering.
 	probeEvery = 2 * time.Second
-	// patience is the time that a client has to log in, or to read its last replies.
+	// patience is the time that a client has to log in, or to read its last replies, and that a slow node has to answer.
 	patience = 30 * time.Second
 
 	maxPending = 32 << 20 // bytes of requests that one node owes answers to, with their expected replies
@@ -142,6 +142,7 @@ type Gateway struct {
 	nextID   int64
 	watched  []*conn // all that are not idle
 	paused   []*conn
+	line     line
 
 	requests, requestsTaken []port.Request
 	closed, closedTaken     []int64
@@ -150,8 +151,10 @@ type Gateway struct {
 	abandoned backlog
 	probed    time.Duration
 	answered  int64
-	owed      int // requests that have no reply yet
-	replySize int // the mean of recent replies
+	counted   int64         // answered, at the last tick
+	workedAt  time.Duration // the last tick at which that had grown
+	owed      int           // requests that have no reply yet
+	replySize int           // the mean of recent replies
 
 	status   port.Status
 	target   int           // the index of the node to which the group's clients are sent
@@ -191,6 +194,9 @@ func (g *Gateway) Requests() (requests []port.Request, closed []int64) {
 	if len(g.paused) > 0 && !g.full() {
 		g.paused = slices.DeleteFunc(g.paused, (*conn).resume)
 	}
+	if len(g.line.conns) > 0 {
+		g.line.advance()
+	}
 	if len(g.requests)+len(g.closed) == 0 {
 		return nil, nil
 	}
@@ -203,6 +209,11 @@ func (g *Gateway) Requests() (requests []port.Request, closed []int64) {
 // holds reports whether the redirect of a request that arrived at a time should still wait for a leader.
 func (g *Gateway) holds(arrived time.Duration) bool {
 	return !g.stopping && g.router.net.Now() < max(arrived+guessHold, min(arrived, g.lostAt)+electionHold)
+}
+
+// givesUp is when a request that arrived at a time gets an error. A node that goes on answering others is only slow, and has longer.
+func (g *Gateway) givesUp(arrived time.Duration) time.Duration {
+	return min(max(arrived, g.workedAt)+answerTimeout, arrived+patience)
 }
 
 // Reply implements port.Frontend.
@@ -222,6 +233,10 @@ func (g *Gateway) Reply(conn, seq int64, body []byte) {
 // Tick implements port.Frontend.
 func (g *Gateway) Tick(_ time.Duration, status port.Status) {
 	g.status = status
+	if g.answered != g.counted {
+		g.counted = g.answered
+		g.workedAt = g.router.net.Now()
+	}
 	if status.Role == "leader" {
 		g.router.hints.Announce(g.node.Group, g.node.Index, status.Term)
 	}
