@@ -118,7 +118,7 @@ func (f *Folder) Status(ctx context.Context) *Status {
 		}
 	}
 	for group := range slices.Chunk(s.Nodes, f.Replicas) {
-		if compare(group) {
+		if compare(group) && !stalled(group) {
 			s.Serving++
 		}
 	}
@@ -185,6 +185,18 @@ func compare(group []Node) (serves bool) {
 		serves, saysServing, allUp = serves || n.Serving, saysServing || n.Vars["serving"] != nil, allUp && (n.Up() || n.Embedded)
 	}
 	return serves || !saysServing && allUp
+}
+
+// stalled reports whether most of a group's nodes are out, and one of those is hung.
+// A node with a hung disk still talks to its leader, which may then believe that it serves.
+func stalled(group []Node) bool {
+	out := 0
+	for _, n := range group {
+		if !n.Up() && !n.Embedded {
+			out++
+		}
+	}
+	return out > len(group)/2 && slices.ContainsFunc(group, func(n Node) bool { return !n.Up() && n.Role == RoleHung })
 }
 
 func (s *Status) summary() string {

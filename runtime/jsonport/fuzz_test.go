@@ -13,6 +13,7 @@ import (
 var seeds = []string{
 	`{"op":"get","text":"é\u0000"}`, `{"op":"put","text":{"base64":"/w=="}}`, `{"any":{"a":[1,true,"x"],"b":{"base64":"/w=="}}}`,
 	`{"f":[[1,null],[-9223372036854775808,2]]}`, `{"t":[true,[2,1]]}`, `{"any":[[],{}]}`, `{"any":1e3}`, `{"any":1,"any":2}`,
+	`{"sets":[[2,"a"],[],[{"b":1,"a":[]}]]}`,
 }
 
 // FuzzValues requires that a value which is taken comes back as JSON that means the same.

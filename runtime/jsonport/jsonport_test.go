@@ -22,6 +22,7 @@ var (
 		{{Name: "any", Type: boxed}},
 		{{Name: "f", Type: &schema.Type{Kind: schema.Func, Key: integer, Elem: &schema.Type{Kind: schema.Optional, Elem: integer}}}},
 		{{Name: "t", Type: &schema.Type{Kind: schema.Tuple, Items: []*schema.Type{{Kind: schema.Bool}, {Kind: schema.Set, Elem: integer}}}}},
+		{{Name: "sets", Type: &schema.Type{Kind: schema.Set, Elem: &schema.Type{Kind: schema.Set, Elem: boxed}}}},
 	}}
 )
 
@@ -37,6 +38,7 @@ func TestValuesComeBackTheSame(t *testing.T) {
 
 func TestValuesOfAnotherTypeAreRefused(t *testing.T) {
 	for _, text := range []string{`1`, `null`, `{}`, `{"op":"nope","text":""}`, `{"any":1.5}`, `{"any":null}`, `{"f":[[1,1],[1,2]]}`, `{"f":[1]}`,
+		`{"sets":[[1,2],[2,1]]}`, `{"sets":[[[],{}]]}`, `{"any":1}0`, "{\"any\":\"\xff\"}", `{"op":"put","text":{"base64":"","x":1}}`,
 		`{"t":[true]}`, `{"t":[true,[1,1]]}`, `{"any":` + strings.Repeat("[", 99) + strings.Repeat("]", 99) + `}`} {
 		if _, err := Encode(design, body, []byte(text)); err == nil {
 			t.Errorf("%s was taken", text)

@@ -17,11 +17,18 @@ import (
 
 // Encode turns JSON text into a body of type t.
 func Encode(s *schema.Schema, t *schema.Type, text []byte) (string, error) {
+	if !utf8.Valid(text) {
+		// The library would put a replacement character in their place, and so change the data.
+		return "", errors.New(`the text is not UTF-8; send other bytes as {"base64": "..."}`)
+	}
 	var value any
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.UseNumber()
 	if err := decoder.Decode(&value); err != nil {
 		return "", err
+	}
+	if len(bytes.Trim(text[decoder.InputOffset():], " \t\r\n")) > 0 {
+		return "", errors.New("the text is more than one JSON value")
 	}
 	e := encoder{symbols: s.Symbols}
 	err := e.value(t, value, 0)
@@ -73,7 +80,7 @@ func (e *encoder) value(t *schema.Type, value any, depth int) error {
 			return e.list(t, v, depth+1)
 		}
 	case map[string]any:
-		if text, ok := v["base64"].(string); ok && t.Kind == schema.Bytes {
+		if text, ok := v["base64"].(string); ok && len(v) == 1 && t.Kind == schema.Bytes {
 			raw, err := base64.StdEncoding.DecodeString(text)
 			e.b = wire.AppendString(e.b, string(raw))
 			return err
@@ -92,46 +99,70 @@ func (e *encoder) list(t *schema.Type, items []any, depth int) error {
 	if t.Kind != schema.Tuple {
 		e.b = wire.AppendUint(e.b, uint64(len(items)))
 	}
-	seen := map[string]bool{}
-	distinct := func(t *schema.Type, item any) error {
-		start := len(e.b)
-		if err := e.value(t, item, depth); err != nil {
-			return err
-		} else if seen[string(e.b[start:])] {
-			return errors.New("a set's element or a function's key is repeated")
-		}
-		seen[string(e.b[start:])] = true
-		return nil
+	if t.Kind == schema.Set || t.Kind == schema.Func {
+		return e.unordered(t, items, depth)
 	}
 	for i, item := range items {
-		var err error
-		switch pair, _ := item.([]any); {
-		case t.Kind == schema.Tuple:
-			err = e.value(t.Items[i], item, depth)
-		case t.Kind == schema.Seq:
-			err = e.value(t.Elem, item, depth)
-		case t.Kind == schema.Set:
-			err = distinct(t.Elem, item)
-		case len(pair) == 2:
-			err = errors.Join(distinct(t.Key, pair[0]), e.value(t.Elem, pair[1], depth))
-		default:
-			err = errors.New("a function is a list of [key, value] pairs")
+		itemType := t.Elem
+		if t.Kind == schema.Tuple {
+			itemType = t.Items[i]
 		}
-		if err != nil {
+		if err := e.value(itemType, item, depth); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// unordered writes a set's elements or a function's pairs in the order of their bytes.
+// Equal values then have equal bytes, so a repeat is found also if it is a set in another order.
+func (e *encoder) unordered(t *schema.Type, items []any, depth int) error {
+	values := make(map[string]string, len(items)) // by key; a set's are empty
+	for _, item := range items {
+		var key, value string
+		var err error
+		switch pair, _ := item.([]any); {
+		case t.Kind == schema.Set:
+			key, err = e.apart(t.Elem, item, depth)
+		case len(pair) == 2:
+			if key, err = e.apart(t.Key, pair[0], depth); err == nil {
+				value, err = e.apart(t.Elem, pair[1], depth)
+			}
+		default:
+			err = errors.New("a function is a list of [key, value] pairs")
+		}
+		if err != nil {
+			return err
+		}
+		if _, repeated := values[key]; repeated {
+			return errors.New("a set's element or a function's key is repeated")
+		}
+		values[key] = value
+	}
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		e.b = append(append(e.b, key...), values[key]...)
+	}
+	return nil
+}
+
+// apart gives a value's bytes, and writes nothing.
+func (e *encoder) apart(t *schema.Type, value any, depth int) (string, error) {
+	start := len(e.b)
+	err := e.value(t, value, depth)
+	encoded := string(e.b[start:])
+	e.b = e.b[:start]
+	return encoded, err
+}
+
 func (e *encoder) record(t *schema.Type, object map[string]any, depth int) error {
 	var wanted []string
+	given := slices.Sorted(maps.Keys(object))
 	for i, shape := range t.Shapes {
 		var names []string
 		for _, f := range shape {
 			names = append(names, f.Name)
 		}
-		if wanted = append(wanted, "{"+strings.Join(names, ", ")+"}"); !slices.Equal(names, slices.Sorted(maps.Keys(object))) {
+		if wanted = append(wanted, "{"+strings.Join(names, ", ")+"}"); !slices.Equal(names, given) {
 			continue
 		}
 		if len(t.Shapes) > 1 {
@@ -159,6 +190,10 @@ func (e *encoder) boxed(value any, depth int) error {
 		tag, t.Kind = schema.TagString, schema.Bytes
 	case map[string]any:
 		var pairs []any
+		if len(v) == 0 {
+			value = pairs // the empty function is the empty sequence
+			break
+		}
 		for _, name := range slices.Sorted(maps.Keys(v)) {
 			pairs = append(pairs, []any{name, v[name]})
 		}

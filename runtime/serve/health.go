@@ -2,6 +2,7 @@ package serve
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,7 @@ type health struct {
 	since     time.Time // the phase began, or the loop was last sampled
 	flushWait time.Duration
 	ledAt     []time.Time // by slot: when the node last knew of a leader, or needed none
+	failed    []int       // the nodes that a step has stopped
 }
 
 func newHealth(nodes []deploy.Node) *health {
@@ -43,6 +45,13 @@ func (h *health) enter(phase admin.State, detail string) {
 	h.phase = phase
 	h.detail = detail
 	h.since = time.Now()
+}
+
+// fail notes that a step has stopped a node.
+func (h *health) fail(node int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.failed = append(h.failed, node)
 }
 
 // sampleHealth is called in each iteration of the loop.
@@ -93,7 +102,9 @@ func (h *health) ailments() hints.Ailments {
 	defer h.mu.Unlock()
 	var a hints.Ailments
 	for slot, n := range h.nodes {
-		if h.since.Sub(h.ledAt[slot]) >= leaderlessAfter {
+		if slices.Contains(h.failed, n.ID) {
+			a.Nodes = append(a.Nodes, hints.Ailment{Node: n.ID, Condition: hints.Failed})
+		} else if h.since.Sub(h.ledAt[slot]) >= leaderlessAfter {
 			a.Nodes = append(a.Nodes, hints.Ailment{Node: n.ID, Condition: hints.Leaderless})
 		}
 	}
