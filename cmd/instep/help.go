@@ -61,6 +61,7 @@ func (*upCmd) Help() string {
 
 func (*statusCmd) Help() string {
 	return `It lists each node's address, role and lag, and the variables that the design marks @status.
+The exit code is 3 if a group does not serve.
 
 	instep status --dir D`
 }

@@ -165,8 +165,12 @@ func (c *Clients) Shed(now time.Duration) {
 }
 
 func (c *Clients) shed(now time.Duration) {
+	late := now - c.recountAt
 	c.recountAt = now + recountEvery
 	for _, s := range c.holders {
+		if late > crowdedPatience/2 {
+			s.moved = min(s.moved+late, now) // it was the host that stood still
+		}
 		if !s.left {
 			s.Hold(s.client.Backlog(), now)
 		}

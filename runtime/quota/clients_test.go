@@ -5,6 +5,8 @@ import (
 	"time"
 )
 
+const tick = 100 * time.Millisecond
+
 type client struct {
 	*Seat
 	backlog             Backlog
@@ -60,7 +62,7 @@ func TestOnlyAClientThatMovesNothingIsDropped(t *testing.T) {
 	slow := holding(all, Backlog{Unread: 1 << 20}, 0)
 	delayed := holding(all, Backlog{Partial: 1 << 20, Excused: true}, 0)
 	small := holding(all, Backlog{Unread: Small}, 0)
-	for now := time.Second; now <= 2*patience; now += time.Second {
+	for now := tick; now <= 2*patience; now += tick {
 		slow.backlog.Unread--
 		all.Shed(now)
 		if reader.dropped != (now > patience) || sender.dropped != (now > patience) || slow.dropped || delayed.dropped || small.dropped {
@@ -81,8 +83,19 @@ func TestTheBoundOnBuffersCostsTheWorstFirst(t *testing.T) {
 			t.Fatalf("%d bytes are held, and the modest client is %+v", all.Buffered(), modest)
 		}
 	}
-	modest.backlog.Unread--
-	if all.Shed(2 * crowdedPatience); all.Crowded() || modest.dropped {
+	for now := tick; now < 2*crowdedPatience; now += tick {
+		modest.backlog.Unread--
+		all.Shed(now)
+	}
+	if all.Crowded() || modest.dropped {
 		t.Errorf("%d bytes are still held, and the modest client is %+v", all.Buffered(), modest)
+	}
+}
+
+func TestAPauseOfTheHostIsNotItsClientsFault(t *testing.T) {
+	all := NewClients(0, 0)
+	c := holding(all, Backlog{Unread: 1 << 20}, 0)
+	if all.Shed(2 * patience); c.dropped {
+		t.Error("the client had no chance to read")
 	}
 }

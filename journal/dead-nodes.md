@@ -1,0 +1,19 @@
+# Telling clients which nodes are dead
+
+Any node answers `CLUSTER NODES` for all groups, but has links only to its own groups' hosts.
+
+| Option | Why not |
+| --- | --- |
+| Peers report each other's silence | A group that is wholly dead has nobody left to report it. |
+| All hosts ping all | 360,000 pings a second for 600 hosts, when nothing is wrong. |
+| Probe when a client asks | The answer would wait for a timeout, on the command that clients use to get round the outage. |
+| Spread verdicts, with refutation, as SWIM does | A host that was cut off comes back believing that all others are dead, and clients would see that for a moment. |
+
+None of these was built. Each host pings its successor on a ring, twice a second. What it finds is passed on only as a reason to look, and every host
+reports what its own pings show. A round has at most 42 pings, so with hundreds of dead hosts the news is late, and the load is bounded.
+
+**What to say.** `cluster_state:fail` stops ioredis from starting, so it is kept for when no group serves. Five clients were run against three groups
+of three, with one group whole but for a follower, one without a majority and one dead, by SIGKILL and by SIGSTOP. With 0.2.0's slot map, node-redis 6.4
+had not started after 15 s, since it connects to every master. With a live node named for each group that is down, all five started, and
+none had an error on the healthy group. `NODES` and `SHARDS` name a dead master instead, because that is how Redis shows slots that are down. So the maps differ
+while a group is down. A host that sees no group serving may be the one that is cut off, and leaves its slot map alone.
