@@ -14,7 +14,7 @@ const maxChoices = 4096
 // statement, and gives nil for a view whose Model is to be run. The function that it returns
 // calls next for each way in which the statement could go on. It may fail the way with Reject.
 type Prospects interface {
-	Offer(*ir.Read) func(index value.Value, next func(value.Value))
+	Offer(*ir.Step, *ir.Read) func(index value.Value, next func(value.Value))
 	Accept(*ir.Write) func(index, v value.Value, next func())
 }
 
@@ -174,7 +174,7 @@ func (r replayer) probed(c scope, list []ir.Stmt, w ways) func() {
 			return r.probeAssign(c, s, rest(c))
 		}
 	case *ir.Read:
-		if offer := r.prospects.Offer(s); offer != nil {
+		if offer := r.prospects.Offer(r.step, s); offer != nil {
 			at, next := index(c, s.Index), r.bind(c, s.Into, rest)
 			return func() { offer(at.get(), func(v value.Value) { p.try(func() { next(v) }) }) }
 		}

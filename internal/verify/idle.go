@@ -1,38 +1,18 @@
 package verify
 
 import (
-	"cmp"
 	"slices"
 
 	"instep/internal/eval"
 	"instep/internal/ir"
 	"instep/internal/layout"
-	"instep/internal/value"
 	"instep/runtime/record"
-	"instep/runtime/schema"
-	"instep/runtime/wire"
 )
 
 // This file judges the two records in which a node says that it takes no step: it is idle, or
 // a step has failed. Each lists the inputs that were waiting, and the evaluator tries every way
 // through the steps with those. A way that needs anything else, such as a clock, is left open,
-// and counts for the node.
-
-// prospects is an eval.Prospects that answers from the offers of such a record.
-type prospects struct {
-	*seat
-	probes map[*ir.Step]*eval.Probe
-	offers []record.Offer
-	open   bool       // some way was left open
-	used   []usedOnce // by the way that is being tried
-}
-
-// usedOnce is a read that consumes an input, or a write.
-type usedOnce struct {
-	resource int
-	view     layout.View
-	written  bool
-}
+// and counts for the node. The exception is one that has had an effect by then, and can no longer block.
 
 // begin reads the offers that end a record, and reports whether they are well formed.
 func (p *prospects) begin() (ok bool) {
@@ -67,7 +47,7 @@ func (p *prospects) checkIdle() {
 			p.probe(process.Steps[at]).Run(false, func(way eval.Way) {
 				if effect := p.effectOf(way); effect != "" {
 					p.failIdle(process.Steps[at], way, effect)
-				} else if way.Err == nil && !slices.Contains(labels, way.Label) {
+				} else if way.Err == nil && !p.guessed && !slices.Contains(labels, way.Label) {
 					labels = append(labels, way.Label)
 				}
 			})
@@ -88,7 +68,7 @@ func (p *prospects) effectOf(way eval.Way) string {
 			return "write to " + name
 		}
 	}
-	if way.Changed != nil {
+	if way.Changed != nil && !p.guessed {
 		return "change " + way.Changed.Short
 	}
 	return ""
@@ -132,144 +112,4 @@ func (p *prospects) checkFailed(step uint64) {
 func (n *node) halt(reason string) {
 	n.stop = &Stop{Node: n.id, Event: n.events, Reason: reason}
 	n.stopped = true
-}
-
-func (p *prospects) find(resource int, kind record.OfferKind) *record.Offer {
-	if i := slices.IndexFunc(p.offers, func(o record.Offer) bool { return o.Resource == resource && o.Kind == kind }); i >= 0 {
-		return &p.offers[i]
-	}
-	return nil
-}
-
-// amount is the N of an offer, or 0 if there is none.
-func (p *prospects) amount(resource int, kind record.OfferKind) uint64 {
-	return cmp.Or(p.find(resource, kind), new(record.Offer)).N
-}
-
-// count is how many times the way that is being tried has read or written a resource.
-func (p *prospects) count(resource int, written bool) (n uint64) {
-	for _, u := range p.used {
-		if u.resource == resource && u.written == written {
-			n++
-		}
-	}
-	return n
-}
-
-// use goes on with a way that has used a resource.
-func (p *prospects) use(u usedOnce, next func()) {
-	p.used = append(p.used, u)
-	defer func() { p.used = p.used[:len(p.used)-1] }()
-	next()
-}
-
-// Offer implements eval.Prospects.
-func (p *prospects) Offer(s *ir.Read) func(value.Value, func(value.Value)) {
-	res, view := p.model.resource(s.View.Var), p.model.layout.ViewOf(s.View)
-	address := p.addresser(s, s.View.Var)
-	mailbox := func(index value.Value) int {
-		box := address(index)
-		if box.node != p.index {
-			eval.Reject(s, "the node reads %s[%v], which is another node's", s.View.Param, index)
-		}
-		return box.resource
-	}
-	if view == layout.Inline {
-		return nil
-	}
-	decoders := map[int]decoder{}
-	return func(index value.Value, next func(value.Value)) {
-		switch {
-		case res < 0:
-			p.open = true
-		case view == layout.Link || view == layout.ReliableLink:
-			p.offerInputs(s, usedOnce{resource: mailbox(index), view: view}, record.OfferMessage, decoders, next)
-		case view == layout.Port:
-			p.offerInputs(s, usedOnce{resource: res, view: view}, record.OfferRequest, decoders, next)
-		case view == layout.PortClosed:
-			p.offerInputs(s, usedOnce{resource: res, view: view}, record.OfferClosing, decoders, next)
-		case view == layout.LinkLength:
-			box := mailbox(index)
-			next(value.Int(int64(p.amount(box, record.OfferWaiting) - p.count(box, false))))
-		case view == layout.LinkEnabled:
-			next(value.True)
-		case view == layout.Timer:
-			next(value.Bool(p.find(res, record.OfferExpired) != nil && p.count(res, true) == 0))
-		case view == layout.Boot && !p.boot.state.IsNone():
-			next(p.boot.state)
-		default:
-			p.open = true
-		}
-	}
-}
-
-// offerInputs goes on with each listed input of one kind. A second read of one resource is left open.
-func (p *prospects) offerInputs(s *ir.Read, u usedOnce, kind record.OfferKind, decoders map[int]decoder, next func(value.Value)) {
-	if p.count(u.resource, false) > 0 {
-		p.open = true
-		return
-	}
-	var listed uint64
-	for _, o := range p.offers {
-		if o.Resource != u.resource || o.Kind == record.OfferWaiting || o.Kind == record.OfferRoom {
-			continue
-		}
-		if listed++; o.Kind == kind {
-			p.use(u, func() { next(p.input(s, o, decoders)) })
-		}
-	}
-	p.open = p.open || listed < p.amount(u.resource, record.OfferWaiting)
-}
-
-// input is what a read of an offered input yields. decoders has those made so far, by resource.
-func (p *prospects) input(s *ir.Read, o record.Offer, decoders map[int]decoder) value.Value {
-	conn := value.Int(int64(p.boot.nonce + o.N))
-	if o.Kind == record.OfferClosing {
-		return conn
-	}
-	if decoders[o.Resource] == nil {
-		t := cmp.Or(p.model.schema.Resources[o.Resource].Read, &schema.Type{Kind: schema.Boxed})
-		decoders[o.Resource] = newDecoder(t, p.model.symbols)
-	}
-	in := wire.NewReader(o.Body)
-	body := decoders[o.Resource](&in, p.arena)
-	if in.Bad() {
-		eval.Reject(s, "%s gives a value that is not of its type", s.View.Param)
-	}
-	if o.Kind == record.OfferMessage {
-		return body
-	}
-	request, fields := p.arena.NewFunc(requestShape)
-	fields[0], fields[1], fields[2] = body, conn, value.Int(int64(o.Seq))
-	return request
-}
-
-// Accept implements eval.Prospects.
-func (p *prospects) Accept(s *ir.Write) func(index, v value.Value, next func()) {
-	res, view := p.model.resource(s.View.Var), p.model.layout.ViewOf(s.View)
-	if view == layout.Inline {
-		return nil
-	}
-	address := p.addresser(s, s.View.Var)
-	return func(index, v value.Value, next func()) {
-		u := usedOnce{resource: res, view: view, written: true}
-		switch view {
-		case layout.Link, layout.EarlyLink, layout.ReliableLink:
-			u.resource = address(index).resource
-		case layout.Multicast, layout.EarlyMulticast:
-			to, _ := castOf(s, v)
-			for _, index := range to {
-				address(index)
-			}
-			if len(to) == 0 {
-				next()
-				return
-			}
-		}
-		if res < 0 || view == layout.ReliableLink && p.count(u.resource, true) >= p.amount(u.resource, record.OfferRoom) {
-			p.open = true
-			return
-		}
-		p.use(u, next)
-	}
 }

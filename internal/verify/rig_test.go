@@ -103,6 +103,7 @@ func miscompile(module string) error {
 		replace[name] = filepath.Join(workDir, filepath.Base(name))
 		check(os.WriteFile(replace[name], []byte(text), 0o600))
 	}
+	replace[must(filepath.Abs("../gogen/planted.go"))] = must(filepath.Abs("testdata/rewrite.go.txt"))
 	check(os.WriteFile(overlay, must(json.Marshal(map[string]any{"Replace": replace})), 0o600))
 	if err := goTool(".", args...); err != nil {
 		return err

@@ -21,6 +21,7 @@ type client struct {
 	queue   []port.Request
 	sent    int64
 	answers []int64
+	shut    bool
 }
 
 func (c *client) add(amount int64) {
@@ -41,7 +42,7 @@ func (c *client) Reply(_, _ int64, body []byte) {
 }
 
 func (c *client) Tick(time.Duration, port.Status) {}
-func (c *client) Shutdown()                       {}
+func (c *client) Shutdown()                       { c.shut = true }
 
 // rig is a simulated cluster of the Tally design.
 type rig struct {

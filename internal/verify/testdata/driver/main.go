@@ -121,6 +121,14 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 			restart(second, func() { second.Kill(); second.Disk.Restore(old) })
 			restart(second, second.Kill)
 		}
+	case "overflow":
+		// Each node fails on the next request, which has changed nothing when it starts again.
+		amount = 1<<63 - 1
+		pass()
+		amount = 1
+		c.Err = nil
+		restart(first, first.Kill)
+		restart(second, second.Stop)
 	case "trimmed":
 		c.Run(20 * time.Second)
 	default:

@@ -1,0 +1,91 @@
+package e2e
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	goredis "github.com/redis/go-redis/v9"
+
+	"instep/runtime/redis"
+)
+
+// Without its check of the amount, the store commits an INCRBY that no node can apply.
+func TestAPoisonedEntryStopsOnlyItsGroupUntilTheDesignIsCorrected(t *testing.T) {
+	for layout, flags := range map[string][]string{"host": {"--hosts", "3"}, "node": nil} {
+		t.Run(layout, func(t *testing.T) {
+			t.Parallel()
+			broken := design(t, "../designs/kv")
+			edit(t, filepath.Join(broken, "Commands.tla"), "IF ~IsInt(c.args[1]) THEN NotInt", "IF c.args[1] = \"\" THEN NotInt")
+			c := up(t, broken, append(flags, "--unchecked", "--groups", "2", "--replicas", "3", "--layout", layout)...)
+			var keys, spared []string
+			for i := range 40 {
+				keys = append(keys, fmt.Sprint("key", i))
+				if c.GroupOf(redis.Slot([]byte(keys[i]))) == 1 {
+					spared = append(spared, keys[i])
+				}
+				must(t, c.store().Set(t.Context(), keys[i], i, 0).Err())
+			}
+			const victim = "carol" // in group 0
+			if err := c.store().Do(t.Context(), "incrby", victim, "1.50").Err(); err == nil {
+				t.Fatal("the poisoned request succeeded")
+			}
+			c.expectPoisoned(spared)
+			c.killHosts()
+			if out, _ := instep(t, 3, "up", "--dir", c.Dir); !strings.Contains(string(out), "Commands.tla:") {
+				t.Errorf("up does not name the line: %s", out)
+			}
+			c.expectPoisoned(spared)
+			c.verify("--lost=-1")
+
+			instep(t, 0, "up", design(t, "../designs/kv"), "--dir", c.Dir, "--unchecked")
+			for i, key := range keys {
+				if got, err := c.store().Get(t.Context(), key).Int(); got != i || err != nil {
+					t.Errorf("%s is %d (%v)", key, got, err)
+				}
+			}
+			if n, err := c.store().Incr(t.Context(), victim).Result(); n != 1 || err != nil {
+				t.Errorf("%s became %d (%v)", victim, n, err)
+			}
+			instep(t, 0, "down", "--dir", c.Dir)
+			if out, _ := instep(t, 3, "verify", "--dir", c.Dir); !strings.Contains(string(out), "recorded by another design") {
+				t.Errorf("the only gap should be the change of design: %s", out)
+			}
+		})
+	}
+}
+
+// store is a stock client that starts at the last node.
+func (c *cluster) store() *goredis.ClusterClient {
+	client := goredis.NewClusterClient(&goredis.ClusterOptions{Addrs: []string{c.Nodes[len(c.Nodes)-1].Client}, ReadTimeout: patience})
+	c.t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+// expectPoisoned requires that most of group 0 stops at the design's line, and that group 1 serves its keys.
+func (c *cluster) expectPoisoned(spared []string) {
+	c.t.Helper()
+	eventually(c.t, "most of group 0 stopped", func() bool {
+		stopped := 0
+		for id, n := range c.status() {
+			if n.Role == "down" && (id >= c.Replicas || !strings.Contains(n.Problem, "Commands.tla:")) {
+				c.t.Fatalf("node %d is down: %s", id, n.Problem)
+			} else if n.Role == "down" {
+				stopped++
+			}
+		}
+		return 2*stopped > c.Replicas
+	})
+	store := c.store()
+	for _, key := range spared {
+		must(c.t, store.IncrBy(c.t.Context(), key, 0).Err())
+	}
+}
+
+func (c *cluster) killHosts() {
+	c.t.Helper()
+	for _, h := range c.Hosts {
+		c.kill(c.NodesOn(h.ID)[0].ID)
+	}
+}
