@@ -198,11 +198,13 @@ func (a *Agent) pull(p pull, follow bool) (out hostReport, err error) {
 	l := r.log
 	if !out.Fresh && p.Checked > 0 && !a.options.Foreign {
 		l.checked = min(p.Checked, l.position)
-		err = l.mark(p.Finish)
+		if err := l.mark(p.Finish); err != nil {
+			return out, err
+		}
 	}
 	if p.Finish && !out.Fresh {
-		err = cmp.Or(err, l.finish())
-	} else if err = cmp.Or(err, a.replay(r)); errors.Is(err, errReplaced) {
+		err = l.finish()
+	} else if err = a.replay(r); errors.Is(err, errReplaced) {
 		r.name++
 		return a.pull(p, follow)
 	}

@@ -290,7 +290,10 @@ func trace(ctx context.Context, d *Design, recording Recording, q Query, visit f
 	}
 	n.tracer, n.state.Trace = t, t.effect
 	for w := new(worker); !l.dry && !t.stopped && n.failure == nil; {
-		if err := cmp.Or(ctx.Err(), l.fill(1<<20)); err != nil {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		if err := l.fill(1 << 20); err != nil {
 			return nil, err
 		}
 		var items []item

@@ -205,7 +205,7 @@ func (l *hostLog) fill(limit int) error {
 			l.starts = append(l.starts, r.Segment.Start)
 		}
 		if boot := r.Segment.Boot; r.Kind == record.KindHeader && boot != nil {
-			if !record.SameSchema(r.Segment.Schema, l.schema) {
+			if !record.SameSchema(r.Segment.Schema, l.schema) || boot.Lost != nil && !l.wasListed(r.Segment) {
 				return errReplaced
 			}
 			l.push(item{boot: boot})
@@ -218,6 +218,12 @@ func (l *hostLog) fill(limit int) error {
 		return l.readError(r.Err())
 	}
 	return nil
+}
+
+// wasListed reports whether a segment was there when the log was opened. If nodes
+// were lost at its boot and it was not, they must be followed anew, from their new checkpoints.
+func (l *hostLog) wasListed(s *record.Segment) bool {
+	return s.Number <= l.folder.Segments[len(l.folder.Segments)-1].Number
 }
 
 func (l *hostLog) push(it item) {

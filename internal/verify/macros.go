@@ -259,13 +259,16 @@ func (g *group) initial(a *access) (value.Value, bool) {
 // advance gives the states that an access can lead to, and what else a read could have yielded.
 func (g *group) advance(states []value.Value, a *access) (after, yields []value.Value, err error) {
 	for _, state := range states {
-		err = cmp.Or(err, g.run(a, state, func(next, yielded value.Value) {
+		err = g.run(a, state, func(next, yielded value.Value) {
 			if len(after) <= maxCandidates && (!a.read || value.Equal(yielded, a.message)) {
 				after = withValue(after, next)
 			} else if len(yields) < 4 {
 				yields = withValue(yields, yielded)
 			}
-		}))
+		})
+		if err != nil {
+			break
+		}
 	}
 	return after, yields, err
 }

@@ -97,7 +97,10 @@ func RunRemote(ctx context.Context, d *Design, recording Recording, remote Remot
 			time.Sleep(pollEvery)
 		}
 	}
-	if err := cmp.Or(c.round(ctx, true), marks.save(true)); err != nil {
+	if err := c.round(ctx, true); err != nil {
+		return nil, err
+	}
+	if err := marks.save(true); err != nil {
 		return nil, err
 	}
 	c.behind = ctx.Err() != nil && slices.ContainsFunc(c.far, func(far farLog) bool { return far.Owes })

@@ -74,7 +74,11 @@ func Run(ctx context.Context, d *Design, recording Recording, opts Options) (*Re
 		for _, l := range r.logs {
 			l.close()
 		}
-		if err = cmp.Or(marks.save(true), err); errors.Is(err, errReplaced) {
+		// What was checked before an error stays checked.
+		if err := marks.save(true); err != nil {
+			return nil, err
+		}
+		if errors.Is(err, errReplaced) {
 			continue
 		} else if err != nil {
 			return nil, err
@@ -161,7 +165,10 @@ func (r *run) prepare(d *Design) (err error) {
 			}
 		}
 	})
-	return cmp.Or(cmp.Or(errs...), r.listNodes())
+	if err := cmp.Or(errs...); err != nil {
+		return err
+	}
+	return r.listNodes()
 }
 
 func (r *run) listNodes() error {
@@ -222,7 +229,9 @@ func (r *run) checkRound(next *round) (failed bool, err error) {
 			err = l.mark(false)
 		}
 	}
-	err = cmp.Or(err, r.marks.save(false))
+	if err == nil {
+		err = r.marks.save(false)
+	}
 	if r.Progress != nil {
 		r.Progress(events, bytes)
 	}
