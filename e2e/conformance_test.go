@@ -48,7 +48,12 @@ func newProbe(t *testing.T) *probe {
 
 func (p *probe) do(op string, node, to, n int64) int64 {
 	p.t.Helper()
-	got := ask[int64](p.t, p.commands[node], map[string]any{"op": op, "to": to, "n": n})
+	request := map[string]any{"op": op, "to": to, "n": n}
+	got := ask[int64](p.t, p.commands[node], request)
+	// A node may take the branch that answers "blocked" at any time, and that changes nothing.
+	for try := 0; got == blocked && try < 8; try++ {
+		got = ask[int64](p.t, p.commands[node], request)
+	}
 	p.script = append(p.script, entry{op, node, to, n, got})
 	return got
 }

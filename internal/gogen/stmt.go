@@ -340,7 +340,7 @@ func (w *writer) assign(s *types.Stmt) {
 	}
 	e.changed = "tx.Changed(" + w.machine.bits[s.Var] + ")"
 	e.at(w.machine.fields[s.Var], s.Var.Type, 0, false)
-	if s.Var.Durable {
+	if s.Var.Durable || s.Var.Lazy && w.options.Coarse {
 		w.line("tx.Dirty()")
 	}
 }

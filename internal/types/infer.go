@@ -10,6 +10,7 @@ import (
 	"instep/internal/ir"
 	"instep/internal/layout"
 	"instep/internal/value"
+	"instep/runtime/schema"
 )
 
 // maxPasses bounds the passes over the steps. Types stop growing long before it.
@@ -106,12 +107,6 @@ func (c *checker) declareResource(lr *layout.Resource) {
 	r := &Resource{Resource: lr, Read: NoneType, Write: NoneType}
 	c.Resources = append(c.Resources, r)
 	switch r.Kind {
-	case layout.KindTimer, layout.KindDetector:
-		r.Read = BoolType
-	case layout.KindClock, layout.KindNonce, layout.KindMemory:
-		r.Read = IntType
-	case layout.KindBoot:
-		r.Read = SymbolType
 	case layout.KindLink, layout.KindReliableLink:
 		if t := c.declared(r.Var.Marks); t != nil {
 			r.Read, r.Write, r.declared = t, t, true
@@ -131,7 +126,14 @@ func (c *checker) declareResource(lr *layout.Resource) {
 			c.report(diag.Errorf(r.Var.Pos, "the port %s needs the types of its requests and replies", r.Var.Short).
 				Notef(diag.Pos{}, `put a comment such as \* @type: {op: Str, key: Bytes} -> Int; before it`))
 		}
+	default:
+		r.Read = answerType(r.Kind.Traits().Views[0])
 	}
+}
+
+// answerType is the type of what a view reads, or nil if the design chooses that.
+func answerType(v layout.View) *Type {
+	return map[schema.Kind]*Type{schema.Bool: BoolType, schema.Int: IntType, schema.Symbol: SymbolType}[v.Access().Answer]
 }
 
 func (c *checker) declareRole(lr *layout.Role) {

@@ -218,18 +218,18 @@ func (c *checker) access(kind StmtKind, site int, view *ir.View, index *ir.Expr,
 			s.Index = c.convert(s.Index, t)
 		}
 	}
-	switch s.View {
-	case layout.Multicast, layout.EarlyMulticast:
+	switch s.View.Access().Index {
+	case layout.InValue:
 		if index != nil {
 			c.errorf(view.Pos, "%s is mapped without [_]", s.View)
 		}
-	case layout.Link, layout.EarlyLink, layout.ReliableLink, layout.LinkLength, layout.Detector:
+	case layout.Mailbox, layout.AnyID:
 		if index == nil {
 			c.errorf(view.Pos, "%s is mapped as %s[_]", s.View, view.Param)
 			s.Index = c.fail("")
 		}
-	case layout.LinkEnabled:
-	default:
+	case layout.Ignored:
+	case layout.OwnID:
 		if index != nil && s.Index.Op != OpSelf {
 			s.Index = c.ownID(s.Index)
 		}
@@ -246,20 +246,16 @@ var (
 func (c *checker) read(r *ir.Read, sc *scope) ([]*Stmt, *scope) {
 	s := c.access(Read, r.Site, r.View, r.Index, sc)
 	s.Local = &Local{Name: r.Into.Name, Type: s.Resource.Read, unnamed: true}
-	switch s.View {
-	case layout.Link, layout.ReliableLink:
-		c.findBox(s)
-	case layout.LinkLength:
-		c.findBox(s)
-		s.Local.Type = IntType
-	case layout.LinkEnabled:
-		s.Local.Type = BoolType
-	case layout.Port:
-		s.Local.Type = RecordOf(portFields, s.Resource.Read, IntType, IntType)
-	case layout.PortClosed:
-		s.Local.Type = IntType
-	case layout.EarlyLink, layout.Multicast, layout.EarlyMulticast, layout.EarlyPort:
+	switch access := s.View.Access(); {
+	case access.Read == layout.NoRead:
 		c.errorf(r.Pos, "%s is mapped via %s, which can only be written", r.View.Param, s.View)
+	case access.Index == layout.Mailbox:
+		c.findBox(s)
+	case s.View == layout.Port:
+		s.Local.Type = RecordOf(portFields, s.Resource.Read, IntType, IntType)
+	}
+	if t := answerType(s.View); t != nil {
+		s.Local.Type = t
 	}
 	return []*Stmt{s}, sc.with(r.Into, c.ref(s.Local))
 }
@@ -304,8 +300,8 @@ func (c *checker) write(w *ir.Write, sc *scope) []*Stmt {
 		want = r.Write
 	case layout.Boot:
 		want = BoolType
-	case layout.Timer, layout.LinkEnabled, layout.Detector:
-	default:
+	}
+	if s.View.Access().Write == layout.NoWrite {
 		c.errorf(w.Pos, "%s is mapped via %s, which can only be read", w.View.Param, s.View)
 	}
 	if !fits(value.Type, want) {
