@@ -112,7 +112,7 @@ func TestClientsAreToldOfDeadNodesAndGroups(t *testing.T) {
 			}
 		}
 	}
-	slots, err := db.ClusterSlots(t.Context()).Result()
+	slots, err := db.ClusterSlots(t.Context()).Result() //nolint:staticcheck // stock clients still use it
 	must(t, err)
 	for _, s := range slots {
 		if slices.ContainsFunc(s.Nodes, func(n redis.ClusterNode) bool { return slices.Contains(wantDead, n.Addr) }) {

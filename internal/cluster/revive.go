@@ -25,7 +25,7 @@ func (f *Folder) stopFailed(ctx context.Context) error {
 			locks = append(locks, machine.HostLock(h.ID))
 		}
 	}
-	return f.Machine.Stop(ctx, machine.Drain, locks...)
+	return f.Stop(ctx, machine.Drain, locks...)
 }
 
 // failedFirst orders hosts for a restart, so that a group gets its stopped nodes back before it gives up another.

@@ -84,7 +84,8 @@ func FuzzAClientsBytes(f *testing.F) {
 		if locked && len(requests) > 0 && !strings.Contains(strings.ToLower(text), "auth") {
 			t.Fatalf("%q reached the node without the password", requests)
 		}
-		for rest, ok := replies, true; len(rest) > 0; {
+		for rest := replies; len(rest) > 0; {
+			var ok bool
 			if rest, ok = afterReply(rest); !ok {
 				t.Fatalf("the client got %q", replies)
 			}
