@@ -13,7 +13,7 @@ func stop() bool { return false }
 func guard(test func() bool, then cont) cont { return func() bool { return !test() || then() } }
 
 // action compiles a formula that gives values to variables as TLC does: from
-// left to right, `x' = e` and `x' \in S` assign x' if it has no value yet, and
+// left to right, `x' = e`, `x' \in S` and `x' \subseteq S` assign x' if it has no value yet, and
 // test it otherwise. In an initial predicate the variables are unprimed.
 func (c scope) action(e *ir.Expr, then cont) cont { return c.disjunct(e, then, true) }
 
@@ -57,6 +57,14 @@ func (c scope) disjunct(e *ir.Expr, then cont, top bool) cont {
 		if slot := c.target(e.Args[0]); slot != nil {
 			return c.assign(slot, e.Args[1], e.Op == ir.OpIn, then)
 		}
+	case ir.OpSubsetEq:
+		if slot := c.target(e.Args[0]); slot != nil {
+			return c.assign(slot, &ir.Expr{Op: ir.OpPowerSet, Pos: e.Pos, Args: e.Args[1:]}, true, then)
+		}
+	case ir.OpApply:
+		if in, f := c.resolve(e.Args[0]); f.Op == ir.OpFunc {
+			return applied(in, f, c.value(e.Args[1]), part)
+		}
 	case ir.OpUnchanged:
 		return c.keep(e.Args[0], then)
 	case ir.OpCompose:
@@ -65,7 +73,7 @@ func (c scope) disjunct(e *ir.Expr, then cont, top bool) cont {
 		return c.generated(e, then)
 	}
 	o, ok := c.open(e)
-	if !ok && e.Op == ir.OpCall && e.Def.Recursive && c.m.prog.analysis.of(e.Def.Body).traits&primes != 0 {
+	if !ok && e.Op == ir.OpCall && e.Def.Recursive && (assigns == variables || c.m.prog.analysis.of(e.Def.Body).traits&primes != 0) {
 		return c.recursiveAction(e, part)
 	} else if !ok {
 		return guard(c.test(e), then)

@@ -15,7 +15,7 @@ type pool struct {
 	copies  []*activation
 	busy    int
 	compile func() *activation
-	known   map[uint64]value.Value // a function's values, by the digests of their keys
+	known   map[[2]uint64]value.Value // a function's values, by the digests of their keys
 }
 
 type activation struct {
@@ -25,8 +25,8 @@ type activation struct {
 }
 
 type poolKey struct {
-	op      operator
-	applied bool // a function, applied to one argument
+	op   operator
+	keys int // to which a function is applied
 }
 
 type operatorKey struct {
@@ -126,21 +126,30 @@ func (c scope) recurse(e *ir.Expr, op operator) code {
 // applyDefinition compiles f[x] where f is defined by a constructor. As in TLC, that needs f to have a value only at x.
 func (c scope) applyDefinition(e *ir.Expr) (code, bool) {
 	in, f := c.resolve(e.Args[0])
+	keys := e.Args[1:]
 	if f.Op == ir.OpFunc {
 		return c.applyBuilt(e, in, f), true
-	} else if f.Op != ir.OpCall || !f.Def.Recursive || len(f.Args) > 0 || f.Def.Body.Op != ir.OpFunc {
+	} else if inner := e.Args[0]; inner.Op == ir.OpApply { // f[x][y] needs f[x] to have a value only at y
+		in, f = c.resolve(inner.Args[0])
+		keys = []*ir.Expr{inner.Args[1], e.Args[1]}
+	}
+	if f.Op != ir.OpCall || !f.Def.Recursive || len(f.Args) > 0 || f.Def.Body.Op != ir.OpFunc ||
+		len(keys) == 2 && f.Def.Body.Args[0].Op != ir.OpFunc {
 		return code{}, false
 	}
-	p := c.m.pool(poolKey{in.operator(f), true}, func(in scope) *activation {
-		a := newActivation(1)
-		a.body = in.applyConstructor(f.Def.Body, a.argument(0))
+	p := c.m.pool(poolKey{in.operator(f), len(keys)}, func(in scope) *activation {
+		a := newActivation(len(keys))
+		var args []code
+		for i := range keys {
+			args = append(args, a.argument(i))
+		}
+		a.body = in.applyConstructor(f.Def.Body, args...)
 		return a
 	})
-	key := c.value(e.Args[1])
 	if t := in.traits(f); t&(effects|prints) == 0 && branches(f.Def) {
-		return p.remembering(c.m, e, key, t&changeful == 0), true
+		return p.remembering(c.m, e, c.values(keys), t&changeful == 0), true
 	}
-	return p.call(c.m, e, []code{key}), true
+	return p.call(c.m, e, c.values(keys)), true
 }
 
 // branches reports whether one application of the recursive function f can apply f several times.
@@ -162,24 +171,30 @@ const maxRemembered = 1 << 20
 
 // remembering is call for a function, which it evaluates once for each key. Unless the function
 // is constant, what is known of it holds only until its outermost application returns.
-func (p *pool) remembering(m *Machine, e *ir.Expr, key code, constant bool) code {
-	arg := new(value.Value)
-	call := p.call(m, e, []code{{slot: arg}})
+func (p *pool) remembering(m *Machine, e *ir.Expr, keys []code, constant bool) code {
+	values, args := make([]value.Value, len(keys)), make([]code, len(keys))
+	for i := range args {
+		args[i].slot = &values[i]
+	}
+	call := p.call(m, e, args)
 	if p.known == nil {
-		p.known = map[uint64]value.Value{}
+		p.known = map[[2]uint64]value.Value{}
 	}
 	return closure(func() value.Value {
-		k := key.get()
+		var digests [2]uint64
+		for i := range keys {
+			values[i] = keys[i].get()
+			digests[i] = values[i].Digest()
+		}
 		if p.busy == 0 && (!constant || len(p.known) > maxRemembered) {
 			clear(p.known)
 		}
-		v, ok := p.known[k.Digest()]
+		v, ok := p.known[digests]
 		if !ok {
-			*arg = k
 			if v = call.get(); constant {
 				v = value.Keep(v)
 			}
-			p.known[k.Digest()] = v
+			p.known[digests] = v
 		}
 		return v
 	})

@@ -396,18 +396,29 @@ func domainOf(f *ir.Expr) *ir.Expr {
 	return product
 }
 
-// applyConstructor compiles [x \in S |-> body][key].
-func (c scope) applyConstructor(f *ir.Expr, key code) code {
+// applyConstructor compiles [x \in S |-> body][keys[0]][keys[1]]..., where body is such a constructor for each key but the last.
+func (c scope) applyConstructor(f *ir.Expr, keys ...code) code {
+	return closure(applied(c, f, keys[0], func(in scope, body *ir.Expr) func() value.Value {
+		if len(keys) > 1 {
+			return in.applyConstructor(body, keys[1:]...).run
+		}
+		k := in.lazily(body)
+		return func() value.Value { return k.get() }
+	}))
+}
+
+// applied compiles the body of the constructor f, with its names bound to key.
+func applied[T any](c scope, f *ir.Expr, key code, compile func(scope, *ir.Expr) func() T) func() T {
 	in, pattern := c.patterns(f.Binders)
-	has, body := c.member(domainOf(f)), in.lazily(f.Args[0])
-	return closure(func() value.Value {
+	has, body := c.member(domainOf(f)), compile(in, f.Args[0])
+	return func() T {
 		k := key.get()
 		if !has(k) {
 			panic(errorf(f.Pos, "%v is not in the domain of this function", k))
 		}
 		pattern.bind(k)
-		return body.get()
-	})
+		return body()
+	}
 }
 
 // pattern is a name, or a tuple of patterns.

@@ -65,6 +65,15 @@ func (c scope) randomSetOfSubsets(e *ir.Expr) func() value.Value {
 func (c scope) drawer(e *ir.Expr) func(*rand.Rand) value.Value {
 	a := c.m.arena
 	switch in, s := c.resolve(e); s.Op {
+	case ir.OpRange:
+		from, to := in.value(s.Args[0]), in.value(s.Args[1])
+		return func(rng *rand.Rand) value.Value {
+			lo, hi := asInt(s.Args[0], from.get()), asInt(s.Args[1], to.get())
+			if lo > hi {
+				panic(errorf(e.Pos, "cannot draw an element of an empty set"))
+			}
+			return value.Int(lo + rng.Int64N(add(s, subtract(s, hi, lo), 1)))
+		}
 	case ir.OpPowerSet:
 		set := in.setOperand(s.Args[0])
 		return func(rng *rand.Rand) value.Value {

@@ -36,7 +36,7 @@ func (c scope) get(e *ir.Expr) func() value.Value {
 		if v, ok := m.Registers[key.Digest()]; ok {
 			return v
 		} else if !isRegister(key) {
-			return m.fact(e, key.Text())
+			return c.fact(e, key.Text())
 		} else if len(args) > 1 {
 			return args[1].get()
 		}
@@ -44,9 +44,12 @@ func (c scope) get(e *ir.Expr) func() value.Value {
 	}
 }
 
-func (m *Machine) fact(e *ir.Expr, name string) value.Value {
-	if name == "level" {
-		return value.Int(int64(m.Level))
+func (c scope) fact(e *ir.Expr, name string) value.Value {
+	m := c.m
+	if name == "level" && c.frame.initial && c.frame.primes == 0 {
+		return value.Int(0) // in the initial predicate
+	} else if name == "level" {
+		return value.Int(int64(m.Level + c.frame.primes))
 	} else if strings.HasPrefix(name, "-D") { // a property of Java's that is not set
 		return value.String(name)
 	} else if m.Run != nil {

@@ -17,10 +17,10 @@ func (l *lowerer) lowerBehaviour(c *syntax.Config) {
 		m.Init = unwrap(l.formulas([]syntax.Name{c.Init}, "the initial predicate", stateLevel)[0].Expr)
 		m.Next = unwrap(l.formulas([]syntax.Name{c.Next}, "the next-state action", actionLevel)[0].Expr)
 		return
+	case len(l.design.Vars) == 0:
+		return // there is no behaviour, only assumptions and definitions
 	case spec.Text == "" && l.root.names["Spec"] != nil:
 		spec = syntax.Name{Text: "Spec", Pos: l.root.Name.Pos}
-	case spec.Text == "" && len(l.design.Vars) == 0:
-		return // there is no behaviour, only assumptions and definitions
 	case spec.Text == "":
 		l.errorf(l.root.Name.Pos, "the module has no algorithm, and no configuration names a SPECIFICATION")
 		return

@@ -52,7 +52,13 @@ func (a *algorithm) declareTranslation() {
 	next := formula("Next", func() *ir.Expr { return a.next(terminating) })
 	formula("Spec", func() *ir.Expr {
 		always := op(ir.OpAlways, pos, square(pos, a.call(next), a.call(vars)))
-		return op(ir.OpAnd, pos, append([]*ir.Expr{a.call(init), always}, a.fairness(a.call(next), a.call(vars))...)...)
+		fairness := a.fairness(a.call(next), a.call(vars))
+		if len(fairness) == 0 {
+			if spec := a.translatedSpec(); spec != nil {
+				return spec
+			}
+		}
+		return op(ir.OpAnd, pos, append([]*ir.Expr{a.call(init), always}, fairness...)...)
 	})
 	for _, p := range a.called {
 		a.declareActions(&p.unit, a.multi, a.processes)
@@ -60,6 +66,23 @@ func (a *algorithm) declareTranslation() {
 	for _, p := range a.processes {
 		a.declareActions(&p.unit, a.multi && p.syn.Many, []*process{p})
 	}
+}
+
+// translatedSpec is the Spec of the translation in the file, if that has fairness, or nil. An
+// option on the translator's command line adds fairness of which the algorithm's text says nothing.
+func (a *algorithm) translatedSpec() *ir.Expr {
+	text := a.mod.TranslatedSpec
+	if text == nil || a.Modular {
+		return nil
+	}
+	reported := len(a.l.errs)
+	spec := a.l.expr(text, scope{mod: a.mod})
+	outdated := len(a.l.errs) > reported || contains(spec, func(e *ir.Expr) bool { return a.l.unsupported[e] != nil })
+	if a.l.errs = a.l.errs[:reported]; outdated {
+		return nil
+	}
+	a.l.warn("%s: Spec has the fairness of this translation, since the algorithm declares none", text.Pos)
+	return spec
 }
 
 func (a *algorithm) allIDs() *ir.Expr {

@@ -23,11 +23,12 @@ type Notes struct {
 
 // Module is one TLA+ module.
 type Module struct {
-	Name       Name
-	Extends    []Name
-	Decls      []*Decl
-	Algorithm  *Algorithm // nil if the file has none
-	Translated []string   // the words in the algorithm's translation, which is skipped
+	Name           Name
+	Extends        []Name
+	Decls          []*Decl
+	Algorithm      *Algorithm // nil if the file has none
+	TranslatedSpec *Expr      // the translation's Spec, if that has fairness
+	Translated     []string   // the words in the algorithm's translation, which is skipped
 }
 
 // DeclKind says what a Decl declares.

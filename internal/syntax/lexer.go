@@ -56,6 +56,7 @@ type lexer struct {
 	indent          int
 	skipTranslation bool
 	translated      []string         // the words that were skipped
+	fairSpecAt      int              // the offset of a skipped definition of Spec that has fairness, or 0
 	lastLine        int              // the line of the last token
 	trailing        map[int][]string // comments that follow a token, by line
 }
@@ -93,6 +94,7 @@ var (
 	translationStart = regexp.MustCompile(`^\\\*+\s*BEGIN TRANSLATION`)
 	translationEnd   = regexp.MustCompile(`\\\*+[ \t]*END TRANSLATION.*`)
 	identifier       = regexp.MustCompile(`\w+`)
+	fairSpec         = regexp.MustCompile(`(?m)^Spec ==(.|\n )*[WS]F_`)
 	proofStep        = regexp.MustCompile(`^<(\d+|[*+])>(\w*\.*)`)
 	number           = regexp.MustCompile(`^(\d+(\.\d+)?|\\[bB][01]+|\\[oO][0-7]+|\\[hH][0-9a-fA-F]+)`)
 	escapes          = map[byte]byte{'"': '"', '\\': '\\', 't': '\t', 'n': '\n', 'f': '\f', 'r': '\r'}
@@ -115,6 +117,9 @@ func (l *lexer) skipBlank() (lead []string, closed bool) {
 			comment, _, _ := strings.Cut(rest, "\n")
 			if l.skipTranslation && translationStart.MatchString(comment) {
 				if end := translationEnd.FindStringIndex(rest); end != nil {
+					if at := fairSpec.FindStringIndex(rest[:end[0]]); at != nil {
+						l.fairSpecAt = l.off + at[0]
+					}
 					l.translated = append(l.translated, identifier.FindAllString(l.advance(end[1]), -1)...)
 					continue
 				}

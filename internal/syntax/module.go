@@ -21,6 +21,10 @@ func ParseModule(file string, src []byte) (m *Module, err error) {
 		p.lex.skipTranslation = algorithm != nil || algorithmErr != nil
 		m = p.module()
 		m.Translated = p.lex.translated
+		if at := p.lex.fairSpecAt; at > 0 {
+			// A translation that cannot be parsed is skipped like the rest of it.
+			_ = run(file, text, at, func(p *parser) { m.TranslatedSpec = p.definitions()[0].Body })
+		}
 	})
 	if errs := diag.Merge(algorithmErr, moduleErr); len(errs) > 0 {
 		return nil, errs
