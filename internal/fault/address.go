@@ -14,17 +14,15 @@ import (
 
 // guardIndexes puts those assertions before each read and write of a resource.
 func (m *model) guardIndexes() {
-	m.eachNodeStep(func(step *ir.Step, n *node) {
-		step.Body = rewrite(step.Body, func(s ir.Stmt) stmts {
-			var guard stmts
-			switch s := s.(type) {
-			case *ir.Read:
-				guard = m.guardOwn(s.Pos, s.View, s.Index, step.Process, n)
-			case *ir.Write:
-				guard = m.guardWrite(s, step.Process, n)
-			}
-			return append(guard, s)
-		})
+	m.rewriteNodeSteps(func(s ir.Stmt, p *ir.Process, n *node) stmts {
+		var guard stmts
+		switch s := s.(type) {
+		case *ir.Read:
+			guard = m.guardOwn(s.Pos, s.View, s.Index, p, n)
+		case *ir.Write:
+			guard = m.guardWrite(s, p, n)
+		}
+		return append(guard, s)
 	})
 }
 

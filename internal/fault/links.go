@@ -22,21 +22,19 @@ func (m *model) fitReliableLinks() {
 		}
 		capacity := cmp.Or(r.Settings.Capacity, runtime.DefaultCapacity)
 		sends := false
-		m.eachNodeStep(func(step *ir.Step, n *node) {
-			step.Body = rewrite(step.Body, func(s ir.Stmt) stmts {
-				switch s := s.(type) {
-				case *ir.Write:
-					if m.isReliable(s.View, r) {
-						sends = true
-						s.Model = m.reliableSend(s, n, capacity)
-					}
-				case *ir.Read:
-					if m.isReliable(s.View, r) && m.allows(total) {
-						return m.rememberRead(s)
-					}
+		m.rewriteNodeSteps(func(s ir.Stmt, _ *ir.Process, n *node) stmts {
+			switch s := s.(type) {
+			case *ir.Write:
+				if m.isReliable(s.View, r) {
+					sends = true
+					s.Model = m.reliableSend(s, n, capacity)
 				}
-				return stmts{s}
-			})
+			case *ir.Read:
+				if m.isReliable(s.View, r) && m.allows(total) {
+					return m.rememberRead(s)
+				}
+			}
+			return stmts{s}
 		})
 		if sends {
 			m.noteCapacity(r, capacity)

@@ -83,6 +83,13 @@ func (m *model) eachNodeStep(visit func(*ir.Step, *node)) {
 	}
 }
 
+// rewriteNodeSteps is rewrite for each step that is compiled. f also gets the step's process and node.
+func (m *model) rewriteNodeSteps(f func(ir.Stmt, *ir.Process, *node) stmts) {
+	m.eachNodeStep(func(step *ir.Step, n *node) {
+		step.Body = rewrite(step.Body, func(s ir.Stmt) stmts { return f(s, step.Process, n) })
+	})
+}
+
 // slots lists the parts of n's state, other than its labels, whose variables pass keep.
 func (m *model) slots(n *node, keep func(*ir.Var) bool) []slot {
 	var slots []slot

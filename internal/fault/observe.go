@@ -36,6 +36,7 @@ const (
 	// Run: the process whose id is Value took a step. Only designs with cuts report it.
 	Run
 	// Fault: the node failed, and Value says what that cost it. It is one of the strings below.
+	// A model-only process that changes a node's state is a fault too: Node is its id, and Value names its step.
 	Fault
 )
 
@@ -94,7 +95,7 @@ func (m *model) splitAt(kind SplitKind, s ir.Stmt) int {
 	return slices.IndexFunc(m.splits, func(d Declaration) bool { return d.Kind == kind && d.Pos == s.Position() })
 }
 
-// observeClient makes a model-only step report what it does to each port.
+// observeClient makes a model-only step report what it does to each port, and to the state of nodes.
 func (m *model) observeClient(step *ir.Step) {
 	if m.notes == nil {
 		return
@@ -110,9 +111,20 @@ func (m *model) observeClient(step *ir.Step) {
 		if r := m.layout.ResourceOf(a.Var); r != nil && r.Kind == layout.KindPort {
 			old := let(&first, "old_"+a.Var.Name, whole(a.Var))
 			last = append(last, m.note(PortEvents, -1, &node{ids: []*ir.Expr{str(a.Var.Short)}}, m.call("PortHistory", old, whole(a.Var)))...)
+		} else if m.isNodeState(a.Var) {
+			old := let(&first, "old_"+a.Var.Name, whole(a.Var))
+			meddler := &node{ids: []*ir.Expr{named(step.Process.Self)}}
+			last = append(last, when(op(ir.OpNe, old, whole(a.Var)), m.note(Fault, -1, meddler, str("takes step "+step.Label))...))
 		}
 	})
 	step.Body = append(first, atExits(step.Body, last)...)
+}
+
+// isNodeState reports whether v is a global that nodes hold and read.
+func (m *model) isNodeState(v *ir.Var) bool {
+	return slices.ContainsFunc(m.layout.Roles, func(r *layout.Role) bool {
+		return slices.ContainsFunc(r.Globals, func(g layout.Global) bool { return g.Var == v && g.Sharing != layout.Private })
+	})
 }
 
 // observe returns s with its notes. Only the split model has any but PortEvents.

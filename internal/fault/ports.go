@@ -12,23 +12,21 @@ import (
 // port or a boot, since the real node has one. Any of them reads the requests of
 // all, and a reply goes to the part that has its connection.
 func (m *model) mergeEnds() {
-	m.eachNodeStep(func(step *ir.Step, n *node) {
-		step.Body = rewrite(step.Body, func(s ir.Stmt) stmts {
-			var before stmts
-			switch s := s.(type) {
-			case *ir.Read:
-				if part := m.partFor(&before, s.View, n, nil); part != nil {
-					s.Model = replaceIndex(s.Model, s.Index, part)
-					s.Index = part
-				}
-			case *ir.Write:
-				if part := m.partFor(&before, s.View, n, s); part != nil {
-					s.Model = replaceIndex(s.Model, s.Index, part)
-					s.Index = part
-				}
+	m.rewriteNodeSteps(func(s ir.Stmt, _ *ir.Process, n *node) stmts {
+		var before stmts
+		switch s := s.(type) {
+		case *ir.Read:
+			if part := m.partFor(&before, s.View, n, nil); part != nil {
+				s.Model = replaceIndex(s.Model, s.Index, part)
+				s.Index = part
 			}
-			return append(before, s)
-		})
+		case *ir.Write:
+			if part := m.partFor(&before, s.View, n, s); part != nil {
+				s.Model = replaceIndex(s.Model, s.Index, part)
+				s.Index = part
+			}
+		}
+		return append(before, s)
 	})
 }
 
@@ -81,21 +79,19 @@ func (m *model) countReplies() {
 		}
 		unanswered := addVar(m.Design, r.Var.Name+"_unanswered", constantOn(m.nodeKeys(), op(ir.OpSet)))
 		m.unanswered = append(m.unanswered, unanswered)
-		m.eachNodeStep(func(step *ir.Step, n *node) {
+		m.rewriteNodeSteps(func(s ir.Stmt, p *ir.Process, n *node) stmts {
 			owed := slot{unanswered, n.key()}
-			step.Body = rewrite(step.Body, func(s ir.Stmt) stmts {
-				switch s := s.(type) {
-				case *ir.Read:
-					if s.View.Var == r.Var && s.View.Standard && m.layout.ViewOf(s.View) == layout.Port {
-						return stmts{s, owed.set(op(ir.OpUnion, owed.get(), op(ir.OpSet, requestOf(named(s.Into)))))}
-					}
-				case *ir.Write:
-					if s.View.Var == r.Var && s.View.Standard {
-						return m.replyOnce(s, r, owed, step.Process)
-					}
+			switch s := s.(type) {
+			case *ir.Read:
+				if s.View.Var == r.Var && s.View.Standard && m.layout.ViewOf(s.View) == layout.Port {
+					return stmts{s, owed.set(op(ir.OpUnion, owed.get(), op(ir.OpSet, requestOf(named(s.Into)))))}
 				}
-				return stmts{s}
-			})
+			case *ir.Write:
+				if s.View.Var == r.Var && s.View.Standard {
+					return m.replyOnce(s, r, owed, p)
+				}
+			}
+			return stmts{s}
 		})
 	}
 }

@@ -126,10 +126,14 @@ func (l *Layout) eachView(r *Resource, visit func(*Role, *ir.View)) {
 }
 
 // CheckEnds refuses a standard port, clock or boot of which the model has one for several
-// nodes: that would promise what no real one gives. nodes counts a role's.
+// nodes, and a timer of which it has several for one node. Either would promise what no
+// real one gives. nodes counts a role's.
 func (l *Layout) CheckEnds(nodes func(*Role) int) error {
 	var errs diag.List
 	for _, r := range l.Resources {
+		if r.Kind == KindTimer {
+			errs = append(errs, l.checkTimer(r)...)
+		}
 		perNode := r.Kind.Traits().PerNode
 		if perNode == "" || !l.Unkeyed(r) {
 			continue
@@ -146,4 +150,18 @@ func (l *Layout) CheckEnds(nodes func(*Role) int) error {
 		}
 	}
 	return errs.Err()
+}
+
+// checkTimer refuses a timer that two processes of a node index, since each would rearm the other's.
+func (l *Layout) checkTimer(r *Resource) (errs diag.List) {
+	for _, role := range l.Roles {
+		users := slices.DeleteFunc(slices.Clone(role.Processes), func(p *ir.Process) bool {
+			return !slices.ContainsFunc(p.Views, func(v *ir.View) bool { return v.Var == r.Var && v.Indexed })
+		})
+		if len(users) > 1 {
+			errs = append(errs, diag.Errorf(r.Var.Pos, "%s and %s each have a part of %s in the model, but their node has one real timer for it", users[0].Name, users[1].Name, r.Var.Short).
+				Notef(diag.Pos{}, "give each a variable of its own, or map it without [_] if they are to share it"))
+		}
+	}
+	return errs
 }

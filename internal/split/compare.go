@@ -40,7 +40,7 @@ func (g *graph) showFaults(plain bool) {
 	g.restarts = map[string]string{}
 	for label, notes := range g.notes {
 		for _, n := range notes {
-			if n.Kind == fault.Fault && (plain || n.Value.Text() != fault.LostMemory) {
+			if n.Kind == fault.Fault && g.events[label] == "" && (plain || n.Value.Text() != fault.LostMemory) {
 				g.events[label] = fmt.Sprintf("node %s %s", n.Node, n.Value.Text())
 				g.restarts[g.events[label]] = fmt.Sprintf("node %s %s", n.Node, fault.LostMemory)
 			}

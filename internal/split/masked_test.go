@@ -11,6 +11,13 @@ import (
 var (
 	forgetOnUnknown = edit{"    serve:\n", "    start:\n        if (boot[self] = \"unknown\") { last := 0; };\n        boot[self] := TRUE;\n    serve:\n"}
 	answerEarly     = edit{"port[self] := Reply(r, last)", "early[self] := Reply(r, last)"}
+	// ownFault makes last a global, which a model-only process can set back.
+	ownFault = []edit{
+		{"ref boot[_])\n    variables last = 0, ", "ref boot[_], ref last)\n    variables "},
+		{"Server \\in 1..3) == instance Dispenser(ref clients[_], ref clients[_], ref boots[_])", "Server \\in {1}) == instance Dispenser(ref clients[_], ref clients[_], ref boots[_], ref last)"},
+		{"boots = Boots(1..3);", "boots = Boots(1..3),\n        last = 0; \\* @durable"},
+		{"    process (Client", "    process (Rot = 50) { rot: await last > 0; last := last - 1; }\n    process (Client"},
+	}
 )
 
 func withSettings(t *testing.T, p *project.Project, text string) *project.Project {
@@ -32,6 +39,7 @@ func TestNoOtherFaultExplainsAnEarlyAnswer(t *testing.T) {
 		"a wipe":                      {bound("MaxWipes = 1"), bound("Requests <- One")},
 		"a rollback, with urgency":    {bound(`MaxRollbacks = 1 Urgent = {"start"}`), forgetOnUnknown},
 		"a reboot that makes it drop": {bound("MaxReboots = 1"), forgetOnUnknown},
+		"a fault of the design's own": ownFault,
 		"a branch that is never run":  {{"await FALSE; last := 0", "await last > 0; last := last - 1"}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -148,3 +148,24 @@ func TestEachOfManyBusyProcessesRuns(t *testing.T) {
 		}
 	}
 }
+
+func TestProcessesThatCompeteForATimerAllRun(t *testing.T) {
+	var taken [3]int
+	var steps []func(*node.Tx) bool
+	for i := range taken {
+		steps = append(steps, func(tx *node.Tx) bool {
+			if !tick(tx) {
+				return false
+			}
+			taken[i]++
+			return true
+		})
+	}
+	r, _ := scripted(len(steps), steps...)
+	for i := range 400 {
+		r.turn(t, time.Duration(i)*time.Second)
+	}
+	if slices.Contains(taken[:], 0) {
+		t.Fatalf("steps taken: %v", taken)
+	}
+}

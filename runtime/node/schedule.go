@@ -90,6 +90,10 @@ func (n *Node) Run(now time.Duration) (err error) {
 	tx := &n.tx
 	first := n.next
 	n.next = 0
+	if first == 0 && len(n.processes) > 1 {
+		// Processes may compete for one input, such as a timer's expiry.
+		first = tx.dice.firstBranch(len(n.processes))
+	}
 	for budget := runSteps; n.awake; first = 0 {
 		n.awake = first > 0
 		for i := first; i < len(n.processes); i++ {
