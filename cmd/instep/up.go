@@ -47,6 +47,7 @@ type upCmd struct {
 	TLS      []string      `name:"tls" placeholder:"clients,peers" help:"The streams to encrypt."`
 	Retain   int64         `placeholder:"MIB" help:"How much recording each process keeps (default: 2048)."`
 	Memory   int64         `placeholder:"MIB" help:"Each process's memory budget (default: its share of its cgroup's or machine's memory)."`
+	Disk     int64         `placeholder:"MIB" help:"Each process's disk budget (default: its share of the free space)."`
 	Revive   bool          `help:"Also restart failed nodes that keep nothing on disk."`
 	Timeout  time.Duration `default:"1m" help:"How long to wait for the groups to serve."`
 }
@@ -64,7 +65,10 @@ func (s started) String() string {
 }
 
 func (c *upCmd) Run(ctx context.Context, out *Output) error {
-	plan := deploy.Plan{Layout: deploy.Layout(c.Layout), Password: c.Password, TLS: c.TLS, RetainMiB: c.Retain, MemoryMiB: c.Memory}
+	plan := deploy.Plan{Layout: deploy.Layout(c.Layout), Password: c.Password, TLS: c.TLS, RetainMiB: c.Retain, MemoryMiB: c.Memory, DiskMiB: c.Disk}
+	if c.Disk != 0 && c.Disk < deploy.MinDiskMiB {
+		return fmt.Errorf("--disk must be at least %d", deploy.MinDiskMiB)
+	}
 	if c.Memory != 0 && c.Memory < deploy.MinMemoryMiB {
 		return fmt.Errorf("--memory must be at least %d", deploy.MinMemoryMiB)
 	}

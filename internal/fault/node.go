@@ -1,7 +1,6 @@
 package fault
 
 import (
-	"cmp"
 	"slices"
 
 	"instep/internal/diag"
@@ -44,7 +43,10 @@ func (m *model) findNodes(original *ir.Design) error {
 			m.nodes = append(m.nodes, &node{role, each(ids, literal), ids, ids[0].String()})
 		}
 	}
-	return cmp.Or(m.layout.CheckEnds(func(r *layout.Role) int { return len(idsOf[r.Processes[0]]) }), m.checkDisks())
+	if err := m.layout.CheckEnds(func(r *layout.Role) int { return len(idsOf[r.Processes[0]]) }); err != nil {
+		return err
+	}
+	return m.checkDisks()
 }
 
 func (m *model) nodeKeys() *ir.Expr { return op(ir.OpSet, each(m.nodes, (*node).key)...) }

@@ -25,6 +25,8 @@ const (
 	Slots = 16384
 	// MinMemoryMiB is the least memory budget that a host can be given.
 	MinMemoryMiB = 64
+	// MinDiskMiB is the least disk budget.
+	MinDiskMiB = 64
 )
 
 // Cluster is the content of a cluster file.
@@ -45,10 +47,12 @@ type Cluster struct {
 	// RetainMiB is how much recording each host keeps, if not the default.
 	RetainMiB int64 `toml:"retain_mib,omitempty"`
 	// MemoryMiB is each host's memory budget, if that is less than its share of its real limits.
-	MemoryMiB int64  `toml:"memory_mib,omitempty"`
-	TLS       TLS    `toml:"tls,omitempty"`
-	Hosts     []Host `toml:"host"` // by ID
-	Nodes     []Node `toml:"node"` // by ID: by group, then by index
+	MemoryMiB int64 `toml:"memory_mib,omitempty"`
+	// DiskMiB is each host's disk budget, if that is less than its share of the free space.
+	DiskMiB int64  `toml:"disk_mib,omitempty"`
+	TLS     TLS    `toml:"tls,omitempty"`
+	Hosts   []Host `toml:"host"` // by ID
+	Nodes   []Node `toml:"node"` // by ID: by group, then by index
 
 	// Dir is the folder that the file is in.
 	Dir string `toml:"-"`
@@ -207,6 +211,8 @@ func (c *Cluster) validate() error {
 		return errors.New("the cluster needs an id and a secret")
 	case c.RetainMiB < 0 || c.RetainMiB > 1<<40:
 		return fmt.Errorf("a host cannot keep %d MiB of recording", c.RetainMiB)
+	case c.DiskMiB != 0 && (c.DiskMiB < MinDiskMiB || c.DiskMiB > 1<<40):
+		return fmt.Errorf("a host cannot have a disk budget of %d MiB; the least is %d", c.DiskMiB, MinDiskMiB)
 	case c.MemoryMiB != 0 && (c.MemoryMiB < MinMemoryMiB || c.MemoryMiB > 1<<40):
 		return fmt.Errorf("a host cannot have a memory budget of %d MiB; the least is %d", c.MemoryMiB, MinMemoryMiB)
 	case c.Groups < 1 || c.Groups > Slots || c.Replicas < 1 || len(c.Nodes) != c.Groups*c.Replicas:

@@ -49,6 +49,8 @@ type Plan struct {
 	RetainMiB int64 `toml:"retain_mib"`
 	// MemoryMiB is each host's memory budget, if not the default.
 	MemoryMiB int64 `toml:"memory_mib"`
+	// DiskMiB is each host's disk budget, if not the default.
+	DiskMiB int64 `toml:"disk_mib"`
 	// TLS lists the streams to encrypt: "clients", "peers" or both.
 	TLS []string `toml:"tls"`
 	// Machines is empty for a cluster on this machine's loopback address.
@@ -107,7 +109,7 @@ func Place(p Plan) (*Cluster, error) {
 	}
 	c := &Cluster{Version: Version, ID: strings.ToLower(rand.Text()[:16]), Revision: 1, Secret: rand.Text(),
 		Password: p.Password, Layout: p.Layout, Groups: p.Groups, Replicas: p.Replicas, Ports: p.Ports, RetainMiB: p.RetainMiB,
-		MemoryMiB: p.MemoryMiB}
+		MemoryMiB: p.MemoryMiB, DiskMiB: p.DiskMiB}
 	var err error
 	if c.TLS, err = newTLS(c.ID, p.TLS); err != nil {
 		return nil, err

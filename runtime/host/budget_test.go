@@ -1,9 +1,12 @@
 package host_test
 
 import (
+	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
+	"instep/runtime/host"
 	"instep/runtime/node"
 	"instep/runtime/record"
 	"instep/runtime/sim"
@@ -63,4 +66,24 @@ func TestAFileSystemWithoutFallocateWorks(t *testing.T) {
 	r, m := single(t)
 	m.Disk.NoAllocate = true
 	r.flood(m, 6<<20, 100000) // with flushes so large, segments would be allocated and not zeroed
+}
+
+func TestASmallBudgetIsNotFullUntilTheStateOutgrowsIt(t *testing.T) {
+	var said strings.Builder
+	r := newRig(t, 1, 1, 1, node.KindLink)
+	r.adjust = func(cfg *host.Config) { cfg.Log = slog.New(slog.NewTextHandler(&said, nil)) }
+	m := r.Machines[0]
+	m.Disk.Size = 512 << 10
+	m.Start()
+	r.flood(m, 1<<20, 2000)
+	if strings.Contains(said.String(), "no room") {
+		t.Fatal(said.String())
+	}
+	m.Stop()
+	r.options.DiskBudget = 8 << 10
+	m.Start()
+	r.add(0, 1)
+	if !strings.Contains(said.String(), "no room for more data") {
+		t.Error(said.String())
+	}
 }

@@ -78,7 +78,9 @@ type Host struct {
 	mesh   *link.Mesh
 	err    error
 
-	pressure node.Pressure
+	pressure       node.Pressure // as the nodes read it
+	memoryPressure node.Pressure
+	diskFull       bool
 
 	members []*member // by slot
 	byID    []*member // by the cluster's node id; nil for those elsewhere

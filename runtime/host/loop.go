@@ -151,6 +151,7 @@ func (h *Host) gather() error {
 
 func (h *Host) tick() {
 	h.log.Tick(h.now)
+	h.watchDisk()
 	h.mesh.Tick()
 	for _, p := range h.ports {
 		p.Tick(h.now, p.member.status)

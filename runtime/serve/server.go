@@ -83,6 +83,8 @@ func newServer(d *node.Design, m machine.Machine, o options, log *slog.Logger) (
 		return nil, err
 	}
 	o.Retain = m.RetainMiB << 20
+	o.DiskBudget = m.DiskMiB << 20
+	o.DiskSharers = diskSharers(m.Cluster, o.id)
 	s := &server{
 		config:  host.Config{Design: d, Cluster: m.Cluster, Host: o.id, Log: log.With("host", o.id), Options: o.Options},
 		machine: m, started: time.Now(), calls: make(chan func(), 16), stopped: make(chan struct{}),

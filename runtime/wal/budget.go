@@ -17,6 +17,9 @@ const (
 	// Other programs use the disk too. Nothing that recovery can do without is kept with
 	// less than a twentieth of it free, or this much if that is less.
 	maxReserve = 8 << 30
+	// The free space is divided among at most this many hosts. Hundreds do not all write
+	// their checkpoints at once, and one of them may hold far more than an even share.
+	maxSharers = 16
 	// measurePeriod is the longest time between two readings of the space.
 	measurePeriod = 5 * time.Second
 )
@@ -51,7 +54,7 @@ func (c *Config) measure() (space, error) {
 	}
 	free, total, err := c.Disk.Space()
 	s.low = free < min(total/20, maxReserve)
-	s.budget += free / int64(max(c.Sharers, 1))
+	s.budget += free / int64(min(max(c.Sharers, 1), maxSharers))
 	if c.Budget > 0 {
 		s.budget = min(s.budget, c.Budget)
 	}
