@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"instep/internal/build"
+	"instep/internal/coverage"
 	"instep/internal/diag"
 	"instep/internal/project"
 )
@@ -84,8 +85,20 @@ type refusedSplit struct {
 
 func (r refusedSplit) String() string { return r.Message }
 
+// uncovered is the result of a build whose checks pass, but leave something out.
+type uncovered struct {
+	Result    string          `json:"result"`
+	Message   string          `json:"message"`
+	Uncovered []coverage.Hole `json:"uncovered"`
+}
+
+func (u uncovered) String() string { return strings.TrimSpace(u.Message) }
+
 func refuseBuild(out *Output, refusal *build.Refusal) error {
 	out.Progress("the design is not built; --unchecked builds it all the same")
+	if refusal.Uncovered != nil {
+		return errors.Join(out.Result(uncovered{"incomplete", refusal.Error(), refusal.Uncovered.Holes}), Incomplete)
+	}
 	if refusal.Report == nil {
 		if err := out.Result(refusedSplit{"refused", refusal.Error()}); err != nil {
 			return err

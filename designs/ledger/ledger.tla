@@ -154,16 +154,17 @@ Note(kind, from, id) == Message(kind, from, id, 0, 0)
 
     \* Only in the model. Each client gives one order.
     process (Client \in DOMAIN Orders)
-    variables outcome = "none";
+    variables outcome = "none", told = 0;
     {
     order:
         with (o = Orders[self]) {
             clients[o.at] := PortSend(clients[o.at], self, 0,
-                [op |-> "transfer", account |-> 1, ledger |-> o.to, payee |-> o.payee, amount |-> o.amount]);
+                [op |-> o.op, account |-> o.account, ledger |-> o.to, payee |-> o.payee, amount |-> o.amount]);
         };
     collect:
         with (at = Orders[self].at, r \in PortReplies(clients[at], self)) {
             outcome := r.body.result;
+            told := r.body.n;
             clients[at] := PortTake(clients[at], r);
         };
     }
@@ -190,9 +191,17 @@ RepliesAreTrue ==
         /\ \A c \in DOMAIN Orders : outcome[c] # "none" => (c \in applied <=> outcome[c] = "committed")
         /\ \A l \in Ledger : Total(balance[l]) = Accounts * Opening + Total([c \in applied |-> Gain(Orders[c], l)])
 
-Order(at, to, payee, amount) == [at |-> at, to |-> to, payee |-> payee, amount |-> amount]
+Order(at, to, payee, amount) == [op |-> "transfer", account |-> 1, at |-> at, to |-> to, payee |-> payee, amount |-> amount]
 Crossing == 101 :> Order(1, 2, 1, 1) @@ 102 :> Order(2, 1, 1, 2)
 OneWay == 101 :> Order(1, 2, 1, 1) @@ 102 :> Order(1, 2, 2, 1)
+
+(* Orders that move no money, and the answer that each must get. *)
+Ask(op, account, amount, due) == [op |-> op, account |-> account, at |-> 1, to |-> 2, payee |-> 1, amount |-> amount, due |-> due]
+Idle ==
+    101 :> Ask("open", 1, 0, <<"ok", 0>>) @@ 102 :> Ask("balance", 1, 0, <<"ok", Opening>>) @@
+    103 :> Ask("balance", Accounts + 1, 0, <<"refused", 0>>) @@
+    104 :> Ask("transfer", 1, 0, <<"refused", 0>>) @@ 105 :> Ask("transfer", 1, Opening + 1, <<"refused", 0>>)
+AnswersAreDue == \A c \in DOMAIN Orders : outcome[c] # "none" => <<outcome[c], told[c]>> = Orders[c].due
 
 CommittedAcrossFault == FaultsSoFar > 0 /\ \E c \in DOMAIN Orders : outcome[c] = "committed"
 AbortedWhilePrepared == \E c \in DOMAIN Orders : outcome[c] = "aborted" /\ \E l \in Ledger : DOMAIN incoming[l] # {}

@@ -9,7 +9,7 @@ CONSTANTS
     Replicas,
     MaxTotal,   \* the most that one node may add to the counter, or take from it
     MaxSize     \* a node whose set is this large adds nothing more
-CONSTANTS Rounds, Updates   \* bounds of the model
+CONSTANTS Rounds, Updates, Ops   \* bounds of the model
 
 Node == 1..Replicas
 
@@ -105,7 +105,7 @@ Merge(ours, ourClock, theirs, theirClock) ==
         while (sent < Updates) {
             await \A n \in Node : clients[n].requests = {};
             sent := sent + 1;
-            with (n \in Node, op \in {"count", "add", "remove"}) {
+            with (n \in Node, op \in Ops) {
                 clients[n] := PortClose(PortSend(clients[n], sent, 1, [op |-> op, n |-> sent, item |-> "x"]), sent);
             };
         };
@@ -119,6 +119,7 @@ SetFollowsUpdates == \A n \in Node : additions[n] = (UNION {u.added : u \in Hear
 CounterFollowsUpdates ==
     \A n, by \in Node :
         totals[n][by] = SumUpTo([at \in 1..clock[n][by] |-> (CHOOSE u \in updates : u.by = by /\ u.at = at).n], clock[n][by])
+TotalsFit == \A n, by \in Node : totals[n][by] <= MaxTotal
 
 AdditionOutlivesRemoval == \E n \in Node : \E u \in Heard(n) : u.removed # {} /\ u.added = {} /\ \E a \in additions[n] : a.by # u.by
 =============================================================================

@@ -5,7 +5,6 @@ package build
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"go/token"
 	"maps"
 	"path/filepath"
@@ -13,10 +12,8 @@ import (
 	"slices"
 	"strings"
 
-	"instep/internal/check"
 	"instep/internal/diag"
 	"instep/internal/eval"
-	"instep/internal/explore"
 	"instep/internal/faithful"
 	"instep/internal/fault"
 	"instep/internal/gogen"
@@ -24,7 +21,6 @@ import (
 	"instep/internal/layout"
 	"instep/internal/lower"
 	"instep/internal/project"
-	"instep/internal/split"
 	"instep/internal/types"
 	"instep/runtime/schema"
 )
@@ -41,6 +37,8 @@ type Options struct {
 	Emit string
 	// Unchecked skips the checks and the judging of splits.
 	Unchecked bool
+	// Installed is the folder of the design that a cluster has, if any. If this is the same design, its checks need not cover it.
+	Installed string
 	// KeepDoomed compiles an assignment that can only fail, to a failing step. Tests of the generator need that.
 	KeepDoomed bool
 	// NoSplit ignores cuts, and makes each durable write wait for its own flush.
@@ -63,26 +61,17 @@ type Result struct {
 	compiled faithful.Compiled
 }
 
-// Refusal is the error for a design that has not passed its checks or its splits.
-type Refusal struct {
-	// Report is set if a check did not pass, and Split if a split did not.
-	Report *check.Report
-	Split  error
-}
-
-func (r *Refusal) Error() string {
-	if r.Report != nil {
-		return r.Report.String() + "\nthe design has not passed its checks, so it is not built"
-	}
-	return r.Split.Error()
-}
-
-func (r *Refusal) Unwrap() error { return r.Split }
-
 func (o *Options) progress(format string, args ...any) {
 	if o.Progress != nil {
 		o.Progress(format, args...)
 	}
+}
+
+// production says how to lower the design as it is compiled.
+func (o *Options) production() lower.Options {
+	production := o.Project.Production(o.Lib)
+	maps.Copy(production.Constants, o.Constants)
+	return production
 }
 
 // Binary builds a design's node binary.
@@ -109,33 +98,8 @@ func Source(ctx context.Context, o Options) (*Result, error) {
 	return result, err
 }
 
-func gate(ctx context.Context, o Options) error {
-	say := func(line string) { o.progress("%s", line) }
-	report, err := check.Cached(ctx, o.Project, check.Options{Lib: o.Lib, Options: explore.Options{Progress: say}})
-	if err != nil {
-		return err
-	}
-	if report.Violation() || report.Verdict == explore.Incomplete {
-		return &Refusal{Report: report}
-	}
-	for _, run := range report.Runs {
-		for _, note := range run.Warnings {
-			o.progress("note: %s", note)
-		}
-	}
-	if o.NoSplit {
-		return nil
-	}
-	err = split.Gate(ctx, o.Project, split.Options{Lib: o.Lib, Progress: say})
-	if _, badInput := errors.AsType[diag.List](err); err == nil || badInput {
-		return err
-	}
-	return &Refusal{Split: err}
-}
-
 func generate(o Options) (*Result, error) {
-	production := o.Project.Production(o.Lib)
-	maps.Copy(production.Constants, o.Constants)
+	production := o.production()
 	design, err := lower.Load(production)
 	if err != nil {
 		return nil, err

@@ -58,7 +58,7 @@ Small == count < 4
 ASSUME Limit > 0
 ====`,
 		"Counter.cfg":    fmt.Sprintf("SPECIFICATION Spec\nCONSTANT Limit = %d\nINVARIANT Small\n", modelLimit),
-		project.FileName: settings + "\n[constants]\nLimit = \"1000\"\n",
+		project.FileName: settings + "\n[constants]\nLimit = \"1000\"\n[[waive]]\nname = \"restart of P\"\nreason = \"it only counts\"\n",
 	}
 	for name, text := range files {
 		if err := errors.Join(os.MkdirAll(dir, 0o777), os.WriteFile(filepath.Join(dir, name), []byte(text), 0o666)); err != nil {

@@ -70,7 +70,7 @@ func (c *cache) get(key string) *explore.Result {
 }
 
 func (c *cache) put(key string, r Run) {
-	if r.Verdict != explore.OK {
+	if r.Verdict != explore.OK || len(r.Stops) > 0 {
 		return
 	}
 	hit := ""

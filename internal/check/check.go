@@ -41,6 +41,8 @@ type Run struct {
 	Cached bool   `json:"cached,omitempty"`
 	// Warnings are those of the result's notes that are about the configuration.
 	Warnings []string `json:"-"`
+	// Stops lists the assignments at which a compiled node would have stopped. They are among the notes too.
+	Stops diag.List `json:"-"`
 	*explore.Result
 	probes *coverage.Probes
 }
@@ -143,6 +145,11 @@ func all(ctx context.Context, p *project.Project, checks []project.Check, opts O
 			if run.Result, err = Explore(ctx, designs[i], c, opts.Options); err != nil {
 				return nil, err
 			}
+		}
+		var harmless diag.List
+		run.Stops, harmless = Misses(run.Misses, designs[i], p.Settings)
+		for _, miss := range slices.Concat(run.Stops, harmless) {
+			run.Notes = append(run.Notes, miss.Error())
 		}
 		if known != nil {
 			known.put(key, run)

@@ -128,6 +128,7 @@ func prepare(ctx context.Context, o Options) (f *Folder, unlock func(), err erro
 			return nil, nil, err
 		}
 		o.Plan.Replicas = f.Replicas
+		o.Build.Installed = f.DesignDir()
 	}
 	built, err := compile(ctx, o)
 	if err != nil {

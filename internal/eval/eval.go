@@ -69,7 +69,7 @@ type Program struct {
 	Design    *ir.Design
 	analysis  analysis
 	constants sync.Map // *ir.Expr to value.Value
-	misses    sync.Map // an assignment's position to its variable's name
+	misses    sync.Map // the set of each Miss
 	probes    sync.Map // a probe's number to an *atomic.Bool that says whether it was hit
 }
 

@@ -333,7 +333,7 @@ func (c scope) function(e *ir.Expr) func() value.Value {
 		}
 	case ir.OpExcept:
 		in, at := c.withSlot(e.Bound)
-		f, change := c.value(e.Args[0]), except(a, e, c.values(e.Args[2:]), at, in.value(e.Args[1]), func() {})
+		f, change := c.value(e.Args[0]), except(a, e, c.values(e.Args[2:]), at, in.value(e.Args[1]), c.m.missed(func() Miss { return Miss{Pos: e.Pos} }))
 		return func() value.Value { return change(f.get()) }
 	case ir.OpDomain:
 		f := c.value(e.Args[0])

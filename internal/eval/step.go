@@ -1,7 +1,6 @@
 package eval
 
 import (
-	"fmt"
 	"slices"
 
 	"instep/internal/ir"
@@ -277,7 +276,7 @@ func (c scope) store(s *ir.Assign, v code, next cont) cont {
 		}
 	}
 	path[0] = c.m.touchingAt(s.Var, path[0])
-	change := except(c.m.arena, &ir.Expr{Pos: s.Pos}, path, new(value.Value), v, func() { c.m.noteMiss(s) })
+	change := except(c.m.arena, &ir.Expr{Pos: s.Pos}, path, new(value.Value), v, c.m.missedAssignment(s))
 	return func() bool {
 		old := *slot
 		*slot = change(old)
@@ -285,24 +284,4 @@ func (c scope) store(s *ir.Assign, v code, next cont) cont {
 		*slot = old
 		return more
 	}
-}
-
-// noteMiss notes that s has changed nothing, since its path left a domain, if a compiled node would stop there.
-func (m *Machine) noteMiss(s *ir.Assign) {
-	if m.instance == nil || m.instance.process.Archetype == "" || s.Var.Ghost {
-		return
-	}
-	if !slices.ContainsFunc(m.instance.process.Views, func(v *ir.View) bool { return v.Var.Index == s.Var.Index }) {
-		m.prog.misses.LoadOrStore(s.Pos, s.Var.Short)
-	}
-}
-
-// Misses describes the archetypes' assignments that have been run with a key outside their variable's domain.
-func (p *Program) Misses() (notes []string) {
-	for pos, name := range p.misses.Range {
-		notes = append(notes, fmt.Sprintf("%s: a key of %s is outside its domain here, which changes nothing in the model but stops a compiled node; "+
-			"f := (k :> v) @@ f adds a key", pos, name))
-	}
-	slices.Sort(notes)
-	return notes
 }

@@ -75,6 +75,8 @@ type Result struct {
 	Notes    []string `json:"notes,omitempty"`
 	// Hit lists the numbers of the design's probes that were hit, in order.
 	Hit []int `json:"-"`
+	// Misses lists the assignments that changed nothing for want of a key.
+	Misses []eval.Miss `json:"-"`
 }
 
 // Goal is something that the check had to reach. Depth is that of the first state found, or 0.

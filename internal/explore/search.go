@@ -61,7 +61,8 @@ func run(ctx context.Context, d *ir.Design, opts Options, mode Mode, check func(
 	m, err := newModel(d, opts, &facts{mode: mode, workers: opts.Workers, deadlock: d.Model.CheckDeadlock, start: start, exit: exit})
 	if err == nil && d.Model.Next != nil {
 		err = check(ctx, m, r)
-		r.Notes = append(r.Notes, m.prog.Misses()...)
+		r.Notes = append(r.Notes, m.caveats()...)
+		r.Misses = m.prog.Misses()
 		r.Hit = m.prog.Hit()
 	}
 	r.Seconds = time.Since(start).Seconds()

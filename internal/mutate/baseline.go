@@ -16,6 +16,7 @@ type baseline struct {
 	project.Check
 	result  *explore.Result
 	cost    time.Duration // its time, multiplied by its workers
+	stops   int           // the assignments at which a node would have stopped
 	reaches map[site]bool // what it evaluated; a mutant of anything else would pass it
 
 	// What its runs on mutants have achieved, under the lock of the campaign.
@@ -63,6 +64,8 @@ func runBaseline(ctx context.Context, p *project.Project, c project.Check, mutan
 		return nil, err
 	}
 	b.cost = time.Since(start) * time.Duration(opts.Workers)
+	stops, _ := check.Misses(b.result.Misses, d, p.Settings)
+	b.stops = len(stops)
 	for _, n := range b.result.Hit {
 		b.reaches[mutants[n].site] = true
 	}

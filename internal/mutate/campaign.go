@@ -133,9 +133,12 @@ func (c *campaign) explore(ctx context.Context, t *trial, b *baseline, workers i
 	r, err := check.Explore(ctx, d, b.Check, explore.Options{
 		Workers: workers, MaxStates: growth*b.result.Distinct + 100_000, MaxDepth: growth*b.result.Depth + 200,
 	})
-	switch {
-	case err != nil:
+	if err != nil {
 		return "a refusal", true, false
+	}
+	switch stops, _ := check.Misses(r.Misses, d, c.project.Settings); {
+	case len(stops) > b.stops:
+		return "a key outside its domain", true, false
 	case r.Violation():
 		return cmp.Or(r.Violated, string(r.Verdict)), true, false
 	case r.Verdict == explore.OK:

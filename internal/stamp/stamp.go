@@ -7,10 +7,11 @@ package stamp
 import (
 	"crypto/sha256"
 	_ "embed"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
-	"hash"
 	"reflect"
+	"strconv"
 	"strings"
 
 	"instep"
@@ -30,60 +31,76 @@ func Tool() string { return instep.Version + "+" + strings.TrimSpace(toolSum) }
 // Of digests the tool, every setting but the waivers, the designs, and any other text.
 func Of(settings project.Settings, designs []*ir.Design, text []byte) string {
 	encoded, _ := json.Marshal(settings) // it has only texts and numbers
-	w := writer{sum: sha256.New(), numbers: map[any]int{}}
-	_, _ = fmt.Fprintf(w.sum, "%q %q %q ", Tool(), encoded, text)
+	w := &writer{numbers: map[any]int{}, structs: map[reflect.Type][]int{}}
+	w.text = fmt.Appendf(nil, "%q %q %q ", Tool(), encoded, text)
 	w.value(reflect.ValueOf(designs))
-	return fmt.Sprintf("%x", w.sum.Sum(nil)[:16])
+	sum := sha256.Sum256(w.text)
+	return hex.EncodeToString(sum[:16])
 }
 
-// writer digests the IR by reflection, so that no field which is added to it can be forgotten.
+// writer spells out the IR by reflection, so that no field which is added to it can be forgotten.
 type writer struct {
-	sum hash.Hash
+	text []byte
 	// numbers has each pointer and position in the order in which it was met. Only their identity counts.
 	numbers map[any]int
+	structs map[reflect.Type][]int
 }
 
-// meaningless names the IR's fields that hold source text.
-var meaningless = map[string]bool{"Sources": true, "Doc": true, "Warnings": true}
+// fields gives the indices of a struct's fields that do not hold source text.
+func (w *writer) fields(t reflect.Type) []int {
+	if w.structs[t] == nil {
+		for i := range t.NumField() {
+			if name := t.Field(i).Name; name != "Sources" && name != "Doc" && name != "Warnings" {
+				w.structs[t] = append(w.structs[t], i)
+			}
+		}
+	}
+	return w.structs[t]
+}
+
+func (w *writer) number(tag byte, n int) {
+	w.text = strconv.AppendInt(append(w.text, tag), int64(n), 10)
+}
 
 // known writes the number of a pointer or a position, and reports whether it had one.
-func (w writer) known(v reflect.Value) bool {
-	n, ok := w.numbers[v.Interface()]
+func (w *writer) known(v reflect.Value) bool {
+	key := v.Interface()
+	n, ok := w.numbers[key]
 	if !ok {
 		n = len(w.numbers)
-		w.numbers[v.Interface()] = n
+		w.numbers[key] = n
 	}
-	_, _ = fmt.Fprintf(w.sum, "#%d ", n)
+	w.number('#', n)
 	return ok
 }
 
-func (w writer) value(v reflect.Value) {
+func (w *writer) value(v reflect.Value) {
 	switch kind := v.Kind(); {
+	case (kind == reflect.Pointer || kind == reflect.Interface) && v.IsNil():
+		w.text = append(w.text, '_')
 	case v.Type() == reflect.TypeFor[diag.Pos]():
 		w.known(v)
-	case (kind == reflect.Pointer || kind == reflect.Interface) && v.IsNil():
-		_, _ = fmt.Fprint(w.sum, "nil ")
 	case kind == reflect.Pointer:
 		if !w.known(v) {
 			w.value(v.Elem())
 		}
 	case kind == reflect.Interface:
-		_, _ = fmt.Fprintf(w.sum, "%s ", v.Elem().Type())
+		w.text = append(w.text, v.Elem().Type().String()...)
 		w.value(v.Elem())
 	case kind == reflect.Slice:
-		_, _ = fmt.Fprintf(w.sum, "[%d] ", v.Len())
+		w.number('[', v.Len())
 		for i := range v.Len() {
 			w.value(v.Index(i))
 		}
 	case kind == reflect.Struct:
-		for i := range v.NumField() {
-			if !meaningless[v.Type().Field(i).Name] && !v.Field(i).IsZero() {
-				_, _ = fmt.Fprintf(w.sum, "%s: ", v.Type().Field(i).Name)
+		for _, i := range w.fields(v.Type()) {
+			if !v.Field(i).IsZero() {
+				w.number('.', i)
 				w.value(v.Field(i))
 			}
 		}
-		_, _ = fmt.Fprint(w.sum, "; ")
+		w.text = append(w.text, ';')
 	default:
-		_, _ = fmt.Fprintf(w.sum, "%#v ", v.Interface())
+		w.text = fmt.Appendf(w.text, "=%#v ", v.Interface())
 	}
 }
