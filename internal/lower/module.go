@@ -108,6 +108,9 @@ func (l *lowerer) add(m *module, name string, e member) {
 		*old = e
 	case e.imported && !e.param && !old.param && slices.Equal(e.entity.arities(), old.entity.arities()):
 		// TLC keeps the first of two such definitions, and modules rely on it.
+		if !e.weak && !old.weak {
+			l.warn("%s: `%s` is defined at %s too, and module %s uses that one", e.pos, name, old.pos, m.Name.Text)
+		}
 	case !e.weak:
 		l.errorf(e.pos, "`%s` is already defined", name).Notef(old.pos, "the other definition is here")
 	}
