@@ -54,7 +54,10 @@ func (r *Report) String() string {
 	}
 	var parts []string
 	for _, run := range r.Runs {
-		parts = append(parts, fmt.Sprintf("== %s\n%s", run.Config, run.Result))
+		// What one of several checks leaves out is no news. Cover says what they all do.
+		result := *run.Result
+		result.NeverRan = nil
+		parts = append(parts, fmt.Sprintf("== %s\n%s", run.Config, &result))
 	}
 	return strings.Join(parts, "\n")
 }
