@@ -32,10 +32,11 @@ func (h *Host) closeFailed() {
 	})
 }
 
-// close sends a failed node's clients away, and tells its group.
+// close sends a failed node's clients away, tells its group, and asks for its checkpoint.
 func (m *member) close() {
 	h := m.host
 	m.closed = true
+	h.log.Hasten(m.slot)
 	h.ports = slices.DeleteFunc(h.ports, func(p memberPort) bool { return p.member == m })
 	for _, f := range m.frontends {
 		if f != nil {
@@ -78,8 +79,8 @@ func (m *member) renewNotices(host int) {
 	}
 }
 
-// Checkpoint is the node's. A failed node has no variables in memory, so the thread that
-// writes its checkpoint first rebuilds them from the disk. It thus needs no more of the log than a running node.
+// Checkpoint is the node's. A failed node has thrown its variables away, so the thread that writes its
+// checkpoint first rebuilds them from the disk. They are then kept, and it takes its turns like any other node.
 func (m *member) Checkpoint() (record.Progress, func(*node.Encoder)) {
 	progress, snapshot := m.Node.Checkpoint()
 	if m.Failure() == nil {
@@ -87,12 +88,15 @@ func (m *member) Checkpoint() (record.Progress, func(*node.Encoder)) {
 	}
 	events := m.LastChange()
 	return progress, func(e *node.Encoder) {
-		rebuilt, err := m.rebuild(events)
-		if err != nil {
-			e.Fail(m.blame(fmt.Errorf("cannot rebuild its state after the failed step: %w", err)))
-			return
+		if m.rebuilt == nil || m.rebuilt.Events() < events {
+			var err error
+			m.rebuilt = nil
+			if m.rebuilt, err = m.rebuild(events); err != nil {
+				e.Fail(m.blame(fmt.Errorf("cannot rebuild its state after the failed step: %w", err)))
+				return
+			}
 		}
-		rebuilt.Machine().Snapshot()(e)
+		m.rebuilt.Machine().Snapshot()(e)
 	}
 }
 

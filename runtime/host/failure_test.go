@@ -52,6 +52,9 @@ func TestAFailedStepStopsOnlyItsNode(t *testing.T) {
 		if total := r.add(1, 3); total != 3 || r.clients[1].shut {
 			t.Errorf("another node answers %d", total)
 		}
+		if folder, _, _ := r.scan(r.Machines[0].Disk); len(folder.Checkpoints) != 1 || folder.Checkpoints[0].Slot != 0 {
+			t.Errorf("the checkpoints are %v", folder.Checkpoints)
+		}
 		nodes := r.Machines[0].Host.Nodes()
 		if !strings.Contains(nodes[0].Failure, "tally.tla:7:9") || nodes[0].Status.Serving || nodes[1].Failure != "" {
 			t.Errorf("the nodes report %+v", nodes)

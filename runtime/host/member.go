@@ -32,8 +32,9 @@ type member struct {
 	arming                    bool // what the running flush will tell the witness
 	envelope                  link.Envelope
 
-	closed       bool   // it has failed, and its ports are shut
-	stoppedPeers []bool // by index: the nodes of its group that have said so
+	closed       bool       // it has failed, and its ports are shut
+	stoppedPeers []bool     // by index: the nodes of its group that have said so
+	rebuilt      *node.Node // its state before the failed step; only the thread that writes checkpoints uses it
 }
 
 // outlet is where a resource's outputs go.

@@ -45,6 +45,7 @@ type saved struct {
 	size      int64   // of the last
 	logged    int64   // bytes of the node's events since the last
 	stale     bool    // the disk cannot rebuild the node as it is now
+	wanted    bool    // its next checkpoint should not wait for its turn
 }
 
 // nextSize is the most that the node's next checkpoint should take. What a
@@ -61,6 +62,12 @@ func (s *saved) last() int64 {
 // Stale reports whether damage has left a node in need of a new checkpoint.
 func (l *Log) Stale(slot int) bool { return l.nodes[slot].stale || l.nodes[slot].last() < l.wholeFrom }
 
+// Hasten makes a node's checkpoint due at once.
+func (l *Log) Hasten(slot int) {
+	l.nodes[slot].wanted = true
+	l.due = 0
+}
+
 // Due gives the slot of a node that should be checkpointed now, or -1. Nodes take
 // turns, evenly spaced along the log, so that the disk's extra work never comes in bursts.
 func (l *Log) Due() int {
@@ -70,7 +77,7 @@ func (l *Log) Due() int {
 	var size, latest int64
 	oldest := 0
 	for i := range l.nodes {
-		if l.Stale(i) {
+		if l.Stale(i) || l.nodes[i].wanted {
 			return i
 		}
 		s := &l.nodes[i]
@@ -112,6 +119,7 @@ func (l *Log) Checkpoint(slot int, p record.Progress, state func(io.Writer) erro
 	l.expected = l.nodes[slot].nextSize()
 	l.loggedBefore = l.nodes[slot].logged
 	l.abandoned = nil
+	l.nodes[slot].wanted = false
 	l.start(&l.writing, func() error {
 		f, size, err := create(l.Disk, tempFile, func(w *pacedWriter) error { return record.WriteCheckpoint(w, c, state) })
 		if l.writtenSize = size; err != nil {
