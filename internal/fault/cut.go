@@ -21,6 +21,22 @@ func Cuts(d *ir.Design) *ir.Design {
 	return d
 }
 
+// WithoutCuts is a copy of d in which each Cut() does nothing.
+func WithoutCuts(d *ir.Design) *ir.Design {
+	d, _ = clone(d)
+	for _, p := range d.Processes {
+		for _, step := range p.Steps {
+			step.Body = rewrite(step.Body, func(s ir.Stmt) stmts {
+				if _, isCut := s.(*ir.Cut); isCut {
+					return nil
+				}
+				return stmts{s}
+			})
+		}
+	}
+	return d
+}
+
 func cutsOf(d *ir.Design) []*ir.Cut {
 	var cuts []*ir.Cut
 	for _, p := range d.Processes {

@@ -3,8 +3,10 @@ package split
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"instep/internal/check"
 	"instep/internal/project"
 )
 
@@ -72,5 +74,22 @@ func TestFlushedIsTheValueBeforeTheStepEvenWithoutSplits(t *testing.T) {
 	p := variant(t, "testdata/tickets", edit{"port[self] := Reply(r, last)", "assert Flushed(last) < last; port[self] := Reply(r, last)"})
 	if r := judged(t, p, small); r.Verdict != Pass {
 		t.Fatalf("got\n%s", r)
+	}
+}
+
+func TestABuildWithoutSplitsIsCheckedWithoutCuts(t *testing.T) {
+	cut := cutBefore("touched := ~touched")
+	both := edit{`await r.body = "touch";`, `await r.body = "touch"; last := last + 1;`}
+	if err := GateUnsplit(t.Context(), variant(t, "testdata/tickets", cut, both), small); err != nil {
+		t.Fatal(err)
+	}
+	p := variant(t, "testdata/tickets", cut, both,
+		edit{"IsFirst(node) ==", "OneAtATime == [][last' = last \\/ touched' = touched]_vars\nIsFirst(node) =="},
+		edit{"CHECK_DEADLOCK", "PROPERTY OneAtATime\nCHECK_DEADLOCK"}, edit{"MaxCrashes = 1", ""})
+	if report, err := check.All(t.Context(), p, check.Plan(p), check.Options{Lib: small.Lib}); err != nil || report.Violation() {
+		t.Fatal(report, err)
+	}
+	if err := GateUnsplit(t.Context(), p, small); err == nil || !strings.Contains(err.Error(), "OneAtATime") {
+		t.Fatalf("got %v", err)
 	}
 }

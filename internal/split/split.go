@@ -149,7 +149,7 @@ func (j *judge) compare(config string) error {
 		return err
 	}
 	if f := unsplit.Failure; f != nil {
-		j.giveUp("the design fails even without its splits; run instep check")
+		j.giveUp("the design fails even without its splits, at the end of this trace")
 		j.Errors, j.Trace = f.Errors, f.Trace
 		return nil
 	}
