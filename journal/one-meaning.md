@@ -21,7 +21,8 @@ difference, either side could move, or the design could be refused.
 
 A wrong guess: the first plan let every modelled kill lose the witness. That fails designs which rightly expect "intact" after an
 acknowledged arming. `check` therefore explores the split model of a design that writes to `Boot`, which has the exact window. Only the unsplit model
-has the coarse rule, which the argument for the flush split needs.
+has the coarse rule, which the argument for the flush split needs. It made the store's unsplit graph of `kv.cfg` grow from 3,013,813 states to
+5,246,394, so `split` now turns to it only when a history with a lost witness has no other explanation.
 
 ## Faults in the comparison of histories
 
@@ -36,7 +37,5 @@ restarts stay free: an urgent step can be prevented only by failing earlier.
 | --- | --- | --- |
 | States of `kv.cfg`, and of the four other searches with one fault | 9,397,476 for `kv.cfg` | the same |
 | States of `rejoin5.cfg`, which has four faults and so several nonces | 2,284,707 | 15,042,265 |
-| Unsplit states of `kv.cfg` in `split`, with lost witnesses | 3,013,813 | 5,246,394 |
-| Classes of history there | 319 | 1,500 |
 
 The other bundled designs have the same numbers of states as before.

@@ -31,9 +31,13 @@ const (
 	Declared Mode = iota
 	// Unsplit flushes inside each step, and ignores cuts.
 	Unsplit
+	// UnsplitLosingWitness is Unsplit, but any restart of a node with a disk may find its witness disarmed.
+	UnsplitLosingWitness
 	// Split buffers the disk of every node that has one, and makes the cuts.
 	Split
 )
+
+func (m Mode) isUnsplit() bool { return m == Unsplit || m == UnsplitLosingWitness }
 
 // Options says how to transform a design.
 type Options struct {
@@ -102,7 +106,7 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 	m.splits = inOrderOf(opts.Splits, Declarations(m.Design, m.layout))
 
 	var halves []*ir.Step
-	if opts.Mode != Unsplit {
+	if !opts.Mode.isUnsplit() {
 		halves = cutAll(m.Design, true)
 	}
 	if addsSteps {
@@ -121,7 +125,7 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 	if opts.Observe {
 		m.notes = addVar(m.Design, "notes", tuple())
 	}
-	m.findUrgent(opts.Observe && opts.Mode == Unsplit)
+	m.findUrgent(opts.Observe && opts.Mode.isUnsplit())
 	m.instrument(halves)
 	m.addFlushes()
 	m.prioritize()

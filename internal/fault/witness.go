@@ -44,7 +44,7 @@ func (m *model) reportRestart(k *kind, n *node, boot slot) stmts {
 	switch k {
 	case kill, crash:
 		armed = field(boot.get(), "armed")
-		if m.mode == Unsplit && HasDisk(m.layout, n.role) {
+		if m.mode == UnsplitLosingWitness && HasDisk(m.layout, n.role) {
 			// The step and its effect on the witness are never one write, even without splits.
 			armed = choose(&body, "armed", op(ir.OpSet, armed, truth(false)))
 		}

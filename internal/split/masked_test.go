@@ -93,3 +93,11 @@ func TestABuildWithoutSplitsIsCheckedWithoutCuts(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+func TestAMissedArmingIsNoFaultOfASplit(t *testing.T) {
+	p := variant(t, "testdata/tickets", edit{"MaxCrashes = 1", "MaxCrashes = 2"}, bound("Requests <- One"),
+		edit{"last := last + 1; port[self] := Reply(r, last);", `last := last + 1; port[self] := Reply(r, <<last, boot[self]>>); boot[self] := TRUE;`})
+	if r := judged(t, p, small); r.Verdict != Pass {
+		t.Fatalf("got\n%s", r)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"instep/internal/check"
 	"instep/internal/diag"
@@ -159,9 +160,23 @@ func (j *judge) compare(config string) error {
 		return err
 	}
 	// With urgent work, the unsplit model may need an earlier restart just to keep a node from a step.
-	split.showFaults(len(bounds.Urgent) == 0)
-	unsplit.showFaults(len(bounds.Urgent) == 0)
+	showRestarts := len(bounds.Urgent) == 0
+	split.showFaults(showRestarts)
+	unsplit.showFaults(showRestarts)
 	extra, classes := extraHistory(j.ctx, split, unsplit)
+	if slices.ContainsFunc(extra, func(event string) bool { return strings.HasSuffix(event, fault.LostWitness) }) {
+		// A node can lose its witness in this way even without splits. That model is larger, so it comes second.
+		j.opts.say("%s: exploring the unsplit model with lost witnesses", config)
+		wider, err := j.graph(d, fault.UnsplitLosingWitness)
+		if err != nil {
+			return err
+		}
+		if wider.Failure == nil {
+			unsplit = wider
+			unsplit.showFaults(showRestarts)
+			extra, classes = extraHistory(j.ctx, split, unsplit)
+		}
+	}
 	j.Comparisons = append(j.Comparisons, Comparison{config, bounds.String(), unsplit.States(), split.States(), classes})
 	switch {
 	case j.ctx.Err() != nil:
