@@ -54,10 +54,14 @@ func gate(ctx context.Context, o Options) error {
 	if len(stops) > 0 {
 		return stops.Distinct()
 	}
-	if err := requireCoverage(report, o); err != nil || o.NoSplit {
+	if err := requireCoverage(report, o); err != nil {
 		return err
 	}
-	err = split.Gate(ctx, o.Project, split.Options{Lib: o.Lib, Progress: say})
+	judge := split.Gate
+	if o.NoSplit {
+		judge = split.GateUnsplit
+	}
+	err = judge(ctx, o.Project, split.Options{Lib: o.Lib, Progress: say})
 	if _, badInput := errors.AsType[diag.List](err); err == nil || badInput {
 		return err
 	}
