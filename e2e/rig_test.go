@@ -118,6 +118,7 @@ func remove(t testing.TB, dir string) {
 type nodeStatus struct {
 	Pid           int
 	Role, Problem string
+	Unsure        bool
 }
 
 func (c *cluster) status() []nodeStatus {

@@ -216,6 +216,7 @@ const (
 var refusals = map[string]Refusal{
 	"TRYAGAIN":                     NeverApplied,
 	"CLUSTERDOWN":                  NeverApplied,
+	"OOM":                          NeverApplied,
 	"LOADING":                      NeverApplied,
 	"ERR the node is overloaded":   NeverApplied,
 	"ERR outcome unknown":          OutcomeUnknown,

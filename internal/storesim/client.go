@@ -127,6 +127,9 @@ func (c *client) perform(commands [][]string, then func([]history.Attempt)) {
 		commands[last] = history.Once(ticket[0].Reply.Text[1:], c.fresh(), commands[last])
 		c.exchange(commands, func(first []history.Attempt) {
 			c.exchange(commands[last:], func(again []history.Attempt) {
+				if reply := again[0].Reply; first[last].Outcome() == history.Answered && reply != nil && strings.HasPrefix(reply.Text, "-OOM") {
+					c.Err = fmt.Errorf("the retry of %q got %q", commands[last], reply.Text)
+				}
 				if first[last].Outcome() != history.Answered && again[0].Outcome() != history.Refused {
 					first[last] = again[0]
 				}

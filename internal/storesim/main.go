@@ -30,12 +30,20 @@ type totals struct {
 // Main is the program that runs a range of seeds on a compiled design, whose source is at path.
 func Main(design *node.Design, path string) {
 	first, count := flag.Uint64("first", 1, "the first seed"), flag.Uint64("seeds", 1, "how many seeds")
+	overload := flag.Bool("overload", false, "overload the store, in place of injecting faults")
 	flag.Parse()
 	debug.SetGCPercent(400) // a run keeps little
 	source, err := verify.Open(path, len(design.Schema.Nodes))
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(2)
+	}
+	if *overload {
+		if err := (Store{design, source}).Overload(*first); err != nil {
+			fmt.Println(err)
+			os.Exit(1)
+		}
+		return
 	}
 	log := slog.New(slog.DiscardHandler)
 	if *count == 1 {

@@ -45,13 +45,18 @@ func must(t *testing.T, err error) {
 
 // compile builds the simulator around a copy of the store with this mistake, if any.
 func compile(t *testing.T, replicas int, plant storeplant.Plant) (binary string) {
+	return compileWith(t, small, replicas, plant)
+}
+
+// compileWith is compile with these constants in place of the store's own.
+func compileWith(t *testing.T, constants map[string]string, replicas int, plant storeplant.Plant) (binary string) {
 	dir := t.TempDir()
 	source, module := filepath.Join(dir, "kv"), filepath.Join(dir, "module")
 	root, err := filepath.Abs("../..")
 	must(t, err)
 	p, err := plant.Copy(filepath.Join(root, "designs/kv"), source)
 	must(t, err)
-	for name, value := range small {
+	for name, value := range constants {
 		p.Constants[name] = value
 	}
 	p.Constants[p.Replicas] = strconv.Itoa(replicas)
@@ -94,5 +99,13 @@ func TestStore(t *testing.T) {
 			t.Log("\n" + said)
 			must(t, err)
 		})
+	}
+}
+
+func TestOverload(t *testing.T) {
+	// The log that is kept is too short for the wiped node to catch up from it.
+	binary := compileWith(t, map[string]string{"MaxKeepBytes": "16777216"}, 3, storeplant.Plant{})
+	if said, err := exec.CommandContext(t.Context(), binary, "-overload", "-first", strconv.Itoa(*first)).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, said)
 	}
 }

@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"instep/runtime/node"
 )
 
 // Fault is a kind of thing that goes wrong.
@@ -34,12 +36,14 @@ const (
 	Rot Fault = "rot"
 	// DropCache makes a kernel forget the files' clean pages.
 	DropCache Fault = "drop-cache"
+	// Pressure tells a host's nodes for a while that its memory is tight or full.
+	Pressure Fault = "pressure"
 )
 
 // Faults lists them all.
 var Faults = []Fault{
 	Kill, KillAll, Stop, Pause, Skew, Partition, OneWay, Reset, Hang, FullDisk, BadFlush, Power, PowerAll, Wipe, Rollback, BitFlip,
-	BadFlushAll, BadCheckpoints, Rot, DropCache,
+	BadFlushAll, BadCheckpoints, Rot, DropCache, Pressure,
 }
 
 // LosesEvents reports whether a host may lose recorded events, or the witness that shows it has not.
@@ -102,6 +106,7 @@ func (n *Nemesis) Calm() {
 		m.Pause(false)
 		m.Skew(100)
 		m.Hang(false)
+		m.Press(node.MemoryAmple)
 		// A host may be about to stop for a flush that has already failed.
 		m.Start()
 		c.After(time.Second, m.Start)
@@ -175,6 +180,9 @@ func (n *Nemesis) inject(f Fault, m *Machine) bool {
 	case Hang:
 		m.Hang(true)
 		n.later(func() { m.Hang(false) })
+	case Pressure:
+		m.Press([]node.Pressure{node.MemoryTight, node.MemoryFull}[c.Rand.IntN(2)])
+		n.later(func() { m.Press(node.MemoryAmple) })
 	case Skew:
 		m.Skew([]int{5, 50, 200, 1000}[c.Rand.IntN(4)])
 		n.later(func() { m.Skew(100) })

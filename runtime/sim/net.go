@@ -257,6 +257,10 @@ func (c *conn) launch(p packet) {
 		return
 	}
 	p.at = w.now + w.About(w.Latency)
+	if from := c.net.machine; w.Bandwidth > 0 && from != Outside && c.other.net.machine != Outside {
+		w.busyUntil[from] = max(w.busyUntil[from], w.now) + time.Duration(len(p.data))*time.Second/time.Duration(w.Bandwidth)
+		p.at += w.busyUntil[from] - w.now
+	}
 	c.flying, c.flyingBytes = append(c.flying, p), c.flyingBytes+len(p.data)
 	if !c.landing {
 		c.landing = true

@@ -14,20 +14,23 @@ type World struct {
 	Rand *rand.Rand
 	// Latency is the usual time for which bytes are on their way.
 	Latency time.Duration
+	// Bandwidth is how many bytes a second each machine can send to the others, or 0 for no limit.
+	Bandwidth int
 
 	now       time.Duration
 	agenda    agenda
 	made      uint64 // events and connections
 	listeners map[string]*listener
 	conns     []*conn
-	cuts      map[[2]int]bool // from one machine to another
+	cuts      map[[2]int]bool       // from one machine to another
+	busyUntil map[int]time.Duration // by machine, when it has sent all that it was given
 }
 
 // NewWorld makes an empty world.
 func NewWorld(seed uint64) *World {
 	return &World{
 		Rand: rand.New(rand.NewPCG(seed, 0)), Latency: 200 * time.Microsecond,
-		listeners: map[string]*listener{}, cuts: map[[2]int]bool{},
+		listeners: map[string]*listener{}, cuts: map[[2]int]bool{}, busyUntil: map[int]time.Duration{},
 	}
 }
 

@@ -1,0 +1,122 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/procfs"
+)
+
+const (
+	memoryMiB  = 192
+	valueBytes = 60_000
+)
+
+func setKey(i int) string { return fmt.Sprintf("SET {m}%d %s\r\n", i, strings.Repeat("v", valueBytes)) }
+
+// fillMemory writes keys from number first on until one is refused, and gives that one's number.
+func fillMemory(t *testing.T, conn lineConn, first int) int {
+	t.Helper()
+	for i := first; i < memoryMiB<<20/valueBytes; i++ {
+		if reply := conn.say(setKey(i)); strings.HasPrefix(reply, "-OOM ") {
+			return i
+		} else if reply != "+OK" {
+			t.Fatalf("write %d got %q", i, reply)
+		}
+	}
+	t.Fatal("the whole budget was written, and nothing was refused")
+	return 0
+}
+
+// onKeys is a command on the keys from first up to end.
+func onKeys(command string, first, end int) string {
+	var keys strings.Builder
+	for i := first; i < end; i++ {
+		fmt.Fprintf(&keys, " {m}%d", i)
+	}
+	return command + keys.String() + "\r\n"
+}
+
+// requireKeys checks that the keys from first up to end are there.
+func requireKeys(t *testing.T, conn lineConn, first, end int) {
+	t.Helper()
+	for ; first < end; first += 1000 {
+		count := min(1000, end-first)
+		if reply := conn.say(onKeys("EXISTS", first, first+count)); reply != ":"+strconv.Itoa(count) {
+			t.Fatalf("of %d keys from %d on, EXISTS says %s", count, first, reply)
+		}
+	}
+}
+
+// requireWithinBudget checks the most that each node has had resident.
+func (c *cluster) requireWithinBudget(when string) {
+	c.t.Helper()
+	for node, n := range c.status() {
+		process, err := procfs.NewProc(n.Pid)
+		must(c.t, err)
+		status, err := process.NewStatus()
+		must(c.t, err)
+		if status.VmHWM > memoryMiB<<20 {
+			c.t.Errorf("%s, node %d has had %d MiB of its %d", when, node, status.VmHWM>>20, memoryMiB)
+		}
+	}
+}
+
+func TestAFullStoreRefusesWritesAndLosesNothing(t *testing.T) {
+	c := up(t, design(t, "../designs/kv"), "--replicas", "3", "--memory", strconv.Itoa(memoryMiB), "--unchecked")
+	conn := c.connect(c.leader())
+	const payment = "ONCE {m}count 0 paid INCR {m}count\r\n"
+	if reply := conn.say(payment); reply != ":1" {
+		t.Fatalf("a write with an id got %q", reply)
+	}
+	keys := fillMemory(t, conn, 0)
+	if keys*valueBytes < memoryMiB<<20*2/5 {
+		t.Errorf("only %d MiB were taken", keys*valueBytes>>20)
+	}
+	if reply := conn.say(payment); reply != ":1" {
+		t.Errorf("its retry got %q", reply)
+	}
+	if reply := conn.say(onKeys("EXISTS", keys, keys+1)); reply != ":0" {
+		t.Errorf("of the refused key, EXISTS says %q", reply)
+	}
+	requireKeys(t, conn, 0, keys)
+
+	deleted := keys / 4
+	if reply := conn.say(onKeys("DEL", 0, deleted)); reply != ":"+strconv.Itoa(deleted) {
+		t.Fatalf("deleting %d keys got %q", deleted, reply)
+	}
+	eventually(t, "the deletes made room", func() bool { return conn.say(setKey(keys)) == "+OK" })
+	keys = fillMemory(t, conn, keys)
+
+	// One follower loses its disk, and is sent the full table.
+	wiped := (c.leader() + 1) % 3
+	c.kill(wiped)
+	must(t, os.RemoveAll(c.DataDir(c.Nodes[wiped].Host)))
+	c.restart()
+	eventually(t, "the wiped node caught up", func() bool { n := c.status()[wiped]; return n.Role == "follower" && !n.Unsure })
+	c.requireWithinBudget("after a snapshot")
+
+	for node := range c.Nodes {
+		c.kill(node)
+	}
+	c.restart()
+	requireKeys(t, c.connect(c.leader()), deleted, keys)
+	c.requireWithinBudget("after a restart")
+}
+
+// Hosts that share a machine may have different limits, and the leader's is not the only one that counts.
+func TestAFullFollowerStopsWrites(t *testing.T) {
+	c := up(t, design(t, "../designs/kv"), "--replicas", "3", "--memory", "4096", "--unchecked")
+	follower := (c.leader() + 1) % 3
+	c.MemoryMiB = 64
+	must(t, c.Save())
+	c.kill(follower)
+	c.restart()
+	if keys := fillMemory(t, c.connect(c.leader()), 0); keys*valueBytes > 64<<20 {
+		t.Errorf("%d MiB were taken", keys*valueBytes>>20)
+	}
+	c.verify()
+}
