@@ -31,9 +31,9 @@ func TestPeersAnswerRightlyThroughAKill(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			run := &runCmd{ServerCores: fmt.Sprint("0-", runtime.NumCPU()-1), Port: porttest.Reserve(t), scratch: t.TempDir()}
+			run := &runCmd{ServerCores: fmt.Sprint("0-", runtime.NumCPU()-1), scratch: t.TempDir()}
 			var after sample
-			c := benchCase{groups: 3, layout: deploy.HostLayout, keys: 500, valueSize: 100, measure: func(t *trial, ctx context.Context) error {
+			c := benchCase{sleepy: true, groups: 3, layout: deploy.HostLayout, keys: 500, valueSize: 100, measure: func(t *trial, ctx context.Context) error {
 				shape := load.Shape{Rate: 5000, Writes: 0.5, Connections: 12, Pipeline: 64}
 				if err := t.preload(ctx); err != nil {
 					return err
@@ -45,7 +45,7 @@ func TestPeersAnswerRightlyThroughAKill(t *testing.T) {
 				after, err = t.offer(ctx, shape, time.Second)
 				return err
 			}}
-			if err := (&trial{runCmd: run, benchCase: c, system: s, skew: 0.99, threads: 1, sleepy: true}).run(t.Context()); err != nil || !after.complete {
+			if err := (&trial{runCmd: run, benchCase: c, system: s, firstPort: porttest.Reserve(t), threads: 1}).run(t.Context()); err != nil || !after.complete {
 				t.Fatalf("%+v: %v", after, err)
 			}
 		})
@@ -89,5 +89,38 @@ func TestRatioIsToTheBetterPeer(t *testing.T) {
 		if !strings.Contains(r.String(), want) {
 			t.Errorf("no %q in\n%v", want, &r)
 		}
+	}
+}
+
+// The machine is twice as fast in the second round, which a ratio of the rounds does not show.
+func TestPairedRatiosCompareEachRound(t *testing.T) {
+	r := results{Paired: true}
+	for _, speed := range []float64{100, 200, 150} {
+		r.add("case", "rate", higher, "instep", 1.5*speed)
+		r.add("case", "rate", higher, "etcd", speed)
+	}
+	if want := "1.50 (1.50–1.50)"; !strings.Contains(r.String(), want) {
+		t.Errorf("no %q in\n%v", want, &r)
+	}
+}
+
+func TestPairedModeGivesEachCopyEveryRound(t *testing.T) {
+	cores := fmt.Sprint("0-", runtime.NumCPU()-1)
+	run := &runCmd{ServerCores: cores, LoadCores: cores, Rounds: 2, Slice: 50 * time.Millisecond, scratch: t.TempDir()}
+	s, err := parseSystem("map --ballast 0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := benchCase{sleepy: true, groups: 2, layout: deploy.HostLayout, keys: 100, valueSize: 100, shape: load.Shape{Writes: 0.5, Connections: 4, Pipeline: 1}}
+	var trials []trial
+	for range 2 {
+		trials = append(trials, trial{runCmd: run, benchCase: c, system: s, firstPort: porttest.Reserve(t), threads: 1})
+	}
+	if err := run.runPaired(t.Context(), trials); err != nil {
+		t.Fatal(err)
+	}
+	rates := run.results.Figures[0].Series
+	if len(rates) != 2 || len(rates[0].Values) != 2 || len(rates[1].Values) != 2 || rates[1].median() <= 0 {
+		t.Errorf("got\n%v", &run.results)
 	}
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"instep/internal/load"
@@ -13,10 +14,14 @@ const (
 	replicas  = 5
 	keySize   = 20
 	writes    = 0.21
+	zipf      = 0.99
 	tight     = 20 * time.Millisecond
 	loose     = 100 * time.Millisecond
 	slowFlush = "INSTEP_FLUSH_DELAY=5ms"
 )
+
+// yardsticks are the systems without replicas.
+var yardsticks = []string{"map", "valkey"}
 
 // benchCase is a cluster, a load, and what to measure.
 type benchCase struct {
@@ -25,6 +30,8 @@ type benchCase struct {
 	layout    deploy.Layout
 	keys      int
 	valueSize int
+	uniform   bool // keys are equally popular
+	sleepy    bool // the load sleeps between requests, as a lone client would
 	shape     load.Shape
 	// systems are the ones that can run the case, each with the best settings found for it.
 	systems []string
@@ -36,27 +43,28 @@ func allCases() []benchCase {
 	pipelined := load.Shape{Writes: writes, Connections: 240, Pipeline: 1024, Batch: time.Millisecond}
 	allWrites, hot := unpipelined, unpipelined
 	allWrites.Writes, hot.Hot = 1, 0.1
-	stores := []string{"instep", "etcd hosts=-1 --pin --no-keep-slot --gap", "dragonboat hosts=5 --ride"}
-	batching := []string{"instep", "etcd --pin --ride", "dragonboat hosts=5 --ride"}
+	stores := []string{"instep", "etcd hosts=-1 --pin --no-keep-slot --gap", "dragonboat hosts=5 --ride", "map --pin", "valkey"}
+	batching := []string{"instep", "etcd --pin --ride", "dragonboat hosts=5 --ride", "map --pin", "valkey"}
 	lean := []string{"instep", "etcd --ballast 0 --gc 25", "dragonboat --ballast 0 --gc 25"}
 	splits := []string{"instep --no-split", "instep design=flush-split", "instep"}
 	cases := []benchCase{
 		{name: "headline", shape: unpipelined, systems: stores, measure: (*trial).peakAndKill},
 		{name: "pipelined", shape: pipelined, systems: batching, measure: (*trial).peak},
+		{name: "uniform", uniform: true, shape: pipelined, systems: batching, measure: (*trial).peak},
 		{name: "writes", shape: allWrites, systems: stores, measure: (*trial).peak},
 		{name: "hot", shape: hot, systems: stores, measure: (*trial).peak},
 		{name: "large", keys: 100_000, valueSize: 4096, shape: unpipelined, systems: []string{"instep", "etcd --pin --ride --no-huge", batching[2]}, measure: (*trial).peak},
 		{name: "single", groups: 1, keys: 400_000, shape: load.Shape{Writes: writes, Connections: 16, Pipeline: 4096, Batch: 200 * time.Microsecond},
-			systems: []string{"instep", "etcd --pin --ride", "dragonboat --tan --ride", "floor"}, measure: (*trial).peak},
-		{name: "latency", groups: 1, keys: 10_000, shape: load.Shape{Writes: writes, Connections: 1, Pipeline: 1},
+			systems: []string{"instep", "etcd --pin --ride --apart", "dragonboat --tan --ride", "map", "valkey", "floor"}, measure: (*trial).peak},
+		{name: "latency", sleepy: true, groups: 1, keys: 10_000, shape: load.Shape{Writes: writes, Connections: 1, Pipeline: 1},
 			systems: []string{"instep", "etcd", "dragonboat --tan", "floor"}, measure: (*trial).latency},
-		{name: "processes", layout: deploy.NodeLayout, shape: load.Shape{Rate: 380_000, Writes: writes, Connections: 480, Pipeline: 1024, Batch: time.Millisecond},
+		{name: "processes", uniform: true, layout: deploy.NodeLayout, shape: load.Shape{Rate: 380_000, Writes: writes, Connections: 480, Pipeline: 1024, Batch: time.Millisecond},
 			systems: []string{"instep cores=all INSTEP_PACE=5ms", "floor cores=all -interval 5ms"}, measure: (*trial).cores},
 		{name: "idle", layout: deploy.NodeLayout, keys: 10_000, systems: []string{"instep"}, measure: (*trial).idle},
 		{name: "idle-hosts", keys: 10_000, systems: lean, measure: (*trial).idle},
 		{name: "memory", keys: 10_000_000, systems: lean, measure: (*trial).memory},
-		{name: "split", groups: 1, keys: 1000, systems: splits, measure: (*trial).split},
-		{name: "split-slow", groups: 1, keys: 1000, measure: (*trial).split,
+		{name: "split", sleepy: true, groups: 1, keys: 1000, systems: splits, measure: (*trial).split},
+		{name: "split-slow", sleepy: true, groups: 1, keys: 1000, measure: (*trial).split,
 			systems: []string{splits[0] + " " + slowFlush, splits[1] + " " + slowFlush, splits[2] + " " + slowFlush}},
 	}
 	for i := range cases {
@@ -131,18 +139,17 @@ func (t *trial) fixedRate(ctx context.Context) error {
 // peakAndKill goes on to kill a host, and with it an equal share of the leaders, at the highest rate.
 func (t *trial) peakAndKill(ctx context.Context) error {
 	shape, err := t.shape, error(nil)
-	if shape.Rate, err = t.peaks(ctx); err != nil || shape.Rate == 0 {
+	if shape.Rate, err = t.peaks(ctx); err != nil || shape.Rate == 0 || slices.Contains(yardsticks, t.system.name) {
 		return err
 	}
 	defer time.AfterFunc(warmUp+time.Second, t.servers.killOne).Stop()
-	s, err := t.offer(ctx, shape, max(t.Hold, 5*time.Second))
+	s, err := t.offer(ctx, shape, 5*time.Second)
 	t.note("p99.9 through a kill, ms", lower, s.p999)
 	t.note("longest gap then, ms", lower, s.gap)
 	return err
 }
 
 func (t *trial) latency(ctx context.Context) error {
-	t.sleepy = true
 	if err := t.preload(ctx); err != nil {
 		return err
 	}
@@ -157,7 +164,7 @@ func (t *trial) latency(ctx context.Context) error {
 // cores measures the cost of a fixed rate. Keys are uniform over groups for the
 // floor, whose load has no other way, so they are uniform here.
 func (t *trial) cores(ctx context.Context) error {
-	t.skew, t.threads = 0, 4
+	t.threads = 4
 	if err := t.preload(ctx); err != nil {
 		return err
 	}
@@ -200,7 +207,6 @@ func (t *trial) memory(ctx context.Context) error {
 // split measures latency at a light load, and then writes with ever more in
 // flight, for as long as they are answered within a second.
 func (t *trial) split(ctx context.Context) error {
-	t.sleepy = true
 	if err := t.connect(ctx); err != nil {
 		return err
 	}

@@ -19,6 +19,8 @@ const (
 // results is every figure, in the order first measured.
 type results struct {
 	Figures []*figure `json:"figures"`
+	// Paired says that values with the same index were measured seconds apart.
+	Paired bool `json:"paired,omitempty"`
 }
 
 type figure struct {
@@ -89,6 +91,17 @@ func ratio(a, b *series) string {
 	return fmt.Sprintf("%.2f (%.2f–%.2f)", a.median()/b.median(), slices.Min(a.Values)/slices.Max(b.Values), slices.Max(a.Values)/slices.Min(b.Values))
 }
 
+// pairedRatio is the median of the rounds' ratios, and the range of their middle half.
+func pairedRatio(a, b *series) string {
+	var ratios series
+	for i := range min(len(a.Values), len(b.Values)) {
+		ratios.Values = append(ratios.Values, a.Values[i]/b.Values[i])
+	}
+	slices.Sort(ratios.Values)
+	quarter := len(ratios.Values) / 4
+	return fmt.Sprintf("%.2f (%.2f–%.2f)", ratios.median(), ratios.Values[quarter], ratios.Values[len(ratios.Values)-1-quarter])
+}
+
 // String has a table for each case, with the median and the range of each figure.
 func (r *results) String() string {
 	var b strings.Builder
@@ -120,7 +133,13 @@ func (r *results) table(b *strings.Builder, benchCase string, columns []*series)
 				row[i+1] = s.String()
 			}
 		}
-		if ours := f.best("instep"); ours != nil && f.better != neither {
+		if r.Paired && f.better != neither && len(f.Series) > 1 {
+			_, _ = fmt.Fprintln(w, strings.Join(row, "\t")+"\t")
+			row = []string{"    the first's ratio to it"}
+			for _, s := range f.Series {
+				row = append(row, pairedRatio(f.Series[0], s))
+			}
+		} else if ours := f.best("instep"); ours != nil && f.better != neither {
 			if peer := f.best("etcd", "dragonboat"); peer != nil {
 				row = append(row, "instep/better peer "+ratio(ours, peer))
 			}

@@ -19,31 +19,36 @@ import (
 // runCmd is the benchmark.
 type runCmd struct {
 	Cases   []string      `placeholder:"NAME" help:"The cases to run (default: all)."`
-	Systems []string      `placeholder:"NAME" help:"Of instep, etcd, dragonboat and floor, the ones to run (default: all)."`
+	Systems []string      `placeholder:"NAME" help:"Of instep, etcd, dragonboat, map, valkey and floor, the ones to run (default: all)."`
 	Try     []string      `sep:"none" placeholder:"SYSTEM" help:"Run this in place of a case's own systems, such as 'etcd hosts=5 --ride'. It can be repeated."`
-	Rounds  int           `default:"3" help:"How often each case runs on each system."`
+	Rounds  int           `help:"How often each case runs on each system (default: 3, or 12 with --paired)."`
 	Probe   time.Duration `default:"2s" help:"The length of a probe of the search."`
-	Hold    time.Duration `default:"10s" help:"How long a rate must be held to count."`
+	Hold    time.Duration `default:"60s" help:"How long a rate must be held to count."`
 	Rate    float64       `help:"With --quick, also offer this rate in an open loop."`
 	Quick   bool          `help:"Run only the closed loop with which a search begins."`
 	Verify  bool          `help:"Check instep's recording after each trial."`
+	Paired  bool          `help:"Keep a case's systems up together, give them short slices in turn, and compare each round's figures."`
+	Slice   time.Duration `default:"1s" help:"With --paired, the length of a slice."`
+	Within  time.Duration `help:"With --paired, follow the rate at which p99 is this, in place of a closed loop."`
 	Keys    int           `help:"The number of keys, if not the case's own."`
 
 	Root        string `default:".." type:"existingdir" help:"instep's source."`
 	Instep      string `type:"existingfile" help:"An instep binary (default: build it)."`
 	Floor       string `type:"existingdir" help:"The source of the I/O floor. Without it the floor is left out."`
+	Valkey      string `help:"A valkey-server or redis-server binary. Without it that yardstick is left out."`
 	ServerCores string `default:"0-7" help:"The servers' cores, as FIRST-LAST."`
 	LoadCores   string `help:"The load's cores (default: the rest)."`
 	Threads     int    `help:"The load's threads (default: up to 8, leaving one core)."`
 	Spin        bool   `default:"true" negatable:"" help:"Never let the load's threads sleep, so that servers do not pay to wake them."`
 	Dir         string `type:"existingdir" help:"Where the servers' folders go (default: the temporary folder). It must be on a real disk."`
-	Port        int    `default:"13000" help:"The first of up to 1,800 ports."`
+	Port        int    `default:"9000" help:"The first of up to 1,800 ports, or of 1,000 for each system with --paired."`
 	JSON        string `placeholder:"FILE" help:"Also write every value to this file."`
 	Verbose     bool   `short:"v" help:"Print each probe."`
 
-	serverCores           int
-	scratch, floorProgram string
-	results               results
+	serverCores int
+	scratch     string
+	programs    map[string]string // by the folders of their sources
+	results     results
 }
 
 func (c *runCmd) Run(ctx context.Context) (err error) {
@@ -61,20 +66,48 @@ func (c *runCmd) Run(ctx context.Context) (err error) {
 	if err := c.pin(); err != nil {
 		return err
 	}
-	for round := 1; round <= c.Rounds && ctx.Err() == nil; round++ {
-		for i := 0; i < len(trials) && ctx.Err() == nil; i++ {
-			t := trials[i]
-			t.threads = c.Threads
-			fmt.Fprintf(os.Stderr, "round %d: %s on %s\n", round, t.name, t.system.text)
-			if failure := t.run(ctx); failure != nil {
-				err = errors.Join(err, fmt.Errorf("%s on %s: %w", t.name, t.system.text, failure))
-			}
-		}
+	for i := range trials {
+		trials[i].threads = c.Threads
+	}
+	if c.results.Paired = c.Paired; c.Paired {
+		c.Rounds = cmp.Or(c.Rounds, 12)
+		err = c.caseByCase(ctx, trials)
+	} else {
+		c.Rounds = cmp.Or(c.Rounds, 3)
+		err = c.inTurn(ctx, trials)
 	}
 	fmt.Print(&c.results)
 	if c.JSON != "" {
 		text, bad := json.MarshalIndent(&c.results, "", " ")
 		err = errors.Join(err, bad, os.WriteFile(c.JSON, text, 0o644))
+	}
+	return err
+}
+
+// inTurn runs each trial by itself, from fresh folders in each round.
+func (c *runCmd) inTurn(ctx context.Context, trials []trial) (err error) {
+	for round := 1; round <= c.Rounds && ctx.Err() == nil; round++ {
+		for i := 0; i < len(trials) && ctx.Err() == nil; i++ {
+			t := trials[i]
+			fmt.Fprintf(os.Stderr, "round %d: %s on %s\n", round, t.name, t.system.text)
+			err = errors.Join(err, t.run(ctx))
+		}
+	}
+	return err
+}
+
+// caseByCase runs the trials of each case together, in the paired mode.
+func (c *runCmd) caseByCase(ctx context.Context, trials []trial) (err error) {
+	for len(trials) > 0 && ctx.Err() == nil {
+		end := slices.IndexFunc(trials, func(t trial) bool { return t.name != trials[0].name })
+		if end < 0 {
+			end = len(trials)
+		}
+		for i := range end {
+			trials[i].firstPort += i * portsPerSystem
+		}
+		err = errors.Join(err, c.runPaired(ctx, trials[:end]))
+		trials = trials[end:]
 	}
 	return err
 }
@@ -93,6 +126,11 @@ func (c *runCmd) plan() (trials []trial, err error) {
 	for _, bc := range cases {
 		if bc.keys = cmp.Or(c.Keys, bc.keys); len(c.Cases) > 0 && !slices.Contains(c.Cases, bc.name) {
 			continue
+		} else if c.Paired && bc.shape.Connections == 0 {
+			if len(c.Cases) > 0 {
+				return nil, fmt.Errorf("the case %s has no steady load, so it cannot be paired", bc.name)
+			}
+			continue
 		} else if len(c.Try) > 0 {
 			bc.systems = c.Try
 		}
@@ -101,8 +139,9 @@ func (c *runCmd) plan() (trials []trial, err error) {
 			if err != nil {
 				return nil, err
 			}
-			if (len(c.Systems) == 0 || slices.Contains(c.Systems, s.name)) && (s.name != "floor" || c.Floor != "") {
-				trials = append(trials, trial{runCmd: c, benchCase: bc, system: s, skew: 0.99})
+			missing := s.name == "floor" && c.Floor == "" || s.name == "valkey" && c.Valkey == ""
+			if !missing && (len(c.Systems) == 0 || slices.Contains(c.Systems, s.name)) {
+				trials = append(trials, trial{runCmd: c, benchCase: bc, system: s, firstPort: c.Port})
 			}
 		}
 	}
@@ -114,16 +153,20 @@ func (c *runCmd) plan() (trials []trial, err error) {
 
 // build compiles the programs that the trials need.
 func (c *runCmd) build(trials []trial) error {
-	for _, p := range []struct {
-		name, dir, pkg string
-		program        *string
-	}{{"instep", c.Root, "./cmd/instep", &c.Instep}, {"floor", c.Floor, ".", &c.floorProgram}} {
-		if *p.program != "" || !slices.ContainsFunc(trials, func(t trial) bool { return t.system.name == p.name }) {
+	c.programs = map[string]string{c.Root: c.Instep}
+	for _, t := range trials {
+		dir, pkg := t.source(), "./cmd/instep"
+		if t.system.name == "floor" {
+			dir, pkg = c.Floor, "."
+		} else if t.system.name != "instep" {
 			continue
 		}
-		*p.program = filepath.Join(c.scratch, p.name)
-		cmd := exec.Command("go", "build", "-buildvcs=false", "-o", *p.program, p.pkg)
-		cmd.Dir, cmd.Env = p.dir, append(os.Environ(), "CGO_ENABLED=0")
+		if c.programs[dir] != "" {
+			continue
+		}
+		c.programs[dir] = filepath.Join(c.scratch, fmt.Sprint(t.system.name, len(c.programs)))
+		cmd := exec.Command("go", "build", "-buildvcs=false", "-o", c.programs[dir], pkg)
+		cmd.Dir, cmd.Env = dir, append(os.Environ(), "CGO_ENABLED=0")
 		if _, err := output(cmd); err != nil {
 			return err
 		}

@@ -17,7 +17,7 @@ import (
 
 // serveCmd runs one host of a hand-written store.
 type serveCmd struct {
-	Store     string `arg:"" enum:"etcd,dragonboat"`
+	Store     string `arg:"" enum:"etcd,dragonboat,map"`
 	Dir       string `required:"" help:"The folder of the cluster file."`
 	Host      int    `required:""`
 	Procs     int    `help:"GOMAXPROCS, if not the number of cores."`
@@ -57,10 +57,13 @@ func (c *serveCmd) Run(ctx context.Context) error {
 		return err
 	}
 	var engine peer.Engine
-	if c.Store == "etcd" {
+	switch c.Store {
+	case "etcd":
 		engine, err = etcdraft.New(h, c.Etcd)
-	} else {
+	case "dragonboat":
 		engine, err = dragonboat.New(h, c.Dragonboat)
+	default:
+		engine = peer.NewUnreplicated(h)
 	}
 	if err != nil {
 		return err

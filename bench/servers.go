@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,19 +23,20 @@ import (
 )
 
 // system is a store and its settings, written as words: its name, then any of
-// hosts=N, cores=all or cores=one, design=DIR, NAME=value for the environment, and its own flags.
+// hosts=N, cores=all or cores=one, design=DIR, source=DIR, NAME=value for the environment, and its own flags.
 type system struct {
 	text, name string
 	hosts      int
 	cores      string
 	design     string
+	source     string // another checkout of instep, whose tool and store are to run
 	env, flags []string
 }
 
 func parseSystem(text string) (s system, err error) {
 	words := strings.Fields(text)
 	if len(words) == 0 || starters[words[0]] == nil {
-		return s, fmt.Errorf("system %q must begin with instep, etcd, dragonboat or floor", text)
+		return s, fmt.Errorf("system %q must begin with instep, etcd, dragonboat, map, valkey or floor", text)
 	}
 	s = system{text: strings.Join(words, " "), name: words[0]}
 	for _, word := range words[1:] {
@@ -49,6 +51,8 @@ func parseSystem(text string) (s system, err error) {
 			s.cores = value
 		case name == "design":
 			s.design = value
+		case name == "source":
+			s.source = value
 		default:
 			s.env = append(s.env, word)
 		}
@@ -58,6 +62,7 @@ func parseSystem(text string) (s system, err error) {
 
 var starters = map[string]func(*trial, context.Context) error{
 	"instep": (*trial).startInstep, "etcd": (*trial).startPeer, "dragonboat": (*trial).startPeer, "floor": (*trial).startFloor,
+	"map": (*trial).startPeer, "valkey": (*trial).startValkey,
 }
 
 // serversLog is the file, in a trial's folder, in which its servers complain.
@@ -89,6 +94,18 @@ func (s *servers) resident() (bytes int64) {
 		bytes += pages * int64(os.Getpagesize())
 	}
 	return bytes
+}
+
+// threads lists the ids of the servers' threads.
+func (s *servers) threads() (ids []int) {
+	for _, pid := range s.pids {
+		tasks, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+		for _, task := range tasks {
+			id, _ := strconv.Atoi(task.Name())
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // killOne kills the host of the first group's first node.
@@ -152,7 +169,7 @@ func (t *trial) hosts() int {
 }
 
 func (t *trial) place(layout deploy.Layout) (err error) {
-	t.servers.cluster, err = deploy.Place(deploy.Plan{Groups: t.groups, Replicas: replicas, Layout: layout, Hosts: t.hosts(), Port: t.Port})
+	t.servers.cluster, err = deploy.Place(deploy.Plan{Groups: t.groups, Replicas: replicas, Layout: layout, Hosts: t.hosts(), Port: t.firstPort})
 	if err != nil {
 		return err
 	}
@@ -171,6 +188,12 @@ func (t *trial) startPeer(context.Context) error {
 	return err
 }
 
+// source is the checkout of instep that the trial runs.
+func (t *trial) source() string { return cmp.Or(t.system.source, t.Root) }
+
+// tool is the instep command of that checkout.
+func (t *trial) tool() string { return t.programs[t.source()] }
+
 func (t *trial) startInstep(context.Context) error {
 	design, err := t.design()
 	if err != nil {
@@ -178,15 +201,15 @@ func (t *trial) startInstep(context.Context) error {
 	}
 	dir := filepath.Join(t.dir, "cluster")
 	args := []string{"up", design, "--dir", dir, "--unchecked", "--groups", strconv.Itoa(t.groups), "--replicas", strconv.Itoa(replicas),
-		"--port", strconv.Itoa(t.Port), "--layout", string(t.layout)}
+		"--port", strconv.Itoa(t.firstPort), "--layout", string(t.layout)}
 	if t.layout == deploy.HostLayout {
 		args = append(args, "--hosts", strconv.Itoa(t.hosts()))
 	}
-	_, err = output(t.command(t.Instep, append(args, t.system.flags...)...))
+	_, err = output(t.command(t.tool(), append(args, t.system.flags...)...))
 	if t.servers.cluster, _ = deploy.Load(dir); err != nil {
 		return err
 	}
-	text, err := output(exec.Command(t.Instep, "status", "--dir", dir, "--json"))
+	text, err := output(exec.Command(t.tool(), "status", "--dir", dir, "--json"))
 	if err != nil {
 		return err
 	}
@@ -205,7 +228,7 @@ var declaredSplit = regexp.MustCompile(`via Early|\bFlushed\(`)
 
 // design is the folder of the design to run. "flush-split" is the store with its declared splits taken out.
 func (t *trial) design() (string, error) {
-	store := filepath.Join(t.Root, "designs", "kv")
+	store := filepath.Join(t.source(), "designs", "kv")
 	if t.system.design == "" {
 		return store, nil
 	} else if t.system.design != "flush-split" {
@@ -236,7 +259,7 @@ func (t *trial) stop(verify bool) (err error) {
 		force.Stop()
 	}
 	if c := t.servers.cluster; c != nil && t.system.name == "instep" {
-		_, err = output(exec.Command(t.Instep, "down", "--dir", c.Dir))
+		_, err = output(exec.Command(t.tool(), "down", "--dir", c.Dir))
 		if err = errors.Join(err, os.RemoveAll(c.WitnessDir())); err == nil && verify {
 			err = t.verify(c.Dir)
 		}
@@ -245,7 +268,7 @@ func (t *trial) stop(verify bool) (err error) {
 }
 
 func (t *trial) verify(dir string) error {
-	cmd := exec.Command(t.Instep, "verify", "--dir", dir, "--json")
+	cmd := exec.Command(t.tool(), "verify", "--dir", dir, "--json")
 	text, err := output(cmd)
 	if err != nil {
 		return err

@@ -28,36 +28,51 @@ type trial struct {
 	dir     string
 	servers servers
 
-	skew      float64
+	firstPort int
 	threads   int
-	sleepy    bool // the load sleeps between requests, as a lone client would
 	generator *load.Generator
 }
 
-func (t *trial) run(ctx context.Context) (err error) {
+func (t *trial) run(ctx context.Context) error {
+	err := t.start(ctx)
+	if err == nil {
+		stolenBefore, start := stolen(), time.Now()
+		err = t.measure(t, ctx)
+		t.note("cores stolen by the hypervisor", neither, float64(stolen()-stolenBefore)/float64(time.Since(start)))
+	}
+	return t.finish(ctx, err)
+}
+
+func (t *trial) start(ctx context.Context) (err error) {
 	if t.dir, err = os.MkdirTemp(t.scratch, t.name); err != nil {
 		return err
 	}
 	if err = starters[t.system.name](t, ctx); err == nil && t.system.cores == "one" {
 		err = t.confine()
 	}
-	if err == nil {
-		stolenBefore, start := stolen(), time.Now()
-		err = t.measure(t, ctx)
-		t.note("cores stolen by the hypervisor", neither, float64(stolen()-stolenBefore)/float64(time.Since(start)))
-	}
+	return err
+}
+
+// finish reads every key back unless the trial has failed with err, stops the servers, and deletes their files.
+func (t *trial) finish(ctx context.Context, err error) error {
 	if err == nil && t.generator != nil && !t.Quick {
 		report := new(load.Report)
 		if err = t.generator.ReadBack(ctx, report); err == nil && report.Result != "pass" {
 			err = fmt.Errorf("reading back: %v", report)
 		}
 	}
-	if log, _ := os.ReadFile(filepath.Join(t.dir, serversLog)); err != nil {
-		err = fmt.Errorf("%w\n%s", err, log[max(len(log)-2000, 0):])
-	}
-	err = errors.Join(err, t.stop(t.Verify && err == nil), os.RemoveAll(t.dir))
+	err = errors.Join(t.explain(err), t.stop(t.Verify && err == nil), os.RemoveAll(t.dir))
 	syscall.Sync() // or the next trial pays for this one's files
 	return err
+}
+
+// explain adds to an error the trial's name, and the last of what its servers said.
+func (t *trial) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	log, _ := os.ReadFile(filepath.Join(t.dir, serversLog))
+	return fmt.Errorf("%s on %s: %w\n%s", t.name, t.system.text, err, log[max(len(log)-2000, 0):])
 }
 
 // stolen is the time for which the machine's cores have waited for real ones. Much of it spoils a trial.
@@ -72,8 +87,8 @@ func (t *trial) note(name string, better direction, value float64) {
 	t.results.add(t.name, name, better, t.system.text, value)
 }
 
-// connect waits for every node to listen, and makes the generator.
-func (t *trial) connect(ctx context.Context) (err error) {
+// awaitListeners waits for every node to listen.
+func (t *trial) awaitListeners(ctx context.Context) error {
 	nodes, deadline := t.servers.cluster.Nodes, time.Now().Add(startTime)
 	for _, n := range nodes {
 		conn, err := net.Dial("tcp", n.Client)
@@ -84,7 +99,19 @@ func (t *trial) connect(ctx context.Context) (err error) {
 		}
 		_ = conn.Close()
 	}
-	options := load.Options{Keys: t.keys, Skew: t.skew, ValueSize: t.valueSize, Threads: t.threads, Machines: 1, Timeout: 2 * time.Second, Spin: t.Spin && !t.sleepy}
+	return nil
+}
+
+// connect makes the generator.
+func (t *trial) connect(ctx context.Context) (err error) {
+	if err := t.awaitListeners(ctx); err != nil {
+		return err
+	}
+	skew := zipf
+	if t.uniform {
+		skew = 0
+	}
+	options := load.Options{Keys: t.keys, Skew: skew, ValueSize: t.valueSize, Threads: t.threads, Machines: 1, Timeout: 2 * time.Second, Spin: t.Spin && !t.sleepy}
 	if err = options.AimAt(t.servers.cluster); err == nil {
 		t.generator, err = load.New(ctx, options)
 	}

@@ -30,6 +30,7 @@ type Tuning struct {
 	KeepSlot  bool          `default:"true" negatable:"" help:"Keep the loop's place in Go's scheduler while it waits, as instep's hosts do."`
 	Balance   bool          `default:"true" negatable:"" help:"Move leaders off busy hosts, by instep's own rule."`
 	Apart     bool          `help:"Give the clients a thread of their own, as instep's hosts do when they are busy and a core is spare."`
+	Coalesce  bool          `default:"true" negatable:"" help:"Leave out of an entry each write that a later one in it overwrites."`
 	Ride      bool          `help:"Let a batch of writes confirm the reads that came with it, in place of a ReadIndex round."`
 }
 
@@ -61,6 +62,7 @@ type Host struct {
 	balancer *balance.Balancer
 	reply    []byte
 	args     redis.Request
+	latest   [2048]*request // by the hash of a key: a batch's last write of it
 }
 
 // NewHost opens a host's ports for clients.

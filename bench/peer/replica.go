@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bufio"
+	"encoding/binary"
 	"io"
 	"math"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"unsafe"
 
 	"instep/runtime/deploy"
+	"instep/runtime/digest"
 	"instep/runtime/port"
 	"instep/runtime/redis"
 	"instep/runtime/table"
@@ -40,7 +42,7 @@ type Replica struct {
 
 	reads, ordered []request
 	conns          []uint64 // by connection: the last batch that it has a request in, or barred
-	entry          []byte   // the open batch
+	size           int      // of the open batch's writes
 	open           bool
 	batch, applied uint64 // the number of the open batch, and of the last one that is done with
 	round, proven  uint64 // the last ReadIndex round begun, and the last one ended
@@ -54,6 +56,7 @@ type request struct {
 	conn, seq    int64
 	key, value   string
 	write        bool
+	overwritten  bool
 	batch, round uint64
 }
 
@@ -84,6 +87,7 @@ func (r *Replica) abandon() {
 		r.lose(&q)
 	}
 	r.reads, r.ordered, r.open = nil, nil, false
+	r.size = 0
 	r.applied, r.proven = r.batch-1, r.round
 }
 
@@ -121,16 +125,14 @@ func (r *Replica) take() {
 				r.Table.Expect(q.key)
 			}
 		default:
-			if !r.open {
-				r.open, r.entry = true, wire.AppendUint(wire.AppendUint(r.entry[:0], uint64(r.Index)), r.batch)
-			}
+			r.open = true
 			if !q.write && len(r.ordered) < lookahead {
 				r.Table.Expect(q.key)
 			} else if q.write {
 				q.value = h.args.Args[0]
-				r.entry = wire.AppendString(wire.AppendString(r.entry, q.key), q.value)
+				r.size += len(q.key) + len(q.value)
 			}
-			if r.ordered, *last = append(r.ordered, q), r.batch; len(r.entry) >= maxBatch {
+			if r.ordered, *last = append(r.ordered, q), r.batch; r.size >= maxBatch {
 				r.propose()
 			}
 		}
@@ -155,9 +157,45 @@ func (r *Replica) handsOver() bool {
 }
 
 func (r *Replica) propose() {
+	first := len(r.ordered)
+	for first > 0 && r.ordered[first-1].batch == r.batch {
+		first--
+	}
+	batch := r.ordered[first:]
+	if r.host.Coalesce && len(batch) > 1 {
+		r.size -= r.host.markOverwritten(batch)
+	}
+	entry := make([]byte, 0, r.size+4*len(batch)+2*binary.MaxVarintLen64)
+	entry = wire.AppendUint(wire.AppendUint(entry, uint64(r.Index)), r.batch)
+	for i := range batch {
+		if q := &batch[i]; q.write && !q.overwritten {
+			entry = wire.AppendString(wire.AppendString(entry, q.key), q.value)
+		}
+	}
 	r.open = false
+	r.size = 0
 	r.batch++
-	r.host.engine.Propose(r, slices.Clone(r.entry))
+	r.host.engine.Propose(r, entry)
+}
+
+// markOverwritten marks writes that a later one of the batch overwrites, and returns their size. Only followers
+// skip them. It misses one whose key shares its place in h.latest with another, which does no harm.
+func (h *Host) markOverwritten(batch []request) (size int) {
+	latest := h.latest[:min(len(h.latest), 4*len(batch))]
+	clear(latest)
+	for i := len(batch) - 1; i >= 0; i-- {
+		q := &batch[i]
+		if !q.write {
+			continue
+		}
+		later := &latest[digest.String(q.key)%uint64(len(latest))]
+		if q.overwritten = *later != nil && (*later).key == q.key; q.overwritten {
+			size += len(q.key) + len(q.value)
+		} else {
+			*later = q
+		}
+	}
+	return size
 }
 
 // Confirmed ends a round. One that failed is made again.
