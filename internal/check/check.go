@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"instep/internal/coverage"
 	"instep/internal/diag"
@@ -116,49 +117,64 @@ func All(ctx context.Context, p *project.Project, checks []project.Check, opts O
 	return all(ctx, p, checks, opts, nil)
 }
 
+// prepared is a check's model, with its probes and, for a cache, its key.
+type prepared struct {
+	design *ir.Design
+	probes *coverage.Probes
+	key    string
+	err    error
+}
+
+func prepare(p *project.Project, c project.Check, lib []string, keyed bool) (m prepared) {
+	m.design, m.err = LoadEdited(p, c, lib, func(d *ir.Design) { m.probes = coverage.ProbeBranches(d, p.Settings, c.Config) })
+	if m.err != nil {
+		return m
+	}
+	m.probes.ProbeFaults(m.design)
+	if keyed {
+		m.key, m.err = contentKey(p, c, m.design)
+	}
+	return m
+}
+
 func all(ctx context.Context, p *project.Project, checks []project.Check, opts Options, known *cache) (*Report, error) {
 	ctx, stop := opts.Apply(ctx)
 	defer stop()
-	designs := make([]*ir.Design, len(checks))
-	probes := make([]*coverage.Probes, len(checks))
+	models := make([]prepared, len(checks))
+	var loading sync.WaitGroup
 	for i, c := range checks {
-		var err error
-		designs[i], err = LoadEdited(p, c, opts.Lib, func(d *ir.Design) { probes[i] = coverage.ProbeBranches(d, p.Settings, c.Config) })
-		if err != nil {
-			return nil, err
-		}
-		probes[i].ProbeFaults(designs[i])
+		loading.Go(func() { models[i] = prepare(p, c, opts.Lib, known != nil) })
+	}
+	loading.Wait()
+	if i := slices.IndexFunc(models, func(m prepared) bool { return m.err != nil }); i >= 0 {
+		return nil, models[i].err
 	}
 	report := &Report{}
 	for i, c := range checks {
-		run := Run{Config: c.Config, probes: probes[i]}
-		var key string
-		var err error
+		m := models[i]
+		run := Run{Config: c.Config, Warnings: m.design.Model.Warnings, probes: m.probes}
 		if known != nil {
-			if key, err = contentKey(p, c, designs[i]); err != nil {
-				return nil, err
-			}
-			run.Result = known.get(key)
+			run.Result = known.get(m.key)
 			run.Cached = run.Result != nil
 		}
 		if !run.Cached {
 			if opts.Progress != nil && (known != nil || len(checks) > 1) {
 				opts.Progress("checking " + Name(c))
 			}
-			if run.Result, err = Explore(ctx, designs[i], c, opts.Options); err != nil {
+			var err error
+			if run.Result, err = Explore(ctx, m.design, c, opts.Options); err != nil {
 				return nil, err
 			}
 		}
 		var harmless diag.List
-		run.Stops, harmless = Misses(run.Misses, designs[i], p.Settings)
+		run.Stops, harmless = Misses(run.Misses, m.design, p.Settings)
 		for _, miss := range slices.Concat(run.Stops, harmless) {
 			run.Notes = append(run.Notes, miss.Error())
 		}
-		if known != nil {
-			known.put(key, run)
-		}
-		run.Warnings = designs[i].Model.Warnings
 		run.Notes = append(run.Notes, run.Warnings...)
+		if known != nil {
+			known.put(m.key, run)
+		}
 		if report.add(run); run.Violation() {
 			break
 		}

@@ -16,7 +16,13 @@ type habits struct {
 	related [][]int // for each part, those that have an actor in common with it
 	// eager is the share of states in which a part, or an outermost branch, can be taken and stays
 	// at its label. Timeouts, faults and new requests drown everything else unless they are made rare.
-	eager map[uint64]float64
+	eager     map[uint64]float64
+	variables int
+}
+
+// fit reports whether h, which may be nil, has the shape that m needs.
+func (h *habits) fit(m *model) bool {
+	return h != nil && len(h.related) == len(m.parts) && h.variables == len(m.design.Vars)
 }
 
 // The number of trial walks, their length, and the successors of one part that are looked at.
@@ -37,7 +43,7 @@ func (m *model) learnHabits(ctx context.Context, walks Walks) *habits {
 			partsOf[actor.Digest()] = append(partsOf[actor.Digest()], i)
 		}
 	}
-	h := &habits{survey: newSurvey(c, len(m.design.Vars)), eager: map[uint64]float64{}}
+	h := &habits{survey: newSurvey(c, len(m.design.Vars)), eager: map[uint64]float64{}, variables: len(m.design.Vars)}
 	for _, p := range m.parts {
 		var related []int
 		for _, actor := range p.actors {

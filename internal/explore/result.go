@@ -21,6 +21,10 @@ type Options struct {
 	// MaxStates and MaxDepth, if above 0, end an exhaustive search that passes them as incomplete.
 	MaxStates int64
 	MaxDepth  int
+	// NoTrace saves the work of making a counterexample to a safety property.
+	NoTrace bool
+	// Like is the result of a simulation of much the same model. Another then skips its trial walks, so its walks differ.
+	Like *Result
 }
 
 const progressEvery = 5 * time.Second
@@ -77,6 +81,8 @@ type Result struct {
 	Hit []int `json:"-"`
 	// Misses lists the assignments that changed nothing for want of a key.
 	Misses []eval.Miss `json:"-"`
+
+	habits *habits // of a simulation
 }
 
 // Goal is something that the check had to reach. Depth is that of the first state found, or 0.

@@ -160,7 +160,7 @@ func (s *search) run(r *Result) error {
 	case s.ctx.Err() != nil:
 		return context.Cause(s.ctx)
 	case found != nil:
-		if path := s.path(found.from); len(path) > 0 {
+		if path := s.path(found.from); len(path) > 0 && !s.opts.NoTrace {
 			r.show(s.trace(len(path), found.from.ordinal == atState, func(step, ordinal int, _ eval.State) bool { return ordinal == path[step] }))
 		}
 		return r.blame(found.err)

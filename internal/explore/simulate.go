@@ -33,7 +33,12 @@ func Simulate(ctx context.Context, d *ir.Design, opts Options, walks Walks) (*Re
 		if len(m.liveness) > 0 {
 			r.Notes = append(r.Notes, "a simulation does not check liveness")
 		}
-		s := &simulation{model: m, Walks: walks, habits: m.learnHabits(ctx, walks)}
+		if opts.Like != nil && opts.Like.habits.fit(m) {
+			r.habits = opts.Like.habits
+		} else {
+			r.habits = m.learnHabits(ctx, walks)
+		}
+		s := &simulation{model: m, Walks: walks, habits: r.habits}
 		return s.run(ctx, r)
 	})
 }
@@ -87,7 +92,7 @@ func (s *simulation) run(outer context.Context, r *Result) error {
 	wg.Wait()
 	r.Walks, r.Generated = s.done.Load(), s.steps.Load()
 	switch {
-	case failed != nil && failed.at != nil:
+	case failed != nil && failed.at != nil && !s.opts.NoTrace:
 		trace := failed.retrace()
 		if failed.next == nil && !errors.Is(violation, deadlock) {
 			trace.Failing = new(s.name(failed.cause()))

@@ -94,22 +94,25 @@ func (c *campaign) byYield(checks []*baseline) []*baseline {
 
 // try runs one check on a mutant.
 func (c *campaign) try(ctx context.Context, t *trial, b *baseline, turn time.Duration) {
-	// The workers of one search share what they learn and its memory, so a long one gets many.
-	workers, limit := 1, turn
+	opts := explore.Options{Workers: 1, NoTrace: true, MaxStates: growth*b.result.Distinct + 100_000, MaxDepth: growth*b.result.Depth + 200}
+	limit := turn
 	if turn == 0 {
-		workers = min(int(b.cost/(3*time.Second))+1, c.opts.Workers)
-		limit = max(10*growth*b.cost/time.Duration(workers), time.Minute)
+		// The workers of one search share what they learn and its memory, so a long one gets many.
+		opts.Workers = min(int(b.cost/(3*time.Second))+1, c.opts.Workers)
+		limit = max(10*growth*b.cost/time.Duration(opts.Workers), time.Minute)
+	} else if b.cost > turn {
+		opts.Like = b.result // its trial walks alone could take the whole turn
 	}
-	if c.cores.Acquire(ctx, int64(workers)) != nil {
+	if c.cores.Acquire(ctx, int64(opts.Workers)) != nil {
 		return
 	}
-	defer c.cores.Release(int64(workers))
+	defer c.cores.Release(int64(opts.Workers))
 	start := time.Now()
-	killer, ended, outgrew := c.explore(ctx, t, b, workers, limit)
+	killer, ended, outgrew := c.explore(ctx, t, b, opts, limit)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	b.spent += time.Since(start) * time.Duration(workers)
+	b.spent += time.Since(start) * time.Duration(opts.Workers)
 	if killer != "" {
 		t.killedBy = killer
 		b.kills++
@@ -123,16 +126,14 @@ func (c *campaign) try(ctx context.Context, t *trial, b *baseline, turn time.Dur
 }
 
 // explore says what killed the mutant, or else whether the check came to its end or to its limit of states.
-func (c *campaign) explore(ctx context.Context, t *trial, b *baseline, workers int, limit time.Duration) (killer string, ended, outgrew bool) {
+func (c *campaign) explore(ctx context.Context, t *trial, b *baseline, opts explore.Options, limit time.Duration) (killer string, ended, outgrew bool) {
 	d, err := check.LoadEdited(c.project, b.Check, c.opts.Lib, func(d *ir.Design) { t.apply(d, c.project.Settings) })
 	if err != nil {
 		return "a refusal", true, false
 	}
 	ctx, stop := context.WithTimeout(ctx, limit)
 	defer stop()
-	r, err := check.Explore(ctx, d, b.Check, explore.Options{
-		Workers: workers, MaxStates: growth*b.result.Distinct + 100_000, MaxDepth: growth*b.result.Depth + 200,
-	})
+	r, err := check.Explore(ctx, d, b.Check, opts)
 	if err != nil {
 		return "a refusal", true, false
 	}

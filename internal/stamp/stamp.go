@@ -5,6 +5,7 @@
 package stamp
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	_ "embed"
 	"encoding/hex"
@@ -74,6 +75,11 @@ func (w *writer) known(v reflect.Value) bool {
 	return ok
 }
 
+// readsOutside reports whether e's value comes from the environment or from a file.
+func readsOutside(e *ir.Expr) bool {
+	return e.Op == ir.OpNative && (e.Str == "IOEnv" || strings.HasSuffix(e.Str, "Deserialize"))
+}
+
 func (w *writer) value(v reflect.Value) {
 	switch kind := v.Kind(); {
 	case (kind == reflect.Pointer || kind == reflect.Interface) && v.IsNil():
@@ -81,6 +87,9 @@ func (w *writer) value(v reflect.Value) {
 	case v.Type() == reflect.TypeFor[diag.Pos]():
 		w.known(v)
 	case kind == reflect.Pointer:
+		if e, ok := v.Interface().(*ir.Expr); ok && readsOutside(e) {
+			w.text = append(w.text, rand.Text()...) // so no stamp ever matches
+		}
 		if !w.known(v) {
 			w.value(v.Elem())
 		}

@@ -108,3 +108,11 @@ func TestEverySettingAndTheToolCount(t *testing.T) {
 		t.Error("another tool gives the same stamp")
 	}
 }
+
+func TestADesignThatReadsTheEnvironmentIsNeverRemembered(t *testing.T) {
+	designs := []*ir.Design{{Assumes: []*ir.Expr{{Op: ir.OpNative, Str: "IOEnv"}}}}
+	first := Of(project.Settings{}, designs, nil)
+	if Of(project.Settings{}, designs, nil) == first {
+		t.Error("the stamp is the same")
+	}
+}

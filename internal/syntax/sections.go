@@ -24,6 +24,9 @@ type section struct {
 func sections(lines []string) (found []section) {
 	depth := 0
 	for i, line := range lines {
+		if !strings.Contains(line, "----") && !strings.Contains(line, "====") {
+			continue // which is much quicker than the patterns
+		}
 		if m := sectionStart.FindStringSubmatch(line); m != nil {
 			if depth == 0 {
 				found = append(found, section{keyword: m[1], name: m[2], first: i, last: len(lines) - 1})
