@@ -366,7 +366,11 @@ func (c *conn) unread() int { return c.stashed + c.stream.Queued() }
 // full reports whether the connection should not be read for now.
 func (c *conn) full() bool {
 	expected := c.pending + c.owed*c.replySize
-	if c.owed >= maxOwed || expected >= maxInFlight || c.g.full() {
+	if c.owed >= maxOwed || expected >= maxInFlight {
+		return true
+	}
+	// A connection that has had only small replies does not wait for the large ones that others have asked for.
+	if c.g.full() && (expected+c.replySize > lightShare || c.g.pending >= 2*maxPending) {
 		return true
 	}
 	unread := c.unread()

@@ -389,3 +389,20 @@ func TestARedirectSticksThroughSilenceAndShutdown(t *testing.T) {
 	r.Shutdown()
 	r.expect(t, moved)
 }
+
+func TestSmallRequestsPassOthersLargeReplies(t *testing.T) {
+	r := newRig("")
+	for seq := int64(1); seq < 100; seq++ {
+		r.send("get f\n")
+		r.answer(seq, Reply{Kind: KindNil})
+	}
+	r.send(resp("set", "b", strings.Repeat("v", MaxValue)))
+	r.answer(100, Reply{})
+	for range 100 {
+		r.accept(r).Received([]byte("get b\n"))
+	}
+	r.take()
+	if r.send("get f\n"); !r.full() || len(r.take()) != 1 {
+		t.Fatal("the small read waited, or the large ones did not fill the node")
+	}
+}
