@@ -119,7 +119,7 @@ func miscompile(module string) error {
 
 var driver = sync.OnceValues(func() (string, error) {
 	module := filepath.Join(workDir, "module")
-	for _, design := range []string{"testdata/lab", "testdata/fifo"} {
+	for _, design := range []string{"testdata/lab", "testdata/fifo", "testdata/zoo"} {
 		if _, err := build.Source(context.Background(), build.Options{Project: must(project.Open(design)), Emit: module, Unchecked: true}); err != nil {
 			return "", err
 		}
@@ -166,6 +166,8 @@ func simulate(t *testing.T, scenario string, bug ...string) *recorded {
 		t.Fatalf("%v\n%s", err, said)
 	} else if strings.HasPrefix(scenario, "fifo") {
 		r.design = "testdata/fifo"
+	} else if scenario == "zoo" {
+		r.design = "testdata/zoo"
 	}
 	r.Cluster, r.output = must(deploy.Load(dir)), string(said)
 	return r

@@ -16,6 +16,7 @@ import (
 
 	"instep/designs/fifo"
 	"instep/designs/lab"
+	"instep/designs/zoo"
 	"instep/plant"
 	"instep/runtime/deploy"
 	"instep/runtime/host"
@@ -66,6 +67,8 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 	switch scenario {
 	case "fifo", "fifo-cut":
 		design = fifo.Design
+	case "zoo":
+		design = zoo.Design
 	case "trimmed":
 		options.Retain = 256 << 10
 	case "groups":
@@ -100,7 +103,7 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 	}
 	pass()
 	switch scenario {
-	case "fifo":
+	case "fifo", "zoo":
 	case "fifo-cut":
 		c.Cut(0, 2, true)
 		c.Run(30 * time.Millisecond)
