@@ -65,6 +65,30 @@ func TestFaultsNameTheirPlace(t *testing.T) {
 	}
 }
 
+func TestAFaultNamesItsOwnLineAmongInlinedOperators(t *testing.T) {
+	t.Parallel()
+	const definitions = `Reply(kind, n) == [kind |-> kind, n |-> n, text |-> ""]
+Number(n) == Reply("int", n)
+Twice(n) == 2 * n
+Debit(op, amount) ==
+    CASE op = 0 -> Number(5 - ToInt(amount))
+      [] op = 1 -> Number(Twice(ToInt(amount)))
+      [] OTHER -> IF op > 0
+                     /\ ToInt(amount) > 0 THEN Number(1) ELSE Number(2)`
+	cases := []struct{ op, amount, want string }{
+		{"0", "1.50", "T.tla:7:"}, {"1", "9223372036854775807", "T.tla:5:"}, {"2", "x", "T.tla:10:"},
+	}
+	var archetypes []string
+	for _, c := range cases {
+		archetypes = append(archetypes, fmt.Sprintf("() variables op = %s, amount = %q \\o \"\", r; { l: r := Debit(op, amount); }", c.op, c.amount))
+	}
+	for i, o := range compileAndRun(t, module(definitions, "", "", archetypes...)).outcomes {
+		if !strings.HasPrefix(o.Fault, cases[i].want) {
+			t.Errorf("the fault is %q, not at %s", o.Fault, cases[i].want)
+		}
+	}
+}
+
 func TestEndlessRecursionIsAFault(t *testing.T) {
 	t.Parallel()
 	const definitions = `RECURSIVE Up(_), Ping(_), Pong(_), Wide(_, _), Fold(_, _, _), Sum(_)  Up(n) == IF n < 0 THEN 0 ELSE 1 + Up(n + 1)  ` +

@@ -101,7 +101,7 @@ func (w *writer) expr(e *types.Expr) string {
 	case ir.OpSet, ir.OpPair, ir.OpRange, ir.OpDomain, ir.OpForall, ir.OpExists, ir.OpChoose, ir.OpFilter, ir.OpMap, ir.OpFunc, ir.OpSelectSeq, ir.OpSortSeq:
 		return w.collection(e)
 	}
-	return w.operator(e, w.exprs(e.Args, w.expr))
+	return w.noteRisk(e, w.operator(e, w.exprs(e.Args, w.expr)))
 }
 
 func (w *writer) conversion(e *types.Expr) string {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 
 	"instep/internal/diag"
@@ -22,6 +21,7 @@ type writer struct {
 	scope    scope
 	pos      diag.Pos
 	located  bool // the function goes into steps.go, so its lines are marked
+	risks    []risk
 	step     stepState
 }
 
@@ -43,15 +43,7 @@ func (g *generator) newWriter(params ...string) *writer {
 }
 
 func (w *writer) line(format string, args ...any) {
-	fmt.Fprintf(w.out, format, args...)
-	w.out.WriteByte('\n')
-}
-
-// mark says where in the design the next lines come from.
-func (w *writer) mark(pos diag.Pos) {
-	if w.pos = pos; w.located {
-		w.line("%s%s", markPrefix, strconv.Quote(cite(pos)))
-	}
+	w.writeMarked(fmt.Sprintf(format, args...) + "\n")
 }
 
 // capture gives what write writes, as a block of its own.
