@@ -152,6 +152,10 @@ func prepare(ctx context.Context, o Options) (f *Folder, unlock func(), err erro
 		f.RetainMiB = o.Plan.RetainMiB
 		err = f.Save()
 	}
+	if err == nil && o.Plan.DiskMiB > 0 && o.Plan.DiskMiB != f.DiskMiB {
+		f.DiskMiB = o.Plan.DiskMiB
+		err = f.Save()
+	}
 	if err == nil && o.Plan.MemoryMiB > 0 && o.Plan.MemoryMiB != f.MemoryMiB {
 		f.MemoryMiB = o.Plan.MemoryMiB
 		err = f.Save()

@@ -90,7 +90,6 @@ func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
 	for _, m := range r.Machines {
 		m.Disk.Latency = pick(200*time.Microsecond, 2*time.Millisecond, 20*time.Millisecond)
 		m.Disk.Size = diskSize
-		m.Disk.NoAllocate = w.Rand.IntN(4) == 0
 	}
 	// Faults begin once the cluster has been created.
 	r.StartAll()

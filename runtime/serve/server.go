@@ -207,6 +207,7 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 		s.followMemory()
 		s.balancer = s.newBalancer()
 		s.config.Log.Info("started", "pid", os.Getpid(), "took", time.Since(s.started))
+		tune.Recovered()
 		go releaseRecovery()
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,6 +28,13 @@ func Collector() {
 	c.giveBack = time.AfterFunc(calm, debug.FreeOSMemory)
 	afterEachCollection(c.collected)
 }
+
+// recovered is false while the process recovers. That makes garbage faster than any load, and
+// must fit in the memory of running, so it gets no extra headroom.
+var recovered atomic.Bool
+
+// Recovered says that the process has rebuilt its state.
+func Recovered() { recovered.Store(true) }
 
 // afterEachCollection calls f now, and then once after each collection that begins after the last call.
 func afterEachCollection(f func()) {
@@ -55,7 +63,7 @@ func (c *collector) collected() {
 	c.at, c.allocated, c.perCycle = now, allocated, min(perCycle, 2*maxBurst)
 	if c.giveBack.Stop(); live > 0 {
 		headroom := minHeadroom + live/liveShare + scanFactor*metric("/gc/scan/heap:bytes")
-		if perCycle > headroom {
+		if perCycle > headroom && recovered.Load() {
 			headroom = min(perCycle, headroom+maxBurst)
 			c.giveBack.Reset(calm)
 		}

@@ -48,16 +48,22 @@ func (l *life) must(err error) {
 	}
 }
 
-// begin opens a log as a host does.
-func begin(t testing.TB, world *sim.World, disk *sim.Disk) *life {
-	l := &life{t: t, mount: disk.Mount()}
+// open recovers this many nodes.
+func (l *life) open(world *sim.World, disk *sim.Disk, size int, nodes wal.Nodes) {
+	l.mount = disk.Mount()
 	var err error
 	l.Log, l.states, err = wal.Open(wal.Config{
 		Options: wal.Options{Retain: 48 << 10}, Disk: l.mount,
-		Identity: record.Identity{Log: world.Rand.Uint64(), Nodes: make([]record.NodeID, len(l.nodes))},
+		Identity: record.Identity{Log: world.Rand.Uint64(), Nodes: make([]record.NodeID, size)},
 		Schema:   new(schema.Schema), Logger: slog.New(slog.DiscardHandler), Wake: func() {}, Random: world.Rand.Uint64,
-	}, &l.nodes)
+	}, nodes)
 	l.must(err)
+}
+
+// begin opens a log as a host does.
+func begin(t testing.TB, world *sim.World, disk *sim.Disk) *life {
+	l := &life{t: t}
+	l.open(world, disk, len(l.nodes), &l.nodes)
 	for slot := range l.nodes {
 		l.Arm(slot, true)
 	}

@@ -51,6 +51,9 @@ func (l *Log) Tick(now time.Duration) {
 		l.measureAt = now + measurePeriod
 		l.untidy = true
 	}
+	if l.spoilt && l.err == nil {
+		l.leaveSegment()
+	}
 	// While the folder is being tidied, a new checkpoint may not have its name yet.
 	if l.err != nil || l.scrubbing.running || l.tidying.running || now < l.nextPass {
 		return
@@ -202,9 +205,10 @@ func (l *Log) pollScrub() {
 	if l.finished(&l.scrubbing) {
 		l.mend()
 	}
-	if !l.spoilt || l.err != nil {
-		return
-	}
+}
+
+// leaveSegment moves on to the next segment as soon as there is one.
+func (l *Log) leaveSegment() {
 	if l.spareFree() {
 		l.roll()
 	} else if l.spareSize == 0 && l.offset() >= l.prepareAt {
