@@ -105,6 +105,14 @@ func TestACorrectedDesignResumesAFailedNode(t *testing.T) {
 	}
 }
 
+func TestAnInitialValueThatFailsIsAnError(t *testing.T) {
+	r := newRig(t, 1, 1, 1, node.KindLink)
+	r.design.New = func(int) node.Machine { panic(errors.New("tally.tla:2:9: division by zero")) }
+	if r.StartAll(); r.Err == nil || !strings.Contains(r.Err.Error(), "tally.tla:2:9") {
+		t.Errorf("got %v", r.Err)
+	}
+}
+
 func TestDetectorSuspectsAFailedNodeOnALiveHost(t *testing.T) {
 	r := newRig(t, 1, 1, 2, node.KindLink)
 	d, plain := r.design, r.design.New

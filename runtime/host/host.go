@@ -159,6 +159,9 @@ func open(cfg Config) (*Host, []record.BootState, error) {
 	id := record.Identity{Cluster: cfg.Cluster.ID, Host: cfg.Host, Log: h.random.Uint64()}
 	for slot, n := range cfg.Cluster.NodesOn(cfg.Host) {
 		m := newMember(h, slot, n)
+		if err := cfg.Design.CheckStart(n.Index); err != nil {
+			return nil, nil, m.blame(err)
+		}
 		h.members, h.byID[n.ID] = append(h.members, m), m
 		id.Nodes = append(id.Nodes, record.NodeID{Group: n.Group, Index: n.Index})
 	}

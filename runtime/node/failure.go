@@ -21,6 +21,17 @@ func (n *Node) Events() uint64 { return n.events }
 // LastChange is, for a node that has failed, the number of events after which no other changes its variables.
 func (n *Node) LastChange() uint64 { return n.lastChange }
 
+// CheckStart gives the error of an initial value that node index cannot evaluate. New would panic with it.
+func (d *Design) CheckStart(index int) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%v (an initial value)", cause)
+		}
+	}()
+	d.New(index)
+	return nil
+}
+
 // explain gives the error for what the running step panicked with, while the panic's stack is still there.
 func (n *Node) explain(cause any) error {
 	if n.design.Explain != nil {
