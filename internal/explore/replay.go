@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"instep/internal/diag"
 	"instep/internal/eval"
@@ -157,11 +158,17 @@ func (f *follower) follow(steps []Step, failing *Step) (t *Trace, refused []int,
 	return t, refused, f.deadlocked(state)
 }
 
-// shortenWork bounds the successors that shorten looks at.
-const shortenWork = 400_000
+// shortenWork bounds the successors that shorten looks at, and shortenTime how long it
+// keeps the user waiting: in a long walk of a large model, each successor is dear.
+const (
+	shortenWork = 400_000
+	shortenTime = 5 * time.Second
+)
 
 // shorten leaves out ever smaller runs of t's steps, as long as the same violation remains.
 func (m *model) shorten(ctx context.Context, t *Trace, violation error) (*Trace, error) {
+	ctx, cancel := context.WithTimeout(ctx, shortenTime)
+	defer cancel()
 	verdict := func(err error) (r Result) {
 		_ = r.blame(err)
 		return r
