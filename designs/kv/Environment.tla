@@ -12,7 +12,7 @@ EXTENDS Workload, Plots
               id = IF node = 0 THEN <<100 * self + issued, 0>> ELSE session.next) {
             await node = 0 \/ (PortIsOpen(clients[n], id[1]) /\ (Lingers \/ owed[1][2] = 0));
             clients[n] := PortSend(clients[n], id[1], id[2], request);
-            monitor := LinInvoke(monitor, id, request);
+            monitor := LinInvoke(IF Ticks /\ AtRest THEN Settled(monitor, chosen) ELSE monitor, id, request);
             owed := Append(owed, id);
             session.next := <<id[1], id[2] + 1>>;
             if (request.id # "") { session.identified := session.identified \cup {request}; };
@@ -32,11 +32,10 @@ EXTENDS Workload, Plots
     \* The gateway hands out a connection's replies in order.
     macro Collect() {
         await owed # <<>>;
-        with (id = Head(owed), r \in {x \in PortReplies(clients[node], id[1]) : x.seq = id[2]},
-              request = monitor.pending[id].op) {
+        with (id = Head(owed), r \in {x \in PortReplies(clients[node], id[1]) : x.seq = id[2]}) {
             if (IsResult(r.body)) { answered := answered \cup {[client |-> self, node |-> node, faults |-> FaultsSoFar]}; };
             monitor := Judge(monitor, id, r.body, session);
-            if (IsRedirect(r.body)) { session.redirected := session.redirected \cup {Access(request)}; };
+            if (IsRedirect(r.body)) { session.redirected := TRUE; };
             owed := Tail(owed);
             clients[node] := PortTake(clients[node], r);
             if (owed = <<>> /\ ~Lingers) { Disconnect(); };
@@ -58,10 +57,37 @@ EXTENDS Workload, Plots
     }
 
     \* No message passes between the nodes in `apart` and the others. It may wait, or be lost.
-    macro Regroup() {
+    macro Part() {
         await regroupings > 0;
         with (nodes \in Sides \ {apart}) { apart := nodes; };
         regroupings := regroupings - 1;
+    }
+
+    \* A real link never repeats a message, but it may bring one long after its sender has tried
+    \* again. Copies make that common. Only the later pieces of a snapshot rely on their order.
+    macro Copy() {
+        await Cardinality(weather.copies) < Copies;
+        with (n \in Node, pulse \in BOOLEAN, inbox = IF pulse THEN pulseLinks[n] ELSE links[n],
+              lane \in DOMAIN inbox, m = Head(inbox[lane])) {
+            await lane[2] # "copy" /\ (m.type = "piece" => m.cursor.i = 0);
+            weather.copies := weather.copies \cup {[to |-> n, pulse |-> pulse, body |-> m]};
+        };
+    }
+
+    \* A refusal promises nothing, so an acknowledgement may also come again as one.
+    macro Repeat() {
+        with (c \in weather.copies, lane = <<c.body.from, "copy">>,
+              m \in {c.body} \cup (IF c.body.type = "ack" THEN {[c.body EXCEPT !.ok = FALSE, !.index = 0]} ELSE {})) {
+            await Unparted(c.body.from, c.to);
+            if (c.pulse) { pulseLinks[c.to] := LinkPut(pulseLinks[c.to], lane, m); }
+            else { links[c.to] := LinkPut(links[c.to], lane, m); };
+            weather.copies := weather.copies \ {c};
+        };
+    }
+
+    macro Regroup() {
+        await Stormy;
+        either { Part(); } or { Copy(); } or { Repeat(); };
     }
 
     \* A scene ends at any time after its elections and requests have begun.
@@ -83,15 +109,55 @@ EXTENDS Workload, Plots
         };
     }
 
+    macro Elect() {
+        await Newest \subseteq apart;
+        electionTimer := 1;
+        settleTimer := 1;
+    }
+
+    \* The leader is cut off, and one of the others may run for election.
+    macro Depose() {
+        await ~(Newest \subseteq apart);
+        with (nodes \in {side \in Sides : Newest \subseteq side}) { apart := nodes; };
+        electionTimer := 1;
+        settleTimer := 1;
+    }
+
+    \* The leader reaches another majority, and beats.
+    macro Mend() {
+        await Newest # {};
+        with (nodes \in {side \in Sides : Newest \cap side = {}}) { apart := nodes; };
+        beatTimer := 1;
+        either { settleTimer := 0; } or { settleTimer := 1; };
+    }
+
+    \* In a lull nothing is lost, fails or is asked, and no timer fires but the beat.
+    macro BeginLull() {
+        await Lull > 0 /\ Newest # {} /\ Len(chosen) % 8 = 7;
+        weather.lull := Lull;
+        apart := {};
+        settleTimer := 0;
+        patienceTimer := 0;
+        beatTimer := 1;
+    }
+
+    macro PassLull() {
+        weather.lull := weather.lull - 1;
+        if (weather.lull > 0) { beatTimer := 1; } else { electionTimer := 1; };
+    }
+
     \* Timers that can always fire keep a random walk in one long election. So in a
     \* simulation they gain their budgets here, whenever no message can be delivered.
     macro Tick() {
-        await Ticks /\ Silent;
-        either { with (n \in 1..2) { electionTimer := n; }; }
-        or { await Leaders # {}; beatTimer := 1; }
-        or { await Leaders # {}; beatTimer := 2; settleTimer := 1; }
-        or { patienceTimer := 1; }
-        or { regroupings := 1; };
+        await Ticks /\ Silent /\ (beatTimer = 0 \/ Leaders = {});
+        if (~Stormy) { PassLull(); }
+        else {
+            await electionTimer = 0;
+            either { Elect(); } or { Depose(); } or { Mend(); } or { BeginLull(); }
+            or { await Leaders # {}; beatTimer := 1; }
+            or { await monitor.pending # <<>>; patienceTimer := 1; }
+            or { await Newest # {}; regroupings := 1; };
+        };
     }
 
     \* A move may name a node that does not exist.

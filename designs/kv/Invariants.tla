@@ -79,7 +79,7 @@ LastCommitsAgree ==
 NothingCommittedIsLost == \A n \in Leaders : \A i \in DOMAIN chosen : term[n] >= chosen[i].term => HasChosen(n, i)
 
 (* No majority could elect a leader that lacks the last committed entry. *)
-CommittedEntriesAreKept == chosen # <<>> => NoSureMajority(LAMBDA n : ~HasChosen(n, Len(chosen)))
+CommittedEntriesAreKept == chosen # <<>> => NoSureMajority(LAMBDA n : n \notin Whole \/ ~HasChosen(n, Len(chosen)))
 
 (* A follower has what its leader counts it for, unless a later leader or a fault took that away. *)
 AcknowledgedEntriesAreKept ==

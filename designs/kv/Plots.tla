@@ -1,10 +1,10 @@
 ------------------------------- MODULE Plots --------------------------------
-EXTENDS Integers, Sequences
-
 (* Some faults take too many steps for a free search. A plot narrows it to   *)
 (* one story. Each scene fixes who is cut off, who may run for election and  *)
 (* how many election timers fire, who may fail, which node the clients ask,  *)
 (* and what. Within a scene, all of that comes in any order.                 *)
+EXTENDS Integers, Sequences
+
 Scene(apart, runs, elections, fails, asked, first, second) ==
     [apart |-> apart, runs |-> runs, elections |-> elections, fails |-> fails,
      asked |-> asked, asks |-> <<first, second>>, beats |-> 0, settlings |-> elections, calm |-> FALSE,
@@ -130,7 +130,13 @@ RunsAgain == Plot(<<
     Interlude({1}, {1}, 1),
     Passage({}, {1}, 0)>>)
 
-LatePlots == {ResentLate, SnapshotSentLate, LeadInTurn, RunsAgain}
+(* An heir is rolled back to the middle of a snapshot while the lead is on its way to it. *)
+HollowHeir == Plot(<<
+    Calmly(Scene({1}, {2}, 1, {}, 2, <<"pay">>, <<>>)),
+    Unheard({1}, Beating({3}, 1)),
+    [Scene({3}, {}, 0, {1}, 2, <<>>, <<>>) EXCEPT !.beats = 1, !.settlings = 1]>>)
+
+LatePlots == {HollowHeir, ResentLate, SnapshotSentLate, LeadInTurn, RunsAgain}
 LeaderPlots == {CopyFails(1), CopyFails(2), VoterFails, LeadsAgain, HandsOver, StillWriting, StillReporting}
 RejoinPlots == {Forgets(1), Forgets(2), Returns, Deposed}
 FivePlots == {OldLeaderIsVisited, OldCandidateIsVisited}

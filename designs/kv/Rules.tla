@@ -26,7 +26,7 @@ Reads(n, type, Is(_)) == \E m \in Read(n) : m.type = type /\ Is(m)
 (* The messages that enter a lane in this step, each with its sender. *)
 SentOn(before, after) ==
     UNION {{[from |-> lane[1], early |-> lane[2] = "early", body |-> after[n][lane][Len(after[n][lane])]] :
-               lane \in {l \in DOMAIN after[n] : Len(after[n][l]) > Len(LinkLane(before[n], l))}} :
+               lane \in {l \in DOMAIN after[n] : l[2] # "copy" /\ Len(after[n][l]) > Len(LinkLane(before[n], l))}} :
            n \in {p \in Node : after[p] # before[p]}}
 Sent == SentOn(links, links') \cup SentOn(pulseLinks, pulseLinks')
 
@@ -38,6 +38,9 @@ Notes(n, m) == nonces'[n][m.from] = m.nonce /\ (m.blank => m.from \in blanks'[n]
 
 (********************************* Messages **********************************)
 
+(* How far a message shows its sender's log. *)
+Extent(m) == IF m.type = "append" THEN m.index + Len(m.entries) ELSE m.index
+
 (* What a message says of its sender is true. *)
 IsHonest(n, m) ==
     /\ m.from = n /\ m.term = term'[n]
@@ -48,7 +51,7 @@ IsHonest(n, m) ==
     /\ m.type = "report" => /\ m.round = 0 \/ Reads(n, "beat", LAMBDA p : p.term = m.term /\ p.round = m.round)
                             /\ m.ok => sure[n]
     /\ m.type = "more" => m.commit = commit'[n]
-    /\ (m.type = "ack" /\ m.ok) => \E a \in Read(n) : a.term = m.term
+    /\ (m.type = "ack" /\ m.ok) => \E a \in Read(n) : a.term = m.term /\ (m.index <= commit[n] \/ m.index <= Extent(a))
     /\ m.type = "ask" => /\ term'[n] > term[n] /\ m.boot = nonce[n]
                          /\ m.index = LogLast(log[n]) /\ m.logTerm = FinalTerm(n)
     /\ m.type = "vote" => Reads(n, "ask", LAMBDA a :
@@ -59,6 +62,12 @@ IsHonest(n, m) ==
 (* A flush releases the messages of earlier steps, so those are judged only where disks are not buffered. *)
 MessagesAreHonest ==
     [][\A s \in Sent : (s.early \/ UnflushedSteps(s.from) = 0) => IsHonest(s.from, s.body)]_<<links, pulseLinks>>
+
+(* Others rely on a campaign, a vote or an acknowledgement, so none leaves ahead of the write that it stands on. *)
+PromisesWaitForTheDisk ==
+    [][\A s \in Sent : s.body.type \in {"ask", "vote"} \/ (s.body.type = "ack" /\ s.body.ok) =>
+        LET n == s.from
+        IN UnflushedSteps(n)' > 0 => ~s.early /\ term'[n] = term[n] /\ log'[n] = log[n]]_links
 
 (********************************* Elections *********************************)
 
@@ -116,7 +125,7 @@ CommitsNeedAQuorum ==
                    /\ \/ IsMajority({p \in copies : nonces[n][p] = 0})
                       \/ /\ copies = Node /\ ~IsMajority(blanks[n]) /\ entry.cmd.op = "join"
                          /\ \A p \in Node : nonces[n][p] # 0 => entry.cmd.args[p] = ToString(nonces[n][p])
-              ELSE \/ Reads(n, "append", LAMBDA m : i <= m.commit /\ i <= m.index + Len(m.entries))
+              ELSE \/ Reads(n, "append", LAMBDA m : i <= m.commit /\ i <= Extent(m))
                    \/ Reads(n, "piece", LAMBDA m : i = m.index)]_commit
 
 (* A node becomes sure by its witness, by an order, or by a committed entry of its term that names it. *)
@@ -152,7 +161,7 @@ ReadsWaitForANewRound ==
 (********************************** Replies **********************************)
 
 (* An entry can never be committed once one of a later term has been, at or before its index. *)
-IsLost(index, itsTerm) == \E i \in DOMAIN chosen : i <= index /\ chosen[i].entry.term > itsTerm
+SeesLost(n, index) == \E i \in LogBase(log[n])..commit[n] : i <= index /\ EntryTerm(log[n], baseTerm[n], i) > served[n]
 
 (* A read's result needs its round, a write's result its own committed entry, and a write's redirect a lost one. *)
 RepliesAreEarned ==
@@ -161,7 +170,7 @@ RepliesAreEarned ==
         IN /\ \A q \in Waiting(n) : (Own(q) /\ IsResult(r.body)) => serving[n] /\ q.round <= confirmed[n]
            /\ \A w \in Queued(writes[n]) : Own(w) =>
                 /\ IsResult(r.body) => w.index \in DOMAIN chosen /\ chosen[w.index].entry.term = served[n]
-                /\ IsRedirect(r.body) => IsLost(w.index, served[n])]_clients
+                /\ IsRedirect(r.body) => SeesLost(n, w.index)]_clients
 
 (* A request id is refused for lack of memory only after a round, and only if it neither has run nor is in the log. *)
 RetriesAreNotRefused ==

@@ -3,29 +3,66 @@
 EXTENDS Workload
 
 CONSTANTS Replicas, Node, Majority, Leaders
-VARIABLES links, pulseLinks, clients, boots, beatTimer, apart, plot, script, faultsBefore, issued, monitor, chosen, answered,
-          role, serving, sure, log, applied, ids, cursor, placed
+VARIABLES links, pulseLinks, clients, boots, electionTimer, beatTimer,
+          apart, weather, plot, script, faultsBefore, issued, owed, node, monitor, chosen, answered,
+          term, log, applied, ids, role, serving, sure, cursor, placed
 
 Unparted(from, to) == (from \in apart) = (to \in apart)
 Silent == \A n \in Node : \A lane \in DOMAIN links[n] \cup DOMAIN pulseLinks[n] : ~Unparted(lane[1], n)
 Serving == {n \in Node : serving[n]}
-AllNodes == Node
+Newest == {n \in Leaders : \A p \in Node : term[p] <= term[n]}   \* the leader that nobody has deposed, if any
 Minorities == {nodes \in SUBSET Node : Cardinality(nodes) < Majority}
 OneNode == {{n} : n \in Node}
 LastNode == {{Replicas}}
 
+(* No write that was sent so far can be committed any more, unless it has been. *)
+AtRest ==
+    /\ \A c \in ClientIds : owed[c] = <<>>
+    /\ \A n \in Node : clients[n].requests = {}
+    /\ \E n \in Newest : applied[n] = LogLast(log[n])
+
+(* The work that a node does without waiting for a message, a timer or a flush. *)
+Prompt == {"start", "Answer", "AnswerLater", "Apply", "Commit", "Take", "Replicate", "Probe", "Forget", "CatchUp",
+           "Admit", "Lead", "Open", "Stand", "DropRead", "Close", "Obey", "Collect", "Broken"}
+Tidy == Prompt \cup {"Compact"}
+(* Messages are delivered at once too, so that five nodes stay within reach. *)
+Lockstep == (Prompt \cup {"Listen", "Receive", "scene"}) \ {"Admit"}
+
+(*********************************** Walks ***********************************)
+
 (* A random walk would spend its faults and requests before anything is committed. *)
-PacedFaults(n) == FaultsSoFar < Len(chosen)
-PacedMenu(c, i) == IF i <= 2 * Len(chosen) /\ Cardinality(DOMAIN monitor.pending) < 6 THEN Choices ELSE {}
+Stormy == weather.lull = 0
+PacedFaults(n) == Stormy /\ 2 * FaultsSoFar < Len(chosen)
+PacedMenu(c, i) == IF Stormy /\ (AtRest \/ Cardinality(DOMAIN monitor.pending) < 5) THEN Choices ELSE {}
 PacedHangUps == Len(chosen) % 4 = 0
-PacedOrders(i) == 3 * i < Len(chosen)
+PacedOrders(i) == Stormy /\ 4 * i < Len(chosen)
 LikelyNodes == IF Serving = {} THEN {} ELSE Serving \cup {1 + (Len(chosen) % Replicas)}
 RecentTickets == LET count == Len(StoreAt(chosen, Len(chosen)).used) IN {t \in count - 2..count + 1 : t >= 0}
+
+(* A constraint on steps: a node that is cut off neither resigns nor runs for election, so it falls further behind. *)
+OnlyTheMajorityTimesOut == electionTimer' < electionTimer => \A n \in apart : role'[n] = role[n]
+
+(* A lull ends with a leader that serves and owes nothing, and with every node sure and up to date. *)
+LullsHeal ==
+    [][weather.lull = 1 => \A n \in Newest :
+        /\ serving[n] /\ \A c \in ClientIds : node[c] = n => owed[c] = <<>>
+        /\ \A p \in Node : sure[p] /\ applied[p] = LogLast(log[n])]_(weather.lull)
+
+(* A group that starts with most of its disks empty. It waits until the operator vouches for one. *)
+MostlyBlank(nodes) == [n \in nodes |-> [state |-> IF n = 1 THEN "founded" ELSE "blank", armed |-> FALSE]]
+FirstOrder(i) == i = 1
+
+(********************************** One node *********************************)
+
+(* A long pipeline of reads, perhaps behind a write. The node takes it all before it answers. *)
+DeepMenu(c, i) == IF i = 1 THEN {"get", "incr"} ELSE {"get"}
+Greedy == {"start", "Stand", "Lead", "Open", "Submit", "Take", "Collect"}
 
 (* Any first value, any command, and that command again if it has an id. *)
 CommandMenu(c, i) == <<{"begin"}, {"any", "any once"}, {"retry"}>>[i]
 
-(* Following a plot. *)
+(*********************************** Plots ***********************************)
+
 PlottedMenu(c, i) == IF i <= Len(script[c]) THEN {script[c][i]} ELSE {}
 AllAsked == \A c \in ClientIds : issued[c] = Len(script[c])
 PlottedTargets == {Head(plot).asked}
@@ -35,14 +72,7 @@ Calm ==
 PlottedFaults(n) == n \in Head(plot).fails /\ FaultsSoFar = faultsBefore
 PlottedCandidates == \A n \in Node : role[n] = "hopeful" => n \in Head(plot).runs
 
-(* The work that a node does without waiting for a message, a timer or a flush. *)
-Prompt == {"start", "Answer", "AnswerLater", "Apply", "Commit", "Take", "Replicate", "Probe", "Forget", "CatchUp",
-           "Admit", "Lead", "Open", "Stand", "DropRead", "Close", "Obey", "Collect", "Broken"}
-Tidy == Prompt \cup {"Compact"}
-(* Messages are delivered at once too, so that five nodes stay within reach. *)
-Lockstep == (Prompt \cup {"Listen", "Receive", "scene"}) \ {"Admit"}
-
-(********************************** Goals ************************************)
+(*********************************** Goals ***********************************)
 
 Crashed == FaultsSoFar > 0
 Rejoined == \E n \in Node : sure[n] /\ boots[n].state = "unknown"

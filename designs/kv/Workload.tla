@@ -19,7 +19,9 @@ Sides == {{}}        \* and later
 Orders == {}         \* kinds of order that the operator gives,
 MayOrder(i) == FALSE \* and whether the i-th may come now
 Ticks == FALSE       \* whether the budgets of timers and regroupings are refilled
-Weathers == {<<>>}
+Copies == 0          \* old messages that the network may hold, to deliver them again
+Lull == 0            \* beats after which a group that is left in peace must have healed; 0 for no lulls
+Weathers == {[copies |-> {}, lull |-> 0]}
 Plots == {<<>>}
 
 ClientIds == 101..100 + Clients
@@ -57,6 +59,7 @@ RequestsOf(kind, client, i, session) ==
     IN CASE kind = "get"    -> {Request("get", <<"k">>)}
          [] kind = "incr"   -> {Request("incrby", <<"k", "1">>)}
          [] kind = "set"    -> {Request("set", <<"k", "-" \o mark>>)}
+         [] kind = "del"    -> {Request("del", <<"k">>)}
          [] kind = "ticket" -> {Request("ticket", <<"k">>)}
          [] kind = "pay"    -> {[Request("incrby", <<"k", "1">>) EXCEPT !.id = ToString(client)]}  \* always the same id
          [] kind = "once"   -> Once({Request("incrby", <<"k", mark>>)})
@@ -69,20 +72,16 @@ RequestsOf(kind, client, i, session) ==
 
 (********************************** Replies **********************************)
 
-(* What a client remembers: the name <<conn, seq>> for the next request on its *)
-(* connection, which of those on it were redirected, and its requests with ids. *)
-NewSession == [next |-> <<>>, redirected |-> {}, identified |-> {}]
-Disconnected(session) == [session EXCEPT !.next = <<>>, !.redirected = {}]
-Access(request) == IF OnlyReads(request) THEN "read" ELSE "write"
+(* What a client remembers: the name <<conn, seq>> for the next request on its   *)
+(* connection, whether one on it was redirected, and its requests that have ids. *)
+(* It sends again what was redirected, so nothing behind that may ever run.      *)
+NewSession == [next |-> <<>>, redirected |-> FALSE, identified |-> {}]
+Disconnected(session) == [session EXCEPT !.next = <<>>, !.redirected = FALSE]
 
-(* A client sends again all that follows a redirect. So no later write on that *)
-(* connection may ever run, and no read may pass a write that did not run.     *)
-IsVoid(request, session) == "write" \in session.redirected \/ (session.redirected # {} /\ ~OnlyReads(request))
 Impossible(monitor) == [monitor EXCEPT !.worlds = {}]
 
 Unanswered(monitor, id, session) ==
-    LET request == monitor.pending[id].op
-    IN IF IsVoid(request, session) THEN LinRefuse(monitor, id) ELSE LinUnknown(monitor, id, OnlyReads(request))
+    IF session.redirected THEN LinRefuse(monitor, id) ELSE LinUnknown(monitor, id, OnlyReads(monitor.pending[id].op))
 
 Judge(monitor, id, reply, session) ==
     LET request == monitor.pending[id].op
@@ -90,7 +89,7 @@ Judge(monitor, id, reply, session) ==
          [] IsOutOfMemory(reply) -> IF OnlyReads(request) \/ request.op = "del" THEN Impossible(monitor) ELSE LinRefuse(monitor, id)
          [] IsInterrupted(reply) -> IF OnlyReads(request) THEN LinRefuse(monitor, id) ELSE Impossible(monitor)
          [] IsUnknown(reply)     -> IF OnlyReads(request) THEN Impossible(monitor) ELSE Unanswered(monitor, id, session)
-         [] OTHER                -> IF IsVoid(request, session) THEN Impossible(monitor) ELSE LinReturn(monitor, id, reply, Serve)
+         [] OTHER                -> IF session.redirected THEN Impossible(monitor) ELSE LinReturn(monitor, id, reply, Serve)
 
 RECURSIVE Abandoned(_, _, _)
 Abandoned(monitor, ids, session) ==
@@ -101,6 +100,14 @@ Abandoned(monitor, ids, session) ==
 (* The ghost `chosen` has every entry that was ever committed, with the term in *)
 (* which it first was, and what the specification makes of the log up to it.    *)
 StoreAt(chosen, i) == IF i = 0 THEN EmptyStore ELSE chosen[i].store
+
+(* The monitor without its writes of unknown outcome, once none can be committed any more. *)
+(* They and the replies so far must explain the committed log.                             *)
+Settled(monitor, chosen) ==
+    LET store == StoreAt(chosen, Len(chosen))
+        Show(state, request) == IF request.op = "show" THEN [state |-> state, reply |-> state] ELSE Serve(state, request)
+        shown == LinReturn(LinInvoke(monitor, <<0, 0>>, Request("show", <<"">>)), <<0, 0>>, store, Show)
+    IN IF LinHolds(shown) THEN LinInit(store) ELSE Impossible(monitor)
 
 RECURSIVE Chosen(_, _, _, _)
 Chosen(chosen, log, commit, term) ==

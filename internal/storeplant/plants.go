@@ -38,7 +38,7 @@ var All = []Plant{
 	{
 		Name:   "late-snapshot-cuts",
 		Edits:  []Edit{{`else if (applied # Hollow /\ HasEntry(log, baseTerm, m.index, m.logTerm)) { Ack(m, TRUE, m.index); }`, ""}},
-		Config: "late.cfg", Breaks: "CommittedEntriesAreKept",
+		Config: "catchup.cfg", Breaks: "LogsOnlyGrow",
 	},
 	{
 		Name:   "ids-missing-from-snapshot",
@@ -93,7 +93,7 @@ var All = []Plant{
 	{
 		Name:   "unsure-node-confirms-a-read",
 		Edits:  []Edit{{"ok |-> sure]", "ok |-> TRUE]"}},
-		Config: "rejoin3.cfg", Breaks: "HistoryIsLinearizable",
+		Config: "walk3.cfg", Breaks: "MessagesAreHonest",
 	},
 
 	// Splits: each is harmless if every step is flushed at once.
