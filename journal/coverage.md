@@ -26,4 +26,7 @@ would pass `if (clock[self] < 500) { last := last + 1 }` followed by a reply. It
 **Names.** A waiver by line breaks at each edit, and one by ordinal silently moves to another branch. A name is the owner and the
 text, printed from the syntax tree, with an ordinal only among equal texts.
 
+**Cost.** User time on one worker of a busy machine, in seconds, without and with probes (three runs each): `leaders.cfg` 3.9 to 4.1 and 3.7 to 4.2,
+`rejoin5.cfg` 11.8 to 13.5 and 11.7 to 13.7, 100 walks of `walk3.cfg` 3.7 to 4.0 and 3.8 to 4.1.
+
 **Cost elsewhere.** A branch that only a rare walk reaches can be lost by an unrelated edit, and the build is then refused.
