@@ -1,6 +1,9 @@
 package table
 
-import "sync/atomic"
+import (
+	"iter"
+	"sync/atomic"
+)
 
 // A checkpoint's clone lives for a moment, in which a busy table is written all over. Copying
 // each page would stop its node for long, and double its memory. So a table of at least
@@ -101,10 +104,37 @@ func (s *state) putBack() {
 	for key := range o.removed.Scan() {
 		s.remove(key)
 	}
-	for key, value := range o.written.Scan() {
+	for key, value := range o.written.drain() {
 		s.enqueue(key, value)
 	}
 	s.makePuts()
 	s.puts = later
 	s.putting = putting
+}
+
+// drain is Scan for a table that will not be used again. It lets go of each page as it passes, so that moving the entries does not double them.
+func (t Table) drain() iter.Seq2[string, string] {
+	return func(yield func(string, string) bool) {
+		if !t.settled() {
+			return
+		}
+		t.last = lookup{}
+		for i := 0; i < len(t.pages); {
+			p := t.pages[i]
+			run := 1 << (t.depth - p.depth)
+			clear(t.pages[i : i+run])
+			i += run
+			for _, s := range p.slots {
+				if !s.used() {
+					continue
+				}
+				if !yield(p.entry(s)) {
+					return
+				}
+				if s.large() {
+					p.large[s.offset()] = largeEntry{}
+				}
+			}
+		}
+	}
 }

@@ -152,13 +152,18 @@ func (p *page) store(key, value string) slot {
 		return p.storeLarge(largeEntry{pair{strings.Clone(key), strings.Clone(value)}, p.owner})
 	}
 	at := len(p.data)
-	if at+need > cap(p.data) {
-		// Grow by a sixteenth, where append would add a quarter: slack is most of the table's overhead.
-		p.data = append(slices.Grow([]byte(nil), at+need+at/16), p.data...)
-	}
+	// Grow by a sixteenth, where append would add a quarter: slack is most of the table's overhead.
+	p.reserve(need, at/16)
 	lengths := len(key) | len(value)<<keyBits
 	p.data = append(append(append(p.data, byte(lengths), byte(lengths>>8), byte(lengths>>16)), key...), value...)
 	return slot(at)
+}
+
+// reserve makes room for need more bytes of data. If it has to move the data, it adds slack.
+func (p *page) reserve(need, slack int) {
+	if len(p.data)+need > cap(p.data) {
+		p.data = append(slices.Grow([]byte(nil), len(p.data)+need+slack), p.data...)
+	}
 }
 
 func (p *page) storeLarge(e largeEntry) slot {

@@ -45,7 +45,11 @@ type lookup struct {
 	valid      bool
 }
 
-const chunkSize = 8 << 10
+const (
+	chunkSize = 8 << 10
+	// A table of fewer bytes than smallTable may be a part of a message, so its pages grow in few, large steps.
+	smallTable = 8 << 20
+)
 
 var owners atomic.Uint64
 
@@ -150,6 +154,9 @@ func (s *state) put(h uint64, key, value string) {
 	} else {
 		s.count++
 		s.size += int64(len(key) + len(value))
+		if s.size < smallTable && !isLarge(key, value) {
+			p.reserve(header+len(key)+len(value), len(p.data)/2)
+		}
 		p.insert(i, h, key, value)
 	}
 	s.tidy(p, h)

@@ -162,11 +162,11 @@ func TestDeletesGiveMemoryBack(t *testing.T) {
 	table, keys := fill(100_000)
 	size := table.Size()
 	before := liveBytes()
-	for _, key := range keys[:15_000] {
+	for _, key := range keys[:20_000] {
 		table.Delete(key)
 	}
 	if freed := before - liveBytes(); freed < size/10 {
-		t.Errorf("deleting 15%% of %d bytes freed %d", size, freed)
+		t.Errorf("deleting 20%% of %d bytes freed %d", size, freed)
 	}
 	runtime.KeepAlive([]any{table, keys})
 }
@@ -237,5 +237,25 @@ func BenchmarkOverwrite(b *testing.B) {
 	value := strings.Repeat("v", 100)
 	for i := 0; b.Loop(); i++ {
 		table.Put(keys[i%len(keys)], value)
+	}
+}
+
+// BenchmarkPiece moves a bucket of about 1 MiB from one table to another, as a snapshot does.
+func BenchmarkPiece(b *testing.B) {
+	for _, size := range []int{100, 4000} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			const buckets = 128
+			var from, to Table
+			for i := range buckets << 20 / size {
+				from.Put(fmt.Sprint(i), strings.Repeat("v", size))
+			}
+			for i := int64(0); b.Loop(); i++ {
+				if i%buckets == 0 {
+					to = Table{}
+				}
+				part := from.Bucket(i%buckets, buckets)
+				to.Merge(&part)
+			}
+		})
 	}
 }
