@@ -38,6 +38,8 @@ type Options struct {
 	DiskBudget int64
 	// DiskSharers is how many hosts have their data folders on the same file system. The default is 1.
 	DiskSharers int
+	// MaxSegment bounds the size of the log's segments, if it is not 0.
+	MaxSegment int64
 	// FlushDelay is added to each flush, to measure what a slower disk would do.
 	FlushDelay time.Duration
 	// Pace is the least time from an iteration that takes clients' requests to the next.
@@ -174,7 +176,7 @@ func open(cfg Config) (*Host, []record.BootState, error) {
 		wake = cfg.Net.Wake
 	}
 	log, states, err := wal.Open(wal.Config{
-		Options: wal.Options{Retain: cfg.Retain, Budget: cfg.DiskBudget, Sharers: cfg.DiskSharers, FlushDelay: cfg.FlushDelay},
+		Options: wal.Options{Retain: cfg.Retain, Budget: cfg.DiskBudget, Sharers: cfg.DiskSharers, MaxSegment: cfg.MaxSegment, FlushDelay: cfg.FlushDelay},
 		Disk:    cfg.Disk, Identity: id, Generation: cfg.Cluster.Hosts[cfg.Host].Generation,
 		Schema: h.schema, Logger: h.Log, Wake: wake, Random: h.random.Uint64,
 	}, recovering{h})

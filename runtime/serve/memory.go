@@ -15,6 +15,9 @@ const (
 	maxClientBytes = 256 << 20
 )
 
+// Recovery reads the ends of segments whole, so each takes at most one part in segmentShare.
+const segmentShare = 48
+
 // watchMemory finds the host's budget, and passes the pressure on to its nodes. It needs
 // the Net, to wake the loop, and comes before recovery, which must fit too.
 func (s *server) watchMemory() {
@@ -36,6 +39,7 @@ func (s *server) watchMemory() {
 		go s.do(context.Background(), s.followMemory) //nolint:errcheck // as above
 	}
 	s.closers = append(s.closers, s.memory.Start())
+	s.config.MaxSegment = s.memory.Reading().Budget / segmentShare
 }
 
 // followMemory gives the gauge's last reading to the nodes and the clients' buffers.

@@ -26,6 +26,8 @@ type Options struct {
 	Budget int64
 	// Sharers is how many hosts have their data folders on this file system. The default is 1.
 	Sharers int
+	// MaxSegment bounds the size of a segment, which recovery may hold in memory whole. The default and the most is 32 MiB.
+	MaxSegment int64
 	// FlushDelay is added to each flush, to measure what a slower disk would do.
 	FlushDelay time.Duration
 }

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -57,7 +58,10 @@ type retiredSegment struct {
 func (s retiredSegment) name() string { return fmt.Sprint(retiredPrefix, s.number) }
 
 func (l *Log) minSegment() int64 { return l.segmentUpTo(1 << 20) }
-func (l *Log) maxSegment() int64 { return l.segmentUpTo(32 << 20) }
+func (l *Log) maxSegment() int64 {
+	const most = 32 << 20
+	return l.segmentUpTo(min(cmp.Or(l.MaxSegment, most), most))
+}
 
 // segmentUpTo is the size of a segment for this many bytes of blocks, or for fewer if the retention or the budget is small.
 func (l *Log) segmentUpTo(size int64) int64 {
