@@ -1,0 +1,34 @@
+# A memory budget, and pressure as an input
+
+**The problem.** Nothing refused a write, so a full cluster was killed and could not restart. One follower with a hung disk made every
+node keep up to 512 MiB of log: five hosts passed 1 GB in 28 s, with 8 MB of data.
+
+**What is measured.** The design could add up its own bytes, but it cannot know the table's overhead, the queues or its neighbours in the
+process. Resident size counts garbage, and does not fall after deletes. We chose the heap that the last collection found live, plus what Go
+holds beside the heap. That is known only after a collection, which had two consequences. Near the budget the collector's headroom is cut to a
+24th of it, or a host could grow by 100 MB between two readings. And a host that refuses writes allocates too little to collect, so the gauge forces collections.
+
+**Levels, not bytes.** A number of free bytes would let a design plan, but the model would need an abstraction of it, and it would change at
+every collection. Three levels need one budget in the model. The store copies the level into a variable in a step of its own, so requests
+read no resource and the recording has only the changes.
+
+**Sharing.** Dividing a cgroup's limit by the machine's hosts gives a fifth to a host that has its own cgroup. Counting the cgroup's
+processes gives too much while one is down, and it then has no room to come back. So each host leaves a note of its cgroups' inode numbers,
+and one without a note counts as inside.
+
+**`OOM` and request ids.** A deposed leader could refuse an id that its successor has applied, and the client would believe that it never ran.
+So a refusal of a request with an id waits for a round, as a read does. One without an id is answered at once.
+
+**The hung follower** turned out to need no budget. It has received the entries, and only not flushed them, so the leader now cuts its log
+by what followers say they have received. The five hosts stayed between 65 and 122 MB for a minute. The price is a snapshot if that follower then loses power.
+
+**What else broke the budget.**
+
+| Cause | Size | Now |
+| --- | --- | --- |
+| A slab of 256 strings kept 256 link frames | 4.6 GB for 0.4 GB of data | A slab serves 64 KiB of input. A slab of one item would also do, at an allocation for each request. |
+| A delete, a size or a bucket during a checkpoint copied every written page | Up to the table again | Those work on the edits that are kept aside. |
+| A page was rebuilt only once a quarter of it was waste | Deleting 15% of the keys freed almost nothing | A delete rebuilds at a sixteenth. |
+| Recovery read 32 MiB segments whole | 204 MiB resident, in a budget of 192 | A segment is at most a 48th of the budget. |
+
+With a budget of 700 MiB, five nodes took 483,000 values of 1,000 bytes, restarted six times, and peaked at 624 MiB.
