@@ -17,4 +17,7 @@ Reserving room for each expected reply would never close an innocent connection.
 my estimate wait 12 s. So the host answers, and closes the connection with the largest product of bytes held and time stalled. In the same scene
 the leader's resident size was 236, 368, 461 and 348 MB with 1, 10, 40 and 100 such clients, and another client had no error.
 
+That was not yet free for the others: a steady client saw nine gaps of 0.25 to 0.9 s, and four in a second run. The node's bound on expected
+replies paused all its connections, also those that ask for a few bytes. Those now pass, and the next run had no gap once the stalled clients had begun. All runs were on a busy machine.
+
 The price: the host sees progress only when the kernel takes more bytes. A client that reads a large backlog very slowly can look stalled for 20 s.

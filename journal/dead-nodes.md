@@ -11,6 +11,7 @@ Any node answers `CLUSTER NODES` for all groups, but has links only to its own g
 
 None of these was built. Each host pings its successor on a ring, twice a second. What it finds is passed on only as a reason to look, and every host
 reports what its own pings show. A round has at most 42 pings, so with hundreds of dead hosts the news is late, and the load is bounded.
+With 15 neighbours killed among 200 processes on a busy machine, the four hosts that were asked knew of all 15 after 3 to 6 s.
 
 **What to say.** `cluster_state:fail` stops ioredis from starting, so it is kept for when no group serves. Five clients were run against three groups
 of three, with one group whole but for a follower, one without a majority and one dead, by SIGKILL and by SIGSTOP. With 0.2.0's slot map, node-redis 6.4
