@@ -154,7 +154,7 @@ func (c *runCmd) plan() (trials []trial, err error) {
 // build compiles the programs that the trials need.
 func (c *runCmd) build(trials []trial) error {
 	c.programs = map[string]string{c.Root: c.Instep}
-	for _, t := range trials {
+	for i, t := range trials {
 		dir, pkg := t.source(), "./cmd/instep"
 		if t.system.name == "floor" {
 			dir, pkg = c.Floor, "."
@@ -164,7 +164,7 @@ func (c *runCmd) build(trials []trial) error {
 		if c.programs[dir] != "" {
 			continue
 		}
-		c.programs[dir] = filepath.Join(c.scratch, fmt.Sprint(t.system.name, len(c.programs)))
+		c.programs[dir] = filepath.Join(c.scratch, fmt.Sprint(t.system.name, i))
 		cmd := exec.Command("go", "build", "-buildvcs=false", "-o", c.programs[dir], pkg)
 		cmd.Dir, cmd.Env = dir, append(os.Environ(), "CGO_ENABLED=0")
 		if _, err := output(cmd); err != nil {
