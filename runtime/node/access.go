@@ -210,7 +210,12 @@ func (tx *Tx) Room(res, to int) bool {
 	if tx.replay != nil {
 		return true
 	}
-	unread := tx.touch(res).unread[to]
+	r := tx.touch(res)
+	unread := r.unread[to]
+	if to == tx.node.index {
+		// What the step has read from its own lane has made room, though no acknowledgement says so yet.
+		unread -= r.streams[to*2+int(Held)].messages.taken
+	}
 	for i := tx.node.begin.outs; i < len(tx.outs); i++ {
 		if o := &tx.outs[i]; o.Resource == res && o.To == to {
 			unread++

@@ -25,6 +25,7 @@ type Node struct {
 	tx        Tx
 	begin     mark // where the running step began
 	machine   Machine
+	index     int // in its group
 	design    *Design
 	role      *Role
 	names     []schema.Step
@@ -65,7 +66,7 @@ type Node struct {
 func New(d *Design, index int, env Env) *Node {
 	role := d.Schema.Nodes[index].Role
 	n := &Node{
-		machine: d.New(index), design: d, role: &d.Roles[role], names: d.Schema.Roles[role].Steps,
+		machine: d.New(index), index: index, design: d, role: &d.Roles[role], names: d.Schema.Roles[role].Steps,
 		env: env, deadline: Never, resources: make([]resource, len(d.Schema.Resources)),
 	}
 	n.tx.node = n

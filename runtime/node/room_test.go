@@ -1,0 +1,31 @@
+package node_test
+
+import (
+	"testing"
+
+	"instep/runtime/node"
+	"instep/runtime/node/nodetest"
+	"instep/runtime/record"
+)
+
+func TestReadingItsOwnFullLaneLetsAStepSendOnIt(t *testing.T) {
+	const self = 0
+	sent := 0
+	r, _ := scriptedWith(func(d *node.Design) {
+		d.Schema.Resources[nodetest.Net].Kind = node.KindReliable
+		d.Settings[nodetest.Net].Capacity = 1
+	}, 1, func(tx *node.Tx) bool {
+		if sent > 0 && tx.Receive(nodetest.Net) == nil || !tx.Room(nodetest.Net, self) {
+			return false
+		}
+		tx.Compose(append(tx.Body(), 1))
+		tx.Send(nodetest.Net, node.Held, self)
+		sent++
+		return true
+	})
+	r.turn(t, 0)
+	r.Deliver(nodetest.Net, self, record.Held, node.Message{Body: "\x01"})
+	if r.turn(t, 0); sent != 2 {
+		t.Fatalf("sent %d messages", sent)
+	}
+}
