@@ -84,7 +84,7 @@ func (m *model) instrumentStep(step *ir.Step, n *node, halves []*ir.Step) {
 			if r := m.layout.ResourceOf(w.View.Var); !slices.Contains(outputs, r) {
 				outputs = append(outputs, r)
 			}
-			held := stmts{push(m.outbox, m.output(w, step.Process))}
+			held := stmts{push(m.outbox, m.output(w, n))}
 			if m.layout.ViewOf(w.View) == layout.Boot {
 				held = m.bufferedBootWrite(w, n, held)
 			}
@@ -122,7 +122,7 @@ func (m *model) instrumentStep(step *ir.Step, n *node, halves []*ir.Step) {
 }
 
 // output is the held form of a write.
-func (m *model) output(w *ir.Write, p *ir.Process) *ir.Expr {
+func (m *model) output(w *ir.Write, n *node) *ir.Expr {
 	to, value := w.Index, named(w.Arg)
 	switch view := m.layout.ViewOf(w.View); {
 	case view == layout.Multicast:
@@ -132,7 +132,7 @@ func (m *model) output(w *ir.Write, p *ir.Process) *ir.Expr {
 	case view == layout.Link:
 		to = op(ir.OpSet, to)
 	}
-	return record(fields{"via": num(m.layout.ResourceOf(w.View.Var).Index), "from": named(p.Self), "to": to, "value": value})
+	return record(fields{"via": num(m.layout.ResourceOf(w.View.Var).Index), "from": n.key(), "to": to, "value": value})
 }
 
 // release hands held outputs to their resources.
@@ -205,7 +205,9 @@ func (m *model) addFlushes() {
 		if len(m.Model.Fairness) > 0 {
 			step.Fairness, step.Process.Fairness = ir.Weak, ir.Weak
 			action := &ir.Expr{Op: ir.OpStep, Step: step, Args: step.Process.IDs.Args}
-			m.Model.Fairness = append(m.Model.Fairness, op(ir.OpWF, whole(m.disk), action))
+			// Only a durable write asks for a flush. Lazy ones may wait for ever.
+			asked := op(ir.OpAnd, m.call("DiskIsDirty", disk.get()), action)
+			m.Model.Fairness = append(m.Model.Fairness, op(ir.OpWF, whole(m.disk), asked))
 		}
 	}
 }

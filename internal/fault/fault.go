@@ -64,10 +64,12 @@ type model struct {
 	errs    diag.List
 
 	budget, past, damaged *ir.Var // nil unless the bounds need them
+	losses                *ir.Var // nil unless liveness is checked on a lossy link
 	disk, outbox          *ir.Var // nil unless disks are buffered
 	shadows               map[*ir.Var]*ir.Var
 	copies                map[*ir.Var]*ir.Var // of a private global, by node
 	lastRead              map[*ir.Var]*ir.Var // of a reliable link, by mailbox
+	leftovers             map[*ir.Var]*ir.Var // of a reliable link, by mailbox: the messages from their senders' earlier boots
 	unanswered            []*ir.Var           // one for each port whose replies are counted, by node
 	notes                 *ir.Var
 	busy                  *ir.Var // nil unless something is urgent
@@ -86,7 +88,7 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 	}
 	m := &model{
 		bounds: bounds, mode: opts.Mode, machine: eval.New(d).Machine(),
-		shadows: map[*ir.Var]*ir.Var{}, copies: map[*ir.Var]*ir.Var{}, lastRead: map[*ir.Var]*ir.Var{},
+		shadows: map[*ir.Var]*ir.Var{}, copies: map[*ir.Var]*ir.Var{}, lastRead: map[*ir.Var]*ir.Var{}, leftovers: map[*ir.Var]*ir.Var{},
 	}
 	m.Design, m.exprs = clone(d)
 	if addsSteps {
@@ -113,6 +115,7 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 		needPC(m.Design)
 	}
 	m.addBudget()
+	m.addLossBudget()
 	if len(bounds.Urgent) > 0 {
 		m.busy = addVar(m.Design, "busy", nil)
 	}
@@ -130,6 +133,7 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 	m.addFlushes()
 	m.prioritize()
 	m.addFaults() // which can interrupt urgent work
+	m.addLosses()
 	m.extendBehaviour(m.Vars[len(d.Vars):], halves)
 	if m.Model.View != nil && len(view) > 0 {
 		m.Model.View = tuple(append(view, m.Model.View)...)
@@ -146,8 +150,10 @@ func (m *model) deploy() {
 		m.flushBetweenSteps()
 	}
 	m.guardIndexes()
+	m.guardLoopbacks()
 	m.mergeEnds()
 	m.countReplies()
+	m.mergeLanes()
 	m.fitReliableLinks()
 	m.copyPrivates()
 }

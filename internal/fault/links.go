@@ -12,6 +12,29 @@ import (
 	runtime "instep/runtime/node"
 )
 
+// mergeLanes makes the processes of a node share its lanes on each standard lossy link, as they really do.
+func (m *model) mergeLanes() {
+	m.rewriteNodeSteps(func(s ir.Stmt, _ *ir.Process, n *node) stmts {
+		w, ok := s.(*ir.Write)
+		if !ok || len(n.ids) == 1 || !w.View.Standard {
+			return stmts{s}
+		}
+		view := m.layout.ViewOf(w.View)
+		lane := tuple(n.key(), str("held"))
+		if view.Early() {
+			lane = tuple(n.key(), str("early"))
+		}
+		switch link, message := w.View.Var, named(w.Arg); {
+		case view == layout.Multicast || view == layout.EarlyMulticast:
+			w.Model = stmts{set(link, m.call("LinkCast", whole(link), lane, field(message, "to"), field(message, "body")))}
+		case (view == layout.Link || view == layout.EarlyLink) && w.View.Depth == 1:
+			inbox := slot{link, w.Index}
+			w.Model = stmts{inbox.set(m.call("LinkPut", inbox.get(), lane, message))}
+		}
+		return stmts{w}
+	})
+}
+
 // fitReliableLinks gives each standard reliable link what the real one has: one lane
 // for all the processes of a node, the capacity of its settings and, if nodes can
 // fail, a memory of the messages that were read last.
@@ -21,6 +44,9 @@ func (m *model) fitReliableLinks() {
 			continue
 		}
 		capacity := cmp.Or(r.Settings.Capacity, runtime.DefaultCapacity)
+		if r.Settings.Capacity > 0 && m.allows(total) {
+			m.leftovers[r.Var] = addVar(m.Design, r.Var.Name+"_leftovers", constantOn(op(ir.OpDomain, r.Var.Init), tuple()))
+		}
 		sends := false
 		m.rewriteNodeSteps(func(s ir.Stmt, _ *ir.Process, n *node) stmts {
 			switch s := s.(type) {
@@ -50,9 +76,14 @@ func (m *model) reliableSend(w *ir.Write, n *node, capacity int) stmts {
 	var body stmts
 	inbox := slot{w.View.Var, let(&body, "to", w.Index)}
 	lane := tuple(n.key(), str("held"))
+	unread := length(m.call("LinkLane", inbox.get(), lane))
+	if leftovers := (slot{m.leftovers[w.View.Var], inbox.key}); leftovers.v != nil {
+		// A sender does not know what it sent before it restarted.
+		unread = op(ir.OpSub, unread, length(m.call("LinkLane", leftovers.get(), lane)))
+	}
 	return append(body,
 		await(m.call("LinkHasRoom", inbox.get(), lane)),
-		await(op(ir.OpLt, length(m.call("LinkLane", inbox.get(), lane)), num(capacity))),
+		await(op(ir.OpLt, unread, num(capacity))),
 		inbox.set(m.call("LinkPut", inbox.get(), lane, named(w.Arg))))
 }
 
@@ -76,7 +107,11 @@ func (m *model) rememberRead(r *ir.Read) stmts {
 	key := let(&body, "key", r.Index)
 	inbox, last := slot{link, key}, slot{m.lastRead[link], key}
 	old := let(&body, "inbox", inbox.get())
-	return append(body, r, when(m.remains(total), last.set(m.call("LinkRemember", last.get(), old, inbox.get()))))
+	body = append(body, r, when(m.remains(total), last.set(m.call("LinkRemember", last.get(), old, inbox.get()))))
+	if leftovers := (slot{m.leftovers[link], key}); leftovers.v != nil {
+		body = append(body, leftovers.set(m.call("LinkForget", leftovers.get(), old, inbox.get())))
+	}
+	return body
 }
 
 // breakLink is what a restart of n does to a link: the messages that were in its memory are gone.
@@ -100,6 +135,14 @@ func (m *model) breakMailbox(link *ir.Var, key value.Value, senders *ir.Expr, is
 	left := choose(&body, "sent", m.call("LinkWithoutLast", inbox.get(), senders))
 	if last.v != nil {
 		body = append(body, last.set(m.call("LinkWithout", last.get(), senders)))
+	}
+	if leftovers := (slot{m.leftovers[link], literal(key)}); leftovers.v != nil {
+		all := let(&body, "leftovers", m.call("LinkLeftovers", leftovers.get(), left, senders))
+		if isOwn { // nobody is left to send them again
+			left = let(&body, "current", m.call("LinkAfter", left, all))
+			all = tuple()
+		}
+		body = append(body, leftovers.set(all))
 	}
 	if !isOwn {
 		return append(body, inbox.set(left))

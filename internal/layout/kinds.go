@@ -214,10 +214,10 @@ func (v View) Held() bool { return v.Access().Write == Held }
 // Kinds lists the kinds of resource by name.
 func Kinds() []Kind { return slices.Sorted(maps.Keys(kinds)) }
 
-// kindOf gives the first kind, by name, that has the view.
-func kindOf(v View) Kind {
+// kindOf gives the first kind, by name, that has all the views.
+func kindOf(views ...View) Kind {
 	for _, k := range Kinds() {
-		if slices.Contains(kinds[k].Views, v) {
+		if !slices.ContainsFunc(views, func(v View) bool { return !slices.Contains(kinds[k].Views, v) }) {
 			return k
 		}
 	}

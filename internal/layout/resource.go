@@ -44,18 +44,23 @@ func (b *builder) findResource(v *ir.Var, views []*ir.View) {
 			Notef(diag.Pos{}, "the kinds are %s", join(known)))
 		return
 	}
+	var standard []View
 	for _, view := range views {
 		if view.Standard {
 			b.views[view] = View(view.Macro)
 		} else if name, ok := settings.Views[view.Macro]; ok {
 			b.views[view] = View(name)
 		}
-		if named := b.views[view]; kind == "" && named != Inline {
-			if kind = kindOf(named); kind == "" {
-				b.badSetting("resource.%s: there is no standard view %s", v.Name, named)
-				return
-			}
+		if named := b.views[view]; kind == "" && named != Inline && kindOf(named) == "" {
+			b.badSetting("resource.%s: there is no standard view %s", v.Name, named)
+			return
+		} else if named != Inline {
+			standard = append(standard, named)
 		}
+	}
+	if kind == "" && len(standard) > 0 {
+		// Some views belong to several kinds. If no kind has them all, the error is about the first view's.
+		kind = cmp.Or(kindOf(standard...), kindOf(standard[0]))
 	}
 	if kind == "" || kind == kindPrivate {
 		return

@@ -10,6 +10,7 @@ EXTENDS Integers, Sequences, TLC, Faults
 (* a restart of either end. A full lane loses its oldest message.            *)
 LinkCapacity == Unlimited
 MaySkip == TRUE
+MaxLosses == 1   \* how often a check of liveness loses the last messages to one mailbox
 MayDeliver(from, to) == TRUE   \* an override may read variables
 
 Links(nodes) == [n \in nodes |-> <<>>]
@@ -36,6 +37,17 @@ LinkRemember(read, old, new) ==
     LET lane == CHOOSE l \in DOMAIN old : Len(LinkLane(new, l)) < Len(old[l])
         q == Append(LinkLane(read, lane), old[lane][1])
     IN LinkSet(read, lane, IF MaxRepeats # Unlimited /\ Len(q) > MaxRepeats THEN Tail(q) ELSE q)
+
+(* Leftovers are the first messages of each lane, which its sender sent      *)
+(* before its last restart. They take up none of a reliable link's capacity. *)
+LinkLeftovers(leftovers, inbox, senders) ==
+    [l \in {l \in DOMAIN inbox : l[1] \in senders} |-> inbox[l]] @@ LinkWithout(leftovers, senders)
+LinkForget(leftovers, old, new) ==
+    LET lane == CHOOSE l \in DOMAIN old : Len(LinkLane(new, l)) < Len(old[l])
+    IN IF lane \in DOMAIN leftovers THEN LinkSkip(leftovers, lane, 1) ELSE leftovers
+LinkAfter(inbox, leftovers) ==
+    [l \in {l \in DOMAIN inbox : Len(inbox[l]) > Len(LinkLane(leftovers, l))} |->
+        SubSeq(inbox[l], Len(LinkLane(leftovers, l)) + 1, Len(inbox[l]))]
 
 RECURSIVE LinkCuts(_, _, _)
 LinkCuts(inbox, lanes, keepFirst) ==
