@@ -20,6 +20,7 @@ type Cluster struct {
 	Machines []*Machine
 	// Err is the first error of a host that no fault accounts for, or of a step that failed.
 	Err error
+	Hooks
 
 	// prepare completes a host's Config each time that it starts.
 	prepare func(*host.Config)
@@ -95,6 +96,7 @@ func (m *Machine) start(fuse int, crash func()) {
 	h, err := host.New(cfg)
 	if m.survived(p, err) {
 		m.Host = h
+		c.booted(m.id)
 		m.wake(p, 0)
 	}
 }
@@ -135,6 +137,7 @@ func (m *Machine) wake(p *process, after time.Duration) {
 		}
 		if p.wakeAt = -1; m.process == p && !p.paused {
 			if h := m.Host; m.survived(p, h.Step()) {
+				c.stepped(m.id)
 				m.wake(p, h.Idle()*100/p.net.speed+c.About(stepTime))
 			}
 		}
@@ -164,6 +167,7 @@ func (m *Machine) end(silently bool) {
 		m.process, m.Host, m.Disk.hung = nil, nil, false
 		p.net.End(silently)
 		p.mount.End()
+		m.cluster.ended(m.id, silently)
 	}
 }
 
