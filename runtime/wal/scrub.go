@@ -17,17 +17,18 @@ const (
 	// scrubRate is how many bytes are read in a second, in slices of at most scrubSlice of that time.
 	scrubRate  = 32 << 20
 	scrubSlice = 100 * time.Millisecond
-	// After a pass the scrub rests scrubRest times as long as that took, and at least minRest.
+	// After a pass the scrub rests scrubRest times as long as that takes at this rate, and at least minRest.
 	scrubRest = 9
 	minRest   = 5 * time.Second
 )
 
 // scrubber is the part of a Log that looks for rot.
 type scrubber struct {
-	scrubbing        task
-	queue            []*scrubbed // what is left of this pass
-	passAt, slicedAt time.Duration
-	nextPass         time.Duration
+	scrubbing  task
+	queue      []*scrubbed // what is left of this pass
+	readBefore int64       // Stats.Scrubbed, as this pass began
+	slicedAt   time.Duration
+	nextPass   time.Duration
 	// spoilt says that the segment that is being written is damaged, so the log must move on from it.
 	spoilt bool
 }
@@ -60,7 +61,7 @@ func (l *Log) Tick(now time.Duration) {
 	}
 	if l.queue == nil {
 		l.queue = l.neededFiles()
-		l.passAt = now
+		l.readBefore = l.stats.Scrubbed
 	}
 	for len(l.queue) > 0 && (l.queue[0].result != nil || !l.needs(l.queue[0])) {
 		l.closeScrubbed()
@@ -68,7 +69,8 @@ func (l *Log) Tick(now time.Duration) {
 	}
 	if len(l.queue) == 0 {
 		l.queue = nil
-		l.nextPass = now + max(minRest, scrubRest*(now-l.passAt))
+		seconds := float64(l.stats.Scrubbed-l.readBefore) / scrubRate
+		l.nextPass = now + max(minRest, time.Duration(scrubRest*seconds*float64(time.Second)))
 		return
 	}
 	files := slices.Clone(l.queue)
