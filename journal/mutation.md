@@ -9,8 +9,10 @@ every expansion of a macro, as an edit would. It is made before faults and urgen
 
 **Order.** One run of the store's checks took about 380 s of one core, and it had 1,241 mutants. Running each to the end would take
 four hours on 32 cores. Three things cut that. One probed run of each check says which places it evaluates. Each mutant gets a short
-turn in every check before a long one in any. And checks are ordered by their kills per second so far. Of 78 mutants of `OnAck`
+turn in every check before a long one in any. And checks are ordered by their share of kills so far, over what a run costs. Of 78 mutants of `OnAck`
 and `Commit`, 33 were settled by the turns of 0.15 s and 16 more by those of 1.5 s, on a busy machine.
+
+With the store's 17 later checks, `--quick` killed 49 of those macros' 63 mutants in 78 s on 8 busy cores, after 110 s for the probed runs.
 
 **Survivors stay dear,** since only a whole run shows that one survives. Running several at once was considered and dropped: one that
 stops progress hides the others. Accepted survivors are therefore not run again.

@@ -20,8 +20,7 @@ type baseline struct {
 	reaches map[site]bool // what it evaluated; a mutant of anything else would pass it
 
 	// What its runs on mutants have achieved, under the lock of the campaign.
-	kills int
-	spent time.Duration
+	runs, kills int
 }
 
 // runBaseline runs c with a probe at each site that has a mutant.
@@ -72,7 +71,11 @@ func runBaseline(ctx context.Context, p *project.Project, c project.Check, mutan
 	return b, nil
 }
 
-// yield estimates the mutants that the check kills in a second.
-func (b *baseline) yield() float64 {
-	return float64(b.kills+1) / (b.spent + min(b.cost, time.Second)).Seconds()
+// yield estimates the mutants that the check kills in a second, in turns of this length or, if that is 0, in whole runs.
+func (b *baseline) yield(turn time.Duration) float64 {
+	cost := b.cost
+	if turn > 0 {
+		cost = min(cost, turn)
+	}
+	return float64(b.kills+1) / float64(b.runs+2) / cost.Seconds()
 }

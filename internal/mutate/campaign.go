@@ -66,7 +66,7 @@ func (c *campaign) round(ctx context.Context, open []*trial, turn time.Duration)
 	done, said := 0, time.Now()
 	for _, t := range open {
 		all.Go(func() error {
-			for _, b := range c.byYield(t.pending) {
+			for _, b := range c.byYield(t.pending, turn) {
 				if t.killedBy == "" && ctx.Err() == nil {
 					c.try(ctx, t, b, turn)
 				}
@@ -86,10 +86,10 @@ func (c *campaign) round(ctx context.Context, open []*trial, turn time.Duration)
 	_ = all.Wait()
 }
 
-func (c *campaign) byYield(checks []*baseline) []*baseline {
+func (c *campaign) byYield(checks []*baseline, turn time.Duration) []*baseline {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.SortedStableFunc(slices.Values(checks), func(a, b *baseline) int { return cmp.Compare(b.yield(), a.yield()) })
+	return slices.SortedStableFunc(slices.Values(checks), func(a, b *baseline) int { return cmp.Compare(b.yield(turn), a.yield(turn)) })
 }
 
 // try runs one check on a mutant.
@@ -107,17 +107,18 @@ func (c *campaign) try(ctx context.Context, t *trial, b *baseline, turn time.Dur
 		return
 	}
 	defer c.cores.Release(int64(opts.Workers))
-	start := time.Now()
 	killer, ended, outgrew := c.explore(ctx, t, b, opts, limit)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	b.spent += time.Since(start) * time.Duration(opts.Workers)
+	b.runs++
 	if killer != "" {
 		t.killedBy = killer
 		b.kills++
 	}
-	if outgrew = outgrew || !ended && turn == 0 && ctx.Err() == nil; outgrew {
+	// A whole run that passes its limit of time counts as one that passes its limit of states.
+	outgrew = outgrew || !ended && turn == 0 && ctx.Err() == nil
+	if outgrew {
 		t.outgrewIn = check.Name(b.Check)
 	}
 	if ended || outgrew {
