@@ -3,6 +3,12 @@
 (* operator. kv.tla declares their variables, and the processes that call them. *)
 EXTENDS Workload, Plots
 
+(* How an old message may come again. A refusal promises nothing, and a vote for another boot must be ignored. *)
+Variants(m) ==
+    CASE m.type = "ack"  -> {m, [m EXCEPT !.ok = FALSE, !.index = 0]}
+      [] m.type = "vote" -> {m, [m EXCEPT !.boot = -1]}
+      [] OTHER           -> {m}
+
 (*
 --mpcal Environment {
     macro Submit() {
@@ -74,10 +80,8 @@ EXTENDS Workload, Plots
         };
     }
 
-    \* A refusal promises nothing, so an acknowledgement may also come again as one.
     macro Repeat() {
-        with (c \in weather.copies, lane = <<c.body.from, "copy">>,
-              m \in {c.body} \cup (IF c.body.type = "ack" THEN {[c.body EXCEPT !.ok = FALSE, !.index = 0]} ELSE {})) {
+        with (c \in weather.copies, lane = <<c.body.from, "copy">>, m \in Variants(c.body)) {
             await Unparted(c.body.from, c.to);
             if (c.pulse) { pulseLinks[c.to] := LinkPut(pulseLinks[c.to], lane, m); }
             else { links[c.to] := LinkPut(links[c.to], lane, m); };

@@ -136,7 +136,20 @@ HollowHeir == Plot(<<
     Unheard({1}, Beating({3}, 1)),
     [Scene({3}, {}, 0, {1}, 2, <<>>, <<>>) EXCEPT !.beats = 1, !.settlings = 1]>>)
 
-LatePlots == {HollowHeir, ResentLate, SnapshotSentLate, LeadInTurn, RunsAgain}
+(* The leader is cut off in the middle of a snapshot. The next one has committed less than the hollow node. *)
+SnapshotIsOrphaned == Plot(<<
+    Calmly(Scene({3}, {1}, 1, {}, 1, <<"pay">>, <<>>)),
+    Unheard({3}, [Passage({2}, {}, 0) EXCEPT !.beats = 1]),
+    Interlude({1}, {2}, 1)>>)
+
+(* A deposed leader that owes a reply is sent a snapshot. *)
+DebtorFallsBehind == Plot(<<
+    Interlude({3}, {1}, 1),
+    Calmly(Scene({1}, {}, 0, {}, 1, <<"incr">>, <<>>)),
+    Calmly(Scene({1}, {2}, 1, {}, 2, <<>>, <<"set">>)),
+    Unheard({1, 2}, Beating({3}, 1))>>)
+
+LatePlots == {HollowHeir, SnapshotIsOrphaned, DebtorFallsBehind, ResentLate, SnapshotSentLate, LeadInTurn, RunsAgain}
 LeaderPlots == {CopyFails(1), CopyFails(2), VoterFails, LeadsAgain, HandsOver, StillWriting, StillReporting}
 RejoinPlots == {Forgets(1), Forgets(2), Returns, Deposed}
 FivePlots == {OldLeaderIsVisited, OldCandidateIsVisited}

@@ -7,7 +7,7 @@ EXTENDS Workload
 
 CONSTANT Node
 VARIABLES pc, links, pulseLinks, clients, operator, boots, chosen,
-          term, log, baseTerm, blank, applied, role, serving, sure, nonce, commit, votes, nonces, blanks,
+          term, log, baseTerm, blank, sent, applied, role, serving, sure, nonce, commit, votes, nonces, blanks,
           match, round, confirmed, echo, served, reads, later, writes
 
 IsMajority(nodes) == 2 * Cardinality(nodes) > Cardinality(Node)
@@ -117,7 +117,8 @@ CommitsNeedAQuorum ==
     [][\A n \in Node : (commit'[n] # commit[n] /\ Runs(n)) =>
         LET i == commit'[n]
             entry == LogAt(log[n], i)
-            copies == {n} \cup {p \in Node : match[n][p] >= i}
+            flushed == Flushed(sent)[n]
+            copies == {p \in Node : IF p = n THEN flushed.term = term[n] /\ flushed.index >= i ELSE match[n][p] >= i}
         IN /\ i > commit[n]
            /\ IF Reads(n, "more", LAMBDA m : m.term = term[n] /\ i = m.commit) THEN i <= Len(chosen)
               ELSE IF Leads(n)

@@ -33,6 +33,7 @@ Lockstep == (Prompt \cup {"Listen", "Receive", "scene"}) \ {"Admit"}
 (* A random walk would spend its faults and requests before anything is committed. *)
 Stormy == weather.lull = 0
 PacedFaults(n) == Stormy /\ 2 * FaultsSoFar < Len(chosen)
+FrequentFaults(n) == Stormy /\ FaultsSoFar <= 2 * Len(chosen)
 PacedMenu(c, i) == IF Stormy /\ (AtRest \/ Cardinality(DOMAIN monitor.pending) < 5) THEN Choices ELSE {}
 PacedHangUps == Len(chosen) % 4 = 0
 PacedOrders(i) == Stormy /\ 4 * i < Len(chosen)

@@ -9,64 +9,131 @@ const (
 
 // All is every mistake that the store's tests must be able to find.
 var All = []Plant{
+	// Commands, request ids and replies.
+	{
+		Name:   "incr-subtracts",
+		Edits:  []Edit{{"ToInt(old) + by", "ToInt(old) - by"}},
+		Config: "commands.cfg", File: "Commands.tla",
+	},
+	{
+		Name:   "exists-counts-a-key-once",
+		Edits:  []Edit{{`{i \in 1..Words(c) : Word(c, i) \in DOMAIN t}`, `Keys(c) \cap DOMAIN t`}},
+		Config: "commands.cfg", File: "Commands.tla",
+	},
+	{
+		Name:   "ticket-off-by-one",
+		Edits:  []Edit{{"c.ticket < LogBase(ids)", "c.ticket + 1 < LogBase(ids)"}},
+		Config: "once.cfg",
+	},
+	{
+		Name:   "apply-passes-pipelined-read",
+		Edits:  []Edit{{`await later = <<>> \/ Head(later).index > applied;`, ""}},
+		Config: "pipeline.cfg",
+	},
+	{
+		Name:   "read-passes-pipelined-read",
+		Edits:  []Edit{{`await later = <<>> \/ Head(later).round > confirmed \/ Head(later).index > applied;`, ""}},
+		Config: "pipeline.cfg",
+	},
+	{
+		Name:   "redirect-does-not-bar",
+		Edits:  []Edit{{`if (r.conn \in DOMAIN conns) { conns[r.conn] := Barred; };`, ""}},
+		Config: "pipeline.cfg",
+	},
+	{
+		Name:   "timed-out-write-says-moved",
+		Edits:  []Edit{{"await patience; Respond(w, Unknown);", "await patience; Redirect(w);"}},
+		Config: "pipeline.cfg",
+	},
+	{
+		Name:   "retry-is-refused-for-memory",
+		Edits:  []Edit{{`noRoom /\ IsNewId(r.body, replies, ids, log, applied)`, "noRoom"}},
+		Config: "full.cfg",
+	},
+
 	// Replication, reads and snapshots.
+	{
+		Name:   "read-quorum-of-two",
+		Edits:  []Edit{{"Cardinality(quick) + 1 >= Majority", "quick # {}"}},
+		Config: "walk5.cfg", Five: true,
+	},
+	{
+		Name:   "half-is-a-majority",
+		Edits:  []Edit{{`Replicas \div 2 + 1`, `(Replicas + 1) \div 2`}},
+		Config: "walk4.cfg",
+	},
+	{
+		Name:   "follower-commits-past-match",
+		Edits:  []Edit{{"Min(m.commit, last)", "Min(m.commit, LogLast(log))"}},
+		Config: "elections.cfg",
+	},
+	{
+		Name:   "snapshot-merged-into-table",
+		Edits:  []Edit{{"table := <<>>;", ""}},
+		Config: "catchup.cfg",
+	},
 	{
 		Name:   "commit-an-older-term",
 		Edits:  []Edit{{`stored[p] > commit /\ stored[p] >= first`, "stored[p] > commit"}},
-		Config: "late.cfg", Breaks: "NothingCommittedIsLost",
+		Config: "walk3.cfg",
 	},
 	{
 		Name:   "read-before-first-commit",
 		Edits:  []Edit{{`~serving /\ applied = LogLast(log)`, "~serving"}},
-		Config: "leaders.cfg", Breaks: "HistoryIsLinearizable",
+		Config: "pipeline.cfg",
 	},
 	{
 		Name:   "read-without-a-round",
 		Edits:  []Edit{{`reads # <<>> /\ Head(reads).round <= confirmed`, "reads # <<>>"}},
-		Config: "rejoin3.cfg", Breaks: "HistoryIsLinearizable",
+		Config: "pipeline.cfg",
 	},
 	{
 		Name:   "read-on-an-earlier-round",
 		Edits:  []Edit{{"round |-> round + 1, cmd", "round |-> round, cmd"}},
-		Config: "rejoin3.cfg", Breaks: "HistoryIsLinearizable",
+		Config: "pipeline.cfg",
 	},
 	{
 		Name:   "late-append-cuts",
 		Edits:  []Edit{{`last > m.index /\ ~HasEntry(log, baseTerm, last, m.entries[Len(m.entries)].term)`, "last > m.index"}},
-		Config: "late.cfg", Breaks: "CommittedEntriesAreKept",
+		Config: "elections.cfg",
 	},
 	{
 		Name:   "late-snapshot-cuts",
 		Edits:  []Edit{{`else if (applied # Hollow /\ HasEntry(log, baseTerm, m.index, m.logTerm)) { Ack(m, TRUE, m.index); }`, ""}},
-		Config: "catchup.cfg", Breaks: "LogsOnlyGrow",
+		Config: "catchup.cfg",
 	},
 	{
 		Name:   "ids-missing-from-snapshot",
 		Edits:  []Edit{{"replies |-> replies, ids |-> ids, bytes |-> onceBytes", "replies |-> <<>>, ids |-> NewLog(LogBase(ids)), bytes |-> 0"}},
-		Config: "snapshot.cfg", Breaks: "TablesFollowTheLog", Simulated: true,
+		Config: "catchup.cfg", Simulated: true,
 	},
 
 	// The rule for old and empty disks, with one part left out.
 	{
+		Name:   "empty-disks-elect",
+		Edits:  []Edit{{`nodes = Node /\ Cardinality(blanks) < Majority`, "nodes = Node"}},
+		Config: "blank.cfg",
+	},
+	{
 		Name:   "trusting", // a restarted node is sure at once
 		Edits:  []Edit{{`state = "founded" \/ state = "intact"`, "TRUE"}},
-		Config: "rejoin3.cfg", Breaks: "CommittedEntriesAreKept",
+		Config: "walk3.cfg",
 	},
 	{
 		Name:   "nobarrier", // a committed entry makes it sure without naming it
 		Edits:  []Edit{{`e.term = term /\ e.cmd.args[self] = FromInt(nonce)`, "e.term = term"}},
-		Config: "rejoin3.cfg", Breaks: "NothingCommittedIsLost",
+		Config: "walk3.cfg",
 	},
 	{
 		Name: "uncommitted", // the entry that names it need not be committed
 		Edits: []Edit{{appended, appended + ` with (e = m.entries[Len(m.entries)]) {
 			if (~sure /\ e.cmd.op = "join" /\ e.term = term /\ e.cmd.args[self] = FromInt(nonce)) { BecomeSure(); }; };`}},
-		Config: "rejoin3.cfg", Breaks: "NothingCommittedIsLost",
+		Config: "walk3.cfg",
 	},
 	{
 		Name:   "unnamed", // an unsure node votes in a campaign that did not name it
 		Edits:  []Edit{{`sure \/ m.names[self] = nonce`, "TRUE"}},
-		Config: "rejoin5.cfg", Breaks: "LogsMatch", Five: true,
+		Config: "reboots.cfg", Five: true,
 	},
 	{
 		Name: "reask", // it tells the candidate its new nonce, and is asked again in the same term
@@ -78,43 +145,43 @@ var All = []Plant{
 				                index |-> LogLast(log), logTerm |-> LastTerm(log, baseTerm), names |-> nonces];
 			}; } \* A node votes only`},
 		},
-		Config: "rejoin5.cfg", Breaks: "LogsMatch", Five: true,
+		Config: "walk3.cfg", Five: true,
 	},
 	{
 		Name:   "anyentry", // its acknowledgement counts for an entry that does not name it
 		Edits:  []Edit{{` /\ (nonces[q] = 0 \/ nonces[q] = named[q])`, ""}},
-		Config: "rejoin5.cfg", Breaks: "CommittedEntriesAgree", Five: true,
+		Config: "reboots.cfg", Five: true,
 	},
 	{
 		Name:   "vote-from-before-restart",
 		Edits:  []Edit{{`role = "candidate" /\ m.boot = nonce`, `role = "candidate"`}},
-		Config: "late.cfg", Breaks: "NothingCommittedIsLost",
+		Config: "reboots.cfg",
 	},
 	{
 		Name:   "unsure-node-confirms-a-read",
 		Edits:  []Edit{{"ok |-> sure]", "ok |-> TRUE]"}},
-		Config: "walk3.cfg", Breaks: "MessagesAreHonest",
+		Config: "walk3.cfg",
 	},
 
 	// Splits: each is harmless if every step is flushed at once.
 	{
 		Name:   "early-vote",
 		Edits:  []Edit{{`net[m.from] := [type |-> "vote"`, `early[m.from] := [type |-> "vote"`}},
-		Config: "leaders.cfg", Breaks: "OneLeaderPerTerm", Split: true,
+		Config: "walk3.cfg", Split: true,
 	},
 	{
 		Name:   "early-acknowledgement",
 		Edits:  []Edit{{`net[m.from] := [type |-> "ack"`, `early[m.from] := [type |-> "ack"`}},
-		Config: "leaders.cfg", Breaks: "CommittedEntriesAreKept", Split: true,
+		Config: "walk3.cfg", Split: true,
 	},
 	{
 		Name:   "leader-counts-unflushed",
 		Edits:  []Edit{{ownCopy, "own = sent.index"}},
-		Config: "leaders.cfg", Breaks: "CommittedEntriesAreKept", Split: true,
+		Config: "walk3.cfg", Split: true,
 	},
 	{
 		Name:   "leader-counts-overwritten",
 		Edits:  []Edit{{ownCopy, "own = Flushed(sent).index"}},
-		Config: "leaders.cfg", Breaks: "CommittedEntriesAreKept", Split: true,
+		Config: "leaders.cfg", Split: true,
 	},
 }

@@ -3,25 +3,27 @@
 package storeplant
 
 import (
+	"cmp"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"instep/internal/project"
 )
 
-// Edit replaces a text that occurs exactly once in the design's root module.
+// Edit replaces a text that occurs exactly once in a module of the design.
 type Edit struct{ Old, New string }
 
 // Plant is one mistake, and what catches it. The zero value changes nothing.
 type Plant struct {
-	Name  string
-	Edits []Edit
-	// A search of Config finds a violation of the invariant that Breaks names.
-	Config, Breaks string
-	Five           bool // it needs five nodes
-	Split          bool // the judge of splits must refuse it
-	Simulated      bool // the simulator must catch it in every test run
+	Name      string
+	File      string // the module to edit, if it is not the root
+	Edits     []Edit
+	Config    string // a configuration of the store that finds it
+	Five      bool   // it needs five nodes
+	Split     bool   // the judge of splits must refuse it
+	Simulated bool   // the simulator must catch it in every test run
 }
 
 // Copy writes the design in the folder from, with the mistake, to the folder to.
@@ -34,7 +36,8 @@ func (p Plant) Copy(from, to string) (*project.Project, error) {
 	if err != nil {
 		return nil, err
 	}
-	source, err := os.ReadFile(copied.Module)
+	module := filepath.Join(to, cmp.Or(p.File, filepath.Base(copied.Module)))
+	source, err := os.ReadFile(module)
 	if err != nil {
 		return nil, err
 	}
@@ -45,5 +48,5 @@ func (p Plant) Copy(from, to string) (*project.Project, error) {
 		}
 		text = strings.Replace(text, e.Old, e.New, 1)
 	}
-	return copied, os.WriteFile(copied.Module, []byte(text), 0o600)
+	return copied, os.WriteFile(module, []byte(text), 0o600)
 }
