@@ -245,3 +245,25 @@ func TestAFailedFlushInRecoveryErasesTheWitness(t *testing.T) {
 	m.Disk.Failing = false
 	r.expect(m, record.Unknown, 5)
 }
+
+// The bit is wrong only in the cache, so the block is whole again after a power cut.
+func TestABlockAtWhichTheLogWasCutNeverComesBack(t *testing.T) {
+	for seed := range uint64(20) {
+		r := newRig(t, seed, 1, 1, node.KindLink)
+		r.options.Retain = 256 << 10
+		m := r.Machines[0]
+		m.Start()
+		r.add(0, 5)
+		r.Run(10 * time.Millisecond)
+		m.Hang(true)
+		from := m.Host.Stats().Log.Position
+		r.clients[0].add(1)
+		r.Run(10 * time.Millisecond)
+		m.Kill()
+		m.Disk.Rot(record.SegmentName(1), from+15)
+		m.Start()
+		total := r.add(0, 100)
+		m.PowerCut()
+		r.expect(m, record.Unknown, total)
+	}
+}

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"io/fs"
 	"slices"
 	"strconv"
 
@@ -68,38 +69,58 @@ func (r *recovery) cut() error {
 	if err := r.dropSegments(last.Number); err != nil {
 		return err
 	}
-	r.keepSegments(last.Number)
-	if err := r.rewrite(); err != nil {
-		return err
-	}
 	for _, number := range slices.Compact(r.damaged) {
 		if err := r.found.copy(number); err != nil {
 			return err
 		}
 	}
-	return nil
+	if err := r.keepSegments(last.Number); err != nil {
+		return err
+	}
+	if err := r.voidTail(); err != nil {
+		return err
+	}
+	return r.rewrite()
 }
 
-// keepSegments lists the segment files up to a number. One without a header counts as empty.
-func (r *recovery) keepSegments(last int) {
-	start := r.place.Position
+// keepSegments takes over the segments up to a number, and sets aside those that have no header at all.
+func (r *recovery) keepSegments(last int) error {
+	end := r.place.Position
 	for _, number := range slices.Backward(r.folder.Numbers) {
 		if number > last {
 			continue
 		}
-		if i := slices.IndexFunc(r.folder.Segments, func(s record.Segment) bool { return s.Number == number }); i >= 0 {
-			s := &r.folder.Segments[i]
-			if !s.Headless && !record.SameSchema(s.Schema, r.Schema) {
-				r.changed = max(r.changed, start+1)
+		i := slices.IndexFunc(r.folder.Segments, func(s record.Segment) bool { return s.Number == number })
+		if i < 0 {
+			if err := r.found.move(record.SegmentName(number)); err != nil {
+				return err
 			}
-			if s.Boot != nil && s.Boot.Salvaged {
-				r.wholeFrom = max(r.wholeFrom, s.Start.Position)
-			}
-			start = min(start, s.Start.Position)
+			continue
 		}
-		r.kept = append(r.kept, keptSegment{number, start})
+		s := &r.folder.Segments[i]
+		if !s.Headless && !record.SameSchema(s.Schema, r.Schema) {
+			r.changed = max(r.changed, end+1)
+		}
+		if s.Boot != nil && s.Boot.Salvaged {
+			r.wholeFrom = max(r.wholeFrom, s.Start.Position)
+		}
+		end = min(end, s.Start.Position)
+		r.kept = append(r.kept, keptSegment{number, end})
 	}
 	slices.Reverse(r.kept)
+	return nil
+}
+
+// voidTail has rewrite blank the length of the block at which the log is cut. If it was only
+// a read of that block that failed, a later one would follow it past the start of the next segment.
+func (r *recovery) voidTail() error {
+	const length = "\x00\x00\x00\x00"
+	in := r.reader
+	info, err := fs.Stat(r.Disk, record.SegmentName(in.Segment.Number))
+	if err == nil && !r.vouched && in.Offset()+int64(len(length)) <= info.Size() {
+		r.unflushed = append(r.unflushed, rawBlock{segment: in.Segment.Number, offset: in.Offset(), bytes: length})
+	}
+	return err
 }
 
 // rewrite writes again the blocks that no flush is known to have covered, and flushes them.
