@@ -179,6 +179,9 @@ func (s *striker) damage(fault sim.Fault) {
 		s.note(host, afterWipe)
 	case sim.Rollback:
 		m.Disk.Restore(s.copy)
+		if n := s.nodes[s.fragile]; slices.Equal(n.struck, afterWipe) {
+			n.struck = afterDamage // the node may never see a wipe that the copy has undone
+		}
 		s.note(host, afterRollback)
 	default:
 		m.Disk.Restore(s.flipBit(m.Disk.Copy()))
