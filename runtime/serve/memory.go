@@ -2,6 +2,7 @@ package serve
 
 import (
 	"context"
+	"time"
 
 	"instep/runtime/budget"
 	"instep/runtime/node"
@@ -30,12 +31,13 @@ func (s *server) watchMemory() {
 		}
 		go s.do(context.Background(), s.followMemory) //nolint:errcheck // it fails only if the host has stopped
 	}
+	var warned time.Time
 	s.memory.OnPressure = func(r budget.Reading) {
-		log := s.config.Log.Info
-		if r.Pressure == node.MemoryFull {
-			log = s.config.Log.Warn
+		// Queues that fill and drain can change the pressure several times a second.
+		if r.Pressure == node.MemoryFull && time.Since(warned) >= time.Minute {
+			warned = time.Now()
+			s.config.Log.Warn("memory is full", "used_mib", r.Used>>20, "budget_mib", r.Budget>>20)
 		}
-		log("memory is "+r.Pressure.String(), "used_mib", r.Used>>20, "budget_mib", r.Budget>>20)
 		go s.do(context.Background(), s.followMemory) //nolint:errcheck // as above
 	}
 	s.closers = append(s.closers, s.memory.Start())
