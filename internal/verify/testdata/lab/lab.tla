@@ -45,7 +45,7 @@ Node == 1..3
         if (LogLast(log) > LogBase(log) + 3) { log := LogTruncate(log, LogLast(log) - 1); log := LogDrop(log, LogBase(log) + 1); };
         byNumber := Remove(byNumber, n % 7);
         members := members \ {x \in members : x % 3 = 0};
-        stamp := <<fresh, clock[self]>>;
+        stamp := <<fresh, IF memory = 0 THEN clock[self] ELSE 0>>;
     }
 
     macro Serve() {
@@ -55,7 +55,7 @@ Node == 1..3
         };
     }
 
-    archetype Member(ref net[_], ref early[_], ref port[_], ref closed[_], ref boot[_], ref clock[_], ref fresh, ref tick, ref slow)
+    archetype Member(ref net[_], ref early[_], ref port[_], ref closed[_], ref boot[_], ref clock[_], ref fresh, ref tick, ref slow, ref memory)
     variables
         n = 0,            \* @durable
         log = NewLog(0),  \* @durable
@@ -78,12 +78,13 @@ Node == 1..3
         links = Links(Node),
         \* @type: Int -> Int;
         clients = Ports(Node),
-        boots = Boots(Node), clocks = [p \in Node |-> 0], nonces = 0, tick = 1, slow = 1;
+        boots = Boots(Node), clocks = [p \in Node |-> 0], nonces = 0, tick = 1, slow = 1, gauge = 0;
 
     process (P \in Node) == instance Member(ref links[_], ref links[_], ref clients[_], ref clients[_], ref boots[_],
-                                            ref clocks[_], ref nonces, ref tick, ref slow)
+                                            ref clocks[_], ref nonces, ref tick, ref slow, ref gauge)
         mapping @1[_] via Link mapping @2[_] via EarlyLink mapping @3[_] via Port mapping @4[_] via PortClosed
-        mapping @5[_] via Boot mapping @6[_] via Clock mapping @7 via Nonce mapping @8 via Timer mapping @9 via Timer;
+        mapping @5[_] via Boot mapping @6[_] via Clock mapping @7 via Nonce mapping @8 via Timer mapping @9 via Timer
+        mapping @10 via MemoryPressure;
 }
 *)
 Behind == \A p, q \in Node : heard[p][q] <= n[q]
