@@ -30,7 +30,8 @@ So each piece has a live bucket, and the present values of the keys in the entri
 at least as new as its cursor, and once the cursor reaches the leader's `applied`, the tables are equal. The number of pieces is fixed, whatever is written.
 
 On a full network the pieces would still fall behind by the size of the buckets, so writers get one window of credit for each piece. A follower with a
-slow network therefore slows a group of bulk writers while its snapshot lasts, to no less than 2.5 MiB a second. One that stops releases them within 2 s.
+slow network therefore slows a group of bulk writers while its snapshot lasts, to no less than 2.5 MiB a second. One that stops releases them within 2 s. The credit was
+at first one number for all followers. With two snapshots at once, the quicker one let writers outrun the other, which began again twice.
 
 The follower drops its table at the first piece, or a full host could never take one. That is safe because it lacks a committed entry, and so cannot be
 elected. A first draft let it go on taking entries meanwhile, but then it could have the longest log of a majority and be unable to lead. It now takes
