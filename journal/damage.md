@@ -60,7 +60,8 @@ cost `Byte` and `Uint` their inlining, which passing it as a parameter keeps.
 
 Each old fault was put back in turn, with 300 seeds of three nodes. The simulator failed 2 seeds without the rewrite, 4 with a whole host blanked, and 5 of its first 253 without the budget.
 
-Five minutes of fuzzing found nothing, in 42,600 recoveries of spoilt folders and 15 million inputs to the readers. 5,000 seeds of the simulator found two faults in the new code:
+Five minutes of fuzzing found nothing, in 42,600 recoveries of spoilt folders and 15 million inputs to the readers. 12,000 seeds of the simulator found three faults in the new code:
 
 - A block that failed one read, and was whole after a power cut, led the reader past the place where the log had been cut. Recovery now blanks its length.
 - A segment with neither its header nor the copy was silently truncated, and stayed to fail every check. It is now set aside.
+- That left a hole, at which checking stopped for good. The segments before a hole now go, as after any damage, and the verdict has a gap.

@@ -267,3 +267,17 @@ func TestABlockAtWhichTheLogWasCutNeverComesBack(t *testing.T) {
 		r.expect(m, record.Unknown, total)
 	}
 }
+
+func TestAHoleInAnOldRecordingIsClearedAway(t *testing.T) {
+	r, m := single(t)
+	for range 3 {
+		m.Stop()
+		m.Start()
+	}
+	m.Stop()
+	files := m.Disk.Copy()
+	clear(files[record.SegmentName(2)])
+	m.Disk.Restore(files)
+	r.expect(m, record.Intact, 5)
+	r.expectMended(m)
+}

@@ -104,6 +104,10 @@ func (r *recovery) keepSegments(last int) error {
 		if s.Boot != nil && s.Boot.Salvaged {
 			r.wholeFrom = max(r.wholeFrom, s.Start.Position)
 		}
+		if len(r.kept) > 0 && r.kept[len(r.kept)-1].number != number+1 {
+			r.Logger.Warn("a segment is missing, so those before it will be deleted", "file", record.SegmentName(number+1))
+			r.wholeFrom = max(r.wholeFrom, end)
+		}
 		end = min(end, s.Start.Position)
 		r.kept = append(r.kept, keptSegment{number, end})
 	}
