@@ -77,7 +77,7 @@ func (s *contender) enter(ctx context.Context) error {
 	if err := s.preload(ctx); err != nil {
 		return err
 	}
-	top, err := s.offer(ctx, s.shape, 2*s.Slice)
+	top, err := s.offer(ctx, s.shape, 4*s.Slice)
 	s.offered = 0.7 * top.rate
 	return errors.Join(err, s.park())
 }

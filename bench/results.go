@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -91,15 +92,18 @@ func ratio(a, b *series) string {
 	return fmt.Sprintf("%.2f (%.2f–%.2f)", a.median()/b.median(), slices.Min(a.Values)/slices.Max(b.Values), slices.Max(a.Values)/slices.Min(b.Values))
 }
 
-// pairedRatio is the median of the rounds' ratios, and the range of their middle half.
+// pairedRatio is the geometric mean of the rounds' ratios, and the range of two standard errors around it.
 func pairedRatio(a, b *series) string {
-	var ratios series
+	var sum, squares, n float64
 	for i := range min(len(a.Values), len(b.Values)) {
-		ratios.Values = append(ratios.Values, a.Values[i]/b.Values[i])
+		x := math.Log(a.Values[i] / b.Values[i])
+		sum += x
+		squares += x * x
+		n++
 	}
-	slices.Sort(ratios.Values)
-	quarter := len(ratios.Values) / 4
-	return fmt.Sprintf("%.2f (%.2f–%.2f)", ratios.median(), ratios.Values[quarter], ratios.Values[len(ratios.Values)-1-quarter])
+	mean := sum / n
+	margin := 2 * math.Sqrt(max(squares/n-mean*mean, 0)/max(n-1, 1))
+	return fmt.Sprintf("%.2f (%.2f–%.2f)", math.Exp(mean), math.Exp(mean-margin), math.Exp(mean+margin))
 }
 
 // String has a table for each case, with the median and the range of each figure.

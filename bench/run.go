@@ -21,14 +21,15 @@ type runCmd struct {
 	Cases   []string      `placeholder:"NAME" help:"The cases to run (default: all)."`
 	Systems []string      `placeholder:"NAME" help:"Of instep, etcd, dragonboat, map, valkey and floor, the ones to run (default: all)."`
 	Try     []string      `sep:"none" placeholder:"SYSTEM" help:"Run this in place of a case's own systems, such as 'etcd hosts=5 --ride'. It can be repeated."`
-	Rounds  int           `help:"How often each case runs on each system (default: 3, or 12 with --paired)."`
+	Rounds  int           `help:"How often each case runs on each system (default: 3, or 12 after each start with --paired)."`
 	Probe   time.Duration `default:"2s" help:"The length of a probe of the search."`
 	Hold    time.Duration `default:"60s" help:"How long a rate must be held to count."`
 	Rate    float64       `help:"With --quick, also offer this rate in an open loop."`
 	Quick   bool          `help:"Run only the closed loop with which a search begins."`
 	Verify  bool          `help:"Check instep's recording after each trial."`
 	Paired  bool          `help:"Keep a case's systems up together, give them short slices in turn, and compare each round's figures."`
-	Slice   time.Duration `default:"1s" help:"With --paired, the length of a slice."`
+	Starts  int           `help:"With --paired, how often the systems start afresh, since no two starts place memory and leaders alike (default: 4, or 1 if --rounds is given)."`
+	Slice   time.Duration `default:"500ms" help:"With --paired, the length of a slice."`
 	Within  time.Duration `help:"With --paired, follow the rate at which p99 is this, in place of a closed loop."`
 	Keys    int           `help:"The number of keys, if not the case's own."`
 
@@ -70,7 +71,10 @@ func (c *runCmd) Run(ctx context.Context) (err error) {
 		trials[i].threads = c.Threads
 	}
 	if c.results.Paired = c.Paired; c.Paired {
-		c.Rounds = cmp.Or(c.Rounds, 12)
+		if c.Rounds == 0 {
+			c.Rounds = 12
+			c.Starts = cmp.Or(c.Starts, 4)
+		}
 		err = c.caseByCase(ctx, trials)
 	} else {
 		c.Rounds = cmp.Or(c.Rounds, 3)
@@ -106,7 +110,9 @@ func (c *runCmd) caseByCase(ctx context.Context, trials []trial) (err error) {
 		for i := range end {
 			trials[i].firstPort += i * portsPerSystem
 		}
-		err = errors.Join(err, c.runPaired(ctx, trials[:end]))
+		for range max(c.Starts, 1) {
+			err = errors.Join(err, c.runPaired(ctx, trials[:end]))
+		}
 		trials = trials[end:]
 	}
 	return err

@@ -148,7 +148,7 @@ func (t *trial) offer(ctx context.Context, shape load.Shape, d time.Duration) (s
 }
 
 func (t *trial) offerRedis(ctx context.Context, shape load.Shape, d time.Duration) (sample, error) {
-	shape.Warm, shape.Duration, shape.Seed = warmUp, d, rand.Uint64()
+	shape.Warm, shape.Duration, shape.Seed = min(warmUp, d/2), d, rand.Uint64()
 	before, start := t.servers.cpu(), time.Now()
 	r, err := t.generator.Run(ctx, shape)
 	if err != nil {
