@@ -1,6 +1,7 @@
 package storesim
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -30,7 +31,7 @@ type totals struct {
 // Main is the program that runs a range of seeds on a compiled design, whose source is at path.
 func Main(design *node.Design, path string) {
 	first, count := flag.Uint64("first", 1, "the first seed"), flag.Uint64("seeds", 1, "how many seeds")
-	overload := flag.Bool("overload", false, "overload the store, in place of injecting faults")
+	overload := flag.Bool("overload", false, "overload the store and hang a follower, in place of random faults")
 	flag.Parse()
 	debug.SetGCPercent(400) // a run keeps little
 	source, err := verify.Open(path, len(design.Schema.Nodes))
@@ -39,7 +40,8 @@ func Main(design *node.Design, path string) {
 		os.Exit(2)
 	}
 	if *overload {
-		if err := (Store{design, source}).Overload(*first); err != nil {
+		store := Store{design, source}
+		if err := errors.Join(store.Overload(*first), store.HangFollower(*first)); err != nil {
 			fmt.Println(err)
 			os.Exit(1)
 		}

@@ -27,15 +27,13 @@ const (
 	catchUpTime   = time.Minute
 )
 
-// Overload writes to one group faster than its network can carry, and then wipes a follower. It fails
-// unless the leader stays, every write succeeds, small ones do not queue, and the follower catches up.
-func (s Store) Overload(seed uint64) error {
+// startGroup starts one group on a slow network, and waits until it serves.
+func (s Store) startGroup(seed uint64) (*run, error) {
 	w := sim.NewWorld(seed)
 	w.Bandwidth = bandwidth
-	replicas := len(s.Design.Schema.Nodes)
-	file, err := deploy.Place(deploy.Plan{Groups: 1, Replicas: replicas, Layout: deploy.NodeLayout, Port: 7000})
+	file, err := deploy.Place(deploy.Plan{Groups: 1, Replicas: len(s.Design.Schema.Nodes), Layout: deploy.NodeLayout, Port: 7000})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	r := &run{file: file}
 	r.Cluster = w.NewCluster(file, func(cfg *host.Config) {
@@ -45,7 +43,35 @@ func (s Store) Overload(seed uint64) error {
 	})
 	r.StartAll()
 	if !r.Until(recoveryTime, r.whole) {
-		return cmp.Or(r.Err, errors.New("a new cluster does not serve"))
+		return nil, cmp.Or(r.Err, errors.New("a new cluster does not serve"))
+	}
+	return r, nil
+}
+
+// HangFollower overwrites a few keys while one follower's flushes hang. It fails if the leader's state grows with what is written.
+func (s Store) HangFollower(seed uint64) error {
+	r, err := s.startGroup(seed)
+	if err != nil {
+		return err
+	}
+	leader := r.Machines[r.leader()]
+	r.Machines[(r.leader()+1)%len(r.Machines)].Hang(true)
+	r.newWriter(16<<10, heavyDepth, lightPatience)
+	r.Run(4 * time.Second)
+	// A checkpoint has the whole state, with the entries that are kept.
+	log := leader.Host.Stats().Log
+	if log.Checkpoints == 0 || log.CheckpointBytes/log.Checkpoints > 4<<20 {
+		return fmt.Errorf("for %d bytes of log, the leader wrote %d checkpoints of %d bytes in all", log.Bytes, log.Checkpoints, log.CheckpointBytes)
+	}
+	return r.Err
+}
+
+// Overload writes to one group faster than its network can carry, and then wipes a follower. It fails
+// unless the leader stays, every write succeeds, small ones do not queue, and the follower catches up.
+func (s Store) Overload(seed uint64) error {
+	r, err := s.startGroup(seed)
+	if err != nil {
+		return err
 	}
 	leader := r.Machines[r.leader()]
 	term := leader.Host.Nodes()[0].Status.Term
@@ -55,7 +81,7 @@ func (s Store) Overload(seed uint64) error {
 	r.newWriter(1, 1, lightPatience)
 	r.Run(5 * time.Second)
 
-	wiped := r.Machines[(r.leader()+1)%replicas]
+	wiped := r.Machines[(r.leader()+1)%len(r.Machines)]
 	wiped.Kill()
 	wiped.Disk.Restore(nil)
 	wiped.Start()
@@ -105,7 +131,10 @@ func (w *writer) Received(p []byte) (used int) {
 			w.Err = cmp.Or(w.Err, fmt.Errorf("at %v a write of %d bytes got %q after %v", w.Now(), len(w.value), reply, took))
 		}
 		w.sent = w.sent[1:]
-		w.write()
+		// A store that refuses at once would otherwise be sent megabytes every microsecond.
+		if w.Err == nil {
+			w.write()
+		}
 	}
 }
 
