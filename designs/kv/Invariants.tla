@@ -4,9 +4,9 @@
 EXTENDS Workload
 
 CONSTANTS Node, Majority, OnceBytes
-VARIABLES clients, boots, monitor, chosen, owed, node,
+VARIABLES clients, operator, boots, monitor, chosen, owed, node, ordered,
           term, log, baseTerm, blank, applied, table, replies, ids, onceBytes,
-          role, serving, sure, nonce, commit, nonces, blanks, match, round, confirmed, served, reads, later, writes
+          role, serving, sure, nonce, commit, nonces, blanks, match, round, confirmed, served, reads, later, writes, conns
 
 Leaders == {n \in Node : role[n] = "leader"}
 Started == {n \in Node : role[n] # "new" \/ sure[n] \/ nonce[n] # 0}
@@ -34,6 +34,12 @@ NoRequestIsLost ==
             inPort == {r \in clients[n].requests \cup clients[n].replies : Own(r)}
         IN /\ {<<r.conn, r.seq>> : r \in Elements(queued) \cup inPort} = Elements(owed[c])
            /\ Len(queued) + Cardinality(inPort) = Len(owed[c])
+
+(* A node keeps nothing for a connection whose closing it has read, and tells the operator whether it knows an order. *)
+PortsAreInOrder ==
+    \A n \in Node :
+        /\ DOMAIN conns[n] \subseteq clients[n].open \cup clients[n].closed
+        /\ \A r \in operator[n].replies : r.body = (ordered[r.conn] # "other")
 
 (********************************** Leaders **********************************)
 

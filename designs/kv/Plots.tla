@@ -142,12 +142,14 @@ SnapshotIsOrphaned == Plot(<<
     Unheard({3}, [Passage({2}, {}, 0) EXCEPT !.beats = 1]),
     Interlude({1}, {2}, 1)>>)
 
-(* A deposed leader that owes a reply is sent a snapshot. *)
+(* A deposed leader that owes replies is sent a snapshot, and then learns of further commits. *)
 DebtorFallsBehind == Plot(<<
     Interlude({3}, {1}, 1),
-    Calmly(Scene({1}, {}, 0, {}, 1, <<"incr">>, <<>>)),
+    Calmly(Scene({1}, {}, 0, {}, 1, <<"incr", "incr">>, <<>>)),
     Calmly(Scene({1}, {2}, 1, {}, 2, <<>>, <<"set">>)),
-    Unheard({1, 2}, Beating({3}, 1))>>)
+    Unheard({1, 2}, Beating({3}, 1)),
+    Calmly(Scene({3}, {}, 0, {}, 2, <<>>, <<"set">>)),
+    Beating({3}, 1)>>)
 
 LatePlots == {HollowHeir, SnapshotIsOrphaned, DebtorFallsBehind, ResentLate, SnapshotSentLate, LeadInTurn, RunsAgain}
 LeaderPlots == {CopyFails(1), CopyFails(2), VoterFails, LeadsAgain, HandsOver, StillWriting, StillReporting}

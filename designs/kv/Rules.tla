@@ -8,7 +8,7 @@ EXTENDS Workload
 CONSTANT Node
 VARIABLES pc, links, pulseLinks, clients, operator, boots, chosen,
           term, log, baseTerm, blank, sent, applied, role, serving, sure, nonce, commit, votes, nonces, blanks,
-          match, round, confirmed, echo, served, reads, later, writes
+          pressure, crowded, draining, match, round, confirmed, echo, served, reads, later, writes
 
 IsMajority(nodes) == 2 * Cardinality(nodes) > Cardinality(Node)
 
@@ -41,6 +41,16 @@ Notes(n, m) == nonces'[n][m.from] = m.nonce /\ (m.blank => m.from \in blanks'[n]
 (* How far a message shows its sender's log. *)
 Extent(m) == IF m.type = "append" THEN m.index + Len(m.entries) ELSE m.index
 
+(* A piece has every key that changed since the follower's last one. The final piece leaves nothing to come. *)
+IsWholePiece(m) ==
+    LET before == StoreAt(chosen, m.cursor.at).data
+        after == StoreAt(chosen, m.last).data
+        Value(data, key) == GET(data, <<key>>).reply
+    IN /\ m.cursor.term = m.term
+       /\ \A key \in DOMAIN before \cup DOMAIN after :
+            Value(before, key) # Value(after, key) => key \in DOMAIN m.changed \cup m.gone
+       /\ m.once # <<>> => m.last = m.index /\ m.cursor.i + 1 >= m.cursor.n
+
 (* What a message says of its sender is true. *)
 IsHonest(n, m) ==
     /\ m.from = n /\ m.term = term'[n]
@@ -50,6 +60,8 @@ IsHonest(n, m) ==
     /\ m.type = "confirm" => Reads(n, "probe", LAMBDA p : p.term = m.term /\ p.round = m.round) /\ (m.ok => sure[n])
     /\ m.type = "report" => /\ m.round = 0 \/ Reads(n, "beat", LAMBDA p : p.term = m.term /\ p.round = m.round)
                             /\ m.ok => sure[n]
+                            /\ m.full = (pressure'[n] = MemoryFull)
+    /\ m.type = "piece" => IsWholePiece(m)
     /\ m.type = "more" => m.commit = commit'[n]
     /\ (m.type = "ack" /\ m.ok) => \E a \in Read(n) : a.term = m.term /\ (m.index <= commit[n] \/ m.index <= Extent(a))
     /\ m.type = "ask" => /\ term'[n] > term[n] /\ m.boot = nonce[n]
@@ -165,13 +177,15 @@ ReadsWaitForANewRound ==
 SeesLost(n, index) == \E i \in LogBase(log[n])..commit[n] : i <= index /\ EntryTerm(log[n], baseTerm[n], i) > served[n]
 
 (* A read's result needs its round, a write's result its own committed entry, and a write's redirect a lost one. *)
+(* No write is answered before a read that is ahead of it on its connection.                                 *)
 RepliesAreEarned ==
     [][\A n \in Node : \A r \in clients'[n].replies \ clients[n].replies :
         LET Own(q) == q.conn = r.conn /\ q.seq = r.seq
         IN /\ \A q \in Waiting(n) : (Own(q) /\ IsResult(r.body)) => serving[n] /\ q.round <= confirmed[n]
            /\ \A w \in Queued(writes[n]) : Own(w) =>
                 /\ IsResult(r.body) => w.index \in DOMAIN chosen /\ chosen[w.index].entry.term = served[n]
-                /\ IsRedirect(r.body) => SeesLost(n, w.index)]_clients
+                /\ IsRedirect(r.body) => w.index > applied[n] /\ SeesLost(n, w.index)
+                /\ \A q \in Waiting(n) : q.conn = w.conn => q.seq > w.seq]_clients
 
 (* A request id is refused for lack of memory only after a round, and only if it neither has run nor is in the log. *)
 RetriesAreNotRefused ==
@@ -182,4 +196,24 @@ RetriesAreNotRefused ==
            /\ (\E q \in Waiting(n)' : Own(q) /\ q.cmd.op = "refused") =>
                 /\ \A i \in DOMAIN used : used[i].id # r.body.id
                 /\ \A i \in applied[n] + 1..LogLast(log[n]) : LogAt(log[n], i).cmd.id # r.body.id]_clients
+
+(* Only full memory refuses a write, and then none enters the log but a DEL or a possible retry. *)
+FullMemoryRefuses ==
+    [][\A n \in Node :
+        LET full == pressure[n] = MemoryFull \/ crowded[n] # {}
+        IN /\ \A p \in crowded'[n] \ crowded[n] : Reads(n, "report", LAMBDA m : m.from = p /\ m.full)
+           /\ \A r \in clients[n].requests \ clients'[n].requests :
+                LET Own(q) == q.conn = r.conn /\ q.seq = r.seq
+                    refused == \/ \E a \in clients'[n].replies : Own(a) /\ IsOutOfMemory(a.body)
+                               \/ \E q \in Waiting(n)' : Own(q) /\ ~OnlyReads(r.body)
+                IN IF full THEN log'[n] # log[n] /\ Runs(n) => r.body.op = "del" \/ r.body.id # "" ELSE ~refused
+      ]_<<clients, crowded>>
+
+(*********************************** Orders **********************************)
+
+(* A node drains from the order on, and then starts no election. *)
+DrainsAreObeyed ==
+    [][\A n \in Node : Runs(n) =>
+        /\ draining'[n] = (draining[n] \/ \E o \in operator[n].requests \ operator'[n].requests : o.body.op = "drain")
+        /\ (role'[n] = "hopeful" /\ role[n] # "hopeful") => ~draining[n]]_<<operator, draining, role>>
 =============================================================================

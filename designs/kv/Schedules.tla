@@ -3,7 +3,7 @@
 EXTENDS Workload
 
 CONSTANTS Replicas, Node, Majority, Leaders
-VARIABLES links, pulseLinks, clients, boots, electionTimer, beatTimer,
+VARIABLES links, pulseLinks, clients, operator, boots, electionTimer, beatTimer,
           apart, weather, plot, script, faultsBefore, issued, owed, node, monitor, chosen, answered,
           term, log, applied, ids, role, serving, sure, cursor, placed
 
@@ -59,6 +59,9 @@ FirstOrder(i) == i = 1
 DeepMenu(c, i) == IF i = 1 THEN {"get", "incr"} ELSE {"get"}
 Greedy == {"start", "Stand", "Lead", "Open", "Submit", "Take", "Collect"}
 
+(* One client pipelines three requests, and another's write falls among them. *)
+CrossingMenu(c, i) == IF c = 101 THEN Choices ELSE IF i = 1 THEN {"set"} ELSE {}
+
 (* Any first value, any command, and that command again if it has an id. *)
 CommandMenu(c, i) == <<{"begin"}, {"any", "any once"}, {"retry"}>>[i]
 
@@ -80,6 +83,7 @@ Rejoined == \E n \in Node : sure[n] /\ boots[n].state = "unknown"
 Rebuilt == \E n \in Node : sure[n] /\ boots[n].state = "blank" /\ LogBase(log[n]) > 0
 (* A step that completes a snapshot of several pieces. *)
 Installed == \E n \in Node : cursor[n].i > 0 /\ applied'[n] > applied[n]
+Obeyed == \E n \in Node : operator[n].replies # {}
 IdForgotten == \E n \in Node : LogBase(ids[n]) > 0
 Placed == \E n \in Serving : placed[n]
 LeaderChanged == \E a, b \in answered : a.node # b.node
