@@ -9,7 +9,7 @@ a mistake in mind. A step of a random walk costs 60 to 130 µs, so a gate of one
 88,073 states. The ghost log keeps the specification's state after each entry, so a wrong table fails when it is written,
 and no later read is needed.
 
-**What was tried for the protocol.** The measure was a list of 124 mistakes, the 19 old ones and 105 that a model wrote for the purpose,
+**What was tried for the protocol.** The measure was a list of 118 mistakes, the 19 old ones and 99 that a model wrote for the purpose,
 and the steps until each was caught. Some of them cannot do harm.
 
 | Tried | Result |

@@ -6,7 +6,8 @@ EXTENDS Workload
 CONSTANTS Node, Majority, OnceBytes
 VARIABLES clients, operator, boots, monitor, chosen, owed, node, ordered,
           term, log, baseTerm, blank, applied, table, replies, ids, onceBytes,
-          role, serving, sure, nonce, commit, nonces, blanks, match, round, confirmed, served, reads, later, writes, conns
+          role, serving, sure, nonce, commit, nonces, blanks, match, round, confirmed, served, reads, later, writes, conns,
+          cursor, kept, older
 
 Leaders == {n \in Node : role[n] = "leader"}
 Started == {n \in Node : role[n] # "new" \/ sure[n] \/ nonce[n] # 0}
@@ -51,8 +52,10 @@ LeadersWereElected == \A a \in Leaders : NoSureMajority(LAMBDA n : term[n] < ter
 (* No majority would confirm a read for a deposed leader. *)
 NoStaleRead == chosen # <<>> => NoSureMajority(LAMBDA n : term[n] < chosen[Len(chosen)].term)
 
-(* A node that has dropped its table holds no entries, and does not lead. *)
-HollowNodesFollow == \A n \in Node \ Whole : Held(n) = {} /\ role[n] \in {"new", "follower"}
+(* A node that has dropped its table holds no entries, has none to cut, and does not lead. No other takes a later piece. *)
+HollowNodesFollow ==
+    \A n \in Node : IF n \in Whole THEN cursor[n].n = 0
+                    ELSE Held(n) = {} /\ kept[n] = 0 /\ older[n] = 0 /\ role[n] \in {"new", "follower"}
 
 (* A node serves only as a leader that has applied all that earlier leaders committed. *)
 ServersAreCurrent ==
