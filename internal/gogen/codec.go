@@ -1,253 +1,216 @@
 package gogen
 
 import (
-	"fmt"
+	"go/token"
 	"slices"
-	"strings"
 
+	"instep/internal/gogen/tree"
 	"instep/internal/types"
-	"instep/runtime/schema"
 )
 
-// method writes a pointer method of a record the first time that it is needed.
-func (g *generator) method(t *types.Type, name, signature string, write func(w *writer)) {
-	if key := name + " " + t.Layout(); g.helpers[key] == "" {
+// This file encodes and decodes values.
+
+// method writes a pointer method of a record the first time that it is needed. write gets the record.
+func (g *generator) method(t *types.Type, name string, write func(w *writer, v goExpr)) {
+	if key := "method " + name + t.Layout(); g.helpers[key] == "" {
 		g.helpers[key] = name
-		w := g.newWriter("v", "b", "r", "d")
-		write(w)
-		text := fmt.Sprintf("func (v *%s) %s%s %s", g.goType(t), name, signature, w.body())
-		g.support.WriteString(text)
+		w := g.newWriter()
+		write(w, w.receiver("v", g.goType(t)))
+		g.support = append(g.support, w.finish(name))
 	}
 }
 
 func isStruct(t *types.Type) bool { return t.Kind == types.Record || t.Kind == types.Tuple }
 
-// digest is the digest of a value.
-func (w *writer) digest(code string, t *types.Type) string {
-	switch {
-	case t.Kind == types.Bool:
-		return "digest.Bool(" + code + ")"
-	case t.Kind == types.Int:
-		return "digest.Int(" + code + ")"
-	case t.Kind == types.Symbol:
-		return "symbolDigests[" + code + "]"
-	case t.Kind == types.Bytes:
-		return "digest.String(" + code + ")"
-	case t.Kind == types.Boxed || t.IsTable():
-		return call(code, "Digest")
-	case isUnit(t):
-		if w.drop(code); t.Kind == types.Unset {
-			return fmt.Sprintf("digest.Model(%q)", types.DefaultInitValue)
-		}
-		return "digest.EmptyFunc"
-	case isStruct(t):
-		w.method(t, "digest", "() uint64", func(w *writer) { w.sumParts(t) })
-		return call(w.place("value", code), "digest")
-	}
-	return w.digester(t) + "(" + code + ")"
-}
-
-// digester names a func(T) uint64.
-func (g *generator) digester(t *types.Type) string {
-	return g.helper("digester "+t.Layout(), "digest"+g.title(t), "(v "+g.goType(t)+") uint64", func(w *writer) {
-		switch {
-		case t.Kind == types.Optional:
-			w.block("if !v.Ok", func() { w.line("return digest.Model(%q)", types.DefaultInitValue) })
-			w.line("return %s", w.digest("v.V", t.Elem))
-		case t.Kind == types.Log:
-			items := "digest.EmptyFunc"
-			if t.Elem.Kind != types.None {
-				items = w.digest("v.Seq()", types.SeqOf(t.Elem))
-			}
-			w.line("return digest.EmptyFunc + digest.Entry(%s, digest.Int(v.Base())) + digest.Entry(%s, %s)", w.hash("base"), w.hash("items"), items)
-		case t.Elem != nil && !t.IsTable():
-			w.sumParts(t)
-		default:
-			w.line("return %s", w.digest("v", t))
-		}
-	})
-}
-
-func (w *writer) sumParts(t *types.Type) {
-	w.line("sum := digest.%s", map[bool]string{true: "EmptySet", false: "EmptyFunc"}[t.Kind == types.Set])
-	w.parts("v", t, func(p part) {
-		switch value := w.digest(p.value, p.valueT); t.Kind {
-		case types.Set:
-			w.line("sum += digest.Member(%s)", value)
-		case types.Record:
-			w.line("sum += digest.Entry(%s, %s)", w.hash(p.name), value)
-		default:
-			w.line("sum += digest.Entry(%s, %s)", w.digest(p.key, p.keyT), value)
-		}
-	})
-	w.line("return sum")
-}
-
 // encode is the buffer b with a value appended.
-func (w *writer) encode(b, code string, t *types.Type) string {
+func (w *writer) encode(b, code goExpr, t *types.Type) goExpr {
 	switch t.Kind {
 	case types.Bool:
-		return fmt.Sprintf("wire.AppendBool(%s, %s)", b, code)
+		return inWire("AppendBool").Call(b, code)
 	case types.Int:
-		return fmt.Sprintf("wire.AppendInt(%s, %s)", b, code)
+		return inWire("AppendInt").Call(b, code)
 	case types.Symbol:
-		return fmt.Sprintf("wire.AppendUint(%s, uint64(%s))", b, code)
+		return inWire("AppendUint").Call(b, tree.Builtin("uint64", code))
 	case types.Bytes:
-		return fmt.Sprintf("wire.AppendString(%s, %s)", b, code)
+		return inWire("AppendString").Call(b, code)
 	case types.Boxed:
-		return call(code, "Encode", b)
+		return code.Method("Encode", b)
 	case types.None, types.Unset, types.Empty:
 		w.drop(code)
-		return fmt.Sprintf("append(%s, 0)", b)
+		return tree.Name("append").Call(b, tree.Int(0))
 	}
-	write := func(w *writer) {
-		w.encodeParts("b", "v", t, "Sorted", func(p string, t *types.Type) { w.line("b = %s", w.encode("b", p, t)) })
-		w.line("return b")
+	write := func(w *writer, b, v goExpr) {
+		w.gives(bytesType)
+		w.encodeParts(b, v, t, "Sorted", func(p goExpr, t *types.Type) { w.set(b, w.encode(b, p, t)) })
+		w.returns(b)
 	}
 	if isStruct(t) {
-		w.method(t, "encode", "(b []byte) []byte", write)
-		return call(w.place("value", code), "encode", b)
+		w.method(t, "encode", func(w *writer, v goExpr) { write(w, w.param("b", bytesType), v) })
+		return w.place("value", code).Method("encode", b)
 	}
-	return w.helper("encode "+t.Layout(), "encode"+w.title(t), "(b []byte, v "+w.goType(t)+") []byte", write) + "(" + b + ", " + code + ")"
+	return w.helper("encode "+t.Layout(), "encode"+w.title(t), func(w *writer) {
+		write(w, w.param("b", bytesType), w.param("v", w.goType(t)))
+	}).Call(b, code)
 }
 
 // encodeParts appends a value that has parts to b, and leaves each part to inner. entries is the method
 // that goes through a table: a checkpoint takes any order, but a value that is sent has only one encoding.
-func (w *writer) encodeParts(b, code string, t *types.Type, entries string, inner func(string, *types.Type)) {
-	count := func(n string) { w.line("%s = wire.AppendUint(%[1]s, uint64(%s))", b, n) }
-	switch {
-	case t.Kind == types.Optional:
-		w.line("%s = wire.AppendBool(%[1]s, %s)", b, dot(code, "Ok"))
-		w.block("if "+dot(code, "Ok"), func() { inner(dot(code, "V"), t.Elem) })
-		return
-	case t.Kind == types.Log:
-		inner(call(code, "Base"), types.IntType)
-		inner(call(code, "Seq"), types.SeqOf(t.Elem))
-		return
-	case t.IsTable():
-		count(call(code, "Len"))
-		key, value := w.name("key"), w.name("value")
-		w.block(fmt.Sprintf("for %s, %s := range %s", key, value, call(code, entries)), func() {
-			inner(key, t.Key)
-			inner(value, t.Elem)
-		})
-		return
-	case t.Kind == types.Array:
-		count(fmt.Sprint(t.Len))
-	case len(t.Shapes) > 1:
-		count(dot(code, "shape"))
-	case !isStruct(t):
-		count(call(code, "Len"))
-	}
-	w.parts(code, t, func(p part) {
+func (w *writer) encodeParts(b, code goExpr, t *types.Type, entries string, inner func(goExpr, *types.Type)) {
+	count := func(n goExpr) { w.set(b, inWire("AppendUint").Call(b, tree.Builtin("uint64", n))) }
+	visit := func(p part) {
 		if t.Kind == types.Func || t.Kind == types.Array && t.Lo != 1 {
 			inner(p.key, p.keyT)
 		}
 		inner(p.value, p.valueT)
-	})
+	}
+	switch {
+	case t.Kind == types.Optional:
+		w.set(b, w.encode(b, code.Dot("Ok"), types.BoolType))
+		w.when(code.Dot("Ok"), func() { inner(code.Dot("V"), t.Elem) })
+		return
+	case t.Kind == types.Log:
+		inner(code.Method("Base"), types.IntType)
+		inner(code.Method("Seq"), types.SeqOf(t.Elem))
+		return
+	case t.IsTable():
+		count(code.Method("Len"))
+		w.entries(code.Method(entries), t, visit)
+		return
+	case t.Kind == types.Array:
+		count(tree.Int(t.Len))
+	case len(t.Shapes) > 1:
+		count(code.Dot("shape"))
+	case !isStruct(t):
+		count(code.Method("Len"))
+	}
+	w.parts(code, t, visit)
 }
 
-// stream appends a value to the node.Encoder e, which may spill between the parts of a container.
-func (w *writer) stream(code string, t *types.Type) {
+// stream appends a value to a node.Encoder, which may spill between the parts of a container.
+func (w *writer) stream(encoder, code goExpr, t *types.Type) {
+	b := encoder.Dot("Buf")
 	if !holds(t, isContainer) {
-		w.line("e.Buf = %s", w.encode("e.Buf", code, t))
+		w.set(b, w.encode(b, code, t))
 		return
 	}
-	w.encodeParts("e.Buf", code, t, "Scan", func(inner string, innerT *types.Type) {
+	w.encodeParts(b, code, t, "Scan", func(inner goExpr, innerT *types.Type) {
 		if !isContainer(t) || t.Kind == types.Log {
-			w.stream(inner, innerT)
+			w.stream(encoder, inner, innerT)
 			return
 		}
-		w.line("e.Buf = %s", w.encode("e.Buf", inner, innerT))
-		w.line("e.Spill()")
+		w.set(b, w.encode(b, inner, innerT))
+		w.do(encoder.Method("Spill"))
 	})
 }
 
-// decode reads a value from r, with the decoder d.
-func (w *writer) decode(r, d string, t *types.Type) string {
+// input is where values are decoded from.
+type input struct {
+	reader  goExpr // a *wire.Reader
+	decoder goExpr // the place of a decoder
+}
+
+// inputParams gives the function the parameters of an input.
+func (w *writer) inputParams() input {
+	return input{w.param("r", readerType), w.param("d", tree.PointerTo(decoderType)).Deref()}
+}
+
+// decode reads a value.
+func (w *writer) decode(in input, t *types.Type) goExpr {
 	switch t.Kind {
 	case types.Bool:
-		return call(r, "Bool")
+		return in.reader.Method("Bool")
 	case types.Int:
-		return call(r, "Int")
+		return in.reader.Method("Int")
 	case types.Symbol:
-		return "Symbol(data.Below(" + r + ", symbolCount))"
+		return symbolType.Call(inData("Below").Call(in.reader, tree.Const("symbolCount")))
 	case types.Bytes:
-		return call(d, "text", r)
+		return in.decoder.Method("text", in.reader)
 	case types.Boxed:
-		return "data.Decode(" + r + ")"
+		return inData("Decode").Call(in.reader)
 	}
-	name := w.helper("decoder "+t.Layout(), "decode"+w.title(t), "(r *wire.Reader, d *decoder) (v "+w.goType(t)+")", func(w *writer) {
-		w.decodeParts(t)
-		w.line("return v")
-	})
-	if pointer, ok := strings.CutPrefix(d, "*"); ok {
-		return fmt.Sprintf("%s(%s, %s)", name, r, pointer)
-	}
-	return fmt.Sprintf("%s(%s, &%s)", name, r, d)
+	return w.helper("decoder "+t.Layout(), "decode"+w.title(t), func(w *writer) {
+		v := w.givesVar("v", w.goType(t))
+		w.decodeParts(v, w.inputParams(), t)
+		w.returns(v)
+	}).Call(in.reader, in.decoder.Addr())
 }
 
 // decodeInto reads a value into a place that is zero.
-func (w *writer) decodeInto(place, r, d string, t *types.Type) {
+func (w *writer) decodeInto(place goExpr, in input, t *types.Type) {
 	if !isStruct(t) {
-		w.line("%s = %s", place, w.decode(r, d, t))
+		w.set(place, w.decode(in, t))
 		return
 	}
-	w.method(t, "decode", "(r *wire.Reader, d *decoder)", func(w *writer) {
+	w.method(t, "decode", func(w *writer, v goExpr) {
+		in := w.inputParams()
 		if len(t.Shapes) > 1 {
-			w.line("v.shape = uint8(data.Below(r, %d))", len(t.Shapes))
+			w.set(v.Dot("shape"), tree.Builtin("uint8", inData("Below").Call(in.reader, tree.Int(len(t.Shapes)))))
 		}
-		w.parts("v", t, func(p part) { w.decodeInto(p.value, "r", "*d", p.valueT) })
+		w.parts(v, t, func(p part) { w.decodeInto(p.value, in, p.valueT) })
 	})
-	if pointer, ok := strings.CutPrefix(d, "*"); ok {
-		w.line("%s", call(place, "decode", r, pointer))
-	} else {
-		w.line("%s", call(place, "decode", r, "&"+d))
+	w.do(place.Method("decode", in.reader, in.decoder.Addr()))
+}
+
+// decodeParts reads into v a value that has parts.
+func (w *writer) decodeParts(v goExpr, in input, t *types.Type) {
+	r, i := in.reader, newVar("i")
+	expect := func(count int64) { w.do(inData("Expect").Call(r, tree.Int(count))) }
+	readAll := func(items goExpr) goExpr {
+		w.each(i, items, func() { w.decodeInto(items.Index(i), in, t.Elem) })
+		return inData("SeqOf").Call(items.Spread())
+	}
+	switch {
+	case isUnit(t):
+		expect(0)
+	case isStruct(t):
+		w.decodeInto(v, in, t)
+	case t.Kind == types.Optional:
+		w.set(v.Dot("Ok"), r.Method("Bool"))
+		w.when(v.Dot("Ok"), func() { w.decodeInto(v.Dot("V"), in, t.Elem) })
+	case t.Kind == types.Array:
+		expect(t.Len)
+		w.each(i, v, func() {
+			if t.Lo != 1 {
+				w.set(i, tree.Builtin("int", inData("IntIn").Call(r, tree.Int(t.Lo), tree.Int(t.Lo+t.Len-1)).Plus(-t.Lo)))
+			}
+			w.decodeInto(v.Index(i), in, t.Elem)
+		})
+	case t.Kind == types.Seq:
+		w.set(v, readAll(w.define("items", in.decoder.Dot(w.newSlab(t)).Method("Read", r), nil)))
+	case t.Kind == types.Log && t.Elem.Kind == types.None:
+		w.set(v, inData("LogOf").Call(r.Method("Int"), v.Method("Seq")))
+		expect(0)
+	case t.Kind == types.Log:
+		base := w.define("base", r.Method("Int"), nil)
+		items := w.define("items", tree.Name("make").Call(tree.SliceOf(w.goType(t.Elem)), r.Method("Count")), nil)
+		w.set(v, inData("LogOf").Call(base, readAll(items)))
+	default:
+		n := newVar("n")
+		more := n.Op(token.GTR, tree.Int(0)).Op(token.LAND, r.Method("Bad").Not())
+		w.emit(tree.For(tree.Define(n, r.Method("Count")), more, tree.Update(n, token.DEC), tree.Do(w.decodeEntry(v, in, t))))
 	}
 }
 
-func (w *writer) decodeParts(t *types.Type) {
-	const each = "for n := r.Count(); n > 0 && !r.Bad(); n--"
-	next := func(t *types.Type) string { return w.decode("r", "*d", t) }
+// decodeEntry is the call that reads one member of a set, or one entry of a function, into v.
+func (w *writer) decodeEntry(v goExpr, in input, t *types.Type) goExpr {
+	next := func(t *types.Type) goExpr { return w.detach(w.decode(in, t), t) }
 	switch {
-	case isUnit(t):
-		w.line("data.Expect(r, 0)")
-	case isStruct(t):
-		w.decodeInto("v", "r", "*d", t)
-	case t.Kind == types.Optional:
-		w.block("if v.Ok = r.Bool(); v.Ok", func() { w.decodeInto("v.V", "r", "*d", t.Elem) })
-	case t.Kind == types.Array:
-		w.line("data.Expect(r, %d)", t.Len)
-		w.block("for i := range v", func() {
-			if t.Lo != 1 {
-				w.line("i = int(%s)", plus(fmt.Sprintf("data.IntIn(r, %d, %d)", t.Lo, t.Lo+t.Len-1), -t.Lo))
-			}
-			w.decodeInto("v[i]", "r", "*d", t.Elem)
-		})
-	case t.Kind == types.Seq:
-		slab, kind := fmt.Sprintf("slab%d", len(w.slabs)), "Slab"
-		if w.passing(t) {
-			kind, w.resets = "Scratch", w.resets+"d."+slab+".Reset()\n"
-		}
-		w.slabs = append(w.slabs, fmt.Sprintf("%s data.%s[%s]", slab, kind, w.goType(t.Elem)))
-		w.line("items := d.%s.Read(r)", slab)
-		w.block("for i := range items", func() { w.decodeInto("items[i]", "r", "*d", t.Elem) })
-		w.line("v = data.SeqOf(items...)")
-	case t.Kind == types.Log && t.Elem.Kind == types.None:
-		w.line("v = data.LogOf(r.Int(), v.Seq())\ndata.Expect(r, 0)")
-	case t.Kind == types.Log:
-		w.line("base, items := r.Int(), make([]%s, r.Count())", w.goType(t.Elem))
-		w.block("for i := range items", func() { w.decodeInto("items[i]", "r", "*d", t.Elem) })
-		w.line("v = data.LogOf(base, data.SeqOf(items...))")
 	case t.IsMask():
-		w.block(each, func() { w.line("v.Add(data.IntIn(r, 0, data.MaskLimit-1))") })
+		return v.Method("Add", inData("IntIn").Call(in.reader, tree.Int(0), inData("MaskLimit").Plus(-1)))
 	case t.Kind == types.Set:
-		w.block(each, func() { w.line("v.Add(%s)", w.detach(next(t.Elem), t.Elem)) })
+		return v.Method("Add", next(t.Elem))
 	case t.IsTable():
-		w.block(each, func() { w.line("v.Put(r.Text(), r.Text())") })
-	default:
-		w.block(each, func() { w.line("v.Put(%s, %s)", w.detach(next(t.Key), t.Key), w.detach(next(t.Elem), t.Elem)) })
+		return v.Method("Put", in.reader.Method("Text"), in.reader.Method("Text"))
 	}
+	return v.Method("Put", next(t.Key), next(t.Elem))
+}
+
+// newSlab gives the decoder a field for the sequences of type t, and names it.
+func (g *generator) newSlab(t *types.Type) string {
+	name, scratch := g.globals.fresh("slabOf"+g.title(t.Elem)), g.passing(t)
+	goType := inData(choose(scratch, "Scratch", "Slab")).Index(g.goType(t.Elem))
+	g.slabs = append(g.slabs, slab{tree.Spec{Name: name, Type: goType}, scratch})
+	return name
 }
 
 // passing reports whether a decoded sequence of type t is never kept beyond its
@@ -258,99 +221,4 @@ func (g *generator) passing(t *types.Type) bool {
 	return t.Elem.Kind != types.Boxed && !slices.ContainsFunc(g.Roles, func(role *types.Role) bool {
 		return slices.ContainsFunc(role.Vars, func(v *types.Var) bool { return has(v.Type) })
 	})
-}
-
-// comparer names a func(a, b T) int that follows the order of values.
-func (g *generator) comparer(t *types.Type) string {
-	switch t.Kind {
-	case types.Bool:
-		return "data.CompareBools"
-	case types.Int, types.Symbol, types.Bytes:
-		return "cmp.Compare[" + g.goType(t) + "]"
-	case types.Boxed:
-		return "data.Compare"
-	}
-	return g.helper("compare "+t.Layout(), "compare"+g.title(t), "(a, b "+g.goType(t)+") int", func(w *writer) {
-		by := func(comparer, part string) {
-			w.line("if order := %s(a%s, b%[2]s); order != 0 {\nreturn order\n}", comparer, part)
-		}
-		switch t.Kind {
-		case types.Seq:
-			w.line("return data.CompareSeqs(a, b, %s)", g.comparer(t.Elem))
-			return
-		case types.Set:
-			w.line("return data.CompareSets(a, b, %s)", g.comparer(elem(t)))
-			return
-		case types.Func:
-			w.line("return data.CompareFuncs(a, b, %s, %s)", g.comparer(t.Key), g.comparer(t.Elem))
-			return
-		case types.Array:
-			w.block("for i := range a", func() { by(g.comparer(t.Elem), "[i]") })
-		case types.Optional:
-			by("data.CompareBools", ".Ok")
-			by(g.comparer(t.Elem), ".V")
-		case types.Log:
-			by("cmp.Compare", ".Base()")
-			if t.Elem.Kind != types.None {
-				by(g.comparer(types.SeqOf(t.Elem)), ".Seq()")
-			}
-		case types.Record, types.Tuple:
-			if len(t.Shapes) > 1 {
-				by("cmp.Compare", ".shape")
-			}
-			for i, field := range g.record(t, "").fields {
-				by(g.comparer(t.Items[i]), "."+field)
-			}
-		}
-		w.line("return 0")
-	})
-}
-
-// equal compares two values of one layout.
-func (w *writer) equal(a, b string, t *types.Type) string {
-	if b == "true" {
-		return a
-	} else if b == "false" {
-		return negate(a)
-	} else if isPlain(t) {
-		return operand(a, precAdd) + " == " + operand(b, precAdd)
-	}
-	return fmt.Sprintf("%s(%s, %s) == 0", w.comparer(t), a, b)
-}
-
-// describe is the encoding of a type.
-func describe(t *types.Type) *schema.Type {
-	nothing := &schema.Type{Kind: schema.Boxed}
-	switch t.Kind {
-	case types.None, types.Boxed:
-		return nothing
-	case types.Unset:
-		return &schema.Type{Kind: schema.Optional, Elem: nothing}
-	case types.Empty:
-		return &schema.Type{Kind: schema.Seq, Elem: nothing}
-	case types.Func:
-		return &schema.Type{Kind: schema.Func, Key: describe(t.Key), Elem: describe(t.Elem)}
-	}
-	d := &schema.Type{Kind: map[types.Kind]schema.Kind{
-		types.Bool: schema.Bool, types.Int: schema.Int, types.Symbol: schema.Symbol, types.Bytes: schema.Bytes, types.Tuple: schema.Tuple,
-		types.Array: schema.Seq, types.Seq: schema.Seq, types.Log: schema.Log, types.Set: schema.Set, types.Record: schema.Record, types.Optional: schema.Optional,
-	}[t.Kind]}
-	switch {
-	case t.Kind == types.Array && t.Lo != 1:
-		return describe(types.FuncOf(types.IntType, t.Elem))
-	case t.Elem != nil:
-		d.Elem = describe(elem(t))
-	case t.Kind == types.Tuple:
-		for _, item := range t.Items {
-			d.Items = append(d.Items, describe(item))
-		}
-	}
-	for _, shape := range t.Shapes {
-		var fields []schema.Field
-		for _, name := range shape {
-			fields = append(fields, schema.Field{Name: name, Type: describe(t.Field(name))})
-		}
-		d.Shapes = append(d.Shapes, fields)
-	}
-	return d
 }

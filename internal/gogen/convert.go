@@ -1,11 +1,9 @@
 package gogen
 
 import (
-	"fmt"
-	"slices"
-	"strconv"
-	"strings"
+	"go/token"
 
+	"instep/internal/gogen/tree"
 	"instep/internal/types"
 )
 
@@ -15,20 +13,20 @@ var (
 	boxedFunc = types.FuncOf(types.BoxedType, types.BoxedType)
 )
 
-func (g *generator) never(t *types.Type, cause string) string {
-	return fmt.Sprintf("data.Never[%s](%q)", g.goType(t), cause)
+func (g *generator) never(t *types.Type, cause string) goExpr {
+	return inData("Never").Index(g.goType(t)).Call(tree.String(cause))
 }
 
 // empty is the zero value of a type.
-func (g *generator) empty(t *types.Type) string {
+func (g *generator) empty(t *types.Type) goExpr {
 	if t.IsMask() {
-		return "data.Mask(0)"
+		return inData("Mask").Call(tree.Int(0))
 	}
-	return g.goType(t) + "{}"
+	return tree.Composite(g.goType(t))
 }
 
 // convert gives a value another type. The result may borrow from it. If the value is not of that type, the node stops.
-func (w *writer) convert(code string, from, to *types.Type) string {
+func (w *writer) convert(code goExpr, from, to *types.Type) goExpr {
 	switch {
 	case from.Layout() == to.Layout():
 		return code
@@ -40,28 +38,28 @@ func (w *writer) convert(code string, from, to *types.Type) string {
 		w.drop(code)
 		return w.empty(to)
 	case from.Kind == types.Optional && to.Kind != types.Optional && to.Kind != types.Boxed && to.Kind != types.Unset:
-		return w.convert("*"+call(w.place("value", code), "Must"), from.Elem, to)
+		return w.convert(w.place("value", code).Method("Must").Deref(), from.Elem, to)
 	case to.Kind == types.Optional && from.Kind != types.Optional && from.Kind != types.Boxed:
-		return fmt.Sprintf("data.Some[%s](%s)", w.goType(to.Elem), w.convert(code, from, to.Elem))
+		return inData("Some").Index(w.goType(to.Elem)).Call(w.convert(code, from, to.Elem))
 	case from.Kind == types.Symbol && to.Kind == types.Bytes:
-		return "symbols[" + code + "].Text"
+		return symbolTable.Index(code).Dot("Text")
 	case to.Kind == types.Boxed:
-		if boxed := w.box(code, from); boxed != "" {
+		if boxed := w.box(code, from); boxed != nil {
 			return boxed
 		}
 	case from.Kind == types.Boxed:
-		if unboxed := w.unbox(code, to); unboxed != "" {
+		if unboxed := w.unbox(code, to); unboxed != nil {
 			return unboxed
 		}
 	case !convertible(from, to):
 		return w.convert(w.convert(code, from, types.BoxedType), types.BoxedType, to)
 	}
-	signature := fmt.Sprintf("(v %s) (out %s)", w.goType(from), w.goType(to))
-	return w.helper("convert "+from.Layout()+to.Layout(), "to"+w.title(to), signature, func(w *writer) {
-		w.names["out"] = true
-		w.rebuild(from, to)
-		w.line("return out")
-	}) + "(" + code + ")"
+	source := w.goType(from)
+	return w.helper("convert "+from.Layout()+to.Layout(), "to"+w.title(to), func(w *writer) {
+		v, out := w.param("v", source), w.givesVar("out", w.goType(to))
+		w.rebuild(out, v, from, to)
+		w.returns(out)
+	}).Call(code)
 }
 
 // convertible reports whether rebuild can go from one type to the other without boxing.
@@ -82,163 +80,175 @@ func convertible(from, to *types.Type) bool {
 	return to.Kind == types.Record && from.Kind == types.Record
 }
 
-// box boxes a value, unless that takes statements.
-func (w *writer) box(code string, t *types.Type) string {
+// box boxes a value. It gives nil if that takes statements.
+func (w *writer) box(code goExpr, t *types.Type) goExpr {
 	switch t.Kind {
 	case types.Bool:
-		return "data.BoxBool(" + code + ")"
+		return inData("BoxBool").Call(code)
 	case types.Int:
-		return "data.BoxInt(" + code + ")"
+		return inData("BoxInt").Call(code)
 	case types.Bytes:
-		return "data.BoxString(" + code + ")"
+		return inData("BoxString").Call(code)
 	case types.Symbol:
-		return "symbols.Box(int(" + code + "))"
+		return symbolTable.Method("Box", tree.Builtin("int", code))
 	case types.Set:
-		return "data.BoxSet(" + w.convert(code, t, boxedSet) + ")"
+		return inData("BoxSet").Call(w.convert(code, t, boxedSet))
 	case types.Empty, types.Tuple, types.Seq:
-		return "data.BoxSeq(" + w.convert(code, t, boxedSeq) + ")"
+		return inData("BoxSeq").Call(w.convert(code, t, boxedSeq))
 	case types.Array, types.Func, types.Record:
-		return "data.BoxFunc(" + w.convert(code, t, boxedFunc) + ")"
+		return inData("BoxFunc").Call(w.convert(code, t, boxedFunc))
 	}
-	return ""
+	return nil
 }
 
-// unbox unboxes a value, unless that takes statements.
-func (w *writer) unbox(code string, t *types.Type) string {
+// unbox unboxes a value. It gives nil if that takes statements.
+func (w *writer) unbox(code goExpr, t *types.Type) goExpr {
 	switch t.Kind {
 	case types.Bool:
-		return call(code, "Bool")
+		return code.Method("Bool")
 	case types.Int:
-		return call(code, "Int")
+		return code.Method("Int")
 	case types.Bytes:
-		return call(code, "Text")
+		return code.Method("Text")
 	case types.Symbol:
-		return "Symbol(symbols.Unbox(" + code + "))"
+		return symbolType.Call(symbolTable.Method("Unbox", code))
 	case types.Set:
-		return w.convert(call(code, "Set"), boxedSet, t)
+		return w.convert(code.Method("Set"), boxedSet, t)
 	case types.Seq:
-		return w.convert(call(code, "Seq"), boxedSeq, t)
+		return w.convert(code.Method("Seq"), boxedSeq, t)
 	case types.Func:
-		return w.convert(call(code, "Func"), boxedFunc, t)
+		return w.convert(code.Method("Func"), boxedFunc, t)
 	}
-	return ""
+	return nil
 }
 
-const wrongType = `data.Fail("a value is not of the type that is needed here")`
+func wrongType() *tree.Stmt { return fail("a value is not of the type that is needed here") }
 
 // rebuild sets out to v, part by part.
-func (w *writer) rebuild(from, to *types.Type) {
+func (w *writer) rebuild(out, v goExpr, from, to *types.Type) {
 	switch {
 	case from.Kind == types.Boxed:
-		w.unboxParts(to)
+		w.unboxParts(out, v, to)
 	case from.Kind == types.Optional:
-		w.block("if v.Ok", func() { w.line("out = %s", w.convert("v.V", from.Elem, to)) })
+		w.when(v.Dot("Ok"), func() { w.set(out, w.convert(v.Dot("V"), from.Elem, to)) })
 	case from.Kind == types.Log:
-		items := unit
-		if from.Elem.Kind != types.None {
-			items = "v.Seq()"
-		}
-		if to.Kind == types.Log {
-			w.line("out = data.LogOf(v.Base(), %s)", w.logItems(items, types.SeqOf(from.Elem), to))
-			return
-		}
-		w.line("var fields data.ValueMap\nfields.Put(data.BoxString(\"base\"), data.BoxInt(v.Base()))")
-		w.line("fields.Put(data.BoxString(\"items\"), %s)\nout = data.BoxFunc(fields)", w.convert(items, types.SeqOf(from.Elem), to))
+		w.rebuildLog(out, v, from, to)
 	case to.Kind == types.Record:
-		w.shapes("v", from, func(shape []string) {
-			w.setRecord(to, shape, func(name string) (string, *types.Type) { return "v." + w.fieldName(from, name), from.Field(name) })
+		w.shapes(v, from, func(shape []string) {
+			w.setRecord(out, to, shape, func(name string) (goExpr, *types.Type) { return v.Dot(w.fieldName(from, name)), from.Field(name) })
 		})
 	default:
 		i := 0
-		w.parts("v", from, func(p part) {
+		w.parts(v, from, func(p part) {
 			switch to.Kind {
 			case types.Tuple:
-				w.line("out.%s = %s", w.record(to, "").fields[i], w.convert(p.value, p.valueT, to.Items[i]))
+				w.set(out.Dot(w.record(to, "").fields[i]), w.convert(p.value, p.valueT, to.Items[i]))
 				i++
 			case types.Array:
-				w.line("out[%s] = %s", plus(p.key, -to.Lo), w.convert(p.value, p.valueT, to.Elem))
+				w.set(out.Index(p.key.Plus(-to.Lo)), w.convert(p.value, p.valueT, to.Elem))
 			case types.Seq:
-				w.line("out.Append(%s)", w.stored(p.value, p.valueT, to.Elem))
+				w.do(out.Method("Append", w.stored(p.value, p.valueT, to.Elem)))
 			case types.Set:
-				w.line("out.Add(%s)", w.stored(p.value, p.valueT, elem(to)))
+				w.do(out.Method("Add", w.stored(p.value, p.valueT, elem(to))))
 			default:
 				if from.Kind == types.Record && to.Key.Kind == types.Symbol {
 					p.key, p.keyT = w.symbol(p.name, false), types.SymbolType
 				} else if from.Kind == types.Record {
-					p.key, p.keyT = strconv.Quote(p.name), types.BytesType
+					p.key, p.keyT = tree.String(p.name), types.BytesType
 				}
-				w.line("out.Put(%s, %s)", w.stored(p.key, p.keyT, to.Key), w.stored(p.value, p.valueT, to.Elem))
+				w.do(out.Method("Put", w.stored(p.key, p.keyT, to.Key), w.stored(p.value, p.valueT, to.Elem)))
 			}
 		})
 	}
 }
 
+// rebuildLog sets out to the log v, as another log or boxed.
+func (w *writer) rebuildLog(out, v goExpr, from, to *types.Type) {
+	items := choose(from.Elem.Kind == types.None, unit, v.Method("Seq"))
+	if to.Kind == types.Log {
+		w.set(out, inData("LogOf").Call(v.Method("Base"), w.logItems(items, types.SeqOf(from.Elem), to)))
+		return
+	}
+	fields := w.declare("fields", inData("ValueMap"))
+	put := func(name string, value goExpr) {
+		w.do(fields.Method("Put", w.box(tree.String(name), types.BytesType), value))
+	}
+	put("base", w.box(v.Method("Base"), types.IntType))
+	put("items", w.convert(items, types.SeqOf(from.Elem), to))
+	w.set(out, inData("BoxFunc").Call(fields))
+}
+
 // stored converts a value that goes into a container.
-func (w *writer) stored(code string, from, to *types.Type) string {
+func (w *writer) stored(code goExpr, from, to *types.Type) goExpr {
 	return w.share(w.convert(code, from, to), to, w.edited)
 }
 
 // logItems converts a sequence to the items of a log.
-func (w *writer) logItems(code string, from, log *types.Type) string {
+func (w *writer) logItems(code goExpr, from, log *types.Type) goExpr {
 	if log.Elem.Kind == types.None {
 		w.drop(w.convert(code, from, types.EmptyType))
-		return "data.Seq[struct{}]{}"
+		return tree.Composite(inData("Seq").Index(unitType))
 	}
 	return w.convert(code, from, types.SeqOf(log.Elem))
 }
 
 // setRecord sets out to a record of one shape.
-func (w *writer) setRecord(t *types.Type, shape []string, field func(name string) (string, *types.Type)) {
+func (w *writer) setRecord(out goExpr, t *types.Type, shape []string, field func(name string) (goExpr, *types.Type)) {
 	if t.Shape(shape) < 0 {
-		w.line("%s", wrongType)
+		w.emit(wrongType())
 		return
 	}
-	values := make([]string, len(shape))
+	values := make([]goExpr, len(shape))
 	for i, name := range shape {
 		code, from := field(name)
 		values[i] = w.convert(code, from, t.Field(name))
 	}
-	w.line("out = %s", w.recordLiteral(t, shape, values))
+	w.set(out, w.recordLiteral(t, shape, values))
 }
 
-func (g *generator) recordLiteral(t *types.Type, shape, values []string) string {
-	var fields []string
+// maxInLine is the most fields that a record literal has on one line.
+const maxInLine = 5
+
+func (g *generator) recordLiteral(t *types.Type, shape []string, values []goExpr) goExpr {
+	var fields []goExpr
 	if len(t.Shapes) > 1 {
-		fields = append(fields, fmt.Sprintf("shape: %d", t.Shape(shape)))
+		fields = append(fields, tree.Keyed("shape", tree.Int(t.Shape(shape))))
 	}
 	for i, name := range shape {
-		fields = append(fields, g.fieldName(t, name)+": "+values[i])
+		fields = append(fields, tree.Keyed(g.fieldName(t, name), values[i]))
 	}
-	return g.goType(t) + "{" + strings.Join(fields, ", ") + "}"
+	return choose(len(shape) > maxInLine, tree.Tall, tree.Composite)(g.goType(t), fields...)
 }
 
-func (w *writer) unboxParts(t *types.Type) {
-	unless := func(cond string) { w.line("if %s {\n%s\n}", negate(cond), wrongType) }
+// unboxParts sets out to the boxed value v.
+func (w *writer) unboxParts(out, v goExpr, t *types.Type) {
+	require := func(cond goExpr) { w.emit(tree.If(cond.Not(), wrongType())) }
+	field := func(name string) (goExpr, *types.Type) { return v.Method("Field", tree.String(name)), types.BoxedType }
 	switch t.Kind {
 	case types.None, types.Unset:
-		unless("v.IsUnset()")
+		require(v.Method("IsUnset"))
 	case types.Empty:
-		unless("v.Seq().Len() == 0")
+		require(v.Method("Seq").Method("Len").Op(token.EQL, tree.Int(0)))
 	case types.Optional:
-		w.block("if !v.IsUnset()", func() { w.line("out = data.Some(%s)", w.convert("v", types.BoxedType, t.Elem)) })
+		w.when(v.Method("IsUnset").Not(), func() { w.set(out, inData("Some").Call(w.convert(v, types.BoxedType, t.Elem))) })
 	case types.Log:
-		w.line("out = data.LogOf(v.Field(\"base\").Int(), %s)", w.logItems(`v.Field("items")`, types.BoxedType, t))
+		base, _ := field("base")
+		items, boxed := field("items")
+		w.set(out, inData("LogOf").Call(base.Method("Int"), w.logItems(items, boxed, t)))
 	case types.Record:
-		w.block("switch", func() {
-			for _, shape := range t.Shapes {
-				quoted := slices.Clone(shape)
-				for i := range quoted {
-					quoted[i] = strconv.Quote(quoted[i])
-				}
-				w.line("case v.HasFields(%s):", strings.Join(quoted, ", "))
-				w.setRecord(t, shape, func(name string) (string, *types.Type) { return fmt.Sprintf("v.Field(%q)", name), types.BoxedType })
+		var cases tree.Block
+		for _, shape := range t.Shapes {
+			var names []goExpr
+			for _, name := range shape {
+				names = append(names, tree.String(name))
 			}
-			w.line("default:\n%s", wrongType)
-		})
+			cases = append(cases, tree.Case(v.Method("HasFields", names...), w.capture(func() { w.setRecord(out, t, shape, field) })...))
+		}
+		w.emit(tree.Switch(nil, append(cases, tree.Default(wrongType()))...))
 	default:
-		unless(fmt.Sprintf("v.Func().Len() == %d", t.Len+int64(len(t.Items))))
-		w.parts("out", t, func(p part) {
-			w.line("%s = %s", p.value, w.convert("v.At(data.BoxInt("+p.key+"))", types.BoxedType, p.valueT))
+		require(v.Method("Func").Method("Len").Op(token.EQL, tree.Int(t.Len+int64(len(t.Items)))))
+		w.parts(out, t, func(p part) {
+			w.set(p.value, w.convert(v.Method("At", w.box(p.key, types.IntType)), types.BoxedType, p.valueT))
 		})
 	}
 }

@@ -2,9 +2,10 @@ package gogen
 
 import (
 	"fmt"
+	"go/token"
 	"slices"
-	"strings"
 
+	"instep/internal/gogen/tree"
 	"instep/internal/ir"
 	"instep/internal/types"
 )
@@ -13,9 +14,10 @@ import (
 type editor struct {
 	*writer
 	*types.Edit
-	keys, args []string
-	lasting    bool   // it edits a variable, so strings that go into a map or a set, or by themselves into a sequence, are copied
-	changed    string // the statement that says that the variable changed
+	keys, args []goExpr // a key is nil where the path selects from a struct
+	// target is the variable that is edited, or nil for a copy. Strings that go into a variable's
+	// map or set, or by themselves into its sequence, are copied.
+	target *types.Var
 }
 
 var editMethods = map[ir.Edit]string{
@@ -35,29 +37,29 @@ func clears(ed *types.Edit) bool {
 	return ed.Op == ir.EditSet && ed.View.Kind == types.Seq && ed.Args[0].Op == ir.OpTuple && len(ed.Args[0].Args) == 0
 }
 
-// newEditor compiles an edit's operands.
-func (w *writer) newEditor(ed *types.Edit, target *types.Var) *editor {
-	e := &editor{writer: w, Edit: ed, lasting: target != nil}
+// editArgs is the operands of an edit that its code takes.
+func editArgs(ed *types.Edit) []*types.Expr {
+	if members(ed) {
+		return ed.Args[0].Args
+	}
+	return ed.Args
+}
+
+// newEditor compiles an edit's operands, and passes each through hold.
+func (w *writer) newEditor(ed *types.Edit, target *types.Var, hold func(hint string, code goExpr) goExpr) *editor {
+	e := &editor{writer: w, Edit: ed, target: target}
 	for _, k := range ed.Path {
-		key := ""
+		var key goExpr
 		if !isStruct(k.View) {
-			key = w.cheap("key", w.keep(k.Key))
+			key = hold("key", w.keep(k.Key))
 		}
 		e.keys = append(e.keys, key)
 	}
-	args := ed.Args
-	if members(ed) {
-		args = args[0].Args
-	}
-	for _, a := range args {
-		compile := w.expr
-		stores := ed.Op == ir.EditSet || ed.Op == ir.EditPut || ed.Op == ir.EditAppend || ed.Op == ir.EditLogAppend || members(ed)
-		if stores || target != nil && w.reads(a)[target] {
-			compile = w.keep
-		}
-		code := compile(a)
+	stores := ed.Op == ir.EditSet || ed.Op == ir.EditPut || ed.Op == ir.EditAppend || ed.Op == ir.EditLogAppend || members(ed)
+	for _, a := range editArgs(ed) {
+		code := choose(stores || target != nil && w.reads(a)[target], w.keep, w.expr)(a)
 		if !clears(ed) {
-			code = w.cheap("value", code)
+			code = hold("value", code)
 		}
 		e.args = append(e.args, code)
 	}
@@ -65,10 +67,9 @@ func (w *writer) newEditor(ed *types.Edit, target *types.Var) *editor {
 }
 
 // editCopy compiles an OpEdit.
-func (w *writer) editCopy(e *types.Expr) string {
+func (w *writer) editCopy(e *types.Expr) goExpr {
 	if ed := e.Edit; e.Type.IsMask() && ed.Op != ir.EditSet {
-		op := map[ir.Edit]string{ir.EditUnion: " | ", ir.EditMinus: " &^ "}[ed.Op]
-		return operand(w.expr(e.Args[0]), precMul) + op + operand(w.expr(ed.Args[0]), precUnary)
+		return w.expr(e.Args[0]).Op(choose(ed.Op == ir.EditUnion, token.OR, token.AND_NOT), w.expr(ed.Args[0]))
 	}
 	base := w.expr(e.Args[0])
 	if op := e.Args[0].Op; op != ir.OpPair && op != ir.OpSet && (op != types.OpEdit || !isContainer(e.Type)) {
@@ -80,7 +81,7 @@ func (w *writer) editCopy(e *types.Expr) string {
 		}
 	}, e.Args[0])
 	copied := w.define("edited", base, e.Type)
-	w.newEditor(e.Edit, nil).at(copied, e.Type, 0, false)
+	w.newEditor(e.Edit, nil, w.cheap).at(copied, e.Type, 0, false)
 	return copied
 }
 
@@ -96,7 +97,7 @@ func copyAdvice(x string, op ir.Edit) string {
 }
 
 // at makes the edit from step i of its path on, in a place of type t. nested says that the place is in a container.
-func (e *editor) at(place string, t *types.Type, i int, nested bool) {
+func (e *editor) at(place goExpr, t *types.Type, i int, nested bool) {
 	view := e.View
 	if i < len(e.Path) {
 		view = e.Path[i].View
@@ -104,11 +105,11 @@ func (e *editor) at(place string, t *types.Type, i int, nested bool) {
 	switch {
 	case t.Layout() == view.Layout():
 	case t.Kind == types.Optional && t.Elem.Layout() == view.Layout():
-		place = "*" + call(place, "Must")
+		place = place.Method("Must").Deref()
 	default:
 		unboxed := e.define("unboxed", e.share(e.convert(place, t, view), view, isContainer), view)
 		e.at(unboxed, view, i, true)
-		e.line("%s = %s", place, e.convert(unboxed, view, t))
+		e.set(place, e.convert(unboxed, view, t))
 		return
 	}
 	last := i == len(e.Path)
@@ -124,93 +125,101 @@ func (e *editor) at(place string, t *types.Type, i int, nested bool) {
 	case view.Kind == types.Record:
 		e.at(e.field(place, view, key.Str), view.Field(key.Str), i+1, nested)
 	case view.Kind == types.Tuple:
-		e.at(dot(place, e.record(view, "").fields[key.Int-1]), view.Items[key.Int-1], i+1, nested)
+		e.at(place.Dot(e.record(view, "").fields[key.Int-1]), view.Items[key.Int-1], i+1, nested)
 	case view.Kind == types.Array:
 		e.at(e.arrayItem(place, view, e.keys[i]), view.Elem, i+1, nested)
 	case view.IsTable():
-		value := e.define("value", call(place, "At", e.keys[i]), view.Elem)
+		value := e.define("value", place.Method("At", e.keys[i]), view.Elem)
 		e.at(value, view.Elem, i+1, true)
-		e.line("%s", call(place, "Put", e.keys[i], value))
+		e.do(place.Method("Put", e.keys[i], value))
 	case view.Kind == types.Seq || view.Kind == types.Func:
-		e.at("*"+e.define("item", call(place, "Edit", e.keys[i]), nil), view.Elem, i+1, true)
+		e.at(e.define("item", place.Method("Edit", e.keys[i]), nil).Deref(), view.Elem, i+1, true)
 	default:
-		e.line("data.Fail(\"a key is outside the function's domain\")")
+		e.emit(fail("a key is outside the function's domain"))
 	}
 }
 
 // whole makes the edit at the end of its path.
-func (e *editor) whole(place string, nested bool) {
+func (e *editor) whole(place goExpr, nested bool) {
+	if e.target == nil {
+		e.change(place, e.args, nested)
+		return
+	}
+	// An edit that changes nothing says so, or a loop that repeats it would never sleep.
+	t, args := e.View, e.detached()
+	changed := tree.Do(e.machine.tx.Method("Changed", e.machine.bits[e.target]))
+	var measure goExpr
+	switch {
+	case e.Op == ir.EditSet && isPlain(t):
+		e.emit(tree.If(e.equal(place, args[0], t).Not(), tree.Assign(place, args[0]), changed))
+		return
+	case t.IsMask():
+		measure = place
+	case isContainer(t) && (clears(e.Edit) || slices.Contains([]ir.Edit{ir.EditRemove, ir.EditRemoveAll, ir.EditUnion, ir.EditMinus, ir.EditConcat}, e.Op)):
+		measure = place.Method("Len")
+	default:
+		e.change(place, args, nested)
+		e.emit(changed)
+		return
+	}
+	before := e.define("before", measure, nil)
+	e.change(place, args, nested)
+	e.emit(tree.If(measure.Op(token.NEQ, before), changed))
+}
+
+// detached is the operands, with copies of the strings that a variable would keep for long.
+func (e *editor) detached() []goExpr {
 	t, args := e.View, slices.Clone(e.args)
-	if e.lasting && !t.IsTable() && (e.Op == ir.EditPut || e.Op == ir.EditUnion && members(e.Edit)) {
+	inMap := func(k types.Key) bool { return k.View.Kind == types.Func && !k.View.IsTable() }
+	switch {
+	case !t.IsTable() && (e.Op == ir.EditPut || e.Op == ir.EditUnion && members(e.Edit)):
 		for i, part := range t.Parts() {
 			args[i] = e.detach(args[i], part)
 		}
-	}
-	appends := e.Op == ir.EditAppend || e.Op == ir.EditLogAppend
-	if e.lasting && appends && t.Elem.Kind == types.Bytes {
+	case (e.Op == ir.EditAppend || e.Op == ir.EditLogAppend) && t.Elem.Kind == types.Bytes:
 		args[0] = e.detach(args[0], t.Elem)
-	} else if e.lasting && e.Op == ir.EditSet && slices.ContainsFunc(e.Path, func(k types.Key) bool { return k.View.Kind == types.Func && !k.View.IsTable() }) {
+	case e.Op == ir.EditSet && slices.ContainsFunc(e.Path, inMap):
 		args[0] = e.detach(args[0], t)
 	}
-	// An edit that changes nothing says so, or a loop that repeats it would never sleep.
-	before, after := "", ""
-	switch {
-	case e.changed == "":
-	case e.Op == ir.EditSet && isPlain(t):
-		if place != args[0] {
-			e.line("if %s {\n%s = %s\n%s\n}", e.header(negate(e.equal(place, args[0], t))), place, args[0], e.changed)
-		}
-		return
-	case t.IsMask():
-		before, after = e.define("before", place, t), place
-	case isContainer(t) && (clears(e.Edit) || slices.Contains([]ir.Edit{ir.EditRemove, ir.EditRemoveAll, ir.EditUnion, ir.EditMinus, ir.EditConcat}, e.Op)):
-		before, after = e.define("before", call(place, "Len"), nil), call(place, "Len")
-	}
-	e.statement(place, args, nested)
-	if before != "" {
-		e.line("if %s != %s {\n%s\n}", after, before, e.changed)
-	} else if e.changed != "" {
-		e.line("%s", e.changed)
-	}
+	return args
 }
 
-func (e *editor) statement(place string, args []string, nested bool) {
+// change writes the statements that change a place.
+func (e *editor) change(place goExpr, args []goExpr, nested bool) {
 	t := e.View
 	switch {
-	case clears(e.Edit) && e.lasting && !nested:
-		e.line("%s", call(place, "Clear"))
+	case clears(e.Edit) && e.target != nil && !nested:
+		e.do(place.Method("Clear"))
 	case e.Op == ir.EditSet:
-		if place != args[0] {
-			e.line("%s = %s", place, args[0])
-		}
+		e.set(place, args[0])
 	case t.Kind == types.Empty:
 		for _, arg := range args {
 			e.drop(arg)
 		}
 		if e.Op == ir.EditTail || e.Op == ir.EditSubSeq {
-			e.line("%s", call("new(data.Seq[struct{}])", editMethods[e.Op], args...))
+			e.do(tree.Name("new").Call(inData("Seq").Index(unitType)).Method(editMethods[e.Op], args...))
 		}
 		e.drop(place)
 	case e.Op == ir.EditLogConcat && t.Elem.Kind == types.None:
 		e.drop(args[0])
 		e.drop(place)
 	case t.Kind == types.Bytes && e.Op == ir.EditConcat:
-		e.line("%s += %s", place, args[0])
+		e.add(place, args[0])
 	case t.Kind == types.Bytes && e.Op == ir.EditTail:
-		e.line("%s = %s", place, index(place, "1:"))
+		e.set(place, place.From(tree.Int(1)))
 	case t.Kind == types.Bytes:
-		e.line("%s = data.Substring(%[1]s, %s)", place, strings.Join(args, ", "))
+		e.set(place, inData("Substring").Call(place, args[0], args[1]))
 	case t.IsMask():
-		e.line("%s %s %s", place, map[ir.Edit]string{ir.EditUnion: "|=", ir.EditMinus: "&^="}[e.Op], args[0])
+		e.emit(tree.Update(place, choose(e.Op == ir.EditUnion, token.OR_ASSIGN, token.AND_NOT_ASSIGN), args[0]))
 	case members(e.Edit):
-		e.line("%s", call(place, map[bool]string{true: "Add", false: "Remove"}[e.Op == ir.EditUnion], args...))
+		e.do(place.Method(choose(e.Op == ir.EditUnion, "Add", "Remove"), args...))
 	case e.Op == ir.EditMinus || e.Op == ir.EditRemoveAll:
-		x := e.name("x")
-		e.line("for %s := range %s {\n%s\n}", x, call(args[0], "Keys"), call(place, "Remove", x))
+		x := newVar("x")
+		e.emit(tree.Range(x, args[0].Method("Keys"), tree.Do(place.Method("Remove", x))))
 	case (e.Op == ir.EditAppend || e.Op == ir.EditLogAppend) && isStruct(t.Elem):
-		e.line("*%s = %s", call(place, "Extend"), args[0])
+		e.set(place.Method("Extend").Deref(), args[0])
 	default:
-		e.line("%s", call(place, editMethods[e.Op], args...))
+		e.do(place.Method(editMethods[e.Op], args...))
 	}
 }
 

@@ -2,8 +2,8 @@ package gogen
 
 import (
 	"slices"
-	"strings"
 
+	"instep/internal/gogen/tree"
 	"instep/internal/ir"
 	"instep/internal/types"
 )
@@ -13,16 +13,19 @@ import (
 
 // sink is where a result goes: into a place that holds its zero value, out of the function, or both.
 type sink struct {
-	place   string
+	place   goExpr
 	returns bool
 }
 
 // deliver gives the value of e to a sink.
 func (w *writer) deliver(e *types.Expr, to sink) {
-	if to.place == "" {
-		w.line("return %s", w.expr(e))
-	} else if w.into(to.place, e, false); to.returns {
-		w.line("return")
+	if to.place == nil {
+		w.returns(w.expr(e))
+		return
+	}
+	w.into(to.place, e, false)
+	if to.returns {
+		w.returns()
 	}
 }
 
@@ -38,7 +41,7 @@ func needsPlace(e *types.Expr) bool {
 }
 
 // named is expr, but the variable that e may need is named after hint.
-func (w *writer) named(hint string, e *types.Expr) string {
+func (w *writer) named(hint string, e *types.Expr) goExpr {
 	if !needsPlace(e) {
 		return w.expr(e)
 	}
@@ -48,36 +51,23 @@ func (w *writer) named(hint string, e *types.Expr) string {
 }
 
 // into writes the value of e into a place that holds its zero value, and that e cannot read. kept is as for keep.
-func (w *writer) into(place string, e *types.Expr, kept bool) {
+func (w *writer) into(place goExpr, e *types.Expr, kept bool) {
 	switch {
 	case e.Op == ir.OpCall && fills(e.Function):
-		if w.line("%s", w.invoke(e, addressOf(place))); kept {
+		w.do(w.invoke(e, place.Addr()))
+		if kept {
 			w.shareInPlace(place, e.Type, w.edited)
 		}
 	case e.Op == ir.OpRecord && isFilled(e.Type):
 		if len(e.Type.Shapes) > 1 {
-			w.line("%s = %d", dot(place, "shape"), e.Type.Shape(e.Names))
+			w.set(place.Dot("shape"), tree.Int(e.Type.Shape(e.Names)))
 		}
 		for i, name := range e.Names {
-			w.into(dot(place, w.fieldName(e.Type, name)), e.Args[i], kept)
+			w.into(place.Dot(w.fieldName(e.Type, name)), e.Args[i], kept)
 		}
 	case kept:
-		w.line("%s = %s", place, w.keep(e))
+		w.set(place, w.keep(e))
 	default:
-		w.line("%s = %s", place, w.expr(e))
+		w.set(place, w.expr(e))
 	}
-}
-
-// invoke is the call of an operator, with the place of its result if it fills one.
-func (w *writer) invoke(e *types.Expr, out ...string) string {
-	name, args := w.function(e.Function), w.exprs(e.Args, w.expr)
-	for i, p := range e.Function.Params {
-		if byPointer(e.Function, p) {
-			args[i] = addressOf(w.place("arg", args[i]))
-		}
-	}
-	if takesDepth(e.Function) {
-		args = append(args, w.depth())
-	}
-	return name + "(" + strings.Join(append(out, args...), ", ") + ")"
 }

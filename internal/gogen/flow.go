@@ -102,3 +102,9 @@ func findUndone(body []*types.Stmt, later bool, undone map[*types.Stmt]bool) boo
 	}
 	return later
 }
+
+// anyStmt reports whether s, or a statement in it, matches.
+func anyStmt(s *types.Stmt, match func(*types.Stmt) bool) (found bool) {
+	types.WalkStmts([]*types.Stmt{s}, func(s *types.Stmt) { found = found || match(s) })
+	return found
+}

@@ -1,8 +1,9 @@
 // Package gogen writes a typed Program as a Go package that exports one node.Design.
 //
-// A node is a struct, and each step a method that edits it in place. A step that
-// is one either has a method for each branch, so that each sleeps by itself. An
-// expression becomes a Go expression, after any statements that it needs. A name
+// It builds the code with package tree, and never looks at text. A node is a struct, and each
+// step a method that edits it in place. A step that is one either has a method for each branch,
+// so that each sleeps by itself. A macro is a method too, and so is each way of editing a variable.
+// An expression becomes a Go expression, after any statements that it needs. A name
 // is computed where it is first needed, because TLA+ does not fail on what it does not use.
 package gogen
 
@@ -11,14 +12,15 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
-	"go/format"
 	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"instep/internal/diag"
+	"instep/internal/gogen/tree"
 	"instep/internal/types"
+	"instep/runtime/data"
 	"instep/runtime/schema"
 )
 
@@ -45,30 +47,35 @@ type generator struct {
 	records   map[string]*structure // by layout
 	helpers   map[string]string     // names, by purpose and layout
 	functions map[*types.Function]string
-	bodies    map[string]string // functions' names, by their text
+	bodies    map[string]string // operators' names, by their tree.Func.Key
 	symbols   map[schema.Literal]string
 	hashes    map[string]string // constants, by the string that they are the digest of
 	constants map[string]string // the design's, by name and value
 	inPlace   map[string]bool   // the layouts that some step edits in place
 	resources map[*types.Resource]*resource
-	slabs     []string // the decoder's fields
-	resets    string   // the statements that reset those that are scratch
+	slabs     []slab
+	sources   map[string][]string // the lines of each file of the design
 	schema    schema.Schema
 	notes     []diag.Note
 	errs      diag.List
 
-	// The files' declarations.
-	steps, operators, values, support strings.Builder
+	// The declarations of steps.go, of edits.go and of values.go.
+	steps, operators []tree.Decl
+	edits            []tree.Decl
+	values, support  []tree.Decl
 }
 
 // Generate writes the package. Its errors are a diag.List, unless the generator is at fault.
 func Generate(p *types.Program, options Options) (*Output, error) {
 	g := &generator{
-		Program: p, options: options, globals: newNamer("Design", "Symbol"), notes: slices.Clone(p.Notes),
+		Program: p, options: options, globals: newNamer(fixedNames...), notes: slices.Clone(p.Notes),
 		records: map[string]*structure{}, helpers: map[string]string{}, functions: map[*types.Function]string{}, bodies: map[string]string{},
 		symbols: map[schema.Literal]string{}, hashes: map[string]string{}, constants: map[string]string{},
-		inPlace: map[string]bool{}, resources: map[*types.Resource]*resource{},
+		inPlace: map[string]bool{}, resources: map[*types.Resource]*resource{}, sources: map[string][]string{},
 		schema: schema.Schema{Design: p.Design.Name},
+	}
+	for _, source := range p.Design.Sources {
+		g.sources[source.Name] = strings.Split(source.Text, "\n")
 	}
 	var machines []*machine
 	for _, role := range p.Roles {
@@ -94,106 +101,42 @@ func (g *generator) notef(pos diag.Pos, format string, args ...any) {
 	}
 }
 
-// cite is a position without its folder, so that the output does not depend on where the design is.
-func cite(pos diag.Pos) string {
-	pos.File = filepath.Base(pos.File)
-	return pos.String()
-}
+// cite is a position's file, for a comment. A line number there would change with every line above it.
+func cite(pos diag.Pos) string { return filepath.Base(pos.File) }
 
-func (g *generator) assemble(design string) (*Output, error) {
+// locatedFile is the file whose lines have positions. A fault in any other file is blamed on the line that called it.
+const locatedFile = "steps.go"
+
+// assemble prints the files. All that depends on line numbers goes into schema.json.
+func (g *generator) assemble(design []tree.Decl) (*Output, error) {
 	out := &Output{Files: map[string][]byte{}, Schema: &g.schema, Notes: g.notes}
-	steps, err := g.file(g.steps.String() + g.operators.String())
-	if err != nil {
-		return nil, err
+	files := map[string][]tree.Decl{
+		locatedFile: slices.Concat(g.steps, g.operators),
+		"edits.go":  g.edits,
+		"values.go": slices.Concat(g.tables(), g.values, g.support),
+		"design.go": design,
 	}
-	steps, lines := takeMarks(steps)
-	if out.Files["steps.go"], err = format.Source(steps); err != nil {
-		return nil, err
-	}
-	design += "\n// positions says where in the design each line of steps.go comes from.\n" +
-		"var positions = data.Positions{File: \"/steps.go\", Lines: []data.Line{\n" + lines + "}}\n"
-	for name, text := range map[string]string{"design.go": design, "values.go": g.tables() + g.values.String() + g.support.String()} {
-		if out.Files[name], err = g.file(text); err != nil {
+	heading := fmt.Sprintf("Code generated by instep from the design %s. DO NOT EDIT.", g.Design.Name)
+	positions := data.Positions{File: "/" + locatedFile}
+	hash := sha256.New()
+	hash.Write(g.options.Inputs)
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		source, lines, err := tree.File(heading, g.options.Package, files[name])
+		if err != nil {
 			return nil, err
 		}
+		out.Files[name] = source
+		hash.Write(source)
+		if name != locatedFile {
+			continue
+		}
+		for _, l := range lines {
+			l.Pos.File = cite(l.Pos)
+			positions.Lines = append(positions.Lines, data.Line{Go: l.Go, Pos: l.Pos.String()})
+		}
 	}
-	hash := sha256.Sum256(slices.Concat(g.options.Inputs, out.Files["steps.go"], out.Files["values.go"], out.Files["design.go"]))
-	g.schema.Hash = hex.EncodeToString(hash[:16])
-	out.Files["schema.json"], err = json.Marshal(g.schema)
+	g.schema.Hash = hex.EncodeToString(hash.Sum(nil)[:16])
+	described, err := json.Marshal(map[string]any{"schema": g.schema, "positions": positions})
+	out.Files["schema.json"] = described
 	return out, err
-}
-
-var imports = []string{
-	"cmp", "embed", "encoding/json", "slices", "strings", "sync", "time", "",
-	"instep/runtime/data", "instep/runtime/digest", "instep/runtime/node", "instep/runtime/port", "instep/runtime/schema", "instep/runtime/wire",
-}
-
-// file gives declarations their header and imports, and formats them.
-func (g *generator) file(text string) ([]byte, error) {
-	var b strings.Builder
-	fmt.Fprintf(&b, "// Code generated by instep from the design %s. DO NOT EDIT.\n\npackage %s\n\nimport (\n", g.Design.Name, g.options.Package)
-	used := qualifiers(text)
-	for _, path := range imports {
-		switch {
-		case path == "":
-			b.WriteString("\n")
-		case path == "embed" && strings.Contains(text, "\n//go:embed "):
-			b.WriteString("_ \"embed\"\n")
-		case used[filepath.Base(path)]:
-			fmt.Fprintf(&b, "%q\n", path)
-		}
-	}
-	b.WriteString(")\n\n" + text)
-	source, err := format.Source([]byte(b.String()))
-	if err != nil {
-		return nil, fmt.Errorf("the generator wrote bad Go: %w", err)
-	}
-	return source, nil
-}
-
-// tables declares the symbols, the constants and the decoder, now that all are known.
-func (g *generator) tables() string {
-	g.schema.Symbols = slices.SortedFunc(maps.Keys(g.symbols), func(a, b schema.Literal) int {
-		if a.Model != b.Model {
-			return map[bool]int{true: -1, false: 1}[a.Model]
-		}
-		return strings.Compare(a.Text, b.Text)
-	})
-	var b strings.Builder
-	b.WriteString("// Symbol is a string literal or a model value of the design. Symbols are numbered in the order of values.\ntype Symbol uint16\n\nconst (\n")
-	for i, l := range g.schema.Symbols {
-		fmt.Fprintf(&b, "%s Symbol = %d // %q\n", g.symbols[l], i, l.Text)
-	}
-	fmt.Fprintf(&b, "\nsymbolCount = %d\n)\n\n", len(g.symbols))
-	b.WriteString(`var (
-	symbols = data.Symbols(description.Symbols)
-	symbolDigests = [symbolCount]uint64(symbols.Digests())
-)
-
-// The digests of names and literals.
-const (
-`)
-	for _, text := range slices.Sorted(maps.Keys(g.hashes)) {
-		fmt.Fprintf(&b, "%s = %#016x // %q\n", g.hashes[text], hashOf(text), text)
-	}
-	b.WriteString(")\n\n// What an edit, or a write to a resource, adds to the digest of a name.\nconst (\nsend = -1\n")
-	for i, name := range editNames {
-		fmt.Fprintf(&b, "%s = %d\n", name, i)
-	}
-	b.WriteString(`)
-
-// decoder holds the memory from which a node's decoded sequences are carved.
-type decoder struct {
-	keep bool // strings are copied, so that they do not hold on to their input
-` + strings.Join(g.slabs, "\n") + `
-}
-
-// reset begins a step.
-func (d *decoder) reset() {
-` + g.resets + `}
-
-func (d *decoder) text(r *wire.Reader) string { return r.TextOrCopy(d.keep) }
-
-`)
-	return b.String()
 }

@@ -2,15 +2,17 @@ package gogen
 
 import (
 	"fmt"
+	"go/token"
 	"slices"
 	"strconv"
 	"strings"
 
+	"instep/internal/gogen/tree"
 	"instep/internal/types"
 )
 
 // unit is the value of the types that have at most one.
-const unit = "struct{}{}"
+var unit = tree.Composite(unitType)
 
 func isUnit(t *types.Type) bool {
 	return t.Kind == types.None || t.Kind == types.Unset || t.Kind == types.Empty
@@ -30,40 +32,40 @@ func elem(t *types.Type) *types.Type {
 	return t.Elem
 }
 
-func (g *generator) goType(t *types.Type) string {
+func (g *generator) goType(t *types.Type) goExpr {
 	switch t.Kind {
 	case types.Bool:
-		return "bool"
+		return boolType
 	case types.Int:
-		return "int64"
+		return tree.Name("int64")
 	case types.Symbol:
-		return "Symbol"
+		return symbolType
 	case types.Bytes:
-		return "string"
+		return tree.Name("string")
 	case types.Boxed:
-		return "data.Value"
+		return inData("Value")
 	case types.Tuple, types.Record:
-		return g.record(t, "").name
+		return tree.Name(g.record(t, "").name)
 	case types.Array:
-		return fmt.Sprintf("[%d]%s", t.Len, g.goType(t.Elem))
+		return tree.ArrayOf(t.Len, g.goType(t.Elem))
 	case types.Seq:
-		return "data.Seq[" + g.goType(t.Elem) + "]"
+		return inData("Seq").Index(g.goType(t.Elem))
 	case types.Log:
-		return "data.Log[" + g.goType(t.Elem) + "]"
+		return inData("Log").Index(g.goType(t.Elem))
 	case types.Optional:
-		return "data.Opt[" + g.goType(t.Elem) + "]"
+		return inData("Opt").Index(g.goType(t.Elem))
 	case types.Set:
 		if t.IsMask() {
-			return "data.Mask"
+			return inData("Mask")
 		}
-		return fmt.Sprintf("data.Set[%s, %s]", g.goType(t.Elem), g.order(t.Elem))
+		return inData("Set").Index(g.goType(t.Elem), g.order(t.Elem))
 	case types.Func:
 		if t.IsTable() {
-			return "data.Table"
+			return inData("Table")
 		}
-		return fmt.Sprintf("data.Map[%s, %s, %s]", g.goType(t.Key), g.goType(t.Elem), g.order(t.Key))
+		return inData("Map").Index(g.goType(t.Key), g.goType(t.Elem), g.order(t.Key))
 	}
-	return "struct{}"
+	return unitType
 }
 
 // title is a word for a type, from which helpers take their names.
@@ -115,9 +117,9 @@ func (g *generator) record(t *types.Type, hint string) *structure {
 	r := &structure{name: g.globals.fresh(upper(hint))}
 	g.records[t.Layout()] = r
 	names := newNamer("shape", "has", "digest", "encode", "decode")
-	var fields strings.Builder
+	decl := &tree.Struct{Name: r.name, Doc: recordDoc(r.name, t)}
 	if len(t.Shapes) > 1 {
-		fields.WriteString("shape uint8 // fields that the shape lacks are zero\n")
+		decl.Fields = []tree.Spec{{Name: "shape", Type: tree.Name("uint8"), Remark: "fields that the shape lacks are zero"}}
 	}
 	for i, item := range t.Items {
 		name := "item" + strconv.Itoa(i+1)
@@ -126,29 +128,35 @@ func (g *generator) record(t *types.Type, hint string) *structure {
 		}
 		g.nameTypes(item, name)
 		r.fields = append(r.fields, names.fresh(lower(name)))
-		fmt.Fprintf(&fields, "%s %s\n", r.fields[i], g.goType(item))
+		decl.Fields = append(decl.Fields, tree.Spec{Name: r.fields[i], Type: g.goType(item)})
 	}
-	if len(t.Shapes) < 2 {
-		fmt.Fprintf(&g.values, "// %s is a %s of the design.\n", r.name, map[types.Kind]string{types.Record: "record", types.Tuple: "tuple"}[t.Kind])
-	} else {
-		fmt.Fprintf(&g.values, "// %s is a record of one of these shapes:\n//\n", r.name)
-		for i, shape := range t.Shapes {
-			fmt.Fprintf(&g.values, "//\t%d: %s\n", i, strings.Join(shape, ", "))
-		}
-	}
-	fmt.Fprintf(&g.values, "type %s struct {\n%s}\n\n", r.name, &fields)
+	g.values = append(g.values, decl)
 	if len(t.Shapes) > 1 {
-		fmt.Fprintf(&g.values, `// has stops the node unless v is of one of the shapes in the mask.
-func (v *%s) has(shapes uint64) *%[1]s {
-	if shapes>>v.shape&1 == 0 {
-		panic(data.Failure("the record has no such field"))
-	}
-	return v
-}
-
-`, r.name)
+		g.values = append(g.values, g.shapeCheck(tree.Name(r.name)))
 	}
 	return r
+}
+
+func recordDoc(name string, t *types.Type) []string {
+	if len(t.Shapes) < 2 {
+		return []string{fmt.Sprintf("%s is a %s of the design.", name, choose(t.Kind == types.Record, "record", "tuple"))}
+	}
+	doc := []string{name + " is a record of one of these shapes:", ""}
+	for i, shape := range t.Shapes {
+		doc = append(doc, fmt.Sprintf("\t%d: %s", i, strings.Join(shape, ", ")))
+	}
+	return doc
+}
+
+// shapeCheck is the method has of a record with several shapes.
+func (g *generator) shapeCheck(record goExpr) tree.Decl {
+	w := g.newWriter()
+	v, shapes := w.receiver("v", record), w.param("shapes", uint64Type)
+	w.gives(tree.PointerTo(record))
+	bit := shapes.Op(token.SHR, v.Dot("shape")).Op(token.AND, tree.Int(1))
+	w.emit(tree.If(bit.Op(token.EQL, tree.Int(0)), failure("the record has no such field")))
+	w.returns(v.Addr())
+	return w.finish("has", "has stops the node unless v is of one of the shapes in the mask.")
 }
 
 // fieldName is the Go name of a record's field.
@@ -157,41 +165,29 @@ func (g *generator) fieldName(t *types.Type, name string) string {
 }
 
 // field is code.name, checked if some shapes lack the field. In that case code must be addressable.
-func (w *writer) field(code string, t *types.Type, name string) string {
+func (w *writer) field(code goExpr, t *types.Type, name string) goExpr {
 	if !t.Always(name) {
-		key := "shapes " + name + t.Layout()
-		if w.helpers[key] == "" {
-			var mask uint64
-			for i, shape := range t.Shapes {
-				if slices.Contains(shape, name) {
-					mask |= 1 << i
-				}
-			}
-			w.helpers[key] = w.globals.fresh(w.title(t) + "With" + upper(name))
-			fmt.Fprintf(&w.values, "// %s is the shapes that have the field %s.\nconst %[1]s = %#[3]b\n\n", w.helpers[key], name, mask)
-		}
-		code = call(code, "has", w.helpers[key])
+		code = code.Method("has", w.shapesWith(t, name)).Deref()
 	}
-	return dot(code, w.fieldName(t, name))
+	return code.Dot(w.fieldName(t, name))
 }
 
-// order is the data.Order of a type.
-func (g *generator) order(t *types.Type) string {
-	switch t.Kind {
-	case types.Int, types.Symbol, types.Bytes:
-		return "data.Natural[" + g.goType(t) + "]"
-	case types.Boxed:
-		return "data.ByValue"
-	}
-	key := "order " + t.Layout()
+// shapesWith names the mask of the shapes that have a field.
+func (g *generator) shapesWith(t *types.Type, field string) goExpr {
+	key := "shapes " + field + t.Layout()
 	if g.helpers[key] == "" {
-		g.helpers[key] = g.globals.fresh("by" + g.title(t))
-		text := fmt.Sprintf("type %s struct{}\n\nfunc (%[1]s) Search(keys []%[2]s, key %[2]s) (int, bool) {\nreturn slices.BinarySearchFunc(keys, key, %s)\n}\n\n"+
-			"func (%[1]s) Is(a, b %[2]s) bool { return %[3]s(a, b) == 0 }\n\n",
-			g.helpers[key], g.goType(t), g.comparer(t))
-		g.support.WriteString(text)
+		var mask uint64
+		for i, shape := range t.Shapes {
+			if slices.Contains(shape, field) {
+				mask |= 1 << i
+			}
+		}
+		name := g.globals.fresh(g.title(t) + "With" + upper(field))
+		g.helpers[key] = name
+		doc := fmt.Sprintf("%s is the shapes that have the field %s.", name, field)
+		g.values = append(g.values, constant(doc, name, tree.Number(fmt.Sprintf("%#b", mask))))
 	}
-	return g.helpers[key]
+	return tree.Const(g.helpers[key])
 }
 
 // isContainer reports whether a value of t refers to memory that an edit changes.
@@ -219,120 +215,3 @@ func isPlain(t *types.Type) bool {
 
 // edited reports whether some step edits containers like t in place. No others need to be shared.
 func (g *generator) edited(t *types.Type) bool { return isContainer(t) && g.inPlace[t.Layout()] }
-
-// share gives code in a form that may be kept while the containers in it that match are edited.
-func (w *writer) share(code string, t *types.Type, match func(*types.Type) bool) string {
-	switch {
-	case !holds(t, match):
-		return code
-	case isContainer(t):
-		return call(code, "Share")
-	case !plainPlace.MatchString(code) || holds(t, (*types.Type).IsTable):
-		code = w.define("kept", code, t)
-	}
-	w.shareInPlace(code, t, match)
-	return code
-}
-
-// shareInPlace shares the matching containers in a place.
-func (w *writer) shareInPlace(place string, t *types.Type, match func(*types.Type) bool) {
-	switch {
-	case !holds(t, match):
-	case t.IsTable():
-		w.line("%s = %s", place, call(place, "Share"))
-	case isContainer(t):
-		w.line("%s", call(place, "Share"))
-	case t.Kind == types.Optional:
-		w.shareInPlace(dot(place, "V"), t.Elem, match)
-	case t.Kind == types.Array:
-		i := w.name("i")
-		w.block(fmt.Sprintf("for %s := range %d", i, t.Len), func() { w.shareInPlace(index(place, i), t.Elem, match) })
-	default:
-		for i, item := range t.Items {
-			w.shareInPlace(dot(place, w.record(t, "").fields[i]), item, match)
-		}
-	}
-}
-
-func index(code, i string) string { return operand(code, precPrimary) + "[" + i + "]" }
-
-// detach copies the strings in a value that goes into a long-lived map or set,
-// since each may hold on to a large chunk of input.
-func (w *writer) detach(code string, t *types.Type) string {
-	isBytes := func(t *types.Type) bool { return t.Kind == types.Bytes }
-	switch {
-	case t.Kind == types.Bytes && !constant.MatchString(code):
-		return "strings.Clone(" + code + ")"
-	case t.Kind != types.Record && t.Kind != types.Tuple || !holds(t, isBytes):
-		return code
-	}
-	name := w.goType(t)
-	return w.helper("own "+t.Layout(), "own"+name, fmt.Sprintf("(v %s) %[1]s", name), func(w *writer) {
-		for i, field := range w.record(t, "").fields {
-			if copied := w.detach("v."+field, t.Items[i]); copied != "v."+field {
-				w.line("v.%s = %s", field, copied)
-			}
-		}
-		w.line("return v")
-	}) + "(" + code + ")"
-}
-
-// part is one key and value of a function, or one member of a set, as Go code.
-type part struct {
-	key, value   string
-	keyT, valueT *types.Type
-	name         string // of a record's field, for which key is empty
-}
-
-// parts writes visit for each part of a Tuple, Array, Seq, Func, Record or Set.
-// Only those of a sequence come in order.
-func (w *writer) parts(code string, t *types.Type, visit func(part)) {
-	loop := func(head string, p part) { w.block(head, func() { visit(p) }) }
-	switch t.Kind {
-	case types.Tuple:
-		for i, field := range w.record(t, "").fields {
-			visit(part{key: strconv.Itoa(i + 1), value: dot(code, field), keyT: types.IntType, valueT: t.Items[i]})
-		}
-	case types.Array, types.Seq:
-		i, lo := w.name("i"), t.Lo
-		if t.Kind == types.Seq {
-			code, lo = w.define("items", call(code, "Items"), nil), 1
-		}
-		loop(fmt.Sprintf("for %s := range %s", i, code), part{key: plus("int64("+i+")", lo), value: index(code, i), keyT: types.IntType, valueT: t.Elem})
-	case types.Set:
-		x := w.name("x")
-		loop(fmt.Sprintf("for %s := range %s", x, call(code, "Keys")), part{value: x, valueT: elem(t)})
-	case types.Func:
-		key, value := w.name("key"), w.name("value")
-		loop(fmt.Sprintf("for %s, %s := range %s", key, value, call(code, "All")), part{key: key, value: value, keyT: t.Key, valueT: t.Elem})
-	case types.Record:
-		w.shapes(code, t, func(shape []string) {
-			for _, name := range shape {
-				visit(part{name: name, value: dot(code, w.fieldName(t, name)), valueT: t.Field(name)})
-			}
-		})
-	}
-}
-
-// shapes writes visit for the shape that a record has.
-func (w *writer) shapes(code string, t *types.Type, visit func(shape []string)) {
-	if len(t.Shapes) == 1 {
-		visit(t.Shapes[0])
-		return
-	}
-	w.block("switch "+dot(code, "shape"), func() {
-		for i, shape := range t.Shapes {
-			w.line("case %d:\n%s", i, strings.TrimSuffix(w.capture(func() { visit(shape) }), "\n"))
-		}
-	})
-}
-
-func plus(code string, n int64) string {
-	switch {
-	case n > 0:
-		return fmt.Sprintf("%s + %d", operand(code, precAdd), n)
-	case n < 0:
-		return fmt.Sprintf("%s - %d", operand(code, precAdd), uint64(-n))
-	}
-	return code
-}

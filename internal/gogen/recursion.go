@@ -3,6 +3,7 @@ package gogen
 import (
 	"cmp"
 
+	"instep/internal/gogen/tree"
 	"instep/internal/types"
 )
 
@@ -41,16 +42,15 @@ func recurses(f *types.Function) bool {
 }
 
 // depth is the code of the depth of recursion at which the block being written runs.
-func (w *writer) depth() string { return cmp.Or(w.scope.depth, "0") }
+func (w *writer) depth() goExpr { return cmp.Or(w.scope.depth, tree.Int(0)) }
 
-// countDepth begins the body of an operator that takes the depth, and gives that parameter.
-func (w *writer) countDepth(f *types.Function) string {
-	w.scope.depth = w.names.fresh("depth")
+// countDepth begins the body of an operator that takes the depth.
+func (w *writer) countDepth(f *types.Function) {
+	w.scope.depth = w.param("depth", intType)
 	if f.Recursive {
-		w.mark(f.Def.Pos)
-		w.line("%s = data.Deeper(%[1]s, %d)", w.scope.depth, depthLimit(f))
+		w.pos = f.Def.Pos
+		w.set(w.scope.depth, inData("Deeper").Call(w.scope.depth, tree.Int(depthLimit(f))))
 	}
-	return w.scope.depth + " int"
 }
 
 // depthLimit is how deep an operator may be called. It supposes that each value in the body has its own place on the stack.

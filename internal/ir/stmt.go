@@ -7,10 +7,17 @@ import "instep/internal/diag"
 // false Await abandons the path. A Goto ends the step; so does the end of Body.
 type Stmt interface {
 	Position() diag.Pos
+	Origin() *At
 }
 
-// At is the position of a statement.
-type At struct{ Pos diag.Pos }
+// At is where a statement comes from.
+type At struct {
+	Pos   diag.Pos
+	Macro *MacroCall // the innermost, or nil
+}
+
+// Origin implements Stmt.
+func (a *At) Origin() *At { return a }
 
 // Position implements Stmt.
 func (a At) Position() diag.Pos { return a.Pos }

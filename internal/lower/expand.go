@@ -44,7 +44,8 @@ func (lib library) inherit(base library) {
 type node struct {
 	*syntax.Stmt
 	label  *syntax.Label
-	names  *binding // the with statements and macro parameters around it
+	macro  *ir.MacroCall // that it comes from, or nil
+	names  *binding      // the with statements and macro parameters around it
 	blocks [][]*node
 	bound  *bound // what a with statement binds
 	// stuck marks an assert or await that ends a read block, which then has no value to yield.
@@ -58,6 +59,7 @@ type expander struct {
 	l      *lowerer
 	lib    library
 	active []*syntax.Routine // the macros being expanded
+	call   *ir.MacroCall     // of the last of them
 	// noLabels says where the statement is, if that is a place without labels.
 	noLabels string
 	mapping  bool
@@ -80,7 +82,7 @@ func (x expander) list(stmts []*syntax.Stmt, names *binding) (nodes []*node) {
 }
 
 func (x expander) stmt(s *syntax.Stmt, names *binding) []*node {
-	n := &node{Stmt: s, names: names}
+	n := &node{Stmt: s, names: names, macro: x.call}
 	skip := []*node{{Stmt: &syntax.Stmt{Pos: s.Pos}}}
 	switch s.Kind {
 	case syntax.StmtMacro:
@@ -131,8 +133,10 @@ func (x expander) macro(s *syntax.Stmt, names *binding) []*node {
 		return nil
 	}
 	inner := names
+	x.call = &ir.MacroCall{Name: m.Name.Text, Doc: m.Notes.Doc, Pos: s.Pos, Defined: m.Name.Pos, Outer: x.call, Arguments: map[*ir.Expr]int{}}
 	for i, p := range m.Params {
-		inner = &binding{p.Name.Text, &argument{expr: s.Args[i].Value, names: names}, inner}
+		x.call.Params = append(x.call.Params, p.Name.Text)
+		inner = &binding{p.Name.Text, &argument{expr: s.Args[i].Value, names: names, call: x.call, param: i}, inner}
 	}
 	return x.inMacro(m).list(m.Body, inner)
 }

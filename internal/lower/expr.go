@@ -165,12 +165,29 @@ func (l *lowerer) keys(keys []located) (lowered []*ir.Expr) {
 func (l *lowerer) access(e *syntax.Expr, sc scope) *ir.Expr {
 	root, keys := selection(e, sc)
 	if !root.expr.IsName() {
-		return index(l.expr(root.expr, root.sc), l.keys(keys)...)
+		return noteArguments(index(l.expr(root.expr, root.sc), l.keys(keys)...), e, sc)
 	}
 	if r, ok := root.sc.find(root.expr.Text).(*reference); ok {
 		return l.readReference(r, root, keys, sc)
 	}
-	return index(l.application(root.expr, root.sc), l.keys(keys)...)
+	return noteArguments(index(l.application(root.expr, root.sc), l.keys(keys)...), e, sc)
+}
+
+// noteArguments tells macro calls which parts of a lowered selection e are their arguments. It returns lowered.
+func noteArguments(lowered *ir.Expr, e *syntax.Expr, sc scope) *ir.Expr {
+	for part := lowered; ; {
+		if (e.Kind == syntax.Index || e.Kind == syntax.Field) && part.Op == ir.OpApply {
+			e, part = e.Args[0], part.Args[0]
+			continue
+		}
+		a, ok := sc.names.find(e.Text).(*argument)
+		if !ok || !e.IsName() {
+			return lowered
+		}
+		a.call.Arguments[part] = a.param
+		next := a.at(sc)
+		e, sc = next.expr, next.sc
+	}
 }
 
 // callee finds the operator that an Apply or a Select names, and its arguments.

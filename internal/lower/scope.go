@@ -45,6 +45,8 @@ type argument struct {
 	value
 	expr  *syntax.Expr
 	names *binding
+	call  *ir.MacroCall
+	param int
 }
 
 // variable is a state variable. In an instance of a module it is not part of

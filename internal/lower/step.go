@@ -18,6 +18,7 @@ type stepBuilder struct {
 	calls
 	code *code // whose step is being built
 
+	macro     *ir.MacroCall // that the statement being lowered comes from
 	out       []ir.Stmt
 	written   varSet // what may have been assigned so far in this step
 	snapshots []ir.Stmt
@@ -134,7 +135,10 @@ func (b *stepBuilder) step(nodes []*node, after string) {
 	b.p.origins[s] = origin{b.code.unit, label.Name.Text}
 }
 
-func (b *stepBuilder) emit(s ir.Stmt) { b.out = append(b.out, s) }
+func (b *stepBuilder) emit(s ir.Stmt) {
+	s.Origin().Macro = b.macro
+	b.out = append(b.out, s)
+}
 
 // collect returns the statements that build emits.
 func (b *stepBuilder) collect(build func()) (list []ir.Stmt) {
@@ -225,6 +229,11 @@ func (b *stepBuilder) loop(nodes []*node, after string) {
 
 // stmt lowers one statement. after is where its blocks go, if it jumps.
 func (b *stepBuilder) stmt(n *node, after string) {
+	// A mapping macro's statements belong with the statement that uses it.
+	if outer := b.macro; b.mapped == nil {
+		b.macro = n.macro
+		defer func() { b.macro = outer }()
+	}
 	at := ir.At{Pos: n.Pos}
 	block := func(i int) { b.block(n, n.blocks[i], after) }
 	switch n.Kind {

@@ -51,13 +51,16 @@ type writer struct {
 func (w *writer) fields(t reflect.Type) []int {
 	if w.structs[t] == nil {
 		for i := range t.NumField() {
-			if name := t.Field(i).Name; name != "Sources" && name != "Doc" && name != "Warnings" {
+			if name := t.Field(i).Name; name != "Sources" && name != "Doc" && name != "Warnings" && !isMacroCall(t.Field(i)) {
 				w.structs[t] = append(w.structs[t], i)
 			}
 		}
 	}
 	return w.structs[t]
 }
+
+// isMacroCall reports whether a field only says how a statement was written.
+func isMacroCall(f reflect.StructField) bool { return f.Type == reflect.TypeFor[*ir.MacroCall]() }
 
 func (w *writer) number(tag byte, n int) {
 	w.text = strconv.AppendInt(append(w.text, tag), int64(n), 10)

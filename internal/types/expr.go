@@ -19,8 +19,8 @@ func (c *checker) exprs(all []*ir.Expr, sc *scope) []*Expr {
 
 func (c *checker) exprAs(e *ir.Expr, sc *scope, t *Type) *Expr { return c.convert(c.expr(e, sc), t) }
 
-// expr types an expression.
-func (c *checker) expr(e *ir.Expr, sc *scope) *Expr {
+// infer types an expression.
+func (c *checker) infer(e *ir.Expr, sc *scope) *Expr {
 	outer := c.pos
 	c.pos = e.Pos
 	c.depth++

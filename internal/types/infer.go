@@ -27,8 +27,9 @@ type checker struct {
 
 	role      *Role
 	process   *Process
-	initial   bool     // an initial value is being typed
-	pos       diag.Pos // of the expression or statement being typed
+	initial   bool          // an initial value is being typed
+	pos       diag.Pos      // of the expression or statement being typed
+	macro     *ir.MacroCall // that the statement being typed comes from
 	depth     int
 	functions map[signatureKey]*Function
 	constants map[*ir.Def]*Expr

@@ -132,6 +132,8 @@ type Expr struct {
 	Process  *Process
 	Edit     *Edit
 
+	Arguments []Argument
+
 	// test gives x \in this set without building it. It is nil if that is no better.
 	test func(x *Expr) *Expr
 }
@@ -175,6 +177,7 @@ const (
 type Stmt struct {
 	Kind         StmtKind
 	Pos          diag.Pos
+	Macro        *ir.MacroCall
 	Site         int
 	Value, Index *Expr
 	Local        *Local

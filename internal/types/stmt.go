@@ -11,8 +11,11 @@ import (
 // stmts types a list of statements.
 func (c *checker) stmts(body []ir.Stmt, sc *scope) []*Stmt {
 	var out []*Stmt
+	outer := c.macro
+	defer func() { c.macro = outer }()
 	for _, s := range body {
 		c.pos = s.Position()
+		c.macro = s.Origin().Macro
 		var typed []*Stmt
 		typed, sc = c.stmt(s, sc)
 		out = append(out, typed...)
@@ -26,6 +29,7 @@ func (c *checker) stmts(body []ir.Stmt, sc *scope) []*Stmt {
 
 func (c *checker) one(s Stmt) []*Stmt {
 	s.Pos = c.pos
+	s.Macro = c.macro
 	return []*Stmt{&s}
 }
 
@@ -209,7 +213,7 @@ func (c *checker) inlineRead(s *ir.Read, sc *scope) ([]*Stmt, *scope) {
 
 // access begins a read or a write of a resource.
 func (c *checker) access(kind StmtKind, site int, view *ir.View, index *ir.Expr, sc *scope) *Stmt {
-	s := &Stmt{Kind: kind, Pos: c.pos, Site: site, Resource: c.Resources[c.layout.ResourceOf(view.Var).Index], View: c.layout.ViewOf(view)}
+	s := &Stmt{Kind: kind, Pos: c.pos, Macro: c.macro, Site: site, Resource: c.Resources[c.layout.ResourceOf(view.Var).Index], View: c.layout.ViewOf(view)}
 	if index != nil {
 		s.Index = c.expr(index, sc)
 		if t := s.Index.Type.present(); s.Resource.Boxes != nil && (t.Kind != Tuple || len(t.Items) != 2) {
