@@ -181,7 +181,7 @@ func noteArguments(lowered *ir.Expr, e *syntax.Expr, sc scope) *ir.Expr {
 			continue
 		}
 		a, ok := sc.names.find(e.Text).(*argument)
-		if !ok || !e.IsName() {
+		if !ok || !e.IsName() || a.call == nil {
 			return lowered
 		}
 		a.call.Arguments[part] = a.param

@@ -45,7 +45,7 @@ type argument struct {
 	value
 	expr  *syntax.Expr
 	names *binding
-	call  *ir.MacroCall
+	call  *ir.MacroCall // nil unless a macro call made it
 	param int
 }
 

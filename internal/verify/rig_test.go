@@ -68,7 +68,8 @@ func (b *bug) plant(root, on, needs string, changed map[string]string) error {
 		}
 		at += strings.Index(text[at:], "{") + 1
 		text = text[:at] + "\n" + strings.ReplaceAll(b.code, "ON", on) + text[at:]
-		if imports := "\nimport " + needs + "\n"; !strings.Contains(text, imports) {
+		// The import shares the line of the package clause, since faults are located by their lines of Go.
+		if imports := "; import " + needs; !strings.Contains(text, imports) {
 			clause := strings.Index("\n"+text, "\npackage ")
 			clause += strings.Index(text[clause:], "\n")
 			text = text[:clause] + imports + text[clause:]
@@ -103,7 +104,7 @@ func miscompile(module string) error {
 		replace[name] = filepath.Join(workDir, filepath.Base(name))
 		check(os.WriteFile(replace[name], []byte(text), 0o600))
 	}
-	replace[must(filepath.Abs("../gogen/planted.go"))] = must(filepath.Abs("testdata/rewrite.go.txt"))
+	replace[must(filepath.Abs("../gogen/tree/planted.go"))] = must(filepath.Abs("testdata/rewrite.go.txt"))
 	check(os.WriteFile(overlay, must(json.Marshal(map[string]any{"Replace": replace})), 0o600))
 	if err := goTool(".", args...); err != nil {
 		return err
