@@ -140,6 +140,9 @@ func generate(o Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := addDeclared(out.Files, name, o.Project, program, out.Schema); err != nil {
+		return nil, err
+	}
 	result := &Result{Package: "instep/designs/" + name, Schema: out.Schema, Sources: design.Sources, Constants: production.Constants, Notes: out.Notes, compiled: compiled}
 	return result, result.assemble(name, out.Files)
 }

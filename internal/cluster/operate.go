@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"instep/runtime/admin"
+	"instep/runtime/declare"
 	"instep/runtime/deploy"
 	"instep/runtime/machine"
 )
@@ -105,7 +106,7 @@ func (f *Folder) restartTogether(ctx context.Context, hosts []int, timeout time.
 	// A node has caught up once it is where its group was when it came back.
 	_, err = f.await(ctx, func(s *Status) (bool, error) {
 		for _, n := range back.Nodes {
-			if slices.Contains(hosts, n.Host) && s.Nodes[n.ID].applied() < n.applied()+n.Lag {
+			if slices.Contains(hosts, n.Host) && s.Nodes[n.ID].progress < n.progress+n.Lag {
 				return false, nil
 			}
 		}
@@ -190,8 +191,11 @@ const reliefTimeout = 5 * time.Second
 func (f *Folder) relieve(ctx context.Context, hosts []int) {
 	ctx, cancel := context.WithTimeout(ctx, reliefTimeout)
 	defer cancel()
-	busy := func(n admin.NodeReport) bool {
-		return n.Status.Role == RoleLeader || n.Vars["leader"] != nil && n.Status.Leader == 0
+	names := f.statusNames()
+	busy := func(r admin.NodeReport) bool {
+		var n Node
+		n.take(r, names)
+		return n.Role == RoleLeader || n.leaderless
 	}
 	admin.Each(hosts, func(host int) error {
 		report, err := f.admin.Status(ctx, host)
@@ -199,7 +203,7 @@ func (f *Folder) relieve(ctx context.Context, hosts []int) {
 			return err
 		}
 		for _, n := range report.Nodes {
-			if accepted, err := f.admin.Order(ctx, admin.Order{Node: n.ID, Op: "drain"}); !accepted {
+			if accepted, err := f.admin.Order(ctx, admin.Order{Node: n.ID, Op: declare.Drain}); !accepted {
 				return err
 			}
 		}
@@ -240,7 +244,7 @@ func (f *Folder) Trust(ctx context.Context, nodes []int) error {
 		}
 	}
 	for _, id := range nodes {
-		if accepted, err := f.admin.Order(ctx, admin.Order{Node: id, Op: "trust"}); err != nil {
+		if accepted, err := f.admin.Order(ctx, admin.Order{Node: id, Op: declare.Trust}); err != nil {
 			return err
 		} else if !accepted {
 			return fmt.Errorf("node %d refused the order", id)

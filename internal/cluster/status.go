@@ -7,14 +7,18 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"text/tabwriter"
 
+	"instep/internal/project"
 	"instep/runtime/admin"
+	"instep/runtime/declare"
 	"instep/runtime/machine"
+	"instep/runtime/port"
 )
 
 // The roles that the tool gives a node, beside the design's own and the other values of admin.State.
@@ -24,7 +28,7 @@ const (
 	RoleHung        = string(admin.Hung) // its host is there, but its process, its loop or its disk is stuck
 	RoleRunning     = "running"          // the design has no roles
 	RoleDeposed     = "deposed"          // it believes that it leads, but there is a later term
-	RoleLeader      = "leader"
+	RoleLeader      = port.Leader
 )
 
 // Status is the state of a cluster, as its hosts report it.
@@ -56,8 +60,8 @@ type Node struct {
 	Serving bool   `json:"serving"`
 	// Embedded says that a program of the user's runs it. Its group serves without it.
 	Embedded bool `json:"embedded,omitempty"`
-	Unsure   bool `json:"unsure"` // its @status variable sure is false
-	// Lag is how far its @status variable applied is behind the group's highest.
+	Unsure   bool `json:"unsure"` // it does not trust its disk
+	// Lag is how far its progress is behind the group's highest.
 	// Hosts are asked at slightly different times, so under load it is rough.
 	Lag     int64          `json:"lag"`
 	Addr    string         `json:"addr"`
@@ -69,20 +73,41 @@ type Node struct {
 	up           bool
 	failed       bool // a step has stopped it, and its host runs on
 	term, leader int64
+	progress     int64
+	leaderless   bool // its design names leaders, and it knows none
+	saysServing  bool
+	roleVar      string
 }
 
 // Up reports whether the node's host answered, and runs its steps.
 func (n Node) Up() bool { return n.up }
 
-// Well reports whether the node is up, is sure, and knows its leader, as far as its design has those notions.
+// Well reports whether the node is up, trusts its disk, and knows its leader, as far as its design has those notions.
 func (n Node) Well() bool {
-	return n.Up() && !n.Unsure && (n.Vars["leader"] == nil || n.leader != 0) && n.Role != RoleDeposed
+	return n.Up() && !n.Unsure && !n.leaderless && n.Role != RoleDeposed
 }
 
-func (n Node) applied() int64 {
-	number, _ := n.Vars["applied"].(json.Number)
-	applied, _ := number.Int64()
-	return applied
+// take reads a running node's report, in which names says what its variables mean.
+func (n *Node) take(r admin.NodeReport, names declare.Status) {
+	n.up = true
+	n.Role = cmp.Or(r.Status.Role, RoleRunning)
+	n.Serving = r.Status.Serving
+	n.Vars = r.Vars
+	n.Unsure = r.Vars[names.Trusted] == false
+	n.term = r.Status.Term
+	n.leader = r.Status.Leader
+	n.leaderless = r.Vars[names.Leader] != nil && n.leader == 0
+	n.saysServing = r.Vars[names.Serving] != nil
+	n.roleVar = names.Role
+	number, _ := r.Vars[names.Progress].(json.Number)
+	n.progress, _ = number.Int64() // 0 if the design has no such variable
+}
+
+// statusNames says what the status variables of the folder's design mean.
+func (f *Folder) statusNames() declare.Status {
+	var settings project.Settings
+	_ = project.ReadTOML(filepath.Join(f.DesignDir(), project.FileName), &settings) // the usual names are then the best guess
+	return settings.StatusNames()
 }
 
 // Status asks every host.
@@ -99,6 +124,7 @@ func (f *Folder) Status(ctx context.Context) *Status {
 		s.Nodes = append(s.Nodes, Node{ID: n.ID, Group: n.Group, Host: h.ID, Machine: h.Machine, Embedded: h.Embedded,
 			Pid: state.pid, Role: state.role, Problem: state.problem, Addr: n.Client, Admin: h.Admin, DataDir: f.DataDir(h.ID)})
 	}
+	names := f.statusNames()
 	for host, report := range s.reports {
 		if report == nil {
 			continue
@@ -111,9 +137,7 @@ func (f *Folder) Status(ctx context.Context) *Status {
 					n.Role, n.Problem, n.failed = RoleDown, r.Failure, true
 					continue
 				}
-				n.Role, n.Serving, n.term, n.leader = cmp.Or(r.Status.Role, RoleRunning), r.Status.Serving, r.Status.Term, r.Status.Leader
-				n.up = true
-				n.Vars, n.Unsure = r.Vars, r.Vars["sure"] == false
+				n.take(r, names)
 			}
 		}
 	}
@@ -167,9 +191,9 @@ func stopReason(messages []byte) string {
 
 // compare fills in what a group's nodes say about each other, and reports whether the group serves.
 func compare(group []Node) (serves bool) {
-	var applied, term int64
+	var progress, term int64
 	for _, n := range group {
-		if applied = max(applied, n.applied()); n.Role == RoleLeader {
+		if progress = max(progress, n.progress); n.Role == RoleLeader {
 			term = max(term, n.term)
 		}
 	}
@@ -180,9 +204,9 @@ func compare(group []Node) (serves bool) {
 			n.Role, n.Serving = RoleDeposed, false
 		}
 		if n.Up() {
-			n.Lag = applied - n.applied()
+			n.Lag = progress - n.progress
 		}
-		serves, saysServing, allUp = serves || n.Serving, saysServing || n.Vars["serving"] != nil, allUp && (n.Up() || n.Embedded)
+		serves, saysServing, allUp = serves || n.Serving, saysServing || n.saysServing, allUp && (n.Up() || n.Embedded)
 	}
 	return serves || !saysServing && allUp
 }
@@ -226,7 +250,7 @@ func (s *Status) String() string {
 			host += " on " + n.Machine
 		}
 		for _, name := range slices.Sorted(maps.Keys(n.Vars)) {
-			if name != "role" {
+			if name != n.roleVar {
 				state += fmt.Sprintf("%s=%v ", name, n.Vars[name])
 			}
 		}

@@ -2,7 +2,6 @@ package fault
 
 import (
 	"fmt"
-	"slices"
 
 	"instep/internal/ir"
 	"instep/internal/layout"
@@ -68,13 +67,10 @@ func replaceIndex(body stmts, index, with *ir.Expr) stmts {
 	return body
 }
 
-// repliesOnce lists the protocols that have a place for one reply to each request, and for no other.
-var repliesOnce = []string{"redis", "orders"}
-
 // countReplies makes the model fail where a port's protocol would have to drop a reply.
 func (m *model) countReplies() {
 	for _, r := range m.layout.Resources {
-		if r.Kind != layout.KindPort || !slices.Contains(repliesOnce, r.Settings.Protocol) {
+		if r.Kind != layout.KindPort || !r.Settings.RepliesOnce() {
 			continue
 		}
 		unanswered := addVar(m.Design, r.Var.Name+"_unanswered", constantOn(m.nodeKeys(), op(ir.OpSet)))

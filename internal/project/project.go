@@ -15,6 +15,8 @@ import (
 	"instep"
 	"instep/internal/diag"
 	"instep/internal/lower"
+	"instep/runtime/declare"
+	"instep/runtime/protocol"
 	"instep/runtime/tomlfile"
 )
 
@@ -52,6 +54,8 @@ type Settings struct {
 	Invariants []string `toml:"invariants"`
 	// Resources has each resource's settings, by the name of its global variable.
 	Resources map[string]Resource `toml:"resource"`
+	// Status names the @status variables that the tools give a meaning. No model depends on it.
+	Status declare.Status `toml:"status,omitempty" json:"-"`
 	// Checks lists what `check` runs, and what `build` requires. Without any, that is the root module's .cfg file.
 	Checks []Check `toml:"check"`
 	// Waivers lists what `build` does not require the checks to cover. Neither a stamp nor a binary depends on them.
@@ -96,8 +100,10 @@ type Resource struct {
 	// Period is a timer's time from rearming to expiry, and Jitter a random extra of up to that much.
 	Period string `toml:"period"`
 	Jitter string `toml:"jitter"`
-	// Protocol is what a port speaks: "redis", or "orders" for the tools' own.
+	// Protocol is what a port speaks: one of package protocol's.
 	Protocol string `toml:"protocol"`
+	// Port is what a port declares. No model depends on it.
+	declare.Port `json:"-"`
 	// Replies names the output whose values answer an input's, in order.
 	Replies string `toml:"replies,omitempty"`
 	// Capacity is how many unread messages a reliable link holds from one node to another.
@@ -127,7 +133,7 @@ func (s Settings) IsReply(name string) bool {
 // Listens reports whether a resource has an address for clients.
 func (s Settings) Listens(name string, isPort bool) bool {
 	r := s.Resources[name]
-	return isPort && r.Protocol != "orders" || r.Kind == Input || r.Kind == Output && !s.IsReply(name)
+	return isPort && r.Protocol != protocol.Orders || r.Kind == Input || r.Kind == Output && !s.IsReply(name)
 }
 
 // Production says how to lower the design as it is compiled and replayed.
@@ -206,8 +212,8 @@ func (p *Project) readSettings() error {
 		}
 	}
 	for _, resource := range slices.Sorted(maps.Keys(p.Resources)) {
-		if protocol := p.Resources[resource].Protocol; !slices.Contains([]string{"", "json", "redis", "orders"}, protocol) {
-			return diag.Errorf(diag.Pos{File: name}, `resource.%s: the protocol is "json", "redis" or "orders", not %q`, resource, protocol)
+		if problem := p.Resources[resource].protocolProblem(); problem != "" {
+			return diag.Errorf(diag.Pos{File: name}, "resource.%s: %s", resource, problem)
 		}
 	}
 	return nil

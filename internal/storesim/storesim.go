@@ -167,7 +167,7 @@ func (r *run) frontends(d *node.Design, cfg *host.Config) func(deploy.Node, int)
 			return &mover{run: r, schema: d.Schema, order: d.Schema.Resources[res].Read}, nil
 		}
 		if router == nil {
-			codec, err := redis.NewCodec(d.Schema, d.Schema.Resources[res])
+			codec, err := redis.NewCodec(d.Schema, d.Schema.Resources[res], d.Declared.Ports[d.Schema.Resources[res].Name])
 			if err != nil {
 				return nil, err
 			}

@@ -177,7 +177,7 @@ func (h *Host) run() {
 			}
 			m.isDirty, h.dirty = true, append(h.dirty, m)
 		}
-		if status := m.Machine().Status(); status != m.status {
+		if status := m.Status(); status != m.status {
 			m.status = status
 			for _, f := range m.frontends {
 				if f != nil {

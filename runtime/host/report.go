@@ -85,7 +85,7 @@ func (h *Host) Nodes() []NodeReport {
 	reports := make([]NodeReport, len(h.members))
 	for i, m := range h.members {
 		reports[i] = NodeReport{
-			Node: m.place, Boot: m.state, Status: m.Machine().Status(), Vars: m.Machine().Report(),
+			Node: m.place, Boot: m.state, Status: m.Status(), Vars: m.Machine().Report(),
 			Steps: m.Steps(), Held: m.Held(), Inputs: m.Inputs(),
 		}
 		if err := m.Failure(); err != nil {

@@ -14,6 +14,7 @@ import (
 	"io"
 	"time"
 
+	"instep/runtime/declare"
 	"instep/runtime/port"
 	"instep/runtime/record"
 	"instep/runtime/schema"
@@ -26,6 +27,8 @@ type Design struct {
 	// Settings goes with Schema.Resources, and Roles with Schema.Roles.
 	Settings []Settings
 	Roles    []Role
+	// Declared is its commands, its orders and the meanings of its status variables.
+	Declared declare.Design
 	// New makes node i of Schema.Nodes, in its initial state.
 	New func(i int) Machine
 	// Explain, if set, adds the design's position to what a step panicked with, while the panic's stack is still there.

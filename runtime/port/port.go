@@ -29,10 +29,26 @@ type Frontend interface {
 	Shutdown()
 }
 
+// Leader is the Role of a node that leads.
+const Leader = "leader"
+
 // Status is the design's @status variables that the tools give a meaning.
 type Status struct {
-	Role    string // role; "leader" for one
-	Leader  int64  // leader: the id of the node that this one believes to lead, or 0
-	Term    int64  // term: of two beliefs, the one with the higher term is newer
-	Serving bool   // serving: it is answering requests
+	Role    string // Leader, or any other text
+	Leader  int64  // the id of the node that this one believes to lead, or 0
+	Term    int64  // of two beliefs, the one with the higher term is newer
+	Serving bool   // it is answering requests
+}
+
+// Stats counts what the front ends of one port of a host have done.
+type Stats struct {
+	Connections int   // open now
+	Owed        int   // requests that wait for their reply now
+	Buffered    int   // bytes held now for clients that are slow, or that send large requests
+	Requests    int64 // given to a node
+	Redirects   int64
+	Timeouts    int64
+	Refusals    int64 // errors of the front ends' own
+	Malformed   int64 // connections closed for their bytes
+	Stalled     int64 // connections closed for their backlog
 }

@@ -7,7 +7,6 @@ import (
 	"instep/runtime/netio"
 	"instep/runtime/port"
 	"instep/runtime/quota"
-	"instep/runtime/wire"
 )
 
 // Bounds on one connection. At any of the first three it is not read for a while.
@@ -28,7 +27,7 @@ const (
 	errBusy    = "ERR the node is overloaded, and the command was not run"
 	errDropped = "ERR the command ran, but its reply was dropped: too many replies are unread"
 	errClients = "ERR max number of clients reached"
-	errReply   = "ERR outcome unknown: the design's reply is not one that Redis has"
+	errReply   = "ERR outcome unknown: no answer is declared for the design's reply"
 )
 
 // state is how far a request has got.
@@ -45,13 +44,13 @@ type entry struct {
 	// text is its reply once it is answered. Until then, and after that reply,
 	// come the gateway's own replies to the commands that follow it.
 	text    []byte
+	form    *form
 	arrived time.Duration
 	size    int32
 	slot    uint16
 	state   state
-	op      Op
 	resp3   bool
-	asFlag  bool
+	writes  bool
 }
 
 // conn is one client's connection.
@@ -71,10 +70,10 @@ type conn struct {
 	partial   int // bytes of an incomplete request
 	replySize int // of recent large replies, fading
 	active    time.Duration
+	barredAt  int64 // if not 0, the node runs no request after this one
 
 	known, resp3, inMulti bool
-	barred                bool // the node refuses all its requests
-	redirected            bool // its client has been told so
+	barred                bool // a request was redirected, so the node gets no more
 	ending                bool // it is to be closed once its replies are out
 	isWatched, isPaused   bool // it is in the gateway's list of that name
 	gone                  bool
@@ -140,13 +139,15 @@ func (c *conn) reject(o outcome, limit int) {
 // run carries out one command, or starts to.
 func (c *conn) run(args [][]byte) {
 	r := c.g.router
-	cmd, refusal := lookup(args)
+	cmd := r.codec.find(args[0])
 	switch {
 	case cmd == nil && (is(args[0], "post") || is(args[0], "host:")):
 		// A web page can make a browser send commands in the body of an HTTP request.
 		c.reject(malformed, 0)
 	case cmd == nil:
-		c.refuse(refusal)
+		c.refuse(errUnknown(args[0]))
+	case cmd.local != nil && !cmd.takes(len(args)):
+		c.refuse(errArity(cmd.name))
 	case !c.known && !cmd.open:
 		c.refuse(errNoAuth)
 	case c.known && !c.seat.Admit():
@@ -158,20 +159,18 @@ func (c *conn) run(args [][]byte) {
 			c.say(e.b)
 		}
 	default:
-		if refusal = r.request.fill(cmd, args); refusal != "" {
+		if refusal := r.request.fill(r.codec, cmd, args); refusal != "" {
 			c.refuse(refusal)
 		} else {
-			c.route(&r.request, args[0])
+			c.route(&r.request)
 		}
 	}
 }
 
-func (c *conn) route(q *request, name []byte) {
+func (c *conn) route(q *request) {
 	g, r := c.g, c.g.router
 	switch group, now := r.cluster.GroupOf(q.slot), r.net.Now(); {
-	case r.codec.ops[q.op] < 0:
-		c.refuse(errUnknown(name))
-	case c.inMulti && q.op.Writes():
+	case c.inMulti && q.form.writes:
 		c.refuse(errTransaction)
 	case group != g.node.Group:
 		e := r.encoder(c.resp3)
@@ -189,48 +188,50 @@ func (c *conn) route(q *request, name []byte) {
 // submit encodes a request for the node.
 func (c *conn) submit(q *request) {
 	g, r := c.g, c.g.router
-	const length = 3 // bytes that any length or symbol fits in
-	most := len(q.id) + len(q.key) + 4*length + 10
-	for _, arg := range q.args {
-		most += length + len(arg)
+	most := 0
+	for _, value := range q.values {
+		most += len(value)
 	}
+	most = q.template.Most(most, len(q.values))
 	chunk := &r.reads
 	if most > chunkSize/4 {
 		chunk = new(make([]byte, 0, most))
-	} else if q.op.Writes() {
+	} else if q.form.writes {
 		chunk = &r.writes
 	}
 	if cap(*chunk) < most {
 		*chunk = make([]byte, 0, chunkSize)
 	}
-	b := wire.AppendUint(*chunk, uint64(len(q.args)))
-	for _, arg := range q.args {
-		b = wire.AppendString(b, view(arg))
-	}
-	b = wire.AppendString(wire.AppendString(b, view(q.id)), view(q.key))
-	b = wire.AppendInt(wire.AppendUint(b, uint64(r.codec.ops[q.op])), q.ticket)
+	b := q.template.Append(*chunk, q.values)
 	*chunk = b[len(b):]
 
 	if c.owed == len(c.ring) {
 		c.grow()
 	}
 	seq, size := c.first+int64(c.owed), len(b)+perRequest
-	if r.largeSlots > 0 && (q.op == OpGet || q.op == OpMget || q.op == OpSetIf && len(q.args[3]) > 0) {
-		size += min(int(r.large[q.slot])*largeUnit*(1+len(q.args)), maxInFlight)
+	if r.largeSlots > 0 && q.form.large {
+		size += min(int(r.large[q.slot])*largeUnit*max(q.keys, 1), maxInFlight)
 	}
 	if len(b) >= largeUnit {
 		r.saw(uint16(q.slot), len(b))
 	}
 	e := c.entry(seq)
-	e.arrived, e.size, e.slot, e.state, e.op, e.resp3, e.asFlag = c.active, int32(size), uint16(q.slot), waiting, q.op, c.resp3, q.asFlag
+	*e = entry{text: e.text, form: q.form, arrived: c.active, size: int32(size), slot: uint16(q.slot), resp3: c.resp3, writes: q.form.writes}
+	if c.barred {
+		e.state = refused
+	}
 	c.owed, c.pending, g.pending = c.owed+1, c.pending+size, g.pending+size
 	g.owed++
-	if q.op.Writes() {
+	if q.form.writes {
 		g.line.writing += size
+	}
+	c.watch()
+	if c.barred {
+		c.release()
+		return
 	}
 	r.stats.Requests++
 	g.requests = append(g.requests, port.Request{Conn: c.id, Seq: seq, Body: view(b)})
-	c.watch()
 }
 
 func (c *conn) grow() {
@@ -267,19 +268,25 @@ func (c *conn) awaits(seq int64) bool {
 func (c *conn) reply(seq int64, body []byte) {
 	r, e := c.g.router, c.entry(seq)
 	out := r.encoder(e.resp3)
-	if leader, moved := r.codec.render(out, view(body), e.asFlag); moved {
-		e.state, c.barred = refused, true
-		if leader = int64(r.codec.index(leader, r.cluster.Replicas)); int(leader) != c.g.target {
+	if to := r.codec.render(out, e.form, view(body), r.cluster.Replicas); to.given {
+		e.state = refused
+		c.barred = true
+		if to.bars && (c.barredAt == 0 || seq < c.barredAt) {
+			c.barredAt = seq
+		}
+		if to.leader != c.g.target {
 			// The refusal is newer than the node's last report.
 			c.g.status.Role, c.g.status.Serving = "refusing", true
-			c.g.aim(int(leader))
+			c.g.aim(to.leader)
 		}
 		c.release()
 		return
 	}
 	c.g.answered++
-	if !e.op.Writes() {
+	if !e.writes {
 		r.saw(e.slot, len(out.b))
+	} else if len(out.b) >= largeUnit {
+		e.form.large = true
 	}
 	c.g.replySize += (len(out.b) - c.g.replySize) / 16
 	c.replySize = max(len(out.b), c.replySize-c.replySize/16)
@@ -314,7 +321,7 @@ func (c *conn) release() {
 		}
 		c.first, c.owed, c.pending, g.pending = c.first+1, c.owed-1, c.pending-int(e.size), g.pending-int(e.size)
 		g.owed--
-		if e.op.Writes() {
+		if e.writes {
 			g.line.writing -= int(e.size)
 		}
 	}
@@ -344,15 +351,15 @@ func (c *conn) settle(e *entry) bool {
 		r.stats.Timeouts++
 	}
 	out := r.encoder(e.resp3)
-	// The node runs nothing that follows a redirect, so that outcome is known without its answer.
-	if c.redirected = c.redirected || e.state == refused; c.redirected {
+	// If the node runs nothing that follows a redirect, that outcome is known without its answer.
+	if e.state == refused || c.barredAt > 0 && c.first > c.barredAt {
 		if g.leads() && (g.unsure || g.stopping) {
 			g.target = g.guess(g.target)
 		}
 		out.moved(int(e.slot), r.member(r.master(g.node.Group)).addr)
 		r.stats.Redirects++
 		c.active = r.net.Now()
-	} else if e.op.Writes() {
+	} else if e.writes {
 		out.error(errOutcome)
 	} else {
 		out.error(errTimeout)
@@ -474,7 +481,7 @@ func (c *conn) Closed(error) {
 	g.abandoned.add(c.owed, c.pending)
 	c.beginTurn()
 	for seq := c.first; seq < c.first+int64(c.owed); seq++ {
-		if e := c.entry(seq); e.op.Writes() {
+		if e := c.entry(seq); e.writes {
 			g.line.writing -= int(e.size)
 		}
 	}

@@ -45,7 +45,7 @@ func converse(t *testing.T, password, text string, size int) (requests []string,
 		for taken := r.take(); len(taken) > 0; taken = r.take() {
 			for _, request := range taken {
 				requests = append(requests, request)
-				r.answer(int64(len(requests)), Reply{Kind: KindBulk, Text: request})
+				r.answer(int64(len(requests)), reply{kind: "bulk", text: request})
 			}
 			r.send("")
 		}

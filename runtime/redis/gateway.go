@@ -1,7 +1,7 @@
-// Package redis speaks the Redis Cluster protocol for a store. It parses
-// commands into a port's requests, routes by hash slot, and puts the replies
-// back in order. What a command does, and whether a node may do it, is the
-// store's business.
+// Package redis speaks the Redis Cluster protocol for a design. It parses
+// the declared commands into a port's requests, routes by hash slot, and puts the
+// replies back in order. What a command does, and whether a node may do it, is the
+// design's business.
 //
 // A host has one Router, and a Gateway for each of its nodes. All of them
 // belong to the thread that polls their Net.
@@ -38,25 +38,14 @@ const (
 	chunkSize  = 32 << 10
 )
 
-// Stats counts what a host's gateways have done.
-type Stats struct {
-	Connections int   // open now
-	Owed        int   // requests that wait for their reply now
-	Buffered    int   // bytes held now for clients that are slow, or that send large requests
-	Requests    int64 // given to a node
-	Redirects   int64
-	Timeouts    int64
-	Refusals    int64 // errors of the gateway's own
-	Malformed   int64 // connections closed for their bytes
-	Stalled     int64 // connections closed for their backlog
-}
-
 // Router is what the gateways of one host share.
 type Router struct {
 	// Port says which of each node's ports for clients this is. Set it before Open.
 	Port int
 	// Clients is the host's budget for connections and their buffers. To share one with other ports, set it before Open.
 	Clients *quota.Clients
+	// NoLeader and NoTerm say that the nodes' status lacks that part. Hints then stand in for it.
+	NoLeader, NoTerm bool
 
 	net      netio.Net
 	cluster  *deploy.Cluster
@@ -64,7 +53,7 @@ type Router struct {
 	codec    *Codec
 	gateways []*Gateway // by group
 	members  []*member  // by node
-	stats    Stats
+	stats    port.Stats
 	// large is, for each slot, about the largest value that has passed lately, in units of
 	// largeUnit. A burst of requests for large values is then paced before the first reply.
 	large      [deploy.Slots]uint8
@@ -91,7 +80,7 @@ func (r *Router) Reconfigure(c *deploy.Cluster) {
 }
 
 // Stats is the counts so far.
-func (r *Router) Stats() Stats {
+func (r *Router) Stats() port.Stats {
 	stats := r.stats
 	stats.Buffered = r.Clients.Buffered()
 	for _, g := range r.gateways {
@@ -103,7 +92,7 @@ func (r *Router) Stats() Stats {
 }
 
 // Open listens on a node's client address.
-func (r *Router) Open(n deploy.Node) (*Gateway, error) {
+func (r *Router) Open(n deploy.Node) (port.Frontend, error) {
 	g := &Gateway{router: r, node: n, conns: map[int64]*conn{}, target: n.Index, replySize: firstReplySize}
 	var err error
 	if g.listener, err = r.net.Listen(n.ClientAddr(r.Port), g.accept); err != nil {
@@ -232,27 +221,44 @@ func (g *Gateway) Reply(conn, seq int64, body []byte) {
 
 // Tick implements port.Frontend.
 func (g *Gateway) Tick(_ time.Duration, status port.Status) {
+	g.announce(status)
 	g.status = status
 	if g.answered != g.counted {
 		g.counted = g.answered
 		g.workedAt = g.router.net.Now()
 	}
-	if status.Role == "leader" {
-		g.router.hints.Announce(g.node.Group, g.node.Index, status.Term)
+	leader := -1
+	if !g.router.NoLeader {
+		leader = g.router.codec.index(status.Leader, g.router.cluster.Replicas)
 	}
-	g.aim(g.router.codec.index(status.Leader, g.router.cluster.Replicas))
+	g.aim(leader)
 	g.watched = slices.DeleteFunc(g.watched, (*conn).tick)
 	g.router.Clients.Shed(g.router.net.Now())
+}
+
+// announce tells the other hosts if the node leads. In a design without terms, the latest node to take the lead counts as the leader.
+func (g *Gateway) announce(status port.Status) {
+	r := g.router
+	if status.Role != port.Leader {
+		return
+	} else if !r.NoTerm {
+		r.hints.Announce(g.node.Group, g.node.Index, status.Term)
+	} else if g.status.Role != port.Leader {
+		_, term := r.hints.Leader(g.node.Group)
+		r.hints.Announce(g.node.Group, g.node.Index, term+1)
+	}
 }
 
 // aim decides where the group's clients go, given the index of the leader that the node names, or -1.
 func (g *Gateway) aim(leader int) {
 	self, replicas, now := g.node.Index, g.router.cluster.Replicas, g.router.net.Now()
 	hinted, term := g.router.hints.Leader(g.node.Group)
-	if g.status.Role == "leader" {
+	if g.status.Role == port.Leader {
 		leader = self
 	}
-	if term > g.status.Term && hinted != self && leader != self {
+	newer := term > g.status.Term && !g.router.NoTerm
+	onlyNews := leader < 0 && term >= g.status.Term && g.router.NoLeader
+	if (newer || onlyNews) && hinted != self && leader != self {
 		leader = hinted
 	}
 	if leader >= 0 && (leader != self || g.status.Serving) || g.status.Role == "" {

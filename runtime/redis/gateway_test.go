@@ -2,7 +2,6 @@ package redis
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -43,10 +42,12 @@ func (listener) Close() {}
 
 var leading = port.Status{Role: "leader", Leader: 1, Term: 1, Serving: true}
 
-func newRig(password string) *rig {
+func newRig(password string) *rig { return newRigOf(storeCodec, password) }
+
+func newRigOf(codec *Codec, password string) *rig {
 	c, _ := deploy.Place(deploy.Plan{Groups: 2, Replicas: 3, Layout: deploy.NodeLayout, Port: 7000, Password: password})
 	r := new(rig)
-	r.Gateway, _ = NewRouter(r, c, hints.NewTable(2), Plain()).Open(c.Nodes[0])
+	r.Gateway = must(NewRouter(r, c, hints.NewTable(2), codec).Open(c.Nodes[0])).(*Gateway)
 	r.Tick(0, leading)
 	r.handler = r.accept(r)
 	return r
@@ -69,14 +70,12 @@ func (r *rig) after(d time.Duration, status port.Status) {
 	r.Tick(r.now, status)
 }
 
-func (r *rig) answer(seq int64, reply Reply) { r.Reply(1, seq, AppendReply(nil, reply)) }
+func (r *rig) answer(seq int64, a reply) { r.Reply(1, seq, a.body()) }
 
 func (r *rig) take() (all []string) {
 	requests, _ := r.Requests()
 	for _, request := range requests {
-		var q Request
-		DecodeRequest(request.Body, &q)
-		all = append(all, fmt.Sprintf("%s %s %q %q %d", operations[q.Op].name, q.Key, q.Args, q.ID, q.Ticket))
+		all = append(all, showRequest(request.Body))
 	}
 	return all
 }
@@ -121,7 +120,7 @@ func TestAClientThatHalfClosesGetsItsReplies(t *testing.T) {
 		}
 	}
 	turns()
-	r.Reply(2, 1, AppendReply(nil, Reply{}))
+	r.Reply(2, 1, reply{}.body())
 	turns()
 	if got, err := io.ReadAll(client); err != nil || !strings.HasSuffix(string(got), "\r\n+PONG\r\n") {
 		t.Errorf("the client got %q, and then %v", got, err)
@@ -139,29 +138,34 @@ func TestSlots(t *testing.T) {
 // Key b is in group 0 and key a in group 1.
 func TestCommands(t *testing.T) {
 	for line, want := range map[string]string{
-		"GET b":                      `get b [] "" 0`,
-		"set b v":                    `set b ["v"] "" 0`,
-		"set b v GeT ifeq c":         `setif b ["v" "ifeq" "c" "get"] "" 0`,
-		"set b v NX nx":              `setif b ["v" "nx" "" ""] "" 0`,
-		"decr b":                     `decrby b ["1"] "" 0`,
-		"mset b 1 {b}c 2":            `mset b ["1" "{b}c" "2"] "" 0`,
-		"once b 7 id incrby {b}x 10": `incrby {b}x ["10"] "id" 7`,
-		"once b 7 id get b":          "-ERR ONCE takes a write",
-		"once b 7 id incr a":         "-CROSSSLOT",
-		"once b x id incr b":         "-ERR the ticket",
-		"set b v nx xx":              "-ERR syntax error",
-		"set b v ifeq":               "-ERR syntax error",
-		"set b v ex 1":               "-ERR keys do not expire",
-		"mset b 1 c":                 "-ERR wrong number of arguments for 'mset' command",
-		"mget b c":                   "-CROSSSLOT",
-		"get a":                      "-MOVED 15495 127.0.0.1:7003\r\n",
-		"hset b":                     "-ERR unknown command 'hset'",
-		"hello 4":                    "-NOPROTO",
-		"hello 3":                    "%7\r\n",
-		"client tracking on":         "-ERR client-side caching",
-		"cluster slots":              "*2\r\n*5\r\n:0\r\n:8191\r\n*3\r\n$9\r\n127.0.0.1\r\n:7000\r\n$40\r\n",
-		"multi\nset b v":             "-" + errTransaction + "\r\n-" + errTransaction,
-		"POST / HTTP/1.1\nset b v":   "-ERR Protocol error",
+		"GET b":                         `get b [] "" 0`,
+		"set b v":                       `set b ["v"] "" 0`,
+		"set b v GeT ifeq c":            `setif b ["v" "ifeq" "c" "get"] "" 0`,
+		"set b v NX nx":                 `setif b ["v" "nx" "" ""] "" 0`,
+		"decr b":                        `decrby b ["1"] "" 0`,
+		"mset b 1 {b}c 2":               `mset b ["1" "{b}c" "2"] "" 0`,
+		"once b 7 id incrby {b}x 10":    `incrby {b}x ["10"] "id" 7`,
+		"once b 7 id get b":             "-ERR ONCE takes a write",
+		"once b 7 id incr a":            "-CROSSSLOT",
+		"once b x id incr b":            "-" + errInteger,
+		"once b 7 id once b 7 id del b": "-ERR ONCE takes a write",
+		"once b 7 id ping":              "-ERR ONCE takes a write",
+		"once b 7 id mset b 1 {b}c 2":   `mset b ["1" "{b}c" "2"] "id" 7`,
+		"once b 7 id set b v get":       `setif b ["v" "" "" "get"] "id" 7`,
+		"incrby b 1.50":                 "-" + errInteger,
+		"set b v nx xx":                 "-ERR syntax error",
+		"set b v ifeq":                  "-ERR syntax error",
+		"set b v ex 1":                  "-ERR keys do not expire",
+		"mset b 1 c":                    "-ERR wrong number of arguments for 'mset' command",
+		"mget b c":                      "-CROSSSLOT",
+		"get a":                         "-MOVED 15495 127.0.0.1:7003\r\n",
+		"hset b":                        "-ERR unknown command 'hset'",
+		"hello 4":                       "-NOPROTO",
+		"hello 3":                       "%7\r\n",
+		"client tracking on":            "-ERR client-side caching",
+		"cluster slots":                 "*2\r\n*5\r\n:0\r\n:8191\r\n*3\r\n$9\r\n127.0.0.1\r\n:7000\r\n$40\r\n",
+		"multi\nset b v":                "-" + errTransaction + "\r\n-" + errTransaction,
+		"POST / HTTP/1.1\nset b v":      "-ERR Protocol error",
 	} {
 		r := newRig("")
 		r.send(line + "\r\n")
@@ -174,15 +178,15 @@ func TestCommands(t *testing.T) {
 func TestRepliesKeepTheirOrderAndProtocol(t *testing.T) {
 	r := newRig("")
 	r.send("get b\nping\nsetnx b 1\nnope\nmget b b\n")
-	r.answer(3, Reply{Kind: KindArray, Items: []Item{{}, {Present: true}}})
-	r.answer(2, Reply{Kind: KindNil})
-	r.answer(2, Reply{Kind: KindOK})
+	r.answer(3, reply{kind: "array", items: [][]string{{}, {""}}})
+	r.answer(2, reply{kind: "nil"})
+	r.answer(2, reply{kind: "ok"})
 	r.expect(t, "")
-	r.answer(1, Reply{Kind: KindBulk, Text: "v"})
+	r.answer(1, reply{kind: "bulk", text: "v"})
 	r.expect(t, "$1\r\nv\r\n+PONG\r\n:0\r\n-ERR unknown command 'nope'\r\n*2\r\n$-1\r\n$0\r\n\r\n")
 	r.send("get b\nhello 3\nget b\n")
-	r.answer(5, Reply{Kind: KindNil})
-	r.answer(4, Reply{Kind: KindNil})
+	r.answer(5, reply{kind: "nil"})
+	r.answer(4, reply{kind: "nil"})
 	if out := string(r.out); !strings.HasPrefix(out, "$-1\r\n%7") || !strings.HasSuffix(out, "_\r\n") {
 		t.Fatalf("got %q", out)
 	}
@@ -217,7 +221,7 @@ func TestLargeRequestsAreRefusedAtOnceAndPassedOver(t *testing.T) {
 func TestAnElectionIsWaitedFor(t *testing.T) {
 	r, candidate := newRig(""), port.Status{Role: "candidate", Term: 2}
 	r.send("set b v\n")
-	r.answer(1, Reply{Kind: KindMoved})
+	r.answer(1, reply{kind: "moved"})
 	r.after(guessHold, candidate)
 	r.expect(t, "")
 	r.after(0, port.Status{Role: "follower", Leader: 3, Term: 2})
@@ -236,7 +240,7 @@ func TestACutOffNodeNamesAPeerAfterAHold(t *testing.T) {
 	r.after(0, candidate)
 	r.after(electionHold, candidate)
 	r.send("get b\n")
-	r.answer(1, Reply{Kind: KindMoved})
+	r.answer(1, reply{kind: "moved"})
 	r.expect(t, "")
 	r.after(guessHold, candidate)
 	r.expect(t, "-MOVED 3300 127.0.0.1:7001\r\n")
@@ -248,7 +252,7 @@ func TestACutOffNodeNamesAPeerAfterAHold(t *testing.T) {
 func TestAConnectionBarredByTheLeaderIsClosed(t *testing.T) {
 	r := newRig("")
 	r.send("get b\n")
-	r.answer(1, Reply{Kind: KindMoved, N: 1})
+	r.answer(1, reply{kind: "moved", n: 1})
 	r.expect(t, "-MOVED 3300 127.0.0.1:7000\r\n")
 	if !r.closed {
 		t.Fatal("the client would come back on the same connection")
@@ -260,7 +264,7 @@ func TestSilenceAndShutdownGiveAnUnknownOutcome(t *testing.T) {
 	r.send("set b v\nget b\n")
 	r.take()
 	r.after(answerTimeout, leading)
-	r.answer(1, Reply{})
+	r.answer(1, reply{})
 	r.expect(t, "-"+errOutcome+"\r\n-"+errTimeout+"\r\n")
 	r.send("incr b\n")
 	r.take()
@@ -296,7 +300,7 @@ func TestDeepPipelinesAndSlowClientsArePaused(t *testing.T) {
 			t.Fatalf("%d requests at once", len(requests))
 		}
 		for range requests {
-			r.answer(next, Reply{Kind: KindNil})
+			r.answer(next, reply{kind: "nil"})
 			next++
 		}
 		r.send("")
@@ -329,13 +333,13 @@ func TestAnyBytesInAnyPiecesGiveTheSameReplies(t *testing.T) {
 
 func roundTrip() func() {
 	r, key := newRig(""), "{b}01234567890123456"
-	in, reply := []byte(resp("get", key)+resp("set", key, strings.Repeat("v", 100))), AppendReply(nil, Reply{Kind: KindBulk, Text: strings.Repeat("v", 100)})
+	in, answer := []byte(resp("get", key)+resp("set", key, strings.Repeat("v", 100))), reply{kind: "bulk", text: strings.Repeat("v", 100)}.body()
 	return func() {
 		r.out = r.out[:0]
 		r.handler.Received(in)
 		requests, _ := r.Requests()
-		r.Reply(1, requests[1].Seq, reply)
-		r.Reply(1, requests[0].Seq, reply)
+		r.Reply(1, requests[1].Seq, answer)
+		r.Reply(1, requests[0].Seq, answer)
 	}
 }
 
@@ -364,10 +368,10 @@ func TestManyConnectionsShareTheBoundOnExpectedReplies(t *testing.T) {
 func TestReadsOfAKnownLargeValueArePaced(t *testing.T) {
 	r := newRig("")
 	r.send(resp("set", "b", strings.Repeat("v", MaxValue)))
-	r.answer(1, Reply{})
+	r.answer(1, reply{})
 	for seq := int64(2); seq < 500; seq++ {
 		r.send("get f\n")
-		r.answer(seq, Reply{Kind: KindNil})
+		r.answer(seq, reply{kind: "nil"})
 	}
 	r.take()
 	if r.send(strings.Repeat("get b\n", 4000)); len(r.take()) != maxInFlight/MaxValue {
@@ -381,7 +385,7 @@ func TestARedirectSticksThroughSilenceAndShutdown(t *testing.T) {
 	r.after(0, follower)
 	r.send("incr b\nincr b\nincr b\n")
 	r.take()
-	r.answer(2, Reply{Kind: KindMoved, N: 3})
+	r.answer(2, reply{kind: "moved", n: 3})
 	r.after(answerTimeout, follower)
 	r.expect(t, "-"+errOutcome+"\r\n"+moved+moved)
 	r.send("incr b\n")
@@ -394,10 +398,10 @@ func TestSmallRequestsPassOthersLargeReplies(t *testing.T) {
 	r := newRig("")
 	for seq := int64(1); seq < 100; seq++ {
 		r.send("get f\n")
-		r.answer(seq, Reply{Kind: KindNil})
+		r.answer(seq, reply{kind: "nil"})
 	}
 	r.send(resp("set", "b", strings.Repeat("v", MaxValue)))
-	r.answer(100, Reply{})
+	r.answer(100, reply{})
 	for range 100 {
 		r.accept(r).Received([]byte("get b\n"))
 	}

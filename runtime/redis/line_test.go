@@ -30,7 +30,7 @@ func TestHeavyWritersTakeTurnsAndLightOnesGoBy(t *testing.T) {
 	for len(requests) > 0 {
 		for _, q := range requests {
 			order = append(order, q.Conn)
-			r.Reply(q.Conn, q.Seq, AppendReply(nil, Reply{Kind: KindOK}))
+			r.Reply(q.Conn, q.Seq, reply{kind: "ok"}.body())
 		}
 		for _, c := range heavy {
 			if !c.paused {
@@ -53,7 +53,7 @@ func TestASlowNodeThatAnswersIsWaitedFor(t *testing.T) {
 	r.take()
 	for seq := range int64(5) {
 		r.after(time.Second, leading)
-		r.answer(seq+1, Reply{Kind: KindOK})
+		r.answer(seq+1, reply{kind: "ok"})
 		r.after(0, leading)
 		r.expect(t, "+OK\r\n")
 	}

@@ -5,7 +5,6 @@ import (
 	"crypto/subtle"
 	"fmt"
 	"os"
-	"slices"
 )
 
 // redisVersion is the release whose handshake the gateway follows.
@@ -17,6 +16,34 @@ const (
 	errTransaction = "ERR transactions are not supported; writes are refused until EXEC or DISCARD"
 	maxName        = 256
 )
+
+// localCommands are those that the gateway answers by itself.
+func localCommands() []*command {
+	return []*command{
+		{name: "ping", arity: -1, local: (*conn).ping},
+		{name: "echo", arity: 2, local: (*conn).ping},
+		{name: "hello", arity: -1, local: (*conn).hello, open: true},
+		{name: "auth", arity: -2, local: (*conn).auth, open: true},
+		{name: "quit", arity: -1, local: (*conn).quit, open: true},
+		{name: "cluster", arity: -2, local: (*conn).cluster},
+		{name: "client", arity: -2, local: (*conn).client},
+		{name: "command", arity: -1, local: (*conn).command},
+		{name: "config", arity: -3, local: (*conn).config},
+		{name: "info", arity: -1, local: (*conn).info},
+		{name: "select", arity: 2, local: (*conn).selectDB},
+		{name: "asking", arity: 1, local: (*conn).agree},
+		{name: "readonly", arity: 1, local: (*conn).agree},
+		{name: "readwrite", arity: 1, local: (*conn).agree},
+		{name: "multi", arity: 1, local: (*conn).transaction},
+		{name: "exec", arity: 1, local: (*conn).transaction},
+		{name: "discard", arity: 1, local: (*conn).transaction},
+	}
+}
+
+// takes reports whether one of those takes this many args.
+func (cmd *command) takes(count int) bool {
+	return count == cmd.arity || cmd.arity < 0 && count >= -cmd.arity
+}
 
 func errSubcommand(args [][]byte) string {
 	return "ERR unknown subcommand or wrong number of arguments for " + quote(args[1])
@@ -31,7 +58,7 @@ func (c *conn) ping(e *encoder, args [][]byte) {
 	case 2:
 		e.bulk(view(args[1]))
 	default:
-		e.error("ERR wrong number of arguments for 'ping' command")
+		e.error(errArity("ping"))
 	}
 }
 
@@ -149,48 +176,26 @@ func (c *conn) client(e *encoder, args [][]byte) {
 }
 
 func (c *conn) command(e *encoder, args [][]byte) {
-	switch {
+	switch codec := c.g.router.codec; {
 	case len(args) == 1 || len(args) == 2 && is(args[1], "info"):
-		e.array(len(commands))
-		for _, cmd := range commands {
+		e.array(len(codec.commands))
+		for _, cmd := range codec.commands {
 			cmd.describe(e)
 		}
 	case is(args[1], "info"):
 		e.array(len(args) - 2)
 		for _, name := range args[2:] {
-			if i := slices.IndexFunc(commands, func(cmd command) bool { return is(name, cmd.name) }); i >= 0 {
-				commands[i].describe(e)
+			if cmd := codec.find(name); cmd != nil {
+				cmd.describe(e)
 			} else {
 				e.null()
 			}
 		}
 	case is(args[1], "count"):
-		e.int(len(commands))
+		e.int(len(codec.commands))
 	default:
 		e.error(errSubcommand(args))
 	}
-}
-
-func (cmd command) describe(e *encoder) {
-	flag, first, last := "+readonly\r\n", 1, 1
-	switch {
-	case cmd.local != nil:
-		flag, first, last = "+fast\r\n", 0, 0
-	case cmd.op.Writes():
-		flag = "+write\r\n"
-	}
-	if cmd.step > 0 {
-		last = -1
-	}
-	e.array(10)
-	e.bulk(cmd.name)
-	e.int(cmd.arity)
-	e.array(1)
-	e.raw(flag)
-	e.int(first)
-	e.int(last)
-	e.int(max(first, cmd.step))
-	e.raw("*0\r\n*0\r\n*0\r\n*0\r\n")
 }
 
 // config answers the two settings that redis-benchmark prints.

@@ -12,7 +12,6 @@ const (
 	MaxValue   = 1 << 20
 	MaxRequest = 4 << 20
 	MaxArgs    = 2048 // after the command's name
-	MaxID      = 64   // of ONCE
 )
 
 const (
@@ -183,9 +182,11 @@ func (e *encoder) null() {
 	}
 }
 
-// error writes one line, whatever bytes the text has.
-func (e *encoder) error(text string) {
-	e.b = append(e.b, '-')
+func (e *encoder) error(text string) { e.line('-', text) }
+
+// line writes one line, whatever bytes the text has.
+func (e *encoder) line(mark byte, text string) {
+	e.b = append(e.b, mark)
 	for _, b := range []byte(text) {
 		e.b = append(e.b, max(b, ' '))
 	}

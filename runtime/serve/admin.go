@@ -164,18 +164,6 @@ func (s *server) exchange(ctx context.Context, offer deploy.Roster) (deploy.Rost
 	return m.Roster(), refusal
 }
 
-func (s *server) order(ctx context.Context, o admin.Order) (bool, error) {
-	var port *caller
-	if err := s.do(ctx, func() { port = s.orders[o.Node] }); err != nil {
-		return false, err
-	} else if port == nil {
-		return false, fmt.Errorf("node %d is not here, or its design has no port for orders", o.Node)
-	}
-	s.config.Log.Info("order", "node", o.Node, "op", o.Op)
-	accepted, err := s.call(ctx, port, orderText(o.Op, o.N))
-	return string(accepted) == "true", err
-}
-
 func (s *server) restart(ctx context.Context, _ bool) (bool, error) {
 	if err := s.checkRestart(); err != nil {
 		return false, err

@@ -5,11 +5,9 @@ import (
 	"strconv"
 
 	"instep/runtime/balance"
-	"instep/runtime/jsonport"
+	"instep/runtime/declare"
+	"instep/runtime/port"
 )
-
-// moveOrder asks a leader to hand over to the node whose id is the order's n.
-const moveOrder = "move"
 
 // newBalancer is nil unless the host has several groups, and their design takes the order to move.
 func (s *server) newBalancer() *balance.Balancer {
@@ -17,7 +15,7 @@ func (s *server) newBalancer() *balance.Balancer {
 		return nil
 	}
 	for _, o := range s.orders {
-		if _, err := jsonport.Encode(o.schema, o.resource.Read, orderText(moveOrder, 0)); err != nil {
+		if _, takes := o.book.Request(declare.Move, 0); !takes {
 			return nil
 		}
 	}
@@ -32,12 +30,12 @@ func (s *server) rebalance() {
 	}
 	var nodes []balance.Node
 	for status, requests := range s.host.Loads() {
-		nodes = append(nodes, balance.Node{Leads: status.Role == "leader", Requests: requests})
+		nodes = append(nodes, balance.Node{Leads: status.Role == port.Leader, Requests: requests})
 	}
 	for _, move := range s.balancer.Plan(now, balance.CPU(), nodes) {
 		n := s.config.Cluster.NodesOn(s.config.Host)[move.Slot]
-		id, _ := strconv.ParseInt(s.config.Design.Schema.Nodes[move.To].Name, 10, 64) // the gateway has checked it
-		if _, err := s.orders[n.ID].give(orderText(moveOrder, id)); err == nil {
+		id, _ := strconv.ParseInt(s.config.Design.Schema.Nodes[move.To].Name, 10, 64) // the build has checked it
+		if s.orders[n.ID].give(declare.Move, id) {
 			s.config.Log.Debug("moving a leader off this host", "group", n.Group, "to", id)
 			s.config.Net.Wake()
 		}

@@ -4,8 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"instep/runtime/declare"
 	"instep/runtime/host"
-	"instep/runtime/redis"
+	"instep/runtime/port"
 )
 
 const (
@@ -34,7 +35,7 @@ func (s *server) startDrain(timeout time.Duration) {
 	clients := s.clients()
 	s.drain = &drain{giveUpAt: now, requests: clients.Requests}
 	for _, o := range s.orders {
-		if _, err := o.give(orderText("drain", 0)); err == nil {
+		if o.give(declare.Drain, 0) {
 			s.drain.giveUpAt = now + timeout
 		}
 	}
@@ -51,7 +52,7 @@ func (s *server) drained() bool {
 		return false
 	}
 	clients := s.clients()
-	leads := slices.ContainsFunc(s.host.Nodes(), func(n host.NodeReport) bool { return n.Status.Role == "leader" })
+	leads := slices.ContainsFunc(s.host.Nodes(), func(n host.NodeReport) bool { return n.Status.Role == port.Leader })
 	if now < d.giveUpAt && (leads || clients.Owed > 0 || clients.Requests != d.requests) {
 		d.stopAt = now + drainLinger
 	}
@@ -70,8 +71,8 @@ func (s *server) drained() bool {
 	return true
 }
 
-// clients adds up the connections and requests of the host's Redis ports.
-func (s *server) clients() (all redis.Stats) {
+// clients adds up the connections and requests of the host's ports for commands.
+func (s *server) clients() (all port.Stats) {
 	for _, r := range s.routers {
 		stats := r.Stats()
 		all.Connections, all.Owed, all.Requests = all.Connections+stats.Connections, all.Owed+stats.Owed, all.Requests+stats.Requests

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"instep/runtime/jsonport"
 	"instep/runtime/node"
 	"instep/runtime/schema"
 )
@@ -61,14 +62,21 @@ func (e *Embedded) Call(ctx context.Context, port string, request json.RawMessag
 	if c == nil {
 		return nil, fmt.Errorf("the design has no port or channel %s; it has %v", port, slices.Sorted(maps.Keys(e.server.callers)))
 	}
-	reply, err := e.server.call(ctx, c, request)
-	if err != errStopped {
-		return reply, err
+	types := e.server.config.Design.Schema
+	body, err := jsonport.Encode(types, c.resource.Read, request)
+	if err != nil {
+		return nil, fmt.Errorf("the design's %s takes no such request: %w", port, err)
+	}
+	reply, err := e.server.call(ctx, c, body)
+	if err == nil {
+		return jsonport.Decode(types, c.resource.Write, reply), nil
+	} else if err != errStopped {
+		return nil, err
 	}
 	if <-e.server.stopped; e.err != nil {
 		err = fmt.Errorf("%w: %w", err, e.err)
 	}
-	return reply, err
+	return nil, err
 }
 
 // Notify wakes the steps that wait for an external resource.

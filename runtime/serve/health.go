@@ -10,6 +10,7 @@ import (
 	"instep/runtime/admin"
 	"instep/runtime/deploy"
 	"instep/runtime/hints"
+	"instep/runtime/port"
 )
 
 const (
@@ -67,7 +68,7 @@ func (s *server) sampleHealth() {
 	h.flushWait = s.host.FlushWait()
 	slot := 0
 	for status := range s.host.Loads() {
-		if h.phase != "" || status.Role == "" || status.Role == "leader" || status.Leader != 0 {
+		if h.phase != "" || status.Role == "" || status.Role == port.Leader || status.Leader != 0 || s.config.Design.Declared.Status.Leader == "" {
 			h.ledAt[slot] = h.since
 		}
 		slot++

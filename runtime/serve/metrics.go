@@ -12,14 +12,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"instep/runtime/host"
-	"instep/runtime/redis"
+	"instep/runtime/port"
 )
 
 // metrics answers Prometheus. The loop keeps plain counters, and they become metrics only here.
 func (s *server) metrics(w http.ResponseWriter, r *http.Request) {
 	var stats host.Stats
 	var nodes []host.NodeReport
-	clients := map[string]redis.Stats{}
+	clients := map[string]port.Stats{}
 	if s.do(r.Context(), func() {
 		stats, nodes = s.host.Stats(), s.host.Nodes()
 		for res, router := range s.routers {
@@ -131,21 +131,21 @@ func (p *page) nodes(nodes []host.NodeReport) {
 	}
 }
 
-func (p *page) clients(ports map[string]redis.Stats) {
+func (p *page) clients(ports map[string]port.Stats) {
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
-	each := func(name string, kind prometheus.ValueType, help string, value func(redis.Stats) int64) {
-		for port, stats := range ports {
-			p.add(describe(name, help, prometheus.Labels{"port": port}), kind, float64(value(stats)))
+	each := func(name string, kind prometheus.ValueType, help string, value func(port.Stats) int64) {
+		for resource, stats := range ports {
+			p.add(describe(name, help, prometheus.Labels{"port": resource}), kind, float64(value(stats)))
 		}
 	}
-	each("client_connections", gauge, "Open connections.", func(s redis.Stats) int64 { return int64(s.Connections) })
-	each("client_owed_requests", gauge, "Requests that wait for their reply.", func(s redis.Stats) int64 { return int64(s.Owed) })
-	each("client_buffered_bytes", gauge, "Bytes held for slow clients and large requests.", func(s redis.Stats) int64 { return int64(s.Buffered) })
-	each("client_redirects_total", counter, "MOVED replies.", func(s redis.Stats) int64 { return s.Redirects })
-	each("client_timeouts_total", counter, "Requests that the node did not answer in time.", func(s redis.Stats) int64 { return s.Timeouts })
-	each("client_refusals_total", counter, "Errors of the gateway's own.", func(s redis.Stats) int64 { return s.Refusals })
-	each("client_stalled_total", counter, "Connections closed because their clients stopped reading or sending.", func(s redis.Stats) int64 { return s.Stalled })
-	each("client_malformed_total", counter, "Connections closed for their bytes.", func(s redis.Stats) int64 { return s.Malformed })
+	each("client_connections", gauge, "Open connections.", func(s port.Stats) int64 { return int64(s.Connections) })
+	each("client_owed_requests", gauge, "Requests that wait for their reply.", func(s port.Stats) int64 { return int64(s.Owed) })
+	each("client_buffered_bytes", gauge, "Bytes held for slow clients and large requests.", func(s port.Stats) int64 { return int64(s.Buffered) })
+	each("client_redirects_total", counter, "Replies that sent a client to another node.", func(s port.Stats) int64 { return s.Redirects })
+	each("client_timeouts_total", counter, "Requests that the node did not answer in time.", func(s port.Stats) int64 { return s.Timeouts })
+	each("client_refusals_total", counter, "Errors of the gateway's own.", func(s port.Stats) int64 { return s.Refusals })
+	each("client_stalled_total", counter, "Connections closed because their clients stopped reading or sending.", func(s port.Stats) int64 { return s.Stalled })
+	each("client_malformed_total", counter, "Connections closed for their bytes.", func(s port.Stats) int64 { return s.Malformed })
 }
 
 func (p *page) process(started time.Time) {

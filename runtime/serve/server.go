@@ -24,8 +24,8 @@ import (
 	"instep/runtime/netio"
 	"instep/runtime/node"
 	"instep/runtime/port"
+	"instep/runtime/protocol"
 	"instep/runtime/quota"
-	"instep/runtime/redis"
 	"instep/runtime/schema"
 	"instep/runtime/tune"
 	"instep/runtime/wal"
@@ -56,10 +56,10 @@ type server struct {
 	seats     *quota.Clients
 	leaders   *hints.Table
 	gossip    *hints.Gossip
-	balancer  *balance.Balancer     // nil if leaders stay where they are
-	routers   map[int]*redis.Router // by resource
-	gateways  []port.Frontend       // of those routers
-	orders    map[int]*caller       // by node
+	balancer  *balance.Balancer       // nil if leaders stay where they are
+	routers   map[int]protocol.Router // by resource
+	gateways  []port.Frontend         // of those routers
+	orders    map[int]*operator       // by node
 	channels  []nodeChannel
 	closers   []func() // of what outlives the host, in the order of opening
 
@@ -88,7 +88,7 @@ func newServer(d *node.Design, m machine.Machine, o options, log *slog.Logger) (
 	s := &server{
 		config:  host.Config{Design: d, Cluster: m.Cluster, Host: o.id, Log: log.With("host", o.id), Options: o.Options},
 		machine: m, started: time.Now(), calls: make(chan func(), 16), stopped: make(chan struct{}),
-		routers: map[int]*redis.Router{}, orders: map[int]*caller{}, closers: []func(){lock.Release},
+		routers: map[int]protocol.Router{}, orders: map[int]*operator{}, closers: []func(){lock.Release},
 		lock: lock, absent: o.absent, health: newHealth(m.NodesOn(o.id)),
 	}
 	var disk *wal.Dir
@@ -189,7 +189,7 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 		}
 	}
 	err = s.openAdmin()
-	if err == nil && slices.ContainsFunc(clientPorts(d), func(res int) bool { return d.Settings[res].Protocol == "redis" }) {
+	if err == nil && slices.ContainsFunc(d.Settings, func(r node.Settings) bool { return protocol.ByName[r.Protocol] != nil }) {
 		if s.gossip, err = hints.Spread(s.leaders, c, id, s.listenAddr(c.Hosts[id].Peer), s.health.ailments); err == nil {
 			s.closers = append(s.closers, s.gossip.Close)
 		}
@@ -226,7 +226,7 @@ func releaseRecovery() {
 // clientPorts is the resources of a design that listen for clients, in the order of their addresses.
 func clientPorts(d *node.Design) (ports []int) {
 	for res, resource := range d.Schema.Resources {
-		if resource.Kind == node.KindPort && d.Settings[res].Protocol != "orders" || isChannel(d.Settings[res]) {
+		if resource.Kind == node.KindPort && d.Settings[res].Protocol != protocol.Orders || isChannel(d.Settings[res]) {
 			ports = append(ports, res)
 		}
 	}
@@ -237,7 +237,7 @@ func clientPorts(d *node.Design) (ports []int) {
 func (s *server) openJSON(n deploy.Node, res int, resource schema.Resource) (port.Frontend, error) {
 	d := s.config.Design
 	if s.callers != nil {
-		s.callers[resource.Name] = newCaller(d.Schema, resource)
+		s.callers[resource.Name] = newCaller(resource)
 		return s.callers[resource.Name], nil
 	}
 	p, err := jsonport.Open(s.clientNet, s.seats, n.ClientAddr(slices.Index(clientPorts(d), res)), s.config.Cluster.Password, d.Schema, resource)
@@ -247,33 +247,37 @@ func (s *server) openJSON(n deploy.Node, res int, resource schema.Resource) (por
 	return s.onLoop(p), nil
 }
 
-func (s *server) openPort(n deploy.Node, res int, resource schema.Resource) (port.Frontend, error) {
-	d, c := s.config.Design, s.config.Cluster
-	switch protocol := d.Settings[res].Protocol; protocol {
-	case "", "json":
+func (s *server) openPort(n deploy.Node, res int, resource schema.Resource) (_ port.Frontend, err error) {
+	d := s.config.Design
+	switch name := d.Settings[res].Protocol; {
+	case name == "" || name == protocol.JSON:
 		return s.openJSON(n, res, resource)
-	case "orders":
-		s.orders[n.ID] = newCaller(d.Schema, resource)
-		return s.orders[n.ID], nil
-	case "redis":
-		if s.routers[res] == nil {
-			codec, err := redis.NewCodec(d.Schema, resource)
-			if err != nil {
-				return nil, err
-			}
-			s.routers[res] = redis.NewRouter(s.clientNet, c, s.leaders, codec)
-			s.routers[res].Clients = s.seats
-			s.routers[res].Port = slices.Index(clientPorts(d), res)
-		}
-		g, err := s.routers[res].Open(n)
+	case name == protocol.Orders:
+		s.orders[n.ID], err = newOperator(d, resource)
+		return s.orders[n.ID], err
+	case protocol.ByName[name] == nil:
+		return nil, fmt.Errorf("port %s: there is no protocol %q", resource.Name, name)
+	}
+	return s.openGateway(n, res, resource)
+}
+
+// openGateway opens a port for declared commands.
+func (s *server) openGateway(n deploy.Node, res int, resource schema.Resource) (port.Frontend, error) {
+	d := s.config.Design
+	if s.routers[res] == nil {
+		newRouter, err := protocol.ByName[d.Settings[res].Protocol](d.Schema, resource, d.Declared.Ports[resource.Name])
 		if err != nil {
 			return nil, err
 		}
-		s.gateways = append(s.gateways, s.onLoop(g))
-		return s.gateways[len(s.gateways)-1], nil
-	default:
-		return nil, fmt.Errorf("port %s: the protocol is \"redis\", \"orders\" or \"json\", not %q", resource.Name, protocol)
+		s.routers[res] = newRouter(protocol.Host{Net: s.clientNet, Cluster: s.config.Cluster, Leaders: s.leaders, Clients: s.seats,
+			Port: slices.Index(clientPorts(d), res), Status: d.Declared.Status})
 	}
+	g, err := s.routers[res].Open(n)
+	if err != nil {
+		return nil, err
+	}
+	s.gateways = append(s.gateways, s.onLoop(g))
+	return s.gateways[len(s.gateways)-1], nil
 }
 
 // do runs f on the loop's thread, between two iterations. After an error f may still run.

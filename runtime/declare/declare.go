@@ -1,0 +1,137 @@
+// Package declare is what instep.toml says about a design's clients and operator: its commands,
+// their replies, its orders, and the meanings of its status variables.
+//
+// A command has a Syntax, which says what a client may send, and a Term, which says what the
+// design then reads. Against the port's types, a Term compiles to a Template, which writes a
+// request's body, or to Patterns, which recognize a reply's. Neither builds a value on the way.
+package declare
+
+import (
+	"fmt"
+
+	"instep/runtime/port"
+	"instep/runtime/tomlfile"
+)
+
+// Design is all the declarations of a design.
+type Design struct {
+	Status Status `toml:"status"`
+	// StatusByName says that some of those variables have unusual names or types, so a machine's own Status does not give them.
+	StatusByName bool `toml:"status_by_name,omitempty"`
+	// Ports is by the name of the port's variable.
+	Ports map[string]Port `toml:"resource,omitempty"`
+}
+
+// Port is the declarations of one port.
+type Port struct {
+	// Commands are what clients may send. Those that share a name are tried in order.
+	Commands []Command `toml:"command,omitempty"`
+	// Answers say what a client gets for a reply. The first that fits counts.
+	Answers []Answer `toml:"answer,omitempty"`
+	// Orders is for the port through which the tools speak to a node.
+	Orders Orders `toml:"orders,omitempty"`
+}
+
+// Command is one form of one command.
+type Command struct {
+	// Syntax is its name and arguments; see ParseSyntax.
+	Syntax string `toml:"syntax"`
+	// Request is the body that the design reads, as a Term over the arguments' names.
+	Request string `toml:"request,omitempty"`
+	// Reads says that the command changes nothing.
+	Reads bool `toml:"reads,omitempty"`
+	// Answers come before the port's.
+	Answers []Answer `toml:"answer,omitempty"`
+	// Refuse, in place of Request, is an error that the client gets at once.
+	Refuse string `toml:"refuse,omitempty"`
+}
+
+// Answer turns some of a design's replies into what a client gets.
+type Answer struct {
+	// When is a Term that the reply must match. Fields that it leaves out may have any value.
+	When string `toml:"when,omitempty"`
+	// Send is a form of the protocol's, and for most forms a field of the reply or a constant.
+	Send string `toml:"send"`
+}
+
+// Orders has the request, as a Term, that stands for each order that the design takes.
+type Orders struct {
+	// Drain tells a node to give up leading, before it is stopped.
+	Drain string `toml:"drain,omitempty"`
+	// Move tells a leader to hand over to the node whose id is the name `node`.
+	Move string `toml:"move,omitempty"`
+	// Trust tells a node that its disk is good enough.
+	Trust string `toml:"trust,omitempty"`
+	// Accepted is the reply to an order that was accepted.
+	Accepted string `toml:"accepted,omitempty"`
+}
+
+// Status names the @status variable that has each meaning. In a compiled design, a meaning that no variable has is empty.
+type Status struct {
+	// Role is a text, and Leading is its value in a leader.
+	Role    string `toml:"role,omitempty"`
+	Leading string `toml:"leading,omitempty"`
+	// Leader is the id of the node that this one believes to lead, or 0.
+	Leader string `toml:"leader,omitempty"`
+	// Term orders beliefs about who leads.
+	Term string `toml:"term,omitempty"`
+	// Serving is TRUE while the node answers requests.
+	Serving string `toml:"serving,omitempty"`
+	// Trusted is FALSE while the node doubts its disk, and counts towards no majority.
+	Trusted string `toml:"trusted,omitempty"`
+	// Progress is a number that is highest in the node that is most up to date.
+	Progress string `toml:"progress,omitempty"`
+}
+
+// Pick takes a node's status from all its @status variables. One that has a value of another type, such as NULL, counts as zero.
+func (s *Status) Pick(vars map[string]any) (status port.Status) {
+	status.Role, _ = vars[s.Role].(string)
+	status.Leader, _ = vars[s.Leader].(int64)
+	status.Term, _ = vars[s.Term].(int64)
+	status.Serving, _ = vars[s.Serving].(bool)
+	return status
+}
+
+// Interpret turns what a node says of itself into the tools' terms.
+func (s *Status) Interpret(status port.Status) port.Status {
+	if status.Role != "" && status.Role == s.Leading {
+		status.Role = port.Leader
+		status.Serving = status.Serving || s.Serving == ""
+	}
+	return status
+}
+
+// MustParse reads the declarations that were compiled into a binary.
+func MustParse(text string) (d Design) {
+	if err := tomlfile.Decode("the design's declarations", []byte(text), &d); err != nil {
+		panic(err)
+	}
+	return d
+}
+
+// Error is a mistake in the text of one declaration.
+type Error struct {
+	Source string // the whole text, by which it can be found in its file
+	Offset int
+	Msg    string
+	Hint   string
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("in %q: %s", e.Source, e.Msg) }
+
+// Place is a position in the text of a declaration.
+type Place struct {
+	Source string
+	Offset int
+}
+
+// Errorf is a mistake at the place.
+func (p Place) Errorf(format string, args ...any) *Error {
+	return &Error{Source: p.Source, Offset: p.Offset, Msg: fmt.Sprintf(format, args...)}
+}
+
+// Hintf adds advice to the error.
+func (e *Error) Hintf(format string, args ...any) *Error {
+	e.Hint = fmt.Sprintf(format, args...)
+	return e
+}

@@ -1,0 +1,67 @@
+package declare
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"instep/runtime/schema"
+)
+
+// The orders, as the tools name them.
+const (
+	Drain = "drain"
+	Move  = "move"
+	Trust = "trust"
+)
+
+// OrderBook is the compiled Orders of a port.
+type OrderBook struct {
+	templates map[string]*Template
+	accepted  []Pattern
+}
+
+// NewOrderBook compiles the orders of a port.
+func NewOrderBook(s *schema.Schema, port schema.Resource, o Orders) (*OrderBook, error) {
+	book := &OrderBook{templates: map[string]*Template{}}
+	scope := &Syntax{Params: []Param{{Name: "node", Kind: Int}}, Fixed: 1}
+	for _, order := range [][2]string{{Drain, o.Drain}, {Move, o.Move}, {Trust, o.Trust}} {
+		name, text := order[0], order[1]
+		if text == "" {
+			continue
+		}
+		term, err := ParseTerm(text, scope)
+		if err != nil {
+			return nil, err
+		}
+		if book.templates[name], err = NewTemplate(s, port.Read, term); err != nil {
+			return nil, err
+		}
+	}
+	if o.Accepted == "" && (port.Write == nil || port.Write.Kind != schema.Bool) {
+		book.accepted = []Pattern{{}} // any reply
+		return book, nil
+	}
+	when, err := ParseTerm(cmp.Or(o.Accepted, "TRUE"), nil)
+	if err == nil {
+		book.accepted, err = NewPatterns(s, port.Write, when, nil)
+	}
+	return book, err
+}
+
+// Request is the body of an order, if the design takes it. Only Move uses the node's id.
+func (b *OrderBook) Request(order string, node int64) (body string, ok bool) {
+	t := b.templates[order]
+	if t == nil {
+		return "", false
+	}
+	return string(t.Append(nil, Values{strconv.AppendInt(nil, node, 10)})), true
+}
+
+// Accepted reports whether a reply says that its order was accepted.
+func (b *OrderBook) Accepted(reply string) bool {
+	return slices.ContainsFunc(b.accepted, func(p Pattern) bool {
+		_, ok := p.Match(reply)
+		return ok
+	})
+}

@@ -1,0 +1,102 @@
+package declare
+
+import (
+	"maps"
+	"slices"
+	"unsafe"
+
+	"instep/runtime/wire"
+)
+
+// Template writes the body of a request, given its arguments.
+type Template struct {
+	pieces []piece
+	// overhead bounds what a body has beyond its arguments' bytes and perValue for each.
+	overhead int
+	// copies is the number of pieces that write the bytes of the argument that is written most often.
+	copies int
+}
+
+// piece is some constant bytes, and then something that depends on the arguments.
+type piece struct {
+	constant string
+	action   action
+	value    int // the index of the argument, or of the first that repeats
+	// encodings has the bytes that stand for each word.
+	encodings map[string]string
+	// A piece that repeats takes group arguments at a time. A count is fixed, and per more for each group.
+	group, fixed, per int
+	// key and inner write one group, which they see as arguments 0 onwards. For writeOptional, inner sees all.
+	key, inner *Template
+}
+
+type action uint8
+
+const (
+	writeNothing action = iota
+	writeText
+	writeInt
+	writeWord
+	writeGiven    // whether the argument was given
+	writeOptional // the same, and then inner if it was
+	writeCount
+	writeEach
+	writeDistinct // a count, and then key and inner for the last group that has each key
+)
+
+// perValue is the most bytes that a length, an integer or a symbol takes.
+const perValue = 10
+
+// Most bounds the size of a body, given the size and the number of all its arguments.
+func (t *Template) Most(size, count int) int { return t.overhead + t.copies*(size+count*perValue) }
+
+// Append writes a body.
+func (t *Template) Append(b []byte, values Values) []byte {
+	for i := range t.pieces {
+		p := &t.pieces[i]
+		b = append(b, p.constant...)
+		if p.action == writeText {
+			value := values[p.value]
+			b = append(wire.AppendUint(b, uint64(len(value))), value...)
+		} else if p.action != writeNothing {
+			b = p.append(b, values)
+		}
+	}
+	return b
+}
+
+func (p *piece) append(b []byte, values Values) []byte {
+	switch p.action {
+	case writeInt:
+		n, _ := integer(values[p.value]) // 0 if it was not given
+		return wire.AppendInt(b, n)
+	case writeWord:
+		return append(b, p.encodings[string(values[p.value])]...)
+	case writeGiven:
+		return wire.AppendBool(b, values[p.value] != nil)
+	case writeOptional:
+		if values[p.value] == nil {
+			return wire.AppendBool(b, false)
+		}
+		return p.inner.Append(wire.AppendBool(b, true), values)
+	case writeCount:
+		return wire.AppendUint(b, uint64(p.fixed+len(values[p.value:])/p.group*p.per))
+	case writeEach:
+		for rest := values[p.value:]; len(rest) > 0; rest = rest[p.group:] {
+			b = p.inner.Append(b, rest)
+		}
+		return b
+	}
+	groups := map[string]Values{}
+	for group := range slices.Chunk(values[p.value:], p.group) {
+		groups[string(p.key.Append(nil, group))] = group
+	}
+	b = wire.AppendUint(b, uint64(len(groups)))
+	for _, key := range slices.Sorted(maps.Keys(groups)) {
+		b = p.inner.Append(append(b, key...), groups[key])
+	}
+	return b
+}
+
+// bytesOf is s as bytes, which must not be changed.
+func bytesOf(s string) []byte { return unsafe.Slice(unsafe.StringData(s), len(s)) }

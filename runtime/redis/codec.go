@@ -1,0 +1,166 @@
+package redis
+
+import (
+	"slices"
+	"strconv"
+
+	"instep/runtime/declare"
+	"instep/runtime/schema"
+)
+
+// Codec turns a port's declared commands into its requests, and its replies into RESP.
+type Codec struct {
+	schema *schema.Schema
+	// commands is searched in order: the declared ones, and then the gateway's own.
+	commands []*command
+	nodes    map[string]int // the index of the node that has each id, as TLA+ text
+	ids      []nodeID       // those that are integers
+}
+
+type nodeID struct {
+	id    int64
+	index int
+}
+
+// command is all that goes by one name.
+type command struct {
+	name  string
+	forms []*form // of a declared command
+
+	// The rest is for one that the gateway answers by itself. Its args include its name.
+	arity int // the number of args, or minus the least number
+	local func(c *conn, e *encoder, args [][]byte)
+	open  bool // allowed before AUTH
+}
+
+// form is a compiled declare.Command.
+type form struct {
+	syntax  *declare.Syntax
+	keys    []int // among the fixed arguments
+	inGroup []int // the offsets of the keys among the arguments that repeat
+	refusal string
+	writes  bool
+	term    *declare.Term
+	request *declare.Template
+	answers []answer
+	// wrapped has, for a form that takes a command, the request for each form of that.
+	wrapped map[*form]*declare.Template
+	// large says that its reply may be as large as a value: it reads, or has had such a reply.
+	large bool
+}
+
+// NewCodec compiles the declarations of a design's port. A mistake in one is a *declare.Error.
+func NewCodec(s *schema.Schema, port schema.Resource, declared declare.Port) (*Codec, error) {
+	c := &Codec{schema: s, nodes: map[string]int{}}
+	for index, n := range s.Nodes {
+		for _, text := range n.IDs {
+			c.nodes[text] = index
+			if id, err := strconv.ParseInt(text, 10, 64); err == nil {
+				c.ids = append(c.ids, nodeID{id, index})
+			}
+		}
+	}
+	shared, err := c.compileAnswers(port.Write, declared.Answers)
+	if err != nil {
+		return nil, err
+	}
+	var forms []*form
+	for _, d := range declared.Commands {
+		f, err := c.compile(port, d, shared)
+		if err != nil {
+			return nil, err
+		}
+		forms = append(forms, f)
+		if c.find([]byte(f.syntax.Name)) == nil {
+			c.commands = append(c.commands, &command{name: f.syntax.Name})
+		}
+		named := c.find([]byte(f.syntax.Name))
+		named.forms = append(named.forms, f)
+	}
+	for _, f := range forms {
+		if err := c.compileWrapped(port, f, forms); err != nil {
+			return nil, err
+		}
+	}
+	c.commands = append(c.commands, localCommands()...)
+	return c, nil
+}
+
+func (c *Codec) compile(port schema.Resource, d declare.Command, shared []answer) (*form, error) {
+	syntax, err := declare.ParseSyntax(d.Syntax)
+	if err != nil {
+		return nil, err
+	}
+	at := declare.Place{Source: d.Syntax}
+	if slices.ContainsFunc(localCommands(), func(local *command) bool { return local.name == syntax.Name }) {
+		return nil, at.Errorf("the gateway answers this command by itself, so a design cannot declare it")
+	} else if (d.Request == "") == (d.Refuse == "") {
+		return nil, at.Errorf("a command needs either `request` or `refuse`")
+	}
+	f := &form{syntax: syntax, refusal: d.Refuse, writes: !d.Reads, large: d.Reads}
+	for i, p := range syntax.Params {
+		if p.Key && i < syntax.Fixed {
+			f.keys = append(f.keys, i)
+		} else if p.Key {
+			f.inGroup = append(f.inGroup, i-syntax.Fixed)
+		}
+	}
+	if f.refusal != "" {
+		return f, nil
+	}
+	if f.term, err = declare.ParseTerm(d.Request, syntax); err != nil || syntax.Wraps {
+		return f, err
+	}
+	if f.request, err = declare.NewTemplate(c.schema, port.Read, f.term); err != nil {
+		return nil, err
+	}
+	own, err := c.compileAnswers(port.Write, d.Answers)
+	if f.answers = append(own, shared...); err == nil && len(f.answers) == 0 {
+		f.answers, err = c.compileAnswers(port.Write, []declare.Answer{{Send: "value reply"}})
+	}
+	return f, err
+}
+
+// compileWrapped gives a form that takes a command its request for each one that writes.
+func (c *Codec) compileWrapped(port schema.Resource, outer *form, all []*form) error {
+	if !outer.syntax.Wraps || outer.refusal != "" {
+		return nil
+	}
+	outer.wrapped = map[*form]*declare.Template{}
+	for _, inner := range all {
+		if !inner.writes || inner.request == nil {
+			continue
+		}
+		term, err := outer.term.Wrap(inner.term)
+		if err != nil {
+			return err
+		}
+		if outer.wrapped[inner], err = declare.NewTemplate(c.schema, port.Read, term); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// find gives nil if no command has the name.
+func (c *Codec) find(name []byte) *command {
+	for _, cmd := range c.commands {
+		if is(name, cmd.name) {
+			return cmd
+		}
+	}
+	return nil
+}
+
+// index is the place in its group of the node with an id, or -1.
+func (c *Codec) index(id int64, replicas int) int {
+	if len(c.nodes) == 0 && id >= 1 && id <= int64(replicas) {
+		return int(id - 1)
+	}
+	for _, n := range c.ids {
+		if n.id == id {
+			return n.index
+		}
+	}
+	return -1
+}

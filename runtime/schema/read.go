@@ -1,0 +1,39 @@
+package schema
+
+import "instep/runtime/wire"
+
+// ReadShape reads the beginning of a Record, and gives the fields that follow.
+func (t *Type) ReadShape(in *wire.Reader) []Field {
+	if len(t.Shapes) == 1 {
+		return t.Shapes[0]
+	}
+	if i := in.Uint(); i < uint64(len(t.Shapes)) {
+		return t.Shapes[i]
+	}
+	in.Fail()
+	return nil
+}
+
+// ReadCount reads the beginning of a Seq, a Log, a Set or a Func, and gives the number of elements that follow.
+func (t *Type) ReadCount(in *wire.Reader) int {
+	if t.Kind == Log {
+		in.Int()
+	}
+	return in.Count()
+}
+
+var (
+	boxed = &Type{Kind: Boxed}
+	// nothing is the type of what follows TagFalse and TagTrue. It takes no bytes.
+	nothing  = &Type{Kind: Tuple}
+	tagTypes = [...]*Type{TagFalse: nothing, TagTrue: nothing, TagInt: {Kind: Int}, TagString: {Kind: Bytes}, TagModel: {Kind: Bytes},
+		TagSeq: {Kind: Seq, Elem: boxed}, TagSet: {Kind: Set, Elem: boxed}, TagFunc: {Kind: Func, Key: boxed, Elem: boxed}}
+)
+
+// Type is the type of what follows the tag.
+func (t Tag) Type() *Type {
+	if int(t) >= len(tagTypes) {
+		return nothing
+	}
+	return tagTypes[t]
+}

@@ -1,0 +1,49 @@
+package serve
+
+import (
+	"context"
+	"fmt"
+
+	"instep/runtime/admin"
+	"instep/runtime/declare"
+	"instep/runtime/node"
+	"instep/runtime/schema"
+)
+
+// operator is the front end of a node's port for orders.
+type operator struct {
+	*caller
+	book *declare.OrderBook
+}
+
+func newOperator(d *node.Design, resource schema.Resource) (*operator, error) {
+	book, err := declare.NewOrderBook(d.Schema, resource, d.Declared.Ports[resource.Name].Orders)
+	return &operator{newCaller(resource), book}, err
+}
+
+// give queues an order, if the design takes it. Nobody waits for the reply.
+func (o *operator) give(order string, id int64) (queued bool) {
+	body, takes := o.book.Request(order, id)
+	if !takes {
+		return false
+	}
+	_, err := o.queue(body)
+	return err == nil
+}
+
+// order serves the tools' orders.
+func (s *server) order(ctx context.Context, order admin.Order) (accepted bool, err error) {
+	var o *operator
+	if err := s.do(ctx, func() { o = s.orders[order.Node] }); err != nil {
+		return false, err
+	} else if o == nil {
+		return false, fmt.Errorf("node %d is not here, or its design has no port for orders", order.Node)
+	}
+	body, takes := o.book.Request(order.Op, order.N)
+	if !takes {
+		return false, fmt.Errorf("the design declares no order %q", order.Op)
+	}
+	s.config.Log.Info("order", "node", order.Node, "op", order.Op)
+	reply, err := s.call(ctx, o.caller, body)
+	return err == nil && o.book.Accepted(reply), err
+}
