@@ -29,7 +29,7 @@ var toolSum string
 // Tool identifies this build of instep, as far as its verdicts go.
 func Tool() string { return instep.Version + "+" + strings.TrimSpace(toolSum) }
 
-// Of digests the tool, every setting but the waivers, the designs, and any other text.
+// Of digests the tool, every setting but the waivers and the declarations, the designs, and any other text.
 func Of(settings project.Settings, designs []*ir.Design, text []byte) string {
 	encoded, _ := json.Marshal(settings) // it has only texts and numbers
 	w := &writer{numbers: map[any]int{}, structs: map[reflect.Type][]int{}}

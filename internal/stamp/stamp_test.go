@@ -97,7 +97,9 @@ func TestEverySettingAndTheToolCount(t *testing.T) {
 	seen := map[string]string{plain: "nothing"}
 	eachSetting("", reflect.ValueOf(&settings).Elem(), func(name string) {
 		stamp := Of(settings, nil, nil)
-		if same, ok := seen[stamp]; ok != strings.HasPrefix(name, ".Waivers") {
+		// No model depends on the waivers or the declarations.
+		ignored := strings.HasPrefix(name, ".Waivers") || strings.HasPrefix(name, ".Status.") || strings.HasPrefix(name, ".Resources.Port.")
+		if same, ok := seen[stamp]; ok != ignored && name != ".Resources.Port.Commands.Syntax" { // which is the first to add a resource
 			t.Errorf("setting %s gives the stamp of %q", name, same)
 		}
 		seen[stamp] = name
