@@ -17,8 +17,8 @@ type replay struct {
 	vouched bool // the log has the witness's block
 	ours    bool // the segment being read is of this design
 
-	unflushed []rawBlock // the last blocks, which the disk may lack
-	damaged   []int      // the segments whose damage was stepped over
+	unflushed unflushed
+	damaged   []int // the segments whose damage was stepped over
 }
 
 // rebuilt is how far a node has come.
@@ -32,13 +32,6 @@ type rebuilt struct {
 }
 
 func (n *rebuilt) follows() bool { return n.reached && !n.lost }
-
-// rawBlock is a block as it was read.
-type rawBlock struct {
-	segment     int
-	offset, end int64 // in its file, and in the log
-	bytes       string
-}
 
 // replayLog reads the log to its end. It names the checkpoints whose places it did not pass.
 func (r *recovery) replayLog() (bad []string, err error) {
@@ -163,15 +156,12 @@ func (r *recovery) lastCheckpoint() (position int64) {
 // noteUnflushed keeps the block that was just read, until a later one shows that it was flushed.
 func (r *recovery) noteUnflushed(in *record.Reader) error {
 	flushed := max(in.Flushed, r.lastCheckpoint())
-	for len(r.unflushed) > 0 && r.unflushed[0].end <= flushed {
-		r.unflushed[0] = rawBlock{}
-		r.unflushed = r.unflushed[1:]
-	}
+	r.unflushed.dropUpTo(flushed)
 	if in.Place.Position <= flushed {
 		return nil
 	}
 	bytes, err := in.Bytes()
-	r.unflushed = append(r.unflushed, rawBlock{in.Segment.Number, in.Start - in.Segment.Start.Position, in.Place.Position, bytes})
+	r.unflushed.add(rawBlock{segment: in.Segment.Number, offset: in.Start - in.Segment.Start.Position, end: in.Place.Position, bytes: bytes})
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"slices"
 	"strconv"
+	"sync"
 
 	"instep/runtime/record"
 )
@@ -122,7 +123,7 @@ func (r *recovery) voidTail() error {
 	in := r.reader
 	info, err := fs.Stat(r.Disk, record.SegmentName(in.Segment.Number))
 	if err == nil && !r.vouched && in.Offset()+int64(len(length)) <= info.Size() {
-		r.unflushed = append(r.unflushed, rawBlock{segment: in.Segment.Number, offset: in.Offset(), bytes: length})
+		r.unflushed.add(rawBlock{segment: in.Segment.Number, offset: in.Offset(), bytes: length})
 	}
 	return err
 }
@@ -164,7 +165,8 @@ func (r *recovery) rewriteBlocks(f File, segment int) error {
 		run = run[:0]
 		return err
 	}
-	for _, b := range r.unflushed {
+	file := sync.OnceValues(func() ([]byte, error) { return record.ReadFile(r.Disk, record.SegmentName(segment)) })
+	for _, b := range r.unflushed.blocks {
 		if b.segment != segment {
 			continue
 		}
@@ -173,8 +175,12 @@ func (r *recovery) rewriteBlocks(f File, segment int) error {
 				return err
 			}
 		}
-		run = append(run, b.bytes...)
-		to = b.offset + int64(len(b.bytes))
+		before := len(run)
+		var err error
+		if run, err = b.appendTo(run, file); err != nil {
+			return err
+		}
+		to = b.offset + int64(len(run)-before)
 	}
 	return write()
 }

@@ -1,0 +1,70 @@
+package wal
+
+import (
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"instep/runtime/record"
+)
+
+// maxUnflushedHeld is how many bytes of unflushed blocks recovery keeps in memory. A host whose
+// flush hung may have gigabytes of them. The older ones are read again when they are rewritten.
+const maxUnflushedHeld = 8 << 20
+
+// rawBlock is a block as it was read.
+type rawBlock struct {
+	segment     int
+	offset, end int64 // in its file, and in the log
+	bytes       string
+	// Once the bytes have been let go, these describe them.
+	size int64
+	sum  uint64
+}
+
+// unflushed is the last blocks of the log, which the disk may lack.
+type unflushed struct {
+	blocks   []rawBlock
+	released int // how many of the first have no bytes
+	held     int // the bytes of the others
+}
+
+func (u *unflushed) add(b rawBlock) {
+	u.blocks = append(u.blocks, b)
+	u.held += len(b.bytes)
+	for u.held > maxUnflushedHeld {
+		old := &u.blocks[u.released]
+		old.size = int64(len(old.bytes))
+		old.sum = xxh3.HashString(old.bytes)
+		u.held -= len(old.bytes)
+		old.bytes = ""
+		u.released++
+	}
+}
+
+// dropUpTo forgets the blocks that a flush has covered.
+func (u *unflushed) dropUpTo(flushed int64) {
+	for len(u.blocks) > 0 && u.blocks[0].end <= flushed {
+		u.held -= len(u.blocks[0].bytes)
+		u.released = max(u.released-1, 0)
+		u.blocks[0] = rawBlock{}
+		u.blocks = u.blocks[1:]
+	}
+}
+
+// appendTo appends the block's bytes to run. If they were let go, it takes them from its
+// segment's file. After a failed flush the kernel may have dropped them since they were replayed.
+func (b rawBlock) appendTo(run []byte, file func() ([]byte, error)) ([]byte, error) {
+	if b.size == 0 {
+		return append(run, b.bytes...), nil
+	}
+	data, err := file()
+	if err != nil {
+		return nil, err
+	}
+	end := b.offset + b.size
+	if end > int64(len(data)) || xxh3.Hash(data[b.offset:end]) != b.sum {
+		return nil, fmt.Errorf("%s changed during recovery; start the host again", record.SegmentName(b.segment))
+	}
+	return append(run, data[b.offset:end]...), nil
+}
