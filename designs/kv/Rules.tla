@@ -86,10 +86,12 @@ PromisesWaitForTheDisk ==
 TermsOnlyRise ==
     [][\A n \in Node : (term'[n] # term[n] /\ pc'[n] # "start") => term'[n] > term[n] /\ role'[n] # "leader"]_term
 
-(* A campaign has a new term, and counts only the votes for it. *)
+(* A campaign follows a pre-vote or a handover. It has a new term, and counts only the votes for it. *)
 VotesAreCounted ==
     [][\A n \in Node : role'[n] = "candidate" =>
-        IF role[n] # "candidate" \/ term'[n] # term[n] THEN term'[n] > term[n] /\ votes'[n] \subseteq {n}
+        IF role[n] # "candidate" \/ term'[n] # term[n]
+        THEN /\ term'[n] > term[n] /\ votes'[n] \subseteq {n}
+             /\ role[n] = "hopeful" \/ Reads(n, "takeover", LAMBDA m : m.term >= term[n])
         ELSE \A p \in Node : (p \in votes'[n] \ votes[n] \/ nonces'[n][p] # nonces[n][p]) =>
             \/ p = n
             \/ Reads(n, "vote", LAMBDA m : m.from = p /\ m.term = term[n] /\ m.boot = nonce[n] /\ Notes(n, m))
