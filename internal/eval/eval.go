@@ -258,6 +258,8 @@ type Action struct {
 	term      Term
 	cur, next State
 	direct    bool // next is edited in place, and begins as a copy of cur
+	shared    bool // cur is the caller's own
+	running   bool
 	run       cont
 	yield     func(State) bool
 }
@@ -283,6 +285,13 @@ func (m *Machine) StepAction(step *ir.Step, self value.Value) *Action {
 	return m.Action(t)
 }
 
+// Share says that Successors will always be given s, which the caller changes in place between
+// calls. That spares a copy for each. It must come before the first call.
+func (a *Action) Share(s State) {
+	a.cur = s
+	a.shared = true
+}
+
 func (a *Action) compile() cont {
 	c := a.m.scope(a.term.Scope, &frame{cur: a.cur, next: a.next, open: true})
 	if a.direct {
@@ -303,16 +312,20 @@ func (a *Action) Successors(s State, yield func(next State) bool) (err error) {
 	if a.run == nil {
 		a.run = a.compile()
 	}
-	copy(a.cur, s)
+	if !a.shared {
+		copy(a.cur, s)
+	}
 	if a.direct {
 		copy(a.next, s)
-	} else {
-		unset(a.next)
+	} else if a.running {
+		unset(a.next) // an error kept the last run from doing that
 	}
+	a.running = true
 	a.yield = yield
 	m.instance, m.step, m.action, m.choices = nil, nil, nil, m.choices[:0]
 	m.path = m.path[:0]
 	a.run()
+	a.running = false
 	return nil
 }
 

@@ -133,6 +133,7 @@ type vector struct {
 	// The evaluator's form of the state is made only when it is asked for.
 	state   eval.State
 	built   []uint32 // the ids that state has
+	current bool     // built is ids
 	rooms   []*value.Arena
 	scratch *value.Arena
 	imager  imager
@@ -162,6 +163,7 @@ func (v *vector) set(c change) {
 		addDifference(v.images, *to.images, *from.images)
 	}
 	v.ids[c.slot] = c.id
+	v.current = false
 }
 
 func addDifference(sums, plus, minus []uint64) {
@@ -173,6 +175,7 @@ func addDifference(sums, plus, minus []uint64) {
 
 // become makes v the state from, with changes. It leaves v's fingerprint stale.
 func (v *vector) become(from *vector, changes []change) {
+	v.current = false
 	copy(v.ids, from.ids)
 	for _, c := range changes {
 		v.ids[c.slot] = c.id
@@ -181,6 +184,10 @@ func (v *vector) become(from *vector, changes []change) {
 
 // values gives the evaluator's form of v, which is good until v changes.
 func (v *vector) values() eval.State {
+	if v.current {
+		return v.state
+	}
+	v.current = true
 	for i := 0; i < len(v.ids); i++ {
 		if v.ids[i] == v.built[i] {
 			continue

@@ -25,6 +25,8 @@ type worker struct {
 	constraints, stepConstraints    []cachedClaim
 	targets, atoms                  []cachedClaim
 
+	found      []outcome // those that were evaluated for the state being expanded
+	changes    []change  // of those
 	successors []successor
 	generated  int64
 	output     chunkWriter
@@ -33,7 +35,8 @@ type worker struct {
 
 type cachedAction struct {
 	cursor
-	action *eval.Action
+	action  *eval.Action
+	collect func(next eval.State) bool
 }
 
 type cachedClaim struct {
@@ -65,7 +68,9 @@ func (s *search) newWorker() *worker {
 	}
 	for _, p := range s.parts {
 		c, machine := use(p.algorithmic)
-		w.parts = append(w.parts, cachedAction{c, p.compile(machine)})
+		action := p.compile(machine)
+		action.Share(w.at.state)
+		w.parts = append(w.parts, cachedAction{c, action, func(next eval.State) bool { return w.collect(machine, next) }})
 	}
 	compile := func(claims []claim) (list []cachedClaim) {
 		for i := range claims {
@@ -111,36 +116,46 @@ func (w *worker) successor() *vector {
 }
 
 // outcomes gives a part's successors of w.at. With an error, it gives those found before it.
+// They are good until the next state is expanded.
 func (w *worker) outcomes(p *cachedAction) ([]outcome, error) {
 	if l := p.find(w.at.ids); l != nil {
 		return l.outcomes, nil
 	}
-	machine := w.watched
-	if p.off {
-		machine = w.plain
-	}
-	var found []outcome
-	var scratch [16]change
+	first := len(w.found)
 	w.tracker.start(w.at)
-	err := p.action.Successors(w.at.values(), func(next eval.State) bool {
-		if machine.Step() != nil {
-			w.note(machine.Move())
-		}
-		o := outcome{changes: slices.Clone(w.at.diff(scratch[:0], next)), path: machine.Path()}
-		if w.labelled {
-			w.takeLabel(&o)
-		}
-		for _, c := range o.changes {
-			o.hash += w.store.entry(c.slot, c.id).hash - w.store.entry(c.slot, w.at.ids[c.slot]).hash
-			o.vars |= oneVar(w.store.slots[c.slot].variable)
-		}
-		found = append(found, o)
-		return len(found)%1024 != 0 || w.ctx.Err() == nil
-	})
+	err := p.action.Successors(w.at.values(), p.collect)
+	found := w.found[first:]
 	if err == nil && !p.off && !w.tracker.impure {
-		p.add(w.at.ids, w.tracker.read, leaf{outcomes: found})
+		p.add(w.at.ids, w.tracker.read, leaf{outcomes: cloneOutcomes(found)})
 	}
 	return found, err
+}
+
+// collect notes a successor of w.at that machine has found, and reports whether to go on.
+func (w *worker) collect(machine *eval.Machine, next eval.State) bool {
+	if machine.Step() != nil {
+		w.note(machine.Move())
+	}
+	first := len(w.changes)
+	w.changes = w.at.diff(w.changes, next)
+	o := outcome{changes: slices.Clip(w.changes[first:]), path: machine.Path()}
+	if w.labelled {
+		w.takeLabel(&o)
+	}
+	for _, c := range o.changes {
+		o.hash += w.store.entry(c.slot, c.id).hash - w.store.entry(c.slot, w.at.ids[c.slot]).hash
+		o.vars |= oneVar(w.store.slots[c.slot].variable)
+	}
+	w.found = append(w.found, o)
+	return len(w.found)%1024 != 0 || w.ctx.Err() == nil
+}
+
+func cloneOutcomes(list []outcome) (lasting []outcome) {
+	for _, o := range list {
+		o.changes = slices.Clone(o.changes)
+		lasting = append(lasting, o)
+	}
+	return lasting
 }
 
 // holds evaluates c in the state v or, if it has primes, on the step from w.at to v.
@@ -226,6 +241,8 @@ const atState = math.MaxUint32
 func (w *worker) expand(index uint32, depth int) (uint32, error) {
 	w.setLevel(depth)
 	w.successors = w.successors[:0]
+	w.found = w.found[:0]
+	w.changes = w.changes[:0]
 	var stepErr error
 	for i := 0; i < len(w.parts) && stepErr == nil; i++ {
 		var list []outcome
