@@ -2,10 +2,10 @@ package wal
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"slices"
 	"strconv"
-	"sync"
 
 	"instep/runtime/record"
 )
@@ -165,7 +165,12 @@ func (r *recovery) rewriteBlocks(f File, segment int) error {
 		run = run[:0]
 		return err
 	}
-	file := sync.OnceValues(func() ([]byte, error) { return record.ReadFile(r.Disk, record.SegmentName(segment)) })
+	opened, err := r.Disk.Open(record.SegmentName(segment))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = opened.Close() }() // it was only read
+	file := opened.(io.ReaderAt)          // recovery has read it so before
 	for _, b := range r.unflushed.blocks {
 		if b.segment != segment {
 			continue
@@ -176,7 +181,6 @@ func (r *recovery) rewriteBlocks(f File, segment int) error {
 			}
 		}
 		before := len(run)
-		var err error
 		if run, err = b.appendTo(run, file); err != nil {
 			return err
 		}

@@ -2,6 +2,8 @@ package wal
 
 import (
 	"fmt"
+	"io"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -54,17 +56,17 @@ func (u *unflushed) dropUpTo(flushed int64) {
 
 // appendTo appends the block's bytes to run. If they were let go, it takes them from its
 // segment's file. After a failed flush the kernel may have dropped them since they were replayed.
-func (b rawBlock) appendTo(run []byte, file func() ([]byte, error)) ([]byte, error) {
+func (b rawBlock) appendTo(run []byte, file io.ReaderAt) ([]byte, error) {
 	if b.size == 0 {
 		return append(run, b.bytes...), nil
 	}
-	data, err := file()
-	if err != nil {
-		return nil, err
+	from := len(run)
+	run = slices.Grow(run, int(b.size))[:from+int(b.size)]
+	if n, err := file.ReadAt(run[from:], b.offset); n < int(b.size) {
+		return nil, fmt.Errorf("reading %s again: %w", record.SegmentName(b.segment), err)
 	}
-	end := b.offset + b.size
-	if end > int64(len(data)) || xxh3.Hash(data[b.offset:end]) != b.sum {
+	if xxh3.Hash(run[from:]) != b.sum {
 		return nil, fmt.Errorf("%s changed during recovery; start the host again", record.SegmentName(b.segment))
 	}
-	return append(run, data[b.offset:end]...), nil
+	return run, nil
 }
