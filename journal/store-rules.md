@@ -41,6 +41,12 @@ memory. The client now accepts nothing behind a redirect, `pipeline.cfg` finds t
 | A read does not raise what its connection must see next | It needs another client's write inside a pipeline. | `crossing.cfg` |
 | A write is given up while an earlier read waits | It does harm only across a whole snapshot. | A rule |
 | `OOM` without full memory; a wrong reply to an order | Nothing looked. | Two rules and an invariant |
+| A node keeps its cursor after a snapshot, or campaigns without a pre-vote | Harm needs a late piece, or a snapshot before its next step. | An invariant and a rule |
+| Three empty disks elect a leader | No check began with all of them empty. | `blank.cfg` |
+
+A survivor costs the whole gate, about 700 CPU seconds, so the 1,533 mutants could not all get it. Each got up to 1.5 s of each check without a
+plot, or 0.15 s if it was in batching, compaction or timers. Those left got six walks of `transfer.cfg`. The 104 that I thought could do harm got
+the one-node checks and 24 walks of each kind, and 16 of those then got five longer checks. The rest were judged by reading.
 
 **The gate.** `kv.cfg` left the list of `split_configs`: the plots reach every hard case, and its two graphs were the dearest part of the split.
 Cutting down a long counterexample could take ten minutes, and now stops after five seconds.
