@@ -175,40 +175,9 @@ func (p *Pattern) Match(body string) (part string, ok bool) {
 			body = body[1:]
 		default:
 			in := wire.NewReader(body)
-			Skip(&in, t.typ)
+			t.typ.Skip(&in)
 			body = in.Rest()
 		}
 	}
 	return part, true
-}
-
-// Skip passes over a value of type t.
-func Skip(in *wire.Reader, t *schema.Type) {
-	switch t.Kind {
-	case schema.Bool, schema.Int, schema.Symbol:
-		in.Uint()
-	case schema.Bytes:
-		in.Text()
-	case schema.Optional:
-		if in.Bool() {
-			Skip(in, t.Elem)
-		}
-	case schema.Boxed:
-		Skip(in, schema.Tag(in.Byte()).Type())
-	case schema.Tuple:
-		for _, item := range t.Items {
-			Skip(in, item)
-		}
-	case schema.Record:
-		for _, f := range t.ReadShape(in) {
-			Skip(in, f.Type)
-		}
-	default:
-		for range t.ReadCount(in) {
-			if t.Key != nil {
-				Skip(in, t.Key)
-			}
-			Skip(in, t.Elem)
-		}
-	}
 }

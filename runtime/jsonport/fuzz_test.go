@@ -2,6 +2,7 @@ package jsonport
 
 import (
 	"encoding/json"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 var seeds = []string{
 	`{"op":"get","text":"é\u0000"}`, `{"op":"put","text":{"base64":"/w=="}}`, `{"any":{"a":[1,true,"x"],"b":{"base64":"/w=="}}}`,
 	`{"f":[[1,null],[-9223372036854775808,2]]}`, `{"t":[true,[2,1]]}`, `{"any":[[],{}]}`, `{"any":1e3}`, `{"any":1,"any":2}`,
+	` { "t" : [ false , [ -0 , 10 ] ] } `, `{"t":[true,[01]]}`, `{"t":[true,[1,]]}`, `{"any":"a\"}`, `{"any":[1}}`, `{"any":tru,"any":1}`, `{"\u0061ny":"<é\n"}`,
 	`{"sets":[[2,"a"],[],[{"b":1,"a":[]}]]}`,
 }
 
@@ -23,7 +25,9 @@ func FuzzValues(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		encoded, err := Encode(design, body, []byte(text))
-		if err != nil {
+		if errors.Is(err, errSyntax) == json.Valid([]byte(text)) {
+			t.Fatalf("%s gave %v", text, err)
+		} else if err != nil {
 			return
 		}
 		back := Decode(design, body, encoded)

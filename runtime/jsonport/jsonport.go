@@ -13,9 +13,12 @@ import (
 	"bytes"
 	"crypto/subtle"
 	"encoding/json"
+	"errors"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
+	"unsafe"
 
 	"instep/runtime/netio"
 	"instep/runtime/port"
@@ -33,6 +36,8 @@ const (
 	// A connection is closed when this many bytes are unread, and the design sends more than is owed.
 	dropUnread = 32 << 20
 	perRequest = 128
+	// keptSpace bounds the buffers that are kept from one line to the next.
+	keptSpace = 64 << 10
 	// linger is how long a closed connection's requests still count, how long a client
 	// has to log in, and how long one that has closed its half waits for each reply.
 	linger = 10 * time.Second
@@ -50,7 +55,12 @@ type Port struct {
 	lastID   int64
 	pending  int
 	requests []port.Request
+	taken    []port.Request // by the last call of Requests
 	closed   []int64
+
+	// Space that connections use in turn.
+	encoder encoder
+	out     []byte
 }
 
 type conn struct {
@@ -92,8 +102,11 @@ func (p *Port) accept(stream netio.Conn) netio.Handler {
 
 // Requests implements port.Frontend.
 func (p *Port) Requests() (requests []port.Request, closed []int64) {
-	requests, closed, p.requests, p.closed = p.requests, p.closed, nil, nil
-	return requests, closed
+	clear(p.taken)
+	p.requests, p.taken = p.taken[:0], p.requests
+	closed = p.closed
+	p.closed = nil
+	return p.taken, closed
 }
 
 // Reply implements port.Frontend.
@@ -111,9 +124,13 @@ func (p *Port) Reply(conn, seq int64, body []byte) {
 	if c.gone {
 		return
 	}
-	reply := Decode(p.schema, p.resource.Write, string(body))
-	c.replySize = max(len(reply), c.replySize-c.replySize/16)
-	c.say(answer{Line: c.lineOf(seq), Reply: reply})
+	line := strconv.AppendInt(append(p.out[:0], `{"line":`...), c.lineOf(seq), 10)
+	line = appendDecoded(append(line, `,"reply":`...), p.schema, p.resource.Write, unsafe.String(unsafe.SliceData(body), len(body)))
+	line = append(line, "}\n"...)
+	if c.stream.Write(line); cap(line) <= keptSpace {
+		p.out = line
+	}
+	c.replySize = max(len(line), c.replySize-c.replySize/16)
 	if c.stream.Pause(c.full()); c.ending {
 		c.since = p.net.Now()
 	}
@@ -269,12 +286,11 @@ func (c *conn) take(line []byte) {
 	if !c.seat.Admit() {
 		return
 	}
-	if !json.Valid(line) {
+	body, err := p.encoder.encode(p.schema, p.resource.Read, line)
+	if errors.Is(err, errSyntax) {
 		c.end("the line is not one JSON value")
 		return
-	}
-	body, err := Encode(p.schema, p.resource.Read, line)
-	if err != nil {
+	} else if err != nil {
 		c.say(answer{Line: c.line, Error: err.Error()})
 		return
 	}

@@ -220,7 +220,7 @@ func (c *Codec) maybe(e *encoder, in *wire.Reader, t *schema.Type) {
 	}
 	c.value(e, in, t.Elem)
 	for range count - 1 {
-		declare.Skip(in, t.Elem)
+		t.Elem.Skip(in)
 	}
 }
 

@@ -37,3 +37,34 @@ func (t Tag) Type() *Type {
 	}
 	return tagTypes[t]
 }
+
+// Skip passes over a value of type t.
+func (t *Type) Skip(in *wire.Reader) {
+	switch t.Kind {
+	case Bool, Int, Symbol:
+		in.Uint()
+	case Bytes:
+		in.Text()
+	case Optional:
+		if in.Bool() {
+			t.Elem.Skip(in)
+		}
+	case Boxed:
+		Tag(in.Byte()).Type().Skip(in)
+	case Tuple:
+		for _, item := range t.Items {
+			item.Skip(in)
+		}
+	case Record:
+		for _, f := range t.ReadShape(in) {
+			f.Type.Skip(in)
+		}
+	default:
+		for range t.ReadCount(in) {
+			if t.Key != nil {
+				t.Key.Skip(in)
+			}
+			t.Elem.Skip(in)
+		}
+	}
+}
