@@ -32,6 +32,7 @@ const (
 	Either                      // at the branch's first statement
 	If                          // an if or a while: 0 if the condition is true, and else 1
 	Condition                   // an IF or a CASE: the number of the arm, from 0
+	For                         // the body of a for
 )
 
 // Branch is a way that compiled code can go. All expansions of a macro have the same branches.
@@ -155,6 +156,10 @@ func (r *Rewriter) stmt(s ir.Stmt) bool {
 		for i := range s.Branches {
 			r.branch(Branch{s.Branches[i].Pos, Either, 0}, &s.Branches[i].Body)
 		}
+	case *ir.For:
+		r.branch(Branch{s.Pos, For, 0}, &s.Body)
+		s.From = r.expr(s.From)
+		s.To = r.expr(s.To)
 	case *ir.Choose:
 		s.Set = r.expr(s.Set)
 	case *ir.Goto:

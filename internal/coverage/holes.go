@@ -183,6 +183,8 @@ func (f *finder) name(b compiled.Branch) (name string, written bool) {
 		return label.Name("step " + label.Text), ok
 	case compiled.Either:
 		return stmt.Name("branch " + stmt.Text), isStmt
+	case compiled.For:
+		return stmt.Name(stmt.Text), isStmt
 	case compiled.If:
 		if !isStmt || stmt.Syntax.Kind != syntax.StmtIf && stmt.Syntax.Kind != syntax.StmtWhile {
 			return "", false

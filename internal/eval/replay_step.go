@@ -136,6 +136,8 @@ func (r replayer) block(c scope, list []ir.Stmt, w ways) func() {
 		}
 	case *ir.Either:
 		return r.either(c, s, inner(rest(c)))
+	case *ir.For:
+		return r.loop(c, s, rest(c))
 	case *ir.Let:
 		return r.let(c, s.Name, s.Value, rest)
 	case *ir.Choose:

@@ -206,6 +206,8 @@ func (c scope) block(list []ir.Stmt, x exits) cont {
 		}
 	case *ir.Either:
 		return c.either(s, inner(rest(c)))
+	case *ir.For:
+		return c.loop(s, x, rest(c))
 	case *ir.Let:
 		return c.let(s.Name, s.Value, rest)
 	case *ir.Choose:

@@ -103,6 +103,8 @@ func (w *writer) stmts(list []ir.Stmt, s *scope, x exits) block {
 		}
 		// TLC evaluates a LET at each use, and a set of one element only once.
 		return binding(meaning{v: st.Var}, st.Var.Name, `\E %s \in {%s} :`, replaced(w.variable(st.Var, s), path, w.expr(st.Value, s)))
+	case *ir.For:
+		return w.loop(st, s, rest)
 	case *ir.Goto:
 		return w.finish(s, st.Label)
 	case *ir.Yield:
@@ -187,11 +189,42 @@ func (w *writer) join(st ir.Stmt, into *ir.Bound, s *scope, rest func(*scope) bl
 	}).after("IN  ")...)
 }
 
+// loop writes a For as a recursive operator, whose parameters are the counter and the variables that the body assigns.
+func (w *writer) loop(st *ir.For, s *scope, rest func(*scope) block) block {
+	var assigned []*ir.Var
+	scan(st.Body, &assigned)
+	name := w.bind("Loop")
+	defer w.release(name)
+	again := func(in *scope, counter string) block {
+		args := []string{counter}
+		for _, v := range assigned {
+			args = append(args, w.variable(v, in))
+		}
+		return block{applied(name, args)}
+	}
+	first := again(s, w.expr(st.From, s))
+	last := w.expr(st.To, s)
+
+	inner := w.enter(s, meaning{bound: st.Name}, st.Name.Name)
+	params := []string{inner.name}
+	for _, v := range assigned {
+		inner = w.enter(inner, meaning{v: v}, v.Name)
+		params = append(params, inner.name)
+	}
+	defer w.leave(inner, s)
+	round := w.stmts(st.Body, inner, exits{next: func(in *scope) block { return again(in, params[0]+" + 1") }})
+	body := slices.Concat(block{"IF " + params[0] + " > (" + last + ")"}, under("THEN", rest(inner)), under("ELSE", round))
+	return slices.Concat(
+		block{"LET RECURSIVE " + applied(name, slices.Repeat([]string{"_"}, len(params)))},
+		under(applied(name, params)+" ==", body).after("    "),
+		first.after("IN  "))
+}
+
 // scan adds the variables that list assigns, macros included, and says whether it branches.
 func scan(list []ir.Stmt, assigned *[]*ir.Var) (branches bool) {
 	ir.WalkStmts(list, func(st ir.Stmt) {
 		switch st := st.(type) {
-		case *ir.If, *ir.Either:
+		case *ir.If, *ir.Either, *ir.For:
 			branches = true
 		case *ir.Read:
 			branches = scan(st.Model, assigned) || branches

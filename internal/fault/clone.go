@@ -99,6 +99,9 @@ func (c *cloner) stmts(body []ir.Stmt) []ir.Stmt {
 			s.Value = c.expr(s.Value)
 		case *ir.If:
 			s.Cond = c.expr(s.Cond)
+		case *ir.For:
+			s.From = c.expr(s.From)
+			s.To = c.expr(s.To)
 		case *ir.Let:
 			s.Value = c.expr(s.Value)
 		case *ir.Choose:

@@ -32,7 +32,7 @@ func (m *model) guardSends(body stmts, p *ir.Process, later []*ir.Read) (guarded
 			}
 		case *ir.Write:
 			guards = m.guardSend(s, p, later)
-		case *ir.If, *ir.Either:
+		case *ir.If, *ir.Either, *ir.For:
 			var inside []*ir.Read
 			for _, branch := range branches(s) {
 				*branch, reads = m.guardSends(*branch, p, later)

@@ -79,8 +79,8 @@ func (m *model) countReplies() {
 			owed := slot{unanswered, n.key()}
 			switch s := s.(type) {
 			case *ir.Read:
-				if s.View.Var == r.Var && s.View.Standard && m.layout.ViewOf(s.View) == layout.Port {
-					return stmts{s, owed.set(op(ir.OpUnion, owed.get(), op(ir.OpSet, requestOf(named(s.Into)))))}
+				if s.View.Var == r.Var && s.View.Standard && m.layout.ViewOf(s.View).ReadsRequests() {
+					return stmts{s, owed.set(op(ir.OpUnion, owed.get(), m.requestsIn(s)))}
 				}
 			case *ir.Write:
 				if s.View.Var == r.Var && s.View.Standard {
@@ -90,6 +90,15 @@ func (m *model) countReplies() {
 			return stmts{s}
 		})
 	}
+}
+
+// requestsIn is the set of the requests that a read has given, each as <<conn, seq>>.
+func (m *model) requestsIn(s *ir.Read) *ir.Expr {
+	read := named(s.Into)
+	if m.layout.ViewOf(s.View) == layout.Port {
+		return op(ir.OpSet, requestOf(read))
+	}
+	return over(ir.OpMap, op(ir.OpDomain, read), func(i *ir.Expr) *ir.Expr { return requestOf(at(read, i)) })
 }
 
 func requestOf(r *ir.Expr) *ir.Expr { return tuple(field(r, "conn"), field(r, "seq")) }

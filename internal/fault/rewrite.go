@@ -40,6 +40,8 @@ func branches(s ir.Stmt) []*[]ir.Stmt {
 	switch s := s.(type) {
 	case *ir.If:
 		lists = append(lists, &s.Then, &s.Else)
+	case *ir.For:
+		lists = append(lists, &s.Body)
 	case *ir.Either:
 		for i := range s.Branches {
 			lists = append(lists, &s.Branches[i].Body)
@@ -62,6 +64,8 @@ func copyStmt(s ir.Stmt) ir.Stmt {
 		n := *s
 		n.Branches = slices.Clone(s.Branches)
 		return &n
+	case *ir.For:
+		return new(*s)
 	case *ir.Let:
 		return new(*s)
 	case *ir.Choose:

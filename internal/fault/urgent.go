@@ -66,7 +66,7 @@ func (m *model) findUrgent(patientPorts bool) {
 			outside := m.layout.RoleOf(w.step.Process) == nil
 			ir.WalkStmts(w.body, func(s ir.Stmt) {
 				r, ok := s.(*ir.Read)
-				outside = outside || ok && m.layout.ViewOf(r.View) == layout.Port
+				outside = outside || ok && m.layout.ViewOf(r.View).ReadsRequests()
 			})
 			return outside
 		})

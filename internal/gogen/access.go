@@ -30,7 +30,7 @@ func (w *writer) readiness(body []*types.Stmt) string {
 	}
 	switch s := body[0]; {
 	case s.Index != nil && s.Index.Op != types.OpSelf || w.resources[s.Resource].count != 1 || s.Resource.Boxes != nil:
-	case s.View == layout.Port || s.View == layout.Link || s.View == layout.ReliableLink:
+	case s.View.ReadsRequests() || s.View == layout.Link || s.View == layout.ReliableLink:
 		return "Offers"
 	case s.View == layout.PortClosed:
 		return "Closes"
@@ -78,6 +78,8 @@ func (w *writer) read(s *types.Stmt) {
 		w.decodeInto(request.Dot("body"), w.machine.input(in), s.Resource.Read)
 		w.set(request.Dot("conn"), conn)
 		w.set(request.Dot("seq"), seq)
+	case layout.PortBatch:
+		w.readBatch(s)
 	case layout.PortClosed:
 		conn, ok := newVar(l.Name), newVar("ok")
 		w.emit(tree.Unpack(tx.Method("Closed", res), conn, ok))
@@ -179,7 +181,7 @@ func (w *writer) mixWrite(s *types.Stmt, index, value goExpr) {
 // siteType is the type of what an event records at a site, or nil.
 func siteType(s *types.Stmt) *schema.Type {
 	switch {
-	case s.Kind == types.Read && s.View == layout.Port:
+	case s.Kind == types.Read && s.View.ReadsRequests():
 		return describe(s.Resource.Read)
 	case s.Kind == types.Read || s.Kind == types.Choose:
 		return describe(s.Local.Type)

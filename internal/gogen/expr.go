@@ -161,6 +161,9 @@ func (w *writer) operator(e *types.Expr, args []goExpr) goExpr {
 		return inData("Print").Index(w.goType(e.Type)).Call(args...)
 	case e.Op == ir.OpNewLog:
 		return inData("LogOf").Call(args[0], tree.Composite(inData("Seq").Index(w.goType(e.Type.Elem))))
+	case e.Op == types.OpHasField:
+		shapes := uint64Type.Call(w.shapesWith(first, e.Str))
+		return shapes.Op(token.SHR, args[0].Dot("shape")).Op(token.AND, tree.Int(1)).Op(token.NEQ, tree.Int(0))
 	case e.Op == types.OpIs:
 		return args[0].Method(kindTests[types.Kind(e.Int)])
 	case e.Op == ir.OpLen && first.Kind == types.Bytes:

@@ -86,7 +86,7 @@ func (w *writer) callMacro(s *types.Stmt) {
 	m := w.machine
 	passed := w.liftArguments(s)
 	method := m.newMethod(w.pos)
-	method.step = stepState{Step: w.step.Step, process: w.step.process, lent: w.step.lent}
+	method.step = stepState{Step: w.step.Step, process: w.step.process, lent: w.step.lent, loops: w.step.loops, borrows: w.step.borrows}
 	method.scope.pending = slices.Clip(w.scope.pending)
 	args := []goExpr{m.tx}
 	for _, p := range passed.params {

@@ -55,6 +55,11 @@ func (w *writer) statement(s *types.Stmt, rest []*types.Stmt) (returns bool) {
 		w.quote(s.Pos)
 	}
 	w.protect(s, rest)
+	if w.step.loops {
+		tables := w.lendable(s)
+		w.lend(tables, true)
+		defer w.lend(tables, false)
+	}
 	switch s.Kind {
 	case types.Await:
 		return w.await(s.Value)
@@ -70,6 +75,8 @@ func (w *writer) statement(s *types.Stmt, rest []*types.Stmt) (returns bool) {
 		return thenReturns && elseReturns
 	case types.Either:
 		return w.either(s)
+	case types.For:
+		w.forLoop(s)
 	case types.Declare:
 		w.scope.values[s.Local] = w.zero(s.Local.Name, s.Local.Type)
 	case types.Yield:

@@ -20,6 +20,8 @@ type stepState struct {
 	saved   varSet
 	lent    map[*types.Local]bool // names that may point into a container, in place of holding a copy
 	restore tree.Block            // the statements that undo the writes so far
+	loops   bool                  // it has a For
+	borrows bool                  // tables are lending their strings
 	quoted  diag.Pos              // the last line of the design that was quoted
 }
 
@@ -31,6 +33,8 @@ func (w *writer) transaction(body []*types.Stmt, own *ir.MacroCall) {
 	w.step.lent = map[*types.Local]bool{}
 	findUndone(body, false, w.step.undone)
 	tables := w.borrowed(body)
+	w.step.borrows = len(tables) > 0
+	types.WalkStmts(body, func(s *types.Stmt) { w.step.loops = w.step.loops || s.Kind == types.For })
 	body = w.openUndone(group(body, []*ir.MacroCall{own}))
 	for i, s := range body {
 		if s.Kind != types.Await || w.reads(s.Value).meets(tables) {
@@ -114,8 +118,12 @@ func (w *writer) protect(s *types.Stmt, rest []*types.Stmt) {
 	if len(written) == 0 {
 		return
 	}
+	later := operands(rest...)
+	if s.Kind == types.For {
+		later = append(later, operands(s)...) // each round follows the writes of the one before
+	}
 	for _, l := range w.scope.pending {
-		if !w.reads(l.Value).meets(written) || w.uses(operands(rest...)...)[l] == 0 {
+		if !w.reads(l.Value).meets(written) || w.uses(later...)[l] == 0 {
 			continue
 		}
 		switch {
@@ -145,7 +153,7 @@ func needs(body []*types.Stmt, l *types.Local) bool {
 		if slices.ContainsFunc(s.Operands(), func(e *types.Expr) bool { return types.Needs(e, l) }) {
 			return true
 		}
-		if s.Branches != nil {
+		if s.Branches != nil && s.Kind != types.For {
 			return !slices.ContainsFunc(s.Branches, func(b types.Branch) bool { return !needs(slices.Concat(b.Body, body[i+1:]), l) })
 		}
 		if blocks(s) || s.Kind == types.Goto {

@@ -61,6 +61,15 @@ type Branch struct {
 	Body []Stmt
 }
 
+// For runs Body once for each integer in From..To, in order, with Name bound to it. The bounds
+// are evaluated once. Body has one way through it: it does not wait, choose, read a resource or jump.
+type For struct {
+	At
+	Name     *Bound
+	From, To *Expr
+	Body     []Stmt
+}
+
 // Let is `with x = e`. The value is e's at this point; if e cannot be
 // evaluated, that is an error only where the name is used.
 type Let struct {

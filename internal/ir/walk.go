@@ -62,6 +62,8 @@ func WalkStmts(body []Stmt, visit func(Stmt)) {
 		case *If:
 			WalkStmts(s.Then, visit)
 			WalkStmts(s.Else, visit)
+		case *For:
+			WalkStmts(s.Body, visit)
 		case *Either:
 			for _, b := range s.Branches {
 				WalkStmts(b.Body, visit)
@@ -90,6 +92,8 @@ func Operands(s Stmt) []*Expr {
 		return []*Expr{s.Value}
 	case *If:
 		return []*Expr{s.Cond}
+	case *For:
+		return []*Expr{s.From, s.To}
 	case *Let:
 		return []*Expr{s.Value}
 	case *Choose:

@@ -83,7 +83,7 @@ var kinds = map[Kind]Traits{
 		Restart: LosesMessages, Disk: StandardMacros, Release: "LinkRelease",
 	},
 	KindReliableLink: {Views: []View{ReliableLink, LinkLength, LinkEnabled}, Restart: LosesOrRepeats, Disk: NoDisk},
-	KindPort:         {Views: []View{Port, EarlyPort, PortClosed}, PerNode: "Ports", Restart: Reset, Disk: StandardMacros, Release: "PortRelease"},
+	KindPort:         {Views: []View{Port, PortBatch, EarlyPort, PortClosed}, PerNode: "Ports", Restart: Reset, Disk: StandardMacros, Release: "PortRelease"},
 	KindTimer:        {Views: []View{Timer}, Restart: Untouched, Disk: AnyMacro},
 	KindDetector:     {Views: []View{Detector}, Restart: Untouched, Disk: AnyMacro},
 	KindClock:        {Views: []View{Clock}, PerNode: "Clocks", Restart: Reset, Disk: AnyMacro},
@@ -124,6 +124,8 @@ const (
 	Nonce       View = "Nonce"
 	Boot        View = "Boot"
 	External    View = "External"
+	// PortBatch reads a sequence of one or more requests.
+	PortBatch View = "PortBatch"
 	// MemoryPressure reads how near the node's host is to its memory budget.
 	MemoryPressure View = "MemoryPressure"
 )
@@ -191,6 +193,7 @@ var accesses = map[View]Access{
 	LinkLength:     {Index: Mailbox, Read: Answer, Answer: schema.Int},
 	LinkEnabled:    {Index: Ignored, Read: Answer, Answer: schema.Bool, Write: Local},
 	Port:           {Index: OwnID, Read: Input, Write: Held},
+	PortBatch:      {Index: OwnID, Read: Input},
 	EarlyPort:      {Index: OwnID, Write: Early},
 	PortClosed:     {Index: OwnID, Read: Input, Answer: schema.Int},
 	Timer:          {Index: OwnID, Read: Answer, Answer: schema.Bool, Write: Local},
@@ -210,6 +213,9 @@ func (v View) Early() bool { return v.Access().Write == Early }
 
 // Held reports whether writes through v wait for the node's next flush.
 func (v View) Held() bool { return v.Access().Write == Held }
+
+// ReadsRequests reports whether reads through v take requests from a port.
+func (v View) ReadsRequests() bool { return v == Port || v == PortBatch }
 
 // Kinds lists the kinds of resource by name.
 func Kinds() []Kind { return slices.Sorted(maps.Keys(kinds)) }

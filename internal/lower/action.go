@@ -99,6 +99,8 @@ func (r *relator) path(todo []ir.Stmt, now valuation) *ir.Expr {
 		return named(s.Name.Name, r.expr(s.Value, now), binding(s.Name, nil))
 	case *ir.Choose:
 		return over(ir.OpExists, s.Name.Name, r.expr(s.Set, now), binding(s.Name, nil))
+	case *ir.For:
+		r.a.l.errorf(pos, "a step with a `for` cannot be used as an action of an instantiated module")
 	case *ir.Read:
 		return then(yieldsInto(s.Model, s.Into))
 	case *ir.Write:

@@ -99,6 +99,14 @@ func (x expander) stmt(s *syntax.Stmt, names *binding) []*node {
 		if x.noLabels == "" {
 			x.noLabels = "a `with`"
 		}
+	case syntax.StmtFor:
+		if x.mapping {
+			x.l.errorf(s.Pos, "a mapping macro cannot have a `for`")
+			return skip
+		}
+		n.bound = &bound{statement: true}
+		names = &binding{s.Binding.Name.Text, n.bound, names}
+		x.noLabels = "a `for`"
 	case syntax.StmtYield:
 		if !x.mapping && !x.anywhere {
 			x.l.errorf(s.Pos, "`yield` can only be used in a mapping macro")

@@ -277,6 +277,8 @@ func (b *stepBuilder) stmt(n *node, after string) {
 			b.emit(&ir.Let{At: at, Name: n.bound.Bound, Value: value})
 		}
 		block(0)
+	case syntax.StmtFor:
+		b.forLoop(n)
 	case syntax.StmtGoto:
 		b.jump(n.Pos, b.code.label(n.Name.Text))
 	case syntax.StmtReturn:

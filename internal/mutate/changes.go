@@ -115,6 +115,16 @@ func stmtMutants(s ir.Stmt, source *compiled.Source) (mutants []*Mutant) {
 		if written && text.Syntax.Kind == syntax.StmtAwait {
 			drop(describe(text, "drop `%s`", text.Text))
 		}
+	case *ir.For:
+		if written {
+			m := describe(text, "`%s` leaves out its last round", text.Text)
+			m.stmt = func(s ir.Stmt) []ir.Stmt {
+				loop := s.(*ir.For)
+				loop.To = &ir.Expr{Op: ir.OpSub, Pos: loop.Pos, Args: []*ir.Expr{loop.To, literal(ir.OpInt, loop.Pos, 1)}}
+				return []ir.Stmt{s}
+			}
+			mutants = append(mutants, m)
+		}
 	case *ir.If:
 		if !written || text.Syntax.Kind != syntax.StmtIf && text.Syntax.Kind != syntax.StmtWhile {
 			break

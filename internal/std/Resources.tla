@@ -75,6 +75,14 @@ PortPut(p, r) ==
     ELSE IF r \in p.replies THEN [p EXCEPT !.repeats = @ \cup {r}]
     ELSE [p EXCEPT !.replies = @ \cup {r}]
 
+(* A batch is what one or more reads of single requests could give, in order. *)
+MaxBatch == 3
+
+RECURSIVE PortBatches(_, _)
+PortBatches(p, room) ==
+    LET Rests(r) == IF room = 1 THEN {} ELSE PortBatches([p EXCEPT !.requests = @ \ {r}], room - 1)
+    IN UNION {{<<r>>} \cup {<<r>> \o rest : rest \in Rests(r)} : r \in PortNext(p)}
+
 (* The clients' end, for processes that are only in the model. A client      *)
 (* picks a conn that nobody has used, opens it by sending seq 0, and counts  *)
 (* up. What PortSend adds and PortTake removes is the client-visible history. *)
@@ -181,6 +189,16 @@ BootRelease(boot, outs) ==
             }
         }
         write { yield PortPut($variable, $value); }
+    }
+
+    mapping macro PortBatch {
+        read {
+            with (batch \in PortBatches($variable, MaxBatch)) {
+                $variable := [$variable EXCEPT !.requests = @ \ {batch[i] : i \in DOMAIN batch}];
+                yield batch;
+            }
+        }
+        write { assert FALSE; yield $variable; }
     }
 
     mapping macro EarlyPort {

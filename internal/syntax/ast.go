@@ -244,6 +244,7 @@ const (
 	StmtCall            // Name, Args
 	StmtReturn
 	StmtMacro // Name, Args
+	StmtFor   // Binding, Blocks[0]
 )
 
 // Stmt is a statement of an algorithm.

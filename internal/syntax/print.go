@@ -152,6 +152,8 @@ func (s *Stmt) String() string {
 			return fmt.Sprintf(`with %s \in %s`, s.Binding.Name.Text, s.Binding.Init)
 		}
 		return fmt.Sprintf("with %s = %s", s.Binding.Name.Text, s.Binding.Init)
+	case StmtFor:
+		return fmt.Sprintf(`for %s \in %s`, s.Binding.Name.Text, s.Binding.Init)
 	case StmtGoto:
 		return "goto " + s.Name.Text
 	case StmtCall, StmtMacro:

@@ -142,6 +142,8 @@ func (p *parser) unlabelled() *Stmt {
 		p.closeBlock("either")
 	case p.accept("with"):
 		p.with(s)
+	case p.atFor():
+		p.forLoop(s)
 	case !p.atVariable():
 		p.expected("a statement")
 	case p.peek(1).is("("):
@@ -196,6 +198,32 @@ func (p *parser) with(s *Stmt) {
 	}
 	s.Blocks = [][]*Stmt{p.block()}
 	p.closeBlock("with")
+}
+
+// atFor reports whether a loop begins here. The word is not reserved, so a variable or a macro may have it as its name.
+func (p *parser) atFor() bool {
+	if !p.modular || !p.is("for") {
+		return false
+	}
+	if p.braces {
+		return p.peek(1).is("(") && p.peek(3).is(`\in`)
+	}
+	return p.peek(2).is(`\in`)
+}
+
+// For = "for" ("(" Name "\in" Expr ")" Block | Name "\in" Expr "do" Block "end" "for")
+func (p *parser) forLoop(s *Stmt) {
+	p.next()
+	opening := "do"
+	if p.braces {
+		p.expect("(")
+		opening = ")"
+	}
+	s.Kind = StmtFor
+	s.Binding = p.varDecl()
+	p.expect(opening)
+	s.Blocks = [][]*Stmt{p.block()}
+	p.closeBlock("for")
 }
 
 // Assignment = Name {Key | "." Name} ":=" Expr

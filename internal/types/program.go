@@ -97,6 +97,7 @@ const (
 	OpItem                          // Args[0].Items[Int], of a tuple
 	OpSelf                          // the id of Process
 	OpIs                            // whether the boxed Args[0] is of the Kind in Int; Symbol stands for a model value
+	OpHasField                      // whether the record Args[0], of several shapes, has the field Str
 	OpComparable                    // whether TLC compares the boxed Args
 )
 
@@ -171,6 +172,7 @@ const (
 	Assign                  // Var, Edit; Source if it is a copy
 	Read                    // Site, Resource, View, Index, Local
 	Write                   // Site, Resource, View, Index, Value
+	For                     // Local, which counts from Index to Value; Branches has the body
 )
 
 // Stmt is a statement, with the meaning of its namesake in ir.

@@ -56,7 +56,13 @@ func (c *checker) domain(f *Expr) *Expr {
 		}
 	}
 	m := c.mapping(f)
-	return c.op(ir.OpDomain, SetOf(m.Type.keys()), m)
+	built := c.op(ir.OpDomain, SetOf(m.Type.keys()), m)
+	return c.tested(built, f.Type.Kind == Record, func(x *Expr) *Expr {
+		if x.Op != ir.OpString || !slices.Contains(f.Type.Names, x.Str) || f.Type.Always(x.Str) {
+			return c.member(x, built)
+		}
+		return c.node(Expr{Op: OpHasField, Type: BoolType, Str: x.Str, Args: []*Expr{f}})
+	})
 }
 
 func (c *checker) fields(names []string) *Expr {

@@ -55,6 +55,8 @@ func (c *checker) stmt(s ir.Stmt, sc *scope) ([]*Stmt, *scope) {
 			typed[0].Branches = append(typed[0].Branches, Branch{b.Name, b.Pos, c.stmts(b.Body, sc)})
 		}
 		return typed, sc
+	case *ir.For:
+		return c.forStmt(s, sc), sc
 	case *ir.Let:
 		return c.letStmt(s.Name, s.Value, sc)
 	case *ir.Choose:
@@ -116,6 +118,21 @@ func (c *checker) ifStmt(s *ir.If, sc *scope) []*Stmt {
 		typed[0].Value = c.exprAs(s.Cond, sc, BoolType)
 	}
 	typed[0].Branches = []Branch{{Body: then}, {Body: otherwise}}
+	return typed
+}
+
+// forStmt types a loop, unless its body is only about ghosts.
+func (c *checker) forStmt(s *ir.For, sc *scope) []*Stmt {
+	counter := &Local{Name: s.Name.Name, Type: IntType}
+	typed := c.one(Stmt{Kind: For, Local: counter})
+	body := c.stmts(s.Body, sc.with(s.Name, c.ref(counter)))
+	if len(body) == 0 {
+		return nil
+	}
+	c.pos = s.Pos
+	typed[0].Index = c.exprAs(s.From, sc, IntType)
+	typed[0].Value = c.exprAs(s.To, sc, IntType)
+	typed[0].Branches = []Branch{{Body: body}}
 	return typed
 }
 
@@ -257,6 +274,8 @@ func (c *checker) read(r *ir.Read, sc *scope) ([]*Stmt, *scope) {
 		c.findBox(s)
 	case s.View == layout.Port:
 		s.Local.Type = RecordOf(portFields, s.Resource.Read, IntType, IntType)
+	case s.View == layout.PortBatch:
+		s.Local.Type = SeqOf(RecordOf(portFields, s.Resource.Read, IntType, IntType))
 	}
 	if t := answerType(s.View); t != nil {
 		s.Local.Type = t

@@ -145,6 +145,14 @@ func (p *prospects) Offer(step *ir.Step, s *ir.Read) func(value.Value, func(valu
 			p.offerInputs(s, usedOnce{resource: mailbox(index), view: view}, record.OfferMessage, decoders, next)
 		case view == layout.Port:
 			p.offerInputs(s, usedOnce{resource: res, view: view}, record.OfferRequest, decoders, next)
+		case view == layout.PortBatch:
+			// The record does not list the requests that could follow these in a batch.
+			p.open = p.open || p.amount(res, record.OfferWaiting) > 1
+			p.offerInputs(s, usedOnce{resource: res, view: view}, record.OfferRequest, decoders, func(request value.Value) {
+				batch, items := p.arena.NewSeq(1)
+				items[0] = request
+				next(batch)
+			})
 		case view == layout.PortClosed:
 			p.offerInputs(s, usedOnce{resource: res, view: view}, record.OfferClosing, decoders, next)
 		case view == layout.LinkLength:

@@ -99,6 +99,8 @@ func (n *seat) read(s *ir.Read, view layout.View) func(value.Value) value.Value 
 		return n.receive(s)
 	case layout.Port:
 		return n.request(s, res, n.reader(s, payload))
+	case layout.PortBatch:
+		return n.batch(s, n.request(s, res, n.reader(s, payload)))
 	case layout.PortClosed:
 		return func(value.Value) value.Value {
 			conn := n.in.Uint()
@@ -156,6 +158,21 @@ func (n *seat) request(s *ir.Read, res int, body func() value.Value) func(value.
 			eval.Reject(s, "request %d of connection %d is read where request %d is next", seq, conn, want)
 		}
 		return v
+	}
+}
+
+// batch compiles a read of several requests, which are recorded after their number.
+func (n *seat) batch(s *ir.Read, request func(value.Value) value.Value) func(value.Value) value.Value {
+	return func(index value.Value) value.Value {
+		count := n.in.Count()
+		if n.whole(s); count == 0 {
+			eval.Reject(s, "%s yields no request, but a batch has at least one", s.View.Param)
+		}
+		batch, items := n.arena.NewSeq(count)
+		for i := range items {
+			items[i] = request(index)
+		}
+		return batch
 	}
 }
 

@@ -62,8 +62,10 @@ func (s *Scratch[T]) Reset() {
 }
 
 // Read reads a count from r, and gives that many zero items.
-func (s *Scratch[T]) Read(r *wire.Reader) []T {
-	n := r.Count()
+func (s *Scratch[T]) Read(r *wire.Reader) []T { return s.Make(r.Count()) }
+
+// Make gives n zero items.
+func (s *Scratch[T]) Make(n int) []T {
 	if s.used += n; s.used > len(s.items) {
 		s.items = make([]T, s.used+s.used/2)
 	}

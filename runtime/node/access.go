@@ -262,9 +262,10 @@ type take struct {
 	from   *resource
 	stream *stream // nil unless from is a link
 	taken  *int    // the count that the read raised
+	more   int     // the requests of a batch after its first
 }
 
 func (t take) undo() {
-	*t.taken--
+	*t.taken -= 1 + t.more
 	t.from.refused = true
 }

@@ -76,30 +76,30 @@ func (n *Node) Submit(res int, requests []port.Request, closed []int64) {
 
 // Request reads the next request of one of a port's connections.
 func (tx *Tx) Request(res int) (conn, seq int64, body *wire.Reader) {
-	base := int64(tx.node.nonce)
-	if r := tx.replay; r != nil {
-		tx.call.Read(r)
-		return base + int64(tx.call.Conn), int64(tx.call.Seq), r
+	if tx.replay != nil {
+		return tx.replayRequest()
 	}
 	r := tx.touch(res)
-	from := &r.requests
-	if len(r.turns) > 0 {
-		c := r.turns[tx.choose(len(r.turns)).i]
-		if c.stuck && r.isClosing(c.id) {
-			return 0, 0, nil
-		}
-		from = &c.requests
-	}
-	q := from.peek()
-	if q == nil {
+	from := tx.nextQueue(r)
+	if from == nil || from.peek() == nil {
 		return 0, 0, nil
 	}
+	q := from.peek()
 	from.taken++
 	tx.takes = append(tx.takes, take{from: r, taken: &from.taken})
-	offset := tx.node.connOffset(r, q.Conn)
-	call := record.Call{Conn: uint64(offset), Seq: uint64(q.Seq)}
-	tx.Rec, tx.call = call.Append(tx.Rec, tx.call), call
-	return base + offset, q.Seq, tx.open(q.Body)
+	return tx.recordRequest(r, q)
+}
+
+// nextQueue chooses the queue of the port r that a read takes from. It gives nil for a connection that the step has closed.
+func (tx *Tx) nextQueue(r *resource) *queue[port.Request] {
+	if len(r.turns) == 0 {
+		return &r.requests
+	}
+	c := r.turns[tx.choose(len(r.turns)).i]
+	if c.stuck && r.isClosing(c.id) {
+		return nil
+	}
+	return &c.requests
 }
 
 // Closed reads a connection that has closed. Its requests come first, unless they are stuck.

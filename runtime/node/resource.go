@@ -169,13 +169,17 @@ func (n *Node) consume(t take) bool {
 			n.narrow()
 		}
 	case t.taken == &r.requests.taken:
-		r.requests.pop()
-		r.served++
+		for range 1 + t.more {
+			r.requests.pop()
+		}
+		r.served += uint64(1 + t.more)
 	case t.taken == &r.peeked:
 		r.peeked--
 		return r.supplied.Consume()
 	default:
-		r.consumeOutOfOrder(t.taken)
+		for range 1 + t.more {
+			r.consumeOutOfOrder(t.taken)
+		}
 	}
 	return true
 }

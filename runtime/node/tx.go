@@ -30,6 +30,7 @@ type Tx struct {
 	dice    dice
 
 	call   record.Call // the last that was recorded or replayed, if it is known
+	batch  batch
 	in     wire.Reader
 	replay *wire.Reader
 	node   *Node

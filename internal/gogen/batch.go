@@ -1,0 +1,71 @@
+package gogen
+
+import (
+	"go/token"
+	"slices"
+
+	"instep/internal/gogen/tree"
+	"instep/internal/types"
+)
+
+// This file writes the parts of a step that takes a batch: the read, and the loop.
+
+// forLoop writes a For.
+func (w *writer) forLoop(s *types.Stmt) {
+	first := w.define("first", w.expr(s.Index), types.IntType)
+	last := w.define("last", w.expr(s.Value), types.IntType)
+	body, i := s.Branches[0].Body, newVar(s.Local.Name)
+	w.beforeLoop(operands(body...)...)
+	rounds := w.capture(func() {
+		w.scope.values[s.Local] = i
+		w.statements(body)
+	})
+	w.emit(tree.For(tree.Define(i, first), i.Op(token.LEQ, last), tree.Update(i, token.INC), rounds...))
+}
+
+// readBatch writes a read through PortBatch.
+func (w *writer) readBatch(s *types.Stmt) {
+	tx, t := w.machine.tx, s.Local.Type
+	w.nameTypes(t.Elem, s.Resource.Var.Short+" call")
+	count := w.define("count", tx.Method("Batch", w.resources[s.Resource].name), nil)
+	w.unless(count.Op(token.NEQ, tree.Int(0)))
+	room := tree.Name("make").Call(tree.SliceOf(w.goType(t.Elem)), count)
+	if w.passing(t) {
+		room = w.machine.node.Dot("decoder").Dot(w.newSlab(t)).Method("Make", count)
+	}
+	calls, i := w.define("calls", room, nil), newVar("i")
+	w.each(i, calls, func() {
+		conn, seq, in := newVar("conn"), newVar("seq"), newVar("in")
+		w.emit(tree.Unpack(tx.Method("Next"), conn, seq, in))
+		w.decodeInto(calls.Index(i).Dot("body"), w.machine.input(in), s.Resource.Read)
+		w.set(calls.Index(i).Dot("conn"), conn)
+		w.set(calls.Index(i).Dot("seq"), seq)
+	})
+	w.scope.values[s.Local] = w.define(s.Local.Name, inData("SeqOf").Call(calls.Spread()), nil)
+}
+
+// lendable lists the tables that may lend their strings to s alone, in a step that cannot borrow them throughout.
+func (w *writer) lendable(s *types.Stmt) (tables []*types.Var) {
+	leaves := anyStmt(s, func(s *types.Stmt) bool {
+		return blocks(s) || s.Kind == types.Either || s.Kind == types.Goto || s.Kind == types.Yield
+	})
+	if w.step.borrows || leaves || s.Kind == types.Assert {
+		return nil
+	}
+	borrowed, uses := w.borrowed([]*types.Stmt{s}), w.uses(operands(s)...)
+	// A name that s is the first to compute would outlast the loan.
+	if slices.ContainsFunc(w.scope.pending, func(l *types.Local) bool {
+		return uses[l] > 0 && !w.known(l) && w.reads(l.Value).meets(borrowed)
+	}) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(w.machine.role.Vars), func(v *types.Var) bool { return !borrowed[v] })
+}
+
+// lend begins or ends such a loan.
+func (w *writer) lend(tables []*types.Var, lends bool) {
+	for _, v := range tables {
+		w.do(w.machine.field(v).Method("Lend", tree.Bool(lends)))
+		w.step.borrows = lends
+	}
+}
