@@ -263,6 +263,18 @@ func (p *process) servePort(f *front) {
 			a.set("count", "@ + 1")
 		})
 	}
+	if len(p.role.processes) == 1 && p.Seed%3 == 0 {
+		p.add(func(a *action) { a.serveBatch(f, key) })
+	}
+}
+
+// serveBatch answers the requests of a batch in a loop.
+func (a *action) serveBatch(f *front, key string) {
+	a.uses("batch")
+	a.say("with (batch = %s%s) { for (i \\in 1..Len(batch)) {", a.view(f.name, "PortBatch", true), key)
+	a.set("asked"+f.name, "batch[i].body")
+	a.accept()
+	a.say("%s%s := [conn |-> batch[i].conn, seq |-> batch[i].seq, body |-> %s]; }; };", a.view(f.name, "Port", true), key, a.answer(f))
 }
 
 func (p *process) find(name string) *variable {

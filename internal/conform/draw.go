@@ -281,7 +281,7 @@ var ownMacros = map[string]string{
 
 // config lifts every bound that a run could reach. Only the node that an order names can fail.
 func (d *drawing) config() string {
-	bounds := []string{fmt.Sprint("N = ", d.roles[0].size), "MaxUnflushed = 1000", "MaxClock = 20000", "MaxRepeats = 2", "MayFail <- Ordered"}
+	bounds := []string{fmt.Sprint("N = ", d.roles[0].size), "MaxUnflushed = 1000", "MaxClock = 20000", "MaxRepeats = 2", "MaxBatch = 1000", "MayFail <- Ordered"}
 	if !d.calm {
 		bounds = append(bounds, "MaxKills = 1000", "MaxCrashes = 1000", "MaxReboots = 1000", "MaxWipes = 1000", "MaxRollbacks = 1000")
 	}

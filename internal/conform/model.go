@@ -124,7 +124,7 @@ func (m *model) Branch(_ diag.Pos, n int, try func(int) bool) bool {
 // Element implements eval.Chooser. Leaving elements out can hide a behaviour of the model, but never invent one.
 func (m *model) Element(at diag.Pos, set []value.Value, try func(int) bool) bool {
 	const large = 1000
-	if len(set) < large {
+	if len(set) < large || !set[0].IsInt() {
 		return m.Branch(at, len(set), try)
 	}
 	places := []int{0, len(set) - 1}

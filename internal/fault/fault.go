@@ -151,6 +151,7 @@ func (m *model) deploy() {
 	}
 	m.guardIndexes()
 	m.guardLoopbacks()
+	m.refuseChoosyBatches()
 	m.mergeEnds()
 	m.countReplies()
 	m.mergeLanes()

@@ -3,6 +3,7 @@ package fault
 import (
 	"fmt"
 
+	"instep/internal/diag"
 	"instep/internal/ir"
 	"instep/internal/layout"
 )
@@ -43,6 +44,9 @@ func (m *model) partFor(body *stmts, view *ir.View, n *node, w *ir.Write) *ir.Ex
 	}
 	switch {
 	case len(ids) < 2:
+		return nil
+	case m.layout.ViewOf(view) == layout.PortBatch:
+		m.errs = append(m.errs, diag.Errorf(view.Pos, "a port that is read via PortBatch needs one key for each node, but %s has one for each of a node's processes", view.Var.Short))
 		return nil
 	case r.Kind == layout.KindBoot:
 		return let(body, "part", ids[0])

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"instep/internal/gogen/tree"
+	"instep/internal/ir"
 	"instep/internal/types"
 )
 
@@ -42,6 +43,27 @@ func (w *writer) readBatch(s *types.Stmt) {
 		w.set(calls.Index(i).Dot("seq"), seq)
 	})
 	w.scope.values[s.Local] = w.define(s.Local.Name, inData("SeqOf").Call(calls.Spread()), nil)
+}
+
+// emptiesMap reports whether an edit is x := <<>> for a whole variable that is a data.Map.
+func emptiesMap(ed *types.Edit) bool {
+	if ed.Op != ir.EditSet || len(ed.Path) > 0 || ed.View.Kind != types.Func || ed.View.IsTable() {
+		return false
+	}
+	value := ed.Args[0]
+	return value.Op == types.OpConvert && value.Args[0].Op == ir.OpTuple && len(value.Args[0].Args) == 0 ||
+		value.Op == ir.OpTuple && len(value.Args) == 0
+}
+
+// noteBatchMaps records the maps that a loop empties. Such a map serves one batch, so
+// its pages are worth keeping for the next, and its strings are not worth copying.
+func (g *generator) noteBatchMaps(loop *types.Stmt) {
+	types.WalkStmts(loop.Branches[0].Body, func(s *types.Stmt) {
+		if s.Kind == types.Assign && emptiesMap(s.Edit) && s.Var.Type.Layout() == s.Edit.View.Layout() && !s.Var.Durable && !s.Var.Lazy {
+			g.batchMaps[s.Var] = true
+			g.inPlace[s.Var.Type.Layout()] = true
+		}
+	})
 }
 
 // lendable lists the tables that may lend their strings to s alone, in a step that cannot borrow them throughout.

@@ -172,6 +172,7 @@ func (e *editor) detached() []goExpr {
 	t, args := e.View, slices.Clone(e.args)
 	inMap := func(k types.Key) bool { return k.View.Kind == types.Func && !k.View.IsTable() }
 	switch {
+	case e.batchMaps[e.target]:
 	case !t.IsTable() && (e.Op == ir.EditPut || e.Op == ir.EditUnion && members(e.Edit)):
 		for i, part := range t.Parts() {
 			args[i] = e.detach(args[i], part)
@@ -188,7 +189,7 @@ func (e *editor) detached() []goExpr {
 func (e *editor) change(place goExpr, args []goExpr, nested bool) {
 	t := e.View
 	switch {
-	case clears(e.Edit) && e.target != nil && !nested:
+	case clears(e.Edit) && e.target != nil && !nested, e.batchMaps[e.target] && emptiesMap(e.Edit):
 		e.do(place.Method("Clear"))
 	case e.Op == ir.EditSet:
 		e.set(place, args[0])

@@ -52,6 +52,7 @@ type generator struct {
 	hashes    map[string]string // constants, by the string that they are the digest of
 	constants map[string]string // the design's, by name and value
 	inPlace   map[string]bool   // the layouts that some step edits in place
+	batchMaps varSet            // the maps that a loop empties
 	resources map[*types.Resource]*resource
 	slabs     []slab
 	sources   map[string][]string // the lines of each file of the design
@@ -71,7 +72,7 @@ func Generate(p *types.Program, options Options) (*Output, error) {
 		Program: p, options: options, globals: newNamer(fixedNames...), notes: slices.Clone(p.Notes),
 		records: map[string]*structure{}, helpers: map[string]string{}, functions: map[*types.Function]string{}, bodies: map[string]string{},
 		symbols: map[schema.Literal]string{}, hashes: map[string]string{}, constants: map[string]string{},
-		inPlace: map[string]bool{}, resources: map[*types.Resource]*resource{}, sources: map[string][]string{},
+		inPlace: map[string]bool{}, batchMaps: varSet{}, resources: map[*types.Resource]*resource{}, sources: map[string][]string{},
 		schema: schema.Schema{Design: p.Design.Name},
 	}
 	for _, source := range p.Design.Sources {

@@ -64,6 +64,8 @@ func (g *generator) newMachine(role *types.Role) *machine {
 			types.WalkStmts(step.Body, func(s *types.Stmt) {
 				if s.Kind == types.Assign {
 					g.noteInPlace(s.Edit)
+				} else if s.Kind == types.For {
+					g.noteBatchMaps(s)
 				}
 			})
 		}

@@ -70,6 +70,7 @@ type author struct {
 	shapes           []*shape // with all their parts
 	vars, names      []name
 	count, confusion int
+	looping          bool // it is writing the body of a for, which cannot choose or wait
 }
 
 func pick[T any](a *author, all ...T) T { return all[a.IntN(len(all))] }
@@ -339,11 +340,26 @@ func (a *author) twin(v name) name {
 	return v
 }
 
+// loop writes a for whose body edits v, and uses a name that was bound to v before the loop.
+func (a *author) loop(v name, inner func() string) string {
+	bounds := a.fill(pick(a, "1..3", "2..1", "0..(($i + 0) % 3)", "(round % 3)..2"), intShape, 2)
+	outer := a.looping
+	a.looping = true
+	defer func() { a.looping = outer }()
+	before, loop := a.bind(v.shape, func() string {
+		i, body := a.bind(intShape, inner)
+		return fmt.Sprintf("for (%s \\in %s) {\n%s%s;\n", i, bounds, body, a.change(v.text, v.shape))
+	})
+	return fmt.Sprintf("with (%s = %s) {\n%ssum := (sum + Len(ToString(%[1]s))) %% 1000;\n};\n}", before, v.text, loop)
+}
+
 func (a *author) stmts(depth int) (text string) {
 	for range 1 + a.IntN(3) {
 		v, inner := pick(a, a.vars...), func() string { return a.stmts(depth - 1) }
-		switch r := a.IntN(12); {
-		case depth == 0 || r < 5:
+		switch r := a.IntN(14); {
+		case depth > 0 && r >= 12:
+			text += a.loop(v, inner)
+		case depth == 0 || r < 5 || a.looping && (r == 6 || r == 7):
 			text += a.change(v.text, v.shape)
 		case r < 6:
 			text += fmt.Sprintf("if (%s) {\n%s} else {\n%s}", a.expr(boolShape, 2), inner(), inner())

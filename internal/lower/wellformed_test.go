@@ -135,6 +135,8 @@ func (c *checker) stmts(list []ir.Stmt, names visible) (ends bool) {
 		case *ir.If:
 			ends = c.stmts(s.Then, names)
 			ends = c.stmts(s.Else, names) && ends
+		case *ir.For:
+			c.stmts(s.Body, names.with(s.Name))
 		case *ir.Either:
 			ends = true
 			for _, b := range s.Branches {

@@ -130,8 +130,19 @@ func (s *Seq[T]) Keep(from, to int64) {
 	s.buf.spare = cap(s.items) - len(s.items)
 }
 
-// Clear is s := <<>>.
-func (s *Seq[T]) Clear() { s.Keep(1, 0) }
+// Clear is s := <<>>. A sequence that has been filled and given away is likely to be filled as far again.
+func (s *Seq[T]) Clear() {
+	if s.buf != nil && s.buf.shared && len(s.items) > smallSeq {
+		room := len(s.items) + len(s.items)/8
+		s.buf = &buffer[T]{array: make([]T, room), spare: room}
+		s.items = s.buf.array[:0]
+		return
+	}
+	s.Keep(1, 0)
+}
+
+// smallSeq is a length that a sequence reaches in few allocations.
+const smallSeq = 6
 
 // Edit gives the place of s[i], for writing.
 func (s *Seq[T]) Edit(i int64) *T {

@@ -18,8 +18,8 @@ type batch struct {
 	requests []port.Request
 }
 
-// Batch takes requests of a port, and gives their number, or 0 if the step cannot go on. The step must then
-// call Next for each. It is offered all that wait, up to the limits, and if it blocks on those, the first alone.
+// Batch takes the requests that wait at a port, up to the limits, and gives their number. The step must then
+// call Next for each, and may no longer block. If the number is 0, it cannot go on.
 func (tx *Tx) Batch(res int) int {
 	if tx.replay != nil {
 		return tx.replay.Count()
@@ -36,9 +36,6 @@ func (tx *Tx) Batch(res int) int {
 	}
 	if count == 0 {
 		return 0
-	}
-	if count > 1 && tx.choose(2).i > 0 {
-		count = 1
 	}
 	from.taken += count
 	tx.takes = append(tx.takes, take{from: r, taken: &from.taken, more: count - 1})
