@@ -32,7 +32,9 @@ type benchCase struct {
 	valueSize int
 	uniform   bool // keys are equally popular
 	sleepy    bool // the load sleeps between requests, as a lone client would
-	shape     load.Shape
+	// stock says that the load is applications with a stock client: shape.Connections of them, with shape.Pipeline callers in each.
+	stock bool
+	shape load.Shape
 	// systems are the ones that can run the case, each with the best settings found for it.
 	systems []string
 	measure func(*trial, context.Context) error
@@ -51,6 +53,7 @@ func allCases() []benchCase {
 		{name: "headline", shape: unpipelined, systems: stores, measure: (*trial).peakAndKill},
 		{name: "pipelined", shape: pipelined, systems: batching, measure: (*trial).peak},
 		{name: "uniform", uniform: true, shape: pipelined, systems: batching, measure: (*trial).peak},
+		{name: "applications", stock: true, shape: load.Shape{Writes: writes, Connections: 100, Pipeline: 64}, systems: batching, measure: (*trial).peak},
 		{name: "writes", shape: allWrites, systems: stores, measure: (*trial).peak},
 		{name: "hot", shape: hot, systems: stores, measure: (*trial).peak},
 		{name: "large", keys: 100_000, valueSize: 4096, shape: unpipelined, systems: []string{"instep", "etcd --pin --ride --no-huge", batching[2]}, measure: (*trial).peak},
@@ -87,7 +90,9 @@ func (t *trial) peaks(ctx context.Context) (tightRate float64, err error) {
 	}
 	// A closed loop with a tenth of a second's worth in flight would only measure queues.
 	closed := t.shape
-	closed.Pipeline = max(closed.Pipeline/8, 1)
+	if !t.stock {
+		closed.Pipeline = max(closed.Pipeline/8, 1)
+	}
 	top, err := t.offer(ctx, closed, t.Probe)
 	if err != nil {
 		return 0, err

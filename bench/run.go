@@ -32,6 +32,7 @@ type runCmd struct {
 	Slice   time.Duration `default:"500ms" help:"With --paired, the length of a slice."`
 	Within  time.Duration `help:"With --paired, follow the rate at which p99 is this, in place of a closed loop."`
 	Keys    int           `help:"The number of keys, if not the case's own."`
+	Depth   int           `help:"The most requests in flight on a connection, or in an application, if not the case's own."`
 
 	Root        string `default:".." type:"existingdir" help:"instep's source."`
 	Instep      string `type:"existingfile" help:"An instep binary (default: build it)."`
@@ -130,6 +131,7 @@ func (c *runCmd) plan() (trials []trial, err error) {
 		}
 	}
 	for _, bc := range cases {
+		bc.shape.Pipeline = cmp.Or(c.Depth, bc.shape.Pipeline)
 		if bc.keys = cmp.Or(c.Keys, bc.keys); len(c.Cases) > 0 && !slices.Contains(c.Cases, bc.name) {
 			continue
 		} else if c.Paired && bc.shape.Connections == 0 {

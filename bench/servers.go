@@ -169,7 +169,7 @@ func (t *trial) hosts() int {
 }
 
 func (t *trial) place(layout deploy.Layout) (err error) {
-	t.servers.cluster, err = deploy.Place(deploy.Plan{Groups: t.groups, Replicas: replicas, Layout: layout, Hosts: t.hosts(), Port: t.firstPort})
+	t.servers.cluster, err = deploy.Place(deploy.Plan{Groups: t.groups, Replicas: replicas, Layout: layout, Hosts: t.hosts(), Port: t.firstPort, Routed: true})
 	if err != nil {
 		return err
 	}

@@ -28,9 +28,10 @@ type trial struct {
 	dir     string
 	servers servers
 
-	firstPort int
-	threads   int
-	generator *load.Generator
+	firstPort    int
+	threads      int
+	generator    *load.Generator
+	applications []application
 }
 
 func (t *trial) run(ctx context.Context) error {
@@ -55,6 +56,9 @@ func (t *trial) start(ctx context.Context) (err error) {
 
 // finish reads every key back unless the trial has failed with err, stops the servers, and deletes their files.
 func (t *trial) finish(ctx context.Context, err error) error {
+	for _, a := range t.applications {
+		a.Close()
+	}
 	if err == nil && t.generator != nil && !t.Quick {
 		report := new(load.Report)
 		if err = t.generator.ReadBack(ctx, report); err == nil && report.Result != "pass" {
@@ -130,6 +134,9 @@ func (t *trial) preload(ctx context.Context) error {
 		err = fmt.Errorf("preloading: %v", report)
 	}
 	time.Sleep(time.Second) // for leaders to settle
+	if err == nil && t.stock {
+		err = t.startApplications()
+	}
 	return err
 }
 
@@ -150,7 +157,7 @@ func (t *trial) offer(ctx context.Context, shape load.Shape, d time.Duration) (s
 func (t *trial) offerRedis(ctx context.Context, shape load.Shape, d time.Duration) (sample, error) {
 	shape.Warm, shape.Duration, shape.Seed = min(warmUp, d/2), d, rand.Uint64()
 	before, start := t.servers.cpu(), time.Now()
-	r, err := t.generator.Run(ctx, shape)
+	r, err := t.runLoad(ctx, shape)
 	if err != nil {
 		return sample{}, err
 	} else if r.Wrong > 0 {

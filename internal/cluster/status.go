@@ -63,12 +63,13 @@ type Node struct {
 	Unsure   bool `json:"unsure"` // it does not trust its disk
 	// Lag is how far its progress is behind the group's highest.
 	// Hosts are asked at slightly different times, so under load it is rough.
-	Lag     int64          `json:"lag"`
-	Addr    string         `json:"addr"`
-	Admin   string         `json:"admin"`
-	DataDir string         `json:"data_dir"`
-	Vars    map[string]any `json:"vars,omitempty"`
-	Problem string         `json:"problem,omitempty"`
+	Lag      int64          `json:"lag"`
+	Addr     string         `json:"addr"`
+	HostAddr string         `json:"host_addr,omitempty"` // serves all the groups of its host
+	Admin    string         `json:"admin"`
+	DataDir  string         `json:"data_dir"`
+	Vars     map[string]any `json:"vars,omitempty"`
+	Problem  string         `json:"problem,omitempty"`
 
 	up           bool
 	failed       bool // a step has stopped it, and its host runs on
@@ -122,7 +123,7 @@ func (f *Folder) Status(ctx context.Context) *Status {
 	for _, n := range f.Nodes {
 		h, state := f.Hosts[n.Host], hosts[n.Host]
 		s.Nodes = append(s.Nodes, Node{ID: n.ID, Group: n.Group, Host: h.ID, Machine: h.Machine, Embedded: h.Embedded,
-			Pid: state.pid, Role: state.role, Problem: state.problem, Addr: n.Client, Admin: h.Admin, DataDir: f.DataDir(h.ID)})
+			Pid: state.pid, Role: state.role, Problem: state.problem, Addr: n.Client, HostAddr: h.Client, Admin: h.Admin, DataDir: f.DataDir(h.ID)})
 	}
 	names := f.statusNames()
 	for host, report := range s.reports {

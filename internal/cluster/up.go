@@ -235,6 +235,7 @@ func place(o Options, built *build.Result) (*deploy.Cluster, error) {
 	for _, r := range built.Schema.Resources {
 		if o.Build.Project.Listens(r.Name, r.Kind == "port") {
 			p.Ports++
+			p.Routed = p.Routed || o.Build.Project.Resources[r.Name].TakesCommands()
 		}
 	}
 	for p.Port = cmp.Or(p.Port, deploy.DefaultPort); ; p.Port += 100 {
@@ -248,7 +249,7 @@ func place(o Options, built *build.Result) (*deploy.Cluster, error) {
 		if c.Dir = o.Dir; len(p.Machines) > 0 {
 			return c, nil
 		}
-		if err = portsFree(p.Port, len(c.Nodes)*max(p.Ports, 1)+2*len(c.Hosts)); err == nil || o.Plan.Port != 0 || p.Port > lastDefaultPort {
+		if err = portsFree(p.Port, c.PortCount()); err == nil || o.Plan.Port != 0 || p.Port > lastDefaultPort {
 			return c, err
 		}
 	}

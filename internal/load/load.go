@@ -78,6 +78,7 @@ type Generator struct {
 	Options
 	Topology *Topology
 	groups   []*group
+	sampler  func() sampler // of all keys
 	checker  *checker
 	epoch    time.Time
 }
@@ -115,6 +116,13 @@ func New(ctx context.Context, o Options) (*Generator, error) {
 		space = privateKeyspace()
 	}
 	g := &Generator{Options: o, Topology: topology, checker: newChecker(space, o.Keys), epoch: time.Now()}
+	g.sampler = sync.OnceValue(func() sampler {
+		var keys []uint32
+		for _, gr := range g.groups {
+			keys = append(keys, gr.keys...)
+		}
+		return newSampler(keys, o.Skew)
+	})
 	for _, nodes := range topology.Groups {
 		gr := &group{nodes: nodes}
 		gr.leader.Store(&nodes[0])

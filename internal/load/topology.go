@@ -33,6 +33,7 @@ func discover(ctx context.Context, addrs []string, options goredis.Options) (*To
 	for _, addr := range addrs {
 		options := options
 		options.Addr, options.MaxRetries, options.DialerRetries = addr, -1, 1
+		options.DisableIdentity = true // or the map would name hosts, and the load keeps its connections by group
 		client := goredis.NewClient(&options)
 		var ranges []goredis.ClusterSlot
 		ranges, err = client.ClusterSlots(ctx).Result() //nolint:staticcheck // it is what stock clients route by

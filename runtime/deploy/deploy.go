@@ -64,6 +64,8 @@ type Host struct {
 	Machine string `toml:"machine,omitempty"` // empty in a cluster on one machine
 	Peer    string `toml:"peer"`              // links by TCP, leader hints by UDP
 	Admin   string `toml:"admin"`
+	// Client is its first port for clients, which serves all its groups. It is empty if clients use only the nodes' ports.
+	Client string `toml:"client,omitempty"`
 	// Generation rises when the host is replaced. Peers refuse an older one.
 	Generation int    `toml:"generation"`
 	Data       string `toml:"data"` // its folder, relative to the cluster folder
@@ -83,8 +85,13 @@ type Node struct {
 }
 
 // ClientAddr is the address of the node's k-th port for clients, counting from 0.
-func (n Node) ClientAddr(k int) string {
-	host, port, _ := SplitAddr(n.Client)
+func (n Node) ClientAddr(k int) string { return nthAddr(n.Client, k) }
+
+// ClientAddr is the address of the host's k-th port for clients, counting from 0.
+func (h Host) ClientAddr(k int) string { return nthAddr(h.Client, k) }
+
+func nthAddr(first string, k int) string {
+	host, port, _ := SplitAddr(first)
 	return joinAddr(host, port+k)
 }
 
@@ -112,6 +119,18 @@ func (c *Cluster) NodesOn(host int) []Node {
 		}
 	}
 	return nodes
+}
+
+// PortCount is the number of ports that the whole cluster listens on.
+func (c *Cluster) PortCount() int {
+	each := max(c.Ports, 1)
+	count := each*len(c.Nodes) + 2*len(c.Hosts)
+	for _, h := range c.Hosts {
+		if h.Client != "" {
+			count += each
+		}
+	}
+	return count
 }
 
 // DataDir is a host's data folder.
@@ -224,6 +243,9 @@ func (c *Cluster) validate() error {
 			return fmt.Errorf("host %d is out of order, or its data folder is outside the cluster folder", h.ID)
 		}
 		addrs = append(addrs, h.Peer, h.Admin)
+		if h.Client != "" {
+			addrs = append(addrs, h.Client)
+		}
 	}
 	type seat struct {
 		group   int

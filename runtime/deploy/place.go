@@ -43,7 +43,9 @@ type Plan struct {
 	// Port is the first port on each machine. Nodes take the first ones, and each host two more.
 	Port int `toml:"port"`
 	// Ports is the number of ports for clients that each node has, if more than one.
-	Ports    int    `toml:"-"`
+	Ports int `toml:"-"`
+	// Routed says that clients find their groups by key. A host of several nodes then gets ports for clients too, after all the others.
+	Routed   bool   `toml:"-"`
 	Password string `toml:"password"`
 	// RetainMiB is how much recording each host keeps, if not the default.
 	RetainMiB int64 `toml:"retain_mib"`
@@ -137,6 +139,15 @@ func Place(p Plan) (*Cluster, error) {
 	for id, s := range hosts {
 		c.Hosts = append(c.Hosts, Host{ID: id, Machine: machines[s.machine].Name, Generation: 1,
 			Peer: take(s.machine, 1), Admin: take(s.machine, 1), Data: fmt.Sprintf("host-%d", id)})
+	}
+	held := make([]int, len(hosts))
+	for _, n := range c.Nodes {
+		held[n.Host]++
+	}
+	for id, s := range hosts {
+		if p.Routed && held[id] > 1 {
+			c.Hosts[id].Client = take(s.machine, max(p.Ports, 1))
+		}
 	}
 	return c, c.validate()
 }

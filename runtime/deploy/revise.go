@@ -68,6 +68,9 @@ func (c *Cluster) Replace(machine, address string) (*Cluster, error) {
 	for _, id := range hosts {
 		h := &r.Hosts[id]
 		h.Peer, h.Admin, h.Generation = move(h.Peer), move(h.Admin), h.Generation+1
+		if h.Client != "" {
+			h.Client = move(h.Client)
+		}
 	}
 	for id, n := range r.Nodes {
 		if slices.Contains(hosts, n.Host) {

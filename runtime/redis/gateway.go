@@ -1,10 +1,3 @@
-// Package redis speaks the Redis Cluster protocol for a design. It parses
-// the declared commands into a port's requests, routes by hash slot, and puts the
-// replies back in order. What a command does, and whether a node may do it, is the
-// design's business.
-//
-// A host has one Router, and a Gateway for each of its nodes. All of them
-// belong to the thread that polls their Net.
 package redis
 
 import (
@@ -12,10 +5,7 @@ import (
 	"time"
 
 	"instep/runtime/deploy"
-	"instep/runtime/hints"
-	"instep/runtime/netio"
 	"instep/runtime/port"
-	"instep/runtime/quota"
 )
 
 const (
@@ -27,6 +17,8 @@ const (
 	answerTimeout = 1500 * time.Millisecond
 	// barredIdle is the silence after which a barred connection can be closed without meeting a request.
 	barredIdle = 500 * time.Millisecond
+	// hostTick is the least time between two looks at the connections to a host's address, whichever node's tick it is.
+	hostTick = 5 * time.Millisecond
 	// probeEvery is how often a request goes to a node that has stopped answering.
 	probeEvery = 2 * time.Second
 	// patience is the time that a client has to log in, or to read its last replies, and that a slow node has to answer.
@@ -38,98 +30,15 @@ const (
 	chunkSize  = 32 << 10
 )
 
-// Router is what the gateways of one host share.
-type Router struct {
-	// Port says which of each node's ports for clients this is. Set it before Open.
-	Port int
-	// Clients is the host's budget for connections and their buffers. To share one with other ports, set it before Open.
-	Clients *quota.Clients
-	// NoLeader and NoTerm say that the nodes' status lacks that part. Hints then stand in for it.
-	NoLeader, NoTerm bool
-
-	net      netio.Net
-	cluster  *deploy.Cluster
-	hints    *hints.Table
-	codec    *Codec
-	gateways []*Gateway // by group
-	members  []*member  // by node
-	stats    port.Stats
-	// large is, for each slot, about the largest value that has passed lately, in units of
-	// largeUnit. A burst of requests for large values is then paced before the first reply.
-	large      [deploy.Slots]uint8
-	largeSlots int // that are not 0 there; without any, it is not worth its cache misses
-
-	// Space that connections use in turn.
-	args    [][]byte
-	request request
-	out     encoder
-	// Bodies are cut from these. A store keeps writes for long, so they do not share a chunk with reads.
-	reads, writes []byte
-}
-
-// NewRouter makes a host's router. Its gateways announce their leaders in table, and route by it.
-func NewRouter(net netio.Net, c *deploy.Cluster, table *hints.Table, codec *Codec) *Router {
-	return &Router{Clients: quota.NewClients(0, 0), net: net, cluster: c, hints: table, codec: codec,
-		gateways: make([]*Gateway, c.Groups), members: make([]*member, len(c.Nodes))}
-}
-
-// Reconfigure takes the nodes' addresses from a newer cluster file.
-func (r *Router) Reconfigure(c *deploy.Cluster) {
-	r.cluster = c
-	clear(r.members)
-}
-
-// Stats is the counts so far.
-func (r *Router) Stats() port.Stats {
-	stats := r.stats
-	stats.Buffered = r.Clients.Buffered()
-	for _, g := range r.gateways {
-		if g != nil {
-			stats.Owed += g.owed
-		}
-	}
-	return stats
-}
-
-// Open listens on a node's client address.
-func (r *Router) Open(n deploy.Node) (port.Frontend, error) {
-	g := &Gateway{router: r, node: n, conns: map[int64]*conn{}, target: n.Index, replySize: firstReplySize}
-	var err error
-	if g.listener, err = r.net.Listen(n.ClientAddr(r.Port), g.accept); err != nil {
-		return nil, err
-	}
-	r.gateways[n.Group] = g
-	return g, nil
-}
-
-// saw notes the size of a request or a reply. Small ones wear down the memory of a large one.
-func (r *Router) saw(slot uint16, size int) {
-	if size < largeUnit && r.largeSlots == 0 {
-		return
-	}
-	was, now := int(r.large[slot]), min(size, MaxValue)/largeUnit
-	now = max(now, was-1)
-	r.large[slot], r.largeSlots = uint8(now), r.largeSlots+min(now, 1)-min(was, 1)
-}
-
-// encoder is the shared encoder, emptied.
-func (r *Router) encoder(resp3 bool) *encoder {
-	if cap(r.out.b) > 2*MaxValue {
-		r.out.b = nil
-	}
-	r.out.b, r.out.resp3 = r.out.b[:0], resp3
-	return &r.out
-}
-
 // Gateway is one node's port for Redis clients.
 type Gateway struct {
 	router   *Router
 	node     deploy.Node
-	listener netio.Listener
-	conns    map[int64]*conn
-	last     *conn // the one that was last replied to
-	nextID   int64
-	watched  []*conn // all that are not idle
+	ordinal  int // among the host's
+	door     *door
+	lanes    map[int64]*lane
+	last     *lane // the one that was last replied to
+	lastLane int64
 	paused   []*conn
 	line     line
 
@@ -142,7 +51,7 @@ type Gateway struct {
 	answered  int64
 	counted   int64         // answered, at the last tick
 	workedAt  time.Duration // the last tick at which that had grown
-	owed      int           // requests that have no reply yet
+	owed      int           // requests that it has not answered
 	replySize int           // the mean of recent replies
 
 	status   port.Status
@@ -162,21 +71,11 @@ var _ port.Frontend = (*Gateway)(nil)
 
 func (g *Gateway) leads() bool { return g.target == g.node.Index }
 
+// serves reports whether the node is known to lead.
+func (g *Gateway) serves() bool { return g.leads() && !g.unsure && !g.stopping }
+
 // full reports whether the node has as much to answer as it may.
 func (g *Gateway) full() bool { return g.pending+g.owed*g.replySize >= maxPending }
-
-func (g *Gateway) accept(stream netio.Conn) netio.Handler {
-	r := g.router
-	g.nextID++
-	c := &conn{g: g, stream: stream, id: g.nextID, first: 1, known: r.cluster.Password == "", replySize: firstReplySize, active: r.net.Now()}
-	g.conns[c.id] = c
-	c.seat = r.Clients.Arrive(c)
-	r.stats.Connections++
-	if !c.known {
-		c.watch()
-	}
-	return c
-}
 
 // Requests implements port.Frontend.
 func (g *Gateway) Requests() (requests []port.Request, closed []int64) {
@@ -197,7 +96,13 @@ func (g *Gateway) Requests() (requests []port.Request, closed []int64) {
 
 // holds reports whether the redirect of a request that arrived at a time should still wait for a leader.
 func (g *Gateway) holds(arrived time.Duration) bool {
-	return !g.stopping && g.router.net.Now() < max(arrived+guessHold, min(arrived, g.lostAt)+electionHold)
+	now := g.router.net.Now()
+	if g.stopping {
+		// Until there is another leader, the others would send the client straight back.
+		hinted, _ := g.router.hints.Leader(g.node.Group)
+		return hinted == g.node.Index && now < arrived+guessHold
+	}
+	return g.unsure && now < max(arrived+guessHold, min(arrived, g.lostAt)+electionHold)
 }
 
 // givesUp is when a request that arrived at a time gets an error. A node that goes on answering others is only slow, and has longer.
@@ -208,11 +113,11 @@ func (g *Gateway) givesUp(arrived time.Duration) time.Duration {
 // Reply implements port.Frontend.
 func (g *Gateway) Reply(conn, seq int64, body []byte) {
 	if g.last == nil || g.last.id != conn {
-		g.last = g.conns[conn]
+		g.last = g.lanes[conn]
 	}
-	if c := g.last; c != nil && c.awaits(seq) {
+	if e := g.last.waiting(seq); e != nil {
 		g.abandoned = backlog{}
-		c.reply(seq, body)
+		g.last.conn.reply(e, seq, body)
 		g.router.Clients.Shed(g.router.net.Now())
 	} else if g.abandoned.count > 0 {
 		g.abandoned.add(-1, -g.abandoned.bytes/g.abandoned.count)
@@ -232,7 +137,10 @@ func (g *Gateway) Tick(_ time.Duration, status port.Status) {
 		leader = g.router.codec.index(status.Leader, g.router.cluster.Replicas)
 	}
 	g.aim(leader)
-	g.watched = slices.DeleteFunc(g.watched, (*conn).tick)
+	g.door.tick()
+	if d := g.router.hostDoor; d != nil && g.router.net.Now() >= d.tickedAt+hostTick {
+		d.tick()
+	}
 	g.router.Clients.Shed(g.router.net.Now())
 }
 
@@ -294,15 +202,16 @@ func (g *Gateway) Shutdown() {
 		return
 	}
 	g.stopping = true
-	g.listener.Close()
 	for _, request := range g.requests {
-		if c := g.conns[request.Conn]; c != nil && c.awaits(request.Seq) {
-			c.entry(request.Seq).state = refused
+		if e := g.lanes[request.Conn].waiting(request.Seq); e != nil {
+			e.leaveNode(refused)
 		}
 	}
 	g.requests = nil
-	for _, c := range g.conns {
-		c.release()
-		c.close()
+	g.door.close()
+	if r := g.router; r.hostDoor != nil && r.running() == nil {
+		r.hostDoor.close()
+	} else if r.hostDoor != nil {
+		r.hostDoor.leave(g)
 	}
 }

@@ -49,7 +49,7 @@ func newRigOf(codec *Codec, password string) *rig {
 	r := new(rig)
 	r.Gateway = must(NewRouter(r, c, hints.NewTable(2), codec).Open(c.Nodes[0])).(*Gateway)
 	r.Tick(0, leading)
-	r.handler = r.accept(r)
+	r.handler = r.door.accept(r)
 	return r
 }
 
@@ -100,7 +100,7 @@ func TestAClientThatHalfClosesGetsItsReplies(t *testing.T) {
 	}
 	r, addr := newRig(""), free.Addr().String()
 	_ = free.Close()
-	if _, err := e.Listen(addr, r.accept); err != nil {
+	if _, err := e.Listen(addr, r.door.accept); err != nil {
 		t.Fatal(err)
 	}
 	client, err := net.Dial("tcp", addr)
@@ -358,7 +358,7 @@ func BenchmarkGetAndSet(b *testing.B) {
 func TestManyConnectionsShareTheBoundOnExpectedReplies(t *testing.T) {
 	r := newRig("")
 	for range 100 {
-		r.accept(r).Received([]byte(strings.Repeat("get b\n", 100)))
+		r.door.accept(r).Received([]byte(strings.Repeat("get b\n", 100)))
 	}
 	if n := len(r.take()); n > maxPending/firstReplySize {
 		t.Fatalf("%d requests of unknown cost at once", n)
@@ -403,7 +403,7 @@ func TestSmallRequestsPassOthersLargeReplies(t *testing.T) {
 	r.send(resp("set", "b", strings.Repeat("v", MaxValue)))
 	r.answer(100, reply{})
 	for range 100 {
-		r.accept(r).Received([]byte("get b\n"))
+		r.door.accept(r).Received([]byte("get b\n"))
 	}
 	r.take()
 	if r.send("get f\n"); !r.full() || len(r.take()) != 1 {

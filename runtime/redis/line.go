@@ -20,6 +20,7 @@ type line struct {
 
 // place is a connection's part in its gateway's line.
 type place struct {
+	line *line // that it waits in, or has its turn from
 	inLine   bool
 	wanted   int // the size of the request that it waits with
 	promised int // its part of line.promised
@@ -35,7 +36,7 @@ func (c *conn) waitsInLine(size int) bool {
 	}
 	c.stream.Pause(true)
 	if !c.place.inLine {
-		c.place = place{inLine: true, wanted: size}
+		c.place = place{line: &c.g.line, inLine: true, wanted: size}
 		c.g.line.conns = append(c.g.line.conns, c)
 	}
 	return true
@@ -43,8 +44,10 @@ func (c *conn) waitsInLine(size int) bool {
 
 // beginTurn ends the promise of a turn. From here on, the connection's writes count for themselves.
 func (c *conn) beginTurn() {
-	c.g.line.promised -= c.place.promised
-	c.place.promised = 0
+	if c.place.promised > 0 {
+		c.place.line.promised -= c.place.promised
+		c.place.promised = 0
+	}
 }
 
 // advance gives turns to the first connections, as far as there is room.
@@ -57,7 +60,7 @@ func (l *line) advance() {
 			continue
 		}
 		turn := max(c.place.wanted, turnBytes)
-		c.place = place{promised: turn, turn: turn}
+		c.place = place{line: l, promised: turn, turn: turn}
 		l.promised += turn
 		c.stream.Pause(false)
 	}

@@ -9,7 +9,7 @@ import (
 // another connects one more client to the rig's gateway.
 func (r *rig) another() *rig {
 	other := &rig{Gateway: r.Gateway}
-	other.handler = r.accept(other)
+	other.handler = r.door.accept(other)
 	return other
 }
 

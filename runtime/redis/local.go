@@ -87,7 +87,7 @@ func (c *conn) transaction(e *encoder, args [][]byte) {
 
 // login checks a user and password, and reports a refusal.
 func (c *conn) login(e *encoder, user, password []byte) bool {
-	want := c.g.router.cluster.Password
+	want := c.router.cluster.Password
 	given, wanted := sha256.Sum256(password), sha256.Sum256([]byte(want))
 	if view(user) != "default" || want != "" && subtle.ConstantTimeCompare(given[:], wanted[:]) == 0 {
 		e.error(errWrongPass)
@@ -101,7 +101,7 @@ func (c *conn) auth(e *encoder, args [][]byte) {
 	switch {
 	case len(args) > 3:
 		e.error(errSyntax)
-	case len(args) == 2 && c.g.router.cluster.Password == "":
+	case len(args) == 2 && c.router.cluster.Password == "":
 		e.error("ERR AUTH <password> called without any password configured for the default user")
 	case len(args) == 2 && c.login(e, []byte("default"), args[1]), len(args) == 3 && c.login(e, args[1], args[2]):
 		e.ok()
@@ -143,9 +143,11 @@ func (c *conn) hello(e *encoder, args [][]byte) {
 	e.int(proto)
 	e.bulk("id")
 	e.head(':', c.id)
-	e.bulks("mode", "cluster", "role", role(c.g.leads(), "replica"), "modules")
+	e.bulks("mode", "cluster", "role", role(c.isMaster(), "replica"), "modules")
 	e.array(0)
 }
+
+func (c *conn) isMaster() bool { return c.door.home == nil || c.door.home.leads() }
 
 // role is "master" for a leader. Commands differ in their word for the others.
 func role(leads bool, other string) string {
@@ -158,6 +160,8 @@ func role(leads bool, other string) string {
 func (c *conn) client(e *encoder, args [][]byte) {
 	switch sub := args[1]; {
 	case is(sub, "setinfo") && len(args) == 4:
+		// Cluster libraries name themselves so, and they all follow a map in which one address has many ranges.
+		c.byHost = true
 		e.ok()
 	case is(sub, "setname") && len(args) == 3 && len(args[2]) <= maxName:
 		c.name = string(args[2])
@@ -176,7 +180,7 @@ func (c *conn) client(e *encoder, args [][]byte) {
 }
 
 func (c *conn) command(e *encoder, args [][]byte) {
-	switch codec := c.g.router.codec; {
+	switch codec := c.router.codec; {
 	case len(args) == 1 || len(args) == 2 && is(args[1], "info"):
 		e.array(len(codec.commands))
 		for _, cmd := range codec.commands {
@@ -215,9 +219,8 @@ func (c *conn) config(e *encoder, args [][]byte) {
 }
 
 func (c *conn) info(e *encoder, _ [][]byte) {
-	g := c.g
 	e.bulk(fmt.Sprintf("# Server\r\nredis_version:%s\r\nredis_mode:cluster\r\nserver_name:instep\r\nprocess_id:%d\r\ntcp_port:%d\r\n\r\n"+
 		"# Clients\r\nconnected_clients:%d\r\n\r\n# Persistence\r\nloading:0\r\n\r\n# Stats\r\ntotal_commands_processed:%d\r\n\r\n"+
 		"# Replication\r\nrole:%s\r\n\r\n# Cluster\r\ncluster_enabled:1\r\n",
-		redisVersion, os.Getpid(), g.router.member(g.node.ID).port, len(g.conns), g.answered, role(g.leads(), "slave")))
+		redisVersion, os.Getpid(), c.self().port, len(c.door.conns), c.door.answered(), role(c.isMaster(), "slave")))
 }

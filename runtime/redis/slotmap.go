@@ -10,9 +10,8 @@ import (
 	"instep/runtime/hints"
 )
 
-// member is a node as clients know it.
+// member is a node or a host, as clients know it.
 type member struct {
-	node int
 	id   string // 40 hex digits
 	host string
 	port int
@@ -20,47 +19,52 @@ type member struct {
 }
 
 // member is made on first use: most nodes of a large cluster are never asked for the whole map.
-func (r *Router) member(node int) *member {
-	if r.members[node] == nil {
-		sum := sha256.Sum256(fmt.Appendf(nil, "%s/%d", r.cluster.ID, node))
-		host, port, _ := deploy.SplitAddr(r.cluster.Nodes[node].ClientAddr(r.Port))
-		r.members[node] = &member{node: node, id: hex.EncodeToString(sum[:20]), host: host, port: port, addr: fmt.Sprint(host, ":", port)}
+func (r *Router) member(i int, addr func(k int) string) *member {
+	if r.members[i] == nil {
+		sum := sha256.Sum256(fmt.Appendf(nil, "%s/%d", r.cluster.ID, i))
+		host, port, _ := deploy.SplitAddr(addr(r.Port))
+		r.members[i] = &member{id: hex.EncodeToString(sum[:20]), host: host, port: port, addr: fmt.Sprint(host, ":", port)}
 	}
-	return r.members[node]
+	return r.members[i]
 }
+
+// front is where a client reaches a node: at the node's own address or, if byHost is set and there is one, at its host's.
+func (r *Router) front(node int, byHost bool) *member {
+	n := &r.cluster.Nodes[node]
+	if host := &r.cluster.Hosts[n.Host]; byHost && host.Client != "" {
+		return r.member(len(r.cluster.Nodes)+host.ID, host.ClientAddr)
+	}
+	return r.member(node, n.ClientAddr)
+}
+
+// self is the address that the client connected to.
+func (c *conn) self() *member { return c.router.front(c.g.node.ID, c.door.home == nil) }
 
 // master is the node to which this host sends a group's clients. Redirects and slot maps both use it.
 func (r *Router) master(group int) int {
 	index, _ := r.hints.Leader(group)
-	if g := r.gateways[group]; g != nil {
+	switch g := r.gateways[group]; {
+	case g == nil:
+	case !g.stopping || !g.leads() && index == g.node.Index:
 		index = g.target
+	default:
+		index = g.guess(index)
 	}
 	return group*r.cluster.Replicas + index
 }
 
-// masterFirst lists a group's nodes, after the one that is given as its master.
-func (r *Router) masterFirst(group, master int, into []*member) []*member {
-	into = append(into[:0], r.member(master))
-	for _, n := range r.cluster.Group(group) {
-		if n.ID != master {
-			into = append(into, r.member(n.ID))
-		}
-	}
-	return into
-}
-
 func (c *conn) cluster(e *encoder, args [][]byte) {
-	switch r, sub := c.g.router, args[1]; {
+	switch r, sub := c.router, args[1]; {
 	case is(sub, "slots"):
-		r.slots(e, c.g.node.ID)
+		r.slots(e, c.g.node.ID, c.byHost)
 	case is(sub, "nodes"):
-		r.nodes(e, r.member(c.g.node.ID))
+		c.nodes(e)
 	case is(sub, "shards"):
-		r.shards(e)
+		r.shards(e, c.byHost)
 	case is(sub, "info"):
 		r.clusterInfo(e)
 	case is(sub, "myid"):
-		e.bulk(r.member(c.g.node.ID).id)
+		e.bulk(c.self().id)
 	case is(sub, "keyslot") && len(args) == 3:
 		e.int(Slot(args[2]))
 	default:
@@ -85,18 +89,23 @@ func (r *Router) clusterInfo(e *encoder) {
 	}
 	e.bulk(fmt.Sprintf("cluster_state:%s\r\ncluster_slots_assigned:%d\r\ncluster_slots_ok:%d\r\ncluster_slots_pfail:0\r\n"+
 		"cluster_slots_fail:%d\r\ncluster_known_nodes:%d\r\ncluster_size:%d\r\n",
-		state, deploy.Slots, deploy.Slots-failed, failed, len(r.members), r.cluster.Groups))
+		state, deploy.Slots, deploy.Slots-failed, failed, len(r.cluster.Nodes), r.cluster.Groups))
 }
 
-// slots leaves out dead replicas, as Redis does.
-func (r *Router) slots(e *encoder, asked int) {
+// slots has a range for each group. Its replicas are the other nodes, less the dead ones, as in Redis.
+func (r *Router) slots(e *encoder, asked int, byHost bool) {
 	o := r.outage()
 	var members []*member
 	e.array(r.cluster.Groups)
 	for group := range r.cluster.Groups {
 		first, last := r.cluster.SlotRange(group)
 		master := o.dialledMaster(group, asked)
-		members = slices.DeleteFunc(r.masterFirst(group, master, members), func(m *member) bool { return m.node != master && o.dead(m.node) })
+		members = append(members[:0], r.front(master, byHost))
+		for _, n := range r.cluster.Group(group) {
+			if n.ID != master && !o.dead(n.ID) {
+				members = append(members, r.front(n.ID, false))
+			}
+		}
 		e.array(2 + len(members))
 		e.int(first)
 		e.int(last)
@@ -109,54 +118,101 @@ func (r *Router) slots(e *encoder, asked int) {
 	}
 }
 
-func (r *Router) nodes(e *encoder, self *member) {
+// shard is a master, with the groups that it leads and their nodes.
+type shard struct {
+	servers []server // the master, and then its replicas
+	groups  []int
+	term    int64 // the highest
+}
+
+// server is a member and its health.
+type server struct {
+	*member
+	failed, silent bool
+}
+
+// allShards is what CLUSTER NODES and SHARDS report. A master has failed if it has for each of its groups.
+func (r *Router) allShards(byHost bool) (shards []*shard) {
 	o := r.outage()
-	var members []*member
-	var text []byte
+	byMaster := map[*member]*shard{}
 	for group := range r.cluster.Groups {
-		first, last := r.cluster.SlotRange(group)
+		node := o.reportedMaster(group)
+		master := r.front(node, byHost)
+		if byMaster[master] == nil {
+			byMaster[master] = &shard{servers: []server{{master, true, o.conditions[node] == hints.Silent}}}
+			shards = append(shards, byMaster[master])
+		}
+		s := byMaster[master]
 		_, term := r.hints.Leader(group)
-		members = r.masterFirst(group, o.reportedMaster(group), members)
-		for i, m := range members {
-			flags := role(i == 0, "slave")
-			if m == self {
-				flags = "myself," + flags
+		s.term = max(s.term, term)
+		s.groups = append(s.groups, group)
+		s.servers[0].failed = s.servers[0].failed && (o.dead(node) || o.down(group))
+		for _, n := range r.cluster.Group(group) {
+			if m := r.front(n.ID, false); m != master {
+				s.servers = append(s.servers, server{m, o.dead(n.ID), o.conditions[n.ID] == hints.Silent})
 			}
-			if o.dead(m.node) || i == 0 && o.down(group) {
-				flags += ",fail"
+		}
+	}
+	return shards
+}
+
+func (c *conn) nodes(e *encoder) {
+	r, self := c.router, c.self()
+	shards := r.allShards(c.byHost)
+	if c.door.home == nil && !slices.ContainsFunc(shards, func(s *shard) bool { return s.servers[0].member == self }) {
+		shards = append(shards, &shard{servers: []server{{member: self}}})
+	}
+	var text []byte
+	for _, s := range shards {
+		for i := range s.servers {
+			text = s.appendLine(text, i, self)
+			for j := 0; i == 0 && j < len(s.groups); j++ {
+				first, last := r.cluster.SlotRange(s.groups[j])
+				text = fmt.Appendf(text, " %d-%d", first, last)
 			}
-			link := "connected"
-			if o.conditions[m.node] == hints.Silent {
-				link = "disconnected"
-			}
-			text = fmt.Appendf(text, "%s %s@%d %s ", m.id, m.addr, m.port, flags)
-			if i == 0 {
-				text = fmt.Appendf(text, "- 0 0 %d %s %d-%d\n", term, link, first, last)
-			} else {
-				text = fmt.Appendf(text, "%s 0 0 %d %s\n", members[0].id, term, link)
-			}
+			text = append(text, '\n')
 		}
 	}
 	e.bulk(view(text))
 }
 
-func (r *Router) shards(e *encoder) {
-	o := r.outage()
-	var members []*member
-	e.array(r.cluster.Groups)
-	for group := range r.cluster.Groups {
-		first, last := r.cluster.SlotRange(group)
-		members = r.masterFirst(group, o.reportedMaster(group), members)
+// appendLine writes the line of CLUSTER NODES for the shard's i-th server, up to its slots.
+func (s *shard) appendLine(text []byte, i int, self *member) []byte {
+	m := s.servers[i]
+	flags, master, link := "master", "-", "connected"
+	if i > 0 {
+		flags = "slave"
+		master = s.servers[0].id
+	}
+	if m.member == self {
+		flags = "myself," + flags
+	}
+	if m.failed {
+		flags += ",fail"
+	}
+	if m.silent {
+		link = "disconnected"
+	}
+	return fmt.Appendf(text, "%s %s@%d %s %s 0 0 %d %s", m.id, m.addr, m.port, flags, master, s.term, link)
+}
+
+func (r *Router) shards(e *encoder, byHost bool) {
+	shards := r.allShards(byHost)
+	e.array(len(shards))
+	for _, s := range shards {
 		e.pairs(2)
 		e.bulk("slots")
-		e.array(2)
-		e.int(first)
-		e.int(last)
+		e.array(2 * len(s.groups))
+		for _, group := range s.groups {
+			first, last := r.cluster.SlotRange(group)
+			e.int(first)
+			e.int(last)
+		}
 		e.bulk("nodes")
-		e.array(len(members))
-		for i, m := range members {
+		e.array(len(s.servers))
+		for i, m := range s.servers {
 			health := "online"
-			if o.dead(m.node) || i == 0 && o.down(group) {
+			if m.failed {
 				health = "failed"
 			}
 			e.pairs(7)

@@ -159,8 +159,8 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 	if s.listenHost = listenHost(c, id); s.listenHost != "" {
 		s.config.Log.Info("the machine's own name resolves to a loopback address, so it listens on every address", "peer", c.Hosts[id].Peer)
 	}
-	// Beside its nodes' ports, a host listens for peers, hints and tools.
-	s.seats = quota.NewClients(len(c.Peers(id)), len(c.NodesOn(id))*len(clientPorts(d))+3)
+	// Beside its own and its nodes' ports for clients, a host listens for peers, hints and tools.
+	s.seats = quota.NewClients(len(c.Peers(id)), (len(c.NodesOn(id))+1)*len(clientPorts(d))+3)
 	if err := s.openNet(routes); err != nil {
 		return err
 	}
