@@ -1,6 +1,7 @@
 package declare
 
 import (
+	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -25,6 +26,7 @@ type compiler struct {
 
 func (c *compiler) add(p piece) {
 	p.constant = string(c.constant)
+	p.short = binary.LittleEndian.Uint64(append(c.constant, make([]byte, 8)...))
 	c.constant = nil
 	c.pieces = append(c.pieces, p)
 	if p.action != writeNothing && p.action != writeCount {
@@ -260,6 +262,7 @@ func (c *compiler) sequence(parts []*Term, t *schema.Type) error {
 		c.add(piece{action: writeEach, value: count.value, group: count.group, inner: inner})
 	}
 	count.constant = c.pieces[at].constant
+	count.short = c.pieces[at].short
 	count.group = max(count.group, 1)
 	c.pieces[at] = count
 	return nil

@@ -41,15 +41,16 @@ func (s *Syntax) Arity() (least int, more bool) {
 	return s.Fixed, len(s.Options) > 0
 }
 
+// TakesAnyWords reports whether the syntax is just its Fixed arguments, and they take all bytes. Its Values are then the words.
+func (s *Syntax) TakesAnyWords() bool {
+	return len(s.Params) == s.Fixed && len(s.checked) == 0 && !s.Wraps
+}
+
 // Group is the number of arguments that repeat together.
 func (s *Syntax) Group() int { return len(s.Params) - s.Fixed }
 
 // Match checks the words that follow a command's name.
 func (m *Matcher) Match(s *Syntax, words [][]byte) Fit {
-	if len(words) == len(s.Params) && s.plain && len(s.checked) == 0 && !s.Repeated && !s.Wraps {
-		m.Values = words
-		return Fits
-	}
 	least, more := s.Arity()
 	if len(words) < least || len(words) > least && !more || s.Repeated && (len(words)-s.Fixed)%s.Group() != 0 {
 		return WrongCount

@@ -1,6 +1,7 @@
 package declare
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 	"unsafe"
@@ -20,6 +21,7 @@ type Template struct {
 // piece is some constant bytes, and then something that depends on the arguments.
 type piece struct {
 	constant string
+	short    uint64 // its first eight bytes
 	action   action
 	value    int // the index of the argument, or of the first that repeats
 	// encodings has the bytes that stand for each word.
@@ -54,7 +56,11 @@ func (t *Template) Most(size, count int) int { return t.overhead + t.copies*(siz
 func (t *Template) Append(b []byte, values Values) []byte {
 	for i := range t.pieces {
 		p := &t.pieces[i]
-		b = append(b, p.constant...)
+		if len(p.constant) <= 8 { // which then needs no call
+			b = binary.LittleEndian.AppendUint64(b, p.short)[:len(b)+len(p.constant)]
+		} else {
+			b = append(b, p.constant...)
+		}
 		if p.action == writeText {
 			value := values[p.value]
 			b = append(wire.AppendUint(b, uint64(len(value))), value...)

@@ -45,6 +45,8 @@ type form struct {
 	answers []answer
 	// wrapped has, for a form that takes a command, the request for each form of that.
 	wrapped map[*form]*declare.Template
+	// simple says that it needs no check but of the number of its arguments, of which one is a key.
+	simple bool
 	// large says that its reply may be as large as a value: it reads, or has had such a reply.
 	large bool
 }
@@ -108,6 +110,7 @@ func (c *Codec) compile(port schema.Resource, d declare.Command, shared []answer
 	if f.refusal != "" {
 		return f, nil
 	}
+	f.simple = syntax.TakesAnyWords() && len(f.keys) == 1
 	if f.term, err = declare.ParseTerm(d.Request, syntax); err != nil || syntax.Wraps {
 		return f, err
 	}

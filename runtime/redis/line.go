@@ -20,7 +20,7 @@ type line struct {
 
 // place is a connection's part in its gateway's line.
 type place struct {
-	line *line // that it waits in, or has its turn from
+	line     *line // that it waits in, or has its turn from
 	inLine   bool
 	wanted   int // the size of the request that it waits with
 	promised int // its part of line.promised
