@@ -1,0 +1,39 @@
+# One address for each host
+
+## The problem
+
+Each node had its own address, so a stock client held a connection to each of 120 leaders. An application with 64 requests under way had
+less than one on each connection, and every request cost the server a read and a write of its own. Those calls are most of its time.
+
+## Who gets the hosts' addresses
+
+Programs depend on today's map. The audit and `instep load` take the master of a range to name its group, and the audit requires that a `MOVED` sticks for the life of a connection.
+
+| Option | Why not |
+| --- | --- |
+| Every map names hosts | It breaks those programs. |
+| Only a host's address gives that map | A client that was given a node's address gains nothing. |
+| No new port: the first node's address serves the whole host | It changes that address's rules, for every client. |
+| `HELLO` asks for that map | The audit sends it, as any small client with a password may. |
+| **`CLIENT SETINFO` asks for it** | Chosen. Cluster libraries send it before they fetch the map, and are written for Redis's own maps. `instep load` now leaves it out. |
+
+Replicas are still listed by their nodes' addresses, so that no address is both a master and a replica. At a node's address `myself` is that node:
+`redis-benchmark` sends the slots of `myself` to the address that it was given.
+
+## When a redirect stops sticking
+
+After `MOVED`, nothing that the client had already sent for that group may run, or its resend would be out of order. A node's address
+closes the connection. A host's cannot: it is never idle, and go-redis resends a whole pipeline, successes included, if the connection breaks.
+
+| Option | Why not |
+| --- | --- |
+| Run commands again as soon as the lead is back | It reorders a pipeline that straddles that moment. |
+| Wait until the group has been idle | A client that is sent back to the same host resends at once, so it is never idle: a redirect loop. |
+| Always send such a client to the node's address | Safe, but its next map names the host again, so each command costs a redirect for as long as it is busy. |
+| **Idle, or else hold the redirects until the connection is silent, or else the node's address** | Chosen. Holding replies stops any client that waits for them. |
+
+The cost is a delay of 0.1 s, and at most 1 s, when a lead returns within 0.5 s of a redirect. The rule uses a clock, so a client that pauses for longer in
+mid-pipeline can still be reordered. The protocol does not mark the end of a pipeline.
+
+A node's bounds used to count a request until its reply was written. Behind a stalled group, that would have filled healthy nodes' bounds and held up their other
+clients. They now count it until it is answered.
