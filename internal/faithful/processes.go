@@ -64,7 +64,7 @@ func (c Compiled) actsAsClient(s *ir.Assign) bool {
 func writesNodeState(p *ir.Process, s *ir.Assign) *diag.Error {
 	err := diag.Errorf(s.Pos, "%s is only in the model, and writes %s, which compiled code reads; no real node would see that", p.Name, s.Var.Short).
 		Notef(p.Pos, "%s is declared here", p.Name)
-	hint(err, "send the value through a port or a link, or make %s an archetype instance that is part of the node", p.Name)
+	err = hint(err, "send the value through a port or a link, or make %s an archetype instance that is part of the node", p.Name)
 	return hint(err, "if it stands for a fault, is not fair and uses no port, add model_only = [%q] to %s", p.Name, project.FileName)
 }
 

@@ -104,7 +104,8 @@ func (p *parser) refuseLeftover(a *Algorithm) {
 	first := p.peek(0)
 	rest := &Algorithm{}
 	reported := len(p.errs)
-	p.attempt(func() {
+	// What does not parse is prose.
+	_ = p.attempt(func() {
 		for p.section(rest) {
 			p.accept(";")
 		}
