@@ -32,6 +32,7 @@ type machine struct {
 	stepNames              map[stepKey]goExpr
 	methods                map[string]string // the names of setters and macros, by their code
 	setters, macros        []declared
+	prefetchers            []prefetcher
 	described              schema.Role
 	stepReads, branchReads []goExpr // the items of node.Role's lists
 	branched               []branched
@@ -162,6 +163,7 @@ func (m *machine) implement(name string, w *writer) {
 }
 
 func (m *machine) generate() {
+	m.planPrefetches()
 	var cases tree.Block
 	for _, p := range m.role.Processes {
 		for _, step := range p.Steps {

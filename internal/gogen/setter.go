@@ -40,6 +40,7 @@ func (w *writer) assign(s *types.Stmt) {
 	e.writer = setter
 	e.mixEdit(s)
 	e.at(w.machine.field(s.Var), s.Var.Type, 0, false)
+	e.prefetch(s)
 	if s.Var.Durable || s.Var.Lazy && w.options.Coarse {
 		setter.do(w.machine.tx.Method("Dirty"))
 	}

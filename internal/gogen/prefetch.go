@@ -1,0 +1,144 @@
+package gogen
+
+import (
+	"fmt"
+	"go/token"
+	"maps"
+	"slices"
+	"strings"
+
+	"instep/internal/gogen/tree"
+	"instep/internal/ir"
+	"instep/internal/types"
+)
+
+// Finding a key in a large table misses the cache, and only the misses of different keys can overlap. So the table
+// is told the key of each item of a queue as that item comes within a window of the next few to be taken.
+// That happens in setters: when an item is added to a short queue, or when the queue moves on.
+
+// lookahead is the number of items in the window. It is a little more than a table's own prefetching lags.
+const lookahead = 24
+
+// prefetcher is a method that tells tables the keys of the item at an index of a queue, if that is in the window.
+type prefetcher struct {
+	queue
+	method string
+}
+
+// planPrefetches writes a prefetcher for each queue whose items are looked up in a table.
+// It leaves alone the tables that the design itself tells what to Expect.
+func (m *machine) planPrefetches() {
+	var demands []demand
+	told := varSet{}
+	for _, p := range m.role.Processes {
+		for _, step := range p.Steps {
+			demands = findDemands(demands, step.Body)
+			types.Walk(func(e *types.Expr) {
+				if e.Op == ir.OpExpect {
+					maps.Copy(told, m.reads(e.Args[0]))
+				}
+			}, operands(step.Body...)...)
+		}
+	}
+	demands = slices.DeleteFunc(demands, func(d demand) bool { return told[d.table] })
+	for _, d := range demands {
+		if !slices.ContainsFunc(m.prefetchers, func(p prefetcher) bool { return p.queue == d.key.queue }) {
+			m.prefetchers = append(m.prefetchers, m.prefetcher(d.key.queue, demands))
+		}
+	}
+}
+
+func (m *machine) prefetcher(q queue, demands []demand) prefetcher {
+	w := m.newWriter()
+	i := w.param("i", m.goType(types.IntType))
+	before := tree.Int(0)
+	if q.items.Type.Kind == types.Log {
+		before = m.field(q.items).Method("Base")
+	}
+	outside := tree.Join(token.LOR, i.Op(token.GTR, m.windowEnd(q)), i.Op(token.GTR, m.last(q)), i.Op(token.LEQ, before))
+	w.emit(tree.If(outside, tree.Return()))
+	var item goExpr
+	if isStruct(q.items.Type.Elem) {
+		item = w.define("item", m.field(q.items).Method("Ref", i), nil).Deref()
+	} else {
+		item = w.define("item", m.field(q.items).Method("At", i), nil)
+	}
+	for _, d := range demands {
+		if d.key.queue != q {
+			continue
+		}
+		expect := tree.Do(m.field(d.table).Method("Expect", m.inItem(item, d.key)))
+		if cond := m.condition(item, q, d.when); cond != nil {
+			expect = tree.If(cond, expect)
+		}
+		w.emit(expect)
+	}
+	name := m.members.fresh("prefetchFor" + upper(q.items.Short))
+	doc := fmt.Sprintf("%s has what item i of %s will look up brought into the cache, if its turn is near.", name, q.items.Short)
+	m.setters = append(m.setters, declared{slices.Index(m.role.Vars, q.items), w.finish(name, doc)})
+	return prefetcher{q, name}
+}
+
+// last is the index of a queue's last item.
+func (m *machine) last(q queue) goExpr {
+	return m.field(q.items).Method(choose(q.items.Type.Kind == types.Log, "Last", "Len"))
+}
+
+// windowEnd is the index of the last item in a queue's window. If it overflows, nothing is prefetched.
+func (m *machine) windowEnd(q queue) goExpr {
+	if q.cursor == nil {
+		return tree.Int(lookahead)
+	}
+	return m.field(q.cursor).Plus(q.offset + lookahead - 1)
+}
+
+// inItem is a value in the item of a queue. A field that the item's shape lacks is zero.
+func (m *machine) inItem(item goExpr, s source) goExpr {
+	t := s.items.Type.Elem
+	for _, name := range s.fields() {
+		item = item.Dot(m.fieldName(t, name))
+		t = t.Field(name)
+	}
+	return item
+}
+
+// condition tests the facts that are about an item of q. It is nil if there are none.
+func (m *machine) condition(item goExpr, q queue, known facts) goExpr {
+	var all []goExpr
+	sources := slices.SortedFunc(maps.Keys(known), func(a, b source) int { return strings.Compare(a.path, b.path) })
+	for _, s := range sources {
+		allowed := known[s]
+		if s.queue != q || len(allowed.listed) == 0 {
+			continue
+		}
+		var tests []goExpr
+		for _, l := range allowed.listed {
+			tests = append(tests, m.inItem(item, s).Op(token.EQL, m.symbol(l.Text, l.Model)))
+		}
+		listed := tree.Join(token.LOR, tests...)
+		all = append(all, choose(allowed.except, listed.Not(), listed))
+	}
+	if all == nil {
+		return nil
+	}
+	return tree.Join(token.LAND, all...)
+}
+
+// prefetch ends the setter of s with the prefetches for the items that its edit brings into a window.
+func (e *editor) prefetch(s *types.Stmt) {
+	m := e.machine
+	for _, p := range m.prefetchers {
+		own := s.Var == p.items && len(e.Path) == 0
+		switch {
+		case s.Var == p.cursor, own && p.cursor == nil && e.Op == ir.EditTail:
+			e.do(m.node.Method(p.method, m.windowEnd(p.queue)))
+		case own && (e.Op == ir.EditAppend || e.Op == ir.EditLogAppend):
+			e.do(m.node.Method(p.method, m.last(p.queue)))
+		case own && (e.Op == ir.EditConcat || e.Op == ir.EditLogConcat):
+			i := newVar("i")
+			before := m.last(p.queue).Op(token.SUB, e.args[0].Method("Len"))
+			more := i.Op(token.LSS, tree.Name("min").Call(m.last(p.queue), m.windowEnd(p.queue)))
+			e.emit(tree.For(tree.Define(i, before), more, tree.Update(i, token.INC), tree.Do(m.node.Method(p.method, i.Plus(1)))))
+		}
+	}
+}
