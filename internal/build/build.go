@@ -173,7 +173,7 @@ var notInName = regexp.MustCompile(`^[^a-z]+|[^a-z0-9]`)
 
 func packageName(design string) string {
 	name := notInName.ReplaceAllString(strings.ToLower(design), "")
-	if token.IsKeyword(name) || map[string]bool{"": true, "main": true, "init": true, "internal": true, "vendor": true, "testdata": true}[name] {
+	if token.IsKeyword(name) || map[string]bool{"": true, "main": true, "init": true, "internal": true, "vendor": true, "testdata": true, "documentation": true}[name] {
 		return name + "design"
 	}
 	return name

@@ -66,6 +66,8 @@ type name struct {
 }
 
 type author struct {
+	process int
+	macros  *strings.Builder // their definitions
 	*rand.Rand
 	shapes           []*shape // with all their parts
 	vars, names      []name
@@ -104,9 +106,10 @@ func TestHopelessDesignsAreRefusedCleanly(t *testing.T) {
 
 // randomDesign writes a design in which one expression in confusion, if that is not 0, has the wrong shape.
 func randomDesign(seed uint64, confusion int) string {
-	var archetypes, instances strings.Builder
+	var macros, archetypes, instances strings.Builder
 	for i := 1; i <= processes; i++ {
 		a := &author{confusion: confusion, Rand: rand.New(rand.NewPCG(seed, uint64(i))), shapes: []*shape{intShape, boolShape, textShape}}
+		a.process, a.macros = i, &macros
 		fmt.Fprintf(&archetypes, "archetype A%d(ref tick)\n%s\n", i, a.archetype())
 		fmt.Fprintf(&instances, "process (P%d = %[1]d) == instance A%[1]d(ref timer) mapping timer via Timer;\n", i)
 	}
@@ -123,7 +126,7 @@ Last(s, x) == IF s = <<>> THEN x ELSE Last(Tail(s), Head(s))
 Reversed(s) == IF Len(s) = 0 THEN <<>> ELSE Append(Reversed(Tail(s)), Head(s))
 Fold(Op(_, _), x, S) == IF S = {} THEN x ELSE LET e == CHOOSE e \in S : TRUE IN Fold(Op, Op(x, e), S \ {e})
 (* --mpcal T {
-` + archetypes.String() + "variables timer = Unlimited;\n" + instances.String() + "} *)\n====\n"
+` + macros.String() + archetypes.String() + "variables timer = Unlimited;\n" + instances.String() + "} *)\n====\n"
 }
 
 func (a *author) archetype() string {
@@ -353,11 +356,26 @@ func (a *author) loop(v name, inner func() string) string {
 	return fmt.Sprintf("with (%s = %s) {\n%ssum := (sum + Len(ToString(%[1]s))) %% 1000;\n};\n}", before, v.text, loop)
 }
 
+// macro defines a macro that edits v through a parameter, and writes two calls. Its other arguments may read what it writes.
+func (a *author) macro(v name, inner func() string) string {
+	macro, target, s := fmt.Sprintf("%s_%d", a.fresh("M"), a.process), a.fresh("p"), pick(a, a.shapes...)
+	var second string
+	first, body := a.bind(s, func() (body string) {
+		second, body = a.bind(v.shape, func() string { return inner() + a.change(target, v.shape) + ";\n" + inner() })
+		return body
+	})
+	fmt.Fprintf(a.macros, "macro %s(%s, %s, %s) {\n%ssum := (sum + Len(ToString(<<%[3]s, %[4]s>>))) %% 1000;\n}\n", macro, target, first, second, body)
+	call := func(v name) string {
+		return fmt.Sprintf("%s(%s, %s, %s)", macro, v.text, a.expr(s, 1), pick(a, a.twin(v).text, a.expr(v.shape, 1)))
+	}
+	return call(v) + ";\n" + call(a.twin(v))
+}
+
 func (a *author) stmts(depth int) (text string) {
 	for range 1 + a.IntN(3) {
 		v, inner := pick(a, a.vars...), func() string { return a.stmts(depth - 1) }
-		switch r := a.IntN(14); {
-		case depth > 0 && r >= 12:
+		switch r := a.IntN(17); {
+		case depth > 0 && r >= 15:
 			text += a.loop(v, inner)
 		case depth == 0 || r < 5 || a.looping && (r == 6 || r == 7):
 			text += a.change(v.text, v.shape)
@@ -369,6 +387,8 @@ func (a *author) stmts(depth int) (text string) {
 		case r < 8:
 			x, body := a.bind(intShape, inner)
 			text += fmt.Sprintf("with (%s \\in %s) {\n%sawait %[1]s # 1;\n}", x, a.fill(pick(a, "0..2", "{1, 2, $i + 0}", "1..(2 + ($i % 3))"), intShape, 2), body)
+		case r >= 12:
+			text += a.macro(v, inner)
 		case r < 9 && v.kind == "seq":
 			// The name has no value if the sequence is empty, and is used after the sequence has changed.
 			had := a.fresh("x")

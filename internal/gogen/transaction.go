@@ -115,15 +115,16 @@ func (w *writer) unless(cond goExpr) { w.emit(tree.If(cond.Not(), w.abandon()...
 // protect keeps the names that rest uses from seeing the writes of s.
 func (w *writer) protect(s *types.Stmt, rest []*types.Stmt) {
 	written := writes(s)
-	if len(written) == 0 {
+	if len(written) == 0 || len(w.scope.pending) == 0 {
 		return
 	}
 	later := operands(rest...)
 	if s.Kind == types.For {
 		later = append(later, operands(s)...) // each round follows the writes of the one before
 	}
+	used := w.uses(later...)
 	for _, l := range w.scope.pending {
-		if !w.reads(l.Value).meets(written) || w.uses(later...)[l] == 0 {
+		if used[l] == 0 || !w.reads(l.Value).meets(written) {
 			continue
 		}
 		switch {

@@ -168,7 +168,8 @@ func (p *parser) acceptRef() bool { return p.modular && p.peek(1).kind == tName 
 
 // Routine = ("macro" | "procedure" | "archetype") Name "(" [Parameter {"," Parameter}] ")" Variables Body
 func (p *parser) routine() *Routine {
-	from, kind := p.at, p.next().text
+	from := p.at
+	kind := p.next().text
 	r := &Routine{Name: p.name()}
 	p.note(&r.Notes, from, from)
 	p.expect("(")
