@@ -47,7 +47,23 @@ func pickByLength[T any](short, inLongRun T) T {
 	return short
 }
 
+// together lets a short test run beside the others. A long one judges timing, so it runs alone.
+func together(t *testing.T) {
+	if *long == 0 {
+		t.Parallel()
+	}
+}
+
+// inLayouts runs a test in the layout that is given, or with -long in both.
+func inLayouts(t *testing.T, short string, test func(t *testing.T, layout string)) {
+	together(t)
+	for _, layout := range pickByLength([]string{short}, []string{"host", "node"}) {
+		t.Run(layout, func(t *testing.T) { test(t, layout) })
+	}
+}
+
 func TestFaults(t *testing.T) {
+	together(t)
 	for _, layout := range []string{"node", "host"} {
 		t.Run(layout, func(t *testing.T) {
 			t.Parallel()
@@ -116,8 +132,10 @@ func watchLateness(t *testing.T) *atomic.Int64 {
 // newTrial gives the cluster its clients. If the test fails, their record is saved.
 func newTrial(c *cluster) *trial {
 	r := &trial{cluster: c, load: newLoad(c), lost: map[int]bool{}}
+	lateness := watchLateness(c.t)
 	c.t.Cleanup(func() {
 		if r.load.stop(); c.t.Failed() {
+			c.t.Logf("the audit itself overslept by up to %v", time.Duration(lateness.Load()).Round(time.Millisecond))
 			r.save()
 		}
 	})
@@ -135,6 +153,40 @@ func (r *trial) conclude() {
 		count[o.outcome()]++
 	}
 	r.t.Logf("%d faults, %d ops: %d answered, %d refused, %d unknown", r.inflicted, len(r.load.ops), count[answered], count[refused], count[unknown])
+}
+
+// finish judges the record, stops the cluster, and requires a verdict on its recording that fits.
+func (r *trial) finish(fits func(verdict) bool, options ...string) {
+	r.conclude()
+	r.end(syscall.SIGINT, r.all()...)
+	r.mustVerify(fits, options...)
+}
+
+func (c *cluster) mustVerify(fits func(verdict) bool, options ...string) {
+	v := c.verify(options...)
+	if c.t.Logf("verify: %s on %d events", v.Result, v.Events); !fits(v) {
+		c.t.Errorf("verify exited with %d: %s", v.code, v.text)
+	}
+}
+
+func passes(v verdict) bool { return v.Result == "pass" && v.code == 0 && v.Events > 0 }
+
+func hasGaps(v verdict) bool { return v.Result == "gaps" && v.code == 3 }
+
+func lostNothing(v verdict) bool { return v.onlyGaps(deleted) }
+
+// eventually waits a minute for complain to return nothing, and says how long that took.
+func (c *cluster) eventually(complain func() string) time.Duration {
+	c.t.Helper()
+	for from := now(); ; time.Sleep(100 * time.Millisecond) {
+		complaint := complain()
+		if complaint == "" {
+			return now() - from
+		}
+		if c.reap(); now() > from+time.Minute {
+			c.t.Fatalf("for a minute until %.3f: %s", now().Seconds(), complaint)
+		}
+	}
 }
 
 // blame reports each promise that the record breaks.

@@ -27,6 +27,7 @@ type load struct {
 	c       *cluster
 	polite  bool          // clients wait for every answer, follow each MOVED and ask no other node
 	values  func() string // replaces the usual mix of values
+	full    atomic.Bool   // writes that add data may get OOM, so a delete shows that a group serves
 	unique  atomic.Int64
 	stopped atomic.Bool
 	wg      sync.WaitGroup
@@ -34,6 +35,7 @@ type load struct {
 	mu       sync.Mutex
 	ops      []op
 	cells    [][]string        // by group; the last two are in use
+	private  [][]string        // by group: cells that have one writer
 	wear     map[string]int    // by cell
 	open     map[string]int    // by cell: writes in flight or of unknown outcome
 	seen     map[string]string // by key: a value that it had lately
@@ -42,6 +44,7 @@ type load struct {
 
 func newLoad(c *cluster) *load {
 	l := &load{c: c, wear: map[string]int{}, open: map[string]int{}, seen: map[string]string{}}
+	l.private = make([][]string, c.groups)
 	for g := range c.groups {
 		l.cells = append(l.cells, []string{l.newTag("cell", g), l.newTag("cell", g)})
 		l.receipts = append(l.receipts, l.newTag("receipt", g))
@@ -49,7 +52,7 @@ func newLoad(c *cluster) *load {
 	return l
 }
 
-// start runs five clients for each group, and one that asks all its nodes.
+// start runs five clients for each group, one that asks all its nodes, and one that sends bursts.
 func (l *load) start(think time.Duration) {
 	l.stopped.Store(false)
 	for g := range l.c.groups {
@@ -62,6 +65,7 @@ func (l *load) start(think time.Duration) {
 		}
 		if !l.polite {
 			l.wg.Go(func() { l.snoop(g) })
+			l.wg.Go(func() { l.burster(g, think) })
 		}
 	}
 }
@@ -299,7 +303,11 @@ func (l *load) served(nodes []node, within time.Duration) bool {
 	for end := now() + within; now() < end; {
 		for _, n := range nodes {
 			l.wg.Go(func() {
-				if l.ask(n, patient, l.receipt(n.Group)).reply == "+OK" {
+				command, want := l.receipt(n.Group), "+OK"
+				if l.full.Load() {
+					command, want = []string{"DEL", command[1]}, ":0"
+				}
+				if l.ask(n, patient, command).reply == want {
 					select {
 					case ok <- struct{}{}:
 					default:
@@ -332,7 +340,7 @@ func (l *load) readBack() error {
 		for keys := range slices.Chunk(slices.Collect(maps.Keys(receipts[g])), 500) {
 			reads = append(reads, append([]string{"MGET"}, keys...))
 		}
-		for _, tag := range cells {
+		for _, tag := range slices.Concat(cells, l.private[g]) {
 			reads = append(reads, readAll(tag))
 		}
 		target := l.c.members(g)[0]

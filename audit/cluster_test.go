@@ -14,7 +14,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -28,6 +27,7 @@ const design = "../designs/kv"
 type node struct {
 	ID, Group, Host int
 	Role, Addr      string
+	Admin, Problem  string
 	Serving, Unsure bool
 	DataDir         string `json:"data_dir"`
 	Vars            struct{ Term int }
@@ -40,6 +40,7 @@ type host struct {
 	folder string // its copy of the cluster's folder
 	data   string
 	routes []string
+	wrap   []string      // a command that starts it, such as `env`
 	cmd    *exec.Cmd     // nil while it is down
 	exited chan struct{} // closed when cmd has ended
 	paused time.Duration // since when, or 0
@@ -57,6 +58,7 @@ type cluster struct {
 	slots     [16384]int // each slot's group
 	net       network
 	stopped   []span
+	memoryMiB int // each host's budget, if the test checks it
 }
 
 func must(t *testing.T, err error) {
@@ -66,32 +68,13 @@ func must(t *testing.T, err error) {
 	}
 }
 
-var portBlocks atomic.Int64
-
-// freePorts returns the first of n ports that nothing listens on.
-func freePorts(t *testing.T, n int) int {
-next:
-	for range 10 {
-		first := *firstPort + n*(int(portBlocks.Add(1))%(500/n))
-		for port := first; port < first+n; port++ {
-			l, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
-			if err != nil {
-				continue next
-			}
-			must(t, l.Close())
-		}
-		return first
-	}
-	t.Fatal("no free ports; try another -port")
-	return 0
-}
-
 // recipe is how a cluster is made.
 type recipe struct {
 	tool, design string // today's, if empty
 	layout       string
 	groups       int
 	options      []string // for `up`
+	memoryMiB    int      // each host's budget, which its resident size must never pass
 	direct       bool     // no relays: they would be the bottleneck of a heavy load
 	password     string   // with one, clients and peers use TLS too
 }
@@ -111,13 +94,25 @@ func (r recipe) empty(t *testing.T) *cluster {
 	return c
 }
 
+// ports is how many the cluster can need: one for each node, and two for each host.
+func (r recipe) ports() int {
+	if r.layout == "node" {
+		return 15 * r.groups
+	}
+	return 5*r.groups + 2*max(5, r.groups)
+}
+
 func (r recipe) create(t *testing.T) *cluster {
+	port := freePorts(t, r.ports())
 	c := r.empty(t)
+	if c.memoryMiB = r.memoryMiB; r.memoryMiB > 0 {
+		r.options = append(slices.Clone(r.options), "--memory", strconv.Itoa(r.memoryMiB))
+	}
 	if r.password != "" {
 		r.options = append(slices.Clone(r.options), "--password", r.password, "--tls", "clients,peers")
 	}
 	out, err := c.instep(append([]string{"up", cmp.Or(r.design, design), "--unchecked", "--layout", r.layout,
-		"--groups", strconv.Itoa(r.groups), "--port", strconv.Itoa(freePorts(t, max(100, 6*r.groups)))}, r.options...)...)
+		"--groups", strconv.Itoa(r.groups), "--port", strconv.Itoa(port)}, r.options...)...)
 	if err == nil {
 		c.nodes = c.status()
 	}
@@ -240,7 +235,8 @@ func (c *cluster) start(hosts ...int) {
 		}
 		log, err := os.OpenFile(filepath.Join(c.dir, "logs", fmt.Sprintf("host-%d.log", i)), os.O_APPEND|os.O_WRONLY|os.O_CREATE, 0o600)
 		must(c.t, err)
-		cmd := exec.Command(filepath.Join(h.folder, "bin", "node"), append([]string{"host", "--dir", h.folder, "--id", strconv.Itoa(i)}, h.routes...)...)
+		words := slices.Concat(h.wrap, []string{filepath.Join(h.folder, "bin", "node"), "host", "--dir", h.folder, "--id", strconv.Itoa(i)}, h.routes)
+		cmd := exec.Command(words[0], words[1:]...)
 		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		must(c.t, cmd.Start())
 		must(c.t, log.Close())
@@ -271,6 +267,7 @@ func (c *cluster) end(signal syscall.Signal, hosts ...int) { c.signal(signal, ho
 // signal signals the hosts. Its result waits until they are gone.
 func (c *cluster) signal(signal syscall.Signal, hosts ...int) (wait func()) {
 	c.reap()
+	c.checkPeakMemory(hosts...)
 	for _, i := range hosts {
 		if h := c.hosts[i]; h.cmd != nil {
 			_ = h.cmd.Process.Signal(signal)

@@ -40,6 +40,11 @@ func TestDoctoredRecords(t *testing.T) {
 	for _, c := range []struct{ name, legal, old, new, promise string }{
 		{"lost write", "1 SET {receipt}1 x -> +OK; 2 MGET {receipt}1 -> *$x|", "*$x", "*_", durable},
 		{"applied after MOVED", "1 SET {receipt}1 x -> -MOVED 1 a; 2 MGET {receipt}1 -> *_|", "*_", "*$x", neverApplied},
+		{"applied after OOM", "1 SET {receipt}1 x -> -OOM no; 2 MGET {receipt}1 -> *_|", "*_", "*$x", neverApplied},
+		{"lost delete", "1 SET {receipt}1 x -> +OK; 1 DEL {receipt}1 -> :1; 2 MGET {receipt}1 -> *_|", "*_", "*$x", durable},
+		{"OOM for a read", "1 GET {t}a -> _", "-> _", "-> -OOM no", roomless},
+		{"OOM for a delete", "1 DEL {t}a -> :0", ":0", "-OOM no", roomless},
+		{"OOM for a retry", "1 ONCE {t}a 0 i INCR {t}a -> :1; 2 ONCE {t}a 0 j INCR {t}a -> -OOM no", "0 j", "0 i", roomless},
 		{"never read back", "1 SET {receipt}1 x -> ; 2 MGET {receipt}1 -> *_|", "*_|", "", decided},
 		{"stale read", "1 SET {t}a x -> +OK; 1 SET {t}a y -> +OK; 2 GET {t}a -> $y", "$y", "$x", linearizable},
 		{"stale refusal", "1 SET {t}a x -> +OK; 1 DEL {t}a -> :1; 2 SETNX {t}a y -> :1", "y -> :1", "y -> :0", linearizable},

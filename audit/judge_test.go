@@ -20,6 +20,7 @@ const (
 	redirected   = "every write after MOVED gets MOVED too"
 	noMajority   = "nodes without a sure majority serve nothing"
 	prompt       = "answers come within 2 s"
+	roomless     = "a read, a delete or the retry of an applied ONCE never gets OOM"
 	decided      = "the checker reached a verdict"
 )
 
@@ -40,21 +41,27 @@ type span struct {
 type record struct {
 	ops     []op
 	barred  []span // these nodes have no majority
-	stopped []span // these nodes were paused
+	stopped []span // these nodes were paused, or overloaded on purpose
 }
 
 type finding struct{ promise, detail string }
 
 func judge(r record) []finding {
-	return slices.Concat(judgeReceipts(r), judgeCells(r), judgeRedirects(r), judgeBarred(r), judgeDelays(r))
+	return slices.Concat(judgeReceipts(r), judgeCells(r), judgeRedirects(r), judgeBarred(r), judgeDelays(r), judgeOOM(r))
 }
 
 // A receipt is a key that is written by one attempt only, so nothing can hide its fate.
+// Only one that was acknowledged is ever deleted.
 func (o op) onReceipts() bool { return strings.HasPrefix(o.args[1], "{receipt") }
 
 func judgeReceipts(r record) (found []finding) {
-	last := map[string]string{}
+	last, deletes := map[string]string{}, map[string]outcome{}
 	for _, o := range r.ops {
+		if o.onReceipts() && o.args[0] == "DEL" && o.outcome() != refused {
+			for _, key := range o.args[1:] {
+				deletes[key] = o.outcome()
+			}
+		}
 		if o.onReceipts() && o.args[0] == "MGET" && strings.HasPrefix(o.reply, "*") {
 			for i, value := range elements(o.reply) {
 				last[o.args[1+i]] = value
@@ -67,9 +74,14 @@ func judgeReceipts(r record) (found []finding) {
 		}
 		got := last[o.args[1]]
 		there, promise := got == "$"+o.args[2], ""
+		deletion, isDeleted := deletes[o.args[1]]
 		switch {
 		case got == "":
 			promise = decided
+		case isDeleted && got == null:
+			continue
+		case isDeleted && deletion == answered:
+			promise = durable
 		case o.outcome() == refused && got != null:
 			promise = neverApplied
 		case o.outcome() == answered && o.reply != "+OK", !there && got != null:
@@ -129,6 +141,25 @@ func judgeRedirects(r record) (found []finding) {
 				f.promise = redirected
 			}
 			found = append(found, f)
+		}
+	}
+	return found
+}
+
+func (o op) gotOOM() bool { return strings.HasPrefix(o.reply, "-OOM ") }
+
+// judgeOOM takes an id for applied once an attempt has its result, or if one that comes earlier on the connection gets it.
+func judgeOOM(r record) (found []finding) {
+	applied := map[string][]op{}
+	for _, o := range r.ops {
+		if o.args[0] == "ONCE" && o.outcome() == answered {
+			applied[o.args[3]] = append(applied[o.args[3]], o)
+		}
+	}
+	for _, o := range r.ops {
+		before := func(first op) bool { return first.done < o.call || first.conn == o.conn && first.done < o.done }
+		if o.gotOOM() && (o.isRead() || o.args[0] == "DEL" || o.args[0] == "ONCE" && slices.ContainsFunc(applied[o.args[3]], before)) {
+			found = append(found, finding{roomless, o.String()})
 		}
 	}
 	return found

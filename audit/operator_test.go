@@ -137,8 +137,9 @@ func (j *job) mustFail(t *testing.T, why string) {
 
 // planCluster creates a cluster of five machines, each with one host and its own folder.
 func planCluster(t *testing.T) *cluster {
+	port := freePorts(t, 10)
 	c := recipe{groups: 2, password: fmt.Sprint("p", rand.Uint64())}.empty(t)
-	plan := fmt.Sprintf("groups = %d\nlayout = 'host'\nhosts = 1\nport = %d\npassword = %q\n", c.groups, freePorts(t, 100), c.access.password)
+	plan := fmt.Sprintf("groups = %d\nlayout = 'host'\nhosts = 1\nport = %d\npassword = %q\n", c.groups, port, c.access.password)
 	for i := range 5 {
 		plan += fmt.Sprintf("[[machine]]\nname = 'm%d'\naddress = %q\n", i, machineAddress(i))
 	}

@@ -73,6 +73,7 @@ func (w *diskWatch) look(c *cluster) {
 
 // Past its retention a log is written over old segments. Kills then lose nothing, and verdicts stay true.
 func TestReusedSegments(t *testing.T) {
+	together(t)
 	type variant struct {
 		name    string
 		retain  int64 // MiB
@@ -147,6 +148,7 @@ func TestReusedSegments(t *testing.T) {
 
 // A check gives a verdict even if its hosts write a whole retention while it runs.
 func TestOutrunChecks(t *testing.T) {
+	together(t)
 	c := recipe{layout: "host", groups: 2, options: []string{"--retain", "4"}, direct: true}.create(t)
 	j := c.startTraffic(pickByLength(3*time.Second, 20*time.Second), "--threads 2 --connections 8 --keys 500 --writes 0.8 --rate "+pickByLength("40000", "150000"))
 	results := map[string]int{}

@@ -41,6 +41,7 @@ func flip(b []byte, at int) []byte {
 
 // An edited or shortened log is never a pass, whether its host stopped or was killed.
 func TestTamperedLogs(t *testing.T) {
+	together(t)
 	for name, signal := range map[string]syscall.Signal{"stopped": syscall.SIGINT, "killed": syscall.SIGKILL} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, "node", 1)

@@ -21,6 +21,7 @@ func largeValue() string {
 
 // Large values in a large table read back exactly, through checkpoints, kills and snapshots to wiped nodes.
 func TestLargeValues(t *testing.T) {
+	together(t)
 	for _, layout := range pickByLength([]string{"host"}, []string{"host", "node"}) {
 		t.Run(layout, func(t *testing.T) {
 			// The small retention makes checkpoints frequent.
