@@ -67,44 +67,47 @@ func TestFaults(t *testing.T) {
 	for _, layout := range []string{"node", "host"} {
 		t.Run(layout, func(t *testing.T) {
 			t.Parallel()
+			if *long == 0 {
+				t.Run("processes", func(t *testing.T) { audit(t, layout, (*trial).auditProcesses) })
+				t.Run("disks", func(t *testing.T) { audit(t, layout, (*trial).auditDisks) })
+				return
+			}
 			end := now() + *long
 			for round := 1; round == 1 || now() < end; round++ {
-				t.Run(fmt.Sprint(round), func(t *testing.T) { audit(t, layout) })
+				t.Run(fmt.Sprint(round), func(t *testing.T) { audit(t, layout, (*trial).auditProcesses, (*trial).auditDisks) })
 			}
 		})
 	}
 }
 
-// audit puts a new cluster through every fault, in a random order, and judges the record.
-func audit(t *testing.T, layout string) {
-	c := newCluster(t, layout, pickByLength(2, 3))
-	r := newTrial(c)
-	lateness := watchLateness(t)
-
-	r.inflictAll(processFaults, 1)
-	whole := c.verify("--lost=-1")
-	if whole.Result != "pass" || whole.code != 0 || whole.Events == 0 {
-		t.Errorf("after kills, pauses and cuts, verify exited with %d: %s", whole.code, whole.text)
+// audit puts a new cluster through the parts, and judges the record.
+func audit(t *testing.T, layout string, parts ...func(*trial)) {
+	together(t)
+	r := newTrial(newCluster(t, layout, pickByLength(2, 3)))
+	for _, part := range parts {
+		part(r)
 	}
-	r.inflictAll(diskFaults, 1)
-	c.end(syscall.SIGINT, c.all()...)
-	lost := strings.ReplaceAll(strings.Trim(fmt.Sprint(slices.Sorted(maps.Keys(r.lost))), "[]"), " ", ",")
-	gaps := c.verify("--lost", lost)
-	if gaps.Result != "gaps" || gaps.code != 3 {
-		t.Errorf("after hosts %s lost disks, verify exited with %d: %s", lost, gaps.code, gaps.text)
-	}
-	if v := c.verify("--lost=-1"); v.Result != "fail" || v.code != 1 {
-		t.Errorf("told that no disk was lost, verify exited with %d: %s", v.code, v.text)
-	}
-	t.Logf("verify: %s on %d events, then %s on %d", whole.Result, whole.Events, gaps.Result, gaps.Events)
-	c.mend("a stop")
-	r.inflictAll(damageFaults, 1)
 	must(t, r.load.readBack())
-	c.end(syscall.SIGINT, c.all()...)
+	r.end(syscall.SIGINT, r.all()...)
 
-	rec := record{r.load.ops, r.barred, c.stopped}
-	r.report(rec, time.Duration(lateness.Load()))
+	rec := record{r.load.ops, r.barred, r.stopped}
+	r.report(rec)
 	doctorRealRecord(t, rec)
+}
+
+func (r *trial) auditProcesses() {
+	r.inflictAll(processFaults, 1)
+	r.mustVerify(passes, "--lost=-1")
+}
+
+func (r *trial) auditDisks() {
+	r.inflictAll(diskFaults, 1)
+	r.end(syscall.SIGINT, r.all()...)
+	lost := strings.ReplaceAll(strings.Trim(fmt.Sprint(slices.Sorted(maps.Keys(r.lost))), "[]"), " ", ",")
+	r.mustVerify(hasGaps, "--lost", lost)
+	r.mustVerify(func(v verdict) bool { return v.Result == "fail" && v.code == 1 }, "--lost=-1")
+	r.mend("a stop")
+	r.inflictAll(damageFaults, 1)
 }
 
 // inflictAll runs the clients through every fault, some number of times, in a random order.
@@ -132,10 +135,10 @@ func watchLateness(t *testing.T) *atomic.Int64 {
 // newTrial gives the cluster its clients. If the test fails, their record is saved.
 func newTrial(c *cluster) *trial {
 	r := &trial{cluster: c, load: newLoad(c), lost: map[int]bool{}}
-	lateness := watchLateness(c.t)
+	r.lateness = watchLateness(c.t)
 	c.t.Cleanup(func() {
 		if r.load.stop(); c.t.Failed() {
-			c.t.Logf("the audit itself overslept by up to %v", time.Duration(lateness.Load()).Round(time.Millisecond))
+			c.t.Logf("the audit itself overslept by up to %v", time.Duration(r.lateness.Load()).Round(time.Millisecond))
 			r.save()
 		}
 	})
@@ -163,6 +166,7 @@ func (r *trial) finish(fits func(verdict) bool, options ...string) {
 }
 
 func (c *cluster) mustVerify(fits func(verdict) bool, options ...string) {
+	c.t.Helper()
 	v := c.verify(options...)
 	if c.t.Logf("verify: %s on %d events", v.Result, v.Events); !fits(v) {
 		c.t.Errorf("verify exited with %d: %s", v.code, v.text)
@@ -206,7 +210,7 @@ func (r *trial) blame(rec record) {
 	}
 }
 
-func (r *trial) report(rec record, lateness time.Duration) {
+func (r *trial) report(rec record) {
 	t := r.t
 	timing := pickByLength(t.Logf, t.Errorf)
 	r.blame(rec)
@@ -252,7 +256,7 @@ func (r *trial) report(rec record, lateness time.Duration) {
 	t.Logf("%d faults, %d ops: %v", r.inflicted, len(rec.ops), count)
 	t.Logf("refusals other than MOVED: %v", refusals)
 	t.Logf("failovers: %v; longest wait for an answer: %v", failovers, slowest.Round(time.Millisecond))
-	t.Logf("the audit itself overslept by up to %v; load average %.5s", lateness.Round(time.Millisecond), loadavg)
+	t.Logf("the audit itself overslept by up to %v; load average %.5s", time.Duration(r.lateness.Load()).Round(time.Millisecond), loadavg)
 }
 
 // save leaves the faults and the ops in the cluster's folder.

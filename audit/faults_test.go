@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -18,7 +19,8 @@ type trial struct {
 	failovers []span
 	diary     []string
 	inflicted int
-	lost      map[int]bool // hosts that lost a disk or a witness
+	lateness  *atomic.Int64 // see watchLateness
+	lost      map[int]bool  // hosts that lost a disk or a witness
 
 	// The current fault:
 	name  string

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -101,7 +102,7 @@ func TestSplitAndUnsplit(t *testing.T) {
 				r := newTrial(recipe{layout: layout, groups: 2, options: options}.create(t))
 				r.load.start(pickByLength(20*time.Millisecond, 2*time.Millisecond))
 				for range pickByLength(2, 20) {
-					r.deepPipeline(rand.N(r.groups))
+					r.eventually(func() string { return r.deepPipeline(rand.N(r.groups)) })
 				}
 				r.load.stop()
 				r.inflictAll(pickByLength([]fault{kills[1], processFaults[3], processFaults[4], {"storm", (*trial).storm}}, processFaults), 1)
@@ -112,7 +113,7 @@ func TestSplitAndUnsplit(t *testing.T) {
 }
 
 // deepPipeline sends one long pipeline. Nobody else writes its cell, so the model gives every reply.
-func (r *trial) deepPipeline(group int) {
+func (r *trial) deepPipeline(group int) (cutShort string) {
 	tag := r.load.newTag("deep", group)
 	var commands [][]string
 	for len(commands) < pickByLength(1000, 3000) {
@@ -124,11 +125,11 @@ func (r *trial) deepPipeline(group int) {
 	state := emptyCell
 	for i, o := range c.pipeline(group, time.Minute, commands...) {
 		if o.outcome() != answered {
-			r.t.Logf("a deep pipeline was cut short at command %d: %v", i, o)
-			return
+			return fmt.Sprintf("a deep pipeline was cut short at command %d: %v", i, o)
 		}
 		if want := state.apply(o.args); o.reply != want {
 			r.t.Fatalf("broken: %s\ncommand %d of a pipeline: %v, and not %q", linearizable, i, o, want)
 		}
 	}
+	return ""
 }

@@ -56,6 +56,15 @@ func (c *cluster) checkpoints(h int) (byNode [][]string) {
 	return byNode
 }
 
+func (c *cluster) newestCheckpoints(hosts ...int) (newest []string) {
+	for _, h := range hosts {
+		for _, paths := range c.checkpoints(h) {
+			newest = append(newest, paths[len(paths)-1])
+		}
+	}
+	return newest
+}
+
 var bootLine = regexp.MustCompile(`msg=booted .*nodes=(\d+) state=(\w+)`)
 
 // boots counts the nodes that have booted in each state, by a host's messages.
@@ -166,30 +175,29 @@ func TestRotUnderLoad(t *testing.T) {
 				undo = append(undo, rot(t, path, offsets[h]))
 			}
 		}
-		live := func(damage func(*trial)) func(*trial) {
+		// live takes damage that returns the checkpoints which the scrub must replace.
+		live := func(damage func() []string) func(*trial) {
 			return func(r *trial) {
 				r.end(syscall.SIGINT, r.all()...) // Every node now has a checkpoint, and the next is far off.
 				r.mend("a stop")
-				var newest []string
-				for _, h := range r.h {
-					for _, paths := range r.checkpoints(h) {
-						newest = append(newest, paths[len(paths)-1])
-					}
-				}
-				damage(r)
-				r.awaitScrub(newest)
+				r.awaitScrub(damage())
 				r.kill(r.all()...)
 				r.mustBootIntact(func(int) int { return 0 })
 			}
 		}
 		r.inflictAll([]fault{
-			{"a checkpoint rots under each running host", live(func(r *trial) {
+			{"a checkpoint rots under each running host", live(func() (rotten []string) {
 				for _, h := range r.h {
-					paths := pick(r.checkpoints(h)...)
-					undo = append(undo, rotAnywhere(t, paths[len(paths)-1]))
+					path := pick(r.newestCheckpoints(h)...)
+					rotten = append(rotten, path)
+					undo = append(undo, rotAnywhere(t, path))
 				}
+				return rotten
 			})},
-			{"the log rots under each running host", live(func(r *trial) { rotLogs(r.h, func() {}) })},
+			{"the log rots under each running host", live(func() (outdated []string) {
+				rotLogs(r.h, func() { outdated = r.newestCheckpoints(r.h...) })
+				return outdated
+			})},
 			{"the logs of two stopped hosts rot", func(r *trial) { rotLogs(r.h[:2], func() { r.kill(r.h...) }) }},
 		}, pickByLength(1, 3))
 		r.conclude()
@@ -208,8 +216,8 @@ func (r *trial) awaitScrub(newest []string) {
 			if r.metric(h, "instep_rotten_files_total") < 1 {
 				return fmt.Sprintf("%s: host %d has found no rot", r.name, h)
 			}
-			for _, paths := range r.checkpoints(h) {
-				if last := paths[len(paths)-1]; slices.Contains(newest, last) {
+			for _, last := range r.newestCheckpoints(h) {
+				if slices.Contains(newest, last) {
 					return fmt.Sprintf("%s: %s is still its node's newest checkpoint", r.name, last)
 				}
 			}

@@ -52,7 +52,6 @@ func TestThreeWithTLS(t *testing.T) {
 	for _, layout := range pickByLength([]string{"host"}, []string{"host", "node"}) {
 		t.Run(layout, func(t *testing.T) {
 			r := newTrial(recipe{layout: layout, groups: 2, options: []string{"--replicas", "3"}, password: fmt.Sprint("p", rand.Uint64())}.create(t))
-			lateness := watchLateness(t)
 			r.inflictAll(processFaultsOfThree, pickByLength(1, 3))
 			if v := r.verify("--lost=-1"); v.Result != "pass" || v.code != 0 || v.Events == 0 {
 				t.Errorf("after kills, pauses and cuts, verify exited with %d: %s", v.code, v.text)
@@ -63,7 +62,7 @@ func TestThreeWithTLS(t *testing.T) {
 			if v := r.verify(); v.Result != "gaps" || v.code != 3 {
 				t.Errorf("after disks were lost, verify exited with %d: %s", v.code, v.text)
 			}
-			r.report(record{r.load.ops, r.barred, r.stopped}, time.Duration(lateness.Load()))
+			r.report(record{r.load.ops, r.barred, r.stopped})
 		})
 	}
 }
