@@ -70,6 +70,12 @@ func TestFaults(t *testing.T) {
 			if *long == 0 {
 				t.Run("processes", func(t *testing.T) { audit(t, layout, (*trial).auditProcesses) })
 				t.Run("disks", func(t *testing.T) { audit(t, layout, (*trial).auditDisks) })
+				t.Run("restart", func(t *testing.T) {
+					together(t)
+					r := newTrial(recipe{layout: layout, groups: 2, options: []string{"--replicas", "3"}}.create(t))
+					r.inflictAll([]fault{rollingRestart}, 1)
+					r.finish(passes, "--lost=-1")
+				})
 				return
 			}
 			end := now() + *long
@@ -96,7 +102,7 @@ func audit(t *testing.T, layout string, parts ...func(*trial)) {
 }
 
 func (r *trial) auditProcesses() {
-	r.inflictAll(processFaults, 1)
+	r.inflictAll(pickByLength(processFaults, append(slices.Clone(processFaults), rollingRestart)), 1)
 	r.mustVerify(passes, "--lost=-1")
 }
 

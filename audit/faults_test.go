@@ -60,14 +60,16 @@ var processFaults = []fault{
 	}},
 	{"take three away", takeAway(3)},
 	{"kill all", killAll(3)},
-	{"restart all in turn", func(r *trial) {
-		from := now()
-		if out, err := r.instep("restart"); err != nil {
-			r.t.Errorf("restart, from %.4f: %v: %s", from.Seconds(), err, out)
-		}
-	}},
 	{"storm", (*trial).storm},
 }
+
+// rollingRestart takes 20 s for each node of a group, since some clients never stop asking it.
+var rollingRestart = fault{"restart all in turn", func(r *trial) {
+	from := now()
+	if out, err := r.instep("restart"); err != nil {
+		r.t.Errorf("restart, from %.4f: %v: %s", from.Seconds(), err, out)
+	}
+}}
 
 // Faults that lose a disk's contents, or the proof that it is current.
 var diskFaults = []fault{

@@ -12,8 +12,8 @@ import (
 	"time"
 )
 
-// fewSeconds is how soon every host learns of a dead node.
-const fewSeconds = 6 * time.Second
+// newsLimit is how soon every host learns of a dead node.
+const newsLimit = 6 * time.Second
 
 // text returns a node's reply to a command whose reply is one long string.
 func text(n node, command string) string {
@@ -66,7 +66,7 @@ func (r *trial) mustTellOfNodes(roles map[int]string) {
 		}
 		return ""
 	})
-	if took > fewSeconds {
+	if took > newsLimit {
 		pickByLength(r.t.Logf, r.t.Errorf)("broken: every host learns of a dead node within a few seconds\n%s: %v", r.name, took)
 	}
 	r.eventually(func() string {

@@ -123,9 +123,20 @@ type nodeStatus struct {
 
 func (c *cluster) status() []nodeStatus {
 	c.t.Helper()
-	var s struct{ Nodes []nodeStatus }
-	out, _ := exec.Command(tool, "status", "--json", "--dir", c.Dir).Output() // it exits with 3 while a group does not serve
+	var s struct {
+		Groups, Serving int
+		Nodes           []nodeStatus
+	}
+	cmd := exec.Command(tool, "status", "--json", "--dir", c.Dir)
+	out, err := cmd.Output()
 	must(c.t, json.Unmarshal(out, &s))
+	want := 0
+	if s.Serving < s.Groups {
+		want = 3
+	}
+	if cmd.ProcessState.ExitCode() != want {
+		c.t.Fatalf("instep status: %v, and not exit code %d\n%s", err, want, out)
+	}
 	return s.Nodes
 }
 

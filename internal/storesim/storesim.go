@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"instep/internal/chaos/history"
@@ -148,15 +149,17 @@ func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
 		text, _ := json.MarshalIndent(checked.FirstBad, "", "  ")
 		return result, fmt.Errorf("the recording fails: %s", text)
 	}
-	if result.Gaps && options.Retain == keepAll && diskSize == 0 && len(nemesis.Losses) == 0 && !onlyDeletions(checked, nemesis) {
+	// A host deletes old segments to keep within its retention or a small disk, or to start on a full one.
+	mayDelete := options.Retain != keepAll || diskSize != 0 || nemesis.Counts[sim.FullDisk] > 0
+	if result.Gaps && len(nemesis.Losses) == 0 && (!mayDelete || !onlyDeletions(checked)) {
 		return result, fmt.Errorf("the recording has gaps that nothing accounts for: %+v", checked.Gaps)
 	}
 	return result, nil
 }
 
-// onlyDeletions reports whether all the gaps can be old segments, which a host deletes to start on a full disk.
-func onlyDeletions(checked *verify.Result, nemesis *sim.Nemesis) bool {
-	return nemesis.Counts[sim.FullDisk] > 0 && !slices.ContainsFunc(checked.Gaps, func(g verify.Gap) bool { return g.Lost })
+// onlyDeletions reports whether all the gaps are old segments that their hosts have deleted.
+func onlyDeletions(checked *verify.Result) bool {
+	return !slices.ContainsFunc(checked.Gaps, func(g verify.Gap) bool { return g.Lost || !strings.Contains(g.Reason, "deleted before") })
 }
 
 // frontends gives a host the front ends of its ports.
