@@ -14,6 +14,7 @@ func TestIdleConnections(t *testing.T) {
 	inLayouts(t, "node", func(t *testing.T, layout string) {
 		const descriptors = 256
 		r := newTrial(recipe{layout: layout, groups: 1, options: []string{"--retain", "4"}}.create(t))
+		r.atHome = true
 		r.end(syscall.SIGINT, r.all()...)
 		for _, h := range r.hosts {
 			h.wrap = []string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, descriptors), "sh"}

@@ -19,6 +19,7 @@ type trial struct {
 	failovers []span
 	diary     []string
 	inflicted int
+	atHome    bool          // each fault waits until no leader has yet to hand back to its group's first node
 	lateness  *atomic.Int64 // see watchLateness
 	lost      map[int]bool  // hosts that lost a disk or a witness
 
@@ -179,6 +180,14 @@ func (r *trial) inflict(f fault) {
 	r.name, r.group, r.h = f.name, rand.N(r.groups), nil
 	time.Sleep(rand.N(500 * time.Millisecond))
 	nodes := r.mend("a quiet time")
+	if r.atHome {
+		r.eventually(func() string {
+			if nodes = r.mend("a quiet time"); !nodes[r.members(r.group)[0].ID].Serving {
+				return "the group's first node does not lead"
+			}
+			return ""
+		})
+	}
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	for _, n := range nodes {
 		if n.Group == r.group && n.Role == "leader" {

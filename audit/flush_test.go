@@ -155,6 +155,7 @@ func (r *trial) failFlushes(v *thinVolume, failing []int) {
 		r.mustEnd(failing[0], "a kill")
 	}
 	v.restore()
+	r.startDespiteOldErrors(failing)
 	r.mend(r.name)
 	if r.boots(failing[0])["intact"] > intact {
 		r.t.Errorf("%s: host %d booted intact after a failed flush", r.name, failing[0])
@@ -166,4 +167,24 @@ func (r *trial) failFlushes(v *thinVolume, failing []int) {
 		dropCache(r.t, r.hosts[h].data)
 	}
 	r.mustBootIntact(func(int) int { return 0 })
+}
+
+// startDespiteOldErrors starts hosts, and again if one fails. The kernel tells a new process
+// of a failed write that the killed one never heard of, so that its first flush can fail too.
+func (r *trial) startDespiteOldErrors(hosts []int) {
+	for _, h := range hosts {
+		r.start(h)
+		for deadline, starts := now()+time.Minute, 1; r.status()[r.nodesOn(h)[0]].Vars.Term == 0; {
+			select {
+			case <-r.hosts[h].exited:
+				r.note("host %d exited with %d", h, r.mustEnd(h, "its end"))
+				r.start(h)
+				starts++
+			case <-time.After(20 * time.Millisecond):
+			}
+			if starts > 3 || now() > deadline {
+				r.t.Fatalf("%s: host %d has not booted in %d starts", r.name, h, starts)
+			}
+		}
+	}
 }

@@ -105,6 +105,8 @@ func (f *flood) stop() {
 func TestOverload(t *testing.T) {
 	inLayouts(t, "node", func(t *testing.T, layout string) {
 		r := newTrial(recipe{layout: layout, groups: 1, memoryMiB: 384, options: []string{"--retain", "64"}, direct: true}.create(t))
+		r.atHome = true
+		follow := r.startVerify("--follow")
 		r.inflictAll([]fault{{"overload, and then a follower is wiped", func(r *trial) {
 			f := r.startFlood(pickByLength(8, 24), 4, 1<<20)
 			f.await(pickByLength[int64](100, 1000))
@@ -122,6 +124,7 @@ func TestOverload(t *testing.T) {
 			r.stopped = append(r.stopped, span{from: f.from, to: now(), nodes: r.nodesOn(r.all()...)})
 		}}}, pickByLength(1, 3))
 		r.finish(hasGaps)
+		mustHaveFollowed(t, follow, hasGaps)
 	})
 }
 
@@ -130,6 +133,8 @@ func TestHungFollower(t *testing.T) {
 	inLayouts(t, "host", func(t *testing.T, layout string) {
 		const budgetMiB = 128
 		r := newTrial(recipe{layout: layout, groups: 1, memoryMiB: budgetMiB, options: []string{"--retain", "32"}, direct: true}.create(t))
+		r.atHome = true
+		follow := r.startVerify("--follow", "--lost=-1")
 		outwrite := func() {
 			f := r.startFlood(4, 4, 64<<10)
 			f.await(pickByLength[int64](budgetMiB+16, 4*budgetMiB))
@@ -157,5 +162,14 @@ func TestHungFollower(t *testing.T) {
 			r.stopped = append(r.stopped, span{from: from, to: now(), nodes: r.nodesOn(r.h[1])})
 		}}}, pickByLength(1, 2))
 		r.finish(lostNothing, "--lost=-1")
+		mustHaveFollowed(t, follow, lostNothing)
 	})
+}
+
+// mustHaveFollowed judges a `verify --follow`. After a flood, the recording that is left may hold no step.
+func mustHaveFollowed(t *testing.T, follow *job, fits func(verdict) bool) {
+	v := follow.verdict(t)
+	if t.Logf("verify --follow: %s on %d events", v.Result, v.Events); !fits(v) || v.Events == 0 {
+		t.Errorf("verify --follow exited with %d: %s", v.code, v.text)
+	}
 }
