@@ -73,11 +73,20 @@ func (f *flood) await(mib int64) {
 	for goal, last := f.written.Load()+mib<<20, f.written.Load(); last < goal; last = f.written.Load() {
 		f.r.eventually(func() string {
 			if f.written.Load() == last {
-				return f.r.name + ": no large write was acknowledged"
+				return fmt.Sprintf("%s: no large write was acknowledged; the running hosts' memory pressures are %v", f.r.name, f.r.pressures())
 			}
 			return ""
 		})
 	}
+}
+
+func (c *cluster) pressures() (levels []float64) {
+	for i, h := range c.hosts {
+		if h.paused == 0 {
+			levels = append(levels, c.metric(i, "instep_memory_pressure"))
+		}
+	}
+	return levels
 }
 
 func (f *flood) halt() {
