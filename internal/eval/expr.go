@@ -40,7 +40,7 @@ func as(k value.Kind, e *ir.Expr, v value.Value) value.Value {
 }
 
 func convert(k value.Kind, e *ir.Expr, v value.Value) value.Value {
-	if k != value.KindSeq || v.Plain().Kind() != k {
+	if v.Plain().Kind() != k {
 		mismatch(e, k, v)
 	}
 	return v.Plain()
@@ -159,7 +159,7 @@ func (c scope) compute(e *ir.Expr) code {
 		return apply(e, c.value(e.Args[0]), c.value(e.Args[1]))
 	}
 	for _, compile := range []func(scope, *ir.Expr) func() value.Value{
-		scope.function, scope.set, scope.arithmetic, scope.sequence, scope.tlc, scope.instep, scope.native,
+		scope.copying, scope.function, scope.set, scope.arithmetic, scope.sequence, scope.tlc, scope.instep, scope.native,
 	} {
 		if run := compile(c, e); run != nil {
 			return closure(run)
@@ -333,7 +333,7 @@ func (c scope) function(e *ir.Expr) func() value.Value {
 		}
 	case ir.OpExcept:
 		in, at := c.withSlot(e.Bound)
-		f, change := c.value(e.Args[0]), except(a, e, c.values(e.Args[2:]), at, in.value(e.Args[1]), c.m.missed(func() Miss { return Miss{Pos: e.Pos} }))
+		f, change := c.value(e.Args[0]), c.except(e, c.values(e.Args[2:]), at, in.value(e.Args[1]), c.m.missed(func() Miss { return Miss{Pos: e.Pos} }))
 		return func() value.Value { return change(f.get()) }
 	case ir.OpDomain:
 		f := c.value(e.Args[0])
@@ -355,26 +355,29 @@ func (c scope) function(e *ir.Expr) func() value.Value {
 
 // except compiles the change of a function at path to v, which finds the old value in at.
 // A path that leaves a domain calls missed, and changes nothing.
-func except(a *value.Arena, e *ir.Expr, path []code, at *value.Value, v code, missed func()) func(value.Value) value.Value {
-	key := path[0]
-	var rest func(value.Value) value.Value
+func (c scope) except(e *ir.Expr, path []code, at *value.Value, v code, missed func()) func(value.Value) value.Value {
+	key, a, shares := path[0], c.m.arena, c.shares(e)
+	rest := func(old value.Value) value.Value {
+		*at = old
+		return v.get()
+	}
 	if len(path) > 1 {
-		rest = except(a, e, path[1:], at, v, missed)
+		rest = c.except(e, path[1:], at, v, missed)
 	}
 	return func(f value.Value) value.Value {
 		if !f.IsFunc() {
 			panic(errorf(e.Pos, "cannot change %v at %v: it is not a function", f, key.get()))
+		}
+		if shares && worthSharing(f, 1) {
+			return exceptLarge(a, f, key.get(), rest)
 		}
 		f = f.Plain()
 		i := f.Index(key.get())
 		if i < 0 {
 			missed()
 			return f
-		} else if rest != nil {
-			return a.Replace(f, i, rest(f.Items()[i]))
 		}
-		*at = f.Items()[i]
-		return a.Replace(f, i, v.get())
+		return a.Replace(f, i, rest(f.Items()[i]))
 	}
 }
 

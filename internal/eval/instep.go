@@ -26,7 +26,7 @@ func logParts(e *ir.Expr, log value.Value) (int64, value.Value) {
 	if !ok || !also {
 		base, items = log.Field("base"), log.Field("items")
 	}
-	if !base.IsInt() || items.Kind() != value.KindSeq {
+	if items = items.Plain(); !base.IsInt() || items.Kind() != value.KindSeq {
 		panic(expected(e, "a log", log))
 	}
 	return base.Int(), items
@@ -63,6 +63,8 @@ func size(e *ir.Expr, v value.Value) int64 {
 	if v.Kind() == value.KindString {
 		return int64(v.Len())
 	} else if t := asByteTable(v); t != nil {
+		return int64(t.bytes)
+	} else if t := asTrie(v); t != nil && t.texts == t.count {
 		return int64(t.bytes)
 	}
 	v = asFunc(e, v).Plain()

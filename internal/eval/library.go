@@ -97,7 +97,7 @@ func (c scope) arithmetic(e *ir.Expr) func() value.Value {
 // subSeq is SubSeq on a sequence or a string.
 func subSeq(e *ir.Expr, s value.Value, from, to int64) value.Value {
 	text := s.Kind() == value.KindString
-	if !text {
+	if !text && asSequence(s) == nil {
 		s = as(value.KindSeq, e, s)
 	}
 	if from > to {
@@ -109,6 +109,9 @@ func subSeq(e *ir.Expr, s value.Value, from, to int64) value.Value {
 		return value.Borrow(s.Text()[from-1 : to])
 	} else if text {
 		return value.String(s.Text()[from-1 : to])
+	}
+	if s.IsBig() {
+		return sliceLarge(s, from, to, false)
 	}
 	return s.Slice(int(from-1), int(to))
 }
@@ -141,7 +144,7 @@ func (c scope) sequence(e *ir.Expr) func() value.Value {
 	case ir.OpLen:
 		return func() value.Value {
 			v := s.get()
-			if v.Kind() != value.KindString {
+			if v.Kind() != value.KindString && asSequence(v) == nil {
 				v = as(value.KindSeq, first, v)
 			}
 			return value.Int(int64(v.Len()))
@@ -154,7 +157,11 @@ func (c scope) sequence(e *ir.Expr) func() value.Value {
 		return func() value.Value { return concat(a, e, s.get(), t.get()) }
 	case ir.OpHead:
 		return func() value.Value {
-			items := as(value.KindSeq, first, s.get()).Items()
+			v := s.get()
+			if asSequence(v) != nil {
+				return lookup(e, v, value.Int(1))
+			}
+			items := as(value.KindSeq, first, v).Items()
 			if len(items) == 0 {
 				panic(errorf(e.Pos, "an empty sequence has no Head"))
 			}

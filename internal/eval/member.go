@@ -14,7 +14,10 @@ func has(e *ir.Expr, set, x value.Value) bool {
 	if set.Has(x) {
 		return true
 	}
-	for _, y := range set.Items() {
+	if set.IsBig() && !incomparable(x, anyMember(set)) {
+		return false
+	}
+	for _, y := range set.Plain().Items() {
 		if !incomparable(x, y) {
 			return false
 		}
@@ -23,6 +26,14 @@ func has(e *ir.Expr, set, x value.Value) bool {
 		panic(errorf(e.Pos, "cannot compare %v with the elements of %v", x, set))
 	}
 	return false
+}
+
+// asSet checks that v, the value of e, is a set, which may be held in a table.
+func asSet(e *ir.Expr, v value.Value) value.Value {
+	if v.Class() != value.KindSet {
+		mismatch(e, value.KindSet, v)
+	}
+	return v
 }
 
 // inDomain is x \in DOMAIN f. It builds the domain of a table only if its keys may be of another kind than x.
@@ -53,7 +64,7 @@ func (c scope) member(e *ir.Expr) predicate {
 		}
 	}
 	set := c.value(e)
-	return func(x value.Value) bool { return has(e, as(value.KindSet, e, set.get()), x) }
+	return func(x value.Value) bool { return has(e, asSet(e, set.get()), x) }
 }
 
 // contains compiles a test of whether each of some values is in e.
@@ -74,7 +85,7 @@ func (c scope) contains(e *ir.Expr) func([]value.Value) bool {
 		if len(xs) == 0 {
 			return true
 		}
-		set := as(value.KindSet, e, k.get())
+		set := asSet(e, k.get())
 		for _, x := range xs {
 			if !has(e, set, x) {
 				return false
@@ -118,7 +129,7 @@ func (c scope) symbolic(e *ir.Expr) predicate {
 		}
 	case ir.OpPowerSet:
 		all := c.contains(e.Args[0])
-		return func(x value.Value) bool { return fits(e, value.KindSet, x) && all(x.Items()) }
+		return func(x value.Value) bool { return fits(e, value.KindSet, x) && all(x.Plain().Items()) }
 	case ir.OpFuncSet:
 		domain, all := c.value(e.Args[0]), c.contains(e.Args[1])
 		return func(x value.Value) bool {

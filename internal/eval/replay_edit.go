@@ -11,8 +11,8 @@ import (
 // The functions here take a variable's value, or a part of one, and return what
 // it becomes. Their other operands may be in the arena.
 
-// Functions larger than this are held in tables once they are edited. A
-// sequence has a higher limit, since most of its operators need its plain form.
+// Functions larger than this are held in tables once they are edited. Sequences
+// and sets have a higher limit, since most of their operators need the plain form.
 const (
 	smallFunc = 16
 	smallSeq  = 1024
@@ -24,10 +24,13 @@ func isLarge(f value.Value) bool {
 
 // ownTable gives f's table, which the caller may edit.
 func ownTable(f value.Value) *value.Big {
-	if f.Kind() == value.KindBig && f.Temporary() {
+	switch {
+	case f.IsBig() && f.Temporary():
 		return f.Lent()
-	} else if f.Kind() == value.KindBig {
+	case f.IsBig():
 		return new(f.Big().Clone())
+	case f.Kind() != value.KindFunc && f.Len() > 0:
+		return new(value.Big(trieOf(f)))
 	}
 	b := new(value.Big(new(byteTable)))
 	for i, v := range f.Items() {
@@ -40,7 +43,7 @@ func tablePut(b *value.Big, key, v value.Value) {
 	if (*b).(table).put(key, v) {
 		return
 	}
-	general := &mapTable{entries: map[uint64]entry{}}
+	general := new(trie)
 	for k, x := range (*b).(*byteTable).all {
 		general.put(k, x)
 	}
@@ -74,6 +77,9 @@ func merge(a *value.Arena, f, g value.Value) value.Value {
 		return value.Keep(a.Merge(g, f))
 	}
 	g = value.Keep(g).Plain()
+	if g.Len() == 0 {
+		return f
+	}
 	b := ownTable(f)
 	for i, v := range g.Items() {
 		tablePut(b, g.Key(i), v)
@@ -105,6 +111,71 @@ func (ed *editor) grow(seq value.Value, items ...value.Value) value.Value {
 	return value.Grow(value.Keep(as(value.KindSeq, ed.e, seq)), ed.pool, items...)
 }
 
+// extend appends to a sequence that is not a log's. One that is cut and extended in turn moves to a trie, and so is not copied each time.
+func (ed *editor) extend(seq value.Value, items ...value.Value) value.Value {
+	if asSequence(seq) == nil && (seq.Kind() != value.KindSeq || seq.Len() <= smallSeq || !value.Overgrown(seq)) {
+		return ed.grow(seq, items...)
+	}
+	// An item that holds the sequence itself must be copied before that changes.
+	kept := value.Keep(ed.arena.Seq(items)).Items()
+	b := ownTable(seq)
+	for _, x := range kept {
+		tablePut(b, value.Int(int64((*b).Len()+1)), x)
+	}
+	return value.Lend(b)
+}
+
+// union is set \cup more.
+func (ed *editor) union(set, more value.Value) value.Value {
+	more = as(value.KindSet, ed.e, more)
+	if set.Class() != value.KindSet || !worthSharing(set, more.Len()) {
+		return value.Pack(ed.arena.Union(as(value.KindSet, ed.e, set), more))
+	}
+	more = value.Keep(more)
+	b := ownTable(set)
+	for _, x := range more.Items() {
+		tablePut(b, x, value.True)
+	}
+	return value.LendSet(b)
+}
+
+// minus is set \ gone.
+func (ed *editor) minus(set, gone value.Value) value.Value {
+	gone = as(value.KindSet, ed.e, gone)
+	if !worthSubtracting(set, gone) {
+		return value.Pack(ed.arena.Filter(as(value.KindSet, ed.e, set), func(v value.Value) bool { return !has(ed.e, gone, v) }))
+	}
+	b := ownTable(set)
+	for _, x := range gone.Items() {
+		(*b).(table).remove(x)
+	}
+	return value.LendSet(b)
+}
+
+// worthSubtracting reports whether set \ gone is better made by taking members out than by testing each.
+// Only the test finds values that cannot be compared.
+func worthSubtracting(set, gone value.Value) bool {
+	if set.Class() != value.KindSet || !worthSharing(set, gone.Len()) || gone.Len() > set.Len() {
+		return false
+	}
+	return gone.Len() == 0 || !incomparable(anyMember(set), gone.Plain().Items()[0])
+}
+
+func anyMember(set value.Value) value.Value {
+	if t := asTrie(set); t != nil {
+		return t.anyKey()
+	}
+	return set.Items()[0]
+}
+
+// cut is SubSeq(seq, from, to).
+func (ed *editor) cut(seq value.Value, from, to int64) value.Value {
+	if asSequence(seq) != nil && 1 <= from && from <= to && to <= int64(seq.Len()) {
+		return sliceLarge(seq, from, to, true)
+	}
+	return value.Pack(subSeq(ed.e, seq, from, to))
+}
+
 // relog is log with another base and other items, which are lasting.
 func relog(a *value.Arena, log value.Value, base int64, items value.Value) value.Value {
 	if _, ok := log.At(1, itemsField); !ok || log.Len() != 2 {
@@ -129,21 +200,23 @@ func (ed *editor) apply(old, x, y value.Value) value.Value {
 	case ir.EditRemoveAll:
 		return removeAll(a, asFunc(e, old), as(value.KindSet, e, x))
 	case ir.EditAppend:
-		return ed.grow(old, x)
+		return ed.extend(old, x)
 	case ir.EditConcat:
 		if old.Kind() != value.KindString {
-			return ed.grow(old, as(value.KindSeq, e, x).Items()...)
+			return ed.extend(old, as(value.KindSeq, e, x).Items()...)
 		}
 		x = concat(a, e, old, x)
 	case ir.EditTail:
+		if old.IsBig() {
+			return ed.cut(old, 2, int64(old.Len()))
+		}
 		x = tail(e, old)
 	case ir.EditSubSeq:
-		x = subSeq(e, old, asInt(e, x), asInt(e, y))
+		return ed.cut(old, asInt(e, x), asInt(e, y))
 	case ir.EditUnion:
-		x = a.Union(as(value.KindSet, e, old), as(value.KindSet, e, x))
+		return ed.union(old, x)
 	case ir.EditMinus:
-		gone := as(value.KindSet, e, x)
-		x = a.Filter(as(value.KindSet, e, old), func(v value.Value) bool { return !has(e, gone, v) })
+		return ed.minus(old, x)
 	case ir.EditLogAppend:
 		base, items := logParts(e, old)
 		return relog(a, old, base, ed.grow(items, x))
@@ -164,7 +237,7 @@ func (ed *editor) at(f value.Value, path []value.Value, x, y value.Value) value.
 		return ed.apply(f, x, y)
 	} else if !f.IsFunc() {
 		panic(outside(e, f, path[0]))
-	} else if f.Kind() == value.KindBig || isLarge(f) && f.Items()[0].Kind() < value.KindSeq {
+	} else if f.Kind() == value.KindBig || f.Len() > smallSeq || isLarge(f) && f.Items()[0].Kind() < value.KindSeq {
 		part := lookup(e, f, path[0])
 		if len(path) > 1 || kind != ir.EditSet {
 			x = ed.at(value.Keep(part), path[1:], x, y)

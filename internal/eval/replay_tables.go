@@ -2,7 +2,6 @@ package eval
 
 import (
 	"encoding/binary"
-	"maps"
 	"math"
 	"math/bits"
 	"slices"
@@ -12,8 +11,7 @@ import (
 	"instep/runtime/digest"
 )
 
-// table is a large function that replay edits in place. Clones share storage
-// until one of them is edited, which then copies it all.
+// table is a large function that replay edits in place: a byteTable or a trie.
 type table interface {
 	value.Big
 	// put reports false, and changes nothing, if the table cannot hold such an entry.
@@ -40,6 +38,7 @@ func (f *flat) flatten(all func(func(key, v value.Value) bool)) value.Value {
 }
 
 // byteTable maps strings to strings, and holds no pointer for the collector to follow.
+// Clones share storage until one of them is edited, which then copies it all.
 type byteTable struct {
 	flat
 	// index is probed linearly. A slot is empty, vacated, or a tag above an entry's
@@ -241,86 +240,4 @@ func digestOf(all func(func(key, v value.Value) bool)) uint64 {
 	return h
 }
 
-// mapTable holds any keys and lasting values.
-type mapTable struct {
-	flat
-	entries map[uint64]entry // by the key's digest
-	spill   []entry          // keys whose digest was taken
-	shared  bool
-}
-
 type entry struct{ key, v value.Value }
-
-func (t *mapTable) spilled(key value.Value) int {
-	return slices.IndexFunc(t.spill, func(e entry) bool { return value.Equal(e.key, key) })
-}
-
-func (t *mapTable) Get(key value.Value) (value.Value, bool) {
-	if e, ok := t.entries[key.Digest()]; ok && value.Equal(e.key, key) {
-		return e.v, true
-	} else if i := t.spilled(key); i >= 0 {
-		return t.spill[i].v, true
-	}
-	return value.None, false
-}
-
-func (t *mapTable) prepare() {
-	if t.plain = (value.Value{}); t.shared {
-		t.entries, t.spill, t.shared = maps.Clone(t.entries), slices.Clone(t.spill), false
-	}
-}
-
-func (t *mapTable) put(key, v value.Value) bool {
-	key, v = value.Pack(key), value.Pack(v)
-	t.prepare()
-	hash := key.Digest()
-	if i := t.spilled(key); i >= 0 {
-		t.spill[i].v = v
-	} else if e, ok := t.entries[hash]; ok && !value.Equal(e.key, key) {
-		t.spill = append(t.spill, entry{key, v})
-	} else {
-		t.entries[hash] = entry{key, v}
-	}
-	return true
-}
-
-func (t *mapTable) remove(key value.Value) {
-	if _, ok := t.Get(key); !ok {
-		return
-	}
-	t.prepare()
-	if i := t.spilled(key); i >= 0 {
-		t.spill = slices.Delete(t.spill, i, i+1)
-	} else {
-		delete(t.entries, key.Digest())
-	}
-}
-
-func (t *mapTable) all(visit func(key, v value.Value) bool) {
-	for _, e := range t.entries {
-		if !visit(e.key, e.v) {
-			return
-		}
-	}
-	for _, e := range t.spill {
-		if !visit(e.key, e.v) {
-			return
-		}
-	}
-}
-
-func (t *mapTable) anyKey() value.Value {
-	for key := range t.all {
-		return key
-	}
-	return value.None
-}
-
-func (t *mapTable) Len() int           { return len(t.entries) + len(t.spill) }
-func (t *mapTable) Digest() uint64     { return digestOf(t.all) }
-func (t *mapTable) Plain() value.Value { return t.flatten(t.all) }
-
-func (t *mapTable) Clone() value.Big {
-	t.shared = true
-	return new(*t)
-}

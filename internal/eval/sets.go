@@ -141,8 +141,11 @@ func (c scope) selection(e *ir.Expr) func() value.Value {
 		return func() value.Value { return a.Filter(as(value.KindSet, b.Set, set.get()), pass) }
 	}
 	return func() value.Value {
-		s := as(value.KindSet, b.Set, set.get())
-		for _, x := range s.Items() {
+		s := asSet(b.Set, set.get())
+		if t := asTrie(s); t != nil && pass(t.firstKey()) {
+			return t.firstKey()
+		}
+		for _, x := range s.Plain().Items() {
 			if pass(x) {
 				return x
 			}
@@ -157,15 +160,20 @@ func (c scope) restriction(e *ir.Expr) func() value.Value {
 	if want && c.traits(left)&infinite != 0 && c.traits(right)&infinite == 0 {
 		left, right = right, left
 	}
-	s := c.setOperand(left)
 	if t := c.traits(right); t&infinite != 0 || t&symbolic != 0 && t&costly != 0 || right.Op == ir.OpRange {
-		in := c.member(right)
+		s, in := c.setOperand(left), c.member(right)
 		return func() value.Value { return a.Filter(s(), func(x value.Value) bool { return in(x) == want }) }
 	}
-	t := c.setOperand(right)
+	first, second := c.value(left), c.value(right)
+	ed, shares := &editor{kind: ir.EditMinus, arena: a, e: e}, c.shares(e)
 	return func() value.Value {
-		from, other := s(), t()
-		return a.Filter(from, func(x value.Value) bool { return has(e, other, x) == want })
+		from, other := asSet(left, first.get()), asSet(right, second.get())
+		if shares && !want && worthSubtracting(from, other) {
+			return value.Keep(ed.minus(fork(from), other))
+		} else if want && from.IsBig() && other.Len() < from.Len() {
+			from, other = other, from
+		}
+		return a.Filter(from.Plain(), func(x value.Value) bool { return has(e, other, x) == want })
 	}
 }
 
@@ -185,8 +193,8 @@ func (c scope) cardinality(e *ir.Expr) func() int64 {
 			return add(e, subtract(e, hi, lo), 1)
 		}
 	}
-	set := c.setOperand(e)
-	return func() int64 { return int64(set().Len()) }
+	set := c.value(e)
+	return func() int64 { return int64(asSet(e, set.get()).Len()) }
 }
 
 // product is the set of functions on domain whose i-th value is in sets[i].

@@ -278,7 +278,7 @@ func (c scope) store(s *ir.Assign, v code, next cont) cont {
 		}
 	}
 	path[0] = c.m.touchingAt(s.Var, path[0])
-	change := except(c.m.arena, &ir.Expr{Pos: s.Pos}, path, new(value.Value), v, c.m.missedAssignment(s))
+	change := c.except(&ir.Expr{Pos: s.Pos}, path, new(value.Value), v, c.m.missedAssignment(s))
 	return func() bool {
 		old := *slot
 		*slot = change(old)

@@ -163,17 +163,9 @@ func (b *stepBuilder) assign(p place, pos diag.Pos, value *ir.Expr) {
 	b.emit(s)
 }
 
-// edits are the operators that change their first operand by the others.
-var edits = map[ir.Op]ir.Edit{
-	ir.OpRemove: ir.EditRemove, ir.OpRemoveAll: ir.EditRemoveAll, ir.OpAppend: ir.EditAppend,
-	ir.OpConcat: ir.EditConcat, ir.OpTail: ir.EditTail, ir.OpSubSeq: ir.EditSubSeq,
-	ir.OpUnion: ir.EditUnion, ir.OpMinus: ir.EditMinus, ir.OpLogAppend: ir.EditLogAppend,
-	ir.OpLogConcat: ir.EditLogConcat, ir.OpLogTruncate: ir.EditLogTruncate, ir.OpLogDrop: ir.EditLogDrop,
-}
-
 // classify says what assigning value does to the place that now holds old.
 func classify(old, value *ir.Expr) (ir.Edit, []*ir.Expr) {
-	if edit, ok := edits[value.Op]; ok && same(value.Args[0], old) {
+	if edit, ok := ir.EditOf(value.Op); ok && same(value.Args[0], old) {
 		return edit, value.Args[1:]
 	}
 	switch {

@@ -52,7 +52,7 @@ func Keep(v Value) Value {
 func keep(v Value, part func(Value) Value) Value {
 	if v.Kind() == KindString {
 		return String(strings.Clone(v.Text()))
-	} else if v.Kind() == KindBig {
+	} else if v.IsBig() {
 		b := v.Big().Clone()
 		return Value{unsafe.Pointer(&b), v.n &^ flagMask}
 	}

@@ -2,13 +2,13 @@ package value
 
 import "unsafe"
 
-// Big is a large function that its owner edits in place.
+// Big is a large function or set that its owner edits in place.
 type Big interface {
 	// Get returns None and false for a key outside the domain.
 	Get(key Value) (Value, bool)
 	Len() int
 	Digest() uint64
-	// Plain is the same function as a lasting Seq or Func.
+	// Plain is the same value as a lasting Seq, Func or Set.
 	Plain() Value
 	// Clone makes a copy that later edits of either one do not affect.
 	Clone() Big
@@ -22,15 +22,28 @@ func Lend(b *Big) Value {
 	return Value{unsafe.Pointer(b), uint64(KindBig)<<kindShift | flagTemp | flagLent | uint64((*b).Len())}
 }
 
-// Big is the content of a value of KindBig.
+// LendSet is Lend for a set.
+func LendSet(b *Big) Value {
+	if (*b).Len() == 0 {
+		return EmptySet
+	}
+	return Value{unsafe.Pointer(b), uint64(KindBigSet)<<kindShift | flagTemp | flagLent | uint64((*b).Len())}
+}
+
+func (k Kind) isBig() bool { return k == KindBig || k == KindBigSet }
+
+// IsBig reports whether v is held in a Big.
+func (v Value) IsBig() bool { return v.Kind().isBig() }
+
+// Big is the content of a value that is held in one.
 func (v Value) Big() Big { return *v.Lent() }
 
 // Lent is what was given to Lend.
 func (v Value) Lent() *Big { return (*Big)(v.p) }
 
-// Plain turns a value of KindBig into a Seq or Func, and returns any other as it is.
+// Plain turns a Big into a Seq, Func or Set, and returns any other as it is.
 func (v Value) Plain() Value {
-	if v.Kind() != KindBig {
+	if !v.IsBig() {
 		return v
 	}
 	return v.Big().Plain()
@@ -83,6 +96,15 @@ func (v Value) Store(i int, x Value) { v.Items()[i], v.header().n = x, 0 }
 
 // The slots after a roomy sequence's items are free, and the last of them is a wall.
 var free, wall = tagged(KindNone, 1), tagged(KindNone, 2)
+
+// Overgrown reports whether a longer sequence has taken the room after seq, so that Grow would copy it.
+func Overgrown(seq Value) bool {
+	if seq.n&flagRoomy == 0 {
+		return false
+	}
+	next := *(*Value)(unsafe.Add(seq.p, seq.Len()*slot))
+	return next != free && next != wall
+}
 
 // Grow appends items to a lasting sequence in amortized constant time each,
 // and gives a lasting one. It fills spare slots after seq, which no other value

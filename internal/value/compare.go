@@ -24,8 +24,8 @@ func Unlike(a, b Value) bool {
 // equal compares values that differ in form and agree in length.
 func equal(a, b Value) bool {
 	k := a.Kind()
-	if k == KindBig || b.Kind() == KindBig {
-		return a.IsFunc() && b.IsFunc() && a.Digest() == b.Digest() && Equal(a.Plain(), b.Plain())
+	if k.isBig() || b.IsBig() {
+		return a.Class() == b.Class() && a.Digest() == b.Digest() && Equal(a.Plain(), b.Plain())
 	} else if k != b.Kind() {
 		return false
 	}
@@ -57,6 +57,8 @@ func equalItems(a, b []Value) bool {
 func (v Value) Class() Kind {
 	if v.IsFunc() {
 		return KindFunc
+	} else if v.Kind() == KindBigSet {
+		return KindSet
 	}
 	return v.Kind()
 }
@@ -120,7 +122,7 @@ func (v Value) digest() uint64 {
 		return digest.String(v.Text())
 	case KindModel:
 		return digest.Model(v.Text())
-	case KindBig:
+	case KindBig, KindBigSet:
 		return v.Big().Digest()
 	}
 	cached := v.n&flagView == 0 && v.Len() > 0

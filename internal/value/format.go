@@ -41,6 +41,12 @@ func (p *printer) value(v Value) {
 		p.list("{", ", ", "}", v, func(int) {})
 	case KindSeq:
 		p.list("<<", ", ", ">>", v, func(int) {})
+	case KindBigSet:
+		if v.Len() > p.limit {
+			fmt.Fprintf(p, "(a set of %d members)", v.Len())
+		} else {
+			p.value(v.Plain())
+		}
 	case KindBig:
 		if v.Len() > p.limit {
 			fmt.Fprintf(p, "(a function with %d keys)", v.Len())

@@ -25,7 +25,7 @@ func Pack(v Value) Value {
 }
 
 func pack(v Value) Value {
-	if k := v.Kind(); k == KindString || k == KindBig {
+	if k := v.Kind(); k == KindString || k.isBig() {
 		return keep(v, Keep)
 	} else if size := packedSize(v, maxPacked); size <= maxPacked {
 		p := newPacker(size, 0)
@@ -44,7 +44,7 @@ type Pool struct {
 
 // Pack gives a lasting value equal to v.
 func (p *Pool) Pack(v Value) Value {
-	if k := v.Kind(); p == nil || !v.loose() || k == KindString || k == KindBig {
+	if k := v.Kind(); p == nil || !v.loose() || k == KindString || k.isBig() {
 		return Pack(v)
 	}
 	if packed, ok := p.collection(v); ok {
@@ -65,7 +65,7 @@ func (v Value) permanent() bool {
 
 func (v Value) packable() bool {
 	k := Kind(v.n >> kindShift)
-	return k != KindBig && (k != KindFunc || v.HasShape())
+	return !k.isBig() && (k != KindFunc || v.HasShape())
 }
 
 // packedSize is the bytes that a collection takes. It is more than limit if it cannot be packed.

@@ -39,6 +39,7 @@ const (
 	KindFunc
 	KindBig // a function held in a Big; only replay makes these
 	KindSet
+	KindBigSet // a set held in a Big, as the keys; only replay makes these
 )
 
 const (
@@ -210,7 +211,13 @@ func (v Value) Field(name string) Value {
 }
 
 // Has reports whether x is in the set v.
-func (v Value) Has(x Value) bool { return find(v.Items(), x) >= 0 }
+func (v Value) Has(x Value) bool {
+	if v.Kind() == KindBigSet {
+		_, ok := v.Big().Get(x)
+		return ok
+	}
+	return find(v.Items(), x) >= 0
+}
 
 // Place is the index of x among the Items of the set v, or -1.
 func (v Value) Place(x Value) int { return find(v.Items(), x) }

@@ -128,10 +128,10 @@ func (n *seat) output(s *ir.Write, view layout.View) func(index, v value.Value, 
 // castOf takes a multicast apart.
 func castOf(s *ir.Write, v value.Value) (to []value.Value, body value.Value) {
 	set, body := field(v, 1, toField), field(v, 0, bodyField)
-	if set.Kind() != value.KindSet || body.IsNone() {
+	if set.Class() != value.KindSet || body.IsNone() {
 		eval.Reject(s, "%v is not a record with a set `to` and a `body`", v)
 	}
-	return set.Items(), body
+	return set.Plain().Items(), body
 }
 
 // connectionOn compiles the number that a port's front end gives a connection, from the design's

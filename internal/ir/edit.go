@@ -1,0 +1,14 @@
+package ir
+
+var edits = map[Op]Edit{
+	OpRemove: EditRemove, OpRemoveAll: EditRemoveAll, OpAppend: EditAppend,
+	OpConcat: EditConcat, OpTail: EditTail, OpSubSeq: EditSubSeq,
+	OpUnion: EditUnion, OpMinus: EditMinus, OpLogAppend: EditLogAppend,
+	OpLogConcat: EditLogConcat, OpLogTruncate: EditLogTruncate, OpLogDrop: EditLogDrop,
+}
+
+// EditOf gives the edit of an operator that changes its first operand by the others.
+func EditOf(op Op) (Edit, bool) {
+	edit, ok := edits[op]
+	return edit, ok
+}
