@@ -33,6 +33,9 @@ func (w *writer) convert(code goExpr, from, to *types.Type) goExpr {
 	case from.Kind == types.None:
 		w.drop(code)
 		return w.never(to, "there is no value here")
+	case from.Kind != types.Symbol && from.Absent != "" && to.Kind == types.Optional && from.Absent != to.Absent, isNamed(from) && to.Kind == types.Symbol:
+		return w.convert(w.convert(code, from, types.BoxedType), types.BoxedType, to)
+	case from.Kind == types.Symbol && isNamed(to):
 	case from.Kind == types.Unset && (to.Kind == types.Optional || to.Kind == types.Boxed),
 		from.Kind == types.Empty && (to.Kind == types.Seq || to.Kind == types.Func):
 		w.drop(code)
@@ -61,6 +64,14 @@ func (w *writer) convert(code goExpr, from, to *types.Type) goExpr {
 		w.returns(out)
 	}).Call(code)
 }
+
+// isNamed reports whether t is an optional value for whose absence the design has a model value of its own.
+func isNamed(t *types.Type) bool {
+	return t.Kind == types.Optional && t.Absent != types.DefaultInitValue
+}
+
+// boxedAbsent is the boxed model value that an optional type has when it has no other.
+func boxedAbsent(t *types.Type) goExpr { return inData("BoxModel").Call(tree.String(t.Absent)) }
 
 // convertible reports whether rebuild can go from one type to the other without boxing.
 func convertible(from, to *types.Type) bool {
@@ -129,7 +140,12 @@ func (w *writer) rebuild(out, v goExpr, from, to *types.Type) {
 	switch {
 	case from.Kind == types.Boxed:
 		w.unboxParts(out, v, to)
+	case from.Kind == types.Symbol:
+		w.when(v.Op(token.NEQ, w.symbol(to.Absent, true)), func() { w.set(out, inData("Some").Call(w.convert(v, from, to.Elem))) })
 	case from.Kind == types.Optional:
+		if to.Kind == types.Boxed {
+			w.set(out, boxedAbsent(from))
+		}
 		w.when(v.Dot("Ok"), func() { w.set(out, w.convert(v.Dot("V"), from.Elem, to)) })
 	case from.Kind == types.Log:
 		w.rebuildLog(out, v, from, to)
@@ -230,7 +246,7 @@ func (w *writer) unboxParts(out, v goExpr, t *types.Type) {
 	case types.Empty:
 		require(v.Method("Seq").Method("Len").Op(token.EQL, tree.Int(0)))
 	case types.Optional:
-		w.when(v.Method("IsUnset").Not(), func() { w.set(out, inData("Some").Call(w.convert(v, types.BoxedType, t.Elem))) })
+		w.when(w.equal(v, boxedAbsent(t), types.BoxedType).Not(), func() { w.set(out, inData("Some").Call(w.convert(v, types.BoxedType, t.Elem))) })
 	case types.Log:
 		base, _ := field("base")
 		items, boxed := field("items")

@@ -22,6 +22,9 @@ func describe(t *types.Type) *schema.Type {
 		types.Bool: schema.Bool, types.Int: schema.Int, types.Symbol: schema.Symbol, types.Bytes: schema.Bytes, types.Tuple: schema.Tuple,
 		types.Array: schema.Seq, types.Seq: schema.Seq, types.Log: schema.Log, types.Set: schema.Set, types.Record: schema.Record, types.Optional: schema.Optional,
 	}[t.Kind]}
+	if t.Kind == types.Optional && t.Absent != types.DefaultInitValue {
+		d.Absent = t.Absent
+	}
 	switch {
 	case t.Kind == types.Array && t.Lo != 1:
 		return describe(types.FuncOf(types.IntType, t.Elem))

@@ -24,7 +24,7 @@ func (w *writer) digestOf(code goExpr, e *types.Expr) goExpr {
 	return w.digest(code, e.Type)
 }
 
-func unsetDigest() goExpr { return inDigest("Model").Call(tree.String(types.DefaultInitValue)) }
+func absentDigest(t *types.Type) goExpr { return inDigest("Model").Call(tree.String(t.Absent)) }
 
 // digest is the digest of a value.
 func (w *writer) digest(code goExpr, t *types.Type) goExpr {
@@ -41,7 +41,7 @@ func (w *writer) digest(code goExpr, t *types.Type) goExpr {
 		return code.Method("Digest")
 	case isUnit(t):
 		w.drop(code)
-		return choose(t.Kind == types.Unset, unsetDigest(), inDigest("EmptyFunc"))
+		return choose(t.Kind == types.Unset, absentDigest(t), inDigest("EmptyFunc"))
 	case isStruct(t):
 		w.method(t, "digest", func(w *writer, v goExpr) {
 			w.gives(uint64Type)
@@ -59,7 +59,7 @@ func (g *generator) digester(t *types.Type) goExpr {
 		w.gives(uint64Type)
 		switch {
 		case t.Kind == types.Optional:
-			w.emit(tree.If(v.Dot("Ok").Not(), tree.Return(unsetDigest())))
+			w.emit(tree.If(v.Dot("Ok").Not(), tree.Return(absentDigest(t))))
 			w.returns(w.digest(v.Dot("V"), t.Elem))
 		case t.Kind == types.Log:
 			items := inDigest("EmptyFunc")

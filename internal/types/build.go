@@ -80,7 +80,7 @@ func (c *checker) model(name string) *Expr {
 	if name == DefaultInitValue {
 		return c.node(Expr{Op: ir.OpModelValue, Type: unsetType, Str: name})
 	}
-	return c.node(Expr{Op: ir.OpModelValue, Type: modelType, Str: name})
+	return c.node(Expr{Op: ir.OpModelValue, Type: oneModel(name), Str: name})
 }
 
 func isLiteral(e *Expr) bool { return e.Op <= ir.OpModelValue }
@@ -144,7 +144,7 @@ func (c *checker) convert(e *Expr, t *Type) *Expr {
 	switch {
 	case from.layout == t.layout:
 		return e
-	case e.Op == OpFail, e.Op == ir.OpString && t.Kind == Bytes:
+	case e.Op == OpFail, e.Op == ir.OpString && t.Kind == Bytes, e.Op == ir.OpModelValue && t.Kind == Optional && e.Str == t.Absent:
 		return &out
 	case e.Op == ir.OpLet:
 		return parts(func(int) *Type { return t })
@@ -166,7 +166,7 @@ func (c *checker) convert(e *Expr, t *Type) *Expr {
 		return &out
 	case e.Op == ir.OpFunc && (t.Kind == Func || t.Kind == Seq && from.isSeq() || t.Kind == Array && from.Kind == Array && t.Lo == from.Lo && t.Len == from.Len):
 		return parts(func(int) *Type { return t.Elem })
-	case t.Kind == Optional && from.Kind != Optional && from.Kind != Unset && from.Kind != Boxed:
+	case t.Kind == Optional && from.Kind != Optional && from.Kind != Unset && from.Kind != Boxed && !from.Model:
 		e = c.convert(e, t.Elem)
 	case t.Kind != Boxed && t.Kind != Optional && (from.Kind == Unset || !meets(from.present(), t)):
 		return c.convert(c.mismatch("an operation on "+t.String(), from), t)
@@ -179,7 +179,7 @@ func meets(a, b *Type) bool {
 	return a.Kind == Boxed || b.Kind == Boxed || join(a, b).Kind != Boxed || a.Kind == Log || b.Kind == Log || a.Model || b.Model
 }
 
-// present is e, which must not be defaultInitValue.
+// present is e, which must not be the model value that stands for none.
 func (c *checker) present(e *Expr) *Expr { return c.convert(e, e.Type.present()) }
 
 func (c *checker) convertAll(all []*Expr, t *Type) []*Expr {
@@ -259,7 +259,11 @@ func (c *checker) equal(a, b *Expr) *Expr {
 	if isEmpty(a) {
 		a, b = b, a
 	}
+	left, leftKnown := constants(a)
+	right, rightKnown := constants(b)
 	switch kind := a.Type.Kind; {
+	case leftKnown && rightKnown:
+		return c.boolean(slices.EqualFunc(left, right, func(x, y *Expr) bool { return compareLiterals(x, y) == 0 }))
 	case isLiteral(a) && isLiteral(b):
 		return c.boolean(compareLiterals(a, b) == 0)
 	case isEmpty(b) && b.Op == ir.OpSet && kind == Set:

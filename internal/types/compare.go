@@ -29,6 +29,8 @@ func (t *Type) classes() classes {
 	switch {
 	case t.Kind == Optional:
 		return models | t.Elem.classes()
+	case t.isModelOnly():
+		return models
 	case t.Model:
 		return models | texts
 	case t.isFunc():
@@ -132,9 +134,9 @@ func (c *checker) within(class classes, x *Expr, test func(*Expr) *Expr) *Expr {
 	if k&models == 0 {
 		return result
 	}
-	isModel := c.equal(x, c.model(DefaultInitValue))
-	if x.Type.Kind != Optional {
-		isModel = c.node(Expr{Op: OpIs, Type: BoolType, Int: int64(Symbol), Args: []*Expr{c.convert(x, BoxedType)}})
+	isModel := c.node(Expr{Op: OpIs, Type: BoolType, Int: int64(Symbol), Args: []*Expr{c.convert(x, BoxedType)}})
+	if x.Type.Kind == Optional {
+		isModel = c.equal(x, c.model(x.Type.Absent))
 	}
 	return c.choice(isModel, c.boolean(false), result)
 }

@@ -6,12 +6,6 @@ import (
 	"instep/internal/ir"
 )
 
-// edits are the operators that change their first operand by the others.
-var edits = map[ir.Op]ir.Edit{
-	ir.OpRemove: ir.EditRemove, ir.OpRemoveAll: ir.EditRemoveAll, ir.OpAppend: ir.EditAppend, ir.OpConcat: ir.EditConcat,
-	ir.OpLogAppend: ir.EditLogAppend, ir.OpLogConcat: ir.EditLogConcat, ir.OpLogTruncate: ir.EditLogTruncate, ir.OpLogDrop: ir.EditLogDrop,
-}
-
 // edited gives a type that holds a value of type t before and after an edit,
 // and in which the edit can be made. It reports false if no value of t can be so edited.
 func edited(t *Type, path []*Expr, op ir.Edit, args []*Expr) (*Type, bool) {
@@ -22,7 +16,7 @@ func edited(t *Type, path []*Expr, op ir.Edit, args []*Expr) (*Type, bool) {
 		return t, true
 	case t.Kind == Optional:
 		inner, ok := edited(t.Elem, path, op, args)
-		return optionalOf(inner), ok
+		return optionalOf(inner, t.Absent), ok
 	case t.Kind == Log && (len(path) > 0 || op < ir.EditLogAppend), t.Kind == Record && len(path) == 0 && op >= ir.EditLogAppend:
 		return boxed("a log is used as a record"), true
 	case len(path) == 0:
@@ -46,7 +40,6 @@ func editedWhole(t *Type, op ir.Edit, args []*Expr) (*Type, bool) {
 	if len(args) > 0 {
 		arg = args[0].Type.present()
 	}
-	isText := t.Kind == Symbol || t.Kind == Bytes
 	switch op {
 	case ir.EditPut:
 		return FuncOf(join(t.keys(), args[0].Type), join(t.Values(), args[1].Type)), t.isFunc()
@@ -67,7 +60,7 @@ func editedWhole(t *Type, op ir.Edit, args []*Expr) (*Type, bool) {
 	}
 	elem := t.Values()
 	switch {
-	case isText && op != ir.EditAppend:
+	case t.isText() && op != ir.EditAppend:
 		return join(t, BytesType), true
 	case t.Kind == Func:
 		return boxed("a function is used as a sequence"), true

@@ -142,7 +142,7 @@ func (c *checker) operator(e *ir.Expr, args []*Expr) *Expr {
 	if slices.ContainsFunc(args, func(a *Expr) bool { return a.Type.Kind == None }) {
 		return deadIn(args)
 	}
-	if op, ok := edits[e.Op]; ok {
+	if op, ok := ir.EditOf(e.Op); ok && !slices.Contains([]ir.Op{ir.OpTail, ir.OpSubSeq, ir.OpUnion, ir.OpMinus}, e.Op) {
 		return c.change(args[0], op, args[1:]...)
 	}
 	if s, ok := scalarOperators[e.Op]; ok {
@@ -245,7 +245,7 @@ func (c *checker) sequenceOperator(op ir.Op, s *Expr, indices []*Expr) *Expr {
 	switch {
 	case op == ir.OpHead:
 		return c.apply(s, c.integer(1))
-	case kind == Symbol || kind == Bytes:
+	case s.Type.isText():
 		s = c.convert(s, BytesType)
 	case op == ir.OpLen && s.Type.isSeq() && kind != Seq && Total(s, noneKnown):
 		return c.integer(s.Type.Len + int64(len(s.Type.Items)))

@@ -9,6 +9,7 @@ import (
 	"instep/internal/eval"
 	"instep/internal/ir"
 	"instep/internal/layout"
+	"instep/internal/optimise"
 	"instep/internal/value"
 	"instep/runtime/schema"
 )
@@ -21,7 +22,8 @@ type checker struct {
 	*Program
 	layout     *layout.Layout
 	signatures map[signatureKey]*signature
-	boxedAt    []diag.Note
+	boxings    []*boxing
+	bodies     map[*ir.Step][]ir.Stmt
 	grew       bool
 	owners     map[string]*Process // by id, as text
 
@@ -40,6 +42,7 @@ type checker struct {
 // Infer types the processes that the layout compiles. Its errors are a diag.List.
 func Infer(design *ir.Design, l *layout.Layout) (*Program, error) {
 	c := &checker{Program: &Program{Design: design}, layout: l, signatures: map[signatureKey]*signature{}, owners: map[string]*Process{}}
+	c.bodies = map[*ir.Step][]ir.Stmt{}
 	c.forget()
 	for _, r := range l.Resources {
 		c.declareResource(r)
@@ -61,7 +64,7 @@ func Infer(design *ir.Design, l *layout.Layout) (*Program, error) {
 			c.typeRole()
 		}
 	}
-	c.Notes = append(c.boxedAt, c.Notes...)
+	c.Notes = append(c.boxingNotes(), c.Notes...)
 	if len(c.errs) > 0 {
 		return nil, c.errs
 	}
@@ -224,8 +227,8 @@ func (c *checker) typeRole() {
 	for _, v := range c.role.Vars {
 		c.process, c.pos = v.Owner, v.Pos
 		init := c.initialValue(v.Var)
-		if v.declared && init.Type.Kind == Unset {
-			v.Type = optionalOf(v.Type)
+		if v.declared && (init.Type.Kind == Unset || init.Type.isModelOnly()) {
+			v.Type = join(v.Type, init.Type)
 		}
 		c.grow(&v.Type, init.Type, v.declared, v.Short)
 		v.Init = c.convert(init, v.Type)
@@ -234,9 +237,17 @@ func (c *checker) typeRole() {
 	for _, c.process = range c.role.Processes {
 		c.process.Steps = nil
 		for _, step := range c.process.Process.Steps {
-			c.process.Steps = append(c.process.Steps, &Step{step, c.stmts(step.Body, c.selfScope())})
+			c.process.Steps = append(c.process.Steps, &Step{step, c.stmts(c.optimised(step), c.selfScope())})
 		}
 	}
+}
+
+// optimised is a step's body with its assignments made edits in place.
+func (c *checker) optimised(step *ir.Step) []ir.Stmt {
+	if c.bodies[step] == nil {
+		c.bodies[step] = optimise.Step(step).Fast
+	}
+	return c.bodies[step]
 }
 
 func (c *checker) self(p *Process) *Expr {
@@ -310,30 +321,5 @@ func (c *checker) grow(t **Type, u *Type, declared bool, name string) {
 	if wider := bounded(join(*t, u)); wider.id != (*t).id {
 		c.noteBoxes(name, *t, wider)
 		*t, c.grew = wider, true
-	}
-}
-
-// noteBoxes lists the parts of a type that have just become boxed.
-func (c *checker) noteBoxes(name string, before, after *Type) {
-	before, after = before.present(), after.present()
-	switch {
-	case before.Kind == Boxed || name == "":
-	case after.Kind == Boxed:
-		why := after.Why
-		if why == "" {
-			why = "it comes from a boxed value"
-		}
-		c.boxedAt = append(c.boxedAt, diag.Note{Pos: c.pos, Msg: fmt.Sprintf("%s is boxed: %s", name, why)})
-	case after.Kind == Record:
-		for _, field := range after.Names {
-			c.noteBoxes(name+"."+field, before.Field(field), after.Field(field))
-		}
-	case after.Parts() != nil:
-		if after.Key != nil {
-			c.noteBoxes("each key of "+name, before.keys(), after.Key)
-		}
-		if after.Kind != Tuple || slices.ContainsFunc(after.Items, func(t *Type) bool { return t.Kind == Boxed }) {
-			c.noteBoxes(name+"[_]", before.Values(), after.Values())
-		}
 	}
 }

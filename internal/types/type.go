@@ -35,7 +35,7 @@ const (
 	Set                  // Elem
 	Func                 // Key, Elem
 	Record               // one of Shapes; Names and Items are the fields of all
-	Optional             // Elem, or defaultInitValue
+	Optional             // Elem, or the model value Absent
 	Boxed                // any value; Why says how that came about
 )
 
@@ -49,6 +49,10 @@ type Type struct {
 	Names        []string   // sorted
 	Shapes       [][]string // each sorted; in the order of values: by size, then by names
 	Why          string
+	// Absent names the one model value that an Optional may be, or a Symbol if it may be no other.
+	// NoText says that such a Symbol is never a string.
+	Absent string
+	NoText bool
 
 	id, layout string
 	depth      int
@@ -72,14 +76,18 @@ var (
 	BytesType  = finish(Type{Kind: Bytes})
 	BoxedType  = finish(Type{Kind: Boxed})
 	EmptyType  = finish(Type{Kind: Empty})
-	unsetType  = finish(Type{Kind: Unset})
+	unsetType  = finish(Type{Kind: Unset, Absent: DefaultInitValue})
 	smallType  = finish(Type{Kind: Int, Small: true})
 	modelType  = finish(Type{Kind: Symbol, Model: true})
 )
 
 func finish(t Type) *Type {
 	head := fmt.Sprint(t.Kind, t.Lo, t.Len, t.Shapes)
-	t.id, t.layout = fmt.Sprint(head, t.Small, t.Model, "("), head+"("
+	t.id = fmt.Sprint(head, t.Small, t.Model, t.NoText, t.Absent, "(")
+	t.layout = head + "("
+	if t.Kind == Optional {
+		t.layout += t.Absent
+	}
 	for _, part := range t.Parts() {
 		t.id, t.layout, t.depth = t.id+part.id, t.layout+part.layout, max(t.depth, part.depth+1)
 	}
@@ -166,16 +174,56 @@ func arrayOf(lo, n int64, elem *Type) *Type {
 	return finish(Type{Kind: Array, Lo: lo, Len: n, Elem: elem})
 }
 
-func optionalOf(t *Type) *Type {
+func optionalOf(t *Type, absent string) *Type {
 	switch {
-	case t.Kind == None:
+	case t.Kind == None && absent == DefaultInitValue:
 		return unsetType
+	case t.Kind == None:
+		return oneModel(absent)
 	case t.Kind == Boxed || t.Kind == Optional || t.Kind == Unset:
 		return t
 	case t.Model:
-		return boxed("defaultInitValue meets another model value")
+		return boxed(absent + " meets another model value")
 	}
-	return finish(Type{Kind: Optional, Elem: t})
+	return finish(Type{Kind: Optional, Elem: t, Absent: absent})
+}
+
+// oneModel is the type of one model value, such as NULL.
+func oneModel(name string) *Type {
+	return finish(Type{Kind: Symbol, Model: true, Absent: name, NoText: true})
+}
+
+func (t *Type) isModelOnly() bool { return t.Kind == Symbol && t.NoText }
+
+// isText reports whether t's values may be strings, and nothing else but model values.
+func (t *Type) isText() bool { return t.Kind == Bytes || t.Kind == Symbol && !t.NoText }
+
+// withoutAbsent is t's values other than the model value Absent.
+func (t *Type) withoutAbsent() *Type {
+	switch {
+	case t.isModelOnly():
+		return NoneType
+	case t.Kind == Symbol && t.Absent != "":
+		return SymbolType
+	}
+	return t.present()
+}
+
+// joinSymbols joins two different types of symbols.
+func joinSymbols(a, b *Type) *Type {
+	if a.Model && b.Model && a.Absent != b.Absent {
+		return modelType
+	}
+	return finish(Type{Kind: Symbol, Model: true, Absent: cmp.Or(a.Absent, b.Absent)})
+}
+
+// joinOptional joins two types of which at least one may be a model value that stands for none.
+func joinOptional(a, b *Type) *Type {
+	absent := cmp.Or(a.Absent, b.Absent)
+	if a.Model && a.Absent != absent || b.Model && b.Absent != absent || a.Absent != "" && b.Absent != "" && a.Absent != b.Absent {
+		return boxed(absent + " meets another model value")
+	}
+	return optionalOf(join(a.withoutAbsent(), b.withoutAbsent()), absent)
 }
 
 func boxed(why string) *Type { return finish(Type{Kind: Boxed, Why: why}) }
@@ -187,7 +235,7 @@ func intBetween(lo, hi int64) *Type {
 	return IntType
 }
 
-// present strips defaultInitValue from a type.
+// present strips from a type the model value that stands for none.
 func (t *Type) present() *Type {
 	switch t.Kind {
 	case Optional:
@@ -263,12 +311,12 @@ func join(a, b *Type) *Type {
 		return a
 	case a.Kind == None || b.Kind == Boxed:
 		return b
-	case a.Kind == Unset || b.Kind == Unset || b.Kind == Optional:
-		return optionalOf(join(a.present(), b.present()))
 	case b.Kind == Int && a.Kind == Int:
 		return IntType
 	case b.Kind == Symbol && a.Kind == Symbol:
-		return modelType
+		return joinSymbols(a, b)
+	case a.Absent != "" || b.Absent != "":
+		return joinOptional(a, b)
 	case b.Kind == Bytes && a.Kind == Symbol && !a.Model:
 		return b
 	case a.Kind == Set && b.Kind == Set:
@@ -334,6 +382,9 @@ func bounded(t *Type) *Type {
 
 // fits reports whether values of type t can be given the declared type, if only after a check.
 func fits(t, declared *Type) bool {
+	if join(t, declared).id == declared.id {
+		return true
+	}
 	t, declared = t.present(), declared.present()
 	switch {
 	case t.Kind == None || t.Kind == Boxed || join(t, declared).id == declared.id:
@@ -369,7 +420,9 @@ func (t *Type) String() string {
 		return "<<" + strings.Join(items, ", ") + ">>"
 	case Array:
 		return fmt.Sprintf("(%d..%d -> %s)", t.Lo, t.Lo+t.Len-1, t.Elem)
-	case Seq, Log, Set, Optional:
+	case Optional:
+		return fmt.Sprintf("(%s or %s)", t.Elem, t.Absent)
+	case Seq, Log, Set:
 		return fmt.Sprintf("%s(%s)", kindNames[t.Kind], t.Elem)
 	case Func:
 		return fmt.Sprintf("(%s -> %s)", t.Key, t.Elem)
@@ -389,5 +442,5 @@ func (t *Type) String() string {
 
 var kindNames = map[Kind]string{
 	None: "nothing", Bool: "Bool", Int: "Int", Symbol: "Str", Bytes: "Bytes", Unset: "defaultInitValue",
-	Empty: "<<>>", Seq: "Seq", Log: "Log", Set: "Set", Optional: "Optional", Boxed: "Any",
+	Empty: "<<>>", Seq: "Seq", Log: "Log", Set: "Set", Boxed: "Any",
 }

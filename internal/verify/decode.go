@@ -17,7 +17,6 @@ type decoder func(*wire.Reader, *value.Arena) value.Value
 
 var (
 	logShape = value.Shape("base", "items")
-	unsetVar = value.Model("defaultInitValue")
 )
 
 func symbolsOf(s *schema.Schema) (symbols []value.Value) {
@@ -190,11 +189,12 @@ func newDecoder(t *schema.Type, symbols []value.Value) decoder {
 		key := newDecoder(t.Key, symbols)
 		return func(r *wire.Reader, a *value.Arena) value.Value { return readFunc(r, a, key, elem) }
 	case schema.Optional:
+		nothing := value.Model(t.Nothing())
 		return func(r *wire.Reader, a *value.Arena) value.Value {
 			if readBool(r, a).Bool() {
 				return elem(r, a)
 			}
-			return unsetVar
+			return nothing
 		}
 	case schema.Tuple:
 		return productDecoder(value.Keep(new(value.Arena).Range(1, len(t.Items))), t.Items, symbols)

@@ -126,9 +126,9 @@ func newEncoder(t *schema.Type, symbols []value.Value) encoder {
 		key, elem := newEncoder(t.Key, symbols), newEncoder(t.Elem, symbols)
 		return func(e *encoding, v value.Value) { writeFunc(e, v, key, elem) }
 	case schema.Optional:
-		elem := newEncoder(t.Elem, symbols)
+		elem, nothing := newEncoder(t.Elem, symbols), value.Model(t.Nothing())
 		return func(e *encoding, v value.Value) {
-			present := !value.Equal(v, unsetVar)
+			present := !value.Equal(v, nothing)
 			if e.bytes = wire.AppendBool(e.bytes, present); present {
 				elem(e, v)
 			}

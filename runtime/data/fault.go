@@ -125,7 +125,7 @@ func (t *Tried[T]) Must() *T {
 	return &t.V
 }
 
-// Opt is a T or, as its zero value, defaultInitValue.
+// Opt is a T or, as its zero value, the model value that stands for none.
 type Opt[T any] struct {
 	V  T
 	Ok bool

@@ -124,6 +124,9 @@ func (c *converter) value(from, to *schema.Type) {
 	switch {
 	case c.in.Bad():
 		return
+	case needsRecasting(from, to):
+		c.write(c.read(from), to)
+		return
 	case to.Kind == schema.Optional && from.Kind != schema.Optional:
 		c.out = wire.AppendBool(c.out, true)
 		c.value(from, to.Elem)
@@ -174,7 +177,10 @@ func (c *converter) symbol(to schema.Kind) {
 		c.in.Fail()
 		return
 	}
-	literal := c.from.Symbols[i]
+	c.literal(c.from.Symbols[i], to)
+}
+
+func (c *converter) literal(literal schema.Literal, to schema.Kind) {
 	if j := slices.Index(c.to.Symbols, literal); j >= 0 && to == schema.Symbol {
 		c.out = wire.AppendUint(c.out, uint64(j))
 	} else if to == schema.Bytes && !literal.Model {

@@ -20,7 +20,7 @@ const (
 	Func     Kind = "func"     // Uint count, then each Key and Elem
 	Tuple    Kind = "tuple"    // each of Items, of which there is at least one
 	Record   Kind = "record"   // Uint index into Shapes if there are several, then that shape's fields
-	Optional Kind = "optional" // Bool, then Elem if true; false is the model value defaultInitValue
+	Optional Kind = "optional" // Bool, then Elem if true; false is the model value that Nothing names
 	Boxed    Kind = "boxed"    // a Tag byte, then what the tag says
 )
 
@@ -46,6 +46,15 @@ type Type struct {
 	Elem   *Type     `json:"elem,omitempty"`
 	Items  []*Type   `json:"items,omitempty"`
 	Shapes [][]Field `json:"shapes,omitempty"` // each sorted by name
+	Absent string    `json:"absent,omitempty"` // of an Optional; empty for defaultInitValue
+}
+
+// Nothing names the model value that an Optional is when it is no Elem.
+func (t *Type) Nothing() string {
+	if t.Absent == "" {
+		return "defaultInitValue"
+	}
+	return t.Absent
 }
 
 // Field is one field of a record.

@@ -1,0 +1,171 @@
+package host
+
+import (
+	"slices"
+
+	"instep/runtime/schema"
+	"instep/runtime/wire"
+)
+
+// Two compilers, or two versions of a design, may hold one value in different ways: boxed or not, as a sequence
+// or as a function on 1..n. Such a value is read in a form that knows no types, and written in the new one.
+
+// untyped is a value in the form of a boxed one.
+type untyped struct {
+	tag         schema.Tag
+	number      int64
+	text        string
+	keys, items []untyped // a sequence has keys too
+}
+
+// needsRecasting reports whether values that fit both types are encoded in unrelated ways.
+func needsRecasting(from, to *schema.Type) bool {
+	isFunction := func(t *schema.Type) bool {
+		return t.Kind == schema.Seq || t.Kind == schema.Func || t.Kind == schema.Tuple
+	}
+	return from.Absent != to.Absent || from.Kind != to.Kind && (from.Kind == schema.Boxed || isFunction(from) && isFunction(to))
+}
+
+func (v *untyped) add(key, item untyped) {
+	v.keys = append(v.keys, key)
+	v.items = append(v.items, item)
+}
+
+func (v *untyped) append(item untyped) {
+	v.add(untyped{tag: schema.TagInt, number: int64(len(v.items) + 1)}, item)
+}
+
+func (c *converter) read(t *schema.Type) untyped {
+	v := untyped{tag: schema.TagFunc}
+	switch t.Kind {
+	case schema.Bool:
+		v.tag = schema.Tag(c.in.Byte())
+	case schema.Int:
+		v = untyped{tag: schema.TagInt, number: c.in.Int()}
+	case schema.Bytes:
+		v = untyped{tag: schema.TagString, text: c.in.Text()}
+	case schema.Symbol:
+		if i := c.in.Uint(); i >= uint64(len(c.from.Symbols)) {
+			c.in.Fail()
+		} else if v = (untyped{tag: schema.TagString, text: c.from.Symbols[i].Text}); c.from.Symbols[i].Model {
+			v.tag = schema.TagModel
+		}
+	case schema.Optional:
+		if c.in.Bool() {
+			return c.read(t.Elem)
+		}
+		v = untyped{tag: schema.TagModel, text: t.Nothing()}
+	case schema.Seq, schema.Set:
+		for range c.in.Count() {
+			v.append(c.read(t.Elem))
+		}
+		if t.Kind == schema.Set {
+			v.tag = schema.TagSet
+		}
+	case schema.Func:
+		for range c.in.Count() {
+			v.add(c.read(t.Key), c.read(t.Elem))
+		}
+	case schema.Tuple:
+		for _, item := range t.Items {
+			v.append(c.read(item))
+		}
+	case schema.Record, schema.Log:
+		for _, f := range asRecord(t).ReadShape(&c.in) {
+			v.add(untyped{tag: schema.TagString, text: f.Name}, c.read(f.Type))
+		}
+	default:
+		tag := schema.Tag(c.in.Byte())
+		if v = c.read(tag.Type()); tag != schema.TagSeq {
+			v.tag = tag
+		}
+	}
+	return v
+}
+
+// asRecord gives a log's type as that of the record which it stands for, and which is encoded alike.
+func asRecord(t *schema.Type) *schema.Type {
+	if t.Kind != schema.Log {
+		return t
+	}
+	fields := []schema.Field{{Name: "base", Type: &schema.Type{Kind: schema.Int}}, {Name: "items", Type: &schema.Type{Kind: schema.Seq, Elem: t.Elem}}}
+	return &schema.Type{Kind: schema.Record, Shapes: [][]schema.Field{fields}}
+}
+
+func (v untyped) isSequence() bool {
+	for i, key := range v.keys {
+		if key.tag != schema.TagInt || key.number != int64(i+1) {
+			return false
+		}
+	}
+	return v.tag == schema.TagFunc
+}
+
+func (c *converter) write(v untyped, t *schema.Type) {
+	switch isFunction := v.tag == schema.TagFunc; {
+	case t.Kind == schema.Boxed:
+		c.writeBoxed(v)
+	case t.Kind == schema.Optional:
+		present := v.tag != schema.TagModel || v.text != t.Nothing()
+		if c.out = wire.AppendBool(c.out, present); present {
+			c.write(v, t.Elem)
+		}
+	case t.Kind == schema.Bool && v.tag <= schema.TagTrue:
+		c.out = wire.AppendBool(c.out, v.tag == schema.TagTrue)
+	case t.Kind == schema.Int && v.tag == schema.TagInt:
+		c.out = wire.AppendInt(c.out, v.number)
+	case t.Kind == schema.Bytes && v.tag == schema.TagString:
+		c.out = wire.AppendString(c.out, v.text)
+	case t.Kind == schema.Symbol && (v.tag == schema.TagString || v.tag == schema.TagModel):
+		c.literal(schema.Literal{Text: v.text, Model: v.tag == schema.TagModel}, t.Kind)
+	case t.Kind == schema.Seq && v.isSequence(), t.Kind == schema.Set && v.tag == schema.TagSet, t.Kind == schema.Func && isFunction:
+		c.out = wire.AppendUint(c.out, uint64(len(v.items)))
+		for i, item := range v.items {
+			if t.Kind == schema.Func {
+				c.write(v.keys[i], t.Key)
+			}
+			c.write(item, t.Elem)
+		}
+	case t.Kind == schema.Tuple && v.isSequence() && len(v.items) == len(t.Items):
+		for i, item := range v.items {
+			c.write(item, t.Items[i])
+		}
+	case (t.Kind == schema.Record || t.Kind == schema.Log) && isFunction:
+		c.writeRecord(v, asRecord(t).Shapes)
+	default:
+		c.fail("a stored value is no %s", t.Kind)
+	}
+}
+
+func (c *converter) writeBoxed(v untyped) {
+	if v.isSequence() {
+		c.out = append(c.out, byte(schema.TagSeq))
+		c.write(v, schema.TagSeq.Type())
+		return
+	}
+	c.out = append(c.out, byte(v.tag))
+	if v.tag == schema.TagModel {
+		c.out = wire.AppendString(c.out, v.text)
+	} else if v.tag > schema.TagTrue {
+		c.write(v, v.tag.Type())
+	}
+}
+
+func (c *converter) writeRecord(v untyped, shapes [][]schema.Field) {
+	place := func(f schema.Field) int {
+		return slices.IndexFunc(v.keys, func(key untyped) bool { return key.tag == schema.TagString && key.text == f.Name })
+	}
+	i := slices.IndexFunc(shapes, func(shape []schema.Field) bool {
+		return len(shape) == len(v.keys) && !slices.ContainsFunc(shape, func(f schema.Field) bool { return place(f) < 0 })
+	})
+	if i < 0 {
+		c.fail("a stored value is none of the records that can be there now")
+		return
+	}
+	if len(shapes) > 1 {
+		c.out = wire.AppendUint(c.out, uint64(i))
+	}
+	for _, f := range shapes[i] {
+		c.write(v.items[place(f)], f.Type)
+	}
+}
