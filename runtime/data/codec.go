@@ -25,7 +25,7 @@ func (v Value) Digest() uint64 {
 	case kindString:
 		return digest.String(v.name())
 	case kindSeq:
-		for i, item := range v.Seq().items {
+		for i, item := range v.Seq().Items() {
 			sum += digest.Entry(digest.Int(int64(i+1)), item.Digest())
 		}
 	case kindFunc:
@@ -55,7 +55,7 @@ func (v Value) Encode(b []byte) []byte {
 		return wire.AppendString(append(b, byte(schema.TagString)), v.name())
 	case kindSeq:
 		b = begin(schema.TagSeq, v.Len())
-		for _, item := range v.Seq().items {
+		for _, item := range v.Seq().Items() {
 			b = item.Encode(b)
 		}
 	case kindFunc:
@@ -201,7 +201,7 @@ func (v Value) String() string {
 	case kindString:
 		return quote(v.name())
 	case kindSeq:
-		for _, item := range v.Seq().items {
+		for _, item := range v.Seq().Items() {
 			parts = append(parts, item.String())
 		}
 		return "<<" + strings.Join(parts, ", ") + ">>"

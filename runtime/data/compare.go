@@ -13,7 +13,7 @@ func CompareSeqs[T any](a, b Seq[T], compare func(T, T) int) int {
 	if a.Len() != b.Len() {
 		return cmp.Compare(a.Len(), b.Len())
 	}
-	return slices.CompareFunc(a.items, b.items, compare)
+	return slices.CompareFunc(a.Items(), b.Items(), compare)
 }
 
 // Members is a set, or the domain of a function.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"sync/atomic"
 
 	"instep/runtime/digest"
 )
@@ -57,6 +58,8 @@ type page[K, V any] struct {
 	// A step tests a key, reads it and edits it, so a root remembers where the last key was found.
 	recent   *page[K, V] // nil once a key may have moved
 	recentAt int
+	// sum is what the entries under the page add to the digest, or 0 if that is not known. Threads share constants.
+	sum atomic.Uint64
 }
 
 // owner marks the pages that one map may write, until it is shared.
@@ -130,9 +133,12 @@ func (m Map[K, V, O]) At(key K) V {
 	return *v
 }
 
-// own gives p, or a copy of it, that o may write.
+// own gives p, or a copy of it, that o may write. It is called for each page on the way to an edit.
 func (p *page[K, V]) own(o *owner) *page[K, V] {
 	if p.owner == o {
+		if p.sum.Load() != 0 {
+			p.sum.Store(0)
+		}
 		return p
 	}
 	return &page[K, V]{owner: o, keys: slices.Clone(p.keys), values: slices.Clone(p.values), kids: slices.Clone(p.kids)}
@@ -145,6 +151,7 @@ func (m *Map[K, V, O]) ownRoot() {
 	} else if m.root.owner.shared {
 		m.root = m.root.own(new(owner))
 	}
+	m.root = m.root.own(m.root.owner)
 	m.root.recent = nil
 }
 
@@ -167,7 +174,7 @@ func (p *page[K, V]) split(at int) {
 // slot gives the writable place of a key's value, adding the key if need be.
 func (m *Map[K, V, O]) slot(key K) (value *V, found bool) {
 	var order O
-	if r := m.root; r != nil && r.recent != nil && r.recent.owner == r.owner && !r.owner.shared && order.Is(r.recent.keys[r.recentAt], key) {
+	if r := m.root; r != nil && r.recent != nil && r.recent.owner == r.owner && r.recent.sum.Load() == 0 && !r.owner.shared && order.Is(r.recent.keys[r.recentAt], key) {
 		return &r.recent.values[r.recentAt], true
 	}
 	m.ownRoot()
@@ -301,6 +308,34 @@ func (p *page[K, V]) nth(i *int) *K {
 	}
 	*i -= len(p.values)
 	return nil
+}
+
+// Digest is the digest of m, given those of a key and of a value. It takes time for the pages that have changed since the last.
+func (m Map[K, V, O]) Digest(key func(K) uint64, value func(V) uint64) uint64 {
+	return digest.EmptyFunc + m.sum(func(k K, v V) uint64 { return digest.Entry(key(k), value(v)) })
+}
+
+// sum adds up a term for each entry. All calls for one map must give the same terms.
+func (m Map[K, V, O]) sum(term func(K, V) uint64) uint64 {
+	if m.size == 0 {
+		return 0
+	}
+	return m.root.total(term)
+}
+
+func (p *page[K, V]) total(term func(K, V) uint64) uint64 {
+	sum := p.sum.Load()
+	if sum != 0 {
+		return sum
+	}
+	for _, kid := range p.kids {
+		sum += kid.total(term)
+	}
+	for i := range p.values {
+		sum += term(p.keys[i], p.values[i])
+	}
+	p.sum.Store(sum)
+	return sum
 }
 
 // Bucket is Bucket(m, i, n), given the digest of a key.

@@ -5,7 +5,7 @@ import "slices"
 // Seq is a sequence. Append and Tail take constant time, and a Seq that is used
 // as a queue allocates nothing once it has reached its size.
 type Seq[T any] struct {
-	items []T
+	items []T        // nil in a rope
 	buf   *buffer[T] // nil if the items must never be written
 }
 
@@ -16,6 +16,10 @@ type buffer[T any] struct {
 	// just before them may take the next, even if the buffer is shared.
 	spare  int
 	shared bool
+	copied bool // it was made to edit a shared sequence, and not for room
+
+	digested prefix
+	rope     rope[T]
 }
 
 // SeqOf makes a sequence of items, which the caller gives up.
@@ -30,37 +34,83 @@ func (s Seq[T]) Share() Seq[T] {
 }
 
 // Len is the number of items.
-func (s Seq[T]) Len() int64 { return int64(len(s.items)) }
+func (s Seq[T]) Len() int64 {
+	if s.items == nil && s.buf != nil {
+		return s.buf.rope.items.size
+	}
+	return int64(len(s.items))
+}
 
 // Items gives the items, for reading.
-func (s Seq[T]) Items() []T { return s.items }
+func (s Seq[T]) Items() []T {
+	if s.items == nil && s.buf != nil {
+		return s.buf.ropeItems()
+	}
+	return s.items
+}
 
 // At is s[i].
-func (s Seq[T]) At(i int64) T { return s.items[i-1] }
+func (s Seq[T]) At(i int64) T {
+	if s.items == nil {
+		return *s.buf.ropeRef(i)
+	}
+	return s.items[i-1]
+}
 
 // Ref gives the place of s[i], for reading.
-func (s Seq[T]) Ref(i int64) *T { return &s.items[i-1] }
+func (s Seq[T]) Ref(i int64) *T {
+	if s.items == nil {
+		return s.buf.ropeRef(i)
+	}
+	return &s.items[i-1]
+}
 
 // Sub is SubSeq(s, from, to). It borrows from s.
 func (s Seq[T]) Sub(from, to int64) Seq[T] {
 	if from > to {
 		return Seq[T]{}
 	}
+	if s.isRope() {
+		return s.subOfRope(from, to)
+	}
 	_ = s.items[to-1]
 	return Seq[T]{s.items[from-1 : to], s.buf}
 }
 
 // Tail is Tail(s). It borrows from s.
-func (s Seq[T]) Tail() Seq[T] { return Seq[T]{s.items[1:], s.buf} }
+func (s Seq[T]) Tail() Seq[T] {
+	if s.isRope() {
+		return s.subOfRope(2, s.Len())
+	}
+	return Seq[T]{s.items[1:], s.buf}
+}
 
 func (s *Seq[T]) owned() bool { return s.buf != nil && !s.buf.shared }
 
-// reserve makes room for n more items.
-func (s *Seq[T]) reserve(n int) {
+// reserve makes room for n more items. If they go into a rope instead, it gives that.
+func (s *Seq[T]) reserve(n int) *rope[T] {
 	if room := cap(s.items) - len(s.items); s.buf == nil || room < n || room != s.buf.spare {
-		s.move(n)
+		if r := s.own(n, room >= n); r != nil {
+			return r
+		}
 	}
 	s.buf.spare -= n
+	return nil
+}
+
+// own makes s writable, with room for n more items, and gives its rope if it then is one. It is forced if sharing is the only reason.
+func (s *Seq[T]) own(n int, forced bool) *rope[T] {
+	if forced && s.copiesTooOften() {
+		s.becomeRope()
+	}
+	if s.isRope() {
+		if r := s.ownRope(); r != nil {
+			return r
+		}
+	}
+	s.move(n)
+	s.buf.copied = forced
+	return nil
 }
 
 // move puts the items at the start of an array that is ours, with room for n more.
@@ -82,7 +132,9 @@ func (s *Seq[T]) Append(v T) { *s.Extend() = v }
 
 // Extend adds an item, and gives its place, which the caller must fill.
 func (s *Seq[T]) Extend() *T {
-	s.reserve(1)
+	if r := s.reserve(1); r != nil {
+		return r.extend()
+	}
 	last := len(s.items)
 	s.items = s.items[:last+1]
 	return &s.items[last]
@@ -90,14 +142,20 @@ func (s *Seq[T]) Extend() *T {
 
 // Concat is s := s \o t.
 func (s *Seq[T]) Concat(t Seq[T]) {
-	if len(t.items) == 0 {
+	more := t.Items()
+	if len(more) == 0 {
 		return
 	}
 	if t.buf == s.buf {
 		t.Share()
 	}
-	s.reserve(len(t.items))
-	s.items = append(s.items, t.items...)
+	if r := s.reserve(len(more)); r != nil {
+		for _, item := range more {
+			*r.extend() = item
+		}
+		return
+	}
+	s.items = append(s.items, more...)
 }
 
 // Pop is s := Tail(s).
@@ -108,12 +166,16 @@ func (s *Seq[T]) Pop() {
 		s.items = s.items[1:]
 		return
 	}
-	_ = s.items[0]
+	_ = s.Ref(1)
 	s.Keep(2, s.Len())
 }
 
 // Keep is s := SubSeq(s, from, to).
 func (s *Seq[T]) Keep(from, to int64) {
+	if s.isRope() {
+		s.keepOfRope(from, to)
+		return
+	}
 	kept := s.Sub(from, to)
 	switch {
 	case !s.owned():
@@ -146,15 +208,17 @@ const smallSeq = 6
 
 // Edit gives the place of s[i], for writing.
 func (s *Seq[T]) Edit(i int64) *T {
-	if !s.owned() {
-		s.move(0)
+	if !s.owned() || s.isRope() {
+		if r := s.own(0, true); r != nil {
+			return r.items.Edit(r.key(i))
+		}
 	}
 	return &s.items[i-1]
 }
 
 // Sorted is SortSeq(s, less).
 func (s Seq[T]) Sorted(less func(a, b T) bool) Seq[T] {
-	items := slices.Clone(s.items)
+	items := slices.Clone(s.Items())
 	// Each item goes after those that it is not less than, whatever kind of relation less is.
 	for i := 1; i < len(items); i++ {
 		for j := i; j > 0 && less(items[j], items[j-1]); j-- {
@@ -180,16 +244,16 @@ func (l Log[T]) Share() Log[T] { return Log[T]{l.base, l.items.Share()} }
 func (l Log[T]) Base() int64 { return l.base }
 
 // Last is the highest index.
-func (l *Log[T]) Last() int64 { return Add(l.base, int64(len(l.items.items))) }
+func (l *Log[T]) Last() int64 { return Add(l.base, l.items.Len()) }
 
 // Seq borrows the items.
 func (l Log[T]) Seq() Seq[T] { return l.items }
 
 // At is LogAt(l, i).
-func (l *Log[T]) At(i int64) T { return l.items.items[Sub(i, l.base)-1] }
+func (l *Log[T]) At(i int64) T { return l.items.At(Sub(i, l.base)) }
 
 // Ref gives the place of LogAt(l, i), for reading.
-func (l *Log[T]) Ref(i int64) *T { return &l.items.items[Sub(i, l.base)-1] }
+func (l *Log[T]) Ref(i int64) *T { return l.items.Ref(Sub(i, l.base)) }
 
 // Slice is LogSlice(l, from, to). It borrows from l.
 func (l Log[T]) Slice(from, to int64) Seq[T] { return l.items.Sub(Sub(from, l.base), Sub(to, l.base)) }

@@ -3,6 +3,8 @@ package data
 import (
 	"iter"
 	"math/bits"
+
+	"instep/runtime/digest"
 )
 
 // Set is a finite set.
@@ -22,6 +24,11 @@ func (s Set[T, O]) Keys() iter.Seq[T] { return s.members.Keys() }
 
 // Nth gives member i, counted from 0.
 func (s Set[T, O]) Nth(i int) T { return s.members.Nth(i) }
+
+// Digest is the digest of s, given that of a member. It takes time for the pages that have changed since the last.
+func (s Set[T, O]) Digest(member func(T) uint64) uint64 {
+	return digest.EmptySet + s.members.sum(func(x T, _ struct{}) uint64 { return digest.Member(member(x)) })
+}
 
 // Add is s := s \cup {x}.
 func (s *Set[T, O]) Add(x T) { s.members.Put(x, struct{}{}) }

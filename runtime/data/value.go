@@ -150,7 +150,7 @@ func (v Value) Set() ValueSet {
 // Func unboxes any function.
 func (v Value) Func() (m ValueMap) {
 	if v.kind == kindSeq {
-		for i, item := range v.Seq().items {
+		for i, item := range v.Seq().Items() {
 			m.Put(BoxInt(int64(i+1)), item)
 		}
 		return m
