@@ -58,6 +58,8 @@ type Node struct {
 	// Unmixed, if set before a step first runs, picks the writes that the World folds into Chain itself.
 	// It is given no digest of their values.
 	Unmixed func(*ir.Write) bool
+	// AsWritten, if set before a step first runs, says that the digests are of the assignments as the design spells them.
+	AsWritten bool
 	// Slots has the variables, and each process's label.
 	Slots []*Slot
 

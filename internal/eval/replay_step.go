@@ -33,7 +33,7 @@ func (r *Replay) Run() {
 	if !value.Equal(*r.pc, r.label) {
 		panic(errorf(r.step.Pos, "the process is at label %s, not at %s", r.pc.Text(), r.step.Label))
 	} else if r.body == nil {
-		r.body = replayer{Node: r.node, step: r.step}.block(r.node.live(r.step.Process), r.step.Body, ways{next: func() {}})
+		r.body = r.compile()
 	}
 	r.body()
 	r.node.m.arena.Release(0)

@@ -252,11 +252,11 @@ func prints(t *testing.T, definitions string, cases [][2]string) {
 	}
 }
 
-func TestACopiedEditGetsAdviceThatFits(t *testing.T) {
+func TestACopiedEditIsNoted(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	writeFile(t, filepath.Join(dir, "T.tla"), module("", "", "", "() variables f = (100 :> 1), k = 200; { l: f := f @@ (k :> 2); }"))
-	if notes := emit(t, filepath.Join(dir, "T.tla"), filepath.Join(dir, "go")).Notes; len(notes) != 1 || !strings.Contains(notes[0].Msg, "f := (k :> v) @@ f") {
+	writeFile(t, filepath.Join(dir, "T.tla"), module("", "", "", "() variables f = (100 :> 1), k = 200; { l: print f @@ (k :> 2); }"))
+	if notes := emit(t, filepath.Join(dir, "T.tla"), filepath.Join(dir, "go")).Notes; len(notes) == 0 || !strings.Contains(notes[0].Msg, "f is edited in a copy") {
 		t.Errorf("the notes are %+v", notes)
 	}
 }

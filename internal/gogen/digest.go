@@ -68,6 +68,10 @@ func (g *generator) digester(t *types.Type) goExpr {
 			}
 			base := entry(w.hash("base"), w.digest(v.Method("Base"), types.IntType))
 			w.returns(inDigest("EmptyFunc").Op(token.ADD, base).Op(token.ADD, entry(w.hash("items"), items)))
+		case t.Kind == types.Func && !t.IsTable():
+			w.returns(v.Method("Digest", g.digester(t.Key), g.digester(t.Elem)))
+		case isContainer(t) && !t.IsTable():
+			w.returns(v.Method("Digest", g.digester(t.Elem)))
 		case t.Elem != nil && !t.IsTable():
 			w.sumParts(v, t)
 		default:

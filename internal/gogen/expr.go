@@ -48,6 +48,8 @@ func (w *writer) expr(e *types.Expr) goExpr {
 			return tree.String(e.Str)
 		case types.Unset:
 			return unit
+		case types.Optional:
+			return w.empty(e.Type)
 		}
 		return w.symbol(e.Str, e.Op == ir.OpModelValue)
 	case ir.OpVar:

@@ -17,7 +17,7 @@ func (p target) part(key, old *ir.Expr) target {
 	return target{path: append(slices.Clone(p.path), key), old: old}
 }
 
-// change is an edit of the part at path or, if it has a condition, a choice between lists of changes.
+// change is an edit of the part at path or, if it has a condition or a loop, that.
 type change struct {
 	path []*ir.Expr
 	edit ir.Edit
@@ -25,6 +25,8 @@ type change struct {
 
 	cond            *ir.Expr
 	then, otherwise []change
+
+	loop *loop
 }
 
 // derivation is the changes that give a target a new value.
@@ -96,6 +98,8 @@ func (t *terms) byOperator(p target, e *ir.Expr) derivation {
 		return t.fields(p, e)
 	case ir.OpFunc:
 		return t.rebuilt(p, e)
+	case ir.OpCall:
+		return t.folded(p, e)
 	case ir.OpFilter:
 		return t.filtered(p, e)
 	case ir.OpUnion:

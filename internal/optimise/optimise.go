@@ -10,7 +10,7 @@
 // snapshot, a name for its value between two writes (terms.go). Such an expression means the
 // same anywhere in the step, so operators can be inlined and names looked through (reduce.go).
 // An assignment whose value turns out to be its target's old value, changed, becomes those
-// changes (edits.go, rebuild.go). Last, each expression is placed where its snapshots are still
+// changes (edits.go, rebuild.go, fold.go). Last, each expression is placed where its snapshots are still
 // the variables' values (schedule.go), and names that nothing uses any more are dropped.
 //
 // The generator and replay both run the result, since a recording has digests of edits.
@@ -18,6 +18,7 @@
 package optimise
 
 import (
+	"maps"
 	"slices"
 
 	"instep/internal/ir"
@@ -96,6 +97,18 @@ func (r *rewriter) statement(s ir.Stmt) {
 			choice.Branches[i].Body = r.list(b.Body)
 		}
 		r.emit(&choice)
+	case *ir.For:
+		repeated := *s
+		repeated.From = r.operand(s.From)
+		repeated.To = r.operand(s.To)
+		repeated.Body = r.block(func() {
+			r.overwrite(s)
+			r.declare(s.Name)
+			for _, inner := range s.Body {
+				r.statement(inner)
+			}
+		})
+		r.emit(&repeated)
 	case *ir.Await:
 		r.emit(&ir.Await{At: s.At, Cond: r.operand(s.Cond)})
 	case *ir.Assert:
@@ -168,15 +181,27 @@ func (r *rewriter) plan(s *ir.Assign) ([]change, bool) {
 	switch {
 	case !d.derived, !d.edits && isScalar(s.Var):
 		return nil, false
-	case len(d.changes) == 1 && d.changes[0].cond == nil && d.changes[0].edit == s.Edit && len(d.changes[0].path) == len(path):
+	case len(d.changes) == 1 && d.changes[0].cond == nil && d.changes[0].loop == nil && d.changes[0].edit == s.Edit && len(d.changes[0].path) == len(path):
 		return nil, false
 	}
 	if r.auditing {
-		for name := range r.opened {
-			r.consumed[name] = true
+		for _, name := range slices.Collect(maps.Keys(r.opened)) {
+			r.consumed[name] = r.isCostly(name)
 		}
 	}
 	return d.changes, true
+}
+
+// isCostly reports whether computing a name may copy a variable, or keep its old value.
+func (r *rewriter) isCostly(name *ir.Bound) bool {
+	r.fuel = maxReductions
+	value := r.values[name]
+	if value == nil {
+		return false
+	}
+	value = r.reduce(value)
+	_, isVariable := r.snapshots[value.Bound]
+	return isVariable || value.Op != ir.OpBound && value.Op != ir.OpApply && !isLiteral(value)
 }
 
 // isScalar reports whether a variable starts as a number, a boolean or a string.
@@ -193,6 +218,10 @@ func (r *rewriter) changes(s *ir.Assign, all []change) {
 	operand := func(e *ir.Expr) *ir.Expr { return r.place(r.simplify(e)) }
 	for _, c := range all {
 		r.begin()
+		if c.loop != nil {
+			r.loop(s, c.path, c.loop)
+			continue
+		}
 		if c.cond != nil {
 			choice := &ir.If{At: s.At, Cond: operand(c.cond)}
 			choice.Then = r.block(func() { r.changes(s, c.then) })
@@ -228,6 +257,8 @@ func dropUnused(body []ir.Stmt, used map[*ir.Bound]bool) []ir.Stmt {
 		case *ir.If:
 			s.Then = dropUnused(s.Then, used)
 			s.Else = dropUnused(s.Else, used)
+		case *ir.For:
+			s.Body = dropUnused(s.Body, used)
 		case *ir.Either:
 			for i, b := range s.Branches {
 				s.Branches[i].Body = dropUnused(b.Body, used)

@@ -229,6 +229,9 @@ func (t *terms) simpler(e *ir.Expr) *ir.Expr {
 		}
 		return t.simplified[e.Bound]
 	}
+	if value := t.values[e.Bound]; value != nil && isName(value) {
+		return t.rewrite(value, t.simpler)
+	}
 	// What replaces e is copied apart from the binders around e, so it must not use their names.
 	if t.fuel < 0 || slices.ContainsFunc(t.free(e), func(name ir.Name) bool { return !t.isOuter(name) }) {
 		return nil

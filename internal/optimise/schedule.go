@@ -35,6 +35,11 @@ func (s *schedule) begin() { s.points = append(s.points, &point{versions: s.vers
 func (s *schedule) emit(stmt ir.Stmt) {
 	p := s.points[len(s.points)-1]
 	p.stmts = append(p.stmts, stmt)
+	s.overwrite(stmt)
+}
+
+// overwrite gives a new version to each variable that a statement may write.
+func (s *schedule) overwrite(stmt ir.Stmt) {
 	s.versions = maps.Clone(s.versions)
 	ir.WalkModels([]ir.Stmt{stmt}, func(stmt ir.Stmt) {
 		if write, ok := stmt.(*ir.Assign); ok {
@@ -114,18 +119,9 @@ func (s *schedule) snapshot(v *ir.Expr) *ir.Bound {
 // latest gives the last point at which all the names in e have their values, or -1.
 func (s *schedule) latest(e *ir.Expr) int {
 	t := s.known
-	var needed []ir.Name
-	for todo := t.free(e); len(todo) > 0; todo = todo[1:] {
-		if slices.Contains(needed, todo[0]) {
-			continue
-		}
-		if !t.isOuter(todo[0]) {
-			return -1
-		}
-		needed = append(needed, todo[0])
-		if name := todo[0].(*ir.Bound); t.shorthands[name] {
-			todo = slices.Concat(todo, t.free(t.values[name]))
-		}
+	needed := t.needs(e)
+	if slices.ContainsFunc(needed, func(name ir.Name) bool { return !t.isOuter(name) }) {
+		return -1
 	}
 	for i, p := range slices.Backward(s.points) {
 		lacks := func(name ir.Name) bool {
@@ -153,6 +149,9 @@ func (s *schedule) place(e *ir.Expr) *ir.Expr {
 		case isName(e) && t.shorthands[e.Bound]:
 			return s.place(t.values[e.Bound])
 		case at < 0, isView(e), e.Op == ir.OpUnion && slices.ContainsFunc(e.Args, isView), isInfinite(e):
+			return nil
+		case e.Op == ir.OpRecord, e.Op == ir.OpTuple, e.Op == ir.OpSet, e.Op >= ir.OpAdd && e.Op <= ir.OpGe:
+			// The other operands may fail, or be costly, on ways that never come here.
 			return nil
 		}
 		name := &ir.Bound{Name: "before", Pos: e.Pos}

@@ -132,6 +132,20 @@ func (t *terms) free(e *ir.Expr) []ir.Name {
 	return names
 }
 
+// needs lists the names that e uses, in itself or through shorthands.
+func (t *terms) needs(e *ir.Expr) (needed []ir.Name) {
+	for todo := t.free(e); len(todo) > 0; todo = todo[1:] {
+		if slices.Contains(needed, todo[0]) {
+			continue
+		}
+		needed = append(needed, todo[0])
+		if name, _ := todo[0].(*ir.Bound); t.shorthands[name] {
+			todo = slices.Concat(todo, t.free(t.values[name]))
+		}
+	}
+	return needed
+}
+
 func (t *terms) mentions(e *ir.Expr, name *ir.Bound) bool {
 	return slices.Contains(t.free(e), ir.Name(name))
 }

@@ -11,7 +11,7 @@ import (
 
 // Scans lists the places at which a step takes time for the whole of a variable that can grow.
 func (p *Program) Scans() []diag.Note {
-	s := &scanner{grows: map[*Var]bool{}, growsInside: map[*Var]bool{}}
+	s := &sizer{grows: map[*Var]bool{}, growsInside: map[*Var]bool{}}
 	eachStmt := func(visit func(*Stmt)) {
 		for _, role := range p.Roles {
 			for _, process := range role.Processes {
@@ -27,8 +27,8 @@ func (p *Program) Scans() []diag.Note {
 	return s.notes
 }
 
-// scanner follows which values are about as large as which variable.
-type scanner struct {
+// sizer follows which values are about as large as which variable.
+type sizer struct {
 	grows       map[*Var]bool
 	growsInside map[*Var]bool // a container in one of its containers does
 	notes       []diag.Note
@@ -53,7 +53,7 @@ func (t *Type) isOpenEnded() bool {
 	return slices.ContainsFunc(t.Parts(), (*Type).isOpenEnded)
 }
 
-func (s *scanner) noteGrowth(stmt *Stmt) {
+func (s *sizer) noteGrowth(stmt *Stmt) {
 	if stmt.Kind != Assign {
 		return
 	}
@@ -71,7 +71,7 @@ func (s *scanner) noteGrowth(stmt *Stmt) {
 }
 
 // note reports work on all of v, if there is one. Work in a library is put down to the statement.
-func (s *scanner) note(pos diag.Pos, v *Var, work string) {
+func (s *sizer) note(pos diag.Pos, v *Var, work string) {
 	if v == nil {
 		return
 	}
@@ -84,7 +84,7 @@ func (s *scanner) note(pos diag.Pos, v *Var, work string) {
 	}
 }
 
-func (s *scanner) statement(stmt *Stmt) {
+func (s *sizer) statement(stmt *Stmt) {
 	s.stmt = stmt
 	s.sizes = map[*Local]*Var{}
 	switch stmt.Kind {
@@ -106,7 +106,7 @@ func (s *scanner) statement(stmt *Stmt) {
 }
 
 // stored looks at the digest that a whole new value needs. Containers keep theirs up to date, but not if every index changes.
-func (s *scanner) stored(stmt *Stmt) {
+func (s *sizer) stored(stmt *Stmt) {
 	value := stmt.Edit.Args[0]
 	v := s.size(value)
 	if stmt.Source != nil {
@@ -127,7 +127,7 @@ func (s *scanner) stored(stmt *Stmt) {
 	Walk(visit, value)
 }
 
-func (s *scanner) edit(pos diag.Pos, ed *Edit) (stored *Var) {
+func (s *sizer) edit(pos diag.Pos, ed *Edit) (stored *Var) {
 	for _, e := range ed.Operands() {
 		v := s.size(e)
 		switch ed.Op {
@@ -148,7 +148,7 @@ func either(a, b *Var) *Var {
 }
 
 // viewed is size for a set that is not built if it is a domain or a range.
-func (s *scanner) viewed(set *Expr) *Var {
+func (s *sizer) viewed(set *Expr) *Var {
 	switch set.Op {
 	case ir.OpDomain:
 		return s.size(set.Args[0])
@@ -159,7 +159,7 @@ func (s *scanner) viewed(set *Expr) *Var {
 }
 
 // spanned gives the variable from whose start to whose end two indices reach, or nil.
-func (s *scanner) spanned(from, to *Expr) (v *Var) {
+func (s *sizer) spanned(from, to *Expr) (v *Var) {
 	s.size(from)
 	s.size(to)
 	end := func(e *Expr) *Expr {
@@ -180,7 +180,7 @@ func (s *scanner) spanned(from, to *Expr) (v *Var) {
 }
 
 // size notes the scans in e, and gives a variable that its value is as large as, or nil.
-func (s *scanner) size(e *Expr) *Var {
+func (s *sizer) size(e *Expr) *Var {
 	v := s.operate(e)
 	if !e.Type.isOpenEnded() {
 		return nil
@@ -188,7 +188,7 @@ func (s *scanner) size(e *Expr) *Var {
 	return v
 }
 
-func (s *scanner) operate(e *Expr) (v *Var) {
+func (s *sizer) operate(e *Expr) (v *Var) {
 	switch e.Op {
 	case ir.OpVar, ir.OpFlushed:
 		if s.grows[e.Var] {
@@ -238,7 +238,7 @@ func (s *scanner) operate(e *Expr) (v *Var) {
 }
 
 // result is the size of e, given that of its operands.
-func (s *scanner) result(e *Expr, v *Var) *Var {
+func (s *sizer) result(e *Expr, v *Var) *Var {
 	switch e.Op {
 	case ir.OpApply, ir.OpLogAt:
 		if !s.growsInside[v] {
@@ -262,7 +262,7 @@ func (s *scanner) result(e *Expr, v *Var) *Var {
 }
 
 // call follows the arguments into an operator. A recursion that takes a variable apart goes through it.
-func (s *scanner) call(e *Expr) (v *Var) {
+func (s *sizer) call(e *Expr) (v *Var) {
 	f := e.Function
 	recurs := slices.Contains(s.calling, f)
 	var args []*Var

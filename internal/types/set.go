@@ -1,6 +1,7 @@
 package types
 
 import (
+	"cmp"
 	"slices"
 
 	"instep/internal/ir"
@@ -109,7 +110,7 @@ func (c *checker) has(x, s *Expr) *Expr {
 		return c.boolean(false)
 	case wide.layout == elem.layout:
 		return c.op(ir.OpIn, BoolType, c.convert(x, elem), s)
-	case x.Type.Kind == Optional && elem.Kind != Optional || x.Type.Kind == Boxed && (elem.Kind == Int || elem.Kind == Bytes):
+	case x.Type.Kind == Optional && elem.classes()&models == 0 || x.Type.Kind == Boxed && (elem.Kind == Int || elem.Kind == Bytes):
 		return c.let("x", x, func(x *Expr) *Expr {
 			if x.Type.Kind == Optional {
 				return c.ifSet(x, func(x *Expr) *Expr { return c.has(x, s) })
@@ -121,13 +122,13 @@ func (c *checker) has(x, s *Expr) *Expr {
 	}
 }
 
-// ifSet is FALSE if x is defaultInitValue, and otherwise test(x).
+// ifSet is FALSE if x is the model value that stands for none, and otherwise test(x).
 func (c *checker) ifSet(x *Expr, test func(*Expr) *Expr) *Expr {
 	switch x.Type.Kind {
 	case Unset:
 		return c.boolean(false)
 	case Optional, Boxed:
-		return c.junction(ir.OpAnd, c.not(c.equal(x, c.model(DefaultInitValue))), test(c.present(x)))
+		return c.junction(ir.OpAnd, c.not(c.equal(x, c.model(cmp.Or(x.Type.Absent, DefaultInitValue)))), test(c.present(x)))
 	}
 	return test(x)
 }

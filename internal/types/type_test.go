@@ -34,9 +34,10 @@ func TestJoin(t *testing.T) {
 
 // Inference relies on this: a value of either type has the joined type, whatever the order of the steps.
 func TestJoinIsAnUpperBound(t *testing.T) {
-	all := []*Type{NoneType, BoolType, IntType, smallType, SymbolType, modelType, BytesType, unsetType, EmptyType, BoxedType}
+	null := oneModel("NULL")
+	all := []*Type{null, oneModel("Nil"), join(BytesType, null), NoneType, BoolType, IntType, smallType, SymbolType, modelType, BytesType, unsetType, EmptyType, BoxedType}
 	for _, part := range []*Type{smallType, IntType, SymbolType, EmptyType} {
-		all = append(all, SeqOf(part), SetOf(part), LogOf(part), FuncOf(IntType, part), FuncOf(SymbolType, part), optionalOf(part), tupleOf(part, part),
+		all = append(all, SeqOf(part), SetOf(part), LogOf(part), FuncOf(IntType, part), FuncOf(SymbolType, part), optionalOf(part, DefaultInitValue), join(part, null), tupleOf(part, part),
 			arrayOf(1, 2, part), arrayOf(0, 2, part), RecordOf([]string{"a"}, part), RecordOf([]string{"a", "b"}, IntType, part))
 	}
 	for _, a := range all {

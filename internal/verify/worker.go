@@ -39,6 +39,7 @@ func (w *worker) seatFor(n *node) (s *seat, err error) {
 		return nil, err
 	}
 	s.engine.Unmixed = n.model.leavesAsBytes
+	s.engine.AsWritten = !n.model.withBytes // the compilers of those formats rewrote nothing
 	s.prospects = prospects{seat: s, probes: map[*ir.Step]*eval.Probe{}}
 	s.arena = s.engine.Arena()
 	*s.arena = *w.arena

@@ -15,6 +15,7 @@ func (m *Map[K, V, O]) Clear() {
 // empty removes the entries under p, and gives the number of leaves. Pages that are not o's are replaced.
 func (p *page[K, V]) empty(o *owner) (leaves int) {
 	p.recent = nil
+	p.sum.Store(0)
 	if p.kids == nil {
 		clear(p.keys)
 		clear(p.values)

@@ -9,6 +9,8 @@ import "instep/runtime/digest"
 // longSeq is the length from which a copy costs more than the edits of a rope.
 const longSeq = 512
 
+const outsideSeq = "an index is outside the domain"
+
 // rope holds a sequence's item i under the key i+dropped.
 type rope[T any] struct {
 	items   Map[int64, T, Natural[int64]]
@@ -19,11 +21,11 @@ type rope[T any] struct {
 // isRope reports whether the items are in s.buf.rope.
 func (s Seq[T]) isRope() bool { return s.items == nil && s.buf != nil }
 
-func (r *rope[T]) seq() Seq[T] { return Seq[T]{buf: &buffer[T]{rope: *r}} }
+func (r *rope[T]) seq() Seq[T] { return Seq[T]{buf: &buffer[T]{rope: r}} }
 
 func (r *rope[T]) key(i int64) int64 {
 	if i < 1 || i > r.items.size {
-		panic(Failure("an index is outside the domain"))
+		panic(Failure(outsideSeq))
 	}
 	return i + r.dropped
 }
@@ -31,7 +33,7 @@ func (r *rope[T]) key(i int64) int64 {
 // ropeRef is Ref for a sequence that has no array.
 func (b *buffer[T]) ropeRef(i int64) *T {
 	if b == nil {
-		b = new(buffer[T])
+		panic(Failure(outsideSeq))
 	}
 	return b.rope.items.find(b.rope.key(i))
 }
@@ -69,7 +71,7 @@ func (s *Seq[T]) becomeRope() {
 
 // ownRope gives the rope of s, which the caller may edit. It gives nil if s is better off as an array, and makes it one.
 func (s *Seq[T]) ownRope() *rope[T] {
-	r := &s.buf.rope
+	r := s.buf.rope
 	switch {
 	case r.calm > r.items.size, r.items.size < longSeq/2:
 		*s = SeqOf(r.slice(1, r.items.size)...)
@@ -78,7 +80,7 @@ func (s *Seq[T]) ownRope() *rope[T] {
 		*s = (&rope[T]{items: r.items.Share(), dropped: r.dropped}).seq()
 	}
 	s.buf.rope.calm++
-	return &s.buf.rope
+	return s.buf.rope
 }
 
 func (r *rope[T]) extend() *T {

@@ -19,7 +19,7 @@ type buffer[T any] struct {
 	copied bool // it was made to edit a shared sequence, and not for room
 
 	digested prefix
-	rope     rope[T]
+	rope     *rope[T]
 }
 
 // SeqOf makes a sequence of items, which the caller gives up.
