@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"instep/internal/diag"
+
 	"instep/runtime/schema"
 )
 
@@ -256,7 +258,7 @@ func TestACopiedEditIsNoted(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	writeFile(t, filepath.Join(dir, "T.tla"), module("", "", "", "() variables f = (100 :> 1), k = 200; { l: print f @@ (k :> 2); }"))
-	if notes := emit(t, filepath.Join(dir, "T.tla"), filepath.Join(dir, "go")).Notes; len(notes) == 0 || !strings.Contains(notes[0].Msg, "f is edited in a copy") {
+	if notes := emit(t, filepath.Join(dir, "T.tla"), filepath.Join(dir, "go")).Notes; !slices.ContainsFunc(notes, func(n diag.Note) bool { return n.Msg == "f is edited in a copy here" }) {
 		t.Errorf("the notes are %+v", notes)
 	}
 }

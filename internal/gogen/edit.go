@@ -1,7 +1,6 @@
 package gogen
 
 import (
-	"fmt"
 	"go/token"
 	"slices"
 
@@ -77,23 +76,12 @@ func (w *writer) editCopy(e *types.Expr) goExpr {
 	}
 	types.Walk(func(source *types.Expr) {
 		if source == e.Args[0] && source.Op == ir.OpVar && holds(source.Type, isContainer) {
-			w.notef(w.pos, "%s is edited in a copy here; %s", source.Var.Short, copyAdvice(source.Var.Short, e.Edit.Op))
+			w.notef(w.pos, "%s is edited in a copy here", source.Var.Short)
 		}
 	}, e.Args[0])
 	copied := w.define("edited", base, e.Type)
 	w.newEditor(e.Edit, nil, w.cheap).at(copied, e.Type, 0, false)
 	return copied
-}
-
-// copyAdvice says how to make an edit of the variable x in place.
-func copyAdvice(x string, op ir.Edit) string {
-	switch op {
-	case ir.EditPut:
-		return fmt.Sprintf("%s := (k :> v) @@ %[1]s edits it in place and replaces an old %[1]s[k], which %[1]s @@ (k :> v) keeps", x)
-	case ir.EditSet:
-		return x + "[k] := v edits it in place"
-	}
-	return "assign the result straight back to edit it in place"
 }
 
 // at makes the edit from step i of its path on, in a place of type t. nested says that the place is in a container.
