@@ -105,8 +105,15 @@ func (s *strike) cut(out, in bool, share float64) error {
 	return nil
 }
 
-// forget deletes a host's witness, as a reboot would. What was written and not flushed stays.
-func (s *strike) forget(host int) error { return os.RemoveAll(s.folder.Witness(host)) }
+// forget deletes a host's witness and its log's tail, as a reboot would.
+func (s *strike) forget(host int) error {
+	witness := s.folder.Witness(host)
+	err := os.RemoveAll(witness)
+	for _, suffix := range record.TailFiles {
+		err = errors.Join(err, os.RemoveAll(witness+suffix))
+	}
+	return err
+}
 
 // wipe empties a host's disk. The machine may or may not have been rebooted too.
 func (s *strike) wipe(host int) error {

@@ -20,7 +20,7 @@ type Recording struct {
 	Marks string
 }
 
-// Host is one process's data folder.
+// Host is one process's data folder, with its log's tail.
 type Host struct {
 	Dir   fs.FS
 	Nodes []record.NodeID // by slot
@@ -35,7 +35,7 @@ func OfCluster(c *deploy.Cluster) Recording {
 	r := Recording{Cluster: c.ID, Groups: c.Groups, Replicas: c.Replicas, Marks: filepath.Join(c.Dir, marksFile)}
 	for id := range c.Hosts {
 		h := Host{
-			Dir: os.DirFS(c.DataDir(id)),
+			Dir: record.DirFS(c.DataDir(id), c.Witness(id)),
 			Witness: func() []byte {
 				file, _ := os.ReadFile(c.Witness(id)) // without one, the log's end is reported as a gap
 				return file

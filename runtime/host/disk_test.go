@@ -192,7 +192,8 @@ func TestReaderTellsHowALogEnded(t *testing.T) {
 		}
 		m.Kill()
 		_, in, _ := r.scan(m.Disk)
-		files := m.Disk.Copy()
+		files := m.Disk.CopyFlushed()
+		clear(m.Disk.Tail)
 		test.edit(files, int(in.Offset()))
 		m.Disk.Restore(files)
 		if _, _, end := r.scan(m.Disk); end != test.want {
@@ -294,7 +295,7 @@ func TestOneLowReadingOfSpaceCostsOneSegmentAtOnce(t *testing.T) {
 
 func TestRecoveryLowersCheckedToTheEndOfTheLog(t *testing.T) {
 	r, m := single(t)
-	old, end := m.Disk.Copy(), m.Host.Stats().Log.Position
+	old, end := m.Disk.CopyFlushed(), m.Host.Stats().Log.Position
 	r.add(0, 1)
 	old[wal.CheckedFile] = strconv.AppendInt(nil, m.Host.Stats().Log.Position, 10)
 	m.Kill()

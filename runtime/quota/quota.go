@@ -33,7 +33,7 @@ func Admin() int { return min(max(Descriptors()/32, 4), 256) }
 
 // files is the descriptors that are kept for the log, the checkpoints, Go's
 // runtime and the pollers, and for connections that are in the act of closing.
-func files() int { return 40 + min(Descriptors()/32, 256) }
+func files() int { return 44 + min(Descriptors()/32, 256) }
 
 // forClients is what is left of the limit for clients, in a host with this many peers and listening sockets.
 func forClients(peers, listeners int) int {

@@ -9,7 +9,7 @@
 //	retired-*                           old segments, to be written over
 //
 // A segment starts as zeros, or as an old one whose header has been blanked. It holds
-// blocks, each written with one system call. Numbers of fixed size have their low byte first.
+// blocks, the last of which may still be in the tail: see TailHead. Numbers of fixed size have their low byte first.
 //
 //	+--------+-----+--------+------+------------+
 //	| length | sum | parity | kind | body       |

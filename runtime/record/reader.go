@@ -10,7 +10,8 @@ import (
 	"instep/runtime/wire"
 )
 
-const windowSize = 512 << 10
+// A reader reads this far ahead, or less once it has reached the end of the log.
+const windowSize, idleWindow = 512 << 10, 16 << 10
 
 // Chunk is events of one node. Its bytes stay valid, and keep up to 512 KiB of the log in memory.
 type Chunk struct {
@@ -55,6 +56,9 @@ func (r *Reader) Next() bool {
 		return true
 	}
 	r.window, r.idle = "", true
+	if r.err == nil && r.tailBlock() {
+		return true
+	}
 	next, err := readSegment(r.dir, r.Segment.Number+1)
 	if r.err = errors.Join(r.err, err); r.err != nil {
 		return false
@@ -123,7 +127,7 @@ func (r *Reader) fill(n int) bool {
 	}
 	ahead := windowSize
 	if r.idle {
-		ahead = windowSize / 32
+		ahead = idleWindow
 	}
 	b := make([]byte, min(int64(max(n, ahead)), info.Size()-r.Offset()))
 	got, err := r.file.ReadAt(b, r.Offset())

@@ -29,7 +29,8 @@ const promiseFile = "changing-design"
 
 // rehearse is the command of that name. It takes no lock, since the tool that runs it holds the host's.
 func rehearse(config host.Config) error {
-	return host.Rehearse(config, os.DirFS(config.Cluster.DataDir(config.Host)))
+	c := config.Cluster
+	return host.Rehearse(config, record.DirFS(c.DataDir(config.Host), c.Witness(config.Host)))
 }
 
 // takeOver converts the host's data, if that is of another design.

@@ -14,7 +14,7 @@ import (
 
 const sectorSize, pageSize = 512, 4096
 
-// Disk is a machine's data folder and witness. What has not been flushed is in
+// Disk is a machine's data folder, witness and tail. What has not been flushed is in
 // the kernel's cache: it outlives a process, but a power cut keeps only some of it.
 //
 // A flush fails as on Linux. Some of its pages never reach the disk, yet the cache marks them
@@ -32,6 +32,9 @@ type Disk struct {
 	NoAllocate bool
 	// Crowded is how many of the next readings of its space find none free.
 	Crowded int
+	// Tail holds the files of the log's tail, by name. NoMemory keeps them from growing.
+	Tail     map[string][]byte
+	NoMemory bool
 
 	world   *World
 	files   map[string]*inode
@@ -43,7 +46,7 @@ type Disk struct {
 
 // NewDisk makes an empty disk.
 func (w *World) NewDisk() *Disk {
-	d := &Disk{world: w, Latency: time.Millisecond}
+	d := &Disk{world: w, Latency: time.Millisecond, Tail: map[string][]byte{}}
 	d.Restore(nil)
 	return d
 }
@@ -51,6 +54,9 @@ func (w *World) NewDisk() *Disk {
 // Open implements fs.FS. It reads through the cache.
 func (d *Disk) Open(name string) (fs.File, error) {
 	files := fstest.MapFS{}
+	if data, found := d.Tail[name]; found {
+		files[name] = &fstest.MapFile{Data: data}
+	}
 	for other, f := range d.files {
 		if name == "." || name == other {
 			files[other] = &fstest.MapFile{Data: f.data}
@@ -80,7 +86,7 @@ func (d *Disk) Restore(files map[string][]byte) {
 	d.lists = []map[string]*inode{maps.Clone(d.files)}
 }
 
-// PowerCut loses the witness, the later changes of names, and for each sector the
+// PowerCut loses the witness, the tail, the later changes of names, and for each sector the
 // later unflushed writes. No process may be using the disk.
 func (d *Disk) PowerCut() {
 	r := d.world.Rand
@@ -103,6 +109,7 @@ func (d *Disk) PowerCut() {
 		files[name] = b
 	}
 	d.witness = nil
+	clear(d.Tail)
 	d.Restore(files)
 }
 
@@ -154,6 +161,7 @@ type Mount struct {
 	beforeChange func()
 	jobs         []*job
 	running      *job
+	flush        *job // the last
 	dead         bool
 }
 
@@ -169,7 +177,11 @@ type job struct {
 func (d *Disk) Mount() *Mount { return &Mount{Disk: d, beforeChange: func() {}} }
 
 // End ends the process: nothing that it does from now on has an effect.
-func (m *Mount) End() { m.dead, m.witness = true, slices.Clone(m.witness) }
+func (m *Mount) End() {
+	m.dead = true
+	m.witness = slices.Clone(m.witness)
+	m.Tail = m.CopyTail()
+}
 
 // Hang stops or resumes jobs.
 func (m *Mount) Hang(hung bool) {
@@ -188,7 +200,17 @@ func (m *Mount) Go(run func()) {
 }
 
 // GoFlush implements wal.Disk.
-func (m *Mount) GoFlush(run func()) { m.Go(run) }
+func (m *Mount) GoFlush(run func()) {
+	m.Go(run)
+	m.flush = m.jobs[len(m.jobs)-1]
+}
+
+// WaitFlush implements wal.Disk.
+func (m *Mount) WaitFlush() {
+	if i := slices.Index(m.jobs, m.flush); i >= 0 {
+		m.runJob(i)
+	}
+}
 
 func (m *Mount) runDue() {
 	for !m.hung && !m.dead {
@@ -242,7 +264,7 @@ func (m *Mount) Write(name string) (wal.File, error) {
 			return nil, err
 		}
 	}
-	return file{m, m.files[name]}, nil
+	return &file{mount: m, inode: m.files[name]}, nil
 }
 
 // Rename implements wal.Disk.

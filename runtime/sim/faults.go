@@ -82,6 +82,9 @@ func (c *Cluster) Unleash(gap time.Duration, kinds []Fault) *Nemesis {
 			}
 		}
 	}
+	for _, m := range c.Machines {
+		m.Disk.NoMemory = c.Rand.IntN(4) == 0
+	}
 	var next func()
 	next = func() {
 		n.strike()

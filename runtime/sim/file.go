@@ -53,9 +53,13 @@ func (c change) apply(b []byte) []byte {
 type file struct {
 	mount *Mount
 	*inode
+	direct bool
 }
 
-func (f file) add(at int64, data []byte) {
+// Direct only makes writes keep to whole pages. They can still be lost in every way that cached ones can.
+func (f *file) Direct(on bool) { f.direct = on }
+
+func (f *file) add(at int64, data []byte) {
 	m := f.mount
 	m.writes++
 	// A write makes its pages dirty, with all that they hold.
@@ -69,10 +73,12 @@ func (f file) add(at int64, data []byte) {
 	f.data, f.pending = c.apply(f.data), append(f.pending, c)
 }
 
-func (f file) WriteAt(p []byte, at int64) (int, error) {
+func (f *file) WriteAt(p []byte, at int64) (int, error) {
 	m := f.mount
 	if m.dead {
 		return 0, syscall.EIO
+	} else if f.direct && (at%pageSize != 0 || len(p)%pageSize != 0) {
+		return 0, syscall.EINVAL
 	}
 	err := m.change()
 	if err == nil && m.lacksRoom(f.inode, int(at)+len(p)) {
@@ -89,7 +95,7 @@ func (f file) WriteAt(p []byte, at int64) (int, error) {
 	return len(p), err
 }
 
-func (f file) Truncate(size int64) error {
+func (f *file) Truncate(size int64) error {
 	err := f.mount.change()
 	if err == nil {
 		f.add(size, nil)
@@ -97,7 +103,7 @@ func (f file) Truncate(size int64) error {
 	return err
 }
 
-func (f file) Allocate(size int64) error {
+func (f *file) Allocate(size int64) error {
 	if f.mount.NoAllocate {
 		return syscall.EOPNOTSUPP
 	} else if f.mount.lacksRoom(f.inode, int(size)) {
@@ -106,9 +112,9 @@ func (f file) Allocate(size int64) error {
 	return f.Truncate(size)
 }
 
-func (f file) Evict() { f.evict(math.MaxInt64) }
+func (f *file) Evict() { f.evict(math.MaxInt64) }
 
-func (f file) Sync() error {
+func (f *file) Sync() error {
 	m := f.mount
 	if err := m.change(); err != nil {
 		return err
@@ -130,7 +136,7 @@ func (f file) Sync() error {
 }
 
 // failFlush writes some of the dirty pages, and marks them all as clean.
-func (f file) failFlush() {
+func (f *file) failFlush() {
 	r := f.mount.world.Rand
 	dirty := map[int]bool{}
 	for _, c := range f.pending {
@@ -153,4 +159,4 @@ func (f file) failFlush() {
 	}
 }
 
-func (file) Close() error { return nil }
+func (*file) Close() error { return nil }

@@ -24,10 +24,16 @@ func Fit(budget int64) {
 	}
 }
 
+// shared is the bytes of shared memory that the process has mapped.
+var shared atomic.Int64
+
+// CountShared notes a change in the shared memory that the process holds, of which Go knows nothing.
+func CountShared(bytes int64) { shared.Add(bytes) }
+
 // Needed is the memory that the process cannot give back: what the last collection
-// found live, and what the program and Go's runtime take beside the heap.
+// found live, and what the program, Go's runtime and shared memory take beside the heap.
 func Needed() int64 {
-	needed := programBytes + metric("/gc/heap/live:bytes") + metric("/memory/classes/total:bytes")
+	needed := programBytes + uint64(shared.Load()) + metric("/gc/heap/live:bytes") + metric("/memory/classes/total:bytes")
 	for _, class := range []string{"objects", "unused", "free", "released"} {
 		needed -= metric("/memory/classes/heap/" + class + ":bytes")
 	}

@@ -7,10 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"instep/runtime/blocking"
+	"instep/runtime/record"
 )
 
 // Disk is a data folder, its witness, and the threads that wait for them.
@@ -28,11 +30,14 @@ type Disk interface {
 	Space() (free, total int64, err error)
 	// Witness gives memory that outlives the process but not the machine's boot. It starts as zeros.
 	Witness(size int) ([]byte, error)
+	// Buffer opens one of record.TailFiles, which Open gives too.
+	Buffer(name string) (Buffer, error)
 	// Go runs a job on another thread. GoFlush is the same for the log's flushes,
-	// which are frequent and come one at a time. Wait waits for all jobs.
+	// which are frequent and come one at a time. Wait waits for all jobs, and WaitFlush for that one.
 	Go(job func())
 	GoFlush(job func())
 	Wait()
+	WaitFlush()
 }
 
 // File is a file that is open for writing.
@@ -45,6 +50,9 @@ type File interface {
 	// Allocate makes the file this long, with room on the disk. The new part reads as zeros.
 	// The error is errors.ErrUnsupported on a file system that cannot do so.
 	Allocate(size int64) error
+	// Direct makes writes go past the kernel's cache, if the file system can do that.
+	// Their offsets, sizes and memory must then be whole pages.
+	Direct(on bool)
 	// Evict lets the kernel forget its copy of what has been flushed.
 	Evict()
 }
@@ -54,6 +62,7 @@ type Dir struct {
 	fs.FS
 	path, witness string
 	mapped        []byte
+	buffers       []*sharedFile
 	jobs          sync.WaitGroup
 	flusher       *flusher
 }
@@ -64,21 +73,24 @@ func OpenDir(path, witness string) (*Dir, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
-	return &Dir{FS: os.DirFS(path), path: path, witness: witness}, syncPath(filepath.Dir(path))
+	return &Dir{FS: record.DirFS(path, witness), path: path, witness: witness}, syncPath(filepath.Dir(path))
 }
 
-// Close waits for jobs and lets go of the witness's memory.
+// Close waits for jobs and lets go of the memory of the witness and the tail.
 func (d *Dir) Close() error {
 	if d.Wait(); d.flusher != nil {
 		d.flusher.close()
 		d.flusher = nil
 	}
-	if d.mapped == nil {
-		return nil
+	var err error
+	if d.mapped != nil {
+		err = unix.Munmap(d.mapped)
 	}
-	mapped := d.mapped
-	d.mapped = nil
-	return unix.Munmap(mapped)
+	for _, b := range d.buffers {
+		err = errors.Join(err, b.close())
+	}
+	d.mapped, d.buffers = nil, nil
+	return err
 }
 
 // Write implements Disk.
@@ -87,7 +99,7 @@ func (d *Dir) Write(name string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{f, int(f.Fd())}, nil
+	return &osFile{File: f, fd: int(f.Fd())}, nil
 }
 
 // Rename implements Disk.
@@ -150,20 +162,61 @@ func (d *Dir) Go(job func()) { d.jobs.Go(job) }
 // GoFlush implements Disk.
 func (d *Dir) GoFlush(job func()) {
 	if d.flusher == nil {
-		d.flusher = newFlusher(&d.jobs)
+		d.flusher = newFlusher()
 	}
 	d.flusher.start(job)
 }
 
 // Wait implements Disk.
-func (d *Dir) Wait() { d.jobs.Wait() }
+func (d *Dir) Wait() {
+	d.jobs.Wait()
+	d.WaitFlush()
+}
+
+// WaitFlush implements Disk.
+func (d *Dir) WaitFlush() {
+	if d.flusher != nil {
+		d.flusher.pending.Wait()
+	}
+}
 
 type osFile struct {
 	*os.File
-	fd int
+	fd     int
+	direct bool
 }
 
-func (f osFile) Sync() error {
+func (f *osFile) Direct(on bool) {
+	flags := 0
+	if on {
+		flags = unix.O_DIRECT
+	}
+	if _, err := unix.FcntlInt(uintptr(f.fd), unix.F_SETFL, flags); err == nil {
+		f.direct = on
+	}
+}
+
+// WriteAt leaves to the kernel's cache whatever a direct write does not take: some
+// file systems accept the flag and refuse the write. Other errors are final.
+func (f *osFile) WriteAt(p []byte, offset int64) (int, error) {
+	if !f.direct || len(p) == 0 {
+		return f.File.WriteAt(p, offset)
+	}
+	n, _, errno := blocking.Syscall6(unix.SYS_PWRITE64, uintptr(f.fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), uintptr(offset), 0, 0)
+	switch {
+	case errno == unix.EINVAL || errno == unix.EINTR:
+		n = 0
+	case errno != 0:
+		return 0, &fs.PathError{Op: "write", Path: f.Name(), Err: errno}
+	case int(n) == len(p):
+		return len(p), nil
+	}
+	f.Direct(false)
+	rest, err := f.File.WriteAt(p[n:], offset+int64(n))
+	return int(n) + rest, err
+}
+
+func (f *osFile) Sync() error {
 	for {
 		switch _, _, errno := blocking.Syscall6(unix.SYS_FDATASYNC, uintptr(f.fd), 0, 0, 0, 0, 0); errno {
 		case 0:
@@ -175,76 +228,12 @@ func (f osFile) Sync() error {
 	}
 }
 
-func (f osFile) Allocate(size int64) error {
+func (f *osFile) Allocate(size int64) error {
 	return os.NewSyscallError("fallocate", unix.Fallocate(f.fd, 0, 0, size))
 }
 
 // Evict is only advice, so it has no error.
-func (f osFile) Evict() { _ = unix.Fadvise(f.fd, 0, 0, unix.FADV_DONTNEED) }
-
-// pacedWriter writes a large file from its start, and flushes as it goes, so
-// that a flush of the log never queues behind much of it.
-type pacedWriter struct {
-	file       File
-	at, synced int64
-	cached     bool // the file is about to be used again
-}
-
-const (
-	pacedBytes = 2 << 20
-	// Larger writes get larger pages in the kernel's cache, and overwriting a few bytes of one costs more.
-	pacedWrite = 64 << 10
-)
-
-func (w *pacedWriter) Write(p []byte) (int, error) {
-	for done := 0; done < len(p); {
-		n, err := w.file.WriteAt(p[done:min(len(p), done+pacedWrite)], w.at)
-		if done, w.at = done+n, w.at+int64(n); err == nil && w.at-w.synced >= pacedBytes {
-			err = w.sync()
-		}
-		if err != nil {
-			return done, err
-		}
-	}
-	return len(p), nil
-}
-
-func (w *pacedWriter) sync() error {
-	err := w.file.Sync()
-	w.synced = w.at
-	if !w.cached {
-		w.file.Evict()
-	}
-	return err
-}
-
-// create makes a durable file, which it leaves open. It removes one that it could not finish.
-func create(disk Disk, name string, content func(*pacedWriter) error) (File, int64, error) {
-	f, err := disk.Write(name)
-	if err != nil {
-		return nil, 0, err
-	}
-	w := &pacedWriter{file: f}
-	if err = content(w); err == nil {
-		err = w.sync()
-	}
-	if err != nil {
-		return nil, 0, errors.Join(err, f.Close(), disk.Remove(name))
-	}
-	return f, w.at, nil
-}
-
-// writeFile makes a durable file that holds data.
-func writeFile(disk Disk, name string, data []byte) error {
-	f, _, err := create(disk, name, func(w *pacedWriter) error {
-		_, err := w.Write(data)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return f.Close()
-}
+func (f *osFile) Evict() { _ = unix.Fadvise(f.fd, 0, 0, unix.FADV_DONTNEED) }
 
 // remove removes files, and does not mind those that are gone.
 func remove(disk Disk, names ...string) error {

@@ -19,11 +19,11 @@ const futexWait, futexWake = 128, 129
 type flusher struct {
 	jobs    chan func()
 	offered atomic.Uint32 // the futex: it changes after each send or close
-	pending *sync.WaitGroup
+	pending sync.WaitGroup
 }
 
-func newFlusher(pending *sync.WaitGroup) *flusher {
-	f := &flusher{jobs: make(chan func(), 1), pending: pending}
+func newFlusher() *flusher {
+	f := &flusher{jobs: make(chan func(), 1)}
 	go f.run()
 	return f
 }

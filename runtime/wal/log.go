@@ -1,7 +1,7 @@
 // Package wal writes a host's log, checkpoints and witness in the formats of
 // package record, and recovers them.
 //
-// One thread owns a Log. It writes each block with one system call.
+// One thread owns a Log. It stores each block in the tail, in shared memory.
 // Flushes, new segments, checkpoints and deletions are jobs on other threads, and
 // Poll collects their results. After any error the Log takes no more writes,
 // except that a checkpoint or a segment for which there is no room is tried again later.
@@ -10,7 +10,6 @@ package wal
 import (
 	"errors"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +25,8 @@ type Options struct {
 	Budget int64
 	// Sharers is how many hosts have their data folders on this file system. The default is 1.
 	Sharers int
-	// MaxSegment bounds the size of a segment, which recovery may hold in memory whole. The default and the most is 32 MiB.
+	// MaxSegment bounds the size of a segment, which recovery may hold in memory whole,
+	// and of each of the tail's two buffers. The default and the most is 32 MiB.
 	MaxSegment int64
 	// FlushDelay is added to each flush, to measure what a slower disk would do.
 	FlushDelay time.Duration
@@ -51,7 +51,9 @@ type Config struct {
 type Stats struct {
 	Blocks, Bytes, Flushes       int64
 	Checkpoints, CheckpointBytes int64
+	Spills                       int64 // times that the tail was full, so that the loop waited for the disk
 	Position                     int64 // the end of the log
+	Unflushed                    int64 // bytes of log that no flush has covered
 	Kept                         int64 // bytes of log on disk
 	Unchecked                    int64 // bytes of log that were deleted before they were checked
 	Budget, Used                 int64 // bytes that the data folder may take, and does
@@ -69,7 +71,7 @@ type Log struct {
 	file       File
 	place      record.Place
 	clock      uint64
-	block      []byte // being built
+	block      []byte // being built, in the tail for as long as it fits
 
 	flush             task
 	flushing, flushed int64
@@ -78,6 +80,7 @@ type Log struct {
 	memory  []byte
 	half    int
 
+	tail
 	segments
 	checkpoints
 	tidier
@@ -135,6 +138,7 @@ func (l *Log) check(err error) error {
 func (l *Log) Stats() Stats {
 	s := l.stats
 	s.Position, s.Kept = l.place.Position, l.place.Position-l.kept[0].start
+	s.Unflushed = l.place.Position - l.flushed
 	s.Budget, s.Used = l.space.budget, l.space.used
 	return s
 }
@@ -146,14 +150,11 @@ func (l *Log) Clock() uint64 { return l.clock }
 func (l *Log) Begin(clock uint64) { l.begin(record.KindEvents, clock) }
 
 func (l *Log) begin(kind record.Kind, clock uint64) {
-	if cap(l.block) > 1<<20 && len(l.block) < cap(l.block)/16 {
-		l.block = nil
-	}
 	if l.spareFree() && l.offset() >= l.header.Size-min((l.header.Size-l.headerSize)/32, 64<<10) {
 		l.roll()
 	}
 	clock = max(clock, l.clock+1)
-	l.block = record.BeginBlock(l.block, kind, clock-l.clock, l.place.Position-l.flushed)
+	l.block = record.BeginBlock(l.filling.room(), kind, clock-l.clock, l.place.Position-l.flushed)
 	l.clock = clock
 }
 
@@ -163,12 +164,18 @@ func (l *Log) Add(slot int, events []byte) {
 	l.nodes[slot].logged += int64(len(events))
 }
 
-// End hands the block to the kernel, and tells the witness.
+// End puts the block where it outlives the process, and tells the witness.
 func (l *Log) End() error {
-	l.block = slices.Grow(l.block, pageSize)
-	if err := l.write(l.block, l.header.Seal(l.block, l.place)); err != nil {
-		return err
+	block := l.block
+	l.block = nil
+	if l.err != nil {
+		return l.err
 	}
+	end := l.header.Seal(block, l.place)
+	if err := l.store(block); err != nil {
+		return l.check(err)
+	}
+	l.advance(end)
 	l.witness.Place = l.place
 	l.witness.Store(l.memory, l.half)
 	l.half ^= 1
@@ -183,22 +190,11 @@ func (l *Log) End() error {
 
 func (l *Log) offset() int64 { return l.place.Position - l.header.Start.Position }
 
-// write appends a sealed block. A segment grows past its size until the next is ready.
-func (l *Log) write(block []byte, end record.Place) error {
-	if l.err != nil {
-		return l.err
-	}
-	padded := block
-	if from, to := l.offset(), l.offset()+int64(len(block)); l.header.Reused && to > toPageEnd(from) {
-		padded = append(block, zeros[:toPageEnd(to)-to]...)
-	}
-	if _, err := l.file.WriteAt(padded, l.offset()); err != nil {
-		return l.check(err)
-	}
-	l.place = end
+// advance moves the end of the log. A segment grows past its size until the next is ready.
+func (l *Log) advance(end record.Place) {
 	l.stats.Blocks++
-	l.stats.Bytes += int64(len(block))
-	return nil
+	l.stats.Bytes += end.Position - l.place.Position
+	l.place = end
 }
 
 // Arm sets a node's bit in the witness, as of the next block.
@@ -221,9 +217,9 @@ func (l *Log) Disarm(slot int) {
 // Flushing reports whether a flush is running.
 func (l *Log) Flushing() bool { return l.flush.running }
 
-// WantsFlush reports whether a full segment or a checkpoint waits for a flush.
+// WantsFlush reports whether a full segment, a long tail or a checkpoint waits for a flush.
 func (l *Log) WantsFlush() bool {
-	return len(l.full) > 0 || l.written != nil && !l.writing.running && l.flushing < l.written.Position
+	return len(l.full) > 0 || l.tailIsDue() || l.written != nil && !l.writing.running && l.flushing < l.written.Position
 }
 
 // StartFlush begins to flush the blocks so far. No flush may be running.
@@ -241,8 +237,14 @@ func (l *Log) Flush() error {
 func (l *Log) flushJob() func() error {
 	full, file := l.full, l.file
 	l.full, l.closing, l.flushing = nil, full, l.place.Position
+	blocks := l.swapBuffers()
 	return func() error {
 		time.Sleep(l.FlushDelay)
+		if err := blocks.write(); isFull(err) {
+			return unwritten{err}
+		} else if err != nil {
+			return err
+		}
 		for _, s := range full {
 			if err := s.file.Sync(); err != nil {
 				return err
@@ -261,6 +263,11 @@ func (l *Log) flushJob() func() error {
 	}
 }
 
+// unwritten is the error of a flush whose write found no room. The tail still has its blocks.
+type unwritten struct{ error }
+
+func (u unwritten) Unwrap() error { return u.error }
+
 func (l *Log) flushEnded(well bool) {
 	for _, s := range l.closing {
 		// Nobody waits for this. The kernel can use the pages again while they are warm.
@@ -273,7 +280,8 @@ func (l *Log) flushEnded(well bool) {
 	if well {
 		l.flushed = l.flushing
 		l.stats.Flushes++
-	} else if l.flush.err != nil {
+		l.other.empty()
+	} else if l.flush.err != nil && !errors.As(l.flush.err, new(unwritten)) {
 		// The kernel may now show bytes that the disk lacks, so nothing can vouch for it.
 		clear(l.memory)
 	}
@@ -321,6 +329,7 @@ func (l *Log) Close() error {
 		l.Disk.Wait()
 	}
 	l.closeScrubbed()
+	l.closeTail()
 	err := errors.Join(l.err, l.file.Close(), removeAll(l.Disk, retiredPrefix))
 	for _, s := range l.full {
 		err = errors.Join(err, s.file.Close())

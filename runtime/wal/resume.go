@@ -42,8 +42,14 @@ func (r *recovery) resume() error {
 	if r.space, err = r.measure(); err != nil {
 		return err
 	}
-	f, err := r.firstSegment()
-	if err != nil {
+	if err := r.openTail(); err != nil {
+		return err
+	}
+	var f File
+	if err := r.makingRoom(func() (err error) {
+		f, err = r.firstSegment()
+		return err
+	}); err != nil {
 		return err
 	}
 	r.enter(f, r.header.Number+1, r.minSegment())
@@ -81,7 +87,8 @@ func (r *recovery) cut() error {
 	if err := r.voidTail(); err != nil {
 		return err
 	}
-	return r.rewrite()
+	r.flushed = max(r.reader.Flushed, r.lastCheckpoint())
+	return r.makingRoom(r.rewrite)
 }
 
 // keepSegments takes over the segments up to a number, and sets aside those that have no header at all.
@@ -129,9 +136,13 @@ func (r *recovery) voidTail() error {
 }
 
 // rewrite writes again the blocks that no flush is known to have covered, and flushes them.
-// A flush alone would not do: when one fails, Linux marks its pages as clean and goes on
+// The segments lack those that were read from the tail. For the others a flush alone would not do: when one fails, Linux marks its pages as clean and goes on
 // showing them, so that later flushes succeed while the disk still lacks them.
 func (r *recovery) rewrite() error {
+	err := r.closeFull() // of an earlier try
+	if err != nil {
+		return err
+	}
 	for i, s := range r.kept {
 		if r.endOf(i) < r.lastCheckpoint() {
 			continue
@@ -151,6 +162,7 @@ func (r *recovery) rewrite() error {
 		}
 	}
 	r.flushed = r.place.Position
+	r.flushing = r.flushed
 	return nil
 }
 
@@ -193,6 +205,7 @@ func (r *recovery) closeFull() (err error) {
 	for _, s := range r.full {
 		err = errors.Join(err, s.file.Close())
 	}
+	r.full = nil
 	return err
 }
 
@@ -219,14 +232,13 @@ func (r *recovery) dropSegments(after int) error {
 	return nil
 }
 
-// firstSegment makes the file for this process's first segment. On a full
-// disk it first deletes what recovery did not need, the oldest first.
-func (r *recovery) firstSegment() (File, error) {
+// makingRoom runs a job that writes. On a full disk it deletes what recovery did not need, the oldest first, and tries again.
+func (r *recovery) makingRoom(job func() error) error {
 	for asideKept := true; ; {
-		f, err := r.tryFirstSegment()
+		err := job()
 		switch {
 		case !isFull(err):
-			return f, err
+			return err
 		case r.oldestIsSpare():
 			r.Logger.Warn("the disk is full; deleting the oldest recording", "file", record.SegmentName(r.kept[0].number))
 			r.stats.Unchecked += max(0, r.kept[1].start-max(r.kept[0].start, checked(r.Disk)))
@@ -237,12 +249,13 @@ func (r *recovery) firstSegment() (File, error) {
 			err = removeAll(r.Disk, asidePrefix)
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
 }
 
-func (r *recovery) tryFirstSegment() (File, error) {
+// firstSegment makes the file for this process's first segment.
+func (r *recovery) firstSegment() (File, error) {
 	if err := r.lowerChecked(); err != nil {
 		return nil, err
 	}

@@ -50,6 +50,7 @@ type scrubbed struct {
 func (l *Log) Tick(now time.Duration) {
 	if now >= l.measureAt {
 		l.measureAt = now + measurePeriod
+		l.ageTail()
 		l.untidy = true
 	}
 	if l.spoilt && l.err == nil {

@@ -19,7 +19,9 @@ const (
 	// Up to maxRetired old segments wait to be used again, under names that no reader looks at.
 	maxRetired    = 3
 	retiredPrefix = "retired-"
-	// A write to an old segment goes on to the end of its page, or the kernel would read that page first.
+	// largestSegment is the default and the most for Options.MaxSegment.
+	largestSegment = 32 << 20
+	// A segment is written in whole pages.
 	pageSize = 4096
 	// A header and its copy may be this much longer than the first, and more for each node, as their numbers grow.
 	headerSlack, checkSlack = 512, 20
@@ -58,10 +60,8 @@ type retiredSegment struct {
 func (s retiredSegment) name() string { return fmt.Sprint(retiredPrefix, s.number) }
 
 func (l *Log) minSegment() int64 { return l.segmentUpTo(1 << 20) }
-func (l *Log) maxSegment() int64 {
-	const most = 32 << 20
-	return l.segmentUpTo(min(cmp.Or(l.MaxSegment, most), most))
-}
+func (l *Log) maxSegment() int64 { return l.segmentUpTo(l.mostBytes()) }
+func (l *Log) mostBytes() int64  { return min(cmp.Or(l.MaxSegment, largestSegment), largestSegment) }
 
 // segmentUpTo is the size of a segment for this many bytes of blocks, or for fewer if the retention or the budget is small.
 func (l *Log) segmentUpTo(size int64) int64 {
@@ -87,7 +87,10 @@ func (l *Log) prepare() {
 	})
 }
 
-func (l *Log) spareFree() bool { return l.spareSize > 0 && !l.spare.running && l.err == nil }
+// spareFree reports whether the log can move to the next segment.
+func (l *Log) spareFree() bool {
+	return l.spareSize > 0 && !l.spare.running && l.err == nil && len(l.filling.runs) < record.TailRuns
+}
 
 var zeros [pacedWrite]byte
 
@@ -100,7 +103,6 @@ func (w *pacedWriter) zero(size int64) (err error) {
 
 func createSegment(disk Disk, number int, size int64, zeroed bool) (File, error) {
 	f, _, err := create(disk, record.SegmentName(number), func(w *pacedWriter) error {
-		w.cached = true
 		if !zeroed {
 			if err := w.file.Allocate(size); !errors.Is(err, errors.ErrUnsupported) {
 				return err
@@ -120,7 +122,6 @@ func createSegment(disk Disk, number int, size int64, zeroed bool) (File, error)
 // reuseSegment gives a retired segment a new number, once the place of its header is blank on disk.
 func reuseSegment(disk Disk, retired string, number int, head int64) (File, error) {
 	f, _, err := create(disk, retired, func(w *pacedWriter) error {
-		w.cached = true
 		return w.zero(toPageEnd(head))
 	})
 	if err != nil {
@@ -153,6 +154,10 @@ func toPageEnd(offset int64) int64 { return (offset + pageSize - 1) &^ (pageSize
 
 // roll moves to the spare segment.
 func (l *Log) roll() {
+	// The new run begins on the next page, with up to a page of the header.
+	if !l.fits(2*pageSize) && l.check(l.spill(nil)) != nil {
+		return
+	}
 	if l.spoilt {
 		l.spoilt = false
 		l.wholeFrom = l.place.Position
@@ -176,7 +181,22 @@ func (l *Log) enter(f File, number int, size int64) {
 	l.header.Clock = l.clock
 	// Hosts that share a disk and a load would otherwise all write their zeros at once.
 	l.prepareAt = l.headerSize + (size-l.headerSize)*int64(8+l.Random()%40)/64
-	if blocks, end, err := l.header.Blocks(); l.check(err) == nil {
-		_ = l.write(blocks, end) // l.err has it
+	_ = l.check(l.writeHeader()) // l.err has it
+}
+
+// writeHeader writes straight to the segment, so that readers can list it before its first flush.
+func (l *Log) writeHeader() error {
+	blocks, end, err := l.header.Blocks()
+	if err != nil {
+		return err
 	}
+	size := int64(len(blocks))
+	// A write that ended within a page would make the kernel read that page first.
+	if _, err := l.file.WriteAt(append(blocks, zeros[:toPageEnd(size)-size]...), 0); err != nil {
+		return err
+	}
+	l.file.Direct(true)
+	l.advance(end)
+	l.beginRun(end.Position, blocks[size-size%pageSize:])
+	return nil
 }

@@ -41,7 +41,7 @@ type tidyPlan struct {
 	retiring []retiredSegment // those of them that are kept to be used again
 	from, to int64            // the part of the log that they held
 	crowded  bool
-	position int64 // of the end of the log, as it began
+	position int64 // up to which the files had the log, as it began
 
 	// Set by the task.
 	unchecked int64
@@ -129,7 +129,7 @@ func (l *Log) tidy(plan tidyPlan) {
 			plan.retiring = append(plan.retiring, s)
 		}
 	}
-	plan.position = l.place.Position
+	plan.position = l.flushed
 	l.measureFrom = l.place.Position + l.maxSegment()
 	l.untidy = false
 	l.plan = plan

@@ -176,7 +176,7 @@ func main() {
 	check(file.Save())
 	for id, m := range c.Machines {
 		check(os.MkdirAll(file.DataDir(id), 0o700))
-		for name, data := range m.Disk.Copy() {
+		for name, data := range m.Disk.CopyFlushed() {
 			check(os.WriteFile(filepath.Join(file.DataDir(id), name), data, 0o600))
 		}
 		check(os.WriteFile(file.DataDir(id)+".witness", m.Disk.Witness(), 0o600))
