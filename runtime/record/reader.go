@@ -38,6 +38,8 @@ type Reader struct {
 	first  *Segment
 	file   *file
 	window string // the file's bytes from Place on
+	buffer string // the one of TailFiles that the window is from, if any
+	shift  int64  // a position's offset in that buffer, less the position
 	bytes  string // of the last block, unless it is a header
 	idle   bool   // the last Next found nothing
 	err    error
@@ -97,7 +99,7 @@ func (r *Reader) enter(s *Segment) bool {
 	}
 	r.Segment, r.Kind, r.Start, r.Place, r.Clock = s, KindHeader, s.Start.Position, s.Body, s.Clock
 	r.Chunks, r.idle = r.Chunks[:0], false
-	r.window, r.bytes = "", ""
+	r.window, r.bytes, r.buffer = "", "", ""
 	return true
 }
 
@@ -114,6 +116,14 @@ func (r *Reader) Bytes() (string, error) {
 		return "", fmt.Errorf("%s changed while it was read: %w", SegmentName(r.Segment.Number), ErrDamaged)
 	}
 	return frozen(b), nil
+}
+
+// Source is the file and the offset from which the last block was read: its segment, or the tail.
+func (r *Reader) Source() (name string, offset int64) {
+	if r.buffer != "" {
+		return r.buffer, r.Start + r.shift
+	}
+	return SegmentName(r.Segment.Number), r.Start - r.Segment.Start.Position
 }
 
 // fill makes the window n bytes long, if the file has them.
@@ -134,7 +144,7 @@ func (r *Reader) fill(n int) bool {
 	if err != nil && err != io.EOF {
 		r.err = err
 	}
-	r.window = frozen(b[:got])
+	r.window, r.buffer = frozen(b[:got]), ""
 	return got >= n
 }
 

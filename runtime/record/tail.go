@@ -66,7 +66,7 @@ func (r *Reader) tailBlock() bool {
 			r.err = err
 			return false
 		}
-		found := r.bufferedBlock(f, size)
+		found := r.bufferedBlock(name, f, size)
 		closeFile(f)
 		if found || r.err != nil {
 			return found
@@ -75,7 +75,7 @@ func (r *Reader) tailBlock() bool {
 	return false
 }
 
-func (r *Reader) bufferedBlock(f *file, size int64) bool {
+func (r *Reader) bufferedBlock(name string, f *file, size int64) bool {
 	read := func(from, length int64) []byte {
 		data, err := f.readRange(from, min(from+length, size))
 		r.err = errors.Join(r.err, err)
@@ -93,6 +93,8 @@ func (r *Reader) bufferedBlock(f *file, size int64) bool {
 			continue
 		}
 		r.window = frozen(read(offset, max(length, idleWindow)))
+		r.buffer = name
+		r.shift = offset - r.Place.Position
 		if r.err == nil && r.block() {
 			return true
 		}

@@ -161,7 +161,9 @@ func (r *recovery) noteUnflushed(in *record.Reader) error {
 		return nil
 	}
 	bytes, err := in.Bytes()
-	r.unflushed.add(rawBlock{segment: in.Segment.Number, offset: in.Start - in.Segment.Start.Position, end: in.Place.Position, bytes: bytes})
+	b := rawBlock{segment: in.Segment.Number, offset: in.Start - in.Segment.Start.Position, end: in.Place.Position, bytes: bytes}
+	b.source, b.sourceOffset = in.Source()
+	r.unflushed.add(b)
 	return err
 }
 

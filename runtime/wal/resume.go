@@ -2,7 +2,6 @@ package wal
 
 import (
 	"errors"
-	"io"
 	"io/fs"
 	"slices"
 	"strconv"
@@ -177,12 +176,6 @@ func (r *recovery) rewriteBlocks(f File, segment int) error {
 		run = run[:0]
 		return err
 	}
-	opened, err := r.Disk.Open(record.SegmentName(segment))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = opened.Close() }() // it was only read
-	file := opened.(io.ReaderAt)          // recovery has read it so before
 	for _, b := range r.unflushed.blocks {
 		if b.segment != segment {
 			continue
@@ -193,7 +186,8 @@ func (r *recovery) rewriteBlocks(f File, segment int) error {
 			}
 		}
 		before := len(run)
-		if run, err = b.appendTo(run, file); err != nil {
+		var err error
+		if run, err = b.appendTo(run, r.Disk); err != nil {
 			return err
 		}
 		to = b.offset + int64(len(run)-before)

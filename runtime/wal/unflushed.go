@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
-
-	"instep/runtime/record"
 )
 
 // maxUnflushedHeld is how many bytes of unflushed blocks recovery keeps in memory. A host whose
@@ -20,8 +18,10 @@ type rawBlock struct {
 	offset, end int64 // in its file, and in the log
 	bytes       string
 	// Once the bytes have been let go, these describe them.
-	size int64
-	sum  uint64
+	size         int64
+	sum          uint64
+	source       string // the file that they were read from
+	sourceOffset int64
 }
 
 // unflushed is the last blocks of the log, which the disk may lack.
@@ -54,19 +54,25 @@ func (u *unflushed) dropUpTo(flushed int64) {
 	}
 }
 
-// appendTo appends the block's bytes to run. If they were let go, it takes them from its
-// segment's file. After a failed flush the kernel may have dropped them since they were replayed.
-func (b rawBlock) appendTo(run []byte, file io.ReaderAt) ([]byte, error) {
+// appendTo appends the block's bytes to run. If they were let go, it takes them from their
+// source. After a failed flush the kernel may have dropped them since they were replayed.
+func (b rawBlock) appendTo(run []byte, disk Disk) ([]byte, error) {
 	if b.size == 0 {
 		return append(run, b.bytes...), nil
 	}
+	opened, err := disk.Open(b.source)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = opened.Close() }() // it was only read
+	file := opened.(io.ReaderAt)          // recovery has read it so before
 	from := len(run)
 	run = slices.Grow(run, int(b.size))[:from+int(b.size)]
-	if n, err := file.ReadAt(run[from:], b.offset); n < int(b.size) {
-		return nil, fmt.Errorf("reading %s again: %w", record.SegmentName(b.segment), err)
+	if n, err := file.ReadAt(run[from:], b.sourceOffset); n < int(b.size) {
+		return nil, fmt.Errorf("reading %s again: %w", b.source, err)
 	}
 	if xxh3.Hash(run[from:]) != b.sum {
-		return nil, fmt.Errorf("%s changed during recovery; start the host again", record.SegmentName(b.segment))
+		return nil, fmt.Errorf("%s changed during recovery; start the host again", b.source)
 	}
 	return run, nil
 }
