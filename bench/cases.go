@@ -25,13 +25,14 @@ var yardsticks = []string{"map", "valkey"}
 
 // benchCase is a cluster, a load, and what to measure.
 type benchCase struct {
-	name      string
-	groups    int
-	layout    deploy.Layout
-	keys      int
-	valueSize int
-	uniform   bool // keys are equally popular
-	sleepy    bool // the load sleeps between requests, as a lone client would
+	name         string
+	groups       int
+	layout       deploy.Layout
+	keys         int
+	valueSize    int
+	largestValue int  // if not 0, sizes vary up to this, and valueSize is their mean
+	uniform      bool // keys are equally popular
+	sleepy       bool // the load sleeps between requests, as a lone client would
 	// stock says that the load is applications with a stock client: shape.Connections of them, with shape.Pipeline callers in each.
 	stock bool
 	shape load.Shape
@@ -61,6 +62,8 @@ func allCases() []benchCase {
 			systems: []string{"instep", "etcd --pin --ride --apart", "dragonboat --tan --ride", "map", "valkey", "floor"}, measure: (*trial).peak},
 		{name: "latency", sleepy: true, groups: 1, keys: 10_000, shape: load.Shape{Writes: writes, Connections: 1, Pipeline: 1},
 			systems: []string{"instep", "etcd", "dragonboat --tan", "floor"}, measure: (*trial).latency},
+		{name: "mixed", valueSize: 210, largestValue: 16 << 10, shape: load.Shape{Rate: 380_000, Writes: writes, Connections: 2400, Pipeline: 1},
+			systems: stores[:2], measure: (*trial).steady},
 		{name: "processes", uniform: true, layout: deploy.NodeLayout, shape: load.Shape{Rate: 380_000, Writes: writes, Connections: 480, Pipeline: 1024, Batch: time.Millisecond},
 			systems: []string{"instep cores=all INSTEP_PACE=5ms", "floor cores=all -interval 5ms"}, measure: (*trial).cores},
 		{name: "idle", layout: deploy.NodeLayout, keys: 10_000, systems: []string{"instep"}, measure: (*trial).idle},
@@ -166,10 +169,15 @@ func (t *trial) latency(ctx context.Context) error {
 	return err
 }
 
-// cores measures the cost of a fixed rate. Keys are uniform over groups for the
-// floor, whose load has no other way, so they are uniform here.
+// cores is steady with few threads of load, for servers that use all cores. Keys are uniform
+// over groups for the floor, whose load has no other way, so they are uniform here.
 func (t *trial) cores(ctx context.Context) error {
 	t.threads = 4
+	return t.steady(ctx)
+}
+
+// steady measures the cost and the latency of a fixed rate.
+func (t *trial) steady(ctx context.Context) error {
 	if err := t.preload(ctx); err != nil {
 		return err
 	}
@@ -178,6 +186,7 @@ func (t *trial) cores(ctx context.Context) error {
 	t.note("ops/s", neither, s.rate)
 	t.note("read p99, ms", lower, s.read99)
 	t.note("write p99, ms", lower, s.write99)
+	t.note("p99.9, ms", lower, s.p999)
 	return err
 }
 

@@ -115,7 +115,8 @@ func (t *trial) connect(ctx context.Context) (err error) {
 	if t.uniform {
 		skew = 0
 	}
-	options := load.Options{Keys: t.keys, Skew: skew, ValueSize: t.valueSize, Threads: t.threads, Machines: 1, Timeout: 2 * time.Second, Spin: t.Spin && !t.sleepy}
+	options := load.Options{Keys: t.keys, Skew: skew, ValueSize: t.valueSize, LargestValue: t.largestValue,
+		Threads: t.threads, Machines: 1, Timeout: 2 * time.Second, Spin: t.Spin && !t.sleepy}
 	if err = options.AimAt(t.servers.cluster); err == nil {
 		t.generator, err = load.New(ctx, options)
 	}

@@ -3,6 +3,7 @@ package load
 import (
 	"bytes"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -61,7 +62,9 @@ func (c *conn) appendRequest(b []byte, o op) []byte {
 	} else {
 		o.floor = l.groupSettled
 		b = l.checker.appendKey(append(b, "*3\r\n$3\r\nSET\r\n$20\r\n"...), o.key)
-		b = l.checker.appendValue(append(b, l.valueHead...), write{o.key, o.sent}, l.ValueSize)
+		size := l.sizes.draw(l.rand)
+		b = strconv.AppendInt(append(b, "\r\n$"...), int64(size), 10)
+		b = l.checker.appendValue(append(b, "\r\n"...), write{o.key, o.sent}, size)
 	}
 	c.flight.push(o)
 	return append(b, '\r', '\n')

@@ -32,7 +32,9 @@ type Options struct {
 	Keys      int
 	Skew      float64 // the exponent of Zipf's law; 0 is uniform
 	ValueSize int
-	Threads   int
+	// LargestValue, if not 0, makes sizes vary from MinValue to this by a power law. ValueSize is then their mean.
+	LargestValue int
+	Threads      int
 	// Machine counts from 0 among the Machines that share the load.
 	Machine, Machines int
 	// Shared says that some other load writes these keys meanwhile.
@@ -80,6 +82,7 @@ type Generator struct {
 	groups   []*group
 	sampler  func() sampler // of all keys
 	checker  *checker
+	sizes    sizes
 	epoch    time.Time
 }
 
@@ -100,6 +103,8 @@ func New(ctx context.Context, o Options) (*Generator, error) {
 		return nil, fmt.Errorf("the number of keys must be from 1 to %d", math.MaxInt32)
 	case o.ValueSize < MinValue || o.ValueSize > MaxValue:
 		return nil, fmt.Errorf("the value size must be from %d to %d bytes", MinValue, MaxValue)
+	case o.LargestValue != 0 && (o.LargestValue <= o.ValueSize || o.LargestValue > MaxValue):
+		return nil, fmt.Errorf("the largest value must be above the mean size, and at most %d bytes", MaxValue)
 	case !(o.Skew >= 0 && o.Skew <= 10):
 		return nil, errors.New("the skew must be from 0 to 10")
 	case o.Machine < 0 || o.Machine >= o.Machines:
@@ -115,7 +120,7 @@ func New(ctx context.Context, o Options) (*Generator, error) {
 	if o.Private {
 		space = privateKeyspace()
 	}
-	g := &Generator{Options: o, Topology: topology, checker: newChecker(space, o.Keys), epoch: time.Now()}
+	g := &Generator{Options: o, Topology: topology, checker: newChecker(space, o.Keys), sizes: newSizes(o.ValueSize, o.LargestValue), epoch: time.Now()}
 	g.sampler = sync.OnceValue(func() sampler {
 		var keys []uint32
 		for _, gr := range g.groups {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,8 +32,6 @@ type run struct {
 	to      atomic.Int64 // no request is due after it; it is lowered to end early
 	cutOff  atomic.Bool  // requests that are overdue are no longer sent
 
-	valueHead []byte // what precedes a value in a SET
-
 	mu      sync.Mutex
 	report  *Report
 	seconds []*[2]Histogram
@@ -59,8 +56,7 @@ type thread struct {
 func (g *Generator) newRun(s Shape) *run {
 	return &run{
 		Generator: g, Shape: s, lanes: make([][]*lane, len(g.groups)),
-		valueHead: []byte("\r\n$" + strconv.Itoa(g.ValueSize) + "\r\n"),
-		report:    &Report{Version: ReportVersion, Seed: s.Seed, GapsMs: make([]float64, len(g.groups))},
+		report: &Report{Version: ReportVersion, Seed: s.Seed, GapsMs: make([]float64, len(g.groups))},
 	}
 }
 
