@@ -55,50 +55,75 @@ func IndexRun(buffer []byte, run int, position int64, offset int) {
 // ClearIndex empties a buffer, as far as readers can tell.
 func ClearIndex(buffer []byte) { clear(buffer[:TailRuns*runSize]) }
 
+// tailRun is an entry of a buffer's index.
+type tailRun struct {
+	buffer           string
+	position, offset int64
+}
+
+// tailRuns reads the indexes.
+func tailRuns(dir fs.FS) (runs []tailRun, err error) {
+	for _, name := range TailFiles {
+		index, err := readBuffer(dir, name, 0, TailRuns*runSize)
+		if err != nil {
+			return nil, err
+		}
+		for ; len(index) >= runSize; index = index[runSize:] {
+			run := tailRun{name, int64(binary.LittleEndian.Uint64(index)), int64(binary.LittleEndian.Uint64(index[8:]))}
+			if run.position > 0 && run.offset >= 0 && run.offset < maxBlock {
+				runs = append(runs, run)
+			}
+		}
+	}
+	return runs, nil
+}
+
+// readBuffer gives those of a buffer's bytes that there are.
+func readBuffer(dir fs.FS, name string, offset, length int64) ([]byte, error) {
+	f, size, err := openFile(dir, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer closeFile(f)
+	return f.readRange(offset, min(offset+length, size))
+}
+
+// TailStart is a position before which the tail has no block.
+func (f *Folder) TailStart() (int64, error) {
+	runs, err := tailRuns(f.dir)
+	start := int64(maxPosition)
+	for _, run := range runs {
+		start = min(start, run.position)
+	}
+	return start, err
+}
+
 // tailBlock reads the block at Place from the tail, if that has it. A block leaves
 // the tail only once it is in its segment, so a caller that then tries the segment misses none.
 func (r *Reader) tailBlock() bool {
-	for _, name := range TailFiles {
-		f, size, err := openFile(r.dir, name)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err != nil {
-			r.err = err
-			return false
-		}
-		found := r.bufferedBlock(name, f, size)
-		closeFile(f)
-		if found || r.err != nil {
-			return found
-		}
-	}
-	return false
-}
-
-func (r *Reader) bufferedBlock(name string, f *file, size int64) bool {
-	read := func(from, length int64) []byte {
-		data, err := f.readRange(from, min(from+length, size))
-		r.err = errors.Join(r.err, err)
-		return data
-	}
-	for index := read(0, TailRuns*runSize); len(index) >= runSize; index = index[runSize:] {
-		position := int64(binary.LittleEndian.Uint64(index))
-		offset := int64(binary.LittleEndian.Uint64(index[8:]))
-		if position <= 0 || position > r.Place.Position || offset < 0 || offset > size {
-			continue
-		}
-		offset += r.Place.Position - position
-		length := int64(blockSize(frozen(read(offset, frameSize))))
-		if length == 0 || offset+length > size {
-			continue
-		}
-		r.window = frozen(read(offset, max(length, idleWindow)))
-		r.buffer = name
-		r.shift = offset - r.Place.Position
-		if r.err == nil && r.block() {
+	var runs []tailRun
+	runs, r.err = tailRuns(r.dir)
+	for _, run := range runs {
+		if r.err == nil && run.position <= r.Place.Position && r.runBlock(run) {
 			return true
 		}
 		r.window = ""
 	}
 	return false
+}
+
+func (r *Reader) runBlock(run tailRun) bool {
+	r.buffer = run.buffer
+	r.shift = run.offset - run.position
+	offset := r.Place.Position + r.shift
+	var data []byte
+	data, r.err = readBuffer(r.dir, run.buffer, offset, idleWindow)
+	size := blockSize(frozen(data))
+	if size > len(data) {
+		data, r.err = readBuffer(r.dir, run.buffer, offset, int64(size))
+	}
+	r.window = frozen(data)
+	return r.err == nil && size > 0 && size <= len(data) && r.block()
 }

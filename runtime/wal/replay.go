@@ -35,7 +35,12 @@ func (n *rebuilt) follows() bool { return n.reached && !n.lost }
 
 // replayLog reads the log to its end. It names the checkpoints whose places it did not pass.
 func (r *recovery) replayLog() (bad []string, err error) {
-	in := r.folder.Read(r.firstNeeded())
+	// The tail's blocks must be rewritten even if no node needs them.
+	tailStart, err := r.folder.TailStart()
+	if err != nil {
+		return nil, err
+	}
+	in := r.folder.Read(min(r.firstNeeded(), tailStart))
 	defer func() { in.Close() }()
 	for {
 		for in.Next() {
