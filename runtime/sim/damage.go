@@ -75,7 +75,7 @@ func (n *Nemesis) slot(node deploy.Node) int {
 	return slices.IndexFunc(n.cluster.file.NodesOn(node.Host), func(other deploy.Node) bool { return other.ID == node.ID })
 }
 
-// flip changes a bit of the log in the part that recovery reads: after the last checkpoint.
+// flip changes a bit of the last segment in the part that recovery reads: after the last checkpoint.
 func (n *Nemesis) flip(d *Disk) {
 	folder, err := record.List(d)
 	if err != nil || len(folder.Segments) == 0 {
@@ -88,10 +88,14 @@ func (n *Nemesis) flip(d *Disk) {
 	}
 	in := folder.Read(from)
 	defer in.Close()
+	name, to := record.SegmentName(s.Number), from
 	for in.Next() {
+		if source, _ := in.Source(); source == name {
+			to = in.Place.Position
+		}
 	}
-	if in.Segment.Number == s.Number && in.Place.Position > from {
-		d.Rot(record.SegmentName(s.Number), from+n.cluster.Rand.Int64N(in.Place.Position-from)-s.Start.Position)
+	if to > from {
+		d.Rot(name, from+n.cluster.Rand.Int64N(to-from)-s.Start.Position)
 	}
 }
 
