@@ -3,7 +3,7 @@
 //
 // Each iteration polls the network, runs the nodes that have work, writes their
 // events as one block, starts a flush if one is needed and none is running, and
-// only then lets outputs go. So an event reaches the kernel before anything that
+// only then lets outputs go. So an event is safe from a kill before anything that
 // it caused leaves, and one flush serves every step since the last.
 package host
 

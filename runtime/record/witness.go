@@ -12,7 +12,7 @@ import (
 //	XXH3 of the rest, seeded with witnessVersion | log | position | sum | a bit for each slot
 type Witness struct {
 	Log   uint64
-	Place Place  // the last block that reached the kernel
+	Place Place  // the last block that was stored
 	Armed []byte // bit i%8 of byte i/8 is for slot i
 }
 

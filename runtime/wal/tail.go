@@ -7,7 +7,7 @@ import (
 	"instep/runtime/record"
 )
 
-// A block reaches the kernel by being stored in the tail, which takes no system call. A flush
+// A block is safe from a kill once it is stored in the tail, which takes no system call. A flush
 // takes the buffer that was being filled, and writes it to the segment past the kernel's cache.
 const (
 	// A buffer has room for at least its index and three pages.
