@@ -153,6 +153,11 @@ func TestHungFollower(t *testing.T) {
 			r.pause(r.h[1])
 			outwrite()
 			r.mustTell(map[int]string{r.h[1]: "hung"})
+		}}, {"a follower is paused, and nobody deletes", func(r *trial) {
+			r.load.stop() // A delete is served in spite of OOM, and might be what ends it.
+			r.pause(r.h[1])
+			outwrite()
+			r.load.start(pickByLength(20*time.Millisecond, 2*time.Millisecond))
 		}}, {"a follower's flushes take seconds", func(r *trial) {
 			slow := r.hosts[r.h[1]]
 			r.end(syscall.SIGINT, r.h[1])
