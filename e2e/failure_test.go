@@ -11,13 +11,14 @@ import (
 	"instep/runtime/redis"
 )
 
-// Without its check of the amount, the store commits an INCRBY that no node can apply.
+// Without its two checks of the amount, the store commits an INCRBY that no node can apply.
 func TestAPoisonedEntryStopsOnlyItsGroupUntilTheDesignIsCorrected(t *testing.T) {
 	for layout, flags := range map[string][]string{"host": {"--hosts", "3"}, "node": nil} {
 		t.Run(layout, func(t *testing.T) {
 			t.Parallel()
 			broken := design(t, "../designs/kv")
 			edit(t, filepath.Join(broken, "Commands.tla"), "IF ~IsInt(c.args[1]) THEN NotInt", "IF c.args[1] = \"\" THEN NotInt")
+			edit(t, filepath.Join(broken, "instep.toml"), "INCRBY key:key amount:int", "INCRBY key:key amount")
 			c := up(t, broken, append(flags, "--unchecked", "--groups", "2", "--replicas", "3", "--layout", layout)...)
 			var keys, spared []string
 			for i := range 40 {

@@ -56,9 +56,10 @@ func cut(text []byte) (value, rest []byte) {
 // closingQuote gives the end of the string that begins at an offset, or len(text).
 func closingQuote(text []byte, at int) int {
 	for at++; at < len(text); at++ {
-		if text[at] == '"' {
+		switch text[at] {
+		case '"':
 			return at
-		} else if text[at] == '\\' {
+		case '\\':
 			at++
 		}
 	}
