@@ -17,7 +17,9 @@ func (w *writer) forLoop(s *types.Stmt) {
 	last := w.define("last", w.expr(s.Value), types.IntType)
 	body, i := s.Branches[0].Body, newVar(s.Local.Name)
 	w.beforeLoop(operands(body...)...)
+	prefetch := w.prefetchInLoop(s, first, i)
 	rounds := w.capture(func() {
+		w.emit(prefetch...)
 		w.scope.values[s.Local] = i
 		w.statements(body)
 	})

@@ -15,10 +15,23 @@ import (
 // This file finds the steps that work through a queue or a log, and look up in a table a key that each item holds.
 // What it finds only decides what is prefetched, so it may miss a lookup or expect one in vain.
 
-// queue is a variable whose items a step takes in order: either from its front, or at cursor + offset.
+// queue is a sequence or a log whose items are taken in order: from its front, at cursor + offset, or at a loop's counter + offset.
 type queue struct {
-	items, cursor *types.Var
-	offset        int64
+	items   *types.Var
+	named   *types.Local // in place of items, for a loop
+	cursor  *types.Var
+	counted bool
+	offset  int64
+}
+
+func (q queue) exists() bool { return q.items != nil || q.named != nil }
+
+// holder is the type of the sequence or the log.
+func (q queue) holder() *types.Type {
+	if q.named != nil {
+		return q.named.Type
+	}
+	return q.items.Type
 }
 
 // source says where a value is from: it is a table, or it lies in the next item of a queue. The zero source is neither.
@@ -32,7 +45,7 @@ func (s source) fields() []string { return strings.Split(s.path, ".")[1:] }
 
 // typed is the type of a value that lies in an item.
 func (s source) typed() *types.Type {
-	t := s.items.Type.Elem
+	t := s.holder().Elem
 	for _, name := range s.fields() {
 		t = t.Field(name)
 	}
@@ -84,6 +97,9 @@ func (a facts) or(b facts) facts {
 type finder struct {
 	written varSet
 	popped  varSet
+	// For a loop: its counter, and the test for a name that has a value before it.
+	counter *types.Local
+	known   func(*types.Local) bool
 	demands []demand
 	seen    map[string]bool
 }
@@ -108,6 +124,13 @@ func findDemands(demands []demand, body []*types.Stmt) []demand {
 	})
 	f.stmts(body, facts{})
 	return f.demands
+}
+
+// loopDemands finds the demands of the items that a loop takes by its counter.
+func (w *writer) loopDemands(loop *types.Stmt) []demand {
+	f := &finder{written: writes(loop), counter: loop.Local, known: w.known, seen: map[string]bool{}}
+	f.stmts(loop.Branches[0].Body, facts{})
+	return slices.DeleteFunc(f.demands, func(d demand) bool { return !d.key.counted || w.machine.told[d.table] })
 }
 
 func (f *finder) stmts(body []*types.Stmt, known facts) {
@@ -172,7 +195,7 @@ func (f *finder) bind(call *types.Expr, in frame) frame {
 
 func (f *finder) lookUp(table, key *types.Expr, in frame, known facts) {
 	d := demand{f.source(table, in).table, f.source(key, in), known}
-	if d.table == nil || d.key.items == nil || d.key.typed().Kind != types.Bytes {
+	if d.table == nil || !d.key.exists() || d.key.typed().Kind != types.Bytes {
 		return
 	}
 	if i := slices.IndexFunc(f.demands, func(old demand) bool { return old.table == d.table && old.key == d.key }); i >= 0 {
@@ -202,13 +225,13 @@ func (f *finder) source(e *types.Expr, in frame) source {
 			return f.source(e.Function.Body, f.bind(e, in))
 		}
 	case types.OpField:
-		if s := f.source(e.Args[0], in); s.items != nil && s.typed().Layout() == e.Args[0].Type.Layout() && !strings.Contains(e.Str, ".") {
+		if s := f.source(e.Args[0], in); s.exists() && s.typed().Layout() == e.Args[0].Type.Layout() && !strings.Contains(e.Str, ".") {
 			s.path += "." + e.Str
 			return s
 		}
 	case ir.OpApply, ir.OpLogAt:
-		if items := named(e.Args[0]); items.Op == ir.OpVar && (items.Var.Type.Kind == types.Seq || items.Var.Type.Kind == types.Log) {
-			return source{queue: f.queue(items.Var, named(e.Args[1]))}
+		if kind := e.Args[0].Type.Kind; kind == types.Seq || kind == types.Log {
+			return source{queue: f.queue(e.Args[0], named(e.Args[1]))}
 		}
 	}
 	return source{}
@@ -223,19 +246,27 @@ func named(e *types.Expr) *types.Expr {
 }
 
 // queue is the queue of which items[index] is the next item, if the step moves on from that item.
-func (f *finder) queue(items *types.Var, index *types.Expr) queue {
-	q := queue{items: items}
-	if index.Op == ir.OpInt && index.Int == 1 && f.popped[items] {
+func (f *finder) queue(items, index *types.Expr) (q queue) {
+	if items.Op == ir.OpBound && f.counter != nil && f.known(items.Local) {
+		q.named = items.Local
+	} else if items = named(items); items.Op == ir.OpVar {
+		q.items = items.Var
+	}
+	if index.Op == ir.OpInt && index.Int == 1 && f.popped[q.items] {
 		return q
 	}
 	if index.Op == ir.OpAdd && index.Args[1].Op == ir.OpInt && uint64(index.Args[1].Int) < lookahead {
 		q.offset = index.Args[1].Int
 		index = named(index.Args[0])
 	}
-	if index.Op != ir.OpVar || index.Var.Type.Kind != types.Int || !f.written[index.Var] {
+	switch {
+	case index.Op == ir.OpBound && index.Local == f.counter && !f.written[q.items]:
+		q.counted = true
+	case index.Op == ir.OpVar && index.Var.Type.Kind == types.Int && f.written[index.Var]:
+		q.cursor = index.Var
+	default:
 		return queue{}
 	}
-	q.cursor = index.Var
 	return q
 }
 
@@ -260,7 +291,7 @@ func (f *finder) assume(cond *types.Expr, truth bool, in frame, known facts) fac
 		return either
 	case cond.Op == ir.OpEq && cond.Args[0].Type.Kind == types.Symbol:
 		s, literal := f.source(cond.Args[0], in), cond.Args[1]
-		if s.items == nil || s.typed().Kind != types.Symbol || literal.Op != ir.OpString && literal.Op != ir.OpModelValue {
+		if !s.exists() || s.typed().Kind != types.Symbol || literal.Op != ir.OpString && literal.Op != ir.OpModelValue {
 			break
 		}
 		allowed := literals{!truth, []schema.Literal{{Text: literal.Str, Model: literal.Op == ir.OpModelValue}}}

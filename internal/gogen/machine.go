@@ -33,6 +33,7 @@ type machine struct {
 	methods                map[string]string // the names of setters and macros, by their code
 	setters, macros        []declared
 	prefetchers            []prefetcher
+	told                   varSet // the tables for which the design has an Expect
 	described              schema.Role
 	stepReads, branchReads []goExpr // the items of node.Role's lists
 	branched               []branched

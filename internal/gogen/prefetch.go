@@ -15,6 +15,7 @@ import (
 // Finding a key in a large table misses the cache, and only the misses of different keys can overlap. So the table
 // is told the key of each item of a queue as that item comes within a window of the next few to be taken.
 // That happens in setters: when an item is added to a short queue, or when the queue moves on.
+// A loop that counts through a sequence does it at the start of each round.
 
 // lookahead is the number of items in the window. It is a little more than a table's own prefetching lags.
 const lookahead = 24
@@ -29,39 +30,53 @@ type prefetcher struct {
 // It leaves alone the tables that the design itself tells what to Expect.
 func (m *machine) planPrefetches() {
 	var demands []demand
-	told := varSet{}
+	m.told = varSet{}
 	for _, p := range m.role.Processes {
 		for _, step := range p.Steps {
 			demands = findDemands(demands, step.Body)
 			types.Walk(func(e *types.Expr) {
 				if e.Op == ir.OpExpect {
-					maps.Copy(told, m.reads(e.Args[0]))
+					maps.Copy(m.told, m.reads(e.Args[0]))
 				}
 			}, operands(step.Body...)...)
 		}
 	}
-	demands = slices.DeleteFunc(demands, func(d demand) bool { return told[d.table] })
+	demands = slices.DeleteFunc(demands, func(d demand) bool { return m.told[d.table] })
+	for _, q := range queues(demands) {
+		m.prefetchers = append(m.prefetchers, m.prefetcher(q, demands))
+	}
+}
+
+// queues lists the queues that demands are about, once each.
+func queues(demands []demand) (all []queue) {
 	for _, d := range demands {
-		if !slices.ContainsFunc(m.prefetchers, func(p prefetcher) bool { return p.queue == d.key.queue }) {
-			m.prefetchers = append(m.prefetchers, m.prefetcher(d.key.queue, demands))
+		if !slices.Contains(all, d.key.queue) {
+			all = append(all, d.key.queue)
 		}
 	}
+	return all
 }
 
 func (m *machine) prefetcher(q queue, demands []demand) prefetcher {
 	w := m.newWriter()
 	i := w.param("i", m.goType(types.IntType))
-	before := tree.Int(0)
-	if q.items.Type.Kind == types.Log {
-		before = m.field(q.items).Method("Base")
-	}
-	outside := tree.Join(token.LOR, i.Op(token.GTR, m.windowEnd(q)), i.Op(token.GTR, m.last(q)), i.Op(token.LEQ, before))
-	w.emit(tree.If(outside, tree.Return()))
+	before, last := bounds(m.field(q.items), q)
+	w.emit(tree.If(tree.Join(token.LOR, i.Op(token.GTR, m.windowEnd(q)), i.Op(token.GTR, last), i.Op(token.LEQ, before)), tree.Return()))
+	w.expect(m.field(q.items), i, q, demands)
+	name := m.members.fresh("prefetchFor" + upper(q.items.Short))
+	doc := fmt.Sprintf("%s has what item i of %s will look up brought into the cache, if its turn is near.", name, q.items.Short)
+	m.setters = append(m.setters, declared{slices.Index(m.role.Vars, q.items), w.finish(name, doc)})
+	return prefetcher{q, name}
+}
+
+// expect tells the tables the keys of items[i], which exists.
+func (w *writer) expect(items, i goExpr, q queue, demands []demand) {
+	m := w.machine
 	var item goExpr
-	if isStruct(q.items.Type.Elem) {
-		item = w.define("item", m.field(q.items).Method("Ref", i), nil).Deref()
+	if isStruct(q.holder().Elem) {
+		item = w.define("item", items.Method("Ref", i), nil).Deref()
 	} else {
-		item = w.define("item", m.field(q.items).Method("At", i), nil)
+		item = w.define("item", items.Method("At", i), nil)
 	}
 	for _, d := range demands {
 		if d.key.queue != q {
@@ -73,15 +88,38 @@ func (m *machine) prefetcher(q queue, demands []demand) prefetcher {
 		}
 		w.emit(expect)
 	}
-	name := m.members.fresh("prefetchFor" + upper(q.items.Short))
-	doc := fmt.Sprintf("%s has what item i of %s will look up brought into the cache, if its turn is near.", name, q.items.Short)
-	m.setters = append(m.setters, declared{slices.Index(m.role.Vars, q.items), w.finish(name, doc)})
-	return prefetcher{q, name}
 }
 
-// last is the index of a queue's last item.
-func (m *machine) last(q queue) goExpr {
-	return m.field(q.items).Method(choose(q.items.Type.Kind == types.Log, "Last", "Len"))
+// prefetchInLoop prepares for a loop whose counter i begins at first, and gives the statements that begin each round.
+func (w *writer) prefetchInLoop(loop *types.Stmt, first, i goExpr) (round tree.Block) {
+	demands := w.loopDemands(loop)
+	for _, q := range queues(demands) {
+		var items goExpr
+		if q.named != nil {
+			items = w.local(q.named)
+		} else {
+			items = w.machine.field(q.items)
+		}
+		if w.scope.tried[q.named] != nil {
+			continue // it may have no value
+		}
+		before, last := bounds(items, q)
+		told := w.define("prefetched", tree.Name("max").Call(first.Plus(q.offset-1), before), nil)
+		due := told.Op(token.LSS, tree.Name("min").Call(i.Plus(q.offset+lookahead), last))
+		round = append(round, tree.While(due, w.capture(func() {
+			w.emit(tree.Update(told, token.INC))
+			w.expect(items, told, q, demands)
+		})...))
+	}
+	return round
+}
+
+// bounds gives the index before the first of a queue's items, and that of its last.
+func bounds(items goExpr, q queue) (before, last goExpr) {
+	if q.holder().Kind == types.Log {
+		return items.Method("Base"), items.Method("Last")
+	}
+	return tree.Int(0), items.Method("Len")
 }
 
 // windowEnd is the index of the last item in a queue's window. If it overflows, nothing is prefetched.
@@ -94,7 +132,7 @@ func (m *machine) windowEnd(q queue) goExpr {
 
 // inItem is a value in the item of a queue. A field that the item's shape lacks is zero.
 func (m *machine) inItem(item goExpr, s source) goExpr {
-	t := s.items.Type.Elem
+	t := s.holder().Elem
 	for _, name := range s.fields() {
 		item = item.Dot(m.fieldName(t, name))
 		t = t.Field(name)
@@ -128,16 +166,17 @@ func (m *machine) condition(item goExpr, q queue, known facts) goExpr {
 func (e *editor) prefetch(s *types.Stmt) {
 	m := e.machine
 	for _, p := range m.prefetchers {
+		_, last := bounds(m.field(p.items), p.queue)
 		own := s.Var == p.items && len(e.Path) == 0
 		switch {
 		case s.Var == p.cursor, own && p.cursor == nil && e.Op == ir.EditTail:
 			e.do(m.node.Method(p.method, m.windowEnd(p.queue)))
 		case own && (e.Op == ir.EditAppend || e.Op == ir.EditLogAppend):
-			e.do(m.node.Method(p.method, m.last(p.queue)))
+			e.do(m.node.Method(p.method, last))
 		case own && (e.Op == ir.EditConcat || e.Op == ir.EditLogConcat):
 			i := newVar("i")
-			before := m.last(p.queue).Op(token.SUB, e.args[0].Method("Len"))
-			more := i.Op(token.LSS, tree.Name("min").Call(m.last(p.queue), m.windowEnd(p.queue)))
+			before := last.Op(token.SUB, e.args[0].Method("Len"))
+			more := i.Op(token.LSS, tree.Name("min").Call(last, m.windowEnd(p.queue)))
 			e.emit(tree.For(tree.Define(i, before), more, tree.Update(i, token.INC), tree.Do(m.node.Method(p.method, i.Plus(1)))))
 		}
 	}

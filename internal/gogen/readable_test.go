@@ -132,6 +132,8 @@ func TestKeysArePrefetchedWithoutAHint(t *testing.T) {
 	cases := []struct{ work, want string }{
 		{`while (q # <<>>) { seen := seen \o Find(t, Head(q)); q := Tail(q); }`, `(?s)prefetchForQ\(i int64\).*item.op == symGet.*n.t.Expect\(item.key\)`},
 		{`while (at < LogLast(log)) { with (e = LogAt(log, at + 1)) { seen := seen \o t[e.key]; }; at := at + 1; }`, `n.prefetchForLog\(n.at \+ 24\)`},
+		{`for (k \in 1..Len(q)) { seen := seen \o Find(t, q[k]); };`, `(?s)prefetched < min\(k\+24, n.q.Len\(\)\).*n.t.Expect\(item.key\)`},
+		{`with (s = Tail(q)) { for (k \in 0..Len(s) - 1) { seen := seen \o t[s[k + 1].key]; }; };`, `s.Ref\(prefetched\)`},
 		{`seen := t[Head(q).key];`, ""}, // it does not work through the queue
 		{`while (q # <<>>) { assert Expect(t, Head(q).key); seen := seen \o t[Head(q).key]; q := Tail(q); }`, ""},
 	}
@@ -140,9 +142,10 @@ func TestKeysArePrefetchedWithoutAHint(t *testing.T) {
 			t.Parallel()
 			compiled := compileAndRun(t, module(definitions, "", "", variables+"{ "+fill+" work: "+c.work+" }"))
 			compiled.agree(t)
-			edits := compiled.result.Generated()["edits.go"]
-			if bytes.Contains(edits, []byte("prefetchFor")) != (c.want != "") || !regexp.MustCompile(c.want).Match(edits) {
-				t.Errorf("%s gives\n%s", c.work, edits)
+			files := compiled.result.Generated()
+			code := slices.Concat(files["steps.go"], files["edits.go"])
+			if bytes.Contains(code, []byte("prefetch")) != (c.want != "") || !regexp.MustCompile(c.want).Match(code) {
+				t.Errorf("%s gives\n%s", c.work, code)
 			}
 		})
 	}

@@ -102,6 +102,9 @@ func For(init *Stmt, cond *Expr, post *Stmt, body ...*Stmt) *Stmt {
 	return &Stmt{kind: counting, init: init, values: []*Expr{cond}, post: post, body: body}
 }
 
+// While is for cond { body }.
+func While(cond *Expr, body ...*Stmt) *Stmt { return For(nil, cond, nil, body...) }
+
 // Range is for v := range over { body }.
 func Range(v, over *Expr, body ...*Stmt) *Stmt {
 	return &Stmt{kind: ranging, targets: []*Expr{v}, values: []*Expr{over}, body: body}
