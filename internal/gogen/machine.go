@@ -64,9 +64,10 @@ func (g *generator) newMachine(role *types.Role) *machine {
 	for _, p := range role.Processes {
 		for _, step := range p.Steps {
 			types.WalkStmts(step.Body, func(s *types.Stmt) {
-				if s.Kind == types.Assign {
+				switch s.Kind {
+				case types.Assign:
 					g.noteInPlace(s.Edit)
-				} else if s.Kind == types.For {
+				case types.For:
 					g.noteBatchMaps(s)
 				}
 			})
