@@ -10,3 +10,8 @@ const Version = "0.2.0"
 //
 //go:embed go.mod go.sum runtime designs
 var Files embed.FS
+
+// Simulator has the packages that, with the runtime, make a compiled design into a simulation of itself.
+//
+//go:embed internal/resp internal/workload internal/simulate/trial
+var Simulator embed.FS

@@ -39,6 +39,14 @@ func (*mutateCmd) Help() string {
 	instep mutate kv --lines 200-260 --quick`
 }
 
+func (*simulateCmd) Help() string {
+	return `Each seed is one run of the compiled nodes on a simulated network, disk and clock. Requests are drawn from the design's commands or its ports' types, and faults are of the kinds that its checks allow. A run fails if a step fails, if its recording leaves the design or breaks an invariant, or if the replies do not fit the design's specification. It needs the go command. See docs/testing.md.
+
+	instep simulate register
+	instep simulate lock --seeds 2000
+	instep simulate lock --seed 17`
+}
+
 func (*exportCmd) Help() string {
 	return `It writes NAME_tlc.tla and NAME_tlc.cfg, with the constants filled in and the fault steps included.
 

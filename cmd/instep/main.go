@@ -29,6 +29,8 @@ type commands struct {
 	Export exportCmd `cmd:"" group:"Designs" help:"Write a design as plain TLA+ for TLC."`
 	Build  buildCmd  `cmd:"" group:"Designs" help:"Compile a design that has passed its checks."`
 
+	Simulate simulateCmd `cmd:"" group:"Designs" help:"Run a compiled design on a simulator, with random requests and faults."`
+
 	Up      upCmd      `cmd:"" group:"Clusters" help:"Start a design as a cluster on this machine, or start whichever of its nodes are down."`
 	Status  statusCmd  `cmd:"" group:"Clusters" help:"Show a cluster's nodes."`
 	Down    downCmd    `cmd:"" group:"Clusters" help:"Stop a cluster's processes on this machine."`

@@ -34,18 +34,23 @@ func (r *Result) assemble(name string, generated map[string][]byte) error {
 	for file, text := range generated {
 		r.files["designs/"+name+"/"+file] = text
 	}
-	err := fs.WalkDir(instep.Files, ".", func(file string, entry fs.DirEntry, err error) error {
+	err := r.include(instep.Files)
+	r.files["go.mod"] = append([]byte(marker), r.files["go.mod"]...)
+	return err
+}
+
+// include adds Go source that the tool carries to the module.
+func (r *Result) include(source fs.FS) error {
+	return fs.WalkDir(source, ".", func(file string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 		case file == "designs" || entry.Name() == "testdata":
 			err = fs.SkipDir
 		case !entry.IsDir() && !strings.HasSuffix(file, "_test.go"):
-			r.files[file], err = instep.Files.ReadFile(file)
+			r.files[file], err = fs.ReadFile(source, file)
 		}
 		return err
 	})
-	r.files["go.mod"] = append([]byte(marker), r.files["go.mod"]...)
-	return err
 }
 
 // emit writes the module into a folder that is new, empty, or holds such a module already.

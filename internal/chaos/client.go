@@ -16,6 +16,7 @@ import (
 
 	"instep/internal/chaos/history"
 	"instep/internal/load"
+	"instep/internal/resp"
 	"instep/runtime/machine"
 )
 
@@ -110,7 +111,7 @@ func (r *recorder) record(t *tag, attempts []history.Attempt, err error) {
 			t.seen = a.Reply.Text[1:]
 		}
 	}
-	if errors.Is(err, history.ErrMalformed) {
+	if errors.Is(err, resp.ErrMalformed) {
 		r.malformed = err
 	}
 }
@@ -243,7 +244,7 @@ func (c *client) exchange(t *tag, commands ...[]string) []history.Attempt {
 	for _, a := range attempts {
 		if a.Outcome() != history.Answered {
 			if a.Reply != nil {
-				if _, addr := load.Classify(a.Reply.Text[1:]); addr != "" {
+				if _, addr := resp.Classify(a.Reply.Text[1:]); addr != "" {
 					next = addr
 				}
 			}
@@ -258,13 +259,13 @@ func (c *client) pipeline(s *session, timeout time.Duration, commands ...[]strin
 	var text []byte
 	attempts, call := make([]history.Attempt, len(commands)), time.Since(c.start)
 	for i, words := range commands {
-		text, attempts[i] = history.AppendCommand(text, words), history.Attempt{Conn: s.number, Words: words, Call: call}
+		text, attempts[i] = resp.AppendCommand(text, words), history.Attempt{Conn: s.number, Words: words, Call: call}
 	}
 	_ = s.conn.SetDeadline(time.Now().Add(timeout))
 	_, err := s.conn.Write(text)
 	for i := 0; i < len(attempts) && err == nil; i++ {
 		var reply history.Reply
-		if reply, err = history.ReadReply(s.in); err == nil {
+		if reply, err = resp.ReadReply(s.in); err == nil {
 			attempts[i].Reply, attempts[i].Return = &reply, time.Since(c.start)
 		}
 	}

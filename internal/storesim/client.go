@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"instep/internal/chaos/history"
-	"instep/internal/load"
+	"instep/internal/resp"
 	"instep/runtime/netio"
 	"instep/runtime/redis"
 	"instep/runtime/sim"
@@ -172,7 +172,7 @@ func (s *session) send(commands [][]string, then func([]history.Attempt)) {
 	c := s.client
 	s.waiting, s.replies, s.then = make([]history.Attempt, len(commands)), 0, then
 	for i, words := range commands {
-		s.stream.Write(history.AppendCommand(nil, words))
+		s.stream.Write(resp.AppendCommand(nil, words))
 		s.waiting[i] = history.Attempt{Conn: s.number, Words: words, Call: c.Now()}
 	}
 	c.net.Flush()
@@ -193,8 +193,8 @@ func (s *session) send(commands [][]string, then func([]history.Attempt)) {
 func (s *session) Received(p []byte) (used int) {
 	rest := bytes.NewReader(p)
 	for in := bufio.NewReaderSize(rest, len(p)); s.replies < len(s.waiting); s.replies++ {
-		reply, err := history.ReadReply(in)
-		if errors.Is(err, history.ErrMalformed) {
+		reply, err := resp.ReadReply(in)
+		if errors.Is(err, resp.ErrMalformed) {
 			s.client.Err = fmt.Errorf("a client got %q", p)
 		}
 		if err != nil {
@@ -222,7 +222,7 @@ func (s *session) finish() {
 	if i := slices.IndexFunc(attempts, func(a history.Attempt) bool { return a.Outcome() != history.Answered }); i >= 0 {
 		var next string
 		if reply := attempts[i].Reply; reply != nil {
-			_, next = load.Classify(reply.Text[1:])
+			_, next = resp.Classify(reply.Text[1:])
 		}
 		s.client.moveTo(next)
 	}

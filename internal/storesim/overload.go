@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"instep/internal/chaos/history"
+	"instep/internal/resp"
 	"instep/runtime/deploy"
 	"instep/runtime/host"
 	"instep/runtime/netio"
@@ -115,7 +115,7 @@ func (r *run) newWriter(valueBytes, depth int, patience time.Duration) {
 
 func (w *writer) write() {
 	key := strconv.Itoa(len(w.value)) + "." + strconv.Itoa(w.Rand.IntN(heavyKeys))
-	w.stream.Write(history.AppendCommand(nil, []string{"SET", key, w.value}))
+	w.stream.Write(resp.AppendCommand(nil, []string{"SET", key, w.value}))
 	w.sent = append(w.sent, w.Now())
 }
 

@@ -14,10 +14,10 @@ import (
 	"strings"
 	"time"
 
+	"instep/internal/resp"
+
 	"github.com/anishathalye/porcupine"
 	"golang.org/x/sync/errgroup"
-
-	"instep/internal/load"
 )
 
 // Attempt is one sending of one command. A history lists each connection's attempts in the order sent.
@@ -47,12 +47,12 @@ func (a *Attempt) Outcome() Outcome {
 		return Unknown
 	}
 	text, isError := strings.CutPrefix(a.Reply.Text, "-")
-	switch refusal, _ := load.Classify(text); {
+	switch refusal, _ := resp.Classify(text); {
 	case !isError:
 		return Answered
-	case refusal == load.NeverApplied:
+	case refusal == resp.NeverApplied:
 		return Refused
-	case refusal == load.OutcomeUnknown || strings.HasPrefix(text, "ERR ticket too old"):
+	case refusal == resp.OutcomeUnknown || strings.HasPrefix(text, "ERR ticket too old"):
 		return Unknown
 	}
 	return Answered

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"instep/internal/resp"
 )
 
 // parse reads lines of the form "conn call return command = reply", with ? for no reply.
@@ -78,7 +80,7 @@ func TestLongHistoryWithUnknownOutcomes(t *testing.T) {
 func TestReadReply(t *testing.T) {
 	r := bufio.NewReader(strings.NewReader("+OK\r\n*3\r\n$2\r\na\n\r\n$-1\r\n:4\r\n*1\r\n*0\r\n\r\n5\r\n"))
 	for _, want := range []string{"+OK", "[$a\n _ :4]", "malformed", "malformed", "malformed"} {
-		if got, err := ReadReply(r); got.String() != want && (err == nil || !strings.HasPrefix(err.Error(), want)) {
+		if got, err := resp.ReadReply(r); got.String() != want && (err == nil || !strings.HasPrefix(err.Error(), want)) {
 			t.Errorf("got %q, %v; want %q", got, err, want)
 		}
 	}

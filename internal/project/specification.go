@@ -1,0 +1,19 @@
+package project
+
+// Specification is a sequential specification, as TLA+ text. Each operator is a name or a LAMBDA.
+type Specification struct {
+	// Module is the file in whose scope the rest is read, if that is not the root module.
+	Module string `toml:"module,omitempty"`
+	// Port is the port whose clients are judged, if that is not the first.
+	Port string `toml:"port,omitempty"`
+	// Init is the first state.
+	Init string `toml:"init,omitempty"`
+	// Apply is an operator of a state and a request, which gives [state |-> ..., reply |-> ...].
+	Apply string `toml:"apply,omitempty"`
+	// Key is an operator of a request. Requests with different keys do not affect each other.
+	Key string `toml:"key,omitempty"`
+	// Refused is an operator of a reply, which is TRUE if the request never takes effect.
+	Refused string `toml:"refused,omitempty"`
+	// Unknown is an operator of a reply, which is TRUE if the request may take effect at any later time, or never.
+	Unknown string `toml:"unknown,omitempty"`
+}

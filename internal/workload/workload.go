@@ -1,0 +1,86 @@
+// Package workload is the clients of any design. They draw requests from a Description of its
+// ports, send them as real clients do, and report each attempt. They run on a netio.Net, so the
+// same clients use a simulated cluster and a real one.
+package workload
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"instep/runtime/declare"
+	"instep/runtime/schema"
+)
+
+// Description is what clients may send to a design.
+type Description struct {
+	Ports   []Port
+	Symbols []schema.Literal
+	// Words has the strings with which the design compares a field, by the field's name.
+	Words map[string][]string
+	// Numbers has the design's integer constants. Their neighbours are extreme values.
+	Numbers []int64
+}
+
+// Port is a port or a channel that listens for clients. Description.Ports is in the order of a node's addresses.
+type Port struct {
+	// Resource has the types of a request and of a reply.
+	schema.Resource
+	// Index is its place among the schema's resources.
+	Index int
+	// Declared has no commands if the port speaks JSON.
+	Declared declare.Port
+	// Nodes has the indices of the group's nodes that serve it.
+	Nodes []int
+}
+
+// TakesCommands reports whether the port speaks Redis's protocol, and not JSON.
+func (p *Port) TakesCommands() bool { return len(p.Declared.Commands) > 0 }
+
+// Outcome is what a client can tell about an attempt.
+type Outcome int
+
+// The outcomes.
+const (
+	Answered Outcome = iota
+	Refused          // it never takes effect
+	Unknown          // it may take effect at any later time, or never
+)
+
+// Attempt is one sending of one request.
+type Attempt struct {
+	Client int `json:"client"`
+	Port   int `json:"port"`
+	Node   int `json:"node"` // to which it was sent, as the cluster file numbers it
+	// Request is the words of a command, or one JSON value.
+	Request []string `json:"request"`
+	// Reply is a JSON value, a command's reply as resp.Reply.Exact writes it, or why there is none.
+	Reply   string  `json:"reply"`
+	Outcome Outcome `json:"outcome"`
+	// Call is a time before it was sent, and Return one after it ended, on one clock.
+	Call   time.Duration `json:"call_ns"`
+	Return time.Duration `json:"return_ns"`
+}
+
+// shown is the most characters of a word or a reply that a line of text has.
+const shown = 120
+
+func (a Attempt) String() string {
+	words := make([]string, len(a.Request))
+	for i, word := range a.Request {
+		if i > 0 && (word == "" || strconv.Quote(word) != `"`+word+`"` || strings.Contains(word, " ")) {
+			word = strconv.Quote(word)
+		}
+		words[i] = brief(word)
+	}
+	note := [...]string{Refused: " (refused)", Unknown: " (outcome unknown)"}[a.Outcome]
+	return fmt.Sprintf("client %d to node %d: %s -> %s%s, at %.4fs", a.Client, a.Node, strings.Join(words, " "), brief(a.Reply), note, a.Return.Seconds())
+}
+
+func brief(text string) string {
+	if len(text) > shown {
+		return fmt.Sprintf("%.*s... (%d bytes)", shown, text, len(text))
+	}
+	return text
+}
