@@ -15,7 +15,7 @@ Variants(m) ==
         await issued < Requests /\ Len(owed) < Pipeline;
         with (n \in IF node = 0 THEN Targets ELSE {node}, kind \in Menu(self, issued + 1),
               request \in RequestsOf(kind, self, issued, session),
-              id = IF node = 0 THEN <<100 * self + issued, 0>> ELSE session.next) {
+              id = IF node = 0 THEN <<10000 * self + issued, 0>> ELSE session.next) {
             await node = 0 \/ (PortIsOpen(clients[n], id[1]) /\ (Lingers \/ owed[1][2] = 0));
             clients[n] := PortSend(clients[n], id[1], id[2], request);
             monitor := LinInvoke(IF Ticks /\ AtRest THEN Settled(monitor, chosen) ELSE monitor, id, request);

@@ -119,7 +119,8 @@ LogsOnlyGrow ==
                          /\ new < old => TermNow(new) # EntryTerm(log[n], baseTerm[n], new)]_log
 
 AcknowledgementsAreCounted ==
-    [][\A n \in Node : Leads(n) => \A p \in Node \ {n} :
+    [][\A n \in Node : IF ~Leads(n) THEN \A m \in Read(n) : m.type = "ack" => nonces'[n] = nonces[n] /\ match'[n] = match[n]
+       ELSE \A p \in Node \ {n} :
         (match'[n][p] > 0 /\ (match'[n][p] # match[n][p] \/ nonces'[n][p] # nonces[n][p])) =>
             Reads(n, "ack", LAMBDA m : m.from = p /\ m.term = term[n] /\ m.ok /\ m.index >= match'[n][p] /\ Notes(n, m))
       ]_<<match, nonces>>
@@ -166,12 +167,15 @@ RoundsNeedAQuorum ==
 
 Queued(queue) == {queue[i] : i \in DOMAIN queue}
 Waiting(n) == Queued(reads[n]) \cup Queued(later[n])
+Taken(n) == Waiting(n) \cup Queued(writes[n])
 
-(* A read waits for a round that begins after it, under the leader that took it. *)
+(* A read waits for a round or an entry that begins after it, under the leader that took it. *)
 ReadsWaitForANewRound ==
     [][\A n \in Node :
         /\ \A q \in Waiting(n)' \ Waiting(n) : serving[n] /\ q.round > round[n]
-        /\ (serving'[n] /\ ~serving[n]) => Waiting(n) = {} /\ writes[n] = <<>>]_<<reads, later, serving>>
+        /\ \A q \in Queued(writes'[n]) \ Queued(writes[n]) :
+            serving[n] /\ q.index > LogLast(log[n]) /\ q.index <= LogLast(log'[n])
+        /\ (serving'[n] /\ ~serving[n]) => Waiting(n) = {} /\ writes[n] = <<>>]_<<reads, later, writes, serving>>
 
 (********************************** Replies **********************************)
 
@@ -195,9 +199,9 @@ RetriesAreNotRefused ==
         LET Own(q) == q.conn = r.conn /\ q.seq = r.seq
             used == StoreAt(chosen, applied[n]).used
         IN /\ \A a \in clients'[n].replies : Own(a) => ~IsOutOfMemory(a.body)
-           /\ (\E q \in Waiting(n)' : Own(q) /\ q.cmd.op = "refused") =>
+           /\ (\E q \in Taken(n)' : Own(q) /\ q.cmd.op = "refused") =>
                 /\ \A i \in DOMAIN used : used[i].id # r.body.id
-                /\ \A i \in applied[n] + 1..LogLast(log[n]) : LogAt(log[n], i).cmd.id # r.body.id]_clients
+                /\ \A i \in applied[n] + 1..LogLast(log'[n]) : \A c \in Queued(CommandsOf(LogAt(log'[n], i))) : c.id # r.body.id]_clients
 
 (* Only full memory refuses a write, and then none enters the log but a DEL or a possible retry. *)
 FullMemoryRefuses ==
@@ -207,8 +211,9 @@ FullMemoryRefuses ==
            /\ \A r \in clients[n].requests \ clients'[n].requests :
                 LET Own(q) == q.conn = r.conn /\ q.seq = r.seq
                     refused == \/ \E a \in clients'[n].replies : Own(a) /\ IsOutOfMemory(a.body)
-                               \/ \E q \in Waiting(n)' : Own(q) /\ ~OnlyReads(r.body)
-                IN IF full THEN log'[n] # log[n] /\ Runs(n) => r.body.op = "del" \/ r.body.id # "" ELSE ~refused
+                               \/ \E q \in Taken(n)' : Own(q) /\ ~OnlyReads(r.body) /\ (q.cmd # r.body \/ q \in Waiting(n)')
+                    logged == UNION {Queued(CommandsOf(LogAt(log'[n], i))) : i \in LogLast(log[n]) + 1..LogLast(log'[n])}
+                IN IF full THEN Runs(n) => \A c \in logged : c.op = "del" \/ c.id # "" ELSE ~refused
       ]_<<clients, crowded>>
 
 (*********************************** Orders **********************************)

@@ -5,7 +5,7 @@ EXTENDS Workload
 CONSTANTS Replicas, Node, Majority, Leaders
 VARIABLES links, pulseLinks, clients, operator, boots, electionTimer, beatTimer,
           apart, weather, plot, script, faultsBefore, issued, owed, node, monitor, chosen, answered,
-          term, log, applied, ids, role, serving, sure, cursor, placed
+          term, log, applied, ids, role, serving, sure, cursor, placed, writes, blank
 
 Unparted(from, to) == (from \in apart) = (to \in apart)
 Silent == \A n \in Node : \A lane \in DOMAIN links[n] \cup DOMAIN pulseLinks[n] : ~Unparted(lane[1], n)
@@ -44,8 +44,9 @@ RecentTickets == LET count == Len(StoreAt(chosen, Len(chosen)).used) IN {t \in c
 OnlyTheMajorityTimesOut == electionTimer' < electionTimer => \A n \in apart : role'[n] = role[n]
 
 (* A lull ends with a leader that serves and owes nothing, and with every node sure and up to date. *)
+(* The exception is a group in which most disks are empty, which waits for the operator.                *)
 LullsHeal ==
-    [][weather.lull = 1 => \A n \in Newest :
+    [][(weather.lull = 1 /\ Cardinality({p \in Node : blank[p]}) < Majority) => \A n \in Newest :
         /\ serving[n] /\ \A c \in ClientIds : node[c] = n => owed[c] = <<>>
         /\ \A p \in Node : sure[p] /\ applied[p] = LogLast(log[n])]_(weather.lull)
 
@@ -61,6 +62,11 @@ Greedy == {"start", "Stand", "Lead", "Open", "Submit", "Take", "Collect"}
 
 (* One client pipelines three requests, and another's write falls among them. *)
 CrossingMenu(c, i) == IF c = 101 THEN Choices ELSE IF i = 1 THEN {"set"} ELSE {}
+
+(* A whole pipeline is sent before the node takes any of it, so that it can be cut into batches in every way. *)
+Gathering == {"start", "Stand", "Lead", "Open", "Submit", "Replicate", "Commit", "Probe", "Answer", "AnswerLater", "Collect", "Broken"}
+
+BeforeApplying(n) == clients[n].requests = {} /\ Len(writes[n]) = Requests /\ Len(chosen) = 2 /\ LogLast(log[n]) = 2
 
 (* Any first value, any command, and that command again if it has an id. *)
 CommandMenu(c, i) == <<{"begin"}, {"any", "any once"}, {"retry"}>>[i]
@@ -84,6 +90,11 @@ Rebuilt == \E n \in Node : sure[n] /\ boots[n].state = "blank" /\ LogBase(log[n]
 (* A step that completes a snapshot of several pieces. *)
 Installed == \E n \in Node : cursor[n].i > 0 /\ applied'[n] > applied[n]
 Obeyed == \E n \in Node : operator[n].replies # {}
+(* An entry with three commands, and one from which a SET has been dropped. *)
+Batched == \E i \in DOMAIN chosen : Len(CommandsOf(chosen[i].entry)) = 3
+Coalesced ==
+    \E n \in Node : \E i \in LogBase(log[n]) + 1..LogLast(log[n]) :
+        Len(SelectSeq(writes[n], LAMBDA w : w.index = i /\ w.cmd.op = "set")) > Len(CommandsOf(LogAt(log[n], i)))
 IdForgotten == \E n \in Node : LogBase(ids[n]) > 0
 Placed == \E n \in Serving : placed[n]
 LeaderChanged == \E a, b \in answered : a.node # b.node

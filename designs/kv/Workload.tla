@@ -59,6 +59,8 @@ RequestsOf(kind, client, i, session) ==
     IN CASE kind = "get"    -> {Request("get", <<"k">>)}
          [] kind = "incr"   -> {Request("incrby", <<"k", "1">>)}
          [] kind = "set"    -> {Request("set", <<"k", "-" \o mark>>)}
+         [] kind = "mset"   -> {Request("mset", <<"b", mark, "k", mark>>)}
+         [] kind = "set once" -> Once({Request("set", <<"k", mark>>)})
          [] kind = "del"    -> {Request("del", <<"k">>)}
          [] kind = "ticket" -> {Request("ticket", <<"k">>)}
          [] kind = "pay"    -> {[Request("incrby", <<"k", "1">>) EXCEPT !.id = ToString(client)]}  \* always the same id
@@ -86,7 +88,8 @@ Unanswered(monitor, id, session) ==
 Judge(monitor, id, reply, session) ==
     LET request == monitor.pending[id].op
     IN CASE IsRedirect(reply)    -> LinRefuse(monitor, id)
-         [] IsOutOfMemory(reply) -> IF OnlyReads(request) \/ request.op = "del" THEN Impossible(monitor) ELSE LinRefuse(monitor, id)
+         [] IsOutOfMemory(reply) -> IF OnlyReads(request) \/ request.op = "del" \/ session.redirected THEN Impossible(monitor)
+                                    ELSE LinRefuse(monitor, id)
          [] IsInterrupted(reply) -> IF OnlyReads(request) THEN LinRefuse(monitor, id) ELSE Impossible(monitor)
          [] IsUnknown(reply)     -> IF OnlyReads(request) THEN Impossible(monitor) ELSE Unanswered(monitor, id, session)
          [] OTHER                -> IF session.redirected THEN Impossible(monitor) ELSE LinReturn(monitor, id, reply, Serve)
@@ -109,11 +112,15 @@ Settled(monitor, chosen) ==
         shown == LinReturn(LinInvoke(monitor, <<0, 0>>, Request("show", <<"">>)), <<0, 0>>, store, Show)
     IN IF LinHolds(shown) THEN LinInit(store) ELSE Impossible(monitor)
 
-RECURSIVE Chosen(_, _, _, _)
+CommandsOf(entry) == <<entry.cmd>> \o (IF "more" \in DOMAIN entry THEN entry.more ELSE <<>>)
+
+RECURSIVE ServeAll(_, _), Chosen(_, _, _, _)
+ServeAll(store, commands) == IF commands = <<>> THEN store ELSE ServeAll(Serve(store, Head(commands)).state, Tail(commands))
+
 Chosen(chosen, log, commit, term) ==
     IF Len(chosen) >= commit THEN chosen
     ELSE LET entry == LogAt(log, Len(chosen) + 1)
              before == StoreAt(chosen, Len(chosen))
-             after == IF entry.cmd.op = "join" THEN before ELSE Serve(before, entry.cmd).state
+             after == IF entry.cmd.op = "join" THEN before ELSE ServeAll(before, CommandsOf(entry))
          IN Chosen(Append(chosen, [entry |-> entry, term |-> term, store |-> after]), log, commit, term)
 =============================================================================

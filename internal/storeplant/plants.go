@@ -42,13 +42,23 @@ var All = []Plant{
 	},
 	{
 		Name:   "timed-out-write-says-moved",
-		Edits:  []Edit{{"await patience; Respond(w, Unknown);", "await patience; Redirect(w);"}},
+		Edits:  []Edit{{"await patience; DropEntry(FALSE);", "await patience; DropEntry(TRUE);"}},
 		Config: "pipeline.cfg",
 	},
 	{
 		Name:   "retry-is-refused-for-memory",
-		Edits:  []Edit{{`noRoom /\ IsNewId(r.body, replies, ids, log, applied)`, "noRoom"}},
+		Edits:  []Edit{{`noRoom /\ (r.body.id = "" \/ IsNewId(r.body, replies, ids, log, applied))`, "noRoom"}},
 		Config: "full.cfg",
+	},
+	{
+		Name:   "set-dropped-across-a-command",
+		Edits:  []Edit{{"lastSet := RemoveAll(lastSet, Keys(c));", "skip;"}},
+		Config: "batch.cfg",
+	},
+	{
+		Name:   "read-misses-its-own-batch",
+		Edits:  []Edit{{"if (behind > LogLast(log)) { Ride(r, c); }", "if (FALSE) { Ride(r, c); }"}},
+		Config: "batch.cfg",
 	},
 
 	// Replication, reads and snapshots.
