@@ -180,6 +180,7 @@ func (s *Seq[T]) Keep(from, to int64) {
 	switch {
 	case !s.owned():
 		*s = kept
+		s.shedFront()
 		return
 	case from > to:
 		clear(s.items)
@@ -190,6 +191,17 @@ func (s *Seq[T]) Keep(from, to int64) {
 		s.items = kept.items
 	}
 	s.buf.spare = cap(s.items) - len(s.items)
+}
+
+// shedFront moves a shared sequence to an array of its own, once enough of its front is gone to pay
+// for that. Until then the shared array keeps the dropped items alive, whether or not anyone else has it.
+func (s *Seq[T]) shedFront() {
+	if s.buf == nil {
+		return
+	}
+	if dropped := len(s.buf.array) - cap(s.items); dropped > 0 && dropped >= len(s.items)/8 {
+		s.move(0)
+	}
 }
 
 // Clear is s := <<>>. A sequence that has been filled and given away is likely to be filled as far again.
