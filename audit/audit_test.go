@@ -18,7 +18,7 @@ import (
 
 var (
 	long      = flag.Duration("long", 0, "start new clusters for this long, under more load, and judge the timing promises too")
-	firstPort = flag.Int("port", 5000, "the first of 500 ports that clusters may use")
+	firstPort = flag.Int("port", 5000, "the first of 1000 ports that clusters may use")
 
 	binary string
 )

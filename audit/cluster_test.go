@@ -94,12 +94,12 @@ func (r recipe) empty(t *testing.T) *cluster {
 	return c
 }
 
-// ports is how many the cluster can need: one for each node, and two for each host.
+// ports is how many the cluster can need: one for each node, and three for each host.
 func (r recipe) ports() int {
 	if r.layout == "node" {
-		return 15 * r.groups
+		return 20 * r.groups
 	}
-	return 5*r.groups + 2*max(5, r.groups)
+	return 5*r.groups + 3*max(5, r.groups)
 }
 
 func (r recipe) create(t *testing.T) *cluster {

@@ -147,7 +147,6 @@ func (r *trial) failFlushes(v *thinVolume, failing []int) {
 		_ = r.hosts[h].cmd.Process.Kill()
 		r.mustEnd(h, "a kill")
 	}
-	intact := r.boots(failing[0])["intact"]
 	if oneIn(2) { // The flush of its recovery fails too, if it comes that far.
 		r.start(failing[0])
 		time.Sleep(time.Second)
@@ -157,8 +156,8 @@ func (r *trial) failFlushes(v *thinVolume, failing []int) {
 	v.restore()
 	r.startDespiteOldErrors(failing)
 	r.mend(r.name)
-	if r.boots(failing[0])["intact"] > intact {
-		r.t.Errorf("%s: host %d booted intact after a failed flush", r.name, failing[0])
+	for _, h := range failing {
+		r.mustDoubtFailedFlushes(h)
 	}
 	r.mustServe(r.h)
 	time.Sleep(500 * time.Millisecond)
@@ -185,6 +184,24 @@ func (r *trial) startDespiteOldErrors(hosts []int) {
 			if starts > 3 || now() > deadline {
 				r.t.Fatalf("%s: host %d has not booted in %d starts", r.name, h, starts)
 			}
+		}
+	}
+}
+
+// mustDoubtFailedFlushes requires that no boot which follows a failed flush is intact. A direct
+// write that fails is another matter: it leaves no page that the disk lacks, and the tail has its blocks.
+func (r *trial) mustDoubtFailedFlushes(h int) {
+	text, err := os.ReadFile(filepath.Join(r.dir, "logs", fmt.Sprintf("host-%d.log", h)))
+	must(r.t, err)
+	failed := false
+	for line := range strings.Lines(string(text)) {
+		if strings.Contains(line, `msg=stopped reason="flush`) {
+			failed = true
+		} else if strings.Contains(line, "msg=booted") {
+			if failed && strings.Contains(line, "state=intact") {
+				r.t.Errorf("%s: after a failed flush: %s", r.name, line)
+			}
+			failed = false
 		}
 	}
 }

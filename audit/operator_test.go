@@ -137,7 +137,7 @@ func (j *job) mustFail(t *testing.T, why string) {
 
 // planCluster creates a cluster of five machines, each with one host and its own folder.
 func planCluster(t *testing.T) *cluster {
-	port := freePorts(t, 10)
+	port := freePorts(t, 20)
 	c := recipe{groups: 2, password: fmt.Sprint("p", rand.Uint64())}.empty(t)
 	plan := fmt.Sprintf("groups = %d\nlayout = 'host'\nhosts = 1\nport = %d\npassword = %q\n", c.groups, port, c.access.password)
 	for i := range 5 {

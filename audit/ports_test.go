@@ -12,7 +12,7 @@ import (
 // taken marks the ports of clusters that exist. Their hosts may be down, so a port that is free need not be spare.
 var taken struct {
 	sync.Mutex
-	ports [500]bool
+	ports [1000]bool
 }
 
 // freePorts returns the first of n ports, which are the test's until it ends. It waits for other tests to give some back.
