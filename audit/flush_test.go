@@ -3,9 +3,11 @@ package audit
 import (
 	"bufio"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -122,8 +124,62 @@ func TestFailedFlush(t *testing.T) {
 			return func(r *trial) { r.failFlushes(v, r.h[:n]) }
 		}
 		r.inflictAll([]fault{{"flushes fail on two hosts", failOn(2)}, {"flushes fail on all hosts", failOn(5)}}, pickByLength(1, 4))
+		if slices.ContainsFunc(r.all(), func(h int) bool { return r.boots(h)["unknown"] > 0 }) {
+			r.finish(hasGaps)
+		} else {
+			r.finish(lostNothing, "--lost=-1")
+		}
+	})
+}
+
+// On a thin volume a direct write fails before its fdatasync can. Here strace fails that call itself, on two hosts or on all.
+func TestFailedFdatasync(t *testing.T) {
+	if exec.Command("strace", "-o", os.DevNull, "true").Run() != nil {
+		t.Skip("needs strace")
+	}
+	inLayouts(t, "host", func(t *testing.T, layout string) {
+		r := newTrial(newCluster(t, layout, 2))
+		failOn := func(n int) func(*trial) {
+			return func(r *trial) {
+				failing := r.h[:n]
+				r.kill(failing...)
+				for _, h := range failing { // Recovery gets through, and a later call fails.
+					inject := fmt.Sprintf("inject=fdatasync:error=EIO:when=%d+", 10+rand.N(20))
+					r.hosts[h].wrap = []string{"strace", "-D", "-f", "-o", os.DevNull, "-e", "trace=fdatasync", "-e", inject}
+				}
+				r.start(failing...)
+				r.restartFailed(failing)
+				r.mend(r.name)
+				for _, h := range failing {
+					r.mustDoubtFailedFlushes(h)
+				}
+			}
+		}
+		r.inflictAll([]fault{{"fdatasync fails on two hosts", failOn(2)}, {"fdatasync fails on all hosts", failOn(5)}, kills[1]}, pickByLength(1, 4))
 		r.finish(hasGaps)
 	})
+}
+
+// restartFailed starts each of the hosts again, without strace, as soon as it has ended.
+func (r *trial) restartFailed(hosts []int) {
+	left := len(hosts)
+	for deadline := now() + time.Minute; left > 0; time.Sleep(20 * time.Millisecond) {
+		for _, h := range hosts {
+			select {
+			case <-r.hosts[h].exited:
+				if r.hosts[h].wrap == nil || r.mustEnd(h, "its end") == 0 {
+					r.t.Fatalf("%s: host %d exited with 0, or with no fault", r.name, h)
+				}
+				r.hosts[h].wrap = nil
+				r.start(h)
+				left--
+			default:
+			}
+		}
+		if now() > deadline {
+			r.t.Fatalf("%s: %d of the hosts run on after a minute", r.name, left)
+		}
+	}
 }
 
 func (r *trial) failFlushes(v *thinVolume, failing []int) {
