@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -117,6 +118,42 @@ func TestATailIsNotAddedToAnotherHistory(t *testing.T) {
 	m.PowerCut()
 	m.Disk.Tail = tail
 	r.expect(m, record.Unknown, 6)
+}
+
+func TestAFlushThatFindsNoRoomInRecoveryIsNotTriedAgain(t *testing.T) {
+	r, m := single(t)
+	for range 3 {
+		m.Stop()
+		r.expect(m, record.Intact, 5)
+	}
+	m.Kill()
+	before, _, _ := r.scan(m.Disk)
+	m.Disk.Failing = true
+	m.Disk.FlushError = syscall.ENOSPC
+	m.Start()
+	if after, _, _ := r.scan(m.Disk); m.Host != nil || len(after.Segments) != len(before.Segments) {
+		t.Fatalf("it kept %d of %d segments", len(after.Segments), len(before.Segments))
+	}
+	m.Disk.Failing = false
+	r.expect(m, record.Unknown, 5)
+}
+
+func TestRecoveryMakesRoomForTheTail(t *testing.T) {
+	r := newRig(t, 1, 1, 1, node.KindLink)
+	r.options.Retain = 512 << 10
+	m := r.Machines[0]
+	for m.Start(); m.Host.Stats().Log.Position < 400<<10; {
+		r.burst()
+	}
+	m.Stop()
+	m.Start()
+	for m.Hang(true); m.Host.Stats().Log.Unflushed < 100<<10; {
+		r.burst()
+	}
+	total := m.Host.Nodes()[0].Vars["total"].(int64)
+	m.Kill()
+	m.Disk.Size = m.Disk.Used()
+	r.expect(m, record.Intact, total)
 }
 
 // A reader that has seen a place in the witness must reach it, wherever the blocks are by then.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -120,7 +121,7 @@ func (f *file) Sync() error {
 		return err
 	} else if m.Failing {
 		f.failFlush()
-		return syscall.EIO
+		return cmp.Or(m.FlushError, syscall.EIO)
 	}
 	n := 0
 	for i, c := range f.pending {

@@ -157,7 +157,7 @@ func (r *recovery) rewrite() error {
 		}
 		if err := f.Sync(); err != nil {
 			clear(r.memory) // as after any failed flush, nothing can vouch for the disk
-			return err
+			return r.check(err)
 		}
 	}
 	r.flushed = r.place.Position
@@ -231,7 +231,7 @@ func (r *recovery) makingRoom(job func() error) error {
 	for asideKept := true; ; {
 		err := job()
 		switch {
-		case !isFull(err):
+		case !isFull(err) || r.err != nil: // a failed flush is final, whatever its error
 			return err
 		case r.oldestIsSpare():
 			r.Logger.Warn("the disk is full; deleting the oldest recording", "file", record.SegmentName(r.kept[0].number))
