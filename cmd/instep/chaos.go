@@ -10,9 +10,10 @@ import (
 )
 
 type chaosCmd struct {
-	Dir      string        `required:"" placeholder:"D" help:"The folder of a running cluster of the store. Its hosts' disks will be wiped and damaged, a minority at a time."`
+	Dir string `required:"" placeholder:"D" help:"The folder of a running cluster. Its hosts' disks will be wiped and damaged, a minority at a time."`
+	targetFlag
 	Duration time.Duration `default:"1m" help:"How long to go on starting faults."`
-	Faults   []string      `placeholder:"NAME" help:"Of kill, stop, pause, reboot, wipe, restore, flip, isolate, mute, deafen, fray, kill-group and reboot-group (default: all)."`
+	Faults   []string      `placeholder:"NAME" help:"Of kill, stop, pause, reboot, wipe, restore, flip, isolate, mute, deafen, fray, kill-group and reboot-group (default: those that the design's checks allow)."`
 	Seed     uint64        `placeholder:"N" help:"The seed of the faults and commands (default: a fresh one)."`
 	Clients  int           `default:"24" help:"Clients whose history is checked with Porcupine."`
 	Rate     float64       `default:"2000" help:"Their commands a second, at most."`
@@ -27,7 +28,11 @@ func (c *chaosCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	report, err := chaos.Run(ctx, f, chaos.Options{Duration: c.Duration, Faults: c.Faults, Seed: freshSeed(c.Seed), Clients: c.Clients,
+	target, err := c.target(ctx, f)
+	if err != nil {
+		return err
+	}
+	report, err := chaos.Run(ctx, f, chaos.Options{Target: target, Duration: c.Duration, Faults: c.Faults, Seed: freshSeed(c.Seed), Clients: c.Clients,
 		Rate: c.Rate, LoadRate: c.LoadRate, LoadKeys: c.LoadKeys, Timeout: c.Timeout, Recovery: c.Recovery, Progress: out.Progress})
 	if err != nil {
 		return err

@@ -112,20 +112,20 @@ func (*trustCmd) Help() string {
 }
 
 func (*loadCmd) Help() string {
-	return `It sends GET and SET, and reports the rate, the latencies and any wrong or stale answer. See docs/testing.md.
+	return `It reports the rate and the latencies. The store gets GET and SET, and any wrong or stale answer is found. Another design gets requests that are drawn from its commands or types. See docs/testing.md.
 
 	instep load --dir D --preload --rate 100000 --duration 1m
 	instep load --merge 0.json,1.json`
 }
 
 func (*chaosCmd) Help() string {
-	return `It kills, pauses and cuts off the store's processes, and wipes and damages their disks. Do not aim it at data that has no other copy. See docs/testing.md.
+	return `It kills, pauses and cuts off a cluster's processes, and wipes and damages their disks. Do not aim it at data that has no other copy. See docs/testing.md.
 
 	instep chaos --dir D --duration 10m --faults kill,pause,isolate`
 }
 
 func (*judgeCmd) Help() string {
-	return `It runs the clients of "instep chaos" and makes no faults, so the cluster may span machines. It writes only keys of its own, and can run beside other loads. Ctrl-C ends it early, with a verdict. See docs/testing.md.
+	return `It runs the clients of "instep chaos" and makes no faults, so the cluster may span machines. In the store it writes only keys of its own, and can run beside other loads. Another design needs a specification. Ctrl-C ends it early, with a verdict. See docs/testing.md.
 
 	instep judge --dir D --duration 5m`
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"instep/internal/chaos"
-	"instep/runtime/machine"
+	"instep/internal/cluster"
 )
 
 // judgeKeys is how many keys the load that times the gaps has in each group, on average.
@@ -14,6 +14,7 @@ const judgeKeys = 200
 
 type judgeCmd struct {
 	folderFlag
+	targetFlag
 	Duration time.Duration `default:"1m" help:"How long to use the cluster."`
 	Seed     uint64        `placeholder:"N" help:"The seed of the commands (default: a fresh one)."`
 	Clients  int           `default:"4" help:"Clients of each group, whose history is checked with Porcupine."`
@@ -24,11 +25,15 @@ type judgeCmd struct {
 }
 
 func (c *judgeCmd) Run(ctx context.Context, out *Output) error {
-	m, err := machine.Open(c.Dir)
+	m, err := cluster.Open(c.Dir)
 	if err != nil {
 		return err
 	}
-	j, err := chaos.Judge(ctx, m.Cluster, chaos.Options{Duration: c.Duration, Seed: freshSeed(c.Seed), Clients: c.Clients,
+	target, err := c.target(ctx, m)
+	if err != nil {
+		return err
+	}
+	j, err := chaos.Judge(ctx, m.Cluster, chaos.Options{Target: target, Duration: c.Duration, Seed: freshSeed(c.Seed), Clients: c.Clients,
 		Rate: c.Rate, LoadRate: c.LoadRate, LoadKeys: judgeKeys * m.Groups, Timeout: c.Timeout, Recovery: c.Recovery, Progress: out.Progress})
 	if err != nil {
 		return err

@@ -10,7 +10,10 @@ import (
 	"os"
 	"time"
 
+	"instep/internal/cluster"
+	"instep/internal/live"
 	"instep/internal/load"
+	"instep/internal/workload"
 	"instep/runtime/machine"
 )
 
@@ -19,6 +22,7 @@ type loadCmd struct {
 	Addr     []string `xor:"target" placeholder:"HOST:PORT" help:"Or any nodes of a Redis Cluster."`
 	Merge    []string `xor:"target" placeholder:"FILE" help:"Or run nothing, and add up the JSON reports of several load machines."`
 	Password string   `env:"INSTEP_PASSWORD" help:"The clients' password, with --addr."`
+	targetFlag
 
 	Rate        float64       `placeholder:"N" help:"Requests a second, in an open loop. Without it each connection sends as soon as it has room."`
 	Duration    time.Duration `default:"10s" help:"The measured time. With 0, only --preload is done."`
@@ -46,6 +50,19 @@ type loadCmd struct {
 func (c *loadCmd) Run(ctx context.Context, out *Output) error {
 	if c.Dir == "" && len(c.Addr)+len(c.Merge) == 0 {
 		return errors.New("give --dir, --addr or --merge")
+	}
+	if c.Dir != "" {
+		f, err := cluster.Open(c.Dir)
+		if err != nil {
+			return err
+		}
+		if target, err := c.target(ctx, f, "GET key:key", "SET key:key value"); err != nil {
+			return err
+		} else if target != nil {
+			return c.offerDescribed(ctx, out, target)
+		}
+	} else if c.Design != "" {
+		return errors.New("--design needs --dir")
 	}
 	get := c.offer
 	if len(c.Merge) > 0 {
@@ -99,6 +116,32 @@ func (c *loadCmd) offer(ctx context.Context, out *Output) (*load.Report, error) 
 		err = g.ReadBack(ctx, report)
 	}
 	return report, err
+}
+
+// offerDescribed loads a design other than the store.
+func (c *loadCmd) offerDescribed(ctx context.Context, out *Output, target *live.Target) error {
+	if c.Preload || c.Hot != 0 || c.Machines != 1 || c.Batch != 0 {
+		return errors.New("--preload, --hot, --batch and --machines are only for a design with the store's GET and SET")
+	} else if c.Duration <= 0 || c.Timeout <= 0 || min(c.Connections, c.Pipeline, c.Keys) < 1 || !(c.Rate >= 0) || c.Warm < 0 {
+		return errors.New("the duration, the timeout, and the numbers of connections, requests in a pipeline and keys must be positive")
+	}
+	shares := target.Groups * len(target.Description.Ports)
+	clients := workload.Options{Steady: true, Count: max(c.Connections/shares, 1), Pipeline: c.Pipeline, Timeout: c.Timeout, Writes: c.Writes, Keys: c.Keys}
+	if c.Rate > 0 {
+		clients.Pipeline = 1
+		clients.Pause = time.Duration(float64(clients.Count*shares) / c.Rate * float64(time.Second))
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Warm+c.Duration)
+	defer cancel()
+	report, err := target.Use(ctx, live.Options{Options: clients, Seed: freshSeed(c.Seed), Warm: c.Warm})
+	if err != nil {
+		return err
+	}
+	report.Offered = c.Rate
+	if err := out.Result(report); err != nil {
+		return err
+	}
+	return clientVerdicts[report.Result]
 }
 
 func (c *loadCmd) merge(context.Context, *Output) (*load.Report, error) {

@@ -1,11 +1,13 @@
-// Package chaos breaks a running cluster of the account store from outside,
+// Package chaos breaks a running cluster from outside,
 // while clients use it, and judges what they saw.
 //
 // Faults come in rounds. A round strikes one group: either all of its hosts, or
 // up to a minority of them with one fault each. A node counts as failed until it
-// is sure again, so the next round waits for that. Two kinds of client run
-// meanwhile. Recording clients use every command, and their history goes to
+// is sure again, so the next round waits for that. Two kinds of client use
+// the store meanwhile. Recording clients use every command, and their history goes to
 // Porcupine. A load checks many more answers more loosely, and times the outages.
+//
+// Any other design is used by the clients of package workload.
 //
 // Judge runs the same clients on any cluster, and leaves the faults to someone else.
 package chaos
@@ -21,6 +23,7 @@ import (
 	"time"
 
 	"instep/internal/cluster"
+	"instep/internal/live"
 	"instep/runtime/machine"
 )
 
@@ -37,12 +40,16 @@ type Options struct {
 	Timeout time.Duration
 	// Recovery is how long the cluster has to be well again after a round.
 	Recovery time.Duration
+	// Target describes the design, unless it is the store. There is then no load, and Faults defaults to those that its checks allow.
+	Target   *live.Target
 	Progress func(format string, args ...any)
 }
 
 func (o Options) validate() error {
 	if o.Duration <= 0 || o.Clients < 1 || !(o.Rate > 0 && o.LoadRate > 0) {
 		return errors.New("the duration, the number of clients and both rates must be positive")
+	} else if o.Target != nil {
+		return o.Target.RequireInitialState()
 	}
 	return nil
 }
@@ -106,7 +113,14 @@ func Run(ctx context.Context, f *cluster.Folder, o Options) (report *Report, err
 }
 
 // choose checks the options, and picks the kinds of fault that the cluster has promised to survive.
-func (r *runner) choose() error {
+func (r *runner) choose() (err error) {
+	if r.Target != nil && len(r.Faults) == 0 {
+		if r.Faults, err = claimed(r.Target); err != nil {
+			return err
+		} else if len(r.Faults) == 0 {
+			return errors.New("the design's checks allow none of the faults; name some with --faults")
+		}
+	}
 	for _, name := range r.Faults {
 		if !slices.Contains(Kinds(), name) {
 			return fmt.Errorf("there is no fault %q; the faults are %s", name, strings.Join(Kinds(), ", "))
@@ -149,6 +163,9 @@ func (r *runner) recover(ctx context.Context) (*cluster.Status, error) {
 		if i := slices.IndexFunc(s.Nodes, func(n cluster.Node) bool { return n.Role == cluster.RoleDown && n.Pid == 0 }); i >= 0 {
 			host := s.Nodes[i].Host
 			return nil, violation{fmt.Errorf("host %d is down; the end of %s:\n%s", host, r.folder.LogFile(host), r.folder.LastMessage(host))}
+		}
+		if err := s.FailedStep(); err != nil {
+			return nil, violation{err}
 		}
 		if s.Serving == s.Groups && !slices.ContainsFunc(s.Nodes, func(n cluster.Node) bool { return !n.Well() }) {
 			return s, nil

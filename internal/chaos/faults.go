@@ -15,11 +15,14 @@ import (
 
 	"instep/runtime/machine"
 	"instep/runtime/record"
+	"instep/runtime/sim"
 )
 
 // kind is one sort of fault.
 type kind struct {
 	name string
+	// like is the simulator's nearest fault. A design whose checks allow that has promised to survive this.
+	like sim.Fault
 	// whole says that it strikes every host of a group, and so overlaps no other fault.
 	whole bool
 	// links says that it needs the links to pass through this process.
@@ -31,19 +34,19 @@ type kind struct {
 }
 
 var kinds = []kind{
-	{name: "kill", strike: func(s *strike) error { return s.restart(syscall.SIGKILL, nil) }},
-	{name: "stop", strike: func(s *strike) error { return s.restart(machine.Drain, nil) }},
-	{name: "pause", strike: (*strike).pause},
-	{name: "reboot", loses: true, strike: func(s *strike) error { return s.restart(syscall.SIGKILL, s.forget) }},
-	{name: "wipe", loses: true, strike: func(s *strike) error { return s.restart(syscall.SIGKILL, s.wipe) }},
-	{name: "restore", loses: true, strike: (*strike).restore},
-	{name: "flip", loses: true, strike: func(s *strike) error { return s.restart(syscall.SIGKILL, s.flip) }},
-	{name: "isolate", links: true, strike: func(s *strike) error { return s.cut(true, true, 1) }},
-	{name: "mute", links: true, strike: func(s *strike) error { return s.cut(true, false, 1) }},
-	{name: "deafen", links: true, strike: func(s *strike) error { return s.cut(false, true, 1) }},
-	{name: "fray", links: true, strike: func(s *strike) error { return s.cut(true, true, 0.5) }},
-	{name: "kill-group", whole: true, strike: func(s *strike) error { return s.restart(syscall.SIGKILL, nil) }},
-	{name: "reboot-group", whole: true, loses: true, strike: func(s *strike) error { return s.restart(syscall.SIGKILL, s.forget) }},
+	{name: "kill", like: sim.Kill, strike: func(s *strike) error { return s.restart(syscall.SIGKILL, nil) }},
+	{name: "stop", like: sim.Stop, strike: func(s *strike) error { return s.restart(machine.Drain, nil) }},
+	{name: "pause", like: sim.Pause, strike: (*strike).pause},
+	{name: "reboot", like: sim.Power, loses: true, strike: func(s *strike) error { return s.restart(syscall.SIGKILL, s.forget) }},
+	{name: "wipe", like: sim.Wipe, loses: true, strike: func(s *strike) error { return s.restart(syscall.SIGKILL, s.wipe) }},
+	{name: "restore", like: sim.Rollback, loses: true, strike: (*strike).restore},
+	{name: "flip", like: sim.BitFlip, loses: true, strike: func(s *strike) error { return s.restart(syscall.SIGKILL, s.flip) }},
+	{name: "isolate", like: sim.Partition, links: true, strike: func(s *strike) error { return s.cut(true, true, 1) }},
+	{name: "mute", like: sim.OneWay, links: true, strike: func(s *strike) error { return s.cut(true, false, 1) }},
+	{name: "deafen", like: sim.OneWay, links: true, strike: func(s *strike) error { return s.cut(false, true, 1) }},
+	{name: "fray", like: sim.Partition, links: true, strike: func(s *strike) error { return s.cut(true, true, 0.5) }},
+	{name: "kill-group", like: sim.KillAll, whole: true, strike: func(s *strike) error { return s.restart(syscall.SIGKILL, nil) }},
+	{name: "reboot-group", like: sim.PowerAll, whole: true, loses: true, strike: func(s *strike) error { return s.restart(syscall.SIGKILL, s.forget) }},
 }
 
 // Kinds is the names of the faults.

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -22,6 +23,8 @@ type Judgement struct{ *Report }
 func Judge(ctx context.Context, c *deploy.Cluster, o Options) (*Judgement, error) {
 	if err := o.validate(); err != nil {
 		return nil, err
+	} else if o.Target != nil && o.Target.Specification == nil {
+		return nil, errors.New("there is nothing to judge by: the design's instep.toml has no [specification]; see docs/testing.md")
 	}
 	w := observer{Options: o, report: &Report{Seed: o.Seed}, patience: o.Recovery, anyGroup: true}
 	err := w.observe(ctx, c, func(ctx context.Context) error {
@@ -29,7 +32,11 @@ func Judge(ctx context.Context, c *deploy.Cluster, o Options) (*Judgement, error
 		defer cancel()
 		o.Progress("%d clients are using %d groups", o.Clients*c.Groups, c.Groups)
 		for machine.Sleep(ctx, progressEvery) == nil {
-			o.Progress("%5.0f s  %d attempts", time.Since(w.report.Start).Seconds(), w.recorder.count())
+			line := fmt.Sprintf("%5.0f s", time.Since(w.report.Start).Seconds())
+			if w.recorder != nil {
+				line += fmt.Sprintf("  %d attempts", w.recorder.count())
+			}
+			o.Progress("%s", line)
 		}
 		return nil
 	})

@@ -32,6 +32,9 @@ type observer struct {
 // observe runs the clients until faults returns, reads every key, and puts the verdict in the report.
 // A violation that faults returns is part of the verdict.
 func (o *observer) observe(ctx context.Context, c *deploy.Cluster, faults func(context.Context) error) error {
+	if o.Target != nil {
+		return o.observeDescribed(ctx, faults)
+	}
 	options := load.Options{Keys: o.LoadKeys, Skew: 0.99, ValueSize: 100, Threads: 1 + int(o.LoadRate/200_000), Machines: 1, Timeout: o.Timeout}
 	count := o.Clients
 	if o.anyGroup {

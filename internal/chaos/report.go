@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +17,7 @@ import (
 
 	"instep/internal/chaos/history"
 	"instep/internal/load"
+	"instep/internal/workload"
 )
 
 // Report is what a run did, and its verdict.
@@ -33,8 +35,12 @@ type Report struct {
 	// Lost is the hosts that lost a disk or a witness. A gap in any other's is a failure.
 	Lost []int `json:"lost_hosts"`
 	// Folder is where Save put the history.
-	Folder   string            `json:"folder,omitempty"`
-	Attempts []history.Attempt `json:"-"`
+	Folder string `json:"folder,omitempty"`
+	// Attempts is the store's history, and Requests that of any other design.
+	Attempts []history.Attempt  `json:"-"`
+	Requests []workload.Attempt `json:"-"`
+	// Unjudged says that the design has no specification, so any reply was taken as right.
+	Unjudged bool `json:"history_not_judged,omitempty"`
 }
 
 // Round is some faults that overlap.
@@ -98,7 +104,7 @@ func (r *Report) judge(v history.Verdict, broken error) {
 	if r.Result, r.History = v.Result, v; v.Reason != "" {
 		r.Reasons = append(r.Reasons, v.Reason)
 	}
-	if r.Load.Wrong > 0 || r.Load.Errors > 0 {
+	if r.Requests == nil && (r.Load.Wrong > 0 || r.Load.Errors > 0) {
 		r.fail(fmt.Errorf("the load got %d wrong answers and %d errors", r.Load.Wrong, r.Load.Errors))
 	}
 	if broken != nil {
@@ -143,9 +149,7 @@ func (r *Report) Save(dir string) error {
 		return err
 	}
 	out := bufio.NewWriter(f)
-	for i, lines := 0, json.NewEncoder(out); i < len(r.Attempts) && err == nil; i++ {
-		err = lines.Encode(&r.Attempts[i])
-	}
+	err = errors.Join(writeLines(out, r.Attempts), writeLines(out, r.Requests))
 	text, bad := json.Marshal(r)
 	err = errors.Join(err, bad, out.Flush(), f.Close(), os.WriteFile(filepath.Join(r.Folder, "report.json"), text, 0o600))
 	// Attempts under one id that were answered differently have no page; the reason names them.
@@ -155,6 +159,16 @@ func (r *Report) Save(dir string) error {
 	return err
 }
 
+func writeLines[T history.Attempt | workload.Attempt](out io.Writer, attempts []T) error {
+	lines := json.NewEncoder(out)
+	for i := range attempts {
+		if err := lines.Encode(&attempts[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // findings is what the clients saw, in lines.
 func (r *Report) findings() string {
 	var b strings.Builder
@@ -162,8 +176,13 @@ func (r *Report) findings() string {
 		fmt.Fprintf(&b, "  %s\n", reason)
 	}
 	h := r.History
+	if r.Unjudged {
+		h.Result = "not judged, since instep.toml has no [specification]"
+	}
 	fmt.Fprintf(&b, "history: %s; %d commands answered, %d refused, %d of unknown outcome\n", h.Result, h.Answered, h.Refused, h.Unknown)
-	fmt.Fprintf(&b, "load: %d answers checked, %d keys read back, %d wrong\n", r.Load.Ops, r.Load.ReadBack, r.Load.Wrong)
+	if r.Requests == nil {
+		fmt.Fprintf(&b, "load: %d answers checked, %d keys read back, %d wrong\n", r.Load.Ops, r.Load.ReadBack, r.Load.Wrong)
+	}
 	return b.String()
 }
 

@@ -150,7 +150,11 @@ func (in *installation) stageDesign() error {
 		}
 	}
 	configs, _ := fs.Glob(os.DirFS(p.Dir), "*.cfg")
-	for _, name := range configs {
+	modules, _ := fs.Glob(os.DirFS(p.Dir), "*.tla") // a specification or a check may have its own
+	for _, name := range append(configs, modules...) {
+		if files[name] != nil {
+			continue
+		}
 		if files[name], err = os.ReadFile(filepath.Join(p.Dir, name)); err != nil {
 			return err
 		}

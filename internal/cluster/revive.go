@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"instep/runtime/machine"
@@ -12,6 +13,14 @@ import (
 // failedOn reports whether a step has stopped one of a host's nodes.
 func (s *Status) failedOn(host int) bool {
 	return slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Host == host && n.failed })
+}
+
+// FailedStep gives the reason of the first node that a step has stopped, if there is one.
+func (s *Status) FailedStep() error {
+	if i := slices.IndexFunc(s.Nodes, func(n Node) bool { return n.failed }); i >= 0 {
+		return fmt.Errorf("a step of node %d failed: %s", s.Nodes[i].ID, s.Nodes[i].Problem)
+	}
+	return nil
 }
 
 // stopFailed stops the hosts that have such a node, so that they are started like any that is down.

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"strconv"
-	"strings"
 	"time"
 
+	"instep/internal/resp"
 	"instep/runtime/netio"
 )
 
@@ -120,8 +120,8 @@ func (c *conn) reply(o op, kind byte, body []byte) {
 
 func (c *conn) refused(o op, text string) {
 	l := c.lane
-	switch refusal, addr := Classify(text); refusal {
-	case NeverApplied:
+	switch refusal, addr := resp.Classify(text); refusal {
+	case resp.NeverApplied:
 		l.counts.Redirects++
 		l.again.push(o)
 		if c.retired {
@@ -132,11 +132,11 @@ func (c *conn) refused(o op, text string) {
 		} else {
 			l.aim(addr)
 		}
-	case OutcomeUnknown:
+	case resp.OutcomeUnknown:
 		c.lose(o)
 		c.retired = true
 		l.suspect(c.addr)
-	case Rejected:
+	case resp.Rejected:
 		l.counts.Errors++
 		l.counts.example(fmt.Sprintf("%s answered %q", c.addr, text))
 		l.finished(&o, c.heard, false)
@@ -203,40 +203,4 @@ func parseReply(p []byte) (kind byte, body []byte, n int) {
 		return 0, nil, 0
 	}
 	return '$', p[end+1 : n-2], n
-}
-
-// Refusal is what an error reply says about its command.
-type Refusal int
-
-// The refusals.
-const (
-	Rejected       Refusal = iota // the command's own error
-	NeverApplied                  // it is safe to send again
-	OutcomeUnknown                // it may take effect at any time, or never
-)
-
-// refusals has the beginnings of the error replies that are not the command's own.
-var refusals = map[string]Refusal{
-	"TRYAGAIN":                     NeverApplied,
-	"CLUSTERDOWN":                  NeverApplied,
-	"OOM":                          NeverApplied,
-	"LOADING":                      NeverApplied,
-	"ERR the node is overloaded":   NeverApplied,
-	"ERR outcome unknown":          OutcomeUnknown,
-	"ERR read interrupted":         OutcomeUnknown,
-	"ERR the group did not answer": OutcomeUnknown,
-	"ERR the command ran, but":     OutcomeUnknown,
-}
-
-// Classify reads an error reply. For a redirect it also gives the address to try.
-func Classify(text string) (refusal Refusal, addr string) {
-	if strings.HasPrefix(text, "MOVED ") {
-		return NeverApplied, text[strings.LastIndexByte(text, ' ')+1:]
-	}
-	for start, refusal := range refusals {
-		if strings.HasPrefix(text, start) {
-			return refusal, ""
-		}
-	}
-	return Rejected, ""
 }

@@ -42,7 +42,7 @@ func (g *Generator) RunThrough(ctx context.Context, clients []Client, s Shape) (
 		report.Read.Histogram.Merge(&tallies[i].reads)
 		report.Write.Histogram.Merge(&tallies[i].writes)
 	}
-	report.summarize()
+	report.Summarize()
 	return report, nil
 }
 

@@ -44,7 +44,7 @@ func TestAnswersThroughALibraryAreChecked(t *testing.T) {
 			all.add(&r.Counts)
 			all.Seconds += r.Seconds
 		}
-		if all.summarize(); all.Result != want {
+		if all.Summarize(); all.Result != want {
 			t.Errorf("forgetful %v: %+v", forgetful, all.Counts)
 		}
 	}

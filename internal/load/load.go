@@ -200,7 +200,7 @@ func (g *Generator) ReadBack(ctx context.Context, report *Report) error {
 	}
 	report.ReadBack, back.Ops = back.Ops, 0
 	report.add(&back.Counts)
-	report.summarize()
+	report.Summarize()
 	return nil
 }
 

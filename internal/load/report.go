@@ -91,8 +91,8 @@ func (c *Counts) add(o *Counts) {
 	}
 }
 
-// summarize sets the fields that follow from the counts and histograms.
-func (r *Report) summarize() {
+// Summarize sets the fields that follow from the counts and histograms.
+func (r *Report) Summarize() {
 	for _, l := range []*Latency{&r.Read, &r.Write} {
 		h := &l.Histogram
 		l.P50, l.P99, l.P999, l.Max = millis(h.Quantile(.5)), millis(h.Quantile(.99)), millis(h.Quantile(.999)), millis(h.Quantile(1))
@@ -147,11 +147,12 @@ func (r *Report) Merge(o *Report) error {
 			*t = Second{t.Ops + s.Ops, max(t.ReadP99, s.ReadP99), max(t.WriteP99, s.WriteP99)}
 		}
 	}
-	r.summarize()
+	r.Summarize()
 	return nil
 }
 
-func (r *Report) String() string {
+// Speed is the result, the rate and the latencies, as text.
+func (r *Report) Speed() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%s: %.0f ops/s for %.1f s on %d connections", r.Result, r.Rate, r.Seconds, r.Connections)
 	if r.Offered > 0 {
@@ -162,6 +163,12 @@ func (r *Report) String() string {
 			fmt.Fprintf(&b, "\n  %-6s p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, max %.1f ms", []string{"reads", "writes"}[i], l.P50, l.P99, l.P999, l.Max)
 		}
 	}
+	return b.String()
+}
+
+func (r *Report) String() string {
+	var b strings.Builder
+	b.WriteString(r.Speed())
 	fmt.Fprintf(&b, "\n  %d answers checked, %d keys read back, %d wrong", r.Ops, r.ReadBack, r.Wrong)
 	fmt.Fprintf(&b, "\n  %d errors, %d unanswered, %d of unknown outcome, %d redirected; longest gap %.0f ms",
 		r.Errors, r.Unanswered, r.Unknown, r.Redirects, r.LongestGapMs())

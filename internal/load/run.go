@@ -108,7 +108,7 @@ func (r *run) run(ctx context.Context) (*Report, error) {
 	for _, h := range r.seconds {
 		report.Series = append(report.Series, Second{h[opRead].Count() + h[opWrite].Count(), millis(h[opRead].Quantile(.99)), millis(h[opWrite].Quantile(.99))})
 	}
-	report.summarize()
+	report.Summarize()
 	return report, errors.Join(errs...)
 }
 

@@ -22,6 +22,8 @@ const (
 	// A search may apply the specification spareSteps times, and stepsEach more for each operation.
 	// That is a count and not a time, so that a history always gets the same verdict.
 	spareSteps, stepsEach = 100_000, 50
+	// maxOperations bounds the history of one key, since a search takes memory by the square of its length.
+	maxOperations = 30_000
 	// forever is after the end of every history.
 	forever = time.Duration(math.MaxInt64 - 2)
 )
@@ -29,7 +31,7 @@ const (
 // Verdict is the judgement of a history.
 type Verdict struct {
 	// Answered counts the port's requests that got a result, and Judged those that an order was sought for.
-	// The others came after so many unknown outcomes that the search was too long.
+	// The others came after too many requests on their key, or too many unknown outcomes.
 	Answered, Judged int
 	// Reason is empty if the history is linearizable as far as it was judged.
 	Reason string
@@ -92,7 +94,7 @@ func (t *translator) partition(attempts []workload.Attempt, cluster *deploy.Clus
 			return nil, err
 		}
 		request, group := t.request(a, cluster)
-		if a.Outcome == workload.Refused || request.IsNone() {
+		if a.Outcome == workload.Refused || a.Outcome == workload.Unknown && a.Reads || request.IsNone() {
 			continue
 		}
 		key := value.EmptySeq
@@ -109,14 +111,17 @@ func (t *translator) partition(attempts []workload.Attempt, cluster *deploy.Clus
 
 // judgeMost judges the history or, if that takes too long, a beginning of it with fewer unknown outcomes.
 func (t *translator) judgeMost(ops []operation) (until time.Duration, legal bool) {
+	until = forever
+	if len(ops) > maxOperations {
+		until = ops[maxOperations].Return
+	}
 	var doubts []time.Duration
 	for _, op := range ops {
-		if op.Outcome == workload.Unknown {
+		if op.Outcome == workload.Unknown && op.Call <= until {
 			doubts = append(doubts, op.Call)
 		}
 	}
 	slices.Sort(doubts)
-	until = forever
 	for {
 		if s := t.search(ops, until); s.steps > 0 {
 			return until, s.legal

@@ -1,9 +1,6 @@
 package storesim
 
 import (
-	"bufio"
-	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -191,17 +188,16 @@ func (s *session) send(commands [][]string, then func([]history.Attempt)) {
 
 // Received implements netio.Handler.
 func (s *session) Received(p []byte) (used int) {
-	rest := bytes.NewReader(p)
-	for in := bufio.NewReaderSize(rest, len(p)); s.replies < len(s.waiting); s.replies++ {
-		reply, err := resp.ReadReply(in)
-		if errors.Is(err, resp.ErrMalformed) {
+	for ; s.replies < len(s.waiting); s.replies++ {
+		reply, size, err := resp.Parse(p[used:])
+		if err != nil {
 			s.client.Err = fmt.Errorf("a client got %q", p)
 		}
-		if err != nil {
+		if size == 0 {
 			return used
 		}
 		s.waiting[s.replies].Reply, s.waiting[s.replies].Return = &reply, s.client.Now()
-		used = len(p) - rest.Len() - in.Buffered()
+		used += size
 	}
 	s.finish()
 	return used

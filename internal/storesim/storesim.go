@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"instep/internal/chaos/history"
+	"instep/internal/simulate/trial"
 	"instep/internal/verify"
 	"instep/runtime/deploy"
 	"instep/runtime/hints"
@@ -167,7 +168,7 @@ func (r *run) frontends(d *node.Design, cfg *host.Config) func(deploy.Node, int)
 	var router *redis.Router
 	return func(n deploy.Node, res int) (port.Frontend, error) {
 		if d.Settings[res].Protocol == "orders" {
-			return &mover{run: r, schema: d.Schema, order: d.Schema.Resources[res].Read}, nil
+			return trial.NewMover(d, res, r.Rand, func() int { return r.moveOdds })
 		}
 		if router == nil {
 			codec, err := redis.NewCodec(d.Schema, d.Schema.Resources[res], d.Declared.Ports[d.Schema.Resources[res].Name])
@@ -185,6 +186,7 @@ func (r *run) frontends(d *node.Design, cfg *host.Config) func(deploy.Node, int)
 func (r *run) recover() time.Duration {
 	began, left := r.Now(), r.file.Groups
 	r.over = true
+	r.moveOdds = 0
 	for g := range r.file.Groups {
 		commands := [][]string{{"SET", history.Keys(r.newTag(g).name)[0], "last"}}
 		for _, t := range r.tags {

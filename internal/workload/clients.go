@@ -22,7 +22,12 @@ type Options struct {
 	// Pipeline is the most requests that a client sends at once.
 	Pipeline int
 	// Steady clients always send that many, and stay with the leader. Others also try other nodes.
+	// A steady client's pauses count from when its last requests were due, and so do their latencies.
 	Steady bool
+	// Writes is a steady client's share of commands that write, if some are declared as reads.
+	Writes float64
+	// Keys, if not 0, is about how many names requests are spread over. Otherwise they meet on a few.
+	Keys int
 	// Extremes mixes in values such as the largest integer and the empty string.
 	Extremes bool
 	// Prefix begins the names that the clients make up.
@@ -54,6 +59,7 @@ type client struct {
 	node   deploy.Node // to which it is connected, or will be next
 
 	session *session      // nil without a connection
+	planned time.Duration // when a steady client with pauses should send next
 	due     time.Duration // of its next requests or, if it waits for replies, of giving up
 }
 
@@ -61,17 +67,17 @@ type client struct {
 func NewClients(net netio.Net, d *Description, o Options) (*Clients, error) {
 	all := &Clients{Options: o, net: net}
 	for group := range o.Cluster.Groups {
-		source := &source{Description: d, rand: o.Rand, cluster: o.Cluster, group: group, prefix: o.Prefix, extremes: o.Extremes}
+		source := &source{Description: d, rand: o.Rand, cluster: o.Cluster, group: group, prefix: o.Prefix, extremes: o.Extremes, keys: (o.Keys + o.Cluster.Groups - 1) / o.Cluster.Groups}
 		for port := range d.Ports {
 			menu, err := newMenu(d.Ports[port].Declared.Commands)
 			if err != nil {
 				return nil, err
 			}
-			if d.Ports[port].Read == nil || len(d.Ports[port].Nodes) == 0 {
+			if p := &d.Ports[port]; p.Read == nil || len(p.Nodes) == 0 || p.TakesCommands() && menu.all == nil {
 				continue // no step takes a request
 			}
 			for range o.Count {
-				c := &client{Clients: all, source: source, menu: menu, id: len(all.clients), port: port}
+				c := &client{Clients: all, source: source, menu: menu, id: len(all.clients), port: port, planned: net.Now()}
 				c.node = c.anyNode()
 				all.clients = append(all.clients, c)
 			}
@@ -148,16 +154,37 @@ func (c *client) send() {
 		count = max(1, c.Rand.IntN(3*c.Pipeline)+1-2*c.Pipeline)
 	}
 	for range count {
-		c.session.send(Attempt{Client: c.id, Port: c.port, Node: c.node.ID, Request: c.draw(), Call: c.net.Now()})
+		a := Attempt{Client: c.id, Port: c.port, Node: c.node.ID, Call: c.net.Now()}
+		if c.keepsPace() {
+			a.Call = min(a.Call, c.planned)
+		}
+		c.draw(&a)
+		c.session.send(a)
 	}
+	c.planned += c.pause()
 }
 
-func (c *client) draw() []string {
+func (c *client) keepsPace() bool { return c.Steady && c.Pause > 0 }
+
+func (c *client) pause() time.Duration { return time.Duration(c.Rand.ExpFloat64() * float64(c.Pause)) }
+
+// draw gives an attempt its request.
+func (c *client) draw(a *Attempt) {
 	c.source.begin()
-	if len(c.menu.all) > 0 {
-		return c.source.command(c.menu, pick(c.Rand, c.menu.all))
+	forms := c.menu.all
+	if len(forms) == 0 {
+		a.Request = []string{c.source.value(c.source.Ports[c.port].Read, "body", 0)}
+		return
 	}
-	return []string{c.source.value(c.source.Ports[c.port].Read, "body", 0)}
+	if c.Steady && len(c.menu.reads) > 0 && len(c.menu.writes) > 0 {
+		forms = c.menu.reads
+		if c.Rand.Float64() < c.Writes {
+			forms = c.menu.writes
+		}
+	}
+	form := pick(c.Rand, forms)
+	a.Request = c.source.command(c.menu, form)
+	a.Reads = slices.Contains(c.menu.reads, form)
 }
 
 // end reports an attempt.
@@ -171,7 +198,12 @@ func (c *client) end(a Attempt, outcome Outcome, reply string) {
 
 // rest schedules the next requests.
 func (c *client) rest(atLeast time.Duration) {
-	c.due = c.net.Now() + atLeast + time.Duration(c.Rand.ExpFloat64()*float64(c.Pause))
+	c.due = c.net.Now() + atLeast
+	if c.keepsPace() {
+		c.due = max(c.due, c.planned)
+	} else {
+		c.due += c.pause()
+	}
 }
 
 // leave closes the connection, ends its open attempts with this outcome, and picks another node.

@@ -13,8 +13,8 @@ import (
 
 // menu is the forms of a port's commands that reach the design.
 type menu struct {
-	all    []*declare.Syntax
-	writes []*declare.Syntax // that another command can wrap
+	all, reads []*declare.Syntax
+	writes     []*declare.Syntax // that another command can wrap
 }
 
 func newMenu(commands []declare.Command) (m menu, err error) {
@@ -26,7 +26,9 @@ func newMenu(commands []declare.Command) (m menu, err error) {
 			continue
 		}
 		m.all = append(m.all, syntax)
-		if !c.Reads && !syntax.Wraps {
+		if c.Reads {
+			m.reads = append(m.reads, syntax)
+		} else if !syntax.Wraps {
 			m.writes = append(m.writes, syntax)
 		}
 	}

@@ -16,6 +16,9 @@ import (
 // after tagLife answers or tagDoubts unknown outcomes, which keeps the search for an order short.
 const tagLife, tagDoubts = 80, 4
 
+// keysOfTag is the number of keys that share a hash tag.
+const keysOfTag = 2
+
 var (
 	extremeInts = []int64{math.MaxInt64, math.MaxInt64, math.MinInt64, math.MaxInt64 - 1, math.MinInt64 + 1,
 		1 << 62, -1 << 62, 1<<53 + 1, 1 << 32, math.MaxInt32, math.MinInt32, -1, -7, 0}
@@ -32,6 +35,7 @@ type source struct {
 	group    int
 	prefix   string
 	extremes bool
+	keys     int
 
 	tags            []string // the last is in use
 	answers, doubts int      // since it came into use
@@ -44,6 +48,10 @@ func pick[T any](r *rand.Rand, from []T) T { return from[r.IntN(len(from))] }
 
 // begin chooses the names for the next request. Now and then they are earlier ones, to see that nothing was lost.
 func (s *source) begin() {
+	if s.keys > 0 {
+		s.tag = s.tagFrom("load.", s.rand.IntN(s.keys/keysOfTag+1))
+		return
+	}
 	if len(s.tags) == 0 || s.answers >= tagLife || s.doubts >= tagDoubts {
 		s.addTag()
 	}
@@ -53,17 +61,20 @@ func (s *source) begin() {
 	}
 }
 
-// addTag makes a hash tag that belongs to the group.
 func (s *source) addTag() {
 	s.answers = 0
 	s.doubts = 0
-	for {
-		s.made++
-		if tag := fmt.Sprintf("{%s%d}", s.prefix, s.made); s.cluster.GroupOf(redis.Slot([]byte(tag))) == s.group {
-			s.tags = append(s.tags, tag)
-			return
-		}
+	s.made++
+	s.tags = append(s.tags, s.tagFrom(s.prefix, s.made))
+}
+
+// tagFrom gives a hash tag that belongs to the group, and is another for each number.
+func (s *source) tagFrom(prefix string, number int) string {
+	tag := "{" + prefix + strconv.Itoa(number) + "}"
+	for try := 0; s.cluster.GroupOf(redis.Slot([]byte(tag))) != s.group; try++ {
+		tag = fmt.Sprintf("{%s%d.%d}", prefix, number, try)
 	}
+	return tag
 }
 
 // learn takes note of an attempt that has ended.
@@ -74,6 +85,9 @@ func (s *source) learn(a *Attempt) {
 		s.doubts++
 	case Answered:
 		s.answers++
+		if s.keys > 0 {
+			return // a load has no time to read replies
+		}
 		for _, text := range integers.FindAllString(a.Reply, remembered/2) {
 			// Sums of sums would soon be extreme.
 			if n, err := strconv.ParseInt(text, 10, 64); err == nil && n > 0 && (s.extremes || n < 1<<24) {
@@ -113,7 +127,7 @@ func (s *source) text() string {
 	switch {
 	case s.goesToExtremes():
 		return pick(s.rand, extremeTexts)
-	case s.rand.IntN(8) == 0:
+	case s.keys == 0 && s.rand.IntN(8) == 0:
 		s.made++
 		return s.tag + strconv.Itoa(s.made)
 	}

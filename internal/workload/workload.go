@@ -5,6 +5,7 @@ package workload
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -21,6 +22,22 @@ type Description struct {
 	Words map[string][]string
 	// Numbers has the design's integer constants. Their neighbours are extreme values.
 	Numbers []int64
+}
+
+// HasNames reports whether requests have bytes, for which each run of clients makes up new names.
+func (d *Description) HasNames() bool {
+	return slices.ContainsFunc(d.Ports, func(p Port) bool { return hasBytes(p.Read) })
+}
+
+func hasBytes(t *schema.Type) bool {
+	if t == nil {
+		return false
+	}
+	parts := append([]*schema.Type{t.Key, t.Elem}, t.Items...)
+	for _, field := range slices.Concat(t.Shapes...) {
+		parts = append(parts, field.Type)
+	}
+	return t.Kind == schema.Bytes || slices.ContainsFunc(parts, hasBytes)
 }
 
 // Port is a port or a channel that listens for clients. Description.Ports is in the order of a node's addresses.
@@ -55,6 +72,8 @@ type Attempt struct {
 	Node   int `json:"node"` // to which it was sent, as the cluster file numbers it
 	// Request is the words of a command, or one JSON value.
 	Request []string `json:"request"`
+	// Reads says that the command is declared to change nothing.
+	Reads bool `json:"reads,omitempty"`
 	// Reply is a JSON value, a command's reply as resp.Reply.Exact writes it, or why there is none.
 	Reply   string  `json:"reply"`
 	Outcome Outcome `json:"outcome"`

@@ -7,6 +7,7 @@ import (
 	"encoding/gob"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"runtime/debug"
 	"slices"
@@ -61,7 +62,7 @@ type Event struct {
 	Text string
 }
 
-// Disk is a host's data folder and witness.
+// Disk is a host's data folder with its log's tail, and its witness.
 type Disk struct {
 	Files   map[string][]byte
 	Witness []byte
@@ -270,6 +271,8 @@ func (r *run) collect(nemesis *sim.Nemesis) {
 		return
 	}
 	for _, m := range r.Machines {
-		r.outcome.Disks = append(r.outcome.Disks, Disk{m.Disk.Copy(), m.Disk.Witness()})
+		files := m.Disk.Copy()
+		maps.Copy(files, m.Disk.Tail)
+		r.outcome.Disks = append(r.outcome.Disks, Disk{files, m.Disk.Witness()})
 	}
 }
