@@ -33,6 +33,7 @@ type built struct {
 	Package string      `json:"package"`
 	Cached  bool        `json:"cached"`
 	Notes   []diag.Note `json:"notes"`
+	Scans   []diag.Note `json:"scans"`
 	explain bool
 }
 
@@ -74,6 +75,7 @@ func (c *buildCmd) Run(ctx context.Context, out *Output) error {
 	return out.Result(built{
 		Result: "ok", Design: r.Schema.Design, Hash: r.Schema.Hash, Nodes: len(r.Schema.Nodes), Binary: r.Binary, Source: c.Emit,
 		Package: r.Package, Cached: r.Cached, Notes: append([]diag.Note{}, r.Notes...), explain: c.Explain,
+		Scans: append([]diag.Note{}, r.Scans...),
 	})
 }
 

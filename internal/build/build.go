@@ -54,7 +54,9 @@ type Result struct {
 	Sources   []ir.Source
 	Constants map[string]string // the settings', with those of the options
 	// Notes lists the boxed values, the hidden copies and the expressions that can only fail.
-	Notes  []diag.Note
+	Notes []diag.Note
+	// Scans lists the places that take longer as a variable grows.
+	Scans  []diag.Note
 	Cached bool // the binary had been built before
 
 	files    map[string][]byte // of the whole module
@@ -144,6 +146,10 @@ func generate(o Options) (*Result, error) {
 		return nil, err
 	}
 	result := &Result{Package: "instep/designs/" + name, Schema: out.Schema, Sources: design.Sources, Constants: production.Constants, Notes: out.Notes, compiled: compiled}
+	result.Scans = program.Scans()
+	for _, scan := range result.Scans {
+		o.progress("%s: %s", scan.Pos, scan.Msg)
+	}
 	return result, result.assemble(name, out.Files)
 }
 

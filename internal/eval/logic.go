@@ -175,7 +175,7 @@ func (c scope) all(e *ir.Expr, binders []ir.Binder, compile func(scope) cont) co
 	}
 	b := binders[0]
 	in, pattern := c.pattern(b)
-	set, body := c.elements(e, b), in.all(e, binders[1:], compile)
+	set, body := c.candidates(e, b), in.all(e, binders[1:], compile)
 	return func() bool {
 		for _, x := range as(value.KindSet, b.Set, set.get()).Items() {
 			if pattern.bind(x); !body() {

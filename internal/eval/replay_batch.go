@@ -11,7 +11,7 @@ const maxBatch = 16
 // postpone notes a put, and reports false if it has to be made now.
 func (s *Slot) postpone(key, v value.Value) bool {
 	if key.Kind() != value.KindString || v.Kind() != value.KindString || !key.Stable() || !v.Stable() ||
-		asByteTable(s.Value) == nil || !s.Value.Temporary() {
+		asByteTable(s.Value) == nil || asByteTable(s.Value).shared || !s.Value.Temporary() {
 		return false
 	}
 	if s.puts = append(s.puts, entry{key, v}); len(s.puts) == maxBatch {

@@ -50,6 +50,8 @@ type byteTable struct {
 	used   int // slots that are not empty
 	bytes  int // of live keys and values
 	shared bool
+	// edits counts those since the table was last copied, and hurried the copies in a row that came after only a few.
+	edits, hurried int
 }
 
 const (
@@ -100,12 +102,25 @@ func (t *byteTable) Get(key value.Value) (value.Value, bool) {
 	return value.None, false
 }
 
+// fewEdits is too few to be worth a copy of a table.
+const fewEdits = 64
+
+// isCopiedOften reports whether the table is about to be copied, and would be better off as a trie.
+func (t *byteTable) isCopiedOften() bool { return t.shared && t.hurried >= 8 && t.count > smallSeq }
+
 // prepare makes the table private, with room for one more entry and little waste.
 func (t *byteTable) prepare() {
 	t.plain = value.Value{}
+	t.edits++
 	compact := len(t.data) == 0 || len(t.data) > 2*(t.bytes+(entryHead+word)*t.count)+4096
 	if !t.shared && !compact && 4*t.used < 3*len(t.index) {
 		return
+	}
+	if t.shared {
+		if t.hurried++; t.edits > fewEdits {
+			t.hurried = 0
+		}
+		t.edits = 0
 	}
 	old, slots := *t, 64
 	for slots < 2*t.count {
@@ -146,7 +161,7 @@ func (t *byteTable) store(key, v string) uint64 {
 }
 
 func (t *byteTable) put(key, v value.Value) bool {
-	if key.Kind() != value.KindString || v.Kind() != value.KindString {
+	if key.Kind() != value.KindString || v.Kind() != value.KindString || t.isCopiedOften() {
 		return false
 	}
 	t.putString(key.Text(), v.Text(), key.Digest())

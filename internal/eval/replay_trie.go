@@ -18,7 +18,10 @@ type trie struct {
 	count int
 	bytes int // of the keys and values that are strings
 	texts int // how many entries have a string for both
-	isSet bool
+	// integers counts the keys that are. None of them is above greatest.
+	integers int
+	greatest int64
+	isSet    bool
 	// A sequence has the keys 1..count. Its item i is held under i+dropped.
 	isSequence bool
 	dropped    int64
@@ -103,6 +106,10 @@ func (t *trie) writable(place **twig) *twig {
 // tally counts an entry in or out.
 func (t *trie) tally(e entry, sign int) {
 	t.count += sign
+	if e.key.IsInt() {
+		t.integers += sign
+		t.greatest = max(t.greatest, e.key.Int())
+	}
 	if e.key.Kind() == value.KindString && e.v.Kind() == value.KindString {
 		t.texts += sign
 		t.bytes += sign * (e.key.Len() + e.v.Len())

@@ -132,7 +132,7 @@ func (c scope) shape(e *ir.Expr) value.Value {
 func (c scope) selection(e *ir.Expr) func() value.Value {
 	b, a := e.Binders[0], c.m.arena
 	in, pattern := c.pattern(b)
-	set, test := c.elements(e, b), in.test(e.Args[0])
+	set, test := c.candidates(e, b), in.test(e.Args[0])
 	pass := func(x value.Value) bool {
 		pattern.bind(x)
 		return test()

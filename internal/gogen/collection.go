@@ -23,6 +23,13 @@ func (w *writer) view(set *types.Expr) goExpr {
 // loop writes body for each value of the binders, in order. body gets the statement that leaves all the loops.
 func (w *writer) loop(e *types.Expr, body func(leave *tree.Stmt)) {
 	w.beforeLoop(e.Operands()[1:]...)
+	if from, upTo := e.KeyRange(); from != nil || upTo != nil {
+		w.rangeLoop(e, from, upTo, body)
+		return
+	} else if overFilter(e) {
+		w.filteredLoop(e, body)
+		return
+	}
 	if len(e.Binders) == 1 || e.Op != ir.OpForall && e.Op != ir.OpExists {
 		w.emit(w.nest(e.Op, e.Binders, func() { body(tree.Break()) }))
 		return

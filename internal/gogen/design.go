@@ -25,6 +25,7 @@ func (g *generator) design(machines []*machine) []tree.Decl {
 		tree.Keyed("Schema", tree.Name("description")),
 		tree.Keyed("New", tree.Name("newNode")),
 		tree.Keyed("Explain", positions.Dot("Explain")),
+		tree.Keyed("Positions", positions),
 		tree.Keyed("Coarse", tree.Bool(g.options.Coarse)),
 		tree.Keyed("Settings", tree.Tall(tree.SliceOf(inNode("Settings")), settings...)),
 		tree.Keyed("Roles", tree.Tall(tree.SliceOf(inNode("Role")), roles...)),

@@ -179,6 +179,7 @@ func TestOutputDependsOnlyOnTheDesign(t *testing.T) {
 	for i := range outputs {
 		dir := t.TempDir()
 		writeFile(t, filepath.Join(dir, "T.tla"), randomDesign(99, 0))
+		writeFile(t, filepath.Join(dir, "instep.toml"), nullSettings)
 		emit(t, filepath.Join(dir, "T.tla"), filepath.Join(dir, "go"))
 		for _, name := range must(filepath.Glob(filepath.Join(dir, "go", "designs", "t", "*"))) {
 			outputs[i] = append(outputs[i], must(os.ReadFile(name))...)

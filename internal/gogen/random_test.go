@@ -26,12 +26,14 @@ func TestRandomDesigns(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if steps := compileAndRun(t, randomDesign(seed, 0)).agree(t); !t.Failed() && steps < processes*rounds*labels {
+			if steps := compileAndRun(t, randomDesign(seed, 0), nullSettings).agree(t); !t.Failed() && steps < processes*rounds*labels {
 				t.Errorf("only %d steps ran", steps)
 			}
 		})
 	}
 }
+
+const nullSettings = "[constants]\nNULL = \"NULL\""
 
 const processes, rounds, labels = 6, 12, 5
 
@@ -56,7 +58,7 @@ func (s *shape) annotation() string {
 	}
 	form := map[string]string{"int": "Int", "bool": "Bool", "text": "Bytes", "any": "Any", "seq": "Seq($a)", "array": "Seq($a)", "array0": "(Int -> $a)",
 		"set": "Set($a)", "log": "Log($a)", "func": "($a -> $b)", "record": "{p: $a, q: $b}", "tuple": "<<$a, $b>>",
-		"union": "({tag: Bytes, p: $a} | {tag: Bytes, q: $b, n: Int})"}[s.kind]
+		"optional": "Any", "union": "({tag: Bytes, p: $a} | {tag: Bytes, q: $b, n: Int})"}[s.kind]
 	return strings.NewReplacer("$a", s.a.annotation(), "$b", s.b.annotation()).Replace(form)
 }
 
@@ -82,7 +84,7 @@ func TestConfusedDesigns(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+(*seeds+1)/2; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			for _, o := range compileAndRun(t, randomDesign(seed, 30)).outcomes {
+			for _, o := range compileAndRun(t, randomDesign(seed, 30), nullSettings).outcomes {
 				if o.Problem != "" || o.Fault != "" && !strings.HasPrefix(o.Fault, "T.tla:") {
 					t.Errorf("fault %q, problem %q", o.Fault, o.Problem)
 				}
@@ -97,6 +99,7 @@ func TestHopelessDesignsAreRefusedCleanly(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+3**seeds; seed++ {
 		file := filepath.Join(t.TempDir(), "T.tla")
 		writeFile(t, file, randomDesign(seed, 7))
+		writeFile(t, filepath.Join(filepath.Dir(file), "instep.toml"), nullSettings)
 		_, err := build.Source(t.Context(), build.Options{Project: must(project.Open(file)), Unchecked: true, KeepDoomed: true})
 		if _, ok := errors.AsType[diag.List](err); err != nil && !ok {
 			t.Errorf("seed %d: %v", seed, err)
@@ -115,13 +118,15 @@ func randomDesign(seed uint64, confusion int) string {
 	}
 	return `---- MODULE T ----
 EXTENDS Integers, Sequences, FiniteSets, TLC, Instep
+CONSTANT NULL
 Same(x) == x
 Pick(c, x, y) == IF c THEN x ELSE y
 Both(x, y) == <<x, y, x>>
 Twice(Op(_), x) == Op(Op(x))
 Pairs == {S \in SUBSET (1..4) : Cardinality(S) = 2}
 Squares == [i \in {1, 5, 70} |-> {i * i, 99}]
-RECURSIVE Last(_, _), Reversed(_), Fold(_, _, _)
+RECURSIVE Last(_, _), Reversed(_), Fold(_, _, _), Each(_, _, _)
+Each(Op(_, _), x, s) == IF s = <<>> THEN x ELSE Each(Op, Op(x, Head(s)), Tail(s))
 Last(s, x) == IF s = <<>> THEN x ELSE Last(Tail(s), Head(s))
 Reversed(s) == IF Len(s) = 0 THEN <<>> ELSE Append(Reversed(Tail(s)), Head(s))
 Fold(Op(_, _), x, S) == IF S = {} THEN x ELSE LET e == CHOOSE e \in S : TRUE IN Fold(Op, Op(x, e), S \ {e})
@@ -134,7 +139,7 @@ func (a *author) archetype() string {
 		a.shapes = append(a.shapes, anyShape)
 	}
 	for range 4 {
-		s := &shape{kind: pick(a, "seq", "seq", "set", "set", "func", "func", "array", "array0", "record", "union", "tuple", "log"), a: pick(a, a.shapes...)}
+		s := &shape{kind: pick(a, "seq", "seq", "set", "set", "func", "func", "array", "array0", "record", "union", "tuple", "log", "optional"), a: pick(a, a.shapes...)}
 		if s.kind == "func" || s.kind == "record" || s.kind == "union" || s.kind == "tuple" {
 			s.b = pick(a, a.shapes...)
 		}
@@ -199,7 +204,8 @@ var literals = map[string][]string{
 	"any": {"$i", "$t", "$c", "<<$i>>", "{$t}", "[f |-> $i]", "<<>>"},
 	"seq": {"<<>>", "<<$a>>", "<<$a, $a>>", "[%x \\in 1..2 |-> $a]"}, "set": {"{}", "{$a}", "{$a, $a}"}, "func": {"<<>>", "($a :> $b)"},
 	"array": {"[%x \\in 1..3 |-> $a]", "<<$a, $a, $a>>"}, "array0": {"[%x \\in 0..2 |-> $a]"}, "record": {"[p |-> $a, q |-> $b]"},
-	"union": {`[tag |-> "l", p |-> $a]`, `[tag |-> "r", q |-> $b, n |-> $i]`}, "tuple": {"<<$a, $b>>"}, "log": {"NewLog($i)", "LogAppend(NewLog(2), $a)"},
+	"optional": {"NULL", "$a"},
+	"union":    {`[tag |-> "l", p |-> $a]`, `[tag |-> "r", q |-> $b, n |-> $i]`}, "tuple": {"<<$a, $b>>"}, "log": {"NewLog($i)", "LogAppend(NewLog(2), $a)"},
 }
 
 var compounds = map[string][]string{
@@ -228,8 +234,9 @@ var uses = map[string]map[byte][]string{
 		'i': {"Cardinality(DOMAIN %x)"}, 'c': {"$a \\notin DOMAIN %x"}},
 	"array": {'a': {"%x[1 + ($i % 3)]", "%x[3]", "Head(Tail(%x))"}, 'i': {"Len(%x)"}}, "array0": {'a': {"%x[$i % 3]", "%x[0]"}},
 	"record": {'a': {"%x.p"}, 'b': {"%x.q"}, 'c': {"$t \\in DOMAIN %x"}}, "tuple": {'a': {"%x[1]"}, 'b': {"%x[2]"}},
-	"union": {'a': {`IF %x.tag = "l" THEN %x.p ELSE $a`}, 'b': {`IF "q" \in DOMAIN %x THEN %x.q ELSE $b`}},
-	"log":   {'a': {"IF LogLast(%x) > LogBase(%x) THEN LogAt(%x, LogLast(%x)) ELSE $a", "Last(LogSlice(%x, LogBase(%x) + 1, LogLast(%x)), $a)"}, 'i': {"LogLast(%x) % 1000"}},
+	"optional": {'a': {"IF %x = NULL THEN $a ELSE %x"}, 'c': {"%x # NULL", "%x \\in {NULL}"}},
+	"union":    {'a': {`IF %x.tag = "l" THEN %x.p ELSE $a`}, 'b': {`IF "q" \in DOMAIN %x THEN %x.q ELSE $b`}},
+	"log":      {'a': {"IF LogLast(%x) > LogBase(%x) THEN LogAt(%x, LogLast(%x)) ELSE $a", "Last(LogSlice(%x, LogBase(%x) + 1, LogLast(%x)), $a)"}, 'i': {"LogLast(%x) % 1000"}},
 }
 
 func (a *author) expr(s *shape, depth int) string {
@@ -310,10 +317,50 @@ var changes = map[string][]string{
 		"@ := LogTruncate(@, (LogBase(@) + LogLast(@)) \\div 2)"},
 }
 
+// spellings are values for the place @ that are made from its old one, which the compiler turns into edits. ? is such a value too.
+var spellings = map[string][]string{
+	"seq": {"SubSeq(?, 1, 0) \\o <<$a>>", "LET %x == ? IN IF Len(%x) > 5 THEN Tail(%x) ELSE Append(%x, $a)", "[? EXCEPT ![1 + ($i % 3)] = $a]",
+		"LET %x == Append(?, $a) IN SubSeq(%x, 1, (Len(%x) + 1) \\div 2) \\o <<%x[Len(%x)], %x[1]>>", "[%x \\in 1..Len(@) |-> IF %x = 2 THEN $a ELSE @[%x]]",
+		"[%x \\in 1..(Len(@) - 1) |-> @[%x + 1]]", "[%x \\in 1..(Len(@) + 1) |-> IF %x <= Len(@) THEN @[%x] ELSE $a]",
+		"Each(LAMBDA %x, %y : IF Len(%x) < 6 THEN Append(%x, %y) ELSE Tail(%x), ?, $s)"},
+	"set": {"? \\cup {$a}", "{$a} \\cup ?", "? \\ {$a, $a}", "{%x \\in ? : %x \\notin {$a}}", "LET %x == ? \\ $s IN IF $a \\in %x THEN %x ELSE %x \\cup {$a}",
+		"Each(LAMBDA %x, %y : IF %y \\in %x THEN %x \\ {%y} ELSE %x \\cup {%y}, ?, <<$a, $a, $a>>)"},
+	"func": {"($a :> $b) @@ ?", "? @@ ($a :> $b)", "? @@ $s", "Remove(?, $a)", "[? EXCEPT ![$a] = $b, ![$a] = Same(@)]",
+		"LET %y == $a IN [%x \\in DOMAIN @ \\cup {%y} |-> IF %x \\in {%y} THEN $b ELSE @[%x]]", "[%x \\in DOMAIN @ \\ {$a} |-> @[%x]]",
+		"[%x \\in DOMAIN @ |-> IF %x \\notin DOMAIN $s THEN @[%x] ELSE $b]", "[%x \\in {%y \\in DOMAIN @ : %y \\notin {$a}} |-> @[%x]]",
+		"LET %y == $a  %x == (%y :> $b) @@ ? IN ($a :> %x[%y]) @@ %x"},
+	"array": {"[? EXCEPT ![$i % 5] = $a, ![2] = @]", "[%x \\in 1..3 |-> IF %x = $i % 5 THEN $a ELSE @[%x]]"}, "array0": {"[? EXCEPT ![$i % 4] = $a]"},
+	"record": {"[? EXCEPT !.p = $a, !.q = Same(@)]", "[p |-> @.p, q |-> $b]"}, "union": {"[? EXCEPT !.p = $a]"}, "tuple": {"[? EXCEPT ![2] = $b]"},
+	"log": {"LET %x == LogAppend(?, $a) IN LogDrop(%x, LogBase(%x) + 1)"},
+}
+
+// spelling writes a value for a place that is made from the old one.
+func (a *author) spelling(place string, s *shape, depth int) string {
+	if depth == 0 {
+		return place
+	}
+	template := pick(a, spellings[s.kind]...)
+	if a.IntN(3) == 0 {
+		template = pick(a, "IF $c THEN ? ELSE ?", "CASE $c -> ? [] $c -> $s [] OTHER -> ?", "Pick($c, ?, ?)", "Twice(LAMBDA %x : %x, ?)", "[state |-> ?, reply |-> $i].state")
+	}
+	// The @ of an EXCEPT comes before a bracket or a parenthesis.
+	text := a.fill(strings.NewReplacer("@@", "@@", "= @]", "= @]", "Same(@)", "Same(@)", "@", place).Replace(template), s, 2)
+	for strings.Contains(text, "?") {
+		text = strings.Replace(text, "?", a.spelling(place, s, depth-1), 1)
+	}
+	return "(" + text + ")"
+}
+
 // change writes a statement that edits a place, or a part of it.
 func (a *author) change(place string, s *shape) string {
 	switch r := a.IntN(8); {
 	case r == 0:
+	case r > 5 && spellings[s.kind] != nil && !s.mixedKeys():
+		value := a.spelling(place, s, 1+a.IntN(2))
+		if x := a.fresh("x"); r == 7 {
+			return fmt.Sprintf("with (%s = [state |-> %s, reply |-> Len(ToString(%s))]) { sum := sum + 1; %[3]s := %[1]s.state; sum := (sum + %[1]s.reply) %% 1000; }", x, value, place)
+		}
+		return place + " := " + value
 	case s.kind == "array":
 		return a.change(place+"[2]", s.a)
 	case s.kind == "array0":

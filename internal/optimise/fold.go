@@ -112,7 +112,7 @@ func (t *terms) recursion(l *loop, call *ir.Expr) (start, next *ir.Expr) {
 }
 
 func negated(cond *ir.Expr) *ir.Expr {
-	opposite, ok := map[ir.Op]ir.Op{ir.OpNe: ir.OpEq, ir.OpLe: ir.OpGt, ir.OpLt: ir.OpGe}[cond.Op]
+	opposite, ok := map[ir.Op]ir.Op{ir.OpNe: ir.OpEq, ir.OpLe: ir.OpGt, ir.OpLt: ir.OpGe, ir.OpGt: ir.OpLe, ir.OpGe: ir.OpLt}[cond.Op]
 	if !ok {
 		return apply(cond.Pos, ir.OpNot, cond)
 	}

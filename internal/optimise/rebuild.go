@@ -134,11 +134,22 @@ func (t *terms) difference(set, old *ir.Expr) (added, removed *keys) {
 		added, removed = t.difference(set.Args[0], old)
 		return added, removed.and(t.members(set.Args[1]))
 	case set.Op == ir.OpFilter && hasOneName(set):
-		b := set.Binders[0]
-		added, removed = t.difference(b.Set, old)
-		return added, removed.and(t.where(set.Args[0], false, b.Names[0], nil))
+		added, removed = t.difference(set.Binders[0].Set, old)
+		return added, removed.and(t.ruledOut(set))
 	}
 	return nil, nil
+}
+
+// ruledOut gives keys outside which a filter keeps every member. Those beyond a bound are found without going through the others.
+func (t *terms) ruledOut(filter *ir.Expr) *keys {
+	x, cond := filter.Binders[0].Names[0], t.reduce(filter.Args[0])
+	isX := func(e *ir.Expr) bool { return isName(e) && e.Bound == x }
+	if cond.Op < ir.OpLt || cond.Op > ir.OpGe || !slices.ContainsFunc(cond.Args, isX) {
+		return t.where(cond, false, x, nil)
+	}
+	beyond := *filter
+	beyond.Args = []*ir.Expr{negated(cond)}
+	return &keys{sets: []*ir.Expr{t.rewrite(&beyond, nil)}}
 }
 
 func (k *keys) isEmpty() bool { return len(k.single)+len(k.sets) == 0 }
@@ -173,7 +184,7 @@ func (t *terms) filtered(p target, e *ir.Expr) derivation {
 		return derivation{}
 	}
 	b := e.Binders[0]
-	removed := t.where(e.Args[0], false, b.Names[0], nil)
+	removed := t.ruledOut(e)
 	if removed == nil {
 		return derivation{}
 	}

@@ -237,7 +237,9 @@ func (c *checker) typeRole() {
 	for _, c.process = range c.role.Processes {
 		c.process.Steps = nil
 		for _, step := range c.process.Process.Steps {
-			c.process.Steps = append(c.process.Steps, &Step{step, c.stmts(c.optimised(step), c.selfScope())})
+			body := c.stmts(c.optimised(step), c.selfScope())
+			c.chooseTrees(body, nil)
+			c.process.Steps = append(c.process.Steps, &Step{step, body})
 		}
 	}
 }

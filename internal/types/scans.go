@@ -227,7 +227,8 @@ func (s *sizer) operate(e *Expr) (v *Var) {
 	}
 	for _, b := range e.Binders {
 		isFirst := e.Op == ir.OpChoose && e.Args[0].Op == ir.OpBool && (b.Set.Op != ir.OpDomain || !b.Set.Args[0].Type.IsTable())
-		if whole := s.viewed(b.Set); !isFirst {
+		from, upTo := e.KeyRange()
+		if whole := s.viewed(b.Set); !isFirst && from == nil && upTo == nil {
 			s.note(e.Pos, whole, "goes through all of it")
 		}
 	}

@@ -53,6 +53,8 @@ type Type struct {
 	// NoText says that such a Symbol is never a string.
 	Absent string
 	NoText bool
+	// InTree says of Bytes that a function with such values is no table.
+	InTree bool
 
 	id, layout string
 	depth      int
@@ -83,7 +85,7 @@ var (
 
 func finish(t Type) *Type {
 	head := fmt.Sprint(t.Kind, t.Lo, t.Len, t.Shapes)
-	t.id = fmt.Sprint(head, t.Small, t.Model, t.NoText, t.Absent, "(")
+	t.id = fmt.Sprint(head, t.Small, t.Model, t.NoText, t.InTree, t.Absent, "(")
 	t.layout = head + "("
 	if t.Kind == Optional {
 		t.layout += t.Absent
@@ -92,7 +94,9 @@ func finish(t Type) *Type {
 		t.id, t.layout, t.depth = t.id+part.id, t.layout+part.layout, max(t.depth, part.depth+1)
 	}
 	t.id, t.layout = t.id+")", t.layout+")"
-	if t.IsMask() {
+	if t.IsTable() {
+		t.layout = "table"
+	} else if t.IsMask() {
 		t.layout = "mask"
 	}
 	return &t
@@ -115,8 +119,10 @@ func (t *Type) Layout() string { return t.layout }
 // IsMask reports whether t is a set that fits the bits of a word.
 func (t *Type) IsMask() bool { return t.Kind == Set && (t.Elem.Small || t.Elem.Kind == None) }
 
-// IsTable reports whether t is Bytes -> Bytes.
-func (t *Type) IsTable() bool { return t.Kind == Func && t.Key.Kind == Bytes && t.Elem.Kind == Bytes }
+// IsTable reports whether t is Bytes -> Bytes, held in a table.
+func (t *Type) IsTable() bool {
+	return t.Kind == Func && t.Key.Kind == Bytes && t.Elem.Kind == Bytes && !t.Elem.InTree
+}
 
 // Field gives the type of a record's field, or None.
 func (t *Type) Field(name string) *Type {
@@ -313,6 +319,8 @@ func join(a, b *Type) *Type {
 		return b
 	case b.Kind == Int && a.Kind == Int:
 		return IntType
+	case b.Kind == Bytes && a.Kind == Bytes:
+		return treeBytes
 	case b.Kind == Symbol && a.Kind == Symbol:
 		return joinSymbols(a, b)
 	case a.Absent != "" || b.Absent != "":
@@ -387,7 +395,7 @@ func fits(t, declared *Type) bool {
 	}
 	t, declared = t.present(), declared.present()
 	switch {
-	case t.Kind == None || t.Kind == Boxed || join(t, declared).id == declared.id:
+	case t.Kind == None || t.Kind == Boxed || t.Kind == Bytes && declared.Kind == Bytes || join(t, declared).id == declared.id:
 		return true
 	case t.Kind == Record && declared.Kind == Record:
 		return !slices.ContainsFunc(t.Shapes, func(shape []string) bool { return declared.Shape(shape) < 0 }) &&

@@ -189,6 +189,10 @@ func (c *Client) call(ctx context.Context, host int, path string, in, out any) e
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, 512))
 		return fmt.Errorf("host %d: %s", host, bytes.TrimSpace(reason))
 	}
+	if raw, ok := out.(io.ReaderFrom); ok {
+		_, err := raw.ReadFrom(response.Body)
+		return err
+	}
 	decoder := json.NewDecoder(response.Body)
 	decoder.UseNumber()
 	return decoder.Decode(out)

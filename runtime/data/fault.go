@@ -55,6 +55,15 @@ type Positions struct {
 	Lines []Line // in ascending order
 }
 
+// At gives the position in the design that a line of Go comes from, or "".
+func (p *Positions) At(file string, line int) string {
+	after := sort.Search(len(p.Lines), func(i int) bool { return p.Lines[i].Go > line })
+	if after == 0 || !strings.HasSuffix(file, p.File) {
+		return ""
+	}
+	return p.Lines[after-1].Pos
+}
+
 // Locate is deferred around generated code. It gives a fault, or an error
 // of Go's runtime, the design's position, and lets it go on. Looking at
 // the stack only then keeps positions out of the code that runs.
@@ -84,10 +93,7 @@ func (p *Positions) Explain(cause any) any {
 	for more := true; more && fault.Pos == ""; {
 		var frame runtime.Frame
 		frame, more = frames.Next()
-		after := sort.Search(len(p.Lines), func(i int) bool { return p.Lines[i].Go > frame.Line })
-		if strings.HasSuffix(frame.File, p.File) && after > 0 {
-			fault.Pos = p.Lines[after-1].Pos
-		}
+		fault.Pos = p.At(frame.File, frame.Line)
 	}
 	if fault.Pos == "" {
 		return cause

@@ -144,10 +144,24 @@ func (p *page[K, V]) own(o *owner) *page[K, V] {
 	return &page[K, V]{owner: o, keys: slices.Clone(p.keys), values: slices.Clone(p.values), kids: slices.Clone(p.kids)}
 }
 
+// newRoot makes the first page of a map, its owner and room for an entry in one allocation. Most maps in messages stay that small.
+func newRoot[K, V any]() *page[K, V] {
+	all := new(struct {
+		page[K, V]
+		mine  owner
+		key   [1]K
+		value [1]V
+	})
+	all.owner = &all.mine
+	all.keys = all.key[:0]
+	all.values = all.value[:0]
+	return &all.page
+}
+
 // ownRoot makes the root writable, before an edit that may move keys.
 func (m *Map[K, V, O]) ownRoot() {
 	if m.root == nil {
-		m.root = &page[K, V]{owner: new(owner)}
+		m.root = newRoot[K, V]()
 	} else if m.root.owner.shared {
 		m.root = m.root.own(new(owner))
 	}

@@ -14,6 +14,7 @@ import (
 	"io"
 	"time"
 
+	"instep/runtime/data"
 	"instep/runtime/declare"
 	"instep/runtime/port"
 	"instep/runtime/record"
@@ -33,6 +34,8 @@ type Design struct {
 	New func(i int) Machine
 	// Explain, if set, adds the design's position to what a step panicked with, while the panic's stack is still there.
 	Explain func(cause any) any
+	// Positions says where in the design each line of the generated steps comes from.
+	Positions data.Positions
 	// Coarse makes each step that writes a durable variable wait for its own flush.
 	Coarse bool
 }

@@ -42,6 +42,9 @@ func (s *server) openAdmin() error {
 	mux.Handle("POST "+admin.RosterPath, endpoint(s.exchange))
 	mux.Handle("POST "+admin.OrderPath, endpoint(s.order))
 	mux.Handle("POST "+admin.RestartPath, endpoint(s.restart))
+	mux.HandleFunc("GET "+admin.PositionsPath, func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(s.config.Design.Positions)
+	})
 	mux.HandleFunc("GET /metrics", s.metrics)
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
