@@ -33,6 +33,7 @@ type commands struct {
 
 	Up      upCmd      `cmd:"" group:"Clusters" help:"Start a design as a cluster on this machine, or start whichever of its nodes are down."`
 	Status  statusCmd  `cmd:"" group:"Clusters" help:"Show a cluster's nodes."`
+	Profile profileCmd `cmd:"" group:"Clusters" help:"Show where a running cluster spends its time, by line of the design."`
 	Down    downCmd    `cmd:"" group:"Clusters" help:"Stop a cluster's processes on this machine."`
 	Call    callCmd    `cmd:"" group:"Clusters" help:"Send one JSON request to a node, and print the reply."`
 	Plan    planCmd    `cmd:"" group:"Clusters" help:"Make the folder of a cluster that spans machines."`

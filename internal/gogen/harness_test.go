@@ -152,7 +152,7 @@ func (c compiled) agree(t *testing.T) (steps int) {
 		}
 		world := &recorded{wire.NewReader(string(o.Recording)), placed, record.NoBranch}
 		n := must(program.Node(role.Processes, []value.Value{value.Int(int64(i + 1))}, placed.Vars(role), world))
-		taken, err := replay(n, role.Processes[0], world)
+		taken, err := replay(n, role.Processes[0], world, map[int]*eval.Replay{})
 		if steps += taken; err != nil {
 			t.Errorf("%s: %v", role.Name, err)
 		} else if n.Durable() != o.Durable {
@@ -162,8 +162,7 @@ func (c compiled) agree(t *testing.T) (steps int) {
 	return steps
 }
 
-func replay(n *eval.Node, p *ir.Process, r *recorded) (steps int, err error) {
-	replays := map[int]*eval.Replay{}
+func replay(n *eval.Node, p *ir.Process, r *recorded, replays map[int]*eval.Replay) (steps int, err error) {
 	for r.Rest() != "" {
 		switch e := record.ReadEvent(&r.Reader); {
 		case e.Tag == record.TagBoot:

@@ -24,6 +24,7 @@ import (
 // stretch is what some steps recorded, and what they cost.
 type stretch struct {
 	Recording []byte
+	Steps     int
 	Time      time.Duration
 	Allocated uint64
 }
@@ -64,6 +65,9 @@ func measureIdioms(t testing.TB, many, rounds int) (costs []idiomCost) {
 		for i := range costs {
 			costs[i].node[size] = ran[size][lastLap+i]
 			costs[i].replay[size] = replayed[lastLap+i]
+			if steps := replayed[lastLap+i].Steps; steps < rounds || steps > rounds+4 {
+				t.Fatalf("%s took %d steps", costs[i].name, steps)
+			}
 		}
 	}
 	return costs
@@ -73,16 +77,18 @@ func replayStretches(t testing.TB, design *ir.Design, placed *layout.Layout, i i
 	world := &recorded{layout: placed, branch: record.NoBranch}
 	n := must(eval.New(design).Node(role.Processes, []value.Value{value.Int(int64(i + 1))}, placed.Vars(role), world))
 	*n.Arena() = *value.NewArena(1 << 16)
-	replayed := slices.Clone(ran)
+	replayed, replays := slices.Clone(ran), map[int]*eval.Replay{}
 	for j, s := range ran {
 		world.Reader = wire.NewReader(string(s.Recording))
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		start := time.Now()
-		if _, err := replay(n, role.Processes[0], world); err != nil {
+		steps, err := replay(n, role.Processes[0], world, replays)
+		if err != nil {
 			t.Fatal(err)
 		}
 		replayed[j].Time = time.Since(start)
+		replayed[j].Steps = steps
 		runtime.ReadMemStats(&after)
 		replayed[j].Allocated = after.TotalAlloc - before.TotalAlloc
 	}
@@ -103,7 +109,7 @@ func TestNoIdiomCopiesItsVariable(t *testing.T) {
 
 // BenchmarkIdioms gives the time of a step on a million entries, and its ratio to the time on a thousand. Run it with -benchtime 1x.
 func BenchmarkIdioms(b *testing.B) {
-	const rounds = 100_000
+	const rounds = 20_000
 	for _, c := range measureIdioms(b, 1_000_000, rounds) {
 		b.Run(c.name, func(b *testing.B) {
 			b.ReportMetric(0, "ns/op")

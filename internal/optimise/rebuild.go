@@ -206,6 +206,9 @@ func (t *terms) rebuilt(p target, e *ir.Expr) derivation {
 		return d
 	}
 	domain := apply(e.Pos, ir.OpDomain, p.old)
+	if t.same(set, apply(e.Pos, ir.OpRange, integer(e.Pos, 1), apply(e.Pos, ir.OpLen, p.old))) {
+		domain = set
+	}
 	added, removed := t.difference(set, domain)
 	if added == nil || removed == nil {
 		return t.sameDomain(p, e)
@@ -221,7 +224,7 @@ func (t *terms) rebuilt(p target, e *ir.Expr) derivation {
 	if !t.isHarmless(changed.and(removed)) {
 		// On an empty domain the design computes nothing that could fail.
 		isEmpty := apply(e.Pos, ir.OpEq, apply(e.Pos, ir.OpCardinality, domain), integer(e.Pos, 0))
-		d = either(isEmpty, replaced(p, e), d)
+		d = either(isEmpty, t.atKeys(p, e, added, true), d)
 	}
 	return d
 }

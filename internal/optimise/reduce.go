@@ -7,7 +7,7 @@ import (
 )
 
 // maxReductions bounds the work on one expression, since inlining can take exponential time.
-const maxReductions = 4000
+const maxReductions = 10_000
 
 // reduce gives an expression with the value of e, whose outermost operator is no name, call or LET, as far as that can be had.
 func (t *terms) reduce(e *ir.Expr) *ir.Expr {
@@ -162,8 +162,10 @@ func (t *terms) member(x, set *ir.Expr) *ir.Expr {
 	switch set = t.reduce(set); {
 	case isConditional(set):
 		return inArms(set, in)
+	case set.Op == ir.OpSet && slices.ContainsFunc(set.Args, func(m *ir.Expr) bool { return t.same(m, x) }):
+		return truth(pos)
 	case set.Op == ir.OpUnion:
-		return apply(pos, ir.OpOr, in(set.Args[0]), in(set.Args[1]))
+		return apply(pos, ir.OpOr, in(set.Args[1]), in(set.Args[0]))
 	case set.Op == ir.OpMinus:
 		return apply(pos, ir.OpAnd, in(set.Args[0]), apply(pos, ir.OpNot, in(set.Args[1])))
 	case set.Op == ir.OpFilter && hasOneName(set):
@@ -245,6 +247,10 @@ func (t *terms) simpler(e *ir.Expr) *ir.Expr {
 	case ir.OpNotIn:
 		if in := t.member(e.Args[0], e.Args[1]); in != nil {
 			other = apply(e.Pos, ir.OpNot, in)
+		}
+	case ir.OpEq:
+		if t.same(e.Args[0], e.Args[1]) {
+			other = truth(e.Pos)
 		}
 	case ir.OpLen:
 		other = t.length(e.Args[0])

@@ -52,6 +52,8 @@ func use(pos diag.Pos, name *ir.Bound) *ir.Expr {
 
 func integer(pos diag.Pos, i int) *ir.Expr { return &ir.Expr{Op: ir.OpInt, Pos: pos, Int: int64(i)} }
 
+func truth(pos diag.Pos) *ir.Expr { return &ir.Expr{Op: ir.OpBool, Pos: pos, Int: 1} }
+
 func index(f *ir.Expr, keys ...*ir.Expr) *ir.Expr {
 	for _, key := range keys {
 		f = apply(key.Pos, ir.OpApply, f, key)

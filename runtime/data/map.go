@@ -183,6 +183,7 @@ func (p *page[K, V]) split(at int) {
 	}
 	left.keys = slices.Delete(left.keys, half, pageKeys)
 	p.keys, p.kids = slices.Insert(p.keys, at, separator), slices.Insert(p.kids, at+1, right)
+	p.pack()
 }
 
 // slot gives the writable place of a key's value, adding the key if need be.
@@ -210,7 +211,9 @@ func (m *Map[K, V, O]) slot(key K) (value *V, found bool) {
 	if !found {
 		var zero V
 		p.keys, p.values = slices.Insert(p.keys, at, key), slices.Insert(p.values, at, zero)
-		m.size++
+		if m.size++; m.size > largeMap {
+			p.pack()
+		}
 	}
 	m.root.recent, m.root.recentAt = p, at
 	return &p.values[at], found

@@ -1,0 +1,24 @@
+package data_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"instep/runtime/data"
+)
+
+func BenchmarkMapOfStrings(b *testing.B) {
+	const size = 1 << 20
+	keys := make([]string, size)
+	for i := range keys {
+		keys[i] = fmt.Sprintf("account:%012d", i)
+	}
+	var m data.Map[string, int64, data.Natural[string]]
+	for _, i := range rand.Perm(size) {
+		m.Put(keys[i], 0)
+	}
+	for b.Loop() {
+		*m.Edit(keys[rand.IntN(size)])++
+	}
+}
