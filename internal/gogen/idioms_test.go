@@ -137,7 +137,7 @@ func TestScansAreReportedWithTheirLines(t *testing.T) {
 		body := "() variables f = <<>>, s = <<>>, n = 100; { a: f := (n :> n) @@ f; s := Append(s, n); b: " + statement + "; }"
 		writeFile(t, filepath.Join(dir, "T.tla"), module("RECURSIVE Sum(_) Sum(s) == IF s = <<>> THEN 0 ELSE Head(s) + Sum(Tail(s))", "", "", body))
 		scans := emit(t, filepath.Join(dir, "T.tla"), filepath.Join(dir, "go")).Scans
-		if work == "" && len(scans) > 0 || work != "" && (len(scans) != 1 || !strings.HasSuffix(scans[0].Msg, work) || scans[0].Pos.Line == 0) {
+		if work == "" && len(scans) > 0 || work != "" && (len(scans) != 1 || !strings.HasSuffix(scans[0].Msg, work) || scans[0].Line == 0) {
 			t.Errorf("%s gives %+v", statement, scans)
 		}
 	}

@@ -23,7 +23,7 @@ func (p *Program) Scans() []diag.Note {
 	}
 	eachStmt(s.noteGrowth)
 	eachStmt(s.statement)
-	slices.SortStableFunc(s.notes, func(a, b diag.Note) int { return a.Pos.Line - b.Pos.Line })
+	slices.SortStableFunc(s.notes, func(a, b diag.Note) int { return a.Line - b.Line })
 	return s.notes
 }
 
@@ -79,7 +79,7 @@ func (s *sizer) note(pos diag.Pos, v *Var, work string) {
 		pos = s.stmt.Pos
 	}
 	note := diag.Note{Pos: pos, Msg: fmt.Sprintf("this takes longer as %s grows: it %s", v.Short, work)}
-	if !slices.ContainsFunc(s.notes, func(n diag.Note) bool { return n.Msg == note.Msg && n.Pos.File == pos.File && n.Pos.Line == pos.Line }) {
+	if !slices.ContainsFunc(s.notes, func(n diag.Note) bool { return n.Msg == note.Msg && n.File == pos.File && n.Line == pos.Line }) {
 		s.notes = append(s.notes, note)
 	}
 }
