@@ -32,7 +32,7 @@ func (s *script) next() (c eval.Choice) {
 func (s *script) Either(_ *ir.Step, e *ir.Either) func() int {
 	return func() int {
 		taken, i := s.next().Branch, 0
-		for &e.Branches[i] != taken {
+		for e.Branches[i].Pos != taken.Pos {
 			i++
 		}
 		return i

@@ -15,6 +15,7 @@ func TestConversionMatchesSymbolsAndShapesByName(t *testing.T) {
 	log := func(elem *schema.Type) *schema.Type { return &schema.Type{Kind: schema.Log, Elem: elem} }
 	table := func(key *schema.Type) *schema.Type { return &schema.Type{Kind: schema.Func, Key: key, Elem: boxed} }
 	put, del := []schema.Field{{Name: "n", Type: integer}, {Name: "op", Type: symbol}}, []schema.Field{{Name: "op", Type: symbol}}
+	nullable := &schema.Type{Kind: schema.Optional, Elem: record(del, put), Absent: "NULL"}
 	from := &schema.Schema{Symbols: []schema.Literal{{Text: "put"}, {Text: "gone"}}}
 	to := &schema.Schema{Symbols: []schema.Literal{{Text: "del"}, {Text: "new"}, {Text: "put"}}}
 
@@ -28,6 +29,10 @@ func TestConversionMatchesSymbolsAndShapesByName(t *testing.T) {
 		{from: log(record(put)), to: log(record(del)), in: "\x08\x00", want: "\x08\x00"},
 		{from: log(record(put)), to: log(record(del)), in: "\x08\x01\x06\x00", refusal: "the fields n, op"},
 		{from: symbol, to: symbol, in: "\x01", refusal: `"gone" is no longer`},
+		{from: boxed, to: nullable, in: "\x04\x04NULL", want: "\x00"},
+		{from: boxed, to: nullable, in: "\x07\x02\x03\x02op\x03\x03put\x03\x01n\x02\x06", want: "\x01\x01\x06\x02"},
+		{from: boxed, to: &schema.Type{Kind: schema.Func, Key: integer, Elem: text}, in: "\x05\x01\x03\x01x", want: "\x01\x02\x01x"},
+		{from: boxed, to: nullable, in: "\x02\x06", refusal: "a stored value is no record"},
 		{from: text, to: integer, in: "\x00", refusal: "a stored bytes is now"},
 	} {
 		c := converter{from: from, to: to, in: wire.NewReader(test.in)}

@@ -14,6 +14,10 @@ Summary(m) ==
       [] m.type = "e" \/ Cardinality(DOMAIN m.body) = 1 -> "short"
       [] IsFirst(m.type) /\ ~IsFirst(m.body.kind) -> m.body.kind \o FromInt(m.body.n)
       [] OTHER -> IF m.type # m.body.kind THEN m.type ELSE "same"
+
+(* Op(x), in a form that the compiler does not see through. *)
+RECURSIVE Opaque(_, _, _)
+Opaque(x, n, Op(_)) == IF n = 0 THEN x ELSE Op(Opaque(x, n - 1, Op))
 (*
 --mpcal Edits {
     macro Put(k, n) { table := (FromInt(k) :> FromInt(n * n)) @@ table; }
@@ -22,7 +26,8 @@ Summary(m) ==
     archetype Editor()
     variables
         table = <<>>, copy = <<>>, other = <<>>, queue = <<>>, older = <<>>, set = {}, log = NewLog(0),
-        nest = [table |-> <<>>, queues |-> <<<<>>, <<>>>>], array = [i \in 1..Keys |-> 0], text = "", mail = <<>>, last = <<>>;
+        nest = [table |-> <<>>, queues |-> <<<<>>, <<>>>>], array = [i \in 1..Keys |-> 0], text = "", mail = <<>>, last = <<>>,
+        many = 1..Keys, fewer = {}, long = [i \in 1..Keys |-> i], sparse = [i \in 0..Keys |-> i];
     {
     run:
         while (TRUE) {
@@ -61,6 +66,18 @@ Summary(m) ==
                 or { await mail # <<>>; with (m = Head(mail)) { mail := Tail(mail); text := Summary(m); last := m; }; }
                 or { await key \in DOMAIN table; with (m = [type |-> "a", text |-> table[key]]) { table[key] := FromInt(n); last := m; }; }
                 or { with (m = nest, lost = table[key]) { nest.queues[1] := <<n>>; older := m.queues[1]; if (key \in DOMAIN table) { text := lost; }; }; }
+                or { many := many \cup {Keys + k}; } or { many := {x \in many : x # k}; }
+                or { fewer := Opaque(many, 1, LAMBDA S : ({n} \cup S) \ {k}); }
+                or { await fewer # {}; many := fewer; text := FromInt(CHOOSE x \in many : x > 1 \/ x = 1); }
+                or { fewer := {x \in many : x > n /\ x <= n + 3} \cup ({k} \cap many); }
+                or { await long # <<>>; long := SubSeq(long, 1, Len(long) - 1) \o <<k, n>>; }
+                or { await Len(long) > 1; long := Append(Tail(long), Head(long)); }
+                or { await Len(long) > 1; older := Opaque(long, 1, LAMBDA s : [Tail(s) EXCEPT ![k] = n] \o <<Len(s)>>); }
+                or { await Len(long) > 2; long := Opaque(long, 1, LAMBDA s : Append(SubSeq(s, 1, Len(s) - 2), k)); }
+                or { sparse := Opaque(sparse, 1, LAMBDA f : Remove((n + 2 :> k) @@ f, k) @@ (k + 1 :> 0)); }
+                or { sparse := [x \in DOMAIN sparse \cup {k} |-> IF x = k THEN n ELSE sparse[x]]; }
+                or { sparse := [x \in {y \in DOMAIN sparse : y < Keys + (n % 3)} |-> sparse[x]]; }
+                or { await key \in DOMAIN table; copy := Opaque(table, 1, LAMBDA f : [f EXCEPT ![key] = "y"]); }
                 or { array[k] := n; }
                 or { with (was = array) { array[k] := n; array[n] := was[k]; }; };
             };
