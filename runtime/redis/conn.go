@@ -31,6 +31,7 @@ type conn struct {
 	door   *door
 	// g is the node whose bounds the connection waits for: at a host's address, that of its latest command.
 	g      *Gateway
+	own    lane    // at a node's address. It is a part of the connection, which spares each request some cache misses.
 	lanes  []*lane // at a host's address, by Gateway.ordinal and with gaps
 	stream netio.Conn
 	seat   *quota.Seat
@@ -48,6 +49,7 @@ type conn struct {
 	active    time.Duration
 	heard     time.Duration // when bytes last came
 
+	atHost                bool // its door is the host's
 	known, resp3, inMulti bool
 	byHost                bool // its client is given the hosts' addresses
 	barred                bool // one of its lanes is
@@ -155,7 +157,7 @@ func (c *conn) route(q *request, size int) (taken bool) {
 	switch g := r.gateways[group]; {
 	case c.inMulti && q.form.writes:
 		c.refuse(errTransaction)
-	case g == nil || c.door.home != nil && g != c.door.home:
+	case g == nil || !c.atHost && g != c.g:
 		e := r.encoder(c.resp3)
 		e.moved(q.slot, r.front(r.master(group), c.byHost).addr)
 		r.stats.Redirects++
@@ -297,12 +299,12 @@ func (c *conn) tick() bool {
 	if c.gone {
 		return true
 	}
-	if c.release(); c.barred && c.door.home == nil {
+	if c.release(); c.barred && c.atHost {
 		c.barred = c.renewIdleLanes()
 	}
 	idle := c.router.net.Now() - c.active
 	done := c.owed == 0 && c.stream.Queued() == 0
-	if done && (c.ending || c.barred && c.door.home != nil && idle > barredIdle && c.partial == 0) || (c.ending || !c.known) && idle > patience {
+	if done && (c.ending || c.barred && !c.atHost && idle > barredIdle && c.partial == 0) || (c.ending || !c.known) && idle > patience {
 		c.close()
 	}
 	c.isWatched = c.owed > 0 || c.barred || c.ending || !c.known
@@ -344,6 +346,9 @@ func (c *conn) Closed(error) {
 			e.lane.g.abandoned.add(1, int(e.size))
 			e.leaveNode(refused)
 		}
+	}
+	if !c.atHost {
+		c.own.close()
 	}
 	for _, l := range c.lanes {
 		if l != nil {

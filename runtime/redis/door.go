@@ -29,11 +29,11 @@ func (d *door) accept(stream netio.Conn) netio.Handler {
 	r := d.router
 	r.lastConn++
 	c := &conn{router: r, door: d, g: d.home, stream: stream, id: r.lastConn, known: r.cluster.Password == "",
-		byHost: d.home == nil, replySize: firstReplySize, active: r.net.Now()}
+		atHost: d.home == nil, byHost: d.home == nil, replySize: firstReplySize, active: r.net.Now()}
 	if d.home == nil {
 		c.g = r.running()
 	} else {
-		c.lanes = []*lane{d.home.openLane(c)}
+		c.own.open(c, d.home)
 	}
 	d.conns[c.id] = c
 	c.seat = r.Clients.Arrive(c)

@@ -25,6 +25,7 @@ type lane struct {
 	g    *Gateway
 	id   int64
 	// places has, by sequence number, where each request from first on is in the connection's ring. It is a power of two long.
+	// A connection's only lane needs none.
 	places []uint32
 	first  int64
 	owed   int
@@ -36,11 +37,10 @@ type lane struct {
 	streams   bool          // it was not
 }
 
-func (g *Gateway) openLane(c *conn) *lane {
+func (l *lane) open(c *conn, g *Gateway) {
 	g.lastLane++
-	l := &lane{conn: c, g: g, id: g.lastLane, first: 1, barred: g.stopping}
+	*l = lane{conn: c, g: g, id: g.lastLane, first: 1, barred: g.stopping}
 	g.lanes[l.id] = l
-	return l
 }
 
 // close tells the node, if it may have heard of the lane.
@@ -54,25 +54,28 @@ func (l *lane) close() {
 
 // laneTo gives the connection's lane to a node, and opens it if need be.
 func (c *conn) laneTo(g *Gateway) *lane {
-	if c.door.home != nil {
-		return c.lanes[0]
+	if !c.atHost {
+		return &c.own
 	}
 	if g.ordinal >= len(c.lanes) {
 		c.lanes = append(c.lanes, make([]*lane, c.router.opened-len(c.lanes))...)
 	}
 	if c.lanes[g.ordinal] == nil {
-		c.lanes[g.ordinal] = g.openLane(c)
+		c.lanes[g.ordinal] = new(lane)
+		c.lanes[g.ordinal].open(c, g)
 	}
 	return c.lanes[g.ordinal]
 }
 
 // add gives the request at a place of the connection's ring its sequence number.
 func (l *lane) add(place uint32) (seq int64) {
-	if l.owed == len(l.places) {
-		l.places = grown(l.places, uint32(l.first), l.owed)
-	}
 	seq = l.first + int64(l.owed)
-	l.places[int(seq)&(len(l.places)-1)] = place
+	if l.conn.atHost {
+		if l.owed == len(l.places) {
+			l.places = grown(l.places, uint32(l.first), l.owed)
+		}
+		l.places[int(seq)&(len(l.places)-1)] = place
+	}
 	l.owed++
 	return seq
 }
@@ -92,7 +95,11 @@ func (l *lane) waiting(seq int64) *entry {
 	if l == nil || seq < l.first || seq >= l.first+int64(l.owed) {
 		return nil
 	}
-	if e := l.conn.entry(l.places[int(seq)&(len(l.places)-1)]); e.state == waiting {
+	place := uint32(seq - 1)
+	if l.places != nil {
+		place = l.places[int(seq)&(len(l.places)-1)]
+	}
+	if e := l.conn.entry(place); e.state == waiting {
 		return e
 	}
 	return nil

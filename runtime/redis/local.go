@@ -147,7 +147,7 @@ func (c *conn) hello(e *encoder, args [][]byte) {
 	e.array(0)
 }
 
-func (c *conn) isMaster() bool { return c.door.home == nil || c.door.home.leads() }
+func (c *conn) isMaster() bool { return c.atHost || c.door.home.leads() }
 
 // role is "master" for a leader. Commands differ in their word for the others.
 func role(leads bool, other string) string {

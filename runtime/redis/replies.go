@@ -148,7 +148,7 @@ func (c *conn) release() {
 		}
 	}
 	c.charge()
-	if c.barred && c.owed == 0 && c.door.home != nil && c.g.serves() {
+	if c.barred && c.owed == 0 && !c.atHost && c.g.serves() {
 		// Its client is sent back to this node, and must come on a new connection.
 		if c.end(); c.stream.Queued() <= quota.Small {
 			c.close()
@@ -180,7 +180,7 @@ func (c *conn) writeUnanswered(e *entry) bool {
 		}
 		e.leaveNode(refused)
 	}
-	comesBack := c.door.home == nil && g.serves()
+	comesBack := c.atHost && g.serves()
 	if !c.door.shut && g.holds(e.arrived) || comesBack && l.drains(e.arrived) {
 		return false
 	}
@@ -188,7 +188,7 @@ func (c *conn) writeUnanswered(e *entry) bool {
 		g.target = g.guess(g.target)
 	}
 	master := r.master(g.node.Group)
-	if master == g.node.ID && g.stopping && c.door.home == nil && !c.door.shut {
+	if master == g.node.ID && g.stopping && c.atHost && !c.door.shut {
 		c.writeError(e, errStopped)
 		return true
 	}

@@ -38,7 +38,7 @@ func (r *Router) front(node int, byHost bool) *member {
 }
 
 // self is the address that the client connected to.
-func (c *conn) self() *member { return c.router.front(c.g.node.ID, c.door.home == nil) }
+func (c *conn) self() *member { return c.router.front(c.g.node.ID, c.atHost) }
 
 // master is the node to which this host sends a group's clients. Redirects and slot maps both use it.
 func (r *Router) master(group int) int {
@@ -159,7 +159,7 @@ func (r *Router) allShards(byHost bool) (shards []*shard) {
 func (c *conn) nodes(e *encoder) {
 	r, self := c.router, c.self()
 	shards := r.allShards(c.byHost)
-	if c.door.home == nil && !slices.ContainsFunc(shards, func(s *shard) bool { return s.servers[0].member == self }) {
+	if c.atHost && !slices.ContainsFunc(shards, func(s *shard) bool { return s.servers[0].member == self }) {
 		shards = append(shards, &shard{servers: []server{{member: self}}})
 	}
 	var text []byte
