@@ -37,3 +37,20 @@ mid-pipeline can still be reordered. The protocol does not mark the end of a pip
 
 A node's bounds used to count a request until its reply was written. Behind a stalled group, that would have filled healthy nodes' bounds and held up their other
 clients. They now count it until it is answered.
+
+## Figures
+
+Paired mode, 8 rounds from one start, 8 server cores of a quiet 32-core AMD EPYC, closed loops. `applications` is 100 rueidis clients. The case's 64 callers in each were chosen before any run.
+The first three rows compare the whole store of that day with release 0.2.0, so they include other changes.
+
+| Case | Thousand a second | Release 0.2.0 | Ratio | p99, ms |
+| --- | --- | --- | --- | --- |
+| `applications` | 607 | 368 | 1.59 (1.50–1.69) | 28 against 38 |
+| With 256 callers | 1,020 | 537 | 1.91 (1.82–2.00) | 55 against 90 |
+| With 20 callers | 374 | 296 | 1.29 (1.19–1.40) | 13 against 24 |
+
+The etcd-Raft peer, behind the same gateway, did 573 thousand in the first: a ratio of 1.10 (0.95–1.27).
+The goal was 3. At 13 µs for each request, against 1.6 µs in `pipelined`, few requests share a system call: an application's callers spread over eight connections.
+
+Declared commands and lanes together, against the commit before them, gave 0.96 (0.93–1.00) in `headline` and 0.97 (0.91–1.03) in `pipelined`.
+Those cases use the nodes' addresses, and gain nothing. A connection's only lane was then moved inside it, to save three cache lines for each request.
