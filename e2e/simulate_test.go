@@ -65,6 +65,7 @@ func TestSimulatePassesSoundDesigns(t *testing.T) {
 		"replicated": {dir: "../designs/replicated", invariant: "TotalsFit"},
 		"ledger":     {dir: "../designs/ledger", invariant: "MoneyIsConserved"},
 		"register":   {dir: "../designs/register", specification: "Specified"},
+		"kv":         {dir: "../designs/kv", specification: "Serve", invariant: "OneLeaderPerTerm"},
 		"paxos":      {dir: specifiedPaxos(t), specification: "Apply", invariant: "Agreement"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -79,8 +80,8 @@ func TestSimulatePassesSoundDesigns(t *testing.T) {
 			if c.invariant != "" && (!slices.Contains(s.Invariants, c.invariant) || s.Cuts == 0) {
 				t.Errorf("%v were evaluated at %d cuts", s.Invariants, s.Cuts)
 			}
-			if s.Faults["wipe"]+s.Faults["rollback"]+s.Faults["bit-flip"] > 0 {
-				t.Errorf("no check of the design allows some of %v", s.Faults)
+			if damaged := s.Faults["wipe"]+s.Faults["rollback"]+s.Faults["bit-flip"] > 0; damaged != (name == "kv") {
+				t.Errorf("only the store's checks damage disks, and the faults were %v", s.Faults)
 			}
 		})
 	}

@@ -24,6 +24,7 @@ type simulateCmd struct {
 	Faults        []string `placeholder:"NAME" help:"The kinds of fault, or none (default: those that the design's checks allow)."`
 	Extremes      bool     `default:"true" negatable:"" help:"Let some seeds send extreme values, such as the largest integer."`
 	SkipInvariant []string `placeholder:"NAME" help:"Leave out an invariant that holds only within the model's bounds."`
+	SkipMacros    bool     `help:"Do not hold the resources against the design's own mapping macros."`
 	Lib           []string `placeholder:"DIR" sep:"none" help:"A folder to search for modules."`
 	Workers       uint16   `placeholder:"N" help:"How many seeds run at once. The default is one for each core."`
 }
@@ -62,7 +63,7 @@ func (c *simulateCmd) Run(ctx context.Context, out *Output) error {
 }
 
 func (c *simulateCmd) options() (simulate.Options, error) {
-	o := simulate.Options{First: 1, Seeds: 100, Extremes: c.Extremes, SkipInvariants: c.SkipInvariant, Workers: int(c.Workers)}
+	o := simulate.Options{First: 1, Seeds: 100, Extremes: c.Extremes, SkipInvariants: c.SkipInvariant, SkipMacros: c.SkipMacros, Workers: int(c.Workers)}
 	if c.Seed != nil {
 		o.First = *c.Seed
 		o.Seeds = 1
@@ -100,6 +101,9 @@ func (c *simulateCmd) rerun(seed uint64) string {
 	}
 	for _, name := range c.SkipInvariant {
 		words = append(words, "--skip-invariant", name)
+	}
+	if c.SkipMacros {
+		words = append(words, "--skip-macros")
 	}
 	for _, dir := range c.Lib {
 		words = append(words, "--lib", dir)

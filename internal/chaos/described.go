@@ -83,7 +83,7 @@ func (o *observer) judgeRequests() (history.Verdict, error) {
 		v.Reason = found.Reason
 	} else if found.Judged < found.Answered {
 		v.Result = "incomplete"
-		v.Reason = fmt.Sprintf("%d of %d answers were judged; the rest came too late in a long history of one key, or after too many unknown outcomes",
+		v.Reason = fmt.Sprintf("%d of %d answers were judged; the rest came after too many requests or unknown outcomes on one key. A `key` in the specification, or a lower --rate, helps",
 			found.Judged, found.Answered)
 	}
 	for _, a := range o.report.Requests {

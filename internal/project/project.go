@@ -59,7 +59,7 @@ type Settings struct {
 	// Checks lists what `check` runs, and what `build` requires. Without any, that is the root module's .cfg file.
 	Checks []Check `toml:"check"`
 	// Specification names what one correct server does, against which clients' histories are judged. No model depends on it.
-	Specification Specification `toml:"specification,omitempty" json:"-"`
+	Specification *Specification `toml:"specification,omitempty" json:"-"`
 	// Waivers lists what `build` does not require the checks to cover. Neither a stamp nor a binary depends on them.
 	Waivers []Waiver `toml:"waive,omitempty" json:"-"`
 }

@@ -4,6 +4,8 @@ package project
 type Specification struct {
 	// Module is the file in whose scope the rest is read, if that is not the root module.
 	Module string `toml:"module,omitempty"`
+	// Constants gives constants and definitions of that module values, or replaces the root module's production values.
+	Constants map[string]string `toml:"constants,omitempty"`
 	// Port is the port whose clients are judged, if that is not the first.
 	Port string `toml:"port,omitempty"`
 	// Init is the first state.

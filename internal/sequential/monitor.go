@@ -106,7 +106,7 @@ func (s *Specification) fromMonitor(loaded *lower.Loaded) (init *ir.Expr) {
 		}
 	}
 	s.refused.Args = append(s.refused.Args, &ir.Expr{Op: ir.OpBool})
-	s.Name = apply.Def.Name
+	s.Name = unnamed
 	if body := apply.Def.Body; body.Op == ir.OpCall {
 		s.Name = body.Def.Name
 	}

@@ -5,6 +5,7 @@ package sequential
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,6 +19,9 @@ import (
 	"instep/internal/workload"
 	"instep/runtime/schema"
 )
+
+// unnamed is the Name of a specification whose Apply is a LAMBDA.
+const unnamed = "the specification"
 
 // Specification is what one correct server would answer on one port.
 type Specification struct {
@@ -37,18 +41,26 @@ type Specification struct {
 // Load reads the specification that the settings name, or else the one that the model gives to
 // its monitor. It gives nil if there is neither. production says how the design is lowered.
 func Load(p *project.Project, production lower.Options, s *schema.Schema, ports []workload.Port) (*Specification, error) {
-	named := p.Specification
-	if named.Module != "" {
+	named := cmp.Or(p.Specification, new(project.Specification))
+	constants := map[string]string{}
+	if named.Module == "" {
+		maps.Copy(constants, production.Constants)
+	} else {
 		production = lower.Options{Module: filepath.Join(p.Dir, named.Module), Lib: production.Lib}
 	}
+	maps.Copy(constants, named.Constants)
+	production.Constants = constants
 	loaded, err := lower.Open(production)
 	if err != nil {
 		return nil, err
 	}
 	spec := &Specification{Name: named.Apply, schema: s, arguments: []*ir.Var{{Name: "first", Index: 0}, {Name: "second", Index: 1}}}
+	if strings.Contains(named.Apply, "LAMBDA") {
+		spec.Name = unnamed
+	}
 	spec.nth = slices.IndexFunc(ports, func(port workload.Port) bool { return named.Port == "" || port.Name == named.Port })
 	var init *ir.Expr
-	if named == (project.Specification{}) {
+	if p.Specification == nil {
 		if len(ports) != 1 || ports[0].TakesCommands() {
 			return nil, nil
 		} else if init = spec.fromMonitor(loaded); init == nil {

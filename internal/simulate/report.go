@@ -136,6 +136,9 @@ func (r *Report) String() string {
 	say("requests: %d sent, %d answered", r.Requests, r.Answered)
 	if r.Specification != "" {
 		say("history: %d answers are linearizable under %s", r.Judged, r.Specification)
+		if r.Judged < r.Answered {
+			say("  the other %d were not judged", r.Answered-r.Judged)
+		}
 	} else {
 		say("history: not judged, since instep.toml has no [specification]")
 	}

@@ -47,8 +47,10 @@ type Options struct {
 	Extremes bool
 	// SkipInvariants names invariants that hold only within a model's bounds.
 	SkipInvariants []string
-	Workers        int // 0 means one for each core
-	Progress       func(format string, args ...any)
+	// SkipMacros leaves out the design's own mapping macros, as verify can.
+	SkipMacros bool
+	Workers    int // 0 means one for each core
+	Progress   func(format string, args ...any)
 }
 
 // batch is a range of seeds under way.
@@ -110,6 +112,11 @@ func (b *batch) prepare(ctx context.Context) error {
 		b.Faults = claims.Faults
 	}
 	b.report = &Report{Result: Pass, Design: b.Built.Schema.Design, Faults: map[sim.Fault]int{}, Invariants: slices.Clone(b.Project.Invariants)}
+	for _, name := range b.SkipInvariants {
+		if !slices.Contains(claims.Invariants, name) {
+			return fmt.Errorf("there is no invariant %q to skip; those of the checks are %v", name, claims.Invariants)
+		}
+	}
 	for _, name := range claims.Invariants {
 		if !source.Evaluable(b.Built.Schema, name) || slices.Contains(b.SkipInvariants, name) {
 			b.report.Unevaluated = append(b.report.Unevaluated, name)
@@ -253,7 +260,8 @@ func (b *batch) judge(ctx context.Context, source *verify.Design, outcome *trial
 		host.Mark = nil
 	}
 	recording.Marks = ""
-	checked, err := verify.Run(ctx, source, recording, verify.Options{Workers: 1, Losses: append([]int{}, outcome.Losses...), Invariants: b.report.Invariants})
+	options := verify.Options{Workers: 1, Losses: append([]int{}, outcome.Losses...), Invariants: b.report.Invariants, SkipMacros: b.SkipMacros}
+	checked, err := verify.Run(ctx, source, recording, options)
 	if err != nil {
 		return err
 	}

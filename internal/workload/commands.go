@@ -67,10 +67,10 @@ func (s *source) command(m menu, form *declare.Syntax) []string {
 
 func (s *source) argument(p declare.Param) string {
 	const longest = 1 << 16
-	switch {
-	case p.Kind == declare.Word:
+	switch p.Kind {
+	case declare.Word:
 		return pick(s.rand, p.Words)
-	case p.Kind == declare.Int:
+	case declare.Int:
 		return strconv.FormatInt(s.integer(p.Min, p.Max), 10)
 	}
 	text := s.text()

@@ -56,6 +56,8 @@ func (f Fault) LosesEvents() bool {
 type Nemesis struct {
 	// Target, if set, names a machine that is worth hitting, such as a leader's, or gives -1.
 	Target func() int
+	// Struck, if set, is told of each fault, and of the host at which it was aimed.
+	Struck func(f Fault, host int)
 	// Counts has the faults so far.
 	Counts map[Fault]int
 	// Losses lists the hosts that may have lost recorded events, or the witness that shows they have not.
@@ -152,6 +154,9 @@ func (n *Nemesis) strike() {
 	}
 	if n.inject(f, m) {
 		n.Counts[f]++
+		if n.Struck != nil {
+			n.Struck(f, m.id)
+		}
 		for id := range c.Machines {
 			if f == PowerAll || f == BadFlushAll || f == BadCheckpoints || id == m.id && f.LosesEvents() {
 				n.Losses = append(n.Losses, id)

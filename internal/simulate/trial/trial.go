@@ -11,6 +11,7 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -98,7 +99,6 @@ type run struct {
 	leaders  []int           // by group, a node's index or -1
 	steps    []uint64        // by node, the most that it has counted
 	moveOdds int
-	struck   map[sim.Fault]int // the nemesis's counts, of which the outcome has those that were told
 }
 
 func (r *run) pick(values ...time.Duration) time.Duration { return values[r.Rand.IntN(len(values))] }
@@ -119,7 +119,7 @@ func Run(design *node.Design, plan Plan) Outcome {
 	if len(plan.Faults) > 0 && r.Rand.IntN(8) > 0 {
 		nemesis = r.Unleash(r.pick(r.beat/3, r.beat, 2*r.beat), plan.Faults)
 		nemesis.Target = r.leadersHost
-		r.struck = nemesis.Counts
+		nemesis.Struck = r.tellFault
 		r.moveOdds = []int{0, 0, 10, 50}[r.Rand.IntN(4)]
 		r.pass(12 * r.beat)
 		r.moveOdds = 0
@@ -141,7 +141,6 @@ func Run(design *node.Design, plan Plan) Outcome {
 func newRun(design *node.Design, plan Plan) *run {
 	file := plan.Cluster
 	r := &run{plan: plan, design: design, beat: 500 * time.Millisecond}
-	r.outcome.Faults = map[sim.Fault]int{}
 	r.channels = make([][]nodeChannel, len(file.Hosts))
 	r.leaders = slices.Repeat([]int{-1}, file.Groups)
 	r.steps = make([]uint64, len(file.Nodes))
@@ -173,11 +172,14 @@ func (r *run) pass(d time.Duration) {
 	const glance = 20 * time.Millisecond
 	for end := r.Now() + d; r.Now() < end && r.Err == nil && r.watch() < maxSteps; {
 		r.Until(glance, func() bool { return r.Err != nil })
-		for _, f := range r.plan.Faults {
-			for ; r.outcome.Faults[f] < r.struck[f]; r.outcome.Faults[f]++ {
-				r.tell("fault: %s", f)
-			}
-		}
+	}
+}
+
+func (r *run) tellFault(f sim.Fault, host int) {
+	if strings.HasSuffix(string(f), "-all") {
+		r.tell("fault: %s", f)
+	} else {
+		r.tell("fault: %s, at node %d", f, host)
 	}
 }
 
@@ -265,6 +267,7 @@ func (r *run) collect(nemesis *sim.Nemesis) {
 		m.Kill()
 	}
 	nemesis.UndoRot()
+	r.outcome.Faults = nemesis.Counts
 	r.outcome.Losses = nemesis.Losses
 	if r.Err != nil {
 		r.outcome.Failure = r.Err.Error()
