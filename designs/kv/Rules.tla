@@ -8,7 +8,7 @@ EXTENDS Workload
 CONSTANT Node
 VARIABLES pc, links, pulseLinks, clients, operator, boots, chosen,
           term, log, baseTerm, blank, sent, applied, role, serving, sure, nonce, commit, votes, nonces, blanks,
-          pressure, crowded, draining, match, round, confirmed, echo, served, reads, later, writes
+          leader, named, due, pressure, crowded, draining, match, round, confirmed, echo, served, reads, later, writes
 
 IsMajority(nodes) == 2 * Cardinality(nodes) > Cardinality(Node)
 
@@ -23,9 +23,9 @@ ReadFrom(before, after) ==
 Read(n) == ReadFrom(links[n], links'[n]) \cup ReadFrom(pulseLinks[n], pulseLinks'[n])
 Reads(n, type, Is(_)) == \E m \in Read(n) : m.type = type /\ Is(m)
 
-(* The messages that enter a lane in this step, each with its sender. *)
+(* The messages that enter a lane in this step, each with its sender and its receiver. *)
 SentOn(before, after) ==
-    UNION {{[from |-> lane[1], early |-> lane[2] = "early", body |-> after[n][lane][Len(after[n][lane])]] :
+    UNION {{[from |-> lane[1], to |-> n, early |-> lane[2] = "early", body |-> after[n][lane][Len(after[n][lane])]] :
                lane \in {l \in DOMAIN after[n] : l[2] # "copy" /\ Len(after[n][l]) > Len(LinkLane(before[n], l))}} :
            n \in {p \in Node : after[p] # before[p]}}
 Sent == SentOn(links, links') \cup SentOn(pulseLinks, pulseLinks')
@@ -73,7 +73,16 @@ IsHonest(n, m) ==
 
 (* A flush releases the messages of earlier steps, so those are judged only where disks are not buffered. *)
 MessagesAreHonest ==
-    [][\A s \in Sent : (s.early \/ UnflushedSteps(s.from) = 0) => IsHonest(s.from, s.body)]_<<links, pulseLinks>>
+    [][\A s \in Sent :
+        /\ s.to # s.from
+        /\ (s.early \/ UnflushedSteps(s.from) = 0) => IsHonest(s.from, s.body)]_<<links, pulseLinks>>
+
+(* An answer means nothing to a node that has left the role in which it asked: its log may no longer be the same. *)
+Asker == [vote |-> "candidate", ack |-> "leader", more |-> "leader", confirm |-> "leader", report |-> "leader"]
+Tallies(n) == <<votes[n], nonces[n], blanks[n], match[n], commit[n], due[n], echo[n], confirmed[n], crowded[n]>>
+LateAnswersAreIgnored ==
+    [][\A n \in Node : (Runs(n) /\ Tallies(n)' # Tallies(n)) =>
+        \A m \in Read(n) : m.type \in DOMAIN Asker => role'[n] = Asker[m.type]]_<<links, pulseLinks>>
 
 (* Others rely on a campaign, a vote or an acknowledgement, so none leaves ahead of the write that it stands on. *)
 PromisesWaitForTheDisk ==
@@ -118,12 +127,13 @@ LogsOnlyGrow ==
              [] OTHER -> /\ \E m \in Read(n) : m.type \in {"append", "piece"} /\ m.term = term'[n]
                          /\ new < old => TermNow(new) # EntryTerm(log[n], baseTerm[n], new)]_log
 
+(* A leader takes a nonce to be named only when it appends the entry that names it. *)
 AcknowledgementsAreCounted ==
-    [][\A n \in Node : IF ~Leads(n) THEN \A m \in Read(n) : m.type = "ack" => nonces'[n] = nonces[n] /\ match'[n] = match[n]
-       ELSE \A p \in Node \ {n} :
-        (match'[n][p] > 0 /\ (match'[n][p] # match[n][p] \/ nonces'[n][p] # nonces[n][p])) =>
+    [][\A n \in Node : Leads(n) => \A p \in Node \ {n} :
+        /\ (match'[n][p] > 0 /\ (match'[n][p] # match[n][p] \/ nonces'[n][p] # nonces[n][p])) =>
             Reads(n, "ack", LAMBDA m : m.from = p /\ m.term = term[n] /\ m.ok /\ m.index >= match'[n][p] /\ Notes(n, m))
-      ]_<<match, nonces>>
+        /\ named'[n][p] \notin {0, named[n][p]} => named'[n][p] = nonces[n][p] /\ LogLast(log'[n]) > LogLast(log[n])
+      ]_<<match, nonces, named>>
 
 (* A leader commits an entry of its own term that a majority of sure nodes has, or a join *)
 (* entry that all have and that names the unsure. A follower commits only what it was sent. *)
@@ -183,11 +193,12 @@ ReadsWaitForANewRound ==
 SeesLost(n, index) == \E i \in LogBase(log[n])..commit[n] : i <= index /\ EntryTerm(log[n], baseTerm[n], i) > served[n]
 
 (* A read's result needs its round, a write's result its own committed entry, and a write's redirect a lost one. *)
-(* No write is answered before a read that is ahead of it on its connection.                                 *)
+(* No write is answered before a read that is ahead of it on its connection. A redirect names the known leader.  *)
 RepliesAreEarned ==
     [][\A n \in Node : \A r \in clients'[n].replies \ clients[n].replies :
         LET Own(q) == q.conn = r.conn /\ q.seq = r.seq
-        IN /\ \A q \in Waiting(n) : (Own(q) /\ IsResult(r.body)) => serving[n] /\ q.round <= confirmed[n]
+        IN /\ IsRedirect(r.body) => r.body.n = leader[n] \/ (r.body.n = 0 /\ leader[n] = n)
+           /\ \A q \in Waiting(n) : (Own(q) /\ IsResult(r.body)) => serving[n] /\ q.round <= confirmed[n]
            /\ \A w \in Queued(writes[n]) : Own(w) =>
                 /\ IsResult(r.body) => w.index \in DOMAIN chosen /\ chosen[w.index].entry.term = served[n]
                 /\ IsRedirect(r.body) => w.index > applied[n] /\ SeesLost(n, w.index)
