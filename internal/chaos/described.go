@@ -30,17 +30,27 @@ func claimed(t *live.Target) (names []string, err error) {
 	return names, err
 }
 
-// observeDescribed is observe with the clients of package workload.
-func (o *observer) observeDescribed(ctx context.Context, faults func(context.Context) error) error {
+// describedClients follows the options, as far as the history can then be judged whole.
+func (o *observer) describedClients() workload.Options {
+	// Each client of a node that fails leaves an unknown outcome, and without keys those all bear on one search.
+	const fewClients = 3
 	t := o.Target
-	count := o.Clients
+	count, rate := o.Clients, o.Rate/float64(t.Groups)
 	if !o.anyGroup {
 		count = max(o.Clients/t.Groups, 1)
 	}
-	clients := float64(count * t.Groups * len(t.Description.Ports))
-	options := live.Options{Seed: o.Seed, Keep: true, Options: workload.Options{
-		Count: count, Pipeline: 1, Pause: time.Duration(clients / o.Rate * float64(time.Second)), Timeout: replyTimeout,
-	}}
+	if t.Specification != nil && t.Specification.Capacity() > 0 {
+		count = min(count, fewClients)
+		rate = min(rate, float64(t.Specification.Capacity())/2/(o.Duration+longestFault).Seconds())
+	}
+	pause := float64(count*len(t.Description.Ports)) / rate
+	return workload.Options{Count: count, Pipeline: 1, Pause: time.Duration(pause * float64(time.Second)), Timeout: replyTimeout}
+}
+
+// observeDescribed is observe with the clients of package workload.
+func (o *observer) observeDescribed(ctx context.Context, faults func(context.Context) error) error {
+	t := o.Target
+	options := live.Options{Seed: o.Seed, Keep: true, Options: o.describedClients()}
 	o.report.Start = time.Now()
 	using, stop := context.WithCancel(context.WithoutCancel(ctx))
 	var seen *live.Report

@@ -30,7 +30,7 @@ func Judge(ctx context.Context, c *deploy.Cluster, o Options) (*Judgement, error
 	err := w.observe(ctx, c, func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, o.Duration)
 		defer cancel()
-		o.Progress("%d clients are using %d groups", o.Clients*c.Groups, c.Groups)
+		o.Progress("clients are using %d groups", c.Groups)
 		for machine.Sleep(ctx, progressEvery) == nil {
 			line := fmt.Sprintf("%5.0f s", time.Since(w.report.Start).Seconds())
 			if w.recorder != nil {

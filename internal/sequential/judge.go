@@ -39,6 +39,14 @@ type Verdict struct {
 	Bad []workload.Attempt
 }
 
+// Capacity is how many requests to one group can be judged, or 0 if keys leave that without a limit.
+func (s *Specification) Capacity() int {
+	if s.key != nil {
+		return 0
+	}
+	return maxOperations
+}
+
 // operation is an attempt that may have taken effect.
 type operation struct {
 	*workload.Attempt
