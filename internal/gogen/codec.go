@@ -146,7 +146,10 @@ func (w *writer) decodeInto(place goExpr, in input, t *types.Type) {
 		if len(t.Shapes) > 1 {
 			w.set(v.Dot("shape"), tree.Builtin("uint8", inData("Below").Call(in.reader, tree.Int(len(t.Shapes)))))
 		}
-		w.parts(v, t, func(p part) { w.decodeInto(p.value, in, p.valueT) })
+		w.parts(v, t, func(p part) {
+			w.decodeInto(p.value, in, p.valueT)
+			w.makeMemo(p.value, p.valueT)
+		})
 	})
 	w.do(place.Method("decode", in.reader, in.decoder.Addr()))
 }

@@ -16,7 +16,7 @@ func (w *writer) equal(a, b goExpr, t *types.Type) goExpr {
 		return a
 	case b.Equal(tree.False):
 		return a.Not()
-	case isPlain(t):
+	case isPlain(t) && !holds(t, w.isCarrier):
 		return a.Op(token.EQL, b)
 	}
 	return w.comparer(t).Call(a, b).Op(token.EQL, tree.Int(0))

@@ -151,7 +151,7 @@ func (w *writer) rebuild(out, v goExpr, from, to *types.Type) {
 		w.rebuildLog(out, v, from, to)
 	case to.Kind == types.Record:
 		w.shapes(v, from, func(shape []string) {
-			w.setRecord(out, to, shape, func(name string) (goExpr, *types.Type) { return v.Dot(w.fieldName(from, name)), from.Field(name) })
+			w.setRecord(out, to, shape, func(name string) (goExpr, *types.Type) { return w.member(v, from, name), from.Field(name) })
 		})
 	default:
 		i := 0
@@ -232,6 +232,9 @@ func (g *generator) recordLiteral(t *types.Type, shape []string, values []goExpr
 	}
 	for i, name := range shape {
 		fields = append(fields, tree.Keyed(g.fieldName(t, name), values[i]))
+		if field, memo := g.record(t, "").memos[name], g.memos[values[i]]; field != "" && memo != nil {
+			fields = append(fields, tree.Keyed(field, memo))
+		}
 	}
 	return choose(len(shape) > maxInLine, tree.Tall, tree.Composite)(g.goType(t), fields...)
 }

@@ -28,6 +28,9 @@ func absentDigest(t *types.Type) goExpr { return inDigest("Model").Call(tree.Str
 
 // digest is the digest of a value.
 func (w *writer) digest(code goExpr, t *types.Type) goExpr {
+	if carried := w.carriedDigest(code, t); carried != nil {
+		return carried
+	}
 	switch {
 	case t.Kind == types.Bool:
 		return inDigest("Bool").Call(code)

@@ -111,15 +111,17 @@ func (e *editor) at(place goExpr, t *types.Type, i int, nested bool) {
 	}
 	switch key := e.Path[i].Key; {
 	case view.Kind == types.Record:
-		e.at(e.field(place, view, key.Str), view.Field(key.Str), i+1, nested)
+		field := e.field(place, view, key.Str)
+		e.forgetMemo(field)
+		e.at(field, view.Field(key.Str), i+1, nested)
 	case view.Kind == types.Tuple:
 		e.at(place.Dot(e.record(view, "").fields[key.Int-1]), view.Items[key.Int-1], i+1, nested)
 	case view.Kind == types.Array:
 		e.at(e.arrayItem(place, view, e.keys[i]), view.Elem, i+1, nested)
 	case view.IsTable():
-		value := e.define("value", place.Method("At", e.keys[i]), view.Elem)
+		value := e.define("value", e.byKey(place, view, "At", e.keys[i]), view.Elem)
 		e.at(value, view.Elem, i+1, true)
-		e.do(place.Method("Put", e.keys[i], value))
+		e.do(e.byKey(place, view, "Put", e.keys[i], value))
 	case view.Kind == types.Seq || view.Kind == types.Func:
 		e.at(e.define("item", place.Method("Edit", e.keys[i]), nil).Deref(), view.Elem, i+1, true)
 	default:
@@ -207,6 +209,8 @@ func (e *editor) change(place goExpr, args []goExpr, nested bool) {
 		e.emit(tree.Range(x, args[0].Method("Keys"), tree.Do(place.Method("Remove", x))))
 	case (e.Op == ir.EditAppend || e.Op == ir.EditLogAppend) && isStruct(t.Elem):
 		e.set(place.Method("Extend").Deref(), args[0])
+	case e.Op == ir.EditPut:
+		e.do(e.byKey(place, t, "Put", args[0], args[1]))
 	default:
 		e.do(place.Method(editMethods[e.Op], args...))
 	}

@@ -94,13 +94,17 @@ func (w *writer) expr(e *types.Expr) goExpr {
 	case types.OpItem:
 		return w.expr(e.Args[0]).Dot(w.record(e.Args[0].Type, "").fields[e.Int])
 	case ir.OpIn:
+		if set := e.Args[1]; set.Op == ir.OpDomain {
+			return w.byKey(w.view(set), set.Args[0].Type, "Has", w.expr(e.Args[0]))
+		}
 		return w.view(e.Args[1]).Method("Has", w.expr(e.Args[0]))
 	case ir.OpCardinality:
 		return w.cardinality(e.Args[0])
 	case ir.OpSet, ir.OpPair, ir.OpRange, ir.OpDomain, ir.OpForall, ir.OpExists, ir.OpChoose, ir.OpFilter, ir.OpMap, ir.OpFunc, ir.OpSelectSeq, ir.OpSortSeq:
 		return w.collection(e)
 	}
-	return risky(e, w.operator(e, w.exprs(e.Args, w.expr)))
+	args := w.exprs(e.Args, w.expr)
+	return w.carryFirst(risky(e, w.operator(e, args)), e, args[0])
 }
 
 // risky marks the code of an operation that can fail by itself. Operators are inlined,
@@ -182,6 +186,9 @@ func (w *writer) operator(e *types.Expr, args []goExpr) goExpr {
 		return args[0].Method("Ref", args[1]).Deref()
 	}
 	code := args[0].Method(methods[e.Op], args[1:]...)
+	if e.Op == ir.OpApply || e.Op == ir.OpExpect {
+		code = w.byKey(args[0], first, methods[e.Op], args[1])
+	}
 	if i := slices.IndexFunc(w.scope.found, func(l lookup) bool { return l.code.Equal(code) }); i >= 0 {
 		return w.scope.found[i].found
 	}
@@ -269,16 +276,16 @@ func (w *writer) test(cond, then *types.Expr) (code goExpr, made []lookup) {
 		return w.expr(cond), nil
 	}
 	f, key := w.expr(cond.Args[1].Args[0]), w.expr(cond.Args[0])
-	applies := false
+	t, applies := cond.Args[1].Args[0].Type, false
 	types.Walk(func(e *types.Expr) {
-		applies = applies || e.Op == ir.OpApply && e.Args[0].Type.Layout() == cond.Args[1].Args[0].Type.Layout()
+		applies = applies || e.Op == ir.OpApply && e.Args[0].Type.Layout() == t.Layout()
 	}, then)
 	if !applies {
-		return f.Method("Has", key), nil
+		return w.byKey(f, t, "Has", key), nil
 	}
 	found, ok := newVar("found"), newVar("ok")
-	w.emit(tree.Unpack(f.Method("Get", key), found, ok))
-	return ok, []lookup{{f.Method("At", key), found}}
+	w.emit(tree.Unpack(w.byKey(f, t, "Get", key), found, ok))
+	return ok, []lookup{{w.byKey(f, t, "At", key), found}}
 }
 
 // ifElse writes an if statement whose branches have been written.

@@ -53,6 +53,8 @@ type generator struct {
 	constants map[string]string // the design's, by name and value
 	inPlace   map[string]bool   // the layouts that some step edits in place
 	batchMaps varSet            // the maps that a loop empties
+	carriers  map[string]bool   // the layouts of the records that carry memos
+	memos     map[goExpr]goExpr // for the code of a string that has a memo, the code of that
 	resources map[*types.Resource]*resource
 	slabs     []slab
 	sources   map[string][]string // the lines of each file of the design
@@ -73,11 +75,13 @@ func Generate(p *types.Program, options Options) (*Output, error) {
 		records: map[string]*structure{}, helpers: map[string]string{}, functions: map[*types.Function]string{}, bodies: map[string]string{},
 		symbols: map[schema.Literal]string{}, hashes: map[string]string{}, constants: map[string]string{},
 		inPlace: map[string]bool{}, batchMaps: varSet{}, resources: map[*types.Resource]*resource{}, sources: map[string][]string{},
+		carriers: map[string]bool{}, memos: map[goExpr]goExpr{},
 		schema: schema.Schema{Design: p.Design.Name},
 	}
 	for _, source := range p.Design.Sources {
 		g.sources[source.Name] = strings.Split(source.Text, "\n")
 	}
+	g.findCarriers()
 	var machines []*machine
 	for _, role := range p.Roles {
 		machines = append(machines, g.newMachine(role))

@@ -22,6 +22,7 @@ func isUnit(t *types.Type) bool {
 type structure struct {
 	name   string
 	fields []string
+	memos  map[string]string // the fields for memos, by the name of the design's field
 }
 
 // elem is the type of a container's items. A mask's are integers even if it is always empty.
@@ -130,6 +131,7 @@ func (g *generator) record(t *types.Type, hint string) *structure {
 		r.fields = append(r.fields, names.fresh(lower(name)))
 		decl.Fields = append(decl.Fields, tree.Spec{Name: r.fields[i], Type: g.goType(item)})
 	}
+	decl.Fields = append(decl.Fields, g.declareMemos(r, t, names)...)
 	g.values = append(g.values, decl)
 	if len(t.Shapes) > 1 {
 		g.values = append(g.values, g.shapeCheck(tree.Name(r.name)))
@@ -169,7 +171,7 @@ func (w *writer) field(code goExpr, t *types.Type, name string) goExpr {
 	if !t.Always(name) {
 		code = code.Method("has", w.shapesWith(t, name)).Deref()
 	}
-	return code.Dot(w.fieldName(t, name))
+	return w.member(code, t, name)
 }
 
 // shapesWith names the mask of the shapes that have a field.

@@ -114,6 +114,9 @@ func (w *writer) operatorBody(f *types.Function) {
 	}
 	for _, p := range f.Params {
 		w.scope.values[p] = w.valueParam(p.Name, p.Type, byPointer(f, p))
+		if w.takesMemo(f, p) {
+			w.memoParam(p.Name, w.scope.values[p])
+		}
 	}
 	if takesDepth(f) {
 		w.countDepth(f)
@@ -123,9 +126,13 @@ func (w *writer) operatorBody(f *types.Function) {
 
 // invoke is the call of an operator, with the place of its result if it fills one.
 func (w *writer) invoke(e *types.Expr, out ...goExpr) goExpr {
-	function, args := w.function(e.Function), w.exprs(e.Args, w.expr)
+	function, values := w.function(e.Function), w.exprs(e.Args, w.expr)
+	var args []goExpr
 	for i, p := range e.Function.Params {
-		args[i] = w.argument("arg", args[i], byPointer(e.Function, p))
+		args = append(args, w.argument("arg", values[i], byPointer(e.Function, p)))
+		if w.takesMemo(e.Function, p) {
+			args = append(args, w.memoArg(values[i]))
+		}
 	}
 	if takesDepth(e.Function) {
 		args = append(args, w.depth())

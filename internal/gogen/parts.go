@@ -37,7 +37,7 @@ func (w *writer) parts(code goExpr, t *types.Type, visit func(part)) {
 	case types.Record:
 		w.shapes(code, t, func(shape []string) {
 			for _, name := range shape {
-				visit(part{name: name, value: code.Dot(w.fieldName(t, name)), valueT: t.Field(name)})
+				visit(part{name: name, value: w.member(code, t, name), valueT: t.Field(name)})
 			}
 		})
 	}

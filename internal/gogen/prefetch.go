@@ -82,7 +82,7 @@ func (w *writer) expect(items, i goExpr, q queue, demands []demand) {
 		if d.key.queue != q {
 			continue
 		}
-		expect := tree.Do(m.field(d.table).Method("Expect", m.inItem(item, d.key)))
+		expect := tree.Do(m.byKey(m.field(d.table), d.table.Type, "Expect", m.inItem(item, d.key)))
 		if cond := m.condition(item, q, d.when); cond != nil {
 			expect = tree.If(cond, expect)
 		}
@@ -134,7 +134,7 @@ func (m *machine) windowEnd(q queue) goExpr {
 func (m *machine) inItem(item goExpr, s source) goExpr {
 	t := s.holder().Elem
 	for _, name := range s.fields() {
-		item = item.Dot(m.fieldName(t, name))
+		item = m.member(item, t, name)
 		t = t.Field(name)
 	}
 	return item

@@ -25,7 +25,12 @@ func (w *writer) assign(s *types.Stmt) {
 			code = w.cheap(hint, code)
 		}
 		args = append(args, w.argument(hint, code, isBulky(t)))
-		return setter.valueParam(hint, t, isBulky(t))
+		param := setter.valueParam(hint, t, isBulky(t))
+		if memo := w.memos[code]; memo != nil {
+			args = append(args, memo)
+			setter.memoParam(hint, param)
+		}
+		return param
 	}
 	for i, k := range s.Edit.Path {
 		if e.keys[i] != nil {

@@ -5,10 +5,12 @@ import (
 	"slices"
 	"strings"
 
+	"instep/runtime/digest"
 	"instep/runtime/table"
 )
 
 // Table is a function from strings to strings, with the methods of a Map.
+// Those whose names end in Digested take a key with its memo, and so need not hash it.
 type Table struct{ entries table.Table }
 
 // Share lets the result be kept while t is edited. It takes a moment for each page of t.
@@ -35,9 +37,22 @@ func (t Table) Has(key string) bool { return t.entries.Has(key) }
 // Get gives t[key], if there is one.
 func (t Table) Get(key string) (string, bool) { return t.entries.Get(key) }
 
+// HasDigested is Has.
+func (t Table) HasDigested(key string, memo digest.Memo) bool {
+	return t.entries.HasDigested(key, memo)
+}
+
+// GetDigested is Get.
+func (t Table) GetDigested(key string, memo digest.Memo) (string, bool) {
+	return t.entries.GetDigested(key, memo)
+}
+
 // At is t[key].
-func (t Table) At(key string) string {
-	value, ok := t.entries.Get(key)
+func (t Table) At(key string) string { return t.AtDigested(key, 0) }
+
+// AtDigested is At.
+func (t Table) AtDigested(key string, memo digest.Memo) string {
+	value, ok := t.entries.GetDigested(key, memo)
 	if !ok {
 		panic(outside())
 	}
@@ -45,8 +60,11 @@ func (t Table) At(key string) string {
 }
 
 // Expect is Expect(t, key).
-func (t Table) Expect(key string) bool {
-	t.entries.Expect(key)
+func (t Table) Expect(key string) bool { return t.ExpectDigested(key, 0) }
+
+// ExpectDigested is Expect.
+func (t Table) ExpectDigested(key string, memo digest.Memo) bool {
+	t.entries.ExpectDigested(key, memo)
 	return true
 }
 
@@ -54,7 +72,12 @@ func (t Table) Expect(key string) bool {
 func (t Table) Lend(lend bool) { t.entries.Lend(lend) }
 
 // Put is t := (key :> value) @@ t.
-func (t *Table) Put(key, value string) { t.entries.Put(key, value) }
+func (t *Table) Put(key, value string) { t.PutDigested(key, 0, value) }
+
+// PutDigested is Put.
+func (t *Table) PutDigested(key string, memo digest.Memo, value string) {
+	t.entries.PutDigested(key, memo, value)
+}
 
 // Remove is t := Remove(t, key).
 func (t *Table) Remove(key string) { t.entries.Delete(key) }

@@ -63,6 +63,25 @@ func String(s string) uint64 {
 	return xxh3.HashString(s)
 }
 
+// Memo is the digest of a string that it is carried with, or zero if that has not been computed.
+type Memo uint64
+
+// MemoOf computes the memo of s.
+func MemoOf(s string) Memo { return Memo(String(s)) }
+
+// Of is String(s), given that m is the memo of s.
+func (m Memo) Of(s string) uint64 {
+	if m != 0 {
+		return uint64(m)
+	}
+	return slowString(s)
+}
+
+// slowString keeps Of small enough to be inlined.
+//
+//go:noinline
+func slowString(s string) uint64 { return String(s) }
+
 // Model is the digest of a model value.
 func Model(name string) uint64 { return ^String(name) }
 

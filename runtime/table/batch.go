@@ -34,9 +34,12 @@ type put struct {
 }
 
 // Expect says that key will be read soon.
-func (t Table) Expect(key string) {
+func (t Table) Expect(key string) { t.ExpectDigested(key, 0) }
+
+// ExpectDigested is Expect for a key with a memo.
+func (t Table) ExpectDigested(key string, memo digest.Memo) {
 	if t.state != nil {
-		t.join(digest.String(key))
+		t.join(memo.Of(key))
 	}
 }
 
@@ -48,8 +51,7 @@ func (s *state) join(h uint64) {
 	prefetch(uintptr(unsafe.Pointer(s.pages[s.place(h)])), uintptr(unsafe.Pointer(&p.slots[int(second)&(len(p.slots)-1)])), q.guess(third))
 }
 
-func (s *state) enqueue(key, value string) {
-	h := digest.String(key)
+func (s *state) enqueue(h uint64, key, value string) {
 	s.last.valid = false
 	s.puts = append(s.puts, put{})
 	p := &s.puts[len(s.puts)-1]

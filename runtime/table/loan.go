@@ -3,6 +3,8 @@ package table
 import (
 	"iter"
 	"sync/atomic"
+
+	"instep/runtime/digest"
 )
 
 // A checkpoint's clone lives for a moment, in which a busy table is written all over. Copying
@@ -105,7 +107,7 @@ func (s *state) putBack() {
 		s.remove(key)
 	}
 	for key, value := range o.written.drain() {
-		s.enqueue(key, value)
+		s.enqueue(digest.String(key), key, value)
 	}
 	s.makePuts()
 	s.puts = later

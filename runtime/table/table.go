@@ -76,14 +76,22 @@ func (t Table) Size() int64 {
 }
 
 // Has reports whether key is present.
-func (t Table) Has(key string) bool { return t.state != nil && t.locate(key).used() }
+func (t Table) Has(key string) bool { return t.HasDigested(key, 0) }
+
+// HasDigested is Has for a key with a memo.
+func (t Table) HasDigested(key string, memo digest.Memo) bool {
+	return t.state != nil && t.locate(key, memo).used()
+}
 
 // Get returns the value of key. Later edits do not change the string.
-func (t Table) Get(key string) (string, bool) {
+func (t Table) Get(key string) (string, bool) { return t.GetDigested(key, 0) }
+
+// GetDigested is Get for a key with a memo.
+func (t Table) GetDigested(key string, memo digest.Memo) (string, bool) {
 	if t.state == nil {
 		return "", false
 	}
-	s := t.locate(key)
+	s := t.locate(key, memo)
 	if !s.used() {
 		return "", false
 	}
@@ -99,9 +107,9 @@ func (t Table) Get(key string) (string, bool) {
 }
 
 // locate gives key's slot, and leaves its value in s.last. A design tests a key and then reads it, so the last answer is kept.
-func (s *state) locate(key string) slot {
+func (s *state) locate(key string, memo digest.Memo) slot {
 	if !s.last.valid || key != s.last.key {
-		h := digest.String(key)
+		h := memo.Of(key)
 		if put := s.waiting(h, key); put != nil {
 			s.last.value, s.last.page, s.last.slot = put.value, nil, tagOf(h)
 		} else {
@@ -133,12 +141,15 @@ func (t Table) Lend(lend bool) {
 }
 
 // Put sets the value of key. It may hold on to the strings for a few more Puts.
-func (t *Table) Put(key, value string) {
+func (t *Table) Put(key, value string) { t.PutDigested(key, 0, value) }
+
+// PutDigested is Put for a key with a memo.
+func (t *Table) PutDigested(key string, memo digest.Memo, value string) {
 	if t.state == nil {
 		t.state = &state{owner: owners.Add(1)}
 		t.pages = []*page{newPage(t.owner, 0, 0, 0)}
 	}
-	t.enqueue(key, value)
+	t.enqueue(memo.Of(key), key, value)
 }
 
 func (s *state) put(h uint64, key, value string) {
