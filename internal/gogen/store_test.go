@@ -26,6 +26,9 @@ func TestStoreIsUnboxedAndAllocatesLittle(t *testing.T) {
 			t.Errorf("%s: %s", note.Pos, note.Msg)
 		}
 	}
+	if steps := string(result.Generated()["steps.go"]); !strings.Contains(steps, ".argsDigest)") {
+		t.Error("the value of a SET is hashed again as it is applied")
+	}
 	goTool(t, dir, "test", ".")
 }
 

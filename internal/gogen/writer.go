@@ -166,7 +166,9 @@ func (w *writer) place(hint string, code goExpr) goExpr {
 // apart gives code a line of its own if it can fail at another line of the design, since a line of Go has one position.
 func (w *writer) apart(hint string, code goExpr) goExpr {
 	if risk := code.Risk(); risk.Line > 0 && !tree.SameLine(risk, w.pos) {
-		return w.define(hint, code, nil)
+		v := w.define(hint, code, nil)
+		w.memos[v] = w.memos[code]
+		return v
 	}
 	return code
 }
