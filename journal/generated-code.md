@@ -58,3 +58,6 @@ Neither is resolved. Five nodes in memory, in nanoseconds for each request, thre
 | 21% | 4 | 2,427, 2,496, 2,664 | 2,336, 2,453, 2,956 |
 
 The second row is worse in all three, so the calls probably cost a few percent of the steps' time.
+
+The store with batches was later run with and without its `Expect` lines. Without them its rate was 1.00 (0.95 to 1.05) times as high when pipelined, and
+1.12 (0.93 to 1.34) on one group.

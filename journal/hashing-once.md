@@ -36,3 +36,15 @@ leader's hash from the message, but then nothing would tie its digests to the by
 - A sequence of strings carries only its first item's digest, so the other arguments of `MSET` are hashed as before. So is a string that an operator returns.
 - A table still goes through its entries for its own digest. That is needed at boot and for a table in a message, not for an edit.
 
+## Speed
+
+Paired runs of 8 rounds on a quiet machine, on the store with batches, as ratios to the same commit without the change:
+
+| Case | Rate | Server CPU for each operation | Resident MiB, before and after |
+| --- | --- | --- | --- |
+| Pipelined | 1.05 (0.95 to 1.17) | 0.95 (0.85 to 1.05) | 2,720 and 3,027 |
+| One group | 1.15 (1.01 to 1.31) | 0.98 (0.89 to 1.08) | 832 and 803 |
+| 4 KiB values | 0.99 (0.69 to 1.42) | 0.98 (0.79 to 1.22) | 3,859 and 3,765 |
+
+Only one group's rate is outside the noise, barely, and its CPU does not confirm it. The profile suggests 2 to 4%. The prototype that gained
+17 to 28% also dropped the digests of integers and the chain itself, and those remain.
