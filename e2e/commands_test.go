@@ -1,14 +1,21 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
+
+	"instep/runtime/admin"
+	"instep/runtime/declare"
+	"instep/runtime/machine"
 )
 
 func TestAddingDebitToTheStore(t *testing.T) {
@@ -63,4 +70,39 @@ func TestAMistakeInADeclarationHasItsPlace(t *testing.T) {
 			t.Errorf("it said %s", said)
 		}
 	}
+}
+
+// The tools must go by the store's declarations, and by none of its names.
+func TestTheStoreWorksUnderOtherNames(t *testing.T) {
+	t.Parallel()
+	dir := design(t, "../designs/kv")
+	files, _ := filepath.Glob(filepath.Join(dir, "*.t*"))
+	for _, file := range files {
+		text, err := os.ReadFile(file)
+		must(t, err)
+		edge := `(\b|_)`
+		if filepath.Ext(file) == ".toml" {
+			edge = `"`
+		}
+		// The names keep their lengths, since columns matter in TLA+.
+		text = regexp.MustCompile(edge+`(role|sure|applied|leader|drain)`+edge).ReplaceAllFunc(text, bytes.ToUpper)
+		must(t, os.WriteFile(file, text, 0o600))
+	}
+	c := up(t, dir, "--replicas", "3", "--unchecked")
+	leads := func(n nodeStatus) bool { return n.Role == "leader" }
+	must(t, c.redis().Set(t.Context(), "k", "v", 0).Err())
+	operator, err := admin.NewClient(c.Cluster)
+	must(t, err)
+	first := slices.IndexFunc(c.status(), leads)
+	if accepted, err := operator.Order(t.Context(), admin.Order{Node: first, Op: declare.Drain}); !accepted {
+		t.Fatalf("the order to drain gave %v", err)
+	}
+	eventually(t, "another node led", func() bool { next := slices.IndexFunc(c.status(), leads); return next >= 0 && next != first })
+	c.verify()
+
+	// Without their witnesses the nodes doubt their disks, and one alone cannot recover.
+	must(t, os.RemoveAll(c.WitnessDir()))
+	_, err = machine.Machine{Cluster: c.Cluster}.Start(0)
+	must(t, err)
+	eventually(t, "the node was shown as unsure", func() bool { return c.status()[0].Unsure })
 }

@@ -54,3 +54,5 @@ The goal was 3. At 13 µs for each request, against 1.6 µs in `pipelined`, few 
 
 Declared commands and lanes together, against the commit before them, gave 0.96 (0.93–1.00) in `headline` and 0.97 (0.91–1.03) in `pipelined`.
 Those cases use the nodes' addresses, and gain nothing. A connection's only lane was then moved inside it, to save three cache lines for each request.
+
+Not measured: that change, and holding a connection's ready replies until half of those that it is owed have come, which would trade latency for fewer writes.
