@@ -49,5 +49,37 @@ Paired, 8 rounds of one start, 8 server cores. Each ratio is a median, with the 
 | A lone read, p50 | 0.218 ms | 1.00 (0.97–1.03) | not run | |
 | A lone write, p50 | 0.724 ms | 1.01 (0.97–1.05) | not run | |
 
-The guess that the count of steps was the gap was wrong. On one group the leader's loop is the limit, and it now does more for each
-request than before: the second lookup, the second prefetch and the search for an earlier `SET`. What is saved is mostly the followers' work.
+A second run, with automatic prefetching and other changes of the same hour, gave 0.56 (0.48–0.64) of the peer when pipelined, and
+0.46 (0.40–0.53) on one group. The aim was 1.0 in each, so this is a miss.
+
+Checking a recording of about a million pipelined requests took 4.2 s of CPU against 4.1 before, and one of unpipelined
+requests 0.77 against 0.66. Each is one run on a busy machine.
+
+## What remains
+
+The guess that the number of steps was the gap was wrong. This is one profile of the pipelined case, at 1.57 µs for an operation.
+
+| Part | Share | In it |
+| --- | --- | --- |
+| `Take` | 22% | Queueing a request 5, the size of its reply 4, finding an earlier `SET` and gathering 5; the rest decodes, records and prefetches |
+| `Apply`, on all nodes | 18% | Puts 6, lookups 3 |
+| `Receive` | 4% | Decoding and digesting entries |
+| The scheduler, and digests of outputs | 3% | |
+| The gateway | 18% | Requests 11, replies 7 |
+| System calls | 16% | |
+| Checkpoints | 5% | |
+
+The steps alone cost 0.7 µs, which is nearly all that the peer spends. No function has more than 6%: copying has 5.8, and hashing 5.3.
+On one group nothing was gained. The likely reason is that the leader's loop is the limit there, and what batches save it is spent
+on the second lookup and on finding earlier `SET`s. A profile of that case on a quiet machine is still lacking.
+
+Three ideas were not built, because the profile bounds what each can gain.
+
+| Idea | At most |
+| --- | --- |
+| Entries that followers keep packed | The 4% of `Receive`. They would still be digested, and decoded when they are applied. |
+| Replies in bulk | About 2%: what `Emit` costs beyond the gateway's own work for each reply |
+| Fusing consecutive steps | The scheduler's 3% |
+
+A larger gain needs less work for each request on the leader. It is now copied into the batch, into `writes` and, if it writes, into
+`gathered`, and digested in each of the last two and again in the log.
