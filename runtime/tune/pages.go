@@ -4,13 +4,22 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"instep/runtime/blocking"
 )
 
-// hugeFrom is the size of heap from which huge pages save more than they waste.
-const hugeFrom = 32 << 20
+const (
+	// hugeFrom is the size of heap from which huge pages save more than they waste.
+	hugeFrom = 32 << 20
+	hugePage = 2 << 20
+	// After making a huge page, the thread rests this many times as long as that took.
+	collapseRest = 19
+)
 
 // HugePages asks the kernel to back the heap with huge pages, as it grows. Random
 // reads of a large table otherwise miss the TLB as well as the cache.
@@ -20,6 +29,8 @@ type hugePages struct {
 	size uint64  // of the heap when it was last advised
 	end  uintptr // of what has been advised
 	done bool    // the heap has grown too large for them
+
+	collapsing sync.Mutex
 }
 
 // advise covers what the heap has grown by. It is only advice, so errors are ignored.
@@ -49,7 +60,19 @@ func (h *hugePages) advise() {
 			from < inHeap+uintptr(size) && to+uintptr(size) > inHeap && to > h.end {
 			from, h.end = max(from, h.end), to
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, from, to-from, unix.MADV_HUGEPAGE)
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, from, to-from, unix.MADV_COLLAPSE)
+			go h.collapse(from, to)
 		}
+	}
+}
+
+// collapse turns the small pages of a range into huge ones, one at a time. Each can take
+// milliseconds in a virtual machine, and meanwhile holds up a core and every thread that uses the page.
+func (h *hugePages) collapse(from, to uintptr) {
+	h.collapsing.Lock()
+	defer h.collapsing.Unlock()
+	for page := from &^ (hugePage - 1); page+hugePage <= to; page += hugePage {
+		began := time.Now()
+		_, _, _ = blocking.Syscall6(unix.SYS_MADVISE, page, hugePage, unix.MADV_COLLAPSE, 0, 0, 0)
+		time.Sleep(collapseRest * time.Since(began))
 	}
 }
