@@ -138,6 +138,23 @@ func TestAFlushThatFindsNoRoomInRecoveryIsNotTriedAgain(t *testing.T) {
 	r.expect(m, record.Unknown, 5)
 }
 
+func TestWhicheverFlushOfARecoveryFailsTheWitnessIsErased(t *testing.T) {
+	for good := 0; ; good++ {
+		r, m := single(t)
+		m.Kill()
+		m.Disk.Failing = true
+		m.Disk.GoodFlushes = good
+		if m.Start(); m.Host != nil {
+			if good < 3 {
+				t.Fatalf("a recovery took only %d flushes", good)
+			}
+			return
+		}
+		m.Disk.Failing = false
+		r.expect(m, record.Unknown, 5)
+	}
+}
+
 func TestRecoveryMakesRoomForTheTail(t *testing.T) {
 	r := newRig(t, 1, 1, 1, node.KindLink)
 	r.options.Retain = 512 << 10

@@ -24,6 +24,8 @@ type Disk struct {
 	Latency time.Duration
 	// Full makes writes that extend a file fail, and Failing makes flushes fail.
 	Full, Failing bool
+	// GoodFlushes is how many more flushes succeed before Failing takes effect.
+	GoodFlushes int
 	// FlushError is what those flushes give. The default is EIO; a thin volume gives ENOSPC.
 	FlushError syscall.Errno
 	// Size, if not 0, is how many bytes the files can take in all.

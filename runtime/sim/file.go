@@ -119,6 +119,8 @@ func (f *file) Sync() error {
 	m := f.mount
 	if err := m.change(); err != nil {
 		return err
+	} else if m.GoodFlushes > 0 {
+		m.GoodFlushes--
 	} else if m.Failing {
 		f.failFlush()
 		return cmp.Or(m.FlushError, syscall.EIO)

@@ -55,8 +55,16 @@ func (w *pacedWriter) sync() error {
 	err := w.file.Sync()
 	w.synced = w.at
 	w.file.Evict()
+	if err != nil && !isFull(err) {
+		return failedFlush{err}
+	}
 	return err
 }
+
+// failedFlush is the error of a flush of a new file, unless that found no room.
+type failedFlush struct{ error }
+
+func (f failedFlush) Unwrap() error { return f.error }
 
 // finish writes the last piece, which need not be whole pages, through the cache.
 func (w *pacedWriter) finish() error {

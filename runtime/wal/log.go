@@ -128,6 +128,9 @@ func (l *Log) ranOutOfRoom(t *task) error {
 
 // check keeps the first error.
 func (l *Log) check(err error) error {
+	if err != nil && errors.As(err, new(failedFlush)) {
+		clear(l.memory) // nothing vouches for a disk that fails a flush of any file
+	}
 	if l.err == nil {
 		l.err = err
 	}

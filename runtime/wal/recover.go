@@ -55,7 +55,7 @@ func Open(cfg Config, nodes Nodes) (*Log, []record.BootState, error) {
 	}
 	states := r.bootStates()
 	if err := r.resume(); err != nil {
-		return nil, nil, errors.Join(err, r.closeFull())
+		return nil, nil, errors.Join(r.check(err), r.closeFull())
 	}
 	r.witness = record.Witness{Log: r.header.Log, Place: r.place, Armed: make([]byte, (len(r.nodes)+7)/8)}
 	for slot, state := range states {
