@@ -128,6 +128,7 @@ func TestScansAreReportedWithTheirLines(t *testing.T) {
 		`s := SelectSeq(s, LAMBDA x : x > n)`:                  "s grows: it goes through all of it",
 		`s := <<n>> \o s`:                                      "s grows: it goes through all of it, to change another value",
 		`f := [k \in DOMAIN f |-> f[k] + 1]`:                   "f grows: it goes through all of it",
+		`s := SubSeq(s, 1, n - 1) \o SubSeq(s, n + 1, Len(s))`: "s grows: it moves all the items after an index",
 		`n := Sum(s)`:                                          "s grows: it goes through all of it",
 		`await \A i \in 1..Len(s) : s[i] > 0`:                  "s grows: it goes through all of it",
 		`n := Cardinality({k \in DOMAIN f : k > n /\ k < 99})`: "",

@@ -106,6 +106,10 @@ func (t *terms) byOperator(p target, e *ir.Expr) derivation {
 		if d := t.derivation(p, e.Args[0]); !d.derived {
 			return t.derivation(p, e.Args[1]).followedBy(edited(p, ir.EditUnion, e.Args[0]))
 		}
+	case ir.OpConcat:
+		if d := t.spliced(p, e); d.derived {
+			return d
+		}
 	case ir.OpMinus:
 		if !t.isListed(e.Args[1]) {
 			return derivation{}
@@ -120,7 +124,19 @@ func (t *terms) byOperator(p target, e *ir.Expr) derivation {
 // isListed reports whether a set costs no more to build than to write down or to have received.
 func (t *terms) isListed(set *ir.Expr) bool {
 	set = t.reduce(set)
-	return set.Op == ir.OpSet || !ir.Reaches(set, func(e *ir.Expr) bool { return isInfinite(e) || e.Op == ir.OpRange })
+	if set.Op == ir.OpSet {
+		return true
+	}
+	seen := map[*ir.Bound]bool{}
+	var isOpen func(e *ir.Expr) bool
+	isOpen = func(e *ir.Expr) bool {
+		if value := t.values[e.Bound]; value != nil && !seen[e.Bound] {
+			seen[e.Bound] = true
+			return ir.Reaches(value, isOpen)
+		}
+		return isInfinite(e) || e.Op == ir.OpRange
+	}
+	return !ir.Reaches(set, isOpen)
 }
 
 // conditional derives the arms that are left of an IF or a CASE.

@@ -92,6 +92,9 @@ func (t *terms) isHarmless(k *keys) bool {
 		for e.Op == ir.OpApply && e.Args[1].Op == ir.OpString {
 			e = t.reduce(e.Args[0])
 		}
+		if (e.Op == ir.OpAdd || e.Op == ir.OpSub) && isLiteral(e.Args[1]) {
+			return !t.isHarmless(&keys{single: e.Args[:1]})
+		}
 		return !isLiteral(e) && !isName(e)
 	})
 }
@@ -101,6 +104,15 @@ func (t *terms) differing(body *ir.Expr, x *ir.Bound, f, known *ir.Expr) *keys {
 	body = t.reduce(body)
 	if t.same(body, index(f, use(body.Pos, x))) {
 		return &keys{}
+	}
+	if body.Op == ir.OpAdd || body.Op == ir.OpSub {
+		// f[x] + (IF x = k THEN 1 ELSE 0)
+		left, right := body.Args[0], t.reduce(body.Args[1])
+		if t.same(right, integer(body.Pos, 0)) {
+			return t.differing(left, x, f, known)
+		} else if isConditional(right) {
+			body = inArms(right, func(arm *ir.Expr) *ir.Expr { return apply(arm.Pos, body.Op, left, arm) })
+		}
 	}
 	if !isConditional(body) || len(body.Args)%2 == 0 {
 		return nil
@@ -293,6 +305,29 @@ func (t *terms) sameDomain(p target, e *ir.Expr) derivation {
 		conds = append(conds, inDomain(key, p.old))
 	}
 	return either(apply(e.Pos, ir.OpAnd, conds...), t.atKeys(p, e, changed, false), replaced(p, e))
+}
+
+// spliced derives SubSeq(s, 1, i - 1) \o <<v>> \o SubSeq(s, i + 1, Len(s)).
+func (t *terms) spliced(p target, e *ir.Expr) derivation {
+	front, back := t.reduce(e.Args[0]), t.reduce(e.Args[1])
+	if front.Op != ir.OpConcat || back.Op != ir.OpSubSeq {
+		return derivation{}
+	}
+	item, next, one := t.reduce(front.Args[1]), t.reduce(back.Args[1]), integer(e.Pos, 1)
+	if item.Op != ir.OpTuple || len(item.Args) != 1 || next.Op != ir.OpAdd {
+		return derivation{}
+	}
+	i, length := next.Args[0], apply(e.Pos, ir.OpLen, p.old)
+	before := apply(e.Pos, ir.OpSubSeq, p.old, one, apply(e.Pos, ir.OpSub, i, one))
+	after := apply(e.Pos, ir.OpSubSeq, p.old, apply(e.Pos, ir.OpAdd, i, one), length)
+	if !t.same(front.Args[0], before) || !t.same(back, after) {
+		return derivation{}
+	}
+	inside := apply(e.Pos, ir.OpIn, i, apply(e.Pos, ir.OpRange, one, length))
+	d := either(inside, t.derivation(p.part(i, index(p.old, i)), item.Args[0]), replaced(p, e))
+	d.derived = true
+	d.edits = true
+	return d
 }
 
 // resized derives a function on 1..n that is the old sequence with an item more, or with fewer at either end.

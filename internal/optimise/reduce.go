@@ -40,6 +40,10 @@ func (t *terms) reduceOnce(e *ir.Expr) *ir.Expr {
 		next = t.openLet(e)
 	case ir.OpApply:
 		next = t.lookUp(e.Args[0], e.Args[1])
+	case ir.OpBigUnion:
+		if sets := t.reduce(e.Args[0]); sets.Op == ir.OpSet && len(sets.Args) == 2 {
+			next = apply(e.Pos, ir.OpUnion, sets.Args...)
+		}
 	}
 	t.reduced[e] = next
 	return next

@@ -97,12 +97,25 @@ func (s *sizer) statement(stmt *Stmt) {
 			s.stored(stmt)
 		} else {
 			s.edit(stmt.Pos, stmt.Edit)
+			s.rejoined(stmt)
 		}
 	default:
 		for _, e := range stmt.Operands() {
 			s.size(e)
 		}
 	}
+}
+
+// rejoined notes a sequence that gets a part of itself back, as when an item is taken out of its middle.
+func (s *sizer) rejoined(stmt *Stmt) {
+	if stmt.Edit.Op != ir.EditConcat {
+		return
+	}
+	Walk(func(e *Expr) {
+		if e.Op == ir.OpSubSeq && e.Args[2].Op == ir.OpLen && s.size(e.Args[0]) == stmt.Var {
+			s.note(stmt.Pos, stmt.Var, "moves all the items after an index")
+		}
+	}, stmt.Edit.Args...)
 }
 
 // stored looks at the digest that a whole new value needs. Containers keep theirs up to date, but not if every index changes.

@@ -154,7 +154,7 @@ func (c *checker) assign(s *ir.Assign, sc *scope) []*Stmt {
 	if op == ir.EditCopy {
 		op, typed.Source = ir.EditSet, c.variable(s.Args[0].Var)
 	}
-	if op == ir.EditMinus && isInfinite(args[0]) {
+	if op == ir.EditMinus && isInfinite(args[0]) && s.Value != nil {
 		c.report(diag.Errorf(s.Pos, "an edit records what it takes from %s, so that cannot be an infinite set", s.Var.Short).
 			Notef(diag.Pos{}, `write {x \in S : x \notin T} in place of S \ T`))
 	}

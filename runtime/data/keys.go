@@ -30,3 +30,19 @@ func (p *page[K, V]) pack() {
 		all = all[len(key):]
 	}
 }
+
+// warm reads a byte from each part of a page's keys, if they are strings, so that the misses of a search overlap.
+//
+//go:noinline
+func (p *page[K, V]) warm() (sum byte) {
+	keys, ok := any(&p.keys).(*[]string)
+	if !ok {
+		return 0
+	}
+	for i := 0; i < len(*keys); i += 2 {
+		if key := (*keys)[i]; key != "" {
+			sum += key[len(key)-1]
+		}
+	}
+	return sum
+}

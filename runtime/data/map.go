@@ -95,6 +95,9 @@ func (m Map[K, V, O]) find(key K) *V {
 		return &p.values[at]
 	}
 	for p := m.root; ; {
+		if m.size > largeMap {
+			p.warm()
+		}
 		switch at, found := order.Search(p.keys, key); {
 		case p.kids != nil && found:
 			p = p.kids[at+1]

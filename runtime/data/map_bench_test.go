@@ -19,6 +19,7 @@ func BenchmarkMapOfStrings(b *testing.B) {
 		m.Put(keys[i], 0)
 	}
 	for b.Loop() {
-		*m.Edit(keys[rand.IntN(size)])++
+		key := keys[rand.IntN(size)]
+		m.Put(key, m.At(key)+1)
 	}
 }
