@@ -1,0 +1,33 @@
+# A step costs what it changes, however it is spelt
+
+**Problem.** Sixteen spellings of an assignment were edits in place. Any other digested the whole new value, and often copied it:
+1.3 to 6.5 ms at 400,000 entries, against 3 to 5 µs. A first draft of Multi-Paxos took 300 to 600 writes a second.
+
+| Option | Judgement |
+| --- | --- |
+| Only containers that share structure and keep their digests | No change to recordings, and `verify` would run the design as written. But a function that is rebuilt with one key more is linear in any container, and a sequence's digest changes in every term when its head goes. |
+| Digest only the length of a large value | Cheap, but `verify` would see a wrong edit only at the next checkpoint. |
+| Rewrite typed code, in the generator alone | `verify` would stay linear, and could not compute the digests. |
+| Rewrite the steps for both, and share structure for the rest | Chosen. |
+
+**The rewriting** replaces variables by names for their values between writes, so that an expression means the same anywhere in its step.
+It then looks for the old value inside the new one. Reads of the new value, such as a reply, become reads of the old one and of the change, and move ahead of the write.
+
+**The price is a shared pass.** A mistake in it would be in the node and in `verify` alike. So replay has a second form of each step, which also computes the assignment as written and compares.
+That form is linear, so it runs only while the state is small. Random designs, and a walk of the model beside replay, test the pass too.
+Recordings of formats 1 and 2 are replayed as written. A node never replays such a log, since the program that wrote it settles it.
+
+**The containers.** A page of a map remembers its part of the digest. A sequence stays an array, because the store's queues must not pay for this, and becomes a tree
+when it has been copied twice in a row. A table of strings that steps copy is given a tree when types are inferred. Replay has one trie for functions, sets and sequences.
+
+**`NULL`.** A type now knows if it has only one model value, and joins with any other to an optional value. Unions of other kinds stay boxed: TLC cannot compare an integer with a record, so
+designs that pass a check seldom have them in one variable. One field with two kinds in two messages is still boxed.
+
+**Wrong guesses.**
+
+| Guess | Found |
+| --- | --- |
+| Move the largest expression that needs the old value ahead of the write. | That was the whole reply, with `pending[applied]`, which fails on every follower. Records are now taken apart first. |
+| The scan in Paxos's catch-up is the design's to mend. | A filter with a bound can start at the bound, since maps are ordered. The design needed no change. |
+| The first benchmark of replay was good. | It replayed nothing, in 0.0004 ns. It now counts the steps. |
+| With the edits in place, Paxos would be bound by its messages. | 46% of the CPU was the search of a million string keys. Keeping a page's keys together took a search from 5.4 to 4.1-4.8 µs on a loaded machine. Touching them first gave 2.5-2.9 against 2.4-4.1 µs, which is within the noise. |
