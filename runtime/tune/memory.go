@@ -19,8 +19,37 @@ var ceiling atomic.Int64
 // allows. A tenth is left for the kernel, which charges a cgroup for sockets and dirty pages.
 func Fit(budget int64) {
 	ceiling.Store(budget)
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(budget - budget/10 - programBytes)
+	limitHeap()
+}
+
+// goShare is the part of the budget that is for the memory which Go manages.
+func goShare() int64 {
+	budget := ceiling.Load()
+	return budget - budget/10 - programBytes - shared.Load()
+}
+
+func limitHeap() {
+	if ceiling.Load() > 0 && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(goShare())
+	}
+}
+
+// Brake holds back work that makes garbage faster than a collection beside it can free any, as a replay does. Its zero value is ready.
+type Brake struct {
+	work int // since the last look
+}
+
+// brakeEvery is how many bytes of work pass between two looks.
+const brakeEvery = 256 << 10
+
+// Work counts bytes of input. While Go holds more than its share of the budget, it waits for collections.
+func (b *Brake) Work(bytes int) {
+	if b.work += bytes; b.work < max(brakeEvery, int(ceiling.Load()/512)) || ceiling.Load() == 0 {
+		return
+	}
+	b.work = 0
+	if held := metric("/memory/classes/total:bytes") - metric("/memory/classes/heap/released:bytes"); int64(held) > goShare() {
+		debug.FreeOSMemory()
 	}
 }
 
@@ -28,7 +57,10 @@ func Fit(budget int64) {
 var shared atomic.Int64
 
 // CountShared notes a change in the shared memory that the process holds, of which Go knows nothing.
-func CountShared(bytes int64) { shared.Add(bytes) }
+func CountShared(bytes int64) {
+	shared.Add(bytes)
+	limitHeap()
+}
 
 // Needed is the memory that the process cannot give back: what the last collection
 // found live, and what the program, Go's runtime and shared memory take beside the heap.

@@ -3,8 +3,10 @@ package wal
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"instep/runtime/record"
+	"instep/runtime/tune"
 )
 
 // replay is what a recovery has learnt from reading the log.
@@ -17,6 +19,7 @@ type replay struct {
 	vouched bool // the log has the witness's block
 	ours    bool // the segment being read is of this design
 
+	brake     tune.Brake
 	unflushed unflushed
 	damaged   []int // the segments whose damage was stepped over
 }
@@ -116,7 +119,9 @@ func (r *recovery) replayChunk(c record.Chunk) error {
 	n.begun = true
 	r.checks[c.Slot] = c.Check
 	r.nodes[c.Slot].logged += int64(len(c.Events))
-	return r.target.Replay(c.Slot, c.Events)
+	r.brake.Work(len(c.Events))
+	// What a node keeps of its events must not keep the reader's whole window, with the other nodes' events in it.
+	return r.target.Replay(c.Slot, strings.Clone(c.Events))
 }
 
 func (r *recovery) enterSegment(s *record.Segment) {
