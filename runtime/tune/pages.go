@@ -44,7 +44,7 @@ func (h *hugePages) advise() {
 	}
 	h.size = size
 	// A huge page brings back the parts of it that Go has released, so near the budget the heap gets no more.
-	if budget := ceiling.Load(); budget > 0 && size > uint64(budget)*3/4 {
+	if ceiling.Load() > 0 && int64(size) > goShare()*3/4 {
 		_ = unix.Prctl(unix.PR_SET_THP_DISABLE, 1, 0, 0, 0)
 		h.done = true
 		return

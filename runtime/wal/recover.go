@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"instep/runtime/record"
+	"instep/runtime/tune"
 	"instep/runtime/wire"
 )
 
@@ -163,5 +164,6 @@ func (r *recovery) restore(c *record.Checkpoint, state *wire.Reader) error {
 	r.rebuilt[c.Slot] = rebuilt{from: c.Place, begun: true}
 	r.checks[c.Slot] = c.Check
 	r.nodes[c.Slot].size = int64(state.Left())
+	state.OnFetch(new(tune.Brake).Work)
 	return r.target.Restore(c, state)
 }

@@ -10,13 +10,19 @@ const streamWindow = 64 << 10
 
 // stream is the part of a Reader's input that is not in memory yet.
 type stream struct {
-	source io.Reader
-	left   int
+	source  io.Reader
+	left    int
+	fetched func(bytes int) // may be nil
 }
 
 // NewStream reads size bytes from source, and holds only a few of them at a time.
 // An error of source counts as malformed input.
-func NewStream(source io.Reader, size int) Reader { return Reader{more: &stream{source, size}} }
+func NewStream(source io.Reader, size int) Reader {
+	return Reader{more: &stream{source: source, left: size}}
+}
+
+// OnFetch has f told of each read from the source of a Reader that NewStream made.
+func (r *Reader) OnFetch(f func(bytes int)) { r.more.fetched = f }
 
 // Left is the number of bytes that have not been read.
 func (r *Reader) Left() int {
@@ -44,6 +50,9 @@ func (r *Reader) fetch(n int) bool {
 		return false
 	}
 	r.more.left -= got
+	if r.more.fetched != nil {
+		r.more.fetched(got)
+	}
 	r.data = unsafe.String(unsafe.SliceData(window), len(window))
 	r.at = 0
 	return true
