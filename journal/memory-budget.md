@@ -32,3 +32,12 @@ by what followers say they have received. The five hosts stayed between 65 and 1
 | Recovery read 32 MiB segments whole | 204 MiB resident, in a budget of 192 | A segment is at most a 48th of the budget. |
 
 With a budget of 700 MiB, five nodes took 483,000 values of 1,000 bytes, restarted six times, and peaked at 624 MiB.
+
+**Found by the audit.** At `--memory 96`, a restart peaked at 96 to 108 MiB in most runs. With the first three changes below, it stayed within the budget in 8 runs of 8.
+
+| Cause | Now |
+| --- | --- |
+| Restoring and replaying made garbage faster than the collector ran | Recovery waits for a collection when it nears the budget. |
+| Replayed entries kept the reader's whole window alive | Replay copies each block. |
+| Huge pages brought back memory that Go had released | They are turned off above three quarters of Go's share. |
+| A sequence that shared its buffer with a checkpoint kept its dropped entries until the next append. A full store appends nothing, so it answered `OOM` for ever. | Such a sequence is copied once enough of its front is dropped. |

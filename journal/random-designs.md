@@ -21,6 +21,11 @@ granted a lock twice, or hung.
 - Under fairness a modelled restart cuts every lane of a lossy link anywhere. Listing those ways did not end in 15 minutes, so designs with such a link and faults are drawn without fairness.
 - Several first disagreements were the test's own: a process that dies while it recovers may leave no mark, a copy of a wiped disk is a wipe, and a slow flush is not rest.
 
+## The large run
+
+Of 100,000 designs, 97,957 agreed, 2,022 were refused, 17 were undecided and 4 disagreed. Those four were a mistake of the test, and agree now.
+The run was made before `for` and the optimiser existed.
+
 ## Does it find the known mistakes?
 
 The same test on release 0.2.0, with 2,000 designs: 1,364 disagreed. This table has those with just one of the features that were suspect.

@@ -120,6 +120,7 @@ func (n *Nemesis) damageCheckpoints(first *Machine) (damaged bool) {
 			}
 		}
 		n.revive(m)
+		n.Losses = append(n.Losses, m.id)
 		damaged = true
 	}
 	return damaged

@@ -158,7 +158,8 @@ func (n *Nemesis) strike() {
 			n.Struck(f, m.id)
 		}
 		for id := range c.Machines {
-			if f == PowerAll || f == BadFlushAll || f == BadCheckpoints || id == m.id && f.LosesEvents() {
+			// damageCheckpoints lists the hosts that it strikes.
+			if f == PowerAll || f == BadFlushAll || id == m.id && f.LosesEvents() && f != BadCheckpoints {
 				n.Losses = append(n.Losses, id)
 			}
 		}
