@@ -28,3 +28,9 @@ func (c *profileCmd) Run(ctx context.Context, out *Output) error {
 	}
 	return out.Result(p)
 }
+
+func (*profileCmd) Help() string {
+	return `A line's time includes the containers and the encoding that it calls. Put the cluster under load first.
+
+	instep profile --dir D --seconds 10`
+}
