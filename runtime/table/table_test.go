@@ -165,7 +165,7 @@ func TestDeletesGiveMemoryBack(t *testing.T) {
 	for _, key := range keys[:20_000] {
 		table.Delete(key)
 	}
-	if freed := before - liveBytes(); freed < size/10 {
+	if freed := before - liveBytes(); freed < size*15/100 {
 		t.Errorf("deleting 20%% of %d bytes freed %d", size, freed)
 	}
 	runtime.KeepAlive([]any{table, keys})
