@@ -30,6 +30,7 @@ type node struct {
 	Admin, Problem  string
 	Serving, Unsure bool
 	DataDir         string `json:"data_dir"`
+	HostAddr        string `json:"host_addr"`
 	Vars            struct{ Term int }
 
 	access *access

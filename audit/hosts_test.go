@@ -1,0 +1,114 @@
+package audit
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// overwrites is a pipeline of mostly plain SETs to one cell, so that an entry can drop many of them.
+// The other commands name a key between two SETs, which must keep the earlier one.
+func (l *load) overwrites(tag string) (commands [][]string) {
+	a, b := "{"+tag+"}a", "{"+tag+"}b"
+	for range pick(8, 24, 40) {
+		value := l.fresh() + "000"
+		command := []string{"SET", pick(a, a, a, b), value}
+		if oneIn(5) {
+			command = pick([]string{"GET", a}, readAll(tag), []string{"INCR", a}, []string{"SET", a, value, "GET"},
+				[]string{"SETNX", a, value}, []string{"DEL", b, a}, []string{"MSET", b, value, a, value})
+		}
+		commands = append(commands, command)
+	}
+	return commands
+}
+
+// acrossGroups sends one pipeline to a host's address, in which the commands of all groups are interleaved.
+// Order and MOVED hold for each group within a pipeline, so the record has each group's part as a connection
+// of its own, to that group's node on the host.
+func (l *load) acrossGroups(c *conn, byGroup [][][]string) []op {
+	var groups []int
+	for g, commands := range byGroup {
+		groups = append(groups, slices.Repeat([]int{g}, len(commands))...)
+	}
+	rand.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
+	var commands [][]string
+	taken := make([]int, len(byGroup))
+	for _, g := range groups {
+		commands = append(commands, byGroup[g][taken[g]])
+		taken[g]++
+	}
+	ops := c.pipeline(0, patient, commands...)
+	lastConn := connections.Add(int64(len(byGroup)))
+	for i, g := range groups {
+		members := l.c.members(g)
+		local := slices.IndexFunc(members, func(n node) bool { return n.Host == c.node.Host })
+		ops[i].conn = lastConn - int64(g)
+		ops[i].node = members[local].ID
+		ops[i].group = g
+		ops[i].own = true
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ops = append(l.ops, ops...)
+	return ops
+}
+
+// hostClient keeps a connection to the host of a node, whichever groups that leads, until the load stops.
+// It returns how many of its pipelines had results from several groups.
+func (l *load) hostClient(n node, think time.Duration) (shared int) {
+	n.Addr = n.HostAddr
+	for ; !l.stopped.Load(); time.Sleep(50 * time.Millisecond) {
+		c, err := dial(n)
+		if err != nil {
+			continue
+		}
+		for well := true; well && !l.stopped.Load(); time.Sleep(rand.N(2 * think)) {
+			byGroup := make([][][]string, l.c.groups)
+			for g := range byGroup {
+				byGroup[g] = append(l.overwrites(l.privateCell(g)), l.receipt(g), read(l.cell(g, false)))
+			}
+			served := map[int]bool{}
+			for _, o := range l.acrossGroups(c, byGroup) {
+				well = well && o.outcome() != unknown
+				if o.outcome() == answered {
+					served[o.group] = true
+				}
+				if _, toNode := l.redirect(o); strings.HasPrefix(o.reply, "-MOVED ") && !toNode && !l.c.isHostAddr(strings.Fields(o.reply)[2]) {
+					l.c.t.Errorf("a redirect names no address of the cluster: %v", o)
+				}
+			}
+			if len(served) > 1 {
+				shared++
+			}
+		}
+		c.close()
+	}
+	return shared
+}
+
+func (c *cluster) isHostAddr(addr string) bool {
+	return slices.ContainsFunc(c.nodes, func(n node) bool { return n.HostAddr == addr })
+}
+
+// Pipelines that span groups at a host's address, and overwrite their own SETs, keep the promises through the faults.
+func TestHostAddresses(t *testing.T) {
+	together(t)
+	r := newTrial(recipe{layout: "host", groups: 6, options: []string{"--hosts", "5"}}.create(t))
+	r.load.start(pickByLength(60*time.Millisecond, 10*time.Millisecond))
+	shared := make([]int, len(r.hosts))
+	for _, n := range r.members(0) {
+		r.load.wg.Go(func() {
+			shared[n.Host] = r.load.hostClient(n, pickByLength(200*time.Millisecond, 100*time.Millisecond))
+		})
+	}
+	faults := pickByLength([]fault{kills[1], processFaults[3], processFaults[4], {"storm", (*trial).storm}}, processFaults)
+	for _, i := range rand.Perm(len(faults)) {
+		r.inflict(faults[i])
+	}
+	r.finish(passes, "--lost=-1")
+	if t.Logf("pipelines with results from several groups, by host: %v", shared); slices.Max(shared) == 0 {
+		t.Error("the record proves too little: no pipeline had results from several groups")
+	}
+}
