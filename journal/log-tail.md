@@ -1,0 +1,58 @@
+# The log's tail
+
+**Problem.** Each turn wrote its block with a system call, so that a kill would leave no gap. A lone read paid for three of those. With large values the kernel also
+allocated, filled, wrote back and evicted a page of its cache for every page of log. The peer writes once for each flush, with `O_DIRECT`. [A prototype](where-the-time-goes.md)
+that kept blocks on tmpfs gained about 8% with 4 KiB values, but could not recover.
+
+## Choices
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| Shape | Two buffers that swap at each flush. Each is one aligned write that nothing changes meanwhile, and is only as large as a flush. | A ring. It wraps, shares its last page with the running write, and in time touches all its memory, in each of 600 processes. |
+| How readers find blocks | The reader asks the tail when its segment has no next block. A block's sum depends on its place, so a tail of another history adds nothing. | Copying the tail over the segment first, which would spoil a disk that was restored from a copy. A link in the data folder, which tools that copy folders would meet. |
+| Flushed blocks | They leave the index at once. | Serving them too would hide rot from the scrub and from recovery. |
+| The flush | A direct write and `fdatasync`, so that a file system without `O_DIRECT` takes the same path | `O_DSYNC` would save a call, and a second command on disks with forced unit access. The disks here have none, so it was not tried. |
+| A full buffer | The loop waits for the running flush, and writes. | A cached write beside the running direct one: both cover the same page. |
+
+Checkpoints and zeros are written directly too. Blocks are built in the buffer, which saves a copy.
+
+## Numbers
+
+Paired closed loops on two 32-core virtual machines, `--retain 256`, one start each. The first lost about a core to its hypervisor, and the second was slow.
+The second run also has [paced huge pages](stalls.md), and steps that take a batch on both sides. Brackets are two standard errors.
+
+| Case | Figure | Against the old log, first run | Second run | Against the peer, first run | Second run |
+| --- | --- | --- | --- | --- | --- |
+| Headline | Rate | 0.92 (0.81–1.04) | 1.00 (0.95–1.05) | 0.99 (0.87–1.12) | 0.96 (0.87–1.05) |
+| | CPU for each | 1.09 (0.96–1.24) | 0.99 (0.95–1.04) | 1.11 (0.97–1.26) | 1.16 (1.06–1.27) |
+| 4 KiB values | Rate | 1.05 (0.70–1.56) | 1.14 (0.93–1.39) | 1.38 (0.82–2.30) | 0.89 (0.75–1.04) |
+| | CPU for each | 0.85 (0.68–1.08) | 0.86 (0.78–0.95) | 0.50 (0.28–0.91) | 0.95 (0.83–1.10) |
+| | p99 | 0.73 (0.35–1.49) | 0.85 (0.68–1.06) | 1.88 (0.88–4.03) | 3.66 (3.20–4.18) |
+| One client | Read p50 | 0.96 (0.90–1.03) | 0.92 (0.88–0.97) | 1.04 (0.97–1.12) | 1.06 (1.00–1.12) |
+| | Write p50 | 0.98 (0.93–1.04) | 0.93 (0.88–0.98) | 0.94 (0.89–1.00) | 0.90 (0.86–0.95) |
+
+It is kept for the CPU of large values and for a lone client's latency. The headline did not gain.
+
+## What it costs
+
+- A reboot or a new container loses the last unflushed events for certain, where the kernel might have written them. The verdict already had a gap there.
+- A host whose disk hangs stops running after up to 32 MiB of recording. It used to go on filling the page cache.
+- A follower of the log reads from the disk, and not from the cache. That was not measured.
+
+## Mistakes
+
+- If every node of a host had lost its checkpoints, recovery began at the last segment, and dropped a tail that belonged to the one before. The simulator found it at its 115th seed.
+- Recovery deletes old recordings if the tail does not fit. It did so too when a *flush* said `ENOSPC`, as on a thin volume, and could then have armed the witness. The audit's loop device showed that.
+
+## What remains
+
+Shares of the hosts' CPU, from one profile each on a busy machine, before batches:
+
+| | Sends | Receives and polling | Steps | Flushes | Checkpoints and tidying |
+| --- | --- | --- | --- | --- | --- |
+| Headline | 50% | 14% | 16% | 5% | 2% |
+| 4 KiB values | 36% | 10% | 19% | 3% | 7% |
+
+Hashing events twice and digesting outputs were under 0.5% each, so they do not explain the 7% that the headline lost since 0.2.0. That loss was not traced.
+Sockets are two thirds of the headline, and the peer uses the same ones. A ratio of 1.25 would need more than half of all the rest to go.
+With 4 KiB values the store used only about 5 of its 8 cores, at a p99 of 185 ms against the peer's 49. It is waiting, probably for the disk, and that was not traced either.
