@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -26,9 +27,9 @@ const (
 func HugePages() { afterEachCollection(new(hugePages).advise) }
 
 type hugePages struct {
-	size uint64  // of the heap when it was last advised
-	end  uintptr // of what has been advised
-	done bool    // the heap has grown too large for them
+	size uint64      // of the heap when it was last advised
+	end  uintptr     // of what has been advised
+	done atomic.Bool // the heap has grown too large for them
 
 	collapsing sync.Mutex
 }
@@ -39,14 +40,14 @@ func (h *hugePages) advise() {
 	for _, class := range []string{"objects", "unused", "free", "released", "stacks"} {
 		size += metric("/memory/classes/heap/" + class + ":bytes")
 	}
-	if size &^= 1<<22 - 1; size < hugeFrom || size == h.size || h.done {
+	if size &^= 1<<22 - 1; size < hugeFrom || size == h.size || h.done.Load() {
 		return
 	}
 	h.size = size
 	// A huge page brings back the parts of it that Go has released, so near the budget the heap gets no more.
 	if ceiling.Load() > 0 && int64(size) > goShare()*3/4 {
 		_ = unix.Prctl(unix.PR_SET_THP_DISABLE, 1, 0, 0, 0)
-		h.done = true
+		h.done.Store(true)
 		return
 	}
 	probe := make([]byte, 1<<17) // too large for a stack
@@ -70,7 +71,7 @@ func (h *hugePages) advise() {
 func (h *hugePages) collapse(from, to uintptr) {
 	h.collapsing.Lock()
 	defer h.collapsing.Unlock()
-	for page := from &^ (hugePage - 1); page+hugePage <= to; page += hugePage {
+	for page := from &^ (hugePage - 1); page+hugePage <= to && !h.done.Load(); page += hugePage {
 		began := time.Now()
 		_, _, _ = blocking.Syscall6(unix.SYS_MADVISE, page, hugePage, unix.MADV_COLLAPSE, 0, 0, 0)
 		time.Sleep(collapseRest * time.Since(began))
