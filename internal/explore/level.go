@@ -10,6 +10,9 @@ import (
 // pieceTime is about how long a piece of a narrow level should take, so that sharing it out is worth while.
 const pieceTime = 200 * time.Microsecond
 
+// smallSearch is the number of states before which no level is cut finer, so that a small model gives the same counterexample each time.
+const smallSearch = 1024
+
 // piece is the states of a chunk from index from up to index to. A worker takes one at a time.
 type piece struct {
 	*chunk
@@ -24,6 +27,9 @@ func (s *search) pieces() (all []piece) {
 	even := states / (8 * s.opts.Workers)
 	worthwhile := int(pieceTime / max(s.stateCost, 1))
 	size := uint32(min(max(even, worthwhile, 1), chunkStates))
+	if s.facts.expanded.Load() < smallSearch {
+		size = chunkStates
+	}
 	for i := range level {
 		n := uint32(len(level[i].origins))
 		for from := uint32(0); from < n; from += size {

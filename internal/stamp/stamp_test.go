@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -68,6 +69,9 @@ func eachSetting(name string, v reflect.Value, changed func(name string)) {
 			eachSetting(name+"."+v.Type().Field(i).Name, v.Field(i), changed)
 		}
 		return
+	case reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		eachSetting(name, v.Elem(), changed)
 	case reflect.Slice:
 		v.Set(reflect.MakeSlice(v.Type(), 1, 1))
 		eachSetting(name, v.Index(0), changed)
@@ -97,8 +101,10 @@ func TestEverySettingAndTheToolCount(t *testing.T) {
 	seen := map[string]string{plain: "nothing"}
 	eachSetting("", reflect.ValueOf(&settings).Elem(), func(name string) {
 		stamp := Of(settings, nil, nil)
-		// No model depends on the waivers or the declarations.
-		ignored := strings.HasPrefix(name, ".Waivers") || strings.HasPrefix(name, ".Status.") || strings.HasPrefix(name, ".Resources.Port.")
+		// No model depends on the waivers, the declarations or the specification of histories.
+		ignored := slices.ContainsFunc([]string{".Waivers", ".Status.", ".Resources.Port.", ".Specification."}, func(prefix string) bool {
+			return strings.HasPrefix(name, prefix)
+		})
 		if same, ok := seen[stamp]; ok != ignored && name != ".Resources.Port.Commands.Syntax" { // which is the first to add a resource
 			t.Errorf("setting %s gives the stamp of %q", name, same)
 		}

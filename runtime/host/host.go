@@ -45,6 +45,9 @@ type Options struct {
 	// Pace is the least time from an iteration that takes clients' requests to the next.
 	// It trades latency for larger batches. The default is none.
 	Pace time.Duration
+	// MaxRun is about the longest that one node may take steps before the host does anything else.
+	// A simulator leaves it at 0, for no limit, since its runs must not depend on real time.
+	MaxRun time.Duration
 }
 
 // Config is what a host needs.

@@ -168,6 +168,7 @@ func (h *Host) run() {
 	h.began = time.Now()
 	for _, m := range h.turn {
 		m.isActive, m.inTurn = false, true
+		m.MaxRun = h.MaxRun
 		if err := m.Run(h.now); err != nil {
 			m.failed(err)
 		}

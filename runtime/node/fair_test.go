@@ -47,6 +47,20 @@ func TestNestedEithersOfABusyNodeAllRun(t *testing.T) {
 	}
 }
 
+func TestSlowStepsEndARunEarly(t *testing.T) {
+	steps := 0
+	r, _ := scripted(1, func(tx *node.Tx) bool {
+		steps++
+		time.Sleep(time.Millisecond)
+		tx.Changed(1)
+		return steps < 500
+	})
+	r.MaxRun = 10 * time.Millisecond
+	if err := r.Run(0); err != nil || steps > 64 || !r.Runnable() {
+		t.Fatalf("took %d steps, and is runnable: %t; error: %v", steps, r.Runnable(), err)
+	}
+}
+
 func TestChoicesOfATimedLoopAllRun(t *testing.T) {
 	for name, choose := range map[string]func(*node.Tx) int{
 		"with":           func(tx *node.Tx) int { return tx.Pick(4) },

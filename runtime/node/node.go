@@ -22,6 +22,9 @@ type Env interface {
 
 // Node schedules a Machine's steps, and keeps its inputs, outputs and recording.
 type Node struct {
+	// MaxRun, if not 0, is the real time after which a Run ends, so that slow steps do not hold up the host.
+	MaxRun time.Duration
+
 	tx        Tx
 	begin     mark // where the running step began
 	machine   Machine

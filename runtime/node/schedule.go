@@ -12,6 +12,8 @@ const (
 	// A Run takes at most runSteps steps, and one process or branch at most turnSteps in a row.
 	runSteps  = 1 << 14
 	turnSteps = 1 << 12
+	// A Run looks at the clock after each clockEvery steps.
+	clockEvery = 32
 	// runBytes ends a Run that has recorded or sent this much.
 	runBytes = 4 << 20
 	// chainEvery is the number of steps between records of the whole chain.
@@ -94,13 +96,14 @@ func (n *Node) Run(now time.Duration) (err error) {
 		// Processes may compete for one input, such as a timer's expiry.
 		first = tx.dice.firstBranch(len(n.processes))
 	}
+	var watch stopwatch
 	for budget := runSteps; n.awake; first = 0 {
 		n.awake = first > 0
 		for i := first; i < len(n.processes); i++ {
 			p := &n.processes[i]
 			for turn := turnSteps; !p.asleep && p.label != Done && n.try(i, p); turn-- {
 				budget--
-				if budget == 0 || len(tx.Rec)+len(tx.bodies) >= runBytes {
+				if budget == 0 || len(tx.Rec)+len(tx.bodies) >= runBytes || budget%clockEvery == 0 && watch.isPast(n.MaxRun) {
 					n.interrupt(i)
 					return nil
 				}
@@ -124,6 +127,19 @@ func (n *Node) Run(now time.Duration) (err error) {
 		}
 	}
 	return nil
+}
+
+// stopwatch starts when it is first read, so that a short Run never asks for the time.
+type stopwatch struct{ began time.Time }
+
+// isPast reports whether a limit has passed. A limit of 0 never does.
+func (s *stopwatch) isPast(limit time.Duration) bool {
+	if limit == 0 {
+		return false
+	} else if s.began.IsZero() {
+		s.began = time.Now()
+	}
+	return time.Since(s.began) > limit
 }
 
 // interrupt ends the turn of process i and of its branch, so that the next Run favours the others.

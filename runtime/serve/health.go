@@ -16,6 +16,8 @@ import (
 const (
 	// hungAfter is how long an iteration or a flush may take before the host counts as hung.
 	hungAfter = 2 * time.Second
+	// maxRun keeps a node with many slow steps from hanging its host.
+	maxRun = 20 * time.Millisecond
 	// leaderlessAfter is longer than an election takes.
 	leaderlessAfter = 2 * time.Second
 	sampleEvery     = 100 * time.Millisecond

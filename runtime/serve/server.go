@@ -203,6 +203,7 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 	if err != nil {
 		return err
 	}
+	s.config.MaxRun = maxRun
 	if s.host, err = host.New(s.config); err == nil {
 		s.followMemory()
 		s.balancer = s.newBalancer()
