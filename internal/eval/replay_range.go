@@ -72,7 +72,7 @@ func (c scope) candidates(e *ir.Expr, b ir.Binder) code {
 
 // within gives a range that has all of t's keys which keep to the limits. It reports false if that is no shorter than t.
 func (m *Machine) within(t *trie, limits []limit) (lo, hi int64, ok bool) {
-	lo, hi = t.firstKey().Int(), t.greatest-t.dropped
+	lo, hi = t.smallest-t.dropped, t.greatest-t.dropped
 	for _, l := range limits {
 		var err *Error
 		at := m.try(l.get, &err)
@@ -84,6 +84,9 @@ func (m *Machine) within(t *trie, limits []limit) (lo, hi int64, ok bool) {
 		default:
 			hi = min(hi, at.Int())
 		}
+	}
+	if lo <= hi && uint64(hi-lo) > smallFunc {
+		lo = max(lo, t.firstKey().Int())
 	}
 	if lo > hi {
 		return 1, 0, true

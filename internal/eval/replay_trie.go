@@ -18,10 +18,10 @@ type trie struct {
 	count int
 	bytes int // of the keys and values that are strings
 	texts int // how many entries have a string for both
-	// integers counts the keys that are. None of them is above greatest.
-	integers int
-	greatest int64
-	isSet    bool
+	// integers counts the keys that are. All of them are in smallest..greatest.
+	integers           int
+	smallest, greatest int64
+	isSet              bool
 	// A sequence has the keys 1..count. Its item i is held under i+dropped.
 	isSequence bool
 	dropped    int64
@@ -109,6 +109,11 @@ func (t *trie) tally(e entry, sign int) {
 	if e.key.IsInt() {
 		t.integers += sign
 		t.greatest = max(t.greatest, e.key.Int())
+		if key := e.key.Int(); sign > 0 && (key < t.smallest || t.integers == 1) {
+			t.smallest = key
+		} else if sign < 0 && key == t.smallest && key < t.greatest {
+			t.smallest++
+		}
 	}
 	if e.key.Kind() == value.KindString && e.v.Kind() == value.KindString {
 		t.texts += sign
