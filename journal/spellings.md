@@ -31,3 +31,30 @@ designs that pass a check seldom have them in one variable. One field with two k
 | The scan in Paxos's catch-up is the design's to mend. | A filter with a bound can start at the bound, since maps are ordered. The design needed no change. |
 | The first benchmark of replay was good. | It replayed nothing, in 0.0004 ns. It now counts the steps. |
 | With the edits in place, Paxos would be bound by its messages. | 46% of the CPU was the search of a million string keys. Keeping a page's keys together took a search from 5.4 to 4.1-4.8 µs on a loaded machine. Touching them first gave 2.5-2.9 against 2.4-4.1 µs, which is within the noise. |
+
+**Numbers.** All are from a 32-core machine with a load average near 100, so they are rough.
+
+`BenchmarkIdioms` gives the time of a step on a million entries over that on a thousand. Its keys come from 499 neighbours, so it does not measure cache misses.
+
+| | First run | After a trie remembered its smallest integer |
+| --- | --- | --- |
+| Node, of 26 spellings, within 3 times | 24; the others 3.9 and 3.4 | 24; the others 4.0 and 3.3 |
+| Replay | 25; a sliding window 8.2 | 26; the window 2.1, and the worst 2.5 |
+
+The node's misses took 0.2 to 5.5 µs. Each is a sequence that a spelling copies, so that it is a tree at a million entries; at a thousand it may have become an array again.
+
+Five nodes on one machine took writes to a million keys, from 16 connections with pipelines of 64. Each figure is one run, of 15 s unless it says otherwise.
+The two drafts are in `bench/drafts`. They were not changed after their first build, and have no checks.
+
+| Design | Port | Writes a second | Leader's CPU for a write, µs | Times the store's |
+| --- | --- | --- | --- | --- |
+| The store | Redis | 180,000 | 3.4 | 1 |
+| Multi-Paxos, unchanged, for 120 s | JSON | 62,000; 55,000 to 73,000 in each 10 s | 13.6 | 4.0 |
+| The same | Redis | 70,000 | 12.1 | 3.5 |
+| `raftbank` | JSON | 68,000 | 12.0 | 3.5 |
+| The same | Redis | 32,000 | 15.0 | 4.4 |
+| `chain` | JSON | 5,900 | 60 | 18 |
+| The same | Redis | 6,600 | 63 | 18 |
+
+Paxos never drops its log, and its leader reached 4.6 GB. `chain` filters its whole queue at each confirmation, which `build` reports.
+The first build of `raftbank` reported a scan that was the compiler's own, in code for an empty function. That was mended before these runs.
