@@ -58,3 +58,16 @@ The two drafts are in `bench/drafts`. They were not changed after their first bu
 
 Paxos never drops its log, and its leader reached 4.6 GB. `chain` filters its whole queue at each confirmation, which `build` reports.
 The first build of `raftbank` reported a scan that was the compiler's own, in code for an empty function. That was mended before these runs.
+
+On a quiet machine, one run of 15 s each:
+
+| Design | Port | Writes a second | Leader's CPU for a write, µs | Times the store's |
+| --- | --- | --- | --- | --- |
+| The store | Redis | 332,000 | 3.5 | 1 |
+| Multi-Paxos, unchanged | JSON | 65,000 | 12.4 | 3.6 |
+| The same | Redis | 65,000 | 12.4 | 3.6 |
+| `raftbank` | JSON | 72,000 | 13.0 | 3.8 |
+| The same | Redis | 75,000 | 11.4 | 3.3 |
+| `chain` | JSON | 6,600 | 59 | 17 |
+
+Declared commands gain little. In the last profile of Paxos's leader, searching the tree of string keys was 30% of its CPU.
