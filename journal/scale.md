@@ -109,3 +109,15 @@ The rolling restart with a timeout of 3 s had no unknown outcome on 40 machines 
 
 After the power cut of all, my script did not start `verify --serve` again on seven machines. That check gave `gaps`, named the seven, and found no bad event on the others, in 83 s.
 I started them and checked again, which is the 94 s.
+
+## Commits
+
+The figures for release 0.2.0 in [scale.md](../docs/scale.md) are of these commits.
+
+| Runs | Commit |
+| --- | --- |
+| Quiet: ten minutes, rolling restart and power cuts | `2290101` |
+| Quiet: four minutes | `0d850dc`, which has the same code |
+| Ten minutes in the node layout, with stalls; five machines | `06b65e5` |
+| Faults on 40 machines, with stalls | `a77c88e` |
+| The rest, unless marked | `ab89886`, with `verify`'s longer pulls |

@@ -198,7 +198,9 @@ func TestAPlainWalkGoesAllTheWay(t *testing.T) {
 	p, _ := unpack(t, "grid")
 	edit(t, p.Config(), "Most = 11", "Most = 1000")
 	c := Plan(p)[0]
-	c.Walks, c.Depth, c.Plain, c.Goals = 1, 600, true, nil
+	c.Walks, c.Depth = 1, 600
+	c.Plain = true
+	c.Goals = nil
 	if r := runOne(t, p, c, Options{}, explore.OK); r.Depth != c.Depth {
 		t.Errorf("the walk ended at depth %d:\n%s", r.Depth, r)
 	}

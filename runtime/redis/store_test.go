@@ -15,7 +15,10 @@ import (
 )
 
 var (
-	tBytes, tInt, tStr, tBool = &schema.Type{Kind: schema.Bytes}, &schema.Type{Kind: schema.Int}, &schema.Type{Kind: schema.Symbol}, &schema.Type{Kind: schema.Bool}
+	tBytes = &schema.Type{Kind: schema.Bytes}
+	tInt   = &schema.Type{Kind: schema.Int}
+	tStr   = &schema.Type{Kind: schema.Symbol}
+	tBool  = &schema.Type{Kind: schema.Bool}
 
 	// The store's types, which the tests of the gateway use with the store's own declarations.
 	storeSymbols = strings.Fields("ok nil int bulk array error moved get set setif incrby decrby del exists mget mset ticket")
