@@ -182,9 +182,14 @@ func (n *node) recall() {
 	}
 }
 
+// followsAnother reports whether the prior mark is of another log, so that the host's disk has been replaced.
+func (l *hostLog) followsAnother() bool {
+	return l.prior != nil && l.prior.Log != l.folder.Segments[0].Log
+}
+
 // rewind goes back from the node's mark to the beginning of its log, and notes what that no longer holds.
 func (n *node) rewind() {
-	if l := n.log; l.prior != nil && l.prior.Log != l.folder.Segments[0].Log {
+	if l := n.log; l.followsAnother() {
 		n.earlier += n.gap(true, replacedDisk).After
 	} else if l.cutBack {
 		n.gap(true, cutBack)

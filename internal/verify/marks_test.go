@@ -189,6 +189,39 @@ func TestWhatWasCheckedOutlivesItsDiskAndItsChecker(t *testing.T) {
 	})
 }
 
+// A host writes its new log's header some time before its nodes' first events.
+func TestAReplacedDiskExplainsReadsBeforeItHasAnEvent(t *testing.T) {
+	checkers(t, "wipe-before", func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result) {
+		expect(defaults, verify.Pass)
+		stopped, stop := context.WithCancel(t.Context())
+		defer stop()
+		opts := verify.Options{Follow: true, Progress: func(int64, int64) { stop() }}
+		must(verify.Run(stopped, r.open(), r.recording(), opts))
+
+		later := simulate(r.t, "wipe")
+		in := must(record.List(os.DirFS(later.DataDir(1)))).Read(0)
+		defer in.Close()
+		in.Next() // the header
+		in.Next() // its copy
+		name := record.SegmentName(1)
+		segment := make([]byte, in.Segment.Size)
+		copy(segment, must(os.ReadFile(filepath.Join(later.DataDir(1), name)))[:in.Offset()])
+		replace(r.DataDir(1), r.t.TempDir())
+		check(os.WriteFile(filepath.Join(r.DataDir(1), name), segment, 0o600))
+		change(r.witness(1), func(file []byte) []byte {
+			w := record.ReadWitness(file)
+			w.Log = in.Segment.Log
+			w.Place = in.Place
+			w.Store(file, 0)
+			w.Store(file, 1)
+			return file
+		})
+		if got := expect(defaults, verify.Gaps); !strings.Contains(got.String(), "disk was replaced") {
+			r.t.Error(got)
+		}
+	})
+}
+
 func TestFollowGoesOnAfterADiskIsReplaced(t *testing.T) {
 	for _, remote := range []bool{false, true} {
 		r, later := simulate(t, "wipe-before"), simulate(t, "wipe")

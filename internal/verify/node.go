@@ -92,7 +92,7 @@ func newNode(m *model, g *group, l *hostLog, slot int) (n *node, err error) {
 		return n, n.resume()
 	} else if l.lostTail != "" {
 		n.lost = n.gap(true, l.lostTail)
-	} else if l.blank {
+	} else if l.blank || l.followsAnother() {
 		n.lost = n.diskGap()
 	}
 	return n, nil
