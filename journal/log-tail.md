@@ -56,3 +56,24 @@ Shares of the hosts' CPU, from one profile each on a busy machine, before batche
 Hashing events twice and digesting outputs were under 0.5% each, so they do not explain the 7% that the headline lost since 0.2.0. That loss was not traced.
 Sockets are two thirds of the headline, and the peer uses the same ones. A ratio of 1.25 would need more than half of all the rest to go.
 With 4 KiB values the store used only about 5 of its 8 cores, at a p99 of 185 ms against the peer's 49. It is waiting, probably for the disk, and that was not traced either.
+
+## When the disk is the limit
+
+The audit saw elections under heavy writes on a busy disk. Each of a host's groups may have 4 MiB on its way, so 40 groups fill the 32 MiB tail. The loop
+then waits for the disk, and sends no heartbeat. The page cache had hidden this.
+
+To repeat it, a scratch build slept 10 ns for each byte that it flushed, which is a disk of 100 MB/s. Five hosts held 40 groups, and 160 connections kept 64 writes of 16 KB
+in flight each, for 8 s. The machine was busy, and each row is one run unless it says otherwise.
+
+| Host | Writes a second | Elections | Unknown outcomes | p99, s |
+| --- | --- | --- | --- | --- |
+| Takes every request at once | 4,338 | 329 | 12,150 | 10.2 |
+| Holds requests while 4 MiB are recorded for the next flush | 6,159 | 106 | 4,571 | 9.4 |
+| Also counts those that no step has taken yet | 6,275 | 91 | 3,091 | 8.5 |
+| Also loses large messages at 24 MiB | 5,093 | 0 | 10,250 | 8.5 |
+| Holds at 2 MiB, and loses at 16 | 6,540 | 0 | 0 | 2.4 |
+| **Holds at 2 MiB, and loses at 24**, two runs | 6,352; 6,375 | 0 | 0 | 2.5; 2.4 |
+
+Holding requests cannot be enough alone. A majority sets the pace, so nothing slows the traffic to the other two hosts. Losing messages keeps the
+leaders, but a follower that has lost entries is slow to get back in step, so it is the last resort.
+The price is that a host's clients get about 2 MiB for each flush, which is 20 MB/s on a disk that takes 100 ms whatever the size.

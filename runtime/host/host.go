@@ -102,13 +102,17 @@ type Host struct {
 	flushAt, nextFlush  time.Duration // when the last flush began; the next may
 	began               time.Time     // when the last steps did
 	taken               int           // requests, in the last iteration
+	backlogs            int           // ports with requests that wait for the disk
+	admitted            int64         // bytes of requests, since the last flush began or a tick found none running
+	firstPort           int           // the one whose requests are admitted first
 	stats               Stats
 }
 
 type memberPort struct {
 	port.Frontend
-	member *member
-	res    int
+	member  *member
+	res     int
+	backlog backlog
 }
 
 // New recovers a host's nodes from its disk, boots them, and opens its ports.

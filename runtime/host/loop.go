@@ -49,7 +49,7 @@ func (h *Host) pace() {
 func (h *Host) Idle() time.Duration {
 	if h.log.Behind() {
 		return timerGrain
-	} else if len(h.active) > 0 {
+	} else if len(h.active) > 0 || h.backlogs > 0 && h.room() > 0 {
 		return 0
 	}
 	next := min(h.deadline, h.nextTick, h.mesh.Deadline())
@@ -126,16 +126,7 @@ func (h *Host) gather() error {
 	} else if h.now >= h.mesh.Deadline() {
 		h.mesh.Tick()
 	}
-	h.taken = 0
-	for i := range h.ports {
-		p := &h.ports[i]
-		if requests, closed := p.Requests(); len(requests)+len(closed) > 0 {
-			p.member.Submit(p.res, requests, closed)
-			p.member.activate()
-			p.member.requests += int64(len(requests))
-			h.lastBusy, h.taken = h.now, h.taken+len(requests)
-		}
-	}
+	h.admit()
 	if h.now >= h.deadline {
 		h.deadline = node.Never
 		for _, m := range h.members {
@@ -152,6 +143,9 @@ func (h *Host) gather() error {
 func (h *Host) tick() {
 	h.log.Tick(h.now)
 	h.watchDisk()
+	if !h.log.Flushing() {
+		h.admitted = 0
+	}
 	h.mesh.Tick()
 	for _, p := range h.ports {
 		p.Tick(h.now, p.member.status)
@@ -202,6 +196,7 @@ func (h *Host) needsFlush() bool {
 }
 
 func (h *Host) flushBegun() {
+	h.admitted = 0
 	h.flushing, h.dirty = h.dirty, h.flushing[:0]
 	h.flushAt, h.flushingAt, h.nextFlush = h.now, h.dirtyAt, h.now+tune.FlushGap(len(h.flushing))
 	for _, m := range h.flushing {

@@ -79,7 +79,7 @@ func (m *member) openResources() (err error) {
 				return m.blame(err)
 			}
 			if f != nil {
-				m.kinds[res], m.frontends[res], h.ports = toPort, f, append(h.ports, memberPort{f, m, res})
+				m.kinds[res], m.frontends[res], h.ports = toPort, f, append(h.ports, memberPort{Frontend: f, member: m, res: res})
 			}
 		default:
 			if h.Supply == nil {
@@ -181,6 +181,8 @@ func (r receiver) Receive(from int, e *link.Envelope, body string) bool {
 		m.reliable.receive(e, body)
 	case kind != toLink || e.Ack:
 		return false
+	case len(body) > bulkBytes && r.log.Crowded():
+		r.stats.Overflowed++
 	case !m.Deliver(e.Resource, e.From, e.Lane, node.Message{Nonce: e.Nonce, Seq: e.Seq, Body: body}):
 		r.stats.Overflowed++
 	}

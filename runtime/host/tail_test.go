@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -152,6 +153,29 @@ func TestWhicheverFlushOfARecoveryFailsTheWitnessIsErased(t *testing.T) {
 		}
 		m.Disk.Failing = false
 		r.expect(m, record.Unknown, 5)
+	}
+}
+
+func TestRequestsWaitForASlowDiskAndTheHostDoesNot(t *testing.T) {
+	const requests = 3_000_000 // whose recording is larger than the tail
+	r, m := single(t)
+	m.Disk.Latency = 300 * time.Millisecond
+	c := r.clients[0]
+	var most int64
+	for len(c.answers) <= requests {
+		for i := 0; i < 50_000 && c.sent <= requests; i++ {
+			c.add(1 << 40)
+		}
+		if r.Run(time.Millisecond); r.Err != nil {
+			t.Fatal(r.Err)
+		}
+		most = max(most, m.Host.Stats().Log.Unflushed)
+	}
+	if spills := m.Host.Stats().Log.Spills; spills > 0 || most > 24<<20 {
+		t.Errorf("the loop waited for the disk %d times, with up to %d bytes unflushed", spills, most)
+	}
+	if !slices.IsSorted(c.answers) {
+		t.Error("the requests ran out of order")
 	}
 }
 
