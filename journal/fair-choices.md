@@ -21,3 +21,9 @@ in one go. Each visit therefore goes on from the choices of the last, and the pr
 
 A design that relied on the order of branches, which its model never promised, now sometimes takes a later one. One of the project's own test
 designs did. An idle loop over a large set records a step for each element before it sleeps.
+
+## Slow steps
+
+A run ended after 16,384 steps, however long they took. A design whose step scans 100,000 items kept its host from answering `status` for so long that `up` took 33 s, or gave up.
+A run now also ends after 20 ms. The clock is read every 32 steps, so a short run never reads it. The simulator has no such limit, since its runs must repeat.
+The test of that design went from 39 s to 5 s.

@@ -41,3 +41,7 @@ With a budget of 700 MiB, five nodes took 483,000 values of 1,000 bytes, restart
 | Replayed entries kept the reader's whole window alive | Replay copies each block. |
 | Huge pages brought back memory that Go had released | They are turned off above three quarters of Go's share. |
 | A sequence that shared its buffer with a checkpoint kept its dropped entries until the next append. A full store appends nothing, so it answered `OOM` for ever. | Such a sequence is copied once enough of its front is dropped. |
+
+**A refusal behind a `MOVED`.** The audit saw a write get `MOVED`, and a later write of its connection `outcome unknown`. That one was to be refused, so it waited with the reads,
+which a deposed leader drops first. Both answers were true, but the docs promise `MOVED`. It now waits for the writes ahead of it, and so do the reads that are
+queued behind it. The clients' model still tolerates the weaker answer, so only the audit guards this.
