@@ -68,3 +68,50 @@ That is 0.9 and 1.2. The documented figures are the repeated ones, from slower h
 `--retain 256`, 3.03–3.51M on tmpfs, 3.00–3.02M with no recording on another host, and the peer 3.46–4.44M. So it is the steps. I did not repeat that test with 4 KiB values.
 
 **What is left to try.** Steps that take and answer a whole batch of requests. That changes the port's model, the recording and the checker together, and was not begun.
+
+## The searches of release 0.2.0
+
+These were measured on the code of release 0.2.0, against a peer that has since been made faster, so their ratios do not describe today's store or peer.
+The machine was an otherwise idle one of 32 EPYC cores, and a figure is the median of three or four runs, with their range. [docs/figures.md](../docs/figures.md#against-a-hand-written-store) has the paired figures that replaced them.
+
+```sh
+cd bench && go run . --cases headline --probe 1500ms --hold 8s --rounds 4
+cd bench && go run . --cases pipelined,single,writes,hot,large --probe 1500ms --hold 6s
+```
+
+These are the highest rates held, in thousands of operations a second, with read and write p99 within a limit. The ratio is the
+smaller of the two. The aim is 2, and 3 on one group. No case reaches it, and three are below 1.
+
+| Case | instep, 20 ms | Peer, 20 ms | instep, 100 ms | Peer, 100 ms | Ratio |
+| --- | --- | --- | --- | --- | --- |
+| **120 groups, 2,000 connections, no pipelining** | 357 (295–413) | 307 (285–328) | 409 (356–437) | 360 (337–389) | **1.14** |
+| The same, all writes | 270 (258–283) | 196 (178–232) | 322 (311–336) | 267 (266–274) | 1.20 |
+| The same, with a hot key | 369 (324–384) | 288 (271–298) | 478 (428–507) | 330 (316–388) | 1.28 |
+| The same, 4 KiB values | 101 (31–103) | 44 (30–95) | 101 (58–103) | 176 (150–196) | 0.57 |
+| 120 groups, pipelined | 1,540 (0–1,640) | 1,050 (818–1,450) | 2,690 (2,390–3,240) | 5,220 (4,960–5,600) | 0.51 |
+| One group, pipelined | 1,130 (928–1,180) | 1,010 (773–1,150) | 1,260 (1,140–1,640) | 1,490 (1,240–1,820) | 0.85 |
+
+- The first row's ranges overlap. It is of commit `8cba204`, the next three are of `06b65e5`, and the last two of `9d05c7b`.
+- In the peer's slowest run on one group, the hypervisor took a core away. Without that run the ratio is 0.76.
+- On one group the I/O floor held 682 (547–703) and 1,220 (1,030–1,450). In a closed loop it gave 2,070 (1,540–2,240), and instep 1,090 (1,080–1,160).
+- A store on Dragonboat held 22 (12–28) and 70 (48–104) in the first case, on another machine.
+- At the first case's 20 ms rate, p99.9 through the hold and its checkpoints is 34 ms (25–37). When one host is killed, it is 514 ms (504–778), and the longest gap is 664 ms (595–987).
+
+Earlier code, in turn with the runs of the first table:
+
+| Case | Code | 20 ms | 100 ms |
+| --- | --- | --- | --- |
+| No pipelining | The baseline, `46ac0c5` | 152 (121–177) | 196 (178–216) |
+| 4 KiB values | Release 0.1.0 | 31 (16–35) | 54 (49–62) |
+| 120 groups, pipelined | Release 0.1.0; one run lost 2.6 cores | 698 (69–724) | 1,560 (1,410–2,370) |
+| One group | Release 0.1.0 | 531 (530–722) | 732 (631–809) |
+
+| One client, one request at a time (`--cases latency`) | instep | Peer | I/O floor |
+| --- | --- | --- | --- |
+| Read p50, µs | 225 (214–228) | 199 (192–218) | 185 (180–200) |
+| Write p50, µs | 716 (704–744) | 776 (736–816) | 605 (580–640) |
+
+## The paired runs of release 0.3.0
+
+The figures in the docs are of commit `b7aa71c`, with one start for each case. `latency` ran twice, and the docs give both. A second start of `single` was cut off by its limit of 80 s,
+which had to cover compiling both stores, and printed nothing. So its ratio of 0.87 to release 0.2.0 rests on one start, and its cause was not looked for.
