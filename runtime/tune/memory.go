@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"sync/atomic"
 )
 
@@ -65,9 +66,19 @@ func CountShared(bytes int64) {
 // Needed is the memory that the process cannot give back: what the last collection
 // found live, and what the program, Go's runtime and shared memory take beside the heap.
 func Needed() int64 {
-	needed := programBytes + uint64(shared.Load()) + metric("/gc/heap/live:bytes") + metric("/memory/classes/total:bytes")
+	added := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"}}
+	samples := added
 	for _, class := range []string{"objects", "unused", "free", "released"} {
-		needed -= metric("/memory/classes/heap/" + class + ":bytes")
+		samples = append(samples, metrics.Sample{Name: "/memory/classes/heap/" + class + ":bytes"})
+	}
+	metrics.Read(samples) // in one call, or an allocation in between would be subtracted and never added
+	needed := programBytes + uint64(shared.Load())
+	for i, sample := range samples {
+		if i < len(added) {
+			needed += sample.Value.Uint64()
+		} else {
+			needed -= sample.Value.Uint64()
+		}
 	}
 	return int64(needed)
 }
