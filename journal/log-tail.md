@@ -77,3 +77,6 @@ in flight each, for 8 s. The machine was busy, and each row is one run unless it
 Holding requests cannot be enough alone. A majority sets the pace, so nothing slows the traffic to the other two hosts. Losing messages keeps the
 leaders, but a follower that has lost entries is slow to get back in step, so it is the last resort.
 The price is that a host's clients get about 2 MiB for each flush, which is 20 MB/s on a disk that takes 100 ms whatever the size.
+
+Paired against the code before, with one start of 6 rounds, the rate was 1.03 (0.97–1.09) pipelined, 1.00 (0.90–1.11) on one group, and 0.93 (0.72–1.20) with 4 KiB values.
+The pipelined run was stopped before its keys were read back.
