@@ -121,3 +121,5 @@ The figures for release 0.2.0 in [scale.md](../docs/scale.md) are of these commi
 | Ten minutes in the node layout, with stalls; five machines | `06b65e5` |
 | Faults on 40 machines, with stalls | `a77c88e` |
 | The rest, unless marked | `ab89886`, with `verify`'s longer pulls |
+
+In [figures.md](../docs/figures.md), the figures for cores and memory, splits and the tool are of `06b65e5`. Those for faults are of `8cba204`.
