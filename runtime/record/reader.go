@@ -153,8 +153,7 @@ func (r *Reader) block() bool {
 	if !r.fill(frameSize) {
 		return false
 	}
-	size := blockSize(r.window)
-	if size == 0 || !r.fill(size) {
+	if claimed := blockSize(r.window); claimed == 0 || !r.fill(claimed) {
 		return false
 	}
 	seed := r.Segment.seed(r.Place)
@@ -165,6 +164,8 @@ func (r *Reader) block() bool {
 	if !whole || !r.parse(body) {
 		return false
 	}
+	// fill may have read the frame again, and found a block where stale bytes had claimed another size.
+	size := frameSize + len(body)
 	r.bytes, r.window = r.window[:size], r.window[size:]
 	r.Start = r.Place.Position
 	r.Place = Place{r.Start + int64(size), storedSum(r.bytes)}
