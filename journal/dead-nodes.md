@@ -18,3 +18,7 @@ of three, with one group whole but for a follower, one without a majority and on
 had not started after 15 s, since it connects to every master. With a live node named for each group that is down, all five started, and
 none had an error on the healthy group. `NODES` and `SHARDS` name a dead master instead, because that is how Redis shows slots that are down. So the maps differ
 while a group is down. A host that sees no group serving may be the one that is cut off, and leaves its slot map alone.
+
+**Good news cannot wait.** A test that kills every leader, restarts them and reads at once failed on a busy machine: go-redis 9.24 reads `SHARDS`, and returns an error
+without trying a master that is `failed`. The verdict was up to a second stale, since it took a ping to clear and a round to publish. Bad news may be late, but that is
+not true of good news. A host that gets better now tells all the others, and for half a second a new leader outweighs what was known of its group.

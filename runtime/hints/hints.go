@@ -28,8 +28,9 @@ import (
 
 // Table holds, for each group, the leader with the highest term heard of. Any thread may use it.
 type Table struct {
-	entries []atomic.Uint64 // term<<indexBits | index
-	news    chan int        // groups whose leader is on this host, to be announced
+	entries []atomic.Uint64             // term<<indexBits | index
+	news    chan int                    // groups whose leader is on this host, to be announced
+	raised  []atomic.Pointer[time.Time] // when each entry last changed
 
 	conditions atomic.Pointer[Conditions]
 }
@@ -38,7 +39,7 @@ const indexBits = 10
 
 // NewTable makes a table in which each group's first node leads, in term 0.
 func NewTable(groups int) *Table {
-	return &Table{entries: make([]atomic.Uint64, groups), news: make(chan int, groups)}
+	return &Table{entries: make([]atomic.Uint64, groups), news: make(chan int, groups), raised: make([]atomic.Pointer[time.Time], groups)}
 }
 
 // Leader is the index of the node that was last known to lead a group, and its term.
@@ -64,6 +65,7 @@ func (t *Table) raise(group int, e uint64) bool {
 			return false
 		}
 		if t.entries[group].CompareAndSwap(old, e) {
+			t.raised[group].Store(new(time.Now()))
 			return true
 		}
 	}

@@ -7,15 +7,18 @@ import (
 	"sync"
 	"time"
 
-	"instep/runtime/deploy"
 	"instep/runtime/wire"
 )
 
 // Each host pings the next on a ring, so that every host is watched, even if its whole group is dead.
 // Pings and their answers name the hosts that the sender has found unwell. The receiver takes that only
 // as a reason to ping those itself, so a host that is cut off spreads no false news when it comes back.
+//
+// Good news does not wait for a ping, because some clients do not even try a node that is reported as failed.
+// An ailing host looks at itself every recheckEvery, and tells all the others as soon as it is better.
 const (
-	pingEvery = 500 * time.Millisecond
+	pingEvery    = 500 * time.Millisecond
+	recheckEvery = 20 * time.Millisecond
 	// A host is named to others after suspectAfter pings in a row without an answer, and is Silent after silentAfter.
 	suspectAfter, silentAfter = 2, 3
 	// In one round a host pings at most maxSuspects doubtful hosts. While it has any, it also
@@ -48,6 +51,12 @@ type Ailments struct {
 
 func (a Ailments) any() bool { return a.All || len(a.Nodes) > 0 }
 
+// betterThan reports whether something that ailed the host before no longer does.
+func (a Ailments) betterThan(before Ailments) bool {
+	cured := func(old Ailment) bool { return !slices.Contains(a.Nodes, old) }
+	return !a.All && (before.All || slices.ContainsFunc(before.Nodes, cured))
+}
+
 // Conditions has the nodes that are not Well, by id. It is never changed.
 type Conditions map[int]Condition
 
@@ -57,6 +66,12 @@ func (t *Table) Conditions() Conditions {
 		return *c
 	}
 	return nil
+}
+
+// JustElected reports whether a group's leader is newer than the Conditions may be. It then has a majority, whatever they say.
+func (t *Table) JustElected(group int) bool {
+	at := t.raised[group].Load()
+	return at != nil && time.Since(*at) < pingEvery
 }
 
 // SetConditions replaces what Conditions gives.
@@ -79,28 +94,63 @@ type watched struct {
 
 func (w *watched) doubtful() bool { return w.missed > 0 || w.rumoured || w.ailments.any() }
 
-// watch runs the rounds until the Gossip is closed.
+func (w *watched) unwell() bool { return w.missed >= silentAfter || w.ailments.any() }
+
+// watch runs the rounds, and spreads this host's good news, until the Gossip is closed.
 func (g *Gossip) watch() {
+	rounds := time.NewTicker(pingEvery)
+	defer rounds.Stop()
+	last := Ailments{All: true} // the others may have found this host dead
 	for {
+		var recheck <-chan time.Time
+		if last.any() {
+			recheck = time.After(recheckEvery)
+		}
 		select {
 		case <-g.stop:
 			return
-		case <-time.After(pingEvery):
+		case <-recheck:
+		case <-rounds.C:
+			g.runRound()
 		}
-		g.table.SetConditions(g.conditions(g.cluster.Load()))
-		ping := g.seal(kindPing, g.news())
-		for _, host := range g.nextRound() {
-			g.send(host, ping)
+		own := g.own()
+		if own.betterThan(last) {
+			g.update(g.self, own)
+			news := g.seal(kindPong, g.news())
+			for host := range g.hosts {
+				g.send(host, news)
+			}
 		}
+		last = own
 	}
 }
 
-func (g *Gossip) conditions(c *deploy.Cluster) Conditions {
+func (g *Gossip) runRound() {
 	own := g.own()
 	g.mu.Lock()
-	defer g.mu.Unlock()
 	g.hosts[g.self].ailments = own
-	if !slices.ContainsFunc(g.hosts, func(h watched) bool { return h.doubtful() }) {
+	g.table.SetConditions(g.conditions())
+	g.mu.Unlock()
+	ping := g.seal(kindPing, g.news())
+	for _, host := range g.nextRound() {
+		g.send(host, ping)
+	}
+}
+
+// update takes what a host says of itself. If it was unwell, that shows in the conditions at once.
+func (g *Gossip) update(host int, said Ailments) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	wasUnwell := g.hosts[host].unwell()
+	g.hosts[host] = watched{ailments: said}
+	if wasUnwell {
+		g.table.SetConditions(g.conditions())
+	}
+}
+
+// conditions must be called with the mutex held.
+func (g *Gossip) conditions() Conditions {
+	if !slices.ContainsFunc(g.hosts, func(h watched) bool { return h.unwell() }) {
 		return nil
 	}
 	found := Conditions{}
@@ -109,7 +159,7 @@ func (g *Gossip) conditions(c *deploy.Cluster) Conditions {
 			found[a.Node] = a.Condition
 		}
 	}
-	for _, n := range c.Nodes {
+	for _, n := range g.cluster.Load().Nodes {
 		if h := &g.hosts[n.Host]; h.missed >= silentAfter {
 			found[n.ID] = Silent
 		} else if h.ailments.All {
@@ -174,14 +224,14 @@ func (g *Gossip) receiveNews(from int, r *wire.Reader) {
 	for range r.Count() {
 		said.Nodes = append(said.Nodes, Ailment{Node: int(r.Uint()), Condition: Condition(r.Byte())})
 	}
+	g.update(from, said)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for r.Rest() != "" && !r.Bad() {
-		if host := r.Uint(); host < uint64(len(g.hosts)) && int(host) != g.self {
+		if host := r.Uint(); host < uint64(len(g.hosts)) && int(host) != g.self && int(host) != from {
 			g.hosts[host].rumoured = true
 		}
 	}
-	g.hosts[from] = watched{ailments: said}
 }
 
 // answer replies to a ping at the address that it came from, so that no name has to be looked up.

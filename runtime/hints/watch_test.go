@@ -77,3 +77,31 @@ func TestARoundIsBoundedAndAHealthyOneIsOnePing(t *testing.T) {
 		}
 	}
 }
+
+func TestGoodNewsCountsBeforeTheNextRound(t *testing.T) {
+	c := cluster(t)
+	g := &Gossip{table: NewTable(c.Groups), watcher: watcher{hosts: make([]watched, len(c.Hosts))}}
+	g.cluster.Store(c)
+	g.hosts[1].missed = silentAfter
+	g.update(1, Ailments{All: true})
+	if got := g.table.Conditions()[c.NodesOn(1)[0].ID]; got != Failed {
+		t.Errorf("a node of a starting host has condition %d", got)
+	}
+	g.update(1, Ailments{})
+	if got := g.table.Conditions(); got != nil {
+		t.Errorf("after its start: %v", got)
+	}
+}
+
+func TestOnlyACureIsGoodNews(t *testing.T) {
+	well, hung := Ailments{}, Ailments{All: true}
+	one, two := Ailments{Nodes: []Ailment{{1, Leaderless}}}, Ailments{Nodes: []Ailment{{1, Leaderless}, {2, Failed}}}
+	for _, c := range []struct {
+		before, now Ailments
+		better      bool
+	}{{hung, well, true}, {hung, two, true}, {two, one, true}, {one, two, false}, {one, one, false}, {one, hung, false}, {well, well, false}} {
+		if c.now.betterThan(c.before) != c.better {
+			t.Errorf("%+v", c)
+		}
+	}
+}

@@ -10,11 +10,18 @@ type outage struct {
 
 func (r *Router) outage() outage { return outage{r, r.hints.Conditions()} }
 
-func (o outage) dead(node int) bool { return o.conditions[node] >= hints.Failed }
+func (o outage) dead(node int) bool {
+	if o.conditions[node] < hints.Failed {
+		return false
+	}
+	n := &o.router.cluster.Nodes[node]
+	leader, _ := o.router.hints.Leader(n.Group)
+	return leader != n.Index || !o.router.hints.JustElected(n.Group)
+}
 
 // down reports whether a group lacks a majority of nodes that run and have a leader.
 func (o outage) down(group int) bool {
-	if len(o.conditions) == 0 {
+	if len(o.conditions) == 0 || o.router.hints.JustElected(group) {
 		return false
 	}
 	well := 0
