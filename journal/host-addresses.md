@@ -56,3 +56,10 @@ Declared commands and lanes together, against the commit before them, gave 0.96 
 Those cases use the nodes' addresses, and gain nothing. A connection's only lane was then moved inside it, to save three cache lines for each request.
 
 Not measured: that change, and holding a connection's ready replies until half of those that it is owed have come, which would trade latency for fewer writes.
+
+## Holds that added up
+
+The audit once saw replies take 2.1 s under a storm of faults. They came in three bursts of 64, which gave the cause away: a new connection is read only
+as far as 8 MiB of replies of 128 KiB each, until it has seen real ones, and redirects did not count as real ones. So held redirects kept the connection paused,
+a paused connection never counted as silent, and each 64 commands began a hold of their own. The first guess, a timeout that is extended while the node answers others, was wrong.
+Now only requests that a node has yet to answer are expected to bring large replies.

@@ -42,6 +42,7 @@ type conn struct {
 	ring      []entry // the requests from first on; a power of two long
 	first     uint32
 	owed      int
+	awaited   int // those of them that a node has yet to answer
 	pending   int // the sizes of the entries
 	stashed   int // the lengths of their texts
 	partial   int // bytes of an incomplete request
@@ -219,6 +220,7 @@ func (c *conn) submit(l *lane, q *request) {
 	e.state = waiting
 	e.size = int32(size)
 	c.pending += size
+	c.awaited++
 	g.pending += size
 	g.owed++
 	if q.form.writes {
@@ -232,7 +234,7 @@ func (c *conn) unread() int { return c.stashed + c.stream.Queued() }
 
 // full reports whether the connection should not be read for now.
 func (c *conn) full() bool {
-	expected := c.pending + c.owed*c.replySize
+	expected := c.pending + c.awaited*c.replySize
 	if c.owed >= maxOwed || expected >= maxInFlight {
 		return true
 	}

@@ -250,3 +250,20 @@ func TestLeadsComeAndGoUnderABusyConnection(t *testing.T) {
 		}
 	})
 }
+
+// Each part of a long pipeline must not begin a wait of its own, as it would if held redirects kept the connection from being read.
+func TestTheHoldsOfALongPipelineDoNotAddUp(t *testing.T) {
+	const commands = 500
+	h := newHostRig()
+	h.lead(0, false)
+	h.nodes[0].status.Leader = 0
+	h.send(strings.Repeat("incrby b 1\n", commands))
+	for h.now < electionHold/2 {
+		if h.pass(20*time.Millisecond, 0); !h.paused && len(h.in) > 0 {
+			h.send("")
+		}
+	}
+	h.lead(0, true)
+	h.pass(2*drainQuiet, 0)
+	h.expect(t, strings.Repeat(movedFromB+thisHost+"\r\n", commands))
+}

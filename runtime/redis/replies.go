@@ -44,6 +44,7 @@ func (c *conn) entry(place uint32) *entry { return &c.ring[int(place)&(len(c.rin
 func (e *entry) leaveNode(next state) {
 	g := e.lane.g
 	e.state = next
+	e.lane.conn.awaited--
 	g.pending -= int(e.size)
 	g.owed--
 	if e.form.writes {
@@ -168,6 +169,7 @@ func (c *conn) writeUnanswered(e *entry) bool {
 		}
 		g.abandoned.add(1, int(e.size))
 		r.stats.Timeouts++
+		c.replySize -= c.replySize / 16
 		// If the node runs nothing that follows a redirect, that outcome is known without its answer.
 		if l.barredAt == 0 || l.first < l.barredAt {
 			e.leaveNode(answered)
