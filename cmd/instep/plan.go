@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"strings"
 
 	"instep/internal/cluster"
 	"instep/runtime/deploy"
@@ -31,7 +32,12 @@ func (c *planCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return out.clusterError(err)
 	}
-	return out.Result(notice{"planned", fmt.Sprintf("%d groups of %d in %d processes. The clients' password is in cluster.toml.\n"+
+	warning := ""
+	if zones := f.FatalZones(); len(zones) > 0 {
+		warning = fmt.Sprintf("Some groups have half their nodes in one zone, and stop without it: %s. More zones, or an odd number of replicas, can prevent that.\n",
+			strings.Join(zones, ", "))
+	}
+	return out.Result(notice{"planned", fmt.Sprintf("%d groups of %d in %d processes. The clients' password is in cluster.toml.\n%s"+
 		"Copy %s to each machine, and run there, with --found only at the cluster's very first start:\n  bin/node run --dir . --machine NAME --found",
-		f.Groups, f.Replicas, len(f.Hosts), f.Dir)})
+		f.Groups, f.Replicas, len(f.Hosts), warning, f.Dir)})
 }

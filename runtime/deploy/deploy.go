@@ -62,6 +62,7 @@ type Cluster struct {
 type Host struct {
 	ID      int    `toml:"id"`
 	Machine string `toml:"machine,omitempty"` // empty in a cluster on one machine
+	Zone    string `toml:"zone,omitempty"`    // its machine's, if the plan named zones
 	Peer    string `toml:"peer"`              // links by TCP, leader hints by UDP
 	Admin   string `toml:"admin"`
 	// Client is its first port for clients, which serves all its groups. It is empty if clients use only the nodes' ports.

@@ -31,6 +31,7 @@ type Machine struct {
 	Name    string `toml:"name"`
 	Address string `toml:"address"` // an IP address or a host name
 	Port    int    `toml:"port"`    // its first port, if not the plan's
+	Zone    string `toml:"zone"`    // machines of one zone can fail together
 }
 
 // Plan is what a cluster is made from.
@@ -105,14 +106,18 @@ type seat struct{ machine, process int }
 // Place makes a new cluster. Groups lie on a ring of machines (or of hosts, on
 // one machine), each on neighbours, with their first nodes evenly spaced and in the middle.
 // So leaders are spread, and a host follows the same few peers that it leads.
+// If the machines have zones, no zone gets a majority of a group.
 func Place(p Plan) (*Cluster, error) {
 	if err := p.validate(); err != nil {
+		return nil, err
+	}
+	seats, err := p.seats()
+	if err != nil {
 		return nil, err
 	}
 	c := &Cluster{Version: Version, ID: strings.ToLower(rand.Text()[:16]), Revision: 1, Secret: rand.Text(),
 		Password: p.Password, Layout: p.Layout, Groups: p.Groups, Replicas: p.Replicas, Ports: p.Ports, RetainMiB: p.RetainMiB,
 		MemoryMiB: p.MemoryMiB, DiskMiB: p.DiskMiB}
-	var err error
 	if c.TLS, err = newTLS(c.ID, p.TLS); err != nil {
 		return nil, err
 	}
@@ -125,10 +130,6 @@ func Place(p Plan) (*Cluster, error) {
 		used[m] += ports
 		return joinAddr(machines[m].Address, cmp.Or(machines[m].Port, p.Port)+used[m]-ports)
 	}
-	seats := make([]seat, p.Groups*p.Replicas)
-	for id := range seats {
-		seats[id] = p.seat(id)
-	}
 	order := func(a, b seat) int { return cmp.Or(a.machine-b.machine, a.process-b.process) }
 	hosts := slices.Compact(slices.SortedFunc(slices.Values(seats), order))
 	for id, s := range seats {
@@ -137,7 +138,7 @@ func Place(p Plan) (*Cluster, error) {
 			Client: take(s.machine, max(p.Ports, 1))})
 	}
 	for id, s := range hosts {
-		c.Hosts = append(c.Hosts, Host{ID: id, Machine: machines[s.machine].Name, Generation: 1,
+		c.Hosts = append(c.Hosts, Host{ID: id, Machine: machines[s.machine].Name, Zone: machines[s.machine].Zone, Generation: 1,
 			Peer: take(s.machine, 1), Admin: take(s.machine, 1), Data: fmt.Sprintf("host-%d", id)})
 	}
 	held := make([]int, len(hosts))
@@ -152,20 +153,36 @@ func Place(p Plan) (*Cluster, error) {
 	return c, c.validate()
 }
 
-func (p Plan) seat(id int) seat {
-	group, index := id/p.Replicas, id%p.Replicas
-	side := (index + 1) / 2 * (2*(index%2) - 1) // 0, 1, -1, 2, -2...
-	onRing := func(size int) int { return (group*size/p.Groups + side + size) % size }
-	s := seat{process: id}
-	if len(p.Machines) > 0 {
-		s.machine = onRing(len(p.Machines))
+// seats places the nodes, by id.
+func (p Plan) seats() ([]seat, error) {
+	limit, err := p.zoneLimit()
+	if err != nil {
+		return nil, err
 	}
-	if p.Layout == HostLayout && len(p.Machines) > 0 {
-		s.process = group % p.Hosts
-	} else if p.Layout == HostLayout {
-		s.process = onRing(p.Hosts)
+	ring := p.ring()
+	var seats []seat
+	for group := range p.Groups {
+		machines := make([]int, p.Replicas)
+		if len(ring) > 0 {
+			machines = p.machinesOf(group, ring, limit)
+		}
+		for index, machine := range machines {
+			s := seat{machine: machine, process: len(seats)}
+			if p.Layout == HostLayout && len(ring) > 0 {
+				s.process = group % p.Hosts
+			} else if p.Layout == HostLayout {
+				s.process = p.onRing(group, index, p.Hosts)
+			}
+			seats = append(seats, s)
+		}
 	}
-	return s
+	return seats, nil
+}
+
+// onRing is a place on a ring of some size. Step 0 is that of the group's first node, and later steps go outwards from it.
+func (p Plan) onRing(group, step, size int) int {
+	side := (step + 1) / 2 * (2*(step%2) - 1) // 0, 1, -1, 2, -2...
+	return (group*size/p.Groups + side + size) % size
 }
 
 func (p Plan) validate() error {
@@ -194,5 +211,5 @@ func (p Plan) validate() error {
 			return fmt.Errorf("machines %s and %s are both at %s", p.Machines[j].Name, m.Name, m.Address)
 		}
 	}
-	return nil
+	return p.validateZoneNames()
 }
