@@ -32,12 +32,15 @@ type loadCmd struct {
 	Batch       time.Duration `placeholder:"TIME" help:"In an open loop, gather requests for this long before sending them."`
 	Writes      float64       `default:"0.21" help:"The share of requests that are writes."`
 	Hot         float64       `placeholder:"SHARE" help:"The share of writes that go to one key, besides its share by popularity."`
+	Increments  float64       `placeholder:"SHARE" help:"The share of writes that are INCRs of a counter that goes with the key."`
+	Burst       float64       `placeholder:"N" help:"With --rate, send N times as much for one second in every five."`
 	Keys        int           `default:"400000" help:"The number of keys. They are named account:000000000000 and up, and are overwritten."`
 	Skew        float64       `default:"0.99" help:"The Zipf exponent of the keys' popularity; 0 is uniform."`
 	ValueSize   int           `default:"100" help:"Bytes in a value."`
 	Preload     bool          `help:"Write every key once first."`
 	ReadBack    bool          `default:"true" negatable:"" help:"Read every written key at the end."`
 	Seed        uint64        `placeholder:"N" help:"The seed of the requests (default: a fresh one)."`
+	Detail      bool          `help:"With --json, give each second's histograms, and each gap from 15 ms."`
 
 	Threads  int           `placeholder:"N" help:"Threads (default: half of the cores)."`
 	Spin     bool          `help:"Never let a thread sleep."`
@@ -111,7 +114,7 @@ func (c *loadCmd) offer(ctx context.Context, out *Output) (*load.Report, error) 
 		out.Progress("wrote %d keys in %.1f s", report.Ops, report.Seconds)
 	}
 	report, err := g.Run(ctx, load.Shape{Rate: c.Rate, Writes: c.Writes, Hot: c.Hot, Connections: c.Connections, Pipeline: c.Pipeline,
-		Batch: c.Batch, Warm: c.Warm, Duration: c.Duration, Seed: freshSeed(c.Seed)})
+		Increments: c.Increments, Burst: c.Burst, Detail: c.Detail, Batch: c.Batch, Warm: c.Warm, Duration: c.Duration, Seed: freshSeed(c.Seed)})
 	if err == nil && c.ReadBack && ctx.Err() == nil {
 		err = g.ReadBack(ctx, report)
 	}
@@ -120,8 +123,8 @@ func (c *loadCmd) offer(ctx context.Context, out *Output) (*load.Report, error) 
 
 // offerDescribed loads a design other than the store.
 func (c *loadCmd) offerDescribed(ctx context.Context, out *Output, target *live.Target) error {
-	if c.Preload || c.Hot != 0 || c.Machines != 1 || c.Batch != 0 {
-		return errors.New("--preload, --hot, --batch and --machines are only for a design with the store's GET and SET")
+	if c.Preload || c.Hot != 0 || c.Machines != 1 || c.Batch != 0 || c.Increments != 0 || c.Burst != 0 || c.Detail {
+		return errors.New("--preload, --hot, --increments, --burst, --batch, --detail and --machines are only for a design with the store's GET and SET")
 	} else if c.Duration <= 0 || c.Timeout <= 0 || min(c.Connections, c.Pipeline, c.Keys) < 1 || !(c.Rate >= 0) || c.Warm < 0 {
 		return errors.New("the duration, the timeout, and the numbers of connections, requests in a pipeline and keys must be positive")
 	}

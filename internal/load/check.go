@@ -51,13 +51,15 @@ type checker struct {
 	writer uint32
 	filler []byte
 	floors []atomic.Int64
+	counts func() []atomic.Int64 // by key; made when the first increment is sent
 
 	mu       sync.Mutex
 	doubtful map[write]struct{} // writes of unknown outcome; any write may be one once it is full
 }
 
 func newChecker(space keyspace, keys int) *checker {
-	return &checker{keyspace: space, writer: rand.Uint32(), filler: filler(), floors: make([]atomic.Int64, keys), doubtful: map[write]struct{}{}}
+	return &checker{keyspace: space, writer: rand.Uint32(), filler: filler(), floors: make([]atomic.Int64, keys), doubtful: map[write]struct{}{},
+		counts: sync.OnceValue(func() []atomic.Int64 { return make([]atomic.Int64, keys) })}
 }
 
 func (c *checker) fill(w write, size int) []byte {
@@ -77,9 +79,13 @@ func (c *checker) floor(key uint32) time.Duration { return time.Duration(c.floor
 
 // acknowledged notes that key was set by a write sent when all those stamped before settled had been answered.
 func (c *checker) acknowledged(key uint32, settled time.Duration) {
-	floor := &c.floors[key]
-	for old := floor.Load(); old < int64(settled) && !floor.CompareAndSwap(old, int64(settled)); {
-		old = floor.Load()
+	raise(&c.floors[key], int64(settled))
+}
+
+// raise makes x at least least.
+func raise(x *atomic.Int64, least int64) {
+	for old := x.Load(); old < least && !x.CompareAndSwap(old, least); {
+		old = x.Load()
 	}
 }
 

@@ -59,6 +59,10 @@ func (c *conn) appendRequest(b []byte, o op) []byte {
 	if o.kind == opRead {
 		o.floor = l.checker.floor(o.key)
 		b = l.checker.appendKey(append(b, "*2\r\n$3\r\nGET\r\n$20\r\n"...), o.key)
+	} else if o.adds {
+		o.count = l.checker.count(o.key)
+		b = strconv.AppendInt(append(b, "*2\r\n$4\r\nINCR\r\n$"...), int64(counterSize), 10)
+		b = l.checker.appendCounter(append(b, "\r\n"...), o.key)
 	} else {
 		o.floor = l.groupSettled
 		b = l.checker.appendKey(append(b, "*3\r\n$3\r\nSET\r\n$20\r\n"...), o.key)
@@ -104,7 +108,9 @@ func (c *conn) reply(o op, kind byte, body []byte) {
 	case kind == '-':
 		c.refused(o, string(body))
 		return
-	case o.kind == opWrite && kind == '+':
+	case o.adds && kind == ':':
+		err = l.checker.judgeIncrement(o.key, o.count, body)
+	case o.kind == opWrite && !o.adds && kind == '+':
 		l.checker.acknowledged(o.key, o.floor)
 	case o.kind == opRead && kind == '$':
 		err = l.checker.judge(o.key, o.floor, body, l.shared)
@@ -178,7 +184,7 @@ func (c *conn) close() {
 	}
 }
 
-// parseReply reads one status, error or bulk string of n bytes, or none if n is 0.
+// parseReply reads one status, error, integer or bulk string of n bytes, or none if n is 0.
 // A null has a nil body, and anything malformed has kind 0.
 func parseReply(p []byte) (kind byte, body []byte, n int) {
 	end := bytes.IndexByte(p, '\n')

@@ -17,20 +17,21 @@ import (
 type fake struct {
 	addrs [2][2]string
 
-	mu     sync.Mutex
-	data   map[string]string
-	leader [2]int
-	dead   [2][2]bool // it hangs up
-	silent [2][2]bool
-	reads  map[string]int
-	sets   int
+	mu       sync.Mutex
+	data     map[string]string
+	leader   [2]int
+	dead     [2][2]bool // it hangs up
+	silent   [2][2]bool
+	reads    map[string]int
+	sets     int
+	counters map[string]int64
 	// get and set, if not nil, replace the honest commands.
 	get func(key string) (string, bool)
 	set func(key, value string) (reply string)
 }
 
 func newFake(t *testing.T) *fake {
-	f := &fake{data: map[string]string{}, reads: map[string]int{}}
+	f := &fake{data: map[string]string{}, reads: map[string]int{}, counters: map[string]int64{}}
 	var listeners []net.Listener
 	for i := range 4 {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
@@ -100,13 +101,17 @@ func (f *fake) answer(group, node int, args []string) (reply string, alive bool)
 			}
 		}
 		return reply, true
-	case command != "GET" && command != "SET":
+	case command != "GET" && command != "SET" && command != "INCR":
 		return "-ERR unknown command\r\n", true
 	}
 	key := args[1]
 	slot := redis.Slot([]byte(key))
 	if g := slot * 2 / deploy.Slots; g != group || node != f.leader[g] {
 		return fmt.Sprintf("-MOVED %d %s\r\n", slot, f.addrs[g][f.leader[g]]), true
+	}
+	if command == "INCR" {
+		f.counters[key]++
+		return fmt.Sprintf(":%d\r\n", f.counters[key]), true
 	}
 	if command == "SET" {
 		if f.sets++; f.set != nil {

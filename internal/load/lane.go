@@ -44,7 +44,11 @@ type lane struct {
 // advance moves to the next arrival.
 func (l *lane) advance() {
 	if l.rate > 0 {
-		l.due = min(l.due+l.rand.ExpFloat64()*float64(time.Second)/l.rate, float64(2*forever))
+		rate := l.rate
+		if l.Burst != 0 {
+			rate *= l.rateFactor(l.epoch.Add(time.Duration(l.due)))
+		}
+		l.due = min(l.due+l.rand.ExpFloat64()*float64(time.Second)/rate, float64(2*forever))
 	}
 }
 
@@ -125,7 +129,12 @@ func (l *lane) finished(o *op, now time.Duration, served bool) {
 // waited notes that requests of one kind went unserved until now.
 func (l *lane) waited(kind opKind, now time.Duration) {
 	since := max(l.waiting[kind], l.from)
-	if l.gap = max(l.gap, now-since); now-since >= MinOutage && len(l.outages) < maxOutages {
+	l.gap = max(l.gap, now-since)
+	least := MinOutage
+	if l.Detail {
+		least = minDetailedOutage
+	}
+	if now-since >= least && len(l.outages) < maxOutages {
 		l.outages = append(l.outages, Outage{Group: l.index, From: l.epoch.Add(since), Ms: millis(now - since)})
 	}
 }

@@ -1,4 +1,4 @@
-// Package load drives a Redis Cluster with GET and SET over real sockets, and
+// Package load drives a Redis Cluster with GET, SET and INCR over real sockets, and
 // checks every answer.
 //
 // Each node has its own address, so each group gets connections in proportion
@@ -64,6 +64,8 @@ type Shape struct {
 	Rate        float64 // requests a second in an open loop; 0 is a closed loop
 	Writes      float64 // the share of requests that are writes
 	Hot         float64 // the share of writes that go to one key, besides its share by popularity
+	Increments  float64 // the share of writes that increment a counter, in place of setting a value
+	Burst       float64 // if not 0, an open loop has this many times its rate for one second in every five
 	Connections int
 	Pipeline    int           // the most requests in flight on a connection
 	Batch       time.Duration // the least time between a lane's sends, in an open loop
@@ -72,6 +74,8 @@ type Shape struct {
 	// MaxLag, if not 0, ends an open loop once a request is sent that much too late.
 	MaxLag time.Duration
 	Seed   uint64
+	// Detail keeps the latencies of each second in the report, and lists shorter gaps.
+	Detail bool
 }
 
 // Generator runs loads on one cluster, one at a time. It remembers what it
@@ -153,8 +157,10 @@ func (g *Generator) now() time.Duration { return time.Since(g.epoch) }
 // Run offers one load. If ctx ends first, the report covers the time until then.
 func (g *Generator) Run(ctx context.Context, s Shape) (*Report, error) {
 	switch {
-	case !(s.Writes >= 0 && s.Writes <= 1 && s.Hot >= 0 && s.Hot <= 1):
-		return nil, errors.New("the shares of writes and of the hot key must be from 0 to 1")
+	case !(s.Writes >= 0 && s.Writes <= 1 && s.Hot >= 0 && s.Hot <= 1 && s.Increments >= 0 && s.Increments <= 1):
+		return nil, errors.New("the shares of writes, of increments and of the hot key must be from 0 to 1")
+	case s.Burst != 0 && !(s.Burst >= 1 && s.Burst <= 1000 && s.Rate > 0):
+		return nil, errors.New("a burst needs a rate, and must be from 1 to 1000 times that")
 	case s.Connections < 1 || s.Pipeline < 1 || s.Duration <= 0:
 		return nil, errors.New("the number of connections, the pipeline's depth and the duration must be positive")
 	case !(s.Rate >= 0 && s.Rate <= 1e9) || s.Warm < 0:
@@ -175,7 +181,7 @@ func (g *Generator) Run(ctx context.Context, s Shape) (*Report, error) {
 		gr.shared = gr.shared || mine[l.index] < conns[l.index]
 		l.shared = g.Shared || gr.shared
 		l.rate = s.Rate * share * float64(l.want) / float64(conns[l.index])
-		m := &mix{sampler: gr.sampler(), hot: 1 - gr.share*(1-hot)/share}
+		m := &mix{sampler: gr.sampler(), hot: 1 - gr.share*(1-hot)/share, adds: s.Increments}
 		if hot < 1 {
 			m.writes = (s.Writes - hot) / (1 - hot)
 		}

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -11,6 +12,8 @@ const (
 	ReportVersion = 1
 	// MinOutage is the shortest gap that is listed as an Outage.
 	MinOutage = 200 * time.Millisecond
+	// minDetailedOutage takes its place in a detailed report.
+	minDetailedOutage = 15 * time.Millisecond
 
 	maxExamples = 10
 	maxOutages  = 10000 // of one lane
@@ -37,7 +40,7 @@ type Report struct {
 	Series  []Second  `json:"series"`
 }
 
-// Outage is a gap of at least 200 ms, as one thread's reads or writes saw it.
+// Outage is a gap of at least MinOutage, as one thread's reads or writes saw it.
 type Outage struct {
 	Group int       `json:"group"`
 	From  time.Time `json:"from"`
@@ -69,6 +72,22 @@ type Second struct {
 	Ops      int64   `json:"ops"`
 	ReadP99  float64 `json:"read_p99_ms"`
 	WriteP99 float64 `json:"write_p99_ms"`
+	// Reads and Writes are only in a detailed report.
+	Reads  *Histogram `json:"reads,omitempty"`
+	Writes *Histogram `json:"writes,omitempty"`
+}
+
+// add takes in another machine's part of the same second.
+func (s *Second) add(o Second) {
+	s.Ops += o.Ops
+	s.ReadP99 = max(s.ReadP99, o.ReadP99)
+	s.WriteP99 = max(s.WriteP99, o.WriteP99)
+	if o.Reads != nil && o.Writes != nil {
+		s.Reads = cmp.Or(s.Reads, new(Histogram))
+		s.Writes = cmp.Or(s.Writes, new(Histogram))
+		s.Reads.Merge(o.Reads)
+		s.Writes.Merge(o.Writes)
+	}
 }
 
 func millis(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }
@@ -143,8 +162,7 @@ func (r *Report) Merge(o *Report) error {
 	late := int(o.Start.Sub(r.Start).Round(time.Second) / time.Second)
 	for i, s := range o.Series {
 		if i += late; i >= 0 && i < len(r.Series) {
-			t := &r.Series[i]
-			*t = Second{t.Ops + s.Ops, max(t.ReadP99, s.ReadP99), max(t.WriteP99, s.WriteP99)}
+			r.Series[i].add(s)
 		}
 	}
 	r.Summarize()

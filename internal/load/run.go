@@ -72,7 +72,7 @@ func (r *run) layOut(conns []int, prepare func(*lane)) {
 				prepare(l)
 				t.lanes, r.lanes[index] = append(t.lanes, l), append(r.lanes[index], l)
 				r.report.Connections += want
-				r.report.Offered += l.rate
+				r.report.Offered += l.rate * r.meanRateFactor()
 			}
 		}
 		if len(t.lanes) > 0 {
@@ -106,7 +106,13 @@ func (r *run) run(ctx context.Context) (*Report, error) {
 	}
 	report.Seconds = max(time.Duration(r.to.Load())-r.from, 0).Seconds()
 	for _, h := range r.seconds {
-		report.Series = append(report.Series, Second{h[opRead].Count() + h[opWrite].Count(), millis(h[opRead].Quantile(.99)), millis(h[opWrite].Quantile(.99))})
+		reads, writes := &h[opRead], &h[opWrite]
+		second := Second{Ops: reads.Count() + writes.Count(), ReadP99: millis(reads.Quantile(.99)), WriteP99: millis(writes.Quantile(.99))}
+		if r.Detail {
+			second.Reads = reads
+			second.Writes = writes
+		}
+		report.Series = append(report.Series, second)
 	}
 	report.Summarize()
 	return report, errors.Join(errs...)

@@ -15,11 +15,14 @@ const (
 // op is one request, through all its attempts.
 type op struct {
 	kind opKind
+	adds bool // it is a write that increments the key's counter
 	key  uint32
 	due  time.Duration
 	sent time.Duration // the last attempt, and so a write's stamp
 	// floor is, for a read, its key's floor when it was sent; for a write, what that floor becomes.
 	floor time.Duration
+	// count is, for an increment, the highest value that its counter was known to have when it was sent.
+	count int64
 }
 
 // source yields a lane's requests, until it has no more.
@@ -32,16 +35,18 @@ type mix struct {
 	sampler sampler
 	hot     float64 // the share that are writes to key 0
 	writes  float64 // the share of the others that are writes
+	adds    float64 // the share of writes that are increments
 }
 
 func (m *mix) next(r *rand.Rand) (op, bool) {
 	u := r.Float64()
-	if u < m.hot {
-		return op{kind: opWrite}, true
+	var o op
+	if u >= m.hot {
+		o.key = m.sampler.draw(r)
 	}
-	o := op{key: m.sampler.draw(r)}
 	if u < m.hot+(1-m.hot)*m.writes {
 		o.kind = opWrite
+		o.adds = m.adds > 0 && r.Float64() < m.adds
 	}
 	return o, true
 }
