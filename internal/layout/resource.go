@@ -86,6 +86,10 @@ func (b *builder) findResource(v *ir.Var, views []*ir.View) {
 			settings.Protocol = channel.Reply
 		}
 	}
+	if kind == KindDetector && slices.ContainsFunc(views, func(v *ir.View) bool { return !v.Standard }) {
+		// The design's own macro may allow no false suspicion, so a closed connection must not count.
+		settings.Period = cmp.Or(settings.Period, "1s")
+	}
 	b.Resources = append(b.Resources, &Resource{Var: v, Kind: behind, Index: len(b.Resources), Settings: settings})
 }
 

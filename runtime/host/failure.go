@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"slices"
 
-	"instep/runtime/link"
 	"instep/runtime/node"
 	"instep/runtime/record"
 	"instep/runtime/wire"
@@ -43,39 +42,9 @@ func (m *member) close() {
 			f.Shutdown()
 		}
 	}
-	for to := range m.hosts {
-		m.tellStopped(to)
-	}
-	h.mesh.Flush()
+	h.takeVitals()
 	if h.Failed != nil {
 		h.Failed(m.place, m.blame(m.Failure()))
-	}
-}
-
-// noticeResource is the resource of an envelope which says that its sender has stopped. It follows the design's.
-func (m *member) noticeResource() int { return len(m.kinds) }
-
-// tellStopped tells a node of the group. Its failure detectors could not know, since this host still answers.
-func (m *member) tellStopped(to int) {
-	h := m.host
-	notice := &link.Envelope{Group: m.place.Group, From: m.place.Index, To: to, Resource: m.noticeResource()}
-	if m.hosts[to] == h.Host {
-		receiver{h}.Receive(h.Host, notice, "")
-	} else {
-		h.mesh.Send(m.hosts[to], notice, nil, false)
-	}
-}
-
-// renewNotices follows a new connection to a host, which may have restarted. Each end repeats which of its nodes are stopped.
-func (m *member) renewNotices(host int) {
-	for index, on := range m.hosts {
-		if on != host {
-			continue
-		}
-		m.stoppedPeers[index] = false
-		if m.closed {
-			m.tellStopped(index)
-		}
 	}
 }
 

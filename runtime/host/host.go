@@ -106,6 +106,9 @@ type Host struct {
 	admitted            int64         // bytes of requests, since the last flush began or a tick found none running
 	firstPort           int           // the one whose requests are admitted first
 	stats               Stats
+
+	vitals    link.Vitals
+	flushTime time.Duration // smoothed
 }
 
 type memberPort struct {

@@ -146,6 +146,7 @@ func (h *Host) tick() {
 	if !h.log.Flushing() {
 		h.admitted = 0
 	}
+	h.takeVitals()
 	h.mesh.Tick()
 	for _, p := range h.ports {
 		p.Tick(h.now, p.member.status)
@@ -208,7 +209,7 @@ func (h *Host) flushBegun() {
 
 // flushDone tells the witness and the nodes. The next block stores the one before it releases the others' outputs.
 func (h *Host) flushDone() {
-	h.stats.FlushTime.add(h.now - h.flushAt)
+	h.noteFlush(h.now - h.flushAt)
 	if len(h.flushing) > 0 {
 		h.stats.HoldTime.add(h.now - h.flushingAt)
 	}

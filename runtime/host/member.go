@@ -32,9 +32,11 @@ type member struct {
 	arming                    bool // what the running flush will tell the witness
 	envelope                  link.Envelope
 
-	closed       bool       // it has failed, and its ports are shut
-	stoppedPeers []bool     // by index: the nodes of its group that have said so
-	rebuilt      *node.Node // its state before the failed step; only the thread that writes checkpoints uses it
+	heldBack   bool          // at the last tick it was not allowed a step
+	heldBackAt time.Duration // since when
+
+	closed  bool       // it has failed, and its ports are shut
+	rebuilt *node.Node // its state before the failed step; only the thread that writes checkpoints uses it
 }
 
 // outlet is where a resource's outputs go.
@@ -57,7 +59,6 @@ func newMember(h *Host, slot int, place deploy.Node) *member {
 	for _, n := range h.Cluster.Group(place.Group) {
 		m.hosts = append(m.hosts, n.Host)
 	}
-	m.stoppedPeers = make([]bool, len(m.hosts))
 	return m
 }
 
@@ -113,14 +114,6 @@ func (m *member) activate() {
 // Random implements node.Env.
 func (m *member) Random() uint64 { return m.host.random.Uint64() }
 
-// Silence implements node.Env.
-func (m *member) Silence(index int) time.Duration {
-	if m.stoppedPeers[index] {
-		return node.Never
-	}
-	return m.host.mesh.Silence(m.hosts[index])
-}
-
 // Consumed implements node.Env.
 func (m *member) Consumed(res, sender int, lane record.Lane, message node.Message) {
 	m.reliable.consumed(res, sender, lane, message)
@@ -167,12 +160,8 @@ func (r receiver) Receive(from int, e *link.Envelope, body string) bool {
 		return false
 	}
 	m := r.byID[e.Group*size+e.To]
-	if m == nil || m.hosts[e.From] != from || e.Resource > m.noticeResource() {
+	if m == nil || m.hosts[e.From] != from || e.Resource >= len(m.kinds) {
 		return false
-	}
-	if e.Resource == m.noticeResource() {
-		m.stoppedPeers[e.From] = true
-		return true
 	}
 	switch kind := m.kinds[e.Resource]; {
 	case m.Failure() != nil:
@@ -196,6 +185,5 @@ func (r receiver) Connected(host int) {
 		if m.reliable != nil {
 			m.reliable.resend(host)
 		}
-		m.renewNotices(host)
 	}
 }

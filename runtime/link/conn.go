@@ -98,7 +98,7 @@ func (c *conn) Received(p []byte) (used int) {
 		limit := maxHandshake
 		if c.open {
 			limit, c.heard = maxFrame, c.mesh.Net.Now()
-			c.peer.heard = c.heard
+			c.mesh.hear(c.peer)
 		}
 		frame, err := nextFrame(p[used:], limit)
 		if frame != nil {
@@ -123,6 +123,8 @@ func (c *conn) handle(kind byte, body []byte) error {
 		return c.data(body)
 	case kind == kindPart && c.open:
 		return c.part(body)
+	case kind == kindBeat && c.open:
+		return c.heartbeat(body)
 	case kind == kindRefusal && c.peer != nil:
 		return refusal{string(body[:min(len(body), 256)]), true}
 	case c.open:
@@ -204,6 +206,7 @@ func (c *conn) establish() error {
 	m.strangers = slices.DeleteFunc(m.strangers, func(s *conn) bool { return s == c })
 	c.open, c.hellos, c.heard = true, nil, m.Net.Now()
 	p.conn, p.greeting, p.generation, p.pause, p.complaint, p.heard = c, c.greeting, c.generation, 0, "", c.heard
+	m.beginWatch(p)
 	m.stats.Connects++
 	m.Logger.Debug("connected", "peer", p.host)
 	m.Receiver.Connected(p.host)
@@ -247,5 +250,5 @@ func (c *conn) close(cause error) {
 	if p.redial = m.Net.Now() + p.pause; refused {
 		p.redial += refusedRedial
 	}
-	m.deadline = min(m.deadline, p.redial)
+	m.tickSoon()
 }

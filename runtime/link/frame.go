@@ -18,7 +18,8 @@ const (
 	kindWelcome = 'W' // a proof, then a hello as JSON
 	kindProof   = 'P' // a proof
 	kindRefusal = 'R' // the reason, as text
-	kindData    = 'D' // Word clock, then messages; a ping has none
+	kindData    = 'D' // Word clock, then messages
+	kindBeat    = 'B' // Word clock, then a heartbeat
 	kindPart    = 'M' // Word clock, Uint size of a message's body, then the message with the next part of that
 )
 

@@ -52,6 +52,7 @@ func (e *end) Queued() int        { return len(e.out) }
 func (e *end) Pause(bool)         {}
 func (e *end) Close()             { e.closed = true }
 func (e *end) Connected(int)      {}
+func (e *end) Reassess(int)       {}
 
 // take gives the end some bytes. As in netio, they are overwritten afterwards.
 func (e *end) take(p []byte) {

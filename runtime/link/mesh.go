@@ -17,6 +17,8 @@
 // A message that is larger than a frame goes in parts. When the network is slower than
 // the sender, streams take turns, so a heartbeat does not wait behind another stream's data.
 //
+// Each end also sends heartbeats, by which the other watches it: see Health.
+//
 // A message is lost if its peer is not connected, if too much is queued, or if the connection
 // breaks. None is repeated, or overtaken by one of its own stream, across connections too.
 package link
@@ -33,9 +35,7 @@ import (
 )
 
 const (
-	// pingAfter is the silence after which a host sends an empty frame, and
-	// deadAfter that after which it gives up on a connection or a handshake.
-	pingAfter = 250 * time.Millisecond
+	// deadAfter is the silence after which a host gives up on a connection or a handshake.
 	deadAfter = 2 * time.Second
 	// A dial is repeated after a pause that doubles between these. One that was refused waits longer.
 	minRedial     = 5 * time.Millisecond
@@ -51,6 +51,8 @@ type Receiver interface {
 	Receive(host int, e *Envelope, body string) bool
 	// Connected says that there is a new connection to a host. Earlier messages may have been lost.
 	Connected(host int)
+	// Reassess says that Mesh.Suspects may have another answer for the nodes of a host.
+	Reassess(host int)
 }
 
 // Config is what a Mesh needs.
@@ -71,8 +73,9 @@ type Stats struct {
 	Sent, Received, Dropped  int64 // messages
 	SentBytes, ReceivedBytes int64
 	Connects, Refusals       int64
-	Peers, Connected         int // now
-	Queued                   int // bytes, now
+	Suspicions               int64 // how often a peer has become a suspect
+	Peers, Connected         int   // now
+	Queued                   int   // bytes, now
 }
 
 // Mesh is one host's connections to the others. It belongs to the thread that polls its Net.
@@ -94,6 +97,10 @@ type Mesh struct {
 	deadline  time.Duration
 	complaint string // the last reason that was logged for a stranger
 	stats     Stats
+
+	vitals    Vitals
+	delay     peak // by which Tick has been late
+	beatFrame []byte
 }
 
 type peer struct {
@@ -104,12 +111,12 @@ type peer struct {
 	frame      []byte
 	backlog    backlog
 	heard      time.Duration
-	sent       time.Duration
 	redial     time.Duration // when
 	pause      time.Duration
 	complaint  string
 	dialError  error // why the last dial failed
 	missed     bool  // its absence has been logged
+	watch
 }
 
 func (p *peer) connected() bool { return p.conn != nil && p.conn.open }
@@ -136,8 +143,9 @@ func (m *Mesh) Reconfigure(c *deploy.Cluster) {
 		if p.conn != nil && (h.Peer != old.Hosts[p.host].Peer || p.conn.generation < p.generation) {
 			p.conn.close(errors.New("the host was replaced"))
 		}
-		p.redial, m.deadline = 0, 0
+		p.redial = 0
 	}
+	m.tickSoon()
 }
 
 // Close closes the listener and every connection.
@@ -232,16 +240,19 @@ func (m *Mesh) write(p *peer, frame []byte) {
 	binary.LittleEndian.PutUint64(frame[frameHead+1:], m.sentClock)
 	p.conn.stream.Write(sealFrame(frame))
 	m.stats.SentBytes += int64(len(frame))
-	p.sent = m.Net.Now()
+	if frame[frameHead] != kindBeat {
+		m.noteTraffic(p)
+	}
 }
 
 // Deadline is when Tick next has work that should not wait.
 func (m *Mesh) Deadline() time.Duration { return m.deadline }
 
-// Tick dials, pings, and closes connections that have gone silent. Call it at the Deadline, or more often.
+// Tick dials, sends heartbeats, judges the peers, and closes connections that have gone silent. Call it at the Deadline, or more often.
 func (m *Mesh) Tick() {
 	now := m.Net.Now()
-	m.deadline = now + pingAfter
+	m.excuseOwnDelay(now)
+	m.deadline = now + idleBeat
 	for _, c := range slices.Clone(m.strangers) {
 		if now-c.heard > deadAfter {
 			c.close(errSilent)
@@ -252,12 +263,10 @@ func (m *Mesh) Tick() {
 			p.conn.close(errSilent)
 		}
 		m.noteAbsence(p)
+		m.judge(p, now)
 		switch {
 		case p.connected():
-			if now-p.sent >= pingAfter && len(p.frame) == 0 && p.conn.stream.Queued() == 0 {
-				p.frame = beginData(p.frame, kindData)
-				m.endFrame(p)
-			}
+			m.beat(p, now)
 		case p.conn != nil || p.host < m.Host:
 		case now >= p.redial:
 			m.dial(p)

@@ -13,7 +13,7 @@ import (
 // themselves. The step folds its writes into the chain. A reader is valid until
 // the next read, and a nil one means that the step cannot go on.
 
-// clockTick is how often a step that is blocked on a clock or a detector is tried.
+// clockTick is how often a step that is blocked on a clock, or on a detector with a period, is tried.
 const clockTick = 5 * time.Millisecond
 
 func (tx *Tx) touch(res int) *resource {
@@ -127,8 +127,13 @@ func (tx *Tx) Suspects(res, node int) bool {
 		return tx.replay.Bool()
 	}
 	n := tx.node
-	n.pollSoon(tx.touch(res))
-	return tx.answerBool(node < 0 || n.env.Silence(node) > n.design.Settings[res].period())
+	r := tx.touch(res)
+	period := n.design.Settings[res].Period
+	if period == 0 {
+		return tx.answerBool(node < 0 || n.env.Suspects(node))
+	}
+	n.pollSoon(r)
+	return tx.answerBool(node < 0 || n.env.Silence(node) > period)
 }
 
 // Clock reads milliseconds since the node's boot.

@@ -43,7 +43,8 @@ type Design struct {
 // Settings is the production settings of one resource.
 type Settings struct {
 	// Period is a timer's time from rearming to expiry, and Jitter a random extra
-	// of up to that much. For a detector, Period is the silence that makes a suspect.
+	// of up to that much. For a detector, Period is the silence that makes a suspect;
+	// if it is 0, the host's watcher decides.
 	Period, Jitter time.Duration
 	// Protocol is what a port speaks.
 	Protocol string

@@ -14,6 +14,8 @@ type Env interface {
 	Random() uint64
 	// Silence is how long a node of the group has not been heard from.
 	Silence(node int) time.Duration
+	// Suspects reports whether the host's watcher suspects a node of the group. The host calls Notify when that may have changed.
+	Suspects(node int) bool
 	// Consumed says that a step has read a message of a reliable link.
 	Consumed(res, sender int, lane record.Lane, m Message)
 	// Print shows the text of a print statement.

@@ -133,7 +133,8 @@ func (n *Node) Emit(sink Sink) {
 // Held is the number of outputs that wait for a flush.
 func (n *Node) Held() int { return len(n.held) }
 
-func (n *Node) stalled() bool {
+// Stalled reports whether the node may take no step, because its outputs have nowhere to go.
+func (n *Node) Stalled() bool {
 	return len(n.heldBodies)+heldOverhead*len(n.held) >= maxHeld || slices.ContainsFunc(n.supplied, Supplied.Full)
 }
 

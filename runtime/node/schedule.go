@@ -72,7 +72,7 @@ func newBranches(reads []Vars) *branches {
 }
 
 // Runnable reports whether Run may have a step to take, timers aside.
-func (n *Node) Runnable() bool { return n.awake && !n.stalled() }
+func (n *Node) Runnable() bool { return n.awake && !n.Stalled() }
 
 // Run takes steps until none is enabled or the node has had its share. In a
 // coarse design it also returns after a durable write. An error is that of a step

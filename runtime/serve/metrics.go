@@ -104,6 +104,7 @@ func (p *page) host(s host.Stats) {
 	p.counter("link_dropped_messages", "Messages dropped for want of a connection or of room.", float64(s.Links.Dropped))
 	p.counter("link_sent_bytes", "Bytes sent to peers.", float64(s.Links.SentBytes))
 	p.counter("link_refusals", "Handshakes refused.", float64(s.Links.Refusals))
+	p.counter("link_suspicions", "Times that a peer's connection closed, or the peer was overdue.", float64(s.Links.Suspicions))
 	p.gauge("link_peers", "Hosts that share a group with this one.", float64(s.Links.Peers))
 	p.gauge("link_connected_peers", "Those of them that are connected.", float64(s.Links.Connected))
 	p.gauge("link_queued_bytes", "Bytes that wait to be sent to peers.", float64(s.Links.Queued))

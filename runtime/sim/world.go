@@ -16,6 +16,8 @@ type World struct {
 	Latency time.Duration
 	// Bandwidth is how many bytes a second each machine can send to the others, or 0 for no limit.
 	Bandwidth int
+	// Steady keeps every drawn time within a tenth of its usual value, for runs that measure latency.
+	Steady bool
 
 	now       time.Duration
 	agenda    agenda
@@ -63,6 +65,9 @@ func (w *World) Until(limit time.Duration, done func() bool) bool {
 
 // About draws a time that is usually near d, and now and then many times that.
 func (w *World) About(d time.Duration) time.Duration {
+	if w.Steady {
+		return d - d/10 + time.Duration(w.Rand.Int64N(int64(d/5)+1))
+	}
 	if w.Rand.IntN(64) == 0 {
 		d *= 20
 	}
