@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -315,12 +316,35 @@ func (r *trial) wipe(h int) {
 	must(r.t, os.RemoveAll(gone))
 }
 
+// forgetTailThatCompletes deletes a host's tail, and keeps its witness, if the tail has the first bytes that the old copy lacks.
+// That is so when the host died during its first flush after the copy, and the copy would then have lost nothing.
+func (r *trial) forgetTailThatCompletes(h int) {
+	lacking := firstLacking(r.t, r.hosts[h].data, r.oldDisk(h))
+	tails, err := filepath.Glob(fmt.Sprintf("%s/host-%d.*tail[01]", r.witnesses, h))
+	must(r.t, err)
+	completes := slices.ContainsFunc(tails, func(path string) bool {
+		tail, err := os.ReadFile(path)
+		must(r.t, err)
+		return bytes.Contains(tail, lacking)
+	})
+	if !completes {
+		return
+	}
+	for _, path := range tails {
+		must(r.t, os.Remove(path))
+	}
+	r.note("host %d: its tail had what the old disk lacks, and is deleted", h)
+}
+
 // spoil gives each dead host an empty or an old disk. The witness stays or goes.
 func (r *trial) spoil(hosts ...int) {
 	for _, h := range hosts {
 		old, reboot := oneIn(2), oneIn(2)
 		// A copy that the host has not outgrown is no old disk, unless the witness goes too.
 		reboot = reboot || old && sameLog(r.t, r.hosts[h].data, r.oldDisk(h))
+		if old && !reboot {
+			r.forgetTailThatCompletes(h)
+		}
 		r.wipe(h)
 		if old {
 			must(r.t, os.CopyFS(r.hosts[h].data, os.DirFS(r.oldDisk(h))))

@@ -33,6 +33,23 @@ func sameLog(t *testing.T, a, b string) bool {
 	return bytes.Equal(x, y)
 }
 
+// firstLacking returns the first few bytes of a data folder's last segment that an older copy of the folder does not have.
+func firstLacking(t *testing.T, current, old string) []byte {
+	path, _, used := lastFile(t, current, ".log")
+	copied, err := os.ReadFile(filepath.Join(old, filepath.Base(path)))
+	if !os.IsNotExist(err) {
+		must(t, err)
+	}
+	same := 0
+	for same < min(len(used), len(copied)) && used[same] == copied[same] {
+		same++
+	}
+	if len(copied) == 0 {
+		same = max(0, len(used)-16) // The tail never has a segment's header.
+	}
+	return used[same:min(same+16, len(used))]
+}
+
 func flip(b []byte, at int) []byte {
 	b = slices.Clone(b)
 	b[at] ^= 1 << rand.N(8)

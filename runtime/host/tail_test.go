@@ -1,8 +1,10 @@
 package host_test
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -256,5 +258,33 @@ func followWitness(data fs.FS, witness string, stop chan struct{}) error {
 			return nil
 		default:
 		}
+	}
+}
+
+// A copy of the disk that lacks only the running flush has lost nothing, since the tail still has that.
+func TestAnOldCopyIsIntactOnlyIfTheTailCompletesIt(t *testing.T) {
+	completed := 0
+	for n := 1; n <= 12; n++ {
+		r, m := single(t)
+		r.Run(10 * time.Millisecond)
+		old := m.Disk.Copy()
+		for m.CrashAt(n, false); m.Host != nil; r.Run(10 * time.Millisecond) {
+			r.clients[0].add(1)
+		}
+		outgrown := !maps.EqualFunc(old, m.Disk.Copy(), bytes.Equal)
+		_, whole, _ := r.scan(m.Disk)
+		m.Disk.Restore(old)
+		_, restored, _ := r.scan(m.Disk)
+		m.Start()
+		intact := m.Host.Nodes()[0].Boot == record.Intact
+		if intact && restored.Place != whole.Place {
+			t.Errorf("killed at change %d, the host is intact with %d of %d bytes", n, restored.Place.Position, whole.Place.Position)
+		}
+		if intact && outgrown {
+			completed++
+		}
+	}
+	if completed == 0 {
+		t.Error("no kill fell between a flush's write and its end")
 	}
 }
