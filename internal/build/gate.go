@@ -37,6 +37,9 @@ func (r *Refusal) Unwrap() error { return r.Split }
 // gate requires that the design's checks pass and cover it, and that its splits pass.
 func gate(ctx context.Context, o Options) error {
 	say := func(line string) { o.progress("%s", line) }
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	splits := beginSplits(ctx, o)
 	report, err := check.Cached(ctx, o.Project, check.Options{Lib: o.Lib, Options: explore.Options{Progress: say}})
 	if err != nil {
 		return err
@@ -57,15 +60,35 @@ func gate(ctx context.Context, o Options) error {
 	if err := requireCoverage(report, o); err != nil {
 		return err
 	}
-	judge := split.Gate
-	if o.NoSplit {
-		judge = split.GateUnsplit
-	}
-	err = judge(ctx, o.Project, split.Options{Lib: o.Lib, Progress: say})
+	err = splits()
 	if _, badInput := errors.AsType[diag.List](err); err == nil || badInput {
 		return err
 	}
 	return &Refusal{Split: err}
+}
+
+// beginSplits gives the function that has the verdict on the splits. With enough cores they are judged meanwhile, in silence.
+func beginSplits(ctx context.Context, o Options) (verdict func() error) {
+	judge := split.Gate
+	if o.NoSplit {
+		judge = split.GateUnsplit
+	}
+	passed := make(chan bool, 1)
+	if check.Lanes() < 2 {
+		passed <- false
+	} else {
+		go func() {
+			shared, stop := check.Limits{}.Shared(ctx)
+			defer stop()
+			passed <- judge(shared, o.Project, split.Options{Lib: o.Lib}) == nil
+		}()
+	}
+	return func() error {
+		if <-passed {
+			return nil
+		}
+		return judge(ctx, o.Project, split.Options{Lib: o.Lib, Progress: func(line string) { o.progress("%s", line) }})
+	}
 }
 
 func requireCoverage(report *check.Report, o Options) error {

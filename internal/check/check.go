@@ -117,22 +117,26 @@ func All(ctx context.Context, p *project.Project, checks []project.Check, opts O
 	return all(ctx, p, checks, opts, nil)
 }
 
-// prepared is a check's model, with its probes and, for a cache, its key.
+// prepared is a check's model, with its probes, its key for a cache, and its result once that is known.
 type prepared struct {
 	design *ir.Design
 	probes *coverage.Probes
 	key    string
+	result *explore.Result
+	cached bool
 	err    error
 }
 
-func prepare(p *project.Project, c project.Check, lib []string, keyed bool) (m prepared) {
+func prepare(p *project.Project, c project.Check, lib []string, known *cache) (m prepared) {
 	m.design, m.err = LoadEdited(p, c, lib, func(d *ir.Design) { m.probes = coverage.ProbeBranches(d, p.Settings, c.Config) })
 	if m.err != nil {
 		return m
 	}
 	m.probes.ProbeFaults(m.design)
-	if keyed {
+	if known != nil {
 		m.key, m.err = contentKey(p, c, m.design)
+		m.result = known.get(m.key)
+		m.cached = m.result != nil
 	}
 	return m
 }
@@ -143,21 +147,18 @@ func all(ctx context.Context, p *project.Project, checks []project.Check, opts O
 	models := make([]prepared, len(checks))
 	var loading sync.WaitGroup
 	for i, c := range checks {
-		loading.Go(func() { models[i] = prepare(p, c, opts.Lib, known != nil) })
+		loading.Go(func() { models[i] = prepare(p, c, opts.Lib, known) })
 	}
 	loading.Wait()
 	if i := slices.IndexFunc(models, func(m prepared) bool { return m.err != nil }); i >= 0 {
 		return nil, models[i].err
 	}
+	together(ctx, checks, models, opts)
 	report := &Report{}
 	for i, c := range checks {
 		m := models[i]
-		run := Run{Config: c.Config, Warnings: m.design.Model.Warnings, probes: m.probes}
-		if known != nil {
-			run.Result = known.get(m.key)
-			run.Cached = run.Result != nil
-		}
-		if !run.Cached {
+		run := Run{Config: c.Config, Cached: m.cached, Warnings: m.design.Model.Warnings, Result: m.result, probes: m.probes}
+		if run.Result == nil {
 			if opts.Progress != nil && (known != nil || len(checks) > 1) {
 				opts.Progress("checking " + Name(c))
 			}

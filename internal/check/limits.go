@@ -21,15 +21,33 @@ type Limits struct {
 
 // Apply gives a context that ends at a limit, with the limit as its cause.
 func (l Limits) Apply(parent context.Context) (context.Context, func()) {
-	if l.Memory == 0 {
-		total, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
-		if err != nil {
-			total = 8 << 30
-		}
-		l.Memory = int64(total / 4 * 3)
-	}
-	ctx, cancel := context.WithCancelCause(parent)
+	l.Memory = l.memory()
 	before := debug.SetMemoryLimit(l.Memory)
+	ctx, stop := l.watch(parent)
+	return ctx, func() {
+		stop()
+		debug.SetMemoryLimit(before)
+	}
+}
+
+// Shared gives a context for a search that runs beside others. It ends at half the memory limit, and the search can then be repeated alone.
+func (l Limits) Shared(parent context.Context) (context.Context, func()) {
+	return Limits{Memory: l.memory() / 2}.watch(parent)
+}
+
+func (l Limits) memory() int64 {
+	if l.Memory != 0 {
+		return l.Memory
+	}
+	total, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	if err != nil {
+		total = 8 << 30
+	}
+	return int64(total / 4 * 3)
+}
+
+func (l Limits) watch(parent context.Context) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(parent)
 	var timeout <-chan time.Time
 	if l.Time > 0 {
 		timeout = time.After(l.Time)
@@ -50,10 +68,7 @@ func (l Limits) Apply(parent context.Context) (context.Context, func()) {
 			}
 		}
 	}()
-	return ctx, func() {
-		cancel(nil)
-		debug.SetMemoryLimit(before)
-	}
+	return ctx, func() { cancel(nil) }
 }
 
 // grace is how long a check may take to notice that it must end.
