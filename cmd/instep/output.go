@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"instep/internal/diag"
 )
@@ -26,6 +27,7 @@ func (e Exit) Error() string { return fmt.Sprintf("exit code %d", int(e)) }
 type Output struct {
 	JSON           bool
 	Stdout, Stderr io.Writer
+	progress       sync.Mutex // searches that run side by side report at once
 }
 
 // Result prints a command's one result: as JSON with --json, else as its text.
@@ -39,6 +41,8 @@ func (o *Output) Result(result fmt.Stringer) error {
 
 // Progress prints a line on standard error.
 func (o *Output) Progress(format string, args ...any) {
+	o.progress.Lock()
+	defer o.progress.Unlock()
 	_, _ = fmt.Fprintf(o.Stderr, format+"\n", args...)
 }
 

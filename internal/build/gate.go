@@ -3,6 +3,7 @@ package build
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"instep/internal/check"
 	"instep/internal/coverage"
@@ -37,9 +38,8 @@ func (r *Refusal) Unwrap() error { return r.Split }
 // gate requires that the design's checks pass and cover it, and that its splits pass.
 func gate(ctx context.Context, o Options) error {
 	say := func(line string) { o.progress("%s", line) }
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	splits := beginSplits(ctx, o)
+	splits, abandon := beginSplits(ctx, o)
+	defer abandon()
 	report, err := check.Cached(ctx, o.Project, check.Options{Lib: o.Lib, Options: explore.Options{Progress: say}})
 	if err != nil {
 		return err
@@ -68,26 +68,27 @@ func gate(ctx context.Context, o Options) error {
 }
 
 // beginSplits gives the function that has the verdict on the splits. With enough cores they are judged meanwhile, in silence.
-func beginSplits(ctx context.Context, o Options) (verdict func() error) {
+func beginSplits(ctx context.Context, o Options) (verdict func() error, abandon func()) {
 	judge := split.Gate
 	if o.NoSplit {
 		judge = split.GateUnsplit
 	}
-	passed := make(chan bool, 1)
-	if check.Lanes() < 2 {
-		passed <- false
-	} else {
-		go func() {
-			shared, stop := check.Limits{}.Shared(ctx)
-			defer stop()
-			passed <- judge(shared, o.Project, split.Options{Lib: o.Lib}) == nil
-		}()
+	shared, stop := check.Limits{}.Shared(ctx)
+	var passed bool
+	var early sync.WaitGroup
+	if check.Lanes() >= 2 {
+		early.Go(func() { passed = judge(shared, o.Project, split.Options{Lib: o.Lib}) == nil })
 	}
-	return func() error {
-		if <-passed {
+	verdict = func() error {
+		early.Wait()
+		if passed {
 			return nil
 		}
 		return judge(ctx, o.Project, split.Options{Lib: o.Lib, Progress: func(line string) { o.progress("%s", line) }})
+	}
+	return verdict, func() {
+		stop()
+		early.Wait()
 	}
 }
 
