@@ -91,7 +91,7 @@ Judge(monitor, id, reply, session) ==
          [] IsOutOfMemory(reply) -> IF OnlyReads(request) \/ request.op = "del" \/ session.redirected THEN Impossible(monitor)
                                     ELSE LinRefuse(monitor, id)
          [] IsInterrupted(reply) -> IF OnlyReads(request) THEN LinRefuse(monitor, id) ELSE Impossible(monitor)
-         [] IsUnknown(reply)     -> IF OnlyReads(request) THEN Impossible(monitor) ELSE Unanswered(monitor, id, session)
+         [] IsUnknown(reply)     -> IF OnlyReads(request) \/ session.redirected THEN Impossible(monitor) ELSE LinUnknown(monitor, id, FALSE)
          [] OTHER                -> IF session.redirected THEN Impossible(monitor) ELSE LinReturn(monitor, id, reply, Serve)
 
 RECURSIVE Abandoned(_, _, _)
