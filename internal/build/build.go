@@ -20,6 +20,7 @@ import (
 	"instep/internal/ir"
 	"instep/internal/layout"
 	"instep/internal/lower"
+	"instep/internal/migrate"
 	"instep/internal/project"
 	"instep/internal/types"
 	"instep/runtime/schema"
@@ -102,7 +103,12 @@ func Source(ctx context.Context, o Options) (*Result, error) {
 
 func generate(o Options) (*Result, error) {
 	production := o.production()
-	design, err := lower.Load(production)
+	loaded, err := lower.Open(production)
+	if err != nil {
+		return nil, err
+	}
+	design := loaded.Design
+	history, err := migrate.Load(loaded, o.Project.Settings)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +128,7 @@ func generate(o Options) (*Result, error) {
 	if len(placed.Roles) == 0 {
 		return nil, diag.Errorf(diag.Pos{File: o.Project.Module}, "there is nothing to compile: no process is an instance of an MPCal archetype")
 	}
-	program, err := types.Infer(design, placed)
+	program, err := types.Infer(design, placed, history.Rules...)
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +144,7 @@ func generate(o Options) (*Result, error) {
 		return nil, err
 	}
 	name := packageName(design.Name)
-	out, err := gogen.Generate(program, gogen.Options{Package: name, Inputs: inputs, Coarse: o.NoSplit})
+	out, err := gogen.Generate(program, gogen.Options{Package: name, Inputs: inputs, Coarse: o.NoSplit, Migrations: history.Migrations, Level: history.Level})
 	if err != nil {
 		return nil, err
 	}
@@ -172,7 +178,11 @@ func describeInputs(design *ir.Design, settings project.Settings, constants map[
 	for _, s := range design.Sources {
 		sources[filepath.Base(s.Name)] = s.Text
 	}
-	return json.Marshal([]any{sources, settings})
+	inputs := []any{sources, settings}
+	if settings.Level != "" {
+		inputs = append(inputs, settings.Level)
+	}
+	return json.Marshal(inputs)
 }
 
 var notInName = regexp.MustCompile(`^[^a-z]+|[^a-z0-9]`)

@@ -26,6 +26,7 @@ import (
 	"instep/runtime/machine"
 	"instep/runtime/quota"
 	"instep/runtime/record"
+	"instep/runtime/schema"
 )
 
 // A folder takes a build in one atomic step: the rename of change/node to bin/node. Before it, the
@@ -118,6 +119,7 @@ func (in *installation) stages(ctx context.Context) []stage {
 	return append([]stage{
 		in.stageBinary,
 		in.stageDesign,
+		in.keepBinary,
 		func() error { return deploy.WriteFile(in.staged(in.hashFile()), []byte(in.built.Schema.Hash), 0o600) },
 		func() error { return in.settle(ctx) },
 		in.lockHosts,
@@ -131,6 +133,18 @@ func (in *installation) stageBinary() error {
 		return err
 	}
 	return deploy.WriteFile(in.staged(in.Binary()), in.binary, 0o700)
+}
+
+// keepBinary keeps a copy of a binary that can undo migrations, for the earlier design that may have to take its data.
+func (in *installation) keepBinary() error {
+	s := in.built.Schema
+	if !slices.ContainsFunc(s.Migrations, func(m schema.Migration) bool { return len(m.Back) > 0 }) {
+		return nil
+	}
+	if err := os.MkdirAll(in.VersionDir(s.Hash), 0o700); err != nil {
+		return err
+	}
+	return deploy.WriteFile(in.VersionBinary(s.Hash), in.binary, 0o700)
 }
 
 // stageDesign writes a design folder that needs no library, with the constants that were used.

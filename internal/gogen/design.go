@@ -2,6 +2,7 @@ package gogen
 
 import (
 	"instep/internal/gogen/tree"
+	"instep/internal/types"
 	"instep/runtime/schema"
 )
 
@@ -21,7 +22,7 @@ func (g *generator) design(machines []*machine) []tree.Decl {
 			tree.Keyed("Branches", tree.Tall(tree.SliceOf(vars), m.branchReads...)),
 		).Noted(m.name))
 	}
-	design := tree.Tall(inNode("Design"),
+	fields := []goExpr{
 		tree.Keyed("Schema", tree.Name("description")),
 		tree.Keyed("New", tree.Name("newNode")),
 		tree.Keyed("Explain", positions.Dot("Explain")),
@@ -29,7 +30,17 @@ func (g *generator) design(machines []*machine) []tree.Decl {
 		tree.Keyed("Coarse", tree.Bool(g.options.Coarse)),
 		tree.Keyed("Settings", tree.Tall(tree.SliceOf(inNode("Settings")), settings...)),
 		tree.Keyed("Roles", tree.Tall(tree.SliceOf(inNode("Role")), roles...)),
-	)
+	}
+	if len(g.Rules) > 0 {
+		var rules []goExpr
+		for _, f := range g.Rules {
+			rules = append(rules, tree.Name(g.topLevel(f)))
+		}
+		boxed := tree.Param{Type: g.goType(types.BoxedType)}
+		rule := tree.TypeOf(&tree.Func{Params: []tree.Param{boxed}, Results: []tree.Param{boxed}})
+		fields = append(fields, tree.Keyed("Rules", tree.Tall(tree.SliceOf(rule), rules...)))
+	}
+	design := tree.Tall(inNode("Design"), fields...)
 	return []tree.Decl{
 		&tree.Values{Doc: []string{"Design is the compiled design."}, Keyword: "var", Specs: []tree.Spec{{Name: "Design", Value: design.Addr()}}},
 		g.constructor(machines),

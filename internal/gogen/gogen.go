@@ -29,6 +29,9 @@ type Options struct {
 	Package string
 	Inputs  []byte // what the Program was made from; the schema's hash covers it and the generated code
 	Coarse  bool   // for node.Design.Coarse
+	// Migrations and Level go into the schema.
+	Migrations []schema.Migration
+	Level      int64
 }
 
 // Output is a generated package.
@@ -76,7 +79,7 @@ func Generate(p *types.Program, options Options) (*Output, error) {
 		symbols: map[schema.Literal]string{}, hashes: map[string]string{}, constants: map[string]string{},
 		inPlace: map[string]bool{}, batchMaps: varSet{}, resources: map[*types.Resource]*resource{}, sources: map[string][]string{},
 		carriers: map[string]bool{}, memos: map[goExpr]goExpr{},
-		schema: schema.Schema{Design: p.Design.Name},
+		schema: schema.Schema{Design: p.Design.Name, Migrations: options.Migrations, Level: options.Level},
 	}
 	for _, source := range p.Design.Sources {
 		g.sources[source.Name] = strings.Split(source.Text, "\n")

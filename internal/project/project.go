@@ -58,6 +58,10 @@ type Settings struct {
 	Status declare.Status `toml:"status,omitempty" json:"-"`
 	// Checks lists what `check` runs, and what `build` requires. Without any, that is the root module's .cfg file.
 	Checks []Check `toml:"check"`
+	// Migrations says, oldest first, how the data of earlier versions becomes this one's.
+	Migrations []Migration `toml:"migration,omitempty" json:",omitempty"`
+	// Level is TLA+ text for the highest level of features that the design knows. No model depends on it.
+	Level string `toml:"level,omitempty" json:"-"`
 	// Specification names what one correct server does, against which clients' histories are judged. No model depends on it.
 	Specification *Specification `toml:"specification,omitempty" json:"-"`
 	// Waivers lists what `build` does not require the checks to cover. Neither a stamp nor a binary depends on them.

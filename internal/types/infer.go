@@ -40,7 +40,8 @@ type checker struct {
 }
 
 // Infer types the processes that the layout compiles. Its errors are a diag.List.
-func Infer(design *ir.Design, l *layout.Layout) (*Program, error) {
+// Each of rules is an operator of one argument that reads no variable. It is typed for boxed values.
+func Infer(design *ir.Design, l *layout.Layout, rules ...*ir.Def) (*Program, error) {
 	c := &checker{Program: &Program{Design: design}, layout: l, signatures: map[signatureKey]*signature{}, owners: map[string]*Process{}}
 	c.bodies = map[*ir.Step][]ir.Stmt{}
 	c.forget()
@@ -63,6 +64,7 @@ func Infer(design *ir.Design, l *layout.Layout) (*Program, error) {
 		for _, c.role = range c.Roles {
 			c.typeRole()
 		}
+		c.typeRules(rules)
 	}
 	c.Notes = append(c.boxingNotes(), c.Notes...)
 	if len(c.errs) > 0 {

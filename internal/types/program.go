@@ -12,6 +12,7 @@ type Program struct {
 	Design    *ir.Design
 	Roles     []*Role
 	Resources []*Resource
+	Rules     []*Function // of migrations; each takes and gives a boxed value
 	// Notes lists the boxed values, and the expressions that can only fail.
 	Notes []diag.Note
 	// Doomed lists the assignments that can only fail. The model may pass over those, and a node cannot.

@@ -19,6 +19,7 @@ import (
 	"slices"
 	"time"
 
+	"instep/runtime/convert"
 	"instep/runtime/deploy"
 	"instep/runtime/link"
 	"instep/runtime/netio"
@@ -82,6 +83,8 @@ type Host struct {
 	log    *wal.Log
 	mesh   *link.Mesh
 	err    error
+
+	dialects map[string]*convert.Messages // for peers of other versions, by their design's hash
 
 	pressure       node.Pressure // as the nodes read it
 	memoryPressure node.Pressure
@@ -226,7 +229,8 @@ func (h *Host) connect() error {
 		}
 	}
 	mesh, err := link.New(link.Config{
-		Net: h.Net, Cluster: h.Cluster, Host: h.Host, Design: wireName(h.Design.Schema),
+		Net: h.Net, Cluster: h.Cluster, Host: h.Host, Design: convert.WireName(h.Design.Schema),
+		Release: h.Design.Schema.Hash, Understands: h.understands,
 		Receiver: receiver{h}, Logger: h.Log, Random: h.random.Uint64,
 	})
 	if err == nil {
@@ -366,7 +370,7 @@ func (r recovering) Restore(c *record.Checkpoint, state *wire.Reader) error {
 // restore loads one of the member's checkpoints into a new node.
 func (m *member) restore(n *node.Node, c *record.Checkpoint, state *wire.Reader) error {
 	if h := m.host; !record.SameSchema(c.Schema, h.schema) {
-		converted, err := convert(c.Schema, state.Rest(), h.Design, m.place.Index)
+		converted, err := convert.State(c.Schema, state.Rest(), h.Design, m.place.Index, h.runRule)
 		if err != nil {
 			return fmt.Errorf("it was written by another design, and %w", err)
 		}

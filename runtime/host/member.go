@@ -155,6 +155,12 @@ type receiver struct{ *Host }
 
 // Receive implements link.Receiver.
 func (r receiver) Receive(from int, e *link.Envelope, body string) bool {
+	if r.dialects != nil {
+		var readable bool
+		if body, readable = r.translate(from, e, body); !readable {
+			return true
+		}
+	}
 	size := r.Cluster.Replicas
 	if e.Group >= r.Cluster.Groups || e.From >= size || e.To >= size {
 		return false

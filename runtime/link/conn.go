@@ -18,6 +18,7 @@ type hello struct {
 	Version    int       `json:"version"`
 	Cluster    string    `json:"cluster"`
 	Design     string    `json:"design"`
+	Release    string    `json:"release,omitempty"`
 	From       int       `json:"from"`
 	To         int       `json:"to"`
 	Generation int       `json:"generation"`
@@ -48,6 +49,7 @@ type conn struct {
 	open       bool // the handshake is over
 	closed     bool
 	hellos     []byte
+	dialect    string // the other end's Release, if its Design differs
 	generation int    // the other end's
 	greeting   uint64 // how many hellos the mesh had answered, with this one's
 	heard      time.Duration
@@ -75,7 +77,7 @@ func (m *Mesh) accept(stream netio.Conn) netio.Handler {
 
 func (m *Mesh) hello(p *peer) []byte {
 	text, _ := json.Marshal(hello{ // its types cannot fail
-		Version: Version, Cluster: m.Cluster.ID, Design: m.Design, From: m.Host, To: p.host,
+		Version: Version, Cluster: m.Cluster.ID, Design: m.Design, Release: m.Release, From: m.Host, To: p.host,
 		Generation: m.Cluster.Hosts[m.Host].Generation, Nonce: [2]uint64{m.Random(), m.Random()},
 	})
 	return text
@@ -176,8 +178,11 @@ func (c *conn) check(text []byte) error {
 	case h.To != m.Host || h.From < 0 || h.From >= len(m.byHost) || m.byHost[h.From] == nil ||
 		c.dialed && h.From != c.peer.host || !c.dialed && h.From > m.Host:
 		return refuse("host %d looked for host %d and found host %d; the cluster files differ", h.From, h.To, m.Host)
-	case h.Design != m.Design:
+	case h.Design != m.Design && (m.Understands == nil || !m.Understands(h.Release)):
 		return refuse("the designs are incompatible: host %d runs %.80s, and host %d runs %s", h.From, h.Design, m.Host, m.Design)
+	}
+	if h.Design != m.Design {
+		c.dialect = h.Release
 	}
 	c.peer, c.generation = m.byHost[h.From], h.Generation
 	return c.fence()

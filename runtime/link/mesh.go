@@ -61,9 +61,13 @@ type Config struct {
 	Cluster *deploy.Cluster
 	Host    int
 	// Design stands for all that two hosts must agree on to understand each other's messages.
-	Design   string
-	Receiver Receiver
-	Logger   *slog.Logger
+	Design string
+	// Release names the host's version of the design. Understands, if set, says
+	// whether the Receiver can take the messages of a release whose Design differs.
+	Release     string
+	Understands func(release string) bool
+	Receiver    Receiver
+	Logger      *slog.Logger
 	// Random gives 64 unpredictable bits.
 	Random func() uint64
 }
@@ -131,6 +135,14 @@ func New(cfg Config) (*Mesh, error) {
 	var err error
 	m.listener, err = cfg.Net.Listen(cfg.Cluster.Hosts[cfg.Host].Peer, m.accept)
 	return m, err
+}
+
+// Dialect is the Release of a connected host whose Design differs from this one's. Otherwise it is empty.
+func (m *Mesh) Dialect(host int) string {
+	if p := m.byHost[host]; p != nil && p.connected() {
+		return p.conn.dialect
+	}
+	return ""
 }
 
 // Reconfigure takes addresses and generations from a newer cluster file, with the same nodes on the same hosts.

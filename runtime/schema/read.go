@@ -14,6 +14,15 @@ func (t *Type) ReadShape(in *wire.Reader) []Field {
 	return nil
 }
 
+// AsRecord gives a log's type as that of the record which it stands for, and which is encoded alike.
+func (t *Type) AsRecord() *Type {
+	if t.Kind != Log {
+		return t
+	}
+	fields := []Field{{Name: "base", Type: &Type{Kind: Int}}, {Name: "items", Type: &Type{Kind: Seq, Elem: t.Elem}}}
+	return &Type{Kind: Record, Shapes: [][]Field{fields}}
+}
+
 // ReadCount reads the beginning of a Seq, a Log, a Set or a Func, and gives the number of elements that follow.
 func (t *Type) ReadCount(in *wire.Reader) int {
 	if t.Kind == Log {

@@ -77,6 +77,10 @@ type Schema struct {
 	Resources []Resource `json:"resources"`
 	Roles     []Role     `json:"roles"`
 	Nodes     []Node     `json:"nodes"` // one group
+	// Migrations are the design's, oldest first.
+	Migrations []Migration `json:"migrations,omitempty"`
+	// Level is the highest level of features that the design knows, if it counts them.
+	Level int64 `json:"level,omitempty"`
 }
 
 // Resource is a global variable that the runtime implements.

@@ -63,6 +63,9 @@ func Main(d *node.Design) {
 	if tune.HugePages(); os.Getenv("GOGC") == "" {
 		tune.Collector()
 	}
+	if len(os.Args) == 3 && os.Args[1] == host.RuleCommand {
+		os.Exit(host.ServeRule(d, os.Args[2]))
+	}
 	command, o, err := parse(os.Args[1:])
 	if err != nil {
 		fmt.Fprintf(os.Stderr, usage, d.Schema.Design, os.Args[0])

@@ -1,4 +1,4 @@
-package host
+package convert
 
 import (
 	"slices"
@@ -16,14 +16,6 @@ type untyped struct {
 	number      int64
 	text        string
 	keys, items []untyped // a sequence has keys too
-}
-
-// needsRecasting reports whether values that fit both types are encoded in unrelated ways.
-func needsRecasting(from, to *schema.Type) bool {
-	isFunction := func(t *schema.Type) bool {
-		return t.Kind == schema.Seq || t.Kind == schema.Func || t.Kind == schema.Tuple
-	}
-	return from.Absent != to.Absent || from.Kind != to.Kind && (from.Kind == schema.Boxed || isFunction(from) && isFunction(to))
 }
 
 func (v *untyped) add(key, item untyped) {
@@ -71,7 +63,7 @@ func (c *converter) read(t *schema.Type) untyped {
 			v.append(c.read(item))
 		}
 	case schema.Record, schema.Log:
-		for _, f := range asRecord(t).ReadShape(&c.in) {
+		for _, f := range t.AsRecord().ReadShape(&c.in) {
 			v.add(untyped{tag: schema.TagString, text: f.Name}, c.read(f.Type))
 		}
 	default:
@@ -81,15 +73,6 @@ func (c *converter) read(t *schema.Type) untyped {
 		}
 	}
 	return v
-}
-
-// asRecord gives a log's type as that of the record which it stands for, and which is encoded alike.
-func asRecord(t *schema.Type) *schema.Type {
-	if t.Kind != schema.Log {
-		return t
-	}
-	fields := []schema.Field{{Name: "base", Type: &schema.Type{Kind: schema.Int}}, {Name: "items", Type: &schema.Type{Kind: schema.Seq, Elem: t.Elem}}}
-	return &schema.Type{Kind: schema.Record, Shapes: [][]schema.Field{fields}}
 }
 
 func (v untyped) isSequence() bool {
@@ -131,7 +114,7 @@ func (c *converter) write(v untyped, t *schema.Type) {
 			c.write(item, t.Items[i])
 		}
 	case (t.Kind == schema.Record || t.Kind == schema.Log) && isFunction:
-		c.writeRecord(v, asRecord(t).Shapes)
+		c.writeRecord(v, t.AsRecord().Shapes)
 	default:
 		c.fail("a stored value is no %s", t.Kind)
 	}
@@ -152,20 +135,15 @@ func (c *converter) writeBoxed(v untyped) {
 }
 
 func (c *converter) writeRecord(v untyped, shapes [][]schema.Field) {
-	place := func(f schema.Field) int {
-		return slices.IndexFunc(v.keys, func(key untyped) bool { return key.tag == schema.TagString && key.text == f.Name })
+	stored := make([]schema.Field, len(v.keys))
+	for i, key := range v.keys {
+		stored[i].Name = key.text
 	}
-	i := slices.IndexFunc(shapes, func(shape []schema.Field) bool {
-		return len(shape) == len(v.keys) && !slices.ContainsFunc(shape, func(f schema.Field) bool { return place(f) < 0 })
-	})
-	if i < 0 {
-		c.fail("a stored value is none of the records that can be there now")
-		return
-	}
-	if len(shapes) > 1 {
-		c.out = wire.AppendUint(c.out, uint64(i))
-	}
-	for _, f := range shapes[i] {
-		c.write(v.items[place(f)], f.Type)
+	for _, f := range c.beginRecord(stored, shapes) {
+		if i := slices.IndexFunc(stored, func(s schema.Field) bool { return s.Name == f.Name }); i >= 0 {
+			c.write(v.items[i], f.Type)
+		} else {
+			c.gain(f)
+		}
 	}
 }

@@ -1,4 +1,4 @@
-package host
+package convert
 
 import (
 	"strings"
@@ -33,7 +33,7 @@ func TestConversionMatchesSymbolsAndShapesByName(t *testing.T) {
 		{from: boxed, to: nullable, in: "\x07\x02\x03\x02op\x03\x03put\x03\x01n\x02\x06", want: "\x01\x01\x06\x02"},
 		{from: boxed, to: &schema.Type{Kind: schema.Func, Key: integer, Elem: text}, in: "\x05\x01\x03\x01x", want: "\x01\x02\x01x"},
 		{from: boxed, to: nullable, in: "\x02\x06", refusal: "a stored value is no record"},
-		{from: text, to: integer, in: "\x00", refusal: "a stored bytes is now"},
+		{from: text, to: integer, in: "\x00", refusal: "a stored value is no int"},
 	} {
 		c := converter{from: from, to: to, in: wire.NewReader(test.in)}
 		c.value(test.from, test.to)

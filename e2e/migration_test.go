@@ -1,0 +1,82 @@
+package e2e
+
+import (
+	"net"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"instep/runtime/jsonport"
+)
+
+// requireTill makes a sale at node 0 of the design in testdata/till, unless the price is 0, and compares the node's data.
+func (c *cluster) requireTill(item string, price int, want string) {
+	c.t.Helper()
+	conn, err := net.Dial("tcp", c.Nodes[0].Client)
+	must(c.t, err)
+	defer func() { _ = conn.Close() }()
+	var got string
+	must(c.t, jsonport.NewClient(conn, c.Password).Call(map[string]any{"item": item, "price": price}, &got))
+	if got != want {
+		c.t.Fatalf("the till has %s, not %s", got, want)
+	}
+}
+
+// change stops the cluster, and starts it with another design.
+func (c *cluster) change(code int, design string) (said string) {
+	c.t.Helper()
+	instep(c.t, 0, "down", "--dir", c.Dir)
+	_, said = instep(c.t, code, "up", design, "--dir", c.Dir, "--unchecked")
+	return said
+}
+
+func TestMigrationsRunForwardAndBack(t *testing.T) {
+	t.Parallel()
+	v1, v2 := design(t, "testdata/till/v1"), design(t, "testdata/till/v2")
+	c := up(t, v1, "--unchecked")
+	c.requireTill("tea", 3, `<<3, <<[item |-> "tea", price |-> 3]>>, [tea |-> [last |-> 3]]>>`)
+	c.kill(0)
+	c.change(0, v2)
+	c.requireTill("", 0, `<<300, <<<<"tea", 3>>>>, [tea |-> [last |-> 3, state |-> "new"]]>>`)
+	c.requireTill("tea", 4, `<<700, <<<<"tea", 3>>, <<"tea", 4>>>>, [tea |-> [last |-> 4, state |-> "new"]]>>`)
+
+	// A later version does not run them again.
+	v3 := design(t, "testdata/till/v2")
+	edit(t, filepath.Join(v3, "till.tla"), "r.body.price > 0", "r.body.price > 1")
+	c.change(0, v3)
+	c.requireTill("", 0, `<<700, <<<<"tea", 3>>, <<"tea", 4>>>>, [tea |-> [last |-> 4, state |-> "new"]]>>`)
+
+	c.change(0, v1)
+	c.requireTill("", 0, `<<7, <<[item |-> "tea", price |-> 3], [item |-> "tea", price |-> 4]>>, [tea |-> [last |-> 4]]>>`)
+}
+
+func TestAMigrationThatCannotRunChangesNothing(t *testing.T) {
+	t.Parallel()
+	v1 := design(t, "testdata/till/v1")
+	c := up(t, v1, "--unchecked")
+	const data = `<<3, <<[item |-> "tea", price |-> 3]>>, [tea |-> [last |-> 3]]>>`
+	c.requireTill("tea", 3, data)
+	variant := func(old, text string) string {
+		v2 := design(t, "testdata/till/v2")
+		edit(t, filepath.Join(v2, "instep.toml"), old, text)
+		return v2
+	}
+	for _, mistake := range []struct{ old, text, said string }{
+		{"100 * old.euros", "old.euros.whole", "migration cents"},
+		{"100 * old.euros", "old.euro", "it reads euro"},
+		{"100 * old.euros", "cents", "write old.cents"},
+		{"forward.cents", "forward.cent", "no @durable or @lazy variable"},
+		{"fields.state", "fields.other", "the fields last"},
+	} {
+		if said := c.change(2, variant(mistake.old, mistake.text)); !strings.Contains(said, mistake.said) {
+			t.Errorf("with %s the refusal is %s", mistake.text, said)
+		}
+	}
+	c.change(0, v1)
+	c.requireTill("", 0, data)
+
+	c.change(0, variant("back.sales", "# back.sales"))
+	if said := c.change(2, v1); !strings.Contains(said, "no back.sales") {
+		t.Errorf("the refusal is %s", said)
+	}
+}

@@ -1,0 +1,16 @@
+package deploy
+
+import "path/filepath"
+
+// VersionDir holds what the folder keeps of one version of its design, which the schema's hash names.
+func (c *Cluster) VersionDir(hash string) string {
+	return filepath.Join(c.Dir, "bin", "versions", filepath.Base(hash))
+}
+
+// VersionBinary is the node binary of a version.
+func (c *Cluster) VersionBinary(hash string) string { return filepath.Join(c.VersionDir(hash), "node") }
+
+// VersionSchema is the file with a version's schema. It is there only while hosts may run beside that version.
+func (c *Cluster) VersionSchema(hash string) string {
+	return filepath.Join(c.VersionDir(hash), "schema.json")
+}

@@ -1,0 +1,149 @@
+package schema
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// Migration is one change to what a design stores. Data has been through it if the data's schema lists it.
+type Migration struct {
+	Name    string `json:"name"`
+	Fields  Fields `json:"fields,omitempty"`
+	Forward []Rule `json:"forward,omitempty"`
+	Back    []Rule `json:"back,omitempty"`
+	// Drops lists the durable variables whose data is given up.
+	Drops []string `json:"drops,omitempty"`
+}
+
+// Rule makes one durable variable from others.
+type Rule struct {
+	Var    string   `json:"var"`
+	Reads  []string `json:"reads,omitempty"` // sorted
+	Number int      `json:"number"`          // among all the design's rules
+}
+
+// Fields has, by name, the fields that a record may gain or lose, with the Boxed value that each starts with.
+type Fields map[string][]byte
+
+// FieldsBetween gives the fields of the migrations that only one of two designs has.
+func FieldsBetween(a, b *Schema) Fields {
+	if len(a.Migrations) > len(b.Migrations) {
+		a, b = b, a
+	}
+	fields := Fields{}
+	for _, m := range b.Migrations[len(a.Migrations):] {
+		maps.Copy(fields, m.Fields)
+	}
+	return fields
+}
+
+// Fit gives the shape that a record with the stored fields takes, or -1.
+// That is the nearest of those which differ from it only in f.
+func (f Fields) Fit(stored []Field, shapes [][]Field) int {
+	best, least := -1, 0
+	for i, shape := range shapes {
+		gained, mayGain := f.lacking(stored, shape)
+		if !mayGain {
+			continue
+		}
+		lost, mayLose := f.lacking(shape, stored)
+		if mayLose && (best < 0 || gained+lost < least) {
+			best = i
+			least = gained + lost
+		}
+	}
+	return best
+}
+
+// lacking counts the wanted fields that a record does not have, and reports whether f has them all.
+func (f Fields) lacking(record, wanted []Field) (count int, known bool) {
+	for _, w := range wanted {
+		if slices.ContainsFunc(record, func(field Field) bool { return field.Name == w.Name }) {
+			continue
+		} else if f[w.Name] == nil {
+			return 0, false
+		}
+		count++
+	}
+	return count, true
+}
+
+// Route is the way from one design's data to another's.
+type Route struct {
+	Owner  *Schema // the design that has the rules
+	Back   bool    // migrations are undone
+	Stages []Stage
+}
+
+// Stage is one migration, in the direction of its route.
+type Stage struct {
+	Name  string
+	Rules []Rule
+	spent []string // the variables that need not outlast it
+}
+
+// RouteBetween finds the migrations that take data of one design to another, forward or back.
+func RouteBetween(from, to *Schema) (Route, error) {
+	shared := min(len(from.Migrations), len(to.Migrations))
+	for i, m := range from.Migrations[:shared] {
+		if other := to.Migrations[i].Name; other != m.Name {
+			return Route{}, fmt.Errorf("the data has been through migration %s, and this design has %s in its place; keep earlier migrations in instep.toml, and add new ones after them", m.Name, other)
+		}
+	}
+	route := Route{Owner: to}
+	for _, m := range to.Migrations[shared:] {
+		route.Stages = append(route.Stages, Stage{m.Name, m.Forward, append(readBy(m.Forward), m.Drops...)})
+	}
+	for _, m := range slices.Backward(from.Migrations[shared:]) {
+		route.Owner = from
+		route.Back = true
+		if err := m.requireWayBack(from, to); err != nil {
+			return Route{}, err
+		}
+		route.Stages = append(route.Stages, Stage{m.Name, m.Back, readBy(m.Back)})
+	}
+	return route, nil
+}
+
+// requireWayBack refuses to undo a migration that would leave a variable of the earlier design without its data, or with another meaning.
+func (m Migration) requireWayBack(later, earlier *Schema) error {
+	lost := slices.DeleteFunc(readBy(m.Forward), later.Stores)
+	for _, rule := range m.Forward {
+		lost = append(lost, rule.Var)
+	}
+	for _, name := range lost {
+		if earlier.Stores(name) && !slices.ContainsFunc(m.Back, func(r Rule) bool { return r.Var == name }) {
+			return fmt.Errorf("the data has been through migration %s, which this design lacks, and which has no back.%s to undo it", m.Name, name)
+		}
+	}
+	return nil
+}
+
+func readBy(rules []Rule) (names []string) {
+	for _, rule := range rules {
+		names = append(names, rule.Reads...)
+	}
+	return names
+}
+
+// Drops reports whether the design at the route's end may lack a durable variable.
+// On the way back it may lack any, since it never had a use for what came later.
+func (r Route) Drops(name string) bool {
+	return r.Back || slices.ContainsFunc(r.Stages, func(s Stage) bool { return slices.Contains(s.spent, name) })
+}
+
+// Stores reports whether some node has a durable variable of this name.
+func (s *Schema) Stores(name string) bool {
+	return slices.ContainsFunc(s.Roles, func(r Role) bool {
+		return slices.ContainsFunc(r.Vars, func(v Var) bool { return v.Durable && v.Name == name })
+	})
+}
+
+// Counterpart gives the number that another version of the design has for resource res, or -1.
+func (s *Schema) Counterpart(res int, other *Schema) int {
+	r := s.Resources[res]
+	return slices.IndexFunc(other.Resources, func(o Resource) bool {
+		return o.Name == r.Name && o.Kind == r.Kind && slices.Equal(o.Addresses, r.Addresses)
+	})
+}
