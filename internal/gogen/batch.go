@@ -58,11 +58,12 @@ func emptiesMap(ed *types.Edit) bool {
 }
 
 // noteBatchMaps records the maps that a loop empties. Such a map serves one batch, so
-// its pages are worth keeping for the next, and its strings are not worth copying.
+// its strings are not worth copying. If they are its keys, a hash index finds them sooner than a tree.
 func (g *generator) noteBatchMaps(loop *types.Stmt) {
 	types.WalkStmts(loop.Branches[0].Body, func(s *types.Stmt) {
 		if s.Kind == types.Assign && emptiesMap(s.Edit) && s.Var.Type.Layout() == s.Edit.View.Layout() && !s.Var.Durable && !s.Var.Lazy {
 			g.batchMaps[s.Var] = true
+			g.hashed[s.Var.Type.Layout()] = s.Var.Type.Key.Kind == types.Bytes
 			g.inPlace[s.Var.Type.Layout()] = true
 		}
 	})

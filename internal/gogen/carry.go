@@ -124,6 +124,14 @@ func (g *generator) memoArg(code goExpr) goExpr {
 	return choose(g.memos[code] != nil, g.memos[code], tree.Int(0))
 }
 
+// keyDigest is the digest of a string, by way of its memo if it has one.
+func (g *generator) keyDigest(key goExpr) goExpr {
+	if memo := g.memos[key]; memo != nil {
+		return memo.Method("Of", key)
+	}
+	return inDigest("String").Call(key)
+}
+
 // takesMemo reports whether an operator's parameter comes with a memo: it is a key that the operator looks up in a table.
 func (g *generator) takesMemo(f *types.Function, p *types.Local) (takes bool) {
 	if p.Type.Kind != types.Bytes {
@@ -135,10 +143,14 @@ func (g *generator) takesMemo(f *types.Function, p *types.Local) (takes bool) {
 	return takes
 }
 
-// byKey is container.method(key, rest). A table is given the memo of a key that has one.
+// byKey is container.method(key, rest). A table is given the memo of a key that has one,
+// and a map that may have a hash index is given the digest of a key that is looked up.
 func (g *generator) byKey(container goExpr, t *types.Type, method string, key goExpr, rest ...goExpr) goExpr {
 	if memo := g.memos[key]; memo != nil && t.IsTable() {
 		return container.Method(method+"Digested", append([]goExpr{key, memo}, rest...)...)
+	}
+	if g.hashed[t.Layout()] && method != "Put" {
+		return container.Method(method+"Hashed", key, g.keyDigest(key))
 	}
 	return container.Method(method, append([]goExpr{key}, rest...)...)
 }

@@ -209,6 +209,8 @@ func (e *editor) change(place goExpr, args []goExpr, nested bool) {
 		e.emit(tree.Range(x, args[0].Method("Keys"), tree.Do(place.Method("Remove", x))))
 	case (e.Op == ir.EditAppend || e.Op == ir.EditLogAppend) && isStruct(t.Elem):
 		e.set(place.Method("Extend").Deref(), args[0])
+	case e.Op == ir.EditPut && e.batchMaps[e.target] && len(e.Path) == 0 && e.hashed[t.Layout()]:
+		e.do(place.Method("PutHashed", args[0], e.keyDigest(args[0]), args[1]))
 	case e.Op == ir.EditPut:
 		e.do(e.byKey(place, t, "Put", args[0], args[1]))
 	default:

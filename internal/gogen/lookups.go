@@ -37,6 +37,7 @@ func (q queue) holder() *types.Type {
 // source says where a value is from: it is a table, or it lies in the next item of a queue. The zero source is neither.
 type source struct {
 	table *types.Var
+	flag  *types.Var // in facts only: it is this boolean variable
 	queue
 	path string // fields, each after a dot
 }
@@ -80,6 +81,7 @@ func (a literals) and(b literals) literals {
 }
 
 // facts says which symbols some fields of items can hold, such as the kind of a command.
+// In a loop it also has the truth of boolean variables that the loop leaves alone.
 type facts map[source]literals
 
 // or is what holds if a or b does.
@@ -289,6 +291,9 @@ func (f *finder) assume(cond *types.Expr, truth bool, in frame, known facts) fac
 			either = either.or(f.assume(a, truth, in, known))
 		}
 		return either
+	case cond.Op == ir.OpVar && f.counter != nil && !f.written[cond.Var] && cond.Var.Type.Kind == types.Bool:
+		known = maps.Clone(known)
+		known[source{flag: cond.Var, path: cond.Var.Short}] = literals{!truth, []schema.Literal{{Text: "TRUE"}}}
 	case cond.Op == ir.OpEq && cond.Args[0].Type.Kind == types.Symbol:
 		s, literal := f.source(cond.Args[0], in), cond.Args[1]
 		if !s.exists() || s.typed().Kind != types.Symbol || literal.Op != ir.OpString && literal.Op != ir.OpModelValue {

@@ -140,12 +140,15 @@ func (m *machine) inItem(item goExpr, s source) goExpr {
 	return item
 }
 
-// condition tests the facts that are about an item of q. It is nil if there are none.
+// condition tests the facts that are about an item of q, or about a variable. It is nil if there are none.
 func (m *machine) condition(item goExpr, q queue, known facts) goExpr {
 	var all []goExpr
 	sources := slices.SortedFunc(maps.Keys(known), func(a, b source) int { return strings.Compare(a.path, b.path) })
 	for _, s := range sources {
 		allowed := known[s]
+		if s.flag != nil && len(allowed.listed) > 0 {
+			all = append(all, choose(allowed.except, m.field(s.flag).Not(), m.field(s.flag)))
+		}
 		if s.queue != q || len(allowed.listed) == 0 {
 			continue
 		}

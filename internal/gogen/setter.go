@@ -16,40 +16,101 @@ import (
 
 // assign writes an assignment.
 func (w *writer) assign(s *types.Stmt) {
-	e := w.newEditor(s.Edit, s.Var, w.apart)
-	args := []goExpr{w.machine.tx}
-	setter := w.machine.newMethod(w.pos)
-	// pass makes a parameter of an operand. A bulky one is copied first unless it is plain, since the edit might move it.
-	pass := func(hint string, code goExpr, t *types.Type) goExpr {
-		if isBulky(t) {
-			code = w.cheap(hint, code)
-		}
-		args = append(args, w.argument(hint, code, isBulky(t)))
-		param := setter.valueParam(hint, t, isBulky(t))
-		if memo := w.memos[code]; memo != nil {
-			args = append(args, memo)
-			setter.memoParam(hint, param)
-		}
-		return param
+	if appendsRecord(s) {
+		w.appendRecord(s)
+		return
 	}
+	e := w.newEditor(s.Edit, s.Var, w.apart)
+	call := w.newSetterCall()
 	for i, k := range s.Edit.Path {
 		if e.keys[i] != nil {
-			e.keys[i] = pass("key", e.keys[i], k.Key.Type)
+			e.keys[i] = call.pass("key", e.keys[i], k.Key.Type)
 		}
 	}
 	for i, a := range editArgs(s.Edit) {
 		if !clears(s.Edit) {
-			e.args[i] = pass(operandName(s.Edit.Op, i), e.args[i], a.Type)
+			e.args[i] = call.pass(operandName(s.Edit.Op, i), e.args[i], a.Type)
 		}
 	}
-	e.writer = setter
+	e.writer = call.setter
 	e.mixEdit(s)
 	e.at(w.machine.field(s.Var), s.Var.Type, 0, false)
-	e.prefetch(s)
-	if s.Var.Durable || s.Var.Lazy && w.options.Coarse {
-		setter.do(w.machine.tx.Method("Dirty"))
+	call.finish(e, s)
+}
+
+// setterCall is a setter that is being written, and the arguments of a call of it.
+type setterCall struct {
+	caller, setter *writer
+	args           []goExpr
+}
+
+func (w *writer) newSetterCall() *setterCall {
+	return &setterCall{caller: w, setter: w.machine.newMethod(w.pos), args: []goExpr{w.machine.tx}}
+}
+
+// pass makes a parameter of an operand. A bulky one is copied first unless it is plain, since the edit might move it.
+func (c *setterCall) pass(hint string, code goExpr, t *types.Type) goExpr {
+	w := c.caller
+	if isBulky(t) {
+		code = w.cheap(hint, code)
 	}
-	w.do(w.machine.node.Method(w.machine.setter(setter, s), args...))
+	c.args = append(c.args, w.argument(hint, code, isBulky(t)))
+	param := c.setter.valueParam(hint, t, isBulky(t))
+	if memo := w.memos[code]; memo != nil {
+		c.args = append(c.args, memo)
+		c.setter.memoParam(hint, param)
+	}
+	return param
+}
+
+// finish ends the setter, in which e has made the edit of s, and calls it.
+func (c *setterCall) finish(e *editor, s *types.Stmt) {
+	m := c.caller.machine
+	e.prefetch(s)
+	if s.Var.Durable || s.Var.Lazy && m.options.Coarse {
+		c.setter.do(m.tx.Method("Dirty"))
+	}
+	c.caller.do(m.node.Method(m.setter(c.setter, s), c.args...))
+}
+
+// appendsRecord reports whether s adds to a variable's sequence a record that it spells out, and that holds a bulky one.
+func appendsRecord(s *types.Stmt) bool {
+	ed := s.Edit
+	if ed.Op != ir.EditAppend || len(ed.Path) > 0 || s.Source != nil || s.Var.Type.Layout() != ed.View.Layout() || ed.View.Kind != types.Seq {
+		return false
+	}
+	item := ed.Args[0]
+	return item.Op == ir.OpRecord && isFilled(item.Type) && len(item.Type.Shapes) == 1 && slices.ContainsFunc(item.Type.Items, isBulky)
+}
+
+// appendRecord writes such an assignment. Its setter takes the fields, and builds the record in the sequence.
+func (w *writer) appendRecord(s *types.Stmt) {
+	record, t := s.Edit.Args[0], s.Edit.Args[0].Type
+	var fields []goExpr
+	for i, name := range record.Names {
+		field := w.apart(name, w.keep(record.Args[i]))
+		if isBulky(record.Args[i].Type) && w.reads(record.Args[i])[s.Var] {
+			field = w.define(name, field, nil)
+		}
+		fields = append(fields, w.cheap(name, field))
+	}
+	call := w.newSetterCall()
+	for i, name := range record.Names {
+		fields[i] = call.pass(name, fields[i], record.Args[i].Type)
+	}
+	e := &editor{writer: call.setter, Edit: s.Edit, target: s.Var}
+	item := e.define("item", e.machine.field(s.Var).Method("Extend"), nil).Deref()
+	for i, name := range record.Names {
+		place := e.member(item, t, name)
+		e.set(place, fields[i])
+		if memo := e.memos[place]; memo != nil {
+			e.set(memo, e.memoArg(fields[i]))
+		}
+	}
+	e.args = []goExpr{item}
+	e.mixEdit(s)
+	e.do(e.machine.tx.Method("Changed", e.machine.bits[s.Var]))
+	call.finish(e, s)
 }
 
 // mixEdit folds an assignment into the chain.

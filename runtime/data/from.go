@@ -9,6 +9,7 @@ import (
 func (m Map[K, V, O]) KeysFrom(reached func(K) bool) iter.Seq[K] {
 	return func(yield func(K) bool) {
 		if m.size > 0 {
+			m.sort()
 			m.root.walkFrom(reached, func(key K, _ V) bool { return yield(key) })
 		}
 	}

@@ -60,6 +60,8 @@ type page[K, V any] struct {
 	recentAt int
 	// sum is what the entries under the page add to the digest, or 0 if that is not known. Threads share constants.
 	sum atomic.Uint64
+	// index, in a root, has the entries in place of the tree.
+	index *index[K, V]
 }
 
 // owner marks the pages that one map may write, until it is shared.
@@ -68,6 +70,7 @@ type owner struct{ shared bool }
 // Share lets the result be kept while m is edited.
 func (m Map[K, V, O]) Share() Map[K, V, O] {
 	if m.root != nil && !m.root.owner.shared {
+		m.sort()
 		m.root.owner.shared = true
 	}
 	return m
@@ -94,6 +97,7 @@ func (m Map[K, V, O]) find(key K) *V {
 	if p, at := m.root.recent, m.root.recentAt; p != nil && order.Is(p.keys[at], key) {
 		return &p.values[at]
 	}
+	m.sort()
 	for p := m.root; ; {
 		if m.size > largeMap {
 			p.warm()
@@ -163,6 +167,7 @@ func newRoot[K, V any]() *page[K, V] {
 
 // ownRoot makes the root writable, before an edit that may move keys.
 func (m *Map[K, V, O]) ownRoot() {
+	m.sort()
 	if m.root == nil {
 		m.root = newRoot[K, V]()
 	} else if m.root.owner.shared {
@@ -299,6 +304,7 @@ func (p *page[K, V]) walk(yield func(K, V) bool) bool {
 func (m Map[K, V, O]) All() iter.Seq2[K, V] {
 	return func(yield func(K, V) bool) {
 		if m.size > 0 {
+			m.sort()
 			m.root.walk(yield)
 		}
 	}
@@ -308,13 +314,17 @@ func (m Map[K, V, O]) All() iter.Seq2[K, V] {
 func (m Map[K, V, O]) Keys() iter.Seq[K] {
 	return func(yield func(K) bool) {
 		if m.size > 0 {
+			m.sort()
 			m.root.walk(func(key K, _ V) bool { return yield(key) })
 		}
 	}
 }
 
 // Nth gives key i, counted from 0.
-func (m Map[K, V, O]) Nth(i int) K { return *m.root.nth(&i) }
+func (m Map[K, V, O]) Nth(i int) K {
+	m.sort()
+	return *m.root.nth(&i)
+}
 
 // nth gives key *i under p, or takes the number of p's keys from *i.
 func (p *page[K, V]) nth(i *int) *K {
@@ -340,6 +350,7 @@ func (m Map[K, V, O]) sum(term func(K, V) uint64) uint64 {
 	if m.size == 0 {
 		return 0
 	}
+	m.sort()
 	return m.root.total(term)
 }
 

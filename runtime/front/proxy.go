@@ -37,7 +37,21 @@ func (p *proxy) Reply(conn, seq int64, body []byte) {
 		return
 	}
 	w := &p.front.written
-	w.all, w.bodies = append(w.all, letter{to: p, conn: conn, seq: seq, size: len(body)}), append(w.bodies, body...)
+	w.address(p, conn, seq, 1, len(body))
+	w.sizes = append(w.sizes, int32(len(body)))
+	w.bodies = append(w.bodies, body...)
+}
+
+// ReplyRun implements port.Bulk.
+func (p *proxy) ReplyRun(run *port.Run) {
+	if !p.front.apart {
+		port.ReplyRun(p.inner, run)
+		return
+	}
+	w := &p.front.written
+	w.address(p, run.Conn, run.Seq, len(run.Sizes), len(run.Bodies))
+	w.sizes = append(w.sizes, run.Sizes...)
+	w.bodies = append(w.bodies, run.Bodies...)
 }
 
 // Tick implements port.Frontend.
@@ -47,7 +61,7 @@ func (p *proxy) Tick(now time.Duration, status port.Status) {
 		return
 	}
 	w := &p.front.written
-	w.all, w.ticks = append(w.all, letter{to: p, size: isTick}), append(w.ticks, tick{now, status})
+	w.all, w.ticks = append(w.all, letter{to: p}), append(w.ticks, tick{now, status})
 }
 
 // Shutdown implements port.Frontend.
@@ -84,20 +98,33 @@ func (in *inputs) take(from *inputs) {
 	from.reset()
 }
 
-// letters is calls of Reply and Tick, in order.
+// letters is runs of replies and calls of Tick, in order.
 type letters struct {
 	all    []letter
 	bodies []byte
+	sizes  []int32
 	ticks  []tick
+	run    port.Run // that is being delivered
 }
 
 type letter struct {
 	to        *proxy
 	conn, seq int64
-	size      int // of a reply's body, or isTick
+	count     int // of replies; 0 for a tick
+	bytes     int // of their bodies
 }
 
-const isTick = -1
+// address notes some replies, as a part of the last letter if they continue its run.
+func (l *letters) address(to *proxy, conn, seq int64, count, bytes int) {
+	if n := len(l.all); n > 0 {
+		if last := &l.all[n-1]; last.to == to && last.conn == conn && last.count > 0 && last.seq+int64(last.count) == seq {
+			last.count += count
+			last.bytes += bytes
+			return
+		}
+	}
+	l.all = append(l.all, letter{to, conn, seq, count, bytes})
+}
 
 type tick struct {
 	now    time.Duration
@@ -109,6 +136,8 @@ func (l *letters) reset() {
 		l.bodies = nil
 	}
 	l.all, l.bodies, l.ticks = l.all[:0], l.bodies[:0], l.ticks[:0]
+	l.sizes = l.sizes[:0]
+	l.run = port.Run{}
 }
 
 // take moves all of from to the end of l.
@@ -118,6 +147,7 @@ func (l *letters) take(from *letters) {
 		return
 	}
 	l.all, l.bodies, l.ticks = append(l.all, from.all...), append(l.bodies, from.bodies...), append(l.ticks, from.ticks...)
+	l.sizes = append(l.sizes, from.sizes...)
 	from.reset()
 }
 
@@ -126,14 +156,16 @@ func (l *letters) deliver() {
 	if len(l.all) == 0 {
 		return
 	}
-	bodies, ticks := l.bodies, l.ticks
+	bodies, sizes, ticks := l.bodies, l.sizes, l.ticks
 	for i := range l.all {
-		if e := &l.all[i]; e.size == isTick {
+		if e := &l.all[i]; e.count == 0 {
 			e.to.inner.Tick(ticks[0].now, ticks[0].status)
 			ticks = ticks[1:]
 		} else {
-			e.to.inner.Reply(e.conn, e.seq, bodies[:e.size])
-			bodies = bodies[e.size:]
+			l.run = port.Run{Conn: e.conn, Seq: e.seq, Bodies: bodies[:e.bytes], Sizes: sizes[:e.count]}
+			port.ReplyRun(e.to.inner, &l.run)
+			bodies = bodies[e.bytes:]
+			sizes = sizes[e.count:]
 		}
 	}
 	l.reset()

@@ -140,6 +140,13 @@ func (m *member) Output(o *node.Output, body []byte) {
 	}
 }
 
+// Replies implements node.Sink.
+func (m *member) Replies(res int, run *port.Run) {
+	if m.kinds[res] == toPort {
+		port.ReplyRun(m.frontends[res], run)
+	}
+}
+
 // send fills in the envelope's sender, and sends it to a node of the group.
 func (m *member) send(e *link.Envelope, body []byte) {
 	e.Group, e.From = m.place.Group, m.place.Index

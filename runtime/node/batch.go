@@ -41,6 +41,8 @@ func (tx *Tx) Batch(res int) int {
 	tx.takes = append(tx.takes, take{from: r, taken: &from.taken, more: count - 1})
 	tx.batch = batch{r, waiting[:count]}
 	tx.Rec = wire.AppendUint(tx.Rec, uint64(count))
+	tx.recordRequests(r, waiting[:count])
+	tx.checkInput()
 	return count
 }
 
@@ -51,16 +53,27 @@ func (tx *Tx) Next() (conn, seq int64, body *wire.Reader) {
 	}
 	q := &tx.batch.requests[0]
 	tx.batch.requests = tx.batch.requests[1:]
-	return tx.recordRequest(tx.batch.from, q)
+	return tx.openRequest(tx.batch.from, q)
 }
 
-// recordRequest records q, a request of the port r, and starts to read its body.
-func (tx *Tx) recordRequest(r *resource, q *port.Request) (conn, seq int64, body *wire.Reader) {
-	offset := tx.node.connOffset(r, q.Conn)
-	call := record.Call{Conn: uint64(offset), Seq: uint64(q.Seq)}
-	tx.Rec = call.Append(tx.Rec, tx.call)
-	tx.call = call
-	return int64(tx.node.nonce) + offset, q.Seq, tx.open(q.Body)
+// recordRequests records requests of the port r. The loop is short, so that its cache misses overlap.
+func (tx *Tx) recordRequests(r *resource, requests []port.Request) {
+	rec := tx.Rec
+	last := tx.call
+	for i := range requests {
+		q := &requests[i]
+		call := record.Call{Conn: uint64(tx.node.connOffset(r, q.Conn)), Seq: uint64(q.Seq)}
+		rec = append(call.Append(rec, last), q.Body...)
+		last = call
+	}
+	tx.Rec = rec
+	tx.call = last
+}
+
+// openRequest starts to read q, a request of the port r.
+func (tx *Tx) openRequest(r *resource, q *port.Request) (conn, seq int64, body *wire.Reader) {
+	tx.in.Continue(q.Body)
+	return int64(tx.node.nonce) + tx.node.connOffset(r, q.Conn), q.Seq, &tx.in
 }
 
 func (tx *Tx) replayRequest() (conn, seq int64, body *wire.Reader) {

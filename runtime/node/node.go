@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"instep/runtime/port"
 	"instep/runtime/record"
 	"instep/runtime/schema"
 )
@@ -56,9 +57,10 @@ type Node struct {
 	begun, done  uint64 // flushes
 	held         []Output
 	heldBodies   []byte
-	sorted       int    // outputs in the Tx that Release has seen
-	released     int    // held outputs that may leave
-	left         uint64 // the sum of the digests of the outputs that have left since the last TagLeft
+	run          port.Run // that Emit is passing on
+	sorted       int      // outputs in the Tx that Release has seen
+	released     int      // held outputs that may leave
+	left         uint64   // the sum of the digests of the outputs that have left since the last TagLeft
 
 	idleAt     uint64 // the count of events at the last TagIdle
 	idleOffers []byte // that it listed

@@ -35,6 +35,12 @@ func (r *rig) Output(o *node.Output, body []byte) {
 	}
 }
 
+func (r *rig) Replies(res int, run *port.Run) {
+	for seq, body := range run.All() {
+		r.Output(&node.Output{Resource: res, Conn: run.Conn, Seq: seq}, body)
+	}
+}
+
 func newRig(d *node.Design) *rig {
 	r := &rig{}
 	r.Node = node.New(d, 0, r)

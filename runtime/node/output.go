@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"instep/runtime/digest"
+	"instep/runtime/port"
 	"instep/runtime/record"
 )
 
@@ -22,6 +23,7 @@ type Output struct {
 	Seq      int64 // a reply's request, or a message's place in its stream
 
 	body  span
+	sizes span   // in Tx.sizes, if it stands for a run of several early replies
 	flush uint64 // how many flushes must be done before it leaves
 	sum   uint64 // its digest, as its step committed
 }
@@ -40,6 +42,10 @@ func (tx *Tx) digestOutputs(first int) {
 	hashed, body := span{-1, -1}, uint64(0)
 	for i := first; i < len(tx.outs); i++ {
 		o := &tx.outs[i]
+		if o.isRun() {
+			tx.digestRun(o)
+			continue
+		}
 		if o.body != hashed { // a multicast has one body
 			hashed = o.body
 			body = digest.Bytes(tx.bodies[hashed.from:hashed.to])
@@ -49,9 +55,11 @@ func (tx *Tx) digestOutputs(first int) {
 	}
 }
 
-// Sink takes a node's outputs. Neither argument is valid after the call.
+// Sink takes a node's outputs. No argument is valid after the call.
 type Sink interface {
 	Output(o *Output, body []byte)
+	// Replies takes several outputs to the port res.
+	Replies(res int, run *port.Run)
 }
 
 // Dirty reports whether the node has durable writes that no flush has begun to cover.
@@ -122,12 +130,23 @@ func (n *Node) Emit(sink Sink) {
 	}
 	tx := &n.tx
 	for i := range tx.outs {
-		if o := &tx.outs[i]; o.Lane == Early {
-			n.left += o.sum
+		o := &tx.outs[i]
+		if o.Lane != Early {
+			continue
+		}
+		n.left += o.sum
+		if o.isRun() {
+			n.run = tx.runOf(o)
+			sink.Replies(o.Resource, &n.run)
+			n.run = port.Run{}
+		} else {
 			sink.Output(o, tx.bodies[o.body.from:o.body.to])
 		}
 	}
-	tx.outs, tx.bodies, n.sorted = tx.outs[:0], reuse(tx.bodies), 0
+	tx.outs = tx.outs[:0]
+	tx.sizes = tx.sizes[:0]
+	tx.bodies = reuse(tx.bodies)
+	n.sorted = 0
 }
 
 // Held is the number of outputs that wait for a flush.

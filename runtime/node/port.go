@@ -84,10 +84,12 @@ func (tx *Tx) Request(res int) (conn, seq int64, body *wire.Reader) {
 	if from == nil || from.peek() == nil {
 		return 0, 0, nil
 	}
-	q := from.peek()
+	next := from.items[from.head+from.taken:][:1]
 	from.taken++
 	tx.takes = append(tx.takes, take{from: r, taken: &from.taken})
-	return tx.recordRequest(r, q)
+	tx.recordRequests(r, next)
+	tx.checkInput()
+	return tx.openRequest(r, &next[0])
 }
 
 // nextQueue chooses the queue of the port r that a read takes from. It gives nil for a connection that the step has closed.
@@ -136,12 +138,16 @@ func (tx *Tx) Closed(res int) (conn int64, ok bool) {
 func (tx *Tx) Reply(res int, lane record.Lane, conn, seq int64) {
 	n := tx.node
 	offset := conn - int64(n.nonce)
-	o := tx.output(res, lane)
-	o.Conn = offset >> (n.portBits & 63)
-	o.Seq = seq
-	if n.connOffset(&n.resources[res], o.Conn) != offset {
-		o.Conn = NoConn
+	to := offset >> (n.portBits & 63)
+	if n.connOffset(&n.resources[res], to) != offset {
+		to = NoConn
 	}
+	if lane == Early && tx.extendsRun(res, to, seq) {
+		return
+	}
+	o := tx.output(res, lane)
+	o.Conn = to
+	o.Seq = seq
 }
 
 // hasRequestsBefore reports whether a closing must still wait for requests.

@@ -96,6 +96,7 @@ func (n *Node) replayEvent(e record.Event) bool {
 		n.running, tx.chosen = e.Step(len(n.names))
 		ok := n.machine.Step(tx, n.running)
 		tx.digestOutputs(0)
+		tx.sizes = tx.sizes[:0]
 		tx.Rec, tx.outs, tx.bodies, tx.effects = tx.Rec[:0], tx.outs[:0], tx.bodies[:0], tx.effects[:0]
 		return ok && record.ReadCheck(tx.replay) == uint16(tx.chain)
 	}

@@ -122,6 +122,17 @@ func (q *queue[T]) pop() {
 	}
 }
 
+// popMany consumes the first count items, which have been taken.
+func (q *queue[T]) popMany(count int) {
+	clear(q.items[q.head:][:count])
+	q.taken -= count
+	q.head += count
+	if q.head == len(q.items) {
+		q.items = q.items[:0]
+		q.head = 0
+	}
+}
+
 // Deliver queues a message from a node of the group. It reports false if the
 // stream is full and the message was dropped.
 func (n *Node) Deliver(res, sender int, lane record.Lane, m Message) bool {
@@ -169,9 +180,7 @@ func (n *Node) consume(t take) bool {
 			n.narrow()
 		}
 	case t.taken == &r.requests.taken:
-		for range 1 + t.more {
-			r.requests.pop()
-		}
+		r.requests.popMany(1 + t.more)
 		r.served += uint64(1 + t.more)
 	case t.taken == &r.peeked:
 		r.peeked--

@@ -191,6 +191,7 @@ func (n *Node) try(i int, p *process) bool {
 // nothing is taken and no effect waits, so the mark's other fields stay zero.
 func (n *Node) start(step int) {
 	tx := &n.tx
+	tx.sealed = len(tx.outs)
 	n.running, n.begin.rec, n.begin.outs, n.begin.bodies, n.begin.chain = step, len(tx.Rec), len(tx.outs), len(tx.bodies), tx.chain
 }
 

@@ -150,6 +150,12 @@ func (s *replySink) Output(o *node.Output, _ []byte) {
 	*s = append(*s, [2]int64{int64(o.Resource), o.Conn})
 }
 
+func (s *replySink) Replies(res int, run *port.Run) {
+	for range run.Sizes {
+		*s = append(*s, [2]int64{int64(res), run.Conn})
+	}
+}
+
 func TestPortsShareNoConnection(t *testing.T) {
 	const second = supplied
 	var conns []int64

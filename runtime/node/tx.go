@@ -21,7 +21,9 @@ type Tx struct {
 	effects []effect
 	outs    []Output
 	bodies  []byte
-	body    span // the body that Compose last saw
+	body    span    // the body that Compose last saw
+	sizes   []int32 // of the bodies in runs of replies
+	sealed  int     // outputs that precede the last mark, and so may not grow
 
 	points  []point // the first depth of them have been passed in this attempt
 	depth   int
@@ -169,6 +171,7 @@ func (tx *Tx) advance(floor int) bool {
 }
 
 func (tx *Tx) setMark(m *mark) {
+	tx.sealed = len(tx.outs)
 	m.rec, m.takes, m.effects, m.outs, m.bodies = len(tx.Rec), len(tx.takes), len(tx.effects), len(tx.outs), len(tx.bodies)
 	m.chain, m.changed, m.dirty = tx.chain, tx.changed, tx.dirty
 }
@@ -184,6 +187,7 @@ func (tx *Tx) rewind(m *mark) {
 	tx.takes = tx.takes[:m.takes]
 	tx.effects = tx.effects[:m.effects]
 	tx.outs = tx.outs[:m.outs]
+	tx.sealed = m.outs
 	tx.bodies = tx.bodies[:m.bodies]
 	tx.chain, tx.changed, tx.dirty = m.chain, m.changed, m.dirty
 }

@@ -38,6 +38,12 @@ type Reader struct {
 // NewReader reads data from its start.
 func NewReader(data string) Reader { return Reader{data: data} }
 
+// Continue goes on to read other data from its start. It is not for a stream, and Bad stays as it is.
+func (r *Reader) Continue(data string) {
+	r.data = data
+	r.at = 0
+}
+
 // Bad reports whether any read so far met malformed input.
 func (r *Reader) Bad() bool { return r.bad }
 
@@ -112,7 +118,7 @@ func (r *Reader) longUint() uint64 {
 
 // Int reads what AppendInt wrote.
 func (r *Reader) Int() int64 {
-	u := r.longUint()
+	u := r.Uint()
 	return int64(u>>1) ^ -int64(u&1)
 }
 

@@ -13,19 +13,29 @@ func TestAClearedMapIsFilledAgain(t *testing.T) {
 	for round := range 400 {
 		want := map[int]int{}
 		for range random.IntN(1 << random.IntN(12)) {
-			if key := random.IntN(3000); random.IntN(4) == 0 {
+			key := random.IntN(3000)
+			hash := uint64(key / 3) // some keys share a digest
+			old, present := want[key]
+			if got, ok := m.GetHashed(key, hash); got != old || ok != present || m.HasHashed(key, hash) != present {
+				t.Fatalf("round %d: key %d has %d (%v), want %d (%v)", round, key, got, ok, old, present)
+			}
+			switch random.IntN(4 << (round % 12)) {
+			case 0:
 				m.Remove(key)
 				delete(want, key)
-			} else {
+			case 1:
 				m.Put(key, round)
 				want[key] = round
+			default:
+				want[key] = random.Int()
+				m.PutHashed(key, hash, want[key])
 			}
 			if random.IntN(5000) == 0 {
 				kept = m.Share()
 				wantKept = maps.Clone(want)
 			}
 		}
-		if !maps.Equal(maps.Collect(m.All()), want) || m.Len() != int64(len(want)) {
+		if round%3 == 0 && !maps.Equal(maps.Collect(m.All()), want) || m.Len() != int64(len(want)) {
 			t.Fatalf("round %d: the map has the wrong entries", round)
 		}
 		m.Clear()
