@@ -119,6 +119,10 @@ func (c scope) instep(e *ir.Expr) func() value.Value {
 		return func() value.Value { return value.Bool(addFits(asInt(first, x.get()), asInt(last, y.get()))) }
 	case ir.OpExpect:
 		return func() value.Value { return value.True }
+	case ir.OpFingerprint:
+		return func() value.Value { return value.Int(int64(x.get().Digest())) }
+	case ir.OpInOrder:
+		return func() value.Value { return a.Seq(as(value.KindSet, first, x.get()).Items()) }
 	case ir.OpSize:
 		return func() value.Value { return value.Int(size(first, x.get())) }
 	case ir.OpRemove:

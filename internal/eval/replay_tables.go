@@ -2,8 +2,6 @@ package eval
 
 import (
 	"encoding/binary"
-	"math"
-	"math/bits"
 	"slices"
 	"unsafe"
 
@@ -50,6 +48,8 @@ type byteTable struct {
 	used   int // slots that are not empty
 	bytes  int // of live keys and values
 	shared bool
+	// order is nil until a bucket is asked for, and again once the index has been rebuilt.
+	order *tagOrder
 	// edits counts those since the table was last copied, and hurried the copies in a row that came after only a few.
 	edits, hurried int
 }
@@ -126,6 +126,7 @@ func (t *byteTable) prepare() {
 	for slots < 2*t.count {
 		slots *= 2
 	}
+	t.order = nil
 	t.index, t.used, t.shared = make([]uint64, slots), t.count, false
 	if compact {
 		t.data = make([]byte, 2*word, 2*word+t.bytes+(entryHead+word)*t.count) // no offset looks like an empty or vacated slot
@@ -196,6 +197,9 @@ func (t *byteTable) putString(key, v string, hash uint64) {
 		t.bytes -= len(key) + len(old)
 	} else {
 		t.used++
+		if t.order != nil {
+			t.order.add(hash)
+		}
 	}
 	*slot = hash&^offsetMask | t.store(key, v)
 	t.count++
@@ -219,21 +223,6 @@ func (t *byteTable) all(visit func(key, v value.Value) bool) {
 			}
 		}
 	}
-}
-
-// bucket is Bucket(t, i, n). The tags rule out most entries.
-func (t *byteTable) bucket(a *value.Arena, i, n int64) value.Value {
-	var keys, values []value.Value
-	low, _ := bits.Div64(uint64(i), 0, uint64(n))
-	width := (math.MaxUint64/uint64(n))>>tagShift + 1
-	for _, slot := range t.index {
-		if slot>>tagShift-low>>tagShift <= width && slot > vacated {
-			if k, v := t.entry(slot); digest.Bucket(digest.String(view(k)), n) == i {
-				keys, values = append(keys, value.Borrow(view(k))), append(values, value.Borrow(view(v)))
-			}
-		}
-	}
-	return a.Func(keys, values)
 }
 
 func (t *byteTable) anyKey() value.Value { return value.String("") }

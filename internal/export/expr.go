@@ -70,7 +70,7 @@ var instepOps = map[ir.Op]string{
 	ir.OpRemove: "Remove", ir.OpRemoveAll: "RemoveAll", ir.OpBucket: "Bucket", ir.OpExpect: "Expect", ir.OpNewLog: "NewLog",
 	ir.OpLogBase: "LogBase", ir.OpLogLast: "LogLast", ir.OpLogAt: "LogAt", ir.OpLogSlice: "LogSlice",
 	ir.OpLogAppend: "LogAppend", ir.OpLogConcat: "LogConcat", ir.OpLogTruncate: "LogTruncate",
-	ir.OpLogDrop: "LogDrop", ir.OpFlushed: "Flushed",
+	ir.OpLogDrop: "LogDrop", ir.OpFlushed: "Flushed", ir.OpFingerprint: "Fingerprint", ir.OpInOrder: "InOrder",
 }
 
 func (w *writer) exprs(list []*ir.Expr, s *scope) []string {

@@ -22,7 +22,7 @@ func (w *writer) keep(e *types.Expr) goExpr {
 	switch e.Op {
 	case ir.OpRecord, ir.OpTuple:
 		return w.construct(e, w.keep)
-	case ir.OpSet, ir.OpPair, ir.OpFunc, ir.OpFilter, ir.OpMap, ir.OpRange, ir.OpDomain, ir.OpNewLog, ir.OpBucket, types.OpFail:
+	case ir.OpSet, ir.OpPair, ir.OpFunc, ir.OpFilter, ir.OpMap, ir.OpRange, ir.OpDomain, ir.OpNewLog, ir.OpBucket, ir.OpInOrder, types.OpFail:
 		return w.expr(e)
 	}
 	if holds(e.Type, w.edited) && e.Op != types.OpEdit && e.Op != ir.OpCall {
@@ -98,6 +98,11 @@ func (w *writer) expr(e *types.Expr) goExpr {
 			return w.byKey(w.view(set), set.Args[0].Type, "Has", w.expr(e.Args[0]))
 		}
 		return w.view(e.Args[1]).Method("Has", w.expr(e.Args[0]))
+	case ir.OpFingerprint:
+		return inData("Fingerprint").Call(w.digester(e.Args[0].Type).Call(w.expr(e.Args[0])))
+	case ir.OpInOrder:
+		w.checkSize(e.Args[0])
+		return inData("InOrder").Call(w.view(e.Args[0]).Method("Keys"))
 	case ir.OpCardinality:
 		return w.cardinality(e.Args[0])
 	case ir.OpSet, ir.OpPair, ir.OpRange, ir.OpDomain, ir.OpForall, ir.OpExists, ir.OpChoose, ir.OpFilter, ir.OpMap, ir.OpFunc, ir.OpSelectSeq, ir.OpSortSeq:

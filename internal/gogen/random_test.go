@@ -209,13 +209,13 @@ var literals = map[string][]string{
 }
 
 var compounds = map[string][]string{
-	"int": {"($i + $i) % 1000", "($i - $i) % 7", "(($i * $i) % 100) - 50", "$i \\div 3", "-$i", "($i % 5) ^ 2", "Len($t)", "Size($t)", "$i % 4",
+	"int": {"($i + $i) % 1000", "($i - $i) % 7", "(($i * $i) % 100) - 50", "$i \\div 3", "-$i", "($i % 5) ^ 2", "Len($t)", "Size($t)", "Fingerprint(<<$i, $t>>) % 100", "$i % 4",
 		"LET %x == $t IN IF IsInt(%x) THEN ToInt(%x) % 100 ELSE 0", "Cardinality({%x \\in 1..($i % 9) : %x % 2 = 0})",
 		"LET %x[%y \\in Nat] == IF %y = 0 THEN $i ELSE %x[%y - 1] + 1 IN %x[$i % 4]", "Cardinality(SUBSET {$i, $i})", "Cardinality([{1, 2} -> {$t, $t}])"},
 	"bool": {"$c /\\ $c", "$c \\/ $c", "~$c", "$c => $c", "$c <=> $c", "$i < $i", "$i >= $i", "$i \\in $i..$i", "$i \\in Nat \\ {0}", "$t \\in STRING",
 		"IsInt($t)", "\\E %x \\in Pairs : $i \\in %x", "$i \\in Squares[5] \\cup {3}", "AddFits($i, $i)", "\\E %x \\in 1..3, %y \\in {$i} : %x = %y", "<<$i, $t>> \\in (0..9) \\X STRING", "[n |-> $i] \\in [n : Nat]"},
 	"text": {"FromInt($i)", "LET %x == $t \\o $t IN IF Len(%x) > 4 THEN SubSeq(%x, 2, 4) ELSE %x"},
-	"seq": {"SubSeq(<<$a>> \\o $s, 1, 1)", "Reversed($s)", "LET %x == $s IN IF Len(%x) > 6 THEN Tail(%x) ELSE Append(%x, $a)", "SelectSeq($s, LAMBDA %x : $c)",
+	"seq": {"SubSeq(<<$a>> \\o $s, 1, 1)", "Reversed($s)", "InOrder({$a, $a, $a})", "LET %x == $s IN IF Len(%x) > 6 THEN Tail(%x) ELSE Append(%x, $a)", "SelectSeq($s, LAMBDA %x : $c)",
 		"LET %x == $s \\o $s IN SubSeq(%x, 2, IF Len(%x) > 6 THEN 6 ELSE Len(%x))", "[$s EXCEPT ![$i % 3] = $a]", "[%x \\in 1..($i % 3) |-> $a]",
 		"SortSeq($s, LAMBDA %x, %y : Len(ToString(%x)) < Len(ToString(%y)))"},
 	"set":   {"$s \\cup {$a}", "$s \\cap $s", "$s \\ $s", "$s \\ {$a}", "UNION {$s, $s}", "Fold(LAMBDA %x, %y : %x \\cup {%y}, {}, $s)", "DOMAIN [%x \\in $s |-> 0]"},
@@ -229,7 +229,7 @@ var compounds = map[string][]string{
 var uses = map[string]map[byte][]string{
 	"seq": {'a': {"IF %x = <<>> THEN $a ELSE Head(%x)", "Last(%x, $a)", "LET %y == %x[2] IN IF Len(%x) > 1 THEN %y ELSE $a", "Pick(Len(%x) > 0, %x[Len(%x)], $a)"},
 		'i': {"Len(%x)", "Cardinality(DOMAIN %x)"}, 'c': {"%x # <<>>", "$i \\in DOMAIN %x"}},
-	"set": {'a': {"IF %x = {} THEN $a ELSE CHOOSE %y \\in %x : TRUE"}, 'i': {"Cardinality(%x)"}, 'c': {"%x = {}", "$a \\in %x", "%x \\subseteq $s", "%x \\in SUBSET $s"}},
+	"set": {'a': {"IF %x = {} THEN $a ELSE CHOOSE %y \\in %x : TRUE"}, 'i': {"Cardinality(%x)", "Len(InOrder(%x))", "Fingerprint(%x) % 100"}, 'c': {"%x = {}", "$a \\in %x", "%x \\subseteq $s", "%x \\in SUBSET $s"}},
 	"func": {'b': {"LET %y == $a IN IF %y \\in DOMAIN %x THEN %x[%y] ELSE $b"}, 'a': {"IF %x = <<>> THEN $a ELSE CHOOSE %y \\in DOMAIN %x : TRUE"},
 		'i': {"Cardinality(DOMAIN %x)"}, 'c': {"$a \\notin DOMAIN %x"}},
 	"array": {'a': {"%x[1 + ($i % 3)]", "%x[3]", "Head(Tail(%x))"}, 'i': {"Len(%x)"}}, "array0": {'a': {"%x[$i % 3]", "%x[0]"}},

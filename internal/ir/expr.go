@@ -127,6 +127,8 @@ const (
 	OpRemoveAll
 	OpBucket
 	OpExpect
+	OpFingerprint
+	OpInOrder
 	OpNewLog
 	OpLogBase
 	OpLogLast

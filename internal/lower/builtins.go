@@ -75,6 +75,7 @@ var builtins = map[string]map[string]builtin{
 		"IsInt": prim(ir.OpIsInt, 1), "ToInt": prim(ir.OpToInt, 1), "FromInt": prim(ir.OpFromInt, 1),
 		"AddFits": prim(ir.OpAddFits, 2), "Expect": prim(ir.OpExpect, 2), "Size": prim(ir.OpSize, 1), "Remove": prim(ir.OpRemove, 2),
 		"RemoveAll": prim(ir.OpRemoveAll, 2), "Bucket": prim(ir.OpBucket, 3), "NewLog": prim(ir.OpNewLog, 1),
+		"Fingerprint": prim(ir.OpFingerprint, 1), "InOrder": prim(ir.OpInOrder, 1),
 		"LogBase": prim(ir.OpLogBase, 1), "LogLast": prim(ir.OpLogLast, 1), "LogAt": prim(ir.OpLogAt, 2),
 		"LogSlice": prim(ir.OpLogSlice, 3), "LogAppend": prim(ir.OpLogAppend, 2), "LogConcat": prim(ir.OpLogConcat, 2),
 		"LogTruncate": prim(ir.OpLogTruncate, 2), "LogDrop": prim(ir.OpLogDrop, 2), "Flushed": prim(ir.OpFlushed, 1),

@@ -192,6 +192,13 @@ func (c *checker) operator(e *ir.Expr, args []*Expr) *Expr {
 			return c.op(e.Op, BoolType, args...)
 		}
 		return c.boolean(true)
+	case ir.OpFingerprint:
+		return c.op(e.Op, IntType, args[0])
+	case ir.OpInOrder:
+		if set := c.set(args[0]); set.Type.Values().Kind != None {
+			return c.op(e.Op, SeqOf(set.Type.Elem), set)
+		}
+		return c.tuple()
 	case ir.OpBucket:
 		f := c.mapping(args[0])
 		return c.op(e.Op, f.Type, append([]*Expr{f}, c.convertAll(args[1:], IntType)...)...)

@@ -258,7 +258,7 @@ func (s *sizer) result(e *Expr, v *Var) *Var {
 		if !s.growsInside[v] {
 			return nil
 		}
-	case ir.OpSortSeq, ir.OpToString:
+	case ir.OpSortSeq, ir.OpToString, ir.OpInOrder, ir.OpFingerprint:
 		s.note(e.Pos, v, "goes through all of it")
 		return nil
 	case ir.OpBucket:

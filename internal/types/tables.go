@@ -68,8 +68,16 @@ func copies(s *Stmt, v *Var, isWritten bool, rest []*Stmt) (found bool) {
 			WalkStmts(rest, func(s *Stmt) { found = found || s.Kind == Assign && s.Var == v })
 		}
 	}
-	Walk(func(e *Expr) { found = found || e.Op == OpEdit && e.Type.holdsTable() && reads(e.Args[0], v) }, s.Operands()...)
+	Walk(func(e *Expr) { found = found || e.Op == OpEdit && e.Type.holdsTable() && mayShare(e.Args[0], v) }, s.Operands()...)
 	return found
+}
+
+// mayShare reports whether the value of e may be v, or have a part of it. A bucket is a table of its own.
+func mayShare(e *Expr, v *Var) bool {
+	if e.Op == OpEdit && e.Type.IsTable() {
+		return mayShare(e.Args[0], v)
+	}
+	return e.Op != ir.OpBucket && reads(e, v)
 }
 
 func reads(e *Expr, v *Var) (found bool) {

@@ -2,6 +2,7 @@ package data
 
 import (
 	"iter"
+	"slices"
 	"sort"
 )
 
@@ -28,3 +29,6 @@ func (p *page[K, V]) walkFrom(reached func(K) bool, yield func(K, V) bool) bool 
 	rest.kids = p.kids[at+1:]
 	return p.kids[at].walkFrom(reached, yield) && rest.walk(yield)
 }
+
+// InOrder is InOrder(S), given the members of S in order.
+func InOrder[T any](members iter.Seq[T]) Seq[T] { return SeqOf(slices.Collect(members)...) }

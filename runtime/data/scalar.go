@@ -124,3 +124,6 @@ func CompareBools(a, b bool) int {
 	}
 	return 1
 }
+
+// Fingerprint is Fingerprint(x), given the digest of x.
+func Fingerprint(digest uint64) int64 { return int64(digest) }
