@@ -2,11 +2,9 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"syscall"
 	"time"
@@ -45,7 +43,7 @@ func (c *callCmd) Run(ctx context.Context, out *Output) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	conn, err := dialClient(ctx, cluster, cluster.Nodes[c.Node].ClientAddr(c.Nth))
+	conn, err := cluster.DialClient(ctx, cluster.Nodes[c.Node].ClientAddr(c.Nth))
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		return fmt.Errorf("nothing listens at %s: node %d is down, or its design has no port\n    hint: \"instep status\" tells which, and %s says why a node stopped",
 			cluster.Nodes[c.Node].ClientAddr(c.Nth), c.Node, machine.Machine{Cluster: cluster}.LogFile(cluster.Nodes[c.Node].Host))
@@ -62,15 +60,4 @@ func (c *callCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	return out.Result(result)
-}
-
-func dialClient(ctx context.Context, cluster *deploy.Cluster, addr string) (net.Conn, error) {
-	if !cluster.TLS.Clients {
-		return new(net.Dialer).DialContext(ctx, "tcp", addr)
-	}
-	config, err := cluster.TLS.Config(addr)
-	if err != nil {
-		return nil, err
-	}
-	return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", addr)
 }

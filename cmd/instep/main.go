@@ -41,6 +41,9 @@ type commands struct {
 	Replace replaceCmd `cmd:"" group:"Clusters" help:"Give a machine's share to a new one at another address, and fence the old."`
 	Trust   trustCmd   `cmd:"" group:"Clusters" help:"Let unsure nodes count, in a group that cannot gather all its nodes."`
 
+	Backup  backupCmd  `cmd:"" group:"Data" help:"Copy a running cluster's keys to a file."`
+	Restore restoreCmd `cmd:"" group:"Data" help:"Load a backup into an empty cluster, with any number of groups."`
+
 	Load  loadCmd  `cmd:"" group:"Testing a cluster" help:"Offer a load to a cluster, and check every answer."`
 	Chaos chaosCmd `cmd:"" group:"Testing a cluster" help:"Break a running cluster under load, and judge what its clients saw."`
 	Judge judgeCmd `cmd:"" group:"Testing a cluster" help:"Check exactly that a running cluster is linearizable, while someone else breaks it."`

@@ -68,6 +68,8 @@ func (r Resource) protocolProblem() string {
 		return fmt.Sprintf("the protocol is %q, %s or %q, not %q", protocol.JSON, forCommands, protocol.Orders, r.Protocol)
 	case len(r.Commands)+len(r.Answers) > 0 && !r.TakesCommands():
 		return "commands and answers need protocol = " + forCommands
+	case r.Backup != declare.Backup{} && !r.TakesCommands():
+		return "a backup needs protocol = " + forCommands
 	case r.Orders != declare.Orders{} && r.Protocol != protocol.Orders:
 		return fmt.Sprintf("orders need protocol = %q", protocol.Orders)
 	}

@@ -1,4 +1,4 @@
-// Package resp is a test client's end of Redis's protocol. It shares no code with the gateway.
+// Package resp is the tools' end of Redis's protocol. It shares no code with the gateway.
 package resp
 
 import (

@@ -11,7 +11,7 @@ import (
 
 // This file draws requests for a port with declared commands.
 
-// menu is the forms of a port's commands that reach the design.
+// menu is the forms of a port's commands that reach the design, whichever address they are sent to.
 type menu struct {
 	all, reads []*declare.Syntax
 	writes     []*declare.Syntax // that another command can wrap
@@ -22,7 +22,7 @@ func newMenu(commands []declare.Command) (m menu, err error) {
 		syntax, err := declare.ParseSyntax(c.Syntax)
 		if err != nil {
 			return m, err
-		} else if c.Refuse != "" {
+		} else if c.Refuse != "" || c.Groups != "" {
 			continue
 		}
 		m.all = append(m.all, syntax)

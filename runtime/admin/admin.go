@@ -67,10 +67,18 @@ type Report struct {
 	Unproven bool `json:"unproven,omitempty"`
 	// Obstacle is why the host could not start again, if it was asked with CheckQuery.
 	Obstacle string `json:"obstacle,omitempty"`
+	// Backup is nil if the design declares none.
+	Backup *BackupPort `json:"backup,omitempty"`
 	// Recorded is the end of its log, in bytes, and Checked how far the checker has passed it.
 	Recorded int64        `json:"recorded"`
 	Checked  int64        `json:"checked"`
 	Nodes    []NodeReport `json:"nodes"`
+}
+
+// BackupPort says where a design takes the requests of a backup.
+type BackupPort struct {
+	Port     int  `json:"port"` // among its ports for clients, from 0
+	Restores bool `json:"restores"`
 }
 
 // NodeReport is one node's state.

@@ -28,6 +28,8 @@ type Port struct {
 	Commands []Command `toml:"command,omitempty"`
 	// Answers say what a client gets for a reply. The first that fits counts.
 	Answers []Answer `toml:"answer,omitempty"`
+	// Backup is how the tools get all data out of a group, and into one.
+	Backup Backup `toml:"backup,omitempty"`
 	// Orders is for the port through which the tools speak to a node.
 	Orders Orders `toml:"orders,omitempty"`
 }
@@ -40,11 +42,23 @@ type Command struct {
 	Request string `toml:"request,omitempty"`
 	// Reads says that the command changes nothing.
 	Reads bool `toml:"reads,omitempty"`
+	// Groups, for a read without a key, says how to join the replies of the groups behind the client's address: Sum, Scan or Own.
+	Groups string `toml:"groups,omitempty"`
 	// Answers come before the port's.
 	Answers []Answer `toml:"answer,omitempty"`
 	// Refuse, in place of Request, is an error that the client gets at once.
 	Refuse string `toml:"refuse,omitempty"`
 }
+
+// The ways to join the replies of several groups.
+const (
+	// Sum asks them all, and adds up their integers.
+	Sum = "sum"
+	// Scan goes through them in turn. The first argument is a cursor, and a group's reply is its next cursor and some keys.
+	Scan = "scan"
+	// Own asks only the group of a node's address.
+	Own = "own"
+)
 
 // Answer turns some of a design's replies into what a client gets.
 type Answer struct {

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -115,4 +116,16 @@ func (t TLS) ClientsConfig(addr string) (*tls.Config, error) {
 		config.Certificates[0], err = tls.X509KeyPair([]byte(t.Cert), []byte(t.Key))
 	}
 	return config, err
+}
+
+// DialClient connects a tool to a port for clients.
+func (c *Cluster) DialClient(ctx context.Context, addr string) (net.Conn, error) {
+	if !c.TLS.Clients {
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}
+	config, err := c.TLS.Config(addr)
+	if err != nil {
+		return nil, err
+	}
+	return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", addr)
 }

@@ -45,6 +45,10 @@ type form struct {
 	answers []answer
 	// wrapped has, for a form that takes a command, the request for each form of that.
 	wrapped map[*form]*declare.Template
+	// groups is that of the declaration.
+	groups string
+	// rewrite, if not nil, edits each reply before it is written. Such a form is a copy that belongs to one command.
+	rewrite func(reply *encoder)
 	// simple says that it needs no check but of the number of its arguments, of which one is a key.
 	simple bool
 	// large says that its reply may be as large as a value: it reads, or has had such a reply.
@@ -66,8 +70,12 @@ func NewCodec(s *schema.Schema, port schema.Resource, declared declare.Port) (*C
 	if err != nil {
 		return nil, err
 	}
+	forBackups, err := declared.Backup.Commands()
+	if err != nil {
+		return nil, err
+	}
 	var forms []*form
-	for _, d := range declared.Commands {
+	for _, d := range slices.Concat(declared.Commands, forBackups) {
 		f, err := c.compile(port, d, shared)
 		if err != nil {
 			return nil, err
@@ -99,7 +107,7 @@ func (c *Codec) compile(port schema.Resource, d declare.Command, shared []answer
 	} else if (d.Request == "") == (d.Refuse == "") {
 		return nil, at.Errorf("a command needs either `request` or `refuse`")
 	}
-	f := &form{syntax: syntax, refusal: d.Refuse, writes: !d.Reads, large: d.Reads}
+	f := &form{syntax: syntax, refusal: d.Refuse, writes: !d.Reads, large: d.Reads, groups: d.Groups}
 	for i, p := range syntax.Params {
 		if p.Key && i < syntax.Fixed {
 			f.keys = append(f.keys, i)
@@ -107,8 +115,8 @@ func (c *Codec) compile(port schema.Resource, d declare.Command, shared []answer
 			f.inGroup = append(f.inGroup, i-syntax.Fixed)
 		}
 	}
-	if f.refusal != "" {
-		return f, nil
+	if err := f.checkGroups(); err != nil || f.refusal != "" {
+		return f, err
 	}
 	f.simple = syntax.TakesAnyWords() && len(f.keys) == 1
 	if f.term, err = declare.ParseTerm(d.Request, syntax); err != nil || syntax.Wraps {
@@ -131,7 +139,7 @@ func (c *Codec) compileWrapped(port schema.Resource, outer *form, all []*form) e
 	}
 	outer.wrapped = map[*form]*declare.Template{}
 	for _, inner := range all {
-		if !inner.writes || inner.request == nil {
+		if !inner.writes || inner.request == nil || inner.groups != "" {
 			continue
 		}
 		term, err := outer.term.Wrap(inner.term)

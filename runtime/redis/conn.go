@@ -52,6 +52,7 @@ type conn struct {
 
 	atHost                bool // its door is the host's
 	known, resp3, inMulti bool
+	isLibrary             bool // its client has said which
 	byHost                bool // its client is given the hosts' addresses
 	barred                bool // one of its lanes is
 	ending                bool // it is to be closed once its replies are out
@@ -143,7 +144,9 @@ func (c *conn) run(args [][]byte, size int) (taken bool) {
 		}
 	default:
 		refusal := r.request.fill(r.codec, cmd, args)
-		if refusal == "" {
+		if refusal == "" && r.request.form.groups != "" {
+			return c.routeByAddress(&r.request, size)
+		} else if refusal == "" {
 			return c.route(&r.request, size)
 		}
 		c.refuse(refusal)

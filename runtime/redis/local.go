@@ -161,6 +161,7 @@ func (c *conn) client(e *encoder, args [][]byte) {
 	switch sub := args[1]; {
 	case is(sub, "setinfo") && len(args) == 4:
 		// Cluster libraries name themselves so, and they all follow a map in which one address has many ranges.
+		c.isLibrary = true
 		c.byHost = true
 		e.ok()
 	case is(sub, "setname") && len(args) == 3 && len(args[2]) <= maxName:

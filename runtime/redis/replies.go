@@ -40,6 +40,13 @@ type entry struct {
 
 func (c *conn) entry(place uint32) *entry { return &c.ring[int(place)&(len(c.ring)-1)] }
 
+// finish gives a request's reply its last form. It is called once for each.
+func (e *entry) finish(reply *encoder) {
+	if e.form.rewrite != nil {
+		e.form.rewrite(reply)
+	}
+}
+
 // leaveNode ends a request's wait for its node.
 func (e *entry) leaveNode(next state) {
 	g := e.lane.g
@@ -93,6 +100,7 @@ func (c *conn) reply(e *entry, seq int64, body []byte) {
 		out = r.encoder(e.resp3)
 		out.error(errDropped)
 	}
+	e.finish(out)
 	if e.leaveNode(answered); e == c.entry(c.first) {
 		c.stream.Write(out.b)
 		c.release()
@@ -199,6 +207,7 @@ func (c *conn) writeUnanswered(e *entry) bool {
 	r.stats.Redirects++
 	c.active = r.net.Now()
 	l.refusedAt = c.active
+	e.finish(out)
 	c.stream.Write(out.b)
 	return true
 }
@@ -206,5 +215,6 @@ func (c *conn) writeUnanswered(e *entry) bool {
 func (c *conn) writeError(e *entry, text string) {
 	out := c.router.encoder(e.resp3)
 	out.error(text)
+	e.finish(out)
 	c.stream.Write(out.b)
 }

@@ -164,6 +164,10 @@ func (c *conn) nodes(e *encoder) {
 	}
 	var text []byte
 	for _, s := range shards {
+		if c.atHost && !c.isLibrary {
+			// redis-cli --cluster asks every address that is listed, and a node's would show it another map.
+			s.servers = s.servers[:1]
+		}
 		for i := range s.servers {
 			text = s.appendLine(text, i, self)
 			for j := 0; i == 0 && j < len(s.groups); j++ {

@@ -1,0 +1,104 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"instep/internal/backup"
+	"instep/internal/cluster"
+	"instep/internal/diag"
+)
+
+// transferFlags are what backup and restore share.
+type transferFlags struct {
+	folderFlag
+	Timeout time.Duration `default:"30s" help:"How long a group may go without answering."`
+}
+
+type backupCmd struct {
+	transferFlags
+	Output string `short:"o" required:"" placeholder:"FILE" help:"The file to write. One that exists is replaced once the backup is complete."`
+}
+
+func (*backupCmd) Help() string {
+	return `Clients are served meanwhile. Each group's keys are those of one moment during the backup, and groups differ in that moment. See docs/backups.md.
+
+	instep backup --dir D -o accounts.backup`
+}
+
+func (c *backupCmd) Run(ctx context.Context, out *Output) error {
+	options, _, err := c.options(ctx, out)
+	if err != nil {
+		return out.transferError(err, "No file was written.")
+	}
+	result, err := backup.Save(ctx, c.Output, options)
+	if err != nil {
+		return out.transferError(err, "No file was written.")
+	}
+	return out.Result(transferred{notice{"ok", fmt.Sprintf("Backed up %s to %s. Each group's are those of one moment, and groups differ in that moment.",
+		diag.Count(int(result.Keys), "key"), c.Output)}, result})
+}
+
+type restoreCmd struct {
+	File string `arg:"" help:"A backup, or a file in its format."`
+	transferFlags
+}
+
+func (*restoreCmd) Help() string {
+	return `The cluster must be running and empty, and may have any number of groups. It serves nothing until the restore is complete. If that is interrupted, run it again. See docs/backups.md.
+
+	instep restore accounts.backup --dir D`
+}
+
+func (c *restoreCmd) Run(ctx context.Context, out *Output) error {
+	const advice = "Run the same command to go on."
+	options, restores, err := c.options(ctx, out)
+	if err != nil {
+		return out.transferError(err, advice)
+	} else if !restores {
+		return errors.New("the cluster's design declares a backup, but no restore; see docs/backups.md")
+	}
+	result, err := backup.Restore(ctx, c.File, options)
+	if err != nil {
+		return out.transferError(err, advice)
+	}
+	return out.Result(transferred{notice{"ok", fmt.Sprintf("Restored %s from %s.", diag.Count(int(result.Keys), "key"), c.File)}, result})
+}
+
+// transferred is the result of either.
+type transferred struct {
+	notice
+	backupResult
+}
+
+// backupResult lets transferred embed a backup.Result beside a field of that name.
+type backupResult = backup.Result
+
+// options asks the cluster which of its ports takes backups, and whether it takes restores.
+func (f *transferFlags) options(ctx context.Context, out *Output) (o backup.Options, restores bool, err error) {
+	folder, err := cluster.Open(f.Dir)
+	if err != nil {
+		return o, false, err
+	}
+	asking, cancel := context.WithTimeout(ctx, f.Timeout)
+	defer cancel()
+	report, err := folder.AnyReport(asking)
+	if err != nil {
+		return o, false, err
+	} else if report.Backup == nil {
+		return o, false, errors.New("the cluster's design declares no backup; see docs/backups.md")
+	}
+	return backup.Options{Cluster: folder.Cluster, Port: report.Backup.Port, Patience: f.Timeout, Progress: out.Progress}, report.Backup.Restores, nil
+}
+
+// transferError gives exit code 3 if another try may succeed.
+func (o *Output) transferError(err error, advice string) error {
+	if errors.Is(err, context.Canceled) {
+		err = errors.New("interrupted")
+	} else if _, late := errors.AsType[*cluster.NotReady](err); !late && !errors.Is(err, backup.ErrUnavailable) {
+		return err
+	}
+	return errors.Join(o.Result(notice{"incomplete", fmt.Sprintf("%v\n%s", err, advice)}), Incomplete)
+}

@@ -1,0 +1,163 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"slices"
+)
+
+// reader is a backup file that has been checked from end to end.
+type reader struct {
+	file *os.File
+	size int64
+	header
+	keys int64
+	// parts has the data frames of each part.
+	parts     [][]place
+	checksums []byte
+	frame     []byte // the last that was read
+}
+
+// place is where a frame is, and what it was when it was checked.
+type place struct {
+	offset   int64
+	checksum [frameTail]byte
+}
+
+// open checks a file, and counts its bytes in a meter.
+func open(ctx context.Context, name string, m *meter) (*reader, error) {
+	file, err := os.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	r := &reader{file: file}
+	if err := r.check(ctx, m); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return r, nil
+}
+
+func (r *reader) check(ctx context.Context, m *meter) (err error) {
+	first := make([]byte, len(magic))
+	if _, err := r.file.ReadAt(first, 0); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	} else if string(first) != magic {
+		return fmt.Errorf("%s is not a backup that this release reads: it does not begin with %q", r.file.Name(), magic)
+	}
+	if r.size, err = r.file.Seek(0, io.SeekEnd); err != nil {
+		return err
+	}
+	m.begin("Checking the file", r.size, "bytes")
+	for offset := int64(len(magic)); ctx.Err() == nil; offset += int64(len(r.frame)) {
+		if err := r.readFrame(offset); err != nil {
+			return r.damaged(offset, err)
+		} else if err := r.take(offset); err != nil {
+			return r.damaged(offset, err)
+		} else if r.frame[0] == endFrame {
+			return nil
+		}
+		m.add(int64(len(r.frame)))
+	}
+	return ctx.Err()
+}
+
+func (r *reader) damaged(offset int64, reason error) error {
+	return fmt.Errorf("%s is damaged, in the frame at byte %d: %w", r.file.Name(), offset, reason)
+}
+
+func (r *reader) readFrame(offset int64) error {
+	var head [frameHead]byte
+	if _, err := r.file.ReadAt(head[:], offset); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	length := int64(binary.LittleEndian.Uint32(head[1:]))
+	size := frameHead + length + frameTail
+	if offset+size > r.size {
+		return errors.New("the file ends too soon")
+	} else if length > maxPayload {
+		return fmt.Errorf("its payload has more than %d bytes", maxPayload)
+	}
+	r.frame = slices.Grow(r.frame[:0], int(size))[:size]
+	if _, err := r.file.ReadAt(r.frame, offset); err != nil {
+		return err
+	} else if !isIntact(r.frame) {
+		return errors.New("its checksum is wrong")
+	}
+	return nil
+}
+
+// take checks the frame that was just read against those before it, and notes what it holds.
+func (r *reader) take(offset int64) (err error) {
+	payload := payloadOf(r.frame)
+	switch kind := r.frame[0]; {
+	case (kind == headerFrame) != (len(r.checksums) == 0):
+		err = errors.New("the first frame, and no other, must be of kind H")
+	case kind == headerFrame:
+		if err = json.Unmarshal(payload, &r.header); err == nil && (r.Mark < 0 || r.Mark > maxMark) {
+			err = fmt.Errorf("its mark is not from 0 to %d", maxMark)
+		}
+	case kind == partFrame:
+		r.parts = append(r.parts, nil)
+		err = json.Unmarshal(payload, new(part))
+	case kind == dataFrame && len(r.parts) > 0:
+		last := &r.parts[len(r.parts)-1]
+		*last = append(*last, place{offset, [frameTail]byte(checksumOf(r.frame))})
+		err = eachRecord(payload, func(record) { r.keys++ })
+	case kind == endFrame:
+		err = r.checkEnd(offset)
+	default:
+		err = fmt.Errorf("a frame of kind %q cannot come here", kind)
+	}
+	r.checksums = append(r.checksums, checksumOf(r.frame)...)
+	return err
+}
+
+func (r *reader) checkEnd(offset int64) error {
+	var e end
+	switch err := json.Unmarshal(payloadOf(r.frame), &e); {
+	case err != nil:
+		return err
+	case e.Keys != r.keys:
+		return fmt.Errorf("it counts %d keys, and the file has %d", e.Keys, r.keys)
+	case e.Chain != crc32.ChecksumIEEE(r.checksums):
+		return errors.New("its chain shows that an earlier frame is missing, repeated or out of place")
+	case offset+int64(len(r.frame)) < r.size:
+		return errors.New("it is the last, and more bytes follow")
+	}
+	return nil
+}
+
+// id tells the file from others.
+func (r *reader) id() string {
+	sum := sha256.Sum256(r.checksums)
+	return hex.EncodeToString(sum[:12])
+}
+
+// eachFrame visits the payload of each data frame. It takes one from each part in turn, so that a restore keeps all groups busy.
+// A resumed restore relies on getting the same order again.
+func (r *reader) eachFrame(visit func(payload []byte) error) error {
+	parts := slices.Clone(r.parts)
+	for len(parts) > 0 {
+		parts = slices.DeleteFunc(parts, func(frames []place) bool { return len(frames) == 0 })
+		for i, frames := range parts {
+			parts[i] = frames[1:]
+			if err := r.readFrame(frames[0].offset); err != nil {
+				return r.damaged(frames[0].offset, err)
+			} else if !bytes.Equal(checksumOf(r.frame), frames[0].checksum[:]) {
+				return r.damaged(frames[0].offset, errors.New("it has changed since it was checked"))
+			} else if err := visit(payloadOf(r.frame)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

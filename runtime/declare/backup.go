@@ -1,0 +1,65 @@
+package declare
+
+// Backup has the request, as a Term, for each step of a backup or a restore. The port's answers must give the replies that are named here.
+// A design that can only be backed up has just State and Page.
+type Backup struct {
+	// State is answered with an array of four strings: the number of keys, the greatest number that the group has
+	// handed out, the last restore's run, and "loading" or "serving".
+	State string `toml:"state,omitempty"`
+	// Page is answered with an array of the next cursor, or 0 at the end, and then keys and their values.
+	// The page at cursor 0 fixes the moment that the connection's later pages show.
+	Page string `toml:"page,omitempty"`
+	// Claim makes an empty group refuse its clients. This and the next steps are answered with the number of pairs that are loaded.
+	Claim string `toml:"claim,omitempty"`
+	// Load adds pairs, if the group has loaded just the number that it names.
+	Load string `toml:"load,omitempty"`
+	// Finish lets the group serve. The numbers that it hands out from then on begin at epoch.
+	Finish string `toml:"finish,omitempty"`
+	// Cancel undoes a Claim after which nothing was loaded.
+	Cancel string `toml:"cancel,omitempty"`
+}
+
+// The names under which the tools send those requests.
+const (
+	StateCommand  = "BACKUP.STATE"
+	PageCommand   = "BACKUP.PAGE"
+	ClaimCommand  = "BACKUP.CLAIM"
+	LoadCommand   = "BACKUP.LOAD"
+	FinishCommand = "BACKUP.FINISH"
+	CancelCommand = "BACKUP.CANCEL"
+)
+
+// Restores reports whether the design can be restored.
+func (b Backup) Restores() bool { return b.Claim+b.Load+b.Finish+b.Cancel != "" }
+
+// Commands gives the steps as commands for a node's address.
+func (b Backup) Commands() ([]Command, error) {
+	if b == (Backup{}) {
+		return nil, nil
+	}
+	commands := []Command{
+		{Syntax: StateCommand, Request: b.State, Reads: true},
+		{Syntax: PageCommand + " cursor:int(0..)", Request: b.Page, Reads: true},
+	}
+	if b.Restores() {
+		commands = append(commands,
+			Command{Syntax: ClaimCommand + " run:bytes(1..64)", Request: b.Claim},
+			Command{Syntax: LoadCommand + " run:bytes(1..64) loaded:int(0..) pairs:(bytes bytes)...", Request: b.Load},
+			Command{Syntax: FinishCommand + " run:bytes(1..64) epoch:int(0..4611686018427387904)", Request: b.Finish},
+			Command{Syntax: CancelCommand + " run:bytes(1..64)", Request: b.Cancel})
+	}
+	var given Place
+	complete := true
+	for i, c := range commands {
+		commands[i].Groups = Own
+		if c.Request == "" {
+			complete = false
+		} else {
+			given.Source = c.Request
+		}
+	}
+	if !complete {
+		return nil, given.Errorf("a backup needs `state` and `page`, and a restore also `claim`, `load`, `finish` and `cancel`")
+	}
+	return commands, nil
+}
