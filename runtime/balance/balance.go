@@ -51,6 +51,7 @@ type Board interface {
 type Node struct {
 	Leads    bool
 	Requests int64 // ever given to it
+	Unfit    []int // the indexes of the nodes of its group that must not be given the lead
 }
 
 // Move advises that the node in a slot of the host should hand the lead to the node with this index in its group.
@@ -109,7 +110,7 @@ func (b *Balancer) Plan(now, cpu time.Duration, nodes []Node) []Move {
 		return nil
 	}
 	b.over = 0
-	return b.shed(now, own.Rate, mean, rates)
+	return b.shed(now, own.Rate, mean, rates, nodes)
 }
 
 func (b *Balancer) measure(now, cpu time.Duration, nodes []Node) (r Report) {
@@ -129,7 +130,7 @@ func (b *Balancer) measure(now, cpu time.Duration, nodes []Node) (r Report) {
 }
 
 // shed gives away the largest groups that leave this host near the mean, and no other above it.
-func (b *Balancer) shed(now time.Duration, rate, mean int64, rates map[int]int64) (moves []Move) {
+func (b *Balancer) shed(now time.Duration, rate, mean int64, rates map[int]int64, nodes []Node) (moves []Move) {
 	var slots []int
 	for slot, s := range b.seats {
 		if s.rate > 0 && now-s.since >= tenure {
@@ -140,6 +141,9 @@ func (b *Balancer) shed(now time.Duration, rate, mean int64, rates map[int]int64
 	for _, slot := range slots {
 		s, to := &b.seats[slot], -1
 		for index, host := range s.hosts {
+			if slices.Contains(nodes[slot].Unfit, index) {
+				continue
+			}
 			if r, known := rates[host]; known && (to < 0 || r < rates[s.hosts[to]]) {
 				to = index
 			}

@@ -33,13 +33,16 @@ type Table struct {
 	raised  []atomic.Pointer[time.Time] // when each entry last changed
 
 	conditions atomic.Pointer[Conditions]
+
+	// Referrals counts the clients that are sent to those leaders.
+	Referrals Referrals
 }
 
 const indexBits = 10
 
 // NewTable makes a table in which each group's first node leads, in term 0.
 func NewTable(groups int) *Table {
-	return &Table{entries: make([]atomic.Uint64, groups), news: make(chan int, groups), raised: make([]atomic.Pointer[time.Time], groups)}
+	return &Table{entries: make([]atomic.Uint64, groups), news: make(chan int, groups), Referrals: Referrals{groups: make([]referralState, groups)}, raised: make([]atomic.Pointer[time.Time], groups)}
 }
 
 // Leader is the index of the node that was last known to lead a group, and its term.

@@ -165,6 +165,7 @@ func (c *conn) route(q *request, size int) (taken bool) {
 		e := r.encoder(c.resp3)
 		e.moved(q.slot, r.front(r.master(group), c.byHost).addr)
 		r.stats.Redirects++
+		r.hints.Referrals.Refer(group)
 		c.say(e.b)
 	case !g.stopping && c.waitsFor(g, size):
 		return false
@@ -209,6 +210,7 @@ func (c *conn) submit(l *lane, q *request) {
 		e.state = refused
 		e.size = 0
 		l.drained = false
+		r.hints.Referrals.Refer(g.node.Group)
 		c.barred = true
 		return
 	}

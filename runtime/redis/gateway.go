@@ -13,6 +13,8 @@ const (
 	electionHold = 800 * time.Millisecond
 	// guessHold is the least delay of a redirect to a guess: clients follow one without a pause.
 	guessHold = 100 * time.Millisecond
+	// doubtHold is how long a redirect waits for the lead to leave a node that clients do not seem to reach.
+	doubtHold = 800 * time.Millisecond
 	// answerTimeout is inside the shortest timeout after which a stock client resends, which is 2 s.
 	answerTimeout = 1500 * time.Millisecond
 	// barredIdle is the silence after which a barred connection can be closed without meeting a request.
@@ -101,6 +103,9 @@ func (g *Gateway) holds(arrived time.Duration) bool {
 		// Until there is another leader, the others would send the client straight back.
 		hinted, _ := g.router.hints.Leader(g.node.Group)
 		return hinted == g.node.Index && now < arrived+guessHold
+	}
+	if g.router.hints.Referrals.Doubted(g.node.Group) && now < arrived+doubtHold {
+		return true
 	}
 	return g.unsure && now < max(arrived+guessHold, min(arrived, g.lostAt)+electionHold)
 }

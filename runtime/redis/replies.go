@@ -120,6 +120,7 @@ func (c *conn) redirected(e *entry, seq int64, to redirect) {
 	e.leaveNode(refused)
 	l.barred = true
 	c.barred = true
+	c.router.hints.Referrals.Refer(g.node.Group)
 	if to.bars && (l.barredAt == 0 || seq < l.barredAt) {
 		l.barredAt = seq
 	}

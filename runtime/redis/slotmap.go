@@ -54,6 +54,7 @@ func (r *Router) master(group int) int {
 }
 
 func (c *conn) cluster(e *encoder, args [][]byte) {
+	c.router.hints.Referrals.Visit()
 	switch r, sub := c.router, args[1]; {
 	case is(sub, "slots"):
 		r.slots(e, c.g.node.ID, c.byHost)

@@ -1,0 +1,35 @@
+package hints
+
+import "sync/atomic"
+
+// Referrals is what a host's gateways and its advisor tell each other about clients that are sent elsewhere. Any thread may use it.
+type Referrals struct {
+	groups []referralState
+	visits atomic.Int64
+}
+
+type referralState struct {
+	count   atomic.Int64
+	doubted atomic.Bool
+}
+
+// Refer counts a request that is redirected to a group's leader.
+func (r *Referrals) Refer(group int) {
+	r.groups[group].count.Add(1)
+	r.Visit()
+}
+
+// Count is how many requests have been redirected to a group's leader.
+func (r *Referrals) Count(group int) int64 { return r.groups[group].count.Load() }
+
+// Visit counts a sign that clients reach this host.
+func (r *Referrals) Visit() { r.visits.Add(1) }
+
+// Visits is how many such signs there have been.
+func (r *Referrals) Visits() int64 { return r.visits.Load() }
+
+// SetDoubted says whether clients seem not to reach a group's leader, so that the lead is about to move.
+func (r *Referrals) SetDoubted(group int, doubted bool) { r.groups[group].doubted.Store(doubted) }
+
+// Doubted is what SetDoubted last said.
+func (r *Referrals) Doubted(group int) bool { return r.groups[group].doubted.Load() }
