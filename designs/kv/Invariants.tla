@@ -5,9 +5,9 @@ EXTENDS Workload
 
 CONSTANTS Node, Majority, OnceBytes
 VARIABLES clients, operator, boots, monitor, chosen, owed, node, ordered,
-          term, log, baseTerm, blank, applied, table, replies, ids, onceBytes,
+          term, log, baseTerm, blank, applied, table, replies, asked, ids, onceBytes, restore,
           role, serving, sure, nonce, commit, nonces, blanks, match, round, confirmed, served, reads, later, writes, conns,
-          cursor, kept, older
+          cursor, kept, older, backup, saved, added
 
 Leaders == {n \in Node : role[n] = "leader"}
 Started == {n \in Node : role[n] # "new" \/ sure[n] \/ nonce[n] # 0}
@@ -40,6 +40,7 @@ NoRequestIsLost ==
 PortsAreInOrder ==
     \A n \in Node :
         /\ DOMAIN conns[n] \subseteq clients[n].open \cup clients[n].closed
+        /\ IF backup[n].pages > 0 THEN backup[n].conn \in DOMAIN conns[n] ELSE saved[n] = <<>> /\ added[n] = <<>>
         /\ \A r \in operator[n].replies : r.body = (ordered[r.conn] # "other")
 
 (********************************** Leaders **********************************)
@@ -104,13 +105,16 @@ AcknowledgedEntriesAreKept ==
 TablesFollowTheLog ==
     \A n \in Whole :
         LET store == StoreAt(chosen, applied[n])
-            remembered == {store.used[i] : i \in LogBase(ids[n]) + 1..Len(store.used)}
+            forgotten == LogBase(ids[n]) - store.epoch
+            remembered == {store.used[i] : i \in forgotten + 1..Len(store.used)}
         IN /\ applied[n] <= Len(chosen)
            /\ table[n] = store.data
-           /\ LogLast(ids[n]) = Len(store.used)
-           /\ {[id |-> id, reply |-> replies[n][id]] : id \in DOMAIN replies[n]} = remembered
-           /\ \A i \in LogBase(ids[n]) + 1..LogLast(ids[n]) : LogAt(ids[n], i) = store.used[i].id
-           /\ IF onceBytes[n] <= OnceBytes THEN LogBase(ids[n]) = Forgotten(store) ELSE LogBase(ids[n]) < Forgotten(store)
+           /\ restore[n] = [run |-> store.run, loading |-> store.loading, loaded |-> store.loaded]
+           /\ LogLast(ids[n]) = Ticket(store)
+           /\ DOMAIN asked[n] = DOMAIN replies[n]
+           /\ {<<id, asked[n][id], replies[n][id]>> : id \in DOMAIN replies[n]} = {<<u.id, Fingerprint(u.command), u.reply>> : u \in remembered}
+           /\ \A i \in LogBase(ids[n]) + 1..LogLast(ids[n]) : LogAt(ids[n], i) = store.used[i - store.epoch].id
+           /\ IF onceBytes[n] <= OnceBytes THEN forgotten = Forgotten(store) ELSE forgotten < Forgotten(store)
 
 (********************************* Old disks *********************************)
 

@@ -5,11 +5,12 @@ EXTENDS Workload
 CONSTANTS Replicas, Node, Majority, Leaders
 VARIABLES links, pulseLinks, clients, operator, boots, electionTimer, beatTimer,
           apart, weather, plot, script, faultsBefore, issued, owed, node, monitor, chosen, answered,
-          term, log, applied, ids, role, serving, sure, cursor, placed, writes, blank
+          term, log, applied, ids, role, serving, sure, cursor, placed, writes, blank, sweep, restore, saved, added
 
 Unparted(from, to) == (from \in apart) = (to \in apart)
 Silent == \A n \in Node : \A lane \in DOMAIN links[n] \cup DOMAIN pulseLinks[n] : ~Unparted(lane[1], n)
 Serving == {n \in Node : serving[n]}
+AppliedAt(n) == applied[n]
 Newest == {n \in Leaders : \A p \in Node : term[p] <= term[n]}   \* the leader that nobody has deposed, if any
 Minorities == {nodes \in SUBSET Node : Cardinality(nodes) < Majority}
 OneNode == {{n} : n \in Node}
@@ -18,11 +19,12 @@ LastNode == {{Replicas}}
 (* No write that was sent so far can be committed any more, unless it has been. *)
 AtRest ==
     /\ \A c \in ClientIds : owed[c] = <<>>
+    /\ sweep.node = 0
     /\ \A n \in Node : clients[n].requests = {}
     /\ \E n \in Newest : applied[n] = LogLast(log[n])
 
 (* The work that a node does without waiting for a message, a timer or a flush. *)
-Prompt == {"start", "Answer", "AnswerLater", "Apply", "Commit", "Take", "Replicate", "Probe", "Forget", "CatchUp",
+Prompt == {"start", "Answer", "AnswerBackup", "AnswerLater", "Apply", "Commit", "Take", "Replicate", "Probe", "Forget", "CatchUp",
            "Admit", "Lead", "Open", "Stand", "DropRead", "Close", "Obey", "Collect", "Broken"}
 Tidy == Prompt \cup {"Compact"}
 (* Messages are delivered at once too, so that five nodes stay within reach. *)
@@ -35,10 +37,15 @@ Stormy == weather.lull = 0
 PacedFaults(n) == Stormy /\ 2 * FaultsSoFar < Len(chosen)
 FrequentFaults(n) == Stormy /\ FaultsSoFar <= 2 * Len(chosen)
 PacedMenu(c, i) == IF Stormy /\ (AtRest \/ Cardinality(DOMAIN monitor.pending) < 5) THEN Choices ELSE {}
+(* A restore, and then writes. *)
+MovingMenu(c, i) ==
+    LET store == StoreAt(chosen, Len(chosen))
+    IN IF store.run = "" /\ DOMAIN store.data = {} THEN {"claim"}
+       ELSE IF store.loading THEN {"restore"} ELSE {"write", "once"}
 PacedHangUps == Len(chosen) % 4 = 0
 PacedOrders(i) == Stormy /\ 4 * i < Len(chosen)
 LikelyNodes == IF Serving = {} THEN {} ELSE Serving \cup {1 + (Len(chosen) % Replicas)}
-RecentTickets == LET count == Len(StoreAt(chosen, Len(chosen)).used) IN {t \in count - 2..count + 1 : t >= 0}
+RecentTickets == LET count == Ticket(StoreAt(chosen, Len(chosen))) IN {t \in count - 2..count + 1 : t >= 0}
 
 (* A constraint on steps: a node that is cut off neither resigns nor runs for election, so it falls further behind. *)
 OnlyTheMajorityTimesOut == electionTimer' < electionTimer => \A n \in apart : role'[n] = role[n]
@@ -69,7 +76,14 @@ Gathering == {"start", "Stand", "Lead", "Open", "Submit", "Replicate", "Commit",
 BeforeApplying(n) == clients[n].requests = {} /\ Len(writes[n]) = Requests /\ Len(chosen) = 2 /\ LogLast(log[n]) = 2
 
 (* Any first value, any command, and that command again if it has an id. *)
-CommandMenu(c, i) == <<{"begin"}, {"any", "any once"}, {"retry"}>>[i]
+CommandMenu(c, i) == <<{"begin"}, {"any", "any once"}, {"retry", "reuse"}>>[i]
+
+(* Some keys, and then writes that a sweep must not be confused by. *)
+SweptMenu(c, i) == IF i = 1 THEN {"fill"} ELSE {"set", "del", "add"}
+
+(* A restore's steps in any order, among writes and reads. A pipeline of them can share an entry. *)
+RestoreMenu(c, i) == {"restore"} \cup (IF i % 2 = 1 THEN {"set once"} ELSE {"get", "state"})
+ClaimMenu(c, i) == <<{"claim", "set"}, {"set"}, {"claim", "finish"}, {"set", "get"}>>[i]
 
 (*********************************** Plots ***********************************)
 
@@ -95,6 +109,9 @@ Batched == \E i \in DOMAIN chosen : Len(CommandsOf(chosen[i].entry)) = 3
 Coalesced ==
     \E n \in Node : \E i \in LogBase(log[n]) + 1..LogLast(log[n]) :
         Len(SelectSeq(writes[n], LAMBDA w : w.index = i /\ w.cmd.op = "set")) > Len(CommandsOf(LogAt(log[n], i)))
+(* A backup that has outlasted a change and a new key, and a restore that has loaded keys and finished. *)
+Preserved == \E n \in Node : saved[n] # <<>> /\ added[n] # <<>>
+Restored == \E n \in Node : restore[n].loaded > 0 /\ ~restore[n].loading
 IdForgotten == \E n \in Node : LogBase(ids[n]) > 0
 Placed == \E n \in Serving : placed[n]
 LeaderChanged == \E a, b \in answered : a.node # b.node

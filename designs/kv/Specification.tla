@@ -9,8 +9,9 @@
 (*   ONCE k 3 x DEL k      op "del", key k, id "x", ticket 3                 *)
 EXTENDS Integers, Sequences, FiniteSets, TLC, Instep
 
-(* A .cfg file that changes MaxReplyBytes or OnceBytes says here what that means. *)
+(* A .cfg file that changes MaxReplyBytes, PageBytes or OnceBytes says here what that means. *)
 LongestAnswer == 1000   \* bytes of the values that one MGET returns
+LongestPage == 131072   \* about the bytes of keys and values that one SCAN covers, at 64 more for each key
 IdsKept == 5            \* request ids that a group remembers; each takes 130 to 190 bytes
 
 Silence == [kind |-> "nil", n |-> 0, text |-> "", items |-> <<>>]
@@ -18,6 +19,7 @@ SaysOk == [Silence EXCEPT !.kind = "ok"]
 SaysInteger(i) == [Silence EXCEPT !.kind = "int", !.n = i]
 SaysString(s) == [Silence EXCEPT !.kind = "bulk", !.text = s]
 SaysList(values) == [Silence EXCEPT !.kind = "array", !.items = values]
+SaysWords(words) == [Silence EXCEPT !.kind = "list", !.items = <<words>>]
 SaysError(message) == [Silence EXCEPT !.kind = "error", !.text = message]
 
 (******************************* Plain commands ******************************)
@@ -75,11 +77,25 @@ DECRBY(data, words) ==
     ELSE IF ToInt(words[2]) = Least THEN Outcome(data, SaysError("ERR decrement would overflow"))
     ELSE Add(data, words[1], -ToInt(words[2]))
 
+(* A page of SCAN is the widest bucket that begins at the cursor and is small enough. Sweeps.tla checks what the pages come to. *)
+SCAN(data, cursor, count, type) ==
+    LET keys == Cardinality(DOMAIN data)
+        Fits(bits) == /\ cursor % 2 ^ (24 - bits) = 0
+                      /\ 2 ^ (bits + 1) > keys \div (IF count = "" THEN 10 ELSE ToInt(count))
+                      /\ 2 ^ bits > (Size(data) + 64 * keys) \div LongestPage
+        bits == CHOOSE b \in 0..24 : (b = 24 \/ Fits(b)) /\ \A fewer \in 0..b - 1 : ~Fits(fewer)
+        i == cursor \div 2 ^ (24 - bits)
+        next == IF i + 1 = 2 ^ bits THEN 0 ELSE (i + 1) * 2 ^ (24 - bits)
+    IN Outcome(data, SaysWords(IF type \notin {"", "string"} THEN <<"0">>
+                               ELSE <<ToString(next)>> \o InOrder(DOMAIN Bucket(data, i, 2 ^ bits))))
+
 Run(data, request) ==
     LET words == <<request.key>> \o request.args
     IN CASE request.op = "get"    -> GET(data, words)
          [] request.op = "exists" -> EXISTS(data, words)
          [] request.op = "mget"   -> MGET(data, words)
+         [] request.op = "dbsize" -> Outcome(data, SaysInteger(Cardinality(DOMAIN data)))
+         [] request.op = "scan"   -> SCAN(data, ToInt(words[2]), words[3], words[4])
          [] request.op = "set"    -> SET(data, words[1], words[2], "", "", FALSE)
          [] request.op = "setif"  -> SET(data, words[1], words[2], words[3], words[4], words[5] # "")
          [] request.op = "mset"   -> MSET(data, words)
@@ -88,27 +104,62 @@ Run(data, request) ==
          [] request.op = "decrby" -> DECRBY(data, words)
          [] OTHER                 -> Outcome(data, SaysError("ERR unknown command"))
 
-OnlyReads(request) == request.op \in {"get", "exists", "mget", "ticket"}
+OnlyReads(request) == request.op \in {"get", "exists", "mget", "ticket", "dbsize", "scan", "state", "backup"}
 
 (****************************** TICKET and ONCE ******************************)
 
-(* `used` has every request id that ever ran, in order, with its reply. Unlike *)
-(* a node, this server forgets none, so it cannot run one twice.               *)
-EmptyStore == [data |-> <<>>, used |-> <<>>]
+(* `used` has every request id that ever ran, in order, with its command and   *)
+(* reply. Unlike a node, this server forgets none, so it cannot run one twice. *)
+(* Tickets count them from `epoch`. The other fields are the last restore's.   *)
+EmptyStore == [data |-> <<>>, used |-> <<>>, epoch |-> 0, run |-> "", loading |-> FALSE, loaded |-> 0]
+Ticket(store) == store.epoch + Len(store.used)
 Forgotten(store) == IF Len(store.used) > IdsKept THEN Len(store.used) - IdsKept ELSE 0
 
-Serve(store, request) ==
+ServeClient(store, request) ==
     LET Only(reply) == [state |-> store, reply |-> reply]
         places == {i \in DOMAIN store.used : store.used[i].id = request.id}
+        earlier == store.used[CHOOSE i \in places : TRUE]
+        command == <<request.op, request.key, request.args>>
         ran == Run(store.data, request)
-    IN IF request.op = "ticket" THEN Only(SaysInteger(Len(store.used)))
+    IN IF request.op = "ticket" THEN Only(SaysInteger(Ticket(store)))
        ELSE IF request.id = "" THEN [state |-> [store EXCEPT !.data = ran.data], reply |-> ran.reply]
-       ELSE IF request.ticket < Forgotten(store) /\ \A i \in places : i <= Forgotten(store)
+       ELSE IF request.ticket < store.epoch + Forgotten(store) /\ \A i \in places : i <= Forgotten(store)
        THEN Only(SaysError("ERR ticket too old: this request may or may not have been applied"))
-       ELSE IF places # {} THEN Only(store.used[CHOOSE i \in places : TRUE].reply)
-       ELSE IF request.ticket > Len(store.used) THEN Only(SaysError("ERR ticket was not issued by this key's group"))
-       ELSE [state |-> [data |-> ran.data, used |-> Append(store.used, [id |-> request.id, reply |-> ran.reply])],
+       ELSE IF places # {}
+       THEN Only(IF earlier.command = command THEN earlier.reply ELSE SaysError("ERR request id was already used with another command"))
+       ELSE IF request.ticket > Ticket(store) THEN Only(SaysError("ERR ticket was not issued by this key's group"))
+       ELSE [state |-> [store EXCEPT !.data = ran.data, !.used = Append(@, [id |-> request.id, command |-> command, reply |-> ran.reply])],
              reply |-> ran.reply]
+
+(***************************** Backup and restore ****************************)
+
+(* A step of a restore, whose first argument names the run. *)
+RESTORE(store, step, words) ==
+    LET Becomes(next) == [state |-> next, reply |-> SaysInteger(next.loaded)]
+        Fails(message) == [state |-> store, reply |-> SaysError(message)]
+        pairs == SubSeq(words, 3, Len(words))
+    IN IF words[1] # store.run
+       THEN IF step # "claim" THEN Fails("ERR the group is not being loaded by this restore")
+            ELSE IF DOMAIN store.data # {} THEN Fails("ERR the group has other data")
+            ELSE Becomes([store EXCEPT !.run = words[1], !.loading = TRUE, !.loaded = 0])
+       ELSE CASE store.loading /\ step = "load" /\ words[2] = ToString(store.loaded) ->
+                    Becomes([store EXCEPT !.data = MSET(@, pairs).data, !.loaded = @ + Len(pairs) \div 2])
+              [] store.loading /\ step = "finish" ->
+                    Becomes([store EXCEPT !.loading = FALSE, !.used = <<>>,
+                                          !.epoch = IF ToInt(words[2]) > Ticket(store) THEN ToInt(words[2]) ELSE Ticket(store) + 1])
+              [] store.loading /\ step = "cancel" /\ store.loaded = 0 -> Becomes([store EXCEPT !.run = "", !.loading = FALSE])
+              [] OTHER -> Becomes(store)
+
+(* Here a backup is one request, and its reply is all the data. *)
+Serve(store, request) ==
+    LET Only(reply) == [state |-> store, reply |-> reply]
+    IN IF request.op = "restore" THEN RESTORE(store, request.key, request.args)
+       ELSE IF request.op = "state"
+       THEN Only(SaysWords(<<ToString(Cardinality(DOMAIN store.data)), ToString(Ticket(store)), store.run,
+                             IF store.loading THEN "loading" ELSE "serving">>))
+       ELSE IF store.loading THEN Only(SaysError("ERR a restore is loading this cluster, which serves nothing until it is complete"))
+       ELSE IF request.op = "backup" THEN Only(store.data)
+       ELSE ServeClient(store, request)
 
 (************************** Replies without a result *************************)
 

@@ -38,6 +38,8 @@ KeyLists == UNION {[1..n -> {"k", "b"}] : n \in 1..3} \cup {<<"">>, <<"c", "", "
 Paired(keys) == [i \in 1..2 * Len(keys) |-> IF i % 2 = 1 THEN keys[(i + 1) \div 2] ELSE ToString(i)]
 
 EveryRead == Each({"exists", "mget"}, KeyLists) \cup Each({"get", "ticket"}, {<<"k">>, <<"b">>, <<"">>})
+             \cup Each({"dbsize", "state"}, {<<"">>})
+             \cup Each({"scan"}, {""} \X {"0", "1", "8388608", "16777215"} \X {"", "1"} \X {"", "string", "hash"})
 EveryWrite ==
     Each({"del"}, KeyLists) \cup Each({"mset"}, {Paired(keys) : keys \in KeyLists})
     \cup Each({"set", "incrby", "decrby"}, {"k"} \X Texts) \cup Each({"set", "incrby", "no such op"}, {<<"", "1">>})
@@ -53,6 +55,11 @@ MarkedWrites(mark) ==
     Each({"set", "incrby"}, {"k", "b"} \X {mark}) \cup Each({"mset"}, {<<"k", mark, "b", mark, "c", mark>>})
     \cup Each({"del"}, {<<"k">>, <<"b", "c">>}) \cup Each({"setif"}, {<<"c", mark, "nx", "", "get">>})
 
+(* The steps of a restore of three pairs, and of a rival. *)
+RestoreSteps ==
+    Each({"restore"}, {<<"claim", "a">>, <<"load", "a", "0", "k", "5", "c", "6">>, <<"load", "a", "2", "k", "7">>,
+                       <<"finish", "a", "1">>, <<"cancel", "a">>, <<"claim", "b">>})
+
 RequestsOf(kind, client, i, session) ==
     LET mark == ToString(10 * i + client - 100)
         Once(writes) == {[w EXCEPT !.id = mark, !.ticket = t] : w \in writes, t \in Tickets}
@@ -66,6 +73,13 @@ RequestsOf(kind, client, i, session) ==
          [] kind = "pay"    -> {[Request("incrby", <<"k", "1">>) EXCEPT !.id = ToString(client)]}  \* always the same id
          [] kind = "once"   -> Once({Request("incrby", <<"k", mark>>)})
          [] kind = "retry"  -> session.identified
+         [] kind = "reuse"  -> {[w EXCEPT !.key = "b"] : w \in session.identified}
+         [] kind = "restore" -> RestoreSteps
+         [] kind = "claim"  -> {Request("restore", <<"claim", "a">>)}
+         [] kind = "finish" -> {Request("restore", <<"finish", "a", "1">>)}
+         [] kind = "state"  -> {Request("state", <<"">>)}
+         [] kind = "add"    -> {Request("set", <<"c", mark>>)}
+         [] kind = "fill"   -> {Request("mset", <<"k", "1", "b", "2", "d", "3">>)}
          [] kind = "read"   -> {Request("mget", <<"k", "b", "c">>)}
          [] kind = "write"  -> MarkedWrites(mark)
          [] kind = "begin"  -> EveryBeginning

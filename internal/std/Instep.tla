@@ -28,6 +28,17 @@ Remove(f, key) == RemoveAll(f, {key})
 (* by its digest. This definition, which TLC can run, puts all in piece 0.   *)
 Bucket(f, i, n) == IF i = 0 THEN f ELSE <<>>
 
+(* The members of S as a sequence, in the order in which CHOOSE meets them.  *)
+InOrder(S) ==
+    LET RECURSIVE Listed(_)
+        Listed(rest) == IF rest = {} THEN <<>>
+                        ELSE LET x == CHOOSE x \in rest : TRUE IN <<x>> \o Listed(rest \ {x})
+    IN Listed(S)
+
+(* Stands for x in comparisons with other fingerprints. It is x's digest, an  *)
+(* integer of 64 bits. This definition, which TLC can run, gives a string.    *)
+Fingerprint(x) == ToString(x)
+
 (* Always true. It tells compiled code that f[key] will be read soon.        *)
 Expect(f, key) == TRUE
 

@@ -114,7 +114,7 @@ var All = []Plant{
 	},
 	{
 		Name:   "ids-missing-from-snapshot",
-		Edits:  []Edit{{"replies |-> replies, ids |-> ids, bytes |-> onceBytes", "replies |-> <<>>, ids |-> NewLog(LogBase(ids)), bytes |-> 0"}},
+		Edits:  []Edit{{"replies |-> replies, asked |-> asked, ids |-> ids, bytes |-> onceBytes", "replies |-> <<>>, asked |-> <<>>, ids |-> NewLog(LogBase(ids)), bytes |-> 0"}},
 		Config: "catchup.cfg", Simulated: true,
 	},
 

@@ -1,0 +1,83 @@
+------------------------------- MODULE Backup -------------------------------
+(* How a group is backed up and restored. instep.toml maps the tools'        *)
+(* requests to the ops "state", "backup" and "restore".                      *)
+(*                                                                           *)
+(* A backup is a read that takes many requests. The first fixes its moment.  *)
+(* From then on the leader saves the old value of each key that is written,  *)
+(* so that it can give each page as it was at that moment.                   *)
+(*                                                                           *)
+(* A restore is a run of writes. It claims an empty group, loads pairs in    *)
+(* order, and finishes. The group serves nothing in between. Each step names *)
+(* its run, and changes nothing if it comes again, so a run can be resumed.  *)
+EXTENDS Integers, Sequences, FiniteSets, TLC, Instep, Commands, Pages
+
+NoBackup == [conn |-> 0, pages |-> 0]
+NoRestore == [run |-> "", loading |-> FALSE, loaded |-> 0]
+
+Loading    == Failure("ERR a restore is loading this cluster, which serves nothing until it is complete")
+BackupLost == Failure("ERR the backup was interrupted, and must begin again")
+
+(* What a read gets, unless it goes on with a backup. *)
+Observed(t, ticket, restore, c) ==
+    IF restore.loading /\ c.op # "state" /\ c.op # "refused" THEN Loading
+    ELSE IF c.op = "scan" THEN Scanned(t, c)
+    ELSE IF c.op = "backup" THEN BackupLost
+    ELSE IF c.op = "state"
+    THEN List(<<FromInt(KeyCount(t)), FromInt(ticket), restore.run, IF restore.loading THEN "loading" ELSE "serving">>)
+    ELSE ReadReply(t, ticket, c)
+
+(* In a restore's command, the key is the step and the first argument is the run. Only an empty group takes a new run. *)
+MayRestore(t, restore, c) == c.args[1] = restore.run \/ (c.key = "claim" /\ KeyCount(t) = 0)
+NotRestored(c) == Failure(IF c.key = "claim" THEN "ERR the group has other data" ELSE "ERR the group is not being loaded by this restore")
+
+(* Page i of n of the table as it was: the next page's number, or 0 after the last, and then each key with its value. *)
+OldPage(t, saved, added, i, n) ==
+    LET page == RemoveAll(Bucket(saved, i, n) @@ Bucket(t, i, n), DOMAIN Bucket(added, i, n))
+        keys == InOrder(DOMAIN page)
+    IN List(<<FromInt((i + 1) % n)>> \o [j \in 1..2 * Len(keys) |-> IF j % 2 = 1 THEN keys[(j + 1) \div 2] ELSE page[keys[j \div 2]]])
+
+(*
+--mpcal Backup {
+    macro EndBackup() {
+        backup := NoBackup;
+        saved := <<>>;
+        added := <<>>;
+    }
+
+    \* The keys are about to be written.
+    macro Preserve(keys) {
+        with (first = {k \in keys : k \notin DOMAIN saved /\ k \notin DOMAIN added}, old = {k \in first : k \in DOMAIN table}) {
+            saved := [k \in old |-> table[k]] @@ saved;
+            added := [k \in first \ old |-> ""] @@ added;
+        };
+    }
+
+    \* A new backup takes the place of one that is under way, whose tool may have died.
+    macro BeginBackup(connection) {
+        EndBackup();
+        backup := [conn |-> connection, pages |-> FewestPages(table)];
+    }
+
+    \* Every ticket that was issued before is then too old.
+    macro BeginEpoch(ticket) {
+        ids := NewLog(IF ticket > LogLast(ids) THEN ticket ELSE LogLast(ids) + 1);
+        replies := <<>>;
+        asked := <<>>;
+        onceBytes := 0;
+    }
+
+    macro Restore(c) {
+        if (c.args[1] # restore.run) { restore := [run |-> c.args[1], loading |-> TRUE, loaded |-> 0]; }
+        else if (restore.loading) {
+            if (c.key = "load" /\ ToInt(c.args[2]) = restore.loaded) {
+                for (i \in 2..Len(c.args) \div 2) { table := (c.args[2 * i - 1] :> c.args[2 * i]) @@ table; };
+                restore.loaded := restore.loaded + Len(c.args) \div 2 - 1;
+            } else if (c.key = "finish") {
+                BeginEpoch(ToInt(c.args[2]));
+                restore.loading := FALSE;
+            } else if (c.key = "cancel" /\ restore.loaded = 0) { restore := NoRestore; };
+        };
+    }
+}
+*)
+=============================================================================
