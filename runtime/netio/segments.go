@@ -8,16 +8,23 @@ type Segments struct {
 	Sent, Resent uint32
 }
 
-// CountSegments asks the kernel about a connection. It gives zeros for one that is closed or is not the kernel's.
+// SegmentCounter is a Conn that counts its segments.
+type SegmentCounter interface{ Segments() Segments }
+
+// CountSegments gives a connection's counts, or zeros if it is closed or keeps none.
 func CountSegments(c Conn) Segments {
 	if secure, ok := c.(*tlsConn); ok {
 		c = secure.under
 	}
-	plain, ok := c.(*conn)
-	if !ok {
-		return Segments{}
+	if counter, ok := c.(SegmentCounter); ok {
+		return counter.Segments()
 	}
-	info, err := unix.GetsockoptTCPInfo(plain.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return Segments{}
+}
+
+// Segments asks the kernel.
+func (c *conn) Segments() Segments {
+	info, err := unix.GetsockoptTCPInfo(c.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
 		return Segments{}
 	}

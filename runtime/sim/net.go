@@ -10,7 +10,7 @@ import (
 	"instep/runtime/netio"
 )
 
-// Outside is the machine of clients, which no cut affects.
+// Outside is the machine of clients. A Nemesis never cuts it off.
 const Outside = -1
 
 // window is how many bytes may be on their way before a connection counts them as queued.
@@ -180,6 +180,7 @@ type conn struct {
 	out         []byte
 	flying      []packet
 	flyingBytes int
+	segments    netio.Segments
 	landing     bool // land is on the agenda, or waits for a cut to end
 	stalled     bool
 
@@ -256,7 +257,7 @@ func (c *conn) launch(p packet) {
 	if c.other == nil || c.broken {
 		return
 	}
-	p.at = w.now + w.About(w.Latency)
+	p.at = w.now + w.About(w.Latency) + c.suffer()
 	if from := c.net.machine; w.Bandwidth > 0 && from != Outside && c.other.net.machine != Outside {
 		w.busyUntil[from] = max(w.busyUntil[from], w.now) + time.Duration(len(p.data))*time.Second/time.Duration(w.Bandwidth)
 		p.at += w.busyUntil[from] - w.now

@@ -26,13 +26,14 @@ type World struct {
 	conns     []*conn
 	cuts      map[[2]int]bool       // from one machine to another
 	busyUntil map[int]time.Duration // by machine, when it has sent all that it was given
+	sickness  map[int]Sickness      // by machine
 }
 
 // NewWorld makes an empty world.
 func NewWorld(seed uint64) *World {
 	return &World{
 		Rand: rand.New(rand.NewPCG(seed, 0)), Latency: 200 * time.Microsecond,
-		listeners: map[string]*listener{}, cuts: map[[2]int]bool{}, busyUntil: map[int]time.Duration{},
+		listeners: map[string]*listener{}, cuts: map[[2]int]bool{}, busyUntil: map[int]time.Duration{}, sickness: map[int]Sickness{},
 	}
 }
 
