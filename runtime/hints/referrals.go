@@ -4,8 +4,8 @@ import "sync/atomic"
 
 // Referrals is what a host's gateways and its advisor tell each other about clients that are sent elsewhere. Any thread may use it.
 type Referrals struct {
-	groups []referralState
-	visits atomic.Int64
+	groups           []referralState
+	visits, arrivals atomic.Int64
 }
 
 type referralState struct {
@@ -22,7 +22,13 @@ func (r *Referrals) Refer(group int) {
 // Count is how many requests have been redirected to a group's leader.
 func (r *Referrals) Count(group int) int64 { return r.groups[group].count.Load() }
 
-// Visit counts a sign that clients reach this host.
+// Arrive counts a batch of clients' requests that a node of this host is given.
+func (r *Referrals) Arrive() { r.arrivals.Add(1) }
+
+// Arrivals is how many such batches there have been.
+func (r *Referrals) Arrivals() int64 { return r.arrivals.Load() }
+
+// Visit counts any other sign that clients reach this host.
 func (r *Referrals) Visit() { r.visits.Add(1) }
 
 // Visits is how many such signs there have been.

@@ -90,6 +90,9 @@ func (g *Gateway) Requests() (requests []port.Request, closed []int64) {
 	if len(g.requests)+len(g.closed) == 0 {
 		return nil, nil
 	}
+	if len(g.requests) > 0 {
+		g.router.hints.Referrals.Arrive()
+	}
 	clear(g.requestsTaken)
 	g.requests, g.requestsTaken = g.requestsTaken[:0], g.requests
 	g.closed, g.closedTaken = g.closedTaken[:0], g.closed

@@ -12,6 +12,7 @@ func TestRedirectsAreCountedAndWaitWhileTheLeaderIsDoubted(t *testing.T) {
 	following := port.Status{Role: "follower", Leader: 2, Term: 1}
 	r.after(0, following)
 	r.send("GET b\r\n")
+	r.take()
 	r.answer(1, reply{kind: "moved", n: 2})
 	r.expect(t, "-MOVED 3300 127.0.0.1:7001\r\n")
 
@@ -30,6 +31,9 @@ func TestRedirectsAreCountedAndWaitWhileTheLeaderIsDoubted(t *testing.T) {
 	r.expect(t, "-MOVED 3300 127.0.0.1:7002\r\n")
 
 	r.send("GET a\r\nCLUSTER SLOTS\r\n")
+	if arrivals := referrals.Arrivals(); arrivals != 1 {
+		t.Errorf("the node was given %d batches", arrivals)
+	}
 	if own, other, visits := referrals.Count(0), referrals.Count(1), referrals.Visits(); own != 3 || other != 1 || visits != 5 {
 		t.Errorf("%d and %d referrals, and %d visits", own, other, visits)
 	}
