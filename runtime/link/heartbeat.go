@@ -20,6 +20,11 @@ type Vitals struct {
 	Note string
 }
 
+// slowFlush is well short of the flush after which a host calls its nodes stuck.
+const slowFlush = 500 * time.Millisecond
+
+func (v Vitals) inTrouble() bool { return len(v.Stuck) > 0 || v.Flush >= slowFlush }
+
 func (v Vitals) namesSameNodes(other Vitals) bool {
 	return slices.Equal(v.Stopped, other.Stopped) && slices.Equal(v.Stuck, other.Stuck)
 }

@@ -88,9 +88,12 @@ func (m *Mesh) Health(host int) Health {
 }
 
 // Suspects reports whether a host is suspected, or has said that this node of its own has stopped or is stuck.
+// A host that is in trouble itself ignores that others are stuck: they may share a disk, and it could do no better.
 func (m *Mesh) Suspects(host, node int) bool {
-	vitals := m.vitalsOf(host)
-	return host != m.Host && m.byHost[host].suspected || slices.Contains(vitals.Stopped, node) || slices.Contains(vitals.Stuck, node)
+	if host != m.Host && m.byHost[host].suspected || m.Stopped(host, node) {
+		return true
+	}
+	return !m.vitals.inTrouble() && slices.Contains(m.vitalsOf(host).Stuck, node)
 }
 
 // Stopped reports whether a host has said that this node of its own has stopped.
@@ -105,13 +108,14 @@ func (m *Mesh) vitalsOf(host int) *Vitals {
 
 // SetVitals sets what heartbeats say of this host. If other nodes have stopped or are stuck than before, the peers hear at once.
 func (m *Mesh) SetVitals(v Vitals) {
-	isNews := !v.namesSameNodes(m.vitals)
+	isNews := !v.namesSameNodes(m.vitals) || v.inTrouble() != m.vitals.inTrouble()
 	m.vitals = v
 	if !isNews {
 		return
 	}
 	for _, p := range m.peers {
 		m.beatSoon(p)
+		m.Receiver.Reassess(p.host)
 	}
 	m.Receiver.Reassess(m.Host)
 }
