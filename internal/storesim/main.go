@@ -32,11 +32,24 @@ type totals struct {
 func Main(design *node.Design, path string) {
 	first, count := flag.Uint64("first", 1, "the first seed"), flag.Uint64("seeds", 1, "how many seeds")
 	overload := flag.Bool("overload", false, "overload the store and hang a follower, in place of random faults")
+	scene := flag.String("scene", "", "run the scripted scene of this name, in place of random faults")
 	flag.Parse()
 	debug.SetGCPercent(400) // a run keeps little
 	source, err := verify.Open(path, len(design.Schema.Nodes))
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
+		os.Exit(2)
+	}
+	if play := scenes[*scene]; play != nil {
+		report, err := play(Store{design, source}, *first)
+		fmt.Print(report)
+		if err != nil {
+			fmt.Println(err)
+			os.Exit(1)
+		}
+		return
+	} else if *scene != "" {
+		fmt.Fprintf(os.Stderr, "there is no scene %q\n", *scene)
 		os.Exit(2)
 	}
 	if *overload {
