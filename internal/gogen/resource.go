@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"go/token"
 	"slices"
-	"strings"
 	"time"
 
 	"instep/internal/diag"
@@ -92,13 +91,17 @@ func (g *generator) settings(r *types.Resource) goExpr {
 	bad := func(format string, args ...any) {
 		g.errs = append(g.errs, diag.Errorf(diag.Pos{File: project.FileName}, "resource.%s: %s", r.Var.Name, fmt.Sprintf(format, args...)))
 	}
-	for _, setting := range [][2]string{{"Period", r.Settings.Period}, {"Jitter", r.Settings.Jitter}} {
-		if name, text := setting[0], setting[1]; text != "" {
-			d, err := time.ParseDuration(text)
+	for _, setting := range []struct{ field, key, text string }{
+		{"Period", "period", r.Settings.Period},
+		{"Jitter", "jitter", r.Settings.Jitter},
+		{"MinRoundTrip", "min_round_trip", r.Settings.MinRoundTrip},
+	} {
+		if setting.text != "" {
+			d, err := time.ParseDuration(setting.text)
 			if err != nil || d < 0 {
-				bad("%s %q is not a time such as \"250ms\"", strings.ToLower(name), text)
+				bad("%s %q is not a time such as \"250ms\"", setting.key, setting.text)
 			}
-			fields = append(fields, tree.Keyed(name, tree.Int(d.Microseconds()).Op(token.MUL, tree.Imported("time", "Microsecond"))))
+			fields = append(fields, tree.Keyed(setting.field, tree.Int(d.Microseconds()).Op(token.MUL, tree.Imported("time", "Microsecond"))))
 		}
 	}
 	if r.Settings.Protocol != "" {

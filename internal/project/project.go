@@ -106,6 +106,8 @@ type Resource struct {
 	// Period is a timer's time from rearming to expiry, and Jitter a random extra of up to that much.
 	Period string `toml:"period"`
 	Jitter string `toml:"jitter"`
+	// MinRoundTrip makes a timer run only on a network that is at least this slow.
+	MinRoundTrip string `toml:"min_round_trip,omitempty" json:",omitempty"`
 	// Protocol is what a port speaks: one of package protocol's.
 	Protocol string `toml:"protocol"`
 	// Port is what a port declares. No model depends on it.

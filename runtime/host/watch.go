@@ -82,6 +82,20 @@ func (m *member) Suspects(index int) bool {
 	return index != m.place.Index && m.host.mesh.Suspects(m.hosts[index], m.id(index))
 }
 
+// Near implements node.Env. A host whose round trip has not been measured counts as near.
+func (m *member) Near(limit time.Duration) bool {
+	if m.host.mesh == nil {
+		return true
+	}
+	near := 0
+	for _, host := range m.hosts {
+		if m.host.mesh.Fastest(host) < limit {
+			near++
+		}
+	}
+	return 2*near > len(m.hosts)
+}
+
 // Reassess implements link.Receiver.
 func (r receiver) Reassess(host int) {
 	for res, resource := range r.Design.Schema.Resources {

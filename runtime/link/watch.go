@@ -87,6 +87,14 @@ func (m *Mesh) Health(host int) Health {
 	}
 }
 
+// Fastest is the field of that name in a host's Health.
+func (m *Mesh) Fastest(host int) time.Duration {
+	if p := m.byHost[host]; p != nil {
+		return p.fastest.least()
+	}
+	return 0
+}
+
 // Suspects reports whether a host is suspected, or has said that this node of its own has stopped or is stuck.
 // A host that is in trouble itself ignores that others are stuck: they may share a disk, and it could do no better.
 func (m *Mesh) Suspects(host, node int) bool {

@@ -48,6 +48,8 @@ type Settings struct {
 	// of up to that much. For a detector, Period is the silence that makes a suspect;
 	// if it is 0, the host's watcher decides.
 	Period, Jitter time.Duration
+	// MinRoundTrip, if not 0, makes rearming stop a timer while a majority of the group is nearer than this.
+	MinRoundTrip time.Duration
 	// Protocol is what a port speaks.
 	Protocol string
 	// Replies names the output channel that answers an input channel.

@@ -17,6 +17,8 @@ type Env interface {
 	Silence(node int) time.Duration
 	// Suspects reports whether the host's watcher suspects a node of the group. The host calls Notify when that may have changed.
 	Suspects(node int) bool
+	// Near reports whether a majority of the group, with this node, has round trips shorter than the limit.
+	Near(limit time.Duration) bool
 	// Consumed says that a step has read a message of a reliable link.
 	Consumed(res, sender int, lane record.Lane, m Message)
 	// Print shows the text of a print statement.

@@ -222,6 +222,11 @@ func (r *resource) consumeMessage(s *stream) {
 
 func (n *Node) rearm(r *resource) {
 	s := &n.design.Settings[r.index]
+	if s.MinRoundTrip > 0 && n.env.Near(s.MinRoundTrip) {
+		r.expired = false
+		r.deadline = Never
+		return
+	}
 	if s.Jitter > 0 && r.deadline == Never {
 		r.jitter = time.Duration(n.env.Random() % uint64(s.Jitter))
 	}
