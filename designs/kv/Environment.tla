@@ -108,6 +108,7 @@ Variants(m) ==
             };
             electionTimer := s.elections;
             beatTimer := s.beats;
+            detector[1] := s.suspicions;
             settleTimer := s.settlings;
             script := [c \in ClientIds |-> script[c] \o s.asks[c - 100]];
         };
@@ -115,6 +116,7 @@ Variants(m) ==
 
     macro Elect() {
         await Newest \subseteq apart;
+        detector := [n \in Node |-> Suspicions];
         electionTimer := 1;
         settleTimer := 1;
     }
@@ -123,6 +125,7 @@ Variants(m) ==
     macro Depose() {
         await ~(Newest \subseteq apart);
         with (nodes \in {side \in Sides : Newest \subseteq side}) { apart := nodes; };
+        detector := [n \in Node |-> Suspicions];
         electionTimer := 1;
         settleTimer := 1;
     }
@@ -153,7 +156,7 @@ Variants(m) ==
     \* Timers that can always fire keep a random walk in one long election. So in a
     \* simulation they gain their budgets here, whenever no message can be delivered.
     macro Tick() {
-        await Ticks /\ Silent /\ (beatTimer = 0 \/ Leaders = {});
+        await Ticks /\ Silent /\ (beatTimer = 0 \/ Beaters = {});
         if (~Stormy) { PassLull(); }
         else {
             await electionTimer = 0;

@@ -8,6 +8,7 @@ EXTENDS Integers, Sequences
 Scene(apart, runs, elections, fails, asked, first, second) ==
     [apart |-> apart, runs |-> runs, elections |-> elections, fails |-> fails,
      asked |-> asked, asks |-> <<first, second>>, beats |-> 0, settlings |-> elections, calm |-> FALSE,
+     suspicions |-> 0,   \* of node 1
      deaf |-> {}]   \* the nodes whose waiting messages are lost as it begins
 Calmly(scene) == [scene EXCEPT !.calm = TRUE]   \* it ends only after its fault, with all delivered and flushed
 Unheard(nodes, scene) == [scene EXCEPT !.deaf = nodes]
@@ -151,6 +152,12 @@ DebtorFallsBehind == Plot(<<
     Calmly(Scene({3}, {}, 0, {}, 2, <<>>, <<"set">>)),
     Beating({3}, 1)>>)
 
+(* A group has nothing to do for two beats, and then gets requests while its leader is suspected. *)
+FallsIdle == Plot(<<
+    Interlude({}, {1}, 1), Beating({}, 1), Beating({}, 1),
+    [Scene({}, {2, 3}, 0, {}, 1, <<"incr">>, <<"get">>) EXCEPT !.beats = 1, !.suspicions = 2]>>)
+
+RestPlots == {FallsIdle}
 LatePlots == {HollowHeir, SnapshotIsOrphaned, DebtorFallsBehind, ResentLate, SnapshotSentLate, LeadInTurn, RunsAgain}
 LeaderPlots == {CopyFails(1), CopyFails(2), VoterFails, LeadsAgain, HandsOver, StillWriting, StillReporting}
 RejoinPlots == {Forgets(1), Forgets(2), Returns, Deposed}

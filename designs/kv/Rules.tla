@@ -55,10 +55,11 @@ IsWholePiece(m) ==
 IsHonest(n, m) ==
     /\ m.from = n /\ m.term = term'[n]
     /\ "nonce" \in DOMAIN m => m.nonce = (IF sure[n] THEN 0 ELSE nonce[n]) /\ m.blank = blank[n]
-    /\ m.type \in {"append", "piece", "probe", "beat"} => Leads(n)
-    /\ m.type \in {"probe", "beat"} => m.round = round'[n] /\ round'[n] > round[n]
+    /\ m.type \in {"append", "piece", "probe", "beat", "rest"} => Leads(n)
+    /\ m.type \in {"probe", "beat", "rest"} => m.round = round'[n] /\ round'[n] > round[n]
     /\ m.type = "confirm" => Reads(n, "probe", LAMBDA p : p.term = m.term /\ p.round = m.round) /\ (m.ok => sure[n])
-    /\ m.type = "report" => /\ m.round = 0 \/ Reads(n, "beat", LAMBDA p : p.term = m.term /\ p.round = m.round)
+    /\ m.type = "report" => /\ \/ m.round = 0
+                               \/ \E type \in {"beat", "rest"} : Reads(n, type, LAMBDA p : p.term = m.term /\ p.round = m.round)
                             /\ m.ok => sure[n]
                             /\ m.full = (pressure'[n] = MemoryFull)
     /\ m.type = "piece" => IsWholePiece(m)

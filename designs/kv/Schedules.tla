@@ -5,12 +5,13 @@ EXTENDS Workload
 CONSTANTS Replicas, Node, Majority, Leaders
 VARIABLES links, pulseLinks, clients, operator, boots, electionTimer, beatTimer,
           apart, weather, plot, script, faultsBefore, issued, owed, node, monitor, chosen, answered,
-          term, log, applied, ids, role, serving, sure, cursor, placed, writes, blank, sweep, restore, saved, added
+          term, log, applied, ids, role, serving, sure, cursor, placed, writes, blank, sweep, restore, saved, added, resting
 
 Unparted(from, to) == (from \in apart) = (to \in apart)
 Silent == \A n \in Node : \A lane \in DOMAIN links[n] \cup DOMAIN pulseLinks[n] : ~Unparted(lane[1], n)
 Serving == {n \in Node : serving[n]}
 AppliedAt(n) == applied[n]
+Beaters == {n \in Leaders : ~resting[n]}
 Newest == {n \in Leaders : \A p \in Node : term[p] <= term[n]}   \* the leader that nobody has deposed, if any
 Minorities == {nodes \in SUBSET Node : Cardinality(nodes) < Majority}
 OneNode == {{n} : n \in Node}
@@ -114,6 +115,8 @@ Preserved == \E n \in Node : saved[n] # <<>> /\ added[n] # <<>>
 Restored == \E n \in Node : restore[n].loaded > 0 /\ ~restore[n].loading
 IdForgotten == \E n \in Node : LogBase(ids[n]) > 0
 Placed == \E n \in Serving : placed[n]
+(* A step that ends a leader's rest after a write. *)
+Woken == \E n \in Serving : resting[n] /\ ~resting'[n] /\ serving'[n] /\ LogLast(log[n]) > 1
 LeaderChanged == \E a, b \in answered : a.node # b.node
 AnsweredAcrossFailover == \E a, b \in answered : a.client # b.client /\ a.node # b.node /\ a.faults = 0 /\ b.faults > 0
 =============================================================================

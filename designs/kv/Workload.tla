@@ -18,6 +18,8 @@ FirstApart == {{}}   \* the sets of nodes that can be cut off at first,
 Sides == {{}}        \* and later
 Orders == {}         \* kinds of order that the operator gives,
 MayOrder(i) == FALSE \* and whether the i-th may come now
+Suspicions == 0      \* how often the failure detector may suspect each node
+Rests == 0           \* how often a leader may find its group idle
 Ticks == FALSE       \* whether the budgets of timers and regroupings are refilled
 Copies == 0          \* old messages that the network may hold, to deliver them again
 Lull == 0            \* beats after which a group that is left in peace must have healed; 0 for no lulls
