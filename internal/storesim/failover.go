@@ -9,7 +9,6 @@ import (
 
 	"instep/internal/resp"
 	"instep/runtime/deploy"
-	"instep/runtime/sim"
 )
 
 const (
@@ -20,30 +19,51 @@ const (
 	ms          = time.Millisecond
 )
 
-// network is a layout and a round trip, with the longest median gap that a lost leader may leave there.
+// network is a layout and a round trip, with the median and the longest gap that a lost leader may leave there.
 type network struct {
-	layout    deploy.Layout
-	roundTrip time.Duration
-	allowed   time.Duration
+	layout          deploy.Layout
+	roundTrip       time.Duration
+	median, longest time.Duration
 }
 
 // killLeaders measures the gap that a killed leader leaves. An election and a redirected write take about seven round trips.
 func (s Store) killLeaders(seed uint64) (string, error) {
-	return s.measureGaps(seed, (*sim.Machine).Kill,
-		network{deploy.NodeLayout, ms / 10, 30 * ms}, network{deploy.HostLayout, 2 * ms, 30 * ms}, network{deploy.HostLayout, 80 * ms, 650 * ms})
+	return s.measureGaps(seed, kill,
+		network{deploy.NodeLayout, ms / 10, 30 * ms, 30 * ms},
+		network{deploy.HostLayout, 2 * ms, 30 * ms, 30 * ms},
+		network{deploy.HostLayout, 80 * ms, 650 * ms, 650 * ms})
 }
 
 // silenceLeaders measures the gap that a leader leaves whose machine says no more.
 func (s Store) silenceLeaders(seed uint64) (string, error) {
-	return s.measureGaps(seed, func(m *sim.Machine) { m.Pause(true) },
-		network{deploy.NodeLayout, ms / 10, 300 * ms}, network{deploy.HostLayout, 2 * ms, 300 * ms}, network{deploy.HostLayout, 80 * ms, 1100 * ms})
+	return s.measureGaps(seed, silence,
+		network{deploy.NodeLayout, ms / 10, 300 * ms, 300 * ms},
+		network{deploy.HostLayout, 2 * ms, 300 * ms, 300 * ms},
+		network{deploy.HostLayout, 80 * ms, 1100 * ms, 1100 * ms})
 }
 
-func (s Store) measureGaps(seed uint64, fault func(*sim.Machine), networks ...network) (report string, _ error) {
+// deafenLeaders measures the gap that a leader leaves which can send, but hears none of its followers.
+// Its entries go on interrupting the followers' bids, so an election may have to be repeated.
+func (s Store) deafenLeaders(seed uint64) (string, error) {
+	deafen := func(r *run, host int) {
+		for from := range r.Machines {
+			r.Cut(from, host, true)
+		}
+	}
+	return s.measureGaps(seed, deafen, network{deploy.HostLayout, 2 * ms, 700 * ms, 1400 * ms})
+}
+
+// fault happens to one host of a run.
+type fault func(r *run, host int)
+
+func kill(r *run, host int)    { r.Machines[host].Kill() }
+func silence(r *run, host int) { r.Machines[host].Pause(true) }
+
+func (s Store) measureGaps(seed uint64, strike fault, networks ...network) (report string, _ error) {
 	for _, n := range networks {
 		var gaps []time.Duration
 		for i := range uint64(failovers) {
-			gap, err := s.loseLeader(seed*failovers+i, n, fault)
+			gap, err := s.loseLeader(seed*failovers+i, n, strike)
 			if err != nil {
 				return report, err
 			}
@@ -52,15 +72,15 @@ func (s Store) measureGaps(seed uint64, fault func(*sim.Machine), networks ...ne
 		median := quantile(gaps, 0.5)
 		longest := quantile(gaps, 1)
 		report += fmt.Sprintf("%s layout, round trip %v: median gap %v, longest %v\n", n.layout, n.roundTrip, median, longest)
-		if longest > n.allowed {
-			return report, fmt.Errorf("a gap is longer than %v", n.allowed)
+		if median > n.median || longest > n.longest {
+			return report, fmt.Errorf("the limits are %v and %v", n.median, n.longest)
 		}
 	}
 	return report, nil
 }
 
 // loseLeader gives the time from a fault of a busy group's leader to the next write that is acknowledged.
-func (s Store) loseLeader(seed uint64, n network, fault func(*sim.Machine)) (time.Duration, error) {
+func (s Store) loseLeader(seed uint64, n network, strike fault) (time.Duration, error) {
 	groups := 1
 	if n.layout == deploy.HostLayout {
 		groups = sceneGroups
@@ -72,7 +92,7 @@ func (s Store) loseLeader(seed uint64, n network, fault func(*sim.Machine)) (tim
 	leader, _ := r.leaderOf(0)
 	r.offer(leader, 500, r.newTag(0).name, 0.5, new(latencies))
 	r.Run(time.Second + r.About(time.Second))
-	fault(r.Machines[leader.Host])
+	strike(r, leader.Host)
 	return r.timeWrite(leader)
 }
 
@@ -141,16 +161,15 @@ func (s Store) rest(seed uint64) (report string, _ error) {
 	if err != nil {
 		return "", err
 	}
-	faults := map[bool]func(*sim.Machine){true: (*sim.Machine).Kill, false: func(m *sim.Machine) { m.Pause(true) }}
-	for _, kills := range []bool{true, false} {
+	for _, strike := range []fault{kill, silence} {
 		if err := r.awaitRest(); err != nil {
 			return report, err
 		}
 		leader, _ := r.leaderOf(0)
 		m := r.Machines[leader.Host]
-		faults[kills](m)
+		strike(r, leader.Host)
 		gap, err := r.timeWrite(leader)
-		report += fmt.Sprintf("at rest, killed %v: gap %v\n", kills, gap.Round(ms))
+		report += fmt.Sprintf("a gap at rest: %v\n", gap.Round(ms))
 		if err != nil || gap > 550*ms {
 			return report, cmp.Or(err, errors.New("the gap is too long"))
 		}

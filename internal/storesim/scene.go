@@ -18,6 +18,7 @@ import (
 var scenes = map[string]func(s Store, seed uint64) (string, error){
 	"kill":    Store.killLeaders,
 	"silence": Store.silenceLeaders,
+	"deafen":  Store.deafenLeaders,
 	"stalls":  Store.stallHosts,
 	"rest":    Store.rest,
 	"distant": Store.distantReads,

@@ -99,6 +99,18 @@ func TestAHostThatWasStalledItselfBlamesNobody(t *testing.T) {
 	}
 }
 
+func TestAPeerThatCannotHearIsSuspected(t *testing.T) {
+	r, l := watchedPair(t, time.Millisecond)
+	r.Cut(0, 1, true)
+	if !r.Until(600*time.Millisecond, func() bool { return l.suspects }) {
+		t.Fatal("it is not suspected")
+	}
+	r.Cut(0, 1, false)
+	if r.Run(time.Second); l.suspects {
+		t.Fatal("it is still suspected after the cut")
+	}
+}
+
 func TestHeartbeatsCarryVitalsAndNameStuckNodes(t *testing.T) {
 	r, l := watchedPair(t, time.Millisecond)
 	r.Machines[1].Host.SetNote("a note")

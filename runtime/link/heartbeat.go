@@ -31,7 +31,7 @@ func (v Vitals) namesSameNodes(other Vitals) bool {
 
 // heartbeat is the body of a frame of kindBeat, after its clock. Each duration is a Uint of microseconds:
 //
-//	stamp, echo, held, promise, flush, the stopped nodes, the stuck nodes, String note
+//	stamp, echo, held, promise, flush, Bool deaf, the stopped nodes, the stuck nodes, String note
 //
 // A list of nodes is a Uint count and a Uint for each.
 type heartbeat struct {
@@ -39,6 +39,7 @@ type heartbeat struct {
 	echo    time.Duration // the stamp of the last heartbeat that it received, or 0
 	held    time.Duration // how long ago it received that
 	promise time.Duration // it sends the next within this time
+	deaf    bool          // the receiver is overdue there
 	Vitals
 }
 
@@ -46,6 +47,7 @@ func (h *heartbeat) append(b []byte) []byte {
 	for _, d := range []time.Duration{h.stamp, h.echo, h.held, h.promise, h.Flush} {
 		b = wire.AppendUint(b, uint64(d.Microseconds()))
 	}
+	b = wire.AppendBool(b, h.deaf)
 	for _, nodes := range [][]int{h.Stopped, h.Stuck} {
 		b = wire.AppendUint(b, uint64(len(nodes)))
 		for _, id := range nodes {
@@ -64,6 +66,7 @@ func readHeartbeat(r *wire.Reader) (h heartbeat) {
 		*d = time.Duration(min(r.Uint(), uint64(century))) * time.Microsecond
 	}
 	h.promise = min(h.promise, deadAfter)
+	h.deaf = r.Bool()
 	for _, nodes := range []*[]int{&h.Stopped, &h.Stuck} {
 		for range r.Count() {
 			*nodes = append(*nodes, int(r.Uint()))

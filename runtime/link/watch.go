@@ -39,7 +39,7 @@ const (
 // Health is what a host knows of a peer.
 type Health struct {
 	Connected bool
-	// Suspected says that the peer's connection has closed, or that the peer is overdue.
+	// Suspected says that the peer's connection has closed, that the peer is overdue, or that it does not hear this host.
 	Suspected bool
 	// Silence is how long the peer has not been heard from, and Timeout the silence that would make it a suspect.
 	Silence, Timeout time.Duration
@@ -63,16 +63,18 @@ type watch struct {
 	promise        time.Duration // the longest that the peer means to be silent
 	stamp, stampAt time.Duration // of the peer's last heartbeat, by the peer's clock and by this host's
 	vitals         Vitals
+	deafSince      time.Duration // when it began to say that it does not hear this host, or 0
 
 	// What it concludes.
-	excused     time.Duration // the part of the present silence in which this host did not run
-	delay       peak
-	roundTrip   time.Duration
-	fastest     trough
-	loss        lossGauge
-	met         bool // there has been a connection
-	suspectedAt time.Duration
-	suspected   bool
+	excused      time.Duration // the part of the present silence in which this host did not run
+	delay        peak
+	roundTrip    time.Duration
+	fastest      trough
+	loss         lossGauge
+	met          bool // there has been a connection
+	overdue      bool
+	overdueSince time.Duration
+	suspected    bool
 }
 
 // Health is what the mesh knows of a host. It is zero for one that shares no group.
@@ -168,6 +170,7 @@ func (m *Mesh) beginWatch(p *peer) {
 	p.met = true
 	p.promise = idleBeat
 	p.stamp = 0
+	p.deafSince = 0
 	p.excused = 0
 	p.loss = lossGauge{}
 	m.setPeerVitals(p, Vitals{})
@@ -191,6 +194,9 @@ func (m *Mesh) excuseOwnDelay(now time.Duration) {
 	m.learn(&m.delay, late)
 	for _, p := range m.peers {
 		p.excused = min(p.excused+late, now-p.heard)
+		if p.deafSince != 0 {
+			p.deafSince = min(p.deafSince+late, now)
+		}
 	}
 }
 
@@ -205,25 +211,38 @@ func (m *Mesh) timeout(p *peer) time.Duration {
 
 // judge decides whether a peer is suspected.
 func (m *Mesh) judge(p *peer, now time.Duration) {
-	overdueAt := p.heard + p.excused + m.timeout(p)
-	// Only the peer itself ends a suspicion, and not a timeout that has grown since.
-	stillSilent := p.suspected && p.heard <= p.suspectedAt
-	suspected := now >= overdueAt || p.met && !p.connected() || stillSilent
-	if !suspected {
-		m.deadline = min(m.deadline, overdueAt)
-	}
+	timeout := m.timeout(p)
+	m.judgeSilence(p, now, p.heard+p.excused+timeout)
+	deaf := p.deafSince != 0 && now >= p.deafSince+timeout
+	suspected := p.overdue || deaf || p.met && !p.connected()
 	if suspected == p.suspected {
 		return
 	}
 	p.suspected = suspected
 	if suspected {
-		p.suspectedAt = now
 		m.stats.Suspicions++
 	}
 	if suspected && p.connected() {
-		m.Logger.Info("the peer is overdue", "peer", p.host, "silence", now-p.heard)
+		m.Logger.Info("the peer is suspected", "peer", p.host, "silence", now-p.heard, "deaf", deaf)
 	}
 	m.Receiver.Reassess(p.host)
+}
+
+// judgeSilence decides whether a peer is overdue. Only the peer itself ends that, and not a timeout that has grown since.
+func (m *Mesh) judgeSilence(p *peer, now, due time.Duration) {
+	if p.overdue && p.heard <= p.overdueSince {
+		return
+	}
+	overdue := now >= due
+	if overdue != p.overdue {
+		p.nextBeat = 0
+	}
+	p.overdue = overdue
+	if overdue {
+		p.overdueSince = now
+	} else {
+		m.deadline = min(m.deadline, due)
+	}
 }
 
 // beat sends a connected peer a heartbeat if one is due.
@@ -237,7 +256,7 @@ func (m *Mesh) beat(p *peer, now time.Duration) {
 		p.nextBeat = now - now%p.interval + p.interval
 		p.loss.sample(now, p.conn.stream)
 		if p.conn.stream.Queued() < 4*socketRoom {
-			b := heartbeat{stamp: now, echo: p.stamp, held: now - p.stampAt, promise: p.interval, Vitals: m.vitals}
+			b := heartbeat{stamp: now, echo: p.stamp, held: now - p.stampAt, promise: p.interval, deaf: p.overdue, Vitals: m.vitals}
 			m.beatFrame = b.append(beginData(m.beatFrame, kindBeat))
 			m.write(p, m.beatFrame)
 		}
@@ -255,6 +274,11 @@ func (m *Mesh) takeBeat(p *peer, b heartbeat) {
 	p.stamp = b.stamp
 	p.stampAt = now
 	m.setPeerVitals(p, b.Vitals)
+	if !b.deaf {
+		p.deafSince = 0
+	} else if p.deafSince == 0 {
+		p.deafSince = now
+	}
 
 	// A heartbeat that waited out a stall of either host measures the stall.
 	sample := max(now-b.echo-b.held, time.Microsecond)
