@@ -38,6 +38,7 @@ type commands struct {
 	Call    callCmd    `cmd:"" group:"Clusters" help:"Send one JSON request to a node, and print the reply."`
 	Plan    planCmd    `cmd:"" group:"Clusters" help:"Make the folder of a cluster that spans machines."`
 	Restart restartCmd `cmd:"" group:"Clusters" help:"Restart a cluster's processes in turn, handing leadership over first."`
+	Upgrade upgradeCmd `cmd:"" group:"Clusters" help:"Check a change of design on a model, and then make it host by host."`
 	Replace replaceCmd `cmd:"" group:"Clusters" help:"Give a machine's share to a new one at another address, and fence the old."`
 	Trust   trustCmd   `cmd:"" group:"Clusters" help:"Let unsure nodes count, in a group that cannot gather all its nodes."`
 

@@ -27,6 +27,7 @@ import (
 	"instep/runtime/quota"
 	"instep/runtime/record"
 	"instep/runtime/schema"
+	"instep/runtime/versions"
 )
 
 // A folder takes a build in one atomic step: the rename of change/node to bin/node. Before it, the
@@ -92,7 +93,11 @@ func (f *Folder) newInstallation(o Options, built *build.Result) (*installation,
 	}
 	old, _ := os.ReadFile(f.Binary())
 	oldHash, _ := os.ReadFile(f.hashFile())
-	if string(oldHash) == built.Schema.Hash && bytes.Equal(old, binary) {
+	from, to := f.versions().UnderWay()
+	if from == "" && string(oldHash) == built.Schema.Hash && bytes.Equal(old, binary) {
+		return nil, nil
+	} else if (built.Schema.Hash == from || built.Schema.Hash == to) && slices.ContainsFunc(f.allHosts(), f.Running) {
+		o.progress("note: an upgrade is under way, so each host keeps the version that it has")
 		return nil, nil
 	}
 	in := &installation{Folder: f, options: o, built: built, binary: binary, oldHash: string(oldHash), changing: map[int]string{}}
@@ -106,7 +111,7 @@ func (f *Folder) newInstallation(o Options, built *build.Result) (*installation,
 		}
 	}
 	if in.changesDesign() && slices.ContainsFunc(f.allHosts(), f.Running) {
-		return nil, fmt.Errorf("the cluster runs another version of the design; stop it first with: instep down --dir %s", f.Dir)
+		return nil, fmt.Errorf("the cluster runs another version of the design; change it with instep upgrade, or stop it first with: instep down --dir %s", f.Dir)
 	}
 	return in, nil
 }
@@ -119,7 +124,7 @@ func (in *installation) stages(ctx context.Context) []stage {
 	return append([]stage{
 		in.stageBinary,
 		in.stageDesign,
-		in.keepBinary,
+		in.keepVersions,
 		func() error { return deploy.WriteFile(in.staged(in.hashFile()), []byte(in.built.Schema.Hash), 0o600) },
 		func() error { return in.settle(ctx) },
 		in.lockHosts,
@@ -135,30 +140,59 @@ func (in *installation) stageBinary() error {
 	return deploy.WriteFile(in.staged(in.Binary()), in.binary, 0o700)
 }
 
-// keepBinary keeps a copy of a binary that can undo migrations, for the earlier design that may have to take its data.
-func (in *installation) keepBinary() error {
+// keepVersions keeps the sources of both designs, for their recordings. It also keeps
+// a binary that can undo migrations, for an earlier design that may have to take its data.
+func (in *installation) keepVersions() error {
 	s := in.built.Schema
+	for hash, dir := range map[string]string{in.oldHash: in.DesignDir(), s.Hash: in.staged(in.DesignDir())} {
+		if !in.changesDesign() || hash == "" || !exists(dir) {
+			continue
+		}
+		files, err := versions.ReadFiles(dir)
+		if err == nil {
+			err = in.versions().KeepDesign(hash, files)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	if !slices.ContainsFunc(s.Migrations, func(m schema.Migration) bool { return len(m.Back) > 0 }) {
 		return nil
 	}
-	if err := os.MkdirAll(in.VersionDir(s.Hash), 0o700); err != nil {
+	files, err := versions.ReadFiles(in.staged(in.DesignDir()))
+	if err == nil {
+		err = in.versions().KeepDesign(s.Hash, files)
+	}
+	if err != nil {
 		return err
 	}
 	return deploy.WriteFile(in.VersionBinary(s.Hash), in.binary, 0o700)
 }
 
-// stageDesign writes a design folder that needs no library, with the constants that were used.
 func (in *installation) stageDesign() error {
-	p := in.options.Build.Project
-	settings := p.Settings
-	settings.Root = filepath.Base(p.Module)
-	settings.Constants = maps.Clone(in.built.Constants)
-	text, err := toml.Marshal(settings)
+	files, err := designFiles(in.options.Build.Project, in.built)
 	if err != nil {
 		return err
 	}
+	dir := in.staged(in.DesignDir())
+	err = os.MkdirAll(dir, 0o700)
+	for name, content := range files {
+		err = errors.Join(err, deploy.WriteFile(filepath.Join(dir, name), content, 0o600))
+	}
+	return err
+}
+
+// designFiles is a design folder that needs no library, with the constants that were used.
+func designFiles(p *project.Project, built *build.Result) (map[string][]byte, error) {
+	settings := p.Settings
+	settings.Root = filepath.Base(p.Module)
+	settings.Constants = maps.Clone(built.Constants)
+	text, err := toml.Marshal(settings)
+	if err != nil {
+		return nil, err
+	}
 	files := map[string][]byte{project.FileName: text}
-	for _, source := range in.built.Sources {
+	for _, source := range built.Sources {
 		if filepath.Dir(source.Name) != lower.StandardDir {
 			files[filepath.Base(source.Name)] = []byte(source.Text)
 		}
@@ -170,15 +204,10 @@ func (in *installation) stageDesign() error {
 			continue
 		}
 		if files[name], err = os.ReadFile(filepath.Join(p.Dir, name)); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	dir := in.staged(in.DesignDir())
-	err = os.MkdirAll(dir, 0o700)
-	for name, content := range files {
-		err = errors.Join(err, deploy.WriteFile(filepath.Join(dir, name), content, 0o600))
-	}
-	return err
+	return files, nil
 }
 
 // settle has the old binary turn its logs into checkpoints, which are still its own.
@@ -189,10 +218,17 @@ func (in *installation) settle(ctx context.Context) error {
 	if !exists(in.Binary()) {
 		return nil // data that was left by a clean stop is settled already
 	}
-	own := maps.Clone(in.changing)
-	maps.DeleteFunc(own, func(_ int, hash string) bool { return hash != in.oldHash })
-	if err := in.runForHosts(ctx, in.Binary(), "settle", own); err != nil {
-		return fmt.Errorf("the earlier design cannot read its own data: %w", err)
+	// After an upgrade that was not finished, the hosts are of two versions.
+	for _, version := range slices.Compact(slices.Sorted(maps.Values(in.changing))) {
+		binary := in.Binary()
+		if version != in.oldHash {
+			binary = in.VersionBinary(version)
+		}
+		own := maps.Clone(in.changing)
+		maps.DeleteFunc(own, func(_ int, hash string) bool { return hash != version || !exists(binary) })
+		if err := in.runForHosts(ctx, binary, "settle", own); err != nil {
+			return fmt.Errorf("the earlier design cannot read its own data: %w", err)
+		}
 	}
 	return nil
 }
@@ -263,6 +299,7 @@ func (f *Folder) resolveChange() error {
 // stagesAfterCommit can be run again from the first, wherever they were cut short.
 func (f *Folder) stagesAfterCommit() []stage {
 	return []stage{
+		f.versions().Abandon,
 		f.retireDesign,
 		func() error {
 			if !exists(f.staged(f.DesignDir())) {

@@ -13,7 +13,12 @@ func (m *model) extendBehaviour(added []*ir.Var, halves []*ir.Step) {
 		return
 	}
 	if !reaches(m.Model.Init, ir.OpInit) {
-		inits := each(added, func(v *ir.Var) *ir.Expr { return op(ir.OpEq, whole(v), v.Init) })
+		inits := each(added, func(v *ir.Var) *ir.Expr {
+			if v.InitIn {
+				return op(ir.OpIn, whole(v), v.Init)
+			}
+			return op(ir.OpEq, whole(v), v.Init)
+		})
 		m.Model.Init = op(ir.OpAnd, append([]*ir.Expr{m.Model.Init}, inits...)...)
 	}
 	m.Model.Next = leaving(m.Model.Next, added)

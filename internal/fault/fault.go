@@ -47,6 +47,10 @@ type Options struct {
 	Observe bool
 	// Splits, if set, are the declarations that Note.Split counts, in place of the model's own.
 	Splits []Declaration
+	// Outgoing, if set, makes it the mixed model of an upgrade from that version.
+	Outgoing *Outgoing
+	// Kills is allowed to a configuration that has no faults of its own.
+	Kills int
 }
 
 // model is a copy of a design, on its way to being the model.
@@ -74,6 +78,7 @@ type model struct {
 	notes                 *ir.Var
 	busy                  *ir.Var // nil unless something is urgent
 	urgent                []urgentWork
+	mixing                *mixing // nil unless nodes may run an older version
 }
 
 // Apply returns the model of d. It is d itself if d has no fault budget, no split and no resource.
@@ -82,7 +87,11 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 	if err != nil {
 		return nil, err
 	}
-	addsSteps := opts.Observe || bounds.Faults > 0 || len(bounds.Urgent) > 0 || maySplit(d)
+	if bounds.Faults == 0 && opts.Kills > 0 {
+		bounds.Kills = opts.Kills
+		bounds.Faults = opts.Kills
+	}
+	addsSteps := opts.Observe || opts.Outgoing != nil || bounds.Faults > 0 || len(bounds.Urgent) > 0 || maySplit(d)
 	if !addsSteps && !mayHaveResources(d, settings) {
 		return d, nil
 	}
@@ -91,6 +100,11 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 		shadows: map[*ir.Var]*ir.Var{}, copies: map[*ir.Var]*ir.Var{}, lastRead: map[*ir.Var]*ir.Var{}, leftovers: map[*ir.Var]*ir.Var{},
 	}
 	m.Design, m.exprs = clone(d)
+	if opts.Outgoing != nil {
+		if err := m.mixIn(opts.Outgoing, settings); err != nil {
+			return nil, err
+		}
+	}
 	if addsSteps {
 		m.layout, err = layout.OfModel(m.Design, settings)
 	} else if m.layout = layout.OfAnyModel(m.Design, settings); m.layout == nil {
@@ -114,6 +128,12 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 	if addsSteps {
 		needPC(m.Design)
 	}
+	if m.mixing != nil {
+		m.chooseVersions()
+		m.mirrorOldSteps()
+		m.keepRequestsReadable()
+		m.skipWhatOldNodesLack()
+	}
 	m.addBudget()
 	m.addLossBudget()
 	if len(bounds.Urgent) > 0 {
@@ -133,6 +153,9 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 	m.addFlushes()
 	m.prioritize()
 	m.addFaults() // which can interrupt urgent work
+	if m.mixing != nil {
+		m.addUpgrades()
+	}
 	m.addLosses()
 	m.extendBehaviour(m.Vars[len(d.Vars):], halves)
 	if m.Model.View != nil && len(view) > 0 {

@@ -147,7 +147,12 @@ func (m *model) forgiveDamage() stmts {
 
 // restart is a fault of kind k at n.
 func (m *model) restart(k *kind, n *node) stmts {
-	body := stmts{await(m.call("MayFail", n.key()))}
+	var body stmts
+	if k == upgrade {
+		k = kill
+	} else {
+		body = stmts{await(m.call("MayFail", n.key()))}
+	}
 	kept := m.slots(n, survives)
 	if k == wipe || k == rollback {
 		var peers []*ir.Expr

@@ -6,7 +6,10 @@
 // that changes a design builds a new one.
 package ir
 
-import "instep/internal/diag"
+import (
+	"instep/internal/diag"
+	"instep/internal/value"
+)
 
 // Design is a root module, its algorithm and one configuration.
 type Design struct {
@@ -164,6 +167,8 @@ type Def struct {
 	Recursive bool
 	// Native, if set, says that the evaluator has faster code with the same meaning as Body.
 	Native Native
+	// Go is the meaning of a NativeGo.
+	Go func(value.Value) value.Value
 }
 
 // Native names a definition that the evaluator implements by itself.
@@ -173,6 +178,7 @@ type Native uint8
 const (
 	NativeItems Native = iota + 1 // Items(S): the sequence of a set's elements, in order
 	NativeFold                    // Fold(op, base, s): op(... op(op(base, s[1]), s[2]) ..., s[Len(s)])
+	NativeGo                      // an operator of one argument that the model checker has added; its Body only stands in for Go
 )
 
 // Name is what an expression can name in a scope: a *Bound, or the *Def of a LET.

@@ -43,14 +43,21 @@ func Load(loaded *lower.Loaded, settings project.Settings) (*History, error) {
 	if settings.Level == "" {
 		return h, nil
 	}
-	level, err := h.constant("level", settings.Level)
-	if err != nil {
-		return nil, err
-	} else if !level.IsInt() {
-		return nil, diag.Errorf(settingsFile, "level is %v, which is no integer", level)
+	return h, h.setLevel(settings.Level)
+}
+
+func (h *History) setLevel(text string) error {
+	if !slices.ContainsFunc(h.loaded.Design.Vars, func(v *ir.Var) bool { return v.Short == schema.LevelVar && v.Status && (v.Durable || v.Lazy) }) {
+		return diag.Errorf(settingsFile, "a design with a level needs a @status variable `%s` that is @durable or @lazy", schema.LevelVar)
 	}
-	h.Level = level.Int()
-	return h, nil
+	known, err := h.constant("level", text)
+	if err != nil {
+		return err
+	} else if !known.IsInt() {
+		return diag.Errorf(settingsFile, "level is %v, which is no integer", known)
+	}
+	h.Level = known.Int()
+	return nil
 }
 
 func (h *History) add(m project.Migration) (err error) {

@@ -48,6 +48,9 @@ func State(old *schema.Schema, state string, d *node.Design, index int, run Runn
 		return "", err
 	}
 	stored = slices.DeleteFunc(stored, func(v variable) bool { return !v.Durable })
+	if err := requireKnownLevel(old, stored, d.Schema); err != nil {
+		return "", err
+	}
 	m := migrator{converter: newConverter(old, d.Schema), run: run, owner: route.Owner, stored: stored, made: map[string]string{}, target: to}
 	for _, stage := range route.Stages {
 		if err := m.apply(stage); err != nil {
@@ -62,6 +65,20 @@ func State(old *schema.Schema, state string, d *node.Design, index int, run Runn
 		converted.WriteString(v.encoded)
 	}
 	return converted.String(), nil
+}
+
+// requireKnownLevel refuses data that depends on features which the design lacks.
+func requireKnownLevel(old *schema.Schema, stored []variable, s *schema.Schema) error {
+	for _, v := range stored {
+		if v.Name != schema.LevelVar || v.Type.Kind != schema.Int || s.Level >= old.Level {
+			continue
+		}
+		in := wire.NewReader(v.encoded)
+		if level := in.Int(); level > s.Level {
+			return fmt.Errorf("its data uses features of level %d, and this design knows only level %d; `instep upgrade` on the running cluster turns them off first", level, s.Level)
+		}
+	}
+	return nil
 }
 
 // split cuts an encoded state into its variables.

@@ -76,6 +76,8 @@ type Orders struct {
 	Move string `toml:"move,omitempty"`
 	// Trust tells a node that its disk is good enough.
 	Trust string `toml:"trust,omitempty"`
+	// Limit tells a node to offer its group no level of features above the name `level`.
+	Limit string `toml:"limit,omitempty"`
 	// Accepted is the reply to an order that was accepted.
 	Accepted string `toml:"accepted,omitempty"`
 }

@@ -13,6 +13,7 @@ const (
 	Drain = "drain"
 	Move  = "move"
 	Trust = "trust"
+	Limit = "limit"
 )
 
 // OrderBook is the compiled Orders of a port.
@@ -24,11 +25,14 @@ type OrderBook struct {
 // NewOrderBook compiles the orders of a port.
 func NewOrderBook(s *schema.Schema, port schema.Resource, o Orders) (*OrderBook, error) {
 	book := &OrderBook{templates: map[string]*Template{}}
-	scope := &Syntax{Params: []Param{{Name: "node", Kind: Int}}, Fixed: 1}
-	for _, order := range [][2]string{{Drain, o.Drain}, {Move, o.Move}, {Trust, o.Trust}} {
+	for _, order := range [][2]string{{Drain, o.Drain}, {Move, o.Move}, {Trust, o.Trust}, {Limit, o.Limit}} {
 		name, text := order[0], order[1]
 		if text == "" {
 			continue
+		}
+		scope := &Syntax{Params: []Param{{Name: "node", Kind: Int}}, Fixed: 1}
+		if name == Limit {
+			scope.Params[0].Name = "level"
 		}
 		term, err := ParseTerm(text, scope)
 		if err != nil {
@@ -49,7 +53,7 @@ func NewOrderBook(s *schema.Schema, port schema.Resource, o Orders) (*OrderBook,
 	return book, err
 }
 
-// Request is the body of an order, if the design takes it. Only Move uses the node's id.
+// Request is the body of an order, if the design takes it. Move takes a node's id, and Limit a level.
 func (b *OrderBook) Request(order string, node int64) (body string, ok bool) {
 	t := b.templates[order]
 	if t == nil {

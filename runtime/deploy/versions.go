@@ -10,6 +10,11 @@ func (c *Cluster) VersionDir(hash string) string {
 // VersionBinary is the node binary of a version.
 func (c *Cluster) VersionBinary(hash string) string { return filepath.Join(c.VersionDir(hash), "node") }
 
+// VersionDesign is the folder with a version's sources and settings. It stays for the sake of that version's recordings.
+func (c *Cluster) VersionDesign(hash string) string {
+	return filepath.Join(c.VersionDir(hash), "design")
+}
+
 // VersionSchema is the file with a version's schema. It is there only while hosts may run beside that version.
 func (c *Cluster) VersionSchema(hash string) string {
 	return filepath.Join(c.VersionDir(hash), "schema.json")

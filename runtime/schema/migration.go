@@ -16,6 +16,9 @@ type Migration struct {
 	Drops []string `json:"drops,omitempty"`
 }
 
+// LevelVar names the stored @status variable that has the level of features which a node's data depends on.
+const LevelVar = "level"
+
 // Rule makes one durable variable from others.
 type Rule struct {
 	Var    string   `json:"var"`

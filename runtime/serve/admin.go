@@ -21,7 +21,7 @@ import (
 	"instep/runtime/wal"
 )
 
-const maxAdminBody = 32 << 20 // a roster of the largest cluster
+const maxAdminBody = 128 << 20 // a version of a design, with its binary
 
 func (s *server) openAdmin() error {
 	c := s.config.Cluster
@@ -45,6 +45,7 @@ func (s *server) openAdmin() error {
 	mux.HandleFunc("GET "+admin.PositionsPath, func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(s.config.Design.Positions)
 	})
+	s.handleUpgrades(mux)
 	mux.HandleFunc("GET /metrics", s.metrics)
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

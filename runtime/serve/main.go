@@ -63,8 +63,8 @@ func Main(d *node.Design) {
 	if tune.HugePages(); os.Getenv("GOGC") == "" {
 		tune.Collector()
 	}
-	if len(os.Args) == 3 && os.Args[1] == host.RuleCommand {
-		os.Exit(host.ServeRule(d, os.Args[2]))
+	if code, served := serveTool(d, os.Args[1:]); served {
+		os.Exit(code)
 	}
 	command, o, err := parse(os.Args[1:])
 	if err != nil {
@@ -146,6 +146,11 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 	}
 	if command == "rehearse" {
 		return rehearse(host.Config{Design: d, Cluster: m.Cluster, Host: o.id, Log: log})
+	}
+	if command == "host" {
+		if err := becomeChosen(host.Config{Design: d, Cluster: m.Cluster, Host: o.id, Log: log}); err != nil {
+			return err
+		}
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), machine.Drain, machine.Halt)
 	defer stop()

@@ -17,6 +17,7 @@ import (
 	"instep/runtime/host"
 	"instep/runtime/machine"
 	"instep/runtime/record"
+	"instep/runtime/versions"
 )
 
 // A cluster on several machines changes its design by a two-phase commit without a coordinator. A host
@@ -41,7 +42,9 @@ func (s *server) takeOver(ctx context.Context) error {
 		return err
 	}
 	changed := written != nil && !record.SameSchema(written, s.config.Design.Schema)
-	if changed {
+	folder := versions.Folder{Cluster: c}
+	rolling := changed && folder.MayRunBeside(written.Hash)
+	if changed && folder.Chosen(id).Hash == "" { // or else becomeChosen has rehearsed
 		if err := rehearse(s.config); err != nil {
 			return fmt.Errorf("this design cannot take over the data, which is unchanged; put the earlier design back on every machine: %w", err)
 		}
@@ -49,7 +52,7 @@ func (s *server) takeOver(ctx context.Context) error {
 	// On one machine, the tool has rehearsed all hosts. Embedded hosts come and go as their programs please.
 	promise := filepath.Join(c.DataDir(id), promiseFile)
 	_, missing := os.Stat(promise)
-	agrees := c.Hosts[id].Machine != "" && !c.Hosts[id].Embedded && (changed || !errors.Is(missing, fs.ErrNotExist))
+	agrees := c.Hosts[id].Machine != "" && !c.Hosts[id].Embedded && !rolling && (changed || !errors.Is(missing, fs.ErrNotExist))
 	if agrees {
 		if err := deploy.WriteFile(promise, nil, 0o600); err != nil {
 			return err

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"instep/internal/cluster"
+	"instep/internal/explore"
+	"instep/internal/mixed"
+	"instep/runtime/deploy"
+)
+
+type upgradeCmd struct {
+	Design string `arg:"" optional:"" help:"The folder or .tla file of the design to change to."`
+	deployFlags
+	Reverse   bool          `help:"In place of a design: go back to the one before the last upgrade, finished or not."`
+	Stop      bool          `help:"Change all hosts at once. Clients are not served meanwhile."`
+	CheckOnly bool          `help:"Check old and new nodes side by side, and change nothing."`
+	Effort    float64       `default:"1" placeholder:"X" help:"Search X times as many states and random walks."`
+	Workers   int           `placeholder:"N" help:"Cores for that search (default: all)."`
+	Timeout   time.Duration `default:"2m" help:"How long to wait for a host to come back, or for a group to be able to spare the next."`
+}
+
+// Help is the command's long description.
+func (*upgradeCmd) Help() string {
+	return "It first checks a model in which old and new nodes run side by side, against the design's properties. " +
+		"Then it restarts the hosts in turn, on one machine or many. If it is interrupted, or a machine is lost, " +
+		"run it again to go on. --unchecked skips this check too.\n\n" +
+		"Exit codes: 0 done, 1 unsafe side by side, 2 bad input, 3 not finished."
+}
+
+// refusedUpgrade is the result of an upgrade that needs a full stop.
+type refusedUpgrade struct {
+	Result         string          `json:"result"`
+	Message        string          `json:"message"`
+	Counterexample *explore.Result `json:"counterexample,omitempty"`
+}
+
+func (r refusedUpgrade) String() string {
+	if r.Counterexample == nil {
+		return r.Message
+	}
+	return fmt.Sprintf("%s\n\n%s", r.Counterexample, r.Message)
+}
+
+func (c *upgradeCmd) Run(ctx context.Context, out *Output) error {
+	if c.Reverse == (c.Design != "") {
+		return errors.New("name the design to change to, or give --reverse, but not both")
+	} else if c.Effort <= 0 || c.Workers < 0 {
+		return errors.New("--effort must be above 0, and --workers cannot be negative")
+	}
+	o, err := c.options(c.Design, deploy.Plan{}, out)
+	if err != nil {
+		return err
+	}
+	o.Timeout = c.Timeout
+	search := mixed.Options{Options: explore.Options{Workers: c.Workers, Progress: out.say}, Effort: c.Effort}
+	done, err := cluster.Upgrade(ctx, cluster.UpgradeOptions{Options: o, Stop: c.Stop, CheckOnly: c.CheckOnly, Search: search})
+	if unfinished, ok := errors.AsType[*cluster.Unfinished](err); ok {
+		return errors.Join(out.Result(notice{"incomplete", unfinished.Error()}), Incomplete)
+	} else if refusal, ok := errors.AsType[*cluster.NeedsStop](err); ok {
+		return refuseUpgrade(out, refusal)
+	} else if err != nil {
+		return out.clusterError(err)
+	}
+	return out.Result(done)
+}
+
+func refuseUpgrade(out *Output, refusal *cluster.NeedsStop) error {
+	result, exit := refusedUpgrade{Result: "needs-stop", Counterexample: refusal.Found}, Incomplete
+	if refusal.Found != nil {
+		result.Result = "unsafe"
+		exit = Violation
+	}
+	result.Message = "Nothing was changed: " + refusal.Reason + ".\nTo change all hosts at once, with a stop in service, run the same command with --stop."
+	return errors.Join(out.Result(result), exit)
+}

@@ -1,0 +1,109 @@
+package serve
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"syscall"
+
+	"instep/runtime/admin"
+	"instep/runtime/host"
+	"instep/runtime/node"
+	"instep/runtime/versions"
+	"instep/runtime/wal"
+)
+
+// This file is a host's part in an upgrade. Every host starts as bin/node. If the upgrade
+// has chosen another version for it, it becomes that version before it touches anything.
+
+// schemaCommand is the command of a node binary that prints its schema.
+const schemaCommand = "schema"
+
+// serveTool runs the commands that only the tool and other versions give. It reports false for any other.
+func serveTool(d *node.Design, args []string) (code int, served bool) {
+	switch {
+	case len(args) == 2 && args[0] == host.RuleCommand:
+		return host.ServeRule(d, args[1]), true
+	case len(args) == 1 && args[0] == schemaCommand:
+		if json.NewEncoder(os.Stdout).Encode(d.Schema) != nil {
+			return 1, true
+		}
+		return 0, true
+	}
+	return 0, false
+}
+
+// becomeChosen returns only if this binary is the one to run the host.
+// If it cannot take over the host's data, it hands the host back to the version that wrote that.
+func becomeChosen(config host.Config) error {
+	folder, id := versions.Folder{Cluster: config.Cluster}, config.Host
+	become := func(hash string) error { return syscall.Exec(folder.VersionBinary(hash), os.Args, os.Environ()) }
+	own := config.Design.Schema.Hash
+	if chosen := folder.Chosen(id).Hash; chosen == "" {
+		return nil
+	} else if chosen != own {
+		return become(chosen)
+	}
+	written, err := host.WrittenBy(os.DirFS(folder.DataDir(id)))
+	if err != nil || written == nil || written.Hash == own || !folder.Has(written.Hash) {
+		return err
+	}
+	if err = rehearse(config); errors.Is(err, wal.ErrUnsettled) {
+		// The host was killed, and only the version that took its last steps can replay them.
+		settle := exec.Command(folder.VersionBinary(written.Hash), "settle", "--dir", folder.Dir, "--id", strconv.Itoa(id))
+		settle.Stderr = os.Stderr
+		if err := settle.Run(); err != nil {
+			return fmt.Errorf("the version that wrote the log did not settle it: %w", err)
+		}
+		err = rehearse(config)
+	}
+	if err == nil {
+		return nil
+	}
+	config.Log.Error("this version cannot take over the data, so the host keeps its own", "reason", err)
+	if err := folder.Choose(versions.Choice{Host: id, Hash: written.Hash, Refusal: err.Error()}); err != nil {
+		return err
+	}
+	return become(written.Hash)
+}
+
+// handleUpgrades adds the paths by which the tool upgrades this host's machine.
+func (s *server) handleUpgrades(mux *http.ServeMux) {
+	folder := versions.Folder{Cluster: s.config.Cluster}
+	mux.Handle("GET "+admin.VersionsPath, endpoint(func(context.Context, struct{}) (admin.Versions, error) {
+		from, _ := folder.UnderWay()
+		v := admin.Versions{Installed: folder.Installed(), UnderWay: from != "", Chosen: folder.Chosen(s.config.Host)}
+		entries, _ := os.ReadDir(filepath.Dir(folder.VersionDir("any"))) // a new folder has none
+		for _, entry := range entries {
+			if folder.Has(entry.Name()) {
+				v.Stored = append(v.Stored, entry.Name())
+			}
+		}
+		return v, nil
+	}))
+	mux.Handle("POST "+admin.StorePath, change(func(b versions.Bundle) error {
+		if b.Schema == nil {
+			return errors.New("the bundle has no schema")
+		}
+		return folder.Store(&b)
+	}))
+	mux.Handle("POST "+admin.BeginPath, change(func(u versions.Upgrade) error {
+		if u.From == nil || u.To == nil {
+			return errors.New("an upgrade is between two versions")
+		}
+		return folder.Begin(u)
+	}))
+	mux.Handle("POST "+admin.ChoosePath, change(folder.Choose))
+	mux.Handle("POST "+admin.FinishPath, change(folder.Finish))
+}
+
+// change is an endpoint that has no result.
+func change[In any](f func(In) error) http.HandlerFunc {
+	return endpoint(func(_ context.Context, in In) (bool, error) { return true, f(in) })
+}
