@@ -10,6 +10,7 @@ import (
 	"math"
 	"net/http"
 	"runtime"
+	"slices"
 	"sync"
 
 	"instep/runtime/record"
@@ -91,6 +92,10 @@ type reading struct {
 // NewAgent makes an agent that obeys callers with this bearer token. Of opts it uses Workers, Foreign, Built and RoundBytes.
 func NewAgent(d *Design, recording Recording, token string, opts Options) *Agent {
 	opts.Workers, opts.RoundBytes = cmp.Or(opts.Workers, runtime.GOMAXPROCS(0)), cmp.Or(opts.RoundBytes, 16<<20)
+	recording.Hosts = slices.Clone(recording.Hosts)
+	for id := range recording.Hosts {
+		recording.Hosts[id].Logs = nil // an agent reads only what its machine has
+	}
 	a := &Agent{design: d, options: opts, recording: recording, token: token, workers: make(chan *worker, opts.Workers), readings: map[int]*reading{}}
 	for range opts.Workers {
 		a.workers <- new(worker)
@@ -148,7 +153,7 @@ func (a *Agent) open(r *reading, p pull, follow bool) (err error) {
 	if a.options.Foreign || !p.Mark.fits(a.recording.Hosts[p.Host]) {
 		p.Mark = nil
 	}
-	l, err := openLog(a.recording, p.Host, p.Mark, follow)
+	l, err := openLog(a.recording, p.Host, p.Mark, Options{Follow: follow})
 	if err != nil {
 		return err
 	}
@@ -157,7 +162,7 @@ func (a *Agent) open(r *reading, p pull, follow bool) (err error) {
 		if err != nil {
 			return err
 		}
-		groups := newGroups(m, a.recording)
+		groups := newGroups(m, a.recording, Options{})
 		for slot, place := range l.Nodes {
 			n, err := newNode(m, groups[place.Group], l, slot)
 			if err != nil {
@@ -185,7 +190,7 @@ func (a *Agent) bind(l *hostLog) (*model, error) {
 
 func (a *Agent) pull(p pull, follow bool) (out hostReport, err error) {
 	r := a.readings[p.Host]
-	if out.Fresh = r.log == nil || r.name != p.Reading || follow && !p.Finish && r.log.dry && r.log.replaced(); out.Fresh {
+	if out.Fresh = r.log == nil || r.name != p.Reading || follow && !p.Finish && r.log.lookAround() != nil; out.Fresh {
 		if err := a.open(r, p, follow); errors.Is(err, errReplaced) {
 			return a.pull(p, follow)
 		} else if err != nil {
@@ -252,11 +257,11 @@ func (a *Agent) stretch(r *reading) error {
 	if err := r.log.fill(max(a.options.RoundBytes/stretches, 1)); err != nil {
 		return err
 	}
-	items := make([][]item, len(r.log.Nodes))
-	r.log.take(math.MaxUint64, func(slot int, it item) { items[slot] = append(items[slot], it) })
+	batches := make([]batch, len(r.log.Nodes))
+	r.log.take(math.MaxUint64, batches)
 	parallel(a.options.Workers, len(r.nodes), func(_, slot int) {
 		w := <-a.workers
-		w.replay(r.nodes[slot], items[slot])
+		w.replay(r.nodes[slot], &batches[slot])
 		a.workers <- w
 	})
 	return nil

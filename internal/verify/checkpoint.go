@@ -146,7 +146,7 @@ func (n *node) resume() error {
 		reason = "its older events were recorded by another design"
 	}
 	var checked int64 // the last event that an earlier check saw
-	if m := n.log.prior; m != nil && m.Log == n.log.folder.Segments[0].Log && !n.log.cutBack {
+	if m := n.log.prior; m != nil && m.Log == n.log.name() && !n.log.cutBack {
 		checked = m.Nodes[n.slot].Events
 	}
 	for _, file := range files {
@@ -166,8 +166,23 @@ func (n *node) resume() error {
 		n.boot.before = n.lost
 		return nil
 	}
-	n.lost = n.gap(false, reason+", and it has no checkpoint to be followed from")
+	n.unreplayed = reason + ", and it has no checkpoint to be followed from"
+	if n.log.trusted <= n.log.start {
+		n.lost = n.gap(false, n.unreplayed)
+		return nil
+	}
+	n.lost = &Gap{} // nothing is missed unless the log goes on after its mark
+	n.events = checked
+	n.skipped = checked
+	n.checkedBefore += checked
 	return nil
+}
+
+// passOver notes that an item is not replayed, since the node has no state.
+func (n *node) passOver() {
+	if n.item.end > n.log.trusted && n.item.size > 0 && n.lost.Reason == "" {
+		n.lost = n.gap(false, n.unreplayed)
+	}
 }
 
 // load starts the node at a checkpoint, unless that is gone or comes after the given event.

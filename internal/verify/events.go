@@ -116,6 +116,7 @@ type Query struct {
 	Redact   bool   // leave out the values
 	Limit    int    // of the bytes shown of a value; 0 is none
 
+	clock uint64 // if set, the events are in the log that the host had then, and not in its last
 	until uint64 // if set, the replay ends with the last block up to this clock
 }
 
@@ -261,7 +262,7 @@ func trace(ctx context.Context, d *Design, recording Recording, q Query, visit f
 	if host < 0 {
 		return nil, fmt.Errorf("there is no node %d: the cluster has nodes 0 to %d", q.Node, recording.Groups*recording.Replicas-1)
 	}
-	l, err := openLog(recording, host, nil, false)
+	l, err := openLogAt(recording, host, q.clock)
 	if err != nil {
 		return nil, err
 	}
@@ -289,6 +290,7 @@ func trace(ctx context.Context, d *Design, recording Recording, q Query, visit f
 		return nil, err
 	}
 	n.tracer, n.state.Trace = t, t.effect
+	batches := make([]batch, len(l.Nodes))
 	for w := new(worker); !l.dry && !t.stopped && n.failure == nil; {
 		if err := ctx.Err(); err != nil {
 			return nil, err
@@ -296,15 +298,10 @@ func trace(ctx context.Context, d *Design, recording Recording, q Query, visit f
 		if err := l.fill(1 << 20); err != nil {
 			return nil, err
 		}
-		var items []item
-		l.take(cmp.Or(q.until, math.MaxUint64), func(slot int, it item) {
-			if slot == n.slot {
-				items = append(items, it)
-			}
-		})
-		if w.replay(n, items); n.err != nil {
+		l.take(cmp.Or(q.until, math.MaxUint64), batches)
+		if w.replay(n, &batches[n.slot]); n.err != nil {
 			return nil, n.err
-		} else if len(l.pending) > 0 {
+		} else if !l.pending.isEmpty() {
 			break
 		}
 	}

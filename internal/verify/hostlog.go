@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"slices"
 	"time"
 
@@ -13,24 +12,20 @@ import (
 	"instep/runtime/wire"
 )
 
-// item is a chunk of one node's events, or the start of a host's process.
-type item struct {
-	events string
-	boot   *record.Boot // then there are no events, and it is for every slot
-	clock  uint64
-	order  int64  // among the log's items
-	end    int64  // the position of the end of its block
-	sum    uint64 // of that block
-	slot   int
-}
+// The reasons for which a log may lack its end.
+const (
+	missingLog = "its log is missing"
+	noWitness  = "its host did not stop on purpose, and no witness shows that its log is whole"
+)
 
-// itemSize is about what an item takes in memory.
-const itemSize = 64
-
-// hostLog reads one host's log, and judges its beginning and its end.
+// hostLog reads one log of a host, and judges its beginning and its end.
 type hostLog struct {
+	// These are set when the log is opened.
 	Host
 	id      int
+	cluster string
+	follow  bool
+	wanted  []bool // by slot: the node's group is being checked
 	folder  *record.Folder
 	opened  []bool         // for each of its Checkpoints
 	reader  *record.Reader // nil if there is nothing to read
@@ -42,55 +37,78 @@ type hostLog struct {
 	upgraded bool  // the segments before that are another design's
 	blank    bool  // it began on an empty disk, in a cluster that had been founded before
 
-	prior   *mark // the host's when the log was opened, if any
-	trusted int64 // it vouches for the log up to here
-	cutBack bool  // it is of this log, which no longer holds its end
+	prior    *mark // the host's when the check began, if any
+	trusted  int64 // it vouches for the log up to here
+	cutBack  bool  // it is of this log, which no longer holds its end
+	outdated bool  // it is of a later log, so all of this one has been checked
 
+	// These belong to the goroutine that reads.
 	clock    uint64 // of the last block that was read
 	position int64  // of its end
-	sum      uint64
-	settled  uint64 // what was read up to this clock has its sending at hand, if that is recorded
-
-	pending  []item // read, but in no round yet
-	buffered int
-	items    int64
-	dry      bool // the reader has found nothing more
+	pending  backlog
+	dry      bool      // the reader has found nothing more
+	heard    time.Time // when it last found something
 	listed   time.Time
+	later    []fs.FS // the host's logs after this one
+	// unvouched says why a log that has gone quiet may have lost its end.
+	unvouched string
 
 	starts      []record.Place // of the last segments that were read
 	handed      record.Place   // the end of what take has handed out
 	handedClock uint64
 
+	// These belong to the goroutine that checks. seen and quietEnd are clock and unvouched, as of its round.
+	seen            uint64
+	quietEnd        string
+	settled         uint64 // what was read up to this clock has its sending at hand, if that is recorded
 	checked, marked int64
 	markedAt        time.Time
 	failure         *Failure
 	lostTail        string // why events may be missing at the end
+	tornEnd         bool   // the witness shows that no power cut did that
 }
 
-func openLog(recording Recording, id int, prior *mark, follow bool) (*hostLog, error) {
-	l := &hostLog{Host: recording.Hosts[id], id: id, prior: prior, settled: math.MaxUint64}
+// name is the log's id, or 0 if the host has none.
+func (l *hostLog) name() uint64 {
+	if l.folder == nil || len(l.folder.Segments) == 0 {
+		return 0
+	}
+	return l.folder.Segments[0].Log
+}
+
+func (l *hostLog) wantedSlots() (slots []int) {
+	for slot, wanted := range l.wanted {
+		if wanted {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
+// open lists the log, and finds where to begin.
+func (l *hostLog) open() error {
 	l.witness = l.readWitness()
 	var err error
 	if l.folder, err = record.List(l.Dir); errors.Is(err, fs.ErrNotExist) {
 		l.folder = new(record.Folder)
 	} else if err != nil {
-		return l, fmt.Errorf("host %d: %w", id, err)
+		return fmt.Errorf("host %d: %w", l.id, err)
 	}
 	segments := l.folder.Segments
 	l.opened = make([]bool, len(l.folder.Checkpoints))
 	if len(segments) == 0 {
-		l.lostTail = "its log is missing"
-		return l, l.judgeHeadless()
+		l.lostTail = missingLog
+		return l.judgeHeadless()
 	}
 	for _, s := range segments {
-		if s.Cluster != recording.Cluster || s.Host != id || !slices.Equal(s.Nodes, l.Nodes) {
+		if s.Cluster != l.cluster || s.Host != l.id || !slices.Equal(s.Nodes, l.Nodes) {
 			l.refuse(fmt.Sprintf("%s belongs to host %d of cluster %q", record.SegmentName(s.Number), s.Host, s.Cluster))
-			return l, nil
+			return nil
 		}
 	}
 	if number := l.folder.Numbers[0]; number < segments[0].Number {
 		l.refuse(record.SegmentName(number) + " has no whole header")
-		return l, nil
+		return nil
 	}
 	l.schema = segments[len(segments)-1].Schema
 	l.version = segments[len(segments)-1].Version
@@ -100,12 +118,12 @@ func openLog(recording Recording, id int, prior *mark, follow bool) (*hostLog, e
 	}
 	l.start, l.upgraded = segments[first].Start.Position, first > 0
 	if err := l.recognise(); err != nil {
-		return l, l.readError(err)
-	} else if follow {
+		return l.readError(err)
+	} else if l.follow {
 		l.skipChecked()
 	}
 	l.reader, l.blank = l.folder.Read(l.start), l.start == 0 && beginsBlank(l.folder)
-	return l, nil
+	return nil
 }
 
 // judgeHeadless judges a folder in which no segment has a header. A host that
@@ -196,23 +214,27 @@ func (l *hostLog) length() int64 {
 // fill reads until the log is dry or limit bytes are pending.
 func (l *hostLog) fill(limit int) error {
 	r := l.reader
-	for l.dry = false; l.buffered < limit; {
+	before := l.position
+	for l.dry = false; l.pending.bytes < limit; {
 		if r == nil || !r.Next() {
 			l.dry = true
 			break
 		}
-		if l.clock, l.position, l.sum = r.Clock, r.Place.Position, r.Place.Sum; r.Kind == record.KindHeader {
+		l.clock = r.Clock
+		l.position = r.Place.Position
+		if r.Kind == record.KindHeader {
 			l.starts = append(l.starts, r.Segment.Start)
 		}
 		if boot := r.Segment.Boot; r.Kind == record.KindHeader && boot != nil {
 			if !record.SameSchema(r.Segment.Schema, l.schema) || boot.Lost != nil && !l.wasListed(r.Segment) {
 				return errReplaced
 			}
-			l.push(item{boot: boot})
 		}
-		for _, c := range r.Chunks {
-			l.push(item{events: c.Events, slot: c.Slot})
-		}
+		l.pending.push(r, l.wanted)
+	}
+	if l.position != before {
+		l.heard = time.Now()
+		l.unvouched = ""
 	}
 	if r != nil && r.Err() != nil {
 		return l.readError(r.Err())
@@ -226,32 +248,12 @@ func (l *hostLog) wasListed(s *record.Segment) bool {
 	return s.Number <= l.folder.Segments[len(l.folder.Segments)-1].Number
 }
 
-func (l *hostLog) push(it item) {
-	l.items++
-	it.clock, it.order, it.end, it.sum = l.clock, l.items, l.position, l.sum
-	l.pending = append(l.pending, it)
-	l.buffered += len(it.events) + itemSize
-}
-
-// take hands out the pending items up to a clock, and gives the position up to which the log has been handed out.
-func (l *hostLog) take(clock uint64, give func(slot int, it item)) int64 {
-	n := 0
-	for ; n < len(l.pending) && l.pending[n].clock <= clock; n++ {
-		it := l.pending[n]
-		l.buffered -= len(it.events) + itemSize
-		l.handed, l.handedClock = record.Place{Position: it.end, Sum: it.sum}, it.clock
-		if it.boot == nil {
-			give(it.slot, it)
-			continue
-		}
-		for slot := range l.Nodes {
-			give(slot, it)
-		}
+// take hands out the pending blocks up to a clock, in a batch for each slot.
+func (l *hostLog) take(clock uint64, batches []batch) {
+	if last, taken := l.pending.take(clock, batches); taken {
+		l.handed = last.end
+		l.handedClock = last.clock
 	}
-	if l.pending = slices.Delete(l.pending, 0, n); len(l.pending) == 0 {
-		l.handed, l.handedClock = record.Place{Position: l.position, Sum: l.sum}, l.clock
-	}
-	return l.handed.Position
 }
 
 // errReplaced says that a log that was being followed is no longer the one in its folder.
@@ -259,10 +261,6 @@ var errReplaced = errors.New("a log was replaced")
 
 // replaced reports whether a host whose log has gone quiet has started on another one.
 func (l *hostLog) replaced() bool {
-	if time.Since(l.listed) < time.Second || l.failure != nil {
-		return false
-	}
-	l.listed = time.Now()
 	folder, err := record.List(l.Dir)
 	if err != nil || len(folder.Segments) == 0 {
 		return false
@@ -281,7 +279,7 @@ func (l *hostLog) replaced() bool {
 
 // finish judges the end of a log that has been read to its end.
 func (l *hostLog) finish() error {
-	if l.reader == nil || !l.dry || l.reader.Segment == nil {
+	if l.reader == nil || !l.dry || l.reader.Segment == nil || len(l.later) > 0 {
 		return nil
 	}
 	r, w := l.reader, l.witness
@@ -321,15 +319,19 @@ func (l *hostLog) finish() error {
 		fail("its log ends at " + where + ", before one of its checkpoints")
 	case end == record.Holed:
 		l.lostTail = "its log ends in blank sectors, as a power cut leaves it"
+		l.tornEnd = own
 	case end == record.Open && !own:
-		l.lostTail = "its host did not stop on purpose, and no witness shows that its log is whole"
+		l.lostTail = noWitness
 	}
 	return nil
 }
 
+// growthTime is how long a running host may take to write its next block.
+const growthTime = 100 * time.Millisecond
+
 // grows reports whether the log is being written, so that its end cannot be judged.
 func (l *hostLog) grows() bool {
-	time.Sleep(pollEvery)
+	time.Sleep(growthTime)
 	w := l.readWitness()
 	return w != nil && w.Place.Position > l.position
 }

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"slices"
+	"strings"
 
 	"instep/internal/eval"
 	"instep/internal/ir"
@@ -104,12 +105,12 @@ func (p *prospects) checkFailed(step uint64) {
 	complete := p.probe(p.step).Run(true, func(way eval.Way) { fails = fails || way.Err != nil })
 	if complete && !fails && !p.open {
 		f := p.fail("the step stopped the node, but the design can evaluate it")
-		f.Recorded, f.Values = reason, true
+		f.Recorded, f.Values = p.stop.Reason, true
 	}
 }
 
 // halt notes that the node takes no more steps in this boot.
 func (n *node) halt(reason string) {
-	n.stop = &Stop{Node: n.id, Event: n.events, Reason: reason}
+	n.stop = &Stop{Node: n.id, Event: n.events, Reason: strings.Clone(reason)}
 	n.stopped = true
 }

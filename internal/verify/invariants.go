@@ -2,6 +2,7 @@ package verify
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"instep/internal/diag"
@@ -78,21 +79,39 @@ func (g *group) assemble(a *value.Arena, v *ir.Var) value.Value {
 	return whole
 }
 
-// checkInvariants evaluates the invariants at the cut that ends a round. After
-// a gap the nodes' states need not belong together, so it then does nothing.
-func (g *group) checkInvariants(r *round) {
-	if len(g.model.invariants) == 0 {
-		return
+// lastMover is the node whose event ends the round, if the nodes' states are those of a consistent cut and are new.
+func (g *group) lastMover() (last *node) {
+	if g.judgedUpTo() != math.MaxUint64 {
+		return nil
 	}
-	var last *node
 	for _, n := range g.nodes {
-		if n.failure != nil || len(n.gaps) > 0 || n.log.reader == nil || r.taken[n.log.id] < n.from ||
-			slices.ContainsFunc(n.inboxes, func(in inbox) bool { return len(in.reads) > 0 }) {
-			return
-		} else if len(r.items[n.id]) > 0 && (last == nil || n.item.clock > last.item.clock) {
+		// A node is behind the cut while it waits for its checkpoint, or stands before a gap in which it has sent.
+		if n.failure != nil || n.state == nil || !n.started || n.log.reader == nil || n.log.checked < n.from || n.item.clock < n.unrecordedUntil {
+			return nil
+		} else if n.moved && (last == nil || n.item.clock > last.item.clock) {
 			last = n
 		}
 	}
+	return last
+}
+
+// hasLostAMajority reports whether half of the nodes or more have lost events. No design can promise much after that.
+func (g *group) hasLostAMajority() bool {
+	losers := 0
+	for _, n := range g.nodes {
+		if slices.ContainsFunc(n.gaps, func(gap *Gap) bool { return gap.Lost }) {
+			losers++
+		}
+	}
+	return 2*losers >= len(g.nodes)
+}
+
+// checkInvariants evaluates the invariants at the cut that ends a round.
+func (g *group) checkInvariants() {
+	if len(g.model.invariants) == 0 || g.excused {
+		return
+	}
+	last := g.lastMover()
 	if last == nil {
 		return
 	}
@@ -111,6 +130,9 @@ func (g *group) checkInvariants(r *round) {
 		holds, err := g.formulas[i].Holds(state, nil)
 		if holds {
 			continue
+		} else if g.excused = g.hasLostAMajority(); g.excused {
+			last.gap(false, fmt.Sprintf("the invariant %s is false, after half of the group or more had lost events", inv.text))
+			return
 		}
 		f := last.failureAt(LayerInvariant, last.now())
 		f.Reason, f.Pos, f.Values = fmt.Sprintf("the invariant %s is false at the cut after this event", inv.text), inv.expr.Pos, true

@@ -2,7 +2,9 @@ package verify
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"instep/internal/eval"
 	"instep/internal/layout"
@@ -128,6 +130,7 @@ func (b *outbox) forget(seq uint64) {
 
 // group is layers 2 and 3 for one group.
 type group struct {
+	id       int
 	model    *model
 	nodes    []*node
 	hosts    []int // of each node
@@ -139,33 +142,74 @@ type group struct {
 	compiled map[placed]*eval.Macro
 
 	cuts     int64
+	excused  bool // an invariant was false after great losses, and none is evaluated any more
 	formulas []*eval.Formula
 }
 
-// newGroups makes a recording's groups, with no nodes yet.
-func newGroups(m *model, recording Recording) []*group {
+// newGroups makes the groups that are to be checked, with no nodes yet.
+func newGroups(m *model, recording Recording, opts Options) []*group {
 	groups := make([]*group, recording.Groups)
-	for i := range groups {
-		groups[i] = &group{model: m, nodes: make([]*node, recording.Replicas), hosts: make([]int, recording.Replicas), cells: map[cellKey]*cell{}}
+	for id := range groups {
+		groups[id] = &group{id: id, model: m, nodes: make([]*node, recording.Replicas), hosts: make([]int, recording.Replicas), cells: map[cellKey]*cell{}}
 	}
 	for id, h := range recording.Hosts {
 		for _, n := range h.Nodes {
 			groups[n.Group].hosts[n.Index] = id
 		}
 	}
-	return groups
+	return slices.DeleteFunc(groups, func(g *group) bool { return !opts.wants(g.id) })
 }
 
-// check judges what the group's nodes read in a round.
-func (g *group) check(r *round) {
-	g.checkLinks(func(sender *node, at moment) bool { return r.seen[sender.log.id] < at.clock })
-	g.checkMacros()
+// standing is what a sender's log says about a message that it does not have.
+type standing uint8
+
+const (
+	absent  standing = iota // the log has passed the time of the read, or has ended
+	awaited                 // the log may yet bring it
+	overdue                 // it may, but the patience has run out
+	silent                  // the same, and the check follows a running cluster, so that it cannot wait for the end
+)
+
+// standingAt is that of the node's log about a message that was read at a moment, in a round that ends at a clock.
+func (n *node) standingAt(at moment, clock uint64, opts *Options) standing {
+	if n.log.seen >= at.clock {
+		return absent
+	} else if n.awaitedFrom != n.log.seen || n.awaitedSince.IsZero() {
+		n.awaitedFrom = n.log.seen
+		n.awaitedSince = time.Now()
+	}
+	switch patience := opts.patience(); {
+	case opts.Follow && time.Since(n.awaitedSince) >= patience:
+		return silent
+	case !opts.Follow && clock >= at.clock+uint64(patience.Microseconds()):
+		return overdue
+	}
+	return awaited
+}
+
+// check judges what the group's nodes read in the round that ends at a clock.
+func (g *group) check(clock uint64, opts *Options) {
+	g.checkLinks(func(sender *node, at moment) standing { return sender.standingAt(at, clock, opts) })
+	g.checkMacros(g.judgedUpTo())
 	g.checkCells()
 	g.checkNonces()
-	g.checkInvariants(r)
+	g.checkInvariants()
 	for _, n := range g.nodes {
 		n.forgetOldBoots()
 	}
+}
+
+// judgedUpTo is the clock before the first read that has not been judged, or the highest.
+func (g *group) judgedUpTo() uint64 {
+	clock := uint64(math.MaxUint64)
+	for _, n := range g.nodes {
+		for i := range n.inboxes {
+			if reads := n.inboxes[i].reads; len(reads) > 0 {
+				clock = min(clock, reads[0].at.clock-1)
+			}
+		}
+	}
+	return clock
 }
 
 // forgetOldBoots bounds the unread messages. A boot that has none, as in a crash loop, pushes no other out.
@@ -185,21 +229,28 @@ func (g *group) finish() {
 	for _, n := range g.nodes {
 		if tail := n.log.lostTail; tail != "" && (n.lost == nil || n.lost.Reason != tail) {
 			n.lose(n.gap(true, tail))
+			n.lost.Damaged = n.log.tornEnd
 		}
 	}
-	g.checkLinks(func(sender *node, _ moment) bool { return sender.log.failure != nil })
+	g.checkLinks(func(sender *node, _ moment) standing {
+		if sender.log.failure != nil {
+			return overdue
+		}
+		return absent
+	})
+	g.checkMacros(math.MaxUint64)
 }
 
 // checkLinks judges the reads of each stream. It leaves for later a read of what
 // was not sent, if the sender's log may yet turn out to have lost its end.
-func (g *group) checkLinks(undecided func(sender *node, at moment) bool) {
+func (g *group) checkLinks(standingOf func(sender *node, at moment) standing) {
 	for _, n := range g.nodes {
 		for i := range n.inboxes {
 			in := &n.inboxes[i]
 			resource, sender := i/2/len(g.nodes), g.nodes[i/2%len(g.nodes)]
 			out := g.model.stream(resource, n.index, record.Lane(i%2))
 			judged := 0
-			for judged < len(in.reads) && in.reads[judged].at.clock <= n.log.settled && g.judge(n, sender, resource, out, in, in.reads[judged], undecided) {
+			for judged < len(in.reads) && in.reads[judged].at.clock <= n.log.settled && g.judge(n, sender, resource, out, in, &in.reads[judged], standingOf) {
 				judged++
 			}
 			in.reads = slices.Delete(in.reads, 0, judged)
@@ -220,7 +271,7 @@ func (g *group) checkLinks(undecided func(sender *node, at moment) bool) {
 }
 
 // judge reports whether a read is good, or lies in a gap.
-func (g *group) judge(n, sender *node, resource, out int, in *inbox, read receipt, undecided func(*node, moment) bool) bool {
+func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *receipt, standingOf func(*node, moment) standing) bool {
 	b, link := sender.bootOf(read.nonce), &g.model.schema.Resources[resource]
 	fail := func(format string, args ...any) *Failure {
 		f := n.failureAt(LayerResource, read.at)
@@ -262,23 +313,39 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read receip
 			}
 		}
 	}
+	standing := standingOf(sender, read.at)
+	isJudged := n.log.prior != nil && read.at.clock <= n.log.prior.Clock // by an earlier check
+	if b == nil && standing == awaited && !isJudged {
+		return false // the boot may be in a part of the log that has not come yet
+	} else if gap == nil && standing == silent && sender.failure == nil {
+		gap = sender.gap(true, "its log could not be read while its messages were")
+	}
 	if gap != nil {
-		if m := n.log.prior; m == nil || read.at.clock > m.Clock { // or else an earlier check has judged it
-			if gap.Reason == "" {
-				gap = sender.gapAfter(0, false, "its older segments were deleted before all their messages had been compared")
-			}
-			gap.Messages++
+		if !isJudged {
+			sender.noteUnrecorded(gap, read.at.clock)
 		}
+		sender.unrecordedUntil = max(sender.unrecordedUntil, read.at.clock)
 		in.last = read.position
 		return true
 	} else if sender.failure != nil && earlier(sender.failure, n.failureAt(LayerResource, read.at)) == sender.failure {
 		return false
-	} else if !undecided(sender, read.at) {
+	} else if standing == absent {
 		if f := fail("%s", problem); sent != nil {
 			f.Sent = &Sending{sender.id, sent.event, sent.digest}
 		}
 	}
 	return false
+}
+
+// noteUnrecorded counts a message that the node sent in a gap, and that was read at a clock.
+func (n *node) noteUnrecorded(gap *Gap, clock uint64) {
+	if gap.Reason == "" {
+		gap = n.gapAfter(0, false, "its older segments were deleted before all their messages had been compared")
+	}
+	gap.Messages++
+	if gap.Clock != 0 && clock > gap.Clock {
+		gap.Milliseconds = max(gap.Milliseconds, float64(clock-gap.Clock)/1000)
+	}
 }
 
 func (g *group) checkNonces() {

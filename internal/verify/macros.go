@@ -127,14 +127,15 @@ type modelBox struct {
 	gaveUp  bool
 }
 
-// checkMacros goes through the round's accesses in a causal order.
-func (g *group) checkMacros() {
+// checkMacros goes through the accesses up to a clock in a causal order. The later ones wait for their turn.
+func (g *group) checkMacros(upTo uint64) {
 	var all []*access
 	for _, n := range g.nodes {
-		for _, a := range n.accesses {
-			all = append(all, &a)
+		due := 0
+		for ; due < len(n.accesses) && n.accesses[due].at.clock <= upTo; due++ {
+			all = append(all, new(n.accesses[due]))
 		}
-		n.accesses = n.accesses[:0]
+		n.accesses = slices.Delete(n.accesses, 0, due)
 	}
 	if g.macros == nil && len(all) > 0 {
 		g.macros = &macros{boxes: map[mailbox]*modelBox{}}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"math"
 	"os"
 	"slices"
 	"time"
@@ -29,7 +30,7 @@ const (
 
 // mark is how far one host has been checked, and what was found on the way. It is never changed once made.
 type mark struct {
-	Log uint64 `json:"log"`
+	Log uint64 `json:"log"` // 0 if the mark has only gaps
 	// Places ends with the last place that was checked. Before it are the starts of recent segments,
 	// for a log that is cut back. A place's checksum covers the whole log before it.
 	Places []record.Place `json:"places"`
@@ -90,13 +91,30 @@ func (m *marks) advance(host int, to mark, nodes []*node) {
 		to.Clock = max(to.Clock, old.Clock)
 	}
 	to.Nodes = slices.Clone(to.Nodes)
-	for slot, n := range nodes {
+	for _, n := range nodes {
 		if slices.ContainsFunc(n.inboxes, func(in inbox) bool { return len(in.reads) > 0 && in.reads[0].at.clock <= to.Clock }) {
 			return
 		}
-		to.Nodes[slot].Gaps = n.allGaps()
+		to.Nodes[n.slot].Gaps = n.allGaps()
 	}
 	m.Hosts[host], m.changed = &to, true
+}
+
+// keepGaps gives a host's mark its nodes' gaps, even if it does not move. Once the marks of other
+// hosts have passed the reads of messages that were sent in a gap, nothing else remembers those.
+func (m *marks) keepGaps(l *hostLog, nodes []*node) {
+	kept := mark{Places: []record.Place{{}}, Nodes: make([]nodeMark, len(l.Nodes))}
+	if old := m.Hosts[l.id]; old != nil {
+		kept = *old
+	}
+	for _, n := range nodes {
+		if gaps := n.allGaps(); !slices.Equal(gaps, kept.Nodes[n.slot].Gaps) {
+			kept.Nodes = slices.Clone(kept.Nodes)
+			kept.Nodes[n.slot].Gaps = gaps
+			m.Hosts[l.id] = &kept
+			m.changed = true
+		}
+	}
 }
 
 // save writes the marks: about once a second, and at the end.
@@ -114,6 +132,10 @@ func (m *marks) save(last bool) error {
 
 // recognise finds how much of the log the prior mark vouches for.
 func (l *hostLog) recognise() error {
+	if l.outdated {
+		l.trusted = math.MaxInt64
+		return nil
+	}
 	if l.prior == nil || l.prior.Log != l.folder.Segments[0].Log || l.prior.end().Position < l.folder.Segments[0].Start.Position {
 		return nil
 	}
@@ -143,6 +165,11 @@ func (l *hostLog) skipChecked() {
 			latest[c.Slot] = c.Position
 		}
 	}
+	for slot, wanted := range l.wanted {
+		if !wanted {
+			latest[slot] = l.trusted
+		}
+	}
 	for _, s := range l.folder.Segments {
 		if !slices.ContainsFunc(latest, func(at int64) bool { return at <= s.Start.Position }) {
 			l.start = max(l.start, s.Start.Position)
@@ -150,7 +177,7 @@ func (l *hostLog) skipChecked() {
 	}
 }
 
-// reached is a mark, without its nodes, for what has been handed out. It is nil until that is all that was checked before.
+// reached is a mark, without its nodes' counts, for what has been handed out. It is nil until that is all that was checked before.
 func (l *hostLog) reached() *mark {
 	if l.handed.Position == 0 || l.handed.Position < l.trusted {
 		return nil
@@ -160,13 +187,13 @@ func (l *hostLog) reached() *mark {
 		n++
 	}
 	l.starts, n = l.starts[max(n+1-maxPlaces, 0):], min(n, maxPlaces-1)
-	return &mark{Log: l.folder.Segments[0].Log, Places: append(l.starts[:n:n], l.handed), Clock: l.handedClock}
+	return &mark{Log: l.folder.Segments[0].Log, Places: append(l.starts[:n:n], l.handed), Clock: l.handedClock, Nodes: make([]nodeMark, len(l.Nodes))}
 }
 
 // count fills in a new mark's nodes, which have been replayed up to it.
 func (m *mark) count(nodes []*node) {
 	for _, n := range nodes {
-		m.Nodes = append(m.Nodes, nodeMark{Events: n.events, Earlier: n.earlier})
+		m.Nodes[n.slot] = nodeMark{Events: n.events, Earlier: n.earlier}
 	}
 }
 
@@ -177,6 +204,7 @@ func (n *node) recall() {
 	}
 	m := n.log.prior.Nodes[n.slot]
 	n.events, n.skipped, n.earlier, n.checkedBefore = m.Events, m.Events, m.Earlier, m.Earlier+m.Events
+	n.item.clock = n.log.prior.Clock
 	for _, g := range m.Gaps {
 		n.gaps = append(n.gaps, &g)
 	}
@@ -184,17 +212,22 @@ func (n *node) recall() {
 
 // followsAnother reports whether the prior mark is of another log, so that the host's disk has been replaced.
 func (l *hostLog) followsAnother() bool {
-	return l.prior != nil && l.prior.Log != l.folder.Segments[0].Log
+	return l.prior != nil && l.prior.Log != 0 && l.prior.Log != l.name() && !l.outdated
 }
 
 // rewind goes back from the node's mark to the beginning of its log, and notes what that no longer holds.
 func (n *node) rewind() {
-	if l := n.log; l.followsAnother() {
+	if n.log.followsAnother() {
 		n.earlier += n.gap(true, replacedDisk).After
-	} else if l.cutBack {
-		n.gap(true, cutBack)
 	}
+	n.noteCutBack()
 	n.events, n.skipped, n.checkedBefore = 0, 0, n.earlier
+}
+
+func (n *node) noteCutBack() {
+	if n.log.cutBack {
+		n.gapAfter(n.log.prior.Nodes[n.slot].Events, true, cutBack)
+	}
 }
 
 // diskGap is the gap before a log that began on an empty disk.

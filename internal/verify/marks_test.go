@@ -182,8 +182,8 @@ func TestWhatWasCheckedOutlivesItsDiskAndItsChecker(t *testing.T) {
 	checkers(t, "restarts", func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result) {
 		whole := expect(following, verify.Pass)
 		check(os.RemoveAll(r.DataDir(1)))
-		got := expect(defaults, verify.Gaps)
-		if got.Unrecorded != 0 || got.Events+got.CheckedBefore != whole.Events || len(got.Gaps) != 1 || got.Gaps[0].After != got.CheckedBefore {
+		got := expect(defaults, verify.Pass)
+		if got.Events+got.CheckedBefore != whole.Events || len(got.LostTails) != 1 || got.LostTails[0].LastEvent != got.CheckedBefore {
 			r.t.Errorf("got %v\nafter %v", got, whole)
 		}
 	})
@@ -216,7 +216,7 @@ func TestAReplacedDiskExplainsReadsBeforeItHasAnEvent(t *testing.T) {
 			w.Store(file, 1)
 			return file
 		})
-		if got := expect(defaults, verify.Gaps); !strings.Contains(got.String(), "disk was replaced") {
+		if got := expect(defaults, verify.Pass); !strings.Contains(got.String(), "disk was replaced") {
 			r.t.Error(got)
 		}
 	})
@@ -243,8 +243,8 @@ func TestFollowGoesOnAfterADiskIsReplaced(t *testing.T) {
 		} else {
 			got = must(verify.Run(ctx, r.open(), r.recording(), opts))
 		}
-		for _, got := range []*verify.Result{got, r.expect(defaults, verify.Gaps)} {
-			if len(got.Gaps) != 1 || got.Gaps[0].After == 0 || got.Gaps[0].After != got.CheckedBefore || got.Events != alone.Events || got.Unrecorded >= alone.Unrecorded {
+		for _, got := range []*verify.Result{got, r.expect(defaults, verify.Pass)} {
+			if got.Result != verify.Pass || len(got.LostTails) != 1 || got.CheckedBefore == 0 || got.LostTails[0].LastEvent != got.CheckedBefore || got.Events != alone.Events {
 				t.Errorf("remote %t: got %v\nwithout the earlier check %v", remote, got, alone)
 			}
 		}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
+	"unsafe"
 
 	"instep/internal/eval"
 	"instep/internal/ir"
@@ -26,21 +28,24 @@ type node struct {
 	state  *eval.Node
 	in     wire.Reader
 	item   item
+	moved  bool     // it has had an item in this round
 	step   *ir.Step // the one being replayed, if any
 	branch int      // in its tag, until an either takes it
 	call   record.Call
 	tracer *tracer
 
 	// from is the position at which the node's state is known. Before it, its events are passed over.
-	from          int64
-	started       bool
-	events        int64 // the number of the last one, counted over the whole log
-	skipped       int64 // those before from
-	checkedBefore int64
-	earlier       int64 // the part of that which was on other disks
-	steps         int64
-	restarts      int64
-	checkpoints   int64
+	from            int64
+	started         bool
+	unreplayed      string // why it has not
+	events          int64  // the number of the last one, counted over the whole log
+	skipped         int64  // those before from
+	checkedBefore   int64
+	earlier         int64 // the part of that which was on other disks
+	replayedEarlier int64 // by this check, on other disks
+	steps           int64
+	restarts        int64
+	checkpoints     int64
 
 	boots       []*boot
 	reported    int   // the boots that a coordinator has been told all about
@@ -60,10 +65,15 @@ type node struct {
 	stop    *Stop // the last time that a step failed
 	stopped bool  // that was in this boot
 
-	gaps    []*Gap
-	lost    *Gap // the last gap in which whole boots may have been lost
-	failure *Failure
-	err     error
+	gaps []*Gap
+	lost *Gap // the last gap in which whole boots may have been lost
+	// unrecordedUntil is the clock of the last read of a message that the node sent in a gap.
+	unrecordedUntil uint64
+	// A read has waited since this time for the log to go on from this clock.
+	awaitedSince time.Time
+	awaitedFrom  uint64
+	failure      *Failure
+	err          error
 }
 
 const emptyDisk = "it started on an empty disk, so what it recorded before is lost"
@@ -88,17 +98,24 @@ func newNode(m *model, g *group, l *hostLog, slot int) (n *node, err error) {
 	if l.reader != nil {
 		n.rewind()
 	}
+	return n, n.begin()
+}
+
+// begin starts the node where its log starts.
+func (n *node) begin() error {
+	l := n.log
 	if n.started = l.start == 0 || l.reader == nil; !n.started {
-		return n, n.resume()
+		return n.resume()
 	} else if l.lostTail != "" {
 		n.lost = n.gap(true, l.lostTail)
 	} else if l.blank || l.followsAnother() {
 		n.lost = n.diskGap()
 	}
-	return n, nil
+	return nil
 }
 
-func (n *node) checked() int64 { return n.events - n.skipped }
+// checked counts the events that this check has replayed.
+func (n *node) checked() int64 { return n.replayedEarlier + n.events - n.skipped }
 
 func (n *node) gap(lost bool, reason string) *Gap { return n.gapAfter(n.events, lost, reason) }
 
@@ -108,6 +125,9 @@ func (n *node) gapAfter(event int64, lost bool, reason string) *Gap {
 		return n.gaps[i]
 	}
 	g := &Gap{Host: n.log.id, Node: n.id, After: event, Reason: reason, Lost: lost}
+	if lost {
+		g.Clock = n.item.clock
+	}
 	n.gaps = append(n.gaps, g)
 	return g
 }
@@ -157,19 +177,22 @@ func (n *node) failureAt(layer Layer, at moment) *Failure {
 	}
 }
 
-// replay checks items with a seat's steps, and stops at the first bad event.
-func (n *node) replay(items []item, s *seat) {
+// replay checks a batch with a seat's steps, and stops at the first bad event.
+func (n *node) replay(b *batch, s *seat) {
 	err, guard := n.state.Try(func() {
-		for i := range items {
-			if n.item = items[i]; i%warmItems == 0 {
-				warm(items[i:min(i+warmItems, len(items))])
-			}
-			if !n.started || n.item.end <= n.from {
+		rest := unsafe.String(unsafe.SliceData(b.events), len(b.events))
+		for _, n.item = range b.items {
+			events := rest[:n.item.size]
+			rest = rest[n.item.size:]
+			if !n.started {
+				n.passOver()
+				continue
+			} else if n.item.end <= n.from {
 				continue
 			} else if n.item.boot != nil {
 				n.hostBoot(n.item.boot)
 			}
-			for n.in = wire.NewReader(n.item.events); n.in.Offset() < len(n.item.events); {
+			for n.in = wire.NewReader(events); n.in.Offset() < len(events); {
 				if e := record.ReadEvent(&n.in); e.Tag.IsNote() {
 					if !n.note(s, e) {
 						return
@@ -187,7 +210,7 @@ func (n *node) replay(items []item, s *seat) {
 			n.tracer.guard = guard
 		}
 	}
-	n.in, n.item.events = wire.Reader{}, ""
+	n.in = wire.Reader{}
 }
 
 // hostBoot notes that the node's process has started, perhaps without the end of its log.
@@ -198,6 +221,7 @@ func (n *node) hostBoot(b *record.Boot) {
 			reason += fmt.Sprintf("; recovery found it %s", b.End)
 		}
 		n.lose(n.gap(true, reason))
+		n.lost.Damaged = b.End == record.Damaged || b.End == record.Shortened || b.Salvaged
 	}
 	n.boot = nil
 }

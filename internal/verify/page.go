@@ -85,7 +85,7 @@ func (p *page) quote(d *Design, f *Failure) {
 func neighbourhood(ctx context.Context, d *Design, recording Recording, f *Failure, redact bool) []Event {
 	lanes := make([][]Event, recording.Replicas)
 	parallel(runtime.GOMAXPROCS(0), len(lanes), func(_, i int) {
-		q := Query{Node: f.Group*recording.Replicas + i, From: math.MaxInt64, Redact: redact, Limit: brief, until: f.Clock}
+		q := Query{Node: f.Group*recording.Replicas + i, From: math.MaxInt64, Redact: redact, Limit: brief, clock: f.Clock, until: f.Clock}
 		if q.Node == f.Node {
 			q.To = f.Event
 		} else if n, err := trace(ctx, d, recording, q, nil); err == nil {

@@ -24,6 +24,9 @@ type Recording struct {
 type Host struct {
 	Dir   fs.FS
 	Nodes []record.NodeID // by slot
+	// Logs, if set, lists in place of Dir all the logs of the host that can be read, oldest first.
+	// A log keeps its fs.FS, which must be comparable. Witness and Mark are about the last.
+	Logs func() ([]fs.FS, error)
 	// Witness, if set, reads the host's witness file. It gives nil if there is none.
 	Witness func() []byte
 	// Mark, if set, tells the host that its log has been checked up to a position.

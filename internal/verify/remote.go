@@ -39,9 +39,6 @@ type Remote struct {
 	Token    string
 }
 
-// silenceLimit is how long Follow waits for a machine before it reports a gap.
-const silenceLimit = 30 * time.Second
-
 // coordinator is a run whose logs are elsewhere.
 type coordinator struct {
 	run
@@ -79,9 +76,9 @@ func RunRemote(ctx context.Context, d *Design, recording Recording, remote Remot
 	if err != nil {
 		return nil, err
 	}
-	c := &coordinator{run: run{Options: opts, recording: recording, marks: marks}, Remote: remote, design: d}
+	c := &coordinator{run: run{Options: opts, recording: recording, marks: marks, began: began}, Remote: remote, design: d}
 	for id, h := range recording.Hosts {
-		c.logs = append(c.logs, &hostLog{Host: Host{Nodes: h.Nodes}, id: id, prior: marks.Hosts[id]})
+		c.logs = append(c.logs, &hostLog{Host: Host{Nodes: h.Nodes}, id: id, wanted: slices.Repeat([]bool{true}, len(h.Nodes)), prior: marks.Hosts[id]})
 		c.far = append(c.far, farLog{reading: rand.Uint64(), heard: began, tallies: make([]tally, len(h.Nodes))})
 	}
 	// Once there is reason to end, one more round settles what has been read.
@@ -104,6 +101,7 @@ func RunRemote(ctx context.Context, d *Design, recording Recording, remote Remot
 		return nil, err
 	}
 	c.behind = ctx.Err() != nil && slices.ContainsFunc(c.far, func(far farLog) bool { return far.Owes })
+	c.finish()
 	result := c.verdict()
 	result.Bytes = c.bytes()
 	if f := result.FirstBad; f != nil {
@@ -245,7 +243,7 @@ func (c *coordinator) begin() (err error) {
 		return err
 	}
 	c.model.findMacros(false)
-	c.groups = newGroups(c.model, c.recording)
+	c.groups = newGroups(c.model, c.recording, Options{})
 	for _, l := range c.logs {
 		for slot, at := range l.Nodes {
 			c.groups[at.Group].nodes[at.Index] = bareNode(c.model, c.groups[at.Group], l, slot)
@@ -265,7 +263,7 @@ func (c *coordinator) absorb(id int) error {
 	}
 	for slot, at := range l.Nodes {
 		n := c.groups[at.Group].nodes[at.Index]
-		if far.silent != nil && time.Since(far.heard) > silenceLimit && (n.lost == nil || n.lost.Reason != l.lostTail) {
+		if far.silent != nil && time.Since(far.heard) > c.patience() && (n.lost == nil || n.lost.Reason != l.lostTail) {
 			n.lose(n.gap(true, l.lostTail))
 		}
 		if len(far.Nodes) == 0 {
@@ -296,15 +294,16 @@ func (c *coordinator) judge(finish bool) error {
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	next, horizon := &round{seen: make([]uint64, len(c.logs))}, c.horizon()
+	horizon := c.horizon()
 	for id, l := range c.logs {
-		next.seen[id] = l.clock
+		l.seen = l.clock
+		c.clock = max(c.clock, min(l.clock, horizon))
 		if l.settled = min(l.settled, horizon); finish {
 			l.settled = c.far[id].settled
 		}
 		c.far[id].settled = l.settled
 	}
-	parallel(c.Workers, len(c.groups), func(_, g int) { c.groups[g].check(next) })
+	parallel(c.Workers, len(c.groups), func(_, g int) { c.groups[g].check(c.clock, &c.Options) })
 	healthy := c.firstFailure() == nil
 	for id, l := range c.logs {
 		for far := &c.far[id]; len(far.places) > 0 && far.places[0].clock <= l.settled; far.places = far.places[1:] {
@@ -312,6 +311,7 @@ func (c *coordinator) judge(finish bool) error {
 				c.marks.advance(id, *far.places[0].mark, c.nodesOf(l))
 			}
 		}
+		c.marks.keepGaps(l, c.nodesOf(l))
 	}
 	if c.Progress != nil {
 		var events int64

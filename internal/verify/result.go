@@ -13,7 +13,7 @@ type Verdict string
 
 // The verdicts.
 const (
-	Pass Verdict = "pass" // every event was recorded, and the design allows it
+	Pass Verdict = "pass" // the design allows every recorded event, and none depends on one that is lost
 	Gaps Verdict = "gaps" // the design allows what is there, but something could not be checked
 	Fail Verdict = "fail"
 )
@@ -25,6 +25,10 @@ type Result struct {
 	Bytes    int64    `json:"bytes"`
 	FirstBad *Failure `json:"first_bad"`
 	Gaps     []Gap    `json:"gaps"`
+	// LostTails lists where the records of nodes end that lost power or a disk. No checked event depends on what came after.
+	LostTails []LostTail `json:"lost_tails"`
+	// Clock is that up to which the run has been judged, in microseconds since 1970.
+	Clock uint64 `json:"clock"`
 	// Stopped has, for each node that a step of the design has stopped, the last time that one did.
 	Stopped []Stop `json:"stopped,omitempty"`
 	// Unrecorded counts the messages that were read, but whose sending is in a gap.
@@ -54,6 +58,27 @@ type Gap struct {
 	Lost bool `json:"lost"`
 	// Messages were read by other nodes, and were sent in this gap.
 	Messages int64 `json:"unrecorded_messages"`
+	// Damaged says that the disk spoilt what it had stored. That is never a lost tail.
+	Damaged bool `json:"damaged,omitempty"`
+	// Clock is that of the last event before a loss. Milliseconds is the time from there to the last read of one of the Messages.
+	Clock        uint64  `json:"clock,omitempty"`
+	Milliseconds float64 `json:"milliseconds,omitempty"`
+}
+
+// LostTail is the end of a node's record, at a power cut or with a disk.
+type LostTail struct {
+	Node      int    `json:"node"`
+	Group     int    `json:"group"`
+	Host      int    `json:"host"`
+	LastEvent int64  `json:"last_event"` // that was checked, among those of that disk
+	Reason    string `json:"reason"`
+	Note      string `json:"note"` // what the verdict cannot say
+}
+
+const unknownReplies = "replies in its last instant are unknown"
+
+func (t LostTail) String() string {
+	return fmt.Sprintf("lost tail at node %d after event %d: %s; no other node read what followed, and %s", t.Node, t.LastEvent, t.Reason, t.Note)
 }
 
 // Stop is a step that could not be evaluated. It had no effect, and its node took no more steps until it restarted.
@@ -118,7 +143,7 @@ func earlier(a, b *Failure) *Failure {
 	return a
 }
 
-// shownGaps is how many gaps, and how many stopped nodes, the text of a result lists.
+// shownGaps is how many gaps, lost tails and stopped nodes the text of a result lists.
 const shownGaps = 20
 
 func (r *Result) String() string {
@@ -131,6 +156,12 @@ func (r *Result) String() string {
 	}
 	if more := len(r.Gaps) - shownGaps; more > 0 {
 		fmt.Fprintf(&b, "and %d more gaps; --json lists them all\n", more)
+	}
+	for _, t := range r.LostTails[:min(len(r.LostTails), shownGaps)] {
+		b.WriteString(t.String() + "\n")
+	}
+	if more := len(r.LostTails) - shownGaps; more > 0 {
+		fmt.Fprintf(&b, "and %d more lost tails; --json lists them all\n", more)
 	}
 	for _, s := range r.Stopped[:min(len(r.Stopped), shownGaps)] {
 		fmt.Fprintf(&b, "node %d was stopped by a step that failed, at event %d: %s\n", s.Node, s.Event, s.Reason)
@@ -167,6 +198,9 @@ func (g Gap) String() string {
 	}
 	if g.Messages > 0 {
 		text += fmt.Sprintf(" (%d messages sent there were read)", g.Messages)
+	}
+	if g.Milliseconds > 0 {
+		text += fmt.Sprintf("; it is about %.1f ms long", g.Milliseconds)
 	}
 	return text
 }

@@ -11,45 +11,57 @@ import (
 )
 
 // pollEvery is how long Follow waits once it has caught up.
-const pollEvery = 100 * time.Millisecond
+const pollEvery = 250 * time.Millisecond
 
 // round is the events of all nodes between two consistent cuts.
 type round struct {
-	items [][]item // by node
-	bytes []int    // by node
-	taken []int64  // by host: the position of the cut
-	seen  []uint64 // by host: the highest clock that its log is known to reach
-	marks []*mark  // by host: at the cut, or nil
-	owing bool     // some of what the logs held when the check began is in no round yet
+	stretches []stretch // one for each of the run's logs
+	// clock is that of the cut. If the logs held nothing more, it is the time at which they were read.
+	clock uint64
+	owing bool // some of what the logs held when the check began is in no round yet
+}
+
+// stretch is one host's part of a round.
+type stretch struct {
+	log       *hostLog
+	batches   []batch // by slot
+	taken     int64   // the position of the cut
+	seen      uint64  // the highest clock that the log is known to reach
+	mark      *mark   // at the cut, or nil
+	unvouched string  // why the log may have lost its end, if it has gone quiet
+}
+
+// source reads a run's logs, one round ahead of the replay.
+type source struct {
+	Options
+	recording Recording
+	logs      []*hostLog
+	// rounds are used in turn: one is filled while the other is checked.
+	rounds [2]round
 }
 
 // read sends rounds until it has caught up, or with Follow until every host has stopped.
-func (r *run) read(ctx context.Context, rounds chan<- *round) error {
-	for owing := true; r.model != nil || r.Follow; {
-		cut, err := r.cut()
-		if err != nil {
+// The channel must have no buffer.
+func (s *source) read(ctx context.Context, rounds chan<- *round) error {
+	for turn, owing := 0, true; ; turn++ {
+		next := &s.rounds[turn%len(s.rounds)]
+		if err := s.fill(next); err != nil {
 			return err
 		}
-		next := r.take(cut)
-		owing = owing && slices.ContainsFunc(r.logs, func(l *hostLog) bool { return l.owes(next.taken[l.id]) })
+		owing = owing && slices.ContainsFunc(s.logs, func(l *hostLog) bool { return l.owes(l.handed.Position) })
 		next.owing = owing
-		if r.model != nil {
-			select {
-			case rounds <- next:
-			case <-ctx.Done():
-				return nil
-			}
+		select {
+		case rounds <- next:
+		case <-ctx.Done():
+			return nil
 		}
-		if !r.Follow && !owing {
-			break
-		} else if !r.Follow {
-			continue
+		if !s.Follow && !owing || s.Follow && !slices.ContainsFunc(s.logs, (*hostLog).running) {
+			return nil
 		}
-		if slices.ContainsFunc(r.logs, func(l *hostLog) bool { return l.dry && l.replaced() }) {
-			return errReplaced
-		} else if !slices.ContainsFunc(r.logs, (*hostLog).running) {
-			break
-		} else if !slices.ContainsFunc(r.logs, func(l *hostLog) bool { return !l.dry }) {
+		if err := s.moveOn(); err != nil {
+			return err
+		}
+		if s.Follow && s.areDry() {
 			select {
 			case <-time.After(pollEvery):
 			case <-ctx.Done():
@@ -57,12 +69,35 @@ func (r *run) read(ctx context.Context, rounds chan<- *round) error {
 			}
 		}
 	}
-	return nil
+}
+
+func (s *source) areDry() bool {
+	return !slices.ContainsFunc(s.logs, func(l *hostLog) bool { return !l.dry })
+}
+
+// moveOn puts its successor in the place of each log that has ended.
+func (s *source) moveOn() error {
+	errs := make([]error, len(s.logs))
+	parallel(len(s.logs), len(s.logs), func(_, i int) {
+		l := s.logs[i]
+		if !l.hasEnded() {
+			if s.Follow {
+				errs[i] = l.lookAround()
+			}
+		} else if next, err := l.successor(s.recording, s.Options); err != nil {
+			errs[i] = err
+		} else {
+			s.logs[i] = next
+		}
+	})
+	return cmp.Or(errs...)
 }
 
 // owes reports whether some of what the log held when the check began is in no round yet.
 func (l *hostLog) owes(taken int64) bool {
-	if l.dry && len(l.pending) == 0 {
+	if len(l.later) > 0 {
+		return true
+	} else if l.dry && l.pending.isEmpty() {
 		return false
 	} else if w := l.witness; w == nil || taken < w.Place.Position {
 		return true
@@ -73,60 +108,63 @@ func (l *hostLog) owes(taken int64) bool {
 }
 
 func (l *hostLog) running() bool {
-	return l.failure == nil && (!l.dry || len(l.pending) > 0 || l.reader == nil || l.reader.Kind != record.KindStop)
+	return l.failure == nil && (!l.dry || !l.pending.isEmpty() || l.reader == nil || l.reader.Kind != record.KindStop || len(l.later) > 0)
 }
 
 // cut reads ahead, and gives a clock up to which all blocks are at hand that any
 // of them depends on. A block is written before its messages leave, so that is
 // so once a look at every log has found no new block up to that clock.
-func (r *run) cut() (uint64, error) {
+func (s *source) cut() (uint64, error) {
 	cut := uint64(math.MaxUint64)
-	errs, had := make([]error, len(r.logs)), make([]int, len(r.logs))
+	errs, had := make([]error, len(s.logs)), make([]int, len(s.logs))
 	for first := true; ; first = false {
-		parallel(r.Workers, len(r.logs), func(_, id int) {
-			had[id] = len(r.logs[id].pending)
-			errs[id] = r.logs[id].fill(max(r.RoundBytes, 1))
+		// A log may be on another machine, so each is read at once, however few the workers.
+		parallel(len(s.logs), len(s.logs), func(_, i int) {
+			had[i] = len(s.logs[i].pending.blocks)
+			errs[i] = s.logs[i].fill(max(s.RoundBytes, 1))
 		})
 		if err := cmp.Or(errs...); err != nil {
 			return 0, err
 		}
 		var highest uint64
-		for _, l := range r.logs {
+		for _, l := range s.logs {
 			if highest = max(highest, l.clock); !l.dry {
 				cut = min(cut, l.clock)
 			}
 		}
 		cut = min(cut, highest)
-		if !first && !slices.ContainsFunc(r.logs, func(l *hostLog) bool {
-			return len(l.pending) > had[l.id] && l.pending[had[l.id]].clock <= cut
-		}) {
+		settled := !first
+		for i, l := range s.logs {
+			fresh := l.pending.blocks[had[i]:]
+			settled = settled && (len(fresh) == 0 || fresh[0].clock > cut)
+		}
+		if settled {
 			return cut, nil
 		}
 	}
 }
 
-func (r *run) take(cut uint64) *round {
-	nodes := r.recording.Groups * r.recording.Replicas
-	next := &round{
-		items: make([][]item, nodes), bytes: make([]int, nodes),
-		taken: make([]int64, len(r.logs)), seen: make([]uint64, len(r.logs)), marks: make([]*mark, len(r.logs)),
+// fill reads the next round.
+func (s *source) fill(next *round) error {
+	began := uint64(time.Now().UnixMicro())
+	cut, err := s.cut()
+	if err != nil {
+		return err
 	}
-	parallel(r.Workers, len(r.logs), func(_, id int) {
-		l := r.logs[id]
-		items, bytes := make([][]item, len(l.Nodes)), make([]int, len(l.Nodes))
-		for slot := range items {
-			items[slot] = make([]item, 0, len(l.pending)/len(items)+1)
+	if next.stretches == nil {
+		next.stretches = make([]stretch, len(s.logs))
+	}
+	parallel(s.Workers, len(s.logs), func(_, i int) {
+		l, batches := s.logs[i], next.stretches[i].batches
+		if batches == nil {
+			batches = make([]batch, len(l.Nodes))
 		}
-		next.seen[id] = l.clock
-		next.taken[id] = l.take(cut, func(slot int, it item) {
-			items[slot] = append(items[slot], it)
-			bytes[slot] += len(it.events)
-		})
-		next.marks[id] = l.reached()
-		for slot, n := range l.Nodes {
-			node := n.Group*r.recording.Replicas + n.Index
-			next.items[node], next.bytes[node] = items[slot], bytes[slot]
-		}
+		l.take(cut, batches)
+		next.stretches[i] = stretch{log: l, batches: batches, taken: l.handed.Position, seen: l.clock, mark: l.reached(), unvouched: l.unvouched}
 	})
-	return next
+	next.clock = cut
+	if s.Follow && s.areDry() {
+		next.clock = max(cut, began)
+	}
+	return nil
 }

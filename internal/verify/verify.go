@@ -21,6 +21,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"instep/runtime/record"
 )
 
 // Options says how to check. The zero value checks what has been recorded so far.
@@ -42,21 +44,36 @@ type Options struct {
 	Redact bool
 	// Progress, if set, is called after each round with the totals so far.
 	Progress func(events, bytes int64)
+	// Report, if set, is called about once a second with the verdict so far.
+	Report func(*Result)
+	// Groups, unless nil, lists the only groups to check. Marks then cover those alone.
+	Groups []int
+	// Patience is how long a read waits for the log of its sender, before that counts as lost. 0 means 30 s.
+	Patience time.Duration
 	// RoundBytes is how much of each log a round takes at most. 0 picks a size.
 	RoundBytes int
 }
+
+func (o Options) patience() time.Duration { return cmp.Or(o.Patience, 30*time.Second) }
+
+func (o Options) wants(group int) bool { return o.Groups == nil || slices.Contains(o.Groups, group) }
 
 // run is one check of a recording.
 type run struct {
 	Options
 	recording Recording
 	marks     *marks
-	model     *model // nil if no log has a header
-	logs      []*hostLog
-	nodes     []*node // by id: by group, then by index
+	model     *model     // nil if no log has a header
+	logs      []*hostLog // of the hosts that have a node to check
+	nodes     []*node    // by group, then by index
 	groups    []*group
-	behind    bool // it was interrupted, well short of the logs' ends
 	workers   []worker
+
+	began, reported time.Time
+	clock           uint64 // of the last round
+	earlierBytes    int64  // checked in logs that have ended
+	behind          bool   // it was interrupted, well short of the logs' ends
+	concluded       bool   // the logs' ends have been judged
 }
 
 // Run checks a recording. An error means that it could not: the design does
@@ -69,7 +86,7 @@ func Run(ctx context.Context, d *Design, recording Recording, opts Options) (*Re
 		return nil, err
 	}
 	for {
-		r := &run{Options: opts, recording: recording, marks: marks}
+		r := &run{Options: opts, recording: recording, marks: marks, began: began}
 		result, err := r.check(ctx, d)
 		for _, l := range r.logs {
 			l.close()
@@ -110,13 +127,21 @@ func (r *run) check(ctx context.Context, d *Design) (*Result, error) {
 	if err := r.prepare(d); err != nil {
 		return nil, err
 	}
+	logs := &source{Options: r.Options, recording: r.recording, logs: slices.Clone(r.logs)}
+	defer func() {
+		for _, l := range logs.logs {
+			l.close()
+		}
+	}()
 	reading, cancel := context.WithCancel(ctx)
 	defer cancel()
 	rounds := make(chan *round)
 	var readErr error
 	go func() {
 		defer close(rounds)
-		readErr = r.read(reading, rounds)
+		if r.model != nil || r.Follow {
+			readErr = logs.read(reading, rounds)
+		}
 	}()
 	var err error
 	failed, owing := false, true
@@ -139,10 +164,17 @@ func (r *run) check(ctx context.Context, d *Design) (*Result, error) {
 }
 
 func (r *run) prepare(d *Design) (err error) {
-	hosts := r.recording.Hosts
+	var hosts []int
+	for id, h := range r.recording.Hosts {
+		if r.Groups == nil || slices.ContainsFunc(h.Nodes, func(n record.NodeID) bool { return r.wants(n.Group) }) {
+			hosts = append(hosts, id)
+		}
+	}
 	r.logs = make([]*hostLog, len(hosts))
 	errs := make([]error, len(hosts))
-	parallel(r.Workers, len(hosts), func(_, id int) { r.logs[id], errs[id] = openLog(r.recording, id, r.marks.Hosts[id], r.Follow) })
+	parallel(len(hosts), len(hosts), func(_, i int) {
+		r.logs[i], errs[i] = openLog(r.recording, hosts[i], r.marks.Hosts[hosts[i]], r.Options)
+	})
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
@@ -156,11 +188,12 @@ func (r *run) prepare(d *Design) (err error) {
 		r.RoundBytes = r.roundBytes()
 	}
 	r.workers = make([]worker, r.Workers)
-	r.groups = newGroups(r.model, r.recording)
-	parallel(r.Workers, len(hosts), func(_, id int) {
-		for slot, place := range hosts[id].Nodes {
-			g := r.groups[place.Group]
-			if g.nodes[place.Index], errs[id] = newNode(r.model, g, r.logs[id], slot); errs[id] != nil {
+	r.groups = newGroups(r.model, r.recording, r.Options)
+	parallel(r.Workers, len(r.logs), func(_, i int) {
+		l := r.logs[i]
+		for _, slot := range l.wantedSlots() {
+			g := r.group(l.Nodes[slot].Group)
+			if g.nodes[l.Nodes[slot].Index], errs[i] = newNode(r.model, g, l, slot); errs[i] != nil {
 				return
 			}
 		}
@@ -181,17 +214,24 @@ func (r *run) listNodes() error {
 	return nil
 }
 
-// nodesOf lists a host's nodes by slot.
+// group finds one of the groups that are checked.
+func (r *run) group(id int) *group {
+	at, _ := slices.BinarySearchFunc(r.groups, id, func(g *group, id int) int { return g.id - id })
+	return r.groups[at]
+}
+
+// nodesOf lists those of a host's nodes that are checked.
 func (r *run) nodesOf(l *hostLog) (nodes []*node) {
-	for _, at := range l.Nodes {
-		nodes = append(nodes, r.groups[at.Group].nodes[at.Index])
+	for _, slot := range l.wantedSlots() {
+		at := l.Nodes[slot]
+		nodes = append(nodes, r.group(at.Group).nodes[at.Index])
 	}
 	return nodes
 }
 
-// roundBytes keeps a round near 192 MiB, and makes enough rounds for invariants to be sampled.
+// roundBytes keeps a round near 64 MiB, and makes enough rounds for invariants to be sampled.
 func (r *run) roundBytes() int {
-	size := min(max((192<<20)/len(r.logs), 256<<10), 4<<20)
+	size := min(max((64<<20)/len(r.logs), 256<<10), 4<<20)
 	if len(r.model.invariants) > 0 {
 		var longest int64
 		for _, l := range r.logs {
@@ -202,38 +242,98 @@ func (r *run) roundBytes() int {
 	return size
 }
 
+// job is one node's part of a round.
+type job struct {
+	node  *node
+	batch *batch
+}
+
+// enter brings the logs and their nodes up to the start of a round, and lists its jobs.
+func (r *run) enter(next *round) (jobs []job, err error) {
+	r.clock = next.clock
+	for i := range next.stretches {
+		s := &next.stretches[i]
+		nodes := r.nodesOf(s.log)
+		if old := r.logs[i]; old != s.log {
+			r.earlierBytes += max(old.checked-old.start, 0)
+			r.logs[i] = s.log
+			for _, n := range nodes {
+				err = cmp.Or(err, n.moveTo(s.log))
+			}
+		}
+		s.log.seen = s.seen
+		s.log.checked = s.taken
+		s.log.quietEnd = s.unvouched
+		for _, n := range nodes {
+			n.moved = len(s.batches[n.slot].items) > 0
+			jobs = append(jobs, job{n, &s.batches[n.slot]})
+		}
+	}
+	return jobs, err
+}
+
 // checkRound reports whether anything failed.
 func (r *run) checkRound(next *round) (failed bool, err error) {
+	if r.model == nil {
+		r.report()
+		return false, nil
+	}
+	jobs, err := r.enter(next)
+	if err != nil {
+		return false, err
+	}
 	// The busiest nodes go first, so that no worker is left with one at the end.
-	order := slices.Clone(r.nodes)
-	slices.SortFunc(order, func(a, b *node) int { return next.bytes[b.id] - next.bytes[a.id] })
-	replayed := make([]atomic.Int32, len(r.groups))
-	parallel(r.Workers, len(order), func(w, i int) {
-		n := order[i]
-		if r.workers[w].replay(n, next.items[n.id]); int(replayed[n.id/r.recording.Replicas].Add(1)) == len(n.group.nodes) {
-			n.group.check(next)
+	slices.SortFunc(jobs, func(a, b job) int { return len(b.batch.events) - len(a.batch.events) })
+	replayed := make([]atomic.Int32, r.recording.Groups)
+	parallel(r.Workers, len(jobs), func(w, i int) {
+		g := jobs[i].node.group
+		if r.workers[w].replay(jobs[i].node, jobs[i].batch); int(replayed[g.id].Add(1)) == len(g.nodes) {
+			g.check(next.clock, &r.Options)
 		}
 	})
-	var events, bytes int64
 	for _, n := range r.nodes {
-		events, failed, err = events+n.checked(), failed || n.failure != nil, cmp.Or(err, n.err)
+		failed = failed || n.failure != nil
+		err = cmp.Or(err, n.err)
 	}
-	for id, l := range r.logs {
-		l.checked = next.taken[id]
-		bytes += max(l.checked-l.start, 0)
-		if r.Follow && !r.Foreign && !failed && err == nil {
-			if m := next.marks[id]; m != nil {
-				m.count(r.nodesOf(l))
-				r.marks.advance(id, *m, r.nodesOf(l))
-			}
-			err = l.mark(false)
-		}
+	if r.Follow && !r.Foreign && !failed && err == nil {
+		err = r.advanceMarks(next)
 	}
-	if err == nil {
-		err = r.marks.save(false)
-	}
-	if r.Progress != nil {
-		r.Progress(events, bytes)
+	if !failed {
+		r.report()
 	}
 	return failed, err
 }
+
+func (r *run) advanceMarks(next *round) (err error) {
+	for _, s := range next.stretches {
+		nodes := r.nodesOf(s.log)
+		if s.mark != nil {
+			s.mark.count(nodes)
+			r.marks.advance(s.log.id, *s.mark, nodes)
+		}
+		r.marks.keepGaps(s.log, nodes)
+		err = cmp.Or(err, s.log.mark(false))
+	}
+	return cmp.Or(err, r.marks.save(false))
+}
+
+// report tells the caller how far the check has come.
+func (r *run) report() {
+	if r.Progress != nil {
+		events, bytes := int64(0), r.earlierBytes
+		for _, n := range r.nodes {
+			events += n.checked()
+		}
+		for _, l := range r.logs {
+			bytes += max(l.checked-l.start, 0)
+		}
+		r.Progress(events, bytes)
+	}
+	if r.Report != nil && time.Since(r.reported) >= reportEvery {
+		r.reported = time.Now()
+		r.Report(r.verdict())
+	}
+}
+
+// reportEvery is a little short of a second, so that a report comes with every fourth poll.
+const reportEvery = 900 * time.Millisecond

@@ -287,11 +287,11 @@ func (r *recorded) reseal(host int, random *rand.Rand) (undo func()) {
 	return func() { check(os.WriteFile(name, original, 0o600)) }
 }
 
-// Without a witness the run has a gap, so an edit that went unnoticed would leave it at that.
+// Without a witness nothing shows that the log was rewritten, so an edit that went unnoticed would pass.
 func TestEditedEventsFailEvenWithValidChecksums(t *testing.T) {
 	r := simulate(t, "killed")
 	check(os.Remove(r.witness(0)))
-	r.expect(defaults, verify.Gaps)
+	r.expect(defaults, verify.Pass, "lost tail at node 0")
 	random, design, missed := rand.New(rand.NewPCG(1, 2)), r.open(), 0
 	const edits = 150
 	for range edits {

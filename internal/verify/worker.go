@@ -52,9 +52,9 @@ func (w *worker) seatFor(n *node) (s *seat, err error) {
 	return s, nil
 }
 
-// replay checks a node's items, and stops at the first bad event.
-func (w *worker) replay(n *node, items []item) {
-	if n.failure != nil || n.err != nil || len(items) == 0 {
+// replay checks a node's batch, and stops at the first bad event.
+func (w *worker) replay(n *node, b *batch) {
+	if n.failure != nil || n.err != nil || len(b.items) == 0 {
 		return
 	}
 	s, err := w.seatFor(n)
@@ -64,33 +64,7 @@ func (w *worker) replay(n *node, items []item) {
 	own := n.state
 	s.engine.Swap(own)
 	s.node, n.state = n, s.engine
-	n.replay(items, s)
+	n.replay(b, s)
 	s.engine.Swap(own)
 	s.node, n.state = nil, own
-}
-
-const (
-	// warmItems is how many items are brought into the cache at once.
-	warmItems = 16
-	// warmBytes is how much of each. The processor foresees the reads of a longer one.
-	warmBytes = 1024
-	cacheLine = 64
-)
-
-// warm touches the items' bytes. A node's items lie scattered among those of its host's other nodes,
-// and the processor overlaps these misses, which it cannot do when a step runs between each two.
-//
-//go:noinline
-func warm(items []item) (sum byte) {
-	for i := range items {
-		events := items[i].events
-		events = events[:min(len(events), warmBytes)]
-		for at := len(events) - 1; at >= 0; at -= cacheLine {
-			sum += events[at]
-		}
-		if events != "" {
-			sum += events[0]
-		}
-	}
-	return sum
 }

@@ -1,0 +1,139 @@
+package verify_test
+
+import (
+	"context"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"instep/internal/verify"
+)
+
+// wiped is the run in which host 1 loses its disk, and a copy of the log that was on it.
+func wiped(t *testing.T) (r *recorded, lost fs.FS) {
+	return simulate(t, "wipe"), os.DirFS(simulate(t, "wipe-before").DataDir(1))
+}
+
+// withCopy is the recording, in which host 1 had another log before its own.
+func (r *recorded) withCopy(lost fs.FS) verify.Recording {
+	recording := r.recording()
+	own := recording.Hosts[1].Dir
+	recording.Hosts[1].Logs = func() ([]fs.FS, error) { return []fs.FS{lost, own}, nil }
+	return recording
+}
+
+func TestACopyOfALostLogLeavesOnlyALostTail(t *testing.T) {
+	r, lost := wiped(t)
+	alone := r.expect(defaults, verify.Gaps)
+	before := simulate(t, "wipe-before").events(verify.Query{Node: 1, From: 1})
+	// The plain checks after the follower find its marks, and still replay all that is kept.
+	for _, opts := range []verify.Options{{}, {RoundBytes: 200}, {Follow: true}, {}, {RoundBytes: 200}} {
+		opts.Invariants = []string{"n[1] >= 0"}
+		got := must(verify.Run(t.Context(), r.open(), r.withCopy(lost), opts))
+		if got.Result != verify.Pass || got.Events != alone.Events+int64(len(before)) || got.CheckedBefore != 0 ||
+			got.Messages < alone.Messages+alone.Unrecorded || len(got.LostTails) != 1 || got.Cuts == 0 {
+			t.Fatalf("%+v: got %v\nwithout the copy %v", opts, got, alone)
+		}
+		if tail := got.LostTails[0]; tail.Node != 1 || tail.LastEvent != int64(len(before)) || !strings.Contains(got.String(), "replies in its last instant are unknown") {
+			t.Error(got)
+		}
+	}
+	if got := must(verify.Run(t.Context(), r.open(), r.withCopy(lost), verify.Options{Losses: []int{}})); got.Result != verify.Fail {
+		t.Errorf("a loss that no listed fault explains gives %v", got)
+	}
+}
+
+func TestACopyThatLacksASendIsAGap(t *testing.T) {
+	short := simulate(t, "wipe-before")
+	short.blank(1, 12)
+	r := simulate(t, "wipe")
+	for _, opts := range []verify.Options{{}, {Follow: true}, {}} {
+		got := must(verify.Run(t.Context(), r.open(), r.withCopy(os.DirFS(short.DataDir(1))), opts))
+		if got.Result != verify.Gaps || got.Unrecorded == 0 || len(got.Gaps) != 1 || got.Gaps[0].Milliseconds <= 0 || got.Gaps[0].Milliseconds > 50 {
+			t.Fatalf("%+v: got %v", opts, got)
+		}
+	}
+}
+
+func TestABadEventInALostLogIsExplained(t *testing.T) {
+	r, lost := wiped(t)
+	r.edit("ticks := ticks + 1", "ticks := IF self = 2 /\\ ticks = 9 THEN 0 ELSE ticks + 1")
+	want := simulate(t, "wipe-before")
+	want.design = r.design
+	got := must(verify.Run(t.Context(), r.open(), r.withCopy(lost), defaults))
+	if bad := want.expect(defaults, verify.Fail).FirstBad; got.Result != verify.Fail || got.FirstBad.String() != bad.String() {
+		t.Errorf("got %v\nwant %v", got, bad)
+	}
+}
+
+// The other hosts have read from the new log for some time before the follower hears of it.
+func TestFollowMovesOnToTheNextLog(t *testing.T) {
+	r, lost := wiped(t)
+	want := must(verify.Run(t.Context(), r.open(), r.withCopy(lost), defaults))
+	recording := r.recording()
+	own, found := recording.Hosts[1].Dir, new(atomic.Bool)
+	recording.Hosts[1].Witness = nil
+	recording.Hosts[1].Logs = func() ([]fs.FS, error) {
+		if found.Load() {
+			return []fs.FS{lost, own}, nil
+		}
+		return []fs.FS{lost}, nil
+	}
+	report := func(sofar *verify.Result) {
+		if sofar.Result != verify.Pass {
+			found.Store(true)
+			t.Errorf("on the way: %v", sofar)
+		} else if len(sofar.LostTails) == 1 && !found.Swap(true) && sofar.Clock >= want.Clock {
+			t.Errorf("reads from the next log count as judged: %v", sofar)
+		}
+	}
+	got := must(verify.Run(t.Context(), r.open(), recording, verify.Options{Follow: true, Report: report, Patience: time.Hour}))
+	if got.Seconds = want.Seconds; got.String() != want.String() {
+		t.Errorf("got %v\nwant %v", got, want)
+	}
+}
+
+func TestAGapOfAMissingLogOutlivesTheFollower(t *testing.T) {
+	r := simulate(t, "restarts")
+	check(os.RemoveAll(r.DataDir(1)))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	must(verify.Run(ctx, r.open(), r.recording(), verify.Options{Follow: true, Patience: time.Millisecond, Report: func(sofar *verify.Result) {
+		if sofar.Unrecorded > 0 {
+			cancel()
+		}
+	}}))
+	r.expect(defaults, verify.Gaps, "missing")
+}
+
+func TestSetsOfGroupsAddUpToTheWhole(t *testing.T) {
+	r := simulate(t, "groups")
+	whole := r.expect(defaults, verify.Pass)
+	var parts []*verify.Result
+	for _, groups := range [][]int{{2}, {0, 3, 1}} {
+		parts = append(parts, r.expect(verify.Options{Groups: groups}, verify.Pass))
+	}
+	merged := verify.Merge(parts...)
+	if merged.Events != whole.Events || merged.Messages != whole.Messages || merged.Nodes != whole.Nodes || parts[0].Nodes != r.Replicas {
+		t.Errorf("got %v\nwant %v", merged, whole)
+	}
+	r.edit("n := n + 1;", "n := n + 2;")
+	bad := r.expect(verify.Options{Groups: []int{2}}, verify.Fail)
+	if got := verify.Merge(slices.Insert(parts, 1, bad)...); got.Result != verify.Fail || got.FirstBad.Group != 2 {
+		t.Error(got)
+	}
+}
+
+func TestInvariantsAreEvaluatedAfterALoss(t *testing.T) {
+	r, lost := wiped(t)
+	opts := verify.Options{RoundBytes: 200, Invariants: []string{"n[1] < 60"}}
+	for _, recording := range []verify.Recording{r.recording(), r.withCopy(lost)} {
+		if got := must(verify.Run(t.Context(), r.open(), recording, opts)); got.Result != verify.Fail || got.FirstBad.Layer != verify.LayerInvariant {
+			t.Error(got)
+		}
+	}
+}
