@@ -110,7 +110,7 @@ func (r *trial) auditDisks() {
 	r.inflictAll(diskFaults, 1)
 	r.end(syscall.SIGINT, r.all()...)
 	lost := strings.ReplaceAll(strings.Trim(fmt.Sprint(slices.Sorted(maps.Keys(r.lost))), "[]"), " ", ",")
-	r.mustVerify(hasGaps, "--lost", lost)
+	r.mustVerify(showsLoss, "--lost", lost)
 	r.mustVerify(func(v verdict) bool { return v.Result == "fail" && v.code == 1 }, "--lost=-1")
 	r.mend("a stop")
 	r.inflictAll(damageFaults, 1)
@@ -181,7 +181,10 @@ func (c *cluster) mustVerify(fits func(verdict) bool, options ...string) {
 
 func passes(v verdict) bool { return v.Result == "pass" && v.code == 0 && v.Events > 0 }
 
-func hasGaps(v verdict) bool { return v.Result == "gaps" && v.code == 3 }
+// showsLoss says whether the verdict reports lost events: as gaps or, if nobody read from them, as lost tails.
+func showsLoss(v verdict) bool {
+	return v.Result == "gaps" && v.code == 3 || v.Result == "pass" && v.code == 0 && len(v.LostTails) > 0
+}
 
 func lostNothing(v verdict) bool { return v.onlyGaps(deleted) }
 

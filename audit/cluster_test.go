@@ -431,8 +431,9 @@ type verdict struct {
 		Reason string
 		Lost   bool
 	}
-	code int
-	text string
+	LostTails []struct{ Node int } `json:"lost_tails"`
+	code      int
+	text      string
 }
 
 func (c *cluster) startVerify(args ...string) *job {
@@ -447,8 +448,11 @@ func (j *job) verdict(t *testing.T) (v verdict) {
 
 func (c *cluster) verify(args ...string) verdict { return c.startVerify(args...).verdict(c.t) }
 
-// onlyGaps says whether the verdict is a pass, or has only gaps whose reasons contain one of the phrases.
+// onlyGaps says whether the verdict is a pass with no lost tail, or has only gaps whose reasons contain one of the phrases.
 func (v verdict) onlyGaps(phrases ...string) bool {
+	if len(v.LostTails) > 0 {
+		return false
+	}
 	for _, gap := range v.Gaps {
 		if gap.Lost || !slices.ContainsFunc(phrases, func(p string) bool { return strings.Contains(gap.Reason, p) }) {
 			return false

@@ -125,7 +125,7 @@ func TestRottenCheckpoints(t *testing.T) {
 		for _, f := range undo {
 			f()
 		}
-		r.mustVerify(hasGaps)
+		r.mustVerify(showsLoss)
 	})
 }
 
@@ -205,7 +205,7 @@ func TestRotUnderLoad(t *testing.T) {
 		for _, f := range undo {
 			f()
 		}
-		r.mustVerify(hasGaps)
+		r.mustVerify(showsLoss)
 	})
 }
 

@@ -59,7 +59,7 @@ func TestThreeWithTLS(t *testing.T) {
 			r.inflictAll(diskFaultsOfThree, pickByLength(1, 4))
 			must(t, r.load.readBack())
 			r.end(syscall.SIGINT, r.all()...)
-			if v := r.verify(); v.Result != "gaps" || v.code != 3 {
+			if v := r.verify(); !showsLoss(v) {
 				t.Errorf("after disks were lost, verify exited with %d: %s", v.code, v.text)
 			}
 			r.report(record{r.load.ops, r.barred, r.stopped})
