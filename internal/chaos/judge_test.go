@@ -51,7 +51,11 @@ func TestJudgeBesideOtherFaultsAndLoads(t *testing.T) {
 	f := store(t, deploy.Plan{Groups: 2, Replicas: 3, Password: "sesame"}, "", "")
 	killLeader := func() {
 		nodes := f.Status(t.Context()).Nodes[3:]
-		_ = syscall.Kill(nodes[slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.Role == cluster.RoleLeader })].Pid, syscall.SIGKILL)
+		leader := nodes[slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.Role == cluster.RoleLeader })]
+		// A kill alone leaves a gap too short to be reported.
+		_ = syscall.Kill(leader.Pid, syscall.SIGSTOP)
+		time.Sleep(500 * time.Millisecond)
+		_ = syscall.Kill(leader.Pid, syscall.SIGKILL)
 	}
 	j := judgeDuring(t, f, time.Minute, func() {
 		useAccounts(t, f)
