@@ -22,12 +22,13 @@ type commands struct {
 
 	Demo demoCmd `cmd:"" help:"Check, build, start, load, break, verify and stop the account store."`
 
-	New    newCmd    `cmd:"" group:"Designs" help:"Start a design in a new folder."`
-	Check  checkCmd  `cmd:"" group:"Designs" help:"Model-check a design."`
-	Split  splitCmd  `cmd:"" group:"Designs" help:"Judge whether clients can tell that a design's steps are split."`
-	Mutate mutateCmd `cmd:"" group:"Designs" help:"Make small mistakes in a design, and list those that its checks miss."`
-	Export exportCmd `cmd:"" group:"Designs" help:"Write a design as plain TLA+ for TLC."`
-	Build  buildCmd  `cmd:"" group:"Designs" help:"Compile a design that has passed its checks."`
+	New     newCmd     `cmd:"" group:"Designs" help:"Start a design in a new folder."`
+	Check   checkCmd   `cmd:"" group:"Designs" help:"Model-check a design."`
+	Propose proposeCmd `cmd:"" group:"Designs" help:"Propose the settings that make a plain PlusCal design run."`
+	Split   splitCmd   `cmd:"" group:"Designs" help:"Judge whether clients can tell that a design's steps are split."`
+	Mutate  mutateCmd  `cmd:"" group:"Designs" help:"Make small mistakes in a design, and list those that its checks miss."`
+	Export  exportCmd  `cmd:"" group:"Designs" help:"Write a design as plain TLA+ for TLC."`
+	Build   buildCmd   `cmd:"" group:"Designs" help:"Compile a design that has passed its checks."`
 
 	Simulate simulateCmd `cmd:"" group:"Designs" help:"Run a compiled design on a simulator, with random requests and faults."`
 

@@ -126,7 +126,8 @@ func generate(o Options) (*Result, error) {
 		return nil, err
 	}
 	if len(placed.Roles) == 0 {
-		return nil, diag.Errorf(diag.Pos{File: o.Project.Module}, "there is nothing to compile: no process is an instance of an MPCal archetype")
+		return nil, diag.Errorf(diag.Pos{File: o.Project.Module}, "there is nothing to compile: no process is a node").
+			Notef(diag.Pos{}, "an instance of an MPCal archetype is one; for plain PlusCal processes, run: instep propose %s --write", o.Project.Module)
 	}
 	program, err := types.Infer(design, placed, history.Rules...)
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 	"instep/internal/fault"
 	"instep/internal/ir"
 	"instep/internal/lower"
+	"instep/internal/plain"
 	"instep/internal/project"
 )
 
@@ -96,11 +97,11 @@ func Load(p *project.Project, c project.Check, lib []string) (*ir.Design, error)
 
 // LoadEdited is Load, but lets edit change the design before faults and splits are added to it.
 func LoadEdited(p *project.Project, c project.Check, lib []string, edit func(*ir.Design)) (*ir.Design, error) {
-	loaded, err := lower.Open(lower.Options{Module: c.Module, Config: c.Config, Lib: append(slices.Clip(lib), p.Dir)})
+	loaded, err := lower.Open(lower.Options{Module: c.Module, Config: c.Config, Lib: append(slices.Clip(lib), p.Dir), ModelValues: p.ModelValues})
 	if err != nil {
 		return nil, err
 	}
-	d := *loaded.Design
+	d := loaded.Design
 	for _, text := range c.Goals {
 		e, err := loaded.Expr("goal `"+text+"`", text)
 		if err != nil {
@@ -108,8 +109,12 @@ func LoadEdited(p *project.Project, c project.Check, lib []string, edit func(*ir
 		}
 		d.Model.Goals = append(d.Model.Goals, ir.Named{Name: text, Expr: e})
 	}
-	edit(&d)
-	return fault.Apply(&d, p.Settings, fault.Options{})
+	plain.Place(d, p.Plain())
+	edit(d)
+	if err := plain.Model(loaded, p.Plain()); err != nil {
+		return nil, err
+	}
+	return fault.Apply(d, p.Settings, fault.Options{})
 }
 
 // All runs checks, up to the first violation. An error means that the input is at fault.

@@ -1,8 +1,6 @@
 package compiled
 
 import (
-	"slices"
-
 	"instep/internal/ir"
 )
 
@@ -17,19 +15,6 @@ func neverPasses(s ir.Stmt) bool {
 		return isFalse(s.Cond)
 	case *ir.Assert:
 		return isFalse(s.Cond) || failsAssertion(s.Cond)
-	}
-	return false
-}
-
-// onlyObserves reports whether a node that passes its assertions does the same without s, or s only binds a name.
-func onlyObserves(s ir.Stmt) bool {
-	switch s := s.(type) {
-	case *ir.Assert, *ir.Print, *ir.Let:
-		return true
-	case *ir.Assign:
-		return s.Var.Ghost
-	case *ir.If:
-		return !slices.ContainsFunc(slices.Concat(s.Then, s.Else), func(s ir.Stmt) bool { return !onlyObserves(s) })
 	}
 	return false
 }

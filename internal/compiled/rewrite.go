@@ -19,7 +19,7 @@ import (
 // Processes lists the processes of d that nodes run.
 func Processes(d *ir.Design, settings project.Settings) []*ir.Process {
 	return slices.DeleteFunc(slices.Clone(d.Processes), func(p *ir.Process) bool {
-		return p.Archetype == "" || slices.Contains(settings.ModelOnly, p.Name)
+		return !p.CanRun() || slices.Contains(settings.ModelOnly, p.Name)
 	})
 }
 
@@ -137,7 +137,7 @@ func (r *Rewriter) stmt(s ir.Stmt) bool {
 	if let, ok := s.(*ir.Let); ok && r.used[let.Name] {
 		let.Value = r.expr(let.Value)
 		return true
-	} else if onlyObserves(s) {
+	} else if ir.OnlyObserves(s) {
 		return false
 	}
 	switch s := s.(type) {

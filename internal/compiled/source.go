@@ -92,6 +92,10 @@ func (s *Source) module(m *syntax.Module) {
 			s.stmts(r.Name.Text, r.Body)
 		}
 	}
+	for _, p := range a.Processes {
+		s.owner = p.Name.Text
+		s.stmts(p.Name.Text, p.Body)
+	}
 }
 
 func (s *Source) definitions(decls []*syntax.Decl) {

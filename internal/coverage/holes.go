@@ -129,7 +129,8 @@ func (f *finder) findRestarts(placed *layout.Layout, checks []Evidence) {
 		hint += ", and keep any MaxFaults above 0"
 	}
 	for _, role := range placed.Roles {
-		if !f.happened[event{restart: role.Name}] {
+		// A node of plain processes stays down, or comes back exactly as it was.
+		if !role.Processes[0].Placed && !f.happened[event{restart: role.Name}] {
 			f.add(role.Processes[0].Pos, "restart of "+role.Name,
 				fmt.Sprintf("no check restarted a node of %s, which then forgets all that is not marked @durable", role.Name), hint)
 		}

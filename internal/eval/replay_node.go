@@ -249,7 +249,7 @@ func (n *Node) Swap(other *Node) {
 func (n *Node) Restart() {
 	n.Settle()
 	for _, s := range n.Slots {
-		if !s.Survives() {
+		if keptLabel := s.Var == nil && s.Process.KeepsLabel; !s.Survives() && !keptLabel {
 			s.Value = s.initial
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"instep/internal/diag"
+	"instep/internal/eval"
 	"instep/internal/ir"
 	"instep/internal/layout"
 	"instep/internal/value"
@@ -99,5 +100,5 @@ func (m *model) mailboxesOf(link *ir.Var, ids []value.Value) []value.Value {
 
 // mailboxes is the set of a link's keys that belong to a node.
 func (m *model) mailboxes(link *ir.Var) *ir.Expr {
-	return op(ir.OpSet, each(m.mailboxesOf(link, m.nodeIDs()), literal)...)
+	return op(ir.OpSet, each(m.mailboxesOf(link, m.nodeIDs()), eval.Literal)...)
 }

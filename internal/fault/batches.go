@@ -20,7 +20,7 @@ func (m *model) refuseChoosyBatches() {
 func (m *model) refuseBlocking(body, after stmts) {
 	for i, s := range body {
 		rest := slices.Concat(body[i+1:], after)
-		for _, branch := range branches(s) {
+		for _, branch := range ir.Blocks(s) {
 			m.refuseBlocking(*branch, rest)
 		}
 		if cut := slices.IndexFunc(rest, func(s ir.Stmt) bool { _, ok := s.(*ir.Cut); return ok }); cut >= 0 {

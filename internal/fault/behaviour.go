@@ -12,17 +12,8 @@ func (m *model) extendBehaviour(added []*ir.Var, halves []*ir.Step) {
 	if m.Model.Next == nil || len(added) == 0 && len(halves) == 0 {
 		return
 	}
-	if !reaches(m.Model.Init, ir.OpInit) {
-		inits := each(added, func(v *ir.Var) *ir.Expr {
-			if v.InitIn {
-				return op(ir.OpIn, whole(v), v.Init)
-			}
-			return op(ir.OpEq, whole(v), v.Init)
-		})
-		m.Model.Init = op(ir.OpAnd, append([]*ir.Expr{m.Model.Init}, inits...)...)
-	}
-	m.Model.Next = leaving(m.Model.Next, added)
-	if reaches(m.Model.Next, ir.OpNext) {
+	m.Model.Extend(added)
+	if ir.ReachesOp(m.Model.Next, ir.OpNext) {
 		return
 	}
 	steps := slices.Clone(halves)
@@ -35,38 +26,8 @@ func (m *model) extendBehaviour(added []*ir.Var, halves []*ir.Step) {
 	actions := []*ir.Expr{m.Model.Next}
 	for _, step := range steps {
 		actions = append(actions, over(ir.OpExists, step.Process.IDs, func(self *ir.Expr) *ir.Expr {
-			return unchanging(&ir.Expr{Op: ir.OpStep, Pos: step.Pos, Step: step, Args: []*ir.Expr{self}}, outside)
+			return ir.Unchanging(&ir.Expr{Op: ir.OpStep, Pos: step.Pos, Step: step, Args: []*ir.Expr{self}}, outside)
 		}))
 	}
 	m.Model.Next = anyOf(actions...)
-}
-
-func reaches(e *ir.Expr, ops ...ir.Op) bool {
-	return ir.Reaches(e, func(e *ir.Expr) bool { return slices.Contains(ops, e.Op) })
-}
-
-// leaving makes the disjuncts of an action that are written by hand leave vars unchanged.
-func leaving(action *ir.Expr, vars []*ir.Var) *ir.Expr {
-	switch {
-	case !reaches(action, ir.OpStep, ir.OpNext):
-		return unchanging(action, vars)
-	case action.Op == ir.OpOr, action.Op == ir.OpExists:
-		rebuilt := *action
-		rebuilt.Args = each(action.Args, func(e *ir.Expr) *ir.Expr { return leaving(e, vars) })
-		if !slices.Equal(rebuilt.Args, action.Args) {
-			return &rebuilt
-		}
-	case action.Op == ir.OpCall && len(action.Args) == 0 && !action.Def.Recursive:
-		if body := leaving(action.Def.Body, vars); body != action.Def.Body {
-			return body
-		}
-	}
-	return action
-}
-
-func unchanging(action *ir.Expr, vars []*ir.Var) *ir.Expr {
-	if len(vars) == 0 {
-		return action
-	}
-	return &ir.Expr{Op: ir.OpAnd, Pos: action.Pos, Args: []*ir.Expr{action, op(ir.OpUnchanged, tuple(each(vars, whole)...))}}
 }

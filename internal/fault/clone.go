@@ -89,7 +89,7 @@ func (c *cloner) view(v *ir.View) *ir.View {
 }
 
 func (c *cloner) stmts(body []ir.Stmt) []ir.Stmt {
-	return rewrite(body, func(s ir.Stmt) []ir.Stmt {
+	return ir.Rewrite(body, func(s ir.Stmt) []ir.Stmt {
 		switch s := s.(type) {
 		case *ir.Await:
 			s.Cond = c.expr(s.Cond)

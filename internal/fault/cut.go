@@ -26,7 +26,7 @@ func WithoutCuts(d *ir.Design) *ir.Design {
 	d, _ = clone(d)
 	for _, p := range d.Processes {
 		for _, step := range p.Steps {
-			step.Body = rewrite(step.Body, func(s ir.Stmt) stmts {
+			step.Body = ir.Rewrite(step.Body, func(s ir.Stmt) stmts {
 				if _, isCut := s.(*ir.Cut); isCut {
 					return nil
 				}
@@ -65,7 +65,7 @@ func cutAll(d *ir.Design, forget bool) []*ir.Step {
 		for _, step := range p.Steps {
 			c := &cutter{design: d, step: step, forget: forget, jumps: map[*ir.Cut]stmts{}, ghosts: map[*ir.Bound]bool{}}
 			step.Body = c.cut(step.Body, nil, nil)
-			number(step)
+			ir.NumberSites(step)
 		}
 		added = append(added, p.Steps[before:]...)
 	}
@@ -89,13 +89,13 @@ func (c *cutter) cut(body stmts, bound []*ir.Bound, after stmts) stmts {
 	for i, s := range body {
 		rest := slices.Concat(body[i+1:], after)
 		if cut, ok := s.(*ir.Cut); ok {
-			return append(out, copyStmts(c.jump(cut, bound, rest))...)
+			return append(out, ir.CopyStmts(c.jump(cut, bound, rest))...)
 		}
-		s = copyStmt(s)
-		for _, list := range branches(s) {
+		s = ir.CopyStmt(s)
+		for _, list := range ir.Blocks(s) {
 			*list = c.cut(*list, bound, rest)
 		}
-		if out = append(out, s); !runsOff(stmts{s}) {
+		if out = append(out, s); !ir.RunsOff(stmts{s}) {
 			break
 		}
 		switch s := s.(type) {
@@ -120,7 +120,7 @@ func (c *cutter) jump(cut *ir.Cut, bound []*ir.Bound, rest stmts) stmts {
 		return jump
 	}
 	p := c.step.Process
-	label := freshName(c.design, fmt.Sprintf("%s_cut%d", c.step.Label, len(c.jumps)+1))
+	label := c.design.FreshName(fmt.Sprintf("%s_cut%d", c.step.Label, len(c.jumps)+1))
 	next := &ir.Step{Label: label, Pos: cut.Pos, Process: p, Fairness: c.step.Fairness}
 	p.Steps = append(p.Steps, next)
 
@@ -145,10 +145,10 @@ func (c *cutter) jump(cut *ir.Cut, bound []*ir.Bound, rest stmts) stmts {
 	c.jumps[cut] = append(jump, &ir.Goto{At: cut.At, Label: label})
 
 	next.Body = append(next.Body, c.cut(rest, live, nil)...)
-	if runsOff(next.Body) {
+	if ir.RunsOff(next.Body) {
 		next.Body = append(next.Body, &ir.Goto{At: cut.At, Label: c.step.Label})
 	}
-	number(next)
+	ir.NumberSites(next)
 	return c.jumps[cut]
 }
 

@@ -125,7 +125,7 @@ func CheckAssumptions(l *layout.Layout) error {
 			continue
 		}
 		for _, g := range role.Globals {
-			if survives(g.Var) && (g.Sharing == layout.Private || g.Sharing == layout.Copied) {
+			if survives(g.Var) && !g.Var.Private && (g.Sharing == layout.Private || g.Sharing == layout.Copied) {
 				errs = append(errs, diag.Errorf(g.Var.Pos, "%s survives restarts, but the model has one copy of it for all nodes", g.Var.Short).
 					Notef(diag.Pos{}, "make it a variable of the archetype, or index it by self"))
 			}

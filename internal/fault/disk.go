@@ -72,14 +72,14 @@ func (m *model) instrument(halves []*ir.Step) {
 				m.instrumentStep(step, n, halves)
 			}
 			step.Body = m.refreshing(step.Body, n, named(p.Self))
-			number(step)
+			ir.NumberSites(step)
 		}
 	}
 }
 
 func (m *model) instrumentStep(step *ir.Step, n *node, halves []*ir.Step) {
 	var outputs []*layout.Resource
-	body := rewrite(step.Body, func(s ir.Stmt) stmts {
+	body := ir.Rewrite(step.Body, func(s ir.Stmt) stmts {
 		if w, ok := s.(*ir.Write); ok && m.buffered(n) && m.layout.ViewOf(w.View).Held() {
 			if r := m.layout.ResourceOf(w.View.Var); !slices.Contains(outputs, r) {
 				outputs = append(outputs, r)
@@ -118,7 +118,7 @@ func (m *model) instrumentStep(step *ir.Step, n *node, halves []*ir.Step) {
 			},
 			set(m.outbox, tuple())))
 	}
-	step.Body = append(first, atExits(body, append(last, m.observeEnd(step, n, halves)...))...)
+	step.Body = append(first, ir.AtExits(body, append(last, m.observeEnd(step, n, halves)...))...)
 }
 
 // output is the held form of a write.

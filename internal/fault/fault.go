@@ -224,7 +224,7 @@ func definition(d *ir.Design, name string) *ir.Def {
 
 // addProcess adds a process with one instance, which repeats body.
 func (m *model) addProcess(name string, pos diag.Pos, body stmts) *ir.Step {
-	name = freshName(m.Design, name)
+	name = m.FreshName(name)
 	// TLC compares integers with nothing but integers and model values.
 	id := value.Symbol(name)
 	if slices.ContainsFunc(m.ids, value.Value.IsInt) {
@@ -234,11 +234,11 @@ func (m *model) addProcess(name string, pos diag.Pos, body stmts) *ir.Step {
 		}
 	}
 	m.ids = append(m.ids, id)
-	p := &ir.Process{Name: name, Pos: pos, IDs: op(ir.OpSet, literal(id)), Self: &ir.Bound{Name: "self"}, Added: true}
-	step := &ir.Step{Label: freshName(m.Design, "Do"+name), Pos: pos, Process: p, Body: body}
-	number(step)
+	p := &ir.Process{Name: name, Pos: pos, IDs: op(ir.OpSet, eval.Literal(id)), Self: &ir.Bound{Name: "self"}, Added: true}
+	step := &ir.Step{Label: m.FreshName("Do" + name), Pos: pos, Process: p, Body: body}
+	ir.NumberSites(step)
 	p.Steps, m.Processes = []*ir.Step{step}, append(m.Processes, p)
-	m.PC.Init = op(ir.OpMerge, m.PC.Init, op(ir.OpPair, literal(id), str(step.Label)))
+	m.PC.Init = op(ir.OpMerge, m.PC.Init, op(ir.OpPair, eval.Literal(id), str(step.Label)))
 	return step
 }
 

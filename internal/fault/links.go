@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"instep/internal/diag"
+	"instep/internal/eval"
 	"instep/internal/ir"
 	"instep/internal/layout"
 	"instep/internal/value"
@@ -131,12 +132,12 @@ func (m *model) breakLink(r *layout.Resource, n *node) stmts {
 
 func (m *model) breakMailbox(link *ir.Var, key value.Value, senders *ir.Expr, isOwn bool) stmts {
 	var body stmts
-	inbox, last := slot{link, literal(key)}, slot{m.lastRead[link], literal(key)}
+	inbox, last := slot{link, eval.Literal(key)}, slot{m.lastRead[link], eval.Literal(key)}
 	left := choose(&body, "sent", m.call("LinkWithoutLast", inbox.get(), senders))
 	if last.v != nil {
 		body = append(body, last.set(m.call("LinkWithout", last.get(), senders)))
 	}
-	if leftovers := (slot{m.leftovers[link], literal(key)}); leftovers.v != nil {
+	if leftovers := (slot{m.leftovers[link], eval.Literal(key)}); leftovers.v != nil {
 		all := let(&body, "leftovers", m.call("LinkLeftovers", leftovers.get(), left, senders))
 		if isOwn { // nobody is left to send them again
 			left = let(&body, "current", m.call("LinkAfter", left, all))

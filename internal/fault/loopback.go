@@ -21,7 +21,7 @@ func (m *model) guardLoopbacks() {
 // guardSends guards a copy of body, which the reads in later can follow. It gives those that can follow its start.
 func (m *model) guardSends(body stmts, p *ir.Process, later []*ir.Read) (guarded stmts, reads []*ir.Read) {
 	for _, s := range slices.Backward(body) {
-		s = copyStmt(s)
+		s = ir.CopyStmt(s)
 		var guards stmts
 		switch s := s.(type) {
 		case *ir.Goto, *ir.Cut:
@@ -34,7 +34,7 @@ func (m *model) guardSends(body stmts, p *ir.Process, later []*ir.Read) (guarded
 			guards = m.guardSend(s, p, later)
 		case *ir.If, *ir.Either, *ir.For:
 			var inside []*ir.Read
-			for _, branch := range branches(s) {
+			for _, branch := range ir.Blocks(s) {
 				*branch, reads = m.guardSends(*branch, p, later)
 				inside = append(inside, slices.DeleteFunc(slices.Clone(reads), func(r *ir.Read) bool { return slices.Contains(inside, r) })...)
 			}

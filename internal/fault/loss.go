@@ -3,6 +3,7 @@ package fault
 import (
 	"slices"
 
+	"instep/internal/eval"
 	"instep/internal/ir"
 	"instep/internal/layout"
 )
@@ -47,10 +48,10 @@ func (m *model) addLosses() {
 	victim := &ir.Either{}
 	for _, r := range m.lossyLinks() {
 		for _, n := range m.nodes {
-			others := op(ir.OpMinus, op(ir.OpSet, each(m.nodeIDs(), literal)...), op(ir.OpSet, n.ids...))
+			others := op(ir.OpMinus, op(ir.OpSet, each(m.nodeIDs(), eval.Literal)...), op(ir.OpSet, n.ids...))
 			for _, key := range m.mailboxesOf(r.Var, n.values) {
 				var body stmts
-				inbox := slot{r.Var, literal(key)}
+				inbox := slot{r.Var, eval.Literal(key)}
 				left := choose(&body, "left", op(ir.OpMinus, m.call("LinkWithoutLast", inbox.get(), others), op(ir.OpSet, inbox.get())))
 				body = m.refreshing(append(body, inbox.set(left)), n, nil)
 				victim.Branches = append(victim.Branches, ir.Branch{Name: r.Var.Short + "[" + key.String() + "]", Pos: r.Var.Pos, Body: body})

@@ -200,7 +200,7 @@ func (m *model) mixSteps(old, p *ir.Process, own *layout.Layout) {
 	}
 	bodies := map[string]stmts{}
 	for i, step := range old.Steps {
-		body := rewrite(m.oldCode(step), func(s ir.Stmt) stmts {
+		body := ir.Rewrite(m.oldCode(step), func(s ir.Stmt) stmts {
 			if jump, ok := s.(*ir.Goto); ok {
 				jump.Label = rename(jump.Label)
 			}
@@ -209,7 +209,7 @@ func (m *model) mixSteps(old, p *ir.Process, own *layout.Layout) {
 		label := rename(step.Label)
 		bodies[label] = body
 		if i == 0 && label != first {
-			bodies[first] = append(copyStmts(body), &ir.Goto{Label: label})
+			bodies[first] = append(ir.CopyStmts(body), &ir.Goto{Label: label})
 		}
 		if !slices.ContainsFunc(p.Steps, func(s *ir.Step) bool { return s.Label == label }) {
 			p.Steps = append(p.Steps, &ir.Step{Label: label, Pos: step.Pos, Process: p})
@@ -217,7 +217,7 @@ func (m *model) mixSteps(old, p *ir.Process, own *layout.Layout) {
 	}
 	for _, step := range p.Steps {
 		step.Body = beside(isOld, bodies[step.Label], m.newCode(step, own))
-		number(step)
+		ir.NumberSites(step)
 	}
 }
 
@@ -237,7 +237,7 @@ func beside(isOld func() *ir.Expr, old, now stmts) stmts {
 		if e := leadingEither(&ir.Step{Body: side.body}); e != nil {
 			at := slices.Index(side.body, ir.Stmt(e))
 			branches = each(e.Branches, func(b ir.Branch) ir.Branch {
-				b.Body = copyStmts(slices.Concat(side.body[:at], b.Body, side.body[at+1:]))
+				b.Body = ir.CopyStmts(slices.Concat(side.body[:at], b.Body, side.body[at+1:]))
 				return b
 			})
 		}

@@ -27,7 +27,7 @@ func (m *model) oldCode(step *ir.Step) stmts {
 	for _, v := range step.Process.Views {
 		views[x.cloner.view(v)] = x.layout.ViewOf(v)
 	}
-	return rewrite(x.cloner.stmts(step.Body), func(s ir.Stmt) stmts {
+	return ir.Rewrite(x.cloner.stmts(step.Body), func(s ir.Stmt) stmts {
 		switch s := s.(type) {
 		case *ir.Read:
 			return m.receive(s, views[s.View], step.Label, reader{oldVersion, x.Backward, x.Forward})
@@ -45,7 +45,7 @@ func (m *model) oldCode(step *ir.Step) stmts {
 // newCode is the body of one of the model's own steps, ready for messages of old nodes.
 func (m *model) newCode(step *ir.Step, own *layout.Layout) stmts {
 	x := m.mixing
-	return rewrite(step.Body, func(s ir.Stmt) stmts {
+	return ir.Rewrite(step.Body, func(s ir.Stmt) stmts {
 		if read, ok := s.(*ir.Read); ok && carriesMessages(own.ViewOf(read.View)) {
 			return m.receive(read, own.ViewOf(read.View), step.Label, reader{newVersion, x.Forward, x.Backward})
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"instep/internal/diag"
+	"instep/internal/eval"
 	"instep/internal/ir"
 	"instep/internal/layout"
 	"instep/internal/value"
@@ -40,7 +41,7 @@ func (m *model) findNodes(original *ir.Design) error {
 			return err
 		}
 		for _, ids := range groups {
-			m.nodes = append(m.nodes, &node{role, each(ids, literal), ids, ids[0].String()})
+			m.nodes = append(m.nodes, &node{role, each(ids, eval.Literal), ids, ids[0].String()})
 		}
 	}
 	if err := m.layout.CheckEnds(func(r *layout.Role) int { return len(idsOf[r.Processes[0]]) }); err != nil {
@@ -88,7 +89,7 @@ func (m *model) eachNodeStep(visit func(*ir.Step, *node)) {
 // rewriteNodeSteps is rewrite for each step that is compiled. f also gets the step's process and node.
 func (m *model) rewriteNodeSteps(f func(ir.Stmt, *ir.Process, *node) stmts) {
 	m.eachNodeStep(func(step *ir.Step, n *node) {
-		step.Body = rewrite(step.Body, func(s ir.Stmt) stmts { return f(s, step.Process, n) })
+		step.Body = ir.Rewrite(step.Body, func(s ir.Stmt) stmts { return f(s, step.Process, n) })
 	})
 }
 

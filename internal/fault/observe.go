@@ -117,7 +117,7 @@ func (m *model) observeClient(step *ir.Step) {
 			last = append(last, when(op(ir.OpNe, old, whole(a.Var)), m.note(Fault, -1, meddler, str("takes step "+step.Label))...))
 		}
 	})
-	step.Body = append(first, atExits(step.Body, last)...)
+	step.Body = append(first, ir.AtExits(step.Body, last)...)
 }
 
 // isNodeState reports whether v is a global that nodes hold and read.

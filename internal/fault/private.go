@@ -42,7 +42,7 @@ func (m *model) useCopy(body stmts, v *ir.Var, own slot) stmts {
 				Notef(diag.Pos{}, "pass %s to it as an argument", v.Short))
 		}
 	}
-	return rewriteModels(body, func(s ir.Stmt) stmts {
+	return ir.RewriteModels(body, func(s ir.Stmt) stmts {
 		a, ok := s.(*ir.Assign)
 		if !ok || a.Var != v {
 			return stmts{s}

@@ -6,7 +6,6 @@ import (
 
 	"instep/internal/diag"
 	"instep/internal/ir"
-	"instep/internal/value"
 )
 
 // Shorthands for the expressions and statements that the transformations add.
@@ -33,29 +32,6 @@ func truth(b bool) *ir.Expr {
 		return &ir.Expr{Op: ir.OpBool, Int: 1}
 	}
 	return &ir.Expr{Op: ir.OpBool}
-}
-
-// literal is an expression for v.
-func literal(v value.Value) *ir.Expr {
-	switch v.Kind() {
-	case value.KindModel:
-		return &ir.Expr{Op: ir.OpModelValue, Str: v.Text()}
-	case value.KindBool:
-		return truth(v.Bool())
-	case value.KindInt:
-		return &ir.Expr{Op: ir.OpInt, Int: v.Int()}
-	case value.KindString:
-		return str(v.Text())
-	case value.KindSet:
-		return op(ir.OpSet, each(v.Items(), literal)...)
-	case value.KindSeq:
-		return tuple(each(v.Items(), literal)...)
-	}
-	f := tuple()
-	for i, item := range v.Items() {
-		f = op(ir.OpMerge, f, op(ir.OpPair, literal(v.Key(i)), literal(item)))
-	}
-	return f
 }
 
 // anyOf is the disjunction of conds, of which there may be none.
@@ -137,24 +113,9 @@ func set(v *ir.Var, value *ir.Expr) ir.Stmt { return slot{v: v}.set(value) }
 
 func push(v *ir.Var, item *ir.Expr) ir.Stmt { return set(v, op(ir.OpAppend, whole(v), item)) }
 
-// freshName adds underscores to name until the design has nothing called so.
-func freshName(d *ir.Design, name string) string {
-	taken := func() bool {
-		return slices.ContainsFunc(d.Vars, func(v *ir.Var) bool { return v.Name == name }) ||
-			slices.ContainsFunc(d.Defs, func(f *ir.Def) bool { return f.Name == name }) ||
-			slices.ContainsFunc(d.Processes, func(p *ir.Process) bool {
-				return p.Name == name || slices.ContainsFunc(p.Steps, func(s *ir.Step) bool { return s.Label == name })
-			})
-	}
-	for taken() {
-		name += "_"
-	}
-	return name
-}
-
 // addVar gives d one more variable.
 func addVar(d *ir.Design, name string, init *ir.Expr) *ir.Var {
-	name = freshName(d, name)
+	name = d.FreshName(name)
 	v := &ir.Var{Name: name, Short: name, Index: len(d.Vars), Init: init}
 	d.Vars = append(d.Vars, v)
 	return v

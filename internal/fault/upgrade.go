@@ -64,7 +64,7 @@ func indices(count int) []int {
 func (m *model) mirrorOldSteps() {
 	m.eachNodeStep(func(step *ir.Step, n *node) {
 		if mirror := m.mirror(n); mirror != nil {
-			step.Body = atExits(step.Body, stmts{when(m.isOld(n.key()), mirror...)})
+			step.Body = ir.AtExits(step.Body, stmts{when(m.isOld(n.key()), mirror...)})
 		}
 	})
 }

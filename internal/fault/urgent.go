@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"instep/internal/diag"
+	"instep/internal/eval"
 	"instep/internal/ir"
 	"instep/internal/layout"
 )
@@ -74,8 +75,8 @@ func (m *model) findUrgent(patientPorts bool) {
 	m.busy.Init = tuple()
 	for _, p := range m.Processes {
 		for _, id := range m.idsOf[p] {
-			if work := m.firstWork(p, literal(id)); work != nil {
-				m.busy.Init = op(ir.OpMerge, m.busy.Init, op(ir.OpPair, literal(id), work))
+			if work := m.firstWork(p, eval.Literal(id)); work != nil {
+				m.busy.Init = op(ir.OpMerge, m.busy.Init, op(ir.OpPair, eval.Literal(id), work))
 			}
 		}
 	}
@@ -107,7 +108,7 @@ func (m *model) refreshing(body stmts, n *node, self *ir.Expr) stmts {
 		return body
 	}
 	// The updates read pc, so it changes ahead of them. self is nil if body has no Goto.
-	body = rewrite(body, func(s ir.Stmt) stmts {
+	body = ir.Rewrite(body, func(s ir.Stmt) stmts {
 		if jump, ok := s.(*ir.Goto); ok {
 			return stmts{slot{m.PC, self}.set(str(jump.Label)), s}
 		}
@@ -131,8 +132,8 @@ func (m *model) refreshing(body stmts, n *node, self *ir.Expr) stmts {
 		var updates stmts
 		reads := map[*ir.Var]bool{}
 		for _, id := range m.idsOf[p] {
-			if work := m.firstWork(p, literal(id)); work != nil {
-				updates = append(updates, slot{m.busy, literal(id)}.set(work))
+			if work := m.firstWork(p, eval.Literal(id)); work != nil {
+				updates = append(updates, slot{m.busy, eval.Literal(id)}.set(work))
 				for _, v := range ir.Mentions(work) {
 					reads[v] = true
 				}
@@ -150,7 +151,7 @@ func (m *model) refreshing(body stmts, n *node, self *ir.Expr) stmts {
 			last = append(last, when(anyOf(changes...), updates...))
 		}
 	}
-	return append(first, atExits(body, last)...)
+	return append(first, ir.AtExits(body, last)...)
 }
 
 // reaches lists the parts of v through which a step of n, or of a model-only
@@ -190,7 +191,7 @@ func (m *model) ahead(p *ir.Process) *ir.Expr {
 		if m.layout.RoleOf(q) == nil || !slices.ContainsFunc(m.urgent, func(w urgentWork) bool { return w.step.Process == q }) {
 			continue
 		}
-		for _, id := range each(m.idsOf[q], literal) {
+		for _, id := range each(m.idsOf[q], eval.Literal) {
 			if q == p {
 				turns = append(turns, op(ir.OpAnd, op(ir.OpEq, named(p.Self), id), op(ir.OpNot, anyOf(slices.Clone(earlier)...))))
 			}
@@ -214,7 +215,7 @@ func (m *model) prioritize() {
 				if i := slices.IndexFunc(m.urgent, func(w urgentWork) bool { return w.step == step && w.branch == branch }); i >= 0 {
 					return stmts{await(op(ir.OpEq, at(whole(m.busy), named(p.Self)), num(i+1))), await(m.ahead(p))}
 				}
-				return stmts{copyStmt(idle)}
+				return stmts{ir.CopyStmt(idle)}
 			}
 			if !slices.ContainsFunc(m.urgent, func(w urgentWork) bool { return w.step == step && w.branch >= 0 }) {
 				step.Body = append(gate(-1), step.Body...)

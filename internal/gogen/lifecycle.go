@@ -32,7 +32,9 @@ func (m *machine) initialise(all bool) *writer {
 	w := m.newWriter()
 	w.emit(tree.Defer(positions.Method("Locate")))
 	for _, p := range m.role.Processes {
-		w.set(m.label(p), m.stepNames[stepKey{p, p.Steps[0].Label}])
+		if all || !p.KeepsLabel {
+			w.set(m.label(p), m.stepNames[stepKey{p, p.Steps[0].Label}])
+		}
 	}
 	for _, v := range m.role.Vars {
 		if all || !v.Durable && !v.Lazy {
@@ -153,6 +155,6 @@ func (m *machine) status() {
 	for _, v := range shown {
 		items = append(items, tree.Keyed(strconv.Quote(v.Short), w.convert(m.field(v), v.Type, types.BoxedType).Method("Report")))
 	}
-	w.returns(tree.Tall(report, items...))
+	w.returns(tree.Tall(report, append(items, m.plainReport(w, shown)...)...))
 	m.implement("Report", w)
 }

@@ -7,6 +7,8 @@
 package ir
 
 import (
+	"time"
+
 	"instep/internal/diag"
 	"instep/internal/value"
 )
@@ -100,7 +102,23 @@ type Var struct {
 	// Own is, for a variable with a Process, one instance's initial value (or,
 	// if InitIn, set), in terms of Process.Self.
 	Own *Expr
+	// Private says that each node holds its own copy of this global, whatever the settings say.
+	Private bool
+	// Shown says what a running node reports of the variable, although it is not marked @status.
+	Shown Shown
+	// Timeout is the period of a timer that the settings do not name.
+	Timeout time.Duration
 }
+
+// Shown is how much of a variable a node reports.
+type Shown uint8
+
+// The amounts.
+const (
+	ShowNothing Shown = iota
+	ShowAll
+	ShowOwnPart // v[self]
+)
 
 // Fairness is a process's or a label's.
 type Fairness uint8
@@ -127,7 +145,16 @@ type Process struct {
 	// Steps begins with the first label, and ends with this process's copy of each procedure it can call.
 	Steps []*Step
 	Views []*View
+	// Placed says that the settings make nodes of this plain process.
+	Placed bool
+	// Beside, if set, is the process whose nodes run this one too. The design's text does not have this one.
+	Beside *Process
+	// KeepsLabel says that a restarted node goes on at the label where it was.
+	KeepsLabel bool
 }
+
+// CanRun reports whether p is compiled, unless the settings list it as only in the model.
+func (p *Process) CanRun() bool { return p.Archetype != "" || p.Placed }
 
 // Step is what one label does, atomically. It is enabled only at pc = Label.
 type Step struct {

@@ -120,3 +120,37 @@ func Access(s Stmt) (*View, []Stmt) {
 	}
 	return nil, nil
 }
+
+// OnlyObserves reports whether a node that passes its assertions does the same without s, or s only binds a name.
+func OnlyObserves(s Stmt) bool {
+	switch s := s.(type) {
+	case *Assert, *Print, *Let:
+		return true
+	case *Assign:
+		return s.Var.Ghost
+	case *If:
+		return !slices.ContainsFunc(slices.Concat(s.Then, s.Else), func(s Stmt) bool { return !OnlyObserves(s) })
+	}
+	return false
+}
+
+// Same reports whether x and y are the same expression, wherever each was written.
+func Same(x, y *Expr) bool {
+	return x == y || x.Op == y.Op && x.Int == y.Int && x.Str == y.Str && x.Var == y.Var && x.Bound == y.Bound && x.Def == y.Def &&
+		x.Binders == nil && x.Defs == nil && slices.Equal(x.Names, y.Names) && slices.EqualFunc(x.Args, y.Args, Same)
+}
+
+// FreshName adds underscores to name until the design has nothing called so.
+func (d *Design) FreshName(name string) string {
+	taken := func() bool {
+		return slices.ContainsFunc(d.Vars, func(v *Var) bool { return v.Name == name }) ||
+			slices.ContainsFunc(d.Defs, func(f *Def) bool { return f.Name == name }) ||
+			slices.ContainsFunc(d.Processes, func(p *Process) bool {
+				return p.Name == name || slices.ContainsFunc(p.Steps, func(s *Step) bool { return s.Label == name })
+			})
+	}
+	for taken() {
+		name += "_"
+	}
+	return name
+}

@@ -235,7 +235,7 @@ func (b *builder) findRoles() {
 			case p == nil:
 			case grouped[p] != nil:
 				b.badSetting("process %s is in two nodes", name)
-			case p.Archetype == "" || modelOnly[p]:
+			case !p.CanRun() || modelOnly[p]:
 				b.badSetting("process %s is only in the model, so it cannot be part of a node", name)
 			default:
 				grouped[p], role.Processes = role, append(role.Processes, p)
@@ -247,8 +247,11 @@ func (b *builder) findRoles() {
 		if role == nil {
 			role = &Role{Processes: []*ir.Process{p}}
 		}
-		if p.Archetype == "" || modelOnly[p] {
+		if !p.CanRun() || modelOnly[p] {
 			b.ModelOnly = append(b.ModelOnly, p)
+		} else if p.Beside != nil {
+			host := b.RoleOf(p.Beside)
+			host.Processes = append(host.Processes, p)
 		} else if role.Processes[0] == p {
 			role.Name, b.Roles = p.Name, append(b.Roles, role)
 		}

@@ -38,6 +38,12 @@ func (b *builder) findResources() {
 // findResource decides whether v is a resource, and what each of its views is.
 func (b *builder) findResource(v *ir.Var, views []*ir.View) {
 	settings := b.settings.Resources[v.Name]
+	if v.Private {
+		return
+	} else if v.Timeout > 0 {
+		settings.Period = v.Timeout.String()
+		settings.Jitter = (v.Timeout / 2).String()
+	}
 	kind := Kind(settings.Kind)
 	if known := settingsKinds(); kind != "" && !slices.Contains(known, kind) {
 		b.errs = append(b.errs, diag.Errorf(settingsFile, "resource.%s: unknown kind %q", v.Name, kind).

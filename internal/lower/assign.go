@@ -165,24 +165,18 @@ func (b *stepBuilder) assign(p place, pos diag.Pos, value *ir.Expr) {
 
 // classify says what assigning value does to the place that now holds old.
 func classify(old, value *ir.Expr) (ir.Edit, []*ir.Expr) {
-	if edit, ok := ir.EditOf(value.Op); ok && same(value.Args[0], old) {
+	if edit, ok := ir.EditOf(value.Op); ok && ir.Same(value.Args[0], old) {
 		return edit, value.Args[1:]
 	}
 	switch {
 	case value.Op == ir.OpVar || value.Op == ir.OpOwn:
 		return ir.EditCopy, []*ir.Expr{value}
-	case value.Op == ir.OpUnion && same(value.Args[1], old):
+	case value.Op == ir.OpUnion && ir.Same(value.Args[1], old):
 		return ir.EditUnion, value.Args[:1:1]
-	case value.Op == ir.OpMerge && same(value.Args[1], old) && value.Args[0].Op == ir.OpPair:
+	case value.Op == ir.OpMerge && ir.Same(value.Args[1], old) && value.Args[0].Op == ir.OpPair:
 		return ir.EditPut, value.Args[0].Args
-	case value.Op == ir.OpMerge && same(value.Args[1], old):
+	case value.Op == ir.OpMerge && ir.Same(value.Args[1], old):
 		return ir.EditMerge, value.Args[:1:1]
 	}
 	return ir.EditSet, []*ir.Expr{value}
-}
-
-// same reports whether x and y are the same expression, wherever each was written.
-func same(x, y *ir.Expr) bool {
-	return x == y || x.Op == y.Op && x.Int == y.Int && x.Str == y.Str && x.Var == y.Var && x.Bound == y.Bound && x.Def == y.Def &&
-		x.Binders == nil && x.Defs == nil && slices.Equal(x.Names, y.Names) && slices.EqualFunc(x.Args, y.Args, same)
 }

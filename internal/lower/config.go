@@ -32,6 +32,11 @@ func (l *lowerer) configure() (config *syntax.Config, readErr error) {
 		l.applySetting(s)
 	}
 	root := scope{mod: l.root}
+	for _, name := range l.opts.ModelValues {
+		if root.find(name) == nil {
+			l.add(l.root, name, member{entity: &builtin{op: ir.OpModelValue, text: name}, pos: l.root.Name.Pos, weak: true})
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(l.opts.Constants)) {
 		origin := "the value of " + name
 		value, err := syntax.ParseExpr(origin, l.opts.Constants[name])
@@ -47,7 +52,8 @@ func (l *lowerer) configure() (config *syntax.Config, readErr error) {
 			for _, member := range value.Args {
 				if value.Kind == syntax.Set && member.IsName() && root.find(member.Text) == nil {
 					l.errorf(member.Pos, "`%s` is not defined", member.Text).
-						Notef(diag.Pos{}, `instep.toml has TLA+ text, in which a string needs quotes: %s = '{"%s", ...}'`, name, member.Text)
+						Notef(diag.Pos{}, `instep.toml has TLA+ text, in which a string needs quotes: %s = '{"%s", ...}'`, name, member.Text).
+						Notef(diag.Pos{}, `or declare it before the first table: model_values = ["%s", ...]`, member.Text)
 					return configValue(value)
 				}
 			}

@@ -28,11 +28,15 @@ type Options struct {
 	// Constants gives constants and definitions values, as TLA+ text in the
 	// root module's scope. They take precedence over Config.
 	Constants map[string]string
+	// ModelValues are names that stand for themselves, unless the root module has them.
+	ModelValues []string
 	// Never disables each branch of an either that is a call of one of these
 	// macros, or that goes straight to one of these labels.
 	Never []string
 	// Bindings adapts variables, by their names in the translation.
 	Bindings map[string]Binding
+	// Adapt, if set, changes the lowered design in place before anyone else sees it.
+	Adapt func(*Loaded) error
 }
 
 // Load reads and lowers a design. The error is a diag.List.
@@ -64,21 +68,13 @@ func Open(opts Options) (*Loaded, error) {
 	if err := l.run(l.lowerDesign); err != nil {
 		return nil, err
 	}
-	return &Loaded{l.design, l}, nil
-}
-
-// Expr lowers text in the scope of the root module. Errors name origin as
-// their file. It must not be called from two goroutines at once.
-func (d *Loaded) Expr(origin, text string) (e *ir.Expr, err error) {
-	parsed, err := syntax.ParseExpr(origin, text)
-	if err != nil {
-		return nil, err
+	loaded := &Loaded{l.design, l}
+	if opts.Adapt != nil {
+		if err := opts.Adapt(loaded); err != nil {
+			return nil, err
+		}
 	}
-	err = d.l.run(func() {
-		e = d.l.expr(parsed, scope{mod: d.l.root})
-		d.l.refuseUnsupported([]*ir.Expr{e})
-	})
-	return e, err
+	return loaded, nil
 }
 
 const (

@@ -70,7 +70,7 @@ func (a *algorithm) lowerSteps(p *process, unused *procedure) {
 	}
 	b.finishReturns()
 	for _, s := range p.ir.Steps {
-		numberSites(s)
+		ir.NumberSites(s)
 	}
 }
 
@@ -80,24 +80,6 @@ func (b *stepBuilder) actorFor(c *code) *actor {
 		a.self = use(b.p.pos, b.p.ir.Self)
 	}
 	return a
-}
-
-func numberSites(step *ir.Step) {
-	ir.WalkStmts(step.Body, func(s ir.Stmt) {
-		switch s := s.(type) {
-		case *ir.Either:
-			s.Site = step.Sites
-		case *ir.Choose:
-			s.Site = step.Sites
-		case *ir.Read:
-			s.Site = step.Sites
-		case *ir.Write:
-			s.Site = step.Sites
-		default:
-			return
-		}
-		step.Sites++
-	})
 }
 
 // steps builds a step for each label in nodes. After the last statement, control goes to the label after.

@@ -15,7 +15,9 @@ import (
 	"instep"
 	"instep/internal/diag"
 	"instep/internal/lower"
+	"instep/internal/plain"
 	"instep/runtime/declare"
+	"instep/runtime/node"
 	"instep/runtime/protocol"
 	"instep/runtime/tomlfile"
 )
@@ -36,13 +38,15 @@ type Settings struct {
 	Root string `toml:"root"`
 	// Constants gives constants and definitions their production values, as TLA+ text.
 	Constants map[string]string `toml:"constants"`
+	// ModelValues declares names that stand for themselves in the settings' texts.
+	ModelValues []string `toml:"model_values,omitempty" json:",omitempty"`
 	// Initial chooses, as TLA+ text, the value of each compiled variable that is declared with \in.
 	Initial map[string]string `toml:"initial,omitempty"`
 	// Replicas names the constant that --replicas sets.
 	Replicas string `toml:"replicas"`
 	// Nodes lists the processes that share a node. Any other archetype instance is a node by itself.
 	Nodes []Node `toml:"node"`
-	// ModelOnly lists the archetype instances that are never compiled. Plain processes never are.
+	// ModelOnly lists the processes that are never compiled.
 	ModelOnly []string `toml:"model_only"`
 	// Embedded lists the processes whose nodes a program of the user's runs, and instep does not.
 	Embedded []string `toml:"embedded,omitempty"`
@@ -54,6 +58,8 @@ type Settings struct {
 	Invariants []string `toml:"invariants"`
 	// Resources has each resource's settings, by the name of its global variable.
 	Resources map[string]Resource `toml:"resource"`
+	// Settings makes nodes of plain processes.
+	plain.Settings
 	// Status names the @status variables that the tools give a meaning. No model depends on it.
 	Status declare.Status `toml:"status,omitempty" json:"-"`
 	// Checks lists what `check` runs, and what `build` requires. Without any, that is the root module's .cfg file.
@@ -146,7 +152,11 @@ func (s Settings) Listens(name string, isPort bool) bool {
 
 // Production says how to lower the design as it is compiled and replayed.
 func (p *Project) Production(lib []string) lower.Options {
-	o := lower.Options{Module: p.Module, Lib: lib, Constants: map[string]string{}, Never: p.Never, Bindings: map[string]lower.Binding{}}
+	o := lower.Options{Module: p.Module, Lib: lib, Constants: map[string]string{}, Bindings: map[string]lower.Binding{}}
+	o.ModelValues = p.ModelValues
+	adapted := p.Plain()
+	o.Never = slices.DeleteFunc(slices.Clone(p.Never), func(name string) bool { return slices.Contains(adapted.Never, name) })
+	o.Adapt = func(d *lower.Loaded) error { return plain.Compile(d, adapted) }
 	maps.Copy(o.Constants, p.Constants)
 	for name, r := range p.Resources {
 		o.Bindings[name] = lower.Binding{Resource: r.Kind != "" && r.Kind != Private, Ticks: r.Kind == Ticker, Read: r.Read, Type: r.Type}
@@ -155,6 +165,32 @@ func (p *Project) Production(lib []string) lower.Options {
 		binding := o.Bindings[name]
 		binding.Initial = text
 		o.Bindings[name] = binding
+	}
+	return o
+}
+
+// Plain is what the settings say about plain processes and their variables.
+func (s Settings) Plain() plain.Options {
+	o := plain.Options{Settings: s.Settings, ModelOnly: s.ModelOnly, Periods: map[string]string{}}
+	for _, shared := range s.Nodes {
+		o.Nodes = append(o.Nodes, shared.Processes)
+	}
+	for _, name := range s.Never {
+		if strings.Contains(name, "/") {
+			o.Never = append(o.Never, name)
+		}
+	}
+	for name, r := range s.Resources {
+		o.Periods[name] = r.Period
+		if r.Kind != "" && r.Kind != Private {
+			o.Resources = append(o.Resources, name)
+		}
+		switch r.Kind {
+		case node.KindReliable:
+			o.Links = append(o.Links, name)
+		case Private:
+			o.Private = append(o.Private, name)
+		}
 	}
 	return o
 }
@@ -175,7 +211,7 @@ func Open(path string) (*Project, error) {
 		return nil, err
 	}
 	if p.Module == "" {
-		err = p.findRoot()
+		err = p.FindRoot()
 	}
 	return p, err
 }
@@ -227,8 +263,8 @@ func (p *Project) readSettings() error {
 	return nil
 }
 
-// findRoot takes the module that the settings name, the only module, or the only one with a .cfg file.
-func (p *Project) findRoot() error {
+// FindRoot takes the module that the settings name, the only module, or the only one with a .cfg file.
+func (p *Project) FindRoot() error {
 	if p.Root != "" {
 		p.Module = filepath.Join(p.Dir, p.Root)
 		return nil

@@ -1,0 +1,39 @@
+package eval
+
+import (
+	"instep/internal/ir"
+	"instep/internal/value"
+)
+
+// Literal is an expression for v.
+func Literal(v value.Value) *ir.Expr {
+	switch v.Kind() {
+	case value.KindModel:
+		return &ir.Expr{Op: ir.OpModelValue, Str: v.Text()}
+	case value.KindBool:
+		if v.Bool() {
+			return &ir.Expr{Op: ir.OpBool, Int: 1}
+		}
+		return &ir.Expr{Op: ir.OpBool}
+	case value.KindInt:
+		return &ir.Expr{Op: ir.OpInt, Int: v.Int()}
+	case value.KindString:
+		return &ir.Expr{Op: ir.OpString, Str: v.Text()}
+	}
+	var items []*ir.Expr
+	for _, item := range v.Items() {
+		items = append(items, Literal(item))
+	}
+	switch v.Kind() {
+	case value.KindSet:
+		return &ir.Expr{Op: ir.OpSet, Args: items}
+	case value.KindSeq:
+		return &ir.Expr{Op: ir.OpTuple, Args: items}
+	}
+	f := &ir.Expr{Op: ir.OpTuple}
+	for i, item := range items {
+		pair := &ir.Expr{Op: ir.OpPair, Args: []*ir.Expr{Literal(v.Key(i)), item}}
+		f = &ir.Expr{Op: ir.OpMerge, Args: []*ir.Expr{f, pair}}
+	}
+	return f
+}
