@@ -74,6 +74,9 @@ type Orders struct {
 	Drain string `toml:"drain,omitempty"`
 	// Move tells a leader to hand over to the node whose id is the name `node`.
 	Move string `toml:"move,omitempty"`
+	// Sick says that the machine of the node whose id is `node` is much slower than the others, and Well that it no longer is.
+	Sick string `toml:"sick,omitempty"`
+	Well string `toml:"well,omitempty"`
 	// Trust tells a node that its disk is good enough.
 	Trust string `toml:"trust,omitempty"`
 	// Limit tells a node to offer its group no level of features above the name `level`.

@@ -12,6 +12,8 @@ import (
 const (
 	Drain = "drain"
 	Move  = "move"
+	Sick  = "sick"
+	Well  = "well"
 	Trust = "trust"
 	Limit = "limit"
 )
@@ -25,7 +27,7 @@ type OrderBook struct {
 // NewOrderBook compiles the orders of a port.
 func NewOrderBook(s *schema.Schema, port schema.Resource, o Orders) (*OrderBook, error) {
 	book := &OrderBook{templates: map[string]*Template{}}
-	for _, order := range [][2]string{{Drain, o.Drain}, {Move, o.Move}, {Trust, o.Trust}, {Limit, o.Limit}} {
+	for _, order := range [][2]string{{Drain, o.Drain}, {Move, o.Move}, {Sick, o.Sick}, {Well, o.Well}, {Trust, o.Trust}, {Limit, o.Limit}} {
 		name, text := order[0], order[1]
 		if text == "" {
 			continue
