@@ -49,7 +49,10 @@ type Cluster struct {
 	// MemoryMiB is each host's memory budget, if that is less than its share of its real limits.
 	MemoryMiB int64 `toml:"memory_mib,omitempty"`
 	// DiskMiB is each host's disk budget, if that is less than its share of the free space.
-	DiskMiB int64  `toml:"disk_mib,omitempty"`
+	DiskMiB int64 `toml:"disk_mib,omitempty"`
+	// NoCheck says that no checker runs with the cluster, and NoCopy that logs are not copied to other hosts.
+	NoCheck bool   `toml:"no_check,omitempty"`
+	NoCopy  bool   `toml:"no_copy,omitempty"`
 	TLS     TLS    `toml:"tls,omitempty"`
 	Hosts   []Host `toml:"host"` // by ID
 	Nodes   []Node `toml:"node"` // by ID: by group, then by index

@@ -54,6 +54,9 @@ type Plan struct {
 	MemoryMiB int64 `toml:"memory_mib"`
 	// DiskMiB is each host's disk budget, if not the default.
 	DiskMiB int64 `toml:"disk_mib"`
+	// NoCheck and NoCopy are as in Cluster.
+	NoCheck bool `toml:"no_check"`
+	NoCopy  bool `toml:"no_copy"`
 	// TLS lists the streams to encrypt: "clients", "peers" or both.
 	TLS []string `toml:"tls"`
 	// Machines is empty for a cluster on this machine's loopback address.
@@ -117,7 +120,7 @@ func Place(p Plan) (*Cluster, error) {
 	}
 	c := &Cluster{Version: Version, ID: strings.ToLower(rand.Text()[:16]), Revision: 1, Secret: rand.Text(),
 		Password: p.Password, Layout: p.Layout, Groups: p.Groups, Replicas: p.Replicas, Ports: p.Ports, RetainMiB: p.RetainMiB,
-		MemoryMiB: p.MemoryMiB, DiskMiB: p.DiskMiB}
+		MemoryMiB: p.MemoryMiB, DiskMiB: p.DiskMiB, NoCheck: p.NoCheck, NoCopy: p.NoCopy}
 	if c.TLS, err = newTLS(c.ID, p.TLS); err != nil {
 		return nil, err
 	}

@@ -35,6 +35,8 @@ import (
 type Options struct {
 	// Retain is how many bytes of recording are kept. The default is 2 GiB.
 	Retain int64
+	// KeepUnchecked keeps more while a checker has not passed it, within the disk budget.
+	KeepUnchecked bool
 	// DiskBudget is the most bytes that the data folder should take. The default is its share of the free space.
 	DiskBudget int64
 	// DiskSharers is how many hosts have their data folders on the same file system. The default is 1.
@@ -61,6 +63,8 @@ type Config struct {
 	Found bool
 	Net   netio.Net
 	Disk  wal.Disk
+	// Copy, if set, takes the log off the machine.
+	Copy wal.Copy
 	// Frontend opens a node's port, which is an index into the schema's resources.
 	// A port without one has no clients.
 	Frontend func(n deploy.Node, res int) (port.Frontend, error)
@@ -189,8 +193,9 @@ func open(cfg Config) (*Host, []record.BootState, error) {
 		wake = cfg.Net.Wake
 	}
 	log, states, err := wal.Open(wal.Config{
-		Options: wal.Options{Retain: cfg.Retain, Budget: cfg.DiskBudget, Sharers: cfg.DiskSharers, MaxSegment: cfg.MaxSegment, FlushDelay: cfg.FlushDelay},
-		Disk:    cfg.Disk, Identity: id, Generation: cfg.Cluster.Hosts[cfg.Host].Generation,
+		Options: wal.Options{Retain: cfg.Retain, KeepUnchecked: cfg.KeepUnchecked, Budget: cfg.DiskBudget,
+			Sharers: cfg.DiskSharers, MaxSegment: cfg.MaxSegment, FlushDelay: cfg.FlushDelay},
+		Disk: cfg.Disk, Copy: cfg.Copy, Identity: id, Generation: cfg.Cluster.Hosts[cfg.Host].Generation,
 		Schema: h.schema, Logger: h.Log, Wake: wake, Random: h.random.Uint64,
 	}, recovering{h})
 	h.log = log

@@ -143,6 +143,7 @@ func (h *Host) gather() error {
 func (h *Host) tick() {
 	h.log.Tick(h.now)
 	h.watchDisk()
+	h.sendCopy()
 	if !h.log.Flushing() {
 		h.admitted = 0
 	}
@@ -284,5 +285,15 @@ func (h *Host) emit(members []*member) {
 			m.reliable.acknowledge()
 		}
 	}
+	if h.mesh.Pending() {
+		h.sendCopy()
+	}
 	h.mesh.Flush()
+}
+
+// sendCopy lets the blocks so far leave the machine. They must go before any message that they caused. Those that caused only replies wait for a tick.
+func (h *Host) sendCopy() {
+	if h.Copy != nil {
+		h.Copy.Send()
+	}
 }

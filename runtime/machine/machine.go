@@ -39,7 +39,9 @@ func Open(dir string) (Machine, error) {
 func (m Machine) Binary() string { return filepath.Join(m.Dir, "bin", "node") }
 
 // LogFile is where a host's messages go.
-func (m Machine) LogFile(host int) string { return filepath.Join(m.Dir, "logs", HostLock(host)+".log") }
+func (m Machine) LogFile(host int) string { return m.logFile(HostLock(host)) }
+
+func (m Machine) logFile(lock string) string { return filepath.Join(m.Dir, "logs", lock+".log") }
 
 // HostLock is the name of the lock that a running host holds.
 func HostLock(host int) string { return "host-" + strconv.Itoa(host) }
@@ -86,7 +88,7 @@ func (m Machine) Found(machine string) error {
 	return err
 }
 
-// Process is a host that this process started.
+// Process is a host or a checker that this process started.
 type Process struct {
 	*os.Process
 	// Exited is closed at its end. Err then says why it ended.
@@ -99,7 +101,13 @@ const maxLog = 8 << 20
 
 // Start runs a host in a session of its own, so that it outlives the caller.
 func (m Machine) Start(host int, args ...string) (*Process, error) {
-	name := m.LogFile(host)
+	args = append([]string{"host", "--dir", m.Dir, "--id", strconv.Itoa(host)}, args...)
+	return m.spawn(fmt.Sprint("host ", host), HostLock(host), m.Binary(), args...)
+}
+
+// spawn runs the program that is to hold a lock. Errors call it by its title.
+func (m Machine) spawn(title, lock, program string, args ...string) (*Process, error) {
+	name := m.logFile(lock)
 	err := os.MkdirAll(filepath.Dir(name), 0o700)
 	if info, missing := os.Stat(name); missing == nil && info.Size() > maxLog {
 		err = os.Rename(name, name+".old")
@@ -112,7 +120,7 @@ func (m Machine) Start(host int, args ...string) (*Process, error) {
 		return nil, err
 	}
 	defer func() { _ = log.Close() }()
-	cmd := exec.Command(m.Binary(), append([]string{"host", "--dir", m.Dir, "--id", strconv.Itoa(host)}, args...)...)
+	cmd := exec.Command(program, args...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = m.Dir, log, log, &syscall.SysProcAttr{Setsid: true}
 	if err := cmd.Start(); err != nil {
 		return nil, err
@@ -120,9 +128,9 @@ func (m Machine) Start(host int, args ...string) (*Process, error) {
 	p := &Process{Process: cmd.Process, Exited: make(chan struct{})}
 	go func() {
 		err := cmd.Wait()
-		p.Err = fmt.Errorf("host %d stopped (%s); the end of %s:\n%s", host, cmd.ProcessState, name, m.LastMessage(host))
+		p.Err = fmt.Errorf("%s stopped (%s); the end of %s:\n%s", title, cmd.ProcessState, name, lastLine(name))
 		if err == nil {
-			p.Err = fmt.Errorf("host %d was told to stop", host)
+			p.Err = fmt.Errorf("%s was told to stop", title)
 		}
 		close(p.Exited)
 	}()
@@ -130,8 +138,10 @@ func (m Machine) Start(host int, args ...string) (*Process, error) {
 }
 
 // LastMessage is the last line of a host's LogFile.
-func (m Machine) LastMessage(host int) []byte {
-	text, _ := os.ReadFile(m.LogFile(host))
+func (m Machine) LastMessage(host int) []byte { return lastLine(m.LogFile(host)) }
+
+func lastLine(name string) []byte {
+	text, _ := os.ReadFile(name)
 	text = bytes.TrimSpace(text)
 	return text[bytes.LastIndexByte(text, '\n')+1:]
 }

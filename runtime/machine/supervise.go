@@ -21,7 +21,7 @@ const (
 // SupervisorLock is the name of the lock that a machine's supervisor holds.
 func SupervisorLock(machine string) string { return "machine-" + machine }
 
-// Supervise keeps a machine's hosts running until ctx ends, or until it learns
+// Supervise keeps a machine's hosts and its checker running until ctx ends, or until it learns
 // that the machine was replaced. Then it drains and stops them. Each host is given the extra arguments.
 func (m Machine) Supervise(ctx context.Context, name string, found bool, log *slog.Logger, args ...string) error {
 	hosts := m.HostsOf(name)
@@ -46,7 +46,8 @@ func (m Machine) Supervise(ctx context.Context, name string, found bool, log *sl
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var keepers sync.WaitGroup
-	var locks []string
+	locks := []string{CheckerLock(name)}
+	keepers.Go(func() { m.keepChecker(ctx, name, log) })
 	for _, host := range hosts {
 		if m.Hosts[host].Embedded {
 			continue
@@ -86,11 +87,17 @@ func (m Machine) keep(ctx context.Context, host int, args []string, log *slog.Lo
 				return
 			}
 		}
-		if retry = min(2*retry, lastRetry); time.Since(started) > 10*time.Second {
-			retry = firstRetry
-		}
+		retry = nextRetry(retry, started)
 		log.Warn("restarting", "host", host, "after", retry, "reason", err)
 	}
+}
+
+// nextRetry is the pause before a process is started again. It grows while each start is short.
+func nextRetry(last time.Duration, started time.Time) time.Duration {
+	if time.Since(started) > 10*time.Second {
+		return firstRetry
+	}
+	return min(2*last, lastRetry)
 }
 
 // followRoster compares rosters with a random host now and then, so that a

@@ -11,6 +11,11 @@ const sectorSize = 512
 
 // End says why Next returned false, when Err is nil and nothing is writing the log.
 func (r *Reader) End() (End, error) {
+	if r.fed && r.Kind == KindStop {
+		return Stopped, nil
+	} else if r.fed {
+		return Open, nil
+	}
 	folder, err := List(r.dir)
 	if err != nil {
 		return "", err

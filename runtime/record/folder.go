@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 )
@@ -28,6 +29,18 @@ type Segment struct {
 	Headless bool
 }
 
+// SegmentNumber reads the name of a segment's file, and reports whether it is one.
+func SegmentNumber(name string) (number int, ok bool) {
+	_, err := fmt.Sscanf(name, "%d.log", &number)
+	return number, err == nil && name == SegmentName(number)
+}
+
+// CheckpointOf reads the name of a checkpoint's file, and reports whether it is one.
+func CheckpointOf(name string) (c CheckpointFile, ok bool) {
+	_, err := fmt.Sscanf(name, "%d-%x.checkpoint", &c.Slot, &c.Position)
+	return c, err == nil && name == c.Name()
+}
+
 // List reads the names in a data folder, such as os.DirFS gives, and the headers of its segments.
 func List(dir fs.FS) (*Folder, error) {
 	entries, err := fs.ReadDir(dir, ".")
@@ -36,11 +49,9 @@ func List(dir fs.FS) (*Folder, error) {
 	}
 	f := &Folder{dir: dir}
 	for _, e := range entries {
-		var number int
-		var c CheckpointFile
-		if _, err := fmt.Sscanf(e.Name(), "%d.log", &number); err == nil && e.Name() == SegmentName(number) {
+		if number, ok := SegmentNumber(e.Name()); ok {
 			f.Numbers = append(f.Numbers, number)
-		} else if _, err := fmt.Sscanf(e.Name(), "%d-%x.checkpoint", &c.Slot, &c.Position); err == nil && e.Name() == c.Name() {
+		} else if c, ok := CheckpointOf(e.Name()); ok {
 			f.Checkpoints = append(f.Checkpoints, c)
 		}
 	}
@@ -71,12 +82,22 @@ func readSegment(dir fs.FS, number int) (*Segment, error) {
 		return nil, err
 	}
 	defer closeFile(f)
-	s := new(Segment)
-	s.Body, err = readJSONBlock(f, size, &s.Header, &s.Schema)
-	if errors.Is(err, ErrDamaged) || err == nil && (s.Number != number || !s.plausible()) {
+	s, err := parseSegment(f, size)
+	if errors.Is(err, ErrDamaged) || err == nil && s.Number != number {
 		return nil, nil
 	} else if err != nil {
 		return nil, fmt.Errorf("%s: %w", SegmentName(number), err)
+	}
+	return s, nil
+}
+
+// parseSegment reads the header with which size bytes begin.
+func parseSegment(f io.ReaderAt, size int64) (s *Segment, err error) {
+	s = new(Segment)
+	if s.Body, err = readJSONBlock(f, size, &s.Header, &s.Schema); err != nil {
+		return nil, err
+	} else if !s.plausible() {
+		return nil, ErrDamaged
 	}
 	s.Body.Position += s.Start.Position
 	return s, nil

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"reflect"
 
 	"instep/runtime/wire"
 )
@@ -43,13 +42,23 @@ type Reader struct {
 	bytes  string // of the last block, unless it is a header
 	idle   bool   // the last Next found nothing
 	err    error
+
+	until   int64 // if not 0, the position beyond which no segment is read ahead
+	fed     bool  // the window comes from a Feed, and no file is open
+	drained bool  // the feed had nothing after the window
 }
 
 // Next reads a block, headers included. If it returns false, see Err and End.
 func (r *Reader) Next() bool {
 	if r.err != nil {
 		return false
+	} else if feed, ok := r.dir.(Feed); ok {
+		return r.nextOfFeed(feed)
 	}
+	return r.nextOfFiles()
+}
+
+func (r *Reader) nextOfFiles() bool {
 	if r.Segment == nil {
 		return r.enter(r.first)
 	}
@@ -70,7 +79,7 @@ func (r *Reader) Next() bool {
 		return true
 	}
 	r.window = ""
-	if next == nil || next.Start != r.Place || !reflect.DeepEqual(next.Identity, r.Segment.Identity) {
+	if !r.leadsTo(next) {
 		// A segment that has left the folder may have been written over.
 		_, r.err = fs.Stat(r.dir, SegmentName(r.Segment.Number))
 		return false
@@ -97,15 +106,20 @@ func (r *Reader) enter(s *Segment) bool {
 	if r.file, _, r.err = openFile(r.dir, SegmentName(s.Number)); r.err != nil {
 		return false
 	}
+	r.begin(s)
+	return true
+}
+
+// begin makes a segment's header the block that was read last.
+func (r *Reader) begin(s *Segment) {
 	r.Segment, r.Kind, r.Start, r.Place, r.Clock = s, KindHeader, s.Start.Position, s.Body, s.Clock
 	r.Chunks, r.idle = r.Chunks[:0], false
 	r.window, r.bytes, r.buffer = "", "", ""
-	return true
 }
 
 // Bytes gives the last block as its file has it, from Start to Place.
 func (r *Reader) Bytes() (string, error) {
-	if r.Kind != KindHeader || r.Segment.Headless {
+	if r.Kind != KindHeader || r.Segment.Headless || r.fed {
 		return r.bytes, nil
 	}
 	b := make([]byte, r.Offset())
@@ -128,8 +142,8 @@ func (r *Reader) Source() (name string, offset int64) {
 
 // fill makes the window n bytes long, if the file has them.
 func (r *Reader) fill(n int) bool {
-	if len(r.window) >= n {
-		return true
+	if len(r.window) >= n || r.fed {
+		return len(r.window) >= n
 	}
 	info, err := r.file.Stat()
 	if r.err = err; err != nil || r.Offset()+int64(n) > info.Size() {
@@ -138,6 +152,9 @@ func (r *Reader) fill(n int) bool {
 	ahead := windowSize
 	if r.idle {
 		ahead = idleWindow
+	}
+	if r.until > 0 {
+		ahead = int(min(int64(ahead), r.until-r.Place.Position))
 	}
 	b := make([]byte, min(int64(max(n, ahead)), info.Size()-r.Offset()))
 	got, err := r.file.ReadAt(b, r.Offset())

@@ -52,6 +52,13 @@ func IndexRun(buffer []byte, run int, position int64, offset int) {
 	binary.LittleEndian.PutUint64(buffer[run*runSize:], uint64(position))
 }
 
+// TailImage is the content of a buffer that holds one run of blocks.
+func TailImage(position int64, blocks []byte) []byte {
+	buffer := append(make([]byte, TailHead, TailHead+len(blocks)), blocks...)
+	IndexRun(buffer, 0, position, TailHead)
+	return buffer
+}
+
 // ClearIndex empties a buffer, as far as readers can tell.
 func ClearIndex(buffer []byte) { clear(buffer[:TailRuns*runSize]) }
 
@@ -90,10 +97,13 @@ func readBuffer(dir fs.FS, name string, offset, length int64) ([]byte, error) {
 	return f.readRange(offset, min(offset+length, size))
 }
 
+// NoTail is the TailStart of an empty tail.
+const NoTail = maxPosition
+
 // TailStart is a position before which the tail has no block.
 func (f *Folder) TailStart() (int64, error) {
 	runs, err := tailRuns(f.dir)
-	start := int64(maxPosition)
+	start := int64(NoTail)
 	for _, run := range runs {
 		start = min(start, run.position)
 	}

@@ -46,6 +46,7 @@ func (s *server) openAdmin() error {
 		_ = json.NewEncoder(w).Encode(s.config.Design.Positions)
 	})
 	s.handleUpgrades(mux)
+	s.handleChecking(mux)
 	mux.HandleFunc("GET /metrics", s.metrics)
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

@@ -34,6 +34,7 @@ func (s *server) metrics(w http.ResponseWriter, r *http.Request) {
 	p.clients(clients)
 	p.process(s.started)
 	p.memory(s.memory.Reading())
+	p.checking(s)
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(p)
 	// A compressor would take 2 MiB in each process, for a page of a few kilobytes.

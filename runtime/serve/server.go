@@ -51,6 +51,7 @@ type server struct {
 	policy  front.Policy
 
 	memory *budget.Gauge
+	copies copying
 
 	clientNet netio.Net
 	seats     *quota.Clients
@@ -128,6 +129,7 @@ func (s *server) serve() error {
 			break // Stop gives the error
 		}
 		s.sampleHealth()
+		s.shareDisk()
 		for len(s.calls) > 0 {
 			s.joinClients()
 			(<-s.calls)()
@@ -188,13 +190,16 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 			}
 		}
 	}
-	err = s.openAdmin()
+	if err = s.openCopies(); err == nil {
+		err = s.openAdmin()
+	}
 	if err == nil && slices.ContainsFunc(d.Settings, func(r node.Settings) bool { return protocol.ByName[r.Protocol] != nil }) {
 		if s.gossip, err = hints.Spread(s.leaders, c, id, s.listenAddr(c.Hosts[id].Peer), s.health.ailments); err == nil {
 			s.closers = append(s.closers, s.gossip.Close)
 		}
 	}
 	if err == nil {
+		s.restoreTail()
 		err = s.takeOver(ctx)
 	}
 	if err == nil && s.config.Found {
@@ -205,6 +210,7 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 	}
 	s.config.MaxRun = maxRun
 	if s.host, err = host.New(s.config); err == nil {
+		s.startCopying()
 		s.followMemory()
 		s.balancer = s.newBalancer()
 		s.config.Log.Info("started", "pid", os.Getpid(), "took", time.Since(s.started))
@@ -318,6 +324,9 @@ func (s *server) reconfigure(c *deploy.Cluster) error {
 	s.config.Cluster = c
 	for _, r := range s.routers {
 		r.Reconfigure(c)
+	}
+	if s.copies.sender != nil {
+		s.copies.sender.Reconfigure(c)
 	}
 	if s.gossip != nil {
 		s.gossip.Reconfigure(c)

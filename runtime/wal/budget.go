@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"io/fs"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -14,6 +15,8 @@ import (
 const (
 	// The margin is four segments and this part of the budget.
 	marginShare = 8
+	// Copies of other hosts' logs get at most this part of it, and none that the state needs.
+	copyShare = 4
 	// Other programs use the disk too. Nothing that recovery can do without is kept with
 	// less than a twentieth of it free, or this much if that is less.
 	maxReserve = 8 << 30
@@ -52,6 +55,11 @@ func (c *Config) measure() (space, error) {
 		}
 		s.aside = s.aside || strings.HasPrefix(e.Name(), asidePrefix)
 	}
+	if c.Copy != nil {
+		kept := c.Copy.Kept()
+		s.budget += kept
+		s.used += kept
+	}
 	free, total, err := c.Disk.Space()
 	s.low = free < min(total/20, maxReserve)
 	s.budget += free / int64(min(max(c.Sharers, 1), maxSharers))
@@ -86,12 +94,17 @@ func (l *Log) Behind() bool {
 
 // Full reports whether the nodes' state is about as large as the budget can hold, so that it should not grow.
 func (l *Log) Full() bool {
+	return l.slack() < 0 && slices.ContainsFunc(l.nodes, func(s saved) bool { return s.size > 0 })
+}
+
+// slack is how much of the budget the nodes' state does not need.
+func (l *Log) slack() int64 {
 	var all, largest int64
 	for i := range l.nodes {
 		all += l.nodes[i].size
 		largest = max(largest, l.nodes[i].size)
 	}
-	return all > 0 && all+largest+l.margin()+l.space.budget/marginShare > l.space.budget
+	return l.space.budget - (all + largest + l.margin() + l.space.budget/marginShare)
 }
 
 // makesRoom reports whether the node with the oldest checkpoint should have a new one early. That

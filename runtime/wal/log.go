@@ -21,6 +21,8 @@ import (
 type Options struct {
 	// Retain is how many bytes of log are kept, unless recovery needs more or the disk is nearly full. The default is 2 GiB.
 	Retain int64
+	// KeepUnchecked keeps more than that while the checker has not passed it, as far as the budget allows.
+	KeepUnchecked bool
 	// Budget is the most bytes that the data folder should take. It never takes more than its share of the disk's free space.
 	Budget int64
 	// Sharers is how many hosts have their data folders on this file system. The default is 1.
@@ -41,10 +43,22 @@ type Config struct {
 	Generation int
 	Schema     *schema.Schema
 	Logger     *slog.Logger
+	// Copy, if set, is given each block once the log has it.
+	Copy Copy
 	// Wake is called, on another thread, when Poll has something to collect.
 	Wake func()
 	// Random gives 64 random bits.
 	Random func() uint64
+}
+
+// Copy takes a log's bytes off its machine. The thread that owns the Log calls it, so it never waits.
+type Copy interface {
+	// Stored takes the blocks that end at a place. Their bytes are valid only during the call.
+	Stored(blocks []byte, end record.Cursor)
+	// Send hands what was stored to the network. The Log's owner calls it before it sends what those blocks caused.
+	Send()
+	// Kept is how many bytes the host holds of other hosts' logs. Any thread may ask.
+	Kept() int64
 }
 
 // Stats counts what a Log has done.
@@ -57,6 +71,7 @@ type Stats struct {
 	Kept                         int64 // bytes of log on disk
 	Unchecked                    int64 // bytes of log that were deleted before they were checked
 	Budget, Used                 int64 // bytes that the data folder may take, and does
+	Spare                        int64 // bytes of the budget that copies of other logs may take
 	Scrubbed, Rotten             int64 // bytes that the scrub has read, and files in which it found damage
 }
 
@@ -143,6 +158,7 @@ func (l *Log) Stats() Stats {
 	s.Position, s.Kept = l.place.Position, l.place.Position-l.kept[0].start
 	s.Unflushed = l.place.Position - l.flushed
 	s.Budget, s.Used = l.space.budget, l.space.used
+	s.Spare = min(max(l.slack(), 0), l.space.budget/copyShare)
 	return s
 }
 
@@ -179,6 +195,7 @@ func (l *Log) End() error {
 		return l.check(err)
 	}
 	l.advance(end)
+	l.copy(block)
 	l.witness.Place = l.place
 	l.witness.Store(l.memory, l.half)
 	l.half ^= 1
@@ -198,6 +215,13 @@ func (l *Log) advance(end record.Place) {
 	l.stats.Blocks++
 	l.stats.Bytes += end.Position - l.place.Position
 	l.place = end
+}
+
+// copy offers the blocks that end the log to the Copy.
+func (l *Log) copy(blocks []byte) {
+	if l.Copy != nil {
+		l.Copy.Stored(blocks, record.Cursor{Segment: l.header.Number, Place: l.place})
+	}
 }
 
 // Arm sets a node's bit in the witness, as of the next block.

@@ -41,7 +41,7 @@ type recovery struct {
 // which are Founded if there is no trace of an earlier log. The caller then records their boots,
 // flushes, and saves each node that is Stale, before any of them takes a step.
 func Open(cfg Config, nodes Nodes) (*Log, []record.BootState, error) {
-	cfg.Retain = max(cmp.Or(cfg.Retain, 2<<30), 16<<10)
+	cfg.Retain = max(cmp.Or(cfg.Retain, DefaultRetain), 16<<10)
 	r := &recovery{Log: &Log{Config: cfg}, target: nodes}
 	r.found = incident{Config: &r.Config, message: "the disk is damaged or was cut short; going on from what is whole"}
 	var err error

@@ -235,7 +235,7 @@ func (r *recovery) makingRoom(job func() error) error {
 			return err
 		case r.oldestIsSpare():
 			r.Logger.Warn("the disk is full; deleting the oldest recording", "file", record.SegmentName(r.kept[0].number))
-			r.stats.Unchecked += max(0, r.kept[1].start-max(r.kept[0].start, checked(r.Disk)))
+			r.stats.Unchecked += max(0, r.kept[1].start-max(r.kept[0].start, Checked(r.Disk)))
 			err = remove(r.Disk, record.SegmentName(r.kept[0].number))
 			r.kept = r.kept[1:]
 		case asideKept:
@@ -261,7 +261,7 @@ func (r *recovery) firstSegment() (File, error) {
 
 // lowerChecked keeps CheckedFile from reaching past the end of the log, where other events are about to be written.
 func (r *recovery) lowerChecked() error {
-	if checked(r.Disk) <= r.place.Position {
+	if Checked(r.Disk) <= r.place.Position {
 		return nil
 	} else if err := r.Disk.Remove(CheckedFile); err != nil {
 		return err

@@ -197,6 +197,7 @@ func (l *Log) writeHeader() error {
 	}
 	l.file.Direct(true)
 	l.advance(end)
+	l.copy(blocks)
 	l.beginRun(end.Position, blocks[size-size%pageSize:])
 	return nil
 }

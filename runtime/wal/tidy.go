@@ -4,16 +4,10 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"instep/runtime/record"
 )
-
-// CheckedFile, in a data folder, holds in decimal the position up to which the log has been checked.
-// It only feeds the host's counts and warnings: no verdict rests on it.
-const CheckedFile = "checked"
 
 // tidier is the part of a Log that names checkpoints, deletes old files and reads the disk's space.
 type tidier struct {
@@ -29,7 +23,8 @@ type tidier struct {
 	pressed     bool  // the margin is short, with nothing left to delete
 	// wholeFrom is the end of the last damaged segment. All before it goes as soon as it can.
 	wholeFrom int64
-	reported  bool // that unchecked recordings are being deleted
+	reported  bool  // that unchecked recordings are being deleted
+	checked   int64 // as CheckedFile was last read
 }
 
 // tidyPlan is one round of tidying.
@@ -44,8 +39,8 @@ type tidyPlan struct {
 	position int64 // up to which the files had the log, as it began
 
 	// Set by the task.
-	unchecked int64
-	space     space
+	checked int64
+	space   space
 }
 
 func (l *Log) pollTidy() {
@@ -75,8 +70,10 @@ func (l *Log) collectTidy() {
 	l.retired = append(l.retired, l.plan.retiring...)
 	l.space = l.plan.space
 	l.setSafeUntil(l.plan.position)
-	l.stats.Unchecked += l.plan.unchecked
-	if l.plan.unchecked > 0 && !l.reported {
+	l.checked = l.plan.checked
+	unchecked := max(0, l.plan.to-max(l.plan.from, l.checked))
+	l.stats.Unchecked += unchecked
+	if unchecked > 0 && !l.reported {
 		l.Logger.Warn("deleting recordings that have not been checked, to bound the disk", "retain_bytes", l.Retain, "disk_nearly_full", l.plan.crowded)
 		l.reported = true
 	}
@@ -118,7 +115,7 @@ func (l *Log) dropOldest(plan *tidyPlan) {
 
 // tidy adds to a plan what is no longer kept, and starts to carry it out.
 func (l *Log) tidy(plan tidyPlan) {
-	for l.oldestIsSpare() && (l.kept[0].start < l.wholeFrom || l.place.Position-l.kept[0].start > l.Retain) {
+	for l.oldestIsSpare() && (l.kept[0].start < l.wholeFrom || l.place.Position-l.kept[0].start > l.Retain && !l.oldestAwaitsCheck()) {
 		l.dropOldest(&plan)
 	}
 	plan.to = l.kept[0].start
@@ -142,9 +139,7 @@ func (p *tidyPlan) run(cfg *Config) (err error) {
 			return err
 		}
 	}
-	if p.to > p.from {
-		p.unchecked = max(0, p.to-max(p.from, checked(cfg.Disk)))
-	}
+	p.checked = Checked(cfg.Disk)
 	if err := remove(cfg.Disk, p.files...); err != nil {
 		return err
 	}
@@ -175,11 +170,4 @@ func (p *tidyPlan) retire(disk Disk, s retiredSegment) error {
 		return nil
 	}
 	return err
-}
-
-// checked reads CheckedFile. Without it, nothing has been checked.
-func checked(disk Disk) int64 {
-	text, _ := fs.ReadFile(disk, CheckedFile)
-	position, _ := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
-	return position
 }

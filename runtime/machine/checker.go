@@ -1,0 +1,50 @@
+package machine
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// Tool is the copy of instep that checks the recording on this machine. A node binary cannot: it has no evaluator.
+func (m Machine) Tool() string { return filepath.Join(m.Dir, "bin", "instep") }
+
+// CheckerLock is the name of the lock that a machine's checker holds. The machine's name is empty in a cluster on one.
+func CheckerLock(machine string) string {
+	if machine == "" {
+		return "checker"
+	}
+	return "checker-" + machine
+}
+
+// StartChecker starts a machine's checker. It gives nil if that is running, checking is off, or the folder has no Tool.
+func (m Machine) StartChecker(machine string) (*Process, error) {
+	_, missing := os.Stat(m.Tool())
+	if _, running := Holder(m.Dir, CheckerLock(machine)); running || m.NoCheck || missing != nil {
+		return nil, nil
+	}
+	return m.spawn("the checker", CheckerLock(machine), m.Tool(), "watch", "--dir", m.Dir, "--machine="+machine)
+}
+
+// keepChecker restarts the machine's checker whenever it is down, and stops it when ctx ends.
+func (m Machine) keepChecker(ctx context.Context, machine string, log *slog.Logger) {
+	for retry := firstRetry; ctx.Err() == nil; _ = Sleep(ctx, retry) {
+		started := time.Now()
+		p, err := m.StartChecker(machine)
+		if p != nil {
+			select {
+			case <-ctx.Done():
+				_ = p.Signal(Drain) // it may not hold its lock yet
+				return
+			case <-p.Exited:
+				err = p.Err
+			}
+		}
+		retry = nextRetry(retry, started)
+		if err != nil {
+			log.Warn("restarting the checker", "after", retry, "reason", err)
+		}
+	}
+}

@@ -1,0 +1,230 @@
+package mirror
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"instep/runtime/record"
+)
+
+// Bytes are off their machine once this one's kernel has them. Waking up for each block would cost more than all
+// the rest of the copy, so the keeper reads when wakeBytes have arrived, or after busyPause, or after idlePause if little is coming.
+const (
+	wakeBytes  = 256 << 10
+	busyPause  = 20 * time.Millisecond
+	idlePause  = 100 * time.Millisecond
+	busyBytes  = 1 << 10
+	intakeSize = 256 << 10
+	// idleIntake is the size of the buffer until more than that has arrived at once.
+	idleIntake = 16 << 10
+	// maxHeader bounds a segment's header, which must be in memory whole.
+	maxHeader = 16 << 20
+)
+
+var errMalformed = errors.New("the stream is not a log")
+
+// intake writes one stream to its copy.
+type intake struct {
+	keeper *Keeper
+	id     LogID
+	dir    string
+	conn   net.Conn
+	ending atomic.Bool
+	done   chan struct{}
+
+	file *os.File      // of the last segment
+	at   record.Cursor // the end of the block that is arriving
+	left int           // bytes of that block which have not arrived
+}
+
+// end has the intake take what has arrived, and waits until it has.
+func (in *intake) end() {
+	in.ending.Store(true)
+	<-in.done
+}
+
+// resume finds the end of the copy, and cuts off what follows. A power cut may have left any segment short.
+func (in *intake) resume() copyState {
+	dir := os.DirFS(in.dir)
+	segments, _ := listFiles(dir)
+	whole := wholeSegments(in.dir, segments)
+	for _, f := range segments[whole:] {
+		_ = os.Remove(filepath.Join(in.dir, f.Name)) // it is written over if it stays
+	}
+	if whole > 0 {
+		in.reopen(segments[whole-1])
+	}
+	held := in.keeper.state(in.id)
+	held.End = in.at
+	return held
+}
+
+// wholeSegments counts the first segments of a copy that have their headers, and begin where the one before ends.
+func wholeSegments(dir string, segments []file) int {
+	var end int64
+	for i := range segments {
+		s := firstHeader(os.DirFS(dir), segments[i:i+1])
+		if s == nil || i > 0 && s.Start.Position != end {
+			return i
+		}
+		end = s.Start.Position + segments[i].Size
+	}
+	return len(segments)
+}
+
+// reopen goes on in the last segment. If that fails, the copy starts again.
+func (in *intake) reopen(last file) {
+	dir := os.DirFS(in.dir)
+	header := firstHeader(dir, []file{last})
+	end, err := readToEnd(dir, last.number())
+	if err != nil || header == nil {
+		return
+	}
+	f, err := os.OpenFile(filepath.Join(in.dir, last.Name), os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return
+	}
+	in.file = f
+	if f.Truncate(end.Position-header.Start.Position) == nil {
+		in.at = end
+	}
+}
+
+// receive writes what arrives until the stream breaks or is ended.
+func (in *intake) receive() error {
+	defer in.closeFile()
+	wakeLate(in.conn)
+	buffer := make([]byte, 0, idleIntake)
+	var beat time.Time
+	for pause := busyPause; ; {
+		ending := in.ending.Load()
+		if time.Since(beat) >= beatEvery {
+			beat = time.Now()
+			_ = in.conn.SetWriteDeadline(beat.Add(beatEvery))
+			_, _ = in.conn.Write([]byte{0}) // what has arrived is still to be read
+		}
+		arrived, err := in.readFor(pause, &buffer)
+		if !errors.Is(err, os.ErrDeadlineExceeded) || ending {
+			return err
+		}
+		if pause = idlePause; arrived >= busyBytes {
+			pause = busyPause
+		}
+	}
+}
+
+// readFor reads and writes for a while, and gives the number of bytes. The buffer holds what is left of them.
+func (in *intake) readFor(pause time.Duration, buffer *[]byte) (arrived int, err error) {
+	if err := in.conn.SetReadDeadline(time.Now().Add(pause)); err != nil {
+		return 0, err
+	}
+	for {
+		b := *buffer
+		n, readErr := in.conn.Read(b[len(b):cap(b)])
+		arrived += n
+		b = b[:len(b)+n]
+		used, err := in.take(b)
+		if err != nil {
+			return arrived, err
+		}
+		*buffer = b[:copy(b, b[used:])]
+		if len(b) == cap(b) && (cap(b) < intakeSize || used == 0) {
+			*buffer = slices.Grow(*buffer, 2*cap(b))
+		}
+		if readErr != nil {
+			return arrived, readErr
+		}
+	}
+}
+
+// wakeLate asks the kernel to wake a reader only for wakeBytes. A read still gets whatever has arrived. It is only advice.
+func wakeLate(conn net.Conn) {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	if raw, err := conn.(*net.TCPConn).SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, wakeBytes) })
+	}
+}
+
+// take writes bytes to the segments that they belong in, and says how many it used. It leaves part of a frame or of a header.
+func (in *intake) take(data []byte) (used int, err error) {
+	written := 0
+	for {
+		skipped := min(in.left, len(data)-used)
+		in.left -= skipped
+		used += skipped
+		if len(data)-used < record.FrameSize {
+			break
+		}
+		frame, ok := record.ReadFrame(data[used:])
+		isHeader := frame.Kind == record.KindHeader
+		if !ok || isHeader && frame.Size > maxHeader || !isHeader && in.at.Position == 0 {
+			return 0, errMalformed
+		} else if isHeader && frame.Size > len(data)-used {
+			break
+		} else if isHeader {
+			if err := errors.Join(in.write(data[written:used]), in.beginSegment(data[used:])); err != nil {
+				return 0, err
+			}
+			written = used
+		}
+		in.left = frame.Size
+		in.at.Place = record.Place{Position: in.at.Position + int64(frame.Size), Sum: frame.Sum}
+	}
+	return used, in.write(data[written:used])
+}
+
+func (in *intake) write(data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
+	_, err := in.file.Write(data)
+	return err
+}
+
+// beginSegment makes the file for the segment whose header begins data.
+func (in *intake) beginSegment(data []byte) error {
+	s, err := record.ParseSegment(data)
+	if err != nil || s.Host != in.id.Host || s.Log != in.id.Log {
+		return errMalformed
+	}
+	in.closeFile()
+	if s.Start != in.at.Place {
+		if err := in.startAgain(); err != nil {
+			return err
+		}
+	}
+	in.keeper.arriving.Store(s.Size)
+	in.keeper.makeRoom()
+	if _, room := in.keeper.limits(); room < 2*s.Size {
+		return errors.New("the disk has no room for a copy")
+	} else if err := os.MkdirAll(in.dir, 0o700); err != nil {
+		return err
+	}
+	in.file, err = os.OpenFile(filepath.Join(in.dir, record.SegmentName(s.Number)), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	in.at = record.Cursor{Segment: s.Number, Place: s.Start}
+	return err
+}
+
+// startAgain empties the copy for a segment that does not follow it: the host has gone back, or deleted what came between.
+func (in *intake) startAgain() error {
+	in.keeper.mu.Lock()
+	defer in.keeper.mu.Unlock()
+	return os.RemoveAll(in.dir)
+}
+
+func (in *intake) closeFile() {
+	if in.file != nil {
+		_ = in.file.Close() // a reader checks every block
+		in.file = nil
+	}
+}

@@ -1,0 +1,88 @@
+package mirror
+
+import (
+	"net"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// outlet is a TCP connection that the host's loop can write to without waiting.
+// What the kernel does not take at once waits in a queue, which the caller bounds.
+type outlet struct {
+	*net.TCPConn
+	raw syscall.RawConn
+	// waits says that Write may block, as it does while the stream catches up.
+	waits bool
+	queue []byte
+	sent  int // of the queue
+
+	// These are the argument and the result of send, which would otherwise be a new closure for each call.
+	offered []byte
+	taken   int
+	send    func(fd uintptr)
+}
+
+func newOutlet(conn *net.TCPConn) (*outlet, error) {
+	raw, err := conn.SyscallConn()
+	o := &outlet{TCPConn: conn, raw: raw, waits: true}
+	o.send = func(fd uintptr) {
+		n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(&o.offered[0])), uintptr(len(o.offered)), unix.MSG_NOSIGNAL, 0, 0)
+		if errno == 0 {
+			o.taken = int(n)
+		}
+	}
+	return o, err
+}
+
+func (o *outlet) queued() int { return len(o.queue) - o.sent }
+
+// Write implements io.Writer. Unless it may wait it reports no error, which the goroutine that reads will meet too.
+func (o *outlet) Write(p []byte) (int, error) {
+	if o.waits {
+		if err := o.drain(); err != nil {
+			return 0, err
+		}
+		return o.TCPConn.Write(p)
+	}
+	taken := 0
+	if o.queued() == 0 {
+		taken = o.offer(p)
+	}
+	o.queue = append(o.queue, p[taken:]...)
+	return len(p), nil
+}
+
+// offer gives the kernel as much as it takes at once.
+func (o *outlet) offer(p []byte) int {
+	if len(p) == 0 {
+		return 0
+	}
+	o.offered = p
+	o.taken = 0
+	_ = o.raw.Control(o.send) // a closed connection takes nothing
+	o.offered = nil
+	return o.taken
+}
+
+// push offers the queue to the kernel.
+func (o *outlet) push() {
+	o.sent += o.offer(o.queue[o.sent:])
+	if o.sent >= o.queued() {
+		o.queue = o.queue[:copy(o.queue, o.queue[o.sent:])]
+		o.sent = 0
+	}
+}
+
+// drain waits until the kernel has taken the queue.
+func (o *outlet) drain() error {
+	rest := o.queue[o.sent:]
+	o.queue = nil
+	o.sent = 0
+	if len(rest) == 0 {
+		return nil
+	}
+	_, err := o.TCPConn.Write(rest)
+	return err
+}

@@ -1,0 +1,93 @@
+package verdict
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Summary is the verdict so far on some shares together.
+type Summary struct {
+	Result string `json:"result"`
+	// BehindSeconds is how long ago the run was last judged in full. It is -1 if part of it never was.
+	BehindSeconds float64 `json:"behind_seconds"`
+	Events        int64   `json:"events"`
+	Gaps          int     `json:"gaps"`
+	LostTails     int     `json:"lost_tails"`
+	FirstBad      string  `json:"first_bad,omitempty"`
+	Evidence      string  `json:"evidence,omitempty"`
+	// Problem says why checking makes no progress, if it does not.
+	Problem string `json:"problem,omitempty"`
+}
+
+// Latest picks the best of some reports for each share. It gives nil for one that has none.
+func Latest(shares []Share, reports []*Report) []*Report {
+	latest := make([]*Report, len(shares))
+	for _, r := range reports {
+		if i := slices.IndexFunc(shares, func(s Share) bool { return s.ID == r.Share }); i >= 0 && r.Supersedes(latest[i]) {
+			latest[i] = r
+		}
+	}
+	return latest
+}
+
+// silentAfter is the age of a report from which a summary says that nothing is checking its share.
+const silentAfter = 5 * Stale
+
+// Summarise joins one report for each of some shares, or nil where there is none.
+func Summarise(reports []*Report) Summary {
+	s, unjudged := Summary{Result: Pass}, false
+	severity := []string{Pass, None, Gaps, Fail}
+	for _, r := range reports {
+		if r == nil {
+			r = &Report{Findings: Findings{Result: None}, Problem: "no checker has reported yet", Sent: time.Now()}
+		}
+		if slices.Index(severity, r.Result) > slices.Index(severity, s.Result) {
+			s.Result = r.Result
+		}
+		s.Events += r.Events
+		s.Gaps += r.Gaps
+		s.LostTails += r.LostTails
+		if unjudged = unjudged || r.Until.IsZero(); !r.Until.IsZero() {
+			s.BehindSeconds = max(s.BehindSeconds, time.Since(r.Until).Round(100*time.Millisecond).Seconds())
+		}
+		if r.Result == Fail && s.FirstBad == "" {
+			s.FirstBad = r.FirstBad
+			s.Evidence = r.Evidence
+			if r.Machine != "" {
+				s.Evidence += " on " + r.Machine
+			}
+		}
+		if time.Since(r.Sent) > silentAfter {
+			s.Problem = cmp.Or(s.Problem, "no checker is running")
+		}
+		s.Problem = cmp.Or(s.Problem, r.Problem)
+	}
+	if unjudged {
+		s.BehindSeconds = -1
+	}
+	return s
+}
+
+func (s Summary) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "verdict so far: %s, after %d events", s.Result, s.Events)
+	if s.BehindSeconds >= 0 {
+		fmt.Fprintf(&text, ", %.1f s behind", s.BehindSeconds)
+	}
+	if s.Gaps > 0 {
+		fmt.Fprintf(&text, "; gaps: %d", s.Gaps)
+	}
+	if s.LostTails > 0 {
+		fmt.Fprintf(&text, "; lost tails: %d", s.LostTails)
+	}
+	if s.Problem != "" {
+		text.WriteString("; " + s.Problem)
+	}
+	if s.FirstBad != "" {
+		fmt.Fprintf(&text, "\n%s\nthe evidence is in %s", s.FirstBad, s.Evidence)
+	}
+	return text.String()
+}
