@@ -1,0 +1,63 @@
+# Failing over in milliseconds
+
+**Problem.** On 40 machines a killed leader cost its group 520 ms, and a silent one 580 ms. Followers waited out a timer of 400 to 700 ms, although
+the kernel had closed the dead leader's connections at once. A shorter timer was no answer: the same machines' network stalls for 0.1 to 1.3 s now and then.
+Each group also beat ten times a second for ever, which in the simulator was 10,000 steps a minute for an idle group.
+
+## Where the watcher lives
+
+| Option | For | Against |
+| --- | --- | --- |
+| UDP from a goroutine, beside the hints | It answers while the loop is busy, and counts loss directly | It says nothing of the connection that the nodes use, a firewall can block it, and the simulator cannot run it |
+| Frames on each pair's connection | It sees what the nodes see, a closed connection included. It replaces the pings and the notices of failed nodes. | A lost segment holds heartbeats up too. Loss has to be read from the kernel's counts. |
+
+We chose frames. The ring of [UDP pings](dead-nodes.md) stays for another job: it tells clients about hosts with which this one has no connection, and no election depends on it.
+
+A host could also ask the kernel whether the peer's machine still acknowledges segments, and so tell a dead machine from a slow process sooner.
+That was not built. A paused process would gain nothing, and the stalls that we have seen are the network's, so it would mostly add false elections.
+
+## The timeout
+
+It is the time between heartbeats, two round trips, and a margin of at least 200 ms. With the election that is about 260 ms, so the goal of 200 ms is missed on purpose:
+TCP takes 200 ms to resend a lost segment if its first probe is lost too.
+
+- The margin grows with *near misses*: four times the longest recent delay that did not end in a suspicion. A starved machine has many short delays before a long one.
+- A delay that did end in a suspicion teaches nothing. Otherwise one pause of a leader would make the next failover slow.
+- A host subtracts its own delays from its peers' silence. When a whole machine stalls, whoever wakes first would otherwise suspect all the others.
+
+The design's timer for a leader that is not suspected could then go up, to 900 ms. In a scene of 200 stalls of up to 600 ms, and a hang of all disks, the old timers went through 16 terms.
+The first draft of the new code went through 18. It gave up a leader whose disk had hung although every other disk had too, and its leaders still resigned after 400 ms without a quorum. With both mended there is no election.
+
+## Not splitting the votes
+
+Random timers keep candidates apart. A closed link reaches all followers at once, so each would stand, and vote for itself.
+
+| Option | Why not |
+| --- | --- |
+| A short random wait | It must be several round trips and flushes long to keep candidates apart, and that is most of the gap. |
+| A fixed successor | It may be dead or behind, and all of a host's groups would go to one other host. |
+| Yield to a better candidate in every pre-vote | In a partial partition, each node that can win may have a better neighbour that cannot, for ever. |
+| Yield only in the first round | Chosen. Later rounds are the old random ones. |
+
+A bid may arrive before its receiver suspects the leader, so the receiver keeps it. In the simulator all 72 elections after a kill or a silence took one round, with round trips of 0.1 to 80 ms.
+A leader that can send and not hear goes on interrupting the bids: the median was 540 ms, and the longest of twelve 1.2 s.
+
+## Rest
+
+Slower beats in an idle group would have been simpler, but they still fill the recording. A resting group ignores its timers, so something else must wake it in each case:
+the detector when a node dies or restarts, and any pre-vote when a node has lost its leader. A group with a dead node never rests.
+Rest was at first a step with a message of its own. The judge of splits then wanted a crash in the middle of that send too, so it is now a kind of beat.
+
+Random walks reached a rest in about one walk of 50, too seldom for a check that must survive other changes. A plot reaches it for certain, in 46,000 states.
+
+## Overlapping rounds
+
+With one round at a time, a read waits half a round trip on average before its own begins. At 20 ms the simulator's p50 was 50.4 ms. Writes had the same, 49.2 ms, only because replies on a connection keep their order.
+
+| A second round after | p50 at 20 ms, simulated | Rate of `headline`, beside no overlap | Its p99 |
+| --- | --- | --- | --- |
+| 2 ms, always | 41.7 ms | 0.95 (0.87–1.03) | 1.15 (1.02–1.30) |
+| 1 ms, if a majority is 4 ms or more away | 41.3 ms | no second rounds | |
+
+On a saturated host a round takes milliseconds because it queues, and more rounds only lengthen the queue. So the timer depends on the *fastest* recent round trip, which is the network's share.
+In the same run `pipelined` had 0.98 (0.90–1.07) of the rate without overlap. Batches of writes needed no change: the next leaves when the leader's own flush ends.
