@@ -55,7 +55,7 @@ func NewOrderBook(s *schema.Schema, port schema.Resource, o Orders) (*OrderBook,
 	return book, err
 }
 
-// Request is the body of an order, if the design takes it. Move takes a node's id, and Limit a level.
+// Request is the body of an order, if the design takes it. Limit takes a level, and Move, Sick and Well a node's id.
 func (b *OrderBook) Request(order string, node int64) (body string, ok bool) {
 	t := b.templates[order]
 	if t == nil {
