@@ -66,13 +66,13 @@ func transfer(t *testing.T, args ...string) int {
 	return result.Keys
 }
 
-// patientClient retries for as long as an election may take, and finds a new leader soon.
+// patientClient knows every node, and soon gives up on a dead one, so that insist can reload its map.
 func (c *cluster) patientClient() *goredis.ClusterClient {
 	var addrs []string
 	for _, n := range c.Nodes {
 		addrs = append(addrs, n.Client)
 	}
-	db := goredis.NewClusterClient(&goredis.ClusterOptions{Addrs: addrs, Password: c.Password, ReadTimeout: patience, MaxRedirects: 50})
+	db := goredis.NewClusterClient(&goredis.ClusterOptions{Addrs: addrs, Password: c.Password, ReadTimeout: patience, DialerRetries: 1})
 	c.t.Cleanup(func() { _ = db.Close() })
 	return db
 }
