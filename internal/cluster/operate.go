@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -129,6 +130,7 @@ type Replacement struct {
 	Revision int      `json:"revision"`
 	Machines []string `json:"machines"`
 	Unheard  []string `json:"unheard"` // other machines, that have not confirmed
+	Warning  string   `json:"warning,omitempty"`
 	dir      string
 }
 
@@ -141,7 +143,7 @@ func (r *Replacement) String() string {
 	for _, name := range r.Machines {
 		text += "\n  bin/node run --dir . --machine " + name
 	}
-	return text
+	return strings.TrimSpace(text + "\n" + r.Warning)
 }
 
 // Replace gives machines new addresses, by name, and tells all hosts to refuse the old ones.
@@ -159,6 +161,15 @@ func (f *Folder) Replace(ctx context.Context, addresses map[string]string) (*Rep
 		if next, err = next.Replace(name, addresses[name]); err != nil {
 			return nil, err
 		}
+	}
+	if next != f.Cluster && next.TLS.Member != (deploy.Pair{}) {
+		// A missing key must not keep a dead machine in its groups. Peers do not check addresses.
+		if err := recertify(next); errors.Is(err, errNoKey) {
+			r.Warning = fmt.Sprintf("Clients that use TLS will refuse the new addresses until you run \"instep rotate certificate\", since %v", err)
+		} else if err != nil {
+			return nil, err
+		}
+		next.Rotation++
 	}
 	f.relieve(ctx, slices.DeleteFunc(f.allHosts(), func(h int) bool { return next.Hosts[h].Generation == f.Hosts[h].Generation }))
 	if f.Machine, err = f.Adopt(next.Roster()); err != nil {

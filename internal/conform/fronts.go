@@ -46,7 +46,7 @@ func (r *run) openFronts(cfg *host.Config) {
 			n.listeners = append(n.listeners, l)
 		}
 		var err error
-		l.Frontend, err = jsonport.Open(net, seats, l.addr, "", r.compiled.Schema, resource)
+		l.Frontend, err = jsonport.Open(net, seats, l.addr, nil, r.compiled.Schema, resource)
 		return l, err
 	}
 	cfg.Frontend = func(place deploy.Node, res int) (port.Frontend, error) { return open(place, resources[res]) }

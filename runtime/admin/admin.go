@@ -33,6 +33,12 @@ const (
 	RestartPath = "/v1/restart"
 )
 
+// The paths that anybody may ask. They answer 200, or 503 and the reason.
+const (
+	HealthPath = "/healthz"
+	ReadyPath  = "/readyz"
+)
+
 // ClusterHeader names the cluster that a tool means to reach.
 const ClusterHeader = "Instep-Cluster"
 

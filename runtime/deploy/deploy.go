@@ -39,6 +39,10 @@ type Cluster struct {
 	Secret string `toml:"secret"`
 	// Password is what clients must give, if it is not empty.
 	Password string `toml:"password,omitempty"`
+	// LastPassword works too, until its rotation is finished.
+	LastPassword string `toml:"last_password,omitempty"`
+	// Rotation rises with each change of the passwords or the certificates.
+	Rotation int    `toml:"rotation,omitempty"`
 	Layout   Layout `toml:"layout"`
 	Groups   int    `toml:"groups"`
 	Replicas int    `toml:"replicas"` // nodes in each group
@@ -174,6 +178,7 @@ func Load(dir string) (*Cluster, error) {
 		return nil, err
 	}
 	c.Dir = dir
+	c.TLS.file = &watchedFile{dir: dir, id: c.ID}
 	return c, nil
 }
 
@@ -192,9 +197,12 @@ func Parse(name string, text []byte) (*Cluster, error) {
 // Text is the cluster file's text.
 func (c *Cluster) Text() ([]byte, error) { return toml.Marshal(c) }
 
-// Save replaces the cluster file in c.Dir.
+// Save replaces the cluster file in c.Dir and, with TLS, the file of the authorities that clients trust.
 func (c *Cluster) Save() error {
 	text, err := c.Text()
+	if err == nil && c.TLS.Authority != "" {
+		err = WriteFile(filepath.Join(c.Dir, "ca.pem"), []byte(c.TLS.Trusted()), 0o600)
+	}
 	if err != nil {
 		return err
 	}

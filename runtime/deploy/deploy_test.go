@@ -73,8 +73,12 @@ func TestFileRoundTripAndRefusals(t *testing.T) {
 	if err := c.Save(); err != nil {
 		t.Fatal(err)
 	}
-	if got, err := Load(c.Dir); err != nil || !reflect.DeepEqual(got, c) {
-		t.Fatalf("loaded %+v, %v", got, err)
+	got, err := Load(c.Dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if c.TLS.file = got.TLS.file; !reflect.DeepEqual(got, c) {
+		t.Fatalf("loaded %+v", got)
 	}
 	text, _ := c.Text()
 	for _, bad := range [][3]string{

@@ -5,16 +5,20 @@ import (
 	"slices"
 )
 
-// Roster is the part of a cluster file that changes while the cluster runs. It holds no secret.
+// Roster is the part of a cluster file that changes while the cluster runs.
 type Roster struct {
 	ID       string
 	Revision int
 	Hosts    []Host
 	Nodes    []Node
+	// Credentials are the passwords and certificates, encrypted with the cluster's secret.
+	Credentials []byte
 }
 
-// Roster is the cluster's hosts and nodes.
-func (c *Cluster) Roster() Roster { return Roster{c.ID, c.Revision, c.Hosts, c.Nodes} }
+// Roster is the cluster's hosts, nodes and credentials.
+func (c *Cluster) Roster() Roster {
+	return Roster{c.ID, c.Revision, c.Hosts, c.Nodes, c.sealCredentials()}
+}
 
 // With is the cluster under another roster, or c itself if that is not newer.
 func (c *Cluster) With(r Roster) (*Cluster, error) {
@@ -33,6 +37,9 @@ func (c *Cluster) With(r Roster) (*Cluster, error) {
 	}
 	next := *c
 	next.Revision, next.Hosts, next.Nodes = r.Revision, r.Hosts, r.Nodes
+	if err := next.takeCredentials(r.Credentials); err != nil {
+		return nil, err
+	}
 	return &next, next.validate()
 }
 
@@ -64,7 +71,7 @@ func (c *Cluster) Replace(machine, address string) (*Cluster, error) {
 	if peer := c.Hosts[hosts[0]].Peer; move(peer) == peer {
 		return c, nil
 	}
-	r := Roster{c.ID, c.Revision + 1, slices.Clone(c.Hosts), slices.Clone(c.Nodes)}
+	r := Roster{ID: c.ID, Revision: c.Revision + 1, Hosts: slices.Clone(c.Hosts), Nodes: slices.Clone(c.Nodes)}
 	for _, id := range hosts {
 		h := &r.Hosts[id]
 		h.Peer, h.Admin, h.Generation = move(h.Peer), move(h.Admin), h.Generation+1

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"instep/runtime/deploy"
 	"instep/runtime/quota"
 	"instep/runtime/schema"
 )
@@ -41,7 +42,7 @@ func FuzzValues(f *testing.F) {
 func converse(t *testing.T, password, text string, size int) []string {
 	s := new(stream)
 	p := &Port{net: s, clients: quota.NewClients(0, 0), schema: design, resource: schema.Resource{Read: body, Write: body},
-		password: password, conns: map[int64]*conn{}}
+		accepts: (&deploy.Cluster{Password: password}).PasswordCheck(), conns: map[int64]*conn{}}
 	h := p.accept(s)
 	var in []byte
 	for piece := range slices.Chunk([]byte(text), size) {

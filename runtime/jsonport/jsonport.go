@@ -11,7 +11,6 @@ package jsonport
 
 import (
 	"bytes"
-	"crypto/subtle"
 	"encoding/json"
 	"errors"
 	"maps"
@@ -48,7 +47,7 @@ type Port struct {
 	net      netio.Net
 	schema   *schema.Schema
 	resource schema.Resource
-	password string
+	accepts  func(password string) bool // nil if none is needed
 	listener netio.Listener
 	clients  *quota.Clients
 	conns    map[int64]*conn
@@ -85,8 +84,9 @@ type answer struct {
 }
 
 // Open listens on addr for the clients of one node's port. They draw on their host's budget, clients.
-func Open(net netio.Net, clients *quota.Clients, addr, password string, s *schema.Schema, resource schema.Resource) (*Port, error) {
-	p := &Port{net: net, clients: clients, schema: s, resource: resource, password: password, conns: map[int64]*conn{}}
+// Unless accepts is nil, each must begin with a password.
+func Open(net netio.Net, clients *quota.Clients, addr string, accepts func(password string) bool, s *schema.Schema, resource schema.Resource) (*Port, error) {
+	p := &Port{net: net, clients: clients, schema: s, resource: resource, accepts: accepts, conns: map[int64]*conn{}}
 	var err error
 	p.listener, err = net.Listen(addr, p.accept)
 	return p, err
@@ -94,7 +94,7 @@ func Open(net netio.Net, clients *quota.Clients, addr, password string, s *schem
 
 func (p *Port) accept(stream netio.Conn) netio.Handler {
 	p.lastID++
-	c := &conn{port: p, stream: stream, id: p.lastID, owed: map[int64]int{}, known: p.password == "", since: p.net.Now()}
+	c := &conn{port: p, stream: stream, id: p.lastID, owed: map[int64]int{}, known: p.accepts == nil, since: p.net.Now()}
 	p.conns[c.id] = c
 	c.seat = p.clients.Arrive(c)
 	return c
@@ -276,7 +276,7 @@ func (c *conn) take(line []byte) {
 	p := c.port
 	if c.line++; !c.known {
 		var password string
-		if json.Unmarshal(line, &password) != nil || subtle.ConstantTimeCompare([]byte(password), []byte(p.password)) == 0 {
+		if json.Unmarshal(line, &password) != nil || !p.accepts(password) {
 			c.end("the first line must be the password, as a JSON string")
 			return
 		}

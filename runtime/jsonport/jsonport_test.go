@@ -60,7 +60,8 @@ func (s *stream) Close()             { s.closed = true }
 
 func TestAConversation(t *testing.T) {
 	s, intruder := new(stream), new(stream)
-	p := &Port{net: s, clients: quota.NewClients(0, 0), schema: design, resource: schema.Resource{Read: integer, Write: integer}, password: "p", conns: map[int64]*conn{}}
+	p := &Port{net: s, clients: quota.NewClients(0, 0), schema: design, resource: schema.Resource{Read: integer, Write: integer},
+		accepts: func(password string) bool { return password == "p" }, conns: map[int64]*conn{}}
 	h := p.accept(s)
 	h.Received([]byte("\"p\"\ntrue\n" + strings.Repeat("7\n", 2*maxOwed)))
 	p.accept(intruder).Received([]byte("\"q\"\n7\n"))
@@ -86,7 +87,7 @@ func TestAClientThatClosesItsHalfGetsItsReplies(t *testing.T) {
 		t.Fatal(err)
 	}
 	addr := free.Addr().String()
-	p, err := Open(loop, quota.NewClients(0, 0), addr, "", design, schema.Resource{Read: integer, Write: integer})
+	p, err := Open(loop, quota.NewClients(0, 0), addr, nil, design, schema.Resource{Read: integer, Write: integer})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,8 +1,6 @@
 package redis
 
 import (
-	"crypto/sha256"
-	"crypto/subtle"
 	"fmt"
 	"os"
 )
@@ -87,9 +85,8 @@ func (c *conn) transaction(e *encoder, args [][]byte) {
 
 // login checks a user and password, and reports a refusal.
 func (c *conn) login(e *encoder, user, password []byte) bool {
-	want := c.router.cluster.Password
-	given, wanted := sha256.Sum256(password), sha256.Sum256([]byte(want))
-	if view(user) != "default" || want != "" && subtle.ConstantTimeCompare(given[:], wanted[:]) == 0 {
+	cluster := c.router.cluster
+	if view(user) != "default" || cluster.Password != "" && !cluster.Accepts(view(password)) {
 		e.error(errWrongPass)
 		return false
 	}

@@ -247,7 +247,7 @@ func (s *server) openJSON(n deploy.Node, res int, resource schema.Resource) (por
 		s.callers[resource.Name] = newCaller(resource)
 		return s.callers[resource.Name], nil
 	}
-	p, err := jsonport.Open(s.clientNet, s.seats, n.ClientAddr(slices.Index(clientPorts(d), res)), s.config.Cluster.Password, d.Schema, resource)
+	p, err := jsonport.Open(s.clientNet, s.seats, n.ClientAddr(slices.Index(clientPorts(d), res)), s.config.Cluster.PasswordCheck(), d.Schema, resource)
 	if err != nil {
 		return nil, err
 	}

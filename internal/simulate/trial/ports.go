@@ -33,7 +33,7 @@ func (r *run) connect(cfg *host.Config) {
 		return slices.IndexFunc(r.plan.Description.Ports, func(p workload.Port) bool { return p.Index == res })
 	}
 	openJSON := func(n deploy.Node, res int) (port.Frontend, error) {
-		return jsonport.Open(cfg.Net, seats, n.ClientAddr(nth(res)), "", d.Schema, r.plan.Description.Ports[nth(res)].Resource)
+		return jsonport.Open(cfg.Net, seats, n.ClientAddr(nth(res)), nil, d.Schema, r.plan.Description.Ports[nth(res)].Resource)
 	}
 	cfg.Frontend = func(n deploy.Node, res int) (port.Frontend, error) {
 		resource := d.Schema.Resources[res]

@@ -1,0 +1,113 @@
+# Prometheus rules for clusters whose hosts' admin addresses are scraped, one job for each cluster, with names that begin with "instep".
+# The rules on instep_node_status use the store's names for its status variables.
+groups:
+  - name: instep
+    rules:
+      - alert: InstepRunLeftDesign
+        expr: max by (job) (instep_verdict_failed) == 1
+        labels: { severity: page }
+        annotations:
+          summary: A recorded event of {{ $labels.job }} is not allowed by its design.
+          action: Run instep status, which names the first bad event.
+
+      - alert: InstepGroupDown
+        expr: max by (job, group) (instep_node_status{variable="serving"}) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: No node of group {{ $labels.group }} serves.
+          action: Run instep status, and start or replace the nodes that are down.
+
+      - alert: InstepMemoryFull
+        expr: instep_memory_pressure == 2
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The groups of {{ $labels.instance }} refuse writes for lack of memory or disk.
+          action: Delete keys, or raise the budget that its log names and run instep restart.
+
+      - alert: InstepRequestsTimeOut
+        expr: rate(instep_client_timeouts_total[1m]) > 0
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: Clients of {{ $labels.instance }} are told that their outcomes are unknown.
+          action: Run instep status, and look at the host's flushes and links.
+
+      - alert: InstepHostDown
+        expr: up{job=~"instep.*"} == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: The host at {{ $labels.instance }} does not answer.
+          action: Start it, or run instep replace.
+
+      - alert: InstepNodeUnsure
+        expr: instep_node_status{variable="sure"} == 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: Node {{ $labels.node }} has not caught up, and counts towards no majority.
+          action: See whether its lag falls in instep status.
+
+      - alert: InstepLinkDown
+        expr: instep_link_connected_peers < instep_link_peers
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The host at {{ $labels.instance }} lacks a link to a peer.
+          action: Its log has the peer's address and the error.
+
+      - alert: InstepMemoryTight
+        expr: instep_memory_pressure == 1
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: The host at {{ $labels.instance }} uses most of its memory budget.
+          action: Raise the budget, or restore a backup into a larger cluster.
+
+      - alert: InstepDiskNearlyFull
+        expr: instep_disk_used_bytes > 0.95 * instep_disk_budget_bytes and instep_disk_budget_bytes > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: The host at {{ $labels.instance }} is at its disk budget.
+          action: Raise the budget, or keep less recording.
+
+      - alert: InstepDiskRotting
+        expr: increase(instep_rotten_files_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: The host at {{ $labels.instance }} has found damage in a file that it wrote.
+          action: Replace its disk.
+
+      - alert: InstepFlushesSlow
+        expr: histogram_quantile(0.99, rate(instep_flush_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: One flush in a hundred at {{ $labels.instance }} takes over 100 ms.
+          action: See what else uses its disk.
+
+      - alert: InstepCheckingBehind
+        expr: max by (job) (instep_verdict_behind_seconds) > 60
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: The recording of {{ $labels.job }} is checked more slowly than it is made.
+          action: Leave the machines more idle time.
+
+      - alert: InstepRecordingHasGaps
+        expr: delta(instep_verdict_gaps[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: Part of the run at {{ $labels.instance }} could not be checked.
+          action: Run instep verify, which says which part and why.
+
+      - alert: InstepRecordingNotCopied
+        expr: instep_copy_live == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The recording at {{ $labels.instance }} would be lost with its machine.
+          action: Start the hosts that share its groups.
