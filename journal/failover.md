@@ -26,7 +26,7 @@ TCP takes 200 ms to resend a lost segment if its first probe is lost too.
 - A host subtracts its own delays from its peers' silence. When a whole machine stalls, whoever wakes first would otherwise suspect all the others.
 
 The design's timer for a leader that is not suspected could then go up, to 900 ms. In a scene of 200 stalls of up to 600 ms, and a hang of all disks, the old timers went through 16 terms.
-The first draft of the new code went through 18. It gave up a leader whose disk had hung although every other disk had too, and its leaders still resigned after 400 ms without a quorum. With both mended there is no election.
+The first draft of the new code went through 18. We saw two causes, and mended them together: it gave up a leader whose disk had hung although every other disk had too, and its leaders still resigned after 400 ms without a quorum. There is now no election.
 
 ## Not splitting the votes
 
@@ -48,7 +48,7 @@ Slower beats in an idle group would have been simpler, but they still fill the r
 the detector when a node dies or restarts, and any pre-vote when a node has lost its leader. A group with a dead node never rests.
 Rest was at first a step with a message of its own. The judge of splits then wanted a crash in the middle of that send too, so it is now a kind of beat.
 
-Random walks reached a rest in about one walk of 50, too seldom for a check that must survive other changes. A plot reaches it for certain, in 46,000 states.
+Only one of three runs of 60 random walks woke a resting leader with a write, which is too seldom for a check that must survive other changes. A plot reaches it for certain, in 46,000 states.
 
 ## Overlapping rounds
 
