@@ -34,7 +34,13 @@ func (o *operator) give(order string, id int64) (queued bool) {
 // order serves the tools' orders.
 func (s *server) order(ctx context.Context, order admin.Order) (accepted bool, err error) {
 	var o *operator
-	if err := s.do(ctx, func() { o = s.orders[order.Node] }); err != nil {
+	find := func() {
+		o = s.orders[order.Node]
+		if order.Op == declare.Move {
+			s.keepPlacement(order.Node, order.N)
+		}
+	}
+	if err := s.do(ctx, find); err != nil {
 		return false, err
 	} else if o == nil {
 		return false, fmt.Errorf("node %d is not here, or its design has no port for orders", order.Node)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"instep/runtime/admin"
+	"instep/runtime/advisor"
 	"instep/runtime/balance"
 	"instep/runtime/budget"
 	"instep/runtime/deploy"
@@ -57,7 +58,9 @@ type server struct {
 	seats     *quota.Clients
 	leaders   *hints.Table
 	gossip    *hints.Gossip
-	balancer  *balance.Balancer       // nil if leaders stay where they are
+	own       []deploy.Node           // by slot
+	advisor   *advisor.Advisor        // nil if leaders stay where they are
+	balancer  *balance.Balancer       // nil if load moves none
 	routers   map[int]protocol.Router // by resource
 	gateways  []port.Frontend         // of those routers
 	orders    map[int]*operator       // by node
@@ -135,7 +138,7 @@ func (s *server) serve() error {
 			(<-s.calls)()
 		}
 		s.shareWork()
-		s.rebalance()
+		s.advise()
 		if s.pumpChannels(); s.program.Idle != nil {
 			if err := s.program.Idle(); err != nil {
 				s.halt, s.failure = true, err
@@ -212,7 +215,7 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 	if s.host, err = host.New(s.config); err == nil {
 		s.startCopying()
 		s.followMemory()
-		s.balancer = s.newBalancer()
+		s.startAdvice()
 		s.config.Log.Info("started", "pid", os.Getpid(), "took", time.Since(s.started))
 		tune.Recovered()
 		go releaseRecovery()
