@@ -350,3 +350,11 @@ func (c *cluster) checkWithRedisCLI(keys int) {
 		})
 	}
 }
+
+func TestThePageOnBackups(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("redis-cli"); err != nil {
+		t.Skip("redis-cli is not installed")
+	}
+	follow(t, "../docs/backups.md")
+}
