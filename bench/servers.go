@@ -20,16 +20,18 @@ import (
 
 	"instep/bench/dragonboat"
 	"instep/runtime/deploy"
+	"instep/runtime/machine"
 )
 
 // system is a store and its settings, written as words: its name, then any of
-// hosts=N, cores=all or cores=one, design=DIR, source=DIR, NAME=value for the environment, and its own flags.
+// hosts=N, cores=all or cores=one, design=DIR, source=DIR, replay=servers, NAME=value for the environment, and its own flags.
 type system struct {
 	text, name string
 	hosts      int
 	cores      string
 	design     string
 	source     string // another checkout of instep, whose tool and store are to run
+	replayHere bool   // its checker stays on the servers' cores
 	env, flags []string
 }
 
@@ -49,6 +51,8 @@ func parseSystem(text string) (s system, err error) {
 			}
 		case word == "cores=all" || word == "cores=one":
 			s.cores = value
+		case word == "replay=servers":
+			s.replayHere = true
 		case name == "design":
 			s.design = value
 		case name == "source":
@@ -194,7 +198,7 @@ func (t *trial) source() string { return cmp.Or(t.system.source, t.Root) }
 // tool is the instep command of that checkout.
 func (t *trial) tool() string { return t.programs[t.source()] }
 
-func (t *trial) startInstep(context.Context) error {
+func (t *trial) startInstep(ctx context.Context) error {
 	design, err := t.design()
 	if err != nil {
 		return err
@@ -209,6 +213,11 @@ func (t *trial) startInstep(context.Context) error {
 	if t.servers.cluster, _ = deploy.Load(dir); err != nil {
 		return err
 	}
+	if !t.system.replayHere {
+		if err := t.moveChecker(ctx); err != nil {
+			return err
+		}
+	}
 	text, err := output(exec.Command(t.tool(), "status", "--dir", dir, "--json"))
 	if err != nil {
 		return err
@@ -221,6 +230,16 @@ func (t *trial) startInstep(context.Context) error {
 			seen[n.Pid], t.servers.pids = true, append(t.servers.pids, n.Pid)
 		}
 	}
+	return err
+}
+
+// moveChecker starts the cluster's checker again, if it has one, on the cores of this program and the load.
+func (t *trial) moveChecker(ctx context.Context) error {
+	m := machine.Machine{Cluster: t.servers.cluster}
+	if err := m.Stop(ctx, machine.Halt, machine.CheckerLock("")); err != nil {
+		return err
+	}
+	_, err := m.StartChecker("")
 	return err
 }
 

@@ -52,6 +52,7 @@ type commands struct {
 
 	Verify verifyCmd `cmd:"" group:"Recordings" help:"Check a cluster's recording against its design."`
 	Log    logCmd    `cmd:"" group:"Recordings" help:"Print a node's recorded events as JSON lines."`
+	Watch  watchCmd  `cmd:"" hidden:"" help:"Check this machine's part of a running cluster."`
 }
 
 func main() {

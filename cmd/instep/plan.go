@@ -28,6 +28,8 @@ func (c *planCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
+	o.Check = new(!plan.NoCheck)
+	o.Copy = new(!plan.NoCopy)
 	f, err := cluster.Prepare(ctx, o)
 	if err != nil {
 		return out.clusterError(err)

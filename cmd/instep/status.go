@@ -13,7 +13,7 @@ func (c *statusCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	s := f.Status(ctx)
+	s := f.WithVerdict(ctx, f.Status(ctx))
 	if err := out.Result(s); err != nil || s.Serving == s.Groups {
 		return err
 	}

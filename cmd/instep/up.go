@@ -14,6 +14,9 @@ import (
 	"instep/runtime/machine"
 )
 
+// self is this program, even if its file has been replaced since it started.
+const self = "/proc/self/exe"
+
 // folderFlag names a cluster.
 type folderFlag struct {
 	Dir string `required:"" placeholder:"D" help:"The cluster's folder."`
@@ -29,6 +32,7 @@ type deployFlags struct {
 
 func (d deployFlags) options(design string, plan deploy.Plan, out *Output) (o cluster.Options, err error) {
 	o = cluster.Options{Dir: d.Dir, Plan: plan, Build: build.Options{Lib: d.Lib, Unchecked: d.Unchecked, NoSplit: d.NoSplit, Progress: out.Progress}}
+	o.Tool = self
 	if design != "" {
 		o.Build.Project, err = project.Open(design)
 	}
@@ -48,6 +52,8 @@ type upCmd struct {
 	Retain   int64         `placeholder:"MIB" help:"How much recording each process keeps (default: 2048)."`
 	Memory   int64         `placeholder:"MIB" help:"Each process's memory budget (default: its share of its cgroup's or machine's memory)."`
 	Disk     int64         `placeholder:"MIB" help:"Each process's disk budget (default: its share of the free space)."`
+	Check    *bool         `negatable:"" help:"Check the recording while the cluster runs (default: yes, or as the cluster has it)."`
+	Copy     *bool         `negatable:"" help:"Copy each process's log to another (default: yes, or as the cluster has it)."`
 	Revive   bool          `help:"Also restart failed nodes that keep nothing on disk."`
 	Timeout  time.Duration `default:"1m" help:"How long to wait for the groups to serve."`
 }
@@ -93,6 +99,8 @@ func (c *upCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	o.Timeout, o.Revive = c.Timeout, c.Revive
+	o.Check = c.Check
+	o.Copy = c.Copy
 	f, err := cluster.Up(ctx, o)
 	if err != nil {
 		return out.clusterError(err)

@@ -7,12 +7,16 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"instep/internal/verify"
+	"instep/internal/watch"
 	"instep/runtime/admin"
 	"instep/runtime/deploy"
 	"instep/runtime/machine"
+	"instep/runtime/mirror"
+	"instep/runtime/verdict"
 )
 
 // recordingFlags say which recording is read, and with which design.
@@ -33,9 +37,19 @@ func (f *recordingFlags) open() (*verify.Design, verify.Recording, error) {
 	if err != nil {
 		return nil, verify.Recording{}, err
 	}
-	design, err := verify.Open(cmp.Or(f.Design, f.built()), m.Replicas, f.Lib...)
 	f.cluster = m.Cluster
-	return design, verify.OfCluster(m.Cluster), err
+	logs, err := mirror.NewLogs(m.Cluster, f.isHere)
+	if err != nil {
+		return nil, verify.Recording{}, err
+	}
+	design, err := verify.Open(cmp.Or(f.Design, f.built()), m.Replicas, f.Lib...)
+	return design, verify.OfLogs(m.Cluster, logs), err
+}
+
+// isHere reports whether a host's files are in this folder, and not on another machine.
+func (f *recordingFlags) isHere(host int) bool {
+	_, missing := os.Stat(f.cluster.DataDir(host))
+	return missing == nil || f.cluster.Hosts[host].Machine == ""
 }
 
 type verifyCmd struct {
@@ -47,6 +61,7 @@ type verifyCmd struct {
 	HTML       string   `name:"html" placeholder:"FILE" help:"Also write the report as one HTML page, with a diagram around the bad event."`
 	Workers    int      `placeholder:"N" help:"How many cores to use. The default is all."`
 
+	Replay bool   `help:"On several machines, fetch all that the hosts keep and replay it here, instead of asking their checkers."`
 	Serve  string `xor:"cuts" placeholder:"MACHINE" help:"Replay this machine's logs for a --remote check, until Ctrl-C."`
 	Remote bool   `xor:"cuts" help:"Check a cluster on several machines, on each of which verify --serve is running."`
 	Port   int    `default:"6999" help:"The port of --serve on each machine."`
@@ -105,14 +120,42 @@ func (c *verifyCmd) Run(ctx context.Context, out *Output) error {
 
 func (c *verifyCmd) check(ctx context.Context, out *Output, design *verify.Design, recording verify.Recording, opts verify.Options) (*verify.Result, error) {
 	if !c.Remote {
-		if c.cluster.Hosts[0].Machine != "" {
-			out.Progress("The cluster spans machines, and only the logs in this folder are read. --remote checks them where they are.")
-		}
-		return verify.Run(ctx, design, recording, opts)
+		return c.checkFromHere(ctx, out, design, recording, opts)
 	}
 	remote, err := remoteOf(c.cluster, c.Port)
 	if err != nil {
 		return nil, err
 	}
 	return verify.RunRemote(ctx, design, recording, remote, opts)
+}
+
+// checkFromHere replays the logs if they are all here, or if it must. Otherwise the cluster's own checkers have done that.
+func (c *verifyCmd) checkFromHere(ctx context.Context, out *Output, design *verify.Design, recording verify.Recording, opts verify.Options) (*verify.Result, error) {
+	if c.Follow || !slices.ContainsFunc(c.cluster.Hosts, func(h deploy.Host) bool { return !c.isHere(h.ID) }) {
+		return verify.Run(ctx, design, recording, opts)
+	}
+	if !c.Replay && !c.cluster.NoCheck && !opts.Foreign && c.Invariant == nil && c.Lost == nil && !c.SkipMacros && !c.Redact {
+		shown := time.Now()
+		return watch.Await(ctx, c.cluster, func(s verdict.Summary) {
+			if time.Since(shown) >= progressEvery {
+				shown = time.Now()
+				out.Progress("%s", s)
+			}
+		})
+	}
+	// One share at a time needs only about one machine's memory.
+	var results []*verify.Result
+	began := time.Now()
+	recording.Marks = ""
+	for _, share := range verdict.Shares(c.cluster) {
+		opts.Groups = share.Groups
+		result, err := verify.Run(ctx, design, recording, opts)
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, result)
+	}
+	whole := verify.Merge(results...)
+	whole.Seconds = time.Since(began).Seconds()
+	return whole, nil
 }

@@ -1,7 +1,8 @@
 // Package cluster creates cluster folders, and starts, watches, changes and stops their clusters.
 //
 // A folder holds cluster.toml, design/ (the sources and settings that were
-// compiled), bin/node, a data folder for each host, logs/ and run/.
+// compiled), bin/node, bin/instep (the checker), a data folder for each host, copies/ of other
+// hosts' logs, verdicts/, logs/ and run/.
 package cluster
 
 import (
@@ -71,6 +72,11 @@ func (f *Folder) Down(ctx context.Context) (int, error) {
 	}
 	if err := f.Stop(ctx, machine.Halt, slices.Compact(supervisors)...); err != nil {
 		return 0, err
+	}
+	for _, h := range f.Hosts {
+		if lock := machine.CheckerLock(h.Machine); !slices.Contains(hosts, lock) {
+			hosts = append(hosts, lock)
+		}
 	}
 	return running, f.Stop(ctx, machine.Halt, hosts...)
 }

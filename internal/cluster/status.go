@@ -19,6 +19,7 @@ import (
 	"instep/runtime/declare"
 	"instep/runtime/machine"
 	"instep/runtime/port"
+	"instep/runtime/verdict"
 )
 
 // The roles that the tool gives a node, beside the design's own and the other values of admin.State.
@@ -38,6 +39,8 @@ type Status struct {
 	Nodes   []Node `json:"nodes"`
 	// Recordings has those of the hosts that answered.
 	Recordings []Recording `json:"recordings"`
+	// Verdict is set by WithVerdict.
+	Verdict *verdict.Summary `json:"verdict,omitempty"`
 
 	reports []*admin.Report // by host; nil for one that did not answer, or runs no steps
 }
@@ -262,5 +265,9 @@ func (s *Status) String() string {
 	for _, r := range s.Recordings {
 		all.Recorded, all.Checked = all.Recorded+r.Recorded, all.Checked+r.Checked
 	}
-	return fmt.Sprintf("%s%s; %.1f of %.1f MB of recording checked", &text, s.summary(), float64(all.Checked)/1e6, float64(all.Recorded)/1e6)
+	fmt.Fprintf(&text, "%s; %.1f of %.1f MB of recording checked", s.summary(), float64(all.Checked)/1e6, float64(all.Recorded)/1e6)
+	if s.Verdict != nil {
+		fmt.Fprintf(&text, "\n%s", s.Verdict)
+	}
+	return text.String()
 }

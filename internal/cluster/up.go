@@ -27,6 +27,10 @@ type Options struct {
 	Build build.Options
 	// Plan's zero fields take their defaults, or an existing cluster's values. The others must match those.
 	Plan deploy.Plan
+	// Tool is the program that is put into the folder to check its recording: instep itself. Without one, the folder keeps what it has.
+	Tool string
+	// Check and Copy, if set, switch the checker and the copying of logs on or off. A host takes that at its next start.
+	Check, Copy *bool
 	// Revive restarts failed nodes that have nothing durable, while others run.
 	Revive bool
 	// Timeout bounds the wait for the groups, after the build. 0 means a minute.
@@ -64,7 +68,10 @@ func Up(ctx context.Context, o Options) (*Folder, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(o.Timeout, time.Minute))
 	defer cancel()
-	return f, f.bringUp(ctx)
+	if err := f.bringUp(ctx); err != nil {
+		return f, err
+	}
+	return f, f.startChecker(ctx)
 }
 
 // Prepare creates or updates a cluster's folder, and starts nothing.
@@ -161,7 +168,7 @@ func prepare(ctx context.Context, o Options) (f *Folder, unlock func(), err erro
 		err = f.Save()
 	}
 	if err == nil {
-		err = f.resolveChange()
+		err = errors.Join(f.resolveChange(), f.setChecking(o))
 	}
 	if err == nil && built != nil {
 		err = f.install(ctx, o, built)

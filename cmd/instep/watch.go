@@ -1,0 +1,27 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+
+	"instep/internal/watch"
+	"instep/runtime/machine"
+)
+
+// watchCmd is a machine's checker, or one of its workers. "instep up" and "node run" start it.
+type watchCmd struct {
+	folderFlag
+	Machine string `help:"This machine's name, in a cluster on several."`
+	Share   *int   `help:"Be the worker for this share."`
+}
+
+func (c *watchCmd) Run(ctx context.Context, out *Output) error {
+	m, err := machine.Open(c.Dir)
+	if err != nil {
+		return err
+	} else if c.Share == nil {
+		return watch.Run(ctx, m, c.Machine, slog.New(slog.NewTextHandler(out.Stderr, nil)))
+	}
+	watch.Yield()
+	return watch.Work(ctx, m.Cluster, c.Machine, *c.Share, out.Stdout)
+}

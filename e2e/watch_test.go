@@ -1,0 +1,255 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"instep/runtime/machine"
+)
+
+// soFar is the verdict in a cluster's status.
+type soFar struct {
+	Result, Evidence, Problem string
+	FirstBad                  string  `json:"first_bad"`
+	Behind                    float64 `json:"behind_seconds"`
+	Events                    int64
+}
+
+func (c *cluster) soFar() soFar {
+	c.t.Helper()
+	var status struct{ Verdict soFar }
+	out, _ := exec.Command(tool, "status", "--json", "--dir", c.Dir).Output() // a group may be electing
+	must(c.t, json.Unmarshal(out, &status))
+	return status.Verdict
+}
+
+// awaitVerdict waits until the verdict so far is good enough. The checker gets only idle cores, so on a busy machine that takes long.
+func (c *cluster) awaitVerdict(what string, good func(soFar) bool) (v soFar) {
+	c.t.Helper()
+	for end := time.Now().Add(8 * patience); ; time.Sleep(200 * time.Millisecond) {
+		if v = c.soFar(); good(v) {
+			return v
+		} else if time.Now().After(end) || v.Result == "fail" {
+			c.t.Fatalf("it never happened that %s: %+v", what, v)
+		}
+	}
+}
+
+// awaitPass waits until the run up to now has been judged, and requires that it passes.
+func (c *cluster) awaitPass() {
+	c.t.Helper()
+	began := time.Now()
+	v := c.awaitVerdict("the checker caught up", func(v soFar) bool {
+		return v.Behind >= 0 && v.Behind < time.Since(began).Seconds()-2
+	})
+	if v.Result != "pass" || v.Events == 0 {
+		c.t.Fatalf("the verdict so far is %+v", v)
+	}
+}
+
+func (c *cluster) metrics(host int) string {
+	c.t.Helper()
+	request, err := http.NewRequest(http.MethodGet, "http://"+c.Hosts[host].Admin+"/metrics", nil)
+	must(c.t, err)
+	request.SetBasicAuth("", c.Password)
+	response, err := http.DefaultClient.Do(request)
+	must(c.t, err)
+	defer func() { _ = response.Body.Close() }()
+	page, err := io.ReadAll(response.Body)
+	must(c.t, err)
+	return string(page)
+}
+
+// awaitCopies waits until each host's log reaches another as it is written.
+func (c *cluster) awaitCopies() {
+	c.t.Helper()
+	for host := range c.Hosts {
+		eventually(c.t, "each log was being copied", func() bool { return strings.Contains(c.metrics(host), "instep_copy_live 1") })
+	}
+}
+
+// keepWriting writes to the store until the test ends, and gives a function that waits for some more writes.
+func (c *cluster) keepWriting() (advance func()) {
+	var done atomic.Int64
+	for _, n := range c.Nodes {
+		node := redis.NewClient(&redis.Options{Addr: n.Client, Password: c.Password, MaxRetries: -1, DialerRetries: 1})
+		c.t.Cleanup(func() { _ = node.Close() })
+		key := c.keyIn(n.Group, "count")
+		workers(c.t, func() {
+			if node.Incr(c.t.Context(), key).Err() == nil {
+				done.Add(1)
+			}
+			time.Sleep(5 * time.Millisecond) // a small run is quick to check
+		})
+	}
+	return func() {
+		goal := done.Load() + 100
+		eventually(c.t, "the writes went on", func() bool { return done.Load() >= goal })
+	}
+}
+
+func (c *cluster) awaitSure() {
+	c.t.Helper()
+	eventually(c.t, "every node trusted its disk", func() bool {
+		for _, n := range c.status() {
+			if n.Unsure || n.Role != "leader" && n.Role != "follower" {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func TestARunWhoseLeadersLoseTheirDisksPasses(t *testing.T) {
+	t.Parallel()
+	c := up(t, design(t, "../designs/kv"), "--unchecked")
+	advance := c.keepWriting()
+	for round := range 3 {
+		c.awaitSure()
+		c.awaitCopies()
+		advance()
+		leader := c.leader()
+		c.kill(leader)
+		// The first is a power cut, and the others lose the machine.
+		lost, _ := filepath.Glob(c.Witness(leader) + "*")
+		if round > 0 {
+			lost = append(lost, c.DataDir(leader))
+		}
+		for _, name := range lost {
+			must(t, os.RemoveAll(name))
+		}
+		advance()
+		c.restart()
+	}
+	c.awaitSure()
+	c.awaitPass()
+	if page := c.metrics(0); !strings.Contains(page, "instep_verdict_failed 0") || strings.Contains(page, "instep_verdict_lost_tails 0") {
+		t.Errorf("the metrics are:\n%s", page)
+	}
+	c.verify()
+	// The copies alone are enough, without the checker's progress.
+	must(t, os.Remove(filepath.Join(c.Dir, "checked.json")))
+	if out, _ := instep(t, 0, "verify", "--dir", c.Dir); strings.Count(string(out), "replies in its last instant are unknown") != 3 {
+		t.Errorf("verify says:\n%s", out)
+	}
+}
+
+func TestABadEventRaisesTheAlertAndTheServiceGoesOn(t *testing.T) {
+	t.Parallel()
+	dir := design(t, "../designs/tickets")
+	const right, wrong = "last := last + 1;", "last := IF last = 20 THEN last + 2 ELSE last + 1;"
+	edit(t, filepath.Join(dir, "tickets.tla"), right, wrong)
+	c := up(t, dir, "--unchecked", "--no-check")
+	// The nodes now run something other than the folder's design.
+	edit(t, filepath.Join(c.Dir, "design", "tickets.tla"), wrong, right)
+	instep(t, 0, "down", "--dir", c.Dir)
+	instep(t, 0, "up", "--dir", c.Dir, "--check")
+	client := c.client(0, 0)
+	repeat(func(int) { ask[int](t, client, "take") }, 0, 20)
+	c.awaitPass()
+
+	ask[int](t, client, "take")
+	v := c.awaitVerdict("the evidence was kept", func(v soFar) bool { return v.Result == "fail" })
+	if !strings.Contains(v.FirstBad, "tickets.tla:") || !strings.Contains(c.metrics(0), "instep_verdict_failed 1") {
+		t.Errorf("the verdict is %+v, and the metrics are:\n%s", v, c.metrics(0))
+	}
+	ask[int](t, client, "take")
+	eventually(t, "the page was written", func() bool {
+		_, err := os.Stat(filepath.Join(v.Evidence, "report.html"))
+		return err == nil
+	})
+
+	instep(t, 0, "down", "--dir", c.Dir)
+	must(t, os.RemoveAll(c.DataDir(0)))
+	if events, _ := instep(t, 0, "log", "--dir", v.Evidence, "--node", "0", "--to", "20"); strings.Count(string(events), "\n") != 20 {
+		t.Errorf("the evidence has these events:\n%s", events)
+	}
+	if v := c.soFar(); v.Result != "fail" {
+		t.Errorf("a stop made the verdict %+v", v)
+	}
+}
+
+func TestTheCheckerGivesUpItsMemoryBeforeAWriteIsRefused(t *testing.T) {
+	t.Parallel()
+	c := up(t, design(t, "../designs/kv"), "--unchecked", "--replicas", "1", "--memory", "200")
+	conn := c.connect(c.leader())
+	eventually(t, "the store served", func() bool { return conn.say(setKey(0)) == "+OK" })
+	c.awaitPass()
+	fillMemory(t, conn, 0)
+	c.awaitVerdict("checking stopped for memory", func(v soFar) bool { return strings.Contains(v.Problem, "memory") })
+	c.verify()
+}
+
+// loseMachine kills a machine's processes, and deletes all that it has written.
+func (f *fleet) loseMachine(m int) {
+	name := fmt.Sprint("m", m)
+	locks := []string{machine.SupervisorLock(name), machine.CheckerLock(name)}
+	for _, host := range f.HostsOf(name) {
+		locks = append(locks, machine.HostLock(host))
+	}
+	for _, lock := range locks {
+		pid, _ := machine.Holder(f.dirs[m], lock)
+		if pid == 0 {
+			f.t.Fatalf("%s is not running", lock)
+		}
+		must(f.t, syscall.Kill(pid, syscall.SIGKILL))
+		eventually(f.t, lock+" was gone", func() bool {
+			_, held := machine.Holder(f.dirs[m], lock)
+			return !held
+		})
+	}
+	for _, pattern := range []string{"host-*", "copies", "verdicts"} {
+		names, _ := filepath.Glob(filepath.Join(f.dirs[m], pattern))
+		for _, host := range f.HostsOf(name) {
+			witnesses, _ := filepath.Glob(f.Witness(host) + "*")
+			names = append(names, witnesses...)
+		}
+		for _, name := range names {
+			eventually(f.t, name+" was deleted", func() bool { return os.RemoveAll(name) == nil })
+		}
+	}
+}
+
+func TestCheckingSurvivesTheMachineThatDoesIt(t *testing.T) {
+	t.Parallel()
+	const here = "127.0.0.1"
+	f := planFleet(t, design(t, "../designs/kv"), "replicas = 3\ngroups = 3\nlayout = 'host'\n", here, here, here)
+	f.runAll("--found")
+	f.awaitSure()
+	f.awaitCopies()
+	advance := f.keepWriting()
+	advance()
+	f.awaitPass()
+
+	// Each machine runs a node of every group, and checks one group.
+	f.loseMachine(1)
+	advance()
+	f.awaitPass()
+	background(t, f.command(1)...)
+	f.awaitSure()
+	advance()
+	f.awaitPass()
+	for _, flags := range [][]string{nil, {"--replay"}} {
+		out, _ := instep(t, 0, append([]string{"verify", "--json", "--dir", f.Dir}, flags...)...)
+		var v struct {
+			verdict
+			LostTails []struct{ Host int } `json:"lost_tails"`
+		}
+		must(t, json.Unmarshal(out, &v))
+		if v.Result != "pass" || v.Messages == 0 || len(v.LostTails) != 3 || v.LostTails[0].Host != 1 {
+			t.Errorf("verify %v says %s", flags, out)
+		}
+	}
+}

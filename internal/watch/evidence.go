@@ -1,0 +1,167 @@
+package watch
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"instep/internal/verify"
+	"instep/runtime/deploy"
+	"instep/runtime/record"
+)
+
+// The logs in a folder of evidence take at most one part in evidenceShare of the disk's free space.
+const evidenceShare = 8
+
+// keepEvidence saves a failure's report and its page, and gives their folder. That is also a cluster folder, with the
+// design and with the bad group's logs from a checkpoint before the event, so `instep log` works there after the hosts have deleted theirs.
+func (w *worker) keepEvidence(ctx context.Context, design *verify.Design, recording verify.Recording, result *verify.Result) (string, error) {
+	c, bad := w.cluster, result.FirstBad
+	dir := filepath.Join(c.Dir, "evidence", fmt.Sprintf("node-%d-event-%d", bad.Node, bad.Event))
+	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil {
+		return dir, err
+	}
+	text, _ := json.Marshal(result) // its types cannot fail
+	err := errors.Join(
+		deploy.WriteFile(filepath.Join(dir, "report.txt"), []byte(result.String()+"\n"), 0o600),
+		deploy.WriteFile(filepath.Join(dir, "report.json"), text, 0o600),
+	)
+	// The alert does not wait for the rest.
+	first := w.describe(result)
+	first.Evidence = dir
+	err = errors.Join(err, w.out.Encode(first), w.keepLogs(dir, bad))
+	var page bytes.Buffer
+	err = errors.Join(err, verify.WritePage(ctx, &page, design, recording, result, false))
+	return dir, errors.Join(err, deploy.WriteFile(filepath.Join(dir, "report.html"), page.Bytes(), 0o600))
+}
+
+// keepLogs makes dir a cluster folder with the logs of a failure's group, the bad node's first.
+func (w *worker) keepLogs(dir string, bad *verify.Failure) error {
+	var disk unix.Statfs_t
+	if err := unix.Statfs(dir, &disk); err != nil {
+		return err
+	}
+	room := int64(disk.Bavail) * disk.Bsize / evidenceShare
+	kept := *w.cluster
+	kept.Dir = dir
+	// The folder has none of the cluster's credentials.
+	kept.Secret = "evidence"
+	kept.Password = "evidence"
+	kept.TLS = deploy.TLS{}
+	err := errors.Join(kept.Save(), os.CopyFS(filepath.Join(dir, "design"), os.DirFS(filepath.Join(w.cluster.Dir, "design"))))
+	hosts := []int{bad.Host}
+	for _, n := range w.cluster.Group(bad.Group) {
+		if n.Host != bad.Host {
+			hosts = append(hosts, n.Host)
+		}
+	}
+	for _, host := range hosts {
+		slot := slices.IndexFunc(w.cluster.NodesOn(host), func(n deploy.Node) bool { return n.Group == bad.Group })
+		logs, _ := w.logs.Of(host) // it gives an empty log for a host that is out of reach
+		err = errors.Join(err, keepLog(logs[len(logs)-1], slot, bad.Clock, kept.DataDir(host), &room))
+	}
+	return err
+}
+
+// keepLog copies what it takes to replay one node up to a clock, as far as there is room.
+func keepLog(log fs.FS, slot int, clock uint64, dir string, room *int64) error {
+	folder, err := record.List(log)
+	if err != nil || len(folder.Segments) == 0 {
+		return err
+	} else if err := os.Mkdir(dir, 0o700); err != nil {
+		return err
+	}
+	// before is the start of the segment that has the clock.
+	var before, from int64
+	for _, s := range folder.Segments {
+		if s.Clock < clock {
+			before = s.Start.Position
+		}
+	}
+	for _, file := range folder.Checkpoints {
+		if file.Slot == slot && file.Position <= before {
+			from = file.Position
+		}
+	}
+	out := &evidenceFile{room: room}
+	if name := (record.CheckpointFile{Slot: slot, Position: from}).Name(); from > 0 {
+		f, err := log.Open(name)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = f.Close() }()
+		if err = out.begin(filepath.Join(dir, name)); err == nil {
+			_, err = io.Copy(out, f)
+		}
+		if err != nil {
+			return errors.Join(err, out.end())
+		}
+	}
+	return errors.Join(copyBlocks(folder.Read(max(from-1, 0)), clock, dir, out), out.end())
+}
+
+// copyBlocks writes a reader's blocks to segments, up to the first after a clock.
+func copyBlocks(r *record.Reader, clock uint64, dir string, out *evidenceFile) error {
+	defer r.Close()
+	for r.Clock <= clock && r.Next() {
+		block, err := r.Bytes()
+		if err == nil && r.Kind == record.KindHeader {
+			err = out.begin(filepath.Join(dir, record.SegmentName(r.Segment.Number)))
+			out.size = r.Segment.Size
+		}
+		if err == nil {
+			_, err = io.WriteString(out, block)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return r.Err()
+}
+
+// evidenceFile writes one file after another, within the room for all of them.
+type evidenceFile struct {
+	room    *int64
+	file    *os.File
+	buffer  *bufio.Writer
+	size    int64 // that the file must have at least, or a reader would take it to have been cut short
+	written int64
+}
+
+func (f *evidenceFile) begin(name string) (err error) {
+	if err := f.end(); err != nil {
+		return err
+	}
+	f.file, err = os.OpenFile(name, os.O_WRONLY|os.O_CREATE, 0o600)
+	f.buffer = bufio.NewWriterSize(f.file, 1<<20)
+	f.size = 0
+	f.written = 0
+	return err
+}
+
+func (f *evidenceFile) Write(p []byte) (int, error) {
+	if *f.room -= int64(len(p)); *f.room < 0 {
+		return 0, errors.New("the disk has no room for all the logs")
+	}
+	f.written += int64(len(p))
+	return f.buffer.Write(p)
+}
+
+func (f *evidenceFile) end() error {
+	if f.file == nil {
+		return nil
+	}
+	file := f.file
+	f.file = nil
+	return errors.Join(f.buffer.Flush(), file.Truncate(max(f.size, f.written)), file.Sync(), file.Close())
+}

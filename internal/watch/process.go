@@ -1,0 +1,113 @@
+package watch
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// process is a running worker.
+type process struct {
+	*os.Process
+	exited chan struct{}
+	err    error // why it ended, if not well; valid once it has exited
+
+	mu     sync.Mutex
+	latest *update
+}
+
+// startWorker runs a worker that gets only the processor time that nothing else wants, and is the first to be killed for memory.
+// Its collector aims to stay within a number of bytes. It dies with the caller.
+func startWorker(tool string, memory int64, args ...string) (*process, error) {
+	p, started := &process{exited: make(chan struct{})}, make(chan error)
+	cmd := exec.Command(tool, args...)
+	cmd.Env = append(os.Environ(), fmt.Sprint("GOMEMLIMIT=", memory))
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
+	var complaint bytes.Buffer
+	cmd.Stderr = &complaint
+	lines, err := cmd.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	go func() {
+		defer close(p.exited)
+		// The child dies with this thread, which therefore lasts until it has been waited for.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := cmd.Start()
+		p.Process = cmd.Process
+		if started <- err; err != nil {
+			return
+		}
+		p.read(json.NewDecoder(lines))
+		if err := cmd.Wait(); err != nil {
+			reason, _, _ := strings.Cut(strings.TrimSpace(complaint.String()), "\n")
+			p.err = fmt.Errorf("%w: %s", err, reason)
+		}
+	}()
+	return p, <-started
+}
+
+func (p *process) read(lines *json.Decoder) {
+	for u := new(update); lines.Decode(u) == nil; u = new(update) {
+		p.mu.Lock()
+		p.latest = u
+		p.mu.Unlock()
+	}
+}
+
+// take gives the worker's last update, if that is new.
+func (p *process) take() *update {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	u := p.latest
+	p.latest = nil
+	return u
+}
+
+func (p *process) hasExited() bool {
+	select {
+	case <-p.exited:
+		return true
+	default:
+		return false
+	}
+}
+
+// kill ends the worker at once. It has saved its progress each second.
+func (p *process) kill() {
+	_ = p.Kill() // it may have exited
+	<-p.exited
+}
+
+// Yield makes this process the last to get a core, and the first to be killed for memory. All of it is advice.
+func Yield() {
+	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
+	// Where the kernel shares cores out by session, a thread's policy counts only within its own.
+	_ = os.WriteFile("/proc/self/autogroup", []byte("19"), 0)
+	// A new thread inherits its policy. The second pass is for those that were made during the first.
+	for range 2 {
+		threads, _ := os.ReadDir("/proc/self/task")
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name())
+			_ = unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0)
+		}
+	}
+}
+
+// resident is the memory that a process has in use, or 0 if it is gone.
+func resident(pid int) int64 {
+	var size, pages int64
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
+	_, _ = fmt.Sscan(string(text), &size, &pages)
+	return pages * int64(os.Getpagesize())
+}

@@ -1,0 +1,127 @@
+package watch
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"instep/internal/verify"
+	"instep/runtime/deploy"
+	"instep/runtime/mirror"
+	"instep/runtime/verdict"
+)
+
+// update is a line of a worker's output.
+type update struct {
+	verdict.Findings
+	Problem string `json:"problem,omitempty"`
+}
+
+// worker follows one share's logs.
+type worker struct {
+	cluster *deploy.Cluster
+	share   verdict.Share
+	logs    *mirror.Logs
+	out     *json.Encoder
+
+	mu      sync.Mutex
+	checked map[int]int64 // by host
+	until   time.Time     // as last reported
+}
+
+// marksFile is where a machine keeps its progress in a share. On one machine, it is where every check looks for it.
+func marksFile(c *deploy.Cluster, machine string, share int) string {
+	if machine == "" {
+		return verify.MarksFile(c)
+	}
+	return filepath.Join(verdict.Dir(c), fmt.Sprintf("marks-%d-%s.json", share, machine))
+}
+
+// Work follows one share until ctx ends, its hosts have stopped or an event is bad. It writes a line of JSON about once a second.
+func Work(ctx context.Context, c *deploy.Cluster, machine string, share int, out io.Writer) error {
+	shares := verdict.Shares(c)
+	if share < 0 || share >= len(shares) {
+		return fmt.Errorf("the cluster has no share %d", share)
+	}
+	design, err := verify.Open(filepath.Join(c.Dir, "design"), c.Replicas)
+	if err != nil {
+		return err
+	}
+	w := &worker{cluster: c, share: shares[share], out: json.NewEncoder(out), checked: map[int]int64{}}
+	if w.logs, err = mirror.NewLogs(c, func(host int) bool { return c.Hosts[host].Machine == machine }); err != nil {
+		return err
+	}
+	recording := verify.OfLogs(c, w.logs)
+	recording.Marks = marksFile(c, machine, share)
+	for host := range recording.Hosts {
+		recording.Hosts[host].Mark = func(position int64) error {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.checked[host] = position
+			return nil
+		}
+	}
+	options := verify.Options{Follow: true, Invariants: design.Settings.Invariants, Report: w.progress}
+	if len(shares) > 1 {
+		options.Groups = w.share.Groups
+	}
+	result, err := verify.Run(ctx, design, recording, options)
+	switch {
+	case err != nil:
+		return err
+	case result.Result == verify.Fail:
+		last := w.describe(result)
+		if last.Evidence, err = w.keepEvidence(ctx, design, recording, result); err != nil {
+			last.Problem = "not all the evidence was kept: " + err.Error()
+		}
+		return w.out.Encode(last)
+	case ctx.Err() == nil:
+		w.progress(result)
+	}
+	return nil
+}
+
+// progress reports a verdict so far. A failure waits for the end of the check, which explains it.
+func (w *worker) progress(result *verify.Result) {
+	if result.Result != verify.Fail {
+		_ = w.out.Encode(w.describe(result)) // without a reader, the worker is about to be killed
+	}
+	if c, err := deploy.Load(w.cluster.Dir); len(w.silentHosts()) > 0 && err == nil {
+		w.logs.Reconfigure(c) // a machine may have been replaced
+	}
+}
+
+func (w *worker) silentHosts() []int {
+	return slices.DeleteFunc(slices.Clone(w.share.Hosts), func(host int) bool { return !w.logs.Silent(host) })
+}
+
+func (w *worker) describe(result *verify.Result) update {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	u := update{Findings: verdict.Findings{
+		Result: string(result.Result), Events: result.Events + result.CheckedBefore,
+		Gaps: len(result.Gaps), LostTails: len(result.LostTails), Checked: maps.Clone(w.checked),
+	}}
+	// Logs that cannot be reached look idle, which says nothing about the present.
+	if silent := len(w.silentHosts()); silent > len(w.share.Hosts)/2 {
+		u.Problem = fmt.Sprintf("the checker cannot reach %d of its %d hosts", silent, len(w.share.Hosts))
+	} else if result.Clock > 0 {
+		w.until = time.UnixMicro(int64(result.Clock))
+	}
+	u.Until = w.until
+	if result.FirstBad != nil {
+		u.FirstBad, _, _ = strings.Cut(result.FirstBad.String(), "\n")
+	} else if u.Events == 0 {
+		u.Result = verdict.None
+		u.Gaps = 0
+	}
+	u.Detail, _ = json.Marshal(result) // its types cannot fail
+	return u
+}
