@@ -17,6 +17,7 @@ import (
 
 // Bytes are off their machine once this one's kernel has them. Waking up for each block would cost more than all
 // the rest of the copy, so the keeper reads when wakeBytes have arrived, or after busyPause, or after idlePause if little is coming.
+// While nothing is, it sleeps until the first byte.
 const (
 	wakeBytes  = 256 << 10
 	busyPause  = 20 * time.Millisecond
@@ -101,7 +102,7 @@ func (in *intake) reopen(last file) {
 // receive writes what arrives until the stream breaks or is ended.
 func (in *intake) receive() error {
 	defer in.closeFile()
-	wakeLate(in.conn)
+	wakeAt(in.conn, wakeBytes)
 	buffer := make([]byte, 0, idleIntake)
 	var beat time.Time
 	for pause := busyPause; ; {
@@ -115,10 +116,24 @@ func (in *intake) receive() error {
 		if !errors.Is(err, os.ErrDeadlineExceeded) || ending {
 			return err
 		}
-		if pause = idlePause; arrived >= busyBytes {
-			pause = busyPause
-		}
+		pause = in.nextPause(pause, arrived)
 	}
+}
+
+// nextPause is how long to read next, given how many bytes arrived in the last pause.
+func (in *intake) nextPause(last time.Duration, arrived int) time.Duration {
+	next := busyPause
+	if arrived == 0 && last >= idlePause {
+		next = beatEvery
+	} else if arrived < busyBytes {
+		next = idlePause
+	}
+	if next == beatEvery && last != beatEvery {
+		wakeAt(in.conn, 1)
+	} else if next != beatEvery && last == beatEvery {
+		wakeAt(in.conn, wakeBytes)
+	}
+	return next
 }
 
 // readFor reads and writes for a while, and gives the number of bytes. The buffer holds what is left of them.
@@ -145,13 +160,13 @@ func (in *intake) readFor(pause time.Duration, buffer *[]byte) (arrived int, err
 	}
 }
 
-// wakeLate asks the kernel to wake a reader only for wakeBytes. A read still gets whatever has arrived. It is only advice.
-func wakeLate(conn net.Conn) {
+// wakeAt asks the kernel to wake a reader only for this many bytes. A read still gets whatever has arrived. It is only advice.
+func wakeAt(conn net.Conn, bytes int) {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
 	if raw, err := conn.(*net.TCPConn).SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, wakeBytes) })
+		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, bytes) })
 	}
 }
 

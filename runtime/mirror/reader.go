@@ -166,6 +166,12 @@ func (f *feed) Local() bool {
 	return id.Log == 0 || id.Log == now
 }
 
+// EndsAt implements record.Feed.
+func (f *feed) EndsAt(at record.Place) bool {
+	s, here := f.own()
+	return here && s.witnessed(f.id()) == at.Position
+}
+
 // After implements record.Feed.
 func (f *feed) After(at record.Cursor) record.Piece {
 	from := logPlace{LogID: f.id(), At: at}

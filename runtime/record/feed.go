@@ -19,6 +19,8 @@ type Feed interface {
 	fs.FS
 	// Local reports whether the log's own folder is on this machine, and is what the FS opens.
 	Local() bool
+	// EndsAt reports whether the log is known to end at a place, if that is cheap to tell.
+	EndsAt(Place) bool
 	// After gives the blocks that follow a place. A holder that does not answer has none.
 	After(Cursor) Piece
 }
@@ -105,7 +107,9 @@ func (r *Reader) nextOfFeed(feed Feed) bool {
 		return true
 	}
 	if !r.fed {
-		if r.nextOfFiles() {
+		if r.idle && feed.EndsAt(r.Place) {
+			return false
+		} else if r.nextOfFiles() {
 			return true
 		} else if !r.leaveFiles(feed) {
 			return false
