@@ -15,7 +15,7 @@ func MarksFile(c *deploy.Cluster) string { return filepath.Join(c.Dir, marksFile
 func OfLogs(c *deploy.Cluster, logs *mirror.Logs) Recording {
 	r := OfCluster(c)
 	for id := range r.Hosts {
-		r.Hosts[id].Logs = func() ([]fs.FS, error) { return logs.Of(id) }
+		r.Hosts[id].Logs = func() ([]fs.FS, error) { return logs.Of(id), nil }
 		r.Hosts[id].Witness = func() []byte { return logs.Witness(id) }
 	}
 	return r

@@ -108,7 +108,9 @@ func (m *marks) keepGaps(l *hostLog, nodes []*node) {
 		kept = *old
 	}
 	for _, n := range nodes {
-		if gaps := n.allGaps(); !slices.Equal(gaps, kept.Nodes[n.slot].Gaps) {
+		// A host that has no log may not have started yet. If its log is lost, the next check sees that too.
+		gaps := slices.DeleteFunc(n.allGaps(), func(g Gap) bool { return g.Reason == missingLog && g.Messages == 0 })
+		if !slices.Equal(gaps, kept.Nodes[n.slot].Gaps) {
 			kept.Nodes = slices.Clone(kept.Nodes)
 			kept.Nodes[n.slot].Gaps = gaps
 			m.Hosts[l.id] = &kept

@@ -67,7 +67,7 @@ func (w *worker) keepLogs(dir string, bad *verify.Failure) error {
 	}
 	for _, host := range hosts {
 		slot := slices.IndexFunc(w.cluster.NodesOn(host), func(n deploy.Node) bool { return n.Group == bad.Group })
-		logs, _ := w.logs.Of(host) // it gives an empty log for a host that is out of reach
+		logs := w.logs.Of(host)
 		err = errors.Join(err, keepLog(logs[len(logs)-1], slot, bad.Clock, kept.DataDir(host), &room))
 	}
 	return err

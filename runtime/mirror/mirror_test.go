@@ -180,8 +180,7 @@ func (r *rig) flush() {
 func (r *rig) logs(here ...int) []fs.FS {
 	logs, err := mirror.NewLogs(r.cluster, func(host int) bool { return slices.Contains(here, host) })
 	must(r.T, err)
-	all, _ := logs.Of(0)
-	return all
+	return logs.Of(0)
 }
 
 func read(reader *record.Reader, got []string) []string {

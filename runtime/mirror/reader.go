@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"cmp"
-	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
@@ -19,14 +18,15 @@ type Logs struct {
 	keepers []func() []int // by host
 
 	mu    sync.Mutex
-	feeds map[LogID]*feed
+	feeds []map[uint64]*feed // by host, and then by Log
 }
 
 // NewLogs reads the files of the hosts that are here, and calls the others.
 func NewLogs(c *deploy.Cluster, here func(host int) bool) (*Logs, error) {
 	calls, err := newClient(c)
-	l := &Logs{calls: calls, feeds: map[LogID]*feed{}}
+	l := &Logs{calls: calls}
 	for host := range c.Hosts {
+		l.feeds = append(l.feeds, map[uint64]*feed{})
 		l.keepers = append(l.keepers, sync.OnceValue(func() []int { return Keepers(c, host) }))
 		if here(host) {
 			l.holders = append(l.holders, shelf{c, host})
@@ -55,13 +55,13 @@ type found struct {
 	holder holder
 }
 
-// search asks a host and its keepers what they have of its logs. The error is the host's own.
-func (l *Logs) search(host int) (all []found, err error) {
+// search asks a host and its keepers what they have of its logs. One that does not answer has nothing.
+func (l *Logs) search(host int) (all []found) {
 	asked := append([]int{host}, l.keepers[host]()...)
-	answers, errs := make([][]holding, len(asked)), make([]error, len(asked))
+	answers := make([][]holding, len(asked))
 	var calls sync.WaitGroup
 	for i, id := range asked {
-		calls.Go(func() { answers[i], errs[i] = l.holders[id].holdings(host) })
+		calls.Go(func() { answers[i], _ = l.holders[id].holdings(host) })
 	}
 	calls.Wait()
 	for i, id := range asked {
@@ -71,64 +71,67 @@ func (l *Logs) search(host int) (all []found, err error) {
 			}
 		}
 	}
-	return all, errs[0]
+	return all
 }
 
-// Of gives every log that a host has had and that survives somewhere, oldest first. The same log is always the same value.
-// There is at least one, which may be empty. The error says that the host does not answer, and that no copy was found.
-func (l *Logs) Of(host int) ([]fs.FS, error) {
-	all, err := l.search(host)
-	if len(all) == 0 {
-		return []fs.FS{l.feed(LogID{Host: host})}, fmt.Errorf("host %d: %w", host, err)
+// Of gives the logs that a host has had, oldest first: those that survive somewhere, and those that it has given before.
+// The same log is always the same value. There is at least one, which is empty if nobody who answers has any.
+func (l *Logs) Of(host int) (logs []fs.FS) {
+	all := l.search(host)
+	if len(all) > 0 && all[0].Own {
+		l.bind(all[0].LogID)
 	}
-	written := map[LogID]int64{}
-	for _, f := range all {
-		if !f.Own {
-			written[f.LogID] = max(written[f.LogID], f.Segments[len(f.Segments)-1].Modified)
-		}
-	}
-	own := all[0]
-	current := own.Own && (own.Log != 0 || len(written) == 0 || own.Damaged)
-	if current {
-		l.bind(own.LogID)
-		delete(written, own.LogID)
-	}
-	ids := slices.SortedFunc(maps.Keys(written), func(a, b LogID) int { return cmp.Compare(written[a], written[b]) })
-	if current {
-		ids = append(ids, own.LogID)
-	}
-	var logs []fs.FS
-	for _, id := range ids {
-		logs = append(logs, l.feed(id))
-	}
-	return logs, nil
-}
-
-func (l *Logs) feed(id LogID) *feed {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.feeds[id] == nil {
-		l.feeds[id] = &feed{logs: l, log: id}
+	var current *feed
+	for _, f := range all {
+		switch {
+		case !f.Own:
+			known := l.feed(f.LogID)
+			known.written = max(known.written, f.Segments[len(f.Segments)-1].Modified)
+		case len(f.Segments) > 0 && (f.Log != 0 || f.Damaged):
+			current = l.feed(f.LogID)
+			current.written = max(current.written, f.Segments[len(f.Segments)-1].Modified)
+		}
 	}
-	return l.feeds[id]
+	if len(l.feeds[host]) == 0 {
+		current = l.feed(LogID{Host: host})
+	}
+	for _, f := range slices.SortedFunc(maps.Values(l.feeds[host]), func(a, b *feed) int { return cmp.Compare(a.written, b.written) }) {
+		if f != current {
+			logs = append(logs, f)
+		}
+	}
+	if current != nil {
+		logs = append(logs, current)
+	}
+	return logs
+}
+
+// feed gives a log's feed. The caller holds the mutex.
+func (l *Logs) feed(id LogID) *feed {
+	if l.feeds[id.Host][id.Log] == nil {
+		l.feeds[id.Host][id.Log] = &feed{logs: l, log: id}
+	}
+	return l.feeds[id.Host][id.Log]
 }
 
 // bind gives a host's new log to the feed that was made for its empty data folder, if there is one.
 func (l *Logs) bind(id LogID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	empty := LogID{Host: id.Host}
-	if f := l.feeds[empty]; f != nil && l.feeds[id] == nil {
-		f.log = id
-		l.feeds[id] = f
-		delete(l.feeds, empty)
+	if feeds := l.feeds[id.Host]; feeds[0] != nil && feeds[id.Log] == nil {
+		feeds[0].log = id
+		feeds[id.Log] = feeds[0]
+		delete(feeds, 0)
 	}
 }
 
 // feed is one log, wherever it is.
 type feed struct {
-	logs *Logs
-	log  LogID // guarded by logs.mu; its Log is 0 while it stands for a data folder without one
+	logs    *Logs
+	log     LogID // guarded by logs.mu; its Log is 0 while it stands for a data folder without one
+	written int64 // also guarded by logs.mu: when its files were last changed
 
 	mu    sync.Mutex
 	files map[string]heldFile // as of the last listing
@@ -221,7 +224,7 @@ func (f *feed) ReadDir(string) (entries []fs.DirEntry, _ error) {
 
 // list finds the log's files: those in its own folder if that has it, or else the last unbroken run that its copies make together.
 func (f *feed) list() map[string]heldFile {
-	all, _ := f.logs.search(f.id().Host) // a holder that does not answer has nothing
+	all := f.logs.search(f.id().Host)
 	if len(all) > 0 && all[0].Own {
 		f.logs.bind(all[0].LogID)
 	}
