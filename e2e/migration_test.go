@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"bytes"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -48,6 +50,19 @@ func TestMigrationsRunForwardAndBack(t *testing.T) {
 
 	c.change(0, v1)
 	c.requireTill("", 0, `<<7, <<[item |-> "tea", price |-> 3], [item |-> "tea", price |-> 4]>>, [tea |-> [last |-> 4]]>>`)
+	c.verify()
+
+	// The checker takes each migration from the sources, so a node that did something else fails.
+	kept, err := filepath.Glob(filepath.Join(c.Dir, "bin", "versions", "*", "design", "instep.toml"))
+	must(t, err)
+	for _, file := range kept {
+		text, err := os.ReadFile(file)
+		must(t, err)
+		must(t, os.WriteFile(file, bytes.ReplaceAll(text, []byte("100 * old.euros"), []byte("10 * old.euros")), 0o600))
+	}
+	if out, _ := instep(t, 1, "verify", "--dir", c.Dir); !bytes.Contains(out, []byte("than the design's migrations make")) {
+		t.Errorf("the verdict is %s", out)
+	}
 }
 
 func TestAMigrationThatCannotRunChangesNothing(t *testing.T) {

@@ -139,10 +139,10 @@ func (c *cluster) requireWhole(t *testing.T) {
 	if damaged, _ := filepath.Glob(filepath.Join(c.Dir, "host-*", "damaged-*")); len(damaged) > 0 {
 		t.Errorf("recovery set aside %v", damaged)
 	}
-	// The witnesses are gone, as after a reboot, and that is reported as a gap.
+	// The recording is followed from the earlier release's first step, through the conversion.
 	var v verdict
-	out, _ := instep(t, 3, "verify", "--json", "--dir", c.Dir)
-	if must(t, json.Unmarshal(out, &v)); v.Result != "gaps" || v.Events == 0 {
+	out, _ := instep(t, 0, "verify", "--json", "--dir", c.Dir)
+	if must(t, json.Unmarshal(out, &v)); v.Result != "pass" || v.Restarts == 0 {
 		t.Errorf("the recording gives %s", out)
 	}
 }

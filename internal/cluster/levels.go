@@ -20,6 +20,12 @@ func levelOf(n Node) (level int64, counts bool) {
 	return level, counts
 }
 
+// awaitsLevel reports whether a node's design knows features that the node does not use yet.
+func (s *Status) awaitsLevel(n Node) bool {
+	level, counts := levelOf(n)
+	return counts && s.reports[n.Host] != nil && level < s.reports[n.Host].Level
+}
+
 func (r *roller) lowersLevel() bool { return r.target.Schema.Level < r.source.Schema.Level }
 
 // usesHigherLevel reports whether any group of a host still uses what the target does not know.

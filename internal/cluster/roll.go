@@ -345,7 +345,7 @@ func (r *roller) settled(s *Status) bool {
 		if !r.fit(n) && !n.Embedded {
 			r.waitsFor = fmt.Sprintf("node %d has not caught up; %s", n.ID, cmp.Or(n.Problem, s.summary()))
 			return false
-		} else if level, counts := levelOf(n); counts && r.target.Schema.Level > 0 && level != r.target.Schema.Level {
+		} else if s.awaitsLevel(n) {
 			r.waitsFor = fmt.Sprintf("node %d does not use the design's new features yet", n.ID)
 			return false
 		}

@@ -117,7 +117,8 @@ func (f *Folder) bringUp(ctx context.Context) error {
 			return false, nil
 		}
 		served = cmp.Or(served, time.Now())
-		return time.Since(served) > settleGrace || !slices.ContainsFunc(s.Nodes, func(n Node) bool { return !n.Well() && !n.Embedded }), nil
+		unready := func(n Node) bool { return !n.Well() && !n.Embedded || s.awaitsLevel(n) }
+		return time.Since(served) > settleGrace || !slices.ContainsFunc(s.Nodes, unready), nil
 	})
 	return err
 }

@@ -92,6 +92,7 @@ type reading struct {
 // NewAgent makes an agent that obeys callers with this bearer token. Of opts it uses Workers, Foreign, Built and RoundBytes.
 func NewAgent(d *Design, recording Recording, token string, opts Options) *Agent {
 	opts.Workers, opts.RoundBytes = cmp.Or(opts.Workers, runtime.GOMAXPROCS(0)), cmp.Or(opts.RoundBytes, 16<<20)
+	recording.Sources = nil // an agent follows one version
 	recording.Hosts = slices.Clone(recording.Hosts)
 	for id := range recording.Hosts {
 		recording.Hosts[id].Logs = nil // an agent reads only what its machine has

@@ -188,16 +188,22 @@ func (n *node) passOver() {
 // load starts the node at a checkpoint, unless that is gone or comes after the given event.
 func (n *node) load(file record.CheckpointFile, last int64) error {
 	c, state, err := n.log.readCheckpoint(file)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && (int64(c.Events) > last || n.log.upgraded && !record.SameSchema(c.Schema, n.model.schema)) {
+	var wrote *model
+	if err == nil {
+		wrote = n.model.lineage.modelOf(c.Schema)
+	}
+	if errors.Is(err, fs.ErrNotExist) || err == nil && (int64(c.Events) > last || n.log.upgraded && wrote == nil) {
 		return nil
 	} else if isBadFile(err) {
 		n.fail("%v", err).Layer = LayerLog
 		return nil
 	} else if err != nil {
 		return err
-	} else if !record.SameSchema(c.Schema, n.model.schema) || c.Held > maxUnread<<4 {
+	} else if wrote == nil || c.Held > maxUnread<<4 {
 		n.fail("%s belongs to another log", file.Name()).Layer = LayerLog
 		return nil
+	} else if err := n.become(wrote); err != nil {
+		return err
 	}
 	r := wire.NewReader(state)
 	for k, v := range n.stored.Vars {

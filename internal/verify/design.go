@@ -2,15 +2,18 @@ package verify
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"instep/internal/eval"
 	"instep/internal/fault"
 	"instep/internal/ir"
 	"instep/internal/layout"
 	"instep/internal/lower"
+	"instep/internal/migrate"
 	"instep/internal/project"
 	"instep/internal/value"
 	"instep/runtime/digest"
@@ -22,12 +25,17 @@ import (
 type Design struct {
 	Settings project.Settings
 	loaded   *lower.Loaded
+	path     string
 }
 
 // Open loads the design at path, a folder or a .tla file, for groups of this many
 // nodes. lib has more folders to search for modules.
 func Open(path string, replicas int, lib ...string) (*Design, error) {
 	p, err := project.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	absolute, err := filepath.Abs(path)
 	if err != nil {
 		return nil, err
 	}
@@ -39,7 +47,7 @@ func Open(path string, replicas int, lib ...string) (*Design, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Design{p.Settings, loaded}, nil
+	return &Design{p.Settings, loaded, absolute}, nil
 }
 
 // digest tells designs apart, wherever their files are.
@@ -66,6 +74,15 @@ type model struct {
 	executed   map[*ir.Var]bool       // links whose mapping macros are the design's own
 	executions map[*ir.View]execution // of those on other resources
 	unexecuted []string               // the design's other macros on resources
+
+	// These relate it to the recording's other versions of the design.
+	lineage  *lineage
+	streams  []int  // by resource: its number in lineage.links
+	salt     uint64 // is added to the digests of messages, since the same bytes may mean something else to another version
+	history  *migrate.History
+	passages map[*model]*migrate.Passage
+	encoders sync.Map // by type
+	workers  []worker
 }
 
 // member is one node of a group.
@@ -80,28 +97,24 @@ const otherDesign = "its log was written by another design than the other hosts'
 
 // bindLogs matches a design with the schema that most logs end in. It gives nil if no log has one.
 func bindLogs(d *Design, logs []*hostLog, replicas int) (*model, error) {
-	var latest *schema.Schema
-	votes := map[string]int{}
-	for _, l := range logs {
-		if l.schema != nil {
-			if votes[l.schema.Hash]++; latest == nil || votes[l.schema.Hash] > votes[latest.Hash] {
-				latest = l.schema
-			}
-		}
-	}
-	if latest == nil {
-		return nil, nil
-	} else if len(latest.Nodes) != replicas {
+	return bindVersions(d, logs, Recording{Replicas: replicas})
+}
+
+// bindMain matches a design with a schema, and refuses the logs that end in another whose sources are not at hand.
+func bindMain(d *Design, latest *schema.Schema, logs []*hostLog, replicas int) (*model, error) {
+	if len(latest.Nodes) != replicas {
 		return nil, fmt.Errorf("the recording has groups of %d nodes, and the cluster of %d", len(latest.Nodes), replicas)
 	}
 	for _, l := range logs {
-		if l.schema != nil && !record.SameSchema(l.schema, latest) {
+		if l.schema != nil && !record.SameSchema(l.schema, latest) && !l.hasVersion(l.schema) {
 			l.refuse(otherDesign)
 		}
 	}
 	m, err := bind(d, latest)
 	if err == nil {
-		m.withBytes = slices.ContainsFunc(logs, func(l *hostLog) bool { return l.failure == nil && l.version >= firstWithBytes })
+		m.withBytes = slices.ContainsFunc(logs, func(l *hostLog) bool {
+			return l.failure == nil && l.version >= firstWithBytes && record.SameSchema(l.schema, latest)
+		})
 	}
 	return m, err
 }
@@ -115,6 +128,7 @@ func bind(d *Design, s *schema.Schema) (m *model, err error) {
 		design = cut
 	}
 	m = &model{design: d, program: eval.New(design), schema: s, symbols: symbolsOf(s)}
+	new(lineage).add(m)
 	if m.layout, err = layout.Of(design, d.Settings); err != nil {
 		return nil, err
 	}

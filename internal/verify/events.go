@@ -272,7 +272,7 @@ func trace(ctx context.Context, d *Design, recording Recording, q Query, visit f
 	} else if l.reader == nil {
 		return nil, fmt.Errorf("host %d has no log", host)
 	}
-	m, err := bindLogs(d, []*hostLog{l}, recording.Replicas)
+	m, err := bindVersions(d, []*hostLog{l}, recording)
 	if err != nil {
 		return nil, err
 	}
@@ -289,6 +289,7 @@ func trace(ctx context.Context, d *Design, recording Recording, q Query, visit f
 	if err := n.skipTo(q); err != nil {
 		return nil, err
 	}
+	t.adapt(n.model)
 	n.tracer, n.state.Trace = t, t.effect
 	batches := make([]batch, len(l.Nodes))
 	for w := new(worker); !l.dry && !t.stopped && n.failure == nil; {
@@ -299,7 +300,7 @@ func trace(ctx context.Context, d *Design, recording Recording, q Query, visit f
 			return nil, err
 		}
 		l.take(cmp.Or(q.until, math.MaxUint64), batches)
-		if w.replay(n, &batches[n.slot]); n.err != nil {
+		if n.follow(&batches[n.slot], func(*model) *worker { return w }); n.err != nil {
 			return nil, n.err
 		} else if !l.pending.isEmpty() {
 			break

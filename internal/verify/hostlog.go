@@ -29,7 +29,10 @@ type hostLog struct {
 	folder  *record.Folder
 	opened  []bool         // for each of its Checkpoints
 	reader  *record.Reader // nil if there is nothing to read
-	schema  *schema.Schema
+	schema  *schema.Schema // of its last segment
+	spans   []span
+	lineage *lineage // once the log is bound
+	sources func(hash string) string
 	version int             // of its last segment
 	witness *record.Witness // as it was before reading
 
@@ -112,11 +115,9 @@ func (l *hostLog) open() error {
 	}
 	l.schema = segments[len(segments)-1].Schema
 	l.version = segments[len(segments)-1].Version
-	first := len(segments) - 1
-	for first > 0 && record.SameSchema(segments[first-1].Schema, l.schema) {
-		first--
-	}
-	l.start, l.upgraded = segments[first].Start.Position, first > 0
+	l.spans = spansOf(segments, l.sources)
+	l.start = l.spans[0].position
+	l.upgraded = l.start > segments[0].Start.Position
 	if err := l.recognise(); err != nil {
 		return l.readError(err)
 	} else if l.follow {
@@ -226,7 +227,7 @@ func (l *hostLog) fill(limit int) error {
 			l.starts = append(l.starts, r.Segment.Start)
 		}
 		if boot := r.Segment.Boot; r.Kind == record.KindHeader && boot != nil {
-			if !record.SameSchema(r.Segment.Schema, l.schema) || boot.Lost != nil && !l.wasListed(r.Segment) {
+			if !record.SameSchema(r.Segment.Schema, l.schemaAt(r.Segment.Start.Position)) || boot.Lost != nil && !l.wasListed(r.Segment) {
 				return errReplaced
 			}
 		}

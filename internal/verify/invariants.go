@@ -86,7 +86,7 @@ func (g *group) lastMover() (last *node) {
 	}
 	for _, n := range g.nodes {
 		// A node is behind the cut while it waits for its checkpoint, or stands before a gap in which it has sent.
-		if n.failure != nil || n.state == nil || !n.started || n.log.reader == nil || n.log.checked < n.from || n.item.clock < n.unrecordedUntil {
+		if n.failure != nil || n.state == nil || n.model != g.model || !n.started || n.log.reader == nil || n.log.checked < n.from || n.item.clock < n.unrecordedUntil {
 			return nil
 		} else if n.moved && (last == nil || n.item.clock > last.item.clock) {
 			last = n

@@ -150,7 +150,7 @@ func (b *outbox) merge(r *wire.Reader) {
 		*b = outbox{origin: origin, first: seq, left: seq}
 	}
 	for range r.Count() {
-		if m := (message{record.ReadWord(r), r.Int(), r.Uint()}); seq == b.left {
+		if m := (message{digest: record.ReadWord(r), event: r.Int(), left: r.Uint()}); seq == b.left {
 			b.messages, b.left = append(b.messages, m), b.left+1
 		}
 		seq++

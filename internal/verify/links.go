@@ -44,9 +44,10 @@ type outbox struct {
 }
 
 type message struct {
-	digest uint64
-	event  int64
-	left   uint64 // when, as stamp gives it
+	digest    uint64
+	converted uint64 // the digest that it has for a receiver of another version
+	event     int64
+	left      uint64 // when, as stamp gives it
 }
 
 // position is a message's place in a stream.
@@ -73,6 +74,11 @@ type nonceRead struct {
 }
 
 func (m *model) stream(resource, peer int, lane record.Lane) int {
+	return m.sharedStream(m.streams[resource], peer, lane)
+}
+
+// sharedStream is stream for a resource of lineage.links.
+func (m *model) sharedStream(resource, peer int, lane record.Lane) int {
 	return (resource*len(m.members)+peer)*2 + int(lane)
 }
 
@@ -107,7 +113,7 @@ func (n *node) send(to mailbox, lane record.Lane, body uint64) {
 		box.first++
 		box = nil
 		n.tracer.sent(n.peer(to.node, to.resource, lane, next), body)
-	} else if box.to, box.messages = to.node, append(box.messages, message{digest: body, event: n.events}); len(n.model.executed) > 0 {
+	} else if box.to, box.messages = to.node, append(box.messages, message{digest: body + n.model.salt, event: n.events}); len(n.model.executed) > 0 {
 		n.accesses = append(n.accesses, access{path: path{to, n.index, lane}, position: next, node: n, at: n.now()})
 	}
 	n.queue(output{box: box, digest: digest.Output(to.resource, uint8(lane), int64(to.node), 0, body)}, lane)
@@ -248,7 +254,7 @@ func (g *group) checkLinks(standingOf func(sender *node, at moment) standing) {
 		for i := range n.inboxes {
 			in := &n.inboxes[i]
 			resource, sender := i/2/len(g.nodes), g.nodes[i/2%len(g.nodes)]
-			out := g.model.stream(resource, n.index, record.Lane(i%2))
+			out := g.model.sharedStream(resource, n.index, record.Lane(i%2))
 			judged := 0
 			for judged < len(in.reads) && in.reads[judged].at.clock <= n.log.settled && g.judge(n, sender, resource, out, in, &in.reads[judged], standingOf) {
 				judged++
@@ -272,7 +278,7 @@ func (g *group) checkLinks(standingOf func(sender *node, at moment) standing) {
 
 // judge reports whether a read is good, or lies in a gap.
 func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *receipt, standingOf func(*node, moment) standing) bool {
-	b, link := sender.bootOf(read.nonce), &g.model.schema.Resources[resource]
+	b, link := sender.bootOf(read.nonce), &g.model.lineage.links[resource]
 	fail := func(format string, args ...any) *Failure {
 		f := n.failureAt(LayerResource, read.at)
 		f.Reason = fmt.Sprintf("it reads from %s message %d of node %d, ", link.Name, read.seq+1, sender.id) + fmt.Sprintf(format, args...)
@@ -302,7 +308,7 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *recei
 		} else if read.seq-box.first < uint64(len(box.messages)) {
 			sent, problem = &box.messages[read.seq-box.first], "before that node let it leave"
 		}
-		if sent != nil && sent.digest != read.digest {
+		if sent != nil && sent.digest != read.digest && sent.converted != read.digest {
 			fail("and it is not what that node sent").Sent = &Sending{sender.id, sent.event, sent.digest}
 			return false
 		} else if sent != nil && read.seq < box.left {

@@ -78,13 +78,15 @@ type node struct {
 
 const emptyDisk = "it started on an empty disk, so what it recorded before is lost"
 
+const otherState = "the node recovered another durable state than its recorded steps left"
+
 // bareNode has what layer 2 needs, and cannot replay.
 func bareNode(m *model, g *group, l *hostLog, slot int) *node {
 	place := l.Nodes[slot]
 	n := &node{
 		member: &m.members[place.Index], model: m, group: g, log: l,
 		id: place.Group*len(m.members) + place.Index, index: place.Index, slot: slot,
-		inboxes: make([]inbox, 2*len(m.schema.Resources)*len(m.members)),
+		inboxes: make([]inbox, 2*len(m.lineage.links)*len(m.members)),
 	}
 	n.recall()
 	return n
@@ -106,7 +108,12 @@ func (n *node) begin() error {
 	l := n.log
 	if n.started = l.start == 0 || l.reader == nil; !n.started {
 		return n.resume()
-	} else if l.lostTail != "" {
+	} else if l.reader != nil {
+		if err := n.become(n.model.lineage.modelOf(l.schemaAt(0))); err != nil {
+			return err
+		}
+	}
+	if l.lostTail != "" {
 		n.lost = n.gap(true, l.lostTail)
 	} else if l.blank || l.followsAnother() {
 		n.lost = n.diskGap()
@@ -341,7 +348,7 @@ func (n *node) restart(e record.Event) {
 	}
 	n.state.Restart()
 	if sum := n.state.Durable(); sum != e.Value && n.failure == nil {
-		f := n.fail("the node recovered another durable state than its recorded steps left")
+		f := n.fail(otherState)
 		f.Allowed, f.Recorded = fmt.Sprintf("digest %016x", sum), fmt.Sprintf("digest %016x", e.Value)
 	}
 	n.state.Chain, n.state.Dirty = e.Nonce, false

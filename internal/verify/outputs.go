@@ -83,9 +83,9 @@ func (n *seat) bodyDigester(s *ir.Write, res int) func(value.Value) uint64 {
 // messageDigest is the digest that the sender of a message has given it.
 func (m *model) messageDigest(v value.Value, encoded string) uint64 {
 	if m.withBytes {
-		return digest.String(encoded)
+		return digest.String(encoded) + m.salt
 	}
-	return v.Digest()
+	return v.Digest() + m.salt
 }
 
 // output compiles a write that leaves the node.
@@ -101,7 +101,7 @@ func (n *seat) output(s *ir.Write, view layout.View) func(index, v value.Value, 
 			to, message := castOf(s, v)
 			hash := body(message)
 			for _, index := range to {
-				n.send(address(index), lane, hash)
+				n.post(address(index), lane, message, hash)
 			}
 		}
 	case layout.Port, layout.EarlyPort:
@@ -122,7 +122,7 @@ func (n *seat) output(s *ir.Write, view layout.View) func(index, v value.Value, 
 			n.queue(output{digest: digest.Output(res, uint8(lane), 0, 0, body(v))}, lane)
 		}
 	}
-	return func(index, v value.Value, _ uint64) { n.send(address(index), lane, body(v)) }
+	return func(index, v value.Value, _ uint64) { n.post(address(index), lane, v, body(v)) }
 }
 
 // castOf takes a multicast apart.

@@ -8,6 +8,7 @@ import (
 
 	"instep/runtime/deploy"
 	"instep/runtime/record"
+	"instep/runtime/versions"
 	"instep/runtime/wal"
 )
 
@@ -18,6 +19,12 @@ type Recording struct {
 	Hosts            []Host // by id
 	// Marks, if set, is the file in which a check with Follow keeps its progress for later ones.
 	Marks string
+	// Design, if set, is the folder of the cluster's own design, and Installed gives its schema's hash.
+	Design    string
+	Installed func() string
+	// Sources, if set, gives the folder of the version of the design whose schema has a hash, or "".
+	// A check follows nodes through the versions that it has.
+	Sources func(hash string) string
 }
 
 // Host is one process's data folder, with its log's tail.
@@ -36,6 +43,9 @@ type Host struct {
 // OfCluster is the recording in a cluster folder.
 func OfCluster(c *deploy.Cluster) Recording {
 	r := Recording{Cluster: c.ID, Groups: c.Groups, Replicas: c.Replicas, Marks: filepath.Join(c.Dir, marksFile)}
+	r.Design = filepath.Join(c.Dir, "design")
+	r.Installed = versions.Folder{Cluster: c}.Installed
+	r.Sources = versions.Folder{Cluster: c}.Sources
 	for id := range c.Hosts {
 		h := Host{
 			Dir: record.DirFS(c.DataDir(id), c.Witness(id)),

@@ -19,7 +19,7 @@ const quietTime = time.Second
 
 // openLog opens the first of a host's logs that the check needs.
 func openLog(recording Recording, id int, prior *mark, opts Options) (*hostLog, error) {
-	dirs, names, err := logsOf(recording.Hosts[id])
+	dirs, names, err := logsOf(recording.Hosts[id], recording.Sources)
 	if err != nil {
 		return nil, fmt.Errorf("host %d: %w", id, err)
 	}
@@ -38,7 +38,7 @@ func openLog(recording Recording, id int, prior *mark, opts Options) (*hostLog, 
 
 // openLogAt opens the log that a host had at a clock, or its last if that is 0.
 func openLogAt(recording Recording, id int, clock uint64) (*hostLog, error) {
-	dirs, _, err := logsOf(recording.Hosts[id])
+	dirs, _, err := logsOf(recording.Hosts[id], recording.Sources)
 	if err != nil {
 		return nil, fmt.Errorf("host %d: %w", id, err)
 	}
@@ -67,8 +67,8 @@ func firstClock(dir fs.FS) uint64 {
 }
 
 // logsOf lists a host's logs and their ids, oldest first. Of a log that has forked it gives
-// the last branch, and it leaves out those that ended in another design.
-func logsOf(h Host) (dirs []fs.FS, names []uint64, err error) {
+// the last branch, and it leaves out those that ended in another design whose sources are not at hand.
+func logsOf(h Host, sources func(hash string) string) (dirs []fs.FS, names []uint64, err error) {
 	if h.Logs == nil {
 		return []fs.FS{h.Dir}, nil, nil
 	}
@@ -87,7 +87,7 @@ func logsOf(h Host) (dirs []fs.FS, names []uint64, err error) {
 			return nil, nil, err
 		} else if len(segments) == 0 || slices.Contains(names, segments[0].Log) {
 			continue
-		} else if next != nil && !record.SameSchema(segments[len(segments)-1].Schema, next.Schema) {
+		} else if last := segments[len(segments)-1].Schema; next != nil && !record.SameSchema(last, next.Schema) && (sources == nil || sources(last.Hash) == "") {
 			break
 		}
 		next = &segments[0]
@@ -115,7 +115,7 @@ func segmentsOf(dir fs.FS) ([]record.Segment, error) {
 func newLog(recording Recording, id int, dirs []fs.FS, prior *mark, opts Options) *hostLog {
 	l := &hostLog{
 		Host: recording.Hosts[id], id: id, cluster: recording.Cluster, follow: opts.Follow,
-		prior: prior, later: dirs[1:], settled: math.MaxUint64, heard: time.Now(),
+		sources: recording.Sources, prior: prior, later: dirs[1:], settled: math.MaxUint64, heard: time.Now(),
 	}
 	l.Dir = dirs[0]
 	for _, place := range l.Nodes {
@@ -184,8 +184,9 @@ func (l *hostLog) successor(recording Recording, opts Options) (*hostLog, error)
 		next.close()
 		return nil, err
 	}
+	next.lineage = l.lineage
 	isFork := next.name() == l.name()
-	isOtherDesign := next.reader != nil && !record.SameSchema(next.schema, l.schema)
+	isOtherDesign := l.lineage == nil || slices.ContainsFunc(next.spans, func(s span) bool { return l.lineage.modelOf(s.schema) == nil })
 	if l.reader == nil || isFork || isOtherDesign {
 		next.close()
 		return nil, errReplaced

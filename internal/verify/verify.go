@@ -67,7 +67,6 @@ type run struct {
 	logs      []*hostLog // of the hosts that have a node to check
 	nodes     []*node    // by group, then by index
 	groups    []*group
-	workers   []worker
 
 	began, reported time.Time
 	clock           uint64 // of the last round
@@ -178,16 +177,18 @@ func (r *run) prepare(d *Design) (err error) {
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	if r.model, err = bindLogs(d, r.logs, r.recording.Replicas); r.model == nil {
+	if r.model, err = bindVersions(d, r.logs, r.recording); r.model == nil {
 		return err
 	} else if err := r.model.addInvariants(r.Invariants); err != nil {
 		return err
 	}
-	r.model.findMacros(!r.SkipMacros)
+	r.model.findMacros(!r.SkipMacros && len(r.model.lineage.models) == 1) // a macro's state is that of one version
 	if r.RoundBytes == 0 {
 		r.RoundBytes = r.roundBytes()
 	}
-	r.workers = make([]worker, r.Workers)
+	for _, m := range r.model.lineage.models {
+		m.workers = make([]worker, r.Workers)
+	}
 	r.groups = newGroups(r.model, r.recording, r.Options)
 	parallel(r.Workers, len(r.logs), func(_, i int) {
 		l := r.logs[i]
@@ -287,7 +288,8 @@ func (r *run) checkRound(next *round) (failed bool, err error) {
 	replayed := make([]atomic.Int32, r.recording.Groups)
 	parallel(r.Workers, len(jobs), func(w, i int) {
 		g := jobs[i].node.group
-		if r.workers[w].replay(jobs[i].node, jobs[i].batch); int(replayed[g.id].Add(1)) == len(g.nodes) {
+		jobs[i].node.follow(jobs[i].batch, func(m *model) *worker { return &m.workers[w] })
+		if int(replayed[g.id].Add(1)) == len(g.nodes) {
 			g.check(next.clock, &r.Options)
 		}
 	})

@@ -66,6 +66,8 @@ type Report struct {
 	Started  time.Time `json:"started"`
 	Revision int       `json:"revision"` // of its cluster file
 	Design   string    `json:"design"`   // the schema's hash
+	// Level is the highest level of features that the design knows.
+	Level int64 `json:"level,omitempty"`
 	// State is empty if the host runs steps. Otherwise Problem says more, and there are no Nodes.
 	State   State  `json:"state,omitempty"`
 	Problem string `json:"problem,omitempty"`

@@ -24,6 +24,12 @@ func newConverter(from, to *schema.Schema) *converter {
 	return &converter{from: from, to: to, fields: schema.FieldsBetween(from, to)}
 }
 
+// AppendBoxed appends a boxed value as a value of type t, which is of the design s.
+func AppendBoxed(b []byte, s *schema.Schema, t *schema.Type, boxed []byte) ([]byte, error) {
+	typed, err := newConverter(s, s).whole(string(boxed), boxedType, t)
+	return append(b, typed...), err
+}
+
 // whole converts one encoded value. The result is valid until the next call.
 func (c *converter) whole(encoded string, from, to *schema.Type) ([]byte, error) {
 	c.in = wire.NewReader(encoded)

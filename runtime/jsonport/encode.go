@@ -26,6 +26,7 @@ var boxed = &schema.Type{Kind: schema.Boxed}
 
 // encoder goes from text to a body as the type directs. It keeps its space from one to the next.
 type encoder struct {
+	design  *schema.Schema
 	symbols []schema.Literal
 	b       []byte
 	members []member // of the arrays and objects that are open, outermost first
@@ -36,6 +37,7 @@ func (e *encoder) encode(s *schema.Schema, t *schema.Type, text []byte) (string,
 	if cap(e.b) > keptSpace || cap(e.members) > keptSpace {
 		*e = encoder{}
 	}
+	e.design = s
 	e.symbols = s.Symbols
 	e.b = e.b[:0]
 	e.members = e.members[:0]
@@ -222,7 +224,7 @@ func (e *encoder) record(t *schema.Type, object []member, depth int) (err error)
 			return err
 		}
 		if shape = shapeOf(t, object); shape < 0 {
-			return errFields(t)
+			return e.olderRecord(t, object, depth)
 		}
 	}
 	if len(t.Shapes) > 1 {

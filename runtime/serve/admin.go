@@ -117,7 +117,7 @@ func (s *server) status(w http.ResponseWriter, r *http.Request) {
 
 func (s *server) report(ctx context.Context) *admin.Report {
 	report := &admin.Report{Host: s.config.Host, Pid: os.Getpid(), Started: s.started, Design: s.config.Design.Schema.Hash,
-		Revision: s.machine.Revision, Unproven: !s.health.fit.Load(), Backup: backupPort(s.config.Design)}
+		Level: s.config.Design.Schema.Level, Revision: s.machine.Revision, Unproven: !s.health.fit.Load(), Backup: backupPort(s.config.Design)}
 	if report.State, report.Problem = s.health.state(hungAfter); report.State != "" {
 		return report
 	}

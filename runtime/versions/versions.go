@@ -86,6 +86,16 @@ func (f Folder) Has(hash string) bool {
 	return err == nil
 }
 
+// Sources is the folder with a version's sources, or "". Release 0.2.0 kept those that it replaced in earlier/.
+func (f Folder) Sources(hash string) string {
+	for _, dir := range []string{f.VersionDesign(hash), filepath.Join(f.Dir, "earlier", filepath.Base(hash))} {
+		if info, err := os.Stat(dir); hash != "" && err == nil && info.IsDir() {
+			return dir
+		}
+	}
+	return ""
+}
+
 // KeepDesign stores a version's sources.
 func (f Folder) KeepDesign(hash string, design map[string][]byte) error {
 	return f.writeFiles(f.VersionDesign(hash), design)
