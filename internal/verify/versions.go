@@ -204,6 +204,11 @@ func (v *lineage) loadMigrations() (err error) {
 func (n *node) follow(b *batch, workerOf func(*model) *worker) {
 	rest := *b
 	migratedAt := int64(-1)
+	defer func() {
+		if f := n.failure; f != nil && f.Event == migratedAt && f.Reason == otherState {
+			f.Reason = "the node took over another durable state than the design's migrations make of what its recorded steps left"
+		}
+	}()
 	for len(n.model.lineage.models) > 1 && n.started {
 		next := slices.IndexFunc(rest.items, func(it item) bool {
 			return it.boot != nil && it.end > n.from && !record.SameSchema(n.log.schemaAt(it.end-1), n.model.schema)
@@ -227,9 +232,6 @@ func (n *node) follow(b *batch, workerOf func(*model) *worker) {
 		}
 	}
 	workerOf(n.model).replay(n, &rest)
-	if f := n.failure; f != nil && f.Event == migratedAt && f.Reason == otherState {
-		f.Reason = "the node took over another durable state than the design's migrations make of what its recorded steps left"
-	}
 }
 
 // become gives the node the initial state of a version.
@@ -284,8 +286,12 @@ func (n *node) migrate(to *model) {
 	})
 	passage := n.model.passages[to]
 	route, err := schema.RouteBetween(passage.From, passage.To)
+	owner := to
+	if route.Back {
+		owner = n.model
+	}
 	var made map[string]value.Value
-	if owner := map[bool]*model{false: to, true: n.model}[route.Back]; err == nil {
+	if err == nil {
 		made, err = owner.history.Made(route, byName)
 	}
 	if err != nil {
