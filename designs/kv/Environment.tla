@@ -170,7 +170,7 @@ Variants(m) ==
     \* A move may name a node that does not exist.
     macro GiveOrder() {
         await MayOrder(Len(ordered) + 1);
-        with (op \in Orders, n \in IF op = "move" THEN Leaders ELSE Node, to \in IF op = "move" THEN 0..Replicas ELSE {0}) {
+        with (op \in Orders, n \in IF op = "move" THEN Leaders ELSE Node, to \in IF op = "move" THEN 0..Replicas ELSE IF op = "limit" THEN {0, Level} ELSE {0}) {
             await op = "drain" => \A i \in DOMAIN ordered : ordered[i] # "drain";
             ordered := Append(ordered, op);
             operator[n] := PortSend(operator[n], Len(ordered), 0, [op |-> op, n |-> to]);

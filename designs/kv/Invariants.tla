@@ -56,7 +56,7 @@ NoStaleRead == chosen # <<>> => NoSureMajority(LAMBDA n : term[n] < chosen[Len(c
 (* A node that has dropped its table holds no entries, has none to cut, and does not lead. No other takes a later piece. *)
 HollowNodesFollow ==
     \A n \in Node : IF n \in Whole THEN cursor[n].n = 0
-                    ELSE Held(n) = {} /\ kept[n] = 0 /\ older[n] = 0 /\ role[n] \in {"new", "follower"}
+                    ELSE Held(n) = {} /\ kept[n] = 0 /\ older[n] = 0 /\ role[n] \in {"new", "follower", "outdated"}
 
 (* A node serves only as a leader that has applied all that earlier leaders committed. *)
 ServersAreCurrent ==

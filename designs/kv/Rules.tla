@@ -207,7 +207,7 @@ RepliesAreEarned ==
 
 (* A request id is refused for lack of memory only after a round, and only if it neither has run nor is in the log. *)
 RetriesAreNotRefused ==
-    [][\A n \in Node : \A r \in {x \in clients[n].requests \ clients'[n].requests : x.body.id # ""} :
+    [][\A n \in Node : \A r \in {x \in clients[n].requests \ clients'[n].requests : x.body.id # "" /\ ~IsDisabled(x.body, 0)} :
         LET Own(q) == q.conn = r.conn /\ q.seq = r.seq
             used == StoreAt(chosen, applied[n]).used
         IN /\ \A a \in clients'[n].replies : Own(a) => ~IsOutOfMemory(a.body)
@@ -225,7 +225,7 @@ FullMemoryRefuses ==
                     refused == \/ \E a \in clients'[n].replies : Own(a) /\ IsOutOfMemory(a.body)
                                \/ \E q \in Taken(n)' : Own(q) /\ ~OnlyReads(r.body) /\ (q.cmd # r.body \/ q \in Waiting(n)')
                     logged == UNION {Queued(CommandsOf(LogAt(log'[n], i))) : i \in LogLast(log[n]) + 1..LogLast(log'[n])}
-                IN IF full THEN Runs(n) => \A c \in logged : c.op = "del" \/ c.id # "" ELSE ~refused
+                IN IF full THEN Runs(n) => \A c \in logged : c.op = "del" \/ c.id # "" ELSE ~refused \/ IsDisabled(r.body, 0)
       ]_<<clients, crowded>>
 
 (*********************************** Orders **********************************)

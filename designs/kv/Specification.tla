@@ -167,5 +167,6 @@ IsRedirect(reply) == reply.kind = "moved"
 IsUnknown(reply) == reply = SaysError("ERR outcome unknown: the write may still take effect")
 IsInterrupted(reply) == reply = SaysError("ERR read interrupted by a change of leader")
 IsOutOfMemory(reply) == reply = SaysError("OOM command not allowed when used memory > 'maxmemory'.")
+IsNotEnabled(reply) == reply = SaysError("ERR command is not enabled: not every replica knows it")
 IsResult(reply) == ~IsRedirect(reply) /\ ~IsUnknown(reply) /\ ~IsInterrupted(reply)
 =============================================================================

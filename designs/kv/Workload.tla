@@ -1,7 +1,7 @@
 ------------------------------ MODULE Workload ------------------------------
 (* Only for the model: what clients and the operator ask, and how a client   *)
 (* judges a reply. Nothing here is compiled. The .cfg files override the bounds. *)
-EXTENDS Integers, Sequences, FiniteSets, TLC, Instep, Linearizable, Specification
+EXTENDS Integers, Sequences, FiniteSets, TLC, Instep, Linearizable, Specification, Upgrade
 
 Clients == 2
 Requests == 1        \* of each client
@@ -52,6 +52,9 @@ EveryBeginning ==
     Each({"set"}, {"k"} \X Texts) \cup Each({"mset"}, {"k"} \X {"", "1", "x", "12"} \X {"b"} \X {"", "5", "yz"})
     \cup Each({"mset"}, {<<"b", "1">>, <<"c", "1", "", "2", "b", "3">>})
 
+(* The writes that a user has added. A mixed cluster gets them, listed in NewCommands or not. *)
+AddedWrites == {w \in EveryWrite : w.op \notin {"set", "setif", "mset", "del", "incrby", "decrby", "no such op"}}
+
 (* Writes whose results tell them apart, because no two requests have the same mark. *)
 MarkedWrites(mark) ==
     Each({"set", "incrby"}, {"k", "b"} \X {mark}) \cup Each({"mset"}, {<<"k", mark, "b", mark, "c", mark>>})
@@ -84,6 +87,7 @@ RequestsOf(kind, client, i, session) ==
          [] kind = "fill"   -> {Request("mset", <<"k", "1", "b", "2", "d", "3">>)}
          [] kind = "read"   -> {Request("mget", <<"k", "b", "c">>)}
          [] kind = "write"  -> MarkedWrites(mark)
+         [] kind = "added"  -> AddedWrites
          [] kind = "begin"  -> EveryBeginning
          [] kind = "any"    -> EveryRead \cup EveryWrite
          [] kind = "any once" -> Once(EveryWrite)
@@ -106,6 +110,7 @@ Judge(monitor, id, reply, session) ==
     IN CASE IsRedirect(reply)    -> LinRefuse(monitor, id)
          [] IsOutOfMemory(reply) -> IF OnlyReads(request) \/ request.op = "del" \/ session.redirected THEN Impossible(monitor)
                                     ELSE LinRefuse(monitor, id)
+         [] IsNotEnabled(reply)  -> IF IsDisabled(request, 0) /\ ~session.redirected THEN LinRefuse(monitor, id) ELSE Impossible(monitor)
          [] IsInterrupted(reply) -> IF OnlyReads(request) THEN LinRefuse(monitor, id) ELSE Impossible(monitor)
          [] IsUnknown(reply)     -> IF OnlyReads(request) \/ session.redirected THEN Impossible(monitor) ELSE LinUnknown(monitor, id, FALSE)
          [] OTHER                -> IF session.redirected THEN Impossible(monitor) ELSE LinReturn(monitor, id, reply, Serve)

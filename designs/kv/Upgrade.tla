@@ -1,0 +1,30 @@
+------------------------------ MODULE Upgrade -------------------------------
+(* Commands that were added after a cluster was founded. A replica without   *)
+(* one would apply it differently, so a group uses it only once every        *)
+(* replica has said that it knows it.                                        *)
+(*                                                                           *)
+(* A group's level is how many of NewCommands it uses. A join entry changes  *)
+(* it, and a leader takes such a command only behind that entry. A replica   *)
+(* that applies a level which it does not know stops. The entry that lowers  *)
+(* the level also drops the log, so that an older design can read what is left. *)
+EXTENDS Integers, Sequences, FiniteSets, TLC, Instep, Commands
+
+(* A check overrides these: it takes an old command for a new one, and puts nodes back to the first version. *)
+Gated == NewCommands
+PutBack == {}
+
+Level == Len(Gated)
+KnownTo(node) == IF node \in PutBack THEN 0 ELSE Level
+IsDisabled(c, level) == level < Level /\ \E i \in level + 1..Level : Gated[i] = c.op
+
+(* The level that a leader wants behind its log: as high as all know, and no higher than the operator allows. *)
+Wanted(logLevel, known, limit) ==
+    LET levels == {known[p] : p \in DOMAIN known} \cup {limit}
+        common == CHOOSE l \in levels : \A other \in levels : l <= other
+    IN IF logLevel > limit THEN limit ELSE IF common > logLevel THEN common ELSE logLevel
+
+(* A join entry's ticket is l for "at least level l", and -l - 1 for "down to level l". A new *)
+(* leader can say the first before it has applied its log, and so before it knows the level.  *)
+LevelChange(from, to) == IF to < from THEN -to - 1 ELSE to
+LevelAfter(level, change) == IF change < 0 THEN -change - 1 ELSE IF change > level THEN change ELSE level
+=============================================================================
