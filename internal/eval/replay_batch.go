@@ -9,12 +9,12 @@ import "instep/internal/value"
 const maxBatch = 16
 
 // postpone notes a put, and reports false if it has to be made now.
-func (s *Slot) postpone(key, v value.Value) bool {
+func (s *Slot) postpone(key, v value.Value, keyDigest, valDigest uint64) bool {
 	if key.Kind() != value.KindString || v.Kind() != value.KindString || !key.Stable() || !v.Stable() ||
 		asByteTable(s.Value) == nil || asByteTable(s.Value).shared || !s.Value.Temporary() {
 		return false
 	}
-	if s.puts = append(s.puts, entry{key, v}); len(s.puts) == maxBatch {
+	if s.puts = append(s.puts, textPut{key.Text(), v.Text(), keyDigest, valDigest}); len(s.puts) == maxBatch {
 		s.putAll()
 	}
 	return true
@@ -29,13 +29,9 @@ func (s *Slot) settle() {
 
 func (s *Slot) putAll() {
 	t := asByteTable(s.Value)
-	var hashes [maxBatch]uint64
-	for i, e := range s.puts {
-		hashes[i] = e.key.Digest()
-	}
-	t.warm(hashes[:len(s.puts)])
-	for i, e := range s.puts {
-		t.putString(e.key.Text(), e.v.Text(), hashes[i])
+	t.warm(s.puts)
+	for _, p := range s.puts {
+		t.putString(p)
 	}
 	clear(s.puts)
 	s.Value, s.puts = value.Lend(s.Value.Lent()), s.puts[:0]

@@ -40,7 +40,7 @@ type Slot struct {
 
 	initial value.Value
 	batched bool       // puts may be postponed
-	puts    []entry    // those that have been
+	puts    []textPut  // those that have been
 	pool    value.Pool // for what is appended to it
 }
 

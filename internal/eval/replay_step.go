@@ -345,17 +345,17 @@ func (r replayer) assign(c scope, s *ir.Assign, next func()) func() {
 			keys[i] = path[i].get()
 			chain = digest.Mix(chain, keys[i].Digest())
 		}
+		digests := [2]uint64{source}
 		for i := range args {
-			if operands[i] = args[i].get(); source != 0 {
-				chain = digest.Mix(chain, source)
-			} else {
-				chain = digest.Mix(chain, operands[i].Digest())
+			if operands[i] = args[i].get(); source == 0 {
+				digests[i] = operands[i].Digest()
 			}
+			chain = digest.Mix(chain, digests[i])
 		}
 		if n.Chain, n.Dirty = chain, n.Dirty || durable; n.Trace != nil {
 			n.Trace(Effect{s, keys, operands[:len(args)]})
 		}
-		if !batched || !target.postpone(operands[0], operands[1]) {
+		if !batched || !target.postpone(operands[0], operands[1], digests[0], digests[1]) {
 			target.settle()
 			*slot = ed.at(*slot, keys, operands[0], operands[1])
 		}

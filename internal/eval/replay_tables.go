@@ -42,11 +42,13 @@ type byteTable struct {
 	// index is probed linearly. A slot is empty, vacated, or a tag above an entry's
 	// offset in words. The tag is the high half of the key's digest, and its low bits say where probing starts.
 	index []uint64
-	// data has entries, padded to words: the key's length and the value's in four bytes each, the key, the value.
+	// data has entries, padded to words: the key's length and the value's in four bytes each,
+	// what the entry adds to the digest in eight, the key, the value.
 	data   []byte
 	count  int
-	used   int // slots that are not empty
-	bytes  int // of live keys and values
+	used   int    // slots that are not empty
+	bytes  int    // of live keys and values
+	sum    uint64 // what the entries add to the digest
 	shared bool
 	// order is nil until a bucket is asked for, and again once the index has been rebuilt.
 	order *tagOrder
@@ -59,7 +61,7 @@ const (
 	tagShift   = 32
 	offsetMask = 1<<tagShift - 1
 	word       = 8
-	entryHead  = 8
+	entryHead  = 16
 )
 
 func asByteTable(v value.Value) *byteTable {
@@ -75,6 +77,9 @@ func (t *byteTable) entry(slot uint64) (key, v []byte) {
 	k, n := int(binary.LittleEndian.Uint32(b)), int(binary.LittleEndian.Uint32(b[4:]))
 	return b[entryHead:][:k], b[entryHead+k:][:n]
 }
+
+// share is the bytes that hold what an entry adds to the digest.
+func (t *byteTable) share(slot uint64) []byte { return t.data[slot&offsetMask*word+word:][:word] }
 
 func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
@@ -138,7 +143,7 @@ func (t *byteTable) prepare() {
 			continue
 		} else if compact {
 			k, v := old.entry(slot)
-			slot = slot&^offsetMask | t.store(view(k), view(v))
+			slot = slot&^offsetMask | t.store(view(k), view(v), binary.LittleEndian.Uint64(old.share(slot)))
 		}
 		i := slot >> tagShift
 		for t.index[i&uint64(slots-1)] != 0 {
@@ -149,7 +154,7 @@ func (t *byteTable) prepare() {
 }
 
 // store appends an entry to data, and gives its offset in words.
-func (t *byteTable) store(key, v string) uint64 {
+func (t *byteTable) store(key, v string, share uint64) uint64 {
 	at := len(t.data)
 	end := at + (entryHead+len(key)+len(v)+word-1)/word*word
 	if end > cap(t.data) {
@@ -157,6 +162,7 @@ func (t *byteTable) store(key, v string) uint64 {
 	}
 	t.data = t.data[:end]
 	binary.LittleEndian.PutUint64(t.data[at:], uint64(len(key))|uint64(len(v))<<32)
+	binary.LittleEndian.PutUint64(t.data[at+word:], share)
 	copy(t.data[at+entryHead+copy(t.data[at+entryHead:], key):], v)
 	return uint64(at / word)
 }
@@ -165,51 +171,59 @@ func (t *byteTable) put(key, v value.Value) bool {
 	if key.Kind() != value.KindString || v.Kind() != value.KindString || t.isCopiedOften() {
 		return false
 	}
-	t.putString(key.Text(), v.Text(), key.Digest())
+	t.putString(textPut{key.Text(), v.Text(), key.Digest(), v.Digest()})
 	return true
 }
 
 // warm touches the slots at which the probes for some keys start, and then the entries that they hold.
 //
 //go:noinline
-func (t *byteTable) warm(hashes []uint64) (sum byte) {
+func (t *byteTable) warm(puts []textPut) (sum byte) {
 	var slots [maxBatch]uint64
-	for i, hash := range hashes {
-		slots[i] = t.index[hash>>tagShift&uint64(len(t.index)-1)]
+	for i := range puts {
+		slots[i] = t.index[puts[i].keyDigest>>tagShift&uint64(len(t.index)-1)]
 	}
-	for _, slot := range slots[:len(hashes)] {
+	for _, slot := range slots[:len(puts)] {
 		at := int(slot & offsetMask * word)
 		sum += t.data[at] + t.data[min(at+64, len(t.data)-1)] + t.data[min(at+127, len(t.data)-1)]
 	}
 	return sum
 }
 
-func (t *byteTable) putString(key, v string, hash uint64) {
+// textPut is an entry that is to be put, with the digests of its parts.
+type textPut struct {
+	key, v               string
+	keyDigest, valDigest uint64
+}
+
+func (t *byteTable) putString(p textPut) {
 	t.prepare()
-	slot := t.find(key, hash)
+	slot, share := t.find(p.key, p.keyDigest), digest.Entry(p.keyDigest, p.valDigest)
+	t.sum += share
 	if *slot != 0 {
+		t.sum -= binary.LittleEndian.Uint64(t.share(*slot))
 		_, old := t.entry(*slot)
-		if len(old) == len(v) {
-			copy(old, v)
+		if len(old) == len(p.v) {
+			binary.LittleEndian.PutUint64(t.share(*slot), share)
+			copy(old, p.v)
 			return
 		}
 		t.count--
-		t.bytes -= len(key) + len(old)
+		t.bytes -= len(p.key) + len(old)
 	} else {
 		t.used++
-		if t.order != nil {
-			t.order.add(hash)
-		}
 	}
-	*slot = hash&^offsetMask | t.store(key, v)
+	*slot = p.keyDigest&^offsetMask | t.store(p.key, p.v, share)
 	t.count++
-	t.bytes += len(key) + len(v)
+	t.bytes += len(p.key) + len(p.v)
 }
 
 func (t *byteTable) remove(key value.Value) {
 	if old, ok := t.Get(key); ok {
 		t.prepare()
-		*t.find(key.Text(), key.Digest()) = vacated
+		slot := t.find(key.Text(), key.Digest())
+		t.sum -= binary.LittleEndian.Uint64(t.share(*slot))
+		*slot = vacated
 		t.count--
 		t.bytes -= key.Len() + old.Len()
 	}
@@ -228,7 +242,7 @@ func (t *byteTable) all(visit func(key, v value.Value) bool) {
 func (t *byteTable) anyKey() value.Value { return value.String("") }
 
 func (t *byteTable) Len() int           { return t.count }
-func (t *byteTable) Digest() uint64     { return digestOf(t.all) }
+func (t *byteTable) Digest() uint64     { return digest.EmptyFunc + t.sum }
 func (t *byteTable) Plain() value.Value { return t.flatten(t.all) }
 
 func (t *byteTable) Clone() value.Big {

@@ -142,7 +142,7 @@ func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
 		h.Dir, h.Witness, h.Mark = m.Disk, m.Disk.Witness, nil
 	}
 	nemesis.UndoRot()
-	checked, err := verify.Run(context.Background(), s.Source, recording, verify.Options{Workers: 1, Losses: nemesis.Losses})
+	checked, err := verify.Run(context.Background(), s.Source, recording, verify.Options{Workers: 1, Losses: nemesis.Losses, Invariants: s.Source.Settings.Invariants})
 	if err = cmp.Or(r.Err, err); err != nil {
 		return result, err
 	}

@@ -231,9 +231,10 @@ func (r *run) nodesOf(l *hostLog) (nodes []*node) {
 }
 
 // roundBytes keeps a round near 64 MiB, and makes enough rounds for invariants to be sampled.
+// A follower has a round for each poll.
 func (r *run) roundBytes() int {
 	size := min(max((64<<20)/len(r.logs), 256<<10), 4<<20)
-	if len(r.model.invariants) > 0 {
+	if len(r.model.invariants) > 0 && !r.Follow {
 		var longest int64
 		for _, l := range r.logs {
 			longest = max(longest, l.length())
