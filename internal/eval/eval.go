@@ -69,6 +69,7 @@ type Program struct {
 	Design    *ir.Design
 	analysis  analysis
 	constants sync.Map // *ir.Expr to value.Value
+	rewrites  sync.Map // *ir.Step to a function that gives its optimise.Rewritten
 	misses    sync.Map // the set of each Miss
 	probes    sync.Map // a probe's number to an *atomic.Bool that says whether it was hit
 }

@@ -225,7 +225,7 @@ func cases[T any](c scope, e *ir.Expr, compile func(scope, *ir.Expr) func() T) f
 	for i := 0; i+1 < len(args); i += 2 {
 		conds, arms = append(conds, c.test(args[i])), append(arms, compile(c, args[i+1]))
 	}
-	other := func() T { panic(errorf(e.Pos, "no condition of this CASE is true")) }
+	other := func() T { panic(noCase(e)) }
 	if len(args)%2 == 1 {
 		other = compile(c, args[len(args)-1])
 	}
@@ -238,6 +238,8 @@ func cases[T any](c scope, e *ir.Expr, compile func(scope, *ir.Expr) func() T) f
 		return other()
 	}
 }
+
+func noCase(e *ir.Expr) *Error { return errorf(e.Pos, "no condition of this CASE is true") }
 
 func outside(e *ir.Expr, f, key value.Value) *Error {
 	if !f.IsFunc() {

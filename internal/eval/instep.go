@@ -41,6 +41,13 @@ func logSlice(e *ir.Expr, base int64, items value.Value, from, to int64) value.V
 	return items.Slice(int(from-base-1), int(to-base))
 }
 
+// logAt is the value of e, which is LogAt(log, index).
+func logAt(e *ir.Expr, log, index value.Value) value.Value {
+	base, items := logParts(e.Args[0], log)
+	i := asInt(e.Args[1], index)
+	return logSlice(e, base, items, i, i).Items()[0]
+}
+
 // cutLog is LogTruncate or LogDrop.
 func cutLog(a *value.Arena, e *ir.Expr, log value.Value, i int64, front bool) value.Value {
 	base, items := logParts(e, log)
@@ -152,11 +159,7 @@ func (c scope) instep(e *ir.Expr) func() value.Value {
 			return value.Int(add(e, base, int64(items.Len())))
 		}
 	case ir.OpLogAt:
-		return func() value.Value {
-			base, items := logParts(first, x.get())
-			i := asInt(last, y.get())
-			return logSlice(e, base, items, i, i).Items()[0]
-		}
+		return func() value.Value { return logAt(e, x.get(), y.get()) }
 	case ir.OpLogSlice:
 		return func() value.Value {
 			base, items := logParts(first, x.get())

@@ -21,8 +21,10 @@ func add(e *ir.Expr, x, y int64) int64 {
 	return x + y
 }
 
+func subtractFits(x, y int64) bool { return (x-y < x) == (y > 0) }
+
 func subtract(e *ir.Expr, x, y int64) int64 {
-	if (x-y < x) != (y > 0) {
+	if !subtractFits(x, y) {
 		panic(overflow(e, x, "-", y))
 	}
 	return x - y
@@ -72,7 +74,9 @@ func power(e *ir.Expr, x, y int64) int64 {
 	return result
 }
 
-var integerOps = map[ir.Op]func(*ir.Expr, int64, int64) int64{
+type integerOp = func(e *ir.Expr, x, y int64) int64
+
+var integerOps = map[ir.Op]integerOp{
 	ir.OpAdd: add, ir.OpSub: subtract, ir.OpMul: multiply, ir.OpDiv: divide, ir.OpMod: modulo, ir.OpPow: power,
 }
 
@@ -116,6 +120,26 @@ func subSeq(e *ir.Expr, s value.Value, from, to int64) value.Value {
 	return s.Slice(int(from-1), int(to))
 }
 
+// length is the value of e, which is Len(s).
+func length(e *ir.Expr, s value.Value) value.Value {
+	if s.Kind() != value.KindString && asSequence(s) == nil {
+		s = as(value.KindSeq, e.Args[0], s)
+	}
+	return value.Int(int64(s.Len()))
+}
+
+// head is the value of e, which is Head(s).
+func head(e *ir.Expr, s value.Value) value.Value {
+	if asSequence(s) != nil {
+		return lookup(e, s, value.Int(1))
+	}
+	items := as(value.KindSeq, e.Args[0], s).Items()
+	if len(items) == 0 {
+		panic(errorf(e.Pos, "an empty sequence has no Head"))
+	}
+	return items[0]
+}
+
 func tail(e *ir.Expr, s value.Value) value.Value {
 	if s == value.EmptySeq || s == value.String("") {
 		panic(errorf(e.Pos, "an empty sequence has no Tail"))
@@ -142,13 +166,7 @@ func (c scope) sequence(e *ir.Expr) func() value.Value {
 	s := c.value(first)
 	switch e.Op {
 	case ir.OpLen:
-		return func() value.Value {
-			v := s.get()
-			if v.Kind() != value.KindString && asSequence(v) == nil {
-				v = as(value.KindSeq, first, v)
-			}
-			return value.Int(int64(v.Len()))
-		}
+		return func() value.Value { return length(e, s.get()) }
 	case ir.OpAppend:
 		x := c.value(e.Args[1])
 		return func() value.Value { return a.Append(as(value.KindSeq, first, s.get()), x.get()) }
@@ -156,17 +174,7 @@ func (c scope) sequence(e *ir.Expr) func() value.Value {
 		t := c.value(e.Args[1])
 		return func() value.Value { return concat(a, e, s.get(), t.get()) }
 	case ir.OpHead:
-		return func() value.Value {
-			v := s.get()
-			if asSequence(v) != nil {
-				return lookup(e, v, value.Int(1))
-			}
-			items := as(value.KindSeq, first, v).Items()
-			if len(items) == 0 {
-				panic(errorf(e.Pos, "an empty sequence has no Head"))
-			}
-			return items[0]
-		}
+		return func() value.Value { return head(e, s.get()) }
 	case ir.OpTail:
 		return func() value.Value { return tail(e, s.get()) }
 	case ir.OpSubSeq:

@@ -54,35 +54,3 @@ func (c scope) loop(s *ir.For, x exits, after cont) cont {
 		return x.next()
 	}
 }
-
-// loop compiles a For for replay.
-func (r replayer) loop(c scope, s *ir.For, after func()) func() {
-	k, inside := c.counter(s)
-	if r.probe != nil {
-		return r.probeLoop(inside, k, after)
-	}
-	body := r.block(inside, s.Body, ways{next: func() {}})
-	return func() {
-		for k.begin(); k.advance(); {
-			body()
-		}
-		after()
-	}
-}
-
-// probeLoop nests the rounds, because a Probe takes a statement's edits back when what follows it returns.
-func (r replayer) probeLoop(inside scope, k *counter, after func()) func() {
-	var body func()
-	round := func() {
-		if k.advance() {
-			body()
-		} else {
-			after()
-		}
-	}
-	body = r.block(inside, k.loop.Body, ways{next: round})
-	return func() {
-		k.begin()
-		round()
-	}
-}

@@ -1,6 +1,9 @@
 package eval
 
 import (
+	"slices"
+	"sync"
+
 	"instep/internal/ir"
 	"instep/internal/optimise"
 	"instep/internal/value"
@@ -18,29 +21,40 @@ const (
 	maxAudited = 2048
 )
 
-// compile chooses the form of the step that is to run.
-func (r *Replay) compile() func() {
+// audit is the form of a step that compares.
+type audit struct {
+	first *instruction
+	runs  int // of the step, in either form
+}
+
+// compile chooses the forms of the step that are to run.
+func (r *Replay) compile() {
 	n := r.node
-	form := func(body []ir.Stmt) func() {
-		return replayer{Node: n, step: r.step}.block(n.live(r.step.Process), body, ways{next: func() {}})
-	}
-	rewritten := optimise.Step(r.step)
-	if n.AsWritten || rewritten.Audited == nil {
-		return form(r.step.Body)
-	}
-	fast, audited := form(rewritten.Fast), form(rewritten.Audited)
-	runs := 0
-	return func() {
-		runs++
-		if (runs <= firstAudits || runs%auditPeriod == 0) && n.isSmall() {
-			audited()
-		} else {
-			fast()
+	if !n.AsWritten {
+		if rewritten := n.m.prog.rewritten(r.step); rewritten.Audited != nil {
+			r.first = n.compileStep(r.step, rewritten.Fast)
+			r.audit = &audit{first: n.compileStep(r.step, rewritten.Audited)}
+			return
 		}
 	}
+	r.first = n.compileStep(r.step, r.step.Body)
+}
+
+// rewritten optimises a step once for all nodes.
+func (p *Program) rewritten(step *ir.Step) optimise.Rewritten {
+	once, _ := p.rewrites.LoadOrStore(step, sync.OnceValue(func() optimise.Rewritten { return optimise.Step(step) }))
+	return once.(func() optimise.Rewritten)()
+}
+
+func (a *audit) isDue(n *Node) bool {
+	a.runs++
+	return (a.runs <= firstAudits || a.runs%auditPeriod == 0) && n.isSmall()
 }
 
 func (n *Node) isSmall() bool {
+	if slices.ContainsFunc(n.Slots, func(s *Slot) bool { return s.Value.IsBig() && s.Value.Len() > maxAudited }) {
+		return false
+	}
 	left := maxAudited
 	for _, s := range n.Slots {
 		left = subtractSize(left, s.Value)

@@ -86,44 +86,69 @@ func (f *form) field(name value.Value) (code, bool) {
 // variant is the rest of a step, for one form of the value in slot.
 type variant struct {
 	form
-	slot *value.Value
-	run  func()
-	uses int
+	slot  *value.Value
+	first *instruction
+	uses  int
 }
 
-// bind compiles the giving of a value to name, followed by rest.
-func (r replayer) bind(c scope, name *ir.Bound, rest func(scope) func()) func(value.Value) {
-	in, slot := c.withSlot(name)
-	general := later(func() func() { return rest(in) })
-	if r.probe != nil { // it runs too seldom to be worth a variant
-		return func(v value.Value) {
-			*slot = v
-			general()
-		}
-	}
-	var variants []*variant // the most used first
-	return func(v value.Value) {
-		for i := range variants {
-			if x := variants[i]; v.IsOn(x.shape) && x.load(v) {
-				if *x.slot, x.uses = v, x.uses+1; i > 0 && x.uses > variants[i-1].uses {
-					variants[i-1], variants[i] = x, variants[i-1]
-				}
-				x.run()
-				return
-			}
-		}
-		if !v.HasShape() || len(variants) >= maxForms || len(r.m.forms) >= maxAllForms {
-			*slot = v
-			general()
-			return
-		}
+// binder gives a value to a name, and picks the code that follows.
+type binder struct {
+	copies   bool       // later statements may edit the value in place
+	variants []*variant // the most used first
+	general  variant    // for any other value
+	add      func(value.Value) *variant
+}
+
+// bind emits the giving of the value in a slot to name, followed by rest.
+func (g *emitter) bind(c scope, name *ir.Bound, from *value.Value, copies bool, rest func(*emitter, scope)) {
+	here := *g
+	here.filled = nil
+	newVariant := func() *variant {
 		in, slot := c.withSlot(name)
-		x := &variant{*r.m.newForm(slot, v), slot, rest(in), 0}
-		variants = append(variants, x)
-		*slot = v
-		x.load(v)
-		x.run()
+		return &variant{slot: slot, first: here.rest(func(g *emitter) { rest(g, in) })}
 	}
+	b := &binder{copies: copies, general: *newVariant()}
+	b.add = func(v value.Value) *variant {
+		if len(b.variants) >= maxForms || len(here.m.forms) >= maxAllForms {
+			return &b.general
+		}
+		x := newVariant()
+		x.form = *here.m.newForm(x.slot, v)
+		x.load(v)
+		b.variants = append(b.variants, x)
+		return x
+	}
+	g.emit(instruction{op: opBind, a: from, detail: &detail{binder: b}})
+	g.open = nil
+}
+
+// bind gives v to the name, and returns the instruction with which the step goes on.
+func (b *binder) bind(v value.Value) *instruction {
+	x := &b.general
+	if b.copies {
+		v = stable(v)
+	}
+	if v.Kind() == value.KindFunc {
+		x = b.variantOf(v)
+	}
+	*x.slot = v
+	return x.first
+}
+
+// variantOf finds the variant for a function, and loads its fields.
+func (b *binder) variantOf(v value.Value) *variant {
+	for i, x := range b.variants {
+		if v.IsOn(x.shape) && x.load(v) {
+			if x.uses++; i > 0 && x.uses > b.variants[i-1].uses {
+				b.variants[i-1], b.variants[i] = x, b.variants[i-1]
+			}
+			return x
+		}
+	}
+	if !v.HasShape() {
+		return &b.general
+	}
+	return b.add(v)
 }
 
 // place is the code for e if, in replay, that is just a slot.
@@ -156,6 +181,14 @@ func (c scope) settled(e *ir.Expr) (holds, ok bool) {
 		x, _ := c.place(e.Args[0])
 		if y, _ := c.place(e.Args[1]); x.fixed && y.fixed && !incomparable(*x.slot, *y.slot) {
 			return value.Equal(*x.slot, *y.slot) == (e.Op == ir.OpEq), true
+		}
+	case ir.OpIn:
+		if e.Args[1].Op == ir.OpDomain {
+			name, _ := c.place(e.Args[0])
+			record, _ := c.place(e.Args[1].Args[0])
+			if f := c.m.forms[record.slot]; f != nil && name.fixed && name.slot.Kind() == value.KindString {
+				return f.shape.Has(*name.slot), true
+			}
 		}
 	case ir.OpNot:
 		holds, ok = c.settled(e.Args[0])

@@ -68,7 +68,9 @@ type Node struct {
 	processes []*ir.Process
 	ids       []value.Value
 	failed    *Guard
-	copied    []*Slot // those of which some step asks for Flushed
+	slab      slab
+	trying    *instruction // the opTry that is in force, or nil
+	copied    []*Slot      // those of which some step asks for Flushed
 }
 
 // nodeFrame says where one replayed process finds its variables.

@@ -1,8 +1,6 @@
 package eval
 
 import (
-	"slices"
-
 	"instep/internal/ir"
 	"instep/internal/value"
 )
@@ -52,7 +50,7 @@ type postponed struct {
 // Probe prepares to probe a step of one of the node's processes.
 func (n *Node) Probe(step *ir.Step, prospects Prospects) *Probe {
 	p := &Probe{node: n, step: step}
-	r := replayer{Node: n, step: step, probe: p, prospects: prospects}
+	r := prober{Node: n, step: step, probe: p, prospects: prospects}
 	p.body = later(func() func() { return r.block(p.scope(), step.Body, ways{next: func() {}}) })
 	return p
 }
@@ -135,102 +133,4 @@ func (p *Probe) end(s *ir.Goto) {
 		}
 	}
 	p.visit(way)
-}
-
-// probed compiles a statement that a Probe runs otherwise than a Replay does, and gives nil for any other.
-func (r replayer) probed(c scope, list []ir.Stmt, w ways) func() {
-	p := r.probe
-	rest := func(in scope) func() { return later(func() func() { return r.block(in, list[1:], w) }) }
-	switch s := list[0].(type) {
-	case *ir.Await:
-		holds, next := c.test(s.Cond), rest(c)
-		return func() {
-			if holds() {
-				next()
-			}
-		}
-	case *ir.Print:
-		if c.traits(s.Value)&ghostly == 0 {
-			shown, next := c.value(s.Value), rest(c)
-			return func() {
-				shown.get()
-				next()
-			}
-		}
-	case *ir.Goto:
-		return func() { p.end(s) }
-	case *ir.Either:
-		return r.probeEither(c, s, ways{rest(c), w.into, w.yield})
-	case *ir.Choose:
-		set, next := c.value(s.Set), r.bind(c, s.Name, rest)
-		return func() {
-			items := as(value.KindSet, s.Set, set.get()).Items()
-			for _, item := range items[:min(len(items), maxChoices)] {
-				p.try(func() { next(item) })
-			}
-		}
-	case *ir.Assign:
-		if !s.Var.Ghost {
-			return r.probeAssign(c, s, rest(c))
-		}
-	case *ir.Read:
-		if offer := r.prospects.Offer(r.step, s); offer != nil {
-			at, next := index(c, s.Index), r.bind(c, s.Into, rest)
-			return func() { offer(at.get(), func(v value.Value) { p.try(func() { next(v) }) }) }
-		}
-		return r.inlineRead(c, s, rest)
-	case *ir.Write:
-		if accept := r.prospects.Accept(s); accept != nil {
-			at, written, next := index(c, s.Index), c.value(s.Value), rest(c)
-			return func() { accept(at.get(), written.get(), func() { p.try(next) }) }
-		}
-		return r.inlineWrite(c, s, ways{rest(c), w.into, w.yield})
-	}
-	return nil
-}
-
-func (r replayer) probeEither(c scope, s *ir.Either, w ways) func() {
-	p := r.probe
-	var branches []func()
-	for i := range s.Branches {
-		body := r.block(c, s.Branches[i].Body, w)
-		branches = append(branches, func() {
-			p.branches = append(p.branches, &s.Branches[i])
-			body()
-		})
-	}
-	return func() {
-		for _, branch := range branches {
-			p.try(branch)
-		}
-	}
-}
-
-func (r replayer) probeAssign(c scope, s *ir.Assign, next func()) func() {
-	p := r.probe
-	target, path := r.target(c, s)
-	if target == nil {
-		return func() { Reject(s, "%s is not part of this node's state", s.Var.Short) }
-	}
-	ed := &editor{arena: r.m.arena, e: &ir.Expr{Pos: s.Pos}, kind: s.Edit}
-	if s.Edit == ir.EditCopy {
-		ed.kind = ir.EditSet
-	}
-	operands := slices.Concat(path, c.values(s.Args))
-	return func() {
-		values := make([]value.Value, len(path)+2)
-		for i := range operands {
-			values[i] = operands[i].get()
-		}
-		keys, args := values[:len(path)], values[len(path):]
-		e := postponed{slot: target, editor: ed, keys: keys, x: args[0], y: args[1], result: value.None}
-		if ed.kind == ir.EditSet && len(path) == 0 {
-			e.result = e.x
-		}
-		p.edits = append(p.edits, e)
-		if p.eager {
-			p.value(target)
-		}
-		next()
-	}
 }

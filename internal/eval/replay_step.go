@@ -20,7 +20,8 @@ type Replay struct {
 	step  *ir.Step
 	pc    *value.Value
 	label value.Value
-	body  func()
+	first *instruction // nil until it first runs
+	audit *audit       // nil unless the step was rewritten
 }
 
 // Step prepares to replay a step of one of the node's processes.
@@ -30,13 +31,19 @@ func (n *Node) Step(step *ir.Step) *Replay {
 
 // Run takes the step. It must be called inside the node's Try.
 func (r *Replay) Run() {
-	if !value.Equal(*r.pc, r.label) {
+	if *r.pc != r.label && !value.Equal(*r.pc, r.label) {
 		panic(errorf(r.step.Pos, "the process is at label %s, not at %s", r.pc.Text(), r.step.Label))
-	} else if r.body == nil {
-		r.body = r.compile()
+	} else if r.first == nil {
+		r.compile()
 	}
-	r.body()
-	r.node.m.arena.Release(0)
+	n, next := r.node, r.first
+	if r.audit != nil && r.audit.isDue(n) {
+		next = r.audit.first
+	}
+	for next != nil {
+		next = n.attempt(next)
+	}
+	n.m.arena.Release(0)
 }
 
 // Try calls steps, which may Run any number of them, and returns the error that
@@ -55,177 +62,189 @@ func (n *Node) Try(steps func()) (err *Error, guard *Guard) {
 	return nil, nil
 }
 
-// replayer compiles one step for replay. There is one path through it, so nothing is undone.
-type replayer struct {
-	*Node
-	step *ir.Step
-	// These are set if the step is compiled for a Probe instead.
-	probe     *Probe
-	prospects Prospects
-}
-
-// ways says where a list of statements can go.
-type ways struct {
-	next  func()
+// exit says where a list of statements goes on.
+type exit struct {
+	next  *instruction // after the last statement
 	into  *binding
-	yield func()
+	yield *instruction // after a Yield, which fills into
 }
 
-// later compiles a part of a step when it is first reached.
-func later(compile func() func()) func() {
-	var run func()
-	return func() {
-		if run == nil {
-			run = compile()
-		}
-		run()
-	}
+// compileStep gives the first instruction of one form of a step.
+func (n *Node) compileStep(step *ir.Step, body []ir.Stmt) *instruction {
+	g := &emitter{Node: n, step: step}
+	return g.part(n.live(step.Process), body, exit{next: &instruction{op: opEnd}})
 }
 
-func (r replayer) block(c scope, list []ir.Stmt, w ways) func() {
+// part gives the first instruction of some statements, which are compiled when they are first reached.
+func (g *emitter) part(c scope, list []ir.Stmt, x exit) *instruction {
 	if len(list) == 0 {
-		return w.next
+		return x.next
 	}
-	if r.probe != nil {
-		if run := r.probed(c, list, w); run != nil {
-			return run
-		}
-	}
-	n := r.Node
-	rest := func(in scope) func() { return r.block(in, list[1:], w) }
-	inner := func(next func()) ways { return ways{next, w.into, w.yield} }
-	switch s := list[0].(type) {
-	case *ir.Await:
-		holds, next := c.test(s.Cond), rest(c)
-		return func() {
-			if !holds() {
-				n.failed = r.explain(c, s.Cond)
-				panic(errorf(s.Pos, "the step is not enabled: this await is false"))
-			}
-			next()
-		}
-	case *ir.Assert:
-		if c.traits(s.Cond)&ghostly != 0 {
-			break
-		}
-		holds, next := c.test(s.Cond), rest(c)
-		return func() {
-			if !holds() {
-				n.failed = r.explain(c, s.Cond)
-				panic(&Error{Pos: s.Pos, Msg: "assertion failed", Assertion: true})
-			}
-			next()
-		}
-	case *ir.If:
-		if c.traits(s.Cond)&ghostly != 0 {
-			break
-		}
-		after := inner(rest(c))
-		if holds, ok := c.settled(s.Cond); ok && holds {
-			return r.block(c, s.Then, after)
-		} else if ok {
-			return r.block(c, s.Else, after)
-		}
-		cond, yes, no := c.test(s.Cond), r.block(c, s.Then, after), r.block(c, s.Else, after)
-		return func() {
-			if cond() {
-				yes()
-			} else {
-				no()
-			}
-		}
-	case *ir.Either:
-		return r.either(c, s, inner(rest(c)))
-	case *ir.For:
-		return r.loop(c, s, rest(c))
-	case *ir.Let:
-		return r.let(c, s.Name, s.Value, rest)
-	case *ir.Choose:
-		in, slot := c.withSlot(s.Name)
-		chosen, allowed, next := n.world.Choose(r.step, s), c.member(s.Set), rest(in)
-		return func() {
-			if *slot = chosen(); n.Trace != nil {
-				n.Trace(Effect{Stmt: s, Values: []value.Value{*slot}})
-			}
-			if !allowed(*slot) {
-				set := c.value(s.Set)
-				Reject(s, "the recording chose %s = %v, but the design allows only %v", s.Name.Name, *slot, set.get())
-			}
-			next()
-		}
-	case *ir.Goto:
-		pc, label, hash := &n.slot(nil, r.step.Process).Value, value.Symbol(s.Label), digest.String(s.Label)
-		return func() {
-			if *pc, n.Chain = label, digest.Mix(n.Chain, hash); n.Trace != nil {
-				n.Trace(Effect{Stmt: s})
-			}
-		}
-	case *ir.Assign:
-		if !s.Var.Ghost {
-			return r.assign(c, s, rest(c))
-		}
-	case *ir.Read:
-		return r.read(c, s, rest)
-	case *ir.Yield:
-		return r.fill(c, w.into, s.Value, func(value.Value) { w.yield() })
-	case *ir.Write:
-		return r.write(c, s, inner(rest(c)))
-	}
-	return rest(c)
+	return g.rest(func(g *emitter) { g.block(c, list, x) })
 }
 
-func (r replayer) either(c scope, s *ir.Either, w ways) func() {
-	n, taken, branches := r.Node, r.world.Either(r.step, s), make([]func(), len(s.Branches))
-	return func() {
-		i := taken()
-		if i < 0 || i >= len(branches) {
-			Reject(s, "the recording takes branch %d, but this either has %d", i+1, len(branches))
-		} else if branches[i] == nil {
-			branches[i] = r.block(c, s.Branches[i].Body, w)
-		}
-		if n.Trace != nil {
-			n.Trace(Effect{Stmt: s, Values: []value.Value{value.Int(int64(i))}})
-		}
-		branches[i]()
-	}
-}
-
-// fill compiles the evaluation of e into b, and passes that on. What later statements may edit in place is copied.
-func (r replayer) fill(c scope, b *binding, e *ir.Expr, next func(value.Value)) func() {
-	m, run, copies := r.m, c.closure(e), c.traits(e)&variables != 0 && r.probe == nil
-	return func() {
-		v := m.try(run, &b.err)
-		if copies && !v.Stable() {
-			v = value.Pack(v)
-		}
-		b.v = v
-		next(v)
-	}
-}
-
-func (r replayer) let(c scope, name *ir.Bound, e *ir.Expr, rest func(scope) func()) func() {
-	t := c.traits(e)
-	if _, placed := c.place(e); t&changeful == 0 || t&ghostly != 0 || t&variables == 0 && (t&infinite != 0 || e.Op == ir.OpBound || placed) {
-		return rest(c.withArgument(name, e, c, nil))
-	}
-	// An error counts only if the name is used. That rare case has code of its own, so that the usual one needs no test.
-	b := new(binding)
-	next, failed := r.bind(c, name, rest), later(func() func() { return rest(c.with(name, b.code())) })
-	return r.fill(c, b, e, func(v value.Value) {
-		if v.IsNone() {
-			failed()
-		} else {
-			next(v)
-		}
+// rest is later for code that leaves no link open.
+func (g *emitter) rest(build func(*emitter)) *instruction {
+	return g.later(func(g *emitter) links {
+		build(g)
+		return nil
 	})
 }
 
-// index compiles a resource's index.
-func index(c scope, e *ir.Expr) code {
-	if e == nil {
-		return fixed(value.None)
+func (g *emitter) do(f func()) { g.emit(instruction{op: opDo, detail: &detail{do: f}}) }
+
+// block emits a list of statements. There is one path through a replayed step, so nothing is undone.
+func (g *emitter) block(c scope, list []ir.Stmt, x exit) {
+	if len(list) == 0 {
+		g.jump(x.next)
+		return
 	}
-	return c.value(e)
+	rest := func(g *emitter, in scope) { g.block(in, list[1:], x) }
+	// after is for a statement that can reach the rest in several ways.
+	after := func() exit { return exit{g.part(c, list[1:], x), x.into, x.yield} }
+	switch s := list[0].(type) {
+	case *ir.Await:
+		g.require(c, s.Cond, errorf(s.Pos, "the step is not enabled: this await is false"))
+	case *ir.Assert:
+		if c.traits(s.Cond)&ghostly == 0 {
+			g.require(c, s.Cond, &Error{Pos: s.Pos, Msg: "assertion failed", Assertion: true})
+		}
+	case *ir.Assign:
+		if !s.Var.Ghost {
+			g.assign(c, s)
+		}
+	case *ir.If:
+		if c.traits(s.Cond)&ghostly == 0 {
+			g.conditional(c, s, after())
+			return
+		}
+	case *ir.Either:
+		g.either(c, s, after())
+		return
+	case *ir.For:
+		g.loop(c, s)
+	case *ir.Let:
+		g.let(c, s.Name, s.Value, rest)
+		return
+	case *ir.Choose:
+		c = g.choose(c, s)
+	case *ir.Goto:
+		pc := &g.slot(nil, g.step.Process).Value
+		g.emit(instruction{op: opGoto, dst: pc, a: new(value.Symbol(s.Label)), detail: &detail{stmt: s, digest: digest.String(s.Label)}})
+		g.open = nil
+		return
+	case *ir.Read:
+		g.read(c, s, rest)
+		return
+	case *ir.Yield:
+		g.emit(instruction{op: opTry, other: x.yield, detail: &detail{binding: x.into}})
+		g.emit(instruction{op: opYield, a: g.operand(c, s.Value), detail: &detail{binding: x.into}})
+		g.jump(x.yield)
+		return
+	case *ir.Write:
+		if !g.write(c, s) {
+			inner := after()
+			g.let(c, s.Arg, s.Value, func(g *emitter, in scope) { g.block(in, s.Model, inner) })
+			return
+		}
+	}
+	rest(g, c)
+}
+
+// require emits a condition without which the step fails.
+func (g *emitter) require(c scope, cond *ir.Expr, err *Error) {
+	n, held := g.Node, g.swap(g.test(c, cond))
+	g.do(func() {
+		n.failed = n.explain(c, cond)
+		panic(err)
+	})
+	g.open = held
+}
+
+func (g *emitter) conditional(c scope, s *ir.If, x exit) {
+	failed := g.test(c, s.Cond)
+	g.jump(g.part(c, s.Then, x))
+	g.open = failed
+	g.jump(g.part(c, s.Else, x))
+}
+
+func (g *emitter) either(c scope, s *ir.Either, x exit) {
+	n, taken := g.Node, g.world.Either(g.step, s)
+	var branches []*instruction
+	for _, b := range s.Branches {
+		branches = append(branches, g.part(c, b.Body, x))
+	}
+	g.emit(instruction{op: opEither, detail: &detail{taken: func() *instruction {
+		i := taken()
+		if i < 0 || i >= len(branches) {
+			Reject(s, "the recording takes branch %d, but this either has %d", i+1, len(branches))
+		} else if n.Trace != nil {
+			n.Trace(Effect{Stmt: s, Values: []value.Value{value.Int(int64(i))}})
+		}
+		return branches[i]
+	}}})
+	g.open = nil
+}
+
+func (g *emitter) loop(c scope, s *ir.For) {
+	inside, slot := c.withSlot(s.Name)
+	k := &counter{loop: s, from: g.value(c, s.From, nil), to: g.value(c, s.To, nil), slot: slot}
+	g.do(k.begin)
+	advance := g.emit(instruction{op: opAdvance, detail: &detail{counter: k}})
+	g.jump(g.part(inside, s.Body, exit{next: advance}))
+	g.open = links{&advance.other}
+}
+
+// choose emits a choice from a set, and gives the scope of its name.
+func (g *emitter) choose(c scope, s *ir.Choose) scope {
+	n := g.Node
+	in, slot := c.withSlot(s.Name)
+	chosen, allowed := n.world.Choose(g.step, s), c.member(s.Set)
+	g.do(func() {
+		if *slot = chosen(); n.Trace != nil {
+			n.Trace(Effect{Stmt: s, Values: []value.Value{*slot}})
+		}
+		if !allowed(*slot) {
+			Reject(s, "the recording chose %s = %v, but the design allows only %v", s.Name.Name, *slot, c.value(s.Set).get())
+		}
+	})
+	return in
+}
+
+// standsForItself reports whether a name for e can be replaced by e wherever a step uses it.
+func (c scope) standsForItself(e *ir.Expr) bool {
+	t := c.traits(e)
+	_, placed := c.place(e)
+	return t&changeful == 0 || t&ghostly != 0 || t&variables == 0 && (t&infinite != 0 || e.Op == ir.OpBound || placed)
+}
+
+// let binds name to what e is now. An error counts only if the name is used.
+// That rare case has code of its own, so that the usual one needs no test.
+func (g *emitter) let(c scope, name *ir.Bound, e *ir.Expr, rest func(*emitter, scope)) {
+	if c.standsForItself(e) {
+		rest(g, c.withArgument(name, e, c, nil))
+		return
+	}
+	b, before := new(binding), g.open
+	failed := g.rest(func(g *emitter) { rest(g, c.with(name, b.code())) })
+	try := g.emit(instruction{op: opTry, other: failed, detail: &detail{binding: b}})
+	k := g.value(c, e, nil)
+	if len(g.open) == 1 && g.open[0] == &try.next {
+		g.open = before // nothing is computed, so nothing can fail
+		if k.fixed {
+			rest(g, c.with(name, k))
+			return
+		}
+	}
+	g.bind(c, name, k.slot, c.traits(e)&variables != 0, rest)
+}
+
+// index emits a resource's index.
+func (g *emitter) index(c scope, e *ir.Expr) *value.Value {
+	if e == nil {
+		return &value.None
+	}
+	return g.operand(c, e)
 }
 
 func (n *Node) traceAccess(s ir.Stmt, index, v value.Value) {
@@ -236,136 +255,46 @@ func (n *Node) traceAccess(s ir.Stmt, index, v value.Value) {
 	n.Trace(e)
 }
 
-// inlineRead compiles a read whose mapping macro is part of the step.
-func (r replayer) inlineRead(c scope, s *ir.Read, rest func(scope) func()) func() {
-	into := new(binding)
-	unyielded := func() { Reject(s, "the mapping macro %s yields nothing", s.View.Macro) }
-	return r.block(c, s.Model, ways{unyielded, into, rest(c.with(s.Into, into.code()))})
-}
-
-// inlineWrite compiles a write whose mapping macro is part of the step.
-func (r replayer) inlineWrite(c scope, s *ir.Write, w ways) func() {
-	return r.let(c, s.Arg, s.Value, func(in scope) func() { return r.block(in, s.Model, w) })
-}
-
-func (r replayer) read(c scope, s *ir.Read, rest func(scope) func()) func() {
-	n, read := r.Node, r.world.Read(r.step, s)
-	if read == nil {
-		return r.inlineRead(c, s, rest)
+func (g *emitter) read(c scope, s *ir.Read, rest func(*emitter, scope)) {
+	if read := g.world.Read(g.step, s); read != nil {
+		k := g.result(nil, instruction{op: opRead, a: g.index(c, s.Index), detail: &detail{read: read, stmt: s}})
+		g.bind(c, s.Into, k.slot, false, rest)
+		return
 	}
-	at, next := index(c, s.Index), r.bind(c, s.Into, rest)
-	return func() {
-		key := at.get()
-		v := read(key)
+	// The mapping macro is part of the step.
+	into := new(binding)
+	unyielded := &instruction{op: opDo, detail: &detail{do: func() { Reject(s, "the mapping macro %s yields nothing", s.View.Macro) }}}
+	g.block(c, s.Model, exit{unyielded, into, g.rest(func(g *emitter) { rest(g, c.with(s.Into, into.code())) })})
+}
+
+// write emits a write to a resource. It reports false, and emits nothing, if the mapping macro is part of the step.
+func (g *emitter) write(c scope, s *ir.Write) bool {
+	n, write := g.Node, g.world.Write(g.step, s)
+	if write == nil {
+		return false
+	}
+	name, mixed := digest.Send(s.View.Var.Short), n.Unmixed == nil || !n.Unmixed(s)
+	key := g.index(c, s.Index)
+	g.emit(instruction{op: opWrite, a: key, b: g.operand(c, s.Value), detail: &detail{write: func(key, v value.Value) {
+		var hash uint64
+		if mixed {
+			if n.Chain = digest.Mix(n.Chain, name); s.Index != nil {
+				n.Chain = digest.Mix(n.Chain, key.Digest())
+			}
+			hash = v.Digest()
+			n.Chain = digest.Mix(n.Chain, hash)
+		}
 		if n.Trace != nil {
 			n.traceAccess(s, key, v)
 		}
-		next(v)
-	}
-}
-
-func (r replayer) write(c scope, s *ir.Write, w ways) func() {
-	n, write := r.Node, r.world.Write(r.step, s)
-	if write == nil {
-		return r.inlineWrite(c, s, w)
-	}
-	at, written, name := index(c, s.Index), c.value(s.Value), digest.Send(s.View.Var.Short)
-	if n.Unmixed != nil && n.Unmixed(s) {
-		return func() {
-			key, v := at.get(), written.get()
-			if n.Trace != nil {
-				n.traceAccess(s, key, v)
-			}
-			write(key, v, 0)
-			w.next()
-		}
-	}
-	return func() {
-		key, v := at.get(), written.get()
-		if n.Chain = digest.Mix(n.Chain, name); s.Index != nil {
-			n.Chain = digest.Mix(n.Chain, key.Digest())
-		}
-		hash := v.Digest()
-		if n.Chain = digest.Mix(n.Chain, hash); n.Trace != nil {
-			n.traceAccess(s, key, v)
-		}
 		write(key, v, hash)
-		w.next()
-	}
-}
-
-// target gives the slot that an assignment edits, or nil if the node has none, and the path inside it.
-func (r replayer) target(c scope, s *ir.Assign) (*Slot, []code) {
-	path := c.values(s.Path)
-	if s.Var.PerSelf && !s.Own {
-		if len(path) == 0 || !path[0].fixed || !value.Equal(*path[0].slot, c.frame.self) {
-			return nil, nil
-		}
-		path = path[1:]
-	}
-	return r.slot(s.Var, r.step.Process), path
-}
-
-func (r replayer) assign(c scope, s *ir.Assign, next func()) func() {
-	n, args := r.Node, c.values(s.Args)
-	target, path := r.target(c, s)
-	if target == nil {
-		return func() { Reject(s, "%s is not part of this node's state", s.Var.Short) }
-	}
-	slot, durable, name := &target.Value, s.Var.Durable, digest.Edit(s.Var.Short, uint8(s.Edit))
-	keys, operands, source := make([]value.Value, len(path)), make([]value.Value, 2), uint64(0)
-	kind := s.Edit
-	if kind == ir.EditCopy {
-		kind, source = ir.EditSet, digest.String(s.Args[0].Var.Short)
-	}
-	ed := &editor{arena: r.m.arena, e: &ir.Expr{Pos: s.Pos}, kind: kind}
-	if len(path) == 0 {
-		ed.pool = &target.pool
-	}
-	batched := target.batched && kind == ir.EditPut && len(path) == 0
-	if len(path) == 0 && len(args) == 1 && source == 0 {
-		arg := args[0]
-		return func() {
-			v := arg.get()
-			if n.Chain, n.Dirty = digest.Mix(digest.Mix(n.Chain, name), v.Digest()), n.Dirty || durable; n.Trace != nil {
-				n.Trace(Effect{Stmt: s, Values: []value.Value{v}})
-			}
-			if target.settle(); kind != ir.EditSet {
-				v = ed.apply(*slot, v, value.None)
-			} else {
-				v = value.Pack(v)
-			}
-			*slot = v
-			next()
-		}
-	}
-	return func() {
-		chain := digest.Mix(n.Chain, name)
-		for i := range path {
-			keys[i] = path[i].get()
-			chain = digest.Mix(chain, keys[i].Digest())
-		}
-		digests := [2]uint64{source}
-		for i := range args {
-			if operands[i] = args[i].get(); source == 0 {
-				digests[i] = operands[i].Digest()
-			}
-			chain = digest.Mix(chain, digests[i])
-		}
-		if n.Chain, n.Dirty = chain, n.Dirty || durable; n.Trace != nil {
-			n.Trace(Effect{s, keys, operands[:len(args)]})
-		}
-		if !batched || !target.postpone(operands[0], operands[1], digests[0], digests[1]) {
-			target.settle()
-			*slot = ed.at(*slot, keys, operands[0], operands[1])
-		}
-		next()
-	}
+	}}})
+	return true
 }
 
 // explain gives the values of the variables and names that a condition mentions.
-func (r replayer) explain(c scope, cond *ir.Expr) *Guard {
-	g, free := new(Guard), r.m.prog.analysis.of(cond).free
+func (n *Node) explain(c scope, cond *ir.Expr) *Guard {
+	g, free := new(Guard), n.m.prog.analysis.of(cond).free
 	ir.Walk(cond, func(e *ir.Expr) bool {
 		var name string
 		if e.Var != nil {
@@ -375,7 +304,7 @@ func (r replayer) explain(c scope, cond *ir.Expr) *Guard {
 		}
 		var err *Error
 		if name != "" && !slices.Contains(g.Names, name) {
-			if v := r.m.try(c.closure(e), &err); err == nil {
+			if v := n.m.try(c.closure(e), &err); err == nil {
 				g.Names, g.Values = append(g.Names, name), append(g.Values, value.Keep(v))
 			}
 		}

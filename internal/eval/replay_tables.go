@@ -212,6 +212,9 @@ func (t *byteTable) putString(p textPut) {
 		t.bytes -= len(p.key) + len(old)
 	} else {
 		t.used++
+		if t.order != nil {
+			t.order.add(p.keyDigest)
+		}
 	}
 	*slot = p.keyDigest&^offsetMask | t.store(p.key, p.v, share)
 	t.count++

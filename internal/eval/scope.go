@@ -169,6 +169,8 @@ type opened struct {
 	scope scope
 	cells []value.Value // to be unset on each entry
 	cell  *value.Value  // the cache of the argument or definition itself
+	// recursive says that replay has opened a call of a recursive definition.
+	recursive bool
 }
 
 // open looks inside e. It does not open recursive definitions.
