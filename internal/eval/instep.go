@@ -20,13 +20,17 @@ func newLog(a *value.Arena, base int64, items value.Value) value.Value {
 	return v
 }
 
+// logParts takes a log apart. In replay its items may be a sequence in a trie.
 func logParts(e *ir.Expr, log value.Value) (int64, value.Value) {
 	base, ok := log.At(0, baseField)
 	items, also := log.At(1, itemsField)
 	if !ok || !also {
 		base, items = log.Field("base"), log.Field("items")
 	}
-	if items = items.Plain(); !base.IsInt() || items.Kind() != value.KindSeq {
+	if items.Kind() != value.KindSeq && asSequence(items) == nil {
+		items = items.Plain()
+	}
+	if !base.IsInt() || items.Kind() != value.KindSeq && items.Kind() != value.KindBig {
 		panic(expected(e, "a log", log))
 	}
 	return base.Int(), items
@@ -38,6 +42,9 @@ func logSlice(e *ir.Expr, base int64, items value.Value, from, to int64) value.V
 	} else if last := base + int64(items.Len()); from <= base || to > last {
 		panic(errorf(e.Pos, "the log holds %d..%d, and not %d..%d", base+1, last, from, to))
 	}
+	if items.IsBig() {
+		return sliceLarge(items, from-base, to-base, false)
+	}
 	return items.Slice(int(from-base-1), int(to-base))
 }
 
@@ -45,6 +52,9 @@ func logSlice(e *ir.Expr, base int64, items value.Value, from, to int64) value.V
 func logAt(e *ir.Expr, log, index value.Value) value.Value {
 	base, items := logParts(e.Args[0], log)
 	i := asInt(e.Args[1], index)
+	if at := uint64(i - base - 1); i > base && at < uint64(items.Len()) && items.Kind() == value.KindSeq {
+		return items.Items()[at]
+	}
 	return logSlice(e, base, items, i, i).Items()[0]
 }
 
@@ -168,12 +178,12 @@ func (c scope) instep(e *ir.Expr) func() value.Value {
 	case ir.OpLogAppend:
 		return func() value.Value {
 			base, items := logParts(first, x.get())
-			return newLog(a, base, a.Append(items, y.get()))
+			return newLog(a, base, a.Append(items.Plain(), y.get()))
 		}
 	case ir.OpLogConcat:
 		return func() value.Value {
 			base, items := logParts(first, x.get())
-			return newLog(a, base, a.Concat(items, as(value.KindSeq, last, y.get())))
+			return newLog(a, base, a.Concat(items.Plain(), as(value.KindSeq, last, y.get())))
 		}
 	}
 	return func() value.Value { return cutLog(a, e, x.get(), asInt(last, y.get()), e.Op == ir.OpLogDrop) }

@@ -47,9 +47,6 @@ func (g *emitter) assign(c scope, s *ir.Assign) {
 	}
 	a.path = g.operands(c, path)
 	a.args = g.operands(c, s.Args)
-	if len(path) == 0 {
-		a.pool = &target.pool
-	}
 	if s.Edit == ir.EditCopy {
 		a.kind = ir.EditSet
 		a.source = digest.String(s.Args[0].Var.Short)
@@ -97,6 +94,10 @@ func (a *assignment) edit(n *Node) {
 	}
 	target.settle()
 	if len(a.keys) == 0 {
+		if target.pool == nil {
+			target.pool = new(value.Pool)
+		}
+		a.pool = target.pool
 		target.Value = a.apply(target.Value, args[0], args[1])
 	} else {
 		target.Value = a.at(target.Value, a.keys, args[0], args[1])

@@ -19,6 +19,8 @@ const (
 	auditPeriod = 512
 	// maxAudited is the most values that the state may have for an audit.
 	maxAudited = 2048
+	// skippedAudits is how many go by before a state that was too large is measured again.
+	skippedAudits = 16
 )
 
 // audit is the form of a step that compares.
@@ -48,7 +50,16 @@ func (p *Program) rewritten(step *ir.Step) optimise.Rewritten {
 
 func (a *audit) isDue(n *Node) bool {
 	a.runs++
-	return (a.runs <= firstAudits || a.runs%auditPeriod == 0) && n.isSmall()
+	switch {
+	case a.runs > firstAudits && a.runs%auditPeriod != 0:
+	case n.unaudited > 0:
+		n.unaudited--
+	case n.isSmall():
+		return true
+	default:
+		n.unaudited = skippedAudits
+	}
+	return false
 }
 
 func (n *Node) isSmall() bool {

@@ -10,9 +10,14 @@ const maxBatch = 16
 
 // postpone notes a put, and reports false if it has to be made now.
 func (s *Slot) postpone(key, v value.Value, keyDigest, valDigest uint64) bool {
-	if key.Kind() != value.KindString || v.Kind() != value.KindString || !key.Stable() || !v.Stable() ||
-		asByteTable(s.Value) == nil || asByteTable(s.Value).shared || !s.Value.Temporary() {
+	if key.Kind() != value.KindString || v.Kind() != value.KindString || !key.Stable() || !v.Stable() {
 		return false
+	}
+	// Whatever reads the variable settles it first, so a table that took one put is still fit for the next.
+	if len(s.puts) == 0 {
+		if t := asByteTable(s.Value); t == nil || t.shared || t.pages.isFull() || !s.Value.Temporary() {
+			return false
+		}
 	}
 	if s.puts = append(s.puts, textPut{key.Text(), v.Text(), keyDigest, valDigest}); len(s.puts) == maxBatch {
 		s.putAll()

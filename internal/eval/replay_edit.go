@@ -105,6 +105,7 @@ type editor struct {
 	arena *value.Arena
 	e     *ir.Expr    // for errors
 	pool  *value.Pool // for appended items, or nil
+	debt  int         // the items of logs that it has lately had to copy, less those that appends have paid for
 }
 
 func (ed *editor) grow(seq value.Value, items ...value.Value) value.Value {
@@ -116,6 +117,27 @@ func (ed *editor) extend(seq value.Value, items ...value.Value) value.Value {
 	if asSequence(seq) == nil && (seq.Kind() != value.KindSeq || seq.Len() <= smallSeq || !value.Overgrown(seq)) {
 		return ed.grow(seq, items...)
 	}
+	return ed.extendTrie(seq, items)
+}
+
+// copiesPerItem is how many items of a log may be copied for each that is appended.
+const copiesPerItem = 16
+
+// extendLog appends to a log's items. Once its end has been cut off, that copies them.
+// A trie is slower to read, so they move to one only if they are copied time and again.
+func (ed *editor) extendLog(seq value.Value, items ...value.Value) value.Value {
+	ed.debt = max(ed.debt-copiesPerItem*len(items), 0)
+	if seq.IsBig() {
+		return ed.extendTrie(seq, items)
+	} else if seq.Len() > smallSeq && value.Overgrown(seq) {
+		if ed.debt += seq.Len(); ed.debt > 4*seq.Len() {
+			return ed.extendTrie(seq, items)
+		}
+	}
+	return ed.grow(seq, items...)
+}
+
+func (ed *editor) extendTrie(seq value.Value, items []value.Value) value.Value {
 	// An item that holds the sequence itself must be copied before that changes.
 	kept := value.Keep(ed.arena.Seq(items)).Items()
 	b := ownTable(seq)
@@ -176,7 +198,7 @@ func (ed *editor) cut(seq value.Value, from, to int64) value.Value {
 	return value.Pack(subSeq(ed.e, seq, from, to))
 }
 
-// relog is log with another base and other items, which are lasting.
+// relog is log with another base and other items, which are lasting or owned.
 func relog(a *value.Arena, log value.Value, base int64, items value.Value) value.Value {
 	if _, ok := log.At(1, itemsField); !ok || log.Len() != 2 {
 		return value.Keep(newLog(a, base, items))
@@ -207,7 +229,9 @@ func (ed *editor) apply(old, x, y value.Value) value.Value {
 		}
 		x = concat(a, e, old, x)
 	case ir.EditTail:
-		if old.IsBig() {
+		if old.Kind() == value.KindSeq && old.Len() > 0 && !old.Temporary() {
+			return value.Pack(old.Slice(1, old.Len()))
+		} else if old.IsBig() {
 			return ed.cut(old, 2, int64(old.Len()))
 		}
 		x = tail(e, old)
@@ -219,10 +243,10 @@ func (ed *editor) apply(old, x, y value.Value) value.Value {
 		return ed.minus(old, x)
 	case ir.EditLogAppend:
 		base, items := logParts(e, old)
-		return relog(a, old, base, ed.grow(items, x))
+		return relog(a, old, base, ed.extendLog(items, x))
 	case ir.EditLogConcat:
 		base, items := logParts(e, old)
-		return relog(a, old, base, ed.grow(items, as(value.KindSeq, e, x).Items()...))
+		return relog(a, old, base, ed.extendLog(items, as(value.KindSeq, e, x).Items()...))
 	case ir.EditLogTruncate, ir.EditLogDrop:
 		base, items := logParts(e, cutLog(a, e, old, asInt(e, x), kind == ir.EditLogDrop))
 		return relog(a, old, base, value.Keep(items))

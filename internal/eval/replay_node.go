@@ -39,9 +39,9 @@ type Slot struct {
 	Value, Flushing, Flushed value.Value
 
 	initial value.Value
-	batched bool       // puts may be postponed
-	puts    []textPut  // those that have been
-	pool    value.Pool // for what is appended to it
+	batched bool        // puts may be postponed
+	puts    []textPut   // those that have been
+	pool    *value.Pool // for what is appended to it; nil until something is
 }
 
 // Survives reports whether a restart leaves the slot as it is.
@@ -68,6 +68,7 @@ type Node struct {
 	processes []*ir.Process
 	ids       []value.Value
 	failed    *Guard
+	unaudited int // how many audits are skipped, since the state was too large for the last
 	slab      slab
 	trying    *instruction // the opTry that is in force, or nil
 	copied    []*Slot      // those of which some step asks for Flushed
@@ -242,8 +243,16 @@ func (n *Node) Swap(other *Node) {
 	n.Chain, other.Chain = other.Chain, n.Chain
 	n.Dirty, other.Dirty = other.Dirty, n.Dirty
 	n.Trace, other.Trace = other.Trace, n.Trace
+	n.unaudited, other.unaudited = other.unaudited, n.unaudited
 	for i, s := range n.Slots {
-		*s, *other.Slots[i] = *other.Slots[i], *s
+		o := other.Slots[i]
+		s.Value, o.Value = o.Value, s.Value
+		s.pool, o.pool = o.pool, s.pool
+	}
+	for i, s := range n.copied {
+		o := other.copied[i]
+		s.Flushing, o.Flushing = o.Flushing, s.Flushing
+		s.Flushed, o.Flushed = o.Flushed, s.Flushed
 	}
 }
 

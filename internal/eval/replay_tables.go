@@ -1,10 +1,6 @@
 package eval
 
 import (
-	"encoding/binary"
-	"slices"
-	"unsafe"
-
 	"instep/internal/value"
 	"instep/runtime/digest"
 )
@@ -39,12 +35,12 @@ func (f *flat) flatten(all func(func(key, v value.Value) bool)) value.Value {
 // Clones share storage until one of them is edited, which then copies it all.
 type byteTable struct {
 	flat
-	// index is probed linearly. A slot is empty, vacated, or a tag above an entry's
-	// offset in words. The tag is the high half of the key's digest, and its low bits say where probing starts.
+	// index is probed linearly. A slot is empty, vacated, or a tag above an entry's address.
+	// The tag is the high half of the key's digest, and its low bits say where probing starts.
 	index []uint64
-	// data has entries, padded to words: the key's length and the value's in four bytes each,
-	// what the entry adds to the digest in eight, the key, the value.
-	data   []byte
+	pages pages
+	// found is the entry that Get last found, if the table has not been edited since. Steps often test a key and then read it.
+	found  stored
 	count  int
 	used   int    // slots that are not empty
 	bytes  int    // of live keys and values
@@ -57,11 +53,9 @@ type byteTable struct {
 }
 
 const (
-	vacated    = 1
-	tagShift   = 32
-	offsetMask = 1<<tagShift - 1
-	word       = 8
-	entryHead  = 16
+	vacated  = 1
+	tagShift = 32
+	tagMask  = 1<<64 - 1<<tagShift
 )
 
 func asByteTable(v value.Value) *byteTable {
@@ -72,16 +66,7 @@ func asByteTable(v value.Value) *byteTable {
 	return t
 }
 
-func (t *byteTable) entry(slot uint64) (key, v []byte) {
-	b := t.data[slot&offsetMask*word:]
-	k, n := int(binary.LittleEndian.Uint32(b)), int(binary.LittleEndian.Uint32(b[4:]))
-	return b[entryHead:][:k], b[entryHead+k:][:n]
-}
-
-// share is the bytes that hold what an entry adds to the digest.
-func (t *byteTable) share(slot uint64) []byte { return t.data[slot&offsetMask*word+word:][:word] }
-
-func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+func (t *byteTable) entry(slot uint64) (key, v []byte) { return t.pages.at(uint32(slot)).parts() }
 
 // find gives the key's slot, or the empty one that ends its probe.
 func (t *byteTable) find(key string, hash uint64) *uint64 {
@@ -89,7 +74,7 @@ func (t *byteTable) find(key string, hash uint64) *uint64 {
 		slot := &t.index[i&uint64(len(t.index)-1)]
 		if *slot == 0 {
 			return slot
-		} else if *slot != vacated && (*slot^hash)&^offsetMask == 0 {
+		} else if *slot != vacated && (*slot^hash)&tagMask == 0 {
 			if k, _ := t.entry(*slot); view(k) == key {
 				return slot
 			}
@@ -98,13 +83,21 @@ func (t *byteTable) find(key string, hash uint64) *uint64 {
 }
 
 func (t *byteTable) Get(key value.Value) (value.Value, bool) {
-	if key.Kind() == value.KindString && t.count > 0 {
-		if slot := *t.find(key.Text(), key.Digest()); slot != 0 {
-			_, v := t.entry(slot)
+	if key.Kind() != value.KindString || t.count == 0 {
+		return value.None, false
+	}
+	if t.found != nil {
+		if k, v := t.found.parts(); view(k) == key.Text() {
 			return value.Borrow(view(v)), true
 		}
 	}
-	return value.None, false
+	slot := *t.find(key.Text(), key.Digest())
+	if slot == 0 {
+		return value.None, false
+	}
+	t.found = t.pages.at(uint32(slot))
+	_, v := t.found.parts()
+	return value.Borrow(view(v)), true
 }
 
 // fewEdits is too few to be worth a copy of a table.
@@ -116,59 +109,69 @@ func (t *byteTable) isCopiedOften() bool { return t.shared && t.hurried >= 8 && 
 // prepare makes the table private, with room for one more entry and little waste.
 func (t *byteTable) prepare() {
 	t.plain = value.Value{}
+	t.found = nil
 	t.edits++
-	compact := len(t.data) == 0 || len(t.data) > 2*(t.bytes+(entryHead+word)*t.count)+4096
-	if !t.shared && !compact && 4*t.used < 3*len(t.index) {
-		return
-	}
 	if t.shared {
-		if t.hurried++; t.edits > fewEdits {
-			t.hurried = 0
-		}
-		t.edits = 0
+		t.unshare()
 	}
-	old, slots := *t, 64
+	if 4*t.used >= 3*len(t.index) {
+		t.reindex()
+	}
+	if live := t.bytes + (entryHead+word)*t.count; t.pages.size > live+live/2+4096 {
+		t.compact()
+	}
+}
+
+func (t *byteTable) unshare() {
+	if t.hurried++; t.edits > fewEdits {
+		t.hurried = 0
+	}
+	t.edits = 0
+	t.shared = false
+	t.pages = t.pages.clone()
+	t.reindex()
+}
+
+// reindex makes a new index, which is at most half full.
+func (t *byteTable) reindex() {
+	old, slots := t.index, 64
 	for slots < 2*t.count {
 		slots *= 2
 	}
+	t.index = make([]uint64, slots)
+	t.used = t.count
 	t.order = nil
-	t.index, t.used, t.shared = make([]uint64, slots), t.count, false
-	if compact {
-		t.data = make([]byte, 2*word, 2*word+t.bytes+(entryHead+word)*t.count) // no offset looks like an empty or vacated slot
-	} else if old.shared {
-		t.data = slices.Clone(t.data)
-	}
-	for _, slot := range old.index {
-		if slot <= vacated {
-			continue
-		} else if compact {
-			k, v := old.entry(slot)
-			slot = slot&^offsetMask | t.store(view(k), view(v), binary.LittleEndian.Uint64(old.share(slot)))
+	for _, slot := range old {
+		if slot > vacated {
+			i := slot >> tagShift
+			for t.index[i&uint64(slots-1)] != 0 {
+				i++
+			}
+			t.index[i&uint64(slots-1)] = slot
 		}
-		i := slot >> tagShift
-		for t.index[i&uint64(slots-1)] != 0 {
-			i++
-		}
-		t.index[i&uint64(slots-1)] = slot
 	}
 }
 
-// store appends an entry to data, and gives its offset in words.
-func (t *byteTable) store(key, v string, share uint64) uint64 {
-	at := len(t.data)
-	end := at + (entryHead+len(key)+len(v)+word-1)/word*word
-	if end > cap(t.data) {
-		t.data = append(make([]byte, 0, end+end/2), t.data...)
-	}
-	t.data = t.data[:end]
-	binary.LittleEndian.PutUint64(t.data[at:], uint64(len(key))|uint64(len(v))<<32)
-	binary.LittleEndian.PutUint64(t.data[at+word:], share)
-	copy(t.data[at+entryHead+copy(t.data[at+entryHead:], key):], v)
-	return uint64(at / word)
+// compact moves the live entries to new pages, and to a new index.
+func (t *byteTable) compact() {
+	old, oldIndex := t.pages, t.index
+	t.pages = pages{}
+	t.index = nil
+	t.reindex()
+	old.drain(func(address uint32, s stored) {
+		key, v := s.parts()
+		hash := digest.String(view(key))
+		for i := hash >> tagShift; oldIndex[i&uint64(len(oldIndex)-1)] != 0; i++ {
+			if oldIndex[i&uint64(len(oldIndex)-1)] == hash&tagMask|uint64(address) {
+				*t.find(view(key), hash) = hash&tagMask | uint64(t.pages.add(view(key), view(v), s.share()))
+				return
+			}
+		}
+	})
 }
 
 func (t *byteTable) put(key, v value.Value) bool {
-	if key.Kind() != value.KindString || v.Kind() != value.KindString || t.isCopiedOften() {
+	if key.Kind() != value.KindString || v.Kind() != value.KindString || t.isCopiedOften() || t.pages.isFull() {
 		return false
 	}
 	t.putString(textPut{key.Text(), v.Text(), key.Digest(), v.Digest()})
@@ -184,8 +187,10 @@ func (t *byteTable) warm(puts []textPut) (sum byte) {
 		slots[i] = t.index[puts[i].keyDigest>>tagShift&uint64(len(t.index)-1)]
 	}
 	for _, slot := range slots[:len(puts)] {
-		at := int(slot & offsetMask * word)
-		sum += t.data[at] + t.data[min(at+64, len(t.data)-1)] + t.data[min(at+127, len(t.data)-1)]
+		if slot > vacated {
+			s := t.pages.at(uint32(slot))
+			sum += s[0] + s[min(64, len(s)-1)] + s[min(128, len(s)-1)]
+		}
 	}
 	return sum
 }
@@ -201,10 +206,11 @@ func (t *byteTable) putString(p textPut) {
 	slot, share := t.find(p.key, p.keyDigest), digest.Entry(p.keyDigest, p.valDigest)
 	t.sum += share
 	if *slot != 0 {
-		t.sum -= binary.LittleEndian.Uint64(t.share(*slot))
-		_, old := t.entry(*slot)
+		s := t.pages.at(uint32(*slot))
+		t.sum -= s.share()
+		_, old := s.parts()
 		if len(old) == len(p.v) {
-			binary.LittleEndian.PutUint64(t.share(*slot), share)
+			s.setShare(share)
 			copy(old, p.v)
 			return
 		}
@@ -216,7 +222,7 @@ func (t *byteTable) putString(p textPut) {
 			t.order.add(p.keyDigest)
 		}
 	}
-	*slot = p.keyDigest&^offsetMask | t.store(p.key, p.v, share)
+	*slot = p.keyDigest&tagMask | uint64(t.pages.add(p.key, p.v, share))
 	t.count++
 	t.bytes += len(p.key) + len(p.v)
 }
@@ -225,7 +231,7 @@ func (t *byteTable) remove(key value.Value) {
 	if old, ok := t.Get(key); ok {
 		t.prepare()
 		slot := t.find(key.Text(), key.Digest())
-		t.sum -= binary.LittleEndian.Uint64(t.share(*slot))
+		t.sum -= t.pages.at(uint32(*slot)).share()
 		*slot = vacated
 		t.count--
 		t.bytes -= key.Len() + old.Len()
@@ -262,3 +268,15 @@ func digestOf(all func(func(key, v value.Value) bool)) uint64 {
 }
 
 type entry struct{ key, v value.Value }
+
+// TableBuilder makes a large function on strings, entry by entry, in the form in which replay edits it.
+type TableBuilder struct{ table value.Big }
+
+// NewTableBuilder starts with no entry.
+func NewTableBuilder() *TableBuilder { return &TableBuilder{new(byteTable)} }
+
+// Put adds a copy of an entry.
+func (b *TableBuilder) Put(key, v value.Value) { tablePut(&b.table, key, v) }
+
+// Owned gives the function. It may be the Value of one Slot; anything else must Keep it.
+func (b *TableBuilder) Owned() value.Value { return value.Lend(&b.table) }

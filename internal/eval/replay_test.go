@@ -2,6 +2,7 @@ package eval_test
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"strconv"
 	"testing"
 
@@ -88,5 +89,29 @@ func TestReplayEditsAgreeWithTheModel(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestRewritingTheEndOfALogDoesNotCopyIt(t *testing.T) {
+	const entries, steps = 100_000, 999
+	design := must(lower.Load(lower.Options{Module: "testdata/Rewinds.tla", Constants: map[string]string{"Entries": strconv.Itoa(entries)}}))
+	process := design.Processes[0]
+	node := must(eval.New(design).Node(design.Processes, []value.Value{value.Int(1)}, process.Locals, new(script)))
+	replay := node.Step(process.Steps[0])
+	var before, after runtime.MemStats
+	for range 2 { // the first pass may copy a few times
+		runtime.ReadMemStats(&before)
+		for range steps {
+			if err, _ := node.Try(replay.Run); err != nil {
+				t.Fatal(err)
+			}
+		}
+		runtime.ReadMemStats(&after)
+	}
+	if each := (after.TotalAlloc - before.TotalAlloc) / steps; each > entries {
+		t.Errorf("a step allocates %d bytes", each)
+	}
+	if sum := node.Slots[2].Value.Int(); sum != 2*steps*(entries-1+3)%1000 {
+		t.Errorf("the sum is %d", sum)
 	}
 }

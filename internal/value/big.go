@@ -111,19 +111,43 @@ func Overgrown(seq Value) bool {
 // covers, so seq is unchanged; but only one goroutine may grow a sequence.
 // The items are kept in pool, which may be nil.
 func Grow(seq Value, pool *Pool, items ...Value) Value {
+	if seq.Len() == 0 && pool != nil && pool.spare.p != nil && len(items) > 0 {
+		seq = pool.spare
+	}
 	for i, x := range items {
 		n := seq.Len()
 		if seq.n&flagRoomy == 0 || *(*Value)(unsafe.Add(seq.p, n*slot)) != free {
-			room := make([]Value, n+n/2+len(items)-i+4)
-			copy(room, seq.Items())
-			for j := n; j < len(room); j++ {
-				room[j] = free
+			size := n + n/2 + len(items) - i + 4
+			if pool != nil {
+				size = max(size, sharedRoom)
 			}
-			room[len(room)-1] = wall
-			seq = Value{unsafe.Pointer(&room[0]), uint64(KindSeq)<<kindShift | flagView | flagRoomy | uint64(n)}
+			seq = withRoom(seq, size)
 		}
 		*(*Value)(unsafe.Add(seq.p, n*slot)) = pool.Pack(x)
 		seq.n++
 	}
+	if pool != nil && len(items) > 0 {
+		pool.spare = Value{}
+		if seq.n&flagSmallRoom != 0 {
+			pool.spare = Value{unsafe.Add(seq.p, seq.Len()*slot), seq.n &^ lenMask}
+		}
+	}
 	return seq
+}
+
+// sharedRoom is the slots that a queue fills, however often it runs empty meanwhile, before it needs new ones.
+const sharedRoom = 32
+
+// withRoom copies a sequence to the start of this many slots.
+func withRoom(seq Value, size int) Value {
+	room := make([]Value, size)
+	for i := copy(room, seq.Items()); i < size; i++ {
+		room[i] = free
+	}
+	room[size-1] = wall
+	flags := uint64(flagView | flagRoomy)
+	if size <= sharedRoom {
+		flags |= flagSmallRoom
+	}
+	return Value{unsafe.Pointer(&room[0]), uint64(KindSeq)<<kindShift | flags | uint64(seq.Len())}
 }

@@ -10,7 +10,7 @@ import "unsafe"
 const maxPacked = 1024
 
 // poolBlock is the bytes of a Pool's largest block.
-const poolBlock = 32 << 10
+const poolBlock = 8 << 10
 
 // loose reports whether Pack would copy v.
 func (v Value) loose() bool { return v.n&(flagTemp|flagPooled) != 0 && v.p != nil }
@@ -40,6 +40,8 @@ func pack(v Value) Value {
 type Pool struct {
 	packer
 	size int // of the last block
+	// spare is no items, at the slots after those that Grow last added. An empty sequence grows there.
+	spare Value
 }
 
 // Pack gives a lasting value equal to v.

@@ -53,6 +53,7 @@ const (
 	flagSymbol     = 1 << 52 // the only copy of a text that has this flag; its digest is in the eight bytes before it
 	flagLent       = 1 << 53 // its owner may change it in place
 	flagPooled     = 1 << 54 // it lies in a Pool's block
+	flagSmallRoom  = 1 << 55 // its slots are few, so keeping them alive costs little
 	flagMask       = 1<<kindShift - 1 - lenMask
 
 	slot = int(unsafe.Sizeof(Value{}))

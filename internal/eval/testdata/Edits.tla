@@ -22,12 +22,14 @@ Opaque(x, n, Op(_)) == IF n = 0 THEN x ELSE Op(Opaque(x, n - 1, Op))
 --mpcal Edits {
     macro Put(k, n) { table := (FromInt(k) :> FromInt(n * n)) @@ table; }
     macro Spread(k) { Put(k, 2); Put(k \div 2, 3); Put(k \div 3, 4); Put(k \div 4, 5); Put(k \div 5, 6); }
+    macro Rewind(x) { tape := LogTruncate(tape, LogLast(tape) - 1); tape := LogAppend(tape, x); }
 
     archetype Editor()
     variables
         table = <<>>, copy = <<>>, other = <<>>, queue = <<>>, older = <<>>, set = {}, log = NewLog(0),
         nest = [table |-> <<>>, queues |-> <<<<>>, <<>>>>], array = [i \in 1..Keys |-> 0], text = "", mail = <<>>, last = <<>>,
-        many = 1..Keys, fewer = {}, long = [i \in 1..Keys |-> i], sparse = [i \in 0..Keys |-> i];
+        many = 1..Keys, fewer = {}, long = [i \in 1..Keys |-> i], sparse = [i \in 0..Keys |-> i],
+        tape = LogConcat(NewLog(0), [i \in 1..Keys |-> i]), reel = NewLog(0);
     {
     run:
         while (TRUE) {
@@ -78,6 +80,10 @@ Opaque(x, n, Op(_)) == IF n = 0 THEN x ELSE Op(Opaque(x, n - 1, Op))
                 or { sparse := [x \in DOMAIN sparse \cup {k} |-> IF x = k THEN n ELSE sparse[x]]; }
                 or { sparse := [x \in {y \in DOMAIN sparse : y < Keys + (n % 3)} |-> sparse[x]]; }
                 or { await key \in DOMAIN table; copy := Opaque(table, 1, LAMBDA f : [f EXCEPT ![key] = "y"]); }
+                or { await LogLast(tape) > LogBase(tape); Rewind(k); Rewind(n); Rewind(1); Rewind(2); Rewind(3); Rewind(4); }
+                or { await LogLast(tape) > LogBase(tape); tape := LogConcat(tape, <<k, n>>); tape := LogDrop(tape, LogBase(tape) + 1); }
+                or { reel := tape; } or { reel := LogAppend(reel, k); }
+                or { await LogBase(tape) + k <= LogLast(tape); older := LogSlice(tape, LogBase(tape) + k, LogLast(tape)); array[1] := LogAt(tape, LogBase(tape) + k); }
                 or { array[k] := n; }
                 or { with (was = array) { array[k] := n; array[n] := was[k]; }; };
             };
