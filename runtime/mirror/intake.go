@@ -3,10 +3,10 @@ package mirror
 import (
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -41,9 +41,11 @@ type intake struct {
 	ending atomic.Bool
 	done   chan struct{}
 
-	file *os.File      // of the last segment
-	at   record.Cursor // the end of the block that is arriving
-	left int           // bytes of that block which have not arrived
+	file   *os.File      // of the last segment
+	at     record.Cursor // the end of the block that is arriving
+	offset int64         // the size of the file
+	buffer []byte        // what has been read and not written
+	left   int           // bytes of that block which have not arrived
 }
 
 // end has the intake take what has arrived, and waits until it has.
@@ -94,7 +96,8 @@ func (in *intake) reopen(last file) {
 		return
 	}
 	in.file = f
-	if f.Truncate(end.Position-header.Start.Position) == nil {
+	in.offset = end.Position - header.Start.Position
+	if f.Truncate(in.offset) == nil {
 		in.at = end
 	}
 }
@@ -103,7 +106,7 @@ func (in *intake) reopen(last file) {
 func (in *intake) receive() error {
 	defer in.closeFile()
 	wakeAt(in.conn, wakeBytes)
-	buffer := make([]byte, 0, idleIntake)
+	in.buffer = make([]byte, 0, idleIntake)
 	var beat time.Time
 	for pause := busyPause; ; {
 		ending := in.ending.Load()
@@ -112,7 +115,7 @@ func (in *intake) receive() error {
 			_ = in.conn.SetWriteDeadline(beat.Add(beatEvery))
 			_, _ = in.conn.Write([]byte{0}) // what has arrived is still to be read
 		}
-		arrived, err := in.readFor(pause, &buffer)
+		arrived, err := in.readFor(pause)
 		if !errors.Is(err, os.ErrDeadlineExceeded) || ending {
 			return err
 		}
@@ -136,23 +139,32 @@ func (in *intake) nextPause(last time.Duration, arrived int) time.Duration {
 	return next
 }
 
-// readFor reads and writes for a while, and gives the number of bytes. The buffer holds what is left of them.
-func (in *intake) readFor(pause time.Duration, buffer *[]byte) (arrived int, err error) {
+// readFor reads and writes for a while, and gives the number of bytes.
+func (in *intake) readFor(pause time.Duration) (arrived int, err error) {
 	if err := in.conn.SetReadDeadline(time.Now().Add(pause)); err != nil {
 		return 0, err
 	}
 	for {
-		b := *buffer
-		n, readErr := in.conn.Read(b[len(b):cap(b)])
+		// The kernel's cache takes a write at half the cost if that is one large, aligned page.
+		b := in.buffer
+		end := cap(b) - int(in.offset%int64(cap(b)))
+		if end <= len(b) {
+			end = cap(b)
+		}
+		least := 1
+		if arrived >= wakeBytes {
+			least = end - len(b) // the rest is on its way
+		}
+		n, readErr := io.ReadAtLeast(in.conn, b[len(b):end], least)
 		arrived += n
 		b = b[:len(b)+n]
 		used, err := in.take(b)
 		if err != nil {
 			return arrived, err
 		}
-		*buffer = b[:copy(b, b[used:])]
-		if len(b) == cap(b) && (cap(b) < intakeSize || used == 0) {
-			*buffer = slices.Grow(*buffer, 2*cap(b))
+		in.buffer = b[:copy(b, b[used:])]
+		if len(in.buffer) == cap(b) || arrived > cap(b) && cap(b) < intakeSize {
+			in.buffer = append(make([]byte, 0, 2*cap(b)), in.buffer...)
 		}
 		if readErr != nil {
 			return arrived, readErr
@@ -202,6 +214,7 @@ func (in *intake) write(data []byte) error {
 	if len(data) == 0 {
 		return nil
 	}
+	in.offset += int64(len(data))
 	_, err := in.file.Write(data)
 	return err
 }
@@ -226,6 +239,7 @@ func (in *intake) beginSegment(data []byte) error {
 		return err
 	}
 	in.file, err = os.OpenFile(filepath.Join(in.dir, record.SegmentName(s.Number)), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	in.offset = 0
 	in.at = record.Cursor{Segment: s.Number, Place: s.Start}
 	return err
 }
