@@ -20,8 +20,18 @@ Recordings of formats 1 and 2 are replayed as written. A node never replays such
 **The containers.** A page of a map remembers its part of the digest. A sequence stays an array, because the store's queues must not pay for this, and becomes a tree
 when it has been copied twice in a row. A table of strings that steps copy is given a tree when types are inferred. Replay has one trie for functions, sets and sequences.
 
-**`NULL`.** A type now knows if it has only one model value, and joins with any other to an optional value. Unions of other kinds stay boxed: TLC cannot compare an integer with a record, so
-designs that pass a check seldom have them in one variable. One field with two kinds in two messages is still boxed.
+**`NULL`.** A type now knows if it has only one model value, and joins with any other to an optional value.
+
+**Unions.** TLC cannot compare an integer with a record, so designs that pass a check seldom have both in one variable. They do have one field with two kinds in
+two messages, and that boxed the field and all that was copied from it. Three ways were weighed, and only the last was built:
+
+| Option | Judgement |
+| --- | --- |
+| A type for each field of each shape, narrowed by tests of `m.type` | The best code, but it needs types that depend on the path, and misses a field that is passed on untested. |
+| Stay boxed, and remember the members so that parts get exact types | Every operator that returns its boxed operand would have to keep that list true. |
+| A union that is laid out as a record with one shape for each kind | Chosen. Comparing, sharing and encoding needed no new code. An operator picks its member, since a union has one kind of container at most. |
+
+A declared type still boxes its unions, so ports and the programs that use them see no new form.
 
 **Wrong guesses.**
 

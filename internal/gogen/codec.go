@@ -20,7 +20,9 @@ func (g *generator) method(t *types.Type, name string, write func(w *writer, v g
 	}
 }
 
-func isStruct(t *types.Type) bool { return t.Kind == types.Record || t.Kind == types.Tuple }
+func isStruct(t *types.Type) bool {
+	return t.Kind == types.Record || t.Kind == types.Tuple || t.Kind == types.Union
+}
 
 // encode is the buffer b with a value appended.
 func (w *writer) encode(b, code goExpr, t *types.Type) goExpr {

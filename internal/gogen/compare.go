@@ -68,7 +68,7 @@ func (w *writer) compareParts(a, b goExpr, t *types.Type) {
 		if t.Elem.Kind != types.None {
 			by(w.comparer(types.SeqOf(t.Elem)), a.Method("Seq"), b.Method("Seq"))
 		}
-	case types.Record, types.Tuple:
+	case types.Record, types.Tuple, types.Union:
 		if len(t.Shapes) > 1 {
 			byField(tree.Imported("cmp", "Compare"), "shape")
 		}

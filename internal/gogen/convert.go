@@ -44,6 +44,10 @@ func (w *writer) convert(code goExpr, from, to *types.Type) goExpr {
 		return w.convert(w.place("value", code).Method("Must").Deref(), from.Elem, to)
 	case to.Kind == types.Optional && from.Kind != types.Optional && from.Kind != types.Boxed:
 		return inData("Some").Index(w.goType(to.Elem)).Call(w.convert(code, from, to.Elem))
+	case to.Kind == types.Union && from.Kind != types.Union && from.Kind != types.Boxed:
+		return w.intoUnion(code, from, to)
+	case from.Kind == types.Union && to.Kind != types.Union && to.Kind != types.Boxed:
+		return w.outOfUnion(code, from, to)
 	case from.Kind == types.Symbol && to.Kind == types.Bytes:
 		return symbolTable.Index(code).Dot("Text")
 	case to.Kind == types.Boxed:
@@ -77,7 +81,7 @@ func boxedAbsent(t *types.Type) goExpr { return inData("BoxModel").Call(tree.Str
 func convertible(from, to *types.Type) bool {
 	isSeq := from.Kind == types.Tuple || from.Kind == types.Seq || from.Kind == types.Array && from.Lo == 1
 	switch to.Kind {
-	case types.Optional, types.Set, types.Log:
+	case types.Optional, types.Set, types.Log, types.Union:
 		return from.Kind == to.Kind
 	case types.Func:
 		return isSeq || from.Kind == types.Array || from.Kind == types.Func || from.Kind == types.Record
@@ -133,7 +137,9 @@ func (w *writer) unbox(code goExpr, t *types.Type) goExpr {
 	return nil
 }
 
-func wrongType() *tree.Stmt { return fail("a value is not of the type that is needed here") }
+const notOfType = "a value is not of the type that is needed here"
+
+func wrongType() *tree.Stmt { return fail(notOfType) }
 
 // rebuild sets out to v, part by part.
 func (w *writer) rebuild(out, v goExpr, from, to *types.Type) {
@@ -147,6 +153,8 @@ func (w *writer) rebuild(out, v goExpr, from, to *types.Type) {
 			w.set(out, boxedAbsent(from))
 		}
 		w.when(v.Dot("Ok"), func() { w.set(out, w.convert(v.Dot("V"), from.Elem, to)) })
+	case from.Kind == types.Union:
+		w.members(v, from, func(member goExpr, t *types.Type) { w.set(out, w.convert(member, t, to)) })
 	case from.Kind == types.Log:
 		w.rebuildLog(out, v, from, to)
 	case to.Kind == types.Record:
@@ -250,6 +258,8 @@ func (w *writer) unboxParts(out, v goExpr, t *types.Type) {
 		require(v.Method("Seq").Method("Len").Op(token.EQL, tree.Int(0)))
 	case types.Optional:
 		w.when(w.equal(v, boxedAbsent(t), types.BoxedType).Not(), func() { w.set(out, inData("Some").Call(w.convert(v, types.BoxedType, t.Elem))) })
+	case types.Union:
+		w.unboxUnion(out, v, t)
 	case types.Log:
 		base, _ := field("base")
 		items, boxed := field("items")

@@ -21,6 +21,7 @@ func describe(t *types.Type) *schema.Type {
 	d := &schema.Type{Kind: map[types.Kind]schema.Kind{
 		types.Bool: schema.Bool, types.Int: schema.Int, types.Symbol: schema.Symbol, types.Bytes: schema.Bytes, types.Tuple: schema.Tuple,
 		types.Array: schema.Seq, types.Seq: schema.Seq, types.Log: schema.Log, types.Set: schema.Set, types.Record: schema.Record, types.Optional: schema.Optional,
+		types.Union: schema.Union,
 	}[t.Kind]}
 	if t.Kind == types.Optional && t.Absent != types.DefaultInitValue {
 		d.Absent = t.Absent

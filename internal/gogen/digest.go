@@ -45,6 +45,13 @@ func (w *writer) digest(code goExpr, t *types.Type) goExpr {
 	case isUnit(t):
 		w.drop(code)
 		return choose(t.Kind == types.Unset, absentDigest(t), inDigest("EmptyFunc"))
+	case t.Kind == types.Union:
+		w.method(t, "digest", func(w *writer, v goExpr) {
+			h := w.givesVar("h", uint64Type)
+			w.members(v, t, func(member goExpr, t *types.Type) { w.set(h, w.digest(member, t)) })
+			w.returns(h)
+		})
+		return w.place("value", code).Method("digest")
 	case isStruct(t):
 		w.method(t, "digest", func(w *writer, v goExpr) {
 			w.gives(uint64Type)

@@ -135,6 +135,9 @@ func (w *writer) conversion(e *types.Expr) goExpr {
 	if to.Kind == types.Optional && from.Kind != types.Optional {
 		to = to.Elem
 	}
+	if to.Kind == types.Union && from.Kind != types.Union {
+		to = to.Field(to.MemberFor(from))
+	}
 	if from.Layout() != to.Layout() && holds(from, func(t *types.Type) bool { return isContainer(t) && (t == from || to.Kind == types.Boxed) }) {
 		w.notef(w.pos, "a value of type %s is copied here, to give it the type %s", from, to)
 	}

@@ -18,7 +18,7 @@ func isUnit(t *types.Type) bool {
 	return t.Kind == types.None || t.Kind == types.Unset || t.Kind == types.Empty
 }
 
-// structure is the Go struct of a Record or a Tuple.
+// structure is the Go struct of a Record, a Tuple or a Union.
 type structure struct {
 	name   string
 	fields []string
@@ -45,7 +45,7 @@ func (g *generator) goType(t *types.Type) goExpr {
 		return tree.Name("string")
 	case types.Boxed:
 		return inData("Value")
-	case types.Tuple, types.Record:
+	case types.Tuple, types.Record, types.Union:
 		return tree.Name(g.record(t, "").name)
 	case types.Array:
 		return tree.ArrayOf(t.Len, g.goType(t.Elem))
@@ -72,7 +72,7 @@ func (g *generator) goType(t *types.Type) goExpr {
 // title is a word for a type, from which helpers take their names.
 func (g *generator) title(t *types.Type) string {
 	switch {
-	case t.Kind == types.Tuple || t.Kind == types.Record:
+	case isStruct(t):
 		return g.record(t, "").name
 	case t.IsMask():
 		return "Mask"
@@ -90,7 +90,7 @@ func (g *generator) title(t *types.Type) string {
 
 // nameTypes names the records in t after the place that has this type, unless they have names.
 func (g *generator) nameTypes(t *types.Type, hint string) {
-	if t.Kind == types.Record || t.Kind == types.Tuple {
+	if isStruct(t) {
 		g.record(t, hint)
 		return
 	}
@@ -124,7 +124,7 @@ func (g *generator) record(t *types.Type, hint string) *structure {
 	}
 	for i, item := range t.Items {
 		name := "item" + strconv.Itoa(i+1)
-		if t.Kind == types.Record {
+		if t.Kind != types.Tuple {
 			name = t.Names[i]
 		}
 		g.nameTypes(item, name)
@@ -134,7 +134,7 @@ func (g *generator) record(t *types.Type, hint string) *structure {
 	decl.Fields = append(decl.Fields, g.declareMemos(r, t, names)...)
 	g.values = append(g.values, decl)
 	if len(t.Shapes) > 1 {
-		g.values = append(g.values, g.shapeCheck(tree.Name(r.name)))
+		g.values = append(g.values, g.shapeCheck(tree.Name(r.name), choose(t.Kind == types.Union, notOfType, "the record has no such field")))
 	}
 	return r
 }
@@ -143,7 +143,7 @@ func recordDoc(name string, t *types.Type) []string {
 	if len(t.Shapes) < 2 {
 		return []string{fmt.Sprintf("%s is a %s of the design.", name, choose(t.Kind == types.Record, "record", "tuple"))}
 	}
-	doc := []string{name + " is a record of one of these shapes:", ""}
+	doc := []string{name + choose(t.Kind == types.Union, " is a value of one of these kinds:", " is a record of one of these shapes:"), ""}
 	for i, shape := range t.Shapes {
 		doc = append(doc, fmt.Sprintf("\t%d: %s", i, strings.Join(shape, ", ")))
 	}
@@ -151,12 +151,12 @@ func recordDoc(name string, t *types.Type) []string {
 }
 
 // shapeCheck is the method has of a record with several shapes.
-func (g *generator) shapeCheck(record goExpr) tree.Decl {
+func (g *generator) shapeCheck(record goExpr, complaint string) tree.Decl {
 	w := g.newWriter()
 	v, shapes := w.receiver("v", record), w.param("shapes", uint64Type)
 	w.gives(tree.PointerTo(record))
 	bit := shapes.Op(token.SHR, v.Dot("shape")).Op(token.AND, tree.Int(1))
-	w.emit(tree.If(bit.Op(token.EQL, tree.Int(0)), failure("the record has no such field")))
+	w.emit(tree.If(bit.Op(token.EQL, tree.Int(0)), failure(complaint)))
 	w.returns(v.Addr())
 	return w.finish("has", "has stops the node unless v is of one of the shapes in the mask.")
 }

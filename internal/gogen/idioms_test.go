@@ -147,7 +147,7 @@ func TestScansAreReportedWithTheirLines(t *testing.T) {
 func TestBoxingHasOneNoteForItsCause(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	body := `() variables m = NULL, n = 0, mixed = 0, copy = 0, all = <<>>; { a: m := [n |-> n]; n := m.n; mixed := m; copy := mixed; all := Append(all, copy); }`
+	body := `() variables m = NULL, n = 0, mixed = {0}, copy = {0}, all = <<>>; { a: m := [n |-> n]; n := m.n; mixed := m; copy := mixed; all := Append(all, copy); }`
 	writeFile(t, filepath.Join(dir, "T.tla"), module("CONSTANT NULL", "", "", body))
 	writeFile(t, filepath.Join(dir, "instep.toml"), nullSettings)
 	var boxed []string
@@ -156,7 +156,7 @@ func TestBoxingHasOneNoteForItsCause(t *testing.T) {
 			boxed = append(boxed, note.Msg)
 		}
 	}
-	if want := "mixed is boxed: Int meets {n: Int}; that also boxes copy, all[_]"; !slices.Equal(boxed, []string{want}) {
+	if want := "mixed is boxed: Set(Int) meets {n: Int}; that also boxes copy, all[_]"; !slices.Equal(boxed, []string{want}) {
 		t.Errorf("the notes are %q", boxed)
 	}
 }

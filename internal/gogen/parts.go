@@ -12,7 +12,7 @@ type part struct {
 	name         string // of a record's field, for which key is nil
 }
 
-// parts writes visit for each part of a Tuple, Array, Seq, Func, Record or Set.
+// parts writes visit for each part of a Tuple, Array, Seq, Func, Record, Union or Set.
 // Only those of a sequence come in order.
 func (w *writer) parts(code goExpr, t *types.Type, visit func(part)) {
 	switch t.Kind {
@@ -34,7 +34,7 @@ func (w *writer) parts(code goExpr, t *types.Type, visit func(part)) {
 		w.each(x, code.Method("Keys"), func() { visit(part{value: x, valueT: elem(t)}) })
 	case types.Func:
 		w.entries(code.Method("All"), t, visit)
-	case types.Record:
+	case types.Record, types.Union:
 		w.shapes(code, t, func(shape []string) {
 			for _, name := range shape {
 				visit(part{name: name, value: w.member(code, t, name), valueT: t.Field(name)})

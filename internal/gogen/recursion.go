@@ -69,7 +69,7 @@ func words(t *types.Type) (n int64) {
 		return 2
 	case types.Array:
 		return t.Len * words(t.Elem)
-	case types.Record, types.Tuple, types.Optional:
+	case types.Record, types.Tuple, types.Union, types.Optional:
 		for _, part := range t.Parts() {
 			n += words(part)
 		}

@@ -37,7 +37,7 @@ func (p *Passage) Knows(literal string) bool { return p.literals[literal] }
 // Reshapes reports whether Fit can change a value that it gives type t.
 func (p *Passage) Reshapes(t *schema.Type) bool {
 	return t != nil && len(p.fields) > 0 &&
-		(t.Kind == schema.Record || p.Reshapes(t.Key) || p.Reshapes(t.Elem) || slices.ContainsFunc(t.Items, p.Reshapes))
+		(t.Kind == schema.Record || t.Kind == schema.Union || p.Reshapes(t.Key) || p.Reshapes(t.Elem) || slices.ContainsFunc(t.Items, p.Reshapes))
 }
 
 // Fit gives v the type t: its records gain and lose the fields that migrations name. What cannot fit stays as it is.
@@ -85,6 +85,10 @@ func (f *fitting) fit(v value.Value, t *schema.Type) value.Value {
 		f.expect(v.Kind() == value.KindString && f.literals[v.Text()], v, ", a string that it does not have")
 	case schema.Optional:
 		return f.fit(v, t.Elem)
+	case schema.Union:
+		if i := t.Member(v.Tag()); f.expect(i >= 0, v, otherType) {
+			return f.fit(v, t.Shapes[i][0].Type)
+		}
 	case schema.Set:
 		if f.expect(v.Kind() == value.KindSet, v, otherType) {
 			return value.Set(f.each(v.Items(), t.Elem)...)

@@ -40,9 +40,9 @@ func (c *checker) boxingNotes() (notes []diag.Note) {
 // noteBoxes records the parts of a type that have just become boxed. A boxed type
 // spreads as the very same pointer, and so tells where it came from.
 func (c *checker) noteBoxes(name string, before, after *Type) {
-	before, after = before.present(), after.present()
+	before, after = before.structured(), after.structured()
 	switch {
-	case before.Kind == Boxed || name == "":
+	case before.Kind == Boxed || after.Kind == Union || name == "":
 	case after.Kind == Boxed:
 		i := slices.IndexFunc(c.boxings, func(b *boxing) bool { return b.cause == after })
 		if i < 0 && after.Why == "" && len(c.boxings) == 1 {

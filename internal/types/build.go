@@ -166,6 +166,8 @@ func (c *checker) convert(e *Expr, t *Type) *Expr {
 		return &out
 	case e.Op == ir.OpFunc && (t.Kind == Func || t.Kind == Seq && from.isSeq() || t.Kind == Array && from.Kind == Array && t.Lo == from.Lo && t.Len == from.Len):
 		return parts(func(int) *Type { return t.Elem })
+	case t.Kind == Union && from.Kind != Optional && !from.Model && t.MemberFor(from) != "":
+		e = c.convert(e, t.Field(t.MemberFor(from)))
 	case t.Kind == Optional && from.Kind != Optional && from.Kind != Unset && from.Kind != Boxed && !from.Model:
 		e = c.convert(e, t.Elem)
 	case t.Kind != Boxed && t.Kind != Optional && (from.Kind == Unset || !meets(from.present(), t)):
@@ -176,7 +178,7 @@ func (c *checker) convert(e *Expr, t *Type) *Expr {
 
 // meets reports whether the types may have a value in common.
 func meets(a, b *Type) bool {
-	return a.Kind == Boxed || b.Kind == Boxed || join(a, b).Kind != Boxed || a.Kind == Log || b.Kind == Log || a.Model || b.Model
+	return a.classes()&b.classes() != 0 || a.Kind == None || b.Kind == None || a.Kind == Log || b.Kind == Log || a.Model || b.Model
 }
 
 // present is e, which must not be the model value that stands for none.

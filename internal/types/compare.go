@@ -29,6 +29,12 @@ func (t *Type) classes() classes {
 	switch {
 	case t.Kind == Optional:
 		return models | t.Elem.classes()
+	case t.Kind == Union:
+		var all classes
+		for _, member := range t.Items {
+			all |= member.classes()
+		}
+		return all
 	case t.isModelOnly():
 		return models
 	case t.Model:
@@ -70,6 +76,8 @@ func (c *checker) comparable(a, b *Expr) *Expr {
 	boxed := func(e *Expr) *Expr {
 		if e.classes().single() {
 			e = c.example(e.classes())
+		} else if e.Type.Kind == Union {
+			return c.exampleOf(e)
 		}
 		return c.convert(e, BoxedType)
 	}

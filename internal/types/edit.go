@@ -17,6 +17,13 @@ func edited(t *Type, path []*Expr, op ir.Edit, args []*Expr) (*Type, bool) {
 	case t.Kind == Optional:
 		inner, ok := edited(t.Elem, path, op, args)
 		return optionalOf(inner, t.Absent), ok
+	case t.Kind == Union:
+		member := t.editedBy(op, path)
+		if member.Kind == Union {
+			return t, false
+		}
+		member, ok := edited(member, path, op, args)
+		return join(t, member), ok
 	case t.Kind == Log && (len(path) > 0 || op < ir.EditLogAppend), t.Kind == Record && len(path) == 0 && op >= ir.EditLogAppend:
 		return boxed("a log is used as a record"), true
 	case len(path) == 0:
@@ -38,7 +45,7 @@ func edited(t *Type, path []*Expr, op ir.Edit, args []*Expr) (*Type, bool) {
 func editedWhole(t *Type, op ir.Edit, args []*Expr) (*Type, bool) {
 	arg := NoneType
 	if len(args) > 0 {
-		arg = args[0].Type.present()
+		arg = args[0].Type.structured()
 	}
 	switch op {
 	case ir.EditPut:
@@ -76,7 +83,7 @@ func editedWhole(t *Type, op ir.Edit, args []*Expr) (*Type, bool) {
 func (c *checker) edit(t *Type, path []*Expr, op ir.Edit, args []*Expr) *Edit {
 	ed := &Edit{Op: op, Args: slices.Clone(args)}
 	for _, key := range path {
-		if t = t.present(); t.Kind == Boxed || t.Kind == Log {
+		if t = t.structured(); t.Kind == Boxed || t.Kind == Log {
 			t = FuncOf(BoxedType, BoxedType)
 		}
 		if i := item(t, key); i >= 0 {
@@ -88,7 +95,7 @@ func (c *checker) edit(t *Type, path []*Expr, op ir.Edit, args []*Expr) *Edit {
 	}
 	if op != ir.EditSet {
 		// A declared type may not be one in which the edit can be made, as a record is not for @@.
-		t = t.present()
+		t = t.editedBy(op, nil)
 		if wide, _ := edited(t, nil, op, args); wide.Kind != t.Kind {
 			t = wide
 		}
@@ -153,7 +160,7 @@ func (c *checker) changeAt(base *Expr, path []*Expr, op ir.Edit, args []*Expr) *
 	if dead := deadIn(slices.Concat([]*Expr{base}, path, args)); dead != nil {
 		return dead
 	}
-	t, ok := edited(base.Type.present(), path, op, args)
+	t, ok := edited(base.Type.editedBy(op, path), path, op, args)
 	if !ok {
 		return c.mismatch("this operator", base.Type)
 	}
@@ -172,7 +179,7 @@ func (c *checker) except(f *Expr, path []*Expr, value func(old *Expr) *Expr) *Ex
 				return f
 			}
 			changed := c.except(c.apply(f, key), path[1:], value)
-			if t := f.Type.present(); len(t.Shapes) == 1 && item(t, key) >= 0 {
+			if t := f.Type.structured(); len(t.Shapes) == 1 && item(t, key) >= 0 {
 				// The record is built anew, so that the field may change its type.
 				fields := make([]*Expr, len(t.Names))
 				for i, name := range t.Names {

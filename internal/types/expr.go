@@ -177,12 +177,12 @@ func (c *checker) operator(e *ir.Expr, args []*Expr) *Expr {
 	case ir.OpDomain:
 		return c.domain(args[0])
 	case ir.OpLen, ir.OpHead, ir.OpTail, ir.OpSubSeq:
-		return c.sequenceOperator(e.Op, c.present(args[0]), c.convertAll(args[1:], IntType))
+		return c.sequenceOperator(e.Op, c.convert(args[0], args[0].Type.sequential()), c.convertAll(args[1:], IntType))
 	case ir.OpPrint:
 		return c.op(e.Op, args[1].Type, c.op(ir.OpToString, BytesType, c.convert(args[0], BoxedType)), args[1])
 	case ir.OpSize:
-		if t := args[0].Type.present(); t.Kind == Boxed {
-			return c.op(e.Op, IntType, args[0])
+		if t := args[0].Type.present(); t.Kind == Boxed || t.Kind == Union {
+			return c.op(e.Op, IntType, c.convert(args[0], BoxedType))
 		} else if t.isFunc() {
 			return c.op(e.Op, IntType, c.convert(args[0], FuncOf(BytesType, BytesType)))
 		}
@@ -203,7 +203,7 @@ func (c *checker) operator(e *ir.Expr, args []*Expr) *Expr {
 		f := c.mapping(args[0])
 		return c.op(e.Op, f.Type, append([]*Expr{f}, c.convertAll(args[1:], IntType)...)...)
 	case ir.OpLogBase, ir.OpLogLast, ir.OpLogAt, ir.OpLogSlice:
-		l := c.convert(args[0], LogOf(args[0].Type.present().Values()))
+		l := c.convert(args[0], LogOf(args[0].Type.structured().Values()))
 		t := map[ir.Op]*Type{ir.OpLogBase: IntType, ir.OpLogLast: IntType, ir.OpLogAt: l.Type.Elem, ir.OpLogSlice: SeqOf(l.Type.Elem)}[e.Op]
 		if e.Op == ir.OpLogSlice && t.Kind == Empty {
 			return c.choice(c.arithmetic(ir.OpGt, BoolType, args[1], args[2]), c.tuple(), c.fail("an index is outside the domain"))
@@ -236,11 +236,11 @@ func (c *checker) merge(f, g *Expr) *Expr {
 }
 
 // sequence views e as a Seq, or Empty.
-func (c *checker) sequence(e *Expr) *Expr { return c.convert(e, SeqOf(e.Type.present().Values())) }
+func (c *checker) sequence(e *Expr) *Expr { return c.convert(e, SeqOf(e.Type.structured().Values())) }
 
 // mapping views e as a Func, or Empty.
 func (c *checker) mapping(e *Expr) *Expr {
-	t := e.Type.present()
+	t := e.Type.structured()
 	if t.Kind == Log {
 		t = BoxedType
 	}
@@ -315,7 +315,7 @@ func (c *checker) apply(f, key *Expr) *Expr {
 	if f.Op == ir.OpPair && f.Args[0].Op == OpSelf && key.Op == OpSelf && key.Process == f.Args[0].Process {
 		return f.Args[1]
 	}
-	f = c.present(f)
+	f = c.convert(f, f.Type.structured())
 	t, outside := f.Type, c.fail("a key is outside the function's domain")
 	switch i := item(t, key); {
 	case i >= 0 && t.Kind == Record:

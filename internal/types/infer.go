@@ -105,8 +105,9 @@ func (c *checker) declared(marks ir.Marks) *Type {
 	t, err := parseType(marks.Type, marks.TypePos)
 	if err != nil {
 		c.errs = append(c.errs, err)
+		return t
 	}
-	return t
+	return t.withBoxedUnions()
 }
 
 func (c *checker) declareResource(lr *layout.Resource) {

@@ -267,7 +267,10 @@ func (s *sizer) result(e *Expr, v *Var) *Var {
 		}
 		return nil
 	case OpConvert:
-		if from := e.Args[0].Type.present(); from.layout != e.Type.present().layout {
+		from, to := e.Args[0].Type.structured(), e.Type.structured()
+		if e.Args[0].Type.present().Kind == Union && to.classes()&(functions|sets) == 0 {
+			return nil
+		} else if from.layout != to.layout {
 			s.note(e.Pos, v, fmt.Sprintf("copies all of it, from the type %s to %s", from, e.Type))
 			return nil
 		}

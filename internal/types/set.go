@@ -12,7 +12,7 @@ func (c *checker) set(e *Expr) *Expr {
 	if e.Type.Kind == Set {
 		return e
 	}
-	return c.convert(e, SetOf(e.Type.present().Values()))
+	return c.convert(e, SetOf(e.Type.structured().Values()))
 }
 
 func (c *checker) setOf(members ...*Expr) *Expr {
@@ -40,7 +40,7 @@ func (c *checker) span(lo, hi *Expr) *Expr {
 
 // domain is DOMAIN f.
 func (c *checker) domain(f *Expr) *Expr {
-	switch f = c.present(f); f.Type.Kind {
+	switch f = c.convert(f, f.Type.structured()); f.Type.Kind {
 	case None:
 		return f
 	case Empty:
@@ -110,6 +110,8 @@ func (c *checker) has(x, s *Expr) *Expr {
 		return c.boolean(false)
 	case wide.layout == elem.layout:
 		return c.op(ir.OpIn, BoolType, c.convert(x, elem), s)
+	case x.Type.Kind == Union && elem.classes().single():
+		return c.hasMember(x, s)
 	case x.Type.Kind == Optional && elem.classes()&models == 0 || x.Type.Kind == Boxed && (elem.Kind == Int || elem.Kind == Bytes):
 		return c.let("x", x, func(x *Expr) *Expr {
 			if x.Type.Kind == Optional {

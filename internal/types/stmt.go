@@ -233,7 +233,7 @@ func (c *checker) access(kind StmtKind, site int, view *ir.View, index *ir.Expr,
 	s := &Stmt{Kind: kind, Pos: c.pos, Macro: c.macro, Site: site, Resource: c.Resources[c.layout.ResourceOf(view.Var).Index], View: c.layout.ViewOf(view)}
 	if index != nil {
 		s.Index = c.expr(index, sc)
-		if t := s.Index.Type.present(); s.Resource.Boxes != nil && (t.Kind != Tuple || len(t.Items) != 2) {
+		if t := s.Index.Type.structured(); s.Resource.Boxes != nil && (t.Kind != Tuple || len(t.Items) != 2) {
 			s.Index = c.convert(s.Index, tupleOf(BoxedType, BoxedType))
 		} else if s.View != layout.Detector {
 			s.Index = c.convert(s.Index, t)
@@ -300,7 +300,7 @@ func (c *checker) findBox(s *Stmt) {
 func (c *checker) write(w *ir.Write, sc *scope) []*Stmt {
 	s := c.access(Write, w.Site, w.View, w.Index, sc)
 	r, value := s.Resource, c.expr(w.Value, sc)
-	want, given := value.Type, value.Type.present()
+	want, given := value.Type, value.Type.structured()
 	send := func(message *Type) *Type {
 		c.grow(&r.Write, message, r.declared, "a message on "+r.Var.Short)
 		r.Read = r.Write
@@ -310,7 +310,7 @@ func (c *checker) write(w *ir.Write, sc *scope) []*Stmt {
 	case layout.Link, layout.EarlyLink, layout.ReliableLink:
 		want = send(value.Type)
 	case layout.Multicast, layout.EarlyMulticast:
-		body, to := given.Field("body"), given.Field("to").present()
+		body, to := given.Field("body"), given.Field("to").structured()
 		if given.Kind == Boxed {
 			body, to = given, SetOf(given)
 		} else if to.Kind != Set {

@@ -35,6 +35,7 @@ const (
 	Set                  // Elem
 	Func                 // Key, Elem
 	Record               // one of Shapes; Names and Items are the fields of all
+	Union                // one of Items, which are of different classes; see union.go
 	Optional             // Elem, or the model value Absent
 	Boxed                // any value; Why says how that came about
 )
@@ -336,7 +337,7 @@ func join(a, b *Type) *Type {
 	case a.isFunc() && b.isFunc():
 		return joinFuncs(a, b)
 	}
-	return boxed(fmt.Sprintf("%s meets %s", a.described(), b.described()))
+	return joinClasses(a, b)
 }
 
 // described is String, but tells model values from strings.
@@ -397,6 +398,8 @@ func fits(t, declared *Type) bool {
 	switch {
 	case t.Kind == None || t.Kind == Boxed || t.Kind == Bytes && declared.Kind == Bytes || join(t, declared).id == declared.id:
 		return true
+	case t.Kind == Union:
+		return slices.ContainsFunc(t.Items, func(member *Type) bool { return fits(member, declared) })
 	case t.Kind == Record && declared.Kind == Record:
 		return !slices.ContainsFunc(t.Shapes, func(shape []string) bool { return declared.Shape(shape) < 0 }) &&
 			!slices.ContainsFunc(t.Names, func(name string) bool { return !fits(t.Field(name), declared.Field(name)) })
@@ -428,6 +431,12 @@ func (t *Type) String() string {
 		return "<<" + strings.Join(items, ", ") + ">>"
 	case Array:
 		return fmt.Sprintf("(%d..%d -> %s)", t.Lo, t.Lo+t.Len-1, t.Elem)
+	case Union:
+		members := make([]string, len(t.Items))
+		for i, member := range t.Items {
+			members[i] = member.String()
+		}
+		return "(" + strings.Join(members, " or ") + ")"
 	case Optional:
 		return fmt.Sprintf("(%s or %s)", t.Elem, t.Absent)
 	case Seq, Log, Set:

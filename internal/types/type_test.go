@@ -17,13 +17,14 @@ func parse(t *testing.T, text string) *Type {
 func TestJoin(t *testing.T) {
 	for _, c := range [][3]string{
 		{"Str", "Bytes", "Bytes"},
-		{"Int", "Str", "Any"},
+		{"Int", "Str", "(Int or Str)"},
 		{"<<Int, Str>>", "<<Int, Bytes>>", "<<Int, Bytes>>"},
 		{"<<Int>>", "<<Int, Int>>", "Seq(Int)"},
 		{"Seq(Str)", "Int -> Bytes", "(Int -> Bytes)"},
 		{"{b: Int, a: Str}", "{a: Bytes}", "{a: Bytes} | {a: Bytes, b: Int}"},
 		{"{a: Int}", "Str -> Int", "(Str -> Int)"},
-		{"Set({a: Int})", "Set({a: Bool})", "Set({a: Any})"},
+		{"Set({a: Int})", "Set({a: Bool})", "Set({a: (Bool or Int)})"},
+		{"Set(Int)", "{a: Int}", "Any"},
 		{"Log(Int)", "Seq(Int)", "Any"},
 	} {
 		if got := Join(parse(t, c[0]), parse(t, c[1])).String(); got != c[2] {

@@ -65,8 +65,11 @@ func validSchema(s *schema.Schema) error {
 			types = append(types, t.Elem)
 		case schema.Tuple:
 			types = append(types, t.Items...)
-		case schema.Record:
+		case schema.Record, schema.Union:
 			for _, shape := range t.Shapes {
+				if t.Kind == schema.Union && len(shape) != 1 {
+					return errors.New("a member of a union is not one field")
+				}
 				for i, f := range shape {
 					if types = append(types, f.Type); i > 0 && shape[i-1].Name >= f.Name {
 						return fmt.Errorf("field %s is out of order", f.Name)
@@ -198,7 +201,7 @@ func newDecoder(t *schema.Type, symbols []value.Value) decoder {
 		}
 	case schema.Tuple:
 		return productDecoder(value.Keep(new(value.Arena).Range(1, len(t.Items))), t.Items, symbols)
-	case schema.Record:
+	case schema.Record, schema.Union:
 		return recordDecoder(t, symbols)
 	}
 	return func(r *wire.Reader, a *value.Arena) value.Value { return readBoxed(r, a, 0) }
@@ -232,6 +235,10 @@ func productDecoder(domain value.Value, types []*schema.Type, symbols []value.Va
 func recordDecoder(t *schema.Type, symbols []value.Value) decoder {
 	var shapes []decoder
 	for _, shape := range t.Shapes {
+		if t.Kind == schema.Union {
+			shapes = append(shapes, newDecoder(shape[0].Type, symbols))
+			continue
+		}
 		var names []string
 		var types []*schema.Type
 		for _, f := range shape {

@@ -76,31 +76,17 @@ func writeFunc(e *encoding, v value.Value, key, elem encoder) {
 }
 
 func writeBoxed(e *encoding, v value.Value) {
-	tag := func(t schema.Tag) { e.bytes = append(e.bytes, byte(t)) }
-	switch v = v.Plain(); v.Kind() {
+	v = v.Plain()
+	e.bytes = append(e.bytes, byte(v.Tag()))
+	switch v.Kind() {
 	case value.KindBool:
-		if v.Bool() {
-			tag(schema.TagTrue)
-		} else {
-			tag(schema.TagFalse)
-		}
 	case value.KindInt:
-		tag(schema.TagInt)
 		writeInt(e, v)
-	case value.KindString:
-		tag(schema.TagString)
-		writeBytes(e, v)
-	case value.KindModel:
-		tag(schema.TagModel)
+	case value.KindString, value.KindModel:
 		e.bytes = wire.AppendString(e.bytes, v.Text())
-	case value.KindSeq:
-		tag(schema.TagSeq)
-		writeItems(e, v, value.KindSeq, writeBoxed)
-	case value.KindSet:
-		tag(schema.TagSet)
-		writeItems(e, v, value.KindSet, writeBoxed)
+	case value.KindSeq, value.KindSet:
+		writeItems(e, v, v.Kind(), writeBoxed)
 	default:
-		tag(schema.TagFunc)
 		writeFunc(e, v, writeBoxed, writeBoxed)
 	}
 }
@@ -140,8 +126,26 @@ func newEncoder(t *schema.Type, symbols []value.Value) encoder {
 		return recordEncoder([][]schema.Field{fields}, symbols)
 	case schema.Record:
 		return recordEncoder(t.Shapes, symbols)
+	case schema.Union:
+		return unionEncoder(t, symbols)
 	}
 	return writeBoxed
+}
+
+func unionEncoder(t *schema.Type, symbols []value.Value) encoder {
+	var members []encoder
+	for _, shape := range t.Shapes {
+		members = append(members, newEncoder(shape[0].Type, symbols))
+	}
+	return func(e *encoding, v value.Value) {
+		i := t.Member(v.Tag())
+		if i < 0 {
+			e.unfit = true
+			return
+		}
+		e.count(i)
+		members[i](e, v)
+	}
 }
 
 func symbolEncoder(symbols []value.Value) encoder {

@@ -16,6 +16,7 @@ func TestConversionMatchesSymbolsAndShapesByName(t *testing.T) {
 	table := func(key *schema.Type) *schema.Type { return &schema.Type{Kind: schema.Func, Key: key, Elem: boxed} }
 	put, del := []schema.Field{{Name: "n", Type: integer}, {Name: "op", Type: symbol}}, []schema.Field{{Name: "op", Type: symbol}}
 	nullable := &schema.Type{Kind: schema.Optional, Elem: record(del, put), Absent: "NULL"}
+	union := &schema.Type{Kind: schema.Union, Shapes: [][]schema.Field{{{Name: "integer", Type: integer}}, {{Name: "string", Type: text}}}}
 	from := &schema.Schema{Symbols: []schema.Literal{{Text: "put"}, {Text: "gone"}}}
 	to := &schema.Schema{Symbols: []schema.Literal{{Text: "del"}, {Text: "new"}, {Text: "put"}}}
 
@@ -33,6 +34,9 @@ func TestConversionMatchesSymbolsAndShapesByName(t *testing.T) {
 		{from: boxed, to: nullable, in: "\x07\x02\x03\x02op\x03\x03put\x03\x01n\x02\x06", want: "\x01\x01\x06\x02"},
 		{from: boxed, to: &schema.Type{Kind: schema.Func, Key: integer, Elem: text}, in: "\x05\x01\x03\x01x", want: "\x01\x02\x01x"},
 		{from: boxed, to: nullable, in: "\x02\x06", refusal: "a stored value is no record"},
+		{from: boxed, to: union, in: "\x03\x01x", want: "\x01\x01x"},
+		{from: union, to: integer, in: "\x00\x06", want: "\x06"},
+		{from: boxed, to: union, in: "\x01", refusal: "a stored value is no union"},
 		{from: text, to: integer, in: "\x00", refusal: "a stored value is no int"},
 	} {
 		c := converter{from: from, to: to, in: wire.NewReader(test.in)}

@@ -47,6 +47,8 @@ func (c *converter) read(t *schema.Type) untyped {
 			return c.read(t.Elem)
 		}
 		v = untyped{tag: schema.TagModel, text: t.Nothing()}
+	case schema.Union:
+		return c.read(t.ReadMember(&c.in))
 	case schema.Seq, schema.Set:
 		for range c.in.Count() {
 			v.append(c.read(t.Elem))
@@ -93,6 +95,9 @@ func (c *converter) write(v untyped, t *schema.Type) {
 		if c.out = wire.AppendBool(c.out, present); present {
 			c.write(v, t.Elem)
 		}
+	case t.Kind == schema.Union && t.Member(v.tag) >= 0:
+		c.out = wire.AppendUint(c.out, uint64(t.Member(v.tag)))
+		c.write(v, t.Shapes[t.Member(v.tag)][0].Type)
 	case t.Kind == schema.Bool && v.tag <= schema.TagTrue:
 		c.out = wire.AppendBool(c.out, v.tag == schema.TagTrue)
 	case t.Kind == schema.Int && v.tag == schema.TagInt:

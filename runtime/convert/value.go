@@ -62,7 +62,7 @@ func (c *converter) value(from, to *schema.Type) {
 	case from.Kind == schema.Symbol && (to.Kind == schema.Symbol || to.Kind == schema.Bytes):
 		c.symbol(to.Kind)
 		return
-	case from.Kind != to.Kind || from.Absent != to.Absent || len(from.Items) != len(to.Items):
+	case from.Kind != to.Kind || from.Kind == schema.Union || from.Absent != to.Absent || len(from.Items) != len(to.Items):
 		c.write(c.read(from), to)
 		return
 	}

@@ -97,6 +97,9 @@ func (v Value) IsUnset() bool { return v.kind == kindModel && v.ref == nil }
 // IsModel reports whether v is a model value.
 func (v Value) IsModel() bool { return v.kind == kindModel }
 
+// IsBool reports whether v is a Boolean.
+func (v Value) IsBool() bool { return v.kind == kindBool }
+
 // IsInt is v \in Int.
 func (v Value) IsInt() bool { return v.kind == kindInt }
 

@@ -44,6 +44,8 @@ func (d *decoder) value(t *schema.Type) {
 		} else {
 			d.b = append(d.b, "null"...)
 		}
+	case schema.Union:
+		d.value(t.ReadMember(&d.in))
 	case schema.Record:
 		d.b = append(d.b, '{')
 		for _, f := range t.ReadShape(&d.in) {

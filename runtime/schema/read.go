@@ -1,6 +1,10 @@
 package schema
 
-import "instep/runtime/wire"
+import (
+	"slices"
+
+	"instep/runtime/wire"
+)
 
 // ReadShape reads the beginning of a Record, and gives the fields that follow.
 func (t *Type) ReadShape(in *wire.Reader) []Field {
@@ -64,7 +68,7 @@ func (t *Type) Skip(in *wire.Reader) {
 		for _, item := range t.Items {
 			item.Skip(in)
 		}
-	case Record:
+	case Record, Union:
 		for _, f := range t.ReadShape(in) {
 			f.Type.Skip(in)
 		}
@@ -76,4 +80,19 @@ func (t *Type) Skip(in *wire.Reader) {
 			t.Elem.Skip(in)
 		}
 	}
+}
+
+// ReadMember reads the beginning of a Union, and gives the type of the value that follows.
+func (t *Type) ReadMember(in *wire.Reader) *Type {
+	if shape := t.ReadShape(in); len(shape) == 1 {
+		return shape[0].Type
+	}
+	return nothing
+}
+
+// Member gives the index of the shape of a Union that holds values with a tag, or -1.
+func (t *Type) Member(tag Tag) int {
+	name := [...]string{TagFalse: "boolean", TagTrue: "boolean", TagInt: "integer", TagString: "string",
+		TagSeq: "structure", TagSet: "structure", TagFunc: "structure"}[tag]
+	return slices.IndexFunc(t.Shapes, func(shape []Field) bool { return shape[0].Name == name })
 }

@@ -20,6 +20,7 @@ const (
 	Func     Kind = "func"     // Uint count, then each Key and Elem
 	Tuple    Kind = "tuple"    // each of Items, of which there is at least one
 	Record   Kind = "record"   // Uint index into Shapes if there are several, then that shape's fields
+	Union    Kind = "union"    // as a Record whose shapes have one field each; it stands for that field's value
 	Optional Kind = "optional" // Bool, then Elem if true; false is the model value that Nothing names
 	Boxed    Kind = "boxed"    // a Tag byte, then what the tag says
 )

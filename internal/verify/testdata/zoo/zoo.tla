@@ -12,6 +12,7 @@ Typed(n, table, log, late) ==
      sets |-> {{n}, {}, {1, 2}, {0 - 1}}, seqs |-> {SubSeq(<<3, 2, 1>>, i, 3) : i \in 1..4},
      shapes |-> {[b |-> 1], [a |-> n], [a |-> 1, b |-> 2], [c |-> "x"]}, byRecord |-> [r \in {[k |-> n], [k |-> 0]} |-> r.k],
      listed |-> InOrder(DOMAIN table), ordered |-> InOrder({n % 3, 63, 1}), print |-> Fingerprint(<<table, log, late, "x">>),
+     unions |-> {n, "a", n % 2 = 0, [a |-> n], NULL}, oneOf |-> IF n % 2 = 0 THEN <<n>> ELSE FromInt(n),
      byWord |-> [w \in {"z", "a"} |-> n], funcs |-> {[i \in {j, 9} |-> n] : j \in 1..(n % 3)}]
 Mixed(n, table, late) ==
     {n, "a", FromInt(n), TRUE, FALSE, NULL, zed, late, <<>>, <<n, "b">>, {}, {n, "c"}, [a |-> n], (2 :> 1), (1 :> n @@ 2 :> "d"), table, NewLog(n)}
