@@ -170,7 +170,7 @@ func (s Store) rest(seed uint64) (report string, _ error) {
 		strike(r, leader.Host)
 		gap, err := r.timeWrite(leader)
 		report += fmt.Sprintf("a gap at rest: %v\n", gap.Round(ms))
-		if err != nil || gap > 550*ms {
+		if err != nil || gap > 450*ms {
 			return report, cmp.Or(err, errors.New("the gap is too long"))
 		}
 		m.Kill()

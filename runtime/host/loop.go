@@ -13,7 +13,7 @@ import (
 const (
 	// Front ends are ticked every busyTick while there are clients, and else every idleTick.
 	busyTick  = 20 * time.Millisecond
-	idleTick  = 100 * time.Millisecond
+	idleTick  = 200 * time.Millisecond
 	idleAfter = 2 * time.Second
 	// Nodes tell the trace checker this often whether they are idle.
 	attestEvery = 250 * time.Millisecond
@@ -21,7 +21,7 @@ const (
 	timerGrain = time.Millisecond
 )
 
-// Step runs one iteration. If there is no work it waits for some, for a tenth of a
+// Step runs one iteration. If there is no work it waits for some, for a fifth of a
 // second at most, or until Net.Wake. After an error, call only Stop.
 func (h *Host) Step() error {
 	if h.err == nil {
@@ -121,9 +121,11 @@ func (h *Host) gather() error {
 	if flushed {
 		h.flushDone()
 	}
-	if h.now >= h.nextTick {
+	// An idle tick is taken early if the heartbeats have woken the host anyway.
+	meshIsDue := h.now >= h.mesh.Deadline()
+	if h.now >= h.nextTick || meshIsDue && h.isIdle() {
 		h.tick()
-	} else if h.now >= h.mesh.Deadline() {
+	} else if meshIsDue {
 		h.mesh.Tick()
 	}
 	h.admit()
@@ -152,10 +154,13 @@ func (h *Host) tick() {
 	for _, p := range h.ports {
 		p.Tick(h.now, p.member.status)
 	}
-	if h.nextTick = h.now + busyTick; h.now-h.lastBusy > idleAfter {
+	h.nextTick = h.now + busyTick
+	if h.isIdle() {
 		h.nextTick = h.now + idleTick
 	}
 }
+
+func (h *Host) isIdle() bool { return h.now-h.lastBusy > idleAfter }
 
 func (h *Host) run() {
 	if len(h.turn) == 0 {

@@ -111,6 +111,28 @@ func TestAPeerThatCannotHearIsSuspected(t *testing.T) {
 	}
 }
 
+func TestIdleHostsFallIntoStep(t *testing.T) {
+	r := newRig(t, 1, 1, 5, node.KindLink)
+	r.Steady = true
+	r.design.Settings[nodetest.Tick].Period = time.Hour
+	for _, m := range r.Machines {
+		m.Start()
+		r.Run(37 * time.Millisecond)
+	}
+	r.Run(10 * time.Second)
+	// In each slice of 10 ms, the first host either sleeps or has a burst of work.
+	bursts := 0
+	for range 1000 {
+		before := r.Machines[0].Host.Stats().Iterations
+		if r.Run(10 * time.Millisecond); r.Machines[0].Host.Stats().Iterations > before {
+			bursts++
+		}
+	}
+	if bursts > 70 {
+		t.Errorf("an idle host woke in %d bursts in ten seconds", bursts)
+	}
+}
+
 func TestHeartbeatsCarryVitalsAndNameStuckNodes(t *testing.T) {
 	r, l := watchedPair(t, time.Millisecond)
 	r.Machines[1].Host.SetNote("a note")

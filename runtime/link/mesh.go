@@ -103,7 +103,8 @@ type Mesh struct {
 	stats     Stats
 
 	vitals    Vitals
-	delay     peak // by which Tick has been late
+	delay     peak          // by which Tick has been late
+	nextRound time.Duration // of heartbeats to idle peers
 	beatFrame []byte
 }
 
@@ -264,7 +265,7 @@ func (m *Mesh) Deadline() time.Duration { return m.deadline }
 func (m *Mesh) Tick() {
 	now := m.Net.Now()
 	m.excuseOwnDelay(now)
-	m.deadline = now + idleBeat
+	m.beginRound(now)
 	for _, c := range slices.Clone(m.strangers) {
 		if now-c.heard > deadAfter {
 			c.close(errSilent)

@@ -14,7 +14,7 @@ import (
 const (
 	// A host sends a peer a heartbeat every busyBeat until they have carried no message for busyFor, and then every idleBeat.
 	busyBeat = 50 * time.Millisecond
-	idleBeat = 250 * time.Millisecond
+	idleBeat = 200 * time.Millisecond
 	busyFor  = 2 * time.Second
 
 	// A peer is suspected when it is later than it promised by two round trips and a margin. The margin
@@ -245,15 +245,38 @@ func (m *Mesh) judgeSilence(p *peer, now, due time.Duration) {
 	}
 }
 
+// beginRound starts a round of idle heartbeats if one is due.
+func (m *Mesh) beginRound(now time.Duration) {
+	if now >= m.nextRound {
+		m.nextRound = now + idleBeat
+		for _, p := range m.peers {
+			if p.interval == idleBeat {
+				p.nextBeat = 0
+			}
+		}
+	}
+	m.deadline = m.nextRound
+}
+
+// joinRound follows a peer's idle heartbeat. If this host's own round is less than half a period away, it begins now.
+// Idle hosts so fall into step, and each is woken in one burst. Waking is most of what an idle process costs.
+func (m *Mesh) joinRound(now time.Duration) {
+	if m.nextRound-now < idleBeat/2 {
+		m.nextRound = now
+		m.tickSoon()
+	}
+}
+
 // beat sends a connected peer a heartbeat if one is due.
 func (m *Mesh) beat(p *peer, now time.Duration) {
 	if now >= p.nextBeat {
 		p.interval = idleBeat
+		p.nextBeat = m.nextRound
 		if now < p.busyTill {
+			// All busy peers' heartbeats fall on multiples of their interval, so that they share one waking.
 			p.interval = busyBeat
+			p.nextBeat = now - now%busyBeat + busyBeat
 		}
-		// All peers' heartbeats fall on multiples of their interval, so that they share one waking.
-		p.nextBeat = now - now%p.interval + p.interval
 		p.loss.sample(now, p.conn.stream)
 		if p.conn.stream.Queued() < 4*socketRoom {
 			b := heartbeat{stamp: now, echo: p.stamp, held: now - p.stampAt, promise: p.interval, deaf: p.overdue, Vitals: m.vitals}
@@ -269,6 +292,9 @@ func (m *Mesh) takeBeat(p *peer, b heartbeat) {
 	now := m.Net.Now()
 	if b.promise < p.promise {
 		m.deadline = min(m.deadline, now+b.promise+minMargin)
+	}
+	if b.promise == idleBeat {
+		m.joinRound(now)
 	}
 	p.promise = b.promise
 	p.stamp = b.stamp
