@@ -15,3 +15,8 @@ var Files embed.FS
 //
 //go:embed internal/resp internal/workload internal/simulate/trial
 var Simulator embed.FS
+
+// Ops has the files for operators that a cluster on several machines gets in its folder.
+//
+//go:embed ops/instep@.service ops/alerts.yml
+var Ops embed.FS

@@ -98,8 +98,8 @@ func (c *cluster) contents() (data map[string]string) {
 		return db.ForEachMaster(ctx, func(ctx context.Context, master *goredis.Client) error {
 			gets := master.Pipeline()
 			keys := master.Scan(ctx, 0, "", 1000).Iterator()
-			for keys.Next(ctx) {
-				gets.Get(ctx, keys.Val())
+			for key := range keys.Vals(ctx) {
+				gets.Get(ctx, key)
 			}
 			values, err := gets.Exec(ctx)
 			mu.Lock()

@@ -33,6 +33,9 @@ func TestMain(m *testing.M) {
 	if err != nil {
 		log.Fatal(err)
 	}
+	if err := os.Setenv("INSTEP_KEYS", filepath.Join(dir, "keys")); err != nil {
+		log.Fatal(err)
+	}
 	tool = filepath.Join(dir, "instep")
 	if said, err := exec.Command("go", "build", "-o", tool, "instep/cmd/instep").CombinedOutput(); err != nil {
 		log.Fatalf("%v\n%s", err, said)

@@ -41,6 +41,7 @@ type commands struct {
 	Restart restartCmd `cmd:"" group:"Clusters" help:"Restart a cluster's processes in turn, handing leadership over first."`
 	Upgrade upgradeCmd `cmd:"" group:"Clusters" help:"Check a change of design on a model, and then make it host by host."`
 	Replace replaceCmd `cmd:"" group:"Clusters" help:"Give a machine's share to a new one at another address, and fence the old."`
+	Rotate  rotateCmd  `cmd:"" group:"Clusters" help:"Change a running cluster's password or certificates."`
 	Trust   trustCmd   `cmd:"" group:"Clusters" help:"Let unsure nodes count, in a group that cannot gather all its nodes."`
 
 	Backup  backupCmd  `cmd:"" group:"Data" help:"Copy a running cluster's keys to a file."`

@@ -39,6 +39,9 @@ func (c *planCmd) Run(ctx context.Context, out *Output) error {
 		warning = fmt.Sprintf("Some groups have half their nodes in one zone, and stop without it: %s. More zones, or an odd number of replicas, can prevent that.\n",
 			strings.Join(zones, ", "))
 	}
+	if key, err := cluster.KeyFile(f.TLS.Authority); err == nil && f.TLS.Member.Cert != "" {
+		warning += fmt.Sprintf("The authority's private key is kept in %s, and no machine needs it.\n", key)
+	}
 	return out.Result(notice{"planned", fmt.Sprintf("%d groups of %d in %d processes. The clients' password is in cluster.toml.\n%s"+
 		"Copy %s to each machine, and run there, with --found only at the cluster's very first start:\n  bin/node run --dir . --machine NAME --found",
 		f.Groups, f.Replicas, len(f.Hosts), warning, f.Dir)})

@@ -135,7 +135,7 @@ func (r *restorer) isRestored(ctx context.Context) (bool, error) {
 	if err := r.eachFrame(func(payload []byte) error { return count(payload, 1) }); err != nil {
 		return false, err
 	}
-	err := each(ctx, r.groups, savedAtOnce, func(ctx context.Context, g *group) error {
+	err := eachSpread(ctx, r.groups, func(ctx context.Context, g *group) error {
 		return g.eachPage(ctx, func(payload []byte, keys int64) error {
 			r.meter.add(keys)
 			return count(payload, -1)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"instep/runtime/declare"
@@ -13,7 +14,7 @@ import (
 )
 
 const (
-	// savedAtOnce is how many groups are read at a time. Each has one page under way, so clients wait for at most that.
+	// savedAtOnce is the most groups that are read at a time. Each has one page under way.
 	savedAtOnce = 16
 	// maxRestarts is how often a group's part may be interrupted.
 	maxRestarts = 20
@@ -45,11 +46,26 @@ func Save(ctx context.Context, name string, o Options) (Result, error) {
 	defer w.discard()
 	m := &meter{say: o.Progress}
 	m.begin("Backing up", total, "keys")
-	if err := each(ctx, groups, savedAtOnce, func(ctx context.Context, g *group) error { return g.save(ctx, w, m) }); err != nil {
+	if err := eachSpread(ctx, groups, func(ctx context.Context, g *group) error { return g.save(ctx, w, m) }); err != nil {
 		return Result{}, err
 	}
 	size, err := w.commit()
 	return Result{Keys: w.keys, Bytes: size}, err
+}
+
+// eachSpread is each for long reads. Those that run together are, as a rule, on different hosts, so that a client waits behind one page at most.
+func eachSpread(ctx context.Context, groups []*group, work func(context.Context, *group) error) error {
+	order := slices.Clone(groups)
+	rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+	turns := make([]int, len(groups))
+	led := map[int]int{} // by host
+	for _, g := range order {
+		host := g.Cluster.Group(g.id)[0].Host // of its preferred leader
+		turns[g.id] = led[host]
+		led[host]++
+	}
+	slices.SortStableFunc(order, func(a, b *group) int { return turns[a.id] - turns[b.id] })
+	return each(ctx, order, min(savedAtOnce, len(led)), work)
 }
 
 // save adds the group's part to the file.

@@ -312,7 +312,10 @@ func create(c *deploy.Cluster) (*Folder, error) {
 	}
 	err := machine.Machine{Cluster: c}.Found("")
 	if err == nil && c.TLS.Authority != "" {
-		err = deploy.WriteFile(filepath.Join(c.Dir, "ca.pem"), []byte(c.TLS.Authority), 0o600)
+		err = recertify(c)
+	}
+	if err == nil && c.Hosts[0].Machine != "" {
+		err = addOpsFiles(c.Dir)
 	}
 	if err == nil {
 		err = errors.Join(c.Save(), deploy.SyncDir(filepath.Dir(c.Dir)))

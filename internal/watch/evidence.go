@@ -57,6 +57,7 @@ func (w *worker) keepLogs(dir string, bad *verify.Failure) error {
 	// The folder has none of the cluster's credentials.
 	kept.Secret = "evidence"
 	kept.Password = "evidence"
+	kept.LastPassword = ""
 	kept.TLS = deploy.TLS{}
 	err := errors.Join(kept.Save(), os.CopyFS(filepath.Join(dir, "design"), os.DirFS(filepath.Join(w.cluster.Dir, "design"))))
 	hosts := []int{bad.Host}

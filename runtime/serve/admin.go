@@ -52,7 +52,7 @@ func (s *server) openAdmin() error {
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	conns := &adminConns{places: map[net.Conn]*list.Element{}}
-	web := &http.Server{Handler: guard(c, mux), ConnState: conns.track, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+	web := &http.Server{Handler: s.withProbes(guard(c, mux)), ConnState: conns.track, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug)}
 	s.closers = append(s.closers, func() { _ = web.Close() })
 	go func() {
@@ -73,7 +73,7 @@ func guard(c *deploy.Cluster, next http.Handler) http.Handler {
 		switch meant := r.Header.Get(admin.ClusterHeader); {
 		case meant != "" && meant != c.ID:
 			http.Error(w, "the process at this address belongs to another cluster", http.StatusMisdirectedRequest)
-		case same(r.Header.Get("Authorization"), token), r.Method == http.MethodGet && same(password, c.Password):
+		case same(r.Header.Get("Authorization"), token), r.Method == http.MethodGet && c.Accepts(password):
 			next.ServeHTTP(w, r)
 		default:
 			w.Header().Set("WWW-Authenticate", `Basic realm="instep"`)

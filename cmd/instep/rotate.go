@@ -1,0 +1,80 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"instep/internal/cluster"
+	"instep/runtime/deploy"
+)
+
+type rotateCmd struct {
+	Password    rotatePasswordCmd    `cmd:"" help:"Let a new password work beside the present one."`
+	Certificate rotateCertificateCmd `cmd:"" aliases:"certificates" help:"Give the hosts a new certificate and key."`
+	Authority   rotateAuthorityCmd   `cmd:"" help:"Trust a new authority beside the present one."`
+	Finish      rotateFinishCmd      `cmd:"" help:"End the old password and the old authority."`
+}
+
+func (*rotateCmd) Help() string {
+	return `No host restarts, and no connection closes. Exit code 3 means that some machine did not confirm: run the command again. See docs/security.md.
+
+	instep rotate password --dir D`
+}
+
+type rotatePasswordCmd struct {
+	folderFlag
+	Password string `env:"INSTEP_NEW_PASSWORD" help:"The new password (default: a random one)."`
+}
+
+func (c *rotatePasswordCmd) Run(ctx context.Context, out *Output) error {
+	return rotate(c.Dir, out, func(f *cluster.Folder) error { return f.RotatePassword(ctx, c.Password) },
+		`The new password is in cluster.toml, and the old one works too. Once all clients have the new one, run "instep rotate finish".`)
+}
+
+type rotateCertificateCmd struct {
+	folderFlag
+	Cert string `and:"own" placeholder:"FILE" help:"A certificate of your own, to show to clients."`
+	Key  string `and:"own" placeholder:"FILE" help:"Its private key."`
+}
+
+func (c *rotateCertificateCmd) Run(ctx context.Context, out *Output) error {
+	const done = "New connections get the new certificate."
+	if c.Cert == "" {
+		return rotate(c.Dir, out, func(f *cluster.Folder) error { return f.RotateCertificate(ctx) }, done)
+	}
+	cert, badCert := os.ReadFile(c.Cert)
+	key, badKey := os.ReadFile(c.Key)
+	if err := errors.Join(badCert, badKey); err != nil {
+		return err
+	}
+	own := deploy.Pair{Cert: string(cert), Key: string(key)}
+	return rotate(c.Dir, out, func(f *cluster.Folder) error { return f.ShowClients(ctx, own) }, done)
+}
+
+type rotateAuthorityCmd struct{ folderFlag }
+
+func (c *rotateAuthorityCmd) Run(ctx context.Context, out *Output) error {
+	return rotate(c.Dir, out, func(f *cluster.Folder) error { return f.RotateAuthority(ctx) },
+		`ca.pem now has both authorities. Once all clients trust it, run "instep rotate finish".`)
+}
+
+type rotateFinishCmd struct{ folderFlag }
+
+func (c *rotateFinishCmd) Run(ctx context.Context, out *Output) error {
+	return rotate(c.Dir, out, func(f *cluster.Folder) error { return f.FinishRotation(ctx) }, "New connections can use no old password or authority.")
+}
+
+func rotate(dir string, out *Output, step func(*cluster.Folder) error, done string) error {
+	f, err := cluster.Open(dir)
+	if err != nil {
+		return err
+	}
+	if err := step(f); errors.Is(err, cluster.ErrUnconfirmed) {
+		return errors.Join(out.Result(notice{"incomplete", fmt.Sprintf("%v\nRun the same command again when they are back, or have been replaced.", err)}), Incomplete)
+	} else if err != nil {
+		return err
+	}
+	return out.Result(notice{"rotated", done})
+}

@@ -1,0 +1,61 @@
+package serve
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"instep/runtime/admin"
+)
+
+// withProbes adds the paths for supervisors and load balancers. They need no credentials, and tell nothing of the data.
+func (s *server) withProbes(guarded http.Handler) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", guarded)
+	mux.Handle("GET "+admin.HealthPath, probe(s.unhealthy))
+	mux.Handle("GET "+admin.ReadyPath, probe(s.unready))
+	return mux
+}
+
+// probe answers 200 if there is no problem, and else 503.
+func probe(problem func(context.Context) string) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if text := problem(r.Context()); text != "" {
+			http.Error(w, text, http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = fmt.Fprintln(w, "ok")
+	}
+}
+
+// unhealthy says why the process is of no use. One that is recovering is healthy: a restart would only begin that again.
+func (s *server) unhealthy(context.Context) string {
+	if state, problem := s.health.state(hungAfter); state == admin.Hung {
+		return fmt.Sprintf("%s: %s", state, problem)
+	}
+	return ""
+}
+
+// unready says why the host's groups cannot count on it.
+func (s *server) unready(ctx context.Context) string {
+	report := s.report(ctx)
+	if report.State != "" {
+		return fmt.Sprintf("%s: %s", report.State, report.Problem)
+	}
+	draining := false
+	if err := s.do(ctx, func() { draining = s.drain != nil }); err != nil || draining {
+		return "it is about to stop"
+	}
+	names := s.config.Design.Declared.Status
+	for _, n := range report.Nodes {
+		switch {
+		case n.Failure != "":
+			return fmt.Sprintf("a step has stopped node %d", n.ID)
+		case n.Vars[names.Trusted] == false:
+			return fmt.Sprintf("node %d has not caught up", n.ID)
+		case names.Leader != "" && n.Status.Leader == 0:
+			return fmt.Sprintf("node %d knows no leader", n.ID)
+		}
+	}
+	return ""
+}
