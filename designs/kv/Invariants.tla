@@ -80,12 +80,6 @@ CommittedEntriesAgree ==
         /\ (n \in Whole => LogBase(log[n]) <= applied[n]) /\ (n \in Started => applied[n] <= commit[n])
         /\ baseTerm[n] = IF LogBase(log[n]) = 0 THEN 0 ELSE chosen[LogBase(log[n])].entry.term
 
-(* The same without a ghost, for a recording. It compares the last entry that two nodes have both committed. *)
-LastCommitsAgree ==
-    \A a, b \in Node : a < b =>
-        LET i == Lesser(commit[a], commit[b])
-        IN (i > LogBase(log[a]) /\ i > LogBase(log[b])) => LogAt(log[a], i) = LogAt(log[b], i)
-
 NothingCommittedIsLost == \A n \in Leaders : \A i \in DOMAIN chosen : term[n] >= chosen[i].term => HasChosen(n, i)
 
 (* No majority could elect a leader that lacks the last committed entry. *)
@@ -115,6 +109,32 @@ TablesFollowTheLog ==
            /\ {<<id, asked[n][id], replies[n][id]>> : id \in DOMAIN replies[n]} = {<<u.id, Fingerprint(u.command), u.reply>> : u \in remembered}
            /\ \A i \in LogBase(ids[n]) + 1..LogLast(ids[n]) : LogAt(ids[n], i) = store.used[i - store.epoch].id
            /\ IF onceBytes[n] <= OnceBytes THEN forgotten = Forgotten(store) ELSE forgotten < Forgotten(store)
+
+(******************************** Real runs **********************************)
+(* verify evaluates these on a running cluster. So they use no ghost, and      *)
+(* each looks at one entry of a log, or at the digest of a table.              *)
+
+BothHold(a, b, i) == i \in Held(a) /\ i \in Held(b)
+
+LastEntriesMatch ==
+    \A a, b \in Node :
+        LET i == Lesser(LogLast(log[a]), LogLast(log[b]))
+        IN (a < b /\ BothHold(a, b, i) /\ TermOf(a, i) = TermOf(b, i)) => LogAt(log[a], i) = LogAt(log[b], i)
+
+LastCommitsAgree ==
+    \A a, b \in Node :
+        LET i == Lesser(commit[a], commit[b])
+        IN (a < b /\ BothHold(a, b, i)) => LogAt(log[a], i) = LogAt(log[b], i)
+
+(* A leader has the last entry that a node of no later term knows to be committed. *)
+LeadersHoldCommits ==
+    \A a \in Leaders : \A b \in Node : term[b] <= term[a] =>
+        /\ commit[b] <= LogLast(log[a])
+        /\ BothHold(a, b, commit[b]) => TermOf(a, commit[b]) = TermOf(b, commit[b])
+
+TablesAgree ==
+    \A a, b \in Whole : (a < b /\ applied[a] = applied[b]) =>
+        Fingerprint(table[a]) = Fingerprint(table[b]) /\ LogLast(ids[a]) = LogLast(ids[b])
 
 (********************************* Old disks *********************************)
 
