@@ -86,7 +86,7 @@ func (s *Source) module(m *syntax.Module) {
 		return
 	}
 	s.definitions(a.Defs)
-	for _, routines := range [][]*syntax.Routine{a.Macros, a.Procedures, a.Archetypes} {
+	for _, routines := range [][]*syntax.Routine{a.Macros, a.Procedures, a.Archetypes, a.Parts} {
 		for _, r := range routines {
 			s.owner = r.Name.Text
 			s.stmts(r.Name.Text, r.Body)

@@ -175,7 +175,7 @@ func (w *writer) rebuild(out, v goExpr, from, to *types.Type) {
 			case types.Set:
 				w.do(out.Method("Add", w.stored(p.value, p.valueT, elem(to))))
 			default:
-				if from.Kind == types.Record && to.Key.Kind == types.Symbol {
+				if from.Kind == types.Record && !isText(to.Key) {
 					p.key, p.keyT = w.symbol(p.name, false), types.SymbolType
 				} else if from.Kind == types.Record {
 					p.key, p.keyT = tree.String(p.name), types.BytesType

@@ -95,7 +95,7 @@ func (l *lowerer) declareAlgorithm(m *module) {
 		l.add(m, v.Name, member{entity: v.variable, pos: v.Pos, param: true})
 	}
 	a.declareProcedures()
-	for _, r := range a.Archetypes {
+	for _, r := range a.ownArchetypes() {
 		a.archetypeBody(r)
 	}
 	for _, p := range a.Processes {
@@ -279,9 +279,17 @@ func (a *algorithm) declareState() {
 	}
 }
 
+// ownArchetypes lists those that this algorithm declares, with their parts.
+func (a *algorithm) ownArchetypes() (all []*syntax.Routine) {
+	for _, r := range a.Archetypes {
+		all = append(all, a.mod.library.archetypes[r.Name.Text])
+	}
+	return all
+}
+
 // checkUnused lowers the archetypes and procedures that nothing runs, only to report their mistakes.
 func (a *algorithm) checkUnused() {
-	for _, r := range a.Archetypes {
+	for _, r := range a.ownArchetypes() {
 		if slices.ContainsFunc(a.processes, func(p *process) bool { return p.body == a.bodies[r] }) {
 			continue
 		}

@@ -38,7 +38,7 @@ func (a *algorithm) declareInstance(syn *syntax.Process) *process {
 		suggest(l.errorf(in.Archetype.Pos, "there is no archetype `%s`", in.Archetype.Text), in.Archetype.Text, maps.Keys(a.mod.library.archetypes))
 		return nil
 	}
-	if !l.argumentsFit("archetype", in.Archetype, r, in.Args) {
+	if in = l.inOrder(in, r); in == nil || !l.argumentsFit("archetype", in.Archetype, r, in.Args) {
 		return nil
 	}
 	p := a.newProcess(syn.Name, a.archetypeBody(r))
@@ -118,7 +118,7 @@ func (a *algorithm) bindMapping(m syntax.Mapping, in *syntax.Instance, r *syntax
 		l.errorf(pos, "parameter `%s` is not a `ref`, so it cannot be mapped", param.Text).Notef(param.Pos, "it is declared here")
 	case ref.view != nil:
 		l.errorf(pos, "parameter `%s` is mapped twice", param.Text).Notef(ref.view.Pos, "the first mapping is here").
-			Notef(diag.Pos{}, "if one variable is passed several times, name each argument by its position, as in `mapping @2 via`")
+			Notef(diag.Pos{}, "if one variable is passed several times, map each argument where it is given, as in `net <- ref links[_] via Link`")
 	case m.Depth != ref.depth:
 		l.errorf(pos, "this mapping has %d `[_]`, but the parameter is `ref %s%s`", m.Depth, param.Text, holes(ref.depth)).
 			Notef(param.Pos, "it is declared here")

@@ -14,7 +14,9 @@ import (
 type library struct {
 	macros     map[string]*syntax.Routine
 	procedures map[string]*syntax.Routine
-	archetypes map[string]*syntax.Routine
+	archetypes map[string]*syntax.Routine // with their parts
+	parts      map[string]*syntax.Routine
+	standard   map[*syntax.Routine]bool // the macros of the standard modules
 	mappings   map[string]*mappingMacro
 }
 
@@ -26,11 +28,18 @@ type mappingMacro struct {
 }
 
 func newLibrary() library {
-	return library{map[string]*syntax.Routine{}, map[string]*syntax.Routine{}, map[string]*syntax.Routine{}, map[string]*mappingMacro{}}
+	table := func() map[string]*syntax.Routine { return map[string]*syntax.Routine{} }
+	return library{table(), table(), table(), table(), map[*syntax.Routine]bool{}, map[string]*mappingMacro{}}
 }
 
 func (lib library) inherit(base library) {
-	maps.Copy(lib.macros, base.macros)
+	maps.Copy(lib.standard, base.standard)
+	for name, m := range base.macros {
+		if lib.macros[name] == nil || !lib.standard[m] {
+			lib.macros[name] = m
+		}
+	}
+	maps.Copy(lib.parts, base.parts)
 	maps.Copy(lib.procedures, base.procedures)
 	maps.Copy(lib.archetypes, base.archetypes)
 	for name, m := range base.mappings {
@@ -132,6 +141,9 @@ func (x expander) macro(s *syntax.Stmt, names *binding) []*node {
 		if x.lib.procedures[s.Name.Text] != nil {
 			err.Notef(diag.Pos{}, "to run the procedure, write `call %s(...)`", s.Name.Text)
 		}
+		if x.lib.parts[s.Name.Text] != nil {
+			err.Notef(diag.Pos{}, "a part with steps is named as a whole branch of an `either`, in an archetype that `includes` it")
+		}
 		suggest(err, s.Name.Text, maps.Keys(x.lib.macros))
 		return nil
 	case slices.Contains(x.active, m):
@@ -162,7 +174,7 @@ func (l *lowerer) argumentsFit(kind string, name syntax.Name, r *syntax.Routine,
 	return len(args) == len(r.Params)
 }
 
-// declareLibrary adds an algorithm's macros, procedures, archetypes and mapping macros to its module.
+// declareLibrary adds an algorithm's macros, procedures, archetypes, parts and mapping macros to its module.
 func (l *lowerer) declareLibrary(m *module) {
 	a, lib := m.Algorithm, m.library
 	seen := map[string]diag.Pos{}
@@ -181,8 +193,12 @@ func (l *lowerer) declareLibrary(m *module) {
 	}
 	add("macro", lib.macros, a.Macros)
 	add("procedure", lib.procedures, a.Procedures)
-	add("archetype", lib.archetypes, a.Archetypes)
+	add("part", lib.parts, a.Parts)
+	for _, r := range a.Archetypes {
+		add("archetype", lib.archetypes, []*syntax.Routine{l.assemble(r, lib)})
+	}
 	for _, r := range a.Macros {
+		lib.standard[r] = m.standard
 		expander{l: l, lib: lib, anywhere: true}.inMacro(r).list(r.Body, nil)
 	}
 	x := expander{l: l, lib: lib, noLabels: "a mapping macro", mapping: true}

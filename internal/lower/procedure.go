@@ -34,7 +34,7 @@ func (a *algorithm) addValueSlots() {
 	for _, p := range a.called {
 		calls = append(calls, p.body.calls...)
 	}
-	for _, r := range a.Archetypes {
+	for _, r := range a.ownArchetypes() {
 		calls = append(calls, a.bodies[r].calls...)
 	}
 	for _, p := range a.processes {

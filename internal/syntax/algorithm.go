@@ -85,6 +85,8 @@ func (p *parser) section(a *Algorithm) bool {
 		a.Procedures = append(a.Procedures, p.routine())
 	case p.modular && p.is("archetype"):
 		a.Archetypes = append(a.Archetypes, p.routine())
+	case p.atPart():
+		a.Parts = append(a.Parts, p.routine())
 	case p.modular && p.is("mapping"):
 		a.Mappings = append(a.Mappings, p.mappingMacro())
 	case p.is("process"), p.is("fair") && p.peek(1).is("process", "+"):
@@ -121,10 +123,14 @@ func (p *parser) defineBlock() (defs []*Decl) {
 	return defs
 }
 
+func (p *parser) atPart() bool {
+	return p.modular && p.is("part") && p.peek(1).kind == tName && p.peek(2).is("(")
+}
+
 // atVariable reports whether the current token can be the name of a variable.
 func (p *parser) atVariable() bool {
 	t := p.peek(0)
-	if p.modular && t.is("archetype", "mapping") && p.peek(1).kind == tName {
+	if p.modular && t.is("archetype", "mapping") && p.peek(1).kind == tName || p.atPart() {
 		return false
 	}
 	return t.kind == tName && !algorithmKeywords[t.text]
@@ -166,7 +172,10 @@ func (p *parser) holes() (n int) {
 
 func (p *parser) acceptRef() bool { return p.modular && p.peek(1).kind == tName && p.accept("ref") }
 
-// Routine = ("macro" | "procedure" | "archetype") Name "(" [Parameter {"," Parameter}] ")" Variables Body
+// Routine  = ("macro" | "procedure" | "archetype" | "part") Name "(" [Parameter {"," Parameter}] ")" [Includes] Variables Body
+// Includes = "includes" Name {"," Name}
+//
+// Only an archetype has Includes, and a part need have no Body.
 func (p *parser) routine() *Routine {
 	from := p.at
 	kind := p.next().text
@@ -186,10 +195,16 @@ func (p *parser) routine() *Routine {
 		return v
 	})
 	p.accept(";")
+	for more := kind == "archetype" && p.accept("includes"); more; more = p.accept(",") {
+		r.Includes = append(r.Includes, p.name())
+	}
+	p.accept(";")
 	if kind != "macro" {
 		r.Vars = p.variables()
 	}
-	r.Body = p.body(kind)
+	if kind != "part" || p.is("{", "begin") {
+		r.Body = p.body(kind)
+	}
 	return r
 }
 
@@ -251,10 +266,12 @@ func (p *parser) process() *Process {
 	return pr
 }
 
-// Instance = "instance" Name CallArguments {"mapping" (Name | "@" Number) {"[_]"} "via" Name}
+// Instance = "instance" Name "(" [InstanceArg {"," InstanceArg}] ")" {"mapping" (Name | "@" Number) {"[_]"} "via" Name}
 func (p *parser) archetypeInstance() *Instance {
 	p.expect("instance")
-	in := &Instance{Archetype: p.name(), Args: p.callArguments()}
+	in := &Instance{Archetype: p.name()}
+	p.expect("(")
+	in.Args = listUntil(p, ")", p.instanceArgument)
 	for p.is("mapping") && !p.peek(1).is("macro") {
 		p.next()
 		var m Mapping
@@ -276,18 +293,35 @@ func (p *parser) archetypeInstance() *Instance {
 	return in
 }
 
+// InstanceArg = Arg | Name "<-" Arg ["via" Name]
+func (p *parser) instanceArgument() Arg {
+	if p.peek(0).kind != tName || !p.peek(1).is("<-") {
+		return p.callArgument()
+	}
+	param := p.name()
+	p.next()
+	arg := p.callArgument()
+	if arg.Param = param; p.accept("via") {
+		arg.Via = p.name()
+	}
+	return arg
+}
+
 // CallArguments = "(" [Arg {"," Arg}] ")"
-// Arg           = Expr | "ref" Name {"[_]"}
 func (p *parser) callArguments() []Arg {
 	p.expect("(")
-	return listUntil(p, ")", func() Arg {
-		arg := Arg{Pos: p.peek(0).pos}
-		if arg.Ref = p.acceptRef(); !arg.Ref {
-			arg.Value = p.expr()
-			return arg
-		}
-		name := p.name()
-		arg.Value, arg.Depth = &Expr{Pos: name.Pos, Text: name.Text}, p.holes()
+	return listUntil(p, ")", p.callArgument)
+}
+
+// Arg = Expr | "ref" Name {"[_]"}
+func (p *parser) callArgument() Arg {
+	arg := Arg{Pos: p.peek(0).pos}
+	if arg.Ref = p.acceptRef(); !arg.Ref {
+		arg.Value = p.expr()
 		return arg
-	})
+	}
+	name := p.name()
+	arg.Value = &Expr{Pos: name.Pos, Text: name.Text}
+	arg.Depth = p.holes()
+	return arg
 }

@@ -158,6 +158,7 @@ type Algorithm struct {
 	Macros     []*Routine
 	Procedures []*Routine
 	Archetypes []*Routine
+	Parts      []*Routine // of archetypes
 	Mappings   []*MappingMacro
 	Processes  []*Process
 	Body       []*Stmt  // of an algorithm without processes
@@ -174,13 +175,14 @@ type VarDecl struct {
 	Notes  Notes
 }
 
-// Routine is a macro, a procedure or an archetype.
+// Routine is a macro, a procedure, an archetype or a part of one.
 type Routine struct {
-	Name   Name
-	Params []*VarDecl
-	Vars   []*VarDecl
-	Body   []*Stmt
-	Notes  Notes
+	Name     Name
+	Params   []*VarDecl
+	Includes []Name // an archetype's parts
+	Vars     []*VarDecl
+	Body     []*Stmt
+	Notes    Notes
 }
 
 // MappingMacro says what reading and writing a mapped variable does.
@@ -215,6 +217,8 @@ type Arg struct {
 	Value *Expr
 	Ref   bool
 	Depth int
+	// In an instance, it may be written `Param <- argument via Via`.
+	Param, Via Name
 }
 
 // Mapping is `mapping Target[_]... via Macro`, or the same with @Position.

@@ -111,7 +111,7 @@ func (p *parser) refuseLeftover(a *Algorithm) {
 		}
 	})
 	p.errs = p.errs[:reported]
-	if len(rest.Processes)+len(rest.Procedures)+len(rest.Archetypes)+len(rest.Macros)+len(rest.Mappings) > 0 {
+	if len(rest.Processes)+len(rest.Procedures)+len(rest.Archetypes)+len(rest.Parts)+len(rest.Macros)+len(rest.Mappings) > 0 {
 		panic(bailout{diag.Errorf(first.pos, "this follows the end of the algorithm, so it would be left out").
 			Notef(end.pos, "the algorithm ends here")})
 	}
