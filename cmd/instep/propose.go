@@ -54,7 +54,7 @@ func (c *proposeCmd) Run(_ context.Context, out *Output) error {
 		return err
 	}
 	result := proposed{Result: "ok", Settings: proposal.Text, Errors: proposal.Obstacles}
-	if relative, err := filepath.Rel(p.Dir, config); err == nil && !sameFile(config, p.Config()) {
+	if relative, err := filepath.Rel(p.Dir, config); err == nil && c.Config != "" && !sameFile(config, p.Config()) {
 		result.Settings += "\n[[check]]\nconfig = " + project.Quote(relative) + "\n"
 	}
 	if len(result.Errors) > 0 {

@@ -155,7 +155,7 @@ func (f *finder) findBranches() {
 	first := len(f.holes)
 	enter := func(b compiled.Branch, idle bool) (bool, *ir.Expr) {
 		name, written := f.name(b)
-		if !written || idle || f.happened[branchEvent(b)] {
+		if !written || idle || slices.Contains(f.design.Tried, b.Pos) || f.happened[branchEvent(b)] {
 			return true, nil
 		}
 		f.add(b.Pos, name, "this never ran in any check: "+name,

@@ -3,6 +3,7 @@ package eval
 import (
 	"math"
 	"slices"
+	"strconv"
 
 	"instep/internal/ir"
 	"instep/internal/value"
@@ -234,6 +235,9 @@ func (c scope) tlc(e *ir.Expr) func() value.Value {
 		return func() value.Value {
 			if !holds() {
 				err := errorf(e.Pos, "assertion failed: %v", message.get())
+				if text := e.Args[1]; text.Op == ir.OpString {
+					err.Msg = "assertion failed: " + strconv.Quote(text.Str) // which is never cut short
+				}
 				err.Assertion = true
 				panic(err)
 			}

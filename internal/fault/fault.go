@@ -95,6 +95,10 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 	if !addsSteps && !mayHaveResources(d, settings) {
 		return d, nil
 	}
+	if i := slices.IndexFunc(d.Processes, func(p *ir.Process) bool { return p.Placed }); i >= 0 && addsSteps {
+		return nil, diag.Errorf(d.Processes[i].Pos, "%s is a plain process, and the model of faults, splits, urgent steps and upgrades is for archetype instances", d.Processes[i].Name).
+			Notef(diag.Pos{}, "its node stays down after a failure or, with durable = true in %s, goes on as if nothing had happened", project.FileName)
+	}
 	m := &model{
 		bounds: bounds, mode: opts.Mode, machine: eval.New(d).Machine(),
 		shadows: map[*ir.Var]*ir.Var{}, copies: map[*ir.Var]*ir.Var{}, lastRead: map[*ir.Var]*ir.Var{}, leftovers: map[*ir.Var]*ir.Var{},

@@ -23,6 +23,8 @@ type Design struct {
 	Defs      []*Def // the top-level definitions that the root module can name
 	Assumes   []*Expr
 	Model     Model
+	// Tried has the IFs and CASEs of operators on bags, which have been tried by themselves, so that no check needs to cover them.
+	Tried []diag.Pos
 }
 
 // Source is the text of one input file.

@@ -17,6 +17,7 @@ import (
 	"instep/internal/ir"
 	"instep/internal/lower"
 	"instep/internal/migrate"
+	"instep/internal/plain"
 	"instep/internal/project"
 	"instep/runtime/schema"
 )
@@ -144,6 +145,7 @@ func Load(old, next Version, c project.Check) (*ir.Design, error) {
 	if err != nil {
 		return nil, err
 	}
+	plain.Place(now.Design, next.Project.Plain())
 	owner, settings := now, next.Project.Settings
 	if route.Back {
 		owner, settings = before, old.Project.Settings

@@ -55,6 +55,12 @@ func (a *analysis) editBag(c closure, path []closure, read func(closure)) bool {
 	for _, m := range s.messages {
 		read(m)
 	}
+	ir.Walk(edit.Body, func(e *ir.Expr) bool {
+		if (e.Op == ir.OpIf || e.Op == ir.OpCase) && !slices.Contains(a.Design.Tried, e.Pos) {
+			a.Design.Tried = append(a.Design.Tried, e.Pos)
+		}
+		return true
+	})
 	return true
 }
 

@@ -99,10 +99,10 @@ func (d *design) valueIn(in instance, term *ir.Expr) value.Value {
 // clash is a part of a variable that two nodes claim. The intruder's claim is the likelier mistake.
 type clash struct{ intruder, owner stake }
 
-// clashes lists, once for each place, the stakes that meet one of another node. Two reads clash only in a mailbox.
+// clashes lists, once for each process and for each assertion, the stakes that meet one of another node. Two reads clash only in a mailbox.
 func (u *usage) clashes(stakes []stake) (all []clash) {
 	for _, s := range stakes {
-		if slices.ContainsFunc(all, func(c clash) bool { return c.intruder.pos == s.pos && c.intruder.observer == s.observer }) {
+		if slices.ContainsFunc(all, func(c clash) bool { return c.intruder.process == s.process && c.intruder.observer == s.observer }) {
 			continue
 		}
 		i := slices.IndexFunc(stakes, func(o stake) bool {

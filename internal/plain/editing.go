@@ -31,9 +31,18 @@ func (a *analysis) edit(c closure, path []closure, operand *ir.Expr) {
 	case isBox && a.editBox(c, path, operand):
 	case !isBox && c.Op == ir.OpExcept:
 		a.editExcept(c, path, operand)
-	case !isBox && c.Op == ir.OpFunc && len(c.Binders) == 1 && !c.Binders[0].Tuple:
-		read(closure{c.Binders[0].Set, c.env})
-		a.edit(c.arg(0), append(slices.Clip(path), closure{Expr: named(c.Binders[0].Names[0])}), operand)
+	case !isBox && c.Op == ir.OpFunc:
+		key := operation(ir.OpTuple)
+		for _, b := range c.Binders {
+			read(closure{b.Set, c.env})
+			for _, name := range b.Names {
+				key.Args = append(key.Args, named(name))
+			}
+		}
+		if len(key.Args) == 1 {
+			key = key.Args[0]
+		}
+		a.edit(c.arg(0), append(slices.Clip(path), closure{Expr: key}), operand)
 	case !isBox && c.Op == ir.OpMerge && c.arg(0).follow().Op == ir.OpPair:
 		pair := c.arg(0).follow()
 		read(pair.arg(0))

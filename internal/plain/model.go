@@ -208,7 +208,8 @@ func (d *design) addFairAction(to instance, arrive *ir.Def, transit *ir.Var, arg
 	}
 	if d.Design.PC != nil && len(d.roleOf(to.process)) == 1 {
 		running := d.script().with("pc", whole(d.Design.PC)).with("id", literal(to.id)).expr(`pc[id] # "Done"`)
-		action = operation(ir.OpAnd, running, action)
+		guarded := &ir.Def{Name: arrive.Name, Module: arrive.Module, Pos: arrive.Pos, Body: operation(ir.OpAnd, running, action)}
+		action = &ir.Expr{Op: ir.OpCall, Pos: arrive.Pos, Def: guarded}
 	}
 	d.actions = append(d.actions, action)
 	if m := &d.Design.Model; len(m.Fairness) > 0 {

@@ -188,8 +188,8 @@ func (d *design) refuseSharing(v *ir.Var, c clash, needed bool) {
 	default:
 		hint(err, "let the owner send the value in a message when it changes or is asked for, and let %s keep what it last heard in a variable of its own", c.intruder.process.Name)
 	}
-	if needed {
-		hint(err, "if %s holds messages, declare it under [mailbox.%s]; if the read only feeds a history variable, list that in ghosts; if %s is an observer or a fault, list it in model_only",
-			v.Short, v.Name, c.intruder.process.Name)
+	if needed && v.Process == nil && !v.PerSelf {
+		hint(err, "if processes only add to %s and take from their own part, declare it under [mailbox.%s] in instep.toml", v.Short, v.Name)
 	}
+	hint(err, "processes that are threads of one machine go together under [[node]]; an observer or a fault goes in model_only, and a history variable in ghosts")
 }

@@ -17,7 +17,7 @@ type Survey struct {
 	Growing []string
 	// Unneeded lists the variables on which no guard and no message depends. Collections has those that are sets.
 	Unneeded, Collections []string
-	// Bystanders lists the processes that send nothing, and write no global but a mailbox.
+	// Bystanders lists the processes that change nothing, or only remove messages that others are there to take.
 	Bystanders []string
 	// Instances has the number of ids of each process.
 	Instances map[string]int
@@ -79,7 +79,7 @@ func (d *design) guessMailbox(v *ir.Var, needed bool) *mailbox {
 	d.errs = nil
 	b := d.mailbox(v, Mailbox{})
 	// Numbers that go up may be counts of messages, but more often they are shared counters.
-	if b == nil || !needed && len(b.claims) == 0 || b.kind == counts && (b.depth == 0 || len(d.errs) > 0) {
+	if b == nil || !needed && (len(b.claims) == 0 || len(d.errs) > 0) || b.kind == counts && (b.depth == 0 || len(d.errs) > 0) {
 		return nil
 	}
 	b.Kind = b.kind.name
@@ -127,10 +127,12 @@ var addressFields = []string{"to", "dst", "dest", "mdest", "destination", "recei
 
 func (d *design) isBystander(p *ir.Process) bool {
 	for _, v := range d.Design.Vars {
-		i := slices.IndexFunc(d.boxes, func(b *mailbox) bool { return b.v == v })
-		if i >= 0 && slices.ContainsFunc(d.boxes[i].additions, func(c claim) bool { return c.process == p }) {
-			return false
-		} else if i < 0 && v.Process == nil && !v.PerSelf && slices.ContainsFunc(p.Steps, func(s *ir.Step) bool { return assigns(s, v) }) {
+		if !slices.ContainsFunc(p.Steps, func(s *ir.Step) bool { return assigns(s, v) }) {
+			continue
+		}
+		b := find(d.boxes, func(b *mailbox) bool { return b.v == v })
+		if b == nil || slices.ContainsFunc(b.additions, func(c claim) bool { return c.process == p }) ||
+			!slices.ContainsFunc(b.claims, func(c claim) bool { return c.process != p && c.write }) {
 			return false
 		}
 	}
@@ -140,10 +142,12 @@ func (d *design) isBystander(p *ir.Process) bool {
 // spontaneous names the branches of a step's first either that read no mailbox.
 func (d *design) spontaneous(step *ir.Step) (names []string) {
 	var first *ir.Either
+	waits := false
 	ir.WalkStmts(step.Body, func(s ir.Stmt) {
-		if either, ok := s.(*ir.Either); ok && first == nil {
+		if either, ok := s.(*ir.Either); ok && first == nil && !waits {
 			first = either
 		}
+		waits = waits || len(ir.Blocks(s)) == 0 && d.waitsForMessage([]ir.Stmt{s})
 	})
 	for i := 0; first != nil && i < len(first.Branches); i++ {
 		branch := first.Branches[i]

@@ -184,8 +184,8 @@ func (a *analysis) branch(cond closure, truth bool, code func()) {
 			term = operation(ir.OpNot, term)
 		}
 		a.guards = append(slices.Clip(guards), term)
-	} else if name := a.equalToSelf(term, truth); name != nil {
-		a.known[name] = named(a.process.Self)
+	} else if name, meaning := a.equalToSelf(term, truth); name != nil {
+		a.known[name] = meaning
 		defer delete(a.known, name)
 	}
 	code()
@@ -193,17 +193,24 @@ func (a *analysis) branch(cond closure, truth bool, code func()) {
 	a.filled = filled
 }
 
-// equalToSelf gives the name that must be self if cond has the given truth, or nil.
-func (a *analysis) equalToSelf(cond *ir.Expr, truth bool) *ir.Bound {
+// equalToSelf gives a name that must be self, or a pair with self in it, if cond has the given truth. The name is nil if there is none.
+func (a *analysis) equalToSelf(cond *ir.Expr, truth bool) (name *ir.Bound, meaning *ir.Expr) {
 	if !(cond.Op == ir.OpEq && truth || cond.Op == ir.OpNe && !truth) {
-		return nil
+		return nil, nil
 	}
 	for i, side := range cond.Args {
-		if other := cond.Args[1-i]; side.Op == ir.OpBound && other.Op == ir.OpBound && other.Bound == a.process.Self {
-			return side.Bound
+		self := cond.Args[1-i]
+		switch {
+		case self.Op != ir.OpBound || self.Bound != a.process.Self:
+		case side.Op == ir.OpBound:
+			return side.Bound, self
+		case side.Op == ir.OpApply && side.Args[0].Op == ir.OpBound && (side.Args[1].Int == 1 || side.Args[1].Int == 2):
+			pair := operation(ir.OpTuple, applied(side.Args[0], number(1)), applied(side.Args[0], number(2)))
+			pair.Args[side.Args[1].Int-1] = self
+			return side.Args[0].Bound, pair
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // learn notes what follows from a condition that the step has awaited.

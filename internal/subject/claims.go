@@ -71,6 +71,8 @@ func (s *Subject) faultsUnder(b fault.Bounds) (kinds []sim.Fault) {
 	allow(!ownDetector, sim.Pause, sim.Skew, sim.Partition, sim.OneWay, sim.Hang)
 	allow(s.Has(node.KindMemory), sim.Pressure)
 	allow(budgeted(b.Kills) || budgeted(b.Crashes) || budgeted(b.Reboots), sim.Kill, sim.KillAll, sim.Stop, sim.FullDisk)
+	// A durable node of plain processes goes on as if nothing had happened.
+	allow(s.Project.Durable, sim.Kill, sim.KillAll, sim.Stop, sim.FullDisk, sim.Power, sim.PowerAll, sim.BadFlush, sim.BadFlushAll)
 	// Only Boot can tell a reboot from a crash.
 	allow(budgeted(b.Reboots) || budgeted(b.Crashes) && !s.Has(node.KindBoot), sim.Power, sim.PowerAll, sim.BadFlush, sim.BadFlushAll)
 	allow(budgeted(b.Wipes), sim.Wipe)
