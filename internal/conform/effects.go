@@ -71,7 +71,7 @@ func (a *action) send(l *link) {
 	if a.risks(noSuchNode) {
 		ids += " \\cup {0}"
 	}
-	if standard && a.oneIn(3) {
+	if !l.own && a.oneIn(3) {
 		a.say("%s := [to |-> %s, body |-> %s];", a.view(l.name, early+"Multicast", false), pick(a.Rand, ids, "("+ids+") \\ {self}"), a.message("0"))
 		return
 	}

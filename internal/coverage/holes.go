@@ -12,6 +12,7 @@ import (
 	"instep/internal/ir"
 	"instep/internal/layout"
 	"instep/internal/project"
+	"instep/internal/promise"
 	"instep/internal/syntax"
 )
 
@@ -77,6 +78,9 @@ func Find(p *project.Project, design *ir.Design, checks []Evidence) (*Report, er
 	}
 	f.findRestarts(placed, checks)
 	f.findUnspent(checks)
+	for _, p := range promise.Find(design, placed, slices.ContainsFunc(checks, func(c Evidence) bool { return c.liveness })) {
+		f.add(p.Pos, p.Name, p.Message, p.Hint)
+	}
 	f.findBranches()
 	return f.waive(), nil
 }

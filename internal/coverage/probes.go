@@ -16,6 +16,7 @@ import (
 type Probes struct {
 	config      string
 	hasProperty bool
+	liveness    bool
 	events      []event        // by the number of the probe
 	constant    map[event]bool // what happens with no probe
 	faults      []event
@@ -53,7 +54,7 @@ func (p *Probes) enter(b compiled.Branch, _ bool) (bool, *ir.Expr) {
 
 // ProbeBranches puts a probe in each compiled branch of d, which is fresh from the lowering with config.
 func ProbeBranches(d *ir.Design, settings project.Settings, config string) *Probes {
-	p := &Probes{config: filepath.Base(config), constant: map[event]bool{}}
+	p := &Probes{config: filepath.Base(config), constant: map[event]bool{}, liveness: d.Model.ChecksLiveness()}
 	for _, property := range slices.Concat(d.Model.Invariants, d.Model.Properties) {
 		p.hasProperty = p.hasProperty || !eval.New(d).IsConstant(property.Expr)
 	}

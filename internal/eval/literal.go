@@ -37,3 +37,18 @@ func Literal(v value.Value) *ir.Expr {
 	}
 	return f
 }
+
+// ConstOf is the value of e when name is v. It is value.None if e needs more than that and constants, or has no value.
+func (m *Machine) ConstOf(e *ir.Expr, name *ir.Bound, v value.Value) value.Value {
+	if e.Op == ir.OpBound && e.Bound == name {
+		return v
+	} else if !ir.DependsOnlyOn(e, name) {
+		return value.None
+	}
+	operator := &ir.Def{Name: "Of", Params: []*ir.Bound{name}, Body: e}
+	result, err := m.Const(&ir.Expr{Op: ir.OpCall, Def: operator, Args: []*ir.Expr{Literal(v)}})
+	if err != nil {
+		return value.None
+	}
+	return value.Keep(result)
+}

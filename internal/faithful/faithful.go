@@ -23,6 +23,7 @@ type Compiled struct {
 func (c Compiled) Check() error {
 	errs := c.leftOutProcesses(false)
 	errs = append(errs, c.openChoices()...)
+	errs = append(errs, c.waitsInLoops()...)
 	errs = append(errs, c.initialMessages(c.Design)...)
 	return errs.Distinct().Err()
 }
@@ -31,9 +32,25 @@ func (c Compiled) Check() error {
 // is not the compiled design. The notes name the bounds in which it differs.
 func (c Compiled) CheckModel(model *ir.Design) (notes []string, err error) {
 	notes, errs := c.overrides(model)
-	errs = append(errs, c.leftOutProcesses(checksLiveness(model))...)
+	errs = append(errs, c.leftOutProcesses(model.Model.ChecksLiveness())...)
 	errs = append(errs, c.initialMessages(model)...)
 	return notes, errs.Err()
+}
+
+// waitsInLoops refuses a multicast on a reliable link in a for. The lowering cannot tell that it may wait.
+func (c Compiled) waitsInLoops() (errs diag.List) {
+	c.statements(func(_ *ir.Process, s ir.Stmt) {
+		loop, ok := s.(*ir.For)
+		if !ok {
+			return
+		}
+		ir.WalkStmts(loop.Body, func(s ir.Stmt) {
+			if w, ok := s.(*ir.Write); ok && c.Layout.WaitsForRoom(w.View) {
+				errs = append(errs, diag.Errorf(w.Pos, "a `for` runs to its end within one step, so its body cannot send on the reliable link %s, which may be full", w.View.Var.Short))
+			}
+		})
+	})
+	return errs
 }
 
 // hint adds advice to an error.

@@ -12,14 +12,6 @@ import (
 // A process that is only in the model never takes a step in a real run, except as real clients do.
 // Such a run is a behaviour of the model if the process is no client, and a fair one if the process may stop.
 
-// checksLiveness reports whether a property of the model can rest on fairness.
-func checksLiveness(model *ir.Design) bool {
-	live := []ir.Op{ir.OpEventually, ir.OpLeadsTo, ir.OpWF, ir.OpSF}
-	return slices.ContainsFunc(model.Model.Properties, func(p ir.Named) bool {
-		return ir.Reaches(p.Expr, func(e *ir.Expr) bool { return slices.Contains(live, e.Op) })
-	})
-}
-
 // leftOutProcesses refuses the model-only processes on which the nodes depend, or on which liveness may.
 func (c Compiled) leftOutProcesses(liveness bool) (errs diag.List) {
 	read := ir.Mentions(c.code()...)

@@ -55,6 +55,9 @@ func (m *model) fitReliableLinks() {
 				if m.isReliable(s.View, r) {
 					sends = true
 					s.Model = m.reliableSend(s, n, capacity)
+				} else if s.View.Var == r.Var && s.View.Standard && m.layout.WaitsForRoom(s.View) && s.Index == nil {
+					sends = true
+					s.Model = m.reliableCast(s, n, capacity)
 				}
 			case *ir.Read:
 				if m.isReliable(s.View, r) && m.allows(total) {
@@ -77,15 +80,26 @@ func (m *model) reliableSend(w *ir.Write, n *node, capacity int) stmts {
 	var body stmts
 	inbox := slot{w.View.Var, let(&body, "to", w.Index)}
 	lane := tuple(n.key(), str("held"))
+	return append(body, await(m.hasRoom(inbox, lane, capacity)), inbox.set(m.call("LinkPut", inbox.get(), lane, named(w.Arg))))
+}
+
+// reliableCast is a multicast, which waits until each of its lanes has room.
+func (m *model) reliableCast(w *ir.Write, n *node, capacity int) stmts {
+	link, to := w.View.Var, field(named(w.Arg), "to")
+	lane := tuple(n.key(), str("held"))
+	return stmts{
+		await(over(ir.OpForall, to, func(id *ir.Expr) *ir.Expr { return m.hasRoom(slot{link, id}, lane, capacity) })),
+		set(link, m.call("LinkCast", whole(link), lane, to, field(named(w.Arg), "body"))),
+	}
+}
+
+func (m *model) hasRoom(inbox slot, lane *ir.Expr, capacity int) *ir.Expr {
 	unread := length(m.call("LinkLane", inbox.get(), lane))
-	if leftovers := (slot{m.leftovers[w.View.Var], inbox.key}); leftovers.v != nil {
+	if leftovers := (slot{m.leftovers[inbox.v], inbox.key}); leftovers.v != nil {
 		// A sender does not know what it sent before it restarted.
 		unread = op(ir.OpSub, unread, length(m.call("LinkLane", leftovers.get(), lane)))
 	}
-	return append(body,
-		await(m.call("LinkHasRoom", inbox.get(), lane)),
-		await(op(ir.OpLt, unread, num(capacity))),
-		inbox.set(m.call("LinkPut", inbox.get(), lane, named(w.Arg))))
+	return op(ir.OpAnd, m.call("LinkHasRoom", inbox.get(), lane), op(ir.OpLt, unread, num(capacity)))
 }
 
 // noteCapacity warns if the model's lanes block sooner than the real ones.

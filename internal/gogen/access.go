@@ -132,6 +132,9 @@ func (w *writer) write(s *types.Stmt) {
 		compose(fields["body"])
 		w.parts(fields["to"], s.Value.Type.Field("to"), func(p part) {
 			to, box := w.address(r, p.value, p.valueT)
+			if s.WaitsForRoom() {
+				w.unless(tx.Method("Room", box, to))
+			}
 			w.do(tx.Method("Send", box, lane, to))
 		})
 	case layout.Port, layout.EarlyPort:

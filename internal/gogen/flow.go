@@ -55,7 +55,7 @@ func blocks(s *types.Stmt) bool {
 	case types.Read:
 		return s.View.Access().Read == layout.Input
 	}
-	return s.Kind == types.Write && s.View.Access().Write == layout.Blocking
+	return s.WaitsForRoom()
 }
 
 // hoist moves each guard ahead of the assignments before it on which it does not depend.

@@ -56,3 +56,8 @@ func (m *Model) Extend(added []*Var) {
 	}
 	m.Next = Leaving(m.Next, added)
 }
+
+// ChecksLiveness reports whether a property of the model can rest on fairness.
+func (m *Model) ChecksLiveness() bool {
+	return slices.ContainsFunc(m.Properties, func(p Named) bool { return ReachesOp(p.Expr, OpEventually, OpLeadsTo, OpWF, OpSF) })
+}

@@ -154,3 +154,28 @@ func (d *Design) FreshName(name string) string {
 	}
 	return name
 }
+
+// DependsOnlyOn reports whether e needs nothing but constants and these names.
+func DependsOnlyOn(e *Expr, names ...*Bound) bool {
+	var used []*Bound
+	names = slices.Clone(names)
+	constant := true
+	Reach(func(e *Expr) {
+		constant = constant && e.Var == nil
+		for _, b := range e.Binders {
+			names = append(names, b.Names...)
+		}
+		switch e.Op {
+		case OpBound:
+			used = append(used, e.Bound)
+		case OpExcept:
+			names = append(names, e.Bound)
+		case OpCall, OpLambda:
+			names = append(names, e.Def.Params...)
+		}
+		for _, d := range e.Defs {
+			names = append(names, d.Params...)
+		}
+	}, e)
+	return constant && !slices.ContainsFunc(used, func(b *Bound) bool { return !slices.Contains(names, b) })
+}

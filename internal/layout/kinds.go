@@ -82,7 +82,7 @@ var kinds = map[Kind]Traits{
 		Views:   []View{Link, EarlyLink, Multicast, EarlyMulticast, LinkLength, LinkEnabled},
 		Restart: LosesMessages, Disk: StandardMacros, Release: "LinkRelease",
 	},
-	KindReliableLink: {Views: []View{ReliableLink, LinkLength, LinkEnabled}, Restart: LosesOrRepeats, Disk: NoDisk},
+	KindReliableLink: {Views: []View{ReliableLink, Multicast, LinkLength, LinkEnabled}, Restart: LosesOrRepeats, Disk: NoDisk},
 	KindPort:         {Views: []View{Port, PortBatch, EarlyPort, PortClosed}, PerNode: "Ports", Restart: Reset, Disk: StandardMacros, Release: "PortRelease"},
 	KindTimer:        {Views: []View{Timer}, Restart: Untouched, Disk: AnyMacro},
 	KindDetector:     {Views: []View{Detector}, Restart: Untouched, Disk: AnyMacro},
@@ -98,6 +98,11 @@ func (k Kind) Traits() Traits { return kinds[k] }
 
 // IsLink reports whether k carries messages between nodes.
 func (k Kind) IsLink() bool { return k == KindLink || k == KindReliableLink }
+
+// WaitsForRoom reports whether a write through a view of k blocks while the link is full.
+func (k Kind) WaitsForRoom(v View) bool {
+	return v.Access().Write == Blocking || k == KindReliableLink && v == Multicast
+}
 
 // View is a way of using a resource. The standard ones are named as their macros.
 type View string

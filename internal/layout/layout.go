@@ -56,7 +56,14 @@ const (
 	Private
 	// Copied is in a model's layout only. It stands for Private if the settings ask for that and steps write it.
 	Copied
+	// Parted: plain processes use only their own parts of it, in ways that package plain has judged.
+	Parted
 )
+
+// HoldsPart reports whether each of the role's nodes holds the parts of the global v at its own ids.
+func (r *Role) HoldsPart(v *ir.Var) bool {
+	return slices.Contains(r.Globals, Global{v, Indexed}) || slices.Contains(r.Globals, Global{v, Parted})
+}
 
 // Resource is a global that the runtime, or an embedding program, implements.
 type Resource struct {
@@ -152,6 +159,12 @@ func (l *Layout) ResourceOf(v *ir.Var) *Resource {
 
 // ViewOf says what a compiled process's view is.
 func (l *Layout) ViewOf(v *ir.View) View { return l.views[v] }
+
+// WaitsForRoom reports whether a write through a view blocks while a reliable link is full.
+func (l *Layout) WaitsForRoom(v *ir.View) bool {
+	r := l.ResourceOf(v.Var)
+	return r != nil && r.Kind.WaitsForRoom(l.ViewOf(v))
+}
 
 // Vars lists the state of a node of the role, but for its labels: Globals, each
 // process's locals, then Frames. Ghosts and resources are left out.

@@ -80,6 +80,8 @@ func (b *builder) place(v *ir.Var, uses []use) {
 			r.Frames = append(r.Frames, v)
 		}
 		return
+	case v.Private && v.Shown == ir.ShowOwnPart:
+		sharing = Parted
 	case v.Private:
 		sharing = Private
 	case b.copied[v.Name] && !slices.ContainsFunc(uses, func(u use) bool { return !u.self }):

@@ -120,7 +120,7 @@ func (s *sampler) copy(c closure) *ir.Expr {
 
 // change tries an edit on a bag with that many copies of the message. It reports false if anything but their number changes.
 func (s *sampler) change(edit *ir.Def, copies int) (int, bool) {
-	if !dependsOnlyOn(edit.Body, s.box) {
+	if !ir.DependsOnlyOn(edit.Body, s.box) {
 		return 0, false
 	}
 	after, err := s.machine.Const(&ir.Expr{Op: ir.OpCall, Def: edit, Args: []*ir.Expr{literal(s.sample(copies))}})

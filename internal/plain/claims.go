@@ -82,18 +82,7 @@ func (d *design) patternIn(in instance, key *ir.Expr) pattern {
 
 // valueIn is the value of a term in one instance, or value.None if that depends on the state.
 func (d *design) valueIn(in instance, term *ir.Expr) value.Value {
-	self := in.process.Self
-	if term.Op == ir.OpBound && term.Bound == self {
-		return in.id
-	} else if !dependsOnlyOn(term, self) {
-		return value.None
-	}
-	operator := &ir.Def{Name: "Key", Params: []*ir.Bound{self}, Body: term}
-	v, err := d.machine.Const(&ir.Expr{Op: ir.OpCall, Def: operator, Args: []*ir.Expr{literal(in.id)}})
-	if err != nil {
-		return value.None
-	}
-	return value.Keep(v)
+	return d.machine.ConstOf(term, in.process.Self, in.id)
 }
 
 // clash is a part of a variable that two nodes claim. The intruder's claim is the likelier mistake.

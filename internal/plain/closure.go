@@ -1,8 +1,6 @@
 package plain
 
 import (
-	"slices"
-
 	"instep/internal/ir"
 )
 
@@ -123,31 +121,6 @@ func (c closure) term(known map[*ir.Bound]*ir.Expr) *ir.Expr {
 		copied.Args = append(copied.Args, c.arg(i).term(known))
 	}
 	return &copied
-}
-
-// dependsOnlyOn reports whether a term needs nothing but constants and these names.
-func dependsOnlyOn(e *ir.Expr, names ...*ir.Bound) bool {
-	var used []*ir.Bound
-	names = slices.Clone(names)
-	constant := true
-	ir.Reach(func(e *ir.Expr) {
-		constant = constant && e.Var == nil
-		for _, b := range e.Binders {
-			names = append(names, b.Names...)
-		}
-		switch e.Op {
-		case ir.OpBound:
-			used = append(used, e.Bound)
-		case ir.OpExcept:
-			names = append(names, e.Bound)
-		case ir.OpCall, ir.OpLambda:
-			names = append(names, e.Def.Params...)
-		}
-		for _, d := range e.Defs {
-			names = append(names, d.Params...)
-		}
-	}, e)
-	return constant && !slices.ContainsFunc(used, func(b *ir.Bound) bool { return !slices.Contains(names, b) })
 }
 
 // conjuncts splits c at each /\.

@@ -62,6 +62,10 @@ func (n *network) addCouriers() (added []*ir.Process) {
 		p.Steps = []*ir.Step{{Label: label, Pos: host.Pos, Process: p, Body: []ir.Stmt{&ir.Either{Branches: c.branches}}}}
 		n.Design.Processes = append(n.Design.Processes, p)
 		added = append(added, p)
+		if pc := n.Design.PC; pc != nil {
+			s := n.script().with("others", pc.Init).with("ids", p.IDs).with("label", literal(value.String(label)))
+			pc.Init = s.expr(`others @@ [id \in ids |-> label]`)
+		}
 	}
 	return added
 }

@@ -264,7 +264,7 @@ func (a *analysis) narrowed(set reading, name *ir.Bound, condition closure) read
 	a.known[name] = named(a.message)
 	defer delete(a.known, name)
 	for _, conjunct := range condition.conjuncts() {
-		if term := conjunct.term(a.known); dependsOnlyOn(term, a.message, a.process.Self) {
+		if term := conjunct.term(a.known); ir.DependsOnlyOn(term, a.message, a.process.Self) {
 			set = set.requiring(term)
 		} else {
 			break // a later conjunct may have no value unless this one holds
@@ -280,7 +280,7 @@ func (a *analysis) narrowedTo(set reading, member closure) reading {
 	}
 	message := named(a.message)
 	for i, name := range member.Names {
-		if term := member.arg(i).term(a.known); dependsOnlyOn(term, a.process.Self) {
+		if term := member.arg(i).term(a.known); ir.DependsOnlyOn(term, a.process.Self) {
 			field := literal(value.String(name))
 			set = set.requiring(operation(ir.OpIn, field, operation(ir.OpDomain, message)))
 			set = set.requiring(operation(ir.OpIn, applied(message, field), operation(ir.OpSet, term)))

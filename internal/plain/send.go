@@ -45,8 +45,8 @@ func (d *design) connect() {
 	for _, p := range d.placed() {
 		n.adaptSteps(p)
 	}
-	added := n.addCouriers()
-	n.addStarts(append(d.placed(), added...))
+	couriers := n.addCouriers()
+	n.addStarts(append(d.placed(), couriers...))
 }
 
 // script begins a script whose texts may use couriers, the set of their ids.
@@ -212,8 +212,8 @@ func (n *network) forgetting(b *mailbox, p *ir.Process, body []ir.Stmt) []ir.Stm
 	return s.body
 }
 
-// addStarts gives processes a first step, if they need one. It drops the initial messages of other nodes.
-// A durable node that has lost its disk stops there, since no check explores a node that forgets.
+// addStarts makes each process's first step do some work first, if there is any. It drops the initial messages
+// of other nodes. A durable node that has lost its disk gets no further, since no check explores a node that forgets.
 func (n *network) addStarts(processes []*ir.Process) {
 	var boot, lost *ir.Var
 	if n.Durable {
@@ -221,7 +221,6 @@ func (n *network) addStarts(processes []*ir.Process) {
 		lost = n.addState("diskLost", "FALSE")
 		lost.Shown = ir.ShowAll
 	}
-	label := n.Design.FreshName("Start")
 	for _, p := range processes {
 		p.KeepsLabel = n.Durable
 		s := n.script()
@@ -232,19 +231,20 @@ func (n *network) addStarts(processes []*ir.Process) {
 				s.add(inner.body...)
 			}
 		}
+		if len(s.body) == 0 && !n.Durable {
+			continue
+		}
+		s.with("started", whole(n.addState(p.Name+"_started", "FALSE")))
 		if n.Durable {
 			s.with("lost", whole(lost)).read("state", p, boot, bootMacro)
-			s.when(`lost \/ state = "blank"`, func(s *script) {
-				s.assign("lost", "TRUE")
-				s.add(&ir.Goto{Label: "Done"})
-			})
+			s.assign("lost", `lost \/ state = "blank"`)
+			s.assign("started", "~lost")
+		} else {
+			s.assign("started", "TRUE")
 		}
-		if len(s.body) > 0 {
-			s.add(&ir.Goto{Label: p.Steps[0].Label})
-			p.Steps = slices.Insert(p.Steps, 0, &ir.Step{Label: label, Pos: p.Pos, Process: p, Body: s.body})
-		}
+		first := p.Steps[0]
+		first.Body = []ir.Stmt{&ir.If{Cond: s.expr("started"), Then: first.Body, Else: s.body}}
 	}
-	n.labelAll()
 }
 
 // startsFull reports whether b may have a message at the start.
@@ -258,18 +258,4 @@ func (b *mailbox) initialBox(path []value.Value) value.Value {
 		box, _ = box.Get(key)
 	}
 	return box
-}
-
-// labelAll gives the design a pc with the first label of each process.
-func (n *network) labelAll() {
-	init := n.script().expr("<<>>")
-	for _, p := range n.Design.Processes {
-		s := n.script().with("others", init).with("ids", p.IDs).with("label", literal(value.String(p.Steps[0].Label)))
-		init = s.expr(`others @@ [id \in ids |-> label]`)
-	}
-	if n.Design.PC == nil {
-		n.Design.PC = n.addVar("pc", n.roles[0][0].Pos, nil)
-		n.Design.PC.PerSelf = true
-	}
-	n.Design.PC.Init = init
 }

@@ -93,13 +93,24 @@ func (d *design) keep(u *usage) {
 	if v.Process != nil {
 		return
 	}
-	v.Private = true
+	nodes := map[int]bool{}
+	for _, s := range d.stakes(u.claims) {
+		if s.observer == nil {
+			nodes[s.instance.node] = true
+		}
+	}
+	// A variable that one node has to itself needs no copies, unless other nodes run the same code.
+	v.Private = len(nodes) > 1 || slices.ContainsFunc(u.claims, func(c claim) bool { return len(d.instancesOf(c.process)) > 1 || !d.isOnAny(c.process, nodes) })
 	isElsewhere := func(c claim) bool {
 		return c.observer == nil && (len(c.keys) == 0 || !slices.ContainsFunc(d.stakes([]claim{c}), stake.isAtSelf))
 	}
 	if !slices.ContainsFunc(u.claims, isElsewhere) {
 		v.Shown = ir.ShowOwnPart
 	}
+}
+
+func (d *design) isOnAny(p *ir.Process, nodes map[int]bool) bool {
+	return slices.ContainsFunc(d.instancesOf(p), func(in instance) bool { return nodes[in.node] })
 }
 
 func (s stake) isAtSelf() bool { return s.path[0].parts == nil && s.path[0].names(s.instance.id) }

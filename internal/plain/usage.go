@@ -179,7 +179,7 @@ func except(f *ir.Expr, path []*ir.Expr, v *ir.Expr, old *ir.Bound) *ir.Expr {
 // branch analyses code that runs only if cond has the given truth.
 func (a *analysis) branch(cond closure, truth bool, code func()) {
 	guards, filled := a.guards, a.filled
-	if term := cond.term(a.known); dependsOnlyOn(term, a.process.Self) {
+	if term := cond.term(a.known); ir.DependsOnlyOn(term, a.process.Self) {
 		if !truth {
 			term = operation(ir.OpNot, term)
 		}
@@ -215,7 +215,7 @@ func (a *analysis) equalToSelf(cond *ir.Expr, truth bool) (name *ir.Bound, meani
 
 // learn notes what follows from a condition that the step has awaited.
 func (a *analysis) learn(cond closure) {
-	if term := cond.term(a.known); dependsOnlyOn(term, a.process.Self) {
+	if term := cond.term(a.known); ir.DependsOnlyOn(term, a.process.Self) {
 		a.guards = append(slices.Clip(a.guards), term)
 	} else if path, ok := a.filledBox(cond); ok {
 		a.filled = append(slices.Clip(a.filled), path)

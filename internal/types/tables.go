@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"instep/internal/ir"
-	"instep/internal/layout"
 )
 
 // A table of strings is the quickest function to edit, and the slowest to copy. A variable that
@@ -58,7 +57,7 @@ func (c *checker) chooseTrees(body []*Stmt, written []*Var) []*Var {
 func copies(s *Stmt, v *Var, isWritten bool, rest []*Stmt) (found bool) {
 	switch s.Kind {
 	case Write:
-		found = isWritten && s.View.Access().Write == layout.Blocking
+		found = isWritten && s.WaitsForRoom()
 	case Await:
 		found = isWritten && reads(s.Value, v)
 	case Assign:

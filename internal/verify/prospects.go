@@ -114,8 +114,7 @@ func (m *model) mayBlock(s ir.Stmt) bool {
 		_, answers := standIns[view]
 		return !answers && view != layout.Timer
 	case *ir.Write:
-		view := m.layout.ViewOf(s.View)
-		return view == layout.ReliableLink || view == layout.Inline
+		return m.layout.WaitsForRoom(s.View) || m.layout.ViewOf(s.View) == layout.Inline
 	}
 	return false
 }
@@ -221,6 +220,7 @@ func (p *prospects) Accept(s *ir.Write) func(index, v value.Value, next func()) 
 		return nil
 	}
 	address := p.addresser(s, s.View.Var)
+	waits := p.model.layout.WaitsForRoom(s.View)
 	return func(index, v value.Value, next func()) {
 		u := usedOnce{resource: res, view: view, written: true}
 		switch view {
@@ -229,7 +229,10 @@ func (p *prospects) Accept(s *ir.Write) func(index, v value.Value, next func()) 
 		case layout.Multicast, layout.EarlyMulticast:
 			to, _ := castOf(s, v)
 			for _, index := range to {
-				address(index)
+				if box := address(index).resource; waits && p.count(box, true)+p.count(res, true) >= p.amount(box, record.OfferRoom) {
+					p.open = true
+					return
+				}
 			}
 			if len(to) == 0 {
 				next()
