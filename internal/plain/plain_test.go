@@ -116,7 +116,7 @@ func TestSettingsOfOneSetOfAllMessages(t *testing.T) {
 	for _, c := range []struct{ design, mailbox, want string }{
 		{"maximum", "[mailbox.msgs]\nkind = 'set'\nrefines = false", "ok: "},
 		{"ballots", "[mailbox.board]\nkind = 'set'\nforget.voter = 'm.bal < top[self]'", "ok: "},
-		{"ballots", "[mailbox.board]\nkind = 'set'\nforget.chair = 'm.type = \"offer\"'", "ballots.tla:35:.*has been forgotten"},
+		{"ballots", "[mailbox.board]\nkind = 'set'\nforget.chair = 'm.type = \"offer\"'", "ballots.tla:39:.*has been forgotten"},
 		{"ballots", "[mailbox.board]\nkind = 'set'\nforget.voter = 'm.bal = top[self]'", "must stay true"},
 		{"absent", "[mailbox.msgs]\nkind = 'set'\nrefines = false", "ok: "},
 	} {
@@ -130,18 +130,18 @@ func TestSettingsOfOneSetOfAllMessages(t *testing.T) {
 func TestMistakesInSettingsAreExplained(t *testing.T) {
 	const queue = "[mailbox.queue]\nkind = 'sequence'\n"
 	for settings, want := range map[string]string{
-		"":                                  "instep propose",
-		"[mailbox.queues]\nkind = 'set'":    "has no global variable queues",
-		"[mailbox.queue]\nkind = 'list'":    `the kind is "set", "bag" or "sequence"`,
-		"[mailbox.queue]\nkind = 'set'":     "calls.tla:8:.*no step adds a message to a set",
-		queue + "to = 'm.from'":             "`to` is for one set or bag",
-		queue + "forget.adder = 'TRUE'":     "are for one set of all messages",
-		queue + "[timeout]\nnap = '1s'":     "no compiled process has a label or a branch nap",
-		queue + "[timeout]\nask = 'soon'":   "is not a time",
-		"never = ['ask/2']\n" + queue:       "no compiled step has the branch ask/2",
-		"ghosts = ['sum']\n" + queue:        "has no variable sum",
-		"ghosts = ['last']\n" + queue:       "calls.tla:18:.*last is a ghost",
-		"durable = true":                    "durable is for nodes of plain processes",
+		"":                                "instep propose",
+		"[mailbox.queues]\nkind = 'set'":  "has no global variable queues",
+		"[mailbox.queue]\nkind = 'list'":  `the kind is "set", "bag" or "sequence"`,
+		"[mailbox.queue]\nkind = 'set'":   "calls.tla:8:.*no step adds a message to a set",
+		queue + "to = 'm.from'":           "`to` is for one set or bag",
+		queue + "forget.adder = 'TRUE'":   "are for one set of all messages",
+		queue + "[timeout]\nnap = '1s'":   "no compiled process has a label or a branch nap",
+		queue + "[timeout]\nask = 'soon'": "is not a time",
+		"never = ['ask/2']\n" + queue:     "no compiled step has the branch ask/2",
+		"ghosts = ['sum']\n" + queue:      "has no variable sum",
+		"ghosts = ['last']\n" + queue:     "calls.tla:19:.*last is a ghost",
+		"durable = true":                  "durable is for nodes of plain processes",
 		"[[node]]\nprocesses = ['adder']\n[[node]]\nprocesses = ['client']": `declare it under \[mailbox.queue\]`,
 	} {
 		_, err := build.Source(context.Background(), build.Options{Project: open(t, folder(t, "calls"), settings), Unchecked: true})

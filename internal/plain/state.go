@@ -192,7 +192,7 @@ func (d *design) refuseSharing(v *ir.Var, c clash, needed bool) {
 	err := c.report(d, "%s %s %s here, which is the state of another process, %s; nodes share nothing but messages",
 		c.intruder.instance, c.intruder.verb(), v.Short, c.owner.instance)
 	switch {
-	case !needed && v.Process == nil:
+	case !needed && d.hasSeveralWriters(v):
 		hint(err, "no guard and no message depends on %s; if it is only for properties, add ghosts = [%q] to instep.toml", v.Short, v.Name)
 	case c.intruder.write:
 		hint(err, "let one process own %s, and let the others ask it for the change in a message", v.Short)

@@ -15,8 +15,8 @@ type Survey struct {
 	Mailboxes map[string]Mailbox
 	// Growing lists those that are one set of all messages.
 	Growing []string
-	// Unneeded lists the variables on which no guard and no message depends. Collections has those that are sets.
-	Unneeded, Collections []string
+	// Histories lists the variables that several nodes write, and on which no guard and no message depends. Collections has those that are sets.
+	Histories, Collections []string
 	// Bystanders lists the processes that change nothing, or only remove messages that others are there to take.
 	Bystanders []string
 	// Instances has the number of ids of each process.
@@ -48,10 +48,10 @@ func Explore(loaded *lower.Loaded) (*Survey, error) {
 	}
 	needed = d.needed()
 	for _, v := range d.Design.Vars {
-		if needed[v] || v.Ghost || v.Init == nil || v.Process == nil && v.PerSelf {
+		if needed[v] || v.Ghost || v.Init == nil || v.Process != nil || v.PerSelf || !d.hasSeveralWriters(v) {
 			continue
 		}
-		s.Unneeded = append(s.Unneeded, v.Name)
+		s.Histories = append(s.Histories, v.Name)
 		if first, err := d.machine.Const(d.firstValue(v)); err == nil && first.Kind() == value.KindSet {
 			s.Collections = append(s.Collections, v.Name)
 		}
@@ -66,6 +66,12 @@ func Explore(loaded *lower.Loaded) (*Survey, error) {
 		}
 	}
 	return s, nil
+}
+
+// hasSeveralWriters reports whether two nodes write the same part of v.
+func (d *design) hasSeveralWriters(v *ir.Var) bool {
+	u := d.stateUsage(v)
+	return len(u.clashes(d.stakes(slices.DeleteFunc(u.claims, func(c claim) bool { return !c.write })))) > 0
 }
 
 // guessMailbox gives nil unless nodes share v, and add to it.

@@ -106,10 +106,10 @@ func (s *search) findBystanders() {
 
 // findGhosts makes ghosts of as few variables as it can. Of a set that nodes only add to, each can keep its own share.
 func (s *search) findGhosts() {
-	if !s.try(1, func(o *plain.Options) { o.Ghosts = slices.Clone(s.survey.Unneeded) }) {
+	if !s.try(1, func(o *plain.Options) { o.Ghosts = slices.Clone(s.survey.Histories) }) {
 		return
 	}
-	for _, name := range s.survey.Unneeded {
+	for _, name := range s.survey.Histories {
 		if !s.try(0, func(o *plain.Options) { o.Ghosts = without(o.Ghosts, name) }) && slices.Contains(s.survey.Collections, name) {
 			s.try(0, func(o *plain.Options) {
 				o.Ghosts = without(o.Ghosts, name)

@@ -60,6 +60,8 @@ func (g *group) assemble(a *value.Arena, v *ir.Var) value.Value {
 		for _, s := range n.state.Slots {
 			if s.Var != v && (s.Var != nil || v != g.model.program.Design.PC) {
 				continue
+			} else if s.Process != nil && s.Process.Beside != nil {
+				continue // the design's text has no such process
 			} else if s.Process != nil && v.PerSelf {
 				if whole.IsNone() {
 					whole = value.EmptySeq
@@ -67,7 +69,7 @@ func (g *group) assemble(a *value.Arena, v *ir.Var) value.Value {
 				whole = a.Put(whole, n.ids[slices.Index(n.role.Processes, s.Process)], s.Value)
 			} else if whole.IsNone() {
 				whole = s.Value
-			} else if whole.IsFunc() && slices.Contains(n.role.Globals, layout.Global{Var: v, Sharing: layout.Indexed}) {
+			} else if whole.IsFunc() && n.role.HoldsPart(v) {
 				for _, id := range n.ids {
 					if own, ok := s.Value.Get(id); ok {
 						whole = a.Put(whole, id, own)

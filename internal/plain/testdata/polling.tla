@@ -1,11 +1,12 @@
-\* An empty mailbox does not show that nothing was sent.
+\* A message that has not come may still have been sent.
 \* check fails: invariant Safe is violated
 ---- MODULE polling ----
 EXTENDS Naturals
 (* --algorithm polling {
-    variables box = [n \in 1..2 |-> {}], missed = FALSE, sent = FALSE;
-    process (sender = 1) { a: box[2] := @ \cup {"ping"}; sent := TRUE }
-    process (reader = 2) { b: await box[2] = {}; missed := sent }
+    variables box = [n \in 1..3 |-> {}];
+    process (sender = 1) { a: box[3] := @ \cup {"ping"} || box[2] := @ \cup {"sent"} }
+    process (relay = 2) { b: await box[2] # {}; box[3] := @ \cup {"sent"} }
+    process (reader = 3) variable missed = FALSE; { c: await "sent" \in box[3]; missed := "ping" \notin box[3] }
 } *)
 Safe == ~missed
 ====
