@@ -232,7 +232,7 @@ func (a *analysis) watch(operand *ir.Expr, r reading) {
 
 func (a *analysis) claimAt(pos diag.Pos, path []closure, write bool) claim {
 	c := claim{pos: pos, stmt: a.stmt, process: a.process, guards: a.guards, write: write, observer: a.observer}
-	if pos.Line == 0 {
+	if pos.Line == 0 || write && a.kind == nil && a.stmt.Line > 0 {
 		c.pos = a.stmt
 	}
 	for _, key := range path {
