@@ -12,6 +12,7 @@ Each group also beat ten times a second for ever, which in the simulator was 10,
 | Frames on each pair's connection | It sees what the nodes see, a closed connection included. It replaces the pings and the notices of failed nodes. | A lost segment holds heartbeats up too. Loss has to be read from the kernel's counts. |
 
 We chose frames. The ring of [UDP pings](dead-nodes.md) stays for another job: it tells clients about hosts with which this one has no connection, and no election depends on it.
+A host does not ping a neighbour for which the watcher vouches, so a healthy pair is watched once.
 
 A host could also ask the kernel whether the peer's machine still acknowledges segments, and so tell a dead machine from a slow process sooner.
 That was not built. A paused process would gain nothing, and the stalls that we have seen are the network's, so it would mostly add false elections.
@@ -49,6 +50,10 @@ the detector when a node dies or restarts, and any pre-vote when a node has lost
 Rest was at first a step with a message of its own. The judge of splits then wanted a crash in the middle of that send too, so it is now a kind of beat.
 
 Only one of three runs of 60 random walks woke a resting leader with a write, which is too seldom for a check that must survive other changes. A plot reaches it for certain, in 46,000 states.
+
+Rest took 600 idle nodes in 8 hosts from 0.31 cores (release 0.2.0) to 0.11. In 600 processes it first gained nothing, because the cost is in waking: each heartbeat
+that arrived also woke Go's monitor thread. Idle hosts now send their own heartbeats when a peer's arrives, if theirs are nearly due, and so fall into step.
+On a busy machine that took 20 processes from 0.34 cores to 0.18, one run each.
 
 ## Overlapping rounds
 

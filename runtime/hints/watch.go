@@ -5,12 +5,14 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"instep/runtime/wire"
 )
 
 // Each host pings the next on a ring, so that every host is watched, even if its whole group is dead.
+// Where the two share a group, the watcher of their connection stands in for the pings while all is well.
 // Pings and their answers name the hosts that the sender has found unwell. The receiver takes that only
 // as a reason to ping those itself, so a host that is cut off spreads no false news when it comes back.
 //
@@ -79,7 +81,8 @@ func (t *Table) SetConditions(c Conditions) { t.conditions.Store(&c) }
 
 // watcher is the part of a Gossip that finds dead hosts.
 type watcher struct {
-	own func() Ailments
+	own     func() Ailments
+	vouched atomic.Bool // the next host on the ring is known to be well
 
 	mu    sync.Mutex
 	hosts []watched
@@ -95,6 +98,11 @@ type watched struct {
 func (w *watched) doubtful() bool { return w.missed > 0 || w.rumoured || w.ailments.any() }
 
 func (w *watched) unwell() bool { return w.missed >= silentAfter || w.ailments.any() }
+
+// Vouch asks whether the next host on the ring is well, as far as a connection to it shows. Until the next call, a well one is not pinged.
+func (g *Gossip) Vouch(isWell func(host int) bool) {
+	g.vouched.Store(isWell((g.self + 1) % len(g.hosts)))
+}
 
 // watch runs the rounds, and spreads this host's good news, until the Gossip is closed.
 func (g *Gossip) watch() {
@@ -187,6 +195,9 @@ func (g *Gossip) nextRound() []int {
 		round = append(round, doubtful[g.turn%len(doubtful)])
 	}
 	next := 1
+	if g.vouched.Load() && !g.hosts[g.self].ailments.any() {
+		next = 0
+	}
 	if len(doubtful) > 0 {
 		next = ringWindow + fanOut
 		far := others[min(ringWindow, len(others)):]

@@ -105,3 +105,15 @@ func TestOnlyACureIsGoodNews(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostThatIsVouchedForIsPingedOnlyWithNews(t *testing.T) {
+	g := &Gossip{self: 5, watcher: watcher{hosts: make([]watched, 10)}}
+	g.Vouch(func(host int) bool { return host == 6 })
+	if round := g.nextRound(); len(round) > 0 {
+		t.Fatalf("the round is %v", round)
+	}
+	g.hosts[g.self].ailments.All = true
+	if round := g.nextRound(); len(round) != 1 || round[0] != 6 {
+		t.Fatalf("an ailing host's round is %v", round)
+	}
+}

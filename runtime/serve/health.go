@@ -10,12 +10,13 @@ import (
 	"instep/runtime/admin"
 	"instep/runtime/deploy"
 	"instep/runtime/hints"
+	"instep/runtime/host"
 	"instep/runtime/port"
 )
 
 const (
 	// hungAfter is how long an iteration or a flush may take before the host counts as hung.
-	hungAfter = 2 * time.Second
+	hungAfter = host.HungAfter
 	// maxRun keeps a node with many slow steps from hanging its host.
 	maxRun = 20 * time.Millisecond
 	// leaderlessAfter is longer than an election takes.
@@ -63,6 +64,9 @@ func (s *server) sampleHealth() {
 		return
 	}
 	s.nextSample = s.config.Net.Now() + sampleEvery
+	if s.gossip != nil {
+		s.gossip.Vouch(s.isWell)
+	}
 	h := s.health
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -76,6 +80,12 @@ func (s *server) sampleHealth() {
 		slot++
 	}
 	h.phase = ""
+}
+
+// isWell reports whether the watcher has a connection to a host, and nothing against it.
+func (s *server) isWell(peer int) bool {
+	health := s.host.Peer(peer)
+	return health.Connected && !health.Suspected && len(health.Stopped)+len(health.Stuck) == 0
 }
 
 // state is empty if the loop runs, and has turned within patience.
