@@ -358,3 +358,72 @@ func TestThePageOnBackups(t *testing.T) {
 	}
 	follow(t, "../docs/backups.md")
 }
+
+func TestAnotherDesignIsBackedUpFromItsSecondPort(t *testing.T) {
+	t.Parallel()
+	notes := up(t, design(t, "testdata/notes"), "--unchecked", "--groups", "2")
+	data := map[string]string{}
+	for group := range notes.Groups {
+		key := notes.keyIn(group, "note")
+		data[key] = fmt.Sprint("of group ", group)
+		db := goredis.NewClient(&goredis.Options{Addr: notes.Nodes[group].ClientAddr(1), ReadTimeout: patience})
+		must(t, errors.Join(db.Do(t.Context(), "note", key, data[key]).Err(), db.Close()))
+	}
+	file := filepath.Join(t.TempDir(), "backup")
+	transfer(t, "backup", "--dir", notes.Dir, "-o", file)
+	if _, said := instep(t, 2, "restore", file, "--dir", notes.Dir); !strings.Contains(said, "no restore") {
+		t.Errorf("restore said %s", said)
+	}
+	notes.verify()
+
+	store := upStore(t, 1)
+	transfer(t, "restore", file, "--dir", store.Dir)
+	if found := store.contents(); !maps.Equal(found, data) {
+		t.Errorf("the backup held %v", found)
+	}
+}
+
+// The keys are all in one group, which grows tenfold and loses its leader while it is scanned.
+func TestAScanOutlastsGrowthAndItsLeader(t *testing.T) {
+	t.Parallel()
+	c := upStore(t, 1, "--layout", "host", "--hosts", "3")
+	db, ctx := c.patientClient(), t.Context()
+	add := func(prefix string, count int) {
+		var pairs []string
+		for i := range count {
+			pairs = append(pairs, fmt.Sprint("{k}", prefix, i), "value")
+		}
+		insist(t, db, func() error { return db.MSet(ctx, pairs).Err() })
+	}
+	add("old", 300)
+	seen := map[string]int{}
+	for page, cursor := 0, uint64(0); page == 0 || cursor != 0; page++ {
+		if page == 4 {
+			c.killLeader()
+		} else if page < 10 {
+			add(fmt.Sprint("new", page, ":"), 300)
+		}
+		insist(t, db, func() error {
+			master, err := db.MasterForKey(ctx, "{k}")
+			if err != nil {
+				return err
+			}
+			keys, next, err := master.Scan(ctx, cursor, "{k}old*", 20).Result()
+			if err == nil {
+				cursor = next
+			}
+			for _, key := range keys {
+				seen[key]++
+			}
+			return err
+		})
+	}
+	if counts := slices.Collect(maps.Values(seen)); len(counts) != 300 || slices.Max(counts) != 1 {
+		t.Errorf("of 300 keys, the scan gave %v", seen)
+	}
+
+	once := func(amount int) error { return db.Do(ctx, "once", "n", 0, "id", "incrby", "n", amount).Err() }
+	insist(t, db, func() error { return once(1) })
+	eventually(t, "the id was refused with another amount", func() bool { return goredis.HasErrorPrefix(once(2), "request id was already used") })
+	c.verify()
+}
