@@ -18,12 +18,12 @@ import (
 	"instep/runtime/machine"
 )
 
-func TestAddingDebitToTheStore(t *testing.T) {
+func TestAddingDebitToTheStoreAndRollingItOut(t *testing.T) {
 	t.Parallel()
 	if _, err := exec.LookPath("redis-cli"); err != nil {
 		t.Skip("redis-cli is not installed")
 	}
-	follow(t, "../docs/commands.md")
+	follow(t, "../docs/commands.md", "../docs/upgrading.md")
 }
 
 // The design was written for the JSON port. It has records of its own, no variable for its leader, and another name for its term.

@@ -17,9 +17,14 @@ var fenced = regexp.MustCompile("(?ms)^```(\\w+)(?: file=(\\S+))?\n(.*?)^```$")
 // follow does what a page tells its reader to, in an empty folder. A block with
 // file=NAME is saved. In a console block, each line that begins with $ is run, and
 // the lines after it must be in its output, in order.
-func follow(t *testing.T, page string) {
-	text, err := os.ReadFile(page)
-	must(t, err)
+// Several pages are followed one after the other.
+func follow(t *testing.T, pages ...string) {
+	var text []byte
+	for _, page := range pages {
+		content, err := os.ReadFile(page)
+		must(t, err)
+		text = append(text, content...)
+	}
 	sh := shell{t: t, dir: t.TempDir(), port: freePorts(t)}
 	t.Cleanup(func() { remove(t, filepath.Join(sh.dir, "run")) })
 	commands := 0

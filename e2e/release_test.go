@@ -27,7 +27,7 @@ func account(i int) (key, value string) {
 }
 
 func (c *cluster) redis() *redis.ClusterClient {
-	db := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{c.Nodes[0].Client}, MaxRedirects: 50})
+	db := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{c.Nodes[0].Client}, MaxRedirects: 50, Password: c.Password})
 	c.t.Cleanup(func() { _ = db.Close() })
 	return db
 }

@@ -8,8 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"instep/internal/check"
 	"instep/internal/explore"
@@ -42,6 +46,9 @@ const (
 	allSteps  = 2_000_000 // of the walks through models that have more states than their share
 	walkDepth = 200
 )
+
+// maxAtOnce is how many configurations are searched together. One alone keeps few cores busy at its start.
+const maxAtOnce = 8
 
 // Report is the outcome. Its Result is that of the violation, or else of the last run.
 type Report struct {
@@ -78,33 +85,67 @@ func Check(ctx context.Context, old, next Version, opts Options) (*Report, error
 	ctx, stop := check.Limits{}.Apply(ctx)
 	defer stop()
 	checks := slices.DeleteFunc(check.Plan(next.Project), func(c project.Check) bool { return c.Replay != "" })
-	// The deep mistakes of a mixed cluster need several nodes, and walks find those soonest.
+	// The mistakes of a mixed cluster need several nodes and many steps, and walks find those soonest.
 	slices.SortStableFunc(checks, func(a, b project.Check) int { return cmp.Compare(min(b.Walks, 1), min(a.Walks, 1)) })
-	report := &Report{}
-	share := cmp.Or(opts.Effort, 1) / float64(len(checks))
+	s := &survey{old: old, next: next, opts: opts, share: cmp.Or(opts.Effort, 1) / float64(len(checks))}
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(min(cmp.Or(opts.Workers, runtime.GOMAXPROCS(0)), maxAtOnce))
 	for _, c := range checks {
-		model, err := Load(old, next, c)
-		if err != nil {
-			report.Skipped = append(report.Skipped, fmt.Sprintf("%s: %v", filepath.Base(c.Config), err))
-			continue
-		}
-		run := Run{Config: filepath.Base(c.Config)}
-		if report.Result, err = run.search(ctx, model, c, share, opts.Options); err != nil {
-			return nil, err
-		}
-		report.NeverRan = nil
-		report.Notes = append(report.Notes, model.Model.Warnings...)
-		report.Runs = append(report.Runs, run)
-		if report.Verdict != explore.OK {
-			return report, nil
-		} else if opts.Progress != nil {
-			opts.Progress("old beside new, " + run.String())
+		all.Go(func() error { return s.check(ctx, c) })
+	}
+	if err := all.Wait(); err != nil && !errors.Is(err, errFailed) {
+		return nil, err
+	} else if len(s.Runs) == 0 {
+		return nil, fmt.Errorf("%w:\n%s", ErrNoModel, strings.Join(s.Skipped, "\n"))
+	}
+	return &s.Report, nil
+}
+
+// survey is a Check under way.
+type survey struct {
+	old, next Version
+	opts      Options
+	share     float64 // of the states and steps, for each configuration
+
+	mu sync.Mutex
+	Report
+}
+
+var errFailed = errors.New("another configuration has failed")
+
+// check adds one configuration's outcome to the report, unless that has a failure already.
+func (s *survey) check(ctx context.Context, c project.Check) error {
+	run := Run{Config: filepath.Base(c.Config)}
+	model, unusable := Load(s.old, s.next, c)
+	var result *explore.Result
+	if unusable == nil {
+		quiet := s.opts.Options
+		quiet.Progress = nil
+		var err error
+		if result, err = run.search(ctx, model, c, s.share, quiet); err != nil {
+			return err
 		}
 	}
-	if len(report.Runs) == 0 {
-		return nil, fmt.Errorf("%w:\n%s", ErrNoModel, strings.Join(report.Skipped, "\n"))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.Result != nil && s.Verdict != explore.OK {
+		return errFailed
+	} else if unusable != nil {
+		s.Skipped = append(s.Skipped, fmt.Sprintf("%s: %v", run.Config, unusable))
+		return nil
 	}
-	return report, nil
+	result.NeverRan = nil // old code and new each leave out the other's steps
+	s.Result = result
+	s.Runs = append(s.Runs, run)
+	if result.Verdict != explore.OK {
+		return errFailed
+	} else if s.opts.Progress != nil {
+		for _, warning := range model.Model.Warnings {
+			s.opts.Progress("note: " + warning)
+		}
+		s.opts.Progress("old beside new, " + run.String())
+	}
+	return nil
 }
 
 // search visits every state if there are few enough, and else walks. A check that is made of walks has only those.

@@ -58,7 +58,7 @@ func TestMixedModels(t *testing.T) {
 		found string
 	}{
 		{name: "a new first label and a new string", edits: []string{"    serve:", `start: assert "new" # "old"; serve:`}},
-		{name: "a new kind of message", edits: []string{send, send + ` net[2] := [type |-> "hello"];`}},
+		{name: "a new kind of message", edits: []string{send, send + ` net[2] := [type |-> "hello"];`, take, `if (m.type = "copy") {` + take + "};"}},
 		{name: "a new stored field", settings: origin, edits: withOrigin},
 		{name: "a new field without a migration", edits: withOrigin, found: "cannot read this message"},
 		{

@@ -21,7 +21,7 @@ Unit == 1
                 };
             } or {
                 with (m = net[self]) {
-                    if (m.type = "copy") { total := m.what.sum; last := m.what; };
+                    total := m.what.sum; last := m.what;
                 };
             };
         };
@@ -39,7 +39,7 @@ Unit == 1
     ask:
         while (asked < 2) {
             asked := asked + 1;
-            with (op \in {"pay"}) { clients[1] := PortSend(clients[1], asked, 0, [op |-> op]); };
+            with (n \in {1, 2}, op \in {"pay"}) { clients[n] := PortSend(clients[n], asked, 0, [op |-> op]); };
         };
     }
 }
