@@ -16,7 +16,7 @@ func TestUnionsStayUnboxed(t *testing.T) {
 		`a: x := [type |-> "put", val |-> [k |-> 1]]; b: y := x.val; c: x := [type |-> "ack", val |-> TRUE]; d: y := IF x.val THEN y.k ELSE 0;`,
 		`a: x := NULL; b: y := x = NULL; c: x := "s"; d: y := x \in {"s", "t"}; e: x := 2; f: y := x \in 1..3; g: x := [k |-> y]; h: y := x = [k |-> TRUE];`,
 		`a: x := "s"; b: y := {x, 1, TRUE, <<2>>}; c: x := CHOOSE m \in y : TRUE; d: y := y \cup {"t"}; e: x := Cardinality(y);`,
-		`a: x := <<[f |-> 64], <<63>>>>; b: y := x[1].f; c: x := Append(x, <<y>>); d: y := x[3]; e: x := y[1];`,
+		`a: x := <<[f |-> 64], <<63>>>>; b: y := x[1].f; c: x := Tail(x); d: y := x[1][1]; e: x := y + 1;`,
 	}
 	var archetypes []string
 	for _, body := range bodies {
