@@ -9,6 +9,7 @@ import (
 
 	"instep/internal/resp"
 	"instep/runtime/deploy"
+	"instep/runtime/sim"
 )
 
 const (
@@ -188,6 +189,30 @@ func (s Store) rest(seed uint64) (report string, _ error) {
 		return report, fmt.Errorf("after a rest the term went from %d to %d, with %v", term, now, &served)
 	}
 	return report, r.Err
+}
+
+// faultsAtRest breaks idle groups at random, so that no client wakes them. They must still become whole, and rest again.
+func (s Store) faultsAtRest(seed uint64) (string, error) {
+	const runs = 10
+	for i := range uint64(runs) {
+		r, err := s.startSteady(seed*runs+i, deploy.HostLayout, 2, 2*ms)
+		if err != nil {
+			return "", err
+		}
+		for range 3 {
+			if err := r.awaitRest(); err != nil {
+				return "", err
+			}
+			nemesis := r.Unleash(2*time.Second, sim.Faults)
+			nemesis.Target = r.leader
+			r.Run(r.About(8 * time.Second))
+			nemesis.Calm()
+		}
+		if err := r.awaitRest(); err != nil {
+			return "", err
+		}
+	}
+	return "", nil
 }
 
 // awaitRest lets the cluster settle, and fails unless it is then whole and takes no step for a minute.

@@ -16,13 +16,14 @@ import (
 
 // scenes are scripted runs, by name. Each gives a line of figures, and an error if they are not good enough.
 var scenes = map[string]func(s Store, seed uint64) (string, error){
-	"kill":    Store.killLeaders,
-	"silence": Store.silenceLeaders,
-	"deafen":  Store.deafenLeaders,
-	"stalls":  Store.stallHosts,
-	"rest":    Store.rest,
-	"distant": Store.distantReads,
-	"bursts":  Store.burstsOnHotKeys,
+	"kill":           Store.killLeaders,
+	"silence":        Store.silenceLeaders,
+	"deafen":         Store.deafenLeaders,
+	"stalls":         Store.stallHosts,
+	"rest":           Store.rest,
+	"faults-at-rest": Store.faultsAtRest,
+	"distant":        Store.distantReads,
+	"bursts":         Store.burstsOnHotKeys,
 }
 
 // startSteady starts a cluster whose network and disks vary little, and waits until it serves.
