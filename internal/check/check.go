@@ -19,6 +19,7 @@ import (
 	"instep/internal/lower"
 	"instep/internal/plain"
 	"instep/internal/project"
+	"instep/internal/walk"
 )
 
 // Options is how to run checks. The zero value is a good one.
@@ -207,7 +208,7 @@ func one(ctx context.Context, d *ir.Design, c project.Check, opts explore.Option
 		}
 		return explore.Replay(ctx, d, opts, trace)
 	case c.Walks > 0:
-		return explore.Simulate(ctx, d, opts, explore.Walks{Count: c.Walks, Depth: c.Depth, Seed: c.Seed, Plain: c.Plain})
+		return walk.Run(ctx, d, opts, walk.Walks{Count: c.Walks, Depth: c.Depth, Seed: c.Seed, Plain: c.Plain})
 	}
 	return explore.Check(ctx, d, opts)
 }

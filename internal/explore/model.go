@@ -1,6 +1,6 @@
 // Package explore is the model checker. Check visits every state of a design
-// breadth first, Simulate takes random walks, and Replay follows a saved
-// counterexample.
+// breadth first, Replay follows a saved counterexample, and RunSample lets
+// another package choose the states.
 //
 // Check does not run the evaluator on most states. It holds a state as a vector
 // of numbers (store.go), remembers what each step and formula gave for the few

@@ -73,7 +73,7 @@ func (m *model) addParts(p part) error {
 	if e.Op == ir.OpAnd && def != nil && len(m.design.Processes) == 0 {
 		p.name = def.Name
 	}
-	p.key = posKey(e.Pos)
+	p.key = PlaceKey(e.Pos)
 	m.parts = append(m.parts, p)
 	return nil
 }

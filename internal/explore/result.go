@@ -23,8 +23,8 @@ type Options struct {
 	MaxDepth  int
 	// NoTrace saves the work of making a counterexample to a safety property.
 	NoTrace bool
-	// Like is the result of a simulation of much the same model. Another then skips its trial walks, so its walks differ.
-	Like *Result
+	// Like is from a simulation of much the same model. Another then skips its trial walks, so its walks differ.
+	Like Calibration
 }
 
 const progressEvery = 5 * time.Second
@@ -82,7 +82,8 @@ type Result struct {
 	// Misses lists the assignments that changed nothing for want of a key.
 	Misses []eval.Miss `json:"-"`
 
-	habits *habits // of a simulation
+	// Calibration is set by a simulation.
+	Calibration Calibration `json:"-"`
 }
 
 // Goal is something that the check had to reach. Depth is that of the first state found, or 0.

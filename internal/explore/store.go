@@ -95,7 +95,7 @@ func (st *store) number(i int, v value.Value, whole bool, im *imager) uint32 {
 // slotDigest tells a whole variable from a part of one that has the same digest.
 func slotDigest(digest uint64, whole bool) uint64 {
 	if whole {
-		return scramble(digest + 1)
+		return Scramble(digest + 1)
 	}
 	return digest
 }
@@ -106,8 +106,8 @@ func (st *store) newEntry(s *slot, v value.Value, whole bool, im *imager) entry 
 		e.images = &st.zeros
 		return e
 	}
-	seed := scramble(uint64(s.variable) + 1)
-	hash := func(key, v uint64) uint64 { return scramble(scramble(seed+key) + slotDigest(v, whole)) }
+	seed := Scramble(uint64(s.variable) + 1)
+	hash := func(key, v uint64) uint64 { return Scramble(Scramble(seed+key) + slotDigest(v, whole)) }
 	key, own := s.key.Digest(), v.Digest()
 	e.hash = hash(key, own)
 	if len(st.perms) > 0 {

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 )
 
-// scramble is a bijection in which each bit of x affects every bit of the result.
-func scramble(x uint64) uint64 {
+// Scramble is a bijection in which each bit of x affects every bit of the result.
+func Scramble(x uint64) uint64 {
 	x = (x ^ x>>32) * 0xd6e8feb86659fd93
 	x = (x ^ x>>32) * 0xd6e8feb86659fd93
 	return x ^ x>>32
@@ -116,7 +116,7 @@ func newSeenSet() *seenSet {
 }
 
 // key is fp, spread evenly even if it is a minimum over permutations, and never 0.
-func seenKey(fp uint64) uint64 { return max(scramble(fp), 1) }
+func seenKey(fp uint64) uint64 { return max(Scramble(fp), 1) }
 
 // probe finds the cell that holds key or, failing that, the empty one where it belongs.
 func probe(cells []uint64, key uint64) (*uint64, bool) {

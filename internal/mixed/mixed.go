@@ -23,6 +23,7 @@ import (
 	"instep/internal/migrate"
 	"instep/internal/plain"
 	"instep/internal/project"
+	"instep/internal/walk"
 	"instep/runtime/schema"
 )
 
@@ -164,7 +165,7 @@ func (r *Run) search(ctx context.Context, model *ir.Design, c project.Check, sha
 		}
 		c.Depth = walkDepth
 	}
-	c.Walks = int64(allSteps*share)/int64(cmp.Or(c.Depth, explore.DefaultDepth)) + 1
+	c.Walks = int64(allSteps*share)/int64(cmp.Or(c.Depth, walk.DefaultDepth)) + 1
 	result, err := check.Explore(ctx, model, c, opts)
 	if err == nil {
 		r.Steps = result.Generated

@@ -101,7 +101,7 @@ func (c *campaign) try(ctx context.Context, t *trial, b *baseline, turn time.Dur
 		opts.Workers = min(int(b.cost/(3*time.Second))+1, c.opts.Workers)
 		limit = max(10*growth*b.cost/time.Duration(opts.Workers), time.Minute)
 	} else if b.cost > turn {
-		opts.Like = b.result // its trial walks alone could take the whole turn
+		opts.Like = b.result.Calibration // its trial walks alone could take the whole turn
 	}
 	if c.cores.Acquire(ctx, int64(opts.Workers)) != nil {
 		return

@@ -1,4 +1,4 @@
-package explore
+package walk
 
 import (
 	"cmp"
@@ -7,11 +7,12 @@ import (
 	"slices"
 
 	"instep/internal/eval"
+	"instep/internal/explore"
 	"instep/internal/value"
 )
 
-// habits is what a few trial walks have shown about a model. All walks share it.
-type habits struct {
+// profile is what a few trial walks have shown about a model. All walks share it.
+type profile struct {
 	*survey
 	related [][]int // for each part, those that have an actor in common with it
 	// eager is the share of states in which a part, or an outermost branch, can be taken and stays
@@ -20,9 +21,9 @@ type habits struct {
 	variables int
 }
 
-// fit reports whether h, which may be nil, has the shape that m needs.
-func (h *habits) fit(m *model) bool {
-	return h != nil && len(h.related) == len(m.parts) && h.variables == len(m.design.Vars)
+// Fits implements explore.Calibration.
+func (p *profile) Fits(parts, variables int) bool {
+	return len(p.related) == parts && p.variables == variables
 }
 
 // The number of trial walks, their length, and the successors of one part that are looked at.
@@ -32,56 +33,56 @@ const (
 	trialSuccessors = 256
 )
 
-func (m *model) learnHabits(ctx context.Context, walks Walks) *habits {
+func newProfile(ctx context.Context, sample *explore.Sample, walks Walks) *profile {
 	c := cast{isActor: map[uint64]bool{}}
 	partsOf := map[uint64][]int{}
-	for i, p := range m.parts {
-		for _, actor := range p.actors {
+	for i, p := range sample.Parts {
+		for _, actor := range p.Actors {
 			if !c.isActor[actor.Digest()] && !actor.IsNone() {
 				c.isActor[actor.Digest()], c.actors = true, append(c.actors, actor)
 			}
 			partsOf[actor.Digest()] = append(partsOf[actor.Digest()], i)
 		}
 	}
-	h := &habits{survey: newSurvey(c, len(m.design.Vars)), eager: map[uint64]float64{}, variables: len(m.design.Vars)}
-	for _, p := range m.parts {
+	learned := &profile{survey: newSurvey(c, len(sample.Design().Vars)), eager: map[uint64]float64{}, variables: len(sample.Design().Vars)}
+	for _, p := range sample.Parts {
 		var related []int
-		for _, actor := range p.actors {
+		for _, actor := range p.Actors {
 			related = append(related, partsOf[actor.Digest()]...)
 		}
 		slices.Sort(related)
-		h.related = append(h.related, slices.Compact(related))
+		learned.related = append(learned.related, slices.Compact(related))
 	}
 
-	w := m.newWalker(h)
-	w.sketcher = &sketcher{cast: &h.cast}
+	w := newWalker(sample, learned)
+	w.extractor = &extractor{cast: &learned.cast}
 	enabled, watched := map[uint64]int{}, map[uint64]int{}
 	for i := int64(1); i <= trialWalks && ctx.Err() == nil; i++ {
 		w.Seed(walks.Seed, -i)
-		w.drawHabits()
+		w.drawWeights()
 		// A budget disables what is otherwise always enabled, so only the states up to the last chance count.
 		lastChance := map[option]int{}
 		// A violation ends a trial. It is left for the walks that count to find.
 		for w.at = nil; w.step(w.at == nil) == nil && w.next != nil && w.err == nil; {
 			if w.at != nil {
-				h.note(w.at.state, w.next.state)
+				learned.note(w.at.State, w.next.State)
 			}
-			if w.at = w.next; w.at.depth >= min(walks.Depth, trialDepth) {
+			if w.at = w.next; w.at.Depth >= min(walks.Depth, trialDepth) {
 				break
 			}
 			w.loops(func(o option) {
-				if lastChance[o] < w.at.depth {
+				if lastChance[o] < w.at.Depth {
 					enabled[o.key]++
-					watched[o.key] += w.at.depth - lastChance[o]
-					lastChance[o] = w.at.depth
+					watched[o.key] += w.at.Depth - lastChance[o]
+					lastChance[o] = w.at.Depth
 				}
 			})
 		}
 		for key, n := range enabled {
-			h.eager[key] = float64(n) / float64(watched[key])
+			learned.eager[key] = float64(n) / float64(watched[key])
 		}
 	}
-	return h
+	return learned
 }
 
 // option is a part, or one of its outermost branches.
@@ -92,14 +93,14 @@ type option struct {
 
 // loops yields the options that change w.at and leave every pc as it is.
 func (w *walker) loops(yield func(option)) {
-	state, pc := w.at.state, w.design.PC
-	for i := range w.parts {
-		w.reset(&w.parts[i], math.Inf(1))
+	state, pc := w.at.State, w.sample.Design().PC
+	for i := range w.sample.Parts {
+		w.reset(&w.sample.Parts[i], math.Inf(1))
 		count := 0
 		// The walk meets the same error if it takes this step.
-		_ = w.actions[i].Successors(state, func(next eval.State) bool {
+		_ = w.sampler.Successors(i, state, func(next eval.State) bool {
 			if !slices.EqualFunc(state, next, value.Equal) && (pc == nil || value.Equal(state[pc.Index], next[pc.Index])) {
-				yield(option{i, cmp.Or(w.outermost, w.parts[i].key)})
+				yield(option{i, cmp.Or(w.outermost, w.sample.Parts[i].Key)})
 			}
 			count++
 			return count < trialSuccessors

@@ -1,4 +1,4 @@
-package explore
+package walk
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"instep/internal/eval"
+	"instep/internal/explore"
 	"instep/internal/value"
 )
 
@@ -41,7 +42,7 @@ func (c *cast) shape(v value.Value, depth int) uint64 {
 		}
 	case value.KindSeq:
 		if v.Len() > 0 && depth > 0 {
-			h += scramble(c.shape(v.Items()[v.Len()-1], depth-1))
+			h += explore.Scramble(c.shape(v.Items()[v.Len()-1], depth-1))
 		}
 	case value.KindSet, value.KindFunc:
 		if depth == 0 || v.Len() > 16 {
@@ -49,9 +50,9 @@ func (c *cast) shape(v value.Value, depth int) uint64 {
 		}
 		for i, x := range v.Items() {
 			if v.Kind() == value.KindFunc && v.Key(i).Kind() == value.KindString {
-				h += scramble(c.shape(x, depth-1) + uint64(i)<<32)
+				h += explore.Scramble(c.shape(x, depth-1) + uint64(i)<<32)
 			} else {
-				h += scramble(c.shape(x, depth-1))
+				h += explore.Scramble(c.shape(x, depth-1))
 			}
 		}
 	default:
@@ -164,12 +165,12 @@ func (s *survey) note(from, to eval.State) {
 	}
 }
 
-const maxYardsticks = 2
+const maxReferences = 2
 
-// yardsticks lists the world's numbers that take their values from the actors' number n.
-func (s *survey) yardsticks(n number) (list []number) {
+// references lists the world's numbers that take their values from the actors' number n.
+func (s *survey) references(n number) (list []number) {
 	for v := range s.after {
-		for place := 0; place < maxNumbers && len(list) < maxYardsticks; place++ {
+		for place := 0; place < maxNumbers && len(list) < maxReferences; place++ {
 			y := number{v, place}
 			if changes := s.echoes[[2]number{y, y}]; y != n && changes > 0 && 10*s.echoes[[2]number{y, n}] >= 9*changes {
 				list = append(list, y)
@@ -179,10 +180,10 @@ func (s *survey) yardsticks(n number) (list []number) {
 	return list
 }
 
-// sketcher reduces a state to one trait for each actor: its shapes in some of the
-// variables, and how a number or two of its own compare with their yardsticks or, failing
-// those, with the other actors'. A trait does not say whose it is, so there are few in all.
-type sketcher struct {
+// extractor reduces a state to one feature for each actor: its shapes in some of the
+// variables, and how a number or two of its own compare with their references or, failing
+// those, with the other actors'. A feature does not say whose it is, so there are few in all.
+type extractor struct {
 	*cast
 	views    []view
 	shaped   []int // variables
@@ -192,83 +193,83 @@ type sketcher struct {
 
 type comparison struct {
 	number
-	yardsticks []number
+	references []number
 }
 
-// maxShaped bounds the variables whose shapes one sketcher looks at.
+// maxShaped bounds the variables whose shapes one extractor looks at.
 const maxShaped = 8
 
-// newSketcher draws what to look at. It prefers numbers that change often and have a yardstick.
-func (s *survey) newSketcher(rng *rand.Rand) *sketcher {
-	k := &sketcher{cast: &s.cast, maxAge: 2 + rng.Uint64N(3)}
+// newExtractor draws what to look at. It prefers numbers that change often and have a reference.
+func (s *survey) newExtractor(rng *rand.Rand) *extractor {
+	x := &extractor{cast: &s.cast, maxAge: 2 + rng.Uint64N(3)}
 	for range s.after {
-		k.views = append(k.views, s.newView())
+		x.views = append(x.views, s.newView())
 	}
 	for _, v := range rng.Perm(len(s.after)) {
-		if s.shaped[v] && len(k.shaped) < maxShaped && rng.IntN(5) > 0 {
-			k.shaped = append(k.shaped, v)
+		if s.shaped[v] && len(x.shaped) < maxShaped && rng.IntN(5) > 0 {
+			x.shaped = append(x.shaped, v)
 		}
 	}
 	// Each number waits a random time, and the first to finish are taken.
 	wait := map[number]float64{}
 	for i := range len(s.after) * maxNumbers {
 		if n := (number{i / maxNumbers, i % maxNumbers}); s.moves[n] > 0 {
-			c := comparison{n, s.yardsticks(n)}
-			wait[n] = rng.ExpFloat64() / float64(s.moves[n]*(1+2*min(len(c.yardsticks), 1)))
-			k.compared = append(k.compared, c)
+			c := comparison{n, s.references(n)}
+			wait[n] = rng.ExpFloat64() / float64(s.moves[n]*(1+2*min(len(c.references), 1)))
+			x.compared = append(x.compared, c)
 		}
 	}
-	slices.SortFunc(k.compared, func(a, b comparison) int { return cmp.Compare(wait[a.number], wait[b.number]) })
-	k.compared = k.compared[:min(len(k.compared), 1+rng.IntN(3)/2)]
-	return k
+	slices.SortFunc(x.compared, func(a, b comparison) int { return cmp.Compare(wait[a.number], wait[b.number]) })
+	x.compared = x.compared[:min(len(x.compared), 1+rng.IntN(3)/2)]
+	return x
 }
 
-// portrait is what a sketcher sees of one actor.
-type portrait struct {
+// summary is what an extractor sees of one actor.
+type summary struct {
 	shape, standing uint64
 	// age counts the changes of shape since the standing last changed. An actor
 	// that goes on working while it is behind the others is worth a closer look.
-	age   uint64
-	trait uint64 // all of that, and the world's shapes
+	age     uint64
+	feature uint64 // all of that, and the world's shapes
 }
 
-// sketch gives a portrait of each actor in state, or one of the world if there are none.
-// before is the sketch of the state before, or nil.
-func (k *sketcher) sketch(state eval.State, before []portrait) []portrait {
+// summarise gives a summary of each actor in state, or one of the world if there are none.
+// before is the result for the state before, or nil.
+func (x *extractor) summarise(state eval.State, before []summary) []summary {
 	view := func(v int) *view {
-		k.look(&k.views[v], state[v])
-		return &k.views[v]
+		x.look(&x.views[v], state[v])
+		return &x.views[v]
 	}
-	world := len(k.actors)
-	all := make([]portrait, world+1)
-	for _, v := range k.shaped {
+	world := len(x.actors)
+	all := make([]summary, world+1)
+	for _, v := range x.shaped {
 		for i, shape := range view(v).shapes {
-			all[i].shape = scramble(all[i].shape + shape + 1)
+			all[i].shape = explore.Scramble(all[i].shape + shape + 1)
 		}
 	}
-	for _, c := range k.compared {
+	for _, c := range x.compared {
 		numbers := view(c.variable).numbers[:world]
 		for i := range numbers {
 			own, standing := numbers[i][c.place], all[i].standing*2
-			if len(c.yardsticks) == 0 && slices.ContainsFunc(numbers, func(n [maxNumbers]int64) bool { return n[c.place] > own }) {
+			if len(c.references) == 0 && slices.ContainsFunc(numbers, func(n [maxNumbers]int64) bool { return n[c.place] > own }) {
 				standing++
 			}
-			for _, y := range c.yardsticks {
+			for _, y := range c.references {
 				standing = standing*3 + uint64(1+cmp.Compare(own, view(y.variable).numbers[world][y.place]))
 			}
 			all[i].standing = standing
 		}
 	}
-	common := scramble(all[world].shape)
+	common := explore.Scramble(all[world].shape)
 	all = all[:max(world, 1)]
 	for i := range all {
 		p := &all[i]
 		if before != nil && before[i].standing == p.standing {
-			if p.age = before[i].age; before[i].shape != p.shape && p.age < k.maxAge {
+			if p.age = before[i].age; before[i].shape != p.shape && p.age < x.maxAge {
 				p.age++
 			}
 		}
-		p.trait = common + scramble(p.shape+scramble(p.standing<<8+p.age))
+		p.feature = common + explore.Scramble(p.shape+explore.Scramble(p.standing<<8+p.age))
 	}
 	return all
 }
