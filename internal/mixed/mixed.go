@@ -179,7 +179,7 @@ func Load(old, next Version, c project.Check) (*ir.Design, error) {
 	if err != nil {
 		return nil, err
 	}
-	now, err := lower.Open(lower.Options{Module: c.Module, Config: c.Config, Lib: append(slices.Clip(next.Lib), next.Project.Dir)})
+	now, err := next.open(c.Module, c.Config)
 	if err != nil {
 		return nil, err
 	}
@@ -187,7 +187,6 @@ func Load(old, next Version, c project.Check) (*ir.Design, error) {
 	if err != nil {
 		return nil, err
 	}
-	plain.Place(now.Design, next.Project.Plain())
 	owner, settings := now, next.Project.Settings
 	if route.Back {
 		owner, settings = before, old.Project.Settings
@@ -204,6 +203,17 @@ func Load(old, next Version, c project.Check) (*ir.Design, error) {
 	}})
 }
 
+// open lowers a version under a configuration, as its own checks do.
+func (v Version) open(module, config string) (*lower.Loaded, error) {
+	p := v.Project
+	loaded, err := lower.Open(lower.Options{Module: module, Config: config, Lib: append(slices.Clip(v.Lib), p.Dir), ModelValues: p.ModelValues})
+	if err != nil {
+		return nil, err
+	}
+	plain.Place(loaded.Design, p.Plain())
+	return loaded, plain.Model(loaded, p.Plain())
+}
+
 // loadOld lowers the old version under its own configuration of the check's name. If that has
 // other nodes, as when the user has changed the model's size, or is not there, it takes the new one.
 func loadOld(old, next Version, c project.Check) (*lower.Loaded, error) {
@@ -211,11 +221,8 @@ func loadOld(old, next Version, c project.Check) (*lower.Loaded, error) {
 	if c.Module == next.Project.Module {
 		module = old.Project.Module
 	}
-	open := func(config string) (*lower.Loaded, error) {
-		return lower.Open(lower.Options{Module: module, Config: config, Lib: append(slices.Clip(old.Lib), old.Project.Dir)})
-	}
-	own, ownErr := open(filepath.Join(old.Project.Dir, filepath.Base(c.Config)))
-	borrowed, err := open(c.Config)
+	own, ownErr := old.open(module, filepath.Join(old.Project.Dir, filepath.Base(c.Config)))
+	borrowed, err := old.open(module, c.Config)
 	if ownErr == nil && (err != nil || replicas(own, old) == replicas(borrowed, old)) {
 		return own, nil
 	}

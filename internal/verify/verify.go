@@ -177,6 +177,9 @@ func (r *run) prepare(d *Design) (err error) {
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
+	if err := requireVersions(r.logs, r.recording); err != nil && r.Follow && !r.Foreign {
+		return err
+	}
 	if r.model, err = bindVersions(d, r.logs, r.recording); r.model == nil {
 		return err
 	} else if err := r.model.addInvariants(r.Invariants); err != nil {

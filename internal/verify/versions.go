@@ -143,6 +143,18 @@ func allSpans(logs []*hostLog) (map[int][]span, error) {
 	return spans, nil
 }
 
+// requireVersions keeps a follower from judging by the wrong design, on a machine that has missed an upgrade.
+func requireVersions(logs []*hostLog, recording Recording) error {
+	for _, l := range logs {
+		if l.schema == nil || recording.Installed == nil {
+			continue
+		} else if installed := recording.Installed(); installed != "" && l.schema.Hash != installed && !l.hasVersion(l.schema) {
+			return fmt.Errorf("host %d runs a version of the design that this folder has not been sent; `instep upgrade` sends it", l.id)
+		}
+	}
+	return nil
+}
+
 func mainSchema(logs []*hostLog, recording Recording) (main *schema.Schema) {
 	var installed string
 	if recording.Installed != nil {
