@@ -26,7 +26,7 @@ type stretch struct {
 	log       *hostLog
 	batches   []batch // by slot
 	taken     int64   // the position of the cut
-	seen      uint64  // the highest clock that the log is known to reach
+	seen      uint64  // the clock up to which the log is in this round or earlier ones
 	mark      *mark   // at the cut, or nil
 	unvouched string  // why the log may have lost its end, if it has gone quiet
 }
@@ -144,6 +144,15 @@ func (s *source) cut() (uint64, error) {
 	}
 }
 
+// seenAt is the clock up to which the log is in rounds, once one that ends at a cut has been taken. Blocks that
+// have been read beyond the cut do not count: a log that was found late may hold there what others have long since read.
+func (l *hostLog) seenAt(cut uint64) uint64 {
+	if l.pending.isEmpty() {
+		return l.clock
+	}
+	return min(cut, l.clock)
+}
+
 // fill reads the next round.
 func (s *source) fill(next *round) error {
 	began := uint64(time.Now().UnixMicro())
@@ -160,7 +169,7 @@ func (s *source) fill(next *round) error {
 			batches = make([]batch, len(l.Nodes))
 		}
 		l.take(cut, batches)
-		next.stretches[i] = stretch{log: l, batches: batches, taken: l.handed.Position, seen: l.clock, mark: l.reached(), unvouched: l.unvouched}
+		next.stretches[i] = stretch{log: l, batches: batches, taken: l.handed.Position, seen: l.seenAt(cut), mark: l.reached(), unvouched: l.unvouched}
 	})
 	next.clock = cut
 	if s.Follow && s.areDry() {

@@ -135,6 +135,10 @@ func (l *hostLog) lookAround() error {
 		return nil
 	}
 	l.listed = time.Now()
+	if w := l.readWitness(); w != nil && l.reader != nil && w.Log == l.name() && w.Place == l.reader.Place {
+		l.unvouched = ""
+		return nil // its host is resting
+	}
 	if l.Logs != nil {
 		all, err := l.Logs()
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -135,5 +136,32 @@ func TestInvariantsAreEvaluatedAfterALoss(t *testing.T) {
 		if got := must(verify.Run(t.Context(), r.open(), recording, opts)); got.Result != verify.Fail || got.FirstBad.Layer != verify.LayerInvariant {
 			t.Error(got)
 		}
+	}
+}
+
+// The follower has gone ahead in one log. It then finds a second's successor, and the rest of the third, which holds the cut back.
+func TestLogsThatComeLateTogetherAreNoFailure(t *testing.T) {
+	r, lost := wiped(t)
+	whole := filepath.Join(t.TempDir(), "whole")
+	check(os.CopyFS(whole, os.DirFS(r.DataDir(2))))
+	files, _ := r.blocks(2)
+	r.blank(2, len(files)*3/4)
+	recording := r.recording()
+	own, found := recording.Hosts[1].Dir, new(atomic.Bool)
+	recording.Hosts[1].Witness = nil
+	recording.Hosts[2].Witness = nil
+	recording.Hosts[1].Logs = func() ([]fs.FS, error) {
+		if found.Swap(true) {
+			for _, e := range must(os.ReadDir(whole)) {
+				f := must(os.OpenFile(filepath.Join(r.DataDir(2), e.Name()), os.O_WRONLY|os.O_CREATE, 0o600))
+				must(f.Write(must(os.ReadFile(filepath.Join(whole, e.Name())))))
+				check(f.Close())
+			}
+			return []fs.FS{lost, own}, nil
+		}
+		return []fs.FS{lost}, nil
+	}
+	if got := must(verify.Run(t.Context(), r.open(), recording, verify.Options{Follow: true, RoundBytes: 2000, Patience: time.Hour})); got.Result != verify.Pass {
+		t.Error(got)
 	}
 }
