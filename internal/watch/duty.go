@@ -38,11 +38,12 @@ type duty struct {
 	share verdict.Share
 	rank  int
 
-	report  *verdict.Report // nil while another machine checks the share
-	sent    time.Time
-	design  []byte // the hash of the one that the worker has read
-	startAt time.Time
-	pause   time.Duration
+	report   *verdict.Report // nil while another machine checks the share
+	advanced bool            // a worker has added to the report
+	sent     time.Time
+	design   []byte // the hash of the one that the worker has read
+	startAt  time.Time
+	pause    time.Duration
 
 	worker  atomic.Pointer[process]
 	evicted atomic.Int64 // the memory that the last worker had when it was killed for that, or 0
@@ -97,10 +98,19 @@ func (d *duty) step(ctx context.Context) error {
 	if d.worker.Load() == nil && d.report.Result != verdict.Fail && d.mayStart() {
 		d.start()
 	}
-	if !news && time.Since(d.sent) < reportEvery {
+	if !news && time.Since(d.sent) < reportEvery || d.isShadowing() {
 		return nil
 	}
 	return d.publish(ctx)
+}
+
+// isShadowing reports whether another machine stands in for this one, whose worker has not yet passed the place at which it started.
+func (d *duty) isShadowing() bool {
+	if d.advanced {
+		return false
+	}
+	last, age := verdict.Load(d.Cluster, d.share.ID)
+	return last != nil && last.Rank > d.rank && age < verdict.Stale
 }
 
 // refreshClient reads the cluster file now and then, since a machine may have been replaced.
@@ -130,6 +140,12 @@ func (d *duty) takeOver(ctx context.Context) error {
 	if best == nil {
 		best = &verdict.Report{Share: d.share.ID, Findings: verdict.Findings{Result: verdict.None}}
 	}
+	if best.Rank > d.rank && time.Since(best.Sent) < verdict.Stale {
+		if err := verdict.Store(d.Cluster, d.name, best); err != nil {
+			return err
+		}
+	}
+	d.advanced = false
 	if best.Result != verdict.Fail {
 		best.Machine = d.name // a failure goes on naming the machine with its evidence
 	}
@@ -183,6 +199,7 @@ func (d *duty) adopt(u *update) {
 	}
 	d.report.Findings = u.Findings
 	d.report.Problem = u.Problem
+	d.advanced = true
 	d.pause = 0
 }
 

@@ -26,7 +26,7 @@ type trimming struct {
 }
 
 // keepCheckpoints sends checkpoints to a keeper until ctx ends. What fails is tried again at the next look.
-func (s *Sender) keepCheckpoints(ctx context.Context, keeper int) {
+func (s *Sender) keepCheckpoints(ctx context.Context, stream *stream) {
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
 	for looked := int64(-lookBytes); ; {
@@ -36,11 +36,11 @@ func (s *Sender) keepCheckpoints(ctx context.Context, keeper int) {
 		case <-ticker.C:
 		}
 		end := s.end.Load()
-		if end < looked+lookBytes {
+		if end < looked+lookBytes || !stream.live.Load() {
 			continue
 		}
-		if err := s.sendCheckpoints(ctx, keeper); err != nil {
-			s.log.Debug("a checkpoint was not copied", "keeper", keeper, "error", err)
+		if err := s.sendCheckpoints(ctx, stream.keeper); err != nil {
+			s.log.Debug("a checkpoint was not copied", "keeper", stream.keeper, "error", err)
 			continue
 		}
 		looked = end
@@ -72,7 +72,7 @@ func dueCheckpoints(own []file, held copyState) (due []file) {
 		size += f.Size
 	}
 	// A copy holds two sets of checkpoints and the log between them. With less room, the log alone is worth more.
-	if (copySpan+3)*size > held.Limit {
+	if held.Hasty || (copySpan+3)*size > held.Limit {
 		return nil
 	}
 	span := max(copySpan*size, held.Limit/4)

@@ -39,10 +39,12 @@ type intake struct {
 	dir    string
 	conn   net.Conn
 	ending atomic.Bool
+	hasty  atomic.Bool // its last segment was written at more than hastyRate
 	done   chan struct{}
 
 	file   *os.File      // of the last segment
 	at     record.Cursor // the end of the block that is arriving
+	clock  uint64        // in its header, in microseconds
 	offset int64         // the size of the file
 	buffer []byte        // what has been read and not written
 	left   int           // bytes of that block which have not arrived
@@ -51,6 +53,7 @@ type intake struct {
 // end has the intake take what has arrived, and waits until it has.
 func (in *intake) end() {
 	in.ending.Store(true)
+	_ = in.conn.SetReadDeadline(time.Now().Add(busyPause)) // it may be resting
 	<-in.done
 }
 
@@ -108,9 +111,10 @@ func (in *intake) receive() error {
 	wakeAt(in.conn, wakeBytes)
 	in.buffer = make([]byte, 0, idleIntake)
 	var beat time.Time
-	for pause := busyPause; ; {
+	for owed, pause := true, busyPause; ; {
 		ending := in.ending.Load()
-		if time.Since(beat) >= beatEvery {
+		if owed && time.Since(beat) >= beatEvery {
+			owed = false
 			beat = time.Now()
 			_ = in.conn.SetWriteDeadline(beat.Add(beatEvery))
 			_, _ = in.conn.Write([]byte{0}) // what has arrived is still to be read
@@ -119,24 +123,31 @@ func (in *intake) receive() error {
 		if !errors.Is(err, os.ErrDeadlineExceeded) || ending {
 			return err
 		}
-		pause = in.nextPause(pause, arrived)
+		owed = owed || arrived > 0
+		if !owed && pause == idlePause {
+			if err := in.rest(); err != nil {
+				return err
+			}
+			owed = true
+		}
+		if pause = idlePause; arrived >= busyBytes {
+			pause = busyPause
+		}
 	}
 }
 
-// nextPause is how long to read next, given how many bytes arrived in the last pause.
-func (in *intake) nextPause(last time.Duration, arrived int) time.Duration {
-	next := busyPause
-	if arrived == 0 && last >= idlePause {
-		next = beatEvery
-	} else if arrived < busyBytes {
-		next = idlePause
+// rest sleeps until a byte arrives, or the intake is ended.
+func (in *intake) rest() error {
+	wakeAt(in.conn, 1)
+	defer wakeAt(in.conn, wakeBytes)
+	if err := in.conn.SetReadDeadline(time.Time{}); err != nil || in.ending.Load() {
+		return err
 	}
-	if next == beatEvery && last != beatEvery {
-		wakeAt(in.conn, 1)
-	} else if next != beatEvery && last == beatEvery {
-		wakeAt(in.conn, wakeBytes)
+	_, err := in.readSome(1)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil
 	}
-	return next
+	return err
 }
 
 // readFor reads and writes for a while, and gives the number of bytes.
@@ -144,33 +155,40 @@ func (in *intake) readFor(pause time.Duration) (arrived int, err error) {
 	if err := in.conn.SetReadDeadline(time.Now().Add(pause)); err != nil {
 		return 0, err
 	}
-	for {
-		// The kernel's cache takes a write at half the cost if that is one large, aligned page.
-		b := in.buffer
-		end := cap(b) - int(in.offset%int64(cap(b)))
-		if end <= len(b) {
-			end = cap(b)
-		}
-		least := 1
+	for err == nil {
+		least, n := 1, 0
 		if arrived >= wakeBytes {
-			least = end - len(b) // the rest is on its way
+			least = intakeSize // the rest of the page is on its way
 		}
-		n, readErr := io.ReadAtLeast(in.conn, b[len(b):end], least)
-		arrived += n
-		b = b[:len(b)+n]
-		used, err := in.take(b)
-		if err != nil {
-			return arrived, err
-		}
-		in.buffer = b[:copy(b, b[used:])]
-		if len(in.buffer) == cap(b) || arrived > cap(b) && cap(b) < intakeSize {
-			in.buffer = append(make([]byte, 0, 2*cap(b)), in.buffer...)
-		}
-		if readErr != nil {
-			return arrived, readErr
+		n, err = in.readSome(least)
+		if arrived += n; arrived > cap(in.buffer) && cap(in.buffer) < intakeSize {
+			in.grow()
 		}
 	}
+	return arrived, err
 }
+
+// readSome reads at least some bytes, but not beyond the end of a large, aligned page of the file,
+// which the kernel's cache takes at half the cost. It writes them, and gives their number.
+func (in *intake) readSome(least int) (int, error) {
+	b := in.buffer
+	end := cap(b) - int(in.offset%int64(cap(b)))
+	if end <= len(b) {
+		end = cap(b)
+	}
+	n, readErr := io.ReadAtLeast(in.conn, b[len(b):end], min(least, end-len(b)))
+	b = b[:len(b)+n]
+	used, err := in.take(b)
+	if err != nil {
+		return n, err
+	}
+	if in.buffer = b[:copy(b, b[used:])]; len(in.buffer) == cap(b) {
+		in.grow()
+	}
+	return n, readErr
+}
+
+func (in *intake) grow() { in.buffer = append(make([]byte, 0, 2*cap(in.buffer)), in.buffer...) }
 
 // wakeAt asks the kernel to wake a reader only for this many bytes. A read still gets whatever has arrived. It is only advice.
 func wakeAt(conn net.Conn, bytes int) {
@@ -225,6 +243,8 @@ func (in *intake) beginSegment(data []byte) error {
 	if err != nil || s.Host != in.id.Host || s.Log != in.id.Log {
 		return errMalformed
 	}
+	in.hasty.Store(in.offset >= minLimit/16 && float64(in.offset) > hastyRate*float64(s.Clock-in.clock)/1e6)
+	in.clock = s.Clock
 	in.closeFile()
 	if s.Start != in.at.Place {
 		if err := in.startAgain(); err != nil {
@@ -238,7 +258,9 @@ func (in *intake) beginSegment(data []byte) error {
 	} else if err := os.MkdirAll(in.dir, 0o700); err != nil {
 		return err
 	}
-	in.file, err = os.OpenFile(filepath.Join(in.dir, record.SegmentName(s.Number)), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	name := filepath.Join(in.dir, record.SegmentName(s.Number))
+	_ = os.Rename(filepath.Join(in.dir, spare), name) // if there is one; its old blocks are valid in no other place
+	in.file, err = os.OpenFile(name, os.O_WRONLY|os.O_CREATE, 0o600)
 	in.offset = 0
 	in.at = record.Cursor{Segment: s.Number, Place: s.Start}
 	return err
@@ -253,7 +275,7 @@ func (in *intake) startAgain() error {
 
 func (in *intake) closeFile() {
 	if in.file != nil {
-		_ = in.file.Close() // a reader checks every block
+		_ = errors.Join(in.file.Truncate(in.offset), in.file.Close()) // a reader checks every block
 		in.file = nil
 	}
 }

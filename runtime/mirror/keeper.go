@@ -24,6 +24,10 @@ const (
 	minLimit = 256 << 20
 	// A copy that no stream feeds may be of a lost log. It is the last thing to go for room until it has rested for graceTime.
 	graceTime = time.Minute
+	// A log that grows by more than hastyRate bytes a second gets only minLimit, and no checkpoints. Its oldest segment is
+	// written over by its next, as spare. Memory that the kernel's cache has not had yet costs several times as much.
+	hastyRate = 32 << 20
+	spare     = "spare"
 	// partial is the name of a checkpoint until it is whole.
 	partial = "checkpoint.tmp"
 )
@@ -49,7 +53,8 @@ type copyState struct {
 	Start       int64                   `json:"start"`
 	End         record.Cursor           `json:"end"` // only in the answer to streamPath; zero if it has nothing
 	Checkpoints []record.CheckpointFile `json:"checkpoints"`
-	Limit       int64                   `json:"limit"` // the most bytes that the copy may take
+	Limit       int64                   `json:"limit"`           // the most bytes that the copy may take
+	Hasty       bool                    `json:"hasty,omitempty"` // the log grows too fast for checkpoints to be of use
 
 	conn net.Conn // the sender's end of the stream
 }
@@ -135,10 +140,17 @@ func (k *Keeper) state(id LogID) copyState {
 	segments, checkpoints := listFiles(dir)
 	held := copyState{Checkpoints: checkpointsOf(checkpoints)}
 	held.Limit, _ = k.limits()
+	held.Hasty = k.isHasty(id)
 	if first := firstHeader(dir, segments); first != nil {
 		held.Start = first.Start.Position
 	}
 	return held
+}
+
+func (k *Keeper) isHasty(id LogID) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.intakes[id] != nil && k.intakes[id].hasty.Load()
 }
 
 // takeCheckpoint adds a checkpoint to a copy.
@@ -197,7 +209,11 @@ func (k *Keeper) makeRoom() {
 		return size
 	}
 	for _, c := range copies {
-		for c.fed && c.size() > one && len(c.segments) > 1 {
+		limit := one
+		if c.hasty {
+			limit = min(one, minLimit)
+		}
+		for c.fed && c.size() > limit && len(c.segments) > 1 {
 			c.dropOldest()
 		}
 	}
@@ -220,12 +236,13 @@ func (k *Keeper) makeRoom() {
 // storedCopy is a copy's files. Deleting them may fail, and is then tried again at the next look.
 type storedCopy struct {
 	dir                   string
-	fed                   bool
+	fed, hasty            bool
 	segments, checkpoints []file
 }
 
 func (k *Keeper) inspect(id LogID) *storedCopy {
 	c := &storedCopy{dir: filepath.Join(k.dir, id.folder()), fed: k.intakes[id] != nil}
+	c.hasty = c.fed && k.intakes[id].hasty.Load()
 	c.segments, c.checkpoints = listFiles(os.DirFS(c.dir))
 	return c
 }
@@ -247,7 +264,11 @@ func (c *storedCopy) remove() {
 
 // dropOldest deletes the oldest of two or more segments, and the checkpoints before the next.
 func (c *storedCopy) dropOldest() {
-	_ = os.Remove(filepath.Join(c.dir, c.segments[0].Name))
+	oldest := filepath.Join(c.dir, c.segments[0].Name)
+	if c.hasty {
+		_ = os.Link(oldest, filepath.Join(c.dir, spare)) // one spare is enough
+	}
+	_ = os.Remove(oldest)
 	c.segments = c.segments[1:]
 	first := firstHeader(os.DirFS(c.dir), c.segments)
 	c.checkpoints = slices.DeleteFunc(c.checkpoints, func(f file) bool {

@@ -263,7 +263,7 @@ func (f *feed) unbroken(files map[string]heldFile) map[string]heldFile {
 		s := firstHeader(f, []file{files[name].file})
 		if s == nil && len(kept) == 0 {
 			continue // its header is still arriving
-		} else if s == nil || len(kept) > 0 && s.Start.Position+files[name].Size != start {
+		} else if s == nil || len(kept) > 0 && s.Start.Position+files[name].Size < start {
 			break
 		}
 		kept[name] = files[name]

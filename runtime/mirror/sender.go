@@ -149,14 +149,14 @@ func (s *Sender) session(ctx context.Context, rank int, caughtUp func()) error {
 	if err != nil {
 		return err
 	}
-	helpers.Go(func() { cancel(listen(held.conn)) })
+	helpers.Go(func() { cancel(listen(held.conn, &s.end)) })
 	from, err := s.resumeAt(held, rank)
 	if err != nil {
 		return err
 	}
 	stream.attach(held.conn, from)
 	if rank == 0 {
-		helpers.Go(func() { s.keepCheckpoints(ctx, stream.keeper) })
+		helpers.Go(func() { s.keepCheckpoints(ctx, stream) })
 	}
 	for {
 		reached, err := stream.catchUp(s.dir, &s.end)

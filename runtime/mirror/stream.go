@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,7 +25,7 @@ const (
 	maxGathered = 32 << 10
 	// pieceSize is how much of a log is read from its files at a time.
 	pieceSize = 1 << 20
-	// A keeper sends a byte each beatEvery, and counts as down after a silence of deadAfter.
+	// While a log grows, its keeper sends a byte each beatEvery, and counts as down after a silence of deadAfter.
 	beatEvery = 500 * time.Millisecond
 	deadAfter = 2 * time.Second
 )
@@ -174,12 +175,24 @@ func (s *stream) attach(conn net.Conn, at record.Cursor) {
 	}
 }
 
-// listen returns when the keeper has closed the connection, or gone silent.
-func listen(conn net.Conn) error {
+// listen returns when the keeper has closed the connection, or has been silent although the end of the log has moved.
+func listen(conn net.Conn, end *atomic.Int64) error {
+	const period = deadAfter / 2
+	var answered int64
+	var silence time.Duration
 	for beats := make([]byte, 64); ; {
-		if err := conn.SetReadDeadline(time.Now().Add(deadAfter)); err != nil {
+		if err := conn.SetReadDeadline(time.Now().Add(period)); err != nil {
 			return err
-		} else if _, err := conn.Read(beats); err != nil {
+		}
+		_, err := conn.Read(beats)
+		if err == nil {
+			answered = end.Load()
+			silence = 0
+			continue
+		} else if end.Load() > answered {
+			silence += period
+		}
+		if silence >= deadAfter || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		}
 	}

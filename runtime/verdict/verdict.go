@@ -104,10 +104,24 @@ func LoadAll(c *deploy.Cluster) (reports []*Report) {
 	return reports
 }
 
+// replaces reports whether a machine takes r in place of the report that it has had for some time.
+// While two machines check a share, the first in rank counts, once it has caught up with the other.
+func (r *Report) replaces(old *Report, age time.Duration) bool {
+	switch {
+	case r.Result == Fail || old.Result == Fail:
+		return r.Result == Fail
+	case r.Rank == old.Rank || age >= Stale:
+		return true
+	case r.Rank < old.Rank:
+		return old.Until.Sub(r.Until) < Stale
+	}
+	return r.Until.Sub(old.Until) > 2*Stale
+}
+
 // storing lets one goroutine of a process at a time compare and replace a report.
 var storing sync.Mutex
 
-// Store keeps a report on a machine, unless that has a failure, or a fresh report of a checker that comes first.
+// Store keeps a report on a machine, unless that has a better one.
 // It then tells the machine's hosts how far they have been checked.
 func Store(c *deploy.Cluster, machine string, r *Report) error {
 	storing.Lock()
@@ -117,7 +131,7 @@ func Store(c *deploy.Cluster, machine string, r *Report) error {
 		return fmt.Errorf("the cluster has no share %d", r.Share)
 	}
 	old, age := Load(c, r.Share)
-	if old != nil && r.Result != Fail && (old.Result == Fail || old.Rank < r.Rank && age < Stale) {
+	if old != nil && !r.replaces(old, age) {
 		return nil
 	}
 	text, err := json.Marshal(r)
