@@ -41,7 +41,8 @@ Random timers keep candidates apart. A closed link reaches all followers at once
 | Yield only in the first round | Chosen. Later rounds are the old random ones. |
 
 A bid may arrive before its receiver suspects the leader, so the receiver keeps it. In the simulator all 72 elections after a kill or a silence took one round, with round trips of 0.1 to 80 ms.
-A leader that can send and not hear goes on interrupting the bids: the median was 540 ms, and the longest of twelve 1.2 s.
+A leader that can send and not hear at first went on interrupting the bids with its entries, so that elections had to be repeated and some gaps were 1.2 s.
+A host now holds back its messages for a peer that is overdue, and none of 288 such gaps was over 600 ms.
 
 ## Rest
 

@@ -20,38 +20,37 @@ const (
 	ms          = time.Millisecond
 )
 
-// network is a layout and a round trip, with the median and the longest gap that a lost leader may leave there.
+// network is a layout and a round trip, with the longest gap that a lost leader may leave there.
 type network struct {
-	layout          deploy.Layout
-	roundTrip       time.Duration
-	median, longest time.Duration
+	layout    deploy.Layout
+	roundTrip time.Duration
+	allowed   time.Duration
 }
 
 // killLeaders measures the gap that a killed leader leaves. An election and a redirected write take about seven round trips.
 func (s Store) killLeaders(seed uint64) (string, error) {
 	return s.measureGaps(seed, kill,
-		network{deploy.NodeLayout, ms / 10, 30 * ms, 30 * ms},
-		network{deploy.HostLayout, 2 * ms, 30 * ms, 30 * ms},
-		network{deploy.HostLayout, 80 * ms, 650 * ms, 650 * ms})
+		network{deploy.NodeLayout, ms / 10, 30 * ms},
+		network{deploy.HostLayout, 2 * ms, 30 * ms},
+		network{deploy.HostLayout, 80 * ms, 650 * ms})
 }
 
 // silenceLeaders measures the gap that a leader leaves whose machine says no more.
 func (s Store) silenceLeaders(seed uint64) (string, error) {
 	return s.measureGaps(seed, silence,
-		network{deploy.NodeLayout, ms / 10, 300 * ms, 300 * ms},
-		network{deploy.HostLayout, 2 * ms, 300 * ms, 300 * ms},
-		network{deploy.HostLayout, 80 * ms, 1100 * ms, 1100 * ms})
+		network{deploy.NodeLayout, ms / 10, 300 * ms},
+		network{deploy.HostLayout, 2 * ms, 300 * ms},
+		network{deploy.HostLayout, 80 * ms, 1100 * ms})
 }
 
 // deafenLeaders measures the gap that a leader leaves which can send, but hears none of its followers.
-// Its entries go on interrupting the followers' bids, so an election may have to be repeated.
 func (s Store) deafenLeaders(seed uint64) (string, error) {
 	deafen := func(r *run, host int) {
 		for from := range r.Machines {
 			r.Cut(from, host, true)
 		}
 	}
-	return s.measureGaps(seed, deafen, network{deploy.HostLayout, 2 * ms, 700 * ms, 1400 * ms})
+	return s.measureGaps(seed, deafen, network{deploy.HostLayout, 2 * ms, 600 * ms})
 }
 
 // fault happens to one host of a run.
@@ -73,8 +72,8 @@ func (s Store) measureGaps(seed uint64, strike fault, networks ...network) (repo
 		median := quantile(gaps, 0.5)
 		longest := quantile(gaps, 1)
 		report += fmt.Sprintf("%s layout, round trip %v: median gap %v, longest %v\n", n.layout, n.roundTrip, median, longest)
-		if median > n.median || longest > n.longest {
-			return report, fmt.Errorf("the limits are %v and %v", n.median, n.longest)
+		if longest > n.allowed {
+			return report, fmt.Errorf("a gap is longer than %v", n.allowed)
 		}
 	}
 	return report, nil
@@ -124,6 +123,27 @@ func (r *run) timeWrite(lost deploy.Node) (time.Duration, error) {
 		return 0, cmp.Or(r.Err, fmt.Errorf("no leader serves: %s", r.describe()))
 	}
 	return r.Now() - began, r.Err
+}
+
+// killFollowers fails if the loss of a follower holds up reads, whose rounds ask only some of the followers.
+func (s Store) killFollowers(seed uint64) (string, error) {
+	var seen latencies
+	for index := 1; index < len(s.Design.Schema.Nodes); index++ {
+		r, err := s.startSteady(seed, deploy.NodeLayout, 1, 2*ms)
+		if err != nil {
+			return "", err
+		}
+		leader, _ := r.leaderOf(0)
+		r.offer(leader, 1000, r.newTag(0).name, 0.2, &seen)
+		r.Run(time.Second + time.Duration(index)*25*ms)
+		kill(r, (leader.Host+index)%len(r.Machines))
+		r.Run(time.Second)
+	}
+	longest := quantile(seen.reads, 1)
+	if longest > 15*ms || seen.failed > 0 {
+		return "", fmt.Errorf("the longest read took %v, and %d requests failed", longest, seen.failed)
+	}
+	return fmt.Sprintf("the longest read took %v\n", longest), nil
 }
 
 // stallHosts freezes hosts as a machine that is short of CPU would, and hangs all disks at once. It fails if there is an election.

@@ -22,6 +22,7 @@ var scenes = map[string]func(s Store, seed uint64) (string, error){
 	"stalls":         Store.stallHosts,
 	"rest":           Store.rest,
 	"faults-at-rest": Store.faultsAtRest,
+	"kill-follower":  Store.killFollowers,
 	"distant":        Store.distantReads,
 	"bursts":         Store.burstsOnHotKeys,
 }

@@ -44,8 +44,12 @@ type waiting struct {
 	frames [][]byte
 }
 
-// mayPass reports whether a message can go straight to its connection.
+// mayPass reports whether a message can go straight to its connection. Those for an overdue peer wait until it is heard,
+// so that a host which can send and not hear falls silent, and does not get in the way of its successors.
 func (p *peer) mayPass(e *Envelope, size int) bool {
+	if p.overdue {
+		return false
+	}
 	ahead := p.conn.stream.Queued() + len(p.frame)
 	if p.backlog.bytes == 0 && ahead < socketRoom {
 		return size <= fullFrame
@@ -142,7 +146,7 @@ func (m *Mesh) drain() {
 // topUp moves frames from backlogs to the connections that have room. It reports whether there were any.
 func (m *Mesh) topUp() (moved bool) {
 	for _, p := range m.congested {
-		for p.backlog.bytes > 0 && p.conn.stream.Queued() < socketRoom {
+		for p.backlog.bytes > 0 && !p.overdue && p.conn.stream.Queued() < socketRoom {
 			frame := p.backlog.pop()
 			m.write(p, frame)
 			if len(m.spare) < maxSpare {
