@@ -78,6 +78,7 @@ func (c *verifyCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
+	verify.TuneCollector()
 	shown := time.Now()
 	opts := verify.Options{
 		Workers: c.Workers, Follow: c.Follow, Foreign: c.Design != "", Redact: c.Redact, SkipMacros: c.SkipMacros,

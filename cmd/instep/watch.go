@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 
+	"instep/internal/verify"
 	"instep/internal/watch"
 	"instep/runtime/machine"
 )
@@ -23,5 +24,6 @@ func (c *watchCmd) Run(ctx context.Context, out *Output) error {
 		return watch.Run(ctx, m, c.Machine, slog.New(slog.NewTextHandler(out.Stderr, nil)))
 	}
 	watch.Yield()
+	verify.TuneCollector()
 	return watch.Work(ctx, m.Cluster, c.Machine, *c.Share, out.Stdout)
 }

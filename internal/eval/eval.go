@@ -70,6 +70,7 @@ type Program struct {
 	analysis  analysis
 	constants sync.Map // *ir.Expr to value.Value
 	rewrites  sync.Map // *ir.Step to a function that gives its optimise.Rewritten
+	uses      sync.Map // *ir.Process to its uses
 	misses    sync.Map // the set of each Miss
 	probes    sync.Map // a probe's number to an *atomic.Bool that says whether it was hit
 }

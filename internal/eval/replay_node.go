@@ -1,6 +1,7 @@
 package eval
 
 import (
+	"maps"
 	"slices"
 
 	"instep/internal/ir"
@@ -88,18 +89,9 @@ func (p *Program) Node(processes []*ir.Process, ids []value.Value, vars []*ir.Va
 	copied, put := map[*ir.Var]bool{}, map[*ir.Var]bool{}
 	for _, process := range processes {
 		n.Slots = append(n.Slots, &Slot{Process: process, initial: value.Symbol(process.Steps[0].Label)})
-		for _, step := range process.Steps {
-			ir.WalkStmts(step.Body, func(s ir.Stmt) {
-				if s, ok := s.(*ir.Assign); ok && s.Edit == ir.EditPut && len(s.Path) == 0 {
-					put[s.Var] = true
-				}
-			})
-			reachSteps(step.Body, func(e *ir.Expr) {
-				if e.Op == ir.OpFlushed {
-					copied[e.Args[0].Var] = true
-				}
-			})
-		}
+		u := p.usesOf(process)
+		maps.Copy(copied, u.flushed)
+		maps.Copy(put, u.put)
 	}
 	for _, v := range vars {
 		owners := []*ir.Process{v.Process}
@@ -118,6 +110,30 @@ func (p *Program) Node(processes []*ir.Process, ids []value.Value, vars []*ir.Va
 	}
 	n.Restart()
 	return n, nil
+}
+
+// uses is the variables that a process puts into, and those of which it asks for Flushed.
+type uses struct{ put, flushed map[*ir.Var]bool }
+
+func (p *Program) usesOf(process *ir.Process) uses {
+	if known, ok := p.uses.Load(process); ok {
+		return known.(uses)
+	}
+	u := uses{map[*ir.Var]bool{}, map[*ir.Var]bool{}}
+	for _, step := range process.Steps {
+		ir.WalkStmts(step.Body, func(s ir.Stmt) {
+			if s, ok := s.(*ir.Assign); ok && s.Edit == ir.EditPut && len(s.Path) == 0 {
+				u.put[s.Var] = true
+			}
+		})
+		reachSteps(step.Body, func(e *ir.Expr) {
+			if e.Op == ir.OpFlushed {
+				u.flushed[e.Args[0].Var] = true
+			}
+		})
+	}
+	p.uses.Store(process, u)
+	return u
 }
 
 // reachSteps visits the expressions in body, in its models, and in the definitions that they call.

@@ -49,10 +49,14 @@ func (p *Pool) Pack(v Value) Value {
 	if k := v.Kind(); p == nil || !v.loose() || k == KindString || k.isBig() {
 		return Pack(v)
 	}
+	from, to := p.from, p.to
 	if packed, ok := p.collection(v); ok {
 		return packed
-	} else if packedSize(v, maxPacked) > maxPacked {
-		return Pack(v)
+	}
+	clear(unsafe.Slice((*uint64)(unsafe.Add(p.block, from)), (p.from-from)/8))
+	p.from, p.to = from, to
+	if packedSize(v, maxPacked) > maxPacked {
+		return keep(v, p.Pack)
 	}
 	p.size = min(max(2*p.size, maxPacked), poolBlock)
 	p.packer = newPacker(p.size, flagPooled)

@@ -6,16 +6,17 @@ import "instep/runtime/record"
 // lie among those of the host's other nodes, so that the replay reads its memory in order.
 type batch struct {
 	items  []item
+	boots  []*record.Boot
 	events []byte // those of each item in turn; they are written over in a later round
 }
 
 // item is a chunk of one node's events, or the start of a host's process.
 type item struct {
-	boot  *record.Boot // then there are no events
 	clock uint64
 	order int64 // among the log's items
 	end   int64 // the position of the end of its block
-	size  int   // of its events
+	size  int32 // of its events
+	boot  int32 // for the start of a process, which has no events: its place in the batch's boots, from 1
 }
 
 // itemSize is about what a chunk takes in memory beside its events.
@@ -30,6 +31,7 @@ func (b *batch) reset() {
 		*b = batch{}
 	}
 	b.items = b.items[:0]
+	b.boots = nil
 	b.events = b.events[:0]
 }
 
@@ -76,18 +78,20 @@ func (q *backlog) take(clock uint64, batches []batch) (last block, taken bool) {
 		last = blocks[0]
 		taken = true
 		q.bytes -= last.size
-		it := item{boot: last.boot, clock: last.clock, end: last.end.Position}
-		if it.boot != nil {
+		it := item{clock: last.clock, end: last.end.Position}
+		if last.boot != nil {
 			q.items++
 			it.order = q.items
 			for slot := range batches {
-				batches[slot].items = append(batches[slot].items, it)
+				b := &batches[slot]
+				b.boots = append(b.boots, last.boot)
+				b.items = append(b.items, item{clock: it.clock, order: it.order, end: it.end, boot: int32(len(b.boots))})
 			}
 		}
 		for _, c := range chunks[:last.chunks] {
 			q.items++
 			it.order = q.items
-			it.size = len(c.Events)
+			it.size = int32(len(c.Events))
 			b := &batches[c.Slot]
 			b.items = append(b.items, it)
 			b.events = append(b.events, c.Events...)

@@ -49,16 +49,20 @@ func isBadFile(err error) bool {
 	return errors.Is(err, record.ErrDamaged) || errors.Is(err, errForeign)
 }
 
-// readCheckpoint may be called for several slots at once.
-func (l *hostLog) readCheckpoint(file record.CheckpointFile) (*record.Checkpoint, string, error) {
+// readCheckpoint checks a file and, unless use is nil, lets that read its variables.
+// It may be called for several slots at once.
+func (l *hostLog) readCheckpoint(file record.CheckpointFile, use func(*record.Checkpoint, *wire.Reader) error) error {
 	if i := slices.Index(l.folder.Checkpoints, file); i >= 0 {
 		l.opened[i] = true
 	}
-	c, state, err := record.ReadCheckpoint(l.Dir, file)
-	if err == nil && c.Log != l.folder.Segments[0].Log {
-		err = fmt.Errorf("%s %w", file.Name(), errForeign)
-	}
-	return c, state, err
+	return record.ScanCheckpoint(l.Dir, file, func(c *record.Checkpoint, state *wire.Reader) error {
+		if c.Log != l.name() {
+			return errForeign
+		} else if use == nil {
+			return nil
+		}
+		return use(c, state)
+	})
 }
 
 // strayCheckpoint gives the fault of a checkpoint file that no event has led to, if there is one.
@@ -66,54 +70,84 @@ func (l *hostLog) strayCheckpoint() error {
 	for i, file := range l.folder.Checkpoints {
 		if l.opened[i] || file.Position < l.start {
 			continue
-		} else if _, _, err := l.readCheckpoint(file); isBadFile(err) {
+		} else if err := l.readCheckpoint(file, nil); isBadFile(err) {
 			return err
 		}
 	}
 	return nil
 }
 
+// judgeCheckpoint notes the error of reading a checkpoint, and reports whether there was none. A host deletes its old ones.
+func (n *node) judgeCheckpoint(err error) bool {
+	switch {
+	case err == nil || errors.Is(err, fs.ErrNotExist):
+	case isBadFile(err):
+		n.fail("%v", err).Layer = LayerLog
+	case errors.Is(err, errMisshapen) || errors.Is(err, errMisplaced):
+		n.fail("%v", err)
+	default:
+		n.err = err
+	}
+	return err == nil
+}
+
+var errMisplaced = errors.New("is not of this point in the recording")
+
 // compareCheckpoint checks the file of the current checkpoint event, if the host has kept it.
 func (n *node) compareCheckpoint() {
 	file := record.CheckpointFile{Slot: n.slot, Position: n.item.end}
-	c, state, err := n.log.readCheckpoint(file)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return
-	case isBadFile(err):
-		n.fail("%v", err).Layer = LayerLog
-		return
-	case err != nil:
-		n.err = err
-		return
-	case !record.SameSchema(c.Schema, n.model.schema):
-		n.fail("%s belongs to another log", file.Name()).Layer = LayerLog
-		return
-	case c.Chain != n.state.Chain || c.Nonce != n.boot.nonce || int64(c.Events) != n.events:
-		n.fail("%s is not of this point in the recording", file.Name())
-		return
-	}
-	n.checkpoints++
 	n.state.Settle()
-	r := wire.NewReader(state)
-	for k, v := range n.stored.Vars {
-		before := r
-		stored := readDigest(&r, n.state.Arena(), v.Type, n.model.symbols)
-		slot, replayed := n.place(k)
-		if r.Bad() {
-			break
-		} else if slot != nil && replayed.Digest() != stored {
-			f := n.fail("checkpoint %s has another value of %s than the recorded steps leave", file.Name(), v.Name)
-			f.Allowed, f.Recorded = difference(v.Name, *replayed, newDecoder(v.Type, n.model.symbols)(&before, new(value.Arena)))
-			if f.Values = true; slot.Var != nil {
-				f.Pos = slot.Var.Pos
-			}
-			return
+	differs := -1
+	err := n.log.readCheckpoint(file, func(c *record.Checkpoint, state *wire.Reader) error {
+		if !record.SameSchema(c.Schema, n.model.schema) {
+			return errForeign
+		} else if c.Chain != n.state.Chain || c.Nonce != n.boot.nonce || int64(c.Events) != n.events {
+			return errMisplaced
 		}
+		for k, v := range n.stored.Vars {
+			stored := readDigest(state, n.state.Arena(), v.Type, n.model.symbols)
+			if slot, replayed := n.place(k); slot != nil && !state.Bad() && replayed.Digest() != stored {
+				differs = k
+				return nil
+			}
+		}
+		return wholeState(state)
+	})
+	if !n.judgeCheckpoint(err) {
+		return
+	} else if n.checkpoints++; differs >= 0 {
+		n.failCheckpoint(file, differs)
 	}
-	if r.Bad() || r.Rest() != "" {
-		n.fail("%s does not hold the node's variables", file.Name())
+}
+
+func wholeState(state *wire.Reader) error {
+	if state.Bad() || state.Left() > 0 {
+		return errMisshapen
 	}
+	return nil
+}
+
+// maxCompared is the most bytes of a checkpoint that are taken into memory to show where it differs.
+const maxCompared = 256 << 20
+
+// failCheckpoint says how a checkpoint's k-th variable differs from the replayed one.
+func (n *node) failCheckpoint(file record.CheckpointFile, k int) {
+	v := n.stored.Vars[k]
+	slot, replayed := n.place(k)
+	f := n.fail("checkpoint %s has another value of %s than the recorded steps leave", file.Name(), v.Name)
+	if f.Values = true; slot.Var != nil {
+		f.Pos = slot.Var.Pos
+	}
+	// If the file has gone meanwhile, the failure shows no values.
+	_ = n.log.readCheckpoint(file, func(_ *record.Checkpoint, state *wire.Reader) error {
+		for _, before := range n.stored.Vars[:k] {
+			readDigest(state, n.state.Arena(), before.Type, n.model.symbols)
+		}
+		if state.Left() <= maxCompared {
+			f.Allowed, f.Recorded = difference(v.Name, *replayed, readVariable(state, v.Type, n.model.symbols))
+		}
+		return nil
+	})
 }
 
 // difference shows two values of one name, narrowed to a part in which they differ.
@@ -185,36 +219,36 @@ func (n *node) passOver() {
 	}
 }
 
+// errUnsuited ends the reading of a checkpoint at which the node is not to start.
+var errUnsuited = errors.New("is not the one to start at")
+
 // load starts the node at a checkpoint, unless that is gone or comes after the given event.
 func (n *node) load(file record.CheckpointFile, last int64) error {
-	c, state, err := n.log.readCheckpoint(file)
+	var c *record.Checkpoint
 	var wrote *model
-	if err == nil {
+	var values []value.Value
+	err := n.log.readCheckpoint(file, func(described *record.Checkpoint, state *wire.Reader) error {
+		c = described
 		wrote = n.model.lineage.modelOf(c.Schema)
-	}
-	if errors.Is(err, fs.ErrNotExist) || err == nil && (int64(c.Events) > last || n.log.upgraded && wrote == nil) {
-		return nil
-	} else if isBadFile(err) {
-		n.fail("%v", err).Layer = LayerLog
-		return nil
-	} else if err != nil {
-		return err
-	} else if wrote == nil || c.Held > maxUnread<<4 {
-		n.fail("%s belongs to another log", file.Name()).Layer = LayerLog
-		return nil
+		if int64(c.Events) > last || n.log.upgraded && wrote == nil {
+			return errUnsuited
+		} else if wrote == nil || c.Held > maxUnread<<4 {
+			return errForeign
+		}
+		for _, v := range wrote.members[n.index].stored.Vars {
+			values = append(values, readVariable(state, v.Type, wrote.symbols))
+		}
+		return wholeState(state)
+	})
+	if errors.Is(err, errUnsuited) || !n.judgeCheckpoint(err) {
+		return n.err
 	} else if err := n.become(wrote); err != nil {
 		return err
 	}
-	r := wire.NewReader(state)
-	for k, v := range n.stored.Vars {
-		stored := newDecoder(v.Type, n.model.symbols)(&r, new(value.Arena))
-		if _, replayed := n.place(k); replayed != nil && !r.Bad() {
-			*replayed = value.Keep(stored)
+	for k, stored := range values {
+		if _, replayed := n.place(k); replayed != nil {
+			*replayed = stored
 		}
-	}
-	if r.Bad() || r.Rest() != "" {
-		n.fail("%s does not hold the node's variables", file.Name())
-		return nil
 	}
 	n.started, n.from, n.events, n.skipped = true, file.Position, int64(c.Events), int64(c.Events)
 	n.state.Chain, n.state.Dirty, n.begun, n.held = c.Chain, c.Dirty, 0, nil

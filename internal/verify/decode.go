@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"instep/internal/value"
-	"instep/runtime/digest"
 	"instep/runtime/schema"
 	"instep/runtime/wire"
 )
@@ -115,7 +114,11 @@ func distinct(r *wire.Reader, a *value.Arena, items []value.Value) value.Value {
 }
 
 func readFunc(r *wire.Reader, a *value.Arena, key, elem decoder) value.Value {
-	n := r.Count()
+	return readEntries(r, a, r.Count(), key, elem)
+}
+
+// readEntries reads a function whose size has been read.
+func readEntries(r *wire.Reader, a *value.Arena, n int, key, elem decoder) value.Value {
 	_, keys := a.NewSeq(n)
 	_, values := a.NewSeq(n)
 	for i := range n {
@@ -171,13 +174,7 @@ func newDecoder(t *schema.Type, symbols []value.Value) decoder {
 	case schema.Bytes:
 		return readBytes
 	case schema.Symbol:
-		return func(r *wire.Reader, _ *value.Arena) value.Value {
-			if i := r.Uint(); i < uint64(len(symbols)) {
-				return symbols[i]
-			}
-			r.Fail()
-			return value.False
-		}
+		return func(r *wire.Reader, _ *value.Arena) value.Value { return readSymbol(r, symbols) }
 	case schema.Seq:
 		return func(r *wire.Reader, a *value.Arena) value.Value { return readSeq(r, a, elem) }
 	case schema.Set:
@@ -207,25 +204,51 @@ func newDecoder(t *schema.Type, symbols []value.Value) decoder {
 	return func(r *wire.Reader, a *value.Arena) value.Value { return readBoxed(r, a, 0) }
 }
 
+// partKind says how a part of a record or a tuple is read and written. The commonest need no call.
+type partKind uint8
+
+const (
+	otherPart partKind = iota
+	intPart
+	bytesPart
+	symbolPart
+)
+
+var partKinds = map[schema.Kind]partKind{schema.Int: intPart, schema.Bytes: bytesPart, schema.Symbol: symbolPart}
+
+func readSymbol(r *wire.Reader, symbols []value.Value) value.Value {
+	if i := r.Uint(); i < uint64(len(symbols)) {
+		return symbols[i]
+	}
+	r.Fail()
+	return value.False
+}
+
 func productDecoder(domain value.Value, types []*schema.Type, symbols []value.Value) decoder {
-	type part struct {
-		decode         decoder
-		isInt, isBytes bool // these are read without a call
-	}
-	var parts []part
+	var kinds []partKind
+	var parts []decoder
 	for _, t := range types {
-		parts = append(parts, part{newDecoder(t, symbols), t.Kind == schema.Int, t.Kind == schema.Bytes})
+		kinds = append(kinds, partKinds[t.Kind])
+		parts = append(parts, newDecoder(t, symbols))
 	}
-	return func(r *wire.Reader, a *value.Arena) value.Value {
-		v, items := a.NewFunc(domain)
-		for i, p := range parts {
-			switch {
-			case p.isInt:
+	isRecord := len(types) > 0 && !domain.Items()[0].IsInt()
+	return func(r *wire.Reader, a *value.Arena) (v value.Value) {
+		var items []value.Value
+		if isRecord {
+			v, items = a.NewRecord(domain)
+		} else {
+			v, items = a.NewSeq(len(kinds))
+		}
+		for i, kind := range kinds {
+			switch kind {
+			case intPart:
 				items[i] = readInt(r, a)
-			case p.isBytes:
+			case bytesPart:
 				items[i] = readBytes(r, a)
+			case symbolPart:
+				items[i] = readSymbol(r, symbols)
 			default:
-				items[i] = p.decode(r, a)
+				items[i] = parts[i](r, a)
 			}
 		}
 		return v
@@ -256,19 +279,4 @@ func recordDecoder(t *schema.Type, symbols []value.Value) decoder {
 		r.Fail()
 		return value.False
 	}
-}
-
-// readDigest gives the digest of a stored variable. It does not build a function, which may be very large.
-func readDigest(r *wire.Reader, a *value.Arena, t *schema.Type, symbols []value.Value) uint64 {
-	mark := a.Mark()
-	defer a.Release(mark)
-	if t.Kind != schema.Func {
-		return newDecoder(t, symbols)(r, a).Digest()
-	}
-	h, key, elem := digest.EmptyFunc, newDecoder(t.Key, symbols), newDecoder(t.Elem, symbols)
-	for range r.Count() {
-		h += digest.Entry(key(r, a).Digest(), elem(r, a).Digest())
-		a.Release(mark)
-	}
-	return h
 }

@@ -83,6 +83,7 @@ type model struct {
 	passages map[*model]*migrate.Passage
 	encoders sync.Map // by type
 	workers  []worker
+	seats    seatPool
 }
 
 // member is one node of a group.
@@ -216,7 +217,7 @@ type mailbox struct{ resource, node int }
 
 // mailbox finds the inbox that an index of the link v names.
 func (m *model) mailbox(v *ir.Var, index value.Value) (mailbox, bool) {
-	squeeze := strings.NewReplacer(" ", "").Replace
+	squeeze := func(text string) string { return strings.ReplaceAll(text, " ", "") }
 	text := squeeze(index.String())
 	for res, r := range m.schema.Resources {
 		if r.Name != v.Name {

@@ -187,10 +187,12 @@ func tupleEncoder(types []*schema.Type, symbols []value.Value) encoder {
 
 func recordEncoder(shapes [][]schema.Field, symbols []value.Value) encoder {
 	domains, fields := make([]value.Value, len(shapes)), make([][]encoder, len(shapes))
+	kinds := make([][]partKind, len(shapes))
 	for i, shape := range shapes {
 		var names []string
 		for _, f := range shape {
 			names = append(names, f.Name)
+			kinds[i] = append(kinds[i], partKinds[f.Type.Kind])
 			fields[i] = append(fields[i], newEncoder(f.Type, symbols))
 		}
 		domains[i] = value.Shape(names...)
@@ -210,9 +212,13 @@ func recordEncoder(shapes [][]schema.Field, symbols []value.Value) encoder {
 		if len(domains) > 1 {
 			e.count(shape)
 		}
-		parts := fields[shape]
-		for i, item := range v.Items() {
-			parts[i](e, item)
+		items := v.Items()
+		for i, kind := range kinds[shape] {
+			if item := items[i]; kind == intPart && item.IsInt() {
+				e.bytes = wire.AppendInt(e.bytes, item.Int())
+			} else {
+				fields[shape][i](e, item)
+			}
 		}
 	}
 }

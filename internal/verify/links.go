@@ -17,6 +17,8 @@ const (
 	// maxUnread is how many messages of one stream are remembered while nobody reads them.
 	// It is well above what the runtime's queues hold.
 	maxUnread = 1 << 18
+	// trimPeriod is how many rounds pass between two looks at a stream that nobody reads.
+	trimPeriod = 8
 	// maxBoots is how many of a node's boots keep their unread messages.
 	maxBoots = 16
 	// maxNonces is how many nonces a group remembers.
@@ -140,6 +142,7 @@ type group struct {
 	model    *model
 	nodes    []*node
 	hosts    []int // of each node
+	rounds   int
 	messages int64
 	nonces   map[int64]bool
 	macros   *macros
@@ -250,9 +253,13 @@ func (g *group) finish() {
 // checkLinks judges the reads of each stream. It leaves for later a read of what
 // was not sent, if the sender's log may yet turn out to have lost its end.
 func (g *group) checkLinks(standingOf func(sender *node, at moment) standing) {
+	g.rounds++
 	for _, n := range g.nodes {
 		for i := range n.inboxes {
 			in := &n.inboxes[i]
+			if len(in.reads) == 0 && g.rounds%trimPeriod != 0 {
+				continue
+			}
 			resource, sender := i/2/len(g.nodes), g.nodes[i/2%len(g.nodes)]
 			out := g.model.sharedStream(resource, n.index, record.Lane(i%2))
 			judged := 0

@@ -196,8 +196,8 @@ func (n *node) replay(b *batch, s *seat) {
 				continue
 			} else if n.item.end <= n.from {
 				continue
-			} else if n.item.boot != nil {
-				n.hostBoot(n.item.boot)
+			} else if n.item.boot > 0 {
+				n.hostBoot(b.boots[n.item.boot-1])
 			}
 			for n.in = wire.NewReader(events); n.in.Offset() < len(events); {
 				if e := record.ReadEvent(&n.in); e.Tag.IsNote() {

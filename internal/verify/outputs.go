@@ -201,8 +201,8 @@ func (n *node) release(k uint64) {
 		}
 		n.leave(o)
 	}
-	if int(k) == len(n.held) {
-		n.held = n.held[:0]
+	if rest := n.held[k:]; len(rest) <= int(k) {
+		n.held = n.held[:copy(n.held, rest)]
 	} else {
 		n.held = n.held[k:]
 	}

@@ -17,8 +17,9 @@ const pollEvery = 250 * time.Millisecond
 type round struct {
 	stretches []stretch // one for each of the run's logs
 	// clock is that of the cut. If the logs held nothing more, it is the time at which they were read.
-	clock uint64
-	owing bool // some of what the logs held when the check began is in no round yet
+	clock    uint64
+	caughtUp bool // it is a follower's, and the logs held nothing more
+	owing    bool // some of what the logs held when the check began is in no round yet
 }
 
 // stretch is one host's part of a round.
@@ -172,7 +173,7 @@ func (s *source) fill(next *round) error {
 		next.stretches[i] = stretch{log: l, batches: batches, taken: l.handed.Position, seen: l.seenAt(cut), mark: l.reached(), unvouched: l.unvouched}
 	})
 	next.clock = cut
-	if s.Follow && s.areDry() {
+	if next.caughtUp = s.Follow && s.areDry(); next.caughtUp {
 		next.clock = max(cut, began)
 	}
 	return nil

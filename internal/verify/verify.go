@@ -277,6 +277,22 @@ func (r *run) enter(next *round) (jobs []job, err error) {
 	return jobs, err
 }
 
+// workerBytes is about what a worker replays in half of the time between two polls.
+const workerBytes = 4 << 20
+
+// workersFor is how many workers a round gets. Each needs its own seats and its own cache,
+// so a follower that has caught up takes only as many as keep it there.
+func (r *run) workersFor(next *round, jobs []job) int {
+	if !next.caughtUp {
+		return r.Workers
+	}
+	bytes := 0
+	for _, j := range jobs {
+		bytes += len(j.batch.events)
+	}
+	return min(r.Workers, bytes/workerBytes+1)
+}
+
 // checkRound reports whether anything failed.
 func (r *run) checkRound(next *round) (failed bool, err error) {
 	if r.model == nil {
@@ -290,13 +306,16 @@ func (r *run) checkRound(next *round) (failed bool, err error) {
 	// The busiest nodes go first, so that no worker is left with one at the end.
 	slices.SortFunc(jobs, func(a, b job) int { return len(b.batch.events) - len(a.batch.events) })
 	replayed := make([]atomic.Int32, r.recording.Groups)
-	parallel(r.Workers, len(jobs), func(w, i int) {
+	parallel(r.workersFor(next, jobs), len(jobs), func(w, i int) {
 		g := jobs[i].node.group
 		jobs[i].node.follow(jobs[i].batch, func(m *model) *worker { return &m.workers[w] })
 		if int(replayed[g.id].Add(1)) == len(g.nodes) {
 			g.check(next.clock, &r.Options)
 		}
 	})
+	for _, m := range r.model.lineage.models {
+		m.seats.gather(m.workers)
+	}
 	for _, n := range r.nodes {
 		failed = failed || n.failure != nil
 		err = cmp.Or(err, n.err)

@@ -223,20 +223,20 @@ func (n *node) follow(b *batch, workerOf func(*model) *worker) {
 	}()
 	for len(n.model.lineage.models) > 1 && n.started {
 		next := slices.IndexFunc(rest.items, func(it item) bool {
-			return it.boot != nil && it.end > n.from && !record.SameSchema(n.log.schemaAt(it.end-1), n.model.schema)
+			return it.boot > 0 && it.end > n.from && !record.SameSchema(n.log.schemaAt(it.end-1), n.model.schema)
 		})
 		if next < 0 {
 			break
 		}
 		size := 0
 		for _, it := range rest.items[:next] {
-			size += it.size
+			size += int(it.size)
 		}
-		workerOf(n.model).replay(n, &batch{rest.items[:next], rest.events[:size]})
+		workerOf(n.model).replay(n, &batch{rest.items[:next], b.boots, rest.events[:size]})
 		if n.failure != nil || n.err != nil || n.tracer != nil && n.tracer.stopped {
 			return
 		}
-		rest = batch{rest.items[next:], rest.events[size:]}
+		rest = batch{rest.items[next:], b.boots, rest.events[size:]}
 		n.item = rest.items[0]
 		migratedAt = n.events + 1
 		if n.migrate(n.model.lineage.modelOf(n.log.schemaAt(n.item.end - 1))); n.failure != nil || n.err != nil {

@@ -148,7 +148,7 @@ func (n *seat) request(s *ir.Read, res int, body func() value.Value) func(value.
 	return func(value.Value) value.Value {
 		n.call.Read(&n.in)
 		conn, seq := n.call.Conn, n.call.Seq
-		v, fields := n.arena.NewFunc(requestShape)
+		v, fields := n.arena.NewRecord(requestShape)
 		fields[0], fields[1], fields[2] = body(), value.Int(int64(n.boot.nonce+conn)), value.Int(int64(seq))
 		switch want := n.ports.request(res, conn, seq); want {
 		case seq:
@@ -178,12 +178,15 @@ func (n *seat) batch(s *ir.Read, request func(value.Value) value.Value) func(val
 
 // addresser compiles the search for the mailbox that an index names.
 func (n *seat) addresser(s ir.Stmt, link *ir.Var) func(value.Value) mailbox {
-	var small [16]*mailbox
+	var small [16]struct {
+		mailbox
+		known bool
+	}
 	known := map[uint64]mailbox{} // by digest
 	return func(index value.Value) mailbox {
 		isSmall := index.IsInt() && uint64(index.Int()) < uint64(len(small))
-		if isSmall && small[index.Int()] != nil {
-			return *small[index.Int()]
+		if isSmall && small[index.Int()].known {
+			return small[index.Int()].mailbox
 		}
 		box, ok := known[index.Digest()]
 		if ok {
@@ -191,7 +194,8 @@ func (n *seat) addresser(s ir.Stmt, link *ir.Var) func(value.Value) mailbox {
 		} else if box, ok = n.model.mailbox(link, index); !ok {
 			eval.Reject(s, "no node has the address %v on %s", index, link.Short)
 		} else if isSmall {
-			small[index.Int()] = new(box)
+			small[index.Int()].mailbox = box
+			small[index.Int()].known = true
 		}
 		known[index.Digest()] = box
 		return box
@@ -264,46 +268,4 @@ func field(v value.Value, i int, name value.Value) value.Value {
 		return x
 	}
 	return v.Field(name.Text())
-}
-
-// ports knows where each connection stands.
-type ports struct {
-	next  map[uint64]uint64 // by resource and connection: the next request, or closed
-	whole bool              // it has every connection of this boot
-}
-
-const (
-	closed = ^uint64(0)
-	// maxConnections bounds next. Beyond it, a connection's order is checked from its next request on.
-	maxConnections = 1 << 18
-)
-
-func (p *ports) key(res int, conn uint64) uint64 {
-	if p.next == nil {
-		p.next = map[uint64]uint64{}
-	} else if len(p.next) >= maxConnections {
-		p.next, p.whole = map[uint64]uint64{}, false
-	}
-	return uint64(res)<<48 ^ conn
-}
-
-// request notes a request, and gives the number that it must have.
-func (p *ports) request(res int, conn, seq uint64) uint64 {
-	key := p.key(res, conn)
-	want := p.next[key]
-	if want == 0 && p.whole {
-		want = 1
-	} else if want == 0 {
-		want = seq
-	}
-	p.next[key] = seq + 1
-	return want
-}
-
-// close reports whether the connection was open.
-func (p *ports) close(res int, conn uint64) bool {
-	key := p.key(res, conn)
-	open := p.next[key] != closed
-	p.next[key] = closed
-	return open
 }

@@ -95,36 +95,40 @@ func ReadCheckpoint(dir fs.FS, file CheckpointFile) (*Checkpoint, string, error)
 func StreamCheckpoint(dir fs.FS, file CheckpointFile, load func(*Checkpoint, *wire.Reader) error) error {
 	check := func(*Checkpoint, *wire.Reader) error { return nil }
 	for _, pass := range []func(*Checkpoint, *wire.Reader) error{check, load} {
-		if err := passOver(dir, file, pass); err != nil {
+		if err := ScanCheckpoint(dir, file, pass); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func passOver(dir fs.FS, file CheckpointFile, read func(*Checkpoint, *wire.Reader) error) error {
+// ScanCheckpoint is StreamCheckpoint in one pass, for a read that is safe on any bytes.
+// If those were damaged or could not be read, it gives that error and not read's.
+func ScanCheckpoint(dir fs.FS, file CheckpointFile, read func(*Checkpoint, *wire.Reader) error) error {
 	r, err := OpenCheckpoint(dir, file)
 	if err != nil {
 		return err
 	}
 	defer r.Close()
 	state := wire.NewStream(r, int(r.size))
-	if err := read(r.Checkpoint, &state); err != nil {
-		return fmt.Errorf("%s: %w", r.name, err)
+	refusal := read(r.Checkpoint, &state)
+	if err := r.finish(); err != nil || refusal == nil {
+		return err
 	}
-	return r.finish()
+	return fmt.Errorf("%s: %w", r.name, refusal)
 }
 
 // CheckpointReader streams a checkpoint's encoded variables. Their sum comes
 // last, so it is Read's error in place of io.EOF that tells of damage.
 type CheckpointReader struct {
 	*Checkpoint
-	size  int64 // of the encoded variables
-	name  string
-	file  *file
-	state io.Reader
-	sumAt int64
-	sum   *xxh3.Hasher
+	size   int64 // of the encoded variables
+	name   string
+	file   *file
+	state  io.Reader
+	failed error // the first error of state, which a wire.Reader does not pass on
+	sumAt  int64
+	sum    *xxh3.Hasher
 }
 
 // OpenCheckpoint reads a checkpoint's description. The error wraps ErrDamaged if the bytes are wrong.
@@ -149,8 +153,12 @@ func OpenCheckpoint(dir fs.FS, file CheckpointFile) (*CheckpointReader, error) {
 
 // Read implements io.Reader.
 func (r *CheckpointReader) Read(p []byte) (int, error) {
+	if r.failed != nil {
+		return 0, r.failed
+	}
 	n, err := r.state.Read(p)
 	if err != io.EOF {
+		r.failed = err
 		return n, err
 	}
 	var stored [8]byte
