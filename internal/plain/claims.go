@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"instep/internal/diag"
 	"instep/internal/ir"
 	"instep/internal/value"
 )
@@ -125,13 +124,13 @@ func (p pattern) names(id value.Value) bool {
 func (in instance) String() string { return fmt.Sprintf("%s[%s]", in.process.Name, in.id.Brief(40)) }
 
 // report begins the error of a clash, with the places of both claims.
-func (c clash) report(d *design, format string, args ...any) *diag.Error {
+func (c clash) report(d *design, format string, args ...any) mistake {
 	err := d.errorf(c.intruder.pos, format, args...)
 	if at := c.intruder.stmt; at.Line != c.intruder.pos.Line && at.Line > 0 {
-		err.Notef(at, "that is part of this statement")
+		err.note(at, "that is part of this statement")
 	}
 	if c.owner.pos != c.intruder.pos {
-		err.Notef(c.owner.pos, "%s %s it here", c.owner.instance, c.owner.verb())
+		err.note(c.owner.pos, "%s %s it here", c.owner.instance, c.owner.verb())
 	}
 	return err
 }

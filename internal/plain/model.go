@@ -108,10 +108,10 @@ func (b *mailbox) emptyBoxes() value.Value {
 	var boxes []value.Value
 	paths := pathsIn(b.initial, b.depth)
 	for i := range b.allKeys() {
-		switch {
-		case b.kind == set:
+		switch b.kind {
+		case set:
 			boxes = append(boxes, value.EmptySet)
-		case b.kind == counts:
+		case counts:
 			boxes = append(boxes, noCopies(b.initialBox(paths[i])))
 		default:
 			boxes = append(boxes, value.EmptySeq)

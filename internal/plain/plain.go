@@ -262,12 +262,19 @@ func (d *design) instancesOf(p *ir.Process) []instance {
 	return slices.DeleteFunc(slices.Clone(d.instances), func(in instance) bool { return in.process != p })
 }
 
-func (d *design) errorf(pos diag.Pos, format string, args ...any) *diag.Error {
+// mistake is an error that has been reported, and can still be given notes.
+type mistake struct{ err *diag.Error }
+
+func (d *design) errorf(pos diag.Pos, format string, args ...any) mistake {
 	err := diag.Errorf(pos, format, args...)
 	d.errs = append(d.errs, err)
-	return err
+	return mistake{err}
 }
 
-func hint(err *diag.Error, format string, args ...any) *diag.Error {
-	return err.Notef(diag.Pos{}, format, args...)
+// note adds a related place.
+func (m mistake) note(pos diag.Pos, format string, args ...any) {
+	_ = m.err.Notef(pos, format, args...)
 }
+
+// hint adds advice.
+func hint(m mistake, format string, args ...any) { m.note(diag.Pos{}, format, args...) }

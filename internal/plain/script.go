@@ -19,13 +19,6 @@ type script struct {
 	body  []ir.Stmt
 }
 
-// scriptFor begins a script for a step of p. Its texts may use self.
-func (d *design) scriptFor(p *ir.Process) *script {
-	s := d.script()
-	s.names["self"] = named(p.Self)
-	return s
-}
-
 func (d *design) script() *script { return &script{design: d, names: lower.Names{}} }
 
 // with gives a name a meaning.

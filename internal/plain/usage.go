@@ -195,7 +195,7 @@ func (a *analysis) branch(cond closure, truth bool, code func()) {
 
 // equalToSelf gives a name that must be self, or a pair with self in it, if cond has the given truth. The name is nil if there is none.
 func (a *analysis) equalToSelf(cond *ir.Expr, truth bool) (name *ir.Bound, meaning *ir.Expr) {
-	if !(cond.Op == ir.OpEq && truth || cond.Op == ir.OpNe && !truth) {
+	if isEqual := cond.Op == ir.OpEq && truth || cond.Op == ir.OpNe && !truth; !isEqual {
 		return nil, nil
 	}
 	for i, side := range cond.Args {
