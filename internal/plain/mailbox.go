@@ -72,7 +72,7 @@ func (d *design) mailboxes() (all []*mailbox) {
 		settings := d.Mailboxes[name]
 		v := d.variable(name)
 		switch {
-		case v == nil || v.Process != nil || v.PerSelf || v.Init == nil:
+		case v == nil || !isGlobal(v):
 			d.errorf(settingsFile, "mailbox.%s: the algorithm has no global variable %s", name, name)
 		case len(d.roles) == 0:
 			hint(d.errorf(v.Pos, "%s is declared as a mailbox, but the design has no plain process that is a node", name), "a node is a `process` that model_only does not list")

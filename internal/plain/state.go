@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"instep/internal/ir"
+	"instep/internal/value"
 )
 
 // This file is about the variables that are no mailboxes. No node may see what another writes to one.
@@ -199,7 +200,9 @@ func (d *design) refuseSharing(v *ir.Var, c clash, needed bool) {
 	default:
 		hint(err, "let the owner send the value in a message when it changes or is asked for, and let %s keep what it last heard in a variable of its own", c.intruder.process.Name)
 	}
-	if needed && v.Process == nil && !v.PerSelf {
+	if needed && isGlobal(v) && d.first(v).IsInt() {
+		hint(err, "if %s counts the faults of the model, list the branches that spend it in never", v.Short)
+	} else if needed && isGlobal(v) && d.first(v).Kind() != value.KindBool {
 		hint(err, "if processes only add to %s and take from their own part, declare it under [mailbox.%s] in instep.toml", v.Short, v.Name)
 	}
 	hint(err, "processes that are threads of one machine go together under [[node]]; an observer or a fault goes in model_only, and a history variable in ghosts")

@@ -1,6 +1,7 @@
 package plain
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -22,7 +23,8 @@ type Survey struct {
 	// Instances has the number of ids of each process.
 	Instances map[string]int
 	// Spontaneous lists the branches that wait for no message, by the names that settings give them.
-	Spontaneous []string
+	// Those that seem to stand for faults are in Faults instead.
+	Spontaneous, Faults []string
 }
 
 // Explore surveys a design whose constants have values. The design is used up.
@@ -48,11 +50,11 @@ func Explore(loaded *lower.Loaded) (*Survey, error) {
 	}
 	needed = d.needed()
 	for _, v := range d.Design.Vars {
-		if needed[v] || v.Ghost || v.Init == nil || v.Process != nil || v.PerSelf || !d.hasSeveralWriters(v) {
+		if needed[v] || v.Ghost || !isGlobal(v) || !d.hasSeveralWriters(v) {
 			continue
 		}
 		s.Histories = append(s.Histories, v.Name)
-		if first, err := d.machine.Const(d.firstValue(v)); err == nil && first.Kind() == value.KindSet {
+		if d.first(v).Kind() == value.KindSet {
 			s.Collections = append(s.Collections, v.Name)
 		}
 	}
@@ -62,7 +64,7 @@ func Explore(loaded *lower.Loaded) (*Survey, error) {
 			s.Bystanders = append(s.Bystanders, p.Name)
 		}
 		for _, step := range p.Steps {
-			s.Spontaneous = append(s.Spontaneous, d.spontaneous(step)...)
+			d.noteSpontaneous(step, s)
 		}
 	}
 	return s, nil
@@ -76,7 +78,7 @@ func (d *design) hasSeveralWriters(v *ir.Var) bool {
 
 // guessMailbox gives nil unless nodes share v, and add to it.
 func (d *design) guessMailbox(v *ir.Var, needed bool) *mailbox {
-	if v.Process != nil || v.PerSelf || v.Ghost || v.Init == nil {
+	if v.Ghost || !isGlobal(v) {
 		return nil
 	}
 	if u := d.stateUsage(v); len(u.clashes(d.stakes(u.claims))) == 0 {
@@ -145,8 +147,8 @@ func (d *design) isBystander(p *ir.Process) bool {
 	return true
 }
 
-// spontaneous names the branches of a step's first either that read no mailbox.
-func (d *design) spontaneous(step *ir.Step) (names []string) {
+// noteSpontaneous lists the branches of a step's first either that read no mailbox.
+func (d *design) noteSpontaneous(step *ir.Step, s *Survey) {
 	var first *ir.Either
 	waits := false
 	ir.WalkStmts(step.Body, func(s ir.Stmt) {
@@ -159,13 +161,35 @@ func (d *design) spontaneous(step *ir.Step) (names []string) {
 		branch := first.Branches[i]
 		if d.waitsForMessage(branch.Body) {
 			continue
-		} else if branch.Name != "" {
-			names = append(names, branch.Name)
+		}
+		name := cmp.Or(branch.Name, fmt.Sprintf("%s/%d", step.Label, i+1))
+		if d.spendsBudget(branch.Body) {
+			s.Faults = append(s.Faults, name)
 		} else {
-			names = append(names, fmt.Sprintf("%s/%d", step.Label, i+1))
+			s.Spontaneous = append(s.Spontaneous, name)
 		}
 	}
-	return names
+}
+
+// spendsBudget reports whether body sends nothing, and changes a number that all nodes share, as a crash in a model does.
+func (d *design) spendsBudget(body []ir.Stmt) bool {
+	branch := &ir.Step{Body: body}
+	isBudget := func(v *ir.Var) bool {
+		return assigns(branch, v) && isGlobal(v) && d.first(v).IsInt() && d.hasSeveralWriters(v)
+	}
+	return slices.ContainsFunc(d.Design.Vars, isBudget) && !slices.ContainsFunc(d.boxes, func(b *mailbox) bool { return assigns(branch, b.v) })
+}
+
+// isGlobal reports whether the algorithm declares v outside its processes and procedures.
+func isGlobal(v *ir.Var) bool { return v.Process == nil && !v.PerSelf && v.Init != nil }
+
+// first is a value that v may start with, or value.None if that needs a constant which has no value.
+func (d *design) first(v *ir.Var) value.Value {
+	first, err := d.machine.Const(d.firstValue(v))
+	if err != nil {
+		return value.None
+	}
+	return value.Keep(first)
 }
 
 func (d *design) waitsForMessage(body []ir.Stmt) (found bool) {

@@ -55,6 +55,7 @@ func For(source lower.Options, root string) (*Proposal, error) {
 	}
 	s.obstacles = s.refusals(s.options)
 	s.findBystanders()
+	s.try(1, func(o *plain.Options) { o.Never = slices.Compact(slices.Sorted(slices.Values(s.survey.Faults))) })
 	s.findGhosts()
 	s.findSharedNodes()
 	if loaded, err = lower.Open(source); err != nil {

@@ -34,6 +34,7 @@ func (s *search) text(loaded *lower.Loaded, root string) string {
 	}
 	w.list("These names stand for themselves, as in a .cfg file.", "model_values", w.modelValues)
 	w.list("These processes are not compiled. They seem to be observers or faults.", "model_only", o.ModelOnly)
+	w.list("These branches are not compiled. They seem to be faults.", "never", o.Never)
 	w.list("No guard and no message depends on these variables, so they are only for properties.", "ghosts", o.Ghosts)
 	if len(s.survey.Growing) > 0 {
 		w.add("Nodes keep their state and their messages on disk, and go on after a restart.", "durable = true")
@@ -52,8 +53,9 @@ func (s *search) text(loaded *lower.Loaded, root string) string {
 		}
 	}
 	if names := s.survey.Spontaneous; len(names) > 0 {
-		w.add("These branches wait for no message, so they run as soon and as often as they can. If one is a timeout, give it a time.",
-			"[timeout]\n# \""+strings.Join(slices.Compact(names), "\" = \"1s\"\n# \"")+"\" = \"1s\"")
+		w.add("These branches wait for no message, so they run as soon and as often as they can. If one is a timeout, give it a time.\n"+
+			"# If one is a fault, such as a crash or a lost message, put never = [\"NAME\"] before the first table.",
+			"[timeout]\n# \""+strings.Join(slices.Compact(slices.Sorted(slices.Values(names))), "\" = \"1s\"\n# \"")+"\" = \"1s\"")
 	}
 	return strings.Join(w.parts, "\n\n") + "\n"
 }
@@ -204,12 +206,19 @@ func (w *writer) initialChoices() map[string]string {
 
 // cases is the text that has the i-th of texts where name is the i-th of keys.
 func (w *writer) cases(name string, keys []value.Value, texts []string) string {
-	if len(slices.Compact(slices.Clone(texts))) == 1 {
+	distinct := slices.Compact(slices.Sorted(slices.Values(texts)))
+	if len(distinct) == 1 {
 		return texts[0]
 	}
 	var arms []string
-	for i, text := range texts {
-		arms = append(arms, name+" = "+w.tla(keys[i])+" -> "+text)
+	for _, text := range distinct {
+		var having []value.Value
+		for i, key := range keys {
+			if texts[i] == text {
+				having = append(having, key)
+			}
+		}
+		arms = append(arms, name+` \in `+w.tla(value.Set(having...))+" -> "+text)
 	}
 	return "CASE " + strings.Join(arms, " [] ")
 }
