@@ -68,7 +68,7 @@ func (*upCmd) Help() string {
 }
 
 func (*statusCmd) Help() string {
-	return `It lists each node's address, role and lag, and the variables that the design marks @status.
+	return `It lists each node's address, role and lag, and the variables that the design marks @status, and then the verdict so far.
 The exit code is 3 if a group does not serve.
 
 	instep status --dir D`
@@ -131,7 +131,7 @@ func (*judgeCmd) Help() string {
 }
 
 func (*verifyCmd) Help() string {
-	return `It replays each recorded step from the design's source, and names the first event that the design does not allow. The cluster may be running. Exit code 3 means that events are missing. See docs/recording.md.
+	return `It replays each recorded step from the design's source, and names the first event that the design does not allow. The cluster may be running. On several machines it asks their checkers, unless --replay is given. Exit code 3 means that events are missing. See docs/recording.md.
 
 	instep verify --dir D
 	instep verify --dir D --design other --html report.html`
