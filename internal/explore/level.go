@@ -11,7 +11,11 @@ import (
 const pieceTime = 200 * time.Microsecond
 
 // smallSearch is the number of states before which no level is cut finer, so that a small model gives the same counterexample each time.
-const smallSearch = 1024
+// A level that would take longer than slowLevel is cut all the same, and Check then looks for the counterexample again.
+const (
+	smallSearch = 1024
+	slowLevel   = 200 * time.Millisecond
+)
 
 // piece is the states of a chunk from index from up to index to. A worker takes one at a time.
 type piece struct {
@@ -27,8 +31,10 @@ func (s *search) pieces() (all []piece) {
 	even := states / (8 * s.opts.Workers)
 	worthwhile := int(pieceTime / max(s.stateCost, 1))
 	size := uint32(min(max(even, worthwhile, 1), chunkStates))
-	if s.facts.expanded.Load() < smallSearch {
+	if isSmall := s.facts.expanded.Load() < smallSearch; isSmall && s.stateCost*time.Duration(states) < slowLevel {
 		size = chunkStates
+	} else if isSmall {
+		s.hurried = s.opts.Workers > 1
 	}
 	for i := range level {
 		n := uint32(len(level[i].origins))

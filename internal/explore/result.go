@@ -84,6 +84,9 @@ type Result struct {
 
 	// Calibration is set by a simulation.
 	Calibration Calibration `json:"-"`
+
+	// unrepeatable says that workers raced in a search so small that it should always give the same counterexample.
+	unrepeatable bool
 }
 
 // Goal is something that the check had to reach. Depth is that of the first state found, or 0.

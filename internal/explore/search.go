@@ -19,9 +19,10 @@ import (
 // with ctx's cause as the reason. An error means that the input is at fault.
 func Check(ctx context.Context, d *ir.Design, opts Options) (*Result, error) {
 	if !countsInRegisters(d) {
-		return check(ctx, d, opts)
-	}
-	if opts.Workers > 1 {
+		if r, err := check(ctx, d, opts); err != nil || !r.unrepeatable || !r.Violation() {
+			return r, err
+		}
+	} else if opts.Workers > 1 {
 		r, err := check(ctx, d, opts)
 		if err != nil || !slices.ContainsFunc(d.Model.Postconditions, func(p ir.Named) bool { return p.Name == r.Violated }) {
 			return r, err
@@ -112,6 +113,7 @@ type search struct {
 	failure  *Result
 
 	stateCost time.Duration // of expanding one state, in the level before
+	hurried   bool          // a level of a small search was shared out
 }
 
 func newSearch(ctx context.Context, m *model, perms []value.Value, graph bool) *search {
@@ -142,6 +144,7 @@ func (s *search) run(r *Result) error {
 	for found == nil && s.ctx.Err() == nil && !s.outgrown() && s.nextLevel() {
 		found = s.expandLevel()
 	}
+	r.unrepeatable = s.hurried && s.facts.expanded.Load() < smallSearch
 	total := newCoverage(s.model)
 	r.Depth = len(s.levels)
 	for _, w := range s.workers {

@@ -25,6 +25,10 @@ func (l *lowerer) placeOf(v *variable, e *syntax.Expr, sc scope) place {
 	if a.archetype && v.Process != nil && a.locals[v.Short] != v {
 		l.errorf(e.Pos, "`%s` is a variable of process `%s`, which this archetype cannot see", e.Text, v.Process.Name)
 	}
+	if a.step != nil && !a.archetype && v.PerSelf && v.Process != nil && v.Process != a.step.p.ir && a.step.p.syn != nil {
+		l.warnOnce("%s: `%s` is a variable of process `%s`, so in `%s` it stands for `%[2]s[self]`; to read another's, use an operator from `define`",
+			e.Pos, e.Text, v.Process.Name, a.step.p.ir.Name)
+	}
 	control := v.Process == nil && (v.Name == "pc" || v.Name == "stack")
 	return place{variable: v, own: v.PerSelf && a.self != nil && !control}
 }

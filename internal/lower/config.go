@@ -116,6 +116,13 @@ func (l *lowerer) warn(format string, args ...any) {
 	l.design.Model.Warnings = append(l.design.Model.Warnings, fmt.Sprintf(format, args...))
 }
 
+// warnOnce is warn for a place that may be lowered several times.
+func (l *lowerer) warnOnce(format string, args ...any) {
+	if !slices.Contains(l.design.Model.Warnings, fmt.Sprintf(format, args...)) {
+		l.warn(format, args...)
+	}
+}
+
 // modulesNamed returns every elaboration of a module.
 func (l *lowerer) modulesNamed(name syntax.Name) []*module {
 	found := slices.DeleteFunc(slices.Clone(l.modules), func(m *module) bool { return m.Name.Text != name.Text })

@@ -156,3 +156,8 @@ func TestALinkOnAPlainVariableIsAMailbox(t *testing.T) {
 	_, err := build.Source(context.Background(), build.Options{Project: open(t, folder(t, "calls"), "[resource.queue]\nkind = 'reliable-link'")})
 	must(t, err)
 }
+
+func TestAnotherProcesssVariableGetsANote(t *testing.T) {
+	dir := folder(t, "calls", "total >= last[self]", "peers[1] = {}", "process (adder = Server) variable left = 2;", `process (adder \in {Server}) variables left = 2, peers = <<{}>>;`)
+	expect(t, "`peers` is a variable of process `adder`, so in `client` it stands for `peers\\[self\\]`", checked(t, open(t, dir, "")).String())
+}

@@ -155,6 +155,9 @@ func (a *analysis) assignment(s *ir.Assign, names *env) {
 		for _, e := range operands(s) {
 			a.watch(e, a.read(closure{e, names}))
 		}
+		a.filled = slices.DeleteFunc(slices.Clone(a.filled), func(path []closure) bool {
+			return slices.ContainsFunc(path, func(key closure) bool { return key.mentions(s.Var) })
+		})
 		return
 	}
 	path := s.Path
@@ -279,5 +282,10 @@ func (a *analysis) isAt(c closure, path []closure) bool {
 }
 
 func (a *analysis) samePath(x, y []closure) bool {
-	return slices.EqualFunc(x, y, func(x, y closure) bool { return ir.Same(x.term(a.known), y.term(a.known)) })
+	return slices.EqualFunc(x, y, func(x, y closure) bool {
+		left, right := x.term(a.known), y.term(a.known)
+		// A macro's argument is lowered once for each use, each time with bound names of its own.
+		isOneText := left.Op == ir.OpChoose && right.Op == ir.OpChoose && left.Pos == right.Pos && left != right
+		return isOneText || ir.Same(left, right)
+	})
 }

@@ -11,7 +11,7 @@ Other(n) == CHOOSE o \in Node : o # n
               either { await sent < 2; sent := sent + 1; with (k \in {"soft", "loud"}) pings[Other(self)][k] := @ + 1 }
               or { with (k \in {k \in {"soft", "loud"} : pings[self][k] > 0}) pings[self][k] := @ - 1;
                    served := served + 1;
-                   box["pong"][Other(self)] := @ \union {served} }
+                   box["pong"][CHOOSE o \in Node : o # self] := @ \union {served} }
               or { with (m \in box["pong"][self]) box["pong"][self] := @ \ {m}; pongs := pongs + 1 }
           }
     }
