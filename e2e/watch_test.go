@@ -172,12 +172,24 @@ func TestABadEventRaisesTheAlertAndTheServiceGoesOn(t *testing.T) {
 	})
 
 	instep(t, 0, "down", "--dir", c.Dir)
+	c.restart()
+	if v := c.soFar(); v.Result != "fail" {
+		t.Errorf("a restart made the verdict %+v", v)
+	}
+
+	instep(t, 0, "acknowledge", "--dir", c.Dir)
+	for range 2 {
+		before := c.soFar().Events
+		client = c.client(0, 0)
+		repeat(func(int) { ask[int](t, client, "take") }, 0, 50)
+		c.awaitVerdict("checking went on", func(now soFar) bool { return now.Result == "gaps" && now.Events >= max(before, v.Events)+50 })
+		instep(t, 0, "down", "--dir", c.Dir)
+		c.restart()
+	}
+	instep(t, 0, "down", "--dir", c.Dir)
 	must(t, os.RemoveAll(c.DataDir(0)))
 	if events, _ := instep(t, 0, "log", "--dir", v.Evidence, "--node", "0", "--to", "20"); strings.Count(string(events), "\n") != 20 {
 		t.Errorf("the evidence has these events:\n%s", events)
-	}
-	if v := c.soFar(); v.Result != "fail" {
-		t.Errorf("a stop made the verdict %+v", v)
 	}
 }
 

@@ -51,9 +51,10 @@ type commands struct {
 	Chaos chaosCmd `cmd:"" group:"Testing a cluster" help:"Break a running cluster under load, and judge what its clients saw."`
 	Judge judgeCmd `cmd:"" group:"Testing a cluster" help:"Check exactly that a running cluster is linearizable, while someone else breaks it."`
 
-	Verify verifyCmd `cmd:"" group:"Recordings" help:"Check a cluster's recording against its design."`
-	Log    logCmd    `cmd:"" group:"Recordings" help:"Print a node's recorded events as JSON lines."`
-	Watch  watchCmd  `cmd:"" hidden:"" help:"Check this machine's part of a running cluster."`
+	Verify      verifyCmd      `cmd:"" group:"Recordings" help:"Check a cluster's recording against its design."`
+	Log         logCmd         `cmd:"" group:"Recordings" help:"Print a node's recorded events as JSON lines."`
+	Acknowledge acknowledgeCmd `cmd:"" group:"Recordings" help:"Clear the alert for a bad event, and go on checking after it."`
+	Watch       watchCmd       `cmd:"" hidden:"" help:"Check this machine's part of a running cluster."`
 }
 
 func main() {

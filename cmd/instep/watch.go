@@ -12,8 +12,9 @@ import (
 // watchCmd is a machine's checker, or one of its workers. "instep up" and "node run" start it.
 type watchCmd struct {
 	folderFlag
-	Machine string `help:"This machine's name, in a cluster on several."`
-	Share   *int   `help:"Be the worker for this share."`
+	Machine     string `help:"This machine's name, in a cluster on several."`
+	Share       *int   `help:"Be the worker for this share."`
+	SkipFailure bool   `help:"Have the worker go on from the last checkpoints."`
 }
 
 func (c *watchCmd) Run(ctx context.Context, out *Output) error {
@@ -25,5 +26,5 @@ func (c *watchCmd) Run(ctx context.Context, out *Output) error {
 	}
 	watch.Yield()
 	verify.TuneCollector()
-	return watch.Work(ctx, m.Cluster, c.Machine, *c.Share, out.Stdout)
+	return watch.Work(ctx, m.Cluster, c.Machine, *c.Share, c.SkipFailure, out.Stdout)
 }

@@ -174,9 +174,11 @@ func (n *node) checkpointFiles() []record.CheckpointFile {
 // resume starts a node whose log has lost its beginning at its oldest usable checkpoint.
 func (n *node) resume() error {
 	files := n.checkpointFiles()
-	files = slices.DeleteFunc(files, func(c record.CheckpointFile) bool { return c.Position < n.log.start })
+	files = slices.DeleteFunc(files, func(c record.CheckpointFile) bool { return c.Position < max(n.log.start, n.log.floors[n.slot]) })
 	reason := "its older segments were deleted before they were checked"
-	if n.log.upgraded {
+	if n.log.floors[n.slot] > n.log.trusted {
+		reason = skipped
+	} else if n.log.upgraded {
 		reason = "its older events were recorded by another design"
 	}
 	var checked int64 // the last event that an earlier check saw

@@ -25,7 +25,9 @@ type hostLog struct {
 	id      int
 	cluster string
 	follow  bool
-	wanted  []bool // by slot: the node's group is being checked
+	skips   bool    // Options.SkipFailure
+	floors  []int64 // by slot: a follower replays nothing before these positions
+	wanted  []bool  // by slot: the node's group is being checked
 	folder  *record.Folder
 	opened  []bool         // for each of its Checkpoints
 	reader  *record.Reader // nil if there is nothing to read
@@ -122,6 +124,7 @@ func (l *hostLog) open() error {
 		return l.readError(err)
 	} else if l.follow {
 		l.skipChecked()
+		l.setFloors()
 	}
 	l.reader, l.blank = l.folder.Read(l.start), l.start == 0 && beginsBlank(l.folder)
 	return nil

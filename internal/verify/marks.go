@@ -42,6 +42,7 @@ type mark struct {
 type nodeMark struct {
 	Events  int64 `json:"events"`            // the last that was checked in this log
 	Earlier int64 `json:"earlier,omitempty"` // how many were checked on disks before it
+	Floor   int64 `json:"floor,omitempty"`   // the position from which it is followed, after a failure
 	Gaps    []Gap `json:"gaps,omitempty"`
 }
 
@@ -195,7 +196,7 @@ func (l *hostLog) reached() *mark {
 // count fills in a new mark's nodes, which have been replayed up to it.
 func (m *mark) count(nodes []*node) {
 	for _, n := range nodes {
-		m.Nodes[n.slot] = nodeMark{Events: n.events, Earlier: n.earlier}
+		m.Nodes[n.slot] = nodeMark{Events: n.events, Earlier: n.earlier, Floor: n.log.floors[n.slot]}
 	}
 }
 

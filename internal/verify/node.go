@@ -106,7 +106,7 @@ func newNode(m *model, g *group, l *hostLog, slot int) (n *node, err error) {
 // begin starts the node where its log starts.
 func (n *node) begin() error {
 	l := n.log
-	if n.started = l.start == 0 || l.reader == nil; !n.started {
+	if n.started = l.start == 0 && l.floors[n.slot] == 0 || l.reader == nil; !n.started {
 		return n.resume()
 	} else if l.reader != nil {
 		if err := n.become(n.model.lineage.modelOf(l.schemaAt(0))); err != nil {

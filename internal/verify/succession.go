@@ -118,6 +118,8 @@ func newLog(recording Recording, id int, dirs []fs.FS, prior *mark, opts Options
 		sources: recording.Sources, prior: prior, later: dirs[1:], settled: math.MaxUint64, heard: time.Now(),
 	}
 	l.Dir = dirs[0]
+	l.skips = opts.SkipFailure
+	l.floors = make([]int64, len(l.Nodes))
 	for _, place := range l.Nodes {
 		l.wanted = append(l.wanted, opts.wants(place.Group))
 	}

@@ -48,6 +48,8 @@ type Options struct {
 	Report func(*Result)
 	// Groups, unless nil, lists the only groups to check. Marks then cover those alone.
 	Groups []int
+	// SkipFailure has a follower go on from each node's last checkpoint, and not from its mark. What lies between is a gap.
+	SkipFailure bool
 	// Patience is how long a read waits for the log of its sender, before that counts as lost. 0 means 30 s.
 	Patience time.Duration
 	// RoundBytes is how much of each log a round takes at most. 0 picks a size.
@@ -95,6 +97,7 @@ func Run(ctx context.Context, d *Design, recording Recording, opts Options) (*Re
 			return nil, err
 		}
 		if errors.Is(err, errReplaced) {
+			opts.SkipFailure = opts.SkipFailure && r.clock == 0 // the marks have the floors
 			continue
 		} else if err != nil {
 			return nil, err

@@ -89,7 +89,8 @@ func (d *duty) step(ctx context.Context) error {
 	if err := d.refreshClient(); err != nil {
 		return err
 	}
-	if d.report == nil {
+	if d.report == nil || d.isAcknowledged() {
+		d.stopWorker()
 		if err := d.takeOver(ctx); err != nil {
 			return err
 		}
@@ -102,6 +103,15 @@ func (d *duty) step(ctx context.Context) error {
 		return nil
 	}
 	return d.publish(ctx)
+}
+
+// isAcknowledged reports whether an operator has asked the check to go past its failure.
+func (d *duty) isAcknowledged() bool {
+	if d.report.Result != verdict.Fail {
+		return false
+	}
+	last, _ := verdict.Load(d.Cluster, d.share.ID)
+	return last != nil && last.Acknowledged > d.report.Acknowledged
 }
 
 // isShadowing reports whether another machine stands in for this one, whose worker has not yet passed the place at which it started.
@@ -199,6 +209,7 @@ func (d *duty) adopt(u *update) {
 	}
 	d.report.Findings = u.Findings
 	d.report.Problem = u.Problem
+	d.report.Skips = false
 	d.advanced = true
 	d.pause = 0
 }
@@ -235,7 +246,8 @@ func (d *duty) designHash() []byte {
 func (d *duty) start() {
 	d.evicted.Store(0)
 	d.design = d.designHash()
-	p, err := startWorker(d.Tool(), d.spareMemory()/4*3, "watch", "--dir", d.Dir, "--machine="+d.name, "--share", strconv.Itoa(d.share.ID))
+	p, err := startWorker(d.Tool(), d.spareMemory()/4*3, "watch", "--dir", d.Dir, "--machine="+d.name,
+		"--share", strconv.Itoa(d.share.ID), "--skip-failure="+strconv.FormatBool(d.report.Skips))
 	if err != nil {
 		d.ended(err)
 		return

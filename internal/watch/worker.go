@@ -45,7 +45,7 @@ func marksFile(c *deploy.Cluster, machine string, share int) string {
 }
 
 // Work follows one share until ctx ends, its hosts have stopped or an event is bad. It writes a line of JSON about once a second.
-func Work(ctx context.Context, c *deploy.Cluster, machine string, share int, out io.Writer) error {
+func Work(ctx context.Context, c *deploy.Cluster, machine string, share int, skipFailure bool, out io.Writer) error {
 	shares := verdict.Shares(c)
 	if share < 0 || share >= len(shares) {
 		return fmt.Errorf("the cluster has no share %d", share)
@@ -68,7 +68,7 @@ func Work(ctx context.Context, c *deploy.Cluster, machine string, share int, out
 			return nil
 		}
 	}
-	options := verify.Options{Follow: true, Invariants: design.Settings.Invariants, Report: w.progress}
+	options := verify.Options{Follow: true, SkipFailure: skipFailure, Invariants: design.Settings.Invariants, Report: w.progress}
 	if len(shares) > 1 {
 		options.Groups = w.share.Groups
 	}

@@ -39,6 +39,9 @@ type Report struct {
 	Sent    time.Time `json:"sent"`
 	// Problem says why the checker is making no progress, if it knows.
 	Problem string `json:"problem,omitempty"`
+	// Acknowledged counts the failures that an operator has had the check go past. Skips says that it has yet to pass the last.
+	Acknowledged int  `json:"acknowledged,omitempty"`
+	Skips        bool `json:"skips,omitempty"`
 	Findings
 	// Marks is the checker's file of progress, from which another can go on.
 	Marks json.RawMessage `json:"marks,omitempty"`
@@ -63,8 +66,13 @@ type Findings struct {
 
 // Supersedes reports whether a check should go on from r, rather than from other, which may be nil.
 func (r *Report) Supersedes(other *Report) bool {
-	if other == nil || (r.Result == Fail) != (other.Result == Fail) {
-		return other == nil || r.Result == Fail
+	switch {
+	case other == nil:
+		return true
+	case r.Acknowledged != other.Acknowledged:
+		return r.Acknowledged > other.Acknowledged
+	case (r.Result == Fail) != (other.Result == Fail):
+		return r.Result == Fail
 	}
 	return r.Until.After(other.Until) || r.Until.Equal(other.Until) && r.Sent.After(other.Sent)
 }
@@ -108,6 +116,8 @@ func LoadAll(c *deploy.Cluster) (reports []*Report) {
 // While two machines check a share, the first in rank counts, once it has caught up with the other.
 func (r *Report) replaces(old *Report, age time.Duration) bool {
 	switch {
+	case r.Acknowledged != old.Acknowledged:
+		return r.Acknowledged > old.Acknowledged
 	case r.Result == Fail || old.Result == Fail:
 		return r.Result == Fail
 	case r.Rank == old.Rank || age >= Stale:
