@@ -23,14 +23,15 @@ const (
 // deferred is work that waits for company.
 type deferred struct {
 	puts    []put
-	putting [4]uint64 // a bit for the low byte of each of their digests
+	putting [256]uint8 // by the low byte of a digest: the place of the last of them, counted from 1
 	line    [lineSize]uint64
 	joined  uint
 }
 
 type put struct {
 	pair
-	hash uint64
+	hash  uint64
+	prior uint8 // the place of the one before it with the same low byte
 }
 
 // Expect says that key will be read soon.
@@ -39,16 +40,18 @@ func (t Table) Expect(key string) { t.ExpectDigested(key, 0) }
 // ExpectDigested is Expect for a key with a memo.
 func (t Table) ExpectDigested(key string, memo digest.Memo) {
 	if t.state != nil {
-		t.join(memo.Of(key))
+		t.join(memo.Of(key), key)
 	}
 }
 
-func (s *state) join(h uint64) {
+// join adds a key to the line. It also loads the start of text, which will be needed with it.
+func (s *state) join(h uint64, text string) {
 	s.joined++
 	s.line[s.joined%lineSize] = h
 	second, third := s.line[(s.joined-slotLag)%lineSize], s.line[(s.joined-dataLag)%lineSize]
 	p, q := s.pages[s.place(second)], s.pages[s.place(third)]
-	prefetch(uintptr(unsafe.Pointer(s.pages[s.place(h)])), uintptr(unsafe.Pointer(&p.slots[int(second)&(len(p.slots)-1)])), q.guess(third))
+	prefetch(uintptr(unsafe.Pointer(s.pages[s.place(h)])), uintptr(unsafe.Pointer(&p.slots[int(second)&(len(p.slots)-1)])), q.guess(third),
+		uintptr(unsafe.Pointer(unsafe.StringData(text))))
 }
 
 func (s *state) enqueue(h uint64, key, value string) {
@@ -56,7 +59,8 @@ func (s *state) enqueue(h uint64, key, value string) {
 	s.puts = append(s.puts, put{})
 	p := &s.puts[len(s.puts)-1]
 	p.key, p.value, p.hash = key, value, h
-	s.putting[h>>6&3] |= 1 << (h & 63)
+	p.prior = s.putting[uint8(h)]
+	s.putting[uint8(h)] = uint8(len(s.puts))
 	if len(s.puts) >= maxPuts || len(value) > maxDeferred {
 		s.settle(s.waitsForPages())
 	}
@@ -80,7 +84,7 @@ func (s *state) settle(aside bool) {
 		return
 	}
 	for _, p := range s.puts {
-		s.join(p.hash)
+		s.join(p.hash, p.key)
 	}
 	for _, p := range s.puts {
 		s.putAside(p.hash, p.key, p.value)
@@ -93,11 +97,9 @@ func (s *state) settle(aside bool) {
 
 // waiting is the last deferred Put of a key, or nil.
 func (s *state) waiting(h uint64, key string) *put {
-	if s.putting[h>>6&3]>>(h&63)&1 != 0 {
-		for i := len(s.puts) - 1; i >= 0; i-- {
-			if p := &s.puts[i]; p.hash == h && p.key == key {
-				return p
-			}
+	for place := s.putting[uint8(h)]; place != 0; place = s.puts[place-1].prior {
+		if p := &s.puts[place-1]; p.hash == h && p.key == key {
+			return p
 		}
 	}
 	return nil
@@ -106,7 +108,8 @@ func (s *state) waiting(h uint64, key string) *put {
 func (s *state) makePuts() {
 	n := len(s.puts)
 	for i := range n + min(n, putLag) {
-		s.join(s.puts[min(i, n-1)].hash)
+		ahead := &s.puts[min(i, n-1)]
+		s.join(ahead.hash, ahead.key)
 		if i -= min(n, putLag); i >= 0 {
 			s.put(s.puts[i].hash, s.puts[i].key, s.puts[i].value)
 		}
@@ -115,6 +118,9 @@ func (s *state) makePuts() {
 }
 
 func (s *state) forgetPuts() {
-	clear(s.puts)
-	s.puts, s.putting = s.puts[:0], [4]uint64{}
+	if len(s.puts) > 0 {
+		clear(s.puts)
+		clear(s.putting[:])
+		s.puts = s.puts[:0]
+	}
 }

@@ -103,6 +103,7 @@ func (s *state) putBack() {
 	s.lent = nil
 	s.aside = nil
 	s.puts = nil
+	clear(s.putting[:])
 	for key := range o.removed.Scan() {
 		s.remove(key)
 	}

@@ -1,4 +1,4 @@
 package table
 
-// prefetch starts to load the cache lines at a and b, and the 128 bytes from c. Any address will do.
-func prefetch(a, b, c uintptr)
+// prefetch starts to load the cache lines at a, b and d, and the 128 bytes from c. Any address will do.
+func prefetch(a, b, c, d uintptr)

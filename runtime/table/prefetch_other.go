@@ -2,4 +2,4 @@
 
 package table
 
-func prefetch(_, _, _ uintptr) {}
+func prefetch(_, _, _, _ uintptr) {}

@@ -40,7 +40,8 @@ type state struct {
 
 type lookup struct {
 	key, value string
-	page       *page // nil if the value is that of a deferred Put
+	hash       uint64 // of key
+	page       *page  // nil if the value is that of a deferred Put
 	slot       slot
 	valid      bool
 }
@@ -108,8 +109,9 @@ func (t Table) GetDigested(key string, memo digest.Memo) (string, bool) {
 
 // locate gives key's slot, and leaves its value in s.last. A design tests a key and then reads it, so the last answer is kept.
 func (s *state) locate(key string, memo digest.Memo) slot {
-	if !s.last.valid || key != s.last.key {
+	if !s.last.valid || memo != 0 && uint64(memo) != s.last.hash || key != s.last.key {
 		h := memo.Of(key)
+		s.last.hash = h
 		if put := s.waiting(h, key); put != nil {
 			s.last.value, s.last.page, s.last.slot = put.value, nil, tagOf(h)
 		} else {

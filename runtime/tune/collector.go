@@ -16,8 +16,8 @@ const (
 	scanFactor  = 4
 	// A process that would then collect more often than once a cycle gets up to maxBurst more.
 	// It gives that back once it has not needed it for calm.
-	cycle    = 250 * time.Millisecond
-	maxBurst = 64 << 20
+	cycle    = time.Second
+	maxBurst = 192 << 20
 	calm     = 30 * time.Second
 )
 
