@@ -57,12 +57,15 @@ func emptiesMap(ed *types.Edit) bool {
 		value.Op == ir.OpTuple && len(value.Args) == 0
 }
 
-// noteBatchMaps records the maps that a loop empties. Such a map serves one batch, so
+// notePerBatch records the maps and sequences that a loop empties. Such a one serves one batch, so
 // its strings are not worth copying. If they are its keys, a hash index finds them sooner than a tree.
-func (g *generator) noteBatchMaps(loop *types.Stmt) {
+func (g *generator) notePerBatch(loop *types.Stmt) {
 	types.WalkStmts(loop.Branches[0].Body, func(s *types.Stmt) {
+		if s.Kind == types.Assign && clears(s.Edit) && len(s.Edit.Path) == 0 && !s.Var.Durable && !s.Var.Lazy {
+			g.perBatch[s.Var] = true
+		}
 		if s.Kind == types.Assign && emptiesMap(s.Edit) && s.Var.Type.Layout() == s.Edit.View.Layout() && !s.Var.Durable && !s.Var.Lazy {
-			g.batchMaps[s.Var] = true
+			g.perBatch[s.Var] = true
 			g.hashed[s.Var.Type.Layout()] = s.Var.Type.Key.Kind == types.Bytes
 			g.inPlace[s.Var.Type.Layout()] = true
 		}

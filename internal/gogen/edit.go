@@ -162,7 +162,7 @@ func (e *editor) detached() []goExpr {
 	t, args := e.View, slices.Clone(e.args)
 	inMap := func(k types.Key) bool { return k.View.Kind == types.Func && !k.View.IsTable() }
 	switch {
-	case e.batchMaps[e.target]:
+	case e.perBatch[e.target]:
 	case !t.IsTable() && (e.Op == ir.EditPut || e.Op == ir.EditUnion && members(e.Edit)):
 		for i, part := range t.Parts() {
 			args[i] = e.detach(args[i], part)
@@ -179,7 +179,7 @@ func (e *editor) detached() []goExpr {
 func (e *editor) change(place goExpr, args []goExpr, nested bool) {
 	t := e.View
 	switch {
-	case clears(e.Edit) && e.target != nil && !nested, e.batchMaps[e.target] && emptiesMap(e.Edit):
+	case clears(e.Edit) && e.target != nil && !nested, e.perBatch[e.target] && emptiesMap(e.Edit):
 		e.do(place.Method("Clear"))
 	case e.Op == ir.EditSet:
 		e.set(place, args[0])
@@ -209,7 +209,7 @@ func (e *editor) change(place goExpr, args []goExpr, nested bool) {
 		e.emit(tree.Range(x, args[0].Method("Keys"), tree.Do(place.Method("Remove", x))))
 	case (e.Op == ir.EditAppend || e.Op == ir.EditLogAppend) && isStruct(t.Elem):
 		e.set(place.Method("Extend").Deref(), args[0])
-	case e.Op == ir.EditPut && e.batchMaps[e.target] && len(e.Path) == 0 && e.hashed[t.Layout()]:
+	case e.Op == ir.EditPut && e.perBatch[e.target] && len(e.Path) == 0 && e.hashed[t.Layout()]:
 		e.do(place.Method("PutHashed", args[0], e.keyDigest(args[0]), args[1]))
 	case e.Op == ir.EditPut:
 		e.do(e.byKey(place, t, "Put", args[0], args[1]))

@@ -55,7 +55,7 @@ type generator struct {
 	hashes    map[string]string // constants, by the string that they are the digest of
 	constants map[string]string // the design's, by name and value
 	inPlace   map[string]bool   // the layouts that some step edits in place
-	batchMaps varSet            // the maps that a loop empties
+	perBatch  varSet            // the maps and sequences that a loop empties
 	hashed    map[string]bool   // the layouts of those whose keys are strings
 	carriers  map[string]bool   // the layouts of the records that carry memos
 	memos     map[goExpr]goExpr // for the code of a string that has a memo, the code of that
@@ -78,7 +78,7 @@ func Generate(p *types.Program, options Options) (*Output, error) {
 		Program: p, options: options, globals: newNamer(fixedNames...), notes: slices.Clone(p.Notes),
 		records: map[string]*structure{}, helpers: map[string]string{}, functions: map[*types.Function]string{}, bodies: map[string]string{},
 		symbols: map[schema.Literal]string{}, hashes: map[string]string{}, constants: map[string]string{},
-		inPlace: map[string]bool{}, batchMaps: varSet{}, hashed: map[string]bool{},
+		inPlace: map[string]bool{}, perBatch: varSet{}, hashed: map[string]bool{},
 		resources: map[*types.Resource]*resource{}, sources: map[string][]string{},
 		carriers: map[string]bool{}, memos: map[goExpr]goExpr{},
 		schema: schema.Schema{Design: p.Design.Name, Migrations: options.Migrations, Level: options.Level},

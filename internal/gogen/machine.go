@@ -68,7 +68,7 @@ func (g *generator) newMachine(role *types.Role) *machine {
 				case types.Assign:
 					g.noteInPlace(s.Edit)
 				case types.For:
-					g.noteBatchMaps(s)
+					g.notePerBatch(s)
 				}
 			})
 		}

@@ -90,7 +90,7 @@ func (w *writer) callMacro(s *types.Stmt) {
 	method.scope.pending = slices.Clip(w.scope.pending)
 	args := []goExpr{m.tx}
 	for _, p := range passed.params {
-		args = append(args, w.pass(method, p))
+		args = append(args, w.pass(method, p)...)
 	}
 	mayBlock := anyStmt(s, func(s *types.Stmt) bool { return blocks(s) || s.Kind == types.Either })
 	if returns := method.statements(passed.body); mayBlock {
@@ -107,20 +107,28 @@ func (w *writer) callMacro(s *types.Stmt) {
 	}
 }
 
-// pass gives a macro's method a parameter, and gives the argument for it.
-func (w *writer) pass(method *writer, p parameter) goExpr {
+// pass gives a macro's method a parameter, and gives the argument for it. A string brings its memo, if it has one.
+func (w *writer) pass(method *writer, p parameter) []goExpr {
 	l := p.local
 	if tried := w.scope.tried[l]; tried != nil {
 		method.bindTried(l, method.param(p.name, tree.PointerTo(w.triedType(l))).Deref())
-		return tried.Addr()
+		return []goExpr{tried.Addr()}
 	}
 	// A record that holds a table comes by pointer too: it is shared in place only where the caller owns it.
 	byPointer := isBulky(l.Type) || isStruct(l.Type) && len(l.Type.Items) > 1
 	method.scope.values[l] = method.valueParam(p.name, l.Type, byPointer)
+	var code goExpr
 	if p.value == nil {
-		return w.argument(p.name, w.local(l), byPointer)
+		code = w.local(l)
+	} else {
+		code = w.apart(p.name, w.named(p.name, p.value))
 	}
-	return w.argument(p.name, w.apart(p.name, w.named(p.name, p.value)), byPointer)
+	// A name's memo may lie in a record that has been edited since the name was computed.
+	if memo := w.memos[code]; memo != nil && p.value != nil && l.Type.Kind == types.Bytes {
+		method.memoParam(p.name, method.scope.values[l])
+		return []goExpr{code, memo}
+	}
+	return []goExpr{w.argument(p.name, code, byPointer)}
 }
 
 // macro names the method that w has built for a call, and declares it unless there is one like it.

@@ -33,6 +33,7 @@ func (w *writer) assign(s *types.Stmt) {
 		}
 	}
 	e.writer = call.setter
+	e.memoizeKey()
 	e.mixEdit(s)
 	e.at(w.machine.field(s.Var), s.Var.Type, 0, false)
 	call.finish(e, s)
@@ -111,6 +112,13 @@ func (w *writer) appendRecord(s *types.Stmt) {
 	e.mixEdit(s)
 	e.do(e.machine.tx.Method("Changed", e.machine.bits[s.Var]))
 	call.finish(e, s)
+}
+
+// memoizeKey hashes a key that is put in a table without a memo, since both the chain and the table need its digest.
+func (e *editor) memoizeKey() {
+	if e.Op == ir.EditPut && e.View.IsTable() && e.memos[e.args[0]] == nil {
+		e.memos[e.args[0]] = e.define("keyDigest", inDigest("MemoOf").Call(e.args[0]), nil)
+	}
 }
 
 // mixEdit folds an assignment into the chain.

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"sync/atomic"
+	"unsafe"
 
 	"instep/runtime/digest"
 )
@@ -89,12 +90,17 @@ func search[K, V any, O Order[K]](p *page[K, V], key K) (int, bool) {
 	return at, found
 }
 
+// sameWord reports whether two keys are one word long and identical. Unlike a method of an Order, it is inlined.
+func sameWord[K any](a, b *K) bool {
+	return unsafe.Sizeof(*a) == 8 && unsafe.Alignof(*a) == 8 && *(*uint64)(unsafe.Pointer(a)) == *(*uint64)(unsafe.Pointer(b))
+}
+
 func (m Map[K, V, O]) find(key K) *V {
 	if m.size == 0 {
 		return nil
 	}
 	var order O
-	if p, at := m.root.recent, m.root.recentAt; p != nil && order.Is(p.keys[at], key) {
+	if p, at := m.root.recent, m.root.recentAt; p != nil && (sameWord(&p.keys[at], &key) || order.Is(p.keys[at], key)) {
 		return &p.values[at]
 	}
 	m.sort()

@@ -26,6 +26,7 @@ type Epoll struct {
 
 	outer         *Epoll // if it is not nil, it waits for this one, unless detached
 	detached      bool
+	nestedIsReady bool // at the last Poll, the Epoll that is nested in this one had events
 	poller, waker int
 	timeout       unix.Timespec
 	pulse         pulse
@@ -52,6 +53,9 @@ const (
 	sleeping
 	woken
 )
+
+// nestedEvent is in place of a descriptor in the event of a nested Epoll.
+const nestedEvent = -1
 
 // socket is a connection or a listener.
 type socket interface {
@@ -116,9 +120,9 @@ func (e *Epoll) Detach(detached bool) {
 	_ = e.link(unix.EPOLL_CTL_MOD, events) // changing a watch takes no memory
 }
 
-// link watches e from outer. The event has only to end outer's wait, as one of its waker does.
+// link watches e from outer. The event ends outer's wait, and tells e that it has events of its own.
 func (e *Epoll) link(op int, events uint32) error {
-	return unix.EpollCtl(e.outer.poller, op, e.poller, &unix.EpollEvent{Events: events, Fd: int32(e.outer.waker)})
+	return unix.EpollCtl(e.outer.poller, op, e.poller, &unix.EpollEvent{Events: events, Fd: nestedEvent})
 }
 
 // Now implements Net.
@@ -141,17 +145,25 @@ func (e *Epoll) Poll(timeout time.Duration) {
 	if len(e.ready) > 0 || e.eager || timeout < 0 {
 		timeout = 0
 	}
-	if e.outer != nil && !e.detached {
+	n := 0
+	switch {
+	case e.outer != nil && !e.detached:
 		e.outer.Poll(timeout)
-		timeout = 0
-	} else if timeout > 0 && !e.state.CompareAndSwap(running, sleeping) {
-		timeout = 0
+		if e.outer.nestedIsReady {
+			n = e.wait(0)
+		}
+	case timeout > 0 && e.state.CompareAndSwap(running, sleeping):
+		n = e.wait(timeout)
+	default:
+		n = e.wait(0)
 	}
-	n := e.wait(timeout)
 	e.now = time.Since(e.start)
+	e.nestedIsReady = false
 	// Events only mark sockets. Handlers run afterwards, so none can reuse a descriptor that has an event pending.
 	for _, ev := range e.events[:n] {
-		if s := e.sockets[ev.Fd]; s != nil {
+		if ev.Fd == nestedEvent {
+			e.nestedIsReady = true
+		} else if s := e.sockets[ev.Fd]; s != nil {
 			s.event(ev.Events)
 		}
 	}
