@@ -109,7 +109,8 @@ Obeyed == \E n \in Node : operator[n].replies # {}
 Batched == \E i \in DOMAIN chosen : Len(CommandsOf(chosen[i].entry)) = 3
 Coalesced ==
     \E n \in Node : \E i \in LogBase(log[n]) + 1..LogLast(log[n]) :
-        Len(SelectSeq(writes[n], LAMBDA w : w.index = i /\ w.cmd.op = "set")) > Len(CommandsOf(LogAt(log[n], i)))
+        /\ Len(SelectSeq(writes[n], LAMBDA w : w.index = i /\ w.cmd.op = "set")) > 1
+        /\ Len(CommandsOf(LogAt(log[n], i))) = 1 /\ Len(LogAt(log[n], i).cmd.args) = 1
 (* A backup that has outlasted a change and a new key, and a restore that has loaded keys and finished. *)
 Preserved == \E n \in Node : saved[n] # <<>> /\ added[n] # <<>>
 Restored == \E n \in Node : restore[n].loaded > 0 /\ ~restore[n].loading

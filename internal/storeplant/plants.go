@@ -51,8 +51,8 @@ var All = []Plant{
 		Config: "full.cfg",
 	},
 	{
-		Name:   "set-dropped-across-a-command",
-		Edits:  []Edit{{"lastSet := RemoveAll(lastSet, Keys(c));", "skip;"}},
+		Name:   "set-moved-across-a-command",
+		Edits:  []Edit{{"{ Pack(); gathered := Append(gathered, c); }", "{ gathered := Append(gathered, c); }"}},
 		Config: "batch.cfg",
 	},
 	{
