@@ -10,9 +10,10 @@ import (
 	"slices"
 	"time"
 
+	"instep/internal/agent"
+	"instep/internal/page"
 	"instep/internal/verify"
 	"instep/internal/watch"
-	"instep/runtime/admin"
 	"instep/runtime/deploy"
 	"instep/runtime/machine"
 	"instep/runtime/mirror"
@@ -97,7 +98,9 @@ func (c *verifyCmd) Run(ctx context.Context, out *Output) error {
 		opts.Losses = append([]int{}, *c.Lost...)
 	}
 	if c.Serve != "" {
-		return serveAgent(ctx, out, c.cluster, c.Serve, c.Port, verify.NewAgent(design, recording, admin.Token(c.cluster), opts))
+		return agent.Serve(ctx, c.cluster, c.Serve, c.Port, verify.NewReplayer(design, recording, opts), func(address string) {
+			out.Progress("machine %s checks its logs for `instep verify --remote` at %s", c.Serve, address)
+		})
 	}
 	result, err := c.check(ctx, out, design, recording, opts)
 	if errors.Is(err, context.Canceled) {
@@ -109,10 +112,10 @@ func (c *verifyCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	if c.HTML != "" {
-		var page bytes.Buffer
-		if err := verify.WritePage(context.WithoutCancel(ctx), &page, design, recording, result, c.Redact); err != nil {
+		var html bytes.Buffer
+		if err := page.Write(context.WithoutCancel(ctx), &html, design, recording, result, c.Redact); err != nil {
 			return err
-		} else if err := os.WriteFile(c.HTML, page.Bytes(), 0o600); err != nil {
+		} else if err := os.WriteFile(c.HTML, html.Bytes(), 0o600); err != nil {
 			return err
 		}
 	}
@@ -123,11 +126,11 @@ func (c *verifyCmd) check(ctx context.Context, out *Output, design *verify.Desig
 	if !c.Remote {
 		return c.checkFromHere(ctx, out, design, recording, opts)
 	}
-	remote, err := remoteOf(c.cluster, c.Port)
+	machines, err := agent.Machines(c.cluster, c.Port)
 	if err != nil {
 		return nil, err
 	}
-	return verify.RunRemote(ctx, design, recording, remote, opts)
+	return verify.RunRemote(ctx, design, recording, machines, opts)
 }
 
 // checkFromHere replays the logs if they are all here, or if it must. Otherwise the cluster's own checkers have done that.

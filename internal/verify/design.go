@@ -50,6 +50,9 @@ func Open(path string, replicas int, lib ...string) (*Design, error) {
 	return &Design{p.Settings, loaded, absolute}, nil
 }
 
+// Sources is the files that the design was read from.
+func (d *Design) Sources() []ir.Source { return d.loaded.Design.Sources }
+
 // digest tells designs apart, wherever their files are.
 func (d *Design) digest() (sum uint64) {
 	for _, source := range d.loaded.Design.Sources {

@@ -8,14 +8,15 @@ import (
 	"strings"
 	"testing"
 
+	"instep/internal/page"
 	"instep/internal/verify"
 )
 
 func (r *recorded) page(redact bool) (*verify.Result, string) {
-	var page bytes.Buffer
+	var html bytes.Buffer
 	result := r.expect(verify.Options{Redact: redact}, verify.Fail)
-	check(verify.WritePage(r.t.Context(), &page, r.open(), r.recording(), result, redact))
-	return result, page.String()
+	check(page.Write(r.t.Context(), &html, r.open(), r.recording(), result, redact))
+	return result, html.String()
 }
 
 func TestRedactedReportsHoldNoRecordedValue(t *testing.T) {

@@ -10,12 +10,12 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"instep/internal/agent"
 	"instep/internal/verify"
 )
 
 // agents puts each host on a machine of its own, which can read no other's folder.
-func (r *recorded) agents(roundBytes int, wrap func(host int, agent http.Handler) http.Handler) verify.Remote {
-	remote := verify.Remote{Client: http.DefaultClient, Token: "token"}
+func (r *recorded) agents(roundBytes int, wrap func(host int, agent http.Handler) http.Handler) (machines []verify.Machine) {
 	for id := range r.Hosts {
 		recording := r.recording()
 		for other := range recording.Hosts {
@@ -23,18 +23,18 @@ func (r *recorded) agents(roundBytes int, wrap func(host int, agent http.Handler
 				recording.Hosts[other].Dir = os.DirFS(r.t.TempDir())
 			}
 		}
-		var agent http.Handler = verify.NewAgent(r.open(), recording, "token", verify.Options{Workers: 2, RoundBytes: roundBytes})
+		handler := agent.Handler(verify.NewReplayer(r.open(), recording, verify.Options{Workers: 2, RoundBytes: roundBytes}), "token")
 		if wrap != nil {
-			agent = wrap(id, agent)
+			handler = wrap(id, handler)
 		}
-		server := httptest.NewServer(agent)
+		server := httptest.NewServer(handler)
 		r.t.Cleanup(server.Close)
-		remote.Machines = append(remote.Machines, verify.Machine{Name: fmt.Sprint("m", id), URL: server.URL, Hosts: []int{id}})
+		machines = append(machines, verify.Machine{Name: fmt.Sprint("m", id), Hosts: []int{id}, Call: agent.Caller(http.DefaultClient, server.URL, "token")})
 	}
-	return remote
+	return machines
 }
 
-func (r *recorded) remotely(ctx context.Context, remote verify.Remote, opts verify.Options) *verify.Result {
+func (r *recorded) remotely(ctx context.Context, remote []verify.Machine, opts verify.Options) *verify.Result {
 	r.t.Helper()
 	result, err := verify.RunRemote(ctx, r.open(), r.recording(), remote, opts)
 	if err != nil {
@@ -117,8 +117,12 @@ func TestWhatWasCheckedOutlivesItsMachine(t *testing.T) {
 func TestAgentsRefuseStrangers(t *testing.T) {
 	r := simulate(t, "restarts")
 	remote := r.agents(0, nil)
-	stranger := remote
-	stranger.Token = "guess"
+	stranger := r.agents(0, func(_ int, handler http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, in *http.Request) {
+			in.Header.Set("Authorization", "Bearer guess")
+			handler.ServeHTTP(w, in)
+		})
+	})
 	if _, err := verify.RunRemote(t.Context(), r.open(), r.recording(), stranger, defaults); err == nil || !strings.Contains(err.Error(), "secret") {
 		t.Errorf("with a wrong token: %v", err)
 	}

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"instep/internal/page"
 	"instep/internal/verify"
 	"instep/runtime/deploy"
 	"instep/runtime/record"
@@ -40,9 +41,9 @@ func (w *worker) keepEvidence(ctx context.Context, design *verify.Design, record
 	first := w.describe(result)
 	first.Evidence = dir
 	err = errors.Join(err, w.out.Encode(first), w.keepLogs(dir, bad))
-	var page bytes.Buffer
-	err = errors.Join(err, verify.WritePage(ctx, &page, design, recording, result, false))
-	return dir, errors.Join(err, deploy.WriteFile(filepath.Join(dir, "report.html"), page.Bytes(), 0o600))
+	var html bytes.Buffer
+	err = errors.Join(err, page.Write(ctx, &html, design, recording, result, false))
+	return dir, errors.Join(err, deploy.WriteFile(filepath.Join(dir, "report.html"), html.Bytes(), 0o600))
 }
 
 // keepLogs makes dir a cluster folder with the logs of a failure's group, the bad node's first.

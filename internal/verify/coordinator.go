@@ -1,17 +1,13 @@
 package verify
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/gob"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"math/rand/v2"
-	"net/http"
 	"runtime"
 	"slices"
 	"time"
@@ -19,32 +15,33 @@ import (
 	"instep/runtime/record"
 )
 
-// Across machines, each one's Agent replays its own logs and reports digests.
+// Across machines, each one's Replayer replays its own logs and reports digests.
 // The coordinator keeps a bare node for each real one, and runs layer 2 on those.
 // Logs are not read in step, so a read is judged only once every other log has
 // been replayed up to its clock, or has been found dry since. What has been
 // judged stays in the coordinator's marks if a machine or its disk is then lost.
 
-// Machine is an Agent, and the hosts whose logs it has.
+// Machine is a Replayer, and the hosts whose logs it has.
 type Machine struct {
 	Name  string
-	URL   string // the scheme, address and port
 	Hosts []int
+	Call  Caller
 }
 
-// Remote says how to reach the agents.
-type Remote struct {
-	Machines []Machine
-	Client   *http.Client
-	Token    string
-}
+// Caller takes a request to a Replayer. Any error but a Refusal means that the machine did not answer.
+type Caller func(context.Context, Request) (Response, error)
+
+// Refusal is a machine's answer that it cannot do what was asked.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
 
 // coordinator is a run whose logs are elsewhere.
 type coordinator struct {
 	run
-	Remote
-	design *Design
-	far    []farLog // by host
+	machines []Machine
+	design   *Design
+	far      []farLog // by host
 }
 
 // farLog is what is known of a log on another machine.
@@ -54,7 +51,7 @@ type farLog struct {
 	began   uint64    // the clock before the last pull
 	settled uint64    // as in its hostLog, after the last round
 	floor   uint64    // the clock before the last fresh start
-	heard   time.Time // when its agent last answered
+	heard   time.Time // when its machine last answered
 	silent  error     // why it did not, the last time
 	places  []place   // the ends of the pulls that have not all been judged
 	bytes   int64     // of its earlier logs
@@ -67,16 +64,16 @@ type place struct {
 	mark     *mark
 }
 
-// RunRemote is Run for logs that agents hold. Of recording it uses only the numbers of nodes and hosts.
+// RunRemote is Run for logs that other machines hold. Of recording it uses only the numbers of nodes and hosts.
 // No machine sees a whole group, so it evaluates no invariant and executes no macro of the design's own.
-func RunRemote(ctx context.Context, d *Design, recording Recording, remote Remote, opts Options) (*Result, error) {
+func RunRemote(ctx context.Context, d *Design, recording Recording, machines []Machine, opts Options) (*Result, error) {
 	began := time.Now()
 	opts.Workers, opts.Invariants = cmp.Or(opts.Workers, runtime.GOMAXPROCS(0)), nil
 	marks, err := loadMarks(recording, opts)
 	if err != nil {
 		return nil, err
 	}
-	c := &coordinator{run: run{Options: opts, recording: recording, marks: marks, began: began}, Remote: remote, design: d}
+	c := &coordinator{run: run{Options: opts, recording: recording, marks: marks, began: began}, machines: machines, design: d}
 	for id, h := range recording.Hosts {
 		c.logs = append(c.logs, &hostLog{Host: Host{Nodes: h.Nodes}, id: id, wanted: slices.Repeat([]bool{true}, len(h.Nodes)), prior: marks.Hosts[id]})
 		c.far = append(c.far, farLog{reading: rand.Uint64(), heard: began, tallies: make([]tally, len(h.Nodes))})
@@ -116,30 +113,13 @@ func RunRemote(ctx context.Context, d *Design, recording Recording, remote Remot
 	return result, nil
 }
 
-// refusal is an agent's answer that it cannot do what was asked.
-type refusal struct{ error }
-
-func (c *coordinator) call(ctx context.Context, m Machine, in request) (out response, err error) {
-	in.Design, in.Follow, in.Redact = c.design.digest(), c.Follow, c.Redact
-	var body bytes.Buffer
-	if err := gob.NewEncoder(&body).Encode(in); err != nil {
-		return out, err
-	}
-	post, err := http.NewRequestWithContext(context.WithoutCancel(ctx), http.MethodPost, m.URL+agentPath, &body)
-	if err != nil {
-		return out, err
-	}
-	post.Header.Set("Authorization", "Bearer "+c.Token)
-	answer, err := c.Client.Do(post)
-	if err != nil {
-		return out, err
-	}
-	defer func() { _ = answer.Body.Close() }()
-	if answer.StatusCode != http.StatusOK {
-		reason, _ := io.ReadAll(io.LimitReader(answer.Body, 4096))
-		return out, refusal{fmt.Errorf("machine %s: %s", m.Name, bytes.TrimSpace(reason))}
-	} else if err = gob.NewDecoder(answer.Body).Decode(&out); err == nil && len(out.Hosts) != len(in.Pulls) {
-		err = refusal{fmt.Errorf("machine %s: %w", m.Name, errMalformed)}
+func (c *coordinator) call(ctx context.Context, m Machine, in Request) (Response, error) {
+	in.Design = c.design.digest()
+	in.Follow = c.Follow
+	in.Redact = c.Redact
+	out, err := m.Call(context.WithoutCancel(ctx), in)
+	if err == nil && len(out.Hosts) != len(in.Pulls) {
+		err = Refusal(errMalformed.Error())
 	}
 	return out, err
 }
@@ -173,9 +153,9 @@ func (c *coordinator) enough() bool {
 // round pulls from each machine, and judges what can be judged.
 func (c *coordinator) round(ctx context.Context, finish bool) error {
 	horizon, healthy := c.horizon(), c.firstFailure() == nil
-	pulls, answers := make([][]pull, len(c.Machines)), make([]response, len(c.Machines))
-	errs := make([]error, len(c.Machines))
-	for i, m := range c.Machines {
+	pulls, answers := make([][]pull, len(c.machines)), make([]Response, len(c.machines))
+	errs := make([]error, len(c.machines))
+	for i, m := range c.machines {
 		for _, id := range m.Hosts {
 			// A log that is a whole pull ahead of the others waits for them, which bounds the memory.
 			far, l := &c.far[id], c.logs[id]
@@ -188,12 +168,12 @@ func (c *coordinator) round(ctx context.Context, finish bool) error {
 			}
 		}
 	}
-	parallel(len(c.Machines), len(c.Machines), func(_, i int) {
-		answers[i], errs[i] = c.call(ctx, c.Machines[i], request{Pulls: pulls[i]})
+	parallel(len(c.machines), len(c.machines), func(_, i int) {
+		answers[i], errs[i] = c.call(ctx, c.machines[i], Request{Pulls: pulls[i]})
 	})
-	for i, m := range c.Machines {
-		if _, refused := errors.AsType[refusal](errs[i]); refused {
-			return errs[i]
+	for i, m := range c.machines {
+		if _, refused := errors.AsType[Refusal](errs[i]); refused {
+			return fmt.Errorf("machine %s: %w", m.Name, errs[i])
 		}
 		for j, p := range pulls[i] {
 			if errs[i] != nil {
@@ -330,11 +310,11 @@ func (c *coordinator) bytes() (total int64) {
 	return total
 }
 
-// explain has a host's agent add to a failure. If it cannot, the failure stays as it is.
+// explain has a host's machine add to a failure. If it cannot, the failure stays as it is.
 func (c *coordinator) explain(ctx context.Context, f *Failure, host int, sender bool) *Failure {
-	for _, m := range c.Machines {
+	for _, m := range c.machines {
 		if slices.Contains(m.Hosts, host) {
-			out, _ := c.call(ctx, m, request{Explain: f, Sender: sender})
+			out, _ := c.call(ctx, m, Request{Explain: f, Sender: sender})
 			return cmp.Or(out.Explained, f)
 		}
 	}

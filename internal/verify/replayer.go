@@ -2,22 +2,17 @@ package verify
 
 import (
 	"cmp"
-	"crypto/subtle"
-	"encoding/gob"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
-	"net/http"
 	"runtime"
 	"slices"
 	"sync"
 
 	"instep/runtime/record"
 )
-
-// agentPath has the version of what an agent and its coordinator exchange, which is gob.
-const agentPath = "/v2/verify"
 
 // Each round waits for the slowest machine, so pulls should be long. What bounds them is the coordinator's
 // memory, which goes with messages. So a pull replays RoundBytes in stretches, and ends early once it has
@@ -28,8 +23,8 @@ const (
 	pullMessages  = 1 << 15
 )
 
-// request is one call on an agent.
-type request struct {
+// Request is one call on a Replayer. Only this package looks inside.
+type Request struct {
 	Design uint64 // its digest
 	Follow bool
 	Redact bool
@@ -49,7 +44,8 @@ type pull struct {
 	Finish  bool  // replay nothing, and judge the log's end
 }
 
-type response struct {
+// Response is the answer to a Request.
+type Response struct {
 	Hosts     []hostReport // one for each pull
 	Explained *Failure
 }
@@ -68,12 +64,11 @@ type hostReport struct {
 	Nodes              []nodeReport // by slot; none without a log
 }
 
-// Agent is layer 1 for the logs on one machine. A coordinator, which is RunRemote, calls it over HTTP.
-type Agent struct {
+// Replayer is layer 1 for the logs on one machine. A coordinator, which is RunRemote, calls it.
+type Replayer struct {
 	design    *Design
 	options   Options
 	recording Recording
-	token     string
 	workers   chan *worker // those that are idle
 
 	mu       sync.Mutex // one call runs at a time
@@ -89,37 +84,23 @@ type reading struct {
 	nodes []*node
 }
 
-// NewAgent makes an agent that obeys callers with this bearer token. Of opts it uses Workers, Foreign, Built and RoundBytes.
-func NewAgent(d *Design, recording Recording, token string, opts Options) *Agent {
+// NewReplayer makes one. Of opts it uses Workers, Foreign, Built and RoundBytes.
+func NewReplayer(d *Design, recording Recording, opts Options) *Replayer {
 	opts.Workers, opts.RoundBytes = cmp.Or(opts.Workers, runtime.GOMAXPROCS(0)), cmp.Or(opts.RoundBytes, 16<<20)
 	recording.Sources = nil // an agent follows one version
 	recording.Hosts = slices.Clone(recording.Hosts)
 	for id := range recording.Hosts {
-		recording.Hosts[id].Logs = nil // an agent reads only what its machine has
+		recording.Hosts[id].Logs = nil // a replayer reads only what its machine has
 	}
-	a := &Agent{design: d, options: opts, recording: recording, token: token, workers: make(chan *worker, opts.Workers), readings: map[int]*reading{}}
+	a := &Replayer{design: d, options: opts, recording: recording, workers: make(chan *worker, opts.Workers), readings: map[int]*reading{}}
 	for range opts.Workers {
 		a.workers <- new(worker)
 	}
 	return a
 }
 
-func (a *Agent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	var in request
-	if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+a.token)) != 1 {
-		http.Error(w, "it serves another cluster, or has another secret", http.StatusUnauthorized)
-	} else if r.Method != http.MethodPost || r.URL.Path != agentPath {
-		http.Error(w, "it runs another version of instep", http.StatusNotFound)
-	} else if err := gob.NewDecoder(http.MaxBytesReader(w, r.Body, 16<<20)).Decode(&in); err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
-	} else if out, err := a.answer(r, in); err != nil {
-		http.Error(w, err.Error(), http.StatusUnprocessableEntity)
-	} else {
-		_ = gob.NewEncoder(w).Encode(out) // a coordinator that hears nothing starts a new reading
-	}
-}
-
-func (a *Agent) answer(r *http.Request, in request) (out response, err error) {
+// Answer serves one call of a coordinator.
+func (a *Replayer) Answer(ctx context.Context, in Request) (out Response, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if in.Design != a.design.digest() {
@@ -127,11 +108,11 @@ func (a *Agent) answer(r *http.Request, in request) (out response, err error) {
 	} else if f := in.Explain; f != nil {
 		explainer := &run{Options: a.options, recording: a.recording}
 		if explainer.Redact = in.Redact; in.Sender {
-			explainer.explainSending(r.Context(), a.design, f)
+			explainer.explainSending(ctx, a.design, f)
 		} else {
-			explainer.explainEvent(r.Context(), a.design, f)
+			explainer.explainEvent(ctx, a.design, f)
 		}
-		return response{Explained: f}, nil
+		return Response{Explained: f}, nil
 	}
 	asked := map[int]bool{}
 	for _, p := range in.Pulls {
@@ -148,7 +129,7 @@ func (a *Agent) answer(r *http.Request, in request) (out response, err error) {
 }
 
 // open starts to read a host's log anew.
-func (a *Agent) open(r *reading, p pull, follow bool) (err error) {
+func (a *Replayer) open(r *reading, p pull, follow bool) (err error) {
 	r.log.close()
 	*r = reading{}
 	if a.options.Foreign || !p.Mark.fits(a.recording.Hosts[p.Host]) {
@@ -176,7 +157,7 @@ func (a *Agent) open(r *reading, p pull, follow bool) (err error) {
 	return nil
 }
 
-func (a *Agent) bind(l *hostLog) (*model, error) {
+func (a *Replayer) bind(l *hostLog) (*model, error) {
 	a.binding.Lock()
 	defer a.binding.Unlock()
 	if a.model == nil || !record.SameSchema(a.model.schema, l.schema) {
@@ -189,7 +170,7 @@ func (a *Agent) bind(l *hostLog) (*model, error) {
 	return a.model, nil
 }
 
-func (a *Agent) pull(p pull, follow bool) (out hostReport, err error) {
+func (a *Replayer) pull(p pull, follow bool) (out hostReport, err error) {
 	r := a.readings[p.Host]
 	if out.Fresh = r.log == nil || r.name != p.Reading || follow && !p.Finish && r.log.lookAround() != nil; out.Fresh {
 		if err := a.open(r, p, follow); errors.Is(err, errReplaced) {
@@ -228,7 +209,7 @@ func (a *Agent) pull(p pull, follow bool) (out hostReport, err error) {
 	return out, err
 }
 
-func (a *Agent) replay(r *reading) error {
+func (a *Replayer) replay(r *reading) error {
 	enough := min(roundMessages/len(a.recording.Hosts), pullMessages)
 	for range stretches {
 		if err := a.stretch(r); err != nil || r.log.dry || r.unreported() >= enough {
@@ -254,7 +235,7 @@ func (r *reading) unreported() int {
 	return max(sent, read)
 }
 
-func (a *Agent) stretch(r *reading) error {
+func (a *Replayer) stretch(r *reading) error {
 	if err := r.log.fill(max(a.options.RoundBytes/stretches, 1)); err != nil {
 		return err
 	}
