@@ -86,6 +86,23 @@ func TestTwoPhaseCommitEndsAsItsStoresWish(t *testing.T) {
 	}
 }
 
+func TestADurableNodeKeepsItsLabelWhenItsDesignChanges(t *testing.T) {
+	t.Parallel()
+	dir := design(t, "../designs/commit")
+	edit(t, filepath.Join(dir, "instep.toml"), `"30s"`, `"1h"`)
+	c := up(t, dir)
+	c.awaitShown("pc", "Done", "Done", "Done", "Done")
+	instep(t, 0, "down", "--dir", c.Dir)
+	edit(t, filepath.Join(dir, "commit.tla"), "await prepared = Store;", "await Store = prepared;")
+	instep(t, 0, "up", dir, "--dir", c.Dir)
+	instep(t, 0, "down", "--dir", c.Dir)
+	if log, _ := instep(t, 0, "log", "--dir", c.Dir, "--node", "0"); strings.Count(string(log), `"step":"ask"`) != 1 {
+		t.Errorf("the coordinator began again:\n%s", log)
+	}
+	c.restart()
+	c.awaitShown("state", "committed", "committed", "committed")
+}
+
 func TestPaxosChoosesOneValueWhileNodesRestart(t *testing.T) {
 	t.Parallel()
 	dir := design(t, "../designs/paxos")

@@ -35,6 +35,8 @@ States as written and on a network, for designs in `internal/plain/testdata`:
 | `ballots` (a maximum over promises) | 1,494 | 4,835 |
 | `rounds` (boxes that are emptied) | 34 | 277 |
 
+A test explores 13 of those designs again with every message tracked, and requires that it reaches no new value of their variables.
+
 An edit of a bag is classified by running it on bags with 0 to 5 copies of a stand-in message. That is a test and no proof: an operator
 that treats a sixth copy differently would be misjudged. Matching the known spellings would have missed most authors' own.
 

@@ -16,6 +16,11 @@ var nobody = value.Model("nobody")
 
 // delay makes the messages of b take time, as far as any step can tell.
 func (d *design) delay(b *mailbox) {
+	for _, c := range b.claims {
+		if d.TrackAll {
+			b.watched[c.process] = []*ir.Expr{literal(value.True)}
+		}
+	}
 	if b.route == toAll {
 		d.delayCopies(b)
 		return

@@ -58,6 +58,8 @@ type Options struct {
 	Private   []string          // variables of which each node is to have its own copy
 	Resources []string          // variables that are declared to be resources of any kind
 	Periods   map[string]string // of resources, by variable
+	// TrackAll lets every message take time in the model, also where no step can tell. Tests compare the two models.
+	TrackAll bool
 }
 
 var settingsFile = diag.Pos{File: "instep.toml"}
