@@ -13,10 +13,6 @@ func (m *machine) lifecycle() {
 	m.begin = m.members.fresh("begin")
 	m.steps = append(m.steps, m.initialise(true).finish(m.begin, m.begin+" gives every variable its initial value."))
 	m.implement("Restart", m.initialise(false))
-	for i, p := range m.role.Processes {
-		// The labels are the first variables of the schema. One that survives a restart survives a change of design too.
-		m.described.Vars[i].Durable = p.KeepsLabel
-	}
 	m.implement("FlushBegun", m.copyFlushed(m.flushing, m.fields))
 	m.implement("FlushDone", m.copyFlushed(m.flushed, m.flushing))
 

@@ -114,7 +114,7 @@ func (m *machine) declare() {
 		suffix := choose(len(m.role.Processes) > 1, " "+p.Name, "")
 		m.selves[p] = member(tree.Spec{Name: "self" + suffix, Type: m.goType(p.ID)})
 		m.labels[p] = member(tree.Spec{Name: "pc" + suffix, Type: intType, Remark: "a step, or node.Done"})
-		m.described.Vars = append(m.described.Vars, schema.Var{Name: "pc", Process: p.Name, Type: describe(types.SymbolType)})
+		m.described.Vars = append(m.described.Vars, schema.Var{Name: "pc", Process: p.Name, Type: describe(types.SymbolType), Durable: p.KeepsLabel})
 		for _, step := range p.Steps {
 			name := m.globals.fresh("step" + upper(step.Label))
 			steps = append(steps, tree.Spec{Name: name})
