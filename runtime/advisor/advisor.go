@@ -71,8 +71,9 @@ type peer struct {
 	heard bool   // it is connected, not suspected, and its figures are whole
 	down  []int  // its nodes that have stopped or are stuck
 
-	referralsTo   int64 // ticks in which this host has sent clients to it
-	referralsFrom int64 // the same the other way, as last heard
+	referralsTo   int64         // ticks in which this host has sent clients to it
+	referralsFrom int64         // the same the other way, as last heard
+	visitedAt     time.Duration // when it last told of a client
 	referredAt    time.Duration
 }
 
@@ -103,7 +104,7 @@ func (a *Advisor) Plan(now time.Duration) (orders []Order) {
 		g.observe(now, elapsed)
 		a.leaders.Referrals.SetDoubted(g.own.Group, g.doubts())
 		orders = g.appendDiagnoses(orders, slot)
-		to, why := g.successor(now, a.referrer)
+		to, why := g.successor(now, a.isReached)
 		if to < 0 || a.Leaving {
 			continue
 		}
@@ -147,16 +148,18 @@ func (a *Advisor) measure(now time.Duration) {
 			a.own.pinned = append(a.own.pinned, g.own.Group)
 		}
 	}
-	referred := false
+	signs := clientSigns{requests: a.leaders.Referrals.Arrivals(), visits: a.leaders.Referrals.Visits(), misses: a.leaders.Referrals.Misses()}
 	a.own.links = a.own.links[:0]
 	for _, p := range a.peers {
 		health := a.host.Peer(p.host)
-		referred = p.listen(now, health, a.id) || referred
+		signs.referred = p.listen(now, health, a.id) || signs.referred
+		signs.elsewhereAt = max(signs.elsewhereAt, p.visitedAt)
 		if health.Connected && !health.Suspected && health.Fastest > 0 {
 			a.own.links = append(a.own.links, linkFigures{peer: p.host, roundTrip: health.Fastest, loss: int64(health.Loss * million), referrals: p.referralsTo})
 		}
 	}
-	a.clients.observe(now, a.leaders.Referrals.Arrivals(), a.leaders.Referrals.Visits(), referred)
+	a.clients.observe(now, signs)
+	a.own.visits = signs.visits
 	flushes := a.host.Stats().FlushTime
 	a.own.flush = a.flushes.read(now, flushes.Count, flushes.Sum, a.host.FlushWait())
 	a.own.quiet = a.clients.quiet(now)
@@ -170,8 +173,11 @@ func (a *Advisor) measure(now time.Duration) {
 func (p *peer) listen(now time.Duration, health link.Health, self int) (referred bool) {
 	if health.Note != p.note {
 		p.note = health.Note
+		visits := p.visits
 		if !p.decode(p.note) {
 			p.note = ""
+		} else if p.visits != visits || p.quiet < newsDelay {
+			p.visitedAt = now
 		}
 	}
 	p.heard = health.Connected && !health.Suspected && p.note != ""
@@ -202,10 +208,14 @@ func (a *Advisor) seat(g *group) {
 	}
 }
 
-// referrer reports whether a peer has lately sent clients here. Those clients are known to reach it.
-func (a *Advisor) referrer(id int) bool {
-	p := a.byHost[id]
-	return p.referredAt > 0 && a.at <= p.referredAt+referralGap
+// isReached reports whether the clients that miss this host are known to reach a peer.
+// If some peer has referred them here, only such a peer counts.
+func (a *Advisor) isReached(id int) bool {
+	isRecent := func(at time.Duration) bool { return at > 0 && a.at <= at+referralGap }
+	if a.clients.missed.goesOn(a.at) {
+		return isRecent(a.byHost[id].referredAt)
+	}
+	return isRecent(a.byHost[id].visitedAt)
 }
 
 // Unfit lists the nodes, by index, that should not be given the lead of the group in a slot.

@@ -194,3 +194,26 @@ func TestTryingAFollowerByHandMovesNoLeader(t *testing.T) {
 	}
 	w.expectMoves(0, "after four redirects")
 }
+
+func TestAnUnansweredProbeMovesLeadersOnlyIfClientsAreHeardElsewhere(t *testing.T) {
+	w := newWorld(t, 10, 5)
+	for _, m := range w.machines {
+		m.idle = true
+	}
+	w.each = w.machineOf(0, 2).table.Referrals.Visit
+	w.run(10 * time.Second)
+	w.expectMoves(0, "while an idle client refreshed its slot map")
+
+	w = newWorld(t, 10, 5)
+	for _, m := range w.machines {
+		m.idle = true
+	}
+	w.each = w.machines[0].table.Referrals.Miss
+	w.run(10 * time.Second)
+	w.expectMoves(0, "when all clients had died")
+	w.machineOf(0, 2).table.Referrals.Visit()
+	w.run(3 * step)
+	if w.leaders[0] != 2 {
+		t.Errorf("node %d leads, and a client has asked node 2 for the slot map", w.leaders[0])
+	}
+}

@@ -5,6 +5,7 @@ import "time"
 // A leader that no client reaches looks idle to itself. Its peers know better: clients that they
 // have sent there come back. So a host is stranded once its peers have referred clients to it
 // again and again, and no request has come. One request from any client ends the count.
+// It is also stranded if its last client does not answer a probe, while peers go on hearing from clients.
 const (
 	// Referrals belong together if they are at most referralGap apart.
 	referralGap = 2500 * time.Millisecond
@@ -38,30 +39,42 @@ func (s *series) add(now time.Duration) {
 
 func (s *series) goesOn(now time.Duration) bool { return s.count > 0 && now <= s.last+referralGap }
 
-// clientWatch finds out whether clients reach this host.
-type clientWatch struct {
-	requests, visits int64
-	heardAt          time.Duration // when a request last came
-	steady           int           // ticks with requests, up to then
-	missed           series        // referrals since then
-	stranded         bool
+// clientSigns is what a host knows of clients in one tick.
+type clientSigns struct {
+	requests, visits, misses int64         // its counts so far; see hints.Referrals
+	referred                 bool          // a peer has referred a client to it since the last tick
+	elsewhereAt              time.Duration // when a peer last told of a client
 }
 
-// observe takes the host's counts so far, and whether a peer has referred a client to it since the last tick.
-func (w *clientWatch) observe(now time.Duration, requests, visits int64, referred bool) {
-	// A visit may be a monitor's, so it counts only once the referrals have ended.
-	if visits != w.visits && !w.missed.goesOn(now) {
-		w.stranded = false
-	}
-	w.visits = visits
-	if requests != w.requests {
+// clientWatch finds out whether clients reach this host.
+type clientWatch struct {
+	before   clientSigns
+	heardAt  time.Duration // when a request last came
+	steady   int           // ticks with requests, up to then
+	missed   series        // referrals since then
+	lostAt   time.Duration // when a probe was last unanswered since then, or 0
+	stranded bool
+}
+
+func (w *clientWatch) observe(now time.Duration, signs clientSigns) {
+	before := w.before
+	w.before = signs
+	if signs.requests != before.requests {
 		if now > w.heardAt+time.Second {
 			w.steady = 0
 		}
-		*w = clientWatch{requests: requests, visits: visits, heardAt: now, steady: w.steady + 1}
+		*w = clientWatch{before: signs, heardAt: now, steady: w.steady + 1}
 		return
 	}
-	if !referred || now < w.heardAt+newsDelay {
+	if signs.misses != before.misses {
+		w.lostAt = now
+		w.stranded = w.stranded || signs.elsewhereAt > w.heardAt+2*newsDelay
+	}
+	// A visit may be a monitor's, so it counts only once the signs of trouble have ended.
+	if signs.visits != before.visits && !w.missed.goesOn(now) && now > w.lostAt+referralGap {
+		w.stranded = false
+	}
+	if !signs.referred || now < w.heardAt+newsDelay {
 		return
 	}
 	w.missed.add(now)

@@ -10,6 +10,7 @@ import (
 type figures struct {
 	flush    time.Duration // see flushGauge
 	quiet    time.Duration // since a client last sent it a request, up to maxQuiet
+	visits   int64         // other signs of clients, so far
 	missed   bool          // clients that were sent to it have not come, and it is stranded if they try again
 	stranded bool          // clients do not reach it
 	leaving  bool          // it is about to stop
@@ -44,6 +45,7 @@ func (f *figures) link(peer int) *linkFigures {
 func (f *figures) encode() string {
 	b := wire.AppendInt(nil, f.flush.Microseconds())
 	b = wire.AppendInt(b, f.quiet.Milliseconds())
+	b = wire.AppendInt(b, f.visits)
 	b = wire.AppendBool(b, f.missed)
 	b = wire.AppendBool(b, f.stranded)
 	b = wire.AppendBool(b, f.leaving)
@@ -67,6 +69,7 @@ func (f *figures) decode(note string) bool {
 	r := wire.NewReader(note)
 	f.flush = time.Duration(r.Int()) * time.Microsecond
 	f.quiet = time.Duration(r.Int()) * time.Millisecond
+	f.visits = r.Int()
 	f.missed = r.Bool()
 	f.stranded = r.Bool()
 	f.leaving = r.Bool()

@@ -4,8 +4,8 @@ import "sync/atomic"
 
 // Referrals is what a host's gateways and its advisor tell each other about clients that are sent elsewhere. Any thread may use it.
 type Referrals struct {
-	groups           []referralState
-	visits, arrivals atomic.Int64
+	groups                   []referralState
+	visits, arrivals, misses atomic.Int64
 }
 
 type referralState struct {
@@ -33,6 +33,12 @@ func (r *Referrals) Visit() { r.visits.Add(1) }
 
 // Visits is how many such signs there have been.
 func (r *Referrals) Visits() int64 { return r.visits.Load() }
+
+// Miss counts a tick in which a client that a node was serving has not answered a probe.
+func (r *Referrals) Miss() { r.misses.Add(1) }
+
+// Misses is how many such ticks there have been.
+func (r *Referrals) Misses() int64 { return r.misses.Load() }
 
 // SetDoubted says whether clients seem not to reach a group's leader, so that the lead is about to move.
 func (r *Referrals) SetDoubted(group int, doubted bool) { r.groups[group].doubted.Store(doubted) }

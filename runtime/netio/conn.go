@@ -249,10 +249,7 @@ func (c *conn) Close() {
 // Abort closes a connection, and frees its queue at once instead of offering it to the network.
 func Abort(c Conn) {
 	c.Close()
-	if secure, ok := c.(*tlsConn); ok {
-		c = secure.under
-	}
-	if plain, ok := c.(*conn); ok {
+	if plain, ok := underlying(c).(*conn); ok {
 		plain.older = nil
 		plain.out = nil
 		plain.queued = 0

@@ -247,7 +247,7 @@ func newSocket(addr netip.AddrPort) (int, unix.Sockaddr, error) {
 		// What the kernel has not sent yet can no longer be overtaken, so it gets little ahead of time.
 		{unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 256 << 10},
 		{unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1},
-		{unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, 120},
+		{unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, keepAliveSeconds},
 		{unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, 20},
 	} {
 		if err := unix.SetsockoptInt(fd, option[0], option[1], option[2]); err != nil {

@@ -13,10 +13,7 @@ type SegmentCounter interface{ Segments() Segments }
 
 // CountSegments gives a connection's counts, or zeros if it is closed or keeps none.
 func CountSegments(c Conn) Segments {
-	if secure, ok := c.(*tlsConn); ok {
-		c = secure.under
-	}
-	if counter, ok := c.(SegmentCounter); ok {
+	if counter, ok := underlying(c).(SegmentCounter); ok {
 		return counter.Segments()
 	}
 	return Segments{}

@@ -56,6 +56,9 @@ type Gateway struct {
 	owed      int           // requests that it has not answered
 	replySize int           // the mean of recent replies
 
+	suspect     *conn         // the connection that is being probed
+	suspectedAt time.Duration // workedAt, as of the last probe
+
 	status   port.Status
 	target   int           // the index of the node to which the group's clients are sent
 	unsure   bool          // target is not known to lead
@@ -145,6 +148,7 @@ func (g *Gateway) Tick(_ time.Duration, status port.Status) {
 		leader = g.router.codec.index(status.Leader, g.router.cluster.Replicas)
 	}
 	g.aim(leader)
+	g.watchSilence()
 	g.door.tick()
 	if d := g.router.hostDoor; d != nil && g.router.net.Now() >= d.tickedAt+hostTick {
 		d.tick()
