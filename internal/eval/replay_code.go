@@ -18,6 +18,7 @@ const (
 
 	opMove       // dst = a
 	opCall       // dst = run()
+	opSettle     // makes the puts that wait in a variable
 	opUnset      // empties the cells of a call or a LET
 	opField      // dst = a[b], where b is constant and was last found at index n
 	opApply      // dst = a[b]
@@ -76,6 +77,7 @@ type instruction struct {
 type detail struct {
 	parts      []*value.Value
 	cells      []value.Value
+	variable   *Slot
 	run        func() value.Value
 	holds      func() bool
 	has        predicate

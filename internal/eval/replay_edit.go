@@ -114,7 +114,9 @@ func (ed *editor) grow(seq value.Value, items ...value.Value) value.Value {
 
 // extend appends to a sequence that is not a log's. One that is cut and extended in turn moves to a trie, and so is not copied each time.
 func (ed *editor) extend(seq value.Value, items ...value.Value) value.Value {
-	if asSequence(seq) == nil && (seq.Kind() != value.KindSeq || seq.Len() <= smallSeq || !value.Overgrown(seq)) {
+	if seq.Kind() == value.KindSeq && seq.Temporary() && len(items) == 1 && seq.Len() < smallSeq {
+		return value.Extend(seq, ed.pool.Pack(items[0])) // it has been edited in place, and may be again
+	} else if asSequence(seq) == nil && (seq.Kind() != value.KindSeq || seq.Len() <= smallSeq || !value.Overgrown(seq)) {
 		return ed.grow(seq, items...)
 	}
 	return ed.extendTrie(seq, items)

@@ -80,6 +80,11 @@ func (g *emitter) value(c scope, e *ir.Expr, dst *value.Value) code {
 		return g.truth(c, e, dst)
 	}
 	switch e.Op {
+	case ir.OpVar, ir.OpOwn:
+		if s := g.slot(e.Var, g.step.Process); s != nil && s.batched && (e.Op == ir.OpOwn || !e.Var.PerSelf) {
+			g.emit(instruction{op: opSettle, detail: &detail{variable: s}})
+			return code{slot: &s.Value}
+		}
 	case ir.OpBound, ir.OpCall, ir.OpLet:
 		return g.name(c, e, dst)
 	case ir.OpIf, ir.OpCase:

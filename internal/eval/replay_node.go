@@ -34,15 +34,16 @@ type Effect struct {
 
 // Slot is one variable of a Node.
 type Slot struct {
+	// Value, and the copies behind Flushed. They change in place: Keep what must last.
+	Value             value.Value
+	pool              *value.Pool // for what is appended to it; nil until something is
+	Flushing, Flushed value.Value
+
 	Var     *ir.Var     // nil for a label
 	Process *ir.Process // nil for a global
-	// Value, and the copies behind Flushed. They change in place: Keep what must last.
-	Value, Flushing, Flushed value.Value
-
 	initial value.Value
-	batched bool        // puts may be postponed
-	puts    []textPut   // those that have been
-	pool    *value.Pool // for what is appended to it; nil until something is
+	batched bool      // puts may be postponed
+	puts    []textPut // those that have been
 }
 
 // Survives reports whether a restart leaves the slot as it is.
@@ -86,9 +87,10 @@ type nodeFrame struct {
 func (p *Program) Node(processes []*ir.Process, ids []value.Value, vars []*ir.Var, world World) (n *Node, err error) {
 	n = &Node{m: p.machine(new(value.Arena)), world: world, processes: processes, ids: ids}
 	defer n.m.leave(height{}, 0, &err)
+	var slots []Slot // side by side, since Swap goes through them all
 	copied, put := map[*ir.Var]bool{}, map[*ir.Var]bool{}
 	for _, process := range processes {
-		n.Slots = append(n.Slots, &Slot{Process: process, initial: value.Symbol(process.Steps[0].Label)})
+		slots = append(slots, Slot{Process: process, initial: value.Symbol(process.Steps[0].Label)})
 		u := p.usesOf(process)
 		maps.Copy(copied, u.flushed)
 		maps.Copy(put, u.put)
@@ -99,14 +101,15 @@ func (p *Program) Node(processes []*ir.Process, ids []value.Value, vars []*ir.Va
 			owners = processes
 		}
 		for _, owner := range owners {
-			s := &Slot{Var: v, Process: owner, initial: n.initial(v, owner), batched: put[v] && !copied[v]}
-			if n.Slots = append(n.Slots, s); copied[v] {
-				n.copied = append(n.copied, s)
-			}
+			slots = append(slots, Slot{Var: v, Process: owner, initial: n.initial(v, owner), batched: put[v] && !copied[v]})
 		}
 	}
-	for _, s := range n.Slots {
+	for i := range slots {
+		s := &slots[i]
 		s.Value = s.initial
+		if n.Slots = append(n.Slots, s); copied[s.Var] {
+			n.copied = append(n.copied, s)
+		}
 	}
 	n.Restart()
 	return n, nil

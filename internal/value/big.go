@@ -94,6 +94,20 @@ func Own(f Value) Value {
 // Store makes x, which is lasting or owned, the i-th item of an owned function.
 func (v Value) Store(i int, x Value) { v.Items()[i], v.header().n = x, 0 }
 
+// Extend appends x, which is lasting or owned, to an owned sequence. That stays owned, so the one that was given is spent.
+func Extend(seq, x Value) Value {
+	n := seq.Len()
+	if seq.n&flagRoomy == 0 || *(*Value)(unsafe.Add(seq.p, n*slot)) == wall {
+		room := make([]Value, 2*n+4)
+		copy(room[1:], seq.Items())
+		room[len(room)-1] = wall
+		seq = Value{unsafe.Pointer(&room[1]), seq.n | flagRoomy}
+	}
+	seq.n++
+	seq.Store(n, x)
+	return seq
+}
+
 // The slots after a roomy sequence's items are free, and the last of them is a wall.
 var free, wall = tagged(KindNone, 1), tagged(KindNone, 2)
 

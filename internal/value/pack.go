@@ -46,8 +46,10 @@ type Pool struct {
 
 // Pack gives a lasting value equal to v.
 func (p *Pool) Pack(v Value) Value {
-	if k := v.Kind(); p == nil || !v.loose() || k == KindString || k.isBig() {
+	if p == nil || !v.loose() || v.IsBig() {
 		return Pack(v)
+	} else if v.Kind() == KindString {
+		return p.packText(v)
 	}
 	from, to := p.from, p.to
 	if packed, ok := p.collection(v); ok {
@@ -58,10 +60,24 @@ func (p *Pool) Pack(v Value) Value {
 	if packedSize(v, maxPacked) > maxPacked {
 		return keep(v, p.Pack)
 	}
-	p.size = min(max(2*p.size, maxPacked), poolBlock)
-	p.packer = newPacker(p.size, flagPooled)
+	p.renew()
 	packed, _ := p.collection(v)
 	return packed
+}
+
+// renew begins the next block.
+func (p *Pool) renew() {
+	p.size = min(max(2*p.size, maxPacked), poolBlock)
+	p.packer = newPacker(p.size, flagPooled)
+}
+
+func (p *Pool) packText(v Value) Value {
+	if v.Len() > maxPacked {
+		return Pack(v)
+	} else if v.Len() > p.to-p.from {
+		p.renew()
+	}
+	return p.text(v)
 }
 
 // permanent reports whether v points at nothing that can be freed.
@@ -103,6 +119,14 @@ func newPacker(size int, flags uint64) packer {
 	return packer{unsafe.Pointer(unsafe.SliceData(make([]uint64, (size+7)/8))), 0, size, flags}
 }
 
+// text copies a string that fits.
+func (p *packer) text(v Value) Value {
+	p.to -= v.Len()
+	text := unsafe.Add(p.block, p.to)
+	copy(unsafe.Slice((*byte)(text), v.Len()), v.Text())
+	return Value{text, v.n&^flagMask | p.flags}
+}
+
 // collection copies one that is not empty. It reports false if that cannot be packed or does not fit.
 func (p *packer) collection(v Value) (Value, bool) {
 	items, at := v.Items(), p.from
@@ -121,10 +145,7 @@ func (p *packer) collection(v Value) (Value, bool) {
 			if p.to-x.Len() < p.from {
 				return v, false
 			}
-			p.to -= x.Len()
-			text := unsafe.Add(p.block, p.to)
-			copy(unsafe.Slice((*byte)(text), x.Len()), x.Text())
-			x = Value{text, x.n&^flagMask | p.flags}
+			x = p.text(x)
 		default:
 			var ok bool
 			if x, ok = p.collection(x); !ok {

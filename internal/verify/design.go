@@ -66,17 +66,19 @@ func (d *Design) digest() (sum uint64) {
 
 // model is a design matched, by names, with the schema of a recording.
 type model struct {
-	design     *Design
-	program    *eval.Program
-	layout     *layout.Layout
-	schema     *schema.Schema
-	withBytes  bool // the recording has digests of the bytes of outputs
-	symbols    []value.Value
-	members    []member // by index in a group
-	invariants []invariant
-	executed   map[*ir.Var]bool       // links whose mapping macros are the design's own
-	executions map[*ir.View]execution // of those on other resources
-	unexecuted []string               // the design's other macros on resources
+	design        *Design
+	program       *eval.Program
+	layout        *layout.Layout
+	schema        *schema.Schema
+	withBytes     bool // the recording has digests of the bytes of outputs
+	symbols       []value.Value
+	members       []member // by index in a group
+	invariants    []invariant
+	invariantVars []*ir.Var // that any of them needs
+	judges        judges
+	executed      map[*ir.Var]bool       // links whose mapping macros are the design's own
+	executions    map[*ir.View]execution // of those on other resources
+	unexecuted    []string               // the design's other macros on resources
 
 	// These relate it to the recording's other versions of the design.
 	lineage  *lineage

@@ -1,9 +1,11 @@
 package verify
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"instep/internal/diag"
 	"instep/internal/eval"
@@ -17,6 +19,45 @@ type invariant struct {
 	text string
 	expr *ir.Expr
 	vars []*ir.Var
+}
+
+// judge is the invariants, compiled, with room for a state. One goroutine uses it at a time, for any group.
+type judge struct {
+	formulas []*eval.Formula
+	state    eval.State
+	arena    *value.Arena
+}
+
+// judges holds those that are not in use.
+type judges struct {
+	mu    sync.Mutex
+	spare []*judge
+}
+
+// judgeArena has room for the variables of a group of the usual size.
+const judgeArena = 4096
+
+func (p *judges) take(m *model) (j *judge) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if last := len(p.spare) - 1; last >= 0 {
+		j = p.spare[last]
+		p.spare = p.spare[:last]
+		return j
+	}
+	j = &judge{state: make(eval.State, len(m.program.Design.Vars)), arena: value.NewArena(judgeArena)}
+	machine := m.program.Machine()
+	for _, inv := range m.invariants {
+		j.formulas = append(j.formulas, machine.Formula(eval.Term{Expr: inv.expr}))
+	}
+	return j
+}
+
+func (p *judges) put(j *judge) {
+	j.arena.Release(0)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.spare = append(p.spare, j)
 }
 
 // lower makes an expression about the design as it is replayed.
@@ -40,6 +81,9 @@ func (m *model) addInvariants(texts []string) error {
 					Notef(diag.Pos{}, "an invariant of a run can use the nodes' own state, but no ghost or resource")
 			}
 			inv.vars = append(inv.vars, v)
+			if !slices.Contains(m.invariantVars, v) {
+				m.invariantVars = append(m.invariantVars, v)
+			}
 		}
 		m.invariants = append(m.invariants, inv)
 	}
@@ -53,14 +97,25 @@ func (m *model) recorded(v *ir.Var) bool {
 	})
 }
 
+// slotsOf lists the places of v among the Slots of a node that runs the group's version.
+func (g *group) slotsOf(n *node, v *ir.Var) []int {
+	if n.slotsByVar == nil {
+		n.slotsByVar = make([][]int, len(g.model.program.Design.Vars))
+		for at, s := range n.state.Slots {
+			if held := cmp.Or(s.Var, g.model.program.Design.PC); held != nil {
+				n.slotsByVar[held.Index] = append(n.slotsByVar[held.Index], at)
+			}
+		}
+	}
+	return n.slotsByVar[v.Index]
+}
+
 // assemble is v's value in the group's present state.
 func (g *group) assemble(a *value.Arena, v *ir.Var) value.Value {
 	whole := value.None
 	for _, n := range g.nodes {
-		for _, s := range n.state.Slots {
-			if s.Var != v && (s.Var != nil || v != g.model.program.Design.PC) {
-				continue
-			} else if s.Process != nil && s.Process.Beside != nil {
+		for _, at := range g.slotsOf(n, v) {
+			if s := n.state.Slots[at]; s.Process != nil && s.Process.Beside != nil {
 				continue // the design's text has no such process
 			} else if s.Process != nil && v.PerSelf {
 				if whole.IsNone() {
@@ -117,19 +172,15 @@ func (g *group) checkInvariants() {
 	if last == nil {
 		return
 	}
-	if g.formulas == nil {
-		machine := g.model.program.Machine()
-		for _, inv := range g.model.invariants {
-			g.formulas = append(g.formulas, machine.Formula(eval.Term{Expr: inv.expr}))
-		}
-	}
 	g.cuts++
-	state, arena := make(eval.State, len(g.model.program.Design.Vars)), new(value.Arena)
+	j := g.model.judges.take(g.model)
+	defer g.model.judges.put(j)
+	state := j.state
+	for _, v := range g.model.invariantVars {
+		state[v.Index] = g.assemble(j.arena, v)
+	}
 	for i, inv := range g.model.invariants {
-		for _, v := range inv.vars {
-			state[v.Index] = g.assemble(arena, v)
-		}
-		holds, err := g.formulas[i].Holds(state, nil)
+		holds, err := j.formulas[i].Holds(state, nil)
 		if holds {
 			continue
 		} else if g.excused = g.hasLostAMajority(); g.excused {

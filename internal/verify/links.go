@@ -150,9 +150,8 @@ type group struct {
 	machine  *eval.Machine // that runs macros
 	compiled map[placed]*eval.Macro
 
-	cuts     int64
-	excused  bool // an invariant was false after great losses, and none is evaluated any more
-	formulas []*eval.Formula
+	cuts    int64
+	excused bool // an invariant was false after great losses, and none is evaluated any more
 }
 
 // newGroups makes the groups that are to be checked, with no nodes yet.

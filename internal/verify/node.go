@@ -25,14 +25,15 @@ type node struct {
 	index int // in its group
 	slot  int // in its log
 
-	state  *eval.Node
-	in     wire.Reader
-	item   item
-	moved  bool     // it has had an item in this round
-	step   *ir.Step // the one being replayed, if any
-	branch int      // in its tag, until an either takes it
-	call   record.Call
-	tracer *tracer
+	state      *eval.Node
+	slotsByVar [][]int // for invariants: by Var.Index, places in state.Slots
+	in         wire.Reader
+	item       item
+	moved      bool     // it has had an item in this round
+	step       *ir.Step // the one being replayed, if any
+	branch     int      // in its tag, until an either takes it
+	call       record.Call
+	tracer     *tracer
 
 	// from is the position at which the node's state is known. Before it, its events are passed over.
 	from            int64

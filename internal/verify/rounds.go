@@ -10,16 +10,33 @@ import (
 	"instep/runtime/record"
 )
 
-// pollEvery is how long Follow waits once it has caught up.
-const pollEvery = 250 * time.Millisecond
+const (
+	// pollEvery is how long Follow waits once it has caught up. It waits for busyPoll after a round
+	// of busyBytes or more, since a round has a cost for each node, however little that has done.
+	pollEvery = 250 * time.Millisecond
+	busyPoll  = 750 * time.Millisecond
+	busyBytes = 1 << 20
+	// nearTime is how far behind the clock a follower may be and still count as having caught up.
+	nearTime = 2 * time.Second
+)
 
 // round is the events of all nodes between two consistent cuts.
 type round struct {
 	stretches []stretch // one for each of the run's logs
 	// clock is that of the cut. If the logs held nothing more, it is the time at which they were read.
 	clock    uint64
-	caughtUp bool // it is a follower's, and the logs held nothing more
+	caughtUp bool // it is a follower's, and near the present
 	owing    bool // some of what the logs held when the check began is in no round yet
+}
+
+// bytes is the size of the round's events.
+func (r *round) bytes() (total int) {
+	for _, s := range r.stretches {
+		for _, b := range s.batches {
+			total += len(b.events)
+		}
+	}
+	return total
 }
 
 // stretch is one host's part of a round.
@@ -49,6 +66,10 @@ func (s *source) read(ctx context.Context, rounds chan<- *round) error {
 		if err := s.fill(next); err != nil {
 			return err
 		}
+		pause := pollEvery
+		if next.bytes() >= busyBytes {
+			pause = busyPoll
+		}
 		owing = owing && slices.ContainsFunc(s.logs, func(l *hostLog) bool { return l.owes(l.handed.Position) })
 		next.owing = owing
 		select {
@@ -64,7 +85,7 @@ func (s *source) read(ctx context.Context, rounds chan<- *round) error {
 		}
 		if s.Follow && s.areDry() {
 			select {
-			case <-time.After(pollEvery):
+			case <-time.After(pause):
 			case <-ctx.Done():
 				return nil
 			}
@@ -173,8 +194,9 @@ func (s *source) fill(next *round) error {
 		next.stretches[i] = stretch{log: l, batches: batches, taken: l.handed.Position, seen: l.seenAt(cut), mark: l.reached(), unvouched: l.unvouched}
 	})
 	next.clock = cut
-	if next.caughtUp = s.Follow && s.areDry(); next.caughtUp {
+	if s.Follow && s.areDry() {
 		next.clock = max(cut, began)
 	}
+	next.caughtUp = s.Follow && next.clock+uint64(nearTime.Microseconds()) >= began
 	return nil
 }

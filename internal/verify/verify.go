@@ -236,18 +236,34 @@ func (r *run) nodesOf(l *hostLog) (nodes []*node) {
 	return nodes
 }
 
-// roundBytes keeps a round near 64 MiB, and makes enough rounds for invariants to be sampled.
-// A follower has a round for each poll.
+const (
+	// A round has about roundBytes of all logs together, within these bounds for each.
+	roundBytes  = 64 << 20
+	leastOfALog = 256 << 10
+	mostOfALog  = 4 << 20
+	// With invariants, a recording is cut about sampledCuts times. Each round finds the nodes'
+	// states outside the cache, so unless the recording is short, a node gets at least leastOfANode.
+	sampledCuts    = 200
+	shortRecording = 16 << 20
+	leastOfANode   = 64 << 10
+)
+
+// roundBytes is how much of each log a round takes at most. A follower has a round for each poll in any case.
 func (r *run) roundBytes() int {
-	size := min(max((64<<20)/len(r.logs), 256<<10), 4<<20)
-	if len(r.model.invariants) > 0 && !r.Follow {
-		var longest int64
-		for _, l := range r.logs {
-			longest = max(longest, l.length())
-		}
-		size = min(size, max(int(longest/200), 256))
+	size := min(max(roundBytes/len(r.logs), leastOfALog), mostOfALog)
+	if len(r.model.invariants) == 0 || r.Follow {
+		return size
 	}
-	return size
+	var longest, total int64
+	for _, l := range r.logs {
+		longest = max(longest, l.length())
+		total += l.length()
+	}
+	least := 256
+	if total > shortRecording {
+		least = leastOfANode * len(r.logs[0].Nodes)
+	}
+	return min(size, max(int(longest/sampledCuts), least))
 }
 
 // job is one node's part of a round.
@@ -280,20 +296,16 @@ func (r *run) enter(next *round) (jobs []job, err error) {
 	return jobs, err
 }
 
-// workerBytes is about what a worker replays in half of the time between two polls.
-const workerBytes = 4 << 20
+// workerBytes is about what a worker replays in a third of the time between two polls.
+const workerBytes = 8 << 20
 
 // workersFor is how many workers a round gets. Each needs its own seats and its own cache,
 // so a follower that has caught up takes only as many as keep it there.
-func (r *run) workersFor(next *round, jobs []job) int {
+func (r *run) workersFor(next *round) int {
 	if !next.caughtUp {
 		return r.Workers
 	}
-	bytes := 0
-	for _, j := range jobs {
-		bytes += len(j.batch.events)
-	}
-	return min(r.Workers, bytes/workerBytes+1)
+	return min(r.Workers, next.bytes()/workerBytes+1)
 }
 
 // checkRound reports whether anything failed.
@@ -309,15 +321,18 @@ func (r *run) checkRound(next *round) (failed bool, err error) {
 	// The busiest nodes go first, so that no worker is left with one at the end.
 	slices.SortFunc(jobs, func(a, b job) int { return len(b.batch.events) - len(a.batch.events) })
 	replayed := make([]atomic.Int32, r.recording.Groups)
-	parallel(r.workersFor(next, jobs), len(jobs), func(w, i int) {
+	parallel(r.workersFor(next), len(jobs), func(w, i int) {
 		g := jobs[i].node.group
 		jobs[i].node.follow(jobs[i].batch, func(m *model) *worker { return &m.workers[w] })
 		if int(replayed[g.id].Add(1)) == len(g.nodes) {
 			g.check(next.clock, &r.Options)
 		}
 	})
-	for _, m := range r.model.lineage.models {
-		m.seats.gather(m.workers)
+	// A seat that stays with its worker stays in a cache, which pays if it serves several nodes in each round.
+	if len(jobs) < r.Workers*r.recording.Replicas {
+		for _, m := range r.model.lineage.models {
+			m.seats.gather(m.workers)
+		}
 	}
 	for _, n := range r.nodes {
 		failed = failed || n.failure != nil
@@ -363,5 +378,5 @@ func (r *run) report() {
 	}
 }
 
-// reportEvery is a little short of a second, so that a report comes with every fourth poll.
+// reportEvery is a little short of a second, so that a late poll does not skip a report.
 const reportEvery = 900 * time.Millisecond
