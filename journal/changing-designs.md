@@ -25,4 +25,4 @@ has one runs no design until all hosts are fit for that design.
 
 **What it costs.** Each checkpoint is loaded once more on several machines, and twice more on one. A dead machine holds
 up a change until the operator names it with `--absent`. Replacing the binary host by host, which worked for designs with the same
-messages though no command did it, now waits at the first host. A rolling upgrade needs its own way past `awaitOthers`.
+messages though no command did it, now waits at the first host. [A rolling upgrade](rolling-upgrades.md) has its own way past `awaitOthers`.

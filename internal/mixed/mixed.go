@@ -43,8 +43,8 @@ type Options struct {
 
 // A mixed model has many times the states of its design's own, so the search is bounded. These are for all configurations together.
 const (
-	allStates = 2_000_000
-	allSteps  = 2_000_000 // of the walks through models that have more states than their share
+	allStates = 1_000_000
+	allSteps  = 1_000_000 // of the walks through models that have more states than their share
 	walkDepth = 200
 )
 

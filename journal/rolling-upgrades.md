@@ -1,0 +1,49 @@
+# Checking an upgrade before making it
+
+**The problem.** Two versions that each pass their checks can be wrong together. The smallest case is in the tests: one version keeps euros, the next cents,
+and a message between them is misread.
+
+## The model
+
+| Option | Why not |
+| --- | --- |
+| The user writes the mixed model, with a variable for the version | It is the work that nobody does, and it would not be the code that runs. |
+| Two sets of processes, with a refinement mapping | Properties that name `pc` or a variable would see half of the nodes. |
+| Tag each message with its version | The design's own properties and clients look inside messages. |
+
+None was built. Each step has the code of both versions under a ghost, as one more transformation beside faults and splits. Everything that the
+properties see is in the new version's form. Old code has its own copy of a variable only where the versions differ, and the new variable then follows it through the
+migration. So each state of an old node also tests the migration, and the step that upgrades a node is a plain restart.
+
+**Unreadable messages.** A real node loses a message that holds a literal which it lacks. On a lossy link the model would call that safe, and it is:
+the group only stands still. But that is the very case of a new command without a gate. So a message of a known kind that cannot be read is a violation,
+and only one of a wholly new kind may be lost. The store with `DEBIT` left out of `NewCommands` was refused after 9 walks and 2,403 steps.
+
+**Bounds.** Three nodes have seven mixes at the start, and a restart for each old one. No check of the store with several nodes stays exhaustive, so each gets a share of states and then
+walks, and the output says which. With 2 million of each, the store took 19 to 21 minutes of CPU on a busy machine, for `DEBIT`, its reversal and a new field. That was more than its own
+checks, so the shares were halved. Run one after another, the configurations kept few cores busy; eight now run at once.
+
+**A guess that was wrong.** The step `Upgrade` first ignored `MayFail`, so that no node could be spared. The store's rule that a group heals in a lull
+relies on it. It is now obeyed if it reads the state, and ignored if it is a constant.
+
+## The store's gate
+
+The level rides on the join entry, which every leader appends anyway. An entry of its own would have shifted each index in the exhaustive plots as soon as a user added a command.
+A new leader does not know the level at the end of its log, so an entry says "at least" or "down to". With a command added, all the store's checks still pass unchanged.
+
+A leader takes the command as soon as the entry is in its log. Whatever is behind the entry commits only if the entry does.
+
+Lowering the level drops the applied log in the same step. Waiting for the usual compaction would need two more stored variables. The price is that a follower which lags at that moment needs a snapshot.
+
+An old node stops at a label, and not by an assertion, which the model of a reversal could reach. `level` was first `@lazy`; no bounds of the
+split check reached its hard case, and it changes so seldom that `@durable` costs nothing.
+
+## The procedure
+
+The tool keeps no list of what it has done. At each look it asks the hosts what they run, so resuming, reversing and a returning machine are one loop.
+A host's version is a file that `bin/node` reads as it starts, before it takes any lock. So supervisors and service files did not change, and a
+host that is killed at any moment starts as the right version, after the old one has settled its log.
+
+Locally, 12 groups of 5 in 12 hosts gained a field under 20,000 requests a second. The upgrade took 32 s with its build, and the load ran for 25 s of that: no error, no unknown outcome, and a longest gap of 98 ms.
+
+**What it costs.** Whoever has the admin token can now send a binary. The folder keeps two binaries, and the sources of every version.
