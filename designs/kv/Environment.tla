@@ -109,7 +109,7 @@ Variants(m) ==
             electionTimer := s.elections;
             beatTimer := s.beats;
             detector[1] := s.suspicions;
-            settleTimer := s.settlings;
+            settleTimer := s.elections;
             script := [c \in ClientIds |-> script[c] \o s.asks[c - 100]];
         };
     }
@@ -135,7 +135,6 @@ Variants(m) ==
         await Newest # {};
         with (nodes \in {side \in Sides : Newest \cap side = {}}) { apart := nodes; };
         beatTimer := 1;
-        either { settleTimer := 0; } or { settleTimer := 1; };
     }
 
     \* In a lull nothing is lost, fails or is asked, and no timer fires but the beat.
@@ -167,10 +166,10 @@ Variants(m) ==
         };
     }
 
-    \* A move may name a node that does not exist.
     macro GiveOrder() {
         await MayOrder(Len(ordered) + 1);
-        with (op \in Orders, n \in IF op = "move" THEN Leaders ELSE Node, to \in IF op = "move" THEN 0..Replicas ELSE IF op = "limit" THEN {0, Level} ELSE {0}) {
+        with (op \in Orders, n \in IF op \in Advice THEN Leaders ELSE Node,
+              to \in IF op \in Advice THEN Named(Node) ELSE IF op = "limit" THEN {0, Level} ELSE {0}) {
             await op = "drain" => \A i \in DOMAIN ordered : ordered[i] # "drain";
             ordered := Append(ordered, op);
             operator[n] := PortSend(operator[n], Len(ordered), 0, [op |-> op, n |-> to]);

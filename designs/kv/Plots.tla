@@ -7,7 +7,8 @@ EXTENDS Integers, Sequences
 
 Scene(apart, runs, elections, fails, asked, first, second) ==
     [apart |-> apart, runs |-> runs, elections |-> elections, fails |-> fails,
-     asked |-> asked, asks |-> <<first, second>>, beats |-> 0, settlings |-> elections, calm |-> FALSE,
+     asked |-> asked, asks |-> <<first, second>>, beats |-> 0, calm |-> FALSE,
+     moves |-> 0,   \* how many orders there may be to hand the lead to node 1
      suspicions |-> 0,   \* of node 1
      deaf |-> {}]   \* the nodes whose waiting messages are lost as it begins
 Calmly(scene) == [scene EXCEPT !.calm = TRUE]   \* it ends only after its fault, with all delivered and flushed
@@ -38,9 +39,9 @@ LeadsAgain == Plot(<<
     Scene({3}, {1}, 1, {1}, 1, <<>>, <<"set">>),
     Scene({2}, {1}, 1, {},  1, <<>>, <<"get">>)>>)
 
-(* A leader hands over to the preferred node, and fails. *)
+(* A leader hands over to node 1, and fails. *)
 HandsOver == Plot(<<
-    [Scene({3}, {2}, 1, {2}, 1, <<"get">>, <<>>) EXCEPT !.beats = 1, !.settlings = 2]>>)
+    [Scene({3}, {2}, 1, {2}, 1, <<"get">>, <<>>) EXCEPT !.moves = 1]>>)
 
 (* A node that is still writing an entry serves a read or takes part in an election, and fails. *)
 StillWriting == Plot(<<
@@ -135,7 +136,7 @@ RunsAgain == Plot(<<
 HollowHeir == Plot(<<
     Calmly(Scene({1}, {2}, 1, {}, 2, <<"pay">>, <<>>)),
     Unheard({1}, Beating({3}, 1)),
-    [Scene({3}, {}, 0, {1}, 2, <<>>, <<>>) EXCEPT !.beats = 1, !.settlings = 1]>>)
+    [Scene({3}, {}, 0, {1}, 2, <<>>, <<>>) EXCEPT !.moves = 1]>>)
 
 (* The leader is cut off in the middle of a snapshot. The next one has committed less than the hollow node. *)
 SnapshotIsOrphaned == Plot(<<

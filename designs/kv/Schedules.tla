@@ -5,7 +5,7 @@ EXTENDS Workload
 CONSTANTS Replicas, Node, Majority, Leaders
 VARIABLES links, pulseLinks, clients, operator, boots, electionTimer, beatTimer,
           apart, weather, plot, script, faultsBefore, issued, owed, node, monitor, chosen, answered,
-          term, log, applied, ids, role, serving, sure, cursor, placed, writes, blank, sweep, restore, saved, added, resting
+          term, log, applied, ids, role, serving, sure, cursor, writes, blank, sweep, restore, saved, added, resting
 
 Unparted(from, to) == (from \in apart) = (to \in apart)
 Silent == \A n \in Node : \A lane \in DOMAIN links[n] \cup DOMAIN pulseLinks[n] : ~Unparted(lane[1], n)
@@ -46,6 +46,7 @@ MovingMenu(c, i) ==
 PacedHangUps == Len(chosen) % 4 = 0
 PacedOrders(i) == Stormy /\ 4 * i < Len(chosen)
 LikelyNodes == IF Serving = {} THEN {} ELSE Serving \cup {1 + (Len(chosen) % Replicas)}
+ServingOrOutdated == LikelyNodes \cup {n \in Node : role[n] = "outdated"}
 RecentTickets == LET count == Ticket(StoreAt(chosen, Len(chosen))) IN {t \in count - 2..count + 1 : t >= 0}
 
 (* A constraint on steps: a node that is cut off neither resigns nor runs for election, so it falls further behind. *)
@@ -90,6 +91,8 @@ ClaimMenu(c, i) == <<{"claim", "set"}, {"set"}, {"claim", "finish"}, {"set", "ge
 
 PlottedMenu(c, i) == IF i <= Len(script[c]) THEN {script[c][i]} ELSE {}
 AllAsked == \A c \in ClientIds : issued[c] = Len(script[c])
+PlottedOrders(i) == i <= Head(plot).moves
+FirstNode(nodes) == {1}
 PlottedTargets == {Head(plot).asked}
 Calm ==
     /\ Silent /\ beatTimer = 0 /\ (Head(plot).fails = {} \/ FaultsSoFar > faultsBefore)
@@ -115,7 +118,7 @@ Coalesced ==
 Preserved == \E n \in Node : saved[n] # <<>> /\ added[n] # <<>>
 Restored == \E n \in Node : restore[n].loaded > 0 /\ ~restore[n].loading
 IdForgotten == \E n \in Node : LogBase(ids[n]) > 0
-Placed == \E n \in Serving : placed[n]
+TookOver == \E n \in Node : role[n] = "follower" /\ role'[n] = "candidate"
 (* A step that ends a leader's rest after a write. *)
 Woken == \E n \in Serving : resting[n] /\ ~resting'[n] /\ serving'[n] /\ LogLast(log[n]) > 1
 LeaderChanged == \E a, b \in answered : a.node # b.node

@@ -18,6 +18,8 @@ FirstApart == {{}}   \* the sets of nodes that can be cut off at first,
 Sides == {{}}        \* and later
 Orders == {}         \* kinds of order that the operator gives,
 MayOrder(i) == FALSE \* and whether the i-th may come now
+Advice == {"move", "sick", "well"}  \* orders that go to a leader and name a node,
+Named(nodes) == nodes \cup {0}      \* perhaps one that does not exist
 Suspicions == 0      \* how often the failure detector may suspect each node
 Rests == 0           \* how often a leader may find its group idle
 Ticks == FALSE       \* whether the budgets of timers and regroupings are refilled
