@@ -46,6 +46,8 @@ type Options struct {
 	Progress func(events, bytes int64)
 	// Report, if set, is called about once a second with the verdict so far.
 	Report func(*Result)
+	// Alert, if set, is given a failure at once. Explaining it then takes a replay from a checkpoint, and adds to the same Result.
+	Alert func(*Result)
 	// Groups, unless nil, lists the only groups to check. Marks then cover those alone.
 	Groups []int
 	// SkipFailure has a follower go on from each node's last checkpoint, and not from its mark. What lies between is a gap.
@@ -103,6 +105,9 @@ func Run(ctx context.Context, d *Design, recording Recording, opts Options) (*Re
 			return nil, err
 		}
 		if result.FirstBad != nil {
+			if opts.Alert != nil {
+				opts.Alert(result)
+			}
 			r.explainSending(ctx, d, result.FirstBad)
 			r.explainEvent(ctx, d, result.FirstBad)
 		}

@@ -211,11 +211,13 @@ func (d *duty) adopt(u *update) {
 	d.report.Problem = u.Problem
 	d.report.Skips = false
 	d.advanced = true
-	d.pause = 0
 }
 
 // ended plans the next start of the worker.
 func (d *duty) ended(err error) {
+	if time.Since(d.startAt) > lastPause {
+		d.pause = 0
+	}
 	d.pause = min(max(2*d.pause, firstPause), lastPause)
 	d.startAt = time.Now().Add(d.pause)
 	if size := d.evicted.Load(); size > 0 {
@@ -245,6 +247,7 @@ func (d *duty) designHash() []byte {
 
 func (d *duty) start() {
 	d.evicted.Store(0)
+	d.startAt = time.Now()
 	d.design = d.designHash()
 	p, err := startWorker(d.Tool(), d.spareMemory()/4*3, "watch", "--dir", d.Dir, "--machine="+d.name,
 		"--share", strconv.Itoa(d.share.ID), "--skip-failure="+strconv.FormatBool(d.report.Skips))

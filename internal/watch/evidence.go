@@ -24,26 +24,39 @@ import (
 // The logs in a folder of evidence take at most one part in evidenceShare of the disk's free space.
 const evidenceShare = 8
 
-// keepEvidence saves a failure's report and its page, and gives their folder. That is also a cluster folder, with the
-// design and with the bad group's logs from a checkpoint before the event, so `instep log` works there after the hosts have deleted theirs.
-func (w *worker) keepEvidence(ctx context.Context, design *verify.Design, recording verify.Recording, result *verify.Result) (string, error) {
-	c, bad := w.cluster, result.FirstBad
-	dir := filepath.Join(c.Dir, "evidence", fmt.Sprintf("node-%d-event-%d", bad.Node, bad.Event))
-	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil {
-		return dir, err
+// evidenceDir is the folder for a failure's report. It is also a cluster folder, with the design and with the bad
+// group's logs from a checkpoint before the event, so `instep log` works there after the hosts have deleted theirs.
+func (w *worker) evidenceDir(bad *verify.Failure) string {
+	return filepath.Join(w.cluster.Dir, "evidence", fmt.Sprintf("node-%d-event-%d", bad.Node, bad.Event))
+}
+
+// alert reports a failure before it has been explained, and keeps its logs.
+func (w *worker) alert(result *verify.Result) {
+	dir := w.evidenceDir(result.FirstBad)
+	w.unkept = errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700), keepReport(dir, result))
+	_ = w.out.Encode(w.describe(result)) // without a reader, the worker is about to be killed
+	w.unkept = errors.Join(w.unkept, w.keepLogs(dir, result.FirstBad))
+}
+
+// conclude keeps and reports a failure with its explanation.
+func (w *worker) conclude(ctx context.Context, design *verify.Design, recording verify.Recording, result *verify.Result) error {
+	var html bytes.Buffer
+	dir := w.evidenceDir(result.FirstBad)
+	err := errors.Join(w.unkept, keepReport(dir, result), w.out.Encode(w.describe(result)), page.Write(ctx, &html, design, recording, result, false))
+	if err = errors.Join(err, deploy.WriteFile(filepath.Join(dir, "report.html"), html.Bytes(), 0o600)); err == nil {
+		return nil
 	}
+	last := w.describe(result)
+	last.Problem = "not all the evidence was kept: " + err.Error()
+	return w.out.Encode(last)
+}
+
+func keepReport(dir string, result *verify.Result) error {
 	text, _ := json.Marshal(result) // its types cannot fail
-	err := errors.Join(
+	return errors.Join(
 		deploy.WriteFile(filepath.Join(dir, "report.txt"), []byte(result.String()+"\n"), 0o600),
 		deploy.WriteFile(filepath.Join(dir, "report.json"), text, 0o600),
 	)
-	// The alert does not wait for the rest.
-	first := w.describe(result)
-	first.Evidence = dir
-	err = errors.Join(err, w.out.Encode(first), w.keepLogs(dir, bad))
-	var html bytes.Buffer
-	err = errors.Join(err, page.Write(ctx, &html, design, recording, result, false))
-	return dir, errors.Join(err, deploy.WriteFile(filepath.Join(dir, "report.html"), html.Bytes(), 0o600))
 }
 
 // keepLogs makes dir a cluster folder with the logs of a failure's group, the bad node's first.

@@ -30,6 +30,7 @@ type worker struct {
 	share   verdict.Share
 	logs    *mirror.Logs
 	out     *json.Encoder
+	unkept  error // why some of the evidence is missing
 
 	mu      sync.Mutex
 	checked map[int]int64 // by host
@@ -68,7 +69,7 @@ func Work(ctx context.Context, c *deploy.Cluster, machine string, share int, ski
 			return nil
 		}
 	}
-	options := verify.Options{Follow: true, SkipFailure: skipFailure, Invariants: design.Settings.Invariants, Report: w.progress}
+	options := verify.Options{Follow: true, SkipFailure: skipFailure, Invariants: design.Settings.Invariants, Report: w.progress, Alert: w.alert}
 	if len(shares) > 1 {
 		options.Groups = w.share.Groups
 	}
@@ -77,18 +78,14 @@ func Work(ctx context.Context, c *deploy.Cluster, machine string, share int, ski
 	case err != nil:
 		return err
 	case result.Result == verify.Fail:
-		last := w.describe(result)
-		if last.Evidence, err = w.keepEvidence(ctx, design, recording, result); err != nil {
-			last.Problem = "not all the evidence was kept: " + err.Error()
-		}
-		return w.out.Encode(last)
+		return w.conclude(ctx, design, recording, result)
 	case ctx.Err() == nil:
 		w.progress(result)
 	}
 	return nil
 }
 
-// progress reports a verdict so far. A failure waits for the end of the check, which explains it.
+// progress reports a verdict so far. A failure is left to alert, since a log's end has yet to be judged.
 func (w *worker) progress(result *verify.Result) {
 	if result.Result != verify.Fail {
 		_ = w.out.Encode(w.describe(result)) // without a reader, the worker is about to be killed
@@ -117,6 +114,7 @@ func (w *worker) describe(result *verify.Result) update {
 	}
 	u.Until = w.until
 	if result.FirstBad != nil {
+		u.Evidence = w.evidenceDir(result.FirstBad)
 		u.FirstBad, _, _ = strings.Cut(result.FirstBad.String(), "\n")
 	} else if u.Events == 0 {
 		u.Result = verdict.None
