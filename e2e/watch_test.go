@@ -177,6 +177,13 @@ func TestABadEventRaisesTheAlertAndTheServiceGoesOn(t *testing.T) {
 		t.Errorf("a restart made the verdict %+v", v)
 	}
 
+	instep(t, 0, "down", "--dir", c.Dir)
+	must(t, os.Remove(filepath.Join(c.DataDir(0), "00000001.log")))
+	if out, _ := instep(t, 1, "verify", "--dir", c.Dir); !strings.Contains(string(out), "tickets.tla:") {
+		t.Errorf("without the bad event's segment, verify says:\n%s", out)
+	}
+	c.restart()
+
 	instep(t, 0, "acknowledge", "--dir", c.Dir)
 	for range 2 {
 		before := c.soFar().Events

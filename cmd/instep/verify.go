@@ -136,7 +136,13 @@ func (c *verifyCmd) check(ctx context.Context, out *Output, design *verify.Desig
 // checkFromHere replays the logs if they are all here, or if it must. Otherwise the cluster's own checkers have done that.
 func (c *verifyCmd) checkFromHere(ctx context.Context, out *Output, design *verify.Design, recording verify.Recording, opts verify.Options) (*verify.Result, error) {
 	if c.Follow || !slices.ContainsFunc(c.cluster.Hosts, func(h deploy.Host) bool { return !c.isHere(h.ID) }) {
-		return verify.Run(ctx, design, recording, opts)
+		result, err := verify.Run(ctx, design, recording, opts)
+		// A bad event may lie in what has since become a gap.
+		if bad := watch.Remembered(c.cluster); bad != nil && err == nil && result.Result == verify.Gaps && !opts.Foreign && !c.Redact && !c.SkipMacros {
+			result.Result = verify.Fail
+			result.FirstBad = bad
+		}
+		return result, err
 	}
 	if !c.Replay && !c.cluster.NoCheck && !opts.Foreign && c.Invariant == nil && c.Lost == nil && !c.SkipMacros && !c.Redact {
 		shown := time.Now()

@@ -23,7 +23,7 @@ const (
 	// A duty looks at its worker each stepEvery, and reports when that has news, or else after reportEvery.
 	stepEvery   = 100 * time.Millisecond
 	reportEvery = time.Second
-	// A worker that has ended is started again after a pause that doubles between these.
+	// A worker that has ended is started again after a pause that doubles between these, for as long as each run is short.
 	firstPause = 500 * time.Millisecond
 	lastPause  = 30 * time.Second
 	// One that was evicted is started again when twice its memory is spare, or else after this long.
@@ -41,8 +41,8 @@ type duty struct {
 	report   *verdict.Report // nil while another machine checks the share
 	advanced bool            // a worker has added to the report
 	sent     time.Time
-	design   []byte // the hash of the one that the worker has read
-	startAt  time.Time
+	design   []byte    // the hash of the one that the worker has read
+	startAt  time.Time // when the worker started, or the next may
 	pause    time.Duration
 
 	worker  atomic.Pointer[process]

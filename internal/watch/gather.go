@@ -86,3 +86,14 @@ func lag(share verdict.Share, r *verdict.Report) string {
 	}
 	return text
 }
+
+// Remembered gives the bad event that the checker in this folder has found, or nil. Its log may have been deleted since.
+func Remembered(c *deploy.Cluster) *verify.Failure {
+	for _, r := range verdict.LoadAll(c) {
+		var result verify.Result
+		if r.Result == verdict.Fail && json.Unmarshal(r.Detail, &result) == nil && result.FirstBad != nil && result.FirstBad.Layer != verify.LayerLog {
+			return result.FirstBad
+		}
+	}
+	return nil
+}
