@@ -87,6 +87,16 @@ func TestTheEmbeddingExample(t *testing.T) {
 	follow(t, "../docs/embedding.md")
 }
 
+func TestTheExamplesOfTheReferencePages(t *testing.T) {
+	t.Parallel()
+	for _, page := range []string{"checking", "compiling", "coverage", "designs", "mailboxes", "settings", "splitting", "testing", "values"} {
+		t.Run(page, func(t *testing.T) {
+			t.Parallel()
+			follow(t, "../docs/"+page+".md")
+		})
+	}
+}
+
 func TestNewKeepsWhatIsThere(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()

@@ -40,3 +40,14 @@ passed. The likely reason: every client soon had a write stuck on the old leader
 wrote to the new leader, or read from the old one, in the moment when both were serving. Now a quarter of the clients
 only read and a quarter give up after 100 ms. The same minute then failed, with a slot that no order explains. The
 load's looser check saw nothing either time.
+
+## What `load` calls stale
+
+A value names its key, its writer and the time at which it was sent, and the rest of it depends on those. A read is
+wrong if its value is damaged, is another key's, is missing after an acknowledged write, or is stale. At the end
+every written key is read back.
+
+Stale means that the value's write was answered, a later write to the key was then sent and acknowledged, and the
+read was sent after that. The generator keeps one time for each key, so it sees this only if the second write was sent
+after every request to that group up to the first had been answered. That is about one write's latency, plus a millisecond.
+`instep chaos` and `instep judge` check exactly.

@@ -31,3 +31,20 @@ dqueue would lose items, so a full output stops the node's steps instead.
   an assertion. That can happen after a kill too, so the failover test waits until all detectors agree.
 - raft.tla reads `fd[leader]` while `leader` is 0. TLC never evaluates that, but a node makes its reads before the
   statement, and all three stopped. A detector now suspects an id that no node has.
+
+## Promises in PGo's published designs
+
+A real resource cannot keep every promise that a design's own macro makes. `build` refuses [a link's macro that promises too much](../docs/coverage.md#what-build-requires),
+unless that is waived. `verify` [executes those that it can](../docs/recording.md#a-designs-own-macros),
+and fails a run that leaves them. For the others, check the design with a weaker macro. These are in
+PGo's published designs:
+
+| Design | The macro promises | Without the promise |
+| --- | --- | --- |
+| `replicated_kv` | `FIFOChannel`: one order across all senders | `verify` fails about every other loaded run, and names the two messages. The other designs' link macros promise the same, and `raftkvs` has failed so too. `verify --skip-macros` checks the rest of such a run. |
+| `pbkvs` | `PerfectFD`: only dead nodes are suspected, by all nodes at once | `check` finds `ConsistencyOK` violated. In a real run, a node fails an assertion when the primary is paused. |
+| `pbkvs` | `NetworkBufferLength`: a message that was sent is counted | `check` finds a failed assertion. |
+| `proxy` | `ProxyOK` holds only with `PerfectFD` | `check` finds it violated as the design stands, so it needs `--unchecked`. |
+
+`raftkvs` has a fault of another kind. Its put is `sm @@ (key :> value)`, which in TLA+ keeps the old value,
+so a key never changes. The compiled store does as the design says.

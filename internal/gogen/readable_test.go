@@ -151,7 +151,7 @@ func TestKeysArePrefetchedWithoutAHint(t *testing.T) {
 	}
 }
 
-// The page has a design in a tla block, and then parts of what it compiles to.
+// The page has a design in its last tla block, and then parts of what it compiles to.
 func TestTheExampleInTheDocsIsWhatTheGeneratorWrites(t *testing.T) {
 	t.Parallel()
 	page := string(must(os.ReadFile("../../docs/compiling.md")))
@@ -162,7 +162,8 @@ func TestTheExampleInTheDocsIsWhatTheGeneratorWrites(t *testing.T) {
 		return texts
 	}
 	dir := t.TempDir()
-	writeFile(t, filepath.Join(dir, "lock.tla"), blocks("tla")[0])
+	designs := blocks("tla")
+	writeFile(t, filepath.Join(dir, "lock.tla"), designs[len(designs)-1])
 	files := emit(t, filepath.Join(dir, "lock.tla"), filepath.Join(dir, "go")).Generated()
 	generated := string(slices.Concat(files["steps.go"], files["edits.go"]))
 	for decl := range strings.SplitSeq(strings.Join(blocks("go"), "\n"), "\n\n") {
