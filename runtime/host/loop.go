@@ -19,8 +19,6 @@ const (
 	attestEvery = 250 * time.Millisecond
 	// Timers expire on multiples of this, so that many nodes share one waking.
 	timerGrain = time.Millisecond
-	// warmBytes is how much of the nodes' events and outputs stays in a core's own cache, beside what the steps touch.
-	warmBytes = 96 << 10
 )
 
 // Step runs one iteration. If there is no work it waits for some, for a fifth of a
@@ -71,9 +69,7 @@ func (h *Host) iterate() error {
 	if !h.log.Behind() {
 		h.turn, h.active = h.active, h.turn
 	}
-	if err := h.run(); err != nil {
-		return err
-	}
+	h.run()
 	if h.Design.Coarse && h.needsFlush() {
 		if err := h.flushNow(h.turn); err != nil {
 			return err
@@ -166,53 +162,33 @@ func (h *Host) tick() {
 
 func (h *Host) isIdle() bool { return h.now-h.lastBusy > idleAfter }
 
-// run lets each node of the turn take its steps. In a long turn, it also records
-// and passes on what they have produced so far, while that is still in the cache.
-func (h *Host) run() error {
+func (h *Host) run() {
 	if len(h.turn) == 0 {
-		return nil
+		return
 	}
 	h.began = time.Now()
-	resumed := h.began
-	first, produced := 0, 0
-	for i, m := range h.turn {
-		if produced >= warmBytes && !h.Design.Coarse {
-			h.stats.StepTime += time.Since(resumed)
-			if err := h.record(h.turn[first:i]); err != nil {
-				return err
+	for _, m := range h.turn {
+		m.isActive, m.inTurn = false, true
+		m.MaxRun = h.MaxRun
+		if err := m.Run(h.now); err != nil {
+			m.failed(err)
+		}
+		if m.Dirty() && !m.isDirty {
+			if len(h.dirty) == 0 {
+				h.dirtyAt = h.now
 			}
-			h.queueOutputs(h.turn[first:i])
-			first = i
-			produced = 0
-			resumed = time.Now()
+			m.isDirty, h.dirty = true, append(h.dirty, m)
 		}
-		h.runMember(m)
-		produced += m.Produced()
-	}
-	h.stats.StepTime += time.Since(resumed)
-	return nil
-}
-
-func (h *Host) runMember(m *member) {
-	m.isActive, m.inTurn = false, true
-	m.MaxRun = h.MaxRun
-	if err := m.Run(h.now); err != nil {
-		m.failed(err)
-	}
-	if m.Dirty() && !m.isDirty {
-		if len(h.dirty) == 0 {
-			h.dirtyAt = h.now
-		}
-		m.isDirty, h.dirty = true, append(h.dirty, m)
-	}
-	if status := m.Status(); status != m.status {
-		m.status = status
-		for _, f := range m.frontends {
-			if f != nil {
-				f.Tick(h.now, status)
+		if status := m.Status(); status != m.status {
+			m.status = status
+			for _, f := range m.frontends {
+				if f != nil {
+					f.Tick(h.now, status)
+				}
 			}
 		}
 	}
+	h.stats.StepTime += time.Since(h.began)
 }
 
 // join adds a node to this iteration, for the sake of an event that is not a step.
@@ -307,15 +283,6 @@ func (h *Host) record(members []*member) error {
 }
 
 func (h *Host) emit(members []*member) {
-	h.queueOutputs(members)
-	if h.mesh.Pending() {
-		h.sendCopy()
-	}
-	h.mesh.Flush()
-}
-
-// queueOutputs gives the nodes' outputs to the links and the front ends. Nothing leaves the process before the end of the turn.
-func (h *Host) queueOutputs(members []*member) {
 	h.mesh.Stamp(h.log.Clock())
 	for _, m := range members {
 		m.Emit(m)
@@ -323,6 +290,10 @@ func (h *Host) queueOutputs(members []*member) {
 			m.reliable.acknowledge()
 		}
 	}
+	if h.mesh.Pending() {
+		h.sendCopy()
+	}
+	h.mesh.Flush()
 }
 
 // sendCopy lets the blocks so far leave the machine. They must go before any message that they caused. Those that caused only replies wait for a tick.

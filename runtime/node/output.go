@@ -149,9 +149,6 @@ func (n *Node) Emit(sink Sink) {
 	n.sorted = 0
 }
 
-// Produced is the bytes of the events and the outputs that wait for Recording and Emit.
-func (n *Node) Produced() int { return len(n.tx.Rec) + len(n.tx.bodies) }
-
 // Held is the number of outputs that wait for a flush.
 func (n *Node) Held() int { return len(n.held) }
 
