@@ -73,7 +73,7 @@ The steps alone cost 0.7 µs, which is nearly all that the peer spends. No funct
 On one group nothing was gained. The likely reason is that the leader's loop is the limit there, and what batches save it is spent
 on the second lookup and on finding earlier `SET`s. A profile of that case on a quiet machine is still lacking.
 
-Three ideas were not built, because the profile bounds what each can gain.
+Three ideas were not built then, because the profile bounds what each can gain. They were [measured later](against-the-peer.md).
 
 | Idea | At most |
 | --- | --- |
