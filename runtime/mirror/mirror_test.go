@@ -72,6 +72,9 @@ func newRig(t *testing.T, streams ...string) *rig {
 	t.Parallel()
 	c, err := deploy.Place(deploy.Plan{Groups: 1, Replicas: 5, Layout: deploy.NodeLayout, Port: porttest.Reserve(t), TLS: streams})
 	must(t, err)
+	for id := range c.Hosts {
+		c.Hosts[id].Machine = fmt.Sprint("m", id)
+	}
 	c.Dir = t.TempDir()
 	must(t, os.Mkdir(c.WitnessDir(), 0o700))
 	r := &rig{T: t, cluster: c, keepers: mirror.Keepers(c, 0), stops: map[int]func(){}, room: 1 << 30}
@@ -414,4 +417,19 @@ func TestKeepersAreInOtherZones(t *testing.T) {
 			t.Errorf("host %d in %s has keepers in %s and %s", h.ID, h.Zone, first, second)
 		}
 	}
+}
+
+func TestOnOneMachineTheKeeperNeedNotBeUpToGiveATailBack(t *testing.T) {
+	r := newRig(t)
+	for id := range r.cluster.Hosts {
+		r.cluster.Hosts[id].Machine = ""
+	}
+	r.startHosts(r.keepers[0])
+	r.boot()
+	r.write(20, 10)
+	r.awaitCopy(r.keepers[0])
+	r.cutPower()
+	r.stopHost(r.keepers[0])
+	r.boot()
+	r.expect("the recovered node", r.recovered, r.written)
 }

@@ -57,10 +57,7 @@ func (s *Sender) fetchAfter(from logPlace) (longest []byte) {
 	from.Limit = maxRestored
 	answers := make(chan []byte, len(s.streams))
 	for _, stream := range s.streams {
-		go func() {
-			blocks, _, _ := s.calls.fetch(ctx, stream.keeper, blocksPath, from) // a keeper without an answer has nothing to give
-			answers <- blocks
-		}()
+		go func() { answers <- s.fetchFrom(ctx, stream.keeper, from) }()
 	}
 	for range s.streams {
 		if blocks := <-answers; len(blocks) > len(longest) {
@@ -68,6 +65,16 @@ func (s *Sender) fetchAfter(from logPlace) (longest []byte) {
 		}
 	}
 	return longest
+}
+
+// fetchFrom gives nothing if the keeper has no answer. One on this machine need not be running.
+func (s *Sender) fetchFrom(ctx context.Context, keeper int, from logPlace) []byte {
+	if s.cluster.Hosts[keeper].Machine == "" {
+		piece, _ := shelf{s.cluster, keeper}.blocks(from)
+		return piece.Blocks
+	}
+	blocks, _, _ := s.calls.fetch(ctx, keeper, blocksPath, from)
+	return blocks
 }
 
 // run is blocks of one segment.
