@@ -25,6 +25,13 @@ var scenes = map[string]func(s Store, seed uint64) (string, error){
 	"kill-follower":  Store.killFollowers,
 	"distant":        Store.distantReads,
 	"bursts":         Store.burstsOnHotKeys,
+
+	"delay":             sickMachine(sim.Sickness{Delay: 120 * ms}, 0),
+	"loss":              sickMachine(sim.Sickness{Loss: 0.1}, 0),
+	"slow-disk":         sickMachine(sim.Sickness{}, 90*ms),
+	"no-clients":        inBothLayouts(noClients),
+	"slow-first-node":   unfitFirstNode(slowFlushes),
+	"parted-first-node": unfitFirstNode(partialPartition),
 }
 
 // startSteady starts a cluster whose network and disks vary little, and waits until it serves.
