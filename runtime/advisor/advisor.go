@@ -155,7 +155,8 @@ func (a *Advisor) measure(now time.Duration) {
 		signs.referred = p.listen(now, health, a.id) || signs.referred
 		signs.elsewhereAt = max(signs.elsewhereAt, p.visitedAt)
 		if health.Connected && !health.Suspected && health.Fastest > 0 {
-			a.own.links = append(a.own.links, linkFigures{peer: p.host, roundTrip: health.Fastest, loss: int64(health.Loss * million), referrals: p.referralsTo})
+			a.own.links = append(a.own.links, linkFigures{peer: p.host, roundTrip: health.Fastest, smoothed: health.RoundTrip,
+				loss: int64(health.Loss * million), referrals: p.referralsTo})
 		}
 	}
 	a.clients.observe(now, signs)

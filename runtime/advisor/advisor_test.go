@@ -67,6 +67,19 @@ func TestNoiseMovesNoLeader(t *testing.T) {
 	w.expectMoves(0, "on a noisy network")
 }
 
+func TestHostsThatAreStarvedInTurnKeepTheirLeaders(t *testing.T) {
+	w := newWorld(t, 10, 5)
+	w.each = func() {
+		for _, m := range w.machines {
+			m.jitter = time.Duration(w.rand.ExpFloat64() * float64(40*ms))
+			m.delay = ms
+		}
+		w.machines[int(w.now/(2*time.Second))%hosts].delay = 100 * ms
+	}
+	w.run(2 * time.Minute)
+	w.expectMoves(0, "on starved machines")
+}
+
 func TestWhatAilsEveryHostMovesNoLeader(t *testing.T) {
 	w := newWorld(t, 30, 5)
 	for _, m := range w.machines {

@@ -22,6 +22,7 @@ type figures struct {
 type linkFigures struct {
 	peer      int
 	roundTrip time.Duration // the least of late
+	smoothed  time.Duration // the usual round trip, with the waits for both hosts' loops
 	loss      int64         // the share of segments that were sent again, in parts per million
 	referrals int64         // ticks in which this end has sent clients to the peer
 }
@@ -53,6 +54,7 @@ func (f *figures) encode() string {
 	for _, l := range f.links {
 		b = wire.AppendInt(b, int64(l.peer))
 		b = wire.AppendInt(b, l.roundTrip.Microseconds())
+		b = wire.AppendInt(b, l.smoothed.Microseconds())
 		b = wire.AppendInt(b, l.loss)
 		b = wire.AppendInt(b, l.referrals)
 	}
@@ -75,7 +77,12 @@ func (f *figures) decode(note string) bool {
 	f.leaving = r.Bool()
 	f.links = f.links[:0]
 	for range r.Count() {
-		f.links = append(f.links, linkFigures{peer: int(r.Int()), roundTrip: time.Duration(r.Int()) * time.Microsecond, loss: r.Int(), referrals: r.Int()})
+		l := linkFigures{peer: int(r.Int())}
+		l.roundTrip = time.Duration(r.Int()) * time.Microsecond
+		l.smoothed = time.Duration(r.Int()) * time.Microsecond
+		l.loss = r.Int()
+		l.referrals = r.Int()
+		f.links = append(f.links, l)
 	}
 	f.pinned = f.pinned[:0]
 	for range r.Count() {

@@ -62,7 +62,7 @@ func (g *group) observe(now, elapsed time.Duration) {
 		g.ledSince = now
 		g.announced = false
 	}
-	g.examine(g.leader, g.symptoms)
+	g.examine(elapsed, g.leader, g.symptoms)
 	for index, s := range g.symptoms {
 		if g.members[index] == nil {
 			g.verdicts[index].troubledAt = now

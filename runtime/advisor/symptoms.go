@@ -21,18 +21,24 @@ const (
 // rule says when a symptom makes a host sick.
 type rule struct {
 	name string
-	// A figure is a symptom if it is above factor times the median of the group, plus margin.
+	// A figure is a symptom if it is above factor times the median of the group, plus margin and the group's noise.
 	factor, margin int64
-	// patience is how long the symptom must last, and recovery how long it must then be gone.
-	patience, recovery time.Duration
+	// patience is how long the symptom must last. If it comes and goes, fade is how long it takes to forget that much of it.
+	patience, fade time.Duration
+	// recovery is how long the symptom must be gone from a sick host.
+	recovery time.Duration
 }
 
 var rules = [...]rule{
-	slowNetwork:  {"its round trips are long", 2, int64(20 * time.Millisecond), 500 * time.Millisecond, 3 * time.Second},
-	lossyNetwork: {"it loses packets", 3, million / 50, 1100 * time.Millisecond, 3 * time.Second},
-	slowDisk:     {"its disk is slow", 3, int64(25 * time.Millisecond), 1500 * time.Millisecond, 3 * time.Second},
+	slowNetwork: {name: "its round trips are long", factor: 2, margin: int64(20 * time.Millisecond),
+		patience: time.Second, fade: time.Second, recovery: 3 * time.Second},
+	// A link with little traffic often has a spell without a loss.
+	lossyNetwork: {name: "it loses packets", factor: 3, margin: million / 50,
+		patience: 1100 * time.Millisecond, fade: 4 * time.Second, recovery: 3 * time.Second},
+	slowDisk: {name: "its disk is slow", factor: 3, margin: int64(25 * time.Millisecond),
+		patience: 1500 * time.Millisecond, fade: time.Second, recovery: 3 * time.Second},
 	// A clientWatch has its own patience. Only a client can show that this symptom is gone, so a second trial costs an outage.
-	noClients: {name: "clients do not reach it", patience: time.Nanosecond, recovery: 30 * time.Second},
+	noClients: {name: "clients do not reach it", patience: time.Nanosecond, fade: time.Second, recovery: 30 * time.Second},
 	lostLead:  {name: "it did not keep the lead that it was handed", recovery: 30 * time.Second},
 }
 
@@ -44,10 +50,13 @@ type panel struct {
 	hosts   []int
 	members []*figures // nil for one that is not heard from, or whose node has stopped
 
+	jitter, slowness noise // of the network, and of the disks
+
 	own, links, sorted []int64 // space for figures
 }
 
 func roundTripOf(l *linkFigures) int64 { return int64(l.roundTrip) }
+func jitterOf(l *linkFigures) int64    { return int64(max(l.smoothed-l.roundTrip, 0)) }
 func lossOf(l *linkFigures) int64      { return l.loss }
 
 // link is the worse of two members' views of their link. It is unknown unless each hears the other.
@@ -93,17 +102,19 @@ func (p *panel) reachesAllOf(member, leader int) bool {
 }
 
 // examine sets each member's symptom.
-func (p *panel) examine(leader int, symptoms []symptom) {
+func (p *panel) examine(elapsed time.Duration, leader int, symptoms []symptom) {
 	clear(symptoms)
-	p.compare(lossyNetwork, symptoms, func(member int) int64 { return p.toMajority(member, lossOf) })
+	p.mark(lossyNetwork, symptoms, p.allToMajority(lossOf), 0)
 	// Followers send each other too little to measure a loss well, so their links to the leader count too.
-	p.mark(lossyNetwork, symptoms, p.linksOf(leader, lossOf))
+	p.mark(lossyNetwork, symptoms, p.linksOf(leader, lossOf), 0)
 	// A leader without clients sends as little. One stall would then look like a lasting loss.
 	if f := p.members[leader]; f != nil && f.quiet > time.Second {
 		symptoms[leader] = none
 	}
-	p.compare(slowDisk, symptoms, func(member int) int64 { return int64(p.members[member].flush) })
-	p.compare(slowNetwork, symptoms, func(member int) int64 { return p.toMajority(member, roundTripOf) })
+	flushes := p.all(func(member int) int64 { return int64(p.members[member].flush) })
+	p.mark(slowDisk, symptoms, flushes, p.slowness.observe(elapsed, p.median(flushes)))
+	jitter := p.jitter.observe(elapsed, p.median(p.allToMajority(jitterOf)))
+	p.mark(slowNetwork, symptoms, p.allToMajority(roundTripOf), jitter)
 	for member, f := range p.members {
 		if f != nil && f.stranded {
 			symptoms[member] = noClients
@@ -111,8 +122,8 @@ func (p *panel) examine(leader int, symptoms []symptom) {
 	}
 }
 
-// compare gives a symptom to the members whose figure is far above the median.
-func (p *panel) compare(s symptom, symptoms []symptom, figure func(member int) int64) {
+// all gives a figure of each member. The result is valid until the next call.
+func (p *panel) all(figure func(member int) int64) []int64 {
 	p.own = p.own[:0]
 	for member, f := range p.members {
 		if f == nil {
@@ -121,16 +132,26 @@ func (p *panel) compare(s symptom, symptoms []symptom, figure func(member int) i
 			p.own = append(p.own, figure(member))
 		}
 	}
-	p.mark(s, symptoms, p.own)
+	return p.own
 }
 
-func (p *panel) mark(s symptom, symptoms []symptom, figures []int64) {
+func (p *panel) allToMajority(figure func(*linkFigures) int64) []int64 {
+	return p.all(func(member int) int64 { return p.toMajority(member, figure) })
+}
+
+// median is that of the known figures, or 0.
+func (p *panel) median(figures []int64) int64 {
 	p.sorted = slices.DeleteFunc(append(p.sorted[:0], figures...), func(figure int64) bool { return figure == unknown })
 	if len(p.sorted) == 0 {
-		return
+		return 0
 	}
 	slices.Sort(p.sorted)
-	limit := rules[s].factor*p.sorted[(len(p.sorted)-1)/2] + rules[s].margin
+	return p.sorted[(len(p.sorted)-1)/2]
+}
+
+// mark gives a symptom to the members whose figure is far above the median.
+func (p *panel) mark(s symptom, symptoms []symptom, figures []int64, noise int64) {
+	limit := rules[s].factor*p.median(figures) + rules[s].margin + noise
 	for member, figure := range figures {
 		if figure != unknown && figure > limit {
 			symptoms[member] = s
@@ -138,17 +159,32 @@ func (p *panel) mark(s symptom, symptoms []symptom, figures []int64) {
 	}
 }
 
+// When all machines are short of CPU or share a busy disk, each in turn is far worse than the median for a while.
+// The median then has bad moments too. So a group tolerates noiseFactor times the worst of those, up to maxNoise.
 const (
-	// Each relapse doubles a host's time to recover, up to maxRecovery. After that long without one, they are forgotten.
-	maxRecovery = 10 * time.Minute
-	// evidenceFade is how long it takes without a symptom to cancel evidence that was nearly enough.
-	evidenceFade = time.Second
+	noiseFactor   = 3
+	maxNoise      = 500 * time.Millisecond
+	noiseHalfLife = 15 * time.Second
 )
+
+// noise is the highest that a median has lately been, in nanoseconds.
+type noise float64
+
+// observe takes the present median, and gives what to tolerate.
+func (n *noise) observe(elapsed time.Duration, median int64) int64 {
+	faded := float64(*n) * math.Exp2(-elapsed.Seconds()/noiseHalfLife.Seconds())
+	*n = noise(min(max(faded, float64(median)), float64(maxNoise/noiseFactor)))
+	return int64(noiseFactor * *n)
+}
+
+// Each relapse doubles a host's time to recover, up to maxRecovery. After that long without one, they are forgotten.
+const maxRecovery = 10 * time.Minute
 
 // verdict is one member's health, with hysteresis.
 type verdict struct {
 	cause      symptom       // why it is sick, or none
 	evidence   float64       // it falls sick at 1
+	last       symptom       // that it has had
 	troubledAt time.Duration // when it last had a symptom, or was out of reach
 	recovery   time.Duration // from its last sickness
 	wellAt     time.Duration // when that ended
@@ -159,13 +195,16 @@ func (v *verdict) sick() bool { return v.cause != none }
 // observe takes the symptom that a member has had for some time.
 func (v *verdict) observe(now, elapsed time.Duration, s symptom) {
 	if s == none {
-		v.evidence = max(0, v.evidence-float64(elapsed)/float64(evidenceFade))
+		if v.evidence > 0 {
+			v.evidence = max(0, v.evidence-float64(elapsed)/float64(rules[v.last].fade))
+		}
 		if v.sick() && now >= v.troubledAt+v.recovery {
 			v.cause = none
 			v.wellAt = now
 		}
 		return
 	}
+	v.last = s
 	v.troubledAt = now
 	v.evidence = min(1, v.evidence+float64(elapsed)/float64(rules[s].patience))
 	if v.evidence == 1 && !v.sick() {

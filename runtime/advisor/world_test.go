@@ -49,10 +49,10 @@ type machine struct {
 	stats   host.Stats
 	sick    map[[2]int]bool // by group and index, as its nodes have been told
 
-	delay, flush time.Duration
-	loss         float64
-	idle         bool // no client's request reaches it
-	losesLead    bool // a node of it that is handed the lead loses it to the next
+	delay, jitter, flush time.Duration
+	loss                 float64
+	idle                 bool // no client's request reaches it
+	losesLead            bool // a node of it that is handed the lead loses it to the next
 }
 
 func newWorld(t *testing.T, groups, replicas int) *world {
@@ -76,7 +76,8 @@ func (m *machine) Peer(id int) link.Health {
 		return link.Health{Suspected: true}
 	}
 	other := m.machines[id]
-	return link.Health{Connected: true, Fastest: m.delay + other.delay, Loss: m.loss, Vitals: link.Vitals{Note: other.note}}
+	return link.Health{Connected: true, Fastest: m.delay + other.delay, RoundTrip: m.delay + other.delay + m.jitter,
+		Loss: m.loss, Vitals: link.Vitals{Note: other.note}}
 }
 
 func (m *machine) SetNote(note string)      { m.note = note }
