@@ -120,7 +120,9 @@ func (r *roller) look(ctx context.Context, s *Status) (bool, error) {
 	r.limitLevels(ctx, s)
 	var pending, lost []int
 	for host, report := range s.reports {
-		if r.isLost(host) {
+		if r.Hosts[host].Embedded {
+			continue
+		} else if r.isLost(host) {
 			lost = append(lost, host)
 		} else if report == nil || report.Design != r.target.hash() {
 			pending = append(pending, host)
@@ -193,7 +195,9 @@ func (r *roller) prepareMachines(ctx context.Context, s *Status) error {
 func (r *roller) reviveHosts() error {
 	for host := range r.Hosts {
 		_, moving := r.moving[host]
-		if !r.Local() || r.Running(host) || time.Since(r.revived[host]) < lostAfter/2 || moving && time.Since(r.heard[host]) < lostAfter/2 {
+		mayBeStarting := time.Since(r.revived[host]) < lostAfter/2 || moving && time.Since(r.heard[host]) < lostAfter/2
+		// A host that keeps nothing on disk is left to `up --revive`.
+		if h := r.Hosts[host]; !r.Local() || h.Embedded || h.Forgetful || r.Running(host) || mayBeStarting {
 			continue
 		}
 		if chosen := r.versions().Chosen(host); r.source != r.target && chosen.Refusal == "" && !r.lowersLevel() {

@@ -58,6 +58,8 @@ type Node struct {
 	Group   int    `json:"group"`
 	Host    int    `json:"host"`
 	Machine string `json:"machine,omitempty"`
+	// Design is the hash of the version that its host runs.
+	Design  string `json:"design,omitempty"`
 	Pid     int    `json:"pid"` // 0 if it is down, or cannot be seen from this PID namespace
 	Role    string `json:"role"`
 	Serving bool   `json:"serving"`
@@ -137,6 +139,7 @@ func (f *Folder) Status(ctx context.Context) *Status {
 		for _, r := range report.Nodes {
 			if r.ID >= 0 && r.ID < len(s.Nodes) && s.Nodes[r.ID].Host == host {
 				n := &s.Nodes[r.ID]
+				n.Design = report.Design
 				if r.Failure != "" {
 					n.Role, n.Problem, n.failed = RoleDown, r.Failure, true
 					continue
@@ -229,6 +232,9 @@ func stalled(group []Node) bool {
 
 func (s *Status) summary() string {
 	text := fmt.Sprintf("%d of %d groups serve", s.Serving, s.Groups)
+	if s.isMixed() {
+		text += "; an upgrade is not finished, so hosts run two versions of the design"
+	}
 	counts := map[string]int{}
 	for _, n := range s.Nodes {
 		if !n.Up() {

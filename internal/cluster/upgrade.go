@@ -111,8 +111,26 @@ func Upgrade(ctx context.Context, o UpgradeOptions) (*Upgraded, error) {
 		return nil, err
 	}
 	result.Hosts = len(r.changed)
-	result.Message = fmt.Sprintf("All %d hosts run the design; %d were restarted for it.", len(f.Hosts), result.Hosts)
+	result.Message = describeUpgrade(len(f.Hosts), result.Hosts, "restarted")
 	return result, nil
+}
+
+// isMixed reports whether the nodes that answered run more than one version.
+func (s *Status) isMixed() bool {
+	first := slices.IndexFunc(s.Nodes, func(n Node) bool { return n.Design != "" })
+	return first >= 0 && slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Design != "" && n.Design != s.Nodes[first].Design })
+}
+
+func describeUpgrade(hosts, changed int, how string) string {
+	switch {
+	case changed == 0:
+		return "The cluster runs this design already."
+	case hosts == 1:
+		return "The host was " + how + ", and runs the design."
+	case changed == 1:
+		return fmt.Sprintf("All %d hosts run the design; one was %s for it.", hosts, how)
+	}
+	return fmt.Sprintf("All %d hosts run the design; %d were %s for it.", hosts, changed, how)
 }
 
 func (f *Folder) versions() versions.Folder { return versions.Folder{Cluster: f.Cluster} }
@@ -140,7 +158,7 @@ func (f *Folder) changeAtOnce(ctx context.Context, o Options) (*Upgraded, error)
 		}
 		return nil, err
 	}
-	result.Message = fmt.Sprintf("All %d hosts run the design; %d were stopped and started for it.", len(f.Hosts), result.Hosts)
+	result.Message = describeUpgrade(len(f.Hosts), result.Hosts, "stopped and started")
 	return result, nil
 }
 

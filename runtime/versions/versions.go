@@ -151,6 +151,10 @@ type Upgrade struct {
 
 // Begin notes that an upgrade is under way.
 func (f Folder) Begin(u Upgrade) error {
+	from, to := f.UnderWay()
+	if same := from == u.From.Hash && to == u.To.Hash || from == u.To.Hash && to == u.From.Hash; from != "" && !same {
+		return errors.New("an upgrade between other versions is under way")
+	}
 	for _, s := range []*schema.Schema{u.From, u.To} {
 		if !f.Has(s.Hash) {
 			return fmt.Errorf("the folder lacks version %s", s.Hash)
