@@ -353,10 +353,20 @@ func (n *node) restart(e record.Event) {
 		f.Allowed, f.Recorded = fmt.Sprintf("digest %016x", sum), fmt.Sprintf("digest %016x", e.Value)
 	}
 	n.state.Chain, n.state.Dirty = e.Nonce, false
-	n.begun, n.done, n.held, n.clock, n.ports = 0, 0, nil, 0, ports{whole: true}
+	n.forgetBoot()
+	n.ports.whole = true
+	n.beginBoot(e.Nonce, value.Symbol(e.State.String()))
+}
+
+// forgetBoot drops what the replay knows of the node's last life, beside its variables.
+func (n *node) forgetBoot() {
+	n.begun = 0
+	n.done = 0
+	n.held = nil
+	n.clock = 0
+	n.ports = ports{}
 	n.left = outflow{}
 	n.stopped = false
-	n.beginBoot(e.Nonce, value.Symbol(e.State.String()))
 	for i := range n.inboxes {
 		n.inboxes[i].expected = position{}
 	}

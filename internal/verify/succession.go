@@ -219,6 +219,7 @@ func (n *node) moveTo(l *hostLog) (err error) {
 	n.skipped = 0
 	n.from = 0
 	n.boot = nil
+	n.forgetBoot()
 	if n.state, err = n.model.initial(n.member, nil); err != nil {
 		return err
 	}

@@ -165,3 +165,15 @@ func TestLogsThatComeLateTogetherAreNoFailure(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestANodeKeepsNothingOfALostLogInOneThatHasLostItsBeginning(t *testing.T) {
+	_, lost := wiped(t)
+	r := simulate(t, "wipe-trimmed")
+	// Some of the checkpoints are in the middle of a client's connection.
+	for files := r.files(1, "*.checkpoint"); len(files) > 1; files = files[1:] {
+		if got := must(verify.Run(t.Context(), r.open(), r.withCopy(lost), defaults)); got.Result != verify.Gaps {
+			t.Error(got)
+		}
+		check(os.Remove(files[0]))
+	}
+}

@@ -69,7 +69,7 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		design = fifo.Design
 	case "zoo":
 		design = zoo.Design
-	case "trimmed":
+	case "trimmed", "wipe-trimmed":
 		options.Retain = 256 << 10
 	case "groups":
 		groups = 4
@@ -113,6 +113,9 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		restart(second, second.PowerCut)
 	case "wipe":
 		restart(second, func() { second.Kill(); second.Disk.Restore(nil) })
+	case "wipe-trimmed":
+		restart(second, func() { second.Kill(); second.Disk.Restore(nil) })
+		c.Run(20 * time.Second)
 	case "rollback":
 		old := second.Disk.Copy()
 		pass()
