@@ -44,3 +44,9 @@ would rest safety on a clock. The epoch is the greater of the two kinds, and sta
 
 **`ONCE`** must now tell a retry from another command. Keeping the command would let eight values of 1 MiB push out all remembered ids, so the store keeps a `Fingerprint`.
 It is in a variable of its own, so the data of earlier releases needs no migration, and its ids match any command as before.
+
+## The first ticket after a restore
+
+A restore begins a new epoch of [tickets](../docs/store.md#applying-a-write-once). Every earlier ticket gets `ERR ticket too old`, since the
+restored cluster cannot know whether its request ran. The first new ticket is 2^40 above the greatest that the backup saw, plus the file's age in microseconds, or the
+Unix time in microseconds if that is more. So the tickets of the file's own cluster are too old whatever the clocks say, and those of any other if the clocks are about right.

@@ -1,7 +1,7 @@
 # The first runs on separate machines
 
 Until these runs, no test had cut a machine's power, so nothing had tested `fsync`. This is what the runs
-changed, and what went wrong in them. `docs/scale.md` has the figures of [the second runs](#the-second-runs).
+changed, and what went wrong in them. [scale-0.2.0.md](scale-0.2.0.md) has the figures of [the second runs](#the-second-runs).
 
 ## The read-back could not see a lost write
 
@@ -112,7 +112,7 @@ I started them and checked again, which is the 94 s.
 
 ## Commits
 
-The figures for release 0.2.0 in [scale.md](../docs/scale.md) are of these commits.
+The figures for release 0.2.0 in [scale-0.2.0.md](scale-0.2.0.md) are of these commits.
 
 | Runs | Commit |
 | --- | --- |
@@ -122,4 +122,4 @@ The figures for release 0.2.0 in [scale.md](../docs/scale.md) are of these commi
 | Faults on 40 machines, with stalls | `a77c88e` |
 | The rest, unless marked | `ab89886`, with `verify`'s longer pulls |
 
-In [figures.md](../docs/figures.md), the figures for cores and memory, splits and the tool are of `06b65e5`. Those for faults are of `8cba204`.
+In [figures-0.2.0.md](figures-0.2.0.md), the figures for cores and memory, splits and the tool are of `06b65e5`. Those for faults are of `8cba204`.
