@@ -73,6 +73,7 @@ type expander struct {
 	noLabels string
 	mapping  bool
 	anywhere bool // the place of use is not known yet
+	open     bool // nor are all macros: a module that extends this library may bring more
 }
 
 func (x expander) list(stmts []*syntax.Stmt, names *binding) (nodes []*node) {
@@ -136,6 +137,8 @@ func (x expander) stmt(s *syntax.Stmt, names *binding) []*node {
 func (x expander) macro(s *syntax.Stmt, names *binding) []*node {
 	m := x.lib.macros[s.Name.Text]
 	switch {
+	case m == nil && x.open:
+		return nil
 	case m == nil:
 		err := x.l.errorf(s.Pos, "there is no macro `%s`", s.Name.Text)
 		if x.lib.procedures[s.Name.Text] != nil {
@@ -199,7 +202,7 @@ func (l *lowerer) declareLibrary(m *module) {
 	}
 	for _, r := range a.Macros {
 		lib.standard[r] = m.standard
-		expander{l: l, lib: lib, anywhere: true}.inMacro(r).list(r.Body, nil)
+		expander{l: l, lib: lib, anywhere: true, open: !runnable(a)}.inMacro(r).list(r.Body, nil)
 	}
 	x := expander{l: l, lib: lib, noLabels: "a mapping macro", mapping: true}
 	for _, mm := range a.Mappings {
