@@ -257,14 +257,23 @@ func (t *trial) design() (string, error) {
 	if err := os.CopyFS(dir, os.DirFS(store)); err != nil {
 		return "", err
 	}
-	text, err := os.ReadFile(filepath.Join(dir, "kv.tla"))
+	modules, err := filepath.Glob(filepath.Join(dir, "*.tla"))
 	if err != nil {
 		return "", err
 	}
-	text = declaredSplit.ReplaceAllFunc(text, func(use []byte) []byte {
-		return []byte(strings.NewReplacer("Early", "", "Flushed", "").Replace(string(use)))
-	})
-	return dir, os.WriteFile(filepath.Join(dir, "kv.tla"), text, 0o600)
+	for _, module := range modules {
+		text, err := os.ReadFile(module)
+		if err != nil {
+			return "", err
+		}
+		text = declaredSplit.ReplaceAllFunc(text, func(use []byte) []byte {
+			return []byte(strings.NewReplacer("Early", "", "Flushed", "").Replace(string(use)))
+		})
+		if err := os.WriteFile(module, text, 0o600); err != nil {
+			return "", err
+		}
+	}
+	return dir, nil
 }
 
 // stop ends the servers and, if asked to, checks instep's recording.

@@ -178,7 +178,7 @@ func withDebit(t *testing.T) string {
 	commands := filepath.Join(dir, "Commands.tla")
 	edit(t, commands, "NewCommands == <<>>", `NewCommands == <<"debit">>`)
 	edit(t, commands, "-> Counted(t, c)", `-> Counted(t, c) [] c.op = "debit" -> Counted(t, [c EXCEPT !.op = "decrby"])`)
-	edit(t, filepath.Join(dir, "kv.tla"), `c.op = "decrby") /\ r.kind`, `c.op = "decrby" \/ c.op = "debit") /\ r.kind`)
+	edit(t, filepath.Join(dir, "Commands.tla"), `c.op = "decrby") /\ r.kind`, `c.op = "decrby" \/ c.op = "debit") /\ r.kind`)
 	edit(t, filepath.Join(dir, "instep.toml"), "[[resource.clients.command]]\nsyntax = \"TICKET", `[[resource.clients.command]]
 syntax = "DEBIT key:key amount:int(1..)"
 request = '[op |-> "debit", key |-> key, args |-> <<amount>>]'
@@ -192,7 +192,9 @@ syntax = "TICKET`)
 func withExpiry(t *testing.T) string {
 	dir := design(t, "../designs/kv")
 	edit(t, filepath.Join(dir, "kv.tla"), "id: Bytes, ticket: Int}", "id: Bytes, ticket: Int, expires: Int}")
-	edit(t, filepath.Join(dir, "kv.tla"), `id |-> "", ticket |->`, `expires |-> 0, id |-> "", ticket |->`)
+	for _, command := range []string{`[op |-> "mset",`, `[op |-> "join",`} {
+		edit(t, filepath.Join(dir, "Entries.tla"), command, command+" expires |-> 0,")
+	}
 	edit(t, filepath.Join(dir, "instep.toml"), "[status]", "[[migration]]\nname = 'expiry'\nfields.expires = '0'\n\n[status]")
 	return dir
 }

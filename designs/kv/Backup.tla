@@ -38,6 +38,14 @@ OldPage(t, saved, added, i, n) ==
 
 (*
 --mpcal Backup {
+    part Backup()
+    variables
+        restore = NoRestore,  \* @lazy
+        \* The backup that is under way. Of the keys written since it began: their old values, and those that had none.
+        backup = NoBackup, saved = <<>>,
+        added = <<>>;  \* @type: Bytes -> Bytes;
+    { AnswerBackup(); }
+
     macro EndBackup() {
         backup := NoBackup;
         saved := <<>>;
@@ -77,6 +85,19 @@ OldPage(t, saved, added, i, n) ==
                 restore.loading := FALSE;
             } else if (c.key = "cancel" /\ restore.loaded = 0) { restore := NoRestore; };
         };
+    }
+
+    \* This is not a part of Answer, because a step that edits no table need not copy the values that it reads.
+    macro AnswerBackup() {
+        AwaitRead(TRUE);
+        with (q = Head(reads), i = ToInt(q.cmd.args[1])) {
+            if (i = 0 /\ ~restore.loading) { BeginBackup(q.conn); };
+            if (backup.conn = q.conn /\ i < backup.pages) {
+                Respond(q, OldPage(table, saved, added, i, backup.pages));
+                if (i + 1 = backup.pages) { EndBackup(); };
+            } else { Respond(q, Observed(table, LogLast(ids), restore, q.cmd)); };
+        };
+        reads := Tail(reads);
     }
 }
 *)

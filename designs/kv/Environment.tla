@@ -147,7 +147,9 @@ Variants(m) ==
         beatTimer := 1;
     }
 
+    \* DropWrite reads a timer, so it cannot be urgent, and a walk may put it off for ever. A real node does not.
     macro PassLull() {
+        await ~LostWritesWait;
         weather.lull := weather.lull - 1;
         if (weather.lull > 0) { beatTimer := 1; } else { electionTimer := 1; };
     }

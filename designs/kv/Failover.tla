@@ -1,7 +1,7 @@
 ------------------------------ MODULE Failover ------------------------------
-(* What the store does with its failure detector, `down`. These are steps of *)
-(* a node; kv.tla declares their variables. The detector may be wrong at any *)
-(* time: it decides when an election begins, and votes decide who wins it.   *)
+(* What the store does with its failure detector, `down`. The detector may   *)
+(* be wrong at any time: it decides when an election begins, and votes       *)
+(* decide who wins it.                                                       *)
 EXTENDS Integers
 
 (* A bid is the pre-vote of a node that suspects its leader. All followers do that at about the same time, and would *)
@@ -17,6 +17,10 @@ Outbids(a, b, replicas) ==
 
 (*
 --mpcal Failover {
+    part Failover(ref down[_], ref idle)
+    variable resting = FALSE;
+    { Wake(); }
+
     macro AwaitSuspect() {
         with (p \in Node \ {self}) { await down[p]; };
     }
@@ -25,17 +29,17 @@ Outbids(a, b, replicas) ==
     \* Each beat puts that off, unless all nodes answer, are sure and have the whole log.
     macro Rest() {
         if (\/ ~serving \/ beatIndex < LogLast(log) \/ applied < LogLast(log)
-            \/ \E p \in Node \ {self} : silent[p] # 0 \/ nonces[p] # 0 \/ match[p] < LogLast(log)) { idle := TRUE; }
-        else if (idle) { resting := TRUE; };
+            \/ \E p \in Node \ {self} : silent[p] # 0 \/ nonces[p] # 0 \/ match[p] < LogLast(log)) { Restart(idle); }
+        else if (Expired(idle)) { resting := TRUE; };
     }
 
     macro Rouse() {
         if (resting) {
             resting := FALSE;
-            idle := TRUE;
-            election := TRUE;
-            quiet := TRUE;
-            patience := TRUE;
+            Restart(idle);
+            Restart(election);
+            Restart(quiet);
+            Restart(patience);
         };
     }
 

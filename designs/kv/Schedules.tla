@@ -5,7 +5,7 @@ EXTENDS Workload
 CONSTANTS Replicas, Node, Majority, Leaders
 VARIABLES links, pulseLinks, clients, operator, boots, electionTimer, beatTimer,
           apart, weather, plot, script, faultsBefore, issued, owed, node, monitor, chosen, answered,
-          term, log, applied, ids, role, serving, sure, cursor, writes, blank, sweep, restore, saved, added, resting
+          term, log, commit, served, applied, ids, role, serving, sure, cursor, writes, blank, sweep, restore, saved, added, resting
 
 Unparted(from, to) == (from \in apart) = (to \in apart)
 Silent == \A n \in Node : \A lane \in DOMAIN links[n] \cup DOMAIN pulseLinks[n] : ~Unparted(lane[1], n)
@@ -51,6 +51,10 @@ RecentTickets == LET count == Ticket(StoreAt(chosen, Len(chosen))) IN {t \in cou
 
 (* A constraint on steps: a node that is cut off neither resigns nor runs for election, so it falls further behind. *)
 OnlyTheMajorityTimesOut == electionTimer' < electionTimer => \A n \in apart : role'[n] = role[n]
+
+LostWritesWait ==
+    \E n \in Node : /\ ~serving[n] /\ writes[n] # <<>> /\ applied[n] \in 0..commit[n] - 1
+                    /\ LogAt(log[n], applied[n] + 1).term > served[n]
 
 (* A lull ends with a leader that serves and owes nothing, and with every node sure and up to date. *)
 (* The exception is a group in which most disks are empty, which waits for the operator.                *)

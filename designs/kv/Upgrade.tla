@@ -27,4 +27,21 @@ Wanted(logLevel, known, limit) ==
 (* leader can say the first before it has applied its log, and so before it knows the level.  *)
 LevelChange(from, to) == IF to < from THEN -to - 1 ELSE to
 LevelAfter(level, change) == IF change < 0 THEN -change - 1 ELSE IF change > level THEN change ELSE level
+
+(*
+--mpcal Upgrade {
+    part Upgrade()
+    variables
+        level = 0,                      \* @durable @status
+        known = Zeros, limit = Level,   \* the level that each node knows, and the highest that the operator allows
+        logLevel = 0;                   \* the level behind the last entry
+
+    \* The node stays as it is until it is started with a design that knows its level.
+    macro Halt() {
+        await level > KnownTo(self);
+        Follow(term);
+        role := "outdated";
+    }
+}
+*)
 =============================================================================

@@ -50,7 +50,7 @@ func counter(t *testing.T, modelLimit int, settings string) *project.Project {
 EXTENDS Integers
 CONSTANT Limit
 (* --mpcal Counter {
-    archetype A(ref count) variables last = "none"; { l: while (count < Limit) { count := count + 1; last := count; } }
+    archetype A(ref count) variables last = {0}; { l: while (count < Limit) { count := count + 1; last := <<count>>; } }
     variables count = 0;
     process (P = 1) == instance A(ref count);
 } *)
@@ -105,7 +105,7 @@ func TestBinaryIsBuiltOnceAndRuns(t *testing.T) {
 	if err := exec.Command(output, "--help").Run(); err != nil || first.Cached {
 		t.Errorf("the first binary: cached %t, %v", first.Cached, err)
 	}
-	if len(first.Notes) != 1 || first.Notes[0].Line != 5 || first.Notes[0].Msg != "last is boxed: Int meets Str" {
+	if len(first.Notes) != 1 || first.Notes[0].Line != 5 || first.Notes[0].Msg != "last is boxed: <<Int>> meets Set(Int)" {
 		t.Errorf("the notes are %v", first.Notes)
 	}
 	if moved := must(Binary(t.Context(), Options{Project: counter(t, 2, "")})); !moved.Cached || moved.Schema.Hash != first.Schema.Hash {

@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"net"
@@ -14,7 +13,7 @@ import (
 	"instep/internal/build"
 	"instep/internal/cluster"
 	"instep/internal/porttest"
-	"instep/internal/project"
+	"instep/internal/storeplant"
 	"instep/runtime/deploy"
 )
 
@@ -28,18 +27,13 @@ func must[T any](x T, err error) T {
 // store starts the account store, with one piece of its design replaced if old is not empty.
 func store(t *testing.T, plan deploy.Plan, old, flaw string) *cluster.Folder {
 	plan.Port = porttest.Reserve(t)
-	design := t.TempDir()
-	if err := os.CopyFS(design, os.DirFS("../../designs/kv")); err != nil {
-		t.Fatal(err)
+	var plant storeplant.Plant
+	if old != "" {
+		plant.Edits = []storeplant.Edit{{Old: old, New: flaw}}
 	}
-	if file := filepath.Join(design, "kv.tla"); old != "" {
-		text := must(os.ReadFile(file))
-		if !bytes.Contains(text, []byte(old)) || os.WriteFile(file, bytes.Replace(text, []byte(old), []byte(flaw), 1), 0o600) != nil {
-			t.Fatalf("cannot replace %q in the design", old)
-		}
-	}
+	design := must(plant.Copy("../../designs/kv", t.TempDir()))
 	f, err := cluster.Up(t.Context(), cluster.Options{Dir: filepath.Join(t.TempDir(), "cluster"), Plan: plan,
-		Build: build.Options{Project: must(project.Open(design)), Unchecked: true}})
+		Build: build.Options{Project: design, Unchecked: true}})
 	if f != nil {
 		t.Cleanup(func() {
 			for host := 0; t.Failed() && host < len(f.Hosts); host++ {

@@ -14,15 +14,16 @@ import (
 	"testing"
 )
 
-// editedStore gives the generated files of the store, after an edit of kv.tla.
+// editedStore gives the generated files of the store, after an edit of each of its modules.
 func editedStore(t *testing.T, edit func(text string) string) map[string][]byte {
 	t.Helper()
 	dir := t.TempDir()
 	if err := os.CopyFS(dir, os.DirFS("../../designs/kv")); err != nil {
 		t.Fatal(err)
 	}
-	root := filepath.Join(dir, "kv.tla")
-	writeFile(t, root, edit(string(must(os.ReadFile(root)))))
+	for _, module := range must(filepath.Glob(filepath.Join(dir, "*.tla"))) {
+		writeFile(t, module, edit(string(must(os.ReadFile(module)))))
+	}
 	return emit(t, dir, filepath.Join(dir, "go")).Generated()
 }
 
@@ -54,7 +55,7 @@ func TestASmallEditGivesASmallDiff(t *testing.T) {
 	}{
 		{"a comment", "\nEXTENDS", "\n\\* A remark.\n\nEXTENDS", 1},
 		{"a macro's comment", "    macro Canvass(", "    \\* A remark.\n    macro Canvass(", 2},
-		{"a statement in a macro with many calls", "macro ForgetLeader() {", "macro ForgetLeader() {\nheir := heir + 0;", 8},
+		{"a statement in a macro with many calls", "macro ForgetLeader() {", "macro ForgetLeader() {\nleader := leader + 0;", 8},
 		{"a new string", `role := "hopeful";`, "role := \"eager\";\nrole := \"hopeful\";", 4},
 	} {
 		after := editedStore(t, func(text string) string { return strings.Replace(text, c.old, c.text, 1) })

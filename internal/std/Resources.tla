@@ -99,6 +99,8 @@ PortHistory(old, new) ==
 
 (* A timer's or a detector's variable is how often it may still say TRUE.    *)
 Spend(budget) == IF budget > 0 THEN budget - 1 ELSE budget
+(* Reading a timer says whether it has expired. This only gives that a name. *)
+Expired(timer) == timer
 
 (* The levels of memory pressure above 0. The resource's variable is how     *)
 (* often it may still give one of them.                                      *)
@@ -217,6 +219,9 @@ BootRelease(boot, outs) ==
         }
         write { assert FALSE; yield $variable; }
     }
+
+    \* A timer's period begins again. An expired timer stays so until this is done.
+    macro Restart(timer) { timer := TRUE; }
 
     mapping macro Timer {
         read {

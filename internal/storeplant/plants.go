@@ -13,12 +13,12 @@ var All = []Plant{
 	{
 		Name:   "incr-subtracts",
 		Edits:  []Edit{{"ToInt(old) + by", "ToInt(old) - by"}},
-		Config: "commands.cfg", File: "Commands.tla",
+		Config: "commands.cfg",
 	},
 	{
 		Name:   "exists-counts-a-key-once",
 		Edits:  []Edit{{`{i \in 1..Words(c) : Word(c, i) \in DOMAIN t}`, `Keys(c) \cap DOMAIN t`}},
-		Config: "commands.cfg", File: "Commands.tla",
+		Config: "commands.cfg",
 	},
 	{
 		Name:   "ticket-off-by-one",
@@ -42,7 +42,7 @@ var All = []Plant{
 	},
 	{
 		Name:   "timed-out-write-says-moved",
-		Edits:  []Edit{{"await patience; DropEntry(FALSE);", "await patience; DropEntry(TRUE);"}},
+		Edits:  []Edit{{"await Expired(patience); DropEntry(FALSE);", "await Expired(patience); DropEntry(TRUE);"}},
 		Config: "pipeline.cfg",
 	},
 	{

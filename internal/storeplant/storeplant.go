@@ -3,7 +3,6 @@
 package storeplant
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,13 +11,12 @@ import (
 	"instep/internal/project"
 )
 
-// Edit replaces a text that occurs exactly once in a module of the design.
+// Edit replaces a text that occurs exactly once in all the modules of the design.
 type Edit struct{ Old, New string }
 
 // Plant is one mistake, and what catches it. The zero value changes nothing.
 type Plant struct {
 	Name      string
-	File      string // the module to edit, if it is not the root
 	Edits     []Edit
 	Config    string // a configuration of the store that finds it
 	Five      bool   // it needs five nodes
@@ -32,21 +30,33 @@ func (p Plant) Copy(from, to string) (*project.Project, error) {
 	if err := os.CopyFS(to, os.DirFS(from)); err != nil {
 		return nil, err
 	}
-	copied, err := project.Open(to)
-	if err != nil {
-		return nil, err
-	}
-	module := filepath.Join(to, cmp.Or(p.File, filepath.Base(copied.Module)))
-	source, err := os.ReadFile(module)
-	if err != nil {
-		return nil, err
-	}
-	text := strings.ReplaceAll(string(source), "\r\n", "\n")
 	for _, e := range p.Edits {
-		if n := strings.Count(text, e.Old); n != 1 {
-			return nil, fmt.Errorf("cannot plant %s: %q occurs %d times in %s", p.Name, e.Old, n, from)
+		if err := e.apply(to); err != nil {
+			return nil, fmt.Errorf("cannot plant %s: %w", p.Name, err)
 		}
-		text = strings.Replace(text, e.Old, e.New, 1)
 	}
-	return copied, os.WriteFile(module, []byte(text), 0o600)
+	return project.Open(to)
+}
+
+func (e Edit) apply(dir string) error {
+	modules, err := filepath.Glob(filepath.Join(dir, "*.tla"))
+	if err != nil {
+		return err
+	}
+	count := 0
+	for _, module := range modules {
+		source, err := os.ReadFile(module)
+		if err != nil {
+			return err
+		}
+		text := strings.ReplaceAll(string(source), "\r\n", "\n")
+		count += strings.Count(text, e.Old)
+		if err := os.WriteFile(module, []byte(strings.Replace(text, e.Old, e.New, 1)), 0o600); err != nil {
+			return err
+		}
+	}
+	if count != 1 {
+		return fmt.Errorf("%q occurs %d times in the design", e.Old, count)
+	}
+	return nil
 }

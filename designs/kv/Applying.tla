@@ -1,0 +1,132 @@
+------------------------------ MODULE Applying ------------------------------
+(* Entries are committed, and then run against the table.                    *)
+EXTENDS Entries
+
+Remembered(id, r) == 128 + Size(id) + Size(r.text)
+
+(*
+--mpcal Applying {
+    part Applying()
+    variables
+        commit = 0,
+        \* What the applied entries come to. The log makes it safe, so it forces no flush.
+        applied = 0,        \* @lazy @status
+        \* @type: Bytes -> Bytes;
+        table = <<>>,       \* @lazy
+        \* No value in the table is larger than BulkyBytes, so Take need not look up the size of a reply.
+        slim = FALSE,       \* @lazy
+
+        \* The request ids of ONCE, oldest first.
+        ids = NewLog(0),    \* @lazy
+        replies = <<>>,     \* @lazy
+        \* The fingerprint of each id's command. Ids from the data of release 0.2.0 have none.
+        asked = <<>>,       \* @lazy
+        onceBytes = 0;      \* @lazy
+    { either { Apply(); } or { Commit(); } or { Forget(); }; }
+
+    \* The leader's own copy counts only as far as it is flushed, in this term.
+    macro Commit() {
+        await role = "leader" /\ commit < sent.index;
+        with (own = IF Flushed(sent).term = term THEN Flushed(sent).index ELSE 0,
+              stored = [q \in Node |-> IF q = self THEN own ELSE match[q]],
+              p \in Node) {
+            await stored[p] > commit /\ stored[p] >= first;
+            if (Cardinality({q \in Node : stored[q] >= stored[p] /\ nonces[q] = 0}) >= Majority) {
+                commit := stored[p];
+            } else {
+                await joined > commit /\ Cardinality(blanks) < Majority;
+                await \A q \in Node : stored[q] >= joined /\ (nonces[q] = 0 \/ nonces[q] = named[q]);
+                commit := joined;
+            };
+        };
+        chosen := Chosen(chosen, log, commit, term);
+    }
+
+    macro Finish(answer) {
+        if (writes # <<>> /\ Head(writes).index = applied) {
+            Respond(Head(writes), answer);
+            writes := Tail(writes);
+        };
+    }
+
+    \* A ticket is a count of the ids remembered so far. An id that was used
+    \* after its ticket was issued is still here if the ticket's place is.
+    macro Execute(c) {
+        if (c.id # "" /\ c.id \in DOMAIN replies) {
+            Finish(IF c.id \in DOMAIN asked /\ asked[c.id] # Asked(c) THEN IdReused ELSE replies[c.id]);
+        } else if (c.id # "" /\ c.ticket > LogLast(ids)) { Finish(NotIssued); }
+        else if (c.id # "" /\ c.ticket < LogBase(ids)) { Finish(TooOld); }
+        else {
+            with (r = WriteReply(table, c)) {
+                Change(c, r);
+                if (c.id # "") {
+                    replies := (c.id :> r) @@ replies;
+                    asked := (c.id :> Asked(c)) @@ asked;
+                    ids := LogAppend(ids, c.id);
+                    onceBytes := onceBytes + Remembered(c.id, r);
+                };
+                Finish(r);
+            };
+        };
+    }
+
+    \* The node that took an entry's requests runs them in their order, reads included. The others run the entry.
+    macro RunEntry(e) {
+        if (backup.pages > 0) { Preserve(Changes(e)); };
+        with (own = WaitingFor(writes, applied)) {
+            for (i \in 1..(IF own > 0 THEN own ELSE Count(e))) {
+                with (c = IF own > 0 THEN Head(writes).cmd ELSE Command(e, i)) {
+                    if (IsRead(c) \/ c.op = "refused") { Finish(Observed(table, LogLast(ids), restore, c)); }
+                    else if (c.op = "restore") {
+                        if (MayRestore(table, restore, c)) {
+                            Restore(c);
+                            slim := slim /\ IsSlim(c.args);
+                            Finish(Number(restore.loaded));
+                        } else { Finish(NotRestored(c)); };
+                    } else if (restore.loading) { Finish(Loading); }
+                    else if (IsPlainSet(c)) { Put(c.key, c.args[1]); Finish(Ok); }
+                    else { Execute(c); };
+                };
+            };
+        };
+    }
+
+    \* An older design could not read the entries of a level that is given up, so all that have been applied go.
+    macro ChangeLevel(change) {
+        if (LevelAfter(level, change) # level) { level := LevelAfter(level, change); };
+        if (change < 0) {
+            mark := applied;
+            CutLog();
+            older := 0;
+        };
+    }
+
+    macro Apply() {
+        await applied # Hollow /\ applied < commit /\ onceBytes <= OnceBytes /\ level <= KnownTo(self);
+        await reads = <<>> \/ Head(reads).index > applied;
+        await later = <<>> \/ Head(later).index > applied;
+        with (e = LogAt(log, applied + 1)) {
+            await writes = <<>> \/ (Head(writes).index > applied /\ e.term = served);
+            applied := applied + 1;
+            kept := kept + EntryWeight(e);
+            if (~slim /\ table = <<>>) { slim := TRUE; };
+            if (e.cmd.op # "join") { RunEntry(e); }
+            else {
+                if (~sure /\ e.term = term /\ e.cmd.args[self] = FromInt(nonce)) { BecomeSure(); };
+                ChangeLevel(e.cmd.ticket);
+            };
+        };
+    }
+
+    macro Forget() {
+        await onceBytes > OnceBytes;
+        with (id = LogAt(ids, LogBase(ids) + 1)) {
+            onceBytes := onceBytes - Remembered(id, replies[id]);
+            replies := Remove(replies, id);
+            asked := Remove(asked, id);
+            ids := LogDrop(ids, LogBase(ids) + 1);
+        };
+    }
+}
+*)
+=============================================================================

@@ -1,0 +1,51 @@
+----------------------------- MODULE Compaction -----------------------------
+(* Old entries are dropped, and sooner when memory is short.                 *)
+EXTENDS Entries
+
+(*
+--mpcal Compaction {
+    part Compaction(ref memory)
+    variables
+        mark = 0, older = 0, kept = 0,  \* the next cut of the log, and the bytes applied before and after it
+        leaderBase = 0,                 \* where the leader's log begins
+        pressure = 0,                   \* @status
+        crowded = {};                   \* followers whose memory is full
+    { Compact(); }
+
+    macro CutLog() {
+        baseTerm := TermAt(log, baseTerm, mark);
+        log := LogDrop(log, mark);
+        if (serving) { logged := logged - kept; };
+        mark := applied;
+        older := kept;
+        kept := 0;
+    }
+
+    \* The log is cut at `mark` once no follower needs what is before it, or too much is kept for one.
+    \* A follower keeps what its leader keeps, in case it has to lead. Tight memory lowers the limits.
+    macro Compact() {
+        with (bytes = IF pressure = 0 THEN kept ELSE Max(kept, older \div 2)) {
+            await bytes >= KeepBytes;
+            await \/ role # "leader" /\ \/ mark <= leaderBase
+                                        \/ bytes >= (IF pressure = 0 THEN MaxKeepBytes ELSE AbsentBytes)
+                  \/ role = "leader" /\ \A p \in Node \ {self} :
+                        \/ match[p] >= mark
+                        \/ p \in inStep /\ holds[p] >= mark
+                        \/ cursors[p].at >= mark
+                        \/ bytes >= (IF silent[p] >= DeadBeats THEN AbsentBytes
+                                     ELSE IF pressure = 0 THEN MaxKeepBytes ELSE 2 * CatchUpBytes);
+        };
+        CutLog();
+    }
+
+    \* Steps read the pressure from a variable, so that only its changes are recorded.
+    macro Gauge() {
+        with (level = memory) {
+            await level # pressure;
+            pressure := level;
+        };
+        if (role = "follower" /\ leader # 0) { Report(0); };
+    }
+}
+*)
+=============================================================================

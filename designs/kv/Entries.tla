@@ -1,0 +1,52 @@
+------------------------------ MODULE Entries -------------------------------
+(* The replicated log: what an entry is, and how much it takes to send.      *)
+EXTENDS Group, Commands
+
+TermAt(log, baseTerm, i) == IF i = LogBase(log) THEN baseTerm ELSE LogAt(log, i).term
+LastTerm(log, baseTerm) == TermAt(log, baseTerm, LogLast(log))
+HasEntry(log, baseTerm, i, t) == i <= LogLast(log) /\ TermAt(log, baseTerm, i) = t
+UpToDate(m, log, baseTerm) ==
+    \/ m.logTerm > LastTerm(log, baseTerm)
+    \/ m.logTerm = LastTerm(log, baseTerm) /\ m.index >= LogLast(log)
+
+(* An entry is [term, cmd], or [term, cmd, more, bytes] if it has several commands or an MSET. It is applied in one step. *)
+Entry(t, cmds, bytes) ==
+    IF Len(cmds) = 1 /\ cmds[1].op # "mset" THEN [term |-> t, cmd |-> cmds[1]]
+    ELSE [term |-> t, cmd |-> cmds[1], more |-> Tail(cmds), bytes |-> bytes]
+Count(e) == IF "more" \in DOMAIN e THEN 1 + Len(e.more) ELSE 1
+Command(e, i) == IF i = 1 THEN e.cmd ELSE e.more[i - 1]
+EntryWeight(e) == IF "more" \in DOMAIN e THEN e.bytes ELSE Weight(e.cmd)
+Changes(e) == UNION {Written(Command(e, i)) : i \in 1..Count(e)}
+SetAll(words) == [op |-> "mset", key |-> words[1], args |-> Tail(words), id |-> "", ticket |-> 0]
+
+Join(nonces, change) == [op |-> "join", key |-> "", args |-> [p \in Node |-> FromInt(nonces[p])], id |-> "", ticket |-> change]
+
+RECURSIVE BytesChanged(_, _, _, _)
+BytesChanged(t, e, lo, hi) ==
+    IF lo = hi THEN BytesWritten(t, Command(e, lo))
+    ELSE BytesChanged(t, e, lo, (lo + hi) \div 2) + BytesChanged(t, e, (lo + hi) \div 2 + 1, hi)
+
+(* The bytes that it takes to send the entries lo..hi, or the values that their keys have in table t. *)
+RECURSIVE Cost(_, _, _, _)
+Cost(log, t, lo, hi) ==
+    IF lo > hi THEN 0
+    ELSE IF lo = hi THEN LET e == LogAt(log, lo) IN Max(EntryWeight(e), BytesChanged(t, e, 1, Count(e)))
+    ELSE Cost(log, t, lo, (lo + hi) \div 2) + Cost(log, t, (lo + hi) \div 2 + 1, hi)
+
+(* The place of the last request in a queue that has this index. It is in lo..hi. *)
+RECURSIVE Through(_, _, _, _)
+Through(queue, index, lo, hi) ==
+    LET middle == (lo + hi + 1) \div 2
+    IN IF lo = hi THEN lo
+       ELSE IF queue[middle].index = index THEN Through(queue, index, middle, hi)
+       ELSE Through(queue, index, lo, middle - 1)
+
+(* How many requests at the front of a queue wait for the entry at this index. *)
+WaitingFor(queue, index) ==
+    IF queue = <<>> \/ Head(queue).index # index THEN 0 ELSE Through(queue, index, 1, Len(queue))
+
+\* The writes of term `served` that are not applied are lost for good, once the next committed entry is of a later term.
+AreLost(log, applied, commit, served) == applied # Hollow /\ applied < commit /\ LogAt(log, applied + 1).term > served
+
+IsSlim(t) == \A k \in DOMAIN t : Size(t[k]) <= BulkyBytes
+=============================================================================

@@ -1,0 +1,38 @@
+------------------------------- MODULE Group --------------------------------
+(* The settings of a group, its nodes, and what counts as a quorum of them.  *)
+EXTENDS Integers, Sequences, FiniteSets, TLC, Instep
+
+CONSTANTS
+    Replicas,
+    BatchBytes,    \* one message of new entries
+    WindowBytes,   \* entries that are sent and not applied yet; further writes wait
+    PieceBytes,    \* the part of the table in one piece of a snapshot
+    KeepBytes,     \* applied entries that are dropped from the log at once
+    AbsentBytes,   \* applied entries that are kept for a silent follower, or by a follower whose memory is tight
+    MaxKeepBytes,  \* applied entries that are kept for one that only lags
+    OnceBytes,     \* replies remembered for request ids
+    DeadBeats      \* beats after which a follower counts as silent
+
+Node == 1..Replicas
+Majority == Replicas \div 2 + 1
+Preferred == 1  \* placement spreads node 1 of each group over the machines
+Zeros == [p \in Node |-> 0]
+Barred == -1
+EntryBytes == 1048576  \* about the most that the replies to one entry's requests may hold
+BulkyBytes == EntryBytes \div 128
+CatchUpBytes == 8 * PieceBytes  \* one message to a follower that is behind; to gain on writers it must exceed WindowBytes
+HandoverBeats == DeadBeats \div 5 + 2  \* long enough for a leader whose packets are slow
+
+(* A node that is taking a snapshot is hollow: its table is that of no index. *)
+(* It keeps no entries, takes none, and does not run for election.            *)
+Hollow == -1  \* its value of `applied`
+
+Min(a, b) == IF a < b THEN a ELSE b
+Max(a, b) == IF a > b THEN a ELSE b
+Lowest(nodes) == CHOOSE p \in nodes : \A q \in nodes : p <= q
+
+(* nonces[p] is 0 if p spoke as a sure node. *)
+Quorum(nodes, nonces, blanks) ==
+    \/ Cardinality({p \in nodes : nonces[p] = 0}) >= Majority
+    \/ nodes = Node /\ Cardinality(blanks) < Majority
+=============================================================================

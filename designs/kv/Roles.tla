@@ -1,0 +1,71 @@
+------------------------------- MODULE Roles --------------------------------
+(* A node's term and role, and whether it is sure of its disk.               *)
+(*                                                                           *)
+(* A node is unsure after a boot that its witness cannot vouch for, and then *)
+(* speaks under that boot's nonce. Its vote counts only if the campaign      *)
+(* named the nonce when it began, and its acknowledgement only for a "join"  *)
+(* entry that names it. The node is sure again once it holds such an entry,  *)
+(* of its current term and committed. docs/protocol.md gives the reasons.    *)
+EXTENDS Entries
+
+(*
+--mpcal Roles {
+    part Roles(ref boot[_], ref fresh)
+    variables
+        term = 0,       \* @durable @status
+        role = "new",   \* @status
+        leader = 0,     \* @status
+        sure = FALSE,   \* @status
+        \* The disk was empty, and the node has not been sure since.
+        blank = TRUE,   \* @durable
+        nonce = 0,                    \* of this boot
+        nonces = Zeros, blanks = {};  \* what each node last said of itself
+
+    macro ForgetLeader() {
+        Rouse();
+        if (leader # 0 /\ leader # self) { Restart(patience); };
+        leader := 0;
+        serving := FALSE;
+    }
+
+    macro Follow(t) {
+        if (t > term) { term := t; };
+        role := "follower";
+        ForgetLeader();
+    }
+
+    \* A follower's answer to a beat. It confirms a round, unless that is 0.
+    macro Report(answeredRound) {
+        pulse[leader] := [type |-> "report", from |-> self, term |-> term, round |-> answeredRound, ok |-> sure,
+                          index |-> LogLast(log), full |-> pressure = MemoryFull, level |-> Level];
+    }
+
+    macro HearLeader(m) {
+        if (leader # m.from) {
+            assert role # "leader";
+            role := "follower";
+            leader := m.from;
+            if (pressure = MemoryFull) { Report(0); };
+        };
+        if (bid # NoBid) { bid := NoBid; };
+        Restart(election);
+        Restart(quiet);
+    }
+
+    macro BecomeSure() {
+        sure := TRUE;
+        blank := FALSE;
+        nonces[self] := 0;
+        blanks := blanks \ {self};
+        boot[self] := TRUE;
+    }
+
+    \* Whether a node is sure or blank is noted together with what it said.
+    macro Note(m) {
+        if (nonces[m.from] # m.nonce) { nonces[m.from] := m.nonce; };
+        if (m.blank) { blanks := blanks \cup {m.from}; }
+        else if (m.from \in blanks) { blanks := blanks \ {m.from}; };
+    }
+}
+*)
+=============================================================================
