@@ -18,10 +18,11 @@ migration. So each state of an old node also tests the migration, and the step t
 **Unreadable messages.** A real node loses a message that holds a literal which it lacks. On a lossy link the model would call that safe, and it is:
 the group only stands still. But that is the very case of a new command without a gate. So a message of a known kind that cannot be read is a violation,
 and only one of a wholly new kind may be lost. The store with `DEBIT` left out of `NewCommands` was refused after 9 walks and 2,403 steps.
+A field that the leader fills in at once broke `LogsMatch` after 8 walks; held back by a level, it passed.
 
 **Bounds.** Three nodes have seven mixes at the start, and a restart for each old one. No check of the store with several nodes stays exhaustive, so each gets a share of states and then
 walks, and the output says which. With 2 million of each, the store took 19 to 21 minutes of CPU on a busy machine, for `DEBIT`, its reversal and a new field. That was more than its own
-checks, so the shares were halved. Run one after another, the configurations kept few cores busy; eight now run at once.
+checks, so the shares were halved, and a new field then took 8 minutes. Run one after another, the configurations kept few cores busy; eight now run at once.
 
 **A guess that was wrong.** The step `Upgrade` first ignored `MayFail`, so that no node could be spared. The store's rule that a group heals in a lull
 relies on it. It is now obeyed if it reads the state, and ignored if it is a constant.
