@@ -22,3 +22,18 @@ while a group is down. A host that sees no group serving may be the one that is 
 **Good news cannot wait.** A test that kills every leader, restarts them and reads at once failed on a busy machine: go-redis 9.24 reads `SHARDS`, and returns an error
 without trying a master that is `failed`. The verdict was up to a second stale, since it took a ping to clear and a round to publish. Bad news may be late, but that is
 not true of good news. A host that gets better now tells all the others, and for half a second a new leader outweighs what was known of its group.
+
+## What each command reports
+
+Every host learns within a few seconds that a node is dead, hung or stopped by a failed step. A group is *down* if it lacks a majority of nodes that run and know a leader.
+A recovery is told to all hosts at once, because go-redis does not try a master that is reported as failed.
+
+| Command | A dead node | A group that is down |
+| --- | --- | --- |
+| `CLUSTER INFO` | | Counts in `cluster_slots_fail`. `cluster_state` is `ok` while any group serves, as in Redis with `cluster-require-full-coverage no`. |
+| `CLUSTER NODES` | Has the flag `fail`, and is `disconnected` if its process does not answer | Its master has the flag `fail`. That is one of its dead nodes, if it has any. |
+| `CLUSTER SHARDS` | Has the `health` `failed` | So has its master. |
+| `CLUSTER SLOTS` | Is not among the replicas | Its master is a node that runs, if need be the one that was asked. |
+
+The last rule is for node-redis, which does not start unless it can connect to every master. go-redis, rueidis, ioredis, node-redis, redis-py and
+`redis-cli -c` all serve the other groups, also when they start during the outage.

@@ -67,3 +67,26 @@ With one round at a time, a read waits half a round trip on average before its o
 
 On a saturated host a round takes milliseconds because it queues, and more rounds only lengthen the queue. So the timer depends on the *fastest* recent round trip, which is the network's share.
 In the same run `pipelined` had 0.98 (0.90–1.07) of the rate without overlap. Batches of writes needed no change: the next leaves when the leader's own flush ends.
+
+## What the manual gave as the gaps
+
+Followers start an election as soon as [the watcher](../docs/runtime.md#the-watcher) suspects their leader. Each bids for the lead, and supports only the best bid that it has seen,
+so one round is nearly always enough. The watcher decides only when that happens: votes decide who leads, and every read still needs a majority.
+
+| The leader | Its followers act after | Gap in the simulator, with round trips of 2 ms |
+| --- | --- | --- |
+| is killed | no delay | 15 ms |
+| goes silent, or is paused | about 250 ms; at most 400 ms in a group at rest; up to 900 ms on machines that have lately stalled | 270 ms |
+| can send, and not hear | twice that | 540 ms |
+| is only slow | 900 ms without a message from it | |
+
+A gap runs from the fault to the first acknowledged write of a client that asks a follower and follows its redirect. An election that fails is repeated after 400 to 700 ms.
+
+A group *rests* once it has had no write for 4 s and all its nodes are up to date. It then takes no steps, sends nothing and records nothing.
+A request, an order or a suspected node wakes it, and the request does not wait for that.
+
+A read waits for a round of messages that began after it came. Where a majority is 4 ms or more away, a round may begin every millisecond, so a read takes little more than the client's round trip and the leader's.
+
+## Client libraries with the settings of the manual
+
+With these settings, a killed leader cost node-redis 0.6 s in release 0.2.0. A rolling restart gave no client an error, except that rueidis without `AlwaysPipelining` had up to six `EOF`s, in four runs of eight.

@@ -63,3 +63,8 @@ The audit once saw replies take 2.1 s under a storm of faults. They came in thre
 as far as 8 MiB of replies of 128 KiB each, until it has seen real ones, and redirects did not count as real ones. So held redirects kept the connection paused,
 a paused connection never counted as silent, and each 64 commands began a hold of their own. The first guess, a timeout that is extended while the node answers others, was wrong.
 Now only requests that a node has yet to answer are expected to bring large replies.
+
+## When a pipeline has ended
+
+The gateway takes a pipeline to have ended when the group has had no command for 0.5 s. If the lead returns sooner, it holds the redirects until the
+connection has been silent for 0.1 s, and then sends the client back to itself. A client that is not silent within 1 s is sent to the node's address.

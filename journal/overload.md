@@ -39,3 +39,13 @@ none, and tells a new leader its commit index, since it can use no older snapsho
 
 A wiped node fetched 800 MB under 60 MB/s in 48 s at first. Building each piece allocated 32 MB, since pages grow by a sixteenth. With larger steps for small
 tables it took 18 s, though on a less busy machine too. The leader's resident size rose from 993 to 1,183 MB, and there was no election.
+
+## What a snapshot takes
+
+A leader has at most 4 MiB of entries on their way, so writers that outrun the network or the disks wait longer. Heartbeats
+[do not queue behind entries](../docs/runtime.md#links), and a group keeps its leader however much is written.
+
+A follower that is behind gets the entries that it lacks. If the leader has dropped those, the follower drops its table and gets
+a snapshot. The leader reads that from its live table, 1 MiB at a time, and each piece also has the keys that were written since the last.
+So neither node holds a second table, and the leader keeps no long log. While it lasts, the group takes 4 MiB of writes for each piece, and
+2.5 MiB a second beside that. `status` shows the follower's whole log as its lag until the last piece. A new leader starts the snapshot again.

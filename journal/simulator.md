@@ -47,3 +47,34 @@ caught it at seed 825, and cutting off one machine alone more often caught it at
 
 Parsing the schema, which each segment and checkpoint repeats, took about half the time. Parsing each text once took 60 seeds
 from 23 s of CPU to 8 s, and real recoveries gain the same way.
+
+## The faults and the conditions of a pass
+
+`runtime/sim` runs real hosts and generated code on a simulated network, disk and clock. One seed decides a run.
+`internal/storesim` puts the store and its Redis gateway in it, with limits so low that logs are compacted and snapshots sent.
+
+```sh
+go test ./internal/storesim -run TestStore -v -seeds 1000              # for groups of 3 and of 5
+go test ./internal/storesim -run TestStore/5 -v -first 133 -seeds 1    # one seed, with the hosts' logs
+go test ./internal/storesim -run TestScenes -v                         # failover, stalls, rest and latency, in simulated time
+go test ./internal/storesim -run TestOverload                          # more writes than the network carries; a wiped node; a hung disk
+go test ./internal/storesim -run TestPlanted -v -planted 400 -timeout 1h # which planted bugs it catches
+```
+
+Each seed draws latencies, a load, and its own mix of these faults, for six simulated seconds:
+
+| Where | Faults |
+| --- | --- |
+| Process | A kill in the middle of any write, flush or send, also during recovery and on all hosts at once; a clean stop; a pause; a fast or slow clock |
+| Network | Partitions, one-way cuts, and resets in the middle of a message |
+| Disk | A power cut that keeps any of the unflushed sectors; a hang; a full or a small disk; a flush that fails as on Linux, on one machine or on all; a dropped cache; a tail that cannot grow; a wipe; an old copy; a flipped bit in the log, in checkpoints, or under a running host |
+
+Only a minority is ever without flushed data. A run passes if:
+
+- Porcupine accepts the clients' history, with a final read of every key.
+- Within 20 simulated seconds of the last fault, every group takes a write, and every node is sure and has caught up.
+- No host has filled its own disk.
+- The trace checker finds no bad event, and no lost event on a host that kept its power, disk and witness.
+
+The simulator runs a job of another thread all at once, and replaces the kernel's sockets and files. It
+finds no data race, and no bug in `runtime/netio` or `wal.Dir`. Bugs that need a long, exact schedule are for `instep check`.
