@@ -40,3 +40,17 @@ nests macros that reuse `with` names, which plain substitution would capture.
 **Robustness.** 45,430 random mutations of the corpus files and the test chunks (lines dropped or copied,
 names swapped) gave no panic, and the 11,369 that were accepted all passed the well-formedness check that the
 tests apply. The only crash that coverage-guided fuzzing found was in the test's own archive reader.
+
+## Small differences from TLC and the translator
+
+- With no `SPECIFICATION`, `INIT` or `NEXT`, the specification is `Spec`. TLC would check only the assumptions.
+- A module's definitions may come in any order, and a bound name may hide another name.
+- Missing operator parentheses are refused as in TLC (`a /\ b \/ c`), except after a prefix operator:
+  `SUBSET S \cup T` is `(SUBSET S) \cup T`.
+- `call P(); return;` gives a waiting call of the same procedure its parameters back. The translator forgets to.
+- A process, procedure or macro directly after the end of the algorithm is refused. The translator ignores it.
+- A macro's own bound names do not capture those of its arguments.
+- A process's variable may be declared with `\in` a set that depends on `self`.
+- `pc` cannot be assigned, and an algorithm cannot mention its own actions. (As in the translator, `stack` on
+  the left of `:=` is the process's own, and elsewhere the whole variable.)
+- Text may nest 1,000 levels deep, and a design may expand to 2,000,000 expressions and statements.

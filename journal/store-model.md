@@ -35,3 +35,44 @@ messages were delivered at once, in a fixed order, with no skipping. They then s
 cut-off node read old messages and stepped down. A scene can now drop a node's waiting messages.
 
 **Result.** No violation was found in the store's design, in any configuration or in 20,000 more walks at five nodes.
+
+## The configurations
+
+| File | Nodes | Search | Scope |
+| --- | --- | --- | --- |
+| `commands.cfg` | 1 | every state | Every command and option, with and without `ONCE`, on 18 values that include the ends of the 64-bit range. Up to five keys, repeated keys, the empty key, and the limit of `MGET`. |
+| `once.cfg` | 1 | every state | Four requests with new ids, retries, and old, current or unissued tickets. One id fills the memory for ids exactly. |
+| `pipeline.cfg` | 1 | every state | Four pipelined reads and writes in any schedule, while the node stops serving and starts again. |
+| `crossing.cfg` | 1 | every state | A pipeline of three, with another client's write among them. |
+| `batch.cfg` | 1 | every state | Four pipelined commands on one key, cut into batches in every way. After a kill, the node runs the entry from its log. |
+| `full.cfg` | 1 | every state | Three pipelined writes and retries while memory fills up. |
+| `deep.cfg` | 1 | every state | A pipeline of 28. |
+| `sweep.cfg` | 1 | every state | Four writes among the pages of a backup or a scan. |
+| `restore.cfg`, `claim.cfg`, `reclaim.cfg` | 1 | every state | The steps of two restores in any order, between the `SET`s of one entry, and with a crash. |
+| `moving.cfg` | 3 | walks | Restores, backups and scans, with crashes, wipes, snapshots and changes of leader. |
+| `kv.cfg` | 3 | every state | Two clients with one request each, two election timeouts, and a crash at any step. |
+| `walk3.cfg` | 3 | walks | Any schedule, buffered disks, 14 faults of all five kinds, hang-ups, orders and full memory. Three keys. |
+| `walk4.cfg`, `walk5.cfg` | 4, 5 | walks | The same faults with larger quorums. |
+| `elections.cfg` | 3 | walks | Frequent changes of leader, logs that differ, and old messages. |
+| `failover.cfg` | 3 | walks | A failure detector that suspects any node at any time, and rounds that overlap. |
+| `rest.cfg` | 3 | every state of a plot | A group that rests, and then gets requests while its leader is suspected. Messages arrive at once. |
+| `catchup.cfg` | 3 | walks | A log that is cut at once, so that snapshots are frequent and start again. |
+| `transfer.cfg` | 3 | walks | Up to 20 wipes, and long snapshots under writes and changes of leader. |
+| `reboots.cfg` | 3 | walks | Up to 49 faults that each leave a node unsure. |
+| `upgrade.cfg` | 3 | walks | `DEL` as [a new command](../docs/upgrading.md#roll-out-a-command): it is enabled and disabled, and a node that lacks it stops. |
+| `blank.cfg` | 3 | walks | Two empty disks at the start, and the operator's `trust`. |
+| `leaders.cfg`, `snapshot.cfg`, `late.cfg`, `rejoin3.cfg`, `rejoin5.cfg` | 3, 5 | every state of plots | See below. |
+
+## The bounds
+
+| Bound | In | Left out |
+| --- | --- | --- |
+| `Urgent` | all with several nodes but `walk3.cfg` and `walk4.cfg` | A node finishes its local work, such as committing and applying, before anything else happens, unless it fails. A real node often reads several messages first. |
+| `FirstApart`, `Sides`, `Regroupings` | `kv.cfg` | One node is always cut off: node 3 at first, and the choice changes at most once. |
+| `Beats`, `Impatience`, `Settlings` at 0 | `kv.cfg` | Heartbeats, handovers and requests that time out. |
+| `Suspicions`, `Rests`, `Overlaps` at 0 | all but `failover.cfg` and `rest.cfg` | Elections that the detector starts, rest, and a second round for reads. |
+| `LinkCapacity` of 1 to 5 | all | A message is lost once that many later ones are in its lane. |
+| `MaxUnflushed` of 0 to 4 | all | A flush or a crash between later unflushed steps. With 0, all flush timing. |
+| Pacing | the walks | A timer gains a chance to fire only when no message can be delivered. |
+| Small sizes | all | What happens only past a real threshold, such as a large value or a long log. Byte counts and the time that anything takes. |
+| | all | More than five nodes, `trust` of a disk that has lost data, and two live copies of one node. |

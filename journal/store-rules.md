@@ -50,3 +50,18 @@ the one-node checks and 24 walks of each kind, and 16 of those then got five lon
 
 **The gate.** `kv.cfg` left the list of `split_configs`: the plots reach every hard case, and its two graphs were the dearest part of the split.
 Cutting down a long counterexample could take ten minutes, and now stops after five seconds.
+
+## The rules
+
+| Rule | Says |
+| --- | --- |
+| `MessagesAreHonest` | A vote, an acknowledgement or a confirmation answers the message that was read, and is true of its sender. A piece of a snapshot has every key that changed. |
+| `PromisesWaitForTheDisk` | No campaign, vote or acknowledgement leaves ahead of its flush. |
+| `TermsOnlyRise`, `LogsOnlyGrow` | A log gets shorter only where the leader's differs. |
+| `VotesAreCounted`, `AcknowledgementsAreCounted` | A node counts only messages of its own term and campaign. |
+| `LateAnswersAreIgnored` | A vote changes nothing at a node that is no candidate, nor a follower's answer at one that does not lead. |
+| `ElectionsNeedAQuorum`, `CommitsNeedAQuorum`, `RoundsNeedAQuorum` | Each takes a majority of sure nodes or, except for a round, all nodes. |
+| `SurenessIsEarned` | Only the witness, the operator or a committed entry that names a node makes it sure. |
+| `ReadsWaitForANewRound`, `RepliesAreEarned` | A read needs a round that began after it, or rides with an entry that did. A write or such a read gets a result only if its entry is committed, and `MOVED` only if that is lost. `MOVED` names the leader that the node knows. |
+| `FullMemoryRefuses`, `RetriesAreNotRefused` | Only full memory gives `OOM`, and never to an id that has run or is in the log. |
+| `DrainsAreObeyed` | A node that is told to drain does not time out into an election. |
