@@ -80,3 +80,14 @@ The price is that a host's clients get about 2 MiB for each flush, which is 20 M
 
 Paired against the code before, with one start of 6 rounds, the rate was 1.03 (0.97–1.09) pipelined, 1.00 (0.90–1.11) on one group, and 0.93 (0.72–1.20) with 4 KiB values.
 The pipelined run was stopped before its keys were read back.
+
+## Real power cuts
+
+Five machines of 2 cores ran six groups in each layout at once, for 125 s, under 11,000 requests a second each. The power was cut six times: of one machine, of two, and four times of all five,
+once with the disks held to 300 operations a second. Shared memory was cleared each time. Both histories were linearizable, and of 2.75 million answers and 90,000 keys that were read back, none was wrong.
+
+The same machines then ran under a real cgroup of 900 MiB, with writes of 4 KB until the store was full. Each of the two hosts took 450 MiB as its budget, writes got `OOM`, and the kernel killed nothing.
+A host also ran on ramfs, which has no `O_DIRECT`.
+
+**An old copy that is not old.** The audit once saw a host boot `intact` on an old copy of its disk. The first guess was that the tail keeps the last flush. It does not: a test of that failed.
+It keeps a flush that is still running. So a host that is killed between a flush's write and its end has a newer disk than the copy, and yet loses nothing with the copy. The simulator now shows that case.
