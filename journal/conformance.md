@@ -45,3 +45,12 @@ To cover a new resource or setting, give `internal/conform/effects.go` a stateme
 | At rest, reads of messages that were on a lossy link when the faults ended | They may be lost. |
 | Faults, in designs with a reliable link that has long or many lanes | A restart can cut those in too many ways. |
 | The Redis gateway, `external` resources, and hosts of several nodes | The designs are not drawn with them. |
+
+## What a node offers after a refused input
+
+| Refused input | What a real node offers next |
+| --- | --- |
+| a request | The first request of each other connection. |
+| a request of a closed connection | After 100 ms, that connection's closing. Reading it drops the requests. |
+| a message on a `Link` | The first message of each other sender and lane. After 100 ms, later messages of the same lane; reading one loses those before it. |
+| a message on a `ReliableLink` | The first message of each other sender. |

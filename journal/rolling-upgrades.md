@@ -48,3 +48,12 @@ host that is killed at any moment starts as the right version, after the old one
 Locally, 12 groups of 5 in 12 hosts gained a field under 20,000 requests a second. The upgrade took 32 s with its build, and the load ran for 25 s of that: no error, no unknown outcome, and a longest gap of 98 ms.
 
 **What it costs.** Whoever has the admin token can now send a binary. The folder keeps two binaries, and the sources of every version.
+
+## How a group changes its level
+
+| When | The store |
+| --- | --- |
+| Some replica of the group has not said that it knows the command | Answers `ERR command is not enabled: not every replica knows it`, and does nothing. An old host answers `ERR unknown command`. |
+| All have | Commits an entry that raises the level, and takes the command behind that entry. `upgrade` waits for this. |
+| An old node meets that entry | Stops there, with the role `outdated`, until it is upgraded. |
+| The upgrade is reversed | First commits an entry that lowers the level. Each node drops its log up to there, so the old design meets no `DEBIT`. The balances stay. |

@@ -24,3 +24,16 @@ a flush are one step that picks a prefix. These were decided by reasoning; the a
 **Random designs.** The first generator made controls (every output early) that were refused for only 5 of
 24 seeds, below the quarter that the test asks for. Many handlers changed no state. With at least one
 assignment in each, it was 10 of 24.
+
+## What the argument for the flush split assumes
+
+| Assumption | Used in | How it is kept |
+| --- | --- | --- |
+| A link may lose any message, including one that a node read before a crash made it forget. | 3, 4 | The compiler refuses a node with a disk that uses a reliable link, an external resource, or a link or port with the design's own macro. |
+| Links and ports may delay, and a restart empties a port. | 3, 4 | The standard models say so. |
+| Nodes share nothing but resources. | 3 | The compiler refuses other sharing. |
+| Reading a timer, a clock, a detector or a nonce promises nothing to other nodes. | 3 | They give any answer, and nonces are only distinct. |
+| A flush covers a prefix of the node's steps, and a crash keeps whole steps. | 1, 2 | One log holds the steps in order, in checksummed blocks. |
+| Half a message is a lost message. | 4 | Frames carry their length and a checksum. |
+| Recovery flushes what it read before any output. | 2 | The runtime does. |
+| A restart may find the witness disarmed, since a held arming or a lost disarming leaves it so. | 3, 4 | The unsplit model allows that after any restart. |

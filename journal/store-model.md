@@ -76,3 +76,17 @@ cut-off node read old messages and stepped down. A scene can now drop a node's w
 | Pacing | the walks | A timer gains a chance to fire only when no message can be delivered. |
 | Small sizes | all | What happens only past a real threshold, such as a large value or a long log. Byte counts and the time that anything takes. |
 | | all | More than five nodes, `trust` of a disk that has lost data, and two live copies of one node. |
+
+## The invariants
+
+| Invariant | Says |
+| --- | --- |
+| `TablesFollowTheLog` | A node's table and remembered replies are what the specification makes of the entries that it has applied. |
+| `RepliesExplainTheLog` | The committed log has no write that a client was told had failed. |
+| `NoRequestIsLost`, `PortsAreInOrder` | Each unanswered request is in exactly one queue. A closed connection leaves nothing behind. |
+| `OneLeaderPerTerm`, `LeadersWereElected` | Two leaders never share a term, and no majority of sure nodes is in a term before a leader's. |
+| `NoStaleRead`, `ServersAreCurrent` | No majority would confirm a read for a deposed leader. A node serves only once it has applied an entry of its term. |
+| `LogsMatch`, `CommittedEntriesAgree` | Logs that share an entry share all before it. All nodes commit the same entries. |
+| `NothingCommittedIsLost`, `CommittedEntriesAreKept` | Every later leader has the committed entries, and no majority of sure nodes lacks them. |
+| `AcknowledgedEntriesAreKept` | A follower has what its leader counts it for. |
+| `UnsureNodesKnowIt`, `HollowNodesFollow` | A node with a doubtful disk counts itself as unsure. One that is taking a snapshot does not lead. |

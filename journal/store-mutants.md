@@ -28,3 +28,12 @@ breaks a property, but the gate's own walks may miss it. I did not measure how o
 **The run.** All mutants, the listed ones too, were spread over 90 machines of 8 cores for eight minutes. That was too short for
 the largest exhaustive checks to end on most survivors. [store-model.md](../docs/store-model.md#mutants) has the counts. On one of
 those machines the checks and the splits took 100 s, and 629 s of processor time.
+
+## The counts
+
+`instep mutate` makes 1,736 mutants of the store, and the checks kill at least 1,205. Twelve, around `RefusalWaits`, have not been tried. `designs/kv/mutants.toml` lists the other 519 in groups,
+each with the harm that it can do and the reason why it cannot give a wrong answer. The reasons are a model's arguments, and are not machine-checked.
+
+- 56 change nothing. One can stop a leader. One is unsafe only if a random 61-bit nonce is 1.
+- The rest slow the store, stall it, or use more memory. Most are in batching, compaction, timers or the handover. The checks are weak there, since they have no time and no real sizes.
+- At least 162 of the 519 passed every check that reaches them, to its end. The others had a short turn in each such check, and the whole of some, so the whole gate may kill a few more. `--accepted` tries them, at the cost of a full `instep check` for each.
