@@ -23,9 +23,12 @@ At first `move` still needed a leader that serves. The judge of splits then foun
 - **The link to a majority**, not the worst link. A sick machine spoils one link of each neighbour.
 - **The least round trip** of half a second. The mean includes the wait for a busy loop, so whichever host leads a hot group would look sick, and the lead would wander.
 - **The quicker of the last two flush times**, forgotten after a second unless it was over 250 ms. A smoothed time would keep one slow flush for as long as the cluster is idle.
+- **Segments that were really lost.** On a busy machine's loopback, a host was twice found to "lose packets". Of that machine's 166,625 retransmissions, the receivers had reported 163,734 as duplicates. Those no longer count.
+- **More tolerance in a noisy group.** With a load average of 100 to 430 on 32 cores, the first version changed terms 21 and 24 times in ten minutes, and release 0.2.0 never. Each move was for long round trips:
+  on a starved machine even the least of half a second is sometimes 100 ms. The limit now rises with the group's recent jitter, and the symptom must last 1 s in place of 0.5. That gave up the goal of leaving within 1 s.
 - **Each relapse doubles the time to recover.** The worst case is a host that is slow only while it leads. It gets the lead eight times in the first ten minutes, and then once in ten.
 
-The margins of 20 ms, 2% and 25 ms are guesses, which the runs in [failover-runs.md](failover-runs.md) did not contradict. A machine that adds less keeps its leaders, and can double a p99 of 10 ms.
+The margins of 20 ms, 2% and 25 ms are guesses. A machine that adds less keeps its leaders, and can double a p99 of 10 ms.
 
 ## Sick followers
 

@@ -363,5 +363,6 @@ func (g *lossGauge) sample(now time.Duration, c netio.Conn) {
 	if sent < lossSegments {
 		return
 	}
-	*g = lossGauge{share: float64(segments.Resent-g.counted.Resent) / float64(sent), counted: segments, since: now}
+	resent := max(int32(segments.Resent-g.counted.Resent), 0)
+	*g = lossGauge{share: float64(resent) / float64(sent), counted: segments, since: now}
 }

@@ -4,7 +4,8 @@ import "golang.org/x/sys/unix"
 
 // Segments counts the TCP segments with data that a connection has sent. The counts wrap round.
 type Segments struct {
-	// Sent includes Resent.
+	// Sent includes Resent. Resent leaves out those that the other end says it had already, so it can also fall.
+	// A kernel sends many such when acknowledgements are only late.
 	Sent, Resent uint32
 }
 
@@ -25,5 +26,5 @@ func (c *conn) Segments() Segments {
 	if err != nil {
 		return Segments{}
 	}
-	return Segments{Sent: info.Data_segs_out, Resent: info.Total_retrans}
+	return Segments{Sent: info.Data_segs_out, Resent: info.Total_retrans - info.Dsack_dups}
 }
