@@ -5,7 +5,7 @@ These runs stood in the manual of release 0.2.0. They are of that release, or of
 
 ## `verify`, and the cost of recording
 
-These figures are of release 0.2.0. [figures.md](../docs/figures.md#the-cost-of-verify) compares today's `verify` with that.
+These figures are of release 0.2.0.
 
 Two recorded runs of the store had 120 groups of 5 nodes in 10 processes, one million keys, and 21% writes of 100-byte values. No segment was deleted.
 Both pass with `--lost=-1`. They were checked on an otherwise idle virtual machine of 32 AMD EPYC cores.
@@ -80,7 +80,7 @@ Seconds, on the same code, apart from the store's checks. Go's cache had already
 
 | Command | Small | Large |
 | --- | --- | --- |
-| `check` | `tickets`, 7,169 states: 0.04 (0.04–0.05) | The store's 21 checks, its splits and its compilation, as `build` runs them after an edit: 86 and 98, in two runs of today's store |
+| `check` | `tickets`, 7,169 states: 0.04 (0.04–0.05) | The store's 21 checks, its splits and its compilation, as `build` runs them after an edit: 86 and 98, in two runs of the store midway to 0.3.0 |
 | `build` | `tickets`, with its check: 0.9 (0.9–1.0) | The store, whose checks have passed: 1.4 (1.4–1.5) |
 | `up` | One group: 1.05 (1.04–1.33) | 600 processes: 3.8 (3.1–4.0). 600 nodes in 31 hosts: 1.4 (1.4–1.4) |
 | `verify` after that and `down` | 0.06 (0.06–0.06) | 600 processes: 0.74 (0.68–0.74) |
@@ -106,5 +106,5 @@ One run of 3 groups in each layout, on 6 cores beside other work, on [code short
 Most outages are near 0.5 s. A leader that can send and not hear takes about 1.2 s to be replaced. The runs wipe and damage disks, which is why `verify` finds gaps.
 A long run of [the audit](../audit/README.md) on that code made 393 faults under 7.6 million operations, and broke no promise. Its worst failover was 0.69 s.
 
-On today's code, eight of ten long tests of the audit passed, and none found a lost write or an illegal history. In one, [replies on a host's address](../docs/limits.md#the-store) were late.
-In the other, a host booted `intact` on an old copy of its disk, probably because its tail completed the log. Today's log has met power cuts only in the simulator.
+On code midway to 0.3.0, eight of ten long tests of the audit passed, and none found a lost write or an illegal history. In one, [replies on a host's address](../docs/limits.md#the-store) were late.
+In the other, a host booted `intact` on an old copy of its disk, probably because its tail completed the log. At that time the log had met power cuts only in the simulator.

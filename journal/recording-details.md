@@ -62,7 +62,7 @@ Copies are in `copies/host-N/`, where N is the keeper, and count in its disk bud
 If it has room for seven times the host's checkpoints, it gets those too, and can then be replayed by itself. Otherwise it serves a checker that was following the log already.
 A log that grows by more than 32 MiB a second gets 256 MiB, and no checkpoints. A copy is not flushed, and is no backup.
 
-`instep up --no-copy`, or `no_copy = true` for `plan`, switches copying off from each host's next start. [figures.md](../docs/figures.md) has its cost.
+`instep up --no-copy`, or `no_copy = true` for `plan`, switches copying off from each host's next start.
 
 ## What is checked
 

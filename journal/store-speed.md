@@ -25,7 +25,7 @@ show a direction at best.
 | A least time for each turn of a pinned loop | Idle headline at 400 µs: 369–390k against 405–414k. Busy at 500 µs with 3 ms flush gaps: 450k was not held. | No |
 | Holes in place of zeroed segments when flushes are large (`5665b05`) | Idle pipelined: 2.47–2.82M with holes, 2.69–3.11M with zeros. One group: 789k–1.01M and 860k–1.04M. Not tried with 4 KiB values. | No |
 | A 20 ms scheduler slice for the loop, so that other threads preempt it | Idle headline: 395–484k against 409–485k | No |
-| Pacing by the loop's wait for a core | The default for one process a node; see `docs/scale.md` | Yes |
+| Pacing by the loop's wait for a core | The default for one process a node; see [scale-0.2.0.md](scale-0.2.0.md) | Yes |
 
 ## Wrong guesses
 
