@@ -20,7 +20,7 @@ LastNode == {{Replicas}}
 (* No write that was sent so far can be committed any more, unless it has been. *)
 AtRest ==
     /\ \A c \in ClientIds : owed[c] = <<>>
-    /\ sweep.node = 0
+    /\ \A s \in DOMAIN sweep : sweep[s].node = 0
     /\ \A n \in Node : clients[n].requests = {}
     /\ \E n \in Newest : applied[n] = LogLast(log[n])
 
@@ -86,9 +86,11 @@ CommandMenu(c, i) == <<{"begin"}, {"any", "any once"}, {"retry", "reuse"}>>[i]
 
 (* Some keys, and then writes that a sweep must not be confused by. *)
 SweptMenu(c, i) == IF i = 1 THEN {"fill"} ELSE {"set", "del", "add"}
+RivalMenu(c, i) == IF i = 1 THEN {"fill", "claim"} ELSE {"mset"}
 
 (* A restore's steps in any order, among writes and reads. A pipeline of them can share an entry. *)
 RestoreMenu(c, i) == {"restore"} \cup (IF i % 2 = 1 THEN {"set once"} ELSE {"get", "state"})
+EpochMenu(c, i) == <<{"del once"}, {"claim"}, {"set", "ticket"}, {"epoch"}, {"retry", "once", "ticket"}, {"retry"}>>[i]
 ClaimMenu(c, i) == <<{"claim", "set"}, {"set"}, {"claim", "finish"}, {"set", "get"}>>[i]
 
 (*********************************** Plots ***********************************)
@@ -120,6 +122,7 @@ Coalesced ==
         /\ Len(CommandsOf(LogAt(log[n], i))) = 1 /\ Len(LogAt(log[n], i).cmd.args) = 1
 (* A backup that has outlasted a change and a new key, and a restore that has loaded keys and finished. *)
 Preserved == \E n \in Node : saved[n] # <<>> /\ added[n] # <<>>
+ThirdPage == \E s \in DOMAIN sweep : sweep[s].op = "backup" /\ sweep[s].id[2] = 2
 Restored == \E n \in Node : restore[n].loaded > 0 /\ ~restore[n].loading
 IdForgotten == \E n \in Node : LogBase(ids[n]) > 0
 TookOver == \E n \in Node : role[n] = "follower" /\ role'[n] = "candidate"

@@ -3,7 +3,8 @@
 (* while the others write. It is the backup tool, or it uses SCAN.            *)
 EXTENDS Workload
 
-Sweeps == 0  \* how many connections it may make
+Sweepers == {90}
+Sweeps == 0  \* how many connections each may make
 Reached(n) == 0  \* an index of the log that the reads at a node will see
 SweepOps == {"backup", "scan"}
 
@@ -38,7 +39,7 @@ IsFullScan(keys, chosen, from) ==
                     sweep := [NoSweep EXCEPT !.op = op, !.cursor = cursor, !.from = Reached(n)];
                 };
             };
-            sweep := [sweep EXCEPT !.node = n, !.id = <<sweeps, 0>>];
+            sweep := [sweep EXCEPT !.node = n, !.id = <<10000 * self + sweeps, 0>>];
         };
         if (sweep.op = "backup") { monitor := LinInvoke(monitor, sweep.id, PageRequest("backup", "0")); };
         AskForPage();

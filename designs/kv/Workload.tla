@@ -84,6 +84,8 @@ RequestsOf(kind, client, i, session) ==
          [] kind = "restore" -> RestoreSteps
          [] kind = "claim"  -> {Request("restore", <<"claim", "a">>)}
          [] kind = "finish" -> {Request("restore", <<"finish", "a", "1">>)}
+         [] kind = "epoch"  -> Each({"restore"}, {"finish"} \X {"a"} \X {"0", "1", "3"})
+         [] kind = "del once" -> Once({Request("del", <<"k">>)})
          [] kind = "state"  -> {Request("state", <<"">>)}
          [] kind = "add"    -> {Request("set", <<"c", mark>>)}
          [] kind = "fill"   -> {Request("mset", <<"k", "1", "b", "2", "d", "3">>)}
