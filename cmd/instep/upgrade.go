@@ -28,7 +28,9 @@ func (*upgradeCmd) Help() string {
 	return "It first checks a model in which old and new nodes run side by side, against the design's properties. " +
 		"Then it restarts the hosts in turn, on one machine or many. If it is interrupted, or a machine is lost, " +
 		"run it again to go on. --unchecked skips this check too.\n\n" +
-		"Exit codes: 0 done, 1 unsafe side by side, 2 bad input, 3 not finished."
+		"Exit codes: 0 done, 1 unsafe side by side, 2 bad input, 3 not finished. See docs/upgrading.md.\n\n" +
+		"\tinstep upgrade kv --dir D\n" +
+		"\tinstep upgrade --reverse --dir D"
 }
 
 // refusedUpgrade is the result of an upgrade that needs a full stop.
