@@ -50,3 +50,16 @@ It is in a variable of its own, so the data of earlier releases needs no migrati
 A restore begins a new epoch of [tickets](../docs/store.md#applying-a-write-once). Every earlier ticket gets `ERR ticket too old`, since the
 restored cluster cannot know whether its request ran. The first new ticket is 2^40 above the greatest that the backup saw, plus the file's age in microseconds, or the
 Unix time in microseconds if that is more. So the tickets of the file's own cluster are too old whatever the clocks say, and those of any other if the clocks are about right.
+
+## Runs
+
+All were on one machine that other work kept at a load average of 90 to 380, so latencies are rough.
+
+| Run | Result |
+| --- | --- |
+| 4 million keys, 120 groups of 3 on 4 hosts, 30,000 operations a second, the first 16 groups at a time | Backup in 7.6 s. Write p99 went from 26 to 44 ms, and four groups changed their leader and began again. Four pages could wait at one host, so the tool now reads one leader of each host at a time. |
+| That file into 180 groups of 3 | 5.3 s, equal key for key, and `verify` passed. |
+| 50 million keys, groups of one | [figures.md](../docs/figures.md#backups-and-restores) |
+
+**Mutants.** Of 233 in the new code, the first configurations killed 167 in a quick round. No check had used a request id before a restore, or run two backups at once, so the epoch and the test of the connection could be
+removed unseen. `epoch.cfg` and `rivals.cfg` kill those. Seventeen of the 148 that I tried to the end still pass these small checks. They change a page's size, are equivalent, delay the freeing of saved values, make a backup fail, or need a cursor past the last page.
