@@ -18,10 +18,11 @@ func unsupportedf(e *ir.Expr, format string, args ...any) *Error {
 // accelerated compiles a call of a definition for which the evaluator has code of its own.
 func (c scope) accelerated(e *ir.Expr) code {
 	a := c.m.arena
-	if e.Def.Native == ir.NativeGo {
+	switch e.Def.Native {
+	case ir.NativeGo:
 		arg := c.value(e.Args[0])
 		return closure(func() value.Value { return e.Def.Go(arg.get()) })
-	} else if e.Def.Native == ir.NativeItems {
+	case ir.NativeItems:
 		set := c.setOperand(e.Args[0])
 		return closure(func() value.Value { return a.Seq(set().Items()) })
 	}

@@ -1,13 +1,15 @@
 package eval
 
 import (
+	"slices"
+
 	"instep/internal/ir"
 	"instep/internal/value"
 )
 
 // When replay binds a name to a record, it compiles what follows anew for each
 // form of record that it meets. A field is then a slot, and a field that holds a
-// literal is a constant, so the tests that tell kinds of message apart fold away.
+// literal or is empty is a constant, so the tests that tell kinds of message apart fold away.
 
 // Bounds on the forms of one name, and of all names of a Node. Other values get the general code.
 const (
@@ -18,7 +20,9 @@ const (
 // form is a record's field names, which of its fields hold which literals, and the forms of the records in it.
 type form struct {
 	shape    value.Value
-	fields   []value.Value // of the record that was last loaded
+	loaded   []value.Value // the fields of the record that was last loaded
+	slots    []value.Value // copies of those that compiled code reads
+	used     []int         // their indices
 	literals []literalField
 	records  []recordField
 }
@@ -35,19 +39,19 @@ type recordField struct {
 
 // newForm is the form of v, a record whose place is slot.
 func (m *Machine) newForm(slot *value.Value, v value.Value) *form {
-	f := &form{shape: m.arena.Domain(v), fields: make([]value.Value, v.Len())}
+	f := &form{shape: m.arena.Domain(v), slots: make([]value.Value, v.Len())}
 	for i, x := range v.Items() {
-		if x.IsSymbol() {
+		if x.IsSymbol() || x == value.EmptySeq || x == value.String("") {
 			f.literals = append(f.literals, literalField{i, x})
 		} else if x.HasShape() {
-			f.records = append(f.records, recordField{i, m.newForm(&f.fields[i], x)})
+			f.records = append(f.records, recordField{i, m.newForm(&f.slots[i], x)})
 		}
 	}
 	m.forms[slot] = f
 	return f
 }
 
-// load fills the fields from v, and reports whether v has this form.
+// load fills the slots from v, and reports whether v has this form.
 func (f *form) load(v value.Value) bool {
 	if !v.IsOn(f.shape) {
 		return false
@@ -63,13 +67,14 @@ func (f *form) load(v value.Value) bool {
 			return false
 		}
 	}
-	for i := range f.fields {
-		f.fields[i] = items[i]
+	f.loaded = items
+	for _, i := range f.used {
+		f.slots[i] = items[i]
 	}
 	return true
 }
 
-// field is the code for a field, if the form has it.
+// field is the code for a field, if the form has it. Code is compiled as it is reached, so a record has been loaded.
 func (f *form) field(name value.Value) (code, bool) {
 	i := f.shape.Place(name)
 	if i < 0 {
@@ -80,12 +85,16 @@ func (f *form) field(name value.Value) (code, bool) {
 			return fixed(l.value), true
 		}
 	}
-	return code{slot: &f.fields[i]}, true
+	if !slices.Contains(f.used, i) {
+		f.used = append(f.used, i)
+		f.slots[i] = f.loaded[i]
+	}
+	return code{slot: &f.slots[i]}, true
 }
 
 // variant is the rest of a step, for one form of the value in slot.
 type variant struct {
-	form
+	*form
 	slot  *value.Value
 	first *instruction
 	uses  int
@@ -113,7 +122,7 @@ func (g *emitter) bind(c scope, name *ir.Bound, from *value.Value, copies bool, 
 			return &b.general
 		}
 		x := newVariant()
-		x.form = *here.m.newForm(x.slot, v)
+		x.form = here.m.newForm(x.slot, v)
 		x.load(v)
 		b.variants = append(b.variants, x)
 		return x
@@ -155,7 +164,7 @@ func (b *binder) variantOf(v value.Value) *variant {
 func (c scope) place(e *ir.Expr) (k code, ok bool) {
 	switch {
 	case c.frame.node == nil:
-	case e.Op <= ir.OpModelValue || e.Op == ir.OpVar || e.Op == ir.OpOwn:
+	case e.Op <= ir.OpModelValue || e.Op == ir.OpTuple && len(e.Args) == 0 || e.Op == ir.OpVar || e.Op == ir.OpOwn:
 		k = c.value(e)
 	case e.Op == ir.OpBound && len(e.Args) == 0:
 		n := c.lookup(e.Bound)
@@ -182,12 +191,10 @@ func (c scope) settled(e *ir.Expr) (holds, ok bool) {
 		if y, _ := c.place(e.Args[1]); x.fixed && y.fixed && !incomparable(*x.slot, *y.slot) {
 			return value.Equal(*x.slot, *y.slot) == (e.Op == ir.OpEq), true
 		}
-	case ir.OpIn:
-		if e.Args[1].Op == ir.OpDomain {
-			name, _ := c.place(e.Args[0])
-			record, _ := c.place(e.Args[1].Args[0])
-			if f := c.m.forms[record.slot]; f != nil && name.fixed && name.slot.Kind() == value.KindString {
-				return f.shape.Has(*name.slot), true
+	case ir.OpIn, ir.OpNotIn:
+		if x, _ := c.place(e.Args[0]); x.fixed && x.slot.Kind() == value.KindString {
+			if set, ok := c.settledStrings(e.Args[1]); ok {
+				return set.Has(*x.slot) == (e.Op == ir.OpIn), true
 			}
 		}
 	case ir.OpNot:
@@ -206,6 +213,23 @@ func (c scope) settled(e *ir.Expr) (holds, ok bool) {
 		}
 	}
 	return false, false
+}
+
+// settledStrings is the value of a set of strings that is constant, or is the domain of a form.
+func (c scope) settledStrings(e *ir.Expr) (set value.Value, ok bool) {
+	if e.Op == ir.OpDomain {
+		if record, _ := c.place(e.Args[0]); c.m.forms[record.slot] != nil {
+			return c.m.forms[record.slot].shape, true
+		}
+	}
+	if c.traits(e)&(changeful|symbolic|costly) != 0 {
+		return set, false
+	}
+	k := c.value(e)
+	if !k.fixed || k.slot.Kind() != value.KindSet {
+		return set, false
+	}
+	return *k.slot, !slices.ContainsFunc(k.slot.Items(), func(x value.Value) bool { return x.Kind() != value.KindString })
 }
 
 // liveArms is the Args of an IF or a CASE, without the arms that settled conditions rule out.

@@ -212,9 +212,10 @@ const (
 	intPart
 	bytesPart
 	symbolPart
+	seqPart
 )
 
-var partKinds = map[schema.Kind]partKind{schema.Int: intPart, schema.Bytes: bytesPart, schema.Symbol: symbolPart}
+var partKinds = map[schema.Kind]partKind{schema.Int: intPart, schema.Bytes: bytesPart, schema.Symbol: symbolPart, schema.Seq: seqPart}
 
 func readSymbol(r *wire.Reader, symbols []value.Value) value.Value {
 	if i := r.Uint(); i < uint64(len(symbols)) {

@@ -212,12 +212,17 @@ func recordEncoder(shapes [][]schema.Field, symbols []value.Value) encoder {
 		if len(domains) > 1 {
 			e.count(shape)
 		}
-		items := v.Items()
+		items, parts := v.Items(), fields[shape]
 		for i, kind := range kinds[shape] {
-			if item := items[i]; kind == intPart && item.IsInt() {
+			switch item := items[i]; {
+			case kind == intPart && item.IsInt():
 				e.bytes = wire.AppendInt(e.bytes, item.Int())
-			} else {
-				fields[shape][i](e, item)
+			case kind == bytesPart && item.Kind() == value.KindString:
+				e.bytes = wire.AppendString(e.bytes, item.Text())
+			case kind == seqPart && item == value.EmptySeq:
+				e.count(0)
+			default:
+				parts[i](e, item)
 			}
 		}
 	}

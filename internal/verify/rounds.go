@@ -17,7 +17,7 @@ const (
 	busyPoll  = 750 * time.Millisecond
 	busyBytes = 1 << 20
 	// nearTime is how far behind the clock a follower may be and still count as having caught up.
-	nearTime = 2 * time.Second
+	nearTime = 4 * time.Second
 )
 
 // round is the events of all nodes between two consistent cuts.
