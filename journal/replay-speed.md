@@ -28,3 +28,39 @@ That is 1.6 times, where I aimed for 2. What remains is flat: no function has mo
 **Blocks that are not scanned.** A block may point only into itself and at symbols and record shapes, which are never freed. One block for a tree that also points
 at older values was ruled out: a live part keeps its dead siblings, they keep older blocks, and `x := <<new, x[1]>>` would never free anything. For a like reason a value that leaves a queue
 for a variable or a table is copied out of the queue's block.
+
+## Checking that is always on
+
+**Problem.** The store had gained work, and `verify` took 14.0 CPU seconds for a million operations where release 0.2.0 took 8.0. A checker that always runs should take a quarter
+of the servers' time, and keep up with one group at 500,000 operations a second.
+
+The profile at the target's shape was flat. Of 26 s, about 7 were the closures themselves, 7 the collector and page faults, 3 the sorting of chunks by node, and the rest decoding, encoding, copying and digests.
+So no single change could give much. These are pairs of runs at the same moment, on a machine with four times more work than cores. Such pairs differ by 10% with no change, and the recordings changed as the store did.
+
+| Change | 120 groups | One group |
+| --- | --- | --- |
+| Steps are a graph of instructions over slots, and a node's events are copied side by side | 35.7 to 29.5 s | 18.4 to 14.9 s |
+| With that: queues reuse their room, workers share compiled steps, and the heap's headroom goes by what is scanned | 40.1 to 30.5 s | 20.4 to 16.2 s |
+| Invariants find their slots once, rounds are not small, and a sequence that is edited stays in place when it is appended to (90 groups) | 26.1 to 15.1 s | 11.4 to 8.9 s |
+| Empty fields fold away, and only the fields that are read are loaded (90 groups) | 6.8 to 7.0 s | 4.8 to 4.5 s |
+
+[docs/figures.md](../docs/figures.md#the-cost-of-verify) has the result on a quiet machine. It is level with 0.2.0, with invariants on, and not the large gain that I aimed for.
+
+| Option | Why not |
+| --- | --- |
+| Generate Go for replay too | Every machine that checks would need a compiler or a second binary for each version, and `--design` would need a build. |
+| Use the generator's inferred types to unbox values | A wrong type would then be shared with the code that it checks. A test of a tag is cheap in any case. |
+| Huge pages for the tables | 4.64 against 4.66 s of wall time for one group, and 6.7 against 6.0 s for 120. |
+
+**Wrong guesses.**
+
+| Guess | Found |
+| --- | --- |
+| Instructions would halve the time. | They saved a sixth. An operation takes 80 to 145 of them, at 4 to 9 ns each, and most of the time is in what they call. |
+| Invariants that look at single entries are free. | Switching them on made the target's shape take 10.5 s for a million operations, against 0.2.0's 6.2. Each cut searched every slot, and 200 small rounds each found the cache cold. |
+| More workers cost nothing. | 32 take 12 s for a million operations where 8 take 7, in both releases. So a follower that has caught up takes only as many as it needs. |
+
+**Memory.** A snapshot transfer had taken `verify` past 9 GB. A table grew by copying itself, a checkpoint was read whole, one that was loaded became a sorted function first, and the collector doubled it all.
+Tables are now in pages, and checkpoints stream. With 400,000 values of 1,000 bytes on five nodes, one of which lost its disk under writes, the checker's peak was 2.5 GB and a plain check's 2.9 GB. The nodes' peaks added up to 3.6 GB.
+
+**Tables in invariants.** Each entry keeps what it adds to its table's digest, for 8 more bytes. Two nodes' tables are then compared in constant time.
