@@ -62,7 +62,7 @@ func ReadAfter(dir fs.FS, at Cursor, until int64) (*Reader, error) {
 func (r *Reader) ReadPiece(size int) (Piece, error) {
 	var piece Piece
 	for len(piece.Blocks) < size {
-		if !r.Next() {
+		if r.until > 0 && r.Place.Position >= r.until || !r.Next() {
 			return piece, r.err
 		}
 		block, err := r.Bytes()

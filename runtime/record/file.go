@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // pageSize is the unit in which the kernel fails to read a file.
@@ -52,6 +55,14 @@ func openFile(dir fs.FS, name string) (*file, int64, error) {
 		return nil, 0, err
 	}
 	return &file{f}, info.Size(), nil
+}
+
+// readExactly asks the kernel to read no more of the file than is asked for. At the end of a log, whose writes
+// pass its cache, it would otherwise read megabytes of the segment's unused part from the disk at each look.
+func (f *file) readExactly() {
+	if onDisk, ok := f.randomAccess.(*os.File); ok {
+		_ = unix.Fadvise(int(onDisk.Fd()), 0, 0, unix.FADV_RANDOM) // it is only advice
+	}
 }
 
 // closeFile closes a file that was only read, so an error means nothing.

@@ -82,6 +82,7 @@ func readSegment(dir fs.FS, number int) (*Segment, error) {
 		return nil, err
 	}
 	defer closeFile(f)
+	f.readExactly()
 	s, err := parseSegment(f, size)
 	if errors.Is(err, ErrDamaged) || err == nil && s.Number != number {
 		return nil, nil

@@ -43,7 +43,7 @@ type Reader struct {
 	idle   bool   // the last Next found nothing
 	err    error
 
-	until   int64 // if not 0, the position beyond which no segment is read ahead
+	until   int64 // if not 0, the position at which ReadPiece stops, and beyond which nothing is read ahead
 	fed     bool  // the window comes from a Feed, and no file is open
 	drained bool  // the feed had nothing after the window
 }
@@ -65,6 +65,9 @@ func (r *Reader) nextOfFiles() bool {
 	if r.block() {
 		r.idle = false
 		return true
+	}
+	if !r.idle && r.until == 0 {
+		r.file.readExactly()
 	}
 	r.window, r.idle = "", true
 	if r.err == nil && r.tailBlock() {
@@ -105,6 +108,9 @@ func (r *Reader) enter(s *Segment) bool {
 	r.Close()
 	if r.file, _, r.err = openFile(r.dir, SegmentName(s.Number)); r.err != nil {
 		return false
+	}
+	if r.until > 0 || r.idle {
+		r.file.readExactly()
 	}
 	r.begin(s)
 	return true
