@@ -44,6 +44,18 @@ A bid may arrive before its receiver suspects the leader, so the receiver keeps 
 A leader that can send and not hear at first went on interrupting the bids with its entries, so that elections had to be repeated and some gaps were 1.2 s.
 A host now holds back its messages for a peer that is overdue, and none of 288 such gaps was over 600 ms.
 
+A read round asks only the quickest followers, so killing one of those held reads until the next beat: 104 ms in the simulator, longer than losing the leader.
+The leader now asks all followers as soon as it suspects one, and the longest read took 6.6 ms.
+
+## False elections
+
+| Run, of four groups unless it says otherwise | Release 0.2.0 | With the watcher |
+| --- | --- | --- |
+| Ten minutes at 3,000 requests a second, both at once on 32 cores with a load average of up to 220; once at normal priority and once at `nice 15` | 0 and 0 | 0 and 0 |
+| 16 groups in 80 processes on two cores beside 300 busy loops, 25 s at 10,000 a second | 0 | 0 |
+
+On that busy machine, seven kills of a leader left gaps of 9 to 18 ms, and seven pauses of 254 to 279 ms. None of this was measured on separate machines.
+
 ## Rest
 
 Slower beats in an idle group would have been simpler, but they still fill the recording. A resting group ignores its timers, so something else must wake it in each case:
@@ -67,6 +79,22 @@ With one round at a time, a read waits half a round trip on average before its o
 
 On a saturated host a round takes milliseconds because it queues, and more rounds only lengthen the queue. So the timer depends on the *fastest* recent round trip, which is the network's share.
 In the same run `pipelined` had 0.98 (0.90–1.07) of the rate without overlap. Batches of writes needed no change: the next leaves when the leader's own flush ends.
+
+## Hot keys and bursts
+
+No change was made for these. On a quiet machine, 120 groups in 8 hosts took 100,000 requests a second, three quarters of them increments, with Zipf 1.2 and twice the rate for one second in five.
+Each figure is the writes' p99 in a run of 10 s, in ms.
+
+| Code | Runs |
+| --- | --- |
+| Release 0.2.0 | 12.5, 46.1, 5.8, 6.3, 5.6, 14.5, 5.3 |
+| Later code, with copies of the log, shortly after the watcher | 33.3 |
+| Later still, with copies and the checker | 13.1, 19.5 |
+| The same without either | 8.8, 17.2, 24.8, 21.5 |
+| That with `GOGC=1000`; with leaders that stay; with four times the retention; with `GOMAXPROCS=2` | 11.4, 16.4; 14.2, 12.5; 10.5, 10.1; 12.4, 11.9 |
+
+So this load does not show the 35 to 39 ms that were seen on 40 machines, and the newer code's tail is usually longer than the release's. No setting brings it back.
+A host spent 4.7 to 5.4 s in steps where the release spent 3.4 s, and the cause was not found. The watcher is about 0.3% of the profile.
 
 ## What the manual gave as the gaps
 

@@ -11,7 +11,7 @@ import (
 // The scenes measure simulated time, so the machine's load does not change their figures.
 func TestScenes(t *testing.T) {
 	binary := compileWith(t, nil, 5, storeplant.Plant{})
-	for _, scene := range []string{"kill", "silence", "deafen", "stalls", "rest", "faults-at-rest", "distant", "bursts",
+	for _, scene := range []string{"kill", "kill-follower", "silence", "deafen", "stalls", "rest", "faults-at-rest", "distant", "bursts",
 		"delay", "loss", "slow-disk", "no-clients", "slow-first-node", "parted-first-node"} {
 		t.Run(scene, func(t *testing.T) {
 			t.Parallel()
