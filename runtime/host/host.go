@@ -240,6 +240,7 @@ func (h *Host) connect() error {
 	})
 	if err == nil {
 		h.mesh = mesh
+		mesh.Unflushed, _ = h.Copy.(*link.Unflushed)
 	}
 	return err
 }
