@@ -240,7 +240,6 @@ func (h *Host) connect() error {
 	})
 	if err == nil {
 		h.mesh = mesh
-		mesh.Unflushed, _ = h.Copy.(*link.Unflushed)
 	}
 	return err
 }

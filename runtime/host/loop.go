@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"instep/runtime/link"
 	"instep/runtime/node"
 	"instep/runtime/tune"
 )
@@ -216,10 +215,6 @@ func (h *Host) flushBegun() {
 
 // flushDone tells the witness and the nodes. The next block stores the one before it releases the others' outputs.
 func (h *Host) flushDone() {
-	if u, carries := h.Copy.(*link.Unflushed); carries {
-		stats := h.log.Stats()
-		u.Flushed(stats.Position - stats.Unflushed)
-	}
 	h.noteFlush(h.now - h.flushAt)
 	if len(h.flushing) > 0 {
 		h.stats.HoldTime.add(h.now - h.flushingAt)
@@ -307,6 +302,3 @@ func (h *Host) sendCopy() {
 		h.Copy.Send()
 	}
 }
-
-// Carried gives what a peer has carried here of its log, from a position on.
-func (h *Host) Carried(peer int, from int64) []byte { return h.mesh.Held(peer, from) }

@@ -123,8 +123,6 @@ func (c *conn) handle(kind byte, body []byte) error {
 	switch {
 	case kind == kindData && c.open:
 		return c.data(body)
-	case kind == kindCarried && c.open:
-		return c.carried(body)
 	case kind == kindPart && c.open:
 		return c.part(body)
 	case kind == kindBeat && c.open:

@@ -87,9 +87,6 @@ type Mesh struct {
 	Config
 	// Tight says that memory is short, so that less is queued for a slow peer.
 	Tight bool
-	// Unflushed, if set, is carried ahead of messages.
-	Unflushed *Unflushed
-	carriage  []byte // a buffer for that
 
 	congested []*peer  // with a backlog
 	spare     [][]byte // buffers for frames
@@ -112,8 +109,6 @@ type Mesh struct {
 }
 
 type peer struct {
-	carried    int64   // how far it has been sent the log
-	held       stretch // of its log
 	host       int
 	conn       *conn // perhaps still in its handshake, if this host dials
 	generation int   // the highest known
@@ -209,9 +204,6 @@ func (m *Mesh) Stamp(clock uint64) { m.sentClock = clock }
 // Send queues a message for another host. The caller bounds those that are not droppable.
 func (m *Mesh) Send(host int, e *Envelope, body []byte, droppable bool) {
 	p := m.byHost[host]
-	if p.connected() {
-		m.carryTo(p)
-	}
 	switch {
 	case !p.connected() || len(body) > MaxMessage:
 		m.stats.Dropped++

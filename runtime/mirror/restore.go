@@ -1,9 +1,7 @@
 package mirror
 
 import (
-	"cmp"
 	"context"
-	"net/http"
 	"os"
 	"slices"
 	"time"
@@ -71,11 +69,11 @@ func (s *Sender) fetchAfter(from logPlace) (longest []byte) {
 
 // fetchFrom gives nothing if the keeper has no answer. One on this machine need not be running.
 func (s *Sender) fetchFrom(ctx context.Context, keeper int, from logPlace) []byte {
-	if s.cluster.Hosts[keeper].Machine == "" && s.restorePath == "" {
+	if s.cluster.Hosts[keeper].Machine == "" {
 		piece, _ := shelf{s.cluster, keeper}.blocks(from)
 		return piece.Blocks
 	}
-	blocks, _, _ := s.calls.fetch(ctx, keeper, cmp.Or(s.restorePath, blocksPath), from)
+	blocks, _, _ := s.calls.fetch(ctx, keeper, blocksPath, from)
 	return blocks
 }
 
@@ -102,23 +100,4 @@ func runsOf(blocks []byte, position int64) []run {
 		}
 		blocks = blocks[frame.Size:]
 	}
-}
-
-// CarriedPath asks a host for what a peer has carried to it on their link.
-const CarriedPath = Prefix + "carried"
-
-// AskPeers makes RestoreTail ask the host's peers, and not its keepers.
-func (s *Sender) AskPeers() {
-	s.restorePath = CarriedPath
-	s.streams = nil
-	for _, peer := range s.cluster.Peers(s.host) {
-		s.streams = append(s.streams, &stream{keeper: peer})
-	}
-}
-
-// Carried serves CarriedPath.
-func Carried(held func(ctx context.Context, peer int, from int64) []byte) http.Handler {
-	return endpoint(func(w http.ResponseWriter, r *http.Request, in logPlace) error {
-		return answer(w, held(r.Context(), in.Host, in.At.Position), nil)
-	})
 }

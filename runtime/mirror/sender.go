@@ -26,15 +26,14 @@ const (
 // Sender streams one host's log to its keepers. With the host's Keeper, it is the log's wal.Copy.
 type Sender struct {
 	*Keeper
-	dir         fs.FS
-	log         *slog.Logger
-	calls       *client
-	streams     []*stream
-	id          LogID
-	restorePath string       // if not blocksPath
-	end         atomic.Int64 // of the log
-	stop        context.CancelFunc
-	running     sync.WaitGroup
+	dir     fs.FS
+	log     *slog.Logger
+	calls   *client
+	streams []*stream
+	id      LogID
+	end     atomic.Int64 // of the log
+	stop    context.CancelFunc
+	running sync.WaitGroup
 }
 
 // NewSender makes a sender for the host of a Keeper. It connects to nobody before Start.

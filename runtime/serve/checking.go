@@ -3,21 +3,16 @@ package serve
 import (
 	"context"
 	"net/http"
-	"os"
 	"slices"
 	"time"
 
 	"instep/runtime/admin"
-	"instep/runtime/link"
 	"instep/runtime/mirror"
 	"instep/runtime/verdict"
 )
 
 // roomEvery is how often the copies that a host keeps are told their part of its disk budget.
 const roomEvery = time.Second
-
-// carries says that unflushed blocks ride on the links, in place of the stream to a keeper.
-var carries = os.Getenv("INSTEP_CARRY") != ""
 
 // copying is a host's part in getting logs off their machines.
 type copying struct {
@@ -38,10 +33,6 @@ func (s *server) openCopies() (err error) {
 		return err
 	}
 	s.config.Copy = s.copies.sender
-	if carries {
-		s.config.Copy = new(link.Unflushed)
-		s.copies.sender.AskPeers()
-	}
 	s.closers = append(s.closers, s.copies.sender.Close)
 	return nil
 }
@@ -59,7 +50,7 @@ func (s *server) restoreTail() {
 }
 
 func (s *server) startCopying() {
-	if s.copies.sender != nil && !carries {
+	if s.copies.sender != nil {
 		s.copies.sender.Start()
 	}
 }
@@ -76,13 +67,6 @@ func (s *server) shareDisk() {
 func (s *server) handleChecking(mux *http.ServeMux) {
 	c := s.machine.Cluster
 	mux.Handle("POST "+mirror.Prefix, s.copies.keeper.Handler())
-	mux.Handle("POST "+mirror.CarriedPath, mirror.Carried(func(ctx context.Context, peer int, from int64) []byte {
-		held := make(chan []byte, 1)
-		if s.do(ctx, func() { held <- s.host.Carried(peer, from) }) != nil {
-			return nil
-		}
-		return <-held
-	}))
 	mux.Handle("POST "+admin.ReportPath, endpoint(func(_ context.Context, r verdict.Report) (bool, error) {
 		return true, verdict.Store(c, c.Hosts[s.config.Host].Machine, &r)
 	}))
