@@ -28,3 +28,7 @@ This is crude: over years, half of a group's nodes will each have lost something
 **A false alarm on the way.** Once, a follower stalled at a place that was in no log, and later checks failed. 205 more kills did not repeat it. The times in that run showed that the host had
 not restarted and had reused no segment, which left the reader. Its window could end in stale bytes of the tail that looked like a frame. It filled the window to that size from the segment, found the real
 block there, and moved on by the stale size. A test that changes a file between two reads shows it every time.
+
+**A log that comes back.** A fault test gave a host a blank disk, and later a copy of its first one. The host's last log then began before its second had ended, and its oldest reads
+were judged after newer ones: a false failure. Events from before the end of an earlier log are now replayed for the state, and a read among them that is out of order is passed over.
+That is a gap, unless a follower had already judged it.

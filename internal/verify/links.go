@@ -85,6 +85,7 @@ func (m *model) sharedStream(resource, peer int, lane record.Lane) int {
 }
 
 func (n *node) beginBoot(nonce uint64, state value.Value) {
+	n.repeats = n.repeats || n.bootOf(nonce) != nil
 	n.boot = &boot{number: len(n.boots) + 1, nonce: nonce, state: state, outboxes: make([]outbox, len(n.inboxes))}
 	n.boots = append(n.boots, n.boot)
 }
@@ -292,10 +293,14 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *recei
 		return f
 	}
 	same := read.nonce == in.last.nonce
-	if same && read.seq <= in.last.seq {
+	isOld, isOldBoot := same && read.seq <= in.last.seq, b != nil && b.number < in.lastBoot
+	if (isOld || isOldBoot) && n.isPast(read.at.clock) {
+		n.passOverRead(read.at.clock)
+		return true
+	} else if isOld {
 		fail("after it has read message %d: a link neither repeats nor reorders", in.last.seq+1)
 		return false
-	} else if b != nil && b.number < in.lastBoot {
+	} else if isOldBoot {
 		fail("after one from a later boot of that node")
 		return false
 	} else if link.Kind == string(layout.KindReliableLink) && len(n.boots) == 1 && n.lost == nil &&
@@ -326,7 +331,7 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *recei
 		}
 	}
 	standing := standingOf(sender, read.at)
-	isJudged := n.log.prior != nil && read.at.clock <= n.log.prior.Clock // by an earlier check
+	isJudged := n.wasJudged(read.at.clock)
 	if b == nil && standing == awaited && !isJudged {
 		return false // the boot may be in a part of the log that has not come yet
 	} else if gap == nil && standing == silent && sender.failure == nil {
@@ -377,7 +382,7 @@ func (g *group) checkNonces() {
 		if g.nonces == nil || len(g.nonces) >= maxNonces {
 			g.nonces = map[int64]bool{}
 		}
-		if g.nonces[read.nonce] {
+		if g.nonces[read.nonce] && !read.node.isRepeat(read.at.clock) {
 			f := read.node.failureAt(LayerResource, read.at)
 			f.Reason = fmt.Sprintf("it reads the nonce %d, which has been read before", read.nonce)
 			read.node.failure = earlier(f, read.node.failure)

@@ -70,6 +70,8 @@ type node struct {
 	lost *Gap // the last gap in which whole boots may have been lost
 	// unrecordedUntil is the clock of the last read of a message that the node sent in a gap.
 	unrecordedUntil uint64
+	past            uint64 // the highest clock in the host's earlier logs
+	repeats         bool   // one of those had a boot that this log has too
 	// A read has waited since this time for the log to go on from this clock.
 	awaitedSince time.Time
 	awaitedFrom  uint64
@@ -341,7 +343,7 @@ func (n *node) restart(e record.Event) {
 		n.fail("the node is told that its boot is %q, but it has run on this disk before", e.State)
 	case e.State == record.Intact && n.lost != nil && n.lost.After == n.events-1 && n.lost.Reason != replacedDisk:
 		n.fail("the node is told that its disk is intact, but its host had no witness to that")
-	case n.bootOf(e.Nonce) != nil:
+	case n.bootOf(e.Nonce) != nil && !n.isPast(n.item.clock):
 		n.fail("the boot's nonce is that of an earlier boot")
 	}
 	if n.events > 1 {

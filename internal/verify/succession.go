@@ -201,8 +201,10 @@ func (l *hostLog) successor(recording Recording, opts Options) (*hostLog, error)
 	return next, nil
 }
 
-// moveTo has a node go on in the next log of its host, which began on an empty disk.
+// moveTo has a node go on in the next log of its host, which began on an empty disk or was put back from an old one.
 func (n *node) moveTo(l *hostLog) (err error) {
+	n.past = max(n.past, n.log.seen)
+	n.unrecordedUntil = max(n.unrecordedUntil, n.past+1)
 	n.replayedEarlier += n.events - n.skipped
 	if n.log.outdated {
 		n.lose(n.diskGap())
@@ -224,4 +226,25 @@ func (n *node) moveTo(l *hostLog) (err error) {
 		return err
 	}
 	return n.begin()
+}
+
+// An old disk brings back a log that begins before the last one ended. Its events from then
+// are replayed for the node's state, but they come after reads and boots that really followed them.
+
+// isPast reports whether a clock is from before the end of one of the host's earlier logs.
+func (n *node) isPast(clock uint64) bool { return clock <= n.past }
+
+// isRepeat reports whether this check has replayed the event at a clock once before.
+func (n *node) isRepeat(clock uint64) bool { return n.repeats && n.isPast(clock) }
+
+// wasJudged reports whether a read at a clock has been judged before, by this check or by an earlier one.
+func (n *node) wasJudged(clock uint64) bool {
+	return n.isRepeat(clock) || n.log.prior != nil && clock <= n.log.prior.Clock
+}
+
+// passOverRead notes that a read is out of order only because its log is.
+func (n *node) passOverRead(clock uint64) {
+	if !n.wasJudged(clock) {
+		n.gapAfter(0, false, "its disk went back to an earlier log, and some reads in that could not be compared")
+	}
 }

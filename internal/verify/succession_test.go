@@ -177,3 +177,30 @@ func TestANodeKeepsNothingOfALostLogInOneThatHasLostItsBeginning(t *testing.T) {
 		check(os.Remove(files[0]))
 	}
 }
+
+// Host 1 loses its disk, runs on another, and is then given the first one back.
+func TestALogThatComesBackIsNoFailure(t *testing.T) {
+	first := os.DirFS(simulate(t, "wipe-before").DataDir(1))
+	second := os.DirFS(simulate(t, "wipe-killed").DataDir(1))
+	r := simulate(t, "wipe-undone")
+	if got := must(verify.Run(t.Context(), r.open(), r.withCopy(second), defaults)); got.Result != verify.Gaps {
+		t.Errorf("in the wrong order: %v", got)
+	}
+
+	// A follower meets the logs as they come, and so replays the beginning of the first one twice.
+	recording := r.recording()
+	all, asked := []fs.FS{first, second, recording.Hosts[1].Dir}, new(atomic.Bool)
+	recording.Hosts[1].Logs = func() ([]fs.FS, error) {
+		if asked.Swap(true) {
+			return all, nil
+		}
+		return all[:1], nil
+	}
+	opts := verify.Options{Follow: true, Patience: time.Hour, Invariants: []string{"n[1] >= 0"}}
+	if got := must(verify.Run(t.Context(), r.open(), recording, opts)); got.Result != verify.Pass || len(got.LostTails) == 0 {
+		t.Errorf("followed: %v", got)
+	}
+	if got := must(verify.Run(t.Context(), r.open(), r.withCopy(second), defaults)); got.Result != verify.Pass {
+		t.Errorf("after the follower: %v", got)
+	}
+}

@@ -116,6 +116,14 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 	case "wipe-trimmed":
 		restart(second, func() { second.Kill(); second.Disk.Restore(nil) })
 		c.Run(20 * time.Second)
+	case "wipe-killed", "wipe-undone":
+		second.Kill()
+		old := second.Disk.Copy()
+		restart(second, func() { second.Disk.Restore(nil) })
+		restart(first, first.Kill)
+		if scenario == "wipe-undone" {
+			restart(second, func() { second.Kill(); second.Disk.Restore(old) })
+		}
 	case "rollback":
 		old := second.Disk.Copy()
 		pass()
@@ -148,7 +156,7 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 			pass()
 		}
 	}
-	if scenario == "killed" || scenario == "wipe-before" {
+	if scenario == "killed" || scenario == "wipe-before" || scenario == "wipe-killed" {
 		for _, m := range c.Machines {
 			m.Kill()
 		}
