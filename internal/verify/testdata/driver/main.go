@@ -70,7 +70,7 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 	case "zoo":
 		design = zoo.Design
 	case "trimmed", "wipe-trimmed":
-		options.Retain = 256 << 10
+		options.Retain = 512 << 10
 	case "groups":
 		groups = 4
 	}
