@@ -70,7 +70,7 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 	case "zoo":
 		design = zoo.Design
 	case "trimmed", "wipe-trimmed":
-		options.Retain = 512 << 10
+		options.Retain = 640 << 10
 	case "groups":
 		groups = 4
 	}
@@ -115,7 +115,7 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		restart(second, func() { second.Kill(); second.Disk.Restore(nil) })
 	case "wipe-trimmed":
 		restart(second, func() { second.Kill(); second.Disk.Restore(nil) })
-		c.Run(20 * time.Second)
+		c.Run(50 * time.Second)
 	case "wipe-killed", "wipe-undone":
 		second.Kill()
 		old := second.Disk.Copy()
@@ -144,7 +144,7 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		restart(first, first.Kill)
 		restart(second, second.Stop)
 	case "trimmed":
-		c.Run(20 * time.Second)
+		c.Run(50 * time.Second)
 	default:
 		restart(first, first.Kill)
 		restart(second, second.Stop)
