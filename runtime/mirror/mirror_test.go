@@ -268,6 +268,17 @@ func TestAFollowerGoesOnInTheCopyOfALostMachine(t *testing.T) {
 	}
 }
 
+// awaitRestoredTail gives a busy machine more tries, since a keeper that is slow to answer costs the tail.
+func (r *rig) awaitRestoredTail() {
+	eventually(r.T, "the tail is taken back", func() bool {
+		sender, err := mirror.NewSender(mirror.NewKeeper(r.cluster, 0, quiet), quiet)
+		must(r.T, err)
+		size, err := sender.RestoreTail()
+		must(r.T, err)
+		return size > 0
+	})
+}
+
 func TestAPowerCutLosesNothingThatTheCopyHas(t *testing.T) {
 	r := newRig(t)
 	r.startHosts(1, 2, 3, 4)
@@ -276,20 +287,36 @@ func TestAPowerCutLosesNothingThatTheCopyHas(t *testing.T) {
 	r.write(20, 10)
 	r.awaitCopy(r.keepers[0])
 	r.cutPower()
-	// A keeper that is slow to answer costs the tail, so a busy machine is given more tries.
-	eventually(t, "the tail is taken back", func() bool {
-		sender, err := mirror.NewSender(mirror.NewKeeper(r.cluster, 0, quiet), quiet)
-		must(t, err)
-		size, err := sender.RestoreTail()
-		must(t, err)
-		return size > 0
-	})
+	r.awaitRestoredTail()
 	r.boot()
 	r.expect("the recovered node", r.recovered, r.written)
 	r.write(5, 10)
 	r.awaitCopy(r.keepers[0])
 	r.loseMachine()
 	r.expect("the copy", readAll(r.logs()[0]), r.written)
+}
+
+// The blocks that the copy gives back say that those before them were flushed, but that was on another disk.
+func TestAnOldDiskGetsAllThatIsTakenBack(t *testing.T) {
+	r := newRig(t)
+	r.startHosts(1, 2, 3, 4)
+	r.boot()
+	r.write(5, 10)
+	r.flush()
+	old, own := t.TempDir(), r.cluster.DataDir(0)
+	must(t, os.CopyFS(old, os.DirFS(own)))
+	for range 3 {
+		r.write(5, 10)
+		r.flush()
+	}
+	r.awaitCopy(r.keepers[0])
+	r.cutPower()
+	must(t, os.RemoveAll(own))
+	must(t, os.CopyFS(own, os.DirFS(old)))
+	r.awaitRestoredTail()
+	r.boot()
+	r.kill()
+	r.expect("the disk", readAll(os.DirFS(own)), r.written)
 }
 
 func TestACopyStartsAgainIfItsHostHasGoneBack(t *testing.T) {

@@ -138,6 +138,9 @@ func (r *Reader) Bytes() (string, error) {
 	return frozen(b), nil
 }
 
+// InTail reports whether the last block was read from the tail.
+func (r *Reader) InTail() bool { return r.buffer != "" }
+
 // Source is the file and the offset from which the last block was read: its segment, or the tail.
 func (r *Reader) Source() (name string, offset int64) {
 	if r.buffer != "" {

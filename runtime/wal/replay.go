@@ -21,6 +21,7 @@ type replay struct {
 
 	brake     tune.Brake
 	unflushed unflushed
+	tailFrom  int64 // the position of the first block that was read from the tail, or 0
 	damaged   []int // the segments whose damage was stepped over
 }
 
@@ -164,8 +165,15 @@ func (r *recovery) lastCheckpoint() (position int64) {
 }
 
 // noteUnflushed keeps the block that was just read, until a later one shows that it was flushed.
+// That says nothing from the first block that only the tail has: those may have come from a copy, to an old disk.
 func (r *recovery) noteUnflushed(in *record.Reader) error {
+	if r.tailFrom == 0 && in.InTail() {
+		r.tailFrom = in.Start
+	}
 	flushed := max(in.Flushed, r.lastCheckpoint())
+	if r.tailFrom > 0 {
+		flushed = min(flushed, r.tailFrom)
+	}
 	r.unflushed.dropUpTo(flushed)
 	if in.Place.Position <= flushed {
 		return nil
