@@ -80,6 +80,17 @@ func TestHostsThatAreStarvedInTurnKeepTheirLeaders(t *testing.T) {
 	w.expectMoves(0, "on starved machines")
 }
 
+func TestNoiseDoesNotCureASickHost(t *testing.T) {
+	w := newWorld(t, 10, 5)
+	w.machines[0].delay = 120 * ms
+	w.run(5 * time.Second)
+	for _, m := range w.machines {
+		m.jitter = 100 * ms
+	}
+	w.run(time.Minute)
+	w.expectMoves(1, "once the others were noisy")
+}
+
 func TestWhatAilsEveryHostMovesNoLeader(t *testing.T) {
 	w := newWorld(t, 30, 5)
 	for _, m := range w.machines {

@@ -26,7 +26,6 @@ type group struct {
 	panel
 	own      deploy.Node
 	symptoms []symptom
-	verdicts []verdict
 	told     []bool // the node has been told that this member is sick
 
 	leader    int           // as far as the host knows
@@ -48,7 +47,8 @@ type group struct {
 
 func newGroup(own deploy.Node, nodes []deploy.Node) *group {
 	size := len(nodes)
-	g := &group{own: own, symptoms: make([]symptom, size), verdicts: make([]verdict, size), told: make([]bool, size), turn: own.Group, placedOn: -1}
+	g := &group{own: own, symptoms: make([]symptom, size), told: make([]bool, size), turn: own.Group, placedOn: -1}
+	g.verdicts = make([]verdict, size)
 	g.members = make([]*figures, size)
 	for _, n := range nodes {
 		g.hosts = append(g.hosts, n.Host)

@@ -47,8 +47,9 @@ const unknown = math.MaxInt64
 
 // panel compares the members of one group. All its slices are by index in the group.
 type panel struct {
-	hosts   []int
-	members []*figures // nil for one that is not heard from, or whose node has stopped
+	hosts    []int
+	verdicts []verdict
+	members  []*figures // nil for one that is not heard from, or whose node has stopped
 
 	jitter, slowness noise // of the network, and of the disks
 
@@ -151,9 +152,10 @@ func (p *panel) median(figures []int64) int64 {
 
 // mark gives a symptom to the members whose figure is far above the median.
 func (p *panel) mark(s symptom, symptoms []symptom, figures []int64, noise int64) {
-	limit := rules[s].factor*p.median(figures) + rules[s].margin + noise
+	limit := rules[s].factor*p.median(figures) + rules[s].margin
 	for member, figure := range figures {
-		if figure != unknown && figure > limit {
+		// Noise excuses no member that is known to be sick, or it would seem to recover.
+		if figure != unknown && figure > limit && (figure > limit+noise || p.verdicts[member].cause == s) {
 			symptoms[member] = s
 		}
 	}
