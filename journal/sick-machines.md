@@ -28,7 +28,7 @@ At first `move` still needed a leader that serves. The judge of splits then foun
   on a starved machine even the least of half a second is sometimes 100 ms. The limit now rises with the group's recent jitter, and the symptom must last 1 s in place of 0.5. That gave up the goal of leaving within 1 s.
 - **Each relapse doubles the time to recover.** The worst case is a host that is slow only while it leads. It gets the lead eight times in the first ten minutes, and then once in ten.
 
-The margins of 20 ms, 2% and 25 ms are guesses. A machine that adds less keeps its leaders, and can double a p99 of 10 ms.
+The margins of 20 ms, 2% and 25 ms are guesses. [failover-runs.md](failover-runs.md) has the runs. A machine that adds less keeps its leaders, and can double a p99 of 10 ms.
 
 ## Sick followers
 

@@ -1,0 +1,33 @@
+# Measuring failover and sick machines
+
+## On one machine
+
+Two requests for separate machines were refused, so the first runs were in 14 network namespaces of one machine of 32 cores: ten servers, three loads and `instep judge`.
+A program between them added delay and loss, since the kernel had no `netem`. Each run had 10 groups of five, 100,000 keys and 9,500 operations a second.
+Other work kept the load average between 60 and 260, so **the latencies say little**. A slow disk was a restart with `INSTEP_FLUSH_DELAY=90ms`, which itself moves the lead.
+`judge` passed in every run, and no answer was wrong.
+
+| Run, in order | Calm read p99, ms | Killed: median of 3 gaps, ms | Silent, ms | Four sick machines: read p99, ms | No clients: gap, ms | 20 ms round trips: read p50, ms | Increments: write p99, ms | A zone cut off: longest gap, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Advice without quick elections, `host`; no delay was added | 8 | 518 | 560 | 8 | 1,016 | | 117 | 1,024 |
+| With quick elections, `node` | 33 | 38 | 335 | 37 | 1,024 | 74 | 84 | 1,027 |
+| 0.2.0, `node` | 287 | 596 | 477 | 1,704 | 20,446 | 59 | 270 | 14,642 |
+| 0.2.0, `host` | 52 | 529 | 452 | 2,327 | 20,477 | 58 | 20 | 14,373 |
+| With tolerance for noise, `node`; load average over 140 | 141 | 213 | 417 | 227 | 1,031 | 47 | 86 | 1,006 |
+| The same, `host` | 360 | 283 | 481 | 451 | 1,598 | 48 | 90 | 1,011 |
+
+In the last two runs the noise hid the slow disks, so their machines led again. In the last, the machine with 120 ms of delay also seemed to recover, and led for 1.7 s. Noise now excuses no host that is already sick.
+
+Release 0.2.0 did not hand the lead to a first node with 1 s flushes in these runs, because under writes that node never keeps up. It does so under reads alone.
+Nor did it in a partial partition, where that needs the new leader to be the one peer that the first node reaches. The simulator's scene arranges that.
+
+Ten minutes without faults, at 15,000 operations a second:
+
+| | Load average | Changes of term: `node`, `host` |
+| --- | --- | --- |
+| 0.2.0 | 100 to 430 | 0, 0 |
+| The first advisor, beside it | The same | 21, 24 |
+| With tolerance for noise, ten minutes later | 130 to 260 | 0, 0 |
+
+In the simulator, with four clients for each group, leaders left a machine after 1.5 to 1.6 s for added delay, and 1.5 to 1.7 s for a slow disk, in three seeds.
+For 10% loss it took 1.5 to 2.97 s in twelve seeds. With so little traffic a link often has half a second without a loss.
