@@ -50,8 +50,8 @@ func TestAPoisonedEntryStopsOnlyItsGroupUntilTheDesignIsCorrected(t *testing.T) 
 				t.Errorf("%s became %d (%v)", victim, n, err)
 			}
 			instep(t, 0, "down", "--dir", c.Dir)
-			if out, _ := instep(t, 3, "verify", "--dir", c.Dir); !strings.Contains(string(out), "recorded by another design") {
-				t.Errorf("the only gap should be the change of design: %s", out)
+			if out, _ := instep(t, 0, "verify", "--dir", c.Dir); !strings.Contains(string(out), "stopped by a step that failed") {
+				t.Errorf("the verdict should cover the run before the change of design too: %s", out)
 			}
 		})
 	}

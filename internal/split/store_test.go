@@ -18,6 +18,7 @@ func TestUnsafeSplitsOfTheStoreAreRefused(t *testing.T) {
 			continue
 		}
 		t.Run(plant.Name, func(t *testing.T) {
+			t.Parallel()
 			p, err := plant.Copy(store, t.TempDir())
 			if err != nil {
 				t.Fatal(err)

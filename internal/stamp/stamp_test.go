@@ -101,8 +101,8 @@ func TestEverySettingAndTheToolCount(t *testing.T) {
 	seen := map[string]string{plain: "nothing"}
 	eachSetting("", reflect.ValueOf(&settings).Elem(), func(name string) {
 		stamp := Of(settings, nil, nil)
-		// No model depends on the waivers, the declarations or the specification of histories.
-		ignored := slices.ContainsFunc([]string{".Waivers", ".Status.", ".Resources.Port.", ".Specification."}, func(prefix string) bool {
+		// No model depends on the waivers, the declarations, the specification of histories or the level.
+		ignored := slices.ContainsFunc([]string{".Waivers", ".Status.", ".Resources.Port.", ".Specification.", ".Level"}, func(prefix string) bool {
 			return strings.HasPrefix(name, prefix)
 		})
 		if same, ok := seen[stamp]; ok != ignored && name != ".Resources.Port.Commands.Syntax" { // which is the first to add a resource
