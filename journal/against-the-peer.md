@@ -30,6 +30,8 @@ Rates on the virtual machine drift too much to compare two profiles. Both stores
 On one group the leader's loop went from 424 units to 301, beside a clients' thread of 213. With 120 groups, steps went from 427 units to 317.
 Packing took `Receive` from 47 units to 23, and allocation from 39 to 23. Its rate was 1.15 times that without it (0.98–1.33), in a run that filled the disk, and 0.93 (0.73–1.19) on one group.
 
+Checking 1.2 million pipelined requests took 2.3 and 2.4 s of user time, against 2.6 and 2.4 with the design before, on a busy machine.
+
 Three other forms of packing were rejected on paper. Decoding a sequence only when it is applied allocates as much, later. Decoding into scratch memory needs a proof that
 no part is kept. A `Pack` operator in the language would fix an encoding of all values for ever. An `MSET` needs none of these, and no migration.
 Its price is that its strings carry no digests, so each node hashes them twice. And a `SET` no longer replaces one across a write to another key.
@@ -60,9 +62,16 @@ Every request crosses cores in the kernel's sockets, and on one group twice more
 
 Two things in the benchmark also misled. `--retain 256` made three times the checkpoints, which cost 8% of the CPU. With the default retention, four pipelined stores filled an 80 GB disk, and their rates collapsed.
 
+## The headline got slower
+
+Before logs were copied and checked, one start of the headline gave 1.09 (1.05–1.13) of the peer, a lone read 1.03 (0.99–1.08), and one group 0.73 (0.59–0.91).
+With both, the headline gave 0.96 and 0.88, a lone read 1.15, and one group 0.52. One group was no faster without them, so that fall is a difference between starts.
+In the headline the checker cost 8%, although it ran on the load's cores, and the copy 7%. Without both, the store still had 0.89 of release 0.2.0's rate. That loss was not traced.
+A lone read now also waits for the copy's send, which was not measured apart.
+
 ## What remains
 
-[docs/figures.md](../docs/figures.md) has the ratios. These are units of the last profiles.
+[docs/figures.md](../docs/figures.md) has the ratios. These are units of the last profiles. The store's had the default retention, and the slices that were dropped.
 
 | Pipelined, all hosts | The peer | The store |
 | --- | --- | --- |
@@ -74,5 +83,5 @@ Two things in the benchmark also misled. `--retain 256` made three times the che
 | All | 520 | 816 |
 
 On one group the peer's limit is its clients' thread, at 205 units, and the store's is its loop, at 316: `Apply` 125, `Take` 104, links and the copy 45, and replies and digests the rest.
-No one part of these has over 6%. Parity needs a third of the loop to go, or steps that run on two cores, where each cache line that crosses costs 240 ns.
+No one function has over 6%. Parity needs a third of the loop to go, or steps that run on two cores, where each cache line that crosses costs 240 ns.
 With 120 groups all cores are busy, so parity needs the recording, its digests and its copy to cost nothing, or a saving that a hand-written store could not also have. None was found.
