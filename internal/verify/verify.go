@@ -46,6 +46,8 @@ type Options struct {
 	Progress func(events, bytes int64)
 	// Report, if set, is called about once a second with the verdict so far.
 	Report func(*Result)
+	// Opening, if set, is called before the logs are opened, and again whenever the check must begin anew. It may wait for them.
+	Opening func()
 	// Alert, if set, is given a failure at once. Explaining it then takes a replay from a checkpoint, and adds to the same Result.
 	Alert func(*Result)
 	// Groups, unless nil, lists the only groups to check. Marks then cover those alone.
@@ -89,6 +91,9 @@ func Run(ctx context.Context, d *Design, recording Recording, opts Options) (*Re
 		return nil, err
 	}
 	for {
+		if opts.Opening != nil {
+			opts.Opening()
+		}
 		r := &run{Options: opts, recording: recording, marks: marks, began: began}
 		result, err := r.check(ctx, d)
 		for _, l := range r.logs {

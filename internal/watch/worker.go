@@ -70,6 +70,7 @@ func Work(ctx context.Context, c *deploy.Cluster, machine string, share int, ski
 		}
 	}
 	options := verify.Options{Follow: true, SkipFailure: skipFailure, Invariants: design.Settings.Invariants, Report: w.progress, Alert: w.alert}
+	options.Opening = func() { w.awaitHosts(ctx) }
 	if len(shares) > 1 {
 		options.Groups = w.share.Groups
 	}
@@ -83,6 +84,15 @@ func Work(ctx context.Context, c *deploy.Cluster, machine string, share int, ski
 		w.progress(result)
 	}
 	return nil
+}
+
+// hostPatience is how long a worker that is starting waits for hosts that are down, before it makes do with their copies.
+const hostPatience = 30 * time.Second
+
+func (w *worker) awaitHosts(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, hostPatience)
+	defer cancel()
+	w.logs.Await(ctx, w.share.Hosts)
 }
 
 // progress reports a verdict so far. A failure is left to alert, since a log's end has yet to be judged.

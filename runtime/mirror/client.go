@@ -33,6 +33,8 @@ const (
 	// moreHeader is in the answer to blocksPath if the piece has More.
 	moreHeader = "Instep-More"
 
+	// answerTimeout is how long a host may take to begin its answer. A busy one may first have to wait for its disk.
+	answerTimeout = 4 * time.Second
 	// callTimeout bounds a call, unless it carries a checkpoint.
 	callTimeout = 10 * time.Second
 )
@@ -52,7 +54,7 @@ func newClient(c *deploy.Cluster) (_ *client, err error) {
 	}
 	calls.http.Transport = &http.Transport{
 		DialContext: (&net.Dialer{Timeout: deadAfter}).DialContext, TLSClientConfig: calls.secure,
-		TLSHandshakeTimeout: deadAfter, ResponseHeaderTimeout: deadAfter, IdleConnTimeout: time.Minute, DisableCompression: true,
+		TLSHandshakeTimeout: deadAfter, ResponseHeaderTimeout: answerTimeout, IdleConnTimeout: time.Minute, DisableCompression: true,
 	}
 	return calls, err
 }

@@ -203,11 +203,16 @@ func (d *distant) fetch(path string, argument any) (body []byte, more bool, err 
 
 func (d *distant) probe() {
 	defer d.probing.Store(false)
-	if _, _, err := d.calls.fetch(context.Background(), d.host, witnessPath, struct{}{}); err == nil {
-		d.silent.Store(false)
-	} else {
+	if !d.answers(context.Background()) {
 		time.Sleep(probeEvery)
 	}
+}
+
+// answers calls the holder, and notes whether it is silent.
+func (d *distant) answers(ctx context.Context) bool {
+	_, _, err := d.calls.fetch(ctx, d.host, witnessPath, struct{}{})
+	d.silent.Store(err != nil)
+	return err == nil
 }
 
 func (d *distant) holdings(host int) (held []holding, err error) {

@@ -460,3 +460,24 @@ func TestOnOneMachineTheKeeperNeedNotBeUpToGiveATailBack(t *testing.T) {
 	r.boot()
 	r.expect("the recovered node", r.recovered, r.written)
 }
+
+func TestAwaitEndsWhenAHostIsBack(t *testing.T) {
+	r := newRig(t)
+	logs, err := mirror.NewLogs(r.cluster, func(int) bool { return false })
+	must(t, err)
+	back := make(chan struct{})
+	go func() {
+		defer close(back)
+		logs.Await(t.Context(), []int{0})
+	}()
+	eventually(t, "the host is found to be down", func() bool { return logs.Silent(0) })
+	select {
+	case <-back:
+		t.Fatal("it did not wait")
+	default:
+	}
+	r.startHosts(0)
+	if <-back; logs.Silent(0) {
+		t.Error("the host is still taken to be down")
+	}
+}

@@ -2,10 +2,12 @@ package mirror
 
 import (
 	"cmp"
+	"context"
 	"io/fs"
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"instep/runtime/deploy"
 	"instep/runtime/record"
@@ -47,6 +49,22 @@ func (l *Logs) Witness(host int) []byte { return l.holders[host].witness() }
 func (l *Logs) Silent(host int) bool {
 	d, far := l.holders[host].(*distant)
 	return far && d.silent.Load()
+}
+
+// Await returns once some hosts all answer, or ctx has ended. A check that starts while a host
+// is down must start from its copy, which may lack the checkpoints that the host will bring back.
+func (l *Logs) Await(ctx context.Context, hosts []int) {
+	var waits sync.WaitGroup
+	for _, host := range hosts {
+		if d, far := l.holders[host].(*distant); far {
+			waits.Go(func() {
+				for !d.answers(ctx) && ctx.Err() == nil {
+					time.Sleep(probeEvery)
+				}
+			})
+		}
+	}
+	waits.Wait()
 }
 
 // found is a holding, and who has it.
