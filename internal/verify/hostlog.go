@@ -24,6 +24,7 @@ type hostLog struct {
 	Host
 	id      int
 	cluster string
+	hurried bool // a follower has found a bad event, and its alert cannot wait until every checkpoint has been read
 	follow  bool
 	skips   bool    // Options.SkipFailure
 	floors  []int64 // by slot: a follower replays nothing before these positions
@@ -296,8 +297,10 @@ func (l *hostLog) finish() error {
 	fail := func(reason string) {
 		l.failure = &Failure{Reason: fmt.Sprintf("host %d: %s", l.id, reason)}
 	}
-	if err := l.strayCheckpoint(); err != nil {
-		fail(err.Error())
+	if !l.hurried {
+		if err := l.strayCheckpoint(); err != nil {
+			fail(err.Error())
+		}
 	}
 	own := w != nil && w.Log == r.Segment.Log
 	if own && w.Place.Position <= place.Position && (gone || end != record.Stopped && end != record.Open) && l.grows() {

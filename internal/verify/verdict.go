@@ -10,7 +10,10 @@ import (
 // conclude judges the ends of the logs, and gives the verdict.
 func (r *run) conclude(failed bool) (*Result, error) {
 	errs := make([]error, len(r.logs))
-	parallel(r.Workers, len(r.logs), func(_, i int) { errs[i] = r.logs[i].finish() })
+	parallel(r.Workers, len(r.logs), func(_, i int) {
+		r.logs[i].hurried = failed && r.Follow
+		errs[i] = r.logs[i].finish()
+	})
 	if err := errors.Join(errs...); err != nil {
 		return nil, err
 	}
