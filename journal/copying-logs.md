@@ -31,6 +31,7 @@ A mix would pay for both.
 ## Cost
 
 The headline pays nothing that these runs can resolve. With the copy and the checker it was 0.97 (0.90–1.04) of the rate with neither, and 1.01 (0.95–1.08) with replay on the servers' cores.
+A later run, of one start on later code, disagrees: 350,000 a second with neither, 325,000 with the copy, and 300,000 with the checker too. That is 7% for the copy, over its limit of 5%.
 
 The pipelined load misses its limit of 10%. A keeper that threw its bytes away still cost 12% (6–17), so loopback TCP alone is over it. Writing to the kernel's cache costs the rest:
 
