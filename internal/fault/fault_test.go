@@ -110,6 +110,11 @@ func TestUrgentWorkGoesFirst(t *testing.T) {
 	}
 }
 
+func TestAFaultEnablesUrgentWork(t *testing.T) {
+	expect(t, open(t, "testdata/alarm.tla", `CONSTANTS MaxKills = 1 Urgent = {"ring"}`), fault.Unsplit,
+		[]string{"rung"}, []string{"FaultsSoFar = 1 /\\ ~rung /\\ started'[1] # started[1]"})
+}
+
 func TestBadBounds(t *testing.T) {
 	for bounds, want := range map[string]string{
 		`MaxKills = "one"`:          "must set MaxKills to a number",

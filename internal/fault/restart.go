@@ -78,7 +78,8 @@ func (m *model) addFaults() {
 		for _, n := range m.nodes {
 			victim.Branches = append(victim.Branches, ir.Branch{Name: "node " + n.name, Pos: n.role.Processes[0].Pos, Body: m.restart(k, n)})
 		}
-		body := slices.Concat(stmts{await(m.remains(k))}, m.forgiveDamage(), stmts{victim}, m.spend(k))
+		spend := m.refreshing(m.spend(k), nil, nil) // urgent work may wait for FaultsSoFar
+		body := slices.Concat(stmts{await(m.remains(k))}, m.forgiveDamage(), stmts{victim}, spend)
 		m.addProcess(k.name, m.nodes[0].role.Processes[0].Pos, body).Process.Fault = true
 	}
 }
