@@ -31,7 +31,9 @@ func TestMain(m *testing.M) {
 	}
 	binary = filepath.Join(dir, "instep")
 	code := 1
-	if out, err := exec.Command("go", "build", "-o", binary, "../cmd/instep").CombinedOutput(); err != nil {
+	if err := os.Setenv("INSTEP_KEYS", filepath.Join(dir, "keys")); err != nil {
+		fmt.Println(err)
+	} else if out, err := exec.Command("go", "build", "-o", binary, "../cmd/instep").CombinedOutput(); err != nil {
 		fmt.Printf("building instep: %v\n%s", err, out)
 	} else {
 		code = m.Run()
@@ -110,7 +112,7 @@ func (r *trial) auditDisks() {
 	r.inflictAll(diskFaults, 1)
 	r.end(syscall.SIGINT, r.all()...)
 	lost := strings.ReplaceAll(strings.Trim(fmt.Sprint(slices.Sorted(maps.Keys(r.lost))), "[]"), " ", ",")
-	r.mustVerify(showsLoss, "--lost", lost)
+	r.mustVerify(r.showsLoss, "--lost", lost)
 	r.mustVerify(func(v verdict) bool { return v.Result == "fail" && v.code == 1 }, "--lost=-1")
 	r.mend("a stop")
 	r.inflictAll(damageFaults, 1)
@@ -140,7 +142,7 @@ func watchLateness(t *testing.T) *atomic.Int64 {
 
 // newTrial gives the cluster its clients. If the test fails, their record is saved.
 func newTrial(c *cluster) *trial {
-	r := &trial{cluster: c, load: newLoad(c), lost: map[int]bool{}}
+	r := &trial{cluster: c, load: newLoad(c), lost: map[int]bool{}, wiped: map[int]bool{}}
 	r.lateness = watchLateness(c.t)
 	c.t.Cleanup(func() {
 		if r.load.stop(); c.t.Failed() {
@@ -174,16 +176,13 @@ func (r *trial) finish(fits func(verdict) bool, options ...string) {
 func (c *cluster) mustVerify(fits func(verdict) bool, options ...string) {
 	c.t.Helper()
 	v := c.verify(options...)
-	if c.t.Logf("verify: %s on %d events", v.Result, v.Events); !fits(v) {
+	if c.t.Logf("verify: %s on %d events, with %d gaps and %d lost tails", v.Result, v.Events, len(v.Gaps), len(v.LostTails)); !fits(v) {
 		c.t.Errorf("verify exited with %d: %s", v.code, v.text)
 	}
 }
 
-func passes(v verdict) bool { return v.Result == "pass" && v.code == 0 && v.Events > 0 }
-
-// showsLoss says whether the verdict reports lost events: as gaps or, if nobody read from them, as lost tails.
-func showsLoss(v verdict) bool {
-	return v.Result == "gaps" && v.code == 3 || v.Result == "pass" && v.code == 0 && len(v.LostTails) > 0
+func passes(v verdict) bool {
+	return v.Result == "pass" && v.code == 0 && v.Events > 0 && len(v.LostTails) == 0
 }
 
 func lostNothing(v verdict) bool { return v.onlyGaps(deleted) }

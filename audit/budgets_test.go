@@ -118,7 +118,7 @@ func (r *trial) overfill(budgetMiB int) {
 	for r.group = range r.groups {
 		r.mustServe(r.all())
 	}
-	r.finish(showsLoss)
+	r.finish(r.showsLoss)
 }
 
 // A cluster whose memory is full refuses writes that add data, serves the rest, restarts, and stays under its budget.

@@ -26,6 +26,7 @@ const (
 type load struct {
 	c       *cluster
 	polite  bool          // clients wait for every answer, follow each MOVED and ask no other node
+	debits  bool          // clients also send DEBIT, which only an upgraded store has
 	values  func() string // replaces the usual mix of values
 	full    atomic.Bool   // writes that add data may get OOM, so a delete shows that a group serves
 	unique  atomic.Int64
@@ -258,7 +259,9 @@ func (l *load) client(group int, patience, think time.Duration) {
 				batch = append(batch, append([]string{"ONCE", keyIn(tag), ticket, "id" + l.fresh()}, l.write(tag)...))
 				former = append(former, batch[len(batch)-1])
 			case n < 60 && len(former) > 0 && len(batch) < 12:
-				batch = append(batch, pick(former...))
+				batch = append(batch, l.repeat(pick(former...)))
+			case n < 70 && l.debits:
+				batch = append(batch, []string{"DEBIT", keyIn(tag), strconv.Itoa(1 + rand.N(99))})
 			default:
 				batch = append(batch, l.write(tag))
 			}
@@ -280,6 +283,14 @@ func (l *load) client(group int, patience, think time.Duration) {
 			hangUp(pick(pick(l.c.members(group)...), pick(l.c.nodes...)))
 		}
 	}
+}
+
+// repeat returns an earlier ONCE, or sometimes its id with another command.
+func (l *load) repeat(once []string) []string {
+	if l.c.upgraded || !oneIn(4) {
+		return once
+	}
+	return append(slices.Clone(once[:4]), "SET", once[1], "other"+l.fresh())
 }
 
 func (l *load) redirect(o op) (node, bool) {

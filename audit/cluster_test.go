@@ -26,6 +26,7 @@ const design = "../designs/kv"
 // node is a line of `instep status`.
 type node struct {
 	ID, Group, Host int
+	Pid             int
 	Role, Addr      string
 	Admin, Problem  string
 	Serving, Unsure bool
@@ -48,18 +49,20 @@ type host struct {
 }
 
 type cluster struct {
-	t         *testing.T
-	tool      string // the instep that commands use
-	dir       string
-	witnesses string
-	groups    int
-	access    access
-	nodes     []node
-	hosts     []*host
-	slots     [16384]int // each slot's group
-	net       network
-	stopped   []span
-	memoryMiB int // each host's budget, if the test checks it
+	t          *testing.T
+	tool       string // the instep that commands use
+	dir        string
+	witnesses  string
+	groups     int
+	access     access
+	nodes      []node
+	hosts      []*host
+	slots      [16384]int // each slot's group
+	net        network
+	stopped    []span
+	memoryMiB  int  // each host's budget, if the test checks it
+	supervised bool // each host's process is its machine's `run`, which also starts a checker
+	upgraded   bool // an earlier release made it, which kept no command with an id of ONCE
 }
 
 func must(t *testing.T, err error) {
@@ -91,6 +94,7 @@ func (r recipe) empty(t *testing.T) *cluster {
 	must(t, err)
 	c := &cluster{t: t, tool: cmp.Or(r.tool, binary), dir: dir, groups: r.groups, net: network{cut: map[[2]int]bool{}, conns: map[net.Conn]bool{}}}
 	c.access.password = r.password
+	c.upgraded = r.tool != ""
 	t.Cleanup(c.remove)
 	return c
 }
@@ -130,10 +134,7 @@ func (r recipe) create(t *testing.T) *cluster {
 // adopt learns the hosts and the certificate authority from the cluster's folder.
 func (c *cluster) adopt(direct bool) {
 	t, dir := c.t, c.dir
-	if pem, err := os.ReadFile(filepath.Join(dir, "ca.pem")); err == nil {
-		c.access.tls = &tls.Config{RootCAs: x509.NewCertPool()}
-		c.access.tls.RootCAs.AppendCertsFromPEM(pem)
-	}
+	c.readAuthority()
 	var file struct {
 		ID   string
 		Host []struct{ Peer, Data string }
@@ -152,6 +153,14 @@ func (c *cluster) adopt(direct bool) {
 			h.routes = append(h.routes, "--route", fmt.Sprintf("%d=%s", to, l.Addr()))
 		}
 		c.hosts = append(c.hosts, h)
+	}
+}
+
+// readAuthority has clients trust what ca.pem now holds, if the cluster has one.
+func (c *cluster) readAuthority() {
+	if pem, err := os.ReadFile(filepath.Join(c.dir, "ca.pem")); err == nil {
+		c.access.tls = &tls.Config{RootCAs: x509.NewCertPool()}
+		c.access.tls.RootCAs.AppendCertsFromPEM(pem)
 	}
 }
 
@@ -237,8 +246,15 @@ func (c *cluster) start(hosts ...int) {
 		log, err := os.OpenFile(filepath.Join(c.dir, "logs", fmt.Sprintf("host-%d.log", i)), os.O_APPEND|os.O_WRONLY|os.O_CREATE, 0o600)
 		must(c.t, err)
 		words := slices.Concat(h.wrap, []string{filepath.Join(h.folder, "bin", "node"), "host", "--dir", h.folder, "--id", strconv.Itoa(i)}, h.routes)
+		orphaned := syscall.SIGKILL
+		if c.supervised {
+			words = []string{filepath.Join(h.folder, "bin", "node"), "run", "--dir", h.folder, "--machine", fmt.Sprint("m", i)}
+			orphaned = syscall.SIGTERM // A kill would leave its host running.
+		}
 		cmd := exec.Command(words[0], words[1:]...)
-		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		cmd.Stdout = log
+		cmd.Stderr = log
+		cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: orphaned}
 		must(c.t, cmd.Start())
 		must(c.t, log.Close())
 		exited := make(chan struct{})
@@ -269,6 +285,9 @@ func (c *cluster) end(signal syscall.Signal, hosts ...int) { c.signal(signal, ho
 func (c *cluster) signal(signal syscall.Signal, hosts ...int) (wait func()) {
 	c.reap()
 	c.checkPeakMemory(hosts...)
+	if c.supervised && signal == syscall.SIGKILL {
+		c.killMachines(hosts)
+	}
 	for _, i := range hosts {
 		if h := c.hosts[i]; h.cmd != nil {
 			_ = h.cmd.Process.Signal(signal)
@@ -428,6 +447,7 @@ type verdict struct {
 	Result string
 	Events int
 	Gaps   []struct {
+		Node   int
 		Reason string
 		Lost   bool
 	}

@@ -57,6 +57,8 @@ func TestDoctoredRecords(t *testing.T) {
 		{"unknown write falls behind", "1 SET {t}a x -> -ERR outcome unknown; 1 SET {t}a y -> +OK; 2 GET {t}a -> $y", "$y", "$x", linearizable},
 		{"ONCE applies twice", "1 ONCE {t}a 0 i INCR {t}a -> ; 2 ONCE {t}a 0 i INCR {t}a -> :1; 2 GET {t}a -> $1", "$1", "$2", linearizable},
 		{"ONCE changes its reply", "1 ONCE {t}a 0 i SETNX {t}a x -> :1; 2 ONCE {t}a 0 i SETNX {t}a x ->  :1", "  :1", " :0", linearizable},
+		{"ONCE answers another command", "1 ONCE {t}a 0 i INCR {t}a -> :1; 2 ONCE {t}a 0 i DEL {t}a -> " + reusedID, reusedID, ":1", linearizable},
+		{"overdraft", "1 INCR {t}a -> :1; 2 DEBIT {t}a 2 -> " + overdrawn, overdrawn, ":-1", linearizable},
 		{"applied after an error", "1 INCR {t}a -> :1; 2 GET {t}a -> $1", ":1", "-ERR oops", linearizable},
 		{"served after MOVED", "1 GET {t}a -> -MOVED 1 a; 2 GET {t}a -> _", "2 GET", "1 GET", sticky},
 		{"another refusal after MOVED", "1 GET {t}a -> -MOVED 1 a; 1 DEL {t}a -> -MOVED 2 a", "MOVED 2 a", "ERR the node is overloaded", redirected},

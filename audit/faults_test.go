@@ -23,6 +23,7 @@ type trial struct {
 	atHome    bool          // each fault waits until no leader has yet to hand back to its group's first node
 	lateness  *atomic.Int64 // see watchLateness
 	lost      map[int]bool  // hosts that lost a disk or a witness
+	wiped     map[int]bool  // hosts whose folder was deleted, and perhaps put back from an old copy
 
 	// The current fault:
 	name  string
@@ -308,6 +309,7 @@ func (r *trial) copyDisks(hosts ...int) {
 
 func (r *trial) wipe(h int) {
 	r.lost[h] = true
+	r.wiped[h] = true
 	// The folder goes in one step, since `verify --follow` may be writing to it.
 	gone := filepath.Join(r.dir, "audit-wiped-"+r.load.fresh())
 	if err := os.Rename(r.hosts[h].data, gone); !os.IsNotExist(err) {
@@ -333,7 +335,7 @@ func (r *trial) forgetTailThatCompletes(h int) {
 	for _, path := range tails {
 		must(r.t, os.Remove(path))
 	}
-	r.note("host %d: its tail had what the old disk lacks, and is deleted", h)
+	r.t.Logf("host %d: its tail had what the old disk lacks, and is deleted", h)
 }
 
 // spoil gives each dead host an empty or an old disk. The witness stays or goes.

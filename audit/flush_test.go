@@ -125,7 +125,7 @@ func TestFailedFlush(t *testing.T) {
 		}
 		r.inflictAll([]fault{{"flushes fail on two hosts", failOn(2)}, {"flushes fail on all hosts", failOn(5)}}, pickByLength(1, 4))
 		if slices.ContainsFunc(r.all(), func(h int) bool { return r.boots(h)["unknown"] > 0 }) {
-			r.finish(showsLoss)
+			r.finish(r.showsLoss)
 		} else {
 			r.finish(lostNothing, "--lost=-1")
 		}
@@ -156,7 +156,7 @@ func TestFailedFdatasync(t *testing.T) {
 			}
 		}
 		r.inflictAll([]fault{{"fdatasync fails on two hosts", failOn(2)}, {"fdatasync fails on all hosts", failOn(5)}, kills[1]}, pickByLength(1, 4))
-		r.finish(showsLoss)
+		r.finish(r.showsLoss)
 	})
 }
 

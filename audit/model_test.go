@@ -27,6 +27,8 @@ const (
 	notInteger = "-ERR value is not an integer or out of range"
 	overflow   = "-ERR increment or decrement would overflow"
 	badSyntax  = "-ERR syntax error"
+	reusedID   = "-ERR request id was already used with another command"
+	overdrawn  = "-ERR insufficient funds"
 )
 
 func (o op) outcome() outcome {
@@ -36,7 +38,7 @@ func (o op) outcome() outcome {
 		return unknown
 	case has("-ERR the command ran, but its reply was dropped"):
 		return dropped
-	case has("-") && o.reply != notInteger && o.reply != overflow && o.reply != badSyntax:
+	case has("-") && !slices.Contains([]string{notInteger, overflow, badSyntax, reusedID, overdrawn}, o.reply):
 		return refused
 	}
 	return answered
@@ -46,16 +48,17 @@ func (o op) isRead() bool {
 	return slices.Contains([]string{"GET", "MGET", "EXISTS", "TICKET"}, o.args[0])
 }
 
-// malformed is the one command with a syntax error that clients send. Its reply needs no state.
+// malformed is the one command with a syntax error that clients send, or one that its host does not know. Its reply needs no state.
 func (o op) malformed() bool {
-	return o.args[0] == "SET" && slices.Equal(o.args[3:], []string{"NX", "XX"})
+	return o.args[0] == "SET" && slices.Equal(o.args[3:], []string{"NX", "XX"}) ||
+		o.args[0] == "DEBIT" && strings.HasPrefix(o.reply, "-ERR unknown command")
 }
 
 // A cell is the keys {tag}a, {tag}b and {tag}c. They are checked together, so
 // that commands on several keys must be atomic.
 type cell struct {
 	value [3]string // each as GET would answer
-	once  string    // "\x00id\x01reply" for each id that has run, sorted
+	once  string    // "\x00id\x01command\x02reply" for each id that has run, sorted
 }
 
 var emptyCell = cell{value: [3]string{null, null, null}}
@@ -107,19 +110,40 @@ func (c *cell) apply(args []string) string {
 		return c.add(rest[0], rest[1])
 	case "DECRBY": // Clients give it only positive amounts.
 		return c.add(rest[0], "-"+rest[1])
+	case "DEBIT":
+		return c.debit(rest[0], rest[1])
 	case "ONCE":
-		mark := "\x00" + rest[2] + "\x01"
-		if _, after, ran := strings.Cut(c.once, mark); ran {
-			reply, _, _ := strings.Cut(after, "\x00")
-			return reply
-		}
-		reply := c.apply(rest[3:])
-		entries := append(strings.Split(c.once, "\x00"), mark[1:]+reply)
-		slices.Sort(entries)
-		c.once = strings.Join(entries, "\x00")
-		return reply
+		return c.applyOnce(rest[2], rest[3:])
 	}
 	panic("the model has no command " + name)
+}
+
+func (c *cell) applyOnce(id string, args []string) string {
+	mark := "\x00" + id + "\x01"
+	command := strings.Join(args, " ") + "\x02"
+	if _, after, ran := strings.Cut(c.once, mark); ran {
+		entry, _, _ := strings.Cut(after, "\x00")
+		if reply, same := strings.CutPrefix(entry, command); same {
+			return reply
+		}
+		return reusedID
+	}
+	reply := c.apply(args)
+	entries := append(strings.Split(c.once, "\x00"), mark[1:]+command+reply)
+	slices.Sort(entries)
+	c.once = strings.Join(entries, "\x00")
+	return reply
+}
+
+// debit is the command that docs/commands.md adds to the store.
+func (c *cell) debit(key, amount string) string {
+	after := *c
+	reply := after.add(key, "-"+amount)
+	if reply == overflow || strings.HasPrefix(reply, ":-") {
+		return overdrawn
+	}
+	*c = after
+	return reply
 }
 
 func (c *cell) set(key, value string, options ...string) string {

@@ -109,6 +109,7 @@ func (c *cluster) install(h int) {
 	if out, err := exec.Command("cp", "-a", c.dir+"/cluster.toml", c.dir+"/bin", c.dir+"/design", folder).CombinedOutput(); err != nil {
 		c.t.Fatalf("cp: %v: %s", err, out)
 	}
+	must(c.t, os.Symlink(filepath.Join(c.dir, "logs"), filepath.Join(folder, "logs")))
 	c.hosts[h].folder, c.hosts[h].data = folder, filepath.Join(folder, filepath.Base(c.hosts[h].data))
 }
 
@@ -136,7 +137,7 @@ func (j *job) mustFail(t *testing.T, why string) {
 }
 
 // planCluster creates a cluster of five machines, each with one host and its own folder.
-func planCluster(t *testing.T) *cluster {
+func planCluster(t *testing.T, supervised bool) *cluster {
 	port := freePorts(t, 20)
 	c := recipe{groups: 2, password: fmt.Sprint("p", rand.Uint64())}.empty(t)
 	plan := fmt.Sprintf("groups = %d\nlayout = 'host'\nhosts = 1\nport = %d\npassword = %q\n", c.groups, port, c.access.password)
@@ -164,6 +165,7 @@ func planCluster(t *testing.T) *cluster {
 		<-j.done
 	}
 	c.run(0, "--found").mustFail(t, "it was told to found a folder that has data")
+	c.supervised = supervised
 	c.nodes = c.mend("the start")
 	c.readSlots()
 	return c
@@ -173,7 +175,7 @@ func planCluster(t *testing.T) *cluster {
 // The old machine is alive, paused or dead, and serves nothing afterwards.
 func TestReplace(t *testing.T) {
 	t.Parallel()
-	r := newTrial(planCluster(t))
+	r := newTrial(planCluster(t, false))
 	first := rand.N(3)
 	for i, h := range rand.Perm(pickByLength(3, 5)) {
 		state := []string{"alive", "paused", "dead"}[(first+i)%3]

@@ -132,8 +132,8 @@ func TestOverload(t *testing.T) {
 			f.halt()
 			r.stopped = append(r.stopped, span{from: f.from, to: now(), nodes: r.nodesOn(r.all()...)})
 		}}}, pickByLength(1, 3))
-		r.finish(showsLoss)
-		mustHaveFollowed(t, follow, showsLoss)
+		r.finish(r.showsLoss)
+		mustHaveFollowed(t, follow, r.showsLoss)
 	})
 }
 

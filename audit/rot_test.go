@@ -125,14 +125,14 @@ func TestRottenCheckpoints(t *testing.T) {
 		for _, f := range undo {
 			f()
 		}
-		r.mustVerify(showsLoss)
+		r.mustVerify(r.showsLoss)
 	})
 }
 
 // metric returns a value from a host's /metrics, or -1.
 func (c *cluster) metric(h int, name string) float64 {
 	client := http.Client{Timeout: patient, Transport: &http.Transport{DisableKeepAlives: true}}
-	response, err := client.Get("http://" + c.nodes[c.nodesOn(h)[0]].Admin + "/metrics")
+	response, err := client.Get("http://audit:" + c.access.password + "@" + c.nodes[c.nodesOn(h)[0]].Admin + "/metrics")
 	if err != nil {
 		return -1
 	}
@@ -205,7 +205,7 @@ func TestRotUnderLoad(t *testing.T) {
 		for _, f := range undo {
 			f()
 		}
-		r.mustVerify(showsLoss)
+		r.mustVerify(r.showsLoss)
 	})
 }
 

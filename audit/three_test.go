@@ -53,13 +53,13 @@ func TestThreeWithTLS(t *testing.T) {
 		t.Run(layout, func(t *testing.T) {
 			r := newTrial(recipe{layout: layout, groups: 2, options: []string{"--replicas", "3"}, password: fmt.Sprint("p", rand.Uint64())}.create(t))
 			r.inflictAll(processFaultsOfThree, pickByLength(1, 3))
-			if v := r.verify("--lost=-1"); v.Result != "pass" || v.code != 0 || v.Events == 0 {
+			if v := r.verify("--lost=-1"); !passes(v) {
 				t.Errorf("after kills, pauses and cuts, verify exited with %d: %s", v.code, v.text)
 			}
 			r.inflictAll(diskFaultsOfThree, pickByLength(1, 4))
 			must(t, r.load.readBack())
 			r.end(syscall.SIGINT, r.all()...)
-			if v := r.verify(); !showsLoss(v) {
+			if v := r.verify(); !r.showsLoss(v) {
 				t.Errorf("after disks were lost, verify exited with %d: %s", v.code, v.text)
 			}
 			r.report(record{r.load.ops, r.barred, r.stopped})

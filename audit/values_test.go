@@ -53,7 +53,7 @@ func TestLargeValues(t *testing.T) {
 			r.end(syscall.SIGINT, r.all()...)
 			// Checkpoints are compared with the replayed state, so this also judges the tables of followers.
 			for name, v := range map[string]verdict{"running": running, "followed": follow.verdict(t), "stopped": r.verify()} {
-				if !showsLoss(v) || v.Events == 0 && (name != "stopped" || !r.onlyLastCheckpoints()) {
+				if !r.showsLoss(v) || v.Events == 0 && (name != "stopped" || !r.onlyLastCheckpoints()) {
 					t.Errorf("after wipes, verify of the %s cluster exited with %d: %s", name, v.code, v.text)
 				}
 			}
