@@ -117,10 +117,7 @@ var diskFaults = []fault{
 		r.mustServe(r.h)
 		r.kill(r.h...)
 		r.spoil(spoiled...)
-		r.forget(r.h...)
-		for _, h := range r.h {
-			r.lost[h] = true
-		}
+		r.reboot(r.h...)
 		r.bar(r.h, func() { r.start(r.h[:4]...) })
 	}},
 	{"a wiped node is killed again and again as it catches up", func(r *trial) {
@@ -304,6 +301,14 @@ func (r *trial) copyDisks(hosts ...int) {
 		r.pause(h)
 		must(r.t, os.CopyFS(r.oldDisk(h), os.DirFS(r.hosts[h].data)))
 		r.resume(h)
+	}
+}
+
+// reboot takes the witnesses and the tails of dead hosts.
+func (r *trial) reboot(hosts ...int) {
+	r.forget(hosts...)
+	for _, h := range hosts {
+		r.lost[h] = true
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -14,7 +13,7 @@ import (
 )
 
 // showsLoss says whether the verdict reports lost events: as gaps or, if nobody read from them, as lost tails.
-// It must name every node of each host that was wiped.
+// It must name every node of each host that was wiped, and then give no lost tail to a host that lost nothing.
 func (r *trial) showsLoss(v verdict) bool {
 	named := v.named()
 	for h := range r.wiped {
@@ -23,6 +22,12 @@ func (r *trial) showsLoss(v verdict) bool {
 				r.t.Logf("the verdict does not name node %d, whose host %d was wiped", id, h)
 				return false
 			}
+		}
+	}
+	for _, tail := range v.LostTails {
+		if len(r.lost) > 0 && !r.lost[r.nodes[tail.Node].Host] {
+			r.t.Logf("the verdict has a lost tail for node %d, whose host lost nothing", tail.Node)
+			return false
 		}
 	}
 	return hasGaps(v) || v.Result == "pass" && v.code == 0 && len(v.LostTails) > 0 && len(v.Gaps) == 0
@@ -169,14 +174,8 @@ func TestLossThatMatters(t *testing.T) {
 					must(t, os.RemoveAll(filepath.Join(r.dir, "copies")))
 					lose(r, r.h[0])
 				}}}, 1)
-				r.finish(func(v verdict) bool {
-					return hasGaps(v) && r.showsLoss(v) && !slices.ContainsFunc(r.on(r.h[1:]), func(n node) bool { return v.hasTail(n.ID) })
-				})
+				r.finish(func(v verdict) bool { return hasGaps(v) && r.showsLoss(v) })
 			})
 		}
 	})
-}
-
-func (v verdict) hasTail(id int) bool {
-	return slices.ContainsFunc(v.LostTails, func(tail struct{ Node int }) bool { return tail.Node == id })
 }

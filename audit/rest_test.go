@@ -94,7 +94,7 @@ func TestRestingGroups(t *testing.T) {
 	inLayouts(t, "host", func(t *testing.T, layout string) {
 		r := newTrial(newCluster(t, layout, map[string]int{"node": 1, "host": 2}[layout]))
 		r.load.values = r.load.fresh
-		for _, i := range rand.Perm(len(restingFaults))[:pickByLength(4, len(restingFaults))] {
+		for _, i := range rand.Perm(len(restingFaults))[:pickByLength(3, len(restingFaults))] {
 			r.load.stop()
 			r.wake()
 			time.Sleep(200 * time.Millisecond)

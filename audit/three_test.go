@@ -41,7 +41,7 @@ var diskFaultsOfThree = []fault{
 		r.mustServe(r.h)
 		r.kill(r.h...)
 		r.spoil(spoiled)
-		r.forget(r.h...)
+		r.reboot(r.h...)
 		r.bar(r.h, func() { r.start(r.h[:2]...) })
 	}},
 }
