@@ -82,6 +82,21 @@ var diskFaults = []fault{
 		r.failover(2, func() { r.kill(r.h[:2]...) })
 		r.spoil(r.h[:2]...)
 	}},
+	{"two get disks that their tails may complete, and the only other current node is down", func(r *trial) {
+		r.net.split(r.h[:3], r.h[3:])
+		for _, h := range r.h[:2] {
+			must(r.t, os.RemoveAll(r.oldDisk(h)))
+		}
+		r.copyDisks(r.h[:2]...)
+		time.Sleep(rand.N(20 * time.Millisecond))
+		r.kill(r.h[:3]...)
+		r.rewind(r.h[0])
+		r.rewind(r.h[1])
+		r.net.reset()
+		r.net.heal()
+		r.start(r.h[:2]...) // These four may serve or not. If they do, they must have every write.
+		r.load.served(r.on(r.h), time.Second)
+	}},
 	{"two lose their disks and the only other current node is down", func(r *trial) {
 		current, stale := r.h[:3], r.h[3:]
 		r.net.split(current, stale)
@@ -323,34 +338,39 @@ func (r *trial) wipe(h int) {
 	must(r.t, os.RemoveAll(gone))
 }
 
-// forgetTailThatCompletes deletes a host's tail, and keeps its witness, if the tail has the first bytes that the old copy lacks.
-// That is so when the host died during its first flush after the copy, and the copy would then have lost nothing.
-func (r *trial) forgetTailThatCompletes(h int) {
-	lacking := firstLacking(r.t, r.hosts[h].data, r.oldDisk(h))
-	tails, err := filepath.Glob(fmt.Sprintf("%s/host-%d.*tail[01]", r.witnesses, h))
-	must(r.t, err)
-	completes := slices.ContainsFunc(tails, func(path string) bool {
-		tail, err := os.ReadFile(path)
-		must(r.t, err)
-		return bytes.Contains(tail, lacking)
-	})
-	if !completes {
-		return
-	}
-	for _, path := range tails {
-		must(r.t, os.Remove(path))
-	}
-	r.t.Logf("host %d: its tail had what the old disk lacks, and is deleted", h)
+// tails returns the files of a host's tail.
+func (c *cluster) tails(h int) []string {
+	paths, err := filepath.Glob(fmt.Sprintf("%s/host-%d.*tail[01]", c.witnesses, h))
+	must(c.t, err)
+	return paths
 }
 
-// spoil gives each dead host an empty or an old disk. The witness stays or goes.
+// tailCompletes says whether a dead host's tail has what the old copy of its disk lacks. The copy then loses nothing.
+// A few samples may be missing, since the tail is two files.
+func (r *trial) tailCompletes(h int) bool {
+	var tail []byte
+	for _, path := range r.tails(h) {
+		part, err := os.ReadFile(path)
+		must(r.t, err)
+		tail = append(tail, part...)
+	}
+	samples := sampleLacking(r.t, r.hosts[h].data, r.oldDisk(h))
+	missing := slices.DeleteFunc(slices.Clone(samples), func(sample []byte) bool { return bytes.Contains(tail, sample) })
+	return bytes.Contains(tail, samples[0]) && len(missing) <= 2+len(samples)/10
+}
+
+// spoil gives each dead host an empty or an old disk, so that it has lost something. The witness stays or goes.
+// The tail stays with the witness, unless it would complete the disk.
 func (r *trial) spoil(hosts ...int) {
 	for _, h := range hosts {
 		old, reboot := oneIn(2), oneIn(2)
 		// A copy that the host has not outgrown is no old disk, unless the witness goes too.
 		reboot = reboot || old && sameLog(r.t, r.hosts[h].data, r.oldDisk(h))
-		if old && !reboot {
-			r.forgetTailThatCompletes(h)
+		if old && !reboot && r.tailCompletes(h) {
+			r.note("host %d: its tail had what the old disk lacks, and is deleted", h)
+			for _, path := range r.tails(h) {
+				must(r.t, os.Remove(path))
+			}
 		}
 		r.wipe(h)
 		if old {
@@ -361,4 +381,12 @@ func (r *trial) spoil(hosts ...int) {
 		}
 		r.note("host %d: old disk %v, witness deleted %v", h, old, reboot)
 	}
+}
+
+// rewind gives a dead host its old disk, and leaves its witness and its tail. It may so have lost nothing.
+func (r *trial) rewind(h int) {
+	wiped := r.wiped[h]
+	r.wipe(h)
+	r.wiped[h] = wiped
+	must(r.t, os.CopyFS(r.hosts[h].data, os.DirFS(r.oldDisk(h))))
 }

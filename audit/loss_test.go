@@ -16,9 +16,9 @@ import (
 // It must name every node of each host that was wiped, and then give no lost tail to a host that lost nothing.
 func (r *trial) showsLoss(v verdict) bool {
 	named := v.named()
-	for h := range r.wiped {
+	for h, wiped := range r.wiped {
 		for _, id := range r.nodesOn(h) {
-			if !named[id] {
+			if wiped && !named[id] {
 				r.t.Logf("the verdict does not name node %d, whose host %d was wiped", id, h)
 				return false
 			}
@@ -111,7 +111,7 @@ func (r *trial) loseMachine(h int) {
 // A copy that has fallen behind may leave a gap, so a short run also takes gaps that name just those nodes.
 func TestLostMachines(t *testing.T) {
 	together(t)
-	r := newTrial(planCluster(t, true))
+	r := newTrial(planCluster(t, design, true))
 	r.load.start(pickByLength(20*time.Millisecond, 2*time.Millisecond))
 	exact := func(v verdict) bool {
 		for id := range v.named() {
@@ -128,10 +128,13 @@ func TestLostMachines(t *testing.T) {
 			r.mustVerify(exact)
 		}})
 		r.mustVerify(exact)
+		if i == 0 { // A later machine may take the copy of this one's log with it.
+			r.mustVerify(exact, "--replay")
+		}
 	}
 	r.conclude()
 	r.mustVerify(exact)
-	r.mustVerify(exact, "--replay")
+	r.mustVerify(r.showsLoss, "--replay")
 	if v := r.liveVerdict(); v.LostTails+v.Gaps == 0 || v.Result == "fail" {
 		t.Errorf("after machines were lost, the verdict in status is %+v", v)
 	}

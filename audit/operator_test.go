@@ -137,7 +137,7 @@ func (j *job) mustFail(t *testing.T, why string) {
 }
 
 // planCluster creates a cluster of five machines, each with one host and its own folder.
-func planCluster(t *testing.T, supervised bool) *cluster {
+func planCluster(t *testing.T, design string, supervised bool) *cluster {
 	port := freePorts(t, 20)
 	c := recipe{groups: 2, password: fmt.Sprint("p", rand.Uint64())}.empty(t)
 	plan := fmt.Sprintf("groups = %d\nlayout = 'host'\nhosts = 1\nport = %d\npassword = %q\n", c.groups, port, c.access.password)
@@ -175,7 +175,7 @@ func planCluster(t *testing.T, supervised bool) *cluster {
 // The old machine is alive, paused or dead, and serves nothing afterwards.
 func TestReplace(t *testing.T) {
 	t.Parallel()
-	r := newTrial(planCluster(t, false))
+	r := newTrial(planCluster(t, design, false))
 	first := rand.N(3)
 	for i, h := range rand.Perm(pickByLength(3, 5)) {
 		state := []string{"alive", "paused", "dead"}[(first+i)%3]

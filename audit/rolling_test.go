@@ -146,7 +146,7 @@ func (r *trial) onlyRedirects(name string, do func()) {
 // A new command is rolled out and back under load, also with a host killed half way. The recording of all the versions passes.
 func TestRollingUpgrade(t *testing.T) {
 	together(t)
-	t.Run("five machines", func(t *testing.T) { newTrial(planCluster(t, true)).rollOutAndBack() })
+	t.Run("five machines", func(t *testing.T) { newTrial(planCluster(t, design, true)).rollOutAndBack() })
 	if *long > 0 {
 		t.Run("one machine", func(t *testing.T) { newTrial(newCluster(t, "node", 1)).rollOutAndBack() })
 	}

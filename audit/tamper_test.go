@@ -33,8 +33,8 @@ func sameLog(t *testing.T, a, b string) bool {
 	return bytes.Equal(x, y)
 }
 
-// firstLacking returns the first few bytes of a data folder's last segment that an older copy of the folder does not have.
-func firstLacking(t *testing.T, current, old string) []byte {
+// sampleLacking returns up to about 100 short runs of bytes, from the first on, of what a data folder's last segment has and an older copy does not.
+func sampleLacking(t *testing.T, current, old string) (samples [][]byte) {
 	path, _, used := lastFile(t, current, ".log")
 	copied, err := os.ReadFile(filepath.Join(old, filepath.Base(path)))
 	if !os.IsNotExist(err) {
@@ -47,7 +47,10 @@ func firstLacking(t *testing.T, current, old string) []byte {
 	if len(copied) == 0 {
 		same = max(0, len(used)-16) // The tail never has a segment's header.
 	}
-	return used[same:min(same+16, len(used))]
+	for at := same; at == same || at < len(used); at += max(16, (len(used)-same)/100) {
+		samples = append(samples, used[at:min(at+16, len(used))])
+	}
+	return samples
 }
 
 func flip(b []byte, at int) []byte {
