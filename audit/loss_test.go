@@ -125,7 +125,6 @@ func TestLostMachines(t *testing.T) {
 		r.inflict(fault{"a machine is lost", func(r *trial) {
 			r.loseMachine(r.h[i%2])
 			r.mustServe(r.h)
-			r.mustVerify(exact)
 		}})
 		r.mustVerify(exact)
 		if i == 0 { // A later machine may take the copy of this one's log with it.
