@@ -58,6 +58,7 @@ type hostLog struct {
 	later    []fs.FS // the host's logs after this one
 	// unvouched says why a log that has gone quiet may have lost its end.
 	unvouched string
+	accounted uint64 // the clock up to which that is known
 
 	starts      []record.Place // of the last segments that were read
 	handed      record.Place   // the end of what take has handed out
@@ -66,6 +67,7 @@ type hostLog struct {
 	// These belong to the goroutine that checks. seen and quietEnd are clock and unvouched, as of its round.
 	seen            uint64
 	quietEnd        string
+	known           uint64 // as in its stretch of the round
 	settled         uint64 // what was read up to this clock has its sending at hand, if that is recorded
 	checked, marked int64
 	markedAt        time.Time

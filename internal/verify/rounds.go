@@ -47,6 +47,7 @@ type stretch struct {
 	seen      uint64  // the clock up to which the log is in this round or earlier ones
 	mark      *mark   // at the cut, or nil
 	unvouched string  // why the log may have lost its end, if it has gone quiet
+	known     uint64  // the clock up to which the log's events, or their absence, are known
 }
 
 // source reads a run's logs, one round ahead of the replay.
@@ -191,7 +192,7 @@ func (s *source) fill(next *round) error {
 			batches = make([]batch, len(l.Nodes))
 		}
 		l.take(cut, batches)
-		next.stretches[i] = stretch{log: l, batches: batches, taken: l.handed.Position, seen: l.seenAt(cut), mark: l.reached(), unvouched: l.unvouched}
+		next.stretches[i] = stretch{log: l, batches: batches, taken: l.handed.Position, seen: l.seenAt(cut), mark: l.reached(), unvouched: l.unvouched, known: max(l.clock, l.accounted)}
 	})
 	next.clock = cut
 	if s.Follow && s.areDry() {

@@ -138,13 +138,14 @@ func (l *hostLog) lookAround() error {
 	}
 	l.listed = time.Now()
 	if w := l.readWitness(); w != nil && l.reader != nil && w.Log == l.name() && w.Place == l.reader.Place {
-		l.unvouched = ""
-		return nil // its host is resting
+		l.account("") // its host is resting
+		return nil
 	}
 	if l.Logs != nil {
 		all, err := l.Logs()
 		if err != nil {
-			return nil // the log stays quiet until somebody answers
+			l.accountForEnd(nil) // the log stays quiet until somebody answers
+			return nil
 		}
 		if at := slices.Index(all, l.Dir); at < len(all)-1 {
 			return l.expect(all[at+1:])
@@ -153,11 +154,23 @@ func (l *hostLog) lookAround() error {
 	if l.replaced() {
 		return errReplaced
 	}
-	l.unvouched = ""
-	if w := l.readWitness(); l.reader != nil && l.reader.Kind != record.KindStop && (w == nil || w.Log != l.name()) {
-		l.unvouched = noWitness
-	}
+	l.accountForEnd(l.readWitness())
 	return nil
+}
+
+// accountForEnd notes whether a quiet log may have lost its end, given its host's witness, which may be nil.
+func (l *hostLog) accountForEnd(w *record.Witness) {
+	if l.reader != nil && l.reader.Kind != record.KindStop && (w == nil || w.Log != l.name()) {
+		l.account(noWitness)
+	} else {
+		l.account("")
+	}
+}
+
+// account notes that the log's silence is explained up to the last look: it has no more, or may have lost its end for a reason.
+func (l *hostLog) account(unvouched string) {
+	l.unvouched = unvouched
+	l.accounted = uint64(l.listed.UnixMicro())
 }
 
 // expect notes the logs that come after this one, once they have begun.

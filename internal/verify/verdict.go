@@ -52,6 +52,10 @@ func (r *run) verdict() *Result {
 	}
 	for _, l := range r.logs {
 		result.Nodes += len(l.wantedSlots())
+		if r.Follow && !r.concluded {
+			// A log that has just gone quiet may be that of a lost machine, which the verdict does not name yet.
+			result.Clock = min(result.Clock, l.known)
+		}
 		result.Bytes += max(l.checked-l.start, 0)
 		if r.concluded && l.failure != nil && (l.checked >= l.position || result.FirstBad == nil) {
 			result.FirstBad = earlier(result.FirstBad, r.logFailure(l, l.failure))

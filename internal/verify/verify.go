@@ -298,6 +298,7 @@ func (r *run) enter(next *round) (jobs []job, err error) {
 		s.log.seen = s.seen
 		s.log.checked = s.taken
 		s.log.quietEnd = s.unvouched
+		s.log.known = s.known
 		for _, n := range nodes {
 			n.moved = len(s.batches[n.slot].items) > 0
 			jobs = append(jobs, job{n, &s.batches[n.slot]})
