@@ -57,3 +57,22 @@ Locally, 12 groups of 5 in 12 hosts gained a field under 20,000 requests a secon
 | All have | Commits an entry that raises the level, and takes the command behind that entry. `upgrade` waits for this. |
 | An old node meets that entry | Stops there, with the role `outdated`, until it is upgraded. |
 | The upgrade is reversed | First commits an entry that lowers the level. Each node drops its log up to there, so the old design meets no `DEBIT`. The balances stay. |
+
+## On real machines
+
+Six machines of 2 cores ran 24 groups of 5 in 12 hosts, and a seventh ran `instep judge` for 200 s at about 9,500 requests a second. The models had been checked
+beforehand, so the upgrades were `--unchecked`. To place each fault, the command was paused after its third round of restarts.
+
+| Step | Outcome |
+| --- | --- |
+| `DEBIT`; one machine loses power half way | Exit code 3 with the other ten hosts upgraded. `DEBIT` is refused as not enabled. |
+| That machine returns with an empty disk and the old binary | The same command finishes in 5.4 s, and `DEBIT` works. |
+| `--reverse`, with 20,000 more requests a second for 25 s | 30 s. That load had no error and no unknown outcome, a longest gap of 191 ms, and a p99 of 89 ms. The debited balance stays. |
+| The field `expires`; another machine loses power half way | Exit code 3, and the same command finishes once the machine is back. |
+
+The history of 274,692 answered commands was linearizable. Over the whole run, 98 had an unknown outcome, and the longest gap was 351 ms.
+
+The recording had no bad event, but the verdict was `gaps`, not `pass`. `verify --replay` followed 18.2 million events through all the changes, with one gap:
+a message that was sent 1.5 ms after the end of what survived the second power cut. The machines' own checkers reported eight more, of nodes that they had no checkpoint to follow from.
+A follower opens its logs again whenever a host changes its version, and I suspect that it then met copies without checkpoints. One machine's checker was also dead, since my
+script had not flushed its binary before the power cut. I did not find the cause. The same steps on one machine, with kills in place of power cuts, pass.
