@@ -270,7 +270,7 @@ func (n *node) load(file record.CheckpointFile, last int64) error {
 	n.beginBoot(c.Nonce, value.None)
 	for res, sent := range c.Sent[:min(len(c.Sent), len(n.model.schema.Resources))] {
 		for i, next := range sent[:min(len(sent), 2*len(n.model.members))] {
-			box := &n.boot.outboxes[n.model.stream(res, i/2, record.Lane(i%2))]
+			box := &n.boot.outboxes[n.model.stream(res, i/2, wire.Lane(i%2))]
 			box.origin, box.first, box.left = next, next, next
 		}
 	}

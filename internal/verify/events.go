@@ -15,6 +15,7 @@ import (
 	"instep/internal/value"
 	"instep/runtime/digest"
 	"instep/runtime/record"
+	"instep/runtime/wire"
 )
 
 // brief is how many bytes of a value a report shows.
@@ -159,8 +160,8 @@ func (t *tracer) begin(n *node, e record.Event) {
 	}
 }
 
-func (n *node) peer(index, link int, lane record.Lane, p position) Peer {
-	return Peer{n.id - n.index + index, link, lane == record.Early, p.nonce, p.seq + 1}
+func (n *node) peer(index, link int, lane wire.Lane, p position) Peer {
+	return Peer{n.id - n.index + index, link, lane == wire.Early, p.nonce, p.seq + 1}
 }
 
 // sent adds a destination to the write that has just been noted.

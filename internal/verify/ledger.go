@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"instep/internal/value"
-	"instep/runtime/record"
 	"instep/runtime/wire"
 )
 
@@ -47,12 +46,12 @@ func (n *node) report() nodeReport {
 	fresh := n.boots[n.reported:]
 	b := wire.AppendUint(appendGap(nil, n.lost), uint64(len(fresh)))
 	for _, boot := range fresh {
-		b = appendGap(appendGap(record.AppendWord(b, boot.nonce), boot.before), boot.lost)
+		b = appendGap(appendGap(wire.AppendWord(b, boot.nonce), boot.before), boot.lost)
 		for i := range boot.outboxes {
 			box := &boot.outboxes[i]
 			b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, box.origin), box.first), box.left-box.first)
 			for _, m := range box.messages[:box.left-box.first] {
-				b = wire.AppendUint(wire.AppendInt(record.AppendWord(b, m.digest), m.event), m.left)
+				b = wire.AppendUint(wire.AppendInt(wire.AppendWord(b, m.digest), m.event), m.left)
 			}
 			box.forget(box.left)
 		}
@@ -64,7 +63,7 @@ func (n *node) report() nodeReport {
 		in := &n.inboxes[i]
 		b = wire.AppendUint(b, uint64(len(in.reads)))
 		for _, read := range in.reads {
-			b = appendMoment(record.AppendWord(wire.AppendUint(record.AppendWord(b, read.nonce), read.seq), read.digest), read.at)
+			b = appendMoment(wire.AppendWord(wire.AppendUint(wire.AppendWord(b, read.nonce), read.seq), read.digest), read.at)
 		}
 		in.reads = in.reads[:0]
 	}
@@ -107,7 +106,7 @@ func (n *node) merge(report nodeReport, after uint64) error {
 	}
 	n.lost = readGap(n.lost)
 	for range r.Count() {
-		nonce := record.ReadWord(&r)
+		nonce := wire.ReadWord(&r)
 		b := n.bootOf(nonce)
 		if b == nil {
 			// A log that was rolled back can have lost the end of a boot that it no longer mentions.
@@ -128,7 +127,7 @@ func (n *node) merge(report nodeReport, after uint64) error {
 	}
 	for i := range n.inboxes {
 		for range r.Count() {
-			if read := (receipt{position{record.ReadWord(&r), r.Uint()}, record.ReadWord(&r), readMoment(&r)}); read.at.clock > after {
+			if read := (receipt{position{wire.ReadWord(&r), r.Uint()}, wire.ReadWord(&r), readMoment(&r)}); read.at.clock > after {
 				n.inboxes[i].reads = append(n.inboxes[i].reads, read)
 			}
 		}
@@ -150,7 +149,7 @@ func (b *outbox) merge(r *wire.Reader) {
 		*b = outbox{origin: origin, first: seq, left: seq}
 	}
 	for range r.Count() {
-		if m := (message{digest: record.ReadWord(r), event: r.Int(), left: r.Uint()}); seq == b.left {
+		if m := (message{digest: wire.ReadWord(r), event: r.Int(), left: r.Uint()}); seq == b.left {
 			b.messages, b.left = append(b.messages, m), b.left+1
 		}
 		seq++

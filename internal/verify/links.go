@@ -10,7 +10,7 @@ import (
 	"instep/internal/layout"
 	"instep/internal/value"
 	"instep/runtime/digest"
-	"instep/runtime/record"
+	"instep/runtime/wire"
 )
 
 const (
@@ -75,12 +75,12 @@ type nonceRead struct {
 	at    moment
 }
 
-func (m *model) stream(resource, peer int, lane record.Lane) int {
+func (m *model) stream(resource, peer int, lane wire.Lane) int {
 	return m.sharedStream(m.streams[resource], peer, lane)
 }
 
 // sharedStream is stream for a resource of lineage.links.
-func (m *model) sharedStream(resource, peer int, lane record.Lane) int {
+func (m *model) sharedStream(resource, peer int, lane wire.Lane) int {
 	return (resource*len(m.members)+peer)*2 + int(lane)
 }
 
@@ -109,7 +109,7 @@ func (n *node) stamp(peer int, at moment) uint64 {
 	return at.clock
 }
 
-func (n *node) send(to mailbox, lane record.Lane, body uint64) {
+func (n *node) send(to mailbox, lane wire.Lane, body uint64) {
 	box := &n.boot.outboxes[n.model.stream(to.resource, to.node, lane)]
 	next := position{n.boot.nonce, box.first + uint64(len(box.messages))}
 	if n.group == nil {
@@ -261,7 +261,7 @@ func (g *group) checkLinks(standingOf func(sender *node, at moment) standing) {
 				continue
 			}
 			resource, sender := i/2/len(g.nodes), g.nodes[i/2%len(g.nodes)]
-			out := g.model.sharedStream(resource, n.index, record.Lane(i%2))
+			out := g.model.sharedStream(resource, n.index, wire.Lane(i%2))
 			judged := 0
 			for judged < len(in.reads) && in.reads[judged].at.clock <= n.log.settled && g.judge(n, sender, resource, out, in, &in.reads[judged], standingOf) {
 				judged++

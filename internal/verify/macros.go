@@ -11,7 +11,7 @@ import (
 	"instep/internal/layout"
 	"instep/internal/lower"
 	"instep/internal/value"
-	"instep/runtime/record"
+	"instep/runtime/wire"
 )
 
 // This file is layer 2 for a link whose mapping macros are the design's own.
@@ -66,7 +66,7 @@ func carries(v layout.View) bool {
 type path struct {
 	to     mailbox
 	sender int
-	lane   record.Lane
+	lane   wire.Lane
 }
 
 // access is a send or a read on any link of a design that has macros to execute.

@@ -10,8 +10,8 @@ import (
 	"instep/internal/layout"
 	"instep/internal/value"
 	"instep/runtime/digest"
-	"instep/runtime/record"
 	"instep/runtime/schema"
+	"instep/runtime/wire"
 )
 
 // This file follows a node's messages, replies and writes to external resources from their steps until they leave.
@@ -90,9 +90,9 @@ func (m *model) messageDigest(v value.Value, encoded string) uint64 {
 
 // output compiles a write that leaves the node.
 func (n *seat) output(s *ir.Write, view layout.View) func(index, v value.Value, _ uint64) {
-	res, lane := n.model.resource(s.View.Var), record.Held
+	res, lane := n.model.resource(s.View.Var), wire.Held
 	if view.Early() {
-		lane = record.Early
+		lane = wire.Early
 	}
 	address, body := n.addresser(s, s.View.Var), n.bodyDigester(s, res)
 	switch view {
@@ -156,9 +156,9 @@ func (m *model) connectionOn(res int) func(offset int64) int64 {
 }
 
 // queue notes an output of the running step.
-func (n *node) queue(o output, lane record.Lane) {
+func (n *node) queue(o output, lane wire.Lane) {
 	n.produced = append(n.produced, o.digest)
-	if lane == record.Held {
+	if lane == wire.Held {
 		n.unsettled = append(n.unsettled, o)
 	} else {
 		n.leave(o)

@@ -12,6 +12,7 @@ import (
 	"instep/runtime/digest"
 	"instep/runtime/record"
 	"instep/runtime/schema"
+	"instep/runtime/wire"
 )
 
 // A recording may be of several versions of a design. Each has a model of its own, and a node moves to
@@ -328,14 +329,14 @@ func (n *node) migrate(to *model) {
 const inFlight = 10 * 60 * 1e6
 
 // post sends a message, whose bytes have a digest.
-func (n *seat) post(to mailbox, lane record.Lane, body value.Value, hash uint64) {
+func (n *seat) post(to mailbox, lane wire.Lane, body value.Value, hash uint64) {
 	if n.send(to, lane, hash); len(n.model.passages) > 0 && n.group != nil {
 		n.noteConversion(to, lane, body)
 	}
 }
 
 // noteConversion adds to the message that was just sent what a receiver of another version would make of it.
-func (n *seat) noteConversion(to mailbox, lane record.Lane, body value.Value) {
+func (n *seat) noteConversion(to mailbox, lane wire.Lane, body value.Value) {
 	v := n.model.lineage
 	reliable := n.model.schema.Resources[to.resource].Kind != "link"
 	for _, s := range v.spans[n.group.hosts[to.node]] {

@@ -9,6 +9,7 @@ import (
 	"instep/runtime/node"
 	"instep/runtime/port"
 	"instep/runtime/record"
+	"instep/runtime/wire"
 )
 
 // member is a node in its host. It is the node's Env and Sink.
@@ -115,7 +116,7 @@ func (m *member) activate() {
 func (m *member) Random() uint64 { return m.host.random.Uint64() }
 
 // Consumed implements node.Env.
-func (m *member) Consumed(res, sender int, lane record.Lane, message node.Message) {
+func (m *member) Consumed(res, sender int, lane wire.Lane, message node.Message) {
 	m.reliable.consumed(res, sender, lane, message)
 }
 

@@ -5,7 +5,7 @@ import (
 
 	"instep/runtime/link"
 	"instep/runtime/node"
-	"instep/runtime/record"
+	"instep/runtime/wire"
 )
 
 // reliable makes a node's reliable links out of lossy ones. The sender keeps each
@@ -33,7 +33,7 @@ func newReliable(m *member) *reliable {
 	r := &reliable{member: m}
 	for res := range m.kinds {
 		for to := range m.hosts {
-			for _, lane := range []record.Lane{record.Held, record.Early} {
+			for _, lane := range []wire.Lane{wire.Held, wire.Early} {
 				r.ends = append(r.ends, end{address: link.Envelope{Resource: res, To: to, Lane: lane}})
 			}
 		}
@@ -41,7 +41,7 @@ func newReliable(m *member) *reliable {
 	return r
 }
 
-func (r *reliable) end(res, other int, lane record.Lane) *end {
+func (r *reliable) end(res, other int, lane wire.Lane) *end {
 	return &r.ends[(res*len(r.member.hosts)+other)*2+int(lane)]
 }
 
@@ -70,7 +70,7 @@ func (r *reliable) receive(e *link.Envelope, body string) {
 	}
 }
 
-func (r *reliable) consumed(res, sender int, lane record.Lane, m node.Message) {
+func (r *reliable) consumed(res, sender int, lane wire.Lane, m node.Message) {
 	if s := r.end(res, sender, lane); m.Nonce == s.nonce {
 		s.read = m.Seq + 1
 		r.owe(s)

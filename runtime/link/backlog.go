@@ -3,7 +3,6 @@ package link
 import (
 	"slices"
 
-	"instep/runtime/record"
 	"instep/runtime/wire"
 )
 
@@ -23,7 +22,7 @@ const (
 // streamID names a stream: the messages that must stay in order.
 type streamID struct {
 	group, from, to, resource int
-	lane                      record.Lane
+	lane                      wire.Lane
 	ack                       bool
 }
 

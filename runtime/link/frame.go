@@ -5,7 +5,6 @@ import (
 	"errors"
 	"hash/crc32"
 
-	"instep/runtime/record"
 	"instep/runtime/wire"
 )
 
@@ -43,7 +42,7 @@ var (
 type Envelope struct {
 	Group, From, To int // From and To are indices in the group
 	Resource        int
-	Lane            record.Lane
+	Lane            wire.Lane
 	// Nonce and Seq are the message's place in its stream.
 	Nonce, Seq uint64
 	// Ack says that this is no message. From has read, of To's stream, all before Seq.
@@ -56,7 +55,7 @@ func appendMessage(b []byte, e *Envelope, body []byte) []byte {
 		flags |= 1
 	}
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, uint64(e.Group)), uint64(e.From)), uint64(e.To))
-	b = wire.AppendUint(record.AppendWord(wire.AppendUint(b, flags), e.Nonce), e.Seq)
+	b = wire.AppendUint(wire.AppendWord(wire.AppendUint(b, flags), e.Nonce), e.Seq)
 	return append(wire.AppendUint(b, uint64(len(body))), body...)
 }
 
@@ -64,15 +63,15 @@ func readMessage(r *wire.Reader, e *Envelope) (body string) {
 	const most = 1 << 30
 	e.Group, e.From, e.To = int(min(r.Uint(), most)), int(min(r.Uint(), most)), int(min(r.Uint(), most))
 	flags := min(r.Uint(), most)
-	e.Resource, e.Lane, e.Ack = int(flags>>2), record.Lane(flags>>1&1), flags&1 != 0
-	e.Nonce, e.Seq = record.ReadWord(r), r.Uint()
+	e.Resource, e.Lane, e.Ack = int(flags>>2), wire.Lane(flags>>1&1), flags&1 != 0
+	e.Nonce, e.Seq = wire.ReadWord(r), r.Uint()
 	return r.Text()
 }
 
-func beginFrame(b []byte, kind byte) []byte { return append(record.AppendWord(b[:0], 0), kind) }
+func beginFrame(b []byte, kind byte) []byte { return append(wire.AppendWord(b[:0], 0), kind) }
 
 // beginData begins a frame that has a clock, which is filled in when it is sent.
-func beginData(b []byte, kind byte) []byte { return record.AppendWord(beginFrame(b, kind), 0) }
+func beginData(b []byte, kind byte) []byte { return wire.AppendWord(beginFrame(b, kind), 0) }
 
 func sealFrame(frame []byte) []byte {
 	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHead))

@@ -10,7 +10,6 @@ import (
 
 	"instep/runtime/deploy"
 	"instep/runtime/netio"
-	"instep/runtime/record"
 	"instep/runtime/wire"
 )
 
@@ -167,7 +166,7 @@ func FuzzFrames(f *testing.F) {
 		f.Add(input, true)
 		f.Add(input, false)
 	}
-	e := &Envelope{Group: 1, To: 1, Resource: 2, Lane: record.Early, Nonce: 3, Seq: 4}
+	e := &Envelope{Group: 1, To: 1, Resource: 2, Lane: wire.Early, Nonce: 3, Seq: 4}
 	part := appendMessage(wire.AppendUint(beginData(nil, kindPart), 8), e, []byte("half"))
 	seed(appendMessage(appendMessage(beginData(nil, kindData), e, []byte("one")), e, nil), beginData(nil, kindData))
 	seed(part, part, part)
@@ -180,7 +179,7 @@ func FuzzFrames(f *testing.F) {
 		}
 		_, to := open(t)
 		for r := wire.NewReader(string(input)); r.Offset() < len(input) && !to.closed; {
-			to.take(sealFrame(append(record.AppendWord(nil, 0), r.Text()...)))
+			to.take(sealFrame(append(wire.AppendWord(nil, 0), r.Text()...)))
 		}
 		bytes := 0
 		for _, m := range to.got {

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"unsafe"
 
-	"instep/runtime/record"
 	"instep/runtime/wire"
 )
 
@@ -29,7 +28,7 @@ func (c *conn) openFrame(body []byte, copied bool) wire.Reader {
 		text = strings.Clone(text)
 	}
 	r := wire.NewReader(text)
-	c.mesh.clock = max(c.mesh.clock, record.ReadWord(&r))
+	c.mesh.clock = max(c.mesh.clock, wire.ReadWord(&r))
 	c.mesh.stats.ReceivedBytes += int64(frameHead + 1 + len(body))
 	return r
 }

@@ -198,12 +198,12 @@ func (tx *Tx) Compose(b []byte) {
 }
 
 // Send sends the body on a link. Call it once for each destination.
-func (tx *Tx) Send(res int, lane record.Lane, to int) {
+func (tx *Tx) Send(res int, lane wire.Lane, to int) {
 	tx.output(res, lane).To = to
 }
 
 // output adds an output of the body. Filling it where it lies saves a copy that stalls the processor.
-func (tx *Tx) output(res int, lane record.Lane) *Output {
+func (tx *Tx) output(res int, lane wire.Lane) *Output {
 	tx.outs = append(tx.outs, Output{})
 	o := &tx.outs[len(tx.outs)-1]
 	o.Resource, o.Lane, o.body.from, o.body.to = res, lane, tx.body.from, tx.body.to

@@ -17,7 +17,6 @@ import (
 	"instep/runtime/data"
 	"instep/runtime/declare"
 	"instep/runtime/port"
-	"instep/runtime/record"
 	"instep/runtime/schema"
 	"instep/runtime/wire"
 )
@@ -96,8 +95,8 @@ const Done = -1
 
 // The lanes of an output.
 const (
-	Held  = record.Held
-	Early = record.Early
+	Held  = wire.Held
+	Early = wire.Early
 )
 
 // Machine is the state and steps of one node. A failed assertion or a value

@@ -7,7 +7,7 @@ import (
 
 	"instep/runtime/node"
 	"instep/runtime/node/nodetest"
-	"instep/runtime/record"
+	"instep/runtime/wire"
 )
 
 // branching is scripted, for one process whose step has Role.Branches.
@@ -134,7 +134,7 @@ func TestIdleLoopSleepsOnlyWhenNoChoiceHasAnEffect(t *testing.T) {
 		if r.Runnable() || r.Inputs() != 0 {
 			t.Fatalf("after %d messages: runnable %v, %d unread", seq, r.Runnable(), r.Inputs())
 		}
-		r.Deliver(nodetest.Net, 1, record.Held, node.Message{Seq: uint64(seq)})
+		r.Deliver(nodetest.Net, 1, wire.Held, node.Message{Seq: uint64(seq)})
 	}
 }
 

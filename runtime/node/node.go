@@ -7,6 +7,7 @@ import (
 	"instep/runtime/port"
 	"instep/runtime/record"
 	"instep/runtime/schema"
+	"instep/runtime/wire"
 )
 
 // Env is what a node asks of its host.
@@ -20,7 +21,7 @@ type Env interface {
 	// Near reports whether a majority of the group, with this node, has round trips shorter than the limit.
 	Near(limit time.Duration) bool
 	// Consumed says that a step has read a message of a reliable link.
-	Consumed(res, sender int, lane record.Lane, m Message)
+	Consumed(res, sender int, lane wire.Lane, m Message)
 	// Print shows the text of a print statement.
 	Print(text string)
 }
@@ -92,7 +93,7 @@ func New(d *Design, index int, env Env) *Node {
 		if r.isLink = r.reliable || s.Kind == KindLink; r.isLink {
 			r.streams, r.sent, r.unread = make([]stream, 2*size), make([]uint64, 2*size), make([]int, size)
 			for j := range r.streams {
-				r.streams[j].sender, r.streams[j].lane = j/2, record.Lane(j%2)
+				r.streams[j].sender, r.streams[j].lane = j/2, wire.Lane(j%2)
 			}
 		}
 	}

@@ -23,12 +23,12 @@ type rig struct {
 	quiet   bool
 }
 
-func (r *rig) Random() uint64                               { r.random += 1 << 40; return r.random }
-func (r *rig) Silence(int) time.Duration                    { return 0 }
-func (r *rig) Suspects(int) bool                            { return false }
-func (r *rig) Near(time.Duration) bool                      { return true }
-func (r *rig) Consumed(int, int, record.Lane, node.Message) {}
-func (r *rig) Print(string)                                 {}
+func (r *rig) Random() uint64                             { r.random += 1 << 40; return r.random }
+func (r *rig) Silence(int) time.Duration                  { return 0 }
+func (r *rig) Suspects(int) bool                          { return false }
+func (r *rig) Near(time.Duration) bool                    { return true }
+func (r *rig) Consumed(int, int, wire.Lane, node.Message) {}
+func (r *rig) Print(string)                               {}
 
 func (r *rig) Output(o *node.Output, body []byte) {
 	if !r.quiet {

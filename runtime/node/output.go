@@ -6,6 +6,7 @@ import (
 	"instep/runtime/digest"
 	"instep/runtime/port"
 	"instep/runtime/record"
+	"instep/runtime/wire"
 )
 
 // maxHeld is the size of the held outputs, in bytes, at which a node stops taking steps.
@@ -17,7 +18,7 @@ const heldOverhead = 64
 // Output is a message, a reply or a write to a Supplied resource.
 type Output struct {
 	Resource int
-	Lane     record.Lane
+	Lane     wire.Lane
 	To       int   // a message's destination
 	Conn     int64 // a reply's connection, as the front end numbers it
 	Seq      int64 // a reply's request, or a message's place in its stream

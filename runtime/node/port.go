@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"instep/runtime/port"
-	"instep/runtime/record"
 	"instep/runtime/wire"
 )
 
@@ -135,7 +134,7 @@ func (tx *Tx) Closed(res int) (conn int64, ok bool) {
 }
 
 // Reply sends the body to a connection of a port, as an answer to request seq.
-func (tx *Tx) Reply(res int, lane record.Lane, conn, seq int64) {
+func (tx *Tx) Reply(res int, lane wire.Lane, conn, seq int64) {
 	n := tx.node
 	offset := conn - int64(n.nonce)
 	to := offset >> (n.portBits & 63)

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"instep/runtime/record"
+	"instep/runtime/wire"
 )
 
 // Never is the deadline of a node that has none.
@@ -60,7 +60,7 @@ type position struct{ nonce, seq uint64 }
 
 type stream struct {
 	sender   int
-	lane     record.Lane
+	lane     wire.Lane
 	messages queue[Message]
 	bytes    int
 	next     position // what a reader of the recording expects
@@ -135,7 +135,7 @@ func (q *queue[T]) popMany(count int) {
 
 // Deliver queues a message from a node of the group. It reports false if the
 // stream is full and the message was dropped.
-func (n *Node) Deliver(res, sender int, lane record.Lane, m Message) bool {
+func (n *Node) Deliver(res, sender int, lane wire.Lane, m Message) bool {
 	r := &n.resources[res]
 	s := &r.streams[sender*2+int(lane)]
 	if !r.reliable && (s.bytes >= maxStreamBytes || s.messages.len() >= maxStreamMessages) {

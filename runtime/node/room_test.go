@@ -5,7 +5,7 @@ import (
 
 	"instep/runtime/node"
 	"instep/runtime/node/nodetest"
-	"instep/runtime/record"
+	"instep/runtime/wire"
 )
 
 func TestReadingItsOwnFullLaneLetsAStepSendOnIt(t *testing.T) {
@@ -24,7 +24,7 @@ func TestReadingItsOwnFullLaneLetsAStepSendOnIt(t *testing.T) {
 		return true
 	})
 	r.turn(t, 0)
-	r.Deliver(nodetest.Net, self, record.Held, node.Message{Body: "\x01"})
+	r.Deliver(nodetest.Net, self, wire.Held, node.Message{Body: "\x01"})
 	if r.turn(t, 0); sent != 2 {
 		t.Fatalf("sent %d messages", sent)
 	}

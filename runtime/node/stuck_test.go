@@ -9,8 +9,8 @@ import (
 	"instep/runtime/node"
 	"instep/runtime/node/nodetest"
 	"instep/runtime/port"
-	"instep/runtime/record"
 	"instep/runtime/schema"
+	"instep/runtime/wire"
 )
 
 // picky has steps that take only the inputs which begin with a prefix.
@@ -56,7 +56,7 @@ func spin(tx *node.Tx) bool {
 
 func (r *rig) deliver(bodies ...string) {
 	for i, body := range bodies {
-		r.Deliver(nodetest.Net, 1, record.Held, node.Message{Nonce: 7, Seq: uint64(i), Body: body})
+		r.Deliver(nodetest.Net, 1, wire.Held, node.Message{Nonce: 7, Seq: uint64(i), Body: body})
 	}
 }
 

@@ -68,7 +68,7 @@ func WriteCheckpoint(w io.Writer, c *Checkpoint, state func(io.Writer) error) er
 	if err := state(io.MultiWriter(w, sum)); err != nil {
 		return err
 	}
-	_, err = w.Write(AppendWord(nil, sum.Sum64()))
+	_, err = w.Write(wire.AppendWord(nil, sum.Sum64()))
 	return err
 }
 

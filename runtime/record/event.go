@@ -1,8 +1,6 @@
 package record
 
 import (
-	"encoding/binary"
-
 	"instep/runtime/wire"
 )
 
@@ -88,21 +86,12 @@ func (s BootState) String() string {
 	return [...]string{"founded", "intact", "unknown", "blank"}[s]
 }
 
-// Lane says whether an output waits for a flush.
-type Lane uint8
-
-// The lanes.
-const (
-	Held Lane = iota
-	Early
-)
-
 // Source says where a message came from. A stream is one link, sender, receiver
 // and lane. Its messages are numbered from 0 in each boot of the sender, in the
 // order of the steps that wrote them.
 type Source struct {
 	Sender int // index in the group
-	Lane   Lane
+	Lane   wire.Lane
 	// Jump says that Nonce and Seq are given. If not, the message is the one
 	// after the last that the node read from this stream.
 	Jump  bool
@@ -116,15 +105,15 @@ func AppendSource(b []byte, s Source) []byte {
 	if !s.Jump {
 		return wire.AppendUint(b, head)
 	}
-	return wire.AppendUint(AppendWord(wire.AppendUint(b, head|1), s.Nonce), s.Seq)
+	return wire.AppendUint(wire.AppendWord(wire.AppendUint(b, head|1), s.Nonce), s.Seq)
 }
 
 // ReadSource reads what AppendSource wrote. The caller checks Sender's range.
 func ReadSource(r *wire.Reader) Source {
 	head := r.Uint()
-	s := Source{Sender: int(head >> 2), Lane: Lane(head >> 1 & 1), Jump: head&1 != 0}
+	s := Source{Sender: int(head >> 2), Lane: wire.Lane(head >> 1 & 1), Jump: head&1 != 0}
 	if s.Jump {
-		s.Nonce, s.Seq = ReadWord(r), r.Uint()
+		s.Nonce, s.Seq = wire.ReadWord(r), r.Uint()
 	}
 	return s
 }
@@ -148,18 +137,6 @@ func (c *Call) Read(r *wire.Reader) {
 	} else if c.Seq++; c.Conn == 0 {
 		r.Fail()
 	}
-}
-
-// AppendWord appends eight bytes.
-func AppendWord(b []byte, w uint64) []byte { return binary.LittleEndian.AppendUint64(b, w) }
-
-// ReadWord reads what AppendWord wrote.
-func ReadWord(r *wire.Reader) uint64 {
-	s := r.Take(8)
-	if len(s) < 8 {
-		return 0
-	}
-	return binary.LittleEndian.Uint64([]byte(s))
 }
 
 // ReadCheck reads the 16 bits that end a step.
@@ -189,11 +166,11 @@ func AppendEvent(b []byte, e Event) []byte {
 	}
 	switch e.Tag {
 	case TagBoot:
-		return AppendWord(append(AppendWord(b, e.Nonce), byte(e.State)), e.Value)
+		return wire.AppendWord(append(wire.AppendWord(b, e.Nonce), byte(e.State)), e.Value)
 	case TagRelease, TagFailed:
 		return wire.AppendUint(b, e.Value)
 	case TagCheckpoint, TagChain, TagStop, TagLeft:
-		return AppendWord(b, e.Value)
+		return wire.AppendWord(b, e.Value)
 	}
 	return b
 }
@@ -204,14 +181,14 @@ func ReadEvent(r *wire.Reader) Event {
 	switch e.Tag {
 	case TagFlushBegun, TagFlushDone:
 	case TagBoot:
-		e.Nonce, e.State, e.Value = ReadWord(r), BootState(r.Byte()), ReadWord(r)
+		e.Nonce, e.State, e.Value = wire.ReadWord(r), BootState(r.Byte()), wire.ReadWord(r)
 		if e.State > Blank {
 			r.Fail()
 		}
 	case TagRelease:
 		e.Value = r.Uint()
 	case TagCheckpoint, TagChain, TagStop:
-		e.Value = ReadWord(r)
+		e.Value = wire.ReadWord(r)
 	case tagEscape:
 		return readRareEvent(r)
 	default:
@@ -229,7 +206,7 @@ func readRareEvent(r *wire.Reader) Event {
 		e.Value = r.Uint()
 	case TagIdle:
 	case TagLeft:
-		e.Value = ReadWord(r)
+		e.Value = wire.ReadWord(r)
 	default:
 		r.Fail()
 	}
