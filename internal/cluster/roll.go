@@ -133,7 +133,7 @@ func (r *roller) look(ctx context.Context, s *Status) (bool, error) {
 		return false, r.nextRound(ctx, s, pending, lost)
 	case len(lost) > 0:
 		return false, r.unfinished(r.names(lost) + " did not answer; every other host has the design")
-	case !r.settled(s):
+	case !r.isComplete(s):
 		return false, nil
 	}
 	return true, r.finish(ctx)
@@ -343,8 +343,8 @@ func (r *roller) restartAs(ctx context.Context, v *version, hosts []int) map[int
 	})
 }
 
-// settled reports whether every node is fit again, and uses all that the design knows.
-func (r *roller) settled(s *Status) bool {
+// isComplete reports whether every node is fit again, and uses all that the design knows.
+func (r *roller) isComplete(s *Status) bool {
 	for _, n := range s.Nodes {
 		if !r.fit(n) && !n.Embedded {
 			r.waitsFor = fmt.Sprintf("node %d has not caught up; %s", n.ID, cmp.Or(n.Problem, s.summary()))

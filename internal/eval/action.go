@@ -133,8 +133,8 @@ func (c scope) target(e *ir.Expr) *value.Value {
 	return nil
 }
 
-// settle goes on with v in slot, unless slot holds something else.
-func settle(slot *value.Value, v value.Value, then cont) bool {
+// assignOnce goes on with v in slot, unless slot holds something else.
+func assignOnce(slot *value.Value, v value.Value, then cont) bool {
 	if !slot.IsNone() {
 		return !value.Equal(*slot, v) || then()
 	}
@@ -148,9 +148,9 @@ func settle(slot *value.Value, v value.Value, then cont) bool {
 func (c scope) assign(slot *value.Value, e *ir.Expr, in bool, then cont) cont {
 	k := c.value(e)
 	if !in {
-		return func() bool { return settle(slot, k.get(), then) }
+		return func() bool { return assignOnce(slot, k.get(), then) }
 	}
-	has, each := c.member(e), c.m.anyElement(e, k, func(v value.Value) bool { return settle(slot, v, then) })
+	has, each := c.member(e), c.m.anyElement(e, k, func(v value.Value) bool { return assignOnce(slot, v, then) })
 	return func() bool {
 		if !slot.IsNone() {
 			return !has(*slot) || then()

@@ -117,7 +117,7 @@ func (c scope) unchanged(e *ir.Expr) func() bool {
 func (c scope) junction(e *ir.Expr) func() bool {
 	var tests []func() bool
 	for _, arg := range e.Args {
-		if holds, ok := c.settled(arg); !ok || holds != (e.Op == ir.OpAnd) {
+		if holds, ok := c.knownTruth(arg); !ok || holds != (e.Op == ir.OpAnd) {
 			tests = append(tests, c.test(arg))
 		}
 	}

@@ -92,7 +92,7 @@ func (a *assignment) edit(n *Node) {
 	if a.batched && target.postpone(args[0], args[1], digests[0], digests[1]) {
 		return
 	}
-	target.settle()
+	target.putDeferred()
 	if len(a.keys) == 0 {
 		if target.pool == nil {
 			target.pool = new(value.Pool)

@@ -13,7 +13,7 @@ func (s *Slot) postpone(key, v value.Value, keyDigest, valDigest uint64) bool {
 	if key.Kind() != value.KindString || v.Kind() != value.KindString || !key.Stable() || !v.Stable() {
 		return false
 	}
-	// Whatever reads the variable settles it first, so a table that took one put is still fit for the next.
+	// Whatever reads the variable makes those puts first, so a table that took one put is still fit for the next.
 	if len(s.puts) == 0 {
 		if t := asByteTable(s.Value); t == nil || t.shared || t.pages.isFull() || !s.Value.Temporary() {
 			return false
@@ -25,8 +25,8 @@ func (s *Slot) postpone(key, v value.Value, keyDigest, valDigest uint64) bool {
 	return true
 }
 
-// settle brings Value up to date.
-func (s *Slot) settle() {
+// putDeferred brings Value up to date.
+func (s *Slot) putDeferred() {
 	if len(s.puts) > 0 {
 		s.putAll()
 	}
@@ -42,9 +42,9 @@ func (s *Slot) putAll() {
 	s.Value, s.puts = value.Lend(s.Value.Lent()), s.puts[:0]
 }
 
-// Settle brings the Values of Slots up to date. Only code inside Try needs it.
-func (n *Node) Settle() {
+// PutDeferred brings the Values of Slots up to date. Only code inside Try needs it.
+func (n *Node) PutDeferred() {
 	for _, s := range n.Slots {
-		s.settle()
+		s.putDeferred()
 	}
 }

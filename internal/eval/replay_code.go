@@ -16,15 +16,15 @@ const (
 	opLater opcode = iota // compiles what belongs here, and becomes its first instruction
 	opEnd
 
-	opMove       // dst = a
-	opCall       // dst = run()
-	opSettle     // makes the puts that wait in a variable
-	opUnset      // empties the cells of a call or a LET
-	opField      // dst = a[b], where b is constant and was last found at index n
-	opApply      // dst = a[b]
-	opAdd        // dst = a + b
-	opSubtract   // dst = a - b
-	opArithmetic // dst = another operator of integers on a and b
+	opMove        // dst = a
+	opCall        // dst = run()
+	opPutDeferred // makes the puts that wait in a variable
+	opUnset       // empties the cells of a call or a LET
+	opField       // dst = a[b], where b is constant and was last found at index n
+	opApply       // dst = a[b]
+	opAdd         // dst = a + b
+	opSubtract    // dst = a - b
+	opArithmetic  // dst = another operator of integers on a and b
 	opLen
 	opHead
 	opSize

@@ -82,7 +82,7 @@ func (g *emitter) value(c scope, e *ir.Expr, dst *value.Value) code {
 	switch e.Op {
 	case ir.OpVar, ir.OpOwn:
 		if s := g.slot(e.Var, g.step.Process); s != nil && s.batched && (e.Op == ir.OpOwn || !e.Var.PerSelf) {
-			g.emit(instruction{op: opSettle, detail: &detail{variable: s}})
+			g.emit(instruction{op: opPutDeferred, detail: &detail{variable: s}})
 			return code{slot: &s.Value}
 		}
 	case ir.OpBound, ir.OpCall, ir.OpLet:
@@ -109,7 +109,7 @@ func (g *emitter) value(c scope, e *ir.Expr, dst *value.Value) code {
 
 // truth emits a condition whose value is needed.
 func (g *emitter) truth(c scope, e *ir.Expr, dst *value.Value) code {
-	if holds, ok := c.settled(e); ok {
+	if holds, ok := c.knownTruth(e); ok {
 		return fixed(value.Bool(holds))
 	}
 	dst = g.slotOr(dst)
@@ -286,7 +286,7 @@ func (g *emitter) construct(c scope, e *ir.Expr, dst *value.Value) code {
 
 // test emits a condition. The open links are those on which it holds, and it gives the others.
 func (g *emitter) test(c scope, e *ir.Expr) links {
-	if holds, ok := c.settled(e); ok && holds {
+	if holds, ok := c.knownTruth(e); ok && holds {
 		return nil
 	} else if ok {
 		return g.swap(nil)

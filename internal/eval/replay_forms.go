@@ -180,8 +180,8 @@ func (c scope) place(e *ir.Expr) (k code, ok bool) {
 	return k, k.slot != nil
 }
 
-// settled is the value of a condition that the forms of the names in it decide.
-func (c scope) settled(e *ir.Expr) (holds, ok bool) {
+// knownTruth is the value of a condition that the forms of the names in it decide.
+func (c scope) knownTruth(e *ir.Expr) (holds, ok bool) {
 	if c.frame.node == nil {
 		return false, false
 	}
@@ -198,18 +198,18 @@ func (c scope) settled(e *ir.Expr) (holds, ok bool) {
 			}
 		}
 	case ir.OpNot:
-		holds, ok = c.settled(e.Args[0])
+		holds, ok = c.knownTruth(e.Args[0])
 		return !holds, ok
 	case ir.OpAnd, ir.OpOr:
 		for _, arg := range e.Args {
-			if holds, ok = c.settled(arg); !ok || holds != (e.Op == ir.OpAnd) {
+			if holds, ok = c.knownTruth(arg); !ok || holds != (e.Op == ir.OpAnd) {
 				return holds, ok
 			}
 		}
 		return e.Op == ir.OpAnd, true
 	case ir.OpCall:
 		if o, ok := c.open(e); ok && o.scope.depth <= inlineDepth {
-			return o.scope.settled(o.body)
+			return o.scope.knownTruth(o.body)
 		}
 	}
 	return false, false
@@ -235,7 +235,7 @@ func (c scope) settledStrings(e *ir.Expr) (set value.Value, ok bool) {
 // liveArms is the Args of an IF or a CASE, without the arms that settled conditions rule out.
 func (c scope) liveArms(e *ir.Expr) (args []*ir.Expr) {
 	for i := 0; i+1 < len(e.Args); i += 2 {
-		if holds, ok := c.settled(e.Args[i]); !ok {
+		if holds, ok := c.knownTruth(e.Args[i]); !ok {
 			args = append(args, e.Args[i:i+2]...)
 		} else if holds {
 			return append(args, e.Args[i+1])

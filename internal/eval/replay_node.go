@@ -221,7 +221,7 @@ func (n *Node) live(p *ir.Process) scope {
 			if e.Op == ir.OpOwn || !e.Var.PerSelf {
 				if s := n.slot(e.Var, p); s != nil && s.batched {
 					return closure(func() value.Value {
-						s.settle()
+						s.putDeferred()
 						return s.Value
 					})
 				} else if s != nil {
@@ -239,7 +239,7 @@ func (n *Node) live(p *ir.Process) scope {
 
 // whole is a variable of processes, as a function on the node's own ids.
 func (n *Node) whole(e *ir.Expr, part func(*Slot) *value.Value) value.Value {
-	n.Settle()
+	n.PutDeferred()
 	f := value.EmptySeq
 	for i, p := range n.processes {
 		if s := n.slot(e.Var, p); s != nil {
@@ -277,7 +277,7 @@ func (n *Node) Swap(other *Node) {
 
 // Restart resets labels and volatile variables.
 func (n *Node) Restart() {
-	n.Settle()
+	n.PutDeferred()
 	for _, s := range n.Slots {
 		if keptLabel := s.Var == nil && s.Process.KeepsLabel; !s.Survives() && !keptLabel {
 			s.Value = s.initial
@@ -303,7 +303,7 @@ func (n *Node) FlushDone() {
 
 // Durable is the digest of what survives a restart, as a boot event records it.
 func (n *Node) Durable() (sum uint64) {
-	n.Settle()
+	n.PutDeferred()
 	for _, s := range n.Slots {
 		if s.Survives() {
 			sum += digest.Entry(digest.String(s.Var.Short), s.Value.Digest())
@@ -315,7 +315,7 @@ func (n *Node) Durable() (sum uint64) {
 // Value evaluates e on the node's state. A variable of a process stands for that process's own value.
 func (n *Node) Value(e *ir.Expr) (v value.Value, err error) {
 	defer n.m.leave(n.m.height(), n.m.arena.Mark(), &err)
-	n.Settle()
+	n.PutDeferred()
 	own := func(part func(*Slot) value.Value) func(*ir.Expr) code {
 		return func(e *ir.Expr) code {
 			for _, p := range n.processes {

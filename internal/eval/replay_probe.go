@@ -62,7 +62,7 @@ func (n *Node) Label(p *ir.Process) string { return n.slot(nil, p).Value.Text() 
 // Unless it is eager, it overlooks an assignment that fails on a way that then blocks.
 func (p *Probe) Run(eager bool, visit func(Way)) (complete bool) {
 	n := p.node
-	n.Settle()
+	n.PutDeferred()
 	pc := n.slot(nil, p.step.Process)
 	p.eager, p.visit, p.choices = eager, visit, 0
 	p.edits = append(p.edits[:0], postponed{slot: pc, result: value.Symbol(p.step.Label)})

@@ -34,8 +34,8 @@ func (n *Node) run(i *instruction) {
 			*i.dst = *i.a
 		case opCall:
 			*i.dst = i.run()
-		case opSettle:
-			i.variable.settle()
+		case opPutDeferred:
+			i.variable.putDeferred()
 		case opUnset:
 			unset(i.cells)
 		case opField:

@@ -51,7 +51,7 @@ func (r *Replay) Run() {
 // error the node's state is that of the middle of a step.
 func (n *Node) Try(steps func()) (err *Error, guard *Guard) {
 	defer func() {
-		n.Settle()
+		n.PutDeferred()
 		if r := recover(); r != nil {
 			err, guard = n.m.caught(r, height{}), n.failed
 		}

@@ -25,7 +25,7 @@ func (g *Generator) RunThrough(ctx context.Context, clients []Client, s Shape) (
 	}
 	r := &libraryRun{Generator: g, shape: s, keys: g.sampler(), writing: make([]atomic.Int64, len(clients)*s.Pipeline)}
 	r.began = g.now()
-	r.settle()
+	r.advanceSettled()
 	tallies := make([]tally, len(clients))
 	var callers sync.WaitGroup
 	for i := range r.writing {
@@ -33,7 +33,7 @@ func (g *Generator) RunThrough(ctx context.Context, clients []Client, s Shape) (
 	}
 	for ctx.Err() == nil && g.now() < r.end() {
 		time.Sleep(5 * time.Millisecond)
-		r.settle()
+		r.advanceSettled()
 	}
 	callers.Wait()
 	report := &Report{Seed: s.Seed, Seconds: s.Duration.Seconds(), Connections: len(clients), Offered: s.Rate}
@@ -67,8 +67,8 @@ type tally struct {
 
 func (r *libraryRun) end() time.Duration { return r.began + r.shape.Warm + r.shape.Duration }
 
-// settle brings settled up to date. A write that it misses takes its stamp after the time at which it began to look.
-func (r *libraryRun) settle() {
+// advanceSettled brings settled up to date. A write that it misses takes its stamp after the time at which it began to look.
+func (r *libraryRun) advanceSettled() {
 	settled := int64(r.now())
 	for i := range r.writing {
 		if since := r.writing[i].Load(); since > 0 {

@@ -162,7 +162,7 @@ func (l *lowerer) readReference(r *reference, root located, keys []located, sc s
 			l.errorf(pos, "the key of `%s` uses `%s`, which is bound inside this expression", name, bound).
 				Notef(diag.Pos{}, "`%s` is mapped, so it is read once, before the statement runs", name)
 		}
-		path[i] = b.settle(key)
+		path[i] = b.pinDefinitions(key)
 	}
 	if r.derived != nil {
 		return index(b.readDerived(r, pos, path), l.keys(keys[r.depth:])...)

@@ -109,7 +109,7 @@ func (b *stepBuilder) target(e *syntax.Expr, sc scope) target {
 	}
 	t.path = slices.Clone(t.path)
 	for _, k := range keys {
-		t.path = append(t.path, b.settle(b.l.expr(k.expr, k.sc)))
+		t.path = append(t.path, b.pinDefinitions(b.l.expr(k.expr, k.sc)))
 	}
 	return t
 }
@@ -120,7 +120,7 @@ func (b *stepBuilder) assignAll(n *node) {
 	for i, a := range n.Assigns {
 		// The translation of an assignment is an EXCEPT, so @ is the target's old value.
 		sc := b.scope(n).with("@", &argument{expr: a.Target, names: n.names})
-		values[i] = b.settle(b.l.expr(a.Value, sc))
+		values[i] = b.pinDefinitions(b.l.expr(a.Value, sc))
 		targets[i] = b.target(a.Target, b.scope(n))
 	}
 	earlier := varSet{}

@@ -177,7 +177,7 @@ func (b *stepBuilder) call(n, tail *node, resume string) {
 		if values[v] != nil {
 			b.assign(b.own(v.variable), pos, values[v])
 		} else if i >= p.params {
-			b.assign(b.own(v.variable), pos, b.settle(b.a.initial(v, inside)))
+			b.assign(b.own(v.variable), pos, b.pinDefinitions(b.a.initial(v, inside)))
 		}
 	}
 	b.jump(pos, callee.label(p.body.labels[0].Name.Text))

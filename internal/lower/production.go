@@ -98,7 +98,7 @@ func (b *stepBuilder) readDerived(r *reference, pos diag.Pos, path []*ir.Expr) *
 	if len(path) > 0 {
 		sc = sc.with("key", &fixed{expr: viewIndex(path)})
 	}
-	return b.bind(r.Short, b.settle(b.l.expr(r.derived, sc)))
+	return b.bind(r.Short, b.pinDefinitions(b.l.expr(r.derived, sc)))
 }
 
 // never reports whether Options.Never rules out a branch of an either, and notes the name that does.

@@ -277,13 +277,13 @@ func (b *stepBuilder) stmt(n *node, after string) {
 func (b *stepBuilder) scope(n *node) scope { return scope{names: n.names, actor: b.actor, mod: b.mod} }
 
 func (b *stepBuilder) expr(e *syntax.Expr, n *node) *ir.Expr {
-	return b.settle(b.l.expr(e, b.scope(n)))
+	return b.pinDefinitions(b.l.expr(e, b.scope(n)))
 }
 
-// settle makes the definitions that e calls see the state in which the step
+// pinDefinitions makes the definitions that e calls see the state in which the step
 // began. That is what PlusCal means: its translation primes the variables that
 // a statement names, but not those inside a definition. No assignment changes what Flushed gives.
-func (b *stepBuilder) settle(e *ir.Expr) *ir.Expr {
+func (b *stepBuilder) pinDefinitions(e *ir.Expr) *ir.Expr {
 	stale := func(d *ir.Def) bool {
 		return slices.ContainsFunc(slices.Collect(maps.Keys(b.l.varsOf(d))), func(v *ir.Var) bool { return b.written[v] }) &&
 			b.written.readUnflushedBy(d.Body)

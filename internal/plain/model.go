@@ -43,7 +43,7 @@ func (d *design) delay(b *mailbox) {
 			if p.Placed && b.touches[step] {
 				d.delayStep(s, b, step)
 			} else if !p.Placed && assigns(step, b.v) {
-				settleAfter(s, step)
+				deliverAllAfter(s, step)
 			}
 		}
 	}
@@ -162,8 +162,8 @@ func (d *design) delayStep(shared *script, b *mailbox, step *ir.Step) {
 	})
 }
 
-// settleAfter lets all messages arrive when a process that is only in the model changes the mailboxes.
-func settleAfter(shared *script, step *ir.Step) {
+// deliverAllAfter lets all messages arrive when a process that is only in the model changes the mailboxes.
+func deliverAllAfter(shared *script, step *ir.Step) {
 	step.Body = shared.nested(func(s *script) {
 		s.let("before", "mail")
 		leave := s.nested(func(s *script) {

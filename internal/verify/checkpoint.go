@@ -96,7 +96,7 @@ var errMisplaced = errors.New("is not of this point in the recording")
 // compareCheckpoint checks the file of the current checkpoint event, if the host has kept it.
 func (n *node) compareCheckpoint() {
 	file := record.CheckpointFile{Slot: n.slot, Position: n.item.end}
-	n.state.Settle()
+	n.state.PutDeferred()
 	differs := -1
 	err := n.log.readCheckpoint(file, func(c *record.Checkpoint, state *wire.Reader) error {
 		if !record.SameSchema(c.Schema, n.model.schema) {

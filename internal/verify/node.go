@@ -53,7 +53,7 @@ type node struct {
 	boot        *boot // the last, or nil if no event may come but a boot
 	begun, done uint64
 	held        []output
-	unsettled   []output // the held ones of the running step
+	heldInStep  []output // the held ones of the running step
 	produced    []uint64 // the digests of all of its outputs
 	left        outflow
 	inboxes     []inbox // by resource, sender and lane

@@ -159,7 +159,7 @@ func (m *model) connectionOn(res int) func(offset int64) int64 {
 func (n *node) queue(o output, lane wire.Lane) {
 	n.produced = append(n.produced, o.digest)
 	if lane == wire.Held {
-		n.unsettled = append(n.unsettled, o)
+		n.heldInStep = append(n.heldInStep, o)
 	} else {
 		n.leave(o)
 	}
@@ -177,13 +177,13 @@ func (n *node) digestOutputs() {
 
 // hold makes the held outputs of a step that has committed wait for their flush.
 func (n *node) hold() {
-	for _, o := range n.unsettled {
+	for _, o := range n.heldInStep {
 		if o.flush = n.begun; n.state.Dirty {
 			o.flush++
 		}
 		n.held = append(n.held, o)
 	}
-	n.unsettled = n.unsettled[:0]
+	n.heldInStep = n.heldInStep[:0]
 }
 
 // release lets the oldest k held outputs leave.

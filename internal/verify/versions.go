@@ -291,7 +291,7 @@ func (n *node) migrate(to *model) {
 			}
 		}
 	}
-	n.state.Settle()
+	n.state.PutDeferred()
 	stored, byName := map[key]value.Value{}, map[string]value.Value{}
 	each(func(k key, _ schema.Var, held *value.Value) {
 		stored[k] = *held

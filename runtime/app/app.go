@@ -27,7 +27,7 @@ type Option func(*setup) error
 type setup struct {
 	serve.Program
 	design  *node.Design
-	settles []func() error
+	closers []func() error
 }
 
 // Log sends the node's messages, and what its design prints, to log. By default they go to slog.Default.
@@ -48,8 +48,8 @@ func Start(design *node.Design, dir string, id int, options ...Option) (*Node, e
 		}
 	}
 	s.Idle = func() (err error) {
-		for _, settle := range s.settles {
-			err = errors.Join(err, settle())
+		for _, abort := range s.closers {
+			err = errors.Join(err, abort())
 		}
 		return err
 	}

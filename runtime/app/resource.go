@@ -35,7 +35,7 @@ func Supply[T any](name string, r Resource[T]) Option {
 			return fmt.Errorf("the design has no external resource %s", name)
 		}
 		a := &adapter[T]{user: r, schema: s.design.Schema, resource: all[res]}
-		s.Resources[name], s.settles = a, append(s.settles, a.settle)
+		s.Resources[name], s.closers = a, append(s.closers, a.abortReads)
 		return nil
 	}
 }
@@ -78,7 +78,7 @@ func (a *adapter[T]) Consume() bool {
 }
 
 func (a *adapter[T]) Write(body []byte) {
-	if a.settle() != nil {
+	if a.abortReads() != nil {
 		return
 	}
 	var value T
@@ -89,8 +89,8 @@ func (a *adapter[T]) Write(body []byte) {
 
 func (a *adapter[T]) Full() bool { return a.err != nil }
 
-// settle aborts the reads that no step has committed, and gives the resource's first error.
-func (a *adapter[T]) settle() error {
+// abortReads aborts the reads that no step has committed, and gives the resource's first error.
+func (a *adapter[T]) abortReads() error {
 	if len(a.reserved) > 0 {
 		a.reserved = nil
 		a.user.Abort()

@@ -54,7 +54,7 @@ func TestEachReadIsCommittedOrAborted(t *testing.T) {
 	r.Consume()
 	r.Write(wire.AppendInt(nil, 7))
 	value, _ := r.Peek(0)
-	if err := s.settles[0](); err != nil || value != string(wire.AppendInt(nil, 2)) {
+	if err := s.closers[0](); err != nil || value != string(wire.AppendInt(nil, 2)) {
 		t.Errorf("after the abort it read %q: %v", value, err)
 	}
 	if got, want := strings.Join(c.calls, ", "), "read 1, read 2, commit, abort, write 7, read 2, abort"; got != want {
@@ -67,11 +67,11 @@ func TestAResourcesMistakesStopTheNode(t *testing.T) {
 		t.Error("an unknown name was taken")
 	}
 	s, _ := supply("numbers", schema.Bool, new(counter))
-	if _, ok := s.Resources["numbers"].Peek(0); ok || s.settles[0]() == nil {
+	if _, ok := s.Resources["numbers"].Peek(0); ok || s.closers[0]() == nil {
 		t.Error("a value of another type was read")
 	}
 	s, _ = supply("numbers", schema.Int, new(counter))
-	if s.Resources["numbers"].Write(wire.AppendInt(nil, -1)); s.settles[0]() == nil || !s.Resources["numbers"].Full() {
+	if s.Resources["numbers"].Write(wire.AppendInt(nil, -1)); s.closers[0]() == nil || !s.Resources["numbers"].Full() {
 		t.Error("a failed write went unnoticed")
 	}
 }

@@ -80,7 +80,7 @@ func (m *Machine) start(fuse int, crash func()) {
 	if m.process != nil {
 		return
 	}
-	m.settle()
+	m.finishPowerCut()
 	c := m.cluster
 	p := &process{mount: m.Disk.Mount(), wakeAt: -1, fuse: fuse, crash: crash}
 	p.net = c.NewNet(m.id, func() { m.wake(p, c.About(stepTime)) })
@@ -201,7 +201,7 @@ func (m *Machine) CrashAt(n int, power bool) {
 		// The interrupted call may still tear a write, so the power goes a moment later.
 		if m.end(power); power {
 			m.unplugged = true
-			m.cluster.After(0, m.settle)
+			m.cluster.After(0, m.finishPowerCut)
 		}
 	}
 	if p := m.process; p != nil {
@@ -211,7 +211,7 @@ func (m *Machine) CrashAt(n int, power bool) {
 	}
 }
 
-func (m *Machine) settle() {
+func (m *Machine) finishPowerCut() {
 	if m.unplugged {
 		m.unplugged = false
 		m.Disk.PowerCut()

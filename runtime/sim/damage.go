@@ -24,7 +24,7 @@ func (n *Nemesis) damage(f Fault, m *Machine) bool {
 	if f == Rollback && n.copies[m.id] == nil || !n.lose(n.cluster.file.NodesOn(m.id)...) {
 		return false
 	}
-	m.settle()
+	m.finishPowerCut()
 	m.Kill()
 	switch f {
 	case Wipe:
@@ -110,7 +110,7 @@ func (n *Nemesis) damageCheckpoints(first *Machine) (damaged bool) {
 		if i < 0 || !n.lose(group[i]) {
 			continue
 		}
-		m.settle()
+		m.finishPowerCut()
 		m.Kill()
 		if folder, err := record.List(m.Disk); err == nil {
 			for _, file := range folder.Checkpoints {
@@ -129,7 +129,7 @@ func (n *Nemesis) damageCheckpoints(first *Machine) (damaged bool) {
 // rot flips a bit of a segment or a checkpoint, and leaves the host running.
 func (n *Nemesis) rot(m *Machine) bool {
 	random := n.cluster.Rand
-	m.settle()
+	m.finishPowerCut()
 	names := slices.Sorted(maps.Keys(m.Disk.files))
 	names = slices.DeleteFunc(names, func(name string) bool { return name[0] < '0' || name[0] > '9' })
 	if len(names) == 0 {

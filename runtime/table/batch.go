@@ -62,20 +62,20 @@ func (s *state) enqueue(h uint64, key, value string) {
 	p.prior = s.putting[uint8(h)]
 	s.putting[uint8(h)] = uint8(len(s.puts))
 	if len(s.puts) >= maxPuts || len(value) > maxDeferred {
-		s.settle(s.waitsForPages())
+		s.putDeferred(s.waitsForPages())
 	}
 }
 
-// settled makes the deferred Puts, and reports whether the table ever had an entry.
-func (t Table) settled() bool {
+// prepare makes the deferred Puts, and reports whether the table ever had an entry.
+func (t Table) prepare() bool {
 	if t.state != nil && (len(t.puts) > 0 || t.aside != nil) {
-		t.settle(t.waitsForPages())
+		t.putDeferred(t.waitsForPages())
 	}
 	return t.state != nil
 }
 
-// settle makes the deferred Puts, aside or in the pages. In the pages, they follow what was kept aside.
-func (s *state) settle(aside bool) {
+// putDeferred makes the deferred Puts, aside or in the pages. In the pages, they follow what was kept aside.
+func (s *state) putDeferred(aside bool) {
 	if !aside {
 		if s.aside != nil {
 			s.putBack()
@@ -90,7 +90,7 @@ func (s *state) settle(aside bool) {
 		s.putAside(p.hash, p.key, p.value)
 	}
 	if s.aside != nil {
-		s.aside.written.settled()
+		s.aside.written.prepare()
 	}
 	s.forgetPuts()
 }

@@ -91,7 +91,7 @@ func (s *state) removeAside(h uint64, key string) {
 	o := s.uncount(h, key)
 	o.written.Delete(key)
 	o.removed.Put(key, "")
-	o.removed.settled()
+	o.removed.prepare()
 }
 
 // putBack makes the edits that were kept aside. They come before the deferred Puts.
@@ -118,7 +118,7 @@ func (s *state) putBack() {
 // drain is Scan for a table that will not be used again. It lets go of each page as it passes, so that moving the entries does not double them.
 func (t Table) drain() iter.Seq2[string, string] {
 	return func(yield func(string, string) bool) {
-		if !t.settled() {
+		if !t.prepare() {
 			return
 		}
 		t.last = lookup{}

@@ -56,7 +56,7 @@ var owners atomic.Uint64
 
 // Len is the number of keys.
 func (t Table) Len() int {
-	if !t.settled() {
+	if !t.prepare() {
 		return 0
 	}
 	if t.aside != nil {
@@ -67,7 +67,7 @@ func (t Table) Len() int {
 
 // Size is the number of bytes in all keys and values.
 func (t Table) Size() int64 {
-	if !t.settled() {
+	if !t.prepare() {
 		return 0
 	}
 	if t.aside != nil {
@@ -181,7 +181,7 @@ func (t *Table) Delete(key string) {
 		return
 	}
 	waits := t.waitsForPages()
-	t.settle(waits)
+	t.putDeferred(waits)
 	if waits {
 		t.removeAside(digest.String(key), key)
 	} else {
@@ -214,7 +214,7 @@ func (t *Table) Merge(other *Table) {
 	for key, value := range other.Scan() {
 		t.Put(key, value)
 	}
-	t.settled()
+	t.prepare()
 }
 
 // Clone returns a table with the same content, at the cost of a pointer for
@@ -229,7 +229,7 @@ func (t Table) clone() (clone Table, owner uint64) {
 	if t.state == nil {
 		return t, 0
 	}
-	t.settle(false)
+	t.putDeferred(false)
 	t.reclaim()
 	owner = t.owner
 	t.lent = nil
@@ -267,7 +267,7 @@ func (t Table) Bucket(i, n int64) Table {
 			part.Put(key, value)
 		}
 	}
-	part.settled()
+	part.prepare()
 	return part
 }
 
@@ -283,7 +283,7 @@ func (t Table) Digest() uint64 {
 // between yields each entry whose digest is in low..high, and others of the same pages.
 func (t Table) between(low, high uint64) iter.Seq2[string, string] {
 	return func(yield func(string, string) bool) {
-		if !t.settled() {
+		if !t.prepare() {
 			return
 		}
 		var last *page

@@ -8,4 +8,3 @@ const (
 	Held Lane = iota
 	Early
 )
-

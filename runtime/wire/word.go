@@ -13,4 +13,3 @@ func ReadWord(r *Reader) uint64 {
 	}
 	return binary.LittleEndian.Uint64([]byte(s))
 }
-
