@@ -44,8 +44,10 @@ type benchCase struct {
 func allCases() []benchCase {
 	unpipelined := load.Shape{Writes: writes, Connections: 2000, Pipeline: 1}
 	pipelined := load.Shape{Writes: writes, Connections: 240, Pipeline: 1024, Batch: time.Millisecond}
-	allWrites, hot := unpipelined, unpipelined
-	allWrites.Writes, hot.Hot = 1, 0.1
+	allWrites := unpipelined
+	hot := unpipelined
+	allWrites.Writes = 1
+	hot.Hot = 0.1
 	stores := []string{"instep", "etcd hosts=-1 --pin --no-keep-slot --gap", "dragonboat hosts=5 --ride", "map --pin", "valkey"}
 	batching := []string{"instep", "etcd --pin --ride", "dragonboat hosts=5 --ride", "map --pin", "valkey"}
 	lean := []string{"instep", "etcd --ballast 0 --gc 25", "dragonboat --ballast 0 --gc 25"}
@@ -113,7 +115,8 @@ func (t *trial) peaks(ctx context.Context) (tightRate float64, err error) {
 	}
 	s := search{start: top.rate, probe: t.Probe, hold: t.Hold, offer: func(rate float64, d time.Duration) (sample, error) {
 		shape := t.shape
-		shape.Rate, shape.MaxLag = rate, 5*loose
+		shape.Rate = rate
+		shape.MaxLag = 5 * loose
 		return t.offer(ctx, shape, d)
 	}}
 	within, err := s.highest(tight, sample{})
@@ -135,7 +138,8 @@ func (t *trial) peaks(ctx context.Context) (tightRate float64, err error) {
 // fixedRate offers the rate that was asked for, if any.
 func (t *trial) fixedRate(ctx context.Context) error {
 	shape := t.shape
-	if shape.Rate, shape.MaxLag = t.Rate, 5*loose; t.Rate == 0 {
+	shape.Rate, shape.MaxLag = t.Rate, 5*loose
+	if t.Rate == 0 {
 		return nil
 	}
 	s, err := t.offer(ctx, shape, t.Probe)
@@ -146,8 +150,10 @@ func (t *trial) fixedRate(ctx context.Context) error {
 
 // peakAndKill goes on to kill a host, and with it an equal share of the leaders, at the highest rate.
 func (t *trial) peakAndKill(ctx context.Context) error {
-	shape, err := t.shape, error(nil)
-	if shape.Rate, err = t.peaks(ctx); err != nil || shape.Rate == 0 || slices.Contains(yardsticks, t.system.name) {
+	shape := t.shape
+	var err error
+	shape.Rate, err = t.peaks(ctx)
+	if err != nil || shape.Rate == 0 || slices.Contains(yardsticks, t.system.name) {
 		return err
 	}
 	defer time.AfterFunc(warmUp+time.Second, t.servers.killOne).Stop()
@@ -228,10 +234,12 @@ func (t *trial) split(ctx context.Context) error {
 	best := 0.0
 	for depth := 1; depth <= 1024 && err == nil; depth *= 4 {
 		var busy sample
-		if busy, err = t.offer(ctx, load.Shape{Writes: 1, Connections: 8, Pipeline: depth}, t.Probe); !busy.holds(time.Second) {
+		busy, err = t.offer(ctx, load.Shape{Writes: 1, Connections: 8, Pipeline: depth}, t.Probe)
+		if !busy.holds(time.Second) {
 			break
 		}
-		if best = max(best, busy.rate); !busy.holds(time.Second / 4) {
+		best = max(best, busy.rate)
+		if !busy.holds(time.Second / 4) {
 			break
 		}
 	}

@@ -40,11 +40,14 @@ type series struct {
 func (r *results) add(benchCase, name string, better direction, system string, value float64) {
 	i := slices.IndexFunc(r.Figures, func(f *figure) bool { return f.Case == benchCase && f.Name == name })
 	if i < 0 {
-		i, r.Figures = len(r.Figures), append(r.Figures, &figure{Case: benchCase, Name: name, better: better})
+		i = len(r.Figures)
+		r.Figures = append(r.Figures, &figure{Case: benchCase, Name: name, better: better})
 	}
 	f := r.Figures[i]
-	if i = slices.IndexFunc(f.Series, func(s *series) bool { return s.System == system }); i < 0 {
-		i, f.Series = len(f.Series), append(f.Series, &series{System: system})
+	i = slices.IndexFunc(f.Series, func(s *series) bool { return s.System == system })
+	if i < 0 {
+		i = len(f.Series)
+		f.Series = append(f.Series, &series{System: system})
 	}
 	f.Series[i].Values = append(f.Series[i].Values, value)
 }

@@ -71,7 +71,8 @@ func (c *runCmd) Run(ctx context.Context) (err error) {
 	for i := range trials {
 		trials[i].threads = c.Threads
 	}
-	if c.results.Paired = c.Paired; c.Paired {
+	c.results.Paired = c.Paired
+	if c.Paired {
 		if c.Rounds == 0 {
 			c.Rounds = 12
 			c.Starts = cmp.Or(c.Starts, 4)
@@ -121,7 +122,8 @@ func (c *runCmd) caseByCase(ctx context.Context, trials []trial) (err error) {
 
 // plan lists one round's trials.
 func (c *runCmd) plan() (trials []trial, err error) {
-	cases, names := allCases(), []string(nil)
+	cases := allCases()
+	var names []string
 	for _, bc := range cases {
 		names = append(names, bc.name)
 	}
@@ -132,7 +134,8 @@ func (c *runCmd) plan() (trials []trial, err error) {
 	}
 	for _, bc := range cases {
 		bc.shape.Pipeline = cmp.Or(c.Depth, bc.shape.Pipeline)
-		if bc.keys = cmp.Or(c.Keys, bc.keys); len(c.Cases) > 0 && !slices.Contains(c.Cases, bc.name) {
+		bc.keys = cmp.Or(c.Keys, bc.keys)
+		if len(c.Cases) > 0 && !slices.Contains(c.Cases, bc.name) {
 			continue
 		} else if c.Paired && bc.shape.Connections == 0 {
 			if len(c.Cases) > 0 {
@@ -163,9 +166,11 @@ func (c *runCmd) plan() (trials []trial, err error) {
 func (c *runCmd) build(trials []trial) error {
 	c.programs = map[string]string{c.Root: c.Instep}
 	for i, t := range trials {
-		dir, pkg := t.source(), "./cmd/instep"
+		dir := t.source()
+		pkg := "./cmd/instep"
 		if t.system.name == "floor" {
-			dir, pkg = c.Floor, "."
+			dir = c.Floor
+			pkg = "."
 		} else if t.system.name != "instep" {
 			continue
 		}

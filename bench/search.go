@@ -62,7 +62,8 @@ func (s *search) try(rate float64, d time.Duration) (sample, error) {
 		// One stall fails a short probe of a rate that the system keeps up with. A hold gets no second try.
 		x, err = s.offer(rate, d)
 	}
-	x.offered, x.long = rate, d == s.hold
+	x.offered = rate
+	x.long = d == s.hold
 	s.seen = append(s.seen, x)
 	return x, err
 }

@@ -142,11 +142,14 @@ func (t *trial) spawn(program string, args ...string) error {
 	if err != nil {
 		return err
 	}
-	cmd.Dir, cmd.Stderr, cmd.SysProcAttr = t.dir, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd.Dir = t.dir
+	cmd.Stderr = log
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := errors.Join(cmd.Start(), log.Close()); err != nil {
 		return err
 	}
-	t.servers.pids, t.servers.children = append(t.servers.pids, cmd.Process.Pid), append(t.servers.children, cmd)
+	t.servers.pids = append(t.servers.pids, cmd.Process.Pid)
+	t.servers.children = append(t.servers.children, cmd)
 	return nil
 }
 
@@ -288,7 +291,8 @@ func (t *trial) stop(verify bool) (err error) {
 	}
 	if c := t.servers.cluster; c != nil && t.system.name == "instep" {
 		_, err = output(exec.Command(t.tool(), "down", "--dir", c.Dir))
-		if err = errors.Join(err, os.RemoveAll(c.WitnessDir())); err == nil && verify {
+		err = errors.Join(err, os.RemoveAll(c.WitnessDir()))
+		if err == nil && verify {
 			err = t.verify(c.Dir)
 		}
 	}

@@ -37,7 +37,8 @@ type trial struct {
 func (t *trial) run(ctx context.Context) error {
 	err := t.start(ctx)
 	if err == nil {
-		stolenBefore, start := stolen(), time.Now()
+		stolenBefore := stolen()
+		start := time.Now()
 		err = t.measure(t, ctx)
 		t.note("cores stolen by the hypervisor", neither, float64(stolen()-stolenBefore)/float64(time.Since(start)))
 	}
@@ -48,7 +49,8 @@ func (t *trial) start(ctx context.Context) (err error) {
 	if t.dir, err = os.MkdirTemp(t.scratch, t.name); err != nil {
 		return err
 	}
-	if err = starters[t.system.name](t, ctx); err == nil && t.system.cores == "one" {
+	err = starters[t.system.name](t, ctx)
+	if err == nil && t.system.cores == "one" {
 		err = t.confine()
 	}
 	return err
@@ -61,7 +63,8 @@ func (t *trial) finish(ctx context.Context, err error) error {
 	}
 	if err == nil && t.generator != nil && !t.Quick {
 		report := new(load.Report)
-		if err = t.generator.ReadBack(ctx, report); err == nil && report.Result != "pass" {
+		err = t.generator.ReadBack(ctx, report)
+		if err == nil && report.Result != "pass" {
 			err = fmt.Errorf("reading back: %v", report)
 		}
 	}
@@ -97,7 +100,8 @@ func (t *trial) awaitListeners(ctx context.Context) error {
 	for _, n := range nodes {
 		conn, err := net.Dial("tcp", n.Client)
 		for ; err != nil; conn, err = net.Dial("tcp", n.Client) {
-			if time.Sleep(50 * time.Millisecond); ctx.Err() != nil || time.Now().After(deadline) {
+			time.Sleep(50 * time.Millisecond)
+			if ctx.Err() != nil || time.Now().After(deadline) {
 				return err
 			}
 		}
@@ -157,7 +161,8 @@ func (t *trial) offer(ctx context.Context, shape load.Shape, d time.Duration) (s
 
 func (t *trial) offerRedis(ctx context.Context, shape load.Shape, d time.Duration) (sample, error) {
 	shape.Warm, shape.Duration, shape.Seed = min(warmUp, d/2), d, rand.Uint64()
-	before, start := t.servers.cpu(), time.Now()
+	before := t.servers.cpu()
+	start := time.Now()
 	r, err := t.runLoad(ctx, shape)
 	if err != nil {
 		return sample{}, err

@@ -22,7 +22,8 @@ func (t *trial) startValkey(ctx context.Context) error {
 	primaries := min(t.serverCores, t.groups)
 	t.servers.cluster = &deploy.Cluster{}
 	for i := range primaries {
-		port, bus := strconv.Itoa(t.firstPort+i), strconv.Itoa(t.firstPort+primaries+i)
+		port := strconv.Itoa(t.firstPort + i)
+		bus := strconv.Itoa(t.firstPort + primaries + i)
 		args := []string{"-c", strconv.Itoa(first + i), t.Valkey, "--bind", "127.0.0.1", "--port", port, "--save", "", "--appendonly", "no",
 			"--cluster-enabled", "yes", "--cluster-port", bus, "--cluster-config-file", "nodes-" + port + ".conf", "--cluster-announce-ip", "127.0.0.1"}
 		if err := t.spawn("taskset", append(args, t.system.flags...)...); err != nil {
@@ -48,7 +49,8 @@ func (t *trial) startValkey(ctx context.Context) error {
 	deadline := time.Now().Add(startTime)
 	for _, client := range clients {
 		for !strings.Contains(client.ClusterInfo(ctx).Val(), "cluster_state:ok") {
-			if time.Sleep(50 * time.Millisecond); ctx.Err() != nil || time.Now().After(deadline) {
+			time.Sleep(50 * time.Millisecond)
+			if ctx.Err() != nil || time.Now().After(deadline) {
 				return fmt.Errorf("the cluster of %s did not form", t.Valkey)
 			}
 		}

@@ -84,14 +84,17 @@ func New(h *peer.Host, tuning Tuning) (*Engine, error) {
 	e := &Engine{Tuning: tuning, host: h, byShard: map[uint64]*group{}}
 	for _, r := range h.Replicas {
 		g := &group{Replica: r, engine: e, shard: uint64(r.Group + 1), rounds: make(chan round, 64)}
-		e.groups, e.byShard[g.shard] = append(e.groups, g), g
+		e.groups = append(e.groups, g)
+		e.byShard[g.shard] = g
 	}
 	store := config.GetDefaultLogDBConfig()
-	store.Shards, store.KVWriteBufferSize = tuning.LogShards, 64<<20
+	store.Shards = tuning.LogShards
+	store.KVWriteBufferSize = 64 << 20
 	expert := config.ExpertConfig{LogDB: store,
 		Engine: config.EngineConfig{ExecShards: tuning.Workers, CommitShards: 1, ApplyShards: tuning.Workers, SnapshotShards: 2, CloseShards: 1}}
 	if tuning.Tan {
-		expert.LogDBFactory, expert.LogDB.KVWriteBufferSize = tan.Factory, 8<<20
+		expert.LogDBFactory = tan.Factory
+		expert.LogDB.KVWriteBufferSize = 8 << 20
 	}
 	var err error
 	e.nodeHost, err = db.NewNodeHost(config.NodeHostConfig{NodeHostDir: h.Cluster.DataDir(h.ID), RaftAddress: h.Cluster.Hosts[h.ID].Peer,
@@ -153,7 +156,8 @@ func (g *group) awaitRounds() {
 	for r := range g.rounds {
 		result := <-r.state.ResultC()
 		ok := result.Completed()
-		if r.state.Release(); !ok {
+		r.state.Release()
+		if !ok {
 			time.Sleep(10 * time.Millisecond)
 		}
 		g.engine.call(func() { g.Confirmed(r.number, ok) })
@@ -185,7 +189,8 @@ func (e *Engine) Tick(now time.Duration) {
 	e.nextBeat = now + 2*beatMs*time.Millisecond
 	for _, g := range e.groups {
 		// Placement spreads the first nodes, so each group starts out led by its own.
-		if g.sawPreferred = g.sawPreferred || g.Leader() == 0; !g.sawPreferred && g.Leader() == g.Index {
+		g.sawPreferred = g.sawPreferred || g.Leader() == 0
+		if !g.sawPreferred && g.Leader() == g.Index {
 			_ = e.nodeHost.RequestLeaderTransfer(g.shard, 1)
 		}
 		if g.logged >= max(e.Snapshot/int64(len(e.groups)), 3*g.Table.Size()) {
@@ -200,7 +205,8 @@ type machine struct{ *group }
 
 // Update wakes the host only for entries that a client waits for. It gets to the others by its next tick.
 func (m machine) Update(entries []sm.Entry) ([]sm.Entry, error) {
-	e, awaited := m.engine, false
+	e := m.engine
+	awaited := false
 	e.mu.Lock()
 	for _, entry := range entries {
 		e.inbox, awaited = append(e.inbox, event{group: m.group, entry: entry.Cmd}), awaited || peer.Proposer(entry.Cmd) == m.Index

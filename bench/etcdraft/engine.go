@@ -72,7 +72,8 @@ func New(h *peer.Host, tuning Tuning) (*Engine, error) {
 		g := &group{Replica: r, hosts: []int{-1}, applied: 1}
 		g.storage = &storage{entries: []pb.Entry{{Index: 1, Term: 1}}, hard: pb.HardState{Term: 1, Commit: 1}, snapshot: g.snapshot}
 		for _, n := range h.Cluster.Group(r.Group) {
-			g.hosts, g.storage.members.Voters = append(g.hosts, n.Host), append(g.storage.members.Voters, uint64(n.Index+1))
+			g.hosts = append(g.hosts, n.Host)
+			g.storage.members.Voters = append(g.storage.members.Voters, uint64(n.Index+1))
 		}
 		g.node, err = raft.NewRawNode(&raft.Config{ID: uint64(r.Index + 1), Storage: g.storage, Applied: 1, AsyncStorageWrites: true,
 			HeartbeatTick: 1, ElectionTick: electionBeats, PreVote: true, CheckQuorum: true, ReadOnlyOption: raft.ReadOnlySafe,
@@ -81,7 +82,8 @@ func New(h *peer.Host, tuning Tuning) (*Engine, error) {
 		if err != nil {
 			return nil, err
 		}
-		e.groups, e.byNumber[r.Group] = append(e.groups, g), g
+		e.groups = append(e.groups, g)
+		e.byNumber[r.Group] = g
 	}
 	_, err = h.Net.Listen(h.Cluster.Hosts[h.ID].Peer, e.accept)
 	return e, err
@@ -89,7 +91,8 @@ func New(h *peer.Host, tuning Tuning) (*Engine, error) {
 
 func (e *Engine) touch(g *group) {
 	if !g.listed {
-		g.listed, e.ready = true, append(e.ready, g)
+		g.listed = true
+		e.ready = append(e.ready, g)
 	}
 }
 
@@ -122,10 +125,13 @@ func (e *Engine) Tick(now time.Duration) {
 	e.nextBeat = now + beatEvery
 	e.connect()
 	for _, g := range e.groups {
-		g.beating, g.probe, g.answered = ^uint(0), ^uint(0), 0
+		g.beating = ^uint(0)
+		g.probe = ^uint(0)
+		g.answered = 0
 		g.node.Tick()
 		// Placement spreads the first nodes, so each group starts out led by its own.
-		if g.sawPreferred = g.sawPreferred || g.leader == 1; !g.sawPreferred && g.Index == 0 && g.leader == raft.None {
+		g.sawPreferred = g.sawPreferred || g.leader == 1
+		if !g.sawPreferred && g.Index == 0 && g.leader == raft.None {
 			_ = g.node.Campaign()
 		} else if !g.sawPreferred && g.leads() {
 			g.node.TransferLeader(1)
@@ -147,7 +153,8 @@ func (g *group) compact() {
 		g.node.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) { upTo = min(upTo, p.Match) })
 	} else if !g.leads() {
 		// The entries of the last beats serve the others, should this node come to lead.
-		upTo, g.storage.marks = g.storage.marks[0], [4]uint64(append(g.storage.marks[1:], g.applied))
+		upTo = g.storage.marks[0]
+		g.storage.marks = [4]uint64(append(g.storage.marks[1:], g.applied))
 	}
 	g.storage.drop(upTo)
 }
@@ -182,10 +189,12 @@ func (e *Engine) Work() error {
 func (e *Engine) handle(g *group) {
 	rd := g.node.Ready()
 	if rd.SoftState != nil || rd.Term != 0 && rd.Term != g.term {
-		if g.term = max(g.term, rd.Term); rd.SoftState != nil {
+		g.term = max(g.term, rd.Term)
+		if rd.SoftState != nil {
 			g.leader = rd.Lead
 		}
-		g.fan, g.probe = ^uint(0), ^uint(0)
+		g.fan = ^uint(0)
+		g.probe = ^uint(0)
 		g.Lead(int(g.leader)-1, g.term, false)
 	}
 	for i := range rd.Messages {
@@ -209,12 +218,15 @@ func (e *Engine) handle(g *group) {
 
 // needs says whether a message is worth sending. Raft allows any to be lost.
 func (g *group) needs(m *pb.Message) bool {
-	to, allowed := uint(1)<<m.To, true
+	to := uint(1) << m.To
+	allowed := true
 	switch {
 	case m.Type == pb.MsgHeartbeat:
-		allowed, g.beating = (g.fan|g.beating)&to != 0, g.beating&^to
+		allowed = (g.fan|g.beating)&to != 0
+		g.beating = g.beating &^ to
 	case m.Type == pb.MsgApp && len(m.Entries) == 0:
-		allowed, g.probe = g.probe&to != 0, g.probe&^to
+		allowed = g.probe&to != 0
+		g.probe = g.probe &^ to
 	}
 	return allowed
 }
@@ -222,7 +234,8 @@ func (g *group) needs(m *pb.Message) bool {
 // step gives a group a message from a peer.
 func (e *Engine) step(g *group, m *pb.Message) {
 	if quorum := (len(g.hosts) - 1) / 2; m.Type == pb.MsgHeartbeatResp && bits.OnesCount(g.answered) < quorum {
-		if g.answered |= 1 << m.From; bits.OnesCount(g.answered) == quorum {
+		g.answered |= 1 << m.From
+		if bits.OnesCount(g.answered) == quorum {
 			g.fan = g.answered
 		}
 	}
@@ -252,7 +265,8 @@ func (e *Engine) store(g *group, m *pb.Message) {
 	if m.Snapshot != nil {
 		g.Restore(m.Snapshot.Data)
 		g.applied = m.Snapshot.Metadata.Index
-		s.entries, s.bytes = []pb.Entry{{Index: g.applied, Term: m.Snapshot.Metadata.Term}}, 0
+		s.entries = []pb.Entry{{Index: g.applied, Term: m.Snapshot.Metadata.Term}}
+		s.bytes = 0
 	}
 	s.append(m.Entries)
 	if write {
@@ -272,7 +286,8 @@ func (e *Engine) record(g *group, entries []pb.Entry, snapshot *pb.Snapshot) {
 func (g *group) apply(entries []pb.Entry) {
 	for i := range entries {
 		entry := &entries[i]
-		if g.applied = entry.Index; len(entry.Data) > 0 {
+		g.applied = entry.Index
+		if len(entry.Data) > 0 {
 			g.Apply(entry.Data)
 		} else if g.leads() && entry.Term == g.term {
 			g.Lead(g.Index, g.term, true)

@@ -70,7 +70,8 @@ func (r *receiver) Received(p []byte) (used int) {
 		if len(p) < 4 {
 			return 0
 		}
-		r.link, used = &r.engine.links[binary.LittleEndian.Uint32(p)], 4
+		r.link = &r.engine.links[binary.LittleEndian.Uint32(p)]
+		used = 4
 		r.link.stream = r.stream
 	}
 	for len(p)-used >= frameHead {

@@ -76,7 +76,10 @@ type writer struct {
 func openLog(dir string, direct bool, wake func()) (*sharedLog, error) {
 	l := &sharedLog{blocks: make(chan block, 1), done: make(chan error, 1)}
 	w := &l.writer
-	w.dir, w.flags, w.free, w.saveFailed = dir, os.O_WRONLY|os.O_CREATE, make(chan *os.File, 1<<16), make(chan error, 1)
+	w.dir = dir
+	w.flags = os.O_WRONLY | os.O_CREATE
+	w.free = make(chan *os.File, 1<<16)
+	w.saveFailed = make(chan error, 1)
 	if direct {
 		w.flags |= unix.O_DIRECT | unix.O_DSYNC
 	}
@@ -123,10 +126,12 @@ func (l *sharedLog) hold(g *group, messages []pb.Message) bool {
 
 // start begins a flush, if one is needed and none is running.
 func (l *sharedLog) start() (started bool) {
-	if started = !l.busy && len(l.open) > 0; started {
+	started = !l.busy && len(l.open) > 0
+	if started {
 		l.sinceCheckpoint += int64(len(l.open))
 		l.blocks <- block{l.open, l.images}
-		l.busy, l.images = true, nil
+		l.busy = true
+		l.images = nil
 		l.open, l.flying = l.flying[:0], l.open
 		l.waiting, l.riding = l.riding, l.waiting
 	}
@@ -155,7 +160,8 @@ func (l *sharedLog) wantsCheckpoint(after int64) bool {
 }
 
 func (l *sharedLog) checkpoint(images []image) {
-	l.images, l.sinceCheckpoint = images, 0
+	l.images = images
+	l.sinceCheckpoint = 0
 	l.writer.saving.Store(true)
 }
 
@@ -174,14 +180,16 @@ func (w *writer) rotate() (err error) {
 			err = unix.Fallocate(int(f.Fd()), 0, 0, segmentSize)
 		}
 	}
-	w.live, w.at = append(w.live, f), 0
+	w.live = append(w.live, f)
+	w.at = 0
 	return err
 }
 
 func (w *writer) write(b block) error {
 	var old []*os.File
 	if b.images != nil {
-		old, w.live = w.live, nil
+		old = w.live
+		w.live = nil
 	}
 	for data := b.data; len(data) > 0; {
 		n := copy(w.aligned[blockHead:], data)
@@ -212,7 +220,8 @@ func (w *writer) put(size int) error {
 	}
 	f := w.live[len(w.live)-1]
 	_, err := f.WriteAt(w.aligned[:size], w.at)
-	if w.at += int64(size); err != nil || direct {
+	w.at += int64(size)
+	if err != nil || direct {
 		return err
 	}
 	return unix.Fdatasync(int(f.Fd()))
@@ -249,7 +258,8 @@ type trickle struct {
 
 func (t *trickle) Write(p []byte) (int, error) {
 	n, err := t.file.Write(p)
-	if t.written += int64(n); err == nil && t.written-t.sent >= 1<<20 {
+	t.written += int64(n)
+	if err == nil && t.written-t.sent >= 1<<20 {
 		err = unix.SyncFileRange(int(t.file.Fd()), t.sent, t.written-t.sent, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 		t.sent = t.written
 	}

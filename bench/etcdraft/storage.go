@@ -39,9 +39,11 @@ func (s *storage) Entries(lo, hi, maxSize uint64) ([]pb.Entry, error) {
 	if lo <= s.base() {
 		return nil, raft.ErrCompacted
 	}
-	entries, size := s.after(lo - 1)[:hi-lo], uint64(0)
+	entries := s.after(lo - 1)[:hi-lo]
+	size := uint64(0)
 	for i := range entries {
-		if size += uint64(entries[i].Size()); size > maxSize && i > 0 {
+		size += uint64(entries[i].Size())
+		if size > maxSize && i > 0 {
 			return entries[:i:i], nil
 		}
 	}

@@ -102,7 +102,8 @@ func (h *Host) openNet() (netio.Net, error) {
 	if err != nil {
 		return nil, err
 	}
-	if h.Net, loop.KeepSlot = loop, h.KeepSlot && runtime.GOMAXPROCS(0) >= 3; !h.Apart {
+	h.Net, loop.KeepSlot = loop, h.KeepSlot && runtime.GOMAXPROCS(0) >= 3
+	if !h.Apart {
 		return loop, nil
 	}
 	clients, err := netio.NewEpoll()
@@ -117,7 +118,8 @@ func (h *Host) openNet() (netio.Net, error) {
 
 // Run serves until ctx ends.
 func (h *Host) Run(ctx context.Context, engine Engine) error {
-	if h.engine = engine; h.Pin {
+	h.engine = engine
+	if h.Pin {
 		if _, err := tune.Pin(h.ID); err != nil {
 			return err
 		}
@@ -126,7 +128,8 @@ func (h *Host) Run(ctx context.Context, engine Engine) error {
 		start := time.Now()
 		h.Net.Poll(nextTick - h.Net.Now())
 		if now := h.Net.Now(); now >= nextTick {
-			if nextTick = now + tickEvery; ctx.Err() != nil {
+			nextTick = now + tickEvery
+			if ctx.Err() != nil {
 				return nil
 			}
 			engine.Tick(now)
@@ -147,7 +150,8 @@ func (h *Host) Run(ctx context.Context, engine Engine) error {
 		if err := engine.Work(); err != nil {
 			return err
 		}
-		if h.Net.Flush(); h.Apart {
+		h.Net.Flush()
+		if h.Apart {
 			h.front.Part()
 		}
 		if h.Pace > 0 {

@@ -65,7 +65,8 @@ func (r *Replica) Lead(index int, term uint64, serving bool) {
 	if r.status.Serving && (!serving || int64(term) != r.status.Term) {
 		r.abandon()
 	}
-	if r.status = (port.Status{Role: "follower", Leader: int64(index + 1), Term: int64(term), Serving: serving}); index == r.Index {
+	r.status = (port.Status{Role: "follower", Leader: int64(index + 1), Term: int64(term), Serving: serving})
+	if index == r.Index {
 		r.status.Role = "leader"
 	}
 }
@@ -86,9 +87,12 @@ func (r *Replica) abandon() {
 	for _, q := range slices.Concat(r.reads, r.ordered) {
 		r.lose(&q)
 	}
-	r.reads, r.ordered, r.open = nil, nil, false
+	r.reads = nil
+	r.ordered = nil
+	r.open = false
 	r.size = 0
-	r.applied, r.proven = r.batch-1, r.round
+	r.applied = r.batch - 1
+	r.proven = r.round
 }
 
 func (r *Replica) lose(q *request) {
@@ -113,15 +117,18 @@ func (r *Replica) take() {
 			r.conns = append(r.conns, 0)
 		}
 		redis.DecodeRequest(in.Body, &h.args)
-		q, last := request{conn: in.Conn, seq: in.Seq, key: h.args.Key, batch: r.batch, round: r.round + 1}, &r.conns[in.Conn]
-		switch q.write = h.args.Op == redis.OpSet; {
+		q := request{conn: in.Conn, seq: in.Seq, key: h.args.Key, batch: r.batch, round: r.round + 1}
+		last := &r.conns[in.Conn]
+		q.write = h.args.Op == redis.OpSet
+		switch {
 		case !r.status.Serving || *last == barred:
 			*last = barred
 			r.answer(&q, redis.Reply{Kind: redis.KindMoved, N: r.status.Leader})
 		case !q.write && h.args.Op != redis.OpGet:
 			r.answer(&q, redis.Reply{Kind: redis.KindError, Text: "ERR this store has only GET and SET"})
 		case !q.write && *last <= r.applied:
-			if r.reads = append(r.reads, q); len(r.reads) <= lookahead {
+			r.reads = append(r.reads, q)
+			if len(r.reads) <= lookahead {
 				r.Table.Expect(q.key)
 			}
 		default:
@@ -132,7 +139,8 @@ func (r *Replica) take() {
 				q.value = h.args.Args[0]
 				r.size += len(q.key) + len(q.value)
 			}
-			if r.ordered, *last = append(r.ordered, q), r.batch; r.size >= maxBatch {
+			r.ordered, *last = append(r.ordered, q), r.batch
+			if r.size >= maxBatch {
 				r.propose()
 			}
 		}
@@ -151,7 +159,8 @@ func (r *Replica) handsOver() bool {
 	now := r.host.Net.Now()
 	if r.heir >= 0 && len(r.reads)+len(r.ordered) == 0 {
 		r.host.engine.Move(r, r.heir)
-		r.heir, r.quietUntil = -1, now+patience
+		r.heir = -1
+		r.quietUntil = now + patience
 	}
 	return r.heir >= 0 || now < r.quietUntil && (r.Leader() < 0 || r.Leader() == r.Index)
 }
@@ -189,7 +198,8 @@ func (h *Host) markOverwritten(batch []request) (size int) {
 			continue
 		}
 		later := &latest[digest.String(q.key)%uint64(len(latest))]
-		if q.overwritten = *later != nil && (*later).key == q.key; q.overwritten {
+		q.overwritten = *later != nil && (*later).key == q.key
+		if q.overwritten {
 			size += len(q.key) + len(q.value)
 		} else {
 			*later = q
@@ -241,7 +251,8 @@ func Proposer(entry []byte) int {
 // Apply runs a committed entry.
 func (r *Replica) Apply(entry []byte) {
 	in := wire.NewReader(view(entry))
-	proposer, batch := int(in.Uint()), in.Uint()
+	proposer := int(in.Uint())
+	batch := in.Uint()
 	if proposer != r.Index || batch <= r.applied {
 		r.put(in)
 		return

@@ -60,7 +60,8 @@ func (c *demoCmd) Run(ctx context.Context, out *Output) (err error) {
 	// This configuration leaves some steps to the others, so it is no news that they never ran.
 	brief := *r.Check.Result
 	brief.NeverRan = nil
-	if out.Progress("%v", &brief); checkExit(r.Check) != nil {
+	out.Progress("%v", &brief)
+	if checkExit(r.Check) != nil {
 		return checkExit(r.Check)
 	}
 
@@ -98,7 +99,8 @@ func (c *demoCmd) Run(ctx context.Context, out *Output) (err error) {
 	}
 	out.Progress("%v\n", r.Verify)
 
-	if r.Result = r.Load.Result; r.Verify.Result == verify.Fail {
+	r.Result = r.Load.Result
+	if r.Verify.Result == verify.Fail {
 		r.Result = "fail"
 	} else if r.Verify.Result == verify.Gaps && r.Result == "pass" {
 		r.Result = "incomplete"

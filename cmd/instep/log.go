@@ -21,7 +21,8 @@ type logCmd struct {
 func (c *logCmd) Run(ctx context.Context, out *Output) error {
 	q := verify.Query{Node: c.Node, From: c.From, To: c.To, Expr: c.Eval, Redact: c.Redact}
 	if c.At != 0 {
-		q.From, q.To = c.At, c.At
+		q.From = c.At
+		q.To = c.At
 	}
 	if q.From < 1 || q.To != 0 && q.To < q.From {
 		return errors.New("events count from 1, and the last cannot come before the first")
@@ -30,11 +31,14 @@ func (c *logCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	buffered, events := bufio.NewWriter(out.Stdout), []verify.Event{}
-	lines, shown := json.NewEncoder(buffered), 0
+	buffered := bufio.NewWriter(out.Stdout)
+	events := []verify.Event{}
+	lines := json.NewEncoder(buffered)
+	shown := 0
 	lines.SetEscapeHTML(false)
 	failure, err := verify.Events(ctx, design, recording, q, func(e verify.Event) error {
-		if shown++; !out.JSON {
+		shown++
+		if !out.JSON {
 			return lines.Encode(e)
 		} else if shown > maxListed {
 			return errors.New("too many events for one JSON object: give a range, or leave out --json to get a line for each")
@@ -47,7 +51,8 @@ func (c *logCmd) Run(ctx context.Context, out *Output) error {
 	} else if err == nil && out.JSON {
 		err = lines.Encode(listing{events, failure})
 	}
-	if err = errors.Join(err, buffered.Flush()); err != nil || failure == nil {
+	err = errors.Join(err, buffered.Flush())
+	if err != nil || failure == nil {
 		return err
 	}
 	out.Progress("%v", failure)

@@ -38,7 +38,8 @@ func (c *replaceCmd) Run(ctx context.Context, out *Output) error {
 	addresses := map[string]string{}
 	for _, arg := range c.Machines {
 		name, address, _ := strings.Cut(arg, "=")
-		if addresses[name] = address; address == "" {
+		addresses[name] = address
+		if address == "" {
 			return fmt.Errorf("%q is not NAME=ADDRESS", arg)
 		}
 	}

@@ -98,7 +98,8 @@ func (c *upCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	o.Timeout, o.Revive = c.Timeout, c.Revive
+	o.Timeout = c.Timeout
+	o.Revive = c.Revive
 	o.Check = c.Check
 	o.Copy = c.Copy
 	f, err := cluster.Up(ctx, o)

@@ -71,7 +71,8 @@ func (c *upgradeCmd) Run(ctx context.Context, out *Output) error {
 }
 
 func refuseUpgrade(out *Output, refusal *cluster.NeedsStop) error {
-	result, exit := refusedUpgrade{Result: "needs-stop", Counterexample: refusal.Found}, Incomplete
+	result := refusedUpgrade{Result: "needs-stop", Counterexample: refusal.Found}
+	exit := Incomplete
 	if refusal.Found != nil {
 		result.Result = "unsafe"
 		exit = Violation

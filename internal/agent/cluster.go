@@ -30,7 +30,8 @@ func addressOf(c *deploy.Cluster, machine string, port int) (string, error) {
 // Machines says how to call each of a cluster's machines on a port.
 func Machines(c *deploy.Cluster, port int) (machines []verify.Machine, err error) {
 	dialer := &net.Dialer{Timeout: 3 * time.Second, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 5}}
-	transport, scheme := &http.Transport{DialContext: dialer.DialContext}, "http://"
+	transport := &http.Transport{DialContext: dialer.DialContext}
+	scheme := "http://"
 	if c.TLS.Peers {
 		scheme = "https://"
 		if transport.TLSClientConfig, err = c.TLS.Config(c.Hosts[0].Admin); err != nil {

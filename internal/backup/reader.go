@@ -102,7 +102,8 @@ func (r *reader) take(offset int64) (err error) {
 	case (kind == headerFrame) != (len(r.checksums) == 0):
 		err = errors.New("the first frame, and no other, must be of kind H")
 	case kind == headerFrame:
-		if err = json.Unmarshal(payload, &r.header); err == nil && (r.Mark < 0 || r.Mark > maxMark) {
+		err = json.Unmarshal(payload, &r.header)
+		if err == nil && (r.Mark < 0 || r.Mark > maxMark) {
 			err = fmt.Errorf("its mark is not from 0 to %d", maxMark)
 		}
 	case kind == partFrame:

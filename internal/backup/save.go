@@ -130,7 +130,8 @@ func (g *group) eachPage(ctx context.Context, visit func(payload []byte, keys in
 		} else if err := visit(payload, int64(len(page.Items)/2)); err != nil {
 			return err
 		}
-		if cursor = content(page.Items[0]); cursor == "0" {
+		cursor = content(page.Items[0])
+		if cursor == "0" {
 			return nil
 		}
 	}

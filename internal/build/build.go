@@ -173,8 +173,11 @@ func falseAssumptions(design *ir.Design) (at []diag.Pos) {
 
 // describeInputs is all that a compiled design depends on, wherever its files are.
 func describeInputs(design *ir.Design, settings project.Settings, constants map[string]string) ([]byte, error) {
-	settings.Root, settings.Constants = "", constants
-	settings.Checks, settings.SplitConfigs, settings.Invariants = nil, nil, nil
+	settings.Root = ""
+	settings.Constants = constants
+	settings.Checks = nil
+	settings.SplitConfigs = nil
+	settings.Invariants = nil
 	sources := map[string]string{}
 	for _, s := range design.Sources {
 		sources[filepath.Base(s.Name)] = s.Text

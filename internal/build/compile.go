@@ -42,7 +42,8 @@ func (r *Result) compile(ctx context.Context, o Options) error {
 		hash.Write(fmt.Appendf(nil, "%s %d\n%s", name, len(r.files[name]), r.files[name]))
 	}
 	r.Binary = filepath.Join(cache, fmt.Sprintf("node-%x", hash.Sum(nil)[:16]))
-	if r.Cached = os.Chtimes(r.Binary, time.Now(), time.Now()) == nil; !r.Cached {
+	r.Cached = os.Chtimes(r.Binary, time.Now(), time.Now()) == nil
+	if !r.Cached {
 		o.progress("compiling %s", r.Schema.Design)
 		if err := r.runCompiler(ctx, cache); err != nil {
 			return err

@@ -213,7 +213,8 @@ func (r *runner) plan(status *cluster.Status) *Round {
 		nodes[0], nodes[i] = nodes[i], nodes[0]
 	}
 	for i := 0; i == 0 || i < r.minority() && r.rand.IntN(2) == 0; i++ {
-		k, victims := r.draw(), nodes[i:i+1]
+		k := r.draw()
+		victims := nodes[i : i+1]
 		if k.whole && i > 0 {
 			r.deck = slices.Insert(r.deck, 0, k)
 			break
@@ -222,9 +223,11 @@ func (r *runner) plan(status *cluster.Status) *Round {
 		}
 		f := Fault{Kind: k.name, kind: k, AfterMs: i * r.rand.IntN(1500), LastsMs: r.rand.IntN(int(longestFault.Milliseconds()))}
 		for _, n := range victims {
-			f.Hosts, f.Leader = append(f.Hosts, n.Host), f.Leader || n.Role == cluster.RoleLeader
+			f.Hosts = append(f.Hosts, n.Host)
+			f.Leader = f.Leader || n.Role == cluster.RoleLeader
 		}
-		if round.Faults = append(round.Faults, f); k.whole {
+		round.Faults = append(round.Faults, f)
+		if k.whole {
 			break
 		}
 	}

@@ -197,7 +197,8 @@ func (c *client) run(ctx context.Context, rate float64, pick func() int) {
 		}
 		commands := make([][]string, size)
 		for i := range commands {
-			if commands[i] = history.RandomCommand(c.rand, t.name, c.fresh(), seen); c.readsOnly {
+			commands[i] = history.RandomCommand(c.rand, t.name, c.fresh(), seen)
+			if c.readsOnly {
 				commands[i] = readAll(t)
 			}
 		}
@@ -232,7 +233,8 @@ func (c *client) perform(t *tag, commands [][]string) (open int) {
 
 // exchange sends commands as one pipeline and records them. It sends nothing if it cannot reach the node.
 func (c *client) exchange(t *tag, commands ...[]string) []history.Attempt {
-	s, nodes := &c.sessions[t.group], c.topology.Groups[t.group]
+	s := &c.sessions[t.group]
+	nodes := c.topology.Groups[t.group]
 	next := nodes[(slices.Index(nodes, s.addr)+1)%len(nodes)]
 	if s.conn == nil && c.connect(s) != nil {
 		s.moveTo(next)
@@ -257,7 +259,8 @@ func (c *client) exchange(t *tag, commands ...[]string) []history.Attempt {
 
 func (c *client) pipeline(s *session, timeout time.Duration, commands ...[]string) ([]history.Attempt, error) {
 	var text []byte
-	attempts, call := make([]history.Attempt, len(commands)), time.Since(c.start)
+	attempts := make([]history.Attempt, len(commands))
+	call := time.Since(c.start)
 	for i, words := range commands {
 		text, attempts[i] = resp.AppendCommand(text, words), history.Attempt{Conn: s.number, Words: words, Call: call}
 	}
@@ -299,7 +302,8 @@ func (c *client) readBack(tags []*tag, patience time.Duration) int {
 	for deadline := time.Now().Add(patience); len(tags) > 0 && time.Now().Before(deadline); {
 		for _, a := range c.exchange(tags[0], readAll(tags[0])) {
 			if a.Outcome() == history.Answered {
-				tags, deadline = tags[1:], time.Now().Add(patience)
+				tags = tags[1:]
+				deadline = time.Now().Add(patience)
 			}
 		}
 	}

@@ -35,7 +35,8 @@ func (o *observer) describedClients() workload.Options {
 	// Each client of a node that fails leaves an unknown outcome, and without keys those all bear on one search.
 	const fewClients = 3
 	t := o.Target
-	count, rate := o.Clients, o.Rate/float64(t.Groups)
+	count := o.Clients
+	rate := o.Rate / float64(t.Groups)
 	if !o.anyGroup {
 		count = max(o.Clients/t.Groups, 1)
 	}

@@ -44,7 +44,8 @@ func Judge(ctx context.Context, c *deploy.Cluster, o Options) (*Judgement, error
 		return nil, err
 	}
 	if w.unread != nil {
-		if w.report.Reasons = append(w.report.Reasons, w.unread.Error()); w.report.Result == "pass" {
+		w.report.Reasons = append(w.report.Reasons, w.unread.Error())
+		if w.report.Result == "pass" {
 			w.report.Result = "incomplete"
 		}
 	}

@@ -38,7 +38,9 @@ func (o *observer) observe(ctx context.Context, c *deploy.Cluster, faults func(c
 	options := load.Options{Keys: o.LoadKeys, Skew: 0.99, ValueSize: 100, Threads: 1 + int(o.LoadRate/200_000), Machines: 1, Timeout: o.Timeout}
 	count := o.Clients
 	if o.anyGroup {
-		options.Skew, options.Private, count = 0, true, o.Clients*c.Groups
+		options.Skew = 0
+		options.Private = true
+		count = o.Clients * c.Groups
 	}
 	if err := options.AimAt(c); err != nil {
 		return err
@@ -74,7 +76,8 @@ func (o *observer) observe(ctx context.Context, c *deploy.Cluster, faults func(c
 		return errors.Join(err, loadErr)
 	}
 	o.Progress("reading back, and checking %d attempts", o.recorder.count())
-	if o.readBack(); o.unread == nil {
+	o.readBack()
+	if o.unread == nil {
 		loadErr = generator.ReadBack(context.WithoutCancel(ctx), o.report.Load)
 	}
 	o.report.Attempts = o.recorder.attempts

@@ -73,7 +73,8 @@ func (n *network) forward(to, from net.Conn, l link) {
 	defer func() { _, _ = to.Close(), from.Close() }()
 	for buf := make([]byte, 32<<10); ; {
 		size, err := from.Read(buf)
-		if n.await(l); err != nil {
+		n.await(l)
+		if err != nil {
 			return
 		}
 		if _, err := to.Write(buf[:size]); err != nil {

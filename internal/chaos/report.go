@@ -101,7 +101,9 @@ func (r *Round) sort() string {
 func (r *Report) fail(err error) { r.Result, r.Reasons = "fail", append(r.Reasons, err.Error()) }
 
 func (r *Report) judge(v history.Verdict, broken error) {
-	if r.Result, r.History = v.Result, v; v.Reason != "" {
+	r.Result = v.Result
+	r.History = v
+	if v.Reason != "" {
 		r.Reasons = append(r.Reasons, v.Reason)
 	}
 	if r.Requests == nil && (r.Load.Wrong > 0 || r.Load.Errors > 0) {
@@ -127,9 +129,11 @@ func (r *Report) judge(v history.Verdict, broken error) {
 	}
 	r.Lost = slices.Compact(slices.Sorted(slices.Values(r.Lost)))
 	for sort, rounds := range bySort {
-		f, outages := Failover{Sort: sort, Rounds: len(rounds)}, []float64(nil)
+		f := Failover{Sort: sort, Rounds: len(rounds)}
+		var outages []float64
 		for _, round := range rounds {
-			outages, f.WorstRecoveryMs = append(outages, round.OutageMs), max(f.WorstRecoveryMs, round.RecoveryMs)
+			outages = append(outages, round.OutageMs)
+			f.WorstRecoveryMs = max(f.WorstRecoveryMs, round.RecoveryMs)
 		}
 		slices.Sort(outages)
 		f.MedianMs, f.WorstMs = outages[len(outages)/2], slices.Max(outages)

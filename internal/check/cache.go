@@ -86,7 +86,9 @@ func contentKey(p *project.Project, c project.Check, d *ir.Design) (key string, 
 	if c.Replay != "" {
 		trace, err = os.ReadFile(c.Replay)
 	}
-	c.Module, c.Config, c.Replay = "", "", ""
+	c.Module = ""
+	c.Config = ""
+	c.Replay = ""
 	settings := p.Settings
 	settings.Checks = []project.Check{c}
 	return stamp.Of(settings, []*ir.Design{d}, trace), err

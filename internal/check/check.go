@@ -182,7 +182,8 @@ func all(ctx context.Context, p *project.Project, checks []project.Check, opts O
 		if known != nil {
 			known.put(m.key, run)
 		}
-		if report.add(run); run.Violation() {
+		report.add(run)
+		if run.Violation() {
 			break
 		}
 	}

@@ -58,7 +58,8 @@ func (l Limits) watch(parent context.Context) (context.Context, func()) {
 		for tick := time.Tick(20 * time.Millisecond); ; {
 			select {
 			case <-tick:
-				if metrics.Read(live); live[0].Value.Uint64() > uint64(l.Memory)/100*85 {
+				metrics.Read(live)
+				if live[0].Value.Uint64() > uint64(l.Memory)/100*85 {
 					cancel(fmt.Errorf("the memory limit of %d MiB was reached", l.Memory>>20))
 				}
 			case <-timeout:

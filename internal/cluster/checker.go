@@ -14,7 +14,8 @@ import (
 
 // setChecking applies the options that are about the checker and the copies.
 func (f *Folder) setChecking(o Options) error {
-	noCheck, noCopy := f.NoCheck, f.NoCopy
+	noCheck := f.NoCheck
+	noCopy := f.NoCopy
 	if o.Check != nil {
 		f.NoCheck = !*o.Check
 	}

@@ -65,7 +65,8 @@ func (f *Folder) Down(ctx context.Context) (int, error) {
 		if h.Embedded {
 			continue
 		}
-		supervisors, hosts = append(supervisors, machine.SupervisorLock(h.Machine)), append(hosts, machine.HostLock(h.ID))
+		supervisors = append(supervisors, machine.SupervisorLock(h.Machine))
+		hosts = append(hosts, machine.HostLock(h.ID))
 		if f.Running(h.ID) {
 			running++
 		}

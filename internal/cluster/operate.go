@@ -70,7 +70,8 @@ func (f *Folder) rounds(hosts []int) (rounds [][]int) {
 			}
 			round = append(round, host)
 		}
-		rounds, hosts = append(rounds, round), later
+		rounds = append(rounds, round)
+		hosts = later
 	}
 	return rounds
 }
@@ -176,13 +177,16 @@ func (f *Folder) Replace(ctx context.Context, addresses map[string]string) (*Rep
 		return nil, err
 	}
 	unheard := f.tell(ctx, staying)
-	r.Fenced, r.Revision = true, f.Revision
+	r.Fenced = true
+	r.Revision = f.Revision
 	for group := range f.Groups {
 		// A seat may side with an old machine if it has not confirmed, or has an old machine of its own.
-		doubtful, silent := 0, false
+		doubtful := 0
+		silent := false
 		for _, n := range f.Group(group) {
 			if h := f.Hosts[n.Host]; unheard[h.ID] != nil || h.Generation > 1 {
-				doubtful, silent = doubtful+1, silent || unheard[h.ID] != nil
+				doubtful++
+				silent = silent || unheard[h.ID] != nil
 			}
 		}
 		touched := slices.ContainsFunc(f.Group(group), func(n deploy.Node) bool { return !slices.Contains(staying, n.Host) })
@@ -219,7 +223,8 @@ func (f *Folder) relieve(ctx context.Context, hosts []int) {
 			}
 		}
 		for {
-			if report, err = f.admin.Status(ctx, host); err != nil || !slices.ContainsFunc(report.Nodes, busy) {
+			report, err = f.admin.Status(ctx, host)
+			if err != nil || !slices.ContainsFunc(report.Nodes, busy) {
 				return err
 			}
 			_ = machine.Sleep(ctx, 20*time.Millisecond) // if ctx has ended, so will the next call

@@ -305,7 +305,8 @@ func (r *roller) worth(s *Status, host int) (worth int) {
 // canSpare reports whether a group can do without a host for a while. It can if all its other nodes are fit.
 // If some are lost, the rest must still be a majority. A node that a failed step has stopped is always spared.
 func (r *roller) canSpare(s *Status, group, host int) bool {
-	fit, lost := 0, 0
+	fit := 0
+	lost := 0
 	for _, member := range r.Group(group) {
 		switch n := s.Nodes[member.ID]; {
 		case n.Host == host && n.failed:

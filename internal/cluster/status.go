@@ -126,7 +126,8 @@ func (f *Folder) Status(ctx context.Context) *Status {
 		return nil
 	})
 	for _, n := range f.Nodes {
-		h, state := f.Hosts[n.Host], hosts[n.Host]
+		h := f.Hosts[n.Host]
+		state := hosts[n.Host]
 		s.Nodes = append(s.Nodes, Node{ID: n.ID, Group: n.Group, Host: h.ID, Machine: h.Machine, Embedded: h.Embedded,
 			Pid: state.pid, Role: state.role, Problem: state.problem, Addr: n.Client, HostAddr: h.Client, Admin: h.Admin, DataDir: f.DataDir(h.ID)})
 	}
@@ -141,7 +142,9 @@ func (f *Folder) Status(ctx context.Context) *Status {
 				n := &s.Nodes[r.ID]
 				n.Design = report.Design
 				if r.Failure != "" {
-					n.Role, n.Problem, n.failed = RoleDown, r.Failure, true
+					n.Role = RoleDown
+					n.Problem = r.Failure
+					n.failed = true
 					continue
 				}
 				n.take(r, names)
@@ -200,15 +203,18 @@ func stopReason(messages []byte) string {
 func compare(group []Node) (serves bool) {
 	var progress, term int64
 	for _, n := range group {
-		if progress = max(progress, n.progress); n.Role == RoleLeader {
+		progress = max(progress, n.progress)
+		if n.Role == RoleLeader {
 			term = max(term, n.term)
 		}
 	}
-	saysServing, allUp := false, true
+	saysServing := false
+	allUp := true
 	for i := range group {
 		n := &group[i]
 		if n.Role == RoleLeader && n.term < term {
-			n.Role, n.Serving = RoleDeposed, false
+			n.Role = RoleDeposed
+			n.Serving = false
 		}
 		if n.Up() {
 			n.Lag = progress - n.progress
@@ -255,7 +261,8 @@ func (s *Status) String() string {
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	_, _ = fmt.Fprintln(table, "NODE\tGROUP\tHOST\tPID\tADDRESS\tROLE\tLAG\tSTATE")
 	for _, n := range s.Nodes {
-		host, state := fmt.Sprint(n.Host), n.Problem
+		host := fmt.Sprint(n.Host)
+		state := n.Problem
 		if n.Machine != "" {
 			host += " on " + n.Machine
 		}
@@ -269,7 +276,8 @@ func (s *Status) String() string {
 	_ = table.Flush() // into memory
 	var all Recording
 	for _, r := range s.Recordings {
-		all.Recorded, all.Checked = all.Recorded+r.Recorded, all.Checked+r.Checked
+		all.Recorded += r.Recorded
+		all.Checked += r.Checked
 	}
 	fmt.Fprintf(&text, "%s; %.1f of %.1f MB of recording checked", s.summary(), float64(all.Checked)/1e6, float64(all.Recorded)/1e6)
 	if s.Verdict != nil {

@@ -257,10 +257,12 @@ func place(o Options, built *build.Result) (*deploy.Cluster, error) {
 		if err := markHosts(c, built.Schema, o.Build.Project.Embedded); err != nil {
 			return nil, err
 		}
-		if c.Dir = o.Dir; len(p.Machines) > 0 {
+		c.Dir = o.Dir
+		if len(p.Machines) > 0 {
 			return c, nil
 		}
-		if err = portsFree(p.Port, c.PortCount()); err == nil || o.Plan.Port != 0 || p.Port > lastDefaultPort {
+		err = portsFree(p.Port, c.PortCount())
+		if err == nil || o.Plan.Port != 0 || p.Port > lastDefaultPort {
 			return c, err
 		}
 	}
@@ -269,7 +271,8 @@ func place(o Options, built *build.Result) (*deploy.Cluster, error) {
 // markHosts finds the hosts that are forgetful, and those that run one of the embedded processes.
 func markHosts(c *deploy.Cluster, s *schema.Schema, embedded []string) error {
 	for _, n := range c.Nodes {
-		role, h := s.Roles[s.Nodes[n.Index].Role], &c.Hosts[n.Host]
+		role := s.Roles[s.Nodes[n.Index].Role]
+		h := &c.Hosts[n.Host]
 		h.Forgetful = h.Forgetful || !slices.ContainsFunc(role.Vars, func(v schema.Var) bool { return v.Durable })
 		h.Embedded = slices.ContainsFunc(role.Steps, func(step schema.Step) bool { return slices.Contains(embedded, step.Process) })
 		if h.Embedded && c.Layout != deploy.NodeLayout {

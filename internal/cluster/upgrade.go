@@ -204,9 +204,11 @@ func (f *Folder) sourceFor(ctx context.Context, target *version) (*version, erro
 
 // storedVersion reads a version that the folder has, installed or not.
 func (f *Folder) storedVersion(ctx context.Context, hash string) (v *version, err error) {
-	binary, dir := f.VersionBinary(hash), f.VersionDesign(hash)
+	binary := f.VersionBinary(hash)
+	dir := f.VersionDesign(hash)
 	if !f.versions().Has(hash) && hash == f.versions().Installed() {
-		binary, dir = f.Binary(), f.DesignDir()
+		binary = f.Binary()
+		dir = f.DesignDir()
 	}
 	v = &version{}
 	if v.binary, err = os.ReadFile(binary); err != nil {

@@ -276,9 +276,11 @@ func (r *Rewriter) expr(e *ir.Expr) *ir.Expr {
 func (r *Rewriter) arms(e *ir.Expr) []*ir.Expr {
 	args := slices.Clone(e.Args)
 	for i := 0; i < len(args); i += 2 {
-		holds, arm := value.True, i
+		holds := value.True
+		arm := i
 		if i+1 < len(args) {
-			holds, arm = r.decided(args[i]), i+1
+			holds = r.decided(args[i])
+			arm = i + 1
 			args[i] = r.expr(args[i])
 		}
 		if holds != value.False && !failsAssertion(args[arm]) {

@@ -86,7 +86,8 @@ func (a *action) claim(name string) bool {
 
 // set assigns one of the process's variables, unless the step has. In value, @ is the variable.
 func (a *action) set(name, value string) {
-	if name = a.variable(name); a.claim(name) {
+	name = a.variable(name)
+	if a.claim(name) {
 		a.say("%s := %s;", name, strings.ReplaceAll(value, "@", name))
 	}
 }

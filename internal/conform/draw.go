@@ -87,7 +87,8 @@ func Draw(seed uint64) *Design {
 	if d.oneIn(hazardOdds) {
 		d.hazard = pick(d.Rand, ownMessage, noSuchNode, secondPort, clientsGlobal)
 	}
-	if d.NoSplit = d.oneIn(10); d.NoSplit {
+	d.NoSplit = d.oneIn(10)
+	if d.NoSplit {
 		d.uses("no-split")
 	}
 	d.drawRoles()
@@ -179,7 +180,8 @@ func (d *drawing) drawLink(name string) {
 	var settings []string
 	if l.own {
 		keys := l.ids()
-		if l.boxes = d.oneIn(3); l.boxes {
+		l.boxes = d.oneIn(3)
+		if l.boxes {
 			d.uses("two mailboxes")
 			keys = "(" + keys + ") \\X {1, 2}"
 		}

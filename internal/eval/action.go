@@ -46,7 +46,8 @@ func (c scope) disjunct(e *ir.Expr, then cont, top bool) cont {
 	case ir.OpIf, ir.OpCase:
 		return cases(c, e, part)
 	case ir.OpImplies:
-		cond, body := c.test(e.Args[0]), part(c, e.Args[1])
+		cond := c.test(e.Args[0])
+		body := part(c, e.Args[1])
 		return func() bool {
 			if cond() {
 				return body()
@@ -94,7 +95,8 @@ func (c scope) disjunct(e *ir.Expr, then cont, top bool) cont {
 // compose compiles A \cdot B: a step of A to a middle state, and a step of B from there.
 func (c scope) compose(e *ir.Expr, then cont) cont {
 	f, middle := c.frame, c.m.blank()
-	first, second := c, c
+	first := c
+	second := c
 	first.frame = &frame{cur: f.cur, next: middle, open: true, primes: f.primes, self: f.self}
 	second.frame = &frame{cur: middle, next: f.next, open: true, primes: f.primes, self: f.self}
 	rest := second.disjunct(e.Args[1], then, false)
@@ -113,7 +115,8 @@ func (c scope) compose(e *ir.Expr, then cont) cont {
 func (c scope) recursiveAction(e *ir.Expr, compile func(scope, *ir.Expr) cont) cont {
 	o := c.openCall(c.operator(e), e.Args)
 	o.scope.depth = inlineDepth + 1
-	body, calls := enter(o, compile), new(pool)
+	body := enter(o, compile)
+	calls := new(pool)
 	return func() bool {
 		calls.enter(c.m, e)
 		more := body()
@@ -124,7 +127,8 @@ func (c scope) recursiveAction(e *ir.Expr, compile func(scope, *ir.Expr) cont) c
 
 // target is the slot of the variable that e names, if the formula may assign it.
 func (c scope) target(e *ir.Expr) *value.Value {
-	switch c, e = c.resolve(e); {
+	c, e = c.resolve(e)
+	switch {
 	case e.Op == ir.OpPrime:
 		return c.prime().target(e.Args[0])
 	case e.Op == ir.OpVar && c.frame.initial && c.frame.cur != nil:
@@ -150,7 +154,8 @@ func (c scope) assign(slot *value.Value, e *ir.Expr, in bool, then cont) cont {
 	if !in {
 		return func() bool { return assignOnce(slot, k.get(), then) }
 	}
-	has, each := c.member(e), c.m.anyElement(e, k, func(v value.Value) bool { return assignOnce(slot, v, then) })
+	has := c.member(e)
+	each := c.m.anyElement(e, k, func(v value.Value) bool { return assignOnce(slot, v, then) })
 	return func() bool {
 		if !slot.IsNone() {
 			return !has(*slot) || then()
@@ -203,7 +208,8 @@ func (c scope) conjoin(e *ir.Expr, binders []ir.Binder, then cont) cont {
 
 // generated compiles OpInit, OpNext or OpStep as part of a formula.
 func (c scope) generated(e *ir.Expr, then cont) cont {
-	f, vars := c.frame, c.m.prog.Design.Vars
+	f := c.frame
+	vars := c.m.prog.Design.Vars
 	if f.cur == nil || f.next == nil && e.Op != ir.OpInit {
 		return func() bool { panic(errorf(e.Pos, "this formula has no value here")) }
 	} else if e.Op == ir.OpInit {
@@ -217,7 +223,8 @@ func (c scope) generated(e *ir.Expr, then cont) cont {
 			return then()
 		}
 	}
-	work, filled := c.m.blank(), make([]int, 0, len(vars))
+	work := c.m.blank()
+	filled := make([]int, 0, len(vars))
 	run := c.algorithm(e, work, func() bool {
 		agrees := true
 		filled = filled[:0]
@@ -225,7 +232,8 @@ func (c scope) generated(e *ir.Expr, then cont) cont {
 			if v.Init == nil {
 				continue
 			} else if f.next[i].IsNone() {
-				f.next[i], filled = work[i], append(filled, i)
+				f.next[i] = work[i]
+				filled = append(filled, i)
 			} else if agrees = value.Equal(f.next[i], work[i]); !agrees {
 				break
 			}

@@ -86,7 +86,8 @@ func newActivation(n int) *activation {
 }
 
 func (a *activation) argument(i int) code {
-	arg, lazy := &a.args[i], &a.lazy[i]
+	arg := &a.args[i]
+	lazy := &a.lazy[i]
 	return closure(func() value.Value {
 		if arg.IsNone() {
 			*arg = (*lazy)()
@@ -172,7 +173,8 @@ const maxRemembered = 1 << 20
 // remembering is call for a function, which it evaluates once for each key. Unless the function
 // is constant, what is known of it holds only until its outermost application returns.
 func (p *pool) remembering(m *Machine, e *ir.Expr, keys []code, constant bool) code {
-	values, args := make([]value.Value, len(keys)), make([]code, len(keys))
+	values := make([]value.Value, len(keys))
+	args := make([]code, len(keys))
 	for i := range args {
 		args[i].slot = &values[i]
 	}
@@ -191,7 +193,8 @@ func (p *pool) remembering(m *Machine, e *ir.Expr, keys []code, constant bool) c
 		}
 		v, ok := p.known[digests]
 		if !ok {
-			if v = call.get(); constant {
+			v = call.get()
+			if constant {
 				v = value.Keep(v)
 			}
 			p.known[digests] = v
@@ -204,11 +207,13 @@ func (p *pool) remembering(m *Machine, e *ir.Expr, keys []code, constant bool) c
 func (c scope) applyBuilt(e *ir.Expr, in scope, f *ir.Expr) code {
 	key := c.value(e.Args[1])
 	pointwise := func() code { return in.applyConstructor(f, key) }
-	domain, constant := in.traits(domainOf(f)), in.traits(f)&changeful == 0
+	domain := in.traits(domainOf(f))
+	constant := in.traits(f)&changeful == 0
 	if domain&infinite != 0 || !constant && (domain&costly != 0 || !c.cached(e.Args[0])) {
 		return pointwise()
 	}
-	whole, m := c.value(e.Args[0]), c.m
+	whole := c.value(e.Args[0])
+	m := c.m
 	if whole.slot != nil {
 		return apply(e, whole, key)
 	}

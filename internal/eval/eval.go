@@ -132,7 +132,8 @@ func (m *Machine) caught(r any, h height) *Error {
 	for _, p := range m.calls[h.calls:] {
 		p.busy--
 	}
-	m.stack, m.calls = m.stack[:h.stack], m.calls[:h.calls]
+	m.stack = m.stack[:h.stack]
+	m.calls = m.calls[:h.calls]
 	return err
 }
 
@@ -229,7 +230,8 @@ func (f *Formula) run(s, next State) value.Value {
 		if next != nil {
 			fr.next = f.m.blank()
 		}
-		form.code, form.frame = f.m.scope(f.term.Scope, fr).value(f.term.Expr), fr
+		form.code = f.m.scope(f.term.Scope, fr).value(f.term.Expr)
+		form.frame = fr
 	}
 	copy(form.frame.cur, s)
 	copy(form.frame.next, next)
@@ -324,7 +326,10 @@ func (a *Action) Successors(s State, yield func(next State) bool) (err error) {
 	}
 	a.running = true
 	a.yield = yield
-	m.instance, m.step, m.action, m.choices = nil, nil, nil, m.choices[:0]
+	m.instance = nil
+	m.step = nil
+	m.action = nil
+	m.choices = m.choices[:0]
 	m.path = m.path[:0]
 	a.run()
 	a.running = false

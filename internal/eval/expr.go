@@ -108,7 +108,8 @@ func (c scope) constant(e *ir.Expr, t traits) code {
 	run := func() value.Value {
 		if v.IsNone() {
 			k := c.compute(e)
-			if v = value.Keep(k.get()); shared {
+			v = value.Keep(k.get())
+			if shared {
 				first, _ := c.m.prog.constants.LoadOrStore(e, v)
 				v = first.(value.Value)
 			}
@@ -119,7 +120,8 @@ func (c scope) constant(e *ir.Expr, t traits) code {
 		return closure(run)
 	}
 	var err *Error
-	if c.m.try(run, &err); err != nil {
+	c.m.try(run, &err)
+	if err != nil {
 		return failing(err)
 	}
 	return fixed(v)
@@ -212,7 +214,9 @@ func cases[T any](c scope, e *ir.Expr, compile func(scope, *ir.Expr) func() T) f
 	if len(args) == 1 {
 		return compile(c, args[0])
 	} else if len(args) == 3 {
-		cond, yes, no := c.test(args[0]), compile(c, args[1]), compile(c, args[2])
+		cond := c.test(args[0])
+		yes := compile(c, args[1])
+		no := compile(c, args[2])
 		return func() T {
 			if cond() {
 				return yes()
@@ -261,14 +265,16 @@ func lookup(e *ir.Expr, f, key value.Value) value.Value {
 func apply(e *ir.Expr, f, key code) code {
 	if !key.fixed {
 		return closure(func() value.Value {
-			fv, k := f.get(), key.get()
+			fv := f.get()
+			k := key.get()
 			if fv.Kind() == value.KindSeq && k.IsInt() && uint64(k.Int()-1) < uint64(fv.Len()) {
 				return fv.Items()[k.Int()-1]
 			}
 			return lookup(e, fv, k)
 		})
 	}
-	k, place := *key.slot, 0
+	k := *key.slot
+	place := 0
 	search := func(fv value.Value) value.Value {
 		if fv.Kind() == value.KindFunc {
 			if i := fv.Index(k); i >= 0 {
@@ -313,7 +319,8 @@ func (c scope) function(e *ir.Expr) func() value.Value {
 			return v
 		}
 	case ir.OpRecord:
-		parts, shape := c.values(e.Args), value.Shape(e.Names...)
+		parts := c.values(e.Args)
+		shape := value.Shape(e.Names...)
 		return func() value.Value {
 			v, items := a.NewRecord(shape)
 			for i := range items {
@@ -323,7 +330,8 @@ func (c scope) function(e *ir.Expr) func() value.Value {
 		}
 	case ir.OpFunc:
 		in, pattern := c.patterns(e.Binders)
-		domain, body := c.domain(e), in.value(e.Args[0])
+		domain := c.domain(e)
+		body := in.value(e.Args[0])
 		return func() value.Value {
 			keys := domain()
 			v, items := a.NewFunc(keys)
@@ -341,12 +349,14 @@ func (c scope) function(e *ir.Expr) func() value.Value {
 		f := c.value(e.Args[0])
 		return func() value.Value { return a.Domain(asFunc(e.Args[0], f.get())) }
 	case ir.OpPair:
-		key, v := c.value(e.Args[0]), c.value(e.Args[1])
+		key := c.value(e.Args[0])
+		v := c.value(e.Args[1])
 		return func() value.Value { return a.Put(value.EmptySeq, key.get(), v.get()) }
 	case ir.OpMerge:
 		g := c.value(e.Args[1])
 		if pair := e.Args[0]; pair.Op == ir.OpPair {
-			key, v := c.value(pair.Args[0]), c.value(pair.Args[1])
+			key := c.value(pair.Args[0])
+			v := c.value(pair.Args[1])
 			return func() value.Value { return a.Put(asFunc(e.Args[1], g.get()), key.get(), v.get()) }
 		}
 		f := c.value(e.Args[0])
@@ -415,7 +425,8 @@ func (c scope) applyConstructor(f *ir.Expr, keys ...code) code {
 // applied compiles the body of the constructor f, with its names bound to key.
 func applied[T any](c scope, f *ir.Expr, key code, compile func(scope, *ir.Expr) func() T) func() T {
 	in, pattern := c.patterns(f.Binders)
-	has, body := c.member(domainOf(f)), compile(in, f.Args[0])
+	has := c.member(domainOf(f))
+	body := compile(in, f.Args[0])
 	return func() T {
 		k := key.get()
 		if !has(k) {

@@ -122,7 +122,8 @@ func (m *Machine) anyBranch(at diag.Pos, n int, try func(int) bool) cont {
 // anyElement compiles a choice of an element of set, which is the code for e.
 func (m *Machine) anyElement(e *ir.Expr, set code, try func(value.Value) bool) cont {
 	var items []value.Value
-	tryAt, c := func(i int) bool { return try(items[i]) }, m.chooser
+	tryAt := func(i int) bool { return try(items[i]) }
+	c := m.chooser
 	return func() bool {
 		all := as(value.KindSet, e, set.get()).Items()
 		if c != nil {

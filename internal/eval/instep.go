@@ -25,7 +25,8 @@ func logParts(e *ir.Expr, log value.Value) (int64, value.Value) {
 	base, ok := log.At(0, baseField)
 	items, also := log.At(1, itemsField)
 	if !ok || !also {
-		base, items = log.Field("base"), log.Field("items")
+		base = log.Field("base")
+		items = log.Field("items")
 	}
 	if items.Kind() != value.KindSeq && asSequence(items) == nil {
 		items = items.Plain()
@@ -110,7 +111,9 @@ func (c scope) instep(e *ir.Expr) func() value.Value {
 	for i, operand := range []*code{&x, &y, &z}[:len(e.Args)] {
 		*operand = c.value(e.Args[i])
 	}
-	a, first, last := c.m.arena, e.Args[0], e.Args[len(e.Args)-1]
+	a := c.m.arena
+	first := e.Args[0]
+	last := e.Args[len(e.Args)-1]
 	switch e.Op {
 	case ir.OpIsInt:
 		return func() value.Value {
@@ -144,12 +147,14 @@ func (c scope) instep(e *ir.Expr) func() value.Value {
 		return func() value.Value { return value.Int(size(first, x.get())) }
 	case ir.OpRemove:
 		return func() value.Value {
-			f, key := asFunc(first, x.get()), y.get()
+			f := asFunc(first, x.get())
+			key := y.get()
 			return a.Restrict(f, func(k value.Value) bool { return !value.Equal(k, key) })
 		}
 	case ir.OpRemoveAll:
 		return func() value.Value {
-			f, keys := asFunc(first, x.get()), as(value.KindSet, last, y.get())
+			f := asFunc(first, x.get())
+			keys := as(value.KindSet, last, y.get())
 			return a.Restrict(f, func(k value.Value) bool { return !keys.Has(k) })
 		}
 	case ir.OpBucket:

@@ -17,7 +17,8 @@ import (
 // toJSON writes v as the module Json does. asObject writes a sequence with its indices from 0 as keys.
 func toJSON(v value.Value, asObject bool) string {
 	var parts []string
-	switch v = v.Plain(); {
+	v = v.Plain()
+	switch {
 	case v.Kind() == value.KindString, v.Kind() == value.KindModel:
 		return quoteJSON(v.Text())
 	case v.Kind() == value.KindSet, v.Kind() == value.KindSeq && !asObject:

@@ -91,7 +91,8 @@ func (c scope) arithmetic(e *ir.Expr) func() value.Value {
 	if op == nil {
 		return nil
 	}
-	l, r := e.Args[0], e.Args[1]
+	l := e.Args[0]
+	r := e.Args[1]
 	x, y := c.value(l), c.value(r)
 	if e.Op == ir.OpAdd {
 		return func() value.Value { return value.Int(add(e, asInt(l, x.get()), asInt(r, y.get()))) }
@@ -106,7 +107,8 @@ func subSeq(e *ir.Expr, s value.Value, from, to int64) value.Value {
 		s = as(value.KindSeq, e, s)
 	}
 	if from > to {
-		from, to = 1, 0
+		from = 1
+		to = 0
 	} else if from < 1 || to > int64(s.Len()) {
 		panic(errorf(e.Pos, "%d..%d is not within the %d items of %v", from, to, s.Len(), s))
 	}
@@ -163,7 +165,9 @@ func (c scope) sequence(e *ir.Expr) func() value.Value {
 	if (e.Op < ir.OpLen || e.Op > ir.OpSelectSeq) && e.Op != ir.OpSortSeq {
 		return nil
 	}
-	m, a, first := c.m, c.m.arena, e.Args[0]
+	m := c.m
+	a := c.m.arena
+	first := e.Args[0]
 	s := c.value(first)
 	switch e.Op {
 	case ir.OpLen:
@@ -204,7 +208,8 @@ func (c scope) sequence(e *ir.Expr) func() value.Value {
 	return func() value.Value {
 		sorted := a.Seq(as(value.KindSeq, first, s.get()).Items())
 		slices.SortStableFunc(sorted.Items(), func(x, y value.Value) int {
-			if args[0], args[1] = x, y; before() {
+			args[0], args[1] = x, y
+			if before() {
 				return -1
 			}
 			return 0
@@ -225,13 +230,15 @@ func (c scope) tlc(e *ir.Expr) func() value.Value {
 	m := c.m
 	switch e.Op {
 	case ir.OpPrint:
-		out, v := c.value(e.Args[0]), c.value(e.Args[1])
+		out := c.value(e.Args[0])
+		v := c.value(e.Args[1])
 		return func() value.Value {
 			m.print(out.get())
 			return v.get()
 		}
 	case ir.OpAssert:
-		holds, message := c.test(e.Args[0]), c.value(e.Args[1])
+		holds := c.test(e.Args[0])
+		message := c.value(e.Args[1])
 		return func() value.Value {
 			if !holds() {
 				err := errorf(e.Pos, "assertion failed: %v", message.get())

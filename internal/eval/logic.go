@@ -30,20 +30,25 @@ func (c scope) logic(e *ir.Expr) func() bool {
 	case ir.OpNot:
 		return not(c.test(e.Args[0]))
 	case ir.OpImplies:
-		p, q := c.test(e.Args[0]), c.test(e.Args[1])
+		p := c.test(e.Args[0])
+		q := c.test(e.Args[1])
 		return func() bool { return !p() || q() }
 	case ir.OpEquiv:
-		p, q := c.test(e.Args[0]), c.test(e.Args[1])
+		p := c.test(e.Args[0])
+		q := c.test(e.Args[1])
 		return func() bool { return p() == q() }
 	case ir.OpEq, ir.OpNe:
 		return c.equality(e)
 	case ir.OpLt, ir.OpLe, ir.OpGt, ir.OpGe:
 		return c.comparison(e)
 	case ir.OpIn, ir.OpNotIn:
-		x, has, want := c.value(e.Args[0]), c.member(e.Args[1]), e.Op == ir.OpIn
+		x := c.value(e.Args[0])
+		has := c.member(e.Args[1])
+		want := e.Op == ir.OpIn
 		return func() bool { return has(x.get()) == want }
 	case ir.OpSubsetEq:
-		s, subset := c.value(e.Args[0]), c.contains(e.Args[1])
+		s := c.value(e.Args[0])
+		subset := c.contains(e.Args[1])
 		return func() bool { return subset(as(value.KindSet, e.Args[0], s.get()).Items()) }
 	case ir.OpForall:
 		return c.all(e, e.Binders, func(in scope) cont { return in.test(e.Args[0]) })
@@ -89,7 +94,9 @@ func equal(e *ir.Expr, a, b value.Value) bool {
 }
 
 func (c scope) equality(e *ir.Expr) func() bool {
-	x, y, want := c.value(e.Args[0]), c.value(e.Args[1]), e.Op == ir.OpEq
+	x := c.value(e.Args[0])
+	y := c.value(e.Args[1])
+	want := e.Op == ir.OpEq
 	if p, q := x.slot, y.slot; p != nil && q != nil {
 		return func() bool {
 			a, b := *p, *q
@@ -128,7 +135,8 @@ func junction(tests []func() bool, and bool) func() bool {
 	if len(tests) == 1 {
 		return tests[0]
 	} else if len(tests) == 2 {
-		p, q := tests[0], tests[1]
+		p := tests[0]
+		q := tests[1]
 		if and {
 			return func() bool { return p() && q() }
 		}
@@ -145,10 +153,12 @@ func junction(tests []func() bool, and bool) func() bool {
 }
 
 func (c scope) comparison(e *ir.Expr) func() bool {
-	l, r := e.Args[0], e.Args[1]
+	l := e.Args[0]
+	r := e.Args[1]
 	x, y := c.value(l), c.value(r)
 	// Each of the four is x < y or x > y, perhaps negated.
-	greater, want := e.Op == ir.OpGt || e.Op == ir.OpLe, e.Op == ir.OpLt || e.Op == ir.OpGt
+	greater := e.Op == ir.OpGt || e.Op == ir.OpLe
+	want := e.Op == ir.OpLt || e.Op == ir.OpGt
 	if p, q := x.slot, y.slot; p != nil && q != nil {
 		if greater {
 			return func() bool { return (asInt(l, *p) > asInt(r, *q)) == want }
@@ -175,10 +185,12 @@ func (c scope) all(e *ir.Expr, binders []ir.Binder, compile func(scope) cont) co
 	}
 	b := binders[0]
 	in, pattern := c.pattern(b)
-	set, body := c.candidates(e, b), in.all(e, binders[1:], compile)
+	set := c.candidates(e, b)
+	body := in.all(e, binders[1:], compile)
 	return func() bool {
 		for _, x := range as(value.KindSet, b.Set, set.get()).Items() {
-			if pattern.bind(x); !body() {
+			pattern.bind(x)
+			if !body() {
 				return false
 			}
 		}

@@ -131,13 +131,15 @@ func (c scope) symbolic(e *ir.Expr) predicate {
 		all := c.contains(e.Args[0])
 		return func(x value.Value) bool { return fits(e, value.KindSet, x) && all(x.Plain().Items()) }
 	case ir.OpFuncSet:
-		domain, all := c.value(e.Args[0]), c.contains(e.Args[1])
+		domain := c.value(e.Args[0])
+		all := c.contains(e.Args[1])
 		return func(x value.Value) bool {
 			return fits(e, value.KindFunc, x) &&
 				value.Equal(c.m.arena.Domain(x), as(value.KindSet, e.Args[0], domain.get())) && all(x.Plain().Items())
 		}
 	case ir.OpRecordSet, ir.OpProduct:
-		domain, parts := c.shape(e), c.members(e.Args)
+		domain := c.shape(e)
+		parts := c.members(e.Args)
 		return func(x value.Value) bool {
 			if !fits(e, value.KindFunc, x) || !value.Equal(c.m.arena.Domain(x), domain) {
 				return false
@@ -153,7 +155,8 @@ func (c scope) symbolic(e *ir.Expr) predicate {
 		return c.combined(e)
 	case ir.OpFilter:
 		in, pattern := c.pattern(e.Binders[0])
-		inside, pass := c.member(e.Binders[0].Set), in.test(e.Args[0])
+		inside := c.member(e.Binders[0].Set)
+		pass := in.test(e.Args[0])
 		return func(x value.Value) bool {
 			if !inside(x) {
 				return false
@@ -187,7 +190,8 @@ func (c scope) symbolic(e *ir.Expr) predicate {
 
 // combined compiles membership in a union, intersection or difference.
 func (c scope) combined(e *ir.Expr) predicate {
-	s, t := c.member(e.Args[0]), c.member(e.Args[1])
+	s := c.member(e.Args[0])
+	t := c.member(e.Args[1])
 	switch e.Op {
 	case ir.OpIntersect:
 		return func(x value.Value) bool { return s(x) && t(x) }
@@ -199,7 +203,8 @@ func (c scope) combined(e *ir.Expr) predicate {
 
 // memberOfUnion compiles membership in UNION sets, or gives nil.
 func (c scope) memberOfUnion(sets *ir.Expr) predicate {
-	switch c, sets = c.resolve(sets); sets.Op {
+	c, sets = c.resolve(sets)
+	switch sets.Op {
 	case ir.OpSet:
 		parts := c.members(sets.Args)
 		return func(x value.Value) bool {

@@ -27,7 +27,9 @@ func (c scope) accelerated(e *ir.Expr) code {
 		return closure(func() value.Value { return a.Seq(set().Items()) })
 	}
 	in, call, args := c.calling(e.Args[0], 2)
-	op, base, s := in.value(call), c.value(e.Args[1]), c.value(e.Args[2])
+	op := in.value(call)
+	base := c.value(e.Args[1])
+	s := c.value(e.Args[2])
 	return closure(func() value.Value {
 		sofar := base.get()
 		for _, x := range as(value.KindSeq, e.Args[2], s.get()).Items() {

@@ -21,7 +21,9 @@ func generator(e *ir.Expr, count int64) *rand.Rand {
 // randomSubset compiles RandomSubset(count, S).
 func (c scope) randomSubset(e *ir.Expr) func() value.Value {
 	a := c.m.arena
-	count, set, draw := c.value(e.Args[0]), c.lazily(e.Args[1]), c.drawer(e.Args[1])
+	count := c.value(e.Args[0])
+	set := c.lazily(e.Args[1])
+	draw := c.drawer(e.Args[1])
 	return func() value.Value {
 		n := max(0, asInt(e.Args[0], count.get()))
 		rng := generator(e, n)
@@ -46,9 +48,13 @@ func (c scope) randomSubset(e *ir.Expr) func() value.Value {
 // randomSetOfSubsets compiles RandomSetOfSubsets(count, meanSize, S). Subsets that are drawn twice count once.
 func (c scope) randomSetOfSubsets(e *ir.Expr) func() value.Value {
 	a := c.m.arena
-	count, size, set := c.value(e.Args[0]), c.value(e.Args[1]), c.setOperand(e.Args[2])
+	count := c.value(e.Args[0])
+	size := c.value(e.Args[1])
+	set := c.setOperand(e.Args[2])
 	return func() value.Value {
-		n, mean, s := asInt(e.Args[0], count.get()), asInt(e.Args[1], size.get()), set()
+		n := asInt(e.Args[0], count.get())
+		mean := asInt(e.Args[1], size.get())
+		s := set()
 		if n < 0 || mean < 0 || mean > int64(s.Len()) {
 			panic(errorf(e.Pos, "cannot draw %d subsets of about %d elements from %v", n, mean, s))
 		}
@@ -80,7 +86,8 @@ func (c scope) drawer(e *ir.Expr) func(*rand.Rand) value.Value {
 			return a.Filter(set(), func(value.Value) bool { return rng.IntN(2) == 0 })
 		}
 	case ir.OpFuncSet:
-		domain, draw := in.setOperand(s.Args[0]), in.drawer(s.Args[1])
+		domain := in.setOperand(s.Args[0])
+		draw := in.drawer(s.Args[1])
 		return func(rng *rand.Rand) value.Value {
 			f, items := a.NewFunc(domain())
 			for i := range items {

@@ -65,7 +65,8 @@ func (c scope) put(e *ir.Expr) func() value.Value {
 	m, args := c.m, c.values(e.Args)
 	return func() value.Value {
 		m.effect()
-		key, v := args[0].get(), args[1].get()
+		key := args[0].get()
+		v := args[1].get()
 		if isRegister(key) {
 			m.Registers[key.Digest()] = value.Keep(v)
 		} else if key.Text() == "exit" && v == value.True && m.Run != nil {

@@ -78,7 +78,8 @@ func (a *assignment) edit(n *Node) {
 	var args [2]value.Value
 	digests := [2]uint64{a.source}
 	for i, arg := range a.args {
-		if args[i] = *arg; a.source == 0 {
+		args[i] = *arg
+		if a.source == 0 {
 			digests[i] = arg.Digest()
 		}
 		chain = digest.Mix(chain, digests[i])

@@ -78,7 +78,8 @@ func subtractSize(left int, v value.Value) int {
 	if v.Kind() < value.KindSeq || left < 0 {
 		return left
 	}
-	if left -= v.Len(); left >= 0 && !v.IsBig() {
+	left -= v.Len()
+	if left >= 0 && !v.IsBig() {
 		for _, item := range v.Items() {
 			left = subtractSize(left, item)
 		}

@@ -19,7 +19,8 @@ func (s *Slot) postpone(key, v value.Value, keyDigest, valDigest uint64) bool {
 			return false
 		}
 	}
-	if s.puts = append(s.puts, textPut{key.Text(), v.Text(), keyDigest, valDigest}); len(s.puts) == maxBatch {
+	s.puts = append(s.puts, textPut{key.Text(), v.Text(), keyDigest, valDigest})
+	if len(s.puts) == maxBatch {
 		s.putAll()
 	}
 	return true
@@ -39,7 +40,8 @@ func (s *Slot) putAll() {
 		t.putString(p)
 	}
 	clear(s.puts)
-	s.Value, s.puts = value.Lend(s.Value.Lent()), s.puts[:0]
+	s.Value = value.Lend(s.Value.Lent())
+	s.puts = s.puts[:0]
 }
 
 // PutDeferred brings the Values of Slots up to date. Only code inside Try needs it.

@@ -174,7 +174,8 @@ func (g *emitter) join(more links) { g.open = append(g.open[:len(g.open):len(g.o
 // later gives an instruction that compiles a part of the step when it is first reached.
 // The part's open links lead to that instruction's next, and those that build returns to its other.
 func (g *emitter) later(build func(*emitter) links) *instruction {
-	stub, inner := g.slab.instruction(), *g
+	stub := g.slab.instruction()
+	inner := *g
 	inner.filled = append([]*value.Value(nil), g.filled...)
 	*stub = instruction{op: opLater, detail: &detail{compile: func() (first *instruction) {
 		part := inner

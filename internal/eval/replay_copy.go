@@ -40,7 +40,8 @@ func (c scope) copying(e *ir.Expr) func() value.Value {
 	if !c.shares(e) {
 		return nil
 	}
-	kind, operands := ir.EditMerge, e.Args
+	kind := ir.EditMerge
+	operands := e.Args
 	switch e.Op {
 	case ir.OpMerge:
 		operands = []*ir.Expr{e.Args[1], e.Args[0]}
@@ -49,10 +50,13 @@ func (c scope) copying(e *ir.Expr) func() value.Value {
 	default:
 		return nil
 	}
-	base, change, a := c.value(operands[0]), c.value(operands[1]), c.m.arena
+	base := c.value(operands[0])
+	change := c.value(operands[1])
+	a := c.m.arena
 	ed := &editor{kind: kind, arena: a, e: e}
 	return func() value.Value {
-		old, x := base.get(), change.get()
+		old := base.get()
+		x := change.get()
 		changes := 1
 		if kind != ir.EditAppend && kind != ir.EditRemove && !x.IsInt() {
 			changes = x.Len()
@@ -69,7 +73,8 @@ func (c scope) copying(e *ir.Expr) func() value.Value {
 
 // copied is old after the edit, as a temporary value that shares no table with it.
 func (ed *editor) copied(old, x value.Value) value.Value {
-	a, e := ed.arena, ed.e
+	a := ed.arena
+	e := ed.e
 	switch ed.kind {
 	case ir.EditMerge:
 		return a.Merge(asFunc(e, x), asFunc(e, old))
@@ -130,7 +135,8 @@ func sliceLarge(s value.Value, from, to int64, givenUp bool) value.Value {
 		s = fork(s)
 	}
 	asTrie(s).keep(from, to)
-	if s = value.Lend(s.Lent()); givenUp {
+	s = value.Lend(s.Lent())
+	if givenUp {
 		return s
 	}
 	return value.Keep(s)

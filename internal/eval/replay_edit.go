@@ -56,7 +56,8 @@ func put(a *value.Arena, f, key, v value.Value) value.Value {
 	if isLarge(f) {
 		// An operand that holds f itself must be copied before f changes.
 		if key.Kind() != value.KindString || v.Kind() != value.KindString {
-			key, v = value.Pack(key), value.Pack(v)
+			key = value.Pack(key)
+			v = value.Pack(v)
 		}
 		b := ownTable(f)
 		tablePut(b, key, v)
@@ -66,7 +67,8 @@ func put(a *value.Arena, f, key, v value.Value) value.Value {
 	if i < 0 {
 		return value.Keep(a.Put(f, key, v))
 	}
-	v, f = value.Pack(v), value.Own(f)
+	v = value.Pack(v)
+	f = value.Own(f)
 	f.Store(i, v)
 	return f
 }
@@ -132,7 +134,8 @@ func (ed *editor) extendLog(seq value.Value, items ...value.Value) value.Value {
 	if seq.IsBig() {
 		return ed.extendTrie(seq, items)
 	} else if seq.Len() > smallSeq && value.Overgrown(seq) {
-		if ed.debt += seq.Len(); ed.debt > 4*seq.Len() {
+		ed.debt += seq.Len()
+		if ed.debt > 4*seq.Len() {
 			return ed.extendTrie(seq, items)
 		}
 	}
@@ -213,7 +216,9 @@ func relog(a *value.Arena, log value.Value, base int64, items value.Value) value
 
 // apply is old after the edit, whose arguments are x and y.
 func (ed *editor) apply(old, x, y value.Value) value.Value {
-	a, e, kind := ed.arena, ed.e, ed.kind
+	a := ed.arena
+	e := ed.e
+	kind := ed.kind
 	switch kind {
 	case ir.EditPut:
 		return put(a, asFunc(e, old), x, y)
@@ -258,7 +263,9 @@ func (ed *editor) apply(old, x, y value.Value) value.Value {
 
 // at is f after the edit of its part at path.
 func (ed *editor) at(f value.Value, path []value.Value, x, y value.Value) value.Value {
-	a, e, kind := ed.arena, ed.e, ed.kind
+	a := ed.arena
+	e := ed.e
+	kind := ed.kind
 	if len(path) == 0 {
 		return ed.apply(f, x, y)
 	} else if !f.IsFunc() {

@@ -125,7 +125,8 @@ func (g *emitter) apply(c scope, e *ir.Expr, dst *value.Value) code {
 	if k, ok := c.applyDefinition(e); ok {
 		return g.load(k, dst)
 	}
-	f, key := g.operand(c, e.Args[0]), g.value(c, e.Args[1], nil)
+	f := g.operand(c, e.Args[0])
+	key := g.value(c, e.Args[1], nil)
 	op := opApply
 	if key.fixed && !key.slot.IsInt() {
 		op = opField
@@ -135,7 +136,8 @@ func (g *emitter) apply(c scope, e *ir.Expr, dst *value.Value) code {
 
 // inline looks inside a call, a LET or an argument as scope.open does, and inside the first few recursive calls.
 func (g *emitter) inline(c scope, e *ir.Expr) (o opened, ok bool) {
-	if o, ok = c.open(e); ok || e.Op != ir.OpCall || len(e.Args) == 0 || g.unrolled >= maxUnrolled {
+	o, ok = c.open(e)
+	if ok || e.Op != ir.OpCall || len(e.Args) == 0 || g.unrolled >= maxUnrolled {
 		return o, ok
 	}
 	op := c.operator(e)
@@ -227,7 +229,8 @@ func (g *emitter) cases(c scope, e *ir.Expr, arm func(*emitter, *ir.Expr) links)
 		failed = append(failed, g.lazily(func(g *emitter) links { return arm(g, e) })...)
 		ended = append(ended, g.open...)
 	}
-	args, filled := c.liveArms(e), len(g.filled)
+	args := c.liveArms(e)
+	filled := len(g.filled)
 	for i := 0; i+1 < len(args); i += 2 {
 		next := g.test(c, args[i])
 		if i == 0 {
@@ -253,7 +256,8 @@ func hasOneName(e *ir.Expr) bool {
 // each emits a loop over the set of e's one name. body's open links lead to the next element,
 // and the loop's to what follows the last.
 func (g *emitter) each(c scope, e *ir.Expr, body func(in scope, element *value.Value)) *detail {
-	b, loop := e.Binders[0], &detail{cursor: new(cursor)}
+	b := e.Binders[0]
+	loop := &detail{cursor: new(cursor)}
 	var set *value.Value
 	if e.Op == ir.OpForall || e.Op == ir.OpFunc || len(c.limits(e)) == 0 {
 		set = g.operand(c, b.Set)
@@ -262,7 +266,8 @@ func (g *emitter) each(c scope, e *ir.Expr, body func(in scope, element *value.V
 	}
 	g.emit(instruction{op: opFirst, e: b.Set, a: set, detail: loop})
 	in, element := c.withSlot(b.Names[0])
-	next, filled := g.emit(instruction{op: opNext, dst: element, detail: loop}), len(g.filled)
+	next := g.emit(instruction{op: opNext, dst: element, detail: loop})
+	filled := len(g.filled)
 	body(in, element)
 	g.jump(next)
 	g.open = links{&next.other}

@@ -148,7 +148,8 @@ func (b *binder) bind(v value.Value) *instruction {
 func (b *binder) variantOf(v value.Value) *variant {
 	for i, x := range b.variants {
 		if v.IsOn(x.shape) && x.load(v) {
-			if x.uses++; i > 0 && x.uses > b.variants[i-1].uses {
+			x.uses++
+			if i > 0 && x.uses > b.variants[i-1].uses {
 				b.variants[i-1], b.variants[i] = x, b.variants[i-1]
 			}
 			return x
@@ -168,7 +169,8 @@ func (c scope) place(e *ir.Expr) (k code, ok bool) {
 		k = c.value(e)
 	case e.Op == ir.OpBound && len(e.Args) == 0:
 		n := c.lookup(e.Bound)
-		if k = n.code; n.expr != nil {
+		k = n.code
+		if n.expr != nil {
 			return n.seenFrom(c).place(n.expr)
 		}
 	case e.Op == ir.OpApply:
@@ -202,7 +204,8 @@ func (c scope) knownTruth(e *ir.Expr) (holds, ok bool) {
 		return !holds, ok
 	case ir.OpAnd, ir.OpOr:
 		for _, arg := range e.Args {
-			if holds, ok = c.knownTruth(arg); !ok || holds != (e.Op == ir.OpAnd) {
+			holds, ok = c.knownTruth(arg)
+			if !ok || holds != (e.Op == ir.OpAnd) {
 				return holds, ok
 			}
 		}

@@ -18,7 +18,8 @@ type Macro struct {
 // Macro compiles the Model of s, a Read or a Write in a step of the process whose id is self.
 func (m *Machine) Macro(s ir.Stmt, process *ir.Process, self value.Value) *Macro {
 	f := &frame{cur: m.blank(), initial: true, self: self}
-	x, into := &Macro{m: m, frame: f, arg: new(value.Value)}, &binding{v: value.None}
+	x := &Macro{m: m, frame: f, arg: new(value.Value)}
+	into := &binding{v: value.None}
 	c := scope{m: m, frame: f}.withConstant(process.Self, self)
 	end := func() bool {
 		x.yield(value.Keep(*x.variable), value.Keep(into.v))
@@ -29,7 +30,8 @@ func (m *Machine) Macro(s ir.Stmt, process *ir.Process, self value.Value) *Macro
 	if w, ok := s.(*ir.Write); ok {
 		c = c.with(w.Arg, code{slot: x.arg})
 	} else {
-		f.yielded, f.read = yieldedName(model), x.arg
+		f.yielded = yieldedName(model)
+		f.read = x.arg
 	}
 	x.variable, x.run = &f.cur[view.Var.Index], c.block(model, exits{end, end, into, end})
 	return x

@@ -88,7 +88,8 @@ func (p *Program) Node(processes []*ir.Process, ids []value.Value, vars []*ir.Va
 	n = &Node{m: p.machine(new(value.Arena)), world: world, processes: processes, ids: ids}
 	defer n.m.leave(height{}, 0, &err)
 	var slots []Slot // side by side, since Swap goes through them all
-	copied, put := map[*ir.Var]bool{}, map[*ir.Var]bool{}
+	copied := map[*ir.Var]bool{}
+	put := map[*ir.Var]bool{}
 	for _, process := range processes {
 		slots = append(slots, Slot{Process: process, initial: value.Symbol(process.Steps[0].Label)})
 		u := p.usesOf(process)
@@ -107,7 +108,8 @@ func (p *Program) Node(processes []*ir.Process, ids []value.Value, vars []*ir.Va
 	for i := range slots {
 		s := &slots[i]
 		s.Value = s.initial
-		if n.Slots = append(n.Slots, s); copied[s.Var] {
+		n.Slots = append(n.Slots, s)
+		if copied[s.Var] {
 			n.copied = append(n.copied, s)
 		}
 	}
@@ -173,14 +175,16 @@ func (n *Node) initial(v *ir.Var, owner *ir.Process) value.Value {
 			return n.initial(e.Var, nil)
 		})
 	}
-	c, e := n.scope(owner, &nodeFrame{start, start}), v.Init
+	c := n.scope(owner, &nodeFrame{start, start})
+	e := v.Init
 	switch {
 	case e == nil:
 		panic(errorf(v.Pos, "%s has no initial value", v.Name))
 	case owner != nil && v.Own != nil:
 		e = v.Own
 	case owner != nil && v.PerSelf && e.Op == ir.OpFunc:
-		c, e = c.withConstant(e.Binders[0].Names[0], c.frame.self), e.Args[0]
+		c = c.withConstant(e.Binders[0].Names[0], c.frame.self)
+		e = e.Args[0]
 	}
 	k := c.value(e)
 	if v.InitIn {

@@ -34,7 +34,8 @@ func (p *pages) at(address uint32) stored {
 }
 
 func (s stored) parts() (key, v []byte) {
-	k, n := int(binary.LittleEndian.Uint32(s)), int(binary.LittleEndian.Uint32(s[4:]))
+	k := int(binary.LittleEndian.Uint32(s))
+	n := int(binary.LittleEndian.Uint32(s[4:]))
 	return s[entryHead:][:k], s[entryHead+k:][:n]
 }
 
@@ -52,7 +53,8 @@ func (p *pages) isFull() bool { return len(p.list)+maxBatch >= maxPages }
 
 // add stores an entry, and gives its address.
 func (p *pages) add(key, v string, share uint64) uint32 {
-	size, last := entrySize(len(key), len(v)), len(p.list)-1
+	size := entrySize(len(key), len(v))
+	last := len(p.list) - 1
 	if last < 0 || len(p.list[last])+size > cap(p.list[last]) || len(p.list[last]) >= maxPage {
 		p.list = append(p.list, make([]byte, 0, max(size, min(max(p.size/4, minPage), maxPage))))
 		last++

@@ -64,7 +64,9 @@ func (p *Probe) Run(eager bool, visit func(Way)) (complete bool) {
 	n := p.node
 	n.PutDeferred()
 	pc := n.slot(nil, p.step.Process)
-	p.eager, p.visit, p.choices = eager, visit, 0
+	p.eager = eager
+	p.visit = visit
+	p.choices = 0
 	p.edits = append(p.edits[:0], postponed{slot: pc, result: value.Symbol(p.step.Label)})
 	p.try(p.body)
 	clear(p.edits[:cap(p.edits)])
@@ -74,10 +76,12 @@ func (p *Probe) Run(eager bool, visit func(Way)) (complete bool) {
 
 // try runs one alternative of a choice, and takes back what it did.
 func (p *Probe) try(alternative func()) {
-	if p.choices++; p.choices > maxChoices {
+	p.choices++
+	if p.choices > maxChoices {
 		return
 	}
-	edits, branches := len(p.edits), len(p.branches)
+	edits := len(p.edits)
+	branches := len(p.branches)
 	var err *Error
 	p.node.m.try(func() value.Value {
 		alternative()
@@ -109,7 +113,8 @@ func (p *Probe) value(s *Slot) value.Value { return p.valueBefore(s, len(p.edits
 
 // scope is like Node.live, but its variables show the postponed edits.
 func (p *Probe) scope() scope {
-	n, process := p.node, p.step.Process
+	n := p.node
+	process := p.step.Process
 	variable := func(e *ir.Expr) code {
 		if s := n.slot(e.Var, process); s != nil && (e.Op == ir.OpOwn || !e.Var.PerSelf) {
 			return closure(func() value.Value { return p.value(s) })

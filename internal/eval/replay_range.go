@@ -25,7 +25,8 @@ func (c scope) limits(e *ir.Expr) (all []limit) {
 		if test.Op < ir.OpLt || test.Op > ir.OpGe || !slices.ContainsFunc(test.Args, isName) {
 			break
 		}
-		other, isLower := test.Args[1], test.Op >= ir.OpGt
+		other := test.Args[1]
+		isLower := test.Op >= ir.OpGt
 		if isName(other) {
 			other = test.Args[0]
 			isLower = !isLower
@@ -45,7 +46,8 @@ func (c scope) candidates(e *ir.Expr, b ir.Binder) code {
 	if !c.shares(e) || b.Set == nil || b.Tuple || len(e.Binders) > 1 || e.Op != ir.OpFilter && e.Op != ir.OpExists {
 		return whole
 	}
-	limits, holder := c.limits(e), whole
+	limits := c.limits(e)
+	holder := whole
 	in, set := c.resolve(b.Set)
 	if len(limits) == 0 || set.Op == ir.OpRange {
 		return whole
@@ -72,7 +74,8 @@ func (c scope) candidates(e *ir.Expr, b ir.Binder) code {
 
 // within gives a range that has all of t's keys which keep to the limits. It reports false if that is no shorter than t.
 func (m *Machine) within(t *trie, limits []limit) (lo, hi int64, ok bool) {
-	lo, hi = t.smallest-t.dropped, t.greatest-t.dropped
+	lo = t.smallest - t.dropped
+	hi = t.greatest - t.dropped
 	for _, l := range limits {
 		var err *Error
 		at := m.try(l.get, &err)

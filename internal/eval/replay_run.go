@@ -182,7 +182,8 @@ func (n *Node) run(i *instruction) {
 		case opDo:
 			i.do()
 		case opRead:
-			if *i.dst = i.read(*i.a); n.Trace != nil {
+			*i.dst = i.read(*i.a)
+			if n.Trace != nil {
 				n.traceAccess(i.stmt, *i.a, *i.dst)
 			}
 		case opWrite:
@@ -201,7 +202,8 @@ func (n *Node) run(i *instruction) {
 			}
 		case opGoto:
 			*i.dst = *i.a
-			if n.Chain = digest.Mix(n.Chain, i.digest); n.Trace != nil {
+			n.Chain = digest.Mix(n.Chain, i.digest)
+			if n.Trace != nil {
 				n.Trace(Effect{Stmt: i.stmt})
 			}
 			return
@@ -221,7 +223,8 @@ func (i *instruction) resolve() {
 
 // findField is opField for a value that does not have the key where the last one did.
 func (i *instruction) findField() value.Value {
-	f, key := *i.a, *i.b
+	f := *i.a
+	key := *i.b
 	if f.Kind() == value.KindFunc {
 		if at := f.Index(key); at >= 0 {
 			i.n = int32(at)

@@ -36,7 +36,8 @@ func (r *Replay) Run() {
 	} else if r.first == nil {
 		r.compile()
 	}
-	n, next := r.node, r.first
+	n := r.node
+	next := r.first
 	if r.audit != nil && r.audit.isDue(n) {
 		next = r.audit.first
 	}
@@ -53,7 +54,8 @@ func (n *Node) Try(steps func()) (err *Error, guard *Guard) {
 	defer func() {
 		n.PutDeferred()
 		if r := recover(); r != nil {
-			err, guard = n.m.caught(r, height{}), n.failed
+			err = n.m.caught(r, height{})
+			guard = n.failed
 		}
 	}()
 	n.failed = nil
@@ -199,9 +201,11 @@ func (g *emitter) loop(c scope, s *ir.For) {
 func (g *emitter) choose(c scope, s *ir.Choose) scope {
 	n := g.Node
 	in, slot := c.withSlot(s.Name)
-	chosen, allowed := n.world.Choose(g.step, s), c.member(s.Set)
+	chosen := n.world.Choose(g.step, s)
+	allowed := c.member(s.Set)
 	g.do(func() {
-		if *slot = chosen(); n.Trace != nil {
+		*slot = chosen()
+		if n.Trace != nil {
 			n.Trace(Effect{Stmt: s, Values: []value.Value{*slot}})
 		}
 		if !allowed(*slot) {
@@ -225,7 +229,8 @@ func (g *emitter) let(c scope, name *ir.Bound, e *ir.Expr, rest func(*emitter, s
 		rest(g, c.withArgument(name, e, c, nil))
 		return
 	}
-	b, before := new(binding), g.open
+	b := new(binding)
+	before := g.open
 	failed := g.rest(func(g *emitter) { rest(g, c.with(name, b.code())) })
 	try := g.emit(instruction{op: opTry, other: failed, detail: &detail{binding: b}})
 	k := g.value(c, e, nil)
@@ -273,12 +278,14 @@ func (g *emitter) write(c scope, s *ir.Write) bool {
 	if write == nil {
 		return false
 	}
-	name, mixed := digest.Send(s.View.Var.Short), n.Unmixed == nil || !n.Unmixed(s)
+	name := digest.Send(s.View.Var.Short)
+	mixed := n.Unmixed == nil || !n.Unmixed(s)
 	key := g.index(c, s.Index)
 	g.emit(instruction{op: opWrite, a: key, b: g.operand(c, s.Value), detail: &detail{write: func(key, v value.Value) {
 		var hash uint64
 		if mixed {
-			if n.Chain = digest.Mix(n.Chain, name); s.Index != nil {
+			n.Chain = digest.Mix(n.Chain, name)
+			if s.Index != nil {
 				n.Chain = digest.Mix(n.Chain, key.Digest())
 			}
 			hash = v.Digest()
@@ -294,7 +301,8 @@ func (g *emitter) write(c scope, s *ir.Write) bool {
 
 // explain gives the values of the variables and names that a condition mentions.
 func (n *Node) explain(c scope, cond *ir.Expr) *Guard {
-	g, free := new(Guard), n.m.prog.analysis.of(cond).free
+	g := new(Guard)
+	free := n.m.prog.analysis.of(cond).free
 	ir.Walk(cond, func(e *ir.Expr) bool {
 		var name string
 		if e.Var != nil {

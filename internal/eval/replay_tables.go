@@ -24,7 +24,8 @@ func (f *flat) flatten(all func(func(key, v value.Value) bool)) value.Value {
 	if f.plain.IsInt() {
 		var keys, values []value.Value
 		for k, v := range all {
-			keys, values = append(keys, k), append(values, v)
+			keys = append(keys, k)
+			values = append(values, v)
 		}
 		f.plain = value.Func(keys, values)
 	}
@@ -123,7 +124,8 @@ func (t *byteTable) prepare() {
 }
 
 func (t *byteTable) unshare() {
-	if t.hurried++; t.edits > fewEdits {
+	t.hurried++
+	if t.edits > fewEdits {
 		t.hurried = 0
 	}
 	t.edits = 0
@@ -134,7 +136,8 @@ func (t *byteTable) unshare() {
 
 // reindex makes a new index, which is at most half full.
 func (t *byteTable) reindex() {
-	old, slots := t.index, 64
+	old := t.index
+	slots := 64
 	for slots < 2*t.count {
 		slots *= 2
 	}
@@ -154,7 +157,8 @@ func (t *byteTable) reindex() {
 
 // compact moves the live entries to new pages, and to a new index.
 func (t *byteTable) compact() {
-	old, oldIndex := t.pages, t.index
+	old := t.pages
+	oldIndex := t.index
 	t.pages = pages{}
 	t.index = nil
 	t.reindex()
@@ -203,7 +207,8 @@ type textPut struct {
 
 func (t *byteTable) putString(p textPut) {
 	t.prepare()
-	slot, share := t.find(p.key, p.keyDigest), digest.Entry(p.keyDigest, p.valDigest)
+	slot := t.find(p.key, p.keyDigest)
+	share := digest.Entry(p.keyDigest, p.valDigest)
 	t.sum += share
 	if *slot != 0 {
 		s := t.pages.at(uint32(*slot))

@@ -69,7 +69,8 @@ func (r prober) block(c scope, list []ir.Stmt, w ways) func() {
 	case *ir.Let:
 		return r.let(c, s.Name, s.Value, rest)
 	case *ir.Choose:
-		set, next := c.value(s.Set), r.bind(c, s.Name, rest)
+		set := c.value(s.Set)
+		next := r.bind(c, s.Name, rest)
 		return func() {
 			items := as(value.KindSet, s.Set, set.get()).Items()
 			for _, item := range items[:min(len(items), maxChoices)] {
@@ -86,7 +87,8 @@ func (r prober) block(c scope, list []ir.Stmt, w ways) func() {
 		return r.fill(c, w.into, s.Value, w.yield)
 	case *ir.Write:
 		if accept := r.prospects.Accept(s); accept != nil {
-			at, written := index(c, s.Index), c.value(s.Value)
+			at := index(c, s.Index)
+			written := c.value(s.Value)
 			return func() { accept(at.get(), written.get(), func() { p.try(after.next) }) }
 		}
 		return r.let(c, s.Arg, s.Value, func(in scope) func() { return r.block(in, s.Model, after) })
@@ -160,7 +162,8 @@ func index(c scope, e *ir.Expr) code {
 
 func (r prober) read(c scope, s *ir.Read, rest func(scope) func()) func() {
 	if offer := r.prospects.Offer(r.step, s); offer != nil {
-		at, next := index(c, s.Index), r.bind(c, s.Into, rest)
+		at := index(c, s.Index)
+		next := r.bind(c, s.Into, rest)
 		return func() { offer(at.get(), func(v value.Value) { r.probe.try(func() { next(v) }) }) }
 	}
 	// The mapping macro is part of the step.
@@ -202,7 +205,8 @@ func (r prober) assign(c scope, s *ir.Assign, next func()) func() {
 		for i := range operands {
 			values[i] = operands[i].get()
 		}
-		keys, args := values[:len(path)], values[len(path):]
+		keys := values[:len(path)]
+		args := values[len(path):]
 		e := postponed{slot: target, editor: ed, keys: keys, x: args[0], y: args[1], result: value.None}
 		if ed.kind == ir.EditSet && len(path) == 0 {
 			e.result = e.x

@@ -230,7 +230,8 @@ func (c scope) openLet(e *ir.Expr) opened {
 		c.env = &env{up: c.env, def: d}
 	}
 	for i, n := 0, c.env; i < len(e.Defs); i, n = i+1, n.up {
-		if n.scope = c; len(n.def.Params) == 0 && !n.def.Recursive {
+		n.scope = c
+		if len(n.def.Params) == 0 && !n.def.Recursive {
 			n.cell = o.cellFor(c, n.def.Body)
 		}
 	}
@@ -268,7 +269,8 @@ func (c scope) resolve(e *ir.Expr) (scope, *ir.Expr) {
 		if !ok || len(o.cells) > 0 {
 			break
 		}
-		c, e = o.scope, o.body
+		c = o.scope
+		e = o.body
 	}
 	return c, e
 }

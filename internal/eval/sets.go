@@ -27,7 +27,8 @@ func (m *Machine) collect(from int) value.Value {
 
 // set compiles the operators that make sets and take them apart.
 func (c scope) set(e *ir.Expr) func() value.Value {
-	m, a := c.m, c.m.arena
+	m := c.m
+	a := c.m.arena
 	switch e.Op {
 	case ir.OpBooleans:
 		return func() value.Value { return value.Set(value.False, value.True) }
@@ -73,7 +74,8 @@ func (c scope) set(e *ir.Expr) func() value.Value {
 			return m.collect(from)
 		}
 	case ir.OpUnion:
-		s, t := c.setOperand(e.Args[0]), c.setOperand(e.Args[1])
+		s := c.setOperand(e.Args[0])
+		t := c.setOperand(e.Args[1])
 		return func() value.Value { return a.Union(s(), t()) }
 	case ir.OpIntersect, ir.OpMinus:
 		return c.restriction(e)
@@ -97,13 +99,15 @@ func (c scope) set(e *ir.Expr) func() value.Value {
 		s := c.setOperand(e.Args[0])
 		return func() value.Value { return m.permutations(e, s()) }
 	case ir.OpFuncSet:
-		s, t := c.setOperand(e.Args[0]), c.setOperand(e.Args[1])
+		s := c.setOperand(e.Args[0])
+		t := c.setOperand(e.Args[1])
 		return func() value.Value {
 			domain := s()
 			return product(a, e, domain, slices.Repeat([]value.Value{t()}, domain.Len()))
 		}
 	case ir.OpRecordSet, ir.OpProduct:
-		domain, parts := c.shape(e), c.values(e.Args)
+		domain := c.shape(e)
+		parts := c.values(e.Args)
 		return func() value.Value {
 			_, sets := a.NewSeq(len(parts))
 			for i := range parts {
@@ -130,9 +134,11 @@ func (c scope) shape(e *ir.Expr) value.Value {
 
 // selection compiles {x \in S : P} and CHOOSE.
 func (c scope) selection(e *ir.Expr) func() value.Value {
-	b, a := e.Binders[0], c.m.arena
+	b := e.Binders[0]
+	a := c.m.arena
 	in, pattern := c.pattern(b)
-	set, test := c.candidates(e, b), in.test(e.Args[0])
+	set := c.candidates(e, b)
+	test := in.test(e.Args[0])
 	pass := func(x value.Value) bool {
 		pattern.bind(x)
 		return test()
@@ -156,18 +162,24 @@ func (c scope) selection(e *ir.Expr) func() value.Value {
 
 // restriction compiles S \cap T and S \ T. One side may be infinite.
 func (c scope) restriction(e *ir.Expr) func() value.Value {
-	left, right, want, a := e.Args[0], e.Args[1], e.Op == ir.OpIntersect, c.m.arena
+	left := e.Args[0]
+	right := e.Args[1]
+	want := e.Op == ir.OpIntersect
+	a := c.m.arena
 	if want && c.traits(left)&infinite != 0 && c.traits(right)&infinite == 0 {
 		left, right = right, left
 	}
 	if t := c.traits(right); t&infinite != 0 || t&symbolic != 0 && t&costly != 0 || right.Op == ir.OpRange {
-		s, in := c.setOperand(left), c.member(right)
+		s := c.setOperand(left)
+		in := c.member(right)
 		return func() value.Value { return a.Filter(s(), func(x value.Value) bool { return in(x) == want }) }
 	}
-	first, second := c.value(left), c.value(right)
+	first := c.value(left)
+	second := c.value(right)
 	ed, shares := &editor{kind: ir.EditMinus, arena: a, e: e}, c.shares(e)
 	return func() value.Value {
-		from, other := asSet(left, first.get()), asSet(right, second.get())
+		from := asSet(left, first.get())
+		other := asSet(right, second.get())
 		if shares && !want && worthSubtracting(from, other) {
 			return value.Keep(ed.minus(fork(from), other))
 		} else if want && from.IsBig() && other.Len() < from.Len() {

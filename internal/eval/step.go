@@ -30,7 +30,8 @@ func (c scope) algorithm(e *ir.Expr, work State, then cont) cont {
 	ready := false
 	return func() bool {
 		if !ready {
-			all, ready = c.instances(work, then), true
+			all = c.instances(work, then)
+			ready = true
 		}
 		finished := c.m.prog.Design.PC != nil
 		for _, p := range all {
@@ -89,16 +90,20 @@ func (p *instance) find(pc value.Value) int {
 }
 
 func (p *instance) run(i int) bool {
-	m, step := p.scope.m, p.process.Steps[i]
+	m := p.scope.m
+	step := p.process.Steps[i]
 	if p.steps[i] == nil {
 		p.steps[i] = p.scope.block(step.Body, exits{next: p.then, end: p.then})
 	}
-	outer, outerStep := m.instance, m.step
-	m.instance, m.step = p, step
+	outer := m.instance
+	outerStep := m.step
+	m.instance = p
+	m.step = step
 	probes := len(m.path)
 	more := p.steps[i]()
 	m.path = m.path[:probes]
-	m.instance, m.step = outer, outerStep
+	m.instance = outer
+	m.step = outerStep
 	return more
 }
 
@@ -162,7 +167,8 @@ func (c scope) let(name *ir.Bound, e *ir.Expr, rest func(scope) cont) cont {
 	if t := c.traits(e); t&changeful == 0 || t&(changeful&^bound) == 0 && (t&infinite != 0 || e.Op == ir.OpBound) {
 		return rest(c.withArgument(name, e, c, nil))
 	}
-	b, k := new(binding), c.value(e)
+	b := new(binding)
+	k := c.value(e)
 	use := b.code()
 	if k.slot != nil {
 		use = code{slot: &b.v}
@@ -182,7 +188,8 @@ func (c scope) block(list []ir.Stmt, x exits) cont {
 	case *ir.Await:
 		return guard(c.test(s.Cond), rest(c))
 	case *ir.Assert:
-		holds, next := c.test(s.Cond), rest(c)
+		holds := c.test(s.Cond)
+		next := rest(c)
 		return func() bool {
 			if !holds() {
 				panic(&Error{Pos: s.Pos, Msg: "assertion failed", Assertion: true})
@@ -190,14 +197,17 @@ func (c scope) block(list []ir.Stmt, x exits) cont {
 			return next()
 		}
 	case *ir.Print:
-		v, next := c.value(s.Value), rest(c)
+		v := c.value(s.Value)
+		next := rest(c)
 		return func() bool {
 			m.print(v.get())
 			return next()
 		}
 	case *ir.If:
 		after := inner(rest(c))
-		cond, yes, no := c.test(s.Cond), c.block(s.Then, after), c.block(s.Else, after)
+		cond := c.test(s.Cond)
+		yes := c.block(s.Then, after)
+		no := c.block(s.Else, after)
 		return func() bool {
 			if cond() {
 				return yes()
@@ -214,7 +224,8 @@ func (c scope) block(list []ir.Stmt, x exits) cont {
 		in, slot := c.withSlot(s.Name)
 		next := rest(in)
 		if s.Name == c.frame.yielded && c.traits(s.Set)&symbolic != 0 {
-			allowed, read := c.member(s.Set), c.frame.read
+			allowed := c.member(s.Set)
+			read := c.frame.read
 			return guard(func() bool { *slot = *read; return allowed(*read) }, next)
 		}
 		return m.anyElement(s.Set, c.value(s.Set), func(x value.Value) bool {
@@ -254,7 +265,8 @@ func (m *Machine) choose(choice Choice, next cont) bool {
 }
 
 func (c scope) either(s *ir.Either, x exits) cont {
-	m, branches := c.m, make([]cont, len(s.Branches))
+	m := c.m
+	branches := make([]cont, len(s.Branches))
 	for i, b := range s.Branches {
 		branches[i] = c.block(b.Body, x)
 	}

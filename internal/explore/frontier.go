@@ -26,14 +26,18 @@ type chunkWriter struct {
 }
 
 func (w *chunkWriter) add(ids []uint32, from origin) {
-	data, last, previous := w.data, w.last[:len(ids)], -1
+	data := w.data
+	last := w.last[:len(ids)]
+	previous := -1
 	for slot, id := range ids {
 		if id != last[slot] {
 			data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(slot-previous)), uint64(id))
-			last[slot], previous = id, slot
+			last[slot] = id
+			previous = slot
 		}
 	}
-	w.data, w.origins = append(data, 0), append(w.origins, from)
+	w.data = append(data, 0)
+	w.origins = append(w.origins, from)
 	if len(w.origins) == chunkStates {
 		w.flush()
 	}
@@ -42,7 +46,8 @@ func (w *chunkWriter) add(ids []uint32, from origin) {
 func (w *chunkWriter) flush() {
 	if len(w.origins) > 0 {
 		w.done = append(w.done, chunk{data: append([]byte(nil), w.data...), origins: append([]origin(nil), w.origins...)})
-		w.data, w.origins = w.data[:0], w.origins[:0]
+		w.data = w.data[:0]
+		w.origins = w.origins[:0]
 		clear(w.last)
 	}
 }
@@ -56,7 +61,8 @@ func readState(data []byte, v *vector) []byte {
 			return data[1:]
 		}
 		id, m := binary.Uvarint(data[n:])
-		slot, data = slot+int(distance), data[n+m:]
+		slot += int(distance)
+		data = data[n+m:]
 		v.set(change{uint32(slot), uint32(id)})
 	}
 }

@@ -33,9 +33,13 @@ func (j *judge) holds(c *claim, from, to eval.State) (bool, error) {
 // inside says that it meets the constraints.
 func (j *judge) check(from, to eval.State, depth int) (inside bool, err error) {
 	j.checker.Level = depth
-	changed, onStep, bounds := allVars, j.initially, []claim(nil)
+	changed := allVars
+	onStep := j.initially
+	var bounds []claim
 	if from != nil {
-		changed, onStep, bounds = 0, j.stepwise, j.stepConstraints
+		changed = 0
+		onStep = j.stepwise
+		bounds = j.stepConstraints
 		for i := range to {
 			if to[i] != from[i] {
 				changed |= oneVar(i)
@@ -61,7 +65,8 @@ func (j *judge) check(from, to eval.State, depth int) (inside bool, err error) {
 	}
 	for i := range j.goals {
 		// A goal is looked for only where it would improve on the depth known.
-		c, known := &j.goals[i], j.reached[i]
+		c := &j.goals[i]
+		known := j.reached[i]
 		if inside && err == nil && (known == 0 || depth < known) && c.affectedBy(changed) && (from != nil || !c.primed) {
 			var ok bool
 			if ok, err = j.holds(c, from, to); ok {

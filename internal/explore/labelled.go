@@ -73,14 +73,16 @@ func Labelled(ctx context.Context, d *ir.Design, opts Options) (*Graph, error) {
 // takeLabel moves the change of the last variable out of o's changes.
 func (w *worker) takeLabel(o *outcome) {
 	if last := len(o.changes) - 1; last >= 0 && int(o.changes[last].slot) == len(w.store.slots)-1 {
-		o.label, o.changes = o.changes[last].id, o.changes[:last]
+		o.label = o.changes[last].id
+		o.changes = o.changes[:last]
 	}
 }
 
 // stumble notes a step that failed in the state with this index, and lets the search go on.
 func (w *worker) stumble(err error, index uint32) {
 	w.stumbled.Do(func() {
-		path, r := w.path(origin{index, atState}), &Result{}
+		path := w.path(origin{index, atState})
+		r := &Result{}
 		r.show(w.unlabelledTrace(len(path), true, func(step, ordinal int, _ eval.State, _ value.Value) bool { return ordinal == path[step] }))
 		_ = r.blame(err) // it is the evaluator's
 		w.failure = r
@@ -102,7 +104,8 @@ func (m *model) unlabelledTrace(n int, failing bool, pick func(step, ordinal int
 
 // Trace tells the steps of a path.
 func (g *Graph) Trace(p Path) *Trace {
-	edges, at := slices.Insert(slices.Clone(p.Edges), 0, Edge{To: p.Start}), g.store.vector()
+	edges := slices.Insert(slices.Clone(p.Edges), 0, Edge{To: p.Start})
+	at := g.store.vector()
 	return g.model.unlabelledTrace(len(edges), false, func(step, _ int, next eval.State, label value.Value) bool {
 		at.load(next)
 		return at.hash == g.fingerprints[edges[step].To] && value.Equal(label, g.Labels[edges[step].Label])

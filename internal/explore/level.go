@@ -87,13 +87,15 @@ func (s *search) expandLevel() *finding {
 }
 
 func (w *worker) expandPiece(p piece) *finding {
-	distinct, generated := w.output.count(), w.generated
+	distinct := w.output.count()
+	generated := w.generated
 	data := p.data
 	if int(p.to-p.from) == len(p.origins) {
 		p.data = nil // no other piece needs it
 	}
 	for i := range p.to {
-		if data = readState(data, w.at); i < p.from {
+		data = readState(data, w.at)
+		if i < p.from {
 			continue
 		}
 		if ordinal, err := w.expand(p.first+i, len(w.levels)); err != nil {

@@ -31,7 +31,8 @@ type recordedEdge struct {
 func (w *worker) recordState() error {
 	r := &w.recorder
 	if r.labels == nil {
-		r.labels, r.label = map[ltl.Label]int32{}, make([]byte, len(w.atoms))
+		r.labels = map[ltl.Label]int32{}
+		r.label = make([]byte, len(w.atoms))
 	}
 	same := successor{outcome: &outcome{}}
 	var err error
@@ -106,7 +107,8 @@ func (s *search) joinGraph() (*ltl.Graph, []uint64) {
 	}
 	g.Edges = make([][]ltl.Edge, len(fingerprints))
 	for _, w := range s.workers {
-		r, base := w.recorder, len(g.Labels)
+		r := w.recorder
+		base := len(g.Labels)
 		w.recorder = recorder{}
 		g.Labels = append(g.Labels, make([]ltl.Label, len(r.labels))...)
 		for label, i := range r.labels {
@@ -134,7 +136,9 @@ func (s *search) checkLiveness(r *Result) error {
 		} else if err != nil {
 			return err
 		} else if lasso != nil {
-			r.Reason, r.Goals, r.NeverRan = "", nil, nil
+			r.Reason = ""
+			r.Goals = nil
+			r.NeverRan = nil
 			r.show(s.lassoTrace(lasso, fingerprints))
 			return r.blame(&failure{Property, l.name, diag.Errorf(l.pos, "property %s is violated", l.name)})
 		}

@@ -117,7 +117,8 @@ func (c *cursor) add(ids []uint32, read []uint32, result leaf) {
 	root := node(t.edges.get(0))
 	nearest := root
 	for n := root; n.inner(); {
-		if n = node(t.edges.get(n.key(ids[n.slot()]))); n != 0 {
+		n = node(t.edges.get(n.key(ids[n.slot()])))
+		if n != 0 {
 			nearest = n
 		}
 	}
@@ -134,7 +135,8 @@ func (c *cursor) add(ids []uint32, read []uint32, result leaf) {
 	}
 	result.fork = uint32(fork)
 	index := t.leaves.add(result)
-	key, below := uint64(0), root
+	key := uint64(0)
+	below := root
 	for below.inner() && t.leaves.at(below.leaf()).fork <= result.fork {
 		key = below.key(ids[below.slot()])
 		below = node(t.edges.get(key))
@@ -161,7 +163,9 @@ func (t *tracker) start(of *vector) {
 	for _, slot := range t.read {
 		t.marked[slot] = false
 	}
-	t.of, t.read, t.impure = of, t.read[:0], false
+	t.of = of
+	t.read = t.read[:0]
+	t.impure = false
 }
 
 // Touch implements eval.Watcher.

@@ -37,7 +37,8 @@ func (p *part) compile(m *eval.Machine) *eval.Action {
 
 // addParts adds the disjuncts of p's action, in the order in which TLC tries them.
 func (m *model) addParts(p part) error {
-	t, def := p.action, p.def
+	t := p.action
+	def := p.def
 	for t.Expr.Op != ir.OpCall || !t.Expr.Def.Recursive {
 		inner, ok := t.Unfold()
 		if !ok {
@@ -47,7 +48,8 @@ func (m *model) addParts(p part) error {
 		}
 		t = inner
 	}
-	e, inner := t.Expr, p
+	e := t.Expr
+	inner := p
 	inner.def = def
 	closed := !slices.ContainsFunc(m.design.Vars, func(v *ir.Var) bool { return v.Init == nil })
 	constant := func(e *ir.Expr) bool { return e != nil && m.prog.Level(t.Sub(e)) == eval.Constant }
@@ -68,7 +70,8 @@ func (m *model) addParts(p part) error {
 	case e.Op == ir.OpNext && closed:
 		return m.addInstances()
 	case e.Op == ir.OpStep && closed:
-		p.action, p.algorithmic = t, true
+		p.action = t
+		p.algorithmic = true
 	}
 	if e.Op == ir.OpAnd && def != nil && len(m.design.Processes) == 0 {
 		p.name = def.Name
@@ -80,7 +83,8 @@ func (m *model) addParts(p part) error {
 
 // addEach adds the parts of the \E t for each value in the set of its first binder.
 func (m *model) addEach(outer part, t eval.Term, set []value.Value) error {
-	b, body := t.Expr.Binders[0], t.Expr.Args[0]
+	b := t.Expr.Binders[0]
+	body := t.Expr.Args[0]
 	if len(t.Expr.Binders) > 1 {
 		body = &ir.Expr{Op: ir.OpExists, Pos: t.Expr.Pos, Binders: t.Expr.Binders[1:], Args: t.Expr.Args}
 	}

@@ -20,7 +20,8 @@ func Replay(ctx context.Context, d *ir.Design, opts Options, t *Trace) (*Result,
 	return run(ctx, d, opts, Replayed, func(ctx context.Context, m *model, r *Result) error {
 		f := m.newFollower()
 		if i := slices.IndexFunc(t.Steps, func(s Step) bool { return s.Process != "" && !f.knows(s) }); i >= 0 {
-			r.Verdict, r.Reason = Incomplete, "the design has no step "+t.Steps[i].Name+" of "+t.Steps[i].Process
+			r.Verdict = Incomplete
+			r.Reason = "the design has no step " + t.Steps[i].Name + " of " + t.Steps[i].Process
 			return nil
 		}
 		taken, refused, err := f.follow(t.Steps, t.Failing)
@@ -28,7 +29,8 @@ func Replay(ctx context.Context, d *ir.Design, opts Options, t *Trace) (*Result,
 		if err != nil {
 			r.show(taken)
 		} else if r.Depth == 0 {
-			r.Verdict, r.Reason = Incomplete, noInitialState
+			r.Verdict = Incomplete
+			r.Reason = noInitialState
 		} else if len(refused) > 0 {
 			r.Reason = fmt.Sprintf("%d of the steps are refused, first number %d: %s", len(refused), refused[0]+1, t.Steps[refused[0]].heading())
 		}
@@ -92,14 +94,18 @@ func sameKind(want, got Step) bool {
 // closest gives the successor of state that is most like want, or nil. It gives an error only
 // if the evaluator stopped before it found the very same step.
 func (f *follower) closest(state eval.State, depth int, want Step) (next eval.State, step Step, err error) {
-	best, exact := 0, likeness(want, want)
+	best := 0
+	exact := likeness(want, want)
 	consider := func(s eval.State) bool {
-		if f.work++; state != nil && !sameKind(want, f.name(f.cause())) {
+		f.work++
+		if state != nil && !sameKind(want, f.name(f.cause())) {
 			return true
 		}
 		got := f.describe(f.cause(), state, s)
 		if score := likeness(want, got); next == nil || score > best {
-			next, step, best = s.Clone(), got, score
+			next = s.Clone()
+			step = got
+			best = score
 		}
 		return best < exact
 	}
@@ -173,16 +179,20 @@ func (m *model) shorten(ctx context.Context, t *Trace, violation error) (*Trace,
 		_ = r.blame(err)
 		return r
 	}
-	f, want := m.newFollower(), verdict(violation)
+	f := m.newFollower()
+	want := verdict(violation)
 	for size, progress := len(t.Steps)/2, false; size > 0; size /= 2 {
 		for end := len(t.Steps); end > size && f.work < shortenWork && ctx.Err() == nil; end = min(end-size, len(t.Steps)) {
 			shorter, _, err := f.follow(slices.Concat(t.Steps[:end-size], t.Steps[end:]), t.Failing)
 			if got := verdict(err); got.Verdict == want.Verdict && got.Errors[0].Pos == want.Errors[0].Pos {
-				t, violation, progress = shorter, err, true
+				t = shorter
+				violation = err
+				progress = true
 			}
 		}
 		if size == 1 && progress {
-			size, progress = 4, false
+			size = 4
+			progress = false
 		}
 	}
 	return t, violation

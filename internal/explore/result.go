@@ -125,7 +125,8 @@ func (r *Result) blame(err error) error {
 	if e, evaluating := errors.AsType[*eval.Error](err); evaluating && e.Unsupported {
 		return diag.List{e.Diag()}
 	} else if evaluating {
-		f, ok = &failure{verdict: Error, cause: diag.Errorf(e.Pos, "%s", e.Msg)}, true
+		f = &failure{verdict: Error, cause: diag.Errorf(e.Pos, "%s", e.Msg)}
+		ok = true
 		if e.Assertion {
 			f.verdict = Assertion
 		}
@@ -133,12 +134,15 @@ func (r *Result) blame(err error) error {
 	if !ok {
 		return err
 	}
-	r.Verdict, r.Violated, r.Errors = f.verdict, f.violated, diag.List{f.cause}
+	r.Verdict = f.verdict
+	r.Violated = f.violated
+	r.Errors = diag.List{f.cause}
 	return nil
 }
 
 func (r *Result) show(t *Trace) {
-	if r.Trace = t; t.Loop == nil {
+	r.Trace = t
+	if t.Loop == nil {
 		r.TraceLength = new(len(t.Steps))
 	}
 }
@@ -178,7 +182,8 @@ func (r *Result) String() string {
 	if len(r.Errors) > 0 {
 		fmt.Fprintf(&b, "%s\n", r.Errors)
 	}
-	if fmt.Fprintf(&b, "%s: %s", r.Verdict, r.Reason); r.Mode == "" {
+	fmt.Fprintf(&b, "%s: %s", r.Verdict, r.Reason)
+	if r.Mode == "" {
 		return b.String()
 	} else if r.Reason != "" {
 		b.WriteString("; ")

@@ -45,7 +45,11 @@ func check(ctx context.Context, d *ir.Design, opts Options) (*Result, error) {
 		// A cycle among classes of symmetric states need not be a fair one among states.
 		plain := Result{}
 		err = newSearch(ctx, m, nil, true).run(&plain)
-		r.Verdict, r.Violated, r.Errors, r.Trace, r.TraceLength = plain.Verdict, plain.Violated, plain.Errors, plain.Trace, plain.TraceLength
+		r.Verdict = plain.Verdict
+		r.Violated = plain.Violated
+		r.Errors = plain.Errors
+		r.Trace = plain.Trace
+		r.TraceLength = plain.TraceLength
 		r.Notes = append(r.Notes, fmt.Sprintf("liveness was checked without the symmetry, on %d states", plain.Distinct))
 		return err
 	})
@@ -55,7 +59,8 @@ const noInitialState = "there is no initial state"
 
 // run does what the modes have in common.
 func run(ctx context.Context, d *ir.Design, opts Options, mode Mode, check func(context.Context, *model, *Result) error) (*Result, error) {
-	start, r := time.Now(), &Result{Verdict: OK, Mode: mode}
+	start := time.Now()
+	r := &Result{Verdict: OK, Mode: mode}
 	opts.Workers = cmp.Or(opts.Workers, runtime.GOMAXPROCS(0))
 	ctx, exit := context.WithCancelCause(ctx)
 	defer exit(nil)
@@ -168,12 +173,14 @@ func (s *search) run(r *Result) error {
 		}
 		return r.blame(found.err)
 	case s.outgrown():
-		r.Verdict, r.Reason = Incomplete, "the states outgrew their limit"
+		r.Verdict = Incomplete
+		r.Reason = "the states outgrew their limit"
 		return nil
 	}
 	r.conclude(s.model, total)
 	if r.Distinct == 0 {
-		r.Verdict, r.Reason = Incomplete, noInitialState
+		r.Verdict = Incomplete
+		r.Reason = noInitialState
 		return nil
 	}
 	if s.graph && !s.labelled {
@@ -237,7 +244,8 @@ func (s *search) nextLevel() bool {
 		w.output.flush()
 		for _, c := range w.output.done {
 			c.first = count
-			level, count = append(level, c), count+uint32(len(c.origins))
+			level = append(level, c)
+			count += uint32(len(c.origins))
 		}
 		w.output.done = nil
 	}

@@ -55,11 +55,13 @@ func newStore(first eval.State, perms []value.Value, viewed []bool) *store {
 	st := &store{perms: perms, zeros: make([]uint64, len(perms))}
 	var arena value.Arena
 	for i, v := range first {
-		keys, domain := []value.Value{value.None}, value.None
+		keys := []value.Value{value.None}
+		domain := value.None
 		if v.IsFunc() && v.Len() > 0 && v.Len() <= maxParts {
 			d := value.Keep(arena.Domain(v))
 			if !slices.ContainsFunc(perms, func(p value.Value) bool { return !value.Equal(d, arena.Permute(d, p)) }) {
-				keys, domain = d.Items(), d
+				keys = d.Items()
+				domain = d
 			}
 		}
 		st.vars = append(st.vars, variable{len(st.slots), len(st.slots) + len(keys), domain, !viewed[i]})
@@ -108,10 +110,12 @@ func (st *store) newEntry(s *slot, v value.Value, whole bool, im *imager) entry 
 	}
 	seed := Scramble(uint64(s.variable) + 1)
 	hash := func(key, v uint64) uint64 { return Scramble(Scramble(seed+key) + slotDigest(v, whole)) }
-	key, own := s.key.Digest(), v.Digest()
+	key := s.key.Digest()
+	own := v.Digest()
 	e.hash = hash(key, own)
 	if len(st.perms) > 0 {
-		keys, values := im.images(s.key), im.images(v)
+		keys := im.images(s.key)
+		values := im.images(v)
 		images := make([]uint64, len(st.perms))
 		for p := range images {
 			images[p] = hash(imageAt(keys, p, key), imageAt(values, p, own))
@@ -167,7 +171,8 @@ func (v *vector) set(c change) {
 }
 
 func addDifference(sums, plus, minus []uint64) {
-	plus, minus = plus[:len(sums)], minus[:len(sums)]
+	plus = plus[:len(sums)]
+	minus = minus[:len(sums)]
 	for i := range sums {
 		sums[i] += plus[i] - minus[i]
 	}

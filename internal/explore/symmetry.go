@@ -85,7 +85,8 @@ func (im *imager) images(v value.Value) []uint64 {
 	} else {
 		images = im.ofCollection(v.Plain())
 	}
-	if im.words += len(images) + 8; im.known == nil || im.words > imagerWords {
+	im.words += len(images) + 8
+	if im.known == nil || im.words > imagerWords {
 		im.known = map[uint64][]uint64{}
 		im.words = 0
 	}
@@ -125,7 +126,8 @@ func (im *imager) ofCollection(v value.Value) (images []uint64) {
 			}
 			continue
 		}
-		key, x := v.Key(i).Digest(), item.Digest()
+		key := v.Key(i).Digest()
+		x := item.Digest()
 		own := digest.Entry(key, x)
 		for p := range images {
 			images[p] += digest.Entry(imageAt(keys, p, key), imageAt(items, p, x)) - own
@@ -160,7 +162,8 @@ func (m *model) viewedVars() (viewed []bool, plain bool) {
 	viewed = make([]bool, len(m.design.Vars))
 	var mark func(eval.Term) bool
 	mark = func(t eval.Term) bool {
-		if t = unfold(t); t.Expr.Op == ir.OpVar {
+		t = unfold(t)
+		if t.Expr.Op == ir.OpVar {
 			viewed[t.Expr.Var.Index] = true
 			return true
 		}

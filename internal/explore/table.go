@@ -154,7 +154,8 @@ func (s *seenSet) add(fp uint64) bool {
 		return false
 	}
 	atomic.StoreUint64(c, key)
-	if shard.used++; 4*shard.used >= 3*len(cells) {
+	shard.used++
+	if 4*shard.used >= 3*len(cells) {
 		larger := make([]uint64, 2*len(cells))
 		for _, x := range cells {
 			if x != 0 {

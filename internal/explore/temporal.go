@@ -49,7 +49,8 @@ func (m *model) addProperty(name string, always Verdict, t eval.Term) error {
 		m.initially = append(m.initially, m.claims(name, Property, t)...)
 		return nil
 	}
-	switch t = unfold(t); t.Expr.Op {
+	t = unfold(t)
+	switch t.Expr.Op {
 	case ir.OpAnd, ir.OpForall:
 		conjuncts, err := m.operands(t)
 		if t.Expr.Op == ir.OpForall {

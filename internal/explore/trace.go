@@ -109,13 +109,15 @@ func (s *stepper) each(from eval.State, depth int, yield func(eval.State) bool) 
 // trace follows, for n states, the first successor that pick accepts.
 // If failing is set, it also names the step that cannot be taken after them.
 func (m *model) trace(n int, failing bool, pick func(step, ordinal int, next eval.State) bool) *Trace {
-	s, t := m.newStepper(m.prog.Machine()), &Trace{}
+	s := m.newStepper(m.prog.Machine())
+	t := &Trace{}
 	var state eval.State
 	for step := 0; step < n && step == len(t.Steps); step++ {
 		ordinal := -1
 		// An error can only come after the successor that the search found.
 		_ = s.each(state, step, func(next eval.State) bool {
-			if ordinal++; !pick(step, ordinal, next) {
+			ordinal++
+			if !pick(step, ordinal, next) {
 				return true
 			}
 			t.Steps, state = append(t.Steps, s.describe(s.cause(), state, next)), next.Clone()
@@ -141,9 +143,12 @@ func (m *model) name(move cause) Step {
 	p := &m.parts[move.part]
 	step := Step{With: slices.Clone(p.with)}
 	if move.Step != nil {
-		step.Process, step.Name, step.Pos = instanceName(move.Step.Process, move.Self), move.Step.Label, move.Step.Pos
+		step.Process = instanceName(move.Step.Process, move.Self)
+		step.Name = move.Step.Label
+		step.Pos = move.Step.Pos
 	} else if def := cmp.Or(move.Action, p.def); def != nil {
-		step.Name, step.Pos = def.Name, def.Pos
+		step.Name = def.Name
+		step.Pos = def.Pos
 	}
 	for _, c := range move.Choices {
 		if c.Branch == nil {

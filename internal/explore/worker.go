@@ -61,7 +61,8 @@ func (s *search) newWorker() *worker {
 	// use hands out the memos in an order that is the same for every worker.
 	use := func(on bool) (cursor, *eval.Machine) {
 		c := cursor{memo: &memos[0], off: !on}
-		if memos = memos[1:]; on {
+		memos = memos[1:]
+		if on {
 			return c, w.watched
 		}
 		return c, w.plain
@@ -105,7 +106,10 @@ func (w *worker) useRegisters(r eval.Registers) {
 }
 
 // consider makes o the successor at hand.
-func (w *worker) consider(o *outcome) { w.pending, w.stale = o, true }
+func (w *worker) consider(o *outcome) {
+	w.pending = o
+	w.stale = true
+}
 
 func (w *worker) successor() *vector {
 	if w.stale {
@@ -311,7 +315,8 @@ func (w *worker) visit(s successor, from origin, depth int) error {
 		return err
 	}
 	if outside == nil && fresh {
-		if fresh = w.seen.add(s.fingerprint); fresh {
+		fresh = w.seen.add(s.fingerprint)
+		if fresh {
 			w.output.add(w.successor().ids, from)
 			err = w.seek(false, depth)
 		}

@@ -153,7 +153,8 @@ func (w *writer) design() (module, config string) {
 	list("ACTION_CONSTRAINT", m.ActionConstraints...)
 	if m.Symmetry != nil {
 		// TLC drops a symmetry whose definition has as many operands as it has permutations, so this one has none.
-		permutations, name := w.formula("Permuted", m.Symmetry), w.global("Symmetry")
+		permutations := w.formula("Permuted", m.Symmetry)
+		name := w.global("Symmetry")
 		w.define(name, block{permutations})
 		fmt.Fprintf(&cfg, "SYMMETRY %s\n", name)
 	}

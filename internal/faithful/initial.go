@@ -71,7 +71,8 @@ func firstMessage(machine *eval.Machine, d *ir.Design, process string, compiled 
 			_ = macro.Run(key, link, value.None, func(after, yielded value.Value) {
 				// A read that does not wait may yield a constant for "nothing", which is not in the link.
 				if !value.Equal(after, link) || !read.View.Standard && holds(link, yielded) {
-					message, found = yielded, true
+					message = yielded
+					found = true
 				}
 			})
 		}

@@ -47,7 +47,8 @@ func (m *model) guardWrite(w *ir.Write, p *ir.Process, n *node) stmts {
 	case meaning == layout.InValue && w.View.Standard:
 		var body stmts
 		w.Value = let(&body, "cast", w.Value)
-		to, known := field(w.Value, "to"), m.mailboxes(w.View.Var)
+		to := field(w.Value, "to")
+		known := m.mailboxes(w.View.Var)
 		return append(body, require(w.Pos, op(ir.OpSubsetEq, to, known), complaint, op(ir.OpMinus, to, known)))
 	}
 	return m.guardOwn(w.Pos, w.View, w.Index, p, n)

@@ -24,7 +24,8 @@ func newCloner() *cloner {
 
 // clone returns a deep copy of d, and every expression in the copy.
 func clone(d *ir.Design) (*ir.Design, map[*ir.Expr]*ir.Expr) {
-	c, n := newCloner(), *d
+	c := newCloner()
+	n := *d
 	n.Vars, n.PC = each(d.Vars, c.variable), c.variable(d.PC)
 	n.Processes, n.Defs, n.Assumes = each(d.Processes, c.process), each(d.Defs, c.def), each(d.Assumes, c.expr)
 	m := &n.Model

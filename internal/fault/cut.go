@@ -95,7 +95,8 @@ func (c *cutter) cut(body stmts, bound []*ir.Bound, after stmts) stmts {
 		for _, list := range ir.Blocks(s) {
 			*list = c.cut(*list, bound, rest)
 		}
-		if out = append(out, s); !ir.RunsOff(stmts{s}) {
+		out = append(out, s)
+		if !ir.RunsOff(stmts{s}) {
 			break
 		}
 		switch s := s.(type) {

@@ -20,7 +20,9 @@ func (m *model) addDisks() {
 	for _, s := range m.splits {
 		if v := s.Var; s.Kind == FlushedView {
 			shadow := addVar(m.Design, v.Name+"_flushed", whole(v))
-			shadow.Pos, shadow.PerSelf, m.shadows[v] = v.Pos, v.PerSelf, shadow
+			shadow.Pos = v.Pos
+			shadow.PerSelf = v.PerSelf
+			m.shadows[v] = shadow
 		}
 	}
 }
@@ -126,7 +128,8 @@ func (m *model) output(w *ir.Write, n *node) *ir.Expr {
 	to, value := w.Index, named(w.Arg)
 	switch view := m.layout.ViewOf(w.View); {
 	case view == layout.Multicast:
-		to, value = field(value, "to"), field(value, "body")
+		to = field(value, "to")
+		value = field(value, "body")
 	case to == nil:
 		m.errs = append(m.errs, diag.Errorf(w.View.Pos, "in a design that declares splits, %s must be mapped as %s[_]", view, w.View.Param))
 	case view == layout.Link:
@@ -155,7 +158,8 @@ func (m *model) trackWrites(n *node, written map[*ir.Var]bool) (first, last stmt
 		var tests []*ir.Expr
 		for i, s := range all {
 			if keep(s.v) {
-				if items = append(items, old[i]); written[s.v] {
+				items = append(items, old[i])
+				if written[s.v] {
 					tests = append(tests, op(ir.OpNe, s.get(), old[i]))
 				}
 			}

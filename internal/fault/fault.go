@@ -241,7 +241,8 @@ func (m *model) addProcess(name string, pos diag.Pos, body stmts) *ir.Step {
 	p := &ir.Process{Name: name, Pos: pos, IDs: op(ir.OpSet, eval.Literal(id)), Self: &ir.Bound{Name: "self"}, Added: true}
 	step := &ir.Step{Label: m.FreshName("Do" + name), Pos: pos, Process: p, Body: body}
 	ir.NumberSites(step)
-	p.Steps, m.Processes = []*ir.Step{step}, append(m.Processes, p)
+	p.Steps = []*ir.Step{step}
+	m.Processes = append(m.Processes, p)
 	m.PC.Init = op(ir.OpMerge, m.PC.Init, op(ir.OpPair, eval.Literal(id), str(step.Label)))
 	return step
 }

@@ -120,7 +120,8 @@ func (m *model) rememberRead(r *ir.Read) stmts {
 	}
 	var body stmts
 	key := let(&body, "key", r.Index)
-	inbox, last := slot{link, key}, slot{m.lastRead[link], key}
+	inbox := slot{link, key}
+	last := slot{m.lastRead[link], key}
 	old := let(&body, "inbox", inbox.get())
 	body = append(body, r, when(m.remains(total), last.set(m.call("LinkRemember", last.get(), old, inbox.get()))))
 	if leftovers := (slot{m.leftovers[link], key}); leftovers.v != nil {
@@ -137,7 +138,8 @@ func (m *model) breakLink(r *layout.Resource, n *node) stmts {
 		return nil
 	}
 	var body stmts
-	own, senders := m.mailboxesOf(r.Var, n.values), op(ir.OpSet, n.ids...)
+	own := m.mailboxesOf(r.Var, n.values)
+	senders := op(ir.OpSet, n.ids...)
 	for _, key := range keys {
 		body = append(body, m.breakMailbox(r.Var, key, senders, contains(own, key))...)
 	}

@@ -140,7 +140,8 @@ func (m *model) pairVariables(own *layout.Layout) {
 		v.Marks = old.Marks
 		v.PerSelf = old.PerSelf
 		v.InitIn = old.InitIn
-		if v.Process = c.procs[old.Process]; v.Process != nil {
+		v.Process = c.procs[old.Process]
+		if v.Process != nil {
 			v.Process.Locals = append(v.Process.Locals, v)
 		}
 		c.vars[old] = v

@@ -133,7 +133,8 @@ func (r reader) isNewKind(message value.Value) bool {
 // read. That is harmless for a new kind of message on a lossy link. Any other would be lost at every
 // attempt, and the group would stand still, so the model fails there.
 func (m *model) receive(read *ir.Read, view layout.View, label string, r reader) stmts {
-	own, other := carried(r.own.To, read.View.Var, view, false), carried(r.other.To, read.View.Var, view, false)
+	own := carried(r.own.To, read.View.Var, view, false)
+	other := carried(r.other.To, read.View.Var, view, false)
 	if own == nil {
 		return stmts{read}
 	}
@@ -166,7 +167,8 @@ func (m *model) keepRequestsReadable() {
 	x := m.mixing
 	r := reader{oldVersion, x.Backward, x.Forward}
 	for _, port := range m.layout.Resources {
-		own, other := carried(r.own.To, port.Var, layout.Port, false), carried(r.other.To, port.Var, layout.Port, false)
+		own := carried(r.own.To, port.Var, layout.Port, false)
+		other := carried(r.other.To, port.Var, layout.Port, false)
 		if port.Kind != layout.KindPort || own == nil || other == nil {
 			continue
 		}

@@ -55,7 +55,8 @@ func (m *model) nodeKeys() *ir.Expr { return op(ir.OpSet, each(m.nodes, (*node).
 // nodeOf is, in a step of p, the node that runs it.
 func (m *model) nodeOf(p *ir.Process) *node {
 	role := m.layout.RoleOf(p)
-	own, here := slices.Index(role.Processes, p), &node{role: role}
+	own := slices.Index(role.Processes, p)
+	here := &node{role: role}
 	for i := range role.Processes {
 		id := named(p.Self)
 		if i != own {

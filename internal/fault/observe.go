@@ -135,7 +135,8 @@ func (m *model) observe(s ir.Stmt, n *node, halves []*ir.Step) stmts {
 			return append(stmts{s}, m.note(Receive, -1, n, named(s.Into))...)
 		}
 	case *ir.Write:
-		view, sent := m.layout.ViewOf(s.View), named(s.Arg)
+		view := m.layout.ViewOf(s.View)
+		sent := named(s.Arg)
 		if view.Access().Index == layout.InValue {
 			sent = field(sent, "body")
 		}

@@ -136,7 +136,8 @@ func (m *model) migrated(n *node) map[string]*ir.Expr {
 func arguments(rule schema.Rule, stored map[string]*ir.Expr) (*ir.Expr, bool) {
 	read := fields{}
 	for _, name := range rule.Reads {
-		if read[name] = stored[name]; read[name] == nil {
+		read[name] = stored[name]
+		if read[name] == nil {
 			return nil, false
 		}
 	}

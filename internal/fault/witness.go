@@ -23,7 +23,8 @@ func (m *model) writesBoot() (writes bool) {
 
 // bufferedBootWrite is the model of a write to Boot by a node with a buffered disk. held is how it waits for a flush.
 func (m *model) bufferedBootWrite(w *ir.Write, n *node, held stmts) stmts {
-	via, disk := num(m.layout.ResourceOf(w.View.Var).Index), slot{m.disk, n.key()}
+	via := num(m.layout.ResourceOf(w.View.Var).Index)
+	disk := slot{m.disk, n.key()}
 	disarm := append(w.Model, disk.set(m.call("DiskCancel", disk.get(), via)), set(m.outbox, m.call("HeldExcept", via, whole(m.outbox))))
 	return stmts{&ir.If{Cond: named(w.Arg), Then: held, Else: disarm}}
 }
@@ -40,7 +41,8 @@ func (m *model) flushToArm(boot *layout.Resource, n *node) ir.Stmt {
 // reportRestart sets what n reads from Boot after a fault of kind k.
 func (m *model) reportRestart(k *kind, n *node, boot slot) stmts {
 	var body stmts
-	armed, state := truth(false), str("unknown")
+	armed := truth(false)
+	state := str("unknown")
 	switch k {
 	case kill, crash:
 		armed = field(boot.get(), "armed")

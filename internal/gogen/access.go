@@ -50,7 +50,9 @@ func (w *writer) ifReplaying(replay func(reader goExpr)) *tree.Stmt {
 }
 
 func (w *writer) read(s *types.Stmt) {
-	tx, l, res := w.machine.tx, s.Local, w.resources[s.Resource].name
+	tx := w.machine.tx
+	l := s.Local
+	res := w.resources[s.Resource].name
 	answer := func(code goExpr) { w.scope.values[l] = w.define(l.Name, code, nil) }
 	// arrived gives up the step unless there is something to decode, and gives the place for it.
 	arrived := func(in goExpr) goExpr {
@@ -72,7 +74,9 @@ func (w *writer) read(s *types.Stmt) {
 		decode(tx.Method("Read", res))
 	case layout.Port:
 		w.nameTypes(l.Type, s.Resource.Var.Short+" call")
-		conn, seq, in := newVar("conn"), newVar("seq"), newVar("in")
+		conn := newVar("conn")
+		seq := newVar("seq")
+		in := newVar("in")
 		w.emit(tree.Unpack(tx.Method("Request", res), conn, seq, in))
 		request := arrived(in)
 		w.decodeInto(request.Dot("body"), w.machine.input(in), s.Resource.Read)
@@ -81,7 +85,8 @@ func (w *writer) read(s *types.Stmt) {
 	case layout.PortBatch:
 		w.readBatch(s)
 	case layout.PortClosed:
-		conn, ok := newVar(l.Name), newVar("ok")
+		conn := newVar(l.Name)
+		ok := newVar("ok")
 		w.emit(tree.Unpack(tx.Method("Closed", res), conn, ok))
 		w.unless(ok)
 		w.scope.values[l] = conn
@@ -110,7 +115,8 @@ func (w *writer) read(s *types.Stmt) {
 }
 
 func (w *writer) write(s *types.Stmt) {
-	tx, r := w.machine.tx, s.Resource
+	tx := w.machine.tx
+	r := s.Resource
 	res, lane := w.resources[r].name, inNode(choose(s.View.Early(), "Early", "Held"))
 	var index goExpr
 	if s.Index != nil {

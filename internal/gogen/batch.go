@@ -28,7 +28,8 @@ func (w *writer) forLoop(s *types.Stmt) {
 
 // readBatch writes a read through PortBatch.
 func (w *writer) readBatch(s *types.Stmt) {
-	tx, t := w.machine.tx, s.Local.Type
+	tx := w.machine.tx
+	t := s.Local.Type
 	w.nameTypes(t.Elem, s.Resource.Var.Short+" call")
 	count := w.define("count", tx.Method("Batch", w.resources[s.Resource].name), nil)
 	w.unless(count.Op(token.NEQ, tree.Int(0)))
@@ -36,9 +37,12 @@ func (w *writer) readBatch(s *types.Stmt) {
 	if w.passing(t) {
 		room = w.machine.node.Dot("decoder").Dot(w.newSlab(t)).Method("Make", count)
 	}
-	calls, i := w.define("calls", room, nil), newVar("i")
+	calls := w.define("calls", room, nil)
+	i := newVar("i")
 	w.each(i, calls, func() {
-		conn, seq, in := newVar("conn"), newVar("seq"), newVar("in")
+		conn := newVar("conn")
+		seq := newVar("seq")
+		in := newVar("in")
 		w.emit(tree.Unpack(tx.Method("Next"), conn, seq, in))
 		w.decodeInto(calls.Index(i).Dot("body"), w.machine.input(in), s.Resource.Read)
 		w.set(calls.Index(i).Dot("conn"), conn)
@@ -80,7 +84,8 @@ func (w *writer) lendable(s *types.Stmt) (tables []*types.Var) {
 	if w.step.borrows || leaves || s.Kind == types.Assert {
 		return nil
 	}
-	borrowed, uses := w.borrowed([]*types.Stmt{s}), w.uses(operands(s)...)
+	borrowed := w.borrowed([]*types.Stmt{s})
+	uses := w.uses(operands(s)...)
 	// A name that s is the first to compute would outlast the loan.
 	if slices.ContainsFunc(w.scope.pending, func(l *types.Local) bool {
 		return uses[l] > 0 && !w.known(l) && w.reads(l.Value).meets(borrowed)

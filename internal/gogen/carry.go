@@ -103,7 +103,8 @@ func (w *writer) carriedDigest(code goExpr, t *types.Type) goExpr {
 		return memo.Method("Of", code)
 	default:
 		return w.helper("digest with memo", "digestTexts", func(w *writer) {
-			v, first := w.param("v", w.goType(t)), w.param("first", memoType)
+			v := w.param("v", w.goType(t))
+			first := w.param("first", memoType)
 			w.gives(uint64Type)
 			only := entry(w.digest(tree.Int(1), types.IntType), first.Method("Of", v.Method("At", tree.Int(1))))
 			length := v.Method("Len")

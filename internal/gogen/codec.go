@@ -212,7 +212,8 @@ func (w *writer) decodeEntry(v goExpr, in input, t *types.Type) goExpr {
 
 // newSlab gives the decoder a field for the sequences of type t, and names it.
 func (g *generator) newSlab(t *types.Type) string {
-	name, scratch := g.globals.fresh("slabOf"+g.title(t.Elem)), g.passing(t)
+	name := g.globals.fresh("slabOf" + g.title(t.Elem))
+	scratch := g.passing(t)
 	goType := inData(choose(scratch, "Scratch", "Slab")).Index(g.goType(t.Elem))
 	g.slabs = append(g.slabs, slab{tree.Spec{Name: name, Type: goType}, scratch})
 	return name

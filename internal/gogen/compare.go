@@ -95,9 +95,11 @@ func (g *generator) order(t *types.Type) goExpr {
 }
 
 func (g *generator) declareOrder(name string, item, comparer goExpr) {
-	search, is := g.newWriter(), g.newWriter()
+	search := g.newWriter()
+	is := g.newWriter()
 	search.fn.Receiver = &tree.Param{Type: tree.Name(name)}
-	keys, key := search.param("keys", tree.SliceOf(item)), search.param("key", item)
+	keys := search.param("keys", tree.SliceOf(item))
+	key := search.param("key", item)
 	search.gives(intType)
 	search.gives(boolType)
 	search.returns(tree.Imported("slices", "BinarySearchFunc").Call(keys, key, comparer))

@@ -63,7 +63,8 @@ func (w *writer) convert(code goExpr, from, to *types.Type) goExpr {
 	}
 	source := w.goType(from)
 	return w.helper("convert "+from.Layout()+to.Layout(), "to"+w.title(to), func(w *writer) {
-		v, out := w.param("v", source), w.givesVar("out", w.goType(to))
+		v := w.param("v", source)
+		out := w.givesVar("out", w.goType(to))
 		w.rebuild(out, v, from, to)
 		w.returns(out)
 	}).Call(code)
@@ -176,9 +177,11 @@ func (w *writer) rebuild(out, v goExpr, from, to *types.Type) {
 				w.do(out.Method("Add", w.stored(p.value, p.valueT, elem(to))))
 			default:
 				if from.Kind == types.Record && !isText(to.Key) {
-					p.key, p.keyT = w.symbol(p.name, false), types.SymbolType
+					p.key = w.symbol(p.name, false)
+					p.keyT = types.SymbolType
 				} else if from.Kind == types.Record {
-					p.key, p.keyT = tree.String(p.name), types.BytesType
+					p.key = tree.String(p.name)
+					p.keyT = types.BytesType
 				}
 				w.do(out.Method("Put", w.stored(p.key, p.keyT, to.Key), w.stored(p.value, p.valueT, to.Elem)))
 			}

@@ -283,15 +283,18 @@ func (w *writer) test(cond, then *types.Expr) (code goExpr, made []lookup) {
 	if cond.Op != ir.OpIn || cond.Args[1].Op != ir.OpDomain {
 		return w.expr(cond), nil
 	}
-	f, key := w.expr(cond.Args[1].Args[0]), w.expr(cond.Args[0])
-	t, applies := cond.Args[1].Args[0].Type, false
+	f := w.expr(cond.Args[1].Args[0])
+	key := w.expr(cond.Args[0])
+	t := cond.Args[1].Args[0].Type
+	applies := false
 	types.Walk(func(e *types.Expr) {
 		applies = applies || e.Op == ir.OpApply && e.Args[0].Type.Layout() == t.Layout()
 	}, then)
 	if !applies {
 		return w.byKey(f, t, "Has", key), nil
 	}
-	found, ok := newVar("found"), newVar("ok")
+	found := newVar("found")
+	ok := newVar("ok")
 	w.emit(tree.Unpack(w.byKey(f, t, "Get", key), found, ok))
 	return ok, []lookup{{w.byKey(f, t, "At", key), found}}
 }

@@ -153,7 +153,8 @@ func recordDoc(name string, t *types.Type) []string {
 // shapeCheck is the method has of a record with several shapes.
 func (g *generator) shapeCheck(record goExpr, complaint string) tree.Decl {
 	w := g.newWriter()
-	v, shapes := w.receiver("v", record), w.param("shapes", uint64Type)
+	v := w.receiver("v", record)
+	shapes := w.param("shapes", uint64Type)
 	w.gives(tree.PointerTo(record))
 	bit := shapes.Op(token.SHR, v.Dot("shape")).Op(token.AND, tree.Int(1))
 	w.emit(tree.If(bit.Op(token.EQL, tree.Int(0)), failure(complaint)))

@@ -274,7 +274,8 @@ func (f *finder) queue(items, index *types.Expr) (q queue) {
 
 // assume adds to known what follows if cond has this truth.
 func (f *finder) assume(cond *types.Expr, truth bool, in frame, known facts) facts {
-	switch cond = named(cond); {
+	cond = named(cond)
+	switch {
 	case cond.Op == ir.OpNot:
 		return f.assume(cond.Args[0], !truth, in, known)
 	case cond.Op == ir.OpLet:
@@ -295,7 +296,8 @@ func (f *finder) assume(cond *types.Expr, truth bool, in frame, known facts) fac
 		known = maps.Clone(known)
 		known[source{flag: cond.Var, path: cond.Var.Short}] = literals{!truth, []schema.Literal{{Text: "TRUE"}}}
 	case cond.Op == ir.OpEq && cond.Args[0].Type.Kind == types.Symbol:
-		s, literal := f.source(cond.Args[0], in), cond.Args[1]
+		s := f.source(cond.Args[0], in)
+		literal := cond.Args[1]
 		if !s.exists() || s.typed().Kind != types.Symbol || literal.Op != ir.OpString && literal.Op != ir.OpModelValue {
 			break
 		}

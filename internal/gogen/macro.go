@@ -19,7 +19,8 @@ const macroCall types.StmtKind = 128
 // group gathers the statements of each macro call in a list, except for the calls that are open.
 func group(body []*types.Stmt, open []*ir.MacroCall) (grouped []*types.Stmt) {
 	for len(body) > 0 {
-		call, n := outermost(body[0].Macro, open), 1
+		call := outermost(body[0].Macro, open)
+		n := 1
 		if call == nil {
 			grouped = append(grouped, groupBranches(body[0], open))
 			body = body[1:]
@@ -30,7 +31,8 @@ func group(body []*types.Stmt, open []*ir.MacroCall) (grouped []*types.Stmt) {
 		}
 		inside := group(body[:n], append(slices.Clip(open), call))
 		gathered := &types.Stmt{Kind: macroCall, Pos: call.Pos, Macro: call, Branches: []types.Branch{{Body: inside}}}
-		if body = body[n:]; standsAlone(gathered, body) {
+		body = body[n:]
+		if standsAlone(gathered, body) {
 			grouped = append(grouped, gathered)
 		} else {
 			grouped = append(grouped, inside...)

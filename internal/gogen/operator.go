@@ -63,7 +63,8 @@ func freezable(t *types.Type) bool {
 
 // once declares a constant that is computed when it is first needed, and gives its name.
 func (g *generator) once(f *types.Function, compute *tree.Func) string {
-	name, w := g.globals.fresh(upper(f.Def.Name)), g.newWriter()
+	name := g.globals.fresh(upper(f.Def.Name))
+	w := g.newWriter()
 	w.gives(g.goType(f.Result))
 	v := w.define("v", tree.Closure(compute).Call(), nil)
 	w.freeze(v, f.Result)
@@ -126,7 +127,8 @@ func (w *writer) operatorBody(f *types.Function) {
 
 // invoke is the call of an operator, with the place of its result if it fills one.
 func (w *writer) invoke(e *types.Expr, out ...goExpr) goExpr {
-	function, values := w.function(e.Function), w.exprs(e.Args, w.expr)
+	function := w.function(e.Function)
+	values := w.exprs(e.Args, w.expr)
 	var args []goExpr
 	for i, p := range e.Function.Params {
 		args = append(args, w.argument("arg", values[i], byPointer(e.Function, p)))

@@ -21,7 +21,8 @@ func (w *writer) parts(code goExpr, t *types.Type, visit func(part)) {
 			visit(part{key: tree.Int(i + 1), value: code.Dot(field), keyT: types.IntType, valueT: t.Items[i]})
 		}
 	case types.Array, types.Seq:
-		i, lo := newVar("i"), t.Lo
+		i := newVar("i")
+		lo := t.Lo
 		if t.Kind == types.Seq {
 			code = w.define("items", code.Method("Items"), nil)
 			lo = 1

@@ -187,7 +187,8 @@ func (g *generator) boxFinder(r *types.Resource, t *types.Type) goExpr {
 
 // address writes the node and the resource that an index of a link names.
 func (w *writer) address(r *types.Resource, code goExpr, t *types.Type) (to, res goExpr) {
-	res, kinds := w.resources[r].name, max(1, len(r.Boxes))
+	res = w.resources[r].name
+	kinds := max(1, len(r.Boxes))
 	if r.Boxes != nil {
 		if t.Kind != types.Tuple || len(t.Items) != 2 {
 			w.errs = append(w.errs, diag.Errorf(w.pos, "%s is read at <<id, k>>, so every index of it must be such a pair", r.Var.Short))
@@ -195,9 +196,11 @@ func (w *writer) address(r *types.Resource, code goExpr, t *types.Type) (to, res
 		}
 		fields := w.record(t, "").fields
 		res = res.Op(token.ADD, w.boxFinder(r, t.Items[1]).Call(code.Dot(fields[1])))
-		code, t = code.Dot(fields[0]), t.Items[0]
+		code = code.Dot(fields[0])
+		t = t.Items[0]
 	}
-	to, slot := newVar("dest"), newVar("slot")
+	to = newVar("dest")
+	slot := newVar("slot")
 	if w.resources[r].count > kinds {
 		res = res.Op(token.ADD, slot.Op(token.MUL, tree.Int(kinds)))
 	}

@@ -86,7 +86,8 @@ func appendsRecord(s *types.Stmt) bool {
 
 // appendRecord writes such an assignment. Its setter takes the fields, and builds the record in the sequence.
 func (w *writer) appendRecord(s *types.Stmt) {
-	record, t := s.Edit.Args[0], s.Edit.Args[0].Type
+	record := s.Edit.Args[0]
+	t := s.Edit.Args[0].Type
 	var fields []goExpr
 	for i, name := range record.Names {
 		field := w.apart(name, w.keep(record.Args[i]))
@@ -185,7 +186,8 @@ func operandName(op ir.Edit, i int) string { return spellings[op].operands[i] }
 
 // describeSetter gives a name for the setter of s, and the assignment that it makes.
 func describeSetter(s *types.Stmt) (name, assignment string) {
-	target, place := upper(s.Var.Short), s.Var.Short
+	target := upper(s.Var.Short)
+	place := s.Var.Short
 	for _, k := range s.Edit.Path {
 		switch k.View.Kind {
 		case types.Record:

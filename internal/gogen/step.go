@@ -63,7 +63,9 @@ func (m *machine) step(p *types.Process, step *types.Step) string {
 		cases = append(cases, tree.Case(tree.Int(i), tree.Return(m.node.Method(name, m.tx))))
 		reads = append(reads, m.readBits(body).Noted(name))
 
-		w, own, doc := begin(), ownMacro(step.Body[at], b), ""
+		w := begin()
+		own := ownMacro(step.Body[at], b)
+		doc := ""
 		if own != nil {
 			doc = own.Doc
 		}
@@ -94,7 +96,8 @@ func ownMacro(either *types.Stmt, b types.Branch) *ir.MacroCall {
 // testing their first guards in one place costs far less than an attempt at each.
 func (m *machine) first() {
 	w := m.newMethod(m.role.Processes[0].Pos)
-	step, awake := w.param("step", intType), w.param("branches", uint64Type)
+	step := w.param("step", intType)
+	awake := w.param("branches", uint64Type)
 	w.gives(intType)
 	for _, b := range m.branched {
 		w.when(step.Op(token.EQL, b.step), func() {
@@ -142,7 +145,8 @@ func (w *writer) ifGuards(body []*types.Stmt, branch goExpr) {
 // readBits is the node.Vars on which it depends whether statements have an effect.
 // Those that they write count, since writing the value that is there is no effect.
 func (m *machine) readBits(body []*types.Stmt) goExpr {
-	used, written := m.reads(operands(body...)...), writes(body...)
+	used := m.reads(operands(body...)...)
+	written := writes(body...)
 	var bits []goExpr
 	for _, v := range m.role.Vars {
 		if used[v] || written[v] {

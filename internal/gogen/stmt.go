@@ -142,13 +142,16 @@ func (w *writer) either(s *types.Stmt) (returns bool) {
 
 // pick writes a Choose.
 func (w *writer) pick(s *types.Stmt) (returns bool) {
-	tx, t := w.machine.tx, s.Local.Type
+	tx := w.machine.tx
+	t := s.Local.Type
 	if t.Kind == types.None {
 		w.drop(w.expr(s.Value))
 		w.emit(w.abandon()...)
 		return true
 	}
-	set, x, i := w.cheap("set", w.view(s.Value)), w.zero(s.Local.Name, t), newVar("i")
+	set := w.cheap("set", w.view(s.Value))
+	x := w.zero(s.Local.Name, t)
+	i := newVar("i")
 	replayed := w.ifReplaying(func(in goExpr) { w.set(x, w.decode(w.machine.input(in), t)) })
 	picked := tree.If(i.Op(token.GEQ, tree.Int(0)), w.capture(func() {
 		w.set(x, set.Method("Nth", i))

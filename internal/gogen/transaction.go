@@ -64,7 +64,8 @@ func (w *writer) openUndone(body []*types.Stmt) (opened []*types.Stmt) {
 
 // borrowed is the tables from which a step may read strings without copying them: all, if it stores none and edits no table.
 func (w *writer) borrowed(body []*types.Stmt) varSet {
-	keeps, read := false, varSet{}
+	keeps := false
+	read := varSet{}
 	types.WalkStmts(body, func(s *types.Stmt) {
 		for _, e := range s.Operands() {
 			maps.Copy(read, w.reads(e))

@@ -72,7 +72,8 @@ func (w *writer) finish(name string, doc ...string) *tree.Func {
 
 // closure builds a function literal that sees the present block.
 func (w *writer) closure(write func()) *tree.Func {
-	outer, inner := w.fn, &tree.Func{}
+	outer := w.fn
+	inner := &tree.Func{}
 	w.fn = inner
 	inner.Body = w.capture(write)
 	w.fn = outer
@@ -109,7 +110,8 @@ func (w *writer) each(v, over goExpr, write func()) { w.emit(tree.Range(v, over,
 
 // capture gives what write emits, as a block of its own.
 func (w *writer) capture(write func()) tree.Block {
-	outer, pos := w.scope, w.pos
+	outer := w.scope
+	pos := w.pos
 	w.scope = outer.inner()
 	block := w.divert(write)
 	w.scope = outer

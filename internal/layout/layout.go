@@ -115,7 +115,8 @@ func newModelBuilder(design *ir.Design, settings project.Settings) *builder {
 	settings.Resources = maps.Clone(settings.Resources)
 	for name, r := range settings.Resources {
 		copied[name] = r.Kind == project.Private && r.Read == ""
-		if r.Replies = ""; r.Read != "" || r.Kind != "" && !mapped[name] {
+		r.Replies = ""
+		if r.Read != "" || r.Kind != "" && !mapped[name] {
 			r.Kind = project.Private
 		}
 		settings.Resources[name] = r
@@ -266,7 +267,8 @@ func (b *builder) findRoles() {
 			host := b.RoleOf(p.Beside)
 			host.Processes = append(host.Processes, p)
 		} else if role.Processes[0] == p {
-			role.Name, b.Roles = p.Name, append(b.Roles, role)
+			role.Name = p.Name
+			b.Roles = append(b.Roles, role)
 		}
 	}
 }

@@ -153,7 +153,8 @@ func (l *Layout) CheckEnds(nodes func(*Role) int) error {
 		if perNode == "" || !l.Unkeyed(r) {
 			continue
 		}
-		users, count := map[*Role]bool{}, 0
+		users := map[*Role]bool{}
+		count := 0
 		l.eachView(r, func(role *Role, _ *ir.View) {
 			if !users[role] {
 				users[role], count = true, count+nodes(role)

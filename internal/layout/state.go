@@ -51,13 +51,16 @@ func (b *builder) findState() {
 
 func (b *builder) place(v *ir.Var, uses []use) {
 	var roles []*Role
-	read, written, indexed := false, false, true
+	read := false
+	written := false
+	indexed := true
 	anyWrite := slices.ContainsFunc(uses, func(u use) bool { return u.write })
 	for _, u := range uses {
 		if !slices.Contains(roles, u.role) {
 			roles = append(roles, u.role)
 		}
-		read, written = read || !u.write, written || u.write
+		read = read || !u.write
+		written = written || u.write
 		if u.idle && (anyWrite || v.PerSelf) {
 			continue
 		}
@@ -195,7 +198,8 @@ func (f *finder) expr(e *ir.Expr) {
 
 // call walks a definition, knowing which of its parameters are self.
 func (f *finder) call(e *ir.Expr) {
-	recursive, changed := f.defs[e.Def], map[*ir.Bound]*ir.Expr{}
+	recursive := f.defs[e.Def]
+	changed := map[*ir.Bound]*ir.Expr{}
 	for i, p := range e.Def.Params[:min(len(e.Args), len(e.Def.Params))] {
 		if isSelf := f.isSelf(e.Args[i]); isSelf && !recursive {
 			changed[p] = &ir.Expr{Op: ir.OpBound, Bound: f.self}

@@ -53,7 +53,8 @@ func (c *conn) offer() bool {
 
 func (c *conn) appendRequest(b []byte, o op) []byte {
 	l := c.lane
-	if o.sent = l.clock; c.flight.len() == 0 {
+	o.sent = l.clock
+	if c.flight.len() == 0 {
 		c.heard = l.clock
 	}
 	if o.kind == opRead {
@@ -82,7 +83,8 @@ func (c *conn) Received(p []byte) (used int) {
 		if n == 0 {
 			break
 		}
-		if used += n; kind == 0 || !c.owed() {
+		used += n
+		if kind == 0 || !c.owed() {
 			c.lane.counts.Wrong++
 			c.lane.counts.example(fmt.Sprintf("%s sent %.60q, which answers no request", c.addr, p[used-n:]))
 			c.fail()
@@ -133,7 +135,8 @@ func (c *conn) refused(o op, text string) {
 		if c.retired {
 			return
 		}
-		if c.retired = true; addr == "" {
+		c.retired = true
+		if addr == "" {
 			l.suspect(c.addr)
 		} else {
 			l.aim(addr)
@@ -163,20 +166,23 @@ func (c *conn) Closed(error) { c.fail() }
 
 func (c *conn) fail() {
 	blame := !c.retired
-	if c.close(); blame {
+	c.close()
+	if blame {
 		c.lane.suspect(c.addr)
 	}
 }
 
 func (c *conn) retire() {
-	if c.retired = true; c.flight.len() == 0 {
+	c.retired = true
+	if c.flight.len() == 0 {
 		c.close()
 	}
 }
 
 func (c *conn) close() {
 	if !c.closed {
-		c.retired, c.closed = true, true
+		c.retired = true
+		c.closed = true
 		c.stream.Close()
 		for c.flight.len() > 0 {
 			c.lose(c.flight.pop())
@@ -201,11 +207,13 @@ func parseReply(p []byte) (kind byte, body []byte, n int) {
 	}
 	size := 0
 	for _, digit := range line {
-		if size = size*10 + int(digit-'0'); digit-'0' > 9 || size > MaxValue {
+		size = size*10 + int(digit-'0')
+		if digit-'0' > 9 || size > MaxValue {
 			return 0, nil, len(p)
 		}
 	}
-	if n = end + size + 3; len(p) < n {
+	n = end + size + 3
+	if len(p) < n {
 		return 0, nil, 0
 	}
 	return '$', p[end+1 : n-2], n

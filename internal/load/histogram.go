@@ -44,7 +44,8 @@ func (h *Histogram) Count() (total int64) {
 func (h *Histogram) Quantile(q float64) time.Duration {
 	left := int64(math.Ceil(q * float64(h.Count())))
 	for i, n := range &h.counts {
-		if left -= n; n > 0 && left <= 0 {
+		left -= n
+		if n > 0 && left <= 0 {
 			shift := max(i>>subBits-1, 0)
 			return time.Duration(i-shift<<subBits+1) << shift * time.Microsecond
 		}

@@ -38,14 +38,17 @@ type sampler []column
 type column struct{ cut, key, alias uint32 }
 
 func newSampler(keys []uint32, skew float64) sampler {
-	s, height, total := make(sampler, len(keys)), make([]float64, len(keys)), 0.0
+	s := make(sampler, len(keys))
+	height := make([]float64, len(keys))
+	total := 0.0
 	for i, k := range keys {
 		s[i], height[i] = column{key: k, alias: k}, popularity(k, skew)
 		total += height[i]
 	}
 	var short, tall []int
 	for i := range height {
-		if height[i] *= float64(len(keys)) / total; height[i] < 1 {
+		height[i] *= float64(len(keys)) / total
+		if height[i] < 1 {
 			short = append(short, i)
 		} else {
 			tall = append(tall, i)
@@ -55,8 +58,10 @@ func newSampler(keys []uint32, skew float64) sampler {
 		low, high := short[len(short)-1], tall[len(tall)-1]
 		short = short[:len(short)-1]
 		s[low].cut, s[low].alias = uint32(height[low]*(1<<32)), keys[high]
-		if height[high] -= 1 - height[low]; height[high] < 1 {
-			tall, short = tall[:len(tall)-1], append(short, high)
+		height[high] -= 1 - height[low]
+		if height[high] < 1 {
+			tall = tall[:len(tall)-1]
+			short = append(short, high)
 		}
 	}
 	return s

@@ -72,11 +72,13 @@ func (l *lane) take() (op, bool) {
 	}
 	o, ok := l.source.next(l.rand)
 	if l.exhausted = !ok; ok {
-		if o.due = l.clock; l.rate > 0 {
+		o.due = l.clock
+		if l.rate > 0 {
 			o.due = time.Duration(l.due)
 		}
 		l.advance()
-		if l.open[o.kind]++; l.waiting[o.kind] == 0 {
+		l.open[o.kind]++
+		if l.waiting[o.kind] == 0 {
 			l.waiting[o.kind] = l.clock
 		}
 	}
@@ -101,7 +103,8 @@ func (l *lane) send() time.Duration {
 			break
 		}
 		l.free.pop()
-		if c.listed = false; c.offer() && l.rate > 0 {
+		c.listed = false
+		if c.offer() && l.rate > 0 {
 			l.nextSend = l.clock + l.Batch
 			break
 		}
@@ -121,7 +124,8 @@ func (l *lane) finished(o *op, now time.Duration, served bool) {
 	l.answered(o, now)
 	l.served = now
 	l.waited(o.kind, now)
-	if l.waiting[o.kind] = now; l.open[o.kind] == 0 {
+	l.waiting[o.kind] = now
+	if l.open[o.kind] == 0 {
 		l.waiting[o.kind] = 0
 	}
 }
@@ -141,7 +145,8 @@ func (l *lane) waited(kind opKind, now time.Duration) {
 
 // maintain gives up silent connections, makes new ones, and publishes what is settled.
 func (l *lane) maintain() {
-	oldest, active := l.clock, 0
+	oldest := l.clock
+	active := 0
 	for _, c := range l.conns {
 		if c.owed() && l.clock-c.heard > l.Timeout {
 			c.fail()

@@ -91,7 +91,8 @@ func (r *libraryRun) call(ctx context.Context, caller int, client Client, t *tal
 		if max(due, now) >= r.end() {
 			return
 		}
-		key, isWrite := r.keys.draw(dice), dice.Float64() < r.shape.Writes
+		key := r.keys.draw(dice)
+		isWrite := dice.Float64() < r.shape.Writes
 		wrong, failed := r.request(ctx, caller, client, key, isWrite)
 		now = r.now()
 		t.note(now-due, isWrite, now >= r.began+r.shape.Warm && now < r.end(), wrong, failed)

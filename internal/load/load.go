@@ -49,7 +49,8 @@ type Options struct {
 
 // AimAt sets the options that say how to reach a cluster.
 func (o *Options) AimAt(c *deploy.Cluster) (err error) {
-	o.Addrs, o.Password = nil, c.Password
+	o.Addrs = nil
+	o.Password = c.Password
 	for _, n := range c.Nodes {
 		o.Addrs = append(o.Addrs, n.Client)
 	}
@@ -138,7 +139,8 @@ func New(ctx context.Context, o Options) (*Generator, error) {
 		gr.sampler = sync.OnceValue(func() sampler { return newSampler(gr.keys, o.Skew) })
 		g.groups = append(g.groups, gr)
 	}
-	name, total := make([]byte, 0, keySize), 0.0
+	name := make([]byte, 0, keySize)
+	total := 0.0
 	for k := range uint32(o.Keys) {
 		gr, weight := g.groups[topology.GroupOf(space.appendKey(name, k))], popularity(k, o.Skew)
 		gr.keys = append(gr.keys, k)
@@ -170,14 +172,16 @@ func (g *Generator) Run(ctx context.Context, s Shape) (*Report, error) {
 	hot := s.Writes * s.Hot
 	shares := make([]float64, len(g.groups))
 	for i, gr := range g.groups {
-		if shares[i] = gr.share * (1 - hot); len(gr.keys) > 0 && gr.keys[0] == 0 {
+		shares[i] = gr.share * (1 - hot)
+		if len(gr.keys) > 0 && gr.keys[0] == 0 {
 			shares[i] += hot
 		}
 	}
 	conns := apportion(s.Connections, shares)
 	mine := cut(conns, g.Machine, g.Machines)
 	r.layOut(mine, func(l *lane) {
-		share, gr := shares[l.index], l.group
+		share := shares[l.index]
+		gr := l.group
 		gr.shared = gr.shared || mine[l.index] < conns[l.index]
 		l.shared = g.Shared || gr.shared
 		l.rate = s.Rate * share * float64(l.want) / float64(conns[l.index])
@@ -204,7 +208,8 @@ func (g *Generator) ReadBack(ctx context.Context, report *Report) error {
 	if err != nil {
 		return err
 	}
-	report.ReadBack, back.Ops = back.Ops, 0
+	report.ReadBack = back.Ops
+	back.Ops = 0
 	report.add(&back.Counts)
 	report.Summarize()
 	return nil
@@ -217,12 +222,14 @@ const sweepBytes = 64 << 10
 func (g *Generator) sweep(ctx context.Context, kind opKind, chosen func(uint32) bool) (*Report, error) {
 	perGroup := (8 + len(g.groups) - 1) / len(g.groups)
 	r := g.newRun(Shape{Pipeline: 1 + sweepBytes/(g.ValueSize+128), Duration: forever})
-	conns, taken := make([]int, len(g.groups)), make([]int, len(g.groups))
+	conns := make([]int, len(g.groups))
+	taken := make([]int, len(g.groups))
 	for i := range conns {
 		conns[i] = perGroup
 	}
 	r.layOut(conns, func(l *lane) {
-		keys, from := l.group.keys, taken[l.index]
+		keys := l.group.keys
+		from := taken[l.index]
 		taken[l.index] += l.want
 		l.shared = g.Shared || l.group.shared
 		l.source = &sweep{kind: kind, chosen: chosen, keys: keys[len(keys)*from/perGroup : len(keys)*(from+l.want)/perGroup]}
@@ -241,10 +248,12 @@ func apportion(total int, shares []float64) []int {
 		}
 	}
 	for ; total > 0; total-- {
-		best, most := 0, 0.0
+		best := 0
+		most := 0.0
 		for i, share := range shares {
 			if share > most*float64(conns[i]) {
-				best, most = i, share/float64(conns[i])
+				best = i
+				most = share / float64(conns[i])
 			}
 		}
 		conns[best]++
@@ -262,7 +271,8 @@ func cut(conns []int, i, n int) []int {
 	for _, c := range conns {
 		total += c
 	}
-	part, at := make([]int, len(conns)), 0
+	part := make([]int, len(conns))
+	at := 0
 	for g, c := range conns {
 		before := func(run int) int {
 			count := min(max(total*run/n-at, 0), c)

@@ -161,7 +161,8 @@ func (r *Report) Merge(o *Report) error {
 	}
 	late := int(o.Start.Sub(r.Start).Round(time.Second) / time.Second)
 	for i, s := range o.Series {
-		if i += late; i >= 0 && i < len(r.Series) {
+		i += late
+		if i >= 0 && i < len(r.Series) {
 			r.Series[i].add(s)
 		}
 	}

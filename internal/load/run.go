@@ -106,7 +106,8 @@ func (r *run) run(ctx context.Context) (*Report, error) {
 	}
 	report.Seconds = max(time.Duration(r.to.Load())-r.from, 0).Seconds()
 	for _, h := range r.seconds {
-		reads, writes := &h[opRead], &h[opWrite]
+		reads := &h[opRead]
+		writes := &h[opWrite]
 		second := Second{Ops: reads.Count() + writes.Count(), ReadP99: millis(reads.Quantile(.99)), WriteP99: millis(writes.Quantile(.99))}
 		if r.Detail {
 			second.Reads = reads
@@ -125,7 +126,8 @@ func (t *thread) loop(start time.Duration) error {
 		return err
 	}
 	defer kernel.Close()
-	if t.net = kernel; t.TLS != nil {
+	t.net = kernel
+	if t.TLS != nil {
 		t.net = netio.NewTLS(kernel, t.TLS)
 	}
 	for _, l := range t.lanes {

@@ -61,7 +61,8 @@ type sweep struct {
 func (s *sweep) next(*rand.Rand) (op, bool) {
 	for len(s.keys) > 0 {
 		k := s.keys[0]
-		if s.keys = s.keys[1:]; s.chosen(k) {
+		s.keys = s.keys[1:]
+		if s.chosen(k) {
 			return op{kind: s.kind, key: k}, true
 		}
 	}
@@ -79,15 +80,18 @@ func (q *queue[T]) all() []T { return q.items[q.head:] }
 
 func (q *queue[T]) push(x T) {
 	if len(q.items) == cap(q.items) && q.head > len(q.items)/2 {
-		q.items, q.head = q.items[:copy(q.items, q.all())], 0
+		q.items = q.items[:copy(q.items, q.all())]
+		q.head = 0
 	}
 	q.items = append(q.items, x)
 }
 
 func (q *queue[T]) pop() T {
 	x := q.items[q.head]
-	if q.head++; q.head == len(q.items) {
-		q.items, q.head = q.items[:0], 0
+	q.head++
+	if q.head == len(q.items) {
+		q.items = q.items[:0]
+		q.head = 0
 	}
 	return x
 }

@@ -32,7 +32,9 @@ func discover(ctx context.Context, addrs []string, options goredis.Options) (*To
 	err := errors.New("no address was given")
 	for _, addr := range addrs {
 		options := options
-		options.Addr, options.MaxRetries, options.DialerRetries = addr, -1, 1
+		options.Addr = addr
+		options.MaxRetries = -1
+		options.DialerRetries = 1
 		options.DisableIdentity = true // or the map would name hosts, and the load keeps its connections by group
 		client := goredis.NewClient(&options)
 		var ranges []goredis.ClusterSlot
@@ -47,7 +49,9 @@ func discover(ctx context.Context, addrs []string, options goredis.Options) (*To
 
 func newTopology(ranges []goredis.ClusterSlot) (*Topology, error) {
 	slices.SortFunc(ranges, func(a, b goredis.ClusterSlot) int { return cmp.Compare(a.Start, b.Start) })
-	t, byLeader, next := &Topology{}, map[string]int{}, 0
+	t := &Topology{}
+	byLeader := map[string]int{}
+	next := 0
 	for _, r := range ranges {
 		if r.Start != next || r.End >= deploy.Slots || len(r.Nodes) == 0 {
 			break

@@ -72,7 +72,8 @@ func (r *relator) path(todo []ir.Stmt, now valuation) *ir.Expr {
 	if len(todo) == 0 {
 		return r.finish(now)
 	}
-	pos, rest := todo[0].Position(), todo[1:]
+	pos := todo[0].Position()
+	rest := todo[1:]
 	r.a.l.enter(pos)
 	defer r.a.l.leave()
 	then := func(first []ir.Stmt) *ir.Expr { return r.path(slices.Concat(first, rest), now) }
@@ -138,7 +139,8 @@ func (r *relator) assign(s *ir.Assign, rest []ir.Stmt, now valuation) *ir.Expr {
 	if i < 0 {
 		return r.a.l.unsupportedExpr(s.Pos, "assigning a variable from outside the algorithm, in an instance of its module,")
 	}
-	whole, path := r.a.l.whole(r.a.state[i], s.Pos), s.Path
+	whole := r.a.l.whole(r.a.state[i], s.Pos)
+	path := s.Path
 	if s.Own {
 		path = append([]*ir.Expr{r.self}, path...)
 	}
@@ -167,9 +169,13 @@ func (l *lowerer) hides(w *world) bool {
 // fair is WF_sub(action) or SF_sub(action), as written in world w.
 func (l *lowerer) fair(w *world, strong bool, action, sub *ir.Expr) *ir.Expr {
 	pos := action.Pos
-	kind, outer, inner := ir.OpWF, ir.OpAlways, ir.OpEventually
+	kind := ir.OpWF
+	outer := ir.OpAlways
+	inner := ir.OpEventually
 	if strong {
-		kind, outer, inner = ir.OpSF, ir.OpEventually, ir.OpAlways
+		kind = ir.OpSF
+		outer = ir.OpEventually
+		inner = ir.OpAlways
 	}
 	if !l.hides(w) {
 		return op(kind, pos, sub, action)
@@ -191,7 +197,8 @@ func (l *lowerer) enabled(w *world, action *ir.Expr) *ir.Expr {
 // satisfiable is the state predicate that some next state satisfies all of
 // todo. Like TLC, it reads the first x' = e or x' \in S as giving x its value.
 func (l *lowerer) satisfiable(todo []*ir.Expr, next valuation) *ir.Expr {
-	e, rest := todo[0], todo[1:]
+	e := todo[0]
+	rest := todo[1:]
 	pos := e.Pos
 	l.enter(pos)
 	defer l.leave()

@@ -165,7 +165,8 @@ func (a *algorithm) addLocals(u *unit, decls []*syntax.VarDecl, owner *ir.Proces
 			a.l.errorf(d.Name.Pos, "`%s` is already declared", d.Name.Text).Notef(decls[j].Name.Pos, "the other declaration is here")
 		}
 		v := a.newVariable(d, owner, perSelf)
-		u.vars, u.locals[v.Short] = append(u.vars, v), v.variable
+		u.vars = append(u.vars, v)
+		u.locals[v.Short] = v.variable
 	}
 }
 

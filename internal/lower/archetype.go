@@ -32,13 +32,15 @@ func (a *algorithm) archetypeBody(r *syntax.Routine) *body {
 
 // declareInstance makes the process of an instance clause. It returns nil after an error.
 func (a *algorithm) declareInstance(syn *syntax.Process) *process {
-	in, l := syn.Instance, a.l
+	in := syn.Instance
+	l := a.l
 	r := a.mod.library.archetypes[in.Archetype.Text]
 	if r == nil {
 		suggest(l.errorf(in.Archetype.Pos, "there is no archetype `%s`", in.Archetype.Text), in.Archetype.Text, maps.Keys(a.mod.library.archetypes))
 		return nil
 	}
-	if in = l.inOrder(in, r); in == nil || !l.argumentsFit("archetype", in.Archetype, r, in.Args) {
+	in = l.inOrder(in, r)
+	if in == nil || !l.argumentsFit("archetype", in.Archetype, r, in.Args) {
 		return nil
 	}
 	p := a.newProcess(syn.Name, a.archetypeBody(r))
@@ -101,7 +103,9 @@ func (l *lowerer) checkRef(arg syntax.Arg, param *syntax.VarDecl) {
 }
 
 func (a *algorithm) bindMapping(m syntax.Mapping, in *syntax.Instance, r *syntax.Routine, refs []*reference) {
-	l, pos, i := a.l, m.Target.Pos, m.Position-1
+	l := a.l
+	pos := m.Target.Pos
+	i := m.Position - 1
 	if m.Target.Text != "" {
 		i = slices.IndexFunc(in.Args, func(arg syntax.Arg) bool { return arg.Value.IsName() && arg.Value.Text == m.Target.Text })
 		if i < 0 {
@@ -112,7 +116,9 @@ func (a *algorithm) bindMapping(m syntax.Mapping, in *syntax.Instance, r *syntax
 		l.errorf(pos, "there is no argument %d: archetype `%s` takes %s", m.Position, r.Name.Text, diag.Count(len(refs), "argument"))
 		return
 	}
-	param, ref, macro := r.Params[i].Name, refs[i], a.mod.library.mappings[m.Macro.Text]
+	param := r.Params[i].Name
+	ref := refs[i]
+	macro := a.mod.library.mappings[m.Macro.Text]
 	switch {
 	case ref == nil:
 		l.errorf(pos, "parameter `%s` is not a `ref`, so it cannot be mapped", param.Text).Notef(param.Pos, "it is declared here")
@@ -144,7 +150,8 @@ func (l *lowerer) enoughKeys(r *reference, name *syntax.Expr, keys int) bool {
 // readReference lowers a use of a ref parameter. If it is mapped, the read
 // becomes a statement of its own, ahead of the one that is being lowered.
 func (l *lowerer) readReference(r *reference, root located, keys []located, sc scope) *ir.Expr {
-	pos, name := root.expr.Pos, root.expr.Text
+	pos := root.expr.Pos
+	name := root.expr.Text
 	if !l.enoughKeys(r, root.expr, len(keys)) {
 		return boolean(pos, false)
 	}

@@ -100,7 +100,8 @@ func (b *stepBuilder) target(e *syntax.Expr, sc scope) target {
 			b.l.errorf(root.expr.Pos, "`%s%s` is mapped, so it can only be assigned as a whole", name, holes(found.depth)).
 				Notef(diag.Pos{}, "read it, and write back the changed value")
 		} else if b.l.enoughKeys(found, root.expr, len(keys)) {
-			if t.place = found.place; found.view != nil {
+			t.place = found.place
+			if found.view != nil {
 				t.ref = found
 			}
 		}
@@ -116,7 +117,8 @@ func (b *stepBuilder) target(e *syntax.Expr, sc scope) target {
 
 // assignAll lowers `a := x || b := y`, in which every expression sees the values from before.
 func (b *stepBuilder) assignAll(n *node) {
-	targets, values := make([]target, len(n.Assigns)), make([]*ir.Expr, len(n.Assigns))
+	targets := make([]target, len(n.Assigns))
+	values := make([]*ir.Expr, len(n.Assigns))
 	for i, a := range n.Assigns {
 		// The translation of an assignment is an EXCEPT, so @ is the target's old value.
 		sc := b.scope(n).with("@", &argument{expr: a.Target, names: n.names})

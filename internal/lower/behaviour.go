@@ -8,7 +8,8 @@ import (
 
 // lowerBehaviour sets the model's Init, Next and Fairness.
 func (l *lowerer) lowerBehaviour(c *syntax.Config) {
-	m, spec := &l.design.Model, c.Specification
+	m := &l.design.Model
+	spec := c.Specification
 	switch given := c.Init.Text != "" || c.Next.Text != ""; {
 	case given && (spec.Text != "" || c.Init.Text == "" || c.Next.Text == ""):
 		l.errorf(diag.Pos{File: l.opts.Config, Line: max(c.Init.Pos.Line, c.Next.Pos.Line), Col: 1}, "give either SPECIFICATION, or both INIT and NEXT")
@@ -41,7 +42,8 @@ func (l *lowerer) lowerBehaviour(c *syntax.Config) {
 			l.errorf(e.Pos, "a specification has one `[][Next]_vars`, and no other action")
 		}
 	}
-	if m.Init = junction(ir.OpAnd, formula.Pos, inits...); len(inits) == 0 || m.Next == nil {
+	m.Init = junction(ir.OpAnd, formula.Pos, inits...)
+	if len(inits) == 0 || m.Next == nil {
 		l.errorf(spec.Pos, "`%s` does not have the form `Init /\\ [][Next]_vars`", spec.Text).Notef(formula.Pos, "it is defined here")
 	}
 }
@@ -76,7 +78,8 @@ func squareAction(e *ir.Expr) *ir.Expr {
 	if e.Op != ir.OpAlways {
 		return nil
 	}
-	if e = unwrapAll(e.Args[0]); e.Op == ir.OpOr && len(e.Args) == 2 && e.Args[1].Op == ir.OpUnchanged {
+	e = unwrapAll(e.Args[0])
+	if e.Op == ir.OpOr && len(e.Args) == 2 && e.Args[1].Op == ir.OpUnchanged {
 		return e.Args[0]
 	}
 	return nil

@@ -20,7 +20,8 @@ func (l *lowerer) configure() (config *syntax.Config, readErr error) {
 		text, readErr = os.ReadFile(path)
 		if inside := syntax.ConfigIn(l.rootText, l.root.Name.Text); inside != nil && (readErr != nil || path == l.opts.Module) {
 			path = l.opts.Module
-			text, readErr = inside, nil
+			text = inside
+			readErr = nil
 		} else {
 			l.addSource(path, text)
 		}

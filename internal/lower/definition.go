@@ -89,7 +89,8 @@ func (l *lowerer) lowerDef(d *definition, pos diag.Pos) {
 		return
 	}
 	l.lowering = append(l.lowering, d)
-	d.def.Body, d.done = d.body(d.def.Params), true
+	d.def.Body = d.body(d.def.Params)
+	d.done = true
 	l.lowering = l.lowering[:len(l.lowering)-1]
 	l.topLevel[d.def] = d.world != nil && d.world.local == nil
 	if d.world != nil && d.world.local != nil {

@@ -165,7 +165,8 @@ func (x expander) macro(s *syntax.Stmt, names *binding) []*node {
 }
 
 func (x expander) inMacro(m *syntax.Routine) expander {
-	x.active, x.noLabels = append(slices.Clip(x.active), m), "a macro"
+	x.active = append(slices.Clip(x.active), m)
+	x.noLabels = "a macro"
 	return x
 }
 
@@ -179,7 +180,8 @@ func (l *lowerer) argumentsFit(kind string, name syntax.Name, r *syntax.Routine,
 
 // declareLibrary adds an algorithm's macros, procedures, archetypes, parts and mapping macros to its module.
 func (l *lowerer) declareLibrary(m *module) {
-	a, lib := m.Algorithm, m.library
+	a := m.Algorithm
+	lib := m.library
 	seen := map[string]diag.Pos{}
 	unique := func(kind string, name syntax.Name) {
 		key := kind + " `" + name.Text + "`"

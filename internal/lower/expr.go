@@ -95,7 +95,8 @@ func (l *lowerer) failingExpr(err *diag.Error) *ir.Expr {
 }
 
 func (l *lowerer) binder(o ir.Op, e *syntax.Expr, sc scope) *ir.Expr {
-	result, inner := op(o, e.Pos), sc
+	result := op(o, e.Pos)
+	inner := sc
 	for i, b := range e.Bounds {
 		binder := ir.Binder{Tuple: b.Tuple}
 		switch {
@@ -137,15 +138,18 @@ func selection(e *syntax.Expr, sc scope) (root located, keys []located) {
 	for {
 		switch {
 		case e.Kind == syntax.Index:
-			keys, e = append(keys, located{e.Args[1], sc}), e.Args[0]
+			keys = append(keys, located{e.Args[1], sc})
+			e = e.Args[0]
 			continue
 		case e.Kind == syntax.Field:
-			keys, e = append(keys, located{&syntax.Expr{Kind: syntax.String, Pos: e.Pos, Text: e.Text}, sc}), e.Args[0]
+			keys = append(keys, located{&syntax.Expr{Kind: syntax.String, Pos: e.Pos, Text: e.Text}, sc})
+			e = e.Args[0]
 			continue
 		case e.IsName():
 			if a, ok := sc.names.find(e.Text).(*argument); ok {
 				next := a.at(sc)
-				e, sc = next.expr, next.sc
+				e = next.expr
+				sc = next.sc
 				continue
 			}
 		}
@@ -177,7 +181,8 @@ func (l *lowerer) access(e *syntax.Expr, sc scope) *ir.Expr {
 func noteArguments(lowered *ir.Expr, e *syntax.Expr, sc scope) *ir.Expr {
 	for part := lowered; ; {
 		if (e.Kind == syntax.Index || e.Kind == syntax.Field) && part.Op == ir.OpApply {
-			e, part = e.Args[0], part.Args[0]
+			e = e.Args[0]
+			part = part.Args[0]
 			continue
 		}
 		a, ok := sc.names.find(e.Text).(*argument)
@@ -186,7 +191,8 @@ func noteArguments(lowered *ir.Expr, e *syntax.Expr, sc scope) *ir.Expr {
 		}
 		a.call.Arguments[part] = a.param
 		next := a.at(sc)
-		e, sc = next.expr, next.sc
+		e = next.expr
+		sc = next.sc
 	}
 }
 
@@ -292,7 +298,8 @@ func (l *lowerer) applyTo(e *syntax.Expr, params []*ir.Bound, sc scope) *ir.Expr
 	}
 	if e.Kind == syntax.Lambda && len(e.Names) == len(params) {
 		for i, name := range e.Names {
-			params[i].Name, params[i].Pos = name.Text, name.Pos
+			params[i].Name = name.Text
+			params[i].Pos = name.Pos
 			sc = sc.with(name.Text, &bound{Bound: params[i]})
 		}
 		return l.expr(e.Args[0], sc)

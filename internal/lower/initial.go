@@ -37,7 +37,8 @@ func (a *algorithm) lower() {
 	if a.pc != nil {
 		a.pc.Init = a.forEach(nil, a.firstLabel)
 	}
-	if a.finished = true; a != a.l.main {
+	a.finished = true
+	if a != a.l.main {
 		return
 	}
 	for _, p := range a.processes {

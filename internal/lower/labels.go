@@ -122,7 +122,8 @@ func tailOf(nodes []*node, i int) *node {
 // assigns lists the variables that nodes[i] sets, not counting those in an
 // if or either, which can take a label of their own.
 func (lb *labeller) assigns(nodes []*node, i int) (names []string) {
-	n, p := nodes[i], lb.procedure
+	n := nodes[i]
+	p := lb.procedure
 	if lb.modular || i > 0 && tailOf(nodes, i-1) == n {
 		return nil
 	}

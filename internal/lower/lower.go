@@ -112,7 +112,9 @@ type giveUp struct{}
 
 // run calls pass and returns the errors that it reported, in source order.
 func (l *lowerer) run(pass func()) (err error) {
-	l.errs, l.nodes, l.depth = nil, 0, 0
+	l.errs = nil
+	l.nodes = 0
+	l.depth = 0
 	defer func() {
 		if r := recover(); r != nil && r != (giveUp{}) {
 			panic(r)
@@ -207,7 +209,8 @@ func (l *lowerer) lowerDesign() {
 
 // roots lists the expressions that some back end may evaluate.
 func (l *lowerer) roots() []*ir.Expr {
-	d, m := l.design, l.design.Model
+	d := l.design
+	m := l.design.Model
 	roots := slices.Concat(d.Assumes, m.Fairness, []*ir.Expr{m.Init, m.Next, m.Symmetry, m.View})
 	for _, n := range slices.Concat(m.Invariants, m.Properties, m.Constraints, m.ActionConstraints, m.Postconditions, m.Goals) {
 		roots = append(roots, n.Expr)

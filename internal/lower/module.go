@@ -189,11 +189,13 @@ func (l *lowerer) declareAll(m *module, decls []*syntax.Decl) {
 		e := member{pos: d.Name.Pos, local: d.Local, weak: m.standard}
 		switch d.Kind {
 		case syntax.DeclConstant:
-			e.entity, e.param = l.declareConstant(m, d), true
+			e.entity = l.declareConstant(m, d)
+			e.param = true
 		case syntax.DeclVariable:
 			v := &variable{Var: &ir.Var{Name: d.Name.Text, Short: d.Name.Text, Pos: d.Name.Pos, Marks: l.marks(d.Name, d.Notes)}}
 			l.addToState(m.world, v)
-			e.entity, e.param = v, true
+			e.entity = v
+			e.param = true
 		case syntax.DeclAssume, syntax.DeclOperator, syntax.DeclFunction:
 			if d.Kind == syntax.DeclAssume {
 				m.assumes = append(m.assumes, d.Body)
@@ -201,7 +203,8 @@ func (l *lowerer) declareAll(m *module, decls []*syntax.Decl) {
 			def := l.define(d, &sc, m.world)
 			def.recursive = def.recursive || recursive[d.Name.Text]
 			l.useBuiltIn(m, d.Name.Text, def)
-			if e.entity = def; d.Name.Text != "" && !m.standard {
+			e.entity = def
+			if d.Name.Text != "" && !m.standard {
 				m.definitions = append(m.definitions, def)
 			}
 		case syntax.DeclTheorem:
@@ -303,7 +306,10 @@ func (l *lowerer) declareInstance(m *module, d *syntax.Decl) entity {
 
 func (l *lowerer) instantiate(d *syntax.Decl, at scope, local *[]*ir.Def) *module {
 	w := newWorld()
-	w.decl, w.at, w.local, w.prefix = d, at, local, at.mod.world.prefix
+	w.decl = d
+	w.at = at
+	w.local = local
+	w.prefix = at.mod.world.prefix
 	if d.Name.Text != "" {
 		w.prefix += d.Name.Text + "!"
 	}

@@ -28,7 +28,8 @@ func (l *lowerer) partOf(d *definition, args []*syntax.Expr, sc scope) *part {
 
 // selectPart applies the selector of e, which is a Select, to whole. The result may be a definition of a LET.
 func (l *lowerer) selectPart(whole *part, e *syntax.Expr, sc scope) (entity, []*syntax.Expr) {
-	text, args := whole.expr, e.Args[1:]
+	text := whole.expr
+	args := e.Args[1:]
 	switch e.Text {
 	case ":":
 		return whole, nil

@@ -74,7 +74,8 @@ func (b *stepBuilder) codeFor(p *procedure, refs []*reference) *code {
 		}
 	}
 	maps.Copy(c.locals, p.locals)
-	p.checked, b.codes = true, append(b.codes, c)
+	p.checked = true
+	b.codes = append(b.codes, c)
 	return c
 }
 
@@ -112,7 +113,8 @@ func (b *stepBuilder) arguments(n *node, p *procedure) (values map[*declared]*ir
 	if !b.l.argumentsFit("procedure", n.Name, p.Routine, n.Args) {
 		return nil, nil, false
 	}
-	values, ok = map[*declared]*ir.Expr{}, true
+	values = map[*declared]*ir.Expr{}
+	ok = true
 	for i, arg := range n.Args {
 		param := p.Params[i]
 		if slot := p.slots[param]; !arg.Ref {
@@ -149,7 +151,8 @@ func (b *stepBuilder) call(n, tail *node, resume string) {
 	if tail != nil && !returning {
 		resume = b.code.label(tail.Name.Text)
 	}
-	pos, caller := n.Pos, b.code.procedure
+	pos := n.Pos
+	caller := b.code.procedure
 	if returning && slices.ContainsFunc(refs, func(r *reference) bool { return caller.locals[r.Short] == r.variable }) {
 		b.l.errorf(tail.Pos, "this `return` needs a label, because the call before it takes one of this procedure's variables by `ref`")
 	}

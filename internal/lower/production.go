@@ -44,7 +44,8 @@ func (a *algorithm) applyBindings() {
 	}
 	for _, v := range a.state {
 		if text := a.l.opts.Bindings[v.Name].Type; text != "" {
-			v.Type, v.TypePos = text, diag.Pos{File: "the type of " + v.Name, Line: 1, Col: 1}
+			v.Type = text
+			v.TypePos = diag.Pos{File: "the type of " + v.Name, Line: 1, Col: 1}
 		}
 	}
 	for _, p := range a.processes {
@@ -63,7 +64,8 @@ func (a *algorithm) bind(p *process, param string, r *reference) {
 		r.view = &ir.View{Param: param, Pos: p.pos, Var: r.Var, Macro: Unmapped, Indexed: r.depth > 0, Depth: r.depth}
 		p.ir.Views = append(p.ir.Views, r.view)
 	}
-	if r.ticks = binding.Ticks; binding.Read != "" {
+	r.ticks = binding.Ticks
+	if binding.Read != "" {
 		var err error
 		r.derived, err = syntax.ParseExpr("the read of "+r.Name, binding.Read)
 		a.l.parsed(err)

@@ -24,7 +24,10 @@ func (s varSet) readBy(e *ir.Expr) bool {
 // readUnflushedBy is readBy, but for what e reads through Flushed.
 func (s varSet) readUnflushedBy(e *ir.Expr) (found bool) {
 	operand := false // Flushed's is visited directly after it
-	ir.Reach(func(e *ir.Expr) { found, operand = found || s[e.Var] && !operand, e.Op == ir.OpFlushed }, e)
+	ir.Reach(func(e *ir.Expr) {
+		found = found || s[e.Var] && !operand
+		operand = e.Op == ir.OpFlushed
+	}, e)
 	return found
 }
 
@@ -54,7 +57,8 @@ type rewriter struct {
 }
 
 func (r rewriter) apply(e *ir.Expr) *ir.Expr {
-	r.bounds, r.defs = map[*ir.Bound]*ir.Bound{}, map[*ir.Def]*ir.Def{}
+	r.bounds = map[*ir.Bound]*ir.Bound{}
+	r.defs = map[*ir.Def]*ir.Def{}
 	e = r.expr(e)
 	return let(r.copied, e)
 }

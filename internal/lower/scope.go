@@ -176,7 +176,8 @@ func nearest(name string, candidates iter.Seq[string]) (best string) {
 			continue
 		}
 		if d := levenshtein.ComputeDistance(strings.ToLower(name), strings.ToLower(c)); d <= limit && c != name {
-			best, limit = c, d-1
+			best = c
+			limit = d - 1
 		}
 	}
 	return best

@@ -107,7 +107,9 @@ func (b *stepBuilder) afterBlock(nodes []*node, i int, after string) string {
 
 func (b *stepBuilder) step(nodes []*node, after string) {
 	label := nodes[0].label
-	b.written, b.snapshots, b.old = varSet{}, nil, map[*ir.Var]*ir.Bound{}
+	b.written = varSet{}
+	b.snapshots = nil
+	b.old = map[*ir.Var]*ir.Bound{}
 	body := b.collect(func() { b.run(nodes, after) })
 	s := &ir.Step{
 		Label: b.code.label(label.Name.Text), Pos: label.Name.Pos, Doc: label.Notes.Doc, Process: b.p.ir,
@@ -127,7 +129,8 @@ func (b *stepBuilder) collect(build func()) (list []ir.Stmt) {
 	outer := b.out
 	b.out = nil
 	build()
-	list, b.out = b.out, outer
+	list = b.out
+	b.out = outer
 	return list
 }
 
@@ -309,7 +312,8 @@ func (b *stepBuilder) pinDefinitions(e *ir.Expr) *ir.Expr {
 		},
 	}
 	// Copy the stale definitions first, and then point the calls at the copies.
-	before.bounds, before.defs = map[*ir.Bound]*ir.Bound{}, map[*ir.Def]*ir.Def{}
+	before.bounds = map[*ir.Bound]*ir.Bound{}
+	before.defs = map[*ir.Def]*ir.Def{}
 	ir.Walk(e, func(e *ir.Expr) bool {
 		if isStale(e) {
 			before.expr(call(e.Pos, e.Def))

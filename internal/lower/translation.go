@@ -78,7 +78,8 @@ func (a *algorithm) translatedSpec() *ir.Expr {
 	reported := len(a.l.errs)
 	spec := a.l.expr(text, scope{mod: a.mod})
 	outdated := len(a.l.errs) > reported || contains(spec, func(e *ir.Expr) bool { return a.l.unsupported[e] != nil })
-	if a.l.errs = a.l.errs[:reported]; outdated {
+	a.l.errs = a.l.errs[:reported]
+	if outdated {
 		return nil
 	}
 	a.l.warn("%s: Spec has the fairness of this translation, since the algorithm declares none", text.Pos)

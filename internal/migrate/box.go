@@ -9,7 +9,8 @@ import (
 // box appends a value in the encoding schema.Boxed.
 func box(b []byte, v value.Value) []byte {
 	tag := func(t schema.Tag) []byte { return append(b, byte(t)) }
-	switch v = v.Plain(); v.Kind() {
+	v = v.Plain()
+	switch v.Kind() {
 	case value.KindBool:
 		return wire.AppendBool(b, v.Bool())
 	case value.KindInt:

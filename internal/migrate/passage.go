@@ -70,7 +70,8 @@ func (f *fitting) expect(fits bool, v value.Value, complaint string) bool {
 
 func (f *fitting) fit(v value.Value, t *schema.Type) value.Value {
 	const otherType = ", where it has another type"
-	if v = v.Plain(); v.Kind() == value.KindModel {
+	v = v.Plain()
+	if v.Kind() == value.KindModel {
 		return v
 	}
 	switch t.Kind {
@@ -117,7 +118,8 @@ func (f *fitting) function(v value.Value, t *schema.Type) value.Value {
 	keys := make([]value.Value, v.Len())
 	items := make([]value.Value, v.Len())
 	for i, item := range v.Items() {
-		if keys[i] = v.Key(i); t.Key != nil {
+		keys[i] = v.Key(i)
+		if t.Key != nil {
 			keys[i] = f.fit(keys[i], t.Key)
 		}
 		if t.Kind == schema.Tuple {

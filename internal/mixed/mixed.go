@@ -187,9 +187,11 @@ func Load(old, next Version, c project.Check) (*ir.Design, error) {
 	if err != nil {
 		return nil, err
 	}
-	owner, settings := now, next.Project.Settings
+	owner := now
+	settings := next.Project.Settings
 	if route.Back {
-		owner, settings = before, old.Project.Settings
+		owner = before
+		settings = old.Project.Settings
 	}
 	history, err := migrate.Load(owner, settings)
 	if err != nil {

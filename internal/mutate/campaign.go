@@ -63,7 +63,8 @@ func (c *campaign) round(ctx context.Context, open []*trial, turn time.Duration)
 	c.opts.say("%d mutants get %s", len(open), how)
 	var all errgroup.Group
 	all.SetLimit(c.opts.Workers)
-	done, said := 0, time.Now()
+	done := 0
+	said := time.Now()
 	for _, t := range open {
 		all.Go(func() error {
 			for _, b := range c.byYield(t.pending, turn) {

@@ -69,7 +69,8 @@ func mutantsOf(d *ir.Design, settings project.Settings) ([]*Mutant, error) {
 		}
 		seen[at] = true
 		for _, m := range mutants {
-			m.site, m.Pos = at, at.pos
+			m.site = at
+			m.Pos = at.pos
 		}
 		all = append(all, mutants...)
 	}

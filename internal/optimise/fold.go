@@ -134,7 +134,8 @@ func (t *terms) drive(l *loop, param, first, next, stop *ir.Expr) bool {
 	if stop.Op != ir.OpGt && stop.Op != ir.OpGe || !t.same(stop.Args[0], param) || !t.same(next, apply(pos, ir.OpAdd, param, integer(pos, 1))) {
 		return false
 	}
-	l.from, l.to = first, stop.Args[1]
+	l.from = first
+	l.to = stop.Args[1]
 	if stop.Op == ir.OpGe {
 		l.to = apply(pos, ir.OpSub, l.to, integer(pos, 1))
 	}

@@ -172,7 +172,8 @@ func (r *rewriter) plan(s *ir.Assign) ([]change, bool) {
 	if s.Var.Ghost || s.Var.PerSelf && !s.Own || s.Var.Init == nil {
 		return nil, false
 	}
-	path, value := mapAll(s.Path, r.pure), r.pure(s.Value)
+	path := mapAll(s.Path, r.pure)
+	value := r.pure(s.Value)
 	if value == nil || slices.Contains(path, nil) {
 		return nil, false
 	}

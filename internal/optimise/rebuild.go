@@ -49,7 +49,8 @@ func (t *terms) members(set *ir.Expr) *keys {
 // where gives keys outside which cond never has the value want, for an x among those of the set known.
 func (t *terms) where(cond *ir.Expr, want bool, x *ir.Bound, known *ir.Expr) *keys {
 	isX := func(e *ir.Expr) bool { return isName(e) && e.Bound == x }
-	switch cond = t.reduce(cond); cond.Op {
+	cond = t.reduce(cond)
+	switch cond.Op {
 	case ir.OpNot:
 		return t.where(cond.Args[0], !want, x, known)
 	case ir.OpEq, ir.OpNe:
@@ -117,7 +118,8 @@ func (t *terms) differing(body *ir.Expr, x *ir.Bound, f, known *ir.Expr) *keys {
 	if !isConditional(body) || len(body.Args)%2 == 0 {
 		return nil
 	}
-	cond, rest := body.Args[0], body.Args[2]
+	cond := body.Args[0]
+	rest := body.Args[2]
 	if len(body.Args) > 3 {
 		rest = apply(body.Pos, ir.OpCase, body.Args[2:]...)
 	}
@@ -132,13 +134,15 @@ func (t *terms) differing(body *ir.Expr, x *ir.Bound, f, known *ir.Expr) *keys {
 
 // difference gives keys outside which set and old have the same members, and whether it may have more or fewer.
 func (t *terms) difference(set, old *ir.Expr) (added, removed *keys) {
-	if set = t.reduce(set); t.same(set, old) {
+	set = t.reduce(set)
+	if t.same(set, old) {
 		return &keys{}, &keys{}
 	}
 	switch {
 	case set.Op == ir.OpUnion:
 		for i, side := range set.Args {
-			if added, removed = t.difference(side, old); added != nil {
+			added, removed = t.difference(side, old)
+			if added != nil {
 				return added.and(t.members(set.Args[1-i])), removed
 			}
 		}
@@ -213,7 +217,8 @@ func (t *terms) rebuilt(p target, e *ir.Expr) derivation {
 	if !hasOneName(e) {
 		return derivation{}
 	}
-	x, set := e.Binders[0].Names[0], e.Binders[0].Set
+	x := e.Binders[0].Names[0]
+	set := e.Binders[0].Set
 	if d := t.resized(p, e); d.derived {
 		return d
 	}
@@ -243,7 +248,8 @@ func (t *terms) rebuilt(p target, e *ir.Expr) derivation {
 
 // atKeys gives the target the values that the function e has at some keys.
 func (t *terms) atKeys(p target, e *ir.Expr, at *keys, mayAdd bool) derivation {
-	x, set := e.Binders[0].Names[0], e.Binders[0].Set
+	x := e.Binders[0].Names[0]
+	set := e.Binders[0].Set
 	valueAt := func(key *ir.Expr) *ir.Expr { return t.replace(e.Args[0], x, key) }
 	var single []*ir.Expr
 	for _, key := range at.single {
@@ -290,7 +296,8 @@ func (t *terms) decided(e *ir.Expr) *ir.Expr {
 // sameDomain derives a function on a set that is not spelt as the old one's domain. The function reads
 // the old one at all but a few keys. If those are in the old domain too, and the sizes agree, the sets are one.
 func (t *terms) sameDomain(p target, e *ir.Expr) derivation {
-	x, set := e.Binders[0].Names[0], e.Binders[0].Set
+	x := e.Binders[0].Names[0]
+	set := e.Binders[0].Set
 	changed := t.differing(e.Args[0], x, p.old, nil)
 	isSized := slices.Contains([]ir.Op{ir.OpRange, ir.OpDomain, ir.OpCall, ir.OpBound}, t.reduce(set).Op)
 	if changed == nil || len(changed.sets) > 0 || !isSized {
@@ -309,11 +316,14 @@ func (t *terms) sameDomain(p target, e *ir.Expr) derivation {
 
 // spliced derives SubSeq(s, 1, i - 1) \o <<v>> \o SubSeq(s, i + 1, Len(s)).
 func (t *terms) spliced(p target, e *ir.Expr) derivation {
-	front, back := t.reduce(e.Args[0]), t.reduce(e.Args[1])
+	front := t.reduce(e.Args[0])
+	back := t.reduce(e.Args[1])
 	if front.Op != ir.OpConcat || back.Op != ir.OpSubSeq {
 		return derivation{}
 	}
-	item, next, one := t.reduce(front.Args[1]), t.reduce(back.Args[1]), integer(e.Pos, 1)
+	item := t.reduce(front.Args[1])
+	next := t.reduce(back.Args[1])
+	one := integer(e.Pos, 1)
 	if item.Op != ir.OpTuple || len(item.Args) != 1 || next.Op != ir.OpAdd {
 		return derivation{}
 	}
@@ -332,11 +342,13 @@ func (t *terms) spliced(p target, e *ir.Expr) derivation {
 
 // resized derives a function on 1..n that is the old sequence with an item more, or with fewer at either end.
 func (t *terms) resized(p target, e *ir.Expr) derivation {
-	x, span := use(e.Pos, e.Binders[0].Names[0]), t.reduce(e.Binders[0].Set)
+	x := use(e.Pos, e.Binders[0].Names[0])
+	span := t.reduce(e.Binders[0].Set)
 	if span.Op != ir.OpRange || !t.same(span.Args[0], integer(e.Pos, 1)) {
 		return derivation{}
 	}
-	length, n := apply(e.Pos, ir.OpLen, p.old), t.reduce(span.Args[1])
+	length := apply(e.Pos, ir.OpLen, p.old)
+	n := t.reduce(span.Args[1])
 	if n.Op != ir.OpAdd && n.Op != ir.OpSub || !t.same(n.Args[0], length) {
 		return derivation{}
 	}

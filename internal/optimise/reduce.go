@@ -22,7 +22,8 @@ func (t *terms) reduce(e *ir.Expr) *ir.Expr {
 
 // reduceOnce takes one step of reduce, or gives nil.
 func (t *terms) reduceOnce(e *ir.Expr) *ir.Expr {
-	if t.fuel--; t.fuel < 0 {
+	t.fuel--
+	if t.fuel < 0 {
 		return nil
 	}
 	if isName(e) {
@@ -163,7 +164,8 @@ func hasOneName(e *ir.Expr) bool {
 func (t *terms) member(x, set *ir.Expr) *ir.Expr {
 	pos := x.Pos
 	in := func(set *ir.Expr) *ir.Expr { return apply(pos, ir.OpIn, x, set) }
-	switch set = t.reduce(set); {
+	set = t.reduce(set)
+	switch {
 	case isConditional(set):
 		return inArms(set, in)
 	case set.Op == ir.OpSet && slices.ContainsFunc(set.Args, func(m *ir.Expr) bool { return t.same(m, x) }):
@@ -203,7 +205,8 @@ func (t *terms) member(x, set *ir.Expr) *ir.Expr {
 func (t *terms) length(s *ir.Expr) *ir.Expr {
 	pos := s.Pos
 	length := func(s *ir.Expr) *ir.Expr { return apply(pos, ir.OpLen, s) }
-	switch s = t.reduce(s); {
+	s = t.reduce(s)
+	switch {
 	case isConditional(s):
 		return inArms(s, length)
 	case s.Op == ir.OpAppend:
@@ -268,7 +271,8 @@ func (t *terms) simpler(e *ir.Expr) *ir.Expr {
 
 // isChanged reports whether e is another value with a change made to it, in some case.
 func (t *terms) isChanged(e *ir.Expr) bool {
-	switch e = t.reduce(e); {
+	e = t.reduce(e)
+	switch {
 	case isConditional(e), e.Op == ir.OpRecord:
 		return slices.ContainsFunc(e.Args, t.isChanged)
 	case e.Op == ir.OpExcept, e.Op == ir.OpMerge, e.Op == ir.OpFunc:
@@ -283,7 +287,8 @@ func (t *terms) same(a, b *ir.Expr) bool {
 	if a == b || isName(a) && isName(b) && a.Bound == b.Bound {
 		return true
 	}
-	if t.fuel--; t.fuel < 0 {
+	t.fuel--
+	if t.fuel < 0 {
 		return false
 	}
 	for _, pair := range [][2]*ir.Expr{{a, b}, {b, a}} {

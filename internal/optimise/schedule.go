@@ -54,7 +54,8 @@ func (s *schedule) declare(name *ir.Bound) { s.known.declared[name] = len(s.poin
 
 // block gives the statements that write emits.
 func (s *schedule) block(write func()) []ir.Stmt {
-	outer, versions := len(s.points), s.versions
+	outer := len(s.points)
+	versions := s.versions
 	write()
 	var body []ir.Stmt
 	for _, p := range s.points[outer:] {
@@ -173,7 +174,8 @@ func (s *schedule) spelt(e *ir.Expr) *ir.Expr {
 				return false
 			}
 			if isName(e) && t.shorthands[e.Bound] {
-				if uses[e.Bound] += weight; uses[e.Bound] == weight {
+				uses[e.Bound] += weight
+				if uses[e.Bound] == weight {
 					count(t.values[e.Bound], 1)
 				}
 			}

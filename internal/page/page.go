@@ -90,7 +90,8 @@ func (p *page) draw(f *verify.Failure, events []verify.Event) {
 	for i, node := range slices.Compact(nodes) {
 		p.Lanes = append(p.Lanes, lane{node, margin + i*laneWidth})
 	}
-	p.Width, p.Height = margin+len(p.Lanes)*laneWidth, 2*margin+len(events)*rowHeight
+	p.Width = margin + len(p.Lanes)*laneWidth
+	p.Height = 2*margin + len(events)*rowHeight
 	p.Dots = make([]dot, len(events))
 	type message struct {
 		sender      int
@@ -110,7 +111,8 @@ func (p *page) draw(f *verify.Failure, events []verify.Event) {
 			}
 			if from := effect.From; from != nil {
 				m := message{from.Node, *from}
-				if m.Node = e.Node; sent[m] != nil {
+				m.Node = e.Node
+				if sent[m] != nil {
 					p.Arrows = append(p.Arrows, arrow{sent[m], d, from.Early})
 				}
 			}

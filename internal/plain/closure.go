@@ -125,7 +125,8 @@ func (c closure) term(known map[*ir.Bound]*ir.Expr) *ir.Expr {
 
 // conjuncts splits c at each /\.
 func (c closure) conjuncts() (all []closure) {
-	if c = c.follow(); c.Op != ir.OpAnd {
+	c = c.follow()
+	if c.Op != ir.OpAnd {
 		return []closure{c}
 	}
 	for i := range c.Args {

@@ -12,7 +12,8 @@ func (a *analysis) edit(c closure, path []closure, operand *ir.Expr) {
 	read := func(c closure) { a.watch(operand, a.read(c)) }
 	isBox := len(path) == a.depth
 	written := c
-	switch c = c.follow(); {
+	c = c.follow()
+	switch {
 	case c.Op != ir.OpExcept && a.isAt(c, path):
 	case isBox && a.kind.isBag() && a.editBag(written, path, read):
 	case c.Op == ir.OpIf:
@@ -121,7 +122,8 @@ func (a *analysis) isBuiltOn(c closure, path []closure) bool {
 	if a.isAt(c, path) {
 		return true
 	}
-	switch c = c.follow(); c.Op {
+	c = c.follow()
+	switch c.Op {
 	case ir.OpUnion:
 		return a.isBuiltOn(c.arg(0), path) || a.isBuiltOn(c.arg(1), path)
 	case ir.OpMinus, ir.OpAppend, ir.OpConcat, ir.OpTail, ir.OpSubSeq, ir.OpSelectSeq:

@@ -94,7 +94,8 @@ func (d *design) mailbox(v *ir.Var, settings Mailbox) *mailbox {
 	if b.initial.IsNone() {
 		return nil
 	}
-	if b.usage = d.shapeOf(v, b.initial, settings.Kind); b.usage == nil {
+	b.usage = d.shapeOf(v, b.initial, settings.Kind)
+	if b.usage == nil {
 		hint(d.errorf(v.Pos, "%s is declared as a mailbox, but no step adds a message to a %s in it", v.Short, cmp.Or(settings.Kind, "set, bag or sequence")),
 			`a send keeps what is there, as %[1]s[p] := %[1]s[p] \cup {m} or Append(%[1]s[p], m) does; one that overwrites a slot needs to see that it is free`, v.Short)
 		return nil

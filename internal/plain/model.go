@@ -98,7 +98,10 @@ func (b *mailbox) fromBoxes(boxes string) string {
 	case b.depth == 1:
 		return boxes
 	}
-	text, closing, part, key := "LET all == "+boxes+" IN ", "", "mail", ""
+	text := "LET all == " + boxes + " IN "
+	closing := ""
+	part := "mail"
+	key := ""
 	for i := range b.depth {
 		text += fmt.Sprintf(`[k%d \in DOMAIN %s |-> `, i, part)
 		closing += "]"

@@ -138,7 +138,8 @@ func (a *analysis) readOperands(c closure) reading {
 
 // readConjunction lets each conjunct rely on those before it.
 func (a *analysis) readConjunction(c closure) (r reading) {
-	guards, filled := a.guards, a.filled
+	guards := a.guards
+	filled := a.filled
 	for _, conjunct := range c.conjuncts() {
 		r = joined(r, a.read(conjunct))
 		a.learn(conjunct)
@@ -194,7 +195,8 @@ func (a *analysis) filledBox(cond closure) ([]closure, bool) {
 	}
 	var tested closure
 	ok := false
-	switch cond = cond.follow(); cond.Op {
+	cond = cond.follow()
+	switch cond.Op {
 	case ir.OpNot:
 		if inner := cond.arg(0).follow(); inner.Op == ir.OpEq {
 			tested, ok = comparedWithEmpty(inner)
@@ -217,7 +219,8 @@ func (a *analysis) filledBox(cond closure) ([]closure, bool) {
 // comparedWithEmpty gives x, for a comparison of x with {} or <<>>, or of its size x with 0.
 func comparedWithEmpty(c closure) (closure, bool) {
 	for i := range c.Args {
-		empty, other := c.arg(i).follow(), c.arg(1-i).follow()
+		empty := c.arg(i).follow()
+		other := c.arg(1 - i).follow()
 		isSize := other.Op == ir.OpLen || other.Op == ir.OpCardinality
 		if (empty.Op == ir.OpSet || empty.Op == ir.OpTuple) && len(empty.Args) == 0 || isSize && empty.Op == ir.OpInt && empty.Int == 0 {
 			return other, true
@@ -275,7 +278,8 @@ func (a *analysis) narrowed(set reading, name *ir.Bound, condition closure) read
 
 // narrowedTo leaves out of a set of messages those that cannot be member.
 func (a *analysis) narrowedTo(set reading, member closure) reading {
-	if member = member.follow(); !set.isMessages || member.Op != ir.OpRecord {
+	member = member.follow()
+	if !set.isMessages || member.Op != ir.OpRecord {
 		return set
 	}
 	message := named(a.message)

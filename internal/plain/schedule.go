@@ -77,7 +77,8 @@ func (d *design) addTimeouts() {
 func (d *design) addTimer(name string, pos diag.Pos, period, setting string) *ir.Var {
 	timer := d.addVar(name+"_timer", pos, number(0))
 	var err error
-	if timer.Timeout, err = time.ParseDuration(period); err != nil || timer.Timeout <= 0 {
+	timer.Timeout, err = time.ParseDuration(period)
+	if err != nil || timer.Timeout <= 0 {
 		d.errorf(settingsFile, "%s: %q is not a time such as \"250ms\"", setting, period)
 	}
 	return timer

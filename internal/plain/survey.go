@@ -108,7 +108,8 @@ func (d *design) guessAddress() string {
 		}
 		ir.Reach(func(e *ir.Expr) {
 			for i := 0; e.Op == ir.OpEq && i < 2; i++ {
-				side, other := e.Args[i], e.Args[1-i]
+				side := e.Args[i]
+				other := e.Args[1-i]
 				if side.Op != ir.OpApply || side.Args[0].Op != ir.OpBound || side.Args[1].Op != ir.OpString || other.Op != ir.OpBound {
 					continue
 				}

@@ -181,7 +181,8 @@ func except(f *ir.Expr, path []*ir.Expr, v *ir.Expr, old *ir.Bound) *ir.Expr {
 
 // branch analyses code that runs only if cond has the given truth.
 func (a *analysis) branch(cond closure, truth bool, code func()) {
-	guards, filled := a.guards, a.filled
+	guards := a.guards
+	filled := a.filled
 	if term := cond.term(a.known); ir.DependsOnlyOn(term, a.process.Self) {
 		if !truth {
 			term = operation(ir.OpNot, term)
@@ -250,13 +251,15 @@ func (a *analysis) claim(pos diag.Pos, path []closure, write bool) {
 
 // locate reports whether c is the variable or a part of it, down to a box, and gives the keys that lead there.
 func (a *analysis) locate(c closure) (path []closure, ok bool) {
-	switch c = c.follow(); {
+	c = c.follow()
+	switch {
 	case c.Op == ir.OpVar && c.Var == a.v:
 		return nil, true
 	case c.Op == ir.OpOwn && c.Var == a.v:
 		return []closure{{Expr: named(a.process.Self)}}, true
 	case c.Op == ir.OpApply:
-		if path, ok = a.locate(c.arg(0)); ok && len(path) < a.depth {
+		path, ok = a.locate(c.arg(0))
+		if ok && len(path) < a.depth {
 			return append(slices.Clip(path), c.arg(1)), true
 		}
 	case a.kind != nil && a.depth > 0 && a.isEditedWhole(c):

@@ -82,7 +82,8 @@ func (p *Project) Locate(err error) error {
 	if !ok {
 		return err
 	}
-	pos, msg := diag.Pos{File: filepath.Join(p.Dir, FileName)}, bad.Error()
+	pos := diag.Pos{File: filepath.Join(p.Dir, FileName)}
+	msg := bad.Error()
 	text, _ := os.ReadFile(pos.File) // without it, the message quotes the declaration
 	for _, quote := range []string{"'", `"`} {
 		if before, _, found := bytes.Cut(text, []byte(quote+bad.Source+quote)); found {

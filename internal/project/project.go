@@ -205,7 +205,8 @@ func Open(path string) (*Project, error) {
 	}
 	p := &Project{Dir: path}
 	if !info.IsDir() {
-		p.Dir, p.Module = filepath.Dir(path), path
+		p.Dir = filepath.Dir(path)
+		p.Module = path
 	}
 	if err := p.readSettings(); err != nil {
 		return nil, err

@@ -128,7 +128,8 @@ func (s *search) findSharedNodes() {
 				o.Nodes[i] = slices.Concat(o.Nodes[i], o.Nodes[j])
 				o.Nodes = slices.Delete(o.Nodes, j, j+1)
 			}
-			first, second := s.survey.Instances[s.options.Nodes[i][0]], s.survey.Instances[s.options.Nodes[j][0]]
+			first := s.survey.Instances[s.options.Nodes[i][0]]
+			second := s.survey.Instances[s.options.Nodes[j][0]]
 			if first == second && (first > 1 || len(s.options.Nodes) > 2 && len(s.options.Mailboxes) > 0) && s.try(1, join) {
 				j--
 			}

@@ -89,7 +89,8 @@ func (s *Specification) fromMonitor(loaded *lower.Loaded) (init *ir.Expr) {
 		}
 	}
 	returns := found["LinReturn"][0]
-	reply, apply := returns.Args[2], returns.Args[3]
+	reply := returns.Args[2]
+	apply := returns.Args[3]
 	if !same(found["LinInvoke"][0].Args[2], found["PortSend"][0].Args[3]) || apply.Op != ir.OpLambda ||
 		reply.Op != ir.OpApply || reply.Args[0].Op != ir.OpBound || reply.Args[1].Str != "body" {
 		return nil

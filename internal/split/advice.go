@@ -16,7 +16,8 @@ func advise(d *ir.Design, l *layout.Layout) diag.List {
 	for _, role := range l.Roles {
 		for _, p := range role.Processes {
 			for _, step := range p.Steps {
-				a.step, a.names = step, map[*ir.Bound]*ir.Var{}
+				a.step = step
+				a.names = map[*ir.Bound]*ir.Var{}
 				ir.WalkStmts(step.Body, func(s ir.Stmt) {
 					a.at = s.Position()
 					for _, e := range ir.Operands(s) {
@@ -40,7 +41,9 @@ func advise(d *ir.Design, l *layout.Layout) diag.List {
 
 // growing finds the variables that some statement extends.
 func growing(d *ir.Design) map[*ir.Var]bool {
-	grows, united, cleared := map[*ir.Var]bool{}, map[*ir.Var]bool{}, map[*ir.Var]bool{}
+	grows := map[*ir.Var]bool{}
+	united := map[*ir.Var]bool{}
+	cleared := map[*ir.Var]bool{}
 	for _, p := range d.Processes {
 		for _, step := range p.Steps {
 			ir.WalkStmts(step.Body, func(s ir.Stmt) {
@@ -94,7 +97,8 @@ func (a *adviser) size(e *ir.Expr, names map[*ir.Bound]*ir.Var, calls []*ir.Def)
 	}
 	args := make([]*ir.Var, len(e.Args))
 	for i, arg := range e.Args {
-		if args[i] = a.size(arg, names, calls); follows == nil {
+		args[i] = a.size(arg, names, calls)
+		if follows == nil {
 			follows = args[i]
 		}
 	}

@@ -143,7 +143,8 @@ func extraHistory(ctx context.Context, split, unsplit *graph) (extra []string, c
 	for queue := []pair{{nil, split.initial(), unsplit.initial()}}; len(queue) > 0 && ctx.Err() == nil; {
 		p := queue[0]
 		queue[0], queue = pair{}, queue[1:]
-		has, allowed := split.after(p.split), unsplit.after(p.unsplit)
+		has := split.after(p.split)
+		allowed := unsplit.after(p.unsplit)
 		for _, event := range slices.Sorted(maps.Keys(has)) {
 			history := append(slices.Clip(p.history), event)
 			if restart, isFault := split.restarts[event]; isFault {

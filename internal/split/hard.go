@@ -152,7 +152,8 @@ func (c *hardCase) occursIn(ctx context.Context, g *graph) bool {
 		}
 		return layers[p]
 	}
-	starts, answers := make([][]phase, len(g.notes)), make([]bool, len(g.notes))
+	starts := make([][]phase, len(g.notes))
+	answers := make([]bool, len(g.notes))
 	for label, notes := range g.notes {
 		starts[label], answers[label] = c.begin(notes), len(replies(notes)) > 0
 	}
@@ -173,7 +174,8 @@ func (c *hardCase) occursIn(ctx context.Context, g *graph) bool {
 			for _, e := range g.From(v.state) {
 				next, known := v.next[e.Label]
 				if v.phase == awaitingReply {
-					if next = v.layer; answers[e.Label] {
+					next = v.layer
+					if answers[e.Label] {
 						return true
 					}
 				} else if !known {

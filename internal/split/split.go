@@ -151,7 +151,8 @@ func (j *judge) compare(config string) error {
 	}
 	if f := unsplit.Failure; f != nil {
 		j.giveUp("the design fails even without its splits, at the end of this trace")
-		j.Errors, j.Trace = f.Errors, f.Trace
+		j.Errors = f.Errors
+		j.Trace = f.Trace
 		return nil
 	}
 	j.opts.say("%s: exploring the split model", config)
@@ -189,7 +190,8 @@ func (j *judge) compare(config string) error {
 		}
 		j.refuse(split.along(path), reason)
 	case split.Failure != nil:
-		j.Errors, j.Trace = split.Failure.Errors, split.Failure.Trace
+		j.Errors = split.Failure.Errors
+		j.Trace = split.Failure.Trace
 		j.refuse(nil, "a node stops, which it never does in the unsplit design, within the bounds of "+config)
 	default:
 		for _, c := range slices.Concat(j.cases...) {
@@ -214,7 +216,8 @@ func (j *judge) refuse(path *graph, reason string) {
 		blamed := false
 		for i, cases := range j.cases {
 			if slices.ContainsFunc(cases, involved) {
-				j.Splits[i].Status, blamed = Refused, true
+				j.Splits[i].Status = Refused
+				blamed = true
 			}
 		}
 		if blamed {
@@ -227,7 +230,8 @@ func (j *judge) refuse(path *graph, reason string) {
 }
 
 func (j *judge) giveUp(reason string) {
-	j.Verdict, j.Reason = Incomplete, reason
+	j.Verdict = Incomplete
+	j.Reason = reason
 	for i := range j.cases {
 		j.Splits[i].Status = NotJudged
 	}
@@ -240,8 +244,10 @@ func (j *judge) conclude() {
 		s.Status = Checked
 		for _, c := range cases {
 			if c.config == "" {
-				s.Status, s.Missing = NotReached, c.text
-				j.Verdict, j.Reason = Incomplete, "the bounds are too small to judge every split"
+				s.Status = NotReached
+				s.Missing = c.text
+				j.Verdict = Incomplete
+				j.Reason = "the bounds are too small to judge every split"
 			} else if !slices.Contains(s.Bounds, c.config) {
 				s.Bounds = append(s.Bounds, c.config)
 			}

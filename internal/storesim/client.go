@@ -98,7 +98,8 @@ func (c *client) work(pause time.Duration) {
 	t.open += size
 	c.perform(commands, func(attempts []history.Attempt) {
 		for _, a := range attempts {
-			if t.attempts++; a.Outcome() != history.Unknown || history.IsRead(a.Words) {
+			t.attempts++
+			if a.Outcome() != history.Unknown || history.IsRead(a.Words) {
 				t.open--
 			}
 			if a.Reply != nil && strings.HasPrefix(a.Reply.Text, "$") {
@@ -142,7 +143,9 @@ func (c *client) moveTo(addr string) {
 		c.session.stream.Close()
 		c.net.Flush()
 	}
-	if c.session, c.addr = nil, addr; addr == "" {
+	c.session = nil
+	c.addr = addr
+	if addr == "" {
 		c.addr = c.file.Group(c.group)[c.Rand.IntN(c.file.Replicas)].Client
 	}
 }
@@ -167,13 +170,16 @@ func (c *client) exchange(commands [][]string, then func([]history.Attempt)) {
 
 func (s *session) send(commands [][]string, then func([]history.Attempt)) {
 	c := s.client
-	s.waiting, s.replies, s.then = make([]history.Attempt, len(commands)), 0, then
+	s.waiting = make([]history.Attempt, len(commands))
+	s.replies = 0
+	s.then = then
 	for i, words := range commands {
 		s.stream.Write(resp.AppendCommand(nil, words))
 		s.waiting[i] = history.Attempt{Conn: s.number, Words: words, Call: c.Now()}
 	}
 	c.net.Flush()
-	first, timeout := &s.waiting[0], replyTimeout
+	first := &s.waiting[0]
+	timeout := replyTimeout
 	if commands[0][0] == "PING" {
 		timeout /= 8
 	} else if c.Rand.IntN(2) == 0 {
@@ -205,14 +211,16 @@ func (s *session) Received(p []byte) (used int) {
 
 // Closed implements netio.Handler.
 func (s *session) Closed(error) {
-	if s.finish(); s.client.session == s {
+	s.finish()
+	if s.client.session == s {
 		s.client.moveTo("")
 	}
 }
 
 func (s *session) finish() {
 	attempts := s.waiting
-	if s.waiting = nil; attempts == nil {
+	s.waiting = nil
+	if attempts == nil {
 		return
 	}
 	if i := slices.IndexFunc(attempts, func(a history.Attempt) bool { return a.Outcome() != history.Answered }); i >= 0 {

@@ -107,7 +107,8 @@ func (r *run) timeWrite(lost deploy.Node) (time.Duration, error) {
 		c := r.newCaller(addr)
 		c.call(write, func(reply string, _ time.Duration) {
 			c.close()
-			if done = reply == "+OK"; done {
+			done = reply == "+OK"
+			if done {
 				return
 			}
 			_, next := resp.Classify(strings.TrimPrefix(reply, "-"))

@@ -35,9 +35,11 @@ func (r *run) offer(to deploy.Node, rate float64, key string, writes float64, se
 		if stopped {
 			return
 		}
-		words, times := []string{"GET", key}, &seen.reads
+		words := []string{"GET", key}
+		times := &seen.reads
 		if r.Rand.Float64() < writes {
-			words, times = []string{"INCR", key}, &seen.writes
+			words = []string{"INCR", key}
+			times = &seen.writes
 		}
 		sent++
 		callers[sent%len(callers)].call(words, func(reply string, took time.Duration) {

@@ -30,7 +30,8 @@ type totals struct {
 
 // Main is the program that runs a range of seeds on a compiled design, whose source is at path.
 func Main(design *node.Design, path string) {
-	first, count := flag.Uint64("first", 1, "the first seed"), flag.Uint64("seeds", 1, "how many seeds")
+	first := flag.Uint64("first", 1, "the first seed")
+	count := flag.Uint64("seeds", 1, "how many seeds")
 	overload := flag.Bool("overload", false, "overload the store and hang a follower, in place of random faults")
 	scene := flag.String("scene", "", "run the scripted scene of this name, in place of random faults")
 	flag.Parse()
@@ -64,7 +65,8 @@ func Main(design *node.Design, path string) {
 	if *count == 1 {
 		log = slog.New(slog.NewTextHandler(os.Stdout, nil))
 	}
-	t, began := totals{Result: Result{Faults: map[sim.Fault]int{}}}, time.Now()
+	t := totals{Result: Result{Faults: map[sim.Fault]int{}}}
+	began := time.Now()
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *first; seed < *first+*count && !t.hopeless(); seed++ {
@@ -90,14 +92,17 @@ func (t *totals) hopeless() bool {
 func (t *totals) add(seed uint64, r Result, err error) {
 	t.Lock()
 	defer t.Unlock()
-	if t.seeds++; err != nil {
+	t.seeds++
+	if err != nil {
 		t.failed++
 		fmt.Printf("seed %d, with faults %v: %v\n", seed, r.Faults, err)
 	}
 	if r.Gaps {
 		t.gaps++
 	}
-	t.Attempts, t.Answered, t.Events = t.Attempts+r.Attempts, t.Answered+r.Answered, t.Events+r.Events
+	t.Attempts += r.Attempts
+	t.Answered += r.Answered
+	t.Events += r.Events
 	t.Recovery = max(t.Recovery, r.Recovery)
 	for f, n := range r.Faults {
 		t.Faults[f] += n
@@ -105,7 +110,8 @@ func (t *totals) add(seed uint64, r Result, err error) {
 }
 
 func (t *totals) print(took time.Duration) {
-	faults, n := 0, float64(t.seeds)
+	faults := 0
+	n := float64(t.seeds)
 	for _, count := range t.Faults {
 		faults += count
 	}

@@ -75,7 +75,8 @@ func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	file.ID, file.Secret = strconv.FormatUint(seed, 10), "secret"
+	file.ID = strconv.FormatUint(seed, 10)
+	file.Secret = "secret"
 	r := &run{file: file}
 	// Most runs keep their whole recording. The others roll segments and write checkpoints all the time.
 	options := host.Options{Retain: []int64{16 << 10, 128 << 10, keepAll, keepAll}[w.Rand.IntN(4)]}
@@ -116,7 +117,8 @@ func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
 	recovered := r.recover()
 	r.Until(recoveryTime, func() bool { return r.working == 0 })
 	verdict := history.Check(r.attempts, searchTime)
-	result.Attempts, result.Answered = verdict.Attempts, verdict.Answered
+	result.Attempts = verdict.Attempts
+	result.Answered = verdict.Answered
 	switch {
 	case r.Err != nil:
 		return result, r.Err
@@ -139,14 +141,18 @@ func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
 		}
 		m.Kill()
 		h := &recording.Hosts[id]
-		h.Dir, h.Witness, h.Mark = m.Disk, m.Disk.Witness, nil
+		h.Dir = m.Disk
+		h.Witness = m.Disk.Witness
+		h.Mark = nil
 	}
 	nemesis.UndoRot()
 	checked, err := verify.Run(context.Background(), s.Source, recording, verify.Options{Workers: 1, Losses: nemesis.Losses, Invariants: s.Source.Settings.Invariants})
 	if err = cmp.Or(r.Err, err); err != nil {
 		return result, err
 	}
-	if result.Events, result.Gaps = checked.Events, checked.Result == verify.Gaps; checked.Result == verify.Fail {
+	result.Events = checked.Events
+	result.Gaps = checked.Result == verify.Gaps
+	if checked.Result == verify.Fail {
 		text, _ := json.MarshalIndent(checked.FirstBad, "", "  ")
 		return result, fmt.Errorf("the recording fails: %s", text)
 	}
@@ -184,7 +190,8 @@ func (r *run) frontends(d *node.Design, cfg *host.Config) func(deploy.Node, int)
 // recover ends the load, and waits until each group has taken a write, every key has
 // been read, and every node is sure. It gives the time that took, or -1.
 func (r *run) recover() time.Duration {
-	began, left := r.Now(), r.file.Groups
+	began := r.Now()
+	left := r.file.Groups
 	r.over = true
 	r.moveOdds = 0
 	for g := range r.file.Groups {
@@ -197,7 +204,8 @@ func (r *run) recover() time.Duration {
 		r.newClient(g).readBack(commands, func() { left-- })
 	}
 	for r.Now()-began < recoveryTime && r.Err == nil {
-		if r.Run(50 * time.Millisecond); left == 0 && r.whole() {
+		r.Run(50 * time.Millisecond)
+		if left == 0 && r.whole() {
 			return r.Now() - began
 		}
 	}
@@ -206,7 +214,8 @@ func (r *run) recover() time.Duration {
 
 // whole reports whether every node is running and sure, and has applied as much as its group's leader.
 func (r *run) whole() bool {
-	applied, serving := map[int]any{}, 0
+	applied := map[int]any{}
+	serving := 0
 	for _, m := range r.Machines {
 		if m.Host == nil {
 			return false

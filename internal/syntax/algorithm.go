@@ -143,7 +143,8 @@ func (p *parser) variables() (vars []*VarDecl) {
 			at := p.at
 			v := p.varDecl()
 			p.note(&v.Notes, from, at)
-			vars, from = append(vars, v), p.at+1
+			vars = append(vars, v)
+			from = p.at + 1
 		}
 	}
 	return vars
@@ -155,7 +156,8 @@ func (p *parser) varDecl() *VarDecl {
 		p.expected("the name of a variable")
 	}
 	v := &VarDecl{Name: p.name()}
-	if v.Choice = p.is(`\in`); p.accept("=", `\in`) {
+	v.Choice = p.is(`\in`)
+	if p.accept("=", `\in`) {
 		v.Init = p.expr()
 	}
 	return v
@@ -188,7 +190,8 @@ func (p *parser) routine() *Routine {
 		if v.Init != nil && (v.Choice || ref || kind != "procedure") {
 			p.failAt(v.Name.Pos, "only a procedure's value parameter can have an initial value, given with `=`")
 		}
-		if v.Ref = ref; ref {
+		v.Ref = ref
+		if ref {
 			v.Depth = p.holes()
 		}
 		p.note(&v.Notes, at, at)
@@ -239,9 +242,11 @@ func (p *parser) mappingMacro() *MappingMacro {
 
 // Process = ["fair" ["+"]] "process" ["("] Name ("=" | "\in") Expr [")"] (Variables Body | "==" Instance)
 func (p *parser) process() *Process {
-	pr, from := &Process{}, p.at
+	pr := &Process{}
+	from := p.at
 	if p.accept("fair") {
-		if pr.Fairness = Weak; p.accept("+") {
+		pr.Fairness = Weak
+		if p.accept("+") {
 			pr.Fairness = Strong
 		}
 	}
@@ -249,7 +254,8 @@ func (p *parser) process() *Process {
 	p.note(&pr.Notes, from, from)
 	parenthesised := p.accept("(")
 	pr.Name = p.name()
-	if pr.Many = p.is(`\in`); !p.accept("=", `\in`) {
+	pr.Many = p.is(`\in`)
+	if !p.accept("=", `\in`) {
 		p.expected("`=` or `\\in`")
 	}
 	pr.Self = p.expr()
@@ -275,7 +281,8 @@ func (p *parser) archetypeInstance() *Instance {
 	for p.is("mapping") && !p.peek(1).is("macro") {
 		p.next()
 		var m Mapping
-		if m.Target.Pos = p.peek(0).pos; p.accept("@") {
+		m.Target.Pos = p.peek(0).pos
+		if p.accept("@") {
 			n, err := strconv.Atoi(p.peek(0).text)
 			if err != nil || p.peek(0).kind != tNumber {
 				p.expected("the position of an argument")
@@ -301,7 +308,8 @@ func (p *parser) instanceArgument() Arg {
 	param := p.name()
 	p.next()
 	arg := p.callArgument()
-	if arg.Param = param; p.accept("via") {
+	arg.Param = param
+	if p.accept("via") {
 		arg.Via = p.name()
 	}
 	return arg
@@ -316,7 +324,8 @@ func (p *parser) callArguments() []Arg {
 // Arg = Expr | "ref" Name {"[_]"}
 func (p *parser) callArgument() Arg {
 	arg := Arg{Pos: p.peek(0).pos}
-	if arg.Ref = p.acceptRef(); !arg.Ref {
+	arg.Ref = p.acceptRef()
+	if !arg.Ref {
 		arg.Value = p.expr()
 		return arg
 	}

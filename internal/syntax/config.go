@@ -86,7 +86,8 @@ func (p *parser) configSection(c *Config) {
 	case p.accept("ACTION_CONSTRAINT", "ACTION_CONSTRAINTS"):
 		p.configNames(&c.ActionConstraints)
 	case p.accept("CHECK_DEADLOCK"):
-		if c.SkipDeadlock = p.is("FALSE"); !p.accept("TRUE", "FALSE") {
+		c.SkipDeadlock = p.is("FALSE")
+		if !p.accept("TRUE", "FALSE") {
 			p.expected("TRUE or FALSE")
 		}
 	case p.accept("CONSTANT", "CONSTANTS"):
@@ -136,7 +137,8 @@ func (p *parser) configValue() *Expr {
 	case t.is("-") && p.peek(1).kind == tNumber:
 		p.next()
 		e := p.number()
-		e.Pos, e.Int = t.pos, -e.Int
+		e.Pos = t.pos
+		e.Int = -e.Int
 		return e
 	case p.atConfigName():
 		return &Expr{Pos: t.pos, Text: p.next().text}

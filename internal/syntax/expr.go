@@ -53,7 +53,8 @@ func (p *parser) operand(prev *operator) *Expr {
 			continue
 		}
 		p.deeper()
-		left, last = &Expr{Pos: pos, Text: op.name, Args: []*Expr{left, right}}, op
+		left = &Expr{Pos: pos, Text: op.name, Args: []*Expr{left, right}}
+		last = op
 	}
 	return left
 }
@@ -232,7 +233,8 @@ func (p *parser) number() *Expr {
 	if strings.Contains(t.text, ".") {
 		return &Expr{Kind: Opaque, Pos: t.pos, Text: "a number with a fraction"}
 	}
-	digits, base := t.text, 10
+	digits := t.text
+	base := 10
 	if digits[0] == '\\' {
 		digits, base = digits[2:], map[string]int{"b": 2, "o": 8, "h": 16}[strings.ToLower(digits[1:2])]
 	}

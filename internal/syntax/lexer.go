@@ -81,7 +81,8 @@ func (l *lexer) advance(n int) string {
 		switch r {
 		case '\n':
 			l.pos.Line++
-			l.pos.Col, l.indent = 1, 0
+			l.pos.Col = 1
+			l.indent = 0
 		case '\t':
 			l.indent = (l.indent + tabWidth - 1) / tabWidth * tabWidth
 		}
@@ -138,7 +139,8 @@ func (l *lexer) skipBlank() (lead []string, closed bool) {
 		if line == l.lastLine {
 			l.trailing[line] = append(l.trailing[line], text)
 		} else {
-			lead, lastComment = append(lead, text), l.pos.Line
+			lead = append(lead, text)
+			lastComment = l.pos.Line
 		}
 	}
 }
@@ -153,7 +155,8 @@ func blockCommentLen(s string) int {
 			i++
 		case "*)":
 			i++
-			if depth--; depth == 0 {
+			depth--
+			if depth == 0 {
 				return i + 1
 			}
 		}
@@ -182,7 +185,8 @@ func (l *lexer) next() token {
 	if closed {
 		t.kind, t.text, size = scan(l.src[l.off:])
 	} else {
-		t.kind, t.text = tError, "this comment is never closed with *)"
+		t.kind = tError
+		t.text = "this comment is never closed with *)"
 	}
 	l.advance(size)
 	l.lastLine = l.pos.Line
@@ -254,7 +258,8 @@ func scanString(s string) (kind tokenKind, text string, size int) {
 		if c == '\\' && i+1 < len(s) {
 			i++
 			var known bool
-			if c, known = escapes[s[i]]; !known {
+			c, known = escapes[s[i]]
+			if !known {
 				return tError, `this string has an unknown escape; the escapes are \", \\, \t, \n, \f and \r`, i
 			}
 		}

@@ -58,7 +58,8 @@ func (p *parser) module() *Module {
 }
 
 func (p *parser) unit() []*Decl {
-	t, from := p.peek(0), p.at
+	t := p.peek(0)
+	from := p.at
 	switch {
 	case t.kind == tRule && p.peek(1).is("MODULE"):
 		inner := p.module()
@@ -124,7 +125,8 @@ func (p *parser) param() Param {
 		if t.kind != tSymbol || infixOps[t.text] == nil && !isPostfix(t.text) {
 			p.expected("an operator")
 		}
-		if p.next(); isPostfix(t.text) {
+		p.next()
+		if isPostfix(t.text) {
 			return Param{t.name(), 1}
 		}
 		p.expect("_")

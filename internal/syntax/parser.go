@@ -132,12 +132,16 @@ func listUntil[T any](p *parser, closer string, item func() T) (list []T) {
 
 // deeper counts one more level of nesting. The caller restores p.depth.
 func (p *parser) deeper() {
-	if p.depth++; p.depth > MaxDepth {
+	p.depth++
+	if p.depth > MaxDepth {
 		p.failAt(p.peek(0).pos, "nested more than %d levels deep", MaxDepth)
 	}
 }
 
-func (p *parser) restore(depth, bullet int) { p.depth, p.bullet = depth, bullet }
+func (p *parser) restore(depth, bullet int) {
+	p.depth = depth
+	p.bullet = bullet
+}
 
 // note gives notes the comments above the tokens from index from to index name,
 // and those that follow on the name's line and on the line of the last token read.

@@ -45,7 +45,8 @@ func (p *parser) skipProof() {
 			case t.kind == tEOF || t.kind == tEnd:
 				p.failAt(first.pos, "this proof has no QED step")
 			case t.kind == tStep:
-				if last = t; !numbered && t.text == "+" {
+				last = t
+				if !numbered && t.text == "+" {
 					open++
 				}
 			case t.is("QED") && (!numbered || last.text == first.text):

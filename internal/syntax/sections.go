@@ -33,7 +33,8 @@ func sections(lines []string) (found []section) {
 			}
 			depth++
 		} else if depth > 0 && sectionEnd.MatchString(line) {
-			if depth--; depth == 0 {
+			depth--
+			if depth == 0 {
 				found[len(found)-1].last = i
 			}
 		}

@@ -118,7 +118,8 @@ func (p *parser) unlabelled() *Stmt {
 	case p.modular && !p.peek(1).is(":=") && p.accept("yield"):
 		s.Kind, s.Expr = StmtYield, p.expr()
 	case p.accept("goto"):
-		if s.Kind = StmtGoto; p.peek(0).kind == tString {
+		s.Kind = StmtGoto
+		if p.peek(0).kind == tString {
 			s.Name = p.next().name()
 		} else {
 			s.Name = p.name()
@@ -188,7 +189,8 @@ func (p *parser) with(s *Stmt) {
 			break
 		}
 		inner := &Stmt{Pos: p.peek(0).pos}
-		s.Blocks, s = [][]*Stmt{{inner}}, inner
+		s.Blocks = [][]*Stmt{{inner}}
+		s = inner
 	}
 	if parenthesised {
 		p.expect(")")

@@ -57,7 +57,8 @@ func (a *annotation) expect(token rune, what string) {
 
 // function = simple { "|" simple } [ "->" function ]
 func (a *annotation) function() *Type {
-	if a.depth++; a.depth > maxDepth {
+	a.depth++
+	if a.depth > maxDepth {
 		a.fail("it nests too deeply")
 	}
 	t := a.simple()

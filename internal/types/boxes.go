@@ -40,7 +40,8 @@ func (c *checker) boxingNotes() (notes []diag.Note) {
 // noteBoxes records the parts of a type that have just become boxed. A boxed type
 // spreads as the very same pointer, and so tells where it came from.
 func (c *checker) noteBoxes(name string, before, after *Type) {
-	before, after = before.structured(), after.structured()
+	before = before.structured()
+	after = after.structured()
 	switch {
 	case before.Kind == Boxed || after.Kind == Union || name == "":
 	case after.Kind == Boxed:

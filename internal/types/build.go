@@ -132,8 +132,10 @@ func constants(set *Expr) (members []*Expr, ok bool) {
 
 // convert gives e the type t. A constructor builds its value in that type to begin with.
 func (c *checker) convert(e *Expr, t *Type) *Expr {
-	from, out := e.Type, *e
-	out.Type, out.test = t, nil
+	from := e.Type
+	out := *e
+	out.Type = t
+	out.test = nil
 	parts := func(part func(i int) *Type) *Expr {
 		out.Args = make([]*Expr, len(e.Args))
 		for i, a := range e.Args {
@@ -202,7 +204,8 @@ func typesOf(all []*Expr) []*Type {
 
 // choice is IF cond THEN a ELSE b.
 func (c *checker) choice(cond, a, b *Expr) *Expr {
-	if cond = c.convert(cond, BoolType); cond.Op == ir.OpBool {
+	cond = c.convert(cond, BoolType)
+	if cond.Op == ir.OpBool {
 		return []*Expr{b, a}[cond.Int]
 	} else if dead := deadIn([]*Expr{cond}); dead != nil {
 		return dead
@@ -246,7 +249,8 @@ func (c *checker) junction(op ir.Op, args ...*Expr) *Expr {
 }
 
 func (c *checker) not(e *Expr) *Expr {
-	switch e = c.convert(e, BoolType); e.Op {
+	e = c.convert(e, BoolType)
+	switch e.Op {
 	case ir.OpBool:
 		return c.boolean(e.Int == 0)
 	case ir.OpNot:
@@ -289,7 +293,8 @@ func (c *checker) record(names []string, fields ...*Expr) *Expr {
 
 // arithmetic applies an operator on two integers, with a result of type t.
 func (c *checker) arithmetic(op ir.Op, t *Type, a, b *Expr) *Expr {
-	a, b = c.convert(a, IntType), c.convert(b, IntType)
+	a = c.convert(a, IntType)
+	b = c.convert(b, IntType)
 	// Folding stays well inside 64 bits, and leaves all that can fail to the running node.
 	const limit = 1 << 31
 	if x, y := a.Int, b.Int; a.Op == ir.OpInt && b.Op == ir.OpInt && max(x, y) < limit && min(x, y) > -limit {

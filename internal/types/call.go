@@ -86,7 +86,8 @@ func (c *checker) constant(def *ir.Def) *Expr {
 	if e := c.constants[def]; e != nil {
 		return e
 	}
-	e, loops := *c.expr(def.Body, nil), false
+	e := *c.expr(def.Body, nil)
+	loops := false
 	Walk(func(e *Expr) {
 		loops = loops || e.Op == ir.OpCall || e.Op == ir.OpPowerSet || e.Op == ir.OpFuncSet || e.Binders != nil && e.Type.Kind != Array
 	}, &e)
@@ -117,7 +118,8 @@ func (c *checker) function(def *ir.Def, bindings []*binding) *Expr {
 		if a.Type.Kind == None || a.test != nil {
 			return nil
 		}
-		args, literals = append(args, a), literals && isLiteral(a)
+		args = append(args, a)
+		literals = literals && isLiteral(a)
 	}
 	if literals {
 		return nil
@@ -132,7 +134,8 @@ func (c *checker) function(def *ir.Def, bindings []*binding) *Expr {
 			sc = sc.with(p, c.ref(f.Params[i]))
 		}
 		f.Body = c.expr(def.Body, sc)
-		f.Result, c.functions[key] = f.Body.Type, f
+		f.Result = f.Body.Type
+		c.functions[key] = f
 	}
 	body := f.Body
 	for body.Op == ir.OpLet {
@@ -181,7 +184,8 @@ func (c *checker) recursive(def *ir.Def, params []*ir.Bound, body *ir.Expr, home
 				c.signatures[key].params[i] = arg.Type
 			}
 		}
-		if a = (&activation{c.functions[key], c.signatures[key], home, operators}); a.Function == nil {
+		a = (&activation{c.functions[key], c.signatures[key], home, operators})
+		if a.Function == nil {
 			a.Function = &Function{Def: def, Recursive: true, Closure: closure}
 			c.define(a, params, body, home, bindings)
 		}
@@ -222,7 +226,8 @@ func (c *checker) define(a *activation, params []*ir.Bound, body *ir.Expr, sc *s
 		l := &Local{Name: p.Name, Type: a.params[len(a.Params)]}
 		a.Params, sc = append(a.Params, l), sc.with(p, c.ref(l))
 	}
-	a.Result, c.calling = a.result, append(c.calling, a)
+	a.Result = a.result
+	c.calling = append(c.calling, a)
 	typed := c.expr(body, sc)
 	c.calling = c.calling[:len(c.calling)-1]
 	c.grow(&a.result, typed.Type, false, "the result of "+a.Def.Name)

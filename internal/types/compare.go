@@ -58,7 +58,8 @@ func (k classes) single() bool { return bits.OnesCount8(uint8(k)) == 1 }
 
 // clash reports whether a value from a and one from b may be incomparable.
 func clash(a, b classes) bool {
-	a, b = a&^models, b&^models
+	a = a &^ models
+	b = b &^ models
 	return a != 0 && b != 0 && !(a | b).single()
 }
 
@@ -123,7 +124,9 @@ func (c *checker) searched(x, s *Expr, test func(x *Expr) *Expr) *Expr {
 
 // subtractable is TRUE, or fails if s \ t does.
 func (c *checker) subtractable(s, t *Expr) *Expr {
-	if s, t = c.set(s), c.set(t); !clash(s.Type.Elem.classes(), t.Type.Elem.classes()) {
+	s = c.set(s)
+	t = c.set(t)
+	if !clash(s.Type.Elem.classes(), t.Type.Elem.classes()) {
 		return c.boolean(true)
 	}
 	return c.provided(c.all(s, func(x *Expr) *Expr { return c.searchable(x, t) }), c.boolean(true))

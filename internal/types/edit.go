@@ -83,11 +83,13 @@ func editedWhole(t *Type, op ir.Edit, args []*Expr) (*Type, bool) {
 func (c *checker) edit(t *Type, path []*Expr, op ir.Edit, args []*Expr) *Edit {
 	ed := &Edit{Op: op, Args: slices.Clone(args)}
 	for _, key := range path {
-		if t = t.structured(); t.Kind == Boxed || t.Kind == Log {
+		t = t.structured()
+		if t.Kind == Boxed || t.Kind == Log {
 			t = FuncOf(BoxedType, BoxedType)
 		}
 		if i := item(t, key); i >= 0 {
-			ed.Path, t = append(ed.Path, Key{key, t}), t.Items[i]
+			ed.Path = append(ed.Path, Key{key, t})
+			t = t.Items[i]
 			continue
 		}
 		t = t.indexable()

@@ -24,7 +24,10 @@ func (c *checker) infer(e *ir.Expr, sc *scope) *Expr {
 	outer := c.pos
 	c.pos = e.Pos
 	c.depth++
-	defer func() { c.pos, c.depth = outer, c.depth-1 }()
+	defer func() {
+		c.pos = outer
+		c.depth--
+	}()
 	if c.depth > maxNesting {
 		c.errorf(e.Pos, "this expression nests too deeply to compile")
 	}
@@ -89,7 +92,8 @@ func (c *checker) infer(e *ir.Expr, sc *scope) *Expr {
 func (c *checker) flushed(x *ir.Expr) *Expr {
 	e := c.load(x.Var)
 	if e.Op == ir.OpVar {
-		e.Op, e.Var.Flushed = ir.OpFlushed, true
+		e.Op = ir.OpFlushed
+		e.Var.Flushed = true
 	}
 	return e
 }
@@ -287,7 +291,8 @@ func (c *checker) rearrange(e *ir.Expr, sc *scope) *Expr {
 	var args []*binding
 	for _, p := range test.operator.Params {
 		l := &Local{Name: p.Name, Type: s.Type.Elem}
-		items, args = append(items, l), append(args, &binding{value: c.ref(l)})
+		items = append(items, l)
+		args = append(args, &binding{value: c.ref(l)})
 	}
 	body := c.convert(c.call(test.operator, test.scope, args), BoolType)
 	if e.Op == ir.OpSortSeq {

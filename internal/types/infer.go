@@ -75,9 +75,12 @@ func Infer(design *ir.Design, l *layout.Layout, rules ...*ir.Def) (*Program, err
 
 // forget begins a pass.
 func (c *checker) forget() {
-	c.grew, c.errs, c.Notes = false, nil, nil
+	c.grew = false
+	c.errs = nil
+	c.Notes = nil
 	c.Doomed = nil
-	c.functions, c.constants = map[signatureKey]*Function{}, map[*ir.Def]*Expr{}
+	c.functions = map[signatureKey]*Function{}
+	c.constants = map[*ir.Def]*Expr{}
 }
 
 // report reports a mistake, once for each place.
@@ -116,19 +119,26 @@ func (c *checker) declareResource(lr *layout.Resource) {
 	switch r.Kind {
 	case layout.KindLink, layout.KindReliableLink:
 		if t := c.declared(r.Var.Marks); t != nil {
-			r.Read, r.Write, r.declared = t, t, true
+			r.Read = t
+			r.Write = t
+			r.declared = true
 		}
 	case layout.KindExternal:
-		r.Read, r.Write, r.declared = boxed("it is external and has no @type"), BoxedType, true
+		r.Read = boxed("it is external and has no @type")
+		r.Write = BoxedType
+		r.declared = true
 		if t := c.declared(r.Var.Marks); t != nil {
-			r.Read, r.Write = t, t
+			r.Read = t
+			r.Write = t
 		} else {
 			c.pos = r.Var.Pos
 			c.noteBoxes(r.Var.Short, NoneType, r.Read)
 		}
 	case layout.KindPort:
 		if t := c.declared(r.Var.Marks); t != nil && t.Kind == Func {
-			r.Read, r.Write, r.declared = t.Key, t.Elem, true
+			r.Read = t.Key
+			r.Write = t.Elem
+			r.declared = true
 		} else {
 			c.report(diag.Errorf(r.Var.Pos, "the port %s needs the types of its requests and replies", r.Var.Short).
 				Notef(diag.Pos{}, `put a comment such as \* @type: {op: Str, key: Bytes} -> Int; before it`))
@@ -149,7 +159,8 @@ func (c *checker) declareRole(lr *layout.Role) {
 	declare := func(v *ir.Var, owner *Process) *Var {
 		tv := &Var{Var: v, Owner: owner, Type: NoneType}
 		if t := c.declared(v.Marks); t != nil {
-			tv.Type, tv.declared = t, true
+			tv.Type = t
+			tv.declared = true
 		}
 		role.Vars = append(role.Vars, tv)
 		return tv
@@ -177,7 +188,8 @@ func (c *checker) declareRole(lr *layout.Role) {
 // ids lists a process's ids in order, and sets its type. It asks the evaluator,
 // because the checkers must agree with the compiler on which nodes there are.
 func (c *checker) ids(p *Process) (ids []*Expr) {
-	c.pos, p.ID = p.Pos, NoneType
+	c.pos = p.Pos
+	p.ID = NoneType
 	set, err := eval.New(c.Design).Machine().Const(p.IDs)
 	if failure, ok := errors.AsType[*eval.Error](err); ok {
 		if def := unsetConstant(p.IDs); def != nil {
@@ -228,7 +240,8 @@ func (c *checker) needsValue(constant *ir.Def) {
 func (c *checker) typeRole() {
 	c.initial = true
 	for _, v := range c.role.Vars {
-		c.process, c.pos = v.Owner, v.Pos
+		c.process = v.Owner
+		c.pos = v.Pos
 		init := c.initialValue(v.Var)
 		if v.declared && (init.Type.Kind == Unset || init.Type.isModelOnly()) {
 			v.Type = join(v.Type, init.Type)

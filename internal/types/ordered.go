@@ -41,7 +41,8 @@ func monotone(test *Expr, key *Local) (rises, ok bool) {
 		return false, false
 	}
 	rises = test.Op == ir.OpGt || test.Op == ir.OpGe
-	side, other := test.Args[0], test.Args[1]
+	side := test.Args[0]
+	other := test.Args[1]
 	if other.Local == key {
 		side, other = other, side
 		rises = !rises

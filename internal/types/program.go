@@ -231,7 +231,8 @@ func (e *Expr) Operands() []*Expr {
 	for _, b := range e.Binders {
 		all = append(all, b.Set)
 	}
-	if all = append(all, e.Args...); e.Edit != nil {
+	all = append(all, e.Args...)
+	if e.Edit != nil {
 		all = append(all, e.Edit.Operands()...)
 	}
 	return all

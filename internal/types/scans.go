@@ -185,7 +185,8 @@ func (s *sizer) spanned(from, to *Expr) (v *Var) {
 		}
 		return e
 	}
-	from, to = end(from), end(to)
+	from = end(from)
+	to = end(to)
 	if (from.Op == ir.OpInt || from.Op == ir.OpLogBase) && (to.Op == ir.OpLen || to.Op == ir.OpLogLast) {
 		return s.size(to.Args[0])
 	}

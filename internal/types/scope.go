@@ -43,9 +43,11 @@ func (c *checker) use(b *binding) *Expr {
 	if b.value == nil {
 		b.value = c.expr(b.source, b.scope)
 	}
-	l, v := b.local, b.value
+	l := b.local
+	v := b.value
 	if b.pinned && v.Op == ir.OpBound && v.Local.unnamed {
-		v.Local.Name, v.Local.unnamed = l.Name, false
+		v.Local.Name = l.Name
+		v.Local.unnamed = false
 	}
 	if l == nil || l.Value != nil || isLiteral(v) || v.Op == OpSelf || v.Op == ir.OpBound || v.Op == OpFail {
 		return v
@@ -53,8 +55,10 @@ func (c *checker) use(b *binding) *Expr {
 	if !b.pinned && (b.once || v.Op == ir.OpVar || v.Op == ir.OpRange && Total(c.op(ir.OpTuple, v.Type, v.Args...), noneKnown)) {
 		return v
 	}
-	l.Type, l.Value = v.Type, v
-	if b.value = c.ref(l); !b.pinned && v.Op != ir.OpSet {
+	l.Type = v.Type
+	l.Value = v
+	b.value = c.ref(l)
+	if !b.pinned && v.Op != ir.OpSet {
 		b.value.test = v.test
 	}
 	return b.value
@@ -111,7 +115,8 @@ func mentionedOnce(body *ir.Expr, name *ir.Bound) bool {
 func (c *checker) letExpr(e *ir.Expr, sc *scope) *Expr {
 	bindings := make([]*binding, len(e.Defs))
 	for i, d := range e.Defs {
-		if bindings[i] = (&binding{operator: d}); len(d.Params) == 0 && !d.Recursive && !isMapping(d) {
+		bindings[i] = (&binding{operator: d})
+		if len(d.Params) == 0 && !d.Recursive && !isMapping(d) {
 			bindings[i] = &binding{local: &Local{Name: d.Name}, source: d.Body}
 		}
 		sc = sc.bind(d, bindings[i])

@@ -31,7 +31,8 @@ func (c *checker) setOf(members ...*Expr) *Expr {
 }
 
 func (c *checker) span(lo, hi *Expr) *Expr {
-	lo, hi = c.convert(lo, IntType), c.convert(hi, IntType)
+	lo = c.convert(lo, IntType)
+	hi = c.convert(hi, IntType)
 	if lo.Type.Small && hi.Type.Small {
 		return c.op(ir.OpRange, SetOf(smallType), lo, hi)
 	}
@@ -40,7 +41,8 @@ func (c *checker) span(lo, hi *Expr) *Expr {
 
 // domain is DOMAIN f.
 func (c *checker) domain(f *Expr) *Expr {
-	switch f = c.convert(f, f.Type.structured()); f.Type.Kind {
+	f = c.convert(f, f.Type.structured())
+	switch f.Type.Kind {
 	case None:
 		return f
 	case Empty:
@@ -166,7 +168,8 @@ func (c *checker) bound(op ir.Op, binders []Binder, body *Expr) *Expr {
 			return c.boolean(op == ir.OpForall)
 		}
 	case ir.OpChoose:
-		if t = first.Local.Type; vacuous {
+		t = first.Local.Type
+		if vacuous {
 			return c.fail("CHOOSE has no candidate")
 		}
 	case ir.OpFilter:
@@ -306,7 +309,8 @@ func (c *checker) tested(set *Expr, worthwhile bool, test func(*Expr) *Expr) *Ex
 		return set
 	}
 	out := *set
-	if out.test = test; out.Type.Kind == None {
+	out.test = test
+	if out.Type.Kind == None {
 		out.Type = SetOf(NoneType)
 	}
 	return &out

@@ -110,7 +110,8 @@ func (c *checker) ifStmt(s *ir.If, sc *scope) []*Stmt {
 			return c.stmts([][]ir.Stmt{s.Else, s.Then}[cond.Int], sc)
 		}
 	}
-	then, otherwise := c.stmts(s.Then, sc), c.stmts(s.Else, sc)
+	then := c.stmts(s.Then, sc)
+	otherwise := c.stmts(s.Else, sc)
 	if len(then)+len(otherwise) == 0 {
 		return nil
 	}
@@ -293,7 +294,8 @@ func (c *checker) findBox(s *Stmt) {
 		return
 	}
 	if at, found := slices.BinarySearchFunc(s.Resource.Boxes, s.Index.Args[1], compareLiterals); !found {
-		s.Resource.Boxes, c.grew = slices.Insert(s.Resource.Boxes, at, s.Index.Args[1]), true
+		s.Resource.Boxes = slices.Insert(s.Resource.Boxes, at, s.Index.Args[1])
+		c.grew = true
 	}
 }
 
@@ -310,9 +312,11 @@ func (c *checker) write(w *ir.Write, sc *scope) []*Stmt {
 	case layout.Link, layout.EarlyLink, layout.ReliableLink:
 		want = send(value.Type)
 	case layout.Multicast, layout.EarlyMulticast:
-		body, to := given.Field("body"), given.Field("to").structured()
+		body := given.Field("body")
+		to := given.Field("to").structured()
 		if given.Kind == Boxed {
-			body, to = given, SetOf(given)
+			body = given
+			to = SetOf(given)
 		} else if to.Kind != Set {
 			to = SetOf(BoxedType)
 		}

@@ -92,9 +92,12 @@ func finish(t Type) *Type {
 		t.layout += t.Absent
 	}
 	for _, part := range t.Parts() {
-		t.id, t.layout, t.depth = t.id+part.id, t.layout+part.layout, max(t.depth, part.depth+1)
+		t.id += part.id
+		t.layout += part.layout
+		t.depth = max(t.depth, part.depth+1)
 	}
-	t.id, t.layout = t.id+")", t.layout+")"
+	t.id += ")"
+	t.layout += ")"
 	if t.IsTable() {
 		t.layout = "table"
 	} else if t.IsMask() {

@@ -62,7 +62,8 @@ func joinClasses(a, b *Type) *Type {
 
 // structured is t as the operand of an operator on functions or sets.
 func (t *Type) structured() *Type {
-	if t = t.present(); t.Kind == Union && t.Field("structure").Kind != None {
+	t = t.present()
+	if t.Kind == Union && t.Field("structure").Kind != None {
 		return t.Field("structure")
 	}
 	return t

@@ -29,7 +29,8 @@ func (a *Arena) Release(mark int) { a.used = mark }
 func (a *Arena) alloc(k Kind, n int) (Value, []Value) {
 	var s []Value
 	if end := a.used + n + 1; end <= len(a.block) {
-		s, a.used = a.block[a.used:end], end
+		s = a.block[a.used:end]
+		a.used = end
 		s[0].n = 0
 	} else {
 		s = make([]Value, n+1)
@@ -62,7 +63,8 @@ func keep(v Value, part func(Value) Value) Value {
 		s[0].p = Keep(v.domain()).p
 	}
 	for i, x := range v.Items() {
-		if s[i+1] = x; x.loose() {
+		s[i+1] = x
+		if x.loose() {
 			s[i+1] = part(x)
 		}
 	}
@@ -181,7 +183,8 @@ func (a *Arena) newRange(from int64, n int) Value {
 
 // Domain is DOMAIN f.
 func (a *Arena) Domain(f Value) Value {
-	if f = f.Plain(); f.Kind() == KindSeq {
+	f = f.Plain()
+	if f.Kind() == KindSeq {
 		return a.Range(1, f.Len())
 	}
 	return f.domain()
@@ -244,12 +247,14 @@ func (a *Arena) Union(s, t Value) Value {
 	for _, x := range t.Items() {
 		i, found := search(rest, x)
 		n += copy(out[n:], rest[:i])
-		if rest = rest[i:]; !found {
+		rest = rest[i:]
+		if !found {
 			out[n] = x
 			n++
 		}
 	}
-	if n += copy(out[n:], rest); n == s.Len() {
+	n += copy(out[n:], rest)
+	if n == s.Len() {
 		return s
 	}
 	return shrink(v, n)
@@ -298,7 +303,9 @@ func (a *Arena) Merge(f, g Value) Value {
 	} else if f.Len() == 0 {
 		return g
 	}
-	if f, g = f.Plain(), g.Plain(); f.Len() == 1 {
+	f = f.Plain()
+	g = g.Plain()
+	if f.Len() == 1 {
 		return a.Put(g, f.Key(0), f.Items()[0])
 	}
 	domain := a.Union(a.Domain(f), a.Domain(g))
@@ -361,7 +368,8 @@ func (a *Arena) renameAll(items []Value, to func(Value) Value) (out []Value, cha
 	for i, x := range items {
 		if y := a.Rename(x, to); y != x {
 			if !changed {
-				out, changed = a.Seq(items).Items(), true
+				out = a.Seq(items).Items()
+				changed = true
 			}
 			out[i] = y
 		}

@@ -84,7 +84,8 @@ func Own(f Value) Value {
 	}
 	var heap Arena
 	g, items := heap.alloc(f.Kind(), f.Len())
-	if copy(items, f.Items()); f.Kind() == KindFunc {
+	copy(items, f.Items())
+	if f.Kind() == KindFunc {
 		g.header().p = f.header().p
 	}
 	g.n |= flagLent

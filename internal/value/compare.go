@@ -78,7 +78,8 @@ func Compare(a, b Value) int {
 	} else if c := a.Len() - b.Len(); c != 0 || class == KindBool {
 		return c
 	}
-	a, b = a.Plain(), b.Plain()
+	a = a.Plain()
+	b = b.Plain()
 	if a.Kind() != b.Kind() || a.Kind() == KindFunc && a.header().p != b.header().p {
 		for i := range a.Len() {
 			if c := Compare(a.Key(i), b.Key(i)); c != 0 {

@@ -56,7 +56,8 @@ func (p *Pool) Pack(v Value) Value {
 		return packed
 	}
 	clear(unsafe.Slice((*uint64)(unsafe.Add(p.block, from)), (p.from-from)/8))
-	p.from, p.to = from, to
+	p.from = from
+	p.to = to
 	if packedSize(v, maxPacked) > maxPacked {
 		return keep(v, p.Pack)
 	}
@@ -129,13 +130,15 @@ func (p *packer) text(v Value) Value {
 
 // collection copies one that is not empty. It reports false if that cannot be packed or does not fit.
 func (p *packer) collection(v Value) (Value, bool) {
-	items, at := v.Items(), p.from
+	items := v.Items()
+	at := p.from
 	if at+(len(items)+1)*slot > p.to || !v.packable() {
 		return v, false
 	}
 	p.from += (len(items) + 1) * slot
 	to := unsafe.Slice((*Value)(unsafe.Add(p.block, at)), len(items)+1)
-	if to[0].n = v.knownDigest(); Kind(v.n>>kindShift) == KindFunc {
+	to[0].n = v.knownDigest()
+	if Kind(v.n>>kindShift) == KindFunc {
 		to[0].p = v.header().p
 	}
 	for i, x := range items {

@@ -73,7 +73,8 @@ func (q *backlog) take(clock uint64, batches []batch) (last block, taken bool) {
 	for slot := range batches {
 		batches[slot].reset()
 	}
-	blocks, chunks := q.blocks, q.chunks
+	blocks := q.blocks
+	chunks := q.chunks
 	for ; len(blocks) > 0 && blocks[0].clock <= clock; blocks = blocks[1:] {
 		last = blocks[0]
 		taken = true

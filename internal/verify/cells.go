@@ -65,7 +65,8 @@ func (m *model) usageOf(v *ir.Var) usage {
 				}
 				_, isRead := s.(*ir.Read)
 				own, other := eval.MacroNeeds(s)
-				u.reads, u.writes = u.reads || isRead, u.writes || !isRead
+				u.reads = u.reads || isRead
+				u.writes = u.writes || !isRead
 				u.opaque = u.opaque || other || view.Standard || view.Macro == lower.Unmapped || view.Depth > 1
 				u.needsState[view] = u.needsState[view] || isRead && (own || other)
 				u.foreignIndex = u.foreignIndex || index == nil || index.Op != ir.OpBound || index.Bound != p.Self
@@ -127,7 +128,8 @@ func (n *node) noteUse(s *site, how execution, index, v value.Value) {
 	_, isRead := s.stmt.(*ir.Read)
 	u := use{access{read: isRead, node: n, at: n.now(), site: s, index: value.Keep(index), message: value.Keep(v)}, how, cellKey{variable: s.view.Var}}
 	if s.view.Var.PerSelf {
-		u.key.owner, u.key.node = s.process, n.index
+		u.key.owner = s.process
+		u.key.node = n.index
 	}
 	if how != stateless {
 		u.key.index = index.Digest()
@@ -139,7 +141,8 @@ func (n *node) noteUse(s *site, how execution, index, v value.Value) {
 func (g *group) checkCells() {
 	var all []use
 	for _, n := range g.nodes {
-		all, n.uses = append(all, n.uses...), n.uses[:0]
+		all = append(all, n.uses...)
+		n.uses = n.uses[:0]
 	}
 	slices.SortStableFunc(all, func(a, b use) int { return a.at.compare(b.at) })
 	for i := range all {
@@ -170,7 +173,8 @@ func (g *group) apply(c *cell, u *use) bool {
 		c.states = []value.Value{start}
 	}
 	after, yields, err := g.advance(c.states, &u.access)
-	switch c.states = after; {
+	c.states = after
+	switch {
 	case err != nil:
 		return giveUp(err.Error())
 	case len(after) > maxCandidates:
@@ -185,7 +189,8 @@ func (g *group) apply(c *cell, u *use) bool {
 	f := u.node.failureAt(LayerResource, u.at)
 	f.Reason = fmt.Sprintf("the macro %s cannot %s this value: it promises more than the real resource gives (--skip-macros checks the rest)",
 		u.site.view.Macro, map[bool]string{true: "yield", false: "take"}[u.read])
-	if f.Pos, f.Values, f.Recorded = u.site.stmt.Position(), true, u.message.Brief(brief); u.read {
+	f.Pos, f.Values, f.Recorded = u.site.stmt.Position(), true, u.message.Brief(brief)
+	if u.read {
 		f.Allowed = u.site.view.Param + " yields " + cmp.Or(alternatives(yields), "no such value")
 	}
 	u.node.failure = earlier(u.node.failure, f)

@@ -28,7 +28,8 @@ func (n *node) place(k int) (*eval.Slot, *value.Value) {
 	for _, s := range n.state.Slots {
 		if (s.Var == nil && name == "pc" || s.Var != nil && s.Var.Short == name) &&
 			(s.Process == nil && v.Process == "" || s.Process != nil && s.Process.Name == v.Process) {
-			if nth--; nth > 0 {
+			nth--
+			if nth > 0 {
 				continue
 			}
 			switch part {
@@ -135,7 +136,8 @@ func (n *node) failCheckpoint(file record.CheckpointFile, k int) {
 	v := n.stored.Vars[k]
 	slot, replayed := n.place(k)
 	f := n.fail("checkpoint %s has another value of %s than the recorded steps leave", file.Name(), v.Name)
-	if f.Values = true; slot.Var != nil {
+	f.Values = true
+	if slot.Var != nil {
 		f.Pos = slot.Var.Pos
 	}
 	// If the file has gone meanwhile, the failure shows no values.
@@ -153,7 +155,8 @@ func (n *node) failCheckpoint(file record.CheckpointFile, k int) {
 // difference shows two values of one name, narrowed to a part in which they differ.
 func difference(name string, a, b value.Value) (string, string) {
 	if a.IsFunc() && b.IsFunc() {
-		a, b = a.Plain(), b.Plain()
+		a = a.Plain()
+		b = b.Plain()
 		for _, f := range []value.Value{a, b} {
 			for i := range f.Len() {
 				x, _ := a.Get(f.Key(i))
@@ -252,26 +255,36 @@ func (n *node) load(file record.CheckpointFile, last int64) error {
 			*replayed = stored
 		}
 	}
-	n.started, n.from, n.events, n.skipped = true, file.Position, int64(c.Events), int64(c.Events)
-	n.state.Chain, n.state.Dirty, n.begun, n.held = c.Chain, c.Dirty, 0, nil
+	n.started = true
+	n.from = file.Position
+	n.events = int64(c.Events)
+	n.skipped = int64(c.Events)
+	n.state.Chain = c.Chain
+	n.state.Dirty = c.Dirty
+	n.begun = 0
+	n.held = nil
 	if c.Flushing {
 		n.begun = 1
 	}
 	// The recording does not say which flush the oldest held outputs wait for, so they may leave at any time.
 	for i := range c.Held {
-		if n.held = append(n.held, output{}); i >= c.Covered {
+		n.held = append(n.held, output{})
+		if i >= c.Covered {
 			n.held[i].flush = n.begun + 1
 		}
 	}
 	n.left.partial = true
-	if n.stopped = false; c.Failure != "" {
+	n.stopped = false
+	if c.Failure != "" {
 		n.halt(c.Failure)
 	}
 	n.beginBoot(c.Nonce, value.None)
 	for res, sent := range c.Sent[:min(len(c.Sent), len(n.model.schema.Resources))] {
 		for i, next := range sent[:min(len(sent), 2*len(n.model.members))] {
 			box := &n.boot.outboxes[n.model.stream(res, i/2, wire.Lane(i%2))]
-			box.origin, box.first, box.left = next, next, next
+			box.origin = next
+			box.first = next
+			box.left = next
 		}
 	}
 	return nil

@@ -68,7 +68,8 @@ type place struct {
 // No machine sees a whole group, so it evaluates no invariant and executes no macro of the design's own.
 func RunRemote(ctx context.Context, d *Design, recording Recording, machines []Machine, opts Options) (*Result, error) {
 	began := time.Now()
-	opts.Workers, opts.Invariants = cmp.Or(opts.Workers, runtime.GOMAXPROCS(0)), nil
+	opts.Workers = cmp.Or(opts.Workers, runtime.GOMAXPROCS(0))
+	opts.Invariants = nil
 	marks, err := loadMarks(recording, opts)
 	if err != nil {
 		return nil, err
@@ -87,7 +88,8 @@ func RunRemote(ctx context.Context, d *Design, recording Recording, machines []M
 		} else if ending {
 			break
 		}
-		if ending = c.enough() || c.Follow && ctx.Err() != nil; !ending && c.horizon() == math.MaxUint64 {
+		ending = c.enough() || c.Follow && ctx.Err() != nil
+		if !ending && c.horizon() == math.MaxUint64 {
 			time.Sleep(pollEvery)
 		}
 	}
@@ -105,7 +107,8 @@ func RunRemote(ctx context.Context, d *Design, recording Recording, machines []M
 		if s := cmp.Or(f.Sent, f.Cause); s != nil {
 			f = c.explain(ctx, f, c.nodes[s.Node].log.id, true)
 		}
-		if result.FirstBad = c.explain(ctx, f, f.Host, false); c.Redact {
+		result.FirstBad = c.explain(ctx, f, f.Host, false)
+		if c.Redact {
 			result.FirstBad.redact()
 		}
 	}
@@ -152,14 +155,18 @@ func (c *coordinator) enough() bool {
 
 // round pulls from each machine, and judges what can be judged.
 func (c *coordinator) round(ctx context.Context, finish bool) error {
-	horizon, healthy := c.horizon(), c.firstFailure() == nil
-	pulls, answers := make([][]pull, len(c.machines)), make([]Response, len(c.machines))
+	horizon := c.horizon()
+	healthy := c.firstFailure() == nil
+	pulls := make([][]pull, len(c.machines))
+	answers := make([]Response, len(c.machines))
 	errs := make([]error, len(c.machines))
 	for i, m := range c.machines {
 		for _, id := range m.Hosts {
 			// A log that is a whole pull ahead of the others waits for them, which bounds the memory.
-			far, l := &c.far[id], c.logs[id]
-			if l.settled = far.Clock; far.Dry || far.began <= horizon || finish {
+			far := &c.far[id]
+			l := c.logs[id]
+			l.settled = far.Clock
+			if far.Dry || far.began <= horizon || finish {
 				p := pull{Host: id, Reading: far.reading, Mark: c.marks.Hosts[id], Finish: finish}
 				if c.Follow && healthy {
 					p.Checked = l.checked
@@ -189,37 +196,51 @@ func (c *coordinator) round(ctx context.Context, finish bool) error {
 // miss notes that a pull had no answer. The answer may have been lost, so the log must be read anew.
 func (c *coordinator) miss(id int, why error) {
 	far := &c.far[id]
-	far.reading, far.silent, far.Nodes = rand.Uint64(), why, nil
-	if far.Dry, far.Owes = true, false; far.Log == 0 {
+	far.reading = rand.Uint64()
+	far.silent = why
+	far.Nodes = nil
+	far.Dry = true
+	far.Owes = false
+	if far.Log == 0 {
 		far.Running = true
 	}
 	c.logs[id].lostTail = why.Error()
 }
 
 func (c *coordinator) accept(id int, report hostReport) error {
-	far, l := &c.far[id], c.logs[id]
+	far := &c.far[id]
+	l := c.logs[id]
 	if len(report.Nodes) != 0 && len(report.Nodes) != len(l.Nodes) || report.Mark != nil && !report.Mark.fits(l.Host) {
 		return errMalformed
 	}
 	if report.Fresh {
-		far.floor, far.places, l.checked, l.schema = max(far.floor, far.Clock), nil, 0, nil
+		far.floor = max(far.floor, far.Clock)
+		far.places = nil
+		l.checked = 0
+		l.schema = nil
 		if err := json.Unmarshal(report.Schema, &l.schema); err != nil {
 			return err
 		}
-		if far.Clock = 0; report.Log != far.Log {
+		far.Clock = 0
+		if report.Log != far.Log {
 			far.bytes += max(far.Position-far.Start, 0)
 			clear(far.tallies)
 		}
 	}
 	far.hostReport, far.began, far.heard, far.silent = report, far.Clock, time.Now(), nil
 	far.places = append(far.places, place{report.Clock, report.Position, report.Mark})
-	l.clock, l.position, l.start, l.lostTail, l.failure = report.Clock, report.Position, report.Start, report.LostTail, report.Failure
+	l.clock = report.Clock
+	l.position = report.Position
+	l.start = report.Start
+	l.lostTail = report.LostTail
+	l.failure = report.Failure
 	return nil
 }
 
 // begin makes the bare nodes, once some log has shown its schema.
 func (c *coordinator) begin() (err error) {
-	if c.model, err = bindLogs(c.design, c.logs, c.recording.Replicas); c.model == nil {
+	c.model, err = bindLogs(c.design, c.logs, c.recording.Replicas)
+	if c.model == nil {
 		return err
 	}
 	c.model.findMacros(false)
@@ -234,10 +255,14 @@ func (c *coordinator) begin() (err error) {
 
 // absorb merges the last reports of a host's nodes.
 func (c *coordinator) absorb(id int) error {
-	far, l := &c.far[id], c.logs[id]
+	far := &c.far[id]
+	l := c.logs[id]
 	if l.schema != nil && !record.SameSchema(l.schema, c.model.schema) {
 		l.refuse(otherDesign)
-		far.Nodes, far.Dry, far.Owes, far.Running = nil, true, false, false
+		far.Nodes = nil
+		far.Dry = true
+		far.Owes = false
+		far.Running = false
 	} else if l.schema != nil {
 		l.schema = c.model.schema
 	}
@@ -257,7 +282,12 @@ func (c *coordinator) absorb(id int) error {
 			far.tallies[slot] = t
 		}
 		t := far.tallies[slot]
-		n.events, n.skipped, n.checkedBefore, n.steps, n.restarts, n.checkpoints = t.Events, t.Skipped, t.CheckedBefore, t.Steps, t.Restarts, t.Checkpoints
+		n.events = t.Events
+		n.skipped = t.Skipped
+		n.checkedBefore = t.CheckedBefore
+		n.steps = t.Steps
+		n.restarts = t.Restarts
+		n.checkpoints = t.Checkpoints
 	}
 	far.Nodes = nil
 	return nil
@@ -278,7 +308,8 @@ func (c *coordinator) judge(finish bool) error {
 	for id, l := range c.logs {
 		l.seen = l.clock
 		c.clock = max(c.clock, min(l.clock, horizon))
-		if l.settled = min(l.settled, horizon); finish {
+		l.settled = min(l.settled, horizon)
+		if finish {
 			l.settled = c.far[id].settled
 		}
 		c.far[id].settled = l.settled
@@ -287,7 +318,8 @@ func (c *coordinator) judge(finish bool) error {
 	healthy := c.firstFailure() == nil
 	for id, l := range c.logs {
 		for far := &c.far[id]; len(far.places) > 0 && far.places[0].clock <= l.settled; far.places = far.places[1:] {
-			if l.checked = far.places[0].position; healthy && far.places[0].mark != nil && l.failure == nil {
+			l.checked = far.places[0].position
+			if healthy && far.places[0].mark != nil && l.failure == nil {
 				c.marks.advance(id, *far.places[0].mark, c.nodesOf(l))
 			}
 		}

@@ -70,7 +70,8 @@ func validSchema(s *schema.Schema) error {
 					return errors.New("a member of a union is not one field")
 				}
 				for i, f := range shape {
-					if types = append(types, f.Type); i > 0 && shape[i-1].Name >= f.Name {
+					types = append(types, f.Type)
+					if i > 0 && shape[i-1].Name >= f.Name {
 						return fmt.Errorf("field %s is out of order", f.Name)
 					}
 				}
@@ -266,7 +267,8 @@ func recordDecoder(t *schema.Type, symbols []value.Value) decoder {
 		var names []string
 		var types []*schema.Type
 		for _, f := range shape {
-			names, types = append(names, f.Name), append(types, f.Type)
+			names = append(names, f.Name)
+			types = append(types, f.Type)
 		}
 		shapes = append(shapes, productDecoder(value.Shape(names...), types, symbols))
 	}

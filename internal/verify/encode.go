@@ -53,7 +53,8 @@ func writeBytes(e *encoding, v value.Value) {
 
 // writeItems writes a sequence or a set.
 func writeItems(e *encoding, v value.Value, kind value.Kind, elem encoder) {
-	if v = v.Plain(); e.expect(v, kind) {
+	v = v.Plain()
+	if e.expect(v, kind) {
 		items := v.Items()
 		e.count(len(items))
 		for _, item := range items {
@@ -109,13 +110,16 @@ func newEncoder(t *schema.Type, symbols []value.Value) encoder {
 		elem := newEncoder(t.Elem, symbols)
 		return func(e *encoding, v value.Value) { writeItems(e, v, value.KindSet, elem) }
 	case schema.Func:
-		key, elem := newEncoder(t.Key, symbols), newEncoder(t.Elem, symbols)
+		key := newEncoder(t.Key, symbols)
+		elem := newEncoder(t.Elem, symbols)
 		return func(e *encoding, v value.Value) { writeFunc(e, v, key, elem) }
 	case schema.Optional:
-		elem, nothing := newEncoder(t.Elem, symbols), value.Model(t.Nothing())
+		elem := newEncoder(t.Elem, symbols)
+		nothing := value.Model(t.Nothing())
 		return func(e *encoding, v value.Value) {
 			present := !value.Equal(v, nothing)
-			if e.bytes = wire.AppendBool(e.bytes, present); present {
+			e.bytes = wire.AppendBool(e.bytes, present)
+			if present {
 				elem(e, v)
 			}
 		}
@@ -175,7 +179,8 @@ func tupleEncoder(types []*schema.Type, symbols []value.Value) encoder {
 		parts = append(parts, newEncoder(t, symbols))
 	}
 	return func(e *encoding, v value.Value) {
-		if v = v.Plain(); v.Kind() != value.KindSeq || v.Len() != len(parts) {
+		v = v.Plain()
+		if v.Kind() != value.KindSeq || v.Len() != len(parts) {
 			e.unfit = true
 			return
 		}
@@ -186,7 +191,8 @@ func tupleEncoder(types []*schema.Type, symbols []value.Value) encoder {
 }
 
 func recordEncoder(shapes [][]schema.Field, symbols []value.Value) encoder {
-	domains, fields := make([]value.Value, len(shapes)), make([][]encoder, len(shapes))
+	domains := make([]value.Value, len(shapes))
+	fields := make([][]encoder, len(shapes))
 	kinds := make([][]partKind, len(shapes))
 	for i, shape := range shapes {
 		var names []string
@@ -204,7 +210,8 @@ func recordEncoder(shapes [][]schema.Field, symbols []value.Value) encoder {
 		}
 		if shape == len(domains) {
 			v = v.Plain()
-			if shape = shapeOf(v, domains); shape < 0 {
+			shape = shapeOf(v, domains)
+			if shape < 0 {
 				e.unfit = true
 				return
 			}
@@ -212,7 +219,8 @@ func recordEncoder(shapes [][]schema.Field, symbols []value.Value) encoder {
 		if len(domains) > 1 {
 			e.count(shape)
 		}
-		items, parts := v.Items(), fields[shape]
+		items := v.Items()
+		parts := fields[shape]
 		for i, kind := range kinds[shape] {
 			switch item := items[i]; {
 			case kind == intPart && item.IsInt():

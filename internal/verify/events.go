@@ -183,7 +183,9 @@ func (t *tracer) effect(e eval.Effect) {
 	out := Effect{Line: e.Stmt.Position().Line, From: t.from, pos: e.Stmt.Position()}
 	t.from = nil
 	if s, ok := e.Stmt.(*ir.Assign); ok {
-		out.Kind, out.Name, t.written[s.Var.Short] = editKinds[s.Edit], s.Var.Short, t.event.Event
+		out.Kind = editKinds[s.Edit]
+		out.Name = s.Var.Short
+		t.written[s.Var.Short] = t.event.Event
 	}
 	if t.event.Event < t.From {
 		return
@@ -195,13 +197,17 @@ func (t *tracer) effect(e eval.Effect) {
 		t.event.Line = t.event.Pos.Line
 		return
 	case *ir.Choose:
-		out.Kind, out.Name = "choose", s.Name.Name
+		out.Kind = "choose"
+		out.Name = s.Name.Name
 	case *ir.Read:
-		out.Kind, out.Name = "read", s.View.Param
+		out.Kind = "read"
+		out.Name = s.View.Param
 	case *ir.Write:
-		out.Kind, out.Name = "write", s.View.Param
+		out.Kind = "write"
+		out.Name = s.View.Param
 	case *ir.Goto:
-		out.Kind, out.Name = "goto", s.Label
+		out.Kind = "goto"
+		out.Name = s.Label
 	}
 	out.digest = digest.String(out.Kind + " " + out.Name)
 	for _, key := range e.Keys {
@@ -291,7 +297,8 @@ func trace(ctx context.Context, d *Design, recording Recording, q Query, visit f
 		return nil, err
 	}
 	t.adapt(n.model)
-	n.tracer, n.state.Trace = t, t.effect
+	n.tracer = t
+	n.state.Trace = t.effect
 	batches := make([]batch, len(l.Nodes))
 	for w := new(worker); !l.dry && !t.stopped && n.failure == nil; {
 		if err := ctx.Err(); err != nil {
@@ -301,7 +308,8 @@ func trace(ctx context.Context, d *Design, recording Recording, q Query, visit f
 			return nil, err
 		}
 		l.take(cmp.Or(q.until, math.MaxUint64), batches)
-		if n.follow(&batches[n.slot], func(*model) *worker { return w }); n.err != nil {
+		n.follow(&batches[n.slot], func(*model) *worker { return w })
+		if n.err != nil {
 			return nil, n.err
 		} else if !l.pending.isEmpty() {
 			break

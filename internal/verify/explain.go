@@ -32,7 +32,8 @@ func telling(events []Event, last, talking int) (picked []Event) {
 		if i >= len(events)-last {
 			picked = append(picked, e)
 		} else if talking > 0 && slices.ContainsFunc(e.Effects, func(e Effect) bool { return e.From != nil || e.To != nil }) {
-			picked, talking = append(picked, e), talking-1
+			picked = append(picked, e)
+			talking--
 		}
 	}
 	slices.Reverse(picked)
@@ -74,7 +75,8 @@ func (r *run) explainEvent(ctx context.Context, d *Design, f *Failure) {
 	if f.Layer == LayerInvariant || f.Afterwards || bad.Kind == eventKinds[record.TagFailed] {
 		return
 	}
-	f.Step, f.Branch = bad.Step, bad.Branch
+	f.Step = bad.Step
+	f.Branch = bad.Branch
 	if f.Layer == LayerResource {
 		f.Pos = bad.Pos
 		f.describeRead(bad)
@@ -87,7 +89,8 @@ func (r *run) explainEvent(ctx context.Context, d *Design, f *Failure) {
 			}
 			facts = append(facts, fact)
 		}
-		f.Allowed, f.Recorded = strings.Join(facts, "; "), "the step was taken"
+		f.Allowed = strings.Join(facts, "; ")
+		f.Recorded = "the step was taken"
 	} else if bad.Step != "" && !f.Values {
 		f.Pos = bad.Pos
 		f.describeEdits(bad)
@@ -108,9 +111,11 @@ func (f *Failure) contrast(ctx context.Context, built *Design, recording Recordi
 		if i == len(bad.Effects) && i == len(did.Effects) {
 			return nil
 		}
-		f.Allowed, f.Recorded = "nothing more", "nothing more"
+		f.Allowed = "nothing more"
+		f.Recorded = "nothing more"
 		if i < len(bad.Effects) {
-			f.Allowed, f.Pos = bad.Effects[i].String(), bad.Effects[i].pos
+			f.Allowed = bad.Effects[i].String()
+			f.Pos = bad.Effects[i].pos
 		}
 		if i < len(did.Effects) {
 			f.Recorded = fmt.Sprintf("%s (%s)", did.Effects[i], did.Effects[i].pos)
@@ -146,6 +151,8 @@ func (f *Failure) describeEdits(bad Event) {
 // redact takes out the texts that may quote recorded values.
 func (f *Failure) redact() {
 	if f.Values {
-		f.Reason, f.Allowed, f.Recorded = "the design does not allow this event (values are left out)", "", ""
+		f.Reason = "the design does not allow this event (values are left out)"
+		f.Allowed = ""
+		f.Recorded = ""
 	}
 }

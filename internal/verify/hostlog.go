@@ -97,7 +97,8 @@ func (l *hostLog) wantedSlots() (slots []int) {
 func (l *hostLog) open() error {
 	l.witness = l.readWitness()
 	var err error
-	if l.folder, err = record.List(l.Dir); errors.Is(err, fs.ErrNotExist) {
+	l.folder, err = record.List(l.Dir)
+	if errors.Is(err, fs.ErrNotExist) {
 		l.folder = new(record.Folder)
 	} else if err != nil {
 		return fmt.Errorf("host %d: %w", l.id, err)
@@ -136,7 +137,8 @@ func (l *hostLog) open() error {
 // judgeHeadless judges a folder in which no segment has a header. A host that
 // starts on an empty disk has one such for a moment, and may still have its old witness.
 func (l *hostLog) judgeHeadless() error {
-	numbers, checkpoints := l.folder.Numbers, len(l.folder.Checkpoints)
+	numbers := l.folder.Numbers
+	checkpoints := len(l.folder.Checkpoints)
 	if len(numbers) == 0 || len(numbers) == 1 && checkpoints == 0 && l.witness == nil {
 		return nil
 	}
@@ -289,7 +291,8 @@ func (l *hostLog) finish() error {
 	if l.reader == nil || !l.dry || l.reader.Segment == nil || len(l.later) > 0 {
 		return nil
 	}
-	r, w := l.reader, l.witness
+	r := l.reader
+	w := l.witness
 	end, err := r.End()
 	gone := errors.Is(err, fs.ErrNotExist) // a host that writes on may have deleted the last segment that was read
 	if err != nil && !gone {

@@ -18,7 +18,8 @@ import (
 // begin reads the offers that end a record, and reports whether they are well formed.
 func (p *prospects) begin() (ok bool) {
 	p.open = false
-	if p.offers, ok = record.ReadOffers(p.in.Text(), len(p.model.schema.Resources)); !ok || p.in.Bad() {
+	p.offers, ok = record.ReadOffers(p.in.Text(), len(p.model.schema.Resources))
+	if !ok || p.in.Bad() {
 		p.fail("the event is malformed")
 		return false
 	}
@@ -80,8 +81,10 @@ func (p *prospects) failIdle(step *ir.Step, way eval.Way, effect string) {
 		return
 	}
 	f := p.fail("the node sits idle, though this step is enabled")
-	f.Step, f.Pos = step.Label, step.Pos
-	f.Allowed, f.Recorded = "the step would "+effect, "no step can be taken"
+	f.Step = step.Label
+	f.Pos = step.Pos
+	f.Allowed = "the step would " + effect
+	f.Recorded = "no step can be taken"
 	for _, b := range way.Branches {
 		f.Branch, f.Pos = withBranch(f.Branch, b), startOf(b)
 	}
@@ -97,7 +100,8 @@ func (p *prospects) checkFailed(step uint64) {
 		return
 	}
 	p.halt(reason)
-	if p.step = p.member.steps[step]; p.step == nil || p.engine.Label(p.step.Process) != p.step.Label {
+	p.step = p.member.steps[step]
+	if p.step == nil || p.engine.Label(p.step.Process) != p.step.Label {
 		p.fail("the node was stopped by a step at which none of its processes stands")
 		return
 	}
@@ -105,7 +109,8 @@ func (p *prospects) checkFailed(step uint64) {
 	complete := p.probe(p.step).Run(true, func(way eval.Way) { fails = fails || way.Err != nil })
 	if complete && !fails && !p.open {
 		f := p.fail("the step stopped the node, but the design can evaluate it")
-		f.Recorded, f.Values = p.stop.Reason, true
+		f.Recorded = p.stop.Reason
+		f.Values = true
 	}
 }
 

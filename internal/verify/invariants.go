@@ -76,7 +76,8 @@ func (m *model) addInvariants(texts []string) error {
 		inv := invariant{text: text, expr: e}
 		for _, v := range ir.Mentions(e) {
 			// Cutting steps copies the design, and keeps each variable's index.
-			if v = m.program.Design.Vars[v.Index]; !m.recorded(v) {
+			v = m.program.Design.Vars[v.Index]
+			if !m.recorded(v) {
 				return diag.Errorf(v.Pos, "the invariant %s needs %s, which no recording holds", text, v.Name).
 					Notef(diag.Pos{}, "an invariant of a run can use the nodes' own state, but no ghost or resource")
 			}
@@ -188,9 +189,12 @@ func (g *group) checkInvariants() {
 			return
 		}
 		f := last.failureAt(LayerInvariant, last.now())
-		f.Reason, f.Pos, f.Values = fmt.Sprintf("the invariant %s is false at the cut after this event", inv.text), inv.expr.Pos, true
+		f.Reason = fmt.Sprintf("the invariant %s is false at the cut after this event", inv.text)
+		f.Pos = inv.expr.Pos
+		f.Values = true
 		if failure, ok := err.(*eval.Error); ok {
-			f.Reason, f.Pos = fmt.Sprintf("the invariant %s has no value at the cut after this event: %s", inv.text, failure.Msg), failure.Pos
+			f.Reason = fmt.Sprintf("the invariant %s has no value at the cut after this event: %s", inv.text, failure.Msg)
+			f.Pos = failure.Pos
 		} else if inv.expr.Op == ir.OpCall {
 			f.Pos = inv.expr.Def.Pos
 		}
@@ -200,7 +204,8 @@ func (g *group) checkInvariants() {
 		for _, n := range g.nodes {
 			f.Recorded += fmt.Sprintf("node %d is after event %d; ", n.id, n.events)
 		}
-		f.Recorded, last.failure = f.Recorded[:len(f.Recorded)-2], f
+		f.Recorded = f.Recorded[:len(f.Recorded)-2]
+		last.failure = f
 		return
 	}
 }

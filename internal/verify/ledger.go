@@ -84,7 +84,8 @@ func (n *node) merge(report nodeReport, after uint64) error {
 	for _, g := range report.Gaps {
 		i := slices.IndexFunc(n.gaps, func(old *Gap) bool { return old.After == g.After && old.Reason == g.Reason })
 		if i < 0 {
-			i, n.gaps = len(n.gaps), append(n.gaps, &g)
+			i = len(n.gaps)
+			n.gaps = append(n.gaps, &g)
 			if g.After == 0 || g.Reason == replacedDisk {
 				n.lose(&g) // the disk before this one took the end of its last boot with it
 			}
@@ -144,13 +145,15 @@ func (n *node) merge(report nodeReport, after uint64) error {
 }
 
 func (b *outbox) merge(r *wire.Reader) {
-	origin, seq := r.Uint(), r.Uint()
+	origin := r.Uint()
+	seq := r.Uint()
 	if seq > b.left {
 		*b = outbox{origin: origin, first: seq, left: seq}
 	}
 	for range r.Count() {
 		if m := (message{digest: wire.ReadWord(r), event: r.Int(), left: r.Uint()}); seq == b.left {
-			b.messages, b.left = append(b.messages, m), b.left+1
+			b.messages = append(b.messages, m)
+			b.left++
 		}
 		seq++
 	}

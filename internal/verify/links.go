@@ -132,8 +132,10 @@ func (b *outbox) leave(n *node) {
 
 // forget drops the messages before a number.
 func (b *outbox) forget(seq uint64) {
-	if seq = min(seq, b.first+uint64(len(b.messages))); seq > b.first {
-		b.messages, b.first = slices.Delete(b.messages, 0, int(seq-b.first)), seq
+	seq = min(seq, b.first+uint64(len(b.messages)))
+	if seq > b.first {
+		b.messages = slices.Delete(b.messages, 0, int(seq-b.first))
+		b.first = seq
 	}
 }
 
@@ -260,7 +262,8 @@ func (g *group) checkLinks(standingOf func(sender *node, at moment) standing) {
 			if len(in.reads) == 0 && g.rounds%trimPeriod != 0 {
 				continue
 			}
-			resource, sender := i/2/len(g.nodes), g.nodes[i/2%len(g.nodes)]
+			resource := i / 2 / len(g.nodes)
+			sender := g.nodes[i/2%len(g.nodes)]
 			out := g.model.sharedStream(resource, n.index, wire.Lane(i%2))
 			judged := 0
 			for judged < len(in.reads) && in.reads[judged].at.clock <= n.log.settled && g.judge(n, sender, resource, out, in, &in.reads[judged], standingOf) {
@@ -285,7 +288,8 @@ func (g *group) checkLinks(standingOf func(sender *node, at moment) standing) {
 
 // judge reports whether a read is good, or lies in a gap.
 func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *receipt, standingOf func(*node, moment) standing) bool {
-	b, link := sender.bootOf(read.nonce), &g.model.lineage.links[resource]
+	b := sender.bootOf(read.nonce)
+	link := &g.model.lineage.links[resource]
 	fail := func(format string, args ...any) *Failure {
 		f := n.failureAt(LayerResource, read.at)
 		f.Reason = fmt.Sprintf("it reads from %s message %d of node %d, ", link.Name, read.seq+1, sender.id) + fmt.Sprintf(format, args...)
@@ -293,7 +297,8 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *recei
 		return f
 	}
 	same := read.nonce == in.last.nonce
-	isOld, isOldBoot := same && read.seq <= in.last.seq, b != nil && b.number < in.lastBoot
+	isOld := same && read.seq <= in.last.seq
+	isOldBoot := b != nil && b.number < in.lastBoot
 	if (isOld || isOldBoot) && n.isPast(read.at.clock) {
 		n.passOverRead(read.at.clock)
 		return true
@@ -309,23 +314,29 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *recei
 		return false
 	}
 
-	gap, sent, problem := sender.lost, (*message)(nil), "which that node never sent"
+	gap := sender.lost
+	var sent *message
+	problem := "which that node never sent"
 	if b != nil && (b.outboxes == nil || read.seq >= b.outboxes[out].origin && read.seq < b.outboxes[out].first) {
 		gap = sender.gap(false, "a message was read too long after it was sent to be compared")
 	} else if b != nil {
 		box := &b.outboxes[out]
-		if gap = b.lost; read.seq < box.origin {
+		gap = b.lost
+		if read.seq < box.origin {
 			gap = b.before
 		} else if read.seq-box.first < uint64(len(box.messages)) {
-			sent, problem = &box.messages[read.seq-box.first], "before that node let it leave"
+			sent = &box.messages[read.seq-box.first]
+			problem = "before that node let it leave"
 		}
 		if sent != nil && sent.digest != read.digest && sent.converted != read.digest {
 			fail("and it is not what that node sent").Sent = &Sending{sender.id, sent.event, sent.digest}
 			return false
 		} else if sent != nil && read.seq < box.left {
-			if gap = nil; sent.left < n.stamp(sender.index, read.at) {
+			gap = nil
+			if sent.left < n.stamp(sender.index, read.at) {
 				g.messages++
-				in.last, in.lastBoot = read.position, b.number
+				in.last = read.position
+				in.lastBoot = b.number
 				return true
 			}
 		}

@@ -27,7 +27,8 @@ const maxCandidates = 512
 
 // findMacros sorts the design's own macros on resources into those that are executed and the rest.
 func (m *model) findMacros(execute bool) {
-	m.executed, m.executions = map[*ir.Var]bool{}, map[*ir.View]execution{}
+	m.executed = map[*ir.Var]bool{}
+	m.executions = map[*ir.View]execution{}
 	for _, r := range m.layout.Resources {
 		var own []*ir.View
 		simple := execute
@@ -92,7 +93,8 @@ type site struct {
 // noter gives what notes an access of s for its macro, or nil if that is not executed.
 func (n *seat) noter(step *ir.Step, s ir.Stmt) func(index, v value.Value) {
 	view, _ := viewOf(s)
-	at, how := &site{stmt: s, view: view, process: step.Process}, n.model.executions[view]
+	at := &site{stmt: s, view: view, process: step.Process}
+	how := n.model.executions[view]
 	_, isRead := s.(*ir.Read)
 	switch {
 	case n.group == nil:
@@ -145,12 +147,14 @@ func (g *group) checkMacros(upTo uint64) {
 	}
 	slices.SortStableFunc(all, func(a, b *access) int { return a.at.compare(b.at) })
 	for _, a := range all {
-		box, past := g.macros.boxes[a.to], g.macros.pasts[a.node.index]
+		box := g.macros.boxes[a.to]
+		past := g.macros.pasts[a.node.index]
 		if box == nil {
 			box = &modelBox{waiting: make([][]*access, len(g.nodes))}
 			g.macros.boxes[a.to] = box
 		}
-		if past[a.node.index] = a.at.event; a.read && !g.receive(box, a, past) {
+		past[a.node.index] = a.at.event
+		if a.read && !g.receive(box, a, past) {
 			return
 		} else if !a.read && !box.gaveUp {
 			a.past, box.waiting[a.sender] = slices.Clone(past), append(box.waiting[a.sender], a)
@@ -197,7 +201,8 @@ func (g *group) receive(box *modelBox, read *access, past []int64) bool {
 					k++
 				}
 			}
-			due, box.waiting[sender] = append(due, waiting[:k]), waiting[k:]
+			due = append(due, waiting[:k])
+			box.waiting[sender] = waiting[k:]
 			box.given = append(box.given, waiting[:k]...)
 		}
 		box.given = slices.DeleteFunc(box.given, func(a *access) bool { return a == sent })
@@ -233,7 +238,8 @@ func (g *group) execute(box *modelBox, due [][]*access, read *access) bool {
 	}
 	f := read.node.failureAt(LayerResource, read.at)
 	f.Reason = fmt.Sprintf("the macro %s cannot yield this message: it promises more than the real link gives (--skip-macros checks the rest)", read.site.view.Macro)
-	f.Allowed, f.Values = fmt.Sprintf("%s[%v] yields %s", read.site.view.Param, read.index, cmp.Or(alternatives(yields), "no message")), true
+	f.Allowed = fmt.Sprintf("%s[%v] yields %s", read.site.view.Param, read.index, cmp.Or(alternatives(yields), "no message"))
+	f.Values = true
 	if len(box.given) > 0 {
 		skipped := box.given[0]
 		f.Cause = &Sending{Node: skipped.node.id, Event: skipped.at.event}
@@ -291,9 +297,11 @@ func withValue(values []value.Value, v value.Value) []value.Value {
 
 // run executes an access's macro. A way through it that fails an assertion is no way.
 func (g *group) run(a *access, state value.Value, yield func(after, yielded value.Value)) error {
-	s, at := a.site, placed{a.site.stmt, a.node.index}
+	s := a.site
+	at := placed{a.site.stmt, a.node.index}
 	if g.machine == nil {
-		g.machine, g.compiled = g.model.program.Machine(), map[placed]*eval.Macro{}
+		g.machine = g.model.program.Machine()
+		g.compiled = map[placed]*eval.Macro{}
 	}
 	if g.compiled[at] == nil {
 		g.compiled[at] = g.machine.Macro(s.stmt, s.process, a.node.ids[slices.Index(a.node.role.Processes, s.process)])

@@ -189,7 +189,8 @@ func (l *hostLog) reached() *mark {
 	for n < len(l.starts) && l.starts[n].Position < l.handed.Position {
 		n++
 	}
-	l.starts, n = l.starts[max(n+1-maxPlaces, 0):], min(n, maxPlaces-1)
+	l.starts = l.starts[max(n+1-maxPlaces, 0):]
+	n = min(n, maxPlaces-1)
 	return &mark{Log: l.folder.Segments[0].Log, Places: append(l.starts[:n:n], l.handed), Clock: l.handedClock, Nodes: make([]nodeMark, len(l.Nodes))}
 }
 
@@ -206,7 +207,10 @@ func (n *node) recall() {
 		return
 	}
 	m := n.log.prior.Nodes[n.slot]
-	n.events, n.skipped, n.earlier, n.checkedBefore = m.Events, m.Events, m.Earlier, m.Earlier+m.Events
+	n.events = m.Events
+	n.skipped = m.Events
+	n.earlier = m.Earlier
+	n.checkedBefore = m.Earlier + m.Events
 	n.item.clock = n.log.prior.Clock
 	for _, g := range m.Gaps {
 		n.gaps = append(n.gaps, &g)
@@ -224,7 +228,9 @@ func (n *node) rewind() {
 		n.earlier += n.gap(true, replacedDisk).After
 	}
 	n.noteCutBack()
-	n.events, n.skipped, n.checkedBefore = 0, 0, n.earlier
+	n.events = 0
+	n.skipped = 0
+	n.checkedBefore = n.earlier
 }
 
 func (n *node) noteCutBack() {

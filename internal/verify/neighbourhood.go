@@ -19,7 +19,8 @@ func Neighbourhood(ctx context.Context, d *Design, recording Recording, f *Failu
 		} else if n, err := trace(ctx, d, recording, q, nil); err == nil {
 			q.To = n.events
 		}
-		if q.until = 0; q.To > 0 {
+		q.until = 0
+		if q.To > 0 {
 			lanes[i], _, _ = recent(ctx, d, recording, q)
 		}
 	})

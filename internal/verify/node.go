@@ -109,7 +109,8 @@ func newNode(m *model, g *group, l *hostLog, slot int) (n *node, err error) {
 // begin starts the node where its log starts.
 func (n *node) begin() error {
 	l := n.log
-	if n.started = l.start == 0 && l.floors[n.slot] == 0 || l.reader == nil; !n.started {
+	n.started = l.start == 0 && l.floors[n.slot] == 0 || l.reader == nil
+	if !n.started {
 		return n.resume()
 	} else if l.reader != nil {
 		if err := n.become(n.model.lineage.modelOf(l.schemaAt(0))); err != nil {
@@ -144,7 +145,8 @@ func (n *node) gapAfter(event int64, lost bool, reason string) *Gap {
 
 // lose notes that a gap has taken the end of the node's last boot, and perhaps whole boots after it.
 func (n *node) lose(g *Gap) {
-	if n.lost = g; len(n.boots) > 0 && n.boots[len(n.boots)-1].lost == nil {
+	n.lost = g
+	if len(n.boots) > 0 && n.boots[len(n.boots)-1].lost == nil {
 		n.boots[len(n.boots)-1].lost = g
 	}
 }
@@ -161,7 +163,8 @@ func (n *node) fail(format string, args ...any) *Failure {
 	f := n.failureAt(LayerNode, n.now())
 	f.Reason = fmt.Sprintf(format, args...)
 	if n.step != nil {
-		f.Step, f.Pos = n.step.Label, n.step.Pos
+		f.Step = n.step.Label
+		f.Pos = n.step.Pos
 	}
 	n.failure = f
 	return f
@@ -215,7 +218,9 @@ func (n *node) replay(b *batch, s *seat) {
 	})
 	if err != nil {
 		f := n.fail("%s", err.Msg)
-		f.Pos, f.Values, f.Limit = err.Pos, true, err.Limit
+		f.Pos = err.Pos
+		f.Values = true
+		f.Limit = err.Limit
 		if n.tracer != nil {
 			n.tracer.guard = guard
 		}
@@ -279,7 +284,8 @@ func (n *node) event(s *seat, e record.Event) bool {
 
 func (n *node) runStep(replays []*eval.Replay, e record.Event) bool {
 	i, branch := e.Step(len(replays))
-	if n.branch = branch; i >= len(replays) {
+	n.branch = branch
+	if i >= len(replays) {
 		n.fail("the recording has no step number %d", i)
 		return false
 	} else if n.step = n.member.steps[i]; n.step == nil {
@@ -354,7 +360,8 @@ func (n *node) restart(e record.Event) {
 		f := n.fail(otherState)
 		f.Allowed, f.Recorded = fmt.Sprintf("digest %016x", sum), fmt.Sprintf("digest %016x", e.Value)
 	}
-	n.state.Chain, n.state.Dirty = e.Nonce, false
+	n.state.Chain = e.Nonce
+	n.state.Dirty = false
 	n.forgetBoot()
 	n.ports.whole = true
 	n.beginBoot(e.Nonce, value.Symbol(e.State.String()))

@@ -72,8 +72,10 @@ func (n *seat) bodyDigester(s *ir.Write, res int) func(value.Value) uint64 {
 	encode := newEncoder(t, n.model.symbols)
 	return func(v value.Value) uint64 {
 		e := &n.encoding
-		e.bytes, e.unfit = e.bytes[:0], res < 0
-		if encode(e, v); e.unfit {
+		e.bytes = e.bytes[:0]
+		e.unfit = res < 0
+		encode(e, v)
+		if e.unfit {
 			eval.Reject(s, "the recorded program cannot write %v to %s", v.Brief(brief), s.View.Param)
 		}
 		return digest.Bytes(e.bytes)
@@ -90,11 +92,13 @@ func (m *model) messageDigest(v value.Value, encoded string) uint64 {
 
 // output compiles a write that leaves the node.
 func (n *seat) output(s *ir.Write, view layout.View) func(index, v value.Value, _ uint64) {
-	res, lane := n.model.resource(s.View.Var), wire.Held
+	res := n.model.resource(s.View.Var)
+	lane := wire.Held
 	if view.Early() {
 		lane = wire.Early
 	}
-	address, body := n.addresser(s, s.View.Var), n.bodyDigester(s, res)
+	address := n.addresser(s, s.View.Var)
+	body := n.bodyDigester(s, res)
 	switch view {
 	case layout.Multicast, layout.EarlyMulticast:
 		return func(_, v value.Value, _ uint64) {
@@ -110,7 +114,9 @@ func (n *seat) output(s *ir.Write, view layout.View) func(index, v value.Value, 
 		}
 		connection := n.model.connectionOn(res)
 		return func(_, v value.Value, _ uint64) {
-			reply, conn, seq := field(v, 0, bodyField), field(v, 1, connField), field(v, 2, seqField)
+			reply := field(v, 0, bodyField)
+			conn := field(v, 1, connField)
+			seq := field(v, 2, seqField)
 			if reply.IsNone() || !conn.IsInt() || !seq.IsInt() {
 				eval.Reject(s, "%v is not a record with a `conn`, a `seq` and a `body`", v)
 			}
@@ -127,7 +133,8 @@ func (n *seat) output(s *ir.Write, view layout.View) func(index, v value.Value, 
 
 // castOf takes a multicast apart.
 func castOf(s *ir.Write, v value.Value) (to []value.Value, body value.Value) {
-	set, body := field(v, 1, toField), field(v, 0, bodyField)
+	set := field(v, 1, toField)
+	body = field(v, 0, bodyField)
 	if set.Class() != value.KindSet || body.IsNone() {
 		eval.Reject(s, "%v is not a record with a set `to` and a `body`", v)
 	}
@@ -178,7 +185,8 @@ func (n *node) digestOutputs() {
 // hold makes the held outputs of a step that has committed wait for their flush.
 func (n *node) hold() {
 	for _, o := range n.heldInStep {
-		if o.flush = n.begun; n.state.Dirty {
+		o.flush = n.begun
+		if n.state.Dirty {
 			o.flush++
 		}
 		n.held = append(n.held, o)

@@ -121,7 +121,8 @@ func (m *model) mayBlock(s ir.Stmt) bool {
 
 // Offer implements eval.Prospects.
 func (p *prospects) Offer(step *ir.Step, s *ir.Read) func(value.Value, func(value.Value)) {
-	res, view := p.model.resource(s.View.Var), p.model.layout.ViewOf(s.View)
+	res := p.model.resource(s.View.Var)
+	view := p.model.layout.ViewOf(s.View)
 	address := p.addresser(s, s.View.Var)
 	mailbox := func(index value.Value) int {
 		box := address(index)
@@ -183,7 +184,8 @@ func (p *prospects) offerInputs(s *ir.Read, u usedOnce, kind record.OfferKind, d
 		if o.Resource != u.resource || o.Kind == record.OfferWaiting || o.Kind == record.OfferRoom {
 			continue
 		}
-		if listed++; o.Kind == kind {
+		listed++
+		if o.Kind == kind {
 			p.use(u, func() { next(p.input(s, o, decoders)) })
 		}
 	}
@@ -215,7 +217,8 @@ func (p *prospects) input(s *ir.Read, o record.Offer, decoders map[int]decoder) 
 
 // Accept implements eval.Prospects.
 func (p *prospects) Accept(s *ir.Write) func(index, v value.Value, next func()) {
-	res, view := p.model.resource(s.View.Var), p.model.layout.ViewOf(s.View)
+	res := p.model.resource(s.View.Var)
+	view := p.model.layout.ViewOf(s.View)
 	if view == layout.Inline {
 		return nil
 	}

@@ -107,7 +107,8 @@ func (a *Replayer) Answer(ctx context.Context, in Request) (out Response, err er
 		return out, errors.New("it was started with another design")
 	} else if f := in.Explain; f != nil {
 		explainer := &run{Options: a.options, recording: a.recording}
-		if explainer.Redact = in.Redact; in.Sender {
+		explainer.Redact = in.Redact
+		if in.Sender {
 			explainer.explainSending(ctx, a.design, f)
 		} else {
 			explainer.explainEvent(ctx, a.design, f)
@@ -153,7 +154,8 @@ func (a *Replayer) open(r *reading, p pull, follow bool) (err error) {
 			r.nodes = append(r.nodes, n)
 		}
 	}
-	r.name, r.log = p.Reading, l
+	r.name = p.Reading
+	r.log = l
 	return nil
 }
 
@@ -172,7 +174,8 @@ func (a *Replayer) bind(l *hostLog) (*model, error) {
 
 func (a *Replayer) pull(p pull, follow bool) (out hostReport, err error) {
 	r := a.readings[p.Host]
-	if out.Fresh = r.log == nil || r.name != p.Reading || follow && !p.Finish && r.log.lookAround() != nil; out.Fresh {
+	out.Fresh = r.log == nil || r.name != p.Reading || follow && !p.Finish && r.log.lookAround() != nil
+	if out.Fresh {
 		if err := a.open(r, p, follow); errors.Is(err, errReplaced) {
 			return a.pull(p, follow)
 		} else if err != nil {
@@ -198,9 +201,14 @@ func (a *Replayer) pull(p pull, follow bool) (out hostReport, err error) {
 	if l.reader != nil {
 		out.Log = l.folder.Segments[0].Log
 	}
-	out.Start, out.Position, out.Clock, out.LostTail, out.Failure = l.start, l.position, l.clock, l.lostTail, l.failure
+	out.Start = l.start
+	out.Position = l.position
+	out.Clock = l.clock
+	out.LostTail = l.lostTail
+	out.Failure = l.failure
 	out.Dry, out.Owes, out.Running = l.dry, l.owes(l.position), l.running()
-	if out.Mark = l.reached(); out.Mark != nil {
+	out.Mark = l.reached()
+	if out.Mark != nil {
 		out.Mark.count(r.nodes)
 	}
 	for _, n := range r.nodes {

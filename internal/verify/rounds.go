@@ -139,7 +139,8 @@ func (l *hostLog) running() bool {
 // so once a look at every log has found no new block up to that clock.
 func (s *source) cut() (uint64, error) {
 	cut := uint64(math.MaxUint64)
-	errs, had := make([]error, len(s.logs)), make([]int, len(s.logs))
+	errs := make([]error, len(s.logs))
+	had := make([]int, len(s.logs))
 	for first := true; ; first = false {
 		// A log may be on another machine, so each is read at once, however few the workers.
 		parallel(len(s.logs), len(s.logs), func(_, i int) {
@@ -151,7 +152,8 @@ func (s *source) cut() (uint64, error) {
 		}
 		var highest uint64
 		for _, l := range s.logs {
-			if highest = max(highest, l.clock); !l.dry {
+			highest = max(highest, l.clock)
+			if !l.dry {
 				cut = min(cut, l.clock)
 			}
 		}
@@ -187,7 +189,8 @@ func (s *source) fill(next *round) error {
 		next.stretches = make([]stretch, len(s.logs))
 	}
 	parallel(s.Workers, len(s.logs), func(_, i int) {
-		l, batches := s.logs[i], next.stretches[i].batches
+		l := s.logs[i]
+		batches := next.stretches[i].batches
 		if batches == nil {
 			batches = make([]batch, len(l.Nodes))
 		}

@@ -25,7 +25,8 @@ func readVariable(r *wire.Reader, t *schema.Type, symbols []value.Value) value.V
 	if t.Kind != schema.Func || t.Key.Kind != schema.Bytes {
 		return value.Keep(newDecoder(t, symbols)(r, a))
 	}
-	count, elem := r.Count(), newDecoder(t.Elem, symbols)
+	count := r.Count()
+	elem := newDecoder(t.Elem, symbols)
 	if count < largeTable {
 		return value.Keep(readEntries(r, a, count, readBytes, elem))
 	}
@@ -49,7 +50,8 @@ func readDigest(r *wire.Reader, a *value.Arena, t *schema.Type, symbols []value.
 	h := digest.EmptyFunc
 	switch t.Kind {
 	case schema.Func:
-		key, elem := newDecoder(t.Key, symbols), newDecoder(t.Elem, symbols)
+		key := newDecoder(t.Key, symbols)
+		elem := newDecoder(t.Elem, symbols)
 		for range r.Count() {
 			h += digest.Entry(next(key), next(elem))
 		}

@@ -137,7 +137,11 @@ func (g *group) hasEvents() bool {
 
 // logFailure places a fault of a whole log after the last good event of its first node.
 func (r *run) logFailure(l *hostLog, f *Failure) *Failure {
-	f.Layer, f.Host, f.Node, f.Event, f.Clock = LayerLog, l.id, -1, 1, l.seen+1
+	f.Layer = LayerLog
+	f.Host = l.id
+	f.Node = -1
+	f.Event = 1
+	f.Clock = l.seen + 1
 	if slots := l.wantedSlots(); len(slots) > 0 {
 		first := l.Nodes[slots[0]]
 		f.Group = first.Group

@@ -156,13 +156,15 @@ func (r *run) check(ctx context.Context, d *Design) (*Result, error) {
 		}
 	}()
 	var err error
-	failed, owing := false, true
+	failed := false
+	owing := true
 	for next := range rounds {
 		if failed || err != nil {
 			continue
 		}
 		owing = next.owing
-		if failed, err = r.checkRound(next); failed || err != nil {
+		failed, err = r.checkRound(next)
+		if failed || err != nil {
 			cancel()
 		}
 	}
@@ -193,7 +195,8 @@ func (r *run) prepare(d *Design) (err error) {
 	if err := requireVersions(r.logs, r.recording); err != nil && r.Follow && !r.Foreign {
 		return err
 	}
-	if r.model, err = bindVersions(d, r.logs, r.recording); r.model == nil {
+	r.model, err = bindVersions(d, r.logs, r.recording)
+	if r.model == nil {
 		return err
 	} else if err := r.model.addInvariants(r.Invariants); err != nil {
 		return err
@@ -210,7 +213,8 @@ func (r *run) prepare(d *Design) (err error) {
 		l := r.logs[i]
 		for _, slot := range l.wantedSlots() {
 			g := r.group(l.Nodes[slot].Group)
-			if g.nodes[l.Nodes[slot].Index], errs[i] = newNode(r.model, g, l, slot); errs[i] != nil {
+			g.nodes[l.Nodes[slot].Index], errs[i] = newNode(r.model, g, l, slot)
+			if errs[i] != nil {
 				return
 			}
 		}
@@ -374,7 +378,8 @@ func (r *run) advanceMarks(next *round) (err error) {
 // report tells the caller how far the check has come.
 func (r *run) report() {
 	if r.Progress != nil {
-		events, bytes := int64(0), r.earlierBytes
+		events := int64(0)
+		bytes := r.earlierBytes
 		for _, n := range r.nodes {
 			events += n.checked()
 		}

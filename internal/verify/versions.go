@@ -168,7 +168,8 @@ func mainSchema(logs []*hostLog, recording Recording) (main *schema.Schema) {
 		} else if l.schema.Hash == installed && l.hasVersion(l.schema) {
 			return l.schema
 		}
-		if votes[l.schema.Hash]++; main == nil || votes[l.schema.Hash] > votes[main.Hash] {
+		votes[l.schema.Hash]++
+		if main == nil || votes[l.schema.Hash] > votes[main.Hash] {
 			main = l.schema
 		}
 	}
@@ -240,7 +241,8 @@ func (n *node) follow(b *batch, workerOf func(*model) *worker) {
 		rest = batch{rest.items[next:], b.boots, rest.events[size:]}
 		n.item = rest.items[0]
 		migratedAt = n.events + 1
-		if n.migrate(n.model.lineage.modelOf(n.log.schemaAt(n.item.end - 1))); n.failure != nil || n.err != nil {
+		n.migrate(n.model.lineage.modelOf(n.log.schemaAt(n.item.end - 1)))
+		if n.failure != nil || n.err != nil {
 			return
 		}
 	}
@@ -292,7 +294,8 @@ func (n *node) migrate(to *model) {
 		}
 	}
 	n.state.PutDeferred()
-	stored, byName := map[key]value.Value{}, map[string]value.Value{}
+	stored := map[key]value.Value{}
+	byName := map[string]value.Value{}
 	each(func(k key, _ schema.Var, held *value.Value) {
 		stored[k] = *held
 		byName[k.name] = *held
@@ -311,7 +314,8 @@ func (n *node) migrate(to *model) {
 		n.fail("the node changes its design, and its migration has no value here: %v", err).Values = true
 		return
 	}
-	if n.err = n.become(to); n.err != nil {
+	n.err = n.become(to)
+	if n.err != nil {
 		return
 	}
 	each(func(k key, v schema.Var, held *value.Value) {
@@ -330,7 +334,8 @@ const inFlight = 10 * 60 * 1e6
 
 // post sends a message, whose bytes have a digest.
 func (n *seat) post(to mailbox, lane wire.Lane, body value.Value, hash uint64) {
-	if n.send(to, lane, hash); len(n.model.passages) > 0 && n.group != nil {
+	n.send(to, lane, hash)
+	if len(n.model.passages) > 0 && n.group != nil {
 		n.noteConversion(to, lane, body)
 	}
 }
@@ -353,7 +358,8 @@ func (n *seat) noteConversion(to mailbox, lane wire.Lane, body value.Value) {
 		}
 		t := cmp.Or(reader.schema.Resources[res].Read, &schema.Type{Kind: schema.Boxed})
 		var e encoding
-		if reader.encoderOf(t)(&e, n.model.passages[reader].Fit(body, t)); !e.unfit {
+		reader.encoderOf(t)(&e, n.model.passages[reader].Fit(body, t))
+		if !e.unfit {
 			sent := n.boot.outboxes[n.model.stream(to.resource, to.node, lane)].messages
 			sent[len(sent)-1].converted = digest.Bytes(e.bytes) + reader.salt
 		}

@@ -67,7 +67,8 @@ func (w *worker) seatFor(n *node) (s *seat, err error) {
 	} else if s = w.seats[n.index]; s != nil {
 		return s, nil
 	}
-	if s = n.model.seats.take(n.index); s == nil {
+	s = n.model.seats.take(n.index)
+	if s == nil {
 		if s, err = newSeat(n); err != nil {
 			return nil, err
 		}
@@ -105,8 +106,10 @@ func (w *worker) replay(n *node, b *batch) {
 	}
 	own := n.state
 	s.engine.Swap(own)
-	s.node, n.state = n, s.engine
+	s.node = n
+	n.state = s.engine
 	n.replay(b, s)
 	s.engine.Swap(own)
-	s.node, n.state = nil, own
+	s.node = nil
+	n.state = own
 }

@@ -66,7 +66,8 @@ func (n *seat) Read(step *ir.Step, s *ir.Read) func(value.Value) value.Value {
 	if view == layout.Inline {
 		return nil
 	}
-	read, note := n.read(s, view), n.noter(step, s)
+	read := n.read(s, view)
+	note := n.noter(step, s)
 	if note == nil {
 		return read
 	}
@@ -104,7 +105,8 @@ func (n *seat) read(s *ir.Read, view layout.View) func(value.Value) value.Value 
 	case layout.PortClosed:
 		return func(value.Value) value.Value {
 			conn := n.in.Uint()
-			if n.whole(s); !n.ports.close(res, conn) {
+			n.whole(s)
+			if !n.ports.close(res, conn) {
 				eval.Reject(s, "connection %d closes twice", conn)
 			}
 			return value.Int(int64(n.boot.nonce + conn))
@@ -147,7 +149,8 @@ func (n *seat) read(s *ir.Read, view layout.View) func(value.Value) value.Value 
 func (n *seat) request(s *ir.Read, res int, body func() value.Value) func(value.Value) value.Value {
 	return func(value.Value) value.Value {
 		n.call.Read(&n.in)
-		conn, seq := n.call.Conn, n.call.Seq
+		conn := n.call.Conn
+		seq := n.call.Seq
 		v, fields := n.arena.NewRecord(requestShape)
 		fields[0], fields[1], fields[2] = body(), value.Int(int64(n.boot.nonce+conn)), value.Int(int64(seq))
 		switch want := n.ports.request(res, conn, seq); want {
@@ -165,7 +168,8 @@ func (n *seat) request(s *ir.Read, res int, body func() value.Value) func(value.
 func (n *seat) batch(s *ir.Read, request func(value.Value) value.Value) func(value.Value) value.Value {
 	return func(index value.Value) value.Value {
 		count := n.in.Count()
-		if n.whole(s); count == 0 {
+		n.whole(s)
+		if count == 0 {
 			eval.Reject(s, "%s yields no request, but a batch has at least one", s.View.Param)
 		}
 		batch, items := n.arena.NewSeq(count)
@@ -206,7 +210,8 @@ func (n *seat) receive(s *ir.Read) func(value.Value) value.Value {
 	address := n.addresser(s, s.View.Var)
 	bodies := make([]func() value.Value, len(n.model.schema.Resources))
 	return func(index value.Value) value.Value {
-		box, from := address(index), record.ReadSource(&n.in)
+		box := address(index)
+		from := record.ReadSource(&n.in)
 		if box.node != n.index {
 			eval.Reject(s, "the node reads %s[%v], which is another node's", s.View.Param, index)
 		} else if from.Sender < 0 || from.Sender >= len(n.model.members) {
@@ -242,7 +247,8 @@ func (n *seat) Write(step *ir.Step, s *ir.Write) func(index, v value.Value, dige
 	if view == layout.Inline {
 		return nil
 	}
-	write, note := n.write(s, view), n.noter(step, s)
+	write := n.write(s, view)
+	note := n.noter(step, s)
 	if note == nil {
 		return write
 	}

@@ -44,7 +44,10 @@ type chooser struct {
 
 // reset prepares to try p, which may be nil.
 func (c *chooser) reset(p *explore.Part, boost float64) {
-	c.trying, c.boost, c.weights, c.outermost = p, boost, c.weights[:0], 0
+	c.trying = p
+	c.boost = boost
+	c.weights = c.weights[:0]
+	c.outermost = 0
 }
 
 func newChooser(p *profile) *chooser {
@@ -150,9 +153,12 @@ func (c *chooser) partWeight(p *explore.Part) float64 {
 
 // inOrder tries the alternatives whose weights are on the stack above base, the heavier ones sooner.
 func (c *chooser) inOrder(base int, try func(int) bool) bool {
-	n, total, left := len(c.weights)-base, 0.0, 0
+	n := len(c.weights) - base
+	total := 0.0
+	left := 0
 	for _, w := range c.weights[base:] {
-		if total += w; w > 0 {
+		total += w
+		if w > 0 {
 			left++
 		}
 	}
@@ -161,12 +167,15 @@ func (c *chooser) inOrder(base int, try func(int) bool) bool {
 		weights, at, pick := c.weights[base:base+n], total*c.Float64(), 0
 		for i, w := range weights {
 			if w > 0 {
-				if pick, at = i, at-w; at < 0 {
+				pick = i
+				at -= w
+				if at < 0 {
 					break
 				}
 			}
 		}
-		total, weights[pick] = total-weights[pick], 0
+		total -= weights[pick]
+		weights[pick] = 0
 		more = try(pick)
 	}
 	c.weights = c.weights[:base]
@@ -215,7 +224,8 @@ func (c *chooser) Element(at diag.Pos, set []value.Value, try func(int) bool) bo
 		return true
 	}
 	base, key := len(c.weights), explore.PlaceKey(at)
-	bias, w := fraction(c.walk+2, key), 1.0
+	bias := fraction(c.walk+2, key)
+	w := 1.0
 	// A lone element is no choice. The first of several is often the orderly one, such as a queue's head.
 	if len(set) == 1 && set[0].IsInt() {
 		return try(0)

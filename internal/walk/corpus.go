@@ -51,7 +51,8 @@ func (c *corpus) add(from, here *point) {
 		e.least = min(e.least, here.cost)
 		// One state may be a dead end, so others that are nearly as cheap take turns with it.
 		if here.cost == e.least || entered && here.cost < e.least+slack && c.rng.IntN(5) == 0 {
-			e.point, e.actor = here, actor
+			e.point = here
+			e.actor = actor
 		}
 	}
 }

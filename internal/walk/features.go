@@ -92,13 +92,15 @@ func (c *cast) look(w *view, v value.Value) {
 	w.of = v
 	clear(w.shapes)
 	clear(w.numbers)
-	world, owned := len(c.actors), false
+	world := len(c.actors)
+	owned := false
 	for i, actor := range c.actors {
 		if v.Kind() == value.KindSet && v.Has(actor) {
 			owned = true
 		} else if v.IsFunc() {
 			if x, ok := v.Get(actor); ok {
-				w.shapes[i], owned = c.shape(x, 2), true
+				w.shapes[i] = c.shape(x, 2)
+				owned = true
 				gather(w.numbers[i][:], x)
 			}
 		}
@@ -250,7 +252,8 @@ func (x *extractor) summarise(state eval.State, before []summary) []summary {
 	for _, c := range x.compared {
 		numbers := view(c.variable).numbers[:world]
 		for i := range numbers {
-			own, standing := numbers[i][c.place], all[i].standing*2
+			own := numbers[i][c.place]
+			standing := all[i].standing * 2
 			if len(c.references) == 0 && slices.ContainsFunc(numbers, func(n [maxNumbers]int64) bool { return n[c.place] > own }) {
 				standing++
 			}
@@ -265,7 +268,8 @@ func (x *extractor) summarise(state eval.State, before []summary) []summary {
 	for i := range all {
 		p := &all[i]
 		if before != nil && before[i].standing == p.standing {
-			if p.age = before[i].age; before[i].shape != p.shape && p.age < x.maxAge {
+			p.age = before[i].age
+			if before[i].shape != p.shape && p.age < x.maxAge {
 				p.age++
 			}
 		}

@@ -56,7 +56,8 @@ func newProfile(ctx context.Context, sample *explore.Sample, walks Walks) *profi
 
 	w := newWalker(sample, learned)
 	w.extractor = &extractor{cast: &learned.cast}
-	enabled, watched := map[uint64]int{}, map[uint64]int{}
+	enabled := map[uint64]int{}
+	watched := map[uint64]int{}
 	for i := int64(1); i <= trialWalks && ctx.Err() == nil; i++ {
 		w.Seed(walks.Seed, -i)
 		w.drawWeights()
@@ -67,7 +68,8 @@ func newProfile(ctx context.Context, sample *explore.Sample, walks Walks) *profi
 			if w.at != nil {
 				learned.note(w.at.State, w.next.State)
 			}
-			if w.at = w.next; w.at.Depth >= min(walks.Depth, trialDepth) {
+			w.at = w.next
+			if w.at.Depth >= min(walks.Depth, trialDepth) {
 				break
 			}
 			w.loops(func(o option) {

@@ -182,7 +182,8 @@ func (d *duty) collect() bool {
 		d.stopWorker() // what it says from here on is about a design that is gone
 		return false
 	}
-	exited, u := p.hasExited(), p.take()
+	exited := p.hasExited()
+	u := p.take()
 	if u != nil {
 		d.adopt(u)
 	}
@@ -232,7 +233,8 @@ func (d *duty) ended(err error) {
 }
 
 func (d *duty) mayStart() bool {
-	spare, size := d.spareMemory(), d.evicted.Load()
+	spare := d.spareMemory()
+	size := d.evicted.Load()
 	if spare < leastMemory {
 		d.report.Problem = "the hosts leave no memory for checking"
 		return false

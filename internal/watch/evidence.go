@@ -165,7 +165,8 @@ func (f *evidenceFile) begin(name string) (err error) {
 }
 
 func (f *evidenceFile) Write(p []byte) (int, error) {
-	if *f.room -= int64(len(p)); *f.room < 0 {
+	*f.room -= int64(len(p))
+	if *f.room < 0 {
 		return 0, errors.New("the disk has no room for all the logs")
 	}
 	f.written += int64(len(p))

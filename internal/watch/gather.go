@@ -24,7 +24,8 @@ func Await(ctx context.Context, c *deploy.Cluster, progress func(verdict.Summary
 	if err != nil {
 		return nil, err
 	}
-	began, shares := time.Now(), verdict.Shares(c)
+	began := time.Now()
+	shares := verdict.Shares(c)
 	isBehind := func(r *verdict.Report) bool { return r == nil || r.Result != verdict.Fail && r.Until.Before(began) }
 	var reports []*verdict.Report
 	var reached time.Time // by the share that is furthest behind

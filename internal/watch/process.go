@@ -28,7 +28,8 @@ type process struct {
 // startWorker runs a worker that gets only the processor time that nothing else wants, and is the first to be killed for memory.
 // Its collector aims to stay within a number of bytes. It dies with the caller.
 func startWorker(tool string, memory int64, args ...string) (*process, error) {
-	p, started := &process{exited: make(chan struct{})}, make(chan error)
+	p := &process{exited: make(chan struct{})}
+	started := make(chan error)
 	cmd := exec.Command(tool, args...)
 	cmd.Env = append(os.Environ(), fmt.Sprint("GOMEMLIMIT=", memory))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
@@ -45,7 +46,8 @@ func startWorker(tool string, memory int64, args ...string) (*process, error) {
 		defer runtime.UnlockOSThread()
 		err := cmd.Start()
 		p.Process = cmd.Process
-		if started <- err; err != nil {
+		started <- err
+		if err != nil {
 			return
 		}
 		p.read(json.NewDecoder(lines))

@@ -183,7 +183,8 @@ func (c *Client) Restart(ctx context.Context, host int) error {
 }
 
 func (c *Client) call(ctx context.Context, host int, path string, in, out any) error {
-	method, body := http.MethodGet, new(bytes.Buffer)
+	method := http.MethodGet
+	body := new(bytes.Buffer)
 	if in != nil {
 		method = http.MethodPost
 		if err := json.NewEncoder(body).Encode(in); err != nil {

@@ -18,7 +18,8 @@ func (c *Client) Profile(ctx context.Context, host int, duration time.Duration) 
 	defer cancel()
 	patient := *c
 	patient.http.Timeout = 0
-	positions, profile := new(data.Positions), new(bytes.Buffer)
+	positions := new(data.Positions)
+	profile := new(bytes.Buffer)
 	if err := c.call(ctx, host, PositionsPath, nil, positions); err != nil {
 		return nil, nil, err
 	}

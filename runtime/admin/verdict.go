@@ -52,7 +52,8 @@ func (c *Client) callMachine(ctx context.Context, machine, path string, in, out 
 	defer cancel()
 	err := errors.New("the cluster has no such machine")
 	for _, host := range c.cluster.HostsOf(machine) {
-		if err = c.call(ctx, host, path, in, out); err == nil || ctx.Err() != nil {
+		err = c.call(ctx, host, path, in, out)
+		if err == nil || ctx.Err() != nil {
 			break
 		}
 	}

@@ -65,7 +65,8 @@ func (p *panel) link(a, b int, figure func(*linkFigures) int64) int64 {
 	if p.members[a] == nil || p.members[b] == nil {
 		return unknown
 	}
-	there, back := p.members[a].link(p.hosts[b]), p.members[b].link(p.hosts[a])
+	there := p.members[a].link(p.hosts[b])
+	back := p.members[b].link(p.hosts[a])
 	if there == nil || back == nil {
 		return unknown
 	}

@@ -68,7 +68,8 @@ func (a *adapter[T]) reserve(value T) {
 	if err == nil {
 		body, err = jsonport.Encode(a.schema, a.resource.Read, text)
 	}
-	a.reserved, a.err = append(a.reserved, body), err
+	a.reserved = append(a.reserved, body)
+	a.err = err
 }
 
 func (a *adapter[T]) Consume() bool {
@@ -82,7 +83,8 @@ func (a *adapter[T]) Write(body []byte) {
 		return
 	}
 	var value T
-	if a.err = json.Unmarshal(jsonport.Decode(a.schema, a.resource.Write, string(body)), &value); a.err == nil {
+	a.err = json.Unmarshal(jsonport.Decode(a.schema, a.resource.Write, string(body)), &value)
+	if a.err == nil {
 		a.err = a.user.Write(value)
 	}
 }

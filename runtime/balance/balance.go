@@ -93,7 +93,10 @@ func (b *Balancer) Due(now time.Duration) bool { return now >= b.at+Window }
 // Plan takes the processor time that the host has used, and its nodes by slot.
 func (b *Balancer) Plan(now, cpu time.Duration, nodes []Node) []Move {
 	own := b.measure(now, cpu, nodes)
-	rates, sum, wanted, hot := map[int]int64{}, own.Rate, own.Busy, own.Hot
+	rates := map[int]int64{}
+	sum := own.Rate
+	wanted := own.Busy
+	hot := own.Hot
 	for _, peer := range b.peers {
 		if r, age := b.board.Heard(peer); age < fresh {
 			rates[peer], sum, wanted, hot = r.Rate, sum+r.Rate, wanted || r.Busy, hot || r.Hot
@@ -103,7 +106,8 @@ func (b *Balancer) Plan(now, cpu time.Duration, nodes []Node) []Move {
 		b.board.Tell(own)
 	}
 	mean := sum / int64(len(rates)+1)
-	if b.over++; !own.Busy || !hot || float64(own.Rate) <= tolerance*float64(mean) {
+	b.over++
+	if !own.Busy || !hot || float64(own.Rate) <= tolerance*float64(mean) {
 		b.over = 0
 	}
 	if b.over < patience {
@@ -117,15 +121,20 @@ func (b *Balancer) measure(now, cpu time.Duration, nodes []Node) (r Report) {
 	var active, top int64
 	for i, n := range nodes {
 		s := &b.seats[i]
-		if s.rate = int64(float64(n.Requests-s.requests) / (now - b.at).Seconds()); !n.Leads {
-			s.rate, s.since = 0, now
+		s.rate = int64(float64(n.Requests-s.requests) / (now - b.at).Seconds())
+		if !n.Leads {
+			s.rate = 0
+			s.since = now
 		}
-		s.requests, r.Rate = n.Requests, r.Rate+s.rate
-		active, top = active+min(s.rate, 1), max(top, s.rate)
+		s.requests = n.Requests
+		r.Rate += s.rate
+		active += min(s.rate, 1)
+		top = max(top, s.rate)
 	}
 	r.Busy = float64(cpu-b.cpu) >= busyShare*float64(now-b.at)
 	r.Hot = active > 1 && top*(active-1) >= hotFactor*(r.Rate-top)
-	b.at, b.cpu = now, cpu
+	b.at = now
+	b.cpu = cpu
 	return r
 }
 
@@ -139,7 +148,8 @@ func (b *Balancer) shed(now time.Duration, rate, mean int64, rates map[int]int64
 	}
 	slices.SortStableFunc(slots, func(x, y int) int { return cmp.Compare(b.seats[y].rate, b.seats[x].rate) })
 	for _, slot := range slots {
-		s, to := &b.seats[slot], -1
+		s := &b.seats[slot]
+		to := -1
 		for index, host := range s.hosts {
 			if slices.Contains(nodes[slot].Unfit, index) {
 				continue
@@ -152,7 +162,8 @@ func (b *Balancer) shed(now time.Duration, rate, mean int64, rates map[int]int64
 			continue
 		}
 		if theirs := rates[s.hosts[to]]; rate-s.rate/2 > mean && theirs+s.rate/2 < mean && theirs+2*s.rate <= rate {
-			rate, rates[s.hosts[to]] = rate-s.rate, theirs+s.rate
+			rate -= s.rate
+			rates[s.hosts[to]] = theirs + s.rate
 			moves = append(moves, Move{slot, to})
 		}
 	}

@@ -53,16 +53,21 @@ type Channel struct {
 
 // New makes the channel whose first resource is res, an Input or an Output.
 func New(d *node.Design, res int) *Channel {
-	all, settings := d.Schema.Resources, d.Settings[res]
+	all := d.Schema.Resources
+	settings := d.Settings[res]
 	c := &Channel{Resources: []int{res}, Port: schema.Resource{Name: all[res].Name, Read: boolean, Write: boolean}}
-	if c.reads = settings.Protocol == Input; !c.reads {
-		c.writes, c.Port.Write = true, all[res].Write
+	c.reads = settings.Protocol == Input
+	if !c.reads {
+		c.writes = true
+		c.Port.Write = all[res].Write
 		return c
 	}
 	c.Port.Read = all[res].Read
 	for out, r := range all {
 		if r.Name == settings.Replies {
-			c.writes, c.Port.Write, c.Resources = true, r.Write, append(c.Resources, out)
+			c.writes = true
+			c.Port.Write = r.Write
+			c.Resources = append(c.Resources, out)
 		}
 	}
 	return c
@@ -97,7 +102,8 @@ func (c *Channel) match() {
 		c.Frontend.Reply(c.takers[0].Conn, c.takers[0].Seq, []byte(c.untaken[0]))
 		c.bytes -= len(c.untaken[0]) + perValue
 		c.answered = c.takers[0]
-		c.takers, c.untaken = c.takers[1:], c.untaken[1:]
+		c.takers = c.takers[1:]
+		c.untaken = c.untaken[1:]
 	}
 }
 
@@ -112,7 +118,8 @@ func (c *Channel) Peek(skip int) (string, bool) {
 // Consume implements node.Supplied.
 func (c *Channel) Consume() bool {
 	r := c.unread[0]
-	if c.unread = c.unread[1:]; c.writes {
+	c.unread = c.unread[1:]
+	if c.writes {
 		c.takers = append(c.takers, port.Request{Conn: r.Conn, Seq: r.Seq})
 	} else {
 		c.Frontend.Reply(r.Conn, r.Seq, wire.AppendBool(nil, true))
@@ -128,7 +135,8 @@ func (c *Channel) Write(value []byte) {
 		}
 		return
 	}
-	c.untaken, c.bytes = append(c.untaken, string(value)), c.bytes+len(value)+perValue
+	c.untaken = append(c.untaken, string(value))
+	c.bytes = c.bytes + len(value) + perValue
 	c.match()
 }
 

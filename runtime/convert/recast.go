@@ -70,7 +70,8 @@ func (c *converter) read(t *schema.Type) untyped {
 		}
 	default:
 		tag := schema.Tag(c.in.Byte())
-		if v = c.read(tag.Type()); tag != schema.TagSeq {
+		v = c.read(tag.Type())
+		if tag != schema.TagSeq {
 			v.tag = tag
 		}
 	}
@@ -92,7 +93,8 @@ func (c *converter) write(v untyped, t *schema.Type) {
 		c.writeBoxed(v)
 	case t.Kind == schema.Optional:
 		present := v.tag != schema.TagModel || v.text != t.Nothing()
-		if c.out = wire.AppendBool(c.out, present); present {
+		c.out = wire.AppendBool(c.out, present)
+		if present {
 			c.write(v, t.Elem)
 		}
 	case t.Kind == schema.Union && t.Member(v.tag) >= 0:

@@ -87,7 +87,8 @@ func split(vars []schema.Var, state string) ([]variable, error) {
 	values := make([]variable, len(vars))
 	for i, v := range vars {
 		at := in.Offset()
-		if v.Type.Skip(&in); in.Bad() {
+		v.Type.Skip(&in)
+		if in.Bad() {
 			break
 		}
 		values[i] = variable{v, state[at:in.Offset()]}
@@ -200,7 +201,8 @@ func counterpart(from, to []schema.Var, i int) (int, error) {
 		}
 		return found
 	}
-	old, now := namesakes(from), namesakes(to)
+	old := namesakes(from)
+	now := namesakes(to)
 	if len(now) == 0 {
 		return 0, fmt.Errorf("this one has no durable variable %s to hold its data, and no [[migration]] in instep.toml reads or drops it", from[i].Name)
 	} else if len(now) != len(old) {

@@ -91,7 +91,8 @@ func (c *converter) value(from, to *schema.Type) {
 		c.record(from.Shapes, to.Shapes)
 	case schema.Optional:
 		present := c.in.Bool()
-		if c.out = wire.AppendBool(c.out, present); present {
+		c.out = wire.AppendBool(c.out, present)
+		if present {
 			c.value(from.Elem, to.Elem)
 		}
 	default:
@@ -183,7 +184,8 @@ func (c *converter) boxed() {
 		c.out = wire.AppendString(c.out, c.in.Text())
 	case schema.TagSeq, schema.TagSet, schema.TagFunc:
 		for range c.count() {
-			if c.boxed(); tag == schema.TagFunc {
+			c.boxed()
+			if tag == schema.TagFunc {
 				c.boxed()
 			}
 		}

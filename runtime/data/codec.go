@@ -214,7 +214,8 @@ func (v Value) String() string {
 	var fields []string
 	for key, value := range v.Func().All() {
 		text := value.String()
-		if parts = append(parts, key.String()+" :> "+text); key.kind == kindString && fieldName.MatchString(key.name()) {
+		parts = append(parts, key.String()+" :> "+text)
+		if key.kind == kindString && fieldName.MatchString(key.name()) {
 			fields = append(fields, key.name()+" |-> "+text)
 		}
 	}

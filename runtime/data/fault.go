@@ -115,7 +115,8 @@ func (t *Tried[T]) Try(p *Positions, compute func()) {
 			return
 		}
 		cause := p.Explain(recover())
-		if t.fault, _ = cause.(*Fault); t.fault == nil {
+		t.fault, _ = cause.(*Fault)
+		if t.fault == nil {
 			panic(cause)
 		}
 	}()

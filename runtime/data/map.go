@@ -115,7 +115,8 @@ func (m Map[K, V, O]) find(key K) *V {
 			p = p.kids[at]
 		case found:
 			if !m.root.owner.shared {
-				m.root.recent, m.root.recentAt = p, at
+				m.root.recent = p
+				m.root.recentAt = at
 			}
 			return &p.values[at]
 		default:
@@ -187,7 +188,8 @@ func (m *Map[K, V, O]) ownRoot() {
 func (p *page[K, V]) split(at int) {
 	const half = pageKeys / 2
 	left := p.kids[at]
-	right, separator := &page[K, V]{owner: p.owner}, left.keys[half]
+	right := &page[K, V]{owner: p.owner}
+	separator := left.keys[half]
 	if left.kids == nil {
 		right.keys, right.values = slices.Clone(left.keys[half:]), slices.Clone(left.values[half:])
 		left.values = slices.Delete(left.values, half, pageKeys)
@@ -225,11 +227,13 @@ func (m *Map[K, V, O]) slot(key K) (value *V, found bool) {
 	if !found {
 		var zero V
 		p.keys, p.values = slices.Insert(p.keys, at, key), slices.Insert(p.values, at, zero)
-		if m.size++; m.size > largeMap {
+		m.size++
+		if m.size > largeMap {
 			p.pack()
 		}
 	}
-	m.root.recent, m.root.recentAt = p, at
+	m.root.recent = p
+	m.root.recentAt = at
 	return &p.values[at], found
 }
 
@@ -284,7 +288,8 @@ func (m *Map[K, V, O]) remove(p *page[K, V], key K) (empty bool) {
 	if !m.remove(p.kids[at], key) {
 		return false
 	}
-	if p.kids = slices.Delete(p.kids, at, at+1); len(p.kids) > 0 {
+	p.kids = slices.Delete(p.kids, at, at+1)
+	if len(p.kids) > 0 {
 		at = max(at, 1)
 		p.keys = slices.Delete(p.keys, at-1, at)
 	}

@@ -137,7 +137,8 @@ func (s Seq[T]) Digest(item func(T) uint64) uint64 {
 	if s.isRope() && s.buf.rope.dropped == 0 {
 		return digest.EmptyFunc + s.buf.rope.items.sum(term)
 	}
-	items, known := s.Items(), new(prefix)
+	items := s.Items()
+	known := new(prefix)
 	if len(s.items) >= longSeq && s.buf != nil && s.buf.shared {
 		known = &s.buf.digested
 	}

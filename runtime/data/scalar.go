@@ -52,7 +52,8 @@ func Mod(a, b int64) int64 {
 	if b <= 0 {
 		panic(Failure("the divisor of % must be positive"))
 	}
-	if a %= b; a < 0 {
+	a %= b
+	if a < 0 {
 		return a + b
 	}
 	return a

@@ -66,7 +66,8 @@ func (s *Scratch[T]) Read(r *wire.Reader) []T { return s.Make(r.Count()) }
 
 // Make gives n zero items.
 func (s *Scratch[T]) Make(n int) []T {
-	if s.used += n; s.used > len(s.items) {
+	s.used += n
+	if s.used > len(s.items) {
 		s.items = make([]T, s.used+s.used/2)
 	}
 	return s.items[s.used-n : s.used : s.used]

@@ -268,8 +268,10 @@ func functions(from, to ValueSet, distinct bool) (all ValueSet) {
 			return
 		}
 		for value := range free.Keys() {
-			longer, rest := f.Share(), free.Share()
-			if longer.Put(keys[f.Len()], value); distinct {
+			longer := f.Share()
+			rest := free.Share()
+			longer.Put(keys[f.Len()], value)
+			if distinct {
 				rest.Remove(value)
 			}
 			extend(longer, rest)

@@ -120,7 +120,8 @@ func (p *Param) word(word []byte) int {
 // check judges value i, and gives a word the case that was declared.
 func (m *Matcher) check(p *Param, i int) Fit {
 	value := m.Values[i]
-	n, ok := int64(len(value)), true
+	n := int64(len(value))
+	ok := true
 	switch p.Kind {
 	case Word:
 		if choice := p.word(value); choice >= 0 {

@@ -28,7 +28,8 @@ type OrderBook struct {
 func NewOrderBook(s *schema.Schema, port schema.Resource, o Orders) (*OrderBook, error) {
 	book := &OrderBook{templates: map[string]*Template{}}
 	for _, order := range [][2]string{{Drain, o.Drain}, {Move, o.Move}, {Sick, o.Sick}, {Well, o.Well}, {Trust, o.Trust}, {Limit, o.Limit}} {
-		name, text := order[0], order[1]
+		name := order[0]
+		text := order[1]
 		if text == "" {
 			continue
 		}

@@ -169,14 +169,16 @@ func (p *syntaxParser) bounds(param *Param) {
 
 // optional = argument "..." | [name ":"] WORD {argument} {"|" WORD {argument}}
 func (p *syntaxParser) optional() {
-	place, ahead := p.place(), *p.scanner
+	place := p.place()
+	ahead := *p.scanner
 	name := ""
 	if !p.atWord() {
 		name = p.newName()
 	}
 	if name != "" && (!p.accept(":") || !p.atWord()) {
 		*p.scanner = ahead
-		if p.argument(); !p.Repeated || len(p.Options) > 0 {
+		p.argument()
+		if !p.Repeated || len(p.Options) > 0 {
 			p.fail(place.Errorf("brackets hold options that begin with a word in capitals, or else the one argument that repeats").
 				Hintf("for an argument that may be left out, declare the command twice: with it, and without"))
 		}
@@ -200,7 +202,8 @@ func (p *syntaxParser) choice(option *Option) {
 	for p.peek() != "|" && p.peek() != "]" && p.peek() != "" {
 		place := p.place()
 		follow = append(follow, len(p.Params))
-		if p.argument(); p.Repeated || p.Wraps || p.err == nil && p.Params[len(p.Params)-1].Key {
+		p.argument()
+		if p.Repeated || p.Wraps || p.err == nil && p.Params[len(p.Params)-1].Key {
 			p.fail(place.Errorf("an option's argument cannot repeat, or be a key or a command"))
 		}
 	}

@@ -305,7 +305,8 @@ func SplitAddr(addr string) (host string, port int, err error) {
 	if err != nil {
 		return "", 0, err
 	}
-	if port, err = strconv.Atoi(digits); err != nil || port < 1 || port > 65535 || !hostName.MatchString(host) {
+	port, err = strconv.Atoi(digits)
+	if err != nil || port < 1 || port > 65535 || !hostName.MatchString(host) {
 		return "", 0, fmt.Errorf("address %q needs a host and a port from 1 to 65535", addr)
 	}
 	return host, port, nil

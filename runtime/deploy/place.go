@@ -81,7 +81,8 @@ func LoadPlan(name string) (Plan, error) {
 		return p, err
 	}
 	whole := p
-	switch whole.Replicas = cmp.Or(p.Replicas, 1); { // without replicas, the design says later
+	whole.Replicas = cmp.Or(p.Replicas, 1)
+	switch { // without replicas, the design says later
 	case len(p.Machines) == 0:
 		err = errors.New("no [[machine]] is listed")
 	case p.Hosts > 1 && p.Layout == NodeLayout:

@@ -36,7 +36,9 @@ func (c *Cluster) With(r Roster) (*Cluster, error) {
 		}
 	}
 	next := *c
-	next.Revision, next.Hosts, next.Nodes = r.Revision, r.Hosts, r.Nodes
+	next.Revision = r.Revision
+	next.Hosts = r.Hosts
+	next.Nodes = r.Nodes
 	if err := next.takeCredentials(r.Credentials); err != nil {
 		return nil, err
 	}

@@ -55,9 +55,11 @@ func (t TLS) validate() error {
 	if !t.Clients && !t.Peers {
 		return nil
 	}
-	name, pair := "member", t.Member
+	name := "member"
+	pair := t.Member
 	if t.AuthorityKey != "" {
-		name, pair = "authority", Pair{t.Authority, t.AuthorityKey}
+		name = "authority"
+		pair = Pair{t.Authority, t.AuthorityKey}
 	}
 	if _, err := pair.Parse(); err != nil {
 		return fmt.Errorf("tls %s: %w", name, err)

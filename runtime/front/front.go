@@ -94,7 +94,8 @@ func (f *Front) Flush() {
 	if f.apart && len(f.written.all) > 0 && f.send() > maxBacklog {
 		f.Join()
 	}
-	if f.Net.Flush(); !f.apart {
+	f.Net.Flush()
+	if !f.apart {
 		f.clients.Flush()
 	}
 }

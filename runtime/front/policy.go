@@ -21,7 +21,8 @@ type Policy struct {
 func (p *Policy) Apart(now time.Duration, taken int64, share float64, crowded bool) bool {
 	if now >= p.at+decideEvery {
 		rate := float64(taken-p.taken) / (now - p.at).Seconds()
-		p.at, p.taken = now, taken
+		p.at = now
+		p.taken = taken
 		if crowded || rate < p.until {
 			p.until = 0
 		} else if p.until == 0 && share >= busyShare && rate >= minRate {

@@ -24,7 +24,8 @@ func (p *proxy) Requests() (requests []port.Request, closed []int64) {
 		p.ready.add(requests, closed)
 		p.lent.reset()
 		p.lent.take(&p.ready)
-		requests, closed = p.lent.requests, p.lent.closed
+		requests = p.lent.requests
+		closed = p.lent.closed
 	}
 	p.front.taken += int64(len(requests))
 	return requests, closed
@@ -61,7 +62,8 @@ func (p *proxy) Tick(now time.Duration, status port.Status) {
 		return
 	}
 	w := &p.front.written
-	w.all, w.ticks = append(w.all, letter{to: p}), append(w.ticks, tick{now, status})
+	w.all = append(w.all, letter{to: p})
+	w.ticks = append(w.ticks, tick{now, status})
 }
 
 // Shutdown implements port.Frontend.
@@ -80,12 +82,14 @@ type inputs struct {
 func (in *inputs) empty() bool { return len(in.requests)+len(in.closed) == 0 }
 
 func (in *inputs) add(requests []port.Request, closed []int64) {
-	in.requests, in.closed = append(in.requests, requests...), append(in.closed, closed...)
+	in.requests = append(in.requests, requests...)
+	in.closed = append(in.closed, closed...)
 }
 
 func (in *inputs) reset() {
 	clear(in.requests)
-	in.requests, in.closed = in.requests[:0], in.closed[:0]
+	in.requests = in.requests[:0]
+	in.closed = in.closed[:0]
 }
 
 // take moves all of from to the end of in.
@@ -135,7 +139,9 @@ func (l *letters) reset() {
 	if cap(l.bodies) > 1<<20 && len(l.bodies) < cap(l.bodies)/64 {
 		l.bodies = nil
 	}
-	l.all, l.bodies, l.ticks = l.all[:0], l.bodies[:0], l.ticks[:0]
+	l.all = l.all[:0]
+	l.bodies = l.bodies[:0]
+	l.ticks = l.ticks[:0]
 	l.sizes = l.sizes[:0]
 	l.run = port.Run{}
 }
@@ -146,7 +152,9 @@ func (l *letters) take(from *letters) {
 		*l, *from = *from, *l
 		return
 	}
-	l.all, l.bodies, l.ticks = append(l.all, from.all...), append(l.bodies, from.bodies...), append(l.ticks, from.ticks...)
+	l.all = append(l.all, from.all...)
+	l.bodies = append(l.bodies, from.bodies...)
+	l.ticks = append(l.ticks, from.ticks...)
 	l.sizes = append(l.sizes, from.sizes...)
 	from.reset()
 }
@@ -156,7 +164,9 @@ func (l *letters) deliver() {
 	if len(l.all) == 0 {
 		return
 	}
-	bodies, sizes, ticks := l.bodies, l.sizes, l.ticks
+	bodies := l.bodies
+	sizes := l.sizes
+	ticks := l.ticks
 	for i := range l.all {
 		if e := &l.all[i]; e.count == 0 {
 			e.to.inner.Tick(ticks[0].now, ticks[0].status)

@@ -187,7 +187,10 @@ func (g *Gossip) receive() {
 
 func (g *Gossip) handle(r wire.Reader, source netip.AddrPort) {
 	c := g.cluster.Load()
-	v, kind, from, generation := r.Byte(), r.Byte(), r.Uint(), r.Uint()
+	v := r.Byte()
+	kind := r.Byte()
+	from := r.Uint()
+	generation := r.Uint()
 	if v != version || from >= uint64(len(c.Hosts)) || generation < uint64(c.Hosts[from].Generation) {
 		return
 	}
@@ -225,7 +228,8 @@ func (g *Gossip) entries(groups []int) (datagrams [][]byte) {
 	for i, group := range groups {
 		payload = wire.AppendUint(wire.AppendUint(payload, uint64(group)), g.table.entries[group].Load())
 		if len(payload) > maxPayload || i == len(groups)-1 {
-			datagrams, payload = append(datagrams, g.seal(kindEntries, payload)), payload[:0]
+			datagrams = append(datagrams, g.seal(kindEntries, payload))
+			payload = payload[:0]
 		}
 	}
 	return datagrams

@@ -155,7 +155,8 @@ func Settle(cfg Config) error {
 	if folder, err := record.List(cfg.Disk); err != nil || len(folder.Segments) == 0 {
 		return err
 	}
-	cfg.Net, cfg.Found = nil, false
+	cfg.Net = nil
+	cfg.Found = false
 	h, states, err := open(cfg)
 	if err != nil {
 		return err
@@ -181,7 +182,8 @@ func open(cfg Config) (*Host, []record.BootState, error) {
 		if err := cfg.Design.CheckStart(n.Index); err != nil {
 			return nil, nil, m.blame(err)
 		}
-		h.members, h.byID[n.ID] = append(h.members, m), m
+		h.members = append(h.members, m)
+		h.byID[n.ID] = m
 		id.Nodes = append(id.Nodes, record.NodeID{Group: n.Group, Index: n.Index})
 	}
 	if len(h.members) == 0 {

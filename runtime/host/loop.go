@@ -88,7 +88,8 @@ func (h *Host) iterate() error {
 	h.emit(h.turn)
 	for _, m := range h.turn {
 		m.inTurn = false
-		if h.deadline = min(h.deadline, m.Deadline()); m.Runnable() {
+		h.deadline = min(h.deadline, m.Deadline())
+		if m.Runnable() {
 			m.activate()
 		}
 	}
@@ -168,7 +169,8 @@ func (h *Host) run() {
 	}
 	h.began = time.Now()
 	for _, m := range h.turn {
-		m.isActive, m.inTurn = false, true
+		m.isActive = false
+		m.inTurn = true
 		m.MaxRun = h.MaxRun
 		if err := m.Run(h.now); err != nil {
 			m.failed(err)
@@ -177,7 +179,8 @@ func (h *Host) run() {
 			if len(h.dirty) == 0 {
 				h.dirtyAt = h.now
 			}
-			m.isDirty, h.dirty = true, append(h.dirty, m)
+			m.isDirty = true
+			h.dirty = append(h.dirty, m)
 		}
 		if status := m.Status(); status != m.status {
 			m.status = status
@@ -194,7 +197,8 @@ func (h *Host) run() {
 // join adds a node to this iteration, for the sake of an event that is not a step.
 func (h *Host) join(m *member) {
 	if !m.inTurn {
-		m.inTurn, h.turn = true, append(h.turn, m)
+		m.inTurn = true
+		h.turn = append(h.turn, m)
 	}
 }
 

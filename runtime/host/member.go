@@ -108,7 +108,8 @@ func (m *member) name() string { return m.host.Design.Schema.Nodes[m.place.Index
 
 func (m *member) activate() {
 	if !m.isActive {
-		m.isActive, m.host.active = true, append(m.host.active, m)
+		m.isActive = true
+		m.host.active = append(m.host.active, m)
 	}
 }
 
@@ -150,7 +151,8 @@ func (m *member) Replies(res int, run *port.Run) {
 
 // send fills in the envelope's sender, and sends it to a node of the group.
 func (m *member) send(e *link.Envelope, body []byte) {
-	e.Group, e.From = m.place.Group, m.place.Index
+	e.Group = m.place.Group
+	e.From = m.place.Index
 	if h, to := m.host, m.hosts[e.To]; to == h.Host {
 		receiver{h}.Receive(to, e, string(body))
 	} else {
@@ -165,7 +167,8 @@ type receiver struct{ *Host }
 func (r receiver) Receive(from int, e *link.Envelope, body string) bool {
 	if r.dialects != nil {
 		var readable bool
-		if body, readable = r.translate(from, e, body); !readable {
+		body, readable = r.translate(from, e, body)
+		if !readable {
 			return true
 		}
 	}

@@ -56,13 +56,16 @@ func (r *reliable) receive(e *link.Envelope, body string) {
 		if e.Nonce == m.Nonce() && e.Seq > s.first {
 			k := min(e.Seq-s.first, uint64(len(s.unread)))
 			clear(s.unread[:k])
-			s.unread, s.first = s.unread[k:], s.first+k
+			s.unread = s.unread[k:]
+			s.first += k
 			m.Acknowledged(e.Resource, e.From, int(k))
 		}
 		return
 	}
 	if e.Nonce != s.nonce {
-		s.nonce, s.next, s.read = e.Nonce, e.Seq, e.Seq
+		s.nonce = e.Nonce
+		s.next = e.Seq
+		s.read = e.Seq
 	}
 	if e.Seq == s.next {
 		s.next++
@@ -79,7 +82,8 @@ func (r *reliable) consumed(res, sender int, lane wire.Lane, m node.Message) {
 
 func (r *reliable) owe(s *end) {
 	if !s.isOwed {
-		s.isOwed, r.owed = true, append(r.owed, s)
+		s.isOwed = true
+		r.owed = append(r.owed, s)
 	}
 }
 
@@ -87,7 +91,10 @@ func (r *reliable) owe(s *end) {
 func (r *reliable) acknowledge() {
 	for _, s := range r.owed {
 		e := s.address
-		e.Ack, e.Nonce, e.Seq, s.isOwed = true, s.nonce, s.read, false
+		e.Ack = true
+		e.Nonce = s.nonce
+		e.Seq = s.read
+		s.isOwed = false
 		r.member.send(&e, nil)
 	}
 	r.owed = r.owed[:0]
@@ -103,7 +110,8 @@ func (r *reliable) resend(host int) {
 		}
 		for k, body := range s.unread {
 			e := s.address
-			e.Nonce, e.Seq = m.Nonce(), s.first+uint64(k)
+			e.Nonce = m.Nonce()
+			e.Seq = s.first + uint64(k)
 			m.send(&e, body)
 		}
 		if s.nonce != 0 {

@@ -97,7 +97,8 @@ func (h *Host) translate(from int, e *link.Envelope, body string) (string, bool)
 	}
 	theirs := e.Resource
 	var known bool
-	if e.Resource, known = messages.Resource(theirs); !known || e.Ack {
+	e.Resource, known = messages.Resource(theirs)
+	if !known || e.Ack {
 		return body, known
 	}
 	body, err := messages.Body(theirs, body)

@@ -64,7 +64,8 @@ func (e *encoder) value(t *schema.Type, text []byte, depth int) error {
 	case t.Kind == schema.Boxed:
 		return e.boxed(text, depth)
 	case t.Kind == schema.Optional:
-		if e.b = wire.AppendBool(e.b, string(text) != "null"); string(text) == "null" {
+		e.b = wire.AppendBool(e.b, string(text) != "null")
+		if string(text) == "null" {
 			return nil
 		}
 		return e.value(t.Elem, text, depth)
@@ -223,7 +224,8 @@ func (e *encoder) record(t *schema.Type, object []member, depth int) (err error)
 		if object, err = distinct(object); err != nil {
 			return err
 		}
-		if shape = shapeOf(t, object); shape < 0 {
+		shape = shapeOf(t, object)
+		if shape < 0 {
 			return e.olderRecord(t, object, depth)
 		}
 	}

@@ -127,11 +127,13 @@ func (p *Port) Reply(conn, seq int64, body []byte) {
 	line := strconv.AppendInt(append(p.out[:0], `{"line":`...), c.lineOf(seq), 10)
 	line = appendDecoded(append(line, `,"reply":`...), p.schema, p.resource.Write, unsafe.String(unsafe.SliceData(body), len(body)))
 	line = append(line, "}\n"...)
-	if c.stream.Write(line); cap(line) <= keptSpace {
+	c.stream.Write(line)
+	if cap(line) <= keptSpace {
 		p.out = line
 	}
 	c.replySize = max(len(line), c.replySize-c.replySize/16)
-	if c.stream.Pause(c.full()); c.ending {
+	c.stream.Pause(c.full())
+	if c.ending {
 		c.since = p.net.Now()
 	}
 	c.seat.Hold(c.Backlog(), p.net.Now())
@@ -180,7 +182,8 @@ func (p *Port) Shutdown() {
 }
 
 func (c *conn) full() bool {
-	unread, expected := c.stream.Queued(), len(c.owed)*c.replySize
+	unread := c.stream.Queued()
+	expected := len(c.owed) * c.replySize
 	return len(c.owed) >= maxOwed || c.port.pending >= maxPending || unread >= maxUnread || expected >= maxExpected ||
 		unread+expected > quota.Small && c.port.clients.Crowded()
 }
@@ -238,7 +241,8 @@ func (c *conn) close() {
 
 func (c *conn) Closed(error) {
 	c.seat.Leave()
-	if c.gone, c.since = true, c.port.net.Now(); c.seq > 0 {
+	c.gone, c.since = true, c.port.net.Now()
+	if c.seq > 0 {
 		c.port.closed = append(c.port.closed, c.id)
 	}
 }
@@ -274,7 +278,8 @@ func (c *conn) takeLines(p []byte) (used int) {
 
 func (c *conn) take(line []byte) {
 	p := c.port
-	if c.line++; !c.known {
+	c.line++
+	if !c.known {
 		var password string
 		if json.Unmarshal(line, &password) != nil || !p.accepts(password) {
 			c.end("the first line must be the password, as a JSON string")

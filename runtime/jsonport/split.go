@@ -28,7 +28,8 @@ func isSpace(c byte) bool { return c <= ' ' && (c == ' ' || c == '\t' || c == '\
 // cut gives the value with which text begins, and what follows it, both without leading space. The value is empty if there is none.
 func cut(text []byte) (value, rest []byte) {
 	text = trim(text)
-	depth, end := 0, 0
+	depth := 0
+	end := 0
 	for ; end < len(text); end++ {
 		switch c := text[end]; {
 		case c == '"':
@@ -76,7 +77,8 @@ func split(members []member, text []byte) ([]member, error) {
 		if !first {
 			rest, ok = after(rest, ',')
 		}
-		if m.text, rest = cut(rest); ok && closing == '}' {
+		m.text, rest = cut(rest)
+		if ok && closing == '}' {
 			if m.name, ok = unquote(m.text); ok {
 				rest, ok = after(rest, ':')
 			}

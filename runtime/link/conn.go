@@ -99,7 +99,8 @@ func (c *conn) Received(p []byte) (used int) {
 	for !c.closed {
 		limit := maxHandshake
 		if c.open {
-			limit, c.heard = maxFrame, c.mesh.Net.Now()
+			limit = maxFrame
+			c.heard = c.mesh.Net.Now()
 			c.mesh.hear(c.peer)
 		}
 		frame, err := nextFrame(p[used:], limit)
@@ -158,7 +159,8 @@ func (c *conn) welcome(text []byte) error {
 	m := c.mesh
 	own := m.hello(c.peer)
 	m.greeted++
-	c.hellos, c.greeting = slices.Concat(text, own), m.greeted
+	c.hellos = slices.Concat(text, own)
+	c.greeting = m.greeted
 	c.send(kindWelcome, c.proof(kindWelcome), own)
 	return nil
 }
@@ -184,7 +186,8 @@ func (c *conn) check(text []byte) error {
 	if h.Design != m.Design {
 		c.dialect = h.Release
 	}
-	c.peer, c.generation = m.byHost[h.From], h.Generation
+	c.peer = m.byHost[h.From]
+	c.generation = h.Generation
 	return c.fence()
 }
 
@@ -198,7 +201,8 @@ func (c *conn) fence() error {
 // establish makes this the peer's connection. A dialer sends data only on its latest
 // connection, so one that was greeted earlier than the last could only bring old messages.
 func (c *conn) establish() error {
-	m, p := c.mesh, c.peer
+	m := c.mesh
+	p := c.peer
 	if err := c.fence(); err != nil {
 		return err
 	}
@@ -210,7 +214,12 @@ func (c *conn) establish() error {
 	}
 	m.strangers = slices.DeleteFunc(m.strangers, func(s *conn) bool { return s == c })
 	c.open, c.hellos, c.heard = true, nil, m.Net.Now()
-	p.conn, p.greeting, p.generation, p.pause, p.complaint, p.heard = c, c.greeting, c.generation, 0, "", c.heard
+	p.conn = c
+	p.greeting = c.greeting
+	p.generation = c.generation
+	p.pause = 0
+	p.complaint = ""
+	p.heard = c.heard
 	m.beginWatch(p)
 	m.stats.Connects++
 	m.Logger.Debug("connected", "peer", p.host)
@@ -222,7 +231,8 @@ func (c *conn) close(cause error) {
 	if c.closed {
 		return
 	}
-	m, p := c.mesh, c.peer
+	m := c.mesh
+	p := c.peer
 	why, refused := errors.AsType[refusal](cause)
 	if refused && !why.theirs {
 		c.send(kindRefusal, []byte(why.reason))
@@ -232,9 +242,11 @@ func (c *conn) close(cause error) {
 	m.strangers = slices.DeleteFunc(m.strangers, func(s *conn) bool { return s == c })
 	if refused {
 		m.stats.Refusals++
-		last, host := &m.complaint, -1
+		last := &m.complaint
+		host := -1
 		if p != nil {
-			last, host = &p.complaint, p.host
+			last = &p.complaint
+			host = p.host
 		}
 		if *last != why.reason {
 			*last = why.reason
@@ -252,7 +264,8 @@ func (c *conn) close(cause error) {
 	p.frame = p.frame[:0]
 	p.backlog = backlog{}
 	p.pause = min(max(2*p.pause, minRedial), maxRedial)
-	if p.redial = m.Net.Now() + p.pause; refused {
+	p.redial = m.Net.Now() + p.pause
+	if refused {
 		p.redial += refusedRedial
 	}
 	m.tickSoon()

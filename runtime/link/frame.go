@@ -63,7 +63,9 @@ func readMessage(r *wire.Reader, e *Envelope) (body string) {
 	const most = 1 << 30
 	e.Group, e.From, e.To = int(min(r.Uint(), most)), int(min(r.Uint(), most)), int(min(r.Uint(), most))
 	flags := min(r.Uint(), most)
-	e.Resource, e.Lane, e.Ack = int(flags>>2), wire.Lane(flags>>1&1), flags&1 != 0
+	e.Resource = int(flags >> 2)
+	e.Lane = wire.Lane(flags >> 1 & 1)
+	e.Ack = flags&1 != 0
 	e.Nonce, e.Seq = wire.ReadWord(r), r.Uint()
 	return r.Text()
 }

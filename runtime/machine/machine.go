@@ -121,7 +121,10 @@ func (m Machine) spawn(title, lock, program string, args ...string) (*Process, e
 	}
 	defer func() { _ = log.Close() }()
 	cmd := exec.Command(program, args...)
-	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = m.Dir, log, log, &syscall.SysProcAttr{Setsid: true}
+	cmd.Dir = m.Dir
+	cmd.Stdout = log
+	cmd.Stderr = log
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}

@@ -64,7 +64,8 @@ func (c *client) request(ctx context.Context, host int, path string, argument an
 	if err != nil {
 		return nil, err
 	}
-	cluster, scheme := c.cluster.Load(), "http://"
+	cluster := c.cluster.Load()
+	scheme := "http://"
 	if c.secure != nil {
 		scheme = "https://"
 	}

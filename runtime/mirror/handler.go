@@ -11,7 +11,8 @@ import (
 // Handler serves the paths under Prefix: it takes other hosts' logs, and gives out those and the host's own.
 // The caller checks the token.
 func (k *Keeper) Handler() http.Handler {
-	mux, files := http.NewServeMux(), shelf{k.cluster, k.host}
+	mux := http.NewServeMux()
+	files := shelf{k.cluster, k.host}
 	mux.Handle(streamPath, endpoint(k.stream))
 	mux.Handle(checkpointPath, endpoint(func(_ http.ResponseWriter, r *http.Request, in fileRange) error {
 		return k.takeCheckpoint(in.LogID, in.Name, r.Body, r.ContentLength)

@@ -130,7 +130,8 @@ func (in *intake) receive() error {
 			}
 			owed = true
 		}
-		if pause = idlePause; arrived >= busyBytes {
+		pause = idlePause
+		if arrived >= busyBytes {
 			pause = busyPause
 		}
 	}
@@ -156,12 +157,14 @@ func (in *intake) readFor(pause time.Duration) (arrived int, err error) {
 		return 0, err
 	}
 	for err == nil {
-		least, n := 1, 0
+		least := 1
+		n := 0
 		if arrived >= wakeBytes {
 			least = intakeSize // the rest of the page is on its way
 		}
 		n, err = in.readSome(least)
-		if arrived += n; arrived > cap(in.buffer) && cap(in.buffer) < intakeSize {
+		arrived += n
+		if arrived > cap(in.buffer) && cap(in.buffer) < intakeSize {
 			in.grow()
 		}
 	}
@@ -182,7 +185,8 @@ func (in *intake) readSome(least int) (int, error) {
 	if err != nil {
 		return n, err
 	}
-	if in.buffer = b[:copy(b, b[used:])]; len(in.buffer) == cap(b) {
+	in.buffer = b[:copy(b, b[used:])]
+	if len(in.buffer) == cap(b) {
 		in.grow()
 	}
 	return n, readErr

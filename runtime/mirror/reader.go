@@ -211,7 +211,8 @@ func (f *feed) After(at record.Cursor) record.Piece {
 // Open implements fs.FS.
 func (f *feed) Open(name string) (fs.File, error) {
 	f.mu.Lock()
-	listed, elsewhere := f.files[name], f.files != nil
+	listed := f.files[name]
+	elsewhere := f.files != nil
 	f.mu.Unlock()
 	if s, here := f.own(); here && !elsewhere {
 		return s.folder(f.id()).Open(name)

@@ -44,7 +44,8 @@ func (c *conn) connect(to netip.AddrPort) {
 	fd, sa, err := newSocket(to)
 	if err == nil {
 		c.fd = fd
-		if err = unix.Connect(fd, sa); err == nil || err == unix.EINPROGRESS {
+		err = unix.Connect(fd, sa)
+		if err == nil || err == unix.EINPROGRESS {
 			err = c.net.watch(fd, c, connEvents)
 		}
 	}
@@ -70,18 +71,21 @@ func (c *conn) event(mask uint32) {
 
 func (c *conn) markReady() {
 	if !c.isReady && (!c.paused || c.err != nil) {
-		c.isReady, c.net.ready = true, append(c.net.ready, c)
+		c.isReady = true
+		c.net.ready = append(c.net.ready, c)
 	}
 }
 
 func (c *conn) markDirty() {
 	if !c.isDirty {
-		c.isDirty, c.net.dirty = true, append(c.net.dirty, c)
+		c.isDirty = true
+		c.net.dirty = append(c.net.dirty, c)
 	}
 }
 
 func (c *conn) fail(err error) {
-	c.err, c.blocked = err, true
+	c.err = err
+	c.blocked = true
 	c.markReady()
 }
 
@@ -127,7 +131,8 @@ func (c *conn) received(room []byte, n int, errno unix.Errno) {
 		return
 	case n == 0:
 		if f, ok := c.handler.(Finisher); ok {
-			c.readable, c.ended = false, true
+			c.readable = false
+			c.ended = true
 			f.Ended()
 		} else {
 			c.err = io.EOF
@@ -135,7 +140,8 @@ func (c *conn) received(room []byte, n int, errno unix.Errno) {
 		}
 		return
 	}
-	if c.readable = n == len(room) || c.hungUp; c.readable {
+	c.readable = n == len(room) || c.hungUp
+	if c.readable {
 		c.markReady()
 	}
 	if left := len(c.in); left <= readSize/16 {
@@ -175,7 +181,8 @@ func (c *conn) recycleOut() {
 	if !oversized(c.out) {
 		c.slack = 0
 	} else if c.slack++; c.slack >= maxSlack || cap(c.out) > 4*pieceSize {
-		c.out, c.slack = nil, 0
+		c.out = nil
+		c.slack = 0
 	}
 	c.out = c.out[:0]
 }
@@ -187,7 +194,12 @@ func (c *conn) flush() {
 	}
 	if c.closing && c.fd >= 0 {
 		c.net.forget(c.fd)
-		c.fd, c.blocked, c.in, c.older, c.out, c.queued = -1, true, nil, nil, nil, 0
+		c.fd = -1
+		c.blocked = true
+		c.in = nil
+		c.older = nil
+		c.out = nil
+		c.queued = 0
 	}
 }
 
@@ -200,15 +212,18 @@ func (c *conn) send() {
 	piece = piece[c.sent:]
 	n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(c.fd), uintptr(unsafe.Pointer(&piece[0])), uintptr(len(piece)), unix.MSG_NOSIGNAL, 0, 0)
 	if errno != 0 {
-		if c.blocked = true; errno != unix.EAGAIN {
+		c.blocked = true
+		if errno != unix.EAGAIN {
 			// The stream's last bytes may still be readable; the receiving side reports the end.
 			c.event(unix.EPOLLERR)
 		}
 		return
 	}
-	switch c.queued -= int(n); {
+	c.queued -= int(n)
+	switch {
 	case int(n) < len(piece):
-		c.blocked, c.sent = true, c.sent+int(n)
+		c.blocked = true
+		c.sent += int(n)
 	case len(c.older) > 0:
 		c.older[0], c.older, c.sent = nil, c.older[1:], 0
 	default:
@@ -222,9 +237,11 @@ func (c *conn) Write(p []byte) {
 		return
 	}
 	if len(c.out) >= pieceSize && len(c.out)+len(p) > cap(c.out) && (c.blocked || c.sent > 0 || len(c.older) > 0) {
-		c.older, c.out = append(c.older, c.out), make([]byte, 0, max(pieceSize, len(p)))
+		c.older = append(c.older, c.out)
+		c.out = make([]byte, 0, max(pieceSize, len(p)))
 	}
-	c.out, c.queued = append(c.out, p...), c.queued+len(p)
+	c.out = append(c.out, p...)
+	c.queued += len(p)
 	c.markDirty()
 }
 
@@ -232,7 +249,8 @@ func (c *conn) Queued() int { return c.queued }
 
 func (c *conn) Pause(paused bool) {
 	was := c.paused
-	if c.paused = paused; was && !paused {
+	c.paused = paused
+	if was && !paused {
 		c.resumed = true
 		c.markReady()
 	}

@@ -107,14 +107,16 @@ func (e *Epoll) forget(fd int) {
 // Nest gives e the owner and the clock of outer. A Poll of e then waits for
 // either, or for outer's Wake, and calls the handlers of both.
 func (e *Epoll) Nest(outer *Epoll) error {
-	e.outer, e.start = outer, outer.start
+	e.outer = outer
+	e.start = outer.start
 	return os.NewSyscallError("epoll_ctl", e.link(unix.EPOLL_CTL_ADD, unix.EPOLLIN))
 }
 
 // Detach suspends or resumes the effect of Nest. While it is suspended, e may have another owner.
 func (e *Epoll) Detach(detached bool) {
 	events := uint32(unix.EPOLLIN)
-	if e.detached = detached; detached {
+	e.detached = detached
+	if detached {
 		events = 0
 	}
 	_ = e.link(unix.EPOLL_CTL_MOD, events) // changing a watch takes no memory
@@ -233,9 +235,11 @@ func (e *Epoll) finishDials() {
 
 // newSocket makes a TCP socket that suits addr. Accepted sockets inherit a listener's options.
 func newSocket(addr netip.AddrPort) (int, unix.Sockaddr, error) {
-	family, sa := unix.AF_INET6, unix.Sockaddr(&unix.SockaddrInet6{Port: int(addr.Port()), Addr: addr.Addr().As16()})
+	family := unix.AF_INET6
+	sa := unix.Sockaddr(&unix.SockaddrInet6{Port: int(addr.Port()), Addr: addr.Addr().As16()})
 	if ip := addr.Addr().Unmap(); ip.Is4() {
-		family, sa = unix.AF_INET, &unix.SockaddrInet4{Port: int(addr.Port()), Addr: ip.As4()}
+		family = unix.AF_INET
+		sa = &unix.SockaddrInet4{Port: int(addr.Port()), Addr: ip.As4()}
 	}
 	fd, err := unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
@@ -292,7 +296,8 @@ func (e *Epoll) Listen(addr string, accept func(Conn) Handler) (Listener, error)
 
 func (l *listener) event(uint32) {
 	if !l.pending {
-		l.pending, l.net.waiting = true, append(l.net.waiting, l)
+		l.pending = true
+		l.net.waiting = append(l.net.waiting, l)
 	}
 }
 

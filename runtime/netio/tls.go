@@ -77,7 +77,8 @@ func (t *TLS) sealAll() {
 func (t *TLS) catchUp() (called bool) {
 	for len(t.starting) > 0 && (t.starting[0].proceed == nil || t.Now() > t.starting[0].began+handshakeTimeout) {
 		c := t.starting[0]
-		if t.starting[0], t.starting = nil, t.starting[1:]; c.proceed != nil {
+		t.starting[0], t.starting = nil, t.starting[1:]
+		if c.proceed != nil {
 			c.Closed(os.ErrDeadlineExceeded)
 			called = true
 		}
@@ -138,7 +139,8 @@ func (c *tlsConn) Received(p []byte) int {
 	c.cipher = p
 	if c.proceed != nil {
 		var waiting bool
-		if c.net.enter(func() { _, waiting = c.proceed() }); waiting {
+		c.net.enter(func() { _, waiting = c.proceed() })
+		if waiting {
 			return len(p)
 		}
 		c.proceed = nil
@@ -146,13 +148,15 @@ func (c *tlsConn) Received(p []byte) int {
 	}
 	for c.err == nil {
 		n, err := c.tls.Read(c.net.scratch)
-		if c.in = append(c.in, c.net.scratch[:n]...); errors.Is(err, os.ErrDeadlineExceeded) {
+		c.in = append(c.in, c.net.scratch[:n]...)
+		if errors.Is(err, os.ErrDeadlineExceeded) {
 			break
 		}
 		c.err = err
 	}
 	c.cipher = nil
-	if c.offer(); c.err == io.EOF {
+	c.offer()
+	if c.err == io.EOF {
 		c.Ended()
 	} else if c.err != nil {
 		c.Closed(c.err)
@@ -191,12 +195,14 @@ func (c *tlsConn) Closed(err error) {
 
 func (c *tlsConn) markDirty() {
 	if !c.isDirty {
-		c.isDirty, c.net.dirty = true, append(c.net.dirty, c)
+		c.isDirty = true
+		c.net.dirty = append(c.net.dirty, c)
 	}
 }
 
 func (c *tlsConn) seal() {
-	if c.isDirty = false; c.proceed == nil && len(c.out) > 0 {
+	c.isDirty = false
+	if c.proceed == nil && len(c.out) > 0 {
 		// It can fail only after the stream has, which the reading side reports.
 		_, _ = c.tls.Write(c.out)
 		c.out = recycle(c.out)

@@ -194,7 +194,8 @@ func (tx *Tx) Body() []byte { return tx.bodies }
 // Compose takes back the buffer from Body. What was appended is the body of each
 // Send, Reply or Write until the next Compose.
 func (tx *Tx) Compose(b []byte) {
-	tx.body, tx.bodies = span{len(tx.bodies), len(b)}, b
+	tx.body = span{len(tx.bodies), len(b)}
+	tx.bodies = b
 }
 
 // Send sends the body on a link. Call it once for each destination.
@@ -206,7 +207,10 @@ func (tx *Tx) Send(res int, lane wire.Lane, to int) {
 func (tx *Tx) output(res int, lane wire.Lane) *Output {
 	tx.outs = append(tx.outs, Output{})
 	o := &tx.outs[len(tx.outs)-1]
-	o.Resource, o.Lane, o.body.from, o.body.to = res, lane, tx.body.from, tx.body.to
+	o.Resource = res
+	o.Lane = lane
+	o.body.from = tx.body.from
+	o.body.to = tx.body.to
 	return o
 }
 

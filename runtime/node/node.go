@@ -89,9 +89,14 @@ func New(d *Design, index int, env Env) *Node {
 	size := len(d.Schema.Nodes)
 	for i, s := range d.Schema.Resources {
 		r := &n.resources[i]
-		r.index, r.deadline, r.reliable = i, Never, s.Kind == KindReliable
-		if r.isLink = r.reliable || s.Kind == KindLink; r.isLink {
-			r.streams, r.sent, r.unread = make([]stream, 2*size), make([]uint64, 2*size), make([]int, size)
+		r.index = i
+		r.deadline = Never
+		r.reliable = s.Kind == KindReliable
+		r.isLink = r.reliable || s.Kind == KindLink
+		if r.isLink {
+			r.streams = make([]stream, 2*size)
+			r.sent = make([]uint64, 2*size)
+			r.unread = make([]int, size)
 			for j := range r.streams {
 				r.streams[j].sender, r.streams[j].lane = j/2, wire.Lane(j%2)
 			}
@@ -113,7 +118,10 @@ func (n *Node) Steps() uint64 { return n.steps }
 func (n *Node) Boot(state record.BootState, now time.Duration) {
 	n.machine.Restart()
 	n.nonce, n.tx.call = NewNonce(n.env.Random()), record.Call{}
-	n.tx.chain, n.now, n.booted, n.armed = n.nonce, now, now, state == record.Intact
+	n.tx.chain = n.nonce
+	n.now = now
+	n.booted = now
+	n.armed = state == record.Intact
 	n.tx.dice = dice(n.nonce)
 	n.note(record.Event{Tag: record.TagBoot, Nonce: n.nonce, State: state, Value: n.machine.Durable()})
 	n.bootSymbol = uint64(max(0, slices.Index(n.design.Schema.Symbols, schema.Literal{Text: state.String()})))

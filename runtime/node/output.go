@@ -40,7 +40,8 @@ func (o *Output) digest(r *resource, body uint64) uint64 {
 // digestOutputs ends a step's part of the chain with its outputs, which are those from first on. This is the runtime's
 // work, so that the trace checker sees the bytes, the address and the lane that will be used, whatever the step meant.
 func (tx *Tx) digestOutputs(first int) {
-	hashed, body := span{-1, -1}, uint64(0)
+	hashed := span{-1, -1}
+	body := uint64(0)
 	for i := first; i < len(tx.outs); i++ {
 		o := &tx.outs[i]
 		if o.isRun() {
@@ -90,7 +91,8 @@ func (n *Node) Release() {
 	tx := &n.tx
 	for i := n.sorted; i < len(tx.outs); i++ {
 		if tx.outs[i].Lane == Held {
-			o, from := tx.outs[i], len(n.heldBodies)
+			o := tx.outs[i]
+			from := len(n.heldBodies)
 			n.heldBodies = append(n.heldBodies, tx.bodies[o.body.from:o.body.to]...)
 			o.body = span{from, len(n.heldBodies)}
 			n.held = append(n.held, o)
@@ -120,7 +122,8 @@ func (n *Node) Emit(sink Sink) {
 		}
 		cut := n.held[k-1].body.to
 		n.heldBodies = n.heldBodies[:copy(n.heldBodies, n.heldBodies[cut:])]
-		n.held, n.released = n.held[:copy(n.held, n.held[k:])], 0
+		n.held = n.held[:copy(n.held, n.held[k:])]
+		n.released = 0
 		for i := range n.held {
 			n.held[i].body.from -= cut
 			n.held[i].body.to -= cut

@@ -21,7 +21,8 @@ func (n *Node) Checkpoint() (record.Progress, func(*Encoder)) {
 		p.Failure = n.failure.Error()
 	}
 	for _, o := range n.held[n.released:] {
-		if p.Held++; o.flush <= n.begun {
+		p.Held++
+		if o.flush <= n.begun {
 			p.Covered++
 		}
 	}
@@ -41,7 +42,9 @@ func (n *Node) Restore(p record.Progress, state *wire.Reader) error {
 	if state.Bad() || state.Rest() != "" {
 		return errors.New("the state does not fit the design")
 	}
-	n.nonce, n.tx.chain, n.events = p.Nonce, p.Chain, p.Events
+	n.nonce = p.Nonce
+	n.tx.chain = p.Chain
+	n.events = p.Events
 	return nil
 }
 
@@ -75,7 +78,8 @@ func (n *Node) replayEvent(e record.Event) bool {
 	switch e.Tag {
 	case record.TagBoot:
 		n.machine.Restart()
-		n.nonce, tx.chain = e.Nonce, e.Nonce
+		n.nonce = e.Nonce
+		tx.chain = e.Nonce
 		return n.machine.Durable() == e.Value
 	case record.TagFlushBegun:
 		n.machine.FlushBegun()
@@ -97,7 +101,10 @@ func (n *Node) replayEvent(e record.Event) bool {
 		ok := n.machine.Step(tx, n.running)
 		tx.digestOutputs(0)
 		tx.sizes = tx.sizes[:0]
-		tx.Rec, tx.outs, tx.bodies, tx.effects = tx.Rec[:0], tx.outs[:0], tx.bodies[:0], tx.effects[:0]
+		tx.Rec = tx.Rec[:0]
+		tx.outs = tx.outs[:0]
+		tx.bodies = tx.bodies[:0]
+		tx.effects = tx.effects[:0]
 		return ok && record.ReadCheck(tx.replay) == uint16(tx.chain)
 	}
 	return true

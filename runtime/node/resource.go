@@ -108,7 +108,8 @@ func (q *queue[T]) compact() {
 	if q.head > 0 && q.head >= q.len() {
 		n := copy(q.items, q.items[q.head:])
 		clear(q.items[n:])
-		q.items, q.head = q.items[:n], 0
+		q.items = q.items[:n]
+		q.head = 0
 	}
 }
 
@@ -117,8 +118,10 @@ func (q *queue[T]) pop() {
 	var zero T
 	q.items[q.head] = zero
 	q.taken--
-	if q.head++; q.head == len(q.items) {
-		q.items, q.head = q.items[:0], 0
+	q.head++
+	if q.head == len(q.items) {
+		q.items = q.items[:0]
+		q.head = 0
 	}
 }
 
@@ -146,7 +149,10 @@ func (n *Node) Deliver(res, sender int, lane wire.Lane, m Message) bool {
 	}
 	n.arrivals++
 	queued := s.messages.extend()
-	queued.Nonce, queued.Seq, queued.Body, queued.arrival = m.Nonce, m.Seq, m.Body, n.arrivals
+	queued.Nonce = m.Nonce
+	queued.Seq = m.Seq
+	queued.Body = m.Body
+	queued.arrival = n.arrivals
 	s.bytes += len(m.Body)
 	n.Notify(res)
 	return true
@@ -255,7 +261,8 @@ func (n *Node) expire() {
 	for i := range n.resources {
 		r := &n.resources[i]
 		if r.deadline <= n.now {
-			r.expired, r.deadline = true, Never
+			r.expired = true
+			r.deadline = Never
 			n.Notify(i)
 		}
 		n.deadline = min(n.deadline, r.deadline)

@@ -78,7 +78,8 @@ func (n *Node) Runnable() bool { return n.awake && !n.Stalled() }
 // coarse design it also returns after a durable write. An error is that of a step
 // which could not be evaluated. It has had no effect, and the node has stopped: see Failure.
 func (n *Node) Run(now time.Duration) (err error) {
-	if n.now = now; now >= n.deadline {
+	n.now = now
+	if now >= n.deadline {
 		n.expire()
 	}
 	if !n.Runnable() {
@@ -158,23 +159,29 @@ func (n *Node) try(i int, p *process) bool {
 	}
 	if p.branches == nil {
 		tx.points = tx.points[:0]
-		if tx.chosen = record.NoBranch; n.attempt(i, p) {
+		tx.chosen = record.NoBranch
+		if n.attempt(i, p) {
 			return true
 		}
-		p.asleep, p.vars = true, p.vars|n.role.Reads[p.label]
+		p.asleep = true
+		p.vars = p.vars | n.role.Reads[p.label]
 		return false
 	}
 	for p.awake != 0 {
 		if p.awake>>p.branch&1 == 0 {
 			n.start(p.label)
-			tx.process, n.woken = i, waking{}
+			tx.process = i
+			n.woken = waking{}
 			first := uint8(n.machine.First(tx, p.label, p.awake))
-			if p.branch, p.awake = first, p.awake>>first<<first; p.awake == 0 {
+			p.branch = first
+			p.awake = p.awake >> first << first
+			if p.awake == 0 {
 				break
 			}
 		}
 		tx.points = tx.points[:0]
-		if tx.chosen = int(p.branch); n.attempt(i, p) {
+		tx.chosen = int(p.branch)
+		if n.attempt(i, p) {
 			return true
 		}
 		p.awake &^= 1 << p.branch
@@ -192,13 +199,20 @@ func (n *Node) try(i int, p *process) bool {
 func (n *Node) start(step int) {
 	tx := &n.tx
 	tx.sealed = len(tx.outs)
-	n.running, n.begin.rec, n.begin.outs, n.begin.bodies, n.begin.chain = step, len(tx.Rec), len(tx.outs), len(tx.bodies), tx.chain
+	n.running = step
+	n.begin.rec = len(tx.Rec)
+	n.begin.outs = len(tx.outs)
+	n.begin.bodies = len(tx.bodies)
+	n.begin.chain = tx.chain
 }
 
 // attempt runs a step with each of its choices in turn, from those in Tx.points on, until it commits.
 func (n *Node) attempt(i int, p *process) bool {
-	tx, step := &n.tx, p.label
-	tx.changed, tx.dirty, tx.touched = 0, false, 0
+	tx := &n.tx
+	step := p.label
+	tx.changed = 0
+	tx.dirty = false
+	tx.touched = 0
 	n.start(step)
 	for {
 		tx.depth = 0
@@ -210,13 +224,15 @@ func (n *Node) attempt(i int, p *process) bool {
 		if n.machine.Step(tx, step) {
 			tx.checkInput()
 			label := n.machine.Label(i)
-			changed, resources := tx.changed != 0 || len(tx.outs) > n.begin.outs, uint64(0)
+			changed := tx.changed != 0 || len(tx.outs) > n.begin.outs
+			resources := uint64(0)
 			if len(tx.takes)+len(tx.effects) > 0 {
 				changed = changed || len(tx.effects) > 0
 				resources = n.apply()
 			}
 			n.wake(tx.changed, resources)
-			if changed = changed || resources != 0; changed || label != step {
+			changed = changed || resources != 0
+			if changed || label != step {
 				tx.digestOutputs(n.begin.outs)
 				n.commit(p, step, changed)
 				if label != step {
@@ -227,14 +243,17 @@ func (n *Node) attempt(i int, p *process) bool {
 		}
 		tx.rewind(&n.begin)
 		if !tx.advance(0) {
-			p.resources, n.woken = p.resources|tx.touched, waking{}
+			p.resources = p.resources | tx.touched
+			n.woken = waking{}
 			return false
 		}
 	}
 }
 
 func (n *Node) enter(p *process, label int) {
-	if p.label, p.branches = label, nil; label != Done && n.branches[label] != nil {
+	p.label = label
+	p.branches = nil
+	if label != Done && n.branches[label] != nil {
 		p.branches = n.branches[label]
 		p.awake = p.branches.all
 		p.branch = uint8(n.tx.dice.firstBranch(p.branches.count))
@@ -282,13 +301,15 @@ func (n *Node) commit(p *process, step int, changed bool) {
 	tx := &n.tx
 	tx.Rec = append(tx.Rec, byte(tx.chain), byte(tx.chain>>8))
 	n.events++
-	if n.steps++; n.steps%chainEvery == 0 {
+	n.steps++
+	if n.steps%chainEvery == 0 {
 		n.note(record.Event{Tag: record.TagChain, Value: tx.chain})
 	}
 	n.dirty = n.dirty || tx.dirty
 	for i := n.begin.outs; i < len(tx.outs); i++ {
 		o := &tx.outs[i]
-		if o.flush = n.begun; n.dirty {
+		o.flush = n.begun
+		if n.dirty {
 			o.flush++
 		}
 		if r := &n.resources[o.Resource]; r.isLink {
@@ -299,11 +320,14 @@ func (n *Node) commit(p *process, step int, changed bool) {
 		}
 	}
 	if changed {
-		p.vars, p.resources, p.idle = 0, 0, 0
+		p.vars = 0
+		p.resources = 0
+		p.idle = 0
 		return
 	}
 	// A process that goes round a loop of labels and changes nothing sleeps too, after a survey.
-	p.vars, n.woken = p.vars|n.role.Reads[step], waking{}
+	p.vars = p.vars | n.role.Reads[step]
+	n.woken = waking{}
 	p.resources |= tx.touched
 	p.idle++
 	if p.idle == len(n.names)+1 {
@@ -319,7 +343,8 @@ func (n *Node) wake(vars Vars, resources uint64) {
 }
 
 func (n *Node) wakeReaders(vars Vars, resources uint64) {
-	n.woken.vars, n.woken.resources = n.woken.vars|vars, n.woken.resources|resources
+	n.woken.vars = n.woken.vars | vars
+	n.woken.resources = n.woken.resources | resources
 	for i := range n.processes {
 		p := &n.processes[i]
 		woken := p.vars&vars != 0 || p.resources&resources != 0
@@ -328,10 +353,14 @@ func (n *Node) wakeReaders(vars Vars, resources uint64) {
 			for r := resources; r != 0; r &= r - 1 {
 				awake |= p.waiting[bits.TrailingZeros64(r)]
 			}
-			woken, p.awake = woken || awake != p.awake, awake
+			woken = woken || awake != p.awake
+			p.awake = awake
 		}
 		if woken {
-			p.asleep, p.vars, p.resources, p.idle = false, 0, 0, 0
+			p.asleep = false
+			p.vars = 0
+			p.resources = 0
+			p.idle = 0
 			n.awake = true
 		}
 	}

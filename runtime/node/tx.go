@@ -172,8 +172,14 @@ func (tx *Tx) advance(floor int) bool {
 
 func (tx *Tx) setMark(m *mark) {
 	tx.sealed = len(tx.outs)
-	m.rec, m.takes, m.effects, m.outs, m.bodies = len(tx.Rec), len(tx.takes), len(tx.effects), len(tx.outs), len(tx.bodies)
-	m.chain, m.changed, m.dirty = tx.chain, tx.changed, tx.dirty
+	m.rec = len(tx.Rec)
+	m.takes = len(tx.takes)
+	m.effects = len(tx.effects)
+	m.outs = len(tx.outs)
+	m.bodies = len(tx.bodies)
+	m.chain = tx.chain
+	m.changed = tx.changed
+	m.dirty = tx.dirty
 }
 
 func (tx *Tx) rewind(m *mark) {
@@ -189,5 +195,7 @@ func (tx *Tx) rewind(m *mark) {
 	tx.outs = tx.outs[:m.outs]
 	tx.sealed = m.outs
 	tx.bodies = tx.bodies[:m.bodies]
-	tx.chain, tx.changed, tx.dirty = m.chain, m.changed, m.dirty
+	tx.chain = m.chain
+	tx.changed = m.changed
+	tx.dirty = m.dirty
 }

@@ -153,7 +153,8 @@ type Event struct {
 
 // Step gives back what went into StepTag.
 func (e Event) Step(steps int) (step, branch int) {
-	n, of := uint32(e.Tag-TagStep), uint32(max(steps, 1))
+	n := uint32(e.Tag - TagStep)
+	of := uint32(max(steps, 1))
 	return int(n % of), int(n/of) - 1
 }
 

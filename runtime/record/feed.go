@@ -165,7 +165,8 @@ func (r *Reader) fedHeader() bool {
 		return false
 	}
 	size := next.Body.Position - next.Start.Position
-	header, rest := r.window[:size], r.window[size:]
+	header := r.window[:size]
+	rest := r.window[size:]
 	r.begin(next)
 	r.bytes = header
 	r.window = rest

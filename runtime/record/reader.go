@@ -69,12 +69,14 @@ func (r *Reader) nextOfFiles() bool {
 	if !r.idle && r.until == 0 {
 		r.file.readExactly()
 	}
-	r.window, r.idle = "", true
+	r.window = ""
+	r.idle = true
 	if r.err == nil && r.tailBlock() {
 		return true
 	}
 	next, err := readSegment(r.dir, r.Segment.Number+1)
-	if r.err = errors.Join(r.err, err); r.err != nil {
+	r.err = errors.Join(r.err, err)
+	if r.err != nil {
 		return false
 	}
 	// The window may have been read before the writer got there.
@@ -106,7 +108,8 @@ func (r *Reader) Offset() int64 { return r.Place.Position - r.Segment.Start.Posi
 
 func (r *Reader) enter(s *Segment) bool {
 	r.Close()
-	if r.file, _, r.err = openFile(r.dir, SegmentName(s.Number)); r.err != nil {
+	r.file, _, r.err = openFile(r.dir, SegmentName(s.Number))
+	if r.err != nil {
 		return false
 	}
 	if r.until > 0 || r.idle {
@@ -118,9 +121,16 @@ func (r *Reader) enter(s *Segment) bool {
 
 // begin makes a segment's header the block that was read last.
 func (r *Reader) begin(s *Segment) {
-	r.Segment, r.Kind, r.Start, r.Place, r.Clock = s, KindHeader, s.Start.Position, s.Body, s.Clock
-	r.Chunks, r.idle = r.Chunks[:0], false
-	r.window, r.bytes, r.buffer = "", "", ""
+	r.Segment = s
+	r.Kind = KindHeader
+	r.Start = s.Start.Position
+	r.Place = s.Body
+	r.Clock = s.Clock
+	r.Chunks = r.Chunks[:0]
+	r.idle = false
+	r.window = ""
+	r.bytes = ""
+	r.buffer = ""
 }
 
 // Bytes gives the last block as its file has it, from Start to Place.
@@ -155,7 +165,8 @@ func (r *Reader) fill(n int) bool {
 		return len(r.window) >= n
 	}
 	info, err := r.file.Stat()
-	if r.err = err; err != nil || r.Offset()+int64(n) > info.Size() {
+	r.err = err
+	if err != nil || r.Offset()+int64(n) > info.Size() {
 		return false
 	}
 	ahead := windowSize
@@ -170,7 +181,8 @@ func (r *Reader) fill(n int) bool {
 	if err != nil && err != io.EOF {
 		r.err = err
 	}
-	r.window, r.buffer = frozen(b[:got]), ""
+	r.window = frozen(b[:got])
+	r.buffer = ""
 	return got >= n
 }
 
@@ -192,7 +204,8 @@ func (r *Reader) block() bool {
 	}
 	// fill may have read the frame again, and found a block where stale bytes had claimed another size.
 	size := frameSize + len(body)
-	r.bytes, r.window = r.window[:size], r.window[size:]
+	r.bytes = r.window[:size]
+	r.window = r.window[size:]
 	r.Start = r.Place.Position
 	r.Place = Place{r.Start + int64(size), storedSum(r.bytes)}
 	return true

@@ -119,14 +119,16 @@ func (c *Codec) compile(port schema.Resource, d declare.Command, shared []answer
 		return f, err
 	}
 	f.simple = syntax.TakesAnyWords() && len(f.keys) == 1
-	if f.term, err = declare.ParseTerm(d.Request, syntax); err != nil || syntax.Wraps {
+	f.term, err = declare.ParseTerm(d.Request, syntax)
+	if err != nil || syntax.Wraps {
 		return f, err
 	}
 	if f.request, err = declare.NewTemplate(c.schema, port.Read, f.term); err != nil {
 		return nil, err
 	}
 	own, err := c.compileAnswers(port.Write, d.Answers)
-	if f.answers = append(own, shared...); err == nil && len(f.answers) == 0 {
+	f.answers = append(own, shared...)
+	if err == nil && len(f.answers) == 0 {
 		f.answers, err = c.compileAnswers(port.Write, []declare.Answer{{Send: "value reply"}})
 	}
 	return f, err

@@ -98,7 +98,8 @@ func (c *conn) Received(p []byte) (used int) {
 	if c.ending {
 		used = len(p)
 	}
-	if c.partial = len(p) - used; c.barred && !c.gone {
+	c.partial = len(p) - used
+	if c.barred && !c.gone {
 		c.release()
 	}
 	c.charge()
@@ -157,7 +158,8 @@ func (c *conn) run(args [][]byte, size int) (taken bool) {
 // route is the part of run that is for a declared command.
 func (c *conn) route(q *request, size int) (taken bool) {
 	r := c.router
-	group, now := r.cluster.GroupOf(q.slot), r.net.Now()
+	group := r.cluster.GroupOf(q.slot)
+	now := r.net.Now()
 	switch g := r.gateways[group]; {
 	case c.inMulti && q.form.writes:
 		c.refuse(errTransaction)
@@ -182,7 +184,8 @@ func (c *conn) route(q *request, size int) (taken bool) {
 // waitsFor reports whether a node has no room for a request of this size, and if so pauses the connection.
 func (c *conn) waitsFor(g *Gateway, size int) bool {
 	if g != c.g {
-		if c.g = g; g.full() && c.full() {
+		c.g = g
+		if g.full() && c.full() {
 			c.pause()
 			return true
 		}
@@ -192,12 +195,14 @@ func (c *conn) waitsFor(g *Gateway, size int) bool {
 
 // submit gives a request its place among the replies, and passes it to the lane's node unless the lane is barred.
 func (c *conn) submit(l *lane, q *request) {
-	r, g := c.router, l.g
+	r := c.router
+	g := l.g
 	if c.owed == len(c.ring) {
 		c.ring = grown(c.ring, c.first, c.owed)
 	}
 	place := c.first + uint32(c.owed)
-	seq, e := l.add(place), c.entry(place)
+	seq := l.add(place)
+	e := c.entry(place)
 	e.lane = l
 	e.form = q.form
 	e.arrived = c.active
@@ -306,7 +311,8 @@ func (c *conn) tick() bool {
 	if c.gone {
 		return true
 	}
-	if c.release(); c.barred && c.atHost {
+	c.release()
+	if c.barred && c.atHost {
 		c.barred = c.renewIdleLanes()
 	}
 	idle := c.router.net.Now() - c.active

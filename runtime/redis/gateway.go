@@ -70,7 +70,10 @@ type Gateway struct {
 // for them. An answer that comes in time shows that the node has caught up.
 type backlog struct{ count, bytes int }
 
-func (b *backlog) add(count, bytes int) { b.count, b.bytes = b.count+count, b.bytes+bytes }
+func (b *backlog) add(count, bytes int) {
+	b.count += count
+	b.bytes += bytes
+}
 
 var _ port.Frontend = (*Gateway)(nil)
 
@@ -189,7 +192,8 @@ func (g *Gateway) aim(leader int) {
 		return
 	}
 	if !g.unsure {
-		g.unsure, g.lostAt = true, now
+		g.unsure = true
+		g.lostAt = now
 	}
 	// While an election may be running, this node is a good place to wait. Later it
 	// may be the one that is cut off, so it names each of the others in turn.

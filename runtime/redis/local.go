@@ -76,7 +76,8 @@ func (c *conn) selectDB(e *encoder, args [][]byte) {
 // transaction refuses MULTI. Clients send the whole transaction before they
 // read that, so the writes inside it must be refused as well.
 func (c *conn) transaction(e *encoder, args [][]byte) {
-	if c.inMulti = is(args[0], "multi"); c.inMulti {
+	c.inMulti = is(args[0], "multi")
+	if c.inMulti {
 		e.error(errTransaction)
 	} else {
 		e.error("ERR transactions are not supported")
@@ -118,7 +119,8 @@ func (c *conn) hello(e *encoder, args [][]byte) {
 			}
 			rest = rest[3:]
 		case is(rest[0], "setname") && len(rest) >= 2 && len(rest[1]) <= maxName:
-			c.name, rest = string(rest[1]), rest[2:]
+			c.name = string(rest[1])
+			rest = rest[2:]
 		default:
 			e.error(errSyntax)
 			return
@@ -132,7 +134,8 @@ func (c *conn) hello(e *encoder, args [][]byte) {
 		c.resp3 = is(args[1], "3")
 	}
 	proto := 2
-	if e.resp3 = c.resp3; c.resp3 {
+	e.resp3 = c.resp3
+	if c.resp3 {
 		proto = 3
 	}
 	e.pairs(7)

@@ -47,7 +47,8 @@ type Reply struct {
 
 // Plain is a codec of GET and SET. It goes with DecodeRequest and AppendReply, and the ids of a group's nodes count from 1.
 func Plain() *Codec {
-	text, number := &schema.Type{Kind: schema.Bytes}, &schema.Type{Kind: schema.Int}
+	text := &schema.Type{Kind: schema.Bytes}
+	number := &schema.Type{Kind: schema.Int}
 	record := func(fields ...schema.Field) *schema.Type {
 		return &schema.Type{Kind: schema.Record, Shapes: [][]schema.Field{fields}}
 	}

@@ -82,7 +82,8 @@ func (c *conn) say(text []byte) {
 
 // reply takes the node's answer to request seq of an entry's lane.
 func (c *conn) reply(e *entry, seq int64, body []byte) {
-	r, g := c.router, e.lane.g
+	r := c.router
+	g := e.lane.g
 	out := r.encoder(e.resp3)
 	if to := r.codec.render(out, e.form, view(body), r.cluster.Replicas); to.given {
 		c.redirected(e, seq, to)
@@ -101,7 +102,8 @@ func (c *conn) reply(e *entry, seq int64, body []byte) {
 		out.error(errDropped)
 	}
 	e.finish(out)
-	if e.leaveNode(answered); e == c.entry(c.first) {
+	e.leaveNode(answered)
+	if e == c.entry(c.first) {
 		c.stream.Write(out.b)
 		c.release()
 		return
@@ -116,7 +118,8 @@ func (c *conn) reply(e *entry, seq int64, body []byte) {
 }
 
 func (c *conn) redirected(e *entry, seq int64, to redirect) {
-	l, g := e.lane, e.lane.g
+	l := e.lane
+	g := e.lane.g
 	e.leaveNode(refused)
 	l.barred = true
 	c.barred = true
@@ -143,7 +146,8 @@ func (c *conn) release() {
 		if len(e.text) > 0 {
 			c.stream.Write(e.text)
 			c.stashed -= len(e.text)
-			if e.text = e.text[:0]; cap(e.text) > 512 {
+			e.text = e.text[:0]
+			if cap(e.text) > 512 {
 				e.text = nil
 			}
 		}
@@ -153,14 +157,16 @@ func (c *conn) release() {
 		c.router.stats.Owed--
 		l := e.lane
 		l.first++
-		if l.owed--; l.drained && l.owed == 0 {
+		l.owed--
+		if l.drained && l.owed == 0 {
 			l.renew()
 		}
 	}
 	c.charge()
 	if c.barred && c.owed == 0 && !c.atHost && c.g.serves() {
 		// Its client is sent back to this node, and must come on a new connection.
-		if c.end(); c.stream.Queued() <= quota.Small {
+		c.end()
+		if c.stream.Queued() <= quota.Small {
 			c.close()
 		}
 	}
@@ -171,7 +177,9 @@ func (c *conn) release() {
 
 // writeUnanswered writes a redirect or a timeout for the first request, if it is time to.
 func (c *conn) writeUnanswered(e *entry) bool {
-	r, l, g := c.router, e.lane, e.lane.g
+	r := c.router
+	l := e.lane
+	g := e.lane.g
 	if e.state == waiting {
 		if !g.stopping && r.net.Now() < g.givesUp(e.arrived) {
 			return false

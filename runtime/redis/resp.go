@@ -78,19 +78,23 @@ func (s *parser) next(p []byte, args [][]byte, limit int) (_ [][]byte, used int,
 	for ; count > 0; count-- {
 		var n int
 		if h := p[at:]; len(h) > 4 && h[0] == '$' && h[1]-'0' <= 9 && h[2] == '\r' && h[3] == '\n' {
-			n, at = int(h[1]-'0'), at+4
+			n = int(h[1] - '0')
+			at += 4
 		} else if len(h) > 4 && h[0] == '$' && h[1]-'0' <= 9 && h[2]-'0' <= 9 && h[3] == '\r' && h[4] == '\n' {
-			n, at = int(h[1]-'0')*10+int(h[2]-'0'), at+5
+			n = int(h[1]-'0')*10 + int(h[2]-'0')
+			at += 5
 		} else if n, at, o = header(p, at, '$'); o != complete {
 			break
 		}
 		end := at + n
 		switch {
 		case n > MaxValue:
-			s.skipBytes, s.skipArgs = n+2, count-1
+			s.skipBytes = n + 2
+			s.skipArgs = count - 1
 			return args, at, valueTooLarge
 		case end > limit:
-			s.skipBytes, s.skipArgs = n+2, count-1
+			s.skipBytes = n + 2
+			s.skipArgs = count - 1
 			return args, at, requestTooLarge
 		case end+2 > len(p):
 			s.need = end + 2
@@ -98,7 +102,8 @@ func (s *parser) next(p []byte, args [][]byte, limit int) (_ [][]byte, used int,
 		case p[end] != '\r' || p[end+1] != '\n':
 			return args, 0, malformed
 		}
-		args, at = append(args, p[at:end]), end+2
+		args = append(args, p[at:end])
+		at = end + 2
 	}
 	return args, at, o
 }
@@ -111,7 +116,8 @@ func (s *parser) skip(p []byte) (used int, o outcome) {
 	}
 	n, used, o := header(p, 0, '$')
 	if o == complete {
-		s.skipBytes, s.skipArgs = n+2, s.skipArgs-1
+		s.skipBytes = n + 2
+		s.skipArgs--
 	}
 	return used, o
 }

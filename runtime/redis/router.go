@@ -121,7 +121,8 @@ func (r *Router) saw(slot uint16, size int) {
 	if size < largeUnit && r.largeSlots == 0 {
 		return
 	}
-	was, now := int(r.large[slot]), min(size, MaxValue)/largeUnit
+	was := int(r.large[slot])
+	now := min(size, MaxValue) / largeUnit
 	now = max(now, was-1)
 	r.large[slot], r.largeSlots = uint8(now), r.largeSlots+min(now, 1)-min(was, 1)
 }
@@ -131,6 +132,7 @@ func (r *Router) encoder(resp3 bool) *encoder {
 	if cap(r.out.b) > 2*MaxValue {
 		r.out.b = nil
 	}
-	r.out.b, r.out.resp3 = r.out.b[:0], resp3
+	r.out.b = r.out.b[:0]
+	r.out.resp3 = resp3
 	return &r.out
 }

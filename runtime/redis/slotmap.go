@@ -184,7 +184,9 @@ func (c *conn) nodes(e *encoder) {
 // appendLine writes the line of CLUSTER NODES for the shard's i-th server, up to its slots.
 func (s *shard) appendLine(text []byte, i int, self *member) []byte {
 	m := s.servers[i]
-	flags, master, link := "master", "-", "connected"
+	flags := "master"
+	master := "-"
+	link := "connected"
 	if i > 0 {
 		flags = "slave"
 		master = s.servers[0].id

@@ -44,7 +44,8 @@ func FieldsBetween(a, b *Schema) Fields {
 // Fit gives the shape that a record with the stored fields takes, or -1.
 // That is the nearest of those which differ from it only in f.
 func (f Fields) Fit(stored []Field, shapes [][]Field) int {
-	best, least := -1, 0
+	best := -1
+	least := 0
 	for i, shape := range shapes {
 		gained, mayGain := f.lacking(stored, shape)
 		if !mayGain {

@@ -118,7 +118,8 @@ func (s *server) status(w http.ResponseWriter, r *http.Request) {
 func (s *server) report(ctx context.Context) *admin.Report {
 	report := &admin.Report{Host: s.config.Host, Pid: os.Getpid(), Started: s.started, Design: s.config.Design.Schema.Hash,
 		Level: s.config.Design.Schema.Level, Revision: s.machine.Revision, Unproven: !s.health.fit.Load(), Backup: backupPort(s.config.Design)}
-	if report.State, report.Problem = s.health.state(hungAfter); report.State != "" {
+	report.State, report.Problem = s.health.state(hungAfter)
+	if report.State != "" {
 		return report
 	}
 	ctx, cancel := context.WithTimeout(ctx, admin.AskTimeout*3/4)

@@ -39,7 +39,8 @@ func (c *caller) queue(body string) (<-chan string, error) {
 	}
 	reply := make(chan string, 1)
 	c.seq++
-	c.requests, c.waiting[c.seq] = append(c.requests, port.Request{Conn: 1, Seq: c.seq, Body: body}), reply
+	c.requests = append(c.requests, port.Request{Conn: 1, Seq: c.seq, Body: body})
+	c.waiting[c.seq] = reply
 	return reply, nil
 }
 
@@ -70,7 +71,8 @@ func (s *server) call(ctx context.Context, c *caller, body string) (string, erro
 
 func (c *caller) Requests() (requests []port.Request, closed []int64) {
 	if len(c.requests) > 0 {
-		requests, c.requests = c.requests, nil
+		requests = c.requests
+		c.requests = nil
 	}
 	return requests, nil
 }

@@ -56,7 +56,9 @@ func (s *server) drained() bool {
 	if now < d.giveUpAt && (leads || clients.Owed > 0 || clients.Requests != d.requests) {
 		d.stopAt = now + drainLinger
 	}
-	if d.checkAt, d.requests = now+drainCheck, clients.Requests; now < d.stopAt {
+	d.checkAt = now + drainCheck
+	d.requests = clients.Requests
+	if now < d.stopAt {
 		return false
 	}
 	if clients.Owed > 0 {
@@ -75,7 +77,9 @@ func (s *server) drained() bool {
 func (s *server) clients() (all port.Stats) {
 	for _, r := range s.routers {
 		stats := r.Stats()
-		all.Connections, all.Owed, all.Requests = all.Connections+stats.Connections, all.Owed+stats.Owed, all.Requests+stats.Requests
+		all.Connections += stats.Connections
+		all.Owed += stats.Owed
+		all.Requests += stats.Requests
 	}
 	return all
 }

@@ -43,7 +43,8 @@ func Embed(d *node.Design, dir string, id int, p Program) (*Embedded, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.program, s.callers = p, map[string]*caller{}
+	s.program = p
+	s.callers = map[string]*caller{}
 	if err := s.open(context.Background(), nil); err != nil {
 		s.close()
 		return nil, err
@@ -73,7 +74,8 @@ func (e *Embedded) Call(ctx context.Context, port string, request json.RawMessag
 	} else if err != errStopped {
 		return nil, err
 	}
-	if <-e.server.stopped; e.err != nil {
+	<-e.server.stopped
+	if e.err != nil {
 		err = fmt.Errorf("%w: %w", err, e.err)
 	}
 	return nil, err

@@ -60,7 +60,8 @@ func Main(d *node.Design) {
 		// One thread runs the nodes. A few more flush, checkpoint and collect garbage.
 		runtime.GOMAXPROCS(min(max(runtime.GOMAXPROCS(0), 3), 4))
 	}
-	if tune.HugePages(); os.Getenv("GOGC") == "" {
+	tune.HugePages()
+	if os.Getenv("GOGC") == "" {
 		tune.Collector()
 	}
 	if code, served := serveTool(d, os.Args[1:]); served {
@@ -87,13 +88,15 @@ func parse(args []string) (command string, o options, err error) {
 		return "", o, flag.ErrHelp
 	}
 	flags := flag.NewFlagSet(args[0], flag.ContinueOnError)
-	flags.Usage, o.routes = func() {}, map[int]string{}
+	flags.Usage = func() {}
+	o.routes = map[int]string{}
 	flags.StringVar(&o.dir, "dir", ".", "")
 	flags.Func("absent", "", func(name string) error {
 		o.absent = append(o.absent, name)
 		return nil
 	})
-	switch command = args[0]; command {
+	command = args[0]
+	switch command {
 	case "run":
 		flags.StringVar(&o.machine, "machine", "", "")
 		flags.BoolVar(&o.found, "found", false, "")
@@ -116,7 +119,8 @@ func parse(args []string) (command string, o options, err error) {
 			}
 		}
 	}
-	if err = flags.Parse(args[1:]); err == nil && flags.NArg() > 0 {
+	err = flags.Parse(args[1:])
+	if err == nil && flags.NArg() > 0 {
 		err = fmt.Errorf("unexpected argument %q", flags.Arg(0))
 	}
 	return command, o, err
@@ -161,7 +165,8 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 		}
 		return m.Supervise(ctx, o.machine, o.found, log, args...)
 	}
-	signals, told := make(chan os.Signal, 1), make(chan os.Signal, 1)
+	signals := make(chan os.Signal, 1)
+	told := make(chan os.Signal, 1)
 	signal.Notify(signals, machine.Drain, machine.Halt)
 	signal.Notify(told, machine.Drain, machine.Halt)
 	s, err := newServer(d, m, o, log)
@@ -196,7 +201,8 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 	// A signal that came after the loop had ended cancels the restart too, and a later one ends the process.
 	stop()
 	signal.Stop(signals)
-	if signal.Stop(told); len(told) > 0 {
+	signal.Stop(told)
+	if len(told) > 0 {
 		return nil
 	}
 	untie() // or the next program would inherit the one core
@@ -207,7 +213,8 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 // each core. Otherwise the host paces itself by how scarce cores are, unless a pace was given,
 // and its clients may get a thread of their own if a core is spare.
 func (s *server) tune() (undo func(), err error) {
-	c, id := s.config.Cluster, s.config.Host
+	c := s.config.Cluster
+	id := s.config.Host
 	here := slices.DeleteFunc(slices.Clone(c.Hosts), func(h deploy.Host) bool { return h.Machine != c.Hosts[id].Machine })
 	spare := quota.Cores() - len(here)
 	// Under a CPU quota the cores are shared with others, who would pick the same ones.

@@ -71,7 +71,8 @@ func (p *page) gauge(name, help string, value float64) {
 }
 
 func (p *page) histogram(name, help string, h host.Histogram) {
-	buckets, below := map[float64]uint64{}, uint64(0)
+	buckets := map[float64]uint64{}
+	below := uint64(0)
 	for i, n := range h.Buckets[:len(h.Buckets)-1] {
 		below += uint64(n)
 		buckets[h.Bound(i).Seconds()] = below
@@ -115,7 +116,8 @@ func (p *page) nodes(nodes []host.NodeReport) {
 	const help = "The design's @status variables. Text is in the label value, and TRUE is 1."
 	for _, n := range nodes {
 		for name, v := range n.Vars {
-			labels, value := prometheus.Labels{"node": strconv.Itoa(n.Node.ID), "group": strconv.Itoa(n.Node.Group), "variable": name}, 0.0
+			labels := prometheus.Labels{"node": strconv.Itoa(n.Node.ID), "group": strconv.Itoa(n.Node.Group), "variable": name}
+			value := 0.0
 			switch v := v.(type) {
 			case int64:
 				value = float64(v)
@@ -124,7 +126,8 @@ func (p *page) nodes(nodes []host.NodeReport) {
 					value = 1
 				}
 			case string:
-				labels["value"], value = strings.ToValidUTF8(v, "\uFFFD"), 1
+				labels["value"] = strings.ToValidUTF8(v, "\uFFFD")
+				value = 1
 			default:
 				continue
 			}

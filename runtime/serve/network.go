@@ -46,12 +46,14 @@ func (s *server) openNet(routes map[int]string) error {
 		}
 		peers.routes[c.Hosts[peer].Peer] = via
 	}
-	if s.config.Net = peers; c.TLS.Peers {
+	s.config.Net = peers
+	if c.TLS.Peers {
 		config, err := c.TLS.Config(c.Hosts[s.config.Host].Peer)
 		if err != nil {
 			return fmt.Errorf("tls for peers: %w", err)
 		}
-		config.ClientAuth, config.MinVersion = tls.RequireAndVerifyClientCert, tls.VersionTLS13
+		config.ClientAuth = tls.RequireAndVerifyClientCert
+		config.MinVersion = tls.VersionTLS13
 		s.config.Net = netio.NewTLS(peers, config)
 	}
 	return nil
@@ -62,26 +64,30 @@ func (s *server) openEpoll(slots int) (*netio.Epoll, error) {
 	e, err := netio.NewEpoll()
 	if err == nil {
 		e.ListenHost = s.listenHost
-		e.KeepSlot, s.closers = runtime.GOMAXPROCS(0) >= slots, append(s.closers, e.Close)
+		e.KeepSlot = runtime.GOMAXPROCS(0) >= slots
+		s.closers = append(s.closers, e.Close)
 	}
 	return e, err
 }
 
 // openClientNet sets clientNet, and gives the Net through which the loop serves both it and kernel.
 func (s *server) openClientNet(kernel *netio.Epoll) (_ netio.Net, err error) {
-	c, sockets := s.config.Cluster, kernel
+	c := s.config.Cluster
+	sockets := kernel
 	if s.mayPart {
 		if sockets, err = s.openEpoll(4); err != nil {
 			return nil, err
 		}
 	}
-	if s.clientNet = sockets; c.TLS.Clients {
+	s.clientNet = sockets
+	if c.TLS.Clients {
 		config, err := c.TLS.ClientsConfig(c.Hosts[s.config.Host].Peer)
 		if err != nil {
 			return nil, fmt.Errorf("tls for clients: %w", err)
 		}
 		encrypted := netio.NewTLS(sockets, config)
-		s.clientNet, encrypted.Roams = encrypted, s.mayPart
+		s.clientNet = encrypted
+		encrypted.Roams = s.mayPart
 	}
 	if !s.mayPart {
 		return s.clientNet, nil

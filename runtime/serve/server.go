@@ -117,7 +117,8 @@ func (s *server) close() {
 // stop ends the loop, at once or after draining. Any goroutine may call it.
 func (s *server) stop(halt bool) {
 	_ = s.do(context.Background(), func() {
-		s.again, s.halt = false, s.halt || halt
+		s.again = false
+		s.halt = s.halt || halt
 		s.startDrain(stopTimeout)
 	})
 }
@@ -139,9 +140,11 @@ func (s *server) serve() error {
 		}
 		s.shareWork()
 		s.advise()
-		if s.pumpChannels(); s.program.Idle != nil {
+		s.pumpChannels()
+		if s.program.Idle != nil {
 			if err := s.program.Idle(); err != nil {
-				s.halt, s.failure = true, err
+				s.halt = true
+				s.failure = err
 			}
 		}
 	}
@@ -156,12 +159,16 @@ func (s *server) serve() error {
 // open recovers the host and starts to listen. Clients are refused until it can answer them, except
 // that a founding host, which has nothing to recover, listens first, so that a port in use costs no ticket.
 func (s *server) open(ctx context.Context, routes map[int]string) error {
-	c, id, d := s.config.Cluster, s.config.Host, s.config.Design
+	c := s.config.Cluster
+	id := s.config.Host
+	d := s.config.Design
 	_, err := os.Stat(s.machine.Ticket(id))
-	if s.config.Found = err == nil; err != nil && !errors.Is(err, fs.ErrNotExist) {
+	s.config.Found = err == nil
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if s.listenHost = listenHost(c, id); s.listenHost != "" {
+	s.listenHost = listenHost(c, id)
+	if s.listenHost != "" {
 		s.config.Log.Info("the machine's own name resolves to a loopback address, so it listens on every address", "peer", c.Hosts[id].Peer)
 	}
 	// Beside its own and its nodes' ports for clients, a host listens for peers, hints and tools.
@@ -171,7 +178,8 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 	}
 	s.watchMemory()
 	s.leaders = hints.NewTable(c.Groups)
-	frontends, supplied := map[[2]int]port.Frontend{}, map[[2]int]node.Supplied{}
+	frontends := map[[2]int]port.Frontend{}
+	supplied := map[[2]int]node.Supplied{}
 	s.config.Failed = s.nodeFailed
 	s.config.Supply = func(n deploy.Node, res int) (node.Supplied, error) { return supplied[[2]int{n.ID, res}], nil }
 	s.config.Frontend = func(n deploy.Node, res int) (_ port.Frontend, err error) {
@@ -228,7 +236,8 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 func releaseRecovery() {
 	const worthwhile = 16 << 20
 	var memory runtime.MemStats
-	if runtime.ReadMemStats(&memory); memory.HeapSys-memory.HeapReleased >= worthwhile {
+	runtime.ReadMemStats(&memory)
+	if memory.HeapSys-memory.HeapReleased >= worthwhile {
 		debug.FreeOSMemory()
 	}
 }
@@ -315,7 +324,8 @@ func replaced(by deploy.Host) error {
 
 // reconfigure follows a newer cluster file.
 func (s *server) reconfigure(c *deploy.Cluster) error {
-	old, id := s.config.Cluster, s.config.Host
+	old := s.config.Cluster
+	id := s.config.Host
 	if c.Revision <= old.Revision {
 		return nil
 	} else if c.Hosts[id].Generation != old.Hosts[id].Generation {

@@ -36,7 +36,8 @@ func rehearse(config host.Config) error {
 
 // takeOver converts the host's data, if that is of another design.
 func (s *server) takeOver(ctx context.Context) error {
-	c, id := s.config.Cluster, s.config.Host
+	c := s.config.Cluster
+	id := s.config.Host
 	written, err := host.WrittenBy(s.config.Disk)
 	if err != nil {
 		return err

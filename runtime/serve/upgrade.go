@@ -42,7 +42,8 @@ func serveTool(d *node.Design, args []string) (code int, served bool) {
 // becomeChosen returns only if this binary is the one to run the host.
 // If it cannot take over the host's data, it hands the host back to the version that wrote that.
 func becomeChosen(config host.Config) error {
-	folder, id := versions.Folder{Cluster: config.Cluster}, config.Host
+	folder := versions.Folder{Cluster: config.Cluster}
+	id := config.Host
 	become := func(hash string) error { return syscall.Exec(folder.VersionBinary(hash), os.Args, os.Environ()) }
 	own := config.Design.Schema.Hash
 	if chosen := folder.Chosen(id).Hash; chosen == "" {
@@ -54,7 +55,8 @@ func becomeChosen(config host.Config) error {
 	if err != nil || written == nil || written.Hash == own || !folder.Has(written.Hash) {
 		return err
 	}
-	if err = rehearse(config); errors.Is(err, wal.ErrUnsettled) {
+	err = rehearse(config)
+	if errors.Is(err, wal.ErrUnsettled) {
 		// The host was killed, and only the version that took its last steps can replay them.
 		settle := exec.Command(folder.VersionBinary(written.Hash), "settle", "--dir", folder.Dir, "--id", strconv.Itoa(id))
 		settle.Stderr = os.Stderr

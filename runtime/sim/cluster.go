@@ -84,7 +84,8 @@ func (m *Machine) start(fuse int, crash func()) {
 	c := m.cluster
 	p := &process{mount: m.Disk.Mount(), wakeAt: -1, fuse: fuse, crash: crash}
 	p.net = c.NewNet(m.id, func() { m.wake(p, c.About(stepTime)) })
-	p.net.beforeSend, p.mount.beforeChange = p.burn, p.burn
+	p.net.beforeSend = p.burn
+	p.mount.beforeChange = p.burn
 	cfg := host.Config{
 		Cluster: c.file, Host: m.id, Found: !m.founded, Net: p.net, Disk: p.mount,
 		Epoch: time.Unix(1e9, 0).Add(c.Now() + c.About(time.Millisecond)),
@@ -92,7 +93,8 @@ func (m *Machine) start(fuse int, crash func()) {
 	binary.LittleEndian.PutUint64(cfg.Seed[:], c.Rand.Uint64()|1)
 	cfg.Failed = func(_ deploy.Node, err error) { m.blame(err) }
 	c.prepare(&cfg)
-	m.process, m.founded = p, true
+	m.process = p
+	m.founded = true
 	h, err := host.New(cfg)
 	if m.survived(p, err) {
 		m.Host = h
@@ -102,7 +104,8 @@ func (m *Machine) start(fuse int, crash func()) {
 }
 
 func (p *process) burn() {
-	if p.fuse--; p.fuse == 0 && !p.net.dead {
+	p.fuse--
+	if p.fuse == 0 && !p.net.dead {
 		p.crash()
 	}
 }
@@ -135,7 +138,8 @@ func (m *Machine) wake(p *process, after time.Duration) {
 		if p.wakeAt != at {
 			return
 		}
-		if p.wakeAt = -1; m.process == p && !p.paused {
+		p.wakeAt = -1
+		if m.process == p && !p.paused {
 			if h := m.Host; m.survived(p, h.Step()) {
 				c.stepped(m.id)
 				m.wake(p, h.Idle()*100/p.net.speed+c.About(stepTime))
@@ -164,7 +168,9 @@ func (m *Machine) PowerCut() {
 
 func (m *Machine) end(silently bool) {
 	if p := m.process; p != nil {
-		m.process, m.Host, m.Disk.hung = nil, nil, false
+		m.process = nil
+		m.Host = nil
+		m.Disk.hung = false
 		p.net.End(silently)
 		p.mount.End()
 		m.cluster.ended(m.id, silently)
@@ -199,13 +205,15 @@ func (m *Machine) Hang(hung bool) {
 func (m *Machine) CrashAt(n int, power bool) {
 	crash := func() {
 		// The interrupted call may still tear a write, so the power goes a moment later.
-		if m.end(power); power {
+		m.end(power)
+		if power {
 			m.unplugged = true
 			m.cluster.After(0, m.finishPowerCut)
 		}
 	}
 	if p := m.process; p != nil {
-		p.fuse, p.crash = n, crash
+		p.fuse = n
+		p.crash = crash
 	} else {
 		m.start(n, crash)
 	}

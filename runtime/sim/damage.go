@@ -88,7 +88,8 @@ func (n *Nemesis) flip(d *Disk) {
 	}
 	in := folder.Read(from)
 	defer in.Close()
-	name, to := record.SegmentName(s.Number), from
+	name := record.SegmentName(s.Number)
+	to := from
 	for in.Next() {
 		if source, _ := in.Source(); source == name {
 			to = in.Place.Position

@@ -94,7 +94,8 @@ func (d *Disk) Restore(files map[string][]byte) {
 // later unflushed writes. No process may be using the disk.
 func (d *Disk) PowerCut() {
 	r := d.world.Rand
-	names, files := d.lists[r.IntN(len(d.lists))], map[string][]byte{}
+	names := d.lists[r.IntN(len(d.lists))]
+	files := map[string][]byte{}
 	for _, name := range slices.Sorted(maps.Keys(names)) {
 		f := names[name]
 		b, lost, odds := f.durable, map[int]bool{}, 1+r.IntN(16)
@@ -104,10 +105,12 @@ func (d *Disk) PowerCut() {
 			}
 			for at, rest := c.at, c.data; len(rest) > 0; {
 				n := min(len(rest), sectorSize-at%sectorSize)
-				if lost[at/sectorSize] = lost[at/sectorSize] || r.IntN(odds+1) == 0; !lost[at/sectorSize] {
+				lost[at/sectorSize] = lost[at/sectorSize] || r.IntN(odds+1) == 0
+				if !lost[at/sectorSize] {
 					b = change{at: at, data: rest[:n]}.apply(b)
 				}
-				at, rest = at+n, rest[n:]
+				at += n
+				rest = rest[n:]
 			}
 		}
 		files[name] = b
@@ -241,7 +244,8 @@ func (m *Mount) Wait() {
 }
 
 func (m *Mount) change() error {
-	if m.beforeChange(); m.dead {
+	m.beforeChange()
+	if m.dead {
 		return syscall.EIO
 	}
 	return nil
@@ -254,7 +258,8 @@ func (m *Mount) rename(f *inode, from, to string) error {
 	} else if f == nil {
 		return fs.ErrNotExist
 	}
-	if delete(m.files, from); to != "" {
+	delete(m.files, from)
+	if to != "" {
 		m.files[to] = f
 	}
 	m.lists = append(m.lists, maps.Clone(m.files))

@@ -104,7 +104,8 @@ func (n *Nemesis) Calm() {
 		for j := range c.Machines {
 			c.Cut(i, j, false)
 		}
-		m.Disk.Full, m.Disk.Failing = false, false
+		m.Disk.Full = false
+		m.Disk.Failing = false
 		if p := m.process; p != nil {
 			p.fuse = 0
 		}
@@ -219,9 +220,11 @@ func (n *Nemesis) inject(f Fault, m *Machine) bool {
 
 // breakDisk makes a disk full, or makes its flushes fail, for a while.
 func (n *Nemesis) breakDisk(m *Machine, full bool) {
-	m.Disk.Full, m.Disk.Failing = full, !full
+	m.Disk.Full = full
+	m.Disk.Failing = !full
 	n.later(func() {
-		m.Disk.Full, m.Disk.Failing = false, false
+		m.Disk.Full = false
+		m.Disk.Failing = false
 		n.after(time.Second, func() { n.revive(m) })
 		n.revive(m)
 	})
@@ -233,7 +236,8 @@ func (n *Nemesis) partition(m *Machine, oneWay bool) {
 	inside[c.Rand.IntN(len(inside))] = c.Rand.IntN(2) == 0
 	inside[m.id] = true
 	// With a slow clock, a machine that is cut off goes on believing what it did.
-	outward, slow := c.Rand.IntN(2) == 0, slices.Contains(n.menu, Skew) && c.Rand.IntN(2) == 0
+	outward := c.Rand.IntN(2) == 0
+	slow := slices.Contains(n.menu, Skew) && c.Rand.IntN(2) == 0
 	set := func(cut bool) {
 		if slow && cut {
 			m.Skew(5)

@@ -71,7 +71,8 @@ func (f *file) add(at int64, data []byte) {
 		}
 	}
 	c := change{m.writes, m.running, int(at), data}
-	f.data, f.pending = c.apply(f.data), append(f.pending, c)
+	f.data = c.apply(f.data)
+	f.pending = append(f.pending, c)
 }
 
 func (f *file) WriteAt(p []byte, at int64) (int, error) {

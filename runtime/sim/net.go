@@ -52,7 +52,8 @@ func (n *Net) End(silently bool) {
 		if c.net != n {
 			continue
 		}
-		if c.closed = true; silently {
+		c.closed = true
+		if silently {
 			c.silentUntil = w.now + w.About(time.Second)
 			c.flying = c.flying[:w.Rand.IntN(len(c.flying)+1)]
 		} else {
@@ -63,7 +64,8 @@ func (n *Net) End(silently bool) {
 
 // Cut stops or resumes the bytes from one machine to another. They wait, as TCP's do.
 func (w *World) Cut(from, to int, cut bool) {
-	if w.cuts[[2]int{from, to}] = cut; !cut {
+	w.cuts[[2]int{from, to}] = cut
+	if !cut {
 		for _, c := range w.conns {
 			if c.stalled && c.net.machine == from && c.other != nil && c.other.net.machine == to {
 				c.stalled = false
@@ -132,7 +134,8 @@ func (n *Net) Flush() {
 	// The order of writes may have come from a map.
 	slices.SortFunc(n.dirty, func(a, b *conn) int { return cmp.Compare(a.id, b.id) })
 	for _, c := range n.dirty {
-		if n.beforeSend(); !n.dead {
+		n.beforeSend()
+		if !n.dead {
 			c.flush()
 		}
 	}
@@ -160,7 +163,9 @@ func (n *Net) Now() time.Duration { return n.base + (n.world.now-n.since)*n.spee
 
 // SetSpeed makes the process's clock run at a percentage of the world's.
 func (n *Net) SetSpeed(percent int) {
-	n.base, n.since, n.speed = n.Now(), n.world.now, time.Duration(percent)
+	n.base = n.Now()
+	n.since = n.world.now
+	n.speed = time.Duration(percent)
 }
 
 // packet is bytes on their way, or the end of their stream.
@@ -216,20 +221,25 @@ func (c *conn) Close() {
 
 func (c *conn) markDirty() {
 	if !c.isDirty {
-		c.isDirty, c.net.dirty = true, append(c.net.dirty, c)
+		c.isDirty = true
+		c.net.dirty = append(c.net.dirty, c)
 	}
 }
 
 func (c *conn) markPending() {
 	if !c.isPending && !c.paused {
-		c.isPending, c.net.pending = true, append(c.net.pending, c)
+		c.isPending = true
+		c.net.pending = append(c.net.pending, c)
 		c.net.Wake()
 	}
 }
 
 func (c *conn) flush() {
-	w, data := c.net.world, c.out
-	if c.isDirty, c.out = false, nil; c.closed {
+	w := c.net.world
+	data := c.out
+	c.isDirty = false
+	c.out = nil
+	if c.closed {
 		return
 	}
 	if len(data) > 0 && (c.breaking || w.Rand.IntN(8) == 0) {
@@ -240,7 +250,8 @@ func (c *conn) flush() {
 	if c.breaking {
 		c.launch(packet{end: syscall.ECONNRESET})
 		c.arrive(packet{end: syscall.ECONNRESET})
-		c.breaking, c.broken = false, true
+		c.breaking = false
+		c.broken = true
 		return
 	}
 	if len(data) > 0 {
@@ -262,7 +273,8 @@ func (c *conn) launch(p packet) {
 		w.busyUntil[from] = max(w.busyUntil[from], w.now) + time.Duration(len(p.data))*time.Second/time.Duration(w.Bandwidth)
 		p.at += w.busyUntil[from] - w.now
 	}
-	c.flying, c.flyingBytes = append(c.flying, p), c.flyingBytes+len(p.data)
+	c.flying = append(c.flying, p)
+	c.flyingBytes += len(p.data)
 	if !c.landing {
 		c.landing = true
 		w.After(p.at-w.now, c.land)
@@ -271,8 +283,10 @@ func (c *conn) launch(p packet) {
 
 // land hands the packets that are due to the other end, in order.
 func (c *conn) land() {
-	w, to := c.net.world, c.other
-	if c.stalled = w.cuts[[2]int{c.net.machine, to.net.machine}]; c.stalled {
+	w := c.net.world
+	to := c.other
+	c.stalled = w.cuts[[2]int{c.net.machine, to.net.machine}]
+	if c.stalled {
 		return
 	}
 	for len(c.flying) > 0 && c.flying[0].at <= w.now {
@@ -280,27 +294,31 @@ func (c *conn) land() {
 		if c.flyingBytes > window {
 			c.net.Wake() // as the kernel does when a socket has room again
 		}
-		c.flying, c.flyingBytes = c.flying[1:], c.flyingBytes-len(p.data)
+		c.flying = c.flying[1:]
+		c.flyingBytes -= len(p.data)
 		if !to.closed {
 			to.arrive(p)
 		} else if to.silentUntil != 0 && to.silentUntil < w.now {
 			c.arrive(packet{end: syscall.ECONNRESET})
 		}
 	}
-	if c.landing = len(c.flying) > 0; c.landing {
+	c.landing = len(c.flying) > 0
+	if c.landing {
 		w.After(c.flying[0].at-w.now, c.land)
 	}
 }
 
 func (c *conn) arrive(p packet) {
 	if c.end == nil {
-		c.in, c.end = append(c.in, p.data...), p.end
+		c.in = append(c.in, p.data...)
+		c.end = p.end
 		c.markPending()
 	}
 }
 
 func (c *conn) deliver() {
-	if c.isPending = false; c.handler == nil {
+	c.isPending = false
+	if c.handler == nil {
 		c.handler = c.accept(c)
 	}
 	if len(c.in) > 0 && !c.closing && !c.paused {

@@ -48,7 +48,8 @@ func (t Table) ExpectDigested(key string, memo digest.Memo) {
 func (s *state) join(h uint64, text string) {
 	s.joined++
 	s.line[s.joined%lineSize] = h
-	second, third := s.line[(s.joined-slotLag)%lineSize], s.line[(s.joined-dataLag)%lineSize]
+	second := s.line[(s.joined-slotLag)%lineSize]
+	third := s.line[(s.joined-dataLag)%lineSize]
 	p, q := s.pages[s.place(second)], s.pages[s.place(third)]
 	prefetch(uintptr(unsafe.Pointer(s.pages[s.place(h)])), uintptr(unsafe.Pointer(&p.slots[int(second)&(len(p.slots)-1)])), q.guess(third),
 		uintptr(unsafe.Pointer(unsafe.StringData(text))))
@@ -58,7 +59,9 @@ func (s *state) enqueue(h uint64, key, value string) {
 	s.last.valid = false
 	s.puts = append(s.puts, put{})
 	p := &s.puts[len(s.puts)-1]
-	p.key, p.value, p.hash = key, value, h
+	p.key = key
+	p.value = value
+	p.hash = h
 	p.prior = s.putting[uint8(h)]
 	s.putting[uint8(h)] = uint8(len(s.puts))
 	if len(s.puts) >= maxPuts || len(value) > maxDeferred {
@@ -110,7 +113,8 @@ func (s *state) makePuts() {
 	for i := range n + min(n, putLag) {
 		ahead := &s.puts[min(i, n-1)]
 		s.join(ahead.hash, ahead.key)
-		if i -= min(n, putLag); i >= 0 {
+		i -= min(n, putLag)
+		if i >= 0 {
 			s.put(s.puts[i].hash, s.puts[i].key, s.puts[i].value)
 		}
 	}

@@ -71,7 +71,8 @@ func (s *state) uncount(h uint64, key string) *overlay {
 	if s.aside == nil {
 		s.aside = new(overlay)
 	}
-	if s.look(h, key); s.last.slot.used() {
+	s.look(h, key)
+	if s.last.slot.used() {
 		s.aside.count--
 		s.aside.size -= int64(len(key) + len(s.last.value))
 	}

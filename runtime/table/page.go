@@ -86,7 +86,8 @@ func (p *page) find(h uint64, key string) (i int, value string, found bool) {
 
 // guess is the likely address of the entry with digest h.
 func (p *page) guess(h uint64) uintptr {
-	s, tag := deleted, tagOf(h)
+	s := deleted
+	tag := tagOf(h)
 	for i := int(h); s != free && s.tag() != tag; i++ {
 		s = p.slots[i&(len(p.slots)-1)]
 	}
@@ -104,7 +105,8 @@ func (p *page) entry(s slot) (key, value string) {
 	}
 	b := p.data[s.offset():]
 	lengths := int(binary.LittleEndian.Uint16(b)) | int(b[2])<<16
-	k, v := lengths&maxKey, lengths>>keyBits
+	k := lengths & maxKey
+	v := lengths >> keyBits
 	text := view(b[header : header+k+v])
 	return text[:k], text[k:]
 }
@@ -122,7 +124,8 @@ func (p *page) replace(i int, key, value string) {
 	s := p.slots[i]
 	if s.large() && isLarge(key, value) {
 		e := &p.large[s.offset()]
-		e.value, e.owner = strings.Clone(value), p.owner
+		e.value = strings.Clone(value)
+		e.owner = p.owner
 		return
 	}
 	p.discard(s)
@@ -181,7 +184,8 @@ func (p *page) rebuild(depth uint, mask, want uint64) *page {
 		slot slot
 		hash uint64
 	}
-	entries, bytes := make([]kept, 0, 512), 0
+	entries := make([]kept, 0, 512)
+	bytes := 0
 	for _, s := range p.slots {
 		if !s.used() {
 			continue
@@ -195,7 +199,8 @@ func (p *page) rebuild(depth uint, mask, want uint64) *page {
 		}
 	}
 	q := newPage(p.owner, depth, len(entries), bytes)
-	q.count, q.taken = len(entries), len(entries)
+	q.count = len(entries)
+	q.taken = len(entries)
 	for _, e := range entries {
 		key, value := p.entry(e.slot)
 		i, _, _ := q.find(e.hash, key)

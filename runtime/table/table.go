@@ -117,7 +117,8 @@ func (s *state) locate(key string, memo digest.Memo) slot {
 		} else {
 			s.look(h, key)
 		}
-		s.last.key, s.last.valid = key, true
+		s.last.key = key
+		s.last.valid = true
 	}
 	return s.last.slot
 }
@@ -127,11 +128,15 @@ func (s *state) look(h uint64, key string) {
 	if o := s.aside; o != nil && o.written.Has(key) {
 		s.last.value, s.last.page, s.last.slot = o.written.last.value, nil, tagOf(h)
 	} else if o != nil && o.removed.Has(key) {
-		s.last.value, s.last.page, s.last.slot = "", nil, free
+		s.last.value = ""
+		s.last.page = nil
+		s.last.slot = free
 	} else {
 		p := s.pages[s.place(h)]
 		i, value, _ := p.find(h, key)
-		s.last.value, s.last.page, s.last.slot = value, p, p.slots[i]
+		s.last.value = value
+		s.last.page = p
+		s.last.slot = p.slots[i]
 	}
 }
 
@@ -325,7 +330,8 @@ func (s *state) own(h uint64) *page {
 	if p.owner == s.owner {
 		return p
 	}
-	if s.reclaim(); p.owner != s.owner {
+	s.reclaim()
+	if p.owner != s.owner {
 		p = p.clone(s.owner)
 		s.install(p, h)
 	}
@@ -357,7 +363,8 @@ func (s *state) tidy(p *page, h uint64) {
 		for i := range doubled {
 			doubled[i] = s.pages[i/2]
 		}
-		s.pages, s.depth = doubled, s.depth+1
+		s.pages = doubled
+		s.depth++
 	}
 	bit := uint64(1) << (63 - p.depth)
 	s.install(p.rebuild(p.depth+1, bit, 0), h&^bit)

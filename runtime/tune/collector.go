@@ -56,12 +56,17 @@ func metric(name string) uint64 {
 }
 
 func (c *collector) collected() {
-	now, allocated, live := time.Now(), metric("/gc/heap/allocs:bytes"), metric("/gc/heap/live:bytes")
+	now := time.Now()
+	allocated := metric("/gc/heap/allocs:bytes")
+	live := metric("/gc/heap/live:bytes")
 	perCycle := uint64(float64(allocated-c.allocated) * float64(cycle) / float64(now.Sub(c.at)+1))
 	// It fades slowly, since memory that is given back and taken again costs more than a collection.
 	perCycle = max(perCycle, uint64(float64(c.perCycle)*max(0, 1-float64(now.Sub(c.at))/float64(calm))))
-	c.at, c.allocated, c.perCycle = now, allocated, min(perCycle, 2*maxBurst)
-	if c.giveBack.Stop(); live > 0 {
+	c.at = now
+	c.allocated = allocated
+	c.perCycle = min(perCycle, 2*maxBurst)
+	c.giveBack.Stop()
+	if live > 0 {
 		headroom := minHeadroom + live/liveShare + scanFactor*metric("/gc/scan/heap:bytes")
 		if perCycle > headroom && recovered.Load() {
 			headroom = min(perCycle, headroom+maxBurst)

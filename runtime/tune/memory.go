@@ -45,7 +45,8 @@ const brakeEvery = 256 << 10
 
 // Work counts bytes of input. While Go holds more than its share of the budget, it waits for collections.
 func (b *Brake) Work(bytes int) {
-	if b.work += bytes; b.work < max(brakeEvery, int(ceiling.Load()/512)) || ceiling.Load() == 0 {
+	b.work += bytes
+	if b.work < max(brakeEvery, int(ceiling.Load()/512)) || ceiling.Load() == 0 {
 		return
 	}
 	b.work = 0

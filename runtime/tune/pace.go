@@ -66,10 +66,13 @@ func (p *Pacer) sample(elapsed time.Duration) {
 	if _, err := fmt.Sscan(string(text[:n]), &ran, &waited, &turns); err != nil {
 		return
 	}
-	if p.share, p.ran = float64(ran-p.ran)/float64(elapsed), ran; turns > p.turns {
+	p.share = float64(ran-p.ran) / float64(elapsed)
+	p.ran = ran
+	if turns > p.turns {
 		mean := time.Duration((waited - p.waited) / (turns - p.turns))
 		p.delay += (min(mean, maxPace/4) - p.delay) / 8
-		p.waited, p.turns = waited, turns
+		p.waited = waited
+		p.turns = turns
 	}
 }
 

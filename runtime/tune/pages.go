@@ -40,7 +40,8 @@ func (h *hugePages) advise() {
 	for _, class := range []string{"objects", "unused", "free", "released", "stacks"} {
 		size += metric("/memory/classes/heap/" + class + ":bytes")
 	}
-	if size &^= 1<<22 - 1; size < hugeFrom || size == h.size || h.done.Load() {
+	size &^= 1<<22 - 1
+	if size < hugeFrom || size == h.size || h.done.Load() {
 		return
 	}
 	h.size = size
@@ -59,7 +60,8 @@ func (h *hugePages) advise() {
 		// The heap grows upwards in adjoining mappings, with nothing else near it.
 		if _, err := fmt.Sscanf(string(line), "%x-%x %s", &from, &to, &access); err == nil && access == "rw-p" &&
 			from < inHeap+uintptr(size) && to+uintptr(size) > inHeap && to > h.end {
-			from, h.end = max(from, h.end), to
+			from = max(from, h.end)
+			h.end = to
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, from, to-from, unix.MADV_HUGEPAGE)
 			go h.collapse(from, to)
 		}

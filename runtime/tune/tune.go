@@ -21,7 +21,8 @@ func Pin(n int) (undo func(), err error) {
 	n %= allowed.Count()
 	for core := 0; one.Count() == 0; core++ {
 		if allowed.IsSet(core) {
-			if n--; n < 0 {
+			n--
+			if n < 0 {
 				one.Set(core)
 			}
 		}

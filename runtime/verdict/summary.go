@@ -38,7 +38,8 @@ const silentAfter = 5 * Stale
 
 // Summarise joins one report for each of some shares, or nil where there is none.
 func Summarise(reports []*Report) Summary {
-	s, unjudged := Summary{Result: Pass}, false
+	s := Summary{Result: Pass}
+	unjudged := false
 	severity := []string{Pass, None, Gaps, Fail}
 	for _, r := range reports {
 		if r == nil {
@@ -50,7 +51,8 @@ func Summarise(reports []*Report) Summary {
 		s.Events += r.Events
 		s.Gaps += r.Gaps
 		s.LostTails += r.LostTails
-		if unjudged = unjudged || r.Until.IsZero(); !r.Until.IsZero() {
+		unjudged = unjudged || r.Until.IsZero()
+		if !r.Until.IsZero() {
 			s.BehindSeconds = max(s.BehindSeconds, time.Since(r.Until).Round(100*time.Millisecond).Seconds())
 		}
 		if r.Result == Fail && s.FirstBad == "" {

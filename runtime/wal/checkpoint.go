@@ -97,7 +97,8 @@ func (l *Log) Due() int {
 		own = max(span, min(maxStretch*span, l.Retain/2))
 	}
 	// The second bound makes up for turns that came late.
-	if l.due = min(latest+int64(part*float64(own)), l.nodes[oldest].last()+own); l.place.Position < l.due {
+	l.due = min(latest+int64(part*float64(own)), l.nodes[oldest].last()+own)
+	if l.place.Position < l.due {
 		l.due = min(l.due, l.place.Position+int64(part*float64(span))/16) // a stretch ends with time
 		return -1
 	}
@@ -179,7 +180,8 @@ func (l *Log) oldCheckpoints() (names []string) {
 		}
 		s.positions = slices.DeleteFunc(s.positions, func(at int64) bool {
 			if at == last || at >= next || at >= l.changed && !anchored && at >= l.kept[0].start {
-				next, anchored = at+l.Retain/4, anchored || at >= l.changed
+				next = at + l.Retain/4
+				anchored = anchored || at >= l.changed
 				return false
 			}
 			names = append(names, record.CheckpointFile{Slot: slot, Position: at}.Name())

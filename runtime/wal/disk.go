@@ -78,7 +78,8 @@ func OpenDir(path, witness string) (*Dir, error) {
 
 // Close waits for jobs and lets go of the memory of the witness and the tail.
 func (d *Dir) Close() error {
-	if d.Wait(); d.flusher != nil {
+	d.Wait()
+	if d.flusher != nil {
 		d.flusher.close()
 		d.flusher = nil
 	}
@@ -89,7 +90,8 @@ func (d *Dir) Close() error {
 	for _, b := range d.buffers {
 		err = errors.Join(err, b.close())
 	}
-	d.mapped, d.buffers = nil, nil
+	d.mapped = nil
+	d.buffers = nil
 	return err
 }
 
@@ -147,7 +149,8 @@ func (d *Dir) Witness(size int) ([]byte, error) {
 	}
 	// Writing it now turns a full file system into an error, not a signal at the first store.
 	content := make([]byte, size)
-	if _, err = f.ReadAt(content, 0); err == io.EOF {
+	_, err = f.ReadAt(content, 0)
+	if err == io.EOF {
 		_, err = f.WriteAt(content, 0)
 	}
 	if err == nil {

@@ -157,7 +157,8 @@ func (l *Log) Stats() Stats {
 	s := l.stats
 	s.Position, s.Kept = l.place.Position, l.place.Position-l.kept[0].start
 	s.Unflushed = l.place.Position - l.flushed
-	s.Budget, s.Used = l.space.budget, l.space.used
+	s.Budget = l.space.budget
+	s.Used = l.space.used
 	s.Spare = min(max(l.slack(), 0), l.space.budget/copyShare)
 	return s
 }
@@ -262,8 +263,11 @@ func (l *Log) Flush() error {
 }
 
 func (l *Log) flushJob() func() error {
-	full, file := l.full, l.file
-	l.full, l.closing, l.flushing = nil, full, l.place.Position
+	full := l.full
+	file := l.file
+	l.full = nil
+	l.closing = full
+	l.flushing = l.place.Position
 	blocks := l.swapBuffers()
 	return func() error {
 		time.Sleep(l.FlushDelay)
@@ -333,7 +337,8 @@ func (l *Log) Wait() (flushed bool, err error) {
 	for {
 		l.Disk.Wait()
 		ended, err := l.Poll()
-		if flushed = flushed || ended; err != nil || !l.writing.running && !l.tidying.running {
+		flushed = flushed || ended
+		if err != nil || !l.writing.running && !l.tidying.running {
 			return flushed, err
 		}
 	}

@@ -192,7 +192,8 @@ func (f *scrubbed) close() {
 	if f.blocks != nil {
 		f.blocks.Close()
 	}
-	f.state, f.blocks = nil, nil
+	f.state = nil
+	f.blocks = nil
 }
 
 // closeScrubbed closes the file that the scrub is at. Its task must not be running.

@@ -75,8 +75,10 @@ func (l *Log) prepare() {
 	number, size := l.header.Number+1, min(max(int64(wanted), l.minSegment()), l.maxSegment())
 	zeroed := l.offset() < (l.stats.Flushes-l.flushesBefore+1)*largeFlush
 	makeFile := func() (File, error) { return createSegment(l.Disk, number, size, zeroed) }
-	if l.spareUsed = len(l.retired) > 0; l.spareUsed {
-		old, head := l.retired[0], l.headerSize+headerSlack+checkSlack*int64(len(l.nodes))
+	l.spareUsed = len(l.retired) > 0
+	if l.spareUsed {
+		old := l.retired[0]
+		head := l.headerSize + headerSlack + checkSlack*int64(len(l.nodes))
 		l.retired, size = l.retired[1:], min(old.size, l.maxSegment())
 		makeFile = func() (File, error) { return reuseSegment(l.Disk, old.name(), number, head) }
 	}
@@ -164,9 +166,11 @@ func (l *Log) roll() {
 		l.due = 0
 	}
 	l.full = append(l.full, fullSegment{l.file, l.offset()})
-	l.header.Boot, l.header.Reused = nil, l.spareUsed
+	l.header.Boot = nil
+	l.header.Reused = l.spareUsed
 	l.enter(l.spareFile, l.header.Number+1, l.spareSize)
-	l.spareFile, l.spareSize = nil, 0
+	l.spareFile = nil
+	l.spareSize = 0
 	l.untidy = true
 }
 

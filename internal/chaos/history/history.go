@@ -74,20 +74,23 @@ type Verdict struct {
 // Check judges a history, one hash tag at a time, and gives each up to timeout (0 is no limit).
 // The keys of one command must have the same tag. A tag's search can grow exponentially with its writes of unknown outcome; about ten are safe.
 func Check(attempts []Attempt, timeout time.Duration) Verdict {
-	v, byTag := Verdict{Result: "pass", Attempts: len(attempts)}, map[string][]Attempt{}
+	v := Verdict{Result: "pass", Attempts: len(attempts)}
+	byTag := map[string][]Attempt{}
 	for _, a := range attempts {
 		*[]*int{&v.Answered, &v.Refused, &v.Unknown}[a.Outcome()]++
 		tag := tagOf(a.Words[1])
 		byTag[tag] = append(byTag[tag], a)
 	}
 	tags := slices.Sorted(maps.Keys(byTag))
-	results, reasons := make([]porcupine.CheckResult, len(tags)), make([]error, len(tags))
+	results := make([]porcupine.CheckResult, len(tags))
+	reasons := make([]error, len(tags))
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for i, tag := range tags {
 		workers.Go(func() error {
 			var ops []porcupine.Operation
-			if ops, reasons[i] = Operations(byTag[tag]); reasons[i] != nil {
+			ops, reasons[i] = Operations(byTag[tag])
+			if reasons[i] != nil {
 				results[i] = porcupine.Illegal
 			} else {
 				results[i] = porcupine.CheckOperationsTimeout(Model, ops, timeout)
@@ -97,10 +100,12 @@ func Check(attempts []Attempt, timeout time.Duration) Verdict {
 	}
 	_ = workers.Wait()
 	if i := slices.Index(results, porcupine.Illegal); i >= 0 {
-		v.Result, v.Bad = "fail", byTag[tags[i]]
+		v.Result = "fail"
+		v.Bad = byTag[tags[i]]
 		v.Reason = cmp.Or(reasons[i], fmt.Errorf("no order of the commands on the tag of %s explains their replies", v.Bad[0].Words[1])).Error()
 	} else if i := slices.Index(results, porcupine.Unknown); i >= 0 {
-		v.Result, v.Bad = "incomplete", byTag[tags[i]]
+		v.Result = "incomplete"
+		v.Bad = byTag[tags[i]]
 		v.Reason = fmt.Sprintf("the search for an order on the tag of %s took more than %v", v.Bad[0].Words[1], timeout)
 	}
 	return v
@@ -120,7 +125,9 @@ func tagOf(key string) string {
 // error if they were answered differently.
 func Operations(attempts []Attempt) ([]porcupine.Operation, error) {
 	var ops []porcupine.Operation
-	byID, tries, last := map[string]int{}, map[string]int{}, map[int]int{}
+	byID := map[string]int{}
+	tries := map[string]int{}
+	last := map[int]int{}
 	for _, a := range attempts {
 		if a.Words[0] == "ONCE" {
 			tries[a.Words[3]]++
@@ -131,9 +138,11 @@ func Operations(attempts []Attempt) ([]porcupine.Operation, error) {
 		if outcome == Refused || outcome == Unknown && IsRead(a.Words) || a.Words[0] == "TICKET" {
 			continue
 		}
-		in, op := step{words: a.Words}, porcupine.Operation{ClientId: a.Conn, Call: int64(a.Call), Return: math.MaxInt64, Output: (*Reply)(nil)}
+		in := step{words: a.Words}
+		op := porcupine.Operation{ClientId: a.Conn, Call: int64(a.Call), Return: math.MaxInt64, Output: (*Reply)(nil)}
 		if outcome == Answered {
-			op.Return, op.Output = int64(a.Return), a.Reply
+			op.Return = int64(a.Return)
+			op.Output = a.Reply
 		}
 		chained := outcome == Answered
 		if a.Words[0] == "ONCE" {
@@ -149,7 +158,8 @@ func Operations(attempts []Attempt) ([]porcupine.Operation, error) {
 		if i, seen := last[a.Conn]; chained && seen && ops[i].Return >= op.Call {
 			before := ops[i].Input.(step)
 			before.puts = fmt.Sprintf("\x00after %d", i)
-			ops[i].Input, in.takes = before, before.puts
+			ops[i].Input = before
+			in.takes = before.puts
 		}
 		if chained {
 			last[a.Conn] = len(ops)
@@ -162,8 +172,10 @@ func Operations(attempts []Attempt) ([]porcupine.Operation, error) {
 
 // fold adds a further attempt to an operation, and reports whether their answers agree.
 func fold(op *porcupine.Operation, again porcupine.Operation) bool {
-	op.Call, op.Return = min(op.Call, again.Call), min(op.Return, again.Return)
-	first, second := op.Output.(*Reply), again.Output.(*Reply)
+	op.Call = min(op.Call, again.Call)
+	op.Return = min(op.Return, again.Return)
+	first := op.Output.(*Reply)
+	second := again.Output.(*Reply)
 	op.Output = cmp.Or(first, second)
 	return first == nil || second == nil || first.Equal(*second)
 }

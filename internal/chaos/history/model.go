@@ -31,7 +31,8 @@ func (s Store) Do(words []string) Reply {
 		count := int64(0)
 		for _, key := range args {
 			if _, present := s[key]; present {
-				if count++; words[0] == "DEL" {
+				count++
+				if words[0] == "DEL" {
 					delete(s, key)
 				}
 			}
@@ -61,7 +62,8 @@ func (s Store) get(key string) Reply {
 
 func (s Store) set(key, value string, options []string) Reply {
 	old, present := s[key]
-	holds, wantOld := true, false
+	holds := true
+	wantOld := false
 	for i := 0; i < len(options); i++ {
 		switch options[i] {
 		case "NX":
@@ -99,7 +101,8 @@ func (s Store) add(key, amount string, subtract bool) Reply {
 	}
 	old := int64(0)
 	if value, present := s[key]; present {
-		if old, valid = integer(value); !valid {
+		old, valid = integer(value)
+		if !valid {
 			return notInteger
 		}
 	}
@@ -127,7 +130,9 @@ type step struct {
 var Model = porcupine.Model{
 	Init: func() any { return Store{} },
 	Step: func(state, input, output any) (bool, any) {
-		s, in, want := state.(Store), input.(step), output.(*Reply)
+		s := state.(Store)
+		in := input.(step)
+		want := output.(*Reply)
 		if _, present := s[in.takes]; in.takes != "" && !present {
 			return false, nil
 		}

@@ -74,7 +74,8 @@ func (a *automaton) expand(l Label, todo, done []*Formula, m move, emit func(mov
 		emit(m)
 		return
 	}
-	f, rest := todo[0], todo[1:]
+	f := todo[0]
+	rest := todo[1:]
 	if slices.Contains(done, f) {
 		a.expand(l, rest, done, m, emit)
 		return

@@ -62,7 +62,8 @@ func (p *product) out(n int32) []Edge { return p.edges[p.first[n]:p.first[n+1]] 
 func (p *product) build(ctx context.Context, g *Graph, a *automaton, duties []duty) error {
 	p.duties = len(duties) + len(a.eventualities)
 	// allowed gives the automaton's moves on a label, as edges to its states.
-	cache, kinds := map[Edge][]Edge{}, map[string]int32{}
+	cache := map[Edge][]Edge{}
+	kinds := map[string]int32{}
 	allowed := func(state, label int32) []Edge {
 		list, ok := cache[Edge{state, label}]
 		if ok {
@@ -96,7 +97,9 @@ func (p *product) build(ctx context.Context, g *Graph, a *automaton, duties []du
 			numbers[state] = make([]int32, len(g.Edges))
 		}
 		if numbers[state][node] == 0 {
-			p.node, p.parent, states = append(p.node, node), append(p.parent, parent), append(states, state)
+			p.node = append(p.node, node)
+			p.parent = append(p.parent, parent)
+			states = append(states, state)
 			numbers[state][node] = int32(len(states))
 		}
 		return numbers[state][node] - 1
@@ -188,7 +191,8 @@ func (p *product) search(ctx context.Context) (*Lasso, error) {
 				}
 				todo = append(todo, c)
 			default:
-				best, nearest = c, slices.Min(nodes)
+				best = c
+				nearest = slices.Min(nodes)
 			}
 		}
 	}
@@ -235,7 +239,8 @@ func (f *finder) components(r region) [][]int32 {
 	visit := func(n int32) {
 		count++
 		f.index[n], f.low[n] = count, count
-		frames, open = append(frames, frame{n, f.out(n), len(open)}), append(open, n)
+		frames = append(frames, frame{n, f.out(n), len(open)})
+		open = append(open, n)
 	}
 	for _, root := range r.nodes {
 		if f.index[root] == 0 {

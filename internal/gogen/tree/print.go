@@ -165,7 +165,8 @@ func (p *printer) stmt(s *Stmt) {
 // label names a label, which must differ from all others in its function.
 func (p *printer) label(label *Expr) {
 	name := label.variable.hint
-	if p.labels++; p.labels > 1 {
+	p.labels++
+	if p.labels > 1 {
 		name += strconv.Itoa(p.labels)
 	}
 	p.names[label.variable] = name

@@ -116,7 +116,8 @@ func (m *mover) Tick(time.Duration, port.Status) {
 }
 
 func (m *mover) Requests() (requests []port.Request, closed []int64) {
-	requests, m.requests = m.requests, nil
+	requests = m.requests
+	m.requests = nil
 	return requests, nil
 }
 

@@ -55,7 +55,9 @@ const firstLabel = 5 // in symbols
 
 // Design is the design for a group of the given size, with a link of the given kind.
 func Design(size int, link string) *node.Design {
-	integer, boolean, symbol := &schema.Type{Kind: schema.Int}, &schema.Type{Kind: schema.Bool}, &schema.Type{Kind: schema.Symbol}
+	integer := &schema.Type{Kind: schema.Int}
+	boolean := &schema.Type{Kind: schema.Bool}
+	symbol := &schema.Type{Kind: schema.Symbol}
 	message := &schema.Type{Kind: schema.Record, Shapes: [][]schema.Field{{{Name: "from", Type: integer}, {Name: "total", Type: integer}}}}
 	s := &schema.Schema{
 		Design: "Tally", Hash: "1", Symbols: symbols,
@@ -163,7 +165,9 @@ func (t *Tally) answer(tx *node.Tx) bool {
 	if r == nil {
 		return false
 	}
-	amount, answer, lane := r.Int(), t.flushed, node.Early
+	amount := r.Int()
+	answer := t.flushed
+	lane := node.Early
 	for branch, at := tx.Either(2); ; branch = tx.Retry(at) {
 		switch branch {
 		case 0:
@@ -176,7 +180,8 @@ func (t *Tally) answer(tx *node.Tx) bool {
 			tx.Dirty()
 			tx.Mix(setTotal)
 			tx.Mix(digest.Int(t.Total))
-			answer, lane = t.Total, node.Held
+			answer = t.Total
+			lane = node.Held
 		default:
 			return false
 		}
@@ -194,7 +199,8 @@ func (t *Tally) hear(tx *node.Tx) bool {
 	if r == nil {
 		return false
 	}
-	from, total := r.Int(), r.Int()
+	from := r.Int()
+	total := r.Int()
 	if total < 0 {
 		return false
 	}
@@ -237,7 +243,10 @@ func (t *Tally) tell(tx *node.Tx) bool {
 
 // Restart implements node.Machine.
 func (t *Tally) Restart() {
-	t.pc, t.state, t.flushing, t.flushed = stepStart, 0, t.Total, t.Total
+	t.pc = stepStart
+	t.state = 0
+	t.flushing = t.Total
+	t.flushed = t.Total
 	clear(t.Seen)
 }
 
