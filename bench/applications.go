@@ -5,7 +5,7 @@ import (
 
 	"github.com/redis/rueidis"
 
-	"instep/internal/load"
+	"instep/internal/ops/load"
 )
 
 // application is a program with one rueidis client, which pipelines by itself whatever its callers ask at the same time.

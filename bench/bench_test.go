@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"instep/internal/load"
-	"instep/internal/porttest"
-	"instep/runtime/deploy"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/ops/load"
+	"instep/internal/selftest/porttest"
 )
 
 // TestMain lets the test binary stand in for this program as a store's host.

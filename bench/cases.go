@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"instep/internal/load"
-	"instep/runtime/deploy"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/ops/load"
 )
 
 const (

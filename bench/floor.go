@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"instep/internal/load"
-	"instep/runtime/deploy"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/ops/load"
 )
 
 // The floor has the store's I/O pattern and no consensus. It speaks its own

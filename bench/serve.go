@@ -12,7 +12,7 @@ import (
 	"instep/bench/dragonboat"
 	"instep/bench/etcdraft"
 	"instep/bench/peer"
-	"instep/runtime/tune"
+	"instep/internal/engine/process/tune"
 )
 
 // serveCmd runs one host of a hand-written store.

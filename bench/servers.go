@@ -19,8 +19,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"instep/bench/dragonboat"
-	"instep/runtime/deploy"
-	"instep/runtime/machine"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
 )
 
 // system is a store and its settings, written as words: its name, then any of

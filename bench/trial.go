@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"instep/internal/load"
+	"instep/internal/ops/load"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	goredis "github.com/redis/go-redis/v9"
 
-	"instep/runtime/deploy"
+	"instep/internal/engine/process/deploy"
 )
 
 const hashSlots = 16384

@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"instep/runtime/deploy"
+	"instep/internal/engine/process/deploy"
 )
 
 // lineConn is a connection on which a test sends text and reads lines.

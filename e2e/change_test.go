@@ -10,15 +10,15 @@ import (
 	"testing"
 	"time"
 
-	"instep/internal/porttest"
-	"instep/runtime/deploy"
-	"instep/runtime/jsonport"
+	"instep/gateway/jsonport"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/selftest/porttest"
 )
 
 // switchDesign is a design of two nodes that each remember a mode. Its version
 // v2 adds a durable variable, so there is no way back, and lacks the mode "legacy".
 func switchDesign(t *testing.T, version string) string {
-	return design(t, "../internal/cluster/testdata/switch/"+version)
+	return design(t, "../internal/ops/cluster/testdata/switch/"+version)
 }
 
 // askMode sends a node of that design a request, and gives its mode.

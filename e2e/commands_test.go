@@ -13,9 +13,9 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"instep/runtime/admin"
+	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/machine"
 	"instep/runtime/declare"
-	"instep/runtime/machine"
 )
 
 func TestAddingDebitToTheStoreAndRollingItOut(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"instep/runtime/machine"
+	"instep/internal/engine/process/machine"
 )
 
 // corpus gives one of the corpus's systems, unchanged, with our instep.toml beside it.

@@ -8,7 +8,7 @@ import (
 
 	goredis "github.com/redis/go-redis/v9"
 
-	"instep/runtime/redis"
+	"instep/gateway/redis"
 )
 
 // Without its two checks of the amount, the store commits an INCRBY that no node can apply.

@@ -13,9 +13,9 @@ import (
 
 	goredis "github.com/redis/go-redis/v9"
 
-	"instep/runtime/admin"
+	"instep/gateway/redis"
+	"instep/internal/engine/process/admin"
 	"instep/runtime/declare"
-	"instep/runtime/redis"
 )
 
 // keyIn gives a key of a group.

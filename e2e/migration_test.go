@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"instep/runtime/jsonport"
+	"instep/gateway/jsonport"
 )
 
 // requireTill makes a sale at node 0 of the design in testdata/till, unless the price is 0, and compares the node's data.

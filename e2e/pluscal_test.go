@@ -139,7 +139,7 @@ var endsWith = regexp.MustCompile(`\\\* ends with: (\S+) = (.*)`)
 // Each of these designs is in another style, and runs with nothing but the proposed settings.
 func TestPlainDesignsRunAsProposed(t *testing.T) {
 	t.Parallel()
-	files, err := filepath.Glob("../internal/plain/testdata/*.tla")
+	files, err := filepath.Glob("../internal/model/plain/testdata/*.tla")
 	must(t, err)
 	for _, file := range files {
 		text, err := os.ReadFile(file)

@@ -13,8 +13,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"instep/internal/porttest"
-	"instep/runtime/deploy"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/selftest/porttest"
 )
 
 var recordRelease = flag.Bool("record-release", false, "add this release's cluster folder to testdata/releases")

@@ -19,10 +19,10 @@ import (
 	"testing"
 	"time"
 
-	"instep/internal/porttest"
-	"instep/runtime/deploy"
-	"instep/runtime/jsonport"
-	"instep/runtime/machine"
+	"instep/gateway/jsonport"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
+	"instep/internal/selftest/porttest"
 )
 
 // tool is the instep command, built once.

@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"instep/runtime/deploy"
-	"instep/runtime/jsonport"
+	"instep/gateway/jsonport"
+	"instep/internal/engine/process/deploy"
 )
 
 // pass is what a client needs to connect.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"instep/runtime/deploy"
+	"instep/internal/engine/process/deploy"
 )
 
 // requireHung waits until the first node is shown as hung, for a reason, and then kills it.

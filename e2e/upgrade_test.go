@@ -14,9 +14,9 @@ import (
 	"syscall"
 	"testing"
 
-	"instep/runtime/deploy"
-	"instep/runtime/jsonport"
-	"instep/runtime/machine"
+	"instep/gateway/jsonport"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
 )
 
 // upgrade runs the command, and gives its result and its message.
@@ -51,7 +51,7 @@ func (c *cluster) upgradeUntil(nth int, do func(*os.Process), args ...string) (c
 }
 
 // mirror is a design in which node 0 adds up payments, and node 1 keeps a copy of the total.
-func mirror(t *testing.T) string { return design(t, "../internal/mixed/testdata/mirror") }
+func mirror(t *testing.T) string { return design(t, "../internal/checker/mixed/testdata/mirror") }
 
 // inCents is mirror with its totals in cents. If its messages are in cents too, an old node misreads them.
 func inCents(t *testing.T, messagesToo bool) string {

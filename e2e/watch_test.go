@@ -16,7 +16,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"instep/runtime/machine"
+	"instep/internal/engine/process/machine"
 )
 
 // soFar is the verdict in a cluster's status.

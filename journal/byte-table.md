@@ -17,7 +17,7 @@ stopping the node, and be sent in pieces.
 so a piece is a run of pages. A value of the same size is overwritten in place, and the price is that a read
 copies the value out. Entries over 1 KiB are immutable strings and are not copied.
 
-**Numbers** (`go test ./runtime/table -bench .`, on a busy 32-core Xeon virtual machine): 26, 20 and 26 bytes of
+**Numbers** (`go test ./internal/engine/table -bench .`, on a busy 32-core Xeon virtual machine): 26, 20 and 26 bytes of
 live overhead per key at 300,000, 420,000 and 550,000 keys. A uniformly random read of 420,000 keys took 341 ns
 and an overwrite 279 ns, the miss on the benchmark's own key included.
 

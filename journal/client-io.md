@@ -5,7 +5,7 @@ behind the gateway, with no replication, 86% of the time was the kernel's: 63% i
 runs the receiver's half of TCP and wakes it), 12% in `recvfrom`, 7% in epoll.
 
 **Ways of making the calls.** One server core, 250 connections with one request each, 3 s runs of `instep load` on
-four other cores of a shared 32-core Xeon virtual machine. The experiment is commit 8db4f53 (`runtime/netio/mapserver`,
+four other cores of a shared 32-core Xeon virtual machine. The experiment is commit 8db4f53 (`internal/engine/network/netio/mapserver`,
 variable `NETIO`).
 
 | Way | Thousand ops/s, each run |

@@ -21,8 +21,8 @@ from 1; the model allows either, and the manual now says so.
 ## What the test allows and leaves out
 
 ```sh
-go test ./internal/conform -run TestRandom -v -timeout 0 -first 1 -designs 100000 -workers 12
-go test ./internal/conform -run TestRandom -v -first 4711 -designs 1    # shows that design, and the run that failed
+go test ./internal/selftest/conform -run TestRandom -v -timeout 0 -first 1 -designs 100000 -workers 12
+go test ./internal/selftest/conform -run TestRandom -v -first 4711 -designs 1    # shows that design, and the run that failed
 ```
 
 Each seed draws a design with up to four nodes. Its generated code runs on real hosts, JSON ports and channels in the simulator, once without
@@ -36,7 +36,7 @@ replies. When the nodes have come to rest, that model must have no step left for
 | undecided | The search gave up after a million successors, as it can after many restarts on a reliable link. | 0.5% |
 | disagreed | A run is no behaviour of the model, or the nodes rest too soon. | none |
 
-To cover a new resource or setting, give `internal/conform/effects.go` a statement that uses it and stores the answer in a variable.
+To cover a new resource or setting, give `internal/selftest/conform/effects.go` a statement that uses it and stores the answer in a variable.
 
 | Left out | Reason |
 | --- | --- |

@@ -4,7 +4,7 @@
 
 The gateway had the store's commands as a Go table, and accepted one type of port. Adding `DEBIT` to a copy of the store passed every
 gate, and the tool still answered `ERR unknown command`. With a fork, `DEBIT carol 1.50` reached the design, whose `ToInt` stopped the node.
-`serve` switched on `"redis"`, and `internal/cluster` read variables named `sure` and `applied`.
+`serve` switched on `"redis"`, and `internal/ops/cluster` read variables named `sure` and `applied`.
 
 ## Options
 

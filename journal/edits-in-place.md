@@ -29,7 +29,7 @@ A name is computed at its first use; if a write would come sooner, it is compute
 **Positions cost nothing.** No check carries a position. A fault unwinds to one deferred call, which looks up
 the generated line in a table.
 
-**Numbers.** `go test ./internal/gogen -run '^$' -bench Store -v` runs five nodes in memory. The 32-core machine
+**Numbers.** `go test ./internal/compile/gogen -run '^$' -bench Store -v` runs five nodes in memory. The 32-core machine
 had a load average of 50 to 60 throughout, so times are high and vary by a fifth.
 
 | Writes | First version | With scratch decoding, a cheaper late name and a branch-free search |

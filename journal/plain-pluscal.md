@@ -26,7 +26,7 @@ Tracking the arrival of every message is right, but a broadcast then multiplies 
 | Each step chooses any subset as its view, and nothing is remembered | The original's states, but false alarms when one label waits for messages and the next uses them. Not built. |
 | Track only what some step *watches*: reads in a way that more messages can take a choice away | Chosen. A polarity analysis finds those reads, and for one set of all messages also the filter in front of them. Where it cannot tell, it tracks. |
 
-States as written and on a network, for designs in `internal/plain/testdata`:
+States as written and on a network, for designs in `internal/model/plain/testdata`:
 
 | Design | As written | On a network |
 | --- | --- | --- |

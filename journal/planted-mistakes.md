@@ -4,7 +4,7 @@
 test of splits each had a list of their own. A late append, a late snapshot, a candidate that asks again and a vote from
 before a restart had never been shown to fail anything.
 
-**One table.** `internal/storeplant` has nineteen. An edit must match exactly once, so a change to the design cannot turn one into a no-op.
+**One table.** `internal/selftest/storeplant` has nineteen. An edit must match exactly once, so a change to the design cannot turn one into a no-op.
 
 **Four new plots.** Links keep their order, so a late append is not a reordered message. It needs a follower that refuses
 twice, and a leader that hears the second refusal after it has mended the gap and sent more. A vote from before a restart

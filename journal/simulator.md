@@ -4,7 +4,7 @@ It replaces only `netio.Net` and `wal.Disk`, so the host, the gateway and the ge
 
 ## A long run
 
-Commit a2be91b, `go test ./internal/storesim -run TestStore -v -timeout 0 -seeds 50000`, on 6 cores of a shared machine. No seed failed.
+Commit a2be91b, `go test ./internal/selftest/storesim -run TestStore -v -timeout 0 -seeds 50000`, on 6 cores of a shared machine. No seed failed.
 
 | Nodes | Seeds | Time | Per seed: operations sent, answered | Faults | Events checked | Slowest recovery, simulated |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -50,15 +50,15 @@ from 23 s of CPU to 8 s, and real recoveries gain the same way.
 
 ## The faults and the conditions of a pass
 
-`runtime/sim` runs real hosts and generated code on a simulated network, disk and clock. One seed decides a run.
-`internal/storesim` puts the store and its Redis gateway in it, with limits so low that logs are compacted and snapshots sent.
+`internal/engine/sim` runs real hosts and generated code on a simulated network, disk and clock. One seed decides a run.
+`internal/selftest/storesim` puts the store and its Redis gateway in it, with limits so low that logs are compacted and snapshots sent.
 
 ```sh
-go test ./internal/storesim -run TestStore -v -seeds 1000              # for groups of 3 and of 5
-go test ./internal/storesim -run TestStore/5 -v -first 133 -seeds 1    # one seed, with the hosts' logs
-go test ./internal/storesim -run TestScenes -v                         # failover, stalls, rest and latency, in simulated time
-go test ./internal/storesim -run TestOverload                          # more writes than the network carries; a wiped node; a hung disk
-go test ./internal/storesim -run TestPlanted -v -planted 400 -timeout 1h # which planted bugs it catches
+go test ./internal/selftest/storesim -run TestStore -v -seeds 1000              # for groups of 3 and of 5
+go test ./internal/selftest/storesim -run TestStore/5 -v -first 133 -seeds 1    # one seed, with the hosts' logs
+go test ./internal/selftest/storesim -run TestScenes -v                         # failover, stalls, rest and latency, in simulated time
+go test ./internal/selftest/storesim -run TestOverload                          # more writes than the network carries; a wiped node; a hung disk
+go test ./internal/selftest/storesim -run TestPlanted -v -planted 400 -timeout 1h # which planted bugs it catches
 ```
 
 Each seed draws latencies, a load, and its own mix of these faults, for six simulated seconds:
@@ -77,4 +77,4 @@ Only a minority is ever without flushed data. A run passes if:
 - The trace checker finds no bad event, and no lost event on a host that kept its power, disk and witness.
 
 The simulator runs a job of another thread all at once, and replaces the kernel's sockets and files. It
-finds no data race, and no bug in `runtime/netio` or `wal.Dir`. Bugs that need a long, exact schedule are for `instep check`.
+finds no data race, and no bug in `internal/engine/network/netio` or `wal.Dir`. Bugs that need a long, exact schedule are for `instep check`.

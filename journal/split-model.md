@@ -3,7 +3,7 @@
 **Problem.** The model checker, the exporter and `instep split` all need crashes, buffered disks and held
 outputs. Teaching each of them would mean three meanings of one thing.
 
-**Choice.** `internal/fault` rewrites the lowered design and adds ordinary processes and variables. As a
+**Choice.** `internal/model/fault` rewrites the lowered design and adds ordinary processes and variables. As a
 check, the store's `snapshot.cfg` was exported and run in TLC, which gave the same 321,769 states and depth 104
 (109 s on 2 workers, against 0.6 s on 8 here).
 

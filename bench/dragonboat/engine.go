@@ -17,7 +17,7 @@ import (
 	sm "github.com/lni/dragonboat/v4/statemachine"
 
 	"instep/bench/peer"
-	"instep/runtime/table"
+	"instep/internal/engine/table"
 )
 
 // Tuning is this store's own settings.

@@ -16,7 +16,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"instep/bench/peer"
-	"instep/runtime/tune"
+	"instep/internal/engine/process/tune"
 )
 
 // Tuning is this store's own settings.

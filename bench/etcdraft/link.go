@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"instep/runtime/netio"
+	"instep/internal/engine/network/netio"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"instep/bench/peer"
-	"instep/runtime/deploy"
-	"instep/runtime/table"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/table"
 )
 
 const (

@@ -11,13 +11,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"instep/runtime/balance"
-	"instep/runtime/deploy"
-	"instep/runtime/front"
-	"instep/runtime/hints"
-	"instep/runtime/netio"
-	"instep/runtime/redis"
-	"instep/runtime/tune"
+	"instep/gateway/redis"
+	"instep/internal/engine/clients/balance"
+	"instep/internal/engine/clients/front"
+	"instep/internal/engine/network/hints"
+	"instep/internal/engine/network/netio"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/tune"
 )
 
 const tickEvery = 20 * time.Millisecond

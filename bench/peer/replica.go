@@ -9,11 +9,11 @@ import (
 	"time"
 	"unsafe"
 
-	"instep/runtime/deploy"
+	"instep/gateway/redis"
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/table"
 	"instep/runtime/digest"
-	"instep/runtime/port"
-	"instep/runtime/redis"
-	"instep/runtime/table"
 	"instep/runtime/wire"
 )
 

@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"instep/internal/diag"
-	"instep/internal/watch"
-	"instep/runtime/machine"
+	"instep/internal/engine/process/machine"
+	"instep/internal/front/diag"
+	"instep/internal/trace/watch"
 )
 
 type acknowledgeCmd struct{ folderFlag }

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"instep/internal/backup"
-	"instep/internal/cluster"
-	"instep/internal/diag"
+	"instep/internal/front/diag"
+	"instep/internal/ops/backup"
+	"instep/internal/ops/cluster"
 )
 
 // transferFlags are what backup and restore share.

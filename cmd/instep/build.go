@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"strings"
 
-	"instep/internal/build"
-	"instep/internal/coverage"
-	"instep/internal/diag"
-	"instep/internal/project"
+	"instep/internal/checker/coverage"
+	"instep/internal/compile/build"
+	"instep/internal/front/diag"
+	"instep/internal/model/project"
 )
 
 type buildCmd struct {

@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"time"
 
-	"instep/runtime/deploy"
-	"instep/runtime/jsonport"
-	"instep/runtime/machine"
+	"instep/gateway/jsonport"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
 )
 
 type callCmd struct {

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"instep/internal/chaos"
-	"instep/internal/cluster"
+	"instep/internal/ops/chaos"
+	"instep/internal/ops/cluster"
 )
 
 type chaosCmd struct {

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"time"
 
-	"instep/internal/check"
-	"instep/internal/coverage"
-	"instep/internal/explore"
-	"instep/internal/project"
+	"instep/internal/checker/check"
+	"instep/internal/checker/coverage"
+	"instep/internal/checker/explore"
+	"instep/internal/model/project"
 )
 
 // modelFlags name a design and one of its configurations.

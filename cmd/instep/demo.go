@@ -9,13 +9,13 @@ import (
 	"syscall"
 	"time"
 
-	"instep/internal/build"
-	"instep/internal/check"
-	"instep/internal/cluster"
-	"instep/internal/load"
-	"instep/internal/project"
-	"instep/internal/verify"
-	"instep/runtime/deploy"
+	"instep/internal/checker/check"
+	"instep/internal/compile/build"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/model/project"
+	"instep/internal/ops/cluster"
+	"instep/internal/ops/load"
+	"instep/internal/trace/verify"
 )
 
 type demoCmd struct {

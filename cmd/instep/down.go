@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"instep/internal/cluster"
-	"instep/internal/diag"
+	"instep/internal/front/diag"
+	"instep/internal/ops/cluster"
 )
 
 type downCmd struct{ folderFlag }

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"instep/internal/check"
-	"instep/internal/export"
+	"instep/internal/checker/check"
+	"instep/internal/checker/export"
 )
 
 type exportCmd struct {

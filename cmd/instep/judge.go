@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"instep/internal/chaos"
-	"instep/internal/cluster"
+	"instep/internal/ops/chaos"
+	"instep/internal/ops/cluster"
 )
 
 // judgeKeys is how many keys the load that times the gaps has in each group, on average.

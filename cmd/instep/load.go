@@ -10,11 +10,11 @@ import (
 	"os"
 	"time"
 
-	"instep/internal/cluster"
-	"instep/internal/live"
-	"instep/internal/load"
-	"instep/internal/workload"
-	"instep/runtime/machine"
+	"instep/internal/engine/process/machine"
+	"instep/internal/ops/cluster"
+	"instep/internal/ops/live"
+	"instep/internal/ops/load"
+	"instep/internal/ops/workload"
 )
 
 type loadCmd struct {

@@ -6,7 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 
-	"instep/internal/verify"
+	"instep/internal/trace/verify"
 )
 
 type logCmd struct {

@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"strings"
 
-	"instep/internal/mutate"
-	"instep/internal/project"
+	"instep/internal/checker/mutate"
+	"instep/internal/model/project"
 )
 
 type mutateCmd struct {

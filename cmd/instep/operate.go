@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"instep/internal/cluster"
-	"instep/internal/diag"
+	"instep/internal/front/diag"
+	"instep/internal/ops/cluster"
 )
 
 type restartCmd struct {

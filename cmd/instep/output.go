@@ -7,7 +7,7 @@ import (
 	"io"
 	"sync"
 
-	"instep/internal/diag"
+	"instep/internal/front/diag"
 )
 
 // Exit is an exit code. A command returns one as its error after it has printed its result.

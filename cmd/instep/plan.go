@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"strings"
 
-	"instep/internal/cluster"
-	"instep/runtime/deploy"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/ops/cluster"
 )
 
 type planCmd struct {

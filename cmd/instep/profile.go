@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"instep/internal/cluster"
+	"instep/internal/ops/cluster"
 )
 
 type profileCmd struct {

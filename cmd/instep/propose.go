@@ -9,10 +9,10 @@ import (
 	"path/filepath"
 	"strings"
 
-	"instep/internal/diag"
-	"instep/internal/lower"
-	"instep/internal/project"
-	"instep/internal/propose"
+	"instep/internal/front/diag"
+	"instep/internal/front/lower"
+	"instep/internal/model/project"
+	"instep/internal/model/propose"
 )
 
 type proposeCmd struct {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"os"
 
-	"instep/internal/cluster"
-	"instep/runtime/deploy"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/ops/cluster"
 )
 
 type rotateCmd struct {

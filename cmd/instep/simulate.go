@@ -10,10 +10,10 @@ import (
 	"strconv"
 	"strings"
 
-	"instep/internal/project"
-	"instep/internal/simulate"
-	"instep/internal/subject"
-	"instep/runtime/sim"
+	"instep/internal/engine/sim"
+	"instep/internal/model/project"
+	"instep/internal/ops/simulate"
+	"instep/internal/ops/subject"
 )
 
 type simulateCmd struct {

@@ -3,8 +3,8 @@ package main
 import (
 	"context"
 
-	"instep/internal/project"
-	"instep/internal/split"
+	"instep/internal/checker/split"
+	"instep/internal/model/project"
 )
 
 type splitCmd struct {

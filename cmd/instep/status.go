@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 
-	"instep/internal/cluster"
+	"instep/internal/ops/cluster"
 )
 
 type statusCmd struct{ folderFlag }

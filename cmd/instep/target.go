@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"instep/internal/cluster"
-	"instep/internal/live"
-	"instep/internal/project"
+	"instep/internal/model/project"
+	"instep/internal/ops/cluster"
+	"instep/internal/ops/live"
 	"instep/runtime/declare"
 )
 

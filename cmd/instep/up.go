@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"time"
 
-	"instep/internal/build"
-	"instep/internal/cluster"
-	"instep/internal/diag"
-	"instep/internal/project"
-	"instep/runtime/deploy"
-	"instep/runtime/machine"
+	"instep/internal/compile/build"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
+	"instep/internal/front/diag"
+	"instep/internal/model/project"
+	"instep/internal/ops/cluster"
 )
 
 // self is this program, even if its file has been replaced since it started.

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"instep/internal/cluster"
-	"instep/internal/explore"
-	"instep/internal/mixed"
-	"instep/runtime/deploy"
+	"instep/internal/checker/explore"
+	"instep/internal/checker/mixed"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/ops/cluster"
 )
 
 type upgradeCmd struct {

@@ -10,14 +10,14 @@ import (
 	"slices"
 	"time"
 
-	"instep/internal/agent"
-	"instep/internal/page"
-	"instep/internal/verify"
-	"instep/internal/watch"
-	"instep/runtime/deploy"
-	"instep/runtime/machine"
-	"instep/runtime/mirror"
-	"instep/runtime/verdict"
+	"instep/internal/engine/disk/mirror"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
+	"instep/internal/engine/process/verdict"
+	"instep/internal/trace/agent"
+	"instep/internal/trace/page"
+	"instep/internal/trace/verify"
+	"instep/internal/trace/watch"
 )
 
 // recordingFlags say which recording is read, and with which design.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"log/slog"
 
-	"instep/internal/verify"
-	"instep/internal/watch"
-	"instep/runtime/machine"
+	"instep/internal/engine/process/machine"
+	"instep/internal/trace/verify"
+	"instep/internal/trace/watch"
 )
 
 // watchCmd is a machine's checker, or one of its workers. "instep up" and "node run" start it.

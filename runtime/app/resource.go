@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"instep/runtime/jsonport"
+	"instep/gateway/jsonport"
 	"instep/runtime/schema"
 )
 

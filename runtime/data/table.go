@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"instep/internal/engine/table"
 	"instep/runtime/digest"
-	"instep/runtime/table"
 )
 
 // Table is a function from strings to strings, with the methods of a Map.

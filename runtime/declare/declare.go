@@ -9,8 +9,8 @@ package declare
 import (
 	"fmt"
 
-	"instep/runtime/port"
-	"instep/runtime/tomlfile"
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/process/tomlfile"
 )
 
 // Design is all the declarations of a design.

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"instep/runtime/record"
+	"instep/internal/engine/disk/record"
 	"instep/runtime/wire"
 )
 

@@ -1,8 +1,8 @@
 package node
 
 import (
-	"instep/runtime/port"
-	"instep/runtime/record"
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/disk/record"
 	"instep/runtime/wire"
 )
 

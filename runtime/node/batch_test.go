@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
+	"instep/internal/engine/clients/port"
 	"instep/runtime/node"
 	"instep/runtime/node/nodetest"
-	"instep/runtime/port"
 )
 
 // batches is a step that takes batches, and notes the size of each.

@@ -14,9 +14,9 @@ import (
 	"io"
 	"time"
 
+	"instep/internal/engine/clients/port"
 	"instep/runtime/data"
 	"instep/runtime/declare"
-	"instep/runtime/port"
 	"instep/runtime/schema"
 	"instep/runtime/wire"
 )

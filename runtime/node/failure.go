@@ -3,8 +3,8 @@ package node
 import (
 	"fmt"
 
-	"instep/runtime/port"
-	"instep/runtime/record"
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/disk/record"
 	"instep/runtime/wire"
 )
 

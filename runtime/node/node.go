@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"instep/runtime/port"
-	"instep/runtime/record"
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/disk/record"
 	"instep/runtime/schema"
 	"instep/runtime/wire"
 )

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/disk/record"
 	"instep/runtime/node"
 	"instep/runtime/node/nodetest"
-	"instep/runtime/port"
-	"instep/runtime/record"
 	"instep/runtime/wire"
 )
 

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"instep/runtime/port"
-	"instep/runtime/record"
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/disk/record"
 	"instep/runtime/wire"
 )
 

@@ -3,9 +3,9 @@ package node
 import (
 	"slices"
 
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/disk/record"
 	"instep/runtime/digest"
-	"instep/runtime/port"
-	"instep/runtime/record"
 	"instep/runtime/wire"
 )
 

@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"instep/runtime/port"
+	"instep/internal/engine/clients/port"
 	"instep/runtime/wire"
 )
 

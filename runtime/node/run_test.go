@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"testing"
 
+	"instep/internal/engine/clients/port"
 	"instep/runtime/node"
 	"instep/runtime/node/nodetest"
-	"instep/runtime/port"
 )
 
 // runCounter is a Sink that also counts the runs that it is given.

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/disk/record"
 	"instep/runtime/node"
 	"instep/runtime/node/nodetest"
-	"instep/runtime/port"
-	"instep/runtime/record"
 	"instep/runtime/schema"
 	"instep/runtime/wire"
 )

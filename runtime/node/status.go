@@ -1,6 +1,6 @@
 package node
 
-import "instep/runtime/port"
+import "instep/internal/engine/clients/port"
 
 // Status is what the node says of itself, in the tools' terms.
 func (n *Node) Status() port.Status {

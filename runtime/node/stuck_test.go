@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"instep/internal/engine/clients/port"
 	"instep/runtime/node"
 	"instep/runtime/node/nodetest"
-	"instep/runtime/port"
 	"instep/runtime/schema"
 	"instep/runtime/wire"
 )

@@ -3,7 +3,7 @@ package node
 import (
 	"slices"
 
-	"instep/runtime/record"
+	"instep/internal/engine/disk/record"
 )
 
 // survey decides whether a process may sleep that goes round a loop of labels and

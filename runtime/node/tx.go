@@ -1,8 +1,8 @@
 package node
 
 import (
+	"instep/internal/engine/disk/record"
 	"instep/runtime/digest"
-	"instep/runtime/record"
 	"instep/runtime/wire"
 )
 

@@ -16,9 +16,9 @@ import (
 	"os"
 	"time"
 
-	"instep/runtime/admin"
-	"instep/runtime/deploy"
-	"instep/runtime/wal"
+	"instep/internal/engine/disk/wal"
+	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/deploy"
 )
 
 const maxAdminBody = 128 << 20 // a version of a design, with its binary

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"strconv"
 
-	"instep/runtime/advisor"
-	"instep/runtime/balance"
+	"instep/internal/engine/clients/advisor"
+	"instep/internal/engine/clients/balance"
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/process/deploy"
 	"instep/runtime/declare"
-	"instep/runtime/deploy"
-	"instep/runtime/port"
 )
 
 // startAdvice gives the host an advisor if its design has declared commands and takes the order to move.

@@ -1,7 +1,7 @@
 package serve
 
 import (
-	"instep/runtime/admin"
+	"instep/internal/engine/process/admin"
 	"instep/runtime/declare"
 	"instep/runtime/node"
 )

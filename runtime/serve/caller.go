@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"instep/runtime/port"
+	"instep/internal/engine/clients/port"
 	"instep/runtime/schema"
 )
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"instep/runtime/admin"
-	"instep/runtime/mirror"
-	"instep/runtime/verdict"
+	"instep/internal/engine/disk/mirror"
+	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/verdict"
 )
 
 // roomEvery is how often the copies that a host keeps are told their part of its disk budget.

@@ -3,7 +3,7 @@ package serve
 import (
 	"golang.org/x/sys/unix"
 
-	"instep/runtime/deploy"
+	"instep/internal/engine/process/deploy"
 )
 
 // diskSharers counts the hosts of a host's machine whose data folders are on the same file system as its own.

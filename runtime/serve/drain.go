@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/host"
 	"instep/runtime/declare"
-	"instep/runtime/host"
-	"instep/runtime/port"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"maps"
 	"slices"
 
-	"instep/runtime/jsonport"
+	"instep/gateway/jsonport"
 	"instep/runtime/node"
 	"instep/runtime/schema"
 )

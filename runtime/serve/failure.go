@@ -3,7 +3,7 @@ package serve
 import (
 	"slices"
 
-	"instep/runtime/deploy"
+	"instep/internal/engine/process/deploy"
 )
 
 // nodeFailed closes what the host cannot of a node that a failed step has stopped.

@@ -7,11 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"instep/runtime/admin"
-	"instep/runtime/deploy"
-	"instep/runtime/hints"
-	"instep/runtime/host"
-	"instep/runtime/port"
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/host"
+	"instep/internal/engine/network/hints"
+	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/deploy"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"instep/runtime/admin"
-	"instep/runtime/deploy"
-	"instep/runtime/hints"
+	"instep/internal/engine/network/hints"
+	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/deploy"
 )
 
 // running is the health of a host with the nodes 4 and 9, whose loop has just turned.

@@ -8,8 +8,8 @@ import (
 	"net/netip"
 	"sync"
 
-	"instep/runtime/deploy"
-	"instep/runtime/quota"
+	"instep/internal/engine/clients/quota"
+	"instep/internal/engine/process/deploy"
 )
 
 // debianSelf is the address to which Debian and Ubuntu map a machine's own name.

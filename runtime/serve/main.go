@@ -17,12 +17,12 @@ import (
 	"syscall"
 	"time"
 
-	"instep/runtime/deploy"
-	"instep/runtime/host"
-	"instep/runtime/machine"
+	"instep/internal/engine/clients/quota"
+	"instep/internal/engine/host"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
+	"instep/internal/engine/process/tune"
 	"instep/runtime/node"
-	"instep/runtime/quota"
-	"instep/runtime/tune"
 )
 
 const usage = `This program is the design %[1]s, compiled by instep.

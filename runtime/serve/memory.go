@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"instep/runtime/budget"
+	"instep/internal/engine/process/budget"
+	"instep/internal/engine/process/tune"
 	"instep/runtime/node"
-	"instep/runtime/tune"
 )
 
 // One part in clientShare of the memory budget, within bounds, is for unread replies, and as much again for partial requests.

@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"instep/runtime/host"
-	"instep/runtime/port"
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/host"
 )
 
 // metrics answers Prometheus. The loop keeps plain counters, and they become metrics only here.

@@ -6,9 +6,9 @@ import (
 	"os"
 	"runtime"
 
-	"instep/runtime/front"
-	"instep/runtime/netio"
-	"instep/runtime/port"
+	"instep/internal/engine/clients/front"
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/network/netio"
 )
 
 // layer is a Net that polls and flushes through another, but makes its streams on the kernel's.

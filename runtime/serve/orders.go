@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"instep/runtime/admin"
+	"instep/internal/engine/process/admin"
 	"instep/runtime/declare"
 	"instep/runtime/node"
 	"instep/runtime/schema"

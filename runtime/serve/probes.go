@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"instep/runtime/admin"
+	"instep/internal/engine/process/admin"
 )
 
 // withProbes adds the paths for supervisors and load balancers. They need no credentials, and tell nothing of the data.

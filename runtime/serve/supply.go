@@ -3,8 +3,8 @@ package serve
 import (
 	"fmt"
 
-	"instep/runtime/channel"
-	"instep/runtime/deploy"
+	"instep/internal/engine/clients/channel"
+	"instep/internal/engine/process/deploy"
 	"instep/runtime/node"
 )
 

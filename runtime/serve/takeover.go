@@ -12,12 +12,12 @@ import (
 	"strings"
 	"time"
 
-	"instep/runtime/admin"
-	"instep/runtime/deploy"
-	"instep/runtime/host"
-	"instep/runtime/machine"
-	"instep/runtime/record"
-	"instep/runtime/versions"
+	"instep/internal/engine/disk/record"
+	"instep/internal/engine/host"
+	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
+	"instep/internal/engine/process/versions"
 )
 
 // A cluster on several machines changes its design by a two-phase commit without a coordinator. A host

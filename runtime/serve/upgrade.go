@@ -12,11 +12,11 @@ import (
 	"strconv"
 	"syscall"
 
-	"instep/runtime/admin"
-	"instep/runtime/host"
+	"instep/internal/engine/disk/wal"
+	"instep/internal/engine/host"
+	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/versions"
 	"instep/runtime/node"
-	"instep/runtime/versions"
-	"instep/runtime/wal"
 )
 
 // This file is a host's part in an upgrade. Every host starts as bin/node. If the upgrade

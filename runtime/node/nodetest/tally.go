@@ -21,9 +21,9 @@ import (
 	"strconv"
 	"time"
 
+	"instep/internal/engine/clients/port"
 	"instep/runtime/digest"
 	"instep/runtime/node"
-	"instep/runtime/port"
 	"instep/runtime/schema"
 	"instep/runtime/wire"
 )

@@ -1,0 +1,307 @@
+// Package jsonport is the protocol of a port that names none. A client sends
+// one JSON value on each line: a request's body. It gets lines such as
+//
+//	{"line":1,"reply":true}
+//	{"line":2,"error":"..."}
+//
+// in the order in which the design answers. A request may get several replies, and
+// one that the design sends unasked has line 0. If the cluster has a password, the
+// first line is that, as a JSON string.
+package jsonport
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+	"unsafe"
+
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/clients/quota"
+	"instep/internal/engine/network/netio"
+	"instep/runtime/schema"
+)
+
+const (
+	maxLine    = 1 << 20
+	maxOwed    = 1024     // requests of one connection that have no reply
+	maxPending = 32 << 20 // bytes of those of all connections
+	maxUnread  = 1 << 20
+	// maxExpected bounds the replies that one connection is owed, if they are as large as its recent ones.
+	maxExpected = 32 << 20
+	// A connection is closed when this many bytes are unread, and the design sends more than is owed.
+	dropUnread = 32 << 20
+	perRequest = 128
+	// keptSpace bounds the buffers that are kept from one line to the next.
+	keptSpace = 64 << 10
+	// linger is how long a closed connection's requests still count, how long a client
+	// has to log in, and how long one that has closed its half waits for each reply.
+	linger = 10 * time.Second
+)
+
+// Port is a port.Frontend.
+type Port struct {
+	net      netio.Net
+	schema   *schema.Schema
+	resource schema.Resource
+	accepts  func(password string) bool // nil if none is needed
+	listener netio.Listener
+	clients  *quota.Clients
+	conns    map[int64]*conn
+	lastID   int64
+	pending  int
+	requests []port.Request
+	taken    []port.Request // by the last call of Requests
+	closed   []int64
+
+	// Space that connections use in turn.
+	encoder encoder
+	out     []byte
+}
+
+type conn struct {
+	port        *Port
+	stream      netio.Conn
+	seat        *quota.Seat
+	partial     int // bytes that have come, and have not been taken
+	replySize   int // of recent large replies, fading
+	id          int64
+	line, seq   int64
+	lines       lineIndex
+	owed        map[int64]int // by sequence number, the size of each request that has no reply
+	known, gone bool
+	ending      bool          // the client has sent its last byte
+	since       time.Duration // its start or its end; while it is ending, its last progress
+}
+
+type answer struct {
+	Line  int64           `json:"line"`
+	Reply json.RawMessage `json:"reply,omitempty"`
+	Error string          `json:"error,omitempty"`
+}
+
+// Open listens on addr for the clients of one node's port. They draw on their host's budget, clients.
+// Unless accepts is nil, each must begin with a password.
+func Open(net netio.Net, clients *quota.Clients, addr string, accepts func(password string) bool, s *schema.Schema, resource schema.Resource) (*Port, error) {
+	p := &Port{net: net, clients: clients, schema: s, resource: resource, accepts: accepts, conns: map[int64]*conn{}}
+	var err error
+	p.listener, err = net.Listen(addr, p.accept)
+	return p, err
+}
+
+func (p *Port) accept(stream netio.Conn) netio.Handler {
+	p.lastID++
+	c := &conn{port: p, stream: stream, id: p.lastID, owed: map[int64]int{}, known: p.accepts == nil, since: p.net.Now()}
+	p.conns[c.id] = c
+	c.seat = p.clients.Arrive(c)
+	return c
+}
+
+// Requests implements port.Frontend.
+func (p *Port) Requests() (requests []port.Request, closed []int64) {
+	clear(p.taken)
+	p.requests, p.taken = p.taken[:0], p.requests
+	closed = p.closed
+	p.closed = nil
+	return p.taken, closed
+}
+
+// Reply implements port.Frontend.
+func (p *Port) Reply(conn, seq int64, body []byte) {
+	c := p.conns[conn]
+	if c == nil {
+		return
+	}
+	size, owed := c.owed[seq]
+	delete(c.owed, seq)
+	p.pending -= size
+	if !owed && c.stream.Queued() >= dropUnread {
+		c.close()
+	}
+	if c.gone {
+		return
+	}
+	line := strconv.AppendInt(append(p.out[:0], `{"line":`...), c.lineOf(seq), 10)
+	line = appendDecoded(append(line, `,"reply":`...), p.schema, p.resource.Write, unsafe.String(unsafe.SliceData(body), len(body)))
+	line = append(line, "}\n"...)
+	c.stream.Write(line)
+	if cap(line) <= keptSpace {
+		p.out = line
+	}
+	c.replySize = max(len(line), c.replySize-c.replySize/16)
+	c.stream.Pause(c.full())
+	if c.ending {
+		c.since = p.net.Now()
+	}
+	c.seat.Hold(c.Backlog(), p.net.Now())
+	p.clients.Shed(p.net.Now())
+}
+
+// lineOf is the line of a request, or 0 if the client has sent no such request.
+func (c *conn) lineOf(seq int64) int64 {
+	if seq > c.seq {
+		return 0
+	}
+	return c.lines.find(seq)
+}
+
+// Tick implements port.Frontend.
+func (p *Port) Tick(now time.Duration, _ port.Status) {
+	for _, c := range p.conns {
+		switch expired := now > c.since+linger; {
+		case c.gone && (expired || len(c.owed) == 0):
+			for _, size := range c.owed {
+				p.pending -= size
+			}
+			delete(p.conns, c.id)
+		case c.gone:
+		case !c.known && expired:
+			c.end("the password did not come")
+		case c.ending && (expired || c.done()):
+			c.abandon("no reply came in time")
+			c.close()
+		default:
+			c.stream.Pause(c.full())
+		}
+	}
+	p.clients.Shed(p.net.Now())
+}
+
+// Shutdown implements port.Frontend.
+func (p *Port) Shutdown() {
+	p.listener.Close()
+	for _, c := range p.conns {
+		c.abandon("the node is stopping")
+		c.stream.Close()
+		c.seat.Leave()
+	}
+	clear(p.conns)
+}
+
+func (c *conn) full() bool {
+	unread := c.stream.Queued()
+	expected := len(c.owed) * c.replySize
+	return len(c.owed) >= maxOwed || c.port.pending >= maxPending || unread >= maxUnread || expected >= maxExpected ||
+		unread+expected > quota.Small && c.port.clients.Crowded()
+}
+
+// Backlog implements quota.Client.
+func (c *conn) Backlog() quota.Backlog {
+	unread := c.stream.Queued()
+	return quota.Backlog{Unread: unread, Partial: c.partial, Excused: unread == 0 && c.full()}
+}
+
+// TurnAway implements quota.Client.
+func (c *conn) TurnAway() { c.end("too many connections") }
+
+// Drop implements quota.Client.
+func (c *conn) Drop() {
+	netio.Abort(c.stream)
+	c.Closed(nil)
+}
+
+func (c *conn) say(a answer) {
+	text, _ := json.Marshal(a) // it holds only what JSON has
+	c.stream.Write(append(text, '\n'))
+}
+
+// abandon answers the requests that have no reply.
+func (c *conn) abandon(why string) {
+	for _, seq := range slices.Sorted(maps.Keys(c.owed)) {
+		c.say(answer{Line: c.lineOf(seq), Error: "outcome unknown: " + why})
+	}
+}
+
+func (c *conn) done() bool { return len(c.owed) == 0 && c.stream.Queued() == 0 }
+
+// Ended implements netio.Finisher: a client that has closed its half still gets its replies.
+func (c *conn) Ended() {
+	if c.done() {
+		c.close()
+	} else if !c.ending {
+		c.ending, c.since = true, c.port.net.Now()
+	}
+}
+
+// end says why the connection is closed.
+func (c *conn) end(why string) {
+	c.say(answer{Line: c.line, Error: why})
+	c.close()
+}
+
+func (c *conn) close() {
+	if !c.gone {
+		c.stream.Close()
+		c.Closed(nil)
+	}
+}
+
+func (c *conn) Closed(error) {
+	c.seat.Leave()
+	c.gone, c.since = true, c.port.net.Now()
+	if c.seq > 0 {
+		c.port.closed = append(c.port.closed, c.id)
+	}
+}
+
+// Received implements netio.Handler.
+func (c *conn) Received(p []byte) (used int) {
+	used = c.takeLines(p)
+	c.partial = len(p) - used
+	c.seat.Hold(c.Backlog(), c.port.net.Now())
+	return used
+}
+
+func (c *conn) takeLines(p []byte) (used int) {
+	for !c.gone {
+		line, _, whole := bytes.Cut(p[used:], []byte{'\n'})
+		switch {
+		case c.full():
+			c.stream.Pause(true)
+			return used
+		case len(line) > maxLine:
+			c.end("the line is longer than 1 MiB")
+		case !whole && len(line) > quota.Small && !c.seat.MayBeLarge():
+			c.end("the node is overloaded with long lines")
+		case !whole:
+			return used
+		default:
+			used += len(line) + 1
+			c.take(line)
+		}
+	}
+	return len(p)
+}
+
+func (c *conn) take(line []byte) {
+	p := c.port
+	c.line++
+	if !c.known {
+		var password string
+		if json.Unmarshal(line, &password) != nil || !p.accepts(password) {
+			c.end("the first line must be the password, as a JSON string")
+			return
+		}
+		c.known = true
+		return
+	}
+	if !c.seat.Admit() {
+		return
+	}
+	body, err := p.encoder.encode(p.schema, p.resource.Read, line)
+	if errors.Is(err, errSyntax) {
+		c.end("the line is not one JSON value")
+		return
+	} else if err != nil {
+		c.say(answer{Line: c.line, Error: err.Error()})
+		return
+	}
+	c.seq++
+	c.lines.add(c.seq, c.line)
+	c.owed[c.seq] = len(body) + perRequest
+	p.pending += len(body) + perRequest
+	p.requests = append(p.requests, port.Request{Conn: c.id, Seq: c.seq, Body: body})
+}

@@ -1,0 +1,380 @@
+package redis
+
+import (
+	"time"
+
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/clients/quota"
+	"instep/internal/engine/network/netio"
+)
+
+// Bounds on one connection. At any of the first three it is not read for a while.
+const (
+	maxOwed = 4096 // requests without a reply
+	// maxInFlight bounds the bytes of those requests, and of the replies that they are expected to get.
+	maxInFlight = 8 << 20
+	// maxUnread is large because many clients write a whole pipeline before they read.
+	maxUnread = 32 << 20
+	// Past dropUnread, large replies that were already under way are replaced by an error.
+	dropUnread     = 128 << 20
+	firstReplySize = 128 << 10
+)
+
+const (
+	errBusy    = "ERR the node is overloaded, and the command was not run"
+	errClients = "ERR max number of clients reached"
+)
+
+// conn is one client's connection.
+type conn struct {
+	router *Router
+	door   *door
+	// g is the node whose bounds the connection waits for: at a host's address, that of its latest command.
+	g      *Gateway
+	own    lane    // at a node's address. It is a part of the connection, which spares each request some cache misses.
+	lanes  []*lane // at a host's address, by Gateway.ordinal and with gaps
+	stream netio.Conn
+	seat   *quota.Seat
+	id     int64
+	place  place
+	parser
+
+	ring      []entry // the requests from first on; a power of two long
+	first     uint32
+	owed      int
+	awaited   int // those of them that a node has yet to answer
+	pending   int // the sizes of the entries
+	stashed   int // the lengths of their texts
+	partial   int // bytes of an incomplete request
+	replySize int // of recent large replies, fading
+	active    time.Duration
+	heard     time.Duration // when bytes last came
+
+	atHost                bool // its door is the host's
+	known, resp3, inMulti bool
+	isLibrary             bool // its client has said which
+	byHost                bool // its client is given the hosts' addresses
+	barred                bool // one of its lanes is
+	ending                bool // it is to be closed once its replies are out
+	isWatched             bool // it is in its door's list of that name
+	isPaused              bool // it is in a gateway's list of that name
+	gone                  bool
+	name                  string
+}
+
+// Received implements netio.Handler.
+func (c *conn) Received(p []byte) (used int) {
+	r := c.router
+	c.heard = r.net.Now()
+	c.beginTurn()
+	for used < len(p) && !c.ending {
+		if c.full() {
+			c.pause()
+			break
+		}
+		limit := MaxRequest
+		if !c.known {
+			limit = maxAnonymous
+		} else if !c.seat.MayBeLarge() {
+			limit = quota.Small
+		}
+		args, n, outcome := c.next(p[used:], r.args[:0], limit)
+		r.args = args
+		if outcome == complete && len(args) > 0 && !c.run(args, n) {
+			break
+		}
+		used += n
+		c.place.turn -= n
+		if outcome == incomplete {
+			// A request is read to its end before it waits, unless the buffers are crowded.
+			if c.g.line.busy() && r.Clients.Crowded() {
+				c.waitsInLine(c.need)
+			}
+			break
+		} else if outcome != complete {
+			c.reject(outcome, limit)
+		}
+	}
+	if c.ending {
+		used = len(p)
+	}
+	c.partial = len(p) - used
+	if c.barred && !c.gone {
+		c.release()
+	}
+	c.charge()
+	return used
+}
+
+func (c *conn) reject(o outcome, limit int) {
+	switch {
+	case o == malformed || !c.known:
+		c.router.stats.Malformed++
+		c.refuse("ERR Protocol error: expected an array of bulk strings, of a size that is allowed")
+		c.end()
+	case o == valueTooLarge:
+		c.refuse(errValue)
+	case limit < MaxRequest:
+		c.refuse(errBusy)
+	default:
+		c.refuse(errRequest)
+	}
+}
+
+// run carries out one command of size bytes, or starts to. If it must wait, the connection is paused and the command is not taken.
+func (c *conn) run(args [][]byte, size int) (taken bool) {
+	r := c.router
+	cmd := r.codec.find(args[0])
+	switch {
+	case cmd == nil && (is(args[0], "post") || is(args[0], "host:")):
+		// A web page can make a browser send commands in the body of an HTTP request.
+		c.reject(malformed, 0)
+	case cmd == nil:
+		c.refuse(errUnknown(args[0]))
+	case cmd.local != nil && !cmd.takes(len(args)):
+		c.refuse(errArity(cmd.name))
+	case !c.known && !cmd.open:
+		c.refuse(errNoAuth)
+	case c.known && !c.seat.Admit():
+	case cmd.local != nil:
+		e := r.encoder(c.resp3)
+		cmd.local(c, e, args)
+		// The command may have been the one that logs in.
+		if !c.known || c.seat.Admit() {
+			c.say(e.b)
+		}
+	default:
+		refusal := r.request.fill(r.codec, cmd, args)
+		if refusal == "" && r.request.form.groups != "" {
+			return c.routeByAddress(&r.request, size)
+		} else if refusal == "" {
+			return c.route(&r.request, size)
+		}
+		c.refuse(refusal)
+	}
+	return true
+}
+
+// route is the part of run that is for a declared command.
+func (c *conn) route(q *request, size int) (taken bool) {
+	r := c.router
+	group := r.cluster.GroupOf(q.slot)
+	now := r.net.Now()
+	switch g := r.gateways[group]; {
+	case c.inMulti && q.form.writes:
+		c.refuse(errTransaction)
+	case g == nil || !c.atHost && g != c.g:
+		e := r.encoder(c.resp3)
+		e.moved(q.slot, r.front(r.master(group), c.byHost).addr)
+		r.stats.Redirects++
+		r.hints.Referrals.Refer(group)
+		c.say(e.b)
+	case !g.stopping && c.waitsFor(g, size):
+		return false
+	case !g.stopping && g.abandoned.bytes >= maxPending && now < g.probed+probeEvery:
+		c.refuse(errBusy)
+	default:
+		g.probed = now
+		c.active = now
+		c.submit(c.laneTo(g), q)
+	}
+	return true
+}
+
+// waitsFor reports whether a node has no room for a request of this size, and if so pauses the connection.
+func (c *conn) waitsFor(g *Gateway, size int) bool {
+	if g != c.g {
+		c.g = g
+		if g.full() && c.full() {
+			c.pause()
+			return true
+		}
+	}
+	return g.line.busy() && c.waitsInLine(size)
+}
+
+// submit gives a request its place among the replies, and passes it to the lane's node unless the lane is barred.
+func (c *conn) submit(l *lane, q *request) {
+	r := c.router
+	g := l.g
+	if c.owed == len(c.ring) {
+		c.ring = grown(c.ring, c.first, c.owed)
+	}
+	place := c.first + uint32(c.owed)
+	seq := l.add(place)
+	e := c.entry(place)
+	e.lane = l
+	e.form = q.form
+	e.arrived = c.active
+	e.slot = uint16(q.slot)
+	e.resp3 = c.resp3
+	c.owed++
+	r.stats.Owed++
+	c.watch()
+	if l.barred || g.stopping {
+		e.state = refused
+		e.size = 0
+		l.drained = false
+		r.hints.Referrals.Refer(g.node.Group)
+		c.barred = true
+		return
+	}
+	body := r.encode(q)
+	size := len(body) + perRequest
+	if r.largeSlots > 0 && q.form.large {
+		size += min(int(r.large[q.slot])*largeUnit*max(q.keys, 1), maxInFlight)
+	}
+	if len(body) >= largeUnit {
+		r.saw(e.slot, len(body))
+	}
+	e.state = waiting
+	e.size = int32(size)
+	c.pending += size
+	c.awaited++
+	g.pending += size
+	g.owed++
+	if q.form.writes {
+		g.line.writing += size
+	}
+	r.stats.Requests++
+	g.requests = append(g.requests, port.Request{Conn: l.id, Seq: seq, Body: body})
+}
+
+func (c *conn) unread() int { return c.stashed + c.stream.Queued() }
+
+// full reports whether the connection should not be read for now.
+func (c *conn) full() bool {
+	expected := c.pending + c.awaited*c.replySize
+	if c.owed >= maxOwed || expected >= maxInFlight {
+		return true
+	}
+	// A connection that has had only small replies does not wait for the large ones that others have asked for.
+	if c.g.full() && (expected+c.replySize > lightShare || c.g.pending >= 2*maxPending) {
+		return true
+	}
+	unread := c.unread()
+	return unread > maxUnread || unread+expected > quota.Small && c.router.Clients.Crowded()
+}
+
+// charge counts the connection's buffers against the host.
+func (c *conn) charge() {
+	if c.partial+c.unread() > quota.Small {
+		c.seat.Hold(c.Backlog(), c.router.net.Now())
+	}
+}
+
+// Backlog implements quota.Client.
+func (c *conn) Backlog() quota.Backlog {
+	return quota.Backlog{Unread: c.unread(), Partial: c.partial, Excused: c.stream.Queued() == 0 && (c.isPaused || c.place.inLine || c.owed > 0)}
+}
+
+// TurnAway implements quota.Client.
+func (c *conn) TurnAway() {
+	c.refuse(errClients)
+	c.close()
+}
+
+// Drop implements quota.Client.
+func (c *conn) Drop() {
+	netio.Abort(c.stream)
+	c.router.stats.Stalled++
+	c.Closed(nil)
+}
+
+func (c *conn) pause() {
+	c.stream.Pause(true)
+	if !c.isPaused {
+		c.isPaused = true
+		c.g.paused = append(c.g.paused, c)
+	}
+}
+
+// resume reads the connection again if it has room, and reports whether it may leave the paused list.
+func (c *conn) resume() bool {
+	if !c.gone && c.full() {
+		return false
+	}
+	c.isPaused = false
+	c.stream.Pause(false)
+	return true
+}
+
+func (c *conn) watch() {
+	if !c.isWatched {
+		c.isWatched = true
+		c.door.watched = append(c.door.watched, c)
+	}
+}
+
+// tick does what time makes due, and reports whether the connection may leave the watched list.
+func (c *conn) tick() bool {
+	if c.gone {
+		return true
+	}
+	c.release()
+	if c.barred && c.atHost {
+		c.barred = c.renewIdleLanes()
+	}
+	idle := c.router.net.Now() - c.active
+	done := c.owed == 0 && c.stream.Queued() == 0
+	if done && (c.ending || c.barred && !c.atHost && idle > barredIdle && c.partial == 0) || (c.ending || !c.known) && idle > patience {
+		c.close()
+	}
+	c.isWatched = c.owed > 0 || c.barred || c.ending || !c.known
+	return c.gone || !c.isWatched
+}
+
+// end ignores all further commands.
+func (c *conn) end() {
+	c.ending = true
+	c.watch()
+}
+
+func (c *conn) close() {
+	if !c.gone {
+		c.stream.Close()
+		c.Closed(nil)
+	}
+}
+
+// Ended implements netio.Finisher: a client that has closed its half still gets its replies.
+func (c *conn) Ended() {
+	if c.owed == 0 && c.stream.Queued() == 0 {
+		c.close()
+	} else if !c.ending {
+		c.active = c.router.net.Now()
+		c.end()
+	}
+}
+
+// Closed implements netio.Handler.
+func (c *conn) Closed(error) {
+	if c.gone {
+		return
+	}
+	c.gone = true
+	c.beginTurn()
+	for i := range c.owed {
+		if e := c.entry(c.first + uint32(i)); e.state == waiting {
+			e.lane.g.abandoned.add(1, int(e.size))
+			e.leaveNode(refused)
+		}
+	}
+	if !c.atHost {
+		c.own.close()
+	}
+	for _, l := range c.lanes {
+		if l != nil {
+			l.close()
+		}
+	}
+	delete(c.door.conns, c.id)
+	c.router.stats.Connections--
+	c.router.stats.Owed -= c.owed
+	c.seat.Leave()
+	c.lanes = nil
+	c.ending = true
+	c.ring = nil
+	c.owed = 0
+	c.pending = 0
+}

@@ -1,0 +1,233 @@
+package redis
+
+import (
+	"slices"
+	"time"
+
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/process/deploy"
+)
+
+const (
+	// electionHold is how long after losing its leader a node waits for the next, before it redirects to a guess.
+	electionHold = 800 * time.Millisecond
+	// guessHold is the least delay of a redirect to a guess: clients follow one without a pause.
+	guessHold = 100 * time.Millisecond
+	// doubtHold is how long a redirect waits for the lead to leave a node that clients do not seem to reach.
+	doubtHold = 800 * time.Millisecond
+	// answerTimeout is inside the shortest timeout after which a stock client resends, which is 2 s.
+	answerTimeout = 1500 * time.Millisecond
+	// barredIdle is the silence after which a barred connection can be closed without meeting a request.
+	barredIdle = 500 * time.Millisecond
+	// hostTick is the least time between two looks at the connections to a host's address, whichever node's tick it is.
+	hostTick = 5 * time.Millisecond
+	// probeEvery is how often a request goes to a node that has stopped answering.
+	probeEvery = 2 * time.Second
+	// patience is the time that a client has to log in, or to read its last replies, and that a slow node has to answer.
+	patience = 30 * time.Second
+
+	maxPending = 32 << 20 // bytes of requests that one node owes answers to, with their expected replies
+	perRequest = 128      // what a request counts for beyond its body
+	largeUnit  = 8 << 10
+	chunkSize  = 32 << 10
+)
+
+// Gateway is one node's port for Redis clients.
+type Gateway struct {
+	router   *Router
+	node     deploy.Node
+	ordinal  int // among the host's
+	door     *door
+	lanes    map[int64]*lane
+	last     *lane // the one that was last replied to
+	lastLane int64
+	paused   []*conn
+	line     line
+
+	requests, requestsTaken []port.Request
+	closed, closedTaken     []int64
+
+	pending   int // bytes of requests that are owed an answer
+	abandoned backlog
+	probed    time.Duration
+	answered  int64
+	counted   int64         // answered, at the last tick
+	workedAt  time.Duration // the last tick at which that had grown
+	owed      int           // requests that it has not answered
+	replySize int           // the mean of recent replies
+
+	suspect     *conn         // the connection that is being probed
+	suspectedAt time.Duration // workedAt, as of the last probe
+
+	status   port.Status
+	target   int           // the index of the node to which the group's clients are sent
+	unsure   bool          // target is not known to lead
+	lostAt   time.Duration // since when
+	stopping bool
+}
+
+// backlog is the requests that the node may still hold, though no client waits
+// for them. An answer that comes in time shows that the node has caught up.
+type backlog struct{ count, bytes int }
+
+func (b *backlog) add(count, bytes int) {
+	b.count += count
+	b.bytes += bytes
+}
+
+var _ port.Frontend = (*Gateway)(nil)
+
+func (g *Gateway) leads() bool { return g.target == g.node.Index }
+
+// serves reports whether the node is known to lead.
+func (g *Gateway) serves() bool { return g.leads() && !g.unsure && !g.stopping }
+
+// full reports whether the node has as much to answer as it may.
+func (g *Gateway) full() bool { return g.pending+g.owed*g.replySize >= maxPending }
+
+// Requests implements port.Frontend.
+func (g *Gateway) Requests() (requests []port.Request, closed []int64) {
+	if len(g.paused) > 0 && !g.full() {
+		g.paused = slices.DeleteFunc(g.paused, (*conn).resume)
+	}
+	if len(g.line.conns) > 0 {
+		g.line.advance()
+	}
+	if len(g.requests)+len(g.closed) == 0 {
+		return nil, nil
+	}
+	if len(g.requests) > 0 {
+		g.router.hints.Referrals.Arrive()
+	}
+	clear(g.requestsTaken)
+	g.requests, g.requestsTaken = g.requestsTaken[:0], g.requests
+	g.closed, g.closedTaken = g.closedTaken[:0], g.closed
+	return g.requestsTaken, g.closedTaken
+}
+
+// holds reports whether the redirect of a request that arrived at a time should still wait for a leader.
+func (g *Gateway) holds(arrived time.Duration) bool {
+	now := g.router.net.Now()
+	if g.stopping {
+		// Until there is another leader, the others would send the client straight back.
+		hinted, _ := g.router.hints.Leader(g.node.Group)
+		return hinted == g.node.Index && now < arrived+guessHold
+	}
+	if g.router.hints.Referrals.Doubted(g.node.Group) && now < arrived+doubtHold {
+		return true
+	}
+	return g.unsure && now < max(arrived+guessHold, min(arrived, g.lostAt)+electionHold)
+}
+
+// givesUp is when a request that arrived at a time gets an error. A node that goes on answering others is only slow, and has longer.
+func (g *Gateway) givesUp(arrived time.Duration) time.Duration {
+	return min(max(arrived, g.workedAt)+answerTimeout, arrived+patience)
+}
+
+// Reply implements port.Frontend.
+func (g *Gateway) Reply(conn, seq int64, body []byte) {
+	if g.last == nil || g.last.id != conn {
+		g.last = g.lanes[conn]
+	}
+	if e := g.last.waiting(seq); e != nil {
+		g.abandoned = backlog{}
+		g.last.conn.reply(e, seq, body)
+		g.router.Clients.Shed(g.router.net.Now())
+	} else if g.abandoned.count > 0 {
+		g.abandoned.add(-1, -g.abandoned.bytes/g.abandoned.count)
+	}
+}
+
+// Tick implements port.Frontend.
+func (g *Gateway) Tick(_ time.Duration, status port.Status) {
+	g.announce(status)
+	g.status = status
+	if g.answered != g.counted {
+		g.counted = g.answered
+		g.workedAt = g.router.net.Now()
+	}
+	leader := -1
+	if !g.router.NoLeader {
+		leader = g.router.codec.index(status.Leader, g.router.cluster.Replicas)
+	}
+	g.aim(leader)
+	g.watchSilence()
+	g.door.tick()
+	if d := g.router.hostDoor; d != nil && g.router.net.Now() >= d.tickedAt+hostTick {
+		d.tick()
+	}
+	g.router.Clients.Shed(g.router.net.Now())
+}
+
+// announce tells the other hosts if the node leads. In a design without terms, the latest node to take the lead counts as the leader.
+func (g *Gateway) announce(status port.Status) {
+	r := g.router
+	if status.Role != port.Leader {
+		return
+	} else if !r.NoTerm {
+		r.hints.Announce(g.node.Group, g.node.Index, status.Term)
+	} else if g.status.Role != port.Leader {
+		_, term := r.hints.Leader(g.node.Group)
+		r.hints.Announce(g.node.Group, g.node.Index, term+1)
+	}
+}
+
+// aim decides where the group's clients go, given the index of the leader that the node names, or -1.
+func (g *Gateway) aim(leader int) {
+	self, replicas, now := g.node.Index, g.router.cluster.Replicas, g.router.net.Now()
+	hinted, term := g.router.hints.Leader(g.node.Group)
+	if g.status.Role == port.Leader {
+		leader = self
+	}
+	newer := term > g.status.Term && !g.router.NoTerm
+	onlyNews := leader < 0 && term >= g.status.Term && g.router.NoLeader
+	if (newer || onlyNews) && hinted != self && leader != self {
+		leader = hinted
+	}
+	if leader >= 0 && (leader != self || g.status.Serving) || g.status.Role == "" {
+		g.unsure = false
+		if leader >= 0 {
+			g.target = leader
+		}
+		return
+	}
+	if !g.unsure {
+		g.unsure = true
+		g.lostAt = now
+	}
+	// While an election may be running, this node is a good place to wait. Later it
+	// may be the one that is cut off, so it names each of the others in turn.
+	g.target = self
+	if waited := now - g.lostAt; waited >= electionHold {
+		g.target = g.guess(hinted + int(waited/electionHold-1)%replicas)
+	}
+}
+
+// guess is the first node from index i on that is not this one.
+func (g *Gateway) guess(i int) int {
+	replicas := g.router.cluster.Replicas
+	if i%replicas == g.node.Index {
+		i++
+	}
+	return i % replicas
+}
+
+// Shutdown implements port.Frontend.
+func (g *Gateway) Shutdown() {
+	if g.stopping {
+		return
+	}
+	g.stopping = true
+	for _, request := range g.requests {
+		if e := g.lanes[request.Conn].waiting(request.Seq); e != nil {
+			e.leaveNode(refused)
+		}
+	}
+	g.requests = nil
+	g.door.close()
+	if r := g.router; r.hostDoor != nil && r.running() == nil {
+		r.hostDoor.close()
+	} else if r.hostDoor != nil {
+		r.hostDoor.leave(g)
+	}
+}

@@ -1,0 +1,269 @@
+package redis
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/network/hints"
+	"instep/internal/engine/process/deploy"
+)
+
+// hostRig is host 0 of three, which holds a node of each of two groups, with one client at the host's address.
+// Key b is in group 0, where the host has node 0, and key a is in group 1, where it has node 2 of the group.
+type hostRig struct {
+	*rig
+	nodes [2]*fakeNode
+}
+
+const (
+	thisHost   = "127.0.0.1:7012"
+	otherHost  = "127.0.0.1:7013"
+	nodeOfB    = "127.0.0.1:7000"
+	movedFromB = "-MOVED 3300 "
+)
+
+// fakeNode is a node that runs what it is given while it leads, and bars a connection once it has redirected it.
+type fakeNode struct {
+	*Gateway
+	status port.Status
+	barred map[int64]bool
+	ran    []string
+}
+
+func newHostRig() *hostRig {
+	c := must(deploy.Place(deploy.Plan{Groups: 2, Replicas: 3, Layout: deploy.HostLayout, Hosts: 3, Port: 7000, Routed: true}))
+	h := &hostRig{rig: new(rig)}
+	router := NewRouter(h.rig, c, hints.NewTable(2), storeCodec)
+	for group, n := range c.NodesOn(0) {
+		h.nodes[group] = &fakeNode{Gateway: must(router.Open(n)).(*Gateway), barred: map[int64]bool{}}
+		h.lead(group, true)
+	}
+	h.Gateway = h.nodes[0].Gateway
+	h.handler = router.hostDoor.accept(h.rig)
+	return h
+}
+
+// lead gives the host's node the lead of a group, or gives it to the group's second node.
+func (h *hostRig) lead(group int, here bool) {
+	n := h.nodes[group]
+	n.status = port.Status{Role: "follower", Leader: 2, Term: n.status.Term + 1}
+	if here {
+		n.status = port.Status{Role: port.Leader, Leader: int64(n.node.Index + 1), Term: n.status.Term, Serving: true}
+	}
+	n.Tick(h.now, n.status)
+}
+
+// work has a node answer all its requests. The reply to an INCRBY is its amount.
+func (n *fakeNode) work() {
+	requests, _ := n.Requests()
+	for _, q := range requests {
+		if n.barred[q.Conn] = n.barred[q.Conn] || !n.status.Serving; n.barred[q.Conn] {
+			n.Reply(q.Conn, q.Seq, reply{kind: "moved", n: n.status.Leader}.body())
+			continue
+		}
+		amount := strings.Split(showRequest(q.Body), `"`)[1]
+		n.ran = append(n.ran, amount)
+		n.Reply(q.Conn, q.Seq, reply{kind: "int", n: must(strconv.ParseInt(amount, 10, 64))}.body())
+	}
+}
+
+// pass lets time go by in ticks, during which the nodes of some groups work.
+func (h *hostRig) pass(d time.Duration, working ...int) {
+	for end := h.now + d; ; h.now += min(20*time.Millisecond, end-h.now) {
+		for group, n := range h.nodes {
+			if slices.Contains(working, group) {
+				n.work()
+			}
+			if !n.stopping {
+				n.Tick(h.now, n.status)
+			}
+		}
+		if h.now == end {
+			return
+		}
+	}
+}
+
+func TestAHostsAddressServesAllItsGroupsInOrder(t *testing.T) {
+	h := newHostRig()
+	h.send("incrby b 1\nincrby a 2\nping\nincrby b 3\nincrby a 4\n")
+	h.pass(0, 1)
+	h.expect(t, "")
+	h.pass(0, 0)
+	h.expect(t, ":1\r\n:2\r\n+PONG\r\n:3\r\n:4\r\n")
+}
+
+func TestAStalledGroupDelaysOthersOnlyUntilItsTimeout(t *testing.T) {
+	h := newHostRig()
+	h.send("incrby b 1\nincrby a 2\n")
+	h.pass(answerTimeout-time.Millisecond, 1)
+	if h.expect(t, ""); h.nodes[1].pending != 0 {
+		t.Fatal("the healthy node is still charged for its request")
+	}
+	h.pass(20*time.Millisecond, 1)
+	h.expect(t, "-"+errOutcome+"\r\n:2\r\n")
+}
+
+func TestARedirectBarsOnlyItsGroupAndOnlyUntilItIsIdle(t *testing.T) {
+	h := newHostRig()
+	h.lead(0, false)
+	h.send("incrby b 1\nincrby a 2\n")
+	h.pass(0, 0, 1)
+	h.expect(t, movedFromB+otherHost+"\r\n:2\r\n")
+	h.pass(2*barredIdle, 0, 1)
+	h.lead(0, true)
+	h.send("incrby b 3\n")
+	h.pass(0, 0, 1)
+	if h.expect(t, ":3\r\n"); h.closed {
+		t.Fatal("the connection was closed")
+	}
+}
+
+func TestALeadThatReturnsAtOnceWaitsForTheClientToFallSilent(t *testing.T) {
+	h := newHostRig()
+	h.lead(0, false)
+	h.send("incrby b 1\n")
+	h.pass(0, 0)
+	h.expect(t, movedFromB+otherHost+"\r\n")
+	h.lead(0, true)
+	h.send("incrby b 2\n") // of the same pipeline, for all that the gateway knows
+	h.pass(drainQuiet/2, 0)
+	h.send("incrby b 3\n")
+	h.pass(drainQuiet+20*time.Millisecond, 0)
+	h.expect(t, strings.Repeat(movedFromB+thisHost+"\r\n", 2))
+	h.send("incrby b 1\nincrby b 2\nincrby b 3\n")
+	h.pass(0, 0)
+	h.expect(t, ":1\r\n:2\r\n:3\r\n")
+}
+
+func TestAClientThatNeverFallsSilentIsSentToTheNode(t *testing.T) {
+	h := newHostRig()
+	h.lead(0, false)
+	h.send("incrby b 1\n")
+	h.pass(0, 0)
+	h.out = nil
+	h.lead(0, true)
+	for range 100 {
+		h.send("incrby b 2\n")
+		h.pass(20*time.Millisecond, 0)
+	}
+	h.expect(t, strings.Repeat(movedFromB+nodeOfB+"\r\n", 100))
+}
+
+func TestAStoppedNodeLeavesTheOtherGroupsServed(t *testing.T) {
+	h := newHostRig()
+	h.send("incrby b 1\n")
+	h.nodes[0].Requests()
+	h.nodes[0].Shutdown()
+	h.send("incrby b 2\nincrby a 3\n")
+	h.pass(2*guessHold, 1)
+	h.expect(t, "-"+errOutcome+"\r\n"+movedFromB+otherHost+"\r\n:3\r\n")
+	h.send("incrby a 4\n")
+	h.nodes[1].Requests()
+	h.nodes[1].Shutdown()
+	if h.expect(t, "-"+errOutcome+"\r\n"); !h.closed {
+		t.Fatal("the connection outlived its host")
+	}
+}
+
+func TestOnlyLibrariesAndClientsOfAHostGetTheHostsAddresses(t *testing.T) {
+	h := newHostRig()
+	masters := func(c *rig, greeting string) (found []string) {
+		c.send(greeting + "cluster nodes\n")
+		for line := range strings.Lines(string(c.out)) {
+			if words := strings.Fields(line); strings.Contains(line, "master") {
+				found = append(found, strings.Join(append(words[1:3], words[8:]...), " "))
+			}
+		}
+		return found
+	}
+	for _, c := range []struct {
+		client         *rig
+		greeting, want string
+	}{
+		{h.rig, "", "[127.0.0.1:7012@7012 myself,master 0-8191 8192-16383]"},
+		{h.another(), "client setinfo lib-name x\n", "[127.0.0.1:7012@7012 master 0-8191 8192-16383]"},
+		{h.another(), "", "[127.0.0.1:7000@7000 myself,master 0-8191 127.0.0.1:7005@7005 master 8192-16383]"},
+	} {
+		if got := fmt.Sprint(masters(c.client, c.greeting)); got != c.want || strings.Count(string(c.client.out), "myself") != 1 {
+			t.Errorf("after %q, the masters are %s in\n%s", c.greeting, got, c.client.out)
+		}
+	}
+}
+
+// The client writes a pipeline in pieces, and reads all its replies before the next. Meanwhile leads come and go.
+func TestLeadsComeAndGoUnderABusyConnection(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		h, next := newHostRig(), 0
+		var acknowledged [2][]string
+		pipeline := func(unsteady bool) (redirected bool) {
+			groups := rapid.SliceOfN(rapid.IntRange(0, 1), 1, 20).Draw(t, "groups")
+			for i, group := range groups {
+				h.send(fmt.Sprintf("incrby %c %d\n", "ba"[group], next+i))
+				if unsteady && rapid.IntRange(0, 3).Draw(t, "change") == 0 {
+					h.lead(rapid.IntRange(0, 1).Draw(t, "of"), rapid.Bool().Draw(t, "here"))
+				}
+				h.pass(time.Duration(rapid.IntRange(0, 20).Draw(t, "ms"))*time.Millisecond, rapid.IntRange(0, 2).Draw(t, "works"))
+			}
+			for began := h.now; strings.Count(string(h.out), "\n") < len(groups); h.pass(20*time.Millisecond, 0, 1) {
+				if h.now > began+answerTimeout || h.closed {
+					t.Fatalf("the client has only %q", h.out)
+				}
+			}
+			var moved [2]bool
+			for i, line := range strings.Split(strings.TrimSpace(string(h.out)), "\r\n") {
+				if group := groups[i]; strings.HasPrefix(line, "-MOVED") {
+					moved[group] = true
+				} else if acknowledged[group] = append(acknowledged[group], line[1:]); moved[group] || line != fmt.Sprint(":", next+i) {
+					t.Fatalf("command %d of the groups %v got %s, in %q", i, groups, line, h.out)
+				}
+			}
+			h.out = nil
+			next += len(groups)
+			return moved[0] || moved[1]
+		}
+		for range 5 {
+			pipeline(true)
+		}
+		h.lead(0, true)
+		h.lead(1, true)
+		redirects := 0
+		for range 6 {
+			if pipeline(false) {
+				redirects++
+			}
+		}
+		if redirects > 2 {
+			t.Fatalf("with both leads back, %d pipelines were redirected", redirects)
+		}
+		for group, n := range h.nodes {
+			if !slices.Equal(n.ran, acknowledged[group]) || n.pending != 0 || h.router.stats.Owed != 0 {
+				t.Fatalf("group %d ran %v, and the client was told of %v", group, n.ran, acknowledged[group])
+			}
+		}
+	})
+}
+
+// Each part of a long pipeline must not begin a wait of its own, as it would if held redirects kept the connection from being read.
+func TestTheHoldsOfALongPipelineDoNotAddUp(t *testing.T) {
+	const commands = 500
+	h := newHostRig()
+	h.lead(0, false)
+	h.nodes[0].status.Leader = 0
+	h.send(strings.Repeat("incrby b 1\n", commands))
+	for h.now < electionHold/2 {
+		if h.pass(20*time.Millisecond, 0); !h.paused && len(h.in) > 0 {
+			h.send("")
+		}
+	}
+	h.lead(0, true)
+	h.pass(2*drainQuiet, 0)
+	h.expect(t, strings.Repeat(movedFromB+thisHost+"\r\n", commands))
+}

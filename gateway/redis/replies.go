@@ -1,0 +1,229 @@
+package redis
+
+import (
+	"slices"
+	"time"
+
+	"instep/internal/engine/clients/quota"
+)
+
+const (
+	errOutcome = "ERR outcome unknown: the write may still take effect"
+	errTimeout = "ERR the group did not answer the read in time"
+	errDropped = "ERR the command ran, but its reply was dropped: too many replies are unread"
+	errReply   = "ERR outcome unknown: no answer is declared for the design's reply"
+	errStopped = "CLUSTERDOWN the only node of the key's group has stopped"
+)
+
+// state is how far a request has got.
+type state uint8
+
+const (
+	waiting  state = iota // it counts against its node's bounds
+	answered              // its text is ready
+	refused               // it is to be redirected
+)
+
+// entry is a request whose reply has not been written.
+type entry struct {
+	// text is its reply once it is answered. Until then, and after that reply,
+	// come the gateway's own replies to the commands that follow it.
+	text    []byte
+	lane    *lane
+	form    *form
+	arrived time.Duration
+	size    int32
+	slot    uint16
+	state   state
+	resp3   bool
+}
+
+func (c *conn) entry(place uint32) *entry { return &c.ring[int(place)&(len(c.ring)-1)] }
+
+// finish gives a request's reply its last form. It is called once for each.
+func (e *entry) finish(reply *encoder) {
+	if e.form.rewrite != nil {
+		e.form.rewrite(reply)
+	}
+}
+
+// leaveNode ends a request's wait for its node.
+func (e *entry) leaveNode(next state) {
+	g := e.lane.g
+	e.state = next
+	e.lane.conn.awaited--
+	g.pending -= int(e.size)
+	g.owed--
+	if e.form.writes {
+		g.line.writing -= int(e.size)
+	}
+	if len(g.line.conns) > 0 {
+		g.line.advance()
+	}
+}
+
+func (c *conn) refuse(text string) {
+	e := c.router.encoder(c.resp3)
+	e.error(text)
+	c.router.stats.Refusals++
+	c.say(e.b)
+}
+
+// say writes a reply of the gateway's own, after all that are owed.
+func (c *conn) say(text []byte) {
+	if c.owed == 0 {
+		c.stream.Write(text)
+		return
+	}
+	last := c.entry(c.first + uint32(c.owed) - 1)
+	last.text = append(last.text, text...)
+	c.stashed += len(text)
+}
+
+// reply takes the node's answer to request seq of an entry's lane.
+func (c *conn) reply(e *entry, seq int64, body []byte) {
+	r := c.router
+	g := e.lane.g
+	out := r.encoder(e.resp3)
+	if to := r.codec.render(out, e.form, view(body), r.cluster.Replicas); to.given {
+		c.redirected(e, seq, to)
+		return
+	}
+	g.answered++
+	if !e.form.writes {
+		r.saw(e.slot, len(out.b))
+	} else if len(out.b) >= largeUnit {
+		e.form.large = true
+	}
+	g.replySize += (len(out.b) - g.replySize) / 16
+	c.replySize = max(len(out.b), c.replySize-c.replySize/16)
+	if len(out.b) > 512 && c.unread() > dropUnread {
+		out = r.encoder(e.resp3)
+		out.error(errDropped)
+	}
+	e.finish(out)
+	e.leaveNode(answered)
+	if e == c.entry(c.first) {
+		c.stream.Write(out.b)
+		c.release()
+		return
+	}
+	if len(e.text) == 0 {
+		e.text = append(e.text, out.b...)
+	} else {
+		e.text = slices.Insert(e.text, 0, out.b...)
+	}
+	c.stashed += len(out.b)
+	c.charge()
+}
+
+func (c *conn) redirected(e *entry, seq int64, to redirect) {
+	l := e.lane
+	g := e.lane.g
+	e.leaveNode(refused)
+	l.barred = true
+	c.barred = true
+	c.router.hints.Referrals.Refer(g.node.Group)
+	if to.bars && (l.barredAt == 0 || seq < l.barredAt) {
+		l.barredAt = seq
+	}
+	if to.leader != g.target {
+		// The refusal is newer than the node's last report.
+		g.status.Role = "refusing"
+		g.status.Serving = true
+		g.aim(to.leader)
+	}
+	c.release()
+}
+
+// release writes the replies that are due, in order.
+func (c *conn) release() {
+	for c.owed > 0 {
+		e := c.entry(c.first)
+		if e.state != answered && !c.writeUnanswered(e) {
+			break
+		}
+		if len(e.text) > 0 {
+			c.stream.Write(e.text)
+			c.stashed -= len(e.text)
+			e.text = e.text[:0]
+			if cap(e.text) > 512 {
+				e.text = nil
+			}
+		}
+		c.first++
+		c.owed--
+		c.pending -= int(e.size)
+		c.router.stats.Owed--
+		l := e.lane
+		l.first++
+		l.owed--
+		if l.drained && l.owed == 0 {
+			l.renew()
+		}
+	}
+	c.charge()
+	if c.barred && c.owed == 0 && !c.atHost && c.g.serves() {
+		// Its client is sent back to this node, and must come on a new connection.
+		c.end()
+		if c.stream.Queued() <= quota.Small {
+			c.close()
+		}
+	}
+	if c.isPaused && !c.full() {
+		c.stream.Pause(false)
+	}
+}
+
+// writeUnanswered writes a redirect or a timeout for the first request, if it is time to.
+func (c *conn) writeUnanswered(e *entry) bool {
+	r := c.router
+	l := e.lane
+	g := e.lane.g
+	if e.state == waiting {
+		if !g.stopping && r.net.Now() < g.givesUp(e.arrived) {
+			return false
+		}
+		g.abandoned.add(1, int(e.size))
+		r.stats.Timeouts++
+		c.replySize -= c.replySize / 16
+		// If the node runs nothing that follows a redirect, that outcome is known without its answer.
+		if l.barredAt == 0 || l.first < l.barredAt {
+			e.leaveNode(answered)
+			if e.form.writes {
+				c.writeError(e, errOutcome)
+			} else {
+				c.writeError(e, errTimeout)
+			}
+			return true
+		}
+		e.leaveNode(refused)
+	}
+	comesBack := c.atHost && g.serves()
+	if !c.door.shut && g.holds(e.arrived) || comesBack && l.drains(e.arrived) {
+		return false
+	}
+	if g.leads() && !g.serves() {
+		g.target = g.guess(g.target)
+	}
+	master := r.master(g.node.Group)
+	if master == g.node.ID && g.stopping && c.atHost && !c.door.shut {
+		c.writeError(e, errStopped)
+		return true
+	}
+	out := r.encoder(e.resp3)
+	out.moved(int(e.slot), r.front(master, c.byHost && (!comesBack || l.drained)).addr)
+	r.stats.Redirects++
+	c.active = r.net.Now()
+	l.refusedAt = c.active
+	e.finish(out)
+	c.stream.Write(out.b)
+	return true
+}
+
+func (c *conn) writeError(e *entry, text string) {
+	out := c.router.encoder(e.resp3)
+	out.error(text)
+	e.finish(out)
+	c.stream.Write(out.b)
+}

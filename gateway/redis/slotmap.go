@@ -1,0 +1,233 @@
+package redis
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"instep/internal/engine/network/hints"
+	"instep/internal/engine/process/deploy"
+)
+
+// member is a node or a host, as clients know it.
+type member struct {
+	id   string // 40 hex digits
+	host string
+	port int
+	addr string // host:port; clients split it at the last colon, so it has no brackets
+}
+
+// member is made on first use: most nodes of a large cluster are never asked for the whole map.
+func (r *Router) member(i int, addr func(k int) string) *member {
+	if r.members[i] == nil {
+		sum := sha256.Sum256(fmt.Appendf(nil, "%s/%d", r.cluster.ID, i))
+		host, port, _ := deploy.SplitAddr(addr(r.Port))
+		r.members[i] = &member{id: hex.EncodeToString(sum[:20]), host: host, port: port, addr: fmt.Sprint(host, ":", port)}
+	}
+	return r.members[i]
+}
+
+// front is where a client reaches a node: at the node's own address or, if byHost is set and there is one, at its host's.
+func (r *Router) front(node int, byHost bool) *member {
+	n := &r.cluster.Nodes[node]
+	if host := &r.cluster.Hosts[n.Host]; byHost && host.Client != "" {
+		return r.member(len(r.cluster.Nodes)+host.ID, host.ClientAddr)
+	}
+	return r.member(node, n.ClientAddr)
+}
+
+// self is the address that the client connected to.
+func (c *conn) self() *member { return c.router.front(c.g.node.ID, c.atHost) }
+
+// master is the node to which this host sends a group's clients. Redirects and slot maps both use it.
+func (r *Router) master(group int) int {
+	index, _ := r.hints.Leader(group)
+	switch g := r.gateways[group]; {
+	case g == nil:
+	case !g.stopping || !g.leads() && index == g.node.Index:
+		index = g.target
+	default:
+		index = g.guess(index)
+	}
+	return group*r.cluster.Replicas + index
+}
+
+func (c *conn) cluster(e *encoder, args [][]byte) {
+	c.router.hints.Referrals.Visit()
+	switch r, sub := c.router, args[1]; {
+	case is(sub, "slots"):
+		r.slots(e, c.g.node.ID, c.byHost)
+	case is(sub, "nodes"):
+		c.nodes(e)
+	case is(sub, "shards"):
+		r.shards(e, c.byHost)
+	case is(sub, "info"):
+		r.clusterInfo(e)
+	case is(sub, "myid"):
+		e.bulk(c.self().id)
+	case is(sub, "keyslot") && len(args) == 3:
+		e.int(Slot(args[2]))
+	default:
+		e.error(errSubcommand(args))
+	}
+}
+
+// clusterInfo says what Redis says with cluster-require-full-coverage off: the state
+// is ok while some group serves. Some clients would not start otherwise.
+func (r *Router) clusterInfo(e *encoder) {
+	o := r.outage()
+	failed := 0
+	for group := range r.cluster.Groups {
+		if o.down(group) {
+			first, last := r.cluster.SlotRange(group)
+			failed += last - first + 1
+		}
+	}
+	state := "ok"
+	if failed == deploy.Slots {
+		state = "fail"
+	}
+	e.bulk(fmt.Sprintf("cluster_state:%s\r\ncluster_slots_assigned:%d\r\ncluster_slots_ok:%d\r\ncluster_slots_pfail:0\r\n"+
+		"cluster_slots_fail:%d\r\ncluster_known_nodes:%d\r\ncluster_size:%d\r\n",
+		state, deploy.Slots, deploy.Slots-failed, failed, len(r.cluster.Nodes), r.cluster.Groups))
+}
+
+// slots has a range for each group. Its replicas are the other nodes, less the dead ones, as in Redis.
+func (r *Router) slots(e *encoder, asked int, byHost bool) {
+	o := r.outage()
+	var members []*member
+	e.array(r.cluster.Groups)
+	for group := range r.cluster.Groups {
+		first, last := r.cluster.SlotRange(group)
+		master := o.dialledMaster(group, asked)
+		members = append(members[:0], r.front(master, byHost))
+		for _, n := range r.cluster.Group(group) {
+			if n.ID != master && !o.dead(n.ID) {
+				members = append(members, r.front(n.ID, false))
+			}
+		}
+		e.array(2 + len(members))
+		e.int(first)
+		e.int(last)
+		for _, m := range members {
+			e.array(3)
+			e.bulk(m.host)
+			e.int(m.port)
+			e.bulk(m.id)
+		}
+	}
+}
+
+// shard is a master, with the groups that it leads and their nodes.
+type shard struct {
+	servers []server // the master, and then its replicas
+	groups  []int
+	term    int64 // the highest
+}
+
+// server is a member and its health.
+type server struct {
+	*member
+	failed, silent bool
+}
+
+// allShards is what CLUSTER NODES and SHARDS report. A master has failed if it has for each of its groups.
+func (r *Router) allShards(byHost bool) (shards []*shard) {
+	o := r.outage()
+	byMaster := map[*member]*shard{}
+	for group := range r.cluster.Groups {
+		node := o.reportedMaster(group)
+		master := r.front(node, byHost)
+		if byMaster[master] == nil {
+			byMaster[master] = &shard{servers: []server{{master, true, o.conditions[node] == hints.Silent}}}
+			shards = append(shards, byMaster[master])
+		}
+		s := byMaster[master]
+		_, term := r.hints.Leader(group)
+		s.term = max(s.term, term)
+		s.groups = append(s.groups, group)
+		s.servers[0].failed = s.servers[0].failed && (o.dead(node) || o.down(group))
+		for _, n := range r.cluster.Group(group) {
+			if m := r.front(n.ID, false); m != master {
+				s.servers = append(s.servers, server{m, o.dead(n.ID), o.conditions[n.ID] == hints.Silent})
+			}
+		}
+	}
+	return shards
+}
+
+func (c *conn) nodes(e *encoder) {
+	r, self := c.router, c.self()
+	shards := r.allShards(c.byHost)
+	if c.atHost && !slices.ContainsFunc(shards, func(s *shard) bool { return s.servers[0].member == self }) {
+		shards = append(shards, &shard{servers: []server{{member: self}}})
+	}
+	var text []byte
+	for _, s := range shards {
+		if c.atHost && !c.isLibrary {
+			// redis-cli --cluster asks every address that is listed, and a node's would show it another map.
+			s.servers = s.servers[:1]
+		}
+		for i := range s.servers {
+			text = s.appendLine(text, i, self)
+			for j := 0; i == 0 && j < len(s.groups); j++ {
+				first, last := r.cluster.SlotRange(s.groups[j])
+				text = fmt.Appendf(text, " %d-%d", first, last)
+			}
+			text = append(text, '\n')
+		}
+	}
+	e.bulk(view(text))
+}
+
+// appendLine writes the line of CLUSTER NODES for the shard's i-th server, up to its slots.
+func (s *shard) appendLine(text []byte, i int, self *member) []byte {
+	m := s.servers[i]
+	flags := "master"
+	master := "-"
+	link := "connected"
+	if i > 0 {
+		flags = "slave"
+		master = s.servers[0].id
+	}
+	if m.member == self {
+		flags = "myself," + flags
+	}
+	if m.failed {
+		flags += ",fail"
+	}
+	if m.silent {
+		link = "disconnected"
+	}
+	return fmt.Appendf(text, "%s %s@%d %s %s 0 0 %d %s", m.id, m.addr, m.port, flags, master, s.term, link)
+}
+
+func (r *Router) shards(e *encoder, byHost bool) {
+	shards := r.allShards(byHost)
+	e.array(len(shards))
+	for _, s := range shards {
+		e.pairs(2)
+		e.bulk("slots")
+		e.array(2 * len(s.groups))
+		for _, group := range s.groups {
+			first, last := r.cluster.SlotRange(group)
+			e.int(first)
+			e.int(last)
+		}
+		e.bulk("nodes")
+		e.array(len(s.servers))
+		for i, m := range s.servers {
+			health := "online"
+			if m.failed {
+				health = "failed"
+			}
+			e.pairs(7)
+			e.bulks("id", m.id, "port")
+			e.int(m.port)
+			e.bulks("ip", m.host, "endpoint", m.host, "role", role(i == 0, "replica"), "replication-offset")
+			e.int(0)
+			e.bulks("health", health)
+		}
+	}
+}

@@ -1,0 +1,196 @@
+package split
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"instep/internal/model/project"
+)
+
+// edit replaces the one occurrence of a text in a design's files.
+type edit struct{ old, new string }
+
+// variant copies the design in dir and edits the copy.
+func variant(t *testing.T, dir string, edits ...edit) *project.Project {
+	t.Helper()
+	copied := t.TempDir()
+	if err := os.CopyFS(copied, os.DirFS(dir)); err != nil {
+		t.Fatal(err)
+	}
+	files, _ := filepath.Glob(filepath.Join(copied, "*"))
+	for _, e := range edits {
+		found := 0
+		for _, name := range files {
+			text, _ := os.ReadFile(name)
+			if n := strings.Count(string(text), e.old); n > 0 {
+				found += n
+				if err := os.WriteFile(name, []byte(strings.Replace(string(text), e.old, e.new, 1)), 0o644); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		if found != 1 {
+			t.Fatalf("%q occurs %d times in %s", e.old, found, dir)
+		}
+	}
+	p, err := project.Open(copied)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+var small = Options{Lib: []string{"testdata"}, Workers: 2}
+
+func judged(t *testing.T, p *project.Project, opts Options) *Result {
+	t.Helper()
+	r, err := Check(t.Context(), p, opts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func cutBefore(text string) edit { return edit{text, "Cut(); " + text} }
+func bound(line string) edit     { return edit{"CONSTANTS\n", "CONSTANTS\n    " + line + "\n"} }
+
+var (
+	earlyAdd       = edit{"port[self] := Reply(r, copy)", "early[self] := Reply(r, copy)"}
+	flushedGet     = edit{"port[self] := Reply(r, count);", "early[self] := Reply(r, Flushed(count));"}
+	earlyPing      = edit{"port[self] := Reply(r, -1)", "early[self] := Reply(r, -1)"}
+	earlyReplicate = edit{"net[2] :=", "fast[2] :="}
+	earlyAnswer    = edit{"port[self] := ack", "early[self] := ack"}
+	onlyPrimary    = edit{"Targets = {1, 2}", "Targets = {1}"}
+)
+
+func TestUnsafeSplitsAreRefused(t *testing.T) {
+	for _, c := range []struct {
+		name, design, kind string
+		edits              []edit
+	}{
+		{"a write is answered early", "counter", "early send", []edit{earlyAdd}},
+		{"an unflushed value is shown", "counter", "early send", []edit{{"port[self] := Reply(r, count);", "early[self] := Reply(r, count);"}}},
+		{"a flushed read overtakes its connection's write", "counter", "flushed view", []edit{flushedGet, bound("Pipeline = 2")}},
+		{"the count is lazy", "counter", "lazy write", []edit{{`count = 0,    \* @durable`, `count = 0, \* @lazy`}, {`copy = 0,     \* @durable`, `copy = 0, \* @lazy`}}},
+		{"a cut between two durable writes", "counter", "cut", []edit{cutBefore("copy := count")}},
+		{"a cut between a test and its write", "bank", "cut", []edit{cutBefore("current := current - 1")}},
+		{"a cut between a read and its write", "bank", "cut", []edit{cutBefore("current := 0")}},
+		{"a cut between debit and credit", "bank", "cut", []edit{cutBefore("savings := savings + all")}},
+		{"a backup shows what the primary can lose", "mirror", "early send", []edit{earlyReplicate}},
+		{"an early acknowledgement", "mirror", "early send", []edit{{"net[1] := m", "fast[1] := m"}}},
+		{"the primary answers before its own flush", "mirror", "early send", []edit{earlyReplicate, earlyAnswer, onlyPrimary}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			r := judged(t, variant(t, "testdata/"+c.design, c.edits...), small)
+			blamed := slices.ContainsFunc(r.Splits, func(s Split) bool { return s.Status == Refused && s.Kind == c.kind && s.Pos.Line > 0 })
+			if r.Verdict != Refuse || !blamed || len(r.History) == 0 || r.Err() == nil {
+				t.Fatalf("got\n%s", r)
+			}
+			last := r.History[len(r.History)-1]
+			if !strings.Contains(last, "reply from") || !strings.HasPrefix(r.Trace.Steps[len(r.Trace.Steps)-1].Process, "Client") {
+				t.Errorf("the trace does not end with the reply that differs:\n%s", r)
+			}
+		})
+	}
+}
+
+func TestSafeSplitsPass(t *testing.T) {
+	for _, c := range []struct {
+		name, design string
+		edits        []edit
+	}{
+		{"a constant is answered early", "counter", []edit{earlyPing}},
+		{"a flushed value is answered early", "counter", []edit{flushedGet}},
+		{"a statistic is lazy", "counter", []edit{{`looks = 0;    \* @durable`, `looks = 0; \* @lazy`}}},
+		{"a cut after the durable writes", "counter", []edit{cutBefore("port[self] := Reply(r, copy)")}},
+		{"a cut before the test", "bank", []edit{cutBefore("if (current > 0)")}},
+		{"a cut between a write and its reply", "bank", []edit{cutBefore("port[self] := Reply(r, 1)")}},
+		{"a cut between a read and its reply", "bank", []edit{cutBefore("port[self] := Reply(r, sum)")}},
+		{"an acknowledged put is answered early", "mirror", []edit{earlyAnswer}},
+		{"early replication to a backup that nobody reads", "mirror", []edit{earlyReplicate, onlyPrimary}},
+		{"the primary waits for its own flush", "mirror", []edit{earlyReplicate, onlyPrimary,
+			{"port[self] := ack", "await Flushed(version) >= ack.body; early[self] := ack"}}},
+		{"the backup shows its flushed copy", "mirror", []edit{{"port[self] := Reply(r, copy)", "early[self] := Reply(r, Flushed(copy))"}}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			r := judged(t, variant(t, "testdata/"+c.design, c.edits...), small)
+			if r.Verdict != Pass || r.Splits[0].Status != Checked || r.Err() != nil {
+				t.Fatalf("got\n%s", r)
+			}
+		})
+	}
+}
+
+func TestBoundsThatMissTheHardCaseDoNotPass(t *testing.T) {
+	for name, edits := range map[string][]edit{
+		"no crash":         {earlyAdd, {"MaxCrashes = 1", "MaxCrashes = 0"}},
+		"only kills":       {earlyAdd, {"MaxCrashes = 1", "MaxKills = 1"}},
+		"nothing to lose":  {earlyPing, {`"add", "get", "audit", `, ""}},
+		"no reply follows": {earlyAdd, bound("Clients = {102}")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := judged(t, variant(t, "testdata/counter", edits...), small)
+			if r.Verdict != Incomplete || r.Splits[0].Status != NotReached || r.Err() == nil {
+				t.Fatalf("got\n%s", r)
+			}
+		})
+	}
+}
+
+func TestAFailureOfOnlyTheSplitModelIsARefusal(t *testing.T) {
+	r := judged(t, variant(t, "testdata/bank", edit{"current := current - 1", "Cut(); assert current > 0; current := current - 1"}), small)
+	if r.Verdict != Refuse || len(r.Errors) == 0 || r.Trace == nil {
+		t.Fatalf("got\n%s", r)
+	}
+}
+
+func TestTheFlushSplitNeedsNoExploration(t *testing.T) {
+	r := judged(t, variant(t, "testdata/mirror"), small)
+	if r.Verdict != Pass || len(r.Splits) != 2 || r.Splits[0].Status != ByConstruction || len(r.Comparisons) != 0 {
+		t.Fatalf("got\n%s", r)
+	}
+}
+
+func TestAdvice(t *testing.T) {
+	r := judged(t, variant(t, "testdata/counter",
+		edit{"count = 0, ", "seen = <<>>, count = 0, "},
+		edit{"looks := looks + 1", `seen := Append(seen, r.conn); looks := Cardinality({i \in DOMAIN seen : seen[i] = r.conn})`}), small)
+	text := r.Advice.Error()
+	if strings.Count(text, "waits for the node's flush") != 4 || strings.Count(text, "loops over seen") != 1 {
+		t.Fatalf("got\n%s", text)
+	}
+}
+
+func TestAdviceFollowsARecursion(t *testing.T) {
+	r := judged(t, variant(t, "testdata/counter",
+		edit{"(*\n--mpcal", "RECURSIVE Sum(_)\nSum(s) == IF s = <<>> THEN 0 ELSE Head(s) + Sum(Tail(s))\n(*\n--mpcal"},
+		edit{"count = 0, ", "seen = <<>>, count = 0, "},
+		edit{"looks := looks + 1", "seen := Append(seen, r.conn); looks := Sum(seen)"}), small)
+	if text := r.Advice.Error(); !strings.Contains(text, "loops over seen") {
+		t.Fatalf("got\n%s", text)
+	}
+}
+
+func TestAReliableLinkCannotGoWithADisk(t *testing.T) {
+	p := variant(t, "testdata/counter",
+		edit{"ref early[_])", "ref early[_], ref net[_])"}, edit{"ref clients[_])", "ref clients[_], ref links[_])"},
+		edit{"Ports({1})", "Ports({1}), links = Links({1})"}, edit{"via EarlyPort", "via EarlyPort mapping @3[_] via ReliableLink"})
+	if _, err := Check(t.Context(), p, small); err == nil || !strings.Contains(err.Error(), "a crash loses messages") {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestAnInterruptedCheckDoesNotPass(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	r, err := Check(ctx, variant(t, "testdata/counter", earlyPing), small)
+	if err != nil || r.Verdict != Incomplete {
+		t.Fatalf("got %v, %v", r, err)
+	}
+}

@@ -1,0 +1,39 @@
+package split
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"instep/internal/checker/explore"
+	"instep/internal/selftest/storeplant"
+)
+
+const store = "../../../designs/kv"
+
+// Each of these is refused at the bounds that the store ships with.
+func TestUnsafeSplitsOfTheStoreAreRefused(t *testing.T) {
+	for _, plant := range storeplant.All {
+		if !plant.Split {
+			continue
+		}
+		t.Run(plant.Name, func(t *testing.T) {
+			t.Parallel()
+			p, err := plant.Copy(store, t.TempDir())
+			if err != nil {
+				t.Fatal(err)
+			}
+			r := judged(t, p, Options{})
+			if r.Verdict != Refuse || len(r.History) == 0 || !slices.ContainsFunc(r.Splits, func(s Split) bool { return s.Status == Refused }) {
+				t.Fatalf("got\n%s", r)
+			}
+			// The design's own monitor is in the trace, and must agree that the history is wrong.
+			last := r.Trace.Steps[len(r.Trace.Steps)-1]
+			if !slices.Contains(last.Changes, explore.Change{Path: "monitor.worlds", Value: "{}"}) {
+				t.Errorf("the history is linearizable:\n%s", strings.Join(r.History, "\n"))
+			}
+			r.Trace = nil
+			t.Logf("\n%s", r)
+		})
+	}
+}

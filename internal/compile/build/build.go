@@ -1,0 +1,200 @@
+// Package build turns a design into a node binary: it requires that the design's
+// checks and splits have passed, generates Go, and compiles that with the runtime.
+package build
+
+import (
+	"context"
+	"encoding/json"
+	"go/token"
+	"maps"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"instep/internal/compile/faithful"
+	"instep/internal/compile/gogen"
+	"instep/internal/compile/types"
+	"instep/internal/front/diag"
+	"instep/internal/front/ir"
+	"instep/internal/front/lower"
+	"instep/internal/model/eval"
+	"instep/internal/model/fault"
+	"instep/internal/model/layout"
+	"instep/internal/model/migrate"
+	"instep/internal/model/project"
+	"instep/runtime/schema"
+)
+
+// Options says what to build.
+type Options struct {
+	Project *project.Project
+	Lib     []string // folders to search for modules
+	// Constants has values, as TLA+ text, that replace the settings'.
+	Constants map[string]string
+	// Output is where the binary goes. Without it, the binary stays in the cache.
+	Output string
+	// Emit is a folder for the Go module: the generated package, its main, and the runtime.
+	Emit string
+	// Unchecked skips the checks and the judging of splits.
+	Unchecked bool
+	// Installed is the folder of the design that a cluster has, if any. If this is the same design, its checks need not cover it.
+	Installed string
+	// KeepDoomed compiles an assignment that can only fail, to a failing step. Tests of the generator need that.
+	KeepDoomed bool
+	// NoSplit ignores cuts, and makes each durable write wait for its own flush.
+	NoSplit  bool
+	Progress func(format string, args ...any) // may be nil
+}
+
+// Result is a compiled design.
+type Result struct {
+	Binary    string // empty if only source was asked for
+	Package   string // the generated package's import path
+	Schema    *schema.Schema
+	Sources   []ir.Source
+	Constants map[string]string // the settings', with those of the options
+	// Notes lists the boxed values, the hidden copies and the expressions that can only fail.
+	Notes []diag.Note
+	// Scans lists the places that take longer as a variable grows.
+	Scans  []diag.Note
+	Cached bool // the binary had been built before
+
+	files    map[string][]byte // of the whole module
+	compiled faithful.Compiled
+}
+
+func (o *Options) progress(format string, args ...any) {
+	if o.Progress != nil {
+		o.Progress(format, args...)
+	}
+}
+
+// production says how to lower the design as it is compiled.
+func (o *Options) production() lower.Options {
+	production := o.Project.Production(o.Lib)
+	maps.Copy(production.Constants, o.Constants)
+	return production
+}
+
+// Binary builds a design's node binary.
+func Binary(ctx context.Context, o Options) (*Result, error) {
+	result, err := Source(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	return result, result.compile(ctx, o)
+}
+
+// Source does all that Binary does but run the Go compiler.
+func Source(ctx context.Context, o Options) (*Result, error) {
+	result, err := generate(o)
+	if err == nil && !o.Unchecked {
+		err = sameAsModels(result.compiled, o)
+	}
+	if err == nil && !o.Unchecked {
+		err = gate(ctx, o)
+	}
+	if err == nil && o.Emit != "" {
+		err = result.emit(o.Emit)
+	}
+	return result, err
+}
+
+func generate(o Options) (*Result, error) {
+	production := o.production()
+	loaded, err := lower.Open(production)
+	if err != nil {
+		return nil, err
+	}
+	design := loaded.Design
+	history, err := migrate.Load(loaded, o.Project.Settings)
+	if err != nil {
+		return nil, err
+	}
+	if name := o.Project.Replicas; name != "" && !slices.ContainsFunc(design.Defs, func(d *ir.Def) bool { return d.Name == name }) {
+		return nil, diag.Errorf(diag.Pos{File: filepath.Join(o.Project.Dir, project.FileName)}, "replicas names `%s`, but the design has no such constant", name)
+	}
+	for _, pos := range falseAssumptions(design) {
+		o.progress("note: %s: this assumption is false with the constants that are compiled, so the design's checks do not cover them", pos)
+	}
+	if !o.NoSplit {
+		design = fault.Cuts(design)
+	}
+	placed, err := layout.Of(design, o.Project.Settings)
+	if err != nil {
+		return nil, err
+	}
+	if len(placed.Roles) == 0 {
+		return nil, diag.Errorf(diag.Pos{File: o.Project.Module}, "there is nothing to compile: no process is a node").
+			Notef(diag.Pos{}, "an instance of an MPCal archetype is one; for plain PlusCal processes, run: instep propose %s --write", o.Project.Module)
+	}
+	program, err := types.Infer(design, placed, history.Rules...)
+	if err != nil {
+		return nil, err
+	}
+	compiled := faithful.Compiled{Design: design, Layout: placed, Settings: o.Project.Settings}
+	if err := compiled.Check(); err != nil {
+		return nil, err
+	}
+	if len(program.Doomed) > 0 && !o.KeepDoomed {
+		return nil, program.Doomed.Distinct()
+	}
+	inputs, err := describeInputs(design, o.Project.Settings, production.Constants)
+	if err != nil {
+		return nil, err
+	}
+	name := packageName(design.Name)
+	out, err := gogen.Generate(program, gogen.Options{Package: name, Inputs: inputs, Coarse: o.NoSplit, Migrations: history.Migrations, Level: history.Level})
+	if err != nil {
+		return nil, err
+	}
+	if err := addDeclared(out.Files, name, o.Project, program, out.Schema); err != nil {
+		return nil, err
+	}
+	result := &Result{Package: "instep/designs/" + name, Schema: out.Schema, Sources: design.Sources, Constants: production.Constants, Notes: out.Notes, compiled: compiled}
+	result.Scans = program.Scans()
+	for _, scan := range result.Scans {
+		o.progress("%s: %s", scan.Pos, scan.Msg)
+	}
+	return result, result.assemble(name, out.Files)
+}
+
+// falseAssumptions passes over those that need a constant which only the model has.
+func falseAssumptions(design *ir.Design) (at []diag.Pos) {
+	machine := eval.New(design).Machine()
+	for _, e := range design.Assumes {
+		if holds, err := machine.Formula(eval.Term{Expr: e}).Holds(nil, nil); err == nil && !holds {
+			at = append(at, e.Pos)
+		}
+	}
+	return at
+}
+
+// describeInputs is all that a compiled design depends on, wherever its files are.
+func describeInputs(design *ir.Design, settings project.Settings, constants map[string]string) ([]byte, error) {
+	settings.Root = ""
+	settings.Constants = constants
+	settings.Checks = nil
+	settings.SplitConfigs = nil
+	settings.Invariants = nil
+	sources := map[string]string{}
+	for _, s := range design.Sources {
+		sources[filepath.Base(s.Name)] = s.Text
+	}
+	inputs := []any{sources, settings}
+	if settings.Level != "" {
+		inputs = append(inputs, settings.Level)
+	}
+	return json.Marshal(inputs)
+}
+
+var notInName = regexp.MustCompile(`^[^a-z]+|[^a-z0-9]`)
+
+func packageName(design string) string {
+	name := notInName.ReplaceAllString(strings.ToLower(design), "")
+	if token.IsKeyword(name) || map[string]bool{"": true, "main": true, "init": true, "internal": true, "vendor": true, "testdata": true, "documentation": true}[name] {
+		return name + "design"
+	}
+	return name
+}

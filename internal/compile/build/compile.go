@@ -1,0 +1,122 @@
+package build
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"instep/internal/engine/process/deploy"
+)
+
+// The cache keeps the binaries that may still be in use, and cacheEntries more.
+const (
+	inUse        = 5 * time.Minute
+	cacheEntries = 16
+)
+
+// compile finds the binary in the cache or builds it there, and copies it to the output.
+func (r *Result) compile(ctx context.Context, o Options) error {
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return err
+	}
+	cache = filepath.Join(cache, "instep")
+	toolchain, err := goCommand(ctx, "", "env", "GOVERSION", "GOARCH")
+	if err != nil {
+		return err
+	}
+	hash := sha256.New()
+	hash.Write(toolchain)
+	for _, name := range slices.Sorted(maps.Keys(r.files)) {
+		hash.Write(fmt.Appendf(nil, "%s %d\n%s", name, len(r.files[name]), r.files[name]))
+	}
+	r.Binary = filepath.Join(cache, fmt.Sprintf("node-%x", hash.Sum(nil)[:16]))
+	r.Cached = os.Chtimes(r.Binary, time.Now(), time.Now()) == nil
+	if !r.Cached {
+		o.progress("compiling %s", r.Schema.Design)
+		if err := r.runCompiler(ctx, cache); err != nil {
+			return err
+		}
+		prune(cache)
+	}
+	if o.Output == "" {
+		return nil
+	}
+	binary, err := os.ReadFile(r.Binary)
+	if err != nil {
+		return err
+	}
+	r.Binary = o.Output
+	if info, err := os.Stat(o.Output); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is there already, and is not a file", o.Output)
+	}
+	if err := os.MkdirAll(filepath.Dir(o.Output), 0o777); err != nil {
+		return err
+	}
+	return deploy.WriteFile(o.Output, binary, 0o755)
+}
+
+func (r *Result) runCompiler(ctx context.Context, cache string) error {
+	if err := os.MkdirAll(cache, 0o777); err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp(cache, "source-")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(dir) }()
+	if err := r.emit(dir); err != nil {
+		return err
+	}
+	if _, err := goCommand(ctx, dir, "build", "-trimpath", "-buildvcs=false", "-o", "node", "./cmd/"+path.Base(r.Package)); err != nil {
+		return err
+	}
+	return os.Rename(filepath.Join(dir, "node"), r.Binary)
+}
+
+// goSettings builds for this machine, whatever the user has set for their own programs. Only their settings
+// for fetching and caching count. No value is empty, since an empty one gives way to that of "go env -w".
+var goSettings = []string{
+	"GOOS=" + runtime.GOOS, "GOARCH=" + runtime.GOARCH, "GOAMD64=v1", "GOARM64=v8.0",
+	"GOFLAGS=-mod=readonly", "GOEXPERIMENT=,", "GOFIPS140=off", "GO111MODULE=on", "GOWORK=off",
+	"CGO_ENABLED=0", "GO_EXTLINK_ENABLED=0",
+}
+
+func goCommand(ctx context.Context, dir string, args ...string) ([]byte, error) {
+	cmd := exec.CommandContext(ctx, "go", args...)
+	cmd.Dir = dir
+	cmd.Env = append(os.Environ(), goSettings...)
+	said, err := cmd.CombinedOutput()
+	if errors.Is(err, exec.ErrNotFound) {
+		return nil, errors.New("compiling a design needs Go, and there is no go command on the PATH; see https://go.dev/dl/")
+	} else if err != nil {
+		return nil, fmt.Errorf("go %s: %w\n%s", args[0], err, bytes.TrimSpace(said))
+	}
+	return said, nil
+}
+
+// prune deletes what the cache has not used for longest. What it cannot delete stays for the next time.
+func prune(cache string) {
+	entries, _ := os.ReadDir(cache)
+	var old []fs.FileInfo
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > inUse {
+			old = append(old, info)
+		}
+	}
+	slices.SortFunc(old, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+	for _, info := range old[min(len(old), cacheEntries):] {
+		_ = os.RemoveAll(filepath.Join(cache, info.Name()))
+	}
+}

@@ -1,0 +1,104 @@
+package gogen
+
+import (
+	"go/token"
+	"slices"
+
+	"instep/internal/compile/gogen/tree"
+	"instep/internal/compile/types"
+	"instep/internal/front/ir"
+)
+
+// This file writes the parts of a step that takes a batch: the read, and the loop.
+
+// forLoop writes a For.
+func (w *writer) forLoop(s *types.Stmt) {
+	first := w.define("first", w.expr(s.Index), types.IntType)
+	last := w.define("last", w.expr(s.Value), types.IntType)
+	body, i := s.Branches[0].Body, newVar(s.Local.Name)
+	w.beforeLoop(operands(body...)...)
+	prefetch := w.prefetchInLoop(s, first, i)
+	rounds := w.capture(func() {
+		w.emit(prefetch...)
+		w.scope.values[s.Local] = i
+		w.statements(body)
+	})
+	w.emit(tree.For(tree.Define(i, first), i.Op(token.LEQ, last), tree.Update(i, token.INC), rounds...))
+}
+
+// readBatch writes a read through PortBatch.
+func (w *writer) readBatch(s *types.Stmt) {
+	tx := w.machine.tx
+	t := s.Local.Type
+	w.nameTypes(t.Elem, s.Resource.Var.Short+" call")
+	count := w.define("count", tx.Method("Batch", w.resources[s.Resource].name), nil)
+	w.unless(count.Op(token.NEQ, tree.Int(0)))
+	room := tree.Name("make").Call(tree.SliceOf(w.goType(t.Elem)), count)
+	if w.passing(t) {
+		room = w.machine.node.Dot("decoder").Dot(w.newSlab(t)).Method("Make", count)
+	}
+	calls := w.define("calls", room, nil)
+	i := newVar("i")
+	w.each(i, calls, func() {
+		conn := newVar("conn")
+		seq := newVar("seq")
+		in := newVar("in")
+		w.emit(tree.Unpack(tx.Method("Next"), conn, seq, in))
+		w.decodeInto(calls.Index(i).Dot("body"), w.machine.input(in), s.Resource.Read)
+		w.set(calls.Index(i).Dot("conn"), conn)
+		w.set(calls.Index(i).Dot("seq"), seq)
+	})
+	w.scope.values[s.Local] = w.define(s.Local.Name, inData("SeqOf").Call(calls.Spread()), nil)
+}
+
+// emptiesMap reports whether an edit is x := <<>> for a whole variable that is a data.Map.
+func emptiesMap(ed *types.Edit) bool {
+	if ed.Op != ir.EditSet || len(ed.Path) > 0 || ed.View.Kind != types.Func || ed.View.IsTable() {
+		return false
+	}
+	value := ed.Args[0]
+	return value.Op == types.OpConvert && value.Args[0].Op == ir.OpTuple && len(value.Args[0].Args) == 0 ||
+		value.Op == ir.OpTuple && len(value.Args) == 0
+}
+
+// notePerBatch records the maps and sequences that a loop empties. Such a one serves one batch, so
+// its strings are not worth copying. If they are its keys, a hash index finds them sooner than a tree.
+func (g *generator) notePerBatch(loop *types.Stmt) {
+	types.WalkStmts(loop.Branches[0].Body, func(s *types.Stmt) {
+		if s.Kind == types.Assign && clears(s.Edit) && len(s.Edit.Path) == 0 && !s.Var.Durable && !s.Var.Lazy {
+			g.perBatch[s.Var] = true
+		}
+		if s.Kind == types.Assign && emptiesMap(s.Edit) && s.Var.Type.Layout() == s.Edit.View.Layout() && !s.Var.Durable && !s.Var.Lazy {
+			g.perBatch[s.Var] = true
+			g.hashed[s.Var.Type.Layout()] = s.Var.Type.Key.Kind == types.Bytes
+			g.inPlace[s.Var.Type.Layout()] = true
+		}
+	})
+}
+
+// lendable lists the tables that may lend their strings to s alone, in a step that cannot borrow them throughout.
+func (w *writer) lendable(s *types.Stmt) (tables []*types.Var) {
+	leaves := anyStmt(s, func(s *types.Stmt) bool {
+		return blocks(s) || s.Kind == types.Either || s.Kind == types.Goto || s.Kind == types.Yield
+	})
+	if w.step.borrows || leaves || s.Kind == types.Assert {
+		return nil
+	}
+	borrowed := w.borrowed([]*types.Stmt{s})
+	uses := w.uses(operands(s)...)
+	// A name that s is the first to compute would outlast the loan.
+	if slices.ContainsFunc(w.scope.pending, func(l *types.Local) bool {
+		return uses[l] > 0 && !w.known(l) && w.reads(l.Value).meets(borrowed)
+	}) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(w.machine.role.Vars), func(v *types.Var) bool { return !borrowed[v] })
+}
+
+// lend begins or ends such a loan.
+func (w *writer) lend(tables []*types.Var, lends bool) {
+	for _, v := range tables {
+		w.do(w.machine.field(v).Method("Lend", tree.Bool(lends)))
+		w.step.borrows = lends
+	}
+}

@@ -1,0 +1,157 @@
+package gogen
+
+import (
+	"go/token"
+	"slices"
+
+	"instep/internal/compile/gogen/tree"
+	"instep/internal/compile/types"
+	"instep/internal/front/ir"
+)
+
+// A string from a client or a peer is digested at each edit that it is part of, and again by the table that it is a key of.
+// So a record that is both decoded and stored carries a digest.Memo beside each of its strings, made when it is decoded.
+// A sequence of strings has one for its first item. A zero memo is always right, so code that builds a record may leave it out.
+
+var memoType = inDigest("Memo")
+
+// findCarriers notes the layouts of the records that carry memos.
+func (g *generator) findCarriers() {
+	decoded := map[string]bool{}
+	for _, r := range g.Resources {
+		eachRecord(r.Read, func(t *types.Type) { decoded[t.Layout()] = true })
+	}
+	for _, role := range g.Roles {
+		for _, v := range role.Vars {
+			eachRecord(v.Type, func(t *types.Type) {
+				g.carriers[t.Layout()] = decoded[t.Layout()] && slices.ContainsFunc(t.Items, hasMemo)
+			})
+		}
+	}
+}
+
+func eachRecord(t *types.Type, visit func(*types.Type)) {
+	if t.Kind == types.Record {
+		visit(t)
+	}
+	for _, part := range t.Parts() {
+		eachRecord(part, visit)
+	}
+}
+
+// hasMemo reports whether a carrier has a memo for a field of type t.
+func hasMemo(t *types.Type) bool {
+	return t.Kind == types.Bytes || t.Kind == types.Seq && t.Elem.Kind == types.Bytes
+}
+
+func (g *generator) isCarrier(t *types.Type) bool { return g.carriers[t.Layout()] }
+
+// declareMemos gives the fields that hold the memos of a record.
+func (g *generator) declareMemos(r *structure, t *types.Type, names namer) (fields []tree.Spec) {
+	r.memos = map[string]string{}
+	for i, name := range t.Names {
+		if g.isCarrier(t) && hasMemo(t.Items[i]) {
+			r.memos[name] = names.fresh(r.fields[i] + "Digest")
+			fields = append(fields, tree.Spec{Name: r.memos[name], Type: memoType, Remark: choose(t.Items[i].Kind == types.Seq, "of the first item", "")})
+		}
+	}
+	return fields
+}
+
+// member is a field of a record, without a check of its shape. If the field has a memo, that is remembered for the code.
+func (g *generator) member(record goExpr, t *types.Type, name string) goExpr {
+	code := record.Dot(g.fieldName(t, name))
+	if memo := g.record(t, "").memos[name]; memo != "" && record.Addressable() {
+		g.memos[code] = record.Dot(memo)
+	}
+	return code
+}
+
+// carryFirst gives code, which is the operation e on a sequence, that sequence's memo if it takes the first item.
+func (g *generator) carryFirst(code goExpr, e *types.Expr, sequence goExpr) goExpr {
+	if e.Op == ir.OpApply && e.Args[0].Type.Kind == types.Seq && e.Args[1].Op == ir.OpInt && e.Args[1].Int == 1 {
+		g.memos[code] = g.memos[sequence]
+	}
+	return code
+}
+
+// makeMemo sets the memo of a field that has just been decoded, if it has one.
+func (w *writer) makeMemo(field goExpr, t *types.Type) {
+	switch memo := w.memos[field]; {
+	case memo == nil:
+	case t.Kind == types.Bytes:
+		w.set(memo, inDigest("MemoOf").Call(field))
+	default:
+		first := tree.Assign(memo, inDigest("MemoOf").Call(field.Method("At", tree.Int(1))))
+		w.emit(tree.If(field.Method("Len").Op(token.GTR, tree.Int(0)), first))
+	}
+}
+
+// forgetMemo clears the memo of a field that is about to be edited, if it has one.
+func (w *writer) forgetMemo(field goExpr) {
+	if memo := w.memos[field]; memo != nil {
+		w.set(memo, tree.Int(0))
+	}
+}
+
+// carriedDigest is the digest of code by way of its memo, or nil if it has none.
+func (w *writer) carriedDigest(code goExpr, t *types.Type) goExpr {
+	switch memo := w.memos[code]; {
+	case memo == nil:
+		return nil
+	case t.Kind == types.Bytes:
+		return memo.Method("Of", code)
+	default:
+		return w.helper("digest with memo", "digestTexts", func(w *writer) {
+			v := w.param("v", w.goType(t))
+			first := w.param("first", memoType)
+			w.gives(uint64Type)
+			only := entry(w.digest(tree.Int(1), types.IntType), first.Method("Of", v.Method("At", tree.Int(1))))
+			length := v.Method("Len")
+			w.emit(tree.If(length.Op(token.EQL, tree.Int(0)), tree.Return(inDigest("EmptyFunc"))))
+			w.emit(tree.If(length.Op(token.EQL, tree.Int(1)), tree.Return(inDigest("EmptyFunc").Op(token.ADD, only))))
+			w.returns(w.digest(v, t))
+		}).Call(code, memo)
+	}
+}
+
+// memoParam gives the function a parameter for the memo of its parameter text.
+func (w *writer) memoParam(hint string, text goExpr) {
+	w.memos[text] = w.param(hint+" digest", memoType)
+}
+
+// memoArg is the memo of code, or the zero memo.
+func (g *generator) memoArg(code goExpr) goExpr {
+	return choose(g.memos[code] != nil, g.memos[code], tree.Int(0))
+}
+
+// keyDigest is the digest of a string, by way of its memo if it has one.
+func (g *generator) keyDigest(key goExpr) goExpr {
+	if memo := g.memos[key]; memo != nil {
+		return memo.Method("Of", key)
+	}
+	return inDigest("String").Call(key)
+}
+
+// takesMemo reports whether an operator's parameter comes with a memo: it is a key that the operator looks up in a table.
+func (g *generator) takesMemo(f *types.Function, p *types.Local) (takes bool) {
+	if p.Type.Kind != types.Bytes {
+		return false
+	}
+	types.Walk(func(e *types.Expr) {
+		takes = takes || e.Op == ir.OpApply && e.Args[0].Type.IsTable() && e.Args[1].Local == p
+	}, f.Body)
+	return takes
+}
+
+// byKey is container.method(key, rest). A table is given the memo of a key that has one,
+// and a map that may have a hash index is given the digest of a key that is looked up.
+func (g *generator) byKey(container goExpr, t *types.Type, method string, key goExpr, rest ...goExpr) goExpr {
+	if memo := g.memos[key]; memo != nil && t.IsTable() {
+		return container.Method(method+"Digested", append([]goExpr{key, memo}, rest...)...)
+	}
+	if g.hashed[t.Layout()] && method != "Put" {
+		return container.Method(method+"Hashed", key, g.keyDigest(key))
+	}
+	return container.Method(method, append([]goExpr{key}, rest...)...)
+}

@@ -1,0 +1,230 @@
+package gogen
+
+import (
+	"go/token"
+	"slices"
+
+	"instep/internal/compile/gogen/tree"
+	"instep/internal/compile/types"
+)
+
+// This file encodes and decodes values.
+
+// method writes a pointer method of a record the first time that it is needed. write gets the record.
+func (g *generator) method(t *types.Type, name string, write func(w *writer, v goExpr)) {
+	if key := "method " + name + t.Layout(); g.helpers[key] == "" {
+		g.helpers[key] = name
+		w := g.newWriter()
+		write(w, w.receiver("v", g.goType(t)))
+		g.support = append(g.support, w.finish(name))
+	}
+}
+
+func isStruct(t *types.Type) bool {
+	return t.Kind == types.Record || t.Kind == types.Tuple || t.Kind == types.Union
+}
+
+// encode is the buffer b with a value appended.
+func (w *writer) encode(b, code goExpr, t *types.Type) goExpr {
+	switch t.Kind {
+	case types.Bool:
+		return inWire("AppendBool").Call(b, code)
+	case types.Int:
+		return inWire("AppendInt").Call(b, code)
+	case types.Symbol:
+		return inWire("AppendUint").Call(b, tree.Builtin("uint64", code))
+	case types.Bytes:
+		return inWire("AppendString").Call(b, code)
+	case types.Boxed:
+		return code.Method("Encode", b)
+	case types.None, types.Unset, types.Empty:
+		w.drop(code)
+		return tree.Name("append").Call(b, tree.Int(0))
+	}
+	write := func(w *writer, b, v goExpr) {
+		w.gives(bytesType)
+		w.encodeParts(b, v, t, "Sorted", func(p goExpr, t *types.Type) { w.set(b, w.encode(b, p, t)) })
+		w.returns(b)
+	}
+	if isStruct(t) {
+		w.method(t, "encode", func(w *writer, v goExpr) { write(w, w.param("b", bytesType), v) })
+		return w.place("value", code).Method("encode", b)
+	}
+	return w.helper("encode "+t.Layout(), "encode"+w.title(t), func(w *writer) {
+		write(w, w.param("b", bytesType), w.param("v", w.goType(t)))
+	}).Call(b, code)
+}
+
+// encodeParts appends a value that has parts to b, and leaves each part to inner. entries is the method
+// that goes through a table: a checkpoint takes any order, but a value that is sent has only one encoding.
+func (w *writer) encodeParts(b, code goExpr, t *types.Type, entries string, inner func(goExpr, *types.Type)) {
+	count := func(n goExpr) { w.set(b, inWire("AppendUint").Call(b, tree.Builtin("uint64", n))) }
+	visit := func(p part) {
+		if t.Kind == types.Func || t.Kind == types.Array && t.Lo != 1 {
+			inner(p.key, p.keyT)
+		}
+		inner(p.value, p.valueT)
+	}
+	switch {
+	case t.Kind == types.Optional:
+		w.set(b, w.encode(b, code.Dot("Ok"), types.BoolType))
+		w.when(code.Dot("Ok"), func() { inner(code.Dot("V"), t.Elem) })
+		return
+	case t.Kind == types.Log:
+		inner(code.Method("Base"), types.IntType)
+		inner(code.Method("Seq"), types.SeqOf(t.Elem))
+		return
+	case t.IsTable():
+		count(code.Method("Len"))
+		w.entries(code.Method(entries), t, visit)
+		return
+	case t.Kind == types.Array:
+		count(tree.Int(t.Len))
+	case len(t.Shapes) > 1:
+		count(code.Dot("shape"))
+	case !isStruct(t):
+		count(code.Method("Len"))
+	}
+	w.parts(code, t, visit)
+}
+
+// stream appends a value to a node.Encoder, which may spill between the parts of a container.
+func (w *writer) stream(encoder, code goExpr, t *types.Type) {
+	b := encoder.Dot("Buf")
+	if !holds(t, isContainer) {
+		w.set(b, w.encode(b, code, t))
+		return
+	}
+	w.encodeParts(b, code, t, "Scan", func(inner goExpr, innerT *types.Type) {
+		if !isContainer(t) || t.Kind == types.Log {
+			w.stream(encoder, inner, innerT)
+			return
+		}
+		w.set(b, w.encode(b, inner, innerT))
+		w.do(encoder.Method("Spill"))
+	})
+}
+
+// input is where values are decoded from.
+type input struct {
+	reader  goExpr // a *wire.Reader
+	decoder goExpr // the place of a decoder
+}
+
+// inputParams gives the function the parameters of an input.
+func (w *writer) inputParams() input {
+	return input{w.param("r", readerType), w.param("d", tree.PointerTo(decoderType)).Deref()}
+}
+
+// decode reads a value.
+func (w *writer) decode(in input, t *types.Type) goExpr {
+	switch t.Kind {
+	case types.Bool:
+		return in.reader.Method("Bool")
+	case types.Int:
+		return in.reader.Method("Int")
+	case types.Symbol:
+		return symbolType.Call(inData("Below").Call(in.reader, tree.Const("symbolCount")))
+	case types.Bytes:
+		return in.decoder.Method("text", in.reader)
+	case types.Boxed:
+		return inData("Decode").Call(in.reader)
+	}
+	return w.helper("decoder "+t.Layout(), "decode"+w.title(t), func(w *writer) {
+		v := w.givesVar("v", w.goType(t))
+		w.decodeParts(v, w.inputParams(), t)
+		w.returns(v)
+	}).Call(in.reader, in.decoder.Addr())
+}
+
+// decodeInto reads a value into a place that is zero.
+func (w *writer) decodeInto(place goExpr, in input, t *types.Type) {
+	if !isStruct(t) {
+		w.set(place, w.decode(in, t))
+		return
+	}
+	w.method(t, "decode", func(w *writer, v goExpr) {
+		in := w.inputParams()
+		if len(t.Shapes) > 1 {
+			w.set(v.Dot("shape"), tree.Builtin("uint8", inData("Below").Call(in.reader, tree.Int(len(t.Shapes)))))
+		}
+		w.parts(v, t, func(p part) {
+			w.decodeInto(p.value, in, p.valueT)
+			w.makeMemo(p.value, p.valueT)
+		})
+	})
+	w.do(place.Method("decode", in.reader, in.decoder.Addr()))
+}
+
+// decodeParts reads into v a value that has parts.
+func (w *writer) decodeParts(v goExpr, in input, t *types.Type) {
+	r, i := in.reader, newVar("i")
+	expect := func(count int64) { w.do(inData("Expect").Call(r, tree.Int(count))) }
+	readAll := func(items goExpr) goExpr {
+		w.each(i, items, func() { w.decodeInto(items.Index(i), in, t.Elem) })
+		return inData("SeqOf").Call(items.Spread())
+	}
+	switch {
+	case isUnit(t):
+		expect(0)
+	case isStruct(t):
+		w.decodeInto(v, in, t)
+	case t.Kind == types.Optional:
+		w.set(v.Dot("Ok"), r.Method("Bool"))
+		w.when(v.Dot("Ok"), func() { w.decodeInto(v.Dot("V"), in, t.Elem) })
+	case t.Kind == types.Array:
+		expect(t.Len)
+		w.each(i, v, func() {
+			if t.Lo != 1 {
+				w.set(i, tree.Builtin("int", inData("IntIn").Call(r, tree.Int(t.Lo), tree.Int(t.Lo+t.Len-1)).Plus(-t.Lo)))
+			}
+			w.decodeInto(v.Index(i), in, t.Elem)
+		})
+	case t.Kind == types.Seq:
+		w.set(v, readAll(w.define("items", in.decoder.Dot(w.newSlab(t)).Method("Read", r), nil)))
+	case t.Kind == types.Log && t.Elem.Kind == types.None:
+		w.set(v, inData("LogOf").Call(r.Method("Int"), v.Method("Seq")))
+		expect(0)
+	case t.Kind == types.Log:
+		base := w.define("base", r.Method("Int"), nil)
+		items := w.define("items", tree.Name("make").Call(tree.SliceOf(w.goType(t.Elem)), r.Method("Count")), nil)
+		w.set(v, inData("LogOf").Call(base, readAll(items)))
+	default:
+		n := newVar("n")
+		more := n.Op(token.GTR, tree.Int(0)).Op(token.LAND, r.Method("Bad").Not())
+		w.emit(tree.For(tree.Define(n, r.Method("Count")), more, tree.Update(n, token.DEC), tree.Do(w.decodeEntry(v, in, t))))
+	}
+}
+
+// decodeEntry is the call that reads one member of a set, or one entry of a function, into v.
+func (w *writer) decodeEntry(v goExpr, in input, t *types.Type) goExpr {
+	next := func(t *types.Type) goExpr { return w.detach(w.decode(in, t), t) }
+	switch {
+	case t.IsMask():
+		return v.Method("Add", inData("IntIn").Call(in.reader, tree.Int(0), inData("MaskLimit").Plus(-1)))
+	case t.Kind == types.Set:
+		return v.Method("Add", next(t.Elem))
+	case t.IsTable():
+		return v.Method("Put", in.reader.Method("Text"), in.reader.Method("Text"))
+	}
+	return v.Method("Put", next(t.Key), next(t.Elem))
+}
+
+// newSlab gives the decoder a field for the sequences of type t, and names it.
+func (g *generator) newSlab(t *types.Type) string {
+	name := g.globals.fresh("slabOf" + g.title(t.Elem))
+	scratch := g.passing(t)
+	goType := inData(choose(scratch, "Scratch", "Slab")).Index(g.goType(t.Elem))
+	g.slabs = append(g.slabs, slab{tree.Spec{Name: name, Type: goType}, scratch})
+	return name
+}
+
+// passing reports whether a decoded sequence of type t is never kept beyond its
+// step: no variable can hold one, and boxing it makes a copy.
+func (g *generator) passing(t *types.Type) bool {
+	var has func(*types.Type) bool
+	has = func(in *types.Type) bool { return in.Layout() == t.Layout() || slices.ContainsFunc(in.Parts(), has) }
+	return t.Elem.Kind != types.Boxed && !slices.ContainsFunc(g.Roles, func(role *types.Role) bool {
+		return slices.ContainsFunc(role.Vars, func(v *types.Var) bool { return has(v.Type) })
+	})
+}

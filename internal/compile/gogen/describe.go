@@ -1,0 +1,47 @@
+package gogen
+
+import (
+	"instep/internal/compile/types"
+	"instep/runtime/schema"
+)
+
+// describe is the encoding of a type.
+func describe(t *types.Type) *schema.Type {
+	nothing := &schema.Type{Kind: schema.Boxed}
+	switch t.Kind {
+	case types.None, types.Boxed:
+		return nothing
+	case types.Unset:
+		return &schema.Type{Kind: schema.Optional, Elem: nothing}
+	case types.Empty:
+		return &schema.Type{Kind: schema.Seq, Elem: nothing}
+	case types.Func:
+		return &schema.Type{Kind: schema.Func, Key: describe(t.Key), Elem: describe(t.Elem)}
+	}
+	d := &schema.Type{Kind: map[types.Kind]schema.Kind{
+		types.Bool: schema.Bool, types.Int: schema.Int, types.Symbol: schema.Symbol, types.Bytes: schema.Bytes, types.Tuple: schema.Tuple,
+		types.Array: schema.Seq, types.Seq: schema.Seq, types.Log: schema.Log, types.Set: schema.Set, types.Record: schema.Record, types.Optional: schema.Optional,
+		types.Union: schema.Union,
+	}[t.Kind]}
+	if t.Kind == types.Optional && t.Absent != types.DefaultInitValue {
+		d.Absent = t.Absent
+	}
+	switch {
+	case t.Kind == types.Array && t.Lo != 1:
+		return describe(types.FuncOf(types.IntType, t.Elem))
+	case t.Elem != nil:
+		d.Elem = describe(elem(t))
+	case t.Kind == types.Tuple:
+		for _, item := range t.Items {
+			d.Items = append(d.Items, describe(item))
+		}
+	}
+	for _, shape := range t.Shapes {
+		var fields []schema.Field
+		for _, name := range shape {
+			fields = append(fields, schema.Field{Name: name, Type: describe(t.Field(name))})
+		}
+		d.Shapes = append(d.Shapes, fields)
+	}
+	return d
+}

@@ -1,0 +1,174 @@
+package gogen
+
+import (
+	"maps"
+	"slices"
+
+	"instep/internal/compile/gogen/tree"
+	"instep/internal/compile/types"
+	"instep/internal/front/ir"
+)
+
+// This file decides when the design's names are computed.
+
+// scope is what the Go block being written can see.
+type scope struct {
+	values   map[*types.Local]goExpr // computed
+	memos    map[*types.Local]goExpr // a data.Opt, which is Ok once the name is computed
+	tried    map[*types.Local]goExpr // the data.Tried that is behind an entry of values
+	pending  []*types.Local          // bound, and perhaps not computed
+	closures map[*types.Function]goExpr
+	found    []lookup // lookups that have been made, within one expression
+	depth    goExpr   // the parameter that counts recursive calls, if there is one
+}
+
+// lookup is f[k], and a variable that holds it.
+type lookup struct{ code, found goExpr }
+
+func newScope() scope {
+	return scope{
+		values: map[*types.Local]goExpr{}, memos: map[*types.Local]goExpr{}, tried: map[*types.Local]goExpr{},
+		closures: map[*types.Function]goExpr{},
+	}
+}
+
+// inner is the scope of a block inside sc.
+func (sc scope) inner() scope {
+	return scope{
+		values: maps.Clone(sc.values), memos: maps.Clone(sc.memos), tried: maps.Clone(sc.tried), pending: slices.Clip(sc.pending),
+		closures: maps.Clone(sc.closures), found: slices.Clip(sc.found), depth: sc.depth,
+	}
+}
+
+func (w *writer) known(l *types.Local) bool { return w.scope.values[l] != nil }
+
+// local gives the value of a name, and computes it if this is the first time that it is needed.
+func (w *writer) local(l *types.Local) goExpr {
+	if !w.known(l) {
+		code := w.compute(l)
+		w.scope.values[l] = code
+	}
+	return w.scope.values[l]
+}
+
+func (w *writer) compute(l *types.Local) goExpr {
+	if memo := w.scope.memos[l]; memo != nil {
+		w.when(memo.Dot("Ok").Not(), func() {
+			w.set(memo.Dot("V"), w.expr(l.Value))
+			w.set(memo.Dot("Ok"), tree.True)
+		})
+		return memo.Dot("V")
+	}
+	switch code := w.named(l.Name, l.Value); {
+	case w.step.lent[l] && code.IsDeref():
+		return w.define(l.Name, code.Addr(), nil).Deref()
+	case code.IsConst() || code.Root() != nil && !w.inState(code):
+		return code
+	default:
+		return w.define(l.Name, code, l.Type)
+	}
+}
+
+// inState reports whether a place is part of the node, so that an assignment may change it.
+func (w *writer) inState(place goExpr) bool {
+	return w.machine != nil && place.Root().Equal(w.machine.node.Root())
+}
+
+// try computes a name now, and keeps a fault for the moment when the name is used.
+func (w *writer) try(l *types.Local) {
+	tried := w.declare(l.Name, w.triedType(l))
+	compute := w.closure(func() { w.into(tried.Dot("V"), l.Value, true) })
+	w.do(tried.Method("Try", positions.Addr(), tree.Closure(compute)))
+	w.bindTried(l, tried)
+}
+
+func (g *generator) triedType(l *types.Local) goExpr { return inData("Tried").Index(g.goType(l.Type)) }
+
+func (w *writer) bindTried(l *types.Local, tried goExpr) {
+	w.scope.tried[l] = tried
+	w.scope.values[l] = tried.Method("Must").Deref()
+}
+
+// remember makes sure that a name is computed at most once from here on, however often it is used.
+func (w *writer) remember(l *types.Local) {
+	switch {
+	case w.known(l) || w.scope.memos[l] != nil:
+	case types.Total(l.Value, w.known):
+		w.local(l)
+	default:
+		w.scope.memos[l] = w.declare(l.Name, inData("Opt").Index(w.goType(l.Type)))
+	}
+}
+
+// beforeLoop remembers the names from outside that a loop or a closure uses.
+func (w *writer) beforeLoop(inside ...*types.Expr) {
+	uses := w.uses(inside...)
+	for _, l := range w.scope.pending {
+		if uses[l] > 0 {
+			w.remember(l)
+		}
+	}
+}
+
+// uses counts the mentions of each name, also by way of names that have not been computed.
+func (w *writer) uses(all ...*types.Expr) map[*types.Local]int {
+	count := map[*types.Local]int{}
+	for _, l := range w.mentions(all...) {
+		count[l]++
+	}
+	return count
+}
+
+// mentions lists the mentions that uses counts, in order.
+func (w *writer) mentions(all ...*types.Expr) (found []*types.Local) {
+	entered := map[*types.Expr]bool{}
+	var walk func(e *types.Expr)
+	enter := func(e *types.Expr) {
+		if e != nil && !entered[e] {
+			entered[e] = true
+			walk(e)
+		}
+	}
+	walk = func(e *types.Expr) {
+		if e.Op == ir.OpBound {
+			found = append(found, e.Local)
+			if !w.known(e.Local) {
+				enter(e.Local.Value)
+			}
+		}
+		if f := e.Function; f != nil && f.Closure {
+			enter(f.Body)
+		}
+		for _, a := range e.Operands() {
+			walk(a)
+		}
+	}
+	for _, e := range all {
+		walk(e)
+	}
+	return found
+}
+
+// enter binds the names of a Let.
+func (w *writer) enter(let *types.Expr) {
+	uses := w.uses(let.Args[0])
+	for _, l := range let.Locals {
+		w.scope.pending = append(w.scope.pending, l)
+		switch {
+		case uses[l] < 2:
+		case types.Needs(let.Args[0], l):
+			w.local(l)
+		default:
+			w.remember(l)
+		}
+	}
+}
+
+// leave forgets the names of a Let, whose values may be different when it is next entered.
+func (w *writer) leave(let *types.Expr) {
+	for _, l := range let.Locals {
+		delete(w.scope.values, l)
+		delete(w.scope.memos, l)
+	}
+	w.scope.pending = slices.DeleteFunc(slices.Clone(w.scope.pending), func(l *types.Local) bool { return slices.Contains(let.Locals, l) })
+}

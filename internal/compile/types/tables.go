@@ -1,0 +1,85 @@
+package types
+
+import (
+	"slices"
+
+	"instep/internal/front/ir"
+)
+
+// A table of strings is the quickest function to edit, and the slowest to copy. A variable that
+// steps copy as they edit it is therefore held in a tree, like a function of any other type.
+
+// treeBytes is Bytes, as the values of a function that is no table. Joins and operators pass it on, so no copy needs converting.
+var treeBytes = finish(Type{Kind: Bytes, InTree: true})
+
+func (t *Type) holdsTable() bool {
+	return t.IsTable() || slices.ContainsFunc(t.Parts(), (*Type).holdsTable)
+}
+
+// withTrees is t with trees for its tables.
+func (t *Type) withTrees() *Type {
+	if t.IsTable() {
+		return FuncOf(t.Key, treeBytes)
+	}
+	changed := *t
+	if t.Elem != nil {
+		changed.Elem = t.Elem.withTrees()
+	}
+	changed.Items = nil
+	for _, item := range t.Items {
+		changed.Items = append(changed.Items, item.withTrees())
+	}
+	return finish(changed)
+}
+
+// chooseTrees gives trees to the variables that statements copy and edit. written has the variables that
+// the step may have written before them, and the result adds those that they may write.
+func (c *checker) chooseTrees(body []*Stmt, written []*Var) []*Var {
+	for i, s := range body {
+		for _, v := range c.role.Vars {
+			if v.Type.holdsTable() && copies(s, v, slices.Contains(written, v), body[i:]) {
+				v.Type = v.Type.withTrees()
+				c.grew = true
+			}
+		}
+		if s.Kind == Assign {
+			written = append(slices.Clip(written), s.Var)
+		}
+		before := written
+		for _, b := range s.Branches {
+			written = slices.Concat(written, c.chooseTrees(b.Body, before)[len(before):])
+		}
+	}
+	return written
+}
+
+// copies reports whether s, the first of rest, makes the step keep two versions of v.
+func copies(s *Stmt, v *Var, isWritten bool, rest []*Stmt) (found bool) {
+	switch s.Kind {
+	case Write:
+		found = isWritten && s.WaitsForRoom()
+	case Await:
+		found = isWritten && reads(s.Value, v)
+	case Assign:
+		found = s.Var == v && s.Edit.Op == ir.EditSet && s.Edit.Args[0].Type.holdsTable() && reads(s.Edit.Args[0], v)
+	case Let:
+		if value := s.Local.Value; value.Op == ir.OpVar && value.Var == v {
+			WalkStmts(rest, func(s *Stmt) { found = found || s.Kind == Assign && s.Var == v })
+		}
+	}
+	Walk(func(e *Expr) { found = found || e.Op == OpEdit && e.Type.holdsTable() && mayShare(e.Args[0], v) }, s.Operands()...)
+	return found
+}
+
+// mayShare reports whether the value of e may be v, or have a part of it. A bucket is a table of its own.
+func mayShare(e *Expr, v *Var) bool {
+	if e.Op == OpEdit && e.Type.IsTable() {
+		return mayShare(e.Args[0], v)
+	}
+	return e.Op != ir.OpBucket && reads(e, v)
+}
+
+func reads(e *Expr, v *Var) (found bool) {
+	Walk(func(e *Expr) { found = found || e.Op == ir.OpVar && e.Var == v }, e)
+	return found
+}

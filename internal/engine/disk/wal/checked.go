@@ -1,0 +1,78 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"instep/internal/engine/disk/record"
+)
+
+// CheckedFile, in a data folder, holds in decimal the position up to which the log has been checked.
+// It decides only what the host keeps and counts: no verdict rests on it.
+const CheckedFile = "checked"
+
+const (
+	// DefaultRetain is the default of Options.Retain.
+	DefaultRetain = 2 << 30
+	// A log that waits to be checked is kept up to this many times Retain, and up to half the budget.
+	// A checker that is further behind is better started afresh, than left to report on the distant past.
+	uncheckedRetains = 16
+	// inFlight is how much checked log a new check reads again, for the messages that were on their way.
+	inFlight = 1 << 20
+)
+
+// Checked reads a data folder's CheckedFile. Without it, nothing has been checked.
+func Checked(dir fs.FS) int64 {
+	text, _ := fs.ReadFile(dir, CheckedFile)
+	position, _ := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
+	return position
+}
+
+// Base is the position from which a log must be kept, for a check of its nodes to start again after it has passed checked.
+func Base(checkpoints []record.CheckpointFile, nodes int, checked int64) int64 {
+	latest := make([]int64, max(nodes, 1))
+	for _, c := range checkpoints {
+		if c.Slot >= 0 && c.Slot < nodes && c.Position <= checked-inFlight {
+			latest[c.Slot] = max(latest[c.Slot], c.Position)
+		}
+	}
+	return slices.Min(latest)
+}
+
+// oldestAwaitsCheck reports whether the oldest of two or more segments is kept for the checker, although Retain would let it go.
+func (l *Log) oldestAwaitsCheck() bool {
+	if !l.KeepUnchecked || l.place.Position-l.kept[0].start > min(uncheckedRetains*l.Retain, l.space.budget/2) {
+		return false
+	}
+	return slices.ContainsFunc(l.nodes, func(s saved) bool {
+		return !slices.ContainsFunc(s.positions, func(at int64) bool { return l.kept[1].start < at && at <= l.checked-inFlight })
+	})
+}
+
+// CopyPaced writes a large file durably. It flushes as it goes, so that a flush of a log never queues behind much of it.
+func CopyPaced(f *os.File, content io.Reader) error {
+	piece := pieces.Get().(*[pieceSize]byte)
+	defer pieces.Put(piece)
+	w := &pacedWriter{file: &osFile{File: f, fd: int(f.Fd())}, piece: piece[:0]}
+	if _, err := io.Copy(w, content); err != nil {
+		return err
+	}
+	return w.finish()
+}
+
+// MarkChecked writes a data folder's CheckedFile. It is written in place and not flushed, since that is done for each host each second.
+func MarkChecked(dir string, position int64) error {
+	f, err := os.OpenFile(filepath.Join(dir, CheckedFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(f, "%-20d", position)
+	return errors.Join(err, f.Close())
+}

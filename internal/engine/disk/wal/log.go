@@ -1,0 +1,373 @@
+// Package wal writes a host's log, checkpoints and witness in the formats of
+// package record, and recovers them.
+//
+// One thread owns a Log. It stores each block in the tail, in shared memory.
+// Flushes, new segments, checkpoints and deletions are jobs on other threads, and
+// Poll collects their results. After any error the Log takes no more writes,
+// except that a checkpoint or a segment for which there is no room is tried again later.
+package wal
+
+import (
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"instep/internal/engine/disk/record"
+	"instep/runtime/schema"
+)
+
+// Options are the settings of a Log. The zero value of each is its default.
+type Options struct {
+	// Retain is how many bytes of log are kept, unless recovery needs more or the disk is nearly full. The default is 2 GiB.
+	Retain int64
+	// KeepUnchecked keeps more than that while the checker has not passed it, as far as the budget allows.
+	KeepUnchecked bool
+	// Budget is the most bytes that the data folder should take. It never takes more than its share of the disk's free space.
+	Budget int64
+	// Sharers is how many hosts have their data folders on this file system. The default is 1.
+	Sharers int
+	// MaxSegment bounds the size of a segment, which recovery may hold in memory whole,
+	// and of each of the tail's two buffers. The default and the most is 32 MiB.
+	MaxSegment int64
+	// FlushDelay is added to each flush, to measure what a slower disk would do.
+	FlushDelay time.Duration
+}
+
+// Config is what a Log needs.
+type Config struct {
+	Options
+	Disk Disk
+	// Identity's Log is used only if the disk is empty.
+	Identity   record.Identity
+	Generation int
+	Schema     *schema.Schema
+	Logger     *slog.Logger
+	// Copy, if set, is given each block once the log has it.
+	Copy Copy
+	// Wake is called, on another thread, when Poll has something to collect.
+	Wake func()
+	// Random gives 64 random bits.
+	Random func() uint64
+}
+
+// Copy takes a log's bytes off its machine. The thread that owns the Log calls it, so it never waits.
+type Copy interface {
+	// Stored takes the blocks that end at a place. Their bytes are valid only during the call.
+	Stored(blocks []byte, end record.Cursor)
+	// Send hands what was stored to the network. The Log's owner calls it before it sends what those blocks caused.
+	Send()
+	// Kept is how many bytes the host holds of other hosts' logs. Any thread may ask.
+	Kept() int64
+}
+
+// Stats counts what a Log has done.
+type Stats struct {
+	Blocks, Bytes, Flushes       int64
+	Checkpoints, CheckpointBytes int64
+	Spills                       int64 // times that the tail was full, so that the loop waited for the disk
+	Position                     int64 // the end of the log
+	Unflushed                    int64 // bytes of log that no flush has covered
+	Kept                         int64 // bytes of log on disk
+	Unchecked                    int64 // bytes of log that were deleted before they were checked
+	Budget, Used                 int64 // bytes that the data folder may take, and does
+	Spare                        int64 // bytes of the budget that copies of other logs may take
+	Scrubbed, Rotten             int64 // bytes that the scrub has read, and files in which it found damage
+}
+
+// Log is an open log.
+type Log struct {
+	Config
+	stats Stats
+	err   error
+
+	header     record.Header // of the segment that is being written, but with the latest Checks
+	headerSize int64         // roughly
+	file       File
+	place      record.Place
+	clock      uint64
+	block      []byte // being built, in the tail for as long as it fits
+
+	flush             task
+	flushing, flushed int64
+
+	witness record.Witness
+	memory  []byte
+	half    int
+
+	tail
+	segments
+	checkpoints
+	tidier
+	scrubber
+}
+
+// task is a job that runs at most once at a time.
+type task struct {
+	running bool
+	done    atomic.Bool
+	err     error
+}
+
+func (l *Log) start(t *task, job func() error) { l.Disk.Go(l.track(t, job)) }
+
+func (l *Log) track(t *task, job func() error) func() {
+	t.running = true
+	return func() {
+		t.err = job()
+		t.done.Store(true)
+		l.Wake()
+	}
+}
+
+// finished reports, once, that a task has ended well.
+func (l *Log) finished(t *task) bool {
+	if !t.running || !t.done.Load() {
+		return false
+	}
+	t.running = false
+	t.done.Store(false)
+	return l.check(t.err) == nil
+}
+
+// ranOutOfRoom collects a task that has failed for lack of space, and gives its error. The Log goes on.
+func (l *Log) ranOutOfRoom(t *task) error {
+	if !t.running || !t.done.Load() || !isFull(t.err) {
+		return nil
+	}
+	t.running = false
+	t.done.Store(false)
+	l.untidy = true
+	return t.err
+}
+
+// check keeps the first error.
+func (l *Log) check(err error) error {
+	if err != nil && errors.As(err, new(failedFlush)) {
+		clear(l.memory) // nothing vouches for a disk that fails a flush of any file
+	}
+	if l.err == nil {
+		l.err = err
+	}
+	return l.err
+}
+
+// Stats is the counts so far.
+func (l *Log) Stats() Stats {
+	s := l.stats
+	s.Position, s.Kept = l.place.Position, l.place.Position-l.kept[0].start
+	s.Unflushed = l.place.Position - l.flushed
+	s.Budget = l.space.budget
+	s.Used = l.space.used
+	s.Spare = min(max(l.slack(), 0), l.space.budget/copyShare)
+	return s
+}
+
+// Clock is the clock of the last block.
+func (l *Log) Clock() uint64 { return l.clock }
+
+// Begin starts a block, whose clock is at least the given one.
+func (l *Log) Begin(clock uint64) { l.begin(record.KindEvents, clock) }
+
+func (l *Log) begin(kind record.Kind, clock uint64) {
+	if l.spareFree() && l.offset() >= l.header.Size-min((l.header.Size-l.headerSize)/32, 64<<10) {
+		l.roll()
+	}
+	clock = max(clock, l.clock+1)
+	l.block = record.BeginBlock(l.filling.room(), kind, clock-l.clock, l.place.Position-l.flushed)
+	l.clock = clock
+}
+
+// Add adds a node's events to the block.
+func (l *Log) Add(slot int, events []byte) {
+	l.block = l.header.AppendChunk(l.block, slot, events, &l.header.Checks[slot])
+	l.nodes[slot].logged += int64(len(events))
+}
+
+// End puts the block where it outlives the process, and tells the witness.
+func (l *Log) End() error {
+	block := l.block
+	l.block = nil
+	if l.err != nil {
+		return l.err
+	}
+	end := l.header.Seal(block, l.place)
+	if err := l.store(block); err != nil {
+		return l.check(err)
+	}
+	l.advance(end)
+	l.copy(block)
+	l.witness.Place = l.place
+	l.witness.Store(l.memory, l.half)
+	l.half ^= 1
+	if l.spareSize == 0 && l.offset() >= l.prepareAt {
+		l.prepare()
+	}
+	if l.place.Position >= l.measureFrom {
+		l.untidy = true
+	}
+	return nil
+}
+
+func (l *Log) offset() int64 { return l.place.Position - l.header.Start.Position }
+
+// advance moves the end of the log. A segment grows past its size until the next is ready.
+func (l *Log) advance(end record.Place) {
+	l.stats.Blocks++
+	l.stats.Bytes += end.Position - l.place.Position
+	l.place = end
+}
+
+// copy offers the blocks that end the log to the Copy.
+func (l *Log) copy(blocks []byte) {
+	if l.Copy != nil {
+		l.Copy.Stored(blocks, record.Cursor{Segment: l.header.Number, Place: l.place})
+	}
+}
+
+// Arm sets a node's bit in the witness, as of the next block.
+func (l *Log) Arm(slot int, armed bool) {
+	l.witness.Armed[slot/8] &^= 1 << (slot % 8)
+	if armed {
+		l.witness.Armed[slot/8] |= 1 << (slot % 8)
+	}
+}
+
+// Disarm clears a node's bit in the witness at once.
+func (l *Log) Disarm(slot int) {
+	if l.witness.IsArmed(slot) {
+		l.Arm(slot, false)
+		l.witness.Store(l.memory, 0)
+		l.witness.Store(l.memory, 1)
+	}
+}
+
+// Flushing reports whether a flush is running.
+func (l *Log) Flushing() bool { return l.flush.running }
+
+// WantsFlush reports whether a full segment, a long tail or a checkpoint waits for a flush.
+func (l *Log) WantsFlush() bool {
+	return len(l.full) > 0 || l.tailIsDue() || l.written != nil && !l.writing.running && l.flushing < l.written.Position
+}
+
+// StartFlush begins to flush the blocks so far. No flush may be running.
+func (l *Log) StartFlush() { l.Disk.GoFlush(l.track(&l.flush, l.flushJob())) }
+
+// Flush flushes the blocks so far, on this thread. No flush may be running.
+func (l *Log) Flush() error {
+	if l.err == nil {
+		l.flush.err = l.flushJob()()
+		l.flushEnded(l.check(l.flush.err) == nil)
+	}
+	return l.err
+}
+
+func (l *Log) flushJob() func() error {
+	full := l.full
+	file := l.file
+	l.full = nil
+	l.closing = full
+	l.flushing = l.place.Position
+	blocks := l.swapBuffers()
+	return func() error {
+		time.Sleep(l.FlushDelay)
+		if err := blocks.write(); isFull(err) {
+			return unwritten{err}
+		} else if err != nil {
+			return err
+		}
+		for _, s := range full {
+			if err := s.file.Sync(); err != nil {
+				return err
+			}
+		}
+		if err := file.Sync(); err != nil {
+			return err
+		}
+		for _, s := range full {
+			// From here on a reader can tell if the segments after this one are missing.
+			if err := s.file.Truncate(s.used); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// unwritten is the error of a flush whose write found no room. The tail still has its blocks.
+type unwritten struct{ error }
+
+func (u unwritten) Unwrap() error { return u.error }
+
+func (l *Log) flushEnded(well bool) {
+	for _, s := range l.closing {
+		// Nobody waits for this. The kernel can use the pages again while they are warm.
+		l.Disk.Go(func() {
+			s.file.Evict()
+			_ = s.file.Close() // the flush has reported what a close could
+		})
+	}
+	l.closing = nil
+	if well {
+		l.flushed = l.flushing
+		l.stats.Flushes++
+		l.other.empty()
+	} else if l.flush.err != nil && !errors.As(l.flush.err, new(unwritten)) {
+		// The kernel may now show bytes that the disk lacks, so nothing can vouch for it.
+		clear(l.memory)
+	}
+}
+
+// Poll collects the results of jobs, and starts those that were waiting for them.
+// It reports whether a flush has ended.
+func (l *Log) Poll() (flushed bool, err error) {
+	if l.flush.running && l.flush.done.Load() {
+		flushed = l.finished(&l.flush)
+		l.flushEnded(flushed)
+	}
+	l.pollSpare()
+	l.pollCheckpoint()
+	l.pollScrub()
+	l.pollTidy()
+	return flushed, l.err
+}
+
+// Wait waits for all jobs. It reports whether a flush ended meanwhile.
+func (l *Log) Wait() (flushed bool, err error) {
+	for {
+		l.Disk.Wait()
+		ended, err := l.Poll()
+		flushed = flushed || ended
+		if err != nil || !l.writing.running && !l.tidying.running {
+			return flushed, err
+		}
+	}
+}
+
+// Stop marks the log as ended on purpose, and flushes it. No flush may be running.
+func (l *Log) Stop() error {
+	l.begin(record.KindStop, 0)
+	if err := l.End(); err != nil {
+		return err
+	}
+	return l.Flush()
+}
+
+// Close closes the files, and returns the Log's first error.
+func (l *Log) Close() error {
+	l.Disk.Wait()
+	if l.flush.running {
+		l.flushEnded(l.finished(&l.flush))
+		l.Disk.Wait()
+	}
+	l.closeScrubbed()
+	l.closeTail()
+	err := errors.Join(l.err, l.file.Close(), removeAll(l.Disk, retiredPrefix))
+	for _, s := range l.full {
+		err = errors.Join(err, s.file.Close())
+	}
+	if l.spareFile != nil {
+		err = errors.Join(err, l.spareFile.Close(), l.Disk.Remove(record.SegmentName(l.header.Number+1)))
+	}
+	return err
+}

@@ -1,0 +1,169 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"instep/internal/engine/disk/record"
+	"instep/internal/engine/process/tune"
+	"instep/runtime/wire"
+)
+
+// Nodes is the state that recovery rebuilds.
+type Nodes interface {
+	// Reset puts every node in its initial state.
+	Reset()
+	// Restore loads a checkpoint. It is called for several nodes at once.
+	Restore(c *record.Checkpoint, state *wire.Reader) error
+	// Replay runs recorded events again.
+	Replay(slot int, events string) error
+}
+
+// ErrUnsettled says that a log ends with steps of another design.
+var ErrUnsettled = errors.New("the log ends with steps of another design; start and stop the program that wrote it, or let it settle the log")
+
+// recovery is the state of one Open.
+type recovery struct {
+	*Log
+	target Nodes
+	seen   *record.Witness
+	found  incident
+	folder *record.Folder
+	replay
+}
+
+// Open recovers the nodes from a disk, and begins a new segment. It gives their boot states by slot,
+// which are Founded if there is no trace of an earlier log. The caller then records their boots,
+// flushes, and saves each node that is Stale, before any of them takes a step.
+func Open(cfg Config, nodes Nodes) (*Log, []record.BootState, error) {
+	cfg.Retain = max(cmp.Or(cfg.Retain, DefaultRetain), 16<<10)
+	r := &recovery{Log: &Log{Config: cfg}, target: nodes}
+	r.found = incident{Config: &r.Config, message: "the disk is damaged or was cut short; going on from what is whole"}
+	var err error
+	if r.memory, err = cfg.Disk.Witness(record.WitnessSize(len(cfg.Identity.Nodes))); err != nil {
+		return nil, nil, fmt.Errorf("witness: %w", err)
+	}
+	r.seen = record.ReadWitness(r.memory)
+	for done := false; !done; {
+		if done, err = r.attempt(); err != nil {
+			return nil, nil, err
+		}
+	}
+	states := r.bootStates()
+	if err := r.resume(); err != nil {
+		return nil, nil, errors.Join(r.check(err), r.closeFull())
+	}
+	r.witness = record.Witness{Log: r.header.Log, Place: r.place, Armed: make([]byte, (len(r.nodes)+7)/8)}
+	for slot, state := range states {
+		r.Arm(slot, state == record.Intact)
+	}
+	r.witness.Store(r.memory, 0)
+	r.witness.Store(r.memory, 1)
+	return r.Log, states, nil
+}
+
+func (r *recovery) bootStates() []record.BootState {
+	states := make([]record.BootState, len(r.nodes))
+	for slot, n := range r.rebuilt {
+		switch {
+		case r.reader == nil && r.seen == nil && r.found.prefix == "":
+			states[slot] = record.Founded
+		case r.reader == nil || n.lost && !n.begun:
+			states[slot] = record.Blank
+		case !n.lost && r.vouched && r.seen.IsArmed(slot):
+			states[slot] = record.Intact
+		default:
+			states[slot] = record.Unknown
+		}
+	}
+	return states
+}
+
+// attempt tries to recover from each node's last checkpoint. If it sets a file aside, it is not done.
+func (r *recovery) attempt() (done bool, err error) {
+	if r.folder, err = record.List(r.Disk); err != nil {
+		return false, err
+	}
+	if err := r.folder.Salvage(r.Identity.Cluster); err != nil {
+		return false, err
+	}
+	size := len(r.Identity.Nodes)
+	r.target.Reset()
+	if r.found.prefix != "" {
+		runtime.GC() // what an earlier attempt loaded must not stay beside what this one does
+	}
+	r.nodes = make([]saved, size)
+	r.replay = replay{rebuilt: make([]rebuilt, size), checks: make([]uint32, size)}
+	if len(r.folder.Segments) == 0 {
+		return true, r.abandon()
+	}
+	for _, s := range r.folder.Segments {
+		if s.Cluster != r.Identity.Cluster || s.Host != r.Identity.Host || !slices.Equal(s.Nodes, r.Identity.Nodes) {
+			return false, fmt.Errorf("%s belongs to host %d of cluster %s, with %d nodes; this is host %d of cluster %s, with %d",
+				record.SegmentName(s.Number), s.Host, s.Cluster, len(s.Nodes), r.Identity.Host, r.Identity.Cluster, size)
+		}
+	}
+	for _, c := range r.folder.Checkpoints {
+		if c.Slot < 0 || c.Slot >= size || c.Position <= 0 {
+			return false, r.found.move(c.Name())
+		}
+		r.nodes[c.Slot].positions = append(r.nodes[c.Slot].positions, c.Position)
+	}
+	bad, err := r.restoreAll()
+	if err == nil && len(bad) == 0 {
+		bad, err = r.replayLog()
+	}
+	if err != nil {
+		return false, err
+	}
+	return len(bad) == 0, r.found.move(bad...)
+}
+
+// abandon sets aside the files of a folder that has no log.
+func (r *recovery) abandon() error {
+	for _, c := range r.folder.Checkpoints {
+		if err := r.found.move(c.Name()); err != nil {
+			return err
+		}
+	}
+	return r.dropSegments(-1)
+}
+
+// restoreAll loads the nodes' last checkpoints, and names the damaged ones.
+func (r *recovery) restoreAll() (bad []string, err error) {
+	damaged := make([]string, len(r.nodes))
+	var jobs errgroup.Group
+	jobs.SetLimit(runtime.GOMAXPROCS(0))
+	for slot := range r.nodes {
+		file := record.CheckpointFile{Slot: slot, Position: r.nodes[slot].last()}
+		if file.Position == 0 {
+			continue
+		}
+		jobs.Go(func() error {
+			err := record.StreamCheckpoint(r.Disk, file, r.restore)
+			if errors.Is(err, record.ErrDamaged) {
+				damaged[slot] = file.Name()
+				return nil
+			}
+			return err
+		})
+	}
+	err = jobs.Wait()
+	return slices.DeleteFunc(damaged, func(name string) bool { return name == "" }), err
+}
+
+func (r *recovery) restore(c *record.Checkpoint, state *wire.Reader) error {
+	if !slices.ContainsFunc(r.folder.Segments, func(s record.Segment) bool { return s.Log == c.Log }) {
+		return record.ErrDamaged
+	}
+	r.rebuilt[c.Slot] = rebuilt{from: c.Place, begun: true}
+	r.checks[c.Slot] = c.Check
+	r.nodes[c.Slot].size = int64(state.Left())
+	state.OnFetch(new(tune.Brake).Work)
+	return r.target.Restore(c, state)
+}

@@ -1,0 +1,247 @@
+package wal
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"instep/internal/engine/disk/record"
+	"instep/internal/engine/process/tune"
+)
+
+// replay is what a recovery has learnt from reading the log.
+type replay struct {
+	rebuilt []rebuilt // by slot
+	checks  []uint32  // by slot, of the last chunk that the node's state includes
+
+	reader  *record.Reader // at the end of the log; nil if there is none
+	end     record.End
+	vouched bool // the log has the witness's block
+	ours    bool // the segment being read is of this design
+
+	brake     tune.Brake
+	unflushed unflushed
+	tailFrom  int64 // the position of the first block that was read from the tail, or 0
+	damaged   []int // the segments whose damage was stepped over
+}
+
+// rebuilt is how far a node has come.
+type rebuilt struct {
+	from    record.Place // of its checkpoint
+	reached bool         // the log has passed that place
+	begun   bool         // it has a checkpoint or an event
+	// doubted says that a hole may have held a chunk of the node's, and lost that one did.
+	// A lost node keeps the state that it has, and its later events are passed over.
+	doubted, lost bool
+}
+
+func (n *rebuilt) follows() bool { return n.reached && !n.lost }
+
+// replayLog reads the log to its end. It names the checkpoints whose places it did not pass.
+func (r *recovery) replayLog() (bad []string, err error) {
+	// The tail's blocks must be rewritten even if no node needs them.
+	tailStart, err := r.folder.TailStart()
+	if err != nil {
+		return nil, err
+	}
+	in := r.folder.Read(min(r.firstNeeded(), tailStart))
+	defer func() { in.Close() }()
+	for {
+		for in.Next() {
+			if err := r.replayBlock(in); err != nil {
+				return nil, err
+			}
+		}
+		if in.Err() != nil {
+			return nil, in.Err()
+		}
+		next, err := r.stepOver(in)
+		if err != nil {
+			return nil, err
+		} else if next == nil {
+			break
+		}
+		in.Close()
+		in = next
+	}
+	for slot := range r.rebuilt {
+		n := &r.rebuilt[slot]
+		n.lost = n.lost || n.doubted
+		if !n.reached && !n.lost {
+			bad = append(bad, record.CheckpointFile{Slot: slot, Position: n.from.Position}.Name())
+		}
+	}
+	r.reader = in
+	r.end, err = in.End()
+	r.vouched = r.vouched && (r.end == record.Open || r.end == record.Stopped)
+	return bad, err
+}
+
+// firstNeeded is the position of the oldest checkpoint that the log still reaches. The other nodes are lost.
+func (r *recovery) firstNeeded() int64 {
+	segments := r.folder.Segments
+	first := segments[len(segments)-1].Start.Position
+	for slot := range r.rebuilt {
+		n := &r.rebuilt[slot]
+		n.lost = n.from.Position < segments[0].Start.Position
+		n.reached = n.from.Position == 0
+		if !n.lost {
+			first = min(first, n.from.Position)
+		}
+	}
+	return first
+}
+
+func (r *recovery) replayBlock(in *record.Reader) error {
+	if in.Kind == record.KindHeader {
+		r.enterSegment(in.Segment)
+	}
+	for _, c := range in.Chunks {
+		n := &r.rebuilt[c.Slot]
+		if n.doubted {
+			n.doubted = false
+			n.lost = n.lost || !in.Segment.HasChecks() || !c.Follows(r.checks[c.Slot])
+		}
+		if err := r.replayChunk(c); err != nil {
+			return fmt.Errorf("%s, offset %d: %w", record.SegmentName(in.Segment.Number), in.Start-in.Segment.Start.Position, err)
+		}
+	}
+	r.pass(in.Segment, in.Place)
+	return r.noteUnflushed(in)
+}
+
+func (r *recovery) replayChunk(c record.Chunk) error {
+	n := &r.rebuilt[c.Slot]
+	if !n.follows() {
+		return nil
+	} else if !r.ours {
+		return ErrUnsettled
+	}
+	n.begun = true
+	r.checks[c.Slot] = c.Check
+	r.nodes[c.Slot].logged += int64(len(c.Events))
+	r.brake.Work(len(c.Events))
+	// What a node keeps of its events must not keep the reader's whole window, with the other nodes' events in it.
+	return r.target.Replay(c.Slot, strings.Clone(c.Events))
+}
+
+func (r *recovery) enterSegment(s *record.Segment) {
+	r.ours = record.SameSchema(s.Schema, r.Schema)
+	if s.Headless {
+		r.ours = s.Schema.Hash == r.Schema.Hash
+		r.damaged = append(r.damaged, s.Number)
+	}
+	r.pass(s, s.Start)
+	for slot := range r.rebuilt {
+		n := &r.rebuilt[slot]
+		if n.doubted && (!s.HasChecks() || s.Checks[slot] != r.checks[slot]) ||
+			n.reached && s.Boot != nil && slices.Contains(s.Boot.Lost, slot) {
+			n.lost = true
+		}
+		n.doubted = false
+	}
+}
+
+// pass notes that the log has a place, which may be a checkpoint's or the witness's.
+func (r *recovery) pass(s *record.Segment, p record.Place) {
+	for slot := range r.rebuilt {
+		if r.rebuilt[slot].from == p {
+			r.rebuilt[slot].reached = true
+		}
+	}
+	r.vouched = r.vouched || r.witnessed(s, p)
+}
+
+func (r *recovery) witnessed(s *record.Segment, p record.Place) bool {
+	return r.seen != nil && r.seen.Place == p && r.seen.Log == s.Log
+}
+
+// lastCheckpoint is the position of the latest checkpoint. The log was on disk up to there before that got its name.
+func (r *recovery) lastCheckpoint() (position int64) {
+	if files := r.folder.Checkpoints; len(files) > 0 {
+		position = files[len(files)-1].Position
+	}
+	return position
+}
+
+// noteUnflushed keeps the block that was just read, until a later one shows that it was flushed.
+// That says nothing from the first block that only the tail has: those may have come from a copy, to an old disk.
+func (r *recovery) noteUnflushed(in *record.Reader) error {
+	if r.tailFrom == 0 && in.InTail() {
+		r.tailFrom = in.Start
+	}
+	flushed := max(in.Flushed, r.lastCheckpoint())
+	if r.tailFrom > 0 {
+		flushed = min(flushed, r.tailFrom)
+	}
+	r.unflushed.dropUpTo(flushed)
+	if in.Place.Position <= flushed {
+		return nil
+	}
+	bytes, err := in.Bytes()
+	b := rawBlock{segment: in.Segment.Number, offset: in.Start - in.Segment.Start.Position, end: in.Place.Position, bytes: bytes}
+	b.source, b.sourceOffset = in.Source()
+	r.unflushed.add(b)
+	return err
+}
+
+// stepOver passes the damage at which a reader has stopped, and gives a reader for what
+// follows. It gives nil if the log ends there, or if no node would gain.
+func (r *recovery) stepOver(in *record.Reader) (*record.Reader, error) {
+	if r.vouched {
+		return nil, nil
+	}
+	if rot, err := r.wasWhole(in); err != nil || !rot {
+		return nil, err
+	}
+	hole, next, err := in.Skip(r.folder)
+	if err != nil || next == nil {
+		return nil, err
+	}
+	if hole.To > hole.From && !in.Segment.HasChecks() && r.lastCheckpoint() < hole.To {
+		next.Close()
+		return nil, nil
+	}
+	if hole.To > hole.From {
+		r.damaged = append(r.damaged, in.Segment.Number)
+	}
+	for slot := range r.rebuilt {
+		n := &r.rebuilt[slot]
+		n.reached = n.reached || hole.From < n.from.Position && n.from.Position <= hole.To
+		if n.follows() && max(hole.From, n.from.Position) < hole.To {
+			n.doubted = true
+		}
+	}
+	r.pass(in.Segment, next.Place)
+	for c := range hole.Chunks(r.checks) {
+		if err := r.replayChunk(c); err != nil {
+			next.Close()
+			return nil, fmt.Errorf("%s, after offset %d: %w", record.SegmentName(in.Segment.Number), in.Offset(), err)
+		}
+	}
+	return next, nil
+}
+
+// wasWhole reports whether something later shows that the block at which a reader has stopped
+// was once whole. If not, a power cut may have torn it, and nothing after it was promised to anyone.
+func (r *recovery) wasWhole(in *record.Reader) (bool, error) {
+	stopped := in.Place.Position
+	if r.lastCheckpoint() > stopped {
+		return true, nil
+	}
+	for {
+		_, next, err := in.Skip(r.folder)
+		if err != nil || next == nil {
+			return false, err
+		}
+		in = next
+		shown := false
+		for !shown && in.Next() {
+			shown = in.Flushed > stopped || r.witnessed(in.Segment, in.Place)
+		}
+		in.Close()
+		if shown || in.Err() != nil {
+			return shown, in.Err()
+		}
+	}
+}

@@ -1,0 +1,270 @@
+package wal
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"strconv"
+
+	"instep/internal/engine/disk/record"
+)
+
+// resume cuts the log at its end, makes what was read durable, and begins the next segment.
+func (r *recovery) resume() error {
+	boot := &record.Boot{Generation: r.Generation, End: r.end, Vouched: r.vouched, Salvaged: len(r.damaged) > 0}
+	for slot, n := range r.rebuilt {
+		if n.lost {
+			boot.Lost = append(boot.Lost, slot)
+			r.nodes[slot].stale = true
+		}
+	}
+	r.header = record.Header{Version: record.Version, Identity: r.Identity, Checks: r.checks, Schema: r.Schema, Boot: boot}
+	blocks, _, err := r.header.Blocks()
+	if err != nil {
+		return err
+	}
+	r.headerSize = int64(len(blocks))
+	if err := remove(r.Disk, tempFile); err != nil {
+		return err
+	}
+	if err := removeAll(r.Disk, retiredPrefix); err != nil {
+		return err
+	}
+	if r.reader != nil {
+		if err := r.cut(); err != nil {
+			return err
+		}
+	}
+	if boot.Salvaged {
+		r.wholeFrom = r.place.Position
+	}
+	if r.space, err = r.measure(); err != nil {
+		return err
+	}
+	if err := r.openTail(); err != nil {
+		return err
+	}
+	var f File
+	if err := r.makingRoom(func() (err error) {
+		f, err = r.firstSegment()
+		return err
+	}); err != nil {
+		return err
+	}
+	r.enter(f, r.header.Number+1, r.minSegment())
+	r.stagger()
+	r.setSafeUntil(r.place.Position)
+	r.untidy = true
+	r.nextPass = minRest // all that the scrub would read has just been read
+	if r.err != nil {
+		return errors.Join(r.err, f.Close())
+	}
+	return nil
+}
+
+// cut drops what follows the last good block, and takes over the segments before it.
+func (r *recovery) cut() error {
+	last := r.reader.Segment
+	r.header.Log = last.Log
+	r.header.Number = last.Number
+	r.place = r.reader.Place
+	r.clock = r.reader.Clock
+	if r.end != record.Stopped && (r.end != record.Open || last.Reused && !r.vouched) {
+		r.damaged = append(r.damaged, last.Number)
+	}
+	if err := r.dropSegments(last.Number); err != nil {
+		return err
+	}
+	for _, number := range slices.Compact(r.damaged) {
+		if err := r.found.copy(number); err != nil {
+			return err
+		}
+	}
+	if err := r.keepSegments(last.Number); err != nil {
+		return err
+	}
+	if err := r.voidTail(); err != nil {
+		return err
+	}
+	r.flushed = max(r.reader.Flushed, r.lastCheckpoint())
+	return r.makingRoom(r.rewrite)
+}
+
+// keepSegments takes over the segments up to a number, and sets aside those that have no header at all.
+func (r *recovery) keepSegments(last int) error {
+	end := r.place.Position
+	for _, number := range slices.Backward(r.folder.Numbers) {
+		if number > last {
+			continue
+		}
+		i := slices.IndexFunc(r.folder.Segments, func(s record.Segment) bool { return s.Number == number })
+		if i < 0 {
+			if err := r.found.move(record.SegmentName(number)); err != nil {
+				return err
+			}
+			continue
+		}
+		s := &r.folder.Segments[i]
+		if !s.Headless && !record.SameSchema(s.Schema, r.Schema) {
+			r.changed = max(r.changed, end+1)
+		}
+		if s.Boot != nil && s.Boot.Salvaged {
+			r.wholeFrom = max(r.wholeFrom, s.Start.Position)
+		}
+		if len(r.kept) > 0 && r.kept[len(r.kept)-1].number != number+1 {
+			r.Logger.Warn("a segment is missing, so those before it will be deleted", "file", record.SegmentName(number+1))
+			r.wholeFrom = max(r.wholeFrom, end)
+		}
+		end = min(end, s.Start.Position)
+		r.kept = append(r.kept, keptSegment{number, end})
+	}
+	slices.Reverse(r.kept)
+	return nil
+}
+
+// voidTail has rewrite blank the length of the block at which the log is cut. If it was only
+// a read of that block that failed, a later one would follow it past the start of the next segment.
+func (r *recovery) voidTail() error {
+	const length = "\x00\x00\x00\x00"
+	in := r.reader
+	info, err := fs.Stat(r.Disk, record.SegmentName(in.Segment.Number))
+	if err == nil && !r.vouched && in.Offset()+int64(len(length)) <= info.Size() {
+		r.unflushed.add(rawBlock{segment: in.Segment.Number, offset: in.Offset(), bytes: length})
+	}
+	return err
+}
+
+// rewrite writes again the blocks that no flush is known to have covered, and flushes them.
+// The segments lack those that were read from the tail. For the others a flush alone would not do: when one fails, Linux marks its pages as clean and goes on
+// showing them, so that later flushes succeed while the disk still lacks them.
+func (r *recovery) rewrite() error {
+	err := r.closeFull() // of an earlier try
+	if err != nil {
+		return err
+	}
+	for i, s := range r.kept {
+		if r.endOf(i) < r.lastCheckpoint() {
+			continue
+		}
+		f, err := r.Disk.Write(record.SegmentName(s.number))
+		if err != nil {
+			return err
+		}
+		// The flush after the boots also truncates it, once the next header is on disk.
+		r.full = append(r.full, fullSegment{f, r.endOf(i) - s.start})
+		if err := r.rewriteBlocks(f, s.number); err != nil {
+			return err
+		}
+		if err := f.Sync(); err != nil {
+			clear(r.memory) // as after any failed flush, nothing can vouch for the disk
+			return r.check(err)
+		}
+	}
+	r.flushed = r.place.Position
+	r.flushing = r.flushed
+	return nil
+}
+
+func (r *recovery) rewriteBlocks(f File, segment int) error {
+	var run []byte // neighbouring blocks, which end at the offset to
+	var to int64
+	write := func() error {
+		if len(run) == 0 {
+			return nil
+		}
+		_, err := f.WriteAt(run, to-int64(len(run)))
+		run = run[:0]
+		return err
+	}
+	for _, b := range r.unflushed.blocks {
+		if b.segment != segment {
+			continue
+		}
+		if b.offset != to || len(run) >= pacedWrite {
+			if err := write(); err != nil {
+				return err
+			}
+		}
+		before := len(run)
+		var err error
+		if run, err = b.appendTo(run, r.Disk); err != nil {
+			return err
+		}
+		to = b.offset + int64(len(run)-before)
+	}
+	return write()
+}
+
+func (r *recovery) closeFull() (err error) {
+	for _, s := range r.full {
+		err = errors.Join(err, s.file.Close())
+	}
+	r.full = nil
+	return err
+}
+
+// dropSegments removes the segments after a number that were never begun, and sets the others aside.
+func (r *recovery) dropSegments(after int) error {
+	for _, number := range slices.Backward(r.folder.Numbers) {
+		if number <= after {
+			break
+		}
+		name := record.SegmentName(number)
+		data, err := record.ReadFile(r.Disk, name)
+		if err != nil {
+			return err
+		}
+		if written := slices.IndexFunc(data, func(b byte) bool { return b != 0 }); written >= 0 && (r.end != record.Stopped && r.end != record.Open || written < pageSize && !r.vouched) {
+			err = r.found.move(name)
+		} else {
+			err = r.Disk.Remove(name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// makingRoom runs a job that writes. On a full disk it deletes what recovery did not need, the oldest first, and tries again.
+func (r *recovery) makingRoom(job func() error) error {
+	for asideKept := true; ; {
+		err := job()
+		switch {
+		case !isFull(err) || r.err != nil: // a failed flush is final, whatever its error
+			return err
+		case r.oldestIsSpare():
+			r.Logger.Warn("the disk is full; deleting the oldest recording", "file", record.SegmentName(r.kept[0].number))
+			r.stats.Unchecked += max(0, r.kept[1].start-max(r.kept[0].start, Checked(r.Disk)))
+			err = remove(r.Disk, record.SegmentName(r.kept[0].number))
+			r.kept = r.kept[1:]
+		case asideKept:
+			asideKept = false
+			err = removeAll(r.Disk, asidePrefix)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// firstSegment makes the file for this process's first segment.
+func (r *recovery) firstSegment() (File, error) {
+	if err := r.lowerChecked(); err != nil {
+		return nil, err
+	}
+	if err := r.Disk.SyncDir(); err != nil {
+		return nil, err
+	}
+	return createSegment(r.Disk, r.header.Number+1, r.minSegment(), true)
+}
+
+// lowerChecked keeps CheckedFile from reaching past the end of the log, where other events are about to be written.
+func (r *recovery) lowerChecked() error {
+	if Checked(r.Disk) <= r.place.Position {
+		return nil
+	} else if err := r.Disk.Remove(CheckedFile); err != nil {
+		return err
+	}
+	return writeFile(r.Disk, CheckedFile, strconv.AppendInt(nil, r.place.Position, 10))
+}

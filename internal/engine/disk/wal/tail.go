@@ -1,0 +1,214 @@
+package wal
+
+import (
+	"fmt"
+	"time"
+
+	"instep/internal/engine/disk/record"
+)
+
+// A block is safe from a kill once it is stored in the tail, which takes no system call. A flush
+// takes the buffer that was being filled, and writes it to the segment past the kernel's cache.
+const (
+	// A buffer has room for at least its index and three pages.
+	minBuffer = record.TailHead + 3*pageSize
+	// Blocks that no node waits for are flushed once there are lazyBytes of them, or after lazyPeriod.
+	lazyBytes  = 256 << 10
+	lazyPeriod = 10 * time.Second
+	// Clients wait once admitBytes have gathered for the next flush, and the log is crowded at crowdedBytes.
+	// A buffer that is too small for these holds the loop up when it is full, but only briefly.
+	admitBytes   = largestSegment / 16
+	crowdedBytes = largestSegment / 4 * 3
+)
+
+// tail is the part of a Log that holds blocks until a flush has written them.
+type tail struct {
+	filling, other *buffer
+	// The most bytes that a buffer has held, in this measurePeriod and the last.
+	peak, lastPeak int
+	sinceFlush     time.Duration // at least this long has passed since the last flush began
+}
+
+// buffer is one half of the tail.
+type buffer struct {
+	Buffer
+	memory []byte
+	runs   []run
+}
+
+// run is bytes of a buffer that belong in one segment. Only whole pages can be
+// written, so it begins with a copy of what the segment's last page holds already.
+type run struct {
+	file              File
+	offset            int64 // of start, in the file
+	start, first, end int   // in the buffer; first is where the blocks begin
+}
+
+func (b *buffer) last() *run { return &b.runs[len(b.runs)-1] }
+
+// room is the unused memory, as an empty slice.
+func (b *buffer) room() []byte { return b.memory[b.last().end:b.last().end:len(b.memory)] }
+
+func (b *buffer) resize(size int) error {
+	memory, err := b.Resize(size)
+	if err == nil {
+		b.memory = memory
+	}
+	return err
+}
+
+func (b *buffer) empty() {
+	record.ClearIndex(b.memory)
+	b.runs = b.runs[:0]
+}
+
+func (b *buffer) add(p []byte) {
+	b.Store(p, b.last().end)
+	b.last().end += len(p)
+}
+
+// lastPage is the bytes of the page that the last run has begun and not filled.
+func (b *buffer) lastPage() []byte {
+	end := b.last().end
+	return b.memory[end-end%pageSize : end]
+}
+
+// write writes the runs to their segments. Nothing else may change the buffer meanwhile.
+func (b *buffer) write() error {
+	for _, r := range b.runs {
+		if r.end == r.first {
+			continue
+		}
+		end := int(toPageEnd(int64(r.end)))
+		clear(b.memory[r.end:end])
+		if _, err := r.file.WriteAt(b.memory[r.start:end], r.offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// openTail starts with an empty tail. The segments must have all that an earlier process left in it.
+func (l *Log) openTail() error {
+	var buffers [len(record.TailFiles)]buffer
+	for i, name := range record.TailFiles {
+		b := &buffers[i]
+		var err error
+		if b.Buffer, err = l.Disk.Buffer(name); err == nil {
+			err = b.resize(minBuffer)
+		}
+		if err != nil {
+			return fmt.Errorf("the log's tail: %w", err)
+		}
+		b.empty()
+	}
+	l.filling = &buffers[0]
+	l.other = &buffers[1]
+	return nil
+}
+
+// closeTail gives the tail's memory back, unless it has blocks that the next recovery needs.
+func (l *Log) closeTail() {
+	if l.flushed == l.place.Position {
+		_ = l.filling.resize(0) // an empty tail of any size does no harm
+		_ = l.other.resize(0)
+	}
+}
+
+// beginRun begins a run for the blocks from a position of the current segment, whose last page begins with the given bytes.
+func (l *Log) beginRun(position int64, page []byte) {
+	b := l.filling
+	start := record.TailHead
+	if len(b.runs) > 0 {
+		start = int(toPageEnd(int64(b.last().end)))
+	}
+	first := start + copy(b.memory[start:], page)
+	record.IndexRun(b.memory, len(b.runs), position, first)
+	offset := position - l.header.Start.Position - int64(len(page))
+	b.runs = append(b.runs, run{file: l.file, offset: offset, start: start, first: first, end: first})
+}
+
+// swapBuffers gives the buffer that a flush is to write, and goes on in the other.
+func (l *Log) swapBuffers() *buffer {
+	l.filling, l.other = l.other, l.filling
+	l.sinceFlush = 0
+	l.peak = max(l.peak, l.other.last().end)
+	if enough := bufferFor(max(l.peak, l.lastPeak)); len(l.filling.memory) > 2*enough {
+		_ = l.filling.resize(enough) // it stays as it is
+	}
+	l.beginRun(l.place.Position, l.other.lastPage())
+	return l.other
+}
+
+// bufferFor is a size of buffer that holds this many bytes, and half as many again.
+func bufferFor(size int) int { return max(minBuffer, int(toPageEnd(int64(size+size/2)))) }
+
+// fits reports whether the buffer has room for more bytes. It makes the buffer grow if it can.
+func (l *Log) fits(size int) bool {
+	b := l.filling
+	size += b.last().end
+	if size <= len(b.memory) {
+		return true
+	}
+	grown := min(bufferFor(size), int(l.mostBytes())&^(pageSize-1))
+	return size <= grown && b.resize(grown) == nil
+}
+
+// store puts the block that begins at the end of the log in the tail.
+func (l *Log) store(block []byte) error {
+	if !l.fits(len(block)) {
+		return l.spill(block)
+	}
+	l.filling.add(block)
+	return nil
+}
+
+// spill writes the tail and then a block, which may be empty, on this thread. The tail has no room
+// left: the disk has fallen far behind, the block is very large, or the memory's file system is nearly full.
+func (l *Log) spill(block []byte) error {
+	l.stats.Spills++
+	// The running flush writes the page with which this buffer begins, as it was then.
+	l.Disk.WaitFlush()
+	if l.flush.running && l.flush.err != nil {
+		return l.flush.err
+	}
+	b := l.filling
+	for position := l.place.Position; ; {
+		piece := block[:min(len(block), cap(b.room()))]
+		block = block[len(piece):]
+		position += int64(len(piece))
+		b.add(piece)
+		if err := b.write(); err != nil {
+			return err
+		}
+		page := b.lastPage()
+		b.empty()
+		l.beginRun(position, page)
+		if len(block) == 0 {
+			return nil
+		}
+	}
+}
+
+// Headroom is how many more bytes the host should take from its clients before the next flush begins.
+// It is a small part of a buffer, since other hosts' clients fill the rest, through the links.
+// Those that it has admitted count, although steps may not have recorded them yet.
+func (l *Log) Headroom(admitted int64) int64 {
+	return admitBytes - max(admitted, l.place.Position-l.flushing)
+}
+
+// Crowded reports whether the disk is so far behind that the tail will soon be full.
+func (l *Log) Crowded() bool { return l.place.Position-l.flushing > crowdedBytes }
+
+// tailIsDue reports whether the tail should be flushed although no node waits for that.
+func (l *Log) tailIsDue() bool {
+	waiting := l.place.Position - l.flushing
+	return waiting >= min(lazyBytes, l.header.Size) || waiting > 0 && l.sinceFlush > lazyPeriod
+}
+
+// ageTail is called once a measurePeriod.
+func (l *Log) ageTail() {
+	l.sinceFlush += measurePeriod
+	l.lastPeak = l.peak
+	l.peak = 0
+}

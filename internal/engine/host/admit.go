@@ -1,0 +1,90 @@
+package host
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"instep/internal/engine/clients/port"
+)
+
+const (
+	// stuckFlush is how long a flush may hold requests back. After that the disk is
+	// not merely slow, and the design should see the requests, so that it can send them elsewhere.
+	stuckFlush = time.Second
+	// While the log is crowded, a lossy link loses the messages that are larger than bulkBytes.
+	bulkBytes = 1 << 10
+)
+
+// backlog is what a port has given, and its node has not been given yet.
+type backlog struct {
+	requests []port.Request
+	closed   []int64
+}
+
+// admit gives the nodes as many requests as the log has room for, and shares that room among the
+// ports. Clients that outrun the disk then wait. Otherwise the tail would fill, and stop the whole host.
+func (h *Host) admit() {
+	room := h.room()
+	share := max(room/int64(max(h.backlogs, 1)), 1)
+	h.taken = 0
+	h.backlogs = 0
+	first := h.firstPort
+	for i := range h.ports {
+		at := (first + i) % len(h.ports)
+		p := &h.ports[at]
+		requests, closed := p.Requests()
+		held := &p.backlog
+		isBehind := len(held.requests) > 0
+		if isBehind {
+			requests = append(held.requests, requests...)
+			closed = append(held.closed, closed...)
+		} else if len(requests)+len(closed) == 0 {
+			continue
+		}
+		n, bytes := firstBytes(requests, min(share, room))
+		room -= bytes
+		h.admitted += bytes
+		if n == len(requests) {
+			h.submit(p, requests, closed)
+			*held = backlog{}
+			continue
+		}
+		if n > 0 {
+			h.submit(p, requests[:n], nil)
+			h.firstPort = at + 1
+		}
+		if isBehind {
+			clear(requests[:n])
+			*held = backlog{requests[n:], closed}
+		} else { // the slices are the front end's
+			*held = backlog{slices.Clone(requests[n:]), slices.Clone(closed)}
+		}
+		h.backlogs++
+	}
+}
+
+// room is how many bytes of requests the nodes may be given now.
+func (h *Host) room() int64 {
+	if h.log.Flushing() && h.now-h.flushAt > stuckFlush {
+		return math.MaxInt64
+	}
+	return h.log.Headroom(h.admitted)
+}
+
+// firstBytes counts the first requests, and their bytes, up to the one that reaches a limit.
+func firstBytes(requests []port.Request, limit int64) (n int, bytes int64) {
+	for n < len(requests) && bytes < limit {
+		bytes += int64(len(requests[n].Body))
+		n++
+	}
+	return n, bytes
+}
+
+func (h *Host) submit(p *memberPort, requests []port.Request, closed []int64) {
+	p.member.Submit(p.res, requests, closed)
+	p.member.activate()
+	p.member.requests += int64(len(requests))
+	h.lastBusy = h.now
+	h.taken += len(requests)
+}

@@ -1,0 +1,392 @@
+// Package host runs nodes of a compiled design in one process: one thread, one
+// log, and one connection to each peer.
+//
+// Each iteration polls the network, runs the nodes that have work, writes their
+// events as one block, starts a flush if one is needed and none is running, and
+// only then lets outputs go. So an event is safe from a kill before anything that
+// it caused leaves, and one flush serves every step since the last.
+package host
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	mathrand "math/rand/v2"
+	"slices"
+	"time"
+
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/disk/convert"
+	"instep/internal/engine/disk/record"
+	"instep/internal/engine/disk/wal"
+	"instep/internal/engine/network/link"
+	"instep/internal/engine/network/netio"
+	"instep/internal/engine/process/deploy"
+	"instep/runtime/node"
+	"instep/runtime/schema"
+	"instep/runtime/wire"
+)
+
+// Options are a host's settings. The zero value of each is its default.
+type Options struct {
+	// Retain is how many bytes of recording are kept. The default is 2 GiB.
+	Retain int64
+	// KeepUnchecked keeps more while a checker has not passed it, within the disk budget.
+	KeepUnchecked bool
+	// DiskBudget is the most bytes that the data folder should take. The default is its share of the free space.
+	DiskBudget int64
+	// DiskSharers is how many hosts have their data folders on the same file system. The default is 1.
+	DiskSharers int
+	// MaxSegment bounds the size of the log's segments, if it is not 0.
+	MaxSegment int64
+	// FlushDelay is added to each flush, to measure what a slower disk would do.
+	FlushDelay time.Duration
+	// Pace is the least time from an iteration that takes clients' requests to the next.
+	// It trades latency for larger batches. The default is none.
+	Pace time.Duration
+	// MaxRun is about the longest that one node may take steps before the host does anything else.
+	// A simulator leaves it at 0, for no limit, since its runs must not depend on real time.
+	MaxRun time.Duration
+}
+
+// Config is what a host needs.
+type Config struct {
+	Options
+	Design  *node.Design
+	Cluster *deploy.Cluster
+	Host    int
+	// Found says that the cluster is being created. It has no effect on a host that has run before.
+	Found bool
+	Net   netio.Net
+	Disk  wal.Disk
+	// Copy, if set, takes the log off the machine.
+	Copy wal.Copy
+	// Frontend opens a node's port, which is an index into the schema's resources.
+	// A port without one has no clients.
+	Frontend func(n deploy.Node, res int) (port.Frontend, error)
+	// Supply gives a node's resource of a kind that the runtime does not implement.
+	Supply func(n deploy.Node, res int) (node.Supplied, error)
+	// Failed, if set, is told of a node that a failed step has stopped, once its ports are shut.
+	Failed func(n deploy.Node, err error)
+	Log    *slog.Logger
+	// Seed and Epoch, the wall time at which Net's clock was 0, make a simulation repeatable. Leave them zero otherwise.
+	Seed  [32]byte
+	Epoch time.Time
+}
+
+// Host is running nodes. One thread calls all its methods, and polls its Net through Step.
+type Host struct {
+	Config
+	random *mathrand.ChaCha8
+	epoch  int64          // in microseconds
+	schema *schema.Schema // the design's, as readers share it
+	log    *wal.Log
+	mesh   *link.Mesh
+	err    error
+
+	dialects map[string]*convert.Messages // for peers of other versions, by their design's hash
+
+	pressure       node.Pressure // as the nodes read it
+	memoryPressure node.Pressure
+	diskFull       bool
+
+	members []*member // by slot
+	byID    []*member // by the cluster's node id; nil for those elsewhere
+	ports   []memberPort
+
+	active, turn    []*member // with work for the next iteration; those of this one
+	dirty, flushing []*member // that need a flush; that the running one is for
+	failing         []*member // stopped by a failed step, with outputs still held
+
+	now, deadline       time.Duration // no node's timer expires before deadline
+	nextTick, lastBusy  time.Duration
+	nextAttest          time.Duration
+	dirtyAt, flushingAt time.Duration // since when the nodes in those lists have waited
+	flushAt, nextFlush  time.Duration // when the last flush began; the next may
+	began               time.Time     // when the last steps did
+	taken               int           // requests, in the last iteration
+	backlogs            int           // ports with requests that wait for the disk
+	admitted            int64         // bytes of requests, since the last flush began or a tick found none running
+	firstPort           int           // the one whose requests are admitted first
+	stats               Stats
+
+	vitals    link.Vitals
+	flushTime time.Duration // smoothed
+}
+
+type memberPort struct {
+	port.Frontend
+	member  *member
+	res     int
+	backlog backlog
+}
+
+// New recovers a host's nodes from its disk, boots them, and opens its ports.
+func New(cfg Config) (*Host, error) {
+	h, states, err := open(cfg)
+	if err != nil {
+		return nil, err
+	}
+	cfg.Net.Poll(0) // recovery took time
+	h.now = cfg.Net.Now()
+	if h.Epoch.IsZero() {
+		h.Epoch = time.Now().Add(-h.now)
+	}
+	h.epoch = h.Epoch.UnixMicro()
+	// Listening comes first, so that a port in use does not cost a new cluster its founding boot.
+	if err = h.connect(); err == nil {
+		err = h.boot(states)
+	}
+	if err != nil {
+		h.disconnect()
+		_ = h.log.Close() // the first error is the one to report
+		return nil, err
+	}
+	return h, nil
+}
+
+// Settle recovers a host's nodes and stops them at once. That leaves their state
+// in checkpoints, which a changed design can open. It needs no Net.
+func Settle(cfg Config) error {
+	if folder, err := record.List(cfg.Disk); err != nil || len(folder.Segments) == 0 {
+		return err
+	}
+	cfg.Net = nil
+	cfg.Found = false
+	h, states, err := open(cfg)
+	if err != nil {
+		return err
+	}
+	h.epoch = time.Now().UnixMicro()
+	h.err = h.boot(states)
+	return h.Stop()
+}
+
+func open(cfg Config) (*Host, []record.BootState, error) {
+	h := &Host{Config: cfg, byID: make([]*member, len(cfg.Cluster.Nodes))}
+	if size := len(cfg.Design.Schema.Nodes); size != cfg.Cluster.Replicas {
+		return nil, nil, fmt.Errorf("the design has %d nodes, and the cluster has %d in each group", size, cfg.Cluster.Replicas)
+	}
+	h.Log = cmp.Or(h.Log, slog.New(slog.DiscardHandler))
+	if h.Seed == [32]byte{} {
+		_, _ = rand.Read(h.Seed[:]) // it never fails
+	}
+	h.random = mathrand.NewChaCha8(h.Seed)
+	id := record.Identity{Cluster: cfg.Cluster.ID, Host: cfg.Host, Log: h.random.Uint64()}
+	for slot, n := range cfg.Cluster.NodesOn(cfg.Host) {
+		m := newMember(h, slot, n)
+		if err := cfg.Design.CheckStart(n.Index); err != nil {
+			return nil, nil, m.blame(err)
+		}
+		h.members = append(h.members, m)
+		h.byID[n.ID] = m
+		id.Nodes = append(id.Nodes, record.NodeID{Group: n.Group, Index: n.Index})
+	}
+	if len(h.members) == 0 {
+		return nil, nil, fmt.Errorf("host %d has no nodes", cfg.Host)
+	}
+	h.schema = record.Shared(cfg.Design.Schema)
+	wake := func() {}
+	if cfg.Net != nil {
+		wake = cfg.Net.Wake
+	}
+	log, states, err := wal.Open(wal.Config{
+		Options: wal.Options{Retain: cfg.Retain, KeepUnchecked: cfg.KeepUnchecked, Budget: cfg.DiskBudget,
+			Sharers: cfg.DiskSharers, MaxSegment: cfg.MaxSegment, FlushDelay: cfg.FlushDelay},
+		Disk: cfg.Disk, Copy: cfg.Copy, Identity: id, Generation: cfg.Cluster.Hosts[cfg.Host].Generation,
+		Schema: h.schema, Logger: h.Log, Wake: wake, Random: h.random.Uint64,
+	}, recovering{h})
+	h.log = log
+	return h, states, err
+}
+
+// boot starts the recovered nodes, and replaces what damage has made useless on the disk.
+func (h *Host) boot(states []record.BootState) error {
+	var stale []*member
+	counts := map[record.BootState]int{}
+	for _, m := range h.members {
+		m.state = states[m.slot]
+		if m.state == record.Founded && !h.Found {
+			m.state = record.Blank
+		}
+		m.Boot(m.state, h.now)
+		m.activate()
+		counts[m.state]++
+		if h.log.Stale(m.slot) {
+			stale = append(stale, m)
+		}
+	}
+	for _, state := range slices.Sorted(maps.Keys(counts)) {
+		h.Log.Info("booted", "nodes", counts[state], "state", state.String())
+	}
+	if err := h.recordAndFlush(h.members); err != nil || stale == nil {
+		return err
+	}
+	return h.saveNow(stale)
+}
+
+func (h *Host) connect() error {
+	for _, m := range h.members {
+		if err := m.openResources(); err != nil {
+			return err
+		}
+	}
+	mesh, err := link.New(link.Config{
+		Net: h.Net, Cluster: h.Cluster, Host: h.Host, Design: convert.WireName(h.Design.Schema),
+		Release: h.Design.Schema.Hash, Understands: h.understands,
+		Receiver: receiver{h}, Logger: h.Log, Random: h.random.Uint64,
+	})
+	if err == nil {
+		h.mesh = mesh
+	}
+	return err
+}
+
+func (h *Host) disconnect() {
+	for _, p := range h.ports {
+		p.Shutdown()
+	}
+	if h.mesh != nil {
+		h.mesh.Close()
+	}
+	if h.Net != nil {
+		h.Net.Flush()
+	}
+}
+
+// Reconfigure takes the other hosts' addresses and generations from a newer cluster file.
+func (h *Host) Reconfigure(c *deploy.Cluster) error {
+	same := func(a, b deploy.Node) bool { return a.Host == b.Host }
+	if c.ID != h.Cluster.ID || len(c.Hosts) != len(h.Cluster.Hosts) || !slices.EqualFunc(c.Nodes, h.Cluster.Nodes, same) {
+		return errors.New("a running host cannot take a cluster file with other nodes or hosts")
+	}
+	if c.Hosts[h.Host].Generation != h.Cluster.Hosts[h.Host].Generation {
+		h.err = fmt.Errorf("host %d has been replaced", h.Host)
+		return h.err
+	}
+	h.Cluster = c
+	h.mesh.Reconfigure(c)
+	return nil
+}
+
+// Notify says that a supplied resource of one of the host's nodes may have a new answer.
+func (h *Host) Notify(id, res int) {
+	m := h.byID[id]
+	m.Notify(res)
+	m.activate()
+}
+
+// Stop ends the host. Unless Step has failed, it lets held outputs go, and leaves
+// each node's state in a checkpoint. It returns Step's error, if there was one.
+func (h *Host) Stop() error {
+	if h.err == nil {
+		h.attest()
+		h.err = h.drain()
+	}
+	h.disconnect()
+	if h.err == nil {
+		h.err = h.saveAll()
+	}
+	closeErr := h.log.Close()
+	err := cmp.Or(h.err, closeErr)
+	h.err = cmp.Or(err, errors.New("the host has stopped"))
+	return err
+}
+
+// drain flushes everything and releases what was held.
+func (h *Host) drain() error {
+	flushed, err := h.log.Wait()
+	if err != nil {
+		return err
+	}
+	if flushed {
+		h.flushDone()
+	}
+	if err := h.flushNow(h.members); err != nil {
+		return err
+	}
+	if err := h.record(h.members); err != nil {
+		return err
+	}
+	if h.mesh != nil {
+		h.emit(h.members)
+	}
+	return nil
+}
+
+func (h *Host) saveAll() error {
+	if _, err := h.log.Wait(); err != nil {
+		return err
+	}
+	for _, m := range h.members {
+		m.Stop()
+	}
+	if err := h.saveNow(h.members); err != nil {
+		return err
+	}
+	return h.log.Stop()
+}
+
+// saveNow writes checkpoints of nodes, and waits for them. No flush or checkpoint may be under way.
+func (h *Host) saveNow(members []*member) error {
+	progress := make([]record.Progress, len(members))
+	snapshots := make([]func(*node.Encoder), len(members))
+	for i, m := range members {
+		progress[i], snapshots[i] = m.Checkpoint()
+	}
+	if err := h.recordAndFlush(members); err != nil {
+		return err
+	}
+	for i, m := range members {
+		if err := h.log.Save(m.slot, progress[i], encoder(snapshots[i])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *Host) recordAndFlush(members []*member) error {
+	if err := h.record(members); err != nil {
+		return err
+	}
+	return h.log.Flush()
+}
+
+func encoder(snapshot func(*node.Encoder)) func(io.Writer) error {
+	return func(w io.Writer) error { return node.Encode(w, snapshot) }
+}
+
+// recovering rebuilds a host's nodes for its log.
+type recovering struct{ *Host }
+
+func (r recovering) Reset() {
+	for _, m := range r.members {
+		m.Node = node.New(r.Design, m.place.Index, m)
+	}
+}
+
+func (r recovering) Restore(c *record.Checkpoint, state *wire.Reader) error {
+	m := r.members[c.Slot]
+	return m.restore(m.Node, c, state)
+}
+
+// restore loads one of the member's checkpoints into a new node.
+func (m *member) restore(n *node.Node, c *record.Checkpoint, state *wire.Reader) error {
+	if h := m.host; !record.SameSchema(c.Schema, h.schema) {
+		converted, err := convert.State(c.Schema, state.Rest(), h.Design, m.place.Index, h.runRule)
+		if err != nil {
+			return fmt.Errorf("it was written by another design, and %w", err)
+		}
+		*state = wire.NewReader(converted)
+	}
+	return n.Restore(c.Progress, state)
+}
+
+func (r recovering) Replay(slot int, events string) error {
+	m := r.members[slot]
+	return m.blame(m.Replay(events))
+}

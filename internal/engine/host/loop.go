@@ -1,0 +1,308 @@
+package host
+
+import (
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"instep/internal/engine/process/tune"
+	"instep/runtime/node"
+)
+
+const (
+	// Front ends are ticked every busyTick while there are clients, and else every idleTick.
+	busyTick  = 20 * time.Millisecond
+	idleTick  = 200 * time.Millisecond
+	idleAfter = 2 * time.Second
+	// Nodes tell the trace checker this often whether they are idle.
+	attestEvery = 250 * time.Millisecond
+	// Timers expire on multiples of this, so that many nodes share one waking.
+	timerGrain = time.Millisecond
+)
+
+// Step runs one iteration. If there is no work it waits for some, for a fifth of a
+// second at most, or until Net.Wake. After an error, call only Stop.
+func (h *Host) Step() error {
+	if h.err == nil {
+		h.pace()
+		h.Net.Poll(h.Idle())
+		h.now = h.Net.Now()
+		h.err = h.iterate()
+	}
+	return h.err
+}
+
+// pace lets requests and answers gather, if the last iteration took several requests: a lone
+// client that waits for each reply would gain nothing. The sleep is short, so it bypasses Go's scheduler, and a signal may end it early.
+func (h *Host) pace() {
+	if h.Pace == 0 || h.taken < 2 || len(h.active) > 0 {
+		return
+	}
+	if left := h.Pace - time.Since(h.began); left > 0 {
+		ts := unix.NsecToTimespec(int64(left))
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&ts)), 0, 0)
+	}
+}
+
+// Idle is how long the host has nothing to do, unless something arrives.
+func (h *Host) Idle() time.Duration {
+	if h.log.Behind() {
+		return timerGrain
+	} else if len(h.active) > 0 || h.backlogs > 0 && h.room() > 0 {
+		return 0
+	}
+	next := min(h.deadline, h.nextTick, h.mesh.Deadline())
+	next += timerGrain - 1 - (next+timerGrain-1)%timerGrain
+	if h.needsFlush() {
+		next = min(next, h.nextFlush)
+	}
+	return max(0, next-h.now)
+}
+
+func (h *Host) iterate() error {
+	h.stats.Iterations++
+	if err := h.gather(); err != nil {
+		return err
+	}
+	h.turn = h.turn[:0]
+	if !h.log.Behind() {
+		h.turn, h.active = h.active, h.turn
+	}
+	h.run()
+	if h.Design.Coarse && h.needsFlush() {
+		if err := h.flushNow(h.turn); err != nil {
+			return err
+		}
+	}
+	flush := h.needsFlush() && h.now >= h.nextFlush
+	if flush {
+		h.flushBegun()
+	}
+	if err := h.recordTurn(); err != nil {
+		return err
+	}
+	if flush {
+		h.log.StartFlush()
+	}
+	h.emit(h.turn)
+	for _, m := range h.turn {
+		m.inTurn = false
+		h.deadline = min(h.deadline, m.Deadline())
+		if m.Runnable() {
+			m.activate()
+		}
+	}
+	if len(h.failing) > 0 {
+		h.closeFailed()
+	}
+	if h.now >= h.nextAttest {
+		h.attest()
+	}
+	h.Net.Flush()
+	return nil
+}
+
+// attest has each node record what has left it and whether it is idle. The next iteration writes that.
+func (h *Host) attest() {
+	h.nextAttest = h.now + attestEvery
+	for _, m := range h.members {
+		if m.Attest() {
+			m.activate()
+		}
+	}
+}
+
+// gather wakes the nodes that a flush, a client or a timer has work for.
+func (h *Host) gather() error {
+	flushed, err := h.log.Poll()
+	if err != nil {
+		return err
+	}
+	if flushed {
+		h.flushDone()
+	}
+	// An idle tick is taken early if the heartbeats have woken the host anyway.
+	meshIsDue := h.now >= h.mesh.Deadline()
+	if h.now >= h.nextTick || meshIsDue && h.isIdle() {
+		h.tick()
+	} else if meshIsDue {
+		h.mesh.Tick()
+	}
+	h.admit()
+	if h.now >= h.deadline {
+		h.deadline = node.Never
+		for _, m := range h.members {
+			if at := m.Deadline(); at <= h.now {
+				m.activate()
+			} else {
+				h.deadline = min(h.deadline, at)
+			}
+		}
+	}
+	return nil
+}
+
+func (h *Host) tick() {
+	h.log.Tick(h.now)
+	h.watchDisk()
+	h.sendCopy()
+	if !h.log.Flushing() {
+		h.admitted = 0
+	}
+	h.takeVitals()
+	h.mesh.Tick()
+	for _, p := range h.ports {
+		p.Tick(h.now, p.member.status)
+	}
+	h.nextTick = h.now + busyTick
+	if h.isIdle() {
+		h.nextTick = h.now + idleTick
+	}
+}
+
+func (h *Host) isIdle() bool { return h.now-h.lastBusy > idleAfter }
+
+func (h *Host) run() {
+	if len(h.turn) == 0 {
+		return
+	}
+	h.began = time.Now()
+	for _, m := range h.turn {
+		m.isActive = false
+		m.inTurn = true
+		m.MaxRun = h.MaxRun
+		if err := m.Run(h.now); err != nil {
+			m.failed(err)
+		}
+		if m.Dirty() && !m.isDirty {
+			if len(h.dirty) == 0 {
+				h.dirtyAt = h.now
+			}
+			m.isDirty = true
+			h.dirty = append(h.dirty, m)
+		}
+		if status := m.Status(); status != m.status {
+			m.status = status
+			for _, f := range m.frontends {
+				if f != nil {
+					f.Tick(h.now, status)
+				}
+			}
+		}
+	}
+	h.stats.StepTime += time.Since(h.began)
+}
+
+// join adds a node to this iteration, for the sake of an event that is not a step.
+func (h *Host) join(m *member) {
+	if !m.inTurn {
+		m.inTurn = true
+		h.turn = append(h.turn, m)
+	}
+}
+
+func (h *Host) needsFlush() bool {
+	return !h.log.Flushing() && (len(h.dirty) > 0 || h.log.WantsFlush())
+}
+
+func (h *Host) flushBegun() {
+	h.admitted = 0
+	h.flushing, h.dirty = h.dirty, h.flushing[:0]
+	h.flushAt, h.flushingAt, h.nextFlush = h.now, h.dirtyAt, h.now+tune.FlushGap(len(h.flushing))
+	for _, m := range h.flushing {
+		m.FlushBegun()
+		m.isDirty, m.arming = false, m.Armed()
+		h.join(m)
+	}
+}
+
+// flushDone tells the witness and the nodes. The next block stores the one before it releases the others' outputs.
+func (h *Host) flushDone() {
+	h.noteFlush(h.now - h.flushAt)
+	if len(h.flushing) > 0 {
+		h.stats.HoldTime.add(h.now - h.flushingAt)
+	}
+	for _, m := range h.flushing {
+		h.log.Arm(m.slot, m.arming)
+		m.FlushDone()
+		m.activate()
+	}
+	h.flushing = h.flushing[:0]
+}
+
+// flushNow flushes on this thread. All dirty nodes are among members.
+func (h *Host) flushNow(members []*member) error {
+	h.flushBegun()
+	if err := h.recordAndFlush(members); err != nil {
+		return err
+	}
+	h.flushDone()
+	return nil
+}
+
+// recordTurn writes this iteration's block, and starts a checkpoint at its end if one is due.
+func (h *Host) recordTurn() error {
+	slot := h.log.Due()
+	if slot < 0 {
+		return h.record(h.turn)
+	}
+	h.join(h.members[slot])
+	progress, snapshot := h.members[slot].Checkpoint()
+	if err := h.record(h.turn); err != nil {
+		return err
+	}
+	h.log.Checkpoint(slot, progress, encoder(snapshot))
+	return nil
+}
+
+// record releases what may leave, and writes the nodes' events as one block, if they have any.
+func (h *Host) record(members []*member) error {
+	begun := false
+	for _, m := range members {
+		m.Release()
+		events := m.Recording()
+		if len(events) == 0 {
+			continue
+		}
+		if !m.Armed() {
+			// No restart may find these events beside a witness that is still armed.
+			m.arming = false
+			h.log.Disarm(m.slot)
+		}
+		if !begun {
+			clock := uint64(h.epoch + h.now.Microseconds())
+			if h.mesh != nil {
+				clock = max(clock, h.mesh.Clock()+1)
+			}
+			h.log.Begin(clock)
+			begun = true
+		}
+		h.log.Add(m.slot, events)
+	}
+	if !begun {
+		return nil
+	}
+	return h.log.End()
+}
+
+func (h *Host) emit(members []*member) {
+	h.mesh.Stamp(h.log.Clock())
+	for _, m := range members {
+		m.Emit(m)
+		if m.reliable != nil {
+			m.reliable.acknowledge()
+		}
+	}
+	if h.mesh.Pending() {
+		h.sendCopy()
+	}
+	h.mesh.Flush()
+}
+
+// sendCopy lets the blocks so far leave the machine. They must go before any message that they caused. Those that caused only replies wait for a tick.
+func (h *Host) sendCopy() {
+	if h.Copy != nil {
+		h.Copy.Send()
+	}
+}

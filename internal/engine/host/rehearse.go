@@ -1,0 +1,78 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"instep/internal/engine/disk/record"
+	"instep/internal/engine/disk/wal"
+	"instep/runtime/node"
+	"instep/runtime/schema"
+)
+
+// WrittenBy gives the design that last wrote to a data folder, or nil if it has no log.
+func WrittenBy(data fs.FS) (*schema.Schema, error) {
+	folder, err := record.List(data)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(folder.Segments) == 0 {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return folder.Segments[len(folder.Segments)-1].Schema, nil
+}
+
+// Rehearse finds out whether cfg's design can take over a host's data from another design. It writes nothing.
+func Rehearse(cfg Config, data fs.FS) error {
+	folder, err := record.List(data)
+	if err != nil || len(folder.Segments) == 0 {
+		return err
+	}
+	nodes := cfg.Cluster.NodesOn(cfg.Host)
+	last := make([]record.CheckpointFile, len(nodes))
+	for _, file := range folder.Checkpoints {
+		if file.Slot >= 0 && file.Slot < len(last) {
+			last[file.Slot] = file
+		}
+	}
+	if err := requireSettled(folder, last); err != nil {
+		return err
+	}
+	h := &Host{Config: cfg, schema: record.Shared(cfg.Design.Schema)}
+	for slot, file := range last {
+		if file.Position == 0 {
+			continue // the node has never recorded anything
+		}
+		// Each node is dropped before the next is loaded.
+		h.members = make([]*member, len(nodes))
+		h.members[slot] = newMember(h, slot, nodes[slot])
+		if err := h.rehearseNode(data, file); err != nil {
+			return fmt.Errorf("node %d: %w", nodes[slot].ID, err)
+		}
+	}
+	return nil
+}
+
+// requireSettled refuses a log with events after a node's last checkpoint, since only their own design can replay them.
+func requireSettled(folder *record.Folder, last []record.CheckpointFile) error {
+	from := last[0].Position
+	for _, file := range last {
+		from = min(from, file.Position)
+	}
+	in := folder.Read(from)
+	defer in.Close()
+	for in.Next() {
+		for _, c := range in.Chunks {
+			if c.Slot >= len(last) || in.Start >= last[c.Slot].Position {
+				return wal.ErrUnsettled
+			}
+		}
+	}
+	return in.Err()
+}
+
+func (h *Host) rehearseNode(data fs.FS, file record.CheckpointFile) error {
+	m := h.members[file.Slot]
+	m.Node = node.New(h.Design, m.place.Index, m)
+	return record.StreamCheckpoint(data, file, recovering{h}.Restore)
+}

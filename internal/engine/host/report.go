@@ -1,0 +1,96 @@
+package host
+
+import (
+	"iter"
+	"math/bits"
+	"time"
+
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/disk/record"
+	"instep/internal/engine/disk/wal"
+	"instep/internal/engine/network/link"
+	"instep/internal/engine/process/deploy"
+)
+
+// Stats counts what a host has done since it started.
+type Stats struct {
+	Iterations, Steps, Requests int64
+	// StepTime is the time spent on steps, aborted ones included.
+	StepTime time.Duration
+	// FlushTime has each flush. HoldTime has, for each, the time from its first durable write to its end.
+	FlushTime, HoldTime Histogram
+	// Held outputs and Inputs wait in the nodes now.
+	Held, Inputs int
+	// Overflowed messages were dropped because a node had too many waiting.
+	Overflowed int64
+	Log        wal.Stats
+	Links      link.Stats
+}
+
+// Histogram counts durations. Buckets[i] has those below Bound(i) and not below the bound before; the last has the rest.
+type Histogram struct {
+	Count   int64
+	Sum     time.Duration
+	Buckets [20]int64
+}
+
+// Bound is the end of bucket i.
+func (*Histogram) Bound(i int) time.Duration { return 16 * time.Microsecond << i }
+
+func (h *Histogram) add(d time.Duration) {
+	h.Count++
+	h.Sum += d
+	h.Buckets[min(bits.Len64(uint64(d/h.Bound(0))), len(h.Buckets)-1)]++
+}
+
+// Stats is the counts so far.
+func (h *Host) Stats() Stats {
+	s := h.stats
+	s.Log, s.Links = h.log.Stats(), h.mesh.Stats()
+	for _, m := range h.members {
+		s.Steps += int64(m.Steps())
+		s.Requests += m.requests
+		s.Held += m.Held()
+		s.Inputs += m.Inputs()
+	}
+	return s
+}
+
+// Loads yields, by slot, each node's status and the number of requests that it has been given.
+func (h *Host) Loads() iter.Seq2[port.Status, int64] {
+	return func(yield func(port.Status, int64) bool) {
+		for _, m := range h.members {
+			if !yield(m.status, m.requests) {
+				return
+			}
+		}
+	}
+}
+
+// NodeReport is what a node says of itself.
+type NodeReport struct {
+	Node   deploy.Node
+	Boot   record.BootState
+	Status port.Status
+	Vars   map[string]any // the @status variables
+	Steps  uint64
+	// Failure says which step has stopped the node, and where in the design. Status and Vars are then empty.
+	Failure string
+	// Held outputs and Inputs wait in the node now.
+	Held, Inputs int
+}
+
+// Nodes reports on the host's nodes.
+func (h *Host) Nodes() []NodeReport {
+	reports := make([]NodeReport, len(h.members))
+	for i, m := range h.members {
+		reports[i] = NodeReport{
+			Node: m.place, Boot: m.state, Status: m.Status(), Vars: m.Machine().Report(),
+			Steps: m.Steps(), Held: m.Held(), Inputs: m.Inputs(),
+		}
+		if err := m.Failure(); err != nil {
+			reports[i].Failure = m.blame(err).Error()
+		}
+	}
+	return reports
+}

@@ -1,0 +1,109 @@
+package host
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+
+	"instep/internal/engine/disk/convert"
+	"instep/internal/engine/network/link"
+	"instep/runtime/data"
+	"instep/runtime/node"
+	"instep/runtime/schema"
+	"instep/runtime/wire"
+)
+
+// This file is what a host does with the data and the messages of other versions of its design.
+
+// RuleCommand is the command of a node binary that ServeRule implements.
+const RuleCommand = "rule"
+
+// runRule implements convert.Runner. Only a later design knows how to undo its migrations, so its binary is asked.
+func (h *Host) runRule(design *schema.Schema, rule int, read string) (string, error) {
+	if design.Hash == h.Design.Schema.Hash {
+		return computeRule(h.Design, rule, read)
+	}
+	cmd := exec.Command(h.Cluster.VersionBinary(design.Hash), RuleCommand, strconv.Itoa(rule))
+	var said bytes.Buffer
+	cmd.Stdin = strings.NewReader(read)
+	cmd.Stderr = &said
+	made, err := cmd.Output()
+	if err != nil {
+		return "", fmt.Errorf("the binary that wrote the data did not undo it: %w: %s", err, bytes.TrimSpace(said.Bytes()))
+	}
+	return string(made), nil
+}
+
+// ServeRule computes a rule of d's migrations from standard input to standard output, and gives the exit code.
+func ServeRule(d *node.Design, number string) int {
+	if err := serveRule(d, number); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		return 1
+	}
+	return 0
+}
+
+func serveRule(d *node.Design, number string) error {
+	rule, err := strconv.Atoi(number)
+	if err != nil || rule < 0 || rule >= len(d.Rules) {
+		return fmt.Errorf("the design has no rule %s", number)
+	}
+	read, err := io.ReadAll(os.Stdin)
+	if err != nil {
+		return err
+	}
+	made, err := computeRule(d, rule, string(read))
+	if err != nil {
+		return err
+	}
+	_, err = os.Stdout.WriteString(made)
+	return err
+}
+
+func computeRule(d *node.Design, rule int, read string) (made string, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%v", d.Explain(cause))
+		}
+	}()
+	in := wire.NewReader(read)
+	return string(d.Rules[rule](data.Decode(&in)).Encode(nil)), nil
+}
+
+// understands reports whether an upgrade has allowed this host to run beside another version.
+func (h *Host) understands(hash string) bool {
+	text, err := os.ReadFile(h.Cluster.VersionSchema(hash))
+	var other schema.Schema
+	if err != nil || json.Unmarshal(text, &other) != nil || other.Hash != hash {
+		return false
+	}
+	if h.dialects == nil {
+		h.dialects = map[string]*convert.Messages{}
+	}
+	h.dialects[hash] = convert.NewMessages(&other, h.Design.Schema)
+	return true
+}
+
+// translate puts a message from another host in this design's terms. One that the design has no value for is lost.
+func (h *Host) translate(from int, e *link.Envelope, body string) (string, bool) {
+	messages := h.dialects[h.mesh.Dialect(from)]
+	if messages == nil {
+		return body, true
+	}
+	theirs := e.Resource
+	var known bool
+	e.Resource, known = messages.Resource(theirs)
+	if !known || e.Ack {
+		return body, known
+	}
+	body, err := messages.Body(theirs, body)
+	if err != nil {
+		h.Log.Debug("lost a message of another version", "peer", from, "reason", err)
+	}
+	return body, err == nil
+}

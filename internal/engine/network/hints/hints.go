@@ -1,0 +1,276 @@
+// Package hints tells every host who leads each group, without a master.
+//
+// A new leader's host sends one datagram to every other host. To repair losses
+// and restarts, each host now and then sends a sum of its table to a random
+// other, and the two exchange tables if they differ. Hints only route clients:
+// a wrong one costs a redirect. Busy hosts also tell each other their loads,
+// and all hosts find out which others are dead, to tell their clients.
+//
+// A datagram is a version, a kind, the sender's host id and generation, a
+// payload, and 16 bytes of HMAC under the cluster's secret.
+package hints
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"instep/internal/engine/clients/balance"
+	"instep/internal/engine/process/deploy"
+	"instep/runtime/wire"
+)
+
+// Table holds, for each group, the leader with the highest term heard of. Any thread may use it.
+type Table struct {
+	entries []atomic.Uint64             // term<<indexBits | index
+	news    chan int                    // groups whose leader is on this host, to be announced
+	raised  []atomic.Pointer[time.Time] // when each entry last changed
+
+	conditions atomic.Pointer[Conditions]
+
+	// Referrals counts the clients that are sent to those leaders.
+	Referrals Referrals
+}
+
+const indexBits = 10
+
+// NewTable makes a table in which each group's first node leads, in term 0.
+func NewTable(groups int) *Table {
+	return &Table{entries: make([]atomic.Uint64, groups), news: make(chan int, groups), Referrals: Referrals{groups: make([]referralState, groups)}, raised: make([]atomic.Pointer[time.Time], groups)}
+}
+
+// Leader is the index of the node that was last known to lead a group, and its term.
+func (t *Table) Leader(group int) (index int, term int64) {
+	e := t.entries[group].Load()
+	return int(e & (1<<indexBits - 1)), int64(e >> indexBits)
+}
+
+// Announce says that a node of this host leads. It never blocks, and old news costs nothing.
+func (t *Table) Announce(group, index int, term int64) {
+	if t.raise(group, uint64(term)<<indexBits|uint64(index)) {
+		select {
+		case t.news <- group:
+		default:
+		}
+	}
+}
+
+func (t *Table) raise(group int, e uint64) bool {
+	for {
+		old := t.entries[group].Load()
+		if e <= old {
+			return false
+		}
+		if t.entries[group].CompareAndSwap(old, e) {
+			t.raised[group].Store(new(time.Now()))
+			return true
+		}
+	}
+}
+
+func (t *Table) sum() (sum uint64) {
+	for g := range t.entries {
+		sum = (sum ^ sum>>29 ^ t.entries[g].Load()) * 0x9e3779b97f4a7c15
+	}
+	return sum
+}
+
+const (
+	version     = 1
+	macSize     = 16
+	maxPayload  = 1100 // so that no datagram is fragmented
+	firstRepair = 20 * time.Millisecond
+	idleRepair  = 4 * time.Second
+)
+
+// The kinds of datagram.
+const (
+	kindEntries byte = iota // pairs of group and entry
+	kindSum                 // the sum of the sender's table
+	kindAsk                 // asks for the receiver's table
+	kindLoad                // a balance.Report
+	kindPing                // see Gossip.news
+	kindPong                // the answer to a ping, in the same form
+)
+
+// Gossip keeps a Table in step with those of the other hosts.
+type Gossip struct {
+	table   *Table
+	self    int
+	cluster atomic.Pointer[deploy.Cluster]
+	socket  *net.UDPConn
+	load    chan balance.Report        // to be sent
+	loads   []atomic.Pointer[heard]    // by host
+	addrs   []atomic.Pointer[resolved] // by host
+	stop    chan struct{}
+	done    sync.WaitGroup
+	watcher
+}
+
+// Spread starts to exchange hints, by UDP. It listens on addr for what is sent to the host's peer address.
+// Its own goroutines call own, for what they tell other hosts about this one.
+func Spread(t *Table, c *deploy.Cluster, host int, addr string, own func() Ailments) (*Gossip, error) {
+	at, err := net.ResolveUDPAddr("udp", addr)
+	if err != nil {
+		return nil, err
+	}
+	g := &Gossip{table: t, self: host, stop: make(chan struct{}), load: make(chan balance.Report, 1), loads: make([]atomic.Pointer[heard], len(c.Hosts))}
+	if g.socket, err = net.ListenUDP("udp", at); err != nil {
+		return nil, err
+	}
+	g.cluster.Store(c)
+	g.addrs = make([]atomic.Pointer[resolved], len(c.Hosts))
+	g.own = own
+	g.hosts = make([]watched, len(c.Hosts))
+	g.done.Go(g.watch)
+	g.done.Go(g.receive)
+	g.done.Go(g.speak)
+	return g, nil
+}
+
+// Reconfigure takes the hosts' addresses and generations from a newer cluster file.
+func (g *Gossip) Reconfigure(c *deploy.Cluster) { g.cluster.Store(c) }
+
+// Close stops the exchange.
+func (g *Gossip) Close() {
+	close(g.stop)
+	_ = g.socket.Close()
+	g.done.Wait()
+}
+
+// speak announces news at once, and repairs often after a start and rarely later.
+func (g *Gossip) speak() {
+	period := firstRepair
+	repair := time.NewTimer(0)
+	for {
+		select {
+		case <-g.stop:
+			return
+		case group := <-g.table.news:
+			groups := []int{group}
+			for len(g.table.news) > 0 {
+				groups = append(groups, <-g.table.news)
+			}
+			datagrams := g.entries(groups)
+			for host := range g.cluster.Load().Hosts {
+				g.send(host, datagrams...)
+			}
+		case report := <-g.load:
+			g.sendLoad(report)
+		case <-repair.C:
+			if others := len(g.cluster.Load().Hosts) - 1; others > 0 {
+				g.send((g.self+1+rand.N(others))%(others+1), g.seal(kindSum, wire.AppendUint(nil, g.table.sum())))
+			}
+			repair.Reset(period/2 + rand.N(period))
+			period = min(2*period, idleRepair)
+		}
+	}
+}
+
+func (g *Gossip) receive() {
+	buffer := make([]byte, 2*maxPayload)
+	for {
+		n, source, err := g.socket.ReadFromUDPAddrPort(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err == nil && n > macSize && hmac.Equal(g.mac(buffer[:n-macSize]), buffer[n-macSize:n]) {
+			g.handle(wire.NewReader(string(buffer[:n-macSize])), source)
+		}
+	}
+}
+
+func (g *Gossip) handle(r wire.Reader, source netip.AddrPort) {
+	c := g.cluster.Load()
+	v := r.Byte()
+	kind := r.Byte()
+	from := r.Uint()
+	generation := r.Uint()
+	if v != version || from >= uint64(len(c.Hosts)) || generation < uint64(c.Hosts[from].Generation) {
+		return
+	}
+	switch {
+	case kind == kindEntries:
+		for r.Rest() != "" {
+			if group, e := r.Uint(), r.Uint(); group < uint64(c.Groups) && int(e&(1<<indexBits-1)) < c.Replicas {
+				g.table.raise(int(group), e)
+			}
+		}
+	case kind == kindSum && r.Uint() != g.table.sum():
+		g.send(int(from), append(g.wholeTable(), g.seal(kindAsk, nil))...)
+	case kind == kindLoad:
+		g.receiveLoad(int(from), &r)
+	case kind == kindPing:
+		g.receiveNews(int(from), &r)
+		g.answer(source)
+	case kind == kindPong:
+		g.receiveNews(int(from), &r)
+	case kind == kindAsk:
+		g.send(int(from), g.wholeTable()...)
+	}
+}
+
+func (g *Gossip) wholeTable() [][]byte {
+	groups := make([]int, len(g.table.entries))
+	for i := range groups {
+		groups[i] = i
+	}
+	return g.entries(groups)
+}
+
+func (g *Gossip) entries(groups []int) (datagrams [][]byte) {
+	var payload []byte
+	for i, group := range groups {
+		payload = wire.AppendUint(wire.AppendUint(payload, uint64(group)), g.table.entries[group].Load())
+		if len(payload) > maxPayload || i == len(groups)-1 {
+			datagrams = append(datagrams, g.seal(kindEntries, payload))
+			payload = payload[:0]
+		}
+	}
+	return datagrams
+}
+
+func (g *Gossip) seal(kind byte, payload []byte) []byte {
+	b := wire.AppendUint([]byte{version, kind}, uint64(g.self))
+	b = append(wire.AppendUint(b, uint64(g.cluster.Load().Hosts[g.self].Generation)), payload...)
+	return append(b, g.mac(b)...)
+}
+
+func (g *Gossip) mac(b []byte) []byte {
+	h := hmac.New(sha256.New, []byte("hints "+g.cluster.Load().Secret))
+	h.Write(b)
+	return h.Sum(nil)[:macSize]
+}
+
+// send ignores errors: a lost datagram is repaired later.
+func (g *Gossip) send(host int, datagrams ...[]byte) {
+	if to := g.resolve(host); to != nil && host != g.self {
+		for _, d := range datagrams {
+			_, _ = g.socket.WriteToUDP(d, to)
+		}
+	}
+}
+
+// resolved is the result of looking up a peer address. It is good for resolveEvery.
+type resolved struct {
+	peer string
+	addr *net.UDPAddr // nil if the name is unknown
+	at   time.Time
+}
+
+const resolveEvery = 5 * time.Second
+
+func (g *Gossip) resolve(host int) *net.UDPAddr {
+	peer := g.cluster.Load().Hosts[host].Peer
+	if last := g.addrs[host].Load(); last != nil && last.peer == peer && time.Since(last.at) < resolveEvery {
+		return last.addr
+	}
+	addr, _ := net.ResolveUDPAddr("udp", peer)
+	g.addrs[host].Store(&resolved{peer, addr, time.Now()})
+	return addr
+}

@@ -1,0 +1,272 @@
+package link
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"instep/internal/engine/clients/quota"
+	"instep/internal/engine/network/netio"
+)
+
+// hello is what each end says of itself.
+type hello struct {
+	Version    int       `json:"version"`
+	Cluster    string    `json:"cluster"`
+	Design     string    `json:"design"`
+	Release    string    `json:"release,omitempty"`
+	From       int       `json:"from"`
+	To         int       `json:"to"`
+	Generation int       `json:"generation"`
+	Nonce      [2]uint64 `json:"nonce"`
+}
+
+// refusal is a reason for which one end will not talk to the other.
+type refusal struct {
+	reason string
+	theirs bool
+}
+
+func (r refusal) Error() string {
+	if r.theirs {
+		return "refused by the peer: " + r.reason
+	}
+	return "refused: " + r.reason
+}
+
+func refuse(format string, args ...any) error { return refusal{reason: fmt.Sprintf(format, args...)} }
+
+// conn is one connection, from its handshake on.
+type conn struct {
+	mesh       *Mesh
+	stream     netio.Conn
+	peer       *peer // for an accepted one, nil until its hello
+	dialed     bool
+	open       bool // the handshake is over
+	closed     bool
+	hellos     []byte
+	dialect    string // the other end's Release, if its Design differs
+	generation int    // the other end's
+	greeting   uint64 // how many hellos the mesh had answered, with this one's
+	heard      time.Duration
+	envelope   Envelope
+	assemblies map[streamID]*assembly
+	announced  int // the sum of their sizes
+}
+
+func (m *Mesh) dial(p *peer) {
+	c := &conn{mesh: m, peer: p, dialed: true, heard: m.Net.Now()}
+	p.conn, c.stream = c, m.Net.Dial(m.Cluster.Hosts[p.host].Peer, c)
+	c.hellos = m.hello(p)
+	c.send(kindHello, c.hellos)
+}
+
+func (m *Mesh) accept(stream netio.Conn) netio.Handler {
+	// The oldest connection that is still in its handshake makes room.
+	if len(m.strangers) >= len(m.peers)+quota.Handshakes() {
+		m.strangers[0].close(errSilent)
+	}
+	c := &conn{mesh: m, stream: stream, heard: m.Net.Now()}
+	m.strangers = append(m.strangers, c)
+	return c
+}
+
+func (m *Mesh) hello(p *peer) []byte {
+	text, _ := json.Marshal(hello{ // its types cannot fail
+		Version: Version, Cluster: m.Cluster.ID, Design: m.Design, Release: m.Release, From: m.Host, To: p.host,
+		Generation: m.Cluster.Hosts[m.Host].Generation, Nonce: [2]uint64{m.Random(), m.Random()},
+	})
+	return text
+}
+
+func (c *conn) send(kind byte, parts ...[]byte) {
+	c.stream.Write(sealFrame(append(beginFrame(nil, kind), slices.Concat(parts...)...)))
+}
+
+// proof is what the sender of a frame of this kind shows.
+func (c *conn) proof(kind byte) []byte {
+	mac := hmac.New(sha256.New, []byte(c.mesh.Cluster.Secret))
+	mac.Write(append([]byte{kind}, c.hellos...))
+	return mac.Sum(nil)
+}
+
+// Received implements netio.Handler.
+func (c *conn) Received(p []byte) (used int) {
+	for !c.closed {
+		limit := maxHandshake
+		if c.open {
+			limit = maxFrame
+			c.heard = c.mesh.Net.Now()
+			c.mesh.hear(c.peer)
+		}
+		frame, err := nextFrame(p[used:], limit)
+		if frame != nil {
+			used += frameHead + len(frame)
+			err = c.handle(frame[0], frame[1:])
+		} else if err == nil {
+			return used
+		}
+		if err != nil {
+			c.close(err)
+		}
+	}
+	return len(p)
+}
+
+// Closed implements netio.Handler.
+func (c *conn) Closed(err error) { c.close(err) }
+
+func (c *conn) handle(kind byte, body []byte) error {
+	switch {
+	case kind == kindData && c.open:
+		return c.data(body)
+	case kind == kindPart && c.open:
+		return c.part(body)
+	case kind == kindBeat && c.open:
+		return c.heartbeat(body)
+	case kind == kindRefusal && c.peer != nil:
+		return refusal{string(body[:min(len(body), 256)]), true}
+	case c.open:
+	case kind == kindHello && c.peer == nil:
+		return c.welcome(body)
+	case kind == kindWelcome && c.dialed && len(body) > sha256.Size:
+		c.hellos = append(c.hellos, body[sha256.Size:]...)
+		if err := c.check(body[sha256.Size:]); err != nil {
+			return err
+		}
+		if !hmac.Equal(body[:sha256.Size], c.proof(kindWelcome)) {
+			return refuse("the hosts have different secrets")
+		}
+		c.send(kindProof, c.proof(kindProof))
+		return c.establish()
+	case kind == kindProof && !c.dialed && c.peer != nil:
+		if !hmac.Equal(body, c.proof(kindProof)) {
+			return refuse("the hosts have different secrets")
+		}
+		return c.establish()
+	}
+	return errMalformed
+}
+
+func (c *conn) welcome(text []byte) error {
+	if err := c.check(text); err != nil {
+		return err
+	}
+	m := c.mesh
+	own := m.hello(c.peer)
+	m.greeted++
+	c.hellos = slices.Concat(text, own)
+	c.greeting = m.greeted
+	c.send(kindWelcome, c.proof(kindWelcome), own)
+	return nil
+}
+
+// check judges the other end's hello.
+func (c *conn) check(text []byte) error {
+	m := c.mesh
+	var h hello
+	if json.Unmarshal(text, &h) != nil {
+		return errMalformed
+	}
+	switch {
+	case h.Version != Version:
+		return refuse("the hosts speak versions %d and %d of the link protocol", h.Version, Version)
+	case h.Cluster != m.Cluster.ID:
+		return refuse("the hosts belong to different clusters")
+	case h.To != m.Host || h.From < 0 || h.From >= len(m.byHost) || m.byHost[h.From] == nil ||
+		c.dialed && h.From != c.peer.host || !c.dialed && h.From > m.Host:
+		return refuse("host %d looked for host %d and found host %d; the cluster files differ", h.From, h.To, m.Host)
+	case h.Design != m.Design && (m.Understands == nil || !m.Understands(h.Release)):
+		return refuse("the designs are incompatible: host %d runs %.80s, and host %d runs %s", h.From, h.Design, m.Host, m.Design)
+	}
+	if h.Design != m.Design {
+		c.dialect = h.Release
+	}
+	c.peer = m.byHost[h.From]
+	c.generation = h.Generation
+	return c.fence()
+}
+
+func (c *conn) fence() error {
+	if p := c.peer; c.generation < p.generation {
+		return refuse("host %d has been replaced: generation %d is older than %d", p.host, c.generation, p.generation)
+	}
+	return nil
+}
+
+// establish makes this the peer's connection. A dialer sends data only on its latest
+// connection, so one that was greeted earlier than the last could only bring old messages.
+func (c *conn) establish() error {
+	m := c.mesh
+	p := c.peer
+	if err := c.fence(); err != nil {
+		return err
+	}
+	if c.greeting < p.greeting {
+		return errors.New("a newer connection has taken its place")
+	}
+	if p.conn != nil && p.conn != c {
+		p.conn.close(errors.New("the peer connected again"))
+	}
+	m.strangers = slices.DeleteFunc(m.strangers, func(s *conn) bool { return s == c })
+	c.open, c.hellos, c.heard = true, nil, m.Net.Now()
+	p.conn = c
+	p.greeting = c.greeting
+	p.generation = c.generation
+	p.pause = 0
+	p.complaint = ""
+	p.heard = c.heard
+	m.beginWatch(p)
+	m.stats.Connects++
+	m.Logger.Debug("connected", "peer", p.host)
+	m.Receiver.Connected(p.host)
+	return nil
+}
+
+func (c *conn) close(cause error) {
+	if c.closed {
+		return
+	}
+	m := c.mesh
+	p := c.peer
+	why, refused := errors.AsType[refusal](cause)
+	if refused && !why.theirs {
+		c.send(kindRefusal, []byte(why.reason))
+	}
+	c.closed = true
+	c.stream.Close()
+	m.strangers = slices.DeleteFunc(m.strangers, func(s *conn) bool { return s == c })
+	if refused {
+		m.stats.Refusals++
+		last := &m.complaint
+		host := -1
+		if p != nil {
+			last = &p.complaint
+			host = p.host
+		}
+		if *last != why.reason {
+			*last = why.reason
+			m.Logger.Warn("no link", "peer", host, "error", cause)
+		}
+	} else if c.open {
+		m.Logger.Info("link lost", "peer", p.host, "error", cause)
+	} else if c.dialed {
+		p.dialError = cause
+	}
+	if p == nil || p.conn != c {
+		return
+	}
+	p.conn = nil
+	p.frame = p.frame[:0]
+	p.backlog = backlog{}
+	p.pause = min(max(2*p.pause, minRedial), maxRedial)
+	p.redial = m.Net.Now() + p.pause
+	if refused {
+		p.redial += refusedRedial
+	}
+	m.tickSoon()
+}

@@ -1,0 +1,236 @@
+// Package admin is the HTTP interface through which tools ask a host for its
+// state and give it orders. Package serve has the other end.
+package admin
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/process/deploy"
+)
+
+// The paths. Those that change something are POSTed, and need the Token.
+const (
+	StatusPath  = "/v1/status"
+	RosterPath  = "/v1/roster"
+	OrderPath   = "/v1/order"
+	RestartPath = "/v1/restart"
+)
+
+// The paths that anybody may ask. They answer 200, or 503 and the reason.
+const (
+	HealthPath = "/healthz"
+	ReadyPath  = "/readyz"
+)
+
+// ClusterHeader names the cluster that a tool means to reach.
+const ClusterHeader = "Instep-Cluster"
+
+// CheckQuery, added to StatusPath, asks the host also whether it could start again.
+const CheckQuery = "check"
+
+// State says why a host runs no steps.
+type State string
+
+// The states.
+const (
+	Starting State = "starting" // it is recovering
+	Waiting  State = "waiting"  // for other machines to take a changed design
+	Hung     State = "hung"     // its loop or its disk is stuck
+	Stopping State = "stopping"
+)
+
+// ErrHung says that a host took a connection, and then gave no answer.
+var ErrHung = errors.New("it takes connections, and did not answer in " + AskTimeout.String())
+
+// Report is a host's state.
+type Report struct {
+	Host     int       `json:"host"`
+	Pid      int       `json:"pid"`
+	Started  time.Time `json:"started"`
+	Revision int       `json:"revision"` // of its cluster file
+	Design   string    `json:"design"`   // the schema's hash
+	// Level is the highest level of features that the design knows.
+	Level int64 `json:"level,omitempty"`
+	// State is empty if the host runs steps. Otherwise Problem says more, and there are no Nodes.
+	State   State  `json:"state,omitempty"`
+	Problem string `json:"problem,omitempty"`
+	// Unproven says that the host does not know yet whether its data is fit for its design.
+	Unproven bool `json:"unproven,omitempty"`
+	// Obstacle is why the host could not start again, if it was asked with CheckQuery.
+	Obstacle string `json:"obstacle,omitempty"`
+	// Backup is nil if the design declares none.
+	Backup *BackupPort `json:"backup,omitempty"`
+	// Recorded is the end of its log, in bytes, and Checked how far the checker has passed it.
+	Recorded int64        `json:"recorded"`
+	Checked  int64        `json:"checked"`
+	Nodes    []NodeReport `json:"nodes"`
+}
+
+// BackupPort says where a design takes the requests of a backup.
+type BackupPort struct {
+	Port     int  `json:"port"` // among its ports for clients, from 0
+	Restores bool `json:"restores"`
+}
+
+// NodeReport is one node's state.
+type NodeReport struct {
+	ID     int            `json:"id"`
+	Status port.Status    `json:"status"`
+	Vars   map[string]any `json:"vars"` // all its @status variables
+	// Failure says which step has stopped the node, and where in the design.
+	Failure string `json:"failure,omitempty"`
+}
+
+// Order is a request on a node's port for orders. The answer is whether it was accepted.
+type Order struct {
+	Node int    `json:"node"`
+	Op   string `json:"op"`
+	N    int64  `json:"n"`
+}
+
+// Token is the bearer token of a cluster's tools. It does not reveal the secret.
+func Token(c *deploy.Cluster) string {
+	mac := hmac.New(sha256.New, []byte(c.Secret))
+	mac.Write([]byte("admin"))
+	return hex.EncodeToString(mac.Sum(nil))
+}
+
+// Client reaches the hosts of one cluster.
+type Client struct {
+	cluster *deploy.Cluster
+	scheme  string
+	http    http.Client
+}
+
+const (
+	// AskTimeout is how long a host has to take a connection, or to give its status.
+	AskTimeout = 2 * time.Second
+	// changeTimeout is how long it has to carry out a change.
+	changeTimeout = 20 * time.Second
+)
+
+// NewClient makes a client.
+func NewClient(c *deploy.Cluster) (*Client, error) {
+	transport := &http.Transport{DisableKeepAlives: true, DialContext: (&net.Dialer{Timeout: AskTimeout}).DialContext}
+	client := &Client{cluster: c, scheme: "http://", http: http.Client{Transport: transport, Timeout: changeTimeout}}
+	var err error
+	if c.TLS.Peers {
+		client.scheme = "https://"
+		transport.TLSClientConfig, err = c.TLS.Config(c.Hosts[0].Admin)
+	}
+	return client, err
+}
+
+// Status asks a host for its state.
+func (c *Client) Status(ctx context.Context, host int) (*Report, error) {
+	return c.status(ctx, host, StatusPath)
+}
+
+// Check is Status, with the report's Obstacle.
+func (c *Client) Check(ctx context.Context, host int) (*Report, error) {
+	return c.status(ctx, host, StatusPath+"?"+CheckQuery)
+}
+
+func (c *Client) status(ctx context.Context, host int, path string) (*Report, error) {
+	var connected atomic.Bool
+	ask, cancel := context.WithTimeout(ctx, AskTimeout)
+	defer cancel()
+	ask = httptrace.WithClientTrace(ask, &httptrace.ClientTrace{ConnectDone: func(_, _ string, err error) { connected.Store(err == nil) }})
+	r := new(Report)
+	if err := c.call(ask, host, path, nil, r); err != nil {
+		if connected.Load() && ask.Err() != nil && ctx.Err() == nil {
+			return nil, ErrHung
+		}
+		return nil, err
+	} else if r.Host != host {
+		return nil, fmt.Errorf("host %d answers at the address of host %d", r.Host, host)
+	}
+	return r, nil
+}
+
+// Exchange offers a roster to a host, which keeps it if it is newer. The answer is the one that the host then has.
+func (c *Client) Exchange(ctx context.Context, host int, offer deploy.Roster) (held deploy.Roster, err error) {
+	err = c.call(ctx, host, RosterPath, offer, &held)
+	return held, err
+}
+
+// Order gives a node an order.
+func (c *Client) Order(ctx context.Context, o Order) (accepted bool, err error) {
+	err = c.call(ctx, c.cluster.Nodes[o.Node].Host, OrderPath, o, &accepted)
+	return accepted, err
+}
+
+// Restart tells a host to drain, stop and start again. It does not wait for that.
+func (c *Client) Restart(ctx context.Context, host int) error {
+	return c.call(ctx, host, RestartPath, true, new(bool))
+}
+
+func (c *Client) call(ctx context.Context, host int, path string, in, out any) error {
+	method := http.MethodGet
+	body := new(bytes.Buffer)
+	if in != nil {
+		method = http.MethodPost
+		if err := json.NewEncoder(body).Encode(in); err != nil {
+			return err
+		}
+	}
+	request, err := http.NewRequestWithContext(ctx, method, c.scheme+c.cluster.Hosts[host].Admin+path, body)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+Token(c.cluster))
+	request.Header.Set(ClusterHeader, c.cluster.ID)
+	response, err := c.http.Do(request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode != http.StatusOK {
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, 512))
+		return fmt.Errorf("host %d: %s", host, bytes.TrimSpace(reason))
+	}
+	if raw, ok := out.(io.ReaderFrom); ok {
+		_, err := raw.ReadFrom(response.Body)
+		return err
+	}
+	decoder := json.NewDecoder(response.Body)
+	decoder.UseNumber()
+	return decoder.Decode(out)
+}
+
+// Each calls do for many hosts at once, and gives the errors by host.
+func Each(hosts []int, do func(host int) error) map[int]error {
+	var mu sync.Mutex
+	var all errgroup.Group
+	all.SetLimit(256)
+	failed := map[int]error{}
+	for _, host := range hosts {
+		all.Go(func() error {
+			if err := do(host); err != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				failed[host] = err
+			}
+			return nil
+		})
+	}
+	_ = all.Wait() // no call fails
+	return failed
+}

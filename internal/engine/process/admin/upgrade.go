@@ -1,0 +1,52 @@
+package admin
+
+import (
+	"context"
+
+	"instep/internal/engine/process/versions"
+)
+
+// The paths of an upgrade. All but the first are POSTed, and each does what its namesake in package versions does.
+const (
+	VersionsPath = "/v1/versions"
+	StorePath    = "/v1/versions/store"
+	BeginPath    = "/v1/versions/begin"
+	ChoosePath   = "/v1/versions/choose"
+	FinishPath   = "/v1/versions/finish"
+)
+
+// Versions is what a host's folder says of its versions.
+type Versions struct {
+	Installed string          `json:"installed"`
+	Stored    []string        `json:"stored"`
+	UnderWay  bool            `json:"under_way"`
+	Chosen    versions.Choice `json:"chosen"`
+}
+
+// Versions asks a host about its folder.
+func (c *Client) Versions(ctx context.Context, host int) (v Versions, err error) {
+	err = c.call(ctx, host, VersionsPath, nil, &v)
+	return v, err
+}
+
+// Store sends a version to a host's machine.
+func (c *Client) Store(ctx context.Context, host int, b *versions.Bundle) error {
+	patient := *c
+	patient.http.Timeout = 0 // a slow network may take long, so the caller sets the limit
+	return patient.call(ctx, host, StorePath, b, new(bool))
+}
+
+// Begin tells a host's machine of an upgrade.
+func (c *Client) Begin(ctx context.Context, host int, u versions.Upgrade) error {
+	return c.call(ctx, host, BeginPath, u, new(bool))
+}
+
+// Choose sets the version that a host runs from its next start.
+func (c *Client) Choose(ctx context.Context, choice versions.Choice) error {
+	return c.call(ctx, choice.Host, ChoosePath, choice, new(bool))
+}
+
+// Finish makes a version the installed one on a host's machine.
+func (c *Client) Finish(ctx context.Context, host int, hash string) error {
+	return c.call(ctx, host, FinishPath, hash, new(bool))
+}

@@ -1,0 +1,73 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"instep/internal/engine/process/verdict"
+)
+
+// The paths for the checkers' reports. Any host answers for its machine.
+const (
+	ReportPath  = "/v1/report"
+	ReportsPath = "/v1/reports"
+)
+
+// ReportsQuery asks a machine for its reports.
+type ReportsQuery struct {
+	// Share, unless negative, asks for that share's alone, and with its Marks.
+	Share int `json:"share"`
+	// Detail asks for each report's Detail.
+	Detail bool `json:"detail"`
+}
+
+// Publish gives a machine a checker's report.
+func (c *Client) Publish(ctx context.Context, machine string, r *verdict.Report) error {
+	return c.callMachine(ctx, machine, ReportPath, r, new(bool))
+}
+
+// Reports gathers the reports of those of some machines that answer.
+func (c *Client) Reports(ctx context.Context, machines []string, query ReportsQuery) (all []*verdict.Report) {
+	var mu sync.Mutex
+	indices := make([]int, len(machines))
+	for i := range indices {
+		indices[i] = i
+	}
+	Each(indices, func(i int) error {
+		var reports []*verdict.Report
+		err := c.callMachine(ctx, machines[i], ReportsPath, query, &reports)
+		mu.Lock()
+		defer mu.Unlock()
+		all = append(all, reports...)
+		return err
+	})
+	return all
+}
+
+// callMachine calls a machine's hosts in turn, until one answers or the time is up.
+func (c *Client) callMachine(ctx context.Context, machine, path string, in, out any) error {
+	ctx, cancel := context.WithTimeout(ctx, AskTimeout)
+	defer cancel()
+	err := errors.New("the cluster has no such machine")
+	for _, host := range c.cluster.HostsOf(machine) {
+		err = c.call(ctx, host, path, in, out)
+		if err == nil || ctx.Err() != nil {
+			break
+		}
+	}
+	return err
+}
+
+// Verdicts gives the best report on each of the cluster's shares, from this folder and from all machines. It has nil for a share without one.
+func (c *Client) Verdicts(ctx context.Context, detail bool) []*verdict.Report {
+	var machines []string
+	for _, h := range c.cluster.Hosts {
+		if h.Machine != "" {
+			machines = append(machines, h.Machine)
+		}
+	}
+	reports := c.Reports(ctx, slices.Compact(machines), ReportsQuery{Share: -1, Detail: detail})
+	return verdict.Latest(verdict.Shares(c.cluster), append(reports, verdict.LoadAll(c.cluster)...))
+}

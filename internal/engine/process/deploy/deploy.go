@@ -1,0 +1,315 @@
+// Package deploy is the cluster file: which processes make up a cluster, where
+// they listen, and which nodes each one holds. Every process reads the same file.
+package deploy
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"instep/internal/engine/process/tomlfile"
+)
+
+const (
+	// FileName is the cluster file's name in a cluster folder.
+	FileName = "cluster.toml"
+	// Version is the version of the cluster file's format.
+	Version = 1
+	// Slots is the number of hash slots that the groups divide among themselves.
+	Slots = 16384
+	// MinMemoryMiB is the least memory budget that a host can be given.
+	MinMemoryMiB = 64
+	// MinDiskMiB is the least disk budget.
+	MinDiskMiB = 64
+)
+
+// Cluster is the content of a cluster file.
+type Cluster struct {
+	Version int    `toml:"version"`
+	ID      string `toml:"id"`
+	// Revision rises with each change. A running host takes only a newer file.
+	Revision int `toml:"revision"`
+	// Secret is what hosts and tools prove that they know.
+	Secret string `toml:"secret"`
+	// Password is what clients must give, if it is not empty.
+	Password string `toml:"password,omitempty"`
+	// LastPassword works too, until its rotation is finished.
+	LastPassword string `toml:"last_password,omitempty"`
+	// Rotation rises with each change of the passwords or the certificates.
+	Rotation int    `toml:"rotation,omitempty"`
+	Layout   Layout `toml:"layout"`
+	Groups   int    `toml:"groups"`
+	Replicas int    `toml:"replicas"` // nodes in each group
+	// Ports is the number of ports for clients that each node has, if more than one.
+	Ports int `toml:"ports,omitempty"`
+	// RetainMiB is how much recording each host keeps, if not the default.
+	RetainMiB int64 `toml:"retain_mib,omitempty"`
+	// MemoryMiB is each host's memory budget, if that is less than its share of its real limits.
+	MemoryMiB int64 `toml:"memory_mib,omitempty"`
+	// DiskMiB is each host's disk budget, if that is less than its share of the free space.
+	DiskMiB int64 `toml:"disk_mib,omitempty"`
+	// NoCheck says that no checker runs with the cluster, and NoCopy that logs are not copied to other hosts.
+	NoCheck bool   `toml:"no_check,omitempty"`
+	NoCopy  bool   `toml:"no_copy,omitempty"`
+	TLS     TLS    `toml:"tls,omitempty"`
+	Hosts   []Host `toml:"host"` // by ID
+	Nodes   []Node `toml:"node"` // by ID: by group, then by index
+
+	// Dir is the folder that the file is in.
+	Dir string `toml:"-"`
+}
+
+// Host is one OS process.
+type Host struct {
+	ID      int    `toml:"id"`
+	Machine string `toml:"machine,omitempty"` // empty in a cluster on one machine
+	Zone    string `toml:"zone,omitempty"`    // its machine's, if the plan named zones
+	Peer    string `toml:"peer"`              // links by TCP, leader hints by UDP
+	Admin   string `toml:"admin"`
+	// Client is its first port for clients, which serves all its groups. It is empty if clients use only the nodes' ports.
+	Client string `toml:"client,omitempty"`
+	// Generation rises when the host is replaced. Peers refuse an older one.
+	Generation int    `toml:"generation"`
+	Data       string `toml:"data"` // its folder, relative to the cluster folder
+	// Embedded says that a program of the user's is this host. The tools neither start nor stop it.
+	Embedded bool `toml:"embedded,omitempty"`
+	// Forgetful says that it has a node with nothing durable. If it fails, the tools start it again only when told to.
+	Forgetful bool `toml:"forgetful,omitempty"`
+}
+
+// Node is one member of one group.
+type Node struct {
+	ID     int    `toml:"id"`
+	Group  int    `toml:"group"`
+	Index  int    `toml:"index"` // into the schema's nodes; 0 is the preferred leader
+	Host   int    `toml:"host"`
+	Client string `toml:"client"` // its first port for clients
+}
+
+// ClientAddr is the address of the node's k-th port for clients, counting from 0.
+func (n Node) ClientAddr(k int) string { return nthAddr(n.Client, k) }
+
+// ClientAddr is the address of the host's k-th port for clients, counting from 0.
+func (h Host) ClientAddr(k int) string { return nthAddr(h.Client, k) }
+
+func nthAddr(first string, k int) string {
+	host, port, _ := SplitAddr(first)
+	return joinAddr(host, port+k)
+}
+
+// Group is the nodes of group g, by index.
+func (c *Cluster) Group(g int) []Node { return c.Nodes[g*c.Replicas : (g+1)*c.Replicas] }
+
+// Peers is the other hosts that share a group with a host.
+func (c *Cluster) Peers(host int) (peers []int) {
+	for _, own := range c.NodesOn(host) {
+		for _, n := range c.Group(own.Group) {
+			if n.Host != host && !slices.Contains(peers, n.Host) {
+				peers = append(peers, n.Host)
+			}
+		}
+	}
+	return peers
+}
+
+// NodesOn is the nodes that a host holds, by group.
+func (c *Cluster) NodesOn(host int) []Node {
+	var nodes []Node
+	for _, n := range c.Nodes {
+		if n.Host == host {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// PortCount is the number of ports that the whole cluster listens on.
+func (c *Cluster) PortCount() int {
+	each := max(c.Ports, 1)
+	count := each*len(c.Nodes) + 2*len(c.Hosts)
+	for _, h := range c.Hosts {
+		if h.Client != "" {
+			count += each
+		}
+	}
+	return count
+}
+
+// DataDir is a host's data folder.
+func (c *Cluster) DataDir(host int) string { return filepath.Join(c.Dir, c.Hosts[host].Data) }
+
+// WitnessDir is a folder in memory that outlives the cluster's processes but not the machine's boot.
+func (c *Cluster) WitnessDir() string {
+	return fmt.Sprintf("/dev/shm/instep-%d-%s", os.Getuid(), c.ID)
+}
+
+// Witness is the file, in WitnessDir, that vouches for a host's data folder.
+func (c *Cluster) Witness(host int) string {
+	return filepath.Join(c.WitnessDir(), fmt.Sprintf("host-%d.%d", host, c.Hosts[host].Generation))
+}
+
+// SlotRange is the first and the last hash slot of group g.
+func (c *Cluster) SlotRange(g int) (first, last int) {
+	return (g*Slots + c.Groups - 1) / c.Groups, ((g+1)*Slots+c.Groups-1)/c.Groups - 1
+}
+
+// GroupOf is the group that holds a hash slot.
+func (c *Cluster) GroupOf(slot int) int { return slot * c.Groups / Slots }
+
+// Load reads the cluster file in dir.
+func Load(dir string) (*Cluster, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	name := filepath.Join(dir, FileName)
+	text, err := os.ReadFile(name)
+	if err != nil {
+		return nil, err
+	}
+	c, err := Parse(name, text)
+	if err != nil {
+		return nil, err
+	}
+	c.Dir = dir
+	c.TLS.file = &watchedFile{dir: dir, id: c.ID}
+	return c, nil
+}
+
+// Parse reads the text of a cluster file; name is for errors.
+func Parse(name string, text []byte) (*Cluster, error) {
+	c := new(Cluster)
+	if err := tomlfile.Decode(name, text, c); err != nil {
+		return nil, err
+	}
+	if err := c.validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return c, nil
+}
+
+// Text is the cluster file's text.
+func (c *Cluster) Text() ([]byte, error) { return toml.Marshal(c) }
+
+// Save replaces the cluster file in c.Dir and, with TLS, the file of the authorities that clients trust.
+func (c *Cluster) Save() error {
+	text, err := c.Text()
+	if err == nil && c.TLS.Authority != "" {
+		err = WriteFile(filepath.Join(c.Dir, "ca.pem"), []byte(c.TLS.Trusted()), 0o600)
+	}
+	if err != nil {
+		return err
+	}
+	return WriteFile(filepath.Join(c.Dir, FileName), text, 0o600)
+}
+
+// WriteFile replaces a file so that a crash leaves either the old content or the new.
+func WriteFile(name string, content []byte, mode os.FileMode) error {
+	f, err := os.CreateTemp(filepath.Dir(name), "."+filepath.Base(name)+"-")
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(content)
+	if err = errors.Join(err, f.Chmod(mode), f.Sync(), f.Close()); err != nil {
+		return errors.Join(err, os.Remove(f.Name()))
+	}
+	if err := os.Rename(f.Name(), name); err != nil {
+		return err
+	}
+	return SyncDir(filepath.Dir(name))
+}
+
+// SyncDir makes a folder's list of names durable.
+func SyncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+func (c *Cluster) validate() error {
+	switch {
+	case c.Version != Version:
+		return fmt.Errorf("the file has version %d, and this program reads version %d", c.Version, Version)
+	case !plainName.MatchString(c.ID) || c.Secret == "":
+		return errors.New("the cluster needs an id and a secret")
+	case c.RetainMiB < 0 || c.RetainMiB > 1<<40:
+		return fmt.Errorf("a host cannot keep %d MiB of recording", c.RetainMiB)
+	case c.DiskMiB != 0 && (c.DiskMiB < MinDiskMiB || c.DiskMiB > 1<<40):
+		return fmt.Errorf("a host cannot have a disk budget of %d MiB; the least is %d", c.DiskMiB, MinDiskMiB)
+	case c.MemoryMiB != 0 && (c.MemoryMiB < MinMemoryMiB || c.MemoryMiB > 1<<40):
+		return fmt.Errorf("a host cannot have a memory budget of %d MiB; the least is %d", c.MemoryMiB, MinMemoryMiB)
+	case c.Groups < 1 || c.Groups > Slots || c.Replicas < 1 || len(c.Nodes) != c.Groups*c.Replicas:
+		return fmt.Errorf("%d nodes are not %d groups of %d", len(c.Nodes), c.Groups, c.Replicas)
+	}
+	var addrs []string
+	for id, h := range c.Hosts {
+		if h.ID != id || !filepath.IsLocal(h.Data) {
+			return fmt.Errorf("host %d is out of order, or its data folder is outside the cluster folder", h.ID)
+		}
+		addrs = append(addrs, h.Peer, h.Admin)
+		if h.Client != "" {
+			addrs = append(addrs, h.Client)
+		}
+	}
+	type seat struct {
+		group   int
+		machine string
+		host    int
+	}
+	taken := map[seat]bool{}
+	for id, n := range c.Nodes {
+		if n.ID != id || n.Group != id/c.Replicas || n.Index != id%c.Replicas || n.Host < 0 || n.Host >= len(c.Hosts) {
+			return fmt.Errorf("node %d is out of order, or on a host that is not listed", n.ID)
+		}
+		s := seat{group: n.Group, machine: c.Hosts[n.Host].Machine}
+		if s.machine == "" {
+			s.host = n.Host
+		}
+		if taken[s] {
+			return fmt.Errorf("node %d would fail together with another node of group %d", n.ID, n.Group)
+		}
+		taken[s] = true
+		addrs = append(addrs, n.Client)
+	}
+	return errors.Join(c.validateAddrs(addrs), c.TLS.validate())
+}
+
+func (c *Cluster) validateAddrs(addrs []string) error {
+	seen := make(map[string]bool, len(addrs))
+	for _, addr := range addrs {
+		host, _, err := SplitAddr(addr)
+		switch {
+		case err != nil:
+			return err
+		case seen[addr]:
+			return fmt.Errorf("address %s is used twice", addr)
+		case c.Password == "" && host != "localhost" && !net.ParseIP(host).IsLoopback():
+			return fmt.Errorf("address %s is beyond loopback, so the cluster needs a password for its clients", addr)
+		}
+		seen[addr] = true
+	}
+	return nil
+}
+
+// SplitAddr gives the two parts of host:port.
+func SplitAddr(addr string) (host string, port int, err error) {
+	host, digits, err := net.SplitHostPort(addr)
+	if err != nil {
+		return "", 0, err
+	}
+	port, err = strconv.Atoi(digits)
+	if err != nil || port < 1 || port > 65535 || !hostName.MatchString(host) {
+		return "", 0, fmt.Errorf("address %q needs a host and a port from 1 to 65535", addr)
+	}
+	return host, port, nil
+}
+
+func joinAddr(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }

@@ -1,0 +1,219 @@
+package deploy
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+
+	"instep/internal/engine/process/tomlfile"
+)
+
+// Layout is a way of putting nodes into processes.
+type Layout string
+
+// The layouts.
+const (
+	NodeLayout Layout = "node" // each node is a process
+	HostLayout Layout = "host" // a process holds one node of many groups
+)
+
+// DefaultPort is a cluster's first port, unless another is named.
+const DefaultPort = 7000
+
+// Machine is a computer of a cluster that spans several.
+type Machine struct {
+	Name    string `toml:"name"`
+	Address string `toml:"address"` // an IP address or a host name
+	Port    int    `toml:"port"`    // its first port, if not the plan's
+	Zone    string `toml:"zone"`    // machines of one zone can fail together
+}
+
+// Plan is what a cluster is made from.
+type Plan struct {
+	Groups   int    `toml:"groups"`
+	Replicas int    `toml:"replicas"`
+	Layout   Layout `toml:"layout"`
+	// Hosts is the number of processes on each machine in the host layout.
+	Hosts int `toml:"hosts"`
+	// Port is the first port on each machine. Nodes take the first ones, and each host two more.
+	Port int `toml:"port"`
+	// Ports is the number of ports for clients that each node has, if more than one.
+	Ports int `toml:"-"`
+	// Routed says that clients find their groups by key. A host of several nodes then gets ports for clients too, after all the others.
+	Routed   bool   `toml:"-"`
+	Password string `toml:"password"`
+	// RetainMiB is how much recording each host keeps, if not the default.
+	RetainMiB int64 `toml:"retain_mib"`
+	// MemoryMiB is each host's memory budget, if not the default.
+	MemoryMiB int64 `toml:"memory_mib"`
+	// DiskMiB is each host's disk budget, if not the default.
+	DiskMiB int64 `toml:"disk_mib"`
+	// NoCheck and NoCopy are as in Cluster.
+	NoCheck bool `toml:"no_check"`
+	NoCopy  bool `toml:"no_copy"`
+	// TLS lists the streams to encrypt: "clients", "peers" or both.
+	TLS []string `toml:"tls"`
+	// Machines is empty for a cluster on this machine's loopback address.
+	Machines []Machine `toml:"machine"`
+}
+
+var (
+	plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+	hostName  = regexp.MustCompile(`^[A-Za-z0-9:._-]+$`)
+	// dnsName has a last part that is no number, so a mistyped IP address is not one.
+	dnsName = regexp.MustCompile(`^([\w-]+\.)*[\w-]*[A-Za-z][\w-]*\.?$`)
+)
+
+// LoadPlan reads a file that names a cluster's machines.
+func LoadPlan(name string) (Plan, error) {
+	p := Plan{Groups: 1, Layout: NodeLayout, Hosts: 1, Port: DefaultPort}
+	text, err := os.ReadFile(name)
+	if err == nil {
+		err = tomlfile.Decode(name, text, &p)
+	}
+	if err != nil {
+		return p, err
+	}
+	whole := p
+	whole.Replicas = cmp.Or(p.Replicas, 1)
+	switch { // without replicas, the design says later
+	case len(p.Machines) == 0:
+		err = errors.New("no [[machine]] is listed")
+	case p.Hosts > 1 && p.Layout == NodeLayout:
+		err = fmt.Errorf("hosts goes with layout = %q", HostLayout)
+	default:
+		err = whole.validate()
+	}
+	if err != nil {
+		return p, fmt.Errorf("%s: %w", name, err)
+	}
+	return p, nil
+}
+
+// validateAddress refuses what other machines could not dial.
+func (m Machine) validateAddress() error {
+	if ip := net.ParseIP(m.Address); ip != nil && !ip.IsUnspecified() || dnsName.MatchString(m.Address) {
+		return nil
+	}
+	return fmt.Errorf("machine %s needs an address, as an IP address or a host name by which others reach it, with no port; %q is not one", m.Name, m.Address)
+}
+
+// seat is where a node goes: a machine, and one of its processes.
+type seat struct{ machine, process int }
+
+// Place makes a new cluster. Groups lie on a ring of machines (or of hosts, on
+// one machine), each on neighbours, with their first nodes evenly spaced and in the middle.
+// So leaders are spread, and a host follows the same few peers that it leads.
+// If the machines have zones, no zone gets a majority of a group.
+func Place(p Plan) (*Cluster, error) {
+	if err := p.validate(); err != nil {
+		return nil, err
+	}
+	seats, err := p.seats()
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{Version: Version, ID: strings.ToLower(rand.Text()[:16]), Revision: 1, Secret: rand.Text(),
+		Password: p.Password, Layout: p.Layout, Groups: p.Groups, Replicas: p.Replicas, Ports: p.Ports, RetainMiB: p.RetainMiB,
+		MemoryMiB: p.MemoryMiB, DiskMiB: p.DiskMiB, NoCheck: p.NoCheck, NoCopy: p.NoCopy}
+	if c.TLS, err = newTLS(c.ID, p.TLS); err != nil {
+		return nil, err
+	}
+	machines := p.Machines
+	if len(machines) == 0 {
+		machines = []Machine{{Address: "127.0.0.1"}}
+	}
+	used := make([]int, len(machines))
+	take := func(m, ports int) string {
+		used[m] += ports
+		return joinAddr(machines[m].Address, cmp.Or(machines[m].Port, p.Port)+used[m]-ports)
+	}
+	order := func(a, b seat) int { return cmp.Or(a.machine-b.machine, a.process-b.process) }
+	hosts := slices.Compact(slices.SortedFunc(slices.Values(seats), order))
+	for id, s := range seats {
+		host, _ := slices.BinarySearchFunc(hosts, s, order)
+		c.Nodes = append(c.Nodes, Node{ID: id, Group: id / p.Replicas, Index: id % p.Replicas, Host: host,
+			Client: take(s.machine, max(p.Ports, 1))})
+	}
+	for id, s := range hosts {
+		c.Hosts = append(c.Hosts, Host{ID: id, Machine: machines[s.machine].Name, Zone: machines[s.machine].Zone, Generation: 1,
+			Peer: take(s.machine, 1), Admin: take(s.machine, 1), Data: fmt.Sprintf("host-%d", id)})
+	}
+	held := make([]int, len(hosts))
+	for _, n := range c.Nodes {
+		held[n.Host]++
+	}
+	for id, s := range hosts {
+		if p.Routed && held[id] > 1 {
+			c.Hosts[id].Client = take(s.machine, max(p.Ports, 1))
+		}
+	}
+	return c, c.validate()
+}
+
+// seats places the nodes, by id.
+func (p Plan) seats() ([]seat, error) {
+	limit, err := p.zoneLimit()
+	if err != nil {
+		return nil, err
+	}
+	ring := p.ring()
+	var seats []seat
+	for group := range p.Groups {
+		machines := make([]int, p.Replicas)
+		if len(ring) > 0 {
+			machines = p.machinesOf(group, ring, limit)
+		}
+		for index, machine := range machines {
+			s := seat{machine: machine, process: len(seats)}
+			if p.Layout == HostLayout && len(ring) > 0 {
+				s.process = group % p.Hosts
+			} else if p.Layout == HostLayout {
+				s.process = p.onRing(group, index, p.Hosts)
+			}
+			seats = append(seats, s)
+		}
+	}
+	return seats, nil
+}
+
+// onRing is a place on a ring of some size. Step 0 is that of the group's first node, and later steps go outwards from it.
+func (p Plan) onRing(group, step, size int) int {
+	side := (step + 1) / 2 * (2*(step%2) - 1) // 0, 1, -1, 2, -2...
+	return (group*size/p.Groups + side + size) % size
+}
+
+func (p Plan) validate() error {
+	switch {
+	case p.Groups < 1 || p.Groups > Slots:
+		return fmt.Errorf("a cluster has from 1 to %d groups, not %d", Slots, p.Groups)
+	case p.Replicas < 1 || p.Replicas > 1024:
+		return fmt.Errorf("a group has from 1 to 1024 nodes, not %d", p.Replicas)
+	case p.Layout != NodeLayout && p.Layout != HostLayout:
+		return fmt.Errorf("the layout is %q or %q, not %q", NodeLayout, HostLayout, p.Layout)
+	case len(p.Machines) > 0 && len(p.Machines) < p.Replicas:
+		return fmt.Errorf("groups of %d need as many machines, not %d", p.Replicas, len(p.Machines))
+	case p.Layout == HostLayout && len(p.Machines) == 0 && p.Hosts < p.Replicas:
+		return fmt.Errorf("groups of %d need as many hosts, not %d", p.Replicas, p.Hosts)
+	case p.Layout == HostLayout && p.Hosts < 1:
+		return fmt.Errorf("each machine needs at least one host, not %d", p.Hosts)
+	}
+	for i, m := range p.Machines {
+		if !plainName.MatchString(m.Name) || slices.ContainsFunc(p.Machines[:i], func(o Machine) bool { return o.Name == m.Name }) {
+			return fmt.Errorf("machine %q needs a name of its own, made of letters, digits and . _ -", m.Name)
+		}
+		if err := m.validateAddress(); err != nil {
+			return err
+		}
+		if j := slices.IndexFunc(p.Machines[:i], func(o Machine) bool { return o.Address == m.Address && o.Port == m.Port }); j >= 0 {
+			return fmt.Errorf("machines %s and %s are both at %s", p.Machines[j].Name, m.Name, m.Address)
+		}
+	}
+	return p.validateZoneNames()
+}

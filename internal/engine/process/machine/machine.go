@@ -1,0 +1,189 @@
+// Package machine starts, finds and stops the processes of a cluster folder on
+// this machine. A process holds a lock on a file in run/ for as long as it
+// lives, and the kernel says who holds it, so no stale pid is ever signalled.
+package machine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"instep/internal/engine/process/deploy"
+)
+
+// Machine is a cluster folder on this machine.
+type Machine struct {
+	*deploy.Cluster
+}
+
+// Open reads the cluster file in dir.
+func Open(dir string) (Machine, error) {
+	c, err := deploy.Load(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%s holds no cluster: it has no %s", dir, deploy.FileName)
+	}
+	return Machine{c}, err
+}
+
+// Binary is the compiled design.
+func (m Machine) Binary() string { return filepath.Join(m.Dir, "bin", "node") }
+
+// LogFile is where a host's messages go.
+func (m Machine) LogFile(host int) string { return m.logFile(HostLock(host)) }
+
+func (m Machine) logFile(lock string) string { return filepath.Join(m.Dir, "logs", lock+".log") }
+
+// HostLock is the name of the lock that a running host holds.
+func HostLock(host int) string { return "host-" + strconv.Itoa(host) }
+
+// Pid is a host's process id, or 0 if it is not running here or cannot be seen from this PID namespace.
+func (m Machine) Pid(host int) int {
+	pid, _ := Holder(m.Dir, HostLock(host))
+	return pid
+}
+
+// Running reports whether a host runs on this machine, in any PID namespace.
+func (m Machine) Running(host int) bool {
+	_, held := Holder(m.Dir, HostLock(host))
+	return held
+}
+
+// PrepareWitnesses makes the witnesses' folder. It is in a place that all users share, so it must be ours alone.
+func (m Machine) PrepareWitnesses() error {
+	if err := os.Mkdir(m.WitnessDir(), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	var stat unix.Stat_t
+	if err := unix.Lstat(m.WitnessDir(), &stat); err != nil || int(stat.Uid) != os.Getuid() || stat.Mode&(unix.S_IFMT|0o077) != unix.S_IFDIR {
+		return fmt.Errorf("%s must be a folder that only this user can reach", m.WitnessDir())
+	}
+	return nil
+}
+
+// Ticket is the file that lets a host found its nodes, once. It is in memory, so no backup can bring it back.
+func (m Machine) Ticket(host int) string { return m.Witness(host) + ".found" }
+
+// Found gives tickets to the hosts of a machine that has never run.
+func (m Machine) Found(machine string) error {
+	hosts := m.HostsOf(machine)
+	for _, host := range hosts {
+		if data, _ := os.ReadDir(m.DataDir(host)); len(data) > 0 || m.Revision > 1 {
+			return errors.New("the cluster has run before, and is founded only once; start without --found")
+		}
+	}
+	err := m.PrepareWitnesses()
+	for i := 0; i < len(hosts) && err == nil; i++ {
+		err = os.WriteFile(m.Ticket(hosts[i]), nil, 0o600)
+	}
+	return err
+}
+
+// Process is a host or a checker that this process started.
+type Process struct {
+	*os.Process
+	// Exited is closed at its end. Err then says why it ended.
+	Exited chan struct{}
+	Err    error
+}
+
+// maxLog is the size past which a log file is set aside at the next start.
+const maxLog = 8 << 20
+
+// Start runs a host in a session of its own, so that it outlives the caller.
+func (m Machine) Start(host int, args ...string) (*Process, error) {
+	args = append([]string{"host", "--dir", m.Dir, "--id", strconv.Itoa(host)}, args...)
+	return m.spawn(fmt.Sprint("host ", host), HostLock(host), m.Binary(), args...)
+}
+
+// spawn runs the program that is to hold a lock. Errors call it by its title.
+func (m Machine) spawn(title, lock, program string, args ...string) (*Process, error) {
+	name := m.logFile(lock)
+	err := os.MkdirAll(filepath.Dir(name), 0o700)
+	if info, missing := os.Stat(name); missing == nil && info.Size() > maxLog {
+		err = os.Rename(name, name+".old")
+	}
+	if err != nil {
+		return nil, err
+	}
+	log, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = log.Close() }()
+	cmd := exec.Command(program, args...)
+	cmd.Dir = m.Dir
+	cmd.Stdout = log
+	cmd.Stderr = log
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	p := &Process{Process: cmd.Process, Exited: make(chan struct{})}
+	go func() {
+		err := cmd.Wait()
+		p.Err = fmt.Errorf("%s stopped (%s); the end of %s:\n%s", title, cmd.ProcessState, name, lastLine(name))
+		if err == nil {
+			p.Err = fmt.Errorf("%s was told to stop", title)
+		}
+		close(p.Exited)
+	}()
+	return p, nil
+}
+
+// LastMessage is the last line of a host's LogFile.
+func (m Machine) LastMessage(host int) []byte { return lastLine(m.LogFile(host)) }
+
+func lastLine(name string) []byte {
+	text, _ := os.ReadFile(name)
+	text = bytes.TrimSpace(text)
+	return text[bytes.LastIndexByte(text, '\n')+1:]
+}
+
+// Sleep waits for d, or until ctx ends.
+func Sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// Adopt saves a roster in the cluster file if it is newer, and gives the cluster as it then is.
+func (m Machine) Adopt(r deploy.Roster) (Machine, error) {
+	// The hosts of a machine share the file. Most find that another has done the work, and need no turn.
+	if saved, err := deploy.Load(m.Dir); err == nil && saved.Revision >= r.Revision {
+		_, err := saved.With(r)
+		return Machine{saved}, errors.Join(err, deploy.SyncDir(m.Dir))
+	}
+	dir, err := os.Open(m.Dir)
+	if err != nil {
+		return m, err
+	}
+	defer func() { _ = dir.Close() }()
+	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX); err != nil {
+		return m, err
+	}
+	saved, err := deploy.Load(m.Dir)
+	if err != nil {
+		return m, err
+	}
+	next, err := saved.With(r)
+	if err == nil && next != saved {
+		err = next.Save()
+	}
+	if err != nil {
+		return m, err
+	}
+	return Machine{next}, nil
+}

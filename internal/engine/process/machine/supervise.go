@@ -1,0 +1,133 @@
+package machine
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"time"
+
+	"instep/internal/engine/process/admin"
+)
+
+const (
+	firstRetry  = 100 * time.Millisecond
+	lastRetry   = 30 * time.Second
+	rosterEvery = 3 * time.Second
+)
+
+// SupervisorLock is the name of the lock that a machine's supervisor holds.
+func SupervisorLock(machine string) string { return "machine-" + machine }
+
+// Supervise keeps a machine's hosts and its checker running until ctx ends, or until it learns
+// that the machine was replaced. Then it drains and stops them. Each host is given the extra arguments.
+func (m Machine) Supervise(ctx context.Context, name string, found bool, log *slog.Logger, args ...string) error {
+	hosts := m.HostsOf(name)
+	if len(hosts) == 0 && name == "" {
+		return fmt.Errorf("say which machine this is, as in --machine %s", m.Hosts[0].Machine)
+	} else if len(hosts) == 0 {
+		return fmt.Errorf("the cluster has no machine %q", name)
+	}
+	if err := m.TLS.CheckCertificate(); err != nil {
+		return err
+	}
+	lock, err := Lock(m.Dir, SupervisorLock(name))
+	if err != nil {
+		return err
+	}
+	defer lock.Release()
+	lock.ObeyStop()
+	if found {
+		if err := m.Found(name); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var keepers sync.WaitGroup
+	locks := []string{CheckerLock(name)}
+	keepers.Go(func() { m.keepChecker(ctx, name, log) })
+	for _, host := range hosts {
+		if m.Hosts[host].Embedded {
+			continue
+		}
+		locks = append(locks, HostLock(host))
+		keepers.Go(func() { m.keep(ctx, host, args, log) })
+	}
+	log.Info("supervising", "machine", name, "hosts", len(hosts))
+	err = m.followRoster(ctx, hosts, log)
+	cancel()
+	keepers.Wait()
+	if failed := m.Stop(context.Background(), Drain, locks...); failed != nil {
+		return failed
+	}
+	return err
+}
+
+// keep restarts a host whenever it is down, more slowly if it keeps failing.
+// A host that an earlier supervisor started is left running.
+func (m Machine) keep(ctx context.Context, host int, args []string, log *slog.Logger) {
+	for retry := firstRetry; ctx.Err() == nil; _ = Sleep(ctx, retry) {
+		if m.Running(host) {
+			continue
+		}
+		started := time.Now()
+		p, err := m.Start(host, append([]string{"--generation", strconv.Itoa(m.Hosts[host].Generation)}, args...)...)
+		if err == nil {
+			select {
+			case <-ctx.Done():
+				_ = p.Signal(Drain) // it may not hold its lock yet
+				return
+			case <-p.Exited:
+				err = p.Err
+			}
+			if m.Hosts[host].Forgetful {
+				log.Error("not restarting a host whose design keeps nothing on disk", "host", host, "reason", err)
+				return
+			}
+		}
+		retry = nextRetry(retry, started)
+		log.Warn("restarting", "host", host, "after", retry, "reason", err)
+	}
+}
+
+// nextRetry is the pause before a process is started again. It grows while each start is short.
+func nextRetry(last time.Duration, started time.Time) time.Duration {
+	if time.Since(started) > 10*time.Second {
+		return firstRetry
+	}
+	return min(2*last, lastRetry)
+}
+
+// followRoster compares rosters with a random host now and then, so that a
+// machine that missed a replacement hears of it, its own included.
+func (m Machine) followRoster(ctx context.Context, own []int, log *slog.Logger) error {
+	generation := m.Hosts[own[0]].Generation
+	for told := m.Revision; ctx.Err() == nil; _ = Sleep(ctx, rosterEvery) {
+		client, err := admin.NewClient(m.Cluster)
+		if err != nil {
+			return err
+		}
+		other := rand.N(len(m.Hosts))
+		if report, err := client.Status(ctx, other); err == nil && report.Revision != m.Revision {
+			theirs, err := client.Exchange(ctx, other, m.Roster())
+			if err == nil {
+				m, err = m.Adopt(theirs)
+			}
+			if err != nil {
+				log.Warn("cannot agree on the cluster file", "with", other, "reason", err)
+			}
+		}
+		if now := m.Hosts[own[0]]; now.Generation != generation {
+			return fmt.Errorf("machine %s was replaced by the one at %s", now.Machine, now.Peer)
+		}
+		if told < m.Revision && len(admin.Each(own, func(host int) error {
+			_, err := client.Exchange(ctx, host, m.Roster())
+			return err
+		})) == 0 {
+			told = m.Revision
+		}
+	}
+	return nil
+}

@@ -1,0 +1,189 @@
+// Package verdict carries what the checkers have found to the machines whose runs they check.
+//
+// A cluster's groups are divided into shares, and one machine checks each share. About once a second it sends
+// a Report to the machines that run those groups, and to those that would take its place. Each keeps the last in
+// its cluster folder. So the verdict so far, and the place from which to go on, survive the loss of any minority.
+package verdict
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"instep/internal/engine/disk/wal"
+	"instep/internal/engine/process/deploy"
+)
+
+// The results. None says that nothing has been judged yet.
+const (
+	None = "none"
+	Pass = "pass"
+	Gaps = "gaps"
+	Fail = "fail"
+)
+
+// Stale is the age at which a report no longer shows that its checker is alive.
+const Stale = 3 * time.Second
+
+// Report is the verdict so far on one share.
+type Report struct {
+	Share   int       `json:"share"`
+	Machine string    `json:"machine"` // that checks it
+	Rank    int       `json:"rank"`    // of that machine, among the share's Checkers
+	Sent    time.Time `json:"sent"`
+	// Problem says why the checker is making no progress, if it knows.
+	Problem string `json:"problem,omitempty"`
+	// Acknowledged counts the failures that an operator has had the check go past. Skips says that it has yet to pass the last.
+	Acknowledged int  `json:"acknowledged,omitempty"`
+	Skips        bool `json:"skips,omitempty"`
+	Findings
+	// Marks is the checker's file of progress, from which another can go on.
+	Marks json.RawMessage `json:"marks,omitempty"`
+}
+
+// Findings is what a check has found so far.
+type Findings struct {
+	Result string `json:"result"`
+	// Until is the time up to which the run has been judged.
+	Until     time.Time `json:"until"`
+	Events    int64     `json:"events"`
+	Gaps      int       `json:"gaps"`
+	LostTails int       `json:"lost_tails"`
+	// FirstBad names the bad event in one line, and Evidence is the folder on Machine that has the rest.
+	FirstBad string `json:"first_bad,omitempty"`
+	Evidence string `json:"evidence,omitempty"`
+	// Checked is, by host, the position up to which its log has been checked.
+	Checked map[int]int64 `json:"checked,omitempty"`
+	// Detail is the result as `instep verify --json` gives it.
+	Detail json.RawMessage `json:"detail,omitempty"`
+}
+
+// Supersedes reports whether a check should go on from r, rather than from other, which may be nil.
+func (r *Report) Supersedes(other *Report) bool {
+	switch {
+	case other == nil:
+		return true
+	case r.Acknowledged != other.Acknowledged:
+		return r.Acknowledged > other.Acknowledged
+	case (r.Result == Fail) != (other.Result == Fail):
+		return r.Result == Fail
+	}
+	return r.Until.After(other.Until) || r.Until.Equal(other.Until) && r.Sent.After(other.Sent)
+}
+
+// Dir is the folder of a machine's reports.
+func Dir(c *deploy.Cluster) string { return filepath.Join(c.Dir, "verdicts") }
+
+func fileOf(c *deploy.Cluster, share int) string {
+	return filepath.Join(Dir(c), fmt.Sprintf("share-%d.json", share))
+}
+
+// Load gives this machine's report on a share and its age, or nil. A power cut may have left the file empty.
+func Load(c *deploy.Cluster, share int) (_ *Report, age time.Duration) {
+	info, err := os.Stat(fileOf(c, share))
+	if err != nil {
+		return nil, 0
+	}
+	text, _ := os.ReadFile(fileOf(c, share))
+	r := new(Report)
+	if json.Unmarshal(text, r) != nil {
+		return nil, 0
+	}
+	return r, time.Since(info.ModTime())
+}
+
+// LoadAll gives all of this machine's reports.
+func LoadAll(c *deploy.Cluster) (reports []*Report) {
+	entries, _ := os.ReadDir(Dir(c)) // without the folder there is none
+	for _, e := range entries {
+		var share int
+		if _, err := fmt.Sscanf(e.Name(), "share-%d.json", &share); err != nil {
+			continue
+		} else if r, _ := Load(c, share); r != nil {
+			reports = append(reports, r)
+		}
+	}
+	return reports
+}
+
+// replaces reports whether a machine takes r in place of the report that it has had for some time.
+// While two machines check a share, the first in rank counts, once it has caught up with the other.
+func (r *Report) replaces(old *Report, age time.Duration) bool {
+	switch {
+	case r.Acknowledged != old.Acknowledged:
+		return r.Acknowledged > old.Acknowledged
+	case r.Result == Fail || old.Result == Fail:
+		return r.Result == Fail
+	case r.Rank == old.Rank || age >= Stale:
+		return true
+	case r.Rank < old.Rank:
+		return old.Until.Sub(r.Until) < Stale
+	}
+	return r.Until.Sub(old.Until) > 2*Stale
+}
+
+// storing lets one goroutine of a process at a time compare and replace a report.
+var storing sync.Mutex
+
+// Store keeps a report on a machine, unless that has a better one.
+// It then tells the machine's hosts how far they have been checked.
+func Store(c *deploy.Cluster, machine string, r *Report) error {
+	storing.Lock()
+	defer storing.Unlock()
+	shares := Shares(c)
+	if r.Share < 0 || r.Share >= len(shares) {
+		return fmt.Errorf("the cluster has no share %d", r.Share)
+	}
+	old, age := Load(c, r.Share)
+	if old != nil && !r.replaces(old, age) {
+		return nil
+	}
+	text, err := json.Marshal(r)
+	if err != nil {
+		return err
+	} else if err := os.Mkdir(Dir(c), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if r.Result == Fail && (old == nil || old.Result != Fail) {
+		return deploy.WriteFile(fileOf(c, r.Share), text, 0o600)
+	}
+	// Other machines have the report too, so it is not worth a flush each second.
+	temporary := filepath.Join(Dir(c), fmt.Sprint(".arriving-", os.Getpid()))
+	if err := errors.Join(os.WriteFile(temporary, text, 0o600), os.Rename(temporary, fileOf(c, r.Share))); err != nil {
+		return err
+	}
+	return markHosts(c, machine, shares, r)
+}
+
+// markHosts gives each of a report's hosts on this machine the least position that any of its shares has reached.
+func markHosts(c *deploy.Cluster, machine string, shares []Share, r *Report) (err error) {
+	reports := map[int]*Report{r.Share: r}
+	for host, position := range r.Checked {
+		if host < 0 || host >= len(c.Hosts) || c.Hosts[host].Machine != machine {
+			continue
+		}
+		for _, s := range shares {
+			if !slices.Contains(s.Hosts, host) {
+				continue
+			} else if reports[s.ID] == nil {
+				reports[s.ID], _ = Load(c, s.ID)
+			}
+			if reports[s.ID] == nil {
+				position = 0
+			} else {
+				position = min(position, reports[s.ID].Checked[host])
+			}
+		}
+		// A host whose disk is gone has nothing to be told.
+		if failed := wal.MarkChecked(c.DataDir(host), position); !errors.Is(failed, fs.ErrNotExist) {
+			err = errors.Join(err, failed)
+		}
+	}
+	return err
+}

@@ -1,0 +1,85 @@
+package verdict_test
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"instep/internal/engine/disk/wal"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/verdict"
+)
+
+func fleet(t *testing.T, machines, groups int) *deploy.Cluster {
+	plan := deploy.Plan{Groups: groups, Replicas: 5, Layout: deploy.HostLayout, Hosts: 1, Port: 7000, Password: "p"}
+	for i := range machines {
+		plan.Machines = append(plan.Machines, deploy.Machine{Name: fmt.Sprint("m", i), Address: fmt.Sprint("192.0.2.", i+1)})
+	}
+	c, err := deploy.Place(plan)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Dir = t.TempDir()
+	return c
+}
+
+func TestEachMachineChecksOneShareOfOtherMachines(t *testing.T) {
+	c := fleet(t, 40, 120)
+	var groups []int
+	var first []string
+	for _, s := range verdict.Shares(c) {
+		groups = append(groups, s.Groups...)
+		first = append(first, s.Checkers[0])
+		if len(s.Hosts) != 5 || len(s.Audience(c)) != 5+verdict.MaxCheckers {
+			t.Errorf("share %+v has the audience %v", s, s.Audience(c))
+		}
+	}
+	slices.Sort(first)
+	if len(groups) != 120 || len(slices.Compact(first)) != 40 {
+		t.Errorf("%d groups are checked by %v", len(groups), first)
+	}
+}
+
+func TestWhichReportAMachineKeeps(t *testing.T) {
+	c, now := fleet(t, 5, 5), time.Now()
+	for _, step := range []struct {
+		what, result       string
+		rank, acknowledged int
+		behind             time.Duration
+		kept               bool
+	}{
+		{"a stand-in's first", verdict.Pass, 1, 0, 0, true},
+		{"the first checker's, once it has caught up", verdict.Pass, 0, 0, time.Second, true},
+		{"a stand-in's failure", verdict.Fail, 2, 0, time.Hour, true},
+		{"a pass after it", verdict.Pass, 0, 0, 0, false},
+		{"its acknowledgement", verdict.None, 2, 1, time.Hour, true},
+		{"the failure again", verdict.Fail, 0, 0, 0, false},
+	} {
+		r := &verdict.Report{Machine: step.what, Rank: step.rank, Acknowledged: step.acknowledged, Findings: verdict.Findings{Result: step.result, Until: now.Add(-step.behind)}}
+		if err := verdict.Store(c, "m0", r); err != nil {
+			t.Fatal(err)
+		}
+		if got, _ := verdict.Load(c, 0); (got.Machine == step.what) != step.kept {
+			t.Errorf("after %s, the machine has %s", step.what, got.Machine)
+		}
+	}
+}
+
+func TestAHostIsCheckedAsFarAsItsSlowestShare(t *testing.T) {
+	c := fleet(t, 5, 2)
+	if err := os.Mkdir(c.DataDir(0), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	for _, step := range []struct {
+		share         int
+		position, all int64
+	}{{0, 900_000, 0}, {1, 500, 500}, {1, 1_000_000, 900_000}} {
+		if err := verdict.Store(c, "m0", &verdict.Report{Share: step.share, Findings: verdict.Findings{Checked: map[int]int64{0: step.position}}}); err != nil {
+			t.Fatal(err)
+		} else if got := wal.Checked(os.DirFS(c.DataDir(0))); got != step.all {
+			t.Errorf("after %+v, the host has been checked up to %d", step, got)
+		}
+	}
+}

@@ -1,0 +1,273 @@
+// Package versions keeps a cluster folder's side of an upgrade. The tool uses it on its own folder,
+// and a host on that of its machine. Every change can be made again, wherever it was cut short.
+//
+//	bin/node, bin/design-hash, design/   the installed version
+//	bin/versions/HASH/                   node, design/ and, while hosts may run beside it, schema.json
+//	bin/upgrade/between                  the two versions of the upgrade that is under way
+//	bin/upgrade/host-N                   the version that this host is to run, if not the installed one
+//	bin/upgrade/host-N.refusal           why it went back to the version of its data
+//	bin/previous                         the version that the last upgrade replaced
+package versions
+
+import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+
+	"instep/internal/engine/process/deploy"
+	"instep/runtime/schema"
+)
+
+// Bundle is one version of a design, as it travels to a machine.
+type Bundle struct {
+	Schema *schema.Schema    `json:"schema"`
+	Arch   string            `json:"arch"`
+	Binary []byte            `json:"binary"` // compressed
+	Design map[string][]byte `json:"design"` // by file name
+}
+
+// NewBundle packs a version that was built on this machine.
+func NewBundle(s *schema.Schema, binary []byte, design map[string][]byte) (*Bundle, error) {
+	var packed bytes.Buffer
+	w, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // the level is valid
+	_, err := w.Write(binary)
+	err = errors.Join(err, w.Close())
+	return &Bundle{Schema: s, Arch: runtime.GOARCH, Binary: packed.Bytes(), Design: design}, err
+}
+
+// Folder is the versions in a cluster folder.
+type Folder struct{ *deploy.Cluster }
+
+func (f Folder) bin(name ...string) string {
+	return filepath.Join(append([]string{f.Dir, "bin"}, name...)...)
+}
+
+func (f Folder) choiceFile(host int) string { return f.bin("upgrade", fmt.Sprint("host-", host)) }
+
+// read gives a file's text, or "" if there is none.
+func read(name string) string {
+	text, _ := os.ReadFile(name)
+	return string(text)
+}
+
+// write makes a file and its folders, durably.
+func (f Folder) write(name string, content []byte, mode os.FileMode) error {
+	if err := os.MkdirAll(filepath.Dir(name), 0o700); err != nil {
+		return err
+	}
+	err := deploy.WriteFile(name, content, mode)
+	for dir := filepath.Dir(name); err == nil && len(dir) > len(filepath.Clean(f.Dir)); dir = filepath.Dir(dir) {
+		err = deploy.SyncDir(filepath.Dir(dir))
+	}
+	return err
+}
+
+// Installed is the hash of the folder's design.
+func (f Folder) Installed() string { return read(f.bin("design-hash")) }
+
+// Origin is the version that the last upgrade set out from, whether it has finished or not. It is empty once that is undone.
+func (f Folder) Origin() string {
+	from, _ := f.UnderWay()
+	return cmp.Or(from, read(f.bin("previous")))
+}
+
+// Has reports whether the folder has all of a version.
+func (f Folder) Has(hash string) bool {
+	_, err := os.Stat(f.VersionBinary(hash))
+	return err == nil
+}
+
+// Sources is the folder with a version's sources, or "". Release 0.2.0 kept those that it replaced in earlier/.
+func (f Folder) Sources(hash string) string {
+	for _, dir := range []string{f.VersionDesign(hash), filepath.Join(f.Dir, "earlier", filepath.Base(hash))} {
+		if info, err := os.Stat(dir); hash != "" && err == nil && info.IsDir() {
+			return dir
+		}
+	}
+	return ""
+}
+
+// KeepDesign stores a version's sources.
+func (f Folder) KeepDesign(hash string, design map[string][]byte) error {
+	return f.writeFiles(f.VersionDesign(hash), design)
+}
+
+func (f Folder) writeFiles(dir string, files map[string][]byte) error {
+	for name, content := range files {
+		if err := f.write(filepath.Join(dir, filepath.Base(name)), content, 0o600); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadFiles gives the files of a design's folder, by name.
+func ReadFiles(dir string) (map[string][]byte, error) {
+	entries, err := os.ReadDir(dir)
+	files := map[string][]byte{}
+	for _, entry := range entries {
+		if err == nil && entry.Type().IsRegular() && !strings.HasPrefix(entry.Name(), ".") {
+			files[entry.Name()], err = os.ReadFile(filepath.Join(dir, entry.Name()))
+		}
+	}
+	return files, err
+}
+
+// Store adds a version to the folder. No host runs it yet.
+func (f Folder) Store(b *Bundle) error {
+	if b.Arch != runtime.GOARCH {
+		return fmt.Errorf("the binary is for %s, and this machine is %s", b.Arch, runtime.GOARCH)
+	}
+	packed, err := gzip.NewReader(bytes.NewReader(b.Binary))
+	if err != nil {
+		return err
+	}
+	binary, err := io.ReadAll(packed)
+	if err != nil {
+		return err
+	}
+	if err := f.KeepDesign(b.Schema.Hash, b.Design); err != nil {
+		return err
+	}
+	return f.write(f.VersionBinary(b.Schema.Hash), binary, 0o700)
+}
+
+// Upgrade is a change from one stored version to another.
+type Upgrade struct {
+	From *schema.Schema `json:"from"`
+	To   *schema.Schema `json:"to"`
+	// Rolling lets hosts of the two versions run side by side. Otherwise each waits for all to have changed.
+	Rolling bool `json:"rolling"`
+}
+
+// Begin notes that an upgrade is under way.
+func (f Folder) Begin(u Upgrade) error {
+	from, to := f.UnderWay()
+	if same := from == u.From.Hash && to == u.To.Hash || from == u.To.Hash && to == u.From.Hash; from != "" && !same {
+		return errors.New("an upgrade between other versions is under way")
+	}
+	for _, s := range []*schema.Schema{u.From, u.To} {
+		if !f.Has(s.Hash) {
+			return fmt.Errorf("the folder lacks version %s", s.Hash)
+		}
+		err := os.RemoveAll(f.VersionSchema(s.Hash))
+		if u.Rolling {
+			text, _ := json.Marshal(s) // its types cannot fail
+			err = f.write(f.VersionSchema(s.Hash), text, 0o600)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return f.write(f.bin("upgrade", "between"), []byte(u.From.Hash+" "+u.To.Hash), 0o600)
+}
+
+// UnderWay gives the versions of the upgrade that has begun and not ended. They are empty if there is none.
+func (f Folder) UnderWay() (from, to string) {
+	from, to, _ = strings.Cut(read(f.bin("upgrade", "between")), " ")
+	return from, to
+}
+
+// MayRunBeside reports whether an upgrade has allowed hosts to run beside a version.
+func (f Folder) MayRunBeside(hash string) bool {
+	_, err := os.Stat(f.VersionSchema(hash))
+	return err == nil
+}
+
+// Choice is the version that a host is to run from its next start.
+type Choice struct {
+	Host int    `json:"host"`
+	Hash string `json:"hash"`
+	// Refusal is why the host has made this choice itself, against the tool's.
+	Refusal string `json:"refusal,omitempty"`
+}
+
+// Choose records a choice.
+func (f Folder) Choose(c Choice) error {
+	if !f.Has(c.Hash) {
+		return fmt.Errorf("the folder lacks version %s", c.Hash)
+	}
+	if err := f.write(f.choiceFile(c.Host)+".refusal", []byte(c.Refusal), 0o600); err != nil {
+		return err
+	}
+	return f.write(f.choiceFile(c.Host), []byte(c.Hash), 0o600)
+}
+
+// Chosen gives a host's choice. Its Hash is empty if the host is to run the installed version.
+func (f Folder) Chosen(host int) Choice {
+	return Choice{Host: host, Hash: read(f.choiceFile(host)), Refusal: read(f.choiceFile(host) + ".refusal")}
+}
+
+// Finish installs a version, which every host must be running, and ends the upgrade.
+func (f Folder) Finish(hash string) error {
+	from, _ := f.UnderWay()
+	if from == "" && f.Installed() == hash {
+		return nil
+	}
+	design, err := ReadFiles(f.VersionDesign(hash))
+	if err != nil {
+		return err
+	}
+	binary, err := os.ReadFile(f.VersionBinary(hash))
+	if err != nil {
+		return err
+	}
+	replaced := from
+	if replaced == hash {
+		replaced = ""
+	}
+	if err := errors.Join(f.write(f.bin("previous"), []byte(replaced), 0o600), f.replaceDesign(design)); err != nil {
+		return err
+	}
+	if err := f.write(f.bin("node"), binary, 0o700); err != nil {
+		return err
+	}
+	if err := f.write(f.bin("design-hash"), []byte(hash), 0o600); err != nil {
+		return err
+	}
+	return errors.Join(f.Abandon(), f.prune(hash, replaced))
+}
+
+// replaceDesign works file by file, so that design/ is never missing.
+func (f Folder) replaceDesign(design map[string][]byte) error {
+	dir := filepath.Join(f.Dir, "design")
+	if err := f.writeFiles(dir, design); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if _, wanted := design[entry.Name()]; !wanted {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
+		}
+	}
+	return err
+}
+
+// Abandon forgets an upgrade, so that every host next starts as the installed version, and runs beside no other.
+func (f Folder) Abandon() error {
+	schemas, err := fs.Glob(os.DirFS(f.bin("versions")), "*/schema.json")
+	for _, name := range schemas {
+		err = errors.Join(err, os.Remove(f.bin("versions", name)))
+	}
+	return errors.Join(err, os.RemoveAll(f.bin("upgrade")), deploy.SyncDir(f.bin()))
+}
+
+// prune deletes the binaries of all versions but two.
+func (f Folder) prune(installed, previous string) error {
+	entries, err := os.ReadDir(f.bin("versions"))
+	for _, entry := range entries {
+		if hash := entry.Name(); hash != installed && hash != previous {
+			err = errors.Join(err, os.RemoveAll(f.VersionBinary(hash)))
+		}
+	}
+	return err
+}

@@ -1,0 +1,165 @@
+package ir
+
+import "instep/internal/front/diag"
+
+// Expr is a TLA+ expression. Op says which other fields are set.
+type Expr struct {
+	Op      Op
+	Pos     diag.Pos
+	Args    []*Expr
+	Int     int64
+	Str     string
+	Names   []string // fields, sorted by bytes; one for each of Args
+	Var     *Var
+	Bound   *Bound
+	Def     *Def
+	Defs    []*Def
+	Binders []Binder
+	Step    *Step
+}
+
+// Binder is `x \in Set`, or `<<x, y>> \in Set` if Tuple. `x, y \in S` is two binders.
+type Binder struct {
+	Names []*Bound
+	Tuple bool
+	Set   *Expr // nil if unbounded
+}
+
+// Op is the kind of an expression.
+type Op uint8
+
+// Leaves and structure.
+const (
+	OpBool       Op = iota // Int is 0 or 1
+	OpInt                  // Int
+	OpString               // Str
+	OpModelValue           // Str; defaultInitValue is one
+	OpVar                  // Var, whole
+	OpOwn                  // Var[self], for a PerSelf Var, inside a step or Var.Own
+	OpBound                // Bound; applied to Args if it is an operator parameter
+	OpCall                 // Def applied to Args; constants too
+	OpLambda               // Def, passed as an operator argument
+	OpLet                  // Defs, whose bodies may use the names bound around them; Args[0]
+	OpIf                   // condition, then, else
+	OpCase                 // condition, value, ...; an odd last argument is OTHER
+	OpForall               // Binders; Args[0]
+	OpExists               // Binders; Args[0]
+	OpChoose               // one Binder; Args[0]
+	OpSet                  // {Args}
+	OpFilter               // {Binder : Args[0]}
+	OpMap                  // {Args[0] : Binders}
+	OpTuple                // <<Args>>
+	OpRecord               // [Names |-> Args]
+	OpRecordSet            // [Names : Args]
+	OpFunc                 // [Binders |-> Args[0]]
+	OpFuncSet              // [Args[0] -> Args[1]]
+	OpApply                // Args[0][Args[1]]; r.f has an OpString, f[a, b] an OpTuple
+	OpExcept               // [Args[0] EXCEPT ![Args[2]][Args[3]]... = Args[1]], with Bound as @; clauses nest
+	OpProduct              // Args[0] \X Args[1] \X ...
+)
+
+// Operators of the language and of Naturals, Integers, Sequences, FiniteSets
+// and TLC, with their operands in Args. The rest of those modules, and Bags,
+// are ordinary definitions.
+const (
+	OpAnd Op = iota + 32 // any number of operands
+	OpOr                 // any number of operands
+	OpNot
+	OpImplies
+	OpEquiv
+	OpEq
+	OpNe
+	OpIn
+	OpNotIn
+	OpSubsetEq
+	OpUnion // \cup
+	OpIntersect
+	OpMinus    // \
+	OpPowerSet // SUBSET
+	OpBigUnion // UNION
+	OpDomain
+	OpBooleans
+	OpStrings
+	OpNat
+	OpInts
+	OpAdd
+	OpSub
+	OpMul
+	OpDiv
+	OpMod
+	OpPow
+	OpNeg
+	OpLt
+	OpLe
+	OpGt
+	OpGe
+	OpRange // ..
+	OpSeqSet
+	OpLen
+	OpAppend
+	OpConcat // \o, on strings too
+	OpHead
+	OpTail
+	OpSubSeq
+	OpSelectSeq // Args[1] is an OpLambda or an operator parameter
+	OpCardinality
+	OpIsFiniteSet
+	OpPair  // :>
+	OpMerge // @@; the left operand wins
+	OpPrint // Print(out, val); PrintT(out) is Print(out, TRUE)
+	OpAssert
+	OpToString
+	OpPermutations
+	OpSortSeq
+	OpTLCGet // with a second argument, TLCGetOrDefault
+	OpTLCSet
+	OpNative // the operator named Str, which only the model checker implements
+)
+
+// Operators of the standard module Instep, which defines each in plain TLA+.
+const (
+	OpIsInt Op = iota + 96
+	OpToInt
+	OpFromInt
+	OpAddFits
+	OpSize
+	OpRemove
+	OpRemoveAll
+	OpBucket
+	OpExpect
+	OpFingerprint
+	OpInOrder
+	OpNewLog
+	OpLogBase
+	OpLogLast
+	OpLogAt
+	OpLogSlice
+	OpLogAppend
+	OpLogConcat
+	OpLogTruncate
+	OpLogDrop
+	OpFlushed // Args[0] is an OpVar or OpOwn of a durable variable
+)
+
+// Actions and temporal formulas. [A]_v is lowered to A \/ UNCHANGED v, and
+// <<A>>_v to A /\ ~UNCHANGED v.
+const (
+	OpPrime Op = iota + 128
+	OpUnchanged
+	OpEnabled
+	OpInit       // the algorithm's initial predicate: every Var.Init
+	OpNext       // the algorithm's next-state action: any step, or stuttering once every process but the added is "Done"
+	OpStep       // the action of Step, taken by the process whose id is Args[0] (no Args if uniprocess)
+	OpAlways     // []
+	OpEventually // <>
+	OpLeadsTo    // ~>
+	OpWF         // WF_Args[0](Args[1])
+	OpSF         // SF_Args[0](Args[1])
+	OpCompose    // Args[0] \cdot Args[1]
+)
+
+// Probes, which only the model checker's copy of a design has. Each is TRUE, and Int is its number.
+const (
+	OpProbe     Op = iota + 192 // is hit when it is evaluated
+	OpPathProbe                 // is hit when the step that evaluated it is taken
+)

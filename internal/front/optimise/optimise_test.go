@@ -1,0 +1,104 @@
+package optimise_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"instep/internal/front/ir"
+	"instep/internal/front/lower"
+	"instep/internal/front/optimise"
+	"instep/internal/front/value"
+	"instep/internal/model/eval"
+	"instep/runtime/digest"
+)
+
+// The random designs of package gogen, and the walk of package eval, compare this pass with the design as it is written.
+
+// load gives a design whose one step has these statements.
+func load(t *testing.T, statements string) (*ir.Design, *ir.Step) {
+	t.Helper()
+	file := filepath.Join(t.TempDir(), "T.tla")
+	text := `---- MODULE T ----
+EXTENDS Integers, Sequences, TLC, Instep
+Put(f, k, v) == (k :> v) @@ f
+Apply(f, k) == [state |-> Put(f, k, f[k] + 1), reply |-> f[k]]
+(* --mpcal T { archetype A() variables t = 7 :> 1, s = <<1, 2>>, k = 7; { l: ` + statements + `; }
+process (P = 1) == instance A(); } *)
+====`
+	if err := os.WriteFile(file, []byte(text), 0o666); err != nil {
+		t.Fatal(err)
+	}
+	design, err := lower.Load(lower.Options{Module: file})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return design, design.Processes[0].Steps[0]
+}
+
+func assignments(body []ir.Stmt) (all []*ir.Assign) {
+	ir.WalkStmts(body, func(s ir.Stmt) {
+		if s, ok := s.(*ir.Assign); ok {
+			all = append(all, s)
+		}
+	})
+	return all
+}
+
+func run(t *testing.T, design *ir.Design, step *ir.Step, asWritten bool) (*eval.Node, *eval.Error) {
+	t.Helper()
+	n, err := eval.New(design).Node(design.Processes, []value.Value{value.Int(1)}, step.Process.Locals, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.AsWritten = asWritten
+	failure, _ := n.Try(n.Step(step).Run)
+	return n, failure
+}
+
+func TestSpellingsBecomeEdits(t *testing.T) {
+	for statements, want := range map[string][]ir.Edit{
+		`t := Put(t, k, 2)`: {ir.EditPut},
+		`with (r = Apply(t, k)) { t := r.state; k := r.reply; }`: {ir.EditPut, ir.EditSet},
+		`s := SubSeq(s, 1, 1) \o <<k>>`:                          {ir.EditSubSeq, ir.EditConcat},
+		`t := [x \in DOMAIN t \ {k} |-> t[x]]`:                   {ir.EditRemoveAll},
+		`t := LET u == t IN u`:                                   nil,
+	} {
+		design, step := load(t, statements)
+		var got []ir.Edit
+		for _, s := range assignments(optimise.Step(step).Fast) {
+			got = append(got, s.Edit)
+		}
+		if _, err := run(t, design, step, false); err != nil || !slices.Equal(got, want) {
+			t.Errorf("%s makes the edits %v, with error %v", statements, got, err)
+		}
+	}
+}
+
+func TestAStepOfEditsIsLeftAlone(t *testing.T) {
+	_, step := load(t, `t := (k :> 2) @@ t; s := Append(s, k); k := IF k > 0 THEN k ELSE 1`)
+	if rewritten := optimise.Step(step); rewritten.Audited != nil || &rewritten.Fast[0] != &step.Body[0] {
+		t.Error("the step was rewritten")
+	}
+}
+
+func TestTheAuditCatchesAWrongEdit(t *testing.T) {
+	design, step := load(t, `t := Put(t, k, 2)`)
+	wrong := *step
+	wrong.Body = optimise.Step(step).Audited
+	assignments(wrong.Body)[0].Args[1] = &ir.Expr{Op: ir.OpInt, Int: 3}
+	if _, err := run(t, design, &wrong, true); err == nil || !err.Assertion {
+		t.Errorf("the error is %v", err)
+	}
+}
+
+// Recordings of formats 1 and 2 have the digest of the whole new value.
+func TestOldRecordingsAreReplayedAsWritten(t *testing.T) {
+	design, step := load(t, `t := Put(t, k, 2)`)
+	whole := digest.EmptyFunc + digest.Entry(digest.Int(7), digest.Int(2))
+	want := digest.Mix(digest.Mix(digest.Mix(0, digest.Edit("t", uint8(ir.EditSet))), whole), digest.String("Done"))
+	if n, err := run(t, design, step, true); err != nil || n.Chain != want {
+		t.Errorf("the chain is %x, not %x; error %v", n.Chain, want, err)
+	}
+}

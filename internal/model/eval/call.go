@@ -1,0 +1,252 @@
+package eval
+
+import (
+	"slices"
+
+	"instep/internal/front/ir"
+	"instep/internal/front/value"
+)
+
+// maxDepth bounds recursion.
+const maxDepth = 20000
+
+// pool has a compiled copy of a recursive definition for each depth that it has reached.
+type pool struct {
+	copies  []*activation
+	busy    int
+	compile func() *activation
+	known   map[[2]uint64]value.Value // a function's values, by the digests of their keys
+}
+
+type activation struct {
+	args []value.Value // None until needed
+	lazy []func() value.Value
+	body code
+}
+
+type poolKey struct {
+	op   operator
+	keys int // to which a function is applied
+}
+
+type operatorKey struct {
+	up   *env
+	name *ir.Bound
+	op   operator
+}
+
+func (m *Machine) pool(key poolKey, compile func(scope) *activation) *pool {
+	key.op.scope.depth = 0
+	if m.pools[key] == nil {
+		m.pools[key] = &pool{compile: func() *activation { return compile(key.op.scope) }}
+	}
+	return m.pools[key]
+}
+
+func (p *pool) enter(m *Machine, call *ir.Expr) {
+	if len(m.calls) >= maxDepth {
+		panic(limitf(call.Pos, "recursion is more than %d calls deep", maxDepth))
+	}
+	p.busy++
+	m.calls = append(m.calls, p)
+}
+
+func (p *pool) leave(m *Machine) {
+	p.busy--
+	m.calls = m.calls[:len(m.calls)-1]
+}
+
+// call compiles a call of the definition in p.
+func (p *pool) call(m *Machine, e *ir.Expr, args []code) code {
+	return closure(func() value.Value {
+		p.enter(m, e)
+		for p.busy > len(p.copies) {
+			p.copies = append(p.copies, nil)
+		}
+		a := p.copies[p.busy-1]
+		if a == nil {
+			a = p.compile()
+			p.copies[p.busy-1] = a
+		}
+		for i := range args {
+			if arg := &args[i]; arg.slot != nil {
+				a.args[i] = *arg.slot
+			} else {
+				a.args[i], a.lazy[i] = value.None, arg.run
+			}
+		}
+		v := a.body.get()
+		p.leave(m)
+		return v
+	})
+}
+
+func newActivation(n int) *activation {
+	return &activation{args: make([]value.Value, n), lazy: make([]func() value.Value, n)}
+}
+
+func (a *activation) argument(i int) code {
+	arg := &a.args[i]
+	lazy := &a.lazy[i]
+	return closure(func() value.Value {
+		if arg.IsNone() {
+			*arg = (*lazy)()
+		}
+		return *arg
+	})
+}
+
+// recurse compiles a call of a recursive definition.
+func (c scope) recurse(e *ir.Expr, op operator) code {
+	var args []code
+	for i, param := range op.def.Params {
+		if param.Arity == 0 {
+			args = append(args, c.value(e.Args[i]))
+			continue
+		}
+		// Calls that pass the same operators must find the same pool.
+		key := operatorKey{op.scope.env, param, c.operator(e.Args[i])}
+		key.op.scope.depth = 0
+		if c.m.operators[key] == nil {
+			c.m.operators[key] = op.scope.withArgument(param, e.Args[i], c, nil).env
+		}
+		op.scope.env = c.m.operators[key]
+	}
+	params := slices.DeleteFunc(slices.Clone(op.def.Params), func(p *ir.Bound) bool { return p.Arity > 0 })
+	return c.m.pool(poolKey{op: op}, func(in scope) *activation {
+		a := newActivation(len(params))
+		for i, param := range params {
+			in = in.with(param, a.argument(i))
+			in.env.scope.frame = in.frame
+		}
+		a.body = in.lazily(op.def.Body)
+		return a
+	}).call(c.m, e, args)
+}
+
+// applyDefinition compiles f[x] where f is defined by a constructor. As in TLC, that needs f to have a value only at x.
+func (c scope) applyDefinition(e *ir.Expr) (code, bool) {
+	in, f := c.resolve(e.Args[0])
+	keys := e.Args[1:]
+	if f.Op == ir.OpFunc {
+		return c.applyBuilt(e, in, f), true
+	} else if inner := e.Args[0]; inner.Op == ir.OpApply { // f[x][y] needs f[x] to have a value only at y
+		in, f = c.resolve(inner.Args[0])
+		keys = []*ir.Expr{inner.Args[1], e.Args[1]}
+	}
+	if f.Op != ir.OpCall || !f.Def.Recursive || len(f.Args) > 0 || f.Def.Body.Op != ir.OpFunc ||
+		len(keys) == 2 && f.Def.Body.Args[0].Op != ir.OpFunc {
+		return code{}, false
+	}
+	p := c.m.pool(poolKey{in.operator(f), len(keys)}, func(in scope) *activation {
+		a := newActivation(len(keys))
+		var args []code
+		for i := range keys {
+			args = append(args, a.argument(i))
+		}
+		a.body = in.applyConstructor(f.Def.Body, args...)
+		return a
+	})
+	if t := in.traits(f); t&(effects|prints) == 0 && branches(f.Def) {
+		return p.remembering(c.m, e, c.values(keys), t&changeful == 0), true
+	}
+	return p.call(c.m, e, c.values(keys)), true
+}
+
+// branches reports whether one application of the recursive function f can apply f several times.
+func branches(f *ir.Def) bool {
+	calls := 0
+	ir.Walk(f.Body.Args[0], func(e *ir.Expr) bool {
+		if e.Op == ir.OpCall && e.Def == f {
+			calls++
+		} else if len(e.Binders) > 0 && ir.Reaches(e.Args[0], func(e *ir.Expr) bool { return e.Def == f }) {
+			calls += 2
+		}
+		return true
+	})
+	return calls > 1
+}
+
+// maxRemembered bounds the values that are kept of one constant function.
+const maxRemembered = 1 << 20
+
+// remembering is call for a function, which it evaluates once for each key. Unless the function
+// is constant, what is known of it holds only until its outermost application returns.
+func (p *pool) remembering(m *Machine, e *ir.Expr, keys []code, constant bool) code {
+	values := make([]value.Value, len(keys))
+	args := make([]code, len(keys))
+	for i := range args {
+		args[i].slot = &values[i]
+	}
+	call := p.call(m, e, args)
+	if p.known == nil {
+		p.known = map[[2]uint64]value.Value{}
+	}
+	return closure(func() value.Value {
+		var digests [2]uint64
+		for i := range keys {
+			values[i] = keys[i].get()
+			digests[i] = values[i].Digest()
+		}
+		if p.busy == 0 && (!constant || len(p.known) > maxRemembered) {
+			clear(p.known)
+		}
+		v, ok := p.known[digests]
+		if !ok {
+			v = call.get()
+			if constant {
+				v = value.Keep(v)
+			}
+			p.known[digests] = v
+		}
+		return v
+	})
+}
+
+// applyBuilt compiles e, whose function is f in the scope in. It builds the whole function only if that is kept.
+func (c scope) applyBuilt(e *ir.Expr, in scope, f *ir.Expr) code {
+	key := c.value(e.Args[1])
+	pointwise := func() code { return in.applyConstructor(f, key) }
+	domain := in.traits(domainOf(f))
+	constant := in.traits(f)&changeful == 0
+	if domain&infinite != 0 || !constant && (domain&costly != 0 || !c.cached(e.Args[0])) {
+		return pointwise()
+	}
+	whole := c.value(e.Args[0])
+	m := c.m
+	if whole.slot != nil {
+		return apply(e, whole, key)
+	}
+	var point code
+	var err *Error
+	return closure(func() value.Value {
+		if constant && point.run != nil {
+			return point.run()
+		} else if v := m.try(whole.run, &err); !v.IsNone() {
+			return lookup(e, v, key.get())
+		} else if point.run == nil {
+			point = pointwise()
+		}
+		return point.run()
+	})
+}
+
+// cached reports whether e is a name whose value is kept once it has been computed.
+func (c scope) cached(e *ir.Expr) bool {
+	o, ok := c.open(e)
+	return ok && (o.cell != nil || o.scope.cached(o.body))
+}
+
+// calling makes a call of an operator argument, whose code is to be run after filling the slots.
+func (c scope) calling(op *ir.Expr, arity int) (in scope, call *ir.Expr, slots []value.Value) {
+	slots = make([]value.Value, arity)
+	callee := &ir.Bound{Arity: arity}
+	call = &ir.Expr{Op: ir.OpBound, Pos: op.Pos, Bound: callee}
+	in = c.withArgument(callee, op, c, nil)
+	for i := range slots {
+		name := new(ir.Bound)
+		in = in.with(name, code{slot: &slots[i]})
+		call.Args = append(call.Args, &ir.Expr{Op: ir.OpBound, Pos: op.Pos, Bound: name})
+	}
+	return in, call, slots
+}

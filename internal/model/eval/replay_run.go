@@ -1,0 +1,272 @@
+package eval
+
+import (
+	"instep/internal/front/value"
+	"instep/runtime/digest"
+)
+
+// attempt runs instructions to the end of a step, and gives nil. If an error
+// comes while a name's value is computed, it gives the instruction that goes on from there.
+func (n *Node) attempt(first *instruction) (resume *instruction) {
+	defer func() {
+		if try := n.trying; try != nil {
+			n.trying = nil
+			*try.binding = binding{value.None, n.m.caught(recover(), height{})}
+			resume = try.other
+		}
+	}()
+	n.run(first)
+	return nil
+}
+
+// run is the loop that replays a step.
+func (n *Node) run(i *instruction) {
+	m := n.m
+	for {
+		switch i.op {
+		case opLater:
+			i.resolve()
+			continue
+		case opEnd:
+			return
+
+		case opMove:
+			*i.dst = *i.a
+		case opCall:
+			*i.dst = i.run()
+		case opPutDeferred:
+			i.variable.putDeferred()
+		case opUnset:
+			unset(i.cells)
+		case opField:
+			v, ok := i.a.At(int(i.n), *i.b)
+			if !ok {
+				v = i.findField()
+			}
+			*i.dst = v
+		case opApply:
+			if f, key := *i.a, *i.b; f.Kind() == value.KindSeq && key.IsInt() && uint64(key.Int()-1) < uint64(f.Len()) {
+				*i.dst = f.Items()[key.Int()-1]
+			} else {
+				*i.dst = lookup(i.e, f, key)
+			}
+		case opAdd:
+			x, y := *i.a, *i.b
+			if !x.IsInt() || !y.IsInt() || !addFits(x.Int(), y.Int()) {
+				i.calculate(add)
+			}
+			*i.dst = value.Int(x.Int() + y.Int())
+		case opSubtract:
+			x, y := *i.a, *i.b
+			if !x.IsInt() || !y.IsInt() || !subtractFits(x.Int(), y.Int()) {
+				i.calculate(subtract)
+			}
+			*i.dst = value.Int(x.Int() - y.Int())
+		case opArithmetic:
+			*i.dst = i.calculate(i.arithmetic)
+		case opLen:
+			if s := *i.a; s.Kind() == value.KindSeq {
+				*i.dst = value.Int(int64(s.Len()))
+			} else {
+				*i.dst = length(i.e, s)
+			}
+		case opHead:
+			if s := *i.a; s.Kind() == value.KindSeq && s.Len() > 0 {
+				*i.dst = s.Items()[0]
+			} else {
+				*i.dst = head(i.e, s)
+			}
+		case opSize:
+			if s := *i.a; s.Kind() == value.KindString {
+				*i.dst = value.Int(int64(s.Len()))
+			} else {
+				*i.dst = value.Int(size(i.e.Args[0], s))
+			}
+		case opCount:
+			*i.dst = value.Int(int64(asSet(i.e.Args[0], *i.a).Len()))
+		case opLogBase:
+			base, _ := logParts(i.e.Args[0], *i.a)
+			*i.dst = value.Int(base)
+		case opLogLast:
+			base, items := logParts(i.e.Args[0], *i.a)
+			*i.dst = value.Int(add(i.e, base, int64(items.Len())))
+		case opLogAt:
+			*i.dst = logAt(i.e, *i.a, *i.b)
+		case opRecord:
+			v, items := m.arena.NewRecord(*i.a)
+			for k, part := range i.parts {
+				items[k] = *part
+			}
+			*i.dst = v
+		case opTuple:
+			v, items := m.arena.NewSeq(len(i.parts))
+			for k, part := range i.parts {
+				items[k] = *part
+			}
+			*i.dst = v
+
+		case opIsUnset:
+			if !i.a.IsNone() {
+				i = i.other
+				continue
+			}
+		case opIsTrue:
+			if v := *i.a; v != value.True && !asBool(i.e, v) {
+				i = i.other
+				continue
+			}
+		case opTest:
+			if !i.holds() {
+				i = i.other
+				continue
+			}
+		case opEqual:
+			if x, y := *i.a, *i.b; x != y && (value.Unlike(x, y) || !equal(i.e, x, y)) {
+				i = i.other
+				continue
+			}
+		case opLess:
+			x, y := *i.a, *i.b
+			if !x.IsInt() || !y.IsInt() {
+				i.refuseOrder()
+			}
+			if x.Int() >= y.Int() {
+				i = i.other
+				continue
+			}
+		case opIn:
+			if !has(i.e, asSet(i.e, *i.b), *i.a) {
+				i = i.other
+				continue
+			}
+		case opInDomain:
+			if !inDomain(m.arena, i.e, asFunc(i.e.Args[0], *i.b), *i.a) {
+				i = i.other
+				continue
+			}
+		case opMember:
+			if !i.has(*i.a) {
+				i = i.other
+				continue
+			}
+
+		case opFirst:
+			c := i.cursor
+			c.set = as(value.KindSet, i.e, *i.a)
+			c.rest = c.set.Items()
+			c.noted = len(m.stack)
+		case opNext:
+			c := i.cursor
+			if len(c.rest) == 0 {
+				i = i.other
+				continue
+			}
+			*i.dst = c.rest[0]
+			c.rest = c.rest[1:]
+		case opPush:
+			m.stack = append(m.stack, *i.a)
+		case opCollectSet:
+			*i.dst = i.cursor.subset(m)
+		case opCollectFunc:
+			*i.dst = i.cursor.function(m)
+
+		case opTry:
+			n.trying = i
+		case opBind:
+			n.trying = nil
+			i = i.binder.bind(*i.a)
+			continue
+		case opYield:
+			n.trying = nil
+			i.binding.v = stable(*i.a)
+		case opDo:
+			i.do()
+		case opRead:
+			*i.dst = i.read(*i.a)
+			if n.Trace != nil {
+				n.traceAccess(i.stmt, *i.a, *i.dst)
+			}
+		case opWrite:
+			i.write(*i.a, *i.b)
+		case opSet:
+			i.assignment.set(n, *i.a)
+		case opEdit:
+			i.assignment.edit(n)
+		case opEither:
+			i = i.taken()
+			continue
+		case opAdvance:
+			if !i.counter.advance() {
+				i = i.other
+				continue
+			}
+		case opGoto:
+			*i.dst = *i.a
+			n.Chain = digest.Mix(n.Chain, i.digest)
+			if n.Trace != nil {
+				n.Trace(Effect{Stmt: i.stmt})
+			}
+			return
+		}
+		i = i.next
+	}
+}
+
+// resolve compiles an opLater, and makes it a copy of the first instruction of its code.
+func (i *instruction) resolve() {
+	first := i.compile()
+	if first.op == opLater {
+		first.resolve()
+	}
+	*i = *first
+}
+
+// findField is opField for a value that does not have the key where the last one did.
+func (i *instruction) findField() value.Value {
+	f := *i.a
+	key := *i.b
+	if f.Kind() == value.KindFunc {
+		if at := f.Index(key); at >= 0 {
+			i.n = int32(at)
+			return f.Items()[at]
+		}
+	}
+	return lookup(i.e, f, key)
+}
+
+func (i *instruction) calculate(op integerOp) value.Value {
+	return value.Int(op(i.e, asInt(i.e.Args[0], *i.a), asInt(i.e.Args[1], *i.b)))
+}
+
+// refuseOrder fails an opLess, whose n says which of its expression's operands is a.
+func (i *instruction) refuseOrder() {
+	operands := [2]*value.Value{i.a, i.b}
+	asInt(i.e.Args[0], *operands[i.n])
+	asInt(i.e.Args[1], *operands[1-i.n])
+}
+
+// subset is the set of the elements that were noted.
+func (c *cursor) subset(m *Machine) value.Value {
+	noted := m.stack[c.noted:]
+	m.stack = m.stack[:c.noted]
+	if len(noted) == c.set.Len() {
+		return c.set
+	}
+	return m.arena.SortedSet(noted)
+}
+
+// function maps each element to what was noted for it.
+func (c *cursor) function(m *Machine) value.Value {
+	f, items := m.arena.NewFunc(c.set)
+	copy(items, m.stack[c.noted:])
+	m.stack = m.stack[:c.noted]
+	return f
+}
+
+// stable is v, or a copy of it if later statements may edit a part of it in place.
+func stable(v value.Value) value.Value {
+	if v.Temporary() && !v.Stable() {
+		return value.Pack(v)
+	}
+	return v
+}

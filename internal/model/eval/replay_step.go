@@ -1,0 +1,322 @@
+package eval
+
+import (
+	"slices"
+
+	"instep/internal/front/ir"
+	"instep/internal/front/value"
+	"instep/runtime/digest"
+)
+
+// Guard is an await that was false in a replayed step, with the values that it looked at.
+type Guard struct {
+	Names  []string
+	Values []value.Value
+}
+
+// Replay runs steps of a Node.
+type Replay struct {
+	node  *Node
+	step  *ir.Step
+	pc    *value.Value
+	label value.Value
+	first *instruction // nil until it first runs
+	audit *audit       // nil unless the step was rewritten
+}
+
+// Step prepares to replay a step of one of the node's processes.
+func (n *Node) Step(step *ir.Step) *Replay {
+	return &Replay{node: n, step: step, pc: &n.slot(nil, step.Process).Value, label: value.Symbol(step.Label)}
+}
+
+// Run takes the step. It must be called inside the node's Try.
+func (r *Replay) Run() {
+	if *r.pc != r.label && !value.Equal(*r.pc, r.label) {
+		panic(errorf(r.step.Pos, "the process is at label %s, not at %s", r.pc.Text(), r.step.Label))
+	} else if r.first == nil {
+		r.compile()
+	}
+	n := r.node
+	next := r.first
+	if r.audit != nil && r.audit.isDue(n) {
+		next = r.audit.first
+	}
+	for next != nil {
+		next = n.attempt(next)
+	}
+	n.m.arena.Release(0)
+}
+
+// Try calls steps, which may Run any number of them, and returns the error that
+// ended it early, if any. The Guard is set if that was a false await. After an
+// error the node's state is that of the middle of a step.
+func (n *Node) Try(steps func()) (err *Error, guard *Guard) {
+	defer func() {
+		n.PutDeferred()
+		if r := recover(); r != nil {
+			err = n.m.caught(r, height{})
+			guard = n.failed
+		}
+	}()
+	n.failed = nil
+	n.m.arena.Release(0)
+	steps()
+	return nil, nil
+}
+
+// exit says where a list of statements goes on.
+type exit struct {
+	next  *instruction // after the last statement
+	into  *binding
+	yield *instruction // after a Yield, which fills into
+}
+
+// compileStep gives the first instruction of one form of a step.
+func (n *Node) compileStep(step *ir.Step, body []ir.Stmt) *instruction {
+	g := &emitter{Node: n, step: step}
+	return g.part(n.live(step.Process), body, exit{next: &instruction{op: opEnd}})
+}
+
+// part gives the first instruction of some statements, which are compiled when they are first reached.
+func (g *emitter) part(c scope, list []ir.Stmt, x exit) *instruction {
+	if len(list) == 0 {
+		return x.next
+	}
+	return g.rest(func(g *emitter) { g.block(c, list, x) })
+}
+
+// rest is later for code that leaves no link open.
+func (g *emitter) rest(build func(*emitter)) *instruction {
+	return g.later(func(g *emitter) links {
+		build(g)
+		return nil
+	})
+}
+
+func (g *emitter) do(f func()) { g.emit(instruction{op: opDo, detail: &detail{do: f}}) }
+
+// block emits a list of statements. There is one path through a replayed step, so nothing is undone.
+func (g *emitter) block(c scope, list []ir.Stmt, x exit) {
+	if len(list) == 0 {
+		g.jump(x.next)
+		return
+	}
+	rest := func(g *emitter, in scope) { g.block(in, list[1:], x) }
+	// after is for a statement that can reach the rest in several ways.
+	after := func() exit { return exit{g.part(c, list[1:], x), x.into, x.yield} }
+	switch s := list[0].(type) {
+	case *ir.Await:
+		g.require(c, s.Cond, errorf(s.Pos, "the step is not enabled: this await is false"))
+	case *ir.Assert:
+		if c.traits(s.Cond)&ghostly == 0 {
+			g.require(c, s.Cond, &Error{Pos: s.Pos, Msg: "assertion failed", Assertion: true})
+		}
+	case *ir.Assign:
+		if !s.Var.Ghost {
+			g.assign(c, s)
+		}
+	case *ir.If:
+		if c.traits(s.Cond)&ghostly == 0 {
+			g.conditional(c, s, after())
+			return
+		}
+	case *ir.Either:
+		g.either(c, s, after())
+		return
+	case *ir.For:
+		g.loop(c, s)
+	case *ir.Let:
+		g.let(c, s.Name, s.Value, rest)
+		return
+	case *ir.Choose:
+		c = g.choose(c, s)
+	case *ir.Goto:
+		pc := &g.slot(nil, g.step.Process).Value
+		g.emit(instruction{op: opGoto, dst: pc, a: new(value.Symbol(s.Label)), detail: &detail{stmt: s, digest: digest.String(s.Label)}})
+		g.open = nil
+		return
+	case *ir.Read:
+		g.read(c, s, rest)
+		return
+	case *ir.Yield:
+		g.emit(instruction{op: opTry, other: x.yield, detail: &detail{binding: x.into}})
+		g.emit(instruction{op: opYield, a: g.operand(c, s.Value), detail: &detail{binding: x.into}})
+		g.jump(x.yield)
+		return
+	case *ir.Write:
+		if !g.write(c, s) {
+			inner := after()
+			g.let(c, s.Arg, s.Value, func(g *emitter, in scope) { g.block(in, s.Model, inner) })
+			return
+		}
+	}
+	rest(g, c)
+}
+
+// require emits a condition without which the step fails.
+func (g *emitter) require(c scope, cond *ir.Expr, err *Error) {
+	n, held := g.Node, g.swap(g.test(c, cond))
+	g.do(func() {
+		n.failed = n.explain(c, cond)
+		panic(err)
+	})
+	g.open = held
+}
+
+func (g *emitter) conditional(c scope, s *ir.If, x exit) {
+	failed := g.test(c, s.Cond)
+	g.jump(g.part(c, s.Then, x))
+	g.open = failed
+	g.jump(g.part(c, s.Else, x))
+}
+
+func (g *emitter) either(c scope, s *ir.Either, x exit) {
+	n, taken := g.Node, g.world.Either(g.step, s)
+	var branches []*instruction
+	for _, b := range s.Branches {
+		branches = append(branches, g.part(c, b.Body, x))
+	}
+	g.emit(instruction{op: opEither, detail: &detail{taken: func() *instruction {
+		i := taken()
+		if i < 0 || i >= len(branches) {
+			Reject(s, "the recording takes branch %d, but this either has %d", i+1, len(branches))
+		} else if n.Trace != nil {
+			n.Trace(Effect{Stmt: s, Values: []value.Value{value.Int(int64(i))}})
+		}
+		return branches[i]
+	}}})
+	g.open = nil
+}
+
+func (g *emitter) loop(c scope, s *ir.For) {
+	inside, slot := c.withSlot(s.Name)
+	k := &counter{loop: s, from: g.value(c, s.From, nil), to: g.value(c, s.To, nil), slot: slot}
+	g.do(k.begin)
+	advance := g.emit(instruction{op: opAdvance, detail: &detail{counter: k}})
+	g.jump(g.part(inside, s.Body, exit{next: advance}))
+	g.open = links{&advance.other}
+}
+
+// choose emits a choice from a set, and gives the scope of its name.
+func (g *emitter) choose(c scope, s *ir.Choose) scope {
+	n := g.Node
+	in, slot := c.withSlot(s.Name)
+	chosen := n.world.Choose(g.step, s)
+	allowed := c.member(s.Set)
+	g.do(func() {
+		*slot = chosen()
+		if n.Trace != nil {
+			n.Trace(Effect{Stmt: s, Values: []value.Value{*slot}})
+		}
+		if !allowed(*slot) {
+			Reject(s, "the recording chose %s = %v, but the design allows only %v", s.Name.Name, *slot, c.value(s.Set).get())
+		}
+	})
+	return in
+}
+
+// standsForItself reports whether a name for e can be replaced by e wherever a step uses it.
+func (c scope) standsForItself(e *ir.Expr) bool {
+	t := c.traits(e)
+	_, placed := c.place(e)
+	return t&changeful == 0 || t&ghostly != 0 || t&variables == 0 && (t&infinite != 0 || e.Op == ir.OpBound || placed)
+}
+
+// let binds name to what e is now. An error counts only if the name is used.
+// That rare case has code of its own, so that the usual one needs no test.
+func (g *emitter) let(c scope, name *ir.Bound, e *ir.Expr, rest func(*emitter, scope)) {
+	if c.standsForItself(e) {
+		rest(g, c.withArgument(name, e, c, nil))
+		return
+	}
+	b := new(binding)
+	before := g.open
+	failed := g.rest(func(g *emitter) { rest(g, c.with(name, b.code())) })
+	try := g.emit(instruction{op: opTry, other: failed, detail: &detail{binding: b}})
+	k := g.value(c, e, nil)
+	if len(g.open) == 1 && g.open[0] == &try.next {
+		g.open = before // nothing is computed, so nothing can fail
+		if k.fixed {
+			rest(g, c.with(name, k))
+			return
+		}
+	}
+	g.bind(c, name, k.slot, c.traits(e)&variables != 0, rest)
+}
+
+// index emits a resource's index.
+func (g *emitter) index(c scope, e *ir.Expr) *value.Value {
+	if e == nil {
+		return &value.None
+	}
+	return g.operand(c, e)
+}
+
+func (n *Node) traceAccess(s ir.Stmt, index, v value.Value) {
+	e := Effect{Stmt: s, Values: []value.Value{v}}
+	if !index.IsNone() {
+		e.Keys = []value.Value{index}
+	}
+	n.Trace(e)
+}
+
+func (g *emitter) read(c scope, s *ir.Read, rest func(*emitter, scope)) {
+	if read := g.world.Read(g.step, s); read != nil {
+		k := g.result(nil, instruction{op: opRead, a: g.index(c, s.Index), detail: &detail{read: read, stmt: s}})
+		g.bind(c, s.Into, k.slot, false, rest)
+		return
+	}
+	// The mapping macro is part of the step.
+	into := new(binding)
+	unyielded := &instruction{op: opDo, detail: &detail{do: func() { Reject(s, "the mapping macro %s yields nothing", s.View.Macro) }}}
+	g.block(c, s.Model, exit{unyielded, into, g.rest(func(g *emitter) { rest(g, c.with(s.Into, into.code())) })})
+}
+
+// write emits a write to a resource. It reports false, and emits nothing, if the mapping macro is part of the step.
+func (g *emitter) write(c scope, s *ir.Write) bool {
+	n, write := g.Node, g.world.Write(g.step, s)
+	if write == nil {
+		return false
+	}
+	name := digest.Send(s.View.Var.Short)
+	mixed := n.Unmixed == nil || !n.Unmixed(s)
+	key := g.index(c, s.Index)
+	g.emit(instruction{op: opWrite, a: key, b: g.operand(c, s.Value), detail: &detail{write: func(key, v value.Value) {
+		var hash uint64
+		if mixed {
+			n.Chain = digest.Mix(n.Chain, name)
+			if s.Index != nil {
+				n.Chain = digest.Mix(n.Chain, key.Digest())
+			}
+			hash = v.Digest()
+			n.Chain = digest.Mix(n.Chain, hash)
+		}
+		if n.Trace != nil {
+			n.traceAccess(s, key, v)
+		}
+		write(key, v, hash)
+	}}})
+	return true
+}
+
+// explain gives the values of the variables and names that a condition mentions.
+func (n *Node) explain(c scope, cond *ir.Expr) *Guard {
+	g := new(Guard)
+	free := n.m.prog.analysis.of(cond).free
+	ir.Walk(cond, func(e *ir.Expr) bool {
+		var name string
+		if e.Var != nil {
+			name = e.Var.Short
+		} else if e.Op == ir.OpBound && e.Bound.Arity == 0 && slices.Contains(free, e.Bound) {
+			name = e.Bound.Name
+		}
+		var err *Error
+		if name != "" && !slices.Contains(g.Names, name) {
+			if v := n.m.try(c.closure(e), &err); err == nil {
+				g.Names, g.Values = append(g.Names, name), append(g.Values, value.Keep(v))
+			}
+		}
+		return true
+	})
+	return g
+}

@@ -1,0 +1,301 @@
+package eval
+
+import (
+	"slices"
+
+	"instep/internal/front/ir"
+	"instep/internal/front/value"
+)
+
+var done = value.Symbol("Done")
+
+// instance is one process, with its steps compiled for its id when they are first reached.
+type instance struct {
+	process *ir.Process
+	self    value.Value // None in a uniprocess algorithm
+	scope   scope
+	then    cont
+	pc      code
+	labels  []value.Value
+	steps   []cont
+}
+
+// algorithm compiles OpNext or OpStep. Steps edit work, which must equal the
+// frame's current state, and restore it afterwards.
+func (c scope) algorithm(e *ir.Expr, work State, then cont) cont {
+	if e.Op == ir.OpStep {
+		return c.oneStep(e, work, then)
+	}
+	var all []*instance
+	ready := false
+	return func() bool {
+		if !ready {
+			all = c.instances(work, then)
+			ready = true
+		}
+		finished := c.m.prog.Design.PC != nil
+		for _, p := range all {
+			pc := p.pc.get()
+			if i := p.find(pc); i >= 0 && !p.run(i) {
+				return false
+			} else if !p.process.Added && (i >= 0 || !value.Equal(pc, done)) {
+				finished = false
+			}
+		}
+		return !finished || then()
+	}
+}
+
+func (c scope) ids(p *ir.Process) []value.Value {
+	if p.IDs == nil {
+		return []value.Value{value.None}
+	}
+	return value.Keep(c.setOperand(p.IDs)()).Items()
+}
+
+func (c scope) instances(work State, then cont) (all []*instance) {
+	for _, p := range c.m.prog.Design.Processes {
+		for _, self := range c.ids(p) {
+			all = append(all, c.instance(p, self, work, then))
+		}
+	}
+	return all
+}
+
+func (c scope) instance(process *ir.Process, self value.Value, work State, then cont) *instance {
+	in := scope{m: c.m, frame: &frame{cur: work, next: work, self: self}}
+	if process.Self != nil && !self.IsNone() {
+		in = in.withConstant(process.Self, self)
+	}
+	p := &instance{process: process, self: self, scope: in, then: then, steps: make([]cont, len(process.Steps))}
+	for _, s := range process.Steps {
+		p.labels = append(p.labels, value.Symbol(s.Label))
+	}
+	if pc := c.m.prog.Design.PC; pc == nil {
+		p.pc = fixed(p.labels[0])
+	} else if pc.PerSelf {
+		p.pc = in.variable(&ir.Expr{Op: ir.OpOwn, Pos: process.Pos, Var: pc})
+	} else {
+		p.pc = in.variable(&ir.Expr{Op: ir.OpVar, Pos: process.Pos, Var: pc})
+	}
+	return p
+}
+
+// find is the index of the step at pc, or -1.
+func (p *instance) find(pc value.Value) int {
+	if i := slices.Index(p.labels, pc); i >= 0 || pc == done {
+		return i
+	}
+	return slices.IndexFunc(p.labels, func(label value.Value) bool { return value.Equal(label, pc) })
+}
+
+func (p *instance) run(i int) bool {
+	m := p.scope.m
+	step := p.process.Steps[i]
+	if p.steps[i] == nil {
+		p.steps[i] = p.scope.block(step.Body, exits{next: p.then, end: p.then})
+	}
+	outer := m.instance
+	outerStep := m.step
+	m.instance = p
+	m.step = step
+	probes := len(m.path)
+	more := p.steps[i]()
+	m.path = m.path[:probes]
+	m.instance = outer
+	m.step = outerStep
+	return more
+}
+
+func (c scope) oneStep(e *ir.Expr, work State, then cont) cont {
+	process, id := e.Step.Process, fixed(value.None)
+	if len(e.Args) > 0 {
+		id = c.value(e.Args[0])
+	}
+	index := slices.Index(process.Steps, e.Step)
+	var known []*instance
+	return func() bool {
+		self := id.get()
+		i := slices.IndexFunc(known, func(p *instance) bool { return value.Equal(p.self, self) })
+		if i < 0 {
+			i, known = len(known), append(known, c.instance(process, value.Keep(self), work, then))
+		}
+		p := known[i]
+		return !value.Equal(p.pc.get(), p.labels[index]) || p.run(index)
+	}
+}
+
+// exits says where a list of statements can go.
+type exits struct {
+	next  cont // after the last statement
+	end   cont // after a Goto
+	into  *binding
+	yield cont // after a Yield, which fills into
+}
+
+// binding holds the value of a statement's name, or the reason that it has none.
+type binding struct {
+	v   value.Value
+	err *Error
+}
+
+func (b *binding) code() code {
+	return closure(func() value.Value {
+		if b.v.IsNone() {
+			panic(b.err)
+		}
+		return b.v
+	})
+}
+
+// fill compiles the evaluation of k into b.
+func (m *Machine) fill(b *binding, k code, then cont) cont {
+	if k.slot != nil {
+		return func() bool {
+			b.v = *k.slot
+			return then()
+		}
+	}
+	return func() bool {
+		b.v = m.try(k.run, &b.err)
+		return then()
+	}
+}
+
+// let binds name to what e is now, and goes on with rest.
+func (c scope) let(name *ir.Bound, e *ir.Expr, rest func(scope) cont) cont {
+	if t := c.traits(e); t&changeful == 0 || t&(changeful&^bound) == 0 && (t&infinite != 0 || e.Op == ir.OpBound) {
+		return rest(c.withArgument(name, e, c, nil))
+	}
+	b := new(binding)
+	k := c.value(e)
+	use := b.code()
+	if k.slot != nil {
+		use = code{slot: &b.v}
+	}
+	return c.m.fill(b, k, rest(c.with(name, use)))
+}
+
+// block compiles a list of statements.
+func (c scope) block(list []ir.Stmt, x exits) cont {
+	if len(list) == 0 {
+		return x.next
+	}
+	m := c.m
+	rest := func(in scope) cont { return in.block(list[1:], x) }
+	inner := func(next cont) exits { return exits{next, x.end, x.into, x.yield} }
+	switch s := list[0].(type) {
+	case *ir.Await:
+		return guard(c.test(s.Cond), rest(c))
+	case *ir.Assert:
+		holds := c.test(s.Cond)
+		next := rest(c)
+		return func() bool {
+			if !holds() {
+				panic(&Error{Pos: s.Pos, Msg: "assertion failed", Assertion: true})
+			}
+			return next()
+		}
+	case *ir.Print:
+		v := c.value(s.Value)
+		next := rest(c)
+		return func() bool {
+			m.print(v.get())
+			return next()
+		}
+	case *ir.If:
+		after := inner(rest(c))
+		cond := c.test(s.Cond)
+		yes := c.block(s.Then, after)
+		no := c.block(s.Else, after)
+		return func() bool {
+			if cond() {
+				return yes()
+			}
+			return no()
+		}
+	case *ir.Either:
+		return c.either(s, inner(rest(c)))
+	case *ir.For:
+		return c.loop(s, x, rest(c))
+	case *ir.Let:
+		return c.let(s.Name, s.Value, rest)
+	case *ir.Choose:
+		in, slot := c.withSlot(s.Name)
+		next := rest(in)
+		if s.Name == c.frame.yielded && c.traits(s.Set)&symbolic != 0 {
+			allowed := c.member(s.Set)
+			read := c.frame.read
+			return guard(func() bool { *slot = *read; return allowed(*read) }, next)
+		}
+		return m.anyElement(s.Set, c.value(s.Set), func(x value.Value) bool {
+			*slot = x
+			return m.choose(Choice{Name: s.Name, Value: x}, next)
+		})
+	case *ir.Goto:
+		pc := m.prog.Design.PC
+		if pc == nil {
+			return x.end
+		}
+		return c.store(&ir.Assign{At: s.At, Var: pc, Own: pc.PerSelf}, fixed(value.Symbol(s.Label)), x.end)
+	case *ir.Assign:
+		return c.store(s, c.value(s.Value), rest(c))
+	case *ir.Read:
+		into := new(binding)
+		next := rest(c.with(s.Into, into.code()))
+		unyielded := func() bool { panic(errorf(s.Pos, "the mapping macro %s yields nothing", s.View.Macro)) }
+		return c.block(s.Model, exits{unyielded, x.end, into, next})
+	case *ir.Yield:
+		return m.fill(x.into, c.value(s.Value), x.yield)
+	case *ir.Write:
+		after := inner(rest(c))
+		return c.let(s.Arg, s.Value, func(in scope) cont { return in.block(s.Model, after) })
+	}
+	return rest(c) // a Cut
+}
+
+func (m *Machine) choose(choice Choice, next cont) bool {
+	n := len(m.choices)
+	m.choices = append(m.choices, choice)
+	probes := len(m.path)
+	more := next()
+	m.path = m.path[:probes]
+	m.choices = m.choices[:n]
+	return more
+}
+
+func (c scope) either(s *ir.Either, x exits) cont {
+	m := c.m
+	branches := make([]cont, len(s.Branches))
+	for i, b := range s.Branches {
+		branches[i] = c.block(b.Body, x)
+	}
+	return m.anyBranch(s.Pos, len(branches), func(i int) bool { return m.choose(Choice{Branch: &s.Branches[i]}, branches[i]) })
+}
+
+// store compiles the assignment of v to s's target.
+func (c scope) store(s *ir.Assign, v code, next cont) cont {
+	slot, path := &c.frame.cur[s.Var.Index], c.values(s.Path)
+	if s.Own {
+		path = append([]code{fixed(c.frame.self)}, path...)
+	}
+	if len(path) == 0 {
+		v = c.m.touching(s.Var, value.None, v)
+		return func() bool {
+			old := *slot
+			*slot = v.get()
+			more := next()
+			*slot = old
+			return more
+		}
+	}
+	path[0] = c.m.touchingAt(s.Var, path[0])
+	change := c.except(&ir.Expr{Pos: s.Pos}, path, new(value.Value), v, c.m.missedAssignment(s))
+	return func() bool {
+		old := *slot
+		*slot = change(old)
+		more := next()
+		*slot = old
+		return more
+	}
+}

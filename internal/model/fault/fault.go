@@ -1,0 +1,263 @@
+// Package fault turns a design into the model that is checked: it adds the
+// steps in which nodes fail and, for a design that declares splits, the
+// buffered disk, held outputs and cuts of the split model. The result is an
+// ordinary ir.Design, so the explorer and the exporter need nothing special.
+//
+// It also adds what the standard macros cannot know, because it depends on how the
+// design is deployed: which ids are nodes, which processes share a port, and the
+// resources' settings.
+//
+// The bounds, and the operators that the added steps call, are in the standard
+// modules Faults and Resources.
+package fault
+
+import (
+	"slices"
+
+	"instep/internal/front/diag"
+	"instep/internal/front/ir"
+	"instep/internal/front/value"
+	"instep/internal/model/eval"
+	"instep/internal/model/layout"
+	"instep/internal/model/project"
+)
+
+// Mode says which model to make.
+type Mode uint8
+
+// The modes.
+const (
+	// Declared is Split for a design that declares a split or writes to Boot, and else Unsplit.
+	Declared Mode = iota
+	// Unsplit flushes inside each step, and ignores cuts.
+	Unsplit
+	// UnsplitLosingWitness is Unsplit, but any restart of a node with a disk may find its witness disarmed.
+	UnsplitLosingWitness
+	// Split buffers the disk of every node that has one, and makes the cuts.
+	Split
+)
+
+func (m Mode) isUnsplit() bool { return m == Unsplit || m == UnsplitLosingWitness }
+
+// Options says how to transform a design.
+type Options struct {
+	Mode Mode
+	// Observe adds a last variable, to which each step appends its Notes. It
+	// must be emptied before a state is stored.
+	Observe bool
+	// Splits, if set, are the declarations that Note.Split counts, in place of the model's own.
+	Splits []Declaration
+	// Outgoing, if set, makes it the mixed model of an upgrade from that version.
+	Outgoing *Outgoing
+	// Kills is allowed to a configuration that has no faults of its own.
+	Kills int
+}
+
+// model is a copy of a design, on its way to being the model.
+type model struct {
+	*ir.Design
+	exprs   map[*ir.Expr]*ir.Expr // its values are all of the design's own expressions
+	layout  *layout.Layout
+	machine *eval.Machine
+	bounds  Bounds
+	mode    Mode
+	splits  []Declaration
+	nodes   []*node
+	idsOf   map[*ir.Process][]value.Value // of the design's own processes
+	ids     []value.Value                 // of all processes, added ones included
+	errs    diag.List
+
+	budget, past, damaged *ir.Var // nil unless the bounds need them
+	losses                *ir.Var // nil unless liveness is checked on a lossy link
+	disk, outbox          *ir.Var // nil unless disks are buffered
+	shadows               map[*ir.Var]*ir.Var
+	copies                map[*ir.Var]*ir.Var // of a private global, by node
+	lastRead              map[*ir.Var]*ir.Var // of a reliable link, by mailbox
+	leftovers             map[*ir.Var]*ir.Var // of a reliable link, by mailbox: the messages from their senders' earlier boots
+	unanswered            []*ir.Var           // one for each port whose replies are counted, by node
+	notes                 *ir.Var
+	busy                  *ir.Var // nil unless something is urgent
+	urgent                []urgentWork
+	mixing                *mixing // nil unless nodes may run an older version
+}
+
+// Apply returns the model of d. It is d itself if d has no fault budget, no split and no resource.
+func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, error) {
+	bounds, err := BoundsOf(d)
+	if err != nil {
+		return nil, err
+	}
+	if bounds.Faults == 0 && opts.Kills > 0 {
+		bounds.Kills = opts.Kills
+		bounds.Faults = opts.Kills
+	}
+	addsSteps := opts.Observe || opts.Outgoing != nil || bounds.Faults > 0 || len(bounds.Urgent) > 0 || maySplit(d)
+	if !addsSteps && !mayHaveResources(d, settings) {
+		return d, nil
+	}
+	if i := slices.IndexFunc(d.Processes, func(p *ir.Process) bool { return p.Placed }); i >= 0 && addsSteps {
+		return nil, diag.Errorf(d.Processes[i].Pos, "%s is a plain process, and the model of faults, splits, urgent steps and upgrades is for archetype instances", d.Processes[i].Name).
+			Notef(diag.Pos{}, "its node stays down after a failure or, with durable = true in %s, goes on as if nothing had happened", project.FileName)
+	}
+	m := &model{
+		bounds: bounds, mode: opts.Mode, machine: eval.New(d).Machine(),
+		shadows: map[*ir.Var]*ir.Var{}, copies: map[*ir.Var]*ir.Var{}, lastRead: map[*ir.Var]*ir.Var{}, leftovers: map[*ir.Var]*ir.Var{},
+	}
+	m.Design, m.exprs = clone(d)
+	if opts.Outgoing != nil {
+		if err := m.mixIn(opts.Outgoing, settings); err != nil {
+			return nil, err
+		}
+	}
+	if addsSteps {
+		m.layout, err = layout.OfModel(m.Design, settings)
+	} else if m.layout = layout.OfAnyModel(m.Design, settings); m.layout == nil {
+		return d, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := CheckAssumptions(m.layout); err != nil {
+		return nil, err
+	}
+	if err := m.findNodes(d); err != nil {
+		return nil, err
+	}
+	m.splits = inOrderOf(opts.Splits, Declarations(m.Design, m.layout))
+
+	var halves []*ir.Step
+	if !opts.Mode.isUnsplit() {
+		halves = cutAll(m.Design, true)
+	}
+	if addsSteps {
+		needPC(m.Design)
+	}
+	if m.mixing != nil {
+		m.chooseVersions()
+		m.mirrorOldSteps()
+		m.keepRequestsReadable()
+		m.skipWhatOldNodesLack()
+	}
+	m.addBudget()
+	m.addLossBudget()
+	if len(bounds.Urgent) > 0 {
+		m.busy = addVar(m.Design, "busy", nil)
+	}
+	if m.wantsDisks() {
+		m.addDisks()
+	}
+	m.supplyValues()
+	m.deploy()
+	view := each(m.Vars[len(d.Vars):], whole)
+	if opts.Observe {
+		m.notes = addVar(m.Design, "notes", tuple())
+	}
+	m.findUrgent(opts.Observe && opts.Mode.isUnsplit())
+	m.instrument(halves)
+	m.addFlushes()
+	m.prioritize()
+	m.addFaults() // which can interrupt urgent work
+	if m.mixing != nil {
+		m.addUpgrades()
+	}
+	m.addLosses()
+	m.extendBehaviour(m.Vars[len(d.Vars):], halves)
+	if m.Model.View != nil && len(view) > 0 {
+		m.Model.View = tuple(append(view, m.Model.View)...)
+	}
+	if len(m.errs) > 0 {
+		return nil, m.errs[0]
+	}
+	return m.Design, nil
+}
+
+// deploy makes the design's own steps do what they do on real nodes.
+func (m *model) deploy() {
+	if m.disk == nil {
+		m.flushBetweenSteps()
+	}
+	m.guardIndexes()
+	m.guardLoopbacks()
+	m.refuseChoosyBatches()
+	m.mergeEnds()
+	m.countReplies()
+	m.mergeLanes()
+	m.fitReliableLinks()
+	m.copyPrivates()
+}
+
+func (m *model) wantsDisks() bool {
+	switch {
+	case m.bounds.Unflushed == 0:
+		return false
+	case m.mode == Declared:
+		return slices.ContainsFunc(m.splits, Declaration.needsDisk) || (m.allows(kill) || m.allows(crash)) && m.writesBoot()
+	}
+	return m.mode == Split
+}
+
+// mayHaveResources reports whether d has an archetype instance, and the settings or a standard macro name a resource.
+func mayHaveResources(d *ir.Design, settings project.Settings) bool {
+	return slices.ContainsFunc(d.Processes, func(p *ir.Process) bool {
+		return p.Archetype != "" && (len(settings.Resources) > 0 || slices.ContainsFunc(p.Views, func(v *ir.View) bool { return v.Standard }))
+	})
+}
+
+func maySplit(d *ir.Design) bool {
+	return len(cutsOf(d)) > 0 || slices.ContainsFunc(d.Vars, survives)
+}
+
+func survives(v *ir.Var) bool { return v.Durable || v.Lazy }
+
+// call applies a definition of a standard module.
+func (m *model) call(name string, args ...*ir.Expr) *ir.Expr {
+	def := definition(m.Design, name)
+	if def == nil || len(def.Params) != len(args) {
+		m.errs = append(m.errs, diag.Errorf(m.Processes[0].Pos, "the model of this design's faults and splits needs the standard definition %s", name).
+			Notef(diag.Pos{}, "add Instep to EXTENDS, and give no definition of your own that name"))
+	}
+	return &ir.Expr{Op: ir.OpCall, Def: def, Args: args}
+}
+
+func definition(d *ir.Design, name string) *ir.Def {
+	if i := slices.IndexFunc(d.Defs, func(f *ir.Def) bool { return f.Name == name }); i >= 0 {
+		return d.Defs[i]
+	}
+	return nil
+}
+
+// addProcess adds a process with one instance, which repeats body.
+func (m *model) addProcess(name string, pos diag.Pos, body stmts) *ir.Step {
+	name = m.FreshName(name)
+	// TLC compares integers with nothing but integers and model values.
+	id := value.Symbol(name)
+	if slices.ContainsFunc(m.ids, value.Value.IsInt) {
+		id = value.Int(-1)
+		for slices.ContainsFunc(m.ids, func(other value.Value) bool { return value.Equal(id, other) }) {
+			id = value.Int(id.Int() - 1)
+		}
+	}
+	m.ids = append(m.ids, id)
+	p := &ir.Process{Name: name, Pos: pos, IDs: op(ir.OpSet, eval.Literal(id)), Self: &ir.Bound{Name: "self"}, Added: true}
+	step := &ir.Step{Label: m.FreshName("Do" + name), Pos: pos, Process: p, Body: body}
+	ir.NumberSites(step)
+	p.Steps = []*ir.Step{step}
+	m.Processes = append(m.Processes, p)
+	m.PC.Init = op(ir.OpMerge, m.PC.Init, op(ir.OpPair, eval.Literal(id), str(step.Label)))
+	return step
+}
+
+// supplyValues gives their meaning to Flushed, FaultsSoFar and UnflushedSteps.
+func (m *model) supplyValues() {
+	for _, e := range m.exprs {
+		if e.Op == ir.OpFlushed && m.shadows[e.Args[0].Var] != nil {
+			*e = ir.Expr{Op: e.Args[0].Op, Pos: e.Pos, Var: m.shadows[e.Args[0].Var]}
+		}
+	}
+	if f := definition(m.Design, "FaultsSoFar"); f != nil && f.Module == faultsModule && m.budget != nil {
+		f.Body = op(ir.OpSub, num(m.bounds.Faults), m.left(total))
+	}
+	if f := definition(m.Design, "UnflushedSteps"); f != nil && f.Module == faultsModule && m.disk != nil {
+		f.Body = length(at(whole(m.disk), named(f.Params[0])))
+	}
+}

@@ -1,0 +1,276 @@
+package fault
+
+import (
+	"slices"
+
+	"instep/internal/front/ir"
+	"instep/internal/model/layout"
+)
+
+// kind is a kind of fault. The node is up again at once; being down for a while
+// is the same as being slow and losing messages.
+type kind struct {
+	name, plural string
+	budget       func(*Bounds) *int
+}
+
+var (
+	kill     = &kind{"Kill", "Kills", func(b *Bounds) *int { return &b.Kills }}
+	crash    = &kind{"Crash", "Crashes", func(b *Bounds) *int { return &b.Crashes }}
+	reboot   = &kind{"Reboot", "Reboots", func(b *Bounds) *int { return &b.Reboots }}
+	wipe     = &kind{"Wipe", "Wipes", func(b *Bounds) *int { return &b.Wipes }}
+	rollback = &kind{"Rollback", "Rollbacks", func(b *Bounds) *int { return &b.Rollbacks }}
+	total    = &kind{"", "Faults", func(b *Bounds) *int { return &b.Faults }}
+
+	kinds = []*kind{kill, crash, reboot, wipe, rollback}
+)
+
+func (m *model) allows(k *kind) bool { return *k.budget(&m.bounds) > 0 && m.bounds.Faults > 0 }
+
+func (m *model) left(k *kind) *ir.Expr { return field(whole(m.budget), k.plural) }
+
+// remains says that a fault of one of these kinds can still happen.
+func (m *model) remains(ks ...*kind) *ir.Expr {
+	var tests []*ir.Expr
+	for _, k := range ks {
+		if m.allows(k) {
+			tests = append(tests, op(ir.OpGt, m.left(k), num(0)))
+		}
+	}
+	return anyOf(tests...)
+}
+
+func (m *model) canTakeBack() *ir.Expr { return m.remains(crash, reboot) }
+
+// budgets is a value of the budget variable.
+func (m *model) budgets(count func(*kind) *ir.Expr) *ir.Expr {
+	f := fields{}
+	for _, k := range append(slices.Clip(kinds), total) {
+		if m.allows(k) {
+			f[k.plural] = count(k)
+		}
+	}
+	return record(f)
+}
+
+func (m *model) addBudget() {
+	if !m.allows(total) {
+		return
+	}
+	m.budget = addVar(m.Design, "faultsLeft", m.budgets(func(k *kind) *ir.Expr { return num(*k.budget(&m.bounds)) }))
+	if m.allows(rollback) {
+		m.past = addVar(m.Design, "pastDisks", constantOn(m.nodeKeys(), op(ir.OpSet)))
+	}
+	if m.allows(rollback) || m.allows(wipe) {
+		m.damaged = addVar(m.Design, "damaged", op(ir.OpSet))
+	}
+}
+
+func (m *model) addFaults() {
+	if m.allows(total) {
+		m.checkOwnMacros()
+	}
+	for _, k := range kinds {
+		if !m.allows(k) || len(m.nodes) == 0 {
+			continue
+		}
+		victim := &ir.Either{}
+		for _, n := range m.nodes {
+			victim.Branches = append(victim.Branches, ir.Branch{Name: "node " + n.name, Pos: n.role.Processes[0].Pos, Body: m.restart(k, n)})
+		}
+		spend := m.refreshing(m.spend(k), nil, nil) // urgent work may wait for FaultsSoFar
+		body := slices.Concat(stmts{await(m.remains(k))}, m.forgiveDamage(), stmts{victim}, spend)
+		m.addProcess(k.name, m.nodes[0].role.Processes[0].Pos, body).Process.Fault = true
+	}
+}
+
+// spend counts a fault, and drops what only the faults that are used up could have needed.
+func (m *model) spend(spent *kind) stmts {
+	body := stmts{set(m.budget, m.budgets(func(k *kind) *ir.Expr {
+		left := m.left(k)
+		if k == spent || k == total {
+			left = op(ir.OpSub, left, num(1))
+		}
+		return op(ir.OpIf, op(ir.OpEq, m.left(total), num(1)), num(0), left)
+	}))}
+	forget := func(v *ir.Var, needed *ir.Expr, value func() *ir.Expr) {
+		if v != nil {
+			body = append(body, when(op(ir.OpNot, needed), set(v, value())))
+		}
+	}
+	forget(m.past, m.remains(rollback), func() *ir.Expr { return m.past.Init })
+	forget(m.damaged, m.remains(wipe, rollback), func() *ir.Expr { return m.damaged.Init })
+	for _, r := range m.layout.Resources {
+		forget(m.lastRead[r.Var], m.remains(total), func() *ir.Expr { return m.lastRead[r.Var].Init })
+	}
+	forget(m.disk, m.canTakeBack(), func() *ir.Expr {
+		keepLazy := slices.ContainsFunc(m.Vars, func(v *ir.Var) bool { return v.Lazy && m.isSeen(v) })
+		return over(ir.OpFunc, m.nodeKeys(), func(n *ir.Expr) *ir.Expr { return m.call("DiskForget", at(whole(m.disk), n), truth(keepLazy)) })
+	})
+	return body
+}
+
+// boots lists n's own parts of the resources that it uses through Boot.
+func (m *model) boots(n *node) []slot {
+	var boots []slot
+	for _, r := range m.resourcesOf(n, func(v layout.View) bool { return v == layout.Boot }) {
+		boots = append(boots, m.endsOf(n, r)...)
+	}
+	return boots
+}
+
+// endsOf lists n's own parts of a resource.
+func (m *model) endsOf(n *node, r *layout.Resource) []slot {
+	if m.layout.Unkeyed(r) {
+		return []slot{{v: r.Var}}
+	}
+	var ends []slot
+	for _, id := range n.ids {
+		if m.inDomain(r.Var, id) {
+			ends = append(ends, slot{r.Var, id})
+		}
+	}
+	return ends
+}
+
+// forgiveDamage stops counting as damaged the nodes that have armed their witness again.
+func (m *model) forgiveDamage() stmts {
+	var body stmts
+	for _, n := range m.nodes {
+		for _, boot := range m.boots(n) {
+			if m.damaged != nil {
+				body = append(body, when(field(boot.get(), "armed"), set(m.damaged, op(ir.OpMinus, whole(m.damaged), op(ir.OpSet, n.key())))))
+			}
+		}
+	}
+	return body
+}
+
+// restart is a fault of kind k at n.
+func (m *model) restart(k *kind, n *node) stmts {
+	var body stmts
+	if k == upgrade {
+		k = kill
+	} else {
+		body = stmts{await(m.call("MayFail", n.key()))}
+	}
+	kept := m.slots(n, survives)
+	if k == wipe || k == rollback {
+		var peers []*ir.Expr
+		for _, o := range m.nodes {
+			if o.role == n.role {
+				peers = append(peers, o.key())
+			}
+		}
+		hurt := op(ir.OpCardinality, op(ir.OpIntersect, whole(m.damaged), op(ir.OpSet, peers...)))
+		body = append(body,
+			set(m.damaged, op(ir.OpUnion, whole(m.damaged), op(ir.OpSet, n.key()))),
+			await(op(ir.OpLe, hurt, num((len(peers)-1)/2))))
+	}
+	body = append(body, m.note(Restart, -1, n, nil)...)
+
+	switch {
+	case k == wipe:
+		if m.past != nil {
+			past := slot{m.past, n.key()}
+			body = append(body, past.set(op(ir.OpUnion, past.get(), op(ir.OpSet, image(kept)))))
+		}
+		body = append(body, reset(kept)...)
+	case k == rollback:
+		past := slot{m.past, n.key()}
+		old := choose(&body, "old", past.get())
+		body = append(body, past.set(op(ir.OpUnion, past.get(), op(ir.OpSet, image(kept)))))
+		body = append(body, restore(kept, old)...)
+	case k != kill && m.buffered(n):
+		entries := let(&body, "entries", at(whole(m.disk), n.key()))
+		count := choose(&body, "kept", op(ir.OpRange, num(0), length(entries)))
+		lose := restore(kept, field(at(entries, op(ir.OpAdd, count, num(1))), "image"))
+		if m.notes != nil {
+			lose = append(lose, when(op(ir.OpEq, count, num(0)), m.note(LoseAll, -1, n, nil)...))
+		}
+		body = append(body, when(op(ir.OpLt, count, length(entries)), lose...))
+	}
+	if m.buffered(n) { // recovery flushes what it read
+		body = append(body, slot{m.disk, n.key()}.set(tuple()))
+		for i, s := range m.slots(n, m.isSeen) {
+			body = append(body, m.shadowsOf(n)[i].set(s.get()))
+		}
+	}
+
+	body = append(body, reset(m.slots(n, func(v *ir.Var) bool { return !survives(v) }))...)
+	for i, p := range n.role.Processes {
+		body = append(body, slot{m.PC, n.ids[i]}.set(str(p.Steps[0].Label)))
+	}
+	body = append(body, m.restartResources(k, n)...)
+	return m.refreshing(append(body, m.noteFault(k, n)...), n, nil)
+}
+
+// restartResources is what a fault of kind k does to the resources of n, as package layout declares it.
+func (m *model) restartResources(k *kind, n *node) stmts {
+	var body stmts
+	for _, r := range m.resourcesOf(n, func(layout.View) bool { return true }) {
+		switch r.Kind.Traits().Restart {
+		case layout.Untouched:
+		case layout.Reset:
+			body = append(body, reset(m.endsOf(n, r))...)
+		case layout.LosesMessages, layout.LosesOrRepeats:
+			body = append(body, m.breakLink(r, n)...)
+		case layout.Reports:
+			for _, boot := range m.endsOf(n, r) {
+				body = append(body, m.reportRestart(k, n, boot)...)
+			}
+		}
+	}
+	for _, v := range m.unanswered {
+		body = append(body, slot{v, n.key()}.set(op(ir.OpSet)))
+	}
+	return body
+}
+
+// reset gives slots their initial values.
+func reset(slots []slot) stmts {
+	var body stmts
+	for _, s := range slots {
+		init := asAtFirst(s.v.Init)
+		if s.v.InitIn {
+			init = choose(&body, "initial_"+s.v.Name, init)
+		}
+		body = append(body, s.set(s.partOf(init)))
+	}
+	return body
+}
+
+// asAtFirst rewrites an initial value so that the variables in it stand for their own initial
+// values. At a restart they have moved on, but a real node starts as it did the first time.
+// A volatile one that was chosen from a set stays, since its reset has just chosen again.
+func asAtFirst(init *ir.Expr) *ir.Expr {
+	if len(ir.Mentions(init)) == 0 {
+		return init
+	}
+	c := newCloner()
+	var outer []*ir.Def // that are called, and defined outside init
+	inner := map[*ir.Def]bool{}
+	ir.Reach(func(e *ir.Expr) {
+		for _, d := range e.Defs {
+			inner[d] = true
+		}
+		switch v := e.Var; {
+		case v != nil && !v.InitIn:
+			c.exprs[e] = asAtFirst(v.Init)
+		case v != nil && survives(v):
+			c.exprs[e] = over(ir.OpChoose, asAtFirst(v.Init), func(*ir.Expr) *ir.Expr { return truth(true) })
+		case v != nil:
+			c.exprs[e] = e
+		case e.Op != ir.OpCall || inner[e.Def] || slices.Contains(outer, e.Def):
+		case len(ir.Mentions(e.Def.Body)) == 0:
+			c.defs[e.Def] = e.Def
+		default:
+			outer = append(outer, e.Def)
+		}
+	}, init)
+	if len(outer) == 0 {
+		return c.expr(init)
+	}
+	slices.Reverse(outer)
+	return &ir.Expr{Op: ir.OpLet, Pos: init.Pos, Defs: each(outer, c.def), Args: []*ir.Expr{c.expr(init)}}
+}

@@ -1,0 +1,196 @@
+package fault
+
+import (
+	"maps"
+	"slices"
+
+	"instep/internal/front/ir"
+	"instep/internal/front/value"
+	"instep/internal/model/layout"
+	"instep/runtime/schema"
+)
+
+// This file is how the nodes of a mixed model change their version.
+
+// upgrade is a restart as the new version. It is like a kill, since a host may be killed as it stops for it. It has no budget.
+var upgrade = &kind{name: "Upgrade"}
+
+// maxFreeMix is the most nodes of which any subset may be new at first. Of more, only the first few or the last few are.
+const maxFreeMix = 6
+
+// chooseVersions lets any nodes be old at first, as long as one is.
+func (m *model) chooseVersions() {
+	count := len(m.nodes)
+	var mixes []*ir.Expr
+	add := func(isNew func(i int) bool) {
+		if x := m.mixing.Forward; count > 1 && x.To.Level < x.From.Level && !slices.ContainsFunc(indices(count), isNew) {
+			return // before such a change the tool turns the lost features off, and one new node keeps them so
+		}
+		mix := tuple()
+		for i, n := range m.nodes {
+			version := oldVersion
+			if isNew(i) {
+				version = newVersion
+			}
+			for _, id := range n.ids {
+				mix = op(ir.OpMerge, mix, op(ir.OpPair, id, str(version)))
+			}
+		}
+		mixes = append(mixes, mix)
+	}
+	if count <= maxFreeMix {
+		for subset := range 1<<count - 1 {
+			add(func(i int) bool { return subset>>i&1 == 1 })
+		}
+	} else {
+		for edge := range count {
+			add(func(i int) bool { return i < edge })
+			add(func(i int) bool { return i > edge })
+		}
+	}
+	m.mixing.version.Init = op(ir.OpSet, mixes...)
+	m.mixing.version.InitIn = true
+}
+
+func indices(count int) []int {
+	all := make([]int, count)
+	for i := range all {
+		all[i] = i
+	}
+	return all
+}
+
+// mirrorOldSteps makes each step of an old node leave the new design's variables as a migration would make them.
+func (m *model) mirrorOldSteps() {
+	m.eachNodeStep(func(step *ir.Step, n *node) {
+		if mirror := m.mirror(n); mirror != nil {
+			step.Body = ir.AtExits(step.Body, stmts{when(m.isOld(n.key()), mirror...)})
+		}
+	})
+}
+
+// mirror gives an old node's variables of the new design the values that its own stand for.
+func (m *model) mirror(n *node) (body stmts) {
+	x := m.mixing
+	made := m.migrated(n)
+	for _, now := range m.layout.Vars(n.role) {
+		if slices.Contains(x.copies, now) {
+			continue
+		}
+		source := made[now.Short]
+		if source == nil || !survives(now) {
+			source = nil
+			if i := slices.IndexFunc(x.copies, func(v *ir.Var) bool { return x.mirrors[v] == now }); i >= 0 && x.copies[i].Process == now.Process {
+				source = m.heldBy(n, x.copies[i])
+			}
+		}
+		if source == nil {
+			continue
+		}
+		fitted := let(&body, now.Name+"_migrated", fit(x.Forward, source, typeOf(x.Forward.To, now)))
+		for _, s := range m.slots(n, func(v *ir.Var) bool { return v == now }) {
+			part := fitted
+			if now.Process == nil {
+				part = s.partOf(fitted)
+			}
+			// A write that changes nothing would still ask for a flush.
+			differ := func(pair value.Value) value.Value {
+				return value.Bool(pair.Items()[0].Digest() != pair.Items()[1].Digest())
+			}
+			body = append(body, when(native("Differ", differ, tuple(s.get(), part)), s.set(part)))
+		}
+	}
+	return body
+}
+
+// heldBy is a node's value of a variable. Of a global, a real node holds the whole.
+func (m *model) heldBy(n *node, v *ir.Var) *ir.Expr {
+	if slots := m.slots(n, func(other *ir.Var) bool { return other == v }); v.Process != nil && len(slots) == 1 {
+		return slots[0].get()
+	}
+	return whole(v)
+}
+
+// migrated gives, by name, the variables that the route's rules make of an old node's.
+func (m *model) migrated(n *node) map[string]*ir.Expr {
+	x := m.mixing
+	now := map[string]*ir.Expr{}
+	for _, old := range x.Design.Vars {
+		if v := x.cloner.vars[old]; v != nil && survives(v) && slices.Contains(m.layout.Vars(n.role), v) {
+			now[old.Short] = m.heldBy(n, v)
+		}
+	}
+	made := map[string]*ir.Expr{}
+	for _, stage := range x.Route.Stages {
+		for _, rule := range stage.Rules {
+			if read, ok := arguments(rule, now); ok {
+				made[rule.Var] = &ir.Expr{Op: ir.OpCall, Def: x.Rules[rule.Number], Args: []*ir.Expr{read}}
+			}
+		}
+		maps.Copy(now, made)
+	}
+	return made
+}
+
+// arguments is the record that a rule reads. It reports false if the rule is for another kind of node.
+func arguments(rule schema.Rule, stored map[string]*ir.Expr) (*ir.Expr, bool) {
+	read := fields{}
+	for _, name := range rule.Reads {
+		read[name] = stored[name]
+		if read[name] == nil {
+			return nil, false
+		}
+	}
+	if len(read) == 0 {
+		return tuple(), true
+	}
+	return record(read), true
+}
+
+// addUpgrades adds the step in which an old node restarts as the new version.
+func (m *model) addUpgrades() {
+	x := m.mixing
+	m.checkOwnMacros()
+	which := &ir.Either{}
+	for _, n := range m.nodes {
+		body := stmts{await(m.isOld(n.key()))}
+		// A MayFail that reads the state says when the properties allow for restarts. A constant one would spare a node for ever.
+		if pace := definition(m.Design, "MayFail"); pace != nil && len(ir.Mentions(pace.Body)) > 0 {
+			body = append(body, await(m.call("MayFail", n.key())))
+		}
+		body = append(body, m.mirror(n)...)
+		// Only what old code stored is kept, and its own copies are needed no more.
+		body = append(body, reset(m.slots(n, func(v *ir.Var) bool { return survives(v) && m.startsAfresh(n, v) }))...)
+		for _, id := range n.ids {
+			body = append(body, slot{x.version, id}.set(str(newVersion)))
+		}
+		which.Branches = append(which.Branches, ir.Branch{Name: "node " + n.name, Pos: n.role.Processes[0].Pos, Body: append(body, m.restart(upgrade, n)...)})
+	}
+	m.addProcess(upgrade.name, m.nodes[0].role.Processes[0].Pos, stmts{which}).Process.Fault = true
+}
+
+// startsAfresh reports whether an upgrade leaves a stored variable with its initial value.
+func (m *model) startsAfresh(n *node, v *ir.Var) bool {
+	x := m.mixing
+	wasVolatile := slices.ContainsFunc(x.copies, func(old *ir.Var) bool { return x.mirrors[old] == v && !survives(old) })
+	return slices.Contains(x.copies, v) || wasVolatile && m.migrated(n)[v.Short] == nil
+}
+
+// skipWhatOldNodesLack drops the properties that only the new design has, if they read a volatile variable that only it has.
+// Old nodes cannot be expected to keep those.
+func (m *model) skipWhatOldNodesLack() {
+	x := m.mixing
+	onlyNew := func(v *ir.Var) bool {
+		paired := slices.Contains(slices.Collect(maps.Values(x.cloner.vars)), v) || slices.Contains(slices.Collect(maps.Values(x.mirrors)), v)
+		return !paired && !survives(v) && slices.ContainsFunc(m.layout.Roles, func(r *layout.Role) bool { return slices.Contains(m.layout.Vars(r), v) })
+	}
+	for _, list := range []*[]ir.Named{&m.Model.Invariants, &m.Model.Properties} {
+		*list = slices.DeleteFunc(*list, func(f ir.Named) bool {
+			skip := definition(x.Design, f.Name) == nil && slices.ContainsFunc(ir.Mentions(f.Expr), onlyNew)
+			if skip {
+				m.Model.Warnings = append(m.Model.Warnings, f.Name+" is not checked beside old nodes, since it is about variables that they lack")
+			}
+			return skip
+		})
+	}
+}

@@ -1,0 +1,143 @@
+package plain
+
+import (
+	"fmt"
+	"slices"
+
+	"instep/internal/front/ir"
+	"instep/internal/front/value"
+)
+
+// pattern is the keys that an expression may have in one instance of a process.
+type pattern struct {
+	key   value.Value // value.None for any
+	parts []pattern   // of a tuple
+}
+
+func exactly(key value.Value) pattern {
+	if key.Kind() != value.KindSeq || key.Len() == 0 {
+		return pattern{key: key}
+	}
+	p := pattern{key: value.None}
+	for _, item := range key.Items() {
+		p.parts = append(p.parts, exactly(item))
+	}
+	return p
+}
+
+func (p pattern) isAny() bool { return p.key.IsNone() && p.parts == nil }
+
+func (p pattern) meets(q pattern) bool {
+	switch {
+	case p.isAny() || q.isAny():
+		return true
+	case p.parts != nil || q.parts != nil:
+		return slices.EqualFunc(p.parts, q.parts, pattern.meets)
+	}
+	return value.Equal(p.key, q.key)
+}
+
+// meet reports whether two paths can lead to the same part of a variable, or one into the other.
+func meet(x, y []pattern) bool {
+	n := min(len(x), len(y))
+	return slices.EqualFunc(x[:n], y[:n], pattern.meets)
+}
+
+// stake is a claim of one instance.
+type stake struct {
+	claim
+	instance instance
+	path     []pattern
+}
+
+// stakes lists what each instance claims.
+func (d *design) stakes(claims []claim) (all []stake) {
+	for _, c := range claims {
+		for _, in := range d.instancesOf(c.process) {
+			isRuledOut := func(guard *ir.Expr) bool { return value.Equal(d.valueIn(in, guard), value.False) }
+			if slices.ContainsFunc(c.guards, isRuledOut) {
+				continue
+			}
+			s := stake{claim: c, instance: in}
+			for _, key := range c.keys {
+				s.path = append(s.path, d.patternIn(in, key))
+			}
+			all = append(all, s)
+		}
+	}
+	return all
+}
+
+func (d *design) patternIn(in instance, key *ir.Expr) pattern {
+	if key.Op != ir.OpTuple || len(key.Args) == 0 {
+		return exactly(d.valueIn(in, key))
+	}
+	p := pattern{key: value.None}
+	for _, part := range key.Args {
+		p.parts = append(p.parts, d.patternIn(in, part))
+	}
+	return p
+}
+
+// valueIn is the value of a term in one instance, or value.None if that depends on the state.
+func (d *design) valueIn(in instance, term *ir.Expr) value.Value {
+	return d.machine.ConstOf(term, in.process.Self, in.id)
+}
+
+// clash is a part of a variable that two nodes claim. The intruder's claim is the likelier mistake.
+type clash struct{ intruder, owner stake }
+
+// clashes lists, once for each process and for each assertion, the stakes that meet one of another node. Two reads clash only in a mailbox.
+func (u *usage) clashes(stakes []stake) (all []clash) {
+	for _, s := range stakes {
+		if slices.ContainsFunc(all, func(c clash) bool { return c.intruder.process == s.process && c.intruder.observer == s.observer }) {
+			continue
+		}
+		i := slices.IndexFunc(stakes, func(o stake) bool {
+			return o.instance.node != s.instance.node && (u.kind != nil || o.write || s.write) && o.rank() >= s.rank() && o.observer == nil && meet(s.path, o.path)
+		})
+		if i >= 0 {
+			all = append(all, clash{s, stakes[i]})
+		}
+	}
+	return all
+}
+
+// rank says how likely it is that the part is really the instance's own.
+func (s stake) rank() (rank int) {
+	if s.observer != nil {
+		return -1
+	}
+	if slices.ContainsFunc(s.path, func(p pattern) bool { return p.names(s.instance.id) }) {
+		rank += 2
+	}
+	if s.write {
+		rank++
+	}
+	return rank
+}
+
+func (p pattern) names(id value.Value) bool {
+	return !p.key.IsNone() && value.Equal(p.key, id) || slices.ContainsFunc(p.parts, func(p pattern) bool { return p.names(id) })
+}
+
+func (in instance) String() string { return fmt.Sprintf("%s[%s]", in.process.Name, in.id.Brief(40)) }
+
+// report begins the error of a clash, with the places of both claims.
+func (c clash) report(d *design, format string, args ...any) mistake {
+	err := d.errorf(c.intruder.pos, format, args...)
+	if at := c.intruder.stmt; at.Line != c.intruder.pos.Line && at.Line > 0 {
+		err.note(at, "that is part of this statement")
+	}
+	if c.owner.pos != c.intruder.pos {
+		err.note(c.owner.pos, "%s %s it here", c.owner.instance, c.owner.verb())
+	}
+	return err
+}
+
+func (c claim) verb() string {
+	if c.write {
+		return "changes"
+	}
+	return "reads"
+}

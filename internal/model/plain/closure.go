@@ -1,0 +1,146 @@
+package plain
+
+import (
+	"instep/internal/front/ir"
+)
+
+// This file lets the analysis look through operators, LET and with, by giving each name its argument's text.
+
+// closure is an expression with the meanings of its names.
+type closure struct {
+	*ir.Expr
+	env *env
+}
+
+// env is a list of names, innermost first.
+type env struct {
+	name  ir.Name
+	outer *env
+	// meaning is what a bound name stands for. It is unset for a LET's definition, whose scope is this env.
+	meaning closure
+	// drawn says that the name is a message which the step has chosen from its mailbox.
+	drawn bool
+}
+
+func (e *env) find(name ir.Name) *env {
+	for e != nil && e.name != name {
+		e = e.outer
+	}
+	return e
+}
+
+func (e *env) bind(name *ir.Bound, meaning closure) *env {
+	return &env{name: name, outer: e, meaning: meaning}
+}
+
+// arg is an operand of c.
+func (c closure) arg(i int) closure { return closure{c.Args[i], c.env} }
+
+// unfold replaces a name, a call or a LET by what it stands for. It does not enter a recursive operator.
+func (c closure) unfold() (closure, bool) {
+	switch c.Op {
+	case ir.OpBound:
+		found := c.env.find(c.Bound)
+		if found == nil || found.meaning.Expr == nil {
+			return c, false
+		} else if len(c.Args) == 0 {
+			return found.meaning, true
+		} else if operator := found.meaning.follow(); operator.Op == ir.OpLambda {
+			return c.enter(operator.Def, operator.env), true
+		}
+	case ir.OpCall:
+		if c.Def.Body != nil && !c.Def.Recursive {
+			return c.enter(c.Def, c.env.find(c.Def)), true
+		}
+	case ir.OpLet:
+		inner := c.env
+		for _, d := range c.Defs {
+			inner = &env{name: d, outer: inner}
+		}
+		return closure{c.Args[0], inner}, true
+	case ir.OpCase:
+		if len(c.Args) == 2 && c.Args[0].Op == ir.OpProbe {
+			return c.arg(1), true
+		}
+	}
+	return c, false
+}
+
+// enter is the body of d, whose scope is inner, applied to c's operands.
+func (c closure) enter(d *ir.Def, inner *env) closure {
+	for i, param := range d.Params[:min(len(d.Params), len(c.Args))] {
+		inner = inner.bind(param, c.arg(i))
+	}
+	return closure{d.Body, inner}
+}
+
+// follow unfolds c as far as it can.
+func (c closure) follow() closure {
+	for more := true; more; {
+		c, more = c.unfold()
+	}
+	return c
+}
+
+// reaches reports whether c, or what one of its names stands for, has an expression that matches.
+func (c closure) reaches(match func(*ir.Expr) bool) bool {
+	return ir.Reaches(c.Expr, func(e *ir.Expr) bool {
+		if match(e) {
+			return true
+		} else if e.Op != ir.OpBound {
+			return false
+		}
+		found := c.env.find(e.Bound)
+		return found != nil && found.meaning.Expr != nil && found.meaning.reaches(match)
+	})
+}
+
+func (c closure) mentions(v *ir.Var) bool {
+	return c.reaches(func(e *ir.Expr) bool { return e.Var == v })
+}
+
+// isDrawn reports whether c is a message that the step has chosen from its mailbox.
+func (c closure) isDrawn() bool {
+	c = c.follow()
+	return c.Op == ir.OpBound && c.env.find(c.Bound) != nil && c.env.find(c.Bound).drawn
+}
+
+// term is c as an expression by itself, as far as no quantifier is in the way. known has more meanings of names.
+func (c closure) term(known map[*ir.Bound]*ir.Expr) *ir.Expr {
+	isLocalCall := c.Op == ir.OpCall && c.env.find(c.Def) != nil
+	if c.Op == ir.OpBound && known[c.Bound] != nil {
+		return known[c.Bound]
+	} else if next, ok := c.unfold(); ok && (c.Op != ir.OpCall || isLocalCall) {
+		return next.term(known)
+	} else if len(c.Args) == 0 || len(c.Binders) > 0 || c.Op == ir.OpExcept {
+		return c.Expr
+	}
+	copied := *c.Expr
+	copied.Args = nil
+	for i := range c.Args {
+		copied.Args = append(copied.Args, c.arg(i).term(known))
+	}
+	return &copied
+}
+
+// conjuncts splits c at each /\.
+func (c closure) conjuncts() (all []closure) {
+	c = c.follow()
+	if c.Op != ir.OpAnd {
+		return []closure{c}
+	}
+	for i := range c.Args {
+		all = append(all, c.arg(i).conjuncts()...)
+	}
+	return all
+}
+
+func operation(op ir.Op, args ...*ir.Expr) *ir.Expr { return &ir.Expr{Op: op, Args: args} }
+
+// applied is f[keys[0]][keys[1]]...
+func applied(f *ir.Expr, keys ...*ir.Expr) *ir.Expr {
+	for _, key := range keys {
+		f = &ir.Expr{Op: ir.OpApply, Pos: f.Pos, Args: []*ir.Expr{f, key}}
+	}
+	return f
+}

@@ -1,0 +1,186 @@
+package plain
+
+import (
+	"slices"
+	"time"
+
+	"instep/internal/front/ir"
+	"instep/internal/front/value"
+)
+
+// Each node has one more process, its courier. It sends the letters of the node's outboxes,
+// and adds those that it receives to the node's mailboxes: each once, and in each sender's order.
+
+const (
+	resendPeriod = 200 * time.Millisecond
+	// window is how many letters a durable node sends ahead of their acknowledgements.
+	window = 64
+)
+
+// carrier is a way to carry the letters of one mailbox. It adds the branches of a courier's step.
+type carrier interface {
+	carry(c *courier)
+}
+
+// courier is one role's courier, while the branches for one mailbox are being added.
+type courier struct {
+	*network
+	process  *ir.Process
+	role     []*ir.Process
+	box      *mailbox
+	branches []ir.Branch
+}
+
+func (n *network) addCouriers() (added []*ir.Process) {
+	if len(n.boxes) == 0 {
+		return nil
+	}
+	var carriers []carrier
+	for _, b := range n.boxes {
+		if n.Durable {
+			carriers = append(carriers, n.newResender(b))
+		} else {
+			carriers = append(carriers, direct{n.addResource(b, "link")})
+		}
+	}
+	label := n.Design.FreshName("Carry")
+	for _, role := range n.roles {
+		var ids []value.Value
+		for _, in := range n.instancesOf(role[0]) {
+			ids = append(ids, n.courierOf(in.node))
+		}
+		host := role[0]
+		p := &ir.Process{
+			Name: n.Design.FreshName(host.Name + "Courier"), Pos: host.Pos, Placed: true, Beside: host,
+			IDs: literal(value.Set(ids...)), Self: &ir.Bound{Name: "self"},
+		}
+		c := &courier{network: n, process: p, role: role}
+		for i, b := range n.boxes {
+			c.box = b
+			carriers[i].carry(c)
+		}
+		p.Steps = []*ir.Step{{Label: label, Pos: host.Pos, Process: p, Body: []ir.Stmt{&ir.Either{Branches: c.branches}}}}
+		n.Design.Processes = append(n.Design.Processes, p)
+		added = append(added, p)
+		if pc := n.Design.PC; pc != nil {
+			s := n.script().with("others", pc.Init).with("ids", p.IDs).with("label", literal(value.String(label)))
+			pc.Init = s.expr(`others @@ [id \in ids |-> label]`)
+		}
+	}
+	return added
+}
+
+func (n *network) addResource(b *mailbox, suffix string) *ir.Var {
+	return n.addVar(b.v.Name+"_"+suffix, b.v.Pos, n.script().expr("<<>>"))
+}
+
+func (c *courier) branch(name string, write func(*script)) {
+	s := c.box.about(c.script()).with("self", named(c.process.Self)).with("outbox", whole(c.outboxes[c.box]))
+	write(s)
+	c.branches = append(c.branches, ir.Branch{Name: name + "_" + c.box.v.Name, Pos: c.box.v.Pos, Body: s.body})
+}
+
+// receives reports whether the role's nodes read the mailbox.
+func (c *courier) receives() bool {
+	return slices.ContainsFunc(c.box.slots, func(s slot) bool { return s.owner != nil && slices.Contains(c.role, s.owner.process) })
+}
+
+// sends reports whether they add to it.
+func (c *courier) sends() bool {
+	return slices.ContainsFunc(c.box.additions, func(a claim) bool { return slices.Contains(c.role, a.process) })
+}
+
+// deliver adds a letter to its box, unless nobody is left to read it. It waits while the box is full.
+func (c *courier) deliver(s *script, letter string) {
+	b := c.box
+	s.with("finished", whole(c.finished)).with("processes", number(len(c.role))).with("capacity", number(b.capacity()))
+	s.when("finished < processes", func(s *script) {
+		target := b.box(letter + ".key")
+		s.with("box", s.expr(target)).with("more", s.expr(letter+".box"))
+		if !b.grows() {
+			s.await(b.kind.size + " < capacity")
+		}
+		s.assign(target, b.kind.join)
+	})
+}
+
+// direct carries letters on a reliable link.
+type direct struct{ link *ir.Var }
+
+func (d direct) carry(c *courier) {
+	if c.receives() {
+		c.branch("Receive", func(s *script) {
+			s.read("letter", c.process, d.link, reliableLink)
+			c.deliver(s, "letter")
+		})
+	}
+	if c.sends() {
+		c.branch("Send", func(s *script) {
+			s.choose("to", `{c \in couriers : Len(outbox[c]) > 0}`)
+			s.write(c.process, d.link, reliableLink, "to", "Head(outbox[to])")
+			s.assign("outbox[to]", "Tail(outbox[to])")
+		})
+	}
+}
+
+// resender carries letters between nodes that restart. It numbers them, and
+// sends them on a lossy link until their receiver says that it has stored them.
+type resender struct {
+	link, acks, timer *ir.Var
+	acknowledged      *ir.Var // for each courier, how many letters have left its outbox
+	sent              *ir.Var // for each courier, how many letters of its outbox have been sent since the last timeout
+	received          *ir.Var // for each courier, how many of its letters have been delivered
+}
+
+func (n *network) newResender(b *mailbox) resender {
+	const zeros = `[c \in couriers |-> 0]`
+	r := resender{
+		link: n.addResource(b, "link"), acks: n.addResource(b, "acks"), timer: n.addResource(b, "resend"),
+		acknowledged: n.addState(b.v.Name+"_acknowledged", zeros),
+		sent:         n.addState(b.v.Name+"_sent", zeros),
+		received:     n.addState(b.v.Name+"_received", zeros),
+	}
+	r.timer.Timeout = resendPeriod
+	r.sent.Durable = false
+	return r
+}
+
+func (r resender) carry(c *courier) {
+	branch := func(name string, write func(*script)) {
+		c.branch(name, func(s *script) {
+			write(s.with("acknowledged", whole(r.acknowledged)).with("sent", whole(r.sent)).with("received", whole(r.received)))
+		})
+	}
+	if c.receives() {
+		branch("Receive", func(s *script) {
+			s.read("packet", c.process, r.link, lossyLink)
+			s.when("packet.number = received[packet.from] + 1", func(s *script) {
+				c.deliver(s, "packet.letter")
+				s.assign("received[packet.from]", "packet.number")
+			})
+			s.write(c.process, r.acks, lossyLink, "packet.from", "[from |-> self, number |-> received[packet.from]]")
+		})
+	}
+	if !c.sends() {
+		return
+	}
+	branch("Acknowledge", func(s *script) {
+		s.read("ack", c.process, r.acks, lossyLink)
+		s.let("count", "ack.number - acknowledged[ack.from]")
+		s.when("count > 0", func(s *script) {
+			s.assign("outbox[ack.from]", "SubSeq(outbox[ack.from], count + 1, Len(outbox[ack.from]))")
+			s.assign("sent[ack.from]", "IF sent[ack.from] > count THEN sent[ack.from] - count ELSE 0")
+			s.assign("acknowledged[ack.from]", "ack.number")
+		})
+	})
+	branch("Send", func(s *script) {
+		s.with("window", number(window)).choose("to", `{c \in couriers : sent[c] < Len(outbox[c]) /\ sent[c] < window}`)
+		s.assign("sent[to]", "sent[to] + 1")
+		s.write(c.process, r.link, lossyLink, "to", "[from |-> self, number |-> acknowledged[to] + sent[to], letter |-> outbox[to][sent[to]]]")
+	})
+	branch("Resend", func(s *script) {
+		s.await(`\E c \in couriers : sent[c] > 0`)
+		s.expire(c.process, r.timer)
+		s.assign("sent", `[c \in couriers |-> 0]`)
+	})
+}

@@ -1,0 +1,180 @@
+package plain
+
+import (
+	"slices"
+
+	"instep/internal/front/ir"
+	"instep/internal/front/value"
+)
+
+// edit analyses c as the new value of the variable's part at path. operand is the statement's expression that has c.
+func (a *analysis) edit(c closure, path []closure, operand *ir.Expr) {
+	read := func(c closure) { a.watch(operand, a.read(c)) }
+	isBox := len(path) == a.depth
+	written := c
+	c = c.follow()
+	switch {
+	case c.Op != ir.OpExcept && a.isAt(c, path):
+	case isBox && a.kind.isBag() && a.editBag(written, path, read):
+	case c.Op == ir.OpIf:
+		read(c.arg(0))
+		a.branch(c.arg(0), true, func() { a.edit(c.arg(1), path, operand) })
+		a.branch(c.arg(0), false, func() { a.edit(c.arg(2), path, operand) })
+	case c.Op == ir.OpCase:
+		for i := range c.Args {
+			if i%2 == 0 && i+1 < len(c.Args) {
+				read(c.arg(i))
+			} else {
+				a.edit(c.arg(i), path, operand)
+			}
+		}
+	case c.Op == ir.OpCall && c.Def.Recursive && a.editRecursion(c, path, operand):
+	case isBox && a.editBox(c, path, operand):
+	case !isBox && c.Op == ir.OpExcept:
+		a.editExcept(c, path, operand)
+	case !isBox && c.Op == ir.OpFunc:
+		key := operation(ir.OpTuple)
+		for _, b := range c.Binders {
+			read(closure{b.Set, c.env})
+			for _, name := range b.Names {
+				key.Args = append(key.Args, named(name))
+			}
+		}
+		if len(key.Args) == 1 {
+			key = key.Args[0]
+		}
+		a.edit(c.arg(0), append(slices.Clip(path), closure{Expr: key}), operand)
+	case !isBox && c.Op == ir.OpMerge && c.arg(0).follow().Op == ir.OpPair:
+		pair := c.arg(0).follow()
+		read(pair.arg(0))
+		a.edit(pair.arg(1), append(slices.Clip(path), pair.arg(0)), operand)
+		a.edit(c.arg(1), path, operand)
+	case !isBox && c.Op == ir.OpMerge && c.arg(0).follow().Op == ir.OpFunc && c.arg(1).mentions(a.v):
+		a.edit(c.arg(0), path, operand)
+		a.edit(c.arg(1), path, operand)
+	default:
+		a.overwrite(c, path, operand)
+		read(c)
+	}
+}
+
+// overwrite notes a change of which nothing more is known.
+func (a *analysis) overwrite(c closure, path []closure, operand *ir.Expr) {
+	a.take(c, path)
+	a.watch(operand, reading{uses: []use{{filter: literal(value.True)}}})
+}
+
+// take notes that c has less than the part at path.
+func (a *analysis) take(c closure, path []closure) {
+	a.claim(c.Pos, path, true)
+	a.removes = true
+}
+
+// put notes that c has more than the box at path.
+func (a *analysis) put(c closure, path []closure) {
+	a.additions = append(a.additions, a.claimAt(c.Pos, path, true))
+}
+
+func (a *analysis) editExcept(c closure, path []closure, operand *ir.Expr) {
+	a.edit(c.arg(0), path, operand)
+	keys := c.Args[2:]
+	outer := keys[:min(len(keys), a.depth-len(path))]
+	inner := slices.Clone(path)
+	for _, key := range outer {
+		a.watch(operand, a.read(closure{key, c.env}))
+		inner = append(inner, closure{key, c.env})
+	}
+	// Earlier clauses have been judged, so @ may stand for the part as it was before them.
+	old := a.partAt(inner)
+	if len(outer) == len(keys) {
+		a.edit(closure{c.Args[1], c.env.bind(c.Bound, old)}, inner, operand)
+		return
+	}
+	box := &ir.Bound{}
+	a.edit(closure{except(named(box), keys[len(outer):], c.Args[1], c.Bound), c.env.bind(box, old)}, inner, operand)
+}
+
+// editBox recognises the edits of a set or a sequence that have the same effect whether or not other messages have arrived.
+func (a *analysis) editBox(c closure, path []closure, operand *ir.Expr) bool {
+	adds := a.kind == set && c.Op == ir.OpUnion || a.kind == sequence && (c.Op == ir.OpAppend || c.Op == ir.OpConcat)
+	switch {
+	case adds && a.isBuiltOn(c.arg(0), path):
+		a.watch(operand, a.read(c.arg(1)))
+		a.put(c, path)
+	case adds && c.Op == ir.OpUnion && a.isBuiltOn(c.arg(1), path):
+		a.watch(operand, a.read(c.arg(0)))
+		a.put(c, path)
+		a.edit(c.arg(1), path, operand)
+		return true
+	case a.kind == set && c.Op == ir.OpMinus && areDrawn(c.arg(1)):
+		a.take(c, path)
+	case a.kind == sequence && c.Op == ir.OpTail && a.isAt(c.arg(0), path) && a.isFilled(path):
+		a.take(c, path)
+	default:
+		return false
+	}
+	a.edit(c.arg(0), path, operand)
+	return true
+}
+
+// isBuiltOn reports whether c is the box at path, perhaps with some edits.
+func (a *analysis) isBuiltOn(c closure, path []closure) bool {
+	if a.isAt(c, path) {
+		return true
+	}
+	c = c.follow()
+	switch c.Op {
+	case ir.OpUnion:
+		return a.isBuiltOn(c.arg(0), path) || a.isBuiltOn(c.arg(1), path)
+	case ir.OpMinus, ir.OpAppend, ir.OpConcat, ir.OpTail, ir.OpSubSeq, ir.OpSelectSeq:
+		return a.isBuiltOn(c.arg(0), path)
+	case ir.OpIf:
+		return a.isBuiltOn(c.arg(1), path)
+	case ir.OpFilter:
+		return a.isBuiltOn(closure{c.Binders[0].Set, c.env}, path)
+	}
+	return false
+}
+
+// areDrawn reports whether c lists messages that the step has chosen from its mailbox.
+func areDrawn(c closure) bool {
+	c = c.follow()
+	for i := range c.Args {
+		if !c.arg(i).isDrawn() {
+			return false
+		}
+	}
+	return c.Op == ir.OpSet
+}
+
+// editRecursion analyses an operator that passes the part at path on to itself, as a loop of sends does.
+func (a *analysis) editRecursion(c closure, path []closure, operand *ir.Expr) bool {
+	carrier := slices.IndexFunc(c.Args, func(e *ir.Expr) bool { return closure{e, c.env}.mentions(a.v) })
+	if carrier < 0 || c.Def.Body == nil {
+		return false
+	}
+	for i := range c.Args {
+		if i == carrier {
+			a.edit(c.arg(i), path, operand)
+		} else {
+			a.watch(operand, a.read(c.arg(i)))
+		}
+	}
+	if slices.Contains(a.entered, c.Def) {
+		return true
+	}
+	a.entered = append(a.entered, c.Def)
+	a.edit(closure{c.Def.Body, c.env.find(c.Def).bind(c.Def.Params[carrier], a.partAt(path))}, path, operand)
+	a.entered = a.entered[:len(a.entered)-1]
+	return true
+}
+
+// partAt is the variable's part at path.
+func (a *analysis) partAt(path []closure) closure {
+	part := closure{Expr: whole(a.v)}
+	for _, key := range path {
+		name := &ir.Bound{}
+		part = closure{applied(part.Expr, named(name)), part.env.bind(name, key)}
+	}
+	return part
+}

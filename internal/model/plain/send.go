@@ -1,0 +1,261 @@
+package plain
+
+import (
+	"slices"
+	"strings"
+
+	"instep/internal/front/ir"
+	"instep/internal/front/value"
+)
+
+// This file changes the design's own steps so that what they add for other nodes goes to an outbox.
+// A *letter* is what one step has added to one box. The process that carries letters is in courier.go.
+
+// network is what the nodes have in common beside the design's own variables.
+type network struct {
+	*design
+	outboxes map[*mailbox]*ir.Var // for each courier, the letters that it has not got yet
+	nobody   int                  // the id that is no courier's; node n's courier is nobody + 1 + n
+	finished *ir.Var              // how many of the node's processes are done
+}
+
+func (n *network) courierOf(node int) value.Value { return value.Int(int64(n.nobody + 1 + node)) }
+
+// connect makes the nodes send and receive.
+func (d *design) connect() {
+	if len(d.instances) == 0 {
+		return
+	}
+	n := &network{design: d, outboxes: map[*mailbox]*ir.Var{}}
+	for _, p := range d.Design.Processes {
+		if ids, err := d.machine.Const(p.IDs); err == nil && ids.Kind() == value.KindSet {
+			for _, id := range slices.DeleteFunc(slices.Clone(ids.Items()), func(id value.Value) bool { return !id.IsInt() }) {
+				n.nobody = max(n.nobody, int(id.Int())+1)
+			}
+		}
+	}
+	if len(d.boxes) > 0 {
+		n.finished = n.addState("finished", "0")
+	}
+	for _, b := range d.boxes {
+		b.v.Private = true
+		b.v.Durable = d.Durable
+		n.outboxes[b] = n.addState(b.v.Name+"_outbox", `[c \in couriers |-> <<>>]`)
+	}
+	for _, p := range d.placed() {
+		n.adaptSteps(p)
+	}
+	couriers := n.addCouriers()
+	n.addStarts(append(d.placed(), couriers...))
+}
+
+// script begins a script whose texts may use couriers, the set of their ids.
+func (n *network) script() *script {
+	last := n.courierOf(n.instances[len(n.instances)-1].node)
+	return n.design.script().with("couriers", operation(ir.OpRange, number(n.nobody+1), literal(last)))
+}
+
+// addState adds a variable of which each node has its own.
+func (n *network) addState(name, init string) *ir.Var {
+	v := n.addVar(name, n.roles[0][0].Pos, n.script().expr(init))
+	v.Private = true
+	v.Durable = n.Durable
+	return v
+}
+
+// scriptOn begins a script about b for a step of the design's process p.
+func (n *network) scriptOn(b *mailbox, p *ir.Process) *script {
+	mine := n.bySelf(p, func(in instance) value.Value { return n.courierOf(in.node) })
+	return b.about(n.script()).with("self", named(p.Self)).with("mine", mine).with("own", n.own(b, p)).with("outbox", whole(n.outboxes[b]))
+}
+
+func (n *network) adaptSteps(p *ir.Process) {
+	for _, step := range p.Steps {
+		for _, b := range n.boxes {
+			sends := false
+			step.Body = n.afterAdditions(step.Body, b, func(s *script) { sends = true; n.dispatch(s, b) }, p)
+			if sends {
+				s := n.scriptOn(b, p).with("capacity", number(b.capacity()))
+				s.await(`\A c \in couriers : Len(outbox[c]) < capacity`)
+				step.Body = append(s.body, step.Body...)
+			}
+		}
+		if n.finished != nil {
+			step.Body = ir.Rewrite(step.Body, n.countingDone)
+		}
+		for _, b := range n.boxes {
+			if b.forget[p] != nil {
+				step.Body = n.forgetting(b, p, step.Body)
+			}
+		}
+	}
+}
+
+// afterAdditions lets write follow each assignment that adds messages to b. Its texts may use before, the variable's old value.
+func (n *network) afterAdditions(body []ir.Stmt, b *mailbox, write func(*script), p *ir.Process) []ir.Stmt {
+	isAssignment := func(s ir.Stmt) bool { assign, ok := s.(*ir.Assign); return ok && assign.Var == b.v }
+	adds := func(s ir.Stmt) bool { return isAssignment(s) && b.adding[s.(*ir.Assign).Value] }
+	s := n.scriptOn(b, p)
+	for len(body) > 0 {
+		// The assignments of x[a] := u || x[b] := v are one change.
+		count := 1
+		for count < len(body) && isAssignment(body[0]) && isAssignment(body[count]) {
+			count++
+		}
+		if change := body[:count]; slices.ContainsFunc(change, adds) {
+			s.let("before", "mail")
+			s.add(change...)
+			write(s)
+		} else {
+			for _, stmt := range ir.CopyStmts(change) {
+				for _, block := range ir.Blocks(stmt) {
+					*block = n.afterAdditions(*block, b, write, p)
+				}
+				s.add(stmt)
+			}
+		}
+		body = body[count:]
+	}
+	return s.body
+}
+
+// eachForeignSlot repeats body for each slot of another node, or of none, with the names key and courier.
+func (n *network) eachForeignSlot(s *script, b *mailbox, body func(*script)) {
+	var keys, couriers []value.Value
+	for _, slot := range b.slots {
+		courier := value.Int(int64(n.nobody))
+		if slot.owner != nil {
+			courier = n.courierOf(slot.owner.node)
+		}
+		keys = append(keys, slot.key)
+		couriers = append(couriers, courier)
+	}
+	if len(keys) == 0 {
+		return
+	}
+	s.with("keys", literal(tuple(keys))).with("owners", literal(tuple(couriers)))
+	s.each("i", len(keys), func(s *script) {
+		s.let("key", "keys[i]")
+		s.let("courier", "owners[i]")
+		s.when("courier # mine", body)
+	})
+}
+
+// dispatch moves to the outbox what a step has added for other nodes. A set that only grows keeps
+// it too, so that a step which sends the same message again changes nothing and lets its node rest.
+func (n *network) dispatch(s *script, b *mailbox) {
+	s.let("added", `mail`)
+	if b.route == toAll {
+		s.let("added", `mail \ before`)
+	}
+	n.eachForeignSlot(s, b, func(s *script) {
+		switch {
+		case b.to != nil:
+			s.with("part", b.part(s, "added", "to = key")).let("box", "part")
+		case b.route == toAll:
+			s.let("box", "added")
+		case b.grows():
+			s.let("box", b.box("key")+` \ `+strings.Replace(b.box("key"), "mail", "before", 1))
+		default:
+			s.let("box", b.box("key"))
+		}
+		s.when("~("+b.kind.isEmpty+")", func(s *script) {
+			s.when(`courier \in couriers`, func(s *script) {
+				s.assign("outbox[courier]", "Append(outbox[courier], "+b.letter()+")")
+			})
+			if b.route == byKey && !b.grows() {
+				s.assign(b.box("key"), b.kind.empty)
+			}
+		})
+	})
+	if b.route == byAddress {
+		n.keepOwn(s, b)
+	}
+}
+
+// letter is the text of the letter with box, for the slot at key.
+func (b *mailbox) letter() string {
+	if b.depth == 0 {
+		return "[box |-> box]"
+	}
+	return "[key |-> key, box |-> box]"
+}
+
+// keepOwn drops the messages that are for other nodes.
+func (n *network) keepOwn(s *script, b *mailbox) {
+	switch {
+	case b.grows():
+	case b.route == byAddress:
+		s.with("kept", b.part(s, "mail", `to \in own`)).assign("mail", "kept")
+	default:
+		n.eachForeignSlot(s, b, func(s *script) {
+			s.let("box", b.box("key"))
+			s.assign(b.box("key"), b.kind.empty)
+		})
+	}
+}
+
+func (n *network) countingDone(stmt ir.Stmt) []ir.Stmt {
+	s := n.script().with("finished", whole(n.finished))
+	if jump, ok := stmt.(*ir.Goto); ok && jump.Label == "Done" {
+		s.assign("finished", "finished + 1")
+	}
+	return append(s.body, stmt)
+}
+
+// forgetting makes a step first drop the messages that p may forget, if there are any.
+func (n *network) forgetting(b *mailbox, p *ir.Process, body []ir.Stmt) []ir.Stmt {
+	s := n.scriptOn(b, p).with("stale", filter(b.message, whole(b.v), b.forget[p]))
+	s.let("stale", "stale")
+	drop := s.nested(func(s *script) { s.assign("mail", `mail \ stale`) })
+	s.add(&ir.If{Cond: s.expr("stale # {}"), Then: drop, Else: body})
+	return s.body
+}
+
+// addStarts makes each process's first step do some work first, if there is any. It drops the initial messages
+// of other nodes. A durable node that has lost its disk gets no further, since no check explores a node that forgets.
+func (n *network) addStarts(processes []*ir.Process) {
+	var boot, lost *ir.Var
+	if n.Durable {
+		boot = n.addVar("boot", processes[0].Pos, n.script().expr("<<>>"))
+		lost = n.addState("diskLost", "FALSE")
+		lost.Shown = ir.ShowAll
+	}
+	for _, p := range processes {
+		p.KeepsLabel = n.Durable
+		s := n.script()
+		for _, b := range n.boxes {
+			if p.Beside == nil && b.startsFull() {
+				inner := n.scriptOn(b, p)
+				n.keepOwn(inner, b)
+				s.add(inner.body...)
+			}
+		}
+		if len(s.body) == 0 && !n.Durable {
+			continue
+		}
+		s.with("started", whole(n.addState(p.Name+"_started", "FALSE")))
+		if n.Durable {
+			s.with("lost", whole(lost)).read("state", p, boot, bootMacro)
+			s.assign("lost", `lost \/ state = "blank"`)
+			s.assign("started", "~lost")
+		} else {
+			s.assign("started", "TRUE")
+		}
+		first := p.Steps[0]
+		first.Body = []ir.Stmt{&ir.If{Cond: s.expr("started"), Then: first.Body, Else: s.body}}
+	}
+}
+
+// startsFull reports whether b may have a message at the start.
+func (b *mailbox) startsFull() bool {
+	return slices.ContainsFunc(pathsIn(b.initial, b.depth), func(path []value.Value) bool { return b.initialBox(path).Len() > 0 })
+}
+
+func (b *mailbox) initialBox(path []value.Value) value.Value {
+	box := b.initial
+	for _, key := range path {
+		box, _ = box.Get(key)
+	}
+	return box
+}

@@ -1,0 +1,294 @@
+package plain
+
+import (
+	"slices"
+
+	"instep/internal/front/diag"
+	"instep/internal/front/ir"
+)
+
+// usage is how the steps of nodes use one variable.
+//
+// A *box* is a part of a mailbox variable that holds messages, such as inbox[p] or chan[p][q].
+// Anyone may add to a box. Every other use of a part of a variable is a *claim* to that part,
+// and no two nodes may claim the same.
+type usage struct {
+	v     *ir.Var
+	kind  *kind // nil unless v is a mailbox
+	depth int   // how many keys lead to a box
+
+	claims    []claim
+	additions []claim
+	removes   bool // some step does more to a box than add to it
+	// watched has, for each process, conditions on the name message. If more messages that meet one
+	// arrive, a step may lose a way that it had. More of any other messages can only give it more ways.
+	watched map[*ir.Process][]*ir.Expr
+	message *ir.Bound
+
+	// What the transformations must know of the design's steps and their operands.
+	touches   map[*ir.Step]bool
+	watching  map[*ir.Expr]bool // it reads watched messages
+	observing map[*ir.Expr]bool // it reads v for an assertion, a print or a ghost
+	adding    map[*ir.Expr]bool // it is an assigned value that adds messages
+}
+
+// claim is a use of the part of a variable at some keys.
+type claim struct {
+	pos, stmt diag.Pos
+	process   *ir.Process
+	keys      []*ir.Expr
+	guards    []*ir.Expr // conditions on self under which the process gets here
+	write     bool
+	observer  *ir.Expr // the operand of the assertion or print that makes the claim, if one does
+}
+
+// analysis finds a usage.
+type analysis struct {
+	*usage
+	*design
+	process  *ir.Process
+	stmt     diag.Pos
+	observer *ir.Expr
+	guards   []*ir.Expr
+	known    map[*ir.Bound]*ir.Expr // names that are known to be self
+	filled   [][]closure            // sequences that an await has found not to be empty
+	entered  []*ir.Def              // recursive operators
+}
+
+// unlimited is the depth of a variable that is no mailbox.
+const unlimited = 1 << 10
+
+// usageOf analyses the steps of the design's plain nodes. k is nil for a variable that is no mailbox.
+func (d *design) usageOf(v *ir.Var, k *kind, depth int) *usage {
+	a := &analysis{design: d, known: map[*ir.Bound]*ir.Expr{}, usage: &usage{
+		v: v, kind: k, depth: depth, message: &ir.Bound{Name: "m"},
+		watched: map[*ir.Process][]*ir.Expr{}, touches: map[*ir.Step]bool{},
+		watching: map[*ir.Expr]bool{}, observing: map[*ir.Expr]bool{}, adding: map[*ir.Expr]bool{},
+	}}
+	for _, a.process = range d.placed() {
+		for _, step := range a.process.Steps {
+			before := len(a.claims) + len(a.additions)
+			a.filled = nil
+			a.stmts(step.Body, nil)
+			a.touches[step] = len(a.claims)+len(a.additions) > before
+		}
+	}
+	return a.usage
+}
+
+func (a *analysis) stmts(body []ir.Stmt, names *env) {
+	guards := a.guards
+	defer func() { a.guards = guards }()
+	for _, s := range body {
+		a.stmt = s.Position()
+		if let, ok := s.(*ir.Let); ok {
+			names = names.bind(let.Name, closure{let.Value, names})
+		} else if ir.OnlyObserves(s) {
+			a.observe(s, names)
+		} else {
+			names = a.statement(s, names)
+		}
+	}
+}
+
+// observe analyses a statement without which a node would do the same.
+func (a *analysis) observe(s ir.Stmt, names *env) {
+	for _, e := range operands(s) {
+		if c := (closure{e, names}); c.mentions(a.v) {
+			a.observing[e] = true
+			a.observer = e
+			if a.kind == nil {
+				a.read(c)
+			}
+			a.observer = nil
+		}
+	}
+	for _, block := range ir.Blocks(s) {
+		a.stmts(*block, names)
+	}
+}
+
+// operands lists the expressions of a statement as the model checker evaluates them.
+func operands(s ir.Stmt) []*ir.Expr {
+	if assign, ok := s.(*ir.Assign); ok {
+		return append(slices.Clone(assign.Path), assign.Value)
+	}
+	return slices.DeleteFunc(ir.Operands(s), func(e *ir.Expr) bool { return e == nil })
+}
+
+// statement analyses s, and gives the names of the statements after it.
+func (a *analysis) statement(s ir.Stmt, names *env) *env {
+	switch s := s.(type) {
+	case *ir.Await:
+		for _, c := range (closure{s.Cond, names}).conjuncts() {
+			a.watch(s.Cond, a.read(c).falling())
+			a.learn(c)
+		}
+	case *ir.Choose:
+		set := a.read(closure{s.Set, names})
+		a.watch(s.Set, set.falling())
+		return &env{name: s.Name, outer: names, drawn: set.isMessages}
+	case *ir.If:
+		cond := closure{s.Cond, names}
+		a.watch(s.Cond, a.read(cond))
+		a.branch(cond, true, func() { a.stmts(s.Then, names) })
+		a.branch(cond, false, func() { a.stmts(s.Else, names) })
+		a.filled = nil
+	case *ir.Assign:
+		a.assignment(s, names)
+	default:
+		for _, e := range operands(s) {
+			a.watch(e, a.read(closure{e, names}))
+		}
+		filled := a.filled
+		for _, block := range ir.Blocks(s) {
+			a.filled = slices.Clip(filled)
+			a.stmts(*block, names)
+		}
+		a.filled = nil
+	}
+	return names
+}
+
+func (a *analysis) assignment(s *ir.Assign, names *env) {
+	if s.Var != a.v {
+		for _, e := range operands(s) {
+			a.watch(e, a.read(closure{e, names}))
+		}
+		a.filled = slices.DeleteFunc(slices.Clone(a.filled), func(path []closure) bool {
+			return slices.ContainsFunc(path, func(key closure) bool { return key.mentions(s.Var) })
+		})
+		return
+	}
+	path := s.Path
+	if s.Own {
+		path = append([]*ir.Expr{named(a.process.Self)}, path...)
+	}
+	target := &ir.Expr{Op: ir.OpVar, Pos: s.Pos, Var: s.Var}
+	additions := len(a.additions)
+	a.edit(closure{except(target, path, s.Value, &ir.Bound{}), names}, nil, s.Value)
+	a.adding[s.Value] = len(a.additions) > additions
+	a.filled = nil
+}
+
+// except is [f EXCEPT !path = v] with old for @, or v if the path is empty.
+func except(f *ir.Expr, path []*ir.Expr, v *ir.Expr, old *ir.Bound) *ir.Expr {
+	if len(path) == 0 {
+		return v
+	}
+	return &ir.Expr{Op: ir.OpExcept, Pos: f.Pos, Bound: old, Args: append([]*ir.Expr{f, v}, path...)}
+}
+
+// branch analyses code that runs only if cond has the given truth.
+func (a *analysis) branch(cond closure, truth bool, code func()) {
+	guards := a.guards
+	filled := a.filled
+	if term := cond.term(a.known); ir.DependsOnlyOn(term, a.process.Self) {
+		if !truth {
+			term = operation(ir.OpNot, term)
+		}
+		a.guards = append(slices.Clip(guards), term)
+	} else if name, meaning := a.equalToSelf(term, truth); name != nil {
+		a.known[name] = meaning
+		defer delete(a.known, name)
+	}
+	code()
+	a.guards = guards
+	a.filled = filled
+}
+
+// equalToSelf gives a name that must be self, or a pair with self in it, if cond has the given truth. The name is nil if there is none.
+func (a *analysis) equalToSelf(cond *ir.Expr, truth bool) (name *ir.Bound, meaning *ir.Expr) {
+	if isEqual := cond.Op == ir.OpEq && truth || cond.Op == ir.OpNe && !truth; !isEqual {
+		return nil, nil
+	}
+	for i, side := range cond.Args {
+		self := cond.Args[1-i]
+		switch {
+		case self.Op != ir.OpBound || self.Bound != a.process.Self:
+		case side.Op == ir.OpBound:
+			return side.Bound, self
+		case side.Op == ir.OpApply && side.Args[0].Op == ir.OpBound && (side.Args[1].Int == 1 || side.Args[1].Int == 2):
+			pair := operation(ir.OpTuple, applied(side.Args[0], number(1)), applied(side.Args[0], number(2)))
+			pair.Args[side.Args[1].Int-1] = self
+			return side.Args[0].Bound, pair
+		}
+	}
+	return nil, nil
+}
+
+// learn notes what follows from a condition that the step has awaited.
+func (a *analysis) learn(cond closure) {
+	if term := cond.term(a.known); ir.DependsOnlyOn(term, a.process.Self) {
+		a.guards = append(slices.Clip(a.guards), term)
+	} else if path, ok := a.filledBox(cond); ok {
+		a.filled = append(slices.Clip(a.filled), path)
+	}
+}
+
+// watch notes that the step depends on all the messages that r reads, and that operand is where.
+func (a *analysis) watch(operand *ir.Expr, r reading) {
+	for _, use := range r.uses {
+		a.watching[operand] = true
+		a.watched[a.process] = append(a.watched[a.process], use.filter)
+	}
+}
+
+func (a *analysis) claimAt(pos diag.Pos, path []closure, write bool) claim {
+	c := claim{pos: pos, stmt: a.stmt, process: a.process, guards: a.guards, write: write, observer: a.observer}
+	if pos.Line == 0 || write && a.kind == nil && a.stmt.Line > 0 {
+		c.pos = a.stmt
+	}
+	for _, key := range path {
+		c.keys = append(c.keys, key.term(a.known))
+	}
+	return c
+}
+
+func (a *analysis) claim(pos diag.Pos, path []closure, write bool) {
+	a.claims = append(a.claims, a.claimAt(pos, path, write))
+}
+
+// locate reports whether c is the variable or a part of it, down to a box, and gives the keys that lead there.
+func (a *analysis) locate(c closure) (path []closure, ok bool) {
+	c = c.follow()
+	switch {
+	case c.Op == ir.OpVar && c.Var == a.v:
+		return nil, true
+	case c.Op == ir.OpOwn && c.Var == a.v:
+		return []closure{{Expr: named(a.process.Self)}}, true
+	case c.Op == ir.OpApply:
+		path, ok = a.locate(c.arg(0))
+		if ok && len(path) < a.depth {
+			return append(slices.Clip(path), c.arg(1)), true
+		}
+	case a.kind != nil && a.depth > 0 && a.isEditedWhole(c):
+		a.edit(c, nil, c.Expr)
+		return nil, true
+	}
+	return nil, false
+}
+
+// isEditedWhole reports whether c is the whole variable with some parts changed.
+func (a *analysis) isEditedWhole(c closure) bool {
+	if c.Op != ir.OpExcept {
+		return false
+	}
+	base := c.arg(0).follow()
+	return base.Op == ir.OpVar && base.Var == a.v || a.isEditedWhole(base)
+}
+
+// isAt reports whether c is the part of the variable at path.
+func (a *analysis) isAt(c closure, path []closure) bool {
+	found, ok := a.locate(c)
+	return ok && a.samePath(found, path)
+}
+
+func (a *analysis) samePath(x, y []closure) bool {
+	return slices.EqualFunc(x, y, func(x, y closure) bool {
+		left, right := x.term(a.known), y.term(a.known)
+		// A macro's argument is lowered once for each use, each time with bound names of its own.
+		isOneText := left.Op == ir.OpChoose && right.Op == ir.OpChoose && left.Pos == right.Pos && left != right
+		return isOneText || ir.Same(left, right)
+	})
+}

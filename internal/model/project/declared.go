@@ -1,0 +1,100 @@
+package project
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"instep"
+	"instep/gateway/protocol"
+	"instep/internal/engine/process/tomlfile"
+	"instep/internal/front/diag"
+	"instep/runtime/declare"
+)
+
+// example is the bundled design whose declarations stand in for those that a design leaves out.
+const example = "designs/kv/" + FileName
+
+var exampleSettings = sync.OnceValue(func() (s Settings) {
+	text, err := instep.Files.ReadFile(example)
+	if err = errors.Join(err, tomlfile.Decode(example, text, &s)); err != nil {
+		panic(err)
+	}
+	return s
+})
+
+// StatusNames is the settings' Status, with the usual name for each meaning that it leaves out.
+func (s Settings) StatusNames() declare.Status {
+	own, usual := s.Status, exampleSettings().Status
+	return declare.Status{
+		Role:     cmp.Or(own.Role, usual.Role),
+		Leading:  cmp.Or(own.Leading, usual.Leading),
+		Leader:   cmp.Or(own.Leader, usual.Leader),
+		Term:     cmp.Or(own.Term, usual.Term),
+		Serving:  cmp.Or(own.Serving, usual.Serving),
+		Trusted:  cmp.Or(own.Trusted, usual.Trusted),
+		Progress: cmp.Or(own.Progress, usual.Progress),
+	}
+}
+
+// Usual is what a port with this one's protocol may be taken to declare, if it declares nothing.
+func (r Resource) Usual() declare.Port {
+	for _, other := range exampleSettings().Resources {
+		if other.Protocol == r.Protocol {
+			return other.Port
+		}
+	}
+	return declare.Port{}
+}
+
+// TakesCommands reports whether a port's clients send declared commands.
+func (r Resource) TakesCommands() bool { return protocol.ByName[r.Protocol] != nil }
+
+// RepliesOnce reports whether a port's protocol has a place for one reply to each request, and for no other.
+func (r Resource) RepliesOnce() bool { return r.TakesCommands() || r.Protocol == protocol.Orders }
+
+// protocolProblem is empty if the protocol exists, and has a use for all that the port declares.
+func (r Resource) protocolProblem() string {
+	forCommands := `"` + strings.Join(slices.Sorted(maps.Keys(protocol.ByName)), `", "`) + `"`
+	switch {
+	case r.Protocol != "" && r.Protocol != protocol.JSON && !r.RepliesOnce():
+		return fmt.Sprintf("the protocol is %q, %s or %q, not %q", protocol.JSON, forCommands, protocol.Orders, r.Protocol)
+	case len(r.Commands)+len(r.Answers) > 0 && !r.TakesCommands():
+		return "commands and answers need protocol = " + forCommands
+	case r.Backup != declare.Backup{} && !r.TakesCommands():
+		return "a backup needs protocol = " + forCommands
+	case r.Orders != declare.Orders{} && r.Protocol != protocol.Orders:
+		return fmt.Sprintf("orders need protocol = %q", protocol.Orders)
+	}
+	return ""
+}
+
+// Locate gives a mistake in a declaration its position in the settings file. Other errors stay as they are.
+func (p *Project) Locate(err error) error {
+	bad, ok := errors.AsType[*declare.Error](err)
+	if !ok {
+		return err
+	}
+	pos := diag.Pos{File: filepath.Join(p.Dir, FileName)}
+	msg := bad.Error()
+	text, _ := os.ReadFile(pos.File) // without it, the message quotes the declaration
+	for _, quote := range []string{"'", `"`} {
+		if before, _, found := bytes.Cut(text, []byte(quote+bad.Source+quote)); found {
+			pos.Line = 1 + bytes.Count(before, []byte("\n"))
+			pos.Col = len(before) - bytes.LastIndexByte(before, '\n') + len(quote) + bad.Offset
+			msg = bad.Msg
+		}
+	}
+	located := diag.Errorf(pos, "%s", msg)
+	if bad.Hint != "" {
+		located = located.Notef(diag.Pos{}, "%s", bad.Hint)
+	}
+	return located
+}

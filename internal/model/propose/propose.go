@@ -1,0 +1,138 @@
+// Package propose writes a first instep.toml for a design of plain PlusCal processes.
+//
+// The design's .cfg file gives the constants. The other settings are found by trial: one is kept
+// if the design is then refused in fewer places.
+package propose
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"instep/internal/front/diag"
+	"instep/internal/front/ir"
+	"instep/internal/front/lower"
+	"instep/internal/model/plain"
+)
+
+// Proposal is settings for a design.
+type Proposal struct {
+	// Text is the content of instep.toml.
+	Text string
+	// Obstacles is why the design is refused even with them.
+	Obstacles diag.List
+}
+
+// search is a proposal in the making.
+type search struct {
+	source  lower.Options
+	options plain.Options
+	survey  *plain.Survey
+	// obstacles are those of options.
+	obstacles diag.List
+}
+
+// For proposes settings for the design with the configuration of source. root is the setting of that name, if one is needed.
+func For(source lower.Options, root string) (*Proposal, error) {
+	loaded, err := lower.Open(source)
+	if err != nil {
+		return nil, err
+	}
+	processes := loaded.Design.Processes
+	if !slices.ContainsFunc(processes, func(p *ir.Process) bool { return p.Archetype == "" && p.IDs != nil }) {
+		return nil, diag.Errorf(diag.Pos{File: source.Module}, "the design has no plain PlusCal process, so there is nothing to make nodes of").
+			Notef(diag.Pos{}, "each `process` of an algorithm can be a node; an archetype instance is one already, and an action of plain TLA+ cannot be compiled")
+	}
+	s := &search{source: source}
+	if s.survey, err = plain.Explore(loaded); err != nil {
+		return nil, err
+	}
+	s.options.Mailboxes = s.survey.Mailboxes
+	for _, p := range processes {
+		if p.Archetype == "" {
+			s.options.Nodes = append(s.options.Nodes, []string{p.Name})
+		}
+	}
+	s.obstacles = s.refusals(s.options)
+	s.findBystanders()
+	s.try(1, func(o *plain.Options) { o.Never = slices.Compact(slices.Sorted(slices.Values(s.survey.Faults))) })
+	s.findGhosts()
+	s.findSharedNodes()
+	if loaded, err = lower.Open(source); err != nil {
+		return nil, err
+	}
+	plain.Place(loaded.Design, s.options)
+	return &Proposal{s.text(loaded, root), s.obstacles}, nil
+}
+
+func (s *search) refusals(o plain.Options) diag.List {
+	source := s.source
+	source.Adapt = func(d *lower.Loaded) error { return plain.Compile(d, o) }
+	_, err := lower.Open(source)
+	list, _ := errors.AsType[diag.List](err)
+	return list
+}
+
+// try keeps a change of the options if it removes at least gain obstacles.
+func (s *search) try(gain int, change func(*plain.Options)) bool {
+	o := s.options
+	o.Nodes = slices.Clone(o.Nodes)
+	o.Ghosts = slices.Clone(o.Ghosts)
+	o.ModelOnly = slices.Clone(o.ModelOnly)
+	o.Private = slices.Clone(o.Private)
+	o.Mailboxes = maps.Clone(o.Mailboxes)
+	change(&o)
+	obstacles := s.refusals(o)
+	if len(obstacles) > len(s.obstacles)-gain {
+		return false
+	}
+	s.options = o
+	s.obstacles = obstacles
+	return true
+}
+
+func without(names []string, name string) []string {
+	return slices.DeleteFunc(names, func(other string) bool { return other == name })
+}
+
+// findBystanders leaves out the processes that only watch the others, or lose their messages.
+func (s *search) findBystanders() {
+	for _, name := range s.survey.Bystanders {
+		s.try(1, func(o *plain.Options) {
+			o.ModelOnly = append(o.ModelOnly, name)
+			o.Nodes = slices.DeleteFunc(o.Nodes, func(node []string) bool { return node[0] == name })
+		})
+	}
+}
+
+// findGhosts makes ghosts of as few variables as it can. Of a set that nodes only add to, each can keep its own share.
+func (s *search) findGhosts() {
+	if !s.try(1, func(o *plain.Options) { o.Ghosts = slices.Clone(s.survey.Histories) }) {
+		return
+	}
+	for _, name := range s.survey.Histories {
+		if !s.try(0, func(o *plain.Options) { o.Ghosts = without(o.Ghosts, name) }) && slices.Contains(s.survey.Collections, name) {
+			s.try(0, func(o *plain.Options) {
+				o.Ghosts = without(o.Ghosts, name)
+				o.Private = append(o.Private, name)
+			})
+		}
+	}
+}
+
+// findSharedNodes joins processes that are the threads of one machine. It never joins them all into one node.
+func (s *search) findSharedNodes() {
+	for i := 0; i < len(s.options.Nodes); i++ {
+		for j := i + 1; j < len(s.options.Nodes) && len(s.obstacles) > 0; j++ {
+			join := func(o *plain.Options) {
+				o.Nodes[i] = slices.Concat(o.Nodes[i], o.Nodes[j])
+				o.Nodes = slices.Delete(o.Nodes, j, j+1)
+			}
+			first := s.survey.Instances[s.options.Nodes[i][0]]
+			second := s.survey.Instances[s.options.Nodes[j][0]]
+			if first == second && (first > 1 || len(s.options.Nodes) > 2 && len(s.options.Mailboxes) > 0) && s.try(1, join) {
+				j--
+			}
+		}
+	}
+}

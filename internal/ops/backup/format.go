@@ -1,0 +1,114 @@
+// Package backup copies a running cluster's keys to a file, and loads such a file into an empty cluster.
+// It is an ordinary client of the requests that a design declares in declare.Backup.
+//
+// A file is the line "instep backup 1\n", and then frames. Integers are unsigned and little-endian.
+//
+//	frame    kind (1)  length of the payload (4)  payload  CRC-32 of all those (4)
+//	kinds    H, then P and any number of D for each part, and last E
+//	H, P, E  a JSON object: header, part, end
+//	D        records
+//	record   length of the key (4)  length of the value (4)  key  value
+//
+// docs/backups.md describes the format for other programs.
+package backup
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"time"
+
+	"instep/gateway/redis"
+)
+
+const magic = "instep backup 1\n"
+
+// The kinds of frame.
+const (
+	headerFrame = 'H'
+	partFrame   = 'P'
+	dataFrame   = 'D'
+	endFrame    = 'E'
+)
+
+const (
+	frameHead  = 5
+	frameTail  = 4
+	recordHead = 8
+	maxPayload = 64 << 20
+)
+
+// header is the first frame.
+type header struct {
+	Created time.Time `json:"created,omitzero"`
+	// Mark is the greatest number, such as a ticket, that any group had handed out.
+	Mark int64 `json:"mark"`
+}
+
+// part begins the records of one group. A restore does not need its fields.
+type part struct {
+	Group int `json:"group"`
+	// Moment is just after the one whose state the part has, by the clock of the tool.
+	Moment time.Time `json:"moment,omitzero"`
+}
+
+// end is the last frame.
+type end struct {
+	Keys int64 `json:"keys"`
+	// Chain is the CRC-32 of the checksums of all earlier frames. It shows a frame that is missing, repeated or out of place.
+	Chain uint32 `json:"chain"`
+}
+
+func appendFrame(b []byte, kind byte, payload []byte) []byte {
+	start := len(b)
+	b = binary.LittleEndian.AppendUint32(append(b, kind), uint32(len(payload)))
+	b = append(b, payload...)
+	return binary.LittleEndian.AppendUint32(b, crc32.ChecksumIEEE(b[start:]))
+}
+
+func jsonFrame[T header | part | end](kind byte, content T) ([]byte, error) {
+	payload, err := json.Marshal(content)
+	return appendFrame(nil, kind, payload), err
+}
+
+func payloadOf(frame []byte) []byte  { return frame[frameHead : len(frame)-frameTail] }
+func checksumOf(frame []byte) []byte { return frame[len(frame)-frameTail:] }
+
+func isIntact(frame []byte) bool {
+	return crc32.ChecksumIEEE(frame[:len(frame)-frameTail]) == binary.LittleEndian.Uint32(checksumOf(frame))
+}
+
+func appendRecord(b []byte, key, value string) []byte {
+	b = binary.LittleEndian.AppendUint32(b, uint32(len(key)))
+	b = binary.LittleEndian.AppendUint32(b, uint32(len(value)))
+	return append(append(b, key...), value...)
+}
+
+// record is the bytes of one record.
+type record []byte
+
+func (r record) key() []byte   { return r[recordHead:][:binary.LittleEndian.Uint32(r)] }
+func (r record) value() []byte { return r[recordHead+len(r.key()):] }
+
+// eachRecord visits the records of a payload, until one is not fit to be restored.
+func eachRecord(payload []byte, visit func(record)) error {
+	for len(payload) > 0 {
+		if len(payload) < recordHead {
+			return errShortRecord
+		}
+		key, value := int(binary.LittleEndian.Uint32(payload)), int(binary.LittleEndian.Uint32(payload[4:]))
+		size := recordHead + key + value
+		if size > len(payload) {
+			return errShortRecord
+		} else if key > redis.MaxKey || value > redis.MaxValue {
+			return fmt.Errorf("it has a key of %d bytes with a value of %d, and the limits are %d and %d", key, value, redis.MaxKey, redis.MaxValue)
+		}
+		visit(payload[:size])
+		payload = payload[size:]
+	}
+	return nil
+}
+
+var errShortRecord = errors.New("it ends within a record")

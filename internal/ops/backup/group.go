@@ -1,0 +1,204 @@
+package backup
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
+	"instep/internal/ops/resp"
+	"instep/runtime/declare"
+)
+
+// Options says which cluster to work on, and how.
+type Options struct {
+	Cluster *deploy.Cluster
+	// Port counts the design's ports for clients, from 0, up to the one that declares the backup.
+	Port int
+	// Patience is how long a group may go without answering.
+	Patience time.Duration
+	// Progress shows a line.
+	Progress func(format string, args ...any)
+}
+
+// Result is what a backup or a restore did.
+type Result struct {
+	Keys  int64 `json:"keys"`
+	Bytes int64 `json:"bytes"` // of the file
+}
+
+// ErrUnavailable says that a group could not be served in time. Another try may succeed.
+var ErrUnavailable = errors.New("it did not take a request in time")
+
+const (
+	// attemptTimeout is how long a node has before the next is tried. One that is not stopped answers in much less.
+	attemptTimeout = 5 * time.Second
+	retryPause     = 50 * time.Millisecond
+)
+
+// group is a connection to whichever node leads a group.
+type group struct {
+	*Options
+	id   int
+	node int // the index of the one to ask
+	conn net.Conn
+	in   *bufio.Reader
+}
+
+func (o *Options) groups() []*group {
+	groups := make([]*group, o.Cluster.Groups)
+	for id := range groups {
+		groups[id] = &group{Options: o, id: id}
+	}
+	return groups
+}
+
+// each works on up to limit groups at a time, until one fails. It leaves no connection open.
+func each(ctx context.Context, groups []*group, limit int, work func(context.Context, *group) error) error {
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(limit)
+	for _, g := range groups {
+		all.Go(func() error {
+			defer g.close()
+			if err := work(ctx, g); err != nil {
+				return fmt.Errorf("group %d: %w", g.id, err)
+			}
+			return nil
+		})
+	}
+	return all.Wait()
+}
+
+// rejection is an error reply that another try would get too.
+type rejection string
+
+func (r rejection) Error() string { return strings.TrimPrefix(string(r), "ERR ") }
+
+// ask is send for one command.
+func (g *group) ask(ctx context.Context, words ...string) (resp.Reply, error) {
+	return g.send(ctx, resp.AppendCommand(nil, words), 1)
+}
+
+// send repeats a pipeline of commands until a leader has answered them all, and gives the last reply. Each must be harmless to repeat.
+func (g *group) send(ctx context.Context, commands []byte, count int) (resp.Reply, error) {
+	deadline := time.Now().Add(g.Patience)
+	for try := 0; ctx.Err() == nil; try++ {
+		reply, err := g.attempt(ctx, commands, count)
+		if err == nil {
+			return reply, nil
+		}
+		g.close()
+		text, isReply := errors.AsType[rejection](err)
+		refusal, addr := resp.Classify(string(text))
+		if isReply && refusal == resp.Rejected {
+			return reply, err
+		} else if time.Now().After(deadline) {
+			return reply, fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+		}
+		g.turnTo(addr)
+		if try > 0 {
+			_ = machine.Sleep(ctx, retryPause) // the loop's condition has its error
+		}
+	}
+	return resp.Reply{}, ctx.Err()
+}
+
+// turnTo chooses the node that a redirect names, or else the next.
+func (g *group) turnTo(addr string) {
+	nodes := g.Cluster.Group(g.id)
+	named := slices.IndexFunc(nodes, func(n deploy.Node) bool {
+		host, port, _ := deploy.SplitAddr(n.ClientAddr(g.Port)) // the cluster file has been checked
+		return addr == host+":"+strconv.Itoa(port)
+	})
+	g.node = (g.node + 1) % len(nodes)
+	if named >= 0 {
+		g.node = named
+	}
+}
+
+func (g *group) attempt(ctx context.Context, commands []byte, count int) (reply resp.Reply, err error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	if g.conn == nil {
+		if g.conn, err = g.Cluster.DialClient(ctx, g.Cluster.Group(g.id)[g.node].ClientAddr(g.Port)); err != nil {
+			return reply, err
+		}
+		g.in = bufio.NewReaderSize(g.conn, 64<<10)
+		if g.Cluster.Password != "" {
+			if reply, err = g.exchange(ctx, resp.AppendCommand(nil, []string{"AUTH", g.Cluster.Password}), 1); err != nil {
+				return reply, err
+			}
+		}
+	}
+	return g.exchange(ctx, commands, count)
+}
+
+func (g *group) exchange(ctx context.Context, commands []byte, count int) (reply resp.Reply, err error) {
+	conn := g.conn
+	stop := context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })
+	defer stop()
+	if _, err := conn.Write(commands); err != nil {
+		return reply, err
+	}
+	for range count {
+		if reply, err = resp.ReadReply(g.in); err != nil {
+			return reply, err
+		} else if text, failed := strings.CutPrefix(reply.Text, "-"); failed {
+			return reply, rejection(text)
+		}
+	}
+	return reply, nil
+}
+
+func (g *group) close() {
+	if g.conn != nil {
+		_ = g.conn.Close()
+		g.conn = nil
+	}
+}
+
+// state is a group's reply to declare.Backup.State.
+type state struct {
+	keys, mark int64
+	run        string
+	loading    bool
+}
+
+// atOnce is how many groups are asked a small question at a time.
+const atOnce = 256
+
+func statesOf(ctx context.Context, groups []*group) ([]state, error) {
+	states := make([]state, len(groups))
+	return states, each(ctx, groups, atOnce, func(ctx context.Context, g *group) error {
+		reply, err := g.ask(ctx, declare.StateCommand)
+		if err != nil {
+			return err
+		} else if len(reply.Items) != 4 {
+			return fmt.Errorf("the design's state is %.100s, and not an array of four", reply)
+		}
+		keys, badKeys := number(reply.Items[0])
+		mark, badMark := number(reply.Items[1])
+		states[g.id] = state{keys: keys, mark: mark, run: content(reply.Items[2]), loading: content(reply.Items[3]) == "loading"}
+		return errors.Join(badKeys, badMark)
+	})
+}
+
+// content is a reply without the mark of its type.
+func content(r resp.Reply) string { return r.Text[1:] }
+
+func number(r resp.Reply) (int64, error) {
+	n, err := strconv.ParseInt(content(r), 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("the design answered %.100s in place of a number", r)
+	}
+	return n, nil
+}

@@ -1,0 +1,138 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"instep/internal/engine/process/machine"
+	"instep/runtime/declare"
+)
+
+const (
+	// savedAtOnce is the most groups that are read at a time. Each has one page under way.
+	savedAtOnce = 16
+	// maxRestarts is how often a group's part may be interrupted.
+	maxRestarts = 20
+)
+
+// errInterrupted says that a group no longer has the moment of its earlier pages, as after a change of leader.
+var errInterrupted = errors.New("its part was interrupted")
+
+// Save writes the cluster's keys to a file. Each group's are those of one moment, and the groups' moments differ.
+func Save(ctx context.Context, name string, o Options) (Result, error) {
+	h := header{Created: time.Now().UTC()}
+	groups := o.groups()
+	states, err := statesOf(ctx, groups)
+	if err != nil {
+		return Result{}, err
+	}
+	var total int64
+	for _, s := range states {
+		if s.loading {
+			return Result{}, errors.New("a restore is loading the cluster, so it cannot be backed up yet")
+		}
+		total += s.keys
+		h.Mark = max(h.Mark, s.mark)
+	}
+	w, err := create(name, h)
+	if err != nil {
+		return Result{}, err
+	}
+	defer w.discard()
+	m := &meter{say: o.Progress}
+	m.begin("Backing up", total, "keys")
+	if err := eachSpread(ctx, groups, func(ctx context.Context, g *group) error { return g.save(ctx, w, m) }); err != nil {
+		return Result{}, err
+	}
+	size, err := w.commit()
+	return Result{Keys: w.keys, Bytes: size}, err
+}
+
+// eachSpread is each for long reads. Those that run together are, as a rule, on different hosts, so that a client waits behind one page at most.
+func eachSpread(ctx context.Context, groups []*group, work func(context.Context, *group) error) error {
+	order := slices.Clone(groups)
+	rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+	turns := make([]int, len(groups))
+	led := map[int]int{} // by host
+	for _, g := range order {
+		host := g.Cluster.Group(g.id)[0].Host // of its preferred leader
+		turns[g.id] = led[host]
+		led[host]++
+	}
+	slices.SortStableFunc(order, func(a, b *group) int { return turns[a.id] - turns[b.id] })
+	return each(ctx, order, min(savedAtOnce, len(led)), work)
+}
+
+// save adds the group's part to the file.
+func (g *group) save(ctx context.Context, w *writer, m *meter) error {
+	for restarts := range maxRestarts {
+		if err := g.saveOnce(ctx, w, m); !errors.Is(err, errInterrupted) {
+			return err
+		}
+		g.Progress("Group %d begins again: its leader changed, or another backup read it.", g.id)
+		// Two backups that interrupt each other must fall out of step.
+		if err := machine.Sleep(ctx, rand.N(retryPause<<min(restarts, 8))); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: its part was interrupted %d times", ErrUnavailable, maxRestarts)
+}
+
+func (g *group) saveOnce(ctx context.Context, w *writer, m *meter) error {
+	s, err := newSpool(filepath.Dir(w.name))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = s.file.Close() }()
+	var frame []byte
+	err = g.eachPage(ctx, func(payload []byte, keys int64) error {
+		if len(s.checksums) == 0 {
+			start, err := jsonFrame(partFrame, part{Group: g.id, Moment: time.Now().UTC()})
+			if err = errors.Join(err, s.write(start)); err != nil {
+				return err
+			}
+		}
+		s.keys += keys
+		m.add(keys)
+		frame = appendFrame(frame[:0], dataFrame, payload)
+		return s.write(frame)
+	})
+	if err != nil {
+		m.add(-s.keys)
+		return err
+	}
+	return w.add(s)
+}
+
+// eachPage visits the records of the group's pages, which are all of one moment.
+func (g *group) eachPage(ctx context.Context, visit func(payload []byte, keys int64) error) error {
+	var payload []byte
+	for cursor := "0"; ; {
+		page, err := g.ask(ctx, declare.PageCommand, cursor)
+		if _, rejected := errors.AsType[rejection](err); rejected && cursor != "0" {
+			return errInterrupted
+		} else if err != nil {
+			return err
+		} else if len(page.Items)%2 != 1 {
+			return fmt.Errorf("the design's page is %.100s, and not a cursor and pairs", page)
+		}
+		payload = payload[:0]
+		for pairs := page.Items[1:]; len(pairs) > 0; pairs = pairs[2:] {
+			payload = appendRecord(payload, content(pairs[0]), content(pairs[1]))
+		}
+		if len(payload) > maxPayload {
+			return fmt.Errorf("the design's page has more than %d bytes", maxPayload)
+		} else if err := visit(payload, int64(len(page.Items)/2)); err != nil {
+			return err
+		}
+		cursor = content(page.Items[0])
+		if cursor == "0" {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"instep/internal/engine/process/deploy"
+)
+
+// spool is frames in a file that has no name, so that a tool which is killed leaves nothing behind.
+type spool struct {
+	file      *os.File
+	checksums []byte
+	keys      int64
+}
+
+func newSpool(dir string) (*spool, error) {
+	file, err := os.CreateTemp(dir, ".instep-part-")
+	if err != nil {
+		return nil, err
+	}
+	return &spool{file: file}, os.Remove(file.Name())
+}
+
+func (s *spool) write(frame []byte) error {
+	s.checksums = append(s.checksums, checksumOf(frame)...)
+	_, err := s.file.Write(frame)
+	return err
+}
+
+// writer makes a backup file of whole parts. The file gets its name only when it is complete and on the disk.
+type writer struct {
+	name string
+	mu   sync.Mutex
+	spool
+}
+
+// partial ends the name of a file that is being written.
+const partial = ".partial"
+
+func create(name string, h header) (*writer, error) {
+	if info, err := os.Stat(name); err == nil && !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("%s is not a regular file", name)
+	}
+	frame, err := jsonFrame(headerFrame, h)
+	if err != nil {
+		return nil, err
+	}
+	w := &writer{name: name}
+	if w.file, err = os.CreateTemp(filepath.Dir(name), filepath.Base(name)+".*"+partial); err != nil {
+		return nil, err
+	}
+	_, err = w.file.WriteString(magic)
+	if err = errors.Join(err, w.write(frame)); err != nil {
+		w.discard()
+		return nil, err
+	}
+	return w, nil
+}
+
+// add copies a part to the file. Any goroutine may call it.
+func (w *writer) add(p *spool) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.checksums = append(w.checksums, p.checksums...)
+	w.keys += p.keys
+	if _, err := p.file.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	_, err := io.Copy(w.file, p.file)
+	return err
+}
+
+// commit ends the file, and gives its size.
+func (w *writer) commit() (size int64, err error) {
+	frame, err := jsonFrame(endFrame, end{Keys: w.keys, Chain: crc32.ChecksumIEEE(w.checksums)})
+	if err = errors.Join(err, w.write(frame), w.file.Sync()); err != nil {
+		return 0, err
+	}
+	if size, err = w.file.Seek(0, io.SeekCurrent); err != nil {
+		return 0, err
+	}
+	if err := os.Rename(w.file.Name(), w.name); err != nil {
+		return 0, err
+	}
+	return size, deploy.SyncDir(filepath.Dir(w.name))
+}
+
+// discard closes the file, and deletes it unless it was committed.
+func (w *writer) discard() {
+	_ = w.file.Close()
+	_ = os.Remove(w.file.Name())
+}

@@ -1,0 +1,124 @@
+package chaos
+
+import (
+	"context"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"instep/internal/compile/build"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/ops/cluster"
+	"instep/internal/selftest/porttest"
+	"instep/internal/selftest/storeplant"
+)
+
+func must[T any](x T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return x
+}
+
+// store starts the account store, with one piece of its design replaced if old is not empty.
+func store(t *testing.T, plan deploy.Plan, old, flaw string) *cluster.Folder {
+	plan.Port = porttest.Reserve(t)
+	var plant storeplant.Plant
+	if old != "" {
+		plant.Edits = []storeplant.Edit{{Old: old, New: flaw}}
+	}
+	design := must(plant.Copy("../../../designs/kv", t.TempDir()))
+	f, err := cluster.Up(t.Context(), cluster.Options{Dir: filepath.Join(t.TempDir(), "cluster"), Plan: plan,
+		Build: build.Options{Project: design, Unchecked: true}})
+	if f != nil {
+		t.Cleanup(func() {
+			for host := 0; t.Failed() && host < len(f.Hosts); host++ {
+				text, _ := os.ReadFile(f.LogFile(host))
+				t.Logf("host %d:\n%s", host, text[max(0, len(text)-4000):])
+			}
+			_ = f.Remove(context.Background())
+		})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+func options(t *testing.T, d time.Duration, faults ...string) Options {
+	return Options{Duration: d, Faults: faults, Seed: 1, Clients: 12, Rate: 1000, LoadRate: 2000, LoadKeys: 1000,
+		Timeout: 300 * time.Millisecond, Recovery: time.Minute, Progress: t.Logf}
+}
+
+func TestTheStoreKeepsItsPromises(t *testing.T) {
+	for name, c := range map[string]struct {
+		plan   deploy.Plan
+		faults []string
+	}{
+		"disks":           {deploy.Plan{Layout: deploy.NodeLayout}, []string{"wipe", "restore", "flip", "reboot", "reboot-group"}},
+		"links and hosts": {deploy.Plan{Layout: deploy.HostLayout, Groups: 3, Hosts: 5, Password: "sesame", TLS: []string{"clients", "peers"}}, []string{"isolate", "mute", "deafen", "pause", "kill-group"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			keepsItsPromises(t, c.plan, c.faults...)
+		})
+	}
+}
+
+func TestTheStoreKeepsItsPromisesWithAThreadForClients(t *testing.T) {
+	t.Setenv("INSTEP_CLIENT_THREAD", "on")
+	keepsItsPromises(t, deploy.Plan{Layout: deploy.HostLayout, Groups: 2, Hosts: 5, Password: "sesame", TLS: []string{"clients"}}, "kill", "stop", "pause", "isolate")
+}
+
+func keepsItsPromises(t *testing.T, plan deploy.Plan, faults ...string) {
+	f := store(t, plan, "", "")
+	r := must(Run(t.Context(), f, options(t, 14*time.Second, faults...)))
+	if err := r.Save(f.Dir); err != nil || r.Result != "pass" || len(r.Rounds) == 0 || r.History.Answered == 0 || r.Load.ReadBack == 0 {
+		t.Fatal(r, err)
+	}
+	if s := f.Status(t.Context()); s.Serving != s.Groups {
+		t.Errorf("the cluster was not left running:\n%v", s)
+	}
+}
+
+func TestAFlawInTheDesignFails(t *testing.T) {
+	t.Parallel()
+	f := store(t, deploy.Plan{}, `c.id \in DOMAIN replies`, `c.id \in DOMAIN replies /\ c.op = "get"`)
+	r := must(Run(t.Context(), f, options(t, 2*time.Second, "kill")))
+	if r.Result != "fail" || r.History.Result != "fail" {
+		t.Fatal(r)
+	}
+	if _, err := Run(t.Context(), f, options(t, time.Second, "flood")); err == nil || !strings.Contains(err.Error(), `no fault "flood"`) {
+		t.Error(err)
+	}
+}
+
+func TestACutHoldsOneDirection(t *testing.T) {
+	far := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer func() { _ = far.Close() }()
+	c := must(deploy.Place(deploy.Plan{Groups: 1, Replicas: 2, Layout: deploy.NodeLayout, Port: 15950}))
+	c.Hosts[1].Peer = far.Addr().String()
+	n := must(newNetwork(c))
+	defer n.close()
+	zero := must(net.Dial("tcp", n.routes[0][1]))
+	one := must(far.Accept())
+	defer func() { _, _ = zero.Close(), one.Close() }()
+	arrives := func(at net.Conn, wait time.Duration) bool {
+		_ = at.SetReadDeadline(time.Now().Add(wait))
+		_, err := io.ReadFull(at, make([]byte, 1))
+		return err == nil
+	}
+	heal := n.cut([]link{{1, 0}})
+	must(zero.Write([]byte{0}))
+	must(one.Write([]byte{1}))
+	if !arrives(one, time.Minute) || arrives(zero, 200*time.Millisecond) {
+		t.Fatal("the cut stopped the wrong direction")
+	}
+	if heal(); !arrives(zero, time.Minute) {
+		t.Fatal("what was held never came")
+	}
+}

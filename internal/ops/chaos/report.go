@@ -1,0 +1,212 @@
+package chaos
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"instep/internal/ops/chaos/history"
+	"instep/internal/ops/load"
+	"instep/internal/ops/workload"
+)
+
+// Report is what a run did, and its verdict.
+type Report struct {
+	// Result is "pass", "fail", or "incomplete" if some of the history could not be judged.
+	Result   string          `json:"result"`
+	Reasons  []string        `json:"reasons,omitempty"`
+	Seed     uint64          `json:"seed"`
+	Start    time.Time       `json:"start"`
+	Seconds  float64         `json:"seconds"`
+	Rounds   []*Round        `json:"rounds"`
+	Failover []Failover      `json:"failover"`
+	History  history.Verdict `json:"history"`
+	Load     *load.Report    `json:"load"`
+	// Lost is the hosts that lost a disk or a witness. A gap in any other's is a failure.
+	Lost []int `json:"lost_hosts"`
+	// Folder is where Save put the history.
+	Folder string `json:"folder,omitempty"`
+	// Attempts is the store's history, and Requests that of any other design.
+	Attempts []history.Attempt  `json:"-"`
+	Requests []workload.Attempt `json:"-"`
+	// Unjudged says that the design has no specification, so any reply was taken as right.
+	Unjudged bool `json:"history_not_judged,omitempty"`
+}
+
+// Round is some faults that overlap.
+type Round struct {
+	At     time.Time `json:"at"`
+	Group  int       `json:"group"`
+	Faults []Fault   `json:"faults"`
+	// OutageMs is the longest time for which the load's reads or writes to any group went unserved, if that was 200 ms or more.
+	OutageMs float64 `json:"outage_ms"`
+	// RecoveryMs is the time from the undoing of the faults until every node was well.
+	RecoveryMs float64 `json:"recovery_ms"`
+}
+
+// Fault is one fault of a round.
+type Fault struct {
+	Kind    string `json:"kind"`
+	Hosts   []int  `json:"hosts"`
+	Leader  bool   `json:"leader"` // one of them led the group when the round began
+	AfterMs int    `json:"after_ms"`
+	LastsMs int    `json:"lasts_ms"`
+	kind    kind
+}
+
+// Failover sums up the rounds of one sort. An outage of under 200 ms counts as 0.
+type Failover struct {
+	Sort            string  `json:"sort"`
+	Rounds          int     `json:"rounds"`
+	MedianMs        float64 `json:"median_outage_ms"`
+	WorstMs         float64 `json:"worst_outage_ms"`
+	WorstRecoveryMs float64 `json:"worst_recovery_ms"`
+}
+
+func (r *Round) String() string {
+	var parts []string
+	for _, f := range r.Faults {
+		text := fmt.Sprintf("%s host %s", f.Kind, strings.Trim(fmt.Sprint(f.Hosts), "[]"))
+		if f.Leader && len(f.Hosts) == 1 {
+			text += " (the leader)"
+		}
+		parts = append(parts, fmt.Sprintf("%s for %.1f s", text, float64(f.LastsMs)/1000))
+	}
+	return fmt.Sprintf("group %d: %s", r.Group, strings.Join(parts, ", and "))
+}
+
+// sort is the row of the failover table that a round belongs in.
+func (r *Round) sort() string {
+	switch f := r.Faults[0]; {
+	case len(r.Faults) > 1:
+		return "several at once"
+	case f.kind.whole:
+		return f.Kind + " (with its time down)"
+	case f.Leader:
+		return f.Kind + " a leader"
+	}
+	return "any fault of a follower"
+}
+
+func (r *Report) fail(err error) { r.Result, r.Reasons = "fail", append(r.Reasons, err.Error()) }
+
+func (r *Report) judge(v history.Verdict, broken error) {
+	r.Result = v.Result
+	r.History = v
+	if v.Reason != "" {
+		r.Reasons = append(r.Reasons, v.Reason)
+	}
+	if r.Requests == nil && (r.Load.Wrong > 0 || r.Load.Errors > 0) {
+		r.fail(fmt.Errorf("the load got %d wrong answers and %d errors", r.Load.Wrong, r.Load.Errors))
+	}
+	if broken != nil {
+		r.fail(broken)
+	}
+	for _, outage := range r.Load.Outages {
+		end := outage.From.Add(time.Duration(outage.Ms * float64(time.Millisecond)))
+		if next, _ := slices.BinarySearchFunc(r.Rounds, end, func(round *Round, t time.Time) int { return round.At.Compare(t) }); next > 0 {
+			r.Rounds[next-1].OutageMs = max(r.Rounds[next-1].OutageMs, outage.Ms)
+		}
+	}
+	bySort := map[string][]*Round{}
+	for _, round := range r.Rounds {
+		bySort[round.sort()] = append(bySort[round.sort()], round)
+		for _, f := range round.Faults {
+			if f.kind.loses {
+				r.Lost = append(r.Lost, f.Hosts...)
+			}
+		}
+	}
+	r.Lost = slices.Compact(slices.Sorted(slices.Values(r.Lost)))
+	for sort, rounds := range bySort {
+		f := Failover{Sort: sort, Rounds: len(rounds)}
+		var outages []float64
+		for _, round := range rounds {
+			outages = append(outages, round.OutageMs)
+			f.WorstRecoveryMs = max(f.WorstRecoveryMs, round.RecoveryMs)
+		}
+		slices.Sort(outages)
+		f.MedianMs, f.WorstMs = outages[len(outages)/2], slices.Max(outages)
+		r.Failover = append(r.Failover, f)
+	}
+	slices.SortFunc(r.Failover, func(a, b Failover) int { return strings.Compare(a.Sort, b.Sort) })
+}
+
+// Save writes the report and the history into a new folder under dir, and a page about the first tag that did not pass.
+func (r *Report) Save(dir string) error {
+	r.Folder = filepath.Join(dir, "chaos", fmt.Sprintf("%s-%d", r.Start.UTC().Format("20060102-150405"), r.Seed))
+	if err := os.MkdirAll(r.Folder, 0o700); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(filepath.Join(r.Folder, "history.jsonl"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	out := bufio.NewWriter(f)
+	err = errors.Join(writeLines(out, r.Attempts), writeLines(out, r.Requests))
+	text, bad := json.Marshal(r)
+	err = errors.Join(err, bad, out.Flush(), f.Close(), os.WriteFile(filepath.Join(r.Folder, "report.json"), text, 0o600))
+	// Attempts under one id that were answered differently have no page; the reason names them.
+	if page := new(bytes.Buffer); r.History.Bad != nil && history.Visualize(r.History.Bad, searchTime, page) == nil {
+		err = errors.Join(err, os.WriteFile(filepath.Join(r.Folder, "tag.html"), page.Bytes(), 0o600))
+	}
+	return err
+}
+
+func writeLines[T history.Attempt | workload.Attempt](out io.Writer, attempts []T) error {
+	lines := json.NewEncoder(out)
+	for i := range attempts {
+		if err := lines.Encode(&attempts[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findings is what the clients saw, in lines.
+func (r *Report) findings() string {
+	var b strings.Builder
+	for _, reason := range slices.Concat(r.Reasons, r.Load.Examples) {
+		fmt.Fprintf(&b, "  %s\n", reason)
+	}
+	h := r.History
+	if r.Unjudged {
+		h.Result = "not judged, since instep.toml has no [specification]"
+	}
+	fmt.Fprintf(&b, "history: %s; %d commands answered, %d refused, %d of unknown outcome\n", h.Result, h.Answered, h.Refused, h.Unknown)
+	if r.Requests == nil {
+		fmt.Fprintf(&b, "load: %d answers checked, %d keys read back, %d wrong\n", r.Load.Ops, r.Load.ReadBack, r.Load.Wrong)
+	}
+	return b.String()
+}
+
+func (r *Report) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%s: %d rounds of faults in %.0f s, seed %d\n%s\n", r.Result, len(r.Rounds), r.Seconds, r.Seed, r.findings())
+	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
+	_, _ = fmt.Fprintln(table, "FAULT\tROUNDS\tMEDIAN OUTAGE\tWORST OUTAGE\tWORST RECOVERY")
+	for _, f := range r.Failover {
+		_, _ = fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%.0f ms\n", f.Sort, f.Rounds, outage(f.MedianMs), outage(f.WorstMs), f.WorstRecoveryMs)
+	}
+	_ = table.Flush() // into memory
+	lost := cmp.Or(strings.ReplaceAll(strings.Trim(fmt.Sprint(r.Lost), "[]"), " ", ","), "-1")
+	fmt.Fprintf(&b, "\nThe history is in %s\nCheck the recording with instep verify --lost=%s", r.Folder, lost)
+	return b.String()
+}
+
+func outage(ms float64) string {
+	if ms == 0 {
+		return "< 200 ms"
+	}
+	return fmt.Sprintf("%.0f ms", ms)
+}

@@ -1,0 +1,72 @@
+package cluster
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"instep/internal/engine/process/deploy"
+)
+
+// A cluster folder is copied to every machine, so the private key of its authority is kept elsewhere: with the user who made it.
+
+// KeysVariable names the environment variable that moves the folder of those keys.
+const KeysVariable = "INSTEP_KEYS"
+
+// KeyFile is where the private key of an authority is kept.
+func KeyFile(authority string) (string, error) {
+	dir := os.Getenv(KeysVariable)
+	if dir == "" {
+		config, err := os.UserConfigDir()
+		if err != nil {
+			return "", fmt.Errorf("set %s to a folder for the authority's key: %w", KeysVariable, err)
+		}
+		dir = filepath.Join(config, "instep", "keys")
+	}
+	sum := sha256.Sum256([]byte(authority))
+	return filepath.Join(dir, fmt.Sprintf("authority-%x.key", sum[:8])), nil
+}
+
+func keepKey(authority deploy.Pair) error {
+	name, err := KeyFile(authority.Cert)
+	if err != nil {
+		return err
+	}
+	if err = os.MkdirAll(filepath.Dir(name), 0o700); err == nil {
+		err = deploy.WriteFile(name, []byte(authority.Key), 0o600)
+	}
+	if err != nil {
+		return fmt.Errorf("cannot keep the authority's key: %w\n    hint: %s names another folder for it", err, KeysVariable)
+	}
+	return nil
+}
+
+// errNoKey says that this user does not have an authority's key.
+var errNoKey = errors.New("the authority's key is not here")
+
+// recertify has the cluster's authority sign a new certificate for it. If the key is in the cluster's file, it moves out.
+func recertify(c *deploy.Cluster) error {
+	authority := deploy.Pair{Cert: c.TLS.Authority, Key: c.TLS.AuthorityKey}
+	if authority.Key != "" {
+		if err := keepKey(authority); err != nil {
+			return err
+		}
+		return c.Recertify(authority)
+	}
+	name, err := KeyFile(authority.Cert)
+	if err != nil {
+		return err
+	}
+	key, err := os.ReadFile(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: there is no %s\n    hint: set %s to the folder that has it; if it is lost, \"instep rotate authority\" makes another",
+			errNoKey, name, KeysVariable)
+	} else if err != nil {
+		return err
+	}
+	authority.Key = string(key)
+	return c.Recertify(authority)
+}

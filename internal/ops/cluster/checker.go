@@ -1,0 +1,75 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"path/filepath"
+	"time"
+
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
+	"instep/internal/engine/process/verdict"
+)
+
+// setChecking applies the options that are about the checker and the copies.
+func (f *Folder) setChecking(o Options) error {
+	noCheck := f.NoCheck
+	noCopy := f.NoCopy
+	if o.Check != nil {
+		f.NoCheck = !*o.Check
+	}
+	if o.Copy != nil {
+		f.NoCopy = !*o.Copy
+	}
+	if f.NoCheck != noCheck || f.NoCopy != noCopy {
+		if err := f.Save(); err != nil {
+			return err
+		}
+	}
+	if o.Tool == "" || f.NoCheck {
+		return nil
+	}
+	return f.installTool(o.Tool)
+}
+
+// installTool puts a program into the folder as its checker. A checker that is running gives its next worker the new one.
+func (f *Folder) installTool(program string) error {
+	tool, err := os.ReadFile(program)
+	if err != nil {
+		return err
+	} else if old, _ := os.ReadFile(f.Tool()); bytes.Equal(old, tool) {
+		return nil
+	} else if err := os.MkdirAll(filepath.Dir(f.Tool()), 0o700); err != nil {
+		return err
+	}
+	return deploy.WriteFile(f.Tool(), tool, 0o700)
+}
+
+// startChecker starts the checker of a cluster on one machine, and returns once Down would find it. If checking is off, it stops it.
+func (f *Folder) startChecker(ctx context.Context) error {
+	if f.NoCheck {
+		return f.Stop(ctx, machine.Halt, machine.CheckerLock(""))
+	}
+	p, err := f.StartChecker("")
+	for p != nil {
+		if _, running := machine.Holder(f.Dir, machine.CheckerLock("")); running {
+			break
+		}
+		select {
+		case <-p.Exited:
+			return nil // the cluster serves without it, and its status says so
+		case <-time.After(2 * time.Millisecond):
+		}
+	}
+	return err
+}
+
+// WithVerdict adds the checkers' verdict so far to a status.
+func (f *Folder) WithVerdict(ctx context.Context, s *Status) *Status {
+	s.Verdict = &verdict.Summary{Result: verdict.None, BehindSeconds: -1, Problem: "checking is switched off"}
+	if !f.NoCheck {
+		*s.Verdict = verdict.Summarise(f.admin.Verdicts(ctx, false))
+	}
+	return s
+}

@@ -1,0 +1,348 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"syscall"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/sync/errgroup"
+
+	"instep/internal/compile/build"
+	"instep/internal/engine/clients/quota"
+	"instep/internal/engine/disk/record"
+	"instep/internal/engine/host"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
+	"instep/internal/engine/process/versions"
+	"instep/internal/front/lower"
+	"instep/internal/model/project"
+	"instep/runtime/schema"
+)
+
+// A folder takes a build in one atomic step: the rename of change/node to bin/node. Before it, the
+// data is only read by the new binary, and change/ can be thrown away. After it, what is left in
+// change/ is moved into place, by this command or the next, and each host converts its data as it starts.
+
+// DesignDir holds the sources and settings of the design that the cluster runs.
+func (f *Folder) DesignDir() string { return filepath.Join(f.Dir, "design") }
+
+// hashFile holds the schema hash of the design in DesignDir.
+func (f *Folder) hashFile() string { return filepath.Join(f.Dir, "bin", "design-hash") }
+
+// staged is the place in change/ of the binary, the design's folder or the hash file.
+func (f *Folder) staged(final string) string {
+	return filepath.Join(f.changeDir(), filepath.Base(final))
+}
+
+func (f *Folder) changeDir() string { return filepath.Join(f.Dir, "change") }
+
+// stage is a part of an installation. A kill between two stages leaves the folder with one design or the other.
+type stage func() error
+
+func runStages(stages []stage) error {
+	for _, s := range stages {
+		if err := s(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// installation is a build on its way into a folder.
+type installation struct {
+	*Folder
+	options Options
+	built   *build.Result
+	binary  []byte
+	oldHash string
+	// changing is the hosts here whose data is of another design than the build's, with that design's hash.
+	changing map[int]string
+	locks    []*machine.Held
+}
+
+// install makes a build the folder's binary and design. If it is another design
+// than the data's, the cluster must be down, and every host's data must be fit for it.
+func (f *Folder) install(ctx context.Context, o Options, built *build.Result) error {
+	in, err := f.newInstallation(o, built)
+	if in == nil {
+		return err
+	}
+	defer in.unlockHosts()
+	if err := runStages(in.stages(ctx)); err != nil {
+		return errors.Join(err, f.resolveChange())
+	}
+	return nil
+}
+
+// newInstallation gives nil if the folder has the build already.
+func (f *Folder) newInstallation(o Options, built *build.Result) (*installation, error) {
+	binary, err := os.ReadFile(built.Binary)
+	if err != nil {
+		return nil, err
+	}
+	old, _ := os.ReadFile(f.Binary())
+	oldHash, _ := os.ReadFile(f.hashFile())
+	from, to := f.versions().UnderWay()
+	if from == "" && string(oldHash) == built.Schema.Hash && bytes.Equal(old, binary) {
+		return nil, nil
+	} else if (built.Schema.Hash == from || built.Schema.Hash == to) && slices.ContainsFunc(f.allHosts(), f.Running) {
+		o.progress("note: an upgrade is under way, so each host keeps the version that it has")
+		return nil, nil
+	}
+	in := &installation{Folder: f, options: o, built: built, binary: binary, oldHash: string(oldHash), changing: map[int]string{}}
+	for id := range f.Hosts {
+		written, err := host.WrittenBy(os.DirFS(f.DataDir(id)))
+		if err != nil {
+			return nil, fmt.Errorf("host %d: %w", id, err)
+		}
+		if written != nil && !record.SameSchema(written, built.Schema) {
+			in.changing[id] = written.Hash
+		}
+	}
+	if in.changesDesign() && slices.ContainsFunc(f.allHosts(), f.Running) {
+		return nil, fmt.Errorf("the cluster runs another version of the design; change it with instep upgrade, or stop it first with: instep down --dir %s", f.Dir)
+	}
+	return in, nil
+}
+
+func (in *installation) changesDesign() bool {
+	return len(in.changing) > 0 || in.oldHash != "" && in.oldHash != in.built.Schema.Hash
+}
+
+func (in *installation) stages(ctx context.Context) []stage {
+	return append([]stage{
+		in.stageBinary,
+		in.stageDesign,
+		in.keepVersions,
+		func() error { return deploy.WriteFile(in.staged(in.hashFile()), []byte(in.built.Schema.Hash), 0o600) },
+		func() error { return in.settle(ctx) },
+		in.lockHosts,
+		func() error { return in.rehearse(ctx) },
+		func() error { return move(in.staged(in.Binary()), in.Binary()) },
+	}, in.stagesAfterCommit()...)
+}
+
+func (in *installation) stageBinary() error {
+	if err := errors.Join(os.MkdirAll(in.changeDir(), 0o700), deploy.SyncDir(in.Dir)); err != nil {
+		return err
+	}
+	return deploy.WriteFile(in.staged(in.Binary()), in.binary, 0o700)
+}
+
+// keepVersions keeps the sources of both designs, for their recordings. It also keeps
+// a binary that can undo migrations, for an earlier design that may have to take its data.
+func (in *installation) keepVersions() error {
+	s := in.built.Schema
+	for hash, dir := range map[string]string{in.oldHash: in.DesignDir(), s.Hash: in.staged(in.DesignDir())} {
+		if !in.changesDesign() || hash == "" || !exists(dir) {
+			continue
+		}
+		files, err := versions.ReadFiles(dir)
+		if err == nil {
+			err = in.versions().KeepDesign(hash, files)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if !slices.ContainsFunc(s.Migrations, func(m schema.Migration) bool { return len(m.Back) > 0 }) {
+		return nil
+	}
+	files, err := versions.ReadFiles(in.staged(in.DesignDir()))
+	if err == nil {
+		err = in.versions().KeepDesign(s.Hash, files)
+	}
+	if err != nil {
+		return err
+	}
+	return deploy.WriteFile(in.VersionBinary(s.Hash), in.binary, 0o700)
+}
+
+func (in *installation) stageDesign() error {
+	files, err := designFiles(in.options.Build.Project, in.built)
+	if err != nil {
+		return err
+	}
+	dir := in.staged(in.DesignDir())
+	err = os.MkdirAll(dir, 0o700)
+	for name, content := range files {
+		err = errors.Join(err, deploy.WriteFile(filepath.Join(dir, name), content, 0o600))
+	}
+	return err
+}
+
+// designFiles is a design folder that needs no library, with the constants that were used.
+func designFiles(p *project.Project, built *build.Result) (map[string][]byte, error) {
+	settings := p.Settings
+	settings.Root = filepath.Base(p.Module)
+	settings.Constants = maps.Clone(built.Constants)
+	text, err := toml.Marshal(settings)
+	if err != nil {
+		return nil, err
+	}
+	files := map[string][]byte{project.FileName: text}
+	for _, source := range built.Sources {
+		if filepath.Dir(source.Name) != lower.StandardDir {
+			files[filepath.Base(source.Name)] = []byte(source.Text)
+		}
+	}
+	configs, _ := fs.Glob(os.DirFS(p.Dir), "*.cfg")
+	modules, _ := fs.Glob(os.DirFS(p.Dir), "*.tla") // a specification or a check may have its own
+	for _, name := range append(configs, modules...) {
+		if files[name] != nil {
+			continue
+		}
+		if files[name], err = os.ReadFile(filepath.Join(p.Dir, name)); err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
+// settle has the old binary turn its logs into checkpoints, which are still its own.
+func (in *installation) settle(ctx context.Context) error {
+	if len(in.changing) > 0 {
+		in.options.progress("converting the data to the changed design")
+	}
+	if !exists(in.Binary()) {
+		return nil // data that was left by a clean stop is settled already
+	}
+	// After an upgrade that was not finished, the hosts are of two versions.
+	for _, version := range slices.Compact(slices.Sorted(maps.Values(in.changing))) {
+		binary := in.Binary()
+		if version != in.oldHash {
+			binary = in.VersionBinary(version)
+		}
+		own := maps.Clone(in.changing)
+		maps.DeleteFunc(own, func(_ int, hash string) bool { return hash != version || !exists(binary) })
+		if err := in.runForHosts(ctx, binary, "settle", own); err != nil {
+			return fmt.Errorf("the earlier design cannot read its own data: %w", err)
+		}
+	}
+	return nil
+}
+
+// lockHosts keeps the hosts from starting, and so from writing what the rehearsal has not seen.
+func (in *installation) lockHosts() error {
+	for id := range in.changing {
+		lock, err := machine.Lock(in.Dir, machine.HostLock(id))
+		if err != nil {
+			return err
+		}
+		in.locks = append(in.locks, lock)
+	}
+	return nil
+}
+
+func (in *installation) unlockHosts() {
+	for _, lock := range in.locks {
+		lock.Release()
+	}
+}
+
+func (in *installation) rehearse(ctx context.Context) error {
+	if err := in.runForHosts(ctx, in.staged(in.Binary()), "rehearse", in.changing); err != nil {
+		return fmt.Errorf("the changed design cannot take over the data, so the cluster keeps its design: %w", err)
+	}
+	return nil
+}
+
+// runForHosts runs a command of a node binary for each of some hosts.
+func (f *Folder) runForHosts(ctx context.Context, binary, command string, hosts map[int]string) error {
+	var all errgroup.Group
+	all.SetLimit(quota.Cores())
+	for id := range hosts {
+		all.Go(func() error {
+			// The child dies with this thread, so a tool that is killed leaves nothing at work on the data.
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			cmd := exec.CommandContext(ctx, binary, command, "--dir", f.Dir, "--id", strconv.Itoa(id))
+			cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+			if said, err := cmd.CombinedOutput(); err != nil {
+				if reason := stopReason(said); reason != "" {
+					return fmt.Errorf("host %d: %s", id, reason)
+				}
+				return fmt.Errorf("host %d: %w\n%s", id, err, bytes.TrimSpace(said))
+			}
+			return nil
+		})
+	}
+	return all.Wait()
+}
+
+// resolveChange finishes an installation that got as far as its commit, and undoes one that did not.
+func (f *Folder) resolveChange() error {
+	if !exists(f.changeDir()) {
+		return nil
+	}
+	if exists(f.staged(f.hashFile())) && !exists(f.staged(f.Binary())) {
+		return runStages(f.stagesAfterCommit())
+	}
+	// The hash goes first, or the rest could be taken for a change that has been committed.
+	if err := errors.Join(os.RemoveAll(f.staged(f.hashFile())), deploy.SyncDir(f.changeDir())); err != nil {
+		return err
+	}
+	return os.RemoveAll(f.changeDir())
+}
+
+// stagesAfterCommit can be run again from the first, wherever they were cut short.
+func (f *Folder) stagesAfterCommit() []stage {
+	return []stage{
+		f.versions().Abandon,
+		f.retireDesign,
+		func() error {
+			if !exists(f.staged(f.DesignDir())) {
+				return nil
+			}
+			return move(f.staged(f.DesignDir()), f.DesignDir())
+		},
+		func() error { return move(f.staged(f.hashFile()), f.hashFile()) },
+		func() error { return os.RemoveAll(f.changeDir()) },
+	}
+}
+
+// retireDesign makes room for the staged design. It keeps one that differs, for its recordings.
+func (f *Folder) retireDesign() error {
+	if !exists(f.staged(f.DesignDir())) || !exists(f.DesignDir()) {
+		return nil
+	}
+	hash, err := os.ReadFile(f.staged(f.hashFile()))
+	if err != nil {
+		return err
+	}
+	oldHash, _ := os.ReadFile(f.hashFile())
+	keep := filepath.Join(f.Dir, "earlier", string(oldHash))
+	if len(oldHash) == 0 || bytes.Equal(oldHash, hash) || exists(keep) {
+		return os.RemoveAll(f.DesignDir())
+	}
+	return move(f.DesignDir(), keep)
+}
+
+// move renames a file or a folder, durably.
+func move(from, to string) error {
+	parent := filepath.Dir(to)
+	if err := errors.Join(os.MkdirAll(parent, 0o700), deploy.SyncDir(filepath.Dir(parent))); err != nil {
+		return err
+	}
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	return errors.Join(deploy.SyncDir(parent), deploy.SyncDir(filepath.Dir(from)))
+}
+
+// exists is false only if a file is known to be missing.
+func exists(name string) bool {
+	_, err := os.Stat(name)
+	return !errors.Is(err, fs.ErrNotExist)
+}

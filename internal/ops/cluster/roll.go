@@ -1,0 +1,371 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/versions"
+	"instep/internal/front/diag"
+)
+
+// lostAfter is how long a host may give no answer before an upgrade goes on without it.
+const lostAfter = 10 * time.Second
+
+// roller takes a cluster's hosts to one version. It keeps nothing that matters in memory:
+// at each look it asks the hosts what they run, so a second command goes on where a first was cut short.
+type roller struct {
+	*Folder
+	UpgradeOptions
+	source, target *version
+	bundles        []*versions.Bundle
+	upgrade        versions.Upgrade
+
+	prepared map[string]bool   // the machines that have both versions
+	changed  map[int]bool      // the hosts that have been told to change
+	moving   map[int]time.Time // those of them that are not back yet, with the start of the process that was told
+	goals    map[int]int64     // by node: the progress at which it has caught up after its restart
+	heard    map[int]time.Time // when each host last answered
+	revived  map[int]time.Time // when each dead host on this machine was last started
+	limited  map[int]time.Time // the start of each host's process that has been given the level
+	advanced time.Time         // when the upgrade last got further
+	waitsFor string
+}
+
+func newRoller(f *Folder, source, target *version, o UpgradeOptions) *roller {
+	o.Timeout = cmp.Or(o.Timeout, 2*time.Minute)
+	r := &roller{
+		Folder: f, UpgradeOptions: o, source: source, target: target, advanced: time.Now(),
+		prepared: map[string]bool{}, changed: map[int]bool{}, moving: map[int]time.Time{}, goals: map[int]int64{},
+		heard: map[int]time.Time{}, revived: map[int]time.Time{}, limited: map[int]time.Time{},
+	}
+	for host := range f.Hosts {
+		r.heard[host] = r.advanced
+	}
+	return r
+}
+
+func (r *roller) run(ctx context.Context) error {
+	if err := r.requireKnownVersions(r.Status(ctx)); err != nil {
+		return err
+	}
+	if err := r.begin(); err != nil {
+		return err
+	}
+	_, err := r.await(ctx, func(s *Status) (bool, error) {
+		done, err := r.look(ctx, s)
+		if err == nil && !done && time.Since(r.advanced) > r.Timeout {
+			err = r.unfinished(r.waitsFor)
+		}
+		return done, err
+	})
+	if ctx.Err() != nil {
+		return r.unfinished("it was interrupted")
+	}
+	return err
+}
+
+func (r *roller) unfinished(why string) error {
+	return &Unfinished{fmt.Sprintf("The upgrade is not finished: %s.\nRun the same command to go on, or undo it with: instep upgrade --reverse --dir %s", why, r.Folder.Dir)}
+}
+
+// requireKnownVersions refuses to work from a copy of the folder that has missed an upgrade.
+func (r *roller) requireKnownVersions(s *Status) error {
+	for host, report := range s.reports {
+		if report != nil && report.Design != r.source.hash() && report.Design != r.target.hash() {
+			return fmt.Errorf("host %d runs a version that this folder does not know; use the folder from which it was upgraded, or that of its machine", host)
+		}
+	}
+	return nil
+}
+
+// begin puts both versions in the tool's own folder.
+func (r *roller) begin() error {
+	if r.source == r.target {
+		return nil
+	}
+	for _, v := range []*version{r.source, r.target} {
+		bundle, err := versions.NewBundle(v.Schema, v.binary, v.design)
+		if err == nil && !r.versions().Has(v.hash()) {
+			err = r.versions().Store(bundle)
+		}
+		if err != nil {
+			return err
+		}
+		r.bundles = append(r.bundles, bundle)
+	}
+	r.upgrade = versions.Upgrade{From: r.source.Schema, To: r.target.Schema, Rolling: !r.Stop}
+	if r.versions().Origin() == r.target.hash() {
+		// This undoes an upgrade. If it is cut short, --reverse must still mean the same.
+		r.upgrade.From, r.upgrade.To = r.upgrade.To, r.upgrade.From
+	}
+	return r.versions().Begin(r.upgrade)
+}
+
+// look does whatever the cluster's state allows next, and reports whether the upgrade is over.
+func (r *roller) look(ctx context.Context, s *Status) (bool, error) {
+	for _, n := range s.Nodes {
+		if n.Up() || n.failed || n.Role != RoleDown && n.Role != RoleUnreachable && n.Role != RoleHung {
+			r.heard[n.Host] = time.Now()
+		}
+	}
+	if err := errors.Join(r.prepareMachines(ctx, s), r.reviveHosts(), r.welcomeBack(ctx, s)); err != nil {
+		return false, err
+	}
+	r.limitLevels(ctx, s)
+	var pending, lost []int
+	for host, report := range s.reports {
+		if r.Hosts[host].Embedded {
+			continue
+		} else if r.isLost(host) {
+			lost = append(lost, host)
+		} else if report == nil || report.Design != r.target.hash() {
+			pending = append(pending, host)
+		}
+	}
+	switch {
+	case len(pending) > 0:
+		return false, r.nextRound(ctx, s, pending, lost)
+	case len(lost) > 0:
+		return false, r.unfinished(r.names(lost) + " did not answer; every other host has the design")
+	case !r.isComplete(s):
+		return false, nil
+	}
+	return true, r.finish(ctx)
+}
+
+func (r *roller) isLost(host int) bool { return time.Since(r.heard[host]) > lostAfter }
+
+// names is some hosts for a message: their machines, if they have any.
+func (r *roller) names(hosts []int) string {
+	var names []string
+	for _, host := range hosts {
+		names = append(names, cmp.Or(r.Hosts[host].Machine, fmt.Sprint("host ", host)))
+	}
+	return strings.Join(slices.Compact(names), ", ")
+}
+
+// firstOfMachines picks, of some hosts, the first on each machine.
+func (r *roller) firstOfMachines(hosts []int) []int {
+	return slices.CompactFunc(hosts, func(a, b int) bool { return r.Hosts[a].Machine == r.Hosts[b].Machine })
+}
+
+// prepareMachines sends both versions to each machine that answers and has not been sent them.
+func (r *roller) prepareMachines(ctx context.Context, s *Status) error {
+	if r.Local() || r.source == r.target {
+		return nil
+	}
+	hosts := r.firstOfMachines(slices.DeleteFunc(r.allHosts(), func(h int) bool { return s.reports[h] == nil || r.prepared[r.Hosts[h].Machine] }))
+	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
+	defer cancel()
+	failed := admin.Each(hosts, func(host int) error {
+		has, err := r.admin.Versions(ctx, host)
+		for _, bundle := range r.bundles {
+			if err == nil && !slices.Contains(has.Stored, bundle.Schema.Hash) {
+				err = r.admin.Store(ctx, host, bundle)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		return r.admin.Begin(ctx, host, r.upgrade)
+	})
+	for _, host := range hosts {
+		r.prepared[r.Hosts[host].Machine] = failed[host] == nil
+		r.heard[host] = time.Now()
+		if _, answers := r.admin.Status(ctx, host); failed[host] != nil && answers == nil {
+			return r.unfinished(fmt.Sprintf("%s did not take the new version: %v", r.names([]int{host}), failed[host]))
+		}
+	}
+	if len(hosts) > 0 {
+		// Nobody was asked while the versions travelled.
+		for host := range r.heard {
+			r.heard[host] = time.Now()
+		}
+	}
+	return nil
+}
+
+// reviveHosts starts the dead hosts of a cluster on this machine, since nothing else would. They start as the target.
+func (r *roller) reviveHosts() error {
+	for host := range r.Hosts {
+		_, moving := r.moving[host]
+		mayBeStarting := time.Since(r.revived[host]) < lostAfter/2 || moving && time.Since(r.heard[host]) < lostAfter/2
+		// A host that keeps nothing on disk is left to `up --revive`.
+		if h := r.Hosts[host]; !r.Local() || h.Embedded || h.Forgetful || r.Running(host) || mayBeStarting {
+			continue
+		}
+		if chosen := r.versions().Chosen(host); r.source != r.target && chosen.Refusal == "" && !r.lowersLevel() {
+			if err := r.versions().Choose(versions.Choice{Host: host, Hash: r.target.hash()}); err != nil {
+				return err
+			}
+			r.changed[host] = true
+		}
+		r.revived[host] = time.Now()
+		if _, err := r.Machine.Start(host); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// welcomeBack notes the hosts that have restarted, and where their groups were then.
+func (r *roller) welcomeBack(ctx context.Context, s *Status) error {
+	for host, told := range r.moving {
+		report := s.reports[host]
+		if r.isLost(host) {
+			delete(r.moving, host)
+		}
+		if report == nil || report.Started.Equal(told) {
+			continue
+		}
+		delete(r.moving, host)
+		r.advanced = time.Now()
+		if report.Design != r.target.hash() {
+			if has, err := r.admin.Versions(ctx, host); err == nil && has.Chosen.Refusal != "" {
+				return r.refused(ctx, has.Chosen)
+			}
+		}
+		for _, n := range r.NodesOn(host) {
+			r.goals[n.ID] = s.Nodes[n.ID].progress + s.Nodes[n.ID].Lag
+		}
+	}
+	return nil
+}
+
+// refused is the error for a host whose data the target cannot take. After a full stop, the others are waiting for it, and go back.
+func (r *roller) refused(ctx context.Context, c versions.Choice) error {
+	why := fmt.Sprintf("host %d keeps its design, since the new one cannot take over its data: %s", c.Host, c.Refusal)
+	if r.Stop {
+		others := slices.DeleteFunc(r.allHosts(), func(h int) bool { return h == c.Host })
+		return errors.Join(errors.New(why), firstError(r.restartAs(ctx, r.source, others)))
+	}
+	return fmt.Errorf("%s\nUndo the upgrade with: instep upgrade --reverse --dir %s", why, r.Folder.Dir)
+}
+
+// fit reports whether a node does its share for its group.
+func (r *roller) fit(n Node) bool { return n.Well() && n.progress >= r.goals[n.ID] }
+
+// nextRound restarts those of the pending hosts that their groups can spare, if the last round is over.
+func (r *roller) nextRound(ctx context.Context, s *Status, pending, lost []int) error {
+	if len(r.moving) > 0 {
+		r.waitsFor = "some hosts have not come back from their restart; " + s.summary()
+		return nil
+	}
+	var round, taken []int
+	// Hosts whose nodes are of no use go first, and leaders last.
+	slices.SortStableFunc(pending, func(a, b int) int { return r.worth(s, a) - r.worth(s, b) })
+	for _, host := range pending {
+		groups := r.groupsOn(host)
+		if s.reports[host] == nil || !r.Local() && !r.prepared[r.Hosts[host].Machine] {
+			r.waitsFor = r.names([]int{host}) + " does not run its nodes; " + s.summary()
+		} else if r.usesHigherLevel(s, host) {
+			r.waitsFor = r.names([]int{host}) + " still uses features that the design lacks"
+		} else if r.Stop || !slices.ContainsFunc(groups, func(g int) bool { return slices.Contains(taken, g) || !r.canSpare(s, g, host) }) {
+			round = append(round, host)
+			taken = append(taken, groups...)
+		}
+	}
+	if r.Stop && len(lost) > 0 {
+		return r.unfinished("a full stop needs every host, and " + r.names(lost) + " did not answer")
+	} else if len(round) == 0 || r.Stop && len(round) < len(pending) {
+		return nil
+	}
+	r.progress("restarting %s; %d of %d still to go after that", diag.Count(len(round), "host"), len(pending)+len(lost)-len(round), len(r.Hosts))
+	failed := r.restartAs(ctx, r.target, round)
+	for _, host := range round {
+		if failed[host] != nil {
+			r.waitsFor = failed[host].Error()
+			continue
+		}
+		r.advanced = time.Now()
+		r.changed[host] = true
+		r.moving[host] = s.reports[host].Started
+	}
+	return nil
+}
+
+// worth is how much a host's nodes do for their groups.
+func (r *roller) worth(s *Status, host int) (worth int) {
+	for _, n := range r.NodesOn(host) {
+		if s.Nodes[n.ID].Role == RoleLeader {
+			worth += 2
+		} else if s.Nodes[n.ID].Well() {
+			worth++
+		}
+	}
+	return worth
+}
+
+// canSpare reports whether a group can do without a host for a while. It can if all its other nodes are fit.
+// If some are lost, the rest must still be a majority. A node that a failed step has stopped is always spared.
+func (r *roller) canSpare(s *Status, group, host int) bool {
+	fit := 0
+	lost := 0
+	for _, member := range r.Group(group) {
+		switch n := s.Nodes[member.ID]; {
+		case n.Host == host && n.failed:
+			return true
+		case n.Host == host:
+		case r.fit(n):
+			fit++
+		case r.isLost(n.Host) || n.failed:
+			lost++
+		default:
+			r.waitsFor = fmt.Sprintf("node %d has not caught up; %s", n.ID, s.summary())
+			return false
+		}
+	}
+	if lost > 0 && 2*fit <= r.Replicas {
+		r.waitsFor = fmt.Sprintf("group %d would have no majority without host %d; %s", group, host, s.summary())
+		return false
+	}
+	return true
+}
+
+// restartAs tells hosts to drain, and to start again as a version.
+func (r *roller) restartAs(ctx context.Context, v *version, hosts []int) map[int]error {
+	return admin.Each(hosts, func(host int) error {
+		choice := versions.Choice{Host: host, Hash: v.hash()}
+		// The tool's folder learns it too, since a replacement machine is made from that.
+		err := r.versions().Choose(choice)
+		if err == nil && !r.Local() {
+			err = r.admin.Choose(ctx, choice)
+		}
+		if err != nil {
+			return err
+		}
+		return r.admin.Restart(ctx, host)
+	})
+}
+
+// isComplete reports whether every node is fit again, and uses all that the design knows.
+func (r *roller) isComplete(s *Status) bool {
+	for _, n := range s.Nodes {
+		if !r.fit(n) && !n.Embedded {
+			r.waitsFor = fmt.Sprintf("node %d has not caught up; %s", n.ID, cmp.Or(n.Problem, s.summary()))
+			return false
+		} else if s.awaitsLevel(n) {
+			r.waitsFor = fmt.Sprintf("node %d does not use the design's new features yet", n.ID)
+			return false
+		}
+	}
+	r.waitsFor = s.summary()
+	return s.Serving == s.Groups
+}
+
+// finish makes the target the installed version: on each machine, and last in the tool's folder.
+func (r *roller) finish(ctx context.Context) error {
+	if !r.Local() {
+		failed := admin.Each(r.firstOfMachines(r.allHosts()), func(host int) error { return r.admin.Finish(ctx, host, r.target.hash()) })
+		if err := firstError(failed); err != nil {
+			return r.unfinished(err.Error())
+		}
+	}
+	return r.versions().Finish(r.target.hash())
+}

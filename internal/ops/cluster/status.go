@@ -1,0 +1,287 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"text/tabwriter"
+
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/machine"
+	"instep/internal/engine/process/verdict"
+	"instep/internal/model/project"
+	"instep/runtime/declare"
+)
+
+// The roles that the tool gives a node, beside the design's own and the other values of admin.State.
+const (
+	RoleDown        = "down"             // nothing listens at its host's address, or a step that failed has stopped it
+	RoleUnreachable = "unreachable"      // its host cannot be connected to, or gives a bad answer
+	RoleHung        = string(admin.Hung) // its host is there, but its process, its loop or its disk is stuck
+	RoleRunning     = "running"          // the design has no roles
+	RoleDeposed     = "deposed"          // it believes that it leads, but there is a later term
+	RoleLeader      = port.Leader
+)
+
+// Status is the state of a cluster, as its hosts report it.
+type Status struct {
+	Groups  int    `json:"groups"`
+	Serving int    `json:"serving"` // groups
+	Nodes   []Node `json:"nodes"`
+	// Recordings has those of the hosts that answered.
+	Recordings []Recording `json:"recordings"`
+	// Verdict is set by WithVerdict.
+	Verdict *verdict.Summary `json:"verdict,omitempty"`
+
+	reports []*admin.Report // by host; nil for one that did not answer, or runs no steps
+}
+
+// Recording is how many bytes a host has recorded, and how many of them the checker has passed.
+type Recording struct {
+	Host     int   `json:"host"`
+	Recorded int64 `json:"recorded"`
+	Checked  int64 `json:"checked"`
+}
+
+// Node is the state of one node.
+type Node struct {
+	ID      int    `json:"id"`
+	Group   int    `json:"group"`
+	Host    int    `json:"host"`
+	Machine string `json:"machine,omitempty"`
+	// Design is the hash of the version that its host runs.
+	Design  string `json:"design,omitempty"`
+	Pid     int    `json:"pid"` // 0 if it is down, or cannot be seen from this PID namespace
+	Role    string `json:"role"`
+	Serving bool   `json:"serving"`
+	// Embedded says that a program of the user's runs it. Its group serves without it.
+	Embedded bool `json:"embedded,omitempty"`
+	Unsure   bool `json:"unsure"` // it does not trust its disk
+	// Lag is how far its progress is behind the group's highest.
+	// Hosts are asked at slightly different times, so under load it is rough.
+	Lag      int64          `json:"lag"`
+	Addr     string         `json:"addr"`
+	HostAddr string         `json:"host_addr,omitempty"` // serves all the groups of its host
+	Admin    string         `json:"admin"`
+	DataDir  string         `json:"data_dir"`
+	Vars     map[string]any `json:"vars,omitempty"`
+	Problem  string         `json:"problem,omitempty"`
+
+	up           bool
+	failed       bool // a step has stopped it, and its host runs on
+	term, leader int64
+	progress     int64
+	leaderless   bool // its design names leaders, and it knows none
+	saysServing  bool
+	roleVar      string
+}
+
+// Up reports whether the node's host answered, and runs its steps.
+func (n Node) Up() bool { return n.up }
+
+// Well reports whether the node is up, trusts its disk, and knows its leader, as far as its design has those notions.
+func (n Node) Well() bool {
+	return n.Up() && !n.Unsure && !n.leaderless && n.Role != RoleDeposed
+}
+
+// take reads a running node's report, in which names says what its variables mean.
+func (n *Node) take(r admin.NodeReport, names declare.Status) {
+	n.up = true
+	n.Role = cmp.Or(r.Status.Role, RoleRunning)
+	n.Serving = r.Status.Serving
+	n.Vars = r.Vars
+	n.Unsure = r.Vars[names.Trusted] == false
+	n.term = r.Status.Term
+	n.leader = r.Status.Leader
+	n.leaderless = r.Vars[names.Leader] != nil && n.leader == 0
+	n.saysServing = r.Vars[names.Serving] != nil
+	n.roleVar = names.Role
+	number, _ := r.Vars[names.Progress].(json.Number)
+	n.progress, _ = number.Int64() // 0 if the design has no such variable
+}
+
+// statusNames says what the status variables of the folder's design mean.
+func (f *Folder) statusNames() declare.Status {
+	var settings project.Settings
+	_ = project.ReadTOML(filepath.Join(f.DesignDir(), project.FileName), &settings) // the usual names are then the best guess
+	return settings.StatusNames()
+}
+
+// Status asks every host.
+func (f *Folder) Status(ctx context.Context) *Status {
+	s := &Status{Groups: f.Groups, Recordings: []Recording{}, reports: make([]*admin.Report, len(f.Hosts))}
+	hosts := make([]hostStatus, len(f.Hosts))
+	admin.Each(f.allHosts(), func(host int) error {
+		hosts[host] = f.ask(ctx, host)
+		s.reports[host] = hosts[host].report
+		return nil
+	})
+	for _, n := range f.Nodes {
+		h := f.Hosts[n.Host]
+		state := hosts[n.Host]
+		s.Nodes = append(s.Nodes, Node{ID: n.ID, Group: n.Group, Host: h.ID, Machine: h.Machine, Embedded: h.Embedded,
+			Pid: state.pid, Role: state.role, Problem: state.problem, Addr: n.Client, HostAddr: h.Client, Admin: h.Admin, DataDir: f.DataDir(h.ID)})
+	}
+	names := f.statusNames()
+	for host, report := range s.reports {
+		if report == nil {
+			continue
+		}
+		s.Recordings = append(s.Recordings, Recording{host, report.Recorded, report.Checked})
+		for _, r := range report.Nodes {
+			if r.ID >= 0 && r.ID < len(s.Nodes) && s.Nodes[r.ID].Host == host {
+				n := &s.Nodes[r.ID]
+				n.Design = report.Design
+				if r.Failure != "" {
+					n.Role = RoleDown
+					n.Problem = r.Failure
+					n.failed = true
+					continue
+				}
+				n.take(r, names)
+			}
+		}
+	}
+	for group := range slices.Chunk(s.Nodes, f.Replicas) {
+		if compare(group) && !stalled(group) {
+			s.Serving++
+		}
+	}
+	return s
+}
+
+// hostStatus is a host's report or, if it runs no steps, the role and the problem of all its nodes.
+type hostStatus struct {
+	pid           int
+	report        *admin.Report
+	role, problem string
+}
+
+func (f *Folder) ask(ctx context.Context, host int) hostStatus {
+	pid, here := machine.Holder(f.Dir, machine.HostLock(host))
+	if !here && f.Local() {
+		return hostStatus{role: RoleDown, problem: stopReason(f.LastMessage(host))}
+	}
+	report, err := f.admin.Status(ctx, host)
+	// A host knows its pid only in its own PID namespace, which for a host on this machine may not be ours.
+	if err == nil && !here {
+		pid = report.Pid
+	}
+	refused := errors.Is(err, syscall.ECONNREFUSED)
+	switch {
+	case refused && !f.Running(host):
+		return hostStatus{role: RoleDown, problem: stopReason(f.LastMessage(host))}
+	case errors.Is(err, admin.ErrHung):
+		return hostStatus{pid: pid, role: RoleHung, problem: err.Error()}
+	case err != nil:
+		return hostStatus{pid: pid, role: RoleUnreachable, problem: err.Error()}
+	case report.State != "":
+		return hostStatus{pid: pid, role: string(report.State), problem: report.Problem}
+	}
+	return hostStatus{pid: pid, report: report, role: RoleDown}
+}
+
+// stopReason is the error with which a node binary stopped by itself, if its messages end so.
+func stopReason(messages []byte) string {
+	_, reason, _ := strings.Cut(strings.TrimSpace(string(messages)), " level=ERROR msg=stopped reason=")
+	if unquoted, err := strconv.Unquote(reason); err == nil {
+		reason = unquoted
+	}
+	return strings.Join(strings.Fields(reason), " ")
+}
+
+// compare fills in what a group's nodes say about each other, and reports whether the group serves.
+func compare(group []Node) (serves bool) {
+	var progress, term int64
+	for _, n := range group {
+		progress = max(progress, n.progress)
+		if n.Role == RoleLeader {
+			term = max(term, n.term)
+		}
+	}
+	saysServing := false
+	allUp := true
+	for i := range group {
+		n := &group[i]
+		if n.Role == RoleLeader && n.term < term {
+			n.Role = RoleDeposed
+			n.Serving = false
+		}
+		if n.Up() {
+			n.Lag = progress - n.progress
+		}
+		serves, saysServing, allUp = serves || n.Serving, saysServing || n.saysServing, allUp && (n.Up() || n.Embedded)
+	}
+	return serves || !saysServing && allUp
+}
+
+// stalled reports whether most of a group's nodes are out, and one of those is hung.
+// A node with a hung disk still talks to its leader, which may then believe that it serves.
+func stalled(group []Node) bool {
+	out := 0
+	for _, n := range group {
+		if !n.Up() && !n.Embedded {
+			out++
+		}
+	}
+	return out > len(group)/2 && slices.ContainsFunc(group, func(n Node) bool { return !n.Up() && n.Role == RoleHung })
+}
+
+func (s *Status) summary() string {
+	text := fmt.Sprintf("%d of %d groups serve", s.Serving, s.Groups)
+	if s.isMixed() {
+		text += "; an upgrade is not finished, so hosts run two versions of the design"
+	}
+	counts := map[string]int{}
+	for _, n := range s.Nodes {
+		if !n.Up() {
+			counts[n.Role]++
+		} else if n.Unsure {
+			counts["unsure"]++
+		}
+	}
+	for _, state := range slices.Sorted(maps.Keys(counts)) {
+		text += fmt.Sprintf("; %d of %d nodes are %s", counts[state], len(s.Nodes), state)
+	}
+	return text
+}
+
+// String is a table of the nodes, and a line that sums it up.
+func (s *Status) String() string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	_, _ = fmt.Fprintln(table, "NODE\tGROUP\tHOST\tPID\tADDRESS\tROLE\tLAG\tSTATE")
+	for _, n := range s.Nodes {
+		host := fmt.Sprint(n.Host)
+		state := n.Problem
+		if n.Machine != "" {
+			host += " on " + n.Machine
+		}
+		for _, name := range slices.Sorted(maps.Keys(n.Vars)) {
+			if name != n.roleVar {
+				state += fmt.Sprintf("%s=%v ", name, n.Vars[name])
+			}
+		}
+		_, _ = fmt.Fprintf(table, "%d\t%d\t%s\t%d\t%s\t%s\t%d\t%s\n", n.ID, n.Group, host, n.Pid, n.Addr, n.Role, n.Lag, strings.TrimSpace(state))
+	}
+	_ = table.Flush() // into memory
+	var all Recording
+	for _, r := range s.Recordings {
+		all.Recorded += r.Recorded
+		all.Checked += r.Checked
+	}
+	fmt.Fprintf(&text, "%s; %.1f of %.1f MB of recording checked", s.summary(), float64(all.Checked)/1e6, float64(all.Recorded)/1e6)
+	if s.Verdict != nil {
+		fmt.Fprintf(&text, "\n%s", s.Verdict)
+	}
+	return text.String()
+}

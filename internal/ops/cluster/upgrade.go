@@ -1,0 +1,269 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+
+	"instep/internal/checker/explore"
+	"instep/internal/checker/mixed"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
+	"instep/internal/engine/process/versions"
+	"instep/internal/model/project"
+	"instep/runtime/schema"
+)
+
+// UpgradeOptions says which upgrade to make. Without a Project, it goes back to the version before.
+// Timeout bounds each wait for hosts or groups.
+type UpgradeOptions struct {
+	Options
+	// Stop changes all hosts at once, so that no two versions run side by side.
+	Stop bool
+	// CheckOnly ends once the mixed model has passed.
+	CheckOnly bool
+	Search    mixed.Options
+}
+
+// Upgraded is the result of an upgrade that has come to its end.
+type Upgraded struct {
+	Result string `json:"result"`
+	From   string `json:"from"`
+	To     string `json:"to"`
+	// Hosts is how many this command has restarted.
+	Hosts   int         `json:"hosts"`
+	Checks  []mixed.Run `json:"checks,omitempty"`
+	Message string      `json:"message"`
+}
+
+func (u *Upgraded) String() string { return u.Message }
+
+// NeedsStop is the error for an upgrade that cannot be made host by host. Nothing has been changed.
+type NeedsStop struct {
+	Reason string
+	// Found is the violation, if the mixed model has one.
+	Found *explore.Result
+}
+
+func (e *NeedsStop) Error() string { return e.Reason }
+
+// Unfinished is the error for an upgrade that the same command can take up again.
+type Unfinished struct{ Reason string }
+
+func (e *Unfinished) Error() string { return e.Reason }
+
+// version is a build of the design, with all that a machine needs of it.
+type version struct {
+	mixed.Version
+	binary []byte
+	design map[string][]byte
+}
+
+func (v *version) hash() string { return v.Schema.Hash }
+
+// Upgrade changes the design of a running cluster.
+func Upgrade(ctx context.Context, o UpgradeOptions) (*Upgraded, error) {
+	f, err := Open(o.Dir)
+	if err != nil {
+		return nil, err
+	}
+	if f.Local() && !o.CheckOnly && o.Build.Project != nil && (o.Stop || !slices.ContainsFunc(f.allHosts(), f.Running)) {
+		return f.changeAtOnce(ctx, o.Options)
+	}
+	target, err := f.targetOf(ctx, o.Options)
+	if err != nil {
+		return nil, err
+	}
+	lock, err := machine.Lock(f.Dir, "tool")
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Release()
+	if err := f.resolveChange(); err != nil {
+		return nil, err
+	}
+	source, err := f.sourceFor(ctx, target)
+	if err != nil {
+		return nil, err
+	}
+	result := &Upgraded{Result: "ok", From: source.hash(), To: target.hash()}
+	if err := f.requireFit(source, target); err != nil {
+		return nil, err
+	}
+	_, heading := f.versions().UnderWay()
+	resumed := heading == target.hash() && f.versions().MayRunBeside(heading) && !o.CheckOnly
+	if !o.Stop && !o.Build.Unchecked && source != target && !resumed {
+		if result.Checks, err = checkMixed(ctx, source, target, o); err != nil {
+			return nil, err
+		}
+	}
+	if o.CheckOnly {
+		result.Message = "No violation was found with old and new nodes side by side. Nothing was changed."
+		return result, nil
+	}
+	r := newRoller(f, source, target, o)
+	if err := r.run(ctx); err != nil {
+		return nil, err
+	}
+	result.Hosts = len(r.changed)
+	result.Message = describeUpgrade(len(f.Hosts), result.Hosts, "restarted")
+	return result, nil
+}
+
+// isMixed reports whether the nodes that answered run more than one version.
+func (s *Status) isMixed() bool {
+	first := slices.IndexFunc(s.Nodes, func(n Node) bool { return n.Design != "" })
+	return first >= 0 && slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Design != "" && n.Design != s.Nodes[first].Design })
+}
+
+func describeUpgrade(hosts, changed int, how string) string {
+	switch {
+	case changed == 0:
+		return "The cluster runs this design already."
+	case hosts == 1:
+		return "The host was " + how + ", and runs the design."
+	case changed == 1:
+		return fmt.Sprintf("All %d hosts run the design; one was %s for it.", hosts, how)
+	}
+	return fmt.Sprintf("All %d hosts run the design; %d were %s for it.", hosts, changed, how)
+}
+
+func (f *Folder) versions() versions.Folder { return versions.Folder{Cluster: f.Cluster} }
+
+// changeAtOnce stops a cluster on this machine, and starts it with another design. If that cannot take the data, the old one starts again.
+func (f *Folder) changeAtOnce(ctx context.Context, o Options) (*Upgraded, error) {
+	o.Plan.Replicas = f.Replicas
+	o.Build.Installed = f.DesignDir()
+	built, err := compile(ctx, o) // while the cluster still serves
+	if err != nil {
+		return nil, err
+	}
+	result := &Upgraded{Result: "ok", From: f.versions().Installed(), To: built.Schema.Hash, Hosts: len(f.Hosts)}
+	if from, _ := f.versions().UnderWay(); from == "" && result.From == result.To {
+		result.Hosts = 0
+	} else if _, err := f.Down(ctx); err != nil {
+		return nil, err
+	}
+	o.Build.Unchecked = true // it has just passed
+	if _, err := Up(ctx, o); err != nil {
+		o.Build.Project = nil
+		if _, late := errors.AsType[*NotReady](err); !late {
+			_, again := Up(ctx, o)
+			err = errors.Join(err, again)
+		}
+		return nil, err
+	}
+	result.Message = describeUpgrade(len(f.Hosts), result.Hosts, "stopped and started")
+	return result, nil
+}
+
+// targetOf builds the design to go to. Without one, it is the version that the last upgrade set out from.
+func (f *Folder) targetOf(ctx context.Context, o Options) (*version, error) {
+	if o.Build.Project == nil {
+		hash := f.versions().Origin()
+		if hash == "" {
+			return nil, errors.New("this folder knows of no upgrade to reverse; name the design to go back to")
+		}
+		return f.storedVersion(ctx, hash)
+	}
+	o.Plan.Replicas = f.Replicas
+	o.Build.Installed = f.DesignDir()
+	built, err := compile(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	v := &version{Version: mixed.Version{Project: o.Build.Project, Lib: o.Build.Lib, Schema: built.Schema}}
+	if v.binary, err = os.ReadFile(built.Binary); err != nil {
+		return nil, err
+	}
+	v.design, err = designFiles(o.Build.Project, built)
+	return v, err
+}
+
+// sourceFor gives the version that hosts may run in place of the target. It is the target itself if there is none.
+func (f *Folder) sourceFor(ctx context.Context, target *version) (*version, error) {
+	hash := f.versions().Installed()
+	switch from, to := f.versions().UnderWay(); {
+	case from == "" && hash == target.hash():
+		return target, nil
+	case from == "":
+	case target.hash() == to:
+		hash = from
+	case target.hash() == from:
+		hash = to
+	default:
+		return nil, fmt.Errorf("an upgrade to another design is under way; finish it, or undo it with: instep upgrade --reverse --dir %s", f.Dir)
+	}
+	return f.storedVersion(ctx, hash)
+}
+
+// storedVersion reads a version that the folder has, installed or not.
+func (f *Folder) storedVersion(ctx context.Context, hash string) (v *version, err error) {
+	binary := f.VersionBinary(hash)
+	dir := f.VersionDesign(hash)
+	if !f.versions().Has(hash) && hash == f.versions().Installed() {
+		binary = f.Binary()
+		dir = f.DesignDir()
+	}
+	v = &version{}
+	if v.binary, err = os.ReadFile(binary); err != nil {
+		return nil, err
+	}
+	described, err := exec.CommandContext(ctx, binary, "schema").Output()
+	if err != nil || json.Unmarshal(described, &v.Schema) != nil {
+		return nil, &NeedsStop{Reason: "the cluster was built by an earlier release of instep, whose hosts cannot run beside this one's"}
+	}
+	if v.Project, err = project.Open(dir); err != nil {
+		return nil, err
+	}
+	v.design, err = versions.ReadFiles(dir)
+	return v, err
+}
+
+// requireFit refuses what can be seen to fail before any host is touched.
+func (f *Folder) requireFit(source, target *version) error {
+	if source == target {
+		return nil
+	} else if slices.ContainsFunc(f.Hosts, func(h deploy.Host) bool { return h.Embedded }) {
+		return &NeedsStop{Reason: "some hosts are embedded in other programs, which instep cannot replace"}
+	}
+	route, err := schema.RouteBetween(source.Schema, target.Schema)
+	if err != nil {
+		return err
+	}
+	for _, role := range source.Schema.Roles {
+		for _, v := range role.Vars {
+			if v.Durable && !target.Schema.Stores(v.Name) && !route.Drops(v.Name) {
+				return fmt.Errorf("the new design has no durable variable %s to hold its data, and no [[migration]] in instep.toml reads or drops it", v.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// checkMixed requires that the mixed model passes.
+func checkMixed(ctx context.Context, source, target *version, o UpgradeOptions) ([]mixed.Run, error) {
+	o.progress("checking old and new nodes side by side")
+	report, err := mixed.Check(ctx, source.Version, target.Version, o.Search)
+	if errors.Is(err, mixed.ErrNoModel) {
+		return nil, &NeedsStop{Reason: err.Error()}
+	} else if err != nil {
+		return nil, err
+	}
+	for _, skipped := range report.Skipped {
+		o.progress("note: no mixed model of %s", strings.ReplaceAll(skipped, "\n", " "))
+	}
+	switch {
+	case report.Violation():
+		reason := fmt.Sprintf("the upgrade is unsafe while old and new nodes run side by side, as the model of %s shows", report.Runs[len(report.Runs)-1].Config)
+		return nil, &NeedsStop{Reason: reason, Found: report.Result}
+	case report.Verdict == explore.Incomplete:
+		return nil, &Unfinished{"the check of old and new nodes side by side did not finish, so nothing was changed: " + report.Reason}
+	}
+	return report.Runs, nil
+}

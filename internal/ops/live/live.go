@@ -1,0 +1,160 @@
+// Package live runs the clients of package workload against a real cluster of any design.
+package live
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"instep/internal/engine/network/netio"
+	"instep/internal/engine/process/machine"
+	"instep/internal/model/project"
+	"instep/internal/ops/cluster"
+	"instep/internal/ops/load"
+	"instep/internal/ops/subject"
+	"instep/internal/ops/workload"
+)
+
+const (
+	// watchEvery is how often the nodes are asked who leads.
+	watchEvery = 250 * time.Millisecond
+	// usedFile, in a cluster's folder, says that these clients have changed its state.
+	usedFile = "chaos/used"
+)
+
+// Target is a running cluster and its design.
+type Target struct {
+	*cluster.Folder
+	*subject.Subject
+}
+
+// Open describes a cluster by the design at path or, if that is empty, by its own copy.
+func Open(ctx context.Context, f *cluster.Folder, path string) (*Target, error) {
+	if path == "" {
+		path = f.DesignDir()
+	}
+	p, err := project.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	constants := map[string]string{}
+	if p.Replicas != "" {
+		constants[p.Replicas] = strconv.Itoa(f.Replicas)
+	}
+	s, err := subject.Open(ctx, p, nil, constants)
+	if err != nil {
+		return nil, err
+	} else if nodes, ports := len(s.Built.Schema.Nodes), len(s.Description.Ports); ports == 0 {
+		return nil, errors.New("the design has no port for clients")
+	} else if nodes != f.Replicas || ports != max(f.Ports, 1) {
+		return nil, fmt.Errorf("%s is not the cluster's design: it has other nodes or ports", path)
+	}
+	return &Target{f, s}, nil
+}
+
+// RequireInitialState refuses to judge a cluster whose state an earlier run has changed, unless each run has names of its own.
+func (t *Target) RequireInitialState() error {
+	if _, err := os.Stat(filepath.Join(t.Dir, usedFile)); err == nil && t.Specification != nil && !t.Description.HasNames() {
+		return errors.New("an earlier run has changed this cluster's state, and the specification begins with the initial one; start a new cluster")
+	}
+	return nil
+}
+
+// Options says how to use a cluster. Use fills in the workload's Cluster, Rand, Prefix, Leader and Done.
+type Options struct {
+	workload.Options
+	Seed uint64
+	// Warm is the time before the measurement begins.
+	Warm time.Duration
+	// Keep keeps every attempt.
+	Keep bool
+}
+
+// Use runs clients until ctx ends, and waits for their last replies.
+func (t *Target) Use(ctx context.Context, o Options) (*Report, error) {
+	used := filepath.Join(t.Dir, usedFile)
+	if err := errors.Join(os.MkdirAll(filepath.Dir(used), 0o700), os.WriteFile(used, nil, 0o600)); err != nil {
+		return nil, err
+	}
+	// A TLS handshake is a coroutine of this loop.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	sockets, err := netio.NewEpoll()
+	if err != nil {
+		return nil, err
+	}
+	defer sockets.Close()
+	var net netio.Net = sockets
+	if t.TLS.Clients {
+		config, err := t.TLS.Config(t.Nodes[0].Client)
+		if err != nil {
+			return nil, err
+		}
+		net = netio.NewTLS(sockets, config)
+	}
+	m, err := t.newMeter(o, net.Now())
+	if err != nil {
+		return nil, err
+	}
+	o.Cluster = t.Cluster
+	o.Rand = rand.New(rand.NewPCG(o.Seed, 0))
+	o.Prefix = fmt.Sprintf("%x.", rand.Uint32())
+	o.Leader = t.watchLeaders(ctx)
+	o.Done = m.count
+	clients, err := workload.NewClients(net, t.Description, o.Options)
+	if err != nil {
+		return nil, err
+	}
+	turn := func() {
+		next := clients.Tick()
+		net.Flush()
+		net.Poll(min(max(next-net.Now(), 0), watchEvery))
+	}
+	for ctx.Err() == nil {
+		turn()
+	}
+	m.end = net.Now()
+	for clients.Stop(); !clients.Idle(); {
+		turn()
+	}
+	clients.Close()
+	net.Flush()
+	return m.finish(errors.Join(clients.Err, t.Status(context.WithoutCancel(ctx)).FailedStep()))
+}
+
+// watchLeaders keeps asking who leads each group, until ctx ends.
+func (t *Target) watchLeaders(ctx context.Context) func(group int) int {
+	leaders := make([]atomic.Int32, t.Groups)
+	ask := func() {
+		status := t.Status(ctx)
+		for group := range leaders {
+			leader := -1
+			for index, n := range status.Nodes[group*t.Replicas:][:t.Replicas] {
+				if n.Role == cluster.RoleLeader {
+					leader = index
+				}
+			}
+			leaders[group].Store(int32(leader))
+		}
+	}
+	ask()
+	go func() {
+		for machine.Sleep(ctx, watchEvery) == nil {
+			ask()
+		}
+	}()
+	return func(group int) int { return int(leaders[group].Load()) }
+}
+
+// Report is what the clients saw. Its Wrong counts failed steps and malformed replies; no reply is judged.
+type Report struct {
+	*load.Report
+	Attempts []workload.Attempt `json:"-"` // if they were kept
+}

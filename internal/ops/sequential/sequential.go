@@ -1,0 +1,145 @@
+// Package sequential judges what a design's clients saw against a sequential specification
+// in TLA+. The evaluator runs the specification, and Porcupine searches for an order.
+package sequential
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"instep/internal/front/diag"
+	"instep/internal/front/ir"
+	"instep/internal/front/lower"
+	"instep/internal/front/value"
+	"instep/internal/model/eval"
+	"instep/internal/model/project"
+	"instep/internal/ops/workload"
+	"instep/runtime/schema"
+)
+
+// unnamed is the Name of a specification whose Apply is a LAMBDA.
+const unnamed = "the specification"
+
+// Specification is what one correct server would answer on one port.
+type Specification struct {
+	// Name is that of its Apply.
+	Name string
+
+	schema *schema.Schema
+	port   workload.Port
+	nth    int // among the ports for clients
+	// The operators are formulas over two variables, which stand for their arguments. Those after apply may be nil.
+	arguments                    []*ir.Var
+	apply, key, refused, unknown *ir.Expr
+	program                      *eval.Program
+	init                         value.Value
+}
+
+// Load reads the specification that the settings name, or else the one that the model gives to
+// its monitor. It gives nil if there is neither. production says how the design is lowered.
+func Load(p *project.Project, production lower.Options, s *schema.Schema, ports []workload.Port) (*Specification, error) {
+	named := cmp.Or(p.Specification, new(project.Specification))
+	constants := map[string]string{}
+	if named.Module == "" {
+		maps.Copy(constants, production.Constants)
+	} else {
+		production = lower.Options{Module: filepath.Join(p.Dir, named.Module), Lib: production.Lib}
+	}
+	maps.Copy(constants, named.Constants)
+	production.Constants = constants
+	loaded, err := lower.Open(production)
+	if err != nil {
+		return nil, err
+	}
+	spec := &Specification{Name: named.Apply, schema: s, arguments: []*ir.Var{{Name: "first", Index: 0}, {Name: "second", Index: 1}}}
+	if strings.Contains(named.Apply, "LAMBDA") {
+		spec.Name = unnamed
+	}
+	spec.nth = slices.IndexFunc(ports, func(port workload.Port) bool { return named.Port == "" || port.Name == named.Port })
+	var init *ir.Expr
+	if p.Specification == nil {
+		if len(ports) != 1 || ports[0].TakesCommands() {
+			return nil, nil
+		} else if init = spec.fromMonitor(loaded); init == nil {
+			return nil, nil
+		}
+	} else if init, err = spec.fromSettings(loaded, p); err != nil {
+		return nil, err
+	}
+	spec.port = ports[spec.nth]
+	spec.program = eval.New(&ir.Design{Name: loaded.Design.Name, Sources: loaded.Design.Sources, Vars: spec.arguments, Defs: loaded.Design.Defs})
+	if spec.init, err = spec.program.Machine().Formula(eval.Term{Expr: init}).Value(nil, nil); err != nil {
+		return nil, err
+	}
+	return spec, nil
+}
+
+// fromSettings lowers the operators that the settings name, and gives the first state.
+func (s *Specification) fromSettings(loaded *lower.Loaded, p *project.Project) (init *ir.Expr, err error) {
+	named := p.Specification
+	file := diag.Pos{File: filepath.Join(p.Dir, project.FileName)}
+	if named.Init == "" || named.Apply == "" {
+		return nil, diag.Errorf(file, "a specification needs both `init` and `apply`")
+	} else if s.nth < 0 {
+		return nil, diag.Errorf(file, "the specification is for %s, but the design has no such port for clients", cmp.Or(named.Port, "a port"))
+	}
+	for _, setting := range []struct {
+		name, text string
+		arity      int
+		into       **ir.Expr
+	}{
+		{"init", named.Init, 0, &init},
+		{"apply", named.Apply, 2, &s.apply},
+		{"key", named.Key, 1, &s.key},
+		{"refused", named.Refused, 1, &s.refused},
+		{"unknown", named.Unknown, 1, &s.unknown},
+	} {
+		if setting.text == "" {
+			continue
+		}
+		if *setting.into, err = s.operator(loaded, "specification."+setting.name, setting.text, setting.arity); err != nil {
+			return nil, err
+		} else if missing := s.missing(*setting.into); missing != "" {
+			return nil, diag.Errorf(file, "specification.%s uses `%s`, which is a variable or a constant without a value", setting.name, missing).
+				Notef(diag.Pos{}, "a specification has only its arguments, and the constants under [constants]")
+		}
+	}
+	return init, nil
+}
+
+// operator lowers a name or a LAMBDA, applied to the first arity of the arguments.
+func (s *Specification) operator(loaded *lower.Loaded, origin, text string, arity int) (*ir.Expr, error) {
+	if arity == 0 {
+		return loaded.Expr(origin, text)
+	}
+	names := strings.Join([]string{"first__", "second__"}[:arity], ", ")
+	holes := strings.Join([]string{"_", "_"}[:arity], ", ")
+	e, err := loaded.Expr(origin, fmt.Sprintf("\\A %s \\in {} : LET Call__(F__(%s)) == F__(%[1]s) IN Call__(\n%[3]s)", names, holes, text))
+	if err != nil {
+		return nil, err
+	}
+	ir.Walk(e.Args[0], func(use *ir.Expr) bool {
+		for i, binder := range e.Binders {
+			if use.Op == ir.OpBound && use.Bound == binder.Names[0] {
+				*use = ir.Expr{Op: ir.OpVar, Pos: use.Pos, Var: s.arguments[i]}
+			}
+		}
+		return true
+	})
+	return e.Args[0], nil
+}
+
+// missing names something that e needs and a specification lacks, if there is such a thing.
+func (s *Specification) missing(e *ir.Expr) (name string) {
+	ir.Reach(func(e *ir.Expr) {
+		if e.Var != nil && !slices.Contains(s.arguments, e.Var) {
+			name = e.Var.Short
+		} else if e.Op == ir.OpCall && e.Def.Body == nil {
+			name = e.Def.Name
+		}
+	}, e)
+	return name
+}

@@ -1,0 +1,187 @@
+package simulate
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"instep/internal/engine/sim"
+	"instep/internal/front/diag"
+	"instep/internal/ops/simulate/trial"
+	"instep/internal/ops/workload"
+	"instep/internal/trace/verify"
+)
+
+// The results.
+const (
+	Pass       = "pass"
+	Fail       = "fail"
+	Incomplete = "incomplete"
+)
+
+// Report is the verdict on a range of seeds, and what it rests on.
+type Report struct {
+	Result string `json:"result"`
+	Design string `json:"design"`
+	// Seeds is the number that ran, and Seed the one that failed.
+	Seeds   uint64   `json:"seeds"`
+	Seed    *uint64  `json:"seed,omitempty"`
+	Failure *Failure `json:"failure,omitempty"`
+	// Reason says why the result is incomplete.
+	Reason string `json:"reason,omitempty"`
+
+	Faults   map[sim.Fault]int `json:"faults"`
+	Requests int               `json:"requests"`
+	Answered int               `json:"answered"`
+	// Specification names the operator against which Judged of the answers were held.
+	Specification string `json:"specification,omitempty"`
+	Judged        int    `json:"judged"`
+	Events        int64  `json:"events"`
+	// Gaps counts the seeds whose recordings lack events that a fault or the limit on the log took.
+	Gaps int `json:"seeds_with_gaps"`
+	// Invariants were evaluated at Cuts consistent cuts. Unevaluated ones need what only the model has, or were skipped.
+	Invariants  []string `json:"invariants,omitempty"`
+	Cuts        int64    `json:"cuts"`
+	Unevaluated []string `json:"invariants_not_evaluated,omitempty"`
+	// Story is all that happened, if only one seed ran.
+	Story []string `json:"story,omitempty"`
+	// Rerun is the command that repeats the failing seed.
+	Rerun string `json:"rerun,omitempty"`
+}
+
+// Failure is what was wrong with one seed.
+type Failure struct {
+	// Kind is step, history, recording or invariant.
+	Kind string `json:"kind"`
+	diag.Pos
+	Reason string `json:"reason"`
+	// Extremes says that the seed's requests had extreme values.
+	Extremes bool `json:"extremes"`
+	// Story is the last things that happened before it.
+	Story    []string        `json:"story,omitempty"`
+	FirstBad *verify.Failure `json:"first_bad,omitempty"`
+}
+
+// seedResult is one seed's part of a Report.
+type seedResult struct {
+	failure                    *Failure
+	unjudged                   string // why the seed has no verdict
+	faults                     map[sim.Fault]int
+	requests, answered, judged int
+	events, cuts               int64
+	gaps                       bool
+	story                      []string
+}
+
+func (r *Report) add(seed uint64, s *seedResult) {
+	r.Seeds++
+	r.Requests += s.requests
+	r.Answered += s.answered
+	r.Judged += s.judged
+	r.Events += s.events
+	r.Cuts += s.cuts
+	r.Story = s.story
+	for kind, count := range s.faults {
+		r.Faults[kind] += count
+	}
+	if s.gaps {
+		r.Gaps++
+	}
+	if s.failure != nil {
+		r.Result = Fail
+		r.Seed = &seed
+		r.Failure = s.failure
+	} else if s.unjudged != "" {
+		r.leaveOpen(s.unjudged)
+	}
+}
+
+// leaveOpen makes a pass incomplete.
+func (r *Report) leaveOpen(reason string) {
+	if r.Result == Pass {
+		r.Result = Incomplete
+		r.Reason = reason
+	}
+}
+
+func (r *Report) String() string {
+	lines := slices.Clone(r.Story)
+	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
+	if f := r.Failure; f != nil {
+		say("fail: seed %d of %s\n%s", *r.Seed, r.Design, f.Reason)
+		if f.Story != nil {
+			say("\nthe last things that happened:\n%s", strings.Join(f.Story, "\n"))
+		}
+		say("\nTo see the whole run: %s", r.Rerun)
+		if f.Extremes && f.Kind == "step" {
+			say("This seed sent extreme values. To look for other mistakes first, add --no-extremes.")
+		}
+		return strings.Join(lines, "\n")
+	}
+	say("%s: %s of %s", r.Result, diag.Count(int(r.Seeds), "seed"), r.Design)
+	if r.Reason != "" {
+		say("  %s", r.Reason)
+	}
+	var faults []string
+	for _, kind := range slices.Sorted(maps.Keys(r.Faults)) {
+		faults = append(faults, fmt.Sprintf("%d %s", r.Faults[kind], kind))
+	}
+	say("faults: %s", cmp.Or(strings.Join(faults, ", "), "none"))
+	say("requests: %d sent, %d answered", r.Requests, r.Answered)
+	if r.Specification != "" {
+		say("history: %d answers are linearizable under %s", r.Judged, r.Specification)
+		if r.Judged < r.Answered {
+			say("  the other %d were not judged", r.Answered-r.Judged)
+		}
+	} else {
+		say("history: not judged, since instep.toml has no [specification]")
+	}
+	say("recordings: %d events checked; %s had gaps from faults or deleted segments", r.Events, diag.Count(r.Gaps, "seed"))
+	if r.Invariants != nil {
+		say("invariants: %s, at %d cuts", strings.Join(r.Invariants, ", "), r.Cuts)
+	}
+	if r.Unevaluated != nil {
+		say("invariants left to the model: %s", strings.Join(r.Unevaluated, ", "))
+	}
+	return strings.Join(lines, "\n")
+}
+
+const forever = time.Duration(math.MaxInt64)
+
+// tell merges events and attempts into lines, in the order of time. An attempt goes where it was sent.
+func tell(story []trial.Event, attempts []workload.Attempt) (lines []string) {
+	story = slices.Clone(story)
+	for _, a := range attempts {
+		story = append(story, trial.Event{At: a.Call, Text: a.String()})
+	}
+	slices.SortStableFunc(story, func(a, b trial.Event) int { return cmp.Compare(a.At, b.At) })
+	for _, e := range story {
+		lines = append(lines, fmt.Sprintf("%10.4fs  %s", e.At.Seconds(), e.Text))
+	}
+	return lines
+}
+
+// lastOf tells the last events up to a time, and the last attempts.
+func lastOf(story []trial.Event, attempts []workload.Attempt, until time.Duration) []string {
+	const most = 10
+	story = slices.DeleteFunc(slices.Clone(story), func(e trial.Event) bool { return e.At > until })
+	return tell(story[max(0, len(story)-most):], attempts[max(0, len(attempts)-most):])
+}
+
+var position = regexp.MustCompile(`([^\s:]+\.tla):(\d+)(?::(\d+))?`)
+
+// positionIn finds the place in the design that a node's error names.
+func positionIn(text string) (pos diag.Pos) {
+	if parts := position.FindStringSubmatch(text); parts != nil {
+		pos.File = parts[1]
+		pos.Line, _ = strconv.Atoi(parts[2])
+		pos.Col, _ = strconv.Atoi(parts[3])
+	}
+	return pos
+}

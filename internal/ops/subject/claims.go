@@ -1,0 +1,82 @@
+package subject
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+
+	"instep/internal/checker/check"
+	"instep/internal/engine/sim"
+	"instep/internal/front/lower"
+	"instep/internal/model/fault"
+	"instep/runtime/node"
+)
+
+// Claims is what a design's checks say of it.
+type Claims struct {
+	// Faults has the kinds that some check allows.
+	Faults []sim.Fault
+	// Invariants names those that are checked under each of these kinds.
+	Invariants []string
+}
+
+// Claims reads the design's configurations. It runs no check.
+func (s *Subject) Claims() (Claims, error) {
+	allowed := s.faultsUnder(fault.Bounds{})
+	var invariants []string
+	under := map[string][]sim.Fault{}
+	for _, c := range check.Plan(s.Project) {
+		if _, err := os.Stat(c.Config); errors.Is(err, fs.ErrNotExist) && len(s.Project.Checks) == 0 {
+			break
+		}
+		model, err := lower.Load(lower.Options{Module: c.Module, Config: c.Config, Lib: append(slices.Clip(s.Lib), s.Project.Dir)})
+		if err != nil {
+			return Claims{}, err
+		}
+		bounds, err := fault.BoundsOf(model)
+		if err != nil {
+			return Claims{}, err
+		}
+		kinds := s.faultsUnder(bounds)
+		allowed = append(allowed, kinds...)
+		for _, invariant := range model.Model.Invariants {
+			invariants = append(invariants, invariant.Name)
+			under[invariant.Name] = append(under[invariant.Name], kinds...)
+		}
+	}
+	slices.Sort(invariants)
+	return Claims{
+		Faults: slices.DeleteFunc(slices.Clone(sim.Faults), func(f sim.Fault) bool { return !slices.Contains(allowed, f) }),
+		Invariants: slices.DeleteFunc(slices.Compact(invariants), func(name string) bool {
+			return slices.ContainsFunc(allowed, func(f sim.Fault) bool { return !slices.Contains(under[name], f) })
+		}),
+	}, nil
+}
+
+// faultsUnder gives the simulator's faults that a model with these budgets stands for.
+func (s *Subject) faultsUnder(b fault.Bounds) (kinds []sim.Fault) {
+	allow := func(allowed bool, more ...sim.Fault) {
+		if allowed {
+			kinds = append(kinds, more...)
+		}
+	}
+	budgeted := func(budget int) bool { return budget != 0 && b.Faults != 0 }
+	// Every model allows any delay, but a design's own macro for a detector may promise that no slow node is suspected.
+	ownDetector := false
+	for _, r := range s.Project.Resources {
+		ownDetector = ownDetector || r.Kind == node.KindDetector
+	}
+	allow(true, sim.Reset, sim.DropCache)
+	allow(!ownDetector, sim.Pause, sim.Skew, sim.Partition, sim.OneWay, sim.Hang)
+	allow(s.Has(node.KindMemory), sim.Pressure)
+	allow(budgeted(b.Kills) || budgeted(b.Crashes) || budgeted(b.Reboots), sim.Kill, sim.KillAll, sim.Stop, sim.FullDisk)
+	// A durable node of plain processes goes on as if nothing had happened.
+	allow(s.Project.Durable, sim.Kill, sim.KillAll, sim.Stop, sim.FullDisk, sim.Power, sim.PowerAll, sim.BadFlush, sim.BadFlushAll)
+	// Only Boot can tell a reboot from a crash.
+	allow(budgeted(b.Reboots) || budgeted(b.Crashes) && !s.Has(node.KindBoot), sim.Power, sim.PowerAll, sim.BadFlush, sim.BadFlushAll)
+	allow(budgeted(b.Wipes), sim.Wipe)
+	allow(budgeted(b.Rollbacks), sim.Rollback)
+	allow(budgeted(b.Wipes) && budgeted(b.Rollbacks), sim.BitFlip, sim.Rot, sim.BadCheckpoints)
+	return kinds
+}

@@ -1,0 +1,170 @@
+package workload
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+
+	"instep/internal/engine/network/netio"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/ops/resp"
+)
+
+// session is one connection of a client.
+type session struct {
+	client   *client
+	conn     netio.Conn
+	commands bool  // it speaks Redis's protocol, and not JSON
+	greeting bool  // the first reply is to a greeting
+	lines    int64 // sent so far
+	open     []openAttempt
+	// movedTo is the address in a redirect. failed says that the node could not serve a command.
+	movedTo string
+	failed  bool
+}
+
+type openAttempt struct {
+	Attempt
+	line int64
+}
+
+// connect opens a session. A client of commands greets first, so that a silent node leaves no write in doubt.
+func (c *client) connect() {
+	s := &session{client: c, commands: c.source.Ports[c.port].TakesCommands()}
+	c.session = s
+	s.conn = c.net.Dial(c.node.ClientAddr(c.port), s)
+	s.greeting = s.commands
+	switch password := c.Cluster.Password; {
+	case s.commands && password == "":
+		s.write("PING")
+	case s.commands:
+		s.write("AUTH", password)
+	case password != "":
+		s.write(quote(password))
+	}
+}
+
+func (s *session) waits() bool { return s.greeting || len(s.open) > 0 }
+
+func (s *session) write(request ...string) {
+	s.lines++
+	if s.commands {
+		s.conn.Write(resp.AppendCommand(nil, request))
+	} else {
+		s.conn.Write([]byte(request[0] + "\n"))
+	}
+}
+
+func (s *session) send(a Attempt) {
+	s.write(a.Request...)
+	s.open = append(s.open, openAttempt{a, s.lines})
+}
+
+// Received implements netio.Handler.
+func (s *session) Received(p []byte) (used int) {
+	c := s.client
+	take := s.takeLine
+	if s.commands {
+		take = s.takeReply
+	}
+	waited := s.waits()
+	for used < len(p) {
+		n, err := take(p[used:])
+		if err != nil {
+			c.Err = fmt.Errorf("node %d sent %.80q: %w", c.node.ID, p[used:], err)
+			c.leave(Unknown, "the reply is malformed")
+			return len(p)
+		} else if n == 0 {
+			break
+		}
+		used += n
+	}
+	if waited && !s.waits() {
+		s.finish()
+	}
+	return used
+}
+
+// finish follows the last reply to a pipeline.
+func (s *session) finish() {
+	c := s.client
+	if !s.failed {
+		c.rest(0)
+		return
+	}
+	c.leave(Unknown, "")
+	if i := slices.IndexFunc(c.Cluster.Nodes, func(n deploy.Node) bool { return n.ClientAddr(c.port) == s.movedTo }); i >= 0 {
+		c.node = c.Cluster.Nodes[i]
+	}
+}
+
+// end ends the i-th open attempt.
+func (s *session) end(i int, outcome Outcome, reply string) {
+	a := s.open[i].Attempt
+	s.open = slices.Delete(s.open, i, i+1)
+	s.client.end(a, outcome, reply)
+}
+
+// takeReply reads the reply to a command, if it has all arrived.
+func (s *session) takeReply(p []byte) (used int, err error) {
+	reply, used, err := resp.Parse(p)
+	switch {
+	case used == 0:
+		return 0, err
+	case s.greeting:
+		s.greeting = false
+		s.failed = reply.Text[0] == '-'
+		return used, nil
+	case len(s.open) == 0:
+		return 0, errors.New("no command is waiting for a reply")
+	}
+	outcome := Answered
+	if text, isError := strings.CutPrefix(reply.Text, "-"); isError {
+		refusal, addr := resp.Classify(text)
+		outcome = [...]Outcome{resp.Rejected: Answered, resp.NeverApplied: Refused, resp.OutcomeUnknown: Unknown}[refusal]
+		s.movedTo = addr
+	}
+	s.failed = s.failed || outcome != Answered
+	s.end(0, outcome, reply.Exact())
+	return used, nil
+}
+
+// takeLine reads a line of JSON, if it has all arrived. Only the first reply to a request counts.
+func (s *session) takeLine(p []byte) (used int, err error) {
+	text, _, whole := bytes.Cut(p, []byte("\n"))
+	if !whole {
+		return 0, nil
+	}
+	var answer struct {
+		Line  int64
+		Reply json.RawMessage
+		Error string
+	}
+	if err := json.Unmarshal(text, &answer); err != nil {
+		return 0, err
+	}
+	switch i := slices.IndexFunc(s.open, func(a openAttempt) bool { return a.line == answer.Line }); {
+	case i < 0:
+	case answer.Error == "":
+		s.end(i, Answered, string(answer.Reply))
+	case strings.HasPrefix(answer.Error, "outcome unknown"):
+		s.end(i, Unknown, answer.Error)
+	default:
+		s.end(i, Refused, answer.Error)
+	}
+	return len(text) + 1, nil
+}
+
+// Closed implements netio.Handler.
+func (s *session) Closed(err error) {
+	if s.client.session != s {
+		return
+	} else if errors.Is(err, syscall.ECONNREFUSED) {
+		s.open = nil // nothing was sent
+	}
+	s.client.leave(Unknown, "the connection broke")
+}

@@ -1,0 +1,23 @@
+package storesim_test
+
+import (
+	"os/exec"
+	"strconv"
+	"testing"
+
+	"instep/internal/selftest/storeplant"
+)
+
+// The scenes measure simulated time, so the machine's load does not change their figures.
+func TestScenes(t *testing.T) {
+	binary := compileWith(t, nil, 5, storeplant.Plant{})
+	for _, scene := range []string{"kill", "kill-follower", "silence", "deafen", "stalls", "rest", "faults-at-rest", "distant", "bursts",
+		"delay", "loss", "slow-disk", "no-clients", "slow-first-node", "parted-first-node"} {
+		t.Run(scene, func(t *testing.T) {
+			t.Parallel()
+			said, err := exec.CommandContext(t.Context(), binary, "-scene", scene, "-first", strconv.Itoa(*first)).CombinedOutput()
+			t.Log("\n" + string(said))
+			must(t, err)
+		})
+	}
+}

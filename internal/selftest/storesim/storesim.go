@@ -1,0 +1,251 @@
+// Package storesim runs a compiled store, with its real host and Redis gateway, in
+// the simulator. Each seed draws a layout, a load and a mix of faults. A run passes if
+// the history is linearizable, the store recovers once the faults stop, and the
+// recording passes the trace checker.
+package storesim
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"instep/gateway/redis"
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/host"
+	"instep/internal/engine/network/hints"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/sim"
+	"instep/internal/ops/chaos/history"
+	"instep/internal/ops/simulate/trial"
+	"instep/internal/trace/verify"
+	"instep/runtime/node"
+)
+
+const (
+	// faultTime is how long faults go on, and recoveryTime how long the store then has to be whole again.
+	faultTime, recoveryTime = 6 * time.Second, 20 * time.Second
+	// searchTime bounds the real time that the search for an order takes on one hash slot.
+	searchTime = time.Minute
+	// keepAll is more log than a run writes.
+	keepAll = 2 << 20
+	// smallDisk is less than most runs write.
+	smallDisk = 384 << 10
+)
+
+// Store is a compiled design, and its source for the trace checker.
+type Store struct {
+	Design *node.Design
+	Source *verify.Design
+}
+
+// Result is what a run did.
+type Result struct {
+	Attempts, Answered int
+	Events             int64 // that were checked
+	Gaps               bool  // that a fault or the limit on the disk accounts for
+	Faults             map[sim.Fault]int
+	// Recovery is the simulated time from the last fault until every node was sure and every key had been read.
+	Recovery time.Duration
+}
+
+type run struct {
+	*sim.Cluster
+	file           *deploy.Cluster
+	tags, active   []*tag // active is by group
+	attempts       []history.Attempt
+	made, sessions int
+	over           bool
+	moveOdds       int // a node is ordered to hand over at one in so many ticks, or never if it is 0
+	working        int // clients that may have attempts which are not recorded yet
+}
+
+// Run runs one seed. The hosts log to log.
+func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
+	w := sim.NewWorld(seed)
+	pick := func(values ...time.Duration) time.Duration { return values[w.Rand.IntN(len(values))] }
+	replicas := len(s.Design.Schema.Nodes)
+	file, err := deploy.Place(deploy.Plan{Groups: 1 + w.Rand.IntN(4)/3, Replicas: replicas, Layout: deploy.HostLayout, Hosts: replicas, Port: 7000})
+	if err != nil {
+		return Result{}, err
+	}
+	file.ID = strconv.FormatUint(seed, 10)
+	file.Secret = "secret"
+	r := &run{file: file}
+	// Most runs keep their whole recording. The others roll segments and write checkpoints all the time.
+	options := host.Options{Retain: []int64{16 << 10, 128 << 10, keepAll, keepAll}[w.Rand.IntN(4)]}
+	faults := sim.Faults
+	if w.Rand.IntN(4) == 0 {
+		faults = slices.DeleteFunc(slices.Clone(faults), sim.Fault.LosesEvents)
+	}
+	r.Cluster = w.NewCluster(file, func(cfg *host.Config) {
+		cfg.Design, cfg.Options, cfg.Frontend = s.Design, options, r.frontends(s.Design, cfg)
+		cfg.Log = log.With("host", cfg.Host, "booted", w.Now())
+	})
+	w.Latency = pick(100*time.Microsecond, time.Millisecond, 5*time.Millisecond)
+	diskSize := []int{0, 0, 0, smallDisk}[w.Rand.IntN(4)]
+	for _, m := range r.Machines {
+		m.Disk.Latency = pick(200*time.Microsecond, 2*time.Millisecond, 20*time.Millisecond)
+		m.Disk.Size = diskSize
+	}
+	// Faults begin once the cluster has been created.
+	r.StartAll()
+	if !r.Until(recoveryTime, r.whole) {
+		return Result{}, cmp.Or(r.Err, errors.New("a new cluster does not serve"))
+	}
+	for g := range file.Groups {
+		r.active = append(r.active, r.newTag(g))
+		for i := range 4 {
+			r.working++
+			c := r.newClient(g)
+			c.reader = i == 0
+			c.work(pick(5*time.Millisecond, 30*time.Millisecond))
+		}
+	}
+	nemesis := r.Unleash(pick(150*time.Millisecond, 400*time.Millisecond, time.Second), faults)
+	nemesis.Target, r.moveOdds = r.leader, []int{0, 0, 10, 50}[w.Rand.IntN(4)]
+	r.Run(faultTime)
+	nemesis.Calm()
+
+	result := Result{Faults: nemesis.Counts}
+	recovered := r.recover()
+	r.Until(recoveryTime, func() bool { return r.working == 0 })
+	verdict := history.Check(r.attempts, searchTime)
+	result.Attempts = verdict.Attempts
+	result.Answered = verdict.Answered
+	switch {
+	case r.Err != nil:
+		return result, r.Err
+	case verdict.Result != "pass":
+		for _, a := range verdict.Bad {
+			log.Info("attempt", "conn", a.Conn, "call", a.Call, "return", a.Return, "words", a.Words, "reply", a.Reply)
+		}
+		return result, fmt.Errorf("history: %s: %s", verdict.Result, verdict.Reason)
+	case recovered < 0:
+		return result, fmt.Errorf("the store is not whole %v after the last fault: %s", recoveryTime, r.describe())
+	}
+	result.Recovery = recovered
+	if id := slices.IndexFunc(r.Machines, func(m *sim.Machine) bool { return m.Disk.Overflows > 0 }); id >= 0 && len(nemesis.Losses) == 0 {
+		return result, fmt.Errorf("host %d filled its own disk", id)
+	}
+	recording := verify.OfCluster(file)
+	for id, m := range r.Machines {
+		if w.Rand.IntN(2) == 0 {
+			m.Stop()
+		}
+		m.Kill()
+		h := &recording.Hosts[id]
+		h.Dir = m.Disk
+		h.Witness = m.Disk.Witness
+		h.Mark = nil
+	}
+	nemesis.UndoRot()
+	checked, err := verify.Run(context.Background(), s.Source, recording, verify.Options{Workers: 1, Losses: nemesis.Losses, Invariants: s.Source.Settings.Invariants})
+	if err = cmp.Or(r.Err, err); err != nil {
+		return result, err
+	}
+	result.Events = checked.Events
+	result.Gaps = checked.Result == verify.Gaps
+	if checked.Result == verify.Fail {
+		text, _ := json.MarshalIndent(checked.FirstBad, "", "  ")
+		return result, fmt.Errorf("the recording fails: %s", text)
+	}
+	// A host deletes old segments to keep within its retention or a small disk, or to start on a full one.
+	mayDelete := options.Retain != keepAll || diskSize != 0 || nemesis.Counts[sim.FullDisk] > 0
+	if result.Gaps && len(nemesis.Losses) == 0 && (!mayDelete || !onlyDeletions(checked)) {
+		return result, fmt.Errorf("the recording has gaps that nothing accounts for: %+v", checked.Gaps)
+	}
+	return result, nil
+}
+
+// onlyDeletions reports whether all the gaps are old segments that their hosts have deleted.
+func onlyDeletions(checked *verify.Result) bool {
+	return !slices.ContainsFunc(checked.Gaps, func(g verify.Gap) bool { return g.Lost || !strings.Contains(g.Reason, "deleted before") })
+}
+
+// frontends gives a host the front ends of its ports.
+func (r *run) frontends(d *node.Design, cfg *host.Config) func(deploy.Node, int) (port.Frontend, error) {
+	var router *redis.Router
+	return func(n deploy.Node, res int) (port.Frontend, error) {
+		if d.Settings[res].Protocol == "orders" {
+			return trial.NewMover(d, res, r.Rand, func() int { return r.moveOdds })
+		}
+		if router == nil {
+			codec, err := redis.NewCodec(d.Schema, d.Schema.Resources[res], d.Declared.Ports[d.Schema.Resources[res].Name])
+			if err != nil {
+				return nil, err
+			}
+			router = redis.NewRouter(cfg.Net, cfg.Cluster, hints.NewTable(cfg.Cluster.Groups), codec)
+		}
+		return router.Open(n)
+	}
+}
+
+// recover ends the load, and waits until each group has taken a write, every key has
+// been read, and every node is sure. It gives the time that took, or -1.
+func (r *run) recover() time.Duration {
+	began := r.Now()
+	left := r.file.Groups
+	r.over = true
+	r.moveOdds = 0
+	for g := range r.file.Groups {
+		commands := [][]string{{"SET", history.Keys(r.newTag(g).name)[0], "last"}}
+		for _, t := range r.tags {
+			if t.group == g {
+				commands = append(commands, append([]string{"MGET"}, history.Keys(t.name)...))
+			}
+		}
+		r.newClient(g).readBack(commands, func() { left-- })
+	}
+	for r.Now()-began < recoveryTime && r.Err == nil {
+		r.Run(50 * time.Millisecond)
+		if left == 0 && r.whole() {
+			return r.Now() - began
+		}
+	}
+	return -1
+}
+
+// whole reports whether every node is running and sure, and has applied as much as its group's leader.
+func (r *run) whole() bool {
+	applied := map[int]any{}
+	serving := 0
+	for _, m := range r.Machines {
+		if m.Host == nil {
+			return false
+		}
+		for _, n := range m.Host.Nodes() {
+			if n.Status.Serving {
+				serving++
+			}
+			if other, seen := applied[n.Node.Group]; n.Vars["sure"] != true || seen && other != n.Vars["applied"] {
+				return false
+			}
+			applied[n.Node.Group] = n.Vars["applied"]
+		}
+	}
+	return serving == r.file.Groups
+}
+
+func (r *run) leader() int {
+	return slices.IndexFunc(r.Machines, func(m *sim.Machine) bool { return m.Host != nil && m.Host.Nodes()[0].Status.Role == "leader" })
+}
+
+func (r *run) describe() (text string) {
+	for i, m := range r.Machines {
+		if m.Host == nil {
+			text += fmt.Sprintf("\n\thost %d is down", i)
+			continue
+		}
+		for _, n := range m.Host.Nodes() {
+			text += fmt.Sprintf("\n\thost %d, group %d, booted %v: %v", i, n.Node.Group, n.Boot, n.Vars)
+		}
+	}
+	return text
+}

@@ -1,0 +1,198 @@
+package verify
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"instep/internal/front/ir"
+	"instep/internal/front/lower"
+	"instep/internal/front/value"
+	"instep/internal/model/eval"
+	"instep/internal/model/layout"
+	"instep/internal/model/project"
+)
+
+// This file is layer 2 for a resource that carries no messages, and whose mapping macros are the design's own.
+//
+// A read macro that ignores its variable is run by itself. Otherwise each part of the
+// variable is a cell, to which the recorded reads and writes are given in the order of the
+// clock. That order is the real one only for a cell that one node has to itself. So
+// an access that does not fit is a failure there, and elsewhere it is ambiguous.
+
+// execution is how far the macro of a view is run.
+type execution uint8
+
+const (
+	unexecuted execution = iota
+	stateless            // only reads, each by itself
+	private              // on cells that one node uses
+	shared               // on cells that several may
+)
+
+// viewOf gives the view and the index of a Read or a Write, or nil.
+func viewOf(s ir.Stmt) (*ir.View, *ir.Expr) {
+	switch s := s.(type) {
+	case *ir.Read:
+		return s.View, s.Index
+	case *ir.Write:
+		return s.View, s.Index
+	}
+	return nil, nil
+}
+
+// usage is what a design's steps do with one resource.
+type usage struct {
+	reads, writes bool // in compiled code
+	opaque        bool // it changes in ways that no recording has, or that cannot be executed
+	foreignIndex  bool // some access is not at self
+	members       map[int]bool
+	needsState    map[*ir.View]bool
+}
+
+func (m *model) usageOf(v *ir.Var) usage {
+	u := usage{members: map[int]bool{}, needsState: map[*ir.View]bool{}}
+	for _, p := range m.program.Design.Processes {
+		role := m.layout.RoleOf(p)
+		for _, step := range p.Steps {
+			ir.WalkStmts(step.Body, func(s ir.Stmt) {
+				view, index := viewOf(s)
+				if edit, ok := s.(*ir.Assign); ok && edit.Var == v || view != nil && view.Var == v && role == nil {
+					u.opaque = true
+				}
+				if view == nil || view.Var != v || role == nil {
+					return
+				}
+				_, isRead := s.(*ir.Read)
+				own, other := eval.MacroNeeds(s)
+				u.reads = u.reads || isRead
+				u.writes = u.writes || !isRead
+				u.opaque = u.opaque || other || view.Standard || view.Macro == lower.Unmapped || view.Depth > 1
+				u.needsState[view] = u.needsState[view] || isRead && (own || other)
+				u.foreignIndex = u.foreignIndex || index == nil || index.Op != ir.OpBound || index.Bound != p.Self
+				for i, n := range m.members {
+					if n.role == role {
+						u.members[i] = true
+					}
+				}
+			})
+		}
+	}
+	return u
+}
+
+// executionOf decides about a view of r that carries no messages.
+func (m *model) executionOf(r *layout.Resource, v *ir.View, u usage) execution {
+	view := m.layout.ViewOf(v)
+	switch {
+	case r.Kind == layout.KindPort, view == layout.Multicast, view == layout.EarlyMulticast,
+		view == layout.External && (r.Settings.Kind != string(layout.KindExternal) || !u.reads || !u.writes):
+		return unexecuted // most of these stand for a workload, which binds no real client
+	}
+	timed := view == layout.Timer && r.Settings.Kind != project.Ticker || view == layout.Clock
+	stateful := !u.opaque && (timed || view == layout.Nonce || view == layout.External)
+	for _, needed := range u.needsState {
+		if stateful && needed && (r.Var.PerSelf || !u.foreignIndex || len(u.members) == 1) {
+			return private
+		} else if stateful && needed {
+			return shared
+		}
+	}
+	if u.needsState[v] {
+		return unexecuted
+	}
+	return stateless
+}
+
+// use is a read or a write that a macro is to be run for.
+type use struct {
+	access
+	execution
+	key cellKey
+}
+
+type cellKey struct {
+	variable *ir.Var
+	owner    *ir.Process // of a variable of processes; it is in this node
+	node     int
+	index    uint64 // its digest
+}
+
+type cell struct {
+	states []value.Value // that it may be in
+	gaveUp bool
+}
+
+// noteUse queues an access for checkCells.
+func (n *node) noteUse(s *site, how execution, index, v value.Value) {
+	_, isRead := s.stmt.(*ir.Read)
+	u := use{access{read: isRead, node: n, at: n.now(), site: s, index: value.Keep(index), message: value.Keep(v)}, how, cellKey{variable: s.view.Var}}
+	if s.view.Var.PerSelf {
+		u.key.owner = s.process
+		u.key.node = n.index
+	}
+	if how != stateless {
+		u.key.index = index.Digest()
+	}
+	n.uses = append(n.uses, u)
+}
+
+// checkCells goes through the round's uses.
+func (g *group) checkCells() {
+	var all []use
+	for _, n := range g.nodes {
+		all = append(all, n.uses...)
+		n.uses = n.uses[:0]
+	}
+	slices.SortStableFunc(all, func(a, b use) int { return a.at.compare(b.at) })
+	for i := range all {
+		u := &all[i]
+		if g.cells[u.key] == nil {
+			g.cells[u.key] = new(cell)
+		}
+		if c := g.cells[u.key]; !c.gaveUp && !g.apply(c, u) {
+			return
+		}
+	}
+}
+
+// apply reports false if the macro rules a use out.
+func (g *group) apply(c *cell, u *use) bool {
+	giveUp := func(reason string) bool {
+		c.gaveUp = true
+		u.node.unheld(&u.access, reason)
+		return true
+	}
+	if u.execution == stateless {
+		c.states = []value.Value{value.None}
+	} else if c.states == nil {
+		start, ok := g.initial(&u.access)
+		if !ok {
+			return giveUp("the state in which the resource starts is not known")
+		}
+		c.states = []value.Value{start}
+	}
+	after, yields, err := g.advance(c.states, &u.access)
+	c.states = after
+	switch {
+	case err != nil:
+		return giveUp(err.Error())
+	case len(after) > maxCandidates:
+		return giveUp(fmt.Sprintf("more than %d states of the resource fit the recording", maxCandidates))
+	case len(after) > 0:
+		return true
+	case u.execution == shared:
+		return giveUp("it is ambiguous: the macro does not allow the accesses of several nodes in the clock's order, and their real order is not recorded")
+	case u.execution == private && len(u.node.gaps) > 0:
+		return giveUp("it is ambiguous: the macro does not allow this access, but earlier ones may be in a gap")
+	}
+	f := u.node.failureAt(LayerResource, u.at)
+	f.Reason = fmt.Sprintf("the macro %s cannot %s this value: it promises more than the real resource gives (--skip-macros checks the rest)",
+		u.site.view.Macro, map[bool]string{true: "yield", false: "take"}[u.read])
+	f.Pos, f.Values, f.Recorded = u.site.stmt.Position(), true, u.message.Brief(brief)
+	if u.read {
+		f.Allowed = u.site.view.Param + " yields " + cmp.Or(alternatives(yields), "no such value")
+	}
+	u.node.failure = earlier(u.node.failure, f)
+	return false
+}

@@ -1,0 +1,403 @@
+package verify
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"instep/internal/front/value"
+	"instep/internal/model/eval"
+	"instep/internal/model/layout"
+	"instep/runtime/digest"
+	"instep/runtime/wire"
+)
+
+const (
+	// maxUnread is how many messages of one stream are remembered while nobody reads them.
+	// It is well above what the runtime's queues hold.
+	maxUnread = 1 << 18
+	// trimPeriod is how many rounds pass between two looks at a stream that nobody reads.
+	trimPeriod = 8
+	// maxBoots is how many of a node's boots keep their unread messages.
+	maxBoots = 16
+	// maxNonces is how many nonces a group remembers.
+	maxNonces = 1 << 16
+)
+
+// boot is one life of a node, and the messages that it sent.
+type boot struct {
+	number   int
+	nonce    uint64
+	state    value.Value // None if the replay began after the boot
+	outboxes []outbox    // by resource, receiver and lane
+	// before and lost are the gaps that took its first and its last events, if any.
+	before, lost *Gap
+	stale        bool // the log is being read anew, and has not shown this boot yet
+}
+
+// outbox is the sender's end of a stream.
+type outbox struct {
+	to       int
+	origin   uint64 // the number of the first message whose sending was replayed
+	first    uint64 // of messages[0]
+	left     uint64 // the messages before this number have left the node
+	messages []message
+}
+
+type message struct {
+	digest    uint64
+	converted uint64 // the digest that it has for a receiver of another version
+	event     int64
+	left      uint64 // when, as stamp gives it
+}
+
+// position is a message's place in a stream.
+type position struct{ nonce, seq uint64 }
+
+// inbox is the receiver's end of a stream.
+type inbox struct {
+	expected position  // what the recording means if it gives no position
+	reads    []receipt // that layer 2 has not judged
+
+	last     position // of the last read that was judged
+	lastBoot int      // the number of its boot, or 0 if that is not recorded
+}
+
+type receipt struct {
+	position
+	digest uint64
+	at     moment
+}
+
+type nonceRead struct {
+	nonce int64
+	at    moment
+}
+
+func (m *model) stream(resource, peer int, lane wire.Lane) int {
+	return m.sharedStream(m.streams[resource], peer, lane)
+}
+
+// sharedStream is stream for a resource of lineage.links.
+func (m *model) sharedStream(resource, peer int, lane wire.Lane) int {
+	return (resource*len(m.members)+peer)*2 + int(lane)
+}
+
+func (n *node) beginBoot(nonce uint64, state value.Value) {
+	n.repeats = n.repeats || n.bootOf(nonce) != nil
+	n.boot = &boot{number: len(n.boots) + 1, nonce: nonce, state: state, outboxes: make([]outbox, len(n.inboxes))}
+	n.boots = append(n.boots, n.boot)
+}
+
+func (n *node) bootOf(nonce uint64) *boot {
+	for _, b := range slices.Backward(n.boots) {
+		if b.nonce == nonce {
+			return b
+		}
+	}
+	return nil
+}
+
+// stamp is a time of n's that can be compared with one of peer's.
+func (n *node) stamp(peer int, at moment) uint64 {
+	if peer == n.index {
+		return uint64(at.event)
+	} else if n.group.hosts[peer] == n.log.id {
+		return uint64(at.order)
+	}
+	return at.clock
+}
+
+func (n *node) send(to mailbox, lane wire.Lane, body uint64) {
+	box := &n.boot.outboxes[n.model.stream(to.resource, to.node, lane)]
+	next := position{n.boot.nonce, box.first + uint64(len(box.messages))}
+	if n.group == nil {
+		box.first++
+		box = nil
+		n.tracer.sent(n.peer(to.node, to.resource, lane, next), body)
+	} else if box.to, box.messages = to.node, append(box.messages, message{digest: body + n.model.salt, event: n.events}); len(n.model.executed) > 0 {
+		n.accesses = append(n.accesses, access{path: path{to, n.index, lane}, position: next, node: n, at: n.now()})
+	}
+	n.queue(output{box: box, digest: digest.Output(to.resource, uint8(lane), int64(to.node), 0, body)}, lane)
+}
+
+// leave notes that the next message leaves its sender now.
+func (b *outbox) leave(n *node) {
+	if b.left >= b.first {
+		b.messages[b.left-b.first].left = n.stamp(b.to, n.now())
+	}
+	b.left++
+}
+
+// forget drops the messages before a number.
+func (b *outbox) forget(seq uint64) {
+	seq = min(seq, b.first+uint64(len(b.messages)))
+	if seq > b.first {
+		b.messages = slices.Delete(b.messages, 0, int(seq-b.first))
+		b.first = seq
+	}
+}
+
+// group is layers 2 and 3 for one group.
+type group struct {
+	id       int
+	model    *model
+	nodes    []*node
+	hosts    []int // of each node
+	rounds   int
+	messages int64
+	nonces   map[int64]bool
+	macros   *macros
+	cells    map[cellKey]*cell
+	machine  *eval.Machine // that runs macros
+	compiled map[placed]*eval.Macro
+
+	cuts    int64
+	excused bool // an invariant was false after great losses, and none is evaluated any more
+}
+
+// newGroups makes the groups that are to be checked, with no nodes yet.
+func newGroups(m *model, recording Recording, opts Options) []*group {
+	groups := make([]*group, recording.Groups)
+	for id := range groups {
+		groups[id] = &group{id: id, model: m, nodes: make([]*node, recording.Replicas), hosts: make([]int, recording.Replicas), cells: map[cellKey]*cell{}}
+	}
+	for id, h := range recording.Hosts {
+		for _, n := range h.Nodes {
+			groups[n.Group].hosts[n.Index] = id
+		}
+	}
+	return slices.DeleteFunc(groups, func(g *group) bool { return !opts.wants(g.id) })
+}
+
+// standing is what a sender's log says about a message that it does not have.
+type standing uint8
+
+const (
+	absent  standing = iota // the log has passed the time of the read, or has ended
+	awaited                 // the log may yet bring it
+	overdue                 // it may, but the patience has run out
+	silent                  // the same, and the check follows a running cluster, so that it cannot wait for the end
+)
+
+// standingAt is that of the node's log about a message that was read at a moment, in a round that ends at a clock.
+func (n *node) standingAt(at moment, clock uint64, opts *Options) standing {
+	if n.log.seen >= at.clock {
+		return absent
+	} else if n.awaitedFrom != n.log.seen || n.awaitedSince.IsZero() {
+		n.awaitedFrom = n.log.seen
+		n.awaitedSince = time.Now()
+	}
+	switch patience := opts.patience(); {
+	case opts.Follow && time.Since(n.awaitedSince) >= patience:
+		return silent
+	case !opts.Follow && clock >= at.clock+uint64(patience.Microseconds()):
+		return overdue
+	}
+	return awaited
+}
+
+// check judges what the group's nodes read in the round that ends at a clock.
+func (g *group) check(clock uint64, opts *Options) {
+	g.checkLinks(func(sender *node, at moment) standing { return sender.standingAt(at, clock, opts) })
+	g.checkMacros(g.judgedUpTo())
+	g.checkCells()
+	g.checkNonces()
+	g.checkInvariants()
+	for _, n := range g.nodes {
+		n.forgetOldBoots()
+	}
+}
+
+// judgedUpTo is the clock before the first read that has not been judged, or the highest.
+func (g *group) judgedUpTo() uint64 {
+	clock := uint64(math.MaxUint64)
+	for _, n := range g.nodes {
+		for i := range n.inboxes {
+			if reads := n.inboxes[i].reads; len(reads) > 0 {
+				clock = min(clock, reads[0].at.clock-1)
+			}
+		}
+	}
+	return clock
+}
+
+// forgetOldBoots bounds the unread messages. A boot that has none, as in a crash loop, pushes no other out.
+func (n *node) forgetOldBoots() {
+	kept := 0
+	for _, b := range slices.Backward(n.boots) {
+		if kept >= maxBoots {
+			b.outboxes = nil
+		} else if slices.ContainsFunc(b.outboxes, func(o outbox) bool { return len(o.messages) > 0 }) {
+			kept++
+		}
+	}
+}
+
+// finish judges the reads that depend on how their senders' logs end.
+func (g *group) finish() {
+	for _, n := range g.nodes {
+		if tail := n.log.lostTail; tail != "" && (n.lost == nil || n.lost.Reason != tail) {
+			n.lose(n.gap(true, tail))
+			n.lost.Damaged = n.log.tornEnd
+		}
+	}
+	g.checkLinks(func(sender *node, _ moment) standing {
+		if sender.log.failure != nil {
+			return overdue
+		}
+		return absent
+	})
+	g.checkMacros(math.MaxUint64)
+}
+
+// checkLinks judges the reads of each stream. It leaves for later a read of what
+// was not sent, if the sender's log may yet turn out to have lost its end.
+func (g *group) checkLinks(standingOf func(sender *node, at moment) standing) {
+	g.rounds++
+	for _, n := range g.nodes {
+		for i := range n.inboxes {
+			in := &n.inboxes[i]
+			if len(in.reads) == 0 && g.rounds%trimPeriod != 0 {
+				continue
+			}
+			resource := i / 2 / len(g.nodes)
+			sender := g.nodes[i/2%len(g.nodes)]
+			out := g.model.sharedStream(resource, n.index, wire.Lane(i%2))
+			judged := 0
+			for judged < len(in.reads) && in.reads[judged].at.clock <= n.log.settled && g.judge(n, sender, resource, out, in, &in.reads[judged], standingOf) {
+				judged++
+			}
+			in.reads = slices.Delete(in.reads, 0, judged)
+			for _, b := range sender.boots {
+				if b.outboxes == nil {
+					continue
+				}
+				box := &b.outboxes[out]
+				if b.nonce == in.last.nonce {
+					box.forget(in.last.seq + 1)
+				}
+				if len(box.messages) > 2*maxUnread {
+					box.forget(box.first + uint64(len(box.messages)) - maxUnread)
+				}
+			}
+		}
+	}
+}
+
+// judge reports whether a read is good, or lies in a gap.
+func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *receipt, standingOf func(*node, moment) standing) bool {
+	b := sender.bootOf(read.nonce)
+	link := &g.model.lineage.links[resource]
+	fail := func(format string, args ...any) *Failure {
+		f := n.failureAt(LayerResource, read.at)
+		f.Reason = fmt.Sprintf("it reads from %s message %d of node %d, ", link.Name, read.seq+1, sender.id) + fmt.Sprintf(format, args...)
+		n.failure = earlier(f, n.failure)
+		return f
+	}
+	same := read.nonce == in.last.nonce
+	isOld := same && read.seq <= in.last.seq
+	isOldBoot := b != nil && b.number < in.lastBoot
+	if (isOld || isOldBoot) && n.isPast(read.at.clock) {
+		n.passOverRead(read.at.clock)
+		return true
+	} else if isOld {
+		fail("after it has read message %d: a link neither repeats nor reorders", in.last.seq+1)
+		return false
+	} else if isOldBoot {
+		fail("after one from a later boot of that node")
+		return false
+	} else if link.Kind == string(layout.KindReliableLink) && len(n.boots) == 1 && n.lost == nil &&
+		(same && read.seq != in.last.seq+1 || !same && read.seq != 0) {
+		fail("and not the one before it: a reliable link loses nothing")
+		return false
+	}
+
+	gap := sender.lost
+	var sent *message
+	problem := "which that node never sent"
+	if b != nil && (b.outboxes == nil || read.seq >= b.outboxes[out].origin && read.seq < b.outboxes[out].first) {
+		gap = sender.gap(false, "a message was read too long after it was sent to be compared")
+	} else if b != nil {
+		box := &b.outboxes[out]
+		gap = b.lost
+		if read.seq < box.origin {
+			gap = b.before
+		} else if read.seq-box.first < uint64(len(box.messages)) {
+			sent = &box.messages[read.seq-box.first]
+			problem = "before that node let it leave"
+		}
+		if sent != nil && sent.digest != read.digest && sent.converted != read.digest {
+			fail("and it is not what that node sent").Sent = &Sending{sender.id, sent.event, sent.digest}
+			return false
+		} else if sent != nil && read.seq < box.left {
+			gap = nil
+			if sent.left < n.stamp(sender.index, read.at) {
+				g.messages++
+				in.last = read.position
+				in.lastBoot = b.number
+				return true
+			}
+		}
+	}
+	standing := standingOf(sender, read.at)
+	isJudged := n.wasJudged(read.at.clock)
+	if b == nil && standing == awaited && !isJudged {
+		return false // the boot may be in a part of the log that has not come yet
+	} else if gap == nil && standing == silent && sender.failure == nil {
+		gap = sender.gap(true, "its log could not be read while its messages were")
+	}
+	if gap != nil {
+		if !isJudged {
+			sender.noteUnrecorded(gap, read.at.clock)
+		}
+		sender.unrecordedUntil = max(sender.unrecordedUntil, read.at.clock)
+		in.last = read.position
+		return true
+	} else if sender.failure != nil && earlier(sender.failure, n.failureAt(LayerResource, read.at)) == sender.failure {
+		return false
+	} else if standing == absent {
+		if f := fail("%s", problem); sent != nil {
+			f.Sent = &Sending{sender.id, sent.event, sent.digest}
+		}
+	}
+	return false
+}
+
+// noteUnrecorded counts a message that the node sent in a gap, and that was read at a clock.
+func (n *node) noteUnrecorded(gap *Gap, clock uint64) {
+	if gap.Reason == "" {
+		gap = n.gapAfter(0, false, "its older segments were deleted before all their messages had been compared")
+	}
+	gap.Messages++
+	if gap.Clock != 0 && clock > gap.Clock {
+		gap.Milliseconds = max(gap.Milliseconds, float64(clock-gap.Clock)/1000)
+	}
+}
+
+func (g *group) checkNonces() {
+	type owned struct {
+		nonceRead
+		node *node
+	}
+	var reads []owned
+	for _, n := range g.nodes {
+		for _, read := range n.nonces {
+			reads = append(reads, owned{read, n})
+		}
+		n.nonces = n.nonces[:0]
+	}
+	slices.SortStableFunc(reads, func(a, b owned) int { return int(int64(a.at.clock - b.at.clock)) })
+	for _, read := range reads {
+		if g.nonces == nil || len(g.nonces) >= maxNonces {
+			g.nonces = map[int64]bool{}
+		}
+		if g.nonces[read.nonce] && !read.node.isRepeat(read.at.clock) {
+			f := read.node.failureAt(LayerResource, read.at)
+			f.Reason = fmt.Sprintf("it reads the nonce %d, which has been read before", read.nonce)
+			read.node.failure = earlier(f, read.node.failure)
+		}
+		g.nonces[read.nonce] = true
+	}
+}

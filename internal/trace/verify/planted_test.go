@@ -1,0 +1,35 @@
+package verify_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"instep/internal/trace/verify"
+)
+
+// victim is the node in which bugs act.
+const victim = 2
+
+// The driver finds where a bug first changes a record by running the same seed
+// without it. That owes nothing to the checker, which must name the same event.
+// A fault that lies between events need only be laid on the right node.
+func TestPlantedBugsAreCaughtAtTheirFirstEvent(t *testing.T) {
+	for _, b := range readBugs() {
+		if b.name == "" {
+			continue
+		}
+		t.Run(b.name, func(t *testing.T) {
+			t.Parallel()
+			r := simulate(t, "restarts", b.name)
+			for _, roundBytes := range []int{0, 300} {
+				bad := r.expect(verify.Options{RoundBytes: roundBytes}, verify.Fail).FirstBad
+				reason, afterwards := strings.CutPrefix(b.reason, "afterwards: ")
+				placed := fmt.Sprintln(bad.Node, bad.Event) == r.output || afterwards && bad.Node == victim
+				if !placed || bad.Afterwards != afterwards || !strings.Contains(bad.Reason, reason) {
+					t.Fatalf("want node and event %q, for %q; got:\n%v", r.output, b.reason, bad)
+				}
+			}
+		})
+	}
+}

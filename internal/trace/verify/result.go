@@ -1,0 +1,235 @@
+package verify
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"instep/internal/front/diag"
+)
+
+// Verdict is the outcome of a check.
+type Verdict string
+
+// The verdicts.
+const (
+	Pass Verdict = "pass" // the design allows every recorded event, and none depends on one that is lost
+	Gaps Verdict = "gaps" // the design allows what is there, but something could not be checked
+	Fail Verdict = "fail"
+)
+
+// Result is a verdict and what it rests on.
+type Result struct {
+	Result   Verdict  `json:"result"`
+	Events   int64    `json:"events"`
+	Bytes    int64    `json:"bytes"`
+	FirstBad *Failure `json:"first_bad"`
+	Gaps     []Gap    `json:"gaps"`
+	// LostTails lists where the records of nodes end that lost power or a disk. No checked event depends on what came after.
+	LostTails []LostTail `json:"lost_tails"`
+	// Clock is that up to which the run has been judged, in microseconds since 1970.
+	Clock uint64 `json:"clock"`
+	// Stopped has, for each node that a step of the design has stopped, the last time that one did.
+	Stopped []Stop `json:"stopped,omitempty"`
+	// Unrecorded counts the messages that were read, but whose sending is in a gap.
+	Unrecorded int64 `json:"unrecorded_messages"`
+
+	Nodes       int   `json:"nodes"`
+	Steps       int64 `json:"steps"`
+	Messages    int64 `json:"messages"` // matched with their sending
+	Restarts    int64 `json:"restarts"`
+	Checkpoints int64 `json:"checkpoints"` // compared with the replayed state
+	// CheckedBefore counts events that an earlier check had passed, and this one did not replay.
+	CheckedBefore int64 `json:"events_checked_before,omitempty"`
+	// Unexecuted lists the design's own mapping macros that reads were not held against.
+	Unexecuted []string `json:"macros_not_executed,omitempty"`
+	Invariants []string `json:"invariants,omitempty"`
+	Cuts       int64    `json:"cuts"` // at which the invariants were evaluated, over all groups
+	Seconds    float64  `json:"seconds"`
+}
+
+// Gap is a part of a run that could not be checked.
+type Gap struct {
+	Host   int    `json:"host"` // -1 for all
+	Node   int    `json:"node"` // -1 for all
+	After  int64  `json:"after_event"`
+	Reason string `json:"reason"`
+	// Lost says that a power cut or a lost disk would explain it.
+	Lost bool `json:"lost"`
+	// Messages were read by other nodes, and were sent in this gap.
+	Messages int64 `json:"unrecorded_messages"`
+	// Damaged says that the disk spoilt what it had stored. That is never a lost tail.
+	Damaged bool `json:"damaged,omitempty"`
+	// Clock is that of the last event before a loss. Milliseconds is the time from there to the last read of one of the Messages.
+	Clock        uint64  `json:"clock,omitempty"`
+	Milliseconds float64 `json:"milliseconds,omitempty"`
+}
+
+// LostTail is the end of a node's record, at a power cut or with a disk.
+type LostTail struct {
+	Node      int    `json:"node"`
+	Group     int    `json:"group"`
+	Host      int    `json:"host"`
+	LastEvent int64  `json:"last_event"` // that was checked, among those of that disk
+	Reason    string `json:"reason"`
+	Note      string `json:"note"` // what the verdict cannot say
+}
+
+const unknownReplies = "replies in its last instant are unknown"
+
+func (t LostTail) String() string {
+	return fmt.Sprintf("lost tail at node %d after event %d: %s; no other node read what followed, and %s", t.Node, t.LastEvent, t.Reason, t.Note)
+}
+
+// Stop is a step that could not be evaluated. It had no effect, and its node took no more steps until it restarted.
+type Stop struct {
+	Node   int    `json:"node"`
+	Event  int64  `json:"event"`
+	Reason string `json:"reason"`
+}
+
+// Layer is the part of the check that found a failure.
+type Layer string
+
+// The layers.
+const (
+	LayerLog       Layer = "log"       // the files are not a whole log of this cluster
+	LayerNode      Layer = "node"      // layer 1
+	LayerResource  Layer = "resource"  // layer 2
+	LayerInvariant Layer = "invariant" // layer 3
+)
+
+// Failure is the first event whose record disagrees with the design.
+type Failure struct {
+	Node  int   `json:"node"` // as the cluster file numbers it
+	Group int   `json:"group"`
+	Host  int   `json:"host"`
+	Event int64 `json:"event"` // among the node's, counted from 1
+	Layer Layer `json:"layer"`
+	// Step is the event's label, and Branch the named branches that it took.
+	Step   string `json:"step,omitempty"`
+	Branch string `json:"branch,omitempty"`
+	diag.Pos
+	// Afterwards says that the event itself is good, and that the fault lies between it and the next.
+	Afterwards bool   `json:"afterwards,omitempty"`
+	Reason     string `json:"reason"`
+	Allowed    string `json:"allowed,omitempty"`
+	Recorded   string `json:"recorded,omitempty"`
+	// Trail is the events that led there, in causal order. The last is the bad one, as far as the design could follow it.
+	Trail []Event `json:"trail,omitempty"`
+
+	Clock uint64 `json:"clock"` // of the event's block
+
+	// The rest is for the checker, which may send it between machines.
+	Order  int64    `json:"-"` // in its log
+	Sent   *Sending `json:"-"` // of the message that the event should have read
+	Cause  *Sending `json:"-"` // of another message that bears on it
+	Values bool     `json:"-"` // Reason may quote recorded values
+	Limit  bool     `json:"-"` // the event is not bad, but beyond the evaluator
+}
+
+// Sending names a write to a link.
+type Sending struct {
+	Node   int
+	Event  int64
+	Digest uint64
+}
+
+// earlier is the one of two failures that cannot depend on the other. Either may be nil.
+func earlier(a, b *Failure) *Failure {
+	if a == nil || b != nil && cmp.Or(cmp.Compare(b.Clock, a.Clock), b.Host-a.Host, cmp.Compare(b.Order, a.Order), cmp.Compare(b.Event, a.Event)) < 0 {
+		return b
+	}
+	return a
+}
+
+// shownGaps is how many gaps, lost tails and stopped nodes the text of a result lists.
+const shownGaps = 20
+
+func (r *Result) String() string {
+	var b strings.Builder
+	if r.FirstBad != nil {
+		b.WriteString(r.FirstBad.String() + "\n\n")
+	}
+	for _, g := range r.Gaps[:min(len(r.Gaps), shownGaps)] {
+		b.WriteString(g.String() + "\n")
+	}
+	if more := len(r.Gaps) - shownGaps; more > 0 {
+		fmt.Fprintf(&b, "and %d more gaps; --json lists them all\n", more)
+	}
+	for _, t := range r.LostTails[:min(len(r.LostTails), shownGaps)] {
+		b.WriteString(t.String() + "\n")
+	}
+	if more := len(r.LostTails) - shownGaps; more > 0 {
+		fmt.Fprintf(&b, "and %d more lost tails; --json lists them all\n", more)
+	}
+	for _, s := range r.Stopped[:min(len(r.Stopped), shownGaps)] {
+		fmt.Fprintf(&b, "node %d was stopped by a step that failed, at event %d: %s\n", s.Node, s.Event, s.Reason)
+	}
+	if more := len(r.Stopped) - shownGaps; more > 0 {
+		fmt.Fprintf(&b, "and %d more nodes; --json lists them all\n", more)
+	}
+	fmt.Fprintf(&b, "%s: %d events of %s (%.1f MB) in %.1f s\n", r.Result, r.Events, diag.Count(r.Nodes, "node"), float64(r.Bytes)/1e6, r.Seconds)
+	fmt.Fprintf(&b, "    %s replayed, %s matched, %s, %s compared\n",
+		diag.Count(r.Steps, "step"), diag.Count(r.Messages, "message"), diag.Count(r.Restarts, "restart"), diag.Count(r.Checkpoints, "checkpoint"))
+	if r.Unrecorded > 0 {
+		fmt.Fprintf(&b, "    %d messages were read whose sending is not recorded\n", r.Unrecorded)
+	}
+	if r.CheckedBefore > 0 {
+		fmt.Fprintf(&b, "    %d older events passed an earlier check, and were not replayed again\n", r.CheckedBefore)
+	}
+	if len(r.Unexecuted) > 0 {
+		fmt.Fprintf(&b, "    reads through %s were held against the real resource's rules, not the macro's\n", strings.Join(r.Unexecuted, ", "))
+	}
+	if len(r.Invariants) == 0 {
+		b.WriteString("    invariants skipped: none was chosen")
+	} else {
+		fmt.Fprintf(&b, "    %s evaluated at %d consistent cuts", strings.Join(r.Invariants, ", "), r.Cuts)
+	}
+	return b.String()
+}
+
+func (g Gap) String() string {
+	text := "gap: " + g.Reason
+	if g.Node >= 0 {
+		text = fmt.Sprintf("gap at node %d after event %d: %s", g.Node, g.After, g.Reason)
+	} else if g.Host >= 0 {
+		text = fmt.Sprintf("gap at host %d: %s", g.Host, g.Reason)
+	}
+	if g.Messages > 0 {
+		text += fmt.Sprintf(" (%d messages sent there were read)", g.Messages)
+	}
+	if g.Milliseconds > 0 {
+		text += fmt.Sprintf("; it is about %.1f ms long", g.Milliseconds)
+	}
+	return text
+}
+
+func (f *Failure) String() string {
+	var b strings.Builder
+	if f.Afterwards {
+		fmt.Fprintf(&b, "node %d, after event %d: ", f.Node, f.Event)
+	} else {
+		fmt.Fprintf(&b, "node %d, event %d: ", f.Node, f.Event)
+	}
+	if f.Step != "" {
+		b.WriteString("step " + strings.TrimSuffix(f.Step+"/"+f.Branch, "/") + " ")
+	}
+	if f.Line > 0 {
+		fmt.Fprintf(&b, "(%s): ", f.Pos)
+	}
+	b.WriteString(f.Reason)
+	if f.Allowed != "" {
+		b.WriteString("\n    the design:    " + f.Allowed)
+	}
+	if f.Recorded != "" {
+		b.WriteString("\n    the recording: " + f.Recorded)
+	}
+	if len(f.Trail) > 0 {
+		b.WriteString("\n\nthe events that led there:")
+	}
+	for _, e := range f.Trail {
+		b.WriteString("\n" + e.String())
+	}
+	return b.String()
+}

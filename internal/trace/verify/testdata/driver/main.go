@@ -1,0 +1,195 @@
+// Command driver runs a test design in the simulator, and leaves a cluster folder.
+//
+//	driver DIR SCENARIO [BUG]
+//
+// With a bug it runs twice from one seed, with the bug and without, and prints
+// the node and the number of the first event at which the two runs differ.
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"instep/designs/fifo"
+	"instep/designs/lab"
+	"instep/designs/zoo"
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/host"
+	"instep/internal/engine/network/netio"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/sim"
+	"instep/plant"
+	"instep/runtime/node"
+	"instep/runtime/wire"
+)
+
+// client sends a request on each tick, and opens a new connection after every third.
+type client struct {
+	net   netio.Net
+	sent  int64
+	queue []port.Request
+	gone  []int64
+}
+
+var amount int64
+
+// miscompiled has the lab as the generator writes it with each of its bugs. The test adds files that fill it.
+var miscompiled = map[string]*node.Design{}
+
+func (c *client) Requests() ([]port.Request, []int64) {
+	queue, gone := c.queue, c.gone
+	c.queue, c.gone = nil, nil
+	return queue, gone
+}
+
+func (c *client) Tick(time.Duration, port.Status) {
+	c.queue = append(c.queue, port.Request{Conn: 1 + c.sent/3, Seq: 1 + c.sent%3, Body: string(wire.AppendInt(nil, amount))})
+	if c.sent++; c.sent%3 == 0 {
+		c.gone = append(c.gone, c.sent/3)
+	}
+}
+
+func (c *client) Reply(_, _ int64, _ []byte) {}
+func (c *client) Shutdown()                  {}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
+	groups, design, options := 1, lab.Design, host.Options{}
+	switch scenario {
+	case "fifo", "fifo-cut":
+		design = fifo.Design
+	case "zoo":
+		design = zoo.Design
+	case "trimmed", "wipe-trimmed":
+		options.Retain = 640 << 10
+	case "groups":
+		groups = 4
+	}
+	file, err := deploy.Place(deploy.Plan{Groups: groups, Replicas: 3, Layout: deploy.HostLayout, Hosts: 3, Port: 10000})
+	check(err)
+	file.ID, file.Secret = "test-"+strings.Split(scenario, "-")[0], "secret"
+	c := sim.NewWorld(1).NewCluster(file, func(cfg *host.Config) {
+		cfg.Design, cfg.Options, cfg.Log = design, options, slog.New(slog.DiscardHandler)
+		if miscompiled[plant.Bug] != nil && armed && cfg.Host == plant.Victim {
+			cfg.Design = miscompiled[plant.Bug]
+			cfg.Design.Schema.Hash = design.Schema.Hash // or the hosts would refuse each other
+		}
+		cfg.Frontend = func(deploy.Node, int) (port.Frontend, error) { return &client{net: cfg.Net}, nil }
+	})
+	plant.Due, plant.Armed, plant.Kept, plant.Events, amount = false, false, nil, nil, 1
+	pass := func() { c.Run(200 * time.Millisecond) }
+	restart := func(m *sim.Machine, end func()) {
+		end()
+		c.Run(20 * time.Millisecond)
+		plant.Recovering = true
+		m.Start()
+		plant.Recovering = false
+		pass()
+	}
+	first, second, third := c.Machines[0], c.Machines[1], c.Machines[2]
+	c.StartAll()
+	if scenario == "empty" {
+		c.StopAll()
+		return file, c
+	}
+	pass()
+	switch scenario {
+	case "fifo", "zoo":
+	case "fifo-cut":
+		c.Cut(0, 2, true)
+		c.Run(30 * time.Millisecond)
+		c.Cut(0, 2, false)
+		pass()
+	case "power":
+		restart(second, second.PowerCut)
+	case "wipe":
+		restart(second, func() { second.Kill(); second.Disk.Restore(nil) })
+	case "wipe-trimmed":
+		restart(second, func() { second.Kill(); second.Disk.Restore(nil) })
+		c.Run(50 * time.Second)
+	case "wipe-killed", "wipe-undone":
+		second.Kill()
+		old := second.Disk.Copy()
+		restart(second, func() { second.Disk.Restore(nil) })
+		restart(first, first.Kill)
+		if scenario == "wipe-undone" {
+			restart(second, func() { second.Kill(); second.Disk.Restore(old) })
+		}
+	case "rollback":
+		old := second.Disk.Copy()
+		pass()
+		restart(second, func() { second.Kill(); second.Disk.Restore(old) })
+	case "wipe-before":
+	case "fork-before", "fork-after":
+		old := second.Disk.Copy()
+		if c.Run(2 * time.Second); scenario == "fork-after" {
+			restart(second, func() { second.Kill(); second.Disk.Restore(old) })
+			restart(second, second.Kill)
+		}
+	case "overflow":
+		// Each node fails on the next request, which has changed nothing when it starts again.
+		amount = 1<<63 - 1
+		pass()
+		amount = 1
+		c.Err = nil
+		restart(first, first.Kill)
+		restart(second, second.Stop)
+	case "trimmed":
+		c.Run(50 * time.Second)
+	default:
+		restart(first, first.Kill)
+		restart(second, second.Stop)
+		plant.Due, plant.Armed = true, armed
+		pass()
+		restart(third, third.Kill)
+		if strings.HasSuffix(plant.Bug, "wrapping add") {
+			amount = 1<<63 - 1
+			pass()
+		}
+	}
+	if scenario == "killed" || scenario == "wipe-before" || scenario == "wipe-killed" {
+		for _, m := range c.Machines {
+			m.Kill()
+		}
+	}
+	if c.StopAll(); plant.Bug == "" {
+		check(c.Err)
+	}
+	return file, c
+}
+
+func main() {
+	dir, scenario := os.Args[1], os.Args[2]
+	var clean []plant.Event
+	if len(os.Args) > 3 {
+		plant.Bug = os.Args[3]
+		run(scenario, false)
+		clean = plant.Events
+	}
+	file, c := run(scenario, true)
+	counts := map[int]int{}
+	for i, e := range plant.Events {
+		if counts[e.Node]++; clean != nil && (i == len(clean) || e != clean[i]) {
+			fmt.Println(e.Node, counts[e.Node])
+			break
+		}
+	}
+	file.Dir = dir
+	check(file.Save())
+	for id, m := range c.Machines {
+		check(os.MkdirAll(file.DataDir(id), 0o700))
+		for name, data := range m.Disk.CopyFlushed() {
+			check(os.WriteFile(filepath.Join(file.DataDir(id), name), data, 0o600))
+		}
+		check(os.WriteFile(file.DataDir(id)+".witness", m.Disk.Witness(), 0o600))
+	}
+}

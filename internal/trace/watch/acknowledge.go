@@ -1,0 +1,54 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/verdict"
+)
+
+// Acknowledge has the checkers go on past the failures that they have found, and gives the number of those.
+func Acknowledge(ctx context.Context, c *deploy.Cluster) (failures int, err error) {
+	client, err := admin.NewClient(c)
+	if err != nil {
+		return 0, err
+	}
+	shares := verdict.Shares(c)
+	for _, failed := range client.Verdicts(ctx, false) {
+		if failed == nil || failed.Result != verdict.Fail {
+			continue
+		}
+		next := &verdict.Report{
+			Share: failed.Share, Machine: failed.Machine, Rank: failed.Rank, Sent: time.Now(), Acknowledged: failed.Acknowledged + 1, Skips: true,
+			Findings: verdict.Findings{Result: verdict.None, Events: failed.Events},
+		}
+		if failed.Machine == "" {
+			err = verdict.Store(c, "", next)
+		} else {
+			err = publishToCheckers(ctx, client, shares[failed.Share], next)
+		}
+		if err != nil {
+			return failures, err
+		}
+		failures++
+	}
+	return failures, nil
+}
+
+// publishToCheckers succeeds if any of a share's checkers has taken the report.
+func publishToCheckers(ctx context.Context, client *admin.Client, share verdict.Share, r *verdict.Report) error {
+	var refusals []error
+	for _, name := range share.Checkers {
+		if err := client.Publish(ctx, name, r); err != nil {
+			refusals = append(refusals, err)
+		}
+	}
+	if len(refusals) < len(share.Checkers) {
+		return nil
+	}
+	return fmt.Errorf("no checker of groups %v answers: %w", share.Groups, errors.Join(refusals...))
+}

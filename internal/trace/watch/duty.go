@@ -1,0 +1,308 @@
+package watch
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
+	"instep/internal/engine/process/verdict"
+)
+
+const (
+	// A duty looks at its worker each stepEvery, and reports when that has news, or else after reportEvery.
+	stepEvery   = 100 * time.Millisecond
+	reportEvery = time.Second
+	// A worker that has ended is started again after a pause that doubles between these, for as long as each run is short.
+	firstPause = 500 * time.Millisecond
+	lastPause  = 30 * time.Second
+	// One that was evicted is started again when twice its memory is spare, or else after this long.
+	evictedPause = 2 * time.Minute
+	// leastMemory is what a worker needs to be worth starting.
+	leastMemory = 32 << 20
+)
+
+// duty is one share that a machine may have to check.
+type duty struct {
+	*checker
+	share verdict.Share
+	rank  int
+
+	report   *verdict.Report // nil while another machine checks the share
+	advanced bool            // a worker has added to the report
+	sent     time.Time
+	design   []byte    // the hash of the one that the worker has read
+	startAt  time.Time // when the worker started, or the next may
+	pause    time.Duration
+
+	worker  atomic.Pointer[process]
+	evicted atomic.Int64 // the memory that the last worker had when it was killed for that, or 0
+
+	client   *admin.Client
+	clientAt time.Time
+	calls    sync.WaitGroup
+	calling  sync.Map // the machines to which a report is on its way
+}
+
+func (d *duty) run(ctx context.Context) {
+	defer d.calls.Wait()
+	defer d.stopWorker()
+	for ctx.Err() == nil {
+		pause := reportEvery
+		if !d.isTurn() {
+			d.stopWorker()
+			d.report = nil
+		} else if err := d.step(ctx); err != nil {
+			d.log.Warn("cannot check", "share", d.share.ID, "error", err)
+		} else {
+			pause = stepEvery
+		}
+		_ = machine.Sleep(ctx, pause)
+	}
+}
+
+// isTurn reports whether this machine should check the share: those before it have been silent, each for its own while.
+func (d *duty) isTurn() bool {
+	if d.rank == 0 {
+		return true
+	}
+	last, age := verdict.Load(d.Cluster, d.share.ID)
+	if last == nil {
+		age = time.Since(d.started)
+	} else if last.Rank >= d.rank && d.report != nil {
+		return true
+	}
+	return min(age, time.Since(d.started)) > verdict.Stale*time.Duration(d.rank)
+}
+
+func (d *duty) step(ctx context.Context) error {
+	if err := d.refreshClient(); err != nil {
+		return err
+	}
+	if d.report == nil || d.isAcknowledged() {
+		d.stopWorker()
+		if err := d.takeOver(ctx); err != nil {
+			return err
+		}
+	}
+	news := d.collect()
+	if d.worker.Load() == nil && d.report.Result != verdict.Fail && d.mayStart() {
+		d.start()
+	}
+	if !news && time.Since(d.sent) < reportEvery || d.isShadowing() {
+		return nil
+	}
+	return d.publish(ctx)
+}
+
+// isAcknowledged reports whether an operator has asked the check to go past its failure.
+func (d *duty) isAcknowledged() bool {
+	if d.report.Result != verdict.Fail {
+		return false
+	}
+	last, _ := verdict.Load(d.Cluster, d.share.ID)
+	return last != nil && last.Acknowledged > d.report.Acknowledged
+}
+
+// isShadowing reports whether another machine stands in for this one, whose worker has not yet passed the place at which it started.
+func (d *duty) isShadowing() bool {
+	if d.advanced {
+		return false
+	}
+	last, age := verdict.Load(d.Cluster, d.share.ID)
+	return last != nil && last.Rank > d.rank && age < verdict.Stale
+}
+
+// refreshClient reads the cluster file now and then, since a machine may have been replaced.
+func (d *duty) refreshClient() error {
+	if d.client != nil && (d.name == "" || time.Since(d.clientAt) < 5*reportEvery) {
+		return nil
+	}
+	c, err := deploy.Load(d.Dir)
+	if err != nil {
+		return err
+	}
+	d.clientAt = time.Now()
+	d.client, err = admin.NewClient(c)
+	return err
+}
+
+// takeOver finds the best report on the share, to go on from its marks.
+func (d *duty) takeOver(ctx context.Context) error {
+	best, _ := verdict.Load(d.Cluster, d.share.ID)
+	if d.name != "" {
+		for _, r := range d.client.Reports(ctx, d.share.Audience(d.Cluster), admin.ReportsQuery{Share: d.share.ID, Detail: true}) {
+			if r.Share == d.share.ID && r.Supersedes(best) {
+				best = r
+			}
+		}
+	}
+	if best == nil {
+		best = &verdict.Report{Share: d.share.ID, Findings: verdict.Findings{Result: verdict.None}}
+	}
+	if best.Rank > d.rank && time.Since(best.Sent) < verdict.Stale {
+		if err := verdict.Store(d.Cluster, d.name, best); err != nil {
+			return err
+		}
+	}
+	d.advanced = false
+	if best.Result != verdict.Fail {
+		best.Machine = d.name // a failure goes on naming the machine with its evidence
+	}
+	best.Rank = d.rank
+	best.Problem = ""
+	if err := os.Mkdir(verdict.Dir(d.Cluster), 0o700); err != nil && !errors.Is(err, os.ErrExist) {
+		return err
+	} else if len(best.Marks) > 0 {
+		if err := deploy.WriteFile(marksFile(d.Cluster, d.name, d.share.ID), best.Marks, 0o600); err != nil {
+			return err
+		}
+	}
+	d.report = best
+	d.log.Info("checking", "share", d.share.ID, "groups", len(d.share.Groups), "rank", d.rank)
+	return nil
+}
+
+// collect takes the worker's last update and notes its end. It reports whether there was an update.
+func (d *duty) collect() bool {
+	p := d.worker.Load()
+	if p == nil {
+		return false
+	} else if !bytes.Equal(d.design, d.designHash()) {
+		d.stopWorker() // what it says from here on is about a design that is gone
+		return false
+	}
+	exited := p.hasExited()
+	u := p.take()
+	if u != nil {
+		d.adopt(u)
+	}
+	if exited {
+		d.worker.Store(nil)
+		d.ended(p.err)
+	}
+	return u != nil
+}
+
+func (d *duty) adopt(u *update) {
+	if u.Result == verdict.Fail && d.report.Result != verdict.Fail {
+		d.log.Error("the design does not allow an event", "share", d.share.ID, "first_bad", u.FirstBad, "evidence", u.Evidence)
+	}
+	// A new worker replays some of what had been checked, which is no step back.
+	if u.Result != verdict.Fail && u.Until.Before(d.report.Until) {
+		d.report.Problem = u.Problem
+		return
+	}
+	for host, position := range d.report.Checked {
+		if _, known := u.Checked[host]; !known && u.Checked != nil {
+			u.Checked[host] = position
+		}
+	}
+	d.report.Findings = u.Findings
+	d.report.Problem = u.Problem
+	d.report.Skips = false
+	d.advanced = true
+}
+
+// ended plans the next start of the worker.
+func (d *duty) ended(err error) {
+	if time.Since(d.startAt) > lastPause {
+		d.pause = 0
+	}
+	d.pause = min(max(2*d.pause, firstPause), lastPause)
+	d.startAt = time.Now().Add(d.pause)
+	if size := d.evicted.Load(); size > 0 {
+		d.startAt = time.Now().Add(evictedPause)
+		d.report.Problem = fmt.Sprintf("checking has given up its %d MiB of memory to the hosts, and waits for room", size>>20)
+	} else if err != nil {
+		d.report.Problem = "checking stopped, and will start again: " + err.Error()
+	} else {
+		return
+	}
+	d.log.Warn("not checking", "share", d.share.ID, "reason", d.report.Problem)
+}
+
+func (d *duty) mayStart() bool {
+	spare := d.spareMemory()
+	size := d.evicted.Load()
+	if spare < leastMemory {
+		d.report.Problem = "the hosts leave no memory for checking"
+		return false
+	}
+	return time.Now().After(d.startAt) || size > 0 && spare > 2*size
+}
+
+func (d *duty) designHash() []byte {
+	hash, _ := os.ReadFile(filepath.Join(d.Dir, "bin", "design-hash")) // the worker says what is wrong with the folder
+	return hash
+}
+
+func (d *duty) start() {
+	d.evicted.Store(0)
+	d.startAt = time.Now()
+	d.design = d.designHash()
+	p, err := startWorker(d.Tool(), d.spareMemory()/4*3, "watch", "--dir", d.Dir, "--machine="+d.name,
+		"--share", strconv.Itoa(d.share.ID), "--skip-failure="+strconv.FormatBool(d.report.Skips))
+	if err != nil {
+		d.ended(err)
+		return
+	}
+	d.worker.Store(p)
+}
+
+func (d *duty) stopWorker() {
+	if p := d.worker.Swap(nil); p != nil {
+		p.kill()
+	}
+}
+
+// fit kills the worker if it has more memory than there is room for, and gives what it keeps. The checker's own goroutine calls it.
+func (d *duty) fit(room int64) int64 {
+	p := d.worker.Load()
+	if p == nil || p.hasExited() {
+		return 0
+	}
+	size := resident(p.Pid)
+	if size <= room {
+		return size
+	}
+	d.evicted.Store(size)
+	_ = p.Kill() // it may have exited
+	return 0
+}
+
+// publish stores the report here, and sends it to the other machines. One that is slow to answer misses some.
+func (d *duty) publish(ctx context.Context) error {
+	d.sent = time.Now()
+	r := *d.report
+	r.Sent = d.sent
+	if d.name == "" {
+		return verdict.Store(d.Cluster, d.name, &r)
+	}
+	if marks, _ := os.ReadFile(marksFile(d.Cluster, d.name, d.share.ID)); json.Valid(marks) {
+		r.Marks = marks
+	}
+	client := d.client
+	for _, name := range d.share.Audience(d.Cluster) {
+		if name == d.name {
+			continue
+		} else if _, busy := d.calling.LoadOrStore(name, true); busy {
+			continue
+		}
+		d.calls.Go(func() {
+			defer d.calling.Delete(name)
+			_ = client.Publish(ctx, name, &r) // there is another in a second
+		})
+	}
+	return verdict.Store(d.Cluster, d.name, &r)
+}

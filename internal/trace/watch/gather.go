@@ -1,0 +1,100 @@
+package watch
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
+	"instep/internal/engine/process/verdict"
+	"instep/internal/trace/verify"
+)
+
+// patience is how long Await waits for checkers that make no progress.
+const patience = 20 * time.Second
+
+// Await gives the checkers' verdict on the whole run up to now. It waits for as long as they are catching up,
+// and calls progress meanwhile. What they have not reached is a gap.
+func Await(ctx context.Context, c *deploy.Cluster, progress func(verdict.Summary)) (*verify.Result, error) {
+	client, err := admin.NewClient(c)
+	if err != nil {
+		return nil, err
+	}
+	began := time.Now()
+	shares := verdict.Shares(c)
+	isBehind := func(r *verdict.Report) bool { return r == nil || r.Result != verdict.Fail && r.Until.Before(began) }
+	var reports []*verdict.Report
+	var reached time.Time // by the share that is furthest behind
+	for moved := began; time.Since(moved) < patience; {
+		reports = client.Verdicts(ctx, true)
+		if !slices.ContainsFunc(reports, isBehind) || !slices.ContainsFunc(reports, isFresh) && time.Since(began) > verdict.Stale {
+			break
+		}
+		progress(verdict.Summarise(reports))
+		if now := earliest(reports); now.After(reached) {
+			reached = now
+			moved = time.Now()
+		}
+		if err := machine.Sleep(ctx, reportEvery/2); err != nil {
+			return nil, err
+		}
+	}
+	var results []*verify.Result
+	for i, r := range reports {
+		result := &verify.Result{Result: verify.Gaps, Nodes: len(shares[i].Groups) * c.Replicas}
+		if r != nil && r.Detail != nil {
+			if err := json.Unmarshal(r.Detail, result); err != nil {
+				return nil, fmt.Errorf("the report of machine %s: %w", r.Machine, err)
+			}
+		}
+		if isBehind(r) {
+			result.Result = verify.Gaps
+			result.Gaps = append(result.Gaps, verify.Gap{Host: -1, Node: -1, Reason: lag(shares[i], r)})
+		}
+		results = append(results, result)
+	}
+	whole := verify.Merge(results...)
+	whole.Seconds = time.Since(began).Seconds()
+	return whole, nil
+}
+
+func isFresh(r *verdict.Report) bool { return r != nil && time.Since(r.Sent) < patience }
+
+func earliest(reports []*verdict.Report) time.Time {
+	until := time.Now()
+	for _, r := range reports {
+		if r == nil {
+			return time.Time{}
+		} else if r.Until.Before(until) {
+			until = r.Until
+		}
+	}
+	return until
+}
+
+// lag says how much of a share has not been checked.
+func lag(share verdict.Share, r *verdict.Report) string {
+	text := fmt.Sprintf("no checker has reported on groups %v", share.Groups)
+	if r != nil && !r.Until.IsZero() {
+		text = fmt.Sprintf("the last %.0f s of groups %v have not been checked", time.Since(r.Until).Seconds(), share.Groups)
+	}
+	if r != nil && r.Problem != "" {
+		text += ": " + r.Problem
+	}
+	return text
+}
+
+// Remembered gives the bad event that the checker in this folder has found, or nil. Its log may have been deleted since.
+func Remembered(c *deploy.Cluster) *verify.Failure {
+	for _, r := range verdict.LoadAll(c) {
+		var result verify.Result
+		if r.Result == verdict.Fail && json.Unmarshal(r.Detail, &result) == nil && result.FirstBad != nil && result.FirstBad.Layer != verify.LayerLog {
+			return result.FirstBad
+		}
+	}
+	return nil
+}

@@ -1,0 +1,125 @@
+// Package watch checks a cluster's recording while it runs.
+//
+// Each machine has one checker, which is a small process. For each share that is its turn to check, it runs a
+// worker, which replays the share's logs from wherever they are. The checker sends the worker's findings on to other
+// machines, takes over a share whose reports have stopped, and kills its workers when the hosts need the memory.
+// Nothing is agreed: two machines that check one share for a while only waste some work.
+package watch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"instep/internal/engine/process/budget"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
+	"instep/internal/engine/process/verdict"
+)
+
+const (
+	// The hosts' memory is read each lookEvery, or after lookPerHost for each of them if that is longer.
+	lookEvery   = 200 * time.Millisecond
+	lookPerHost = 2 * time.Millisecond
+	// A checker whose machine has had no host running for this long has nothing left to do.
+	orphanedAfter = 30 * time.Second
+)
+
+// checker is one machine's.
+type checker struct {
+	machine.Machine
+	name    string
+	log     *slog.Logger
+	started time.Time
+	duties  []*duty
+
+	mu   sync.Mutex
+	room int64 // the memory that the hosts leave to the workers
+}
+
+// Run is a machine's checker. It returns when ctx ends, or when the machine's hosts or the cluster's folder are gone.
+func Run(ctx context.Context, m machine.Machine, name string, log *slog.Logger) error {
+	hosts := m.HostsOf(name)
+	if len(hosts) == 0 {
+		return fmt.Errorf("the cluster has no machine %q", name)
+	}
+	lock, err := machine.Lock(m.Dir, machine.CheckerLock(name))
+	if err != nil {
+		return err
+	}
+	defer lock.Release()
+	lock.ObeyStop()
+	c := &checker{Machine: m, name: name, log: log, started: time.Now()}
+	for _, share := range verdict.Shares(m.Cluster) {
+		if rank := slices.Index(share.Checkers, name); rank >= 0 {
+			c.duties = append(c.duties, &duty{checker: c, share: share, rank: rank})
+		}
+	}
+	pids := make([]int, len(hosts))
+	c.guardMemory(c.hostMemory(hosts, pids))
+	ctx, cancel := context.WithCancel(ctx)
+	var duties sync.WaitGroup
+	defer duties.Wait()
+	defer cancel()
+	for _, d := range c.duties {
+		duties.Go(func() { d.run(ctx) })
+	}
+	for seen := time.Now(); time.Since(seen) < orphanedAfter && !c.removed(); {
+		if machine.Sleep(ctx, max(lookEvery, lookPerHost*time.Duration(len(hosts)))) != nil {
+			break
+		}
+		used := c.hostMemory(hosts, pids)
+		c.guardMemory(used)
+		if used > 0 || slices.ContainsFunc(hosts, m.Running) {
+			seen = time.Now()
+		}
+	}
+	return nil
+}
+
+func (c *checker) removed() bool {
+	_, err := os.Stat(filepath.Join(c.Dir, deploy.FileName))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// hostMemory is what the machine's hosts have in use. pids remembers their processes between calls.
+func (c *checker) hostMemory(hosts, pids []int) (used int64) {
+	for i, host := range hosts {
+		size := resident(pids[i])
+		if size == 0 {
+			pids[i] = c.Pid(host)
+			size = resident(pids[i])
+		}
+		used += size
+	}
+	return used
+}
+
+// guardMemory evicts workers, the stand-ins first, until they fit in what the hosts leave.
+func (c *checker) guardMemory(hosts int64) {
+	room := budget.OfMachine(c.Cluster, c.name) - hosts
+	for rank := range verdict.MaxCheckers {
+		for _, d := range c.duties {
+			if d.rank == rank {
+				room -= d.fit(room)
+			}
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.room = room
+}
+
+// spareMemory is what neither the hosts nor the workers have in use, of what they may have.
+func (c *checker) spareMemory() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.room
+}
