@@ -171,7 +171,7 @@ Variants(m) ==
     macro GiveOrder() {
         await MayOrder(Len(ordered) + 1);
         with (op \in Orders, n \in IF op \in Advice THEN Leaders ELSE Node,
-              to \in IF op \in Advice THEN Named(Node) ELSE IF op = "limit" THEN {0, Level} ELSE {0}) {
+              to \in IF op \in Advice THEN Named(Node) ELSE IF op = "limit" THEN 0..Level ELSE {0}) {
             await op = "drain" => \A i \in DOMAIN ordered : ordered[i] # "drain";
             ordered := Append(ordered, op);
             operator[n] := PortSend(operator[n], Len(ordered), 0, [op |-> op, n |-> to]);

@@ -7,7 +7,7 @@ CONSTANTS Node, Majority, OnceBytes
 VARIABLES clients, operator, boots, monitor, chosen, owed, node, ordered,
           term, log, baseTerm, blank, applied, table, replies, asked, ids, onceBytes, restore,
           role, serving, sure, nonce, commit, nonces, blanks, match, round, confirmed, served, reads, later, writes, conns,
-          cursor, kept, older, backup, saved, added
+          cursor, kept, older, backup, saved, added, gathered, words
 
 Leaders == {n \in Node : role[n] = "leader"}
 Started == {n \in Node : role[n] # "new" \/ sure[n] \/ nonce[n] # 0}
@@ -66,6 +66,9 @@ ServersAreCurrent ==
         /\ confirmed[n] <= round[n]
 
 (************************************ Logs ***********************************)
+
+(* Take leaves no write behind, which would go into an entry of a later term. *)
+EntriesAreSealed == \A n \in Node : gathered[n] = <<>> /\ words[n] = <<>>
 
 (* Two entries with one term and index are the same, and so are the entries before them. *)
 LogsMatch ==

@@ -3,10 +3,11 @@
 EXTENDS Workload
 
 CONSTANT Node
-VARIABLES pc, pulseLinks, chosen, log, applied, role, level, known
+VARIABLES pc, pulseLinks, operator, chosen, log, applied, role, level, known, limit, logLevel
 
 (* What the check of upgrades pretends. *)
 WithDel == <<"del">> \o NewCommands
+WithDelAndIncr == <<"del", "incrby">> \o NewCommands
 LastOnly == {Cardinality(Node)}
 
 RECURSIVE LevelAt(_)
@@ -36,7 +37,18 @@ LevelsAreEarned ==
                     LET m == pulseLinks[n][lane][i] IN m.type = "report" /\ m.from = p /\ m.level = known'[n][p]
         /\ \A i \in LogLast(log[n]) + 1..LogLast(log'[n]) :
             LET c == CommandsOf(LogAt(log'[n], i))[1]
-            IN (c.op = "join" /\ c.ticket > level[n]) => \A p \in Node : known'[n][p] >= c.ticket]_<<known, log, role>>
+            IN (c.op = "join" /\ c.ticket > (IF role[n] = "leader" THEN level[n] ELSE 0)) =>
+                \A p \in Node : known'[n][p] >= c.ticket]_<<known, log, role>>
+
+(* A node keeps the operator's last limit. A join entry asks for no more than that, and leaves the level that its leader expects. *)
+LimitsAreObeyed ==
+    [][\A n \in Node :
+        /\ LET given == {o.body.n : o \in {r \in operator[n].requests \ operator'[n].requests : r.body.op = "limit"}}
+           IN pc'[n] # "start" => limit'[n] \in IF given = {} THEN {limit[n]} ELSE given
+        /\ role'[n] = "leader" => \A i \in LogLast(log[n]) + 1..LogLast(log'[n]) :
+            LET c == CommandsOf(LogAt(log'[n], i))[1]
+            IN c.op = "join" => /\ logLevel'[n] <= limit[n]
+                                /\ logLevel'[n] = LevelAfter(IF role[n] = "leader" THEN logLevel[n] ELSE 0, c.ticket)]_<<operator, limit, log>>
 
 (* The goals: a node has stopped, and a level that was used has been given up. *)
 Stopped == \E n \in Node : pc[n] = "outdated"

@@ -158,6 +158,43 @@ FallsIdle == Plot(<<
     Interlude({}, {1}, 1), Beating({}, 1), Beating({}, 1),
     [Scene({}, {2, 3}, 0, {}, 1, <<"incr">>, <<"get">>) EXCEPT !.beats = 1, !.suspicions = 2]>>)
 
+(* Both followers reboot. The second is named in a join entry, which then reaches the first. *)
+OneIsNamed == Plot(<<
+    Interlude({}, {1}, 1),
+    Calmly(Scene({1}, {}, 0, {2}, 1, <<>>, <<>>)),
+    Calmly(Scene({1}, {}, 0, {3}, 1, <<>>, <<>>)),
+    Beating({2}, 1), Beating({2}, 1),
+    Beating({}, 1)>>)
+
+(* A leader that has served a read is cut off, takes two more, and resigns. It suspects the node that it asked. *)
+ResignsWithReads == Plot(<<
+    Calmly(Scene({3}, {2}, 1, {}, 2, <<"get">>, <<>>)),
+    [Scene({2}, {}, 1, {}, 2, <<"get", "get">>, <<>>) EXCEPT !.suspicions = 2]>>)
+
+(* A node suspects its leader in the middle of a snapshot. *)
+HollowNodeSuspects == Plot(<<
+    Calmly(Scene({3}, {1}, 1, {}, 1, <<"pay">>, <<>>)),
+    Unheard({3}, [Beating({2}, 1) EXCEPT !.suspicions = 1, !.runs = {3}])>>)
+
+(* A deposed leader learns that its write is lost. It falls behind before it has said so, and is sent a snapshot. *)
+LoserFallsBehind == Plot(<<
+    Interlude({3}, {1}, 1),
+    Calmly(Scene({1}, {}, 0, {}, 1, <<"incr">>, <<>>)),
+    Interlude({1}, {2}, 1),
+    Unheard({1, 2}, Beating({3}, 1)),
+    Calmly(Scene({1}, {}, 0, {}, 2, <<>>, <<"set", "set">>)),
+    Unheard({1}, Beating({3}, 1))>>)
+
+(* The level rises and a restore begins. Then a node loses its disk, and learns of both from a snapshot. *)
+WipedDuringARestore == Plot(<<
+    Interlude({3}, {1}, 1),
+    Beating({2}, 1), Beating({3}, 1),
+    Calmly(Scene({3}, {}, 0, {}, 1, <<"claim">>, <<>>)),
+    Unheard({3}, Calmly(Scene({3}, {}, 0, {3}, 1, <<>>, <<>>))),
+    Beating({2}, 1)>>)
+
+CornerPlots == {OneIsNamed, ResignsWithReads}
+HollowPlots == {HollowNodeSuspects, LoserFallsBehind, WipedDuringARestore}
 RestPlots == {FallsIdle}
 LatePlots == {HollowHeir, SnapshotIsOrphaned, DebtorFallsBehind, ResentLate, SnapshotSentLate, LeadInTurn, RunsAgain}
 LeaderPlots == {CopyFails(1), CopyFails(2), VoterFails, LeadsAgain, HandsOver, StillWriting, StillReporting}

@@ -8,7 +8,8 @@ EXTENDS Workload
 CONSTANT Node
 VARIABLES pc, links, pulseLinks, clients, operator, boots, chosen,
           term, log, baseTerm, blank, sent, applied, role, serving, sure, nonce, commit, votes, nonces, blanks,
-          leader, named, due, pressure, crowded, draining, match, round, confirmed, echo, served, reads, later, writes
+          leader, named, due, pressure, crowded, draining, match, round, confirmed, echo, served, reads, later, writes,
+          table, backup, saved, added
 
 IsMajority(nodes) == 2 * Cardinality(nodes) > Cardinality(Node)
 
@@ -194,16 +195,23 @@ ReadsWaitForANewRound ==
 SeesLost(n, index) == \E i \in LogBase(log[n])..commit[n] : i <= index /\ EntryTerm(log[n], baseTerm[n], i) > served[n]
 
 (* A read's result needs its round, a write's result its own committed entry, and a write's redirect a lost one. *)
-(* No write is answered before a read that is ahead of it on its connection. A redirect names the known leader.  *)
+(* No write is answered before a read that is ahead of it on its connection, and no refused write before a       *)
+(* write. A redirect names the known leader.                                                                     *)
 RepliesAreEarned ==
     [][\A n \in Node : \A r \in clients'[n].replies \ clients[n].replies :
         LET Own(q) == q.conn = r.conn /\ q.seq = r.seq
         IN /\ IsRedirect(r.body) => r.body.n = leader[n] \/ (r.body.n = 0 /\ leader[n] = n)
            /\ \A q \in Waiting(n) : (Own(q) /\ IsResult(r.body)) => serving[n] /\ q.round <= confirmed[n]
+           /\ \A q \in Waiting(n) : (Own(q) /\ q.cmd.op = "refused") => \A w \in Queued(writes[n]) : w.conn = q.conn => w.seq > q.seq
            /\ \A w \in Queued(writes[n]) : Own(w) =>
                 /\ IsResult(r.body) => w.index \in DOMAIN chosen /\ chosen[w.index].entry.term = served[n]
                 /\ IsRedirect(r.body) => w.index > applied[n] /\ SeesLost(n, w.index)
                 /\ \A q \in Waiting(n) : q.conn = w.conn => q.seq > w.seq]_clients
+
+(* Only its log shows a node that its writes are lost. It keeps that until all have got MOVED, or some would get "unknown" behind one. *)
+LostWritesGoFirst ==
+    [][\A n \in Node : (Runs(n) /\ writes[n] # <<>> /\ applied[n] \in 0..commit[n] - 1) =>
+        (LogAt(log[n], applied[n] + 1).term > served[n] => applied'[n] = applied[n])]_applied
 
 (* A request id is refused for lack of memory only after a round, and only if it neither has run nor is in the log. *)
 RetriesAreNotRefused ==
@@ -227,6 +235,13 @@ FullMemoryRefuses ==
                     logged == UNION {Queued(CommandsOf(LogAt(log'[n], i))) : i \in LogLast(log[n]) + 1..LogLast(log'[n])}
                 IN IF full THEN Runs(n) => \A c \in logged : c.op = "del" \/ c.id # "" ELSE ~refused \/ IsDisabled(r.body, 0)
       ]_<<clients, crowded>>
+
+(********************************** Backups **********************************)
+
+(* From a backup's first page to its last, no entry changes the table that its pages show. *)
+Shown(n) == [k \in (DOMAIN saved[n] \cup DOMAIN table[n]) \ DOMAIN added[n] |-> IF k \in DOMAIN saved[n] THEN saved[n][k] ELSE table[n][k]]
+BackupsKeepTheirMoment ==
+    [][\A n \in Node : (serving[n] /\ serving'[n] /\ backup[n].pages > 0) => Shown(n)' = Shown(n)]_table
 
 (*********************************** Orders **********************************)
 

@@ -5,7 +5,7 @@ EXTENDS Workload
 CONSTANTS Replicas, Node, Majority, Leaders
 VARIABLES links, pulseLinks, clients, operator, boots, electionTimer, beatTimer,
           apart, weather, plot, script, faultsBefore, issued, owed, node, monitor, chosen, answered,
-          term, log, commit, served, applied, ids, role, serving, sure, cursor, writes, blank, sweep, restore, saved, added, resting
+          term, log, commit, served, applied, ids, role, serving, sure, cursor, writes, blank, sweep, restore, saved, added, resting, level
 
 Unparted(from, to) == (from \in apart) = (to \in apart)
 Silent == \A n \in Node : \A lane \in DOMAIN links[n] \cup DOMAIN pulseLinks[n] : ~Unparted(lane[1], n)
@@ -30,6 +30,7 @@ Prompt == {"start", "Answer", "AnswerBackup", "AnswerLater", "Apply", "Commit", 
 Tidy == Prompt \cup {"Compact"}
 (* Messages are delivered at once too, so that five nodes stay within reach. *)
 Lockstep == (Prompt \cup {"Listen", "Receive", "scene"}) \ {"Admit"}
+Unhurried == Lockstep \ {"DropRead"}
 
 (*********************************** Walks ***********************************)
 
@@ -66,6 +67,7 @@ LullsHeal ==
 (* A group that starts with most of its disks empty. It waits until the operator vouches for one. *)
 MostlyBlank(nodes) == [n \in nodes |-> [state |-> IF n = 1 THEN "founded" ELSE "blank", armed |-> FALSE]]
 FirstOrder(i) == i = 1
+TwoOrders(i) == i <= 2
 
 (********************************** One node *********************************)
 
@@ -86,6 +88,7 @@ CommandMenu(c, i) == <<{"begin"}, {"any", "any once"}, {"retry", "reuse"}>>[i]
 
 (* Some keys, and then writes that a sweep must not be confused by. *)
 SweptMenu(c, i) == IF i = 1 THEN {"fill"} ELSE {"set", "del", "add"}
+MomentMenu(c, i) == <<{"fill"}, {"clear"}, {"claim", "refill"}, {"load"}>>[i]
 RivalMenu(c, i) == IF i = 1 THEN {"fill", "claim"} ELSE {"mset"}
 
 (* A restore's steps in any order, among writes and reads. A pipeline of them can share an entry. *)
@@ -99,6 +102,7 @@ PlottedMenu(c, i) == IF i <= Len(script[c]) THEN {script[c][i]} ELSE {}
 AllAsked == \A c \in ClientIds : issued[c] = Len(script[c])
 PlottedOrders(i) == i <= Head(plot).moves
 FirstNode(nodes) == {1}
+FromOne(k) == k  \* nonces next to 0, which stands for a sure node
 PlottedTargets == {Head(plot).asked}
 Calm ==
     /\ Silent /\ beatTimer = 0 /\ (Head(plot).fails = {} \/ FaultsSoFar > faultsBefore)
@@ -113,6 +117,8 @@ Rejoined == \E n \in Node : sure[n] /\ boots[n].state = "unknown"
 Rebuilt == \E n \in Node : sure[n] /\ boots[n].state = "blank" /\ LogBase(log[n]) > 0
 (* A step that completes a snapshot of several pieces. *)
 Installed == \E n \in Node : cursor[n].i > 0 /\ applied'[n] > applied[n]
+(* A step that learns of a level and of a restore together. *)
+LearntFromSnapshot == \E n \in Node : level'[n] > level[n] /\ restore'[n] # restore[n]
 Obeyed == \E n \in Node : operator[n].replies # {}
 (* An entry with three commands, and one from which a SET has been dropped. *)
 Batched == \E i \in DOMAIN chosen : Len(CommandsOf(chosen[i].entry)) = 3

@@ -38,6 +38,7 @@ Each(ops, wordLists) == {Request(op, words) : op \in ops, words \in wordLists}
 Texts == {"", "x", "0", "1", "-1", "12", "007", "-0", "+1", " 1", "1.0", "4294967296",
           "9223372036854775806", "9223372036854775807", "9223372036854775808",
           "-9223372036854775807", "-9223372036854775808", "-9223372036854775809"}
+Lengthy == "a text that is longer than all the rest of a command, so that a sign which is wrong makes its weight negative"
 KeyLists == UNION {[1..n -> {"k", "b"}] : n \in 1..3} \cup {<<"">>, <<"c", "", "k", "b">>, <<"k", "c", "b", "", "k">>}
 Paired(keys) == [i \in 1..2 * Len(keys) |-> IF i % 2 = 1 THEN keys[(i + 1) \div 2] ELSE ToString(i)]
 
@@ -47,6 +48,7 @@ EveryRead == Each({"exists", "mget"}, KeyLists) \cup Each({"get", "ticket"}, {<<
 EveryWrite ==
     Each({"del"}, KeyLists) \cup Each({"mset"}, {Paired(keys) : keys \in KeyLists})
     \cup Each({"set", "incrby", "decrby"}, {"k"} \X Texts) \cup Each({"set", "incrby", "no such op"}, {<<"", "1">>})
+    \cup Each({"set"}, {<<Lengthy, "1">>, <<"k", Lengthy>>}) \cup Each({"mset"}, {<<"k", "1", Lengthy, "2">>})
     \cup Each({"setif"}, {"k"} \X {"new", ""} \X {"", "nx", "xx"} \X {""} \X {"", "get"})
     \cup Each({"setif"}, {"k"} \X {"new", "1"} \X {"ifeq"} \X {"", "0", "1", "x", "k"} \X {"", "get"})
 (* One request that gives k any value or none, with or without other keys beside it. *)
@@ -89,6 +91,9 @@ RequestsOf(kind, client, i, session) ==
          [] kind = "state"  -> {Request("state", <<"">>)}
          [] kind = "add"    -> {Request("set", <<"c", mark>>)}
          [] kind = "fill"   -> {Request("mset", <<"k", "1", "b", "2", "d", "3">>)}
+         [] kind = "clear"  -> {Request("del", <<"k", "b", "d">>)}
+         [] kind = "refill" -> {Request("mset", <<"x", "4", "y", "5", "z", "6">>)}
+         [] kind = "load"   -> {Request("restore", <<"load", "a", "0", "x", "4", "y", "5", "z", "6">>)}
          [] kind = "read"   -> {Request("mget", <<"k", "b", "c">>)}
          [] kind = "write"  -> MarkedWrites(mark)
          [] kind = "added"  -> AddedWrites
