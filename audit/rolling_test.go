@@ -173,5 +173,6 @@ func (r *trial) rollOutAndBack() {
 	r.inflictAll([]fault{{"kill all", killAll(3)}}, 1)
 	r.conclude()
 	r.mustVerify(passes, "--lost=-1", "--replay")
+	r.mustVerify(passes)
 	r.allBootsIntact()
 }
