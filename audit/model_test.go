@@ -231,6 +231,7 @@ func step(w world, t turn) (world, bool) {
 // so an order that is found without some is an order for the whole history.
 // Such guesses come first, and only the whole history can be found illegal.
 func linearize(ops []op, limit time.Duration) porcupine.CheckResult {
+	ops = withoutImpliedReads(ops)
 	for end := now() + limit/2; now() < end; {
 		if result := search(ops, limit/200); result != porcupine.Unknown {
 			return result
@@ -244,6 +245,27 @@ func linearize(ops []op, limit time.Duration) porcupine.CheckResult {
 		}
 	}
 	return search(ops, limit/2)
+}
+
+// withoutImpliedReads drops each read that is its connection's only op, if a read of the whole cell that began later and
+// ended no later implies its reply. It can take its turn just after that one, so no verdict changes. Each such read doubles the search.
+func withoutImpliedReads(ops []op) []op {
+	perConn := map[int64]int{}
+	for _, o := range ops {
+		perConn[o.conn]++
+	}
+	return slices.DeleteFunc(slices.Clone(ops), func(o op) bool {
+		if !o.isRead() || o.outcome() != answered || perConn[o.conn] > 1 {
+			return false
+		}
+		return slices.ContainsFunc(ops, func(whole op) bool {
+			if whole.call <= o.call || whole.done > o.done || !slices.Equal(whole.args, readAll(tagOf(o.args[1]))) {
+				return false
+			}
+			values := elements(whole.reply)
+			return len(values) == 3 && (&cell{value: [3]string(values)}).apply(o.args) == o.reply
+		})
+	})
 }
 
 // search leaves refused ops out, so an effect of one cannot be explained.
