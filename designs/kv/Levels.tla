@@ -44,7 +44,7 @@ LevelsAreEarned ==
 LimitsAreObeyed ==
     [][\A n \in Node :
         /\ LET given == {o.body.n : o \in {r \in operator[n].requests \ operator'[n].requests : r.body.op = "limit"}}
-           IN pc'[n] # "start" => limit'[n] \in IF given = {} THEN {limit[n]} ELSE given
+           IN (pc[n] # "start" /\ pc'[n] # "start") => limit'[n] \in IF given = {} THEN {limit[n]} ELSE given
         /\ role'[n] = "leader" => \A i \in LogLast(log[n]) + 1..LogLast(log'[n]) :
             LET c == CommandsOf(LogAt(log'[n], i))[1]
             IN c.op = "join" => /\ logLevel'[n] <= limit[n]
