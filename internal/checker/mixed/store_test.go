@@ -1,0 +1,48 @@
+package mixed_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"instep/internal/checker/explore"
+	"instep/internal/checker/mixed"
+	"instep/internal/compile/build"
+	"instep/internal/model/project"
+)
+
+// store is the store with this value of NewCommands, and three checks that have most of its properties.
+func store(t *testing.T, newCommands string) mixed.Version {
+	t.Helper()
+	dir := t.TempDir()
+	must(t, os.CopyFS(dir, os.DirFS("../../../designs/kv")))
+	name := filepath.Join(dir, "Commands.tla")
+	text, err := os.ReadFile(name)
+	must(t, err)
+	before, after, found := strings.Cut(string(text), "NewCommands == <<>>")
+	if !found {
+		t.Fatal("Commands.tla has no empty NewCommands")
+	}
+	must(t, os.WriteFile(name, []byte(before+"NewCommands == "+newCommands+after), 0o600))
+	p, err := project.Open(dir)
+	must(t, err)
+	p.Checks = slices.DeleteFunc(p.Checks, func(c project.Check) bool {
+		return !slices.Contains([]string{"upgrade.cfg", "levels.cfg", "walk5.cfg"}, filepath.Base(c.Config))
+	})
+	built, err := build.Source(t.Context(), build.Options{Project: p, Unchecked: true})
+	must(t, err)
+	return mixed.Version{Project: p, Schema: built.Schema}
+}
+
+// The store's properties must also hold of its mixed model, or no upgrade of it would pass.
+func TestTheStoreMayGainACommand(t *testing.T) {
+	t.Parallel()
+	opts := mixed.Options{Options: explore.Options{Workers: 2}, Effort: 0.01}
+	report, err := mixed.Check(t.Context(), store(t, "<<>>"), store(t, `<<"debit">>`), opts)
+	must(t, err)
+	if report.Verdict != explore.OK || len(report.Skipped) > 0 {
+		t.Errorf("the check gives %s, and skips %v", report.Result, report.Skipped)
+	}
+}
