@@ -1,6 +1,7 @@
 package gogen
 
 import (
+	"cmp"
 	"fmt"
 	"go/token"
 	"slices"
@@ -41,12 +42,13 @@ type machine struct {
 
 // declared is a method, and where it belongs among those of its kind.
 type declared struct {
+	module string // the file of a macro, whose rank is its line there
 	rank   int
 	method *tree.Func
 }
 
 func inOrder(methods []declared) (decls []tree.Decl) {
-	slices.SortStableFunc(methods, func(a, b declared) int { return a.rank - b.rank })
+	slices.SortStableFunc(methods, func(a, b declared) int { return cmp.Or(cmp.Compare(a.module, b.module), a.rank-b.rank) })
 	for _, d := range methods {
 		decls = append(decls, d.method)
 	}

@@ -65,7 +65,7 @@ func (m *machine) prefetcher(q queue, demands []demand) prefetcher {
 	w.expect(m.field(q.items), i, q, demands)
 	name := m.members.fresh("prefetchFor" + upper(q.items.Short))
 	doc := fmt.Sprintf("%s has what item i of %s will look up brought into the cache, if its turn is near.", name, q.items.Short)
-	m.setters = append(m.setters, declared{slices.Index(m.role.Vars, q.items), w.finish(name, doc)})
+	m.setters = append(m.setters, declared{rank: slices.Index(m.role.Vars, q.items), method: w.finish(name, doc)})
 	return prefetcher{q, name}
 }
 

@@ -56,12 +56,25 @@ func TestASmallEditGivesASmallDiff(t *testing.T) {
 		{"a comment", "\nEXTENDS", "\n\\* A remark.\n\nEXTENDS", 1},
 		{"a macro's comment", "    macro Canvass(", "    \\* A remark.\n    macro Canvass(", 2},
 		{"a statement in a macro with many calls", "macro ForgetLeader() {", "macro ForgetLeader() {\nleader := leader + 0;", 8},
+		// This one also joins the lists of what six branches read.
+		{"a statement with another variable", "macro ForgetLeader() {", "macro ForgetLeader() {\nheir := heir + 0;", 9},
 		{"a new string", `role := "hopeful";`, "role := \"eager\";\nrole := \"hopeful\";", 4},
 	} {
 		after := editedStore(t, func(text string) string { return strings.Replace(text, c.old, c.text, 1) })
 		if n := max(newLines(before, after), newLines(after, before)); n < 1 || n > c.most {
 			t.Errorf("%s changes %d lines, not 1 to %d", c.name, n, c.most)
 		}
+	}
+}
+
+func TestLinesAddedToOneModuleMoveNoMethod(t *testing.T) {
+	t.Parallel()
+	before := editedStore(t, unchanged)
+	after := editedStore(t, func(text string) string {
+		return strings.Replace(text, "    macro ForgetLeader(", strings.Repeat("\n", 100)+"    macro ForgetLeader(", 1)
+	})
+	if !bytes.Equal(before["steps.go"], after["steps.go"]) {
+		t.Error("blank lines changed steps.go")
 	}
 }
 

@@ -155,7 +155,7 @@ func (m *machine) setter(w *writer, s *types.Stmt) string {
 		name, doc := describeSetter(s)
 		name = m.members.fresh(name)
 		m.methods[code] = name
-		m.setters = append(m.setters, declared{slices.Index(m.role.Vars, s.Var), w.finish(name, name+" is "+doc+".")})
+		m.setters = append(m.setters, declared{rank: slices.Index(m.role.Vars, s.Var), method: w.finish(name, name+" is "+doc+".")})
 	}
 	return m.methods[code]
 }
