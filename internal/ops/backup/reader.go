@@ -35,6 +35,9 @@ type place struct {
 
 // open checks a file, and counts its bytes in a meter.
 func open(ctx context.Context, name string, m *meter) (*reader, error) {
+	if info, err := os.Stat(name); err == nil && !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("%s is not a regular file; a restore reads its file twice, so it takes no pipe", name)
+	}
 	file, err := os.Open(name)
 	if err != nil {
 		return nil, err

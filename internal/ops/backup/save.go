@@ -25,6 +25,10 @@ var errInterrupted = errors.New("its part was interrupted")
 
 // Save writes the cluster's keys to a file. Each group's are those of one moment, and the groups' moments differ.
 func Save(ctx context.Context, name string, o Options) (Result, error) {
+	name, err := target(name, o.Cluster.Dir)
+	if err != nil {
+		return Result{}, err
+	}
 	h := header{Created: time.Now().UTC()}
 	groups := o.groups()
 	states, err := statesOf(ctx, groups)

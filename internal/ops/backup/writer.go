@@ -2,7 +2,6 @@ package backup
 
 import (
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"io"
 	"os"
@@ -44,9 +43,6 @@ type writer struct {
 const partial = ".partial"
 
 func create(name string, h header) (*writer, error) {
-	if info, err := os.Stat(name); err == nil && !info.Mode().IsRegular() {
-		return nil, fmt.Errorf("%s is not a regular file", name)
-	}
 	frame, err := jsonFrame(headerFrame, h)
 	if err != nil {
 		return nil, err
