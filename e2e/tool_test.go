@@ -82,6 +82,17 @@ func TestMistakesGetAdvice(t *testing.T) {
 	}
 }
 
+func TestAWrongCommandLineGetsOneJSONObject(t *testing.T) {
+	t.Parallel()
+	for _, args := range [][]string{{"stauts", "--json"}, {"--json", "rotate", "keys"}, {"status", "--dri", "run", "--json"}, {"up", "--json"}} {
+		out, _ := instep(t, 2, args...)
+		var said struct{ Result string }
+		if err := json.Unmarshal(out, &said); err != nil || said.Result != "reject" {
+			t.Errorf("%v printed %q: %v", args, out, err)
+		}
+	}
+}
+
 func TestNewCopiesEachBundledDesign(t *testing.T) {
 	t.Parallel()
 	bundled, err := os.ReadDir("../designs")

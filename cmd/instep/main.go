@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -68,7 +69,9 @@ func main() {
 		args = append(args[1:], "--help")
 	}
 	call, err := parser.Parse(args)
-	out := &Output{JSON: cli.JSON, Stdout: os.Stdout, Stderr: os.Stderr}
+	// A command line that cannot be parsed sets no flag.
+	wantsJSON := cli.JSON || err != nil && slices.Contains(args, "--json")
+	out := &Output{JSON: wantsJSON, Stdout: os.Stdout, Stderr: os.Stderr}
 	if err == nil {
 		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 		call.BindTo(ctx, (*context.Context)(nil))
