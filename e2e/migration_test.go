@@ -81,6 +81,7 @@ func TestAMigrationThatCannotRunChangesNothing(t *testing.T) {
 		{"100 * old.euros", "old.euro", "it reads euro"},
 		{"100 * old.euros", "cents", "write old.cents"},
 		{"forward.cents", "forward.cent", "no @durable or @lazy variable"},
+		{"new.cents", "new.cent", "reads new.cent, but"},
 		{"fields.state", "fields.other", "the fields last"},
 	} {
 		if said := c.change(2, variant(mistake.old, mistake.text)); !strings.Contains(said, mistake.said) {

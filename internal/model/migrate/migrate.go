@@ -135,16 +135,27 @@ func readsOf(rule *ir.Def) (reads []string, err error) {
 	return slices.Compact(reads), err
 }
 
-// checkTargets refuses a forward rule whose result nothing would keep.
+// checkTargets refuses a forward rule whose result nothing would keep, and a back rule that reads what nothing has kept.
 func (h *History) checkTargets() error {
+	const missing = "but the design has no @durable or @lazy variable of that name"
 	for i, m := range h.Migrations {
 		later, _ := schema.RouteBetween(&schema.Schema{}, &schema.Schema{Migrations: h.Migrations[i+1:]}) // it only goes forward
 		for _, rule := range m.Forward {
-			stored := slices.ContainsFunc(h.loaded.Design.Vars, func(v *ir.Var) bool { return v.Short == rule.Var && (v.Durable || v.Lazy) })
-			if !stored && !later.Drops(rule.Var) {
-				return diag.Errorf(settingsFile, "migration %s has forward.%s, but the design has no @durable or @lazy variable of that name", m.Name, rule.Var)
+			if !h.stores(rule.Var) && !later.Drops(rule.Var) {
+				return diag.Errorf(settingsFile, "migration %s has forward.%s, %s", m.Name, rule.Var, missing)
+			}
+		}
+		for _, rule := range m.Back {
+			for _, name := range rule.Reads {
+				if !h.stores(name) && !later.Drops(name) {
+					return diag.Errorf(settingsFile, "back.%s of migration %s reads new.%s, %s", rule.Var, m.Name, name, missing)
+				}
 			}
 		}
 	}
 	return nil
+}
+
+func (h *History) stores(name string) bool {
+	return slices.ContainsFunc(h.loaded.Design.Vars, func(v *ir.Var) bool { return v.Short == name && (v.Durable || v.Lazy) })
 }
