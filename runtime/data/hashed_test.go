@@ -35,6 +35,11 @@ func TestAClearedMapIsFilledAgain(t *testing.T) {
 				wantKept = maps.Clone(want)
 			}
 		}
+		for key, value := range want {
+			if got, ok := m.GetHashed(key, uint64(key/3)); !ok || got != value {
+				t.Fatalf("round %d: key %d ends with %d (%v), want %d", round, key, got, ok, value)
+			}
+		}
 		if round%3 == 0 && !maps.Equal(maps.Collect(m.All()), want) || m.Len() != int64(len(want)) {
 			t.Fatalf("round %d: the map has the wrong entries", round)
 		}

@@ -56,6 +56,11 @@ var All = []Plant{
 		Config: "batch.cfg",
 	},
 	{
+		Name:   "set-dropped-across-a-command",
+		Edits:  []Edit{{"lastSet := <<>>;\n        };\n    }\n\n    \\* Plain SETs", "};\n    }\n\n    \\* Plain SETs"}},
+		Config: "batch.cfg",
+	},
+	{
 		Name:   "read-misses-its-own-batch",
 		Edits:  []Edit{{"if (behind > LogLast(log)) { Ride(r, c); }", "if (FALSE) { Ride(r, c); }"}},
 		Config: "batch.cfg",

@@ -2,6 +2,7 @@ package verify_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -26,7 +27,8 @@ func TestPlantedBugsAreCaughtAtTheirFirstEvent(t *testing.T) {
 				bad := r.expect(verify.Options{RoundBytes: roundBytes}, verify.Fail).FirstBad
 				reason, afterwards := strings.CutPrefix(b.reason, "afterwards: ")
 				placed := fmt.Sprintln(bad.Node, bad.Event) == r.output || afterwards && bad.Node == victim
-				if !placed || bad.Afterwards != afterwards || !strings.Contains(bad.Reason, reason) {
+				explained := slices.ContainsFunc(strings.Split(reason, " // "), func(part string) bool { return strings.Contains(bad.Reason, part) })
+				if !placed || bad.Afterwards != afterwards || !explained {
 					t.Fatalf("want node and event %q, for %q; got:\n%v", r.output, b.reason, bad)
 				}
 			}
