@@ -169,14 +169,14 @@ func difference(name string, a, b value.Value) (string, string) {
 	return name + " = " + a.Brief(brief), name + " = " + b.Brief(brief)
 }
 
-// checkpointFiles lists the node's checkpoints, oldest first.
-func (n *node) checkpointFiles() []record.CheckpointFile {
-	return slices.DeleteFunc(slices.Clone(n.log.folder.Checkpoints), func(c record.CheckpointFile) bool { return c.Slot != n.slot })
+// checkpointsIn lists the node's checkpoints, oldest first.
+func (n *node) checkpointsIn(folder *record.Folder) []record.CheckpointFile {
+	return slices.DeleteFunc(slices.Clone(folder.Checkpoints), func(c record.CheckpointFile) bool { return c.Slot != n.slot })
 }
 
 // resume starts a node whose log has lost its beginning at its oldest usable checkpoint.
 func (n *node) resume() error {
-	files := n.checkpointFiles()
+	files := n.checkpointsIn(n.log.folder)
 	files = slices.DeleteFunc(files, func(c record.CheckpointFile) bool { return c.Position < max(n.log.start, n.log.floors[n.slot]) })
 	reason := "its older segments were deleted before they were checked"
 	if n.log.floors[n.slot] > n.log.trusted {
@@ -201,6 +201,7 @@ func (n *node) resume() error {
 			checked = min(checked, n.events)
 			n.checkedBefore += checked
 			n.lost = n.gapAfter(checked, false, fmt.Sprintf("%s, so it is followed from event %d", reason, n.events+1))
+			n.missed = n.lost
 		}
 		n.boot.before = n.lost
 		return nil
@@ -208,9 +209,11 @@ func (n *node) resume() error {
 	n.unreplayed = reason + ", and it has no checkpoint to be followed from"
 	if n.log.trusted <= n.log.start {
 		n.lost = n.gap(false, n.unreplayed)
+		n.missed = n.lost
 		return nil
 	}
 	n.lost = &Gap{} // nothing is missed unless the log goes on after its mark
+	n.missed = n.lost
 	n.events = checked
 	n.skipped = checked
 	n.checkedBefore += checked
@@ -221,6 +224,7 @@ func (n *node) resume() error {
 func (n *node) passOver() {
 	if n.item.end > n.log.trusted && n.item.size > 0 && n.lost.Reason == "" {
 		n.lost = n.gap(false, n.unreplayed)
+		n.missed = n.lost
 	}
 }
 

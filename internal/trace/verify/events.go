@@ -320,7 +320,7 @@ func trace(ctx context.Context, d *Design, recording Recording, q Query, visit f
 
 // skipTo starts the node at its last checkpoint before the events of q.
 func (n *node) skipTo(q Query) error {
-	for _, file := range slices.Backward(n.checkpointFiles()) {
+	for _, file := range slices.Backward(n.checkpointsIn(n.log.folder)) {
 		if file.Position <= max(n.from, n.log.start) || n.failure != nil || q.until != 0 {
 			break
 		} else if err := n.load(file, q.From-1); err != nil {

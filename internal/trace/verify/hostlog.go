@@ -41,6 +41,7 @@ type hostLog struct {
 
 	start    int64 // of the first segment that is read
 	upgraded bool  // the segments before that are another design's
+	partial  bool  // it was listed from its copies, while its host did not answer
 	blank    bool  // it began on an empty disk, in a cluster that had been founded before
 
 	prior    *mark // the host's when the check began, if any
@@ -71,6 +72,7 @@ type hostLog struct {
 	settled         uint64 // what was read up to this clock has its sending at hand, if that is recorded
 	checked, marked int64
 	markedAt        time.Time
+	reconsidered    time.Time // when offersMore last looked
 	failure         *Failure
 	lostTail        string // why events may be missing at the end
 	tornEnd         bool   // the witness shows that no power cut did that
@@ -103,6 +105,7 @@ func (l *hostLog) open() error {
 	} else if err != nil {
 		return fmt.Errorf("host %d: %w", l.id, err)
 	}
+	l.partial = isPartial(l.Dir)
 	segments := l.folder.Segments
 	l.opened = make([]bool, len(l.folder.Checkpoints))
 	if len(segments) == 0 {

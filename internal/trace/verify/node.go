@@ -68,6 +68,8 @@ type node struct {
 
 	gaps []*Gap
 	lost *Gap // the last gap in which whole boots may have been lost
+	// missed is the gap, if any, that comes of having no checkpoint to start at. It has no reason while nothing is passed over.
+	missed *Gap
 	// unrecordedUntil is the clock of the last read of a message that the node sent in a gap.
 	unrecordedUntil uint64
 	past            uint64 // the highest clock in the host's earlier logs
@@ -109,6 +111,7 @@ func newNode(m *model, g *group, l *hostLog, slot int) (n *node, err error) {
 // begin starts the node where its log starts.
 func (n *node) begin() error {
 	l := n.log
+	n.missed = nil
 	n.started = l.start == 0 && l.floors[n.slot] == 0 || l.reader == nil
 	if !n.started {
 		return n.resume()

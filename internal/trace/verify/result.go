@@ -46,6 +46,8 @@ type Result struct {
 	Invariants []string `json:"invariants,omitempty"`
 	Cuts       int64    `json:"cuts"` // at which the invariants were evaluated, over all groups
 	Seconds    float64  `json:"seconds"`
+	// Awaited lists the hosts that are down, and that a follower needs to judge the run. Its Clock is 0 meanwhile.
+	Awaited []int `json:"-"`
 }
 
 // Gap is a part of a run that could not be checked.

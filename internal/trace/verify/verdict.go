@@ -20,7 +20,7 @@ func (r *run) conclude(failed bool) (*Result, error) {
 	r.finish()
 	result := r.verdict()
 	for i, l := range r.logs {
-		if r.Follow && !r.Foreign && !failed && result.FirstBad == nil {
+		if r.Follow && !r.Foreign && !failed && result.FirstBad == nil && len(r.awaited) == 0 {
 			errs[i] = l.mark(true)
 		}
 	}
@@ -68,6 +68,10 @@ func (r *run) verdict() *Result {
 		result.FirstBad = nil
 		result.Gaps = append(result.Gaps, Gap{Host: f.Host, Node: f.Node, After: f.Event - 1, Reason: reason})
 	}
+	if len(r.awaited) > 0 {
+		result.Awaited = r.awaited
+		result.Clock = 0
+	}
 	r.sortGaps(result)
 	if r.behind {
 		result.Gaps = append(result.Gaps, Gap{Host: -1, Node: -1, Reason: "the check was interrupted before it had caught up with the logs"})
@@ -85,7 +89,7 @@ func (r *run) addNode(result *Result, n *node) {
 	result.Checkpoints += n.checkpoints
 	result.Restarts += n.restarts
 	result.CheckedBefore += n.checkedBefore
-	result.Gaps = append(result.Gaps, n.allGaps()...)
+	result.Gaps = append(result.Gaps, r.settledGaps(n)...)
 	if reason := n.log.quietEnd; reason != "" && !r.concluded {
 		result.Gaps = append(result.Gaps, Gap{Host: n.log.id, Node: n.id, After: n.events, Reason: reason, Lost: true})
 	}

@@ -56,6 +56,8 @@ type Options struct {
 	SkipFailure bool
 	// Patience is how long a read waits for the log of its sender, before that counts as lost. 0 means 30 s.
 	Patience time.Duration
+	// Absence is how long a follower is ready to go back for a host that is down, if its copy leaves a gap. 0 means 10 minutes.
+	Absence time.Duration
 	// RoundBytes is how much of each log a round takes at most. 0 picks a size.
 	RoundBytes int
 }
@@ -79,6 +81,10 @@ type run struct {
 	earlierBytes    int64  // checked in logs that have ended
 	behind          bool   // it was interrupted, well short of the logs' ends
 	concluded       bool   // the logs' ends have been judged
+	marked          bool   // a round has gone into the marks
+
+	awaited     []int             // the hosts whose return could close a gap; no mark moves meanwhile
+	absentSince map[int]time.Time // by host: since when this run and those before it have had only its copy
 }
 
 // Run checks a recording. An error means that it could not: the design does
@@ -90,11 +96,12 @@ func Run(ctx context.Context, d *Design, recording Recording, opts Options) (*Re
 	if err != nil {
 		return nil, err
 	}
+	absentSince := map[int]time.Time{}
 	for {
 		if opts.Opening != nil {
 			opts.Opening()
 		}
-		r := &run{Options: opts, recording: recording, marks: marks, began: began}
+		r := &run{Options: opts, recording: recording, marks: marks, began: began, absentSince: absentSince}
 		result, err := r.check(ctx, d)
 		for _, l := range r.logs {
 			l.close()
@@ -104,7 +111,7 @@ func Run(ctx context.Context, d *Design, recording Recording, opts Options) (*Re
 			return nil, err
 		}
 		if errors.Is(err, errReplaced) {
-			opts.SkipFailure = opts.SkipFailure && r.clock == 0 // the marks have the floors
+			opts.SkipFailure = opts.SkipFailure && !r.marked // the marks have the floors
 			continue
 		} else if err != nil {
 			return nil, err
@@ -356,13 +363,17 @@ func (r *run) checkRound(next *round) (failed bool, err error) {
 	if r.Follow && !r.Foreign && !failed && err == nil {
 		err = r.advanceMarks(next)
 	}
-	if !failed {
+	if !failed && !errors.Is(err, errReplaced) {
 		r.report()
 	}
 	return failed, err
 }
 
 func (r *run) advanceMarks(next *round) (err error) {
+	if err := r.reconsider(); err != nil || len(r.awaited) > 0 {
+		return err
+	}
+	r.marked = true
 	for _, s := range next.stretches {
 		nodes := r.nodesOf(s.log)
 		if s.mark != nil {

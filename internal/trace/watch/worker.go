@@ -87,7 +87,8 @@ func Work(ctx context.Context, c *deploy.Cluster, machine string, share int, ski
 }
 
 // hostPatience is how long a worker that is starting waits for hosts that are down, before it makes do with their copies.
-const hostPatience = 30 * time.Second
+// That is cheaper than going back for a host that was only restarting.
+const hostPatience = 3 * time.Second
 
 func (w *worker) awaitHosts(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, hostPatience)
@@ -119,6 +120,8 @@ func (w *worker) describe(result *verify.Result) update {
 	// Logs that cannot be reached look idle, which says nothing about the present.
 	if silent := len(w.silentHosts()); silent > len(w.share.Hosts)/2 {
 		u.Problem = fmt.Sprintf("the checker cannot reach %d of its %d hosts", silent, len(w.share.Hosts))
+	} else if len(result.Awaited) > 0 {
+		u.Problem = fmt.Sprintf("the checker waits for host %d, which is down, and whose copy lacks a checkpoint", result.Awaited[0])
 	} else if result.Clock > 0 {
 		w.until = time.UnixMicro(int64(result.Clock))
 	}

@@ -461,6 +461,23 @@ func TestOnOneMachineTheKeeperNeedNotBeUpToGiveATailBack(t *testing.T) {
 	r.expect("the recovered node", r.recovered, r.written)
 }
 
+func TestAListingSaysWhetherItsHostAnswered(t *testing.T) {
+	r := newRig(t)
+	logs, err := mirror.NewLogs(r.cluster, func(int) bool { return false })
+	must(t, err)
+	log := logs.Of(0)[0]
+	isPartial := func() bool {
+		_, err := fs.ReadDir(log, ".")
+		must(t, err)
+		return log.(interface{ Partial() bool }).Partial()
+	}
+	if !isPartial() {
+		t.Error("it counts as whole while the host is down")
+	}
+	r.startHosts(0)
+	eventually(t, "the listing is the host's own", func() bool { return !isPartial() })
+}
+
 func TestAwaitEndsWhenAHostIsBack(t *testing.T) {
 	r := newRig(t)
 	logs, err := mirror.NewLogs(r.cluster, func(int) bool { return false })

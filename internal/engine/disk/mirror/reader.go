@@ -151,8 +151,9 @@ type feed struct {
 	log     LogID // guarded by logs.mu; its Log is 0 while it stands for a data folder without one
 	written int64 // also guarded by logs.mu: when its files were last changed
 
-	mu    sync.Mutex
-	files map[string]heldFile // as of the last listing
+	mu      sync.Mutex
+	files   map[string]heldFile // as of the last listing
+	partial bool                // the host did not answer for that
 }
 
 // heldFile is a file, and the holder that has the most of it.
@@ -185,6 +186,13 @@ func (f *feed) Local() bool {
 		f.logs.bind(LogID{Host: id.Host, Log: now})
 	}
 	return id.Log == 0 || id.Log == now
+}
+
+// Partial reports whether the last listing was made without the log's host, which may have more than its copies.
+func (f *feed) Partial() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.partial
 }
 
 // EndsAt implements record.Feed.
@@ -244,7 +252,8 @@ func (f *feed) ReadDir(string) (entries []fs.DirEntry, _ error) {
 // list finds the log's files: those in its own folder if that has it, or else the last unbroken run that its copies make together.
 func (f *feed) list() map[string]heldFile {
 	all := f.logs.search(f.id().Host)
-	if len(all) > 0 && all[0].Own {
+	answered := len(all) > 0 && all[0].Own
+	if answered {
 		f.logs.bind(all[0].LogID)
 	}
 	all = slices.DeleteFunc(all, func(h found) bool { return h.LogID != f.id() })
@@ -268,6 +277,7 @@ func (f *feed) list() map[string]heldFile {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.files = files
+	f.partial = !answered
 	return files
 }
 

@@ -1,0 +1,74 @@
+package verify
+
+import (
+	"cmp"
+	"io/fs"
+	"slices"
+	"time"
+
+	"instep/internal/engine/disk/record"
+)
+
+// A follower may open a log at a bad moment: its host is down and the copy has no checkpoint, or the host is replacing
+// its checkpoints. The follower goes on with the other nodes, and begins again from its marks once the log offers more.
+// While a host that is down could still close a gap, no mark moves, so that there is a place to go back to.
+
+// isPartial reports whether a folder's last listing was made without its host, which may have more of the log.
+func isPartial(dir fs.FS) bool {
+	copied, ok := dir.(interface{ Partial() bool })
+	return ok && copied.Partial()
+}
+
+// reconsider gives errReplaced if a log now offers what one of its nodes lacked. Otherwise it notes which hosts to wait for.
+func (r *run) reconsider() error {
+	r.awaited = nil
+	for _, l := range r.logs {
+		lacking := slices.DeleteFunc(r.nodesOf(l), func(n *node) bool { return n.missed == nil })
+		if len(lacking) > 0 && l.offersMore(lacking) {
+			return errReplaced
+		} else if !l.partial || l.skips {
+			delete(r.absentSince, l.id)
+			continue
+		}
+		if r.absentSince[l.id].IsZero() {
+			r.absentSince[l.id] = time.Now()
+		}
+		hasGap := slices.ContainsFunc(lacking, func(n *node) bool { return n.missed.Reason != "" })
+		if hasGap && time.Since(r.absentSince[l.id]) < cmp.Or(r.Absence, 10*time.Minute) {
+			r.awaited = append(r.awaited, l.id)
+		}
+	}
+	return nil
+}
+
+// offersMore reports whether the log's host is back, or a node without a state has other checkpoints than were listed.
+// It looks at most once in a quietTime.
+func (l *hostLog) offersMore(lacking []*node) bool {
+	if !l.partial {
+		lacking = slices.DeleteFunc(slices.Clone(lacking), func(n *node) bool { return n.started })
+	}
+	if len(lacking) == 0 || time.Since(l.reconsidered) < quietTime {
+		return false
+	}
+	l.reconsidered = time.Now()
+	now, err := record.List(l.Dir)
+	if err != nil {
+		return false // there is another look in a second
+	} else if l.partial && !isPartial(l.Dir) {
+		return true
+	}
+	return slices.ContainsFunc(lacking, func(n *node) bool {
+		return !n.started && !slices.Equal(n.checkpointsIn(now), n.checkpointsIn(l.folder))
+	})
+}
+
+// settledGaps leaves out of a node's gaps the one that its host may yet close.
+func (r *run) settledGaps(n *node) []Gap {
+	if r.concluded || n.missed == nil || !slices.Contains(r.awaited, n.log.id) {
+		return n.allGaps()
+	}
+	known := n.log.prior != nil && slices.ContainsFunc(n.log.prior.Nodes[n.slot].Gaps, func(g Gap) bool {
+		return g.After == n.missed.After && g.Reason == n.missed.Reason
+	})
+	return slices.DeleteFunc(n.allGaps(), func(g Gap) bool { return !known && g == *n.missed })
+}

@@ -1,0 +1,126 @@
+package verify_test
+
+import (
+	"context"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"instep/internal/engine/disk/record"
+	"instep/internal/trace/verify"
+)
+
+// absent is the log of a host that may be down. It is then a copy, which lacks the first segment and all checkpoints.
+type absent struct {
+	own, copy fs.FS
+	back      atomic.Bool
+	partial   atomic.Bool
+}
+
+func (a *absent) Open(name string) (fs.File, error) {
+	if name == "." {
+		a.partial.Store(!a.back.Load())
+	}
+	if a.partial.Load() {
+		return a.copy.Open(name)
+	}
+	return a.own.Open(name)
+}
+
+func (a *absent) Partial() bool { return a.partial.Load() }
+
+// withAbsentHost is a recording whose hosts seem to be running, but for host 1.
+func withAbsentHost(t *testing.T) (*recorded, verify.Recording, *absent) {
+	r := simulate(t, "killed")
+	dir := t.TempDir()
+	check(os.CopyFS(dir, os.DirFS(r.DataDir(1))))
+	for _, name := range append(r.files(1, "*.checkpoint"), r.files(1, "*.log")[0]) {
+		check(os.Remove(filepath.Join(dir, filepath.Base(name))))
+	}
+	recording := r.recording()
+	log := &absent{own: recording.Hosts[1].Dir, copy: os.DirFS(dir)}
+	recording.Hosts[1].Dir = log
+	return r, recording, log
+}
+
+// followUntil follows a recording until a verdict so far is the one wanted, and gives the last.
+func (r *recorded) followUntil(recording verify.Recording, opts verify.Options, wanted func(*verify.Result) bool) *verify.Result {
+	ctx, cancel := context.WithTimeout(r.t.Context(), time.Minute)
+	defer cancel()
+	opts.Follow = true
+	opts.Report = func(sofar *verify.Result) {
+		if wanted(sofar) {
+			cancel()
+		}
+	}
+	result := must(verify.Run(ctx, r.open(), recording, opts))
+	if ctx.Err() == context.DeadlineExceeded {
+		r.t.Fatalf("the follower stays at %v", result)
+	}
+	return result
+}
+
+func TestAFollowerGoesBackForAHostThatReturns(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		r, recording, log := withAbsentHost(t)
+		whole := r.expect(defaults, verify.Pass)
+		isWhole := func(sofar *verify.Result) bool { return sofar.Events+sofar.CheckedBefore == whole.Events }
+		got := r.followUntil(recording, verify.Options{}, func(sofar *verify.Result) bool {
+			if log.back.Swap(true) {
+				return isWhole(sofar)
+			} else if sofar.Result != verify.Pass || sofar.Clock != 0 || len(sofar.Awaited) != 1 {
+				t.Fatalf("while the host is down, up to clock %d: %v", sofar.Clock, sofar)
+			}
+			return restarts
+		})
+		if restarts {
+			got = r.followUntil(recording, verify.Options{}, isWhole)
+		}
+		if got.Result != verify.Pass {
+			t.Errorf("restarts %t: got %v", restarts, got)
+		}
+	}
+}
+
+func TestAHostThatStaysAwayLeavesAGapThatIsKept(t *testing.T) {
+	r, recording, log := withAbsentHost(t)
+	hasGaps := func(sofar *verify.Result) bool { return sofar.Result == verify.Gaps && sofar.Clock > 0 }
+	r.followUntil(recording, verify.Options{Absence: time.Millisecond}, hasGaps)
+	log.back.Store(true)
+	if got := r.followUntil(recording, verify.Options{}, hasGaps); !strings.Contains(got.String(), "no checkpoint") {
+		t.Error(got)
+	}
+}
+
+// renewing is a data folder whose first listing has only a checkpoint that has just been deleted.
+type renewing struct {
+	fs.FS
+	before fs.FS
+	listed atomic.Bool
+}
+
+func (d *renewing) Open(name string) (fs.File, error) {
+	if name == "." && !d.listed.Swap(true) {
+		return d.before.Open(name)
+	}
+	return d.FS.Open(name)
+}
+
+func TestCheckpointsMayGoAsAFollowerBegins(t *testing.T) {
+	r := simulate(t, "trimmed")
+	before := t.TempDir()
+	gone := record.CheckpointFile{Position: 1 << 40}.Name()
+	for _, name := range append(r.files(1, "*.log"), gone) {
+		check(os.WriteFile(filepath.Join(before, filepath.Base(name)), nil, 0o600))
+	}
+	want := r.expect(defaults, verify.Gaps)
+	recording := r.recording()
+	recording.Hosts[1].Dir = &renewing{FS: recording.Hosts[1].Dir, before: os.DirFS(before)}
+	if got := must(verify.Run(t.Context(), r.open(), recording, following)); got.Events != want.Events || strings.Contains(got.String(), "no checkpoint") {
+		t.Errorf("got %v\nwant %v", got, want)
+	}
+}
