@@ -24,5 +24,5 @@ Thirty minutes at three times the target were not run.
 ## What it costs
 
 - A machine that takes a share over replays from the last checked checkpoints, so it is behind for a while. On a loaded test machine that was 10 to 30 s.
-- A checker that is alive and starved keeps its share, although a stand-in might have cores to spare.
+- A checker that is alive and starved kept its share, until [stand-ins relieved it](false-gaps.md).
 - An idle cluster of 600 processes at first took 1.2 cores more, for the keepers' beats. Keepers now sleep while a log rests.

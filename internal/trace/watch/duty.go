@@ -41,6 +41,7 @@ type duty struct {
 	report   *verdict.Report // nil while another machine checks the share
 	advanced bool            // a worker has added to the report
 	sent     time.Time
+	needed   time.Time // when another checker was last too slow to do without this one
 	design   []byte    // the hash of the one that the worker has read
 	startAt  time.Time // when the worker started, or the next may
 	pause    time.Duration
@@ -71,13 +72,15 @@ func (d *duty) run(ctx context.Context) {
 	}
 }
 
-// isTurn reports whether this machine should check the share: those before it have been silent, each for its own while.
+// isTurn reports whether this machine should check the share: those before it have been silent, each for its own while, or are too slow.
 func (d *duty) isTurn() bool {
 	if d.rank == 0 {
 		return true
 	}
 	last, age := verdict.Load(d.Cluster, d.share.ID)
-	if last == nil {
+	if d.relieves(last) {
+		return true
+	} else if last == nil {
 		age = time.Since(d.started)
 	} else if last.Rank >= d.rank && d.report != nil {
 		return true
@@ -89,13 +92,16 @@ func (d *duty) step(ctx context.Context) error {
 	if err := d.refreshClient(); err != nil {
 		return err
 	}
-	if d.report == nil || d.isAcknowledged() {
+	if d.report == nil || d.isAcknowledged() || d.isOvertaken(0) {
 		d.stopWorker()
 		if err := d.takeOver(ctx); err != nil {
 			return err
 		}
 	}
 	news := d.collect()
+	if d.report == nil {
+		return nil // the next step begins again from another machine's marks
+	}
 	if d.worker.Load() == nil && d.report.Result != verdict.Fail && d.mayStart() {
 		d.start()
 	}
@@ -187,7 +193,7 @@ func (d *duty) collect() bool {
 	if u != nil {
 		d.adopt(u)
 	}
-	if exited {
+	if exited && d.report != nil {
 		d.worker.Store(nil)
 		d.ended(p.err)
 	}
@@ -197,6 +203,10 @@ func (d *duty) collect() bool {
 func (d *duty) adopt(u *update) {
 	if u.Result == verdict.Fail && d.report.Result != verdict.Fail {
 		d.log.Error("the design does not allow an event", "share", d.share.ID, "first_bad", u.FirstBad, "evidence", u.Evidence)
+	}
+	if u.Result != verdict.Fail && u.Gaps > 0 && d.isOvertaken(u.Gaps) {
+		d.report = nil
+		return
 	}
 	// A new worker replays some of what had been checked, which is no step back.
 	if u.Result != verdict.Fail && u.Until.Before(d.report.Until) {
