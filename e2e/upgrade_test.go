@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -153,7 +154,18 @@ func TestMachinesAreSentAnUpgrade(t *testing.T) {
 	f.runAll("--found")
 	f.awaitRoles("running", "running")
 	paid := f.requireMirrored(0)
+	tool, err := os.ReadFile(filepath.Join(f.dirs[0], "bin", "instep"))
+	must(t, err)
+	folders := append([]string{f.Dir}, f.dirs...)
+	for _, dir := range folders {
+		must(t, deploy.WriteFile(filepath.Join(dir, "bin", "instep"), []byte("#!/bin/sh\nexit 2\n"), 0o700))
+	}
 	f.upgrade(0, inCents(t, false))
+	for _, dir := range folders {
+		if now, _ := os.ReadFile(filepath.Join(dir, "bin", "instep")); !bytes.Equal(now, tool) {
+			t.Errorf("%s keeps its old checker", dir)
+		}
+	}
 	paid = f.requireMirrored(paid)
 	f.upgrade(0, "--reverse")
 	paid = f.requireMirrored(paid)

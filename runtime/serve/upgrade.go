@@ -80,7 +80,7 @@ func (s *server) handleUpgrades(mux *http.ServeMux) {
 	folder := versions.Folder{Cluster: s.config.Cluster}
 	mux.Handle("GET "+admin.VersionsPath, endpoint(func(context.Context, struct{}) (admin.Versions, error) {
 		from, _ := folder.UnderWay()
-		v := admin.Versions{Installed: folder.Installed(), UnderWay: from != "", Chosen: folder.Chosen(s.config.Host)}
+		v := admin.Versions{Installed: folder.Installed(), ToolSum: folder.ToolSum(), UnderWay: from != "", Chosen: folder.Chosen(s.config.Host)}
 		entries, _ := os.ReadDir(filepath.Dir(folder.VersionDir("any"))) // a new folder has none
 		for _, entry := range entries {
 			if folder.Has(entry.Name()) {
@@ -95,6 +95,7 @@ func (s *server) handleUpgrades(mux *http.ServeMux) {
 		}
 		return folder.Store(&b)
 	}))
+	mux.Handle("POST "+admin.StoreToolPath, change(folder.StoreTool))
 	mux.Handle("POST "+admin.BeginPath, change(func(u versions.Upgrade) error {
 		if u.From == nil || u.To == nil {
 			return errors.New("an upgrade is between two versions")

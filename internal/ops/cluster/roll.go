@@ -25,6 +25,8 @@ type roller struct {
 	source, target *version
 	bundles        []*versions.Bundle
 	upgrade        versions.Upgrade
+	tool           *versions.Program // the checker for the machines, or nil
+	toolSum        string
 
 	prepared map[string]bool   // the machines that have both versions
 	changed  map[int]bool      // the hosts that have been told to change
@@ -52,6 +54,9 @@ func newRoller(f *Folder, source, target *version, o UpgradeOptions) *roller {
 
 func (r *roller) run(ctx context.Context) error {
 	if err := r.requireKnownVersions(r.Status(ctx)); err != nil {
+		return err
+	}
+	if err := r.renewTool(); err != nil {
 		return err
 	}
 	if err := r.begin(); err != nil {
@@ -82,6 +87,19 @@ func (r *roller) requireKnownVersions(s *Status) error {
 		}
 	}
 	return nil
+}
+
+// renewTool makes this program the folder's checker, since an older one may be unable to read the target.
+func (r *roller) renewTool() (err error) {
+	program := r.Options.Tool
+	if program == "" || r.NoCheck {
+		return nil
+	} else if err := r.installTool(program); err != nil || r.Local() {
+		return err
+	}
+	r.toolSum = r.versions().ToolSum()
+	r.tool, err = r.versions().PackTool()
+	return err
 }
 
 // begin puts both versions in the tool's own folder.
@@ -155,9 +173,9 @@ func (r *roller) firstOfMachines(hosts []int) []int {
 	return slices.CompactFunc(hosts, func(a, b int) bool { return r.Hosts[a].Machine == r.Hosts[b].Machine })
 }
 
-// prepareMachines sends both versions to each machine that answers and has not been sent them.
+// prepareMachines sends the checker and both versions to each machine that answers and has not been sent them.
 func (r *roller) prepareMachines(ctx context.Context, s *Status) error {
-	if r.Local() || r.source == r.target {
+	if r.Local() {
 		return nil
 	}
 	hosts := r.firstOfMachines(slices.DeleteFunc(r.allHosts(), func(h int) bool { return s.reports[h] == nil || r.prepared[r.Hosts[h].Machine] }))
@@ -165,12 +183,15 @@ func (r *roller) prepareMachines(ctx context.Context, s *Status) error {
 	defer cancel()
 	failed := admin.Each(hosts, func(host int) error {
 		has, err := r.admin.Versions(ctx, host)
+		if err == nil && r.tool != nil && has.ToolSum != r.toolSum {
+			err = r.admin.StoreTool(ctx, host, r.tool)
+		}
 		for _, bundle := range r.bundles {
 			if err == nil && !slices.Contains(has.Stored, bundle.Schema.Hash) {
 				err = r.admin.Store(ctx, host, bundle)
 			}
 		}
-		if err != nil {
+		if err != nil || r.source == r.target {
 			return err
 		}
 		return r.admin.Begin(ctx, host, r.upgrade)

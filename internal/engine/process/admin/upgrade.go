@@ -8,17 +8,19 @@ import (
 
 // The paths of an upgrade. All but the first are POSTed, and each does what its namesake in package versions does.
 const (
-	VersionsPath = "/v1/versions"
-	StorePath    = "/v1/versions/store"
-	BeginPath    = "/v1/versions/begin"
-	ChoosePath   = "/v1/versions/choose"
-	FinishPath   = "/v1/versions/finish"
+	VersionsPath  = "/v1/versions"
+	StorePath     = "/v1/versions/store"
+	StoreToolPath = "/v1/versions/tool"
+	BeginPath     = "/v1/versions/begin"
+	ChoosePath    = "/v1/versions/choose"
+	FinishPath    = "/v1/versions/finish"
 )
 
 // Versions is what a host's folder says of its versions.
 type Versions struct {
 	Installed string          `json:"installed"`
 	Stored    []string        `json:"stored"`
+	ToolSum   string          `json:"tool_sum"`
 	UnderWay  bool            `json:"under_way"`
 	Chosen    versions.Choice `json:"chosen"`
 }
@@ -31,9 +33,19 @@ func (c *Client) Versions(ctx context.Context, host int) (v Versions, err error)
 
 // Store sends a version to a host's machine.
 func (c *Client) Store(ctx context.Context, host int, b *versions.Bundle) error {
+	return c.patient().call(ctx, host, StorePath, b, new(bool))
+}
+
+// StoreTool sends a checker to a host's machine.
+func (c *Client) StoreTool(ctx context.Context, host int, p *versions.Program) error {
+	return c.patient().call(ctx, host, StoreToolPath, p, new(bool))
+}
+
+// patient is the client for large requests. A slow network may take long, so the caller sets the limit.
+func (c *Client) patient() *Client {
 	patient := *c
-	patient.http.Timeout = 0 // a slow network may take long, so the caller sets the limit
-	return patient.call(ctx, host, StorePath, b, new(bool))
+	patient.http.Timeout = 0
+	return &patient
 }
 
 // Begin tells a host's machine of an upgrade.

@@ -7,6 +7,9 @@ func (c *Cluster) VersionDir(hash string) string {
 	return filepath.Join(c.Dir, "bin", "versions", filepath.Base(hash))
 }
 
+// Tool is the copy of instep that checks the recording on this machine. A node binary cannot: it has no evaluator.
+func (c *Cluster) Tool() string { return filepath.Join(c.Dir, "bin", "instep") }
+
 // VersionBinary is the node binary of a version.
 func (c *Cluster) VersionBinary(hash string) string { return filepath.Join(c.VersionDir(hash), "node") }
 

@@ -4,12 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"time"
 )
-
-// Tool is the copy of instep that checks the recording on this machine. A node binary cannot: it has no evaluator.
-func (m Machine) Tool() string { return filepath.Join(m.Dir, "bin", "instep") }
 
 // CheckerLock is the name of the lock that a machine's checker holds. The machine's name is empty in a cluster on one.
 func CheckerLock(machine string) string {

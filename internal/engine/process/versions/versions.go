@@ -27,21 +27,44 @@ import (
 	"instep/runtime/schema"
 )
 
+// Program is an executable, as it travels to a machine.
+type Program struct {
+	Arch   string `json:"arch"`
+	Binary []byte `json:"binary"` // compressed
+}
+
+// pack compresses an executable for this machine's architecture.
+func pack(binary []byte) (*Program, error) {
+	var packed bytes.Buffer
+	w, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // the level is valid
+	_, err := w.Write(binary)
+	err = errors.Join(err, w.Close())
+	return &Program{Arch: runtime.GOARCH, Binary: packed.Bytes()}, err
+}
+
+// unpack gives the executable, if this machine can run it.
+func (p Program) unpack() ([]byte, error) {
+	if p.Arch != runtime.GOARCH {
+		return nil, fmt.Errorf("the binary is for %s, and this machine is %s", p.Arch, runtime.GOARCH)
+	}
+	packed, err := gzip.NewReader(bytes.NewReader(p.Binary))
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(packed)
+}
+
 // Bundle is one version of a design, as it travels to a machine.
 type Bundle struct {
-	Schema *schema.Schema    `json:"schema"`
-	Arch   string            `json:"arch"`
-	Binary []byte            `json:"binary"` // compressed
+	Schema *schema.Schema `json:"schema"`
+	Program
 	Design map[string][]byte `json:"design"` // by file name
 }
 
 // NewBundle packs a version that was built on this machine.
 func NewBundle(s *schema.Schema, binary []byte, design map[string][]byte) (*Bundle, error) {
-	var packed bytes.Buffer
-	w, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // the level is valid
-	_, err := w.Write(binary)
-	err = errors.Join(err, w.Close())
-	return &Bundle{Schema: s, Arch: runtime.GOARCH, Binary: packed.Bytes(), Design: design}, err
+	program, err := pack(binary)
+	return &Bundle{Schema: s, Program: *program, Design: design}, err
 }
 
 // Folder is the versions in a cluster folder.
@@ -124,14 +147,7 @@ func ReadFiles(dir string) (map[string][]byte, error) {
 
 // Store adds a version to the folder. No host runs it yet.
 func (f Folder) Store(b *Bundle) error {
-	if b.Arch != runtime.GOARCH {
-		return fmt.Errorf("the binary is for %s, and this machine is %s", b.Arch, runtime.GOARCH)
-	}
-	packed, err := gzip.NewReader(bytes.NewReader(b.Binary))
-	if err != nil {
-		return err
-	}
-	binary, err := io.ReadAll(packed)
+	binary, err := b.unpack()
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,34 @@
+package versions
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+)
+
+// ToolSum identifies the folder's checker. It is empty if there is none.
+func (f Folder) ToolSum() string {
+	tool, err := os.ReadFile(f.Tool())
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprintf("%x", sha256.Sum256(tool))
+}
+
+// PackTool gives the folder's checker, as it travels to a machine.
+func (f Folder) PackTool() (*Program, error) {
+	tool, err := os.ReadFile(f.Tool())
+	if err != nil {
+		return nil, err
+	}
+	return pack(tool)
+}
+
+// StoreTool replaces the folder's checker. One that is running gives its next worker the new one.
+func (f Folder) StoreTool(p Program) error {
+	tool, err := p.unpack()
+	if err != nil {
+		return err
+	}
+	return f.write(f.Tool(), tool, 0o700)
+}
