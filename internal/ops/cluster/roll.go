@@ -56,7 +56,7 @@ func (r *roller) run(ctx context.Context) error {
 	if err := r.requireKnownVersions(r.Status(ctx)); err != nil {
 		return err
 	}
-	if err := r.renewTool(); err != nil {
+	if err := r.renewTool(r.Tool); err != nil {
 		return err
 	}
 	if err := r.begin(); err != nil {
@@ -89,9 +89,8 @@ func (r *roller) requireKnownVersions(s *Status) error {
 	return nil
 }
 
-// renewTool makes this program the folder's checker, since an older one may be unable to read the target.
-func (r *roller) renewTool() (err error) {
-	program := r.Options.Tool
+// renewTool makes a program the folder's checker, since an older one may be unable to read the target.
+func (r *roller) renewTool(program string) (err error) {
 	if program == "" || r.NoCheck {
 		return nil
 	} else if err := r.installTool(program); err != nil || r.Local() {

@@ -68,7 +68,7 @@ type node struct {
 
 	gaps []*Gap
 	lost *Gap // the last gap in which whole boots may have been lost
-	// missed is the gap, if any, that comes of having no checkpoint to start at. It has no reason while nothing is passed over.
+	// missed is the gap, if any, that comes of having no log, or no checkpoint to start at. It has no reason while nothing is passed over.
 	missed *Gap
 	// unrecordedUntil is the clock of the last read of a message that the node sent in a gap.
 	unrecordedUntil uint64
@@ -122,6 +122,7 @@ func (n *node) begin() error {
 	}
 	if l.lostTail != "" {
 		n.lost = n.gap(true, l.lostTail)
+		n.missed = n.lost
 	} else if l.blank || l.followsAnother() {
 		n.lost = n.diskGap()
 	}

@@ -33,13 +33,16 @@ func (r *run) reconsider() error {
 		if r.absentSince[l.id].IsZero() {
 			r.absentSince[l.id] = time.Now()
 		}
-		hasGap := slices.ContainsFunc(lacking, func(n *node) bool { return n.missed.Reason != "" })
+		hasGap := slices.ContainsFunc(lacking, func(n *node) bool { return n.missed.matters() })
 		if hasGap && time.Since(r.absentSince[l.id]) < cmp.Or(r.Absence, 10*time.Minute) {
 			r.awaited = append(r.awaited, l.id)
 		}
 	}
 	return nil
 }
+
+// matters reports whether the gap would keep a run from passing.
+func (g *Gap) matters() bool { return g.Reason != "" && (!g.Lost || g.Messages > 0) }
 
 // offersMore reports whether the log's host is back, or a node without a state has other checkpoints than were listed.
 // It looks at most once in a quietTime.

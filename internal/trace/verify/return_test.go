@@ -124,3 +124,18 @@ func TestCheckpointsMayGoAsAFollowerBegins(t *testing.T) {
 		t.Errorf("got %v\nwant %v", got, want)
 	}
 }
+
+func TestAFollowerGoesBackForAHostThatHasNoCopy(t *testing.T) {
+	r, recording, log := withAbsentHost(t)
+	log.copy = os.DirFS(t.TempDir())
+	whole := r.expect(defaults, verify.Pass)
+	got := r.followUntil(recording, verify.Options{Patience: time.Millisecond}, func(sofar *verify.Result) bool {
+		if len(sofar.Awaited) > 0 || sofar.Unrecorded > 0 {
+			log.back.Store(true)
+		}
+		return sofar.Events+sofar.CheckedBefore == whole.Events
+	})
+	if got.Result != verify.Pass || len(got.LostTails) > 0 {
+		t.Error(got)
+	}
+}

@@ -121,7 +121,7 @@ func (w *worker) describe(result *verify.Result) update {
 	if silent := len(w.silentHosts()); silent > len(w.share.Hosts)/2 {
 		u.Problem = fmt.Sprintf("the checker cannot reach %d of its %d hosts", silent, len(w.share.Hosts))
 	} else if len(result.Awaited) > 0 {
-		u.Problem = fmt.Sprintf("the checker waits for host %d, which is down, and whose copy lacks a checkpoint", result.Awaited[0])
+		u.Problem = fmt.Sprintf("the checker waits for host %d, which is down, and whose copy is not enough", result.Awaited[0])
 	} else if result.Clock > 0 {
 		w.until = time.UnixMicro(int64(result.Clock))
 	}
