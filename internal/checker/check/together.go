@@ -4,6 +4,7 @@ import (
 	"context"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,6 +14,9 @@ import (
 
 // coresPerSearch is about as many as one small search can keep busy.
 const coresPerSearch = 4
+
+// sharedGCPercent spends memory, within its limit, on fewer collections. Each one stalls all the searches.
+const sharedGCPercent = 300
 
 // Lanes is how many searches this machine should run at once.
 func Lanes() int { return runtime.GOMAXPROCS(0) / coresPerSearch }
@@ -25,6 +29,7 @@ func together(ctx context.Context, checks []project.Check, models []prepared, op
 	}
 	ctx, stop := opts.Shared(ctx)
 	defer stop()
+	defer debug.SetGCPercent(debug.SetGCPercent(sharedGCPercent))
 	var lanes errgroup.Group
 	lanes.SetLimit(Lanes())
 	for i, c := range checks {

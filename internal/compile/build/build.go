@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"instep/internal/compile/faithful"
 	"instep/internal/compile/gogen"
 	"instep/internal/compile/types"
@@ -44,7 +46,7 @@ type Options struct {
 	KeepDoomed bool
 	// NoSplit ignores cuts, and makes each durable write wait for its own flush.
 	NoSplit  bool
-	Progress func(format string, args ...any) // may be nil
+	Progress func(format string, args ...any) // may be nil, and may be called by several goroutines at once
 }
 
 // Result is a compiled design.
@@ -79,26 +81,47 @@ func (o *Options) production() lower.Options {
 
 // Binary builds a design's node binary.
 func Binary(ctx context.Context, o Options) (*Result, error) {
-	result, err := Source(ctx, o)
+	result, err := generate(o)
 	if err != nil {
 		return nil, err
 	}
-	return result, result.compile(ctx, o)
+	// The Go compiler fills the cache while the checks run. Nothing is given out unless they pass.
+	compiling, abandon := context.WithCancel(ctx)
+	defer abandon()
+	var compiler errgroup.Group
+	compiler.Go(func() error { return result.compile(compiling, o.Progress) })
+	if err := result.approve(ctx, o); err != nil {
+		abandon()
+		_ = compiler.Wait()
+		return nil, err
+	} else if err := compiler.Wait(); err != nil {
+		return result, err
+	}
+	return result, result.copyBinary(o.Output)
 }
 
 // Source does all that Binary does but run the Go compiler.
 func Source(ctx context.Context, o Options) (*Result, error) {
 	result, err := generate(o)
-	if err == nil && !o.Unchecked {
-		err = sameAsModels(result.compiled, o)
+	if err != nil {
+		return nil, err
 	}
-	if err == nil && !o.Unchecked {
-		err = gate(ctx, o)
+	return result, result.approve(ctx, o)
+}
+
+// approve runs the gate, and then writes the source if that was asked for.
+func (r *Result) approve(ctx context.Context, o Options) error {
+	if !o.Unchecked {
+		if err := sameAsModels(r.compiled, o); err != nil {
+			return err
+		} else if err := gate(ctx, o); err != nil {
+			return err
+		}
 	}
-	if err == nil && o.Emit != "" {
-		err = result.emit(o.Emit)
+	if o.Emit == "" {
+		return nil
 	}
-	return result, err
+	return r.emit(o.Emit)
 }
 
 func generate(o Options) (*Result, error) {

@@ -25,8 +25,8 @@ const (
 	cacheEntries = 16
 )
 
-// compile finds the binary in the cache or builds it there, and copies it to the output.
-func (r *Result) compile(ctx context.Context, o Options) error {
+// compile finds the binary in the cache or builds it there. progress may be nil.
+func (r *Result) compile(ctx context.Context, progress func(format string, args ...any)) error {
 	cache, err := os.UserCacheDir()
 	if err != nil {
 		return err
@@ -44,27 +44,34 @@ func (r *Result) compile(ctx context.Context, o Options) error {
 	r.Binary = filepath.Join(cache, fmt.Sprintf("node-%x", hash.Sum(nil)[:16]))
 	r.Cached = os.Chtimes(r.Binary, time.Now(), time.Now()) == nil
 	if !r.Cached {
-		o.progress("compiling %s", r.Schema.Design)
+		if progress != nil {
+			progress("compiling %s", r.Schema.Design)
+		}
 		if err := r.runCompiler(ctx, cache); err != nil {
 			return err
 		}
 		prune(cache)
 	}
-	if o.Output == "" {
+	return nil
+}
+
+// copyBinary copies the binary from the cache to a file, if one is named.
+func (r *Result) copyBinary(output string) error {
+	if output == "" {
 		return nil
 	}
 	binary, err := os.ReadFile(r.Binary)
 	if err != nil {
 		return err
 	}
-	r.Binary = o.Output
-	if info, err := os.Stat(o.Output); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is there already, and is not a file", o.Output)
+	r.Binary = output
+	if info, err := os.Stat(output); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is there already, and is not a file", output)
 	}
-	if err := os.MkdirAll(filepath.Dir(o.Output), 0o777); err != nil {
+	if err := os.MkdirAll(filepath.Dir(output), 0o777); err != nil {
 		return err
 	}
-	return deploy.WriteFile(o.Output, binary, 0o755)
+	return deploy.WriteFile(output, binary, 0o755)
 }
 
 func (r *Result) runCompiler(ctx context.Context, cache string) error {
@@ -95,6 +102,7 @@ var goSettings = []string{
 
 func goCommand(ctx context.Context, dir string, args ...string) ([]byte, error) {
 	cmd := exec.CommandContext(ctx, "go", args...)
+	cmd.Cancel = func() error { return cmd.Process.Signal(os.Interrupt) } // so that it ends its compilers too
 	cmd.Dir = dir
 	cmd.Env = append(os.Environ(), goSettings...)
 	said, err := cmd.CombinedOutput()

@@ -31,7 +31,7 @@ func (r *Result) Simulator(ctx context.Context, progress func(format string, arg
 	if err := program.include(instep.Simulator); err != nil {
 		return "", err
 	}
-	err = program.compile(ctx, Options{Progress: progress})
+	err = program.compile(ctx, progress)
 	return program.Binary, err
 }
 
