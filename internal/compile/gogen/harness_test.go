@@ -14,9 +14,9 @@ import (
 	"instep/internal/front/ir"
 	"instep/internal/front/lower"
 	"instep/internal/front/value"
-	"instep/internal/model/eval"
 	"instep/internal/model/layout"
 	"instep/internal/model/project"
+	"instep/internal/trace/replay"
 	"instep/runtime/wire"
 )
 
@@ -143,7 +143,7 @@ func (c compiled) agree(t *testing.T) (steps int) {
 	t.Helper()
 	design := must(lower.Load(c.project.Production(nil)))
 	placed := must(layout.Of(design, c.project.Settings))
-	program := eval.New(design)
+	program := replay.New(design)
 	for i, o := range c.outcomes {
 		role := placed.Roles[i]
 		if o.Fault != "" || o.Problem != "" || !o.Done {
@@ -152,7 +152,7 @@ func (c compiled) agree(t *testing.T) (steps int) {
 		}
 		world := &recorded{wire.NewReader(string(o.Recording)), placed, record.NoBranch}
 		n := must(program.Node(role.Processes, []value.Value{value.Int(int64(i + 1))}, placed.Vars(role), world))
-		taken, err := replay(n, role.Processes[0], world, map[int]*eval.Replay{})
+		taken, err := replayAll(n, role.Processes[0], world, map[int]*replay.Replay{})
 		if steps += taken; err != nil {
 			t.Errorf("%s: %v", role.Name, err)
 		} else if n.Durable() != o.Durable {
@@ -162,7 +162,7 @@ func (c compiled) agree(t *testing.T) (steps int) {
 	return steps
 }
 
-func replay(n *eval.Node, p *ir.Process, r *recorded, replays map[int]*eval.Replay) (steps int, err error) {
+func replayAll(n *replay.Node, p *ir.Process, r *recorded, replays map[int]*replay.Replay) (steps int, err error) {
 	for r.Rest() != "" {
 		switch e := record.ReadEvent(&r.Reader); {
 		case e.Tag == record.TagBoot:

@@ -15,9 +15,9 @@ import (
 	"instep/internal/front/ir"
 	"instep/internal/front/lower"
 	"instep/internal/front/value"
-	"instep/internal/model/eval"
 	"instep/internal/model/layout"
 	"instep/internal/model/project"
+	"instep/internal/trace/replay"
 	"instep/runtime/wire"
 )
 
@@ -75,15 +75,15 @@ func measureIdioms(t testing.TB, many, rounds int) (costs []idiomCost) {
 
 func replayStretches(t testing.TB, design *ir.Design, placed *layout.Layout, i int, role *layout.Role, ran []stretch) []stretch {
 	world := &recorded{layout: placed, branch: record.NoBranch}
-	n := must(eval.New(design).Node(role.Processes, []value.Value{value.Int(int64(i + 1))}, placed.Vars(role), world))
+	n := must(replay.New(design).Node(role.Processes, []value.Value{value.Int(int64(i + 1))}, placed.Vars(role), world))
 	*n.Arena() = *value.NewArena(1 << 16)
-	replayed, replays := slices.Clone(ran), map[int]*eval.Replay{}
+	replayed, replays := slices.Clone(ran), map[int]*replay.Replay{}
 	for j, s := range ran {
 		world.Reader = wire.NewReader(string(s.Recording))
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		start := time.Now()
-		steps, err := replay(n, role.Processes[0], world, replays)
+		steps, err := replayAll(n, role.Processes[0], world, replays)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -179,3 +179,21 @@ func DependsOnlyOn(e *Expr, names ...*Bound) bool {
 	}, e)
 	return constant && !slices.ContainsFunc(used, func(b *Bound) bool { return !slices.Contains(names, b) })
 }
+
+// ReachStmts visits the expressions in body, in its models, and in the definitions that they call.
+func ReachStmts(body []Stmt, visit func(*Expr)) {
+	var roots []*Expr
+	var walk func([]Stmt)
+	walk = func(body []Stmt) {
+		WalkStmts(body, func(s Stmt) {
+			roots = append(roots, Operands(s)...)
+			if r, ok := s.(*Read); ok && !r.View.Standard {
+				walk(r.Model)
+			} else if w, ok := s.(*Write); ok && !w.View.Standard {
+				walk(w.Model)
+			}
+		})
+	}
+	walk(body)
+	Reach(visit, roots...)
+}

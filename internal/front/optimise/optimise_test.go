@@ -11,6 +11,7 @@ import (
 	"instep/internal/front/optimise"
 	"instep/internal/front/value"
 	"instep/internal/model/eval"
+	"instep/internal/trace/replay"
 	"instep/runtime/digest"
 )
 
@@ -46,9 +47,9 @@ func assignments(body []ir.Stmt) (all []*ir.Assign) {
 	return all
 }
 
-func run(t *testing.T, design *ir.Design, step *ir.Step, asWritten bool) (*eval.Node, *eval.Error) {
+func run(t *testing.T, design *ir.Design, step *ir.Step, asWritten bool) (*replay.Node, *eval.Error) {
 	t.Helper()
-	n, err := eval.New(design).Node(design.Processes, []value.Value{value.Int(1)}, step.Process.Locals, nil)
+	n, err := replay.New(design).Node(design.Processes, []value.Value{value.Int(1)}, step.Process.Locals, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -15,18 +15,18 @@ func guard(test func() bool, then cont) cont { return func() bool { return !test
 // action compiles a formula that gives values to variables as TLC does: from
 // left to right, `x' = e`, `x' \in S` and `x' \subseteq S` assign x' if it has no value yet, and
 // test it otherwise. In an initial predicate the variables are unprimed.
-func (c scope) action(e *ir.Expr, then cont) cont { return c.disjunct(e, then, true) }
+func (c Compiler) action(e *ir.Expr, then cont) cont { return c.disjunct(e, then, true) }
 
 // disjunct is action. While top is true, e is one alternative of the whole action, and can name it.
-func (c scope) disjunct(e *ir.Expr, then cont, top bool) cont {
+func (c Compiler) disjunct(e *ir.Expr, then cont, top bool) cont {
 	assigns := primes
 	if c.frame.next == nil {
 		assigns = variables
 	}
 	if c.traits(e)&assigns == 0 {
-		return guard(c.test(e), then)
+		return guard(c.Test(e), then)
 	}
-	part := func(in scope, e *ir.Expr) cont { return in.disjunct(e, then, top) }
+	part := func(in Compiler, e *ir.Expr) cont { return in.disjunct(e, then, top) }
 	switch e.Op {
 	case ir.OpAnd:
 		for i := len(e.Args) - 1; i >= 0; i-- {
@@ -40,13 +40,13 @@ func (c scope) disjunct(e *ir.Expr, then cont, top bool) cont {
 		}
 		return c.m.anyBranch(e.Pos, len(parts), func(i int) bool { return parts[i]() })
 	case ir.OpExists:
-		return c.exists(e, e.Binders, func(in scope) cont { return part(in, e.Args[0]) })
+		return c.exists(e, e.Binders, func(in Compiler) cont { return part(in, e.Args[0]) })
 	case ir.OpForall:
 		return c.conjoin(e, e.Binders, then)
 	case ir.OpIf, ir.OpCase:
 		return cases(c, e, part)
 	case ir.OpImplies:
-		cond := c.test(e.Args[0])
+		cond := c.Test(e.Args[0])
 		body := part(c, e.Args[1])
 		return func() bool {
 			if cond() {
@@ -63,8 +63,8 @@ func (c scope) disjunct(e *ir.Expr, then cont, top bool) cont {
 			return c.assign(slot, &ir.Expr{Op: ir.OpPowerSet, Pos: e.Pos, Args: e.Args[1:]}, true, then)
 		}
 	case ir.OpApply:
-		if in, f := c.resolve(e.Args[0]); f.Op == ir.OpFunc {
-			return applied(in, f, c.value(e.Args[1]), part)
+		if in, f := c.Resolve(e.Args[0]); f.Op == ir.OpFunc {
+			return applied(in, f, c.Value(e.Args[1]), part)
 		}
 	case ir.OpUnchanged:
 		return c.keep(e.Args[0], then)
@@ -73,11 +73,11 @@ func (c scope) disjunct(e *ir.Expr, then cont, top bool) cont {
 	case ir.OpInit, ir.OpNext, ir.OpStep:
 		return c.generated(e, then)
 	}
-	o, ok := c.open(e)
+	o, ok := c.Open(e)
 	if !ok && e.Op == ir.OpCall && e.Def.Recursive && (assigns == variables || c.m.prog.analysis.of(e.Def.Body).traits&primes != 0) {
 		return c.recursiveAction(e, part)
 	} else if !ok {
-		return guard(c.test(e), then)
+		return guard(c.Test(e), then)
 	}
 	m, body := c.m, enter(o, part)
 	if !top || e.Op != ir.OpCall {
@@ -93,7 +93,7 @@ func (c scope) disjunct(e *ir.Expr, then cont, top bool) cont {
 }
 
 // compose compiles A \cdot B: a step of A to a middle state, and a step of B from there.
-func (c scope) compose(e *ir.Expr, then cont) cont {
+func (c Compiler) compose(e *ir.Expr, then cont) cont {
 	f, middle := c.frame, c.m.blank()
 	first := c
 	second := c
@@ -106,15 +106,15 @@ func (c scope) compose(e *ir.Expr, then cont) cont {
 	}, false)
 	return func() bool {
 		c.m.effect()
-		unset(middle)
+		Unset(middle)
 		return run()
 	}
 }
 
 // recursiveAction compiles a call of a recursive action. Each call is inlined when it is first reached.
-func (c scope) recursiveAction(e *ir.Expr, compile func(scope, *ir.Expr) cont) cont {
+func (c Compiler) recursiveAction(e *ir.Expr, compile func(Compiler, *ir.Expr) cont) cont {
 	o := c.openCall(c.operator(e), e.Args)
-	o.scope.depth = inlineDepth + 1
+	o.Inside.depth = inlineDepth + 1
 	body := enter(o, compile)
 	calls := new(pool)
 	return func() bool {
@@ -126,8 +126,8 @@ func (c scope) recursiveAction(e *ir.Expr, compile func(scope, *ir.Expr) cont) c
 }
 
 // target is the slot of the variable that e names, if the formula may assign it.
-func (c scope) target(e *ir.Expr) *value.Value {
-	c, e = c.resolve(e)
+func (c Compiler) target(e *ir.Expr) *value.Value {
+	c, e = c.Resolve(e)
 	switch {
 	case e.Op == ir.OpPrime:
 		return c.prime().target(e.Args[0])
@@ -149,12 +149,12 @@ func assignOnce(slot *value.Value, v value.Value, then cont) bool {
 }
 
 // assign compiles slot = e, or slot \in e.
-func (c scope) assign(slot *value.Value, e *ir.Expr, in bool, then cont) cont {
-	k := c.value(e)
+func (c Compiler) assign(slot *value.Value, e *ir.Expr, in bool, then cont) cont {
+	k := c.Value(e)
 	if !in {
-		return func() bool { return assignOnce(slot, k.get(), then) }
+		return func() bool { return assignOnce(slot, k.Get(), then) }
 	}
-	has := c.member(e)
+	has := c.Member(e)
 	each := c.m.anyElement(e, k, func(v value.Value) bool { return assignOnce(slot, v, then) })
 	return func() bool {
 		if !slot.IsNone() {
@@ -165,8 +165,8 @@ func (c scope) assign(slot *value.Value, e *ir.Expr, in bool, then cont) cont {
 }
 
 // keep compiles UNCHANGED e.
-func (c scope) keep(e *ir.Expr, then cont) cont {
-	if in, tuple := c.resolve(e); tuple.Op == ir.OpTuple {
+func (c Compiler) keep(e *ir.Expr, then cont) cont {
+	if in, tuple := c.Resolve(e); tuple.Op == ir.OpTuple {
 		for i := len(tuple.Args) - 1; i >= 0; i-- {
 			then = in.keep(tuple.Args[i], then)
 		}
@@ -179,7 +179,7 @@ func (c scope) keep(e *ir.Expr, then cont) cont {
 
 // conjoin compiles \A as a conjunction. The conjuncts are all in progress at
 // once, so each has its own copy of the body.
-func (c scope) conjoin(e *ir.Expr, binders []ir.Binder, then cont) cont {
+func (c Compiler) conjoin(e *ir.Expr, binders []ir.Binder, then cont) cont {
 	if len(binders) == 0 {
 		return c.disjunct(e.Args[0], then, false)
 	}
@@ -201,17 +201,17 @@ func (c scope) conjoin(e *ir.Expr, binders []ir.Binder, then cont) cont {
 	}
 	first := from(0)
 	return func() bool {
-		items = as(value.KindSet, binders[0].Set, set.get()).Items()
+		items = As(value.KindSet, binders[0].Set, set.Get()).Items()
 		return first()
 	}
 }
 
 // generated compiles OpInit, OpNext or OpStep as part of a formula.
-func (c scope) generated(e *ir.Expr, then cont) cont {
+func (c Compiler) generated(e *ir.Expr, then cont) cont {
 	f := c.frame
 	vars := c.m.prog.Design.Vars
 	if f.cur == nil || f.next == nil && e.Op != ir.OpInit {
-		return func() bool { panic(errorf(e.Pos, "this formula has no value here")) }
+		return func() bool { panic(Errorf(e.Pos, "this formula has no value here")) }
 	} else if e.Op == ir.OpInit {
 		for i := len(vars) - 1; i >= 0; i-- {
 			if v := vars[i]; v.Init != nil {

@@ -21,7 +21,7 @@ type pool struct {
 type activation struct {
 	args []value.Value // None until needed
 	lazy []func() value.Value
-	body code
+	body Code
 }
 
 type poolKey struct {
@@ -35,7 +35,7 @@ type operatorKey struct {
 	op   operator
 }
 
-func (m *Machine) pool(key poolKey, compile func(scope) *activation) *pool {
+func (m *Machine) pool(key poolKey, compile func(Compiler) *activation) *pool {
 	key.op.scope.depth = 0
 	if m.pools[key] == nil {
 		m.pools[key] = &pool{compile: func() *activation { return compile(key.op.scope) }}
@@ -57,8 +57,8 @@ func (p *pool) leave(m *Machine) {
 }
 
 // call compiles a call of the definition in p.
-func (p *pool) call(m *Machine, e *ir.Expr, args []code) code {
-	return closure(func() value.Value {
+func (p *pool) call(m *Machine, e *ir.Expr, args []Code) Code {
+	return Closure(func() value.Value {
 		p.enter(m, e)
 		for p.busy > len(p.copies) {
 			p.copies = append(p.copies, nil)
@@ -69,13 +69,13 @@ func (p *pool) call(m *Machine, e *ir.Expr, args []code) code {
 			p.copies[p.busy-1] = a
 		}
 		for i := range args {
-			if arg := &args[i]; arg.slot != nil {
-				a.args[i] = *arg.slot
+			if arg := &args[i]; arg.Slot != nil {
+				a.args[i] = *arg.Slot
 			} else {
-				a.args[i], a.lazy[i] = value.None, arg.run
+				a.args[i], a.lazy[i] = value.None, arg.Run
 			}
 		}
-		v := a.body.get()
+		v := a.body.Get()
 		p.leave(m)
 		return v
 	})
@@ -85,10 +85,10 @@ func newActivation(n int) *activation {
 	return &activation{args: make([]value.Value, n), lazy: make([]func() value.Value, n)}
 }
 
-func (a *activation) argument(i int) code {
+func (a *activation) argument(i int) Code {
 	arg := &a.args[i]
 	lazy := &a.lazy[i]
-	return closure(func() value.Value {
+	return Closure(func() value.Value {
 		if arg.IsNone() {
 			*arg = (*lazy)()
 		}
@@ -97,26 +97,26 @@ func (a *activation) argument(i int) code {
 }
 
 // recurse compiles a call of a recursive definition.
-func (c scope) recurse(e *ir.Expr, op operator) code {
-	var args []code
+func (c Compiler) recurse(e *ir.Expr, op operator) Code {
+	var args []Code
 	for i, param := range op.def.Params {
 		if param.Arity == 0 {
-			args = append(args, c.value(e.Args[i]))
+			args = append(args, c.Value(e.Args[i]))
 			continue
 		}
 		// Calls that pass the same operators must find the same pool.
 		key := operatorKey{op.scope.env, param, c.operator(e.Args[i])}
 		key.op.scope.depth = 0
 		if c.m.operators[key] == nil {
-			c.m.operators[key] = op.scope.withArgument(param, e.Args[i], c, nil).env
+			c.m.operators[key] = op.scope.WithArgument(param, e.Args[i], c, nil).env
 		}
 		op.scope.env = c.m.operators[key]
 	}
 	params := slices.DeleteFunc(slices.Clone(op.def.Params), func(p *ir.Bound) bool { return p.Arity > 0 })
-	return c.m.pool(poolKey{op: op}, func(in scope) *activation {
+	return c.m.pool(poolKey{op: op}, func(in Compiler) *activation {
 		a := newActivation(len(params))
 		for i, param := range params {
-			in = in.with(param, a.argument(i))
+			in = in.With(param, a.argument(i))
 			in.env.scope.frame = in.frame
 		}
 		a.body = in.lazily(op.def.Body)
@@ -124,23 +124,23 @@ func (c scope) recurse(e *ir.Expr, op operator) code {
 	}).call(c.m, e, args)
 }
 
-// applyDefinition compiles f[x] where f is defined by a constructor. As in TLC, that needs f to have a value only at x.
-func (c scope) applyDefinition(e *ir.Expr) (code, bool) {
-	in, f := c.resolve(e.Args[0])
+// ApplyDefinition compiles f[x] where f is defined by a constructor. As in TLC, that needs f to have a value only at x.
+func (c Compiler) ApplyDefinition(e *ir.Expr) (Code, bool) {
+	in, f := c.Resolve(e.Args[0])
 	keys := e.Args[1:]
 	if f.Op == ir.OpFunc {
 		return c.applyBuilt(e, in, f), true
 	} else if inner := e.Args[0]; inner.Op == ir.OpApply { // f[x][y] needs f[x] to have a value only at y
-		in, f = c.resolve(inner.Args[0])
+		in, f = c.Resolve(inner.Args[0])
 		keys = []*ir.Expr{inner.Args[1], e.Args[1]}
 	}
 	if f.Op != ir.OpCall || !f.Def.Recursive || len(f.Args) > 0 || f.Def.Body.Op != ir.OpFunc ||
 		len(keys) == 2 && f.Def.Body.Args[0].Op != ir.OpFunc {
-		return code{}, false
+		return Code{}, false
 	}
-	p := c.m.pool(poolKey{in.operator(f), len(keys)}, func(in scope) *activation {
+	p := c.m.pool(poolKey{in.operator(f), len(keys)}, func(in Compiler) *activation {
 		a := newActivation(len(keys))
-		var args []code
+		var args []Code
 		for i := range keys {
 			args = append(args, a.argument(i))
 		}
@@ -172,20 +172,20 @@ const maxRemembered = 1 << 20
 
 // remembering is call for a function, which it evaluates once for each key. Unless the function
 // is constant, what is known of it holds only until its outermost application returns.
-func (p *pool) remembering(m *Machine, e *ir.Expr, keys []code, constant bool) code {
+func (p *pool) remembering(m *Machine, e *ir.Expr, keys []Code, constant bool) Code {
 	values := make([]value.Value, len(keys))
-	args := make([]code, len(keys))
+	args := make([]Code, len(keys))
 	for i := range args {
-		args[i].slot = &values[i]
+		args[i].Slot = &values[i]
 	}
 	call := p.call(m, e, args)
 	if p.known == nil {
 		p.known = map[[2]uint64]value.Value{}
 	}
-	return closure(func() value.Value {
+	return Closure(func() value.Value {
 		var digests [2]uint64
 		for i := range keys {
-			values[i] = keys[i].get()
+			values[i] = keys[i].Get()
 			digests[i] = values[i].Digest()
 		}
 		if p.busy == 0 && (!constant || len(p.known) > maxRemembered) {
@@ -193,7 +193,7 @@ func (p *pool) remembering(m *Machine, e *ir.Expr, keys []code, constant bool) c
 		}
 		v, ok := p.known[digests]
 		if !ok {
-			v = call.get()
+			v = call.Get()
 			if constant {
 				v = value.Keep(v)
 			}
@@ -204,48 +204,48 @@ func (p *pool) remembering(m *Machine, e *ir.Expr, keys []code, constant bool) c
 }
 
 // applyBuilt compiles e, whose function is f in the scope in. It builds the whole function only if that is kept.
-func (c scope) applyBuilt(e *ir.Expr, in scope, f *ir.Expr) code {
-	key := c.value(e.Args[1])
-	pointwise := func() code { return in.applyConstructor(f, key) }
+func (c Compiler) applyBuilt(e *ir.Expr, in Compiler, f *ir.Expr) Code {
+	key := c.Value(e.Args[1])
+	pointwise := func() Code { return in.applyConstructor(f, key) }
 	domain := in.traits(domainOf(f))
 	constant := in.traits(f)&changeful == 0
 	if domain&infinite != 0 || !constant && (domain&costly != 0 || !c.cached(e.Args[0])) {
 		return pointwise()
 	}
-	whole := c.value(e.Args[0])
+	whole := c.Value(e.Args[0])
 	m := c.m
-	if whole.slot != nil {
+	if whole.Slot != nil {
 		return apply(e, whole, key)
 	}
-	var point code
+	var point Code
 	var err *Error
-	return closure(func() value.Value {
-		if constant && point.run != nil {
-			return point.run()
-		} else if v := m.try(whole.run, &err); !v.IsNone() {
-			return lookup(e, v, key.get())
-		} else if point.run == nil {
+	return Closure(func() value.Value {
+		if constant && point.Run != nil {
+			return point.Run()
+		} else if v := m.Try(whole.Run, &err); !v.IsNone() {
+			return Lookup(e, v, key.Get())
+		} else if point.Run == nil {
 			point = pointwise()
 		}
-		return point.run()
+		return point.Run()
 	})
 }
 
 // cached reports whether e is a name whose value is kept once it has been computed.
-func (c scope) cached(e *ir.Expr) bool {
-	o, ok := c.open(e)
-	return ok && (o.cell != nil || o.scope.cached(o.body))
+func (c Compiler) cached(e *ir.Expr) bool {
+	o, ok := c.Open(e)
+	return ok && (o.Cell != nil || o.Inside.cached(o.Body))
 }
 
 // calling makes a call of an operator argument, whose code is to be run after filling the slots.
-func (c scope) calling(op *ir.Expr, arity int) (in scope, call *ir.Expr, slots []value.Value) {
+func (c Compiler) calling(op *ir.Expr, arity int) (in Compiler, call *ir.Expr, slots []value.Value) {
 	slots = make([]value.Value, arity)
 	callee := &ir.Bound{Arity: arity}
 	call = &ir.Expr{Op: ir.OpBound, Pos: op.Pos, Bound: callee}
-	in = c.withArgument(callee, op, c, nil)
+	in = c.WithArgument(callee, op, c, nil)
 	for i := range slots {
 		name := new(ir.Bound)
-		in = in.with(name, code{slot: &slots[i]})
+		in = in.With(name, Code{Slot: &slots[i]})
 		call.Args = append(call.Args, &ir.Expr{Op: ir.OpBound, Pos: op.Pos, Bound: name})
 	}
 	return in, call, slots

@@ -9,7 +9,19 @@
 // live in an arena, so a successor that the caller does not keep costs no memory.
 //
 // Closures own their slots, so each goroutine needs its own Machine. Errors
-// travel as panics of *Error, and never leave the package that way.
+// travel as panics of *Error. Formula, Action and Macro turn them into results.
+//
+// Most callers need only Program, Machine, Term, Formula and Action. The rest is
+// for package replay, which has its own way of running statements but takes the
+// meaning of expressions from here:
+//
+//   - A Compiler turns an expression into Code, and says what is known of it before it runs.
+//     Binding, Counter and Form hold the values of a statement's names.
+//   - As, Lookup, Length, LogAt and their like are single operators, with their errors.
+//   - An Editor changes a variable in place, and a PutBatch postpones its puts.
+//     Large values are then held in tables, which the operators can read.
+//
+// Those do panic with an *Error, so they must run under a Machine's Do, Try or Recover.
 package eval
 
 import (
@@ -35,8 +47,8 @@ func (e *Error) Error() string { return e.Diag().Error() }
 // Diag is e as a mistake in the user's input.
 func (e *Error) Diag() *diag.Error { return &diag.Error{Pos: e.Pos, Msg: e.Msg} }
 
-// errorf makes an Error, cutting long values short.
-func errorf(pos diag.Pos, format string, args ...any) *Error {
+// Errorf makes an Error, cutting long values short.
+func Errorf(pos diag.Pos, format string, args ...any) *Error {
 	for i, a := range args {
 		if v, ok := a.(value.Value); ok {
 			args[i] = v.Brief(200)
@@ -47,7 +59,7 @@ func errorf(pos diag.Pos, format string, args ...any) *Error {
 
 // limitf makes an Error for an expression that is too large or too deep.
 func limitf(pos diag.Pos, format string, args ...any) *Error {
-	err := errorf(pos, format, args...)
+	err := Errorf(pos, format, args...)
 	err.Limit = true
 	return err
 }
@@ -69,8 +81,6 @@ type Program struct {
 	Design    *ir.Design
 	analysis  analysis
 	constants sync.Map // *ir.Expr to value.Value
-	rewrites  sync.Map // *ir.Step to a function that gives its optimise.Rewritten
-	uses      sync.Map // *ir.Process to its uses
 	misses    sync.Map // the set of each Miss
 	probes    sync.Map // a probe's number to an *atomic.Bool that says whether it was hit
 }
@@ -97,7 +107,7 @@ type Machine struct {
 	calls     []*pool       // the recursive calls in progress
 	pools     map[poolKey]*pool
 	operators map[operatorKey]*env
-	forms     map[*value.Value]*form // in replay: of the records in slots
+	forms     map[*value.Value]*Form // in replay: of the records in slots
 
 	watcher  Watcher
 	chooser  Chooser
@@ -109,12 +119,13 @@ type Machine struct {
 }
 
 // Machine makes a machine.
-func (p *Program) Machine() *Machine { return p.machine(value.NewArena(1 << 15)) }
+func (p *Program) Machine() *Machine { return p.MachineOn(value.NewArena(1 << 15)) }
 
-func (p *Program) machine(a *value.Arena) *Machine {
+// MachineOn makes a machine whose temporary values are in the given arena.
+func (p *Program) MachineOn(a *value.Arena) *Machine {
 	return &Machine{
 		prog: p, arena: a, pools: map[poolKey]*pool{}, operators: map[operatorKey]*env{},
-		Registers: Registers{}, forms: map[*value.Value]*form{},
+		Registers: Registers{}, forms: map[*value.Value]*Form{},
 	}
 }
 
@@ -145,8 +156,19 @@ func (m *Machine) leave(h height, mark int, err *error) {
 	}
 }
 
-// try runs f, and gives None if it fails.
-func (m *Machine) try(f func() value.Value, err **Error) (v value.Value) {
+// Do runs f, and gives the Error with which it fails. The temporary values that f makes end with it.
+func (m *Machine) Do(f func()) (err error) {
+	defer m.leave(m.height(), m.arena.Mark(), &err)
+	f()
+	return nil
+}
+
+// Recover takes the result of recover, where none of the machine's code is still running, and makes the
+// machine fit to run again. It resumes any panic that is not an *Error.
+func (m *Machine) Recover(r any) *Error { return m.caught(r, height{}) }
+
+// Try runs f, and gives None if it fails.
+func (m *Machine) Try(f func() value.Value, err **Error) (v value.Value) {
 	h := m.height()
 	defer func() {
 		if r := recover(); r != nil {
@@ -167,7 +189,7 @@ func (m *Machine) Assumes() error {
 		if ok, err := m.Formula(Term{Expr: e}).Holds(nil, nil); err != nil {
 			return err
 		} else if !ok {
-			return errorf(e.Pos, "this assumption is false")
+			return Errorf(e.Pos, "this assumption is false")
 		}
 	}
 	return nil
@@ -179,7 +201,7 @@ func (m *Machine) Init(yield func(State) bool) (err error) {
 	defer m.leave(m.height(), m.arena.Mark(), &err)
 	e := m.prog.Design.Model.Init
 	f := &frame{cur: m.blank(), initial: true}
-	scope{m: m, frame: f}.action(e, func() bool {
+	Compiler{m: m, frame: f}.action(e, func() bool {
 		m.complete(f.cur, e, "the initial predicate")
 		return yield(f.cur)
 	})()
@@ -188,11 +210,12 @@ func (m *Machine) Init(yield func(State) bool) (err error) {
 
 func (m *Machine) blank() State {
 	s := make(State, len(m.prog.Design.Vars))
-	unset(s)
+	Unset(s)
 	return s
 }
 
-func unset(slots []value.Value) {
+// Unset empties slots.
+func Unset(slots []value.Value) {
 	for i := range slots {
 		slots[i] = value.None
 	}
@@ -201,7 +224,7 @@ func unset(slots []value.Value) {
 func (m *Machine) complete(s State, e *ir.Expr, what string) {
 	for i, v := range s {
 		if v.IsNone() {
-			panic(errorf(e.Pos, "%s gives no value to %s", what, m.prog.Design.Vars[i].Name))
+			panic(Errorf(e.Pos, "%s gives no value to %s", what, m.prog.Design.Vars[i].Name))
 		}
 	}
 }
@@ -213,7 +236,7 @@ type Formula struct {
 	// forms has the code for no state, for one and for two.
 	forms [3]struct {
 		frame *frame
-		code  code
+		code  Code
 	}
 }
 
@@ -230,12 +253,12 @@ func (f *Formula) run(s, next State) value.Value {
 		if next != nil {
 			fr.next = f.m.blank()
 		}
-		form.code = f.m.scope(f.term.Scope, fr).value(f.term.Expr)
+		form.code = f.m.scope(f.term.Scope, fr).Value(f.term.Expr)
 		form.frame = fr
 	}
 	copy(form.frame.cur, s)
 	copy(form.frame.next, next)
-	return form.code.get()
+	return form.code.Get()
 }
 
 // Value evaluates f in s, with next for its primed variables. Either may be nil. The result lasts.
@@ -253,7 +276,7 @@ func (f *Formula) Digest(s, next State) (h uint64, err error) {
 // Holds is f's Value, which must be a boolean.
 func (f *Formula) Holds(s, next State) (ok bool, err error) {
 	defer f.m.leave(f.m.height(), f.m.arena.Mark(), &err)
-	return asBool(f.term.Expr, f.run(s, next)), nil
+	return AsBool(f.term.Expr, f.run(s, next)), nil
 }
 
 // Action is a compiled next-state relation.
@@ -322,7 +345,7 @@ func (a *Action) Successors(s State, yield func(next State) bool) (err error) {
 	if a.direct {
 		copy(a.next, s)
 	} else if a.running {
-		unset(a.next) // an error kept the last run from doing that
+		Unset(a.next) // an error kept the last run from doing that
 	}
 	a.running = true
 	a.yield = yield

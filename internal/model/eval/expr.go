@@ -6,17 +6,19 @@ import (
 )
 
 func expected(e *ir.Expr, what string, v value.Value) *Error {
-	return errorf(e.Pos, "expected %s, but the value is %v", what, v)
+	return Errorf(e.Pos, "expected %s, but the value is %v", what, v)
 }
 
-func asBool(e *ir.Expr, v value.Value) bool {
+// AsBool checks that v, the value of e, is a boolean.
+func AsBool(e *ir.Expr, v value.Value) bool {
 	if v != value.True && v != value.False {
 		panic(expected(e, "a boolean", v))
 	}
 	return v.Bool()
 }
 
-func asInt(e *ir.Expr, v value.Value) int64 {
+// AsInt checks that v, the value of e, is an integer.
+func AsInt(e *ir.Expr, v value.Value) int64 {
 	if !v.IsInt() {
 		mismatch(e, value.KindInt, v)
 	}
@@ -31,8 +33,8 @@ var kindNames = map[value.Kind]string{
 //go:noinline
 func mismatch(e *ir.Expr, k value.Kind, v value.Value) { panic(expected(e, kindNames[k], v)) }
 
-// as checks that v, the value of e, is a string, a sequence or a set.
-func as(k value.Kind, e *ir.Expr, v value.Value) value.Value {
+// As checks that v, the value of e, is a string, a sequence or a set.
+func As(k value.Kind, e *ir.Expr, v value.Value) value.Value {
 	if v.Kind() != k {
 		return convert(k, e, v)
 	}
@@ -46,27 +48,28 @@ func convert(k value.Kind, e *ir.Expr, v value.Value) value.Value {
 	return v.Plain()
 }
 
-func asFunc(e *ir.Expr, v value.Value) value.Value {
+// AsFunc checks that v, the value of e, is a function or a sequence.
+func AsFunc(e *ir.Expr, v value.Value) value.Value {
 	if !v.IsFunc() {
 		mismatch(e, value.KindFunc, v)
 	}
 	return v
 }
 
-// value compiles e.
-func (c scope) value(e *ir.Expr) code {
+// Value compiles e.
+func (c Compiler) Value(e *ir.Expr) Code {
 	if e == c.frame.index {
-		return code{slot: &c.frame.key}
+		return Code{Slot: &c.frame.key}
 	}
 	switch e.Op {
 	case ir.OpBool:
-		return fixed(value.Bool(e.Int != 0))
+		return Fixed(value.Bool(e.Int != 0))
 	case ir.OpInt:
-		return fixed(value.Int(e.Int))
+		return Fixed(value.Int(e.Int))
 	case ir.OpString:
-		return fixed(value.Symbol(e.Str))
+		return Fixed(value.Symbol(e.Str))
 	case ir.OpModelValue:
-		return fixed(value.Model(e.Str))
+		return Fixed(value.Model(e.Str))
 	}
 	if t := c.traits(e); t&changeful == 0 {
 		return c.constant(e, t)
@@ -74,41 +77,42 @@ func (c scope) value(e *ir.Expr) code {
 	return c.compute(e)
 }
 
-func (c scope) values(es []*ir.Expr) []code {
-	codes := make([]code, len(es))
+func (c Compiler) values(es []*ir.Expr) []Code {
+	codes := make([]Code, len(es))
 	for i, e := range es {
-		codes[i] = c.value(e)
+		codes[i] = c.Value(e)
 	}
 	return codes
 }
 
-func (c scope) closure(e *ir.Expr) func() value.Value {
-	k := c.value(e)
-	if k.slot == nil {
-		return k.run
+// Closure is Value as a function.
+func (c Compiler) Closure(e *ir.Expr) func() value.Value {
+	k := c.Value(e)
+	if k.Slot == nil {
+		return k.Run
 	}
-	return func() value.Value { return *k.slot }
+	return func() value.Value { return *k.Slot }
 }
 
-// lazily is value, but it evaluates nothing while compiling e itself.
-func (c scope) lazily(e *ir.Expr) code {
+// lazily is Value, but it evaluates nothing while compiling e itself.
+func (c Compiler) lazily(e *ir.Expr) Code {
 	if t := c.traits(e); t&changeful == 0 {
 		return c.constant(e, t|costly)
 	}
-	return c.value(e)
+	return c.Value(e)
 }
 
 // constant compiles an expression that has one value. Cheap ones are evaluated now.
-func (c scope) constant(e *ir.Expr, t traits) code {
+func (c Compiler) constant(e *ir.Expr, t traits) Code {
 	shared := len(c.m.prog.analysis.of(e).free) == 0
 	if v, ok := c.m.prog.constants.Load(e); ok {
-		return fixed(v.(value.Value))
+		return Fixed(v.(value.Value))
 	}
 	v := value.None
 	run := func() value.Value {
 		if v.IsNone() {
 			k := c.compute(e)
-			v = value.Keep(k.get())
+			v = value.Keep(k.Get())
 			if shared {
 				first, _ := c.m.prog.constants.LoadOrStore(e, v)
 				v = first.(value.Value)
@@ -117,19 +121,19 @@ func (c scope) constant(e *ir.Expr, t traits) code {
 		return v
 	}
 	if t&costly != 0 {
-		return closure(run)
+		return Closure(run)
 	}
 	var err *Error
-	c.m.try(run, &err)
+	c.m.Try(run, &err)
 	if err != nil {
-		return failing(err)
+		return Failing(err)
 	}
-	return fixed(v)
+	return Fixed(v)
 }
 
-func (c scope) compute(e *ir.Expr) code {
+func (c Compiler) compute(e *ir.Expr) Code {
 	if e.Op == ir.OpBound || e.Op == ir.OpApply {
-		if k, ok := c.place(e); ok {
+		if k, ok := c.Place(e); ok {
 			return k
 		}
 	}
@@ -138,70 +142,70 @@ func (c scope) compute(e *ir.Expr) code {
 		return c.variable(e)
 	case ir.OpFlushed:
 		if c.frame.node != nil {
-			return c.frame.node.flushed(e.Args[0])
+			return c.frame.node.Flushed(e.Args[0])
 		}
-		return c.value(e.Args[0])
+		return c.Value(e.Args[0])
 	case ir.OpPrime:
-		return c.prime().value(e.Args[0])
+		return c.prime().Value(e.Args[0])
 	case ir.OpBound, ir.OpCall, ir.OpLet:
 		return c.name(e)
 	case ir.OpIf, ir.OpCase:
-		if cond := c.decided(e); cond != nil {
-			return c.value(cond)
-		} else if args := c.liveArms(e); len(args) == 1 {
-			return c.value(args[0])
+		if cond := c.Decided(e); cond != nil {
+			return c.Value(cond)
+		} else if args := c.LiveArms(e); len(args) == 1 {
+			return c.Value(args[0])
 		}
-		return closure(cases(c, e, scope.closure))
+		return Closure(cases(c, e, Compiler.Closure))
 	case ir.OpApply:
-		if k, ok := c.applyDefinition(e); ok {
+		if k, ok := c.ApplyDefinition(e); ok {
 			return k
 		} else if k, ok := c.applyWatched(e); ok {
 			return k
 		}
-		return apply(e, c.value(e.Args[0]), c.value(e.Args[1]))
+		return apply(e, c.Value(e.Args[0]), c.Value(e.Args[1]))
 	}
-	for _, compile := range []func(scope, *ir.Expr) func() value.Value{
-		scope.copying, scope.function, scope.set, scope.arithmetic, scope.sequence, scope.tlc, scope.instep, scope.native,
+	for _, compile := range []func(Compiler, *ir.Expr) func() value.Value{
+		Compiler.copying, Compiler.function, Compiler.set, Compiler.arithmetic, Compiler.sequence, Compiler.tlc, Compiler.instep, Compiler.native,
 	} {
 		if run := compile(c, e); run != nil {
-			return closure(run)
+			return Closure(run)
 		}
 	}
 	if test := c.logic(e); test != nil {
-		return closure(func() value.Value { return value.Bool(test()) })
+		return Closure(func() value.Value { return value.Bool(test()) })
 	}
-	return failing(errorf(e.Pos, "a temporal formula has no value in a state"))
+	return Failing(Errorf(e.Pos, "a temporal formula has no value in a state"))
 }
 
-func (c scope) variable(e *ir.Expr) code {
+func (c Compiler) variable(e *ir.Expr) Code {
 	f := c.frame
 	if f.node != nil {
-		return f.node.variable(e)
+		return f.node.Current(e)
 	} else if f.cur == nil {
-		return failing(errorf(e.Pos, "the variable %s has no value here", e.Var.Name))
+		return Failing(Errorf(e.Pos, "the variable %s has no value here", e.Var.Name))
 	}
 	slot := &f.cur[e.Var.Index]
-	whole := code{slot: slot}
+	whole := Code{Slot: slot}
 	if f.initial {
-		whole = closure(func() value.Value {
+		whole = Closure(func() value.Value {
 			if slot.IsNone() {
-				panic(errorf(e.Pos, "%s is used before it has a value", e.Var.Name))
+				panic(Errorf(e.Pos, "%s is used before it has a value", e.Var.Name))
 			}
 			return *slot
 		})
 	}
 	if e.Op == ir.OpOwn {
-		return c.m.touching(e.Var, f.self, apply(e, whole, fixed(f.self)))
+		return c.m.touching(e.Var, f.self, apply(e, whole, Fixed(f.self)))
 	}
 	return c.m.touching(e.Var, value.None, whole)
 }
 
-// decided is the arm that an IF takes if its condition is constant, or nil.
-func (c scope) decided(e *ir.Expr) *ir.Expr {
+// Decided is the arm that an IF takes if its condition is constant, or nil.
+func (c Compiler) Decided(e *ir.Expr) *ir.Expr {
 	if e.Op == ir.OpIf && c.traits(e.Args[0])&changeful == 0 {
-		if k := c.value(e.Args[0]); k.fixed && *k.slot == value.True {
+		if k := c.Value(e.Args[0]); k.Fixed && *k.Slot == value.True {
 			return e.Args[1]
-		} else if k.fixed && *k.slot == value.False {
+		} else if k.Fixed && *k.Slot == value.False {
 			return e.Args[2]
 		}
 	}
@@ -209,12 +213,12 @@ func (c scope) decided(e *ir.Expr) *ir.Expr {
 }
 
 // cases compiles an IF or a CASE.
-func cases[T any](c scope, e *ir.Expr, compile func(scope, *ir.Expr) func() T) func() T {
-	args := c.liveArms(e)
+func cases[T any](c Compiler, e *ir.Expr, compile func(Compiler, *ir.Expr) func() T) func() T {
+	args := c.LiveArms(e)
 	if len(args) == 1 {
 		return compile(c, args[0])
 	} else if len(args) == 3 {
-		cond := c.test(args[0])
+		cond := c.Test(args[0])
 		yes := compile(c, args[1])
 		no := compile(c, args[2])
 		return func() T {
@@ -227,9 +231,9 @@ func cases[T any](c scope, e *ir.Expr, compile func(scope, *ir.Expr) func() T) f
 	var conds []func() bool
 	var arms []func() T
 	for i := 0; i+1 < len(args); i += 2 {
-		conds, arms = append(conds, c.test(args[i])), append(arms, compile(c, args[i+1]))
+		conds, arms = append(conds, c.Test(args[i])), append(arms, compile(c, args[i+1]))
 	}
-	other := func() T { panic(noCase(e)) }
+	other := func() T { panic(NoCase(e)) }
 	if len(args)%2 == 1 {
 		other = compile(c, args[len(args)-1])
 	}
@@ -243,16 +247,18 @@ func cases[T any](c scope, e *ir.Expr, compile func(scope, *ir.Expr) func() T) f
 	}
 }
 
-func noCase(e *ir.Expr) *Error { return errorf(e.Pos, "no condition of this CASE is true") }
+// NoCase is the error of e, a CASE of which no condition holds.
+func NoCase(e *ir.Expr) *Error { return Errorf(e.Pos, "no condition of this CASE is true") }
 
 func outside(e *ir.Expr, f, key value.Value) *Error {
 	if !f.IsFunc() {
-		return errorf(e.Pos, "cannot apply %v to %v: it is not a function", f, key)
+		return Errorf(e.Pos, "cannot apply %v to %v: it is not a function", f, key)
 	}
-	return errorf(e.Pos, "%v is not in the domain of %v", key, f)
+	return Errorf(e.Pos, "%v is not in the domain of %v", key, f)
 }
 
-func lookup(e *ir.Expr, f, key value.Value) value.Value {
+// Lookup is the value of e, which is f[key].
+func Lookup(e *ir.Expr, f, key value.Value) value.Value {
 	if f.IsFunc() {
 		if v, ok := f.Get(key); ok {
 			return v
@@ -262,18 +268,18 @@ func lookup(e *ir.Expr, f, key value.Value) value.Value {
 }
 
 // apply compiles f[key].
-func apply(e *ir.Expr, f, key code) code {
-	if !key.fixed {
-		return closure(func() value.Value {
-			fv := f.get()
-			k := key.get()
+func apply(e *ir.Expr, f, key Code) Code {
+	if !key.Fixed {
+		return Closure(func() value.Value {
+			fv := f.Get()
+			k := key.Get()
 			if fv.Kind() == value.KindSeq && k.IsInt() && uint64(k.Int()-1) < uint64(fv.Len()) {
 				return fv.Items()[k.Int()-1]
 			}
-			return lookup(e, fv, k)
+			return Lookup(e, fv, k)
 		})
 	}
-	k := *key.slot
+	k := *key.Slot
 	place := 0
 	search := func(fv value.Value) value.Value {
 		if fv.Kind() == value.KindFunc {
@@ -282,12 +288,12 @@ func apply(e *ir.Expr, f, key code) code {
 				return fv.Items()[i]
 			}
 		}
-		return lookup(e, fv, k)
+		return Lookup(e, fv, k)
 	}
 	if k.IsInt() && k.Int() > 0 {
 		i := int(k.Int() - 1)
-		return closure(func() value.Value {
-			fv := f.get()
+		return Closure(func() value.Value {
+			fv := f.Get()
 			if fv.Kind() == value.KindSeq && i < fv.Len() {
 				return fv.Items()[i]
 			} else if v, ok := fv.At(place, k); ok {
@@ -296,8 +302,8 @@ func apply(e *ir.Expr, f, key code) code {
 			return search(fv)
 		})
 	}
-	return closure(func() value.Value {
-		fv := f.get()
+	return Closure(func() value.Value {
+		fv := f.Get()
 		if v, ok := fv.At(place, k); ok {
 			return v
 		}
@@ -306,7 +312,7 @@ func apply(e *ir.Expr, f, key code) code {
 }
 
 // function compiles the operators that make functions and take them apart.
-func (c scope) function(e *ir.Expr) func() value.Value {
+func (c Compiler) function(e *ir.Expr) func() value.Value {
 	a := c.m.arena
 	switch e.Op {
 	case ir.OpTuple:
@@ -314,7 +320,7 @@ func (c scope) function(e *ir.Expr) func() value.Value {
 		return func() value.Value {
 			v, items := a.NewSeq(len(parts))
 			for i := range items {
-				items[i] = parts[i].get()
+				items[i] = parts[i].Get()
 			}
 			return v
 		}
@@ -324,67 +330,67 @@ func (c scope) function(e *ir.Expr) func() value.Value {
 		return func() value.Value {
 			v, items := a.NewRecord(shape)
 			for i := range items {
-				items[i] = parts[i].get()
+				items[i] = parts[i].Get()
 			}
 			return v
 		}
 	case ir.OpFunc:
 		in, pattern := c.patterns(e.Binders)
 		domain := c.domain(e)
-		body := in.value(e.Args[0])
+		body := in.Value(e.Args[0])
 		return func() value.Value {
 			keys := domain()
 			v, items := a.NewFunc(keys)
 			for i, key := range keys.Items() {
 				pattern.bind(key)
-				items[i] = body.get()
+				items[i] = body.Get()
 			}
 			return v
 		}
 	case ir.OpExcept:
-		in, at := c.withSlot(e.Bound)
-		f, change := c.value(e.Args[0]), c.except(e, c.values(e.Args[2:]), at, in.value(e.Args[1]), c.m.missed(func() Miss { return Miss{Pos: e.Pos} }))
-		return func() value.Value { return change(f.get()) }
+		in, at := c.WithSlot(e.Bound)
+		f, change := c.Value(e.Args[0]), c.except(e, c.values(e.Args[2:]), at, in.Value(e.Args[1]), c.m.missed(func() Miss { return Miss{Pos: e.Pos} }))
+		return func() value.Value { return change(f.Get()) }
 	case ir.OpDomain:
-		f := c.value(e.Args[0])
-		return func() value.Value { return a.Domain(asFunc(e.Args[0], f.get())) }
+		f := c.Value(e.Args[0])
+		return func() value.Value { return a.Domain(AsFunc(e.Args[0], f.Get())) }
 	case ir.OpPair:
-		key := c.value(e.Args[0])
-		v := c.value(e.Args[1])
-		return func() value.Value { return a.Put(value.EmptySeq, key.get(), v.get()) }
+		key := c.Value(e.Args[0])
+		v := c.Value(e.Args[1])
+		return func() value.Value { return a.Put(value.EmptySeq, key.Get(), v.Get()) }
 	case ir.OpMerge:
-		g := c.value(e.Args[1])
+		g := c.Value(e.Args[1])
 		if pair := e.Args[0]; pair.Op == ir.OpPair {
-			key := c.value(pair.Args[0])
-			v := c.value(pair.Args[1])
-			return func() value.Value { return a.Put(asFunc(e.Args[1], g.get()), key.get(), v.get()) }
+			key := c.Value(pair.Args[0])
+			v := c.Value(pair.Args[1])
+			return func() value.Value { return a.Put(AsFunc(e.Args[1], g.Get()), key.Get(), v.Get()) }
 		}
-		f := c.value(e.Args[0])
-		return func() value.Value { return a.Merge(asFunc(e.Args[0], f.get()), asFunc(e.Args[1], g.get())) }
+		f := c.Value(e.Args[0])
+		return func() value.Value { return a.Merge(AsFunc(e.Args[0], f.Get()), AsFunc(e.Args[1], g.Get())) }
 	}
 	return nil
 }
 
 // except compiles the change of a function at path to v, which finds the old value in at.
 // A path that leaves a domain calls missed, and changes nothing.
-func (c scope) except(e *ir.Expr, path []code, at *value.Value, v code, missed func()) func(value.Value) value.Value {
+func (c Compiler) except(e *ir.Expr, path []Code, at *value.Value, v Code, missed func()) func(value.Value) value.Value {
 	key, a, shares := path[0], c.m.arena, c.shares(e)
 	rest := func(old value.Value) value.Value {
 		*at = old
-		return v.get()
+		return v.Get()
 	}
 	if len(path) > 1 {
 		rest = c.except(e, path[1:], at, v, missed)
 	}
 	return func(f value.Value) value.Value {
 		if !f.IsFunc() {
-			panic(errorf(e.Pos, "cannot change %v at %v: it is not a function", f, key.get()))
+			panic(Errorf(e.Pos, "cannot change %v at %v: it is not a function", f, key.Get()))
 		}
 		if shares && worthSharing(f, 1) {
-			return exceptLarge(a, f, key.get(), rest)
+			return exceptLarge(a, f, key.Get(), rest)
 		}
 		f = f.Plain()
-		i := f.Index(key.get())
+		i := f.Index(key.Get())
 		if i < 0 {
 			missed()
 			return f
@@ -394,10 +400,10 @@ func (c scope) except(e *ir.Expr, path []code, at *value.Value, v code, missed f
 }
 
 // domain compiles the domain of a function constructor.
-func (c scope) domain(f *ir.Expr) func() value.Value {
+func (c Compiler) domain(f *ir.Expr) func() value.Value {
 	e := domainOf(f)
-	k := c.value(e)
-	return func() value.Value { return as(value.KindSet, e, k.get()) }
+	k := c.Value(e)
+	return func() value.Value { return As(value.KindSet, e, k.Get()) }
 }
 
 func domainOf(f *ir.Expr) *ir.Expr {
@@ -412,25 +418,25 @@ func domainOf(f *ir.Expr) *ir.Expr {
 }
 
 // applyConstructor compiles [x \in S |-> body][keys[0]][keys[1]]..., where body is such a constructor for each key but the last.
-func (c scope) applyConstructor(f *ir.Expr, keys ...code) code {
-	return closure(applied(c, f, keys[0], func(in scope, body *ir.Expr) func() value.Value {
+func (c Compiler) applyConstructor(f *ir.Expr, keys ...Code) Code {
+	return Closure(applied(c, f, keys[0], func(in Compiler, body *ir.Expr) func() value.Value {
 		if len(keys) > 1 {
-			return in.applyConstructor(body, keys[1:]...).run
+			return in.applyConstructor(body, keys[1:]...).Run
 		}
 		k := in.lazily(body)
-		return func() value.Value { return k.get() }
+		return func() value.Value { return k.Get() }
 	}))
 }
 
 // applied compiles the body of the constructor f, with its names bound to key.
-func applied[T any](c scope, f *ir.Expr, key code, compile func(scope, *ir.Expr) func() T) func() T {
+func applied[T any](c Compiler, f *ir.Expr, key Code, compile func(Compiler, *ir.Expr) func() T) func() T {
 	in, pattern := c.patterns(f.Binders)
-	has := c.member(domainOf(f))
+	has := c.Member(domainOf(f))
 	body := compile(in, f.Args[0])
 	return func() T {
-		k := key.get()
+		k := key.Get()
 		if !has(k) {
-			panic(errorf(f.Pos, "%v is not in the domain of this function", k))
+			panic(Errorf(f.Pos, "%v is not in the domain of this function", k))
 		}
 		pattern.bind(k)
 		return body()
@@ -454,17 +460,17 @@ func (p *pattern) bind(v value.Value) {
 
 func (p *pattern) split(v value.Value) {
 	if v.Kind() != value.KindSeq || v.Len() != len(p.parts) {
-		panic(errorf(p.set.Pos, "%v is not a tuple of %d", v, len(p.parts)))
+		panic(Errorf(p.set.Pos, "%v is not a tuple of %d", v, len(p.parts)))
 	}
 	for i, x := range v.Items() {
 		p.parts[i].bind(x)
 	}
 }
 
-func (c scope) pattern(b ir.Binder) (scope, pattern) {
+func (c Compiler) pattern(b ir.Binder) (Compiler, pattern) {
 	parts := make([]pattern, len(b.Names))
 	for i, name := range b.Names {
-		c, parts[i].slot = c.withSlot(name)
+		c, parts[i].slot = c.WithSlot(name)
 	}
 	if !b.Tuple {
 		return c, parts[0]
@@ -473,7 +479,7 @@ func (c scope) pattern(b ir.Binder) (scope, pattern) {
 }
 
 // patterns binds the names of a function constructor to one key.
-func (c scope) patterns(binders []ir.Binder) (scope, pattern) {
+func (c Compiler) patterns(binders []ir.Binder) (Compiler, pattern) {
 	parts := make([]pattern, len(binders))
 	for i, b := range binders {
 		c, parts[i] = c.pattern(b)

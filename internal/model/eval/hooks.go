@@ -26,42 +26,42 @@ func (m *Machine) effect() {
 }
 
 // touching is k, and tells the watcher of v at key.
-func (m *Machine) touching(v *ir.Var, key value.Value, k code) code {
+func (m *Machine) touching(v *ir.Var, key value.Value, k Code) Code {
 	w := m.watcher
 	if w == nil {
 		return k
 	}
-	return closure(func() value.Value {
+	return Closure(func() value.Value {
 		w.Touch(v.Index, key)
-		return k.get()
+		return k.Get()
 	})
 }
 
 // touchingAt is key, and tells the watcher of v at that key.
-func (m *Machine) touchingAt(v *ir.Var, key code) code {
+func (m *Machine) touchingAt(v *ir.Var, key Code) Code {
 	w := m.watcher
 	if w == nil {
 		return key
 	}
-	return closure(func() value.Value {
-		k := key.get()
+	return Closure(func() value.Value {
+		k := key.Get()
 		w.Touch(v.Index, k)
 		return k
 	})
 }
 
 // applyWatched compiles v[key] so that it touches only that key.
-func (c scope) applyWatched(e *ir.Expr) (code, bool) {
+func (c Compiler) applyWatched(e *ir.Expr) (Code, bool) {
 	if c.m.watcher == nil {
-		return code{}, false
+		return Code{}, false
 	}
-	in, f := c.resolve(e.Args[0])
+	in, f := c.Resolve(e.Args[0])
 	if f.Op != ir.OpVar || in.frame.cur == nil || in.frame.initial {
-		return code{}, false
+		return Code{}, false
 	}
-	whole, key := code{slot: &in.frame.cur[f.Var.Index]}, c.value(e.Args[1])
-	if key.fixed {
-		return c.m.touching(f.Var, *key.slot, apply(e, whole, key)), true
+	whole, key := Code{Slot: &in.frame.cur[f.Var.Index]}, c.Value(e.Args[1])
+	if key.Fixed {
+		return c.m.touching(f.Var, *key.Slot, apply(e, whole, key)), true
 	}
 	return apply(e, whole, c.m.touchingAt(f.Var, key)), true
 }
@@ -86,7 +86,7 @@ func (m *Machine) Instance(process *ir.Process, self value.Value) *Action {
 		if p == nil {
 			p = m.scope(nil, &frame{cur: a.cur}).instance(process, self, a.next, func() bool { return a.yield(a.next) })
 		}
-		i := p.find(p.pc.get())
+		i := p.find(p.pc.Get())
 		return i < 0 || p.run(i)
 	}
 	return a
@@ -120,12 +120,12 @@ func (m *Machine) anyBranch(at diag.Pos, n int, try func(int) bool) cont {
 }
 
 // anyElement compiles a choice of an element of set, which is the code for e.
-func (m *Machine) anyElement(e *ir.Expr, set code, try func(value.Value) bool) cont {
+func (m *Machine) anyElement(e *ir.Expr, set Code, try func(value.Value) bool) cont {
 	var items []value.Value
 	tryAt := func(i int) bool { return try(items[i]) }
 	c := m.chooser
 	return func() bool {
-		all := as(value.KindSet, e, set.get()).Items()
+		all := As(value.KindSet, e, set.Get()).Items()
 		if c != nil {
 			items = all
 			return c.Element(e.Pos, all, tryAt)
@@ -140,13 +140,13 @@ func (m *Machine) anyElement(e *ir.Expr, set code, try func(value.Value) bool) c
 }
 
 // exists compiles \E in an action.
-func (c scope) exists(e *ir.Expr, binders []ir.Binder, compile func(scope) cont) cont {
+func (c Compiler) exists(e *ir.Expr, binders []ir.Binder, compile func(Compiler) cont) cont {
 	if len(binders) == 0 || binders[0].Set == nil {
 		return c.all(e, binders, compile)
 	}
 	in, pattern := c.pattern(binders[0])
 	body := in.exists(e, binders[1:], compile)
-	return c.m.anyElement(binders[0].Set, c.value(binders[0].Set), func(x value.Value) bool {
+	return c.m.anyElement(binders[0].Set, c.Value(binders[0].Set), func(x value.Value) bool {
 		pattern.bind(x)
 		return body()
 	})

@@ -20,8 +20,8 @@ func newLog(a *value.Arena, base int64, items value.Value) value.Value {
 	return v
 }
 
-// logParts takes a log apart. In replay its items may be a sequence in a trie.
-func logParts(e *ir.Expr, log value.Value) (int64, value.Value) {
+// LogParts takes a log apart. In replay its items may be a sequence in a trie.
+func LogParts(e *ir.Expr, log value.Value) (int64, value.Value) {
 	base, ok := log.At(0, baseField)
 	items, also := log.At(1, itemsField)
 	if !ok || !also {
@@ -41,7 +41,7 @@ func logSlice(e *ir.Expr, base int64, items value.Value, from, to int64) value.V
 	if from > to {
 		return value.EmptySeq
 	} else if last := base + int64(items.Len()); from <= base || to > last {
-		panic(errorf(e.Pos, "the log holds %d..%d, and not %d..%d", base+1, last, from, to))
+		panic(Errorf(e.Pos, "the log holds %d..%d, and not %d..%d", base+1, last, from, to))
 	}
 	if items.IsBig() {
 		return sliceLarge(items, from-base, to-base, false)
@@ -49,10 +49,10 @@ func logSlice(e *ir.Expr, base int64, items value.Value, from, to int64) value.V
 	return items.Slice(int(from-base-1), int(to-base))
 }
 
-// logAt is the value of e, which is LogAt(log, index).
-func logAt(e *ir.Expr, log, index value.Value) value.Value {
-	base, items := logParts(e.Args[0], log)
-	i := asInt(e.Args[1], index)
+// LogAt is the value of e, which is LogAt(log, index).
+func LogAt(e *ir.Expr, log, index value.Value) value.Value {
+	base, items := LogParts(e.Args[0], log)
+	i := AsInt(e.Args[1], index)
 	if at := uint64(i - base - 1); i > base && at < uint64(items.Len()) && items.Kind() == value.KindSeq {
 		return items.Items()[at]
 	}
@@ -61,9 +61,9 @@ func logAt(e *ir.Expr, log, index value.Value) value.Value {
 
 // cutLog is LogTruncate or LogDrop.
 func cutLog(a *value.Arena, e *ir.Expr, log value.Value, i int64, front bool) value.Value {
-	base, items := logParts(e, log)
+	base, items := LogParts(e, log)
 	if front {
-		return newLog(a, i, logSlice(e, base, items, add(e, i, 1), base+int64(items.Len())))
+		return newLog(a, i, logSlice(e, base, items, Add(e, i, 1), base+int64(items.Len())))
 	}
 	return newLog(a, base, logSlice(e, base, items, base+1, i))
 }
@@ -77,7 +77,8 @@ func parseInt(s string) (int64, bool) {
 	return i, err == nil && string(strconv.AppendInt(room[:0], i, 10)) == s
 }
 
-func size(e *ir.Expr, v value.Value) int64 {
+// Size is what the standard module's Size gives for v, the value of e.
+func Size(e *ir.Expr, v value.Value) int64 {
 	if v.Kind() == value.KindString {
 		return int64(v.Len())
 	} else if t := asByteTable(v); t != nil {
@@ -85,17 +86,17 @@ func size(e *ir.Expr, v value.Value) int64 {
 	} else if t := asTrie(v); t != nil && t.texts == t.count {
 		return int64(t.bytes)
 	}
-	v = asFunc(e, v).Plain()
+	v = AsFunc(e, v).Plain()
 	total := 0
 	for i, x := range v.Items() {
-		total += as(value.KindString, e, v.Key(i)).Len() + as(value.KindString, e, x).Len()
+		total += As(value.KindString, e, v.Key(i)).Len() + As(value.KindString, e, x).Len()
 	}
 	return int64(total)
 }
 
 func bucket(a *value.Arena, e *ir.Expr, f value.Value, i, n int64) value.Value {
 	if i < 0 || i >= n {
-		panic(errorf(e.Pos, "there is no bucket %d among %d", i, n))
+		panic(Errorf(e.Pos, "there is no bucket %d among %d", i, n))
 	} else if t := asByteTable(f); t != nil {
 		return t.bucket(a, i, n)
 	}
@@ -103,13 +104,13 @@ func bucket(a *value.Arena, e *ir.Expr, f value.Value, i, n int64) value.Value {
 }
 
 // instep compiles the operators of the module Instep.
-func (c scope) instep(e *ir.Expr) func() value.Value {
+func (c Compiler) instep(e *ir.Expr) func() value.Value {
 	if e.Op < ir.OpIsInt || e.Op > ir.OpLogDrop {
 		return nil
 	}
-	var x, y, z code
-	for i, operand := range []*code{&x, &y, &z}[:len(e.Args)] {
-		*operand = c.value(e.Args[i])
+	var x, y, z Code
+	for i, operand := range []*Code{&x, &y, &z}[:len(e.Args)] {
+		*operand = c.Value(e.Args[i])
 	}
 	a := c.m.arena
 	first := e.Args[0]
@@ -117,16 +118,16 @@ func (c scope) instep(e *ir.Expr) func() value.Value {
 	switch e.Op {
 	case ir.OpIsInt:
 		return func() value.Value {
-			v := x.get()
+			v := x.Get()
 			if v.Kind() == value.KindModel {
 				return value.False
 			}
-			_, ok := parseInt(as(value.KindString, first, v).Text())
+			_, ok := parseInt(As(value.KindString, first, v).Text())
 			return value.Bool(ok)
 		}
 	case ir.OpToInt:
 		return func() value.Value {
-			v := as(value.KindString, first, x.get())
+			v := As(value.KindString, first, x.Get())
 			i, ok := parseInt(v.Text())
 			if !ok {
 				panic(expected(first, "the text of an integer", v))
@@ -134,62 +135,62 @@ func (c scope) instep(e *ir.Expr) func() value.Value {
 			return value.Int(i)
 		}
 	case ir.OpFromInt:
-		return func() value.Value { return value.String(strconv.FormatInt(asInt(first, x.get()), 10)) }
+		return func() value.Value { return value.String(strconv.FormatInt(AsInt(first, x.Get()), 10)) }
 	case ir.OpAddFits:
-		return func() value.Value { return value.Bool(addFits(asInt(first, x.get()), asInt(last, y.get()))) }
+		return func() value.Value { return value.Bool(AddFits(AsInt(first, x.Get()), AsInt(last, y.Get()))) }
 	case ir.OpExpect:
 		return func() value.Value { return value.True }
 	case ir.OpFingerprint:
-		return func() value.Value { return value.Int(int64(x.get().Digest())) }
+		return func() value.Value { return value.Int(int64(x.Get().Digest())) }
 	case ir.OpInOrder:
-		return func() value.Value { return a.Seq(as(value.KindSet, first, x.get()).Items()) }
+		return func() value.Value { return a.Seq(As(value.KindSet, first, x.Get()).Items()) }
 	case ir.OpSize:
-		return func() value.Value { return value.Int(size(first, x.get())) }
+		return func() value.Value { return value.Int(Size(first, x.Get())) }
 	case ir.OpRemove:
 		return func() value.Value {
-			f := asFunc(first, x.get())
-			key := y.get()
+			f := AsFunc(first, x.Get())
+			key := y.Get()
 			return a.Restrict(f, func(k value.Value) bool { return !value.Equal(k, key) })
 		}
 	case ir.OpRemoveAll:
 		return func() value.Value {
-			f := asFunc(first, x.get())
-			keys := as(value.KindSet, last, y.get())
+			f := AsFunc(first, x.Get())
+			keys := As(value.KindSet, last, y.Get())
 			return a.Restrict(f, func(k value.Value) bool { return !keys.Has(k) })
 		}
 	case ir.OpBucket:
 		return func() value.Value {
-			return bucket(a, e, asFunc(first, x.get()), asInt(e.Args[1], y.get()), asInt(last, z.get()))
+			return bucket(a, e, AsFunc(first, x.Get()), AsInt(e.Args[1], y.Get()), AsInt(last, z.Get()))
 		}
 	case ir.OpNewLog:
-		return func() value.Value { return newLog(a, asInt(first, x.get()), value.EmptySeq) }
+		return func() value.Value { return newLog(a, AsInt(first, x.Get()), value.EmptySeq) }
 	case ir.OpLogBase:
 		return func() value.Value {
-			base, _ := logParts(first, x.get())
+			base, _ := LogParts(first, x.Get())
 			return value.Int(base)
 		}
 	case ir.OpLogLast:
 		return func() value.Value {
-			base, items := logParts(first, x.get())
-			return value.Int(add(e, base, int64(items.Len())))
+			base, items := LogParts(first, x.Get())
+			return value.Int(Add(e, base, int64(items.Len())))
 		}
 	case ir.OpLogAt:
-		return func() value.Value { return logAt(e, x.get(), y.get()) }
+		return func() value.Value { return LogAt(e, x.Get(), y.Get()) }
 	case ir.OpLogSlice:
 		return func() value.Value {
-			base, items := logParts(first, x.get())
-			return logSlice(e, base, items, asInt(e.Args[1], y.get()), asInt(last, z.get()))
+			base, items := LogParts(first, x.Get())
+			return logSlice(e, base, items, AsInt(e.Args[1], y.Get()), AsInt(last, z.Get()))
 		}
 	case ir.OpLogAppend:
 		return func() value.Value {
-			base, items := logParts(first, x.get())
-			return newLog(a, base, a.Append(items.Plain(), y.get()))
+			base, items := LogParts(first, x.Get())
+			return newLog(a, base, a.Append(items.Plain(), y.Get()))
 		}
 	case ir.OpLogConcat:
 		return func() value.Value {
-			base, items := logParts(first, x.get())
-			return newLog(a, base, a.Concat(items.Plain(), as(value.KindSeq, last, y.get())))
+			base, items := LogParts(first, x.Get())
+			return newLog(a, base, a.Concat(items.Plain(), As(value.KindSeq, last, y.Get())))
 		}
 	}
-	return func() value.Value { return cutLog(a, e, x.get(), asInt(last, y.get()), e.Op == ir.OpLogDrop) }
+	return func() value.Value { return cutLog(a, e, x.Get(), AsInt(last, y.Get()), e.Op == ir.OpLogDrop) }
 }

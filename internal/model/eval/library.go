@@ -10,22 +10,25 @@ import (
 )
 
 func overflow(e *ir.Expr, x int64, op string, y int64) *Error {
-	return errorf(e.Pos, "%d %s %d overflows 64 bits", x, op, y)
+	return Errorf(e.Pos, "%d %s %d overflows 64 bits", x, op, y)
 }
 
-func addFits(x, y int64) bool { return (x+y > x) == (y > 0) }
+// AddFits reports whether x + y fits in 64 bits.
+func AddFits(x, y int64) bool { return (x+y > x) == (y > 0) }
 
-func add(e *ir.Expr, x, y int64) int64 {
-	if !addFits(x, y) {
+// Add is the value of e, which is x + y.
+func Add(e *ir.Expr, x, y int64) int64 {
+	if !AddFits(x, y) {
 		panic(overflow(e, x, "+", y))
 	}
 	return x + y
 }
 
-func subtractFits(x, y int64) bool { return (x-y < x) == (y > 0) }
+// SubtractFits reports whether x - y fits in 64 bits.
+func SubtractFits(x, y int64) bool { return (x-y < x) == (y > 0) }
 
 func subtract(e *ir.Expr, x, y int64) int64 {
-	if !subtractFits(x, y) {
+	if !SubtractFits(x, y) {
 		panic(overflow(e, x, "-", y))
 	}
 	return x - y
@@ -41,7 +44,7 @@ func multiply(e *ir.Expr, x, y int64) int64 {
 // divide rounds down.
 func divide(e *ir.Expr, x, y int64) int64 {
 	if y == 0 {
-		panic(errorf(e.Pos, "%d is divided by zero", x))
+		panic(Errorf(e.Pos, "%d is divided by zero", x))
 	} else if x == math.MinInt64 && y == -1 {
 		panic(overflow(e, x, `\div`, y))
 	} else if x%y != 0 && (x < 0) != (y < 0) {
@@ -52,7 +55,7 @@ func divide(e *ir.Expr, x, y int64) int64 {
 
 func modulo(e *ir.Expr, x, y int64) int64 {
 	if y <= 0 {
-		panic(errorf(e.Pos, "the right side of %% must be positive, but it is %d", y))
+		panic(Errorf(e.Pos, "the right side of %% must be positive, but it is %d", y))
 	} else if x%y < 0 {
 		return x%y + y
 	}
@@ -61,7 +64,7 @@ func modulo(e *ir.Expr, x, y int64) int64 {
 
 func power(e *ir.Expr, x, y int64) int64 {
 	if y < 0 || x == 0 && y == 0 {
-		panic(errorf(e.Pos, "%d ^ %d is not defined", x, y))
+		panic(Errorf(e.Pos, "%d ^ %d is not defined", x, y))
 	}
 	result := int64(1)
 	for ; y > 0; y /= 2 {
@@ -75,42 +78,44 @@ func power(e *ir.Expr, x, y int64) int64 {
 	return result
 }
 
-type integerOp = func(e *ir.Expr, x, y int64) int64
+// IntegerOp gives the value of e, whose operands are x and y.
+type IntegerOp = func(e *ir.Expr, x, y int64) int64
 
-var integerOps = map[ir.Op]integerOp{
-	ir.OpAdd: add, ir.OpSub: subtract, ir.OpMul: multiply, ir.OpDiv: divide, ir.OpMod: modulo, ir.OpPow: power,
+// IntegerOps has the binary operators of Integers. It must not be changed.
+var IntegerOps = map[ir.Op]IntegerOp{
+	ir.OpAdd: Add, ir.OpSub: subtract, ir.OpMul: multiply, ir.OpDiv: divide, ir.OpMod: modulo, ir.OpPow: power,
 }
 
 // arithmetic compiles the operators of Integers.
-func (c scope) arithmetic(e *ir.Expr) func() value.Value {
+func (c Compiler) arithmetic(e *ir.Expr) func() value.Value {
 	if e.Op == ir.OpNeg {
-		x := c.value(e.Args[0])
-		return func() value.Value { return value.Int(subtract(e, 0, asInt(e.Args[0], x.get()))) }
+		x := c.Value(e.Args[0])
+		return func() value.Value { return value.Int(subtract(e, 0, AsInt(e.Args[0], x.Get()))) }
 	}
-	op := integerOps[e.Op]
+	op := IntegerOps[e.Op]
 	if op == nil {
 		return nil
 	}
 	l := e.Args[0]
 	r := e.Args[1]
-	x, y := c.value(l), c.value(r)
+	x, y := c.Value(l), c.Value(r)
 	if e.Op == ir.OpAdd {
-		return func() value.Value { return value.Int(add(e, asInt(l, x.get()), asInt(r, y.get()))) }
+		return func() value.Value { return value.Int(Add(e, AsInt(l, x.Get()), AsInt(r, y.Get()))) }
 	}
-	return func() value.Value { return value.Int(op(e, asInt(l, x.get()), asInt(r, y.get()))) }
+	return func() value.Value { return value.Int(op(e, AsInt(l, x.Get()), AsInt(r, y.Get()))) }
 }
 
 // subSeq is SubSeq on a sequence or a string.
 func subSeq(e *ir.Expr, s value.Value, from, to int64) value.Value {
 	text := s.Kind() == value.KindString
 	if !text && asSequence(s) == nil {
-		s = as(value.KindSeq, e, s)
+		s = As(value.KindSeq, e, s)
 	}
 	if from > to {
 		from = 1
 		to = 0
 	} else if from < 1 || to > int64(s.Len()) {
-		panic(errorf(e.Pos, "%d..%d is not within the %d items of %v", from, to, s.Len(), s))
+		panic(Errorf(e.Pos, "%d..%d is not within the %d items of %v", from, to, s.Len(), s))
 	}
 	if text && s.Temporary() {
 		return value.Borrow(s.Text()[from-1 : to])
@@ -123,75 +128,75 @@ func subSeq(e *ir.Expr, s value.Value, from, to int64) value.Value {
 	return s.Slice(int(from-1), int(to))
 }
 
-// length is the value of e, which is Len(s).
-func length(e *ir.Expr, s value.Value) value.Value {
+// Length is the value of e, which is Len(s).
+func Length(e *ir.Expr, s value.Value) value.Value {
 	if s.Kind() != value.KindString && asSequence(s) == nil {
-		s = as(value.KindSeq, e.Args[0], s)
+		s = As(value.KindSeq, e.Args[0], s)
 	}
 	return value.Int(int64(s.Len()))
 }
 
-// head is the value of e, which is Head(s).
-func head(e *ir.Expr, s value.Value) value.Value {
+// Head is the value of e, which is Head(s).
+func Head(e *ir.Expr, s value.Value) value.Value {
 	if asSequence(s) != nil {
-		return lookup(e, s, value.Int(1))
+		return Lookup(e, s, value.Int(1))
 	}
-	items := as(value.KindSeq, e.Args[0], s).Items()
+	items := As(value.KindSeq, e.Args[0], s).Items()
 	if len(items) == 0 {
-		panic(errorf(e.Pos, "an empty sequence has no Head"))
+		panic(Errorf(e.Pos, "an empty sequence has no Head"))
 	}
 	return items[0]
 }
 
 func tail(e *ir.Expr, s value.Value) value.Value {
 	if s == value.EmptySeq || s == value.String("") {
-		panic(errorf(e.Pos, "an empty sequence has no Tail"))
+		panic(Errorf(e.Pos, "an empty sequence has no Tail"))
 	}
 	return subSeq(e, s, 2, int64(s.Len()))
 }
 
 func concat(a *value.Arena, e *ir.Expr, s, t value.Value) value.Value {
 	if s.Kind() == value.KindString {
-		if s.Len() == 0 || as(value.KindString, e, t).Len() == 0 {
-			return value.Borrow(s.Text() + as(value.KindString, e, t).Text()) // Go may not have copied
+		if s.Len() == 0 || As(value.KindString, e, t).Len() == 0 {
+			return value.Borrow(s.Text() + As(value.KindString, e, t).Text()) // Go may not have copied
 		}
 		return value.String(s.Text() + t.Text())
 	}
-	return a.Concat(as(value.KindSeq, e, s), as(value.KindSeq, e, t))
+	return a.Concat(As(value.KindSeq, e, s), As(value.KindSeq, e, t))
 }
 
 // sequence compiles the operators of Sequences.
-func (c scope) sequence(e *ir.Expr) func() value.Value {
+func (c Compiler) sequence(e *ir.Expr) func() value.Value {
 	if (e.Op < ir.OpLen || e.Op > ir.OpSelectSeq) && e.Op != ir.OpSortSeq {
 		return nil
 	}
 	m := c.m
 	a := c.m.arena
 	first := e.Args[0]
-	s := c.value(first)
+	s := c.Value(first)
 	switch e.Op {
 	case ir.OpLen:
-		return func() value.Value { return length(e, s.get()) }
+		return func() value.Value { return Length(e, s.Get()) }
 	case ir.OpAppend:
-		x := c.value(e.Args[1])
-		return func() value.Value { return a.Append(as(value.KindSeq, first, s.get()), x.get()) }
+		x := c.Value(e.Args[1])
+		return func() value.Value { return a.Append(As(value.KindSeq, first, s.Get()), x.Get()) }
 	case ir.OpConcat:
-		t := c.value(e.Args[1])
-		return func() value.Value { return concat(a, e, s.get(), t.get()) }
+		t := c.Value(e.Args[1])
+		return func() value.Value { return concat(a, e, s.Get(), t.Get()) }
 	case ir.OpHead:
-		return func() value.Value { return head(e, s.get()) }
+		return func() value.Value { return Head(e, s.Get()) }
 	case ir.OpTail:
-		return func() value.Value { return tail(e, s.get()) }
+		return func() value.Value { return tail(e, s.Get()) }
 	case ir.OpSubSeq:
-		from, to := c.value(e.Args[1]), c.value(e.Args[2])
+		from, to := c.Value(e.Args[1]), c.Value(e.Args[2])
 		return func() value.Value {
-			return subSeq(e, s.get(), asInt(e.Args[1], from.get()), asInt(e.Args[2], to.get()))
+			return subSeq(e, s.Get(), AsInt(e.Args[1], from.Get()), AsInt(e.Args[2], to.Get()))
 		}
 	case ir.OpSelectSeq:
 		in, call, args := c.calling(e.Args[1], 1)
-		pass := in.test(call)
+		pass := in.Test(call)
 		return func() value.Value {
-			items := as(value.KindSeq, first, s.get()).Items()
+			items := As(value.KindSeq, first, s.Get()).Items()
 			from := len(m.stack)
 			for _, args[0] = range items {
 				if pass() {
@@ -204,9 +209,9 @@ func (c scope) sequence(e *ir.Expr) func() value.Value {
 		}
 	}
 	in, call, args := c.calling(e.Args[1], 2)
-	before := in.test(call)
+	before := in.Test(call)
 	return func() value.Value {
-		sorted := a.Seq(as(value.KindSeq, first, s.get()).Items())
+		sorted := a.Seq(As(value.KindSeq, first, s.Get()).Items())
 		slices.SortStableFunc(sorted.Items(), func(x, y value.Value) int {
 			args[0], args[1] = x, y
 			if before() {
@@ -226,22 +231,22 @@ func (m *Machine) print(v value.Value) {
 }
 
 // tlc compiles the operators of the module TLC that have not been met elsewhere.
-func (c scope) tlc(e *ir.Expr) func() value.Value {
+func (c Compiler) tlc(e *ir.Expr) func() value.Value {
 	m := c.m
 	switch e.Op {
 	case ir.OpPrint:
-		out := c.value(e.Args[0])
-		v := c.value(e.Args[1])
+		out := c.Value(e.Args[0])
+		v := c.Value(e.Args[1])
 		return func() value.Value {
-			m.print(out.get())
-			return v.get()
+			m.print(out.Get())
+			return v.Get()
 		}
 	case ir.OpAssert:
-		holds := c.test(e.Args[0])
-		message := c.value(e.Args[1])
+		holds := c.Test(e.Args[0])
+		message := c.Value(e.Args[1])
 		return func() value.Value {
 			if !holds() {
-				err := errorf(e.Pos, "assertion failed: %v", message.get())
+				err := Errorf(e.Pos, "assertion failed: %v", message.Get())
 				if text := e.Args[1]; text.Op == ir.OpString {
 					err.Msg = "assertion failed: " + strconv.Quote(text.Str) // which is never cut short
 				}
@@ -251,8 +256,8 @@ func (c scope) tlc(e *ir.Expr) func() value.Value {
 			return value.True
 		}
 	case ir.OpToString:
-		v := c.value(e.Args[0])
-		return func() value.Value { return value.String(v.get().String()) }
+		v := c.Value(e.Args[0])
+		return func() value.Value { return value.String(v.Get().String()) }
 	case ir.OpTLCGet:
 		return c.get(e)
 	case ir.OpTLCSet:

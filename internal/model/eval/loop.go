@@ -5,30 +5,30 @@ import (
 	"instep/internal/front/value"
 )
 
-// counter is the state of a For. Its body makes no choice, so no round is ever taken up again, and one counter is enough.
-type counter struct {
+// Counter is the state of a For. Its body makes no choice, so no round is ever taken up again, and one counter is enough.
+type Counter struct {
 	loop     *ir.For
-	from, to code
+	from, to Code
 	slot     *value.Value // of the loop's name
 	next     int64
 	last     int64
 	ended    bool
 }
 
-// counter compiles the bounds of s, and gives the scope of its body.
-func (c scope) counter(s *ir.For) (*counter, scope) {
-	body, slot := c.withSlot(s.Name)
-	return &counter{loop: s, from: c.value(s.From), to: c.value(s.To), slot: slot}, body
+// NewCounter makes the counter of s, given its compiled bounds and the slot of its name.
+func NewCounter(s *ir.For, from, to Code, slot *value.Value) *Counter {
+	return &Counter{loop: s, from: from, to: to, slot: slot}
 }
 
-func (k *counter) begin() {
-	k.next = as(value.KindInt, k.loop.From, k.from.get()).Int()
-	k.last = as(value.KindInt, k.loop.To, k.to.get()).Int()
+// Begin evaluates the bounds.
+func (k *Counter) Begin() {
+	k.next = As(value.KindInt, k.loop.From, k.from.Get()).Int()
+	k.last = As(value.KindInt, k.loop.To, k.to.Get()).Int()
 	k.ended = k.next > k.last
 }
 
-// advance binds the loop's name for the next round, and reports whether there is one.
-func (k *counter) advance() bool {
+// Advance binds the loop's name for the next round, and reports whether there is one.
+func (k *Counter) Advance() bool {
 	if k.ended {
 		return false
 	}
@@ -39,18 +39,19 @@ func (k *counter) advance() bool {
 }
 
 // loop compiles a For for the model checker. Each round is the continuation of the one before.
-func (c scope) loop(s *ir.For, x exits, after cont) cont {
-	k, inside := c.counter(s)
+func (c Compiler) loop(s *ir.For, x exits, after cont) cont {
+	inside, slot := c.WithSlot(s.Name)
+	k := NewCounter(s, c.Value(s.From), c.Value(s.To), slot)
 	var body cont
 	x.next = func() bool {
-		if k.advance() {
+		if k.Advance() {
 			return body()
 		}
 		return after()
 	}
 	body = inside.block(s.Body, x)
 	return func() bool {
-		k.begin()
+		k.Begin()
 		return x.next()
 	}
 }

@@ -9,8 +9,8 @@ import (
 
 type predicate = func(value.Value) bool
 
-// has is x \in set, which TLC refuses if x is of another kind than the elements.
-func has(e *ir.Expr, set, x value.Value) bool {
+// Has is x \in set, which TLC refuses if x is of another kind than the elements.
+func Has(e *ir.Expr, set, x value.Value) bool {
 	if set.Has(x) {
 		return true
 	}
@@ -23,27 +23,27 @@ func has(e *ir.Expr, set, x value.Value) bool {
 		}
 	}
 	if set.Len() > 0 {
-		panic(errorf(e.Pos, "cannot compare %v with the elements of %v", x, set))
+		panic(Errorf(e.Pos, "cannot compare %v with the elements of %v", x, set))
 	}
 	return false
 }
 
-// asSet checks that v, the value of e, is a set, which may be held in a table.
-func asSet(e *ir.Expr, v value.Value) value.Value {
+// AsSet checks that v, the value of e, is a set, which may be held in a table.
+func AsSet(e *ir.Expr, v value.Value) value.Value {
 	if v.Class() != value.KindSet {
 		mismatch(e, value.KindSet, v)
 	}
 	return v
 }
 
-// inDomain is x \in DOMAIN f. It builds the domain of a table only if its keys may be of another kind than x.
-func inDomain(a *value.Arena, e *ir.Expr, f, x value.Value) bool {
+// InDomain is x \in DOMAIN f. It builds the domain of a table only if its keys may be of another kind than x.
+func InDomain(a *value.Arena, e *ir.Expr, f, x value.Value) bool {
 	if _, ok := f.Get(x); ok || f.Len() == 0 {
 		return ok
 	} else if f.Kind() == value.KindBig && !incomparable(x, f.Big().(table).anyKey()) || f.Kind() != value.KindBig && !incomparable(x, f.Key(0)) {
 		return false
 	}
-	return has(e, a.Domain(f), x)
+	return Has(e, a.Domain(f), x)
 }
 
 // fits reports whether x is of the class of e's elements. Only a model value may be of another.
@@ -51,26 +51,26 @@ func fits(e *ir.Expr, class value.Kind, x value.Value) bool {
 	if x.Class() == class {
 		return true
 	} else if x.Kind() != value.KindModel {
-		panic(errorf(e.Pos, "cannot compare %v with the elements of this set", x))
+		panic(Errorf(e.Pos, "cannot compare %v with the elements of this set", x))
 	}
 	return false
 }
 
-// member compiles a test of membership in e, which builds as little of e as it can.
-func (c scope) member(e *ir.Expr) predicate {
+// Member compiles a test of membership in e, which builds as little of e as it can.
+func (c Compiler) Member(e *ir.Expr) func(value.Value) bool {
 	if c.traits(e)&symbolic != 0 || e.Op == ir.OpDomain {
 		if test := c.symbolic(e); test != nil {
 			return test
 		}
 	}
-	set := c.value(e)
-	return func(x value.Value) bool { return has(e, asSet(e, set.get()), x) }
+	set := c.Value(e)
+	return func(x value.Value) bool { return Has(e, AsSet(e, set.Get()), x) }
 }
 
 // contains compiles a test of whether each of some values is in e.
-func (c scope) contains(e *ir.Expr) func([]value.Value) bool {
+func (c Compiler) contains(e *ir.Expr) func([]value.Value) bool {
 	if c.traits(e)&symbolic != 0 {
-		in := c.member(e)
+		in := c.Member(e)
 		return func(xs []value.Value) bool {
 			for _, x := range xs {
 				if !in(x) {
@@ -80,14 +80,14 @@ func (c scope) contains(e *ir.Expr) func([]value.Value) bool {
 			return true
 		}
 	}
-	k := c.value(e)
+	k := c.Value(e)
 	return func(xs []value.Value) bool {
 		if len(xs) == 0 {
 			return true
 		}
-		set := asSet(e, k.get())
+		set := AsSet(e, k.Get())
 		for _, x := range xs {
-			if !has(e, set, x) {
+			if !Has(e, set, x) {
 				return false
 			}
 		}
@@ -95,16 +95,16 @@ func (c scope) contains(e *ir.Expr) func([]value.Value) bool {
 	}
 }
 
-func (c scope) members(es []*ir.Expr) []predicate {
+func (c Compiler) members(es []*ir.Expr) []predicate {
 	tests := make([]predicate, len(es))
 	for i, e := range es {
-		tests[i] = c.member(e)
+		tests[i] = c.Member(e)
 	}
 	return tests
 }
 
 // symbolic compiles membership by the form of e, or gives nil.
-func (c scope) symbolic(e *ir.Expr) predicate {
+func (c Compiler) symbolic(e *ir.Expr) predicate {
 	switch e.Op {
 	case ir.OpNat:
 		return func(x value.Value) bool { return (x.IsInt() || fits(e, value.KindInt, x)) && x.Int() >= 0 }
@@ -113,14 +113,14 @@ func (c scope) symbolic(e *ir.Expr) predicate {
 	case ir.OpStrings:
 		return func(x value.Value) bool { return fits(e, value.KindString, x) }
 	case ir.OpRange:
-		from, to := c.value(e.Args[0]), c.value(e.Args[1])
+		from, to := c.Value(e.Args[0]), c.Value(e.Args[1])
 		return func(x value.Value) bool {
-			lo, hi := asInt(e.Args[0], from.get()), asInt(e.Args[1], to.get())
+			lo, hi := AsInt(e.Args[0], from.Get()), AsInt(e.Args[1], to.Get())
 			return lo <= hi && (x.IsInt() || fits(e, value.KindInt, x)) && lo <= x.Int() && x.Int() <= hi
 		}
 	case ir.OpDomain:
-		f := c.value(e.Args[0])
-		return func(x value.Value) bool { return inDomain(c.m.arena, e, asFunc(e.Args[0], f.get()), x) }
+		f := c.Value(e.Args[0])
+		return func(x value.Value) bool { return InDomain(c.m.arena, e, AsFunc(e.Args[0], f.Get()), x) }
 	case ir.OpSeqSet:
 		all := c.contains(e.Args[0])
 		return func(x value.Value) bool {
@@ -131,11 +131,11 @@ func (c scope) symbolic(e *ir.Expr) predicate {
 		all := c.contains(e.Args[0])
 		return func(x value.Value) bool { return fits(e, value.KindSet, x) && all(x.Plain().Items()) }
 	case ir.OpFuncSet:
-		domain := c.value(e.Args[0])
+		domain := c.Value(e.Args[0])
 		all := c.contains(e.Args[1])
 		return func(x value.Value) bool {
 			return fits(e, value.KindFunc, x) &&
-				value.Equal(c.m.arena.Domain(x), as(value.KindSet, e.Args[0], domain.get())) && all(x.Plain().Items())
+				value.Equal(c.m.arena.Domain(x), As(value.KindSet, e.Args[0], domain.Get())) && all(x.Plain().Items())
 		}
 	case ir.OpRecordSet, ir.OpProduct:
 		domain := c.shape(e)
@@ -155,8 +155,8 @@ func (c scope) symbolic(e *ir.Expr) predicate {
 		return c.combined(e)
 	case ir.OpFilter:
 		in, pattern := c.pattern(e.Binders[0])
-		inside := c.member(e.Binders[0].Set)
-		pass := in.test(e.Args[0])
+		inside := c.Member(e.Binders[0].Set)
+		pass := in.Test(e.Args[0])
 		return func(x value.Value) bool {
 			if !inside(x) {
 				return false
@@ -168,17 +168,17 @@ func (c scope) symbolic(e *ir.Expr) predicate {
 		return c.memberOfUnion(e.Args[0])
 	}
 	x := new(value.Value)
-	bind := func(c scope, e *ir.Expr) func() bool {
-		test := c.member(e)
+	bind := func(c Compiler, e *ir.Expr) func() bool {
+		test := c.Member(e)
 		return func() bool { return test(*x) }
 	}
 	var test func() bool
 	if e.Op == ir.OpIf || e.Op == ir.OpCase {
 		test = cases(c, e, bind)
-	} else if o, ok := c.open(e); !ok {
+	} else if o, ok := c.Open(e); !ok {
 		return nil
-	} else if len(o.cells) == 0 && o.scope.depth <= inlineDepth {
-		return o.scope.member(o.body)
+	} else if len(o.Cells) == 0 && o.Inside.depth <= inlineDepth {
+		return o.Inside.Member(o.Body)
 	} else {
 		test = enter(o, bind)
 	}
@@ -189,9 +189,9 @@ func (c scope) symbolic(e *ir.Expr) predicate {
 }
 
 // combined compiles membership in a union, intersection or difference.
-func (c scope) combined(e *ir.Expr) predicate {
-	s := c.member(e.Args[0])
-	t := c.member(e.Args[1])
+func (c Compiler) combined(e *ir.Expr) predicate {
+	s := c.Member(e.Args[0])
+	t := c.Member(e.Args[1])
 	switch e.Op {
 	case ir.OpIntersect:
 		return func(x value.Value) bool { return s(x) && t(x) }
@@ -202,8 +202,8 @@ func (c scope) combined(e *ir.Expr) predicate {
 }
 
 // memberOfUnion compiles membership in UNION sets, or gives nil.
-func (c scope) memberOfUnion(sets *ir.Expr) predicate {
-	c, sets = c.resolve(sets)
+func (c Compiler) memberOfUnion(sets *ir.Expr) predicate {
+	c, sets = c.Resolve(sets)
 	switch sets.Op {
 	case ir.OpSet:
 		parts := c.members(sets.Args)
@@ -212,8 +212,8 @@ func (c scope) memberOfUnion(sets *ir.Expr) predicate {
 		}
 	case ir.OpMap:
 		var x value.Value
-		none := c.all(sets, sets.Binders, func(in scope) cont {
-			test := in.member(sets.Args[0])
+		none := c.all(sets, sets.Binders, func(in Compiler) cont {
+			test := in.Member(sets.Args[0])
 			return func() bool { return !test(x) }
 		})
 		return func(v value.Value) bool {

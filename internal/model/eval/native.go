@@ -16,32 +16,32 @@ func unsupportedf(e *ir.Expr, format string, args ...any) *Error {
 }
 
 // accelerated compiles a call of a definition for which the evaluator has code of its own.
-func (c scope) accelerated(e *ir.Expr) code {
+func (c Compiler) accelerated(e *ir.Expr) Code {
 	a := c.m.arena
 	switch e.Def.Native {
 	case ir.NativeGo:
-		arg := c.value(e.Args[0])
-		return closure(func() value.Value { return e.Def.Go(arg.get()) })
+		arg := c.Value(e.Args[0])
+		return Closure(func() value.Value { return e.Def.Go(arg.Get()) })
 	case ir.NativeItems:
 		set := c.setOperand(e.Args[0])
-		return closure(func() value.Value { return a.Seq(set().Items()) })
+		return Closure(func() value.Value { return a.Seq(set().Items()) })
 	}
 	in, call, args := c.calling(e.Args[0], 2)
-	op := in.value(call)
-	base := c.value(e.Args[1])
-	s := c.value(e.Args[2])
-	return closure(func() value.Value {
-		sofar := base.get()
-		for _, x := range as(value.KindSeq, e.Args[2], s.get()).Items() {
+	op := in.Value(call)
+	base := c.Value(e.Args[1])
+	s := c.Value(e.Args[2])
+	return Closure(func() value.Value {
+		sofar := base.Get()
+		for _, x := range As(value.KindSeq, e.Args[2], s.Get()).Items() {
 			args[0], args[1] = sofar, x
-			sofar = op.get()
+			sofar = op.Get()
 		}
 		return sofar
 	})
 }
 
 // native compiles the operators that have no definition in TLA+.
-func (c scope) native(e *ir.Expr) func() value.Value {
+func (c Compiler) native(e *ir.Expr) func() value.Value {
 	if e.Op != ir.OpNative {
 		return nil
 	}
@@ -52,21 +52,21 @@ func (c scope) native(e *ir.Expr) func() value.Value {
 		return c.onText(e, func(text string) value.Value {
 			n, ok := parseInt(text)
 			if !ok {
-				panic(errorf(e.Pos, "%q is not an integer", text))
+				panic(Errorf(e.Pos, "%q is not an integer", text))
 			}
 			return value.Int(n)
 		})
 	case "TLCModelValue":
 		return c.onText(e, value.Model)
 	case "TLCFP":
-		v := c.value(e.Args[0])
-		return func() value.Value { return value.Int(int64(int32(v.get().Digest()))) }
+		v := c.Value(e.Args[0])
+		return func() value.Value { return value.Int(int64(int32(v.Get().Digest()))) }
 	case "AssertError":
 		// The text of an error is not TLC's, so any error will do.
 		run := c.lazily(e.Args[1])
 		return func() value.Value {
 			var err *Error
-			c.m.try(run.get, &err)
+			c.m.Try(run.Get, &err)
 			return value.Bool(err != nil)
 		}
 	case "RandomSubset":
@@ -74,8 +74,8 @@ func (c scope) native(e *ir.Expr) func() value.Value {
 	case "RandomSetOfSubsets":
 		return c.randomSetOfSubsets(e)
 	case "ToJson", "ToJsonArray", "ToJsonObject":
-		v := c.value(e.Args[0])
-		return func() value.Value { return value.String(toJSON(v.get(), e.Str == "ToJsonObject")) }
+		v := c.Value(e.Args[0])
+		return func() value.Value { return value.String(toJSON(v.Get(), e.Str == "ToJsonObject")) }
 	case "JsonDeserialize", "ndJsonDeserialize":
 		return c.onText(e, func(path string) value.Value { return readJSON(e, path, e.Str == "ndJsonDeserialize") })
 	}
@@ -85,9 +85,9 @@ func (c scope) native(e *ir.Expr) func() value.Value {
 }
 
 // onText compiles an operator whose only argument is a string.
-func (c scope) onText(e *ir.Expr, f func(string) value.Value) func() value.Value {
-	text := c.value(e.Args[0])
-	return func() value.Value { return f(strings.Clone(as(value.KindString, e.Args[0], text.get()).Text())) }
+func (c Compiler) onText(e *ir.Expr, f func(string) value.Value) func() value.Value {
+	text := c.Value(e.Args[0])
+	return func() value.Value { return f(strings.Clone(As(value.KindString, e.Args[0], text.Get()).Text())) }
 }
 
 // environment is the record of the process's environment variables.

@@ -19,17 +19,17 @@ func generator(e *ir.Expr, count int64) *rand.Rand {
 }
 
 // randomSubset compiles RandomSubset(count, S).
-func (c scope) randomSubset(e *ir.Expr) func() value.Value {
+func (c Compiler) randomSubset(e *ir.Expr) func() value.Value {
 	a := c.m.arena
-	count := c.value(e.Args[0])
+	count := c.Value(e.Args[0])
 	set := c.lazily(e.Args[1])
 	draw := c.drawer(e.Args[1])
 	return func() value.Value {
-		n := max(0, asInt(e.Args[0], count.get()))
+		n := max(0, AsInt(e.Args[0], count.Get()))
 		rng := generator(e, n)
 		var err *Error
-		if all := c.m.try(set.get, &err); err == nil {
-			items := slices.Clone(as(value.KindSet, e.Args[1], all).Items())
+		if all := c.m.Try(set.Get, &err); err == nil {
+			items := slices.Clone(As(value.KindSet, e.Args[1], all).Items())
 			rng.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
 			return a.Set(items[:min(int(n), len(items))])
 		}
@@ -46,17 +46,17 @@ func (c scope) randomSubset(e *ir.Expr) func() value.Value {
 }
 
 // randomSetOfSubsets compiles RandomSetOfSubsets(count, meanSize, S). Subsets that are drawn twice count once.
-func (c scope) randomSetOfSubsets(e *ir.Expr) func() value.Value {
+func (c Compiler) randomSetOfSubsets(e *ir.Expr) func() value.Value {
 	a := c.m.arena
-	count := c.value(e.Args[0])
-	size := c.value(e.Args[1])
+	count := c.Value(e.Args[0])
+	size := c.Value(e.Args[1])
 	set := c.setOperand(e.Args[2])
 	return func() value.Value {
-		n := asInt(e.Args[0], count.get())
-		mean := asInt(e.Args[1], size.get())
+		n := AsInt(e.Args[0], count.Get())
+		mean := AsInt(e.Args[1], size.Get())
 		s := set()
 		if n < 0 || mean < 0 || mean > int64(s.Len()) {
-			panic(errorf(e.Pos, "cannot draw %d subsets of about %d elements from %v", n, mean, s))
+			panic(Errorf(e.Pos, "cannot draw %d subsets of about %d elements from %v", n, mean, s))
 		}
 		rng := generator(e, n)
 		subsets := make([]value.Value, checkSize(e, float64(n)))
@@ -68,17 +68,17 @@ func (c scope) randomSetOfSubsets(e *ir.Expr) func() value.Value {
 }
 
 // drawer compiles the draw of one element of e, which builds as little of e as it can.
-func (c scope) drawer(e *ir.Expr) func(*rand.Rand) value.Value {
+func (c Compiler) drawer(e *ir.Expr) func(*rand.Rand) value.Value {
 	a := c.m.arena
-	switch in, s := c.resolve(e); s.Op {
+	switch in, s := c.Resolve(e); s.Op {
 	case ir.OpRange:
-		from, to := in.value(s.Args[0]), in.value(s.Args[1])
+		from, to := in.Value(s.Args[0]), in.Value(s.Args[1])
 		return func(rng *rand.Rand) value.Value {
-			lo, hi := asInt(s.Args[0], from.get()), asInt(s.Args[1], to.get())
+			lo, hi := AsInt(s.Args[0], from.Get()), AsInt(s.Args[1], to.Get())
 			if lo > hi {
-				panic(errorf(e.Pos, "cannot draw an element of an empty set"))
+				panic(Errorf(e.Pos, "cannot draw an element of an empty set"))
 			}
-			return value.Int(lo + rng.Int64N(add(s, subtract(s, hi, lo), 1)))
+			return value.Int(lo + rng.Int64N(Add(s, subtract(s, hi, lo), 1)))
 		}
 	case ir.OpPowerSet:
 		set := in.setOperand(s.Args[0])
@@ -111,9 +111,9 @@ func (c scope) drawer(e *ir.Expr) func(*rand.Rand) value.Value {
 	}
 	set := c.lazily(e)
 	return func(rng *rand.Rand) value.Value {
-		items := as(value.KindSet, e, set.get()).Items()
+		items := As(value.KindSet, e, set.Get()).Items()
 		if len(items) == 0 {
-			panic(errorf(e.Pos, "cannot draw an element of an empty set"))
+			panic(Errorf(e.Pos, "cannot draw an element of an empty set"))
 		}
 		return items[rng.IntN(len(items))]
 	}

@@ -28,23 +28,23 @@ func isRegister(key value.Value) bool {
 }
 
 // get compiles TLCGet(key) or, with a second argument, TLCGetOrDefault.
-func (c scope) get(e *ir.Expr) func() value.Value {
+func (c Compiler) get(e *ir.Expr) func() value.Value {
 	m, args := c.m, c.values(e.Args)
 	return func() value.Value {
 		m.effect()
-		key := args[0].get()
+		key := args[0].Get()
 		if v, ok := m.Registers[key.Digest()]; ok {
 			return v
 		} else if !isRegister(key) {
 			return c.fact(e, key.Text())
 		} else if len(args) > 1 {
-			return args[1].get()
+			return args[1].Get()
 		}
-		panic(errorf(e.Pos, "TLCGet(%v) has no value", key))
+		panic(Errorf(e.Pos, "TLCGet(%v) has no value", key))
 	}
 }
 
-func (c scope) fact(e *ir.Expr, name string) value.Value {
+func (c Compiler) fact(e *ir.Expr, name string) value.Value {
 	m := c.m
 	if name == "level" && c.frame.initial && c.frame.primes == 0 {
 		return value.Int(0) // in the initial predicate
@@ -61,12 +61,12 @@ func (c scope) fact(e *ir.Expr, name string) value.Value {
 }
 
 // put compiles TLCSet(key, v).
-func (c scope) put(e *ir.Expr) func() value.Value {
+func (c Compiler) put(e *ir.Expr) func() value.Value {
 	m, args := c.m, c.values(e.Args)
 	return func() value.Value {
 		m.effect()
-		key := args[0].get()
-		v := args[1].get()
+		key := args[0].Get()
+		v := args[1].Get()
 		if isRegister(key) {
 			m.Registers[key.Digest()] = value.Keep(v)
 		} else if key.Text() == "exit" && v == value.True && m.Run != nil {

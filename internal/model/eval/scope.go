@@ -1,30 +1,35 @@
 package eval
 
 import (
+	"slices"
+
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
 )
 
-// code is a compiled expression: a slot to read or, failing that, a closure to call.
-type code struct {
-	slot  *value.Value
-	run   func() value.Value
-	fixed bool // the slot never changes
+// Code is a compiled expression: a slot to read or, failing that, a closure to call.
+type Code struct {
+	Slot  *value.Value
+	Run   func() value.Value
+	Fixed bool // the slot never changes
 }
 
-func (c code) get() value.Value {
-	if c.slot != nil {
-		return *c.slot
+// Get evaluates the expression.
+func (c Code) Get() value.Value {
+	if c.Slot != nil {
+		return *c.Slot
 	}
-	return c.run()
+	return c.Run()
 }
 
-func fixed(v value.Value) code { return code{slot: &v, fixed: true} }
+// Fixed is the code for a constant.
+func Fixed(v value.Value) Code { return Code{Slot: &v, Fixed: true} }
 
-func closure(f func() value.Value) code { return code{run: f} }
+// Closure is the code that calls f.
+func Closure(f func() value.Value) Code { return Code{Run: f} }
 
-// failing is code that stops with err.
-func failing(err *Error) code { return closure(func() value.Value { panic(err) }) }
+// Failing is code that stops with err.
+func Failing(err *Error) Code { return Closure(func() value.Value { panic(err) }) }
 
 // frame says where compiled code finds the variables.
 type frame struct {
@@ -33,7 +38,7 @@ type frame struct {
 	open      bool // so is next
 	primes    int
 	self      value.Value // in a step
-	node      *nodeFrame  // in replay, in place of cur
+	node      *Variables  // in replay, in place of cur
 	index     *ir.Expr    // in a Macro: the resource's index, whose value is in key
 	key       value.Value
 	yielded   *ir.Bound // in a Macro: the name whose value was read, which is in read
@@ -41,8 +46,8 @@ type frame struct {
 	primed    *frame // made once, so that frames can be compared
 }
 
-// scope is where an expression is compiled.
-type scope struct {
+// Compiler compiles expressions in one scope, which says where their names and variables are found.
+type Compiler struct {
 	m     *Machine
 	env   *env
 	frame *frame
@@ -55,14 +60,14 @@ type env struct {
 	name   *ir.Bound
 	def    *ir.Def
 	traits traits
-	code   code // if expr is nil, and not for def
+	code   Code // if expr is nil, and not for def
 	// An argument is expr in scope. A definition's body is in scope too.
 	expr  *ir.Expr
-	scope scope
+	scope Compiler
 	cell  *value.Value // if set, it holds the value once that has been needed
 }
 
-func (c scope) prime() scope {
+func (c Compiler) prime() Compiler {
 	f := c.frame
 	if f.primed == nil {
 		f.primed = &frame{cur: f.next, initial: f.open, primes: f.primes + 1, self: f.self}
@@ -71,36 +76,40 @@ func (c scope) prime() scope {
 	return c
 }
 
-func (c scope) with(name *ir.Bound, k code) scope {
+// With is c with name standing for k.
+func (c Compiler) With(name *ir.Bound, k Code) Compiler {
 	c.env = &env{up: c.env, name: name, code: k}
-	if !k.fixed {
+	if !k.Fixed {
 		c.env.traits = bound
 	}
 	return c
 }
 
-func (c scope) withConstant(name *ir.Bound, v value.Value) scope { return c.with(name, fixed(v)) }
+// WithConstant is c with name standing for v.
+func (c Compiler) WithConstant(name *ir.Bound, v value.Value) Compiler { return c.With(name, Fixed(v)) }
 
-func (c scope) withSlot(name *ir.Bound) (scope, *value.Value) {
+// WithSlot is c with name standing for a new slot, which the caller fills.
+func (c Compiler) WithSlot(name *ir.Bound) (Compiler, *value.Value) {
 	slot := new(value.Value)
-	return c.with(name, code{slot: slot}), slot
+	return c.With(name, Code{Slot: slot}), slot
 }
 
-func (c scope) withArgument(name *ir.Bound, arg *ir.Expr, in scope, cell *value.Value) scope {
+// WithArgument is c with name standing for arg, as in compiles it. A cell that is not nil caches its value.
+func (c Compiler) WithArgument(name *ir.Bound, arg *ir.Expr, in Compiler, cell *value.Value) Compiler {
 	c.env = &env{up: c.env, name: name, traits: in.traits(arg), expr: arg, scope: in, cell: cell}
 	return c
 }
 
-func (c scope) lookup(name *ir.Bound) *env {
+func (c Compiler) lookup(name *ir.Bound) *env {
 	for n := c.env; n != nil; n = n.up {
 		if n.name == name {
 			return n
 		}
 	}
-	return &env{traits: bound, code: failing(errorf(name.Pos, "%s has no value here", name.Name))}
+	return &env{traits: bound, code: Failing(Errorf(name.Pos, "%s has no value here", name.Name))}
 }
 
-func (c scope) local(def *ir.Def) *env {
+func (c Compiler) local(def *ir.Def) *env {
 	for n := c.env; n != nil; n = n.up {
 		if n.def == def {
 			return n
@@ -109,7 +118,7 @@ func (c scope) local(def *ir.Def) *env {
 	return nil
 }
 
-func (c scope) traits(e *ir.Expr) traits {
+func (c Compiler) traits(e *ir.Expr) traits {
 	s := c.m.prog.analysis.of(e)
 	for _, name := range s.free {
 		s.traits |= c.lookup(name).traits
@@ -118,7 +127,7 @@ func (c scope) traits(e *ir.Expr) traits {
 }
 
 // seenFrom is n's scope, with the primes and ENABLEDs that lie between it and the use.
-func (n *env) seenFrom(use scope) scope {
+func (n *env) seenFrom(use Compiler) Compiler {
 	c := n.scope
 	c.depth = use.depth
 	if use.frame.primes > c.frame.primes || use.frame.open && use.frame != c.frame {
@@ -128,7 +137,7 @@ func (n *env) seenFrom(use scope) scope {
 }
 
 // worthCaching reports whether e is computed, and keeps its value while the name for it is in scope.
-func (c scope) worthCaching(e *ir.Expr) bool {
+func (c Compiler) worthCaching(e *ir.Expr) bool {
 	switch e.Op {
 	case ir.OpVar, ir.OpLambda:
 		return false
@@ -137,7 +146,7 @@ func (c scope) worthCaching(e *ir.Expr) bool {
 			return false
 		}
 	}
-	if _, ok := c.place(e); ok {
+	if _, ok := c.Place(e); ok {
 		return false
 	}
 	t := c.traits(e)
@@ -147,11 +156,11 @@ func (c scope) worthCaching(e *ir.Expr) bool {
 // operator is a definition and the scope of its body.
 type operator struct {
 	def   *ir.Def
-	scope scope
+	scope Compiler
 }
 
 // operator resolves the callee of an OpCall or OpBound, or an OpLambda.
-func (c scope) operator(e *ir.Expr) operator {
+func (c Compiler) operator(e *ir.Expr) operator {
 	if e.Op == ir.OpBound {
 		n := c.lookup(e.Bound)
 		return n.seenFrom(c).operator(n.expr)
@@ -163,18 +172,18 @@ func (c scope) operator(e *ir.Expr) operator {
 	return operator{e.Def, c}
 }
 
-// opened is the inside of a call, a LET or an argument.
-type opened struct {
-	body  *ir.Expr
-	scope scope
-	cells []value.Value // to be unset on each entry
-	cell  *value.Value  // the cache of the argument or definition itself
-	// recursive says that replay has opened a call of a recursive definition.
-	recursive bool
+// Opened is the inside of a call, a LET or an argument.
+type Opened struct {
+	Body   *ir.Expr
+	Inside Compiler
+	Cells  []value.Value // to be unset on each entry
+	Cell   *value.Value  // the cache of the argument or definition itself
+	// Recursive says that OpenRecursive has opened it.
+	Recursive bool
 }
 
-// open looks inside e. It does not open recursive definitions.
-func (c scope) open(e *ir.Expr) (o opened, ok bool) {
+// Open looks inside e. It does not open recursive definitions.
+func (c Compiler) Open(e *ir.Expr) (o Opened, ok bool) {
 	switch {
 	case e.Op == ir.OpLet:
 		return c.openLet(e), true
@@ -196,36 +205,47 @@ func (c scope) open(e *ir.Expr) (o opened, ok bool) {
 	return c.openCall(op, e.Args), true
 }
 
-func (c scope) openCall(op operator, args []*ir.Expr) opened {
-	o := opened{body: op.def.Body, scope: op.scope, cells: make([]value.Value, 0, len(args))}
-	for i, arg := range args {
-		o.scope = o.scope.withArgument(op.def.Params[i], arg, c, o.cellFor(c, arg))
+// OpenRecursive looks inside a call that Open has refused. It refuses an operator that takes operators.
+func (c Compiler) OpenRecursive(e *ir.Expr) (o Opened, ok bool) {
+	op := c.operator(e)
+	if op.def.Body == nil || op.def.Native != 0 || slices.ContainsFunc(op.def.Params, func(p *ir.Bound) bool { return p.Arity > 0 }) {
+		return o, false
 	}
-	o.scope.depth = c.depth + 1
+	o = c.openCall(op, e.Args)
+	o.Recursive = true
+	return o, true
+}
+
+func (c Compiler) openCall(op operator, args []*ir.Expr) Opened {
+	o := Opened{Body: op.def.Body, Inside: op.scope, Cells: make([]value.Value, 0, len(args))}
+	for i, arg := range args {
+		o.Inside = o.Inside.WithArgument(op.def.Params[i], arg, c, o.cellFor(c, arg))
+	}
+	o.Inside.depth = c.depth + 1
 	return o
 }
 
-func (n *env) inside(body *ir.Expr, use scope) opened {
-	o := opened{body: body, scope: n.seenFrom(use)}
-	if o.scope.frame == n.scope.frame {
-		o.cell = n.cell
+func (n *env) inside(body *ir.Expr, use Compiler) Opened {
+	o := Opened{Body: body, Inside: n.seenFrom(use)}
+	if o.Inside.frame == n.scope.frame {
+		o.Cell = n.cell
 	}
 	if n.cell != nil {
-		o.scope.depth++
+		o.Inside.depth++
 	}
 	return o
 }
 
-func (o *opened) cellFor(c scope, e *ir.Expr) *value.Value {
+func (o *Opened) cellFor(c Compiler, e *ir.Expr) *value.Value {
 	if !c.worthCaching(e) {
 		return nil
 	}
-	o.cells = append(o.cells, value.None)
-	return &o.cells[len(o.cells)-1]
+	o.Cells = append(o.Cells, value.None)
+	return &o.Cells[len(o.Cells)-1]
 }
 
-func (c scope) openLet(e *ir.Expr) opened {
-	o := opened{body: e.Args[0], cells: make([]value.Value, 0, len(e.Defs))}
+func (c Compiler) openLet(e *ir.Expr) Opened {
+	o := Opened{Body: e.Args[0], Cells: make([]value.Value, 0, len(e.Defs))}
 	for _, d := range e.Defs {
 		c.env = &env{up: c.env, def: d}
 	}
@@ -235,7 +255,7 @@ func (c scope) openLet(e *ir.Expr) opened {
 			n.cell = o.cellFor(c, n.def.Body)
 		}
 	}
-	o.scope = c
+	o.Inside = c
 	return o
 }
 
@@ -244,57 +264,57 @@ func (c scope) openLet(e *ir.Expr) opened {
 const inlineDepth = 4
 
 // enter compiles the inside of o.
-func enter[T any](o opened, compile func(scope, *ir.Expr) func() T) func() T {
+func enter[T any](o Opened, compile func(Compiler, *ir.Expr) func() T) func() T {
 	var body func() T
-	cells := o.cells
-	if o.scope.depth > inlineDepth {
-		o.scope.depth = 0
+	cells := o.Cells
+	if o.Inside.depth > inlineDepth {
+		o.Inside.depth = 0
 		body = func() T {
-			body = compile(o.scope, o.body)
+			body = compile(o.Inside, o.Body)
 			return body()
 		}
-	} else if body = compile(o.scope, o.body); len(cells) == 0 {
+	} else if body = compile(o.Inside, o.Body); len(cells) == 0 {
 		return body
 	}
 	return func() T {
-		unset(cells)
+		Unset(cells)
 		return body()
 	}
 }
 
-// resolve looks through the parameters and parameterless definitions that e may be.
-func (c scope) resolve(e *ir.Expr) (scope, *ir.Expr) {
+// Resolve looks through the parameters and parameterless definitions that e may be.
+func (c Compiler) Resolve(e *ir.Expr) (Compiler, *ir.Expr) {
 	for e.Op != ir.OpLet {
-		o, ok := c.open(e)
-		if !ok || len(o.cells) > 0 {
+		o, ok := c.Open(e)
+		if !ok || len(o.Cells) > 0 {
 			break
 		}
-		c = o.scope
-		e = o.body
+		c = o.Inside
+		e = o.Body
 	}
 	return c, e
 }
 
 // name compiles a call, a LET or a bound name.
-func (c scope) name(e *ir.Expr) code {
-	o, ok := c.open(e)
+func (c Compiler) name(e *ir.Expr) Code {
+	o, ok := c.Open(e)
 	switch {
-	case ok && o.cell != nil:
-		cell, compute := o.cell, enter(o, scope.closure)
-		return closure(func() value.Value {
+	case ok && o.Cell != nil:
+		cell, compute := o.Cell, enter(o, Compiler.Closure)
+		return Closure(func() value.Value {
 			if cell.IsNone() {
 				*cell = compute()
 			}
 			return *cell
 		})
-	case ok && len(o.cells) == 0 && o.scope.depth <= inlineDepth:
-		return o.scope.value(o.body)
+	case ok && len(o.Cells) == 0 && o.Inside.depth <= inlineDepth:
+		return o.Inside.Value(o.Body)
 	case ok:
-		return closure(enter(o, scope.closure))
+		return Closure(enter(o, Compiler.Closure))
 	case e.Op == ir.OpBound && len(e.Args) == 0:
 		n := c.lookup(e.Bound)
 		if n.scope.frame != nil && c.frame.primes > n.scope.frame.primes {
-			return failing(errorf(e.Pos, "a parameter of a recursive operator cannot be primed"))
+			return Failing(Errorf(e.Pos, "a parameter of a recursive operator cannot be primed"))
 		}
 		return n.code
 	}
@@ -302,7 +322,16 @@ func (c scope) name(e *ir.Expr) code {
 	if op.def.Native != 0 {
 		return c.accelerated(e)
 	} else if op.def.Body == nil {
-		return failing(errorf(e.Pos, "the constant %s has no value", op.def.Name))
+		return Failing(Errorf(e.Pos, "the constant %s has no value", op.def.Name))
 	}
 	return c.recurse(e, op)
+}
+
+// IsShallow reports whether the body may be compiled at once. Otherwise that must wait until it is reached.
+func (o Opened) IsShallow() bool { return o.Inside.depth <= inlineDepth && !o.Recursive }
+
+// Deferred is o for compiling when it is reached, where the count of inlined calls starts again.
+func (o Opened) Deferred() Opened {
+	o.Inside.depth = 0
+	return o
 }

@@ -26,7 +26,7 @@ func (m *Machine) collect(from int) value.Value {
 }
 
 // set compiles the operators that make sets and take them apart.
-func (c scope) set(e *ir.Expr) func() value.Value {
+func (c Compiler) set(e *ir.Expr) func() value.Value {
 	m := c.m
 	a := c.m.arena
 	switch e.Op {
@@ -34,22 +34,22 @@ func (c scope) set(e *ir.Expr) func() value.Value {
 		return func() value.Value { return value.Set(value.False, value.True) }
 	case ir.OpNat, ir.OpInts, ir.OpStrings, ir.OpSeqSet:
 		return func() value.Value {
-			panic(errorf(e.Pos, "this set is infinite, so it can only be tested for membership"))
+			panic(Errorf(e.Pos, "this set is infinite, so it can only be tested for membership"))
 		}
 	case ir.OpSet:
 		parts := c.values(e.Args)
 		return func() value.Value {
 			from := len(m.stack)
 			for i := range parts {
-				x := parts[i].get()
+				x := parts[i].Get()
 				m.stack = append(m.stack, x)
 			}
 			return m.collect(from)
 		}
 	case ir.OpRange:
-		from, to := c.value(e.Args[0]), c.value(e.Args[1])
+		from, to := c.Value(e.Args[0]), c.Value(e.Args[1])
 		return func() value.Value {
-			lo, hi := asInt(e.Args[0], from.get()), asInt(e.Args[1], to.get())
+			lo, hi := AsInt(e.Args[0], from.Get()), AsInt(e.Args[1], to.Get())
 			if lo > hi {
 				return value.EmptySet
 			}
@@ -59,10 +59,10 @@ func (c scope) set(e *ir.Expr) func() value.Value {
 		return c.selection(e)
 	case ir.OpMap:
 		var from int
-		fill := c.all(e, e.Binders, func(in scope) cont {
-			item := in.value(e.Args[0])
+		fill := c.all(e, e.Binders, func(in Compiler) cont {
+			item := in.Value(e.Args[0])
 			return func() bool {
-				x := item.get()
+				x := item.Get()
 				m.stack = append(m.stack, x)
 				checkSize(e, float64(len(m.stack)-from))
 				return true
@@ -85,7 +85,7 @@ func (c scope) set(e *ir.Expr) func() value.Value {
 			parts := sets().Items()
 			from := len(m.stack)
 			for _, s := range parts {
-				m.stack = append(m.stack, as(value.KindSet, e, s).Items()...)
+				m.stack = append(m.stack, As(value.KindSet, e, s).Items()...)
 			}
 			return m.collect(from)
 		}
@@ -111,7 +111,7 @@ func (c scope) set(e *ir.Expr) func() value.Value {
 		return func() value.Value {
 			_, sets := a.NewSeq(len(parts))
 			for i := range parts {
-				sets[i] = as(value.KindSet, e.Args[i], parts[i].get())
+				sets[i] = As(value.KindSet, e.Args[i], parts[i].Get())
 			}
 			return product(a, e, domain, sets)
 		}
@@ -119,13 +119,13 @@ func (c scope) set(e *ir.Expr) func() value.Value {
 	return nil
 }
 
-func (c scope) setOperand(e *ir.Expr) func() value.Value {
-	k := c.value(e)
-	return func() value.Value { return as(value.KindSet, e, k.get()) }
+func (c Compiler) setOperand(e *ir.Expr) func() value.Value {
+	k := c.Value(e)
+	return func() value.Value { return As(value.KindSet, e, k.Get()) }
 }
 
 // shape is the domain of the elements of a record set or a product.
-func (c scope) shape(e *ir.Expr) value.Value {
+func (c Compiler) shape(e *ir.Expr) value.Value {
 	if e.Op == ir.OpRecordSet {
 		return value.Shape(e.Names...)
 	}
@@ -133,21 +133,21 @@ func (c scope) shape(e *ir.Expr) value.Value {
 }
 
 // selection compiles {x \in S : P} and CHOOSE.
-func (c scope) selection(e *ir.Expr) func() value.Value {
+func (c Compiler) selection(e *ir.Expr) func() value.Value {
 	b := e.Binders[0]
 	a := c.m.arena
 	in, pattern := c.pattern(b)
-	set := c.candidates(e, b)
-	test := in.test(e.Args[0])
+	set := c.Candidates(e, b)
+	test := in.Test(e.Args[0])
 	pass := func(x value.Value) bool {
 		pattern.bind(x)
 		return test()
 	}
 	if e.Op == ir.OpFilter {
-		return func() value.Value { return a.Filter(as(value.KindSet, b.Set, set.get()), pass) }
+		return func() value.Value { return a.Filter(As(value.KindSet, b.Set, set.Get()), pass) }
 	}
 	return func() value.Value {
-		s := asSet(b.Set, set.get())
+		s := AsSet(b.Set, set.Get())
 		if t := asTrie(s); t != nil && pass(t.firstKey()) {
 			return t.firstKey()
 		}
@@ -156,12 +156,12 @@ func (c scope) selection(e *ir.Expr) func() value.Value {
 				return x
 			}
 		}
-		panic(errorf(e.Pos, "CHOOSE finds nothing in %v that satisfies its condition", s))
+		panic(Errorf(e.Pos, "CHOOSE finds nothing in %v that satisfies its condition", s))
 	}
 }
 
 // restriction compiles S \cap T and S \ T. One side may be infinite.
-func (c scope) restriction(e *ir.Expr) func() value.Value {
+func (c Compiler) restriction(e *ir.Expr) func() value.Value {
 	left := e.Args[0]
 	right := e.Args[1]
 	want := e.Op == ir.OpIntersect
@@ -171,42 +171,42 @@ func (c scope) restriction(e *ir.Expr) func() value.Value {
 	}
 	if t := c.traits(right); t&infinite != 0 || t&symbolic != 0 && t&costly != 0 || right.Op == ir.OpRange {
 		s := c.setOperand(left)
-		in := c.member(right)
+		in := c.Member(right)
 		return func() value.Value { return a.Filter(s(), func(x value.Value) bool { return in(x) == want }) }
 	}
-	first := c.value(left)
-	second := c.value(right)
-	ed, shares := &editor{kind: ir.EditMinus, arena: a, e: e}, c.shares(e)
+	first := c.Value(left)
+	second := c.Value(right)
+	ed, shares := &Editor{Kind: ir.EditMinus, Arena: a, Expr: e}, c.shares(e)
 	return func() value.Value {
-		from := asSet(left, first.get())
-		other := asSet(right, second.get())
+		from := AsSet(left, first.Get())
+		other := AsSet(right, second.Get())
 		if shares && !want && worthSubtracting(from, other) {
 			return value.Keep(ed.minus(fork(from), other))
 		} else if want && from.IsBig() && other.Len() < from.Len() {
 			from, other = other, from
 		}
-		return a.Filter(from.Plain(), func(x value.Value) bool { return has(e, other, x) == want })
+		return a.Filter(from.Plain(), func(x value.Value) bool { return Has(e, other, x) == want })
 	}
 }
 
 // cardinality compiles the size of e. It does not build a range or a domain.
-func (c scope) cardinality(e *ir.Expr) func() int64 {
-	switch in, s := c.resolve(e); s.Op {
+func (c Compiler) cardinality(e *ir.Expr) func() int64 {
+	switch in, s := c.Resolve(e); s.Op {
 	case ir.OpDomain:
-		f := in.value(s.Args[0])
-		return func() int64 { return int64(asFunc(s.Args[0], f.get()).Len()) }
+		f := in.Value(s.Args[0])
+		return func() int64 { return int64(AsFunc(s.Args[0], f.Get()).Len()) }
 	case ir.OpRange:
-		from, to := in.value(s.Args[0]), in.value(s.Args[1])
+		from, to := in.Value(s.Args[0]), in.Value(s.Args[1])
 		return func() int64 {
-			lo, hi := asInt(s.Args[0], from.get()), asInt(s.Args[1], to.get())
+			lo, hi := AsInt(s.Args[0], from.Get()), AsInt(s.Args[1], to.Get())
 			if lo > hi {
 				return 0
 			}
-			return add(e, subtract(e, hi, lo), 1)
+			return Add(e, subtract(e, hi, lo), 1)
 		}
 	}
-	set := c.value(e)
-	return func() int64 { return int64(asSet(e, set.get()).Len()) }
+	set := c.Value(e)
+	return func() int64 { return int64(AsSet(e, set.Get()).Len()) }
 }
 
 // product is the set of functions on domain whose i-th value is in sets[i].

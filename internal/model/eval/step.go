@@ -13,16 +13,16 @@ var done = value.Symbol("Done")
 type instance struct {
 	process *ir.Process
 	self    value.Value // None in a uniprocess algorithm
-	scope   scope
+	scope   Compiler
 	then    cont
-	pc      code
+	pc      Code
 	labels  []value.Value
 	steps   []cont
 }
 
 // algorithm compiles OpNext or OpStep. Steps edit work, which must equal the
 // frame's current state, and restore it afterwards.
-func (c scope) algorithm(e *ir.Expr, work State, then cont) cont {
+func (c Compiler) algorithm(e *ir.Expr, work State, then cont) cont {
 	if e.Op == ir.OpStep {
 		return c.oneStep(e, work, then)
 	}
@@ -35,7 +35,7 @@ func (c scope) algorithm(e *ir.Expr, work State, then cont) cont {
 		}
 		finished := c.m.prog.Design.PC != nil
 		for _, p := range all {
-			pc := p.pc.get()
+			pc := p.pc.Get()
 			if i := p.find(pc); i >= 0 && !p.run(i) {
 				return false
 			} else if !p.process.Added && (i >= 0 || !value.Equal(pc, done)) {
@@ -46,14 +46,14 @@ func (c scope) algorithm(e *ir.Expr, work State, then cont) cont {
 	}
 }
 
-func (c scope) ids(p *ir.Process) []value.Value {
+func (c Compiler) ids(p *ir.Process) []value.Value {
 	if p.IDs == nil {
 		return []value.Value{value.None}
 	}
 	return value.Keep(c.setOperand(p.IDs)()).Items()
 }
 
-func (c scope) instances(work State, then cont) (all []*instance) {
+func (c Compiler) instances(work State, then cont) (all []*instance) {
 	for _, p := range c.m.prog.Design.Processes {
 		for _, self := range c.ids(p) {
 			all = append(all, c.instance(p, self, work, then))
@@ -62,17 +62,17 @@ func (c scope) instances(work State, then cont) (all []*instance) {
 	return all
 }
 
-func (c scope) instance(process *ir.Process, self value.Value, work State, then cont) *instance {
-	in := scope{m: c.m, frame: &frame{cur: work, next: work, self: self}}
+func (c Compiler) instance(process *ir.Process, self value.Value, work State, then cont) *instance {
+	in := Compiler{m: c.m, frame: &frame{cur: work, next: work, self: self}}
 	if process.Self != nil && !self.IsNone() {
-		in = in.withConstant(process.Self, self)
+		in = in.WithConstant(process.Self, self)
 	}
 	p := &instance{process: process, self: self, scope: in, then: then, steps: make([]cont, len(process.Steps))}
 	for _, s := range process.Steps {
 		p.labels = append(p.labels, value.Symbol(s.Label))
 	}
 	if pc := c.m.prog.Design.PC; pc == nil {
-		p.pc = fixed(p.labels[0])
+		p.pc = Fixed(p.labels[0])
 	} else if pc.PerSelf {
 		p.pc = in.variable(&ir.Expr{Op: ir.OpOwn, Pos: process.Pos, Var: pc})
 	} else {
@@ -107,21 +107,21 @@ func (p *instance) run(i int) bool {
 	return more
 }
 
-func (c scope) oneStep(e *ir.Expr, work State, then cont) cont {
-	process, id := e.Step.Process, fixed(value.None)
+func (c Compiler) oneStep(e *ir.Expr, work State, then cont) cont {
+	process, id := e.Step.Process, Fixed(value.None)
 	if len(e.Args) > 0 {
-		id = c.value(e.Args[0])
+		id = c.Value(e.Args[0])
 	}
 	index := slices.Index(process.Steps, e.Step)
 	var known []*instance
 	return func() bool {
-		self := id.get()
+		self := id.Get()
 		i := slices.IndexFunc(known, func(p *instance) bool { return value.Equal(p.self, self) })
 		if i < 0 {
 			i, known = len(known), append(known, c.instance(process, value.Keep(self), work, then))
 		}
 		p := known[i]
-		return !value.Equal(p.pc.get(), p.labels[index]) || p.run(index)
+		return !value.Equal(p.pc.Get(), p.labels[index]) || p.run(index)
 	}
 }
 
@@ -129,66 +129,67 @@ func (c scope) oneStep(e *ir.Expr, work State, then cont) cont {
 type exits struct {
 	next  cont // after the last statement
 	end   cont // after a Goto
-	into  *binding
+	into  *Binding
 	yield cont // after a Yield, which fills into
 }
 
-// binding holds the value of a statement's name, or the reason that it has none.
-type binding struct {
-	v   value.Value
-	err *Error
+// Binding holds the value of a statement's name, or the reason that it has none.
+type Binding struct {
+	Value value.Value
+	Err   *Error
 }
 
-func (b *binding) code() code {
-	return closure(func() value.Value {
-		if b.v.IsNone() {
-			panic(b.err)
+// Code reads the value, and fails with Err if there is none.
+func (b *Binding) Code() Code {
+	return Closure(func() value.Value {
+		if b.Value.IsNone() {
+			panic(b.Err)
 		}
-		return b.v
+		return b.Value
 	})
 }
 
 // fill compiles the evaluation of k into b.
-func (m *Machine) fill(b *binding, k code, then cont) cont {
-	if k.slot != nil {
+func (m *Machine) fill(b *Binding, k Code, then cont) cont {
+	if k.Slot != nil {
 		return func() bool {
-			b.v = *k.slot
+			b.Value = *k.Slot
 			return then()
 		}
 	}
 	return func() bool {
-		b.v = m.try(k.run, &b.err)
+		b.Value = m.Try(k.Run, &b.Err)
 		return then()
 	}
 }
 
 // let binds name to what e is now, and goes on with rest.
-func (c scope) let(name *ir.Bound, e *ir.Expr, rest func(scope) cont) cont {
+func (c Compiler) let(name *ir.Bound, e *ir.Expr, rest func(Compiler) cont) cont {
 	if t := c.traits(e); t&changeful == 0 || t&(changeful&^bound) == 0 && (t&infinite != 0 || e.Op == ir.OpBound) {
-		return rest(c.withArgument(name, e, c, nil))
+		return rest(c.WithArgument(name, e, c, nil))
 	}
-	b := new(binding)
-	k := c.value(e)
-	use := b.code()
-	if k.slot != nil {
-		use = code{slot: &b.v}
+	b := new(Binding)
+	k := c.Value(e)
+	use := b.Code()
+	if k.Slot != nil {
+		use = Code{Slot: &b.Value}
 	}
-	return c.m.fill(b, k, rest(c.with(name, use)))
+	return c.m.fill(b, k, rest(c.With(name, use)))
 }
 
 // block compiles a list of statements.
-func (c scope) block(list []ir.Stmt, x exits) cont {
+func (c Compiler) block(list []ir.Stmt, x exits) cont {
 	if len(list) == 0 {
 		return x.next
 	}
 	m := c.m
-	rest := func(in scope) cont { return in.block(list[1:], x) }
+	rest := func(in Compiler) cont { return in.block(list[1:], x) }
 	inner := func(next cont) exits { return exits{next, x.end, x.into, x.yield} }
 	switch s := list[0].(type) {
 	case *ir.Await:
-		return guard(c.test(s.Cond), rest(c))
+		return guard(c.Test(s.Cond), rest(c))
 	case *ir.Assert:
-		holds := c.test(s.Cond)
+		holds := c.Test(s.Cond)
 		next := rest(c)
 		return func() bool {
 			if !holds() {
@@ -197,15 +198,15 @@ func (c scope) block(list []ir.Stmt, x exits) cont {
 			return next()
 		}
 	case *ir.Print:
-		v := c.value(s.Value)
+		v := c.Value(s.Value)
 		next := rest(c)
 		return func() bool {
-			m.print(v.get())
+			m.print(v.Get())
 			return next()
 		}
 	case *ir.If:
 		after := inner(rest(c))
-		cond := c.test(s.Cond)
+		cond := c.Test(s.Cond)
 		yes := c.block(s.Then, after)
 		no := c.block(s.Else, after)
 		return func() bool {
@@ -221,14 +222,14 @@ func (c scope) block(list []ir.Stmt, x exits) cont {
 	case *ir.Let:
 		return c.let(s.Name, s.Value, rest)
 	case *ir.Choose:
-		in, slot := c.withSlot(s.Name)
+		in, slot := c.WithSlot(s.Name)
 		next := rest(in)
 		if s.Name == c.frame.yielded && c.traits(s.Set)&symbolic != 0 {
-			allowed := c.member(s.Set)
+			allowed := c.Member(s.Set)
 			read := c.frame.read
 			return guard(func() bool { *slot = *read; return allowed(*read) }, next)
 		}
-		return m.anyElement(s.Set, c.value(s.Set), func(x value.Value) bool {
+		return m.anyElement(s.Set, c.Value(s.Set), func(x value.Value) bool {
 			*slot = x
 			return m.choose(Choice{Name: s.Name, Value: x}, next)
 		})
@@ -237,19 +238,19 @@ func (c scope) block(list []ir.Stmt, x exits) cont {
 		if pc == nil {
 			return x.end
 		}
-		return c.store(&ir.Assign{At: s.At, Var: pc, Own: pc.PerSelf}, fixed(value.Symbol(s.Label)), x.end)
+		return c.store(&ir.Assign{At: s.At, Var: pc, Own: pc.PerSelf}, Fixed(value.Symbol(s.Label)), x.end)
 	case *ir.Assign:
-		return c.store(s, c.value(s.Value), rest(c))
+		return c.store(s, c.Value(s.Value), rest(c))
 	case *ir.Read:
-		into := new(binding)
-		next := rest(c.with(s.Into, into.code()))
-		unyielded := func() bool { panic(errorf(s.Pos, "the mapping macro %s yields nothing", s.View.Macro)) }
+		into := new(Binding)
+		next := rest(c.With(s.Into, into.Code()))
+		unyielded := func() bool { panic(Errorf(s.Pos, "the mapping macro %s yields nothing", s.View.Macro)) }
 		return c.block(s.Model, exits{unyielded, x.end, into, next})
 	case *ir.Yield:
-		return m.fill(x.into, c.value(s.Value), x.yield)
+		return m.fill(x.into, c.Value(s.Value), x.yield)
 	case *ir.Write:
 		after := inner(rest(c))
-		return c.let(s.Arg, s.Value, func(in scope) cont { return in.block(s.Model, after) })
+		return c.let(s.Arg, s.Value, func(in Compiler) cont { return in.block(s.Model, after) })
 	}
 	return rest(c) // a Cut
 }
@@ -264,7 +265,7 @@ func (m *Machine) choose(choice Choice, next cont) bool {
 	return more
 }
 
-func (c scope) either(s *ir.Either, x exits) cont {
+func (c Compiler) either(s *ir.Either, x exits) cont {
 	m := c.m
 	branches := make([]cont, len(s.Branches))
 	for i, b := range s.Branches {
@@ -274,16 +275,16 @@ func (c scope) either(s *ir.Either, x exits) cont {
 }
 
 // store compiles the assignment of v to s's target.
-func (c scope) store(s *ir.Assign, v code, next cont) cont {
+func (c Compiler) store(s *ir.Assign, v Code, next cont) cont {
 	slot, path := &c.frame.cur[s.Var.Index], c.values(s.Path)
 	if s.Own {
-		path = append([]code{fixed(c.frame.self)}, path...)
+		path = append([]Code{Fixed(c.frame.self)}, path...)
 	}
 	if len(path) == 0 {
 		v = c.m.touching(s.Var, value.None, v)
 		return func() bool {
 			old := *slot
-			*slot = v.get()
+			*slot = v.Get()
 			more := next()
 			*slot = old
 			return more

@@ -103,9 +103,9 @@ func (p *Program) Level(t Term) Level {
 }
 
 // scope translates s for compiling against f.
-func (m *Machine) scope(s *Scope, f *frame) scope {
+func (m *Machine) scope(s *Scope, f *frame) Compiler {
 	if s == nil {
-		return scope{m: m, frame: f}
+		return Compiler{m: m, frame: f}
 	}
 	c := m.scope(s.up, f)
 	switch {
@@ -118,7 +118,7 @@ func (m *Machine) scope(s *Scope, f *frame) scope {
 		}
 		return c
 	case s.term.Expr == nil:
-		return c.withConstant(s.name, s.value)
+		return c.WithConstant(s.name, s.value)
 	}
-	return c.withArgument(s.name, s.term.Expr, m.scope(s.term.Scope, f), nil)
+	return c.WithArgument(s.name, s.term.Expr, m.scope(s.term.Scope, f), nil)
 }

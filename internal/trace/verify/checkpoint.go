@@ -10,13 +10,13 @@ import (
 
 	"instep/internal/engine/disk/record"
 	"instep/internal/front/value"
-	"instep/internal/model/eval"
+	"instep/internal/trace/replay"
 	"instep/runtime/wire"
 )
 
 // place finds where the replay holds the k-th stored variable. It gives nil if the design has none of that name.
 // A process and its procedures may each have a variable of one name. Those are matched in order.
-func (n *node) place(k int) (*eval.Slot, *value.Value) {
+func (n *node) place(k int) (*replay.Slot, *value.Value) {
 	v := n.stored.Vars[k]
 	name, part, _ := strings.Cut(v.Name, "@")
 	nth := 0

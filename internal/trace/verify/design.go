@@ -17,6 +17,7 @@ import (
 	"instep/internal/model/layout"
 	"instep/internal/model/migrate"
 	"instep/internal/model/project"
+	"instep/internal/trace/replay"
 	"instep/runtime/digest"
 	"instep/runtime/schema"
 )
@@ -67,7 +68,7 @@ func (d *Design) digest() (sum uint64) {
 // model is a design matched, by names, with the schema of a recording.
 type model struct {
 	design        *Design
-	program       *eval.Program
+	program       *replay.Program
 	layout        *layout.Layout
 	schema        *schema.Schema
 	withBytes     bool // the recording has digests of the bytes of outputs
@@ -133,7 +134,7 @@ func bind(d *Design, s *schema.Schema) (m *model, err error) {
 	if cut := fault.Cuts(design); hasCuts(s, design, cut) {
 		design = cut
 	}
-	m = &model{design: d, program: eval.New(design), schema: s, symbols: symbolsOf(s)}
+	m = &model{design: d, program: replay.New(design), schema: s, symbols: symbolsOf(s)}
 	new(lineage).add(m)
 	if m.layout, err = layout.Of(design, d.Settings); err != nil {
 		return nil, err
@@ -177,7 +178,7 @@ func hasCuts(s *schema.Schema, whole, cut *ir.Design) bool {
 }
 
 // initial makes the state in which a member starts. Its steps can be run if it has a world.
-func (m *model) initial(n *member, world eval.World) (*eval.Node, error) {
+func (m *model) initial(n *member, world replay.World) (*replay.Node, error) {
 	state, err := m.program.Node(n.role.Processes, n.ids, m.layout.Vars(n.role), world)
 	if failure, ok := err.(*eval.Error); ok {
 		return nil, failure.Diag()

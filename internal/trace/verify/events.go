@@ -13,7 +13,7 @@ import (
 	"instep/internal/front/diag"
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
-	"instep/internal/model/eval"
+	"instep/internal/trace/replay"
 	"instep/runtime/digest"
 	"instep/runtime/wire"
 )
@@ -130,7 +130,7 @@ type tracer struct {
 	stopped bool
 	event   Event
 	from    *Peer
-	guard   *eval.Guard
+	guard   *replay.Guard
 	written map[string]int64 // by variable: the last event that wrote it
 }
 
@@ -179,7 +179,7 @@ func (t *tracer) text(v value.Value) string {
 	return v.Brief(cmp.Or(t.Limit, math.MaxInt))
 }
 
-func (t *tracer) effect(e eval.Effect) {
+func (t *tracer) effect(e replay.Effect) {
 	out := Effect{Line: e.Stmt.Position().Line, From: t.from, pos: e.Stmt.Position()}
 	t.from = nil
 	if s, ok := e.Stmt.(*ir.Assign); ok {

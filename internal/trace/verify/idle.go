@@ -6,8 +6,8 @@ import (
 
 	"instep/internal/engine/disk/record"
 	"instep/internal/front/ir"
-	"instep/internal/model/eval"
 	"instep/internal/model/layout"
+	"instep/internal/trace/replay"
 )
 
 // This file judges the two records in which a node says that it takes no step: it is idle, or
@@ -26,7 +26,7 @@ func (p *prospects) begin() (ok bool) {
 	return true
 }
 
-func (p *prospects) probe(step *ir.Step) *eval.Probe {
+func (p *prospects) probe(step *ir.Step) *replay.Probe {
 	if p.probes[step] == nil {
 		p.probes[step] = p.engine.Probe(step, p)
 	}
@@ -46,7 +46,7 @@ func (p *prospects) checkIdle() {
 			if at < 0 {
 				continue
 			}
-			p.probe(process.Steps[at]).Run(false, func(way eval.Way) {
+			p.probe(process.Steps[at]).Run(false, func(way replay.Way) {
 				if effect := p.effectOf(way); effect != "" {
 					p.failIdle(process.Steps[at], way, effect)
 				} else if way.Err == nil && !p.guessed && !slices.Contains(labels, way.Label) {
@@ -58,7 +58,7 @@ func (p *prospects) checkIdle() {
 }
 
 // effectOf says one thing that a way does beyond moving its label, or gives "".
-func (p *prospects) effectOf(way eval.Way) string {
+func (p *prospects) effectOf(way replay.Way) string {
 	if way.Err != nil {
 		return ""
 	}
@@ -76,7 +76,7 @@ func (p *prospects) effectOf(way eval.Way) string {
 	return ""
 }
 
-func (p *prospects) failIdle(step *ir.Step, way eval.Way, effect string) {
+func (p *prospects) failIdle(step *ir.Step, way replay.Way, effect string) {
 	if p.failure != nil {
 		return
 	}
@@ -106,7 +106,7 @@ func (p *prospects) checkFailed(step uint64) {
 		return
 	}
 	fails := false
-	complete := p.probe(p.step).Run(true, func(way eval.Way) { fails = fails || way.Err != nil })
+	complete := p.probe(p.step).Run(true, func(way replay.Way) { fails = fails || way.Err != nil })
 	if complete && !fails && !p.open {
 		f := p.fail("the step stopped the node, but the design can evaluate it")
 		f.Recorded = p.stop.Reason

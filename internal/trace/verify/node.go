@@ -10,7 +10,7 @@ import (
 	"instep/internal/engine/disk/record"
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
-	"instep/internal/model/eval"
+	"instep/internal/trace/replay"
 	"instep/runtime/wire"
 )
 
@@ -25,7 +25,7 @@ type node struct {
 	index int // in its group
 	slot  int // in its log
 
-	state      *eval.Node
+	state      *replay.Node
 	slotsByVar [][]int // for invariants: by Var.Index, places in state.Slots
 	in         wire.Reader
 	item       item
@@ -286,7 +286,7 @@ func (n *node) event(s *seat, e record.Event) bool {
 	return n.failure == nil && n.err == nil
 }
 
-func (n *node) runStep(replays []*eval.Replay, e record.Event) bool {
+func (n *node) runStep(replays []*replay.Replay, e record.Event) bool {
 	i, branch := e.Step(len(replays))
 	n.branch = branch
 	if i >= len(replays) {

@@ -7,8 +7,8 @@ import (
 
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
-	"instep/internal/model/eval"
 	"instep/internal/model/layout"
+	"instep/internal/trace/replay"
 	"instep/runtime/digest"
 	"instep/runtime/schema"
 	"instep/runtime/wire"
@@ -76,7 +76,7 @@ func (n *seat) bodyDigester(s *ir.Write, res int) func(value.Value) uint64 {
 		e.unfit = res < 0
 		encode(e, v)
 		if e.unfit {
-			eval.Reject(s, "the recorded program cannot write %v to %s", v.Brief(brief), s.View.Param)
+			replay.Reject(s, "the recorded program cannot write %v to %s", v.Brief(brief), s.View.Param)
 		}
 		return digest.Bytes(e.bytes)
 	}
@@ -118,7 +118,7 @@ func (n *seat) output(s *ir.Write, view layout.View) func(index, v value.Value, 
 			conn := field(v, 1, connField)
 			seq := field(v, 2, seqField)
 			if reply.IsNone() || !conn.IsInt() || !seq.IsInt() {
-				eval.Reject(s, "%v is not a record with a `conn`, a `seq` and a `body`", v)
+				replay.Reject(s, "%v is not a record with a `conn`, a `seq` and a `body`", v)
 			}
 			to := connection(conn.Int() - int64(n.boot.nonce))
 			n.queue(output{digest: digest.Output(res, uint8(lane), to, seq.Int(), body(reply))}, lane)
@@ -136,7 +136,7 @@ func castOf(s *ir.Write, v value.Value) (to []value.Value, body value.Value) {
 	set := field(v, 1, toField)
 	body = field(v, 0, bodyField)
 	if set.Class() != value.KindSet || body.IsNone() {
-		eval.Reject(s, "%v is not a record with a set `to` and a `body`", v)
+		replay.Reject(s, "%v is not a record with a set `to` and a `body`", v)
 	}
 	return set.Plain().Items(), body
 }

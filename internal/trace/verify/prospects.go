@@ -7,16 +7,16 @@ import (
 	"instep/internal/engine/disk/record"
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
-	"instep/internal/model/eval"
 	"instep/internal/model/layout"
+	"instep/internal/trace/replay"
 	"instep/runtime/schema"
 	"instep/runtime/wire"
 )
 
-// prospects is an eval.Prospects that answers from the offers of such a record.
+// prospects is an replay.Prospects that answers from the offers of such a record.
 type prospects struct {
 	*seat
-	probes  map[*ir.Step]*eval.Probe
+	probes  map[*ir.Step]*replay.Probe
 	offers  []record.Offer
 	open    bool       // some way was left open
 	used    []usedOnce // by the way that is being tried
@@ -119,7 +119,7 @@ func (m *model) mayBlock(s ir.Stmt) bool {
 	return false
 }
 
-// Offer implements eval.Prospects.
+// Offer implements replay.Prospects.
 func (p *prospects) Offer(step *ir.Step, s *ir.Read) func(value.Value, func(value.Value)) {
 	res := p.model.resource(s.View.Var)
 	view := p.model.layout.ViewOf(s.View)
@@ -127,7 +127,7 @@ func (p *prospects) Offer(step *ir.Step, s *ir.Read) func(value.Value, func(valu
 	mailbox := func(index value.Value) int {
 		box := address(index)
 		if box.node != p.index {
-			eval.Reject(s, "the node reads %s[%v], which is another node's", s.View.Param, index)
+			replay.Reject(s, "the node reads %s[%v], which is another node's", s.View.Param, index)
 		}
 		return box.resource
 	}
@@ -205,7 +205,7 @@ func (p *prospects) input(s *ir.Read, o record.Offer, decoders map[int]decoder) 
 	in := wire.NewReader(o.Body)
 	body := decoders[o.Resource](&in, p.arena)
 	if in.Bad() {
-		eval.Reject(s, "%s gives a value that is not of its type", s.View.Param)
+		replay.Reject(s, "%s gives a value that is not of its type", s.View.Param)
 	}
 	if o.Kind == record.OfferMessage {
 		return body
@@ -215,7 +215,7 @@ func (p *prospects) input(s *ir.Read, o record.Offer, decoders map[int]decoder) 
 	return request
 }
 
-// Accept implements eval.Prospects.
+// Accept implements replay.Prospects.
 func (p *prospects) Accept(s *ir.Write) func(index, v value.Value, next func()) {
 	res := p.model.resource(s.View.Var)
 	view := p.model.layout.ViewOf(s.View)

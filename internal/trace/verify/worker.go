@@ -5,7 +5,7 @@ import (
 
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
-	"instep/internal/model/eval"
+	"instep/internal/trace/replay"
 )
 
 // arenaSize is how many items a step can make before it must use the heap.
@@ -22,9 +22,9 @@ type worker struct {
 // seat is the steps of one member of a group, compiled, and the node that is running them.
 type seat struct {
 	*node
-	engine  *eval.Node
+	engine  *replay.Node
 	arena   *value.Arena
-	replays []*eval.Replay // by the schema's index
+	replays []*replay.Replay // by the schema's index
 
 	encoding  encoding // of the last output
 	prospects prospects
@@ -79,13 +79,13 @@ func (w *worker) seatFor(n *node) (s *seat, err error) {
 }
 
 func newSeat(n *node) (s *seat, err error) {
-	s = &seat{replays: make([]*eval.Replay, len(n.member.steps))}
+	s = &seat{replays: make([]*replay.Replay, len(n.member.steps))}
 	if s.engine, err = n.model.initial(n.member, s); err != nil {
 		return nil, err
 	}
 	s.engine.Unmixed = n.model.leavesAsBytes
 	s.engine.AsWritten = !n.model.withBytes // the compilers of those formats rewrote nothing
-	s.prospects = prospects{seat: s, probes: map[*ir.Step]*eval.Probe{}}
+	s.prospects = prospects{seat: s, probes: map[*ir.Step]*replay.Probe{}}
 	s.arena = s.engine.Arena()
 	for i, step := range n.member.steps {
 		if step != nil {

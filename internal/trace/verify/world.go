@@ -6,12 +6,12 @@ import (
 	"instep/internal/engine/disk/record"
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
-	"instep/internal/model/eval"
 	"instep/internal/model/layout"
+	"instep/internal/trace/replay"
 	"instep/runtime/schema"
 )
 
-// This file makes a seat an eval.World: it answers a step's choices and reads
+// This file makes a seat an replay.World: it answers a step's choices and reads
 // from the recording, and checks the answers that need no other node.
 
 var requestShape = value.Shape("body", "conn", "seq")
@@ -19,7 +19,7 @@ var requestShape = value.Shape("body", "conn", "seq")
 // whole fails the step if its record could not be read.
 func (n *seat) whole(s ir.Stmt) {
 	if n.in.Bad() {
-		eval.Reject(s, "the step's record does not hold what the design reads here")
+		replay.Reject(s, "the step's record does not hold what the design reads here")
 	}
 }
 
@@ -27,7 +27,7 @@ func (n *seat) whole(s ir.Stmt) {
 func (n *seat) reader(s ir.Stmt, t *schema.Type) func() value.Value {
 	if t == nil {
 		return func() value.Value {
-			eval.Reject(s, "the recorded program reads nothing here")
+			replay.Reject(s, "the recorded program reads nothing here")
 			return value.None
 		}
 	}
@@ -39,7 +39,7 @@ func (n *seat) reader(s ir.Stmt, t *schema.Type) func() value.Value {
 	}
 }
 
-// Either implements eval.World.
+// Either implements replay.World.
 func (n *seat) Either(_ *ir.Step, s *ir.Either) func() int {
 	return func() int {
 		if branch := n.branch; branch != record.NoBranch {
@@ -52,7 +52,7 @@ func (n *seat) Either(_ *ir.Step, s *ir.Either) func() int {
 	}
 }
 
-// Choose implements eval.World.
+// Choose implements replay.World.
 func (n *seat) Choose(step *ir.Step, s *ir.Choose) func() value.Value {
 	if sites := n.stored.Steps[slices.Index(n.member.steps, step)].Sites; s.Site < len(sites) {
 		return n.reader(s, sites[s.Site])
@@ -60,7 +60,7 @@ func (n *seat) Choose(step *ir.Step, s *ir.Choose) func() value.Value {
 	return n.reader(s, nil)
 }
 
-// Read implements eval.World.
+// Read implements replay.World.
 func (n *seat) Read(step *ir.Step, s *ir.Read) func(value.Value) value.Value {
 	view := n.model.layout.ViewOf(s.View)
 	if view == layout.Inline {
@@ -90,7 +90,7 @@ func (n *seat) read(s *ir.Read, view layout.View) func(value.Value) value.Value 
 		return func(value.Value) value.Value {
 			v := read()
 			if allowed != nil && !allowed(v) {
-				eval.Reject(s, "%s yields %v, but %s", s.View.Param, v, rule)
+				replay.Reject(s, "%s yields %v, but %s", s.View.Param, v, rule)
 			}
 			return v
 		}
@@ -107,7 +107,7 @@ func (n *seat) read(s *ir.Read, view layout.View) func(value.Value) value.Value 
 			conn := n.in.Uint()
 			n.whole(s)
 			if !n.ports.close(res, conn) {
-				eval.Reject(s, "connection %d closes twice", conn)
+				replay.Reject(s, "connection %d closes twice", conn)
 			}
 			return value.Int(int64(n.boot.nonce + conn))
 		}
@@ -141,7 +141,7 @@ func (n *seat) read(s *ir.Read, view layout.View) func(value.Value) value.Value 
 		return func(value.Value) value.Value { return read() }
 	}
 	return func(value.Value) value.Value {
-		eval.Reject(s, "%s cannot be read", s.View.Param)
+		replay.Reject(s, "%s cannot be read", s.View.Param)
 		return value.None
 	}
 }
@@ -156,9 +156,9 @@ func (n *seat) request(s *ir.Read, res int, body func() value.Value) func(value.
 		switch want := n.ports.request(res, conn, seq); want {
 		case seq:
 		case closed:
-			eval.Reject(s, "a request comes on connection %d after its closing", conn)
+			replay.Reject(s, "a request comes on connection %d after its closing", conn)
 		default:
-			eval.Reject(s, "request %d of connection %d is read where request %d is next", seq, conn, want)
+			replay.Reject(s, "request %d of connection %d is read where request %d is next", seq, conn, want)
 		}
 		return v
 	}
@@ -170,7 +170,7 @@ func (n *seat) batch(s *ir.Read, request func(value.Value) value.Value) func(val
 		count := n.in.Count()
 		n.whole(s)
 		if count == 0 {
-			eval.Reject(s, "%s yields no request, but a batch has at least one", s.View.Param)
+			replay.Reject(s, "%s yields no request, but a batch has at least one", s.View.Param)
 		}
 		batch, items := n.arena.NewSeq(count)
 		for i := range items {
@@ -196,7 +196,7 @@ func (n *seat) addresser(s ir.Stmt, link *ir.Var) func(value.Value) mailbox {
 		if ok {
 			return box
 		} else if box, ok = n.model.mailbox(link, index); !ok {
-			eval.Reject(s, "no node has the address %v on %s", index, link.Short)
+			replay.Reject(s, "no node has the address %v on %s", index, link.Short)
 		} else if isSmall {
 			small[index.Int()].mailbox = box
 			small[index.Int()].known = true
@@ -213,7 +213,7 @@ func (n *seat) receive(s *ir.Read) func(value.Value) value.Value {
 		box := address(index)
 		from := record.ReadSource(&n.in)
 		if box.node != n.index {
-			eval.Reject(s, "the node reads %s[%v], which is another node's", s.View.Param, index)
+			replay.Reject(s, "the node reads %s[%v], which is another node's", s.View.Param, index)
 		} else if from.Sender < 0 || from.Sender >= len(n.model.members) {
 			n.in.Fail()
 		}
@@ -241,7 +241,7 @@ func (n *seat) receive(s *ir.Read) func(value.Value) value.Value {
 	}
 }
 
-// Write implements eval.World.
+// Write implements replay.World.
 func (n *seat) Write(step *ir.Step, s *ir.Write) func(index, v value.Value, digest uint64) {
 	view := n.model.layout.ViewOf(s.View)
 	if view == layout.Inline {

@@ -1,10 +1,11 @@
-package eval
+package replay
 
 import (
 	"slices"
 
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
+	"instep/internal/model/eval"
 )
 
 // This file compiles expressions to instructions.
@@ -27,9 +28,9 @@ var (
 )
 
 // operand emits the evaluation of e, and gives the slot that then holds its value.
-func (g *emitter) operand(c scope, e *ir.Expr) *value.Value { return g.value(c, e, nil).slot }
+func (g *emitter) operand(c eval.Compiler, e *ir.Expr) *value.Value { return g.value(c, e, nil).Slot }
 
-func (g *emitter) operands(c scope, es []*ir.Expr) (slots []*value.Value) {
+func (g *emitter) operands(c eval.Compiler, es []*ir.Expr) (slots []*value.Value) {
 	for _, e := range es {
 		slots = append(slots, g.operand(c, e))
 	}
@@ -37,17 +38,17 @@ func (g *emitter) operands(c scope, es []*ir.Expr) (slots []*value.Value) {
 }
 
 // into emits the evaluation of e into dst.
-func (g *emitter) into(c scope, e *ir.Expr, dst *value.Value) {
-	if k := g.value(c, e, dst); k.slot != dst {
-		g.emit(instruction{op: opMove, dst: dst, a: k.slot})
+func (g *emitter) into(c eval.Compiler, e *ir.Expr, dst *value.Value) {
+	if k := g.value(c, e, dst); k.Slot != dst {
+		g.emit(instruction{op: opMove, dst: dst, a: k.Slot})
 	}
 }
 
 // result emits an instruction whose result goes to dst or, if that is nil, to a new slot.
-func (g *emitter) result(dst *value.Value, i instruction) code {
+func (g *emitter) result(dst *value.Value, i instruction) eval.Code {
 	i.dst = g.slotOr(dst)
 	g.emit(i)
-	return code{slot: i.dst}
+	return eval.Code{Slot: i.dst}
 }
 
 func (g *emitter) slotOr(dst *value.Value) *value.Value {
@@ -58,24 +59,24 @@ func (g *emitter) slotOr(dst *value.Value) *value.Value {
 }
 
 // load gives the value of k a slot.
-func (g *emitter) load(k code, dst *value.Value) code {
-	if k.slot != nil {
+func (g *emitter) load(k eval.Code, dst *value.Value) eval.Code {
+	if k.Slot != nil {
 		return k
 	}
-	return g.result(dst, instruction{op: opCall, detail: &detail{run: k.run}})
+	return g.result(dst, instruction{op: opCall, detail: &detail{run: k.Run}})
 }
 
 // value emits the evaluation of e. If that needs a slot for its result, it takes dst, unless that is nil.
-func (g *emitter) value(c scope, e *ir.Expr, dst *value.Value) code {
-	if c.traits(e)&changeful == 0 {
-		return g.load(c.value(e), dst)
-	} else if k, ok := c.place(e); ok {
+func (g *emitter) value(c eval.Compiler, e *ir.Expr, dst *value.Value) eval.Code {
+	if c.IsConstant(e) {
+		return g.load(c.Value(e), dst)
+	} else if k, ok := c.Place(e); ok {
 		return k
 	} else if op, ok := unaryOps[e.Op]; ok {
 		return g.result(dst, instruction{op: op, e: e, a: g.operand(c, e.Args[0])})
 	} else if op, ok := binaryOps[e.Op]; ok {
 		x := g.operands(c, e.Args)
-		return g.result(dst, instruction{op: op, e: e, a: x[0], b: x[1], detail: &detail{arithmetic: integerOps[e.Op]}})
+		return g.result(dst, instruction{op: op, e: e, a: x[0], b: x[1], detail: &detail{arithmetic: eval.IntegerOps[e.Op]}})
 	} else if slices.Contains(booleanOps, e.Op) {
 		return g.truth(c, e, dst)
 	}
@@ -83,7 +84,7 @@ func (g *emitter) value(c scope, e *ir.Expr, dst *value.Value) code {
 	case ir.OpVar, ir.OpOwn:
 		if s := g.slot(e.Var, g.step.Process); s != nil && s.batched && (e.Op == ir.OpOwn || !e.Var.PerSelf) {
 			g.emit(instruction{op: opPutDeferred, detail: &detail{variable: s}})
-			return code{slot: &s.Value}
+			return eval.Code{Slot: &s.Value}
 		}
 	case ir.OpBound, ir.OpCall, ir.OpLet:
 		return g.name(c, e, dst)
@@ -96,7 +97,7 @@ func (g *emitter) value(c scope, e *ir.Expr, dst *value.Value) code {
 	case ir.OpTuple:
 		return g.result(dst, instruction{op: opTuple, detail: &detail{parts: g.operands(c, e.Args)}})
 	case ir.OpCardinality:
-		if _, set := c.resolve(e.Args[0]); set.Op != ir.OpDomain && set.Op != ir.OpRange {
+		if _, set := c.Resolve(e.Args[0]); set.Op != ir.OpDomain && set.Op != ir.OpRange {
 			return g.result(dst, instruction{op: opCount, e: e, a: g.operand(c, e.Args[0])})
 		}
 	case ir.OpFilter, ir.OpFunc:
@@ -104,13 +105,13 @@ func (g *emitter) value(c scope, e *ir.Expr, dst *value.Value) code {
 			return g.construct(c, e, dst)
 		}
 	}
-	return g.load(c.value(e), dst)
+	return g.load(c.Value(e), dst)
 }
 
 // truth emits a condition whose value is needed.
-func (g *emitter) truth(c scope, e *ir.Expr, dst *value.Value) code {
-	if holds, ok := c.knownTruth(e); ok {
-		return fixed(value.Bool(holds))
+func (g *emitter) truth(c eval.Compiler, e *ir.Expr, dst *value.Value) eval.Code {
+	if holds, ok := c.KnownTruth(e); ok {
+		return eval.Fixed(value.Bool(holds))
 	}
 	dst = g.slotOr(dst)
 	failed := g.test(c, e)
@@ -118,100 +119,92 @@ func (g *emitter) truth(c scope, e *ir.Expr, dst *value.Value) code {
 	held := g.swap(failed)
 	g.emit(instruction{op: opMove, dst: dst, a: &value.False})
 	g.join(held)
-	return code{slot: dst}
+	return eval.Code{Slot: dst}
 }
 
-func (g *emitter) apply(c scope, e *ir.Expr, dst *value.Value) code {
-	if k, ok := c.applyDefinition(e); ok {
+func (g *emitter) apply(c eval.Compiler, e *ir.Expr, dst *value.Value) eval.Code {
+	if k, ok := c.ApplyDefinition(e); ok {
 		return g.load(k, dst)
 	}
 	f := g.operand(c, e.Args[0])
 	key := g.value(c, e.Args[1], nil)
 	op := opApply
-	if key.fixed && !key.slot.IsInt() {
+	if key.Fixed && !key.Slot.IsInt() {
 		op = opField
 	}
-	return g.result(dst, instruction{op: op, e: e, a: f, b: key.slot})
+	return g.result(dst, instruction{op: op, e: e, a: f, b: key.Slot})
 }
 
-// inline looks inside a call, a LET or an argument as scope.open does, and inside the first few recursive calls.
-func (g *emitter) inline(c scope, e *ir.Expr) (o opened, ok bool) {
-	o, ok = c.open(e)
+// inline looks inside a call, a LET or an argument as Compiler.Open does, and inside the first few recursive calls.
+func (g *emitter) inline(c eval.Compiler, e *ir.Expr) (o eval.Opened, ok bool) {
+	o, ok = c.Open(e)
 	if ok || e.Op != ir.OpCall || len(e.Args) == 0 || g.unrolled >= maxUnrolled {
 		return o, ok
 	}
-	op := c.operator(e)
-	if op.def.Body == nil || op.def.Native != 0 || slices.ContainsFunc(op.def.Params, func(p *ir.Bound) bool { return p.Arity > 0 }) {
-		return o, false
-	}
-	o = c.openCall(op, e.Args)
-	o.recursive = true
-	return o, true
+	return c.OpenRecursive(e)
 }
 
 // enter emits the inside of o with body. What lies deep, or may not end, is compiled when it is reached.
-func (g *emitter) enter(o opened, body func(*emitter, scope) links) links {
-	if len(o.cells) > 0 {
-		g.emit(instruction{op: opUnset, detail: &detail{cells: o.cells}})
+func (g *emitter) enter(o eval.Opened, body func(*emitter, eval.Compiler) links) links {
+	if len(o.Cells) > 0 {
+		g.emit(instruction{op: opUnset, detail: &detail{cells: o.Cells}})
 	}
-	if o.isShallow() {
-		return body(g, o.scope)
+	if o.IsShallow() {
+		return body(g, o.Inside)
 	}
-	o.scope.depth = 0
+	o = o.Deferred()
 	return g.lazily(func(g *emitter) links {
-		if o.recursive {
+		if o.Recursive {
 			g.unrolled++
 		}
-		return body(g, o.scope)
+		return body(g, o.Inside)
 	})
 }
 
-func (o opened) isShallow() bool { return o.scope.depth <= inlineDepth && !o.recursive }
-
 // name emits a call, a LET or a bound name.
-func (g *emitter) name(c scope, e *ir.Expr, dst *value.Value) (k code) {
+func (g *emitter) name(c eval.Compiler, e *ir.Expr, dst *value.Value) (k eval.Code) {
 	o, ok := g.inline(c, e)
 	switch {
 	case !ok:
-		return g.load(c.value(e), dst)
-	case o.cell != nil:
+		return g.load(c.Value(e), dst)
+	case o.Cell != nil:
 		g.fillCell(o)
-		return code{slot: o.cell}
-	case o.isShallow():
-		g.enter(o, func(g *emitter, in scope) links {
-			k = g.value(in, o.body, dst)
+		return eval.Code{Slot: o.Cell}
+	case o.IsShallow():
+		g.enter(o, func(g *emitter, in eval.Compiler) links {
+			k = g.value(in, o.Body, dst)
 			return nil
 		})
 		return k
 	}
 	dst = g.slotOr(dst)
-	g.enter(o, func(g *emitter, in scope) links {
-		g.into(in, o.body, dst)
+	g.enter(o, func(g *emitter, in eval.Compiler) links {
+		g.into(in, o.Body, dst)
 		return nil
 	})
-	return code{slot: dst}
+	return eval.Code{Slot: dst}
 }
 
 // fillCell emits the evaluation of an argument or a definition, unless its cell already holds that.
-func (g *emitter) fillCell(o opened) {
-	if slices.Contains(g.filled, o.cell) {
+func (g *emitter) fillCell(o eval.Opened) {
+	if slices.Contains(g.filled, o.Cell) {
 		return
 	}
-	known := g.branch(instruction{op: opIsUnset, a: o.cell})
-	o.scope.depth = 0
+	known := g.branch(instruction{op: opIsUnset, a: o.Cell})
+	o = o.Deferred()
 	g.lazily(func(g *emitter) links {
-		g.into(o.scope, o.body, o.cell)
+		g.into(o.Inside, o.Body, o.Cell)
 		return nil
 	})
 	g.join(known)
-	g.filled = append(g.filled, o.cell)
+	g.filled = append(g.filled, o.Cell)
 }
 
 // choice emits an IF or a CASE whose value is needed.
-func (g *emitter) choice(c scope, e *ir.Expr, dst *value.Value) code {
-	if arm := c.decided(e); arm != nil {
+func (g *emitter) choice(c eval.Compiler, e *ir.Expr, dst *value.Value) eval.Code {
+	if arm := c.Decided(e); arm != nil {
 		return g.value(c, arm, dst)
-	} else if args := c.liveArms(e); len(args) == 1 {
+	} else if args := c.LiveArms(e); len(args) == 1 {
 		return g.value(c, args[0], dst)
 	}
 	dst = g.slotOr(dst)
@@ -219,17 +212,17 @@ func (g *emitter) choice(c scope, e *ir.Expr, dst *value.Value) code {
 		g.into(c, arm, dst)
 		return nil
 	})
-	return code{slot: dst}
+	return eval.Code{Slot: dst}
 }
 
 // cases emits an IF or a CASE, and each of its arms when that is first taken.
-func (g *emitter) cases(c scope, e *ir.Expr, arm func(*emitter, *ir.Expr) links) (failed links) {
+func (g *emitter) cases(c eval.Compiler, e *ir.Expr, arm func(*emitter, *ir.Expr) links) (failed links) {
 	var ended links
 	take := func(e *ir.Expr) {
 		failed = append(failed, g.lazily(func(g *emitter) links { return arm(g, e) })...)
 		ended = append(ended, g.open...)
 	}
-	args := c.liveArms(e)
+	args := c.LiveArms(e)
 	filled := len(g.filled)
 	for i := 0; i+1 < len(args); i += 2 {
 		next := g.test(c, args[i])
@@ -242,7 +235,7 @@ func (g *emitter) cases(c scope, e *ir.Expr, arm func(*emitter, *ir.Expr) links)
 	if len(args)%2 == 1 {
 		take(args[len(args)-1])
 	} else {
-		g.emit(instruction{op: opDo, detail: &detail{do: func() { panic(noCase(e)) }}})
+		g.emit(instruction{op: opDo, detail: &detail{do: func() { panic(eval.NoCase(e)) }}})
 	}
 	g.open = ended
 	g.filled = g.filled[:filled]
@@ -255,17 +248,17 @@ func hasOneName(e *ir.Expr) bool {
 
 // each emits a loop over the set of e's one name. body's open links lead to the next element,
 // and the loop's to what follows the last.
-func (g *emitter) each(c scope, e *ir.Expr, body func(in scope, element *value.Value)) *detail {
+func (g *emitter) each(c eval.Compiler, e *ir.Expr, body func(in eval.Compiler, element *value.Value)) *detail {
 	b := e.Binders[0]
 	loop := &detail{cursor: new(cursor)}
 	var set *value.Value
-	if e.Op == ir.OpForall || e.Op == ir.OpFunc || len(c.limits(e)) == 0 {
+	if e.Op == ir.OpForall || e.Op == ir.OpFunc || !c.HasLimits(e) {
 		set = g.operand(c, b.Set)
 	} else {
-		set = g.load(c.candidates(e, b), nil).slot
+		set = g.load(c.Candidates(e, b), nil).Slot
 	}
 	g.emit(instruction{op: opFirst, e: b.Set, a: set, detail: loop})
-	in, element := c.withSlot(b.Names[0])
+	in, element := c.WithSlot(b.Names[0])
 	next := g.emit(instruction{op: opNext, dst: element, detail: loop})
 	filled := len(g.filled)
 	body(in, element)
@@ -276,13 +269,13 @@ func (g *emitter) each(c scope, e *ir.Expr, body func(in scope, element *value.V
 }
 
 // construct emits {x \in S : P} or [x \in S |-> v].
-func (g *emitter) construct(c scope, e *ir.Expr, dst *value.Value) code {
+func (g *emitter) construct(c eval.Compiler, e *ir.Expr, dst *value.Value) eval.Code {
 	if e.Op == ir.OpFunc {
-		return g.result(dst, instruction{op: opCollectFunc, detail: g.each(c, e, func(in scope, _ *value.Value) {
+		return g.result(dst, instruction{op: opCollectFunc, detail: g.each(c, e, func(in eval.Compiler, _ *value.Value) {
 			g.emit(instruction{op: opPush, a: g.operand(in, e.Args[0])})
 		})})
 	}
-	return g.result(dst, instruction{op: opCollectSet, detail: g.each(c, e, func(in scope, element *value.Value) {
+	return g.result(dst, instruction{op: opCollectSet, detail: g.each(c, e, func(in eval.Compiler, element *value.Value) {
 		failed := g.test(in, e.Args[0])
 		g.emit(instruction{op: opPush, a: element})
 		g.join(failed)
@@ -290,12 +283,12 @@ func (g *emitter) construct(c scope, e *ir.Expr, dst *value.Value) code {
 }
 
 // test emits a condition. The open links are those on which it holds, and it gives the others.
-func (g *emitter) test(c scope, e *ir.Expr) links {
-	if holds, ok := c.knownTruth(e); ok && holds {
+func (g *emitter) test(c eval.Compiler, e *ir.Expr) links {
+	if holds, ok := c.KnownTruth(e); ok && holds {
 		return nil
 	} else if ok {
 		return g.swap(nil)
-	} else if c.traits(e)&changeful == 0 {
+	} else if c.IsConstant(e) {
 		return g.isTrue(c, e)
 	}
 	switch e.Op {
@@ -319,21 +312,21 @@ func (g *emitter) test(c scope, e *ir.Expr) links {
 	case ir.OpIf, ir.OpCase:
 		return g.cases(c, e, func(g *emitter, arm *ir.Expr) links { return g.test(c, arm) })
 	case ir.OpBound, ir.OpCall, ir.OpLet:
-		if o, ok := g.inline(c, e); ok && o.cell == nil {
-			return g.enter(o, func(g *emitter, in scope) links { return g.test(in, o.body) })
+		if o, ok := g.inline(c, e); ok && o.Cell == nil {
+			return g.enter(o, func(g *emitter, in eval.Compiler) links { return g.test(in, o.Body) })
 		}
 	}
 	return g.isTrue(c, e)
 }
 
-func (g *emitter) isTrue(c scope, e *ir.Expr) links {
+func (g *emitter) isTrue(c eval.Compiler, e *ir.Expr) links {
 	k := g.value(c, e, nil)
-	if k.fixed && *k.slot == value.True {
+	if k.Fixed && *k.Slot == value.True {
 		return nil
-	} else if k.fixed && *k.slot == value.False {
+	} else if k.Fixed && *k.Slot == value.False {
 		return g.swap(nil)
 	}
-	return g.branch(instruction{op: opIsTrue, e: e, a: k.slot})
+	return g.branch(instruction{op: opIsTrue, e: e, a: k.Slot})
 }
 
 // unless negates the test that has just been emitted, if asked to.
@@ -345,7 +338,7 @@ func (g *emitter) unless(negated bool, failed links) links {
 }
 
 // junction emits /\, \/ or =>. An operand that ends it is false in the first, and true in the others.
-func (g *emitter) junction(c scope, e *ir.Expr) links {
+func (g *emitter) junction(c eval.Compiler, e *ir.Expr) links {
 	var ended links
 	filled := len(g.filled)
 	for i, arg := range e.Args {
@@ -362,21 +355,21 @@ func (g *emitter) junction(c scope, e *ir.Expr) links {
 	return g.unless(e.Op != ir.OpAnd, ended)
 }
 
-func (g *emitter) membership(c scope, x *value.Value, set *ir.Expr) links {
+func (g *emitter) membership(c eval.Compiler, x *value.Value, set *ir.Expr) links {
 	switch {
 	case set.Op == ir.OpDomain:
 		return g.branch(instruction{op: opInDomain, e: set, a: x, b: g.operand(c, set.Args[0])})
-	case c.traits(set)&symbolic == 0:
+	case !c.IsSymbolic(set):
 		return g.branch(instruction{op: opIn, e: set, a: x, b: g.operand(c, set)})
 	}
-	return g.branch(instruction{op: opMember, a: x, detail: &detail{has: c.member(set)}})
+	return g.branch(instruction{op: opMember, a: x, detail: &detail{has: c.Member(set)}})
 }
 
-func (g *emitter) quantifier(c scope, e *ir.Expr) links {
+func (g *emitter) quantifier(c eval.Compiler, e *ir.Expr) links {
 	if !hasOneName(e) {
-		return g.branch(instruction{op: opTest, detail: &detail{holds: c.test(e)}})
+		return g.branch(instruction{op: opTest, detail: &detail{holds: c.Test(e)}})
 	}
 	var ended links // at a counterexample, or at a witness
-	g.each(c, e, func(in scope, _ *value.Value) { ended = g.unless(e.Op == ir.OpExists, g.test(in, e.Args[0])) })
+	g.each(c, e, func(in eval.Compiler, _ *value.Value) { ended = g.unless(e.Op == ir.OpExists, g.test(in, e.Args[0])) })
 	return g.unless(e.Op == ir.OpExists, ended)
 }

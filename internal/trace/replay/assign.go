@@ -1,8 +1,9 @@
-package eval
+package replay
 
 import (
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
+	"instep/internal/model/eval"
 	"instep/runtime/digest"
 )
 
@@ -13,19 +14,19 @@ type assignment struct {
 	durable bool
 	batched bool   // it is a put that may be postponed
 	source  uint64 // of a copy: the digest of the other variable's name, which stands for its value
-	editor
+	eval.Editor
 	path, args []*value.Value
 	keys       []value.Value // the path's values
 	stmt       *ir.Assign
 }
 
 // targetOf gives the slot that an assignment edits, or nil if the node has none, and the path inside it.
-func (n *Node) targetOf(c scope, process *ir.Process, s *ir.Assign) (*Slot, []*ir.Expr) {
+func (n *Node) targetOf(c eval.Compiler, process *ir.Process, s *ir.Assign) (*Slot, []*ir.Expr) {
 	path := s.Path
 	if s.Var.PerSelf && !s.Own {
 		if len(path) == 0 {
 			return nil, nil
-		} else if self := c.value(path[0]); !self.fixed || !value.Equal(*self.slot, c.frame.self) {
+		} else if self := c.Value(path[0]); !self.Fixed || !value.Equal(*self.Slot, c.Self()) {
 			return nil, nil
 		}
 		path = path[1:]
@@ -33,7 +34,7 @@ func (n *Node) targetOf(c scope, process *ir.Process, s *ir.Assign) (*Slot, []*i
 	return n.slot(s.Var, process), path
 }
 
-func (g *emitter) assign(c scope, s *ir.Assign) {
+func (g *emitter) assign(c eval.Compiler, s *ir.Assign) {
 	target, path := g.targetOf(c, g.step.Process, s)
 	if target == nil {
 		g.do(func() { Reject(s, "%s is not part of this node's state", s.Var.Short) })
@@ -42,13 +43,13 @@ func (g *emitter) assign(c scope, s *ir.Assign) {
 	a := &assignment{
 		target: target, name: digest.Edit(s.Var.Short, uint8(s.Edit)), durable: s.Var.Durable, stmt: s,
 		batched: target.batched && s.Edit == ir.EditPut && len(path) == 0,
-		editor:  editor{arena: g.m.arena, e: &ir.Expr{Pos: s.Pos}, kind: s.Edit},
+		Editor:  eval.Editor{Arena: g.arena, Expr: &ir.Expr{Pos: s.Pos}, Kind: s.Edit},
 		keys:    make([]value.Value, len(path)),
 	}
 	a.path = g.operands(c, path)
 	a.args = g.operands(c, s.Args)
 	if s.Edit == ir.EditCopy {
-		a.kind = ir.EditSet
+		a.Kind = ir.EditSet
 		a.source = digest.String(s.Args[0].Var.Short)
 	}
 	if s.Edit == ir.EditSet && len(path) == 0 && !target.batched {
@@ -90,7 +91,7 @@ func (a *assignment) edit(n *Node) {
 		n.Trace(Effect{a.stmt, a.keys, []value.Value{args[0], args[1]}[:len(a.args)]})
 	}
 	target := a.target
-	if a.batched && target.postpone(args[0], args[1], digests[0], digests[1]) {
+	if a.batched && target.puts.Postpone(&target.Value, args[0], args[1], digests[0], digests[1]) {
 		return
 	}
 	target.putDeferred()
@@ -98,9 +99,9 @@ func (a *assignment) edit(n *Node) {
 		if target.pool == nil {
 			target.pool = new(value.Pool)
 		}
-		a.pool = target.pool
-		target.Value = a.apply(target.Value, args[0], args[1])
+		a.Pool = target.pool
+		target.Value = a.Apply(target.Value, args[0], args[1])
 	} else {
-		target.Value = a.at(target.Value, a.keys, args[0], args[1])
+		target.Value = a.At(target.Value, a.keys, args[0], args[1])
 	}
 }

@@ -1,8 +1,9 @@
-package eval
+package replay
 
 import (
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
+	"instep/internal/model/eval"
 )
 
 // Replay compiles a step to a graph of instructions, which one loop runs. An instruction reads slots and writes one,
@@ -80,16 +81,16 @@ type detail struct {
 	variable   *Slot
 	run        func() value.Value
 	holds      func() bool
-	has        predicate
-	arithmetic integerOp
+	has        func(value.Value) bool
+	arithmetic eval.IntegerOp
 	do         func()
 	read       func(index value.Value) value.Value
 	write      func(index, v value.Value)
 	taken      func() *instruction
 	compile    func() *instruction
 	cursor     *cursor
-	counter    *counter
-	binding    *binding
+	counter    *eval.Counter
+	binding    *eval.Binding
 	binder     *binder
 	assignment *assignment
 	stmt       ir.Stmt
@@ -100,7 +101,7 @@ type detail struct {
 type cursor struct {
 	set   value.Value
 	rest  []value.Value
-	noted int // the height of the machine's stack as it began
+	noted int // the height of the node's stack as it began
 }
 
 // slab hands out instructions and their results in the order in which they are compiled, which is about that in which they run.

@@ -19,16 +19,16 @@ type Macro struct {
 func (m *Machine) Macro(s ir.Stmt, process *ir.Process, self value.Value) *Macro {
 	f := &frame{cur: m.blank(), initial: true, self: self}
 	x := &Macro{m: m, frame: f, arg: new(value.Value)}
-	into := &binding{v: value.None}
-	c := scope{m: m, frame: f}.withConstant(process.Self, self)
+	into := &Binding{Value: value.None}
+	c := Compiler{m: m, frame: f}.WithConstant(process.Self, self)
 	end := func() bool {
-		x.yield(value.Keep(*x.variable), value.Keep(into.v))
+		x.yield(value.Keep(*x.variable), value.Keep(into.Value))
 		return true
 	}
 	model, view, index := modelOf(s)
 	f.index = index
 	if w, ok := s.(*ir.Write); ok {
-		c = c.with(w.Arg, code{slot: x.arg})
+		c = c.With(w.Arg, Code{Slot: x.arg})
 	} else {
 		f.yielded = yieldedName(model)
 		f.read = x.arg
@@ -68,7 +68,7 @@ func MacroNeeds(s ir.Stmt) (own, other bool) {
 	model, view, index := modelOf(s)
 	given := map[*ir.Expr]bool{}
 	ir.Walk(index, func(e *ir.Expr) bool { given[e] = true; return true })
-	reachSteps(model, func(e *ir.Expr) {
+	ir.ReachStmts(model, func(e *ir.Expr) {
 		if !given[e] {
 			own = own || e.Var == view.Var
 			other = other || e.Var != nil && e.Var != view.Var || e.Op == ir.OpCall && e.Def.Body == nil

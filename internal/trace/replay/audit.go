@@ -1,12 +1,9 @@
-package eval
+package replay
 
 import (
 	"slices"
-	"sync"
 
-	"instep/internal/front/ir"
-	"instep/internal/front/optimise"
-	"instep/internal/front/value"
+	"instep/internal/model/eval"
 )
 
 // A node runs its steps as package optimise has rewritten them, and records digests of those edits, so replay
@@ -33,19 +30,13 @@ type audit struct {
 func (r *Replay) compile() {
 	n := r.node
 	if !n.AsWritten {
-		if rewritten := n.m.prog.rewritten(r.step); rewritten.Audited != nil {
+		if rewritten := n.program.rewritten(r.step); rewritten.Audited != nil {
 			r.first = n.compileStep(r.step, rewritten.Fast)
 			r.audit = &audit{first: n.compileStep(r.step, rewritten.Audited)}
 			return
 		}
 	}
 	r.first = n.compileStep(r.step, r.step.Body)
-}
-
-// rewritten optimises a step once for all nodes.
-func (p *Program) rewritten(step *ir.Step) optimise.Rewritten {
-	once, _ := p.rewrites.LoadOrStore(step, sync.OnceValue(func() optimise.Rewritten { return optimise.Step(step) }))
-	return once.(func() optimise.Rewritten)()
 }
 
 func (a *audit) isDue(n *Node) bool {
@@ -68,25 +59,7 @@ func (n *Node) isSmall() bool {
 	}
 	left := maxAudited
 	for _, s := range n.Slots {
-		left = subtractSize(left, s.Value)
+		left = eval.SubtractSize(left, s.Value)
 	}
 	return left >= 0
-}
-
-// subtractSize takes the number of values in v from left. It stops counting below zero.
-func subtractSize(left int, v value.Value) int {
-	if v.Kind() < value.KindSeq || left < 0 {
-		return left
-	}
-	left -= v.Len()
-	if left >= 0 && !v.IsBig() {
-		for _, item := range v.Items() {
-			left = subtractSize(left, item)
-		}
-	} else if t := asTrie(v); t != nil && left >= 0 {
-		for _, item := range t.all {
-			left = subtractSize(left, item)
-		}
-	}
-	return left
 }

@@ -9,12 +9,12 @@ import (
 
 // limit is a comparison of a filter's name with a limit that does not depend on it.
 type limit struct {
-	code
+	Code
 	isLower bool
 }
 
 // limits compiles the comparisons with which a filter's condition begins.
-func (c scope) limits(e *ir.Expr) (all []limit) {
+func (c Compiler) limits(e *ir.Expr) (all []limit) {
 	name := e.Binders[0].Names[0]
 	isName := func(e *ir.Expr) bool { return e.Op == ir.OpBound && e.Bound == name }
 	conjuncts := e.Args[:1]
@@ -39,24 +39,27 @@ func (c scope) limits(e *ir.Expr) (all []limit) {
 	return all
 }
 
-// candidates compiles the set that a filter or an \E goes through. In replay, {k \in DOMAIN log : k > applied}
+// HasLimits reports whether the condition of a filter or an \E begins by comparing its name with a limit.
+func (c Compiler) HasLimits(e *ir.Expr) bool { return len(c.limits(e)) > 0 }
+
+// Candidates compiles the set that a filter or an \E goes through. In replay, {k \in DOMAIN log : k > applied}
 // tries only the integers from applied to the greatest key, if those are fewer than the keys.
-func (c scope) candidates(e *ir.Expr, b ir.Binder) code {
+func (c Compiler) Candidates(e *ir.Expr, b ir.Binder) Code {
 	whole := c.elements(e, b)
 	if !c.shares(e) || b.Set == nil || b.Tuple || len(e.Binders) > 1 || e.Op != ir.OpFilter && e.Op != ir.OpExists {
 		return whole
 	}
 	limits := c.limits(e)
 	holder := whole
-	in, set := c.resolve(b.Set)
+	in, set := c.Resolve(b.Set)
 	if len(limits) == 0 || set.Op == ir.OpRange {
 		return whole
 	} else if set.Op == ir.OpDomain {
-		holder = in.value(set.Args[0])
+		holder = in.Value(set.Args[0])
 	}
 	m := c.m
-	return closure(func() value.Value {
-		v := holder.get()
+	return Closure(func() value.Value {
+		v := holder.Get()
 		if t := asTrie(v); t != nil && t.integers == t.count && t.isSet == (set.Op != ir.OpDomain) {
 			if lo, hi, ok := m.within(t, limits); ok {
 				return m.arena.Filter(m.arena.Range(lo, int(hi-lo+1)), func(key value.Value) bool {
@@ -68,7 +71,7 @@ func (c scope) candidates(e *ir.Expr, b ir.Binder) code {
 		if set.Op != ir.OpDomain {
 			return v
 		}
-		return whole.get()
+		return whole.Get()
 	})
 }
 
@@ -78,7 +81,7 @@ func (m *Machine) within(t *trie, limits []limit) (lo, hi int64, ok bool) {
 	hi = t.greatest - t.dropped
 	for _, l := range limits {
 		var err *Error
-		at := m.try(l.get, &err)
+		at := m.Try(l.Get, &err)
 		switch {
 		case err != nil || !at.IsInt():
 			return 0, 0, false

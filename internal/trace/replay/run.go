@@ -1,7 +1,8 @@
-package eval
+package replay
 
 import (
 	"instep/internal/front/value"
+	"instep/internal/model/eval"
 	"instep/runtime/digest"
 )
 
@@ -11,7 +12,7 @@ func (n *Node) attempt(first *instruction) (resume *instruction) {
 	defer func() {
 		if try := n.trying; try != nil {
 			n.trying = nil
-			*try.binding = binding{value.None, n.m.caught(recover(), height{})}
+			*try.binding = eval.Binding{Value: value.None, Err: n.caught(recover())}
 			resume = try.other
 		}
 	}()
@@ -21,7 +22,6 @@ func (n *Node) attempt(first *instruction) (resume *instruction) {
 
 // run is the loop that replays a step.
 func (n *Node) run(i *instruction) {
-	m := n.m
 	for {
 		switch i.op {
 		case opLater:
@@ -37,7 +37,7 @@ func (n *Node) run(i *instruction) {
 		case opPutDeferred:
 			i.variable.putDeferred()
 		case opUnset:
-			unset(i.cells)
+			eval.Unset(i.cells)
 		case opField:
 			v, ok := i.a.At(int(i.n), *i.b)
 			if !ok {
@@ -48,18 +48,18 @@ func (n *Node) run(i *instruction) {
 			if f, key := *i.a, *i.b; f.Kind() == value.KindSeq && key.IsInt() && uint64(key.Int()-1) < uint64(f.Len()) {
 				*i.dst = f.Items()[key.Int()-1]
 			} else {
-				*i.dst = lookup(i.e, f, key)
+				*i.dst = eval.Lookup(i.e, f, key)
 			}
 		case opAdd:
 			x, y := *i.a, *i.b
-			if !x.IsInt() || !y.IsInt() || !addFits(x.Int(), y.Int()) {
-				i.calculate(add)
+			if !x.IsInt() || !y.IsInt() || !eval.AddFits(x.Int(), y.Int()) {
+				i.calculate(i.arithmetic)
 			}
 			*i.dst = value.Int(x.Int() + y.Int())
 		case opSubtract:
 			x, y := *i.a, *i.b
-			if !x.IsInt() || !y.IsInt() || !subtractFits(x.Int(), y.Int()) {
-				i.calculate(subtract)
+			if !x.IsInt() || !y.IsInt() || !eval.SubtractFits(x.Int(), y.Int()) {
+				i.calculate(i.arithmetic)
 			}
 			*i.dst = value.Int(x.Int() - y.Int())
 		case opArithmetic:
@@ -68,38 +68,38 @@ func (n *Node) run(i *instruction) {
 			if s := *i.a; s.Kind() == value.KindSeq {
 				*i.dst = value.Int(int64(s.Len()))
 			} else {
-				*i.dst = length(i.e, s)
+				*i.dst = eval.Length(i.e, s)
 			}
 		case opHead:
 			if s := *i.a; s.Kind() == value.KindSeq && s.Len() > 0 {
 				*i.dst = s.Items()[0]
 			} else {
-				*i.dst = head(i.e, s)
+				*i.dst = eval.Head(i.e, s)
 			}
 		case opSize:
 			if s := *i.a; s.Kind() == value.KindString {
 				*i.dst = value.Int(int64(s.Len()))
 			} else {
-				*i.dst = value.Int(size(i.e.Args[0], s))
+				*i.dst = value.Int(eval.Size(i.e.Args[0], s))
 			}
 		case opCount:
-			*i.dst = value.Int(int64(asSet(i.e.Args[0], *i.a).Len()))
+			*i.dst = value.Int(int64(eval.AsSet(i.e.Args[0], *i.a).Len()))
 		case opLogBase:
-			base, _ := logParts(i.e.Args[0], *i.a)
+			base, _ := eval.LogParts(i.e.Args[0], *i.a)
 			*i.dst = value.Int(base)
 		case opLogLast:
-			base, items := logParts(i.e.Args[0], *i.a)
-			*i.dst = value.Int(add(i.e, base, int64(items.Len())))
+			base, items := eval.LogParts(i.e.Args[0], *i.a)
+			*i.dst = value.Int(eval.Add(i.e, base, int64(items.Len())))
 		case opLogAt:
-			*i.dst = logAt(i.e, *i.a, *i.b)
+			*i.dst = eval.LogAt(i.e, *i.a, *i.b)
 		case opRecord:
-			v, items := m.arena.NewRecord(*i.a)
+			v, items := n.arena.NewRecord(*i.a)
 			for k, part := range i.parts {
 				items[k] = *part
 			}
 			*i.dst = v
 		case opTuple:
-			v, items := m.arena.NewSeq(len(i.parts))
+			v, items := n.arena.NewSeq(len(i.parts))
 			for k, part := range i.parts {
 				items[k] = *part
 			}
@@ -111,7 +111,7 @@ func (n *Node) run(i *instruction) {
 				continue
 			}
 		case opIsTrue:
-			if v := *i.a; v != value.True && !asBool(i.e, v) {
+			if v := *i.a; v != value.True && !eval.AsBool(i.e, v) {
 				i = i.other
 				continue
 			}
@@ -121,7 +121,7 @@ func (n *Node) run(i *instruction) {
 				continue
 			}
 		case opEqual:
-			if x, y := *i.a, *i.b; x != y && (value.Unlike(x, y) || !equal(i.e, x, y)) {
+			if x, y := *i.a, *i.b; x != y && (value.Unlike(x, y) || !eval.Equal(i.e, x, y)) {
 				i = i.other
 				continue
 			}
@@ -135,12 +135,12 @@ func (n *Node) run(i *instruction) {
 				continue
 			}
 		case opIn:
-			if !has(i.e, asSet(i.e, *i.b), *i.a) {
+			if !eval.Has(i.e, eval.AsSet(i.e, *i.b), *i.a) {
 				i = i.other
 				continue
 			}
 		case opInDomain:
-			if !inDomain(m.arena, i.e, asFunc(i.e.Args[0], *i.b), *i.a) {
+			if !eval.InDomain(n.arena, i.e, eval.AsFunc(i.e.Args[0], *i.b), *i.a) {
 				i = i.other
 				continue
 			}
@@ -152,9 +152,9 @@ func (n *Node) run(i *instruction) {
 
 		case opFirst:
 			c := i.cursor
-			c.set = as(value.KindSet, i.e, *i.a)
+			c.set = eval.As(value.KindSet, i.e, *i.a)
 			c.rest = c.set.Items()
-			c.noted = len(m.stack)
+			c.noted = len(n.stack)
 		case opNext:
 			c := i.cursor
 			if len(c.rest) == 0 {
@@ -164,11 +164,11 @@ func (n *Node) run(i *instruction) {
 			*i.dst = c.rest[0]
 			c.rest = c.rest[1:]
 		case opPush:
-			m.stack = append(m.stack, *i.a)
+			n.stack = append(n.stack, *i.a)
 		case opCollectSet:
-			*i.dst = i.cursor.subset(m)
+			*i.dst = i.cursor.subset(n)
 		case opCollectFunc:
-			*i.dst = i.cursor.function(m)
+			*i.dst = i.cursor.function(n)
 
 		case opTry:
 			n.trying = i
@@ -178,7 +178,7 @@ func (n *Node) run(i *instruction) {
 			continue
 		case opYield:
 			n.trying = nil
-			i.binding.v = stable(*i.a)
+			i.binding.Value = stable(*i.a)
 		case opDo:
 			i.do()
 		case opRead:
@@ -196,7 +196,7 @@ func (n *Node) run(i *instruction) {
 			i = i.taken()
 			continue
 		case opAdvance:
-			if !i.counter.advance() {
+			if !i.counter.Advance() {
 				i = i.other
 				continue
 			}
@@ -231,35 +231,35 @@ func (i *instruction) findField() value.Value {
 			return f.Items()[at]
 		}
 	}
-	return lookup(i.e, f, key)
+	return eval.Lookup(i.e, f, key)
 }
 
-func (i *instruction) calculate(op integerOp) value.Value {
-	return value.Int(op(i.e, asInt(i.e.Args[0], *i.a), asInt(i.e.Args[1], *i.b)))
+func (i *instruction) calculate(op eval.IntegerOp) value.Value {
+	return value.Int(op(i.e, eval.AsInt(i.e.Args[0], *i.a), eval.AsInt(i.e.Args[1], *i.b)))
 }
 
 // refuseOrder fails an opLess, whose n says which of its expression's operands is a.
 func (i *instruction) refuseOrder() {
 	operands := [2]*value.Value{i.a, i.b}
-	asInt(i.e.Args[0], *operands[i.n])
-	asInt(i.e.Args[1], *operands[1-i.n])
+	eval.AsInt(i.e.Args[0], *operands[i.n])
+	eval.AsInt(i.e.Args[1], *operands[1-i.n])
 }
 
 // subset is the set of the elements that were noted.
-func (c *cursor) subset(m *Machine) value.Value {
-	noted := m.stack[c.noted:]
-	m.stack = m.stack[:c.noted]
+func (c *cursor) subset(n *Node) value.Value {
+	noted := n.stack[c.noted:]
+	n.stack = n.stack[:c.noted]
 	if len(noted) == c.set.Len() {
 		return c.set
 	}
-	return m.arena.SortedSet(noted)
+	return n.arena.SortedSet(noted)
 }
 
 // function maps each element to what was noted for it.
-func (c *cursor) function(m *Machine) value.Value {
-	f, items := m.arena.NewFunc(c.set)
-	copy(items, m.stack[c.noted:])
-	m.stack = m.stack[:c.noted]
+func (c *cursor) function(n *Node) value.Value {
+	f, items := n.arena.NewFunc(c.set)
+	copy(items, n.stack[c.noted:])
+	n.stack = n.stack[:c.noted]
 	return f
 }
 

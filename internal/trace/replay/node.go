@@ -1,4 +1,4 @@
-package eval
+package replay
 
 import (
 	"maps"
@@ -6,6 +6,7 @@ import (
 
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
+	"instep/internal/model/eval"
 	"instep/runtime/digest"
 )
 
@@ -22,7 +23,7 @@ type World interface {
 }
 
 // Reject fails the running step. Only a World's functions may call it.
-func Reject(s ir.Stmt, format string, args ...any) { panic(errorf(s.Position(), format, args...)) }
+func Reject(s ir.Stmt, format string, args ...any) { panic(eval.Errorf(s.Position(), format, args...)) }
 
 // Effect is one thing that a replayed step did. Its values are temporary.
 type Effect struct {
@@ -42,9 +43,12 @@ type Slot struct {
 	Var     *ir.Var     // nil for a label
 	Process *ir.Process // nil for a global
 	initial value.Value
-	batched bool      // puts may be postponed
-	puts    []textPut // those that have been
+	batched bool          // puts may be postponed
+	puts    eval.PutBatch // those that have been
 }
+
+// putDeferred brings Value up to date.
+func (s *Slot) putDeferred() { s.puts.Flush(&s.Value) }
 
 // Survives reports whether a restart leaves the slot as it is.
 func (s *Slot) Survives() bool { return s.Var != nil && (s.Var.Durable || s.Var.Lazy) }
@@ -65,7 +69,10 @@ type Node struct {
 	// Slots has the variables, and each process's label.
 	Slots []*Slot
 
-	m         *Machine
+	program   *Program
+	m         *eval.Machine
+	arena     *value.Arena  // the machine's
+	stack     []value.Value // what opPush has noted
 	world     World
 	processes []*ir.Process
 	ids       []value.Value
@@ -76,30 +83,30 @@ type Node struct {
 	copied    []*Slot      // those of which some step asks for Flushed
 }
 
-// nodeFrame says where one replayed process finds its variables.
-type nodeFrame struct {
-	variable func(*ir.Expr) code
-	flushed  func(*ir.Expr) code
-}
-
 // Node makes a node in its initial state. It hosts one instance of each of
 // processes, with the given ids, and holds vars.
-func (p *Program) Node(processes []*ir.Process, ids []value.Value, vars []*ir.Var, world World) (n *Node, err error) {
-	n = &Node{m: p.machine(new(value.Arena)), world: world, processes: processes, ids: ids}
-	defer n.m.leave(height{}, 0, &err)
+func (p *Program) Node(processes []*ir.Process, ids []value.Value, vars []*ir.Var, world World) (*Node, error) {
+	arena := new(value.Arena)
+	n := &Node{program: p, m: p.MachineOn(arena), arena: arena, world: world, processes: processes, ids: ids}
+	err := n.m.Do(func() { n.makeSlots(vars) })
+	return n, err
+}
+
+// makeSlots gives the node its labels and vars, with their initial values.
+func (n *Node) makeSlots(vars []*ir.Var) {
 	var slots []Slot // side by side, since Swap goes through them all
 	copied := map[*ir.Var]bool{}
 	put := map[*ir.Var]bool{}
-	for _, process := range processes {
+	for _, process := range n.processes {
 		slots = append(slots, Slot{Process: process, initial: value.Symbol(process.Steps[0].Label)})
-		u := p.usesOf(process)
+		u := n.program.usesOf(process)
 		maps.Copy(copied, u.flushed)
 		maps.Copy(put, u.put)
 	}
 	for _, v := range vars {
 		owners := []*ir.Process{v.Process}
 		if v.PerSelf && v.Process == nil {
-			owners = processes
+			owners = n.processes
 		}
 		for _, owner := range owners {
 			slots = append(slots, Slot{Var: v, Process: owner, initial: n.initial(v, owner), batched: put[v] && !copied[v]})
@@ -114,100 +121,56 @@ func (p *Program) Node(processes []*ir.Process, ids []value.Value, vars []*ir.Va
 		}
 	}
 	n.Restart()
-	return n, nil
-}
-
-// uses is the variables that a process puts into, and those of which it asks for Flushed.
-type uses struct{ put, flushed map[*ir.Var]bool }
-
-func (p *Program) usesOf(process *ir.Process) uses {
-	if known, ok := p.uses.Load(process); ok {
-		return known.(uses)
-	}
-	u := uses{map[*ir.Var]bool{}, map[*ir.Var]bool{}}
-	for _, step := range process.Steps {
-		ir.WalkStmts(step.Body, func(s ir.Stmt) {
-			if s, ok := s.(*ir.Assign); ok && s.Edit == ir.EditPut && len(s.Path) == 0 {
-				u.put[s.Var] = true
-			}
-		})
-		reachSteps(step.Body, func(e *ir.Expr) {
-			if e.Op == ir.OpFlushed {
-				u.flushed[e.Args[0].Var] = true
-			}
-		})
-	}
-	p.uses.Store(process, u)
-	return u
-}
-
-// reachSteps visits the expressions in body, in its models, and in the definitions that they call.
-func reachSteps(body []ir.Stmt, visit func(*ir.Expr)) {
-	var roots []*ir.Expr
-	var walk func([]ir.Stmt)
-	walk = func(body []ir.Stmt) {
-		ir.WalkStmts(body, func(s ir.Stmt) {
-			roots = append(roots, ir.Operands(s)...)
-			if r, ok := s.(*ir.Read); ok && !r.View.Standard {
-				walk(r.Model)
-			} else if w, ok := s.(*ir.Write); ok && !w.View.Standard {
-				walk(w.Model)
-			}
-		})
-	}
-	walk(body)
-	ir.Reach(visit, roots...)
 }
 
 // Initial is the value with which a global starts: the first, if there is a choice.
 func (n *Node) Initial(v *ir.Var) (start value.Value, err error) {
-	defer n.m.leave(n.m.height(), n.m.arena.Mark(), &err)
-	return n.initial(v, nil), nil
+	err = n.m.Do(func() { start = n.initial(v, nil) })
+	return start, err
 }
 
 // initial is the value that v, or owner's part of it, starts with.
 func (n *Node) initial(v *ir.Var, owner *ir.Process) value.Value {
-	start := func(e *ir.Expr) code {
-		return closure(func() value.Value {
+	start := func(e *ir.Expr) eval.Code {
+		return eval.Closure(func() value.Value {
 			if e.Op == ir.OpOwn {
 				return n.initial(e.Var, owner)
 			}
 			return n.initial(e.Var, nil)
 		})
 	}
-	c := n.scope(owner, &nodeFrame{start, start})
+	c := n.scope(owner, eval.Variables{Current: start, Flushed: start})
 	e := v.Init
 	switch {
 	case e == nil:
-		panic(errorf(v.Pos, "%s has no initial value", v.Name))
+		panic(eval.Errorf(v.Pos, "%s has no initial value", v.Name))
 	case owner != nil && v.Own != nil:
 		e = v.Own
 	case owner != nil && v.PerSelf && e.Op == ir.OpFunc:
-		c = c.withConstant(e.Binders[0].Names[0], c.frame.self)
+		c = c.WithConstant(e.Binders[0].Names[0], c.Self())
 		e = e.Args[0]
 	}
-	k := c.value(e)
+	k := c.Value(e)
 	if v.InitIn {
-		for _, first := range as(value.KindSet, e, k.get()).Items() {
+		for _, first := range eval.As(value.KindSet, e, k.Get()).Items() {
 			return value.Keep(first)
 		}
-		panic(errorf(v.Pos, "%s has no initial value", v.Name))
+		panic(eval.Errorf(v.Pos, "%s has no initial value", v.Name))
 	}
-	return value.Keep(k.get())
+	return value.Keep(k.Get())
 }
 
-func (n *Node) scope(p *ir.Process, f *nodeFrame) scope {
-	c := scope{m: n.m, frame: &frame{node: f, self: value.None}}
+// scope compiles for p, which may be nil.
+func (n *Node) scope(p *ir.Process, vars eval.Variables) eval.Compiler {
 	if i := slices.Index(n.processes, p); i >= 0 && p.Self != nil {
-		c.frame.self = n.ids[i]
-		return c.withConstant(p.Self, n.ids[i])
+		return n.m.Compiler(vars, n.ids[i]).WithConstant(p.Self, n.ids[i])
 	}
-	return c
+	return n.m.Compiler(vars, value.None)
 }
 
 // slot finds a global, or p's part of a variable. The label is under nil.
 func (n *Node) slot(v *ir.Var, p *ir.Process) *Slot {
-	if v == n.m.prog.Design.PC {
+	if v == n.program.Design.PC {
 		v = nil
 	}
 	for _, s := range n.Slots {
@@ -218,27 +181,27 @@ func (n *Node) slot(v *ir.Var, p *ir.Process) *Slot {
 	return nil
 }
 
-// live is the scope in which p's steps see the node's state.
-func (n *Node) live(p *ir.Process) scope {
-	reader := func(part func(*Slot) *value.Value) func(*ir.Expr) code {
-		return func(e *ir.Expr) code {
+// live is the node's state as p's steps see it.
+func (n *Node) live(p *ir.Process) eval.Variables {
+	reader := func(part func(*Slot) *value.Value) func(*ir.Expr) eval.Code {
+		return func(e *ir.Expr) eval.Code {
 			if e.Op == ir.OpOwn || !e.Var.PerSelf {
 				if s := n.slot(e.Var, p); s != nil && s.batched {
-					return closure(func() value.Value {
+					return eval.Closure(func() value.Value {
 						s.putDeferred()
 						return s.Value
 					})
 				} else if s != nil {
-					return code{slot: part(s)}
+					return eval.Code{Slot: part(s)}
 				}
 			}
-			return closure(func() value.Value { return n.whole(e, part) })
+			return eval.Closure(func() value.Value { return n.whole(e, part) })
 		}
 	}
-	return n.scope(p, &nodeFrame{
-		variable: reader(func(s *Slot) *value.Value { return &s.Value }),
-		flushed:  reader(func(s *Slot) *value.Value { return &s.Flushed }),
-	})
+	return eval.Variables{
+		Current: reader(func(s *Slot) *value.Value { return &s.Value }),
+		Flushed: reader(func(s *Slot) *value.Value { return &s.Flushed }),
+	}
 }
 
 // whole is a variable of processes, as a function on the node's own ids.
@@ -247,18 +210,18 @@ func (n *Node) whole(e *ir.Expr, part func(*Slot) *value.Value) value.Value {
 	f := value.EmptySeq
 	for i, p := range n.processes {
 		if s := n.slot(e.Var, p); s != nil {
-			f = n.m.arena.Put(f, n.ids[i], *part(s))
+			f = n.arena.Put(f, n.ids[i], *part(s))
 		}
 	}
 	if f.Len() == 0 || e.Op == ir.OpOwn {
-		panic(errorf(e.Pos, "%s is not part of this node's state", e.Var.Short))
+		panic(eval.Errorf(e.Pos, "%s is not part of this node's state", e.Var.Short))
 	}
 	return f
 }
 
 // Arena is where the node makes temporary values, and where its World should.
 // Between steps, the caller may overwrite it with a copy of a larger, empty one.
-func (n *Node) Arena() *value.Arena { return n.m.arena }
+func (n *Node) Arena() *value.Arena { return n.arena }
 
 // Swap exchanges the states of two nodes that were made from the same arguments,
 // so that one can run its compiled steps on the state of many.
@@ -318,26 +281,33 @@ func (n *Node) Durable() (sum uint64) {
 
 // Value evaluates e on the node's state. A variable of a process stands for that process's own value.
 func (n *Node) Value(e *ir.Expr) (v value.Value, err error) {
-	defer n.m.leave(n.m.height(), n.m.arena.Mark(), &err)
 	n.PutDeferred()
-	own := func(part func(*Slot) value.Value) func(*ir.Expr) code {
-		return func(e *ir.Expr) code {
+	own := func(part func(*Slot) value.Value) func(*ir.Expr) eval.Code {
+		return func(e *ir.Expr) eval.Code {
 			for _, p := range n.processes {
 				if s := n.slot(e.Var, p); s != nil {
-					return code{slot: new(part(s))}
+					return eval.Code{Slot: new(part(s))}
 				}
 			}
-			return failing(errorf(e.Pos, "%s is not part of this node's state", e.Var.Short))
+			return eval.Failing(eval.Errorf(e.Pos, "%s is not part of this node's state", e.Var.Short))
 		}
 	}
-	k := n.scope(nil, &nodeFrame{
-		variable: own(func(s *Slot) value.Value { return s.Value }),
-		flushed: own(func(s *Slot) value.Value {
+	c := n.scope(nil, eval.Variables{
+		Current: own(func(s *Slot) value.Value { return s.Value }),
+		Flushed: own(func(s *Slot) value.Value {
 			if slices.Contains(n.copied, s) {
 				return s.Flushed
 			}
 			return value.None
 		}),
-	}).value(e)
-	return value.Keep(k.get()), nil
+	})
+	err = n.m.Do(func() { v = value.Keep(c.Value(e).Get()) })
+	return v, err
+}
+
+// PutDeferred brings the Values of Slots up to date. Only code inside Try needs it.
+func (n *Node) PutDeferred() {
+	for _, s := range n.Slots {
+		s.putDeferred()
+	}
 }

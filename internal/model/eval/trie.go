@@ -343,3 +343,21 @@ func asTrie(v value.Value) *trie {
 	t, _ := v.Big().(*trie)
 	return t
 }
+
+// SubtractSize takes the number of values in v from left. It stops counting below zero.
+func SubtractSize(left int, v value.Value) int {
+	if v.Kind() < value.KindSeq || left < 0 {
+		return left
+	}
+	left -= v.Len()
+	if left >= 0 && !v.IsBig() {
+		for _, item := range v.Items() {
+			left = SubtractSize(left, item)
+		}
+	} else if t := asTrie(v); t != nil && left >= 0 {
+		for _, item := range t.all {
+			left = SubtractSize(left, item)
+		}
+	}
+	return left
+}

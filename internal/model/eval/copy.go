@@ -9,7 +9,7 @@ import (
 // with millions of entries. The copy is then a trie, which shares all but a path with the original.
 
 // shares reports whether e may give a trie. A constant does not, since the model checker's code may read it too.
-func (c scope) shares(e *ir.Expr) bool { return c.frame.node != nil && c.traits(e)&changeful != 0 }
+func (c Compiler) shares(e *ir.Expr) bool { return c.frame.node != nil && c.traits(e)&changeful != 0 }
 
 // worthSharing reports whether a copy of v with this many entries changed should share the others.
 func worthSharing(v value.Value, changes int) bool {
@@ -36,7 +36,7 @@ func lend(b *value.Big) value.Value {
 }
 
 // copying compiles, for replay, the operators that give a changed copy of their operand. It gives nil for the others.
-func (c scope) copying(e *ir.Expr) func() value.Value {
+func (c Compiler) copying(e *ir.Expr) func() value.Value {
 	if !c.shares(e) {
 		return nil
 	}
@@ -50,13 +50,13 @@ func (c scope) copying(e *ir.Expr) func() value.Value {
 	default:
 		return nil
 	}
-	base := c.value(operands[0])
-	change := c.value(operands[1])
+	base := c.Value(operands[0])
+	change := c.Value(operands[1])
 	a := c.m.arena
-	ed := &editor{kind: kind, arena: a, e: e}
+	ed := &Editor{Kind: kind, Arena: a, Expr: e}
 	return func() value.Value {
-		old := base.get()
-		x := change.get()
+		old := base.Get()
+		x := change.Get()
 		changes := 1
 		if kind != ir.EditAppend && kind != ir.EditRemove && !x.IsInt() {
 			changes = x.Len()
@@ -65,42 +65,42 @@ func (c scope) copying(e *ir.Expr) func() value.Value {
 		case (kind == ir.EditUnion || kind == ir.EditMerge) && !x.IsInt() && !old.IsInt() && changes > old.Len() && worthSharing(x, old.Len()):
 			return value.Keep(ed.beneath(fork(x), old))
 		case worthSharing(old, changes):
-			return value.Keep(ed.apply(fork(old), x, value.None))
+			return value.Keep(ed.Apply(fork(old), x, value.None))
 		}
 		return ed.copied(old, x)
 	}
 }
 
 // copied is old after the edit, as a temporary value that shares no table with it.
-func (ed *editor) copied(old, x value.Value) value.Value {
-	a := ed.arena
-	e := ed.e
-	switch ed.kind {
+func (ed *Editor) copied(old, x value.Value) value.Value {
+	a := ed.Arena
+	e := ed.Expr
+	switch ed.Kind {
 	case ir.EditMerge:
-		return a.Merge(asFunc(e, x), asFunc(e, old))
+		return a.Merge(AsFunc(e, x), AsFunc(e, old))
 	case ir.EditAppend:
-		return a.Append(as(value.KindSeq, e, old), x)
+		return a.Append(As(value.KindSeq, e, old), x)
 	case ir.EditConcat:
 		return concat(a, e, old, x)
 	case ir.EditUnion:
-		return a.Union(as(value.KindSet, e, old), as(value.KindSet, e, x))
+		return a.Union(As(value.KindSet, e, old), As(value.KindSet, e, x))
 	case ir.EditRemove:
-		return a.Restrict(asFunc(e, old), func(k value.Value) bool { return !value.Equal(k, x) })
+		return a.Restrict(AsFunc(e, old), func(k value.Value) bool { return !value.Equal(k, x) })
 	}
-	keys := as(value.KindSet, e, x)
-	return a.Restrict(asFunc(e, old), func(k value.Value) bool { return !keys.Has(k) })
+	keys := As(value.KindSet, e, x)
+	return a.Restrict(AsFunc(e, old), func(k value.Value) bool { return !keys.Has(k) })
 }
 
 // beneath is large \cup small, or large @@ small.
-func (ed *editor) beneath(large, small value.Value) value.Value {
-	if ed.kind == ir.EditMerge {
-		large = asFunc(ed.e, large)
-		small = ed.arena.Restrict(asFunc(ed.e, small), func(key value.Value) bool {
+func (ed *Editor) beneath(large, small value.Value) value.Value {
+	if ed.Kind == ir.EditMerge {
+		large = AsFunc(ed.Expr, large)
+		small = ed.Arena.Restrict(AsFunc(ed.Expr, small), func(key value.Value) bool {
 			_, taken := large.Get(key)
 			return !taken
 		})
 	}
-	return ed.apply(large, small, value.None)
+	return ed.Apply(large, small, value.None)
 }
 
 // exceptLarge is the EXCEPT of a function that is worth sharing.

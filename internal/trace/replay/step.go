@@ -1,10 +1,11 @@
-package eval
+package replay
 
 import (
 	"slices"
 
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
+	"instep/internal/model/eval"
 	"instep/runtime/digest"
 )
 
@@ -32,7 +33,7 @@ func (n *Node) Step(step *ir.Step) *Replay {
 // Run takes the step. It must be called inside the node's Try.
 func (r *Replay) Run() {
 	if *r.pc != r.label && !value.Equal(*r.pc, r.label) {
-		panic(errorf(r.step.Pos, "the process is at label %s, not at %s", r.pc.Text(), r.step.Label))
+		panic(eval.Errorf(r.step.Pos, "the process is at label %s, not at %s", r.pc.Text(), r.step.Label))
 	} else if r.first == nil {
 		r.compile()
 	}
@@ -44,41 +45,47 @@ func (r *Replay) Run() {
 	for next != nil {
 		next = n.attempt(next)
 	}
-	n.m.arena.Release(0)
+	n.arena.Release(0)
 }
 
 // Try calls steps, which may Run any number of them, and returns the error that
 // ended it early, if any. The Guard is set if that was a false await. After an
 // error the node's state is that of the middle of a step.
-func (n *Node) Try(steps func()) (err *Error, guard *Guard) {
+func (n *Node) Try(steps func()) (err *eval.Error, guard *Guard) {
 	defer func() {
 		n.PutDeferred()
 		if r := recover(); r != nil {
-			err = n.m.caught(r, height{})
+			err = n.caught(r)
 			guard = n.failed
 		}
 	}()
 	n.failed = nil
-	n.m.arena.Release(0)
+	n.arena.Release(0)
 	steps()
 	return nil, nil
+}
+
+// caught turns the result of recover into an Error, and drops what the failed instructions had noted.
+func (n *Node) caught(r any) *eval.Error {
+	n.stack = n.stack[:0]
+	return n.m.Recover(r)
 }
 
 // exit says where a list of statements goes on.
 type exit struct {
 	next  *instruction // after the last statement
-	into  *binding
+	into  *eval.Binding
 	yield *instruction // after a Yield, which fills into
 }
 
 // compileStep gives the first instruction of one form of a step.
 func (n *Node) compileStep(step *ir.Step, body []ir.Stmt) *instruction {
 	g := &emitter{Node: n, step: step}
-	return g.part(n.live(step.Process), body, exit{next: &instruction{op: opEnd}})
+	return g.part(n.scope(step.Process, n.live(step.Process)), body, exit{next: &instruction{op: opEnd}})
 }
 
 // part gives the first instruction of some statements, which are compiled when they are first reached.
-func (g *emitter) part(c scope, list []ir.Stmt, x exit) *instruction {
+func (g *emitter) part(c eval.Compiler, list []ir.Stmt, x exit) *instruction {
 	if len(list) == 0 {
 		return x.next
 	}
@@ -96,27 +103,27 @@ func (g *emitter) rest(build func(*emitter)) *instruction {
 func (g *emitter) do(f func()) { g.emit(instruction{op: opDo, detail: &detail{do: f}}) }
 
 // block emits a list of statements. There is one path through a replayed step, so nothing is undone.
-func (g *emitter) block(c scope, list []ir.Stmt, x exit) {
+func (g *emitter) block(c eval.Compiler, list []ir.Stmt, x exit) {
 	if len(list) == 0 {
 		g.jump(x.next)
 		return
 	}
-	rest := func(g *emitter, in scope) { g.block(in, list[1:], x) }
+	rest := func(g *emitter, in eval.Compiler) { g.block(in, list[1:], x) }
 	// after is for a statement that can reach the rest in several ways.
 	after := func() exit { return exit{g.part(c, list[1:], x), x.into, x.yield} }
 	switch s := list[0].(type) {
 	case *ir.Await:
-		g.require(c, s.Cond, errorf(s.Pos, "the step is not enabled: this await is false"))
+		g.require(c, s.Cond, eval.Errorf(s.Pos, "the step is not enabled: this await is false"))
 	case *ir.Assert:
-		if c.traits(s.Cond)&ghostly == 0 {
-			g.require(c, s.Cond, &Error{Pos: s.Pos, Msg: "assertion failed", Assertion: true})
+		if !c.ReadsGhost(s.Cond) {
+			g.require(c, s.Cond, &eval.Error{Pos: s.Pos, Msg: "assertion failed", Assertion: true})
 		}
 	case *ir.Assign:
 		if !s.Var.Ghost {
 			g.assign(c, s)
 		}
 	case *ir.If:
-		if c.traits(s.Cond)&ghostly == 0 {
+		if !c.ReadsGhost(s.Cond) {
 			g.conditional(c, s, after())
 			return
 		}
@@ -146,7 +153,7 @@ func (g *emitter) block(c scope, list []ir.Stmt, x exit) {
 	case *ir.Write:
 		if !g.write(c, s) {
 			inner := after()
-			g.let(c, s.Arg, s.Value, func(g *emitter, in scope) { g.block(in, s.Model, inner) })
+			g.let(c, s.Arg, s.Value, func(g *emitter, in eval.Compiler) { g.block(in, s.Model, inner) })
 			return
 		}
 	}
@@ -154,7 +161,7 @@ func (g *emitter) block(c scope, list []ir.Stmt, x exit) {
 }
 
 // require emits a condition without which the step fails.
-func (g *emitter) require(c scope, cond *ir.Expr, err *Error) {
+func (g *emitter) require(c eval.Compiler, cond *ir.Expr, err *eval.Error) {
 	n, held := g.Node, g.swap(g.test(c, cond))
 	g.do(func() {
 		n.failed = n.explain(c, cond)
@@ -163,14 +170,14 @@ func (g *emitter) require(c scope, cond *ir.Expr, err *Error) {
 	g.open = held
 }
 
-func (g *emitter) conditional(c scope, s *ir.If, x exit) {
+func (g *emitter) conditional(c eval.Compiler, s *ir.If, x exit) {
 	failed := g.test(c, s.Cond)
 	g.jump(g.part(c, s.Then, x))
 	g.open = failed
 	g.jump(g.part(c, s.Else, x))
 }
 
-func (g *emitter) either(c scope, s *ir.Either, x exit) {
+func (g *emitter) either(c eval.Compiler, s *ir.Either, x exit) {
 	n, taken := g.Node, g.world.Either(g.step, s)
 	var branches []*instruction
 	for _, b := range s.Branches {
@@ -188,64 +195,57 @@ func (g *emitter) either(c scope, s *ir.Either, x exit) {
 	g.open = nil
 }
 
-func (g *emitter) loop(c scope, s *ir.For) {
-	inside, slot := c.withSlot(s.Name)
-	k := &counter{loop: s, from: g.value(c, s.From, nil), to: g.value(c, s.To, nil), slot: slot}
-	g.do(k.begin)
+func (g *emitter) loop(c eval.Compiler, s *ir.For) {
+	inside, slot := c.WithSlot(s.Name)
+	k := eval.NewCounter(s, g.value(c, s.From, nil), g.value(c, s.To, nil), slot)
+	g.do(k.Begin)
 	advance := g.emit(instruction{op: opAdvance, detail: &detail{counter: k}})
 	g.jump(g.part(inside, s.Body, exit{next: advance}))
 	g.open = links{&advance.other}
 }
 
 // choose emits a choice from a set, and gives the scope of its name.
-func (g *emitter) choose(c scope, s *ir.Choose) scope {
+func (g *emitter) choose(c eval.Compiler, s *ir.Choose) eval.Compiler {
 	n := g.Node
-	in, slot := c.withSlot(s.Name)
+	in, slot := c.WithSlot(s.Name)
 	chosen := n.world.Choose(g.step, s)
-	allowed := c.member(s.Set)
+	allowed := c.Member(s.Set)
 	g.do(func() {
 		*slot = chosen()
 		if n.Trace != nil {
 			n.Trace(Effect{Stmt: s, Values: []value.Value{*slot}})
 		}
 		if !allowed(*slot) {
-			Reject(s, "the recording chose %s = %v, but the design allows only %v", s.Name.Name, *slot, c.value(s.Set).get())
+			Reject(s, "the recording chose %s = %v, but the design allows only %v", s.Name.Name, *slot, c.Value(s.Set).Get())
 		}
 	})
 	return in
 }
 
-// standsForItself reports whether a name for e can be replaced by e wherever a step uses it.
-func (c scope) standsForItself(e *ir.Expr) bool {
-	t := c.traits(e)
-	_, placed := c.place(e)
-	return t&changeful == 0 || t&ghostly != 0 || t&variables == 0 && (t&infinite != 0 || e.Op == ir.OpBound || placed)
-}
-
 // let binds name to what e is now. An error counts only if the name is used.
 // That rare case has code of its own, so that the usual one needs no test.
-func (g *emitter) let(c scope, name *ir.Bound, e *ir.Expr, rest func(*emitter, scope)) {
-	if c.standsForItself(e) {
-		rest(g, c.withArgument(name, e, c, nil))
+func (g *emitter) let(c eval.Compiler, name *ir.Bound, e *ir.Expr, rest func(*emitter, eval.Compiler)) {
+	if c.StandsForItself(e) {
+		rest(g, c.WithArgument(name, e, c, nil))
 		return
 	}
-	b := new(binding)
+	b := new(eval.Binding)
 	before := g.open
-	failed := g.rest(func(g *emitter) { rest(g, c.with(name, b.code())) })
+	failed := g.rest(func(g *emitter) { rest(g, c.With(name, b.Code())) })
 	try := g.emit(instruction{op: opTry, other: failed, detail: &detail{binding: b}})
 	k := g.value(c, e, nil)
 	if len(g.open) == 1 && g.open[0] == &try.next {
 		g.open = before // nothing is computed, so nothing can fail
-		if k.fixed {
-			rest(g, c.with(name, k))
+		if k.Fixed {
+			rest(g, c.With(name, k))
 			return
 		}
 	}
-	g.bind(c, name, k.slot, c.traits(e)&variables != 0, rest)
+	g.bind(c, name, k.Slot, c.ReadsVariable(e), rest)
 }
 
 // index emits a resource's index.
-func (g *emitter) index(c scope, e *ir.Expr) *value.Value {
+func (g *emitter) index(c eval.Compiler, e *ir.Expr) *value.Value {
 	if e == nil {
 		return &value.None
 	}
@@ -260,20 +260,20 @@ func (n *Node) traceAccess(s ir.Stmt, index, v value.Value) {
 	n.Trace(e)
 }
 
-func (g *emitter) read(c scope, s *ir.Read, rest func(*emitter, scope)) {
+func (g *emitter) read(c eval.Compiler, s *ir.Read, rest func(*emitter, eval.Compiler)) {
 	if read := g.world.Read(g.step, s); read != nil {
 		k := g.result(nil, instruction{op: opRead, a: g.index(c, s.Index), detail: &detail{read: read, stmt: s}})
-		g.bind(c, s.Into, k.slot, false, rest)
+		g.bind(c, s.Into, k.Slot, false, rest)
 		return
 	}
 	// The mapping macro is part of the step.
-	into := new(binding)
+	into := new(eval.Binding)
 	unyielded := &instruction{op: opDo, detail: &detail{do: func() { Reject(s, "the mapping macro %s yields nothing", s.View.Macro) }}}
-	g.block(c, s.Model, exit{unyielded, into, g.rest(func(g *emitter) { rest(g, c.with(s.Into, into.code())) })})
+	g.block(c, s.Model, exit{unyielded, into, g.rest(func(g *emitter) { rest(g, c.With(s.Into, into.Code())) })})
 }
 
 // write emits a write to a resource. It reports false, and emits nothing, if the mapping macro is part of the step.
-func (g *emitter) write(c scope, s *ir.Write) bool {
+func (g *emitter) write(c eval.Compiler, s *ir.Write) bool {
 	n, write := g.Node, g.world.Write(g.step, s)
 	if write == nil {
 		return false
@@ -300,9 +300,9 @@ func (g *emitter) write(c scope, s *ir.Write) bool {
 }
 
 // explain gives the values of the variables and names that a condition mentions.
-func (n *Node) explain(c scope, cond *ir.Expr) *Guard {
+func (n *Node) explain(c eval.Compiler, cond *ir.Expr) *Guard {
 	g := new(Guard)
-	free := n.m.prog.analysis.of(cond).free
+	free := c.FreeNames(cond)
 	ir.Walk(cond, func(e *ir.Expr) bool {
 		var name string
 		if e.Var != nil {
@@ -310,9 +310,9 @@ func (n *Node) explain(c scope, cond *ir.Expr) *Guard {
 		} else if e.Op == ir.OpBound && e.Bound.Arity == 0 && slices.Contains(free, e.Bound) {
 			name = e.Bound.Name
 		}
-		var err *Error
+		var err *eval.Error
 		if name != "" && !slices.Contains(g.Names, name) {
-			if v := n.m.try(c.closure(e), &err); err == nil {
+			if v := n.m.Try(c.Closure(e), &err); err == nil {
 				g.Names, g.Values = append(g.Names, name), append(g.Values, value.Keep(v))
 			}
 		}

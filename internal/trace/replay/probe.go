@@ -1,8 +1,9 @@
-package eval
+package replay
 
 import (
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
+	"instep/internal/model/eval"
 )
 
 // maxChoices bounds the alternatives that one run of a Probe tries.
@@ -19,7 +20,7 @@ type Prospects interface {
 // Way is one way through a step that does not block.
 type Way struct {
 	Branches []*ir.Branch // of the eithers that it passes; valid only during the call that is given the Way
-	Err      *Error       // if it cannot be evaluated; the rest is then zero
+	Err      *eval.Error  // if it cannot be evaluated; the rest is then zero
 	Label    string       // at which it ends
 	Changed  *ir.Var      // a variable that it leaves with another value, or nil
 }
@@ -41,7 +42,7 @@ type Probe struct {
 // anything reads its result, and making it means copying the variable.
 type postponed struct {
 	slot   *Slot
-	editor *editor
+	editor *eval.Editor
 	keys   []value.Value
 	x, y   value.Value
 	result value.Value // None until it is needed
@@ -70,7 +71,7 @@ func (p *Probe) Run(eager bool, visit func(Way)) (complete bool) {
 	p.edits = append(p.edits[:0], postponed{slot: pc, result: value.Symbol(p.step.Label)})
 	p.try(p.body)
 	clear(p.edits[:cap(p.edits)])
-	n.m.arena.Release(0)
+	n.arena.Release(0)
 	return p.choices <= maxChoices
 }
 
@@ -82,8 +83,8 @@ func (p *Probe) try(alternative func()) {
 	}
 	edits := len(p.edits)
 	branches := len(p.branches)
-	var err *Error
-	p.node.m.try(func() value.Value {
+	var err *eval.Error
+	p.node.m.Try(func() value.Value {
 		alternative()
 		return value.None
 	}, &err)
@@ -102,7 +103,7 @@ func (p *Probe) valueBefore(s *Slot, count int) value.Value {
 			continue
 		}
 		if e.result.IsNone() {
-			e.result = value.Keep(e.editor.at(value.Keep(p.valueBefore(s, i)), e.keys, e.x, e.y))
+			e.result = value.Keep(e.editor.At(value.Keep(p.valueBefore(s, i)), e.keys, e.x, e.y))
 		}
 		return e.result
 	}
@@ -111,19 +112,19 @@ func (p *Probe) valueBefore(s *Slot, count int) value.Value {
 
 func (p *Probe) value(s *Slot) value.Value { return p.valueBefore(s, len(p.edits)) }
 
-// scope is like Node.live, but its variables show the postponed edits.
-func (p *Probe) scope() scope {
+// scope compiles as for a Replay, but its variables show the postponed edits.
+func (p *Probe) scope() eval.Compiler {
 	n := p.node
 	process := p.step.Process
-	variable := func(e *ir.Expr) code {
+	variable := func(e *ir.Expr) eval.Code {
 		if s := n.slot(e.Var, process); s != nil && (e.Op == ir.OpOwn || !e.Var.PerSelf) {
-			return closure(func() value.Value { return p.value(s) })
+			return eval.Closure(func() value.Value { return p.value(s) })
 		}
-		return closure(func() value.Value {
+		return eval.Closure(func() value.Value {
 			return n.whole(e, func(s *Slot) *value.Value { return new(p.value(s)) })
 		})
 	}
-	return n.scope(process, &nodeFrame{variable: variable, flushed: n.live(process).frame.node.flushed})
+	return n.scope(process, eval.Variables{Current: variable, Flushed: n.live(process).Flushed})
 }
 
 // end visits a way that has reached its goto.

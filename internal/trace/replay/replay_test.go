@@ -1,4 +1,4 @@
-package eval_test
+package replay_test
 
 import (
 	"math/rand/v2"
@@ -11,7 +11,15 @@ import (
 	"instep/internal/front/lower"
 	"instep/internal/front/value"
 	"instep/internal/model/eval"
+	"instep/internal/trace/replay"
 )
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
 
 // script picks at random for the model, and then answers replay with the same choices.
 type script struct {
@@ -51,8 +59,8 @@ func (*script) Write(*ir.Step, *ir.Write) func(_, _ value.Value, _ uint64) { ret
 // The model builds new values from each right-hand side. Replay edits in place, and must get the same.
 func TestReplayEditsAgreeWithTheModel(t *testing.T) {
 	for seed, keys := range []int{4, 24, 60, 1100} {
-		design := must(lower.Load(lower.Options{Module: "testdata/Edits.tla", Constants: map[string]string{"Keys": strconv.Itoa(keys)}}))
-		program, process := eval.New(design), design.Processes[0]
+		design := must(lower.Load(lower.Options{Module: "../../model/eval/testdata/Edits.tla", Constants: map[string]string{"Keys": strconv.Itoa(keys)}}))
+		program, process := replay.New(design), design.Processes[0]
 		world := &script{Rand: rand.New(rand.NewPCG(uint64(seed), 1))}
 		m := program.Machine()
 		m.Choose(world)
@@ -62,7 +70,7 @@ func TestReplayEditsAgreeWithTheModel(t *testing.T) {
 		}
 		node := must(program.Node(design.Processes, []value.Value{value.Int(1)}, process.Locals, world))
 		*node.Arena() = *value.NewArena(1 << 12)
-		next, replay := m.Action(eval.Term{Expr: design.Model.Next}), node.Step(process.Steps[0])
+		next, step := m.Action(eval.Term{Expr: design.Model.Next}), node.Step(process.Steps[0])
 		for round := range 2000 {
 			// Some puts wait for the end of a Try, so it has several steps.
 			var taken []diag.Pos
@@ -77,7 +85,7 @@ func TestReplayEditsAgreeWithTheModel(t *testing.T) {
 			}
 			if err, _ := node.Try(func() {
 				for range taken {
-					replay.Run()
+					step.Run()
 				}
 			}); err != nil {
 				t.Fatal(err)
@@ -96,13 +104,13 @@ func TestRewritingTheEndOfALogDoesNotCopyIt(t *testing.T) {
 	const entries, steps = 100_000, 999
 	design := must(lower.Load(lower.Options{Module: "testdata/Rewinds.tla", Constants: map[string]string{"Entries": strconv.Itoa(entries)}}))
 	process := design.Processes[0]
-	node := must(eval.New(design).Node(design.Processes, []value.Value{value.Int(1)}, process.Locals, new(script)))
-	replay := node.Step(process.Steps[0])
+	node := must(replay.New(design).Node(design.Processes, []value.Value{value.Int(1)}, process.Locals, new(script)))
+	step := node.Step(process.Steps[0])
 	var before, after runtime.MemStats
 	for range 2 { // the first pass may copy a few times
 		runtime.ReadMemStats(&before)
 		for range steps {
-			if err, _ := node.Try(replay.Run); err != nil {
+			if err, _ := node.Try(step.Run); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -101,23 +101,23 @@ func removeAll(a *value.Arena, f, keys value.Value) value.Value {
 	return value.Lend(b)
 }
 
-// editor makes the edit of one Assign.
-type editor struct {
-	kind  ir.Edit
-	arena *value.Arena
-	e     *ir.Expr    // for errors
-	pool  *value.Pool // for appended items, or nil
+// Editor makes the edit of one Assign.
+type Editor struct {
+	Kind  ir.Edit
+	Arena *value.Arena
+	Expr  *ir.Expr    // for errors
+	Pool  *value.Pool // for appended items, or nil
 	debt  int         // the items of logs that it has lately had to copy, less those that appends have paid for
 }
 
-func (ed *editor) grow(seq value.Value, items ...value.Value) value.Value {
-	return value.Grow(value.Keep(as(value.KindSeq, ed.e, seq)), ed.pool, items...)
+func (ed *Editor) grow(seq value.Value, items ...value.Value) value.Value {
+	return value.Grow(value.Keep(As(value.KindSeq, ed.Expr, seq)), ed.Pool, items...)
 }
 
 // extend appends to a sequence that is not a log's. One that is cut and extended in turn moves to a trie, and so is not copied each time.
-func (ed *editor) extend(seq value.Value, items ...value.Value) value.Value {
+func (ed *Editor) extend(seq value.Value, items ...value.Value) value.Value {
 	if seq.Kind() == value.KindSeq && seq.Temporary() && len(items) == 1 && seq.Len() < smallSeq {
-		return value.Extend(seq, ed.pool.Pack(items[0])) // it has been edited in place, and may be again
+		return value.Extend(seq, ed.Pool.Pack(items[0])) // it has been edited in place, and may be again
 	} else if asSequence(seq) == nil && (seq.Kind() != value.KindSeq || seq.Len() <= smallSeq || !value.Overgrown(seq)) {
 		return ed.grow(seq, items...)
 	}
@@ -129,7 +129,7 @@ const copiesPerItem = 16
 
 // extendLog appends to a log's items. Once its end has been cut off, that copies them.
 // A trie is slower to read, so they move to one only if they are copied time and again.
-func (ed *editor) extendLog(seq value.Value, items ...value.Value) value.Value {
+func (ed *Editor) extendLog(seq value.Value, items ...value.Value) value.Value {
 	ed.debt = max(ed.debt-copiesPerItem*len(items), 0)
 	if seq.IsBig() {
 		return ed.extendTrie(seq, items)
@@ -142,9 +142,9 @@ func (ed *editor) extendLog(seq value.Value, items ...value.Value) value.Value {
 	return ed.grow(seq, items...)
 }
 
-func (ed *editor) extendTrie(seq value.Value, items []value.Value) value.Value {
+func (ed *Editor) extendTrie(seq value.Value, items []value.Value) value.Value {
 	// An item that holds the sequence itself must be copied before that changes.
-	kept := value.Keep(ed.arena.Seq(items)).Items()
+	kept := value.Keep(ed.Arena.Seq(items)).Items()
 	b := ownTable(seq)
 	for _, x := range kept {
 		tablePut(b, value.Int(int64((*b).Len()+1)), x)
@@ -153,10 +153,10 @@ func (ed *editor) extendTrie(seq value.Value, items []value.Value) value.Value {
 }
 
 // union is set \cup more.
-func (ed *editor) union(set, more value.Value) value.Value {
-	more = as(value.KindSet, ed.e, more)
+func (ed *Editor) union(set, more value.Value) value.Value {
+	more = As(value.KindSet, ed.Expr, more)
 	if set.Class() != value.KindSet || !worthSharing(set, more.Len()) {
-		return value.Pack(ed.arena.Union(as(value.KindSet, ed.e, set), more))
+		return value.Pack(ed.Arena.Union(As(value.KindSet, ed.Expr, set), more))
 	}
 	more = value.Keep(more)
 	b := ownTable(set)
@@ -167,10 +167,10 @@ func (ed *editor) union(set, more value.Value) value.Value {
 }
 
 // minus is set \ gone.
-func (ed *editor) minus(set, gone value.Value) value.Value {
-	gone = as(value.KindSet, ed.e, gone)
+func (ed *Editor) minus(set, gone value.Value) value.Value {
+	gone = As(value.KindSet, ed.Expr, gone)
 	if !worthSubtracting(set, gone) {
-		return value.Pack(ed.arena.Filter(as(value.KindSet, ed.e, set), func(v value.Value) bool { return !has(ed.e, gone, v) }))
+		return value.Pack(ed.Arena.Filter(As(value.KindSet, ed.Expr, set), func(v value.Value) bool { return !Has(ed.Expr, gone, v) }))
 	}
 	b := ownTable(set)
 	for _, x := range gone.Items() {
@@ -196,11 +196,11 @@ func anyMember(set value.Value) value.Value {
 }
 
 // cut is SubSeq(seq, from, to).
-func (ed *editor) cut(seq value.Value, from, to int64) value.Value {
+func (ed *Editor) cut(seq value.Value, from, to int64) value.Value {
 	if asSequence(seq) != nil && 1 <= from && from <= to && to <= int64(seq.Len()) {
 		return sliceLarge(seq, from, to, true)
 	}
-	return value.Pack(subSeq(ed.e, seq, from, to))
+	return value.Pack(subSeq(ed.Expr, seq, from, to))
 }
 
 // relog is log with another base and other items, which are lasting or owned.
@@ -214,25 +214,25 @@ func relog(a *value.Arena, log value.Value, base int64, items value.Value) value
 	return log
 }
 
-// apply is old after the edit, whose arguments are x and y.
-func (ed *editor) apply(old, x, y value.Value) value.Value {
-	a := ed.arena
-	e := ed.e
-	kind := ed.kind
+// Apply is old after the edit, whose arguments are x and y.
+func (ed *Editor) Apply(old, x, y value.Value) value.Value {
+	a := ed.Arena
+	e := ed.Expr
+	kind := ed.Kind
 	switch kind {
 	case ir.EditPut:
-		return put(a, asFunc(e, old), x, y)
+		return put(a, AsFunc(e, old), x, y)
 	case ir.EditMerge:
-		return merge(a, asFunc(e, old), asFunc(e, x))
+		return merge(a, AsFunc(e, old), AsFunc(e, x))
 	case ir.EditRemove:
-		return removeAll(a, asFunc(e, old), a.SortedSet([]value.Value{x}))
+		return removeAll(a, AsFunc(e, old), a.SortedSet([]value.Value{x}))
 	case ir.EditRemoveAll:
-		return removeAll(a, asFunc(e, old), as(value.KindSet, e, x))
+		return removeAll(a, AsFunc(e, old), As(value.KindSet, e, x))
 	case ir.EditAppend:
 		return ed.extend(old, x)
 	case ir.EditConcat:
 		if old.Kind() != value.KindString {
-			return ed.extend(old, as(value.KindSeq, e, x).Items()...)
+			return ed.extend(old, As(value.KindSeq, e, x).Items()...)
 		}
 		x = concat(a, e, old, x)
 	case ir.EditTail:
@@ -243,37 +243,37 @@ func (ed *editor) apply(old, x, y value.Value) value.Value {
 		}
 		x = tail(e, old)
 	case ir.EditSubSeq:
-		return ed.cut(old, asInt(e, x), asInt(e, y))
+		return ed.cut(old, AsInt(e, x), AsInt(e, y))
 	case ir.EditUnion:
 		return ed.union(old, x)
 	case ir.EditMinus:
 		return ed.minus(old, x)
 	case ir.EditLogAppend:
-		base, items := logParts(e, old)
+		base, items := LogParts(e, old)
 		return relog(a, old, base, ed.extendLog(items, x))
 	case ir.EditLogConcat:
-		base, items := logParts(e, old)
-		return relog(a, old, base, ed.extendLog(items, as(value.KindSeq, e, x).Items()...))
+		base, items := LogParts(e, old)
+		return relog(a, old, base, ed.extendLog(items, As(value.KindSeq, e, x).Items()...))
 	case ir.EditLogTruncate, ir.EditLogDrop:
-		base, items := logParts(e, cutLog(a, e, old, asInt(e, x), kind == ir.EditLogDrop))
+		base, items := LogParts(e, cutLog(a, e, old, AsInt(e, x), kind == ir.EditLogDrop))
 		return relog(a, old, base, value.Keep(items))
 	}
 	return value.Pack(x)
 }
 
-// at is f after the edit of its part at path.
-func (ed *editor) at(f value.Value, path []value.Value, x, y value.Value) value.Value {
-	a := ed.arena
-	e := ed.e
-	kind := ed.kind
+// At is f after the edit of its part at path.
+func (ed *Editor) At(f value.Value, path []value.Value, x, y value.Value) value.Value {
+	a := ed.Arena
+	e := ed.Expr
+	kind := ed.Kind
 	if len(path) == 0 {
-		return ed.apply(f, x, y)
+		return ed.Apply(f, x, y)
 	} else if !f.IsFunc() {
 		panic(outside(e, f, path[0]))
 	} else if f.Kind() == value.KindBig || f.Len() > smallSeq || isLarge(f) && f.Items()[0].Kind() < value.KindSeq {
-		part := lookup(e, f, path[0])
+		part := Lookup(e, f, path[0])
 		if len(path) > 1 || kind != ir.EditSet {
-			x = ed.at(value.Keep(part), path[1:], x, y)
+			x = ed.At(value.Keep(part), path[1:], x, y)
 		}
 		return put(a, f, path[0], x)
 	}
@@ -281,7 +281,7 @@ func (ed *editor) at(f value.Value, path []value.Value, x, y value.Value) value.
 	if i < 0 {
 		panic(outside(e, f, path[0]))
 	}
-	part := ed.at(f.Items()[i], path[1:], x, y)
+	part := ed.At(f.Items()[i], path[1:], x, y)
 	f = value.Own(f)
 	f.Store(i, part)
 	return f

@@ -1,0 +1,48 @@
+package eval
+
+import "instep/internal/front/value"
+
+// A put in a large table misses the cache twice. Puts of strings therefore wait in
+// a PutBatch until something reads their variable, and the misses of a batch overlap.
+
+// maxBatch is about how many misses a core can have under way.
+const maxBatch = 16
+
+// PutBatch is the postponed puts of one variable. Flush must come before any other use of the variable.
+type PutBatch struct{ puts []textPut }
+
+// Postpone notes a put, and reports false if it has to be made now.
+func (b *PutBatch) Postpone(variable *value.Value, key, v value.Value, keyDigest, valDigest uint64) bool {
+	if key.Kind() != value.KindString || v.Kind() != value.KindString || !key.Stable() || !v.Stable() {
+		return false
+	}
+	// Whatever reads the variable makes those puts first, so a table that took one put is still fit for the next.
+	if len(b.puts) == 0 {
+		if t := asByteTable(*variable); t == nil || t.shared || t.pages.isFull() || !variable.Temporary() {
+			return false
+		}
+	}
+	b.puts = append(b.puts, textPut{key.Text(), v.Text(), keyDigest, valDigest})
+	if len(b.puts) == maxBatch {
+		b.putAll(variable)
+	}
+	return true
+}
+
+// Flush makes the postponed puts.
+func (b *PutBatch) Flush(variable *value.Value) {
+	if len(b.puts) > 0 {
+		b.putAll(variable)
+	}
+}
+
+func (b *PutBatch) putAll(variable *value.Value) {
+	t := asByteTable(*variable)
+	t.warm(b.puts)
+	for _, p := range b.puts {
+		t.putString(p)
+	}
+	clear(b.puts)
+	*variable = value.Lend(variable.Lent())
+	b.puts = b.puts[:0]
+}
