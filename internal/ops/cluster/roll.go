@@ -118,7 +118,7 @@ func (r *roller) begin() error {
 	}
 	r.upgrade = versions.Upgrade{From: r.source.Schema, To: r.target.Schema, Rolling: !r.Stop}
 	if r.versions().Origin() == r.target.hash() {
-		// This undoes an upgrade. If it is cut short, --reverse must still mean the same.
+		// Going back to the original version undoes an upgrade. If that is cut short, --reverse must still mean the same.
 		r.upgrade.From, r.upgrade.To = r.upgrade.To, r.upgrade.From
 	}
 	return r.versions().Begin(r.upgrade)

@@ -165,7 +165,7 @@ func (k *Keeper) takeCheckpoint(id LogID, name string, content io.Reader, size i
 	if err != nil {
 		return err
 	}
-	// It is flushed before it gets its name, since a torn checkpoint would be taken for damage.
+	// The checkpoint is flushed before it gets its name, since a torn one would be taken for damage.
 	if err := errors.Join(wal.CopyPaced(f, content), f.Close()); err != nil {
 		return errors.Join(err, os.Remove(f.Name()))
 	}

@@ -18,7 +18,7 @@ type outlet struct {
 	queue []byte
 	sent  int // of the queue
 
-	// These are the argument and the result of send, which would otherwise be a new closure for each call.
+	// offered and taken are the argument and the result of send, which would otherwise be a new closure for each call.
 	offered []byte
 	taken   int
 	send    func(fd uintptr)
