@@ -81,3 +81,7 @@ On a quiet machine, one run of 15 s each:
 | `chain` | JSON | 6,600 | 59 | 17 |
 
 Declared commands gain little. In the last profile of Paxos's leader, searching the tree of string keys was 30% of its CPU.
+
+**The two misses were the benchmark's.** Each was a plain edit of a sequence that *another* spelling had copied, and so made a tree. With a variable for each spelling, all 26 are within 3 times.
+That narrows the benchmark: a design that mixes the two still pays up to 4 times. `chain`'s scan was mended with `SubSeq(unconfirmed, Len(unconfirmed) - (applied - m.n) + 1, Len(unconfirmed))`,
+which took it from 60 to 8.1 µs. [figures.md](../docs/figures.md#other-designs) has the runs.
