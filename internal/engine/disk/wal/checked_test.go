@@ -55,4 +55,9 @@ func TestALogIsKeptUntilItIsCheckedWithinABound(t *testing.T) {
 	if s := write(20, false); s.Kept > 17*retain || s.Unchecked == 0 {
 		t.Errorf("unchecked log has no bound: %+v", s)
 	}
+	checkpoints, err := filepath.Glob(filepath.Join(dir, "*.checkpoint"))
+	must(err)
+	if len(checkpoints) > 6 {
+		t.Errorf("the unchecked log has %d checkpoints", len(checkpoints))
+	}
 }

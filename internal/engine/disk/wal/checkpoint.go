@@ -172,15 +172,17 @@ func (l *Log) adoptCheckpoint() string {
 // oldCheckpoints forgets the checkpoints that are not worth their room, and names them.
 // Beside the last, a few are kept, so that checking can start near the start of the log as that moves.
 func (l *Log) oldCheckpoints() (names []string) {
+	// A log that waits for the checker is longer than Retain, and its checkpoints are then further apart.
+	spacing := max(l.Retain, l.place.Position-l.kept[0].start) / 4
 	for slot := range l.nodes {
 		s := &l.nodes[slot]
 		next, last, anchored := l.kept[0].start, s.last(), l.changed == 0
 		if next == 0 {
-			next = l.Retain / 4
+			next = spacing
 		}
 		s.positions = slices.DeleteFunc(s.positions, func(at int64) bool {
 			if at == last || at >= next || at >= l.changed && !anchored && at >= l.kept[0].start {
-				next = at + l.Retain/4
+				next = at + spacing
 				anchored = anchored || at >= l.changed
 				return false
 			}
