@@ -66,7 +66,7 @@ Two things in the benchmark also misled. `--retain 256` made three times the che
 
 Before logs were copied and checked, one start of the headline gave 1.09 (1.05–1.13) of the peer, a lone read 1.03 (0.99–1.08), and one group 0.73 (0.59–0.91).
 With both, the headline gave 0.96 and 0.88, a lone read 1.15, and one group 0.52. One group was no faster without them, so that fall is a difference between starts.
-In the headline the checker cost 8%, although it ran on the load's cores, and the copy 7%. Without both, the store still had 0.89 of release 0.2.0's rate. That loss was not traced.
+In the headline the checker cost 8%, although it ran on the load's cores, and the copy 7%. Without both, the store still had 0.89 of release 0.2.0's rate. [A later profile](headline-losses.md) traced only part of that loss.
 A lone read now also waits for the copy's send, which was not measured apart.
 
 ## What remains
