@@ -26,10 +26,10 @@ Harm needs that node, no majority of sure nodes, and a join entry that does not 
 breaks a property, but the gate's own walks may miss it. I did not measure how often.
 
 **The run.** All mutants, the listed ones too, were spread over 90 machines of 8 cores for eight minutes. That was too short for
-the largest exhaustive checks to end on most survivors. [store-model.md](../docs/store-model.md#mutants) has the counts. On one of
+the largest exhaustive checks to end on most survivors. The counts follow. On one of
 those machines the checks and the splits took 100 s, and 629 s of processor time.
 
-## The counts
+## The counts at that time
 
 `instep mutate` makes 1,736 mutants of the store, and the checks kill at least 1,205. Twelve, around `RefusalWaits`, have not been tried. `designs/kv/mutants.toml` lists the other 519 in groups,
 each with the harm that it can do and the reason why it cannot give a wrong answer. The reasons are a model's arguments, and are not machine-checked.
@@ -37,3 +37,42 @@ each with the harm that it can do and the reason why it cannot give a wrong answ
 - 56 change nothing. One can stop a leader. One is unsafe only if a random 61-bit nonce is 1.
 - The rest slow the store, stall it, or use more memory. Most are in batching, compaction, timers or the handover. The checks are weak there, since they have no time and no real sizes.
 - At least 162 of the 519 passed every check that reaches them, to its end. The others had a short turn in each such check, and the whole of some, so the whole gate may kill a few more. `--accepted` tries them, at the cost of a full `instep check` for each.
+
+## After failover, levels, scans and backups
+
+**Problem.** The design had grown to 2,313 mutants. The list had nine stale names, lacked the new steps, and had entries that were argued and never run.
+A first `--quick` on a loaded machine was too slow. So I gave each unlisted mutant short runs of the checks for its subject, read what lived, and ran `--quick` after that.
+
+**A reason that had become false.** `Weight` was only an estimate, until `Take` began to seal an entry only if `gatheredBytes > 0`. With a wrong sign and a key
+or value of about 100 bytes, a write stays behind and enters a later entry. Three such mutants were listed as harmless. `commands.cfg` now has long words, and kills them.
+A listed reason must be read again whenever its variable gains a reader.
+
+**New checks.** Each is for mutants that could give a wrong answer, or break a rule, and that outlived the short runs. The whole of an older check may have killed some too.
+
+| Mutants | Now killed by |
+| --- | --- |
+| `Written` misses a key of a restore, so a snapshot or a backup misses a write | `moment.cfg`, with `BackupsKeepTheirMoment` |
+| `Install` drops the level or the restore; a hollow node bids; a piece hides a lost write | `hollow.cfg`, with `LostWritesGoFirst` |
+| A refused write is answered out of turn | `stalled.cfg`, and a clause of `RepliesAreEarned` |
+| `IsDisabled` is wrong with two levels; a level is lowered wrongly | `levels.cfg`, with `LimitsAreObeyed` |
+| A new leader keeps the `logLevel` of its last term | A stricter `LevelsAreEarned` |
+| `Seal` keeps the packed `SET`s | `EntriesAreSealed` |
+| A former leader probes; `Commit` takes nonce 1 for 0 | `corners.cfg`, whose nonces count from 1. The model's own are near 1,000,000. |
+
+The unchanged store passed them all. I also expected `full.cfg` to reach every order of refusals, but it lets patience run out only once.
+
+**`LullsHeal` had been weakened.** `PassLull` waits for `DropWrite`. If that cannot run, the walk just ends, and passes. A `DropWrite` that never redirects passed
+`catchup.cfg`. `LostWritesCanGo` says that some step is enabled in such a state, and kills it. Asking for a step of that very node failed on the true design,
+probably because other work was urgent. A livelock still passes: `Install` without `applied :=` repeats its snapshot for ever, and no lull ends.
+
+**A bug of the checker.** The plot for nonce 1 stopped after its first fault. The model worked out its urgent steps before it counted a fault, so an urgent step
+that waited for `FaultsSoFar` stayed disabled. `rejoin5.cfg` had lost 1.8 of its 6.3 million states that way. It passes with them.
+
+**A mistake of mine.** `LimitsAreObeyed` passed the gate, and failed in the mixed model, where an old node's `limit` shows only from its first step. That
+refused the upgrade to a new command. `TestTheStoreMayGainACommand` now runs that model.
+
+**The 73 entries about bids and rest.** `bid` and `resting` reach only pre-votes and the guards of timed steps, so their reason holds. I ran each through `rest.cfg` and `failover.cfg`.
+Sixteen miss the goal `Woken` and left the list. None broke a property.
+
+**Cost.** The gate took 52 s and 63 s in two runs, on a machine with a load of over 40, and 930 s and 800 s of processor time. It took 49 s before.
+[store-model.md](../docs/store-model.md#mutants) has the counts.
