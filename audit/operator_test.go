@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -46,10 +47,13 @@ var trust = fault{"all reboot, and three are trusted", func(r *trial) {
 // A limit on the size of files makes writes fail, as a full disk does, and may tear one.
 var failedWrites = fault{"writes to the disk fail", func(r *trial) {
 	failing := r.h[:pick(1, 3, 5)]
-	for _, h := range failing {
-		_, _, used := lastFile(r.t, r.hosts[h].data, ".log")
-		size := uint64(len(used) + rand.N(20_000))
-		must(r.t, unix.Prlimit(r.hosts[h].cmd.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: size}, nil))
+	limited := r.limitLog(failing[0], "")
+	for _, h := range failing[1:] {
+		r.limitLog(h, "")
+	}
+	// A host may begin a new segment before it reaches the limit, and would then be far from it.
+	for end := now() + 2*time.Second; now() < end && r.isRunning(failing[0]); time.Sleep(100 * time.Millisecond) {
+		limited = r.limitLog(failing[0], limited)
 	}
 	if r.mustEnd(failing[0], "its writes began to fail") == 0 {
 		r.t.Errorf("host %d could not write its log, and exited with 0", failing[0])
@@ -60,6 +64,29 @@ var failedWrites = fault{"writes to the disk fail", func(r *trial) {
 		r.mustEnd(h, "a kill")
 	}
 }}
+
+// limitLog lets a host's last segment grow only a little, unless that is the one already limited. It returns the segment.
+func (r *trial) limitLog(h int, limited string) string {
+	path, _, used := lastFile(r.t, r.hosts[h].data, ".log")
+	if path == limited {
+		return path
+	}
+	size := uint64(len(used) + rand.N(20_000))
+	err := unix.Prlimit(r.hosts[h].cmd.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: unix.RLIM_INFINITY}, nil)
+	if !errors.Is(err, unix.ESRCH) { // An earlier limit may have just ended it.
+		must(r.t, err)
+	}
+	return path
+}
+
+func (c *cluster) isRunning(h int) bool {
+	select {
+	case <-c.hosts[h].exited:
+		return false
+	default:
+		return true
+	}
+}
 
 var foreignDisk = fault{"a host is given another's disk", func(r *trial) {
 	a, b := r.hosts[r.h[0]].data, r.hosts[r.h[1]].data
