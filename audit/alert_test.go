@@ -2,7 +2,6 @@ package audit
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,18 +11,9 @@ import (
 
 // strictDesign returns a copy of the store with one more invariant: no table has the poison key.
 func strictDesign(t *testing.T) string {
-	dir := filepath.Join(t.TempDir(), "kv")
-	must(t, os.CopyFS(dir, os.DirFS(design)))
-	path := filepath.Join(dir, "instep.toml")
-	settings, err := os.ReadFile(path)
-	must(t, err)
 	const head = "\ninvariants = ["
-	if !strings.Contains(string(settings), head) {
-		t.Fatalf("%s has no %q", path, head)
-	}
 	invariant := fmt.Sprintf(`'\A n \in DOMAIN table : %q \notin DOMAIN table[n]', `, poison)
-	must(t, os.WriteFile(path, []byte(strings.Replace(string(settings), head, head+invariant, 1)), 0o600))
-	return dir
+	return editedDesign(t, edit{"instep.toml", head, head + invariant})
 }
 
 // A running cluster's checker finds a broken invariant by itself. The failure stays until it is acknowledged, and the service goes on.

@@ -15,20 +15,30 @@ import (
 // poison is a key that the flawed store cannot count on.
 const poison = "poison"
 
-// flawedDesign returns a copy of the store in which a count on the poison key overflows.
-func flawedDesign(t *testing.T) string {
+// edit replaces the first occurrence of a text in one of the store's files.
+type edit struct{ file, old, new string }
+
+// editedDesign returns a copy of the store with the edits.
+func editedDesign(t *testing.T, edits ...edit) string {
 	dir := filepath.Join(t.TempDir(), "kv")
 	must(t, os.CopyFS(dir, os.DirFS(design)))
-	path := filepath.Join(dir, "Commands.tla")
-	source, err := os.ReadFile(path)
-	must(t, err)
-	const head = "\nCounted(t, c) =="
-	if !strings.Contains(string(source), head) {
-		t.Fatalf("%s has no %q", path, head)
+	for _, e := range edits {
+		path := filepath.Join(dir, e.file)
+		source, err := os.ReadFile(path)
+		must(t, err)
+		if !strings.Contains(string(source), e.old) {
+			t.Fatalf("%s has no %q", path, e.old)
+		}
+		must(t, os.WriteFile(path, []byte(strings.Replace(string(source), e.old, e.new, 1)), 0o600))
 	}
-	flaw := fmt.Sprintf(` IF c.key = %q /\ 9223372036854775807 + Size(c.key) > 0 THEN Ok ELSE`, poison)
-	must(t, os.WriteFile(path, []byte(strings.Replace(string(source), head, head+flaw, 1)), 0o600))
 	return dir
+}
+
+// flawedDesign returns a copy of the store in which a count on the poison key overflows.
+func flawedDesign(t *testing.T) string {
+	const head = "\nCounted(t, c) =="
+	flaw := fmt.Sprintf(` IF c.key = %q /\ 9223372036854775807 + Size(c.key) > 0 THEN Ok ELSE`, poison)
+	return editedDesign(t, edit{"Commands.tla", head, head + flaw})
 }
 
 // deploy runs `up` on a cluster whose hosts are down, and `down` after it.

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -27,24 +26,13 @@ const debitOperator = `Debited(t, c) ==
 
 // debitDesign returns a copy of the store that has DEBIT, as docs/commands.md adds it.
 func debitDesign(t *testing.T) string {
-	dir := filepath.Join(t.TempDir(), "kv")
-	must(t, os.CopyFS(dir, os.DirFS(design)))
-	for _, edit := range []struct{ file, old, new string }{
+	return editedDesign(t, []edit{
 		{"instep.toml", "\n[[resource.clients.command]]\n", debitDeclaration + "\n[[resource.clients.command]]\n"},
 		{"Commands.tla", "WriteReply(t, c) ==", debitOperator + "WriteReply(t, c) =="},
 		{"Commands.tla", "-> Counted(t, c)", "-> Counted(t, c)\n      [] c.op = \"debit\" -> Debited(t, c)"},
 		{"Commands.tla", `c.op = "decrby") /\ r.kind`, `c.op = "decrby" \/ c.op = "debit") /\ r.kind`},
 		{"Commands.tla", "NewCommands == <<>>", `NewCommands == <<"debit">>`},
-	} {
-		path := filepath.Join(dir, edit.file)
-		source, err := os.ReadFile(path)
-		must(t, err)
-		if !strings.Contains(string(source), edit.old) {
-			t.Fatalf("%s has no %q", path, edit.old)
-		}
-		must(t, os.WriteFile(path, []byte(strings.Replace(string(source), edit.old, edit.new, 1)), 0o600))
-	}
-	return dir
+	}...)
 }
 
 // bootCounts returns how many times each host's nodes have booted.
