@@ -94,7 +94,7 @@ func (c *demoCmd) Run(ctx context.Context, out *Output) (err error) {
 	design, recording, err := (&recordingFlags{folderFlag: folderFlag{f.Dir}}).open()
 	if err != nil {
 		return err
-	} else if r.Verify, err = verify.Run(ctx, design, recording, verify.Options{Losses: []int{}}); err != nil {
+	} else if r.Verify, err = verify.Run(ctx, design, recording, verify.Options{Losses: []int{}, Invariants: design.Settings.Invariants}); err != nil {
 		return err
 	}
 	out.Progress("%v\n", r.Verify)
