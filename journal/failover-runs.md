@@ -31,3 +31,29 @@ Ten minutes without faults, at 15,000 operations a second:
 
 In the simulator, with four clients for each group, leaders left a machine after 1.5 to 1.6 s for added delay, and 1.5 to 1.7 s for a slow disk, in three seeds.
 For 10% loss it took 1.5 to 2.97 s in twelve seeds. With so little traffic a link often has half a second without a loss.
+
+With reads alone and 1 s flushes on the first node, release 0.2.0 had seven outages of about 0.5 s in 40 s. The new code had none, in either layout.
+
+## On separate machines
+
+These are of `da82134`, and [figures.md](../docs/figures.md#on-ten-machines) has the table. Three sets of ten servers ran side by side, and the third ran 0.2.0's two layouts in turn.
+The list of machines took the three zones in turn, as 0.2.0's manual advised. Each fault came once, but for three kills and three silences, which gave about nine gaps each.
+
+| | New, `node` | New, `host` | 0.2.0, `node` | 0.2.0, `host` |
+| --- | --- | --- | --- | --- |
+| Gaps after a kill, ms | 80–169 | 50–427 | 435–649 | 521–593 |
+| Gaps after a silence, ms | 362–428 | 340–422 | 476–709 | 456–592 |
+| Read p50 and p99 in the first ten seconds, ms | 15, 66 | 9.9, 33 | 8.6, 32 | 6.9, 21 |
+| Read p99 with 20 ms more, ms | 112 | 80 | 291 | 79 |
+| At three times the rate: read p99 before and during the loss of a zone, ms | 60, 55 | 32, 59 | 27, 39 | 21, 23 |
+| Groups that were down for as long as the zone | 0 | 0 | 6 | 3 of those reported |
+| Ten calm minutes: read p99 by load machine, ms | 52–63 | 30–35 | 22–29 | |
+| A later run with the checkers paused and no faults: read p99, calm and at three times the rate, ms | 38, 38 | 30, 18 | | |
+
+- **Missed: 2.2 round trips, and 20 ms for the increments.** The simulator gives 2.07 and 6 ms. Here even a calm p50 is 9 to 12 ms, and 0.2.0 had 6.5 to 8.4 where earlier runs had 4 to 5.
+  The median machine used 90% of its cores in the last half minute. Pausing the checkers won back only a part. We did not find the rest, and the sets' machines may differ in speed.
+- The one change of term in the new code's ten minutes had no suspicion and no warning. Its group had left the machine without clients earlier, so it was probably that lead's return.
+- Neither release handed the lead to the unfit first nodes here, for the reasons given above. So this run does not tell them apart.
+- The gaps of 1 s when a zone was lost are two of the load's timeouts.
+- In 0.2.0's `host` layout, two load machines' reports were too large to fetch, and we deleted them before we noticed. The gap without clients is from `judge`'s own load.
+- The ten minutes were not run on the same machines for both releases, nor for 0.2.0's `host` layout.
