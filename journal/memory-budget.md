@@ -45,3 +45,16 @@ With a budget of 700 MiB, five nodes took 483,000 values of 1,000 bytes, restart
 **A refusal behind a `MOVED`.** The audit saw a write get `MOVED`, and a later write of its connection `outcome unknown`. That one was to be refused, so it waited with the reads,
 which a deposed leader drops first. Both answers were true, but the docs promise `MOVED`. It now waits for the writes ahead of it, and so do the reads that are
 queued behind it. The clients' model still tolerates the weaker answer, so only the audit guards this.
+
+**The scenes at release 0.3.0,** seven at once on a busy machine. In each, every group served at the end and every acknowledged key was present.
+
+| Scene | Result |
+| --- | --- |
+| `out-of-memory`, with `--memory 700` | 484,500 keys. Three restarts peaked at 587 to 620 MiB, which is 1.13 to 1.17 times the size at rest. |
+| `hung-follower-oom`, with `--memory 1000` | Hosts held about 175 MiB after a minute. The verdict was `gaps`. |
+| `snapshot-under-load` | The wiped node caught up in 13 s, with no election. `verify` took 4.7 GB and gave `gaps`: 15,195 messages were unrecorded. |
+| `disk-full-own-recording`, `big-values-net`, `slow-readers` | `verify` passed. |
+| `bit-rot-blast-radius` | Every group served after the restart. |
+
+**Not explained.** One run of `TestFullMemory` on a loaded machine peaked at 105 MiB, with a budget of 96. Twelve more runs, six at a time, stayed within it.
+Go's limit is soft, and only recovery waits for the collector, so a starved collector outside recovery is the first suspect.
