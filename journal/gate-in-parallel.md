@@ -13,3 +13,6 @@ The last was not kept. The CPU time fell because each worker fills memos of its 
 
 The report is still that of the first failing check in the settings' order: a failure ends only the checks after it. Searches that share the machine stop at half the memory limit,
 and are then run again alone. So a design that passed before cannot become incomplete.
+
+**At release 0.3.0** the checks had grown, and another machine of 32 cores took 61 and 58 s. Compiling now runs beside the checks, and `GOGC` is 300.
+The first machine then took 51 and 48 s; the other was not timed again.

@@ -66,3 +66,11 @@ The slowest host is often another within a second or two, as would follow from [
 - Sockets take over half of the time, in both stores. To reach 1.25 times the peer from 0.9, 28% of the store's time must go. All of its steps are 20%.
 - The balancer never settles under this load: it advised about five moves a second. What those cost was not measured.
 - Release 0.2.0 takes 17.4 µs for an operation, against 19.9 without the copy and the checker. A profile of those two is the next thing to take.
+
+## The target run, on 29 servers
+
+[The figures](../docs/figures.md#many-machines) are of `24bc153`. Forty servers could not be had. On the same machines, p99 was 45 ms against the 24 ms of release 0.2.0,
+and hosts used about 13% more CPU, before the checker's share. That agrees with the loss on one machine. Earlier that day, 34 servers had a p99 of 70 ms.
+
+Seen from outside, the machines were 90% busy, although the processes took about one core of four. The tunnels probably take the rest, so each packet costs more here than on a real network.
+The copy and the watcher both add packets. The next thing to measure is packets for each operation, with and without each.
