@@ -13,6 +13,7 @@ import (
 
 // Without its two checks of the amount, the store commits an INCRBY that no node can apply.
 func TestAPoisonedEntryStopsOnlyItsGroupUntilTheDesignIsCorrected(t *testing.T) {
+	t.Parallel()
 	for layout, flags := range map[string][]string{"host": {"--hosts", "3"}, "node": nil} {
 		t.Run(layout, func(t *testing.T) {
 			t.Parallel()

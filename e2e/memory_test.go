@@ -66,6 +66,7 @@ func (c *cluster) requireWithinBudget(when string) {
 }
 
 func TestAFullStoreRefusesWritesAndLosesNothing(t *testing.T) {
+	t.Parallel()
 	c := up(t, design(t, "../designs/kv"), "--replicas", "3", "--memory", strconv.Itoa(memoryMiB), "--unchecked")
 	conn := c.connect(c.leader())
 	const payment = "ONCE {m}count 0 paid INCR {m}count\r\n"
@@ -109,6 +110,7 @@ func TestAFullStoreRefusesWritesAndLosesNothing(t *testing.T) {
 
 // Hosts that share a machine may have different limits, and the leader's is not the only one that counts.
 func TestAFullFollowerStopsWrites(t *testing.T) {
+	t.Parallel()
 	c := up(t, design(t, "../designs/kv"), "--replicas", "3", "--memory", "4096", "--unchecked")
 	follower := (c.leader() + 1) % 3
 	c.MemoryMiB = 64

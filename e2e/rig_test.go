@@ -19,6 +19,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9/logging"
+
 	"instep/gateway/jsonport"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
@@ -29,6 +31,7 @@ import (
 var tool string
 
 func TestMain(m *testing.M) {
+	logging.Disable() // the library logs each refused dial, which would bury a failure
 	dir, err := os.MkdirTemp("", "instep-e2e-")
 	if err != nil {
 		log.Fatal(err)

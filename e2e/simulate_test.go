@@ -57,6 +57,7 @@ func plainPaxos(t *testing.T) string {
 }
 
 func TestSimulatePassesSoundDesigns(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		dir, specification, invariant string
 	}{
@@ -106,6 +107,7 @@ func TestSimulateFindsAnOverflow(t *testing.T) {
 }
 
 func TestSimulateFindsPlantedMistakes(t *testing.T) {
+	t.Parallel()
 	bundled := func(name string) func(*testing.T) string {
 		return func(t *testing.T) string { return design(t, "../designs/"+name) }
 	}

@@ -12,6 +12,7 @@ import (
 )
 
 func TestTheDemo(t *testing.T) {
+	t.Parallel()
 	var out, said bytes.Buffer
 	dir := t.TempDir()
 	cmd := exec.Command(tool, "demo", "--json", "--port", freePorts(t))
