@@ -11,6 +11,7 @@ import (
 
 // The lab's recording is checked against copies of the design that have their own macro on a timer or on the clock.
 func TestOwnMacrosOnOtherResources(t *testing.T) {
+	t.Parallel()
 	r := simulate(t, "restarts")
 	const (
 		timer, clock = "mapping @8 via Timer", "mapping @6[_] via Clock"

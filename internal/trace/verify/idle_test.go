@@ -9,6 +9,7 @@ import (
 )
 
 func TestARunWithFailedStepsPassesAndListsThem(t *testing.T) {
+	t.Parallel()
 	r := simulate(t, "overflow")
 	for _, roundBytes := range []int{0, 200} {
 		result := r.expect(verify.Options{Losses: []int{}, RoundBytes: roundBytes}, verify.Pass, "node 2 was stopped", "lab.tla:53:")
@@ -30,6 +31,7 @@ func TestARunWithFailedStepsPassesAndListsThem(t *testing.T) {
 }
 
 func TestANodeMayNotSitIdleWhereItsDesignGoesOn(t *testing.T) {
+	t.Parallel()
 	r := simulate(t, "restarts")
 	const last = "or { gone := closed[self]; }"
 	for _, c := range []struct {

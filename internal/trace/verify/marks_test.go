@@ -41,6 +41,7 @@ func (r *recorded) become(other *recorded) {
 }
 
 func TestDeletedSegmentsPassOnlyIfTheyWereChecked(t *testing.T) {
+	t.Parallel()
 	checkers(t, "restarts", func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result) {
 		whole := expect(following, verify.Pass)
 		r.trim(1)
@@ -52,6 +53,7 @@ func TestDeletedSegmentsPassOnlyIfTheyWereChecked(t *testing.T) {
 }
 
 func TestFollowResumesNearItsMark(t *testing.T) {
+	t.Parallel()
 	checkers(t, "trimmed", func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result) {
 		whole := expect(following, verify.Gaps)
 		if again := expect(following, verify.Gaps); again.Events >= whole.Events || !slices.Equal(again.Gaps, whole.Gaps) {
@@ -77,6 +79,7 @@ func (d *deleting) Open(name string) (fs.File, error) {
 }
 
 func TestASegmentMayGoAsTheCheckBegins(t *testing.T) {
+	t.Parallel()
 	r := simulate(t, "restarts")
 	r.expect(following, verify.Pass)
 	recording := r.recording()
@@ -87,6 +90,7 @@ func TestASegmentMayGoAsTheCheckBegins(t *testing.T) {
 }
 
 func TestTheLastSegmentReadMayGoBeforeTheVerdict(t *testing.T) {
+	t.Parallel()
 	// Only a host that has written on can have deleted it.
 	for wroteOn, want := range map[bool]verify.Verdict{true: verify.Pass, false: verify.Fail} {
 		r := simulate(t, "killed")
@@ -115,6 +119,7 @@ func TestTheLastSegmentReadMayGoBeforeTheVerdict(t *testing.T) {
 
 // A wiped host makes its first segment, then writes the header, and then replaces its old witness.
 func TestAWipedHostMayBeStartingAsTheCheckBegins(t *testing.T) {
+	t.Parallel()
 	t.Run("no header yet", func(t *testing.T) {
 		r := simulate(t, "killed")
 		replace(r.DataDir(1), t.TempDir())
@@ -142,6 +147,7 @@ func TestAWipedHostMayBeStartingAsTheCheckBegins(t *testing.T) {
 }
 
 func TestFollowingDoesNotVouchForWhatItNeverSaw(t *testing.T) {
+	t.Parallel()
 	checkers(t, "trimmed", func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result) {
 		want := expect(following, verify.Gaps)
 		if got := expect(defaults, verify.Gaps); !slices.Equal(got.Gaps, want.Gaps) {
@@ -151,6 +157,7 @@ func TestFollowingDoesNotVouchForWhatItNeverSaw(t *testing.T) {
 }
 
 func TestAGapOutlivesItsSegment(t *testing.T) {
+	t.Parallel()
 	checkers(t, "rollback", func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result) {
 		want := expect(following, verify.Gaps)
 		folder := must(record.List(os.DirFS(r.DataDir(1))))
@@ -165,6 +172,7 @@ func TestAGapOutlivesItsSegment(t *testing.T) {
 
 // The two runs are the same at first. In the second, host 1 then goes back to an old disk, and writes less.
 func TestAMarkVouchesForNoOtherHistory(t *testing.T) {
+	t.Parallel()
 	checkers(t, "fork-before", func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result) {
 		expect(following, verify.Pass)
 		r.become(simulate(r.t, "fork-after"))
@@ -179,6 +187,7 @@ func TestAMarkVouchesForNoOtherHistory(t *testing.T) {
 }
 
 func TestWhatWasCheckedOutlivesItsDiskAndItsChecker(t *testing.T) {
+	t.Parallel()
 	checkers(t, "restarts", func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result) {
 		whole := expect(following, verify.Pass)
 		check(os.RemoveAll(r.DataDir(1)))
@@ -191,6 +200,7 @@ func TestWhatWasCheckedOutlivesItsDiskAndItsChecker(t *testing.T) {
 
 // A host writes its new log's header some time before its nodes' first events.
 func TestAReplacedDiskExplainsReadsBeforeItHasAnEvent(t *testing.T) {
+	t.Parallel()
 	checkers(t, "wipe-before", func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result) {
 		expect(defaults, verify.Pass)
 		stopped, stop := context.WithCancel(t.Context())
@@ -223,6 +233,7 @@ func TestAReplacedDiskExplainsReadsBeforeItHasAnEvent(t *testing.T) {
 }
 
 func TestFollowGoesOnAfterADiskIsReplaced(t *testing.T) {
+	t.Parallel()
 	for _, remote := range []bool{false, true} {
 		r, later := simulate(t, "wipe-before"), simulate(t, "wipe")
 		before, alone := r.expect(defaults, verify.Pass), later.expect(defaults, verify.Gaps)

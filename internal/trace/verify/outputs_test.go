@@ -7,6 +7,7 @@ import (
 )
 
 func TestEveryTypeIsSentAsTheCheckerEncodesIt(t *testing.T) {
+	t.Parallel()
 	r := simulate(t, "zoo")
 	if result := r.expect(defaults, verify.Pass); result.Messages < 150 {
 		t.Error(result)

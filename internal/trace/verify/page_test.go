@@ -20,6 +20,7 @@ func (r *recorded) page(redact bool) (*verify.Result, string) {
 }
 
 func TestRedactedReportsHoldNoRecordedValue(t *testing.T) {
+	t.Parallel()
 	for _, bug := range []string{"half a message", "a table loses a value's last byte", "wrapping add"} {
 		result, page := simulate(t, "restarts", bug).page(true)
 		_, diagram, _ := strings.Cut(page, "<svg")
@@ -33,6 +34,7 @@ func TestRedactedReportsHoldNoRecordedValue(t *testing.T) {
 
 // The design's messages hold a script that would change the page's title.
 func TestPageInABrowser(t *testing.T) {
+	t.Parallel()
 	browser, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("chromium is not installed")

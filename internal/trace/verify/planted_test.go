@@ -16,6 +16,7 @@ const victim = 2
 // without it. That owes nothing to the checker, which must name the same event.
 // A fault that lies between events need only be laid on the right node.
 func TestPlantedBugsAreCaughtAtTheirFirstEvent(t *testing.T) {
+	t.Parallel()
 	for _, b := range readBugs() {
 		if b.name == "" {
 			continue

@@ -44,6 +44,7 @@ func (r *recorded) remotely(ctx context.Context, remote []verify.Machine, opts v
 }
 
 func TestAgentsGiveTheSameVerdictAsOneMachine(t *testing.T) {
+	t.Parallel()
 	for _, args := range [][]string{
 		{"groups"}, {"killed"}, {"power"}, {"wipe"}, {"rollback"}, {"trimmed"}, {"empty"},
 		{"restarts", "half a message"}, {"restarts", "a duplicated message"}, {"restarts", "an invented message"},
@@ -65,6 +66,7 @@ func TestAgentsGiveTheSameVerdictAsOneMachine(t *testing.T) {
 }
 
 func TestOnlyDigestsTravel(t *testing.T) {
+	t.Parallel()
 	r := simulate(t, "restarts")
 	remote := r.agents(0, func(_ int, agent http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, in *http.Request) {
@@ -95,6 +97,7 @@ func dropping(host int, lose func(call int64) bool) func(int, http.Handler) http
 }
 
 func TestWhatWasCheckedOutlivesItsMachine(t *testing.T) {
+	t.Parallel()
 	r := simulate(t, "restarts")
 	whole := r.expect(defaults, verify.Pass)
 	lost := r.remotely(t.Context(), r.agents(1500, dropping(1, func(call int64) bool { return call > 20 })), defaults)
@@ -115,6 +118,7 @@ func TestWhatWasCheckedOutlivesItsMachine(t *testing.T) {
 }
 
 func TestAgentsRefuseStrangers(t *testing.T) {
+	t.Parallel()
 	r := simulate(t, "restarts")
 	remote := r.agents(0, nil)
 	stranger := r.agents(0, func(_ int, handler http.Handler) http.Handler {

@@ -65,6 +65,7 @@ func (r *recorded) followUntil(recording verify.Recording, opts verify.Options, 
 }
 
 func TestAFollowerGoesBackForAHostThatReturns(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		r, recording, log := withAbsentHost(t)
 		whole := r.expect(defaults, verify.Pass)
@@ -87,6 +88,7 @@ func TestAFollowerGoesBackForAHostThatReturns(t *testing.T) {
 }
 
 func TestAHostThatStaysAwayLeavesAGapThatIsKept(t *testing.T) {
+	t.Parallel()
 	r, recording, log := withAbsentHost(t)
 	hasGaps := func(sofar *verify.Result) bool { return sofar.Result == verify.Gaps && sofar.Clock > 0 }
 	r.followUntil(recording, verify.Options{Absence: time.Millisecond}, hasGaps)
@@ -111,6 +113,7 @@ func (d *renewing) Open(name string) (fs.File, error) {
 }
 
 func TestCheckpointsMayGoAsAFollowerBegins(t *testing.T) {
+	t.Parallel()
 	r := simulate(t, "trimmed")
 	before := t.TempDir()
 	gone := record.CheckpointFile{Position: 1 << 40}.Name()
@@ -126,6 +129,7 @@ func TestCheckpointsMayGoAsAFollowerBegins(t *testing.T) {
 }
 
 func TestAFollowerGoesBackForAHostThatHasNoCopy(t *testing.T) {
+	t.Parallel()
 	r, recording, log := withAbsentHost(t)
 	log.copy = os.DirFS(t.TempDir())
 	whole := r.expect(defaults, verify.Pass)

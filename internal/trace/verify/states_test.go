@@ -11,6 +11,7 @@ import (
 )
 
 func TestAStreamedVariableIsTheOneThatWasStored(t *testing.T) {
+	t.Parallel()
 	text, number := &schema.Type{Kind: schema.Bytes}, &schema.Type{Kind: schema.Int}
 	for _, size := range []int{0, 3, 20 * largeTable} {
 		var keys, texts, numbers []value.Value

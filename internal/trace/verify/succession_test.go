@@ -28,6 +28,7 @@ func (r *recorded) withCopy(lost fs.FS) verify.Recording {
 }
 
 func TestACopyOfALostLogLeavesOnlyALostTail(t *testing.T) {
+	t.Parallel()
 	r, lost := wiped(t)
 	alone := r.expect(defaults, verify.Gaps)
 	before := simulate(t, "wipe-before").events(verify.Query{Node: 1, From: 1})
@@ -49,6 +50,7 @@ func TestACopyOfALostLogLeavesOnlyALostTail(t *testing.T) {
 }
 
 func TestACopyThatLacksASendIsAGap(t *testing.T) {
+	t.Parallel()
 	short := simulate(t, "wipe-before")
 	short.blank(1, 12)
 	r := simulate(t, "wipe")
@@ -61,6 +63,7 @@ func TestACopyThatLacksASendIsAGap(t *testing.T) {
 }
 
 func TestABadEventInALostLogIsExplained(t *testing.T) {
+	t.Parallel()
 	r, lost := wiped(t)
 	r.edit("ticks := ticks + 1", "ticks := IF self = 2 /\\ ticks = 9 THEN 0 ELSE ticks + 1")
 	want := simulate(t, "wipe-before")
@@ -73,6 +76,7 @@ func TestABadEventInALostLogIsExplained(t *testing.T) {
 
 // The other hosts have read from the new log for some time before the follower hears of it.
 func TestFollowMovesOnToTheNextLog(t *testing.T) {
+	t.Parallel()
 	r, lost := wiped(t)
 	want := must(verify.Run(t.Context(), r.open(), r.withCopy(lost), defaults))
 	recording := r.recording()
@@ -99,6 +103,7 @@ func TestFollowMovesOnToTheNextLog(t *testing.T) {
 }
 
 func TestAGapOfAMissingLogOutlivesTheFollower(t *testing.T) {
+	t.Parallel()
 	r := simulate(t, "restarts")
 	check(os.RemoveAll(r.DataDir(1)))
 	ctx, cancel := context.WithCancel(t.Context())
@@ -112,6 +117,7 @@ func TestAGapOfAMissingLogOutlivesTheFollower(t *testing.T) {
 }
 
 func TestSetsOfGroupsAddUpToTheWhole(t *testing.T) {
+	t.Parallel()
 	r := simulate(t, "groups")
 	whole := r.expect(defaults, verify.Pass)
 	var parts []*verify.Result
@@ -130,6 +136,7 @@ func TestSetsOfGroupsAddUpToTheWhole(t *testing.T) {
 }
 
 func TestInvariantsAreEvaluatedAfterALoss(t *testing.T) {
+	t.Parallel()
 	r, lost := wiped(t)
 	opts := verify.Options{RoundBytes: 200, Invariants: []string{"n[1] < 60"}}
 	for _, recording := range []verify.Recording{r.recording(), r.withCopy(lost)} {
@@ -141,6 +148,7 @@ func TestInvariantsAreEvaluatedAfterALoss(t *testing.T) {
 
 // The follower has gone ahead in one log. It then finds a second's successor, and the rest of the third, which holds the cut back.
 func TestLogsThatComeLateTogetherAreNoFailure(t *testing.T) {
+	t.Parallel()
 	r, lost := wiped(t)
 	whole := filepath.Join(t.TempDir(), "whole")
 	check(os.CopyFS(whole, os.DirFS(r.DataDir(2))))
@@ -167,6 +175,7 @@ func TestLogsThatComeLateTogetherAreNoFailure(t *testing.T) {
 }
 
 func TestANodeKeepsNothingOfALostLogInOneThatHasLostItsBeginning(t *testing.T) {
+	t.Parallel()
 	_, lost := wiped(t)
 	r := simulate(t, "wipe-trimmed")
 	// Some of the checkpoints are in the middle of a client's connection.
@@ -180,6 +189,7 @@ func TestANodeKeepsNothingOfALostLogInOneThatHasLostItsBeginning(t *testing.T) {
 
 // Host 1 loses its disk, runs on another, and is then given the first one back.
 func TestALogThatComesBackIsNoFailure(t *testing.T) {
+	t.Parallel()
 	first := os.DirFS(simulate(t, "wipe-before").DataDir(1))
 	second := os.DirFS(simulate(t, "wipe-killed").DataDir(1))
 	r := simulate(t, "wipe-undone")

@@ -20,6 +20,7 @@ import (
 var defaults verify.Options
 
 func TestKillsAndStopsLeaveNoGap(t *testing.T) {
+	t.Parallel()
 	for _, scenario := range []string{"restarts", "killed", "groups"} {
 		r := simulate(t, scenario)
 		whole := r.expect(verify.Options{Losses: []int{}}, verify.Pass)
@@ -34,6 +35,7 @@ func TestKillsAndStopsLeaveNoGap(t *testing.T) {
 }
 
 func TestLostEventsAreGaps(t *testing.T) {
+	t.Parallel()
 	for scenario, reason := range map[string]string{"power": "no witness", "rollback": "no witness", "wipe": "empty disk"} {
 		r := simulate(t, scenario)
 		for _, roundBytes := range []int{0, 200} {
@@ -47,6 +49,7 @@ func TestLostEventsAreGaps(t *testing.T) {
 }
 
 func TestARunWithoutStepsIsNoPass(t *testing.T) {
+	t.Parallel()
 	r := simulate(t, "empty")
 	r.expect(defaults, verify.Gaps, "no step")
 	for id := range r.Hosts {
@@ -82,6 +85,7 @@ func (r *recorded) blank(host, blocks int) {
 }
 
 func TestABadLogIsNeverAPass(t *testing.T) {
+	t.Parallel()
 	other := simulate(t, "power")
 	for name, c := range map[string]struct {
 		scenario string
@@ -152,6 +156,7 @@ func (r *recorded) forgeCheckpoint(host int, pairs ...string) {
 }
 
 func TestFollowEndsWithItsContext(t *testing.T) {
+	t.Parallel()
 	r := simulate(t, "killed")
 	want := r.expect(defaults, verify.Pass).Events
 	ctx, cancel := context.WithCancel(t.Context())
@@ -168,6 +173,7 @@ func TestFollowEndsWithItsContext(t *testing.T) {
 }
 
 func TestFollowThatEndsBeforeItCatchesUpIsNoPass(t *testing.T) {
+	t.Parallel()
 	r := simulate(t, "restarts")
 	ctx, cancel := context.WithCancel(t.Context())
 	opts := verify.Options{Follow: true, RoundBytes: 200, Progress: func(events, _ int64) {
@@ -197,6 +203,7 @@ func (r *recorded) events(q verify.Query) (events []verify.Event) {
 }
 
 func TestAnEditedDesignIsCaughtWhereItFirstMatters(t *testing.T) {
+	t.Parallel()
 	r := simulate(t, "restarts")
 	events := r.events(verify.Query{Node: 1, From: 1, Expr: "ticks"})
 	want := events[slices.IndexFunc(events, func(e verify.Event) bool { return e.Value == "40" })].Event
@@ -223,6 +230,7 @@ func TestAnEditedDesignIsCaughtWhereItFirstMatters(t *testing.T) {
 }
 
 func TestEventsAreTheSameFromACheckpoint(t *testing.T) {
+	t.Parallel()
 	r := simulate(t, "trimmed")
 	all := r.events(verify.Query{Node: 0, From: 1, Expr: "<<n, LogLast(log)>>"})
 	last := all[len(all)-40]
@@ -233,6 +241,7 @@ func TestEventsAreTheSameFromACheckpoint(t *testing.T) {
 }
 
 func TestInvariantsAreEvaluatedOnConsistentCuts(t *testing.T) {
+	t.Parallel()
 	r := simulate(t, "groups")
 	if result := r.expect(verify.Options{Invariants: []string{"Behind"}}, verify.Pass); result.Cuts < 100 {
 		t.Error(result)
@@ -244,6 +253,7 @@ func TestInvariantsAreEvaluatedOnConsistentCuts(t *testing.T) {
 }
 
 func TestAMacroThatPromisesOneOrderFails(t *testing.T) {
+	t.Parallel()
 	simulate(t, "fifo").expect(defaults, verify.Pass)
 	r := simulate(t, "fifo-cut")
 	bad := r.expect(defaults, verify.Fail, "macro Queue cannot yield").FirstBad
@@ -289,6 +299,7 @@ func (r *recorded) reseal(host int, random *rand.Rand) (undo func()) {
 
 // Without a witness nothing shows that the log was rewritten, so an edit that went unnoticed would pass.
 func TestEditedEventsFailEvenWithValidChecksums(t *testing.T) {
+	t.Parallel()
 	r := simulate(t, "killed")
 	check(os.Remove(r.witness(0)))
 	r.expect(defaults, verify.Pass, "lost tail at node 0")
