@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
@@ -47,7 +48,7 @@ func tar(t *testing.T, args ...string) {
 	}
 }
 
-// TestRecordThisRelease saves a stopped cluster that has been through a failover, without its binary.
+// TestRecordThisRelease saves a stopped cluster that has been through a failover, without its binaries.
 func TestRecordThisRelease(t *testing.T) {
 	if !*recordRelease {
 		t.Skip("it runs with -record-release")
@@ -69,13 +70,18 @@ func TestRecordThisRelease(t *testing.T) {
 	c.verify()
 	version, _ := instep(t, 0, "--version")
 	archive := "testdata/releases/" + strings.Fields(string(version))[1] + ".tar.gz"
-	tar(t, "-czf", archive, "-C", c.Dir, "--sort=name", "--exclude=./bin/node", "--exclude=./run", "--exclude=./logs", ".")
+	tar(t, "-czf", archive, "-C", c.Dir, "--sort=name", "--exclude=./bin/node", "--exclude=./bin/instep", "--exclude=./run", "--exclude=./logs", ".")
 }
 
 // unpackRelease gives a release's cluster, stopped, and moved to ports that are free.
 func unpackRelease(t *testing.T, archive string) *cluster {
 	dir := t.TempDir()
 	tar(t, "-xzf", archive, "-C", dir, "--no-same-owner")
+	for _, binary := range []string{"node", "instep"} {
+		if _, err := os.Stat(filepath.Join(dir, "bin", binary)); err == nil {
+			t.Errorf("%s holds the binary bin/%s", archive, binary)
+		}
+	}
 	file, err := deploy.Load(dir)
 	must(t, err)
 	port := porttest.Reserve(t)
