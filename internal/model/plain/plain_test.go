@@ -69,6 +69,16 @@ func expect(t *testing.T, pattern, got string) {
 	}
 }
 
+func TestTheClientsOfAnArchetypeAreNotProposedAsNodes(t *testing.T) {
+	p, err := project.Open("../../../designs/tickets")
+	must(t, err)
+	found, err := propose.For(lower.Options{Module: p.Module, Config: p.Config()}, "")
+	if err == nil {
+		t.Fatalf("the proposal is:\n%s", found.Text)
+	}
+	expect(t, `tickets.tla:\d+:\d+: Machine is an instance of an archetype.*instep build`, err.Error())
+}
+
 func TestEachDesignRunsOrIsToldWhyNot(t *testing.T) {
 	files, err := filepath.Glob("testdata/*.tla")
 	must(t, err)

@@ -39,9 +39,13 @@ func For(source lower.Options, root string) (*Proposal, error) {
 		return nil, err
 	}
 	processes := loaded.Design.Processes
-	if !slices.ContainsFunc(processes, func(p *ir.Process) bool { return p.Archetype == "" && p.IDs != nil }) {
+	if i := slices.IndexFunc(processes, func(p *ir.Process) bool { return p.Archetype != "" }); i >= 0 {
+		return nil, diag.Errorf(processes[i].Pos, "%s is an instance of an archetype, so the design has its nodes already", processes[i].Name).
+			Notef(diag.Pos{}, "propose is for a design of plain processes; run `instep build`, which names each setting that is missing")
+	}
+	if !slices.ContainsFunc(processes, func(p *ir.Process) bool { return p.IDs != nil }) {
 		return nil, diag.Errorf(diag.Pos{File: source.Module}, "the design has no plain PlusCal process, so there is nothing to make nodes of").
-			Notef(diag.Pos{}, "each `process` of an algorithm can be a node; an archetype instance is one already, and an action of plain TLA+ cannot be compiled")
+			Notef(diag.Pos{}, "each `process` of an algorithm can be a node, but an action of plain TLA+ cannot be compiled")
 	}
 	s := &search{source: source}
 	if s.survey, err = plain.Explore(loaded); err != nil {
@@ -49,9 +53,7 @@ func For(source lower.Options, root string) (*Proposal, error) {
 	}
 	s.options.Mailboxes = s.survey.Mailboxes
 	for _, p := range processes {
-		if p.Archetype == "" {
-			s.options.Nodes = append(s.options.Nodes, []string{p.Name})
-		}
+		s.options.Nodes = append(s.options.Nodes, []string{p.Name})
 	}
 	s.obstacles = s.refusals(s.options)
 	s.findBystanders()
