@@ -17,4 +17,4 @@ starts must be averaged too. Gains of under about 6% in the pipelined cases are 
 
 **Yardsticks,** in the headline case: the unreplicated map did 632k a second and Valkey 568k, while the store and the peer did 348k and 346k.
 
-**The peer** got its thread for clients on one group, and drops overwritten writes from its entries. That moved our ratios, before any speed work of this round, to 0.58 pipelined and 0.48 on one group.
+**The peer** got its thread for clients on one group, and drops overwritten writes from its entries. That moved our ratios, before any speed work for 0.3.0, to 0.58 pipelined and 0.48 on one group.

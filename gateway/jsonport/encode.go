@@ -116,7 +116,7 @@ func (e *encoder) text(t *schema.Type, text []byte) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("%.40s is not a string that the design's compiled code names, as a Str must be", string(text))
+	return fmt.Errorf("%.40s is not a string that the design's compiled code names; to accept any string, make this a Bytes in the port's @type, and not a Str", string(text))
 }
 
 func (e *encoder) appendBytes(content []byte) {

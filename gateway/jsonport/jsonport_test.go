@@ -46,6 +46,13 @@ func TestValuesOfAnotherTypeAreRefused(t *testing.T) {
 	}
 }
 
+func TestAnUnknownStringIsToldHowToBeAccepted(t *testing.T) {
+	_, err := Encode(design, body, []byte(`{"op":"delete","text":""}`))
+	if err == nil || !strings.Contains(err.Error(), `op: "delete" is not`) || !strings.Contains(err.Error(), "make this a Bytes") {
+		t.Errorf("the error is %v", err)
+	}
+}
+
 type stream struct {
 	netio.Net
 	strings.Builder

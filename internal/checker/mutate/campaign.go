@@ -13,6 +13,7 @@ import (
 
 	"instep/internal/checker/check"
 	"instep/internal/checker/explore"
+	"instep/internal/front/diag"
 	"instep/internal/front/ir"
 	"instep/internal/model/project"
 )
@@ -60,7 +61,7 @@ func (c *campaign) round(ctx context.Context, open []*trial, turn time.Duration)
 	if turn > 0 {
 		how = fmt.Sprintf("%v of each check", turn)
 	}
-	c.opts.say("%d mutants get %s", len(open), how)
+	c.opts.say("trying %s with %s", diag.Count(len(open), "mutant"), how)
 	var all errgroup.Group
 	all.SetLimit(c.opts.Workers)
 	done := 0

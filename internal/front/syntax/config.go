@@ -99,6 +99,8 @@ func (p *parser) configSection(c *Config) {
 		p.configNames(&c.Postconditions)
 	case p.accept("_POSSIBLE"):
 		p.configNames(&c.Possible)
+	case p.peek(0).is("#"):
+		p.failAt(p.peek(0).pos, "a comment in a .cfg file begins with `\\*`, not with `#`")
 	default:
 		p.expected("a keyword such as SPECIFICATION, CONSTANT or INVARIANT")
 	}

@@ -239,7 +239,8 @@ func (f *Folder) requireFit(source, target *version) error {
 	for _, role := range source.Schema.Roles {
 		for _, v := range role.Vars {
 			if v.Durable && !target.Schema.Stores(v.Name) && !route.Drops(v.Name) {
-				return fmt.Errorf("the new design has no durable variable %s to hold its data, and no [[migration]] in instep.toml reads or drops it", v.Name)
+				return fmt.Errorf("the new design has no durable variable %s to hold its data, and no [[migration]] in instep.toml reads or drops it\n"+
+					"    hint: to rename it, give a migration forward.NEW = \"old.%[1]s\"; to give its data up, drop = [\"%[1]s\"]; see docs/upgrading.md", v.Name)
 			}
 		}
 	}
