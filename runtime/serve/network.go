@@ -113,7 +113,7 @@ func (s *server) shareWork() {
 	if s.front == nil || s.drain != nil {
 		return
 	}
-	if clientThread == "on" || s.policy.Apart(s.config.Net.Now(), s.front.Taken(), s.pacer.Share(), s.host.Pace > 0) {
+	if clientThread == "on" || s.policy.Apart(s.config.Net.Now(), s.front.Taken(), s.pacer.Share(), s.pacer.Queueing()) {
 		s.front.Part()
 	} else {
 		s.front.Join()

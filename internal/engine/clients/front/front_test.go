@@ -185,22 +185,27 @@ func TestPolicy(t *testing.T) {
 	var p front.Policy
 	now, taken := time.Duration(0), int64(0)
 	for i, c := range []struct {
-		rate           int64
-		share          float64
-		crowded, apart bool
+		seconds           int64
+		rate              int64
+		running, queueing float64
+		apart             bool
 	}{
-		{500_000, 0.4, false, false},
-		{1000, 1, false, false}, // busy with something else
-		{2_000_000, 1, true, false},
-		{2_000_000, 1, false, true},
-		{1_100_000, 0.4, false, true},
-		{900_000, 0.4, false, false},
-		{2_000_000, 1, false, true},
-		{2_000_000, 1, true, false},
+		{1, 500_000, 0.4, 0, false},
+		{1, 1000, 1, 0, false}, // busy with something else
+		{1, 2_000_000, 0.75, 0.25, false},
+		{1, 2_000_000, 0.95, 0.05, true},
+		{9, 1_100_000, 0.4, 0, true},
+		{2, 0, 0, 0, true}, // between two bursts
+		{1, 2_000_000, 0.7, 0, true},
+		{4, 900_000, 0.4, 0, true},
+		{2, 900_000, 0.4, 0, false},
+		{1, 2_000_000, 1, 0, true},
+		{1, 2_000_000, 0.6, 0.4, false},
 	} {
-		now, taken = now+time.Second, taken+c.rate
-		if got := p.Apart(now, taken, c.share, c.crowded); got != c.apart {
-			t.Errorf("second %d: apart is %t", i+1, got)
+		now += time.Duration(c.seconds) * time.Second
+		taken += c.seconds * c.rate
+		if got := p.Apart(now, taken, c.running, c.queueing); got != c.apart {
+			t.Errorf("period %d: apart is %t", i+1, got)
 		}
 	}
 }

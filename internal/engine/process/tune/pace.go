@@ -28,6 +28,7 @@ type Pacer struct {
 	waited, turns int64
 	delay         time.Duration
 	share         float64
+	queueing      float64
 }
 
 // NewPacer ties the calling goroutine to its thread, whose waits it follows.
@@ -59,6 +60,9 @@ func (p *Pacer) Pace(now time.Duration) time.Duration {
 // Share is the part of its time for which the loop has lately run.
 func (p *Pacer) Share() float64 { return p.share }
 
+// Queueing is the part of its time for which the loop has lately waited for a core.
+func (p *Pacer) Queueing() float64 { return p.queueing }
+
 func (p *Pacer) sample(elapsed time.Duration) {
 	var text [64]byte
 	var ran, waited, turns int64
@@ -67,6 +71,7 @@ func (p *Pacer) sample(elapsed time.Duration) {
 		return
 	}
 	p.share = float64(ran-p.ran) / float64(elapsed)
+	p.queueing = float64(waited-p.waited) / float64(elapsed)
 	p.ran = ran
 	if turns > p.turns {
 		mean := time.Duration((waited - p.waited) / (turns - p.turns))
