@@ -70,3 +70,24 @@ The method `First` repeats the guards at the start of each branch, so a branch t
 Begin a branch with its cheapest `await`. Guards move ahead of the assignments that they do not depend on; a step that is abandoned after
 a write puts the old value back. A name from `with` or `LET`, or an argument, fails only where it is used.
 The exception is an argument of a `RECURSIVE` operator, which is evaluated at the call.
+
+## What build refuses to leave out
+
+| In the design | Why | What to do |
+| --- | --- | --- |
+| A link that starts with a message | A real link starts empty. | Send it in a node's first step. A [mailbox](../docs/mailboxes.md) may start with messages. |
+| A node's variable declared as `x \in S` | Nothing says which value a real node takes. | Choose under `[initial]` in `instep.toml`. |
+| A model-only process that writes a variable which compiled code reads | No real node would see the write. | Use a port or a link. If the process stands for a fault and uses no port, list it in `model_only`; it must then not be fair in a check of liveness. |
+| A fair plain process that uses a link | It would never run. | Make it an archetype instance, or list it in `model_only`. |
+| A `.cfg` line that replaces an operator which compiled code calls | The check would be of other code. | Remove the line, or name the same replacement under `[constants]`. |
+| A `.cfg` line that replaces a value which compiled code uses | The same, unless the value is a bound. | State the real value under `[constants]`. A plain number, such as `Limit == 64 * 1024`, gets only a note. |
+| An assignment that can only fail, such as `f[k] := v` where `f` is always empty | The model passes over it, and a node stops. | Add a key with `f := (k :> v) @@ f`. |
+
+## What `--explain` says
+
+| `--explain` says | To avoid it |
+| --- | --- |
+| `x is boxed: Set(Int) meets {...}` | Keep sets and records in different variables or fields. Use only one model value for "none". |
+| `x is shared here`, `x is edited in a copy here` | Nothing, unless the step is hot: the edit copies a few pages. |
+| `x is written before a guard` | Put the `await`, the read or the reliable send first, so that the old value need not be kept. |
+| `a value of type A is copied here, to give it the type B` | Give both places the same `@type`. |

@@ -174,7 +174,7 @@ whose old value must be kept. Recovery runs the same code, and `verify` has cont
 The invariants are those under `invariants` in `instep.toml`, and those of the `.cfg` files that use only the nodes' own state and production
 constants. One that is checked under only some kinds of fault is left out. The report lists the rest.
 
-Without this table, a design with one JSON port gets the specification that its model gives to [the monitor](../docs/resources.md#checking-linearizability), if the model
+Without this table, a design with one JSON port gets the specification that its model gives to [the monitor](../docs/library.md#linearizability), if the model
 passes on each request as it is, and the reply alone decides among `LinReturn`, `LinRefuse` and `LinUnknown`. The report says whether the history was judged.
 
 Each unknown outcome can double the search for an order. If a key's search is too long, or it has over 30,000 requests, only the beginning of its history
@@ -225,3 +225,78 @@ A host follows a change of its cgroup within seconds. It does not know what othe
 | Under 60% of the budget | 0 | |
 | From 60%, until under 55% | 1, tight | Keeps 16 MiB of log for followers that lag, in place of 256 MiB, and slows writers while one catches up. One that needs more gets a snapshot. |
 | From 75%, until under 73% | 2, full | Also answers `OOM` to every write but `DEL`, in each group that has a node on the host. Reads go on. |
+
+## Differences from TLC and PlusCal's translator
+
+- With no `SPECIFICATION`, `INIT` or `NEXT`, the specification is `Spec`. TLC would check only the assumptions.
+- A module's definitions may come in any order, and a bound name may hide another name.
+- `call P(); return;` gives a waiting call of the same procedure its parameters back. The translator does not.
+- A process, procedure or macro after the end of the algorithm is refused. The translator ignores it.
+- `pc` cannot be assigned.
+
+[values.md](../docs/values.md) has the differences in evaluation, and [checking.md](../docs/checking.md#where-answers-can-differ-from-tlcs) those in checking.
+
+## Differences from PGo
+
+- Operators mean what they mean in TLC.
+- Refused here: a `yield` that is not last in a read, a mapped read whose key is bound in the same
+  expression, and an unlabelled `return` or `goto` after an `if` or `either` that ends in a `call`.
+- Accepted here: assignment below the keys of a `ref` parameter that has no mapping, an archetype that names
+  a global directly, and declarations in any order.
+
+## The store's addresses and bounds
+
+| | At a node's address | At a host's address |
+| --- | --- | --- |
+| Commands take effect | In the connection's order | In order for each group. Those of different groups may take effect in any order. |
+| Replies come | In order | In order. So a group that has stalled delays the later replies of all groups, by up to 1.5 s. |
+| After a `MOVED` from the key's own group | Nothing more runs. The connection is closed once it is idle. | Nothing more runs for that group until the client's pipeline has ended. The connection stays open. |
+
+| What | Limit | Past it |
+| --- | --- | --- |
+| Unanswered requests of a node | 32 MiB, or 8 MiB of writes | Its connections wait. If the requests have timed out, new ones get `ERR the node is overloaded`. |
+| Unread replies of a connection | 32 MiB, or less when many clients are slow | The connection is not read, and is [closed](../docs/operating.md#connections) if that lasts. A client that writes a whole pipeline before it reads must stay below this. |
+| Connections to a process | 20,000, or [what its descriptors allow](../docs/operating.md#connections) | `ERR max number of clients reached` |
+| Before `AUTH` | 16 KiB a request, 30 s | Closed. |
+
+A read that shares its connection with a write of unknown outcome gets `ERR read interrupted` in place of `MOVED`, because some clients would resend the write with it.
+
+A group *rests* once it has had no write for 4 s. It then takes no steps, sends nothing and records nothing, and the next request wakes it without delay.
+
+## Upgrades
+
+Data that has missed several migrations gets them in order. A `forward` rule sees records without their new fields, and needs several times the memory of the variables that it reads.
+A record inside a [boxed](../docs/compiling.md#types) value gains no field; use `forward` there.
+
+The check does not see:
+
+- Liveness and deadlock.
+- A request that no client of the model sends. Old nodes get only requests that their port's type can hold.
+- A change that is only in `[constants]` or in the declared commands.
+- A restart at a moment that the check's `MayFail` rules out by reading the state.
+- A property that only the new design has, if it reads a volatile variable that old nodes lack.
+
+Hosts that are embedded in other programs neither wait nor are waited for in a full stop.
+
+## Declared commands
+
+A port that declares no commands, or no orders, gets those of the bundled store that fit its types.
+
+## Smaller limits
+
+| What | Limit |
+| --- | --- |
+| A `for` loop | Cannot be in the algorithm of an instantiated module. |
+| A procedure | Cannot pass its own variable by `ref` to itself, or in a call that an unlabelled `return` follows. |
+| Recursion in a node | 1,000,000 deep, or as little as 20,000 in an operator that holds many values |
+| Text | 1,000 levels deep; 2,000,000 expressions and statements after macros are expanded |
+| Symmetry | 40,320 permutations |
+| Sets mixed with functions, two model values mixed with another kind, or records of more than 64 shapes | Are boxed, which is slower. `build --explain` names each cause. |
+| The report of [what grows](../docs/compiling.md#what-a-step-costs) | Goes by types, so it also names a variable that the protocol keeps small. It misses a loop over `1..n` where `n` is a counter. |
+
+- A CPU quota counts as its cores rounded up, and as at least two. Only the process's own cgroup is read, not those above it.
+- A disk must hold its nodes' state, one more checkpoint of the largest node, and a margin. See [the disk budget](../docs/runtime.md#the-disk-budget). A host stops if another program fills its disk, or if a flush fails.
+- A leader that clients cannot reach [hands over](../docs/runtime.md#off-sick-machines) only if no client at all reaches its host. Hosts must also have a sign of it: commands that go to another node, or a client that was being served when the route failed.
+- A request that takes the network over 1.5 s to replicate gets `outcome unknown`, if the node answers nothing else meanwhile.
+- `simulate` takes at most 300,000 steps in a seed, and ignores `MayFail`.
+- `verify` counts a message that outlived its receiver's restart as one that was delayed on its way.

@@ -108,7 +108,7 @@ Recordings of releases 0.1.0 and 0.2.0 get a verdict without these three checks.
 | Timer, failure detector, external resource | any value of its type |
 
 **Layer 3, invariants.** The formulas under `invariants` in `instep.toml` are evaluated on consistent cuts of each group. They may use the nodes' variables, but no ghost or resource.
-The [store declares seven](../docs/store-model.md#invariants-of-a-real-run).
+The [store declares seven](store-rules.md#the-invariants-of-a-real-run).
 
 ```toml
 invariants = ["OneLeaderPerTerm", "TablesAgree"]

@@ -164,3 +164,29 @@ A node keeps the lead for at least 2 s. A lead that was moved for load, or by a 
 resource of a kind that the runtime does not implement. Call `Step` in a loop, and `Stop` at the end.
 A supplied resource's reads are recorded and consumed only on commit, and its writes are held outputs.
 Call `Host.Notify` on the loop thread when it has a new answer.
+
+## TLS handshakes and threads
+
+One rule is easy to break: a TLS handshake is a coroutine of the loop, and Go ends the process if the loop's thread is
+locked or unlocked while one is under way. `serve` therefore locks it before opening any connection. Where the clients
+may change threads, `TLS.Roams` runs their handshakes on goroutines that are never locked.
+
+## Recovery from faults of the disk
+
+| Fault | What the host does |
+| --- | --- |
+| A block that a kill or a power cut tore | Drops it, and all that follows. |
+| A damaged or missing checkpoint | Uses an older one, or the start of the log. Without either, that node alone is `blank`. |
+| Damaged or missing log | Steps over it. A node that had events there goes back to its state before them, and is `unknown`. The others lose nothing. |
+| A failed flush, also during recovery | Erases the witness, and stops. |
+| A disk that another program has filled | Stops once its log cannot grow. Nothing acknowledged is lost, and it deletes old recordings to start again. |
+| A log of another cluster or host | Refuses to start. |
+
+## Settings for measurements
+
+| Environment variable | Effect |
+| --- | --- |
+| `INSTEP_FLUSH_DELAY=5ms` | Adds that time to each flush, as a slower disk would. |
+| `INSTEP_BALANCE=off` | Moves no leader because of load. |
+| `INSTEP_CLIENT_THREAD=on` or `off` | Clients always, or never, have a thread of their own. |
+| `INSTEP_PACE=2ms` | Lets requests gather for that long. Batches grow and CPU use falls, but latency rises. |

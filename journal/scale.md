@@ -123,3 +123,12 @@ The figures for release 0.2.0 in [scale-0.2.0.md](scale-0.2.0.md) are of these c
 | The rest, unless marked | `ab89886`, with `verify`'s longer pulls |
 
 In [figures-0.2.0.md](figures-0.2.0.md), the figures for cores and memory, splits and the tool are of `06b65e5`. Those for faults are of `8cba204`.
+
+## What would limit a larger cluster
+
+No cluster of more than 600 nodes has been run, so this is reckoned and not measured. A host's links do not grow with the cluster, but these do:
+
+- **The hottest key.** One core serves it. If it gets 5% of the load, the cluster can do twenty times what that core can, whatever its size.
+- **News of leaders.** A new leader sends a datagram to every host. After a power cut of 10,000 nodes, that is 20 million.
+- **The slot map.** It names every node, and clients fetch it again after a redirect.
+- **`cluster.toml`.** Every process reads all of it, at 180 bytes for each node.

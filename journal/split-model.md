@@ -37,3 +37,24 @@ assignment in each, it was 10 of 24.
 | Half a message is a lost message. | 4 | Frames carry their length and a checksum. |
 | Recovery flushes what it read before any output. | 2 | The runtime does. |
 | A restart may find the witness disarmed, since a held arming or a lost disarming leaves it so. | 3, 4 | The unsplit model allows that after any restart. |
+
+## The argument for the flush split
+
+Take any run of a design with only the flush split. Build a run of the unsplit model from it:
+
+1. Call a step *lost* if a crash takes back its durable write, or that of an earlier step of the same
+   node and boot. A node's lost steps are a suffix of its steps in that boot.
+2. No output of a lost step left the node. It was held for a flush that covers the write, and a crash
+   takes back no flushed write.
+3. Delete the lost steps and the flushes. The node now idles until the crash, and restarts with the same
+   durable values. The messages and requests that the lost steps read stay unread.
+4. Move each remaining output back from its release to its step. It now waits in the channel instead of
+   in the node. An output that was still held at a restart is lost in the channel.
+
+Every other node and every client does the same as before, at the same time. So the history is the same.
+
+The argument needs links that may lose any message, so the compiler refuses a node with a disk that uses a reliable link, an external resource, or its own macro on a link or port.
+It also needs a crash to keep whole steps in order, which the log does. [The journal](split-model.md#what-the-argument-for-the-flush-split-assumes) lists every assumption.
+
+`instep split --compare` tests the argument on a design, by the comparison below. The test suite does so
+on seeded random designs.

@@ -76,3 +76,17 @@ Sixteen miss the goal `Woken` and left the list. None broke a property.
 
 **Cost.** The gate took 52 s and 63 s in two runs, on a machine with a load of over 40, and 930 s and 800 s of processor time. It took 49 s before.
 [store-model.md](../docs/store-model.md#mutants) has the counts.
+
+## How far the mutants were run
+
+| Mutants | Result | How far they were run |
+| --- | --- | --- |
+| 1,491 | Killed | By `instep mutate designs/kv --quick`, which took 19 minutes with 8 workers on a busy machine |
+| 55 | Killed | By the whole of one check. `--quick` left 39 of them undecided, so it ends as `incomplete`. |
+| 361 | Listed | Through the beginning of several checks, and most through the whole of some small ones |
+| 406 | Listed | In the same way or further, but on an earlier version of the design |
+
+No listed mutant has been through every check of this design, so the checks may kill more. `--accepted` tries them, at the cost of a full `instep check` for each.
+
+Most of the listed ones only slow the store, stall it, or use more memory, and 64 change nothing. The checks are weak there, since they have no time and no real sizes.
+Nor does `LullsHeal` see nodes that exchange messages for ever, because a beat of a lull waits for silence.

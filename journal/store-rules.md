@@ -65,3 +65,15 @@ Cutting down a long counterexample could take ten minutes, and now stops after f
 | `ReadsWaitForANewRound`, `RepliesAreEarned` | A read needs a round that began after it, or rides with an entry that did. A write or such a read gets a result only if its entry is committed, and `MOVED` only if that is lost. `MOVED` names the leader that the node knows. |
 | `FullMemoryRefuses`, `RetriesAreNotRefused` | Only full memory gives `OOM`, and never to an id that has run or is in the log. |
 | `DrainsAreObeyed` | A node that is told to drain does not time out into an election. |
+
+## The invariants of a real run
+
+| Invariant | Says |
+| --- | --- |
+| `OneLeaderPerTerm` | No two leaders have the same term. |
+| `HollowNodesFollow` | A node that is taking a snapshot holds no entry, and does not lead. |
+| `ServersAreCurrent` | A node serves only as a sure leader that has applied an entry of its own term. |
+| `LastEntriesMatch` | At the last index that two logs share, entries of the same term are the same. |
+| `LastCommitsAgree` | The last entry that two nodes have both committed is the same. |
+| `LeadersHoldCommits` | A leader has the last committed entry of each node whose term is no later. |
+| `TablesAgree` | Two nodes that have applied equally far have tables with the same digest, and have seen as many request ids. |

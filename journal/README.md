@@ -1,0 +1,134 @@
+# The journal
+
+Each entry records one decision: the problem, the options that were tried with their figures, and the choice.
+An entry is as of the time when it was written. [The manual](../README.md#documentation) describes the product as it is.
+
+## The language and its meaning
+
+- [The front end supplies the translation's names without translating](front-end.md)
+- [The evaluator, which is what a design means](evaluator.md)
+- [Comparing values of different kinds](comparing-kinds.md)
+- [Dividing an archetype by subject](parts.md)
+- [Steps that take a batch of requests](batches.md)
+- [Compiling ordinary PlusCal](plain-pluscal.md)
+- [Running designs that were written for PGo](foreign-designs.md)
+- [One meaning for the model and the runtime](one-meaning.md)
+
+## Model checking
+
+- [Remembering what a step did, for speed](remembered-steps.md)
+- [Random walks that reach deep faults](guided-simulation.md)
+- [Checking models that we did not choose](other-peoples-models.md)
+- [Faults and splits as a transformation, and why the flush split is safe](split-model.md)
+- [Judging a split by clients' histories](comparing-histories.md)
+- [Refusing what no check covers](coverage.md)
+- [Mutating a design](mutation.md)
+- [What a remembered pass depends on](stamps.md)
+- [Running the gate's searches side by side](gate-in-parallel.md)
+
+## The compiler
+
+- [Inferring types](type-inference.md)
+- [Editing in place without breaking value semantics](edits-in-place.md)
+- [A step costs what it changes, however it is spelt](spellings.md)
+- [Refusing what the compiler would leave out](leaving-nothing-out.md)
+- [Generated Go that can be read](generated-code.md)
+- [The cost of a step](step-cost.md)
+- [Hashing each value once](hashing-once.md)
+- [A table of strings that the garbage collector need not scan](byte-table.md)
+
+## Running steps
+
+- [Giving every choice its turn](fair-choices.md)
+- [A failed step stops only its node](failed-steps.md)
+- [Commit and abort for a user's resource](embedding.md)
+- [A memory budget, and pressure as an input](memory-budget.md)
+- [Waking the flush, and pacing](flush-thread-and-pacing.md)
+- [Where the slowest requests lost their time](stalls.md)
+
+## The log
+
+- [The recording is the write-ahead log](recovery-by-replay.md)
+- [One log format for six needs](log-format.md)
+- [How the log file is written](log-writes.md)
+- [The unflushed tail in shared memory](log-tail.md)
+- [Segments at high rates](segments.md)
+- [What a bad disk may cost](damage.md)
+
+## Clients
+
+- [Epoll, and how to wait](client-io.md)
+- [A second thread for clients](client-thread.md)
+- [Descriptors and buffers](client-budgets.md)
+- [The Redis gateway's holds, barred connections and bounds](gateway.md)
+- [Commands that a design declares](declared-commands.md)
+- [One address for each host](host-addresses.md)
+- [Telling clients which nodes are dead](dead-nodes.md)
+- [The JSON port's cost](json-port.md)
+
+## Checking recordings
+
+- [Checking by replay, in bounded memory](trace-checker.md)
+- [The speed of replay](replay-speed.md)
+- [Replay as a package of its own](replay-package.md)
+- [Checking what left a node, and when it sat idle](checking-outputs.md)
+- [Checking while the cluster runs](always-checking.md)
+- [Copying logs to another machine](copying-logs.md)
+- [The verdict when a machine is lost](lost-tails.md)
+- [Gaps that only the running checkers had](false-gaps.md)
+
+## Operating
+
+- [Founding, finding and fencing processes](operating.md)
+- [What starting a cluster costs](starting.md)
+- [When a draining host may stop](draining.md)
+- [Placing groups in zones](zones.md)
+- [Moving leaders off busy hosts](balancing.md)
+- [Moving leaders off sick machines](sick-machines.md)
+- [Changing a design on all hosts or none](changing-designs.md)
+- [Checking an upgrade before making it](rolling-upgrades.md)
+- [Migrations of stored data](migrations.md)
+- [Backups and restores through the design](backups.md)
+- [Rotating passwords and certificates](rotation.md)
+- [A library for the metrics](metrics.md)
+
+## The store
+
+- [The shape of its design](store-design.md)
+- [Making its model small enough](store-model.md)
+- [Rules for each step, and invariants of a real run](store-rules.md)
+- [Its surviving mutants](store-mutants.md)
+- [Mistakes that its checks must find](planted-mistakes.md)
+- [Failing over in milliseconds](failover.md)
+- [Overload, and snapshots under load](overload.md)
+- [The cursor of `SCAN`](scan.md)
+- [Making the first version faster](store-speed.md)
+- [Where its time goes](where-the-time-goes.md)
+- [What it did for each request that the hand-written store does not](against-the-peer.md)
+- [Why the headline fell behind release 0.2.0](headline-losses.md)
+
+## Testing
+
+- [The simulated network, disk and clock](simulator.md)
+- [Simulating any design](simulating-any-design.md)
+- [Testing a resource against its model](conformance.md)
+- [Following real runs of random designs in the model](random-designs.md)
+- [Checking answers from outside](checking-answers.md)
+- [Checking a release from outside](release-checks.md)
+
+## Measurements
+
+- [An instrument that can see a gain](paired-benchmark.md)
+- [Tuning the hand-written stores](peers.md)
+- [The first runs on separate machines](scale.md)
+- [Release 0.2.0 on many machines](scale-0.2.0.md)
+- [The figures of release 0.2.0](figures-0.2.0.md)
+- [Release 0.2.0 beside the work on 0.3.0](figures-during-0.3.0.md)
+- [Failover and sick machines](failover-runs.md)
+
+## Exact rules that the manual leaves out
+
+- [The language, the checks and the tools](corner-cases.md)
+- [The compiler and random walks](compiler-details.md)
+- [The runtime's thresholds](runtime-details.md)
+- [The trace checker](recording-details.md)
