@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"strconv"
 	"strings"
 	"testing"
@@ -59,8 +60,8 @@ func (c *cluster) requireWithinBudget(when string) {
 		must(c.t, err)
 		status, err := process.NewStatus()
 		must(c.t, err)
-		if status.VmHWM > memoryMiB<<20 {
-			c.t.Errorf("%s, node %d has had %d MiB of its %d", when, node, status.VmHWM>>20, memoryMiB)
+		if status.VmHWM > uint64(c.MemoryMiB)<<20 {
+			c.t.Errorf("%s, node %d has had %d MiB of its %d", when, node, status.VmHWM>>20, c.MemoryMiB)
 		}
 	}
 }
@@ -106,6 +107,39 @@ func TestAFullStoreRefusesWritesAndLosesNothing(t *testing.T) {
 	c.restart()
 	requireKeys(t, c.connect(c.leader()), deleted, keys)
 	c.requireWithinBudget("after a restart")
+}
+
+// On a busy machine the collector can wait long for a core, while the host goes on allocating. Here it never starts by itself.
+func TestTheBudgetHoldsWithoutTheCollector(t *testing.T) {
+	t.Parallel()
+	c := up(t, design(t, "../designs/kv"), "--replicas", "3", "--memory", "96", "--unchecked")
+	startWithoutCollector := func() {
+		start := exec.Command(tool, "up", "--dir", c.Dir)
+		start.Env = append(os.Environ(), "GOGC=off", "GOMEMLIMIT=1TiB")
+		if said, err := start.CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, said)
+		}
+	}
+	instep(t, 0, "down", "--dir", c.Dir)
+	startWithoutCollector()
+	// Values of this size are kept in the table's pages, so a write can make garbage of a whole page.
+	db := c.patientClient()
+	value := strings.Repeat("v", 8<<10)
+	for batch := range 30 {
+		var pairs []string
+		for i := range 100 {
+			pairs = append(pairs, fmt.Sprint("{m}", batch, "-", i), value)
+		}
+		insist(t, db, func() error { return db.MSet(t.Context(), pairs).Err() })
+	}
+	c.requireWithinBudget("after the writes")
+
+	wiped := (c.leader() + 1) % 3
+	c.kill(wiped)
+	must(t, os.RemoveAll(c.DataDir(c.Nodes[wiped].Host)))
+	startWithoutCollector()
+	eventually(t, "the wiped node caught up", func() bool { n := c.status()[wiped]; return n.Role == "follower" && !n.Unsure })
+	c.requireWithinBudget("after a snapshot")
 }
 
 // Hosts that share a machine may have different limits, and the leader's is not the only one that counts.

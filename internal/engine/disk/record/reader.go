@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 
+	"instep/internal/engine/process/tune"
 	"instep/runtime/wire"
 )
 
@@ -176,7 +177,9 @@ func (r *Reader) fill(n int) bool {
 	if r.until > 0 {
 		ahead = int(min(int64(ahead), r.until-r.Place.Position))
 	}
-	b := make([]byte, min(int64(max(n, ahead)), info.Size()-r.Offset()))
+	size := min(int64(max(n, ahead)), info.Size()-r.Offset())
+	tune.Brake(int(size))
+	b := make([]byte, size)
 	got, err := r.file.ReadAt(b, r.Offset())
 	if err != nil && err != io.EOF {
 		r.err = err

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"instep/internal/engine/disk/record"
+	"instep/internal/engine/process/tune"
 	"instep/runtime/schema"
 )
 
@@ -206,6 +207,7 @@ func (l *Log) End() error {
 	if l.place.Position >= l.measureFrom {
 		l.untidy = true
 	}
+	tune.Brake(len(block)) // a block has all that the nodes took in, so it stands for their garbage
 	return nil
 }
 

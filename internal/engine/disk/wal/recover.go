@@ -164,6 +164,6 @@ func (r *recovery) restore(c *record.Checkpoint, state *wire.Reader) error {
 	r.rebuilt[c.Slot] = rebuilt{from: c.Place, begun: true}
 	r.checks[c.Slot] = c.Check
 	r.nodes[c.Slot].size = int64(state.Left())
-	state.OnFetch(new(tune.Brake).Work)
+	state.OnFetch(tune.Brake)
 	return r.target.Restore(c, state)
 }

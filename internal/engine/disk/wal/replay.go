@@ -19,7 +19,6 @@ type replay struct {
 	vouched bool // the log has the witness's block
 	ours    bool // the segment being read is of this design
 
-	brake     tune.Brake
 	unflushed unflushed
 	tailFrom  int64 // the position of the first block that was read from the tail, or 0
 	damaged   []int // the segments whose damage was stepped over
@@ -120,7 +119,7 @@ func (r *recovery) replayChunk(c record.Chunk) error {
 	n.begun = true
 	r.checks[c.Slot] = c.Check
 	r.nodes[c.Slot].logged += int64(len(c.Events))
-	r.brake.Work(len(c.Events))
+	tune.Brake(len(c.Events))
 	// What a node keeps of its events must not keep the reader's whole window, with the other nodes' events in it.
 	return r.target.Replay(c.Slot, strings.Clone(c.Events))
 }

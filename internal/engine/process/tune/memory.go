@@ -35,26 +35,6 @@ func limitHeap() {
 	}
 }
 
-// Brake holds back work that makes garbage faster than a collection beside it can free any, as a replay does. Its zero value is ready.
-type Brake struct {
-	work int // since the last look
-}
-
-// brakeEvery is how many bytes of work pass between two looks.
-const brakeEvery = 256 << 10
-
-// Work counts bytes of input. While Go holds more than its share of the budget, it waits for collections.
-func (b *Brake) Work(bytes int) {
-	b.work += bytes
-	if b.work < max(brakeEvery, int(ceiling.Load()/512)) || ceiling.Load() == 0 {
-		return
-	}
-	b.work = 0
-	if held := metric("/memory/classes/total:bytes") - metric("/memory/classes/heap/released:bytes"); int64(held) > goShare() {
-		debug.FreeOSMemory()
-	}
-}
-
 // shared is the bytes of shared memory that the process has mapped.
 var shared atomic.Int64
 
