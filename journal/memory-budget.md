@@ -56,5 +56,29 @@ queued behind it. The clients' model still tolerates the weaker answer, so only 
 | `disk-full-own-recording`, `big-values-net`, `slow-readers` | `verify` passed. |
 | `bit-rot-blast-radius` | Every group served after the restart. |
 
-**Not explained.** One run of `TestFullMemory` on a loaded machine peaked at 105 MiB, with a budget of 96. Twelve more runs, six at a time, stayed within it.
-Go's limit is soft, and only recovery waits for the collector, so a starved collector outside recovery is the first suspect.
+## A brake for the whole process
+
+**The problem.** On loaded machines, `TestFullMemory` twice saw a host pass its budget of 96 MiB: 105 and 99. Sixteen runs, eight at a time on eight busy cores,
+with a sampler inside each host, reached 93. That host's heap grew from 62 to 71 MiB during one collection, with 46 MiB live. So it was garbage, made while the collector waited for a core.
+The host that reached 99 did so a quarter of a second after its copy's keeper died, when it reads its log again for other keepers.
+
+| Source of garbage | Share of all allocations in that test |
+| --- | --- |
+| The table's pages. With values of 8 KiB, most writes move a page of up to 256 KiB. | 70% |
+| Reading the log: for a copy that catches up, for the scrub, and for recovery | 14% |
+
+**Wrong guesses.** A follower that is stopped again and again, and one with flushes of 450 ms, get large messages in bursts. Those runs, and runs with all threads but the loop's at a low priority, stayed at 84 MiB or less.
+
+**Options.**
+
+| Option | Why not |
+| --- | --- |
+| A lower limit for Go | It only moves the margin. Nothing bounds how long the collector waits. |
+| A look at the heap in each turn of the loop | One step can make tens of megabytes of pages, and the copy and the scrub have goroutines of their own. |
+| The old brake, which counted a replay's input | It missed the pages, which are many times the input. |
+
+We chose one counter for the process. The table's pages, the log's reader and each recorded block add to it. After each 512th of the budget it looks at what Go holds,
+and if that is a 32nd of the budget over Go's share, the caller waits for a collection. If the collection leaves more than the share, the next comes only after another 32nd,
+so a design that outgrows its budget does not collect without end. The cost is an atomic addition for each block and each moved page.
+
+**Result.** `TestTheBudgetHoldsWithoutTheCollector` switches Go's collector off. Hosts reached 317 to 635 MiB before, and now stay within 96. Six runs of `TestFullMemory` on the same busy cores peaked at 87.
