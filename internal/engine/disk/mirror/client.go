@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,13 +22,15 @@ import (
 const Prefix = "/v1/log/"
 
 const (
-	streamPath     = Prefix + "stream"
-	trimPath       = Prefix + "trim"
-	checkpointPath = Prefix + "checkpoint"
-	holdingsPath   = Prefix + "holdings"
-	blocksPath     = Prefix + "blocks"
-	readPath       = Prefix + "read"
-	witnessPath    = Prefix + "witness"
+	streamPath   = Prefix + "stream"
+	trimPath     = Prefix + "trim"
+	statePath    = Prefix + "state"
+	releasePath  = Prefix + "release"
+	filePath     = Prefix + "file"
+	holdingsPath = Prefix + "holdings"
+	blocksPath   = Prefix + "blocks"
+	readPath     = Prefix + "read"
+	witnessPath  = Prefix + "witness"
 
 	argumentHeader = "Instep-Argument"
 	// moreHeader is in the answer to blocksPath if the piece has More.
@@ -35,7 +38,7 @@ const (
 
 	// answerTimeout is how long a host may take to begin its answer. A busy one may first have to wait for its disk.
 	answerTimeout = 4 * time.Second
-	// callTimeout bounds a call, unless it carries a checkpoint.
+	// callTimeout bounds a call, unless it carries a file.
 	callTimeout = 10 * time.Second
 )
 
@@ -128,16 +131,23 @@ func (c *client) call(ctx context.Context, host int, path string, argument, resu
 	return json.Unmarshal(body, result)
 }
 
-// sendFile gives a keeper one of the host's checkpoints.
-func (s *Sender) sendFile(ctx context.Context, keeper int, f file) error {
-	request, err := s.calls.request(ctx, keeper, checkpointPath, fileRange{LogID: s.id, Name: f.Name})
+// sendFile gives a keeper one of a log's files. The content may go on beyond the file's size.
+func (c *client) sendFile(ctx context.Context, keeper int, id LogID, f file, content io.Reader) error {
+	request, err := c.request(ctx, keeper, filePath, fileRange{LogID: id, Name: f.Name})
 	if err != nil {
 		return err
 	}
-	if request.Body, err = s.dir.Open(f.Name); err != nil {
-		return err
-	}
+	// The transport may read on after the call has failed, so it gets a pipe, which can be closed under it.
+	body, sink := io.Pipe()
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		_, err := io.CopyN(sink, content, f.Size)
+		sink.CloseWithError(err)
+	})
+	defer writing.Wait()
+	defer func() { _ = body.Close() }()
+	request.Body = body
 	request.ContentLength = f.Size
-	_, _, err = s.calls.do(keeper, request)
+	_, _, err = c.do(keeper, request)
 	return err
 }

@@ -14,11 +14,19 @@ func (k *Keeper) Handler() http.Handler {
 	mux := http.NewServeMux()
 	files := shelf{k.cluster, k.host}
 	mux.Handle(streamPath, endpoint(k.stream))
-	mux.Handle(checkpointPath, endpoint(func(_ http.ResponseWriter, r *http.Request, in fileRange) error {
-		return k.takeCheckpoint(in.LogID, in.Name, r.Body, r.ContentLength)
+	mux.Handle(statePath, endpoint(func(w http.ResponseWriter, _ *http.Request, id LogID) error {
+		return json.NewEncoder(w).Encode(k.state(id))
 	}))
-	mux.Handle(trimPath, endpoint(func(w http.ResponseWriter, _ *http.Request, in trimming) error {
-		return json.NewEncoder(w).Encode(k.trim(in.LogID, in.Checked))
+	mux.Handle(filePath, endpoint(func(_ http.ResponseWriter, r *http.Request, in fileRange) error {
+		return k.takeFile(in.LogID, in.Name, r.Body, r.ContentLength)
+	}))
+	mux.Handle(trimPath, endpoint(func(_ http.ResponseWriter, _ *http.Request, in trimming) error {
+		k.trim(in)
+		return nil
+	}))
+	mux.Handle(releasePath, endpoint(func(_ http.ResponseWriter, _ *http.Request, host int) error {
+		k.release(host)
+		return nil
 	}))
 	mux.Handle(holdingsPath, endpoint(func(w http.ResponseWriter, _ *http.Request, host int) error {
 		held, _ := files.holdings(host) // only a holder elsewhere can fail

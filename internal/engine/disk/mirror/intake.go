@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -40,6 +41,7 @@ type intake struct {
 	conn   net.Conn
 	ending atomic.Bool
 	hasty  atomic.Bool // its last segment was written at more than hastyRate
+	needed int64       // the first position that the host last asked it to keep; guarded by keeper.mu
 	done   chan struct{}
 
 	file   *os.File      // of the last segment
@@ -60,6 +62,10 @@ func (in *intake) end() {
 // resume finds the end of the copy, and cuts off what follows. A power cut may have left any segment short.
 func (in *intake) resume() copyState {
 	dir := os.DirFS(in.dir)
+	unfinished, _ := fs.Glob(dir, partial)
+	for _, name := range unfinished {
+		_ = os.Remove(filepath.Join(in.dir, name))
+	}
 	segments, _ := listFiles(dir)
 	whole := wholeSegments(in.dir, segments)
 	for _, f := range segments[whole:] {
@@ -70,6 +76,9 @@ func (in *intake) resume() copyState {
 	}
 	held := in.keeper.state(in.id)
 	held.End = in.at
+	in.keeper.mu.Lock()
+	defer in.keeper.mu.Unlock()
+	in.needed = held.Start
 	return held
 }
 
@@ -247,17 +256,20 @@ func (in *intake) beginSegment(data []byte) error {
 	if err != nil || s.Host != in.id.Host || s.Log != in.id.Log {
 		return errMalformed
 	}
-	in.hasty.Store(in.offset >= minLimit/16 && float64(in.offset) > hastyRate*float64(s.Clock-in.clock)/1e6)
+	in.hasty.Store(in.offset >= hastyLeast/16 && float64(in.offset) > hastyRate*float64(s.Clock-in.clock)/1e6)
 	in.clock = s.Clock
 	in.closeFile()
 	if s.Start != in.at.Place {
-		if err := in.startAgain(); err != nil {
+		if err := in.startAgain(s.Start.Position); err != nil {
 			return err
 		}
 	}
 	in.keeper.arriving.Store(s.Size)
+	if in.hasty.Load() {
+		in.keeper.recycle(in)
+	}
 	in.keeper.makeRoom()
-	if _, room := in.keeper.limits(); room < 2*s.Size {
+	if in.keeper.room.Load() < 2*s.Size {
 		return errors.New("the disk has no room for a copy")
 	} else if err := os.MkdirAll(in.dir, 0o700); err != nil {
 		return err
@@ -271,9 +283,10 @@ func (in *intake) beginSegment(data []byte) error {
 }
 
 // startAgain empties the copy for a segment that does not follow it: the host has gone back, or deleted what came between.
-func (in *intake) startAgain() error {
+func (in *intake) startAgain(position int64) error {
 	in.keeper.mu.Lock()
 	defer in.keeper.mu.Unlock()
+	in.needed = position
 	return os.RemoveAll(in.dir)
 }
 

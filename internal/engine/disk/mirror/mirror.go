@@ -93,6 +93,9 @@ func (f file) checkpoint() record.CheckpointFile {
 	return c
 }
 
+// position is that of a checkpoint, or 0 for any other file.
+func (f file) position() int64 { return f.checkpoint().Position }
+
 func totalSize(files []file) (size int64) {
 	for _, f := range files {
 		size += f.Size

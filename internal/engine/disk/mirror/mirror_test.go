@@ -125,7 +125,7 @@ func (r *rig) boot() {
 	_, err = r.sender.RestoreTail()
 	must(r.T, err)
 	r.log, _, err = wal.Open(wal.Config{
-		Options: wal.Options{MaxSegment: 1 << 20}, Disk: r.disk, Copy: r.sender, Generation: 1, Schema: &schema.Schema{Hash: "events"},
+		Options: wal.Options{MaxSegment: 1 << 20, Retain: c.RetainMiB << 20}, Disk: r.disk, Copy: r.sender, Generation: 1, Schema: &schema.Schema{Hash: "events"},
 		Identity: record.Identity{Cluster: c.ID, Log: rand.Uint64(), Nodes: []record.NodeID{{}}}, Logger: quiet, Wake: func() {}, Random: rand.Uint64,
 	}, &r.recovered)
 	must(r.T, err)
@@ -390,16 +390,22 @@ func TestACopyStaysWithinItsRoom(t *testing.T) {
 	r.boot()
 	r.fill(12 << 20)
 	r.awaitCopy(r.keepers[0])
-	var size int64
-	must(t, fs.WalkDir(os.DirFS(mirror.Dir(r.cluster, r.keepers[0])), ".", func(_ string, e fs.DirEntry, err error) error {
-		if info, missing := e.Info(); err == nil && missing == nil && !e.IsDir() {
-			size += info.Size()
-		}
-		return err
-	}))
-	if size > r.room {
+	if size := r.keptBy(r.keepers[0]); size > r.room {
 		t.Errorf("the copy takes %d bytes", size)
 	}
+}
+
+// keptBy is the size of a keeper's copies.
+func (r *rig) keptBy(keeper int) (size int64) {
+	_ = fs.WalkDir(os.DirFS(mirror.Dir(r.cluster, keeper)), ".", func(_ string, e fs.DirEntry, err error) error {
+		if err != nil {
+			return nil // it has been deleted since
+		} else if info, err := e.Info(); err == nil && !e.IsDir() {
+			size += info.Size()
+		}
+		return nil
+	})
+	return size
 }
 
 func TestACopyGetsACheckpointAndDropsWhatCameBefore(t *testing.T) {

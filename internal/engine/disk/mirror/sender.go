@@ -19,8 +19,8 @@ const (
 	// A keeper is dialled again after a pause that doubles between these.
 	minRedial = 20 * time.Millisecond
 	maxRedial = time.Second
-	// A keeper that stands in for another is given at most about this much of the log's past.
-	standInPast = 64 << 20
+	// A new stream begins with at most about this much of the log's past.
+	streamedPast = 64 << 20
 )
 
 // Sender streams one host's log to its keepers. With the host's Keeper, it is the log's wal.Copy.
@@ -155,9 +155,8 @@ func (s *Sender) session(ctx context.Context, rank int, caughtUp func()) error {
 		return err
 	}
 	stream.attach(held.conn, from)
-	if rank == 0 {
-		helpers.Go(func() { s.keepCheckpoints(ctx, stream) })
-	}
+	care := &upkeep{Sender: s, stream: stream, standIn: rank > 0, began: time.Now()}
+	helpers.Go(func() { care.run(ctx) })
 	for {
 		reached, err := stream.catchUp(s.dir, &s.end)
 		if err != nil {
@@ -175,7 +174,7 @@ func (s *Sender) session(ctx context.Context, rank int, caughtUp func()) error {
 // resumeAt is the place after which a keeper is sent the log: the end of its copy, if the log has that, or else the start of a segment.
 func (s *Sender) resumeAt(held copyState, rank int) (record.Cursor, error) {
 	end := s.end.Load()
-	from := max(wal.Checked(s.dir), end-min(held.Limit/2, standInPast))
+	from := max(wal.Checked(s.dir), end-min(held.Limit/2, streamedPast))
 	if (rank == 0 || held.End.Position >= from) && s.has(held.End, end) {
 		return held.End, nil
 	}
@@ -184,10 +183,6 @@ func (s *Sender) resumeAt(held copyState, rank int) (record.Cursor, error) {
 		return record.Cursor{}, err
 	} else if len(folder.Segments) == 0 {
 		return record.Cursor{}, errors.New("the log is gone")
-	}
-	if rank == 0 {
-		base := wal.Base(folder.Checkpoints, len(folder.Segments[0].Nodes), wal.Checked(s.dir))
-		from = max(base, end-held.Limit/2)
 	}
 	first := folder.Read(from).First()
 	return record.Cursor{Segment: first.Number, Place: first.Start}, nil

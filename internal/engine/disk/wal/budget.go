@@ -16,7 +16,7 @@ const (
 	// The margin is four segments and this part of the budget.
 	marginShare = 8
 	// Copies of other hosts' logs get at most this part of it, and none that the state needs.
-	copyShare = 4
+	copyShare = 3
 	// Other programs use the disk too. Nothing that recovery can do without is kept with
 	// less than a twentieth of it free, or this much if that is less.
 	maxReserve = 8 << 30

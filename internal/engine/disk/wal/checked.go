@@ -10,8 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"instep/internal/engine/disk/record"
 )
 
 // CheckedFile, in a data folder, holds in decimal the position up to which the log has been checked.
@@ -24,8 +22,8 @@ const (
 	// A log that waits to be checked is kept up to this many times Retain, and up to half the budget.
 	// A checker that is further behind is better started afresh, than left to report on the distant past.
 	uncheckedRetains = 16
-	// inFlight is how much checked log a new check reads again, for the messages that were on their way.
-	inFlight = 1 << 20
+	// InFlight is how much checked log a new check reads again, for the messages that were on their way.
+	InFlight = 1 << 20
 )
 
 // Checked reads a data folder's CheckedFile. Without it, nothing has been checked.
@@ -35,24 +33,13 @@ func Checked(dir fs.FS) int64 {
 	return position
 }
 
-// Base is the position from which a log must be kept, for a check of its nodes to start again after it has passed checked.
-func Base(checkpoints []record.CheckpointFile, nodes int, checked int64) int64 {
-	latest := make([]int64, max(nodes, 1))
-	for _, c := range checkpoints {
-		if c.Slot >= 0 && c.Slot < nodes && c.Position <= checked-inFlight {
-			latest[c.Slot] = max(latest[c.Slot], c.Position)
-		}
-	}
-	return slices.Min(latest)
-}
-
 // oldestAwaitsCheck reports whether the oldest of two or more segments is kept for the checker, although Retain would let it go.
 func (l *Log) oldestAwaitsCheck() bool {
 	if !l.KeepUnchecked || l.place.Position-l.kept[0].start > min(uncheckedRetains*l.Retain, l.space.budget/2) {
 		return false
 	}
 	return slices.ContainsFunc(l.nodes, func(s saved) bool {
-		return !slices.ContainsFunc(s.positions, func(at int64) bool { return l.kept[1].start < at && at <= l.checked-inFlight })
+		return !slices.ContainsFunc(s.positions, func(at int64) bool { return l.kept[1].start < at && at <= l.checked-InFlight })
 	})
 }
 
