@@ -211,6 +211,27 @@ func TestTheCheckerGivesUpItsMemoryBeforeAWriteIsRefused(t *testing.T) {
 	c.verify()
 }
 
+// An upgrade that finds a host crashed has the old version settle its log, which is then the first recovery.
+func TestSettlingAfterAPowerCutTakesTheTailBack(t *testing.T) {
+	t.Parallel()
+	c := up(t, design(t, "../designs/kv"), "--unchecked", "--replicas", "3")
+	// A cut just after a flush loses nothing.
+	eventually(t, "a tail was taken back", func() bool {
+		c.restart()
+		c.awaitCopies()
+		c.kill(0)
+		lost, _ := filepath.Glob(c.Witness(0) + "*")
+		for _, name := range lost {
+			must(t, os.Remove(name))
+		}
+		said, err := exec.Command(filepath.Join(c.Dir, "bin", "node"), "settle", "--dir", c.Dir, "--id", "0").CombinedOutput()
+		must(t, err)
+		return strings.Contains(string(said), "took the end of the log back")
+	})
+	c.restart()
+	c.verify()
+}
+
 // loseMachine kills a machine's processes, and deletes all that it has written.
 func (f *fleet) loseMachine(m int) {
 	name := fmt.Sprint("m", m)

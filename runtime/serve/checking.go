@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"instep/internal/engine/disk/mirror"
+	"instep/internal/engine/host"
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/verdict"
 )
@@ -47,6 +48,15 @@ func (s *server) restoreTail() {
 	} else if size > 0 {
 		s.config.Log.Info("took the end of the log back from its copy", "bytes", size)
 	}
+}
+
+// settle recovers the host and writes checkpoints. Like any first recovery after a power cut, it is the last chance to take the tail back.
+func (s *server) settle() error {
+	if err := s.openCopies(); err != nil {
+		return err
+	}
+	s.restoreTail()
+	return host.Settle(s.config)
 }
 
 func (s *server) startCopying() {
