@@ -137,6 +137,12 @@ func (c *verifyCmd) check(ctx context.Context, out *Output, design *verify.Desig
 func (c *verifyCmd) checkFromHere(ctx context.Context, out *Output, design *verify.Design, recording verify.Recording, opts verify.Options) (*verify.Result, error) {
 	if c.Follow || !slices.ContainsFunc(c.cluster.Hosts, func(h deploy.Host) bool { return !c.isHere(h.ID) }) {
 		result, err := verify.Run(ctx, design, recording, opts)
+		// The running checker holds the nodes' states, so it can follow a lost disk's copy that has no checkpoint.
+		if err == nil && result.Result == verify.Gaps && !c.Follow && !opts.Foreign && watch.MayClose(c.cluster, result.Gaps) {
+			if _, err = watch.Await(ctx, c.cluster, showProgress(out)); err == nil {
+				result, err = verify.Run(ctx, design, recording, opts)
+			}
+		}
 		// A bad event may lie in what has since become a gap.
 		if bad := watch.Remembered(c.cluster); bad != nil && err == nil && result.Result == verify.Gaps && !opts.Foreign && !c.Redact && !c.SkipMacros {
 			result.Result = verify.Fail
@@ -145,13 +151,7 @@ func (c *verifyCmd) checkFromHere(ctx context.Context, out *Output, design *veri
 		return result, err
 	}
 	if !c.Replay && !c.cluster.NoCheck && !opts.Foreign && c.Invariant == nil && c.Lost == nil && !c.SkipMacros && !c.Redact {
-		shown := time.Now()
-		return watch.Await(ctx, c.cluster, func(s verdict.Summary) {
-			if time.Since(shown) >= progressEvery {
-				shown = time.Now()
-				out.Progress("%s", s)
-			}
-		})
+		return watch.Await(ctx, c.cluster, showProgress(out))
 	}
 	// One share at a time needs only about one machine's memory.
 	var results []*verify.Result
@@ -168,4 +168,15 @@ func (c *verifyCmd) checkFromHere(ctx context.Context, out *Output, design *veri
 	whole := verify.Merge(results...)
 	whole.Seconds = time.Since(began).Seconds()
 	return whole, nil
+}
+
+// showProgress gives a function that now and then shows the checkers' verdict so far.
+func showProgress(out *Output) func(verdict.Summary) {
+	shown := time.Now()
+	return func(s verdict.Summary) {
+		if time.Since(shown) >= progressEvery {
+			shown = time.Now()
+			out.Progress("%s", s)
+		}
+	}
 }

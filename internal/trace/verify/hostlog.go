@@ -358,7 +358,7 @@ func (l *hostLog) mark(last bool) error {
 		return nil
 	}
 	l.marked, l.markedAt = position, time.Now()
-	if err := l.Mark(position); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := l.Mark(l.name(), position); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

@@ -59,6 +59,7 @@ type position struct{ nonce, seq uint64 }
 type inbox struct {
 	expected position  // what the recording means if it gives no position
 	reads    []receipt // that layer 2 has not judged
+	carried  []transit // what was on its way at the node's mark
 
 	last     position // of the last read that was judged
 	lastBoot int      // the number of its boot, or 0 if that is not recorded
@@ -312,6 +313,12 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *recei
 		(same && read.seq != in.last.seq+1 || !same && read.seq != 0) {
 		fail("and not the one before it: a reliable link loses nothing")
 		return false
+	}
+
+	if n.wasCarried(in, read) {
+		g.messages++
+		in.last = read.position
+		return true
 	}
 
 	gap := sender.lost

@@ -40,10 +40,11 @@ type mark struct {
 }
 
 type nodeMark struct {
-	Events  int64 `json:"events"`            // the last that was checked in this log
-	Earlier int64 `json:"earlier,omitempty"` // how many were checked on disks before it
-	Floor   int64 `json:"floor,omitempty"`   // the position from which it is followed, after a failure
-	Gaps    []Gap `json:"gaps,omitempty"`
+	Events   int64     `json:"events"`            // the last that was checked in this log
+	Earlier  int64     `json:"earlier,omitempty"` // how many were checked on disks before it
+	Floor    int64     `json:"floor,omitempty"`   // the position from which it is followed, after a failure
+	Gaps     []Gap     `json:"gaps,omitempty"`
+	Transits []transit `json:"transits,omitempty"`
 }
 
 func (m *mark) end() record.Place { return m.Places[len(m.Places)-1] }
@@ -201,6 +202,13 @@ func (m *mark) count(nodes []*node) {
 	}
 }
 
+// carry gives a new mark the messages that are on their way to its nodes, in a check of a number of groups.
+func (m *mark) carry(nodes []*node, groups int) {
+	for _, n := range nodes {
+		m.Nodes[n.slot].Transits = n.transits(max(transitPerCheck/groups, transitPerStream))
+	}
+}
+
 // recall gives a node what its mark knows, which is all that is known unless its log can be read.
 func (n *node) recall() {
 	if n.log.prior == nil {
@@ -212,6 +220,7 @@ func (n *node) recall() {
 	n.earlier = m.Earlier
 	n.checkedBefore = m.Earlier + m.Events
 	n.item.clock = n.log.prior.Clock
+	n.recallTransits(m.Transits)
 	for _, g := range m.Gaps {
 		n.gaps = append(n.gaps, &g)
 	}

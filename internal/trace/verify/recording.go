@@ -36,8 +36,8 @@ type Host struct {
 	Logs func() ([]fs.FS, error)
 	// Witness, if set, reads the host's witness file. It gives nil if there is none.
 	Witness func() []byte
-	// Mark, if set, tells the host that its log has been checked up to a position.
-	Mark func(position int64) error
+	// Mark, if set, tells the host that the log with an id has been checked up to a position.
+	Mark func(log uint64, position int64) error
 }
 
 // OfCluster is the recording in a cluster folder.
@@ -53,7 +53,7 @@ func OfCluster(c *deploy.Cluster) Recording {
 				file, _ := os.ReadFile(c.Witness(id)) // without one, the log's end is reported as a gap
 				return file
 			},
-			Mark: func(position int64) error {
+			Mark: func(_ uint64, position int64) error {
 				return deploy.WriteFile(filepath.Join(c.DataDir(id), wal.CheckedFile), strconv.AppendInt(nil, position, 10), 0o600)
 			},
 		}

@@ -13,6 +13,9 @@ import (
 // its checkpoints. The follower goes on with the other nodes, and begins again from its marks once the log offers more.
 // While a host that is down could still close a gap, no mark moves, so that there is a place to go back to.
 
+// surveyEvery is the time between two listings of all logs, while a host is awaited.
+const surveyEvery = 5 * time.Second
+
 // isPartial reports whether a folder's last listing was made without its host, which may have more of the log.
 func isPartial(dir fs.FS) bool {
 	copied, ok := dir.(interface{ Partial() bool })
@@ -34,11 +37,34 @@ func (r *run) reconsider() error {
 			r.absentSince[l.id] = time.Now()
 		}
 		hasGap := slices.ContainsFunc(lacking, func(n *node) bool { return n.missed.matters() })
-		if hasGap && time.Since(r.absentSince[l.id]) < cmp.Or(r.Absence, 10*time.Minute) {
+		if hasGap && (time.Since(r.absentSince[l.id]) < cmp.Or(r.Absence, time.Minute) || r.canGoBack()) {
 			r.awaited = append(r.awaited, l.id)
 		}
 	}
 	return nil
+}
+
+// canGoBack reports whether the hosts that answer still have all that a check from the marks needs.
+// It looks at most once in a surveyEvery.
+func (r *run) canGoBack() bool {
+	if !r.stranded && time.Since(r.surveyed) >= surveyEvery {
+		r.surveyed = time.Now()
+		r.stranded = slices.ContainsFunc(r.logs, func(l *hostLog) bool { return !l.partial && !l.reaches(r.marks.Hosts[l.id]) })
+	}
+	return !r.stranded
+}
+
+// reaches reports whether each node of the log can still be replayed from a mark, which may be nil.
+func (l *hostLog) reaches(m *mark) bool {
+	now, err := record.List(l.Dir)
+	if err != nil || len(now.Segments) == 0 || now.Segments[0].Start.Position == 0 || isPartial(l.Dir) {
+		return true
+	} else if m == nil || m.Log != l.name() {
+		return false
+	}
+	return !slices.ContainsFunc(l.wantedSlots(), func(slot int) bool {
+		return !slices.ContainsFunc(now.Checkpoints, func(c record.CheckpointFile) bool { return c.Slot == slot && c.Position <= m.end().Position })
+	})
 }
 
 // matters reports whether the gap would keep a run from passing.
@@ -65,9 +91,20 @@ func (l *hostLog) offersMore(lacking []*node) bool {
 	})
 }
 
+// startTime is how long after its checker a new cluster's host may start, before it counts as lost.
+const startTime = 10 * time.Second
+
+// isStarting reports whether nothing shows that the node has ever run, and it may be about to.
+func (r *run) isStarting(n *node) bool {
+	isUnseen := n.log.prior == nil && len(n.gaps) == 1 && n.gaps[0].Reason == missingLog && n.gaps[0].Messages == 0
+	return isUnseen && r.Follow && !r.concluded && time.Since(r.began) < startTime
+}
+
 // settledGaps leaves out of a node's gaps the one that its host may yet close.
 func (r *run) settledGaps(n *node) []Gap {
-	if r.concluded || n.missed == nil || !slices.Contains(r.awaited, n.log.id) {
+	if r.isStarting(n) {
+		return nil
+	} else if r.concluded || n.missed == nil || !slices.Contains(r.awaited, n.log.id) {
 		return n.allGaps()
 	}
 	known := n.log.prior != nil && slices.ContainsFunc(n.log.prior.Nodes[n.slot].Gaps, func(g Gap) bool {

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -70,7 +71,8 @@ func TestAFollowerGoesBackForAHostThatReturns(t *testing.T) {
 		r, recording, log := withAbsentHost(t)
 		whole := r.expect(defaults, verify.Pass)
 		isWhole := func(sofar *verify.Result) bool { return sofar.Events+sofar.CheckedBefore == whole.Events }
-		got := r.followUntil(recording, verify.Options{}, func(sofar *verify.Result) bool {
+		// However long the host stays away, the others still have all their logs.
+		got := r.followUntil(recording, verify.Options{Absence: time.Nanosecond}, func(sofar *verify.Result) bool {
 			if log.back.Swap(true) {
 				return isWhole(sofar)
 			} else if sofar.Result != verify.Pass || sofar.Clock != 0 || len(sofar.Awaited) != 1 {
@@ -90,10 +92,12 @@ func TestAFollowerGoesBackForAHostThatReturns(t *testing.T) {
 func TestAHostThatStaysAwayLeavesAGapThatIsKept(t *testing.T) {
 	t.Parallel()
 	r, recording, log := withAbsentHost(t)
+	check(os.Remove(r.files(0, "*.log")[0])) // so going back would leave a gap on that host
 	hasGaps := func(sofar *verify.Result) bool { return sofar.Result == verify.Gaps && sofar.Clock > 0 }
-	r.followUntil(recording, verify.Options{Absence: time.Millisecond}, hasGaps)
+	r.followUntil(recording, verify.Options{Absence: time.Nanosecond}, hasGaps)
 	log.back.Store(true)
-	if got := r.followUntil(recording, verify.Options{}, hasGaps); !strings.Contains(got.String(), "no checkpoint") {
+	isKept := func(g verify.Gap) bool { return g.Host == 1 && strings.Contains(g.Reason, "no checkpoint") }
+	if got := r.followUntil(recording, verify.Options{}, hasGaps); !slices.ContainsFunc(got.Gaps, isKept) {
 		t.Error(got)
 	}
 }
@@ -142,4 +146,17 @@ func TestAFollowerGoesBackForAHostThatHasNoCopy(t *testing.T) {
 	if got.Result != verify.Pass || len(got.LostTails) > 0 {
 		t.Error(got)
 	}
+}
+
+func TestAHostThatHasYetToStartHasLostNothing(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "late")
+	r.followUntil(r.recording(), verify.Options{}, func(sofar *verify.Result) bool {
+		// A verdict that leaves the host out must not claim to cover any time.
+		if isEarly := sofar.Seconds < 10; isEarly && len(sofar.LostTails) > 0 || len(sofar.LostTails) == 0 && sofar.Clock > 0 {
+			t.Errorf("up to clock %d: %v", sofar.Clock, sofar)
+		}
+		return true
+	})
+	r.expect(defaults, verify.Pass, "missing")
 }

@@ -68,7 +68,7 @@ func (r *run) verdict() *Result {
 		result.FirstBad = nil
 		result.Gaps = append(result.Gaps, Gap{Host: f.Host, Node: f.Node, After: f.Event - 1, Reason: reason})
 	}
-	if len(r.awaited) > 0 {
+	if len(r.awaited) > 0 || slices.ContainsFunc(r.nodes, r.isStarting) {
 		result.Awaited = r.awaited
 		result.Clock = 0
 	}

@@ -56,7 +56,8 @@ type Options struct {
 	SkipFailure bool
 	// Patience is how long a read waits for the log of its sender, before that counts as lost. 0 means 30 s.
 	Patience time.Duration
-	// Absence is how long a follower is ready to go back for a host that is down, if its copy leaves a gap. 0 means 10 minutes.
+	// Absence is the least time for which a follower is ready to go back for a host that is down, if its copy leaves a gap.
+	// It stays ready for as long as the other hosts keep what that needs. 0 means a minute.
 	Absence time.Duration
 	// RoundBytes is how much of each log a round takes at most. 0 picks a size.
 	RoundBytes int
@@ -84,6 +85,8 @@ type run struct {
 	marked          bool   // a round has gone into the marks
 
 	awaited     []int             // the hosts whose return could close a gap; no mark moves meanwhile
+	surveyed    time.Time         // when canGoBack last looked
+	stranded    bool              // it has found that going back would leave gaps of its own
 	absentSince map[int]time.Time // by host: since when this run and those before it have had only its copy
 }
 
@@ -373,15 +376,20 @@ func (r *run) advanceMarks(next *round) (err error) {
 	if err := r.reconsider(); err != nil || len(r.awaited) > 0 {
 		return err
 	}
-	r.marked = true
+	// The marks move together, so that they stay a consistent cut: a read that is undecided needs its sender's log again.
+	isDecided := !slices.ContainsFunc(r.groups, func(g *group) bool { return g.judgedUpTo() < next.clock })
+	r.marked = r.marked || isDecided
 	for _, s := range next.stretches {
 		nodes := r.nodesOf(s.log)
-		if s.mark != nil {
+		if s.mark != nil && isDecided {
 			s.mark.count(nodes)
+			s.mark.carry(nodes, len(r.groups))
 			r.marks.advance(s.log.id, *s.mark, nodes)
 		}
 		r.marks.keepGaps(s.log, nodes)
-		err = cmp.Or(err, s.log.mark(false))
+		if isDecided {
+			err = cmp.Or(err, s.log.mark(false))
+		}
 	}
 	return cmp.Or(err, r.marks.save(false))
 }

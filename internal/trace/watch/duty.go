@@ -213,9 +213,9 @@ func (d *duty) adopt(u *update) {
 		d.report.Problem = u.Problem
 		return
 	}
-	for host, position := range d.report.Checked {
+	for host, place := range d.report.Checked {
 		if _, known := u.Checked[host]; !known && u.Checked != nil {
-			u.Checked[host] = position
+			u.Checked[host] = place
 		}
 	}
 	d.report.Findings = u.Findings

@@ -62,6 +62,13 @@ func Await(ctx context.Context, c *deploy.Cluster, progress func(verdict.Summary
 	return whole, nil
 }
 
+// MayClose reports whether a checker in this folder is at work, and has found fewer gaps than these.
+func MayClose(c *deploy.Cluster, gaps []verify.Gap) bool {
+	return slices.ContainsFunc(verdict.LoadAll(c), func(r *verdict.Report) bool {
+		return r.Result != verdict.Fail && r.Gaps < len(gaps) && time.Since(r.Sent) < verdict.Stale
+	})
+}
+
 func isFresh(r *verdict.Report) bool { return r != nil && time.Since(r.Sent) < patience }
 
 func earliest(reports []*verdict.Report) time.Time {

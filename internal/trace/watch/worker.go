@@ -33,8 +33,8 @@ type worker struct {
 	unkept  error // why some of the evidence is missing
 
 	mu      sync.Mutex
-	checked map[int]int64 // by host
-	until   time.Time     // as last reported
+	checked map[int]verdict.Place // by host
+	until   time.Time             // as last reported
 }
 
 // marksFile is where a machine keeps its progress in a share. On one machine, it is where every check looks for it.
@@ -55,17 +55,17 @@ func Work(ctx context.Context, c *deploy.Cluster, machine string, share int, ski
 	if err != nil {
 		return err
 	}
-	w := &worker{cluster: c, share: shares[share], out: json.NewEncoder(out), checked: map[int]int64{}}
+	w := &worker{cluster: c, share: shares[share], out: json.NewEncoder(out), checked: map[int]verdict.Place{}}
 	if w.logs, err = mirror.NewLogs(c, func(host int) bool { return c.Hosts[host].Machine == machine }); err != nil {
 		return err
 	}
 	recording := verify.OfLogs(c, w.logs)
 	recording.Marks = marksFile(c, machine, share)
 	for host := range recording.Hosts {
-		recording.Hosts[host].Mark = func(position int64) error {
+		recording.Hosts[host].Mark = func(log uint64, position int64) error {
 			w.mu.Lock()
 			defer w.mu.Unlock()
-			w.checked[host] = position
+			w.checked[host] = verdict.Place{Log: log, Position: position}
 			return nil
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"instep/internal/engine/disk/record"
 	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/process/deploy"
 )
@@ -58,10 +59,16 @@ type Findings struct {
 	// FirstBad names the bad event in one line, and Evidence is the folder on Machine that has the rest.
 	FirstBad string `json:"first_bad,omitempty"`
 	Evidence string `json:"evidence,omitempty"`
-	// Checked is, by host, the position up to which its log has been checked.
-	Checked map[int]int64 `json:"checked,omitempty"`
+	// Checked is, by host, the place up to which it has been checked.
+	Checked map[int]Place `json:"checked,omitempty"`
 	// Detail is the result as `instep verify --json` gives it.
 	Detail json.RawMessage `json:"detail,omitempty"`
+}
+
+// Place is a position in one of a host's logs.
+type Place struct {
+	Log      uint64 `json:"log"`
+	Position int64  `json:"position"`
 }
 
 // Supersedes reports whether a check should go on from r, rather than from other, which may be nil.
@@ -164,9 +171,14 @@ func Store(c *deploy.Cluster, machine string, r *Report) error {
 // markHosts gives each of a report's hosts on this machine the least position that any of its shares has reached.
 func markHosts(c *deploy.Cluster, machine string, shares []Share, r *Report) (err error) {
 	reports := map[int]*Report{r.Share: r}
-	for host, position := range r.Checked {
+	for host, place := range r.Checked {
 		if host < 0 || host >= len(c.Hosts) || c.Hosts[host].Machine != machine {
 			continue
+		}
+		// A checker may still be in the log of a disk that the host has lost.
+		file, _ := os.ReadFile(c.Witness(host)) // a host that has none is not running
+		if w := record.ReadWitness(file); w != nil {
+			place.Log = w.Log
 		}
 		for _, s := range shares {
 			if !slices.Contains(s.Hosts, host) {
@@ -174,14 +186,14 @@ func markHosts(c *deploy.Cluster, machine string, shares []Share, r *Report) (er
 			} else if reports[s.ID] == nil {
 				reports[s.ID], _ = Load(c, s.ID)
 			}
-			if reports[s.ID] == nil {
-				position = 0
+			if reports[s.ID] == nil || reports[s.ID].Checked[host].Log != place.Log {
+				place.Position = 0
 			} else {
-				position = min(position, reports[s.ID].Checked[host])
+				place.Position = min(place.Position, reports[s.ID].Checked[host].Position)
 			}
 		}
 		// A host whose disk is gone has nothing to be told.
-		if failed := wal.MarkChecked(c.DataDir(host), position); !errors.Is(failed, fs.ErrNotExist) {
+		if failed := wal.MarkChecked(c.DataDir(host), place.Position); !errors.Is(failed, fs.ErrNotExist) {
 			err = errors.Join(err, failed)
 		}
 	}

@@ -1,12 +1,14 @@
 package verdict_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"testing"
 	"time"
 
+	"instep/internal/engine/disk/record"
 	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/verdict"
@@ -76,10 +78,29 @@ func TestAHostIsCheckedAsFarAsItsSlowestShare(t *testing.T) {
 		share         int
 		position, all int64
 	}{{0, 900_000, 0}, {1, 500, 500}, {1, 1_000_000, 900_000}} {
-		if err := verdict.Store(c, "m0", &verdict.Report{Share: step.share, Findings: verdict.Findings{Checked: map[int]int64{0: step.position}}}); err != nil {
+		if err := verdict.Store(c, "m0", &verdict.Report{Share: step.share, Findings: verdict.Findings{Checked: map[int]verdict.Place{0: {Position: step.position}}}}); err != nil {
 			t.Fatal(err)
 		} else if got := wal.Checked(os.DirFS(c.DataDir(0))); got != step.all {
 			t.Errorf("after %+v, the host has been checked up to %d", step, got)
+		}
+	}
+}
+
+func TestANewDiskIsNotToldHowFarTheLostOneWasChecked(t *testing.T) {
+	c := fleet(t, 5, 1)
+	witness := record.Witness{Log: 2, Armed: []byte{0}}
+	file := make([]byte, record.WitnessSize(1))
+	witness.Store(file, 0)
+	t.Cleanup(func() { _ = os.RemoveAll(c.WitnessDir()) })
+	if err := errors.Join(os.Mkdir(c.DataDir(0), 0o700), os.Mkdir(c.WitnessDir(), 0o700), os.WriteFile(c.Witness(0), file, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for log, want := range map[uint64]int64{1: 0, 2: 500} {
+		checked := map[int]verdict.Place{0: {Log: log, Position: 500}}
+		if err := verdict.Store(c, "m0", &verdict.Report{Findings: verdict.Findings{Checked: checked}}); err != nil {
+			t.Fatal(err)
+		} else if got := wal.Checked(os.DirFS(c.DataDir(0))); got != want {
+			t.Errorf("after a report on log %d, log 2 has been checked up to %d", log, got)
 		}
 	}
 }

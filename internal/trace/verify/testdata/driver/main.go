@@ -69,6 +69,8 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		design = fifo.Design
 	case "zoo":
 		design = zoo.Design
+	case "paused-before", "paused-after":
+		options.Retain = 4 << 20
 	case "trimmed", "wipe-trimmed":
 		options.Retain = 640 << 10
 	case "groups":
@@ -96,6 +98,14 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		pass()
 	}
 	first, second, third := c.Machines[0], c.Machines[1], c.Machines[2]
+	if scenario == "late" {
+		first.Start()
+		third.Start()
+		pass()
+		first.Kill()
+		third.Kill()
+		return file, c
+	}
 	c.StartAll()
 	if scenario == "empty" {
 		c.StopAll()
@@ -143,6 +153,13 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		c.Err = nil
 		restart(first, first.Kill)
 		restart(second, second.Stop)
+	case "paused-before", "paused-after":
+		second.Pause(true)
+		c.Run(50 * time.Second)
+		if scenario == "paused-after" {
+			second.Pause(false)
+			pass()
+		}
 	case "trimmed":
 		c.Run(50 * time.Second)
 	default:
@@ -156,7 +173,7 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 			pass()
 		}
 	}
-	if scenario == "killed" || scenario == "wipe-before" || scenario == "wipe-killed" {
+	if scenario == "killed" || scenario == "wipe-before" || scenario == "wipe-killed" || scenario == "paused-before" {
 		for _, m := range c.Machines {
 			m.Kill()
 		}
