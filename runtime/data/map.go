@@ -99,8 +99,16 @@ func (m Map[K, V, O]) find(key K) *V {
 	if m.size == 0 {
 		return nil
 	}
+	if p, at := m.root.recent, m.root.recentAt; p != nil && sameWord(&p.keys[at], &key) {
+		return &p.values[at]
+	}
+	return m.descend(key)
+}
+
+// descend is the rest of find. Kept apart, it does not make a repeated lookup save its registers.
+func (m Map[K, V, O]) descend(key K) *V {
 	var order O
-	if p, at := m.root.recent, m.root.recentAt; p != nil && (sameWord(&p.keys[at], &key) || order.Is(p.keys[at], key)) {
+	if p, at := m.root.recent, m.root.recentAt; p != nil && order.Is(p.keys[at], key) {
 		return &p.values[at]
 	}
 	m.sort()

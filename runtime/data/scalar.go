@@ -1,7 +1,7 @@
 package data
 
 import (
-	"math"
+	"math/bits"
 	"strconv"
 )
 
@@ -28,10 +28,12 @@ func Sub(a, b int64) int64 {
 
 // Mul is a * b.
 func Mul(a, b int64) int64 {
-	if b != 0 && (a*b/b != a || a == math.MinInt64 && b == -1) {
+	// The product fits if its high word, corrected for the signs, only repeats the sign of the low one.
+	high, low := bits.Mul64(uint64(a), uint64(b))
+	if int64(high)-a>>63&b-b>>63&a != int64(low)>>63 {
 		panic(overflow())
 	}
-	return a * b
+	return int64(low)
 }
 
 // Div is a \div b, which rounds down.

@@ -132,7 +132,9 @@ func (s *Seq[T]) Append(v T) { *s.Extend() = v }
 
 // Extend adds an item, and gives its place, which the caller must fill.
 func (s *Seq[T]) Extend() *T {
-	if r := s.reserve(1); r != nil {
+	if room := cap(s.items) - len(s.items); s.buf != nil && room > 0 && room == s.buf.spare {
+		s.buf.spare--
+	} else if r := s.reserve(1); r != nil {
 		return r.extend()
 	}
 	last := len(s.items)

@@ -55,10 +55,12 @@ func Bool(b bool) uint64 {
 // Int is the digest of an integer.
 func Int(i int64) uint64 { return uint64(i) * 0x9e3779b97f4a7c15 }
 
+const emptyString = 0x1f83d9abfb41bd6b
+
 // String is the digest of a string of bytes.
 func String(s string) uint64 {
 	if s == "" {
-		return 0x1f83d9abfb41bd6b
+		return emptyString
 	}
 	return xxh3.HashString(s)
 }
@@ -70,11 +72,16 @@ type Memo uint64
 func MemoOf(s string) Memo { return Memo(String(s)) }
 
 // Of is String(s), given that m is the memo of s.
-func (m Memo) Of(s string) uint64 {
+func (m Memo) Of(s string) uint64 { return m.or(s, slowString) }
+
+// or takes its slow path as a parameter, since Go then still inlines it.
+func (m Memo) or(s string, slow func(string) uint64) uint64 {
 	if m != 0 {
 		return uint64(m)
+	} else if s == "" {
+		return emptyString
 	}
-	return slowString(s)
+	return slow(s)
 }
 
 // slowString keeps Of small enough to be inlined.

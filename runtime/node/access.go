@@ -205,6 +205,7 @@ func (tx *Tx) Send(res int, lane wire.Lane, to int) {
 
 // output adds an output of the body. Filling it where it lies saves a copy that stalls the processor.
 func (tx *Tx) output(res int, lane wire.Lane) *Output {
+	tx.sequel.to = nil
 	tx.outs = append(tx.outs, Output{})
 	o := &tx.outs[len(tx.outs)-1]
 	o.Resource = res

@@ -16,6 +16,7 @@ const (
 type batch struct {
 	from     *resource
 	requests []port.Request
+	next     int
 }
 
 // Batch takes the requests that wait at a port, up to the limits, and gives their number. The step must then
@@ -39,7 +40,7 @@ func (tx *Tx) Batch(res int) int {
 	}
 	from.taken += count
 	tx.takes = append(tx.takes, take{from: r, taken: &from.taken, more: count - 1})
-	tx.batch = batch{r, waiting[:count]}
+	tx.batch = batch{from: r, requests: waiting[:count]}
 	tx.Rec = wire.AppendUint(tx.Rec, uint64(count))
 	tx.recordRequests(r, waiting[:count])
 	tx.checkInput()
@@ -51,8 +52,8 @@ func (tx *Tx) Next() (conn, seq int64, body *wire.Reader) {
 	if tx.replay != nil {
 		return tx.replayRequest()
 	}
-	q := &tx.batch.requests[0]
-	tx.batch.requests = tx.batch.requests[1:]
+	q := &tx.batch.requests[tx.batch.next]
+	tx.batch.next++
 	return tx.openRequest(tx.batch.from, q)
 }
 

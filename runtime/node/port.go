@@ -133,22 +133,6 @@ func (tx *Tx) Closed(res int) (conn int64, ok bool) {
 	return base + offset, true
 }
 
-// Reply sends the body to a connection of a port, as an answer to request seq.
-func (tx *Tx) Reply(res int, lane wire.Lane, conn, seq int64) {
-	n := tx.node
-	offset := conn - int64(n.nonce)
-	to := offset >> (n.portBits & 63)
-	if n.connOffset(&n.resources[res], to) != offset {
-		to = NoConn
-	}
-	if lane == Early && tx.extendsRun(res, to, seq) {
-		return
-	}
-	o := tx.output(res, lane)
-	o.Conn = to
-	o.Seq = seq
-}
-
 // hasRequestsBefore reports whether a closing must still wait for requests.
 func (p *portEnd) hasRequestsBefore(c *closing) bool {
 	if len(p.turns) == 0 {

@@ -103,6 +103,7 @@ func (n *Node) replayEvent(e record.Event) bool {
 		tx.sizes = tx.sizes[:0]
 		tx.Rec = tx.Rec[:0]
 		tx.outs = tx.outs[:0]
+		tx.sequel.to = nil
 		tx.bodies = tx.bodies[:0]
 		tx.effects = tx.effects[:0]
 		return ok && record.ReadCheck(tx.replay) == uint16(tx.chain)

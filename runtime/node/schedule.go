@@ -198,7 +198,7 @@ func (n *Node) try(i int, p *process) bool {
 // nothing is taken and no effect waits, so the mark's other fields stay zero.
 func (n *Node) start(step int) {
 	tx := &n.tx
-	tx.sealed = len(tx.outs)
+	tx.sequel.to = nil
 	n.running = step
 	n.begin.rec = len(tx.Rec)
 	n.begin.outs = len(tx.outs)

@@ -23,7 +23,7 @@ type Tx struct {
 	bodies  []byte
 	body    span    // the body that Compose last saw
 	sizes   []int32 // of the bodies in runs of replies
-	sealed  int     // outputs that precede the last mark, and so may not grow
+	sequel  sequel
 
 	points  []point // the first depth of them have been passed in this attempt
 	depth   int
@@ -171,7 +171,7 @@ func (tx *Tx) advance(floor int) bool {
 }
 
 func (tx *Tx) setMark(m *mark) {
-	tx.sealed = len(tx.outs)
+	tx.sequel.to = nil
 	m.rec = len(tx.Rec)
 	m.takes = len(tx.takes)
 	m.effects = len(tx.effects)
@@ -193,7 +193,7 @@ func (tx *Tx) rewind(m *mark) {
 	tx.takes = tx.takes[:m.takes]
 	tx.effects = tx.effects[:m.effects]
 	tx.outs = tx.outs[:m.outs]
-	tx.sealed = m.outs
+	tx.sequel.to = nil
 	tx.bodies = tx.bodies[:m.bodies]
 	tx.chain = m.chain
 	tx.changed = m.changed

@@ -133,17 +133,30 @@ func (r *Reader) Count() int {
 	return int(n)
 }
 
+// SkipEmpty reads a string or a collection if it can tell at a glance that it is empty, and reports whether it did.
+func (r *Reader) SkipEmpty() bool {
+	if uint(r.at) < uint(len(r.data)) && r.data[r.at] == 0 {
+		r.at++
+		return true
+	}
+	return false
+}
+
 // Text reads what AppendString wrote.
 func (r *Reader) Text() string { return r.TextOrCopy(false) }
 
 // TextOrCopy is Text, or if asked a copy, which does not hold on to the input.
 func (r *Reader) TextOrCopy(copied bool) string {
 	if data, at := r.data, r.at; !copied && uint(at) < uint(len(data)) && data[at] < 0x80 {
-		if end := at + 1 + int(data[at]); end <= len(data) {
-			r.at = end
-			return data[at+1 : end]
+		if size := int(data[at]); size < len(data)-at {
+			r.at = at + 1 + size
+			return data[at+1:][:size]
 		}
 	}
+	return r.longText(copied)
+}
+
+func (r *Reader) longText(copied bool) string {
 	if copied {
 		return strings.Clone(r.Text())
 	}

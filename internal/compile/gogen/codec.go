@@ -43,7 +43,15 @@ func (w *writer) encode(b, code goExpr, t *types.Type) goExpr {
 	}
 	write := func(w *writer, b, v goExpr) {
 		w.gives(bytesType)
-		w.encodeParts(b, v, t, "Sorted", func(p goExpr, t *types.Type) { w.set(b, w.encode(b, p, t)) })
+		w.encodeParts(b, v, t, "Sorted", func(p goExpr, partT *types.Type) {
+			encoded := tree.Assign(b, w.encode(b, p, partT))
+			if isStruct(t) && partT.Kind == types.Seq {
+				// A record's sequence is often empty, and then the call would cost more than its work.
+				empty := tree.Assign(b, tree.Name("append").Call(b, tree.Int(0)))
+				encoded = tree.If(p.Method("Len").Op(token.EQL, tree.Int(0)), empty).Else(encoded)
+			}
+			w.emit(encoded)
+		})
 		w.returns(b)
 	}
 	if isStruct(t) {
@@ -149,8 +157,14 @@ func (w *writer) decodeInto(place goExpr, in input, t *types.Type) {
 			w.set(v.Dot("shape"), tree.Builtin("uint8", inData("Below").Call(in.reader, tree.Int(len(t.Shapes)))))
 		}
 		w.parts(v, t, func(p part) {
-			w.decodeInto(p.value, in, p.valueT)
-			w.makeMemo(p.value, p.valueT)
+			field := w.divert(func() {
+				w.decodeInto(p.value, in, p.valueT)
+				w.makeMemo(p.value, p.valueT)
+			})
+			if p.valueT.Kind == types.Seq || p.valueT.Kind == types.Bytes {
+				field = tree.Block{tree.If(in.reader.Method("SkipEmpty").Not(), field...)}
+			}
+			w.emit(field...)
 		})
 	})
 	w.do(place.Method("decode", in.reader, in.decoder.Addr()))

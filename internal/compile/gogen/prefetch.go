@@ -106,12 +106,33 @@ func (w *writer) prefetchInLoop(loop *types.Stmt, first, i goExpr) (round tree.B
 		before, last := bounds(items, q)
 		told := w.define("prefetched", tree.Name("max").Call(first.Plus(q.offset-1), before), nil)
 		due := told.Op(token.LSS, tree.Name("min").Call(i.Plus(q.offset+lookahead), last))
+		if cond := w.machine.flagsOf(q, demands); cond != nil {
+			due = tree.Join(token.LAND, cond, due)
+		}
 		round = append(round, tree.While(due, w.capture(func() {
 			w.emit(tree.Update(told, token.INC))
 			w.expect(items, told, q, demands)
 		})...))
 	}
 	return round
+}
+
+// flagsOf tests whether the variables allow any demand of a queue, whatever its items hold. It is nil if they always do.
+func (m *machine) flagsOf(q queue, demands []demand) goExpr {
+	var allowed []goExpr
+	for _, d := range demands {
+		if d.key.queue != q {
+			continue
+		}
+		flags := maps.Clone(d.when)
+		maps.DeleteFunc(flags, func(s source, _ literals) bool { return s.flag == nil })
+		cond := m.condition(nil, q, flags)
+		if cond == nil {
+			return nil
+		}
+		allowed = append(allowed, cond)
+	}
+	return tree.Join(token.LOR, allowed...)
 }
 
 // bounds gives the index before the first of a queue's items, and that of its last.
@@ -175,7 +196,7 @@ func (e *editor) prefetch(s *types.Stmt) {
 		case s.Var == p.cursor, own && p.cursor == nil && e.Op == ir.EditTail:
 			e.do(m.node.Method(p.method, m.windowEnd(p.queue)))
 		case own && (e.Op == ir.EditAppend || e.Op == ir.EditLogAppend):
-			e.do(m.node.Method(p.method, last))
+			e.emit(tree.If(last.Op(token.LEQ, m.windowEnd(p.queue)), tree.Do(m.node.Method(p.method, last))))
 		case own && (e.Op == ir.EditConcat || e.Op == ir.EditLogConcat):
 			i := newVar("i")
 			before := last.Op(token.SUB, e.args[0].Method("Len"))
