@@ -76,6 +76,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Copying logs to another machine](copying-logs.md)
 - [The verdict when a machine is lost](lost-tails.md)
 - [Gaps that only the running checkers had](false-gaps.md)
+- [No gap when a minority fails](minority-gaps.md)
 
 ## Operating
 

@@ -1,0 +1,45 @@
+# No gap when a minority fails
+
+**Problem.** The verdict was still `gaps` in several runs in which only a minority failed. They had seven causes.
+
+| Seen | Cause | Mended by |
+| --- | --- | --- |
+| A lost disk and a restarted checker | A copy had checkpoints only if seven times the state fitted in 1 GiB, and a stand-in's never had. | [A plan for each copy](#what-a-copy-keeps) |
+| A hung follower: 11 gaps, 226 messages | It read messages a minute after they were sent. A check that began at the marks replayed only 1 MiB before them. | [Marks that carry messages](#messages-on-their-way) |
+| A wiped node under 60 MB/s: 2 gaps, 2,176 messages | The copy kept 256 MiB, which was less than the checker's lag. | It keeps the unchecked log, up to 2 GiB. |
+| The same run | The new disk was told the position that the checker had reached in the lost one, and deleted unchecked log. | Reports name the log. |
+| A power cut during an upgrade: 1.5 ms | The old version's `settle` was the first recovery, and did not take the tail back. | It does. |
+| Lost tails just after founding | A host that had not started looked like one whose log is lost. | For 10 s, a host that nobody has heard from is left out, and the verdict covers no time. |
+| A host that is down for over 10 minutes | The checker stopped holding its marks. | Its copy now suffices. If not, the marks are held until another host deletes what going back needs. |
+
+## What a copy keeps
+
+To check a lost disk's last events, somebody needs the nodes' state. Only the running checker had it.
+
+| Option | Found |
+| --- | --- |
+| The checker writes checkpoints | They are lost with its machine, and the same state would be written five times in the host layout. |
+| Begin each stream at the host's oldest needed checkpoint | The stream is not live until it has sent up to three times the state, and a power cut meanwhile leaves a gap. |
+| **Begin near the end, and send the past as files** | Chosen. Segments go newest first, so the copy never has a hole. |
+
+The host makes the plan, since it knows its checkpoints and how far it has been checked. The keeper only obeys, and deletes more when its disk is short.
+Unchecked log comes before checkpoints: it is all that a running checker needs. A stand-in gets the past only after it has served for as long as sending that would take, since most are dismissed within seconds.
+
+A copy follows its host's retention: what the host has deleted counts as checked. Copies of lost logs and of stand-ins are deleted beyond half of that retention, once the first keeper has all that is unchecked.
+Copies may take a third of the disk budget, where they had a quarter. A base and its log come to three times the state, and the target's machines hold about 1 GB on 8 GiB.
+
+**What it costs.** Up to a quarter more bytes to the keeper, and as many as the state again when room is short. A log that grows by over 32 MiB a second still gets no checkpoints,
+because they would be flushed to a disk that is already the bottleneck. Its copy now grows to 2 GiB once, if the checker falls behind, before it goes back to 256 MiB.
+
+On one machine `verify` replays by itself, and has no state for such a copy. So when it finds gaps that the running checker lacks, it waits for that checker and replays again.
+
+## Messages on their way
+
+| Option | Found |
+| --- | --- |
+| Replay from before the oldest unread message | Messages to a dead node are never read, so its peers would keep their logs for as long as it is dead. |
+| Call such reads checked | A pass for bytes that nobody compared |
+| **Keep their digests in the receiver's mark** | Chosen. Eight bytes each, and at most 16,384 for a stream, divided among the groups. |
+
+A read that differs from its remembered digest is a gap and not a failure, because the receiver may have been upgraded since, and then has another digest for the same message.
+The marks of all hosts now move together. Before, one that waited for a read to be decided stayed behind, while its sender's moved on and let the sending be deleted.
