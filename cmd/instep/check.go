@@ -94,8 +94,11 @@ func (c *checkCmd) Run(ctx context.Context, out *Output) error {
 	}
 	for i := range checks {
 		run := &checks[i]
-		run.Goals, run.Replay = slices.Concat(run.Goals, c.Goal), cmp.Or(c.Replay, run.Replay)
-		run.Walks, run.Depth, run.Seed = cmp.Or(c.Walks, run.Walks), cmp.Or(c.Depth, run.Depth), cmp.Or(c.Seed, run.Seed)
+		run.Goals = slices.Concat(run.Goals, c.Goal)
+		run.Replay = cmp.Or(c.Replay, run.Replay)
+		run.Walks = cmp.Or(c.Walks, run.Walks)
+		run.Depth = cmp.Or(c.Depth, run.Depth)
+		run.Seed = cmp.Or(c.Seed, run.Seed)
 		if c.Simulate {
 			run.Walks = cmp.Or(run.Walks, defaultWalks)
 		}

@@ -54,7 +54,8 @@ func (c *demoCmd) Run(ctx context.Context, out *Output) (err error) {
 
 	out.Progress("== Check the account store's design, within the bounds of %s", demoConfig)
 	quick := slices.DeleteFunc(check.Plan(p), func(c project.Check) bool { return filepath.Base(c.Config) != demoConfig })
-	if r.Check, err = check.All(ctx, p, quick, check.Options{}); err != nil {
+	r.Check, err = check.All(ctx, p, quick, check.Options{})
+	if err != nil {
 		return err
 	}
 	// This configuration leaves some steps to the others, so it is no news that they never ran.
@@ -80,13 +81,15 @@ func (c *demoCmd) Run(ctx context.Context, out *Output) (err error) {
 	out.Progress("%v", f.Status(ctx))
 
 	out.Progress("\n== Offer %d requests a second, and kill a leader meanwhile", demoRate)
-	if r.Load, err = loadThroughKill(ctx, f, out); err != nil {
+	r.Load, err = loadThroughKill(ctx, f, out)
+	if err != nil {
 		return err
 	}
 	out.Progress("%v", r.Load)
 
 	out.Progress("\n== Restart it, stop the cluster, and replay the recording against the design")
-	if _, err = cluster.Up(ctx, options); err != nil {
+	_, err = cluster.Up(ctx, options)
+	if err != nil {
 		return out.clusterError(err)
 	} else if _, err = f.Down(ctx); err != nil {
 		return err

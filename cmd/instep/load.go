@@ -155,7 +155,8 @@ func (c *loadCmd) merge(context.Context, *Output) (*load.Report, error) {
 			return nil, err
 		}
 		part := new(load.Report)
-		if err = json.Unmarshal(text, part); err == nil {
+		err = json.Unmarshal(text, part)
+		if err == nil {
 			if total == nil {
 				total = &load.Report{Seed: part.Seed, Version: load.ReportVersion, Start: part.Start,
 					GapsMs: make([]float64, len(part.GapsMs)), Series: make([]load.Second, len(part.Series))}

@@ -169,7 +169,8 @@ func all(ctx context.Context, p *project.Project, checks []project.Check, opts O
 				opts.Progress("checking " + Name(c))
 			}
 			var err error
-			if run.Result, err = Explore(ctx, m.design, c, opts.Options); err != nil {
+			run.Result, err = Explore(ctx, m.design, c, opts.Options)
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -67,7 +67,8 @@ func Find(p *project.Project, design *ir.Design, checks []Evidence) (*Report, er
 		return &Report{}, err
 	}
 	f := &finder{project: p, design: design, happened: map[event]bool{}}
-	if f.source, err = compiled.SourceOf(design); err != nil {
+	f.source, err = compiled.SourceOf(design)
+	if err != nil {
 		return nil, err
 	}
 	checks = f.relevant(checks)

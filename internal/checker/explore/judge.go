@@ -51,7 +51,8 @@ func (j *judge) check(from, to eval.State, depth int) (inside bool, err error) {
 			for i := range claims {
 				if c := &claims[i]; err == nil && c.affectedBy(changed) {
 					var ok bool
-					if ok, err = j.holds(c, from, to); !ok {
+					ok, err = j.holds(c, from, to)
+					if !ok {
 						return c
 					}
 				}
@@ -69,7 +70,8 @@ func (j *judge) check(from, to eval.State, depth int) (inside bool, err error) {
 		known := j.reached[i]
 		if inside && err == nil && (known == 0 || depth < known) && c.affectedBy(changed) && (from != nil || !c.primed) {
 			var ok bool
-			if ok, err = j.holds(c, from, to); ok {
+			ok, err = j.holds(c, from, to)
+			if ok {
 				j.reach(i, depth)
 			}
 		}

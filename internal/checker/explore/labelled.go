@@ -124,7 +124,8 @@ func (s *search) joinLabelled() *Graph {
 			start := 0
 			for _, n := range w.recorder.nodes {
 				if n.initial == initial {
-					numbers[n.fingerprint], g.fingerprints = uint32(len(g.Ends)), append(g.fingerprints, n.fingerprint)
+					numbers[n.fingerprint] = uint32(len(g.Ends))
+					g.fingerprints = append(g.fingerprints, n.fingerprint)
 					// A state's first edge is the one on which it stutters.
 					shares = append(shares, w.recorder.edges[start+1:n.end])
 					g.Ends = append(g.Ends, n.end-start-1)

@@ -36,7 +36,8 @@ func (w *worker) recordState() error {
 	}
 	same := successor{outcome: &outcome{}}
 	var err error
-	if same.fingerprint, err = w.fingerprint(same.outcome); err != nil {
+	same.fingerprint, err = w.fingerprint(same.outcome)
+	if err != nil {
 		return err
 	}
 	r.nodes = append(r.nodes, recordedNode{fingerprint: same.fingerprint, initial: len(w.levels) == 1})
@@ -120,7 +121,8 @@ func (s *search) joinGraph() (*ltl.Graph, []uint64) {
 		}
 		start := 0
 		for _, n := range r.nodes {
-			g.Edges[numbers[n.fingerprint]], start = edges[start:n.end], n.end
+			g.Edges[numbers[n.fingerprint]] = edges[start:n.end]
+			start = n.end
 		}
 	}
 	return g, fingerprints
@@ -131,7 +133,8 @@ func (s *search) checkLiveness(r *Result) error {
 	for _, l := range s.liveness {
 		lasso, err := ltl.Find(s.ctx, g, l.bad)
 		if errors.Is(err, ltl.ErrTooLarge) {
-			r.Verdict, r.Reason = Incomplete, "property "+l.name+": "+err.Error()
+			r.Verdict = Incomplete
+			r.Reason = "property " + l.name + ": " + err.Error()
 			continue
 		} else if err != nil {
 			return err

@@ -179,7 +179,8 @@ func (t *tracker) Touch(variable int, key value.Value) {
 	}
 	for slot := from; slot < to; slot++ {
 		if !t.marked[slot] {
-			t.marked[slot], t.read = true, append(t.read, uint32(slot))
+			t.marked[slot] = true
+			t.read = append(t.read, uint32(slot))
 		}
 	}
 }

@@ -91,7 +91,8 @@ func (m *model) addEach(outer part, t eval.Term, set []value.Value) error {
 	for _, x := range set {
 		p := outer
 		var err error
-		if p.action, err = bind(t.Sub(body), b, x); err != nil {
+		p.action, err = bind(t.Sub(body), b, x)
+		if err != nil {
 			return err
 		}
 		values := []value.Value{x}
@@ -113,7 +114,8 @@ func (m *model) addInstances() (err error) {
 	for _, p := range m.design.Processes {
 		ids := []value.Value{value.None}
 		if p.IDs != nil {
-			if ids, err = m.constantSet(eval.Term{Expr: p.IDs}); err != nil {
+			ids, err = m.constantSet(eval.Term{Expr: p.IDs})
+			if err != nil {
 				return err
 			}
 		}

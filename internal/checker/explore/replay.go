@@ -146,7 +146,9 @@ func (f *follower) follow(steps []Step, failing *Step) (t *Trace, refused []int,
 			refused = append(refused, i)
 			continue
 		}
-		if state, t.Steps = next, append(t.Steps, step); err != nil {
+		state = next
+		t.Steps = append(t.Steps, step)
+		if err != nil {
 			return t, refused, err
 		}
 	}

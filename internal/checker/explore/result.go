@@ -149,7 +149,8 @@ func (r *Result) show(t *Trace) {
 
 // conclude fills in the goals and the labels that never ran, for a check that came to its end.
 func (r *Result) conclude(m *model, c *coverage) {
-	r.Verdict, r.NeverRan = OK, c.unused(m.design)
+	r.Verdict = OK
+	r.NeverRan = c.unused(m.design)
 	var missed []string
 	for i, g := range m.goals {
 		r.Goals = append(r.Goals, Goal{g.name, c.reached[i] > 0, c.reached[i]})
@@ -158,7 +159,8 @@ func (r *Result) conclude(m *model, c *coverage) {
 		}
 	}
 	if len(missed) > 0 {
-		r.Verdict, r.Reason = Incomplete, "these goals were never reached: "+strings.Join(missed, ", ")
+		r.Verdict = Incomplete
+		r.Reason = "these goals were never reached: " + strings.Join(missed, ", ")
 	}
 }
 

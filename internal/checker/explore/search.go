@@ -73,7 +73,8 @@ func run(ctx context.Context, d *ir.Design, opts Options, mode Mode, check func(
 	}
 	r.Seconds = time.Since(start).Seconds()
 	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
-		r.Verdict, r.Reason = Incomplete, err.Error()
+		r.Verdict = Incomplete
+		r.Reason = err.Error()
 		return r, nil
 	}
 	return r, r.blame(err)
@@ -93,7 +94,10 @@ func (m *model) report(line func() string) (stop func()) {
 			}
 		}
 	})
-	return func() { close(done); wg.Wait() }
+	return func() {
+		close(done)
+		wg.Wait()
+	}
 }
 
 // memoBytes bounds one memo. Few of a design's memos come near it.

@@ -147,7 +147,8 @@ func (st *store) vector() *vector {
 	v := &vector{store: st, ids: make([]uint32, len(st.slots)), built: make([]uint32, len(st.slots)),
 		images: make([]uint64, len(st.perms)), scratch: value.NewArena(1 << 14), imager: imager{perms: st.perms}}
 	for _, x := range st.vars {
-		v.state, v.rooms = append(v.state, value.None), append(v.rooms, value.NewArena(x.end-x.first+1))
+		v.state = append(v.state, value.None)
+		v.rooms = append(v.rooms, value.NewArena(x.end-x.first+1))
 	}
 	for i := range st.slots {
 		e := st.entry(uint32(i), 0)
@@ -161,7 +162,8 @@ func (st *store) vector() *vector {
 
 // set changes a slot, and the fingerprint with it.
 func (v *vector) set(c change) {
-	from, to := v.entry(c.slot, v.ids[c.slot]), v.entry(c.slot, c.id)
+	from := v.entry(c.slot, v.ids[c.slot])
+	to := v.entry(c.slot, c.id)
 	v.hash += to.hash - from.hash
 	if to.images != nil {
 		addDifference(v.images, *to.images, *from.images)

@@ -46,7 +46,8 @@ func (m *model) symmetry() ([]value.Value, error) {
 		for i := 0; i < len(group); i++ {
 			for _, g := range generators {
 				if p := times(group[i], g); !known[p.Digest()] {
-					known[p.Digest()], group = true, append(group, p)
+					known[p.Digest()] = true
+					group = append(group, p)
 				}
 			}
 			if len(group) > maxPermutations {

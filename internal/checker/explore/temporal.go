@@ -159,7 +159,8 @@ func (m *model) temporal(t eval.Term) (*ltl.Formula, error) {
 	}
 	args := make([]*ltl.Formula, len(terms))
 	for i, term := range terms {
-		if args[i], err = m.temporal(term); err != nil {
+		args[i], err = m.temporal(term)
+		if err != nil {
 			return nil, err
 		}
 	}

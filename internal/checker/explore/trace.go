@@ -99,7 +99,10 @@ func (s *stepper) each(from eval.State, depth int, yield func(eval.State) bool) 
 	}
 	for s.part = range s.actions {
 		more := true
-		if err := s.actions[s.part].Successors(from, func(next eval.State) bool { more = yield(next); return more }); err != nil || !more {
+		if err := s.actions[s.part].Successors(from, func(next eval.State) bool {
+			more = yield(next)
+			return more
+		}); err != nil || !more {
 			return err
 		}
 	}
@@ -120,7 +123,8 @@ func (m *model) trace(n int, failing bool, pick func(step, ordinal int, next eva
 			if !pick(step, ordinal, next) {
 				return true
 			}
-			t.Steps, state = append(t.Steps, s.describe(s.cause(), state, next)), next.Clone()
+			t.Steps = append(t.Steps, s.describe(s.cause(), state, next))
+			state = next.Clone()
 			return false
 		})
 	}

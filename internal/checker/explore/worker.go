@@ -81,8 +81,12 @@ func (s *search) newWorker() *worker {
 		return list
 	}
 	m := s.model
-	w.initially, w.invariants, w.stepwise = compile(m.initially), compile(m.invariants), compile(m.stepwise)
-	w.constraints, w.stepConstraints, w.targets = compile(m.constraints), compile(m.stepConstraints), compile(m.goals)
+	w.initially = compile(m.initially)
+	w.invariants = compile(m.invariants)
+	w.stepwise = compile(m.stepwise)
+	w.constraints = compile(m.constraints)
+	w.stepConstraints = compile(m.stepConstraints)
+	w.targets = compile(m.goals)
 	for _, a := range m.atoms {
 		w.atoms = append(w.atoms, compile([]claim{a.claim})...)
 	}
@@ -98,7 +102,10 @@ func (m *model) memoCount() int {
 		len(m.constraints) + len(m.stepConstraints) + len(m.goals) + len(m.atoms)
 }
 
-func (w *worker) setLevel(level int) { w.watched.Level, w.plain.Level = level, level }
+func (w *worker) setLevel(level int) {
+	w.watched.Level = level
+	w.plain.Level = level
+}
 
 func (w *worker) useRegisters(r eval.Registers) {
 	w.watched.Registers = r
@@ -286,7 +293,10 @@ func (w *worker) expand(index uint32, depth int) (uint32, error) {
 // deadlocked asks the whole next-state action, which lets a finished algorithm stutter.
 func deadlocked(next *eval.Action, s eval.State) error {
 	stuck := true
-	err := next.Successors(s, func(eval.State) bool { stuck = false; return false })
+	err := next.Successors(s, func(eval.State) bool {
+		stuck = false
+		return false
+	})
 	if err == nil && stuck {
 		return deadlock
 	}

@@ -84,7 +84,8 @@ type names struct {
 func newNames() names {
 	n := names{live: map[string]bool{}, ever: map[string]bool{}}
 	for word := range strings.FieldsSeq(reserved) {
-		n.live[word], n.ever[word] = true, true
+		n.live[word] = true
+		n.ever[word] = true
 	}
 	return n
 }
@@ -95,7 +96,8 @@ func (n names) pick(want string, taken map[string]bool) string {
 	for i := 2; taken[name]; i++ {
 		name = fmt.Sprintf("%s_%d", want, i)
 	}
-	n.live[name], n.ever[name] = true, true
+	n.live[name] = true
+	n.ever[name] = true
 	return name
 }
 

@@ -123,7 +123,8 @@ func (s *survey) check(ctx context.Context, c project.Check) error {
 		quiet := s.opts.Options
 		quiet.Progress = nil
 		var err error
-		if result, err = run.search(ctx, model, c, s.share, quiet); err != nil {
+		result, err = run.search(ctx, model, c, s.share, quiet)
+		if err != nil {
 			return err
 		}
 	}

@@ -59,7 +59,8 @@ func runBaseline(ctx context.Context, p *project.Project, c project.Check, mutan
 		return nil, err
 	}
 	start := time.Now()
-	if b.result, err = check.Explore(ctx, d, c, explore.Options{Workers: opts.Workers}); err != nil {
+	b.result, err = check.Explore(ctx, d, c, explore.Options{Workers: opts.Workers})
+	if err != nil {
 		return nil, err
 	}
 	b.cost = time.Since(start) * time.Duration(opts.Workers)

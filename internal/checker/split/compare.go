@@ -29,7 +29,8 @@ func newGraph(g *explore.Graph) *graph {
 	n := &graph{Graph: g, marked: newBitset(g.States())}
 	for _, label := range g.Labels {
 		notes := fault.Notes(label)
-		n.notes, n.events = append(n.notes, notes), append(n.events, eventsIn(notes))
+		n.notes = append(n.notes, notes)
+		n.events = append(n.events, eventsIn(notes))
 	}
 	return n
 }
@@ -58,7 +59,8 @@ func eventsIn(notes []fault.Note) string {
 		}
 		for _, way := range []struct{ field, text string }{{"taken", replyText}, {"sent", "request to"}} {
 			for _, e := range n.Value.Field(way.field).Items() {
-				node, m := e.Items()[0], e.Items()[1]
+				node := e.Items()[0]
+				m := e.Items()[1]
 				lines = append(lines, fmt.Sprintf("%s %s[%s], conn %s, seq %s: %s",
 					way.text, n.Node.Text(), node, m.Field("conn"), m.Field("seq"), m.Field("body")))
 			}
@@ -162,7 +164,8 @@ func extraHistory(ctx context.Context, split, unsplit *graph) (extra []string, c
 				continue
 			}
 			if key := [2]xxh3.Uint128{hashOf(has[event]), hashOf(allowed[event])}; !seen[key] {
-				seen[key], queue = true, append(queue, pair{history, has[event], allowed[event]})
+				seen[key] = true
+				queue = append(queue, pair{history, has[event], allowed[event]})
 			}
 		}
 	}
@@ -223,7 +226,8 @@ func (g *graph) along(path explore.Path) *graph {
 	line := &explore.Graph{Initial: 1, Labels: g.Labels, Ends: make([]int, len(path.Edges)+1)}
 	for i, e := range path.Edges {
 		line.Edges = append(line.Edges, explore.Edge{To: uint32(i + 1), Label: e.Label})
-		line.Ends[i], line.Ends[i+1] = i+1, i+1
+		line.Ends[i] = i + 1
+		line.Ends[i+1] = i + 1
 	}
 	return newGraph(line)
 }

@@ -155,7 +155,8 @@ func (c *hardCase) occursIn(ctx context.Context, g *graph) bool {
 	starts := make([][]phase, len(g.notes))
 	answers := make([]bool, len(g.notes))
 	for label, notes := range g.notes {
-		starts[label], answers[label] = c.begin(notes), len(replies(notes)) > 0
+		starts[label] = c.begin(notes)
+		answers[label] = len(replies(notes)) > 0
 	}
 
 	var stack []visit

@@ -183,7 +183,8 @@ func (j *judge) compare(config string) error {
 	case j.ctx.Err() != nil:
 	case extra != nil:
 		path := split.pathOf(extra)
-		j.History, j.Trace = split.describe(path), split.Trace(path)
+		j.History = split.describe(path)
+		j.Trace = split.Trace(path)
 		reason := "clients can see a history that the unsplit design does not have, within the bounds of " + config
 		if len(bounds.Urgent) > 0 || len(d.Model.Constraints)+len(d.Model.ActionConstraints) > 0 {
 			reason += "; if it is a legal history, Urgent or a constraint keeps the unsplit model from it"

@@ -69,14 +69,21 @@ func (c *chooser) Seed(seed uint64, stream int64) {
 
 // drawWeights starts a walk, or a leg of one.
 func (c *chooser) drawWeights() {
-	c.walk, c.spread, c.rarity = c.Uint64(), c.between(0, 4), c.between(1, 7)
-	c.momentum, c.favour, c.favourite = math.Exp2(c.between(0, 4)), math.Exp2(c.between(0, 4)), value.None
-	c.calm, c.sluggish = math.Exp2(-max(c.between(-4, 8), 0)), c.between(0, 0.3)
+	c.walk = c.Uint64()
+	c.spread = c.between(0, 4)
+	c.rarity = c.between(1, 7)
+	c.momentum = math.Exp2(c.between(0, 4))
+	c.favour = math.Exp2(c.between(0, 4))
+	c.favourite = value.None
+	c.calm = math.Exp2(-max(c.between(-4, 8), 0))
+	c.sluggish = c.between(0, 0.3)
 	c.turnover = math.Exp2(-c.between(2, 6))
 }
 
 func (c *chooser) drawPhase() {
-	c.phase, c.stubborn, c.cutOff = c.Uint64(), c.between(0, 0.6), c.between(-0.3, 0.5)
+	c.phase = c.Uint64()
+	c.stubborn = c.between(0, 0.6)
+	c.cutOff = c.between(-0.3, 0.5)
 }
 
 // eagerness is near 1 for what is nearly always enabled, and near 0 for the rest.
@@ -164,7 +171,9 @@ func (c *chooser) inOrder(base int, try func(int) bool) bool {
 	}
 	more := true
 	for ; left > 0 && more; left-- {
-		weights, at, pick := c.weights[base:base+n], total*c.Float64(), 0
+		weights := c.weights[base : base+n]
+		at := total * c.Float64()
+		pick := 0
 		for i, w := range weights {
 			if w > 0 {
 				pick = i
@@ -191,7 +200,9 @@ func (c *chooser) attempts(chance float64) bool {
 
 // Branch implements eval.Chooser.
 func (c *chooser) Branch(at diag.Pos, n int, try func(int) bool) bool {
-	base, key, outermost := len(c.weights), explore.PlaceKey(at)+1, c.outermost == 0 && c.trying != nil
+	base := len(c.weights)
+	key := explore.PlaceKey(at) + 1
+	outermost := c.outermost == 0 && c.trying != nil
 	for i := range uint64(n) {
 		w := c.weight(key + i)
 		if outermost && !c.attempts(c.rare(key+i)) {
@@ -223,7 +234,8 @@ func (c *chooser) Element(at diag.Pos, set []value.Value, try func(int) bool) bo
 		}
 		return true
 	}
-	base, key := len(c.weights), explore.PlaceKey(at)
+	base := len(c.weights)
+	key := explore.PlaceKey(at)
 	bias := fraction(c.walk+2, key)
 	w := 1.0
 	// A lone element is no choice. The first of several is often the orderly one, such as a queue's head.

@@ -39,7 +39,8 @@ func (c *corpus) add(from, here *point) {
 			continue
 		} else if e == nil {
 			e = &entry{least: here.cost}
-			c.known[summary.feature], c.all = e, append(c.all, e)
+			c.known[summary.feature] = e
+			c.all = append(c.all, e)
 		}
 		entered := from == nil || from.summaries[actor].feature != summary.feature
 		if entered {

@@ -134,7 +134,8 @@ type survey struct {
 func newSurvey(c cast, variables int) *survey {
 	s := &survey{cast: c, shaped: make([]bool, variables), moves: map[number]int{}, echoes: map[[2]number]int{}}
 	for range variables {
-		s.before, s.after = append(s.before, c.newView()), append(s.after, c.newView())
+		s.before = append(s.before, c.newView())
+		s.after = append(s.after, c.newView())
 	}
 	return s
 }

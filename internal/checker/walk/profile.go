@@ -39,7 +39,8 @@ func newProfile(ctx context.Context, sample *explore.Sample, walks Walks) *profi
 	for i, p := range sample.Parts {
 		for _, actor := range p.Actors {
 			if !c.isActor[actor.Digest()] && !actor.IsNone() {
-				c.isActor[actor.Digest()], c.actors = true, append(c.actors, actor)
+				c.isActor[actor.Digest()] = true
+				c.actors = append(c.actors, actor)
 			}
 			partsOf[actor.Digest()] = append(partsOf[actor.Digest()], i)
 		}
@@ -95,7 +96,8 @@ type option struct {
 
 // loops yields the options that change w.at and leave every pc as it is.
 func (w *walker) loops(yield func(option)) {
-	state, pc := w.at.State, w.sample.Design().PC
+	state := w.at.State
+	pc := w.sample.Design().PC
 	for i := range w.sample.Parts {
 		w.reset(&w.sample.Parts[i], math.Inf(1))
 		count := 0

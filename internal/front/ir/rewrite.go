@@ -88,7 +88,10 @@ func CopyStmt(s Stmt) Stmt {
 // NumberSites gives the step's choices, reads and writes their sites.
 func NumberSites(step *Step) {
 	step.Sites = 0
-	next := func() int { step.Sites++; return step.Sites - 1 }
+	next := func() int {
+		step.Sites++
+		return step.Sites - 1
+	}
 	WalkStmts(step.Body, func(s Stmt) {
 		switch s := s.(type) {
 		case *Either:

@@ -186,7 +186,8 @@ func (l *lowerer) lowerModel(c *syntax.Config) {
 	m.Properties = l.formulas(c.Properties, "a property", temporalLevel)
 	m.Postconditions = l.formulas(c.Postconditions, "a postcondition", stateLevel)
 	m.Goals = l.formulas(c.Possible, "possible", actionLevel)
-	m.Symmetry, m.View = l.formula(c.Symmetry), l.formula(c.View)
+	m.Symmetry = l.formula(c.Symmetry)
+	m.View = l.formula(c.View)
 	if l.opts.Config != "" {
 		l.requireConstants()
 	}

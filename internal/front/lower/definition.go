@@ -108,7 +108,8 @@ func (l *lowerer) let(e *syntax.Expr, sc scope) *ir.Expr {
 			scopes[i] = sc
 			defs[i] = l.define(d, &scopes[i], nil)
 			if recursive[d.Name.Text] {
-				defs[i].recursive, sc = true, sc.with(d.Name.Text, defs[i])
+				defs[i].recursive = true
+				sc = sc.with(d.Name.Text, defs[i])
 			}
 		}
 	}
@@ -120,7 +121,8 @@ func (l *lowerer) let(e *syntax.Expr, sc scope) *ir.Expr {
 			sc = sc.with(d.Name.Text, defs[i])
 			scopes[i] = sc
 		case syntax.DeclOperator:
-			scopes[i], sc = sc, sc.with(d.Name.Text, defs[i])
+			scopes[i] = sc
+			sc = sc.with(d.Name.Text, defs[i])
 		}
 	}
 	var lowered []*ir.Def

@@ -48,7 +48,8 @@ func (lb *labeller) body(nodes []*node, procedure *syntax.Routine) *body {
 		} else if name.Text == doneLabel || name.Text == errorLabel {
 			lb.l.errorf(name.Pos, "`%s` is reserved, and cannot be a label", name.Text)
 		}
-		places[name.Text], b.labels = name.Pos, append(b.labels, n.label)
+		places[name.Text] = name.Pos
+		b.labels = append(b.labels, n.label)
 	})
 	walk(nodes, func(n *node) {
 		if _, ok := places[n.Name.Text]; n.Kind == syntax.StmtGoto && !ok && n.Name.Text != doneLabel && n.Name.Text != errorLabel {

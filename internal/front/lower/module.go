@@ -245,7 +245,8 @@ func (l *lowerer) declareConstant(m *module, d *syntax.Decl) *definition {
 		return l.substitute(m.world, d.Name.Text, len(d.Params))
 	}
 	def := newDefinition(d.Name, m, len(d.Params), func([]*ir.Bound) *ir.Expr { return nil })
-	def.def.Constant, def.def.Marks = true, l.marks(d.Name, d.Notes)
+	def.def.Constant = true
+	def.def.Marks = l.marks(d.Name, d.Notes)
 	m.definitions = append(m.definitions, def)
 	return def
 }

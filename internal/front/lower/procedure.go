@@ -70,7 +70,8 @@ func (b *stepBuilder) codeFor(p *procedure, refs []*reference) *code {
 	}
 	for _, param := range p.Params {
 		if param.Ref && len(refs) > 0 {
-			c.locals[param.Name.Text], refs = refs[0], refs[1:]
+			c.locals[param.Name.Text] = refs[0]
+			refs = refs[1:]
 		}
 	}
 	maps.Copy(c.locals, p.locals)

@@ -97,7 +97,8 @@ func (r *rewriter) expr(e *ir.Expr) *ir.Expr {
 	c := *e
 	c.Binders = slices.Clone(e.Binders)
 	for i, b := range c.Binders {
-		c.Binders[i].Set, c.Binders[i].Names = r.expr(b.Set), r.fresh(b.Names)
+		c.Binders[i].Set = r.expr(b.Set)
+		c.Binders[i].Names = r.fresh(b.Names)
 	}
 	c.Defs = r.copyDefs(e.Defs...)
 	switch e.Op {

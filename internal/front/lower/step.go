@@ -136,7 +136,8 @@ func (b *stepBuilder) collect(build func()) (list []ir.Stmt) {
 
 // branches collects alternatives, none of which sees what another writes.
 func (b *stepBuilder) branches(n int, build func(i int)) [][]ir.Stmt {
-	before, after := b.written, varSet{}
+	before := b.written
+	after := varSet{}
 	lists := make([][]ir.Stmt, n)
 	for i := range lists {
 		b.written = maps.Clone(before)

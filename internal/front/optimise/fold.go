@@ -82,7 +82,9 @@ func (t *terms) recursion(l *loop, call *ir.Expr) (start, next *ir.Expr) {
 	if body.Op != ir.OpIf {
 		return nil, nil
 	}
-	stop, last, again := body.Args[0], body.Args[1], t.reduce(body.Args[2])
+	stop := body.Args[0]
+	last := body.Args[1]
+	again := t.reduce(body.Args[2])
 	if again.Op != ir.OpCall {
 		stop = negated(stop)
 		last = body.Args[2]

@@ -108,7 +108,8 @@ func (t *terms) differing(body *ir.Expr, x *ir.Bound, f, known *ir.Expr) *keys {
 	}
 	if body.Op == ir.OpAdd || body.Op == ir.OpSub {
 		// f[x] + (IF x = k THEN 1 ELSE 0)
-		left, right := body.Args[0], t.reduce(body.Args[1])
+		left := body.Args[0]
+		right := t.reduce(body.Args[1])
 		if t.same(right, integer(body.Pos, 0)) {
 			return t.differing(left, x, f, known)
 		} else if isConditional(right) {
@@ -158,7 +159,8 @@ func (t *terms) difference(set, old *ir.Expr) (added, removed *keys) {
 
 // ruledOut gives keys outside which a filter keeps every member. Those beyond a bound are found without going through the others.
 func (t *terms) ruledOut(filter *ir.Expr) *keys {
-	x, cond := filter.Binders[0].Names[0], t.reduce(filter.Args[0])
+	x := filter.Binders[0].Names[0]
+	cond := t.reduce(filter.Args[0])
 	isX := func(e *ir.Expr) bool { return isName(e) && e.Bound == x }
 	if cond.Op < ir.OpLt || cond.Op > ir.OpGe || !slices.ContainsFunc(cond.Args, isX) {
 		return t.where(cond, false, x, nil)
@@ -327,7 +329,8 @@ func (t *terms) spliced(p target, e *ir.Expr) derivation {
 	if item.Op != ir.OpTuple || len(item.Args) != 1 || next.Op != ir.OpAdd {
 		return derivation{}
 	}
-	i, length := next.Args[0], apply(e.Pos, ir.OpLen, p.old)
+	i := next.Args[0]
+	length := apply(e.Pos, ir.OpLen, p.old)
 	before := apply(e.Pos, ir.OpSubSeq, p.old, one, apply(e.Pos, ir.OpSub, i, one))
 	after := apply(e.Pos, ir.OpSubSeq, p.old, apply(e.Pos, ir.OpAdd, i, one), length)
 	if !t.same(front.Args[0], before) || !t.same(back, after) {

@@ -49,7 +49,9 @@ func (p *parser) algorithm() *Algorithm {
 	a := &Algorithm{Fair: p.accept("fair")}
 	a.Modular = p.next().is("mpcal")
 	a.Name = p.name()
-	p.inAlgorithm, p.modular, p.braces = true, a.Modular, p.accept("{")
+	p.inAlgorithm = true
+	p.modular = a.Modular
+	p.braces = p.accept("{")
 	for p.section(a) {
 		p.accept(";")
 	}

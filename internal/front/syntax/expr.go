@@ -203,7 +203,8 @@ func (p *parser) openEnded() *Expr {
 		}
 		p.expect(":")
 	case p.accept("LAMBDA"):
-		e.Kind, e.Names = Lambda, commaList(p, p.name)
+		e.Kind = Lambda
+		e.Names = commaList(p, p.name)
 		p.expect(":")
 	default:
 		p.expected("an expression")
@@ -362,9 +363,12 @@ func (p *parser) braced() *Expr {
 	e.Args = commaList(p, p.enclosed)
 	if len(e.Args) == 1 && p.accept(":") {
 		if b, ok := asBound(e.Args[0]); ok && !parenthesised {
-			e.Kind, e.Bounds, e.Args[0] = Filter, []Bound{b}, p.enclosed()
+			e.Kind = Filter
+			e.Bounds = []Bound{b}
+			e.Args[0] = p.enclosed()
 		} else {
-			e.Kind, e.Bounds = Map, p.bounds()
+			e.Kind = Map
+			e.Bounds = p.bounds()
 		}
 	}
 	p.expect("}")
@@ -390,15 +394,19 @@ func (p *parser) bracketed() *Expr {
 	e.Args = commaList(p, p.enclosed)
 	switch {
 	case p.is("|->") || len(e.Args) > 1:
-		e.Kind, e.Bounds = Func, p.asBounds(e.Args)
+		e.Kind = Func
+		e.Bounds = p.asBounds(e.Args)
 		p.expect("|->")
 		e.Args = []*Expr{p.enclosed()}
 	case p.accept("->"):
-		e.Kind, e.Args = FuncSet, append(e.Args, p.enclosed())
+		e.Kind = FuncSet
+		e.Args = append(e.Args, p.enclosed())
 	case p.accept("EXCEPT"):
-		e.Kind, e.Updates = Except, commaList(p, p.update)
+		e.Kind = Except
+		e.Updates = commaList(p, p.update)
 	case p.accept("]_"):
-		e.Kind, e.Args = Square, append(e.Args, p.subscript())
+		e.Kind = Square
+		e.Args = append(e.Args, p.subscript())
 		return e
 	default:
 		p.expected("`|->`, `->`, `EXCEPT` or `]_`")

@@ -182,7 +182,8 @@ func (p *parser) definitionHead(d *Decl) {
 		d.Params = commaList(p, p.param)
 		p.expect(")")
 	case p.accept("["):
-		d.Kind, d.Bounds = DeclFunction, p.bounds()
+		d.Kind = DeclFunction
+		d.Bounds = p.bounds()
 		p.expect("]")
 	case t.kind == tSymbol && isPostfix(t.text):
 		d.Params = []Param{{Name: d.Name}}
@@ -197,7 +198,8 @@ func (p *parser) definitionHead(d *Decl) {
 // Instance = "INSTANCE" Name ["WITH" Name "<-" Argument {"," Name "<-" Argument}]
 func (p *parser) instance(d *Decl) {
 	p.expect("INSTANCE")
-	d.Kind, d.Module = DeclInstance, p.name()
+	d.Kind = DeclInstance
+	d.Module = p.name()
 	if !p.accept("WITH") {
 		return
 	}

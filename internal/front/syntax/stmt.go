@@ -110,13 +110,17 @@ func (p *parser) unlabelled() *Stmt {
 	switch {
 	case p.accept("skip"):
 	case p.accept("await", "when"):
-		s.Kind, s.Expr = StmtAwait, p.expr()
+		s.Kind = StmtAwait
+		s.Expr = p.expr()
 	case p.accept("assert"):
-		s.Kind, s.Expr = StmtAssert, p.expr()
+		s.Kind = StmtAssert
+		s.Expr = p.expr()
 	case p.accept("print"):
-		s.Kind, s.Expr = StmtPrint, p.expr()
+		s.Kind = StmtPrint
+		s.Expr = p.expr()
 	case p.modular && !p.peek(1).is(":=") && p.accept("yield"):
-		s.Kind, s.Expr = StmtYield, p.expr()
+		s.Kind = StmtYield
+		s.Expr = p.expr()
 	case p.accept("goto"):
 		s.Kind = StmtGoto
 		if p.peek(0).kind == tString {
@@ -127,16 +131,20 @@ func (p *parser) unlabelled() *Stmt {
 	case p.accept("return"):
 		s.Kind = StmtReturn
 	case p.accept("call"):
-		s.Kind, s.Name, s.Args = StmtCall, p.name(), p.callArguments()
+		s.Kind = StmtCall
+		s.Name = p.name()
+		s.Args = p.callArguments()
 	case p.accept("if"):
 		p.ifArms(s)
 		p.closeBlock("if")
 	case p.accept("while"):
-		s.Kind, s.Expr = StmtWhile, p.condition("do")
+		s.Kind = StmtWhile
+		s.Expr = p.condition("do")
 		s.Blocks = [][]*Stmt{p.block()}
 		p.closeBlock("while")
 	case p.accept("either"):
-		s.Kind, s.Blocks = StmtEither, [][]*Stmt{p.block()}
+		s.Kind = StmtEither
+		s.Blocks = [][]*Stmt{p.block()}
 		for p.acceptArm("or") {
 			s.Blocks = append(s.Blocks, p.block())
 		}
@@ -148,7 +156,9 @@ func (p *parser) unlabelled() *Stmt {
 	case !p.atVariable():
 		p.expected("a statement")
 	case p.peek(1).is("("):
-		s.Kind, s.Name, s.Args = StmtMacro, p.name(), p.callArguments()
+		s.Kind = StmtMacro
+		s.Name = p.name()
+		s.Args = p.callArguments()
 	default:
 		s.Kind = StmtAssign
 		for len(s.Assigns) == 0 || p.accept("||") {
@@ -162,7 +172,8 @@ func (p *parser) unlabelled() *Stmt {
 func (p *parser) ifArms(s *Stmt) {
 	defer p.restore(p.depth, p.bullet)
 	p.deeper()
-	s.Kind, s.Expr = StmtIf, p.condition("then")
+	s.Kind = StmtIf
+	s.Expr = p.condition("then")
 	s.Blocks = [][]*Stmt{p.block(), nil}
 	if pos := p.peek(0).pos; !p.braces && p.accept("elsif") {
 		s.Blocks[1] = []*Stmt{{Pos: pos}}
@@ -181,7 +192,8 @@ func (p *parser) with(s *Stmt) {
 	}
 	for {
 		p.deeper()
-		s.Kind, s.Binding = StmtWith, p.varDecl()
+		s.Kind = StmtWith
+		s.Binding = p.varDecl()
 		if s.Binding.Init == nil {
 			p.expected("`=` or `\\in`")
 		}

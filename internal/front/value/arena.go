@@ -108,7 +108,8 @@ func (a *Arena) NewRecord(shape Value) (Value, []Value) {
 		return a.NewFunc(shape)
 	}
 	s := a.block[a.used:end]
-	s[0], a.used = Value{shape.p, 0}, end
+	s[0] = Value{shape.p, 0}
+	a.used = end
 	return Value{unsafe.Pointer(&s[1]), uint64(KindFunc)<<kindShift | flagTemp | uint64(n)}, s[1:]
 }
 

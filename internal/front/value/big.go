@@ -93,7 +93,10 @@ func Own(f Value) Value {
 }
 
 // Store makes x, which is lasting or owned, the i-th item of an owned function.
-func (v Value) Store(i int, x Value) { v.Items()[i], v.header().n = x, 0 }
+func (v Value) Store(i int, x Value) {
+	v.Items()[i] = x
+	v.header().n = 0
+}
 
 // Extend appends x, which is lasting or owned, to an owned sequence. That stays owned, so the one that was given is spent.
 func Extend(seq, x Value) Value {

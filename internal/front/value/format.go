@@ -57,7 +57,10 @@ func (p *printer) value(v Value) {
 		if v.IsRecord() {
 			p.list("[", ", ", "]", v, func(i int) { p.WriteString(v.Key(i).Text() + " |-> ") })
 		} else {
-			p.list("(", " @@ ", ")", v, func(i int) { p.value(v.Key(i)); p.WriteString(" :> ") })
+			p.list("(", " @@ ", ")", v, func(i int) {
+				p.value(v.Key(i))
+				p.WriteString(" :> ")
+			})
 		}
 	}
 }

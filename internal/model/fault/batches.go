@@ -23,7 +23,10 @@ func (m *model) refuseBlocking(body, after stmts) {
 		for _, branch := range ir.Blocks(s) {
 			m.refuseBlocking(*branch, rest)
 		}
-		if cut := slices.IndexFunc(rest, func(s ir.Stmt) bool { _, ok := s.(*ir.Cut); return ok }); cut >= 0 {
+		if cut := slices.IndexFunc(rest, func(s ir.Stmt) bool {
+			_, ok := s.(*ir.Cut)
+			return ok
+		}); cut >= 0 {
 			rest = rest[:cut]
 		}
 		if r, ok := s.(*ir.Read); ok && m.layout.ViewOf(r.View) == layout.PortBatch && canBlock(rest) {

@@ -26,13 +26,22 @@ func newCloner() *cloner {
 func clone(d *ir.Design) (*ir.Design, map[*ir.Expr]*ir.Expr) {
 	c := newCloner()
 	n := *d
-	n.Vars, n.PC = each(d.Vars, c.variable), c.variable(d.PC)
-	n.Processes, n.Defs, n.Assumes = each(d.Processes, c.process), each(d.Defs, c.def), each(d.Assumes, c.expr)
+	n.Vars = each(d.Vars, c.variable)
+	n.PC = c.variable(d.PC)
+	n.Processes = each(d.Processes, c.process)
+	n.Defs = each(d.Defs, c.def)
+	n.Assumes = each(d.Assumes, c.expr)
 	m := &n.Model
-	m.Init, m.Next, m.Symmetry, m.View = c.expr(m.Init), c.expr(m.Next), c.expr(m.Symmetry), c.expr(m.View)
+	m.Init = c.expr(m.Init)
+	m.Next = c.expr(m.Next)
+	m.Symmetry = c.expr(m.Symmetry)
+	m.View = c.expr(m.View)
 	m.Fairness = each(m.Fairness, c.expr)
 	for _, list := range []*[]ir.Named{&m.Invariants, &m.Properties, &m.Constraints, &m.ActionConstraints, &m.Goals} {
-		*list = each(*list, func(f ir.Named) ir.Named { f.Expr = c.expr(f.Expr); return f })
+		*list = each(*list, func(f ir.Named) ir.Named {
+			f.Expr = c.expr(f.Expr)
+			return f
+		})
 	}
 	return &n, c.exprs
 }
@@ -61,9 +70,15 @@ func once[T any](copies map[*T]*T, old *T, fix func(*T)) *T {
 
 func (c *cloner) expr(e *ir.Expr) *ir.Expr {
 	return once(c.exprs, e, func(e *ir.Expr) {
-		e.Args, e.Defs = each(e.Args, c.expr), each(e.Defs, c.def)
-		e.Var, e.Def, e.Step = c.variable(e.Var), c.def(e.Def), c.step(e.Step)
-		e.Binders = each(e.Binders, func(b ir.Binder) ir.Binder { b.Set = c.expr(b.Set); return b })
+		e.Args = each(e.Args, c.expr)
+		e.Defs = each(e.Defs, c.def)
+		e.Var = c.variable(e.Var)
+		e.Def = c.def(e.Def)
+		e.Step = c.step(e.Step)
+		e.Binders = each(e.Binders, func(b ir.Binder) ir.Binder {
+			b.Set = c.expr(b.Set)
+			return b
+		})
 	})
 }
 
@@ -72,17 +87,27 @@ func (c *cloner) def(d *ir.Def) *ir.Def {
 }
 
 func (c *cloner) variable(v *ir.Var) *ir.Var {
-	return once(c.vars, v, func(v *ir.Var) { v.Process, v.Init, v.Own = c.process(v.Process), c.expr(v.Init), c.expr(v.Own) })
+	return once(c.vars, v, func(v *ir.Var) {
+		v.Process = c.process(v.Process)
+		v.Init = c.expr(v.Init)
+		v.Own = c.expr(v.Own)
+	})
 }
 
 func (c *cloner) process(p *ir.Process) *ir.Process {
 	return once(c.procs, p, func(p *ir.Process) {
-		p.IDs, p.Locals, p.Steps, p.Views = c.expr(p.IDs), each(p.Locals, c.variable), each(p.Steps, c.step), each(p.Views, c.view)
+		p.IDs = c.expr(p.IDs)
+		p.Locals = each(p.Locals, c.variable)
+		p.Steps = each(p.Steps, c.step)
+		p.Views = each(p.Views, c.view)
 	})
 }
 
 func (c *cloner) step(s *ir.Step) *ir.Step {
-	return once(c.steps, s, func(s *ir.Step) { s.Process, s.Body = c.process(s.Process), c.stmts(s.Body) })
+	return once(c.steps, s, func(s *ir.Step) {
+		s.Process = c.process(s.Process)
+		s.Body = c.stmts(s.Body)
+	})
 }
 
 func (c *cloner) view(v *ir.View) *ir.View {
@@ -110,11 +135,19 @@ func (c *cloner) stmts(body []ir.Stmt) []ir.Stmt {
 		case *ir.Yield:
 			s.Value = c.expr(s.Value)
 		case *ir.Assign:
-			s.Var, s.Path, s.Value, s.Args = c.variable(s.Var), each(s.Path, c.expr), c.expr(s.Value), each(s.Args, c.expr)
+			s.Var = c.variable(s.Var)
+			s.Path = each(s.Path, c.expr)
+			s.Value = c.expr(s.Value)
+			s.Args = each(s.Args, c.expr)
 		case *ir.Read:
-			s.View, s.Index, s.Model = c.view(s.View), c.expr(s.Index), c.stmts(s.Model)
+			s.View = c.view(s.View)
+			s.Index = c.expr(s.Index)
+			s.Model = c.stmts(s.Model)
 		case *ir.Write:
-			s.View, s.Index, s.Value, s.Model = c.view(s.View), c.expr(s.Index), c.expr(s.Value), c.stmts(s.Model)
+			s.View = c.view(s.View)
+			s.Index = c.expr(s.Index)
+			s.Value = c.expr(s.Value)
+			s.Model = c.stmts(s.Model)
 		}
 		return []ir.Stmt{s}
 	})

@@ -101,7 +101,8 @@ func (c *cutter) cut(body stmts, bound []*ir.Bound, after stmts) stmts {
 		}
 		switch s := s.(type) {
 		case *ir.Let:
-			bound, c.ghosts[s.Name] = append(bound, s.Name), c.readsGhost(s.Value)
+			bound = append(bound, s.Name)
+			c.ghosts[s.Name] = c.readsGhost(s.Value)
 		case *ir.Choose:
 			bound = append(bound, s.Name)
 		case *ir.Read:
@@ -157,9 +158,13 @@ func (c *cutter) jump(cut *ir.Cut, bound []*ir.Bound, rest stmts) stmts {
 func (c *cutter) carrier(label string, b *ir.Bound) *ir.Var {
 	p := c.step.Process
 	v := addVar(c.design, label+"_"+b.Name, unset())
-	v.Pos, v.Process, v.Own, v.Ghost = b.Pos, p, unset(), c.ghosts[b]
+	v.Pos = b.Pos
+	v.Process = p
+	v.Own = unset()
+	v.Ghost = c.ghosts[b]
 	if p.IDs != nil {
-		v.PerSelf, v.Init = true, constantOn(p.IDs, unset())
+		v.PerSelf = true
+		v.Init = constantOn(p.IDs, unset())
 	}
 	p.Locals = append(p.Locals, v)
 	return v
@@ -169,7 +174,10 @@ func namesIn(body stmts) map[*ir.Bound]bool {
 	used := map[*ir.Bound]bool{}
 	ir.WalkModels(body, func(s ir.Stmt) {
 		for _, e := range ir.Operands(s) {
-			ir.Walk(e, func(e *ir.Expr) bool { used[e.Bound] = true; return true })
+			ir.Walk(e, func(e *ir.Expr) bool {
+				used[e.Bound] = true
+				return true
+			})
 		}
 	})
 	return used

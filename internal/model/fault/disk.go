@@ -125,7 +125,8 @@ func (m *model) instrumentStep(step *ir.Step, n *node, halves []*ir.Step) {
 
 // output is the held form of a write.
 func (m *model) output(w *ir.Write, n *node) *ir.Expr {
-	to, value := w.Index, named(w.Arg)
+	to := w.Index
+	value := named(w.Arg)
 	switch view := m.layout.ViewOf(w.View); {
 	case view == layout.Multicast:
 		to = field(value, "to")
@@ -207,7 +208,8 @@ func (m *model) addFlushes() {
 
 		step := m.addProcess("Flush"+strconv.Itoa(i+1), n.role.Processes[0].Pos, body)
 		if len(m.Model.Fairness) > 0 {
-			step.Fairness, step.Process.Fairness = ir.Weak, ir.Weak
+			step.Fairness = ir.Weak
+			step.Process.Fairness = ir.Weak
 			action := &ir.Expr{Op: ir.OpStep, Step: step, Args: step.Process.IDs.Args}
 			// Only a durable write asks for a flush. Lazy ones may wait for ever.
 			asked := op(ir.OpAnd, m.call("DiskIsDirty", disk.get()), action)

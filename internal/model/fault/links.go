@@ -85,7 +85,8 @@ func (m *model) reliableSend(w *ir.Write, n *node, capacity int) stmts {
 
 // reliableCast is a multicast, which waits until each of its lanes has room.
 func (m *model) reliableCast(w *ir.Write, n *node, capacity int) stmts {
-	link, to := w.View.Var, field(named(w.Arg), "to")
+	link := w.View.Var
+	to := field(named(w.Arg), "to")
 	lane := tuple(n.key(), str("held"))
 	return stmts{
 		await(over(ir.OpForall, to, func(id *ir.Expr) *ir.Expr { return m.hasRoom(slot{link, id}, lane, capacity) })),
@@ -148,7 +149,8 @@ func (m *model) breakLink(r *layout.Resource, n *node) stmts {
 
 func (m *model) breakMailbox(link *ir.Var, key value.Value, senders *ir.Expr, isOwn bool) stmts {
 	var body stmts
-	inbox, last := slot{link, eval.Literal(key)}, slot{m.lastRead[link], eval.Literal(key)}
+	inbox := slot{link, eval.Literal(key)}
+	last := slot{m.lastRead[link], eval.Literal(key)}
 	left := choose(&body, "sent", m.call("LinkWithoutLast", inbox.get(), senders))
 	if last.v != nil {
 		body = append(body, last.set(m.call("LinkWithout", last.get(), senders)))

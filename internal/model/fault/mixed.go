@@ -59,7 +59,8 @@ func (m *model) mixIn(out *Outgoing, settings project.Settings) error {
 		return err
 	}
 	x := &mixing{Outgoing: out, cloner: newCloner(), mirrors: map[*ir.Var]*ir.Var{}}
-	if x.layout, err = layout.OfModel(out.Design, out.Settings); err != nil {
+	x.layout, err = layout.OfModel(out.Design, out.Settings)
+	if err != nil {
 		return err
 	}
 	m.mixing = x

@@ -44,13 +44,15 @@ func (m *model) findUrgent(patientPorts bool) {
 	for _, p := range m.Processes {
 		for _, step := range p.Steps {
 			if slices.Contains(m.bounds.Urgent, step.Label) {
-				found[step.Label], m.urgent = true, append(m.urgent, urgentWork{step, -1, step.Pos, step.Body})
+				found[step.Label] = true
+				m.urgent = append(m.urgent, urgentWork{step, -1, step.Pos, step.Body})
 			} else if e := leadingEither(step); e != nil {
 				at := slices.Index(step.Body, ir.Stmt(e))
 				for i, b := range e.Branches {
 					if slices.Contains(m.bounds.Urgent, b.Name) {
 						body := slices.Concat(step.Body[:at], b.Body, step.Body[at+1:])
-						found[b.Name], m.urgent = true, append(m.urgent, urgentWork{step, i, b.Pos, body})
+						found[b.Name] = true
+						m.urgent = append(m.urgent, urgentWork{step, i, b.Pos, body})
 					}
 				}
 			}
@@ -326,12 +328,18 @@ func (g guard) expr(e *ir.Expr) *ir.Expr {
 		for _, d := range e.Defs {
 			defs[d] = new(*d)
 		}
-		n.Defs = each(e.Defs, func(d *ir.Def) *ir.Def { defs[d].Body = fill(d.Body); return defs[d] })
+		n.Defs = each(e.Defs, func(d *ir.Def) *ir.Def {
+			defs[d].Body = fill(d.Body)
+			return defs[d]
+		})
 		if e.Op == ir.OpLambda || defs[e.Def] != nil {
 			n.Def = local(e.Def)
 		}
 		n.Args = each(e.Args, fill)
-		n.Binders = each(e.Binders, func(b ir.Binder) ir.Binder { b.Set = fill(b.Set); return b })
+		n.Binders = each(e.Binders, func(b ir.Binder) ir.Binder {
+			b.Set = fill(b.Set)
+			return b
+		})
 		return &n
 	}
 	return fill(e)

@@ -252,7 +252,8 @@ func (b *builder) findRoles() {
 			case !p.CanRun() || modelOnly[p]:
 				b.badSetting("process %s is only in the model, so it cannot be part of a node", name)
 			default:
-				grouped[p], role.Processes = role, append(role.Processes, p)
+				grouped[p] = role
+				role.Processes = append(role.Processes, p)
 			}
 		}
 	}

@@ -157,7 +157,8 @@ func (l *Layout) CheckEnds(nodes func(*Role) int) error {
 		count := 0
 		l.eachView(r, func(role *Role, _ *ir.View) {
 			if !users[role] {
-				users[role], count = true, count+nodes(role)
+				users[role] = true
+				count = count + nodes(role)
 			}
 		})
 		if count > 1 {

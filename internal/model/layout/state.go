@@ -227,6 +227,8 @@ func (f *finder) isSelf(e *ir.Expr) bool {
 }
 
 func (f *finder) add(v *ir.Var, u use) {
-	u.role, u.self, u.idle = f.role, f.isSelf(u.index), f.idle
+	u.role = f.role
+	u.self = f.isSelf(u.index)
+	u.idle = f.idle
 	f.uses[v] = append(f.uses[v], u)
 }

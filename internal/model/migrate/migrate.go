@@ -76,10 +76,12 @@ func (h *History) add(m project.Migration) (err error) {
 		}
 		lowered.Fields[name] = box(nil, v)
 	}
-	if lowered.Forward, err = h.rules(m.Name, "forward", "old", m.Forward); err != nil {
+	lowered.Forward, err = h.rules(m.Name, "forward", "old", m.Forward)
+	if err != nil {
 		return err
 	}
-	if lowered.Back, err = h.rules(m.Name, "back", "new", m.Back); err != nil {
+	lowered.Back, err = h.rules(m.Name, "back", "new", m.Back)
+	if err != nil {
 		return err
 	}
 	h.Migrations = append(h.Migrations, lowered)

@@ -23,7 +23,10 @@ func (h *History) Made(route schema.Route, stored map[string]value.Value) (map[s
 				keys = append(keys, value.Symbol(name))
 				items = append(items, now[name])
 			}
-			if slices.ContainsFunc(rule.Reads, func(name string) bool { _, has := now[name]; return !has }) {
+			if slices.ContainsFunc(rule.Reads, func(name string) bool {
+				_, has := now[name]
+				return !has
+			}) {
 				continue
 			} else if rule.Number >= len(h.Rules) {
 				return nil, fmt.Errorf("the design lacks the rule of migration %s for %s", stage.Name, rule.Var)

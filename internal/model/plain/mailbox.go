@@ -211,7 +211,10 @@ func (d *design) readSettings(b *mailbox) {
 			}
 		}
 		b.forget[p] = d.lowered(d.ExprWith("what "+process+" forgets of "+name, b.Forget[process], names))
-		if slices.ContainsFunc(ir.Mentions(b.forget[p]), func(v *ir.Var) bool { _, isMailbox := d.Mailboxes[v.Name]; return isMailbox }) {
+		if slices.ContainsFunc(ir.Mentions(b.forget[p]), func(v *ir.Var) bool {
+			_, isMailbox := d.Mailboxes[v.Name]
+			return isMailbox
+		}) {
 			d.errorf(settingsFile, "mailbox.%s.forget: the condition for %s cannot use a mailbox", name, process)
 		}
 	}

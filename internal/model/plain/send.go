@@ -73,7 +73,10 @@ func (n *network) adaptSteps(p *ir.Process) {
 	for _, step := range p.Steps {
 		for _, b := range n.boxes {
 			sends := false
-			step.Body = n.afterAdditions(step.Body, b, func(s *script) { sends = true; n.dispatch(s, b) }, p)
+			step.Body = n.afterAdditions(step.Body, b, func(s *script) {
+				sends = true
+				n.dispatch(s, b)
+			}, p)
 			if sends {
 				s := n.scriptOn(b, p).with("capacity", number(b.capacity()))
 				s.await(`\A c \in couriers : Len(outbox[c]) < capacity`)
@@ -93,7 +96,10 @@ func (n *network) adaptSteps(p *ir.Process) {
 
 // afterAdditions lets write follow each assignment that adds messages to b. Its texts may use before, the variable's old value.
 func (n *network) afterAdditions(body []ir.Stmt, b *mailbox, write func(*script), p *ir.Process) []ir.Stmt {
-	isAssignment := func(s ir.Stmt) bool { assign, ok := s.(*ir.Assign); return ok && assign.Var == b.v }
+	isAssignment := func(s ir.Stmt) bool {
+		assign, ok := s.(*ir.Assign)
+		return ok && assign.Var == b.v
+	}
 	adds := func(s ir.Stmt) bool { return isAssignment(s) && b.adding[s.(*ir.Assign).Value] }
 	s := n.scriptOn(b, p)
 	for len(body) > 0 {

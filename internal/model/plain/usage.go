@@ -286,7 +286,8 @@ func (a *analysis) isAt(c closure, path []closure) bool {
 
 func (a *analysis) samePath(x, y []closure) bool {
 	return slices.EqualFunc(x, y, func(x, y closure) bool {
-		left, right := x.term(a.known), y.term(a.known)
+		left := x.term(a.known)
+		right := y.term(a.known)
 		// A macro's argument is lowered once for each use, each time with bound names of its own.
 		isOneText := left.Op == ir.OpChoose && right.Op == ir.OpChoose && left.Pos == right.Pos && left != right
 		return isOneText || ir.Same(left, right)

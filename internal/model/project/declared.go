@@ -24,7 +24,8 @@ const example = "designs/kv/" + FileName
 
 var exampleSettings = sync.OnceValue(func() (s Settings) {
 	text, err := instep.Files.ReadFile(example)
-	if err = errors.Join(err, tomlfile.Decode(example, text, &s)); err != nil {
+	err = errors.Join(err, tomlfile.Decode(example, text, &s))
+	if err != nil {
 		panic(err)
 	}
 	return s
@@ -32,7 +33,8 @@ var exampleSettings = sync.OnceValue(func() (s Settings) {
 
 // StatusNames is the settings' Status, with the usual name for each meaning that it leaves out.
 func (s Settings) StatusNames() declare.Status {
-	own, usual := s.Status, exampleSettings().Status
+	own := s.Status
+	usual := exampleSettings().Status
 	return declare.Status{
 		Role:     cmp.Or(own.Role, usual.Role),
 		Leading:  cmp.Or(own.Leading, usual.Leading),

@@ -48,7 +48,8 @@ func For(source lower.Options, root string) (*Proposal, error) {
 			Notef(diag.Pos{}, "each `process` of an algorithm can be a node, but an action of plain TLA+ cannot be compiled")
 	}
 	s := &search{source: source}
-	if s.survey, err = plain.Explore(loaded); err != nil {
+	s.survey, err = plain.Explore(loaded)
+	if err != nil {
 		return nil, err
 	}
 	s.options.Mailboxes = s.survey.Mailboxes
@@ -60,7 +61,8 @@ func For(source lower.Options, root string) (*Proposal, error) {
 	s.try(1, func(o *plain.Options) { o.Never = slices.Compact(slices.Sorted(slices.Values(s.survey.Faults))) })
 	s.findGhosts()
 	s.findSharedNodes()
-	if loaded, err = lower.Open(source); err != nil {
+	loaded, err = lower.Open(source)
+	if err != nil {
 		return nil, err
 	}
 	plain.Place(loaded.Design, s.options)

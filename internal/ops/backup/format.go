@@ -98,7 +98,8 @@ func eachRecord(payload []byte, visit func(record)) error {
 		if len(payload) < recordHead {
 			return errShortRecord
 		}
-		key, value := int(binary.LittleEndian.Uint32(payload)), int(binary.LittleEndian.Uint32(payload[4:]))
+		key := int(binary.LittleEndian.Uint32(payload))
+		value := int(binary.LittleEndian.Uint32(payload[4:]))
 		size := recordHead + key + value
 		if size > len(payload) {
 			return errShortRecord

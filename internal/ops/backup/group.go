@@ -129,12 +129,14 @@ func (g *group) attempt(ctx context.Context, commands []byte, count int) (reply 
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	if g.conn == nil {
-		if g.conn, err = g.Cluster.DialClient(ctx, g.Cluster.Group(g.id)[g.node].ClientAddr(g.Port)); err != nil {
+		g.conn, err = g.Cluster.DialClient(ctx, g.Cluster.Group(g.id)[g.node].ClientAddr(g.Port))
+		if err != nil {
 			return reply, err
 		}
 		g.in = bufio.NewReaderSize(g.conn, 64<<10)
 		if g.Cluster.Password != "" {
-			if reply, err = g.exchange(ctx, resp.AppendCommand(nil, []string{"AUTH", g.Cluster.Password}), 1); err != nil {
+			reply, err = g.exchange(ctx, resp.AppendCommand(nil, []string{"AUTH", g.Cluster.Password}), 1)
+			if err != nil {
 				return reply, err
 			}
 		}
@@ -150,7 +152,8 @@ func (g *group) exchange(ctx context.Context, commands []byte, count int) (reply
 		return reply, err
 	}
 	for range count {
-		if reply, err = resp.ReadReply(g.in); err != nil {
+		reply, err = resp.ReadReply(g.in)
+		if err != nil {
 			return reply, err
 		} else if text, failed := strings.CutPrefix(reply.Text, "-"); failed {
 			return reply, rejection(text)

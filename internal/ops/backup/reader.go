@@ -56,7 +56,8 @@ func (r *reader) check(ctx context.Context, m *meter) (err error) {
 	} else if string(first) != magic {
 		return fmt.Errorf("%s is not a backup that this release reads: it does not begin with %q", r.file.Name(), magic)
 	}
-	if r.size, err = r.file.Seek(0, io.SeekEnd); err != nil {
+	r.size, err = r.file.Seek(0, io.SeekEnd)
+	if err != nil {
 		return err
 	}
 	m.begin("Checking the file", r.size, "bytes")

@@ -97,7 +97,8 @@ func (g *group) saveOnce(ctx context.Context, w *writer, m *meter) error {
 	err = g.eachPage(ctx, func(payload []byte, keys int64) error {
 		if len(s.checksums) == 0 {
 			start, err := jsonFrame(partFrame, part{Group: g.id, Moment: time.Now().UTC()})
-			if err = errors.Join(err, s.write(start)); err != nil {
+			err = errors.Join(err, s.write(start))
+			if err != nil {
 				return err
 			}
 		}

@@ -48,11 +48,13 @@ func create(name string, h header) (*writer, error) {
 		return nil, err
 	}
 	w := &writer{name: name}
-	if w.file, err = os.CreateTemp(filepath.Dir(name), filepath.Base(name)+".*"+partial); err != nil {
+	w.file, err = os.CreateTemp(filepath.Dir(name), filepath.Base(name)+".*"+partial)
+	if err != nil {
 		return nil, err
 	}
 	_, err = w.file.WriteString(magic)
-	if err = errors.Join(err, w.write(frame)); err != nil {
+	err = errors.Join(err, w.write(frame))
+	if err != nil {
 		w.discard()
 		return nil, err
 	}
@@ -75,10 +77,12 @@ func (w *writer) add(p *spool) error {
 // commit ends the file, and gives its size.
 func (w *writer) commit() (size int64, err error) {
 	frame, err := jsonFrame(endFrame, end{Keys: w.keys, Chain: crc32.ChecksumIEEE(w.checksums)})
-	if err = errors.Join(err, w.write(frame), w.file.Sync()); err != nil {
+	err = errors.Join(err, w.write(frame), w.file.Sync())
+	if err != nil {
 		return 0, err
 	}
-	if size, err = w.file.Seek(0, io.SeekCurrent); err != nil {
+	size, err = w.file.Seek(0, io.SeekCurrent)
+	if err != nil {
 		return 0, err
 	}
 	if err := os.Rename(w.file.Name(), w.name); err != nil {

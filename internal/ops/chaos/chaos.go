@@ -115,7 +115,8 @@ func Run(ctx context.Context, f *cluster.Folder, o Options) (report *Report, err
 // choose checks the options, and picks the kinds of fault that the cluster has promised to survive.
 func (r *runner) choose() (err error) {
 	if r.Target != nil && len(r.Faults) == 0 {
-		if r.Faults, err = claimed(r.Target); err != nil {
+		r.Faults, err = claimed(r.Target)
+		if err != nil {
 			return err
 		} else if len(r.Faults) == 0 {
 			return errors.New("the design's checks allow none of the faults; name some with --faults")
@@ -236,7 +237,8 @@ func (r *runner) plan(status *cluster.Status) *Round {
 
 func (r *runner) round(ctx context.Context, status *cluster.Status) error {
 	round := r.plan(status)
-	round.At, r.report.Rounds = time.Now(), append(r.report.Rounds, round)
+	round.At = time.Now()
+	r.report.Rounds = append(r.report.Rounds, round)
 	r.Progress("%5.0f s  %v", time.Since(r.report.Start).Seconds(), round)
 	errs := make([]error, len(round.Faults))
 	var faults sync.WaitGroup

@@ -262,21 +262,25 @@ func (c *client) pipeline(s *session, timeout time.Duration, commands ...[]strin
 	attempts := make([]history.Attempt, len(commands))
 	call := time.Since(c.start)
 	for i, words := range commands {
-		text, attempts[i] = resp.AppendCommand(text, words), history.Attempt{Conn: s.number, Words: words, Call: call}
+		text = resp.AppendCommand(text, words)
+		attempts[i] = history.Attempt{Conn: s.number, Words: words, Call: call}
 	}
 	_ = s.conn.SetDeadline(time.Now().Add(timeout))
 	_, err := s.conn.Write(text)
 	for i := 0; i < len(attempts) && err == nil; i++ {
 		var reply history.Reply
-		if reply, err = resp.ReadReply(s.in); err == nil {
-			attempts[i].Reply, attempts[i].Return = &reply, time.Since(c.start)
+		reply, err = resp.ReadReply(s.in)
+		if err == nil {
+			attempts[i].Reply = &reply
+			attempts[i].Return = time.Since(c.start)
 		}
 	}
 	return attempts, err
 }
 
 func (c *client) connect(s *session) (err error) {
-	if s.conn, err = net.DialTimeout("tcp", s.addr, greetTimeout); err != nil {
+	s.conn, err = net.DialTimeout("tcp", s.addr, greetTimeout)
+	if err != nil {
 		return err
 	}
 	if c.tls != nil {
@@ -284,7 +288,8 @@ func (c *client) connect(s *session) (err error) {
 	}
 	c.mu.Lock()
 	c.conns++
-	s.number, s.in = c.conns, bufio.NewReader(s.conn)
+	s.number = c.conns
+	s.in = bufio.NewReader(s.conn)
 	c.mu.Unlock()
 	greeting := []string{"PING"}
 	if c.password != "" {

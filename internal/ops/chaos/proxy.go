@@ -34,7 +34,8 @@ func newNetwork(c *deploy.Cluster) (*network, error) {
 				n.close()
 				return nil, err
 			}
-			n.routes[h.ID][peer], n.listeners = l.Addr().String(), append(n.listeners, l)
+			n.routes[h.ID][peer] = l.Addr().String()
+			n.listeners = append(n.listeners, l)
 			go func() {
 				for near, err := l.Accept(); err == nil; near, err = l.Accept() {
 					go n.relay(near, link{h.ID, peer}, c.Hosts[peer].Peer)
@@ -51,7 +52,8 @@ func peersOf(c *deploy.Cluster, host int) (peers []int) {
 	for _, own := range c.NodesOn(host) {
 		for _, n := range c.Group(own.Group) {
 			if !seen[n.Host] {
-				seen[n.Host], peers = true, append(peers, n.Host)
+				seen[n.Host] = true
+				peers = append(peers, n.Host)
 			}
 		}
 	}
@@ -70,7 +72,10 @@ func (n *network) relay(near net.Conn, l link, addr string) {
 }
 
 func (n *network) forward(to, from net.Conn, l link) {
-	defer func() { _, _ = to.Close(), from.Close() }()
+	defer func() {
+		_ = to.Close()
+		_ = from.Close()
+	}()
 	for buf := make([]byte, 32<<10); ; {
 		size, err := from.Read(buf)
 		n.await(l)

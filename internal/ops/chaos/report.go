@@ -98,7 +98,10 @@ func (r *Round) sort() string {
 	return "any fault of a follower"
 }
 
-func (r *Report) fail(err error) { r.Result, r.Reasons = "fail", append(r.Reasons, err.Error()) }
+func (r *Report) fail(err error) {
+	r.Result = "fail"
+	r.Reasons = append(r.Reasons, err.Error())
+}
 
 func (r *Report) judge(v history.Verdict, broken error) {
 	r.Result = v.Result
@@ -136,7 +139,8 @@ func (r *Report) judge(v history.Verdict, broken error) {
 			f.WorstRecoveryMs = max(f.WorstRecoveryMs, round.RecoveryMs)
 		}
 		slices.Sort(outages)
-		f.MedianMs, f.WorstMs = outages[len(outages)/2], slices.Max(outages)
+		f.MedianMs = outages[len(outages)/2]
+		f.WorstMs = slices.Max(outages)
 		r.Failover = append(r.Failover, f)
 	}
 	slices.SortFunc(r.Failover, func(a, b Failover) int { return strings.Compare(a.Sort, b.Sort) })

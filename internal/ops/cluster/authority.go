@@ -35,7 +35,8 @@ func keepKey(authority deploy.Pair) error {
 	if err != nil {
 		return err
 	}
-	if err = os.MkdirAll(filepath.Dir(name), 0o700); err == nil {
+	err = os.MkdirAll(filepath.Dir(name), 0o700)
+	if err == nil {
 		err = deploy.WriteFile(name, []byte(authority.Key), 0o600)
 	}
 	if err != nil {

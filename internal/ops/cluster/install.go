@@ -203,7 +203,8 @@ func designFiles(p *project.Project, built *build.Result) (map[string][]byte, er
 		if files[name] != nil {
 			continue
 		}
-		if files[name], err = os.ReadFile(filepath.Join(p.Dir, name)); err != nil {
+		files[name], err = os.ReadFile(filepath.Join(p.Dir, name))
+		if err != nil {
 			return nil, err
 		}
 	}

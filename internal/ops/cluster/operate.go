@@ -159,7 +159,8 @@ func (f *Folder) Replace(ctx context.Context, addresses map[string]string) (*Rep
 	}
 	next := f.Cluster
 	for _, name := range r.Machines {
-		if next, err = next.Replace(name, addresses[name]); err != nil {
+		next, err = next.Replace(name, addresses[name])
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -173,7 +174,8 @@ func (f *Folder) Replace(ctx context.Context, addresses map[string]string) (*Rep
 		next.Rotation++
 	}
 	f.relieve(ctx, slices.DeleteFunc(f.allHosts(), func(h int) bool { return next.Hosts[h].Generation == f.Hosts[h].Generation }))
-	if f.Machine, err = f.Adopt(next.Roster()); err != nil {
+	f.Machine, err = f.Adopt(next.Roster())
+	if err != nil {
 		return nil, err
 	}
 	unheard := f.tell(ctx, staying)

@@ -126,7 +126,8 @@ func (f *Folder) rotate(ctx context.Context, change func(*deploy.Cluster) error)
 		next.Revision++
 		next.Rotation++
 		var err error
-		if f.Machine, err = f.Adopt(next.Roster()); err != nil {
+		f.Machine, err = f.Adopt(next.Roster())
+		if err != nil {
 			return err
 		}
 	}

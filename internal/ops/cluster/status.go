@@ -219,7 +219,9 @@ func compare(group []Node) (serves bool) {
 		if n.Up() {
 			n.Lag = progress - n.progress
 		}
-		serves, saysServing, allUp = serves || n.Serving, saysServing || n.saysServing, allUp && (n.Up() || n.Embedded)
+		serves = serves || n.Serving
+		saysServing = saysServing || n.saysServing
+		allUp = allUp && (n.Up() || n.Embedded)
 	}
 	return serves || !saysServing && allUp
 }

@@ -93,7 +93,8 @@ func (f *Folder) bringUp(ctx context.Context) error {
 			p := started[host]
 			if p == nil && !f.Running(host) && !f.Hosts[host].Embedded {
 				var err error
-				if started[host], err = f.Machine.Start(host); err != nil {
+				started[host], err = f.Machine.Start(host)
+				if err != nil {
 					return false, err
 				}
 				waiting = true
@@ -125,11 +126,13 @@ func (f *Folder) bringUp(ctx context.Context) error {
 
 // prepare leaves the folder with a cluster file and the design's binary, and locked against other tools.
 func prepare(ctx context.Context, o Options) (f *Folder, unlock func(), err error) {
-	if o.Dir, err = filepath.Abs(o.Dir); err != nil {
+	o.Dir, err = filepath.Abs(o.Dir)
+	if err != nil {
 		return nil, nil, err
 	}
 	if _, missing := os.Stat(filepath.Join(o.Dir, deploy.FileName)); !errors.Is(missing, fs.ErrNotExist) || o.Build.Project == nil {
-		if f, err = Open(o.Dir); err == nil {
+		f, err = Open(o.Dir)
+		if err == nil {
 			err = errors.Join(f.matches(o.Plan), f.TLS.CheckCertificate())
 		}
 		if err != nil {
@@ -144,7 +147,8 @@ func prepare(ctx context.Context, o Options) (f *Folder, unlock func(), err erro
 	}
 	var created *deploy.Cluster
 	if f == nil {
-		if created, err = place(o, built); err != nil {
+		created, err = place(o, built)
+		if err != nil {
 			return nil, nil, err
 		}
 	}
@@ -241,7 +245,9 @@ func place(o Options, built *build.Result) (*deploy.Cluster, error) {
 		}
 	}
 	p := o.Plan
-	p.Groups, p.Replicas, p.Layout = cmp.Or(p.Groups, 1), len(built.Schema.Nodes), cmp.Or(p.Layout, deploy.NodeLayout)
+	p.Groups = cmp.Or(p.Groups, 1)
+	p.Replicas = len(built.Schema.Nodes)
+	p.Layout = cmp.Or(p.Layout, deploy.NodeLayout)
 	p.Hosts = cmp.Or(p.Hosts, max(p.Replicas, min(quota.Cores(), p.Groups)))
 	for _, r := range built.Schema.Resources {
 		if o.Build.Project.Listens(r.Name, r.Kind == "port") {

@@ -98,7 +98,8 @@ func Upgrade(ctx context.Context, o UpgradeOptions) (*Upgraded, error) {
 	_, heading := f.versions().UnderWay()
 	resumed := heading == target.hash() && f.versions().MayRunBeside(heading) && !o.CheckOnly
 	if !o.Stop && !o.Build.Unchecked && source != target && !resumed {
-		if result.Checks, err = checkMixed(ctx, source, target, o); err != nil {
+		result.Checks, err = checkMixed(ctx, source, target, o)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -178,7 +179,8 @@ func (f *Folder) targetOf(ctx context.Context, o Options) (*version, error) {
 		return nil, err
 	}
 	v := &version{Version: mixed.Version{Project: o.Build.Project, Lib: o.Build.Lib, Schema: built.Schema}}
-	if v.binary, err = os.ReadFile(built.Binary); err != nil {
+	v.binary, err = os.ReadFile(built.Binary)
+	if err != nil {
 		return nil, err
 	}
 	v.design, err = designFiles(o.Build.Project, built)
@@ -211,14 +213,16 @@ func (f *Folder) storedVersion(ctx context.Context, hash string) (v *version, er
 		dir = f.DesignDir()
 	}
 	v = &version{}
-	if v.binary, err = os.ReadFile(binary); err != nil {
+	v.binary, err = os.ReadFile(binary)
+	if err != nil {
 		return nil, err
 	}
 	described, err := exec.CommandContext(ctx, binary, "schema").Output()
 	if err != nil || json.Unmarshal(described, &v.Schema) != nil {
 		return nil, &NeedsStop{Reason: "the cluster was built by an earlier release of instep, whose hosts cannot run beside this one's"}
 	}
-	if v.Project, err = project.Open(dir); err != nil {
+	v.Project, err = project.Open(dir)
+	if err != nil {
 		return nil, err
 	}
 	v.design, err = versions.ReadFiles(dir)

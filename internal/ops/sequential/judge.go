@@ -107,7 +107,8 @@ func (t *translator) partition(attempts []workload.Attempt, cluster *deploy.Clus
 		}
 		key := value.EmptySeq
 		if t.key != nil {
-			if key, err = t.call(t.key, request, value.None); err != nil {
+			key, err = t.call(t.key, request, value.None)
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -71,7 +71,8 @@ func Load(p *project.Project, production lower.Options, s *schema.Schema, ports 
 	}
 	spec.port = ports[spec.nth]
 	spec.program = eval.New(&ir.Design{Name: loaded.Design.Name, Sources: loaded.Design.Sources, Vars: spec.arguments, Defs: loaded.Design.Defs})
-	if spec.init, err = spec.program.Machine().Formula(eval.Term{Expr: init}).Value(nil, nil); err != nil {
+	spec.init, err = spec.program.Machine().Formula(eval.Term{Expr: init}).Value(nil, nil)
+	if err != nil {
 		return nil, err
 	}
 	return spec, nil
@@ -100,7 +101,8 @@ func (s *Specification) fromSettings(loaded *lower.Loaded, p *project.Project) (
 		if setting.text == "" {
 			continue
 		}
-		if *setting.into, err = s.operator(loaded, "specification."+setting.name, setting.text, setting.arity); err != nil {
+		*setting.into, err = s.operator(loaded, "specification."+setting.name, setting.text, setting.arity)
+		if err != nil {
 			return nil, err
 		} else if missing := s.missing(*setting.into); missing != "" {
 			return nil, diag.Errorf(file, "specification.%s uses `%s`, which is a variable or a constant without a value", setting.name, missing).

@@ -128,7 +128,8 @@ func (b *batch) prepare(ctx context.Context) error {
 		b.report.Specification = b.Specification.Name
 	}
 	plan := deploy.Plan{Groups: 1, Replicas: len(b.Built.Schema.Nodes), Layout: deploy.NodeLayout, Port: deploy.DefaultPort, Ports: len(b.Description.Ports)}
-	if b.cluster, err = deploy.Place(plan); err != nil {
+	b.cluster, err = deploy.Place(plan)
+	if err != nil {
 		return err
 	}
 	b.cluster.ID = "simulated"
@@ -149,7 +150,8 @@ func (b *batch) work(ctx context.Context) error {
 			return nil
 		}
 		result, err := b.runSeed(ctx, source, seed)
-		if err = cmp.Or(ctx.Err(), err); err != nil {
+		err = cmp.Or(ctx.Err(), err)
+		if err != nil {
 			return err
 		}
 		b.finish(seed, result)

@@ -100,7 +100,8 @@ func (a *automaton) expand(l Label, todo, done []*Formula, m move, emit func(mov
 		}
 	default:
 		a.expand(l, plus(rest, f.args[0]), done, m, emit)
-		m.next, m.postponed = plus(m.next, f), plus(m.postponed, f)
+		m.next = plus(m.next, f)
+		m.postponed = plus(m.postponed, f)
 		a.expand(l, rest, done, m, emit)
 	}
 }

@@ -141,7 +141,8 @@ type finder struct {
 func (f *finder) focus(r region) {
 	f.stamp++
 	for _, n := range r.nodes {
-		f.member[n], f.index[n] = f.stamp, 0
+		f.member[n] = f.stamp
+		f.index[n] = 0
 	}
 }
 
@@ -238,7 +239,8 @@ func (f *finder) components(r region) [][]int32 {
 	)
 	visit := func(n int32) {
 		count++
-		f.index[n], f.low[n] = count, count
+		f.index[n] = count
+		f.low[n] = count
 		frames = append(frames, frame{n, f.out(n), len(open)})
 		open = append(open, n)
 	}

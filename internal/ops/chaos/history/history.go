@@ -153,7 +153,9 @@ func Operations(attempts []Attempt) ([]porcupine.Operation, error) {
 				}
 				continue
 			}
-			byID[id], in.words, chained = len(ops), a.Words[4:], chained && tries[id] == 1
+			byID[id] = len(ops)
+			in.words = a.Words[4:]
+			chained = chained && tries[id] == 1
 		}
 		if i, seen := last[a.Conn]; chained && seen && ops[i].Return >= op.Call {
 			before := ops[i].Input.(step)

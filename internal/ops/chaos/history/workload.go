@@ -14,7 +14,9 @@ func Keys(tag string) []string {
 // never have been written before, and compares with seen, a value read lately.
 func RandomCommand(r *rand.Rand, tag, fresh, seen string) []string {
 	keys := Keys(tag)
-	key, counter, amount := keys[r.IntN(2)], keys[2], strconv.Itoa(r.IntN(2000)-1000)
+	key := keys[r.IntN(2)]
+	counter := keys[2]
+	amount := strconv.Itoa(r.IntN(2000) - 1000)
 	if r.IntN(5) < 2 {
 		reads := [][]string{{"GET", key}, {"GET", counter}, append([]string{"MGET"}, keys...), {"EXISTS", key, keys[0]}}
 		return reads[r.IntN(len(reads))]
