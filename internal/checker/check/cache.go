@@ -77,7 +77,16 @@ func (c *cache) put(key string, r Run) {
 	for _, n := range r.Hit {
 		hit += strings.Repeat(".", n-len(hit)) + "x"
 	}
-	c.now[key] = passed{filepath.Base(r.Config), r.Mode, r.Distinct, r.Generated, r.Depth, r.Walks, r.Seed, hit}
+	c.now[key] = passed{
+		Config:    filepath.Base(r.Config),
+		Mode:      r.Mode,
+		Distinct:  r.Distinct,
+		Generated: r.Generated,
+		Depth:     r.Depth,
+		Walks:     r.Walks,
+		Seed:      r.Seed,
+		Hit:       hit,
+	}
 }
 
 // contentKey covers all that the result of c, whose model is d, can depend on. It leaves out the other checks, and where the files are.

@@ -21,7 +21,7 @@ type savedTrace struct {
 
 // SaveTrace writes r's counterexample, for a later replay.
 func SaveTrace(path string, r *explore.Result) error {
-	return writeJSON(path, savedTrace{traceVersion, r.Verdict, r.Violated, *r.Trace})
+	return writeJSON(path, savedTrace{Version: traceVersion, Verdict: r.Verdict, Violated: r.Violated, Trace: *r.Trace})
 }
 
 func readTrace(path string) (*explore.Trace, error) {

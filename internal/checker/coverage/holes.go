@@ -89,7 +89,7 @@ func Find(p *project.Project, design *ir.Design, checks []Evidence) (*Report, er
 func (f *finder) add(pos diag.Pos, name, message, hint string) {
 	if !slices.ContainsFunc(f.holes, func(h Hole) bool { return h.Name == name }) {
 		waiver := fmt.Sprintf("\n[[waive]]\nname = %s\nreason = \"\"\n", project.Quote(name))
-		f.holes = append(f.holes, Hole{pos, name, message, hint, waiver})
+		f.holes = append(f.holes, Hole{Pos: pos, Name: name, Message: message, Hint: hint, Waiver: waiver})
 	}
 }
 

@@ -136,7 +136,7 @@ func (m *model) claims(name string, verdict Verdict, t eval.Term) []claim {
 
 func (m *model) claim(name string, verdict Verdict, t eval.Term) claim {
 	if m.prog.Level(t) == eval.ActionLevel {
-		return claim{name, verdict, t, allVars, true}
+		return claim{name: name, verdict: verdict, term: t, reads: allVars, primed: true}
 	}
-	return claim{name, verdict, t, varSet(m.prog.Reads(t)), false}
+	return claim{name: name, verdict: verdict, term: t, reads: varSet(m.prog.Reads(t)), primed: false}
 }

@@ -64,7 +64,7 @@ func newStore(first eval.State, perms []value.Value, viewed []bool) *store {
 				domain = d
 			}
 		}
-		st.vars = append(st.vars, variable{len(st.slots), len(st.slots) + len(keys), domain, !viewed[i]})
+		st.vars = append(st.vars, variable{first: len(st.slots), end: len(st.slots) + len(keys), domain: domain, hidden: !viewed[i]})
 		for _, key := range keys {
 			st.slots = append(st.slots, slot{variable: i, key: key})
 		}

@@ -178,7 +178,13 @@ func (j *judge) compare(config string) error {
 			extra, classes = extraHistory(j.ctx, split, unsplit)
 		}
 	}
-	j.Comparisons = append(j.Comparisons, Comparison{config, bounds.String(), unsplit.States(), split.States(), classes})
+	j.Comparisons = append(j.Comparisons, Comparison{
+		Config:        config,
+		Bounds:        bounds.String(),
+		UnsplitStates: unsplit.States(),
+		SplitStates:   split.States(),
+		Classes:       classes,
+	})
 	switch {
 	case j.ctx.Err() != nil:
 	case extra != nil:

@@ -29,7 +29,14 @@ type mappingMacro struct {
 
 func newLibrary() library {
 	table := func() map[string]*syntax.Routine { return map[string]*syntax.Routine{} }
-	return library{table(), table(), table(), table(), map[*syntax.Routine]bool{}, map[string]*mappingMacro{}}
+	return library{
+		macros:     table(),
+		procedures: table(),
+		archetypes: table(),
+		parts:      table(),
+		standard:   map[*syntax.Routine]bool{},
+		mappings:   map[string]*mappingMacro{},
+	}
 }
 
 func (lib library) inherit(base library) {

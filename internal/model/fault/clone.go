@@ -17,8 +17,12 @@ type cloner struct {
 
 func newCloner() *cloner {
 	return &cloner{
-		map[*ir.Expr]*ir.Expr{}, map[*ir.Def]*ir.Def{}, map[*ir.Var]*ir.Var{},
-		map[*ir.Process]*ir.Process{}, map[*ir.Step]*ir.Step{}, map[*ir.View]*ir.View{},
+		exprs: map[*ir.Expr]*ir.Expr{},
+		defs:  map[*ir.Def]*ir.Def{},
+		vars:  map[*ir.Var]*ir.Var{},
+		procs: map[*ir.Process]*ir.Process{},
+		steps: map[*ir.Step]*ir.Step{},
+		views: map[*ir.View]*ir.View{},
 	}
 }
 

@@ -41,7 +41,7 @@ func (m *model) findNodes(original *ir.Design) error {
 			return err
 		}
 		for _, ids := range groups {
-			m.nodes = append(m.nodes, &node{role, each(ids, eval.Literal), ids, ids[0].String()})
+			m.nodes = append(m.nodes, &node{role: role, ids: each(ids, eval.Literal), values: ids, name: ids[0].String()})
 		}
 	}
 	if err := m.layout.CheckEnds(func(r *layout.Role) int { return len(idsOf[r.Processes[0]]) }); err != nil {

@@ -59,7 +59,7 @@ type Note struct {
 func Notes(v value.Value) []Note {
 	return each(v.Items(), func(v value.Value) Note {
 		f := v.Items()
-		return Note{NoteKind(f[0].Int()), int(f[1].Int()), f[2], f[3]}
+		return Note{Kind: NoteKind(f[0].Int()), Split: int(f[1].Int()), Node: f[2], Value: f[3]}
 	})
 }
 

@@ -45,14 +45,14 @@ func (m *model) findUrgent(patientPorts bool) {
 		for _, step := range p.Steps {
 			if slices.Contains(m.bounds.Urgent, step.Label) {
 				found[step.Label] = true
-				m.urgent = append(m.urgent, urgentWork{step, -1, step.Pos, step.Body})
+				m.urgent = append(m.urgent, urgentWork{step: step, branch: -1, pos: step.Pos, body: step.Body})
 			} else if e := leadingEither(step); e != nil {
 				at := slices.Index(step.Body, ir.Stmt(e))
 				for i, b := range e.Branches {
 					if slices.Contains(m.bounds.Urgent, b.Name) {
 						body := slices.Concat(step.Body[:at], b.Body, step.Body[at+1:])
 						found[b.Name] = true
-						m.urgent = append(m.urgent, urgentWork{step, i, b.Pos, body})
+						m.urgent = append(m.urgent, urgentWork{step: step, branch: i, pos: b.Pos, body: body})
 					}
 				}
 			}
@@ -89,7 +89,7 @@ func (m *model) firstWork(p *ir.Process, id *ir.Expr) *ir.Expr {
 	var cases []*ir.Expr
 	for i, w := range m.urgent {
 		if w.step.Process == p {
-			g := guard{m, w.pos, id, map[*ir.Bound]*ir.Expr{p.Self: id}}
+			g := guard{model: m, pos: w.pos, self: id, names: map[*ir.Bound]*ir.Expr{p.Self: id}}
 			cases = append(cases, op(ir.OpAnd, op(ir.OpEq, at(whole(m.PC), id), str(w.step.Label)), g.enabled(w.body)), num(i+1))
 		}
 	}

@@ -36,7 +36,15 @@ func (b *builder) findState() {
 	uses := map[*ir.Var][]use{}
 	for _, role := range b.Roles {
 		for _, p := range role.Processes {
-			f := &finder{b, role, p.Self, map[*ir.Bound]*ir.Expr{}, map[*ir.Def]bool{}, uses, false}
+			f := &finder{
+				builder: b,
+				role:    role,
+				self:    p.Self,
+				alias:   map[*ir.Bound]*ir.Expr{},
+				defs:    map[*ir.Def]bool{},
+				uses:    uses,
+				idle:    false,
+			}
 			for _, step := range p.Steps {
 				f.stmts(step.Body)
 			}

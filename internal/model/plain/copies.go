@@ -106,7 +106,7 @@ func (d *design) besideAll(b *mailbox, body []ir.Stmt, all *ir.Expr, refines boo
 	if !needed {
 		return body
 	}
-	return twins{d, b, all, refines}.stmts(body, map[*ir.Bound]*ir.Expr{})
+	return twins{design: d, box: b, all: all, refines: refines}.stmts(body, map[*ir.Bound]*ir.Expr{})
 }
 
 // stmts rewrites body. names has the twin of each name that has one.
