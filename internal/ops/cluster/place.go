@@ -1,0 +1,103 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"instep/internal/compile/build"
+	"instep/internal/engine/clients/quota"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
+	"instep/runtime/schema"
+)
+
+// place lays out a new cluster. Without a port, it takes the first free run of ports from the default on.
+func place(o Options, built *build.Result) (*deploy.Cluster, error) {
+	for _, pattern := range []string{"design", "bin", "logs", "host-*"} {
+		if names, _ := fs.Glob(os.DirFS(o.Dir), pattern); len(names) > 0 {
+			return nil, fmt.Errorf("%s has %s but no %s; a new cluster needs a folder of its own", o.Dir, names[0], deploy.FileName)
+		}
+	}
+	p := o.Plan
+	p.Groups = cmp.Or(p.Groups, 1)
+	p.Replicas = len(built.Schema.Nodes)
+	p.Layout = cmp.Or(p.Layout, deploy.NodeLayout)
+	p.Hosts = cmp.Or(p.Hosts, max(p.Replicas, min(quota.Cores(), p.Groups)))
+	for _, r := range built.Schema.Resources {
+		if o.Build.Project.Listens(r.Name, r.Kind == "port") {
+			p.Ports++
+			p.Routed = p.Routed || o.Build.Project.Resources[r.Name].TakesCommands()
+		}
+	}
+	for p.Port = cmp.Or(p.Port, deploy.DefaultPort); ; p.Port += 100 {
+		c, err := deploy.Place(p)
+		if err != nil {
+			return nil, err
+		}
+		if err := markHosts(c, built.Schema, o.Build.Project.Embedded); err != nil {
+			return nil, err
+		}
+		c.Dir = o.Dir
+		if len(p.Machines) > 0 {
+			return c, nil
+		}
+		err = portsFree(p.Port, c.PortCount())
+		if err == nil || o.Plan.Port != 0 || p.Port > lastDefaultPort {
+			return c, err
+		}
+	}
+}
+
+// markHosts finds the hosts that are forgetful, and those that run one of the embedded processes.
+func markHosts(c *deploy.Cluster, s *schema.Schema, embedded []string) error {
+	for _, n := range c.Nodes {
+		role := s.Roles[s.Nodes[n.Index].Role]
+		h := &c.Hosts[n.Host]
+		h.Forgetful = h.Forgetful || !slices.ContainsFunc(role.Vars, func(v schema.Var) bool { return v.Durable })
+		h.Embedded = slices.ContainsFunc(role.Steps, func(step schema.Step) bool { return slices.Contains(embedded, step.Process) })
+		if h.Embedded && c.Layout != deploy.NodeLayout {
+			return errors.New("a design with embedded processes needs the node layout")
+		}
+	}
+	return nil
+}
+
+const lastDefaultPort = 30000
+
+func portsFree(first, count int) error {
+	for port := first; port < first+count; port++ {
+		l, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
+		if err != nil {
+			return fmt.Errorf("the cluster needs ports %d to %d; choose others with --port: %w", first, first+count-1, err)
+		}
+		_ = l.Close()
+	}
+	return nil
+}
+
+func create(c *deploy.Cluster) (*Folder, error) {
+	if _, err := os.Stat(filepath.Join(c.Dir, deploy.FileName)); err == nil {
+		return nil, fmt.Errorf("another command has just made a cluster in %s", c.Dir)
+	}
+	err := machine.Machine{Cluster: c}.Found("")
+	if err == nil && c.TLS.Authority != "" {
+		err = recertify(c)
+	}
+	if err == nil && c.Hosts[0].Machine != "" {
+		err = addOpsFiles(c.Dir)
+	}
+	if err == nil {
+		err = errors.Join(c.Save(), deploy.SyncDir(filepath.Dir(c.Dir)))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return Open(c.Dir)
+}

@@ -1,0 +1,123 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"instep/internal/engine/process/admin"
+)
+
+// Restart restarts every host, or those of some machines, without a stop in
+// service. Hosts that share no group go together. Each round starts only when
+// the groups that it touches are whole, and may take up to timeout.
+func (f *Folder) Restart(ctx context.Context, machines []string, timeout time.Duration, progress func(string, ...any)) (int, error) {
+	var hosts []int
+	for _, name := range machines {
+		if len(f.HostsOf(name)) == 0 {
+			return 0, fmt.Errorf("the cluster has no machine %q", name)
+		}
+	}
+	for _, h := range f.Hosts {
+		if len(machines) == 0 || slices.Contains(machines, h.Machine) {
+			hosts = append(hosts, h.ID)
+		}
+	}
+	if err := f.checkRestart(ctx, hosts); err != nil {
+		return 0, err
+	}
+	rounds := f.rounds(f.Status(ctx).failedFirst(hosts))
+	for i, round := range rounds {
+		progress("round %d of %d: %d of %d hosts", i+1, len(rounds), len(round), len(hosts))
+		if err := f.restartTogether(ctx, round, timeout); err != nil {
+			return 0, err
+		}
+	}
+	return len(hosts), nil
+}
+
+// checkRestart refuses a restart after which some host could not start. Each machine has a cluster file of its own.
+func (f *Folder) checkRestart(ctx context.Context, hosts []int) error {
+	return firstError(admin.Each(hosts, func(host int) error {
+		// A host that gives no answer is waited for later, and checks again when its turn comes.
+		if report, err := f.admin.Check(ctx, host); err == nil && report.Obstacle != "" {
+			return fmt.Errorf("nothing was restarted, since host %d could not start again: %s", host, report.Obstacle)
+		}
+		return nil
+	}))
+}
+
+// rounds divides hosts into sets that share no group.
+func (f *Folder) rounds(hosts []int) (rounds [][]int) {
+	for len(hosts) > 0 {
+		var round, later []int
+		taken := map[int]bool{}
+		for _, host := range hosts {
+			groups := f.groupsOn(host)
+			if slices.ContainsFunc(groups, func(g int) bool { return taken[g] }) {
+				later = append(later, host)
+				continue
+			}
+			for _, g := range groups {
+				taken[g] = true
+			}
+			round = append(round, host)
+		}
+		rounds = append(rounds, round)
+		hosts = later
+	}
+	return rounds
+}
+
+func (f *Folder) groupsOn(hosts ...int) (groups []int) {
+	for _, n := range f.Nodes {
+		if slices.Contains(hosts, n.Host) {
+			groups = append(groups, n.Group)
+		}
+	}
+	return groups
+}
+
+func (f *Folder) restartTogether(ctx context.Context, hosts []int, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	groups := f.groupsOn(hosts...)
+	whole := func(s *Status) (bool, error) {
+		return !slices.ContainsFunc(s.Nodes, func(n Node) bool { return !n.Well() && !n.failed && slices.Contains(groups, n.Group) }), nil
+	}
+	before, err := f.await(ctx, whole)
+	if err != nil {
+		return err
+	}
+	if err := firstError(admin.Each(hosts, func(host int) error { return f.admin.Restart(ctx, host) })); err != nil {
+		return err
+	}
+	back, err := f.await(ctx, func(s *Status) (bool, error) {
+		return !slices.ContainsFunc(hosts, func(h int) bool { return s.reports[h] == nil || s.reports[h].Started.Equal(before.reports[h].Started) }), nil
+	})
+	if err != nil {
+		return err
+	}
+	// A node has caught up once it is where its group was when it came back.
+	_, err = f.await(ctx, func(s *Status) (bool, error) {
+		for _, n := range back.Nodes {
+			if slices.Contains(hosts, n.Host) && s.Nodes[n.ID].progress < n.progress+n.Lag {
+				return false, nil
+			}
+		}
+		return whole(s)
+	})
+	return err
+}
+
+func firstError(failed map[int]error) error {
+	if len(failed) == 0 {
+		return nil
+	}
+	return failed[slices.Min(slices.Collect(maps.Keys(failed)))]
+}
+
+// reliefTimeout is how long a host that is about to be fenced has to hand over what it leads.
+const reliefTimeout = 5 * time.Second

@@ -1,0 +1,108 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/versions"
+	"instep/internal/front/diag"
+)
+
+// fit reports whether a node does its share for its group.
+func (r *roller) fit(n Node) bool { return n.Well() && n.progress >= r.goals[n.ID] }
+
+// nextRound restarts those of the pending hosts that their groups can spare, if the last round is over.
+func (r *roller) nextRound(ctx context.Context, s *Status, pending, lost []int) error {
+	if len(r.moving) > 0 {
+		r.waitsFor = "some hosts have not come back from their restart; " + s.summary()
+		return nil
+	}
+	var round, taken []int
+	// Hosts whose nodes are of no use go first, and leaders last.
+	slices.SortStableFunc(pending, func(a, b int) int { return r.worth(s, a) - r.worth(s, b) })
+	for _, host := range pending {
+		groups := r.groupsOn(host)
+		if s.reports[host] == nil || !r.Local() && !r.prepared[r.Hosts[host].Machine] {
+			r.waitsFor = r.names([]int{host}) + " does not run its nodes; " + s.summary()
+		} else if r.usesHigherLevel(s, host) {
+			r.waitsFor = r.names([]int{host}) + " still uses features that the design lacks"
+		} else if r.Stop || !slices.ContainsFunc(groups, func(g int) bool { return slices.Contains(taken, g) || !r.canSpare(s, g, host) }) {
+			round = append(round, host)
+			taken = append(taken, groups...)
+		}
+	}
+	if r.Stop && len(lost) > 0 {
+		return r.unfinished("a full stop needs every host, and " + r.names(lost) + " did not answer")
+	} else if len(round) == 0 || r.Stop && len(round) < len(pending) {
+		return nil
+	}
+	r.progress("restarting %s; %d of %d still to go after that", diag.Count(len(round), "host"), len(pending)+len(lost)-len(round), len(r.Hosts))
+	failed := r.restartAs(ctx, r.target, round)
+	for _, host := range round {
+		if failed[host] != nil {
+			r.waitsFor = failed[host].Error()
+			continue
+		}
+		r.advanced = time.Now()
+		r.changed[host] = true
+		r.moving[host] = s.reports[host].Started
+	}
+	return nil
+}
+
+// worth is how much a host's nodes do for their groups.
+func (r *roller) worth(s *Status, host int) (worth int) {
+	for _, n := range r.NodesOn(host) {
+		if s.Nodes[n.ID].Role == RoleLeader {
+			worth += 2
+		} else if s.Nodes[n.ID].Well() {
+			worth++
+		}
+	}
+	return worth
+}
+
+// canSpare reports whether a group can do without a host for a while. It can if all its other nodes are fit.
+// If some are lost, the rest must still be a majority. A node that a failed step has stopped is always spared.
+func (r *roller) canSpare(s *Status, group, host int) bool {
+	fit := 0
+	lost := 0
+	for _, member := range r.Group(group) {
+		switch n := s.Nodes[member.ID]; {
+		case n.Host == host && n.failed:
+			return true
+		case n.Host == host:
+		case r.fit(n):
+			fit++
+		case r.isLost(n.Host) || n.failed:
+			lost++
+		default:
+			r.waitsFor = fmt.Sprintf("node %d has not caught up; %s", n.ID, s.summary())
+			return false
+		}
+	}
+	if lost > 0 && 2*fit <= r.Replicas {
+		r.waitsFor = fmt.Sprintf("group %d would have no majority without host %d; %s", group, host, s.summary())
+		return false
+	}
+	return true
+}
+
+// restartAs tells hosts to drain, and to start again as a version.
+func (r *roller) restartAs(ctx context.Context, v *version, hosts []int) map[int]error {
+	return admin.Each(hosts, func(host int) error {
+		choice := versions.Choice{Host: host, Hash: v.hash()}
+		// The tool's folder learns it too, since a replacement machine is made from that.
+		err := r.versions().Choose(choice)
+		if err == nil && !r.Local() {
+			err = r.admin.Choose(ctx, choice)
+		}
+		if err != nil {
+			return err
+		}
+		return r.admin.Restart(ctx, host)
+	})
+}
