@@ -53,17 +53,9 @@ func (c *demoCmd) Run(ctx context.Context, out *Output) (err error) {
 	var r demoResult
 
 	out.Progress("== Check the account store's design, within the bounds of %s", demoConfig)
-	quick := slices.DeleteFunc(check.Plan(p), func(c project.Check) bool { return filepath.Base(c.Config) != demoConfig })
-	r.Check, err = check.All(ctx, p, quick, check.Options{})
+	r.Check, err = checkQuickly(ctx, p, out)
 	if err != nil {
 		return err
-	}
-	// This configuration leaves some steps to the others, so it is no news that they never ran.
-	brief := *r.Check.Result
-	brief.NeverRan = nil
-	out.Progress("%v", &brief)
-	if checkExit(r.Check) != nil {
-		return checkExit(r.Check)
 	}
 
 	out.Progress("\n== Compile it, and start %d groups", demoGroups)
@@ -88,16 +80,11 @@ func (c *demoCmd) Run(ctx context.Context, out *Output) (err error) {
 	out.Progress("%v", r.Load)
 
 	out.Progress("\n== Restart it, stop the cluster, and replay the recording against the design")
-	_, err = cluster.Up(ctx, options)
-	if err != nil {
+	if _, err := cluster.Up(ctx, options); err != nil {
 		return out.clusterError(err)
-	} else if _, err = f.Down(ctx); err != nil {
-		return err
 	}
-	design, recording, err := (&recordingFlags{folderFlag: folderFlag{f.Dir}}).open()
+	r.Verify, err = stopAndVerify(ctx, f)
 	if err != nil {
-		return err
-	} else if r.Verify, err = verify.Run(ctx, design, recording, verify.Options{Losses: []int{}, Invariants: design.Settings.Invariants}); err != nil {
 		return err
 	}
 	out.Progress("%v\n", r.Verify)
@@ -113,6 +100,31 @@ func (c *demoCmd) Run(ctx context.Context, out *Output) (err error) {
 		return err
 	}
 	return clientVerdicts[r.Result]
+}
+
+// checkQuickly runs the check of demoConfig. One that does not pass is an error.
+func checkQuickly(ctx context.Context, p *project.Project, out *Output) (*check.Report, error) {
+	quick := slices.DeleteFunc(check.Plan(p), func(c project.Check) bool { return filepath.Base(c.Config) != demoConfig })
+	report, err := check.All(ctx, p, quick, check.Options{})
+	if err != nil {
+		return nil, err
+	}
+	// This configuration leaves some steps to the others, so it is no news that they never ran.
+	brief := *report.Result
+	brief.NeverRan = nil
+	out.Progress("%v", &brief)
+	return report, checkExit(report)
+}
+
+func stopAndVerify(ctx context.Context, f *cluster.Folder) (*verify.Result, error) {
+	if _, err := f.Down(ctx); err != nil {
+		return nil, err
+	}
+	design, recording, err := (&recordingFlags{folderFlag: folderFlag{f.Dir}}).open()
+	if err != nil {
+		return nil, err
+	}
+	return verify.Run(ctx, design, recording, verify.Options{Losses: []int{}, Invariants: design.Settings.Invariants})
 }
 
 // unpackStore writes the bundled design of the store to dir.

@@ -84,9 +84,10 @@ func (c *upCmd) Run(ctx context.Context, out *Output) error {
 	}{{"groups", c.Groups, &plan.Groups}, {"replicas", c.Replicas, &plan.Replicas}, {"port", c.Port, &plan.Port}, {"hosts", c.Hosts, &plan.Hosts}} {
 		if flag.given == nil {
 			continue
-		} else if *flag.into = *flag.given; *flag.given < 1 {
+		} else if *flag.given < 1 {
 			return fmt.Errorf("--%s must be at least 1", flag.name)
 		}
+		*flag.into = *flag.given
 	}
 	if plan.Layout == "" && plan.Hosts > 0 {
 		plan.Layout = deploy.HostLayout

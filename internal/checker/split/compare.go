@@ -144,7 +144,8 @@ func extraHistory(ctx context.Context, split, unsplit *graph) (extra []string, c
 	seen := map[[2]xxh3.Uint128]bool{}
 	for queue := []pair{{nil, split.initial(), unsplit.initial()}}; len(queue) > 0 && ctx.Err() == nil; {
 		p := queue[0]
-		queue[0], queue = pair{}, queue[1:]
+		queue[0] = pair{}
+		queue = queue[1:]
 		has := split.after(p.split)
 		allowed := unsplit.after(p.unsplit)
 		for _, event := range slices.Sorted(maps.Keys(has)) {

@@ -235,8 +235,11 @@ func (a *algorithm) declareProcess(syn *syntax.Process) {
 	if syn.Instance == nil {
 		p = a.newProcess(syn.Name, a.expand(syn.Body, nil))
 		a.addLocals(&p.unit, syn.Vars, p.ir, syn.Many)
-	} else if p = a.declareInstance(syn); p == nil {
-		return
+	} else {
+		p = a.declareInstance(syn)
+		if p == nil {
+			return
+		}
 	}
 	p.syn = syn
 	p.ir.Fairness = max(p.ir.Fairness, ir.Fairness(syn.Fairness))

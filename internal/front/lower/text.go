@@ -1,9 +1,6 @@
 package lower
 
 import (
-	"strings"
-
-	"instep/internal/front/diag"
 	"instep/internal/front/ir"
 	"instep/internal/front/syntax"
 )
@@ -59,6 +56,3 @@ func (d *Loaded) Replace(e *ir.Expr, v *ir.Var, meaning *ir.Expr, values map[*ir
 	})
 	return copied, err
 }
-
-// IsStandard reports whether a position is in a standard module.
-func IsStandard(pos diag.Pos) bool { return strings.HasPrefix(pos.File, StandardDir+"/") }

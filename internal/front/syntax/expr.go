@@ -237,7 +237,8 @@ func (p *parser) number() *Expr {
 	digits := t.text
 	base := 10
 	if digits[0] == '\\' {
-		digits, base = digits[2:], map[string]int{"b": 2, "o": 8, "h": 16}[strings.ToLower(digits[1:2])]
+		base = map[string]int{"b": 2, "o": 8, "h": 16}[strings.ToLower(digits[1:2])]
+		digits = digits[2:]
 	}
 	n, err := strconv.ParseInt(digits, base, 64)
 	if err != nil {

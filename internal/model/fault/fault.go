@@ -111,11 +111,14 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 	}
 	if addsSteps {
 		m.layout, err = layout.OfModel(m.Design, settings)
-	} else if m.layout = layout.OfAnyModel(m.Design, settings); m.layout == nil {
-		return d, nil
-	}
-	if err != nil {
-		return nil, err
+		if err != nil {
+			return nil, err
+		}
+	} else {
+		m.layout = layout.OfAnyModel(m.Design, settings)
+		if m.layout == nil {
+			return d, nil
+		}
 	}
 	if err := CheckAssumptions(m.layout); err != nil {
 		return nil, err
@@ -124,9 +127,17 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 		return nil, err
 	}
 	m.splits = inOrderOf(opts.Splits, Declarations(m.Design, m.layout))
+	m.transform(len(d.Vars), addsSteps, opts.Observe)
+	if len(m.errs) > 0 {
+		return nil, m.errs[0]
+	}
+	return m.Design, nil
+}
 
+// transform adds the model's variables and steps. The first ownVars variables are the design's own.
+func (m *model) transform(ownVars int, addsSteps, observe bool) {
 	var halves []*ir.Step
-	if !opts.Mode.isUnsplit() {
+	if !m.mode.isUnsplit() {
 		halves = cutAll(m.Design, true)
 	}
 	if addsSteps {
@@ -140,7 +151,7 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 	}
 	m.addBudget()
 	m.addLossBudget()
-	if len(bounds.Urgent) > 0 {
+	if len(m.bounds.Urgent) > 0 {
 		m.busy = addVar(m.Design, "busy", nil)
 	}
 	if m.wantsDisks() {
@@ -148,11 +159,11 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 	}
 	m.supplyValues()
 	m.deploy()
-	view := each(m.Vars[len(d.Vars):], whole)
-	if opts.Observe {
+	view := each(m.Vars[ownVars:], whole)
+	if observe {
 		m.notes = addVar(m.Design, "notes", tuple())
 	}
-	m.findUrgent(opts.Observe && opts.Mode.isUnsplit())
+	m.findUrgent(observe && m.mode.isUnsplit())
 	m.instrument(halves)
 	m.addFlushes()
 	m.prioritize()
@@ -161,14 +172,10 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 		m.addUpgrades()
 	}
 	m.addLosses()
-	m.extendBehaviour(m.Vars[len(d.Vars):], halves)
+	m.extendBehaviour(m.Vars[ownVars:], halves)
 	if m.Model.View != nil && len(view) > 0 {
 		m.Model.View = tuple(append(view, m.Model.View)...)
 	}
-	if len(m.errs) > 0 {
-		return nil, m.errs[0]
-	}
-	return m.Design, nil
 }
 
 // deploy makes the design's own steps do what they do on real nodes.

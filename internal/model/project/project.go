@@ -29,17 +29,6 @@ type Project struct {
 	Settings
 }
 
-// The values of Resource.Kind that are no kind of the runtime's.
-const (
-	// Private gives each node its own copy of a global.
-	Private = "private"
-	// Ticker is a timer whose reads wait for it to expire, and rearm it.
-	Ticker = "ticker"
-	// Input and Output are external resources that a node's own process connects to its clients.
-	Input  = "input"
-	Output = "output"
-)
-
 // Production says how to lower the design as it is compiled and replayed.
 func (p *Project) Production(lib []string) lower.Options {
 	o := lower.Options{Module: p.Module, Lib: lib, Constants: map[string]string{}, Bindings: map[string]lower.Binding{}}

@@ -107,6 +107,17 @@ type Resource struct {
 	Type string `toml:"type,omitempty"`
 }
 
+// The values of Resource.Kind that are no kind of the runtime's.
+const (
+	// Private gives each node its own copy of a global.
+	Private = "private"
+	// Ticker is a timer whose reads wait for it to expire, and rearm it.
+	Ticker = "ticker"
+	// Input and Output are external resources that a node's own process connects to its clients.
+	Input  = "input"
+	Output = "output"
+)
+
 // IsReply reports whether a resource is the output that answers some input.
 func (s Settings) IsReply(name string) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(s.Resources)), func(r Resource) bool { return r.Replies == name })

@@ -17,11 +17,6 @@ import (
 )
 
 const (
-	// Each write that may turn out to be of unknown outcome can double the cost of
-	// ordering every later command. So a command on a tag is charged double for each
-	// open write past cheapOpen, and the tag is retired when it has spent tagLife.
-	tagLife, cheapOpen, maxOpen = 400, 3, 9
-
 	maxPipeline = 4
 	onceTries   = 6
 	// replyTimeout is longer than a node holds a request, so that its refusals are seen too.

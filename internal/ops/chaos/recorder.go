@@ -14,6 +14,15 @@ import (
 	"instep/internal/ops/resp"
 )
 
+// Each write that may turn out to be of unknown outcome can double the cost of
+// ordering every later command. So a command on a tag is charged double for each
+// open write past cheapOpen, and the tag is retired when it has spent tagLife.
+const (
+	tagLife   = 400
+	cheapOpen = 3
+	maxOpen   = 9
+)
+
 // tag is a few keys in one hash slot, which several clients use at once.
 type tag struct {
 	name  string

@@ -61,17 +61,8 @@ func prepare(ctx context.Context, o Options) (f *Folder, unlock func(), err erro
 	if f == nil {
 		f, err = create(created)
 	}
-	if err == nil && o.Plan.RetainMiB > 0 && o.Plan.RetainMiB != f.RetainMiB {
-		f.RetainMiB = o.Plan.RetainMiB
-		err = f.Save()
-	}
-	if err == nil && o.Plan.DiskMiB > 0 && o.Plan.DiskMiB != f.DiskMiB {
-		f.DiskMiB = o.Plan.DiskMiB
-		err = f.Save()
-	}
-	if err == nil && o.Plan.MemoryMiB > 0 && o.Plan.MemoryMiB != f.MemoryMiB {
-		f.MemoryMiB = o.Plan.MemoryMiB
-		err = f.Save()
+	if err == nil {
+		err = f.setBudgets(o.Plan)
 	}
 	if err == nil {
 		err = errors.Join(f.resolveChange(), f.setChecking(o))
@@ -84,6 +75,24 @@ func prepare(ctx context.Context, o Options) (f *Folder, unlock func(), err erro
 		return nil, nil, err
 	}
 	return f, unlock, nil
+}
+
+// setBudgets saves those of the plan's budgets that are set.
+func (f *Folder) setBudgets(p deploy.Plan) error {
+	changed := false
+	set := func(budget *int64, mib int64) {
+		if mib > 0 && mib != *budget {
+			*budget = mib
+			changed = true
+		}
+	}
+	set(&f.RetainMiB, p.RetainMiB)
+	set(&f.DiskMiB, p.DiskMiB)
+	set(&f.MemoryMiB, p.MemoryMiB)
+	if !changed {
+		return nil
+	}
+	return f.Save()
 }
 
 // matches refuses a plan that asks for another cluster than this one.

@@ -51,9 +51,11 @@ func Open(ctx context.Context, f *cluster.Folder, path string) (*Target, error) 
 	s, err := subject.Open(ctx, p, nil, constants)
 	if err != nil {
 		return nil, err
-	} else if nodes, ports := len(s.Built.Schema.Nodes), len(s.Description.Ports); ports == 0 {
+	}
+	ports := len(s.Description.Ports)
+	if ports == 0 {
 		return nil, errors.New("the design has no port for clients")
-	} else if nodes != f.Replicas || ports != max(f.Ports, 1) {
+	} else if len(s.Built.Schema.Nodes) != f.Replicas || ports != max(f.Ports, 1) {
 		return nil, fmt.Errorf("%s is not the cluster's design: it has other nodes or ports", path)
 	}
 	return &Target{f, s}, nil

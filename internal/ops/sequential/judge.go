@@ -98,7 +98,9 @@ func (t *translator) partition(attempts []workload.Attempt, cluster *deploy.Clus
 		a := &attempts[i]
 		if a.Port != t.nth {
 			continue
-		} else if a.Outcome, err = t.outcome(a); err != nil {
+		}
+		a.Outcome, err = t.outcome(a)
+		if err != nil {
 			return nil, err
 		}
 		request, group := t.request(a, cluster)

@@ -63,11 +63,16 @@ func Load(p *project.Project, production lower.Options, s *schema.Schema, ports 
 	if p.Specification == nil {
 		if len(ports) != 1 || ports[0].TakesCommands() {
 			return nil, nil
-		} else if init = spec.fromMonitor(loaded); init == nil {
+		}
+		init = spec.fromMonitor(loaded)
+		if init == nil {
 			return nil, nil
 		}
-	} else if init, err = spec.fromSettings(loaded, p); err != nil {
-		return nil, err
+	} else {
+		init, err = spec.fromSettings(loaded, p)
+		if err != nil {
+			return nil, err
+		}
 	}
 	spec.port = ports[spec.nth]
 	spec.program = eval.New(&ir.Design{Name: loaded.Design.Name, Sources: loaded.Design.Sources, Vars: spec.arguments, Defs: loaded.Design.Defs})

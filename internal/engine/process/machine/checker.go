@@ -30,13 +30,10 @@ func (m Machine) keepChecker(ctx context.Context, machine string, log *slog.Logg
 		started := time.Now()
 		p, err := m.StartChecker(machine)
 		if p != nil {
-			select {
-			case <-ctx.Done():
-				_ = p.Signal(Drain) // it may not hold its lock yet
+			if p.outlasts(ctx) {
 				return
-			case <-p.Exited:
-				err = p.Err
 			}
+			err = p.Err
 		}
 		retry = nextRetry(retry, started)
 		if err != nil {

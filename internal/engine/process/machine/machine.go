@@ -96,6 +96,17 @@ type Process struct {
 	Err    error
 }
 
+// outlasts waits for the process to end, and reports whether ctx ended first. It then tells the process to drain.
+func (p *Process) outlasts(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		_ = p.Signal(Drain) // it may not hold its lock yet
+		return true
+	case <-p.Exited:
+		return false
+	}
+}
+
 // maxLog is the size past which a log file is set aside at the next start.
 const maxLog = 8 << 20
 

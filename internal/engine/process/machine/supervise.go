@@ -75,13 +75,10 @@ func (m Machine) keep(ctx context.Context, host int, args []string, log *slog.Lo
 		started := time.Now()
 		p, err := m.Start(host, append([]string{"--generation", strconv.Itoa(m.Hosts[host].Generation)}, args...)...)
 		if err == nil {
-			select {
-			case <-ctx.Done():
-				_ = p.Signal(Drain) // it may not hold its lock yet
+			if p.outlasts(ctx) {
 				return
-			case <-p.Exited:
-				err = p.Err
 			}
+			err = p.Err
 			if m.Hosts[host].Forgetful {
 				log.Error("not restarting a host whose design keeps nothing on disk", "host", host, "reason", err)
 				return
