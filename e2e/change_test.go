@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -109,11 +110,19 @@ func planFleet(t *testing.T, design, settings string, addresses ...string) *flee
 	f.cluster = &cluster{file, t}
 	for range addresses {
 		own := t.TempDir()
-		must(t, os.CopyFS(own, os.DirFS(dir)))
+		copyPrograms(t, own, dir)
 		f.dirs = append(f.dirs, own)
 		t.Cleanup(func() { remove(t, own) })
 	}
 	return f
+}
+
+// copyPrograms copies a folder whose programs will be run. No other test may fork meanwhile:
+// its child would hold a program open for writing, and Linux then refuses to run it.
+func copyPrograms(t testing.TB, to, from string) {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	must(t, os.CopyFS(to, os.DirFS(from)))
 }
 
 func (f *fleet) command(m int, flags ...string) []string {
@@ -142,7 +151,7 @@ func (f *fleet) change(design string) {
 	for _, dir := range f.dirs {
 		for _, part := range []string{"bin", "design"} {
 			must(f.t, os.RemoveAll(filepath.Join(dir, part)))
-			must(f.t, os.CopyFS(filepath.Join(dir, part), os.DirFS(filepath.Join(f.Dir, part))))
+			copyPrograms(f.t, filepath.Join(dir, part), filepath.Join(f.Dir, part))
 		}
 	}
 }

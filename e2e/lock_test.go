@@ -1,13 +1,11 @@
 package e2e
 
 import (
-	"math/rand/v2"
 	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 )
 
 type lockRequest struct {
@@ -63,13 +61,15 @@ func TestTheLockLosesNoUpdateUnderKills(t *testing.T) {
 	var clients []func()
 	for i := range 2 * keepers {
 		keeper, vault := c.client(i%keepers, 0), c.client(vaultNode, 0)
+		var pause backoff
 		clients = append(clients, func() {
 			var grant, r lockReply
 			floor := highest.Load()
 			if keeper.call(lockRequest{Op: "acquire"}, &grant) != nil || !grant.OK {
-				time.Sleep(rand.N(20 * time.Millisecond))
+				pause.wait()
 				return
 			}
+			pause.reset()
 			if _, twice := seen.LoadOrStore(grant.N, true); twice || grant.N <= floor {
 				t.Errorf("token %d was granted twice, or after %d", grant.N, floor)
 			}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -272,12 +273,25 @@ func workers(t testing.TB, each ...func()) (stop func()) {
 	return stop
 }
 
+// backoff makes a client that keeps losing to others wait ever longer, so that one of them wins on a disk of any speed.
+type backoff struct{ losses int }
+
+func (b *backoff) wait() {
+	time.Sleep(rand.N(20 * time.Millisecond << min(b.losses/4, 6)))
+	b.losses++
+}
+
+func (b *backoff) reset() { b.losses = 0 }
+
 // killInTurn kills and restarts nodes, and waits each time until the load has made some more progress.
+// The load may be as slow as the disk is, but must not stand still.
 func (c *cluster) killInTurn(progress func() int64, more int64, nodes ...int) {
 	c.t.Helper()
 	advance := func() {
-		goal := progress() + more
-		eventually(c.t, "the load went on", func() bool { return progress() >= goal })
+		for goal := progress() + more; progress() < goal; {
+			before := progress()
+			eventually(c.t, "the load went on", func() bool { return progress() > before })
+		}
 	}
 	for _, node := range nodes {
 		advance()

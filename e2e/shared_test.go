@@ -3,13 +3,11 @@ package e2e
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 )
 
 type registerReply struct {
@@ -26,6 +24,7 @@ func TestTheSharedVariableCountsEachUpdateOnce(t *testing.T) {
 	var clients []func()
 	for node := range 3 {
 		port := c.client(node, 0)
+		var pause backoff
 		clients = append(clients, func() {
 			var r registerReply
 			floor := added.Load()
@@ -35,11 +34,12 @@ func TestTheSharedVariableCountsEachUpdateOnce(t *testing.T) {
 					t.Errorf("two updates saw %d, or one saw it after %d were done", r.Old, floor)
 				}
 				added.Add(1)
+				pause.reset()
 				return
 			case !errors.Is(err, errNotSent) && r.Result != "busy":
 				unknown.Add(1)
 			}
-			time.Sleep(rand.N(20 * time.Millisecond))
+			pause.wait()
 		})
 	}
 	stop := workers(t, clients...)
