@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"syscall"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -211,6 +212,11 @@ func (c *Cluster) Save() error {
 
 // WriteFile replaces a file so that a crash leaves either the old content or the new.
 func WriteFile(name string, content []byte, mode os.FileMode) error {
+	if mode&0o100 != 0 {
+		// A child that is forked meanwhile would hold the program open for writing, and Linux then refuses to run it.
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
+	}
 	f, err := os.CreateTemp(filepath.Dir(name), "."+filepath.Base(name)+"-")
 	if err != nil {
 		return err
