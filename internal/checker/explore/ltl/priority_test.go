@@ -1,0 +1,3 @@
+package ltl
+
+import _ "instep/internal/selftest/lowpriority"

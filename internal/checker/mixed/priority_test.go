@@ -1,0 +1,3 @@
+package mixed_test
+
+import _ "instep/internal/selftest/lowpriority"

@@ -1,0 +1,3 @@
+package split
+
+import _ "instep/internal/selftest/lowpriority"

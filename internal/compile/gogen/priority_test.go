@@ -1,0 +1,3 @@
+package gogen_test
+
+import _ "instep/internal/selftest/lowpriority"

@@ -1,0 +1,3 @@
+package advisor_test
+
+import _ "instep/internal/selftest/lowpriority"

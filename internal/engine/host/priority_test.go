@@ -1,0 +1,3 @@
+package host_test
+
+import _ "instep/internal/selftest/lowpriority"

@@ -1,0 +1,3 @@
+package lower
+
+import _ "instep/internal/selftest/lowpriority"

@@ -1,0 +1,3 @@
+package std_test
+
+import _ "instep/internal/selftest/lowpriority"

@@ -1,0 +1,3 @@
+package conform_test
+
+import _ "instep/internal/selftest/lowpriority"

@@ -1,0 +1,3 @@
+package storeplant
+
+import _ "instep/internal/selftest/lowpriority"

@@ -1,0 +1,3 @@
+package storesim_test
+
+import _ "instep/internal/selftest/lowpriority"
