@@ -20,18 +20,19 @@ type chooser struct {
 	source  *rand.PCG
 	profile *profile
 
-	walk, phase uint64  // salts
-	spread      float64 // weights range over this many powers of two
-	rarity      float64 // an alternative that is always enabled is this many powers of two rarer
-	calm        float64 // multiplies the weights of faults
-	sluggish    float64 // the share of parts and outermost branches that are put off throughout
-	turnover    float64 // the chance that a phase ends at a step
-	stubborn    float64 // the share of actors that are
-	cutOff      float64 // the share of actors on the small side of the partition
+	walkSalt       uint64
+	phaseSalt      uint64
+	weightRange    float64 // weights range over this many powers of two
+	rarity         float64 // an alternative that is always enabled is this many powers of two rarer
+	faultWeight    float64 // multiplies the weights of faults
+	delayedShare   float64 // the share of parts and outermost branches that are put off throughout
+	phaseEndChance float64 // the chance that a phase ends at a step
+	stubbornShare  float64 // the share of actors that are stubborn
+	minorityShare  float64 // the share of actors on the small side of the partition
 
-	momentum  float64     // multiplies the weights of the actors of the last step
-	favourite value.Value // the actor for whose feature the leg started
-	favour    float64     // multiplies its weights
+	lastActorWeight float64     // multiplies the weights of the actors of the last step
+	favourite       value.Value // the actor for whose feature the leg started
+	favouriteWeight float64     // multiplies its weights
 
 	// boost multiplies the chance of trying something rare. It grows while nothing can be done.
 	boost    float64
@@ -69,21 +70,21 @@ func (c *chooser) Seed(seed uint64, stream int64) {
 
 // drawWeights starts a walk, or a leg of one.
 func (c *chooser) drawWeights() {
-	c.walk = c.Uint64()
-	c.spread = c.between(0, 4)
+	c.walkSalt = c.Uint64()
+	c.weightRange = c.between(0, 4)
 	c.rarity = c.between(1, 7)
-	c.momentum = math.Exp2(c.between(0, 4))
-	c.favour = math.Exp2(c.between(0, 4))
+	c.lastActorWeight = math.Exp2(c.between(0, 4))
+	c.favouriteWeight = math.Exp2(c.between(0, 4))
 	c.favourite = value.None
-	c.calm = math.Exp2(-max(c.between(-4, 8), 0))
-	c.sluggish = c.between(0, 0.3)
-	c.turnover = math.Exp2(-c.between(2, 6))
+	c.faultWeight = math.Exp2(-max(c.between(-4, 8), 0))
+	c.delayedShare = c.between(0, 0.3)
+	c.phaseEndChance = math.Exp2(-c.between(2, 6))
 }
 
 func (c *chooser) drawPhase() {
-	c.phase = c.Uint64()
-	c.stubborn = c.between(0, 0.6)
-	c.cutOff = c.between(-0.3, 0.5)
+	c.phaseSalt = c.Uint64()
+	c.stubbornShare = c.between(0, 0.6)
+	c.minorityShare = c.between(-0.3, 0.5)
 }
 
 // eagerness is near 1 for what is nearly always enabled, and near 0 for the rest.
@@ -92,16 +93,18 @@ func (c *chooser) eagerness(key uint64) float64 {
 	return e * e * e * e
 }
 
-func (c *chooser) weight(key uint64) float64 { return math.Exp2(-c.spread * fraction(c.walk, key)) }
+func (c *chooser) weight(key uint64) float64 {
+	return math.Exp2(-c.weightRange * fraction(c.walkSalt, key))
+}
 
-// rare is the chance that an actor takes a part or an outermost branch when it could.
-func (c *chooser) rare(key uint64) float64 {
-	chance := math.Exp2(-c.rarity * c.eagerness(key) * (0.5 + fraction(c.walk+1, key)))
-	if fraction(c.walk+3, key) < c.sluggish {
+// takeChance is the chance that an actor takes a part or an outermost branch when it could.
+func (c *chooser) takeChance(key uint64) float64 {
+	chance := math.Exp2(-c.rarity * c.eagerness(key) * (0.5 + fraction(c.walkSalt+1, key)))
+	if fraction(c.walkSalt+3, key) < c.delayedShare {
 		chance /= 32
 	}
 	if len(c.trying.Actors) > 0 {
-		if actor := c.trying.Actors[0].Digest(); fraction(c.phase, actor) < c.stubborn && fraction(c.phase+actor, key) < 0.7 {
+		if actor := c.trying.Actors[0].Digest(); fraction(c.phaseSalt, actor) < c.stubbornShare && fraction(c.phaseSalt+actor, key) < 0.7 {
 			chance /= 256
 		}
 	}
@@ -119,19 +122,19 @@ func (c *chooser) cost() float64 {
 	return 1 + eagerCost*c.eagerness(cmp.Or(c.outermost, c.trying.Key))
 }
 
-// apart reports whether the partition separates the part's actor from x, or from an actor named in the record or tuple x.
-func (c *chooser) apart(x value.Value) bool {
-	if c.cutOff <= 0 || len(c.trying.Actors) == 0 {
+// separates reports whether the partition lies between the part's actor and x, or an actor named in the record or tuple x.
+func (c *chooser) separates(x value.Value) bool {
+	if c.minorityShare <= 0 || len(c.trying.Actors) == 0 {
 		return false
 	} else if x.IsFunc() {
 		for _, field := range x.Items() {
-			if !field.IsFunc() && c.apart(field) {
+			if !field.IsFunc() && c.separates(field) {
 				return true
 			}
 		}
 		return false
 	}
-	small := func(actor uint64) bool { return fraction(c.phase+1, actor) < c.cutOff }
+	small := func(actor uint64) bool { return fraction(c.phaseSalt+1, actor) < c.minorityShare }
 	return c.profile.isActor[x.Digest()] && small(x.Digest()) != small(c.trying.Actors[0].Digest())
 }
 
@@ -141,17 +144,17 @@ const acrossPartition = 1.0 / 256
 func (c *chooser) partWeight(p *explore.Part) float64 {
 	c.trying = p
 	key := p.Key
-	w := c.weight(key) * c.rare(key)
+	w := c.weight(key) * c.takeChance(key)
 	if p.Fault {
-		w *= c.calm
+		w *= c.faultWeight
 	}
 	for i, actor := range p.Actors {
 		if actor == c.favourite && !actor.IsNone() {
-			w *= c.favour
+			w *= c.favouriteWeight
 		}
 		if i == 0 {
 			w *= c.weight(actor.Digest() + 1)
-		} else if c.apart(actor) {
+		} else if c.separates(actor) {
 			w *= acrossPartition
 		}
 	}
@@ -205,7 +208,7 @@ func (c *chooser) Branch(at diag.Pos, n int, try func(int) bool) bool {
 	outermost := c.outermost == 0 && c.trying != nil
 	for i := range uint64(n) {
 		w := c.weight(key + i)
-		if outermost && !c.attempts(c.rare(key+i)) {
+		if outermost && !c.attempts(c.takeChance(key+i)) {
 			w = 0
 		}
 		c.weights = append(c.weights, w)
@@ -236,7 +239,7 @@ func (c *chooser) Element(at diag.Pos, set []value.Value, try func(int) bool) bo
 	}
 	base := len(c.weights)
 	key := explore.PlaceKey(at)
-	bias := fraction(c.walk+2, key)
+	bias := fraction(c.walkSalt+2, key)
 	w := 1.0
 	// A lone element is no choice. The first of several is often the orderly one, such as a queue's head.
 	if len(set) == 1 && set[0].IsInt() {
@@ -251,7 +254,7 @@ func (c *chooser) Element(at diag.Pos, set []value.Value, try func(int) bool) bo
 		case bias < 0.8:
 			w = c.weight(key + x.Digest())
 		}
-		if c.trying != nil && c.apart(x) && !c.attempts(acrossPartition) {
+		if c.trying != nil && c.separates(x) && !c.attempts(acrossPartition) {
 			c.weights = append(c.weights, 0)
 		} else {
 			c.weights = append(c.weights, w)

@@ -21,18 +21,18 @@ type view struct {
 	numbers [][maxNumbers]int64
 }
 
-// cast is the actors of a model: the ids of its processes, or the values that its actions range over.
-type cast struct {
+// actorSet is the actors of a model: the ids of its processes, or the values that its actions range over.
+type actorSet struct {
 	actors  []value.Value
 	isActor map[uint64]bool // by digest
 }
 
-func (c *cast) newView() view {
+func (c *actorSet) newView() view {
 	return view{value.None, make([]uint64, len(c.actors)+1), make([][maxNumbers]int64, len(c.actors)+1)}
 }
 
 // shape hashes v without its integers, and looks no more than depth collections deep.
-func (c *cast) shape(v value.Value, depth int) uint64 {
+func (c *actorSet) shape(v value.Value, depth int) uint64 {
 	h := uint64(v.Kind())
 	switch v.Kind() {
 	case value.KindInt:
@@ -85,7 +85,7 @@ func gather(into []int64, v value.Value) []int64 {
 }
 
 // look makes w the view of v.
-func (c *cast) look(w *view, v value.Value) {
+func (c *actorSet) look(w *view, v value.Value) {
 	if w.of == v {
 		return
 	}
@@ -123,7 +123,7 @@ type number struct{ variable, place int }
 
 // survey is what a few walks have shown about the views.
 type survey struct {
-	cast
+	actorSet
 	before, after []view
 	shaped        []bool // for each variable, that its shapes change
 	moves         map[number]int
@@ -131,8 +131,8 @@ type survey struct {
 	echoes map[[2]number]int
 }
 
-func newSurvey(c cast, variables int) *survey {
-	s := &survey{cast: c, shaped: make([]bool, variables), moves: map[number]int{}, echoes: map[[2]number]int{}}
+func newSurvey(c actorSet, variables int) *survey {
+	s := &survey{actorSet: c, shaped: make([]bool, variables), moves: map[number]int{}, echoes: map[[2]number]int{}}
 	for range variables {
 		s.before = append(s.before, c.newView())
 		s.after = append(s.after, c.newView())
@@ -187,7 +187,7 @@ func (s *survey) references(n number) (list []number) {
 // variables, and how a number or two of its own compare with their references or, failing
 // those, with the other actors'. A feature does not say whose it is, so there are few in all.
 type extractor struct {
-	*cast
+	*actorSet
 	views    []view
 	shaped   []int // variables
 	compared []comparison
@@ -204,7 +204,7 @@ const maxShaped = 8
 
 // newExtractor draws what to look at. It prefers numbers that change often and have a reference.
 func (s *survey) newExtractor(rng *rand.Rand) *extractor {
-	x := &extractor{cast: &s.cast, maxAge: 2 + rng.Uint64N(3)}
+	x := &extractor{actorSet: &s.actorSet, maxAge: 2 + rng.Uint64N(3)}
 	for range s.after {
 		x.views = append(x.views, s.newView())
 	}

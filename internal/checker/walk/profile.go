@@ -34,7 +34,7 @@ const (
 )
 
 func newProfile(ctx context.Context, sample *explore.Sample, walks Walks) *profile {
-	c := cast{isActor: map[uint64]bool{}}
+	c := actorSet{isActor: map[uint64]bool{}}
 	partsOf := map[uint64][]int{}
 	for i, p := range sample.Parts {
 		for _, actor := range p.Actors {
@@ -56,7 +56,7 @@ func newProfile(ctx context.Context, sample *explore.Sample, walks Walks) *profi
 	}
 
 	w := newWalker(sample, learned)
-	w.extractor = &extractor{cast: &learned.cast}
+	w.extractor = &extractor{actorSet: &learned.actorSet}
 	enabled := map[uint64]int{}
 	watched := map[uint64]int{}
 	for i := int64(1); i <= trialWalks && ctx.Err() == nil; i++ {

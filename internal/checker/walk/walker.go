@@ -92,7 +92,7 @@ func (w *walker) walk(tries, guided int) (steps int, err error) {
 
 // step looks for a successor. Each time that it finds none, it is more willing to try what is rare.
 func (w *walker) step(first bool) (err error) {
-	if first || w.Float64() < w.turnover {
+	if first || w.Float64() < w.phaseEndChance {
 		w.drawPhase()
 		for i := range w.partWeights {
 			w.partWeights[i] = w.partWeight(&w.sample.Parts[i])
@@ -114,7 +114,7 @@ func (w *walker) step(first bool) (err error) {
 		w.weights = append(w.weights, w.partWeights...)
 		if w.at.From != nil {
 			for _, i := range w.profile.related[w.at.Part()] {
-				w.weights[i] *= w.momentum
+				w.weights[i] *= w.lastActorWeight
 			}
 		}
 		w.declined = false
