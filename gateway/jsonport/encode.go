@@ -126,7 +126,8 @@ func (e *encoder) appendBytes(content []byte) {
 // nested encodes an array or an object.
 func (e *encoder) nested(t *schema.Type, text []byte, depth int) (err error) {
 	outer := len(e.members)
-	if e.members, err = split(e.members, text); err != nil {
+	e.members, err = split(e.members, text)
+	if err != nil {
 		return err
 	}
 	switch members, isArray := e.members[outer:], text[0] == '['; {
@@ -202,7 +203,8 @@ func (e *encoder) element(t *schema.Type, text []byte, depth int) (key, value st
 	if text[0] != '[' || err != nil || len(pair) != 2 {
 		return "", "", errors.New("a function is a list of [key, value] pairs")
 	}
-	if key, err = e.apart(t.Key, pair[0].text, depth); err == nil {
+	key, err = e.apart(t.Key, pair[0].text, depth)
+	if err == nil {
 		value, err = e.apart(t.Elem, pair[1].text, depth)
 	}
 	return key, value, err
@@ -221,7 +223,8 @@ func (e *encoder) apart(t *schema.Type, text []byte, depth int) (string, error) 
 func (e *encoder) record(t *schema.Type, object []member, depth int) (err error) {
 	shape := shapeOf(t, object)
 	if shape < 0 {
-		if object, err = distinct(object); err != nil {
+		object, err = distinct(object)
+		if err != nil {
 			return err
 		}
 		shape = shapeOf(t, object)

@@ -222,7 +222,8 @@ func (c *conn) Ended() {
 	if c.done() {
 		c.close()
 	} else if !c.ending {
-		c.ending, c.since = true, c.port.net.Now()
+		c.ending = true
+		c.since = c.port.net.Now()
 	}
 }
 
@@ -241,7 +242,8 @@ func (c *conn) close() {
 
 func (c *conn) Closed(error) {
 	c.seat.Leave()
-	c.gone, c.since = true, c.port.net.Now()
+	c.gone = true
+	c.since = c.port.net.Now()
 	if c.seq > 0 {
 		c.port.closed = append(c.port.closed, c.id)
 	}

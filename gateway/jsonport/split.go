@@ -79,7 +79,8 @@ func split(members []member, text []byte) ([]member, error) {
 		}
 		m.text, rest = cut(rest)
 		if ok && closing == '}' {
-			if m.name, ok = unquote(m.text); ok {
+			m.name, ok = unquote(m.text)
+			if ok {
 				rest, ok = after(rest, ':')
 			}
 			m.text, rest = cut(rest)

@@ -35,7 +35,8 @@ func Supply[T any](name string, r Resource[T]) Option {
 			return fmt.Errorf("the design has no external resource %s", name)
 		}
 		a := &adapter[T]{user: r, schema: s.design.Schema, resource: all[res]}
-		s.Resources[name], s.closers = a, append(s.closers, a.abortReads)
+		s.Resources[name] = a
+		s.closers = append(s.closers, a.abortReads)
 		return nil
 	}
 }

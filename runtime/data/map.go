@@ -199,14 +199,17 @@ func (p *page[K, V]) split(at int) {
 	right := &page[K, V]{owner: p.owner}
 	separator := left.keys[half]
 	if left.kids == nil {
-		right.keys, right.values = slices.Clone(left.keys[half:]), slices.Clone(left.values[half:])
+		right.keys = slices.Clone(left.keys[half:])
+		right.values = slices.Clone(left.values[half:])
 		left.values = slices.Delete(left.values, half, pageKeys)
 	} else {
-		right.keys, right.kids = slices.Clone(left.keys[half+1:]), slices.Clone(left.kids[half+1:])
+		right.keys = slices.Clone(left.keys[half+1:])
+		right.kids = slices.Clone(left.kids[half+1:])
 		left.kids = slices.Delete(left.kids, half+1, pageKeys+1)
 	}
 	left.keys = slices.Delete(left.keys, half, pageKeys)
-	p.keys, p.kids = slices.Insert(p.keys, at, separator), slices.Insert(p.kids, at+1, right)
+	p.keys = slices.Insert(p.keys, at, separator)
+	p.kids = slices.Insert(p.kids, at+1, right)
 	p.pack()
 }
 
@@ -234,7 +237,8 @@ func (m *Map[K, V, O]) slot(key K) (value *V, found bool) {
 	at, found := search[K, V, O](p, key)
 	if !found {
 		var zero V
-		p.keys, p.values = slices.Insert(p.keys, at, key), slices.Insert(p.values, at, zero)
+		p.keys = slices.Insert(p.keys, at, key)
+		p.values = slices.Insert(p.values, at, zero)
 		m.size++
 		if m.size > largeMap {
 			p.pack()
@@ -287,7 +291,8 @@ func (m *Map[K, V, O]) remove(p *page[K, V], key K) (empty bool) {
 	at, found := search[K, V, O](p, key)
 	if p.kids == nil {
 		if found {
-			p.keys, p.values = slices.Delete(p.keys, at, at+1), slices.Delete(p.values, at, at+1)
+			p.keys = slices.Delete(p.keys, at, at+1)
+			p.values = slices.Delete(p.values, at, at+1)
 			m.size--
 		}
 		return len(p.keys) == 0

@@ -211,7 +211,8 @@ func (c *compiler) word(at *Term, p *Param, i int, optional bool) (err error) {
 	}
 	encodings := map[string]string{}
 	for _, word := range words {
-		if encodings[word], err = c.symbol(at, word); err != nil {
+		encodings[word], err = c.symbol(at, word)
+		if err != nil {
 			return err
 		}
 	}
@@ -275,7 +276,8 @@ func (c *compiler) distinct(term *Term, t *schema.Type) (err error) {
 	case t.Kind == schema.Set && p.group == 1:
 		p.key, err = c.group(term, 0, t.Elem)
 	case t.Kind == schema.Func && p.group == 2:
-		if p.key, err = c.group(term, 0, t.Key); err == nil {
+		p.key, err = c.group(term, 0, t.Key)
+		if err == nil {
 			p.inner, err = c.group(term, 1, t.Elem)
 		}
 	default:

@@ -41,7 +41,8 @@ func NewOrderBook(s *schema.Schema, port schema.Resource, o Orders) (*OrderBook,
 		if err != nil {
 			return nil, err
 		}
-		if book.templates[name], err = NewTemplate(s, port.Read, term); err != nil {
+		book.templates[name], err = NewTemplate(s, port.Read, term)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -81,7 +81,8 @@ func (c patternCompiler) value(t *schema.Type, when *Term, path []string, wanted
 }
 
 func (c patternCompiler) record(t *schema.Type, when *Term, path []string) (all []Pattern, first error) {
-	at, fields := c.part, slices.Clone(path[:min(1, len(path))])
+	at := c.part
+	fields := slices.Clone(path[:min(1, len(path))])
 	if when != nil {
 		fields = append(fields, when.Fields...)
 	}

@@ -98,7 +98,8 @@ func New(d *Design, index int, env Env) *Node {
 			r.sent = make([]uint64, 2*size)
 			r.unread = make([]int, size)
 			for j := range r.streams {
-				r.streams[j].sender, r.streams[j].lane = j/2, wire.Lane(j%2)
+				r.streams[j].sender = j / 2
+				r.streams[j].lane = wire.Lane(j % 2)
 			}
 		}
 	}
@@ -117,7 +118,8 @@ func (n *Node) Steps() uint64 { return n.steps }
 // Boot starts the node, after any recovery. It is called once.
 func (n *Node) Boot(state record.BootState, now time.Duration) {
 	n.machine.Restart()
-	n.nonce, n.tx.call = NewNonce(n.env.Random()), record.Call{}
+	n.nonce = NewNonce(n.env.Random())
+	n.tx.call = record.Call{}
 	n.tx.chain = n.nonce
 	n.now = now
 	n.booted = now
@@ -147,7 +149,8 @@ func (n *Node) Stop() {
 // Recording gives the events since the last call. They are valid until the node is next used.
 func (n *Node) Recording() []byte {
 	events := n.tx.Rec
-	n.tx.Rec, n.tx.call = reuse(events), record.Call{}
+	n.tx.Rec = reuse(events)
+	n.tx.call = record.Call{}
 	return events
 }
 

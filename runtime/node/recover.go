@@ -57,7 +57,8 @@ func (n *Node) Replay(events string) (err error) {
 		if cause := recover(); cause != nil {
 			err = n.explain(cause)
 		}
-		if tx.replay = nil; err != nil {
+		tx.replay = nil
+		if err != nil {
 			err = fmt.Errorf("event %d: %w", n.events, err)
 		}
 	}()

@@ -166,7 +166,8 @@ func (n *Node) Acknowledged(res, to, k int) {
 
 // Supply sets the implementation of a resource that is not a standard one.
 func (n *Node) Supply(res int, s Supplied) {
-	n.resources[res].supplied, n.supplied = s, append(n.supplied, s)
+	n.resources[res].supplied = s
+	n.supplied = append(n.supplied, s)
 }
 
 // Notify wakes the steps that wait for a resource.
@@ -219,7 +220,8 @@ func (r *resource) consumeMessage(s *stream) {
 		if other.items[other.head].arrival > arrival {
 			break
 		}
-		r.ready[i], r.ready[i+1] = r.ready[i+1], s
+		r.ready[i] = r.ready[i+1]
+		r.ready[i+1] = s
 	}
 	if s.messages.len() == 0 {
 		r.ready = r.ready[:i]
@@ -236,7 +238,8 @@ func (n *Node) rearm(r *resource) {
 	if s.Jitter > 0 && r.deadline == Never {
 		r.jitter = time.Duration(n.env.Random() % uint64(s.Jitter))
 	}
-	r.expired, r.deadline = false, n.now+s.period()
+	r.expired = false
+	r.deadline = n.now + s.period()
 	if s.Jitter > 0 {
 		r.deadline += r.jitter
 	} else if grain := min(s.period()/4, maxGrain); grain > 0 {

@@ -47,7 +47,8 @@ func addDeclared(files map[string][]byte, name string, p *project.Project, progr
 	declared.Ports = map[string]declare.Port{}
 	for _, r := range s.Resources {
 		if settings := p.Resources[r.Name]; r.Kind == node.KindPort && settings.RepliesOnce() {
-			if declared.Ports[r.Name], err = (port{p, s, r, settings}).declarations(); err != nil {
+			declared.Ports[r.Name], err = (port{p, s, r, settings}).declarations()
+			if err != nil {
 				return p.Locate(err)
 			}
 		}

@@ -117,7 +117,8 @@ func (w *writer) read(s *types.Stmt) {
 func (w *writer) write(s *types.Stmt) {
 	tx := w.machine.tx
 	r := s.Resource
-	res, lane := w.resources[r].name, inNode(choose(s.View.Early(), "Early", "Held"))
+	res := w.resources[r].name
+	lane := inNode(choose(s.View.Early(), "Early", "Held"))
 	var index goExpr
 	if s.Index != nil {
 		index = w.cheap("index", w.expr(s.Index))

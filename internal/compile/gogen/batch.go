@@ -15,7 +15,8 @@ import (
 func (w *writer) forLoop(s *types.Stmt) {
 	first := w.define("first", w.expr(s.Index), types.IntType)
 	last := w.define("last", w.expr(s.Value), types.IntType)
-	body, i := s.Branches[0].Body, newVar(s.Local.Name)
+	body := s.Branches[0].Body
+	i := newVar(s.Local.Name)
 	w.beforeLoop(operands(body...)...)
 	prefetch := w.prefetchInLoop(s, first, i)
 	rounds := w.capture(func() {

@@ -53,7 +53,8 @@ func (w *writer) nest(op ir.Op, binders []types.Binder, body func()) *tree.Stmt 
 		})
 	}
 	if lo, hi, ok := b.Set.Bounds(); ok && hi < 1<<62 {
-		first, last := tree.Builtin("int64", tree.Int(lo)), w.expr(b.Set.Args[1])
+		first := tree.Builtin("int64", tree.Int(lo))
+		last := w.expr(b.Set.Args[1])
 		return tree.For(tree.Define(x, first), x.Op(token.LEQ, last), tree.Update(x, token.INC), inside()...)
 	}
 	if op == ir.OpSelectSeq {

@@ -33,7 +33,8 @@ func (g *generator) comparer(t *types.Type) goExpr {
 		return inData("Compare")
 	}
 	return g.helper("compare "+t.Layout(), "compare"+g.title(t), func(w *writer) {
-		a, b := w.param("a", g.goType(t)), w.param("b", g.goType(t))
+		a := w.param("a", g.goType(t))
+		b := w.param("b", g.goType(t))
 		w.gives(intType)
 		switch t.Kind {
 		case types.Seq:

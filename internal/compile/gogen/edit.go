@@ -159,7 +159,8 @@ func (e *editor) whole(place goExpr, nested bool) {
 
 // detached is the operands, with copies of the strings that a variable would keep for long.
 func (e *editor) detached() []goExpr {
-	t, args := e.View, slices.Clone(e.args)
+	t := e.View
+	args := slices.Clone(e.args)
 	inMap := func(k types.Key) bool { return k.View.Kind == types.Func && !k.View.IsTable() }
 	switch {
 	case e.perBatch[e.target]:

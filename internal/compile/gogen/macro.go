@@ -163,7 +163,9 @@ type lifted struct {
 // liftArguments makes parameters of the arguments that may be evaluated at the call.
 // A macro takes its arguments as text, so the others stay in the method, which then serves fewer calls.
 func (w *writer) liftArguments(s *types.Stmt) (result lifted) {
-	call, written, bound := s.Macro, writes(s), boundBy(s)
+	call := s.Macro
+	written := writes(s)
+	bound := boundBy(s)
 	var arguments []parameter
 	names := map[*types.Local]int{} // the names that are arguments, and for which parameter
 	refused := map[int]bool{}

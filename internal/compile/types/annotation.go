@@ -21,7 +21,8 @@ type annotation struct {
 func parseType(text string, pos diag.Pos) (*Type, *diag.Error) {
 	a := &annotation{}
 	a.Init(strings.NewReader(strings.NewReplacer("->", "→", "<<", "⟨", ">>", "⟩", `\*`, " ", ";", " ").Replace(text)))
-	a.Mode, a.Error = scanner.ScanIdents, func(*scanner.Scanner, string) {}
+	a.Mode = scanner.ScanIdents
+	a.Error = func(*scanner.Scanner, string) {}
 	a.token = a.Scan()
 	t := a.function()
 	if a.token != scanner.EOF {

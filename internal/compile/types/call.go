@@ -224,7 +224,8 @@ func (c *checker) define(a *activation, params []*ir.Bound, body *ir.Expr, sc *s
 			continue
 		}
 		l := &Local{Name: p.Name, Type: a.params[len(a.Params)]}
-		a.Params, sc = append(a.Params, l), sc.with(p, c.ref(l))
+		a.Params = append(a.Params, l)
+		sc = sc.with(p, c.ref(l))
 	}
 	a.Result = a.result
 	c.calling = append(c.calling, a)

@@ -93,7 +93,8 @@ func (c *checker) edit(t *Type, path []*Expr, op ir.Edit, args []*Expr) *Edit {
 			continue
 		}
 		t = t.indexable()
-		ed.Path, t = append(ed.Path, Key{c.convert(key, t.keys()), t}), t.Values()
+		ed.Path = append(ed.Path, Key{c.convert(key, t.keys()), t})
+		t = t.Values()
 	}
 	if op != ir.EditSet {
 		// A declared type may not be one in which the edit can be made, as a record is not for @@.

@@ -321,7 +321,8 @@ func (c *checker) apply(f, key *Expr) *Expr {
 		return f.Args[1]
 	}
 	f = c.convert(f, f.Type.structured())
-	t, outside := f.Type, c.fail("a key is outside the function's domain")
+	t := f.Type
+	outside := c.fail("a key is outside the function's domain")
 	switch i := item(t, key); {
 	case i >= 0 && t.Kind == Record:
 		return c.node(Expr{Op: OpField, Type: t.Items[i], Args: []*Expr{f}, Str: key.Str})

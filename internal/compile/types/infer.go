@@ -180,7 +180,8 @@ func (c *checker) declareRole(lr *layout.Role) {
 		}
 	}
 	var err error
-	if role.Nodes, err = layout.Nodes(lr, ids); err != nil {
+	role.Nodes, err = layout.Nodes(lr, ids)
+	if err != nil {
 		c.errs = append(c.errs, err.(*diag.Error))
 	}
 }
@@ -338,6 +339,7 @@ func (c *checker) grow(t **Type, u *Type, declared bool, name string) {
 	}
 	if wider := bounded(join(*t, u)); wider.id != (*t).id {
 		c.noteBoxes(name, *t, wider)
-		*t, c.grew = wider, true
+		*t = wider
+		c.grew = true
 	}
 }

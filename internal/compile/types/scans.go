@@ -268,7 +268,8 @@ func (s *sizer) result(e *Expr, v *Var) *Var {
 		}
 		return nil
 	case OpConvert:
-		from, to := e.Args[0].Type.structured(), e.Type.structured()
+		from := e.Args[0].Type.structured()
+		to := e.Type.structured()
 		if e.Args[0].Type.present().Kind == Union && to.classes()&(functions|sets) == 0 {
 			return nil
 		} else if from.layout != to.layout {

@@ -253,7 +253,8 @@ func (c *checker) binders(all []ir.Binder, sc *scope) ([]Binder, *scope) {
 	for _, b := range all {
 		set := c.set(c.rangeOf(b, sc))
 		l := &Local{Name: b.Names[0].Name, Type: set.Type.Elem}
-		binders, sc = append(binders, Binder{l, set}), c.bindNames(b, sc, c.ref(l))
+		binders = append(binders, Binder{l, set})
+		sc = c.bindNames(b, sc, c.ref(l))
 	}
 	return binders, sc
 }
@@ -345,7 +346,9 @@ func (c *checker) product(names []string, sets []*Expr) *Expr {
 	for i, s := range sets {
 		s = c.set(s)
 		l := &Local{Name: "x", Type: s.Type.Elem}
-		binders, items, keys = append(binders, Binder{l, s}), append(items, c.ref(l)), append(keys, c.integer(int64(i+1)))
+		binders = append(binders, Binder{l, s})
+		items = append(items, c.ref(l))
+		keys = append(keys, c.integer(int64(i+1)))
 		if names != nil {
 			keys[i] = c.text(names[i])
 		}
@@ -417,7 +420,8 @@ func (c *checker) setOperator(e *ir.Expr, args []*Expr) *Expr {
 			return c.within(sets, x, func(x *Expr) *Expr { return c.subset(x, args[0]) })
 		})
 	case ir.OpFuncSet:
-		from, to := c.set(args[0]), c.set(args[1])
+		from := c.set(args[0])
+		to := c.set(args[1])
 		elem := EmptyType
 		if to.Type.Elem.Kind != None {
 			elem = functionOn(from, to.Type.Elem)

@@ -151,9 +151,11 @@ func (c *checker) assign(s *ir.Assign, sc *scope) []*Stmt {
 		path[0] = c.ownID(path[0])
 	}
 	typed := Stmt{Kind: Assign, Var: v}
-	op, args := s.Edit, c.exprs(s.Args, sc)
+	op := s.Edit
+	args := c.exprs(s.Args, sc)
 	if op == ir.EditCopy {
-		op, typed.Source = ir.EditSet, c.variable(s.Args[0].Var)
+		op = ir.EditSet
+		typed.Source = c.variable(s.Args[0].Var)
 	}
 	if op == ir.EditMinus && isInfinite(args[0]) && s.Value != nil {
 		c.report(diag.Errorf(s.Pos, "an edit records what it takes from %s, so that cannot be an infinite set", s.Var.Short).
@@ -216,11 +218,15 @@ func (c *checker) inlineRead(s *ir.Read, sc *scope) ([]*Stmt, *scope) {
 	var yields []*Stmt
 	WalkStmts(typed, func(s *Stmt) {
 		if s.Kind == Yield && s.Local == nil {
-			s.Local, l.Type, yields = l, join(l.Type, s.Value.Type), append(yields, s)
+			s.Local = l
+			l.Type = join(l.Type, s.Value.Type)
+			yields = append(yields, s)
 		}
 	})
 	if len(yields) == 1 && yields[0] == typed[len(typed)-1] {
-		l.Value, yields[0].Kind, yields[0].Value = yields[0].Value, Let, nil
+		l.Value = yields[0].Value
+		yields[0].Kind = Let
+		yields[0].Value = nil
 		return typed, sc.with(s.Into, c.ref(l))
 	}
 	for _, y := range yields {
@@ -301,8 +307,10 @@ func (c *checker) findBox(s *Stmt) {
 
 func (c *checker) write(w *ir.Write, sc *scope) []*Stmt {
 	s := c.access(Write, w.Site, w.View, w.Index, sc)
-	r, value := s.Resource, c.expr(w.Value, sc)
-	want, given := value.Type, value.Type.structured()
+	r := s.Resource
+	value := c.expr(w.Value, sc)
+	want := value.Type
+	given := value.Type.structured()
 	send := func(message *Type) *Type {
 		c.grow(&r.Write, message, r.declared, "a message on "+r.Var.Short)
 		r.Read = r.Write

@@ -374,7 +374,8 @@ func joinRecords(a, b *Type) *Type {
 	t := Type{Kind: Record, Names: slices.Concat(a.Names, b.Names), Shapes: slices.Concat(a.Shapes, b.Shapes)}
 	slices.Sort(t.Names)
 	slices.SortFunc(t.Shapes, func(x, y []string) int { return cmp.Or(len(x)-len(y), slices.Compare(x, y)) })
-	t.Names, t.Shapes = slices.Compact(t.Names), slices.CompactFunc(t.Shapes, slices.Equal)
+	t.Names = slices.Compact(t.Names)
+	t.Shapes = slices.CompactFunc(t.Shapes, slices.Equal)
 	if len(t.Shapes) > maxShapes {
 		return boxed(fmt.Sprintf("records of more than %d shapes meet", maxShapes))
 	}
@@ -397,7 +398,8 @@ func fits(t, declared *Type) bool {
 	if join(t, declared).id == declared.id {
 		return true
 	}
-	t, declared = t.present(), declared.present()
+	t = t.present()
+	declared = declared.present()
 	switch {
 	case t.Kind == None || t.Kind == Boxed || t.Kind == Bytes && declared.Kind == Bytes || join(t, declared).id == declared.id:
 		return true

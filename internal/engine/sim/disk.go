@@ -98,7 +98,9 @@ func (d *Disk) PowerCut() {
 	files := map[string][]byte{}
 	for _, name := range slices.Sorted(maps.Keys(names)) {
 		f := names[name]
-		b, lost, odds := f.durable, map[int]bool{}, 1+r.IntN(16)
+		b := f.durable
+		lost := map[int]bool{}
+		odds := 1 + r.IntN(16)
 		for _, c := range f.pending[:r.IntN(len(f.pending)+1)] {
 			if c.data == nil {
 				b = c.apply(b)
@@ -136,7 +138,8 @@ func (d *Disk) Evict(name string, size int64) {
 
 // Rot flips a bit of a file, on the disk and in the cache. A process may be using the disk.
 func (d *Disk) Rot(name string, offset int64) {
-	f, bit := d.files[name], byte(1)<<d.world.Rand.IntN(8)
+	f := d.files[name]
+	bit := byte(1) << d.world.Rand.IntN(8)
 	f.data[offset] ^= bit
 	if offset < int64(len(f.durable)) {
 		f.durable[offset] ^= bit

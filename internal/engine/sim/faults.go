@@ -147,7 +147,8 @@ func (n *Nemesis) revive(m *Machine) {
 
 func (n *Nemesis) strike() {
 	c := n.cluster
-	f, m := n.menu[c.Rand.IntN(len(n.menu))], c.Machines[c.Rand.IntN(len(c.Machines))]
+	f := n.menu[c.Rand.IntN(len(n.menu))]
+	m := c.Machines[c.Rand.IntN(len(c.Machines))]
 	if n.Target != nil && c.Rand.IntN(2) == 0 {
 		if i := n.Target(); i >= 0 {
 			m = c.Machines[i]

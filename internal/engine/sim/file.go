@@ -19,7 +19,8 @@ type inode struct {
 // evict forgets the clean pages among the first size bytes. They are next read from the disk.
 func (f *inode) evict(size int64) {
 	for page := range f.unwritten {
-		from, to := page*pageSize, min((page+1)*pageSize, len(f.data))
+		from := page * pageSize
+		to := min((page+1)*pageSize, len(f.data))
 		if int64(to) > size {
 			continue
 		}

@@ -40,7 +40,10 @@ func (p *process) drawActions() {
 			if l.boxes {
 				p.add(func(a *action) { a.onMessage(l, 2) })
 			}
-			p.add(func(a *action) { a.onTimer(); a.send(l) })
+			p.add(func(a *action) {
+				a.onTimer()
+				a.send(l)
+			})
 		}
 	}
 	for _, f := range p.fronts {

@@ -202,7 +202,8 @@ func (s *session) Received(p []byte) (used int) {
 		if size == 0 {
 			return used
 		}
-		s.waiting[s.replies].Reply, s.waiting[s.replies].Return = &reply, s.client.Now()
+		s.waiting[s.replies].Reply = &reply
+		s.waiting[s.replies].Return = s.client.Now()
 		used += size
 	}
 	s.finish()

@@ -22,7 +22,8 @@ func inBothLayouts(play func(a *advised) (string, error)) func(Store, uint64) (s
 			}
 			line, err := play(a)
 			report += fmt.Sprintf("%s layout: %s\n", layout, line)
-			if err = errors.Join(a.Err, err); err != nil {
+			err = errors.Join(a.Err, err)
+			if err != nil {
 				return report, err
 			}
 		}

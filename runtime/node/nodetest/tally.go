@@ -278,7 +278,9 @@ func (t *Tally) Snapshot() func(*node.Encoder) {
 // Load implements node.Machine.
 func (t *Tally) Load(r *wire.Reader) {
 	t.pc = int(r.Uint()) - firstLabel
-	t.Total, t.flushing, t.flushed = r.Int(), r.Int(), r.Int()
+	t.Total = r.Int()
+	t.flushing = r.Int()
+	t.flushed = r.Int()
 	t.Seen = make([]int64, r.Count())
 	for i := range t.Seen {
 		t.Seen[i] = r.Int()

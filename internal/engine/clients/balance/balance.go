@@ -99,7 +99,10 @@ func (b *Balancer) Plan(now, cpu time.Duration, nodes []Node) []Move {
 	hot := own.Hot
 	for _, peer := range b.peers {
 		if r, age := b.board.Heard(peer); age < fresh {
-			rates[peer], sum, wanted, hot = r.Rate, sum+r.Rate, wanted || r.Busy, hot || r.Hot
+			rates[peer] = r.Rate
+			sum = sum + r.Rate
+			wanted = wanted || r.Busy
+			hot = hot || r.Hot
 		}
 	}
 	if wanted {

@@ -56,7 +56,8 @@ func (m *Messages) Body(res int, body string) (string, error) {
 	if res == len(c.from.Resources) {
 		return body, nil
 	}
-	from, to := c.from.Resources[res], c.to.Resources[m.resources[res]]
+	from := c.from.Resources[res]
+	to := c.to.Resources[m.resources[res]]
 	if !slices.Contains([]string{node.KindLink, node.KindReliable}, from.Kind) || from.Write == nil || to.Read == nil {
 		return "", fmt.Errorf("%s carries no messages", from.Name)
 	}

@@ -119,7 +119,8 @@ func (m *migrator) apply(stage schema.Stage) error {
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", rule.Var, err)
 		}
-		if made[rule.Var], err = m.run(m.owner, rule.Number, read); err != nil {
+		made[rule.Var], err = m.run(m.owner, rule.Number, read)
+		if err != nil {
 			return fmt.Errorf("%s: %w", rule.Var, err)
 		}
 	}

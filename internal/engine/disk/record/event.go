@@ -113,7 +113,8 @@ func ReadSource(r *wire.Reader) Source {
 	head := r.Uint()
 	s := Source{Sender: int(head >> 2), Lane: wire.Lane(head >> 1 & 1), Jump: head&1 != 0}
 	if s.Jump {
-		s.Nonce, s.Seq = wire.ReadWord(r), r.Uint()
+		s.Nonce = wire.ReadWord(r)
+		s.Seq = r.Uint()
 	}
 	return s
 }
@@ -133,7 +134,8 @@ func (c Call) Append(b []byte, last Call) []byte {
 // Read moves c on to the call that Append wrote after it.
 func (c *Call) Read(r *wire.Reader) {
 	if conn := r.Uint(); conn != 0 {
-		c.Conn, c.Seq = conn, r.Uint()
+		c.Conn = conn
+		c.Seq = r.Uint()
 	} else if c.Seq++; c.Conn == 0 {
 		r.Fail()
 	}
@@ -182,7 +184,9 @@ func ReadEvent(r *wire.Reader) Event {
 	switch e.Tag {
 	case TagFlushBegun, TagFlushDone:
 	case TagBoot:
-		e.Nonce, e.State, e.Value = wire.ReadWord(r), BootState(r.Byte()), wire.ReadWord(r)
+		e.Nonce = wire.ReadWord(r)
+		e.State = BootState(r.Byte())
+		e.Value = wire.ReadWord(r)
 		if e.State > Blank {
 			r.Fail()
 		}

@@ -95,7 +95,8 @@ func readSegment(dir fs.FS, number int) (*Segment, error) {
 // parseSegment reads the header with which size bytes begin.
 func parseSegment(f io.ReaderAt, size int64) (s *Segment, err error) {
 	s = new(Segment)
-	if s.Body, err = readJSONBlock(f, size, &s.Header, &s.Schema); err != nil {
+	s.Body, err = readJSONBlock(f, size, &s.Header, &s.Schema)
+	if err != nil {
 		return nil, err
 	} else if !s.plausible() {
 		return nil, ErrDamaged

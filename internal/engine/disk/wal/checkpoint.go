@@ -123,7 +123,8 @@ func (l *Log) Checkpoint(slot int, p record.Progress, state func(io.Writer) erro
 	l.nodes[slot].wanted = false
 	l.start(&l.writing, func() error {
 		f, size, err := create(l.Disk, tempFile, func(w *pacedWriter) error { return record.WriteCheckpoint(w, c, state) })
-		if l.writtenSize = size; err != nil {
+		l.writtenSize = size
+		if err != nil {
 			return err
 		}
 		return f.Close()
@@ -176,7 +177,9 @@ func (l *Log) oldCheckpoints() (names []string) {
 	spacing := max(l.Retain, l.place.Position-l.kept[0].start) / 4
 	for slot := range l.nodes {
 		s := &l.nodes[slot]
-		next, last, anchored := l.kept[0].start, s.last(), l.changed == 0
+		next := l.kept[0].start
+		last := s.last()
+		anchored := l.changed == 0
 		if next == 0 {
 			next = spacing
 		}

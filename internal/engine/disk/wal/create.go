@@ -86,7 +86,8 @@ func create(disk Disk, name string, content func(*pacedWriter) error) (File, int
 	piece := pieces.Get().(*[pieceSize]byte)
 	defer pieces.Put(piece)
 	w := &pacedWriter{file: f, piece: piece[:0]}
-	if err = content(w); err == nil {
+	err = content(w)
+	if err == nil {
 		err = w.finish()
 	}
 	if err != nil {

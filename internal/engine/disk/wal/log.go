@@ -156,7 +156,8 @@ func (l *Log) check(err error) error {
 // Stats is the counts so far.
 func (l *Log) Stats() Stats {
 	s := l.stats
-	s.Position, s.Kept = l.place.Position, l.place.Position-l.kept[0].start
+	s.Position = l.place.Position
+	s.Kept = l.place.Position - l.kept[0].start
 	s.Unflushed = l.place.Position - l.flushed
 	s.Budget = l.space.budget
 	s.Used = l.space.used

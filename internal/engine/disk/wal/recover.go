@@ -45,12 +45,14 @@ func Open(cfg Config, nodes Nodes) (*Log, []record.BootState, error) {
 	r := &recovery{Log: &Log{Config: cfg}, target: nodes}
 	r.found = incident{Config: &r.Config, message: "the disk is damaged or was cut short; going on from what is whole"}
 	var err error
-	if r.memory, err = cfg.Disk.Witness(record.WitnessSize(len(cfg.Identity.Nodes))); err != nil {
+	r.memory, err = cfg.Disk.Witness(record.WitnessSize(len(cfg.Identity.Nodes)))
+	if err != nil {
 		return nil, nil, fmt.Errorf("witness: %w", err)
 	}
 	r.seen = record.ReadWitness(r.memory)
 	for done := false; !done; {
-		if done, err = r.attempt(); err != nil {
+		done, err = r.attempt()
+		if err != nil {
 			return nil, nil, err
 		}
 	}
@@ -86,7 +88,8 @@ func (r *recovery) bootStates() []record.BootState {
 
 // attempt tries to recover from each node's last checkpoint. If it sets a file aside, it is not done.
 func (r *recovery) attempt() (done bool, err error) {
-	if r.folder, err = record.List(r.Disk); err != nil {
+	r.folder, err = record.List(r.Disk)
+	if err != nil {
 		return false, err
 	}
 	if err := r.folder.Salvage(r.Identity.Cluster); err != nil {

@@ -38,7 +38,8 @@ func (r *recovery) resume() error {
 	if boot.Salvaged {
 		r.wholeFrom = r.place.Position
 	}
-	if r.space, err = r.measure(); err != nil {
+	r.space, err = r.measure()
+	if err != nil {
 		return err
 	}
 	if err := r.openTail(); err != nil {
@@ -187,7 +188,8 @@ func (r *recovery) rewriteBlocks(f File, segment int) error {
 		}
 		before := len(run)
 		var err error
-		if run, err = b.appendTo(run, r.Disk); err != nil {
+		run, err = b.appendTo(run, r.Disk)
+		if err != nil {
 			return err
 		}
 		to = b.offset + int64(len(run)-before)

@@ -156,7 +156,8 @@ func (f *scrubbed) readOn(disk Disk, size int64) {
 
 func (f *scrubbed) readCheckpoint(disk Disk, size int64) (err error) {
 	if f.state == nil {
-		if f.state, err = record.OpenCheckpoint(disk, *f.checkpoint); err != nil {
+		f.state, err = record.OpenCheckpoint(disk, *f.checkpoint)
+		if err != nil {
 			return err
 		}
 	}
@@ -167,7 +168,8 @@ func (f *scrubbed) readCheckpoint(disk Disk, size int64) (err error) {
 
 func (f *scrubbed) readSegment(disk Disk, size int64) (err error) {
 	if f.blocks == nil {
-		if f.blocks, err = record.ReadSegment(disk, f.segment.number); err != nil {
+		f.blocks, err = record.ReadSegment(disk, f.segment.number)
+		if err != nil {
 			return err
 		}
 	}

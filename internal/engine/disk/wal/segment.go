@@ -72,14 +72,16 @@ func (l *Log) segmentUpTo(size int64) int64 {
 func (l *Log) prepare() {
 	age := time.Duration(l.clock-l.header.Clock+1) * time.Microsecond
 	wanted := min(float64(l.offset())*float64(segmentLife)/float64(age), 4*float64(l.header.Size))
-	number, size := l.header.Number+1, min(max(int64(wanted), l.minSegment()), l.maxSegment())
+	number := l.header.Number + 1
+	size := min(max(int64(wanted), l.minSegment()), l.maxSegment())
 	zeroed := l.offset() < (l.stats.Flushes-l.flushesBefore+1)*largeFlush
 	makeFile := func() (File, error) { return createSegment(l.Disk, number, size, zeroed) }
 	l.spareUsed = len(l.retired) > 0
 	if l.spareUsed {
 		old := l.retired[0]
 		head := l.headerSize + headerSlack + checkSlack*int64(len(l.nodes))
-		l.retired, size = l.retired[1:], min(old.size, l.maxSegment())
+		l.retired = l.retired[1:]
+		size = min(old.size, l.maxSegment())
 		makeFile = func() (File, error) { return reuseSegment(l.Disk, old.name(), number, head) }
 	}
 	l.spareSize = size

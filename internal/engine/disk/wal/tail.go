@@ -94,7 +94,8 @@ func (l *Log) openTail() error {
 	for i, name := range record.TailFiles {
 		b := &buffers[i]
 		var err error
-		if b.Buffer, err = l.Disk.Buffer(name); err == nil {
+		b.Buffer, err = l.Disk.Buffer(name)
+		if err == nil {
 			err = b.resize(minBuffer)
 		}
 		if err != nil {

@@ -121,7 +121,8 @@ func Spread(t *Table, c *deploy.Cluster, host int, addr string, own func() Ailme
 		return nil, err
 	}
 	g := &Gossip{table: t, self: host, stop: make(chan struct{}), load: make(chan balance.Report, 1), loads: make([]atomic.Pointer[heard], len(c.Hosts))}
-	if g.socket, err = net.ListenUDP("udp", at); err != nil {
+	g.socket, err = net.ListenUDP("udp", at)
+	if err != nil {
 		return nil, err
 	}
 	g.cluster.Store(c)

@@ -61,12 +61,15 @@ func appendMessage(b []byte, e *Envelope, body []byte) []byte {
 
 func readMessage(r *wire.Reader, e *Envelope) (body string) {
 	const most = 1 << 30
-	e.Group, e.From, e.To = int(min(r.Uint(), most)), int(min(r.Uint(), most)), int(min(r.Uint(), most))
+	e.Group = int(min(r.Uint(), most))
+	e.From = int(min(r.Uint(), most))
+	e.To = int(min(r.Uint(), most))
 	flags := min(r.Uint(), most)
 	e.Resource = int(flags >> 2)
 	e.Lane = wire.Lane(flags >> 1 & 1)
 	e.Ack = flags&1 != 0
-	e.Nonce, e.Seq = wire.ReadWord(r), r.Uint()
+	e.Nonce = wire.ReadWord(r)
+	e.Seq = r.Uint()
 	return r.Text()
 }
 

@@ -131,7 +131,8 @@ func New(cfg Config) (*Mesh, error) {
 	m := &Mesh{Config: cfg, byHost: make([]*peer, len(cfg.Cluster.Hosts))}
 	for _, host := range cfg.Cluster.Peers(cfg.Host) {
 		p := &peer{host: host, generation: cfg.Cluster.Hosts[host].Generation, heard: cfg.Net.Now()}
-		m.byHost[host], m.peers = p, append(m.peers, p)
+		m.byHost[host] = p
+		m.peers = append(m.peers, p)
 	}
 	var err error
 	m.listener, err = cfg.Net.Listen(cfg.Cluster.Hosts[cfg.Host].Peer, m.accept)
