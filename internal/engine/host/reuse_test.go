@@ -42,14 +42,7 @@ func TestCrashAnywhereInReusedSegments(t *testing.T) {
 		for m.CrashAt(n/2+1, power); m.Host != nil; {
 			r.burst()
 		}
-		acknowledged := c.answers[len(c.answers)-1]
-		if m.Start(); r.Err != nil {
-			t.Fatalf("crash %d: %v", n, r.Err)
-		}
-		kept, _ := fs.Glob(m.Disk, "damaged-*")
-		if got := m.Host.Nodes()[0]; got.Vars["total"].(int64) < acknowledged || !power && (got.Boot != record.Intact || kept != nil) {
-			t.Fatalf("crash %d: booted %v with %v and kept %v, after acknowledging %d", n, got.Boot, got.Vars["total"], kept, acknowledged)
-		}
+		r.requireRecovery(t, n, power, c.answers[len(c.answers)-1])
 		m.Stop()
 		retired, _ := fs.Glob(m.Disk, "retired-*")
 		if _, _, end := r.scan(m.Disk); end != record.Stopped || retired != nil {
@@ -89,5 +82,19 @@ func TestReaderOfARetiredSegmentSaysItIsGone(t *testing.T) {
 	}
 	if !errors.Is(in.Err(), fs.ErrNotExist) {
 		t.Errorf("it stops at %d with the error %v", in.Place.Position, in.Err())
+	}
+}
+
+// requireRecovery starts the first machine after crash n. It must have all that it acknowledged and, unless it lost power, be intact.
+func (r *rig) requireRecovery(t *testing.T, n int, power bool, acknowledged int64) {
+	t.Helper()
+	m := r.Machines[0]
+	m.Start()
+	if r.Err != nil {
+		t.Fatalf("crash %d: %v", n, r.Err)
+	}
+	kept, _ := fs.Glob(m.Disk, "damaged-*")
+	if got := m.Host.Nodes()[0]; got.Vars["total"].(int64) < acknowledged || !power && (got.Boot != record.Intact || kept != nil) {
+		t.Fatalf("crash %d: booted %v with %v and kept %v, after acknowledging %d", n, got.Boot, got.Vars["total"], kept, acknowledged)
 	}
 }

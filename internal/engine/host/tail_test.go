@@ -91,14 +91,7 @@ func TestCrashAnywhereWithATailThatCannotGrow(t *testing.T) {
 				c.add(1)
 			}
 		}
-		acknowledged := c.answers[len(c.answers)-1]
-		if m.Start(); r.Err != nil {
-			t.Fatalf("crash %d: %v", n, r.Err)
-		}
-		kept, _ := fs.Glob(m.Disk, "damaged-*")
-		if got := m.Host.Nodes()[0]; got.Vars["total"].(int64) < acknowledged || !power && (got.Boot != record.Intact || kept != nil) {
-			t.Fatalf("crash %d: booted %v with %v and kept %v, after acknowledging %d", n, got.Boot, got.Vars["total"], kept, acknowledged)
-		}
+		r.requireRecovery(t, n, power, c.answers[len(c.answers)-1])
 	}
 	if spills == 0 {
 		t.Error("the tail was never full")
