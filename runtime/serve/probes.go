@@ -48,13 +48,10 @@ func (s *server) unready(ctx context.Context) string {
 	}
 	names := s.config.Design.Declared.Status
 	for _, n := range report.Nodes {
-		switch {
-		case n.Failure != "":
+		if n.Failure != "" {
 			return fmt.Sprintf("a step has stopped node %d", n.ID)
-		case n.Vars[names.Trusted] == false:
-			return fmt.Sprintf("node %d has not caught up", n.ID)
-		case names.Leader != "" && n.Status.Leader == 0:
-			return fmt.Sprintf("node %d knows no leader", n.ID)
+		} else if trouble := troubleOf(n.Status, n.Vars, names); trouble != "" {
+			return fmt.Sprintf("node %d %s", n.ID, trouble)
 		}
 	}
 	return ""

@@ -46,6 +46,7 @@ type server struct {
 	listenHost string   // see that function
 	health     *health  // any goroutine may use it
 	nextSample time.Duration
+	troubles   troubles
 
 	mayPart bool         // the clients may get a thread of their own
 	front   *front.Front // nil if they may not
@@ -93,7 +94,7 @@ func newServer(d *node.Design, m machine.Machine, o options, log *slog.Logger) (
 		config:  host.Config{Design: d, Cluster: m.Cluster, Host: o.id, Log: log.With("host", o.id), Options: o.Options},
 		machine: m, started: time.Now(), calls: make(chan func(), 16), stopped: make(chan struct{}),
 		routers: map[int]protocol.Router{}, orders: map[int]*operator{}, closers: []func(){lock.Release},
-		lock: lock, absent: o.absent, health: newHealth(m.NodesOn(o.id)),
+		lock: lock, absent: o.absent, health: newHealth(m.NodesOn(o.id)), troubles: troubles{spells: map[int]*spell{}},
 	}
 	var disk *wal.Dir
 	if err = m.PrepareWitnesses(); err == nil {
@@ -133,6 +134,7 @@ func (s *server) serve() error {
 			break // Stop gives the error
 		}
 		s.sampleHealth()
+		s.watchTroubles()
 		s.shareDisk()
 		for len(s.calls) > 0 {
 			s.joinClients()

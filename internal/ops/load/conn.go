@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"instep/internal/engine/network/netio"
@@ -87,13 +88,13 @@ func (c *conn) Received(p []byte) (used int) {
 		if kind == 0 || !c.owed() {
 			c.lane.counts.Wrong++
 			c.lane.counts.example(fmt.Sprintf("%s sent %.60q, which answers no request", c.addr, p[used-n:]))
-			c.fail()
+			c.fail("a reply to no request")
 		} else if c.greeted {
 			c.reply(c.flight.pop(), kind, body)
 		} else if c.greeted = true; kind != '+' {
 			c.lane.counts.Errors++
 			c.lane.counts.example(fmt.Sprintf("%s refused the greeting: %q", c.addr, body))
-			c.fail()
+			c.fail(string(body))
 		}
 	}
 	if c.retired {
@@ -128,10 +129,21 @@ func (c *conn) reply(o op, kind byte, body []byte) {
 
 func (c *conn) refused(o op, text string) {
 	l := c.lane
-	switch refusal, addr := resp.Classify(text); refusal {
+	refusal, addr := resp.Classify(text)
+	if addr == "" {
+		l.setBack(c.addr, text)
+	} else {
+		l.setBack(c.addr, "MOVED to "+addr)
+	}
+	switch refusal {
 	case resp.NeverApplied:
 		l.counts.Redirects++
 		l.again.push(o)
+		if strings.HasPrefix(text, "OOM") {
+			// Only a leader says that, so no other node would do better.
+			l.nextSend = c.heard + redialPause
+			return
+		}
 		if c.retired {
 			return
 		}
@@ -162,9 +174,13 @@ func (c *conn) lose(o op) {
 }
 
 // Closed implements netio.Handler.
-func (c *conn) Closed(error) { c.fail() }
+func (c *conn) Closed(err error) { c.fail(err.Error()) }
 
-func (c *conn) fail() {
+func (c *conn) fail(why string) {
+	if !c.greeted {
+		why = "in connecting: " + why
+	}
+	c.lane.setBack(c.addr, why)
 	blame := !c.retired
 	c.close()
 	if blame {

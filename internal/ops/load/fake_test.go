@@ -25,6 +25,10 @@ type fake struct {
 	reads    map[string]int
 	sets     int
 	counters map[string]int64
+	// While the first group is leaderless, its nodes redirect to each other. While it is full, it refuses writes.
+	leaderless, full bool
+	refusals         int // for those two reasons
+	dials            int // connections to the first group
 	// get and set, if not nil, replace the honest commands.
 	get func(key string) (string, bool)
 	set func(key, value string) (reply string)
@@ -59,6 +63,9 @@ func (f *fake) change(edit func()) {
 
 func (f *fake) serve(c net.Conn, group, node int) {
 	defer func() { _ = c.Close() }()
+	if group == 0 {
+		f.change(func() { f.dials++ })
+	}
 	r, w := bufio.NewReader(c), bufio.NewWriter(c)
 	for {
 		var count, size int
@@ -106,8 +113,16 @@ func (f *fake) answer(group, node int, args []string) (reply string, alive bool)
 	}
 	key := args[1]
 	slot := redis.Slot([]byte(key))
+	if group == 0 && f.leaderless {
+		f.refusals++
+		return fmt.Sprintf("-MOVED %d %s\r\n", slot, f.addrs[0][1-node]), true
+	}
 	if g := slot * 2 / deploy.Slots; g != group || node != f.leader[g] {
 		return fmt.Sprintf("-MOVED %d %s\r\n", slot, f.addrs[g][f.leader[g]]), true
+	}
+	if group == 0 && f.full && command != "GET" {
+		f.refusals++
+		return "-OOM the memory is full\r\n", true
 	}
 	if command == "INCR" {
 		f.counters[key]++

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// redialPause is the least time between attempts to reach a group.
+// redialPause is the least time between attempts to reach a group, or to write to one that is full.
 const redialPause = 10 * time.Millisecond
 
 // lane is one thread's connections to one group. Requests that are due but
@@ -34,11 +34,12 @@ type lane struct {
 	settled      atomic.Int64
 	groupSettled time.Duration // the same for all lanes of the group
 
-	open    [2]int           // requests that are drawn and not finished, by opKind
-	waiting [2]time.Duration // since when that kind has waited without any being served, or 0
-	gap     time.Duration
-	outages []Outage
-	served  time.Duration // when a request last was
+	open     [2]int           // requests that are drawn and not finished, by opKind
+	waiting  [2]time.Duration // since when that kind has waited without any being served, or 0
+	setbacks [2][]Setback     // of that wait
+	gap      time.Duration
+	outages  []Outage
+	served   time.Duration // when a request last was
 }
 
 // advance moves to the next arrival.
@@ -130,26 +131,13 @@ func (l *lane) finished(o *op, now time.Duration, served bool) {
 	}
 }
 
-// waited notes that requests of one kind went unserved until now.
-func (l *lane) waited(kind opKind, now time.Duration) {
-	since := max(l.waiting[kind], l.from)
-	l.gap = max(l.gap, now-since)
-	least := MinOutage
-	if l.Detail {
-		least = minDetailedOutage
-	}
-	if now-since >= least && len(l.outages) < maxOutages {
-		l.outages = append(l.outages, Outage{Group: l.index, From: l.epoch.Add(since), Ms: millis(now - since)})
-	}
-}
-
 // maintain gives up silent connections, makes new ones, and publishes what is settled.
 func (l *lane) maintain() {
 	oldest := l.clock
 	active := 0
 	for _, c := range l.conns {
 		if c.owed() && l.clock-c.heard > l.Timeout {
-			c.fail()
+			c.fail("silence")
 		}
 		if c.flight.len() > 0 {
 			oldest = min(oldest, c.flight.all()[0].sent)
@@ -165,9 +153,9 @@ func (l *lane) maintain() {
 	}
 	l.groupSettled = oldest
 
-	if active < l.want && l.clock >= l.redial && l.busy() {
+	if missing := l.wanted() - active; missing > 0 && l.clock >= l.redial && l.busy() {
 		l.redial = l.clock + redialPause
-		for range l.want - active {
+		for range missing {
 			l.conns = append(l.conns, dial(l))
 		}
 	}
@@ -177,6 +165,15 @@ func (l *lane) maintain() {
 	if l.Duration == forever && l.busy() && l.clock-max(l.from, l.served) > stallTime {
 		l.endNow()
 	}
+}
+
+// wanted is how many connections the lane should have now. While its group serves nothing, one is enough to look for a leader.
+// A closed connection keeps its port for a minute, so many could use up the machine's ports, and keep it from the next leader.
+func (l *lane) wanted() int {
+	if len(l.setbacks[opRead])+len(l.setbacks[opWrite]) > 0 && l.clock-l.served > l.Timeout {
+		return 1
+	}
+	return l.want
 }
 
 // aim sends all further requests to addr.

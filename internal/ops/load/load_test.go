@@ -13,7 +13,10 @@ import (
 	"pgregory.net/rapid"
 )
 
-const testKeys = 500
+const (
+	testKeys    = 500
+	testTimeout = 300 * time.Millisecond
+)
 
 var testShape = Shape{Writes: 0.3, Connections: 6, Pipeline: 4, Duration: 400 * time.Millisecond, Seed: 1}
 
@@ -26,7 +29,7 @@ func must[T any](x T, err error) T {
 
 func preloaded(t *testing.T, f *fake, machine, machines int) *Generator {
 	g := must(New(t.Context(), Options{Addrs: []string{f.addrs[1][1]}, Keys: testKeys, Skew: 0.99, ValueSize: 100,
-		Threads: 3, Machine: machine, Machines: machines, Timeout: 300 * time.Millisecond}))
+		Threads: 3, Machine: machine, Machines: machines, Timeout: testTimeout}))
 	if r := must(g.Preload(t.Context())); r.Result != "pass" || r.Ops != int64(testKeys/machines) {
 		t.Fatal(r)
 	}

@@ -10,13 +10,8 @@ import (
 const (
 	// ReportVersion changes when a field of Report changes its meaning.
 	ReportVersion = 1
-	// MinOutage is the shortest gap that is listed as an Outage.
-	MinOutage = 200 * time.Millisecond
-	// minDetailedOutage takes its place in a detailed report.
-	minDetailedOutage = 15 * time.Millisecond
 
 	maxExamples = 10
-	maxOutages  = 10000 // of one lane
 )
 
 // Report is what one run saw after its warm-up. Wrong answers count at any time.
@@ -38,13 +33,6 @@ type Report struct {
 	GapsMs  []float64 `json:"longest_gap_ms"`
 	Outages []Outage  `json:"outages"`
 	Series  []Second  `json:"series"`
-}
-
-// Outage is a gap of at least MinOutage, as one thread's reads or writes saw it.
-type Outage struct {
-	Group int       `json:"group"`
-	From  time.Time `json:"from"`
-	Ms    float64   `json:"ms"`
 }
 
 // Counts is what became of the requests.
@@ -179,7 +167,7 @@ func (r *Report) Speed() string {
 	}
 	for i, l := range []*Latency{&r.Read, &r.Write} {
 		if l.Max > 0 {
-			fmt.Fprintf(&b, "\n  %-6s p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, max %.1f ms", []string{"reads", "writes"}[i], l.P50, l.P99, l.P999, l.Max)
+			fmt.Fprintf(&b, "\n  %-6s p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, max %.1f ms", kindNames[i], l.P50, l.P99, l.P999, l.Max)
 		}
 	}
 	return b.String()
@@ -191,6 +179,7 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "\n  %d answers checked, %d keys read back, %d wrong", r.Ops, r.ReadBack, r.Wrong)
 	fmt.Fprintf(&b, "\n  %d errors, %d unanswered, %d of unknown outcome, %d redirected; longest gap %.0f ms",
 		r.Errors, r.Unanswered, r.Unknown, r.Redirects, r.LongestGapMs())
+	b.WriteString(explainLongest(r.Outages))
 	for _, text := range r.Examples {
 		b.WriteString("\n  " + text)
 	}

@@ -12,6 +12,8 @@ const (
 	opWrite
 )
 
+var kindNames = [...]string{opRead: "reads", opWrite: "writes"}
+
 // op is one request, through all its attempts.
 type op struct {
 	kind opKind
