@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"log/slog"
+	"runtime"
 
 	"instep/internal/engine/process/machine"
 	"instep/internal/trace/verify"
@@ -22,6 +23,7 @@ func (c *watchCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	} else if c.Share == nil {
+		runtime.GOMAXPROCS(1) // it does little, and more threads would only wake each other
 		return watch.Run(ctx, m, c.Machine, slog.New(slog.NewTextHandler(out.Stderr, nil)))
 	}
 	watch.Yield()

@@ -413,5 +413,5 @@ func (r *run) report() {
 	}
 }
 
-// reportEvery is a little short of a second, so that a late poll does not skip a report.
-const reportEvery = 900 * time.Millisecond
+// reportEvery is a little short of busyPoll, so that a round that ends early does not skip a report.
+const reportEvery = 800 * time.Millisecond

@@ -15,13 +15,11 @@ import (
 
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
-	"instep/internal/engine/process/machine"
 	"instep/internal/engine/process/verdict"
 )
 
 const (
-	// A duty looks at its worker each stepEvery, and reports when that has news, or else after reportEvery.
-	stepEvery   = 100 * time.Millisecond
+	// A duty reports when its worker has news, or else after reportEvery.
 	reportEvery = time.Second
 	// A worker that has ended is started again after a pause that doubles between these, for as long as each run is short.
 	firstPause = 500 * time.Millisecond
@@ -50,7 +48,8 @@ type duty struct {
 	evicted atomic.Int64 // the memory that the last worker had when it was killed for that, or 0
 
 	client   *admin.Client
-	clientAt time.Time
+	clientOf []byte    // the cluster file that the client was made from
+	clientAt time.Time // when that was last read
 	calls    sync.WaitGroup
 	calling  sync.Map // the machines to which a report is on its way
 }
@@ -59,16 +58,32 @@ func (d *duty) run(ctx context.Context) {
 	defer d.calls.Wait()
 	defer d.stopWorker()
 	for ctx.Err() == nil {
-		pause := reportEvery
 		if !d.isTurn() {
 			d.stopWorker()
 			d.report = nil
 		} else if err := d.step(ctx); err != nil {
 			d.log.Warn("cannot check", "share", d.share.ID, "error", err)
-		} else {
-			pause = stepEvery
 		}
-		_ = machine.Sleep(ctx, pause)
+		d.await(ctx)
+	}
+}
+
+// await returns when the worker has news, or the next report is due.
+func (d *duty) await(ctx context.Context) {
+	var news <-chan struct{}
+	pause := reportEvery
+	if p := d.worker.Load(); p != nil {
+		news = p.news
+	} else if wait := time.Until(d.startAt); wait > 0 {
+		pause = min(pause, wait)
+	}
+	if due := reportEvery - time.Since(d.sent); due > 0 {
+		pause = min(pause, due)
+	}
+	select {
+	case <-news:
+	case <-time.After(pause):
+	case <-ctx.Done():
 	}
 }
 
@@ -134,13 +149,26 @@ func (d *duty) refreshClient() error {
 	if d.client != nil && (d.name == "" || time.Since(d.clientAt) < 5*reportEvery) {
 		return nil
 	}
-	c, err := deploy.Load(d.Dir)
+	text, err := os.ReadFile(filepath.Join(d.Dir, deploy.FileName))
 	if err != nil {
 		return err
 	}
 	d.clientAt = time.Now()
-	d.client, err = admin.NewClient(c)
-	return err
+	if d.client != nil && bytes.Equal(text, d.clientOf) {
+		return nil
+	}
+	c, err := deploy.Load(d.Dir)
+	if err != nil {
+		return err
+	}
+	client, err := admin.NewClient(c)
+	if err != nil {
+		return err
+	}
+	client.KeepConnections()
+	d.client = client
+	d.clientOf = text
+	return nil
 }
 
 // takeOver finds the best report on the share, to go on from its marks.

@@ -18,6 +18,7 @@ import (
 // process is a running worker.
 type process struct {
 	*os.Process
+	news   chan struct{} // has a signal after an update, and after the end
 	exited chan struct{}
 	err    error // why it ended, if not well; valid once it has exited
 
@@ -28,7 +29,7 @@ type process struct {
 // startWorker runs a worker that gets only the processor time that nothing else wants, and is the first to be killed for memory.
 // Its collector aims to stay within a number of bytes. It dies with the caller.
 func startWorker(tool string, memory int64, args ...string) (*process, error) {
-	p := &process{exited: make(chan struct{})}
+	p := &process{news: make(chan struct{}, 1), exited: make(chan struct{})}
 	started := make(chan error)
 	cmd := exec.Command(tool, args...)
 	cmd.Env = append(os.Environ(), fmt.Sprint("GOMEMLIMIT=", memory))
@@ -40,6 +41,7 @@ func startWorker(tool string, memory int64, args ...string) (*process, error) {
 		return nil, err
 	}
 	go func() {
+		defer p.announce()
 		defer close(p.exited)
 		// The child dies with this thread, which therefore lasts until it has been waited for.
 		runtime.LockOSThread()
@@ -64,6 +66,14 @@ func (p *process) read(lines *json.Decoder) {
 		p.mu.Lock()
 		p.latest = u
 		p.mu.Unlock()
+		p.announce()
+	}
+}
+
+func (p *process) announce() {
+	select {
+	case p.news <- struct{}{}:
+	default:
 	}
 }
 

@@ -25,9 +25,12 @@ import (
 )
 
 const (
-	// The hosts' memory is read each lookEvery, or after lookPerHost for each of them if that is longer.
-	lookEvery   = 200 * time.Millisecond
-	lookPerHost = 2 * time.Millisecond
+	// The hosts' memory is read again before they could have filled what is spare, at fillPerMiB.
+	// The time between two looks stays within these bounds, and is at least lookPerHost for each host.
+	fillPerMiB   = 500 * time.Microsecond
+	shortestLook = 200 * time.Millisecond
+	longestLook  = time.Second
+	lookPerHost  = 2 * time.Millisecond
 	// A checker whose machine has had no host running for this long has nothing left to do.
 	orphanedAfter = 30 * time.Second
 )
@@ -72,7 +75,8 @@ func Run(ctx context.Context, m machine.Machine, name string, log *slog.Logger) 
 		duties.Go(func() { d.run(ctx) })
 	}
 	for seen := time.Now(); time.Since(seen) < orphanedAfter && !c.removed(); {
-		if machine.Sleep(ctx, max(lookEvery, lookPerHost*time.Duration(len(hosts)))) != nil {
+		pause := min(time.Duration(c.spareMemory()>>20)*fillPerMiB, longestLook)
+		if machine.Sleep(ctx, max(pause, shortestLook, lookPerHost*time.Duration(len(hosts)))) != nil {
 			break
 		}
 		used := c.hostMemory(hosts, pids)

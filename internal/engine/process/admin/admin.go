@@ -138,6 +138,13 @@ func NewClient(c *deploy.Cluster) (*Client, error) {
 	return client, err
 }
 
+// KeepConnections is for a client that calls the same hosts every second. It must come before the first call.
+func (c *Client) KeepConnections() {
+	transport := c.http.Transport.(*http.Transport)
+	transport.DisableKeepAlives = false
+	transport.IdleConnTimeout = time.Minute
+}
+
 // Status asks a host for its state.
 func (c *Client) Status(ctx context.Context, host int) (*Report, error) {
 	return c.status(ctx, host, StatusPath)

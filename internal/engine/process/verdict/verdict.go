@@ -98,8 +98,8 @@ func Load(c *deploy.Cluster, share int) (_ *Report, age time.Duration) {
 		return nil, 0
 	}
 	text, _ := os.ReadFile(fileOf(c, share))
-	r := new(Report)
-	if json.Unmarshal(text, r) != nil {
+	r := parse(share, text)
+	if r == nil {
 		return nil, 0
 	}
 	return r, time.Since(info.ModTime())
@@ -143,7 +143,7 @@ var storing sync.Mutex
 func Store(c *deploy.Cluster, machine string, r *Report) error {
 	storing.Lock()
 	defer storing.Unlock()
-	shares := Shares(c)
+	shares := sharesOf(c)
 	if r.Share < 0 || r.Share >= len(shares) {
 		return fmt.Errorf("the cluster has no share %d", r.Share)
 	}
@@ -157,6 +157,7 @@ func Store(c *deploy.Cluster, machine string, r *Report) error {
 	} else if err := os.Mkdir(Dir(c), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
+	lastParsed.Store(r.Share, parsedReport{text, *r.clone()})
 	if r.Result == Fail && (old == nil || old.Result != Fail) {
 		return deploy.WriteFile(fileOf(c, r.Share), text, 0o600)
 	}
