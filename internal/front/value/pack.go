@@ -9,8 +9,8 @@ import "unsafe"
 // maxPacked bounds a block's bytes, since any part of it keeps all of it alive.
 const maxPacked = 1024
 
-// poolBlock is the bytes of a Pool's largest block.
-const poolBlock = 8 << 10
+// poolBlock is the bytes of a Pool's largest block. Go's allocator puts six of this size in a span, where each of 8 KiB would need its own.
+const poolBlock = 9472
 
 // loose reports whether Pack would copy v.
 func (v Value) loose() bool { return v.n&(flagTemp|flagPooled) != 0 && v.p != nil }

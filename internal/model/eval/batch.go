@@ -1,6 +1,10 @@
 package eval
 
-import "instep/internal/front/value"
+import (
+	"slices"
+
+	"instep/internal/front/value"
+)
 
 // A put in a large table misses the cache twice. Puts of strings therefore wait in
 // a PutBatch until something reads their variable, and the misses of a batch overlap.
@@ -38,11 +42,29 @@ func (b *PutBatch) Flush(variable *value.Value) {
 
 func (b *PutBatch) putAll(variable *value.Value) {
 	t := asByteTable(*variable)
-	t.warm(b.puts)
+	var hashes [maxBatch]uint64
+	for i := range b.puts {
+		hashes[i] = b.puts[i].keyDigest
+	}
+	t.warm(hashes[:len(b.puts)])
 	for _, p := range b.puts {
 		t.putString(p)
 	}
 	clear(b.puts)
 	*variable = value.Lend(variable.Lent())
 	b.puts = b.puts[:0]
+}
+
+// cachedEntries is the size up to which a table is likely to be in the processor's cache.
+const cachedEntries = 2048
+
+// IsUncached reports whether v is a table for which Prefetch can do something.
+func IsUncached(v value.Value) bool { return v.Len() > cachedEntries && asByteTable(v) != nil }
+
+// Prefetch brings the entries of some keys, given by their digests, into the processor's cache. IsUncached must hold for the table.
+func Prefetch(table value.Value, keys []uint64) {
+	t := asByteTable(table)
+	for hashes := range slices.Chunk(keys, maxBatch) {
+		t.warm(hashes)
+	}
 }

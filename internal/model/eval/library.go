@@ -35,7 +35,9 @@ func subtract(e *ir.Expr, x, y int64) int64 {
 }
 
 func multiply(e *ir.Expr, x, y int64) int64 {
-	if x != 0 && (x*y/x != y || x == -1 && y == math.MinInt64) {
+	if uint64(x|y) < 1<<31 {
+		return x * y // the usual case needs no division
+	} else if x != 0 && (x*y/x != y || x == -1 && y == math.MinInt64) {
 		panic(overflow(e, x, "*", y))
 	}
 	return x * y

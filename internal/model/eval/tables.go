@@ -182,21 +182,30 @@ func (t *byteTable) put(key, v value.Value) bool {
 	return true
 }
 
-// warm touches the slots at which the probes for some keys start, and then the entries that they hold.
+// warm touches the slots at which the probes for up to maxBatch digests start, and then the entries that they hold.
 //
 //go:noinline
-func (t *byteTable) warm(puts []textPut) (sum byte) {
+func (t *byteTable) warm(hashes []uint64) (sum byte) {
 	var slots [maxBatch]uint64
-	for i := range puts {
-		slots[i] = t.index[puts[i].keyDigest>>tagShift&uint64(len(t.index)-1)]
+	for i, hash := range hashes {
+		slots[i] = t.index[hash>>tagShift&uint64(len(t.index)-1)]
 	}
-	for _, slot := range slots[:len(puts)] {
-		if slot > vacated {
+	for i, hash := range hashes {
+		if slot := t.probe(slots[i], hash); slot != 0 {
 			s := t.pages.at(uint32(slot))
 			sum += s[0] + s[min(64, len(s)-1)] + s[min(128, len(s)-1)]
 		}
 	}
 	return sum
+}
+
+// probe gives the first slot with the tag of a digest, or 0. first is the slot at which probing starts.
+func (t *byteTable) probe(first, hash uint64) uint64 {
+	slot := first
+	for i := hash>>tagShift + 1; slot == vacated || slot != 0 && (slot^hash)&tagMask != 0; i++ {
+		slot = t.index[i&uint64(len(t.index)-1)]
+	}
+	return slot
 }
 
 // textPut is an entry that is to be put, with the digests of its parts.
@@ -262,14 +271,6 @@ func (t *byteTable) Plain() value.Value { return t.flatten(t.all) }
 func (t *byteTable) Clone() value.Big {
 	t.shared = true
 	return new(*t)
-}
-
-func digestOf(all func(func(key, v value.Value) bool)) uint64 {
-	h := digest.EmptyFunc
-	for k, v := range all {
-		h += digest.Entry(k.Digest(), v.Digest())
-	}
-	return h
 }
 
 type entry struct{ key, v value.Value }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"instep/internal/front/value"
-	"instep/runtime/digest"
 )
 
 // trie holds a large function, sequence or set, by the digests of its keys. A clone shares
@@ -25,6 +24,10 @@ type trie struct {
 	// A sequence has the keys 1..count. Its item i is held under i+dropped.
 	isSequence bool
 	dropped    int64
+	shifted    uint64 // the digest of a sequence that has dropped items; 0 if not known
+	// A set that is gone through between its edits need not be sorted anew each time.
+	sorted value.Value   // an earlier Plain form, or the zero Value
+	edited []value.Value // what has been put or removed since
 }
 
 type owner struct{ _ byte }
@@ -137,7 +140,7 @@ func (t *trie) put(key, v value.Value) bool {
 	if t.isSequence && (!key.IsInt() || key.Int() < 1 || key.Int() > int64(t.count)+1) {
 		t.leaveSequence()
 	}
-	t.plain = value.Value{}
+	t.noteEdit(key)
 	e := entry{t.stored(key), value.Pack(v)}
 	hash := e.key.Digest()
 	for place, used := &t.root, 0; ; used += twigBits {
@@ -173,12 +176,28 @@ func (t *trie) remove(key value.Value) {
 	if t.isSequence && key.Int() != int64(t.count) {
 		t.leaveSequence()
 	}
+	t.noteEdit(key)
 	t.removeStored(&t.root, t.stored(key), 0)
+}
+
+// noteEdit forgets what an edit of one key makes untrue.
+func (t *trie) noteEdit(key value.Value) {
+	if t.isSet && !t.plain.IsInt() {
+		t.sorted = t.plain
+		t.edited = nil
+	}
+	t.plain = value.Value{}
+	t.shifted = 0
+	if len(t.edited) > t.count/8 {
+		t.sorted = value.Value{}
+		t.edited = nil
+	} else if !t.sorted.IsInt() {
+		t.edited = append(t.edited, value.Pack(key))
+	}
 }
 
 // removeStored takes out a key that is under *place, and the twigs that this leaves empty.
 func (t *trie) removeStored(place **twig, key value.Value, used int) {
-	t.plain = value.Value{}
 	w := t.writable(place)
 	at, bit, _ := w.locate(key, key.Digest(), used)
 	if s := &w.slots[at]; s.below == nil {
@@ -192,6 +211,7 @@ func (t *trie) removeStored(place **twig, key value.Value, used int) {
 
 // keep cuts a sequence down to its items from..to, in time for those that it drops.
 func (t *trie) keep(from, to int64) {
+	t.noteEdit(value.None)
 	for int64(t.count) > to {
 		t.removeStored(&t.root, t.stored(value.Int(int64(t.count))), 0)
 	}
@@ -258,63 +278,15 @@ func (w *twig) first() *value.Value {
 	return least
 }
 
-//go:norace
-func (w *twig) digest(isSet bool) uint64 {
-	sum := w.sum
-	if sum != 0 {
-		return sum
-	}
-	for i := range w.slots {
-		switch s := &w.slots[i]; {
-		case s.below != nil:
-			sum += s.below.digest(isSet)
-		case isSet:
-			sum += digest.Member(s.key.Digest())
-		default:
-			sum += digest.Entry(s.key.Digest(), s.v.Digest())
-		}
-	}
-	w.sum = sum
-	return sum
-}
-
-func (t *trie) Digest() uint64 {
-	switch {
-	case t.isSet:
-		return digest.EmptySet + t.root.digest(true)
-	case t.dropped != 0: // each item's index has changed
-		return digestOf(t.all)
-	}
-	return digest.EmptyFunc + t.root.digest(false)
-}
-
 func (t *trie) Len() int { return t.count }
-
-func (t *trie) Plain() value.Value {
-	if !t.plain.IsInt() || !t.isSet && !t.isSequence {
-		return t.flatten(t.all)
-	}
-	items := make([]value.Value, 0, t.count)
-	if t.isSet {
-		for key := range t.all {
-			items = append(items, key)
-		}
-		t.plain = value.Set(items...)
-		return t.plain
-	}
-	items = items[:t.count]
-	for key, v := range t.all {
-		items[key.Int()-1] = v
-	}
-	t.plain = value.Keep(new(value.Arena).Seq(items))
-	return t.plain
-}
 
 func (t *trie) Clone() value.Big {
 	if t.owner != nil {
 		t.owner = nil
 	}
-	return new(*t)
+	clone := *t
+	clone.edited = slices.Clip(t.edited)
+	return &clone
 }
 
 // trieOf copies a large function or set that is held in another way.

@@ -101,6 +101,9 @@ func (a *assignment) edit(n *Node) {
 		}
 		a.Pool = target.pool
 		target.Value = a.Apply(target.Value, args[0], args[1])
+		if a.Kind == ir.EditTail {
+			n.tookHead(target)
+		}
 	} else {
 		target.Value = a.At(target.Value, a.keys, args[0], args[1])
 	}

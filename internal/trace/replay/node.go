@@ -45,6 +45,8 @@ type Slot struct {
 	initial value.Value
 	batched bool          // puts may be postponed
 	puts    eval.PutBatch // those that have been
+
+	prefetched int // about how many items at its front have had their keys prefetched
 }
 
 // putDeferred brings Value up to date.
@@ -81,6 +83,8 @@ type Node struct {
 	slab      slab
 	trying    *instruction // the opTry that is in force, or nil
 	copied    []*Slot      // those of which some step asks for Flushed
+	tables    []*Slot      // those into which some step puts
+	keys      []uint64     // the digests that are being prefetched
 }
 
 // Node makes a node in its initial state. It hosts one instance of each of
@@ -118,6 +122,9 @@ func (n *Node) makeSlots(vars []*ir.Var) {
 		n.Slots = append(n.Slots, s)
 		if copied[s.Var] {
 			n.copied = append(n.copied, s)
+		}
+		if put[s.Var] {
+			n.tables = append(n.tables, s)
 		}
 	}
 	n.Restart()

@@ -1,0 +1,50 @@
+package replay
+
+import (
+	"instep/internal/front/value"
+	"instep/internal/model/eval"
+)
+
+// Steps often take requests from a queue, and look their strings up in a large table. Each lookup would wait
+// for memory twice. So as a queue is drained, the next few items are looked at together, and their waits overlap.
+// This changes no value.
+
+const (
+	// lookahead is how many items of a queue are looked at together.
+	lookahead = 16
+	// maxKey is the length beyond which a string is not taken for a key.
+	maxKey = 64
+	// keyDepth is how many records deep a key may lie in an item.
+	keyDepth = 2
+)
+
+// tookHead notes that a queue has lost its first item.
+func (n *Node) tookHead(queue *Slot) {
+	queue.prefetched--
+	if queue.prefetched > 0 || queue.Value.Kind() != value.KindSeq || queue.Value.Len() < 2 {
+		return
+	}
+	next := queue.Value.Items()[:min(queue.Value.Len(), lookahead)]
+	queue.prefetched = len(next)
+	n.keys = n.keys[:0]
+	for _, s := range n.tables {
+		if !eval.IsUncached(s.Value) {
+			continue
+		} else if len(n.keys) == 0 {
+			n.noteKeys(next, keyDepth)
+		}
+		eval.Prefetch(s.Value, n.keys)
+	}
+}
+
+// noteKeys adds to n.keys the digests of the strings that may be keys, among some values and in their records.
+func (n *Node) noteKeys(values []value.Value, depth int) {
+	for _, v := range values {
+		switch kind := v.Kind(); {
+		case kind == value.KindString && !v.IsSymbol() && v.Len() > 0 && v.Len() <= maxKey:
+			n.keys = append(n.keys, v.Digest())
+		case kind == value.KindFunc && depth > 0 && v.Len() <= lookahead:
+			n.noteKeys(v.Items(), depth-1)
+		}
+	}
+}
