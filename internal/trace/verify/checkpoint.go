@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/disk/record"
 	"instep/internal/front/value"
 	"instep/internal/trace/replay"
@@ -94,7 +95,8 @@ func (n *node) judgeCheckpoint(err error) bool {
 
 var errMisplaced = errors.New("is not of this point in the recording")
 
-// compareCheckpoint checks the file of the current checkpoint event, if the host has kept it.
+// compareCheckpoint checks the file of the current checkpoint event, if the host has kept it and answers.
+// To begin again for a host that has gone down would give up the state with which its copy can be checked.
 func (n *node) compareCheckpoint() {
 	file := record.CheckpointFile{Slot: n.slot, Position: n.item.end}
 	n.state.PutDeferred()
@@ -114,7 +116,7 @@ func (n *node) compareCheckpoint() {
 		}
 		return wholeState(state)
 	})
-	if !n.judgeCheckpoint(err) {
+	if errors.Is(err, mirror.ErrUnreachable) || !n.judgeCheckpoint(err) {
 		return
 	} else if n.checkpoints++; differs >= 0 {
 		n.failCheckpoint(file, differs)

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/disk/record"
 	"instep/internal/trace/verify"
 )
@@ -159,4 +160,32 @@ func TestAHostThatHasYetToStartHasLostNothing(t *testing.T) {
 		return true
 	})
 	r.expect(defaults, verify.Pass, "missing")
+}
+
+// failing is a data folder whose host is down at the first reading of a checkpoint.
+type failing struct {
+	fs.FS
+	failed atomic.Bool
+}
+
+func (d *failing) Open(name string) (fs.File, error) {
+	if _, isCheckpoint := record.CheckpointOf(name); isCheckpoint && !d.failed.Swap(true) {
+		return nil, mirror.ErrUnreachable
+	}
+	return d.FS.Open(name)
+}
+
+func TestAHostMayGoDownWhileItsCheckpointIsRead(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "restarts")
+	// The first check compares the checkpoint, and the second starts from it.
+	for range 2 {
+		recording := r.recording()
+		log := &failing{FS: recording.Hosts[1].Dir}
+		recording.Hosts[1].Dir = log
+		if got, err := verify.Run(t.Context(), r.open(), recording, following); err != nil || got.Result != verify.Pass || !log.failed.Load() {
+			t.Fatal(got, err)
+		}
+		r.trim(1)
+	}
 }

@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/disk/record"
 )
 
@@ -112,6 +113,10 @@ func Run(ctx context.Context, d *Design, recording Recording, opts Options) (*Re
 		// What was checked before an error stays checked.
 		if err := marks.save(true); err != nil {
 			return nil, err
+		}
+		if errors.Is(err, mirror.ErrUnreachable) && ctx.Err() == nil {
+			time.Sleep(pollEvery)
+			err = errReplaced
 		}
 		if errors.Is(err, errReplaced) {
 			opts.SkipFailure = opts.SkipFailure && !r.marked // the marks have the floors

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -184,6 +185,9 @@ type distant struct {
 	probing atomic.Bool
 }
 
+// ErrUnreachable is in the error of reading a file whose holder has stopped answering. Another listing may find the file elsewhere.
+var ErrUnreachable = errors.New("the file is out of reach")
+
 var errSilent = errors.New("it does not answer")
 
 // fetch makes a call, unless the holder is silent.
@@ -233,8 +237,10 @@ func (d *distant) read(part fileRange) ([]byte, error) {
 	body, _, err := d.fetch(readPath, part)
 	if errors.Is(err, errRefused) {
 		return nil, errors.Join(fs.ErrNotExist, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: host %d: %w", ErrUnreachable, d.host, err)
 	}
-	return body, err
+	return body, nil
 }
 
 func (d *distant) witness() []byte {
