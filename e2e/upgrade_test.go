@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -111,6 +112,20 @@ func TestAnUpgradeThatIsUnsafeOnlyWhenMixedIsRefused(t *testing.T) {
 	c.upgrade(0, unsafe, "--stop")
 	c.requireMirrored(paid)
 	c.verify()
+}
+
+func TestAPassOfTheMixedModelIsRemembered(t *testing.T) {
+	t.Parallel()
+	c := up(t, mirror(t), "--unchecked")
+	next := inCents(t, false)
+	searches := func(code int, args ...string) bool {
+		_, said := instep(t, code, append([]string{"upgrade", "--check-only", "--dir", c.Dir}, args...)...)
+		return strings.Contains(said, "checking old and new nodes")
+	}
+	got := []bool{searches(0, next, "--effort", "0.1"), searches(0, next, "--effort", "0.1"), searches(0, next), searches(1, inCents(t, true))}
+	if !slices.Equal(got, []bool{true, false, true, true}) {
+		t.Errorf("the first check, its repeat, a longer one and that of another design searched: %v", got)
+	}
 }
 
 func TestAnUpgradeCanBeKilledResumedAndReversed(t *testing.T) {

@@ -14,11 +14,11 @@ import (
 
 var update = flag.Bool("update", false, "write tool.sum")
 
-// The sources that decide a verdict are those of the checker, of the judge of splits, and of all that they import here.
+// The sources that decide a verdict are those of the checker, of the judge of splits, of the mixed model, and of all that they import here.
 func TestToolSumIsFresh(t *testing.T) {
 	const format = `{{if and .Module .Module.Main (ne .ImportPath "instep")}}` +
 		`{{range .GoFiles}}{{$.ImportPath}}/{{.}} {{end}}{{range .EmbedFiles}}{{$.ImportPath}}/{{.}} {{end}}{{end}}`
-	listed, err := exec.Command("go", "list", "-deps", "-f", format, "instep/internal/checker/check", "instep/internal/checker/split").Output()
+	listed, err := exec.Command("go", "list", "-deps", "-f", format, "instep/internal/checker/check", "instep/internal/checker/split", "instep/internal/checker/mixed").Output()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -98,7 +99,7 @@ func Upgrade(ctx context.Context, o UpgradeOptions) (*Upgraded, error) {
 	_, heading := f.versions().UnderWay()
 	resumed := heading == target.hash() && f.versions().MayRunBeside(heading) && !o.CheckOnly
 	if !o.Stop && !o.Build.Unchecked && source != target && !resumed {
-		result.Checks, err = checkMixed(ctx, source, target, o)
+		result.Checks, err = f.checkMixed(ctx, source, target, o)
 		if err != nil {
 			return nil, err
 		}
@@ -251,8 +252,13 @@ func (f *Folder) requireFit(source, target *version) error {
 	return nil
 }
 
-// checkMixed requires that the mixed model passes.
-func checkMixed(ctx context.Context, source, target *version, o UpgradeOptions) ([]mixed.Run, error) {
+// checkMixed requires that the mixed model passes, or has passed.
+func (f *Folder) checkMixed(ctx context.Context, source, target *version, o UpgradeOptions) ([]mixed.Run, error) {
+	pass := mixedPass{Subject: passSubject(source, target), Effort: cmp.Or(o.Search.Effort, 1)}
+	if runs := f.recallPass(pass.Subject, pass.Effort); runs != nil {
+		o.progress("old and new nodes have passed side by side before")
+		return runs, nil
+	}
 	o.progress("checking old and new nodes side by side")
 	report, err := mixed.Check(ctx, source.Version, target.Version, o.Search)
 	if errors.Is(err, mixed.ErrNoModel) {
@@ -270,5 +276,6 @@ func checkMixed(ctx context.Context, source, target *version, o UpgradeOptions) 
 	case report.Verdict == explore.Incomplete:
 		return nil, &Unfinished{"the check of old and new nodes side by side did not finish, so nothing was changed: " + report.Reason}
 	}
-	return report.Runs, nil
+	pass.Runs = report.Runs
+	return report.Runs, f.rememberPass(pass)
 }
