@@ -56,7 +56,8 @@ type hostLog struct {
 	dry      bool      // the reader has found nothing more
 	heard    time.Time // when it last found something
 	listed   time.Time
-	later    []fs.FS // the host's logs after this one
+	obscured time.Time // when one of its keepers was last silent
+	later    []fs.FS   // the host's logs after this one
 	// unvouched says why a log that has gone quiet may have lost its end.
 	unvouched string
 	accounted uint64 // the clock up to which that is known

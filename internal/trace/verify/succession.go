@@ -17,6 +17,9 @@ import (
 // quietTime is how long a followed log gives no block before the check asks whether it has a successor.
 const quietTime = time.Second
 
+// keeperPatience is how long a follower waits in a lost log for a keeper that does not answer.
+const keeperPatience = 10 * time.Second
+
 // openLog opens the first of a host's logs that the check needs.
 func openLog(recording Recording, id int, prior *mark, opts Options) (*hostLog, error) {
 	dirs, names, err := logsOf(recording.Hosts[id], recording.Sources)
@@ -187,7 +190,16 @@ func (l *hostLog) expect(dirs []fs.FS) error {
 }
 
 // hasEnded reports whether all of the log is in rounds, and the host has a later one.
-func (l *hostLog) hasEnded() bool { return len(l.later) > 0 && l.dry && l.pending.isEmpty() }
+// A follower gives a keeper that is restarting the time to come back with the rest.
+func (l *hostLog) hasEnded() bool {
+	if len(l.later) == 0 || !l.dry || !l.pending.isEmpty() {
+		return false
+	}
+	if copied, ok := l.Dir.(interface{ Obscured() bool }); ok && l.follow && copied.Obscured() {
+		l.obscured = time.Now()
+	}
+	return time.Since(l.obscured) >= quietTime || time.Since(l.heard) >= keeperPatience
+}
 
 // successor opens the log after one that has ended. It gives errReplaced if the nodes cannot just move on to that.
 func (l *hostLog) successor(recording Recording, opts Options) (*hostLog, error) {

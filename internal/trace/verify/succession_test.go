@@ -214,3 +214,30 @@ func TestALogThatComesBackIsNoFailure(t *testing.T) {
 		t.Errorf("after the follower: %v", got)
 	}
 }
+
+// obscured is a copy whose end is with a keeper that does not answer at first.
+type obscured struct {
+	fs.FS
+	comeBack func()
+	asked    atomic.Int32
+}
+
+func (o *obscured) Obscured() bool {
+	if o.asked.Add(1) > 1 {
+		return false
+	}
+	o.comeBack()
+	return true
+}
+
+func TestAFollowerWaitsForTheKeeperOfALostLog(t *testing.T) {
+	t.Parallel()
+	r, short := simulate(t, "wipe"), simulate(t, "wipe-before")
+	name := short.files(1, "*.log")[0]
+	whole := must(os.ReadFile(name))
+	short.blank(1, 12)
+	lost := &obscured{FS: os.DirFS(short.DataDir(1)), comeBack: func() { check(os.WriteFile(name, whole, 0o600)) }}
+	if got := must(verify.Run(t.Context(), r.open(), r.withCopy(lost), following)); got.Result != verify.Pass {
+		t.Error(got)
+	}
+}

@@ -93,7 +93,14 @@ const hostPatience = 3 * time.Second
 func (w *worker) awaitHosts(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, hostPatience)
 	defer cancel()
-	w.logs.Await(ctx, w.share.Hosts)
+	hosts := slices.Clone(w.share.Hosts)
+	// A log that has been lost is with its keeper.
+	for _, host := range w.share.Hosts {
+		if keepers := mirror.Keepers(w.cluster, host); len(keepers) > 0 {
+			hosts = append(hosts, keepers[0])
+		}
+	}
+	w.logs.Await(ctx, hosts)
 }
 
 // progress reports a verdict so far. A failure is left to alert, since a log's end has yet to be judged.

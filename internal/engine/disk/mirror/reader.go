@@ -195,6 +195,11 @@ func (f *feed) Partial() bool {
 	return f.partial
 }
 
+// Obscured reports whether one of the log's keepers does not answer, and may have more of it.
+func (f *feed) Obscured() bool {
+	return slices.ContainsFunc(f.logs.keepers[f.id().Host](), f.logs.Silent)
+}
+
 // EndsAt implements record.Feed.
 func (f *feed) EndsAt(at record.Place) bool {
 	s, here := f.own()
@@ -232,6 +237,21 @@ func (f *feed) Open(name string) (fs.File, error) {
 		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
 	}
 	return &openFile{heldFile: listed, log: f.id()}, nil
+}
+
+// Stat implements fs.StatFS. It asks the file's holder, which may have deleted that since it was listed.
+func (f *feed) Stat(name string) (fs.FileInfo, error) {
+	opened, err := f.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = opened.Close() }()
+	if held, ok := opened.(*openFile); ok {
+		if _, err := held.holder.read(fileRange{LogID: held.log, Name: name}); err != nil {
+			return nil, err
+		}
+	}
+	return opened.Stat()
 }
 
 // ReadDir implements fs.ReadDirFS. It also decides where Open looks from now on.

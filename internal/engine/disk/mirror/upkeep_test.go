@@ -1,7 +1,9 @@
 package mirror_test
 
 import (
+	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -77,4 +79,18 @@ func TestCopiesShrinkToASmallRetention(t *testing.T) {
 	r.markChecked()
 	r.awaitBase(r.keepers[0])
 	eventually(t, "the copies are about as small as the log", func() bool { return r.keptBy(r.keepers[0])+r.keptBy(r.keepers[1]) < 3<<20 })
+}
+
+func TestAListedFileMayBeGone(t *testing.T) {
+	r := newRig(t)
+	r.startHosts(0)
+	r.boot()
+	r.fill(2 << 20)
+	log := r.logs()[0]
+	entries, err := fs.ReadDir(log, ".")
+	must(t, err)
+	must(t, os.Remove(filepath.Join(r.cluster.DataDir(0), entries[0].Name())))
+	if _, err := fs.Stat(log, entries[0].Name()); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("a deleted segment gives %v", err)
+	}
 }
