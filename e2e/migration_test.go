@@ -89,6 +89,10 @@ func TestAMigrationThatCannotRunChangesNothing(t *testing.T) {
 		}
 	}
 	c.change(0, v1)
+	unmigrated := variant("forward.cents", "# forward.cents")
+	if _, said := instep(t, 2, "upgrade", unmigrated, "--dir", c.Dir, "--unchecked"); !strings.Contains(said, `forward.NEW = "old.euros"`) {
+		t.Errorf("the refusal is %s", said)
+	}
 	c.requireTill("", 0, data)
 
 	c.change(0, variant("back.sales", "# back.sales"))

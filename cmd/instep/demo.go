@@ -80,7 +80,7 @@ func (c *demoCmd) Run(ctx context.Context, out *Output) (err error) {
 	out.Progress("%v", r.Load)
 
 	out.Progress("\n== Restart it, stop the cluster, and replay the recording against the design")
-	if _, err := cluster.Up(ctx, options); err != nil {
+	if _, err := cluster.Up(ctx, cluster.Options{Dir: f.Dir}); err != nil {
 		return out.clusterError(err)
 	}
 	r.Verify, err = stopAndVerify(ctx, f)

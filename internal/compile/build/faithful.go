@@ -19,7 +19,7 @@ func sameAsModels(compiled faithful.Compiled, o Options) error {
 		checks = append(checks, project.Check{Module: o.Project.Module, Config: filepath.Join(o.Project.Dir, config)})
 	}
 	var errs diag.List
-	var said []string
+	noted := map[string]bool{} // a bound is named once, however many checks replace it
 	for _, c := range checks {
 		model, err := lower.Load(lower.Options{Module: c.Module, Config: c.Config, Lib: append(slices.Clip(o.Lib), o.Project.Dir)})
 		if err != nil {
@@ -27,9 +27,9 @@ func sameAsModels(compiled faithful.Compiled, o Options) error {
 		}
 		notes, err := compiled.CheckModel(model)
 		for _, note := range notes {
-			if !slices.Contains(said, note) {
-				said = append(said, note)
-				o.progress("note: %s", note)
+			if !noted[note.Bound] {
+				noted[note.Bound] = true
+				o.progress("note: %s", note.Text)
 			}
 		}
 		found, _ := errors.AsType[diag.List](err)

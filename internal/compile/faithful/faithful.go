@@ -30,7 +30,7 @@ func (c Compiled) Check() error {
 
 // CheckModel reports where the model of one configuration, before faults are added to it,
 // is not the compiled design. The notes name the bounds in which it differs.
-func (c Compiled) CheckModel(model *ir.Design) (notes []string, err error) {
+func (c Compiled) CheckModel(model *ir.Design) (notes []Note, err error) {
 	notes, errs := c.overrides(model)
 	errs = append(errs, c.leftOutProcesses(model.Model.ChecksLiveness())...)
 	errs = append(errs, c.initialMessages(model)...)

@@ -116,7 +116,7 @@ func TestWhatWouldBeLeftOutIsRefused(t *testing.T) {
 			wantNote, isNote := strings.CutPrefix(e.want, "note: ")
 			switch {
 			case e.want == "" && len(errs)+len(notes) == 0:
-			case isNote && len(errs) == 0 && len(notes) == 1 && strings.Contains(notes[0], wantNote):
+			case isNote && len(errs) == 0 && len(notes) == 1 && strings.Contains(notes[0].Text, wantNote):
 			case e.want != "" && !isNote && len(errs) == 1 && strings.Contains(errs.Error(), e.want):
 			default:
 				t.Errorf("want %q, got the notes %q and the errors\n%v", e.want, notes, errs)
@@ -135,5 +135,18 @@ func TestBuildRefuses(t *testing.T) {
 		if list, _ := errors.AsType[diag.List](err); len(list) != 1 || !strings.Contains(list.Error(), e.want) {
 			t.Errorf("want %q, got %v", e.want, err)
 		}
+	}
+}
+
+func TestABoundIsNotedOnceForAllChecks(t *testing.T) {
+	e := examples["replaced limit"]
+	e.settings = "[[check]]\nconfig = \"M.cfg\"\n[[check]]\nconfig = \"other.cfg\""
+	p := e.write(t)
+	must(t, os.WriteFile(filepath.Join(p.Dir, "other.cfg"), []byte("CHECK_DEADLOCK FALSE CONSTANT Limit = 3"), 0o666))
+	var said strings.Builder
+	progress := func(format string, args ...any) { fmt.Fprintf(&said, format+"\n", args...) }
+	_, _ = build.Source(t.Context(), build.Options{Project: p, Progress: progress}) // the gate comes later, and refuses a design without a property
+	if n := strings.Count(said.String(), "for Limit"); n != 1 {
+		t.Errorf("the bound was noted %d times:\n%s", n, &said)
 	}
 }

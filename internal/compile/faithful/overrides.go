@@ -13,8 +13,14 @@ import (
 // boundless names the infinite sets, which a configuration replaces so that its model is finite.
 var boundless = []string{"Nat", "Int", "STRING", "Seq"}
 
+// Note says that a model has another value for a bound than compiled code has.
+type Note struct {
+	Bound string // its name
+	Text  string
+}
+
 // overrides refuses the model's replacements of what compiled code uses, unless they only change a bound.
-func (c Compiled) overrides(model *ir.Design) (notes []string, errs diag.List) {
+func (c Compiled) overrides(model *ir.Design) (notes []Note, errs diag.List) {
 	code := c.code()
 	for _, o := range model.Model.Overrides {
 		used := findUse(code, o)
@@ -25,9 +31,9 @@ func (c Compiled) overrides(model *ir.Design) (notes []string, errs diag.List) {
 		switch {
 		case stated && (strings.TrimSpace(production) == o.With || isValue(o.Def) && (used.Def == nil || isValue(used.Def))):
 		case slices.Contains(boundless, o.Name) && used.Def == nil:
-			notes = append(notes, fmt.Sprintf("%s: the check has %s for %s, which compiled code does not bound", o.Pos, o.With, o.Name))
+			notes = append(notes, Note{o.Name, fmt.Sprintf("%s: the check has %s for %s, which compiled code does not bound", o.Pos, o.With, o.Name)})
 		case isNumber(o.Def) && used.Def != nil && isNumber(used.Def):
-			notes = append(notes, fmt.Sprintf("%s: the check has %s for %s, and compiled code has its own definition", o.Pos, o.With, o.Name))
+			notes = append(notes, Note{o.Name, fmt.Sprintf("%s: the check has %s for %s, and compiled code has its own definition", o.Pos, o.With, o.Name)})
 		default:
 			errs = append(errs, replacesCode(o, used))
 		}
