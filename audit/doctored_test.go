@@ -40,6 +40,7 @@ func TestDoctoredRecords(t *testing.T) {
 	for _, c := range []struct{ name, legal, old, new, promise string }{
 		{"lost write", "1 SET {receipt}1 x -> +OK; 2 MGET {receipt}1 -> *$x|", "*$x", "*_", durable},
 		{"applied after MOVED", "1 SET {receipt}1 x -> -MOVED 1 a; 2 MGET {receipt}1 -> *_|", "*_", "*$x", neverApplied},
+		{"lost when sent again after MOVED", "1 SET {receipt}1 x -> -MOVED 1 a; 2 SET {receipt}1 x -> +OK; 3 MGET {receipt}1 -> *$x|", "*$x", "*_", durable},
 		{"applied after OOM", "1 SET {receipt}1 x -> -OOM no; 2 MGET {receipt}1 -> *_|", "*_", "*$x", neverApplied},
 		{"lost delete", "1 SET {receipt}1 x -> +OK; 1 DEL {receipt}1 -> :1; 2 MGET {receipt}1 -> *_|", "*_", "*$x", durable},
 		{"OOM for a read", "1 GET {t}a -> _", "-> _", "-> -OOM no", roomless},

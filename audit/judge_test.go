@@ -56,7 +56,11 @@ func (o op) onReceipts() bool { return strings.HasPrefix(o.args[1], "{receipt") 
 
 func judgeReceipts(r record) (found []finding) {
 	last, deletes := map[string]string{}, map[string]outcome{}
+	notRefused := map[[2]string]bool{} // by key and value, since a refused write may have been sent again
 	for _, o := range r.ops {
+		if o.onReceipts() && o.args[0] == "SET" && o.outcome() != refused {
+			notRefused[[2]string(o.args[1:])] = true
+		}
 		if o.onReceipts() && o.args[0] == "DEL" && o.outcome() != refused {
 			for _, key := range o.args[1:] {
 				deletes[key] = o.outcome()
@@ -69,7 +73,7 @@ func judgeReceipts(r record) (found []finding) {
 		}
 	}
 	for _, o := range r.ops {
-		if !o.onReceipts() || o.args[0] != "SET" {
+		if !o.onReceipts() || o.args[0] != "SET" || o.outcome() == refused && notRefused[[2]string(o.args[1:])] {
 			continue
 		}
 		got := last[o.args[1]]
