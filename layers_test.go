@@ -20,11 +20,10 @@ var apart = []struct{ importer, imported, reason string }{
 	{"internal/model", "runtime/data", "the evaluator shares no operator code with generated code"},
 	{"internal/trace", "runtime/data", "replay shares no operator code with generated code"},
 	{"internal/trace", "internal/compile", "the trace checker is independent of the generator"},
-	{"audit", "", "the audit is a black-box test"},
 }
 
 func within(pkg, folder string) bool {
-	return folder == "" || pkg == folder || strings.HasPrefix(pkg, folder+"/")
+	return pkg == folder || strings.HasPrefix(pkg, folder+"/")
 }
 
 // layer is 0 for what is linked into a node, and counts up through the tool. It is -1 for a package that has no place.
@@ -46,7 +45,7 @@ func TestPackagesImportOnlyLowerLayers(t *testing.T) {
 	for line := range strings.Lines(string(listed)) {
 		paths := strings.Fields(line)
 		importer, _ := strings.CutPrefix(paths[0], "instep/")
-		if layer(importer) < 0 && !slices.Contains([]string{"instep", "audit", "e2e"}, importer) {
+		if layer(importer) < 0 && !slices.Contains([]string{"instep", "e2e"}, importer) {
 			t.Errorf("%s is in no layer", importer)
 		}
 		for _, path := range paths[1:] {

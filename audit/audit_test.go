@@ -33,7 +33,7 @@ func TestMain(m *testing.M) {
 	code := 1
 	if err := os.Setenv("INSTEP_KEYS", filepath.Join(dir, "keys")); err != nil {
 		fmt.Println(err)
-	} else if out, err := exec.Command("go", "build", "-o", binary, "../cmd/instep").CombinedOutput(); err != nil {
+	} else if out, err := exec.Command("go", "build", "-C", "..", "-ldflags=-s", "-o", binary, "./cmd/instep").CombinedOutput(); err != nil {
 		fmt.Printf("building instep: %v\n%s", err, out)
 	} else {
 		code = m.Run()

@@ -41,7 +41,8 @@ func TestMain(m *testing.M) {
 		log.Fatal(err)
 	}
 	tool = filepath.Join(dir, "instep")
-	if said, err := exec.Command("go", "build", "-o", tool, "instep/cmd/instep").CombinedOutput(); err != nil {
+	// Each cluster gets a copy of the tool, which is a third smaller without its symbols.
+	if said, err := exec.Command("go", "build", "-ldflags=-s", "-o", tool, "instep/cmd/instep").CombinedOutput(); err != nil {
 		log.Fatalf("%v\n%s", err, said)
 	}
 	code := m.Run()
