@@ -65,6 +65,8 @@ type Node struct {
 	released     int      // held outputs that may leave
 	left         uint64   // the sum of the digests of the outputs that have left since the last TagLeft
 
+	used struct{ rec, bodies, held highWater }
+
 	idleAt     uint64 // the count of events at the last TagIdle
 	idleOffers []byte // that it listed
 
@@ -149,7 +151,7 @@ func (n *Node) Stop() {
 // Recording gives the events since the last call. They are valid until the node is next used.
 func (n *Node) Recording() []byte {
 	events := n.tx.Rec
-	n.tx.Rec = reuse(events)
+	n.tx.Rec = n.used.rec.reuse(events)
 	n.tx.call = record.Call{}
 	return events
 }

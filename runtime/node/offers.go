@@ -18,6 +18,7 @@ const (
 // Attest records, for the trace checker, the outputs that have left and whether the node is
 // idle. It must follow an Emit, with no step between. It reports whether it had anything new to say.
 func (n *Node) Attest() bool {
+	n.trimBuffers()
 	before := len(n.tx.Rec)
 	n.noteLeft()
 	if !n.awake && n.failure == nil {

@@ -121,15 +121,12 @@ func (n *Node) Emit(sink Sink) {
 			sink.Output(o, body)
 		}
 		cut := n.held[k-1].body.to
-		n.heldBodies = n.heldBodies[:copy(n.heldBodies, n.heldBodies[cut:])]
+		n.heldBodies = append(n.used.held.reuse(n.heldBodies), n.heldBodies[cut:]...)
 		n.held = n.held[:copy(n.held, n.held[k:])]
 		n.released = 0
 		for i := range n.held {
 			n.held[i].body.from -= cut
 			n.held[i].body.to -= cut
-		}
-		if len(n.held) == 0 {
-			n.heldBodies = reuse(n.heldBodies)
 		}
 	}
 	tx := &n.tx
@@ -149,7 +146,7 @@ func (n *Node) Emit(sink Sink) {
 	}
 	tx.outs = tx.outs[:0]
 	tx.sizes = tx.sizes[:0]
-	tx.bodies = reuse(tx.bodies)
+	tx.bodies = n.used.bodies.reuse(tx.bodies)
 	n.sorted = 0
 }
 
@@ -159,12 +156,4 @@ func (n *Node) Held() int { return len(n.held) }
 // Stalled reports whether the node may take no step, because its outputs have nowhere to go.
 func (n *Node) Stalled() bool {
 	return len(n.heldBodies)+heldOverhead*len(n.held) >= maxHeld || slices.ContainsFunc(n.supplied, Supplied.Full)
-}
-
-// reuse empties a buffer, and lets go of one that a burst made large.
-func reuse(b []byte) []byte {
-	if cap(b) > 1<<20 && len(b) < cap(b)/16 {
-		return nil
-	}
-	return b[:0]
 }

@@ -109,7 +109,11 @@ type letters struct {
 	sizes  []int32
 	ticks  []tick
 	run    port.Run // that is being delivered
+	slack  int      // uses in a row that needed little of bodies
 }
+
+// maxSlack is the slack at which a large buffer is dropped. A tick alone must not do it, since ticks come between the bursts.
+const maxSlack = 16
 
 type letter struct {
 	to        *proxy
@@ -136,7 +140,10 @@ type tick struct {
 }
 
 func (l *letters) reset() {
-	if cap(l.bodies) > 1<<20 && len(l.bodies) < cap(l.bodies)/64 {
+	l.slack++
+	if cap(l.bodies) <= 1<<20 || len(l.bodies) >= cap(l.bodies)/64 {
+		l.slack = 0
+	} else if l.slack >= maxSlack {
 		l.bodies = nil
 	}
 	l.all = l.all[:0]
