@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -84,6 +85,7 @@ func unpackRelease(t *testing.T, archive string) *cluster {
 	}
 	file, err := deploy.Load(dir)
 	must(t, err)
+	claimWitnessDir(t, file.WitnessDir())
 	port := porttest.Reserve(t)
 	next := func() string {
 		port++
@@ -98,6 +100,16 @@ func unpackRelease(t *testing.T, archive string) *cluster {
 	must(t, file.Save())
 	t.Cleanup(func() { remove(t, dir) })
 	return &cluster{file, t}
+}
+
+// claimWitnessDir empties a witness folder, and keeps other test processes from it until the test ends.
+// Every copy of a release's cluster has the same one, since it is named by the id that the logs hold.
+func claimWitnessDir(t *testing.T, dir string) {
+	lock, err := os.Create(dir + ".lock")
+	must(t, err)
+	t.Cleanup(func() { must(t, lock.Close()) })
+	must(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+	must(t, os.RemoveAll(dir))
 }
 
 // Each release's recording must pass, and its data must open under its own design and under today's.
