@@ -43,6 +43,24 @@ func (l *Log) oldestAwaitsCheck() bool {
 	})
 }
 
+// neededByCheck is how much of the log a checker would read if it started now.
+func (l *Log) neededByCheck() int64 {
+	if !l.KeepUnchecked {
+		return 0
+	}
+	base := l.place.Position
+	for _, s := range l.nodes {
+		from := l.kept[0].start
+		for _, at := range s.positions {
+			if at <= l.checked-InFlight {
+				from = max(from, at)
+			}
+		}
+		base = min(base, from)
+	}
+	return l.place.Position - base
+}
+
 // CopyPaced writes a large file durably. It flushes as it goes, so that a flush of a log never queues behind much of it.
 func CopyPaced(f *os.File, content io.Reader) error {
 	piece := pieces.Get().(*[pieceSize]byte)

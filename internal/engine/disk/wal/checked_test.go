@@ -24,7 +24,7 @@ func TestALogIsKeptUntilItIsCheckedWithinABound(t *testing.T) {
 	disk, err := wal.OpenDir(dir, filepath.Join(t.TempDir(), "witness"))
 	must(err)
 	l, _, err := wal.Open(wal.Config{
-		Options: wal.Options{Retain: retain, KeepUnchecked: true}, Disk: disk, Schema: &schema.Schema{}, Identity: record.Identity{Nodes: []record.NodeID{{}}},
+		Options: wal.Options{Retain: retain, KeepUnchecked: true, Budget: 34 * retain}, Disk: disk, Schema: &schema.Schema{}, Identity: record.Identity{Nodes: []record.NodeID{{}}},
 		Logger: slog.New(slog.DiscardHandler), Wake: func() {}, Random: rand.Uint64,
 	}, new(restored))
 	must(err)
@@ -51,9 +51,13 @@ func TestALogIsKeptUntilItIsCheckedWithinABound(t *testing.T) {
 	}
 	if s := write(2, true); s.Kept > 3*retain || s.Unchecked > 0 {
 		t.Errorf("checked log was kept: %+v", s)
+	} else if s.Spare != s.Budget/3 {
+		t.Errorf("copies do not have their share: %+v", s)
 	}
 	if s := write(20, false); s.Kept > 17*retain || s.Unchecked == 0 {
 		t.Errorf("unchecked log has no bound: %+v", s)
+	} else if s.Spare >= s.Budget/3 {
+		t.Errorf("copies do not make way for unchecked log: %+v", s)
 	}
 	checkpoints, err := filepath.Glob(filepath.Join(dir, "*.checkpoint"))
 	must(err)

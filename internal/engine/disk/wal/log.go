@@ -161,7 +161,7 @@ func (l *Log) Stats() Stats {
 	s.Unflushed = l.place.Position - l.flushed
 	s.Budget = l.space.budget
 	s.Used = l.space.used
-	s.Spare = min(max(l.slack(), 0), l.space.budget/copyShare)
+	s.Spare = l.roomForCopies()
 	return s
 }
 
