@@ -24,9 +24,8 @@ func (k *Keeper) Handler() http.Handler {
 		k.trim(in)
 		return nil
 	}))
-	mux.Handle(releasePath, endpoint(func(_ http.ResponseWriter, _ *http.Request, host int) error {
-		k.release(host)
-		return nil
+	mux.Handle(releasePath, endpoint(func(_ http.ResponseWriter, _ *http.Request, kept LogID) error {
+		return k.release(kept)
 	}))
 	mux.Handle(holdingsPath, endpoint(func(w http.ResponseWriter, _ *http.Request, host int) error {
 		held, _ := files.holdings(host) // only a holder elsewhere can fail

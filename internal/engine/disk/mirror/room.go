@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"cmp"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -49,15 +50,17 @@ func (k *Keeper) trim(t trimming) {
 	k.count(k.stored())
 }
 
-// release deletes the copies of a host's that nothing feeds, but for the newest that fit in half of its retention.
-func (k *Keeper) release(host int) {
+// release deletes a host's copies, but for that of one log and the newest others that fit in half of its retention.
+func (k *Keeper) release(kept LogID) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	copies := k.stored()
 	var size int64
 	for _, c := range slices.Backward(copies) {
-		if c.id.Host != host || c.fed {
+		if c.id.Host != kept.Host || c.id == kept {
 			continue
+		} else if c.fed {
+			return errors.New("a stream that the host has left has not ended yet")
 		}
 		size += c.size()
 		if size > retainOf(k.cluster)/2 {
@@ -65,6 +68,7 @@ func (k *Keeper) release(host int) {
 		}
 	}
 	k.count(copies)
+	return nil
 }
 
 // recycle makes a spare for the next segment of a hasty copy, and holds the copy to its limit.

@@ -3,6 +3,7 @@ package mirror
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"time"
@@ -62,7 +63,7 @@ func (u *upkeep) run(ctx context.Context) {
 	}
 }
 
-// look trims the copy and sends what it lacks. It reports whether nothing was put off.
+// look trims the copy and sends what it lacks. It reports whether there is nothing more to do.
 func (u *upkeep) look(ctx context.Context) (done bool, err error) {
 	var held copyState
 	if err := u.calls.call(ctx, u.stream.keeper, statePath, u.id, &held); err != nil || held.Empty {
@@ -86,11 +87,13 @@ func (u *upkeep) look(ctx context.Context) (done bool, err error) {
 			return false, err
 		}
 	}
-	if holdsUnchecked := p.extend || held.Start <= own.passed; holdsUnchecked && own.passed > 0 && !u.standIn && !u.released {
-		u.released = true
-		u.release(ctx)
+	if p.bytes(held) > 0 {
+		return false, nil // the next look trims what these files have made needless
+	} else if u.standIn || u.released || own.passed == 0 || held.Start > own.passed {
+		return true, nil
 	}
-	return true, nil
+	u.released = u.release(ctx)
+	return u.released, nil
 }
 
 // ownState describes the host's own log.
@@ -105,10 +108,19 @@ func (s *Sender) ownState() logState {
 }
 
 // release lets every keeper delete the host's other copies. One that is down keeps them while it has room.
-func (u *upkeep) release(ctx context.Context) {
+// It reports false if one has to be asked again.
+func (u *upkeep) release(ctx context.Context) (done bool) {
+	done = true
 	for _, stream := range u.streams {
-		_, _, _ = u.calls.fetch(ctx, stream.keeper, releasePath, u.host)
+		kept := LogID{Host: u.host}
+		if stream == u.stream {
+			kept = u.id
+		}
+		if _, _, err := u.calls.fetch(ctx, stream.keeper, releasePath, kept); errors.Is(err, errRefused) {
+			done = false
+		}
 	}
+	return done
 }
 
 func (u *upkeep) sendCheckpoint(ctx context.Context, f file) error {
