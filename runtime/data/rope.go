@@ -3,7 +3,7 @@ package data
 import "instep/runtime/digest"
 
 // A sequence is an array, which is quickest, for as long as it is not copied again and again. A long one that is
-// overwritten or cut while another holder keeps its old value becomes a rope: a Map from indices to items, which
+// overwritten or cut while another holder keeps its old value becomes a rope: a trie of its items, which
 // shares all but a path with that old value. Once it has been edited alone for long enough, it is an array again.
 
 // longSeq is the length from which a copy costs more than the edits of a rope.
@@ -11,23 +11,27 @@ const longSeq = 512
 
 const outsideSeq = "an index is outside the domain"
 
-// rope holds a sequence's item i under the key i+dropped.
+// rope is a sequence in a trie.
 type rope[T any] struct {
-	items   Map[int64, T, Natural[int64]]
-	dropped int64
-	calm    int64 // edits since it was last shared
+	trie[T]
+	calm int64 // edits since it was last shared
 }
 
 // isRope reports whether the items are in s.buf.rope.
 func (s Seq[T]) isRope() bool { return s.items == nil && s.buf != nil }
 
-func (r *rope[T]) seq() Seq[T] { return Seq[T]{buf: &buffer[T]{rope: r}} }
+// ropeOf makes a sequence that shares the forks of t, and owns none of them.
+func ropeOf[T any](t trie[T]) Seq[T] {
+	t.owner = new(owner)
+	return Seq[T]{buf: &buffer[T]{rope: &rope[T]{trie: t}}}
+}
 
-func (r *rope[T]) key(i int64) int64 {
-	if i < 1 || i > r.items.size {
+// place is where item i is in the trie.
+func (r *rope[T]) place(i int64) int64 {
+	if i < 1 || i > r.size() {
 		panic(Failure(outsideSeq))
 	}
-	return i + r.dropped
+	return r.first + i - 1
 }
 
 // ropeRef is Ref for a sequence that has no array.
@@ -35,23 +39,16 @@ func (b *buffer[T]) ropeRef(i int64) *T {
 	if b == nil {
 		panic(Failure(outsideSeq))
 	}
-	return b.rope.items.find(b.rope.key(i))
+	return &b.rope.leaf(b.rope.place(i))[0]
 }
 
-func (b *buffer[T]) ropeItems() []T { return b.rope.slice(1, b.rope.items.size) }
+func (b *buffer[T]) ropeItems() []T { return b.rope.slice(1, b.rope.size()) }
 
 // slice copies the items from..to.
 func (r *rope[T]) slice(from, to int64) []T {
-	items := make([]T, 0, to-from+1)
-	if from == 1 && to == r.items.size {
-		// A checkpoint comes this way, on another thread, and a search would write to the root.
-		for _, item := range r.items.All() {
-			items = append(items, item)
-		}
-		return items
-	}
-	for i := from; i <= to; i++ {
-		items = append(items, *r.items.find(r.key(i)))
+	items := make([]T, to-from+1)
+	for done := 0; done < len(items); {
+		done += copy(items[done:], r.leaf(r.place(from+int64(done))))
 	}
 	return items
 }
@@ -62,40 +59,35 @@ func (s *Seq[T]) copiesTooOften() bool {
 }
 
 func (s *Seq[T]) becomeRope() {
-	var r rope[T]
-	for i, item := range s.items {
-		r.items.Put(int64(i+1), item)
+	items := s.items
+	*s = ropeOf(trie[T]{})
+	for _, item := range items {
+		*s.buf.rope.extend() = item
 	}
-	*s = r.seq()
 }
 
 // ownRope gives the rope of s, which the caller may edit. It gives nil if s is better off as an array, and makes it one.
 func (s *Seq[T]) ownRope() *rope[T] {
 	r := s.buf.rope
 	switch {
-	case r.calm > r.items.size, r.items.size < longSeq/2:
-		*s = SeqOf(r.slice(1, r.items.size)...)
+	case r.calm > r.size(), r.size() < longSeq/2:
+		*s = SeqOf(r.slice(1, r.size())...)
 		return nil
 	case s.buf.shared:
-		*s = (&rope[T]{items: r.items.Share(), dropped: r.dropped}).seq()
+		*s = ropeOf(r.trie)
 	}
 	s.buf.rope.calm++
 	return s.buf.rope
 }
 
-func (r *rope[T]) extend() *T {
-	place, _ := r.items.slot(r.dropped + r.items.size + 1)
-	return place
-}
-
-// keepOfRope is Keep, in time for what it keeps or for what it drops, whichever is less.
+// keepOfRope is Keep. What is half as long or less becomes an array.
 func (s *Seq[T]) keepOfRope(from, to int64) {
 	if from > to {
 		*s = Seq[T]{}
 		return
 	}
-	s.buf.rope.key(from)
-	s.buf.rope.key(to)
+	s.buf.rope.place(from)
+	s.buf.rope.place(to)
 	if 2*(to-from+1) <= s.Len() {
 		*s = SeqOf(s.buf.rope.slice(from, to)...)
 		return
@@ -105,13 +97,7 @@ func (s *Seq[T]) keepOfRope(from, to int64) {
 		s.Keep(from, to)
 		return
 	}
-	for r.items.size > to {
-		r.items.Remove(r.dropped + r.items.size)
-	}
-	for range from - 1 {
-		r.dropped++
-		r.items.Remove(r.dropped)
-	}
+	r.keep(r.first+from-1, r.first+to)
 }
 
 // subOfRope is Sub.
@@ -134,8 +120,9 @@ type prefix struct {
 // digested only at its end, or a rope that differs anywhere, takes time for the difference.
 func (s Seq[T]) Digest(item func(T) uint64) uint64 {
 	term := func(i int64, x T) uint64 { return digest.Entry(digest.Int(i), item(x)) }
-	if s.isRope() && s.buf.rope.dropped == 0 {
-		return digest.EmptyFunc + s.buf.rope.items.sum(term)
+	if s.isRope() && s.buf.rope.first == 0 {
+		r := s.buf.rope
+		return digest.EmptyFunc + r.root.total(0, r.shift, func(place int64, x T) uint64 { return term(place+1, x) })
 	}
 	items := s.Items()
 	known := new(prefix)

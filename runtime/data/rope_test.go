@@ -93,3 +93,33 @@ func TestADigestTakesTimeForWhatChanged(t *testing.T) {
 		}
 	}
 }
+
+// A rope that is used as a queue passes through each height of its trie, while earlier copies keep their items.
+func TestARopeGrowsTallerAndDropsBothEnds(t *testing.T) {
+	model := make([]int64, longSeq)
+	s := SeqOf(slices.Clone(model)...)
+	s.becomeRope()
+	for round := range int64(150) {
+		old := s.Share()
+		oldModel := slices.Clone(model)
+		for i := range int64(300) {
+			s.Append(round*1000 + i)
+			model = append(model, round*1000+i)
+		}
+		from := 1 + round/50*100
+		to := s.Len() - round%70
+		s.Keep(from, to)
+		model = model[from-1 : to]
+		*s.Edit(round + 1) = -round
+		model[round] = -round
+		if !s.isRope() || !slices.Equal(s.Items(), model) || !slices.Equal(old.Items(), oldModel) {
+			t.Fatalf("round %d: the rope or its copy differs", round)
+		}
+		if s.Digest(digest.Int) != SeqOf(model...).Digest(digest.Int) {
+			t.Fatalf("round %d: the digest differs", round)
+		}
+	}
+	if r := s.buf.rope; r.shift < 3*trieBits {
+		t.Errorf("the root goes by the bits from %d on", r.shift)
+	}
+}

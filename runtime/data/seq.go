@@ -36,7 +36,7 @@ func (s Seq[T]) Share() Seq[T] {
 // Len is the number of items.
 func (s Seq[T]) Len() int64 {
 	if s.items == nil && s.buf != nil {
-		return s.buf.rope.items.size
+		return s.buf.rope.end - s.buf.rope.first
 	}
 	return int64(len(s.items))
 }
@@ -224,7 +224,7 @@ const smallSeq = 6
 func (s *Seq[T]) Edit(i int64) *T {
 	if !s.owned() || s.isRope() {
 		if r := s.own(0, true); r != nil {
-			return r.items.Edit(r.key(i))
+			return r.edit(r.place(i))
 		}
 	}
 	return &s.items[i-1]

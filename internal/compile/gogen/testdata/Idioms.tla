@@ -30,8 +30,6 @@ Overwrite(s, n) == IF n = 0 THEN s ELSE Append(SubSeq([Overwrite(s, n - 1) EXCEP
         t = [i \in 0..n |-> 0], set = 0..n, log = [i \in 1..n |-> i], queue = [i \in 1..n |-> i], array = [i \in 1..n |-> 0],
         texts = [key \in {FromInt(i) : i \in 0..n} |-> key], window = [i \in 0..n |-> 0],
         state = [count |-> 0, store |-> [table |-> [i \in 0..n |-> 0], log |-> [i \in 1..n |-> i]]],
-        \* A sequence that one label copies becomes a tree, which would slow the other labels too.
-        guarded = [i \in 1..n |-> i], copied = [i \in 1..n |-> 0],
         nest = 0 :> [i \in 1..n |-> i], sets = 0 :> 0..n;
     {
     lap:
@@ -78,7 +76,7 @@ Overwrite(s, n) == IF n = 0 THEN s ELSE Append(SubSeq([Overwrite(s, n - 1) EXCEP
         beforeGuardAfterStrings: Begin();
         guardAfterStrings: while (round < Rounds) { Round(); texts := Put(texts, FromInt(k), "v"); await "0" \in DOMAIN texts; };
         beforeGuardAfterSequence: Begin();
-        guardAfterSequence: while (round < Rounds) { Round(); guarded := SubSeq(guarded, 1, Len(guarded) - 1) \o <<k>>; await Len(guarded) > 0; };
+        guardAfterSequence: while (round < Rounds) { Round(); log := SubSeq(log, 1, Len(log) - 1) \o <<k>>; await Len(log) > 0; };
         beforeRecentKeys: Begin();
         recentKeys: while (round < Rounds) { Round(); reply := Cardinality({x \in DOMAIN t : x > n - 3}); };
         beforeOpaqueFunction: Begin();
@@ -88,7 +86,7 @@ Overwrite(s, n) == IF n = 0 THEN s ELSE Append(SubSeq([Overwrite(s, n - 1) EXCEP
         beforeOpaqueSet: Begin();
         opaqueSet: while (round < Rounds) { Round(); set := Toggle(set, 1); };
         beforeOpaqueSequence: Begin();
-        opaqueSequence: while (round < Rounds) { Round(); copied := Overwrite(copied, 1); };
+        opaqueSequence: while (round < Rounds) { Round(); array := Overwrite(array, 1); };
         };
     }
 
