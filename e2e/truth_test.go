@@ -165,6 +165,23 @@ func TestAPeerThatCannotBeDialledIsLogged(t *testing.T) {
 	awaitLog(t, c.Dir, 0, `cannot be dialled" host=0 peer=1 addr=`+c.Hosts[1].Peer)
 }
 
+func TestACopyOfARunningFolderDoesNotComeUp(t *testing.T) {
+	t.Parallel()
+	c := up(t, switchDesign(t, "v1"), "--unchecked")
+	c.askMode(0, "on")
+	c.askMode(1, "legacy")
+	copied := filepath.Join(t.TempDir(), "copy")
+	must(t, exec.Command("cp", "-r", c.Dir, copied).Run())
+	t.Cleanup(func() { instep(t, 0, "down", "--dir", copied) })
+	if _, said := instep(t, 2, "up", "--dir", copied); !strings.Contains(said, "address already in use") {
+		t.Errorf("up said %s", said)
+	}
+	c.killHosts()
+	c.restart()
+	c.requireModes("on", "legacy")
+	c.verify()
+}
+
 func TestTheToolsWorkFromAnotherPIDNamespace(t *testing.T) {
 	t.Parallel()
 	inside := []string{"--pid", "--fork", "--kill-child"}

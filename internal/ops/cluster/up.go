@@ -92,7 +92,8 @@ func (f *Folder) bringUp(ctx context.Context) error {
 					}
 					waiting = waiting || s.reports[host] == nil
 				default:
-					waiting = waiting || s.reports[host] == nil
+					// What answers at its address may be the host of a copy of this folder.
+					waiting = waiting || s.reports[host] == nil || s.reports[host].Pid != p.Pid
 				}
 			}
 		}
