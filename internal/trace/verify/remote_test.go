@@ -139,10 +139,12 @@ func TestAgentsRefuseStrangers(t *testing.T) {
 // checkers runs a test with one machine's check, and with a new coordinator and new agents for each call.
 func checkers(t *testing.T, scenario string, test func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result)) {
 	t.Run("local", func(t *testing.T) {
+		t.Parallel()
 		r := simulate(t, scenario)
 		test(r, func(opts verify.Options, want verify.Verdict) *verify.Result { return r.expect(opts, want) })
 	})
 	t.Run("remote", func(t *testing.T) {
+		t.Parallel()
 		r := simulate(t, scenario)
 		test(r, func(opts verify.Options, want verify.Verdict) *verify.Result {
 			result := r.remotely(t.Context(), r.agents(20000, nil), opts)

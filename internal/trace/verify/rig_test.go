@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -25,6 +26,7 @@ import (
 var workDir string
 
 func TestMain(m *testing.M) {
+	debug.SetGCPercent(200) // the heap is small, and most of it is garbage
 	workDir = must(os.MkdirTemp("", "verify-test-"))
 	code := m.Run()
 	check(os.RemoveAll(workDir))
@@ -155,22 +157,41 @@ type recorded struct {
 	output string // the driver's
 }
 
-func simulate(t *testing.T, scenario string, bug ...string) *recorded {
-	t.Helper()
+// original is the folder that one run of the driver has left, and what it printed. Tests work on copies.
+type original struct{ dir, output string }
+
+// originals has, for each list of the driver's arguments, a function that runs it once. The simulator is deterministic.
+var originals sync.Map
+
+func runDriver(args []string) (original, error) {
 	binary, err := driver()
 	if err != nil {
-		t.Fatal(err)
+		return original{}, err
 	}
-	r, dir := &recorded{t: t, design: "testdata/lab"}, t.TempDir()
-	said, err := exec.Command(binary, append([]string{dir, scenario}, bug...)...).CombinedOutput()
+	dir := must(os.MkdirTemp(workDir, "run-"))
+	said, err := exec.Command(binary, append([]string{dir}, args...)...).CombinedOutput()
 	if err != nil {
-		t.Fatalf("%v\n%s", err, said)
+		return original{}, fmt.Errorf("%w\n%s", err, said)
+	}
+	return original{dir, string(said)}, nil
+}
+
+func simulate(t *testing.T, scenario string, bug ...string) *recorded {
+	t.Helper()
+	args := append([]string{scenario}, bug...)
+	once, _ := originals.LoadOrStore(fmt.Sprint(args), sync.OnceValues(func() (original, error) { return runDriver(args) }))
+	run, err := once.(func() (original, error))()
+	r := &recorded{t: t, design: "testdata/lab", output: run.output}
+	if err != nil {
+		t.Fatal(err)
 	} else if strings.HasPrefix(scenario, "fifo") {
 		r.design = "testdata/fifo"
 	} else if scenario == "zoo" {
 		r.design = "testdata/zoo"
 	}
-	r.Cluster, r.output = must(deploy.Load(dir)), string(said)
+	dir := t.TempDir()
+	check(os.CopyFS(dir, os.DirFS(run.dir)))
+	r.Cluster = must(deploy.Load(dir))
 	return r
 }
 

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"instep/internal/engine/disk/record"
@@ -300,18 +302,28 @@ func (r *recorded) reseal(host int, random *rand.Rand) (undo func()) {
 // Without a witness nothing shows that the log was rewritten, so an edit that went unnoticed would pass.
 func TestEditedEventsFailEvenWithValidChecksums(t *testing.T) {
 	t.Parallel()
-	r := simulate(t, "killed")
-	check(os.Remove(r.witness(0)))
-	r.expect(defaults, verify.Pass, "lost tail at node 0")
-	random, design, missed := rand.New(rand.NewPCG(1, 2)), r.open(), 0
-	const edits = 150
-	for range edits {
-		undo := r.reseal(0, random)
-		if must(verify.Run(t.Context(), design, r.recording(), verify.Options{Workers: 1})).Result != verify.Fail {
-			missed++
-		}
-		undo()
+	const edits, lanes = 150, 5
+	var unnoticed atomic.Int32
+	var all sync.WaitGroup
+	// Each lane makes all the edits in a folder of its own, and checks its part of them.
+	for lane := range lanes {
+		r := simulate(t, "killed")
+		check(os.Remove(r.witness(0)))
+		r.expect(defaults, verify.Pass, "lost tail at node 0")
+		all.Go(func() {
+			random := rand.New(rand.NewPCG(1, 2))
+			design := r.open()
+			for i := range edits {
+				undo := r.reseal(0, random)
+				if i%lanes == lane && must(verify.Run(t.Context(), design, r.recording(), verify.Options{Workers: 1})).Result != verify.Fail {
+					unnoticed.Add(1)
+				}
+				undo()
+			}
+		})
 	}
+	all.Wait()
+	missed := unnoticed.Load()
 	// A few edits make another legal run, such as one that releases an output later.
 	if missed > edits/20 {
 		t.Errorf("%d of %d edits were not noticed", missed, edits)
