@@ -142,6 +142,7 @@ func (t *byteTable) reindex() {
 		slots *= 2
 	}
 	t.index = make([]uint64, slots)
+	clear(t.index) // a fresh page of memory that is read before it is written costs two faults
 	t.used = t.count
 	t.order = nil
 	for _, slot := range old {

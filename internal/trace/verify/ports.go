@@ -5,6 +5,9 @@ type ports struct {
 	places map[uint64]int32 // by resource and connection: an index into next
 	next   []uint64         // the number of the next request, 0 if that is not known, or closed
 	whole  bool             // it has every connection of this boot
+	// The connection that was last asked for, and its place. Requests come in runs.
+	lastKey   uint64
+	lastPlace int32
 }
 
 const (
@@ -16,8 +19,16 @@ const (
 // of finds a connection's place in next.
 func (p *ports) of(res int, conn uint64) *uint64 {
 	key := uint64(res)<<48 ^ conn
+	if key != p.lastKey || len(p.next) == 0 {
+		p.lastPlace = p.placeOf(key)
+		p.lastKey = key
+	}
+	return &p.next[p.lastPlace]
+}
+
+func (p *ports) placeOf(key uint64) int32 {
 	if place, ok := p.places[key]; ok {
-		return &p.next[place]
+		return place
 	} else if len(p.next) >= maxConnections {
 		*p = ports{}
 	}
@@ -26,7 +37,7 @@ func (p *ports) of(res int, conn uint64) *uint64 {
 	}
 	p.places[key] = int32(len(p.next))
 	p.next = append(p.next, 0)
-	return &p.next[len(p.next)-1]
+	return p.places[key]
 }
 
 // request notes a request, and gives the number that it must have.
