@@ -16,6 +16,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"instep/internal/engine/disk/record"
 	"instep/internal/engine/process/machine"
 )
 
@@ -262,6 +263,21 @@ func (f *fleet) loseMachine(m int) {
 	}
 }
 
+// deleteLostLog deletes the copies of the log that a host had before its present one.
+func (f *fleet) deleteLostLog(host int) {
+	file, err := os.ReadFile(f.Witness(host))
+	must(f.t, err)
+	present := fmt.Sprintf("%016x", record.ReadWitness(file).Log)
+	for _, dir := range f.dirs {
+		copies, _ := filepath.Glob(filepath.Join(dir, "copies", "*", fmt.Sprint(host, "-*")))
+		for _, name := range copies {
+			if !strings.HasSuffix(name, present) {
+				must(f.t, os.RemoveAll(name))
+			}
+		}
+	}
+}
+
 func TestCheckingSurvivesTheMachineThatDoesIt(t *testing.T) {
 	t.Parallel()
 	const here = "127.0.0.1"
@@ -281,7 +297,10 @@ func TestCheckingSurvivesTheMachineThatDoesIt(t *testing.T) {
 	f.awaitSure()
 	advance()
 	f.awaitPass()
-	for _, flags := range [][]string{nil, {"--replay"}} {
+	for round, flags := range [][]string{nil, {"--replay"}, {"--replay"}} {
+		if round == 2 {
+			f.deleteLostLog(1)
+		}
 		out, _ := instep(t, 0, append([]string{"verify", "--json", "--dir", f.Dir}, flags...)...)
 		var v struct {
 			verdict

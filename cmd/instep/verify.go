@@ -153,11 +153,24 @@ func (c *verifyCmd) checkFromHere(ctx context.Context, out *Output, design *veri
 	if !c.Replay && !c.cluster.NoCheck && !opts.Foreign && c.Invariant == nil && c.Lost == nil && !c.SkipMacros && !c.Redact {
 		return watch.Await(ctx, c.cluster, showProgress(out))
 	}
-	// One share at a time needs only about one machine's memory.
+	return c.replayShares(ctx, design, recording, opts)
+}
+
+// replayShares fetches and replays one share at a time, which needs only about one machine's memory.
+// As on one machine, what the checker has passed and nobody keeps any more is no gap.
+func (c *verifyCmd) replayShares(ctx context.Context, design *verify.Design, recording verify.Recording, opts verify.Options) (*verify.Result, error) {
+	scratch, err := os.MkdirTemp("", "instep-verify-")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = os.RemoveAll(scratch) }()
+	recording.Marks = filepath.Join(scratch, "marks.json")
 	var results []*verify.Result
 	began := time.Now()
-	recording.Marks = ""
 	for _, share := range verdict.Shares(c.cluster) {
+		if err := watch.FetchMarks(ctx, c.cluster, share, recording.Marks); err != nil {
+			return nil, err
+		}
 		opts.Groups = share.Groups
 		result, err := verify.Run(ctx, design, recording, opts)
 		if err != nil {

@@ -173,14 +173,7 @@ func (d *duty) refreshClient() error {
 
 // takeOver finds the best report on the share, to go on from its marks.
 func (d *duty) takeOver(ctx context.Context) error {
-	best, _ := verdict.Load(d.Cluster, d.share.ID)
-	if d.name != "" {
-		for _, r := range d.client.Reports(ctx, d.share.Audience(d.Cluster), admin.ReportsQuery{Share: d.share.ID, Detail: true}) {
-			if r.Share == d.share.ID && r.Supersedes(best) {
-				best = r
-			}
-		}
-	}
+	best := bestReport(ctx, d.client, d.Cluster, d.share)
 	if best == nil {
 		best = &verdict.Report{Share: d.share.ID, Findings: verdict.Findings{Result: verdict.None}}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -60,6 +61,33 @@ func Await(ctx context.Context, c *deploy.Cluster, progress func(verdict.Summary
 	whole := verify.Merge(results...)
 	whole.Seconds = time.Since(began).Seconds()
 	return whole, nil
+}
+
+// bestReport asks this folder and a share's machines for the report that is furthest on, with its marks. It gives nil if there is none.
+func bestReport(ctx context.Context, client *admin.Client, c *deploy.Cluster, share verdict.Share) *verdict.Report {
+	best, _ := verdict.Load(c, share.ID)
+	if c.Hosts[0].Machine == "" {
+		return best
+	}
+	for _, r := range client.Reports(ctx, share.Audience(c), admin.ReportsQuery{Share: share.ID, Detail: true}) {
+		if r.Share == share.ID && r.Supersedes(best) {
+			best = r
+		}
+	}
+	return best
+}
+
+// FetchMarks writes to a file the progress of a share's checker on another machine. The file is empty if there is none.
+func FetchMarks(ctx context.Context, c *deploy.Cluster, share verdict.Share, file string) error {
+	client, err := admin.NewClient(c)
+	if err != nil {
+		return err
+	}
+	var marks []byte
+	if best := bestReport(ctx, client, c, share); best != nil {
+		marks = best.Marks
+	}
+	return os.WriteFile(file, marks, 0o600)
 }
 
 // MayClose reports whether a checker in this folder is at work, and has found fewer gaps than these.
