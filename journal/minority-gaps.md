@@ -31,6 +31,9 @@ Copies may take a third of the disk budget, where they had a quarter. A base and
 **What it costs.** Up to a quarter more bytes to the keeper, and as many as the state again when room is short. A log that grows by over 32 MiB a second still gets no checkpoints,
 because they would be flushed to a disk that is already the bottleneck. Its copy now grows to 2 GiB once, if the checker falls behind, before it goes back to 256 MiB.
 
+Two mistakes showed when that scene was run again. On a nearly full disk the larger copies crowded out the hosts' own unchecked log, so that now comes first, down to a sixteenth for copies.
+And the wiped node wrote 16 times its small `--retain` in 27 s, a snapshot included, so the bound on unchecked log now also grows with the state.
+
 On one machine `verify` replays by itself, and has no state for such a copy. So when it finds gaps that the running checker lacks, it waits for that checker and replays again.
 
 ## Messages on their way

@@ -22,6 +22,8 @@ const (
 	// A log that waits to be checked is kept up to this many times Retain, and up to half the budget.
 	// A checker that is further behind is better started afresh, than left to report on the distant past.
 	uncheckedRetains = 16
+	// A large state gets this many times its size instead: a snapshot and a checker's start are each about that size.
+	uncheckedStates = 8
 	// InFlight is how much checked log a new check reads again, for the messages that were on their way.
 	InFlight = 1 << 20
 )
@@ -35,7 +37,12 @@ func Checked(dir fs.FS) int64 {
 
 // oldestAwaitsCheck reports whether the oldest of two or more segments is kept for the checker, although Retain would let it go.
 func (l *Log) oldestAwaitsCheck() bool {
-	if !l.KeepUnchecked || l.place.Position-l.kept[0].start > min(uncheckedRetains*l.Retain, l.space.budget/2) {
+	var state int64
+	for _, s := range l.nodes {
+		state += s.size
+	}
+	bound := min(max(uncheckedRetains*l.Retain, uncheckedStates*state), l.space.budget/2)
+	if !l.KeepUnchecked || l.place.Position-l.kept[0].start > bound {
 		return false
 	}
 	return slices.ContainsFunc(l.nodes, func(s saved) bool {

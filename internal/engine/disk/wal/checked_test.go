@@ -1,6 +1,7 @@
 package wal_test
 
 import (
+	"errors"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -12,24 +13,26 @@ import (
 	"instep/runtime/schema"
 )
 
-func TestALogIsKeptUntilItIsCheckedWithinABound(t *testing.T) {
-	const retain = 1 << 20
+const retain = 1 << 20
+
+// checkedLog opens a log with a budget, whose checkpoints have a size. It gives a function that writes some times retain to it.
+func checkedLog(t *testing.T, budget int64, state int) (dir string, write func(retains int, checked bool) wal.Stats) {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	dir := t.TempDir()
+	dir = t.TempDir()
 	disk, err := wal.OpenDir(dir, filepath.Join(t.TempDir(), "witness"))
 	must(err)
 	l, _, err := wal.Open(wal.Config{
-		Options: wal.Options{Retain: retain, KeepUnchecked: true, Budget: 34 * retain}, Disk: disk, Schema: &schema.Schema{}, Identity: record.Identity{Nodes: []record.NodeID{{}}},
+		Options: wal.Options{Retain: retain, KeepUnchecked: true, Budget: budget}, Disk: disk, Schema: &schema.Schema{}, Identity: record.Identity{Nodes: []record.NodeID{{}}},
 		Logger: slog.New(slog.DiscardHandler), Wake: func() {}, Random: rand.Uint64,
 	}, new(restored))
 	must(err)
-	defer func() { must(l.Close()); must(disk.Close()) }()
-	write := func(retains int, checked bool) wal.Stats {
+	t.Cleanup(func() { must(errors.Join(l.Close(), disk.Close())) })
+	return dir, func(retains int, checked bool) wal.Stats {
 		for range retains * 8 {
 			l.Begin(0)
 			l.Add(0, make([]byte, retain/8))
@@ -41,11 +44,18 @@ func TestALogIsKeptUntilItIsCheckedWithinABound(t *testing.T) {
 			_, err := l.Wait()
 			must(err)
 			if l.Due() == 0 {
-				must(l.Save(0, record.Progress{}, func(io.Writer) error { return nil }))
+				must(l.Save(0, record.Progress{}, func(w io.Writer) error {
+					_, err := w.Write(make([]byte, state))
+					return err
+				}))
 			}
 		}
 		return l.Stats()
 	}
+}
+
+func TestALogIsKeptUntilItIsCheckedWithinABound(t *testing.T) {
+	dir, write := checkedLog(t, 34*retain, 0)
 	if s := write(6, false); s.Kept != s.Position {
 		t.Errorf("unchecked log was deleted: %+v", s)
 	}
@@ -60,8 +70,14 @@ func TestALogIsKeptUntilItIsCheckedWithinABound(t *testing.T) {
 		t.Errorf("copies do not make way for unchecked log: %+v", s)
 	}
 	checkpoints, err := filepath.Glob(filepath.Join(dir, "*.checkpoint"))
-	must(err)
-	if len(checkpoints) > 6 {
+	if err != nil || len(checkpoints) > 6 {
 		t.Errorf("the unchecked log has %d checkpoints", len(checkpoints))
+	}
+}
+
+func TestALargeStateKeepsMoreUncheckedLog(t *testing.T) {
+	_, write := checkedLog(t, 100*retain, 3*retain)
+	if s := write(20, false); s.Kept != s.Position {
+		t.Errorf("unchecked log was deleted: %+v", s)
 	}
 }
