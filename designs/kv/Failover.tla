@@ -26,10 +26,11 @@ Outbids(a, b, replicas) ==
     }
 
     \* A group that has nothing to do rests: its nodes ignore their timers, and rely on the detector alone.
-    \* Each beat puts that off, unless all nodes answer, are sure and have the whole log.
+    \* Each beat puts that off, unless all nodes are sure and have the whole log, and none is silent. On a busy machine
+    \* some node misses every few beats, so that does not count.
     macro Rest() {
         if (\/ ~serving \/ beatIndex < LogLast(log) \/ applied < LogLast(log)
-            \/ \E p \in Node \ {self} : silent[p] # 0 \/ nonces[p] # 0 \/ match[p] < LogLast(log)) { Restart(idle); }
+            \/ \E p \in Node \ {self} : silent[p] = DeadBeats \/ nonces[p] # 0 \/ match[p] < LogLast(log)) { Restart(idle); }
         else if (Expired(idle)) { resting := TRUE; };
     }
 

@@ -212,6 +212,25 @@ func (s Store) rest(seed uint64) (report string, _ error) {
 	return report, r.Err
 }
 
+// restWhenBusy fails unless idle groups come to rest on machines so busy that some follower is late for every few beats.
+func (s Store) restWhenBusy(seed uint64) (string, error) {
+	r, err := s.startSteady(seed, deploy.HostLayout, sceneGroups, 2*ms)
+	if err != nil {
+		return "", err
+	}
+	var stall func()
+	stall = func() {
+		m := r.Machines[r.Rand.IntN(len(r.Machines))]
+		m.Pause(true)
+		r.After(r.About(160*ms), func() {
+			m.Pause(false)
+			r.After(r.About(100*ms), stall)
+		})
+	}
+	stall()
+	return "", r.awaitRest()
+}
+
 // faultsAtRest breaks idle groups at random, so that no client wakes them. They must still become whole, and rest again.
 func (s Store) faultsAtRest(seed uint64) (string, error) {
 	const runs = 10
