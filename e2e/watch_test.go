@@ -207,8 +207,23 @@ func TestTheCheckerGivesUpItsMemoryBeforeAWriteIsRefused(t *testing.T) {
 	conn := c.connect(c.leader())
 	eventually(t, "the store served", func() bool { return conn.say(setKey(0)) == "+OK" })
 	c.awaitPass()
-	fillMemory(t, conn, 0)
-	c.awaitVerdict("checking stopped for memory", func(v soFar) bool { return strings.Contains(v.Problem, "memory") })
+	// The checker takes in each part before the next is written, so it must be the first to run short.
+	const part = 16 << 20 / valueBytes
+	gaveUp := func(v soFar) bool { return strings.Contains(v.Problem, "memory") }
+	next := 0
+	for v := c.soFar(); !gaveUp(v); {
+		for end := next + part; next < end; next++ {
+			if reply := conn.say(setKey(next)); reply != "+OK" {
+				t.Fatalf("write %d got %q while the checker held its memory: %+v", next, reply, v)
+			}
+		}
+		written := time.Now()
+		v = c.awaitVerdict("the checker caught up or stopped", func(v soFar) bool {
+			return gaveUp(v) || v.Behind >= 0 && v.Behind < time.Since(written).Seconds()-1
+		})
+	}
+	fillMemory(t, conn, next)
+	c.awaitVerdict("checking stayed stopped for memory", gaveUp)
 	c.verify()
 }
 
