@@ -4,8 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
-	"sync"
-	"sync/atomic"
+	"slices"
 	"time"
 	"unsafe"
 
@@ -20,18 +19,34 @@ const (
 	hugePage = 2 << 20
 	// After making a huge page, the thread rests this many times as long as that took.
 	collapseRest = 19
+	// A huge page is made only of memory that is all in use, but for one part in mostUnused.
+	mostUnused = 16
 )
 
 // HugePages asks the kernel to back the heap with huge pages, as it grows. Random
 // reads of a large table otherwise miss the TLB as well as the cache.
-func HugePages() { afterEachCollection(new(hugePages).advise) }
+func HugePages() {
+	h := &hugePages{}
+	c := &collapser{isUsed: isResident, collapse: collapse}
+	heaps := make(chan heap, 1)
+	go func() {
+		for latest := range heaps {
+			c.follow(latest)
+		}
+	}()
+	afterEachCollection(func() {
+		h.advise()
+		if len(heaps) == 0 && len(h.pages) > 0 {
+			heaps <- heap{pages: h.pages, releases: metric("/gc/cycles/forced:gc-cycles")}
+		}
+	})
+}
 
+// hugePages marks the heap's memory as wanting huge pages. The kernel then makes them of what is touched later.
 type hugePages struct {
-	size uint64      // of the heap when it was last advised
-	end  uintptr     // of what has been advised
-	done atomic.Bool // the heap has grown too large for them
-
-	collapsing sync.Mutex
+	size  uint64    // of the heap when it was last advised
+	end   uintptr   // of what has been advised
+	pages []uintptr // the addresses of all that
 }
 
 // advise covers what the heap has grown by. It is only advice, so errors are ignored.
@@ -41,14 +56,15 @@ func (h *hugePages) advise() {
 		size += metric("/memory/classes/heap/" + class + ":bytes")
 	}
 	size &^= 1<<22 - 1
-	if size < hugeFrom || size == h.size || h.done.Load() {
+	if size < hugeFrom || size == h.size {
 		return
 	}
 	h.size = size
 	// A huge page brings back the parts of it that Go has released, so near the budget the heap gets no more.
 	if ceiling.Load() > 0 && int64(size) > goShare()*3/4 {
 		_ = unix.Prctl(unix.PR_SET_THP_DISABLE, 1, 0, 0, 0)
-		h.done.Store(true)
+		h.pages = nil
+		h.end = ^uintptr(0)
 		return
 	}
 	probe := make([]byte, 1<<17) // too large for a stack
@@ -63,19 +79,59 @@ func (h *hugePages) advise() {
 			from = max(from, h.end)
 			h.end = to
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, from, to-from, unix.MADV_HUGEPAGE)
-			go h.collapse(from, to)
+			for page := from &^ (hugePage - 1); page+hugePage <= to; page += hugePage {
+				h.pages = append(h.pages, page)
+			}
 		}
 	}
 }
 
-// collapse turns the small pages of a range into huge ones, one at a time. Each can take
-// milliseconds in a virtual machine, and meanwhile holds up a core and every thread that uses the page.
-func (h *hugePages) collapse(from, to uintptr) {
-	h.collapsing.Lock()
-	defer h.collapsing.Unlock()
-	for page := from &^ (hugePage - 1); page+hugePage <= to && !h.done.Load(); page += hugePage {
-		began := time.Now()
-		_, _, _ = blocking.Syscall6(unix.SYS_MADVISE, page, hugePage, unix.MADV_COLLAPSE, 0, 0, 0)
-		time.Sleep(collapseRest * time.Since(began))
+// heap is the heap after a collection.
+type heap struct {
+	pages    []uintptr // the list only grows
+	releases uint64    // how often its free memory has been given back
+}
+
+// collapser makes huge pages of the heap's small ones: those that were touched before
+// the advice, and all of them after a release, which breaks up each page that has any free part.
+type collapser struct {
+	isUsed   func(page uintptr) bool
+	collapse func(page uintptr)
+
+	seen  heap
+	small []uintptr
+}
+
+// follow makes the huge pages that are due. One that is not in use yet waits for a later call.
+func (c *collapser) follow(h heap) {
+	before := c.seen
+	c.seen = h
+	if h.releases != before.releases {
+		// The release may still be under way, and the process may have gone idle.
+		c.small = slices.Clone(h.pages)
+		return
 	}
+	c.small = append(c.small, h.pages[len(before.pages):]...)
+	c.small = slices.DeleteFunc(c.small, func(page uintptr) bool {
+		if !c.isUsed(page) {
+			return false
+		}
+		c.collapse(page)
+		return true
+	})
+}
+
+// isResident reports whether nearly all of a huge page's memory is resident.
+func isResident(page uintptr) bool {
+	parts := make([]byte, hugePage/os.Getpagesize())
+	_, _, _ = unix.Syscall(unix.SYS_MINCORE, page, hugePage, uintptr(unsafe.Pointer(&parts[0]))) // after an error none is
+	return bytes.Count(parts, []byte{0}) <= len(parts)/mostUnused
+}
+
+// collapse makes one huge page, and rests. That can take milliseconds in a virtual
+// machine, and meanwhile holds up a core and every thread that uses the page.
+func collapse(page uintptr) {
+	began := time.Now()
+	_, _, _ = blocking.Syscall6(unix.SYS_MADVISE, page, hugePage, unix.MADV_COLLAPSE, 0, 0, 0)
+	time.Sleep(collapseRest * time.Since(began))
 }
