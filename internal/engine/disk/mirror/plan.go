@@ -46,8 +46,8 @@ func (p plan) bytes(held copyState) int64 {
 func planCopy(own logState, held copyState) plan {
 	checked := max(own.passed-wal.InFlight, 0)
 	var size int64
-	for slot := range own.nodes {
-		size += lastOf(ofSlot(own.checkpoints, slot)).Size
+	for _, checkpoints := range bySlot(own.checkpoints) {
+		size += lastOf(checkpoints).Size
 	}
 	if held.Hasty {
 		return plan{from: checked}
@@ -72,9 +72,11 @@ func planCopy(own logState, held copyState) plan {
 func planBases(own logState, held copyState, earliest, span int64) plan {
 	p := plan{from: own.end}
 	checked := own.passed - wal.InFlight
+	inCopy := bySlot(held.Checkpoints)
+	inLog := bySlot(own.checkpoints)
 	for slot := range own.nodes {
-		copied := ofSlot(held.Checkpoints, slot)
-		offered := slices.DeleteFunc(ofSlot(own.checkpoints, slot), func(f file) bool { return f.position() <= earliest })
+		copied := inCopy[slot]
+		offered := slices.DeleteFunc(inLog[slot], func(f file) bool { return f.position() <= earliest })
 		base := baseAmong(copied, held.Start == 0, checked)
 		if base.Name == "" && held.Start > 0 || base.position() > max(checked, 0) {
 			base = baseAmong(slices.Concat(copied, offered), earliest == 0, checked)
@@ -115,9 +117,14 @@ func baseAmong(checkpoints []file, hasStart bool, checked int64) (base file) {
 	return base
 }
 
-// ofSlot lists one node's checkpoints, oldest first.
-func ofSlot(checkpoints []file, slot int) []file {
-	return slices.DeleteFunc(slices.Clone(checkpoints), func(f file) bool { return f.checkpoint().Slot != slot })
+// bySlot lists each node's checkpoints, oldest first.
+func bySlot(checkpoints []file) map[int][]file {
+	lists := map[int][]file{}
+	for _, f := range checkpoints {
+		slot := f.checkpoint().Slot
+		lists[slot] = append(lists[slot], f)
+	}
+	return lists
 }
 
 // lastOf is the last of some files, or the zero file.

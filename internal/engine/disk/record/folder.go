@@ -7,6 +7,8 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strconv"
+	"strings"
 )
 
 // Folder is a listing of a data folder.
@@ -31,14 +33,25 @@ type Segment struct {
 
 // SegmentNumber reads the name of a segment's file, and reports whether it is one.
 func SegmentNumber(name string) (number int, ok bool) {
-	_, err := fmt.Sscanf(name, "%d.log", &number)
+	digits, isLog := strings.CutSuffix(name, ".log")
+	if !isLog {
+		return 0, false
+	}
+	number, err := strconv.Atoi(digits)
 	return number, err == nil && name == SegmentName(number)
 }
 
 // CheckpointOf reads the name of a checkpoint's file, and reports whether it is one.
 func CheckpointOf(name string) (c CheckpointFile, ok bool) {
-	_, err := fmt.Sscanf(name, "%d-%x.checkpoint", &c.Slot, &c.Position)
-	return c, err == nil && name == c.Name()
+	stem, isCheckpoint := strings.CutSuffix(name, ".checkpoint")
+	if !isCheckpoint {
+		return c, false
+	}
+	slot, position, _ := strings.Cut(stem, "-")
+	// A part that is no number gives another name.
+	c.Slot, _ = strconv.Atoi(slot)
+	c.Position, _ = strconv.ParseInt(position, 16, 64)
+	return c, name == c.Name()
 }
 
 // List reads the names in a data folder, such as os.DirFS gives, and the headers of its segments.
