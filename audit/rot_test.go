@@ -96,12 +96,13 @@ func (r *trial) mustBootIntact(spare func(h int) int) {
 // A bit flips in every checkpoint of two nodes of each group, and the start of the log is gone. That costs only those nodes.
 func TestRottenCheckpoints(t *testing.T) {
 	inLayouts(t, "host", func(t *testing.T, layout string) {
-		r := newTrial(recipe{layout: layout, groups: 3, options: []string{"--retain", "4"}, direct: true}.create(t))
+		// No checker runs here, and hosts that waited for one would keep sixteen times as much log.
+		r := newTrial(recipe{layout: layout, groups: 3, options: []string{"--retain", "4", "--no-check"}, direct: true}.create(t))
 		var undo []func()
 		damage := fault{"the checkpoints of two nodes of each group rot", func(r *trial) {
 			r.eventually(func() string {
 				if first, _ := filepath.Glob(filepath.Join(r.dir, "host-*", "00000001.log")); len(first) > 0 {
-					r.startTraffic(time.Second, "--threads 2 --connections 8 --keys 500 --writes 1 --rate 4000 --value-size 2000").traffic(t)
+					r.startTraffic(0, "--threads 2 --preload --keys 500 --value-size 2000").traffic(t)
 					return fmt.Sprint(first, " are not deleted")
 				}
 				return ""
