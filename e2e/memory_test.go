@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/procfs"
 )
@@ -52,15 +53,20 @@ func requireKeys(t *testing.T, conn lineConn, first, end int) {
 	}
 }
 
+func processStatus(t testing.TB, pid int) procfs.ProcStatus {
+	t.Helper()
+	process, err := procfs.NewProc(pid)
+	must(t, err)
+	status, err := process.NewStatus()
+	must(t, err)
+	return status
+}
+
 // requireWithinBudget checks the most that each node has had resident.
 func (c *cluster) requireWithinBudget(when string) {
 	c.t.Helper()
 	for node, n := range c.status() {
-		process, err := procfs.NewProc(n.Pid)
-		must(c.t, err)
-		status, err := process.NewStatus()
-		must(c.t, err)
-		if status.VmHWM > uint64(c.MemoryMiB)<<20 {
+		if status := processStatus(c.t, n.Pid); status.VmHWM > uint64(c.MemoryMiB)<<20 {
 			c.t.Errorf("%s, node %d has had %d MiB of its %d", when, node, status.VmHWM>>20, c.MemoryMiB)
 		}
 	}
@@ -140,6 +146,26 @@ func TestTheBudgetHoldsWithoutTheCollector(t *testing.T) {
 	startWithoutCollector()
 	eventually(t, "the wiped node caught up", func() bool { n := c.status()[wiped]; return n.Role == "follower" && !n.Unsure })
 	c.requireWithinBudget("after a snapshot")
+}
+
+// The budget is far off here, so it is not what keeps the recovery small.
+func TestRecoveryNeedsLittleMoreMemoryThanItsResult(t *testing.T) {
+	t.Parallel()
+	c := up(t, design(t, "../designs/kv"), "--replicas", "1", "--memory", "4096", "--no-check", "--unchecked")
+	instep(t, 0, "load", "--dir", c.Dir, "--preload", "--duration", "0", "--keys", "100000", "--value-size", "1000", "--threads", "1")
+	c.kill(0)
+	c.restart()
+	pid := c.status()[0].Pid
+	peak := processStatus(t, pid).VmHWM
+	// The host gives its garbage back soon after it has started. If it is slow to, the bound is only looser.
+	least := peak
+	for range 50 {
+		time.Sleep(10 * time.Millisecond)
+		least = min(least, processStatus(t, pid).VmRSS)
+	}
+	if t.Logf("recovery took %d MiB, and its result %d", peak>>20, least>>20); peak > least*12/10 {
+		t.Error("that is over 1.2 times as much")
+	}
 }
 
 // Hosts that share a machine may have different limits, and the leader's is not the only one that counts.

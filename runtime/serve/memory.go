@@ -16,7 +16,7 @@ const (
 	maxClientBytes = 256 << 20
 )
 
-// Recovery reads the ends of segments whole, so each takes at most one part in segmentShare.
+// Recovery reads a damaged segment whole, and the tail may be as large, so each takes at most one part in segmentShare.
 const segmentShare = 48
 
 // watchMemory finds the host's budget, and passes the pressure on to its nodes. It needs

@@ -1,7 +1,6 @@
 package record
 
 import (
-	"bytes"
 	"encoding/binary"
 	"reflect"
 	"slices"
@@ -20,16 +19,17 @@ func (r *Reader) End() (End, error) {
 	if err != nil {
 		return "", err
 	}
-	name := SegmentName(r.Segment.Number)
-	data, err := ReadFile(r.dir, name)
+	f, size, err := openFile(r.dir, SegmentName(r.Segment.Number))
 	if err != nil {
 		return "", err
 	}
-	end := tail(data, int(min(r.Offset(), int64(len(data)))))
-	if r.Segment.Reused {
-		end = Open // only a witness, a checkpoint or a later segment can show that there was more
-	} else if end == Damaged {
-		return Damaged, nil
+	defer closeFile(f)
+	// In a segment that was used before, only a witness, a checkpoint or a later segment can show that there was more.
+	end := Open
+	if !r.Segment.Reused {
+		if end, err = f.tail(min(r.Offset(), size), size); err != nil || end == Damaged {
+			return end, err
+		}
 	}
 	for _, number := range folder.Numbers {
 		if number <= r.Segment.Number {
@@ -44,7 +44,7 @@ func (r *Reader) End() (End, error) {
 		}
 	}
 	switch {
-	case int64(len(data)) < r.Segment.Size:
+	case size < r.Segment.Size:
 		return Shortened, nil
 	case end == Open && r.Kind == KindStop:
 		return Stopped, nil
@@ -56,8 +56,7 @@ func (r *Reader) End() (End, error) {
 func (r *Reader) later(folder *Folder, number int) (End, error) {
 	i := slices.IndexFunc(folder.Segments, func(s Segment) bool { return s.Number == number })
 	if i < 0 {
-		data, err := ReadFile(r.dir, SegmentName(number))
-		return tail(data[:headEnd(data)], 0), err
+		return r.headless(number)
 	}
 	switch s := &folder.Segments[i]; {
 	case !reflect.DeepEqual(s.Identity, r.Segment.Identity) || s.Start.Position <= r.Place.Position:
@@ -68,47 +67,55 @@ func (r *Reader) later(folder *Folder, number int) (End, error) {
 	return Holed, nil
 }
 
-// headEnd is where a segment's header would end. An old segment's bytes may follow.
-func headEnd(data []byte) int {
-	end := frameSize
-	if len(data) >= end && data[end-1] == parity(data) {
-		end += int(binary.LittleEndian.Uint32(data))
+// headless judges a segment file without a valid header, by the bytes that the header would have. An old segment's may follow.
+func (r *Reader) headless(number int) (End, error) {
+	f, size, err := openFile(r.dir, SegmentName(number))
+	if err != nil {
+		return "", err
 	}
-	return min(end, len(data))
+	defer closeFile(f)
+	claimed, err := f.claimedEnd(0, size)
+	if err != nil {
+		return "", err
+	}
+	return f.tail(0, min(claimed, size))
 }
 
-// tail judges the bytes of a file from at on, where no valid block starts. A write
+// claimedEnd is where a block that starts at an offset would end, by its frame. The file ends at size.
+func (f *file) claimedEnd(at, size int64) (int64, error) {
+	end := at + frameSize
+	frame, err := f.readRange(at, min(end, size))
+	if len(frame) == frameSize && frame[frameSize-1] == parity(frame) {
+		end += int64(binary.LittleEndian.Uint32(frame))
+	}
+	return end, err
+}
+
+// tail judges the bytes from at up to size, where no valid block starts. A write
 // that a kill or a power cut interrupts leaves whole sectors blank, or the file short.
-func tail(data []byte, at int) End {
-	used := len(data)
-	for used-sectorSize > at && blank(data[used-sectorSize:used]) {
-		used -= sectorSize
+func (f *file) tail(at, size int64) (End, error) {
+	if isBlank, err := f.isBlank(at, size); err != nil || isBlank {
+		return Open, err
 	}
-	for used > at && data[used-1] == 0 {
-		used--
+	claimed, err := f.claimedEnd(at, size)
+	if err != nil {
+		return "", err
 	}
-	if used == at {
-		return Open
-	}
-	claimed := at + frameSize
-	if len(data) >= claimed && data[claimed-1] == parity(data[at:]) {
-		claimed += int(binary.LittleEndian.Uint32(data[at:]))
-	}
-	for from := at; from < min(claimed, len(data)); from += sectorSize - from%sectorSize {
-		if blank(data[from:min(from+sectorSize-from%sectorSize, len(data))]) {
-			if from >= used {
-				return Open
-			}
-			return Holed
+	for from := at; from < min(claimed, size); from = sectorEnd(from) {
+		if isHole, err := f.isBlank(from, min(sectorEnd(from), size)); err != nil {
+			return "", err
+		} else if !isHole {
+			continue
 		}
+		if isLast, err := f.isBlank(from, size); err != nil || isLast {
+			return Open, err
+		}
+		return Holed, nil
 	}
-	if claimed > len(data) {
-		return Open
+	if claimed > size {
+		return Open, nil
 	}
-	return Damaged
+	return Damaged, nil
 }
 
-func blank(b []byte) bool {
-	var zeros [sectorSize]byte
-	return bytes.Equal(b, zeros[:len(b)])
-}
+func sectorEnd(offset int64) int64 { return offset - offset%sectorSize + sectorSize }

@@ -1,11 +1,13 @@
 package record
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -76,6 +78,36 @@ func ReadFile(dir fs.FS, name string) ([]byte, error) {
 	}
 	defer closeFile(f)
 	return f.readRange(0, size)
+}
+
+// FirstWritten gives the offset of a file's first byte that is not zero, or -1.
+func FirstWritten(dir fs.FS, name string) (int64, error) {
+	f, size, err := openFile(dir, name)
+	if err != nil {
+		return 0, err
+	}
+	defer closeFile(f)
+	return f.firstWritten(0, size)
+}
+
+// firstWritten is FirstWritten between two offsets. Most of a segment may be blank, so it reads a piece at a time.
+func (f *file) firstWritten(from, to int64) (int64, error) {
+	piece := make([]byte, min(to-from, windowSize))
+	for at := from; at < to; at += int64(len(piece)) {
+		n, err := f.ReadAt(piece[:min(int64(len(piece)), to-at)], at)
+		if err != nil && err != io.EOF {
+			return 0, err
+		}
+		if bytes.Count(piece[:n], []byte{0}) < n {
+			return at + int64(slices.IndexFunc(piece[:n], func(b byte) bool { return b != 0 })), nil
+		}
+	}
+	return -1, nil
+}
+
+func (f *file) isBlank(from, to int64) (bool, error) {
+	first, err := f.firstWritten(from, to)
+	return first < 0, err
 }
 
 // readRange gives the bytes between two offsets, or those of them that the file has.

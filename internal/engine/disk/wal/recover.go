@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"runtime"
 	"slices"
 
@@ -139,6 +140,7 @@ func (r *recovery) abandon() error {
 
 // restoreAll loads the nodes' last checkpoints, and names the damaged ones.
 func (r *recovery) restoreAll() (bad []string, err error) {
+	tune.ExpectState(r.checkpointBytes())
 	damaged := make([]string, len(r.nodes))
 	var jobs errgroup.Group
 	jobs.SetLimit(runtime.GOMAXPROCS(0))
@@ -158,6 +160,17 @@ func (r *recovery) restoreAll() (bad []string, err error) {
 	}
 	err = jobs.Wait()
 	return slices.DeleteFunc(damaged, func(name string) bool { return name == "" }), err
+}
+
+// checkpointBytes is the size of the nodes' last checkpoints. Loading them reports any error.
+func (r *recovery) checkpointBytes() (size int64) {
+	for slot := range r.nodes {
+		file := record.CheckpointFile{Slot: slot, Position: r.nodes[slot].last()}
+		if info, err := fs.Stat(r.Disk, file.Name()); err == nil {
+			size += info.Size()
+		}
+	}
+	return size
 }
 
 func (r *recovery) restore(c *record.Checkpoint, state *wire.Reader) error {

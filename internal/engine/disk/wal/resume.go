@@ -212,11 +212,11 @@ func (r *recovery) dropSegments(after int) error {
 			break
 		}
 		name := record.SegmentName(number)
-		data, err := record.ReadFile(r.Disk, name)
+		written, err := record.FirstWritten(r.Disk, name)
 		if err != nil {
 			return err
 		}
-		if written := slices.IndexFunc(data, func(b byte) bool { return b != 0 }); written >= 0 && (r.end != record.Stopped && r.end != record.Open || written < pageSize && !r.vouched) {
+		if written >= 0 && (r.end != record.Stopped && r.end != record.Open || written < pageSize && !r.vouched) {
 			err = r.found.move(name)
 		} else {
 			err = r.Disk.Remove(name)

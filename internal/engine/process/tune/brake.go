@@ -28,19 +28,33 @@ var brake struct {
 // Code that can make megabytes of garbage in a few milliseconds calls Brake. Any goroutine may.
 func Brake(bytes int) {
 	budget := ceiling.Load()
-	if budget == 0 || brake.unseen.Add(int64(bytes)) < max(minLook, budget/lookShare) {
+	if budget == 0 {
+		return
+	}
+	unseen := brake.unseen.Add(int64(bytes))
+	if unseen < minLook || unseen < budget/lookShare && recovered.Load() {
 		return
 	}
 	brake.unseen.Store(0)
 	brake.Lock()
 	defer brake.Unlock()
+	if !recovered.Load() {
+		keepRecoverySmall()
+	}
 	now := held()
 	if now <= goShare() {
 		brake.kept = 0
 	} else if now > max(goShare(), brake.kept)+budget/graceShare {
-		debug.FreeOSMemory()
+		await(debug.FreeOSMemory)
 		brake.kept = held()
 	}
+}
+
+// await runs a collection on a goroutine of its own. That yields after each span that it sweeps, which is slow on a locked thread.
+func await(collect func()) {
+	var done sync.WaitGroup
+	done.Go(collect)
+	done.Wait()
 }
 
 // held is the memory that Go has taken from the kernel, and has not given back.

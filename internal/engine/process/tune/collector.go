@@ -4,7 +4,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync/atomic"
 	"time"
 )
 
@@ -28,13 +27,6 @@ func Collector() {
 	c.giveBack = time.AfterFunc(calm, debug.FreeOSMemory)
 	afterEachCollection(c.collected)
 }
-
-// recovered is false while the process recovers. That makes garbage faster than any load, and
-// must fit in the memory of running, so it gets no extra headroom.
-var recovered atomic.Bool
-
-// Recovered says that the process has rebuilt its state.
-func Recovered() { recovered.Store(true) }
 
 // afterEachCollection calls f now, and then once after each collection that begins after the last call.
 func afterEachCollection(f func()) {
@@ -71,6 +63,9 @@ func (c *collector) collected() {
 		if perCycle > headroom && recovered.Load() {
 			headroom = min(perCycle, headroom+maxBurst)
 			c.giveBack.Reset(calm)
+		}
+		if !recovered.Load() && ceiling.Load() > 0 {
+			headroom = 2 * recoveryHeadroom(live) // the brake collects first
 		}
 		headroom = min(headroom, mostHeadroom(live))
 		debug.SetGCPercent(int(min(100*headroom/live+1, 400)))
