@@ -45,6 +45,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [A memory budget, and pressure as an input](memory-budget.md)
 - [Waking the flush, and pacing](flush-thread-and-pacing.md)
 - [Where the slowest requests lost their time](stalls.md)
+- [Two long outages, and the tail of failovers](long-outages.md)
 
 ## The log
 

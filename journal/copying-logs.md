@@ -63,7 +63,7 @@ So at worst 15 of the host layout's 20 faults were clean, against a goal of 18, 
 - The checkers on the machines of 2 cores got no processor time, and ended four minutes behind. One lost disk's copy had been trimmed by then.
 - The other loss came eight seconds after its checker's machine was cut. Hosts of 750 MB have no room for checkpoints in their copies on such disks.
 - The node layout saturated the machines. Its hosts took 1.4 to 1.8 cores each machine, and the preload took 51 s where release 0.2.0 took 8. No run without the copy was made there, so its share is unknown. That layout sends one more packet in most turns.
-- Two of the host layout's five load machines saw a group give no answer for 21 s and 91 s. The others saw at most 1.1 s. The cause was not found.
+- Two of the host layout's five load machines saw a group give no answer for 21 s and 91 s. The others saw at most 1.1 s. The cause was not found; [three are possible](long-outages.md).
 
 ## Mistakes
 

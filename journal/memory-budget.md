@@ -82,3 +82,28 @@ and if that is a 32nd of the budget over Go's share, the caller waits for a coll
 so a design that outgrows its budget does not collect without end. The cost is an atomic addition for each block and each moved page.
 
 **Result.** `TestTheBudgetHoldsWithoutTheCollector` switches Go's collector off. Hosts reached 317 to 635 MiB before, and now stay within 96. Six runs of `TestFullMemory` on the same busy cores peaked at 87.
+
+## Recovery under an ample budget
+
+**The problem.** The bound is 1.2 times the memory at rest. It held when the budget was near, and so in the scene. With the default budget, the first restart after a kill under load took up to twice as much.
+Later restarts of the same folder took less, which hid the larger cause: to find the log's end, recovery read its last segment whole, and the blank one after it twice. Those are now read a piece at a time.
+The rest was garbage. Recovery now waits for a collection whenever its garbage reaches a tenth of what is live.
+
+One host, restarted from the same saved folder two to six times, on a busy machine. The figures are the peak over the least resident size in the next two seconds.
+
+| Data | At rest, MiB | Before | Now | CPU before, s | Now |
+| --- | --- | --- | --- | --- | --- |
+| 400,000 values of 100 bytes | 76 | 1.91 to 2.12 | 1.12 to 1.16 | 0.6 to 0.8 | 0.7 to 1.3 |
+| 15,000 of 8,000, in 2 groups | 144 | 1.36 to 1.51 | 1.10 to 1.15 | 0.9 to 1.2 | 1.3 to 2.0 |
+| 1.5 million of 100, in 6 groups | 231 | 1.38 to 1.63 | 1.16 to 1.17 | 2.4 to 2.6 | 2.9 to 3.4 |
+| 420,000 of 1,000, in 6 groups | 458 | 1.30 to 1.40 | 1.15 to 1.16 | 3.4 to 3.8 | 2.9 to 3.9 |
+
+So a small recovery is up to about half as slow again, and a large one costs little more. It cost more at first:
+
+| Try | CPU for the last row | Lesson |
+| --- | --- | --- |
+| Give all free pages back at each collection | 11 s, for a peak of 1.09 | They are faulted in again at once. They now go only if they pile up. |
+| Collect on the recovering goroutine | 7 s | A forced collection yields after each span that it sweeps, and that goroutine is locked to its thread. |
+| Collect at each tenth from the start | 4.3 to 6.4 s | Most of the 330 collections came while the heap was far below its final size. Garbage may now fill the size of the checkpoints. |
+
+A design whose state is mostly pointers gets more room, by half of what a collection must scan. It has more when it runs too.
