@@ -17,33 +17,48 @@ type batch struct {
 	from     *resource
 	requests []port.Request
 	next     int
+	prepared *prepared // nil unless another thread has decoded them
 }
 
 // Batch takes the requests that wait at a port, up to the limits, and gives their number. The step must then
-// call Next for each, and may no longer block. If the number is 0, it cannot go on.
+// get them from Decoded or Next, and may no longer block. If the number is 0, it cannot go on.
 func (tx *Tx) Batch(res int) int {
 	if tx.replay != nil {
 		return tx.replay.Count()
 	}
+	if len(tx.takes) == 0 { // or the same step may have taken the last batch
+		tx.recyclePrepared()
+	}
+	tx.batch.prepared = nil
 	r := tx.touch(res)
 	from := tx.nextQueue(r)
 	if from == nil {
 		return 0
 	}
 	waiting := from.items[from.head+from.taken:]
-	count := 0
-	for bytes := 0; count < min(len(waiting), maxBatchRequests) && bytes < maxBatchBytes; count++ {
-		bytes += len(waiting[count].Body)
-	}
+	count, prepared := r.nextBatch(waiting)
 	if count == 0 {
 		return 0
 	}
 	from.taken += count
 	tx.takes = append(tx.takes, take{from: r, taken: &from.taken, more: count - 1})
-	tx.batch = batch{from: r, requests: waiting[:count]}
+	tx.batch = batch{from: r, requests: waiting[:count], prepared: prepared}
 	tx.Rec = wire.AppendUint(tx.Rec, uint64(count))
-	tx.recordRequests(r, waiting[:count])
+	if prepared == nil {
+		tx.recordRequests(r, waiting[:count])
+	} else {
+		tx.Rec = append(tx.Rec, prepared.tx.Rec...)
+		tx.call = prepared.tx.call
+	}
 	tx.checkInput()
+	return count
+}
+
+// batchSize is how many of the first requests make a batch.
+func batchSize(requests []port.Request) (count int) {
+	for bytes := 0; count < min(len(requests), maxBatchRequests) && bytes < maxBatchBytes; count++ {
+		bytes += len(requests[count].Body)
+	}
 	return count
 }
 

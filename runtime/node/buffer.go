@@ -25,6 +25,7 @@ func (h *highWater) trim(b []byte) []byte {
 
 // trimBuffers gives back the memory of a burst that has passed.
 func (n *Node) trimBuffers() {
+	n.tx.recyclePrepared()
 	n.tx.Rec = n.used.rec.trim(n.tx.Rec)
 	n.tx.bodies = n.used.bodies.trim(n.tx.bodies)
 	n.heldBodies = n.used.held.trim(n.heldBodies)

@@ -31,6 +31,8 @@ type Design struct {
 	Declared declare.Design
 	// New makes node i of Schema.Nodes, in its initial state.
 	New func(i int) Machine
+	// Decoders is for the ports whose requests are taken in batches.
+	Decoders Decoders
 	// Rules computes the rules of Schema.Migrations, by their numbers. Each takes the record of what it reads.
 	Rules []func(data.Value) data.Value
 	// Explain, if set, adds the design's position to what a step panicked with, while the panic's stack is still there.

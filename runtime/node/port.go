@@ -22,6 +22,7 @@ type portEnd struct {
 	requests queue[port.Request]
 	served   uint64 // requests that have left that queue
 	closings queue[closing]
+	prepared *preparations // nil unless another thread may prepare batches
 
 	separated map[int64]*connection
 	turns     []*connection // the same ones, in the order in which they are offered
@@ -63,6 +64,9 @@ func (n *Node) Submit(res int, requests []port.Request, closed []int64) {
 	r.requests.push(requests...)
 	if len(r.turns) > 0 {
 		r.separate()
+	}
+	if r.prepared != nil {
+		r.prepared.dropBefore(r.served)
 	}
 	for _, conn := range closed {
 		if r.closings.len() < maxClosings {

@@ -34,22 +34,53 @@ func (w *writer) readBatch(s *types.Stmt) {
 	w.nameTypes(t.Elem, s.Resource.Var.Short+" call")
 	count := w.define("count", tx.Method("Batch", w.resources[s.Resource].name), nil)
 	w.unless(count.Op(token.NEQ, tree.Int(0)))
-	room := tree.Name("make").Call(tree.SliceOf(w.goType(t.Elem)), count)
-	if w.passing(t) {
-		room = w.machine.node.Dot("decoder").Dot(w.newSlab(t)).Method("Make", count)
-	}
-	calls := w.define("calls", room, nil)
-	i := newVar("i")
-	w.each(i, calls, func() {
-		conn := newVar("conn")
-		seq := newVar("seq")
-		in := newVar("in")
-		w.emit(tree.Unpack(tx.Method("Next"), conn, seq, in))
-		w.decodeInto(calls.Index(i).Dot("body"), w.machine.input(in), s.Resource.Read)
-		w.set(calls.Index(i).Dot("conn"), conn)
-		w.set(calls.Index(i).Dot("seq"), seq)
-	})
+	calls := w.define("calls", inNode("Decoded").Index(w.goType(t.Elem)).Call(tx), nil)
+	decode := w.batchDecoder(s).Call(tx, count, w.machine.node.Dot("decoder").Addr())
+	w.emit(tree.If(calls.Op(token.EQL, tree.Nil), tree.Assign(calls, decode)))
 	w.scope.values[s.Local] = w.define(s.Local.Name, inData("SeqOf").Call(calls.Spread()), nil)
+}
+
+// batchDecoder names the function that decodes the batches which s reads. The runtime may also call it on another thread.
+func (g *generator) batchDecoder(s *types.Stmt) goExpr {
+	t := s.Local.Type
+	name := g.helper("batch "+s.Resource.Var.Name+t.Layout(), "decode"+upper(s.Resource.Var.Short)+"Batch", func(w *writer) {
+		tx := w.param("tx", tree.PointerTo(inNode("Tx")))
+		count := w.param("count", intType)
+		decoder := w.param("d", tree.PointerTo(decoderType)).Deref()
+		w.gives(tree.SliceOf(w.goType(t.Elem)))
+		room := tree.Name("make").Call(tree.SliceOf(w.goType(t.Elem)), count)
+		if w.passing(t) {
+			room = decoder.Dot(w.newSlab(t)).Method("Make", count)
+		}
+		calls := w.define("calls", room, nil)
+		i := newVar("i")
+		w.each(i, calls, func() {
+			conn := newVar("conn")
+			seq := newVar("seq")
+			in := newVar("in")
+			w.emit(tree.Unpack(tx.Method("Next"), conn, seq, in))
+			w.decodeInto(calls.Index(i).Dot("body"), input{in, decoder}, s.Resource.Read)
+			w.set(calls.Index(i).Dot("conn"), conn)
+			w.set(calls.Index(i).Dot("seq"), seq)
+		})
+		w.returns(calls)
+	})
+	g.resources[s.Resource].batchDecoder = name
+	return name
+}
+
+// decoders is the field of node.Design that lists those functions, or nil if there are none.
+func (g *generator) decoders() goExpr {
+	var items []goExpr
+	for _, r := range g.Resources {
+		if res := g.resources[r]; res.batchDecoder != nil {
+			items = append(items, tree.Keyed(res.constant, inNode("DecodersOf").Call(tree.Name("(*decoder).reset"), res.batchDecoder)))
+		}
+	}
+	if items == nil {
+		return nil
+	}
+	return tree.Keyed("Decoders", tree.Tall(inNode("Decoders"), items...))
 }
 
 // emptiesMap reports whether an edit is x := <<>> for a whole variable that is a data.Map.

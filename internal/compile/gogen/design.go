@@ -31,6 +31,9 @@ func (g *generator) design(machines []*machine) []tree.Decl {
 		tree.Keyed("Settings", tree.Tall(tree.SliceOf(inNode("Settings")), settings...)),
 		tree.Keyed("Roles", tree.Tall(tree.SliceOf(inNode("Role")), roles...)),
 	}
+	if decoders := g.decoders(); decoders != nil {
+		fields = append(fields, decoders)
+	}
 	if len(g.Rules) > 0 {
 		var rules []goExpr
 		for _, f := range g.Rules {

@@ -22,6 +22,9 @@ type resource struct {
 	name     goExpr // the constant of the first
 	count    int
 	settings goExpr // a node.Settings
+
+	constant     string // name, as text
+	batchDecoder goExpr // nil unless a step takes its requests in batches
 }
 
 func isLink(r *types.Resource) bool {
@@ -36,7 +39,7 @@ func (g *generator) declareResources() {
 	numbers := &tree.Values{Doc: []string{"The resources."}, Keyword: "const"}
 	for _, r := range g.Resources {
 		name := g.globals.fresh("res" + upper(r.Var.Name))
-		res := &resource{name: tree.Const(name), count: 1, settings: g.settings(r)}
+		res := &resource{name: tree.Const(name), constant: name, count: 1, settings: g.settings(r)}
 		g.resources[r] = res
 		numbers.Specs = append(numbers.Specs, tree.Spec{Name: name, Value: tree.Int(len(g.schema.Resources))})
 		if isLink(r) {

@@ -80,6 +80,9 @@ func (m *member) openResources() (err error) {
 			if err != nil {
 				return m.blame(err)
 			}
+			if threaded, ok := f.(port.Threaded); ok {
+				threaded.PrepareWith(m.Preparer(res))
+			}
 			if f != nil {
 				m.kinds[res], m.frontends[res], h.ports = toPort, f, append(h.ports, memberPort{Frontend: f, member: m, res: res})
 			}

@@ -140,6 +140,10 @@ func (f *Front) serve() {
 func (f *Front) gather() (found bool) {
 	for _, p := range f.ports {
 		if requests, closed := p.inner.Requests(); len(requests)+len(closed) > 0 {
+			if p.prepare != nil {
+				p.prepare(p.gathered, requests)
+			}
+			p.gathered += uint64(len(requests))
 			f.mu.Lock()
 			p.arrived.add(requests, closed)
 			f.mu.Unlock()

@@ -13,12 +13,19 @@ type proxy struct {
 	arrived inputs // from the clients' thread
 	ready   inputs // for the loop's next call of Requests
 	lent    inputs // by its last
+
+	prepare  port.Prepare // may be nil
+	gathered uint64       // requests, from inner so far
 }
+
+// PrepareWith implements port.Threaded.
+func (p *proxy) PrepareWith(prepare port.Prepare) { p.prepare = prepare }
 
 // Requests implements port.Frontend.
 func (p *proxy) Requests() (requests []port.Request, closed []int64) {
 	if !p.front.apart {
 		requests, closed = p.inner.Requests()
+		p.gathered += uint64(len(requests))
 	}
 	if !p.ready.empty() {
 		p.ready.add(requests, closed)

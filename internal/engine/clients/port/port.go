@@ -29,6 +29,15 @@ type Frontend interface {
 	Shutdown()
 }
 
+// Prepare does some of a node's work on requests ahead of time, given how many the front end has had before them. It keeps only their bodies.
+type Prepare func(before uint64, requests []Request)
+
+// Threaded is a Frontend that may gather its requests on another thread than the node's.
+type Threaded interface {
+	// PrepareWith has that thread call prepare, unless it is nil.
+	PrepareWith(prepare Prepare)
+}
+
 // Leader is the Role of a node that leads.
 const Leader = "leader"
 
