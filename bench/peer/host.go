@@ -14,6 +14,7 @@ import (
 	"instep/gateway/redis"
 	"instep/internal/engine/clients/balance"
 	"instep/internal/engine/clients/front"
+	"instep/internal/engine/clients/port"
 	"instep/internal/engine/network/hints"
 	"instep/internal/engine/network/netio"
 	"instep/internal/engine/process/deploy"
@@ -61,6 +62,7 @@ type Host struct {
 	engine   Engine
 	balancer *balance.Balancer
 	reply    []byte
+	run      port.Run // of replies, while a replica serves its queue
 	args     redis.Request
 	latest   [2048]*request // by the hash of a key: a batch's last write of it
 }

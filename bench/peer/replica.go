@@ -104,6 +104,32 @@ func (r *Replica) answer(q *request, reply redis.Reply) {
 	r.gateway.Reply(q.conn, q.seq, r.host.reply)
 }
 
+// maxRun is the size of the replies at which they are passed on, although the next may continue them.
+const maxRun = 32 << 10
+
+// answerInRun is answer for a caller that ends with passRun. The gateway takes consecutive replies at less cost.
+func (r *Replica) answerInRun(q *request, reply redis.Reply) {
+	run := &r.host.run
+	if q.conn != run.Conn || q.seq != run.Seq+int64(len(run.Sizes)) || len(run.Bodies) >= maxRun {
+		r.passRun()
+		run.Conn = q.conn
+		run.Seq = q.seq
+	}
+	start := len(run.Bodies)
+	run.Bodies = redis.AppendReply(run.Bodies, reply)
+	run.Sizes = append(run.Sizes, int32(len(run.Bodies)-start))
+}
+
+func (r *Replica) passRun() {
+	run := &r.host.run
+	if len(run.Sizes) == 1 {
+		r.gateway.Reply(run.Conn, run.Seq, run.Bodies)
+	} else if len(run.Sizes) > 1 {
+		port.ReplyRun(r.gateway, run)
+	}
+	*run = port.Run{Bodies: run.Bodies[:0], Sizes: run.Sizes[:0]}
+}
+
 // take queues the new requests, and starts a proposal and a round if they are needed and there is room.
 func (r *Replica) take() {
 	h := r.host
@@ -230,13 +256,14 @@ func (r *Replica) serve(queue *[]request, due func(*request) bool) {
 		}
 		if q := &(*queue)[n]; q.write {
 			r.Table.Put(q.key, q.value)
-			r.answer(q, redis.Reply{Kind: redis.KindOK})
+			r.answerInRun(q, redis.Reply{Kind: redis.KindOK})
 		} else if value, ok := r.Table.Get(q.key); ok {
-			r.answer(q, redis.Reply{Kind: redis.KindBulk, Text: value})
+			r.answerInRun(q, redis.Reply{Kind: redis.KindBulk, Text: value})
 		} else {
-			r.answer(q, redis.Reply{Kind: redis.KindNil})
+			r.answerInRun(q, redis.Reply{Kind: redis.KindNil})
 		}
 	}
+	r.passRun()
 	if n > 0 {
 		*queue, r.progress = slices.Delete(*queue, 0, n), r.host.Net.Now()
 	}

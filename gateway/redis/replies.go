@@ -83,21 +83,13 @@ func (c *conn) say(text []byte) {
 // reply takes the node's answer to request seq of an entry's lane.
 func (c *conn) reply(e *entry, seq int64, body []byte) {
 	r := c.router
-	g := e.lane.g
 	out := r.encoder(e.resp3)
 	if to := r.codec.render(out, e.form, view(body), r.cluster.Replicas); to.given {
 		c.redirected(e, seq, to)
 		return
 	}
-	g.answered++
-	if !e.form.writes {
-		r.saw(e.slot, len(out.b))
-	} else if len(out.b) >= largeUnit {
-		e.form.large = true
-	}
-	g.replySize += (len(out.b) - g.replySize) / 16
-	c.replySize = max(len(out.b), c.replySize-c.replySize/16)
-	if len(out.b) > 512 && c.unread() > dropUnread {
+	c.measure(e, len(out.b))
+	if len(out.b) > smallReply && c.unread() > dropUnread {
 		out = r.encoder(e.resp3)
 		out.error(errDropped)
 	}
@@ -115,6 +107,19 @@ func (c *conn) reply(e *entry, seq int64, body []byte) {
 	}
 	c.stashed += len(out.b)
 	c.charge()
+}
+
+// measure counts a reply of the node, and learns from its size what later ones may need.
+func (c *conn) measure(e *entry, size int) {
+	g := e.lane.g
+	g.answered++
+	if !e.form.writes {
+		c.router.saw(e.slot, size)
+	} else if size >= largeUnit {
+		e.form.large = true
+	}
+	g.replySize += (size - g.replySize) / 16
+	c.replySize = max(size, c.replySize-c.replySize/16)
 }
 
 func (c *conn) redirected(e *entry, seq int64, to redirect) {
@@ -151,16 +156,7 @@ func (c *conn) release() {
 				e.text = nil
 			}
 		}
-		c.first++
-		c.owed--
-		c.pending -= int(e.size)
-		c.router.stats.Owed--
-		l := e.lane
-		l.first++
-		l.owed--
-		if l.drained && l.owed == 0 {
-			l.renew()
-		}
+		c.retire(e)
 	}
 	c.charge()
 	if c.barred && c.owed == 0 && !c.atHost && c.g.serves() {
@@ -172,6 +168,20 @@ func (c *conn) release() {
 	}
 	if c.isPaused && !c.full() {
 		c.stream.Pause(false)
+	}
+}
+
+// retire takes the first request off the connection, once its reply is on its way.
+func (c *conn) retire(e *entry) {
+	c.first++
+	c.owed--
+	c.pending -= int(e.size)
+	c.router.stats.Owed--
+	l := e.lane
+	l.first++
+	l.owed--
+	if l.drained && l.owed == 0 {
+		l.renew()
 	}
 }
 

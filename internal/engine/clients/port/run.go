@@ -23,6 +23,16 @@ func (r *Run) All() iter.Seq2[int64, []byte] {
 	}
 }
 
+// First is the body of the first reply.
+func (r *Run) First() []byte { return r.Bodies[:r.Sizes[0]] }
+
+// Drop removes the first reply.
+func (r *Run) Drop() {
+	r.Bodies = r.Bodies[r.Sizes[0]:]
+	r.Sizes = r.Sizes[1:]
+	r.Seq++
+}
+
 // Bulk is a Frontend that takes a Run at less cost than its replies one by one.
 type Bulk interface {
 	// ReplyRun is Reply for each of a run's replies. The run is valid only during the call.
