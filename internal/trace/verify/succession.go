@@ -217,7 +217,7 @@ func (l *hostLog) successor(recording Recording, opts Options) (*hostLog, error)
 	}
 	next.lineage = l.lineage
 	isFork := next.name() == l.name()
-	isOtherDesign := l.lineage == nil || slices.ContainsFunc(next.spans, func(s span) bool { return l.lineage.modelOf(s.schema) == nil })
+	isOtherDesign := l.lineage == nil || slices.ContainsFunc(next.spans, func(s span) bool { return !l.lineage.foresees(l.id, s) })
 	if l.reader == nil || isFork || isOtherDesign {
 		next.close()
 		return nil, errReplaced

@@ -133,15 +133,34 @@ func allSpans(logs []*hostLog) (map[int][]span, error) {
 	spans := map[int][]span{}
 	for _, l := range logs {
 		spans[l.id] = slices.Clone(l.spans)
+		earlier := l.Dir
 		for _, dir := range l.later {
 			segments, err := segmentsOf(dir)
 			if err != nil {
 				return nil, err
 			}
+			// An old disk that has come back begins before the log that it replaces, and says nothing of that log's end.
+			if began := firstClock(dir); began > firstClock(earlier) {
+				endSpans(spans[l.id], began)
+			}
 			spans[l.id] = append(spans[l.id], spansOf(segments, l.sources)...)
+			earlier = dir
 		}
 	}
 	return spans, nil
+}
+
+// endSpans notes that a host had left some spans by a clock. A lost log does not show that itself.
+func endSpans(spans []span, clock uint64) {
+	for i := range spans {
+		spans[i].until = min(spans[i].until, clock)
+	}
+}
+
+// foresees reports whether the lineage has allowed for a host's running a version for as long as a span says.
+func (v *lineage) foresees(host int, s span) bool {
+	return v.modelOf(s.schema) != nil &&
+		slices.ContainsFunc(v.spans[host], func(known span) bool { return record.SameSchema(known.schema, s.schema) && known.until >= s.until })
 }
 
 // requireVersions keeps a follower from judging by the wrong design, on a machine that has missed an upgrade.
