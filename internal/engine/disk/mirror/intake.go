@@ -35,14 +35,14 @@ var errMalformed = errors.New("the stream is not a log")
 
 // intake writes one stream to its copy.
 type intake struct {
-	keeper *Keeper
-	id     LogID
-	dir    string
-	conn   net.Conn
-	ending atomic.Bool
-	hasty  atomic.Bool // its last segment was written at more than hastyRate
-	needed int64       // the first position that the host last asked it to keep; guarded by keeper.mu
-	done   chan struct{}
+	keeper     *Keeper
+	id         LogID
+	dir        string
+	conn       net.Conn
+	ending     atomic.Bool
+	hastyUntil atomic.Int64 // in nanoseconds since 1970; set when a segment has been written at more than hastyRate
+	needed     int64        // the first position that the host last asked it to keep; guarded by keeper.mu
+	done       chan struct{}
 
 	file   *os.File      // of the last segment
 	at     record.Cursor // the end of the block that is arriving
@@ -51,6 +51,8 @@ type intake struct {
 	buffer []byte        // what has been read and not written
 	left   int           // bytes of that block which have not arrived
 }
+
+func (in *intake) isHasty() bool { return time.Now().UnixNano() < in.hastyUntil.Load() }
 
 // end has the intake take what has arrived, and waits until it has.
 func (in *intake) end() {
@@ -256,7 +258,9 @@ func (in *intake) beginSegment(data []byte) error {
 	if err != nil || s.Host != in.id.Host || s.Log != in.id.Log {
 		return errMalformed
 	}
-	in.hasty.Store(in.offset >= hastyLeast/16 && float64(in.offset) > hastyRate*float64(s.Clock-in.clock)/1e6)
+	if in.offset >= hastyLeast/16 && float64(in.offset) > hastyRate*float64(s.Clock-in.clock)/1e6 {
+		in.hastyUntil.Store(time.Now().Add(hastyTime).UnixNano())
+	}
 	in.clock = s.Clock
 	in.closeFile()
 	if s.Start != in.at.Place {
@@ -265,7 +269,7 @@ func (in *intake) beginSegment(data []byte) error {
 		}
 	}
 	in.keeper.arriving.Store(s.Size)
-	if in.hasty.Load() {
+	if in.isHasty() {
 		in.keeper.recycle(in)
 	}
 	in.keeper.makeRoom()

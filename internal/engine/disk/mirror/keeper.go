@@ -33,10 +33,11 @@ type Keeper struct {
 	kept     atomic.Int64 // what they took at the last look, with the next segment
 	arriving atomic.Int64 // the size of the last segment that began to arrive
 
-	mu       sync.Mutex // also held while files are deleted
-	intakes  map[LogID]*intake
-	closed   bool
-	reported string // the last error that was logged
+	mu         sync.Mutex // also held while files are deleted
+	intakes    map[LogID]*intake
+	superseded map[LogID]bool // the copies that their hosts have released
+	closed     bool
+	reported   string // the last error that was logged
 }
 
 // copyState is what a keeper holds of one log.
@@ -53,7 +54,7 @@ type copyState struct {
 
 // NewKeeper makes a host's keeper.
 func NewKeeper(c *deploy.Cluster, host int, log *slog.Logger) *Keeper {
-	k := &Keeper{cluster: c, host: host, dir: Dir(c, host), log: log, intakes: map[LogID]*intake{}}
+	k := &Keeper{cluster: c, host: host, dir: Dir(c, host), log: log, intakes: map[LogID]*intake{}, superseded: map[LogID]bool{}}
 	k.room.Store(k.count(k.stored()) + firstRoom)
 	return k
 }
@@ -95,6 +96,7 @@ func (k *Keeper) admit(id LogID, conn net.Conn) *intake {
 	if k.closed {
 		return nil
 	}
+	delete(k.superseded, id)
 	k.intakes[id] = &intake{keeper: k, id: id, dir: filepath.Join(k.dir, id.folder()), conn: conn, done: make(chan struct{})}
 	return k.intakes[id]
 }

@@ -20,6 +20,8 @@ const (
 	// by its next, as spare. Memory that the kernel's cache has not had yet costs several times as much.
 	hastyRate = 32 << 20
 	spare     = "spare"
+	// It counts as hasty for this long after each such segment, so a burst, such as a snapshot, is soon over.
+	hastyTime = 2 * time.Second
 	// Its copy waits for the checker until it has hastyMost bytes. Once it has lost the checker's place, it keeps only hastyLeast.
 	hastyMost  = 2 << 30
 	hastyLeast = 256 << 20
@@ -51,6 +53,7 @@ func (k *Keeper) trim(t trimming) {
 }
 
 // release deletes a host's copies, but for that of one log and the newest others that fit in half of its retention.
+// Those go too as soon as their room is needed.
 func (k *Keeper) release(kept LogID) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -62,6 +65,7 @@ func (k *Keeper) release(kept LogID) error {
 		} else if c.fed {
 			return errors.New("a stream that the host has left has not ended yet")
 		}
+		k.superseded[c.id] = true
 		size += c.size()
 		if size > retainOf(k.cluster)/2 {
 			c.remove()
@@ -91,7 +95,7 @@ func (k *Keeper) makeRoom() {
 	copies := k.stored()
 	isShort := func() bool { return k.count(copies) > k.room.Load() }
 	for _, c := range copies {
-		if c.hasRested() && isShort() {
+		if c.isExpendable() && isShort() {
 			c.remove()
 		}
 	}
@@ -112,7 +116,7 @@ func (k *Keeper) roomFor(id LogID) int64 {
 	defer k.mu.Unlock()
 	room := k.room.Load() - k.arriving.Load()
 	for _, c := range k.stored() {
-		if c.id != id && !c.hasRested() {
+		if c.id != id && !c.isExpendable() {
 			room -= c.size()
 		}
 	}
@@ -145,13 +149,15 @@ func (k *Keeper) stored() (copies []*storedCopy) {
 type storedCopy struct {
 	id                    LogID
 	dir                   string
+	superseded            bool
 	fed, hasty            bool
 	segments, checkpoints []file
 }
 
 func (k *Keeper) inspect(id LogID) *storedCopy {
 	c := &storedCopy{id: id, dir: filepath.Join(k.dir, id.folder()), fed: k.intakes[id] != nil}
-	c.hasty = c.fed && k.intakes[id].hasty.Load()
+	c.hasty = c.fed && k.intakes[id].isHasty()
+	c.superseded = k.superseded[id]
 	c.segments, c.checkpoints = listFiles(os.DirFS(c.dir))
 	return c
 }
@@ -160,8 +166,9 @@ func (c *storedCopy) size() int64 { return totalSize(c.segments) + totalSize(c.c
 
 func (c *storedCopy) modified() int64 { return lastOf(c.segments).Modified }
 
-func (c *storedCopy) hasRested() bool {
-	return !c.fed && time.Since(time.Unix(0, c.modified())) > graceTime
+// isExpendable reports whether the copy is the first to go for room.
+func (c *storedCopy) isExpendable() bool {
+	return !c.fed && (c.superseded || time.Since(time.Unix(0, c.modified())) > graceTime)
 }
 
 // start is the position at which the copy begins, or 0 if it has no header.

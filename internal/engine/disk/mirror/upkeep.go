@@ -70,6 +70,12 @@ func (u *upkeep) look(ctx context.Context) (done bool, err error) {
 		return false, err
 	}
 	own := u.ownState()
+	// Once this log has been checked in part, the lost ones have been in full.
+	supersedes := !u.standIn && own.passed > 0 && held.Start <= own.passed && u.stream.live.Load()
+	if supersedes && !u.released && u.release(ctx) {
+		u.released = true
+		return u.look(ctx) // there may be more room now
+	}
 	p := planCopy(own, held)
 	if _, _, err := u.calls.fetch(ctx, u.stream.keeper, trimPath, trimming{u.id, p.from, p.drop}); err != nil {
 		return false, err
@@ -87,13 +93,8 @@ func (u *upkeep) look(ctx context.Context) (done bool, err error) {
 			return false, err
 		}
 	}
-	if p.bytes(held) > 0 {
-		return false, nil // the next look trims what these files have made needless
-	} else if u.standIn || u.released || own.passed == 0 || held.Start > own.passed {
-		return true, nil
-	}
-	u.released = u.release(ctx)
-	return u.released, nil
+	// The next look trims what these files have made needless. A hasty log may have calmed down by then.
+	return p.bytes(held) == 0 && !held.Hasty && (u.released || !supersedes), nil
 }
 
 // ownState describes the host's own log.

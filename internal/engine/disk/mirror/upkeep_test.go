@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -93,4 +94,22 @@ func TestAListedFileMayBeGone(t *testing.T) {
 	if _, err := fs.Stat(log, entries[0].Name()); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("a deleted segment gives %v", err)
 	}
+}
+
+func TestALostLogThatHasBeenCheckedMakesWayForTheNext(t *testing.T) {
+	r := newRig(t)
+	r.room = 12 << 20
+	r.startHosts(r.keepers[0])
+	r.boot()
+	r.fill(8 << 20)
+	r.awaitCopy(r.keepers[0])
+	r.loseMachine()
+	r.written = nil
+	r.boot()
+	r.fill(6 << 20)
+	r.markChecked()
+	eventually(t, "the copy has the whole new log", func() bool {
+		logs := r.logs()
+		return slices.Equal(readAll(logs[len(logs)-1]), r.written)
+	})
 }
