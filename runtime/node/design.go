@@ -12,6 +12,7 @@ package node
 
 import (
 	"io"
+	"sync/atomic"
 	"time"
 
 	"instep/internal/engine/clients/port"
@@ -83,6 +84,8 @@ type Role struct {
 	// calls Tx.Branch in place of Either, and each branch sleeps by itself. A branch runs
 	// until it blocks, and then the first one that is awake.
 	Branches [][]Vars
+
+	turned atomic.Value // see branchTables
 }
 
 // Vars is a set of a role's variables. The generator assigns the bits other

@@ -84,10 +84,7 @@ func New(d *Design, index int, env Env) *Node {
 	n.tx.node = n
 	n.numberPorts()
 	n.processes = make([]process, n.role.Processes)
-	n.branches = make([]*branches, len(n.names))
-	for step, reads := range n.role.Branches {
-		n.branches[step] = newBranches(reads)
-	}
+	n.branches = n.role.branchTables(len(n.names))
 	size := len(d.Schema.Nodes)
 	for i, s := range d.Schema.Resources {
 		r := &n.resources[i]

@@ -57,6 +57,19 @@ func (b *branches) readersOf(vars Vars) (readers uint64) {
 	return readers
 }
 
+// branchTables has the branches of each of a role's steps. Its nodes share them, which keeps them in the cache.
+func (r *Role) branchTables(steps int) []*branches {
+	if tables, ok := r.turned.Load().([]*branches); ok {
+		return tables
+	}
+	tables := make([]*branches, steps)
+	for step, reads := range r.Branches {
+		tables[step] = newBranches(reads)
+	}
+	r.turned.Store(tables)
+	return tables
+}
+
 func newBranches(reads []Vars) *branches {
 	if len(reads) == 0 {
 		return nil
@@ -316,7 +329,9 @@ func (n *Node) commit(p *process, step int, changed bool) {
 			sent := &r.sent[o.To*2+int(o.Lane)]
 			o.Seq = int64(*sent)
 			*sent++
-			r.unread[o.To]++
+			if r.reliable {
+				r.unread[o.To]++
+			}
 		}
 	}
 	if changed {
