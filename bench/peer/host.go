@@ -105,6 +105,7 @@ func (h *Host) openNet() (netio.Net, error) {
 		return nil, err
 	}
 	h.Net, loop.KeepSlot = loop, h.KeepSlot && runtime.GOMAXPROCS(0) >= 3
+	loop.LookTwice = true
 	if !h.Apart {
 		return loop, nil
 	}
@@ -113,6 +114,7 @@ func (h *Host) openNet() (netio.Net, error) {
 		return nil, err
 	}
 	clients.KeepSlot = loop.KeepSlot
+	clients.LookTwice = true
 	h.front, err = front.New(loop, clients, clients)
 	h.Net = h.front
 	return clients, err

@@ -64,6 +64,7 @@ func (s *server) openEpoll(slots int) (*netio.Epoll, error) {
 	e, err := netio.NewEpoll()
 	if err == nil {
 		e.ListenHost = s.listenHost
+		e.LookTwice = true
 		e.KeepSlot = runtime.GOMAXPROCS(0) >= slots
 		s.closers = append(s.closers, e.Close)
 	}

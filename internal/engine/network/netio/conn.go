@@ -4,13 +4,14 @@ import (
 	"io"
 	"net/netip"
 	"slices"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	// readSize is the most that one connection delivers in one Poll.
+	// readSize is the most that one connection delivers for one look at the sockets.
 	readSize = 256 << 10
 	// A queue that the network is slow to take grows by pieces of about pieceSize, and is never copied whole.
 	pieceSize  = 256 << 10
@@ -107,7 +108,7 @@ func (c *conn) deliver() {
 		c.markReady()
 	case c.readable:
 		room := c.room()
-		n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(c.fd), uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)), 0, 0, 0)
+		n, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, uintptr(c.fd), uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)), 0, 0, 0)
 		c.received(room, int(n), errno)
 	}
 }
@@ -140,6 +141,7 @@ func (c *conn) received(room []byte, n int, errno unix.Errno) {
 		}
 		return
 	}
+	c.net.bytesRead += n
 	c.readable = n == len(room) || c.hungUp
 	if c.readable {
 		c.markReady()
@@ -210,7 +212,7 @@ func (c *conn) send() {
 		piece = c.older[0]
 	}
 	piece = piece[c.sent:]
-	n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(c.fd), uintptr(unsafe.Pointer(&piece[0])), uintptr(len(piece)), unix.MSG_NOSIGNAL, 0, 0)
+	n, _, errno := syscall.RawSyscall6(unix.SYS_SENDTO, uintptr(c.fd), uintptr(unsafe.Pointer(&piece[0])), uintptr(len(piece)), unix.MSG_NOSIGNAL, 0, 0)
 	if errno != 0 {
 		c.blocked = true
 		if errno != unix.EAGAIN {

@@ -21,6 +21,9 @@ type Epoll struct {
 	// KeepSlot lets a busy Poll wait without telling Go's scheduler. Set it
 	// only if GOMAXPROCS leaves enough slots for all other goroutines.
 	KeepSlot bool
+	// LookTwice makes a Poll that has read a little from each of many connections look once more, without waiting.
+	// What came meanwhile, such as a peer's answer, then joins this turn of the owner's loop and need not wait for the next.
+	LookTwice bool
 	// ListenHost, if it is not empty, replaces the host in each address that is given to Listen.
 	ListenHost string
 
@@ -37,6 +40,7 @@ type Epoll struct {
 	waiting       []*listener // with connections that could not be accepted yet
 	eager         bool        // one of those can go on without waiting
 	closing       int         // connections that keep their descriptors until the next Flush
+	bytesRead     int         // in this Poll
 	scratch       []byte
 	start         time.Time
 	now           time.Duration
@@ -142,8 +146,20 @@ func (e *Epoll) Wake() {
 	}
 }
 
+// manyConns is how many connections take long enough to read that a second look finds more.
+const manyConns = 16
+
 // Poll implements Net.
 func (e *Epoll) Poll(timeout time.Duration) {
+	e.bytesRead = 0
+	e.look(timeout)
+	if e.LookTwice && len(e.turn) >= manyConns && e.bytesRead < readSize {
+		e.look(0)
+	}
+}
+
+// look waits for events once, and serves the sockets that have any.
+func (e *Epoll) look(timeout time.Duration) {
 	if len(e.ready) > 0 || e.eager || timeout < 0 {
 		timeout = 0
 	}

@@ -215,3 +215,30 @@ func TestABackedUpQueueKeepsItsOrder(t *testing.T) {
 		}
 	})
 }
+
+// onBytes calls a function with each delivery, and leaves the bytes.
+type onBytes func()
+
+func (f onBytes) Received([]byte) int { f(); return 0 }
+func (onBytes) Closed(error)          {}
+
+func TestABusyPollLooksAgain(t *testing.T) {
+	for busy, want := range map[int]bool{manyConns - 1: false, manyConns: true} {
+		e := newEpoll(t)
+		e.LookTwice = true
+		// A connection that is resumed is ready at once, whatever the kernel does.
+		ready := func(h onBytes) {
+			c := &conn{net: e, fd: -1, handler: h, in: []byte("x"), paused: true}
+			c.Pause(false)
+		}
+		served := false
+		for range busy - 1 {
+			ready(func() {})
+		}
+		ready(func() { ready(func() { served = true }) })
+		e.Poll(0)
+		if served != want {
+			t.Errorf("after %d connections, one that became ready meanwhile was served: %v", busy, served)
+		}
+	}
+}
