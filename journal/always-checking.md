@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | How a machine gets the evaluator | `up` and `plan` put the tool in the folder. | Linking it into the node binary. Embedding programs would carry it, and its memory could not be taken back at once. |
 | Who checks | One machine for the groups that share five machines, with two stand-ins that go by the age of its reports | Each machine its own logs, and one process for all messages. That needs a coordinator, and sees no whole group. |
-| How it gets the logs | It fetches blocks by their place, four times a second, from the host or else from a copy. | Reading only copies. In the host layout a log feeds five checkers, so there would be five streams on the hot path. Fetching moves those bytes off it. |
+| How it gets the logs | It fetches blocks by their place, one to four times a second, from the host or else from a copy. | Reading only copies. In the host layout a log feeds five checkers, so there would be five streams on the hot path. Fetching moves those bytes off it. |
 | Processes | A small checker that reports, and a worker in the idle class for each share | One process. A starved or killed replay would then look like a lost machine. |
 | Memory | The worker is killed when it and the hosts reach 75% of the machine's budget. | A fixed share, which would make hosts refuse writes sooner. |
 | After a failure | It stays until `instep acknowledge`, and the check then goes on from the last checkpoints. | Clearing it at a restart, which would hide it. |
@@ -19,7 +19,7 @@ They had 1.8 and 2.2 GB beside the hosts' 1.5. The shares that those machines he
 A planted mistake that first showed after ten minutes was named, on one heavily loaded machine, after 22 s. On the real machines it took 17 s, five minutes into the run.
 The alert had waited for a second replay that explains the event, and for a look at every checkpoint. It now waits for neither, and that was not timed again.
 
-Thirty minutes at three times the target were not run.
+Thirty minutes at three times the target were not run. [Later work](checker-costs.md) cut the polling, and [docs/figures.md](../docs/figures.md#the-checker-that-runs-with-the-cluster) has the long runs on one machine.
 
 ## What it costs
 
