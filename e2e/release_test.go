@@ -120,24 +120,29 @@ func TestReleasesStillOpen(t *testing.T) {
 		t.Fatal("no release is recorded")
 	}
 	for _, archive := range archives {
-		for _, under := range []string{"its own design", "today's design", "a changed design"} {
-			t.Run(filepath.Base(archive)+"/"+under, func(t *testing.T) {
-				c := unpackRelease(t, archive)
-				if v := c.verify(); v.Restarts == 0 {
-					t.Errorf("the recording has no restart: %+v", v)
-				}
-				source := design(t, filepath.Join(c.Dir, "design"))
-				switch under {
-				case "today's design":
-					source = design(t, "../designs/kv")
-				case "a changed design":
-					edit(t, filepath.Join(source, "instep.toml"), "DeadBeats = '", "DeadBeats = '1 + ")
-				}
-				instep(t, 0, "up", source, "--dir", c.Dir, "--unchecked")
-				c.requireWhole(t)
-			})
-		}
+		t.Run(filepath.Base(archive), func(t *testing.T) {
+			t.Parallel()
+			for _, under := range []string{"its own design", "today's design", "a changed design"} {
+				t.Run(under, func(t *testing.T) { openRelease(t, archive, under) })
+			}
+		})
 	}
+}
+
+func openRelease(t *testing.T, archive, under string) {
+	c := unpackRelease(t, archive)
+	if v := c.verify(); v.Restarts == 0 {
+		t.Errorf("the recording has no restart: %+v", v)
+	}
+	source := design(t, filepath.Join(c.Dir, "design"))
+	switch under {
+	case "today's design":
+		source = design(t, "../designs/kv")
+	case "a changed design":
+		edit(t, filepath.Join(source, "instep.toml"), "DeadBeats = '", "DeadBeats = '1 + ")
+	}
+	instep(t, 0, "up", source, "--dir", c.Dir, "--unchecked")
+	c.requireWhole(t)
 }
 
 // requireWhole reads back what TestRecordThisRelease wrote, and requires that no node set a file aside or failed a check.
