@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"instep/internal/engine/disk/mirror"
+	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/host"
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/verdict"
@@ -62,6 +63,13 @@ func (s *server) settle() error {
 func (s *server) startCopying() {
 	if s.copies.sender != nil {
 		s.copies.sender.Start()
+	}
+}
+
+// inviteChecks makes the file in which the checker says how far it has come.
+func (s *server) inviteChecks() {
+	if err := wal.MarkChecked(s.config.Cluster.DataDir(s.config.Host), wal.Checked(s.config.Disk)); err != nil {
+		s.config.Log.Warn("cannot be told how far the log has been checked", "error", err)
 	}
 }
 

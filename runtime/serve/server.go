@@ -224,6 +224,7 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 	s.config.MaxRun = maxRun
 	if s.host, err = host.New(s.config); err == nil {
 		s.startCopying()
+		s.inviteChecks()
 		s.followMemory()
 		s.startAdvice()
 		s.config.Log.Info("started", "pid", os.Getpid(), "took", time.Since(s.started))

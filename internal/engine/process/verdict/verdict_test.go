@@ -71,7 +71,7 @@ func TestWhichReportAMachineKeeps(t *testing.T) {
 
 func TestAHostIsCheckedAsFarAsItsSlowestShare(t *testing.T) {
 	c := fleet(t, 5, 2)
-	if err := os.Mkdir(c.DataDir(0), 0o700); err != nil {
+	if err := errors.Join(os.Mkdir(c.DataDir(0), 0o700), wal.MarkChecked(c.DataDir(0), 0)); err != nil {
 		t.Fatal(err)
 	}
 	for _, step := range []struct {
@@ -92,7 +92,9 @@ func TestANewDiskIsNotToldHowFarTheLostOneWasChecked(t *testing.T) {
 	file := make([]byte, record.WitnessSize(1))
 	witness.Store(file, 0)
 	t.Cleanup(func() { _ = os.RemoveAll(c.WitnessDir()) })
-	if err := errors.Join(os.Mkdir(c.DataDir(0), 0o700), os.Mkdir(c.WitnessDir(), 0o700), os.WriteFile(c.Witness(0), file, 0o600)); err != nil {
+	if err := errors.Join(os.Mkdir(c.DataDir(0), 0o700), wal.MarkChecked(c.DataDir(0), 0)); err != nil {
+		t.Fatal(err)
+	} else if err := errors.Join(os.Mkdir(c.WitnessDir(), 0o700), os.WriteFile(c.Witness(0), file, 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	for log, want := range map[uint64]int64{1: 0, 2: 500} {
@@ -102,5 +104,13 @@ func TestANewDiskIsNotToldHowFarTheLostOneWasChecked(t *testing.T) {
 		} else if got := wal.Checked(os.DirFS(c.DataDir(0))); got != want {
 			t.Errorf("after a report on log %d, log 2 has been checked up to %d", log, got)
 		}
+	}
+}
+
+func TestACheckerAddsNothingToAFolderThatIsBeingDeleted(t *testing.T) {
+	c := fleet(t, 5, 1)
+	report := &verdict.Report{Findings: verdict.Findings{Checked: map[int]verdict.Place{0: {Position: 500}}}}
+	if err := errors.Join(os.Mkdir(c.DataDir(0), 0o700), verdict.Store(c, "m0", report), os.Remove(c.DataDir(0))); err != nil {
+		t.Error(err)
 	}
 }
