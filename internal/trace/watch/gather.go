@@ -15,8 +15,20 @@ import (
 	"instep/internal/trace/verify"
 )
 
-// patience is how long Await waits for checkers that make no progress.
-const patience = 20 * time.Second
+const (
+	// patience is how long Await waits for checkers that make no progress.
+	patience = 20 * time.Second
+	// A checker that has taken a share over shows none until it has replayed up to the marks, so one that names no problem gets this long.
+	startPatience = 2 * time.Minute
+)
+
+// patienceWith is how long to wait without progress, given the reports that are behind.
+func patienceWith(behind []*verdict.Report) time.Duration {
+	if len(behind) == 0 || slices.ContainsFunc(behind, func(r *verdict.Report) bool { return !isFresh(r) || r.Problem != "" }) {
+		return patience
+	}
+	return startPatience
+}
 
 // Await gives the checkers' verdict on the whole run up to now. It waits for as long as they are catching up,
 // and calls progress meanwhile. What they have not reached is a gap.
@@ -30,9 +42,11 @@ func Await(ctx context.Context, c *deploy.Cluster, progress func(verdict.Summary
 	isBehind := func(r *verdict.Report) bool { return r == nil || r.Result != verdict.Fail && r.Until.Before(began) }
 	var reports []*verdict.Report
 	var reached time.Time // by the share that is furthest behind
-	for moved := began; time.Since(moved) < patience; {
+	var behind []*verdict.Report
+	for moved := began; time.Since(moved) < patienceWith(behind); {
 		reports = client.Verdicts(ctx, true)
-		if !slices.ContainsFunc(reports, isBehind) || !slices.ContainsFunc(reports, isFresh) && time.Since(began) > verdict.Stale {
+		behind = slices.DeleteFunc(slices.Clone(reports), func(r *verdict.Report) bool { return !isBehind(r) })
+		if len(behind) == 0 || !slices.ContainsFunc(reports, isFresh) && time.Since(began) > verdict.Stale {
 			break
 		}
 		progress(verdict.Summarise(reports))
