@@ -1,6 +1,6 @@
 # No gap when a minority fails
 
-**Problem.** The verdict was still `gaps` in several runs in which only a minority failed. They had seven causes.
+**Problem.** The verdict was still `gaps` in several runs in which only a minority failed. These were the causes.
 
 | Seen | Cause | Mended by |
 | --- | --- | --- |
@@ -46,3 +46,26 @@ On one machine `verify` replays by itself, and has no state for such a copy. So 
 
 A read that differs from its remembered digest is a gap and not a failure, because the receiver may have been upgraded since, and then has another digest for the same message.
 The marks of all hosts now move together. Before, one that waited for a read to be decided stayed behind, while its sender's moved on and let the sending be deleted.
+
+## Runs
+
+No cluster of real machines could be started, so these ran on one busy machine, with a folder and a loopback address for each "machine".
+A power cut was a kill that also deleted the witnesses and tails, and halved the copies' recent segments. **It does not lose what is in a socket's buffer, as a real one does.**
+
+| Run | Outcome |
+| --- | --- |
+| The hung follower, with `--memory 900` | Before: gaps, 4,099 messages. After: pass. |
+| The wiped node under 60 MB/s | Gaps on a nearly full disk; one gap by the bound on unchecked log; then a pass. `verify` still took 4.6 GB, for five states of 0.8 GB. |
+| 6 machines: `DEBIT` with a disk lost half way, its reversal after use, and a new field with a power cut half way | The checkers passed all three runs. The last two were judged, and were linearizable. `verify --replay` failed the second, wrongly, and passed the third. |
+| 20 faults on the cluster of the first of those runs | Gaps, and no group served at the end. My script gave blank machines the binary from before the upgrades, which their peers refused. |
+| 8 machines, 20 faults, 12 s apart; 7 hit two machines, and 5 were losses | 19 left no gap. One cut a host and its keeper at once: 4 messages, 0.9 ms. |
+| 10 machines, 20 such faults, disks of 9 times the state | No gap |
+| 8 machines, 10 losses of two machines, 20 s apart, with such disks | First 31 gaps, of up to 35 s. None after the fixes below. |
+
+The runs found more:
+
+- **A false failure.** A lost log's last version seemed to last for ever, so in a later upgrade messages were converted for the wrong version.
+- A worker exited if a host went down while it read a file, and waited up to 30 s. It now begins again at once, or skips the comparison of that checkpoint.
+- A new disk's copy had no base. A snapshot made its log hasty until its next segment, and the lost log's copy kept its room for a minute after it had been checked.
+- `verify --replay` on several machines ignored the marks, and so had 19 gaps that the checkers had rightly closed.
+- After two losses the checkers were up to 37 s behind, mostly replaying up to their marks, which shows as no progress. `verify` gave up after 20 s of that; it now allows two minutes if no checker names a problem.

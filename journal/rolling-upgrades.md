@@ -24,6 +24,9 @@ A field that the leader fills in at once broke `LogsMatch` after 8 walks; held b
 walks, and the output says which. With 2 million of each, the store took 19 to 21 minutes of CPU on a busy machine, for `DEBIT`, its reversal and a new field. That was more than its own
 checks, so the shares were halved, and a new field then took 8 minutes. Run one after another, the configurations kept few cores busy; eight now run at once.
 
+Checking the upgrade to `DEBIT` later took 35 minutes of CPU on a busy machine. Of those, 23 were the new design's own checks, which were already remembered, and 12 the mixed models.
+The folder now remembers a pass of those too, so `--check-only` and then the upgrade search once. The search itself was not made cheaper.
+
 **A guess that was wrong.** The step `Upgrade` first ignored `MayFail`, so that no node could be spared. The store's rule that a group heals in a lull
 relies on it. It is now obeyed if it reads the state, and ignored if it is a constant.
 
@@ -76,3 +79,5 @@ The recording had no bad event, but the verdict was `gaps`, not `pass`. `verify 
 a message that was sent 1.5 ms after the end of what survived the second power cut. The machines' own checkers reported eight more, of nodes that they had no checkpoint to follow from.
 A follower opens its logs again whenever a host changes its version, and I suspect that it then met copies without checkpoints. One machine's checker was also dead, since my
 script had not flushed its binary before the power cut. I did not find the cause. The same steps on one machine, with kills in place of power cuts, pass.
+
+A cause that fits the gap of 1.5 ms [was found later](minority-gaps.md), by reading the code.
