@@ -220,6 +220,7 @@ func (s *server) tune() (undo func(), err error) {
 	// Under a CPU quota the cores are shared with others, who would pick the same ones.
 	pinned := c.Layout == deploy.HostLayout && spare >= 0 && spare <= 1 && quota.Cores() == runtime.NumCPU()
 	paced := !pinned && os.Getenv("INSTEP_PACE") == ""
+	s.config.FollowQueueing = os.Getenv("INSTEP_PACE") == ""
 	s.mayPart = clientThread == "on" || clientThread != "off" && paced && spare > 0
 	if pinned {
 		return tune.Pin(slices.IndexFunc(here, func(h deploy.Host) bool { return h.ID == id }))

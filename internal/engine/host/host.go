@@ -48,6 +48,9 @@ type Options struct {
 	// Pace is the least time from an iteration that takes clients' requests to the next.
 	// It trades latency for larger batches. The default is none.
 	Pace time.Duration
+	// FollowQueueing also paces the host while its messages to other machines wait in queues.
+	// A simulator leaves it off, since the host sleeps in real time.
+	FollowQueueing bool
 	// MaxRun is about the longest that one node may take steps before the host does anything else.
 	// A simulator leaves it at 0, for no limit, since its runs must not depend on real time.
 	MaxRun time.Duration
@@ -108,6 +111,8 @@ type Host struct {
 	dirtyAt, flushingAt time.Duration // since when the nodes in those lists have waited
 	flushAt, nextFlush  time.Duration // when the last flush began; the next may
 	began               time.Time     // when the last steps did
+	queuePace           time.Duration // the least time from then to the next iteration, for the network's sake
+	traffic             int64         // the mesh's, before the last iteration
 	taken               int           // requests, in the last iteration
 	backlogs            int           // ports with requests that wait for the disk
 	admitted            int64         // bytes of requests, since the last flush began or a tick found none running

@@ -2,9 +2,6 @@ package host
 
 import (
 	"time"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 
 	"instep/internal/engine/process/tune"
 	"instep/runtime/node"
@@ -31,18 +28,6 @@ func (h *Host) Step() error {
 		h.err = h.iterate()
 	}
 	return h.err
-}
-
-// pace lets requests and answers gather, if the last iteration took several requests: a lone
-// client that waits for each reply would gain nothing. The sleep is short, so it bypasses Go's scheduler, and a signal may end it early.
-func (h *Host) pace() {
-	if h.Pace == 0 || h.taken < 2 || len(h.active) > 0 {
-		return
-	}
-	if left := h.Pace - time.Since(h.began); left > 0 {
-		ts := unix.NsecToTimespec(int64(left))
-		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&ts)), 0, 0)
-	}
 }
 
 // Idle is how long the host has nothing to do, unless something arrives.
@@ -152,6 +137,7 @@ func (h *Host) tick() {
 	}
 	h.takeVitals()
 	h.mesh.Tick()
+	h.followQueueing()
 	for _, p := range h.ports {
 		p.Tick(h.now, p.member.status)
 	}

@@ -23,8 +23,10 @@ type Stats struct {
 	Held, Inputs int
 	// Overflowed messages were dropped because a node had too many waiting.
 	Overflowed int64
-	Log        wal.Stats
-	Links      link.Stats
+	// Pace is the least time between iterations that queues on the way to other machines now call for.
+	Pace  time.Duration
+	Log   wal.Stats
+	Links link.Stats
 }
 
 // Histogram counts durations. Buckets[i] has those below Bound(i) and not below the bound before; the last has the rest.
@@ -46,7 +48,9 @@ func (h *Histogram) add(d time.Duration) {
 // Stats is the counts so far.
 func (h *Host) Stats() Stats {
 	s := h.stats
-	s.Log, s.Links = h.log.Stats(), h.mesh.Stats()
+	s.Log = h.log.Stats()
+	s.Links = h.mesh.Stats()
+	s.Pace = h.queuePace
 	for _, m := range h.members {
 		s.Steps += int64(m.Steps())
 		s.Requests += m.requests

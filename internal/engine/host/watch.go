@@ -87,6 +87,10 @@ func (m *member) Near(limit time.Duration) bool {
 	if m.host.mesh == nil {
 		return true
 	}
+	// A round trip of a paced host takes whole iterations. If it has several nodes, their messages share packets that leave anyway.
+	if m.host.isQueuePaced() && len(m.host.members) > 1 {
+		return false
+	}
 	near := 0
 	for _, host := range m.hosts {
 		if m.host.mesh.Fastest(host) < limit {

@@ -103,8 +103,9 @@ type Mesh struct {
 	stats     Stats
 
 	vitals    Vitals
-	delay     peak          // by which Tick has been late
-	nextRound time.Duration // of heartbeats to idle peers
+	delay     peak            // by which Tick has been late
+	nextRound time.Duration   // of heartbeats to idle peers
+	waits     []time.Duration // Queueing's buffer
 	beatFrame []byte
 }
 
@@ -198,6 +199,9 @@ func (m *Mesh) Stats() Stats {
 	}
 	return s
 }
+
+// Traffic is the bytes that have been sent and received so far.
+func (m *Mesh) Traffic() int64 { return m.stats.SentBytes + m.stats.ReceivedBytes }
 
 // Stamp sets the clock of the frames that follow. Call it after Flush and before Send.
 func (m *Mesh) Stamp(clock uint64) { m.sentClock = clock }

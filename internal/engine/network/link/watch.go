@@ -31,6 +31,8 @@ const (
 	smoothing = 4
 	// Health.Fastest is the least of the samples of the last one or two fastestWindows.
 	fastestWindow = 250 * time.Millisecond
+	// A round trip without queues is taken to be the least of the last one or two floorWindows.
+	floorWindow = 5 * time.Second
 	// Loss is measured over at least lossWindow and lossSegments.
 	lossWindow   = 500 * time.Millisecond
 	lossSegments = 8
@@ -70,6 +72,7 @@ type watch struct {
 	delay        peak
 	roundTrip    time.Duration
 	fastest      trough
+	floor        trough
 	loss         lossGauge
 	met          bool // there has been a connection
 	overdue      bool
@@ -95,6 +98,25 @@ func (m *Mesh) Fastest(host int) time.Duration {
 		return p.fastest.least()
 	}
 	return 0
+}
+
+// Queueing is the time that a round trip to another machine spends in queues, those of the two hosts' loops included.
+// It is the median over the busy peers, so a sick minority does not raise it. Without any it is 0.
+func (m *Mesh) Queueing() time.Duration {
+	now := m.Net.Now()
+	own := m.Cluster.Hosts[m.Host].Machine
+	waits := m.waits[:0]
+	for _, p := range m.peers {
+		if p.connected() && now < p.busyTill && m.Cluster.Hosts[p.host].Machine != own {
+			waits = append(waits, max(p.roundTrip-p.floor.least(), 0))
+		}
+	}
+	m.waits = waits
+	if len(waits) == 0 {
+		return 0
+	}
+	slices.Sort(waits)
+	return waits[(len(waits)-1)/2]
 }
 
 // Suspects reports whether a host is suspected, or has said that this node of its own has stopped or is stuck.
@@ -311,7 +333,8 @@ func (m *Mesh) takeBeat(p *peer, b heartbeat) {
 	if b.echo == 0 || sample > deadAfter || p.suspected {
 		return
 	}
-	p.fastest.add(now, sample)
+	p.fastest.add(now, sample, fastestWindow)
+	p.floor.add(now, sample, floorWindow)
 	if p.roundTrip == 0 {
 		p.roundTrip = sample
 	}
@@ -334,11 +357,11 @@ func (p *peak) add(now, d time.Duration) {
 // trough is the least of the durations of this window and the last.
 type trough struct{ current, previous, since time.Duration }
 
-func (t *trough) add(now, d time.Duration) {
+func (t *trough) add(now, d, window time.Duration) {
 	switch {
 	case t.current == 0:
 		*t = trough{current: d, previous: d, since: now}
-	case now >= t.since+fastestWindow:
+	case now >= t.since+window:
 		*t = trough{current: d, previous: t.current, since: now}
 	default:
 		t.current = min(t.current, d)
