@@ -209,16 +209,18 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 	return syscall.Exec(m.Binary(), os.Args, os.Environ())
 }
 
-// tune gives the calling goroutine a core of its own if the machine has about one host for
-// each core. Otherwise the host paces itself by how scarce cores are, unless a pace was given,
+// tune gives the calling goroutine a core of its own if the whole cluster is on a machine with about
+// one host for each core. Otherwise the host paces itself by how scarce cores are, unless a pace was given,
 // and its clients may get a thread of their own if a core is spare.
 func (s *server) tune() (undo func(), err error) {
 	c := s.config.Cluster
 	id := s.config.Host
 	here := slices.DeleteFunc(slices.Clone(c.Hosts), func(h deploy.Host) bool { return h.Machine != c.Hosts[id].Machine })
 	spare := quota.Cores() - len(here)
+	// Hosts wake each other only in a cluster on one machine. Elsewhere a pinned loop would wait behind the network's threads.
+	together := len(here) == len(c.Hosts)
 	// Under a CPU quota the cores are shared with others, who would pick the same ones.
-	pinned := c.Layout == deploy.HostLayout && spare >= 0 && spare <= 1 && quota.Cores() == runtime.NumCPU()
+	pinned := together && c.Layout == deploy.HostLayout && spare >= 0 && spare <= 1 && quota.Cores() == runtime.NumCPU()
 	paced := !pinned && os.Getenv("INSTEP_PACE") == ""
 	s.config.FollowQueueing = os.Getenv("INSTEP_PACE") == ""
 	s.mayPart = clientThread == "on" || clientThread != "off" && paced && spare > 0
