@@ -25,7 +25,15 @@ walks, and the output says which. With 2 million of each, the store took 19 to 2
 checks, so the shares were halved, and a new field then took 8 minutes. Run one after another, the configurations kept few cores busy; eight now run at once.
 
 Checking the upgrade to `DEBIT` later took 35 minutes of CPU on a busy machine. Of those, 23 were the new design's own checks, which were already remembered, and 12 the mixed models.
-The folder now remembers a pass of those too, so `--check-only` and then the upgrade search once. The search itself was not made cheaper.
+The folder now remembers a pass of those too, so `--check-only` and then the upgrade search once.
+A profile showed much compiling: each of eight configurations had all eight workers, and each worker compiles the model for itself. They now share the workers out.
+One run of each, in turn, on a busy machine:
+
+| Workers for each configuration | CPU seconds | Wall seconds |
+| --- | --- | --- |
+| 8 | 1,001 | 94 |
+| 2 | 290 | 40 |
+| 1 | 194 | 27 |
 
 **A guess that was wrong.** The step `Upgrade` first ignored `MayFail`, so that no node could be spared. The store's rule that a group heals in a lull
 relies on it. It is now obeyed if it reads the state, and ignored if it is a constant.

@@ -90,7 +90,11 @@ func Check(ctx context.Context, old, next Version, opts Options) (*Report, error
 	slices.SortStableFunc(checks, func(a, b project.Check) int { return cmp.Compare(min(b.Walks, 1), min(a.Walks, 1)) })
 	s := &survey{old: old, next: next, opts: opts, share: cmp.Or(opts.Effort, 1) / float64(len(checks))}
 	all, ctx := errgroup.WithContext(ctx)
-	all.SetLimit(min(cmp.Or(opts.Workers, runtime.GOMAXPROCS(0)), maxAtOnce))
+	// Each worker compiles the model for itself, which costs as much as a short search. So the configurations share the cores out.
+	workers := cmp.Or(opts.Workers, runtime.GOMAXPROCS(0))
+	atOnce := max(min(workers, maxAtOnce, len(checks)), 1)
+	s.opts.Workers = max(workers/atOnce, 1)
+	all.SetLimit(atOnce)
 	for _, c := range checks {
 		all.Go(func() error { return s.check(ctx, c) })
 	}
