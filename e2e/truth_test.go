@@ -171,7 +171,11 @@ func TestACopyOfARunningFolderDoesNotComeUp(t *testing.T) {
 	c.askMode(0, "on")
 	c.askMode(1, "legacy")
 	copied := filepath.Join(t.TempDir(), "copy")
-	must(t, exec.Command("cp", "-r", c.Dir, copied).Run())
+	// The checker replaces its files meanwhile, and cp fails if one that it has listed is gone.
+	eventually(t, "the folder was copied", func() bool {
+		must(t, os.RemoveAll(copied))
+		return exec.Command("cp", "-r", c.Dir, copied).Run() == nil
+	})
 	t.Cleanup(func() { instep(t, 0, "down", "--dir", copied) })
 	if _, said := instep(t, 2, "up", "--dir", copied); !strings.Contains(said, "address already in use") {
 		t.Errorf("up said %s", said)
