@@ -68,7 +68,7 @@ func (s *server) startCopying() {
 
 // inviteChecks makes the file in which the checker says how far it has come.
 func (s *server) inviteChecks() {
-	if err := wal.MarkChecked(s.config.Cluster.DataDir(s.config.Host), wal.Checked(s.config.Disk)); err != nil {
+	if err := wal.InviteChecks(s.config.Cluster.DataDir(s.config.Host)); err != nil {
 		s.config.Log.Warn("cannot be told how far the log has been checked", "error", err)
 	}
 }

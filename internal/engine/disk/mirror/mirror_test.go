@@ -130,6 +130,7 @@ func (r *rig) boot() {
 	}, &r.recovered)
 	must(r.T, err)
 	must(r.T, r.log.Flush())
+	must(r.T, wal.InviteChecks(c.DataDir(0)))
 	r.sender.Start()
 }
 
@@ -346,7 +347,7 @@ func TestAnotherKeeperStandsIn(t *testing.T) {
 	r.boot()
 	r.fill(2 << 20)
 	r.awaitCopy(r.keepers[0])
-	must(t, wal.MarkChecked(r.cluster.DataDir(0), r.log.Stats().Position))
+	r.markChecked()
 	r.stopHost(r.keepers[0])
 	r.stopHost(r.keepers[1])
 	r.fill(2 << 20)
@@ -426,7 +427,7 @@ func TestACopyGetsACheckpointAndDropsWhatCameBefore(t *testing.T) {
 			t.Fatalf("the copy has %+v", folder)
 		}
 		r.fill(600 << 10)
-		must(t, wal.MarkChecked(r.cluster.DataDir(0), r.log.Stats().Position))
+		r.markChecked()
 		copied = r.logs()[0]
 		folder, _ = record.List(copied)
 	}

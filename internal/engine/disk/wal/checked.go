@@ -79,9 +79,19 @@ func CopyPaced(f *os.File, content io.Reader) error {
 	return w.finish()
 }
 
-// MarkChecked writes a data folder's CheckedFile. It is written in place and not flushed, since that is done for each host each second.
-func MarkChecked(dir string, position int64) error {
+// InviteChecks gives a data folder a CheckedFile, if it has none.
+// Only the host makes that file, so that a checker never adds to a folder that an operator is deleting.
+func InviteChecks(dir string) error {
 	f, err := os.OpenFile(filepath.Join(dir, CheckedFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return f.Close()
+}
+
+// MarkChecked writes a data folder's CheckedFile, which must exist. It is written in place and not flushed, since that is done for each host each second.
+func MarkChecked(dir string, position int64) error {
+	f, err := os.OpenFile(filepath.Join(dir, CheckedFile), os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}

@@ -31,6 +31,7 @@ func checkedLog(t *testing.T, budget int64, state int) (dir string, write func(r
 		Logger: slog.New(slog.DiscardHandler), Wake: func() {}, Random: rand.Uint64,
 	}, new(restored))
 	must(err)
+	must(wal.InviteChecks(dir))
 	t.Cleanup(func() { must(errors.Join(l.Close(), disk.Close())) })
 	return dir, func(retains int, checked bool) wal.Stats {
 		for range retains * 8 {

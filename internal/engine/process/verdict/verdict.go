@@ -176,10 +176,6 @@ func markHosts(c *deploy.Cluster, machine string, shares []Share, r *Report) (er
 		if host < 0 || host >= len(c.Hosts) || c.Hosts[host].Machine != machine {
 			continue
 		}
-		// Only the host makes this file, so that a checker never adds to a folder that an operator is deleting.
-		if _, err := os.Stat(filepath.Join(c.DataDir(host), wal.CheckedFile)); err != nil {
-			continue
-		}
 		// A checker may still be in the log of a disk that the host has lost.
 		file, _ := os.ReadFile(c.Witness(host)) // a host that has none is not running
 		if w := record.ReadWitness(file); w != nil {

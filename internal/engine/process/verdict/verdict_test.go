@@ -71,7 +71,7 @@ func TestWhichReportAMachineKeeps(t *testing.T) {
 
 func TestAHostIsCheckedAsFarAsItsSlowestShare(t *testing.T) {
 	c := fleet(t, 5, 2)
-	if err := errors.Join(os.Mkdir(c.DataDir(0), 0o700), wal.MarkChecked(c.DataDir(0), 0)); err != nil {
+	if err := errors.Join(os.Mkdir(c.DataDir(0), 0o700), wal.InviteChecks(c.DataDir(0))); err != nil {
 		t.Fatal(err)
 	}
 	for _, step := range []struct {
@@ -92,7 +92,7 @@ func TestANewDiskIsNotToldHowFarTheLostOneWasChecked(t *testing.T) {
 	file := make([]byte, record.WitnessSize(1))
 	witness.Store(file, 0)
 	t.Cleanup(func() { _ = os.RemoveAll(c.WitnessDir()) })
-	if err := errors.Join(os.Mkdir(c.DataDir(0), 0o700), wal.MarkChecked(c.DataDir(0), 0)); err != nil {
+	if err := errors.Join(os.Mkdir(c.DataDir(0), 0o700), wal.InviteChecks(c.DataDir(0))); err != nil {
 		t.Fatal(err)
 	} else if err := errors.Join(os.Mkdir(c.WitnessDir(), 0o700), os.WriteFile(c.Witness(0), file, 0o600)); err != nil {
 		t.Fatal(err)
