@@ -318,6 +318,9 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *recei
 	if n.wasCarried(in, read) {
 		g.messages++
 		in.last = read.position
+		if b != nil {
+			in.lastBoot = b.number
+		}
 		return true
 	}
 

@@ -2,6 +2,7 @@ package verify_test
 
 import (
 	"context"
+	"crypto/rand"
 	"io/fs"
 	"math"
 	"os"
@@ -273,5 +274,21 @@ func (r *recorded) grow(later *recorded) {
 			check(f.Close())
 		}
 		check(os.WriteFile(r.witness(id), must(os.ReadFile(later.witness(id))), 0o600))
+	}
+}
+
+func TestAHostIsNotToldHowFarAnotherLogWasChecked(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "killed")
+	r.ID = rand.Text() // for a witness folder of its own
+	check(os.Mkdir(r.WitnessDir(), 0o700))
+	t.Cleanup(func() { check(os.RemoveAll(r.WitnessDir())) })
+	check(os.WriteFile(r.Witness(0), must(os.ReadFile(r.witness(0))), 0o600))
+	host := verify.OfCluster(r.Cluster).Hosts[0]
+	own := record.ReadWitness(host.Witness()).Log
+	check(host.Mark(own, 500))
+	check(host.Mark(own+1, 900))
+	if got := wal.Checked(host.Dir); got != 500 {
+		t.Errorf("the host has been checked up to %d", got)
 	}
 }

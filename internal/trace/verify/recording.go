@@ -47,13 +47,17 @@ func OfCluster(c *deploy.Cluster) Recording {
 	r.Installed = versions.Folder{Cluster: c}.Installed
 	r.Sources = versions.Folder{Cluster: c}.Sources
 	for id := range c.Hosts {
+		witness := func() []byte {
+			file, _ := os.ReadFile(c.Witness(id)) // without one, the log's end is reported as a gap
+			return file
+		}
 		h := Host{
-			Dir: record.DirFS(c.DataDir(id), c.Witness(id)),
-			Witness: func() []byte {
-				file, _ := os.ReadFile(c.Witness(id)) // without one, the log's end is reported as a gap
-				return file
-			},
-			Mark: func(_ uint64, position int64) error {
+			Dir:     record.DirFS(c.DataDir(id), c.Witness(id)),
+			Witness: witness,
+			Mark: func(log uint64, position int64) error {
+				if w := record.ReadWitness(witness()); w != nil && w.Log != log {
+					return nil // the check is still in the log of a disk that the host has lost
+				}
 				return deploy.WriteFile(filepath.Join(c.DataDir(id), wal.CheckedFile), strconv.AppendInt(nil, position, 10), 0o600)
 			},
 		}
