@@ -107,6 +107,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Making the first version faster](store-speed.md)
 - [Where its time goes](where-the-time-goes.md)
 - [What it did for each request that the hand-written store does not](against-the-peer.md)
+- [One hot group on more cores, and fused steps](hot-group.md)
 - [Why the headline fell behind release 0.2.0](headline-losses.md)
 
 ## Testing

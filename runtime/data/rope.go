@@ -125,10 +125,14 @@ func (s Seq[T]) Digest(item func(T) uint64) uint64 {
 		return digest.EmptyFunc + r.root.total(0, r.shift, func(place int64, x T) uint64 { return term(place+1, x) })
 	}
 	items := s.Items()
-	known := new(prefix)
-	if len(s.items) >= longSeq && s.buf != nil && s.buf.shared {
-		known = &s.buf.digested
+	if len(s.items) < longSeq || s.buf == nil || !s.buf.shared {
+		sum := digest.EmptyFunc
+		for i := range items {
+			sum += term(int64(i+1), items[i])
+		}
+		return sum
 	}
+	known := &s.buf.digested
 	if known.room != cap(items) || known.count > 2*len(items) {
 		*known = prefix{room: cap(items)}
 	}
