@@ -119,6 +119,7 @@ func (s *server) shareWork() {
 	} else {
 		s.front.Join()
 	}
+	s.host.Overlap = s.front.Apart()
 }
 
 // joinClients lets the loop use the routers and gateways, until the next shareWork.

@@ -51,6 +51,8 @@ type Options struct {
 	// FollowQueueing also paces the host while its messages to other machines wait in queues.
 	// A simulator leaves it off, since the host sleeps in real time.
 	FollowQueueing bool
+	// Overlap lets another thread send large messages while the next steps run. A simulator leaves it off.
+	Overlap bool
 	// MaxRun is about the longest that one node may take steps before the host does anything else.
 	// A simulator leaves it at 0, for no limit, since its runs must not depend on real time.
 	MaxRun time.Duration
@@ -100,6 +102,7 @@ type Host struct {
 	members []*member // by slot
 	byID    []*member // by the cluster's node id; nil for those elsewhere
 	ports   []memberPort
+	outbox  outbox
 
 	active, turn    []*member // with work for the next iteration; those of this one
 	dirty, flushing []*member // that need a flush; that the running one is for
@@ -256,6 +259,7 @@ func (h *Host) disconnect() {
 		p.Shutdown()
 	}
 	if h.mesh != nil {
+		h.sendOutbox()
 		h.mesh.Close()
 	}
 	if h.Net != nil {

@@ -32,9 +32,9 @@ func (h *Host) Step() error {
 
 // Idle is how long the host has nothing to do, unless something arrives.
 func (h *Host) Idle() time.Duration {
-	if h.log.Behind() {
+	if h.log.Behind() && len(h.outbox.parcels) == 0 {
 		return timerGrain
-	} else if len(h.active) > 0 || h.backlogs > 0 && h.room() > 0 {
+	} else if len(h.active)+len(h.outbox.parcels) > 0 || h.backlogs > 0 && h.room() > 0 {
 		return 0
 	}
 	next := min(h.deadline, h.nextTick, h.mesh.Deadline())
@@ -54,7 +54,7 @@ func (h *Host) iterate() error {
 	if !h.log.Behind() {
 		h.turn, h.active = h.active, h.turn
 	}
-	h.run()
+	h.runWhileSending()
 	if h.Design.Coarse && h.needsFlush() {
 		if err := h.flushNow(h.turn); err != nil {
 			return err
@@ -170,6 +170,7 @@ func (h *Host) run() {
 		}
 		if status := m.Status(); status != m.status {
 			m.status = status
+			h.outbox.sending.Wait() // a front end may use the Net
 			for _, f := range m.frontends {
 				if f != nil {
 					f.Tick(h.now, status)
@@ -273,6 +274,7 @@ func (h *Host) record(members []*member) error {
 }
 
 func (h *Host) emit(members []*member) {
+	h.sendOutbox()
 	h.mesh.Stamp(h.log.Clock())
 	for _, m := range members {
 		m.Emit(m)

@@ -158,6 +158,8 @@ func (m *member) send(e *link.Envelope, body []byte) {
 	e.From = m.place.Index
 	if h, to := m.host, m.hosts[e.To]; to == h.Host {
 		receiver{h}.Receive(to, e, string(body))
+	} else if m.kinds[e.Resource] == toLink && m.postpones(body) {
+		h.outbox.add(to, e, body)
 	} else {
 		h.mesh.Send(to, e, body, m.kinds[e.Resource] == toLink)
 	}

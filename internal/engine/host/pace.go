@@ -48,7 +48,7 @@ func (h *Host) nextPace() (pace time.Duration) {
 // pace lets requests and messages gather. The sleep is short, so it bypasses Go's scheduler, and a signal may end it early.
 func (h *Host) pace() {
 	pace := h.nextPace()
-	if pace == 0 || len(h.active) > 0 {
+	if pace == 0 || len(h.active)+len(h.outbox.parcels) > 0 {
 		return
 	}
 	if left := pace - time.Since(h.began); left > 0 {
