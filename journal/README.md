@@ -74,6 +74,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Replay as a package of its own](replay-package.md)
 - [Checking what left a node, and when it sat idle](checking-outputs.md)
 - [Checking while the cluster runs](always-checking.md)
+- [What the running checker spends](checker-costs.md)
 - [Copying logs to another machine](copying-logs.md)
 - [The verdict when a machine is lost](lost-tails.md)
 - [Gaps that only the running checkers had](false-gaps.md)
