@@ -107,7 +107,8 @@ func FetchMarks(ctx context.Context, c *deploy.Cluster, share verdict.Share, fil
 // MayClose reports whether a checker in this folder is at work, and has found fewer gaps than these.
 func MayClose(c *deploy.Cluster, gaps []verify.Gap) bool {
 	return slices.ContainsFunc(verdict.LoadAll(c), func(r *verdict.Report) bool {
-		return r.Result != verdict.Fail && r.Gaps < len(gaps) && time.Since(r.Sent) < verdict.Stale
+		_, isRunning := machine.Holder(c.Dir, machine.CheckerLock(r.Machine))
+		return isRunning && r.Result != verdict.Fail && r.Gaps < len(gaps) && time.Since(r.Sent) < verdict.Stale
 	})
 }
 
