@@ -221,6 +221,7 @@ func (h *Host) boot(states []record.BootState) error {
 		if m.state == record.Founded && !h.Found {
 			m.state = record.Blank
 		}
+		m.MaxRun = h.MaxRun
 		m.Boot(m.state, h.now)
 		m.activate()
 		counts[m.state]++

@@ -157,7 +157,6 @@ func (h *Host) run() {
 	for _, m := range h.turn {
 		m.isActive = false
 		m.inTurn = true
-		m.MaxRun = h.MaxRun
 		if err := m.Run(h.now); err != nil {
 			m.failed(err)
 		}
