@@ -120,10 +120,10 @@ A cgroup's CPU quota counts as the number of cores, and a host under one is neve
 | Pins its loop to one core | In the host layout, if the machine has a host for each core, or for all but one | Loops that wake each other are otherwise drawn onto the same cores. |
 | Gives its clients a second thread | Otherwise, if the machine has more cores than hosts: from when the loop is 75% busy with at least 20,000 requests a second, until that rate has stayed halved for 5 s, or it queues for a core for a fifth of its time. That thread also [decodes batches](hot-group.md). | Clients' sockets and the gateway are a third of a busy loop's work. A quiet host stays on one thread, which saves each request two wake-ups. |
 | Lets requests gather for up to 5 ms | If it is not pinned, while its loop has to queue for a core and takes several requests at once | Wake-ups then cost more than steps. The pace is twelve times the mean wait, so a machine with free cores adds no delay. |
-| Starts flushes up to 2 ms apart | When the last flush served several nodes: 150 µs for each beyond the first | A flush costs about 100 µs of CPU. A host of one node never waits. |
+| Starts flushes up to 3 ms apart | When the last flush served several nodes: 150 µs for each beyond the first | A flush costs about 100 µs of CPU. A host of one node never waits. |
 | Collects garbage early | Unless `GOGC` is set | The headroom is 8 MiB, a sixteenth of the live heap and four times what a collection scans, so tables are not doubled. It grows by up to 192 MiB while collections would come more than once a second, and shrinks to a 24th of the [memory budget](../docs/operating.md#memory) near that. |
 | Sets Go's memory limit to nine tenths of its budget | Unless `GOMEMLIMIT` is set, or the node is embedded | A cgroup is also charged for sockets and for pages of the log. |
-| Asks for huge pages, and makes them one at a time | From 32 MiB of heap, up to three quarters of the budget | Reads of a large table miss the TLB. |
+| Asks for huge pages, and makes them one at a time | From 32 MiB of heap, up to three quarters of the budget | Reads of a large table miss the TLB. Giving memory back breaks them up, so they are made again once it is in use. |
 
 ## Moving leaders off sick machines
 

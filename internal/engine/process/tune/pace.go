@@ -15,7 +15,7 @@ const (
 	maxPace    = 5 * time.Millisecond
 
 	gapPerNode = 150 * time.Microsecond
-	maxGap     = 2 * time.Millisecond
+	maxGap     = 3 * time.Millisecond
 )
 
 // Pacer tells a loop how long to let work gather. While cores are free that is
