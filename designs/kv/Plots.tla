@@ -41,7 +41,7 @@ LeadsAgain == Plot(<<
 
 (* A leader hands over to node 1, and fails. *)
 HandsOver == Plot(<<
-    [Scene({3}, {2}, 1, {2}, 1, <<"get">>, <<>>) EXCEPT !.moves = 1]>>)
+    [Scene({3}, {2}, 1, {2}, 1, <<"get">>, <<>>) EXCEPT !.moves = 1, !.beats = 1]>>)
 
 (* A node that is still writing an entry serves a read or takes part in an election, and fails. *)
 StillWriting == Plot(<<
@@ -136,7 +136,7 @@ RunsAgain == Plot(<<
 HollowHeir == Plot(<<
     Calmly(Scene({1}, {2}, 1, {}, 2, <<"pay">>, <<>>)),
     Unheard({1}, Beating({3}, 1)),
-    [Scene({3}, {}, 0, {1}, 2, <<>>, <<>>) EXCEPT !.moves = 1]>>)
+    [Scene({3}, {}, 0, {1}, 2, <<>>, <<>>) EXCEPT !.moves = 1, !.beats = 1]>>)
 
 (* The leader is cut off in the middle of a snapshot. The next one has committed less than the hollow node. *)
 SnapshotIsOrphaned == Plot(<<

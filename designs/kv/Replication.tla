@@ -69,9 +69,10 @@ EXTENDS Entries
     }
 
     \* Messages carry the count of attempts to catch followers up, and answers repeat it. Only an
-    \* answer to p's last attempt, or to something sent behind that, calls for another.
+    \* answer to p's last attempt, or to something sent behind that, calls for another. The first such
+    \* answer counts: a later one, to a beat, would send p back to the end of a log that does not match.
     macro Retry(m, index, c) {
-        if (m.try >= lastTry[m.from]) {
+        if (m.try >= lastTry[m.from] /\ m.from \notin due) {
             next[m.from] := index;
             cursors[m.from] := c;
             inStep := inStep \ {m.from};
