@@ -48,6 +48,7 @@ func TestDoctoredRecords(t *testing.T) {
 		{"OOM for a retry", "1 ONCE {t}a 0 i INCR {t}a -> :1; 2 ONCE {t}a 0 j INCR {t}a -> -OOM no", "0 j", "0 i", roomless},
 		{"never read back", "1 SET {receipt}1 x -> ; 2 MGET {receipt}1 -> *_|", "*_|", "", decided},
 		{"stale read", "1 SET {t}a x -> +OK; 1 SET {t}a y -> +OK; 2 GET {t}a -> $y", "$y", "$x", linearizable},
+		{"reads swap", "1 SET {t}a x -> ; 2 GET {t}a -> _; & 3 GET {t}a -> $x; 4 EXISTS {t}a -> :1", ":1", ":0", linearizable},
 		{"stale refusal", "1 SET {t}a x -> +OK; 1 DEL {t}a -> :1; 2 SETNX {t}a y -> :1", "y -> :1", "y -> :0", linearizable},
 		{"refused write is read", "1 SET {t}a x -> -MOVED 1 a; 2 GET {t}a -> _", "_", "$x", linearizable},
 		{"unknown write comes and goes", "1 SET {t}a x -> ; 2 GET {t}a -> _; 2 GET {t}a -> $x; 3 EXISTS {t}a -> :1", ":1", ":0", linearizable},

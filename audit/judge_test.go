@@ -50,7 +50,7 @@ func judge(r record) []finding {
 	return slices.Concat(judgeReceipts(r), judgeCells(r), judgeRedirects(r), judgeBarred(r), judgeDelays(r), judgeOOM(r))
 }
 
-// A receipt is a key that is written by one attempt only, so nothing can hide its fate.
+// A receipt is a key that is written by one attempt only, or again after MOVED, so nothing can hide its fate.
 // Only one that was acknowledged is ever deleted.
 func (o op) onReceipts() bool { return strings.HasPrefix(o.args[1], "{receipt") }
 
@@ -114,7 +114,7 @@ func judgeCells(r record) (found []finding) {
 		workers <- struct{}{}
 		wg.Go(func() {
 			defer func() { <-workers }()
-			result := linearize(ops, time.Minute)
+			result := linearize(ops, pickByLength(4*time.Minute, time.Minute)) // A short run may be starved.
 			if result == porcupine.Ok {
 				return
 			}

@@ -192,18 +192,23 @@ func (c *cell) add(key, amount string) string {
 type turn struct {
 	op
 	lane, place int
+	deadline    int64 // the earliest end of this op and the later ones of its connection
 }
 
 // world is every content that the cell may have, and how many ops of each connection have had their turn.
 type world struct {
 	cells []cell
 	turns []int
+	free  *turn // see freeRead
 }
+
+// lanes has each connection's ops on a cell.
+type lanes [][]*turn
 
 // step gives an op its turn. An op of unknown outcome runs then or never, so it
 // cannot overtake or fall behind the others of its connection.
-func step(w world, t turn) (world, bool) {
-	if w.turns[t.lane] != t.place {
+func (l lanes) step(w world, t *turn) (world, bool) {
+	if w.turns[t.lane] != t.place || w.free != nil && w.free != t {
 		return w, false
 	}
 	var next []cell
@@ -212,17 +217,43 @@ func step(w world, t turn) (world, bool) {
 			next = append(next, c)
 		}
 	}
+	outcome := t.outcome()
 	for _, c := range w.cells {
-		if t.outcome() == unknown {
+		if outcome == unknown {
 			keep(c)
 		}
-		if reply := c.apply(t.args); t.outcome() != answered || reply == t.reply {
+		if reply := c.apply(t.args); outcome != answered || reply == t.reply {
 			keep(c)
 		}
 	}
+	if len(next) == 0 {
+		return w, false
+	}
 	turns := slices.Clone(w.turns)
 	turns[t.lane]++
-	return world{next, turns}, len(next) > 0
+	return world{next, turns, l.freeRead(next, turns)}, true
+}
+
+// freeRead returns a read that may go next and fits every content, or nil. Any order of the remaining ops stays legal
+// if that read is moved to its front, so the search tries no other op. Otherwise each waiting read would double the search.
+func (l lanes) freeRead(cells []cell, turns []int) *turn {
+	horizon := int64(math.MaxInt64)
+	for i, lane := range l {
+		if turns[i] < len(lane) {
+			horizon = min(horizon, lane[turns[i]].deadline)
+		}
+	}
+	for i, lane := range l {
+		if turns[i] == len(lane) {
+			continue
+		}
+		t := lane[turns[i]]
+		differs := func(c cell) bool { return c.apply(t.args) != t.reply }
+		if int64(t.call) < horizon && t.isRead() && !slices.ContainsFunc(cells, differs) {
+			return t
+		}
+	}
+	return nil
 }
 
 // linearize judges one cell's ops, given in each connection's order.
@@ -231,7 +262,6 @@ func step(w world, t turn) (world, bool) {
 // so an order that is found without some is an order for the whole history.
 // Such guesses come first, and only the whole history can be found illegal.
 func linearize(ops []op, limit time.Duration) porcupine.CheckResult {
-	ops = withoutImpliedReads(ops)
 	for end := now() + limit/2; now() < end; {
 		if result := search(ops, limit/200); result != porcupine.Unknown {
 			return result
@@ -247,51 +277,36 @@ func linearize(ops []op, limit time.Duration) porcupine.CheckResult {
 	return search(ops, limit/2)
 }
 
-// withoutImpliedReads drops each read that is its connection's only op, if a read of the whole cell that began later and
-// ended no later implies its reply. It can take its turn just after that one, so no verdict changes. Each such read doubles the search.
-func withoutImpliedReads(ops []op) []op {
-	perConn := map[int64]int{}
-	for _, o := range ops {
-		perConn[o.conn]++
-	}
-	return slices.DeleteFunc(slices.Clone(ops), func(o op) bool {
-		if !o.isRead() || o.outcome() != answered || perConn[o.conn] > 1 {
-			return false
-		}
-		return slices.ContainsFunc(ops, func(whole op) bool {
-			if whole.call <= o.call || whole.done > o.done || !slices.Equal(whole.args, readAll(tagOf(o.args[1]))) {
-				return false
-			}
-			values := elements(whole.reply)
-			return len(values) == 3 && (&cell{value: [3]string(values)}).apply(o.args) == o.reply
-		})
-	})
-}
-
 // search leaves refused ops out, so an effect of one cannot be explained.
 func search(ops []op, limit time.Duration) porcupine.CheckResult {
 	var history []porcupine.Operation
-	var places []int
-	lanes := map[int64]int{}
+	var l lanes
+	laneOf := map[int64]int{}
 	for _, o := range ops {
 		if o.outcome() == refused || o.outcome() == unknown && o.isRead() {
 			continue
 		}
-		lane, ok := lanes[o.conn]
+		lane, ok := laneOf[o.conn]
 		if !ok {
-			lane, lanes[o.conn], places = len(places), len(places), append(places, 0)
+			lane = len(l)
+			laneOf[o.conn] = lane
+			l = append(l, nil)
 		}
 		end := int64(o.done)
 		if o.outcome() == unknown {
 			end = math.MaxInt64
 		}
-		history = append(history, porcupine.Operation{Input: turn{o, lane, places[lane]}, Call: int64(o.call), Return: end})
-		places[lane]++
+		for _, earlier := range l[lane] {
+			earlier.deadline = min(earlier.deadline, end)
+		}
+		t := &turn{o, lane, len(l[lane]), end}
+		l[lane] = append(l[lane], t)
+		history = append(history, porcupine.Operation{Input: t, Call: int64(o.call), Return: end})
 	}
 	return porcupine.CheckOperationsTimeout(porcupine.Model{
-		Init: func() any { return world{[]cell{emptyCell}, make([]int, len(places))} },
+		Init: func() any { return world{cells: []cell{emptyCell}, turns: make([]int, len(l))} },
 		Step: func(state, input, _ any) (bool, any) {
-			next, ok := step(state.(world), input.(turn))
+			next, ok := l.step(state.(world), input.(*turn))
 			return ok, next
 		},
 		// Porcupine compares only states that have seen the same ops, so their turns are equal.
