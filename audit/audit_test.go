@@ -95,6 +95,7 @@ func audit(t *testing.T, layout string, parts ...func(*trial)) {
 	for _, part := range parts {
 		part(r)
 	}
+	r.awaitNoLag()
 	must(t, r.load.readBack())
 	r.end(syscall.SIGINT, r.all()...)
 
@@ -157,6 +158,7 @@ func newTrial(c *cluster) *trial {
 func (r *trial) conclude() {
 	r.load.stop()
 	r.mend("the last fault")
+	r.awaitNoLag()
 	must(r.t, r.load.readBack())
 	r.blame(record{r.load.ops, r.barred, r.stopped})
 	count := map[outcome]int{}
@@ -164,6 +166,21 @@ func (r *trial) conclude() {
 		count[o.outcome()]++
 	}
 	r.t.Logf("%d faults, %d ops: %d answered, %d refused, %d unknown", r.inflicted, len(r.load.ops), count[answered], count[refused], count[unknown])
+}
+
+// awaitNoLag requires that every node catches up. A group would also serve with two that never do.
+func (c *cluster) awaitNoLag() {
+	if *long == 0 {
+		return
+	}
+	c.eventually(func() string {
+		for _, n := range c.status() {
+			if n.Lag > 0 {
+				return fmt.Sprintf("node %d is %d entries behind", n.ID, n.Lag)
+			}
+		}
+		return ""
+	})
 }
 
 // finish judges the record, stops the cluster, and requires a verdict on its recording that fits.

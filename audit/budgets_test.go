@@ -110,7 +110,12 @@ func (r *trial) overfill(budgetMiB int) {
 
 	for g := range keys {
 		for some := range slices.Chunk(keys[g], 1000) {
-			r.insist(g, patient, append([]string{"DEL"}, some...))
+			r.eventually(func() string {
+				if o := r.insist(g, patient, append([]string{"DEL"}, some...))[0]; o.outcome() == unknown {
+					return o.String()
+				}
+				return ""
+			})
 		}
 	}
 	r.load.full.Store(false)

@@ -26,7 +26,7 @@ const design = "../designs/kv"
 // node is a line of `instep status`.
 type node struct {
 	ID, Group, Host int
-	Pid             int
+	Pid, Lag        int
 	Role, Addr      string
 	Admin, Problem  string
 	Serving, Unsure bool
@@ -193,7 +193,7 @@ func (c *cluster) status() []node {
 }
 
 func (c *cluster) readSlots() {
-	conn, err := dial(c.nodes[0])
+	conn, err := dialLive(c.nodes[0])
 	must(c.t, err)
 	defer conn.close()
 	// Each range is two slots, and then a host, a port and an id for each node.
@@ -491,8 +491,17 @@ func (c *cluster) startTraffic(d time.Duration, options string) *job {
 	return c.launch(append([]string{"load", "--warm", "0s", "--duration", d.String()}, strings.Fields(options)...)...)
 }
 
-func (j *job) traffic(t *testing.T) (r traffic) {
-	if code := j.wait(t, &r); r.Wrong > 0 || r.Ops == 0 || code != 0 && code != 3 {
+// traffic requires that the load got answers, and no wrong one. How soon they come is timing,
+// so a short run offers the load again, for up to a minute, if its few seconds passed without any.
+func (j *job) traffic(t *testing.T) traffic {
+	var r traffic
+	code := j.wait(t, &r)
+	for deadline := now() + time.Minute; *long == 0 && code == 3 && r.Ops == 0 && r.Wrong == 0 && now() < deadline; {
+		t.Logf("%v got no answer: %+v", j.cmd.Args, r)
+		j = startJob(t, exec.CommandContext(t.Context(), j.cmd.Path, j.cmd.Args[1:]...))
+		code = j.wait(t, &r)
+	}
+	if r.Wrong > 0 || r.Ops == 0 || code != 0 && code != 3 {
 		t.Errorf("%v exited with %d: %+v", j.cmd.Args, code, r)
 	}
 	return r

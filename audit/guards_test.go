@@ -39,7 +39,7 @@ func TestRefusals(t *testing.T) {
 	}
 	cmd := strings.Fields
 	unchanged := exchange{cmd("MGET {k}a {k}b"), "*$kept\n_\n"}
-	converse("the first write", dial, exchange{cmd("SET {k}a kept"), "+OK"}, unchanged)
+	converse("the first write", dialLive, exchange{cmd("SET {k}a kept"), "+OK"}, unchanged)
 
 	converse("without the password", connect,
 		exchange{cmd("GET {k}a"), "-NOAUTH"},
@@ -63,10 +63,10 @@ func TestRefusals(t *testing.T) {
 		"expiry":         cmd("SET {k}b 1 EX 10"),
 		"tracking":       cmd("CLIENT TRACKING ON"),
 	} {
-		converse(name, dial, exchange{command, "-"}, unchanged)
+		converse(name, dialLive, exchange{command, "-"}, unchanged)
 	}
-	converse("a transaction", dial, exchange{cmd("MULTI"), "-"}, exchange{cmd("SET {k}b 1"), "-"}, exchange{cmd("EXEC"), "-"}, unchanged)
-	converse("at the limits", dial,
+	converse("a transaction", dialLive, exchange{cmd("MULTI"), "-"}, exchange{cmd("SET {k}b 1"), "-"}, exchange{cmd("EXEC"), "-"}, unchanged)
+	converse("at the limits", dialLive,
 		exchange{[]string{"SET", "{k}" + long(16<<10-3), long(1 << 20)}, "+OK"},
 		exchange{[]string{"GET", "{k}" + long(16<<10-3)}, "$" + brief(long(1<<20))},
 		exchange{append([]string{"EXISTS"}, keys(2048)...), ":2048"})

@@ -47,17 +47,25 @@ func (v verdict) named() map[int]bool {
 	return nodes
 }
 
-// family stops a process and all its descendants, and returns them.
-func family(pid int) []int {
-	_ = syscall.Kill(pid, syscall.SIGSTOP)
-	pids := []int{pid}
+// children returns the processes that a process has started.
+func children(pid int) (pids []int) {
 	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
 	for _, list := range lists {
 		text, _ := os.ReadFile(list) // The thread may have ended.
 		for word := range strings.FieldsSeq(string(text)) {
 			child, _ := strconv.Atoi(word)
-			pids = append(pids, family(child)...)
+			pids = append(pids, child)
 		}
+	}
+	return pids
+}
+
+// family stops a process and all its descendants, and returns them.
+func family(pid int) []int {
+	_ = syscall.Kill(pid, syscall.SIGSTOP)
+	pids := []int{pid}
+	for _, child := range children(pid) {
+		pids = append(pids, family(child)...)
 	}
 	return pids
 }
@@ -92,14 +100,7 @@ func awaitGone(c *cluster, pids ...int) {
 
 // loseMachine kills a machine, and deletes its log, its witness, its checker's progress and the copies that it kept for others.
 func (r *trial) loseMachine(h int) {
-	r.eventually(func() string {
-		for _, other := range r.all() {
-			if r.metric(other, "instep_copy_live") != 1 {
-				return fmt.Sprintf("the copy of host %d is behind", other)
-			}
-		}
-		return ""
-	})
+	r.awaitCopies()
 	r.kill(h)
 	r.wipe(h)
 	must(r.t, os.RemoveAll(r.hosts[h].folder))
@@ -107,32 +108,47 @@ func (r *trial) loseMachine(h int) {
 	r.install(h)
 }
 
-// Whole machines are lost under load, one at a time. The checkers' verdict is a pass, whose lost tails are just those machines' nodes.
+// awaitCopies waits until no host's copy is behind.
+func (r *trial) awaitCopies() {
+	r.eventually(func() string {
+		for _, h := range r.all() {
+			if r.metric(h, "instep_copy_live") != 1 {
+				return fmt.Sprintf("the copy of host %d is behind", h)
+			}
+		}
+		return ""
+	})
+}
+
+// namesJustTheLost says whether the verdict is a pass whose lost tails are just the nodes of the wiped hosts.
 // A copy that has fallen behind may leave a gap, so a short run also takes gaps that name just those nodes.
+func (r *trial) namesJustTheLost(v verdict) bool {
+	for id := range v.named() {
+		if !r.wiped[r.nodes[id].Host] {
+			return false
+		}
+	}
+	return r.showsLoss(v) && (v.Result == "pass" || *long == 0)
+}
+
+// Whole machines are lost under load, one at a time. The checkers' verdict is a pass, whose lost tails are just those machines' nodes.
 func TestLostMachines(t *testing.T) {
 	together(t)
 	r := newTrial(planCluster(t, design, true))
 	r.load.start(pickByLength(20*time.Millisecond, 2*time.Millisecond))
-	exact := func(v verdict) bool {
-		for id := range v.named() {
-			if !r.wiped[r.nodes[id].Host] {
-				return false
-			}
-		}
-		return r.showsLoss(v) && (v.Result == "pass" || *long == 0)
-	}
 	for i := range pickByLength(2, 6) {
 		r.inflict(fault{"a machine is lost", func(r *trial) {
 			r.loseMachine(r.h[i%2])
 			r.mustServe(r.h)
 		}})
-		r.mustVerify(exact)
-		if i == 0 { // A later machine may take the copy of this one's log with it.
-			r.mustVerify(exact, "--replay")
+		r.mustVerify(r.namesJustTheLost)
+		// A later machine may take the copy of this one's log with it. A replay then relies on the checkers' progress, which is timing.
+		if i == 0 || *long > 0 {
+			r.mustVerify(r.namesJustTheLost, "--replay")
 		}
 	}
 	r.conclude()
-	r.mustVerify(exact)
+	r.mustVerify(r.namesJustTheLost)
 	r.mustVerify(r.showsLoss, "--replay")
 	if v := r.liveVerdict(); v.LostTails+v.Gaps == 0 || v.Result == "fail" {
 		t.Errorf("after machines were lost, the verdict in status is %+v", v)

@@ -102,7 +102,7 @@ func TestSplitAndUnsplit(t *testing.T) {
 				r := newTrial(recipe{layout: layout, groups: 2, options: options}.create(t))
 				r.load.start(pickByLength(20*time.Millisecond, 2*time.Millisecond))
 				for range pickByLength(2, 20) {
-					r.eventually(func() string { return r.deepPipeline(rand.N(r.groups)) })
+					r.eventually(func() string { return r.deepPipeline(r.leader(rand.N(r.groups))) })
 				}
 				r.load.stop()
 				r.inflictAll(pickByLength([]fault{kills[1], processFaults[3], processFaults[4], {"storm", (*trial).storm}}, processFaults), 1)
@@ -113,22 +113,25 @@ func TestSplitAndUnsplit(t *testing.T) {
 }
 
 // deepPipeline sends one long pipeline. Nobody else writes its cell, so the model gives every reply.
-func (r *trial) deepPipeline(group int) (cutShort string) {
-	tag := r.load.newTag("deep", group)
+func (r *trial) deepPipeline(target node) (cutShort string) {
+	tag := r.load.newTag("deep", target.Group)
 	var commands [][]string
 	for len(commands) < pickByLength(1000, 3000) {
 		commands = slices.Concat(commands, r.load.burst(tag), [][]string{r.load.write(tag), read(tag)})
 	}
-	c, err := dial(r.leader(group))
-	must(r.t, err)
+	c, err := dial(target)
+	if err != nil {
+		return err.Error()
+	}
 	defer c.close()
 	state := emptyCell
-	for i, o := range c.pipeline(group, time.Minute, commands...) {
+	for i, o := range c.pipeline(target.Group, time.Minute, commands...) {
 		if o.outcome() != answered {
 			return fmt.Sprintf("a deep pipeline was cut short at command %d: %v", i, o)
 		}
 		if want := state.apply(o.args); o.reply != want {
-			r.t.Fatalf("broken: %s\ncommand %d of a pipeline: %v, and not %q", linearizable, i, o, want)
+			r.t.Errorf("broken: %s\ncommand %d of a pipeline: %v, and not %q", linearizable, i, o, want)
+			break
 		}
 	}
 	return ""

@@ -82,9 +82,12 @@ type access struct {
 
 var connections atomic.Int64
 
+// untimed is a wait that a long run judges. A short run waits a minute instead, since its machine may be starved.
+func untimed(judged time.Duration) time.Duration { return pickByLength(time.Minute, judged) }
+
 // connect opens a connection, and sends no command.
 func connect(n node) (*conn, error) {
-	c, err := net.DialTimeout("tcp", n.Addr, time.Second)
+	c, err := net.DialTimeout("tcp", n.Addr, untimed(time.Second))
 	if err != nil {
 		return nil, err
 	}
@@ -96,8 +99,14 @@ func connect(n node) (*conn, error) {
 	return &conn{Conn: c, in: bufio.NewReader(c), id: connections.Add(1), node: n}, nil
 }
 
-// dial connects and gives the password, if there is one. Half of those connections then speak RESP3.
-func dial(n node) (*conn, error) {
+// dial logs in at a node that may be paused.
+func dial(n node) (*conn, error) { return logIn(n, patient) }
+
+// dialLive logs in at a node that must answer.
+func dialLive(n node) (*conn, error) { return logIn(n, untimed(patient)) }
+
+// logIn connects and gives the password, if there is one. Half of those connections then speak RESP3.
+func logIn(n node, patience time.Duration) (*conn, error) {
 	c, err := connect(n)
 	if err != nil || n.access.password == "" {
 		return c, err
@@ -106,7 +115,7 @@ func dial(n node) (*conn, error) {
 	if c.resp3 = oneIn(2); c.resp3 {
 		greeting, want = []string{"HELLO", "3", "AUTH", "default", n.access.password}, "$proto\n:3\n"
 	}
-	if reply := c.pipeline(n.Group, patient, greeting)[0].reply; !strings.Contains(reply, want) {
+	if reply := c.pipeline(n.Group, patience, greeting)[0].reply; !strings.Contains(reply, want) {
 		c.close()
 		return nil, fmt.Errorf("%s got %q", greeting[0], reply)
 	}

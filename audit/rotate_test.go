@@ -10,7 +10,7 @@ import (
 // admits says whether the node lets in a new client that has these credentials.
 func admits(n node, credentials access) error {
 	n.access = &credentials
-	c, err := dial(n)
+	c, err := dialLive(n)
 	if err == nil {
 		c.close()
 	}
@@ -43,7 +43,7 @@ func TestRotation(t *testing.T) {
 		old, boots := r.access, r.bootCounts()
 		var held []*conn
 		for _, n := range r.nodes {
-			c, err := dial(n)
+			c, err := dialLive(n)
 			must(t, err)
 			defer c.close()
 			held = append(held, c)

@@ -3,6 +3,7 @@ package audit
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -12,6 +13,7 @@ type network struct {
 	mu    sync.Mutex
 	cut   map[[2]int]bool // from, to
 	conns map[net.Conn]bool
+	delay atomic.Int64 // the nanoseconds for which a relay keeps what it has read
 }
 
 // relay serves host from's route to host to, until the listener closes.
@@ -40,6 +42,7 @@ func (n *network) pump(src, dst net.Conn, way [2]int) {
 	buf := make([]byte, 64<<10)
 	for {
 		size, err := src.Read(buf)
+		time.Sleep(time.Duration(n.delay.Load()))
 		for n.isCut(way) {
 			time.Sleep(20 * time.Millisecond)
 		}
