@@ -31,3 +31,23 @@ So the bound of 2 s can be passed when a bare majority has a stalling disk. We t
 On a busy machine the audit several times saw an idle cluster go on recording for a minute. The first guess was a flapping detector. But a leader restarted its four idle seconds whenever any follower missed one beat of 100 ms.
 The scene `rest-when-busy` stalls hosts for 160 ms at a time, which makes no suspect, and its groups took 46,000 steps a minute. Only a follower that has been silent for `DeadBeats` now puts rest off. A dead one still wakes the leader, through the detector.
 Real hosts that were stopped at random for up to 0.7 s never rested in 42 s before, and now did after 6 to 12 s.
+
+## A follower that never caught up
+
+The audit later met a real outage, on links that were delayed by 4 ms: three sure nodes took no write for a minute. One was a deposed leader, whose log ended in overruled entries.
+It refused each batch with its commit index, and the beat behind that batch with the end of its log. Both answers had the same number of tries. When the leader read them in one turn the later won,
+so the next batch began at the end again. Status showed a sure follower, and the group went on with one node fewer until two more failed. This may be what the two load machines saw.
+
+Now the first answer counts. The scene `deposed-leader` fails without that, and passes in 0.8 s with it. No check of the model could see it, since it breaks only progress.
+The simulator's random runs missed it because they heal the network before they require progress, and a batch is then answered before the next beat.
+
+## Elections on slow disks
+
+With 700 ms for every flush, a group elected no leader: it went through 199 terms in 32 s. A candidate flushes its term, and then each voter does, which outlasts the election timer.
+This is not mended, and is among the limits. Three ways were thought through, and none was built:
+
+| Way | Objection |
+| --- | --- |
+| The runtime stretches the timer by its own host's flushes | A node with a quick disk still overrules the slow voters. |
+| The runtime backs a timer off each time it expires | Nodes that were cut off would be slow to act when the network heals. |
+| The design skips timeouts, more of them for each term without a leader | It looks right, since a failed pre-vote raises no term. It needs a counter in the model, and a check that reaches it. |

@@ -12,7 +12,7 @@ import (
 func TestScenes(t *testing.T) {
 	binary := compileWith(t, nil, 5, storeplant.Plant{})
 	for _, scene := range []string{"kill", "kill-follower", "silence", "deafen", "stalls", "rest", "faults-at-rest", "distant", "bursts",
-		"rest-when-busy", "failovers", "unsure-majority",
+		"rest-when-busy", "deposed-leader", "failovers", "unsure-majority",
 		"delay", "loss", "slow-disk", "no-clients", "slow-first-node", "parted-first-node"} {
 		t.Run(scene, func(t *testing.T) {
 			t.Parallel()

@@ -1,0 +1,52 @@
+package storesim
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"instep/internal/engine/process/deploy"
+)
+
+// slowDeposedLeader brings back a leader whose log ends in entries that were overruled. It runs only now and
+// then, as over a slow link, so it answers each batch together with the beat behind it. It must still catch up.
+func (s Store) slowDeposedLeader(seed uint64) (string, error) {
+	r, err := s.startSteady(seed, deploy.HostLayout, 1, 2*ms)
+	if err != nil {
+		return "", err
+	}
+	leader, _ := r.leaderOf(0)
+	deposed := []int{leader.Host}
+	others := slices.DeleteFunc(r.Rand.Perm(len(r.Machines)), func(host int) bool { return host == leader.Host })
+	r.block(deposed, others, true)
+	r.block(others, deposed, true)
+	if r.takeWrite(deposed, 200*ms) {
+		return "", errors.New("a leader that was cut off took a write")
+	}
+	for range 20 {
+		if !r.takeWrite(others, recoveryTime) {
+			return "", cmp.Or(r.Err, fmt.Errorf("the others took no write: %s", r.describe()))
+		}
+	}
+	// A restart drops what the links held back, which would bring the node up to date.
+	machine := r.Machines[leader.Host]
+	kill(r, leader.Host)
+	r.Run(time.Second)
+	machine.Start()
+	r.block(deposed, others, false)
+	r.block(others, deposed, false)
+
+	began := r.Now()
+	for !r.whole() {
+		if r.Err != nil || r.Now() > began+recoveryTime {
+			return "", cmp.Or(r.Err, fmt.Errorf("the deposed leader did not catch up: %s", r.describe()))
+		}
+		machine.Pause(true)
+		r.Run(150 * ms)
+		machine.Pause(false)
+		r.Run(ms)
+	}
+	return fmt.Sprintf("it caught up in %v\n", (r.Now() - began).Round(ms)), nil
+}
