@@ -39,7 +39,9 @@ func (h *Host) nextPace() (pace time.Duration) {
 	if h.taken >= 2 {
 		pace = h.Pace
 	}
-	if h.isQueuePaced() && moved < bulkTraffic {
+	// A lone node without clients only answers its peers, whose pace already spaces its packets.
+	onlyAnswers := len(h.members) == 1 && h.taken == 0
+	if h.isQueuePaced() && moved < bulkTraffic && !onlyAnswers {
 		pace = max(pace, h.queuePace)
 	}
 	return pace
