@@ -39,7 +39,7 @@ It refused each batch with its commit index, and the beat behind that batch with
 so the next batch began at the end again. Status showed a sure follower, and the group went on with one node fewer until two more failed. This may be what the two load machines saw.
 
 Now the first answer counts. The scene `deposed-leader` fails without that, and passes in 0.8 s with it. No check of the model could see it, since it breaks only progress.
-The simulator's random runs missed it because they heal the network before they require progress, and a batch is then answered before the next beat.
+The simulator's random runs missed it, probably because they heal the network before they require progress, and a batch is then answered before the next beat.
 
 ## Elections on slow disks
 
