@@ -13,3 +13,20 @@ TEXT ·prefetch(SB), NOSPLIT, $0-32
 	PREFETCHT0 127(CX)
 	PREFETCHT0 (DX)
 	RET
+
+// func prefetchAll(addresses []uintptr)
+TEXT ·prefetchAll(SB), NOSPLIT, $0-24
+	MOVQ addresses_base+0(FP), SI
+	MOVQ addresses_len+8(FP), CX
+	LEAQ (SI)(CX*8), CX
+	JMP  test
+
+next:
+	MOVQ (SI), AX
+	PREFETCHT0 (AX)
+	ADDQ $8, SI
+
+test:
+	CMPQ SI, CX
+	JB   next
+	RET

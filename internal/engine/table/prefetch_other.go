@@ -3,3 +3,5 @@
 package table
 
 func prefetch(_, _, _, _ uintptr) {}
+
+func prefetchAll([]uintptr) {}
