@@ -51,7 +51,7 @@ Paired closed loops, one start each, with the log's copy on and no checker. A ra
 | Recording and passing on a long turn in slices of 96 KiB, while they are in the cache | Pipelined | 1.01 (0.96–1.06) |
 | Go's profile-guided inlining | Five nodes in memory, on a busy machine | The best runs took 319 and 334 ns. |
 
-Fusion of different steps was not built. The scheduler is 3% of the headline, which bounds it. The links' threads remove the 14 to 19 units of the loop's sends, which agrees with their ratio.
+Fusion of different steps was [built later](hot-group.md), with other ways to use more cores. The links' threads remove the 14 to 19 units of the loop's sends, which agrees with their ratio.
 That was not resolved, and it would need a second way to bound and close each connection, so they were dropped.
 
 ## Why starts differ

@@ -94,3 +94,7 @@ Turning back into an array sooner was not tried: a design that copies now and th
 | --- | --- | --- |
 | One item | 133, 2.4 | 68, 1.2 |
 | Cut the last item and append one | 340, 6.7 | 64, 0.5 |
+
+In six more runs on the busy machine, the node's worst ratio of all 26 was 1.7 to 2.6. In one run on a quiet machine, 25 were at most 1.8, and `guardAfterSequence`, which copies
+the sequence in each step, had 3.3. It had 0.6 to 1.2 in the others. A spelling is timed once, for about 20 ms, so a collection of the large heap may have fallen into it; that was not confirmed.
+Replay's worst was 2.9 on the quiet machine, and 1.8 to 4.6 on the busy one.
