@@ -111,6 +111,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [What it did for each request that the hand-written store does not](against-the-peer.md)
 - [One hot group on more cores, and fused steps](hot-group.md)
 - [Why the headline fell behind release 0.2.0](headline-losses.md)
+- [Tracing that loss, and the copy's cost](headline-traced.md)
 
 ## Testing
 

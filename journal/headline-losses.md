@@ -1,7 +1,7 @@
 # Why the headline is slower than release 0.2.0
 
 **Problem.** One start of the headline gave 0.77 of release 0.2.0's rate. It put 8% on the checker and 7% on the log's copy, and left 11% [untraced](against-the-peer.md#the-headline-got-slower).
-Nothing below won any of that back, so no code changed.
+Nothing below won any of that back, so no code changed. [A later search](headline-traced.md) traced it.
 
 ## Two more starts
 
