@@ -47,9 +47,29 @@ On one machine `verify` replays by itself, and has no state for such a copy. So 
 A read that differs from its remembered digest is a gap and not a failure, because the receiver may have been upgraded since, and then has another digest for the same message.
 The marks of all hosts now move together. Before, one that waited for a read to be decided stayed behind, while its sender's moved on and let the sending be deleted.
 
-## Runs
+## On real machines
 
-No cluster of real machines could be started, so these ran on one busy machine, with a folder and a loopback address for each "machine".
+Ten servers of 4 cores ran 30 groups in 20 hosts, and three more machines made the load. Their traffic goes through tunnels that use their cores. Each run was made once.
+
+**Upgrades.** With 3 million keys and 48,000 requests a second, `DEBIT` was rolled out with a machine lost half way, used, and rolled back. The field `expires` was then rolled out with a power cut half way.
+The upgrades were `--unchecked`; only that to `DEBIT` had been checked, on an earlier commit. The history of 534,677 answered commands was linearizable, and `verify` passed 87 million events with no gap.
+The checkers fell up to 101 s behind, since they begin again whenever a host changes its version.
+
+**Twenty faults,** 10 s apart, with 10 million keys and 60,000 requests a second. Seven hit two machines, 0.8 s apart, and five were losses. The servers' processors were 86% busy, and the checkers 19 to 100 s behind throughout.
+The history was linearizable. Some groups gave no answer for up to 40 s; the longest wait that `load` saw began at a loss of two machines.
+
+| Faults | Gaps |
+| --- | --- |
+| All 15 power cuts, and 3 of the 5 losses | None |
+| A loss of two machines | 17 messages, 8.6 ms. The cause was not found. |
+| A loss 11 s after its keeper's power cut, and 20 s before the keeper's next | 92,461 messages, **103 s**, against a limit of 50 ms |
+
+That copy's files had 400 MB by their sizes and 168 on the disk. So it seems that the second cut took what the keeper had not flushed, before the checkers had read it.
+A keeper now flushes a lost log's copy as soon as its host begins another. That has not been run on real machines, and no test can see it.
+
+## On one machine
+
+These ran first, on one busy machine, with a folder and a loopback address for each "machine".
 A power cut was a kill that also deleted the witnesses and tails, and halved the copies' recent segments. **It does not lose what is in a socket's buffer, as a real one does.**
 
 | Run | Outcome |

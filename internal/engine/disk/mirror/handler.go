@@ -84,6 +84,7 @@ func (k *Keeper) stream(w http.ResponseWriter, _ *http.Request, id LogID) error 
 		return nil
 	}
 	defer k.dismiss(in)
+	go k.flushLost(id)
 	held, _ := json.Marshal(in.resume()) // its types cannot fail
 	if _, err := fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(held), held); err == nil {
 		k.report(id, in.receive())

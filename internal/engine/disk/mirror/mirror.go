@@ -9,7 +9,7 @@
 //
 //	copies/host-7/3-00c0ffee00c0ffee    host 7 keeps this log of host 3
 //
-// The keeper does not flush it. The log's own disk has all but the last instant, and a copy is needed only
+// The keeper does not flush it until its host has begun another log. The log's own disk has all but the last instant, and a copy is needed only
 // when that disk or its machine is lost.
 //
 // Every call is a POST to a host's admin address, with the cluster's token, and TLS if the links have it.

@@ -75,6 +75,21 @@ func (k *Keeper) release(kept LogID) error {
 	return nil
 }
 
+// flushLost flushes the copies of a host's logs before its present one, since no other disk has those.
+// A file that cannot be flushed is no worse off than before.
+func (k *Keeper) flushLost(present LogID) {
+	k.mu.Lock()
+	lost := slices.DeleteFunc(k.stored(), func(c *storedCopy) bool { return c.id.Host != present.Host || c.id == present || c.superseded })
+	k.mu.Unlock()
+	for _, c := range lost {
+		for _, segment := range c.segments {
+			if f, err := os.Open(filepath.Join(c.dir, segment.Name)); err == nil {
+				_ = errors.Join(f.Sync(), f.Close())
+			}
+		}
+	}
+}
+
 // recycle makes a spare for the next segment of a hasty copy, and holds the copy to its limit.
 func (k *Keeper) recycle(in *intake) {
 	k.mu.Lock()
