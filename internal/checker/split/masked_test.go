@@ -35,6 +35,7 @@ func withSettings(t *testing.T, p *project.Project, text string) *project.Projec
 }
 
 func TestNoOtherFaultExplainsAnEarlyAnswer(t *testing.T) {
+	t.Parallel()
 	for name, edits := range map[string][]edit{
 		"a rollback":                  {bound("MaxRollbacks = 1 MaxFaults = 1")},
 		"a rollback and a crash":      {bound("MaxRollbacks = 1")},
@@ -55,6 +56,7 @@ func TestNoOtherFaultExplainsAnEarlyAnswer(t *testing.T) {
 }
 
 func TestASafeSplitPassesWithEveryFault(t *testing.T) {
+	t.Parallel()
 	p := variant(t, "testdata/tickets", forgetOnUnknown, bound("MaxKills = 1 MaxReboots = 1 MaxWipes = 1 MaxRollbacks = 1 MaxFaults = 2"))
 	if r := judged(t, p, small); r.Verdict != Pass {
 		t.Fatalf("got\n%s", r)

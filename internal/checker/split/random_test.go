@@ -95,6 +95,7 @@ func randomProject(t *testing.T, seed int, lanes string) *project.Project {
 // The flush split is said to be safe by construction. The control shows that the
 // same comparison of the same designs can fail.
 func TestTheFlushSplitOfRandomDesigns(t *testing.T) {
+	t.Parallel()
 	opts := small
 	opts.Compare = true
 	refused, states := 0, 0

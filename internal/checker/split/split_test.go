@@ -68,6 +68,7 @@ var (
 )
 
 func TestUnsafeSplitsAreRefused(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name, design, kind string
 		edits              []edit

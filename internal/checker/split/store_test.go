@@ -13,6 +13,7 @@ const store = "../../../designs/kv"
 
 // Each of these is refused at the bounds that the store ships with.
 func TestUnsafeSplitsOfTheStoreAreRefused(t *testing.T) {
+	t.Parallel()
 	for _, plant := range storeplant.All {
 		if !plant.Split {
 			continue

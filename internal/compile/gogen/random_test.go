@@ -23,6 +23,7 @@ var (
 // TestRandomDesigns compares generated code with the evaluator on designs that
 // cannot fail: every partial operator in them is behind a guard.
 func TestRandomDesigns(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -81,6 +82,7 @@ func pick[T any](a *author, all ...T) T { return all[a.IntN(len(all))] }
 
 // TestConfusedDesigns puts values of the wrong shape here and there. What the compiler accepts must be good Go.
 func TestConfusedDesigns(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+(*seeds+1)/2; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -93,6 +93,7 @@ func TestADamagedCheckpointCostsOnlyItsNode(t *testing.T) {
 
 // Each trial flips one bit of the log, anywhere before the last blocks: in a header, a frame or a chunk.
 func TestAFlippedBitInTheLogCostsOneNodeAtMost(t *testing.T) {
+	t.Parallel()
 	for _, reboot := range []bool{false, true} {
 		r, m, total := crowd(t, 256<<10, 300)
 		last := m.Host.Stats().Log.Position

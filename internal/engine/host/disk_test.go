@@ -97,6 +97,7 @@ func TestFlushesAreSharedUnlessCoarse(t *testing.T) {
 
 // A crash is put in the middle of each change of the disk in turn, through new segments, checkpoints and deletions.
 func TestCrashAnywhereKeepsWhatWasAcknowledged(t *testing.T) {
+	t.Parallel()
 	for n := 1; n <= 600; n++ {
 		r := newRig(t, uint64(n), 2, 1, node.KindLink)
 		r.options.Retain = 16 << 10

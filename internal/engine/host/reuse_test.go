@@ -36,6 +36,7 @@ func (r *rig) burst() {
 }
 
 func TestCrashAnywhereInReusedSegments(t *testing.T) {
+	t.Parallel()
 	for n := 1; n <= 300; n++ {
 		r, m := reusing(t, uint64(n))
 		c, power := r.clients[0], n%2 == 0

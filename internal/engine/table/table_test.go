@@ -37,6 +37,7 @@ func (w *twin) check(t *testing.T) {
 }
 
 func TestRandomEditsAndClonesMatchAMap(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		r := rand.New(rand.NewPCG(seed, 1))
 		twins := []*twin{{want: map[string]string{}}}
@@ -95,6 +96,7 @@ func TestAReleasedCloneCostsNoCopies(t *testing.T) {
 }
 
 func TestWritesWhileOnLoan(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		r := rand.New(rand.NewPCG(seed, 2))
 		table, keys := fill(50_000)

@@ -31,6 +31,7 @@ func stale(t *testing.T, plant Plant) (names []string) {
 
 // With stale stamps, a user's first build of the store would take minutes.
 func TestTheStampsAreFresh(t *testing.T) {
+	t.Parallel()
 	if names := stale(t, Plant{}); len(names) > 0 {
 		t.Errorf("stale: %v; run `instep build designs/kv -o BIN`, and commit %s and %s", names, check.CacheName, split.StampName)
 	}

@@ -21,6 +21,7 @@ func must(t *testing.T, err error) {
 
 // A shipped configuration finds each mistake. That the store itself passes it is what its stamps record.
 func TestEveryPlantIsCaught(t *testing.T) {
+	t.Parallel()
 	for _, plant := range All {
 		t.Run(plant.Name, func(t *testing.T) {
 			t.Parallel()

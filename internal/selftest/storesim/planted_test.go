@@ -15,6 +15,7 @@ var failedSeed = regexp.MustCompile(`(?m)^seed \d+.*$`)
 // TestPlantedBugs shows that the simulator can fail. With -planted it reports on every
 // mistake; most need the model checker's deeper schedules.
 func TestPlantedBugs(t *testing.T) {
+	t.Parallel()
 	for _, plant := range storeplant.All {
 		if !plant.Simulated && *planted == 0 {
 			continue

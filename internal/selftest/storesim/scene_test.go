@@ -10,6 +10,7 @@ import (
 
 // The scenes measure simulated time, so the machine's load does not change their figures.
 func TestScenes(t *testing.T) {
+	t.Parallel()
 	binary := compileWith(t, nil, 5, storeplant.Plant{})
 	for _, scene := range []string{"kill", "kill-follower", "silence", "deafen", "stalls", "rest", "faults-at-rest", "distant", "bursts",
 		"rest-when-busy", "deposed-leader", "failovers", "unsure-majority",

@@ -93,6 +93,7 @@ func simulate(t *testing.T, binary string, first, seeds int) (string, error) {
 }
 
 func TestStore(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		t.Run(strconv.Itoa(replicas), func(t *testing.T) {
 			said, err := simulate(t, compile(t, replicas, storeplant.Plant{}), *first, *seeds)
@@ -103,6 +104,7 @@ func TestStore(t *testing.T) {
 }
 
 func TestOverload(t *testing.T) {
+	t.Parallel()
 	// The log that is kept is too short for the wiped node to catch up from it.
 	binary := compileWith(t, map[string]string{"MaxKeepBytes": "16777216"}, 3, storeplant.Plant{})
 	if said, err := exec.CommandContext(t.Context(), binary, "-overload", "-first", strconv.Itoa(*first)).CombinedOutput(); err != nil {

@@ -7,6 +7,7 @@ import (
 )
 
 func TestLeadersLeaveSickHostsOnceAndReturnWhenTheyAreWell(t *testing.T) {
+	t.Parallel()
 	for _, roundTrip := range []time.Duration{ms / 10, 20 * ms, 80 * ms} {
 		w := newWorld(t, 30, 5)
 		for _, m := range w.machines {
@@ -48,6 +49,7 @@ func TestLeadersLeaveSickHostsOnceAndReturnWhenTheyAreWell(t *testing.T) {
 }
 
 func TestNoiseMovesNoLeader(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 30, 3)
 	w.each = func() {
 		for _, m := range w.machines {
@@ -68,6 +70,7 @@ func TestNoiseMovesNoLeader(t *testing.T) {
 }
 
 func TestHostsThatAreStarvedInTurnKeepTheirLeaders(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 10, 5)
 	w.each = func() {
 		for _, m := range w.machines {
@@ -81,6 +84,7 @@ func TestHostsThatAreStarvedInTurnKeepTheirLeaders(t *testing.T) {
 }
 
 func TestNoiseDoesNotCureASickHost(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 10, 5)
 	w.machines[0].delay = 120 * ms
 	w.run(5 * time.Second)
@@ -92,6 +96,7 @@ func TestNoiseDoesNotCureASickHost(t *testing.T) {
 }
 
 func TestWhatAilsEveryHostMovesNoLeader(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 30, 5)
 	for _, m := range w.machines {
 		m.delay = 60 * ms
@@ -103,6 +108,7 @@ func TestWhatAilsEveryHostMovesNoLeader(t *testing.T) {
 }
 
 func TestAHostThatKeepsRelapsingIsTrustedLessAndLess(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 10, 5)
 	// It is slow only while it leads, which is the worst case.
 	w.each = func() { w.machines[0].delay = ms + time.Duration(w.leads(0))*120*ms }
@@ -114,6 +120,7 @@ func TestAHostThatKeepsRelapsingIsTrustedLessAndLess(t *testing.T) {
 }
 
 func TestTheFirstNodeIsNotHandedALeadThatItCouldNotUse(t *testing.T) {
+	t.Parallel()
 	for name, ail := range map[string]func(w *world){
 		"its flushes take a second": func(w *world) { w.machines[0].flush = time.Second },
 		"they did, and it has not flushed since": func(w *world) {
@@ -138,6 +145,7 @@ func TestTheFirstNodeIsNotHandedALeadThatItCouldNotUse(t *testing.T) {
 }
 
 func TestAFirstNodeThatLosesTheLeadForNoVisibleReasonMustWait(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 10, 5)
 	w.machines[0].losesLead = true
 	w.elect(0, 2)
@@ -146,6 +154,7 @@ func TestAFirstNodeThatLosesTheLeadForNoVisibleReasonMustWait(t *testing.T) {
 }
 
 func TestALeadThatWasPlacedStaysUntilTheNextElection(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 10, 5)
 	w.machines[0].advisor.Placed(w.now, 0, 1)
 	w.elect(0, 1)
@@ -159,6 +168,7 @@ func TestALeadThatWasPlacedStaysUntilTheNextElection(t *testing.T) {
 }
 
 func TestLeadersLeaveAHostThatClientsDoNotReach(t *testing.T) {
+	t.Parallel()
 	for _, timeout := range []time.Duration{step, 500 * ms, time.Second} {
 		w := newWorld(t, 30, 5)
 		w.machines[0].idle = true
@@ -186,6 +196,7 @@ func TestLeadersLeaveAHostThatClientsDoNotReach(t *testing.T) {
 }
 
 func TestOneMisconfiguredClientMakesNoLeaderWander(t *testing.T) {
+	t.Parallel()
 	// The client ignores redirects, and asks some follower ten times a second.
 	pester := func(w *world) {
 		w.each = func() { w.machineOf(0, (w.leaders[0]+1)%5).table.Referrals.Refer(0) }
@@ -209,6 +220,7 @@ func TestOneMisconfiguredClientMakesNoLeaderWander(t *testing.T) {
 }
 
 func TestTryingAFollowerByHandMovesNoLeader(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 10, 5)
 	w.machines[0].idle = true
 	w.run(15 * time.Second)
@@ -220,6 +232,7 @@ func TestTryingAFollowerByHandMovesNoLeader(t *testing.T) {
 }
 
 func TestAnUnansweredProbeMovesLeadersOnlyIfClientsAreHeardElsewhere(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 10, 5)
 	for _, m := range w.machines {
 		m.idle = true
