@@ -121,6 +121,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Following real runs of random designs in the model](random-designs.md)
 - [Checking answers from outside](checking-answers.md)
 - [Checking a release from outside](release-checks.md)
+- [Tests that failed once](test-stability.md)
 
 ## Measurements
 

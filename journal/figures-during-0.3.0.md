@@ -73,3 +73,18 @@ and checked that one recording three times. The figures are CPU seconds for each
 | `--rate 300000 --connections 12 --pipeline 1024 --batch 1ms` | 5.4 (5.4–5.7) | 3.9 (3.8–4.2) |
 
 The hypervisor took about two cores during instep's run of the first row.
+
+## The paired runs before the last changes
+
+These stood in the manual before the work on [the headline](headline-traced.md) and on [one hot group](hot-group.md). Each is of one start.
+
+| Case | instep, thousands a second | Peer | Ratio | At `0555625`, in two or three starts |
+| --- | --- | --- | --- | --- |
+| `headline` | 341 | 377 | 0.90 (0.85–0.96) | 0.96 (0.93–0.98) |
+| `large` | 67 | 53 | 1.48 (0.76–2.89) | 1.33 (1.01–1.75) |
+| `pipelined` | 6,620 | 8,490 | 0.81 (0.73–0.90) | 0.67 (0.64–0.70) |
+| `uniform` | 4,760 | 7,530 | 0.66 (0.58–0.75) | 0.70 (0.63–0.77) |
+| `single` | 1,610 | 3,090 | 0.52 (0.44–0.60) | 0.76 (0.73–0.79) |
+
+`pipelined` got worse. The peer rose to 9,680 with the gains that it shares, and instep did not. Copies now keep up to 2 GiB of unchecked log where they kept 256 MiB, which is the first thing to suspect.
+The last column's `headline` was paired with `c2157a7` and `46ac0c5`, which did 410 and 232 thousand a second against its 347.

@@ -1,0 +1,23 @@
+# Tests that failed once
+
+**Problem.** CI failed twice on tests that had passed many times by hand. The second log did not even show which: a client library's messages about refused dials had buried the name.
+So the whole suite was run again and again, at load averages of 70 to 450, and each failure was traced.
+
+| Failure | Cause | Whose fault | Mended by |
+| --- | --- | --- | --- |
+| `text file busy` | A program was written while another goroutine forked, and the child held it open. | A test's, and possible in the product | Holding `syscall.ForkLock` while a program is written |
+| `directory not empty`, on wiping a dead host | The checker made its file in that folder each second. | The product's | Only a host makes that file. |
+| A host passed its memory budget | Garbage, while the collector waited for a core | The product's | [The brake](memory-budget.md) |
+| An idle group never rested | One missed beat restarted its idle timer. | The design's | Only a silent follower does. |
+| A copy never shrank | Its trimming stopped when the log went quiet. | The product's | Trimming goes on. |
+| "The load went on" never came true | Clients of the register and the lock duelled, with a backoff shorter than a round. `INSTEP_FLUSH_DELAY=40ms` showed it every time. | The tests' | An exponential backoff, and a limit on standing still in place of a rate |
+| "A refused write never applies" | The audit had sent the write again, and blamed the first attempt. | The audit's | Its judge knows the second attempt. |
+
+The wrong guess was that a busy machine only needs longer deadlines. Four of the seven were faults of the product or its store.
+
+## Making the suite quicker
+
+It took 152 s. Six end-to-end tests ran alone for 86 s before the others began, and the longest tests of six other packages ran one after another. They now run side by side.
+
+The audit and the end-to-end tests each took about 1,300 CPU seconds under load, and each wrote 24 GB. Side by side they starved each other, so CI runs the audit afterwards, by itself.
+Packages that only compute run at the lowest priority. That matters where the kernel shares cores by session: each host has a session of its own, while all tests and their clients share one.
