@@ -89,3 +89,13 @@ The runs found more:
 - A new disk's copy had no base. A snapshot made its log hasty until its next segment, and the lost log's copy kept its room for a minute after it had been checked.
 - `verify --replay` on several machines ignored the marks, and so had 19 gaps that the checkers had rightly closed.
 - After two losses the checkers were up to 37 s behind, mostly replaying up to their marks, which shows as no progress. `verify` gave up after 20 s of that; it now allows two minutes if no checker names a problem.
+
+## A lost log that was ended too soon
+
+On 40 machines, one loss left four gaps of 248 to 582 s. Its keeper had lost power 21 s before, and its checkers were replaying from old checkpoints. One of the copies was whole: another checker read it to its end.
+Each checker had stopped at a different place in each log, which pointed at the reading and not at the copy. The first guess, holes that the power cut had left in the copy, did not fit that.
+
+Reading the code showed two ways to end a log early. Neither is proved to be what happened.
+
+- A log counted as dry after a call that its keeper had not answered. Whether the keeper was silent was looked up a round later, by which time a probe had got through. The log now remembers the unanswered call.
+- The wait for a keeper counted from the last block that was read. A checker that is busy with other logs has used that up before it first asks. It now counts from when the log first seems to have ended.

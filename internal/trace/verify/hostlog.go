@@ -57,6 +57,7 @@ type hostLog struct {
 	heard    time.Time // when it last found something
 	listed   time.Time
 	obscured time.Time // when one of its keepers was last silent
+	waiting  time.Time // when it first seemed to have ended, after what was last heard
 	later    []fs.FS   // the host's logs after this one
 	// unvouched says why a log that has gone quiet may have lost its end.
 	unvouched string

@@ -198,7 +198,11 @@ func (l *hostLog) hasEnded() bool {
 	if copied, ok := l.Dir.(interface{ Obscured() bool }); ok && l.follow && copied.Obscured() {
 		l.obscured = time.Now()
 	}
-	return time.Since(l.obscured) >= quietTime || time.Since(l.heard) >= keeperPatience
+	// The wait counts from here, since a busy check may not have asked for blocks in a long time.
+	if l.waiting.Before(l.heard) {
+		l.waiting = time.Now()
+	}
+	return time.Since(l.obscured) >= quietTime || time.Since(l.waiting) >= keeperPatience
 }
 
 // successor opens the log after one that has ended. It gives errReplaced if the nodes cannot just move on to that.

@@ -3,10 +3,12 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io/fs"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"instep/internal/engine/disk/record"
@@ -151,6 +153,8 @@ type feed struct {
 	log     LogID // guarded by logs.mu; its Log is 0 while it stands for a data folder without one
 	written int64 // also guarded by logs.mu: when its files were last changed
 
+	unanswered atomic.Bool // the last call of After found nothing, and a keeper did not answer it
+
 	mu      sync.Mutex
 	files   map[string]heldFile // as of the last listing
 	partial bool                // the host did not answer for that
@@ -195,9 +199,9 @@ func (f *feed) Partial() bool {
 	return f.partial
 }
 
-// Obscured reports whether one of the log's keepers does not answer, and may have more of it.
+// Obscured reports whether one of the log's keepers may have more of it: it does not answer, or did not when it was last asked for blocks.
 func (f *feed) Obscured() bool {
-	return slices.ContainsFunc(f.logs.keepers[f.id().Host](), f.logs.Silent)
+	return f.unanswered.Load() || slices.ContainsFunc(f.logs.keepers[f.id().Host](), f.logs.Silent)
 }
 
 // EndsAt implements record.Feed.
@@ -209,15 +213,21 @@ func (f *feed) EndsAt(at record.Place) bool {
 // After implements record.Feed.
 func (f *feed) After(at record.Cursor) record.Piece {
 	from := logPlace{LogID: f.id(), At: at}
+	f.unanswered.Store(false)
 	if piece, err := f.logs.holders[from.Host].blocks(from); err == nil {
 		return piece
 	}
+	unanswered := false
 	for _, keeper := range f.logs.keepers[from.Host]() {
-		if piece, err := f.logs.holders[keeper].blocks(from); err == nil {
+		piece, err := f.logs.holders[keeper].blocks(from)
+		if err == nil {
 			piece.More = true // a copy's end is not the log's: another keeper may have stood in
 			return piece
+		} else if !errors.Is(err, errNotHeld) && !errors.Is(err, errRefused) {
+			unanswered = true
 		}
 	}
+	f.unanswered.Store(unanswered)
 	return record.Piece{}
 }
 

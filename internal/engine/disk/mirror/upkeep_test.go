@@ -113,3 +113,35 @@ func TestALostLogThatHasBeenCheckedMakesWayForTheNext(t *testing.T) {
 		return slices.Equal(readAll(logs[len(logs)-1]), r.written)
 	})
 }
+
+// A checker that took the log to end there would report all the rest of it as a gap.
+func TestALogStaysObscuredUntilItsKeeperHasBeenAskedAgain(t *testing.T) {
+	r := newRig(t)
+	r.startHosts(0, 1, 2, 3, 4)
+	r.boot()
+	logs, err := mirror.NewLogs(r.cluster, func(int) bool { return false })
+	must(t, err)
+	log := logs.Of(0)[0]
+	folder, err := record.List(log)
+	must(t, err)
+	reader := folder.Read(0)
+	defer reader.Close()
+	r.write(10, 10)
+	r.awaitCopy(r.keepers[0])
+	r.stopHost(0)
+	r.loseMachine()
+
+	r.stopHost(r.keepers[0])
+	got := read(reader, nil)
+	r.startHosts(r.keepers[0])
+	logs.Await(t.Context(), r.keepers)
+	obscured := log.(interface{ Obscured() bool }).Obscured
+	if len(got) > 0 || !obscured() {
+		t.Fatalf("after %d events, nothing says that the keeper has more", len(got))
+	}
+	eventually(t, "the rest was read, and the log is known to end", func() bool {
+		got = read(reader, got)
+		return !obscured()
+	})
+	r.expect("the follower", got, r.written)
+}
