@@ -62,7 +62,7 @@ var All = []Plant{
 	},
 	{
 		Name:   "read-misses-its-own-batch",
-		Edits:  []Edit{{"if (behind > LogLast(log)) { Ride(r, c); }", "if (FALSE) { Ride(r, c); }"}},
+		Edits:  []Edit{{"if (behind > LogLast(log) /\\ gatheredBytes > 0) { Ride(r, c); }", "if (FALSE) { Ride(r, c); }"}},
 		Config: "batch.cfg",
 	},
 

@@ -50,3 +50,44 @@ func (s Store) slowDeposedLeader(seed uint64) (string, error) {
 	}
 	return fmt.Sprintf("it caught up in %v\n", (r.Now() - began).Round(ms)), nil
 }
+
+// leadAgain has a leader lose writes, and then lead again with a shorter log. The client of those writes must still be able to read.
+func (s Store) leadAgain(seed uint64) (string, error) {
+	r, err := s.startSteady(seed, deploy.HostLayout, 1, 2*ms)
+	if err != nil {
+		return "", err
+	}
+	leader, _ := r.leaderOf(0)
+	deposed := []int{leader.Host}
+	others := slices.DeleteFunc(r.Rand.Perm(len(r.Machines)), func(host int) bool { return host == leader.Host })
+	r.block(deposed, others, true)
+	r.block(others, deposed, true)
+	c := r.newCaller(leader.Client)
+	key := r.newTag(0).name
+	for range 20 {
+		c.call([]string{"SET", key, "lost"}, func(string, time.Duration) {})
+		r.Run(5 * ms)
+	}
+	r.Run(5 * time.Second) // the client is told that the outcomes are unknown
+	r.block(deposed, others, false)
+	r.block(others, deposed, false)
+
+	// The others' leaders are killed until it is the first one's turn.
+	for range 50 {
+		if !r.Until(recoveryTime, r.whole) {
+			return "", cmp.Or(r.Err, fmt.Errorf("the group is not whole: %s", r.describe()))
+		} else if now, _ := r.leaderOf(0); now.Host != leader.Host {
+			kill(r, now.Host)
+			r.Run(time.Second)
+			r.StartAll()
+			continue
+		}
+		var answer string
+		c.call([]string{"EXISTS", key}, func(reply string, _ time.Duration) { answer = reply })
+		if r.Run(time.Second); answer != ":0" {
+			return "", cmp.Or(r.Err, fmt.Errorf("the read got %q: %s", answer, r.describe()))
+		}
+		return "the read was answered\n", nil
+	}
+	return "", errors.New("the first leader never led again")
+}
