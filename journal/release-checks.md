@@ -24,3 +24,53 @@ opening, and the pacer locked the thread afterwards. With the lock taken before 
 Installed from a git URL, the demo once ended with `demo: fail`, after 14 gaps. Hosts delete their older segments when a disk
 is nearly full, and other work was filling that one. A 6 GiB tmpfs with 5,850 MiB taken gave the same gaps. Deleting is right for a
 store, so the demo now says `incomplete` and names the cause.
+
+## The audit of 0.3.0
+
+The long form ran once on `0555625`, in up to four processes on one machine of 32 cores, at a load average of 15 to 80.
+The first tests and the last two ran beside other work, at up to 230. No test failed, and none was run again. Clients recorded 24.7 million operations through 849 faults.
+
+| Promise | Evidence | Result |
+| --- | --- | --- |
+| No acknowledged write is lost | Every receipt was read back. `TestFaults` alone had 114 faults and a million receipts. | Held |
+| Linearizable, and nothing without a majority | Every cell got a verdict. 31,000 requests went to nodes that had no sure majority. | Held |
+| A recording passes, or names what is wrong or lost | Every verdict fitted its faults. Each of 286 damaged recordings failed. | Held |
+| Splitting changes no history | Both builds fitted one model: 36 faults, 553,000 operations. That shows only that neither does anything illegal. | Held |
+| An old or empty disk counts for nothing | The disk faults of `TestFaults` and `TestThreeWithTLS` | Held |
+| Failover | Of 90, half took under 0.13 s, and the longest 1.09 s. The longest wait for an answer in those tests was 1.88 s. | Held |
+| Release 0.2.0's clusters open whole | Eight clusters, 32 faults, 289,000 operations | Held |
+
+Two later changes were audited in part, and nothing failed. The tests of lost machines ran again on `a66afc2`, with 31 faults and 2.1 million operations.
+A round of `TestFaults` and the tests of pipelines, busy hosts and slow links ran on `3753b1a`, with 134 faults and 5.9 million.
+
+### A follower that never caught up
+
+The audit's relays had never delayed anything. The first run with 4 ms each way stopped a group for the whole minute, although three intact nodes were connected.
+One was a deposed leader with entries to overwrite. It refused each attempt to catch it up, and also the heartbeat behind it, and the two refusals named different indices.
+The leader read both in one turn and believed the later, so it repeated the same attempt for ever. Now [the first answer counts](long-outages.md).
+
+The model's checks could not see it, since no answer was wrong. `status` called the node a sure follower, and the audit had never looked at its lag. A long run now does.
+My first direct test passed without the fix, probably because it wrote so much that the leader sent a snapshot. With 800 KB it fails.
+
+With every flush delayed by 700 ms, no leader is ever elected, because a candidate's timer is shorter than the flushes that it needs. That remains. With 130 ms, 32 faults broke nothing.
+
+### Tests that others had changed
+
+| Test | Finding |
+| --- | --- |
+| `killInTurn`, and its clients' backoff | It no longer requires a rate, which was never promised. The counts and the assertions on safety are the same. |
+| A refused receipt that is sent again | The old judge was wrong. The new one excuses a refusal only if another attempt has the same key and value. |
+| `TestRottenCheckpoints` | The same damage and assertions. The log now loses its start without a checker. |
+| The plots `HandsOver` and `HollowHeir` | They had lost the heartbeat during a handover, without need. They have it again. |
+| `TestLostMachines`, `TestVerdictWithMachineDown` | They were weaker than the product now needs. A long run requires an exact pass again. |
+
+### A short run on a starved machine
+
+It failed for reasons of timing: a connection that took a second, a login that took four, a load of three seconds with no answer, and a search of over a minute.
+A short run now waits longer for those, and a long run judges them as before.
+
+The search was slow because each read that waits through a stall doubles it. It now takes a fitting read at once, which changes no verdict.
+Of nine slow cells, seven became 13 to over 1,000 times faster, and the two searches agreed on all 7,100 edited histories that both decided.
+
+The short form then passed on 8 cores at a load average of 150, and on 32 at 310. On 4 cores with all its clusters at once it fails:
+the relays stall for up to 3 s, and many clusters elect nobody within the minute.
