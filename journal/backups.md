@@ -60,7 +60,7 @@ The first three were on one machine that other work kept at a load average of 90
 | 4 million keys, 120 groups of 3 on 4 hosts, 30,000 operations a second, the first 16 groups at a time | Backup in 7.6 s. Write p99 went from 26 to 44 ms, and four groups changed their leader and began again. Four pages could wait at one host, so the tool now reads one leader of each host at a time. |
 | That file into 180 groups of 3 | 5.3 s, equal key for key, and `verify` passed. |
 | 50 million keys, groups of one on 4 hosts, files in memory | Backup in 49 s, restore into 180 groups in 34 s, equal key for key. At 50,000 operations a second, write p99 went from 4.4 to 18 ms. The tool held 64 MiB for the backup, and 286 for the restore. |
-| 50 million keys on 34 machines | [figures.md](../docs/figures.md#backups-and-restores). The p99 was over 20 ms before the backup began. On the restored cluster at 100,000 operations a second, pausing the checkers took it from 42 to 29 ms, in one run of 12 s each. I did not find the rest. |
+| 50 million keys on 34 machines | Backups in 60 and 51 s, each under load for its first 25 s. A restore into 180 groups took 51 s and its recording passed; a backup of those took 45 s and was equal key for key. Read and write p99 went from 70 and 74 ms to 74 and 78 at 380,000 operations a second, and from 40 to 41 and 42 at 100,000. On the restored cluster at 100,000 operations a second, pausing the checkers took it from 42 to 29 ms, in one run of 12 s each. I did not find the rest. |
 
 **Mutants.** Of 233 in the new code, the first configurations killed 167 in a quick round. No check had used a request id before a restore, or run two backups at once, so the epoch and the test of the connection could be
 removed unseen. `epoch.cfg` and `rivals.cfg` kill those. Seventeen of the 148 that I tried to the end still pass these small checks. They change a page's size, are equivalent, delay the freeing of saved values, make a backup fail, or need a cursor past the last page.

@@ -69,7 +69,16 @@ The slowest host is often another within a second or two, as would follow from [
 
 ## The target run, on 29 servers
 
-[The figures](../docs/figures.md#many-machines) are of `24bc153`. Forty servers could not be had. On the same machines, p99 was 45 ms against the 24 ms of release 0.2.0,
+| At 380,000 operations a second | `24bc153`, for ten minutes | Release 0.2.0, for two |
+| --- | --- | --- |
+| Read p50, p99 and p99.9, ms | 11.9, 45, 145 | 8.1, 24, 99 |
+| Write p50, p99 and p99.9, ms | 12.0, 45, 145 | 8.2, 24, 98 |
+| Longest gap of a group, ms | 524 | 133 |
+| Operations of unknown outcome | 940 of 228 million | 158 of 46 million |
+| Cores that one server's hosts used | 0.68–0.97 | 0.66–0.83 |
+| Cores that its checker used | 0.08–0.25 | It has none |
+
+Forty servers could not be had then; [a later run](target-runs.md) had them. On the same machines, p99 was 45 ms against the 24 ms of release 0.2.0,
 and hosts used about 13% more CPU, before the checker's share. That agrees with the loss on one machine. Earlier that day, 34 servers had a p99 of 70 ms.
 
 Seen from outside, the machines were 90% busy, although the processes took about one core of four. The tunnels probably take the rest, so each packet costs more here than on a real network.

@@ -50,3 +50,8 @@ Groups gave no answer for 9 to 24 s, with a median of 14 s. Hosts took 4 to 21 s
 
 The recording gained eight gaps of at most 20 ms, as such a cut may leave. It also gained one that it should not have: a node's "older segments were deleted before they were checked", for 1,370 events and 563 messages.
 The restarted checkers had gone back up to 16 minutes. The cause was not found.
+
+## One-core machines
+
+The budget allowed 300, so this run had half of the target: 60 groups in the `node` layout, 25 million keys, and 190,000 operations a second for a minute. It is of `3753b1a`, and had six load machines of its own.
+The preload took 13 s. No answer of 11.4 million was wrong, redirected or of unknown outcome, and read p99 was 52 to 100 ms by load machine. `judge` passed; its own light load ended with four requests unanswered.
