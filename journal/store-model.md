@@ -90,3 +90,12 @@ cut-off node read old messages and stepped down. A scene can now drop a node's w
 | `NothingCommittedIsLost`, `CommittedEntriesAreKept` | Every later leader has the committed entries, and no majority of sure nodes lacks them. |
 | `AcknowledgedEntriesAreKept` | A follower has what its leader counts it for. |
 | `UnsureNodesKnowIt`, `HollowNodesFollow` | A node with a doubtful disk counts itself as unsure. One that is taking a snapshot does not lead. |
+
+## What other seeds found
+
+The example migration of the manual was refused by `build`: one branch of `Compact` was covered only by a rare walk, and the edit had changed the walks. To see how often that happens, the whole gate was run with other seeds.
+Three of four passed, and the fourth violated `ReadsWaitForANewRound`. That was a real fault. A connection remembers the index of its last write. If the leader lost that write, and led again with a shorter log,
+the index lay beyond the log, which was taken to mean "in the entry being gathered". The connection's reads then waited until somebody wrote. No answer was wrong.
+
+A read now rides only if an entry is being gathered, and the scene `lead-again` fails without that. `transfer.cfg` also has short memory now. Twelve seeds then passed, with every branch covered, and so did the checked migration.
+The gate's fixed seeds had passed this fault every time, so it pays to try others before a release.
