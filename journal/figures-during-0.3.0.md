@@ -88,3 +88,6 @@ These stood in the manual before the work on [the headline](headline-traced.md) 
 
 `pipelined` got worse. The peer rose to 9,680 with the gains that it shares, and instep did not. Copies now keep up to 2 GiB of unchecked log where they kept 256 MiB, which is the first thing to suspect.
 The last column's `headline` was paired with `c2157a7` and `46ac0c5`, which did 410 and 232 thousand a second against its 347.
+
+The searches with holds of 60 s were of `0424090`, in the order instep, peer, 0.2.0, 0.1.0, peer, instep, 0.2.0, 0.1.0. They show a larger loss than the closed loops do: 0.80 of the peer within 20 ms, against 0.96.
+Near 300,000 a second a write's p50 was 5.4 ms, against 3.9 for the peer and 3.3 for release 0.2.0. So part of the loss is latency and not processor time. The longer gap between flushes, which was chosen in closed loops, is the first thing to try without.

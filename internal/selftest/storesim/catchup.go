@@ -10,6 +10,18 @@ import (
 	"instep/internal/engine/process/deploy"
 )
 
+// cutOffLeader parts the only group's leader from the other hosts, until heal is called.
+func (r *run) cutOffLeader() (leader deploy.Node, others []int, heal func()) {
+	leader, _ = r.leaderOf(0)
+	others = slices.DeleteFunc(r.Rand.Perm(len(r.Machines)), func(host int) bool { return host == leader.Host })
+	block := func(blocked bool) {
+		r.block([]int{leader.Host}, others, blocked)
+		r.block(others, []int{leader.Host}, blocked)
+	}
+	block(true)
+	return leader, others, func() { block(false) }
+}
+
 // slowDeposedLeader brings back a leader whose log ends in entries that were overruled. It runs only now and
 // then, as over a slow link, so it answers each batch together with the beat behind it. It must still catch up.
 func (s Store) slowDeposedLeader(seed uint64) (string, error) {
@@ -17,12 +29,8 @@ func (s Store) slowDeposedLeader(seed uint64) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	leader, _ := r.leaderOf(0)
-	deposed := []int{leader.Host}
-	others := slices.DeleteFunc(r.Rand.Perm(len(r.Machines)), func(host int) bool { return host == leader.Host })
-	r.block(deposed, others, true)
-	r.block(others, deposed, true)
-	if r.takeWrite(deposed, 200*ms) {
+	leader, others, heal := r.cutOffLeader()
+	if r.takeWrite([]int{leader.Host}, 200*ms) {
 		return "", errors.New("a leader that was cut off took a write")
 	}
 	for range 20 {
@@ -35,8 +43,7 @@ func (s Store) slowDeposedLeader(seed uint64) (string, error) {
 	kill(r, leader.Host)
 	r.Run(time.Second)
 	machine.Start()
-	r.block(deposed, others, false)
-	r.block(others, deposed, false)
+	heal()
 
 	began := r.Now()
 	for !r.whole() {
@@ -57,11 +64,7 @@ func (s Store) leadAgain(seed uint64) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	leader, _ := r.leaderOf(0)
-	deposed := []int{leader.Host}
-	others := slices.DeleteFunc(r.Rand.Perm(len(r.Machines)), func(host int) bool { return host == leader.Host })
-	r.block(deposed, others, true)
-	r.block(others, deposed, true)
+	leader, _, heal := r.cutOffLeader()
 	c := r.newCaller(leader.Client)
 	key := r.newTag(0).name
 	for range 20 {
@@ -69,8 +72,7 @@ func (s Store) leadAgain(seed uint64) (string, error) {
 		r.Run(5 * ms)
 	}
 	r.Run(5 * time.Second) // the client is told that the outcomes are unknown
-	r.block(deposed, others, false)
-	r.block(others, deposed, false)
+	heal()
 
 	// The others' leaders are killed until it is the first one's turn.
 	for range 50 {
