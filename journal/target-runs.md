@@ -51,7 +51,22 @@ Groups gave no answer for 9 to 24 s, with a median of 14 s. Hosts took 4 to 21 s
 The recording gained eight gaps of at most 20 ms, as such a cut may leave. It also gained one that it should not have: a node's "older segments were deleted before they were checked", for 1,370 events and 563 messages.
 The restarted checkers had gone back up to 16 minutes. The cause was not found.
 
+## Thirty minutes at three times the target
+
+This was a new cluster, and the load began once its preload had been checked, which took 70 s. No answer of 2.05 billion was wrong, redirected or of unknown outcome, 34 million keys read back, and `verify` passed with no gap.
+
+| Mean of the servers, MiB, in each six minutes | 1 | 2 | 3 | 4 | 5 | Most on any |
+| --- | --- | --- | --- | --- | --- | --- |
+| Hosts' memory | 1,356 | 1,438 | 1,425 | 1,459 | 1,456 | 1,840 |
+| Checker's memory | 1,443 | 1,437 | 1,452 | 1,465 | 1,473 | 3,099, as a stand-in after the preload |
+| Disk | 3,799 | 5,389 | 5,686 | 5,664 | 5,663 | 6,100 |
+
+The checkers' memory still grew by about 1 MiB a minute at the end. They took 24% as much processor time as the hosts.
+
+**The limit of 10 s was missed.** Eight of 574 looks were over it: seven in a row in the second and third minutes, up to 23 s, and one of 10.3 s. The ten minutes had one such spell too.
+In both, one machine's checker used almost no processor time for 10 to 15 s, though the machine was only half busy by its own count, and then caught up. Whether it was starved or waiting was not found. A stand-in starts only at 30 s.
+
 ## One-core machines
 
-The budget allowed 300, so this run had half of the target: 60 groups in the `node` layout, 25 million keys, and 190,000 operations a second for a minute. It is of `3753b1a`, and had six load machines of its own.
+The budget allowed 300, so this run had half of the target: 60 groups in the `node` layout, 25 million keys, and 190,000 operations a second for a minute. It is of `3753b1a`, and had six load machines of its own. It ran during the thirty minutes, and the two may have shared physical machines.
 The preload took 13 s. No answer of 11.4 million was wrong, redirected or of unknown outcome, and read p99 was 52 to 100 ms by load machine. `judge` passed; its own light load ended with four requests unanswered.
