@@ -90,4 +90,12 @@ These stood in the manual before the work on [the headline](headline-traced.md) 
 The last column's `headline` was paired with `c2157a7` and `46ac0c5`, which did 410 and 232 thousand a second against its 347.
 
 The searches with holds of 60 s were of `0424090`, in the order instep, peer, 0.2.0, 0.1.0, peer, instep, 0.2.0, 0.1.0. They show a larger loss than the closed loops do: 0.80 of the peer within 20 ms, against 0.96.
-Near 300,000 a second a write's p50 was 5.4 ms, against 3.9 for the peer and 3.3 for release 0.2.0. So part of the loss is latency and not processor time. The longer gap between flushes, which was chosen in closed loops, is the first thing to try without.
+Near 300,000 a second a write's p50 was 5.4 ms, against 3.9 for the peer and 3.3 for release 0.2.0. So part of the loss is latency and not processor time.
+
+The guess was the gap of up to 3 ms between flushes, which had been chosen in closed loops. It was wrong. In three starts of `--paired --within 20ms --rounds 20`, the store's ratio to each of these was:
+
+| With a gap of 2 ms | With `--no-check --no-copy` | The peer |
+| --- | --- | --- |
+| 1.07, 1.01, 0.95 | 1.04, 0.92, 0.92 | 1.02, 0.93, 0.89 |
+
+Slices of half a second show less loss than holds of 60 s, so rare stalls probably make the rest. They have not been traced since the copy began to carry checkpoints.
