@@ -99,3 +99,5 @@ Reading the code showed two ways to end a log early. Neither is proved to be wha
 
 - A log counted as dry after a call that its keeper had not answered. Whether the keeper was silent was looked up a round later, by which time a probe had got through. The log now remembers the unanswered call.
 - The wait for a keeper counted from the last block that was read. A checker that is busy with other logs has used that up before it first asks. It now counts from when the log first seems to have ended.
+
+Both were mended, and [the same faults left such gaps again](target-runs.md#the-twenty-faults-again). So the cause is another, or one more.

@@ -34,7 +34,7 @@ The history was linearizable, and no answer of 101 million was wrong. Read p50, 
 | A power cut of two machines | 2 messages, 12 ms |
 | A loss 24 s after a power cut of its keeper, which also checked its groups | 4 nodes, 132,368 messages, **248 to 582 s** |
 
-The long gaps began before a moment at which `verify` had passed, and the copy that I looked at was whole. [The checker had ended the lost log too soon](minority-gaps.md#a-lost-log-that-was-ended-too-soon).
+The long gaps began before a moment at which `verify` had passed, and the copy that I looked at had every segment. [A mend was tried](minority-gaps.md#a-lost-log-that-was-ended-too-soon), and [they came back](#the-twenty-faults-again).
 
 The verdict was a median of 61 s behind, and at most 97 s. A checker that restarts replays each node from its last checkpoint, which can be ten minutes old. Checkers then used 14 cores, against the hosts' 32, and up to 5.4 GiB on one machine.
 
@@ -70,3 +70,21 @@ In both, one machine's checker used almost no processor time for 10 to 15 s, tho
 
 The budget allowed 300, so this run had half of the target: 60 groups in the `node` layout, 25 million keys, and 190,000 operations a second for a minute. It is of `3753b1a`, and had six load machines of its own. It ran during the thirty minutes, and the two may have shared physical machines.
 The preload took 13 s. No answer of 11.4 million was wrong, redirected or of unknown outcome, and read p99 was 52 to 100 ms by load machine. `judge` passed; its own light load ended with four requests unanswered.
+
+## The twenty faults again
+
+The same faults ran on `3753b1a`, which has the mend for lost logs and flushes their copies. The cluster was new, and had taken 270 s of three times the target so that its logs were about as long; read p99 was 40 to 48 ms by load machine then.
+The history was linearizable, and no answer of 101 million was wrong. Read p50, p99 and p99.9 were 14, 61 and 700 ms, and no group went unanswered for over 1.1 s. Hosts took 5 to 19 s to start, and the verdict was up to 100 s behind.
+
+All 15 power cuts and 3 of the 5 losses left no gap. **The long gaps remain:** nine nodes have one, with 211,356 messages in all.
+
+| Run | Lost machine | Groups | Their checker had restarted, s before | Gaps, s |
+| --- | --- | --- | --- | --- |
+| First | A | 108, 109 | 22 | 248, 408 |
+| First | A | 111, 113 | 21 | 319, 582 |
+| Second | A | 111 to 113 | 20 | 27 to 388 |
+| Second | B | 12 to 14 | 10 | 125 to 334 |
+| Second | B | 24 to 26 | 33 | 10 to 13 |
+
+In each row the groups' checker had restarted shortly before, and was probably still replaying up to its marks. The lost machine's other groups have no gap. B's keeper never lost power, so a keeper's fault is not needed.
+The next thing to try is a test that restarts a checker far from its checkpoints, and replaces a disk before it has caught up.
