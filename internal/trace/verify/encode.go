@@ -2,6 +2,7 @@ package verify
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"instep/internal/front/value"
 	"instep/runtime/schema"
@@ -153,8 +154,11 @@ func unionEncoder(t *schema.Type, symbols []value.Value) encoder {
 }
 
 func symbolEncoder(symbols []value.Value) encoder {
-	var seen []int // the few symbols that one place holds
+	// The few symbols that one place holds. Workers may share an encoder, so the list is replaced and never changed.
+	var known atomic.Pointer[[]int]
+	known.Store(new([]int))
 	return func(e *encoding, v value.Value) {
+		seen := *known.Load()
 		for _, i := range seen {
 			if symbols[i] == v {
 				e.count(i)
@@ -167,7 +171,8 @@ func symbolEncoder(symbols []value.Value) encoder {
 			return
 		}
 		if symbols[i] == v {
-			seen = append(seen, i)
+			longer := append(slices.Clip(seen), i)
+			known.Store(&longer)
 		}
 		e.count(i)
 	}

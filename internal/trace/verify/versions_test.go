@@ -1,9 +1,12 @@
 package verify
 
 import (
+	"bytes"
 	"math"
+	"sync"
 	"testing"
 
+	"instep/internal/front/value"
 	"instep/runtime/schema"
 )
 
@@ -18,5 +21,28 @@ func TestALostLogsVersionEndsWithIt(t *testing.T) {
 	}
 	if endSpans(v.spans[0], 20); v.spans[0][0].until != 10 || v.spans[0][1].until != 20 {
 		t.Errorf("the spans are %+v", v.spans[0])
+	}
+}
+
+// Workers share the encoders that convert messages for another version.
+func TestWorkersMayShareAnEncoderOfSymbols(t *testing.T) {
+	t.Parallel()
+	var symbols []value.Value
+	for i := range 8 {
+		symbols = append(symbols, value.Int(int64(i)))
+	}
+	for range 5000 {
+		shared := symbolEncoder(symbols)
+		var workers sync.WaitGroup
+		for i, symbol := range symbols {
+			workers.Go(func() {
+				var e encoding
+				shared(&e, symbol)
+				if e.unfit || !bytes.Equal(e.bytes, []byte{byte(i)}) {
+					t.Errorf("symbol %d was encoded as %v", i, e.bytes)
+				}
+			})
+		}
+		workers.Wait()
 	}
 }
