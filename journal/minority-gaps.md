@@ -101,3 +101,6 @@ Reading the code showed two ways to end a log early. Neither is proved to be wha
 - The wait for a keeper counted from the last block that was read. A checker that is busy with other logs has used that up before it first asks. It now counts from when the log first seems to have ended.
 
 Both were mended, and [the same faults left such gaps again](target-runs.md#the-twenty-faults-again). So the cause is another, or one more.
+
+Both were real, and neither was the cure: [the same series](target-runs.md) left such gaps again. Each followed a loss 10 to 33 s after its checker had restarted, once with a keeper that had never lost power.
+The argument against holes was also too quick, since the other checker may have begun later in that copy.

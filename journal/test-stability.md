@@ -11,13 +11,15 @@ So the whole suite was run again and again, at load averages of 70 to 450, and e
 | An idle group never rested | One missed beat restarted its idle timer. | The design's | Only a silent follower does. |
 | A copy never shrank | Its trimming stopped when the log went quiet. | The product's | Trimming goes on. |
 | "The load went on" never came true | Clients of the register and the lock duelled, with a backoff shorter than a round. `INSTEP_FLUSH_DELAY=40ms` showed it every time. | The tests' | An exponential backoff, and a limit on standing still in place of a rate |
+| `verify` panicked after an upgrade | Workers shared an encoder that appended to a list. It showed once in about fifteen runs. | The product's | The list is replaced, and never changed. |
 | "A refused write never applies" | The audit had sent the write again, and blamed the first attempt. | The audit's | Its judge knows the second attempt. |
 
-The wrong guess was that a busy machine only needs longer deadlines. Four of the seven were faults of the product or its store.
+The wrong guess was that a busy machine only needs longer deadlines. Five of the eight were faults of the product or its store.
 
 ## Making the suite quicker
 
 It took 152 s. Six end-to-end tests ran alone for 86 s before the others began, and the longest tests of six other packages ran one after another. They now run side by side.
+With the changes below, it takes 95 s.
 
 The audit and the end-to-end tests each took about 1,300 CPU seconds under load, and each wrote 24 GB. Side by side they starved each other, so CI runs the audit afterwards, by itself.
 Packages that only compute run at the lowest priority. That matters where the kernel shares cores by session: each host has a session of its own, while all tests and their clients share one.
