@@ -104,3 +104,8 @@ Both were mended, and [the same faults left such gaps again](target-runs.md#the-
 
 Both were real, and neither was the cure: [the same series](target-runs.md) left such gaps again. Each followed a loss 10 to 33 s after its checker had restarted, once with a keeper that had never lost power.
 The argument against holes was also too quick, since the other checker may have begun later in that copy.
+
+## A loss that had not happened
+
+One audit run in about eight called a killed host's log cut back, although every boot was intact, and `--lost=-1` then failed. A restarted checker had probably compared its marks with the copy, which lags, or had lost the host while it read.
+Now a log is cut back only if its host has answered throughout. The test shows the first of those causes; that it was this run's is not proved.

@@ -156,8 +156,19 @@ func (l *hostLog) recognise() error {
 			l.trusted = end.Position
 		}
 	}
-	l.cutBack = l.trusted < end.Position
+	l.cutBack = l.trusted < end.Position && l.isFromItsHost()
 	return r.Err()
+}
+
+// isFromItsHost reports whether the log's host has answered since the log was listed. Only then can it be said to have
+// lost something, since a copy may lag behind what was checked. If the host never returns, its end is a lost tail anyway.
+func (l *hostLog) isFromItsHost() bool {
+	if l.partial {
+		return false
+	}
+	_, _ = fs.ReadDir(l.Dir, ".") // this asks the host again
+	l.partial = isPartial(l.Dir)
+	return !l.partial
 }
 
 // skipChecked starts the log as late as its mark and its checkpoints allow. Its

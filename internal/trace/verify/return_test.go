@@ -90,6 +90,26 @@ func TestAFollowerGoesBackForAHostThatReturns(t *testing.T) {
 	}
 }
 
+func TestACopyThatLagsBehindTheMarksIsNoLoss(t *testing.T) {
+	t.Parallel()
+	r, recording, log := withAbsentHost(t)
+	dir := t.TempDir()
+	check(os.CopyFS(dir, os.DirFS(r.DataDir(1))))
+	segments := r.files(1, "*.log")
+	check(os.Remove(filepath.Join(dir, filepath.Base(segments[len(segments)-1]))))
+	log.copy = os.DirFS(dir)
+	whole := r.expect(defaults, verify.Pass)
+	log.back.Store(true)
+	r.followUntil(recording, verify.Options{}, func(sofar *verify.Result) bool { return sofar.Events+sofar.CheckedBefore == whole.Events })
+
+	log.back.Store(false)
+	recording.Hosts[1].Witness = nil
+	got := r.followUntil(recording, verify.Options{}, func(*verify.Result) bool { return true })
+	if strings.Contains(got.String(), "has since lost") {
+		t.Error(got)
+	}
+}
+
 func TestAHostThatStaysAwayLeavesAGapThatIsKept(t *testing.T) {
 	t.Parallel()
 	r, recording, log := withAbsentHost(t)
