@@ -95,8 +95,18 @@ func TestACopyThatLagsBehindTheMarksIsNoLoss(t *testing.T) {
 	r, recording, log := withAbsentHost(t)
 	dir := t.TempDir()
 	check(os.CopyFS(dir, os.DirFS(r.DataDir(1))))
-	segments := r.files(1, "*.log")
-	check(os.Remove(filepath.Join(dir, filepath.Base(segments[len(segments)-1]))))
+	for _, name := range append(r.files(1, "*.checkpoint"), r.files(1, "*.log")[1:]...) {
+		check(os.Remove(filepath.Join(dir, filepath.Base(name))))
+	}
+	// The copy ends after its first few blocks.
+	reader := must(record.List(os.DirFS(dir))).Read(0)
+	for range 10 {
+		reader.Next()
+	}
+	reader.Close()
+	first := filepath.Join(dir, record.SegmentName(1))
+	check(os.Truncate(first, reader.Place.Position))
+	check(os.Truncate(first, reader.Segment.Size)) // the rest of a last segment is blank
 	log.copy = os.DirFS(dir)
 	whole := r.expect(defaults, verify.Pass)
 	log.back.Store(true)
@@ -105,7 +115,7 @@ func TestACopyThatLagsBehindTheMarksIsNoLoss(t *testing.T) {
 	log.back.Store(false)
 	recording.Hosts[1].Witness = nil
 	got := r.followUntil(recording, verify.Options{}, func(*verify.Result) bool { return true })
-	if strings.Contains(got.String(), "has since lost") {
+	if got.Result == verify.Fail || strings.Contains(got.String(), "has since lost") {
 		t.Error(got)
 	}
 }
