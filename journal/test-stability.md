@@ -12,9 +12,10 @@ So the whole suite was run again and again, at load averages of 70 to 450, and e
 | A copy never shrank | Its trimming stopped when the log went quiet. | The product's | Trimming goes on. |
 | "The load went on" never came true | Clients of the register and the lock duelled, with a backoff shorter than a round. `INSTEP_FLUSH_DELAY=40ms` showed it every time. | The tests' | An exponential backoff, and a limit on standing still in place of a rate |
 | `verify` panicked after an upgrade | Workers shared an encoder that appended to a list. It showed once in about fifteen runs. | The product's | The list is replaced, and never changed. |
+| A cached node binary was gone | One build pruned it as unused, just as another took it. | The product's | Both lock the cache. |
 | "A refused write never applies" | The audit had sent the write again, and blamed the first attempt. | The audit's | Its judge knows the second attempt. |
 
-The wrong guess was that a busy machine only needs longer deadlines. Five of the eight were faults of the product or its store.
+The wrong guess was that a busy machine only needs longer deadlines. Six of the nine were faults of the product or its store.
 
 ## Making the suite quicker
 

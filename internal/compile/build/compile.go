@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"syscall"
 	"time"
 
 	"instep/internal/engine/process/deploy"
@@ -42,7 +43,9 @@ func (r *Result) compile(ctx context.Context, progress func(format string, args 
 		hash.Write(fmt.Appendf(nil, "%s %d\n%s", name, len(r.files[name]), r.files[name]))
 	}
 	r.Binary = filepath.Join(cache, fmt.Sprintf("node-%x", hash.Sum(nil)[:16]))
+	unlock := lockCache(cache)
 	r.Cached = os.Chtimes(r.Binary, time.Now(), time.Now()) == nil
+	unlock()
 	if !r.Cached {
 		if progress != nil {
 			progress("compiling %s", r.Schema.Design)
@@ -114,8 +117,19 @@ func goCommand(ctx context.Context, dir string, args ...string) ([]byte, error) 
 	return said, nil
 }
 
+// lockCache keeps one build from deleting a binary as unused while another marks it as used.
+func lockCache(cache string) (unlock func()) {
+	dir, err := os.Open(cache)
+	if err != nil {
+		return func() {} // there is no cache yet
+	}
+	_ = syscall.Flock(int(dir.Fd()), syscall.LOCK_EX) // without the lock, a build can at worst fail and be run again
+	return func() { _ = dir.Close() }
+}
+
 // prune deletes what the cache has not used for longest. What it cannot delete stays for the next time.
 func prune(cache string) {
+	defer lockCache(cache)()
 	entries, _ := os.ReadDir(cache)
 	var old []fs.FileInfo
 	for _, entry := range entries {
