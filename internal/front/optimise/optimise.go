@@ -18,7 +18,6 @@
 package optimise
 
 import (
-	"maps"
 	"slices"
 
 	"instep/internal/front/ir"
@@ -33,14 +32,26 @@ type Rewritten struct {
 	Audited []ir.Stmt
 }
 
-// Step rewrites a step. If it has nothing to gain, Fast is its very body.
-func Step(step *ir.Step) Rewritten {
-	audit := newRewriter(step, nil)
+// maxReductions bounds the work on one expression, since inlining can take exponential time.
+const maxReductions = 10_000
+
+// Step rewrites a step. If it has nothing to gain, or an expression takes too much work, Fast is its very body.
+func Step(step *ir.Step) Rewritten { return withFuel(step, maxReductions) }
+
+func withFuel(step *ir.Step, fuel int) (result Rewritten) {
+	defer func() {
+		if r := recover(); r == (outOfFuel{}) {
+			result = Rewritten{Fast: step.Body}
+		} else if r != nil {
+			panic(r)
+		}
+	}()
+	audit := newRewriter(step, nil, fuel)
 	audited := audit.list(step.Body)
 	if !audit.changed {
 		return Rewritten{Fast: step.Body}
 	}
-	fast := newRewriter(step, audit.consumed).list(step.Body)
+	fast := newRewriter(step, audit.consumed, fuel).list(step.Body)
 	return Rewritten{Fast: dropUnused(fast, map[*ir.Bound]bool{}), Audited: audited}
 }
 
@@ -55,8 +66,8 @@ type rewriter struct {
 }
 
 // newRewriter makes the audited form if consumed is nil, and finds those names meanwhile.
-func newRewriter(step *ir.Step, consumed map[*ir.Bound]bool) *rewriter {
-	r := &rewriter{terms: newTerms(), auditing: consumed == nil, consumed: consumed}
+func newRewriter(step *ir.Step, consumed map[*ir.Bound]bool, fuel int) *rewriter {
+	r := &rewriter{terms: newTerms(fuel), auditing: consumed == nil, consumed: consumed}
 	if r.auditing {
 		r.consumed = map[*ir.Bound]bool{}
 	}
@@ -177,7 +188,7 @@ func (r *rewriter) plan(s *ir.Assign) ([]change, bool) {
 	if value == nil || slices.Contains(path, nil) {
 		return nil, false
 	}
-	r.opened = map[*ir.Bound]bool{}
+	r.opened = nil
 	d := r.derive(target{path: path, old: index(r.pure(variable(s)), path...)}, value)
 	switch {
 	case !d.derived, !d.edits && isScalar(s.Var):
@@ -186,7 +197,7 @@ func (r *rewriter) plan(s *ir.Assign) ([]change, bool) {
 		return nil, false
 	}
 	if r.auditing {
-		for _, name := range slices.Collect(maps.Keys(r.opened)) {
+		for _, name := range r.opened {
 			r.consumed[name] = r.isCostly(name)
 		}
 	}
@@ -195,7 +206,7 @@ func (r *rewriter) plan(s *ir.Assign) ([]change, bool) {
 
 // isCostly reports whether computing a name may copy a variable, or keep its old value.
 func (r *rewriter) isCostly(name *ir.Bound) bool {
-	r.fuel = maxReductions
+	r.refuel()
 	value := r.values[name]
 	if value == nil {
 		return false

@@ -6,8 +6,19 @@ import (
 	"instep/internal/front/ir"
 )
 
-// maxReductions bounds the work on one expression, since inlining can take exponential time.
-const maxReductions = 10_000
+// outOfFuel is the panic that ends the rewriting of a step, so that no rule goes on from work that was cut short.
+type outOfFuel struct{}
+
+// refuel begins the work on one expression.
+func (t *terms) refuel() { t.fuel = t.tank }
+
+// spend pays for one reduction or comparison.
+func (t *terms) spend() {
+	t.fuel--
+	if t.fuel < 0 {
+		panic(outOfFuel{})
+	}
+}
 
 // reduce gives an expression with the value of e, whose outermost operator is no name, call or LET, as far as that can be had.
 func (t *terms) reduce(e *ir.Expr) *ir.Expr {
@@ -22,12 +33,9 @@ func (t *terms) reduce(e *ir.Expr) *ir.Expr {
 
 // reduceOnce takes one step of reduce, or gives nil.
 func (t *terms) reduceOnce(e *ir.Expr) *ir.Expr {
-	t.fuel--
-	if t.fuel < 0 {
-		return nil
-	}
+	t.spend()
 	if isName(e) {
-		t.opened[e.Bound] = true
+		t.opened = append(t.opened, e.Bound)
 		return t.values[e.Bound]
 	}
 	if next := t.reduced[e]; next != nil && e.Op != ir.OpApply {
@@ -102,10 +110,10 @@ func inArms(e *ir.Expr, f func(*ir.Expr) *ir.Expr) *ir.Expr {
 
 // choice is IF a = b THEN same ELSE other, decided now if that can be done.
 func (t *terms) choice(a, b, same, other *ir.Expr) *ir.Expr {
-	switch {
-	case t.same(a, b):
+	switch t.compare(a, b) {
+	case equal:
 		return same
-	case isLiteral(a) && isLiteral(b):
+	case different:
 		return other
 	}
 	return apply(a.Pos, ir.OpIf, apply(a.Pos, ir.OpEq, a, b), same, other)
@@ -226,7 +234,7 @@ func (t *terms) length(s *ir.Expr) *ir.Expr {
 
 // simplify makes e read what it needs of a changed value from the value before the change, and from the change.
 func (t *terms) simplify(e *ir.Expr) *ir.Expr {
-	t.fuel = maxReductions
+	t.refuel()
 	return t.rewrite(e, t.simpler)
 }
 
@@ -242,7 +250,7 @@ func (t *terms) simpler(e *ir.Expr) *ir.Expr {
 		return t.rewrite(value, t.simpler)
 	}
 	// What replaces e is copied apart from the binders around e, so it must not use their names.
-	if t.fuel < 0 || slices.ContainsFunc(t.free(e), func(name ir.Name) bool { return !t.isOuter(name) }) {
+	if slices.ContainsFunc(t.free(e), func(name ir.Name) bool { return !t.isOuter(name) }) {
 		return nil
 	}
 	var other *ir.Expr
@@ -282,15 +290,32 @@ func (t *terms) isChanged(e *ir.Expr) bool {
 	return isEdit
 }
 
-// same reports whether a and b plainly have one value.
+// relation is what is known of two expressions' values.
+type relation uint8
+
+const (
+	undecided relation = iota
+	equal
+	different
+)
+
+// compare is the only source of the knowledge that two values differ.
+func (t *terms) compare(a, b *ir.Expr) relation {
+	switch {
+	case isLiteral(a) && isLiteral(b) && !ir.Same(a, b):
+		return different
+	case t.same(a, b):
+		return equal
+	}
+	return undecided
+}
+
+// same reports whether a and b plainly have one value. False says nothing: they may still be equal.
 func (t *terms) same(a, b *ir.Expr) bool {
 	if a == b || isName(a) && isName(b) && a.Bound == b.Bound {
 		return true
 	}
-	t.fuel--
-	if t.fuel < 0 {
-		return false
-	}
+	t.spend()
 	for _, pair := range [][2]*ir.Expr{{a, b}, {b, a}} {
 		if isName(pair[0]) && t.values[pair[0].Bound] != nil {
 			return t.same(t.values[pair[0].Bound], pair[1])

@@ -19,12 +19,12 @@ type terms struct {
 	declared map[*ir.Bound]int
 	// local has the definitions of the LETs that substitute has copied, and anonymous those of its lambdas.
 	local, anonymous map[*ir.Def]bool
-	opened           map[*ir.Bound]bool // the names that reduce has looked through
+	opened           []*ir.Bound // the names that reduce has looked through, in order
 
 	freeNames  map[*ir.Expr][]ir.Name
 	reduced    map[*ir.Expr]*ir.Expr
 	simplified map[*ir.Bound]*ir.Expr
-	fuel       int
+	tank, fuel int // the reductions that an expression may take, and those that the present one has left
 }
 
 // snapshot is the value of a variable between two writes.
@@ -34,10 +34,10 @@ type snapshot struct {
 	version int
 }
 
-func newTerms() *terms {
+func newTerms(tank int) *terms {
 	return &terms{
 		values: map[*ir.Bound]*ir.Expr{}, shorthands: map[*ir.Bound]bool{}, snapshots: map[*ir.Bound]snapshot{},
-		declared: map[*ir.Bound]int{}, local: map[*ir.Def]bool{}, anonymous: map[*ir.Def]bool{}, opened: map[*ir.Bound]bool{},
+		declared: map[*ir.Bound]int{}, local: map[*ir.Def]bool{}, anonymous: map[*ir.Def]bool{}, tank: tank,
 		freeNames: map[*ir.Expr][]ir.Name{}, reduced: map[*ir.Expr]*ir.Expr{}, simplified: map[*ir.Bound]*ir.Expr{},
 	}
 }
