@@ -107,9 +107,7 @@ func (m Machine) validateAddress() error {
 // seat is where a node goes: a machine, and one of its processes.
 type seat struct{ machine, process int }
 
-// Place makes a new cluster. Groups lie on a ring of machines (or of hosts, on
-// one machine), each on neighbours, with their first nodes evenly spaced and in the middle.
-// So leaders are spread, and a host follows the same few peers that it leads.
+// Place makes a new cluster. On several machines its groups lie in cells, and on one they lie on a ring of hosts.
 // If the machines have zones, no zone gets a majority of a group.
 func Place(p Plan) (*Cluster, error) {
 	if err := p.validate(); err != nil {
@@ -159,34 +157,32 @@ func Place(p Plan) (*Cluster, error) {
 
 // seats places the nodes, by id.
 func (p Plan) seats() ([]seat, error) {
+	if len(p.Machines) == 0 {
+		return p.seatsOnOneMachine(), nil
+	}
 	limit, err := p.zoneLimit()
 	if err != nil {
 		return nil, err
 	}
-	ring := p.ring()
-	var seats []seat
-	for group := range p.Groups {
-		machines := make([]int, p.Replicas)
-		if len(ring) > 0 {
-			machines = p.machinesOf(group, ring, limit)
-		}
-		for index, machine := range machines {
-			s := seat{machine: machine, process: len(seats)}
-			if p.Layout == HostLayout && len(ring) > 0 {
-				s.process = group % p.Hosts
-			} else if p.Layout == HostLayout {
-				s.process = p.onRing(group, index, p.Hosts)
-			}
-			seats = append(seats, s)
-		}
-	}
-	return seats, nil
+	return p.seatsOnMachines(limit), nil
 }
 
-// onRing is a place on a ring of some size. Step 0 is that of the group's first node, and later steps go outwards from it.
-func (p Plan) onRing(group, step, size int) int {
+func (p Plan) seatsOnOneMachine() []seat {
+	seats := make([]seat, p.Groups*p.Replicas)
+	for id := range seats {
+		seats[id].process = id
+		if p.Layout == HostLayout {
+			seats[id].process = onRing(id/p.Replicas*p.Hosts/p.Groups, id%p.Replicas, p.Hosts)
+		}
+	}
+	return seats
+}
+
+// onRing is a place on a ring of some size. Step 0 is the middle, and later steps go outwards from it.
+// With each group's first node in the middle of its others, a host follows the same few peers that it leads.
+func onRing(middle, step, size int) int {
 	side := (step + 1) / 2 * (2*(step%2) - 1) // 0, 1, -1, 2, -2...
-	return (group*size/p.Groups + side + size) % size
+	return (middle + side + size) % size
 }
 
 func (p Plan) validate() error {

@@ -1,7 +1,6 @@
 package deploy
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -48,6 +47,14 @@ func (p Plan) validateZoneNames() error {
 // spare is how many nodes a group can lose and still have a majority.
 func spare(replicas int) int { return (replicas - 1) / 2 }
 
+// room is how many nodes of a group fit in some zones, with at most limit in each.
+func room(zones []zone, limit int) (nodes int) {
+	for _, z := range zones {
+		nodes += min(limit, len(z.machines))
+	}
+	return nodes
+}
+
 // zoneLimit is the most nodes of a group that go into one zone. If it can be, it is as many as the group can lose.
 // Otherwise a group of even size may have half its nodes in a zone, which is still no majority.
 func (p Plan) zoneLimit() (int, error) {
@@ -55,15 +62,9 @@ func (p Plan) zoneLimit() (int, error) {
 		return p.Replicas, nil
 	}
 	zones := p.zones()
-	room := func(limit int) (nodes int) {
-		for _, z := range zones {
-			nodes += min(limit, len(z.machines))
-		}
-		return nodes
-	}
 	half := p.Replicas / 2
 	for _, limit := range []int{spare(p.Replicas), half} {
-		if room(limit) >= p.Replicas {
+		if room(zones, limit) >= p.Replicas {
 			return limit, nil
 		}
 	}
@@ -77,35 +78,7 @@ func (p Plan) zoneLimit() (int, error) {
 	}
 	return 0, fmt.Errorf("a group of %d would have a majority in one zone: a zone may hold %d of its nodes, each on its own machine, "+
 		"so there is room for %d (of the machines, %s); add machines in another zone, or %s",
-		p.Replicas, half, room(half), strings.Join(sizes, ", "), without)
-}
-
-// ring orders the machines so that each zone's are evenly spaced. Those of one zone keep the order of the list.
-func (p Plan) ring() []int {
-	position := make([]float64, len(p.Machines))
-	var ring []int
-	for _, z := range p.zones() {
-		for i, machine := range z.machines {
-			position[machine] = (float64(i) + 0.5) / float64(len(z.machines))
-			ring = append(ring, machine)
-		}
-	}
-	slices.SortStableFunc(ring, func(a, b int) int { return cmp.Compare(position[a], position[b]) })
-	return ring
-}
-
-// machinesOf gives the machine of each node of a group. They are those nearest on the ring
-// to its first node's, but for any whose zone has limit nodes of the group already.
-func (p Plan) machinesOf(group int, ring []int, limit int) (machines []int) {
-	inZone := map[string]int{}
-	for step := 0; len(machines) < p.Replicas; step++ {
-		machine := ring[p.onRing(group, step, len(ring))]
-		if zone := p.Machines[machine].Zone; inZone[zone] < limit {
-			inZone[zone]++
-			machines = append(machines, machine)
-		}
-	}
-	return machines
+		p.Replicas, half, room(zones, half), strings.Join(sizes, ", "), without)
 }
 
 // FatalZones names the zones whose loss would leave some group without a majority.

@@ -63,7 +63,7 @@ func TestEqualZonesListedInBlocksGetEqualSharesAndFewPeers(t *testing.T) {
 		t.Fatal(err)
 	}
 	for host := range c.Hosts {
-		if nodes, peers := len(c.NodesOn(host)), len(c.Peers(host)); nodes != 15 || peers != 8 {
+		if nodes, peers := len(c.NodesOn(host)), len(c.Peers(host)); nodes != 15 || peers != 5 {
 			t.Errorf("host %d has %d nodes and %d peers", host, nodes, peers)
 		}
 	}
