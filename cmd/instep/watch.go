@@ -23,7 +23,7 @@ func (c *watchCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	} else if c.Share == nil {
-		runtime.GOMAXPROCS(1) // it does little, and more threads would only wake each other
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 4)) // it only stores streams, and more threads would wake each other
 		return watch.Run(ctx, m, c.Machine, slog.New(slog.NewTextHandler(out.Stderr, nil)))
 	}
 	watch.Yield()

@@ -7,8 +7,6 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
@@ -16,6 +14,7 @@ import (
 	"os"
 	"time"
 
+	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
@@ -30,6 +29,7 @@ func (s *server) openAdmin() error {
 	if err != nil {
 		return err
 	}
+	listener = mirror.Listener{Listener: listener}
 	if c.TLS.Peers {
 		config, err := c.TLS.Config(addr)
 		if err != nil {
@@ -136,8 +136,7 @@ func (s *server) report(ctx context.Context) *admin.Report {
 
 // fill adds to a report what the disk and the loop know, and sends it on.
 func (s *server) fill(ctx context.Context, report admin.Report, to chan<- *admin.Report) {
-	checked, _ := fs.ReadFile(s.config.Disk, wal.CheckedFile) // without it, nothing has been checked
-	_, _ = fmt.Sscan(string(checked), &report.Checked)
+	report.Checked = wal.Checked(s.config.Disk)
 	_ = s.do(ctx, func() { // the caller sees that nothing comes
 		report.Revision = s.config.Cluster.Revision
 		report.Recorded = s.host.Stats().Log.Position

@@ -7,86 +7,42 @@ import (
 	"time"
 
 	"instep/internal/engine/disk/mirror"
-	"instep/internal/engine/disk/wal"
-	"instep/internal/engine/host"
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/verdict"
 )
 
-// roomEvery is how often the copies that a host keeps are told their part of its disk budget.
-const roomEvery = time.Second
-
-// copying is a host's part in getting logs off their machines.
-type copying struct {
-	keeper   *mirror.Keeper
-	sender   *mirror.Sender // nil if the cluster makes no copies
-	nextRoom time.Duration
-}
-
-// openCopies makes the keeper, which must take copies and give them back while the host is still recovering.
-func (s *server) openCopies() (err error) {
+// openSource makes the source from which keepers get the log.
+func (s *server) openSource() {
 	c := s.config.Cluster
 	s.config.KeepUnchecked = !c.NoCheck
-	s.copies.keeper = mirror.NewKeeper(c, s.config.Host, s.config.Log)
-	s.closers = append(s.closers, s.copies.keeper.Stop)
-	if c.NoCopy {
+	if c.HasChecker() {
+		s.source = mirror.NewSource(s.config.Disk, len(c.NodesOn(s.config.Host)), c.NoCopy)
+		s.config.Copy = s.source
+		s.closers = append(s.closers, s.source.Close)
+	}
+}
+
+// startSource lets keepers subscribe, once the log is open.
+func (s *server) startSource() error {
+	if s.source == nil {
 		return nil
-	} else if s.copies.sender, err = mirror.NewSender(s.copies.keeper, s.config.Log); err != nil {
-		return err
 	}
-	s.config.Copy = s.copies.sender
-	s.closers = append(s.closers, s.copies.sender.Close)
-	return nil
-}
-
-// restoreTail takes back what a power cut took from the log. The host starts without it if need be.
-func (s *server) restoreTail() {
-	if s.copies.sender == nil {
-		return
+	// A supervisor starts the checker again, and then from the tool that came with this program.
+	if name := s.machine.Hosts[s.config.Host].Machine; name != "" {
+		go func() { _ = s.machine.StopOutdatedChecker(context.Background(), name) }() // the next host to start tries again
 	}
-	if size, err := s.copies.sender.RestoreTail(); err != nil {
-		s.config.Log.Warn("cannot take the end of the log back from its copy", "error", err)
-	} else if size > 0 {
-		s.config.Log.Info("took the end of the log back from its copy", "bytes", size)
-	}
-}
-
-// settle recovers the host and writes checkpoints. Like any first recovery after a power cut, it is the last chance to take the tail back.
-func (s *server) settle() error {
-	if err := s.openCopies(); err != nil {
-		return err
-	}
-	s.restoreTail()
-	return host.Settle(s.config)
-}
-
-func (s *server) startCopying() {
-	if s.copies.sender != nil {
-		s.copies.sender.Start()
-	}
-}
-
-// inviteChecks makes the file in which the checker says how far it has come.
-func (s *server) inviteChecks() {
-	if err := wal.InviteChecks(s.config.Cluster.DataDir(s.config.Host)); err != nil {
-		s.config.Log.Warn("cannot be told how far the log has been checked", "error", err)
-	}
-}
-
-// shareDisk is called after each iteration.
-func (s *server) shareDisk() {
-	if now := s.config.Net.Now(); now >= s.copies.nextRoom {
-		s.copies.nextRoom = now + roomEvery
-		s.copies.keeper.SetRoom(s.host.Stats().Log.Spare)
-	}
+	return s.source.Start()
 }
 
 // handleChecking adds the paths of keepers and checkers. They are POSTs, so the clients' password does not open them.
 func (s *server) handleChecking(mux *http.ServeMux) {
 	c := s.machine.Cluster
-	mux.Handle("POST "+mirror.Prefix, s.copies.keeper.Handler())
+	mux.Handle("POST "+mirror.FilesPath, mirror.FilesHandler(mirror.Files(c)))
+	if s.source != nil {
+		mux.Handle("POST "+mirror.StreamPath, s.source)
+	}
 	mux.Handle("POST "+admin.ReportPath, endpoint(func(_ context.Context, r verdict.Report) (bool, error) {
-		return true, verdict.Store(c, c.Hosts[s.config.Host].Machine, &r)
+		return true, verdict.Store(c, &r)
 	}))
 	mux.Handle("POST "+admin.ReportsPath, endpoint(func(_ context.Context, query admin.ReportsQuery) ([]*verdict.Report, error) {
 		reports := slices.DeleteFunc(verdict.LoadAll(c), func(r *verdict.Report) bool { return query.Share >= 0 && r.Share != query.Share })
@@ -105,9 +61,11 @@ func (s *server) handleChecking(mux *http.ServeMux) {
 // checking adds the metrics of the copy, and of the verdict on the groups that have nodes on this host.
 func (p *page) checking(s *server) {
 	c := s.machine.Cluster
-	p.gauge("copy_kept_bytes", "Bytes that the host keeps of other hosts' logs.", float64(s.copies.keeper.Kept()))
-	if s.copies.sender != nil && len(mirror.Keepers(c, s.config.Host)) > 0 {
-		p.gauge("copy_live", "1 if another host gets each block of the log as it is written.", flag01(s.copies.sender.Live()))
+	if c.HostsOf(c.Hosts[s.config.Host].Machine)[0] == s.config.Host {
+		p.gauge("copy_kept_bytes", "Bytes of copies of logs on the machine. Only its first host reports it.", float64(mirror.KeptBytes(c)))
+	}
+	if !c.NoCopy {
+		p.gauge("copy_live", "1 if a keeper gets each block of the log as it is written.", flag01(s.source.Live()))
 	}
 	if c.NoCheck {
 		return

@@ -19,6 +19,7 @@ import (
 	"instep/internal/engine/clients/front"
 	"instep/internal/engine/clients/port"
 	"instep/internal/engine/clients/quota"
+	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/host"
 	"instep/internal/engine/network/hints"
@@ -53,7 +54,7 @@ type server struct {
 	policy  front.Policy
 
 	memory *budget.Gauge
-	copies copying
+	source *mirror.Source // nil if nobody reads the log
 
 	clientNet netio.Net
 	seats     *quota.Clients
@@ -135,7 +136,6 @@ func (s *server) serve() error {
 		}
 		s.sampleHealth()
 		s.watchTroubles()
-		s.shareDisk()
 		for len(s.calls) > 0 {
 			s.joinClients()
 			(<-s.calls)()
@@ -203,16 +203,14 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 			}
 		}
 	}
-	if err = s.openCopies(); err == nil {
-		err = s.openAdmin()
-	}
+	s.openSource()
+	err = s.openAdmin()
 	if err == nil && slices.ContainsFunc(d.Settings, func(r node.Settings) bool { return protocol.ByName[r.Protocol] != nil }) {
 		if s.gossip, err = hints.Spread(s.leaders, c, id, s.listenAddr(c.Hosts[id].Peer), s.health.ailments); err == nil {
 			s.closers = append(s.closers, s.gossip.Close)
 		}
 	}
 	if err == nil {
-		s.restoreTail()
 		err = s.takeOver(ctx)
 	}
 	if err == nil && s.config.Found {
@@ -223,8 +221,7 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 	}
 	s.config.MaxRun = maxRun
 	if s.host, err = host.New(s.config); err == nil {
-		s.startCopying()
-		s.inviteChecks()
+		err = s.startSource()
 		s.followMemory()
 		s.startAdvice()
 		s.config.Log.Info("started", "pid", os.Getpid(), "took", time.Since(s.started))
@@ -340,9 +337,6 @@ func (s *server) reconfigure(c *deploy.Cluster) error {
 	s.config.Cluster = c
 	for _, r := range s.routers {
 		r.Reconfigure(c)
-	}
-	if s.copies.sender != nil {
-		s.copies.sender.Reconfigure(c)
 	}
 	if s.gossip != nil {
 		s.gossip.Reconfigure(c)

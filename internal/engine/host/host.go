@@ -58,6 +58,18 @@ type Options struct {
 	MaxRun time.Duration
 }
 
+// Copy takes a host's log off its machine. No call waits.
+type Copy interface {
+	wal.Copy
+	// Sent is given each message that leaves the host, after its block. Received is given each that comes.
+	Sent(slot int, body []byte)
+	Received(slot int, body string)
+	// Send hands the network the blocks that caused the messages so far. The host calls it before it sends those.
+	Send()
+	// Tick hands the network all blocks. No later one will have this clock, or a lower one.
+	Tick(clock uint64)
+}
+
 // Config is what a host needs.
 type Config struct {
 	Options
@@ -69,7 +81,7 @@ type Config struct {
 	Net   netio.Net
 	Disk  wal.Disk
 	// Copy, if set, takes the log off the machine.
-	Copy wal.Copy
+	Copy Copy
 	// Frontend opens a node's port, which is an index into the schema's resources.
 	// A port without one has no clients.
 	Frontend func(n deploy.Node, res int) (port.Frontend, error)

@@ -131,7 +131,9 @@ func (h *Host) gather() error {
 func (h *Host) tick() {
 	h.log.Tick(h.now)
 	h.watchDisk()
-	h.sendCopy()
+	if h.Copy != nil {
+		h.Copy.Tick(max(h.log.Clock(), h.wallClock()-1))
+	}
 	if !h.log.Flushing() {
 		h.admitted = 0
 	}
@@ -257,7 +259,7 @@ func (h *Host) record(members []*member) error {
 			h.log.Disarm(m.slot)
 		}
 		if !begun {
-			clock := uint64(h.epoch + h.now.Microseconds())
+			clock := h.wallClock()
 			if h.mesh != nil {
 				clock = max(clock, h.mesh.Clock()+1)
 			}
@@ -271,6 +273,9 @@ func (h *Host) record(members []*member) error {
 	}
 	return h.log.End()
 }
+
+// wallClock is the least clock that the next block can have.
+func (h *Host) wallClock() uint64 { return uint64(h.epoch + h.now.Microseconds()) }
 
 func (h *Host) emit(members []*member) {
 	h.sendOutbox()
@@ -287,7 +292,7 @@ func (h *Host) emit(members []*member) {
 	h.mesh.Flush()
 }
 
-// sendCopy lets the blocks so far leave the machine. They must go before any message that they caused. Those that caused only replies wait for a tick.
+// sendCopy lets blocks leave the machine ahead of the messages that they caused. Those that caused only replies wait for a tick.
 func (h *Host) sendCopy() {
 	if h.Copy != nil {
 		h.Copy.Send()

@@ -156,9 +156,16 @@ func (m *member) Replies(res int, run *port.Run) {
 func (m *member) send(e *link.Envelope, body []byte) {
 	e.Group = m.place.Group
 	e.From = m.place.Index
-	if h, to := m.host, m.hosts[e.To]; to == h.Host {
+	h := m.host
+	to := m.hosts[e.To]
+	if to == h.Host {
 		receiver{h}.Receive(to, e, string(body))
-	} else if m.kinds[e.Resource] == toLink && m.postpones(body) {
+		return
+	}
+	if h.Copy != nil {
+		h.Copy.Sent(m.slot, body)
+	}
+	if m.kinds[e.Resource] == toLink && m.postpones(body) {
 		h.outbox.add(to, e, body)
 	} else {
 		h.mesh.Send(to, e, body, m.kinds[e.Resource] == toLink)
@@ -170,6 +177,7 @@ type receiver struct{ *Host }
 
 // Receive implements link.Receiver.
 func (r receiver) Receive(from int, e *link.Envelope, body string) bool {
+	isAsSent := from != r.Host.Host && r.dialects == nil
 	if r.dialects != nil {
 		var readable bool
 		body, readable = r.translate(from, e, body)
@@ -196,6 +204,9 @@ func (r receiver) Receive(from int, e *link.Envelope, body string) bool {
 		r.stats.Overflowed++
 	case !m.Deliver(e.Resource, e.From, e.Lane, node.Message{Nonce: e.Nonce, Seq: e.Seq, Body: body}):
 		r.stats.Overflowed++
+	}
+	if r.Copy != nil && isAsSent {
+		r.Copy.Received(m.slot, body)
 	}
 	m.activate()
 	return true

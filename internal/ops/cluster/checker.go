@@ -3,6 +3,7 @@ package cluster
 import (
 	"bytes"
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"time"
@@ -13,7 +14,7 @@ import (
 )
 
 // setChecking applies the options that are about the checker and the copies.
-func (f *Folder) setChecking(o Options) error {
+func (f *Folder) setChecking(ctx context.Context, o Options) error {
 	noCheck := f.NoCheck
 	noCopy := f.NoCopy
 	if o.Check != nil {
@@ -23,17 +24,18 @@ func (f *Folder) setChecking(o Options) error {
 		f.NoCopy = !*o.Copy
 	}
 	if f.NoCheck != noCheck || f.NoCopy != noCopy {
-		if err := f.Save(); err != nil {
+		// The checker reads these settings when it starts.
+		if err := errors.Join(f.Save(), f.Stop(ctx, machine.Halt, machine.CheckerLock(""))); err != nil {
 			return err
 		}
 	}
-	if o.Tool == "" || f.NoCheck {
+	if o.Tool == "" || !f.HasChecker() {
 		return nil
 	}
 	return f.installTool(o.Tool)
 }
 
-// installTool puts a program into the folder as its checker. A checker that is running gives its next worker the new one.
+// installTool puts a program into the folder as its checker.
 func (f *Folder) installTool(program string) error {
 	tool, err := os.ReadFile(program)
 	if err != nil {
@@ -46,10 +48,10 @@ func (f *Folder) installTool(program string) error {
 	return deploy.WriteFile(f.Tool(), tool, 0o700)
 }
 
-// startChecker starts the checker of a cluster on one machine, and returns once Down would find it. If checking is off, it stops it.
+// startChecker starts the checker of a cluster on one machine, and returns once Down would find it.
 func (f *Folder) startChecker(ctx context.Context) error {
-	if f.NoCheck {
-		return f.Stop(ctx, machine.Halt, machine.CheckerLock(""))
+	if err := f.StopOutdatedChecker(ctx, ""); err != nil {
+		return err
 	}
 	p, err := f.StartChecker("")
 	for p != nil {

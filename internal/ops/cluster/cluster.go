@@ -74,12 +74,15 @@ func (f *Folder) Down(ctx context.Context) (int, error) {
 	if err := f.Stop(ctx, machine.Halt, slices.Compact(supervisors)...); err != nil {
 		return 0, err
 	}
-	for _, h := range f.Hosts {
-		if lock := machine.CheckerLock(h.Machine); !slices.Contains(hosts, lock) {
-			hosts = append(hosts, lock)
-		}
+	if err := f.Stop(ctx, machine.Halt, hosts...); err != nil {
+		return running, err
 	}
-	return running, f.Stop(ctx, machine.Halt, hosts...)
+	// The checkers stop last, so that they get the ends of the logs.
+	var checkers []string
+	for _, h := range f.Hosts {
+		checkers = append(checkers, machine.CheckerLock(h.Machine))
+	}
+	return running, f.Stop(ctx, machine.Halt, slices.Compact(checkers)...)
 }
 
 // Remove stops the cluster and deletes its folder and its witnesses.

@@ -65,7 +65,7 @@ func prepare(ctx context.Context, o Options) (f *Folder, unlock func(), err erro
 		err = f.setBudgets(o.Plan)
 	}
 	if err == nil {
-		err = errors.Join(f.resolveChange(), f.setChecking(o))
+		err = errors.Join(f.resolveChange(), f.setChecking(ctx, o))
 	}
 	if err == nil && built != nil {
 		err = f.install(ctx, o, built)

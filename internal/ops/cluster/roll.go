@@ -55,7 +55,7 @@ func (r *roller) run(ctx context.Context) error {
 	if err := r.requireKnownVersions(r.Status(ctx)); err != nil {
 		return err
 	}
-	if err := r.renewTool(r.Tool); err != nil {
+	if err := r.renewTool(ctx, r.Tool); err != nil {
 		return err
 	}
 	if err := r.begin(); err != nil {
@@ -89,11 +89,15 @@ func (r *roller) requireKnownVersions(s *Status) error {
 }
 
 // renewTool makes a program the folder's checker, since an older one may be unable to read the target.
-func (r *roller) renewTool(program string) (err error) {
-	if program == "" || r.NoCheck {
+func (r *roller) renewTool(ctx context.Context, program string) (err error) {
+	if program == "" || !r.HasChecker() {
 		return nil
-	} else if err := r.installTool(program); err != nil || r.Local() {
+	}
+	if err := r.installTool(program); err != nil {
 		return err
+	}
+	if r.Local() {
+		return r.startChecker(ctx)
 	}
 	r.toolSum = r.versions().ToolSum()
 	r.tool, err = r.versions().PackTool()

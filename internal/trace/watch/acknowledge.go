@@ -27,7 +27,7 @@ func Acknowledge(ctx context.Context, c *deploy.Cluster) (failures int, err erro
 			Findings: verdict.Findings{Result: verdict.None, Events: failed.Events},
 		}
 		if failed.Machine == "" {
-			err = verdict.Store(c, "", next)
+			err = verdict.Store(c, next)
 		} else {
 			err = publishToCheckers(ctx, client, shares[failed.Share], next)
 		}

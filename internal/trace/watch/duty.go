@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/verdict"
@@ -33,8 +34,9 @@ const (
 // duty is one share that a machine may have to check.
 type duty struct {
 	*checker
-	share verdict.Share
-	rank  int
+	share  verdict.Share
+	rank   int
+	keeper *mirror.Keeper // nil until its copies have been opened
 
 	report   *verdict.Report // nil while another machine checks the share
 	advanced bool            // a worker has added to the report
@@ -56,12 +58,19 @@ type duty struct {
 
 func (d *duty) run(ctx context.Context) {
 	defer d.calls.Wait()
+	defer d.closeKeeper()
 	defer d.stopWorker()
 	for ctx.Err() == nil {
-		if !d.isTurn() {
+		isTurn := d.isTurn()
+		if !isTurn {
 			d.stopWorker()
 			d.report = nil
-		} else if err := d.step(ctx); err != nil {
+		}
+		err := d.keep(isTurn)
+		if err == nil && isTurn {
+			err = d.step(ctx)
+		}
+		if err != nil {
 			d.log.Warn("cannot check", "share", d.share.ID, "error", err)
 		}
 		d.await(ctx)
@@ -104,8 +113,8 @@ func (d *duty) isTurn() bool {
 }
 
 func (d *duty) step(ctx context.Context) error {
-	if err := d.refreshClient(); err != nil {
-		return err
+	if d.NoCheck {
+		return d.showLife(ctx)
 	}
 	if d.report == nil || d.isAcknowledged() || d.isOvertaken(0) {
 		d.stopWorker()
@@ -123,7 +132,7 @@ func (d *duty) step(ctx context.Context) error {
 	if !news && time.Since(d.sent) < reportEvery || d.isShadowing() {
 		return nil
 	}
-	return d.publish(ctx)
+	return d.publish(ctx, *d.report)
 }
 
 // isAcknowledged reports whether an operator has asked the check to go past its failure.
@@ -178,7 +187,7 @@ func (d *duty) takeOver(ctx context.Context) error {
 		best = &verdict.Report{Share: d.share.ID, Findings: verdict.Findings{Result: verdict.None}}
 	}
 	if best.Rank > d.rank && time.Since(best.Sent) < verdict.Stale {
-		if err := verdict.Store(d.Cluster, d.name, best); err != nil {
+		if err := verdict.Store(d.Cluster, best); err != nil {
 			return err
 		}
 	}
@@ -196,6 +205,7 @@ func (d *duty) takeOver(ctx context.Context) error {
 		}
 	}
 	d.report = best
+	d.keeper.Release(best.Pins)
 	d.log.Info("checking", "share", d.share.ID, "groups", len(d.share.Groups), "rank", d.rank)
 	return nil
 }
@@ -229,15 +239,14 @@ func (d *duty) adopt(u *update) {
 		d.report = nil
 		return
 	}
+	d.keeper.Pin(u.Pins, u.Until)
 	// A new worker replays some of what had been checked, which is no step back.
 	if u.Result != verdict.Fail && u.Until.Before(d.report.Until) {
 		d.report.Problem = u.Problem
 		return
 	}
-	for host, place := range d.report.Checked {
-		if _, known := u.Checked[host]; !known && u.Checked != nil {
-			u.Checked[host] = place
-		}
+	if len(u.Pins) > 0 {
+		d.oldCopies.Do(func() { mirror.RemoveOldCopies(d.Cluster) })
 	}
 	d.report.Findings = u.Findings
 	d.report.Problem = u.Problem
@@ -282,6 +291,7 @@ func (d *duty) start() {
 	d.evicted.Store(0)
 	d.startAt = time.Now()
 	d.design = d.designHash()
+	d.keeper.Prepare()
 	p, err := startWorker(d.Tool(), d.spareMemory()/4*3, "watch", "--dir", d.Dir, "--machine="+d.name,
 		"--share", strconv.Itoa(d.share.ID), "--skip-failure="+strconv.FormatBool(d.report.Skips))
 	if err != nil {
@@ -313,18 +323,22 @@ func (d *duty) fit(room int64) int64 {
 }
 
 // publish stores the report here, and sends it to the other machines. One that is slow to answer misses some.
-func (d *duty) publish(ctx context.Context) error {
+// Hosts are told its pins once it is on a second machine.
+func (d *duty) publish(ctx context.Context, r verdict.Report) error {
 	d.sent = time.Now()
-	r := *d.report
 	r.Sent = d.sent
+	audience := d.share.Audience(d.Cluster)
+	if len(audience) == 1 {
+		d.keeper.Release(r.Pins)
+	}
 	if d.name == "" {
-		return verdict.Store(d.Cluster, d.name, &r)
+		return verdict.Store(d.Cluster, &r)
 	}
 	if marks, _ := os.ReadFile(marksFile(d.Cluster, d.name, d.share.ID)); json.Valid(marks) {
 		r.Marks = marks
 	}
 	client := d.client
-	for _, name := range d.share.Audience(d.Cluster) {
+	for _, name := range audience {
 		if name == d.name {
 			continue
 		} else if _, busy := d.calling.LoadOrStore(name, true); busy {
@@ -332,8 +346,10 @@ func (d *duty) publish(ctx context.Context) error {
 		}
 		d.calls.Go(func() {
 			defer d.calling.Delete(name)
-			_ = client.Publish(ctx, name, &r) // there is another in a second
+			if client.Publish(ctx, name, &r) == nil { // or else there is another in a second
+				d.keeper.Release(r.Pins)
+			}
 		})
 	}
-	return verdict.Store(d.Cluster, d.name, &r)
+	return verdict.Store(d.Cluster, &r)
 }

@@ -27,7 +27,7 @@ func TestACheckerThatHasJustStoppedClosesNoGap(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.Dir = t.TempDir()
-	if err := verdict.Store(c, "", &verdict.Report{Sent: time.Now().Add(time.Hour)}); err != nil {
+	if err := verdict.Store(c, &verdict.Report{Sent: time.Now().Add(time.Hour)}); err != nil {
 		t.Fatal(err)
 	}
 	if MayClose(c, make([]verify.Gap, 1)) {

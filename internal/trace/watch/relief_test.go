@@ -43,7 +43,7 @@ func (d *duty) hear(t *testing.T, reports ...*verdict.Report) {
 	err := os.RemoveAll(verdict.Dir(d.Cluster))
 	for _, r := range reports {
 		if err == nil {
-			err = verdict.Store(d.Cluster, d.name, r)
+			err = verdict.Store(d.Cluster, r)
 		}
 		if err == nil {
 			err = os.Chtimes(fmt.Sprintf("%s/share-%d.json", verdict.Dir(d.Cluster), r.Share), time.Time{}, time.Now().Add(time.Hour))

@@ -1,7 +1,7 @@
 // Package watch checks a cluster's recording while it runs.
 //
-// Each machine has one checker, which is a small process. For each share that is its turn to check, it runs a
-// worker, which replays the share's logs from wherever they are. The checker sends the worker's findings on to other
+// Each machine has one checker, which is a small process. For each share that is its turn to check, it keeps copies
+// of the share's logs, and runs a worker that replays those. The checker sends the worker's findings on to other
 // machines, takes over a share whose reports have stopped, and kills its workers when the hosts need the memory.
 // Nothing is agreed: two machines that check one share for a while only waste some work.
 package watch
@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/process/budget"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
@@ -38,10 +39,12 @@ const (
 // checker is one machine's.
 type checker struct {
 	machine.Machine
-	name    string
-	log     *slog.Logger
-	started time.Time
-	duties  []*duty
+	name      string
+	log       *slog.Logger
+	started   time.Time
+	duties    []*duty
+	disk      *mirror.Room
+	oldCopies sync.Once // deletes those of an earlier release, once the check has moved past them
 
 	mu   sync.Mutex
 	room int64 // the memory that the hosts leave to the workers
@@ -59,7 +62,7 @@ func Run(ctx context.Context, m machine.Machine, name string, log *slog.Logger) 
 	}
 	defer lock.Release()
 	lock.ObeyStop()
-	c := &checker{Machine: m, name: name, log: log, started: time.Now()}
+	c := &checker{Machine: m, name: name, log: log, started: time.Now(), disk: mirror.NewRoom(m.Cluster, name)}
 	for _, share := range verdict.Shares(m.Cluster) {
 		if rank := slices.Index(share.Checkers, name); rank >= 0 {
 			c.duties = append(c.duties, &duty{checker: c, share: share, rank: rank})

@@ -1,160 +1,284 @@
 package mirror
 
 import (
+	"cmp"
+	"context"
+	"encoding/json"
 	"errors"
-	"io"
 	"io/fs"
 	"log/slog"
 	"net"
 	"os"
-	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
-	"instep/internal/engine/disk/record"
+	"golang.org/x/sys/unix"
+
 	"instep/internal/engine/disk/wal"
+	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/verdict"
 )
 
 const (
-	// partial is the pattern of a file's name until it is whole.
-	partial = "arriving-*.tmp"
-	// firstRoom is how much the copies may grow before the host has worked out its disk budget.
-	firstRoom = 1 << 30
+	// A host is dialled again after a pause that doubles between these.
+	minRedial = 10 * time.Millisecond
+	maxRedial = 200 * time.Millisecond
+	// A stream ends after hostSilence without a byte, or after starveTime without a message from its sender.
+	hostSilence = 2 * time.Second
+	starveTime  = time.Second
+	// adviseEvery is the longest time between two pieces of advice, and upkeepEvery that between two calls of Upkeep.
+	adviseEvery = time.Second
+	upkeepEvery = 250 * time.Millisecond
+	// Bytes are off their machine once this one's kernel has them, and waking for each block would cost more than all
+	// the rest. So a stream is read when wakeBytes have come, or after busyPause, or after idlePause if little is coming.
+	wakeBytes = 256 << 10
+	busyBytes = 1 << 10
+	busyPause = 20 * time.Millisecond
+	idlePause = 100 * time.Millisecond
+	// maxLead is the most for Task.Lead.
+	maxLead = 2 << 30
 )
 
-// Keeper holds the copies that other hosts send to one host.
+// Keeper runs the copiers of one share on this machine.
 type Keeper struct {
-	cluster  *deploy.Cluster
-	host     int
-	dir      string
-	log      *slog.Logger
-	room     atomic.Int64 // the most that all copies may take
-	kept     atomic.Int64 // what they took at the last look, with the next segment
-	arriving atomic.Int64 // the size of the last segment that began to arrive
-
-	mu         sync.Mutex // also held while files are deleted
-	intakes    map[LogID]*intake
-	superseded map[LogID]bool // the copies that their hosts have released
-	closed     bool
-	reported   string // the last error that was logged
+	cluster *deploy.Cluster
+	share   verdict.Share
+	others  []string // the machines that may keep the share too
+	room    *Room
+	log     *slog.Logger
+	client  atomic.Pointer[admin.Client]
+	copiers map[int]*Copier // by host
+	streams map[int]func()  // by host: ends its streams, and waits for that
 }
 
-// copyState is what a keeper holds of one log.
-type copyState struct {
-	Empty       bool          `json:"empty,omitempty"`
-	Start       int64         `json:"start"`
-	End         record.Cursor `json:"end"` // only in the answer to streamPath; zero if it has nothing
-	Checkpoints []file        `json:"checkpoints"`
-	Limit       int64         `json:"limit"`           // the most bytes that the copy may take
-	Hasty       bool          `json:"hasty,omitempty"` // the log grows too fast for checkpoints to be of use
-
-	conn net.Conn // the sender's end of the stream
-}
-
-// NewKeeper makes a host's keeper.
-func NewKeeper(c *deploy.Cluster, host int, log *slog.Logger) *Keeper {
-	k := &Keeper{cluster: c, host: host, dir: Dir(c, host), log: log, intakes: map[LogID]*intake{}, superseded: map[LogID]bool{}}
-	k.room.Store(k.count(k.stored()) + firstRoom)
-	return k
-}
-
-// SetRoom says how many bytes all the copies may take. It does not wait for the disk.
-func (k *Keeper) SetRoom(bytes int64) {
-	if before := k.room.Swap(bytes); bytes < before && bytes < k.kept.Load() {
-		go k.makeRoom()
+// OpenKeeper takes over a machine's copies of a share. It streams nothing before Keep. One goroutine calls its methods.
+func OpenKeeper(c *deploy.Cluster, machine string, share verdict.Share, room *Room, log *slog.Logger) (*Keeper, error) {
+	k := &Keeper{cluster: c, share: share, room: room, log: log, copiers: map[int]*Copier{}, streams: map[int]func(){}}
+	k.others = slices.DeleteFunc(slices.Clone(share.Checkers), func(name string) bool { return name == machine })
+	task := Task{
+		Dir: c.Dir, Share: share.ID, Retain: cmp.Or(c.RetainMiB<<20, wal.DefaultRetain),
+		Lead: min(cmp.Or(c.DiskMiB<<20/2, maxLead), maxLead), Unchecked: c.NoCheck, Bodies: new(Bodies),
 	}
-}
-
-// Kept implements wal.Copy.
-func (k *Keeper) Kept() int64 { return k.kept.Load() }
-
-// Stop takes what has arrived, and ends the streams.
-func (k *Keeper) Stop() {
-	k.mu.Lock()
-	k.closed = true
-	var intakes []*intake
-	for _, in := range k.intakes {
-		intakes = append(intakes, in)
-	}
-	k.mu.Unlock()
-	for _, in := range intakes {
-		in.end()
-	}
-}
-
-// admit makes a connection the one that feeds a copy, once the one before has ended. It gives nil if the keeper has stopped.
-func (k *Keeper) admit(id LogID, conn net.Conn) *intake {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	for k.intakes[id] != nil {
-		before := k.intakes[id]
-		k.mu.Unlock()
-		before.end()
-		k.mu.Lock()
-	}
-	if k.closed {
-		return nil
-	}
-	delete(k.superseded, id)
-	k.intakes[id] = &intake{keeper: k, id: id, dir: filepath.Join(k.dir, id.folder()), conn: conn, done: make(chan struct{})}
-	return k.intakes[id]
-}
-
-func (k *Keeper) dismiss(in *intake) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	delete(k.intakes, in.id)
-	close(in.done)
-}
-
-// report logs why a stream ended, if that was for a file, and is news.
-func (k *Keeper) report(id LogID, err error) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if failure, ok := errors.AsType[*fs.PathError](err); ok && failure.Err.Error() != k.reported {
-		k.reported = failure.Err.Error()
-		k.log.Warn("cannot keep a copy of another host's log", "of", id.Host, "error", err)
-	}
-}
-
-// state describes a copy, but for its end.
-func (k *Keeper) state(id LogID) copyState {
-	limit := k.roomFor(id)
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	c := k.inspect(id)
-	held := copyState{Checkpoints: c.checkpoints, Limit: limit, Hasty: c.hasty, Empty: true}
-	if first := firstHeader(os.DirFS(c.dir), c.segments); first != nil {
-		held.Start = first.Start.Position
-		held.Empty = false
-	}
-	return held
-}
-
-// takeFile adds to a copy a checkpoint, or the segment before its first.
-func (k *Keeper) takeFile(id LogID, name string, content io.Reader, size int64) error {
-	number, isSegment := record.SegmentNumber(name)
-	if _, isCheckpoint := record.CheckpointOf(name); !isSegment && !isCheckpoint {
-		return errors.New("that is no part of a log")
-	} else if size > k.roomFor(id)/2 {
-		return errors.New("it has no room for the file")
-	}
-	dir := filepath.Join(k.dir, id.folder())
-	f, err := os.CreateTemp(dir, partial)
-	if err != nil {
+	var mu sync.Mutex
+	failures := admin.Each(share.Hosts, func(host int) error {
+		task := task
+		task.Host = host
+		for slot, n := range c.NodesOn(host) {
+			if slices.Contains(share.Groups, n.Group) {
+				task.Slots = append(task.Slots, slot)
+			}
+		}
+		copier, err := OpenCopier(task)
+		mu.Lock()
+		defer mu.Unlock()
+		k.copiers[host] = copier
 		return err
+	})
+	for _, err := range failures {
+		return nil, err
 	}
-	defer func() { _ = os.Remove(f.Name()) }() // unless it has its name by then
-	// The file is flushed before it gets its name, since a torn one would be taken for damage.
-	if err := errors.Join(wal.CopyPaced(f, content), f.Close()); err != nil {
-		return err
+	for _, copier := range k.copiers {
+		room.add(copier)
 	}
-	defer k.makeRoom()
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if held := k.inspect(id).segments; isSegment && (len(held) == 0 || held[0].number() != number+1) {
-		return errors.New("the copy no longer begins after that segment")
+	return k, nil
+}
+
+// Keep streams these hosts of the share from now on, and no others. It reaches them with a client.
+func (k *Keeper) Keep(hosts []int, client *admin.Client) {
+	k.client.Store(client)
+	var stopping sync.WaitGroup
+	for host, copier := range k.copiers {
+		stop := k.streams[host]
+		switch isWanted := slices.Contains(hosts, host); {
+		case isWanted && stop == nil:
+			k.streams[host] = k.start(copier)
+		case !isWanted && stop != nil:
+			delete(k.streams, host)
+			stopping.Go(stop)
+		case !isWanted:
+			copier.Retire()
+		}
 	}
-	return os.Rename(f.Name(), filepath.Join(dir, name))
+	stopping.Wait()
+}
+
+// Close takes what has arrived, and ends the streams.
+func (k *Keeper) Close() { k.Keep(nil, k.client.Load()) }
+
+// Pin is Copier.Pin for each host.
+func (k *Keeper) Pin(pins map[int]Pin, judged time.Time) {
+	for host, pin := range pins {
+		if copier := k.copiers[host]; copier != nil {
+			copier.Pin(pin, uint64(max(judged.UnixMicro(), 0)))
+		}
+	}
+}
+
+// Release is Copier.Release for each host. Any goroutine may call it.
+func (k *Keeper) Release(pins map[int]Pin) {
+	for host, copier := range k.copiers {
+		copier.Release(pins[host])
+	}
+}
+
+// Prepare is Copier.Prepare for each host.
+func (k *Keeper) Prepare() {
+	for _, copier := range k.copiers {
+		copier.Prepare()
+	}
+}
+
+func (k *Keeper) start(c *Copier) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { k.subscribe(ctx, c) })
+	running.Go(func() { k.upkeep(ctx, c) })
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// complain logs an error of this machine's disk, unless it is the last one again.
+func (k *Keeper) complain(c *Copier, err error, last *string) {
+	failure, isOfDisk := errors.AsType[*fs.PathError](err)
+	if isOfDisk && !errors.Is(err, fs.ErrNotExist) && failure.Err.Error() != *last {
+		*last = failure.Err.Error()
+		k.log.Warn("cannot keep a copy of a host's log", "share", c.Share, "host", c.Host, "error", err)
+	}
+}
+
+func sleep(ctx context.Context, pause time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(pause):
+	}
+}
+
+func (k *Keeper) upkeep(ctx context.Context, c *Copier) {
+	var complaint string
+	for sleep(ctx, busyPause); ctx.Err() == nil; sleep(ctx, upkeepEvery) {
+		client := k.client.Load()
+		var others []fs.FS
+		for _, name := range k.others {
+			others = append(others, FilesAt(ctx, client, k.cluster.HostsOf(name)))
+		}
+		files := FilesAt(ctx, client, []int{c.Host})
+		if k.cluster.Hosts[c.Host].Machine == "" {
+			files = Files(k.cluster)
+		}
+		k.complain(c, c.Upkeep(files, others, k.room.Pressure()), &complaint)
+	}
+}
+
+// subscribe keeps a stream going until ctx ends.
+func (k *Keeper) subscribe(ctx context.Context, c *Copier) {
+	var complaint string
+	for pause := minRedial; ctx.Err() == nil; sleep(ctx, pause) {
+		began := time.Now()
+		k.complain(c, k.session(ctx, c), &complaint)
+		pause = min(2*pause, maxRedial)
+		if time.Since(began) > maxRedial {
+			pause = minRedial
+		}
+	}
+	k.complain(c, c.Unreachable(), &complaint)
+}
+
+// session is one stream.
+func (k *Keeper) session(ctx context.Context, c *Copier) error {
+	// Once the stream has begun it outlives ctx for a moment, to take what has arrived.
+	connection, hangUp := context.WithCancel(context.Background())
+	defer hangUp()
+	outlive := context.AfterFunc(ctx, hangUp)
+	request, _ := json.Marshal(c.Request()) // its types cannot fail
+	conn, answer, err := k.client.Load().Stream(connection, c.Host, StreamPath, request)
+	outlive()
+	var grant Grant
+	if err != nil || json.Unmarshal(answer, &grant) != nil {
+		return c.Unreachable()
+	}
+	if err := c.Begin(grant); err != nil {
+		return errors.Join(err, c.End(false))
+	}
+	wakeAt(conn, wakeBytes)
+	byHost, err := k.receive(ctx, c, conn)
+	return errors.Join(err, c.End(byHost))
+}
+
+// isThin reports whether messages should be left out of the share's streams. That saves the network's bytes for a little
+// processor time, so it is not done on one machine.
+func (k *Keeper) isThin() bool {
+	for _, c := range k.copiers {
+		if !c.IsLive() || len(k.others) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// receive stores a stream until it ends, and reports whether it was the host's end that did.
+func (k *Keeper) receive(ctx context.Context, c *Copier, conn net.Conn) (byHost bool, _ error) {
+	var told Advice
+	var toldAt time.Time
+	heard := time.Now()
+	fed := heard
+	for pause := busyPause; ; {
+		isLast := ctx.Err() != nil
+		if advice := (Advice{c.Released(), k.isThin()}); advice != told || time.Since(toldAt) >= adviseEvery {
+			told = advice
+			toldAt = time.Now()
+			_ = conn.SetWriteDeadline(toldAt.Add(adviseEvery))
+			_ = json.NewEncoder(conn).Encode(advice) // what has arrived is still to be read
+		}
+		if c.Paused() && !isLast {
+			sleep(ctx, idlePause)
+			heard = time.Now()
+			continue
+		}
+		arrived, readErr, err := receiveFor(c, conn, pause)
+		now := time.Now()
+		if arrived > 0 {
+			heard = now
+		}
+		if !c.Starved() {
+			fed = now
+		}
+		hasBroken := !errors.Is(readErr, os.ErrDeadlineExceeded) || now.Sub(heard) > hostSilence
+		switch {
+		case err != nil || now.Sub(fed) > starveTime || isLast && !hasBroken:
+			return false, err
+		case hasBroken && !c.Starved():
+			return true, nil
+		case hasBroken:
+			time.Sleep(busyPause)
+		}
+		pause = idlePause
+		if arrived >= busyBytes || c.Starved() {
+			pause = busyPause
+		}
+	}
+}
+
+// receiveFor calls Receive for a while.
+func receiveFor(c *Copier, conn net.Conn, pause time.Duration) (arrived int, readErr, err error) {
+	if err := conn.SetReadDeadline(time.Now().Add(pause)); err != nil {
+		return 0, err, nil
+	}
+	for readErr == nil && err == nil {
+		var n int
+		n, readErr, err = c.Receive(conn)
+		arrived += n
+	}
+	return arrived, readErr, err
+}
+
+// wakeAt asks the kernel to wake a reader only for this many bytes. A read still gets whatever has arrived. It is only advice.
+func wakeAt(conn net.Conn, bytes int) {
+	if raw, err := beneathTLS(conn).(*net.TCPConn).SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, bytes) })
+	}
 }

@@ -8,13 +8,23 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// outlet is a TCP connection that the host's loop can write to without waiting.
+// Listener lets a Source take over the connections that it accepts. TLS goes on top of it.
+type Listener struct{ net.Listener }
+
+// Accept implements net.Listener.
+func (l Listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &outlet{TCPConn: conn.(*net.TCPConn)}, nil
+}
+
+// outlet is a TCP connection that the host's loop can write to without waiting, once it has been taken over.
 // What the kernel does not take at once waits in a queue, which the caller bounds.
 type outlet struct {
 	*net.TCPConn
-	raw syscall.RawConn
-	// waits says that Write may block, as it does while the stream catches up.
-	waits bool
+	raw   syscall.RawConn // nil until it has been taken over
 	queue []byte
 	sent  int // of the queue
 
@@ -24,26 +34,23 @@ type outlet struct {
 	send    func(fd uintptr)
 }
 
-func newOutlet(conn *net.TCPConn) (*outlet, error) {
-	raw, err := conn.SyscallConn()
-	o := &outlet{TCPConn: conn, raw: raw, waits: true}
+func (o *outlet) takeOver() (err error) {
 	o.send = func(fd uintptr) {
-		n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(&o.offered[0])), uintptr(len(o.offered)), unix.MSG_NOSIGNAL, 0, 0)
+		n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd,
+			uintptr(unsafe.Pointer(&o.offered[0])), uintptr(len(o.offered)), unix.MSG_NOSIGNAL, 0, 0)
 		if errno == 0 {
 			o.taken = int(n)
 		}
 	}
-	return o, err
+	o.raw, err = o.SyscallConn()
+	return err
 }
 
 func (o *outlet) queued() int { return len(o.queue) - o.sent }
 
-// Write implements io.Writer. Unless it may wait it reports no error, which the goroutine that reads will meet too.
+// Write implements io.Writer. Once the outlet is taken over it reports no error, which the goroutine that reads will meet too.
 func (o *outlet) Write(p []byte) (int, error) {
-	if o.waits {
-		if err := o.drain(); err != nil {
-			return 0, err
-		}
+	if o.raw == nil {
 		return o.TCPConn.Write(p)
 	}
 	taken := 0
@@ -66,13 +73,14 @@ func (o *outlet) offer(p []byte) int {
 	return o.taken
 }
 
-// push offers the queue to the kernel.
-func (o *outlet) push() {
+// push offers the queue to the kernel, and gives the size of what is left.
+func (o *outlet) push() int {
 	o.sent += o.offer(o.queue[o.sent:])
 	if o.sent >= o.queued() {
 		o.queue = o.queue[:copy(o.queue, o.queue[o.sent:])]
 		o.sent = 0
 	}
+	return o.queued()
 }
 
 // drain waits until the kernel has taken the queue.

@@ -1,220 +1,129 @@
 package mirror
 
 import (
-	"cmp"
-	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
+	"sync"
 	"time"
 
-	"instep/internal/engine/disk/wal"
+	"golang.org/x/sys/unix"
+
+	"instep/internal/engine/disk/record"
 	"instep/internal/engine/process/deploy"
 )
 
-// A host tells its keeper what a copy no longer needs. The keeper deletes more only when its disk budget is short.
+// A machine's copies have a budget: half of the disk that they, its hosts and nobody take, or less if the hosts' state
+// needs more. With a disk budget for each host, they get a third as much as the hosts together.
 const (
-	// A copy that no stream feeds may be of a lost log. It is the last thing to go for room until it has rested for graceTime.
-	graceTime = time.Minute
-	// A log that grows by more than hastyRate bytes a second gets no checkpoints. Its oldest segment is written over
-	// by its next, as spare. Memory that the kernel's cache has not had yet costs several times as much.
-	hastyRate = 32 << 20
-	spare     = "spare"
-	// It counts as hasty for this long after each such segment, so a burst, such as a snapshot, is soon over.
-	hastyTime = 2 * time.Second
-	// Its copy waits for the checker until it has hastyMost bytes. Once it has lost the checker's place, it keeps only hastyLeast.
-	hastyMost  = 2 << 30
-	hastyLeast = 256 << 20
+	// The hosts need stateRoom times the size of their state.
+	stateRoom = 3
+	// The copies always get 1/leastShare, and pause when less than 1/reserveShare is free.
+	leastShare, reserveShare = 16, 32
+	// measureEvery is the time between two readings of the disk.
+	measureEvery = time.Second
 )
 
-// retainOf is how much of its own log a host keeps.
-func retainOf(c *deploy.Cluster) int64 { return cmp.Or(c.RetainMiB<<20, wal.DefaultRetain) }
+// Room judges how short of disk a machine's copies are.
+type Room struct {
+	cluster *deploy.Cluster
+	hosts   []int
 
-// trim deletes what a host says that its copy no longer needs.
-func (k *Keeper) trim(t trimming) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	c := k.inspect(t.LogID)
-	for _, f := range c.checkpoints {
-		if slices.Contains(t.Drop, f.Name) {
-			_ = os.Remove(filepath.Join(c.dir, f.Name))
-		}
-	}
-	if in := k.intakes[t.LogID]; in != nil {
-		in.needed = t.From
-	}
-	if c.hasty {
-		t.From -= min(hastyLeast, retainOf(k.cluster)) // these segments are the next spares
-	}
-	for c.oldestEndsBefore(t.From) {
-		c.dropOldest()
-	}
-	k.count(k.stored())
+	mu       sync.Mutex
+	copiers  []*Copier
+	measured time.Time
+	pressure Pressure
 }
 
-// release deletes a host's copies, but for that of one log and the newest others that fit in half of its retention.
-// Those go too as soon as their room is needed.
-func (k *Keeper) release(kept LogID) error {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	copies := k.stored()
-	var size int64
-	for _, c := range slices.Backward(copies) {
-		if c.id.Host != kept.Host || c.id == kept {
-			continue
-		} else if c.fed {
-			return errors.New("a stream that the host has left has not ended yet")
-		}
-		k.superseded[c.id] = true
-		size += c.size()
-		if size > retainOf(k.cluster)/2 {
-			c.remove()
-		}
-	}
-	k.count(copies)
-	return nil
+// NewRoom makes a machine's.
+func NewRoom(c *deploy.Cluster, machine string) *Room {
+	return &Room{cluster: c, hosts: c.HostsOf(machine)}
 }
 
-// flushLost flushes the copies of a host's logs before its present one, since no other disk has those.
-// A file that cannot be flushed is no worse off than before.
-func (k *Keeper) flushLost(present LogID) {
-	k.mu.Lock()
-	lost := slices.DeleteFunc(k.stored(), func(c *storedCopy) bool { return c.id.Host != present.Host || c.id == present || c.superseded })
-	k.mu.Unlock()
-	for _, c := range lost {
-		for _, segment := range c.segments {
-			if f, err := os.Open(filepath.Join(c.dir, segment.Name)); err == nil {
-				_ = errors.Join(f.Sync(), f.Close())
-			}
-		}
-	}
+func (r *Room) add(c *Copier) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.copiers = append(r.copiers, c)
 }
 
-// recycle makes a spare for the next segment of a hasty copy, and holds the copy to its limit.
-func (k *Keeper) recycle(in *intake) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	c := k.inspect(in.id)
-	if c.oldestEndsBefore(in.needed) {
-		c.dropOldest()
+// Pressure gives a recent reading.
+func (r *Room) Pressure() Pressure {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if time.Since(r.measured) >= max(measureEvery, time.Duration(len(r.hosts))*measureEvery/100) {
+		r.pressure = r.measure()
+		r.measured = time.Now()
 	}
-	for len(c.segments) > 1 && c.size() > hastyLeast && (k.cluster.NoCheck || c.size() > hastyMost || c.start() > in.needed) {
-		c.dropOldest()
-	}
+	return r.pressure
 }
 
-// makeRoom deletes what the room does not allow: first old copies that nothing feeds, and then the oldest segments of the others.
-func (k *Keeper) makeRoom() {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	copies := k.stored()
-	isShort := func() bool { return k.count(copies) > k.room.Load() }
-	for _, c := range copies {
-		if c.isExpendable() && isShort() {
-			c.remove()
-		}
+func (r *Room) measure() Pressure {
+	var disk unix.Statfs_t
+	if unix.Statfs(r.cluster.Dir, &disk) != nil {
+		return Full
 	}
-	for _, c := range slices.Backward(copies) {
-		for isShort() && len(c.segments) > 1 {
-			c.dropOldest()
-		}
-		if !c.fed && isShort() {
-			c.remove()
-		}
+	free := int64(disk.Bavail) * disk.Bsize
+	var copies, state int64
+	for _, c := range r.copiers {
+		copies += c.Size()
 	}
-	k.count(copies)
+	all := free + copies
+	for _, host := range r.hosts {
+		folder, last := measureData(r.cluster.DataDir(host))
+		all += folder
+		state += last
+	}
+	budget := max(min(all/2, all-stateRoom*state), all/leastShare)
+	if r.cluster.DiskMiB > 0 {
+		budget = min(budget, r.cluster.DiskMiB<<20*int64(len(r.hosts))/3)
+	}
+	switch {
+	case free < all/reserveShare:
+		return Full
+	case copies > budget:
+		return Short
+	case copies > budget/2:
+		return Tight
+	}
+	return Roomy
 }
 
-// roomFor is the most that one copy can take without crowding out another that matters.
-func (k *Keeper) roomFor(id LogID) int64 {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	room := k.room.Load() - k.arriving.Load()
-	for _, c := range k.stored() {
-		if c.id != id && !c.isExpendable() {
-			room -= c.size()
-		}
-	}
-	return max(room, 0)
-}
-
-// count notes what all the copies take, with the next segment, and gives that.
-func (k *Keeper) count(copies []*storedCopy) int64 {
-	size := k.arriving.Load()
-	for _, c := range copies {
-		size += c.size()
-	}
-	k.kept.Store(size)
-	return size
-}
-
-// stored lists the copies, the least recently written first. The caller holds the mutex.
-func (k *Keeper) stored() (copies []*storedCopy) {
-	entries, _ := os.ReadDir(k.dir) // without the folder there is no copy
+// measureData gives the size of a data folder, and that of its nodes' last checkpoints.
+func measureData(dir string) (folder, state int64) {
+	entries, _ := os.ReadDir(dir) // a folder that is gone takes no room
+	last := map[int]int64{}
 	for _, e := range entries {
-		if id, ok := parseFolder(e.Name()); ok {
-			copies = append(copies, k.inspect(id))
+		info, err := e.Info()
+		if err != nil {
+			continue // it has been removed since
+		}
+		folder += info.Size()
+		if c, ok := record.CheckpointOf(e.Name()); ok {
+			state += info.Size() - last[c.Slot]
+			last[c.Slot] = info.Size()
 		}
 	}
-	slices.SortFunc(copies, func(a, b *storedCopy) int { return cmp.Compare(a.modified(), b.modified()) })
-	return copies
+	return folder, state
 }
 
-// storedCopy is a copy's files. Deleting them may fail, and is then tried again at the next look.
-type storedCopy struct {
-	id                    LogID
-	dir                   string
-	superseded            bool
-	fed, hasty            bool
-	segments, checkpoints []file
-}
-
-func (k *Keeper) inspect(id LogID) *storedCopy {
-	c := &storedCopy{id: id, dir: filepath.Join(k.dir, id.folder()), fed: k.intakes[id] != nil}
-	c.hasty = c.fed && k.intakes[id].isHasty()
-	c.superseded = k.superseded[id]
-	c.segments, c.checkpoints = listFiles(os.DirFS(c.dir))
-	return c
-}
-
-func (c *storedCopy) size() int64 { return totalSize(c.segments) + totalSize(c.checkpoints) }
-
-func (c *storedCopy) modified() int64 { return lastOf(c.segments).Modified }
-
-// isExpendable reports whether the copy is the first to go for room.
-func (c *storedCopy) isExpendable() bool {
-	return !c.fed && (c.superseded || time.Since(time.Unix(0, c.modified())) > graceTime)
-}
-
-// start is the position at which the copy begins, or 0 if it has no header.
-func (c *storedCopy) start() int64 {
-	if first := firstHeader(os.DirFS(c.dir), c.segments); first != nil {
-		return first.Start.Position
-	}
-	return 0
-}
-
-// oldestEndsBefore reports whether the copy would still begin before a position without its oldest segment.
-func (c *storedCopy) oldestEndsBefore(position int64) bool {
-	return len(c.segments) > 1 && c.start()+c.segments[0].Size < position
-}
-
-func (c *storedCopy) remove() {
-	_ = os.RemoveAll(c.dir)
-	c.segments = nil
-	c.checkpoints = nil
-}
-
-// dropOldest deletes the oldest of two or more segments, and the checkpoints before the next.
-func (c *storedCopy) dropOldest() {
-	oldest := filepath.Join(c.dir, c.segments[0].Name)
-	if c.hasty {
-		_ = os.Link(oldest, filepath.Join(c.dir, spare)) // one spare is enough
-	}
-	_ = os.Remove(oldest)
-	c.segments = c.segments[1:]
-	start := c.start()
-	c.checkpoints = slices.DeleteFunc(c.checkpoints, func(f file) bool {
-		return f.position() <= start && os.Remove(filepath.Join(c.dir, f.Name)) == nil
+// KeptBytes is how much this machine's copies take.
+func KeptBytes(c *deploy.Cluster) (total int64) {
+	_ = filepath.WalkDir(Dir(c), func(_ string, e fs.DirEntry, err error) error {
+		if err != nil || e.IsDir() {
+			return nil // what cannot be read has been removed since
+		}
+		if info, err := e.Info(); err == nil {
+			total += info.Size()
+		}
+		return nil
 	})
+	return total
+}
+
+// RemoveOldCopies deletes the copies that hosts of release 0.3.0 kept.
+func RemoveOldCopies(c *deploy.Cluster) {
+	folders, _ := fs.Glob(os.DirFS(Dir(c)), oldCopies) // the pattern is well formed
+	for _, name := range folders {
+		_ = os.RemoveAll(filepath.Join(Dir(c), name)) // the next start tries again
+	}
 }

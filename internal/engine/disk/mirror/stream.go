@@ -1,222 +1,212 @@
 package mirror
 
 import (
-	"bufio"
-	"context"
-	"crypto/tls"
-	"encoding/json"
-	"errors"
+	"cmp"
 	"fmt"
-	"io/fs"
-	"net"
-	"net/http"
-	"os"
-	"sync"
-	"sync/atomic"
-	"time"
+	"io"
+	"slices"
 
 	"instep/internal/engine/disk/record"
 )
 
 const (
 	// maxQueued is how many bytes may wait in memory for a keeper. The stream then falls behind, and catches up from the files.
-	maxQueued = 4 << 20
-	// Blocks wait for Send, to share one system call, until they come to maxGathered bytes.
-	maxGathered = 32 << 10
-	// pieceSize is how much of a log is read from its files at a time.
+	maxQueued = 8 << 20
+	// Excerpts wait for a message or a tick, to share one system call, until they come to maxGathered bytes.
+	maxGathered = 256 << 10
+	// pieceSize is how much of a log is read from its files at a time. The loop takes a stream over that is this near.
 	pieceSize = 1 << 20
-	// While a log grows, its keeper sends a byte each beatEvery, and counts as down after a silence of deadAfter.
-	beatEvery = 500 * time.Millisecond
-	deadAfter = 2 * time.Second
+	// vouchEvery is the time between two notices on a live stream, in microseconds.
+	vouchEvery = 400_000
 )
 
-// stream is the connection to one keeper. It is live while the host's loop writes each block as it is stored.
-// When it is behind, a goroutine writes from the log's files. Whoever writes holds the mutex, and the loop only tries it.
-type stream struct {
-	keeper int
-	live   atomic.Bool
-	behind chan struct{} // the loop has had to leave a block out
-
-	sync.Mutex
-	conn     net.Conn // the outlet, or TLS over it; nil between sessions
-	outlet   *outlet
-	at       record.Cursor // the end of what has been written
-	gathered []byte
+// Outlet is a stream's connection. No call waits.
+type Outlet interface {
+	io.Writer
+	// Push hands the network what it takes of earlier writes, and gives the size of the rest.
+	Push() int
 }
 
-// stored is Sender.Stored for one stream.
-func (s *stream) stored(blocks []byte, end record.Cursor) {
-	if !s.TryLock() {
-		return
+// phase says who writes a stream.
+type phase uint8
+
+const (
+	behind  phase = iota // CatchUp writes from the files
+	joining              // the loop gathers the blocks after a place, while CatchUp writes those up to it
+	live                 // the loop writes each block
+)
+
+// Stream is one keeper's subscription.
+type Stream struct {
+	source *Source
+	out    Outlet
+	wanted []bool        // by slot
+	fell   chan struct{} // has a signal once a live stream has fallen behind
+
+	// These belong to the goroutine that calls CatchUp.
+	past   record.Excerpter
+	reader *record.Reader
+	joinAt int64
+	piece  []byte
+
+	// The source's mutex guards these.
+	phase    phase
+	excerpts record.Excerpter
+	gathered []byte
+	queued   int    // in the outlet
+	urgent   bool   // a node of the stream has sent a message
+	vouched  uint64 // the clock of the last notice
+	news     []Checkpoint
+	thinning
+}
+
+// takesBlocks reports whether the loop is to gather the next block. A stream that has no room for that falls behind.
+func (t *Stream) takesBlocks() bool {
+	if t.phase == behind || t.queued+len(t.gathered) <= maxQueued {
+		return t.phase != behind
 	}
-	defer s.Unlock()
-	if s.conn == nil || s.at.Position >= end.Position {
-		return
-	}
-	if s.at.Position+int64(len(blocks)) != end.Position || s.outlet.queued()+len(blocks) > maxQueued {
-		s.live.Store(false)
+	if t.phase == live {
+		t.gathered = t.notice(0).append(t.excerpts.CatchUp(t.gathered))
+		t.send()
+		t.past = t.excerpts
 		select {
-		case s.behind <- struct{}{}:
+		case t.fell <- struct{}{}:
 		default:
 		}
+	}
+	t.phase = behind
+	t.gathered = nil
+	t.queued = 0
+	return false
+}
+
+func (t *Stream) gather(block *record.Block) {
+	start := len(t.gathered)
+	t.gathered = t.excerpts.Append(t.gathered, block)
+	if t.thin && len(t.gathered) > start {
+		t.thinOut(start, block)
+	}
+	if len(t.gathered) >= maxGathered {
+		t.send()
+	}
+}
+
+// notice hands over the stream's news.
+func (t *Stream) notice(clock uint64) notice {
+	n := notice{Clock: clock, Checkpoints: t.news, State: t.source.stateSize()}
+	t.news = nil
+	return n
+}
+
+// vouch tells the keeper of a live stream that it has each block up to a clock.
+func (t *Stream) vouch(clock uint64) {
+	t.vouched = clock
+	t.gathered = t.notice(clock).append(t.excerpts.CatchUp(t.gathered))
+}
+
+// send writes what a live stream has gathered.
+func (t *Stream) send() {
+	t.urgent = false
+	if t.phase != live || t.queued+len(t.gathered) == 0 {
 		return
 	}
-	s.at = end
-	if len(blocks) < maxGathered {
-		s.gathered = append(s.gathered, blocks...)
-		blocks = nil
+	if len(t.gathered) > 0 {
+		_, _ = t.out.Write(t.gathered) // the goroutine that reads the advice meets any error too
 	}
-	if blocks != nil || len(s.gathered) >= maxGathered {
-		_ = s.write(blocks) // an outlet that does not wait has no error
+	t.gathered = t.gathered[:0]
+	if cap(t.gathered) > maxQueued/2 {
+		t.gathered = nil
 	}
+	t.queued = t.out.Push()
 }
 
-// send is Sender.Send for one stream.
-func (s *stream) send() {
-	if !s.TryLock() {
-		return
+// CatchUp writes one piece from the log's files, and reports whether the stream is live. The caller waits
+// for the outlet to empty between two calls. A live stream that has fallen behind needs more calls.
+func (t *Stream) CatchUp() (isLive bool, err error) {
+	target, isLive := t.aim()
+	if isLive {
+		return true, nil
 	}
-	defer s.Unlock()
-	if s.conn != nil {
-		_ = s.write(nil) // as above
-	}
-}
-
-// write writes what has been gathered, and then blocks.
-func (s *stream) write(blocks []byte) error {
-	s.outlet.push()
-	for _, p := range [][]byte{s.gathered, blocks} {
-		if len(p) == 0 {
-			continue
-		} else if _, err := s.conn.Write(p); err != nil {
-			return err
+	if t.reader == nil {
+		if t.reader, err = record.ReadAfter(t.source.disk, t.past.At); err != nil {
+			return false, err
 		}
 	}
-	s.gathered = s.gathered[:0]
-	return nil
-}
-
-// catchUp writes from the files until the stream has reached the end of the log, and gives that place.
-func (s *stream) catchUp(dir fs.FS, end *atomic.Int64) (int64, error) {
-	s.Lock()
-	defer s.Unlock()
-	s.live.Store(false)
-	s.outlet.waits = true
-	defer func() { s.outlet.waits = false }()
-	r, err := record.ReadAfter(dir, s.at, 0)
-	if err != nil {
-		return 0, err
-	}
-	defer r.Close()
-	for stored := end.Load(); s.at.Position < stored; stored = end.Load() {
-		piece, err := r.ReadPiece(pieceSize)
-		if err != nil {
-			return 0, err
-		} else if len(piece.Blocks) == 0 {
-			return 0, fmt.Errorf("the log cannot be read beyond position %d", s.at.Position)
-		} else if err := s.write(piece.Blocks); err != nil {
-			return 0, err
+	for t.past.At.Position < target {
+		if !t.reader.Next() {
+			return false, cmp.Or(t.reader.Err(), fmt.Errorf("the log cannot be read beyond position %d", t.past.At.Position))
 		}
-		s.at = r.Cursor()
-	}
-	s.live.Store(true)
-	return s.at.Position, nil
-}
-
-// connect asks the keeper for a stream, and gives what it holds of the log already.
-func (s *stream) connect(ctx context.Context, calls *client, id LogID) (held copyState, err error) {
-	request, err := calls.request(ctx, s.keeper, streamPath, id)
-	if err != nil {
-		return held, err
-	}
-	tcp, err := (&net.Dialer{Timeout: deadAfter}).DialContext(ctx, "tcp", request.URL.Host)
-	if err != nil {
-		return held, err
-	}
-	context.AfterFunc(ctx, func() { _ = tcp.Close() })
-	s.Lock()
-	defer s.Unlock()
-	if s.outlet, err = newOutlet(tcp.(*net.TCPConn)); err != nil {
-		return held, err
-	}
-	var conn net.Conn = s.outlet
-	if calls.secure != nil {
-		conn = tls.Client(conn, calls.secure)
-	}
-	if err := errors.Join(conn.SetReadDeadline(time.Now().Add(deadAfter)), request.Write(conn)); err != nil {
-		return held, err
-	}
-	response, err := http.ReadResponse(bufio.NewReader(conn), request)
-	if err != nil {
-		return held, err
-	}
-	defer func() { _ = response.Body.Close() }()
-	if err := refusal(s.keeper, response); err != nil {
-		return held, err
-	} else if err := json.NewDecoder(response.Body).Decode(&held); err != nil {
-		return held, err
-	}
-	held.conn = conn
-	return held, nil
-}
-
-// attach lets the stream write after a place, or stops it if conn is nil.
-func (s *stream) attach(conn net.Conn, at record.Cursor) {
-	s.Lock()
-	defer s.Unlock()
-	s.live.Store(false)
-	s.conn = conn
-	s.at = at
-	s.gathered = nil
-	if conn == nil {
-		s.outlet = nil
-	} else {
-		s.outlet.waits = false
-	}
-}
-
-// listen returns when the keeper has closed the connection, or has been silent although the end of the log has moved.
-func listen(conn net.Conn, end *atomic.Int64) error {
-	const period = deadAfter / 2
-	var answered int64
-	var silence time.Duration
-	for beats := make([]byte, 64); ; {
-		if err := conn.SetReadDeadline(time.Now().Add(period)); err != nil {
-			return err
-		}
-		_, err := conn.Read(beats)
-		if err == nil {
-			answered = end.Load()
-			silence = 0
-			continue
-		} else if end.Load() > answered {
-			silence += period
-		}
-		if silence >= deadAfter || !errors.Is(err, os.ErrDeadlineExceeded) {
-			return err
+		if err := t.excerpt(t.reader); err != nil {
+			return false, err
 		}
 	}
+	t.piece = t.past.CatchUp(t.piece)
+	if _, err := t.out.Write(t.piece); err != nil {
+		return false, err
+	}
+	t.piece = t.piece[:0]
+	return false, nil
 }
 
-// missed reports whether the loop stored a block while catchUp, which reached a position, still held the stream.
-func (s *stream) missed(reached int64, end *atomic.Int64) bool {
-	stored := end.Load()
-	if stored == reached {
-		return false
+// aim gives the position up to which the next piece goes, or hands the stream to the loop if that has all the rest.
+func (t *Stream) aim() (target int64, isLive bool) {
+	s := t.source
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t.phase == behind && s.end.Position-t.past.At.Position <= pieceSize {
+		t.phase = joining
+		t.joinAt = s.end.Position
+		t.excerpts = record.NewExcerpter(t.wanted, s.end)
 	}
-	s.Lock()
-	defer s.Unlock()
-	return s.at.Position < stored
+	if t.phase == joining && t.past.At.Position == t.joinAt {
+		t.phase = live
+		t.vouch(max(s.end.Clock, 1))
+		t.send()
+		t.closeReader()
+	}
+	if t.phase == live {
+		return 0, true
+	}
+	if len(t.news) > 0 {
+		t.piece = t.notice(0).append(t.piece)
+	}
+	if t.phase == joining {
+		return t.joinAt, false
+	}
+	return t.past.At.Position + pieceSize, false
 }
 
-// awaitBehind returns when the stream is no longer live, or with the reason for which ctx ended.
-func (s *stream) awaitBehind(ctx context.Context) error {
-	for s.live.Load() {
-		select {
-		case <-s.behind:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
+func (t *Stream) excerpt(r *record.Reader) error {
+	if r.Kind != record.KindHeader && r.Kind != record.KindCopy {
+		t.piece = t.past.Append(t.piece, &r.Block)
+		return nil
 	}
-	return nil
+	header, err := r.Bytes()
+	t.piece = t.past.AppendRaw(t.piece, header, r.Cursor())
+	return err
+}
+
+func (t *Stream) closeReader() {
+	if t.reader != nil {
+		t.reader.Close()
+	}
+	t.reader = nil
+	t.piece = nil
+}
+
+// Advise takes the keeper's advice. Any goroutine may call it.
+func (t *Stream) Advise(a Advice) error {
+	t.source.mu.Lock()
+	t.thin = a.Thin
+	t.source.mu.Unlock()
+	return t.source.pin(t.wanted, a.Pin)
+}
+
+// Close ends the stream. No call of CatchUp may be under way.
+func (t *Stream) Close() {
+	t.closeReader()
+	s := t.source
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.streams = slices.DeleteFunc(s.streams, func(other *Stream) bool { return other == t })
 }

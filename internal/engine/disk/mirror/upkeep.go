@@ -1,181 +1,230 @@
 package mirror
 
 import (
-	"bytes"
-	"context"
+	"cmp"
 	"errors"
-	"io"
+	"io/fs"
+	"os"
 	"slices"
-	"time"
 
 	"instep/internal/engine/disk/record"
-	"instep/internal/engine/disk/wal"
 )
 
-// A stream begins near the end of its log, so that it is soon live. Beside it, the host keeps the copy to a plan:
-// it sends the earlier segments and the checkpoints that a replay needs, and has the keeper delete the rest.
+// Pressure says how short of disk a machine's copies are.
+type Pressure int
+
+// The pressures. At each, a copier gives up what it does at those before.
 const (
-	// The copy is looked at every lookEvery, if the log or its checked part has grown by lookBytes.
-	lookEvery = time.Second
-	lookBytes = 256 << 10
-	// failedPause is added after a look that has failed.
-	failedPause = 3 * time.Second
-	// Most stand-ins are dismissed within seconds. One is sent the past once it has served for as long as that would take at this rate.
-	standInRate = 64 << 20
+	Roomy Pressure = iota
+	// Tight: it keeps only what a check from the pin needs, and takes each checkpoint so that this is little.
+	Tight
+	// Short: it keeps only what the running check needs. The next one makes it fetch its bases again.
+	Short
+	// Full: it pauses.
+	Full
 )
 
-// trimming tells a keeper what a copy no longer needs.
-type trimming struct {
-	LogID
-	From int64    `json:"from"` // the first position that is needed
-	Drop []string `json:"drop"` // checkpoints
+const (
+	// A node's checkpoints are taken once the log has grown by checkpointSpan times the state, which bounds their cost.
+	checkpointSpan = 3
+	// While there is room, a copy keeps 1/slackShare of the host's retention although it has been checked,
+	// and ended parts that have been up to 1/endedShare. Those serve checks against other designs and invariants.
+	slackShare, endedShare = 8, 2
+	// A log that nobody checks is kept for 1/uncheckedShare of the retention.
+	uncheckedShare = 4
+	// A check starts up to leadStates times the state before its pin.
+	leadStates = 4
+)
+
+// Upkeep deletes what no check needs, fetches the checkpoints that one would, and finds the place of a new part.
+// The arguments are the Files of the host's machine, and those of the share's other keepers. One call runs at a time.
+func (c *Copier) Upkeep(host fs.FS, keepers []fs.FS, pressure Pressure) error {
+	c.mu.Lock()
+	c.pressure = pressure
+	err := c.trim()
+	c.mu.Unlock()
+	return errors.Join(err, c.fetchCheckpoints(DataOf(host, c.Host)), c.settle(keepers))
 }
 
-// upkeep is the care of one copy, for as long as its stream lasts.
-type upkeep struct {
-	*Sender
-	stream   *stream
-	standIn  bool
-	began    time.Time
-	released bool // the keepers have been told that this copy supersedes the others
+// Paused reports whether the stream is not to be read for now, since the copy is far ahead of its check or has no room.
+// The host keeps the rest meanwhile.
+func (c *Copier) Paused() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p := c.receiving
+	pin := max(c.grant.Branches.position(c.released), c.grant.Pin, p.start())
+	isFarAhead := !c.Unchecked && p.status.End.Position-pin > c.Lead+leadStates*c.grant.State
+	if !isFarAhead && c.pressure < Full {
+		return false
+	}
+	if p.status.State == Live {
+		p.status.State = Behind
+		_ = p.note(false) // the next write fails too
+	}
+	return true
 }
 
-// run keeps the copy to its plan until ctx ends.
-func (u *upkeep) run(ctx context.Context) {
-	looked := int64(-lookBytes)
-	for pause := lookEvery; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(pause):
-		}
-		pause = lookEvery
-		progress := u.end.Load() + wal.Checked(u.dir)
-		if progress < looked+lookBytes {
-			continue
-		}
-		if done, err := u.look(ctx); err != nil {
-			u.log.Debug("the copy is not up to date", "keeper", u.stream.keeper, "error", err)
-			pause += failedPause
-		} else if done {
-			looked = progress
-		}
+// pinIn is the position of a part up to which nothing is needed but bases.
+func (c *Copier) pinIn(p *stored) int64 {
+	if c.Unchecked {
+		return p.status.End.Position - c.Retain/uncheckedShare
 	}
+	return branchesOf(p.folder.Segments).position(c.reading)
 }
 
-// look trims the copy and sends what it lacks. It reports whether there is nothing more to do.
-func (u *upkeep) look(ctx context.Context) (done bool, err error) {
-	var held copyState
-	if err := u.calls.call(ctx, u.stream.keeper, statePath, u.id, &held); err != nil || held.Empty {
-		return false, err
-	}
-	own := u.ownState()
-	// Once this log has been checked in part, the lost ones have been in full.
-	supersedes := !u.standIn && own.passed > 0 && held.Start <= own.passed && u.stream.live.Load()
-	if supersedes && !u.released && u.release(ctx) {
-		u.released = true
-		return u.look(ctx) // there may be more room now
-	}
-	p := planCopy(own, held)
-	if _, _, err := u.calls.fetch(ctx, u.stream.keeper, trimPath, trimming{u.id, p.from, p.drop}); err != nil {
-		return false, err
-	}
-	if !u.stream.live.Load() || u.standIn && float64(p.bytes(held)) > standInRate*time.Since(u.began).Seconds() {
-		return false, nil
-	}
-	if p.extend {
-		if err := u.sendSegments(ctx, p.from, held.Start); err != nil {
-			return false, err
-		}
-	}
-	for _, f := range p.send {
-		if err := u.sendCheckpoint(ctx, f); err != nil {
-			return false, err
-		}
-	}
-	// The next look trims what these files have made needless. A hasty log may have calmed down by then.
-	return p.bytes(held) == 0 && !held.Hasty && (u.released || !supersedes), nil
+// isPassed reports whether the check has left a part that gets no more.
+func (c *Copier) isPassed(p *stored) bool {
+	pin := c.pinIn(p)
+	isInside := pin > 0 && pin-record.Overlap <= p.status.End.Position
+	return !isInside && c.judged > p.status.End.Clock
 }
 
-// ownState describes the host's own log.
-func (s *Sender) ownState() logState {
-	segments, checkpoints := listFiles(s.dir)
-	own := logState{checkpoints: checkpoints, end: s.end.Load(), retain: retainOf(s.cluster), nodes: len(s.cluster.NodesOn(s.host))}
-	if first := firstHeader(s.dir, segments); first != nil {
-		own.start = first.Start.Position
-	}
-	own.passed = max(wal.Checked(s.dir), own.start)
-	return own
+// hasBases reports whether a check from a pin can start in a part.
+func (c *Copier) hasBases(p *stored, pin int64) bool {
+	return !slices.ContainsFunc(c.Slots, func(slot int) bool {
+		base := record.Base(p.folder.CheckpointsOf(slot), p.start(), pin)
+		return base < 0 || base > max(pin-record.Overlap, 0)
+	})
 }
 
-// release lets every keeper delete the host's other copies. One that is down keeps them while it has room.
-// It reports false if one has to be asked again.
-func (u *upkeep) release(ctx context.Context) (done bool) {
-	done = true
-	for _, stream := range u.streams {
-		kept := LogID{Host: u.host}
-		if stream == u.stream {
-			kept = u.id
-		}
-		if _, _, err := u.calls.fetch(ctx, stream.keeper, releasePath, kept); errors.Is(err, errRefused) {
-			done = false
+func (c *Copier) trim() error {
+	spare := c.Retain / endedShare
+	if c.pressure >= Tight {
+		spare = 0
+	}
+	unwanted := map[*stored]bool{}
+	for i, p := range slices.Backward(c.parts) {
+		// Without a checker, the last lost part stays for a later check, unless the disk forces it out.
+		isAbandoned := c.Unchecked && (i < len(c.parts)-2 || c.pressure >= Short)
+		if p.status.State.Ended() && (isAbandoned || c.isPassed(p)) {
+			spare -= p.size()
+			unwanted[p] = spare < 0
 		}
 	}
-	return done
-}
-
-func (u *upkeep) sendCheckpoint(ctx context.Context, f file) error {
-	content, err := u.dir.Open(f.Name)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = content.Close() }()
-	return u.calls.sendFile(ctx, u.stream.keeper, u.id, f, content)
-}
-
-// sendSegments extends backwards a copy that begins at a position, until it covers an earlier one.
-func (u *upkeep) sendSegments(ctx context.Context, from, start int64) error {
-	folder, err := record.List(u.dir)
-	if err != nil {
-		return err
-	}
-	for _, s := range slices.Backward(folder.Segments) {
-		if s.Start.Position >= start || start <= from {
-			continue
-		} else if err := u.sendSegment(ctx, s, start-s.Start.Position); err != nil {
-			return err
-		}
-		start = s.Start.Position
+	c.removeParts(func(p *stored) bool { return unwanted[p] })
+	if p := c.open(); p != nil && !p.filling {
+		return c.trimOpen(p)
 	}
 	return nil
 }
 
-// sendSegment reads through the checksums, since the host may retire the file and write over it meanwhile.
-func (u *upkeep) sendSegment(ctx context.Context, s record.Segment, size int64) error {
-	r, err := record.ReadAfter(u.dir, record.Cursor{Segment: s.Number, Place: s.Start}, 0)
-	if err != nil {
+func (c *Copier) trimOpen(p *stored) error {
+	pin := c.pinIn(p)
+	if pin <= p.start() {
+		return nil
+	}
+	// A check that has yet to come to the part's last branch will load its nodes from the bases.
+	isEntered := c.Unchecked || c.reading.Branch == p.status.Branch
+	sheds := c.pressure >= Short && isEntered
+	if p.status.Lacking || sheds {
+		p.status.Lacking = sheds || !c.hasBases(p, pin)
+		if err := p.note(false); err != nil {
+			return err
+		}
+	}
+	if c.pressure < Tight {
+		pin = min(pin, p.status.End.Position-c.Retain/slackShare)
+	}
+	from := pin - record.Overlap
+	bases := map[int]int64{}
+	for _, slot := range c.Slots {
+		bases[slot] = pin
+		if base := record.Base(p.folder.CheckpointsOf(slot), p.start(), pin); base >= 0 && !sheds {
+			bases[slot] = base
+			from = min(from, base)
+		}
+	}
+	p.trim(from, func(file record.CheckpointFile) bool { return file.Position >= bases[file.Slot] })
+	return nil
+}
+
+// Retire deletes the parts that the check has passed, on a machine that no longer streams the host.
+func (c *Copier) Retire() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.removeParts(func(p *stored) bool { return p != c.receiving && c.isPassed(p) })
+}
+
+// nextCheckpoint picks a checkpoint to fetch for the part that is being received, or reports that there is none.
+func (c *Copier) nextCheckpoint() (p *stored, next Checkpoint, found bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p = c.receiving
+	if p == nil || c.pressure == Full {
+		return nil, next, false
+	}
+	if len(p.bases) > 0 {
+		return p, p.bases[0], true
+	}
+	if p.filling && len(p.folder.Segments) > 0 {
+		p.filling = false
+		p.status.Lacking = false
+		_ = p.note(false) // the next notice writes it again
+	}
+	for len(c.offered) > 0 && c.offered[0].Position <= p.status.End.Position {
+		next = c.offered[0]
+		c.offered = c.offered[1:]
+		if c.isWorthTaking(p, next) {
+			return p, next, true
+		}
+	}
+	return nil, next, false
+}
+
+func (c *Copier) isWorthTaking(p *stored, file Checkpoint) bool {
+	last := p.start()
+	if held := p.folder.CheckpointsOf(file.Slot); len(held) > 0 {
+		last = max(last, slices.Max(held))
+	}
+	// After a boot, a node may follow from its next checkpoint alone: it was lost, or its design has changed.
+	hasBooted := slices.ContainsFunc(p.folder.Segments, func(s record.Segment) bool {
+		return s.Boot != nil && s.Start.Position >= last && s.Start.Position < file.Position
+	})
+	switch {
+	case file.Position <= last:
+		return false
+	case hasBooted || c.pressure == Tight:
+		return true
+	}
+	return c.pressure == Roomy && file.Position-last >= checkpointSpan*c.grant.State
+}
+
+func (c *Copier) fetchCheckpoints(data fs.FS) error {
+	for {
+		p, next, found := c.nextCheckpoint()
+		if !found {
+			return nil
+		}
+		temporary, err := download(data, next.Name(), p.dir)
+		if err := c.adopt(p, next, temporary, err); err != nil {
+			return err
+		}
+	}
+}
+
+// adopt gives a checkpoint its name in a part, given the outcome of its download.
+func (c *Copier) adopt(p *stored, file Checkpoint, temporary string, err error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	isBase := slices.Contains(p.bases, file)
+	switch {
+	case p != c.open():
+		_ = os.Remove(temporary) // if there is one
+		return nil
+	case errors.Is(err, fs.ErrNotExist) && !isBase:
+		return nil // the host has a later one
+	case errors.Is(err, fs.ErrNotExist):
+		c.afresh = true
+		return err
+	case err != nil:
 		return err
 	}
-	defer r.Close()
-	return u.calls.sendFile(ctx, u.stream.keeper, u.id, file{Name: record.SegmentName(s.Number), Size: size}, &blockReader{log: r})
-}
-
-// blockReader gives a log's blocks as bytes.
-type blockReader struct {
-	log   *record.Reader
-	piece bytes.Reader
-}
-
-// Read implements io.Reader.
-func (b *blockReader) Read(p []byte) (int, error) {
-	if b.piece.Len() == 0 {
-		piece, err := b.log.ReadPiece(pieceSize)
-		if err != nil {
-			return 0, err
-		} else if len(piece.Blocks) == 0 {
-			return 0, io.EOF
-		}
-		b.piece.Reset(piece.Blocks)
+	if err := os.Rename(temporary, p.path(file.Name())); err != nil {
+		return err
 	}
-	return b.piece.Read(p)
+	p.sizes[file.Name()] = file.Size
+	p.bases = slices.DeleteFunc(slices.Clone(p.bases), func(base Checkpoint) bool { return base == file })
+	p.folder.Checkpoints = append(p.folder.Checkpoints, file.CheckpointFile)
+	slices.SortFunc(p.folder.Checkpoints, func(a, b record.CheckpointFile) int { return cmp.Compare(a.Position, b.Position) })
+	return nil
 }

@@ -28,13 +28,9 @@ var ErrDamaged = errors.New("its checksum is wrong")
 
 // BeginBlock starts a block of events, or a stop, in b, which it empties.
 func BeginBlock(b []byte, kind Kind, sinceLastClock uint64, unflushed int64) []byte {
-	b = beginFrame(b, kind)
+	b = BeginFrame(b[:0], kind)
 	b = wire.AppendUint(b, sinceLastClock)
 	return wire.AppendUint(b, uint64(unflushed))
-}
-
-func beginFrame(b []byte, kind Kind) []byte {
-	return append(append(b[:0], make([]byte, frameSize)...), byte(kind))
 }
 
 // HasChecks reports whether the segment's chunks have checks.
@@ -89,9 +85,8 @@ func (h *Header) seed(after Place) uint64 {
 
 func seal(block []byte, seed uint64) uint64 {
 	sum := xxh3.HashSeed(block[frameSize:], seed)
-	binary.LittleEndian.PutUint32(block, uint32(len(block)-frameSize))
 	binary.LittleEndian.PutUint64(block[4:], sum)
-	block[frameSize-1] = parity(block)
+	EndFrame(block)
 	return sum
 }
 
@@ -146,7 +141,7 @@ func (h *Header) plausible() bool {
 // jsonBlock is a sealed block that holds v.
 func jsonBlock[T Header | Checkpoint](kind Kind, v *T) ([]byte, error) {
 	text, err := json.Marshal(v)
-	block := append(beginFrame(nil, kind), text...)
+	block := append(BeginFrame(nil, kind), text...)
 	seal(block, 0)
 	return block, err
 }

@@ -8,13 +8,8 @@ import (
 
 const sectorSize = 512
 
-// End says why Next returned false, when Err is nil and nothing is writing the log.
+// End says why Next returned false, when Err is nil and nothing is writing the log. It is for data folders, and not for copies.
 func (r *Reader) End() (End, error) {
-	if r.fed && r.Kind == KindStop {
-		return Stopped, nil
-	} else if r.fed {
-		return Open, nil
-	}
 	folder, err := List(r.dir)
 	if err != nil {
 		return "", err

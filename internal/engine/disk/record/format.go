@@ -50,6 +50,7 @@
 package record
 
 import (
+	"cmp"
 	"fmt"
 
 	"instep/runtime/schema"
@@ -68,6 +69,8 @@ const (
 	KindCopy   Kind = 'C'
 	KindEvents Kind = 'E'
 	KindStop   Kind = 'S'
+	// KindExcerpt is only in copies. A Reader gives the kind of the block that it stands for.
+	KindExcerpt Kind = 'X'
 )
 
 // Place is the end of a block.
@@ -94,9 +97,11 @@ type Identity struct {
 type Header struct {
 	Version int `json:"version"`
 	Identity
-	Number int   `json:"number"`
-	Size   int64 `json:"size"`  // of the file, at least, until the next segment is on disk
-	Start  Place `json:"start"` // where the last segment ended; zero for the first
+	// Branch is drawn at each boot that no witness vouches for, since the log may then have gone back. Use BranchID.
+	Branch uint64 `json:"branch,omitempty"`
+	Number int    `json:"number"`
+	Size   int64  `json:"size"`  // of the file, at least, until the next segment is on disk
+	Start  Place  `json:"start"` // where the last segment ended; zero for the first
 	// Reused says that the file was an older segment, so what follows its last block means nothing.
 	Reused bool `json:"reused,omitempty"`
 	// Clock is that of the block before.
@@ -108,6 +113,9 @@ type Header struct {
 	// Schema, once read, is shared with other readers, so it must not be changed.
 	Schema *schema.Schema `json:"schema"`
 }
+
+// BranchID names the line of the log that the segment is on. With a position, it names one place for ever.
+func (h *Header) BranchID() uint64 { return cmp.Or(h.Branch, h.Log) }
 
 // Boot is what a starting host found.
 type Boot struct {

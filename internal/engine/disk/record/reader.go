@@ -20,19 +20,23 @@ type Chunk struct {
 	Check  uint32 // 0 unless the segment HasChecks
 }
 
+// Block is a block of a log, taken apart.
+type Block struct {
+	Kind   Kind
+	Start  int64
+	Place  Place // its end
+	Clock  uint64
+	Chunks []Chunk
+	// Flushed is the position up to which, by the blocks so far, the log was once on the disk.
+	Flushed int64
+}
+
 // Reader reads a log's blocks in order, and checks their sums. It can follow a
 // log that is being written: call Next again after it has returned false.
 type Reader struct {
-	// The block that Next read last: its segment, kind, start, end, clock and chunks.
-	// Chunks is overwritten by the next call.
+	// Block is the one that Next read last, and Segment has it. The next call writes over its Chunks.
+	Block
 	Segment *Segment
-	Kind    Kind
-	Start   int64
-	Place   Place
-	Clock   uint64
-	Chunks  []Chunk
-	// Flushed is the position up to which, by the blocks so far, the log was once on the disk.
-	Flushed int64
 
 	dir    fs.FS
 	first  *Segment
@@ -44,22 +48,14 @@ type Reader struct {
 	idle   bool   // the last Next found nothing
 	err    error
 
-	until   int64 // if not 0, the position at which ReadPiece stops, and beyond which nothing is read ahead
-	fed     bool  // the window comes from a Feed, and no file is open
-	drained bool  // the feed had nothing after the window
+	omitted int64 // in a copy, how much shorter the segment is up to Place than the log's own
 }
 
 // Next reads a block, headers included. If it returns false, see Err and End.
 func (r *Reader) Next() bool {
 	if r.err != nil {
 		return false
-	} else if feed, ok := r.dir.(Feed); ok {
-		return r.nextOfFeed(feed)
 	}
-	return r.nextOfFiles()
-}
-
-func (r *Reader) nextOfFiles() bool {
 	if r.Segment == nil {
 		return r.enter(r.first)
 	}
@@ -67,7 +63,7 @@ func (r *Reader) nextOfFiles() bool {
 		r.idle = false
 		return true
 	}
-	if !r.idle && r.until == 0 {
+	if !r.idle {
 		r.file.readExactly()
 	}
 	r.window = ""
@@ -105,7 +101,7 @@ func (r *Reader) Close() {
 }
 
 // Offset is where Place is in its segment's file.
-func (r *Reader) Offset() int64 { return r.Place.Position - r.Segment.Start.Position }
+func (r *Reader) Offset() int64 { return r.Place.Position - r.Segment.Start.Position - r.omitted }
 
 func (r *Reader) enter(s *Segment) bool {
 	r.Close()
@@ -113,7 +109,7 @@ func (r *Reader) enter(s *Segment) bool {
 	if r.err != nil {
 		return false
 	}
-	if r.until > 0 || r.idle {
+	if r.idle {
 		r.file.readExactly()
 	}
 	r.begin(s)
@@ -132,11 +128,12 @@ func (r *Reader) begin(s *Segment) {
 	r.window = ""
 	r.bytes = ""
 	r.buffer = ""
+	r.omitted = 0
 }
 
 // Bytes gives the last block as its file has it, from Start to Place.
 func (r *Reader) Bytes() (string, error) {
-	if r.Kind != KindHeader || r.Segment.Headless || r.fed {
+	if r.Kind != KindHeader || r.Segment.Headless {
 		return r.bytes, nil
 	}
 	b := make([]byte, r.Offset())
@@ -157,13 +154,16 @@ func (r *Reader) Source() (name string, offset int64) {
 	if r.buffer != "" {
 		return r.buffer, r.Start + r.shift
 	}
-	return SegmentName(r.Segment.Number), r.Start - r.Segment.Start.Position
+	if r.Kind == KindHeader {
+		return SegmentName(r.Segment.Number), 0
+	}
+	return SegmentName(r.Segment.Number), r.Offset() - int64(len(r.bytes))
 }
 
 // fill makes the window n bytes long, if the file has them.
 func (r *Reader) fill(n int) bool {
-	if len(r.window) >= n || r.fed {
-		return len(r.window) >= n
+	if len(r.window) >= n {
+		return true
 	}
 	info, err := r.file.Stat()
 	r.err = err
@@ -173,9 +173,6 @@ func (r *Reader) fill(n int) bool {
 	ahead := windowSize
 	if r.idle {
 		ahead = idleWindow
-	}
-	if r.until > 0 {
-		ahead = int(min(int64(ahead), r.until-r.Place.Position))
 	}
 	size := min(int64(max(n, ahead)), info.Size()-r.Offset())
 	tune.Brake(int(size))
@@ -197,6 +194,9 @@ func (r *Reader) block() bool {
 	if claimed := blockSize(r.window); claimed == 0 || !r.fill(claimed) {
 		return false
 	}
+	if Kind(r.window[frameSize]) == KindExcerpt {
+		return r.excerpt()
+	}
 	seed := r.Segment.seed(r.Place)
 	if Kind(r.window[frameSize]) == KindCopy && r.Kind == KindHeader {
 		seed = 0
@@ -211,6 +211,19 @@ func (r *Reader) block() bool {
 	r.window = r.window[size:]
 	r.Start = r.Place.Position
 	r.Place = Place{r.Start + int64(size), storedSum(r.bytes)}
+	return true
+}
+
+// excerpt is block, for a window that begins with an excerpt.
+func (r *Reader) excerpt() bool {
+	before := r.Place.Position
+	if !r.openExcerpt(r.window, len(r.Segment.Nodes)) {
+		return false
+	}
+	size := blockSize(r.window)
+	r.bytes = r.window[:size]
+	r.window = r.window[size:]
+	r.omitted += r.Place.Position - before - int64(size)
 	return true
 }
 

@@ -80,14 +80,15 @@ func (r *Reader) Skip(folder *Folder) (Hole, *Reader, error) {
 	if place, found := hole.firstWholeBlock(); found {
 		hole.To = place.Position
 		hole.bytes = hole.bytes[:hole.To-hole.From]
-		return hole, &Reader{Segment: r.Segment, Kind: KindEvents, Place: place, Clock: r.Clock, Flushed: r.Flushed, dir: r.dir, file: file}, nil
+		last := Block{Kind: KindEvents, Place: place, Clock: r.Clock, Flushed: r.Flushed}
+		return hole, &Reader{Block: last, Segment: r.Segment, dir: r.dir, file: file}, nil
 	}
 	closeFile(file)
 	if next == nil {
 		return Hole{}, nil, nil
 	}
 	hole.To = next.Start.Position
-	return hole, &Reader{Place: next.Start, Flushed: r.Flushed, dir: r.dir, first: next}, nil
+	return hole, &Reader{Block: Block{Place: next.Start, Flushed: r.Flushed}, dir: r.dir, first: next}, nil
 }
 
 // nextSegment is the first later segment of the folder that can be of this log, or nil.

@@ -15,10 +15,6 @@ import (
 const (
 	// The margin is four segments and this part of the budget.
 	marginShare = 8
-	// Copies of other hosts' logs get at most this part of it, and none that the state needs.
-	copyShare = 3
-	// The host's own unchecked log may push them back to this part, since they are needed only after a fault.
-	leastCopyShare = 16
 	// Other programs use the disk too. Nothing that recovery can do without is kept with
 	// less than a twentieth of it free, or this much if that is less.
 	maxReserve = 8 << 30
@@ -56,11 +52,6 @@ func (c *Config) measure() (space, error) {
 			s.used += info.Size()
 		}
 		s.aside = s.aside || strings.HasPrefix(e.Name(), asidePrefix)
-	}
-	if c.Copy != nil {
-		kept := c.Copy.Kept()
-		s.budget += kept
-		s.used += kept
 	}
 	free, total, err := c.Disk.Space()
 	s.low = free < min(total/20, maxReserve)
@@ -107,12 +98,6 @@ func (l *Log) slack() int64 {
 		largest = max(largest, l.nodes[i].size)
 	}
 	return l.space.budget - (all + largest + l.margin() + l.space.budget/marginShare)
-}
-
-// roomForCopies is how much of the budget the copies of other hosts' logs may take.
-func (l *Log) roomForCopies() int64 {
-	slack := max(l.slack(), 0)
-	return min(slack, max(slack-l.neededByCheck(), l.space.budget/leastCopyShare), l.space.budget/copyShare)
 }
 
 // makesRoom reports whether the node with the oldest checkpoint should have a new one early. That

@@ -6,27 +6,18 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
+
+	"instep/internal/engine/disk/record"
 )
 
-// CheckedFile, in a data folder, holds in decimal the position up to which the log has been checked.
+// CheckedFile, in a data folder, holds the log's pin in decimal: the position from which its checkers would start again.
 // It decides only what the host keeps and counts: no verdict rests on it.
 const CheckedFile = "checked"
 
-const (
-	// DefaultRetain is the default of Options.Retain.
-	DefaultRetain = 2 << 30
-	// A log that waits to be checked is kept up to this many times Retain, and up to half the budget.
-	// A checker that is further behind is better started afresh, than left to report on the distant past.
-	uncheckedRetains = 16
-	// A large state gets this many times its size instead: a snapshot and a checker's start are each about that size.
-	uncheckedStates = 8
-	// InFlight is how much checked log a new check reads again, for the messages that were on their way.
-	InFlight = 1 << 20
-)
+// DefaultRetain is the default of Options.Retain.
+const DefaultRetain = 2 << 30
 
 // Checked reads a data folder's CheckedFile. Without it, nothing has been checked.
 func Checked(dir fs.FS) int64 {
@@ -35,37 +26,22 @@ func Checked(dir fs.FS) int64 {
 	return position
 }
 
-// oldestAwaitsCheck reports whether the oldest of two or more segments is kept for the checker, although Retain would let it go.
-func (l *Log) oldestAwaitsCheck() bool {
-	var state int64
-	for _, s := range l.nodes {
-		state += s.size
+// base is where a check from the pin starts a node. It is -1 if no checker reads the log, or none could start that node.
+func (l *Log) base(slot int) int64 {
+	if !l.KeepUnchecked {
+		return -1
 	}
-	bound := min(max(uncheckedRetains*l.Retain, uncheckedStates*state), l.space.budget/2)
-	if !l.KeepUnchecked || l.place.Position-l.kept[0].start > bound {
-		return false
-	}
-	return slices.ContainsFunc(l.nodes, func(s saved) bool {
-		return !slices.ContainsFunc(s.positions, func(at int64) bool { return l.kept[1].start < at && at <= l.checked-InFlight })
-	})
+	return record.Base(l.nodes[slot].positions, l.kept[0].start, l.checked)
 }
 
-// neededByCheck is how much of the log a checker would read if it started now.
-func (l *Log) neededByCheck() int64 {
-	if !l.KeepUnchecked {
-		return 0
-	}
-	base := l.place.Position
-	for _, s := range l.nodes {
-		from := l.kept[0].start
-		for _, at := range s.positions {
-			if at <= l.checked-InFlight {
-				from = max(from, at)
-			}
+// oldestIsPinned reports whether a check from the pin needs the oldest of two or more segments.
+func (l *Log) oldestIsPinned() bool {
+	for slot := range l.nodes {
+		if base := l.base(slot); base >= 0 && min(base, l.checked-record.Overlap) < l.kept[1].start {
+			return true
 		}
-		base = min(base, from)
 	}
-	return l.place.Position - base
+	return false
 }
 
 // CopyPaced writes a large file durably. It flushes as it goes, so that a flush of a log never queues behind much of it.
@@ -79,22 +55,12 @@ func CopyPaced(f *os.File, content io.Reader) error {
 	return w.finish()
 }
 
-// InviteChecks gives a data folder a CheckedFile, if it has none.
-// Only the host makes that file, so that a checker never adds to a folder that an operator is deleting.
-func InviteChecks(dir string) error {
-	f, err := os.OpenFile(filepath.Join(dir, CheckedFile), os.O_WRONLY|os.O_CREATE, 0o600)
+// MarkChecked writes a data folder's CheckedFile. It is written in place and not flushed, since that is done each second.
+func MarkChecked(disk Disk, position int64) error {
+	f, err := disk.Write(CheckedFile)
 	if err != nil {
 		return err
 	}
-	return f.Close()
-}
-
-// MarkChecked writes a data folder's CheckedFile, which must exist. It is written in place and not flushed, since that is done for each host each second.
-func MarkChecked(dir string, position int64) error {
-	f, err := os.OpenFile(filepath.Join(dir, CheckedFile), os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	_, err = fmt.Fprintf(f, "%-20d", position)
+	_, err = f.WriteAt(fmt.Appendf(nil, "%-20d", position), 0)
 	return errors.Join(err, f.Close())
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -31,7 +32,6 @@ func checkedLog(t *testing.T, budget int64, state int) (dir string, write func(r
 		Logger: slog.New(slog.DiscardHandler), Wake: func() {}, Random: rand.Uint64,
 	}, new(restored))
 	must(err)
-	must(wal.InviteChecks(dir))
 	t.Cleanup(func() { must(errors.Join(l.Close(), disk.Close())) })
 	return dir, func(retains int, checked bool) wal.Stats {
 		for range retains * 8 {
@@ -40,7 +40,7 @@ func checkedLog(t *testing.T, budget int64, state int) (dir string, write func(r
 			must(l.End())
 			must(l.Flush())
 			if checked {
-				must(wal.MarkChecked(dir, l.Stats().Position))
+				must(wal.MarkChecked(disk, l.Stats().Position))
 			}
 			_, err := l.Wait()
 			must(err)
@@ -62,13 +62,9 @@ func TestALogIsKeptUntilItIsCheckedWithinABound(t *testing.T) {
 	}
 	if s := write(2, true); s.Kept > 3*retain || s.Unchecked > 0 {
 		t.Errorf("checked log was kept: %+v", s)
-	} else if s.Spare != s.Budget/3 {
-		t.Errorf("copies do not have their share: %+v", s)
 	}
 	if s := write(20, false); s.Kept > 17*retain || s.Unchecked == 0 {
 		t.Errorf("unchecked log has no bound: %+v", s)
-	} else if s.Spare >= s.Budget/3 {
-		t.Errorf("copies do not make way for unchecked log: %+v", s)
 	}
 	checkpoints, err := filepath.Glob(filepath.Join(dir, "*.checkpoint"))
 	if err != nil || len(checkpoints) > 6 {
@@ -80,5 +76,19 @@ func TestALargeStateKeepsMoreUncheckedLog(t *testing.T) {
 	_, write := checkedLog(t, 100*retain, 3*retain)
 	if s := write(20, false); s.Kept != s.Position {
 		t.Errorf("unchecked log was deleted: %+v", s)
+	}
+}
+
+func TestAPinHoldsItsBaseAndTheLogSince(t *testing.T) {
+	dir, write := checkedLog(t, 200*retain, 0)
+	pin := write(6, true).Position
+	write(40, false)
+	folder, err := record.List(os.DirFS(dir))
+	if err != nil {
+		t.Fatal(err)
+	}
+	base := record.Base(folder.CheckpointsOf(0), folder.Segments[0].Start.Position, pin)
+	if base > pin-record.Overlap || base < pin-record.Overlap-retain {
+		t.Errorf("a check from %d would start at %d", pin, base)
 	}
 }

@@ -151,11 +151,11 @@ func (l *Log) pollCheckpoint() {
 }
 
 // adoptCheckpoint counts the written checkpoint as its node's last, once the log is on
-// disk up to it. It gives the name that the file is to have, or else "".
-func (l *Log) adoptCheckpoint() string {
+// disk up to it. It gives the file that is to get its name, or else nil.
+func (l *Log) adoptCheckpoint() *record.CheckpointFile {
 	c := l.written
 	if c == nil || l.writing.running || l.flushed < c.Position {
-		return ""
+		return nil
 	}
 	s := &l.nodes[c.Slot]
 	s.positions = append(s.positions, c.Position)
@@ -167,11 +167,11 @@ func (l *Log) adoptCheckpoint() string {
 	l.stagger()
 	l.stats.Checkpoints++
 	l.stats.CheckpointBytes += s.size
-	return c.Name()
+	return c
 }
 
 // oldCheckpoints forgets the checkpoints that are not worth their room, and names them.
-// Beside the last, a few are kept, so that checking can start near the start of the log as that moves.
+// Beside the last and the base, a few are kept, so that checking can start near the start of the log as that moves.
 func (l *Log) oldCheckpoints() (names []string) {
 	// A log that waits for the checker is longer than Retain, and its checkpoints are then further apart.
 	spacing := max(l.Retain, l.place.Position-l.kept[0].start) / 4
@@ -179,12 +179,13 @@ func (l *Log) oldCheckpoints() (names []string) {
 		s := &l.nodes[slot]
 		next := l.kept[0].start
 		last := s.last()
+		base := l.base(slot)
 		anchored := l.changed == 0
 		if next == 0 {
 			next = spacing
 		}
 		s.positions = slices.DeleteFunc(s.positions, func(at int64) bool {
-			if at == last || at >= next || at >= l.changed && !anchored && at >= l.kept[0].start {
+			if at == last || at == base || at >= next || at >= l.changed && !anchored && at >= l.kept[0].start {
 				next = at + spacing
 				anchored = anchored || at >= l.changed
 				return false

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/process/tune"
@@ -52,14 +53,15 @@ type Config struct {
 	Random func() uint64
 }
 
-// Copy takes a log's bytes off its machine. The thread that owns the Log calls it, so it never waits.
+// Copy takes a log off its machine. The thread that owns the Log calls it, so it never waits.
+// Arguments are valid only during the call.
 type Copy interface {
-	// Stored takes the blocks that end at a place. Their bytes are valid only during the call.
-	Stored(blocks []byte, end record.Cursor)
-	// Send hands what was stored to the network. The Log's owner calls it before it sends what those blocks caused.
-	Send()
-	// Kept is how many bytes the host holds of other hosts' logs. Any thread may ask.
-	Kept() int64
+	// Began takes the blocks that begin a segment, and end at a place.
+	Began(header string, end record.Cursor)
+	// Stored takes any other block.
+	Stored(block *record.Block)
+	// Saved tells of a checkpoint that has got its name.
+	Saved(file record.CheckpointFile, size int64)
 }
 
 // Stats counts what a Log has done.
@@ -72,7 +74,6 @@ type Stats struct {
 	Kept                         int64 // bytes of log on disk
 	Unchecked                    int64 // bytes of log that were deleted before they were checked
 	Budget, Used                 int64 // bytes that the data folder may take, and does
-	Spare                        int64 // bytes of the budget that copies of other logs may take
 	Scrubbed, Rotten             int64 // bytes that the scrub has read, and files in which it found damage
 }
 
@@ -87,7 +88,8 @@ type Log struct {
 	file       File
 	place      record.Place
 	clock      uint64
-	block      []byte // being built, in the tail for as long as it fits
+	block      []byte       // being built, in the tail for as long as it fits
+	parts      record.Block // the same, for the Copy
 
 	flush             task
 	flushing, flushed int64
@@ -161,7 +163,6 @@ func (l *Log) Stats() Stats {
 	s.Unflushed = l.place.Position - l.flushed
 	s.Budget = l.space.budget
 	s.Used = l.space.used
-	s.Spare = l.roomForCopies()
 	return s
 }
 
@@ -178,11 +179,13 @@ func (l *Log) begin(kind record.Kind, clock uint64) {
 	clock = max(clock, l.clock+1)
 	l.block = record.BeginBlock(l.filling.room(), kind, clock-l.clock, l.place.Position-l.flushed)
 	l.clock = clock
+	l.parts = record.Block{Kind: kind, Start: l.place.Position, Clock: clock, Flushed: l.flushed, Chunks: l.parts.Chunks[:0]}
 }
 
-// Add adds a node's events to the block.
+// Add adds a node's events to the block. They must not change before End.
 func (l *Log) Add(slot int, events []byte) {
 	l.block = l.header.AppendChunk(l.block, slot, events, &l.header.Checks[slot])
+	l.parts.Chunks = append(l.parts.Chunks, record.Chunk{Slot: slot, Events: unsafe.String(unsafe.SliceData(events), len(events))})
 	l.nodes[slot].logged += int64(len(events))
 }
 
@@ -198,10 +201,14 @@ func (l *Log) End() error {
 		return l.check(err)
 	}
 	l.advance(end)
-	l.copy(block)
 	l.witness.Place = l.place
 	l.witness.Store(l.memory, l.half)
 	l.half ^= 1
+	if l.Copy != nil {
+		l.parts.Place = end
+		l.Copy.Stored(&l.parts)
+	}
+	clear(l.parts.Chunks)
 	if l.spareSize == 0 && l.offset() >= l.prepareAt {
 		l.prepare()
 	}
@@ -219,13 +226,6 @@ func (l *Log) advance(end record.Place) {
 	l.stats.Blocks++
 	l.stats.Bytes += end.Position - l.place.Position
 	l.place = end
-}
-
-// copy offers the blocks that end the log to the Copy.
-func (l *Log) copy(blocks []byte) {
-	if l.Copy != nil {
-		l.Copy.Stored(blocks, record.Cursor{Segment: l.header.Number, Place: l.place})
-	}
 }
 
 // Arm sets a node's bit in the witness, as of the next block.

@@ -67,6 +67,10 @@ func (r *recovery) resume() error {
 func (r *recovery) cut() error {
 	last := r.reader.Segment
 	r.header.Log = last.Log
+	r.header.Branch = last.Branch
+	if !r.vouched {
+		r.header.Branch = r.Random()
+	}
 	r.header.Number = last.Number
 	r.place = r.reader.Place
 	r.clock = r.reader.Clock

@@ -203,7 +203,9 @@ func (l *Log) writeHeader() error {
 	}
 	l.file.Direct(true)
 	l.advance(end)
-	l.copy(blocks)
+	if l.Copy != nil {
+		l.Copy.Began(string(blocks), record.Cursor{Segment: l.header.Number, Place: end, Clock: l.clock})
+	}
 	l.beginRun(end.Position, blocks[size-size%pageSize:])
 	return nil
 }

@@ -29,12 +29,12 @@ type tidier struct {
 
 // tidyPlan is one round of tidying.
 type tidyPlan struct {
-	name     string           // for the checkpoint in the temporary file, if any
-	files    []string         // to remove
-	aside    bool             // remove the files that were set aside
-	segments []retiredSegment // that leave the log, oldest first
-	retiring []retiredSegment // those of them that are kept to be used again
-	from, to int64            // the part of the log that they held
+	saved    *record.CheckpointFile // the checkpoint in the temporary file, if it is to get its name
+	files    []string               // to remove
+	aside    bool                   // remove the files that were set aside
+	segments []retiredSegment       // that leave the log, oldest first
+	retiring []retiredSegment       // those of them that are kept to be used again
+	from, to int64                  // the part of the log that they held
 	crowded  bool
 	position int64 // up to which the files had the log, as it began
 
@@ -51,23 +51,26 @@ func (l *Log) pollTidy() {
 	if l.err != nil || l.tidying.running {
 		return
 	}
-	name := l.adoptCheckpoint()
+	saved := l.adoptCheckpoint()
 	// A reading of the space is acted on at once, or never.
-	measured := tidied && name == ""
-	if name == "" && !measured && !l.untidy {
+	measured := tidied && saved == nil
+	if saved == nil && !measured && !l.untidy {
 		return
 	}
-	plan := tidyPlan{name: name, from: l.kept[0].start}
+	plan := tidyPlan{saved: saved, from: l.kept[0].start}
 	if measured {
 		l.planRoom(&plan)
 	}
-	if name != "" || plan.crowded || l.untidy {
+	if saved != nil || plan.crowded || l.untidy {
 		l.tidy(plan)
 	}
 }
 
 func (l *Log) collectTidy() {
 	l.retired = append(l.retired, l.plan.retiring...)
+	if c := l.plan.saved; c != nil && l.Copy != nil {
+		l.Copy.Saved(*c, l.nodes[c.Slot].size)
+	}
 	l.space = l.plan.space
 	l.setSafeUntil(l.plan.position)
 	l.checked = l.plan.checked
@@ -79,20 +82,22 @@ func (l *Log) collectTidy() {
 	}
 }
 
-// planRoom gives up the least useful thing in a crowded folder. The space is then read again.
+// planRoom gives up the least useful thing in a crowded folder, and the space is then read again.
+// What the pin holds goes last. The log's keepers then record that as a gap.
 func (l *Log) planRoom(plan *tidyPlan) {
 	short := l.room() < l.margin()
 	switch {
 	case !short && !l.space.low:
-	case l.oldestIsSpare():
+	case l.oldestIsSpare() && !l.oldestIsPinned():
 		l.dropOldest(plan)
-	case !short:
-	case len(l.retired) > 0:
+	case short && len(l.retired) > 0:
 		for _, s := range l.retired {
 			plan.files = append(plan.files, s.name())
 		}
 		l.retired = nil
-	default:
+	case l.oldestIsSpare():
+		l.dropOldest(plan)
+	case short:
 		plan.files = l.olderCheckpoints()
 		plan.aside = l.space.aside && plan.files == nil && l.room() < 0
 	}
@@ -108,6 +113,13 @@ func (l *Log) oldestIsSpare() bool {
 		!slices.ContainsFunc(l.nodes, func(s saved) bool { return s.last() < l.kept[1].start })
 }
 
+// oldestIsUnwanted reports whether the oldest segment is damaged, or beyond both the retention and the pin.
+// The pin holds up to half of the budget, since the rest is the state's.
+func (l *Log) oldestIsUnwanted() bool {
+	size := l.place.Position - l.kept[0].start
+	return l.kept[0].start < l.wholeFrom || size > l.Retain && (size > l.space.budget/2 || !l.oldestIsPinned())
+}
+
 func (l *Log) dropOldest(plan *tidyPlan) {
 	plan.segments = append(plan.segments, retiredSegment{l.kept[0].number, l.kept[1].start - l.kept[0].start})
 	l.kept = l.kept[1:]
@@ -115,7 +127,7 @@ func (l *Log) dropOldest(plan *tidyPlan) {
 
 // tidy adds to a plan what is no longer kept, and starts to carry it out.
 func (l *Log) tidy(plan tidyPlan) {
-	for l.oldestIsSpare() && (l.kept[0].start < l.wholeFrom || l.place.Position-l.kept[0].start > l.Retain && !l.oldestAwaitsCheck()) {
+	for l.oldestIsSpare() && l.oldestIsUnwanted() {
 		l.dropOldest(&plan)
 	}
 	plan.to = l.kept[0].start
@@ -134,8 +146,8 @@ func (l *Log) tidy(plan tidyPlan) {
 }
 
 func (p *tidyPlan) run(cfg *Config) (err error) {
-	if p.name != "" {
-		if err := rename(cfg.Disk, tempFile, p.name); err != nil {
+	if p.saved != nil {
+		if err := rename(cfg.Disk, tempFile, p.saved.Name()); err != nil {
 			return err
 		}
 	}

@@ -3,10 +3,12 @@
 package admin
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
+	"crypto/tls"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -124,6 +126,8 @@ const (
 	AskTimeout = 2 * time.Second
 	// changeTimeout is how long it has to carry out a change.
 	changeTimeout = 20 * time.Second
+	// streamTimeout is how long it has to begin a stream, for which it may have to wait for its disk.
+	streamTimeout = 4 * time.Second
 )
 
 // NewClient makes a client.
@@ -189,29 +193,83 @@ func (c *Client) Restart(ctx context.Context, host int) error {
 	return c.call(ctx, host, RestartPath, true, new(bool))
 }
 
-func (c *Client) call(ctx context.Context, host int, path string, in, out any) error {
+// Post sends a request to a path that another package serves, and reads the answer into a buffer.
+func (c *Client) Post(ctx context.Context, host int, path string, request json.RawMessage, answer *bytes.Buffer) error {
+	return c.call(ctx, host, path, request, answer)
+}
+
+// Stream sends a request on a connection of its own, and gives that with the answer's body. The host then takes the
+// connection over, and must send nothing more until it has been sent something. The connection closes when ctx ends.
+func (c *Client) Stream(ctx context.Context, host int, path string, in json.RawMessage) (net.Conn, []byte, error) {
+	request, err := c.request(ctx, host, path, in)
+	if err != nil {
+		return nil, nil, err
+	}
+	transport := c.http.Transport.(*http.Transport)
+	tcp, err := transport.DialContext(ctx, "tcp", request.URL.Host)
+	if err != nil {
+		return nil, nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = tcp.Close() })
+	conn := tcp
+	if transport.TLSClientConfig != nil {
+		conn = tls.Client(tcp, transport.TLSClientConfig)
+	}
+	if err := errors.Join(conn.SetDeadline(time.Now().Add(streamTimeout)), request.Write(conn)); err != nil {
+		return nil, nil, err
+	}
+	response, err := http.ReadResponse(bufio.NewReader(conn), request)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if err := refusal(host, response); err != nil {
+		return nil, nil, err
+	}
+	answer, err := io.ReadAll(response.Body)
+	return conn, answer, errors.Join(err, conn.SetDeadline(time.Time{}))
+}
+
+// request is a GET, or else a POST of in as JSON.
+func (c *Client) request(ctx context.Context, host int, path string, in any) (*http.Request, error) {
 	method := http.MethodGet
 	body := new(bytes.Buffer)
 	if in != nil {
 		method = http.MethodPost
 		if err := json.NewEncoder(body).Encode(in); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	request, err := http.NewRequestWithContext(ctx, method, c.scheme+c.cluster.Hosts[host].Admin+path, body)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+Token(c.cluster))
 	request.Header.Set(ClusterHeader, c.cluster.ID)
+	return request, nil
+}
+
+// refusal is the error that a response carries, if any.
+func refusal(host int, response *http.Response) error {
+	if response.StatusCode == http.StatusOK {
+		return nil
+	}
+	reason, _ := io.ReadAll(io.LimitReader(response.Body, 512))
+	return fmt.Errorf("host %d: %s", host, bytes.TrimSpace(reason))
+}
+
+func (c *Client) call(ctx context.Context, host int, path string, in, out any) error {
+	request, err := c.request(ctx, host, path, in)
+	if err != nil {
+		return err
+	}
 	response, err := c.http.Do(request)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode != http.StatusOK {
-		reason, _ := io.ReadAll(io.LimitReader(response.Body, 512))
-		return fmt.Errorf("host %d: %s", host, bytes.TrimSpace(reason))
+	if err := refusal(host, response); err != nil {
+		return err
 	}
 	if raw, ok := out.(io.ReaderFrom); ok {
 		_, err := raw.ReadFrom(response.Body)

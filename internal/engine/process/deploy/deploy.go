@@ -319,3 +319,6 @@ func SplitAddr(addr string) (host string, port int, err error) {
 }
 
 func joinAddr(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
+
+// HasChecker reports whether the machines run checkers, which also keep the copies of logs.
+func (c *Cluster) HasChecker() bool { return !c.NoCheck || !c.NoCopy }

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"time"
@@ -15,13 +16,24 @@ func CheckerLock(machine string) string {
 	return "checker-" + machine
 }
 
-// StartChecker starts a machine's checker. It gives nil if that is running, checking is off, or the folder has no Tool.
+// StartChecker starts a machine's checker. It gives nil if that is running, checks and copies are off, or the folder has no Tool.
 func (m Machine) StartChecker(machine string) (*Process, error) {
 	_, missing := os.Stat(m.Tool())
-	if _, running := Holder(m.Dir, CheckerLock(machine)); running || m.NoCheck || missing != nil {
+	if _, running := Holder(m.Dir, CheckerLock(machine)); running || !m.HasChecker() || missing != nil {
 		return nil, nil
 	}
 	return m.spawn("the checker", CheckerLock(machine), m.Tool(), "watch", "--dir", m.Dir, "--machine="+machine)
+}
+
+// StopOutdatedChecker stops a machine's checker if that runs another program than the folder's Tool.
+func (m Machine) StopOutdatedChecker(ctx context.Context, machine string) error {
+	pid, _ := Holder(m.Dir, CheckerLock(machine))
+	running, isGone := os.Stat(fmt.Sprintf("/proc/%d/exe", pid))
+	tool, isMissing := os.Stat(m.Tool())
+	if isGone != nil || isMissing != nil || os.SameFile(running, tool) {
+		return nil
+	}
+	return m.Stop(ctx, Halt, CheckerLock(machine))
 }
 
 // keepChecker restarts the machine's checker whenever it is down, and stops it when ctx ends.

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -46,8 +47,11 @@ func (m Machine) Supervise(ctx context.Context, name string, found bool, log *sl
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var keepers sync.WaitGroup
-	locks := []string{CheckerLock(name)}
-	keepers.Go(func() { m.keepChecker(ctx, name, log) })
+	// The checker stops last, so that it gets the ends of the logs.
+	checking, stopChecking := context.WithCancel(context.WithoutCancel(ctx))
+	var checker sync.WaitGroup
+	checker.Go(func() { m.keepChecker(checking, name, log) })
+	var locks []string
 	for _, host := range hosts {
 		if m.Hosts[host].Embedded {
 			continue
@@ -59,10 +63,10 @@ func (m Machine) Supervise(ctx context.Context, name string, found bool, log *sl
 	err = m.followRoster(ctx, hosts, log)
 	cancel()
 	keepers.Wait()
-	if failed := m.Stop(context.Background(), Drain, locks...); failed != nil {
-		return failed
-	}
-	return err
+	failed := m.Stop(context.Background(), Drain, locks...)
+	stopChecking()
+	checker.Wait()
+	return cmp.Or(failed, m.Stop(context.Background(), Drain, CheckerLock(name)), err)
 }
 
 // keep restarts a host whenever it is down, more slowly if it keeps failing.

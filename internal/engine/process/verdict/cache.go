@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"maps"
 	"sync"
-
-	"instep/internal/engine/process/deploy"
 )
 
 // A host takes several reports each second, and compares each with those that it has. This file saves it from repeating work.
@@ -34,21 +32,6 @@ func parse(share int, text []byte) *Report {
 }
 
 func (r Report) clone() *Report {
-	r.Checked = maps.Clone(r.Checked)
+	r.Pins = maps.Clone(r.Pins)
 	return &r
-}
-
-// lastDivided is the cluster for which a report was last stored, and its shares. The mutex storing guards it.
-var lastDivided struct {
-	cluster *deploy.Cluster
-	shares  []Share
-}
-
-// sharesOf is Shares, which takes long for many machines. Nodes never move, so a cluster's shares stay the same.
-func sharesOf(c *deploy.Cluster) []Share {
-	if lastDivided.cluster != c {
-		lastDivided.cluster = c
-		lastDivided.shares = Shares(c)
-	}
-	return lastDivided.shares
 }

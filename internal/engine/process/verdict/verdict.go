@@ -12,12 +12,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
-	"instep/internal/engine/disk/record"
-	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/process/deploy"
 )
 
@@ -59,15 +56,15 @@ type Findings struct {
 	// FirstBad names the bad event in one line, and Evidence is the folder on Machine that has the rest.
 	FirstBad string `json:"first_bad,omitempty"`
 	Evidence string `json:"evidence,omitempty"`
-	// Checked is, by host, the place up to which it has been checked.
-	Checked map[int]Place `json:"checked,omitempty"`
+	// Pins has, by host, the place from which the check would start again.
+	Pins map[int]Pin `json:"pins,omitempty"`
 	// Detail is the result as `instep verify --json` gives it.
 	Detail json.RawMessage `json:"detail,omitempty"`
 }
 
-// Place is a position in one of a host's logs.
-type Place struct {
-	Log      uint64 `json:"log"`
+// Pin is a place in a host's recording, up to which that has been checked.
+type Pin struct {
+	Branch   uint64 `json:"branch"` // as record.Header.BranchID gives it
 	Position int64  `json:"position"`
 }
 
@@ -139,12 +136,10 @@ func (r *Report) replaces(old *Report, age time.Duration) bool {
 var storing sync.Mutex
 
 // Store keeps a report on a machine, unless that has a better one.
-// It then tells the machine's hosts how far they have been checked.
-func Store(c *deploy.Cluster, machine string, r *Report) error {
+func Store(c *deploy.Cluster, r *Report) error {
 	storing.Lock()
 	defer storing.Unlock()
-	shares := sharesOf(c)
-	if r.Share < 0 || r.Share >= len(shares) {
+	if r.Share < 0 || r.Share >= c.Groups {
 		return fmt.Errorf("the cluster has no share %d", r.Share)
 	}
 	old, age := Load(c, r.Share)
@@ -163,40 +158,5 @@ func Store(c *deploy.Cluster, machine string, r *Report) error {
 	}
 	// Other machines have the report too, so it is not worth a flush each second.
 	temporary := filepath.Join(Dir(c), fmt.Sprint(".arriving-", os.Getpid()))
-	if err := errors.Join(os.WriteFile(temporary, text, 0o600), os.Rename(temporary, fileOf(c, r.Share))); err != nil {
-		return err
-	}
-	return markHosts(c, machine, shares, r)
-}
-
-// markHosts gives each of a report's hosts on this machine the least position that any of its shares has reached.
-func markHosts(c *deploy.Cluster, machine string, shares []Share, r *Report) (err error) {
-	reports := map[int]*Report{r.Share: r}
-	for host, place := range r.Checked {
-		if host < 0 || host >= len(c.Hosts) || c.Hosts[host].Machine != machine {
-			continue
-		}
-		// A checker may still be in the log of a disk that the host has lost.
-		file, _ := os.ReadFile(c.Witness(host)) // a host that has none is not running
-		if w := record.ReadWitness(file); w != nil {
-			place.Log = w.Log
-		}
-		for _, s := range shares {
-			if !slices.Contains(s.Hosts, host) {
-				continue
-			} else if reports[s.ID] == nil {
-				reports[s.ID], _ = Load(c, s.ID)
-			}
-			if reports[s.ID] == nil || reports[s.ID].Checked[host].Log != place.Log {
-				place.Position = 0
-			} else {
-				place.Position = min(place.Position, reports[s.ID].Checked[host].Position)
-			}
-		}
-		// A host whose disk is gone has nothing to be told.
-		if failed := wal.MarkChecked(c.DataDir(host), place.Position); !errors.Is(failed, fs.ErrNotExist) {
-			err = errors.Join(err, failed)
-		}
-	}
-	return err
+	return errors.Join(os.WriteFile(temporary, text, 0o600), os.Rename(temporary, fileOf(c, r.Share)))
 }

@@ -60,57 +60,11 @@ func TestWhichReportAMachineKeeps(t *testing.T) {
 		{"the failure again", verdict.Fail, 0, 0, 0, false},
 	} {
 		r := &verdict.Report{Machine: step.what, Rank: step.rank, Acknowledged: step.acknowledged, Findings: verdict.Findings{Result: step.result, Until: now.Add(-step.behind)}}
-		if err := verdict.Store(c, "m0", r); err != nil {
+		if err := verdict.Store(c, r); err != nil {
 			t.Fatal(err)
 		}
 		if got, _ := verdict.Load(c, 0); (got.Machine == step.what) != step.kept {
 			t.Errorf("after %s, the machine has %s", step.what, got.Machine)
 		}
-	}
-}
-
-func TestAHostIsCheckedAsFarAsItsSlowestShare(t *testing.T) {
-	c := fleet(t, 5, 2)
-	if err := errors.Join(os.Mkdir(c.DataDir(0), 0o700), wal.InviteChecks(c.DataDir(0))); err != nil {
-		t.Fatal(err)
-	}
-	for _, step := range []struct {
-		share         int
-		position, all int64
-	}{{0, 900_000, 0}, {1, 500, 500}, {1, 1_000_000, 900_000}} {
-		if err := verdict.Store(c, "m0", &verdict.Report{Share: step.share, Findings: verdict.Findings{Checked: map[int]verdict.Place{0: {Position: step.position}}}}); err != nil {
-			t.Fatal(err)
-		} else if got := wal.Checked(os.DirFS(c.DataDir(0))); got != step.all {
-			t.Errorf("after %+v, the host has been checked up to %d", step, got)
-		}
-	}
-}
-
-func TestANewDiskIsNotToldHowFarTheLostOneWasChecked(t *testing.T) {
-	c := fleet(t, 5, 1)
-	witness := record.Witness{Log: 2, Armed: []byte{0}}
-	file := make([]byte, record.WitnessSize(1))
-	witness.Store(file, 0)
-	t.Cleanup(func() { _ = os.RemoveAll(c.WitnessDir()) })
-	if err := errors.Join(os.Mkdir(c.DataDir(0), 0o700), wal.InviteChecks(c.DataDir(0))); err != nil {
-		t.Fatal(err)
-	} else if err := errors.Join(os.Mkdir(c.WitnessDir(), 0o700), os.WriteFile(c.Witness(0), file, 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	for log, want := range map[uint64]int64{1: 0, 2: 500} {
-		checked := map[int]verdict.Place{0: {Log: log, Position: 500}}
-		if err := verdict.Store(c, "m0", &verdict.Report{Findings: verdict.Findings{Checked: checked}}); err != nil {
-			t.Fatal(err)
-		} else if got := wal.Checked(os.DirFS(c.DataDir(0))); got != want {
-			t.Errorf("after a report on log %d, log 2 has been checked up to %d", log, got)
-		}
-	}
-}
-
-func TestACheckerAddsNothingToAFolderThatIsBeingDeleted(t *testing.T) {
-	c := fleet(t, 5, 1)
-	report := &verdict.Report{Findings: verdict.Findings{Checked: map[int]verdict.Place{0: {Position: 500}}}}
-	if err := errors.Join(os.Mkdir(c.DataDir(0), 0o700), verdict.Store(c, "m0", report), os.Remove(c.DataDir(0))); err != nil {
-		t.Error(err)
 	}
 }

@@ -1,0 +1,108 @@
+package mirror
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"instep/internal/engine/disk/record"
+	"instep/runtime/wire"
+)
+
+// A message is in the log of each node that read it, and all those logs go to one keeper. So the sender gives
+// the keeper a large message once, and the readers name it by its hash. If the keeper lacks one, it ends
+// the stream, and the next begins from the log's files, which have everything.
+
+const (
+	// largeBody is the size from which a message is worth naming.
+	largeBody = 96
+	// maxUnreadBodies is how many of a node's messages are looked for in its next block.
+	maxUnreadBodies = 256
+	// A keeper holds between one and two times bodyBytes of a share's last messages.
+	bodyBytes = 16 << 20
+)
+
+// thinning is the part of a Stream that leaves messages out.
+type thinning struct {
+	thin     bool
+	lastBody uint64 // the hash of the last that was sent, since a multicast gives it again
+	scratch  []byte
+}
+
+func (t *Stream) offerBody(body []byte) {
+	if !t.thin || len(body) < largeBody || !t.takesBlocks() {
+		return
+	}
+	if hash := xxh3.Hash(body); hash != t.lastBody {
+		t.lastBody = hash
+		t.gathered = appendFrame(t.gathered, kindBody, body)
+	}
+}
+
+// thinOut takes the messages that a block's nodes have read out of its excerpt, which is gathered from an offset on.
+func (t *Stream) thinOut(start int, block *record.Block) {
+	rest := frozen(t.gathered[start:])
+	thin := t.scratch[:0]
+	for _, c := range block.Chunks {
+		if !t.wanted[c.Slot] {
+			continue
+		}
+		for _, body := range t.source.read[c.Slot] {
+			if before, after, found := strings.Cut(rest, body); found {
+				thin = wire.AppendWord(wire.AppendString(thin, before), xxh3.HashString(body))
+				rest = after
+			}
+		}
+	}
+	if len(thin) > 0 {
+		thin = wire.AppendString(thin, rest)
+		t.gathered = appendFrame(t.gathered[:start], kindThin, thin)
+	}
+	if cap(thin) <= maxGathered {
+		t.scratch = thin
+	}
+}
+
+// Bodies is the large messages that a share's nodes have lately sent. The zero value is empty.
+type Bodies struct {
+	mu           sync.Mutex
+	newer, older map[uint64][]byte
+	size         int // of the newer
+}
+
+func (b *Bodies) add(body []byte) {
+	hash := xxh3.Hash(body)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.newer == nil || b.size >= bodyBytes {
+		b.older = b.newer
+		b.newer = make(map[uint64][]byte, len(b.older))
+		b.size = 0
+	}
+	b.newer[hash] = bytes.Clone(body)
+	b.size += len(body)
+}
+
+var errNoBody = errors.New("a message has not come from its sender")
+
+// fill appends the excerpt that a thin one stands for.
+func (b *Bodies) fill(excerpt, thin []byte) ([]byte, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	in := wire.NewReader(frozen(thin))
+	for excerpt = append(excerpt, in.Text()...); in.Rest() != "" && !in.Bad(); excerpt = append(excerpt, in.Text()...) {
+		hash := wire.ReadWord(&in)
+		body := b.newer[hash]
+		if body == nil {
+			body = b.older[hash]
+		}
+		if body == nil {
+			return nil, errNoBody
+		}
+		excerpt = append(excerpt, body...)
+	}
+	return excerpt, nil
+}

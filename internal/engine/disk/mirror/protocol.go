@@ -1,0 +1,84 @@
+package mirror
+
+import (
+	"encoding/json"
+
+	"instep/internal/engine/disk/record"
+)
+
+// A keeper sends a Request, and the host answers with a Grant. The keeper then sends Advice as JSON, about once a
+// second, and the host sends frames like those of a log: headers, excerpts, and these, which are never stored.
+const (
+	// kindNotice holds a notice as JSON.
+	kindNotice record.Kind = 'N'
+	// kindBody holds a large message that a node of the share has sent.
+	kindBody record.Kind = 'B'
+	// kindThin is an excerpt without the large messages that it read: String, Word XXH3 of a body, String, ... String.
+	// The excerpt's own sum shows whether the keeper has put it together rightly.
+	kindThin record.Kind = 'T'
+)
+
+// Request asks a host for the events of some of its nodes.
+type Request struct {
+	Slots []int `json:"slots"`
+	// Log and End say where the keeper's last part ends. They are zero if it has none.
+	Log uint64        `json:"log"`
+	End record.Cursor `json:"end"`
+	// Starts has the starts of those of the part's segments from which it could go on in another branch.
+	Starts []record.Place `json:"starts,omitempty"`
+	// Afresh asks for the bases and the log since, even if the log contains End.
+	Afresh bool `json:"afresh,omitempty"`
+	// Most, unless it is 0, stands in for the pin of a log that nobody checks. It counts back from the log's end.
+	Most int64 `json:"most,omitempty"`
+}
+
+// Grant says what a stream will carry.
+type Grant struct {
+	// From is the place after which it begins: the request's End, one of its Starts, or else the start of a segment.
+	From record.Cursor `json:"from"`
+	// Contains says that the log goes through End, and Dropped that the host has deleted what came after that, or may.
+	Contains bool `json:"contains,omitempty"`
+	Dropped  bool `json:"dropped,omitempty"`
+	// Afresh says that the stream owes nothing to the keeper's part. A check then starts at Bases.
+	Afresh bool         `json:"afresh,omitempty"`
+	Bases  []Checkpoint `json:"bases,omitempty"`
+	// Checkpoints has all those of the slots, oldest first.
+	Checkpoints []Checkpoint `json:"checkpoints,omitempty"`
+	// State is the size of the last checkpoints of all the host's nodes.
+	State    int64    `json:"state"`
+	Pin      int64    `json:"pin"` // the least that the host knows for the slots
+	Branches branches `json:"branches"`
+}
+
+// Checkpoint is a file that a keeper may fetch.
+type Checkpoint struct {
+	record.CheckpointFile
+	Size int64
+}
+
+// Advice is what a keeper tells a host.
+type Advice struct {
+	Pin Pin `json:"pin"`
+	// Thin says that the keeper has live streams from all the share's hosts, so that a message need come only from its sender.
+	Thin bool `json:"thin,omitempty"`
+}
+
+// notice is what a host tells a keeper beside its log.
+type notice struct {
+	// Clock is 0 while the stream is behind. Otherwise the stream has had each block up to it.
+	Clock       uint64       `json:"clock,omitempty"`
+	Checkpoints []Checkpoint `json:"checkpoints,omitempty"` // that are new
+	State       int64        `json:"state"`                 // as in a Grant
+}
+
+func (n notice) append(b []byte) []byte {
+	text, _ := json.Marshal(n) // its types cannot fail
+	return appendFrame(b, kindNotice, text)
+}
+
+func appendFrame(b []byte, kind record.Kind, body []byte) []byte {
+	start := len(b)
+	b = append(record.BeginFrame(b, kind), body...)
+	record.EndFrame(b[start:])
+	return b
+}

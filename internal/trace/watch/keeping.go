@@ -1,0 +1,56 @@
+package watch
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"instep/internal/engine/disk/mirror"
+	"instep/internal/engine/process/verdict"
+)
+
+// keep has the share's logs copied to this machine, if it is its turn to check them.
+// Otherwise it copies at most the logs that would be lost together with the machine whose turn it is.
+func (d *duty) keep(isTurn bool) (err error) {
+	if err := d.refreshClient(); err != nil {
+		return err
+	}
+	if d.keeper == nil {
+		if d.keeper, err = mirror.OpenKeeper(d.Cluster, d.name, d.share, d.disk, d.log); err != nil {
+			return err
+		}
+	}
+	if isTurn {
+		d.keeper.Keep(d.share.Hosts, d.client)
+		return nil
+	}
+	checking := 0
+	if last, _ := verdict.Load(d.Cluster, d.share.ID); last != nil {
+		checking = last.Rank
+		d.keeper.Pin(last.Pins, last.Until)
+		d.keeper.Release(last.Pins)
+	}
+	var exposed []int
+	if d.rank == checking+1 && !d.NoCopy {
+		exposed = slices.DeleteFunc(slices.Clone(d.share.Hosts), func(host int) bool {
+			return d.Hosts[host].Machine != d.share.Checkers[checking]
+		})
+	}
+	d.keeper.Keep(exposed, d.client)
+	return nil
+}
+
+func (d *duty) closeKeeper() {
+	if d.keeper != nil {
+		d.keeper.Close()
+	}
+}
+
+// showLife tells the machines that would take over that this one keeps the share, in a cluster that is not checked.
+func (d *duty) showLife(ctx context.Context) error {
+	if d.name == "" {
+		return nil
+	}
+	findings := verdict.Findings{Result: verdict.None, Until: time.Now()}
+	return d.publish(ctx, verdict.Report{Share: d.share.ID, Machine: d.name, Rank: d.rank, Findings: findings})
+}
