@@ -48,6 +48,9 @@ func (s summary) without(names ...*ir.Bound) summary {
 
 // analysis remembers summaries. Those of recursive definitions are found by iteration.
 type analysis struct {
+	// settled has the results of `of`. Each worker of a search compiles the whole design, and would queue for mu.
+	settled sync.Map // *ir.Expr to *summary
+
 	mu    sync.Mutex
 	exprs map[*ir.Expr]summary
 	open  map[*ir.Def]*summary // guesses for the recursive definitions in progress
@@ -55,9 +58,14 @@ type analysis struct {
 }
 
 func (a *analysis) of(e *ir.Expr) summary {
+	if s, ok := a.settled.Load(e); ok {
+		return *s.(*summary)
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.expr(e)
+	s := a.expr(e)
+	a.settled.Store(e, &s)
+	return s
 }
 
 var opTraits = map[ir.Op]traits{
