@@ -62,6 +62,10 @@ func together(ctx context.Context, checks []project.Check, models []prepared, op
 // beside announces a check, and gives its options for running beside others.
 func beside(c project.Check, opts explore.Options) explore.Options {
 	opts.Workers = runtime.GOMAXPROCS(0) / 2
+	if c.Walks > 0 {
+		// Each worker compiles the design for itself, which costs as much as thousands of steps.
+		opts.Workers = coresPerSearch
+	}
 	if say := opts.Progress; say != nil {
 		say("checking " + Name(c))
 		opts.Progress = func(line string) { say(filepath.Base(Name(c)) + ": " + line) }

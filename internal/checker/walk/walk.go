@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -31,6 +32,10 @@ type Walks struct {
 // DefaultDepth is the length of a walk, unless it is given.
 const DefaultDepth = 400
 
+// maxRounds is how often Count walks are taken while a goal is missing. Any edit of a design changes its walks,
+// so a goal that one round reaches only now and then would otherwise refuse a correct design by chance.
+const maxRounds = 8
+
 // Run takes random walks through d, and checks all but liveness along them.
 // OK means only that these walks found nothing.
 func Run(ctx context.Context, d *ir.Design, opts explore.Options, walks Walks) (*explore.Result, error) {
@@ -45,7 +50,17 @@ func Run(ctx context.Context, d *ir.Design, opts explore.Options, walks Walks) (
 		}
 		r.Seed = walks.Seed
 		r.Calibration = f.profile
-		return f.run(ctx, r)
+		for {
+			err := f.run(ctx, r)
+			f.round++
+			missed := slices.ContainsFunc(r.Goals, func(g explore.Goal) bool { return !g.Reached })
+			if err != nil || !missed || f.round == maxRounds {
+				return err
+			}
+			f.campaigns.Store(0)
+			r.Goals = nil
+			r.Reason = ""
+		}
 	})
 }
 
@@ -54,6 +69,8 @@ type fuzzer struct {
 	*explore.Sample
 	Walks
 	profile                *profile
+	round                  int64
+	samplers               []*explore.Sampler // of all rounds
 	campaigns, done, steps atomic.Int64
 }
 
@@ -72,7 +89,6 @@ func (f *fuzzer) run(outer context.Context, r *explore.Result) error {
 	ctx, stop := context.WithCancel(outer)
 	defer stop()
 	var (
-		samplers  []*explore.Sampler
 		failed    *walker
 		violation error
 		mu        sync.Mutex
@@ -92,7 +108,7 @@ func (f *fuzzer) run(outer context.Context, r *explore.Result) error {
 				violation = err
 				stop()
 			}
-			samplers = append(samplers, w.sampler)
+			f.samplers = append(f.samplers, w.sampler)
 			r.Depth = max(r.Depth, w.deepest)
 		})
 	}
@@ -105,7 +121,7 @@ func (f *fuzzer) run(outer context.Context, r *explore.Result) error {
 	case outer.Err() != nil:
 		return context.Cause(outer)
 	}
-	f.Conclude(r, samplers)
+	f.Conclude(r, f.samplers)
 	return nil
 }
 
@@ -121,7 +137,7 @@ const (
 // campaign takes walks with one choice of features and one corpus. Unless it is a plain
 // one, each walk is spent on legs that start from the corpus's states.
 func (f *fuzzer) campaign(ctx context.Context, w *walker, number, walks int64) error {
-	w.Seed(f.Seed, number)
+	w.Seed(f.Seed, f.round<<40+number)
 	w.extractor = f.profile.newExtractor(w.Rand)
 	w.corpus = newCorpus(w.Rand)
 	w.horizon = f.Depth
