@@ -15,6 +15,8 @@ Remembered(id, r) == 128 + Size(id) + Size(r.text)
         table = <<>>,       \* @lazy
         \* No value in the table is larger than BulkyBytes, so Take need not look up the size of a reply.
         slim = FALSE,       \* @lazy
+        \* Only within Execute.
+        keysInWritten = {}, \* @ghost
 
         \* The request ids of ONCE, oldest first.
         ids = NewLog(0),    \* @lazy
@@ -58,7 +60,10 @@ Remembered(id, r) == 128 + Size(id) + Size(r.text)
         else if (c.id # "" /\ c.ticket < LogBase(ids)) { Finish(TooOld); }
         else {
             with (r = WriteReply(table, c)) {
+                keysInWritten := Written(c);
+                Confine(table, keysInWritten);
                 Change(c, r);
+                keysInWritten := {};
                 if (c.id # "") {
                     replies := (c.id :> r) @@ replies;
                     asked := (c.id :> Asked(c)) @@ asked;

@@ -84,7 +84,7 @@ Gathering == {"start", "Stand", "Lead", "Open", "Submit", "Replicate", "Commit",
 BeforeApplying(n) == clients[n].requests = {} /\ Len(writes[n]) = Requests /\ Len(chosen) = 2 /\ LogLast(log[n]) = 2
 
 (* Any first value, any command, and that command again if it has an id. *)
-CommandMenu(c, i) == <<{"begin"}, {"any", "any once"}, {"retry", "reuse"}>>[i]
+CommandMenu(c, i) == <<{"begin"}, {"any", "any once", "stray"}, {"retry", "reuse"}>>[i]
 
 (* Some keys, and then writes that a sweep must not be confused by. *)
 SweptMenu(c, i) == IF i = 1 THEN {"fill"} ELSE {"set", "del", "add"}

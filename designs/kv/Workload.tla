@@ -56,6 +56,9 @@ EveryBeginning ==
     Each({"set"}, {"k"} \X Texts) \cup Each({"mset"}, {"k"} \X {"", "1", "x", "12"} \X {"b"} \X {"", "5", "yz"})
     \cup Each({"mset"}, {<<"b", "1">>, <<"c", "1", "", "2", "b", "3">>})
 
+(* Writes of a key that another group may own. *)
+StrayWrites == Each({"mset"}, {<<"k", "1", "far", "2">>}) \cup Each({"del"}, {<<"k", "far">>, <<"k", "b", "far">>})
+
 (* The writes that a user has added. A mixed cluster gets them, listed in NewCommands or not. *)
 AddedWrites == {w \in EveryWrite : w.op \notin {"set", "setif", "mset", "del", "incrby", "decrby", "no such op"}}
 
@@ -96,6 +99,7 @@ RequestsOf(kind, client, i, session) ==
          [] kind = "load"   -> {Request("restore", <<"load", "a", "0", "x", "4", "y", "5", "z", "6">>)}
          [] kind = "read"   -> {Request("mget", <<"k", "b", "c">>)}
          [] kind = "write"  -> MarkedWrites(mark)
+         [] kind = "stray"  -> StrayWrites
          [] kind = "added"  -> AddedWrites
          [] kind = "begin"  -> EveryBeginning
          [] kind = "any"    -> EveryRead \cup EveryWrite
@@ -122,6 +126,7 @@ Judge(monitor, id, reply, session) ==
          [] IsNotEnabled(reply)  -> IF IsDisabled(request, 0) /\ ~session.redirected THEN LinRefuse(monitor, id) ELSE Impossible(monitor)
          [] IsInterrupted(reply) -> IF OnlyReads(request) THEN LinRefuse(monitor, id) ELSE Impossible(monitor)
          [] IsUnknown(reply)     -> IF OnlyReads(request) \/ session.redirected THEN Impossible(monitor) ELSE LinUnknown(monitor, id, FALSE)
+         [] request \in StrayWrites -> IF reply = CrossSlot THEN LinRefuse(monitor, id) ELSE Impossible(monitor)
          [] OTHER                -> IF session.redirected THEN Impossible(monitor) ELSE LinReturn(monitor, id, reply, Serve)
 
 RECURSIVE Abandoned(_, _, _)

@@ -75,8 +75,11 @@ func NewCodec(s *schema.Schema, port schema.Resource, declared declare.Port) (*C
 		return nil, err
 	}
 	var forms []*form
-	for _, d := range slices.Concat(declared.Commands, forBackups) {
+	for i, d := range slices.Concat(declared.Commands, forBackups) {
 		f, err := c.compile(port, d, shared)
+		if err == nil && declared.RoutedBy != "" && i < len(declared.Commands) && f.writes && f.term != nil {
+			err = f.term.CheckRoutedBy(declared.RoutedBy)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -37,6 +37,8 @@ func (c *conn) routeByAddress(q *request, size int) (taken bool) {
 	switch {
 	case q.form.groups == declare.Scan:
 		return c.scan(q, size)
+	case !c.atHost && c.loadsForeignKey(q):
+		c.refuse(errForeignKey)
 	case !c.atHost:
 		return c.routeTo(c.g.node.Group, q, size)
 	case q.form.groups == declare.Sum:

@@ -1,44 +1,6 @@
 package redis
 
-import (
-	"bytes"
+import "instep/runtime/data"
 
-	"instep/internal/engine/process/deploy"
-)
-
-// crcTables[k][b] is the CRC16/XMODEM of byte b followed by k zeros.
-var crcTables = func() (t [8][256]uint16) {
-	for b := range 256 {
-		crc := uint16(b) << 8
-		for k := range t {
-			for range 8 {
-				crc = crc<<1 ^ crc>>15*0x1021
-			}
-			t[k][b] = crc
-		}
-	}
-	return t
-}()
-
-// Slot is the hash slot of a key: of its {tag}, if it has one that is not empty.
-func Slot(key []byte) int {
-	if open := bytes.IndexByte(key, '{'); open >= 0 {
-		if n := bytes.IndexByte(key[open+1:], '}'); n > 0 {
-			key = key[open+1:][:n]
-		}
-	}
-	t := &crcTables
-	crc := uint16(0)
-	for ; len(key) >= 8; key = key[8:] {
-		crc = t[7][key[0]^byte(crc>>8)] ^ t[6][key[1]^byte(crc)] ^ t[5][key[2]] ^ t[4][key[3]] ^
-			t[3][key[4]] ^ t[2][key[5]] ^ t[1][key[6]] ^ t[0][key[7]]
-	}
-	if len(key) >= 4 {
-		crc = t[3][key[0]^byte(crc>>8)] ^ t[2][key[1]^byte(crc)] ^ t[1][key[2]] ^ t[0][key[3]]
-		key = key[4:]
-	}
-	for _, b := range key {
-		crc = crc<<8 ^ t[0][b^byte(crc>>8)]
-	}
-	return int(crc % deploy.Slots)
-}
+// Slot is the hash slot of a key.
+func Slot(key []byte) int { return int(data.ClusterSlot(view(key))) }

@@ -28,6 +28,9 @@ type Port struct {
 	Commands []Command `toml:"command,omitempty"`
 	// Answers say what a client gets for a reply. The first that fits counts.
 	Answers []Answer `toml:"answer,omitempty"`
+	// RoutedBy, if set, is the field of a request whose slot the design takes for one of its group's.
+	// Each write must fill it with a key.
+	RoutedBy string `toml:"routed_by,omitempty"`
 	// Backup is how the tools get all data out of a group, and into one.
 	Backup Backup `toml:"backup,omitempty"`
 	// Orders is for the port through which the tools speak to a node.

@@ -1,6 +1,7 @@
 package declare
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -118,6 +119,18 @@ func (t *Term) field(name string) *Term {
 		return t.Items[i]
 	}
 	return nil
+}
+
+// CheckRoutedBy requires that a field of a write's request is an argument that chooses the group.
+// A command that takes another may leave the field to that.
+func (t *Term) CheckRoutedBy(field string) error {
+	value := t.field(field)
+	isKey := func(p Param) bool { return p.Key && value != nil && value.Kind == TermName && p.Name == value.Text }
+	if slices.ContainsFunc(t.scope.Params, isKey) || value == nil && t.scope.Wraps {
+		return nil
+	}
+	return cmp.Or(value, t).Errorf("this write could reach a group that does not own its `%s`", field).
+		Hintf("give the field an argument that the syntax marks with :key")
 }
 
 // Wrap is the request of a command that takes another as its last argument: inner, with the fields of t in place of

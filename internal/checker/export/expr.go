@@ -71,6 +71,7 @@ var instepOps = map[ir.Op]string{
 	ir.OpLogBase: "LogBase", ir.OpLogLast: "LogLast", ir.OpLogAt: "LogAt", ir.OpLogSlice: "LogSlice",
 	ir.OpLogAppend: "LogAppend", ir.OpLogConcat: "LogConcat", ir.OpLogTruncate: "LogTruncate",
 	ir.OpLogDrop: "LogDrop", ir.OpFlushed: "Flushed", ir.OpFingerprint: "Fingerprint", ir.OpInOrder: "InOrder",
+	ir.OpClusterSlot: "ClusterSlot",
 }
 
 func (w *writer) exprs(list []*ir.Expr, s *scope) []string {

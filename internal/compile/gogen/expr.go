@@ -149,7 +149,8 @@ var (
 	functions = map[ir.Op]string{
 		ir.OpAdd: "Add", ir.OpSub: "Sub", ir.OpMul: "Mul", ir.OpDiv: "Div", ir.OpMod: "Mod", ir.OpPow: "Pow",
 		ir.OpIsInt: "IsInt", ir.OpToInt: "ToInt", ir.OpFromInt: "FromInt", ir.OpAddFits: "AddFits",
-		ir.OpPowerSet: "Subsets", ir.OpFuncSet: "Funcs", ir.OpPermutations: "Permutations", types.OpComparable: "Comparable",
+		ir.OpClusterSlot: "ClusterSlot",
+		ir.OpPowerSet:    "Subsets", ir.OpFuncSet: "Funcs", ir.OpPermutations: "Permutations", types.OpComparable: "Comparable",
 	}
 	methods = map[ir.Op]string{
 		ir.OpLen: "Len", ir.OpSubSeq: "Sub", ir.OpTail: "Tail", ir.OpSize: "Size", ir.OpToString: "String", ir.OpBucket: "Bucket", ir.OpExpect: "Expect",

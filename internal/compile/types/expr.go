@@ -221,6 +221,7 @@ func (c *checker) operator(e *ir.Expr, args []*Expr) *Expr {
 var scalarOperators = map[ir.Op]struct{ operand, result *Type }{
 	ir.OpIsInt: {BytesType, BoolType}, ir.OpToInt: {BytesType, IntType}, ir.OpFromInt: {IntType, BytesType},
 	ir.OpAddFits: {IntType, BoolType}, ir.OpToString: {BoxedType, BytesType}, ir.OpNewLog: {IntType, LogOf(NoneType)},
+	ir.OpClusterSlot: {BytesType, IntType},
 }
 
 func (c *checker) pair(key, value *Expr) *Expr {

@@ -128,6 +128,7 @@ const (
 	OpBucket
 	OpExpect
 	OpFingerprint
+	OpClusterSlot
 	OpInOrder
 	OpNewLog
 	OpLogBase

@@ -165,6 +165,7 @@ func (b *stepBuilder) bind(name string, e *ir.Expr) *ir.Expr {
 func (b *stepBuilder) assign(p place, pos diag.Pos, value *ir.Expr) {
 	s := &ir.Assign{At: ir.At{Pos: pos}, Var: p.Var, Own: p.own, Path: p.path, Value: value}
 	s.Edit, s.Args = classify(b.l.load(p, pos, b.actor), value)
+	b.checkConfined(p, s)
 	b.written[p.Var] = true
 	b.emit(s)
 }

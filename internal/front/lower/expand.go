@@ -56,7 +56,7 @@ func (lib library) inherit(base library) {
 	}
 }
 
-// node is a statement after macro expansion. The only StmtMacro left is Cut().
+// node is a statement after macro expansion. Only a built-in StmtMacro is left.
 type node struct {
 	*syntax.Stmt
 	label  *syntax.Label
@@ -103,7 +103,7 @@ func (x expander) stmt(s *syntax.Stmt, names *binding) []*node {
 	skip := []*node{{Stmt: &syntax.Stmt{Pos: s.Pos}}}
 	switch s.Kind {
 	case syntax.StmtMacro:
-		if x.lib.macros[s.Name.Text] == nil && s.Name.Text == "Cut" && len(s.Args) == 0 && !x.mapping {
+		if x.lib.macros[s.Name.Text] == nil && isBuiltIn(s) && !x.mapping {
 			break
 		}
 		if body := x.macro(s, names); body != nil {
@@ -139,6 +139,11 @@ func (x expander) stmt(s *syntax.Stmt, names *binding) []*node {
 		n.blocks = append(n.blocks, x.list(b, names))
 	}
 	return []*node{n}
+}
+
+// isBuiltIn reports whether s is Cut() or Confine(f, keys).
+func isBuiltIn(s *syntax.Stmt) bool {
+	return s.Name.Text == "Cut" && len(s.Args) == 0 || s.Name.Text == "Confine" && len(s.Args) == 2
 }
 
 func (x expander) macro(s *syntax.Stmt, names *binding) []*node {

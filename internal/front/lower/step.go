@@ -21,6 +21,7 @@ type stepBuilder struct {
 	macro     *ir.MacroCall // that the statement being lowered comes from
 	out       []ir.Stmt
 	written   varSet // what may have been assigned so far in this step
+	confined  []confinement
 	snapshots []ir.Stmt
 	old       map[*ir.Var]*ir.Bound
 }
@@ -166,6 +167,8 @@ func (b *stepBuilder) list(nodes []*node, after string) {
 
 // run is list for statements whose first is part of this step, label or not.
 func (b *stepBuilder) run(nodes []*node, after string) {
+	outer := b.confined
+	defer func() { b.confined = outer }()
 	for i, n := range nodes {
 		switch {
 		case i > 0 && n.label != nil:
@@ -270,7 +273,11 @@ func (b *stepBuilder) stmt(n *node, after string) {
 	case syntax.StmtReturn:
 		b.ret(n)
 	case syntax.StmtMacro:
-		b.emit(&ir.Cut{At: at})
+		if n.Name.Text == "Confine" {
+			b.confine(n)
+		} else {
+			b.emit(&ir.Cut{At: at})
+		}
 	}
 	if n.stuck {
 		b.emit(&ir.Assert{At: at, Cond: boolean(n.Pos, false)})

@@ -39,6 +39,10 @@ InOrder(S) ==
 (* integer of 64 bits. This definition, which TLC can run, gives a string.    *)
 Fingerprint(x) == ToString(x)
 
+(* The slot, in 0..16383, by which a cluster places a key in a group. This   *)
+(* definition, which TLC can run, tells keys apart by their length.          *)
+ClusterSlot(key) == Len(key)
+
 (* Always true. It tells compiled code that f[key] will be read soon.        *)
 Expect(f, key) == TRUE
 

@@ -142,6 +142,8 @@ func (c Compiler) instep(e *ir.Expr) func() value.Value {
 		return func() value.Value { return value.True }
 	case ir.OpFingerprint:
 		return func() value.Value { return value.Int(int64(x.Get().Digest())) }
+	case ir.OpClusterSlot:
+		return func() value.Value { return value.Int(clusterSlot(As(value.KindString, first, x.Get()).Text())) }
 	case ir.OpInOrder:
 		return func() value.Value { return a.Seq(As(value.KindSet, first, x.Get()).Items()) }
 	case ir.OpSize:

@@ -1,0 +1,22 @@
+package redis
+
+import (
+	"strings"
+
+	"instep/runtime/declare"
+)
+
+const errForeignKey = "ERR this group does not own the slot of a key"
+
+// loadsForeignKey reports whether a request at a node's address is a restore's load, with a key of another group.
+func (c *conn) loadsForeignKey(q *request) bool {
+	if !strings.EqualFold(q.form.syntax.Name, declare.LoadCommand) {
+		return false
+	}
+	for i := q.form.syntax.Fixed; i < len(q.values); i += 2 {
+		if c.router.cluster.GroupOf(Slot(q.values[i])) != c.g.node.Group {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,19 @@
+package eval
+
+import "strings"
+
+// clusterSlot is ClusterSlot(key): the low 14 bits of the CRC16/XMODEM of the key's {tag}, or else of the key.
+func clusterSlot(key string) int64 {
+	_, rest, _ := strings.Cut(key, "{")
+	if tag, _, closed := strings.Cut(rest, "}"); closed && tag != "" {
+		key = tag
+	}
+	var crc uint16
+	for _, b := range []byte(key) {
+		crc ^= uint16(b) << 8
+		for range 8 {
+			crc = crc<<1 ^ crc>>15*0x1021
+		}
+	}
+	return int64(crc & 0x3fff)
+}
