@@ -87,6 +87,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [What starting a cluster costs](starting.md)
 - [When a draining host may stop](draining.md)
 - [Placing groups in zones](zones.md)
+- [Cells, and who checks them](cells.md)
 - [Moving leaders off busy hosts](balancing.md)
 - [Moving leaders off sick machines](sick-machines.md)
 - [Changing a design on all hosts or none](changing-designs.md)
