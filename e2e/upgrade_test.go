@@ -120,7 +120,7 @@ func TestAPassOfTheMixedModelIsRemembered(t *testing.T) {
 	next := inCents(t, false)
 	searches := func(code int, args ...string) bool {
 		_, said := instep(t, code, append([]string{"upgrade", "--check-only", "--dir", c.Dir}, args...)...)
-		return strings.Contains(said, "checking old and new nodes")
+		return strings.Contains(said, "checking the change")
 	}
 	got := []bool{searches(0, next, "--effort", "0.1"), searches(0, next, "--effort", "0.1"), searches(0, next), searches(1, inCents(t, true))}
 	if !slices.Equal(got, []bool{true, false, true, true}) {
@@ -314,4 +314,56 @@ func TestTheStoreIsUpgradedUnderLoadThoughAMachineIsLost(t *testing.T) {
 		must(t, os.Symlink(filepath.Join(dir, fmt.Sprint("host-", m)), f.DataDir(m)))
 	}
 	f.verify()
+}
+
+func TestAFullStopChecksMigrations(t *testing.T) {
+	t.Parallel()
+	c := up(t, design(t, "../designs/tickets"), "--unchecked")
+	// countingAhead keeps the next ticket in place of the last one.
+	countingAhead := func(forward string) string {
+		dir := design(t, "../designs/tickets")
+		file := filepath.Join(dir, "tickets.tla")
+		edit(t, file, "last = 0;", "next = 1;")
+		edit(t, file, "last := last + 1;", "next := next + 1;")
+		text, err := os.ReadFile(file)
+		must(t, err)
+		must(t, os.WriteFile(file, bytes.ReplaceAll(text, []byte("request, last)"), []byte("request, next - 1)")), 0o600))
+		edit(t, filepath.Join(dir, "instep.toml"), `protocol = "json"`, fmt.Sprintf(`protocol = "json"
+[[migration]]
+name = "next"
+forward.next = %q
+back.last = "new.next - 1"`, forward))
+		return dir
+	}
+	take := func(want string) {
+		t.Helper()
+		if got, _ := instep(t, 0, "call", "--dir", c.Dir, `"take"`); strings.TrimSpace(string(got)) != want {
+			t.Errorf("ticket %s was handed out, not %s", got, want)
+		}
+	}
+	take("1")
+	wrong := countingAhead("old.last")
+	for _, args := range [][]string{{wrong}, {wrong, "--stop"}, {wrong, "--stop", "--check-only"}} {
+		result, said := c.upgrade(1, args...)
+		if result != "unsafe" || !strings.Contains(said, "NoTicketTwice") || strings.Contains(said, "--stop") {
+			t.Errorf("the refusal is %s", said)
+		}
+	}
+	take("2")
+	instep(t, 0, "down", "--dir", c.Dir)
+	instep(t, 1, "up", wrong, "--dir", c.Dir)
+	c.upgrade(1, wrong)
+	c.upgrade(0, countingAhead("old.last + 1"), "--stop")
+	take("3")
+	c.verify()
+}
+
+func TestAReversalDoesNotSearchAgain(t *testing.T) {
+	t.Parallel()
+	c := up(t, mirror(t), "--unchecked")
+	c.upgrade(0, inCents(t, false))
+	if _, said := instep(t, 0, "upgrade", "--reverse", "--dir", c.Dir); strings.Contains(said, "checking") {
+		t.Errorf("the reversal said %s", said)
+	}
+	c.requireMirrored(0)
 }

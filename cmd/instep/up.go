@@ -114,6 +114,8 @@ func (c *upCmd) Run(ctx context.Context, out *Output) error {
 func (o *Output) clusterError(err error) error {
 	if refusal, refused := errors.AsType[*build.Refusal](err); refused {
 		return refuseBuild(o, refusal)
+	} else if refusal, refused := errors.AsType[*cluster.Unapproved](err); refused {
+		return refuseUpgrade(o, refusal)
 	} else if _, late := errors.AsType[*cluster.NotReady](err); !late && !errors.Is(err, machine.ErrOutOfReach) {
 		return err
 	}

@@ -17,12 +17,10 @@ import (
 
 	"instep/internal/checker/check"
 	"instep/internal/checker/explore"
+	"instep/internal/checker/stamp"
 	"instep/internal/checker/walk"
 	"instep/internal/front/ir"
-	"instep/internal/front/lower"
 	"instep/internal/model/fault"
-	"instep/internal/model/migrate"
-	"instep/internal/model/plain"
 	"instep/internal/model/project"
 	"instep/runtime/schema"
 )
@@ -32,6 +30,8 @@ type Version struct {
 	Project *project.Project
 	Lib     []string
 	Schema  *schema.Schema
+	// Constants has the deployed values that replace the settings'.
+	Constants map[string]string
 }
 
 // Options says how hard to look.
@@ -39,6 +39,8 @@ type Options struct {
 	explore.Options
 	// Effort multiplies the states and the walks that each configuration gets. 0 means 1.
 	Effort float64
+	// Stop checks a full stop: all nodes are old at first, and they change in one step.
+	Stop bool
 }
 
 // A mixed model has many times the states of its design's own, so the search is bounded. These are for all configurations together.
@@ -51,12 +53,11 @@ const (
 // maxAtOnce is how many configurations are searched together. One alone keeps few cores busy at its start.
 const maxAtOnce = 8
 
-// Report is the outcome. Its Result is that of the violation, or else of the last run.
+// Report is the outcome. Its Result is that of the violation, if there is one.
+// It is incomplete if any part of the change was not judged.
 type Report struct {
 	*explore.Result
 	Runs []Run
-	// Skipped says why each of some configurations could not be used.
-	Skipped []string
 }
 
 // Run is the outcome of one configuration.
@@ -66,6 +67,8 @@ type Run struct {
 	Exhaustive bool  `json:"exhaustive"`
 	States     int64 `json:"distinct_states"`
 	Steps      int64 `json:"walked_steps"`
+	// StandIns says which values the versions had, in place of the configuration's, to show a change of constants.
+	StandIns string `json:"stand_ins,omitempty"`
 }
 
 func (r Run) String() string {
@@ -78,17 +81,26 @@ func (r Run) String() string {
 	return fmt.Sprintf("%s: the nearest %d states, and %d steps of random walks", r.Config, r.States, r.Steps)
 }
 
-// ErrNoModel says that no configuration gives a model of both versions.
-var ErrNoModel = errors.New("the two versions cannot be put in one model")
-
 // Check runs the mixed model of each configuration, up to the first violation.
 func Check(ctx context.Context, old, next Version, opts Options) (*Report, error) {
 	ctx, stop := check.Limits{}.Apply(ctx)
 	defer stop()
+	s := &survey{versions: pair[Version]{old, next}, opts: opts, Report: Report{Result: &explore.Result{Verdict: explore.OK}}}
+	if opts.Stop && !storesData(old.Schema) {
+		return &s.Report, nil // the new version starts as its own checks do
+	}
+	before, oldErr := old.deployed()
+	now, newErr := next.deployed()
+	if err := errors.Join(oldErr, newErr); err != nil {
+		return s.conclude([]string{"the two versions cannot be put in one model: " + err.Error()}), nil
+	} else if opts.Stop && len(old.Schema.Migrations) == len(next.Schema.Migrations) && meaning(before) == meaning(now) {
+		return &s.Report, nil // a restart
+	}
+	s.changes = changesBetween(pair[*nodeCode]{before, now})
 	checks := slices.DeleteFunc(check.Plan(next.Project), func(c project.Check) bool { return c.Replay != "" })
 	// The mistakes of a mixed cluster need several nodes and many steps, and walks find those soonest.
 	slices.SortStableFunc(checks, func(a, b project.Check) int { return cmp.Compare(min(b.Walks, 1), min(a.Walks, 1)) })
-	s := &survey{old: old, next: next, opts: opts, share: cmp.Or(opts.Effort, 1) / float64(len(checks))}
+	s.share = cmp.Or(opts.Effort, 1) / float64(len(checks))
 	all, ctx := errgroup.WithContext(ctx)
 	// Each worker compiles the model for itself, which costs as much as a short search. So the configurations share the cores out.
 	workers := cmp.Or(opts.Workers, runtime.GOMAXPROCS(0))
@@ -100,20 +112,48 @@ func Check(ctx context.Context, old, next Version, opts Options) (*Report, error
 	}
 	if err := all.Wait(); err != nil && !errors.Is(err, errFailed) {
 		return nil, err
-	} else if len(s.Runs) == 0 {
-		return nil, fmt.Errorf("%w:\n%s", ErrNoModel, strings.Join(s.Skipped, "\n"))
 	}
-	return &s.Report, nil
+	switch {
+	case s.Verdict != explore.OK:
+		return &s.Report, nil
+	case s.skipped != nil:
+		return s.conclude(s.skipped), nil
+	case !s.upgraded:
+		return s.conclude([]string{"no check came to a state in which MayFail lets a node restart as the new version"}), nil
+	}
+	return s.conclude(s.changes.unjudged()), nil
+}
+
+func storesData(s *schema.Schema) bool {
+	return slices.ContainsFunc(s.Roles, func(r schema.Role) bool {
+		return slices.ContainsFunc(r.Vars, func(v schema.Var) bool { return v.Durable })
+	})
+}
+
+func meaning(code *nodeCode) string {
+	return stamp.Of(project.Settings{}, []*ir.Design{code.Design}, nil)
 }
 
 // survey is a Check under way.
 type survey struct {
-	old, next Version
-	opts      Options
-	share     float64 // of the states and steps, for each configuration
+	versions pair[Version]
+	opts     Options
+	share    float64 // of the states and steps, for each configuration
+	changes  *changes
 
 	mu sync.Mutex
 	Report
+	skipped  []string // why each of some configurations has no mixed model
+	upgraded bool     // some search has taken the step Upgrade
+}
+
+// conclude gives the report of searches that found no violation, with the reasons why they prove too little.
+func (s *survey) conclude(unjudged []string) *Report {
+	if len(unjudged) > 0 {
+		slices.Sort(unjudged)
+		s.Result = &explore.Result{Verdict: explore.Incomplete, Reason: strings.Join(unjudged, "\n")}
+	}
+	return &s.Report
 }
 
 var errFailed = errors.New("another configuration has failed")
@@ -121,41 +161,79 @@ var errFailed = errors.New("another configuration has failed")
 // check adds one configuration's outcome to the report, unless that has a failure already.
 func (s *survey) check(ctx context.Context, c project.Check) error {
 	run := Run{Config: filepath.Base(c.Config)}
-	model, unusable := Load(s.old, s.next, c)
-	var result *explore.Result
-	if unusable == nil {
-		quiet := s.opts.Options
-		quiet.Progress = nil
-		var err error
-		result, err = run.search(ctx, model, c, s.share, quiet)
-		if err != nil {
-			return err
-		}
+	m, err := s.load(c)
+	if err != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.skipped = append(s.skipped, fmt.Sprintf("%s gives no model of both versions: %v", run.Config, err))
+		return nil
+	}
+	result, err := s.judge(ctx, m, c, &run)
+	if err != nil {
+		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.Result != nil && s.Verdict != explore.OK {
+	if s.Verdict != explore.OK {
 		return errFailed
-	} else if unusable != nil {
-		s.Skipped = append(s.Skipped, fmt.Sprintf("%s: %v", run.Config, unusable))
-		return nil
 	}
 	result.NeverRan = nil // old code and new each leave out the other's steps
 	s.Result = result
 	s.Runs = append(s.Runs, run)
 	if result.Verdict != explore.OK {
 		return errFailed
-	} else if s.opts.Progress != nil {
-		for _, warning := range model.Model.Warnings {
+	}
+	s.upgraded = s.upgraded || slices.Contains(result.Hit, fault.UpgradeProbe)
+	s.changes.record(m.carriage, result.Hit)
+	if s.opts.Progress != nil {
+		for _, warning := range m.mixed.Model.Warnings {
 			s.opts.Progress("note: " + warning)
 		}
-		s.opts.Progress("old beside new, " + run.String())
+		s.opts.Progress("old and new, " + run.String())
 	}
 	return nil
 }
 
+// judge searches a mixed model. A violation says nothing about the upgrade if one
+// version has it by itself, only because a constant has another value than its configuration gives.
+func (s *survey) judge(ctx context.Context, m *model, c project.Check, run *Run) (*explore.Result, error) {
+	quiet := s.opts.Options
+	quiet.Progress = nil
+	result, err := run.search(ctx, m.mixed, c, s.share, quiet)
+	if err != nil {
+		return nil, err
+	}
+	quiet.NoTrace = true
+	var standIns []string
+	for side, v := range s.versions {
+		values := strings.Join(m.altered[side], ", ")
+		if values == "" {
+			continue
+		}
+		standIns = append(standIns, fmt.Sprintf("%s in the %s version", values, pair[string]{"old", "new"}[side]))
+		if !result.Violation() {
+			continue
+		}
+		alone, err := fault.Apply(m.alone[side].Design, v.Project.Settings, fault.Options{Kills: 1})
+		if err != nil {
+			return nil, err
+		}
+		control, err := new(Run).search(ctx, alone, c, s.share, quiet)
+		if err != nil {
+			return nil, err
+		} else if control.Violation() {
+			return &explore.Result{Verdict: explore.Incomplete, Reason: fmt.Sprintf(
+				"%s, but %s cannot judge that: with %s, its properties do not hold even of one version alone",
+				s.changes.all[0], run.Config, values)}, nil
+		}
+	}
+	run.StandIns = strings.Join(standIns, " and ")
+	return result, nil
+}
+
 // search visits every state if there are few enough, and else walks. A check that is made of walks has only those.
 func (r *Run) search(ctx context.Context, model *ir.Design, c project.Check, share float64, opts explore.Options) (*explore.Result, error) {
+	var hit []int
 	if c.Walks == 0 {
 		bounded := opts
 		bounded.MaxStates = int64(allStates*share) + 1
@@ -169,121 +247,13 @@ func (r *Run) search(ctx context.Context, model *ir.Design, c project.Check, sha
 			return result, nil
 		}
 		c.Depth = walkDepth
+		hit = result.Hit
 	}
 	c.Walks = int64(allSteps*share)/int64(cmp.Or(c.Depth, walk.DefaultDepth)) + 1
 	result, err := check.Explore(ctx, model, c, opts)
 	if err == nil {
 		r.Steps = result.Generated
+		result.Hit = append(result.Hit, hit...)
 	}
 	return result, err
-}
-
-// Load gives the mixed model for one of the new design's checks.
-func Load(old, next Version, c project.Check) (*ir.Design, error) {
-	route, err := schema.RouteBetween(old.Schema, next.Schema)
-	if err != nil {
-		return nil, err
-	}
-	now, err := next.open(c.Module, c.Config)
-	if err != nil {
-		return nil, err
-	}
-	before, err := loadOld(old, next, c)
-	if err != nil {
-		return nil, err
-	}
-	owner := now
-	settings := next.Project.Settings
-	if route.Back {
-		owner = before
-		settings = old.Project.Settings
-	}
-	history, err := migrate.Load(owner, settings)
-	if err != nil {
-		return nil, err
-	}
-	design := *now.Design
-	design.Model = safetyOf(design.Model)
-	return fault.Apply(&design, next.Project.Settings, fault.Options{Kills: 1, Outgoing: &fault.Outgoing{
-		Design: before.Design, Settings: old.Project.Settings, Route: route, Rules: history.Rules,
-		Forward: migrate.NewPassage(old.Schema, next.Schema), Backward: migrate.NewPassage(next.Schema, old.Schema),
-	}})
-}
-
-// open lowers a version under a configuration, as its own checks do.
-func (v Version) open(module, config string) (*lower.Loaded, error) {
-	p := v.Project
-	loaded, err := lower.Open(lower.Options{Module: module, Config: config, Lib: append(slices.Clip(v.Lib), p.Dir), ModelValues: p.ModelValues})
-	if err != nil {
-		return nil, err
-	}
-	plain.Place(loaded.Design, p.Plain())
-	return loaded, plain.Model(loaded, p.Plain())
-}
-
-// loadOld lowers the old version under its own configuration of the check's name. If that has
-// other nodes, as when the user has changed the model's size, or is not there, it takes the new one.
-func loadOld(old, next Version, c project.Check) (*lower.Loaded, error) {
-	module := filepath.Join(old.Project.Dir, filepath.Base(c.Module))
-	if c.Module == next.Project.Module {
-		module = old.Project.Module
-	}
-	own, ownErr := old.open(module, filepath.Join(old.Project.Dir, filepath.Base(c.Config)))
-	borrowed, err := old.open(module, c.Config)
-	if ownErr == nil && (err != nil || replicas(own, old) == replicas(borrowed, old)) {
-		return own, nil
-	}
-	return borrowed, err
-}
-
-// replicas is the text that a configuration gives the constant which counts a version's nodes.
-func replicas(loaded *lower.Loaded, v Version) string {
-	overrides := loaded.Design.Model.Overrides
-	if i := slices.IndexFunc(overrides, func(o ir.Override) bool { return o.Name == v.Project.Replicas }); i >= 0 {
-		return overrides[i].With
-	}
-	return ""
-}
-
-// safetyOf keeps what a finite run can violate. An upgrade restarts nodes, which may lose a request
-// for good, so neither liveness nor freedom from deadlock can be asked of it.
-func safetyOf(m ir.Model) ir.Model {
-	var safety []ir.Named
-	for _, p := range m.Properties {
-		if e := safetyPart(p.Expr); e != nil {
-			safety = append(safety, ir.Named{Name: p.Name, Expr: e})
-		}
-	}
-	m.Properties = safety
-	m.Fairness = nil
-	m.Goals = nil
-	m.Postconditions = nil
-	m.Warnings = nil
-	m.CheckDeadlock = false
-	return m
-}
-
-// safetyPart is the conjuncts of a property that promise nothing of the future, or nil.
-func safetyPart(e *ir.Expr) *ir.Expr {
-	promises := func(e *ir.Expr) bool {
-		return e.Op == ir.OpEventually || e.Op == ir.OpLeadsTo || e.Op == ir.OpWF || e.Op == ir.OpSF
-	}
-	switch {
-	case !ir.Reaches(e, promises):
-		return e
-	case e.Op == ir.OpCall && len(e.Args) == 0:
-		return safetyPart(e.Def.Body)
-	case e.Op != ir.OpAnd:
-		return nil
-	}
-	kept := &ir.Expr{Op: ir.OpAnd, Pos: e.Pos}
-	for _, conjunct := range e.Args {
-		if part := safetyPart(conjunct); part != nil {
-			kept.Args = append(kept.Args, part)
-		}
-	}
-	if kept.Args == nil {
-		return nil
-	}
-	return kept
 }

@@ -3,6 +3,7 @@ package mixed_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -23,9 +24,14 @@ func must(t *testing.T, err error) {
 // version is testdata/mirror with more settings, and with some pairs of texts replaced. It must pass its own check.
 func version(t *testing.T, settings string, replacements ...string) mixed.Version {
 	t.Helper()
+	return versionOf(t, "mirror", settings, replacements...)
+}
+
+func versionOf(t *testing.T, design, settings string, replacements ...string) mixed.Version {
+	t.Helper()
 	dir := t.TempDir()
-	must(t, os.CopyFS(dir, os.DirFS("testdata/mirror")))
-	for name, added := range map[string]string{"mirror.tla": "", "mirror.cfg": "", "instep.toml": settings} {
+	must(t, os.CopyFS(dir, os.DirFS("testdata/"+design)))
+	for name, added := range map[string]string{design + ".tla": "", design + ".cfg": "", "instep.toml": settings} {
 		text, err := os.ReadFile(filepath.Join(dir, name))
 		must(t, err)
 		must(t, os.WriteFile(filepath.Join(dir, name), []byte(strings.NewReplacer(replacements...).Replace(string(text))+added), 0o600))
@@ -56,25 +62,27 @@ func TestMixedModels(t *testing.T) {
 		before, edits  []string // of the old version, and of the new
 		// found is in the report of the violation. It is empty if there is none, either way.
 		found string
+		// stopHelps says that the violation needs an old node beside a new one.
+		stopHelps bool
 	}{
 		{name: "a new first label and a new string", edits: []string{"    serve:", `start: assert "new" # "old"; serve:`}},
 		{name: "a new kind of message", edits: []string{send, send + ` net[2] := [type |-> "hello"];`, take, `if (m.type = "copy") {` + take + "};"}},
 		{name: "a new stored field", settings: origin, edits: withOrigin},
-		{name: "a new field without a migration", edits: withOrigin, found: "cannot read this message"},
+		{name: "a new field without a migration", edits: withOrigin, found: "cannot read this message", stopHelps: true},
 		{
 			name: "a field that old nodes would have to keep", settings: origin, found: "invariant LastIsTheCopy",
 			edits: append([]string{"last[2].sum = total[2]", "total[2] > 0 => last[2].origin = 1"}, withOrigin...),
 		},
 		{name: "other units on the disk", settings: cents, edits: inCents},
-		{name: "other units without a migration", edits: inCents, found: "invariant CopyIsNotAhead"},
-		{name: "other units in messages too", settings: cents, edits: []string{"Unit == 1", "Unit == 100"}, found: "invariant CopyIsNotAhead"},
+		{name: "other units without a migration", edits: inCents, found: "invariant CopyIsNotAhead", stopHelps: true},
+		{name: "other units in messages too", settings: cents, edits: []string{"Unit == 1", "Unit == 100"}, found: "invariant CopyIsNotAhead", stopHelps: true},
 		{name: "a wrong migration", settings: strings.Replace(cents, "100 * old.total", "10 * old.total", 1), edits: inCents, found: "invariant"},
 		{
 			name:  "a new request that goes no further",
 			edits: []string{`{"pay"}`, `{"pay", "tip"}`, `r.body.op = "pay"`, `r.body.op \in {"pay", "tip"}`},
 		},
 		{
-			name: "a new request that old nodes get in a message", found: `holds \"tip\", a string that it does not have`,
+			name: "a new request that old nodes get in a message", found: `holds \"tip\", a string that it does not have`, stopHelps: true,
 			edits:  []string{`{"pay"}`, `{"pay", "tip"}`, `r.body.op = "pay"`, `r.body.op \in {"pay", "tip"}`, `type |-> "copy",`, `type |-> "copy", op |-> r.body.op,`},
 			before: []string{`type |-> "copy",`, `type |-> "copy", op |-> r.body.op,`},
 		},
@@ -87,13 +95,93 @@ func TestMixedModels(t *testing.T) {
 				pairs = pairs[:1]
 			}
 			for _, pair := range pairs {
-				report, err := mixed.Check(t.Context(), pair[0], pair[1], mixed.Options{Options: explore.Options{Workers: 2}})
-				must(t, err)
-				if test.found == "" && (report.Verdict != explore.OK || !report.Runs[0].Exhaustive) ||
-					test.found != "" && (!report.Violation() || !strings.Contains(report.String(), test.found)) {
-					t.Errorf("the check gives %s", report.Result)
+				for _, stop := range []bool{false, true} {
+					report := upgrade(t, pair[0], pair[1], stop)
+					safe := test.found == "" || stop && test.stopHelps
+					if safe && (report.Verdict != explore.OK || !report.Runs[0].Exhaustive) ||
+						!safe && (!report.Violation() || !strings.Contains(report.String(), test.found)) {
+						t.Errorf("with stop = %v, the check gives %s", stop, report.Result)
+					}
 				}
 			}
 		})
 	}
+}
+
+func upgrade(t *testing.T, old, next mixed.Version, stop bool) *mixed.Report {
+	t.Helper()
+	report, err := mixed.Check(t.Context(), old, next, mixed.Options{Options: explore.Options{Workers: 2}, Stop: stop})
+	must(t, err)
+	return report
+}
+
+// requireVerdict checks an upgrade host by host, and with a full stop.
+func requireVerdict(t *testing.T, old, next mixed.Version, want explore.Verdict, said string) {
+	t.Helper()
+	for _, stop := range []bool{false, true} {
+		if r := upgrade(t, old, next, stop); r.Verdict != want || !strings.Contains(r.Reason, said) {
+			t.Errorf("with stop = %v, the check gives %s", stop, r.Result)
+		}
+	}
+}
+
+func TestChangedConstantsAreJudged(t *testing.T) {
+	defined := func(limit string) []string {
+		return []string{"CONSTANTS Cap, Window, Open", "CONSTANTS Window, Open  Cap == " + limit, `Cap = "1000"`, ""}
+	}
+	for _, test := range []struct {
+		name        string
+		both, edits []string // of both versions, and of the new one
+		want        explore.Verdict
+		said        string
+	}{
+		{name: "a lower limit", edits: []string{`"1000"`, `"999"`}, want: explore.Invariant},
+		{name: "a higher limit", edits: []string{`"1000"`, `"2000"`}, want: explore.Invariant},
+		{name: "a limit that was the model's", both: []string{`"1000"`, `"1"`}, edits: []string{`"1000"`, `"5"`}, want: explore.Invariant},
+		{name: "a definition that the model replaces", both: defined("1000"), edits: defined("500"), want: explore.Invariant},
+		{name: "a size that each node may have for itself", edits: []string{`"64"`, `"128"`}, want: explore.OK},
+		{name: "the same value in other words", edits: []string{`"1000"`, `"10 * 100"`, `"64"`, `"32"`}, want: explore.OK},
+		{
+			name: "a limit that no check reaches", both: []string{"Cap = 1 ", "Cap = 7 "}, edits: []string{`"1000"`, `"999"`},
+			want: explore.Incomplete, said: "Cap changes from 1000 to 999, but no model of several nodes came to a state in which that matters at quota.tla:29",
+		},
+		{
+			name: "a limit inside an operator", edits: []string{`"1000"`, `"999"`}, want: explore.Incomplete, said: "that matters",
+			both: []string{
+				"Cap = 1 ", "Cap = 7 ", "if (granted < Cap) { granted := granted + 1; };", "granted := Least(granted + 1, Cap);",
+				"Window, Open", "Window, Open  Least(a, b) == IF a < b THEN a ELSE b",
+			},
+		},
+		{
+			name: "a set that the model replaces", edits: []string{"1..9", "1..8"},
+			want: explore.Incomplete, said: "gives the two versions different values",
+		},
+		{
+			name: "properties that are written for the model's value", edits: []string{`"1000"`, `"2000"`},
+			both: []string{"INVARIANT ReplicasAgree", "INVARIANT OneIsGranted"}, want: explore.Incomplete, said: "cannot judge",
+		},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			next := versionOf(t, "quota", "", slices.Concat(test.edits, test.both)...)
+			requireVerdict(t, versionOf(t, "quota", "", test.both...), next, test.want, test.said)
+		})
+	}
+}
+
+func TestEveryConfigurationMustBeJudged(t *testing.T) {
+	t.Parallel()
+	withCheck := func(module, text string) mixed.Version {
+		next := version(t, "", "    serve:", "start: skip; serve:", "LastIsTheCopy ==", "IsNatural == total[1] >= 0  LastIsTheCopy ==")
+		p := next.Project
+		config := filepath.Join(p.Dir, "more.cfg")
+		must(t, os.WriteFile(config, []byte("SPECIFICATION Spec CHECK_DEADLOCK FALSE INVARIANT IsNatural"), 0o600))
+		must(t, os.WriteFile(filepath.Join(p.Dir, "More.tla"), []byte(text), 0o600))
+		p.Checks = []project.Check{{Config: "mirror.cfg"}, {Config: "more.cfg", Module: module}}
+		return next
+	}
+	old := version(t, "")
+	requireVerdict(t, old, withCheck("", ""), explore.OK, "")
+	wrapped := withCheck("More.tla", "---- MODULE More ----\nEXTENDS mirror\n====")
+	requireVerdict(t, old, wrapped, explore.Incomplete, "more.cfg gives no model of both versions")
 }

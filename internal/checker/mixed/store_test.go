@@ -37,12 +37,30 @@ func store(t *testing.T, newCommands string) mixed.Version {
 }
 
 // The store's properties must also hold of its mixed model, or no upgrade of it would pass.
-func TestTheStoreMayGainACommand(t *testing.T) {
+func TestTheStoreMayGainAndLoseACommand(t *testing.T) {
 	t.Parallel()
-	opts := mixed.Options{Options: explore.Options{Workers: 2}, Effort: 0.01}
-	report, err := mixed.Check(t.Context(), store(t, "<<>>"), store(t, `<<"debit">>`), opts)
-	must(t, err)
-	if report.Verdict != explore.OK || len(report.Skipped) > 0 {
-		t.Errorf("the check gives %s, and skips %v", report.Result, report.Skipped)
+	stock, debit := store(t, "<<>>"), store(t, `<<"debit">>`)
+	for stop, pair := range map[bool][2]mixed.Version{false: {stock, debit}, true: {debit, stock}} {
+		opts := mixed.Options{Options: explore.Options{Workers: 2}, Effort: 0.01, Stop: stop}
+		report, err := mixed.Check(t.Context(), pair[0], pair[1], opts)
+		must(t, err)
+		if report.Verdict != explore.OK {
+			t.Errorf("with stop = %v, the check gives %s", stop, report.Result)
+		}
+	}
+}
+
+// Old replicas would run a request that new ones find too old.
+func TestTheStoreMayNotRememberFewerRequestIds(t *testing.T) {
+	t.Parallel()
+	old, next := store(t, "<<>>"), store(t, "<<>>")
+	next.Constants = map[string]string{"OnceBytes": "65536"}
+	for _, stop := range []bool{false, true} {
+		opts := mixed.Options{Options: explore.Options{Workers: 2, NoTrace: true}, Effort: 0.01, Stop: stop}
+		report, err := mixed.Check(t.Context(), old, next, opts)
+		must(t, err)
+		if !report.Violation() && !strings.Contains(report.Reason, "OnceBytes changes from 8388608 to 65536") {
+			t.Errorf("with stop = %v, the check gives %s", stop, report.Result)
+		}
 	}
 }

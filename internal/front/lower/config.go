@@ -29,10 +29,13 @@ func (l *lowerer) configure() (config *syntax.Config, readErr error) {
 		config, err = syntax.ParseConfig(path, text)
 		l.parsed(err)
 	}
+	root := scope{mod: l.root}
+	if l.opts.Borrowed {
+		keepKnown(config, root)
+	}
 	for _, s := range config.Constants {
 		l.applySetting(s)
 	}
-	root := scope{mod: l.root}
 	for _, name := range l.opts.ModelValues {
 		if root.find(name) == nil {
 			l.add(l.root, name, member{entity: &builtin{op: ir.OpModelValue, text: name}, pos: l.root.Name.Pos, weak: true})
@@ -62,6 +65,19 @@ func (l *lowerer) configure() (config *syntax.Config, readErr error) {
 		})
 	}
 	return config, readErr
+}
+
+// keepKnown removes from a configuration the formulas and the replacements that a module lacks.
+func keepKnown(c *syntax.Config, root scope) {
+	unknown := func(name syntax.Name) bool { return root.find(name.Text) == nil }
+	for _, names := range []*[]syntax.Name{
+		&c.Invariants, &c.Properties, &c.Constraints, &c.ActionConstraints, &c.Postconditions, &c.Possible,
+	} {
+		*names = slices.DeleteFunc(*names, unknown)
+	}
+	c.Constants = slices.DeleteFunc(c.Constants, func(s syntax.Setting) bool {
+		return s.Value == nil && s.Module.Text == "" && (unknown(s.Name) || unknown(s.Replacement))
+	})
 }
 
 func (l *lowerer) applySetting(s syntax.Setting) {

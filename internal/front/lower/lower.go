@@ -25,6 +25,8 @@ type Options struct {
 	Module string   // the root module's file
 	Config string   // a TLC configuration file, or empty for none
 	Lib    []string // folders to search for modules, after the root module's
+	// Borrowed says that Config is another version's, so that what it says of names which this one lacks is left out.
+	Borrowed bool
 	// Constants gives constants and definitions values, as TLA+ text in the
 	// root module's scope. They take precedence over Config.
 	Constants map[string]string

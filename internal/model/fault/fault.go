@@ -147,7 +147,11 @@ func (m *model) transform(ownVars int, addsSteps, observe bool) {
 		m.chooseVersions()
 		m.mirrorOldSteps()
 		m.keepRequestsReadable()
-		m.skipWhatOldNodesLack()
+		if m.mixing.Stop {
+			m.waitForTheStop()
+		} else {
+			m.skipWhatOldNodesLack()
+		}
 	}
 	m.addBudget()
 	m.addLossBudget()

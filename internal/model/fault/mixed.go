@@ -17,6 +17,7 @@ import (
 // The mixed model is the model of a design in which nodes may still run the version that it replaces.
 // Each step has the code of both versions, and the ghost `version` says which of them a node runs.
 // Any nodes may be old at first, and the added step Upgrade restarts one of those as new.
+// In the model of a full stop, all are old at first, and that step restarts them all.
 //
 // Clients, the network and the properties are the new design's, so all that they see is in its form:
 //
@@ -33,6 +34,8 @@ type Outgoing struct {
 	// Route is the way that its data takes, and Rules has that route's rules by their numbers.
 	Route schema.Route
 	Rules []*ir.Def
+	// Stop says that all nodes change at once.
+	Stop bool
 }
 
 const oldVersion, newVersion = "old", "new"

@@ -15,6 +15,9 @@ import (
 // upgrade is a restart as the new version. It is like a kill, since a host may be killed as it stops for it. It has no budget.
 var upgrade = &kind{name: "Upgrade"}
 
+// UpgradeProbe is the number of the probe that the step Upgrade hits.
+const UpgradeProbe = 0
+
 // maxFreeMix is the most nodes of which any subset may be new at first. Of more, only the first few or the last few are.
 const maxFreeMix = 6
 
@@ -23,7 +26,8 @@ func (m *model) chooseVersions() {
 	count := len(m.nodes)
 	var mixes []*ir.Expr
 	add := func(isNew func(i int) bool) {
-		if x := m.mixing.Forward; count > 1 && x.To.Level < x.From.Level && !slices.ContainsFunc(indices(count), isNew) {
+		if x := m.mixing.Forward; !m.mixing.Stop && count > 1 && x.To.Level < x.From.Level &&
+			!slices.ContainsFunc(indices(count), isNew) {
 			return // before such a change the tool turns the lost features off, and one new node keeps them so
 		}
 		mix := tuple()
@@ -38,11 +42,14 @@ func (m *model) chooseVersions() {
 		}
 		mixes = append(mixes, mix)
 	}
-	if count <= maxFreeMix {
+	switch {
+	case m.mixing.Stop:
+		add(func(int) bool { return false })
+	case count <= maxFreeMix:
 		for subset := range 1<<count - 1 {
 			add(func(i int) bool { return subset>>i&1 == 1 })
 		}
-	} else {
+	default:
 		for edge := range count {
 			add(func(i int) bool { return i < edge })
 			add(func(i int) bool { return i > edge })
@@ -147,26 +154,97 @@ func arguments(rule schema.Rule, stored map[string]*ir.Expr) (*ir.Expr, bool) {
 	return record(read), true
 }
 
-// addUpgrades adds the step in which an old node restarts as the new version.
+// addUpgrades adds the step in which an old node restarts as the new version, or all do.
 func (m *model) addUpgrades() {
-	x := m.mixing
 	m.checkOwnMacros()
+	pos := m.nodes[0].role.Processes[0].Pos
 	which := &ir.Either{}
-	for _, n := range m.nodes {
-		body := stmts{await(m.isOld(n.key()))}
-		// A MayFail that reads the state says when the properties allow for restarts. A constant one would spare a node for ever.
-		if pace := definition(m.Design, "MayFail"); pace != nil && len(ir.Mentions(pace.Body)) > 0 {
-			body = append(body, await(m.call("MayFail", n.key())))
-		}
+	if m.mixing.Stop {
+		which.Branches = []ir.Branch{{Name: "all nodes", Pos: pos, Body: m.upgradeOf(m.nodes, append(m.awaitLevel(), m.emptyLinks()...))}}
+	} else {
+		which.Branches = each(m.nodes, func(n *node) ir.Branch {
+			return ir.Branch{Name: "node " + n.name, Pos: n.role.Processes[0].Pos, Body: m.upgradeOf([]*node{n}, nil)}
+		})
+	}
+	m.addProcess(upgrade.name, pos, stmts{which}).Process.Fault = true
+}
+
+// upgradeOf stops some old nodes, does meanwhile, and starts them as new ones.
+func (m *model) upgradeOf(nodes []*node, meanwhile stmts) stmts {
+	body := stmts{await(m.isOld(nodes[0].key()))}
+	// A MayFail that reads the state says when the properties allow for restarts. A constant one would spare a node for ever.
+	if pace := definition(m.Design, "MayFail"); pace != nil && len(ir.Mentions(pace.Body)) > 0 {
+		body = append(body, await(anyOf(each(nodes, func(n *node) *ir.Expr { return m.call("MayFail", n.key()) })...)))
+	}
+	body = append(body, await(&ir.Expr{Op: ir.OpProbe, Int: UpgradeProbe}))
+	body = append(body, meanwhile...)
+	for _, n := range nodes {
 		body = append(body, m.mirror(n)...)
 		// Only what old code stored is kept, and its own copies are needed no more.
 		body = append(body, reset(m.slots(n, func(v *ir.Var) bool { return survives(v) && m.startsAfresh(n, v) }))...)
 		for _, id := range n.ids {
-			body = append(body, slot{x.version, id}.set(str(newVersion)))
+			body = append(body, slot{m.mixing.version, id}.set(str(newVersion)))
 		}
-		which.Branches = append(which.Branches, ir.Branch{Name: "node " + n.name, Pos: n.role.Processes[0].Pos, Body: append(body, m.restart(upgrade, n)...)})
+		body = append(body, m.restart(upgrade, n)...)
 	}
-	m.addProcess(upgrade.name, m.nodes[0].role.Processes[0].Pos, stmts{which}).Process.Fault = true
+	return body
+}
+
+// awaitLevel waits until no node's data uses a level that the new version lacks, since the tool refuses such a stop.
+func (m *model) awaitLevel() (body stmts) {
+	x := m.mixing.Forward
+	for _, n := range m.nodes {
+		for _, s := range m.slots(n, func(v *ir.Var) bool { return x.To.Level < x.From.Level && v.Short == schema.LevelVar }) {
+			body = append(body, await(op(ir.OpLe, s.get(), num(int(x.To.Level)))))
+		}
+	}
+	return body
+}
+
+// links lists the variables that hold messages, and those in which the model remembers messages.
+func (m *model) links() (vars []*ir.Var) {
+	for _, r := range m.layout.Resources {
+		if restart := r.Kind.Traits().Restart; restart == layout.LosesMessages || restart == layout.LosesOrRepeats {
+			vars = append(vars, r.Var, m.lastRead[r.Var], m.leftovers[r.Var])
+		}
+	}
+	return slices.DeleteFunc(vars, func(v *ir.Var) bool { return v == nil })
+}
+
+// emptyLinks loses every message, as a stop of all nodes does.
+func (m *model) emptyLinks() stmts {
+	return m.refreshing(reset(each(m.links(), func(v *ir.Var) slot { return slot{v: v} })), nil, nil)
+}
+
+// waitForTheStop asks a property about messages or volatile variables only of new nodes, since a full stop keeps neither.
+func (m *model) waitForTheStop() {
+	links := m.links()
+	discarded := func(v *ir.Var) bool { return slices.Contains(links, v) || !survives(v) && isState(m.layout, v) }
+	excuse := func(e *ir.Expr) *ir.Expr {
+		if !slices.ContainsFunc(ir.Mentions(e), discarded) {
+			return e
+		}
+		return &ir.Expr{Op: ir.OpOr, Pos: e.Pos, Args: []*ir.Expr{m.isOld(m.nodes[0].key()), e}}
+	}
+	var always func(e *ir.Expr) *ir.Expr
+	always = func(e *ir.Expr) *ir.Expr {
+		excused := *e
+		switch {
+		case e.Op == ir.OpAlways:
+			excused.Args = each(e.Args, excuse)
+		case e.Op == ir.OpAnd || e.Op == ir.OpForall:
+			excused.Args = each(e.Args, always)
+		case e.Op == ir.OpCall && len(e.Args) == 0 && !e.Def.Recursive:
+			return always(e.Def.Body)
+		}
+		return &excused
+	}
+	for i, f := range m.Model.Invariants {
+		m.Model.Invariants[i].Expr = excuse(f.Expr)
+	}
+	for i, f := range m.Model.Properties {
+		m.Model.Properties[i].Expr = always(f.Expr)
+	}
 }
 
 // startsAfresh reports whether an upgrade leaves a stored variable with its initial value.

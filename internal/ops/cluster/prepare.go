@@ -67,6 +67,9 @@ func prepare(ctx context.Context, o Options) (f *Folder, unlock func(), err erro
 	if err == nil {
 		err = errors.Join(f.resolveChange(), f.setChecking(o))
 	}
+	if err == nil && built != nil && !slices.ContainsFunc(f.allHosts(), f.Running) {
+		_, err = f.approveRestart(ctx, o, built)
+	}
 	if err == nil && built != nil {
 		err = f.install(ctx, o, built)
 	}

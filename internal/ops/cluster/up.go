@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"instep/internal/checker/mixed"
 	"instep/internal/compile/build"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
@@ -29,6 +30,8 @@ type Options struct {
 	Revive bool
 	// Timeout bounds the wait for the groups, after the build. 0 means a minute.
 	Timeout time.Duration
+	// Search says how hard to check a change of design.
+	Search mixed.Options
 }
 
 func (o Options) progress(format string, args ...any) {

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,10 +8,9 @@ import (
 	"os"
 	"os/exec"
 	"slices"
-	"strings"
 
-	"instep/internal/checker/explore"
 	"instep/internal/checker/mixed"
+	"instep/internal/compile/build"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 	"instep/internal/engine/process/versions"
@@ -28,7 +26,6 @@ type UpgradeOptions struct {
 	Stop bool
 	// CheckOnly ends once the mixed model has passed.
 	CheckOnly bool
-	Search    mixed.Options
 }
 
 // Upgraded is the result of an upgrade that has come to its end.
@@ -45,11 +42,7 @@ type Upgraded struct {
 func (u *Upgraded) String() string { return u.Message }
 
 // NeedsStop is the error for an upgrade that cannot be made host by host. Nothing has been changed.
-type NeedsStop struct {
-	Reason string
-	// Found is the violation, if the mixed model has one.
-	Found *explore.Result
-}
+type NeedsStop struct{ Reason string }
 
 func (e *NeedsStop) Error() string { return e.Reason }
 
@@ -63,6 +56,8 @@ type version struct {
 	mixed.Version
 	binary []byte
 	design map[string][]byte
+	// early says that the binary is of a release that cannot tell its schema, so Schema is made from the sources.
+	early bool
 }
 
 func (v *version) hash() string { return v.Schema.Hash }
@@ -98,14 +93,14 @@ func Upgrade(ctx context.Context, o UpgradeOptions) (*Upgraded, error) {
 	}
 	_, heading := f.versions().UnderWay()
 	resumed := heading == target.hash() && f.versions().MayRunBeside(heading) && !o.CheckOnly
-	if !o.Stop && !o.Build.Unchecked && source != target && !resumed {
-		result.Checks, err = f.checkMixed(ctx, source, target, o)
+	if !o.Build.Unchecked && source != target && !resumed {
+		result.Checks, err = f.approve(ctx, source, target, o)
 		if err != nil {
 			return nil, err
 		}
 	}
 	if o.CheckOnly {
-		result.Message = "No violation was found with old and new nodes side by side. Nothing was changed."
+		result.Message = "No violation was found in the change from the old design to the new. Nothing was changed."
 		return result, nil
 	}
 	r := newRoller(f, source, target, o)
@@ -146,6 +141,10 @@ func (f *Folder) changeAtOnce(ctx context.Context, o Options) (*Upgraded, error)
 		return nil, err
 	}
 	result := &Upgraded{Result: "ok", From: f.versions().Installed(), To: built.Schema.Hash, Hosts: len(f.Hosts)}
+	result.Checks, err = f.approveRestart(ctx, o, built)
+	if err != nil {
+		return nil, err
+	}
 	if from, _ := f.versions().UnderWay(); from == "" && result.From == result.To {
 		result.Hosts = 0
 	} else if _, err := f.Down(ctx); err != nil {
@@ -179,7 +178,13 @@ func (f *Folder) targetOf(ctx context.Context, o Options) (*version, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &version{Version: mixed.Version{Project: o.Build.Project, Lib: o.Build.Lib, Schema: built.Schema}}
+	return builtVersion(o, built)
+}
+
+func builtVersion(o Options, built *build.Result) (v *version, err error) {
+	v = &version{Version: mixed.Version{
+		Project: o.Build.Project, Lib: o.Build.Lib, Schema: built.Schema, Constants: built.Constants,
+	}}
 	v.binary, err = os.ReadFile(built.Binary)
 	if err != nil {
 		return nil, err
@@ -218,13 +223,18 @@ func (f *Folder) storedVersion(ctx context.Context, hash string) (v *version, er
 	if err != nil {
 		return nil, err
 	}
-	described, err := exec.CommandContext(ctx, binary, "schema").Output()
-	if err != nil || json.Unmarshal(described, &v.Schema) != nil {
-		return nil, &NeedsStop{Reason: "the cluster was built by an earlier release of instep, whose hosts cannot run beside this one's"}
-	}
 	v.Project, err = project.Open(dir)
 	if err != nil {
 		return nil, err
+	}
+	described, err := exec.CommandContext(ctx, binary, "schema").Output()
+	v.early = err != nil || json.Unmarshal(described, &v.Schema) != nil
+	if v.early {
+		built, err := build.Source(ctx, build.Options{Project: v.Project, Unchecked: true})
+		if err != nil {
+			return nil, err
+		}
+		v.Schema = built.Schema
 	}
 	v.design, err = versions.ReadFiles(dir)
 	return v, err
@@ -236,7 +246,14 @@ func (f *Folder) requireFit(source, target *version) error {
 		return nil
 	} else if slices.ContainsFunc(f.Hosts, func(h deploy.Host) bool { return h.Embedded }) {
 		return &NeedsStop{Reason: "some hosts are embedded in other programs, which instep cannot replace"}
+	} else if source.early || target.early {
+		return &NeedsStop{Reason: "the cluster was built by an earlier release of instep, whose hosts cannot run beside this one's"}
 	}
+	return requireStorage(source, target)
+}
+
+// requireStorage refuses a target that has no place for some of the source's data.
+func requireStorage(source, target *version) error {
 	route, err := schema.RouteBetween(source.Schema, target.Schema)
 	if err != nil {
 		return err
@@ -250,32 +267,4 @@ func (f *Folder) requireFit(source, target *version) error {
 		}
 	}
 	return nil
-}
-
-// checkMixed requires that the mixed model passes, or has passed.
-func (f *Folder) checkMixed(ctx context.Context, source, target *version, o UpgradeOptions) ([]mixed.Run, error) {
-	pass := mixedPass{Subject: passSubject(source, target), Effort: cmp.Or(o.Search.Effort, 1)}
-	if runs := f.recallPass(pass.Subject, pass.Effort); runs != nil {
-		o.progress("old and new nodes have passed side by side before")
-		return runs, nil
-	}
-	o.progress("checking old and new nodes side by side")
-	report, err := mixed.Check(ctx, source.Version, target.Version, o.Search)
-	if errors.Is(err, mixed.ErrNoModel) {
-		return nil, &NeedsStop{Reason: err.Error()}
-	} else if err != nil {
-		return nil, err
-	}
-	for _, skipped := range report.Skipped {
-		o.progress("note: no mixed model of %s", strings.ReplaceAll(skipped, "\n", " "))
-	}
-	switch {
-	case report.Violation():
-		reason := fmt.Sprintf("the upgrade is unsafe while old and new nodes run side by side, as the model of %s shows", report.Runs[len(report.Runs)-1].Config)
-		return nil, &NeedsStop{Reason: reason, Found: report.Result}
-	case report.Verdict == explore.Incomplete:
-		return nil, &Unfinished{"the check of old and new nodes side by side did not finish, so nothing was changed: " + report.Reason}
-	}
-	pass.Runs = report.Runs
-	return report.Runs, f.rememberPass(pass)
 }

@@ -1,0 +1,306 @@
+package mixed
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"instep/internal/front/ir"
+	"instep/internal/front/lower"
+	"instep/internal/front/value"
+	"instep/internal/model/eval"
+	"instep/internal/model/layout"
+)
+
+// A configuration gives a constant a small value of its own, so both versions' models may have the same
+// one although the deployed values differ. This file carries each such change into the models, and
+// finds out whether the search came upon a state in which the change matters.
+
+// pair is one thing for each version: the old one's, and then the new one's.
+type pair[T any] [2]T
+
+// change is a constant that the nodes of both versions use, and that is deployed with different values.
+// A definition without parameters or variables counts as a constant.
+type change struct {
+	name     string
+	deployed pair[value.Value]
+}
+
+func (c change) String() string {
+	return fmt.Sprintf("%s changes from %s to %s", c.name, c.deployed[0].Brief(40), c.deployed[1].Brief(40))
+}
+
+// nodeCode is the part of a lowered version that nodes run.
+type nodeCode struct {
+	*ir.Design
+	nodes     int
+	steps     []*ir.Expr // the operands of their statements
+	constants []*ir.Def  // that these or the initial values use, each after those that it is made from
+}
+
+// codeOf finds the nodes' code in a design that has been lowered from v.
+func (v Version) codeOf(d *ir.Design) (*nodeCode, error) {
+	placed, err := layout.OfModel(d, v.Project.Settings)
+	if err != nil {
+		return nil, err
+	}
+	code := &nodeCode{Design: d}
+	var initial []*ir.Expr
+	for _, role := range placed.Roles {
+		code.nodes++
+		if ids, known := code.evaluate(role.Processes[0].IDs); known {
+			code.nodes += ids.Len() - 1
+		}
+		for _, held := range placed.Vars(role) {
+			initial = append(initial, held.Init)
+		}
+		for _, p := range role.Processes {
+			for _, step := range p.Steps {
+				code.addStatements(step.Body)
+			}
+		}
+	}
+	code.addConstants(map[*ir.Def]bool{}, slices.Concat(code.steps, initial)...)
+	return code, nil
+}
+
+func (n *nodeCode) addStatements(body []ir.Stmt) {
+	ir.WalkStmts(body, func(s ir.Stmt) {
+		if assign, ok := s.(*ir.Assign); !ok || !assign.Var.Ghost {
+			n.steps = append(n.steps, ir.Operands(s)...)
+		}
+		if view, model := ir.Access(s); view != nil && !view.Standard {
+			n.addStatements(model)
+		}
+	})
+}
+
+func (n *nodeCode) addConstants(met map[*ir.Def]bool, roots ...*ir.Expr) {
+	ir.Reach(func(e *ir.Expr) {
+		d := e.Def
+		if e.Op != ir.OpCall || met[d] || len(d.Params) > 0 {
+			return
+		}
+		met[d] = true
+		n.addConstants(met, d.Body)
+		if d.Body != nil && slices.Contains(n.Defs, d) && len(ir.Mentions(d.Body)) == 0 {
+			n.constants = append(n.constants, d)
+		}
+	}, roots...)
+}
+
+func (n *nodeCode) constant(name string) *ir.Def {
+	if i := slices.IndexFunc(n.constants, func(d *ir.Def) bool { return d.Name == name }); i >= 0 {
+		return n.constants[i]
+	}
+	return nil
+}
+
+// evaluate gives the value of a constant expression. A set of all functions, records or subsets is not
+// built; a change to one is a change to the constants that it is made from.
+func (n *nodeCode) evaluate(e *ir.Expr) (v value.Value, known bool) {
+	if e == nil || ir.ReachesOp(e, ir.OpPowerSet, ir.OpFuncSet, ir.OpRecordSet, ir.OpProduct) {
+		return v, false
+	}
+	v, err := eval.New(n.Design).Machine().Const(e)
+	return value.Keep(v), err == nil
+}
+
+// valuesOf gives what each version has for a constant.
+func valuesOf(name string, codes pair[*nodeCode]) (values pair[value.Value], known bool) {
+	for i, code := range codes {
+		d := code.constant(name)
+		if d == nil {
+			return values, false
+		}
+		if values[i], known = code.evaluate(d.Body); !known {
+			return values, false
+		}
+	}
+	return values, true
+}
+
+func alike(a, b value.Value) bool { return a.Digest() == b.Digest() }
+
+// deployed gives the nodes' code as it is compiled.
+func (v Version) deployed() (*nodeCode, error) {
+	production := v.Project.Production(v.Lib)
+	maps.Copy(production.Constants, v.Constants)
+	d, err := lower.Load(production)
+	if err != nil {
+		return nil, err
+	}
+	return v.codeOf(d)
+}
+
+// use is a line of the nodes' code that has a changed integer. Its text identifies it in both versions.
+type use struct{ constant, file, line string }
+
+// changes is the changed constants of an upgrade, and what the searches have shown of them.
+type changes struct {
+	all        []change
+	replicated bool // so a model of one node shows nothing
+
+	mu      sync.Mutex
+	uses    []use          // by the number of each one's probe, less firstProbe
+	places  map[use]string // for messages
+	carried map[string]bool
+	matters map[use]bool
+}
+
+// firstProbe is the first number that package fault leaves free.
+const firstProbe = 1
+
+func changesBetween(deployed pair[*nodeCode]) *changes {
+	cs := &changes{
+		replicated: deployed[1].nodes > 1,
+		places:     map[use]string{}, carried: map[string]bool{}, matters: map[use]bool{},
+	}
+	for _, d := range deployed[1].constants {
+		if values, known := valuesOf(d.Name, deployed); known && !alike(values[0], values[1]) {
+			cs.all = append(cs.all, change{d.Name, values})
+		}
+	}
+	return cs
+}
+
+// carriage is how the changes appear in the models of one configuration.
+type carriage struct {
+	// values has each version's values of the constants that differ.
+	values pair[map[string]value.Value]
+	// altered lists, as text, the values that a version has in place of its configuration's.
+	altered pair[[]string]
+	// counts says that the models have enough nodes to show what the changes do.
+	counts bool
+}
+
+// carry makes the models differ in each changed constant, if it can, and puts a probe at each use.
+func (cs *changes) carry(models pair[*nodeCode]) carriage {
+	to := carriage{values: pair[map[string]value.Value]{{}, {}}, counts: models[1].nodes > 1 || !cs.replicated}
+	for _, c := range cs.all {
+		values, known := valuesOf(c.name, models)
+		if !known {
+			continue
+		}
+		if side, v, needed := c.standIn(values); needed && models[side].replace(c.name, v) {
+			values[side] = v
+			to.altered[side] = append(to.altered[side], fmt.Sprintf("%s = %s", c.name, v.Brief(40)))
+		}
+		if c.isShownBy(values) {
+			to.values[0][c.name] = values[0]
+			to.values[1][c.name] = values[1]
+		}
+	}
+	for side, code := range models {
+		p := prober{changes: cs, code: code, other: to.values[1-side], met: map[*ir.Expr]bool{}}
+		for _, e := range code.steps {
+			p.root(e)
+		}
+	}
+	return to
+}
+
+// isShownBy reports whether two values differ as the deployed ones do.
+func (c change) isShownBy(model pair[value.Value]) bool {
+	if c.isNumeric(model) {
+		return cmp.Compare(model[0].Int(), model[1].Int()) == cmp.Compare(c.deployed[0].Int(), c.deployed[1].Int())
+	}
+	return !alike(model[0], model[1])
+}
+
+func (c change) isNumeric(model pair[value.Value]) bool {
+	return c.deployed[0].IsInt() && c.deployed[1].IsInt() && model[0].IsInt() && model[1].IsInt()
+}
+
+// standIn gives a value for one version with which the models show the change. If one model has
+// its deployed value, the other gets its own too. Otherwise the greater of two numbers is twice the lesser.
+func (c change) standIn(model pair[value.Value]) (side int, v value.Value, needed bool) {
+	switch {
+	case c.isShownBy(model):
+		return 0, v, false
+	case alike(model[0], c.deployed[0]):
+		return 1, c.deployed[1], true
+	case alike(model[1], c.deployed[1]):
+		return 0, c.deployed[0], true
+	case !c.isNumeric(model):
+		return 0, v, false
+	}
+	if c.deployed[1].Int() > c.deployed[0].Int() {
+		side = 1
+	}
+	lesser := model[1-side].Int()
+	return side, value.Int(max(2*lesser, lesser+1)), true
+}
+
+// replace gives a constant a value, unless the design's assumptions forbid it.
+func (n *nodeCode) replace(name string, v value.Value) bool {
+	d := n.constant(name)
+	configured := d.Body
+	d.Body = eval.Literal(v)
+	if eval.New(n.Design).Machine().Assumes() != nil {
+		d.Body = configured
+		return false
+	}
+	return true
+}
+
+// record notes what a search that found no violation has shown. hit is the numbers of its probes that were hit.
+func (cs *changes) record(c carriage, hit []int) {
+	if !c.counts {
+		return
+	}
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	for name := range c.values[0] {
+		cs.carried[name] = true
+	}
+	for i, u := range cs.uses {
+		cs.matters[u] = cs.matters[u] || slices.Contains(hit, firstProbe+i)
+	}
+}
+
+// unjudged says which changes no search has shown to be safe.
+func (cs *changes) unjudged() (reasons []string) {
+	models := "model"
+	if cs.replicated {
+		models = "model of several nodes"
+	}
+	for _, c := range cs.all {
+		if !cs.carried[c.name] {
+			reasons = append(reasons, fmt.Sprintf("%s, but no %s gives the two versions different values", c, models))
+			continue
+		}
+		var places []string
+		for _, u := range cs.uses {
+			if u.constant == c.name && !cs.matters[u] {
+				places = append(places, cs.places[u])
+			}
+		}
+		if places != nil {
+			reasons = append(reasons, fmt.Sprintf("%s, but no %s came to a state in which that matters at %s; "+
+				"let a check reach the limit, or give more --effort", c, models, strings.Join(places, " and ")))
+		}
+	}
+	return reasons
+}
+
+// probeOf gives the number of the probe for a call of a changed constant.
+func (cs *changes) probeOf(call *ir.Expr, sources []ir.Source) int64 {
+	u := use{constant: call.Def.Name, file: filepath.Base(call.Pos.File)}
+	for _, s := range sources {
+		if lines := strings.Split(s.Text, "\n"); s.Name == call.Pos.File && 0 < call.Pos.Line && call.Pos.Line <= len(lines) {
+			u.line = strings.TrimSpace(lines[call.Pos.Line-1])
+		}
+	}
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if !slices.Contains(cs.uses, u) {
+		cs.uses = append(cs.uses, u)
+	}
+	cs.places[u] = fmt.Sprintf("%s:%d", u.file, call.Pos.Line)
+	return int64(firstProbe + slices.Index(cs.uses, u))
+}

@@ -1,0 +1,142 @@
+package mixed
+
+import (
+	"path/filepath"
+	"slices"
+
+	"instep/internal/front/ir"
+	"instep/internal/front/lower"
+	"instep/internal/model/fault"
+	"instep/internal/model/migrate"
+	"instep/internal/model/plain"
+	"instep/internal/model/project"
+	"instep/runtime/schema"
+)
+
+// model is the mixed model of one configuration, and the two versions that it is made of.
+type model struct {
+	mixed *ir.Design
+	alone pair[*nodeCode]
+	carriage
+}
+
+// load gives the model for one of the new design's checks.
+func (s *survey) load(c project.Check) (*model, error) {
+	old, next := s.versions[0], s.versions[1]
+	route, err := schema.RouteBetween(old.Schema, next.Schema)
+	if err != nil {
+		return nil, err
+	}
+	now, err := next.open(lower.Options{Module: c.Module, Config: c.Config})
+	if err != nil {
+		return nil, err
+	}
+	before, err := loadOld(old, next, c)
+	if err != nil {
+		return nil, err
+	}
+	owner := now
+	settings := next.Project.Settings
+	if route.Back {
+		owner = before
+		settings = old.Project.Settings
+	}
+	history, err := migrate.Load(owner, settings)
+	if err != nil {
+		return nil, err
+	}
+	m := &model{}
+	for side, d := range []*ir.Design{before.Design, now.Design} {
+		d.Model = safetyOf(d.Model)
+		m.alone[side], err = s.versions[side].codeOf(d)
+		if err != nil {
+			return nil, err
+		}
+	}
+	m.carriage = s.changes.carry(m.alone)
+	m.mixed, err = fault.Apply(now.Design, next.Project.Settings, fault.Options{Kills: 1, Outgoing: &fault.Outgoing{
+		Design: before.Design, Settings: old.Project.Settings, Route: route, Rules: history.Rules, Stop: s.opts.Stop,
+		Forward: migrate.NewPassage(old.Schema, next.Schema), Backward: migrate.NewPassage(next.Schema, old.Schema),
+	}})
+	return m, err
+}
+
+// open lowers a version under a configuration, as its own checks do.
+func (v Version) open(files lower.Options) (*lower.Loaded, error) {
+	p := v.Project
+	files.Lib = append(slices.Clip(v.Lib), p.Dir)
+	files.ModelValues = p.ModelValues
+	loaded, err := lower.Open(files)
+	if err != nil {
+		return nil, err
+	}
+	plain.Place(loaded.Design, p.Plain())
+	return loaded, plain.Model(loaded, p.Plain())
+}
+
+// loadOld lowers the old version under its own configuration of the check's name. If that has
+// other nodes, as when the user has changed the model's size, or is not there, it takes the new one.
+func loadOld(old, next Version, c project.Check) (*lower.Loaded, error) {
+	module := filepath.Join(old.Project.Dir, filepath.Base(c.Module))
+	if c.Module == next.Project.Module {
+		module = old.Project.Module
+	}
+	own, ownErr := old.open(lower.Options{Module: module, Config: filepath.Join(old.Project.Dir, filepath.Base(c.Config))})
+	borrowed, err := old.open(lower.Options{Module: module, Config: c.Config, Borrowed: true})
+	if ownErr == nil && (err != nil || replicas(own, old) == replicas(borrowed, old)) {
+		return own, nil
+	}
+	return borrowed, err
+}
+
+// replicas is the text that a configuration gives the constant which counts a version's nodes.
+func replicas(loaded *lower.Loaded, v Version) string {
+	overrides := loaded.Design.Model.Overrides
+	if i := slices.IndexFunc(overrides, func(o ir.Override) bool { return o.Name == v.Project.Replicas }); i >= 0 {
+		return overrides[i].With
+	}
+	return ""
+}
+
+// safetyOf keeps what a finite run can violate. An upgrade restarts nodes, which may lose a request
+// for good, so neither liveness nor freedom from deadlock can be asked of it.
+func safetyOf(m ir.Model) ir.Model {
+	var safety []ir.Named
+	for _, p := range m.Properties {
+		if e := safetyPart(p.Expr); e != nil {
+			safety = append(safety, ir.Named{Name: p.Name, Expr: e})
+		}
+	}
+	m.Properties = safety
+	m.Fairness = nil
+	m.Goals = nil
+	m.Postconditions = nil
+	m.Warnings = nil
+	m.CheckDeadlock = false
+	return m
+}
+
+// safetyPart is the conjuncts of a property that promise nothing of the future, or nil.
+func safetyPart(e *ir.Expr) *ir.Expr {
+	promises := func(e *ir.Expr) bool {
+		return e.Op == ir.OpEventually || e.Op == ir.OpLeadsTo || e.Op == ir.OpWF || e.Op == ir.OpSF
+	}
+	switch {
+	case !ir.Reaches(e, promises):
+		return e
+	case e.Op == ir.OpCall && len(e.Args) == 0:
+		return safetyPart(e.Def.Body)
+	case e.Op != ir.OpAnd:
+		return nil
+	}
+	kept := &ir.Expr{Op: ir.OpAnd, Pos: e.Pos}
+	for _, conjunct := range e.Args {
+		if part := safetyPart(conjunct); part != nil {
+			kept.Args = append(kept.Args, part)
+		}
+	}
+	if kept.Args == nil {
+		return nil
+	}
+	return kept
+}

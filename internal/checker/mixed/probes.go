@@ -1,0 +1,77 @@
+package mixed
+
+import (
+	"slices"
+
+	"instep/internal/front/ir"
+	"instep/internal/front/value"
+	"instep/internal/model/eval"
+)
+
+// prober puts a probe at each use of a changed integer in one version's code. The probe is hit if the other
+// version's value would give another result: of the comparison that the use is in, or else of its whole expression.
+type prober struct {
+	*changes
+	code  *nodeCode
+	other map[string]value.Value
+	met   map[*ir.Expr]bool
+}
+
+// variant is an expression in which one use has the other version's value.
+type variant struct {
+	expr  *ir.Expr
+	probe int64
+}
+
+var comparisons = []ir.Op{ir.OpEq, ir.OpNe, ir.OpLt, ir.OpLe, ir.OpGt, ir.OpGe, ir.OpIn, ir.OpNotIn}
+
+func (p prober) root(e *ir.Expr) {
+	if e != nil && !p.met[e] {
+		p.met[e] = true
+		p.attach(e, p.variants(e))
+	}
+}
+
+// variants gives those of e that no part of it has taken a probe for.
+func (p prober) variants(e *ir.Expr) (all []variant) {
+	if e.Def != nil {
+		if v, changed := p.other[e.Def.Name]; changed && v.IsInt() && e.Def == p.code.constant(e.Def.Name) {
+			return []variant{{eval.Literal(v), p.probeOf(e, p.code.Sources)}}
+		}
+		p.root(e.Def.Body)
+	}
+	for _, b := range e.Binders {
+		p.root(b.Set)
+	}
+	for i, arg := range e.Args {
+		if e.Binders != nil || e.Defs != nil || e.Op == ir.OpExcept || slices.Contains(comparisons, arg.Op) {
+			p.root(arg)
+			continue
+		} else if p.met[arg] {
+			continue
+		}
+		for _, v := range p.variants(arg) {
+			whole := *e
+			whole.Args = slices.Clone(e.Args)
+			whole.Args[i] = v.expr
+			all = append(all, variant{&whole, v.probe})
+		}
+	}
+	return all
+}
+
+// attach makes e hit the probe of each variant that has another value, or none. The value of e stays.
+func (prober) attach(e *ir.Expr, variants []variant) {
+	op := func(o ir.Op, args ...*ir.Expr) *ir.Expr { return &ir.Expr{Op: o, Pos: e.Pos, Args: args} }
+	own := new(*e)
+	var probes []*ir.Expr
+	for _, v := range variants {
+		differs := op(ir.OpNe, own, v.expr)
+		fails := op(ir.OpNative, op(ir.OpString), differs)
+		fails.Str = "AssertError"
+		probes = append(probes, op(ir.OpImplies, op(ir.OpOr, fails, differs), &ir.Expr{Op: ir.OpProbe, Int: v.probe}))
+	}
+	if probes != nil {
+		*e = *op(ir.OpIf, op(ir.OpAnd, probes...), own, own)
+	}
+}
