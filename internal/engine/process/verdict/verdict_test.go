@@ -1,15 +1,11 @@
 package verdict_test
 
 import (
-	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"testing"
 	"time"
 
-	"instep/internal/engine/disk/record"
-	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/verdict"
 )
