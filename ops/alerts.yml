@@ -110,4 +110,4 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: The recording at {{ $labels.instance }} would be lost with its machine.
-          action: Start the hosts that share its groups.
+          action: Run instep status, which says why a checker is down or behind.

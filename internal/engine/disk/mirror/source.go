@@ -183,12 +183,15 @@ func (s *Source) Live() bool {
 	return true
 }
 
-// stateSize is the size of all the nodes' last checkpoints. The caller holds the mutex.
-func (s *Source) stateSize() (total int64) {
+// stateSize is the size of all the nodes' last checkpoints. A node that has none counts as the mean of the others.
+// The caller holds the mutex.
+func (s *Source) stateSize() int64 {
+	var total, saved int64
 	for _, size := range s.sizes {
 		total += size
+		saved += min(size, 1)
 	}
-	return total
+	return total * int64(len(s.sizes)) / max(saved, 1)
 }
 
 // Subscribe begins a stream, after Start. The caller has it catch up, and closes it.

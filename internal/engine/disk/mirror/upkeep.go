@@ -176,17 +176,27 @@ func (c *Copier) isWorthTaking(p *stored, file Checkpoint) bool {
 	if held := p.folder.CheckpointsOf(file.Slot); len(held) > 0 {
 		last = max(last, slices.Max(held))
 	}
-	// After a boot, a node may follow from its next checkpoint alone: it was lost, or its design has changed.
-	hasBooted := slices.ContainsFunc(p.folder.Segments, func(s record.Segment) bool {
-		return s.Boot != nil && s.Start.Position >= last && s.Start.Position < file.Position
-	})
 	switch {
 	case file.Position <= last:
 		return false
-	case hasBooted || c.pressure == Tight:
+	case p.breaksBetween(last, file.Position) || c.pressure == Tight:
 		return true
 	}
 	return c.pressure == Roomy && file.Position-last >= checkpointSpan*c.grant.State
+}
+
+// breaksBetween reports whether a node may follow from its next checkpoint alone, and not from its events,
+// after a boot between two positions: its log was damaged, or its design has changed.
+func (p *stored) breaksBetween(from, to int64) bool {
+	for i, s := range p.folder.Segments {
+		if s.Boot == nil || s.Start.Position < from || s.Start.Position >= to {
+			continue
+		}
+		if s.Boot.Salvaged || s.Boot.Lost != nil || i > 0 && !record.SameSchema(s.Schema, p.folder.Segments[i-1].Schema) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Copier) fetchCheckpoints(data fs.FS) error {
