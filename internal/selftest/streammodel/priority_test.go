@@ -1,0 +1,3 @@
+package streammodel_test
+
+import _ "instep/internal/selftest/lowpriority"
