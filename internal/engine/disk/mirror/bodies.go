@@ -27,13 +27,16 @@ const (
 
 // thinning is the part of a Stream that leaves messages out.
 type thinning struct {
-	thin     bool
-	lastBody uint64 // the hash of the last that was sent, since a multicast gives it again
-	scratch  []byte
+	// A stream offers bodies whether or not it is thin itself. Streams turn thin at different moments,
+	// and each would otherwise starve the next, without end.
+	offersBodies bool
+	thin         bool
+	lastBody     uint64 // the hash of the last that was sent, since a multicast gives it again
+	scratch      []byte
 }
 
 func (t *Stream) offerBody(body []byte) {
-	if !t.thin || len(body) < largeBody || !t.takesBlocks() {
+	if !t.offersBodies || len(body) < largeBody || !t.takesBlocks() {
 		return
 	}
 	if hash := xxh3.Hash(body); hash != t.lastBody {

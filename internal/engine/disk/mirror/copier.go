@@ -25,7 +25,7 @@ type Task struct {
 	Lead int64
 	// Unchecked says that the cluster has no checker, so the copy follows the log's end in place of a pin.
 	Unchecked bool
-	// Bodies is the share's.
+	// Bodies is the share's, or nil if its streams are never thin.
 	Bodies *Bodies
 }
 
@@ -104,7 +104,7 @@ func (c *Copier) removeParts(unwanted func(*stored) bool) {
 func (c *Copier) Request() Request {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	r := Request{Slots: c.Slots, Afresh: c.afresh}
+	r := Request{Slots: c.Slots, Afresh: c.afresh, Bodies: c.Bodies != nil}
 	if c.Unchecked {
 		r.Most = c.Retain / uncheckedShare
 	}
@@ -112,6 +112,7 @@ func (c *Copier) Request() Request {
 	if p == nil || len(p.folder.Segments) == 0 {
 		return r
 	}
+	r.Branch = p.status.HeardBranch
 	r.Log = p.last().Log
 	r.End = p.status.End
 	if p.status.Lacking {
@@ -137,11 +138,16 @@ func (c *Copier) Begin(g Grant) error {
 	c.grant = g
 	c.offered = slices.Clone(g.Checkpoints)
 	p := c.open()
+	// Even if the host has all that the part does, another keeper may have more of a branch that it has left.
+	stays := p != nil && p.status.HeardBranch == g.Branch
 	var err error
 	switch {
-	case g.Contains && !g.Afresh && p != nil:
-	case g.Afresh && p != nil && (g.Contains || len(p.folder.Segments) == 0):
-		p, err = c.refill(p)
+	case stays && g.Contains && !g.Afresh:
+	case stays && g.Afresh && (g.Contains || len(p.folder.Segments) == 0):
+		p, err = c.refill(p, p.status.Rank)
+	case c.afresh && p != nil && g.Contains:
+		c.patience = keeperTries
+		p, err = c.refill(p, 0)
 	default:
 		p, err = c.beginPart(p, g)
 	}
@@ -157,14 +163,16 @@ func (c *Copier) Begin(g Grant) error {
 	p.block = record.Block{Place: g.From.Place, Clock: g.From.Clock}
 	p.status.End = g.From
 	p.status.Clock = g.From.Clock
+	p.status.Heard = g.Clock
+	p.status.HeardBranch = g.Branch
 	p.status.State = Behind
 	p.status.WasLive = false
 	c.receiving = p
 	return p.note(true)
 }
 
-// refill empties a part of which the host has everything.
-func (c *Copier) refill(old *stored) (*stored, error) {
+// refill empties a part of which the host has everything, and gives it a rank.
+func (c *Copier) refill(old *stored, rank int) (*stored, error) {
 	old.status.Lacking = true
 	if err := old.note(true); err != nil {
 		return nil, err
@@ -173,7 +181,7 @@ func (c *Copier) refill(old *stored) (*stored, error) {
 		old.remove(name)
 	}
 	p := newStored(old.dir)
-	p.status.Rank = old.status.Rank
+	p.status.Rank = rank
 	c.parts[len(c.parts)-1] = p
 	return p, nil
 }
@@ -300,11 +308,11 @@ func (c *Copier) Prepare() {
 	}
 }
 
-// IsLive reports whether the host sends each block as it writes it.
+// IsLive reports whether the host sends each block as it writes it, and the copier can store that.
 func (c *Copier) IsLive() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.receiving != nil && c.receiving.status.State == Live
+	return c.receiving != nil && c.receiving.status.State == Live && !c.starved
 }
 
 // Size is how many bytes the parts take.

@@ -16,6 +16,7 @@ const minRead, busyRead = 16 << 10, 512 << 10
 var (
 	errMalformed = errors.New("the stream is not the log that the copy has")
 	errAfresh    = errors.New("the copy needs its bases again")
+	errPaused    = errors.New("the stream has waited, so it cannot show that it is live")
 )
 
 // intake is the part of a Copier that stores a stream.
@@ -25,6 +26,8 @@ type intake struct {
 	scanned   int     // the part of that whose bodies have been taken
 	excerpts  []byte  // that are about to be written
 	starved   bool    // the next excerpt needs a message that has not come from its sender
+	// paused says that the stream has been left unread. The host may then be far ahead of its notices.
+	paused bool
 }
 
 // Receive reads once from the stream, stores what it can, and gives the number of bytes.
@@ -154,6 +157,9 @@ func (c *Copier) takeNotice(text []byte) error {
 	}
 	if err := c.writeExcerpts(); err != nil {
 		return err
+	}
+	if c.paused && n.Clock > 0 {
+		return errPaused
 	}
 	c.offered = append(c.offered, n.Checkpoints...)
 	c.grant.State = n.State

@@ -60,7 +60,11 @@ func OpenKeeper(c *deploy.Cluster, machine string, share verdict.Share, room *Ro
 	k.others = slices.DeleteFunc(slices.Clone(share.Checkers), func(name string) bool { return name == machine })
 	task := Task{
 		Dir: c.Dir, Share: share.ID, Retain: cmp.Or(c.RetainMiB<<20, wal.DefaultRetain),
-		Lead: min(cmp.Or(c.DiskMiB<<20/2, maxLead), maxLead), Unchecked: c.NoCheck, Bodies: new(Bodies),
+		Lead: min(cmp.Or(c.DiskMiB<<20/2, maxLead), maxLead), Unchecked: c.NoCheck,
+	}
+	// Thin streams save the network's bytes for a little processor time, which does not pay on one machine.
+	if len(k.others) > 0 {
+		task.Bodies = new(Bodies)
 	}
 	var mu sync.Mutex
 	failures := admin.Each(share.Hosts, func(host int) error {
@@ -209,11 +213,10 @@ func (k *Keeper) session(ctx context.Context, c *Copier) error {
 	return errors.Join(err, c.End(byHost))
 }
 
-// isThin reports whether messages should be left out of the share's streams. That saves the network's bytes for a little
-// processor time, so it is not done on one machine.
+// isThin reports whether messages should be left out of the share's streams.
 func (k *Keeper) isThin() bool {
 	for _, c := range k.copiers {
-		if !c.IsLive() || len(k.others) == 0 {
+		if !c.IsLive() || c.Bodies == nil {
 			return false
 		}
 	}

@@ -8,8 +8,8 @@
 //
 //	copies/share-2/7-00c0ffee00c0ffee    a part of host 7's recording, with the nodes of share 2
 //
-// A part goes on for as long as the host's log contains its end. After a lost disk, an old disk, a lost tail or a
-// forced deletion it does not, so the keeper ends that part and begins another. It flushes a part only then.
+// A part goes on for as long as the host's log contains its end and stays on its branch. After a lost disk, an old
+// disk, a power cut or a forced deletion, the keeper ends that part and begins another. It flushes a part only then.
 //
 // The checker gives each log a Pin. The host and the keeper keep what record.Base says that a check from there needs.
 package mirror

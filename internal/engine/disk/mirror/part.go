@@ -45,6 +45,10 @@ type Status struct {
 	Branch uint64        `json:"branch"`
 	// Clock is at least End's. The part has each of the log's blocks up to this clock.
 	Clock uint64 `json:"clock"`
+	// Heard and HeardBranch are the clock and branch of the log's end when the host last granted a stream.
+	// The log went that far, even if the part does not.
+	Heard       uint64 `json:"heard,omitempty"`
+	HeardBranch uint64 `json:"heard_branch,omitempty"`
 	// WasLive says that the stream was live until the host's end of it broke, so that at most an instant is missing.
 	WasLive bool `json:"was_live,omitempty"`
 	// Lacking says that a check cannot start in the part yet, for want of checkpoints. One that is under way can go on.

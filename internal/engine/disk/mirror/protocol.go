@@ -24,10 +24,14 @@ type Request struct {
 	// Log and End say where the keeper's last part ends. They are zero if it has none.
 	Log uint64        `json:"log"`
 	End record.Cursor `json:"end"`
+	// Branch is the one that the host was on when it last granted that part a stream. A part goes on only in that.
+	Branch uint64 `json:"branch"`
 	// Starts has the starts of those of the part's segments from which it could go on in another branch.
 	Starts []record.Place `json:"starts,omitempty"`
 	// Afresh asks for the bases and the log since, even if the log contains End.
 	Afresh bool `json:"afresh,omitempty"`
+	// Bodies asks for each large message that the nodes send, so that other streams can be thin.
+	Bodies bool `json:"bodies,omitempty"`
 	// Most, unless it is 0, stands in for the pin of a log that nobody checks. It counts back from the log's end.
 	Most int64 `json:"most,omitempty"`
 }
@@ -36,6 +40,9 @@ type Request struct {
 type Grant struct {
 	// From is the place after which it begins: the request's End, one of its Starts, or else the start of a segment.
 	From record.Cursor `json:"from"`
+	// Branch and Clock are those of the log's end.
+	Branch uint64 `json:"branch"`
+	Clock  uint64 `json:"clock"`
 	// Contains says that the log goes through End, and Dropped that the host has deleted what came after that, or may.
 	Contains bool `json:"contains,omitempty"`
 	Dropped  bool `json:"dropped,omitempty"`

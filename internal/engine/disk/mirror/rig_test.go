@@ -222,6 +222,7 @@ func (k *keeper) check() {
 	last := parts[len(parts)-1]
 	pin := mirror.Pin{Branch: last.Branch, Position: last.End.Position}
 	k.Pin(pin, last.Clock)
+	k.Release(pin)
 	k.host.pin(0, pin)
 	k.host.pin(1, pin)
 }

@@ -33,19 +33,23 @@ func (c *Copier) settle(keepers []fs.FS) error {
 	if kept[c.released.Branch] == endless && len(c.parts) == 1 {
 		keepers = nil // all that the host has lost has been checked
 	}
-	var after uint64
+	before := new(stored)
 	if len(c.parts) > 1 {
-		after = c.parts[len(c.parts)-2].status.End.Clock
+		before = c.parts[len(c.parts)-2]
 	}
+	own := before.status
 	c.mu.Unlock()
 	if !isDue {
 		return nil
 	}
-	lost, err := c.findLost(keepers, kept, after)
-	for _, part := range lost {
+	found, err := c.findElsewhere(keepers)
+	for _, part := range lostSince(own, found, kept) {
 		err = errors.Join(err, c.recoverPart(part))
 	}
 	c.mu.Lock()
+	if own.Ending == Sealed && slices.ContainsFunc(found, func(part elsewhere) bool { return part.vouchesFor(own) }) {
+		before.status.WasLive = true
+	}
 	if err != nil && c.patience > 0 {
 		c.patience--
 		c.mu.Unlock()
@@ -68,8 +72,8 @@ func (c *Copier) settle(keepers []fs.FS) error {
 	return c.rank(p)
 }
 
-// findLost lists the other keepers' parts that end after a clock, and in a place that the host's log has not kept.
-func (c *Copier) findLost(keepers []fs.FS, kept branches, after uint64) (lost []elsewhere, failed error) {
+// findElsewhere lists the other keepers' parts.
+func (c *Copier) findElsewhere(keepers []fs.FS) (found []elsewhere, failed error) {
 	for _, files := range keepers {
 		parts, err := rankedParts(files, c.Share, c.Host, true)
 		failed = errors.Join(failed, err)
@@ -78,13 +82,32 @@ func (c *Copier) findLost(keepers []fs.FS, kept branches, after uint64) (lost []
 			if errors.Is(err, ErrUnavailable) {
 				failed = errors.Join(failed, err)
 			}
-			if err == nil && status.End.Clock > after && status.End.Position > kept[status.Branch] {
-				lost = append(lost, elsewhere{part, status})
+			if err == nil {
+				found = append(found, elsewhere{part, status})
 			}
 		}
 	}
-	slices.SortStableFunc(lost, func(a, b elsewhere) int { return cmp.Compare(a.status.End.Clock, b.status.End.Clock) })
-	return slices.CompactFunc(lost, func(a, b elsewhere) bool { return a.status.End == b.status.End }), failed
+	return found, failed
+}
+
+// lostSince picks the parts that know of more than a keeper's own, and end in a place that the host's log has not kept.
+func lostSince(own Status, found []elsewhere, kept branches) (lost []elsewhere) {
+	for _, part := range found {
+		s := part.status
+		isLater := s.End.Clock > own.End.Clock || s.HeardBranch != own.HeardBranch && s.Heard > own.Heard
+		if isLater && s.End.Position > kept[s.Branch] {
+			lost = append(lost, part)
+		}
+	}
+	reach := func(part elsewhere) uint64 { return max(part.status.End.Clock, part.status.Heard) }
+	slices.SortStableFunc(lost, func(a, b elsewhere) int { return cmp.Compare(reach(a), reach(b)) })
+	return lost
+}
+
+// vouchesFor reports whether the part shows that at most an instant is missing after a keeper's own.
+func (e elsewhere) vouchesFor(own Status) bool {
+	s := e.status
+	return s.WasLive && s.Branch == own.Branch && s.End.Position <= own.End.Position && s.Clock >= own.Heard
 }
 
 // recoverPart copies another keeper's part, and puts it before the open one.

@@ -197,6 +197,7 @@ func (s *Source) stateSize() int64 {
 // Subscribe begins a stream, after Start. The caller has it catch up, and closes it.
 func (s *Source) Subscribe(r Request, out Outlet) (*Stream, Grant, error) {
 	t := &Stream{source: s, out: out, wanted: make([]bool, len(s.sizes)), fell: make(chan struct{}, 1)}
+	t.offersBodies = r.Bodies
 	for _, slot := range r.Slots {
 		if slot < 0 || slot >= len(t.wanted) {
 			return nil, Grant{}, fmt.Errorf("the host has no slot %d", slot)
@@ -206,7 +207,7 @@ func (s *Source) Subscribe(r Request, out Outlet) (*Stream, Grant, error) {
 	// The stream is listed first, so that it hears of any checkpoint that the grant lacks.
 	s.mu.Lock()
 	s.streams = append(s.streams, t)
-	g := Grant{State: s.stateSize(), Branches: s.branches, Pin: s.end.Position}
+	g := Grant{State: s.stateSize(), Branches: s.branches, Pin: s.end.Position, Clock: s.end.Clock}
 	end := s.end.Position
 	s.mu.Unlock()
 	s.pinning.Lock()
@@ -237,6 +238,7 @@ func (s *Source) place(g *Grant, r Request) error {
 	first := &folder.Segments[0]
 	g.Checkpoints = slices.DeleteFunc(s.checkpoints(folder), func(c Checkpoint) bool { return !slices.Contains(r.Slots, c.Slot) })
 	bases, start := startOf(folder, g, r.Slots)
+	g.Branch = folder.Segments[len(folder.Segments)-1].BranchID()
 	g.From = r.End
 	if r.End.Place == first.Start {
 		g.From = first.StartCursor()
@@ -252,7 +254,7 @@ func (s *Source) place(g *Grant, r Request) error {
 			return err
 		}
 	}
-	if g.Contains && !r.Afresh {
+	if g.Contains && !r.Afresh && g.Branch == r.Branch {
 		return nil
 	}
 	for _, segment := range slices.Backward(folder.Segments) {

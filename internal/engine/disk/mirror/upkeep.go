@@ -57,6 +57,7 @@ func (c *Copier) Paused() bool {
 	if !isFarAhead && c.pressure < Full {
 		return false
 	}
+	c.paused = true
 	if p.status.State == Live {
 		p.status.State = Behind
 		_ = p.note(false) // the next write fails too
@@ -69,14 +70,20 @@ func (c *Copier) pinIn(p *stored) int64 {
 	if c.Unchecked {
 		return p.status.End.Position - c.Retain/uncheckedShare
 	}
-	return branchesOf(p.folder.Segments).position(c.reading)
+	// Until another machine has the check's report, a power cut here could take the check back to the released pin.
+	held := branchesOf(p.folder.Segments)
+	return min(held.position(c.reading), held.position(c.released))
 }
 
-// isPassed reports whether the check has left a part that gets no more.
-func (c *Copier) isPassed(p *stored) bool {
-	pin := c.pinIn(p)
-	isInside := pin > 0 && pin-record.Overlap <= p.status.End.Position
-	return !isInside && c.judged > p.status.End.Clock
+// serves reports whether a check from a pin would read the part.
+func (p *stored) serves(pin Pin) bool {
+	position := branchesOf(p.folder.Segments).position(pin)
+	return position > 0 && position-record.Overlap <= p.status.End.Position
+}
+
+// firstWith is the index of the first part that a check from a pin would read, or -1.
+func (c *Copier) firstWith(pin Pin) int {
+	return slices.IndexFunc(c.parts, func(p *stored) bool { return p.serves(pin) })
 }
 
 // hasBases reports whether a check from a pin can start in a part.
@@ -92,11 +99,13 @@ func (c *Copier) trim() error {
 	if c.pressure >= Tight {
 		spare = 0
 	}
+	// A part may say what was lost after an earlier one, so none goes before the check has entered a later one.
+	needed := min(c.firstWith(c.reading), c.firstWith(c.released))
 	unwanted := map[*stored]bool{}
 	for i, p := range slices.Backward(c.parts) {
 		// Without a checker, the last lost part stays for a later check, unless the disk forces it out.
 		isAbandoned := c.Unchecked && (i < len(c.parts)-2 || c.pressure >= Short)
-		if p.status.State.Ended() && (isAbandoned || c.isPassed(p)) {
+		if p.status.State.Ended() && (isAbandoned || i < needed) {
 			spare -= p.size()
 			unwanted[p] = spare < 0
 		}
@@ -142,7 +151,9 @@ func (c *Copier) trimOpen(p *stored) error {
 func (c *Copier) Retire() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.removeParts(func(p *stored) bool { return p != c.receiving && c.isPassed(p) })
+	c.removeParts(func(p *stored) bool {
+		return p != c.receiving && !p.serves(c.reading) && c.judged > max(p.status.End.Clock, p.status.Heard)
+	})
 }
 
 // nextCheckpoint picks a checkpoint to fetch for the part that is being received, or reports that there is none.
