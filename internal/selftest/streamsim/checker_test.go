@@ -1,0 +1,301 @@
+package streamsim_test
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"instep/internal/engine/disk/mirror"
+)
+
+const (
+	receiveEvery = 20 * time.Millisecond
+	upkeepEvery  = 100 * time.Millisecond
+	reportEvery  = 200 * time.Millisecond
+	// A standby takes over after stale without a report. A stream ends after silence without a byte or a body.
+	stale   = 3 * reportEvery
+	silence = 500 * time.Millisecond
+)
+
+// report is the verdict so far, with what another checker needs to go on.
+type report struct {
+	rank  int
+	sent  time.Duration
+	until uint64
+	gaps  []string
+	marks [hosts]mark
+}
+
+func (r report) clone() report {
+	r.gaps = slices.Clone(r.gaps)
+	for i := range r.marks {
+		r.marks[i].reached = maps.Clone(r.marks[i].reached)
+	}
+	return r
+}
+
+// checker drives real copiers as mirror.Keeper does, and takes turns with the other checker as package watch does.
+type checker struct {
+	*world
+	rank, machine int
+	dir           string
+	cutOff        bool
+	pressure      mirror.Pressure
+
+	keepers []*keeper // by host; nil while its process is down
+	started time.Duration
+	report  *report // nil unless it is its turn
+	worker  *worker
+	stalled bool // its worker gets no processor time
+}
+
+// keeper is one host's copier and its stream.
+type keeper struct {
+	*mirror.Copier
+	wanted     bool
+	link       *link
+	heard, fed time.Duration
+}
+
+func (c *checker) isUp() bool { return c.keepers != nil }
+
+func (c *checker) reaches(machine int) bool {
+	isCut := slices.ContainsFunc(c.checkers[:], func(o *checker) bool {
+		return o.cutOff && (o == c || o.machine == machine)
+	})
+	return machine == c.machine || !isCut && !c.machines[machine].dark
+}
+
+func (c *checker) start() {
+	if c.isUp() {
+		return
+	}
+	bodies := new(mirror.Bodies)
+	for id := range hosts {
+		task := mirror.Task{Dir: c.dir, Host: id, Slots: []int{0}, Retain: retain, Lead: 4 * retain, Bodies: bodies}
+		copier, err := mirror.OpenCopier(task)
+		c.must(err)
+		c.keepers = append(c.keepers, &keeper{Copier: copier})
+	}
+	c.started = c.Now()
+	first := c.keepers[0]
+	runs := func() bool { return c.isUp() && c.keepers[0] == first }
+	c.every(receiveEvery, runs, c.receive)
+	c.every(receiveEvery, runs, c.work)
+	c.every(upkeepEvery, runs, c.upkeep)
+	c.every(reportEvery, runs, c.duty)
+}
+
+// kill ends the process, which tells its copiers nothing.
+func (c *checker) kill() {
+	for _, k := range c.keepers {
+		if k.link != nil {
+			k.link.closeAtHost(false)
+		}
+	}
+	c.keepers = nil
+	c.report = nil
+	c.stopWorker()
+}
+
+// cutPower takes the end of a segment from each part that had not ended, and so had not been flushed.
+func (c *checker) cutPower() {
+	c.kill()
+	for id := range hosts {
+		parts, err := mirror.AllParts(os.DirFS(c.dir), 0, id)
+		c.must(err)
+		for _, part := range parts {
+			segments, err := filepath.Glob(filepath.Join(c.dir, part.Name, "*.log"))
+			c.must(err)
+			if status, _ := part.Status(); status.State.Ended() || len(segments) == 0 || c.Rand.IntN(4) == 0 {
+				continue
+			}
+			// The file is written anew, since one that an ended part shares has been flushed for that.
+			name := segments[max(len(segments)-1-c.Rand.IntN(6), 0)]
+			data, err := os.ReadFile(name)
+			c.must(errors.Join(err, os.Remove(name), os.WriteFile(name, data[:c.Rand.IntN(len(data)+1)], 0o600)))
+		}
+	}
+}
+
+func (c *checker) receive() {
+	thin := !slices.ContainsFunc(c.keepers, func(k *keeper) bool { return !k.IsLive() })
+	for id, k := range c.keepers {
+		h := c.hosts[id]
+		switch {
+		case k.link != nil:
+			c.receiveFrom(k, thin)
+		case k.wanted && h.isUp() && c.reaches(id):
+			c.subscribe(k, h)
+		case k.wanted:
+			c.must(k.Unreachable())
+		}
+	}
+}
+
+func (c *checker) subscribe(k *keeper, h *host) {
+	l := &link{host: h, checker: c}
+	stream, grant, err := h.source.Subscribe(k.Request(), l)
+	c.must(err)
+	c.say("checker %d gets host %d from %d: contains %t, afresh %t, dropped %t, pin %d",
+		c.rank, h.id, grant.From.Position, grant.Contains, grant.Afresh, grant.Dropped, grant.Pin)
+	l.stream = stream
+	h.links = append(h.links, l)
+	k.link = l
+	k.heard = c.Now()
+	k.fed = c.Now()
+	c.must(k.Begin(grant))
+}
+
+func (c *checker) receiveFrom(k *keeper, thin bool) {
+	if l := k.link; l.stream != nil && c.reaches(k.Host) {
+		c.must(l.stream.Advise(mirror.Advice{Pin: k.Released(), Thin: thin}))
+	}
+	if k.wanted && k.Paused() {
+		k.heard = c.Now()
+		return
+	}
+	var readErr, err error
+	for readErr == nil && err == nil {
+		var n int
+		if n, readErr, err = k.Receive(k.link); n > 0 {
+			k.heard = c.Now()
+		}
+	}
+	if !k.Starved() {
+		k.fed = c.Now()
+	}
+	hasBroken := !errors.Is(readErr, os.ErrDeadlineExceeded) || c.Now()-k.heard > silence
+	switch {
+	case err != nil || c.Now()-k.fed > silence || !k.wanted && !hasBroken:
+		c.hangUp(k, false, err)
+	case hasBroken && !k.Starved():
+		c.hangUp(k, true, readErr)
+	}
+}
+
+func (c *checker) hangUp(k *keeper, byHost bool, why error) {
+	c.say("checker %d loses host %d: by the host %t, starved %t, %v", c.rank, k.Host, byHost, k.Starved(), why)
+	k.link.closeAtHost(false)
+	k.link = nil
+	c.must(k.End(byHost))
+	if !k.wanted {
+		c.must(k.Unreachable())
+	}
+}
+
+func (c *checker) upkeep() {
+	other := c.checkers[1-c.rank]
+	others := []fs.FS{remote{answers: c.reaches(other.machine), files: os.DirFS(other.dir)}}
+	for id, k := range c.keepers {
+		if !k.wanted {
+			k.Retire()
+		} else if err := k.Upkeep(c.hosts[id].filesFor(c), others, c.pressure); !isGone(err) {
+			c.must(err)
+		}
+	}
+}
+
+func isGone(err error) bool {
+	return errors.Is(err, mirror.ErrUnavailable) || errors.Is(err, fs.ErrNotExist)
+}
+
+func (c *checker) duty() {
+	last := c.machines[c.machine].report
+	isTurn := c.rank == 0 || last.rank == 1 && c.report != nil || c.Now()-max(last.sent, c.started) > stale
+	for id, k := range c.keepers {
+		k.wanted = isTurn || c.checkers[0].machine == id
+	}
+	if !isTurn {
+		c.stopWorker()
+		c.report = nil
+		c.pin(last)
+		c.release(last)
+		return
+	}
+	if c.report == nil {
+		c.takeOver()
+	}
+	if c.worker == nil {
+		for _, k := range c.keepers {
+			k.Prepare()
+		}
+		c.worker = newWorker(c)
+		return
+	}
+	if !c.worker.hasBegun() {
+		return
+	}
+	next := c.worker.report.clone()
+	if best := c.bestReport(); len(next.gaps) > len(best.gaps) && best.until > c.report.until {
+		c.stopWorker() // its gaps are false, since hosts delete what the other has checked
+		c.report = nil
+		return
+	}
+	c.pin(next)
+	if next.until >= c.report.until {
+		c.report = &next
+		c.publish()
+	}
+}
+
+func (c *checker) bestReport() (best report) {
+	for id, m := range c.machines {
+		if c.reaches(id) && m.report.until >= best.until {
+			best = m.report.clone()
+		}
+	}
+	return best
+}
+
+func (c *checker) takeOver() {
+	best := c.bestReport()
+	c.say("checker %d takes over at %d", c.rank, best.until)
+	best.rank = c.rank
+	c.report = &best
+	c.release(best)
+}
+
+func (c *checker) publish() {
+	c.report.sent = c.Now()
+	for id, m := range c.machines {
+		if !c.reaches(id) {
+			continue
+		}
+		if c.report.until >= m.report.until {
+			m.report = c.report.clone()
+		}
+		if id != c.machine {
+			c.release(*c.report)
+		}
+	}
+}
+
+func (c *checker) pin(r report) {
+	for id, k := range c.keepers {
+		k.Pin(r.marks[id].pin, r.until)
+	}
+}
+
+func (c *checker) release(r report) {
+	for id, k := range c.keepers {
+		k.Release(r.marks[id].pin)
+	}
+}
+
+func (c *checker) stopWorker() {
+	if c.worker != nil {
+		c.worker.close()
+	}
+	c.worker = nil
+}
+
+func (c *checker) work() {
+	if c.worker != nil && !c.stalled {
+		c.worker.step()
+	}
+}

@@ -1,0 +1,106 @@
+package streamsim_test
+
+import (
+	"io"
+	"io/fs"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"instep/internal/engine/disk/mirror"
+)
+
+const (
+	// window is how many bytes the kernels hold of a connection, and latency how long they are on their way.
+	window  = 512 << 10
+	latency = 2 * time.Millisecond
+)
+
+// link is a stream's connection.
+type link struct {
+	host    *host
+	checker *checker
+	stream  *mirror.Stream // nil once the host's end has closed
+	unsent  []byte
+	packets []packet
+	held    int // the bytes of the packets
+}
+
+type packet struct {
+	data    []byte
+	arrives time.Duration
+}
+
+// Write implements mirror.Outlet.
+func (l *link) Write(p []byte) (int, error) {
+	l.unsent = append(l.unsent, p...)
+	l.Push()
+	return len(p), nil
+}
+
+// Push implements mirror.Outlet.
+func (l *link) Push() int {
+	if n := min(len(l.unsent), window-l.held); n > 0 && l.checker.reaches(l.host.id) {
+		l.packets = append(l.packets, packet{l.unsent[:n:n], l.host.Now() + latency})
+		l.unsent = l.unsent[n:]
+		l.held += n
+	}
+	return len(l.unsent)
+}
+
+// Read gives what has arrived.
+func (l *link) Read(p []byte) (int, error) {
+	if len(l.packets) == 0 && l.stream == nil {
+		return 0, io.EOF
+	}
+	if len(l.packets) == 0 || l.packets[0].arrives > l.host.Now() {
+		return 0, os.ErrDeadlineExceeded
+	}
+	first := &l.packets[0]
+	n := copy(p, first.data)
+	l.held -= n
+	if first.data = first.data[n:]; len(first.data) == 0 {
+		l.packets = l.packets[1:]
+	}
+	return n, nil
+}
+
+// serve is the host's work for a stream.
+func (l *link) serve() {
+	if l.stream == nil || l.Push() > 0 {
+		return
+	}
+	if _, err := l.stream.CatchUp(); err != nil {
+		l.host.say("host %d ends a stream: %v", l.host.id, err)
+		l.closeAtHost(false)
+	}
+}
+
+func (l *link) closeAtHost(losesPackets bool) {
+	if l.stream != nil {
+		l.stream.Close()
+	}
+	l.stream = nil
+	for losesPackets && len(l.packets) > 0 && l.packets[len(l.packets)-1].arrives > l.host.Now() {
+		l.packets = l.packets[:len(l.packets)-1]
+	}
+}
+
+// remote is another machine's mirror.Files.
+type remote struct {
+	answers bool
+	prefix  string
+	files   fs.FS
+}
+
+func (r remote) Open(name string) (fs.File, error) {
+	if !r.answers {
+		return nil, mirror.ErrUnavailable
+	}
+	return r.files.Open(strings.TrimPrefix(name, r.prefix))
+}
+
+func (h *host) filesFor(c *checker) fs.FS {
+	return remote{h.isUp() && c.reaches(h.id), "data/" + strconv.Itoa(h.id) + "/", h.disk}
+}

@@ -1,0 +1,3 @@
+package streamsim_test
+
+import _ "instep/internal/selftest/lowpriority"
