@@ -210,6 +210,8 @@ func one(ctx context.Context, d *ir.Design, c project.Check, opts explore.Option
 		}
 		return explore.Replay(ctx, d, opts, trace)
 	case c.Walks > 0:
+		opts.Walks = c.Walks
+		opts.WalkDepth = cmp.Or(c.Depth, walk.DefaultDepth)
 		return walk.Run(ctx, d, opts, walk.Walks{Count: c.Walks, Depth: c.Depth, Seed: c.Seed, Plain: c.Plain})
 	}
 	return explore.Check(ctx, d, opts)

@@ -12,27 +12,29 @@ type judge struct {
 }
 
 func (m *model) newJudge(machine *eval.Machine) *judge {
-	j := &judge{stepper: m.newStepper(machine), coverage: newCoverage(m), checker: m.prog.Machine(), formulas: map[*claim]*eval.Formula{}}
+	j := &judge{stepper: m.newStepper(machine), coverage: newCoverage(m), checker: m.silentMachine(), formulas: map[*claim]*eval.Formula{}}
+	j.checker.Registers = machine.Registers
 	j.anyStep = j.checker.Action(eval.Term{Expr: m.design.Model.Next})
 	return j
 }
 
-func (j *judge) holds(c *claim, from, to eval.State) (bool, error) {
+func (j *judge) holds(c *claim, from, to eval.State, depth int) (bool, error) {
 	f := j.formulas[c]
 	if f == nil {
 		f = j.checker.Formula(c.term)
 		j.formulas[c] = f
 	}
 	if c.primed {
+		j.checker.Level = depth - 1
 		return f.Holds(from, to)
 	}
+	j.checker.Level = depth
 	return f.Holds(to, nil)
 }
 
 // check judges the step to a state at this depth; from is nil for an initial one.
 // inside says that it meets the constraints.
 func (j *judge) check(from, to eval.State, depth int) (inside bool, err error) {
-	j.checker.Level = depth
 	changed := allVars
 	onStep := j.initially
 	var bounds []claim
@@ -51,7 +53,7 @@ func (j *judge) check(from, to eval.State, depth int) (inside bool, err error) {
 			for i := range claims {
 				if c := &claims[i]; err == nil && c.affectedBy(changed) {
 					var ok bool
-					ok, err = j.holds(c, from, to)
+					ok, err = j.holds(c, from, to, depth)
 					if !ok {
 						return c
 					}
@@ -70,7 +72,7 @@ func (j *judge) check(from, to eval.State, depth int) (inside bool, err error) {
 		known := j.reached[i]
 		if inside && err == nil && (known == 0 || depth < known) && c.affectedBy(changed) && (from != nil || !c.primed) {
 			var ok bool
-			ok, err = j.holds(c, from, to)
+			ok, err = j.holds(c, from, to, depth)
 			if ok {
 				j.reach(i, depth)
 			}

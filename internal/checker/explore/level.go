@@ -105,7 +105,9 @@ func (w *worker) expandPiece(p piece) *finding {
 		}
 	}
 	w.facts.expanded.Add(int64(p.to - p.from))
-	w.facts.distinct.Add(int64(w.output.count() - distinct))
-	w.facts.generated.Add(w.generated - generated)
+	if !w.facts.exact {
+		w.facts.distinct.Add(int64(w.output.count() - distinct))
+		w.facts.generated.Add(w.generated - generated)
+	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package explore
 
 import (
+	"cmp"
 	"errors"
 
 	"instep/internal/checker/explore/ltl"
@@ -25,6 +26,55 @@ type recordedNode struct {
 type recordedEdge struct {
 	to    uint64
 	label int32
+}
+
+// record adds w.at and its edges to the graph. As in TLC, its successors have been queued by then.
+// A failure comes with the ordinal of the successor that shows it.
+func (w *worker) record(depth int) (uint32, error) {
+	w.setLevel(depth)
+	if err := cmp.Or(w.recordState(), w.sampleCounts(w.at)); err != nil {
+		return atState, err
+	}
+	for _, s := range w.edges {
+		w.consider(s.outcome)
+		err := w.recordEdge(s)
+		if err == nil && w.facts.exact {
+			w.setLevel(depth + 1)
+			err = w.sampleCounts(w.successor())
+			w.setLevel(depth)
+		}
+		if err != nil {
+			return s.ordinal, err
+		}
+	}
+	return atState, nil
+}
+
+// sampleCounts notes the values that the atoms which read counts have in a state. TLC evaluates an atom
+// whenever a step leads to a state, and the graph has only its value from when the state was expanded.
+func (w *worker) sampleCounts(in *vector) error {
+	for i := range w.atoms {
+		if a := &w.model.atoms[i]; w.facts.exact && a.counting && !a.primed {
+			holds, err := w.holds(&w.atoms[i], in)
+			if err != nil {
+				return err
+			}
+			a.wasTrue = a.wasTrue || holds
+			a.wasFalse = a.wasFalse || !holds
+		}
+	}
+	return nil
+}
+
+// requireSteadyCounts refuses a verdict that might depend on the moments at which an atom was evaluated.
+func (s *search) requireSteadyCounts() error {
+	for _, a := range s.atoms {
+		if a.wasTrue && a.wasFalse {
+			return diag.Errorf(position(a.term), "this part of a temporal formula changes with the counts of TLCGet, so the formula has no verdict").
+				Notef(diag.Pos{}, "read them in an invariant or a POSTCONDITION")
+		}
+	}
+	return nil
 }
 
 // recordState adds w.at to the graph, with the edge on which it stutters.
@@ -139,6 +189,9 @@ func (s *search) checkLiveness(r *Result) error {
 		} else if err != nil {
 			return err
 		} else if lasso != nil {
+			if err := s.requireSteadyCounts(); err != nil && !l.finite {
+				return err
+			}
 			r.Reason = ""
 			r.Goals = nil
 			r.NeverRan = nil
@@ -146,7 +199,7 @@ func (s *search) checkLiveness(r *Result) error {
 			return r.blame(&failure{Property, l.name, diag.Errorf(l.pos, "property %s is violated", l.name)})
 		}
 	}
-	return nil
+	return s.requireSteadyCounts()
 }
 
 // lassoTrace leaves out the stuttering steps, and ends with the step back to the start of the loop.

@@ -48,6 +48,8 @@ type liveness struct {
 	name string
 	pos  diag.Pos
 	bad  *ltl.Formula
+	// finite says that a violation shows after finitely many steps.
+	finite bool
 }
 
 // newModel also checks the assumptions.
@@ -85,8 +87,14 @@ func newModel(d *ir.Design, opts Options, f *facts) (*model, error) {
 }
 
 func (m *model) machine() *eval.Machine {
-	machine := m.prog.Machine()
+	machine := m.silentMachine()
 	machine.Print = m.opts.Print
+	return machine
+}
+
+// silentMachine is for steps that are taken again, or at random.
+func (m *model) silentMachine() *eval.Machine {
+	machine := m.prog.Machine()
 	machine.Run = m.facts
 	if m.main != nil {
 		machine.Registers = m.main.Registers.Clone()

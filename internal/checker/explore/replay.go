@@ -44,7 +44,7 @@ type follower struct {
 	work int // successors looked at
 }
 
-func (m *model) newFollower() *follower { return &follower{judge: m.newJudge(m.prog.Machine())} }
+func (m *model) newFollower() *follower { return &follower{judge: m.newJudge(m.silentMachine())} }
 
 func (f *follower) knows(s Step) bool {
 	return slices.ContainsFunc(f.parts, func(p part) bool {

@@ -21,6 +21,9 @@ type Options struct {
 	// MaxStates and MaxDepth, if above 0, end an exhaustive search that passes them as incomplete.
 	MaxStates int64
 	MaxDepth  int
+	// Walks and WalkDepth are what TLCGet("config") says of a simulation.
+	Walks     int64
+	WalkDepth int
 	// NoTrace saves the work of making a counterexample to a safety property.
 	NoTrace bool
 	// Like is from a simulation of much the same model. Another then skips its trial walks, so its walks differ.

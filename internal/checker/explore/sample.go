@@ -86,7 +86,7 @@ type Sampler struct{ judge *judge }
 
 // NewSampler makes a sampler that tries the alternatives within a step in the order that chooser gives.
 func (s *Sample) NewSampler(chooser eval.Chooser) *Sampler {
-	machine := s.model.prog.Machine()
+	machine := s.model.silentMachine()
 	machine.Choose(chooser)
 	return &Sampler{s.model.newJudge(machine)}
 }

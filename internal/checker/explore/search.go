@@ -18,7 +18,9 @@ import (
 // Check visits every state of d. If ctx ends first the result is Incomplete,
 // with ctx's cause as the reason. An error means that the input is at fault.
 func Check(ctx context.Context, d *ir.Design, opts Options) (*Result, error) {
-	if !countsInRegisters(d) {
+	if anyFormula(d, readsCounts) {
+		opts.Workers = 1
+	} else if !countsInRegisters(d) {
 		if r, err := check(ctx, d, opts); err != nil || !r.unrepeatable || !r.Violation() {
 			return r, err
 		}
@@ -64,7 +66,9 @@ func run(ctx context.Context, d *ir.Design, opts Options, mode Mode, check func(
 	opts.Workers = cmp.Or(opts.Workers, runtime.GOMAXPROCS(0))
 	ctx, exit := context.WithCancelCause(ctx)
 	defer exit(nil)
-	m, err := newModel(d, opts, &facts{mode: mode, workers: opts.Workers, deadlock: d.Model.CheckDeadlock, start: start, exit: exit})
+	f := &facts{opts: opts, deadlock: d.Model.CheckDeadlock, start: start, exit: exit}
+	f.exact = mode == Exhaustive && opts.Workers == 1 && anyFormula(d, readsCounts)
+	m, err := newModel(d, opts, f)
 	if err == nil && d.Model.Next != nil {
 		err = check(ctx, m, r)
 		r.Notes = append(r.Notes, m.caveats()...)
@@ -116,6 +120,8 @@ type search struct {
 	graph   bool      // record the edges, for liveness
 	// everyStep says that a step to a known state must be looked at too.
 	everyStep bool
+	// everyVisit says that the constraints must be evaluated on a known state too, as TLC does.
+	everyVisit bool
 	// For Labelled: the last variable labels the edges, and the first failing step is only noted.
 	labelled bool
 	stumbled sync.Once
@@ -127,7 +133,8 @@ type search struct {
 
 func newSearch(ctx context.Context, m *model, perms []value.Value, graph bool) *search {
 	s := &search{model: m, ctx: ctx, perms: perms, seen: newSeenSet(), memos: make([]memo, m.memoCount()), graph: graph}
-	s.everyStep = graph || len(m.stepwise) > 0 || slices.ContainsFunc(m.goals, func(c claim) bool { return c.primed })
+	s.everyVisit = anyFormula(m.design, readsSearch)
+	s.everyStep = graph || s.everyVisit || len(m.stepwise) > 0 || slices.ContainsFunc(m.goals, func(c claim) bool { return c.primed })
 	for i := range s.memos {
 		s.memos[i].limit = memoBytes
 		s.memos[i].tree.Store(&tree{})
@@ -206,6 +213,7 @@ func (s *search) outgrown() bool {
 // initial visits the initial states. The first one settles how states are stored.
 func (s *search) initial() (found *finding) {
 	s.main.Level = 1
+	s.main.History = func() []eval.State { return nil }
 	ordinal := uint32(0)
 	err := s.main.Init(func(state eval.State) bool {
 		if s.store == nil {
@@ -217,10 +225,11 @@ func (s *search) initial() (found *finding) {
 		w := s.workers[0]
 		w.at.load(state)
 		w.generated++
+		s.facts.initial.Add(1)
 		same := &outcome{vars: allVars}
 		fp, err := w.fingerprint(same)
 		if err == nil {
-			err = w.visit(successor{same, fp}, origin{0, ordinal}, 1)
+			err = w.visit(successor{same, fp, ordinal}, origin{0, ordinal}, 1)
 		}
 		if err != nil {
 			found = &finding{err, origin{0, ordinal}}
@@ -233,7 +242,6 @@ func (s *search) initial() (found *finding) {
 	}
 	for _, w := range s.workers {
 		w.useRegisters(s.main.Registers.Clone())
-		s.facts.initial.Store(int64(w.output.count()))
 		s.facts.distinct.Store(int64(w.output.count()))
 		s.facts.generated.Store(w.generated)
 	}
@@ -259,6 +267,18 @@ func (s *search) nextLevel() bool {
 	s.levels = append(s.levels, level)
 	s.facts.depth.Store(int64(len(s.levels)))
 	return true
+}
+
+// history gives the states that lead to the one with this index in the last level, and that one.
+func (s *search) history(index uint32) (states []eval.State) {
+	path := s.path(origin{index, atState})
+	s.trace(len(path), false, func(step, ordinal int, state eval.State) bool {
+		if ordinal == path[step] {
+			states = append(states, state.Clone())
+		}
+		return ordinal == path[step]
+	})
+	return states
 }
 
 // path lists the ordinals that lead from the initial predicate through from.

@@ -15,6 +15,8 @@ type atom struct {
 	needs int
 	// changes says that the atom is false of a step that changes nothing.
 	changes bool
+	// counting says that it reads TLCGet's counts. The search then notes which values it has had.
+	counting, wasTrue, wasFalse bool
 }
 
 // addProperties sorts the conjuncts of each property by what it takes to check them.
@@ -81,7 +83,7 @@ func (m *model) addProperty(name string, always Verdict, t eval.Term) error {
 		return err
 	}
 	for _, bad := range ltl.Not(f).Disjuncts() {
-		m.liveness = append(m.liveness, liveness{name, t.Expr.Pos, bad})
+		m.liveness = append(m.liveness, liveness{name, t.Expr.Pos, bad, bad.IsFinite()})
 	}
 	return nil
 }
@@ -128,7 +130,7 @@ func bind(t eval.Term, b ir.Binder, x value.Value) (eval.Term, error) {
 }
 
 func (m *model) addAtom(t eval.Term, needs int, changes bool) *ltl.Formula {
-	m.atoms = append(m.atoms, atom{m.claim("", OK, t), needs, changes})
+	m.atoms = append(m.atoms, atom{claim: m.claim("", OK, t), needs: needs, changes: changes, counting: readsCounts(t.Expr)})
 	return ltl.Atom(len(m.atoms) - 1)
 }
 

@@ -112,9 +112,11 @@ func (s *stepper) each(from eval.State, depth int, yield func(eval.State) bool) 
 // trace follows, for n states, the first successor that pick accepts.
 // If failing is set, it also names the step that cannot be taken after them.
 func (m *model) trace(n int, failing bool, pick func(step, ordinal int, next eval.State) bool) *Trace {
-	s := m.newStepper(m.prog.Machine())
+	s := m.newStepper(m.silentMachine())
 	t := &Trace{}
 	var state eval.State
+	var history []eval.State
+	s.machine.History = func() []eval.State { return history }
 	for step := 0; step < n && step == len(t.Steps); step++ {
 		ordinal := -1
 		// An error can only come after the successor that the search found.
@@ -125,6 +127,7 @@ func (m *model) trace(n int, failing bool, pick func(step, ordinal int, next eva
 			}
 			t.Steps = append(t.Steps, s.describe(s.cause(), state, next))
 			state = next.Clone()
+			history = append(history, state)
 			return false
 		})
 	}

@@ -1,6 +1,7 @@
 package explore
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -28,6 +29,8 @@ type worker struct {
 	found      []outcome // those that were evaluated for the state being expanded
 	changes    []change  // of those
 	successors []successor
+	edges      []successor // those that meet the constraints, if the graph is recorded
+	index      uint32      // of the state being expanded, in its level
 	generated  int64
 	output     chunkWriter
 	recorder   recorder
@@ -42,6 +45,7 @@ type cachedAction struct {
 type successor struct {
 	*outcome
 	fingerprint uint64
+	ordinal     uint32
 }
 
 func (s *search) newWorker() *worker {
@@ -50,6 +54,8 @@ func (s *search) newWorker() *worker {
 	w.tracker.marked = make([]bool, len(s.store.slots))
 	w.watched.Watch(&w.tracker)
 	w.useRegisters(w.plain.Registers)
+	w.plain.History = func() []eval.State { return s.history(w.index) }
+	w.watched.History = w.plain.History
 	w.output.last = make([]uint32, len(s.store.slots))
 	memos := s.memos
 	// use hands out the memos in an order that is the same for every worker.
@@ -191,7 +197,11 @@ const atState = math.MaxUint32
 // A failure comes with the ordinal of the successor that shows it.
 func (w *worker) expand(index uint32, depth int) (uint32, error) {
 	w.setLevel(depth)
+	w.index = index
+	w.facts.count(&w.facts.queued, -1)
+	w.facts.allowReading(false) // TLC counts each successor before it makes the next
 	w.successors = w.successors[:0]
+	w.edges = w.edges[:0]
 	w.found = w.found[:0]
 	w.changes = w.changes[:0]
 	var stepErr error
@@ -203,21 +213,22 @@ func (w *worker) expand(index uint32, depth int) (uint32, error) {
 			if err != nil {
 				return uint32(len(w.successors)), err
 			}
-			w.successors = append(w.successors, successor{&list[j], fp})
+			w.successors = append(w.successors, successor{&list[j], fp, uint32(len(w.successors))})
 		}
 	}
 	for _, s := range w.successors {
 		w.seen.warm(s.fingerprint)
 	}
 	w.generated += int64(len(w.successors))
-	if w.graph {
-		if err := w.recordState(); err != nil {
-			return atState, err
-		}
-	}
+	w.facts.allowReading(true)
 	for i, s := range w.successors {
 		if err := w.visit(s, origin{index, uint32(i)}, depth+1); err != nil {
 			return uint32(i), err
+		}
+	}
+	if w.graph {
+		if ordinal, err := w.record(depth); err != nil {
+			return ordinal, err
 		}
 	}
 	if stepErr != nil && w.labelled {
@@ -251,44 +262,67 @@ func (w *worker) visit(s successor, from origin, depth int) error {
 		return nil
 	}
 	w.consider(s.outcome)
-	w.setLevel(depth)
-	var outside *claim
-	var err error
-	if fresh {
-		outside, err = w.firstFalse(w.constraints)
-	}
-	initial := depth == 1
-	if outside == nil && !initial {
-		outside, err = w.firstFalse(w.stepConstraints)
-	}
+	w.facts.count(&w.facts.generated, 1)
+	inside, err := w.meetsConstraints(fresh || w.everyVisit, depth)
 	if err != nil {
 		return err
 	}
-	if outside == nil && fresh {
+	if inside && fresh {
 		fresh = w.seen.add(s.fingerprint)
-		if fresh {
-			w.output.add(w.successor().ids, from)
-			err = w.seek(false, depth)
-		}
 	}
-	if err == nil && fresh {
+	added := inside && fresh
+	if added {
+		w.output.add(w.successor().ids, from)
+		w.countNew(depth)
+		err = w.seek(false, depth)
+	}
+	if err == nil && (fresh || !inside && w.everyVisit) {
 		err = w.require(w.invariants)
 	}
 	if err != nil {
 		return err
-	} else if initial {
-		return w.require(w.initially)
+	} else if depth == 1 {
+		return cmp.Or(w.require(w.initially), w.sampleCounts(w.successor()))
 	}
-	if outside == nil {
+	w.setLevel(depth - 1)
+	if inside {
 		s.path.Hit()
 		if err := w.seek(true, depth); err != nil {
 			return err
 		}
 		if w.graph {
-			if err := w.recordEdge(s); err != nil {
-				return err
-			}
+			w.edges = append(w.edges, s)
 		}
 	}
-	return w.require(w.stepwise)
+	err = w.require(w.stepwise)
+	if added {
+		w.facts.count(&w.facts.queued, 1)
+	}
+	return err
+}
+
+// meetsConstraints checks the step to the successor at hand and, if asked, that state, whose level it sets.
+func (w *worker) meetsConstraints(ofState bool, depth int) (inside bool, err error) {
+	var outside *claim
+	w.setLevel(depth)
+	if ofState {
+		outside, err = w.firstFalse(w.constraints)
+	}
+	if outside == nil && depth > 1 {
+		w.setLevel(depth - 1)
+		outside, err = w.firstFalse(w.stepConstraints)
+		w.setLevel(depth)
+	}
+	return outside == nil, err
+}
+
+// countNew counts a new state. TLC queues an initial one before it checks it, and any other afterwards.
+func (w *worker) countNew(depth int) {
+	if f := w.facts; f.exact {
+		f.distinct.Add(1)
+		f.depth.Store(int64(depth))
+		if depth == 1 {
+			f.queued.Add(1)
+		}
+	}
 }

@@ -164,3 +164,6 @@ const (
 	OpProbe     Op = iota + 192 // is hit when it is evaluated
 	OpPathProbe                 // is hit when the step that evaluated it is taken
 )
+
+// IsTrace reports whether e is TLCExt's Trace.
+func IsTrace(e *Expr) bool { return e.Op == OpNative && e.Str == "Trace" }

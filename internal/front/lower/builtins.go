@@ -61,7 +61,7 @@ var builtins = map[string]map[string]builtin{
 	},
 	"TLCExt": {
 		"AssertError": native("AssertError", 2), "TLCFP": native("TLCFP", 1), "TLCModelValue": native("TLCModelValue", 1),
-		"TLCGetOrDefault": prim(ir.OpTLCGet, 2), "TLCEvalDefinition": unevaluable(1), "Trace": unevaluable(0),
+		"TLCGetOrDefault": prim(ir.OpTLCGet, 2), "TLCEvalDefinition": unevaluable(1), "Trace": native("Trace", 0),
 	},
 	"Randomization": {
 		"RandomSubset": native("RandomSubset", 2), "RandomSetOfSubsets": native("RandomSetOfSubsets", 3),

@@ -14,7 +14,7 @@ import (
 var expectedVerdict = regexp.MustCompile(`\\\* want: (.*)`)
 
 // TestMeaning model-checks the chunks in testdata/meaning. Each has a line
-// `\* want: VERDICT`, with the number of distinct states after "ok".
+// `\* want: VERDICT`, with the number of distinct states after "ok", or `\* want: refused`.
 func TestMeaning(t *testing.T) {
 	for name, chunk := range chunks(t, "testdata/meaning/*.txt") {
 		t.Run(name, func(t *testing.T) {
@@ -25,15 +25,14 @@ func TestMeaning(t *testing.T) {
 			}
 			checkWellFormed(t, d)
 			r, err := explore.Check(t.Context(), d, explore.Options{Workers: 1})
-			if err != nil {
-				t.Fatal(err)
-			}
 			got := string(r.Verdict)
-			if r.Verdict == explore.OK {
+			if err != nil {
+				got = "refused"
+			} else if r.Verdict == explore.OK {
 				got = fmt.Sprint("ok ", r.Distinct)
 			}
 			if want := expectedVerdict.FindStringSubmatch(chunk)[1]; got != want {
-				t.Errorf("got %s, want %s\n%v", got, want, r.Errors)
+				t.Errorf("got %s, want %s\n%v %v", got, want, r.Errors, err)
 			}
 		})
 	}

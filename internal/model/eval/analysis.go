@@ -113,6 +113,10 @@ func (a *analysis) expr(e *ir.Expr) summary {
 		}
 	case ir.OpInit, ir.OpNext, ir.OpStep, ir.OpPrint, ir.OpTLCGet, ir.OpTLCSet:
 		s.reads = ^uint64(0)
+	case ir.OpNative:
+		if ir.IsTrace(e) {
+			s.add(summary{traits: variables | effects, reads: ^uint64(0)})
+		}
 	case ir.OpEnabled:
 		s.traits &^= primes
 	}

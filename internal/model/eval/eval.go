@@ -96,6 +96,8 @@ type Machine struct {
 	Print func(string)
 	// Level is the answer to TLCGet("level").
 	Level int
+	// History, if set, gives the states that lead to the one whose successors are being made, and that one.
+	History func() []State
 	// Run, if set, answers TLCGet's other questions.
 	Run Run
 	// Registers may be replaced, so that machines of one goroutine share them.

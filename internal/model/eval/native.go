@@ -56,6 +56,8 @@ func (c Compiler) native(e *ir.Expr) func() value.Value {
 			}
 			return value.Int(n)
 		})
+	case "Trace":
+		return c.trace(e)
 	case "TLCModelValue":
 		return c.onText(e, value.Model)
 	case "TLCFP":

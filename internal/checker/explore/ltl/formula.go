@@ -72,6 +72,11 @@ func (f *Formula) operands(k kind) []*Formula {
 	return []*Formula{f}
 }
 
+// IsFinite reports whether f has no [], so that a path which satisfies it does so after finitely many edges.
+func (f *Formula) IsFinite() bool {
+	return f.kind != always && !slices.ContainsFunc(f.args, func(a *Formula) bool { return !a.IsFinite() })
+}
+
 // Disjuncts lists formulas of which f is the disjunction. Searching for each by itself is cheaper.
 func (f *Formula) Disjuncts() []*Formula { return f.operands(or) }
 

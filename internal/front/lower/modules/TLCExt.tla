@@ -1,5 +1,5 @@
 ---- MODULE TLCExt ----
-\* AssertError, TLCFP, TLCGetOrDefault and TLCModelValue are built in. Trace can be named, but not evaluated.
+\* AssertError, TLCFP, TLCGetOrDefault, TLCModelValue and Trace are built in.
 LOCAL INSTANCE TLC
 AssertEq(a, b) == a = b
 TLCNoOp(v) == v
