@@ -159,7 +159,7 @@ func (f *finder) findUnspent(checks []Evidence) {
 func (f *finder) findBranches() {
 	first := len(f.holes)
 	enter := func(b compiled.Branch, idle bool) (bool, *ir.Expr) {
-		name, written := f.name(b)
+		name, written := nameOf(f.source, b)
 		if !written || idle || slices.Contains(f.design.Tried, b.Pos) || f.happened[branchEvent(b)] {
 			return true, nil
 		}
@@ -169,6 +169,7 @@ func (f *finder) findBranches() {
 	}
 	compiled.Rewriter{
 		Enter: enter,
+		Stmt:  f.findBatch,
 		Constant: func(e *ir.Expr) {
 			for _, b := range constantArms(f.design, e) {
 				enter(b, false)
@@ -180,12 +181,23 @@ func (f *finder) findBranches() {
 	})
 }
 
-// name describes a branch, if it is one that the user wrote.
-func (f *finder) name(b compiled.Branch) (name string, written bool) {
-	stmt, isStmt := f.source.Stmts[b.Pos]
+// findBatch notes a read of batches that never gave two requests. It leaves s as it is.
+func (f *finder) findBatch(s ir.Stmt) []ir.Stmt {
+	read := batchRead(s, f.project.Settings)
+	if read != nil && !f.happened[event{batch: compiled.Canonical(read.Pos)}] {
+		f.add(read.Pos, "batch from "+read.View.Param,
+			fmt.Sprintf("no check read a batch of more than one request from %s", read.View.Param),
+			"let a client of the model send two requests before it waits, or add a second client, and keep MaxBatch above 1")
+	}
+	return []ir.Stmt{s}
+}
+
+// nameOf describes a branch, if it is one that the user wrote.
+func nameOf(source *compiled.Source, b compiled.Branch) (name string, written bool) {
+	stmt, isStmt := source.Stmts[b.Pos]
 	switch b.Kind {
 	case compiled.Step:
-		label, ok := f.source.Labels[b.Pos]
+		label, ok := source.Labels[b.Pos]
 		return label.Name("step " + label.Text), ok
 	case compiled.Either:
 		return stmt.Name("branch " + stmt.Text), isStmt
@@ -201,7 +213,7 @@ func (f *finder) name(b compiled.Branch) (name string, written bool) {
 		}
 		return stmt.Name("the else of " + stmt.Text), true
 	}
-	e, ok := f.source.Exprs[b.Pos]
+	e, ok := source.Exprs[b.Pos]
 	switch {
 	case !ok || e.Syntax.Kind != syntax.If && e.Syntax.Kind != syntax.Case:
 		return "", false
@@ -212,7 +224,7 @@ func (f *finder) name(b compiled.Branch) (name string, written bool) {
 	case 2*b.Index+1 == len(e.Syntax.Args):
 		return e.Name("the OTHER of CASE " + e.Text), true
 	}
-	arm := f.source.Arms[e.Syntax.Args[2*b.Index]]
+	arm := source.Arms[e.Syntax.Args[2*b.Index]]
 	return arm.Name("CASE " + arm.Text), true
 }
 

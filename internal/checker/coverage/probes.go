@@ -7,8 +7,10 @@ import (
 	"slices"
 
 	"instep/internal/checker/compiled"
+	"instep/internal/front/diag"
 	"instep/internal/front/ir"
 	"instep/internal/model/eval"
+	"instep/internal/model/layout"
 	"instep/internal/model/project"
 )
 
@@ -25,8 +27,9 @@ type Probes struct {
 // event is something that a check may do. One of its fields is set.
 type event struct {
 	branch  compiled.Branch
-	restart string // the first process of the node
-	fault   string // the name of a fault that the configuration allows
+	batch   diag.Pos // of a read that gave two requests or more
+	restart string   // the first process of the node
+	fault   string   // the name of a fault that the configuration allows
 }
 
 func branchEvent(b compiled.Branch) event {
@@ -60,6 +63,12 @@ func ProbeBranches(d *ir.Design, settings project.Settings, config string) *Prob
 	}
 	compiled.Rewriter{
 		Enter: p.enter,
+		Stmt: func(s ir.Stmt) []ir.Stmt {
+			if read := batchRead(s, settings); read != nil {
+				return []ir.Stmt{s, p.probeBatch(read)}
+			}
+			return []ir.Stmt{s}
+		},
 		Constant: func(e *ir.Expr) {
 			for _, b := range constantArms(d, e) {
 				p.constant[branchEvent(b)] = true
@@ -67,6 +76,30 @@ func ProbeBranches(d *ir.Design, settings project.Settings, config string) *Prob
 		},
 	}.Rewrite(d, settings)
 	return p
+}
+
+// batchRead gives s if it reads a batch of requests, and else nil.
+func batchRead(s ir.Stmt, settings project.Settings) *ir.Read {
+	read, ok := s.(*ir.Read)
+	if !ok {
+		return nil
+	}
+	macro := read.View.Macro
+	if !read.View.Standard {
+		macro = settings.Resources[read.View.Var.Name].Views[macro]
+	}
+	if layout.View(macro) != layout.PortBatch {
+		return nil
+	}
+	return read
+}
+
+// probeBatch gives a statement whose probe is hit if the read gave several requests.
+func (p *Probes) probeBatch(read *ir.Read) ir.Stmt {
+	apply := func(op ir.Op, args ...*ir.Expr) *ir.Expr { return &ir.Expr{Op: op, Pos: read.Pos, Args: args} }
+	size := apply(ir.OpLen, &ir.Expr{Op: ir.OpBound, Pos: read.Pos, Bound: read.Into})
+	single := apply(ir.OpLe, size, &ir.Expr{Op: ir.OpInt, Int: 1})
+	return compiled.ProbeStmt(apply(ir.OpOr, single, p.probe(ir.OpPathProbe, event{batch: compiled.Canonical(read.Pos)})))
 }
 
 // constantArms lists the arms that the evaluation of a constant takes. A probe

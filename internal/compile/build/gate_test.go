@@ -83,6 +83,13 @@ func before(text string) []string { return []string{"last := last +", text + " l
 
 var lateReset = before("if (clock[self] > 500) { last := 0; };")
 
+// batched makes the node take batches, of which it answers only the first request.
+var batched = []string{"ref clock[_])", "ref clock[_], ref batch[_])", "with (r = port[self])", "with (all = batch[self], r = all[1])",
+	"ref clocks[_])", "ref clocks[_], ref clients[_])", "via Clock;", "via Clock mapping @3[_] via PortBatch;"}
+
+// pipelined makes the client send two requests at once.
+var pipelined = []string{"PortSend(clients[1], n, 1, 0)", "PortSend(PortSend(clients[1], n, 1, 0), n, 2, 0)"}
+
 func TestWhatChecksMustCover(t *testing.T) {
 	for name, c := range map[string]struct{ edits, want []string }{
 		"nothing is left out": {},
@@ -111,6 +118,10 @@ func TestWhatChecksMustCover(t *testing.T) {
 		"a property of the constants":         {[]string{"Distinct Sorted", "Trivial"}, []string{"property"}},
 		"a restart where nothing is checked": {[]string{" MaxCrashes = 1", "", "[constants]", "[[check]]\n[[check]]\nconfig = 'bare.cfg'\n[constants]"},
 			[]string{"restart of S"}},
+		"batches of one": {batched, []string{"batch from batch"}},
+		"batches of two": {edits: slices.Concat(batched, pipelined)},
+		"a bound of one on batches": {slices.Concat(batched, pipelined, []string{"MaxCrashes = 1", "MaxCrashes = 1 MaxBatch = 1"}),
+			[]string{"batch from batch"}},
 		"an unrelated module": {[]string{"[constants]", "[[check]]\nmodule = 'other.tla'\n[constants]"}, []string{"property", "restart of S", "N: step take"}},
 		"random walks":        {append([]string{"[constants]", "[[check]]\nwalks = 200\n[constants]"}, lateReset...), []string{"take: if clock[self] > 500"}},
 	} {
