@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"net"
 	"os/exec"
@@ -42,27 +43,42 @@ func (c *cluster) moveLead(group, index int) {
 	})
 }
 
-// counter sends pipelines of INCRs for two keys on one connection, whatever it is told. Each key must count up by one,
-// and nothing may run behind a redirect of its key in one pipeline.
+// counter sends pipelines of INCRs for two keys to one address, whatever it is told. Each key must count up by one, and
+// nothing may run behind a redirect of its key on one connection. Only a redirect lets the host close that.
 type counter struct {
+	addr   string
 	conn   net.Conn
 	in     *bufio.Reader
+	moved  [2]bool
 	keys   [2]string
 	counts [2]atomic.Int64
 }
 
+func (k *counter) dial() (err error) {
+	if k.conn, err = net.Dial("tcp", k.addr); err != nil {
+		return err
+	}
+	k.in = bufio.NewReader(k.conn)
+	k.moved = [2]bool{}
+	return k.conn.SetDeadline(time.Now().Add(5 * patience))
+}
+
 func (k *counter) pipeline(t *testing.T) {
 	const depth = 20
-	if _, err := k.conn.Write([]byte(strings.Repeat(fmt.Sprintf("INCR %s\nINCR %s\n", k.keys[0], k.keys[1]), depth))); err != nil {
-		t.Error(err)
-	}
-	var moved [2]bool
+	// A failed write shows as a failed read.
+	_, _ = k.conn.Write([]byte(strings.Repeat(fmt.Sprintf("INCR %s\nINCR %s\n", k.keys[0], k.keys[1]), depth)))
 	for i := 0; i < 2*depth && !t.Failed(); i++ {
 		line, err := k.in.ReadString('\n')
+		if err != nil && i == 0 && k.moved != [2]bool{} {
+			if err := errors.Join(k.conn.Close(), k.dial()); err != nil {
+				t.Error(err)
+			}
+			return
+		}
 		if key := i % 2; strings.HasPrefix(line, "-MOVED") {
-			moved[key] = true
-		} else if want := fmt.Sprintf(":%d\r\n", k.counts[key].Add(1)); line != want || moved[key] {
-			t.Errorf("key %d got %q, %v, and not %q; after a redirect: %v", key, line, err, want, moved[key])
+			k.moved[key] = true
+		} else if want := fmt.Sprintf(":%d\r\n", k.counts[key].Add(1)); line != want || k.moved[key] {
+			t.Errorf("key %d got %q, %v, and not %q; after a redirect: %v", key, line, err, want, k.moved[key])
 		}
 	}
 }
@@ -71,11 +87,9 @@ func TestTheLeadLeavesAndReturnsUnderABusyHost(t *testing.T) {
 	t.Parallel()
 	c := up(t, design(t, "../designs/kv"), "--groups", "6", "--replicas", "3", "--hosts", "3", "--unchecked")
 	// Host 0 has the first node, and so the lead, of groups 0 and 1.
-	conn, err := net.Dial("tcp", c.Hosts[0].Client)
-	must(t, err)
-	defer func() { _ = conn.Close() }()
-	must(t, conn.SetDeadline(time.Now().Add(5*patience)))
-	raw := &counter{conn: conn, in: bufio.NewReader(conn), keys: [2]string{c.keyIn(0, "raw"), c.keyIn(1, "raw")}}
+	raw := &counter{addr: c.Hosts[0].Client, keys: [2]string{c.keyIn(0, "raw"), c.keyIn(1, "raw")}}
+	must(t, raw.dial())
+	defer func() { _ = raw.conn.Close() }()
 
 	db := goredis.NewClusterClient(&goredis.ClusterOptions{Addrs: []string{c.Nodes[7].Client}, ReadTimeout: patience, MaxRedirects: 10})
 	defer func() { _ = db.Close() }()
@@ -101,7 +115,7 @@ func TestTheLeadLeavesAndReturnsUnderABusyHost(t *testing.T) {
 		c.moveLead(0, 1)
 		advances("the other group was served on the connection", &raw.counts[1])
 		c.moveLead(0, 0)
-		advances("the group was served on the connection again", &raw.counts[0])
+		advances("the group was served at the address again", &raw.counts[0])
 		advances("the stock client went on", &rounds)
 	}
 	stop()

@@ -107,6 +107,8 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Failing over in milliseconds](failover.md)
 - [Overload, and snapshots under load](overload.md)
 - [The cursor of `SCAN`](scan.md)
+- [Fixed groups for each address, so that any map lists every key](home-groups.md)
+- [Lifting the bar after a redirect, without a timer](lifting-a-bar.md)
 - [Making the first version faster](store-speed.md)
 - [Where its time goes](where-the-time-goes.md)
 - [What it did for each request that the hand-written store does not](against-the-peer.md)

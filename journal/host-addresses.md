@@ -66,5 +66,7 @@ Now only requests that a node has yet to answer are expected to bring large repl
 
 ## When a pipeline has ended
 
+This was the rule of 0.3.0. [It reordered pipelines](lifting-a-bar.md).
+
 The gateway takes a pipeline to have ended when the group has had no command for 0.5 s. If the lead returns sooner, it holds the redirects until the
 connection has been silent for 0.1 s, and then sends the client back to itself. A client that is not silent within 1 s is sent to the node's address.

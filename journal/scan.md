@@ -16,7 +16,7 @@ pattern, and a deep recursion stops a node: any client could have done that.
 | The groups that the host leads at each call | A group that moves away before its turn is missed, with no sign. |
 | Every group that has a node there | A scan of all masters gives each key five times, and most pages are redirected. |
 | A table of scans in the gateway | It needs a bound and an expiry, and dies with the host. |
-| **A bit in the cursor for each coming group that the host led** | Chosen. Any host can go on from the cursor. It holds 28 groups ahead in a cluster of 600 nodes; later ones are judged as the scan nears them. |
+| **A bit in the cursor for each coming group that the host led** | Chosen for 0.3.0, and wrong: see [fixed groups for each address](home-groups.md). Any host can go on from the cursor. It holds 28 groups ahead in a cluster of 600 nodes; later ones are judged as the scan nears them. |
 
 **`redis-cli --cluster check`** asks every address in `CLUSTER NODES` for its map, and nodes' addresses give another map than hosts' do. At a host's address, a client that does not name
 a library is therefore shown no replicas.

@@ -47,19 +47,21 @@ type conn struct {
 	stashed   int // the lengths of their texts
 	partial   int // bytes of an incomplete request
 	replySize int // of recent large replies, fading
+	asks      int // ASKs that no ASKING has followed
 	active    time.Duration
 	heard     time.Duration // when bytes last came
 
-	atHost                bool // its door is the host's
-	known, resp3, inMulti bool
-	isLibrary             bool // its client has said which
-	byHost                bool // its client is given the hosts' addresses
-	barred                bool // one of its lanes is
-	ending                bool // it is to be closed once its replies are out
-	isWatched             bool // it is in its door's list of that name
-	isPaused              bool // it is in a gateway's list of that name
-	gone                  bool
-	name                  string
+	atHost                    bool // its door is the host's
+	known, resp3, inMulti     bool
+	isLibrary                 bool // its client has said which
+	byHost                    bool // its client is given the hosts' addresses
+	barred                    bool // one of its lanes has been
+	isAsking                  bool // its last command was ASKING
+	ending                    bool // it is to be closed once its replies are out
+	isWatched                 bool // it is in its door's list of that name
+	isPaused                  bool // it is in a gateway's list of that name
+	gone                      bool
+	name, libName, libVersion string
 }
 
 // Received implements netio.Handler.
@@ -125,6 +127,8 @@ func (c *conn) reject(o outcome, limit int) {
 func (c *conn) run(args [][]byte, size int) (taken bool) {
 	r := c.router
 	cmd := r.codec.find(args[0])
+	asking := c.isAsking
+	c.isAsking = false
 	switch {
 	case cmd == nil && (is(args[0], "post") || is(args[0], "host:")):
 		// A web page can make a browser send commands in the body of an HTTP request.
@@ -145,18 +149,21 @@ func (c *conn) run(args [][]byte, size int) (taken bool) {
 		}
 	default:
 		refusal := r.request.fill(r.codec, cmd, args)
-		if refusal == "" && r.request.form.groups != "" {
-			return c.routeByAddress(&r.request, size)
-		} else if refusal == "" {
-			return c.route(&r.request, size)
+		switch {
+		case refusal != "":
+			c.refuse(refusal)
+		case r.request.form.groups != "":
+			return c.routeByAddress(&r.request, args, size)
+		case !c.route(&r.request, size, asking):
+			c.isAsking = asking
+			return false
 		}
-		c.refuse(refusal)
 	}
 	return true
 }
 
 // route is the part of run that is for a declared command.
-func (c *conn) route(q *request, size int) (taken bool) {
+func (c *conn) route(q *request, size int, asking bool) (taken bool) {
 	r := c.router
 	group := r.cluster.GroupOf(q.slot)
 	now := r.net.Now()
@@ -165,7 +172,7 @@ func (c *conn) route(q *request, size int) (taken bool) {
 		c.refuse(errTransaction)
 	case g == nil || !c.atHost && g != c.g:
 		e := r.encoder(c.resp3)
-		e.moved(q.slot, r.front(r.master(group), c.byHost).addr)
+		e.redirect("MOVED", q.slot, r.front(r.master(group), c.byHost).addr)
 		r.stats.Redirects++
 		r.hints.Referrals.Refer(group)
 		c.say(e.b)
@@ -176,7 +183,12 @@ func (c *conn) route(q *request, size int) (taken bool) {
 	default:
 		g.probed = now
 		c.active = now
-		c.submit(c.laneTo(g), q)
+		l := c.laneTo(g)
+		if asking {
+			l = l.lift()
+			l.resent = l.first + int64(l.owed)
+		}
+		c.submit(l, q)
 	}
 	return true
 }
@@ -193,14 +205,22 @@ func (c *conn) waitsFor(g *Gateway, size int) bool {
 	return g.line.busy() && c.waitsInLine(size)
 }
 
+// enqueue gives the next place among the replies.
+func (c *conn) enqueue() (place uint32) {
+	if c.owed == len(c.ring) {
+		c.ring = grown(c.ring, c.first, c.owed)
+	}
+	c.owed++
+	c.router.stats.Owed++
+	c.watch()
+	return c.first + uint32(c.owed-1)
+}
+
 // submit gives a request its place among the replies, and passes it to the lane's node unless the lane is barred.
 func (c *conn) submit(l *lane, q *request) {
 	r := c.router
 	g := l.g
-	if c.owed == len(c.ring) {
-		c.ring = grown(c.ring, c.first, c.owed)
-	}
-	place := c.first + uint32(c.owed)
+	place := c.enqueue()
 	seq := l.add(place)
 	e := c.entry(place)
 	e.lane = l
@@ -208,13 +228,9 @@ func (c *conn) submit(l *lane, q *request) {
 	e.arrived = c.active
 	e.slot = uint16(q.slot)
 	e.resp3 = c.resp3
-	c.owed++
-	r.stats.Owed++
-	c.watch()
 	if l.barred || g.stopping {
 		e.state = refused
 		e.size = 0
-		l.drained = false
 		r.hints.Referrals.Refer(g.node.Group)
 		c.barred = true
 		return
@@ -312,15 +328,12 @@ func (c *conn) tick() bool {
 		return true
 	}
 	c.release()
-	if c.barred && c.atHost {
-		c.barred = c.renewIdleLanes()
-	}
 	idle := c.router.net.Now() - c.active
 	done := c.owed == 0 && c.stream.Queued() == 0
 	if done && (c.ending || c.barred && !c.atHost && idle > barredIdle && c.partial == 0) || (c.ending || !c.known) && idle > patience {
 		c.close()
 	}
-	c.isWatched = c.owed > 0 || c.barred || c.ending || !c.known
+	c.isWatched = c.owed > 0 || c.barred && !c.atHost || c.ending || !c.known
 	return c.gone || !c.isWatched
 }
 
@@ -355,10 +368,12 @@ func (c *conn) Closed(error) {
 	c.gone = true
 	c.beginTurn()
 	for i := range c.owed {
-		if e := c.entry(c.first + uint32(i)); e.state == waiting {
+		e := c.entry(c.first + uint32(i))
+		if e.state == waiting {
 			e.lane.g.abandoned.add(1, int(e.size))
 			e.leaveNode(refused)
 		}
+		e.leaveLane()
 	}
 	if !c.atHost {
 		c.own.close()

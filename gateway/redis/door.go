@@ -1,6 +1,7 @@
 package redis
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -53,18 +54,21 @@ func (d *door) tick() {
 func (d *door) close() {
 	d.shut = true
 	d.listener.Close()
-	for _, c := range d.sorted() {
+	for _, c := range inOrder(d.conns) {
 		c.release()
 		c.close()
 	}
 }
 
-// sorted gives the connections in an order that a simulation can repeat.
-func (d *door) sorted() (conns []*conn) {
-	for _, id := range slices.Sorted(maps.Keys(d.conns)) {
-		conns = append(conns, d.conns[id])
+// inOrder gives a map's values in an order that a simulation can repeat.
+func inOrder[K cmp.Ordered, V any](m map[K]V) (values []V) {
+	if len(m) == 0 {
+		return nil // without allocating
 	}
-	return conns
+	for _, key := range slices.Sorted(maps.Keys(m)) {
+		values = append(values, m[key])
+	}
+	return values
 }
 
 // leave keeps the host's connections from waiting for a node that has stopped.
@@ -72,7 +76,7 @@ func (d *door) leave(stopped *Gateway) {
 	for _, c := range stopped.paused {
 		c.isPaused = false
 	}
-	for _, c := range d.sorted() {
+	for _, c := range inOrder(d.conns) {
 		if c.g == stopped {
 			c.g = d.router.running()
 		}

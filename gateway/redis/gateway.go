@@ -155,6 +155,9 @@ func (g *Gateway) Tick(_ time.Duration, status port.Status) {
 	g.door.tick()
 	if d := g.router.hostDoor; d != nil && g.router.net.Now() >= d.tickedAt+hostTick {
 		d.tick()
+		for _, y := range inOrder(g.router.relays) {
+			y.tick()
+		}
 	}
 	g.router.Clients.Shed(g.router.net.Now())
 }
@@ -226,6 +229,9 @@ func (g *Gateway) Shutdown() {
 	g.requests = nil
 	g.door.close()
 	if r := g.router; r.hostDoor != nil && r.running() == nil {
+		for _, y := range inOrder(r.relays) {
+			y.close(errInterrupted)
+		}
 		r.hostDoor.close()
 	} else if r.hostDoor != nil {
 		r.hostDoor.leave(g)

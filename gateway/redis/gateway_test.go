@@ -25,6 +25,15 @@ type rig struct {
 	in, out        []byte
 	queued         int
 	paused, closed bool
+	dialled        map[string]*rig // the far ends of relays, whose out is what the gateway has sent them
+}
+
+func (r *rig) Dial(addr string, h netio.Handler) netio.Conn {
+	if r.dialled == nil {
+		r.dialled = map[string]*rig{}
+	}
+	r.dialled[addr] = &rig{handler: h}
+	return r.dialled[addr]
 }
 
 func (r *rig) Listen(string, func(netio.Conn) netio.Handler) (netio.Listener, error) {

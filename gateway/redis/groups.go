@@ -9,10 +9,16 @@ import (
 )
 
 // This file serves the commands that have no key, and are meant for the groups behind the client's address.
+//
+// A client sends such a command to each master of its map, however old that is, and the command does not say which map
+// it has. So an address always stands for the same groups, whoever leads them. A node's stands for its own group, and a
+// host's for its home groups: those whose first node it holds. Each map has just one address that stands for each group.
 
 const (
 	errNodeOnly    = "ERR this command is for a node's address, and this is a host's"
 	errInterrupted = "ERR read interrupted by a change of leader"
+	errOldMap      = "CLUSTERDOWN this node does not lead its group; reload the slot map"
+	errAllDown     = "CLUSTERDOWN no group has a majority"
 )
 
 // checkGroups finds a mistake in a form's way of joining groups.
@@ -32,17 +38,30 @@ func (f *form) checkGroups() error {
 	return nil
 }
 
+// home is the host whose address stands for a group.
+func (r *Router) home(group int) int { return r.cluster.Group(group)[0].Host }
+
+// homeGroups gives a host's, from one group on.
+func (r *Router) homeGroups(host, from int) (groups []int) {
+	for group := from; group < r.cluster.Groups; group++ {
+		if r.home(group) == host {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
 // routeByAddress is route for such a command.
-func (c *conn) routeByAddress(q *request, size int) (taken bool) {
+func (c *conn) routeByAddress(q *request, args [][]byte, size int) (taken bool) {
 	switch {
 	case q.form.groups == declare.Scan:
-		return c.scan(q, size)
+		return c.scan(q, args, size)
 	case !c.atHost && c.loadsForeignKey(q):
 		c.refuse(errForeignKey)
 	case !c.atHost:
 		return c.routeTo(c.g.node.Group, q, size)
 	case q.form.groups == declare.Sum:
-		c.sum(q)
+		c.sum(q, args)
 	default:
 		c.refuse(errNodeOnly)
 	}
@@ -51,7 +70,27 @@ func (c *conn) routeByAddress(q *request, size int) (taken bool) {
 
 func (c *conn) routeTo(group int, q *request, size int) (taken bool) {
 	q.slot, _ = c.router.cluster.SlotRange(group)
-	return c.route(q, size)
+	return c.route(q, size, false)
+}
+
+// reaches reports whether a read at a host's address goes to the host's own node of a group, and not by a relay.
+// A read stays behind the connection's earlier commands for as long as those may run.
+func (c *conn) reaches(group int) bool {
+	g := c.router.gateways[group]
+	if g == nil || g.stopping {
+		return false
+	}
+	l := c.laneTo(g)
+	return !l.barred && (g.leads() || l.owed > 0)
+}
+
+// sayNothingIsHere answers at a host that is home to no group. No group can refuse for it, so it refuses when all would.
+func (c *conn) sayNothingIsHere(reply string) {
+	if c.router.outage().total() {
+		c.refuse(errAllDown)
+		return
+	}
+	c.say([]byte(reply))
 }
 
 // rewriteWith has the replies to a request, and its errors, pass through a function.
@@ -61,28 +100,27 @@ func (q *request) rewriteWith(rewrite func(reply *encoder)) {
 	q.form = &own
 }
 
-// sum asks each group that the host leads.
-func (c *conn) sum(q *request) {
+// sum asks each of the host's home groups.
+func (c *conn) sum(q *request, args [][]byte) {
 	r := c.router
-	var led []*Gateway
-	for group, g := range r.gateways {
-		if g == nil || r.master(group) != g.node.ID {
-			continue
-		} else if g.abandoned.bytes >= maxPending {
-			c.refuse(errBusy)
-			return
-		}
-		led = append(led, g)
-	}
-	if len(led) == 0 {
-		c.say([]byte(":0\r\n"))
+	groups := r.homeGroups(c.g.node.Host, 0)
+	if len(groups) == 0 {
+		c.sayNothingIsHere(":0\r\n")
 		return
 	}
-	q.rewriteWith((&total{left: len(led)}).add)
+	if slices.ContainsFunc(groups, func(g int) bool { return c.reaches(g) && r.gateways[g].abandoned.bytes >= maxPending }) {
+		c.refuse(errBusy)
+		return
+	}
+	q.rewriteWith((&total{left: len(groups)}).add)
 	c.active = r.net.Now()
-	for _, g := range led {
-		q.slot, _ = r.cluster.SlotRange(g.node.Group)
-		c.submit(c.laneTo(g), q)
+	for _, group := range groups {
+		if !c.reaches(group) {
+			c.relay(group, q.form, args)
+			continue
+		}
+		q.slot, _ = r.cluster.SlotRange(group)
+		c.submit(c.laneTo(r.gateways[group]), q)
 	}
 }
 
@@ -103,8 +141,6 @@ func (t *total) add(reply *encoder) {
 	reply.b = reply.b[:0]
 	switch {
 	case t.left > 0:
-	case bytes.HasPrefix(t.failure, []byte("-MOVED ")):
-		reply.error(errInterrupted) // no other address has this sum
 	case t.failure != nil:
 		reply.raw(view(t.failure))
 	default:

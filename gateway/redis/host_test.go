@@ -16,7 +16,7 @@ import (
 )
 
 // hostRig is host 0 of three, which holds a node of each of two groups, with one client at the host's address.
-// Key b is in group 0, where the host has node 0, and key a is in group 1, where it has node 2 of the group.
+// Key b is in group 0, and key a is in group 1. The host has the first node of both.
 type hostRig struct {
 	*rig
 	nodes [2]*fakeNode
@@ -27,6 +27,7 @@ const (
 	otherHost  = "127.0.0.1:7013"
 	nodeOfB    = "127.0.0.1:7000"
 	movedFromB = "-MOVED 3300 "
+	askedBack  = "-ASK 3300 " + thisHost + "\r\n"
 )
 
 // fakeNode is a node that runs what it is given while it leads, and bars a connection once it has redirected it.
@@ -39,6 +40,9 @@ type fakeNode struct {
 
 func newHostRig() *hostRig {
 	c := must(deploy.Place(deploy.Plan{Groups: 2, Replicas: 3, Layout: deploy.HostLayout, Hosts: 3, Port: 7000, Routed: true}))
+	for i := range c.Nodes {
+		c.Nodes[i].Host = c.Nodes[i].Index
+	}
 	h := &hostRig{rig: new(rig)}
 	router := NewRouter(h.rig, c, hints.NewTable(2), storeCodec)
 	for group, n := range c.NodesOn(0) {
@@ -111,50 +115,120 @@ func TestAStalledGroupDelaysOthersOnlyUntilItsTimeout(t *testing.T) {
 	h.expect(t, "-"+errOutcome+"\r\n:2\r\n")
 }
 
-func TestARedirectBarsOnlyItsGroupAndOnlyUntilItIsIdle(t *testing.T) {
+// newBarredRig has a client that was redirected for group 0, whose lead has come back since.
+func newBarredRig(t *testing.T, library bool) *hostRig {
 	h := newHostRig()
+	if library {
+		h.send("client setinfo lib-name x\n")
+		h.expect(t, "+OK\r\n")
+	}
 	h.lead(0, false)
 	h.send("incrby b 1\nincrby a 2\n")
 	h.pass(0, 0, 1)
 	h.expect(t, movedFromB+otherHost+"\r\n:2\r\n")
-	h.pass(2*barredIdle, 0, 1)
 	h.lead(0, true)
-	h.send("incrby b 3\n")
-	h.pass(0, 0, 1)
-	if h.expect(t, ":3\r\n"); h.closed {
-		t.Fatal("the connection was closed")
+	return h
+}
+
+func TestNoLapseOfTimeLiftsABar(t *testing.T) {
+	for library, want := range map[bool]string{false: movedFromB + nodeOfB + "\r\n", true: askedBack} {
+		for _, busy := range []bool{false, true} {
+			h := newBarredRig(t, library)
+			for range 100 {
+				if h.pass(time.Second, 0, 1); busy {
+					h.send("incrby a 2\n")
+					h.pass(0, 1)
+					h.expect(t, ":2\r\n")
+				}
+			}
+			h.send("incrby b 3\n")
+			h.pass(0, 0, 1)
+			if h.expect(t, want); h.closed || len(h.nodes[0].ran) > 0 {
+				t.Fatalf("the group ran %v, or the connection was closed", h.nodes[0].ran)
+			}
+		}
 	}
 }
 
-func TestALeadThatReturnsAtOnceWaitsForTheClientToFallSilent(t *testing.T) {
-	h := newHostRig()
-	h.lead(0, false)
-	h.send("incrby b 1\n")
-	h.pass(0, 0)
-	h.expect(t, movedFromB+otherHost+"\r\n")
-	h.lead(0, true)
-	h.send("incrby b 2\n") // of the same pipeline, for all that the gateway knows
-	h.pass(drainQuiet/2, 0)
-	h.send("incrby b 3\n")
-	h.pass(drainQuiet+20*time.Millisecond, 0)
-	h.expect(t, strings.Repeat(movedFromB+thisHost+"\r\n", 2))
-	h.send("incrby b 1\nincrby b 2\nincrby b 3\n")
-	h.pass(0, 0)
-	h.expect(t, ":1\r\n:2\r\n:3\r\n")
+func TestAskingLiftsTheBar(t *testing.T) {
+	h := newBarredRig(t, true)
+	for range 3 {
+		h.send("incrby b 2\nincrby b 3\n")
+		h.pass(0, 0)
+		h.expect(t, askedBack+askedBack)
+		h.send("asking\nincrby b 2\nasking\nincrby b 3\nincrby b 4\n")
+		h.pass(0, 0)
+		h.expect(t, "+OK\r\n:2\r\n+OK\r\n:3\r\n:4\r\n")
+		h.lead(0, false)
+		h.send("incrby b 5\n")
+		h.pass(0, 0)
+		h.expect(t, movedFromB+otherHost+"\r\n")
+		h.lead(0, true)
+	}
+	if open := len(h.nodes[0].lanes); open != 1 {
+		t.Errorf("the node has %d lanes", open)
+	}
 }
 
-func TestAClientThatNeverFallsSilentIsSentToTheNode(t *testing.T) {
-	h := newHostRig()
-	h.lead(0, false)
-	h.send("incrby b 1\n")
-	h.pass(0, 0)
-	h.out = nil
-	h.lead(0, true)
-	for range 100 {
+func TestAskingIsForTheNextCommandUnlessTheLibrarySendsItApart(t *testing.T) {
+	for version, want := range map[string]string{"4.7.1": ":2\r\n", "5.0.0": askedBack} {
+		h := newBarredRig(t, true)
+		h.send("client setinfo LIB-NAME node-redis\nclient setinfo LIB-VER " + version + "\nincrby b 2\n")
+		h.pass(0, 0)
+		h.send("asking\nincrby a 3\nincrby b 2\n")
+		h.pass(0, 0, 1)
+		h.expect(t, "+OK\r\n+OK\r\n"+askedBack+"+OK\r\n:3\r\n"+want)
+	}
+}
+
+// The lead leaves and returns once more, in the middle of the commands that are resent.
+func TestAnAskingThatMayBeOlderThanTheBarDoesNotLiftIt(t *testing.T) {
+	for _, redirected := range []string{"asking\nincrby b 3\n", "incrby b 5\n"} {
+		h := newBarredRig(t, true)
+		h.send("incrby b 2\nincrby b 3\nincrby b 4\n")
+		h.pass(0, 0)
+		h.send("asking\nincrby b 2\n")
+		h.pass(0, 0)
+		h.lead(0, false)
+		h.send(redirected)
+		h.pass(0, 0)
+		h.lead(0, true)
+		h.send("asking\nincrby b 4\nincrby b 6\n")
+		h.pass(2*drainQuiet, 0)
+		if ran := h.nodes[0].ran; !slices.Equal(ran, []string{"2"}) || strings.Count(string(h.out), "-MOVED") != 3 {
+			t.Errorf("the group ran %v, and the client got %q", ran, h.out)
+		}
+	}
+}
+
+func TestAClientThatKeepsComingIsClosedOnceItIsSilent(t *testing.T) {
+	for library, target := range map[bool]string{false: nodeOfB, true: thisHost} {
+		h := newBarredRig(t, library)
+		h.send("incrby b 2\n")
+		h.pass(sendBackGrace, 0)
+		h.out = nil
+		h.send("incrby b 2\n")
+		h.pass(drainQuiet/2, 0)
+		h.send("incrby a 3\n")
+		h.pass(drainQuiet/2, 0, 1)
+		h.expect(t, "")
+		h.pass(drainQuiet, 0, 1)
+		if h.expect(t, movedFromB+target+"\r\n:3\r\n"); !h.closed {
+			t.Error("the client would come back on the same connection")
+		}
+	}
+}
+
+func TestAClientThatNeverFallsSilentIsNotClosed(t *testing.T) {
+	h := newBarredRig(t, false)
+	for range 200 {
 		h.send("incrby b 2\n")
 		h.pass(20*time.Millisecond, 0)
 	}
-	h.expect(t, strings.Repeat(movedFromB+nodeOfB+"\r\n", 100))
+	h.expect(t, strings.Repeat(movedFromB+nodeOfB+"\r\n", 200))
+	if h.closed {
+		t.Error("the connection was closed")
+	}
 }
 
 func TestAStoppedNodeLeavesTheOtherGroupsServed(t *testing.T) {
@@ -190,7 +264,7 @@ func TestOnlyLibrariesAndClientsOfAHostGetTheHostsAddresses(t *testing.T) {
 	}{
 		{h.rig, "", "[127.0.0.1:7012@7012 myself,master 0-8191 8192-16383]"},
 		{h.another(), "client setinfo lib-name x\n", "[127.0.0.1:7012@7012 master 0-8191 8192-16383]"},
-		{h.another(), "", "[127.0.0.1:7000@7000 myself,master 0-8191 127.0.0.1:7005@7005 master 8192-16383]"},
+		{h.another(), "", "[127.0.0.1:7000@7000 myself,master 0-8191 127.0.0.1:7003@7003 master 8192-16383]"},
 	} {
 		if got := fmt.Sprint(masters(c.client, c.greeting)); got != c.want || strings.Count(string(c.client.out), "myself") != 1 {
 			t.Errorf("after %q, the masters are %s in\n%s", c.greeting, got, c.client.out)
@@ -198,32 +272,74 @@ func TestOnlyLibrariesAndClientsOfAHostGetTheHostsAddresses(t *testing.T) {
 	}
 }
 
-// The client writes a pipeline in pieces, and reads all its replies before the next. Meanwhile leads come and go.
+// reconnect replaces the client's connection.
+func (h *hostRig) reconnect(greeting string) {
+	h.handler.Closed(nil)
+	h.closed = false
+	h.in = nil
+	h.handler = h.router.hostDoor.accept(h.rig)
+	h.send(greeting)
+	h.out = nil
+}
+
+// A library writes a pipeline in pieces, with pauses of any length, and reads all its replies before the next.
+// Meanwhile leads come and go. It heeds ASK, and reconnects if it is closed or sent to a node's address.
 func TestLeadsComeAndGoUnderABusyConnection(t *testing.T) {
+	const greeting = "client setinfo lib-name x\n"
+	pauses := rapid.SampledFrom([]time.Duration{0, 0, 0, 5, 20, 20, 150, 700})
 	rapid.Check(t, func(t *rapid.T) {
 		h, next := newHostRig(), 0
+		h.reconnect(greeting)
 		var acknowledged [2][]string
+		var asked [2]int
 		pipeline := func(unsteady bool) (redirected bool) {
 			groups := rapid.SliceOfN(rapid.IntRange(0, 1), 1, 20).Draw(t, "groups")
 			for i, group := range groups {
+				if asked[group] > 0 {
+					asked[group]--
+					h.send("asking\n")
+				}
 				h.send(fmt.Sprintf("incrby %c %d\n", "ba"[group], next+i))
-				if unsteady && rapid.IntRange(0, 3).Draw(t, "change") == 0 {
+				if !unsteady {
+					continue
+				}
+				if rapid.IntRange(0, 3).Draw(t, "change") == 0 {
 					h.lead(rapid.IntRange(0, 1).Draw(t, "of"), rapid.Bool().Draw(t, "here"))
 				}
-				h.pass(time.Duration(rapid.IntRange(0, 20).Draw(t, "ms"))*time.Millisecond, rapid.IntRange(0, 2).Draw(t, "works"))
+				working := [][]int{{0}, {1}, {}}[rapid.IntRange(0, 2).Draw(t, "works")]
+				pause := pauses.Draw(t, "ms") * time.Millisecond
+				if pause > drainQuiet {
+					working = []int{0, 1}
+				}
+				h.pass(pause, working...)
 			}
-			for began := h.now; strings.Count(string(h.out), "\n") < len(groups); h.pass(20*time.Millisecond, 0, 1) {
-				if h.now > began+answerTimeout || h.closed {
+			replies := func() []string {
+				return slices.Collect(strings.Lines(strings.ReplaceAll(string(h.out), "+OK\r\n", "")))
+			}
+			for began := h.now; len(replies()) < len(groups) && !h.closed; h.pass(20*time.Millisecond, 0, 1) {
+				if h.now > began+answerTimeout {
 					t.Fatalf("the client has only %q", h.out)
 				}
 			}
 			var moved [2]bool
-			for i, line := range strings.Split(strings.TrimSpace(string(h.out)), "\r\n") {
-				if group := groups[i]; strings.HasPrefix(line, "-MOVED") {
+			for _, group := range groups {
+				asked[group] = 0
+			}
+			for i, line := range replies() {
+				switch group := groups[i]; {
+				case strings.HasPrefix(line, "-ASK"):
+					asked[group]++
 					moved[group] = true
-				} else if acknowledged[group] = append(acknowledged[group], line[1:]); moved[group] || line != fmt.Sprint(":", next+i) {
+				case strings.HasPrefix(line, "-MOVED"):
+					moved[group] = true
+				case moved[group] || line != fmt.Sprintf(":%d\r\n", next+i):
 					t.Fatalf("command %d of the groups %v got %s, in %q", i, groups, line, h.out)
+				default:
+					acknowledged[group] = append(acknowledged[group], fmt.Sprint(next+i))
 				}
+			}
+			if h.closed || strings.Contains(string(h.out), ":700") {
+				h.reconnect(greeting)
 			}
 			h.out = nil
 			next += len(groups)
@@ -265,5 +381,5 @@ func TestTheHoldsOfALongPipelineDoNotAddUp(t *testing.T) {
 	}
 	h.lead(0, true)
 	h.pass(2*drainQuiet, 0)
-	h.expect(t, strings.Repeat(movedFromB+thisHost+"\r\n", commands))
+	h.expect(t, strings.Repeat(movedFromB+nodeOfB+"\r\n", commands))
 }

@@ -1,24 +1,5 @@
 package redis
 
-import (
-	"time"
-
-	"instep/internal/engine/clients/quota"
-)
-
-// A client resends what was redirected, so nothing that it sent behind that for the same group may run. A redirect therefore
-// bars its lane. At a node's address that is for good, and the client comes back on a new connection. At a host's address
-// the connection goes on serving other groups, so the lane is replaced, once the client can have nothing more on its way:
-//
-//   - The lane has had no command for barredIdle.
-//   - Or its node leads again, and with the redirects held back, the whole connection has fallen silent for drainQuiet.
-//
-// A client that never falls silent is sent to the node's own address after drainHold, and its lane stays barred.
-const (
-	drainQuiet = 100 * time.Millisecond
-	drainHold  = time.Second
-)
-
 // lane is the part of a connection that goes to one group. The node sees it as a connection of its own.
 type lane struct {
 	conn *conn
@@ -29,17 +10,12 @@ type lane struct {
 	places []uint32
 	first  int64
 	owed   int
-
-	barred    bool          // a request was redirected, so the node gets no more
-	barredAt  int64         // if not 0, the node runs no request after this one
-	refusedAt time.Duration // when a request was last redirected
-	drained   bool          // the client was silent while its redirects were held
-	streams   bool          // it was not
+	bar
 }
 
 func (l *lane) open(c *conn, g *Gateway) {
 	g.lastLane++
-	*l = lane{conn: c, g: g, id: g.lastLane, first: 1, barred: g.stopping}
+	*l = lane{conn: c, g: g, id: g.lastLane, first: 1, bar: bar{barred: g.stopping}}
 	g.lanes[l.id] = l
 }
 
@@ -103,52 +79,4 @@ func (l *lane) waiting(seq int64) *entry {
 		return e
 	}
 	return nil
-}
-
-// drains reports whether the redirect of a request should wait for its client to fall silent. The lane's node leads.
-func (l *lane) drains(arrived time.Duration) bool {
-	c, now := l.conn, l.g.router.net.Now()
-	if c.isHeldUp() {
-		c.heard = now
-	}
-	switch {
-	case l.streams || l.drained:
-	case now >= c.heard+drainQuiet && c.partial == 0:
-		l.drained = true
-	case now >= arrived+drainHold:
-		l.streams = true
-	default:
-		return true
-	}
-	return false
-}
-
-// isHeldUp reports whether commands that the client sent long ago may be unread, or its replies.
-func (c *conn) isHeldUp() bool {
-	return c.isPaused || c.place.inLine || c.stream.Queued() > quota.Small
-}
-
-// renew closes a lane of a host's connection, so that the next command for its group opens another.
-func (l *lane) renew() {
-	l.close()
-	l.conn.lanes[l.g.ordinal] = nil
-}
-
-// renewIdleLanes renews those that are barred and idle, and reports whether any is still barred.
-func (c *conn) renewIdleLanes() (barred bool) {
-	now := c.router.net.Now()
-	for _, l := range c.lanes {
-		if l == nil || !l.barred {
-			continue
-		}
-		if c.isHeldUp() {
-			l.refusedAt = now
-		}
-		if l.owed == 0 && now > l.refusedAt+barredIdle {
-			l.renew()
-		} else {
-			barred = true
-		}
-	}
-	return barred
 }

@@ -29,7 +29,7 @@ func localCommands() []*command {
 		{name: "config", arity: -3, local: (*conn).config},
 		{name: "info", arity: -1, local: (*conn).info},
 		{name: "select", arity: 2, local: (*conn).selectDB},
-		{name: "asking", arity: 1, local: (*conn).agree},
+		{name: "asking", arity: 1, local: (*conn).asking},
 		{name: "readonly", arity: 1, local: (*conn).agree},
 		{name: "readwrite", arity: 1, local: (*conn).agree},
 		{name: "multi", arity: 1, local: (*conn).transaction},
@@ -163,6 +163,12 @@ func (c *conn) client(e *encoder, args [][]byte) {
 		// Cluster libraries name themselves so, and they all follow a map in which one address has many ranges.
 		c.isLibrary = true
 		c.byHost = true
+		value := string(args[3][:min(len(args[3]), maxName)])
+		if is(args[2], "lib-name") {
+			c.libName = value
+		} else if is(args[2], "lib-ver") {
+			c.libVersion = value
+		}
 		e.ok()
 	case is(sub, "setname") && len(args) == 3 && len(args[2]) <= maxName:
 		c.name = string(args[2])

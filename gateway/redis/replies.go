@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"instep/internal/engine/clients/quota"
+	"instep/runtime/declare"
 )
 
 const (
@@ -22,6 +23,7 @@ const (
 	waiting  state = iota // it counts against its node's bounds
 	answered              // its text is ready
 	refused               // it is to be redirected
+	relayed               // a relay owes its reply
 )
 
 // entry is a request whose reply has not been written.
@@ -29,7 +31,7 @@ type entry struct {
 	// text is its reply once it is answered. Until then, and after that reply,
 	// come the gateway's own replies to the commands that follow it.
 	text    []byte
-	lane    *lane
+	lane    *lane // nil if it went by a relay
 	form    *form
 	arrived time.Duration
 	size    int32
@@ -89,12 +91,18 @@ func (c *conn) reply(e *entry, seq int64, body []byte) {
 		return
 	}
 	c.measure(e, len(out.b))
+	e.leaveNode(answered)
+	c.deliver(e, out)
+}
+
+// deliver writes a request's reply, or keeps it until its turn.
+func (c *conn) deliver(e *entry, out *encoder) {
 	if len(out.b) > smallReply && c.unread() > dropUnread {
-		out = r.encoder(e.resp3)
+		out.b = out.b[:0]
 		out.error(errDropped)
 	}
 	e.finish(out)
-	e.leaveNode(answered)
+	e.state = answered
 	if e == c.entry(c.first) {
 		c.stream.Write(out.b)
 		c.release()
@@ -119,15 +127,16 @@ func (c *conn) measure(e *entry, size int) {
 		e.form.large = true
 	}
 	g.replySize += (size - g.replySize) / 16
-	c.replySize = max(size, c.replySize-c.replySize/16)
+	c.expectReplies(size)
 }
+
+func (c *conn) expectReplies(size int) { c.replySize = max(size, c.replySize-c.replySize/16) }
 
 func (c *conn) redirected(e *entry, seq int64, to redirect) {
 	l := e.lane
 	g := e.lane.g
 	e.leaveNode(refused)
-	l.barred = true
-	c.barred = true
+	l.refuseFrom(seq)
 	c.router.hints.Referrals.Refer(g.node.Group)
 	if to.bars && (l.barredAt == 0 || seq < l.barredAt) {
 		l.barredAt = seq
@@ -145,7 +154,7 @@ func (c *conn) redirected(e *entry, seq int64, to redirect) {
 func (c *conn) release() {
 	for c.owed > 0 {
 		e := c.entry(c.first)
-		if e.state != answered && !c.writeUnanswered(e) {
+		if e.state != answered && (e.state == relayed || !c.writeUnanswered(e)) {
 			break
 		}
 		if len(e.text) > 0 {
@@ -159,7 +168,7 @@ func (c *conn) release() {
 		c.retire(e)
 	}
 	c.charge()
-	if c.barred && c.owed == 0 && !c.atHost && c.g.serves() {
+	if c.barred && c.owed == 0 && (c.ending || !c.atHost && c.g.serves()) {
 		// Its client is sent back to this node, and must come on a new connection.
 		c.end()
 		if c.stream.Queued() <= quota.Small {
@@ -177,11 +186,19 @@ func (c *conn) retire(e *entry) {
 	c.owed--
 	c.pending -= int(e.size)
 	c.router.stats.Owed--
+	e.leaveLane()
+}
+
+// leaveLane takes the first request off its lane. A lane that has been replaced ends with its last.
+func (e *entry) leaveLane() {
 	l := e.lane
+	if l == nil {
+		return
+	}
 	l.first++
 	l.owed--
-	if l.drained && l.owed == 0 {
-		l.renew()
+	if l.replaced && l.owed == 0 {
+		l.close()
 	}
 }
 
@@ -209,24 +226,32 @@ func (c *conn) writeUnanswered(e *entry) bool {
 		}
 		e.leaveNode(refused)
 	}
-	comesBack := c.atHost && g.serves()
-	if !c.door.shut && g.holds(e.arrived) || comesBack && l.drains(e.arrived) {
+	if !c.door.shut && g.holds(e.arrived) {
 		return false
 	}
 	if g.leads() && !g.serves() {
 		g.target = g.guess(g.target)
 	}
 	master := r.master(g.node.Group)
-	if master == g.node.ID && g.stopping && c.atHost && !c.door.shut {
+	hasKey := e.form.groups == ""
+	out := r.encoder(e.resp3)
+	switch {
+	case c.atHost && !hasKey:
+		c.writeError(e, errInterrupted) // no other address stands for the same groups
+		return true
+	case c.isLibrary && !hasKey && e.form.groups != declare.Own:
+		c.writeError(e, errOldMap) // libraries follow a redirect only for a key, and this makes some reload their maps
+		return true
+	case c.atHost && master == g.node.ID && g.stopping && !c.door.shut:
 		c.writeError(e, errStopped)
 		return true
+	case !c.atHost || !g.serves():
+		out.redirect("MOVED", int(e.slot), r.front(master, c.byHost && hasKey).addr)
+	case !l.sendBack(e, out):
+		return false
 	}
-	out := r.encoder(e.resp3)
-	out.moved(int(e.slot), r.front(master, c.byHost && (!comesBack || l.drained)).addr)
 	r.stats.Redirects++
 	c.active = r.net.Now()
-	l.refusedAt = c.active
-	e.finish(out)
 	c.stream.Write(out.b)
 	return true
 }

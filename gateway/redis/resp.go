@@ -199,8 +199,10 @@ func (e *encoder) line(mark byte, text string) {
 	e.raw("\r\n")
 }
 
-func (e *encoder) moved(slot int, addr string) {
-	e.b = strconv.AppendInt(append(e.b, "-MOVED "...), int64(slot), 10)
+// redirect writes a MOVED or an ASK.
+func (e *encoder) redirect(code string, slot int, addr string) {
+	e.raw("-" + code + " ")
+	e.b = strconv.AppendInt(e.b, int64(slot), 10)
 	e.b = append(append(append(e.b, ' '), addr...), '\r', '\n')
 }
 

@@ -32,9 +32,10 @@ type Router struct {
 	cluster  *deploy.Cluster
 	hints    *hints.Table
 	codec    *Codec
-	gateways []*Gateway // by group
-	opened   int        // gateways
-	hostDoor *door      // nil if the host has no address
+	gateways []*Gateway     // by group
+	opened   int            // gateways
+	hostDoor *door          // nil if the host has no address
+	relays   map[int]*relay // by node
 	lastConn int64
 	members  []*member // by node, and then by host
 	stats    port.Stats
@@ -53,7 +54,7 @@ type Router struct {
 
 // NewRouter makes a host's router. Its gateways announce their leaders in table, and route by it.
 func NewRouter(net netio.Net, c *deploy.Cluster, table *hints.Table, codec *Codec) *Router {
-	return &Router{Clients: quota.NewClients(0, 0), net: net, cluster: c, hints: table, codec: codec,
+	return &Router{Clients: quota.NewClients(0, 0), net: net, cluster: c, hints: table, codec: codec, relays: map[int]*relay{},
 		gateways: make([]*Gateway, c.Groups), members: make([]*member, len(c.Nodes)+len(c.Hosts))}
 }
 

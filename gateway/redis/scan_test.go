@@ -1,11 +1,17 @@
 package redis
 
 import (
+	"fmt"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"instep/internal/engine/network/hints"
+	"instep/internal/engine/process/deploy"
 )
 
 // answerAll gives each of a node's requests the same reply, and shows the requests.
@@ -35,7 +41,18 @@ func (h *hostRig) scanOnce(t *testing.T, command string, group int, place string
 	return lines[2], keys
 }
 
-func TestAScanOfAHostGoesThroughTheGroupsThatItLeads(t *testing.T) {
+// The nodes that lead when the host's do not.
+const (
+	otherOfB = "127.0.0.1:7001"
+	otherOfA = "127.0.0.1:7004"
+)
+
+func pageReply(cursor uint64, keys ...string) string {
+	text := strconv.FormatUint(cursor, 10)
+	return fmt.Sprintf("*2\r\n$%d\r\n%s\r\n", len(text), text) + resp(keys...)
+}
+
+func TestAScanOfAHostGoesThroughItsHomeGroups(t *testing.T) {
 	h := newHostRig()
 	next, keys := h.scanOnce(t, "scan 0 match [ab]", 0, "0", page("64", "a", "b", "c"))
 	if keys != "ab" {
@@ -45,29 +62,30 @@ func TestAScanOfAHostGoesThroughTheGroupsThatItLeads(t *testing.T) {
 	if next, keys = h.scanOnce(t, "scan "+next, 1, "0", page("0", "d")); next != "0" || keys != "d" {
 		t.Errorf("the last page is %s %q", next, keys)
 	}
-
-	h.lead(1, false)
-	if next, _ = h.scanOnce(t, "scan 0", 0, "0", page("0")); next != "0" {
-		t.Errorf("the scan goes on, at %s, to a group that the host does not lead", next)
+	h.send(fmt.Sprintf("scan x\nscan -1\nscan 18446744073709551615\nscan 64\nscan %d\n", hostCursor(2, 0)))
+	h.expect(t, strings.Repeat("-"+errCursor+"\r\n", 5))
+	if hostCursor(deploy.Slots-1, 1<<placeBits-1) >= 1<<53 {
+		t.Error("a client that keeps its cursor as a float would round it")
 	}
-	h.lead(0, false)
-	h.send("scan 0\nscan x\nscan -1\nscan 18446744073709551615\n")
-	h.expect(t, "*2\r\n$1\r\n0\r\n*0\r\n"+strings.Repeat("-"+errCursor+"\r\n", 3))
 }
 
-func TestAScanFollowsAGroupThatMovedBeforeItsTurn(t *testing.T) {
+func TestAHomeGroupThatIsLedElsewhereIsScannedThere(t *testing.T) {
 	h := newHostRig()
-	next, _ := h.scanOnce(t, "scan 0", 0, "0", page("64"))
-	h.lead(1, false)
-	next, _ = h.scanOnce(t, "scan "+next, 0, "64", page("0"))
-	h.send("scan " + next + "\n")
-	h.nodes[1].answerAll(reply{kind: "moved", n: 2})
-	if got := string(h.out); next == "0" || !strings.HasPrefix(got, "-MOVED 8192 ") {
-		t.Errorf("the cursor is %s, and its reply %q", next, got)
+	h.router.cluster.Password = "sesame"
+	h.lead(0, false)
+	h.send(fmt.Sprintf("scan 0 match a*\nping\nscan %d\n", hostCursor(0, 64)))
+	leader := h.dialled[otherOfB]
+	leader.expect(t, resp("AUTH", "sesame")+resp("scan", "0", "match", "a*")+resp("scan", "64"))
+	for _, b := range "+OK\r\n" + pageReply(64, "a\r\n", "") + pageReply(0) {
+		leader.send(string(b))
+	}
+	h.expect(t, pageReply(hostCursor(0, 64), "a\r\n", "")+"+PONG\r\n"+pageReply(hostCursor(1, 0)))
+	if h.pass(2*patience, 0, 1); !leader.closed || h.router.stats.Owed != 0 {
+		t.Error("the idle relay was kept, or something is still owed")
 	}
 }
 
-func TestAHostAddsUpTheSizesOfTheGroupsThatItLeads(t *testing.T) {
+func TestAHostAddsUpTheSizesOfItsHomeGroups(t *testing.T) {
 	h := newHostRig()
 	h.send("dbsize\nping\n")
 	h.nodes[1].answerAll(reply{kind: "int", n: 30})
@@ -83,7 +101,123 @@ func TestAHostAddsUpTheSizesOfTheGroupsThatItLeads(t *testing.T) {
 
 	h.send("dbsize\n")
 	h.nodes[1].answerAll(reply{kind: "int", n: 30})
-	h.expect(t, ":30\r\n")
+	h.expect(t, "")
+	h.dialled[otherOfB].send(":12\r\n")
+	h.expect(t, ":42\r\n")
+
+	h.lead(0, true) // the connection's lane is still barred
+	h.send("dbsize\n")
+	h.nodes[1].answerAll(reply{kind: "int", n: 30})
+	h.dialled[nodeOfB].send(":12\r\n")
+	h.expect(t, ":42\r\n")
+}
+
+func TestAGroupThatDoesNotAnswerIsNeverPassedOver(t *testing.T) {
+	for name, failure := range map[string]struct {
+		cause func(h *hostRig, leader *rig)
+		want  string
+	}{
+		"a redirect":  {func(_ *hostRig, l *rig) { l.send("-MOVED 0 127.0.0.1:7002\r\n") }, errInterrupted},
+		"a dead node": {func(_ *hostRig, l *rig) { l.handler.Closed(nil) }, errInterrupted},
+		"nonsense":    {func(_ *hostRig, l *rig) { l.send("*x\r\n") }, errInterrupted},
+		"a refusal":   {func(_ *hostRig, l *rig) { l.send("-" + errBusy + "\r\n") }, errBusy},
+		"silence":     {func(h *hostRig, _ *rig) { h.pass(answerTimeout) }, errTimeout},
+		"a stop":      {func(h *hostRig, _ *rig) { h.nodes[0].Shutdown(); h.nodes[1].Shutdown() }, errInterrupted},
+	} {
+		for _, command := range []string{"dbsize\n", "scan 0\n"} {
+			t.Run(name, func(t *testing.T) {
+				h := newHostRig()
+				h.lead(0, false)
+				h.send(command)
+				h.nodes[1].answerAll(reply{kind: "int", n: 30})
+				failure.cause(h, h.dialled[otherOfB])
+				h.expect(t, "-"+failure.want+"\r\n")
+			})
+		}
+	}
+}
+
+func TestARelayOutlivesTheClientThatItServes(t *testing.T) {
+	h := newHostRig()
+	h.lead(0, false)
+	h.lead(1, false)
+	h.send("dbsize\n")
+	h.reconnect("dbsize\n")
+	h.dialled[otherOfA].send(":1\r\n:20\r\n")
+	h.dialled[otherOfB].send(":2\r\n:30\r\n")
+	h.expect(t, ":50\r\n")
+}
+
+// A host's address would stand for other groups.
+func TestAFollowerNeverSendsAScanToAHost(t *testing.T) {
+	for _, command := range []string{"dbsize\n", "scan 0\n"} {
+		h := newHostRig()
+		h.lead(0, false)
+		plain, library := h.another(), h.another()
+		plain.send(command)
+		library.send("client setinfo lib-name x\n" + command)
+		h.pass(0, 0)
+		plain.expect(t, "-MOVED 0 "+otherOfB+"\r\n")
+		library.expect(t, "+OK\r\n-"+errOldMap+"\r\n")
+	}
+}
+
+// mastersOf gives the addresses of the masters in a reply to CLUSTER SLOTS, and requires that no two in a row are the same.
+func mastersOf(t *rapid.T, slots []byte) (addrs []string) {
+	next := 0
+	for _, m := range regexp.MustCompile(`\*\d+ :(\d+) :(\d+) \*3 \$9 (\S+) :(\d+)`).FindAllStringSubmatch(strings.ReplaceAll(string(slots), "\r\n", " "), -1) {
+		addr := m[3] + ":" + m[4]
+		if m[1] != strconv.Itoa(next) || next > 0 && addrs[len(addrs)-1] == addr {
+			t.Fatalf("the range %s-%s leaves a gap, or belongs to the last", m[1], m[2])
+		}
+		next = must(strconv.Atoi(m[2])) + 1
+		addrs = append(addrs, addr)
+	}
+	if next != deploy.Slots {
+		t.Fatalf("the map ends at %d", next)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(addrs)))
+}
+
+func TestEveryMapStandsForEachGroupOnce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c := must(deploy.Place(deploy.Plan{Groups: rapid.IntRange(1, 12).Draw(t, "groups"), Replicas: 3, Layout: deploy.HostLayout,
+			Hosts: rapid.IntRange(3, 8).Draw(t, "hosts"), Port: 7000, Routed: true}))
+		r := NewRouter(new(rig), c, hints.NewTable(c.Groups), storeCodec)
+		for group := range c.Groups {
+			r.hints.Announce(group, rapid.IntRange(0, 2).Draw(t, "leader"), 1)
+		}
+		var e encoder
+		r.slots(&e, true)
+		masters := mastersOf(t, e.b)
+		for group := range c.Groups {
+			home := c.Hosts[c.Group(group)[0].Host].Client
+			standing := slices.DeleteFunc(slices.Clone(masters), func(addr string) bool {
+				return addr != home && !slices.ContainsFunc(c.Group(group), func(n deploy.Node) bool { return n.Client == addr })
+			})
+			if len(standing) != 1 {
+				t.Fatalf("of the masters %v, group %d has %v", masters, group, standing)
+			}
+		}
+	})
+}
+
+func TestAHostKeepsItsAddressWhileItLeadsAnyGroup(t *testing.T) {
+	c := must(deploy.Place(deploy.Plan{Groups: 6, Replicas: 3, Layout: deploy.HostLayout, Hosts: 3, Port: 7000, Routed: true}))
+	r := NewRouter(new(rig), c, hints.NewTable(c.Groups), storeCodec)
+	for want, masters := range map[string][]int{
+		"[7024 7024 7025 7025 7026 7026]": {0, 3, 6, 9, 12, 15},
+		"[7025 7024 7025 7025 7026 7026]": {1, 3, 6, 9, 12, 15},
+		"[7001 7005 7025 7025 7026 7026]": {1, 5, 6, 9, 12, 15},
+	} {
+		var ports []int
+		for _, m := range r.fronts(masters, true) {
+			ports = append(ports, m.port)
+		}
+		if fmt.Sprint(ports) != want {
+			t.Errorf("the leaders %v are at %v, not %s", masters, ports, want)
+		}
+	}
 }
 
 func TestPatternsMatchAsTheirRegularExpressionsDo(t *testing.T) {

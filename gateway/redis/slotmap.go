@@ -37,6 +37,38 @@ func (r *Router) front(node int, byHost bool) *member {
 	return r.member(node, n.ClientAddr)
 }
 
+// fronts gives the address of each group's master in a map, given those nodes.
+//
+// A host's address stands for all its home groups, and a node's for its own. So that each group is stood for once, either
+// a host is in the map and its home groups all have hosts' addresses, or it is not and they all have nodes'.
+func (r *Router) fronts(masters []int, byHost bool) []*member {
+	hosts := r.cluster.Hosts
+	named := make([]bool, len(hosts))
+	for id, host := range hosts {
+		named[id] = byHost && host.Client != ""
+	}
+	for changed := byHost; changed; {
+		kept := make([]bool, len(hosts))
+		for group, master := range masters {
+			if host := r.cluster.Nodes[master].Host; named[r.home(group)] {
+				kept[host] = named[host]
+			}
+		}
+		for group, master := range masters {
+			if !named[r.cluster.Nodes[master].Host] {
+				kept[r.home(group)] = false
+			}
+		}
+		changed = !slices.Equal(kept, named)
+		named = kept
+	}
+	fronts := make([]*member, len(masters))
+	for group, master := range masters {
+		fronts[group] = r.front(master, named[r.home(group)])
+	}
+	return fronts
+}
+
 // self is the address that the client connected to.
 func (c *conn) self() *member { return c.router.front(c.g.node.ID, c.atHost) }
 
@@ -57,7 +89,7 @@ func (c *conn) cluster(e *encoder, args [][]byte) {
 	c.router.hints.Referrals.Visit()
 	switch r, sub := c.router, args[1]; {
 	case is(sub, "slots"):
-		r.slots(e, c.g.node.ID, c.byHost)
+		r.slots(e, c.byHost)
 	case is(sub, "nodes"):
 		c.nodes(e)
 	case is(sub, "shards"):
@@ -93,18 +125,36 @@ func (r *Router) clusterInfo(e *encoder) {
 		state, deploy.Slots, deploy.Slots-failed, failed, len(r.cluster.Nodes), r.cluster.Groups))
 }
 
-// slots has a range for each group. Its replicas are the other nodes, less the dead ones, as in Redis.
-func (r *Router) slots(e *encoder, asked int, byHost bool) {
+// slots has a range for each run of groups with one master's address.
+// Its replicas are the other nodes of its first group, less the dead ones, as in Redis.
+func (r *Router) slots(e *encoder, byHost bool) {
 	o := r.outage()
+	masters, lent := o.dialledMasters()
+	fronts := r.fronts(masters, byHost && lent < 0)
+	var starts []int
+	for group, front := range fronts {
+		if group == 0 || front != fronts[group-1] {
+			starts = append(starts, group)
+		}
+	}
 	var members []*member
-	e.array(r.cluster.Groups)
-	for group := range r.cluster.Groups {
-		first, last := r.cluster.SlotRange(group)
-		master := o.dialledMaster(group, asked)
-		members = append(members[:0], r.front(master, byHost))
+	e.array(len(starts))
+	starts = append(starts, r.cluster.Groups)
+	for i, group := range starts[:len(starts)-1] {
+		first, _ := r.cluster.SlotRange(group)
+		_, last := r.cluster.SlotRange(starts[i+1] - 1)
+		master := masters[group]
+		members = append(members[:0], fronts[group])
 		for _, n := range r.cluster.Group(group) {
-			if n.ID != master && !o.dead(n.ID) {
+			if n.ID != master && n.ID != lent && !o.dead(n.ID) {
 				members = append(members, r.front(n.ID, false))
+			}
+		}
+		// A leader that is away from home is listed too. An older map may have had it as a master,
+		// and some clients close the connections to what a map leaves out, with requests under way.
+		for _, leader := range masters[group:starts[i+1]] {
+			if n, own := r.cluster.Nodes[leader], r.front(leader, false); n.Index != 0 && own != fronts[group] {
+				members = append(members, own)
 			}
 		}
 		e.array(2 + len(members))
@@ -136,9 +186,12 @@ type server struct {
 func (r *Router) allShards(byHost bool) (shards []*shard) {
 	o := r.outage()
 	byMaster := map[*member]*shard{}
-	for group := range r.cluster.Groups {
-		node := o.reportedMaster(group)
-		master := r.front(node, byHost)
+	masters := make([]int, r.cluster.Groups)
+	for group := range masters {
+		masters[group] = o.reportedMaster(group)
+	}
+	for group, master := range r.fronts(masters, byHost) {
+		node := masters[group]
 		if byMaster[master] == nil {
 			byMaster[master] = &shard{servers: []server{{master, true, o.conditions[node] == hints.Silent}}}
 			shards = append(shards, byMaster[master])
@@ -161,13 +214,15 @@ func (c *conn) nodes(e *encoder) {
 	r, self := c.router, c.self()
 	shards := r.allShards(c.byHost)
 	if c.atHost && !slices.ContainsFunc(shards, func(s *shard) bool { return s.servers[0].member == self }) {
-		shards = append(shards, &shard{servers: []server{{member: self}}})
+		// As a master it would be asked for its home groups, for which this map has other addresses.
+		shards[0].servers = append(shards[0].servers, server{member: self})
 	}
 	var text []byte
 	for _, s := range shards {
 		if c.atHost && !c.isLibrary {
 			// redis-cli --cluster asks every address that is listed, and a node's would show it another map.
-			s.servers = s.servers[:1]
+			master := s.servers[0].member
+			s.servers = slices.DeleteFunc(s.servers, func(m server) bool { return m.member != master && m.member != self })
 		}
 		for i := range s.servers {
 			text = s.appendLine(text, i, self)

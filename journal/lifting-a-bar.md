@@ -1,0 +1,37 @@
+# Lifting the bar after a redirect
+
+## The problem
+
+After `MOVED`, nothing behind it for that group may run. At a host's address, 0.3.0 lifted that bar when the group had had no command for 0.5 s. A pipeline of `SET a 1`,
+10 MB for another group and `SET a 2` got `MOVED` and then `OK`, in 3 runs of 3. No timer can be right: a late part of a pipeline and a new command are the same bytes.
+
+It is no corner. A client keeps its connection to a host, so each lead that leaves and returns meets a barred lane.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Send the client to the node's address, for good | Its next map names the host again, so each command costs a redirect. node-redis ignores the address and asks for the map, so its commands fail after 16 rounds, as seen with version 4. |
+| Give that connection a map of nodes | Built, and removed. node-redis asks for the map on a new connection. |
+| Close the connection at the redirect | A client with many callers always has requests under way, and they fail or are resent. node-redis 4 did not recover from a close: 101,090 errors in one run. |
+| Lift the bar when the client asks for the map | Clients ask on other connections, and on timers. |
+| **`ASK`, and lift the bar on `ASKING`** | Chosen for libraries. It is the one reply that a client acknowledges. |
+
+A client that has not named a library may not know `ASK`, and gets the node's address. One that heeds neither is closed. Timers choose only when, and a close cannot reorder.
+
+go-redis resends a pipeline with `ASKING` before each command. If the lead leaves and returns again inside that, a later `ASKING` is older than the new bar.
+Such a bar is final, and ends with the connection.
+
+I assumed that `ASKING` always comes right before its command. node-redis 4 waits for its reply, and other callers' commands come between. Letting any `ASKING` lift every bar
+would be wrong for go-redis, whose resent pipelines mix commands with and without it. So that library is told by its name and version.
+
+## Figures
+
+Six groups on three hosts of one loaded machine, 25 s, with a lead leaving and returning about every 1.4 s. Each client had 24 callers of `INCR`, or 4 for redis-py, and about 100,000 requests.
+
+| Client | Errors in 0.3.0 | Errors now |
+| --- | --- | --- |
+| go-redis 9, with and without `SETINFO`; ioredis 6.2; node-redis 4.7, 5.12 and 6.4; redis-py 7.4 | 0 | 0 |
+| go-redis with `MaxRedirects: -1`, which sees every redirect | 1,036 | 2,183; it was 7,921 with a grace of 0.5 s, and not 0.1 s |
+
+No counter skipped or repeated. The path of a request gains one flag, which is read and cleared.
