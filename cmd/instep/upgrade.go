@@ -80,7 +80,7 @@ func refuseUpgrade(out *Output, refusal *cluster.Unapproved) error {
 		result.Result = "needs-stop"
 		result.Message += adviseStop
 	} else if refusal.Found == nil {
-		result.Message += "\nTo make the change without a judgement, run the same command with --unchecked."
+		result.Message += "\nSuch a change may lose data. To make it all the same, run the same command with --unchecked."
 	}
 	if refusal.Found == nil {
 		return errors.Join(out.Result(result), Incomplete)

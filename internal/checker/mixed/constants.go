@@ -26,12 +26,18 @@ type pair[T any] [2]T
 // change is a constant that the nodes of both versions use, and that is deployed with different values.
 // A definition without parameters or variables counts as a constant.
 type change struct {
-	name     string
+	names    pair[string] // which differ if it was renamed
 	deployed pair[value.Value]
+	// opaque says that it is too large to evaluate, so that only its definitions can be compared.
+	opaque bool
 }
 
 func (c change) String() string {
-	return fmt.Sprintf("%s changes from %s to %s", c.name, c.deployed[0].Brief(40), c.deployed[1].Brief(40))
+	name := strings.Join(slices.Compact(c.names[:]), ", now ")
+	if c.opaque {
+		return name + " changes"
+	}
+	return fmt.Sprintf("%s changes from %s to %s", name, c.deployed[0].Brief(40), c.deployed[1].Brief(40))
 }
 
 // nodeCode is the part of a lowered version that nodes run.
@@ -100,8 +106,7 @@ func (n *nodeCode) constant(name string) *ir.Def {
 	return nil
 }
 
-// evaluate gives the value of a constant expression. A set of all functions, records or subsets is not
-// built; a change to one is a change to the constants that it is made from.
+// evaluate gives the value of a constant expression. It builds no set of all functions, records or subsets.
 func (n *nodeCode) evaluate(e *ir.Expr) (v value.Value, known bool) {
 	if e == nil || ir.ReachesOp(e, ir.OpPowerSet, ir.OpFuncSet, ir.OpRecordSet, ir.OpProduct) {
 		return v, false
@@ -110,16 +115,21 @@ func (n *nodeCode) evaluate(e *ir.Expr) (v value.Value, known bool) {
 	return value.Keep(v), err == nil
 }
 
-// valuesOf gives what each version has for a constant.
-func valuesOf(name string, codes pair[*nodeCode]) (values pair[value.Value], known bool) {
-	for i, code := range codes {
-		d := code.constant(name)
+// valuesIn gives what each version has for c, or else digests of the definitions. found is false if one does not use it.
+func (c *change) valuesIn(codes pair[*nodeCode]) (values pair[value.Value], found bool) {
+	var digests pair[value.Value]
+	for side, code := range codes {
+		d := code.constant(c.names[side])
 		if d == nil {
 			return values, false
 		}
-		if values[i], known = code.evaluate(d.Body); !known {
-			return values, false
-		}
+		digests[side] = value.String(meaning(&ir.Design{Assumes: []*ir.Expr{d.Body}}))
+		v, known := code.evaluate(d.Body)
+		values[side] = v
+		c.opaque = c.opaque || !known
+	}
+	if c.opaque {
+		return digests, true
 	}
 	return values, true
 }
@@ -148,30 +158,53 @@ type changes struct {
 	mu      sync.Mutex
 	uses    []use          // by the number of each one's probe, less firstProbe
 	places  map[use]string // for messages
-	carried map[string]bool
+	carried map[pair[string]]bool
 	matters map[use]bool
 }
 
 // firstProbe is the first number that package fault leaves free.
 const firstProbe = 1
 
-func changesBetween(deployed pair[*nodeCode]) *changes {
+// changesBetween compares the constants by name. One that only the old settings have is compared with one
+// that only the new settings have, unless it has the value of any such.
+func changesBetween(versions pair[Version], deployed pair[*nodeCode]) *changes {
 	cs := &changes{
 		replicated: deployed[1].nodes > 1,
-		places:     map[use]string{}, carried: map[string]bool{}, matters: map[use]bool{},
+		places:     map[use]string{}, carried: map[pair[string]]bool{}, matters: map[use]bool{},
+	}
+	compare := func(old, now string) (c change, differs bool) {
+		c.names = pair[string]{old, now}
+		c.deployed, differs = c.valuesIn(deployed)
+		return c, differs && !alike(c.deployed[0], c.deployed[1])
+	}
+	onlyOf := func(side int) []string {
+		return slices.DeleteFunc(slices.Sorted(maps.Keys(versions[side].Project.Constants)), func(name string) bool {
+			return deployed[side].constant(name) == nil || deployed[1-side].constant(name) != nil
+		})
 	}
 	for _, d := range deployed[1].constants {
-		if values, known := valuesOf(d.Name, deployed); known && !alike(values[0], values[1]) {
-			cs.all = append(cs.all, change{d.Name, values})
+		if c, differs := compare(d.Name, d.Name); differs {
+			cs.all = append(cs.all, c)
 		}
+	}
+	for _, old := range onlyOf(0) {
+		var candidates []change
+		for _, now := range onlyOf(1) {
+			c, differs := compare(old, now)
+			if !differs {
+				candidates = nil
+				break
+			}
+			candidates = append(candidates, c)
+		}
+		cs.all = append(cs.all, candidates...)
 	}
 	return cs
 }
 
 // carriage is how the changes appear in the models of one configuration.
 type carriage struct {
-	// values has each version's values of the constants that differ.
-	values pair[map[string]value.Value]
+	shown []change // those in which the models differ
 	// altered lists, as text, the values that a version has in place of its configuration's.
 	altered pair[[]string]
 	// counts says that the models have enough nodes to show what the changes do.
@@ -180,23 +213,25 @@ type carriage struct {
 
 // carry makes the models differ in each changed constant, if it can, and puts a probe at each use.
 func (cs *changes) carry(models pair[*nodeCode]) carriage {
-	to := carriage{values: pair[map[string]value.Value]{{}, {}}, counts: models[1].nodes > 1 || !cs.replicated}
+	to := carriage{counts: models[1].nodes > 1 || !cs.replicated}
+	others := pair[map[string]value.Value]{{}, {}} // for each version, the other one's values
 	for _, c := range cs.all {
-		values, known := valuesOf(c.name, models)
-		if !known {
+		values, found := c.valuesIn(models)
+		if !found {
 			continue
 		}
-		if side, v, needed := c.standIn(values); needed && models[side].replace(c.name, v) {
+		if side, v, needed := c.standIn(values); needed && models[side].replace(c.names[side], v) {
 			values[side] = v
-			to.altered[side] = append(to.altered[side], fmt.Sprintf("%s = %s", c.name, v.Brief(40)))
+			to.altered[side] = append(to.altered[side], fmt.Sprintf("%s = %s", c.names[side], v.Brief(40)))
 		}
 		if c.isShownBy(values) {
-			to.values[0][c.name] = values[0]
-			to.values[1][c.name] = values[1]
+			to.shown = append(to.shown, c)
+			others[0][c.names[0]] = values[1]
+			others[1][c.names[1]] = values[0]
 		}
 	}
 	for side, code := range models {
-		p := prober{changes: cs, code: code, other: to.values[1-side], met: map[*ir.Expr]bool{}}
+		p := prober{changes: cs, code: code, other: others[side], met: map[*ir.Expr]bool{}}
 		for _, e := range code.steps {
 			p.root(e)
 		}
@@ -220,7 +255,7 @@ func (c change) isNumeric(model pair[value.Value]) bool {
 // its deployed value, the other gets its own too. Otherwise the greater of two numbers is twice the lesser.
 func (c change) standIn(model pair[value.Value]) (side int, v value.Value, needed bool) {
 	switch {
-	case c.isShownBy(model):
+	case c.opaque || c.isShownBy(model):
 		return 0, v, false
 	case alike(model[0], c.deployed[0]):
 		return 1, c.deployed[1], true
@@ -255,8 +290,8 @@ func (cs *changes) record(c carriage, hit []int) {
 	}
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	for name := range c.values[0] {
-		cs.carried[name] = true
+	for _, shown := range c.shown {
+		cs.carried[shown.names] = true
 	}
 	for i, u := range cs.uses {
 		cs.matters[u] = cs.matters[u] || slices.Contains(hit, firstProbe+i)
@@ -270,13 +305,13 @@ func (cs *changes) unjudged() (reasons []string) {
 		models = "model of several nodes"
 	}
 	for _, c := range cs.all {
-		if !cs.carried[c.name] {
+		if !cs.carried[c.names] {
 			reasons = append(reasons, fmt.Sprintf("%s, but no %s gives the two versions different values", c, models))
 			continue
 		}
 		var places []string
 		for _, u := range cs.uses {
-			if u.constant == c.name && !cs.matters[u] {
+			if slices.Contains(c.names[:], u.constant) && !cs.matters[u] {
 				places = append(places, cs.places[u])
 			}
 		}

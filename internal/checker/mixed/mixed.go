@@ -93,10 +93,10 @@ func Check(ctx context.Context, old, next Version, opts Options) (*Report, error
 	now, newErr := next.deployed()
 	if err := errors.Join(oldErr, newErr); err != nil {
 		return s.conclude([]string{"the two versions cannot be put in one model: " + err.Error()}), nil
-	} else if opts.Stop && len(old.Schema.Migrations) == len(next.Schema.Migrations) && meaning(before) == meaning(now) {
+	} else if opts.Stop && len(old.Schema.Migrations) == len(next.Schema.Migrations) && meaning(before.Design) == meaning(now.Design) {
 		return &s.Report, nil // a restart
 	}
-	s.changes = changesBetween(pair[*nodeCode]{before, now})
+	s.changes = changesBetween(s.versions, pair[*nodeCode]{before, now})
 	checks := slices.DeleteFunc(check.Plan(next.Project), func(c project.Check) bool { return c.Replay != "" })
 	// The mistakes of a mixed cluster need several nodes and many steps, and walks find those soonest.
 	slices.SortStableFunc(checks, func(a, b project.Check) int { return cmp.Compare(min(b.Walks, 1), min(a.Walks, 1)) })
@@ -130,9 +130,7 @@ func storesData(s *schema.Schema) bool {
 	})
 }
 
-func meaning(code *nodeCode) string {
-	return stamp.Of(project.Settings{}, []*ir.Design{code.Design}, nil)
-}
+func meaning(d *ir.Design) string { return stamp.Of(project.Settings{}, []*ir.Design{d}, nil) }
 
 // survey is a Check under way.
 type survey struct {
@@ -204,7 +202,10 @@ func (s *survey) judge(ctx context.Context, m *model, c project.Check, run *Run)
 		return nil, err
 	}
 	quiet.NoTrace = true
-	var standIns []string
+	var standIns, changed []string
+	for _, c := range m.shown {
+		changed = append(changed, c.String())
+	}
 	for side, v := range s.versions {
 		values := strings.Join(m.altered[side], ", ")
 		if values == "" {
@@ -224,7 +225,7 @@ func (s *survey) judge(ctx context.Context, m *model, c project.Check, run *Run)
 		} else if control.Violation() {
 			return &explore.Result{Verdict: explore.Incomplete, Reason: fmt.Sprintf(
 				"%s, but %s cannot judge that: with %s, its properties do not hold even of one version alone",
-				s.changes.all[0], run.Config, values)}, nil
+				strings.Join(changed, ", "), run.Config, values)}, nil
 		}
 	}
 	run.StandIns = strings.Join(standIns, " and ")

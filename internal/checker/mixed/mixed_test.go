@@ -139,6 +139,8 @@ func TestChangedConstantsAreJudged(t *testing.T) {
 		{name: "a higher limit", edits: []string{`"1000"`, `"2000"`}, want: explore.Invariant},
 		{name: "a limit that was the model's", both: []string{`"1000"`, `"1"`}, edits: []string{`"1000"`, `"5"`}, want: explore.Invariant},
 		{name: "a definition that the model replaces", both: defined("1000"), edits: defined("500"), want: explore.Invariant},
+		{name: "a limit with another name", edits: []string{`Cap = "1000"`, `Most = "999"`, "Cap", "Most"}, want: explore.Invariant},
+		{name: "only another name", edits: []string{"Cap", "Most"}, want: explore.OK},
 		{name: "a size that each node may have for itself", edits: []string{`"64"`, `"128"`}, want: explore.OK},
 		{name: "the same value in other words", edits: []string{`"1000"`, `"10 * 100"`, `"64"`, `"32"`}, want: explore.OK},
 		{
@@ -157,6 +159,10 @@ func TestChangedConstantsAreJudged(t *testing.T) {
 			want: explore.Incomplete, said: "gives the two versions different values",
 		},
 		{
+			name: "a set without end", both: []string{"1..9", "Nat"}, edits: []string{"1..9", "Int"},
+			want: explore.Incomplete, said: "Open changes, but no model",
+		},
+		{
 			name: "properties that are written for the model's value", edits: []string{`"1000"`, `"2000"`},
 			both: []string{"INVARIANT ReplicasAgree", "INVARIANT OneIsGranted"}, want: explore.Incomplete, said: "cannot judge",
 		},
@@ -167,6 +173,18 @@ func TestChangedConstantsAreJudged(t *testing.T) {
 			requireVerdict(t, versionOf(t, "quota", "", test.both...), next, test.want, test.said)
 		})
 	}
+}
+
+// A migration's fields do not reach into a boxed value, in the model as on a disk.
+func TestABoxedRecordThatLacksAFieldIsFound(t *testing.T) {
+	t.Parallel()
+	const take = "last := m.what;"
+	boxed := []string{"last = [sum |-> 0];", "last = [sum |-> 0], \\* @durable\n kept = <<>>; \\* @durable @type: Any;\n"}
+	old := version(t, "", append(boxed, take, take+" kept := <<m.what>>;")...)
+	next := version(t, "[[migration]]\nname = 'origin'\nfields.origin = '0'\n",
+		boxed[0], strings.Replace(boxed[1], "0]", "0, origin |-> 0]", 1), "[sum |-> total]", "[sum |-> total, origin |-> 0]",
+		take, take+` assert kept = <<>> \/ kept[1].origin = 0; kept := <<m.what>>;`)
+	requireVerdict(t, old, next, explore.Error, "")
 }
 
 func TestEveryConfigurationMustBeJudged(t *testing.T) {
