@@ -78,6 +78,9 @@ func (s *sizer) note(pos diag.Pos, v *Var, work string) {
 	if filepath.Dir(pos.File) != filepath.Dir(s.stmt.Pos.File) {
 		pos = s.stmt.Pos
 	}
+	if pos.Line == 0 {
+		return // the compiler has added the statement, so the design cannot mend it
+	}
 	note := diag.Note{Pos: pos, Msg: fmt.Sprintf("this takes longer as %s grows: it %s", v.Short, work)}
 	if !slices.ContainsFunc(s.notes, func(n diag.Note) bool { return n.Msg == note.Msg && n.File == pos.File && n.Line == pos.Line }) {
 		s.notes = append(s.notes, note)

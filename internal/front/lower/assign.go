@@ -29,6 +29,12 @@ func (l *lowerer) placeOf(v *variable, e *syntax.Expr, sc scope) place {
 		l.warnOnce("%s: `%s` is a variable of process `%s`, so in `%s` it stands for `%[2]s[self]`; to read another's, use an operator from `define`",
 			e.Pos, e.Text, v.Process.Name, a.step.p.ir.Name)
 	}
+	if a.step != nil && !a.archetype && v.Process != nil && v.Process != a.step.p.ir {
+		if own, ok := a.step.p.locals[v.Short].(*variable); ok && own != v {
+			l.warnOnce("%s: process `%s` has its own `%s`, but in this procedure the name stands for that of process `%s`; give them different names",
+				e.Pos, a.step.p.ir.Name, e.Text, v.Process.Name)
+		}
+	}
 	control := v.Process == nil && (v.Name == "pc" || v.Name == "stack")
 	return place{variable: v, own: v.PerSelf && a.self != nil && !control}
 }

@@ -79,6 +79,20 @@ func Open(opts Options) (*Loaded, error) {
 	return loaded, nil
 }
 
+// RequireOwnAlgorithm refuses a design whose only algorithm comes through an INSTANCE, where it is plain TLA+.
+func (d *Loaded) RequireOwnAlgorithm() error {
+	for _, m := range d.l.modules {
+		if d.l.main == nil && m.algorithm != nil && runnable(m.Algorithm) {
+			return diag.List{diag.Errorf(m.world.decl.Module.Pos,
+				"the algorithm of %s comes through INSTANCE, so %s has its actions, but no processes to make nodes of",
+				m.Name.Text, d.Design.Name).
+				Notef(diag.Pos{}, "write `EXTENDS %s` in place of the INSTANCE and the variables, and set its constants in the .cfg file",
+					m.Name.Text)}
+		}
+	}
+	return nil
+}
+
 const (
 	maxNodes  = 2_000_000 // expressions and statements, after macros are expanded
 	maxDepth  = 10 * syntax.MaxDepth

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/big"
 	"os"
 	"strconv"
 	"strings"
@@ -65,13 +66,25 @@ func readJSON(e *ir.Expr, path string, many bool) value.Value {
 	}
 	switch {
 	case !errors.Is(err, io.EOF):
-		panic(unsupportedf(e, "cannot read %s as JSON: %v", path, err))
+		panic(unsupportedf(e, "cannot read %s as JSON: %s%v", path, whereIn(text, decoder, err), err))
 	case many:
 		return value.Keep(new(value.Arena).Seq(values))
 	case len(values) != 1:
 		panic(unsupportedf(e, "%s has %d JSON values, and not one", path, len(values)))
 	}
 	return values[0]
+}
+
+// whereIn names the line at which a decoder has failed, if there was a text to decode.
+func whereIn(text []byte, decoder *json.Decoder, err error) string {
+	offset := decoder.InputOffset()
+	if bad, ok := errors.AsType[*json.SyntaxError](err); ok {
+		offset = bad.Offset - 1
+	}
+	if text == nil {
+		return ""
+	}
+	return fmt.Sprintf("line %d: ", 1+bytes.Count(text[:offset], []byte("\n")))
 }
 
 // fromJSON converts what encoding/json decoded.
@@ -82,8 +95,13 @@ func fromJSON(decoded any) (v value.Value, err error) {
 	case string:
 		return value.Symbol(decoded), nil
 	case json.Number:
-		n, err := decoded.Int64()
-		return value.Int(n), err
+		// As in TLC, a fraction is cut off.
+		exact, _, err := big.ParseFloat(decoded.String(), 10, 256, big.ToZero)
+		if err != nil || exact.MantExp(nil) > 63 && decoded != "-9223372036854775808" {
+			return value.None, fmt.Errorf("%s does not fit in 64 bits", decoded)
+		}
+		n, _ := exact.Int64()
+		return value.Int(n), nil
 	case []any:
 		v, items := new(value.Arena).NewSeq(len(decoded))
 		for i, item := range decoded {

@@ -137,6 +137,8 @@ func Compile(loaded *lower.Loaded, o Options) error {
 func Model(loaded *lower.Loaded, o Options) error {
 	if len(o.withLinks(loaded.Design).Mailboxes) == 0 {
 		return nil
+	} else if err := loaded.RequireOwnAlgorithm(); err != nil {
+		return err
 	}
 	d := open(loaded, o)
 	d.boxes = d.mailboxes()

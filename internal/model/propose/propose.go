@@ -37,6 +37,8 @@ func For(source lower.Options, root string) (*Proposal, error) {
 	loaded, err := lower.Open(source)
 	if err != nil {
 		return nil, err
+	} else if err := loaded.RequireOwnAlgorithm(); err != nil {
+		return nil, err
 	}
 	processes := loaded.Design.Processes
 	if i := slices.IndexFunc(processes, func(p *ir.Process) bool { return p.Archetype != "" }); i >= 0 {
