@@ -33,6 +33,8 @@ type bar struct {
 	final    bool
 	replaced bool  // the connection has a newer lane to the node
 	resent   int64 // the last request that came behind ASKING
+	// Of the requests up to settled, lastRun is the last that the node may have run.
+	settled, lastRun int64
 
 	holdAfter time.Duration // the redirects of later requests are held; 0 until the client is first sent back
 }
@@ -44,6 +46,25 @@ func (l *lane) refuseFrom(seq int64) {
 	}
 	l.barred = true
 	l.conn.barred = true
+}
+
+// overtaken reports whether a request behind the lane's first, which was refused, may have run.
+// A design need not refuse those that it already had, so that is not known until it has answered them.
+func (l *lane) overtaken() (overtaken, known bool) {
+	last := l.first + int64(l.owed) - 1
+	if l.barredAt != 0 {
+		last = min(last, l.barredAt)
+	}
+	for l.settled = max(l.settled, l.first); l.settled < last; l.settled++ {
+		e := l.entry(l.settled + 1)
+		if e.state == waiting && l.g.mayAnswer(e) {
+			return false, false
+		}
+		if e.state != refused {
+			l.lastRun = l.settled + 1
+		}
+	}
+	return l.lastRun > l.first, true
 }
 
 // asksApart reports whether the client is node-redis 4. That sends other commands between ASKING and the one that it

@@ -117,7 +117,7 @@ func TestAPlainRedirectSaysNothingOfRequestsThatTheNodeHas(t *testing.T) {
 	r.answerAsBank(1, `{"redirect": 3}`)
 	r.send("pay b b 3\n")
 	r.after(answerTimeout, follower)
-	r.expect(t, moved+"-"+errOutcome+"\r\n"+moved)
+	r.expect(t, "-"+errOvertaken+"\r\n-"+errOutcome+"\r\n"+moved)
 	if requests, _ := r.Requests(); len(requests) > 0 {
 		t.Fatal("a request that came after a redirect reached the node")
 	}

@@ -14,6 +14,7 @@ import (
 	"instep/internal/engine/network/hints"
 	"instep/internal/engine/network/netio"
 	"instep/internal/engine/process/deploy"
+	"instep/runtime/declare"
 )
 
 // rig is a gateway for node 0 of two groups of three, with one client and a clock that the test moves.
@@ -417,5 +418,30 @@ func TestSmallRequestsPassOthersLargeReplies(t *testing.T) {
 	r.take()
 	if r.send("get f\n"); !r.full() || len(r.take()) != 1 {
 		t.Fatal("the small read waited, or the large ones did not fill the node")
+	}
+}
+
+func TestARedirectIsNotGivenIfALaterRequestRan(t *testing.T) {
+	const moved, overtaken = "-MOVED 3300 127.0.0.1:7002\r\n", "-" + errOvertaken + "\r\n"
+	declared := storeDeclared
+	declared.Answers = append([]declare.Answer{{When: `[kind |-> "moved"]`, Send: "moved n"}}, declared.Answers...)
+	codec := must(NewCodec(schemaOf(storeSymbols), storePort, declared))
+	follower, refusal := port.Status{Role: "follower", Leader: 3, Term: 2}, reply{kind: "moved", n: 3}
+	for want, later := range map[string][]reply{
+		moved + moved + moved:                             {refusal, refusal},
+		overtaken + "+OK\r\n" + moved:                     {{}, refusal},
+		overtaken + overtaken + "+OK\r\n":                 {refusal, {}},
+		overtaken + overtaken + "-" + errOutcome + "\r\n": {refusal},
+	} {
+		r := newRigOf(codec, "")
+		r.send("set b 1\nset b 2\nset b 3\n")
+		r.answer(1, refusal)
+		r.after(guessHold, follower)
+		r.expect(t, "")
+		for i, a := range later {
+			r.answer(int64(2+i), a)
+		}
+		r.after(2*answerTimeout, follower)
+		r.expect(t, want)
 	}
 }

@@ -71,12 +71,16 @@ func (l *lane) waiting(seq int64) *entry {
 	if l == nil || seq < l.first || seq >= l.first+int64(l.owed) {
 		return nil
 	}
-	place := uint32(seq - 1)
-	if l.places != nil {
-		place = l.places[int(seq)&(len(l.places)-1)]
-	}
-	if e := l.conn.entry(place); e.state == waiting {
+	if e := l.entry(seq); e.state == waiting {
 		return e
 	}
 	return nil
+}
+
+// entry gives that of a request which the lane is owed.
+func (l *lane) entry(seq int64) *entry {
+	if l.places == nil {
+		return l.conn.entry(uint32(seq - 1))
+	}
+	return l.conn.entry(l.places[int(seq)&(len(l.places)-1)])
 }

@@ -9,11 +9,12 @@ import (
 )
 
 const (
-	errOutcome = "ERR outcome unknown: the write may still take effect"
-	errTimeout = "ERR the group did not answer the read in time"
-	errDropped = "ERR the command ran, but its reply was dropped: too many replies are unread"
-	errReply   = "ERR outcome unknown: no answer is declared for the design's reply"
-	errStopped = "CLUSTERDOWN the only node of the key's group has stopped"
+	errOutcome   = "ERR outcome unknown: the write may still take effect"
+	errTimeout   = "ERR the group did not answer the read in time"
+	errDropped   = "ERR the command ran, but its reply was dropped: too many replies are unread"
+	errReply     = "ERR outcome unknown: no answer is declared for the design's reply"
+	errOvertaken = "ERR the command was not run, and a later one may have been"
+	errStopped   = "CLUSTERDOWN the only node of the key's group has stopped"
 )
 
 // state is how far a request has got.
@@ -208,7 +209,7 @@ func (c *conn) writeUnanswered(e *entry) bool {
 	l := e.lane
 	g := e.lane.g
 	if e.state == waiting {
-		if !g.stopping && r.net.Now() < g.givesUp(e.arrived) {
+		if g.mayAnswer(e) {
 			return false
 		}
 		g.abandoned.add(1, int(e.size))
@@ -226,7 +227,8 @@ func (c *conn) writeUnanswered(e *entry) bool {
 		}
 		e.leaveNode(refused)
 	}
-	if !c.door.shut && g.holds(e.arrived) {
+	overtaken, known := l.overtaken()
+	if !known || !c.door.shut && g.holds(e.arrived) {
 		return false
 	}
 	if g.leads() && !g.serves() {
@@ -236,6 +238,9 @@ func (c *conn) writeUnanswered(e *entry) bool {
 	hasKey := e.form.groups == ""
 	out := r.encoder(e.resp3)
 	switch {
+	case overtaken:
+		c.writeError(e, errOvertaken) // a client would resend it after a redirect, out of order
+		return true
 	case c.atHost && !hasKey:
 		c.writeError(e, errInterrupted) // no other address stands for the same groups
 		return true
