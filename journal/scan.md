@@ -9,6 +9,9 @@ which come bucket by bucket, all collide. It now builds a list of tags by their 
 **`MATCH`** is applied by the gateway, after the design has chosen the page, as Redis applies it. In TLA+ a pattern needs a recursion as deep as the key times the
 pattern, and a deep recursion stops a node: any client could have done that.
 
+The first matcher went back to the last star, at a cost of the key's length times the pattern's: 20 scans with a pattern of 4,002 bytes over keys of 16,000 stalled a host for 10 s.
+It now keeps all states as bits, which divides that by 64. A search for literal runs would be linear, but `?` and classes defeat it.
+
 **A host's address** serves several groups, and their leaders move. None of the first three was built.
 
 | Option | Why not |

@@ -1,38 +1,73 @@
 package redis
 
-// matches reports whether text fits a pattern of Redis's: * is any bytes, ? is one, [a-c] and [^a-c] are one of some, and \ quotes.
-func matches(pattern, text []byte) bool {
-	// Only the last star ever needs to take more, so the search keeps one place to go back to.
-	var afterStar, afterTaken []byte
-	starred := false
-	for len(text) > 0 {
-		if len(pattern) > 0 && pattern[0] == '*' {
+// glob is a pattern of Redis's: * is any bytes, ? is one, [a-c] and [^a-c] are one of some, and \ quotes.
+//
+// It follows all ways of matching at once, as a set of states, so a byte of text costs one step for each 64 items of
+// the pattern. State i means that i items have matched, not counting stars.
+type glob struct {
+	items   [][]byte    // the pattern from each item on
+	stars   states      // those in which a star takes any byte
+	entered [256]states // those that a byte leads to; made when it is first met
+}
+
+// states is a set, as bits.
+type states []uint64
+
+func (s states) add(i int) { s[i/64] |= 1 << (i % 64) }
+
+func (s states) has(i int) bool { return s[i/64]>>(i%64)&1 == 1 }
+
+func compileGlob(pattern []byte) *glob {
+	g := &glob{stars: make(states, len(pattern)/64+1)}
+	for len(pattern) > 0 {
+		if pattern[0] == '*' {
+			g.stars.add(len(g.items))
 			pattern = pattern[1:]
-			starred = true
-			afterStar = pattern
-			afterTaken = text
-		} else if rest, ok := matchByte(pattern, text[0]); ok {
-			pattern = rest
-			text = text[1:]
-		} else if starred {
-			afterTaken = afterTaken[1:]
-			pattern = afterStar
-			text = afterTaken
-		} else {
+			continue
+		}
+		g.items = append(g.items, pattern)
+		pattern, _ = matchByte(pattern, 0)
+	}
+	return g
+}
+
+func (g *glob) enteredBy(b byte) states {
+	if g.entered[b] == nil {
+		g.entered[b] = make(states, len(g.stars))
+		for i, item := range g.items {
+			if _, ok := matchByte(item, b); ok {
+				g.entered[b].add(i + 1)
+			}
+		}
+	}
+	return g.entered[b]
+}
+
+func (g *glob) matches(text []byte) bool {
+	final := len(g.items)
+	current := make(states, len(g.stars))
+	current.add(0)
+	for _, b := range text {
+		if current.has(final) && g.stars.has(final) {
+			return true
+		}
+		var carry, alive uint64
+		for i, entered := range g.enteredBy(b) {
+			was := current[i]
+			current[i] = (was<<1|carry)&entered | was&g.stars[i]
+			carry = was >> 63
+			alive |= current[i]
+		}
+		if alive == 0 {
 			return false
 		}
 	}
-	for len(pattern) > 0 && pattern[0] == '*' {
-		pattern = pattern[1:]
-	}
-	return len(pattern) == 0
+	return current.has(final)
 }
 
 // matchByte tests b against the first item of a pattern, and gives the rest.
 func matchByte(pattern []byte, b byte) (rest []byte, ok bool) {
 	switch {
-	case len(pattern) == 0:
-		return nil, false
 	case pattern[0] == '[' && len(pattern) > 1 && pattern[1] == '^':
 		rest, ok = matchClass(pattern[2:], b)
 		return rest, !ok

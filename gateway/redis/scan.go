@@ -75,7 +75,8 @@ func rewritePage(reply *encoder, pattern []byte) {
 		reply.error(errPage)
 		return
 	}
-	keys := slices.DeleteFunc(words[1:], func(key []byte) bool { return !matches(pattern, key) })
+	wanted := compileGlob(pattern)
+	keys := slices.DeleteFunc(words[1:], func(key []byte) bool { return !wanted.matches(key) })
 	reply.array(2)
 	reply.bulk(strconv.FormatUint(place, 10))
 	reply.array(len(keys))

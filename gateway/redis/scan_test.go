@@ -231,9 +231,21 @@ func TestPatternsMatchAsTheirRegularExpressionsDo(t *testing.T) {
 		}
 		compiled := regexp.MustCompile("^" + expression + "$")
 		for _, text := range rapid.SliceOfN(rapid.StringOfN(rapid.RuneFrom([]rune("abc*]")), 0, 6, -1), 20, 20).Draw(t, "texts") {
-			if got := matches([]byte(pattern), []byte(text)); got != compiled.MatchString(text) {
+			if got := compileGlob([]byte(pattern)).matches([]byte(text)); got != compiled.MatchString(text) {
 				t.Fatalf("%q against %q gives %v", pattern, text, got)
 			}
 		}
 	})
+}
+
+func TestPatternsOfManyItems(t *testing.T) {
+	for _, n := range []int{62, 63, 64, 65, 128, 4000} {
+		run := strings.Repeat("a", n)
+		g := compileGlob([]byte("*" + run + "*?b"))
+		for text, want := range map[string]bool{run + "ab": true, run + "b": false, "b" + run + run + "xb": true, run + run: false} {
+			if g.matches([]byte(text)) != want {
+				t.Errorf("with runs of %d, a text of %d bytes gives %v", n, len(text), !want)
+			}
+		}
+	}
 }
