@@ -32,6 +32,6 @@ Six groups on three hosts of one loaded machine, 25 s, with a lead leaving and r
 | Client | Errors in 0.3.0 | Errors now |
 | --- | --- | --- |
 | go-redis 9, with and without `SETINFO`; ioredis 6.2; node-redis 4.7, 5.12 and 6.4; redis-py 7.4 | 0 | 0 |
-| go-redis with `MaxRedirects: -1`, which sees every redirect | 1,036 | 2,183; it was 7,921 with a grace of 0.5 s, and not 0.1 s |
+| go-redis with `MaxRedirects: -1`, which sees every redirect | 1,036 | 2,183 and 2,605. With a grace of 0.5 s in place of 0.1 s, it was 7,921. |
 
 No counter skipped or repeated. The path of a request gains one flag, which is read and cleared.

@@ -119,7 +119,8 @@ func (g *Gateway) holds(arrived time.Duration) bool {
 	return g.unsure && now < max(arrived+guessHold, min(arrived, g.lostAt)+electionHold)
 }
 
-// mayAnswer reports whether it is too early to give up on a request. A node that goes on answering others is only slow, and has longer.
+// mayAnswer reports whether it is too early to give up on a request.
+// A node that goes on answering others is only slow, and has longer.
 func (g *Gateway) mayAnswer(e *entry) bool {
 	return !g.stopping && g.router.net.Now() < min(max(e.arrived, g.workedAt)+answerTimeout, e.arrived+patience)
 }

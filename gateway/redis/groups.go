@@ -12,7 +12,8 @@ import (
 //
 // A client sends such a command to each master of its map, however old that is, and the command does not say which map
 // it has. So an address always stands for the same groups, whoever leads them. A node's stands for its own group, and a
-// host's for its home groups: those whose first node it holds. Each map has just one address that stands for each group.
+// host's for its home groups: those whose first node it holds.
+// Each map has just one address that stands for each group.
 
 const (
 	errNodeOnly    = "ERR this command is for a node's address, and this is a host's"
@@ -84,7 +85,8 @@ func (c *conn) reaches(group int) bool {
 	return !l.barred && (g.leads() || l.owed > 0)
 }
 
-// sayNothingIsHere answers at a host that is home to no group. No group can refuse for it, so it refuses when all would.
+// sayNothingIsHere answers at a host that is home to no group.
+// No group can refuse for it, so it refuses when all would.
 func (c *conn) sayNothingIsHere(reply string) {
 	if c.router.outage().total() {
 		c.refuse(errAllDown)
@@ -108,7 +110,8 @@ func (c *conn) sum(q *request, args [][]byte) {
 		c.sayNothingIsHere(":0\r\n")
 		return
 	}
-	if slices.ContainsFunc(groups, func(g int) bool { return c.reaches(g) && r.gateways[g].abandoned.bytes >= maxPending }) {
+	isSwamped := func(group int) bool { return c.reaches(group) && r.gateways[group].abandoned.bytes >= maxPending }
+	if slices.ContainsFunc(groups, isSwamped) {
 		c.refuse(errBusy)
 		return
 	}

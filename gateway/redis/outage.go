@@ -66,8 +66,8 @@ func (o outage) reportedMaster(group int) int {
 
 // dialledMasters gives each group's master in CLUSTER SLOTS. Some clients do not start unless they can connect to every
 // master. So while other groups serve, one that is down gets a node that runs. If it has none, it is lent a follower of
-// another group, whose address refuses commands for several groups: a leader's would answer, and hide the missing group.
-// That follower is lent, or else lent is -1.
+// another group, whose address refuses commands for several groups: a leader's would answer, and hide the
+// missing group. That follower is lent, or else lent is -1.
 func (o outage) dialledMasters() (masters []int, lent int) {
 	lent = -1
 	r := o.router

@@ -54,7 +54,8 @@ type Router struct {
 
 // NewRouter makes a host's router. Its gateways announce their leaders in table, and route by it.
 func NewRouter(net netio.Net, c *deploy.Cluster, table *hints.Table, codec *Codec) *Router {
-	return &Router{Clients: quota.NewClients(0, 0), net: net, cluster: c, hints: table, codec: codec, relays: map[int]*relay{},
+	return &Router{Clients: quota.NewClients(0, 0), net: net, cluster: c, hints: table, codec: codec,
+		relays:   map[int]*relay{},
 		gateways: make([]*Gateway, c.Groups), members: make([]*member, len(c.Nodes)+len(c.Hosts))}
 }
 

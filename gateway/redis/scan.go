@@ -85,7 +85,8 @@ func rewritePage(reply *encoder, pattern []byte) {
 	}
 }
 
-// rewriteCursor turns the reply at a node's address into that at a host's, where a group is followed by the next of its home.
+// rewriteCursor turns the reply at a node's address into that at a host's.
+// There, a group is followed by the next of its home.
 func (r *Router) rewriteCursor(reply *encoder, group int) {
 	const start = len("*2\r\n")
 	n, digits, o := header(reply.b, start, '$')

@@ -39,8 +39,9 @@ func (r *Router) front(node int, byHost bool) *member {
 
 // fronts gives the address of each group's master in a map, given those nodes.
 //
-// A host's address stands for all its home groups, and a node's for its own. So that each group is stood for once, either
-// a host is in the map and its home groups all have hosts' addresses, or it is not and they all have nodes'.
+// A host's address stands for all its home groups, and a node's for its own. So that each group is stood for
+// once, either a host is in the map and its home groups all have hosts' addresses, or it is not and
+// they all have nodes'.
 func (r *Router) fronts(masters []int, byHost bool) []*member {
 	hosts := r.cluster.Hosts
 	named := make([]bool, len(hosts))
@@ -222,7 +223,8 @@ func (c *conn) nodes(e *encoder) {
 		if c.atHost && !c.isLibrary {
 			// redis-cli --cluster asks every address that is listed, and a node's would show it another map.
 			master := s.servers[0].member
-			s.servers = slices.DeleteFunc(s.servers, func(m server) bool { return m.member != master && m.member != self })
+			isOther := func(m server) bool { return m.member != master && m.member != self }
+			s.servers = slices.DeleteFunc(s.servers, isOther)
 		}
 		for i := range s.servers {
 			text = s.appendLine(text, i, self)
