@@ -50,9 +50,9 @@ type nodeCode struct {
 
 // codeOf finds the nodes' code in a design that has been lowered from v.
 func (v Version) codeOf(d *ir.Design) (*nodeCode, error) {
-	placed, err := layout.OfModel(d, v.Project.Settings)
-	if err != nil {
-		return nil, err
+	placed := layout.OfAnyModel(d, v.Project.Settings)
+	if placed == nil {
+		return nil, fmt.Errorf("the settings do not describe the nodes of %s", d.Name)
 	}
 	code := &nodeCode{Design: d}
 	var initial []*ir.Expr
@@ -61,14 +61,14 @@ func (v Version) codeOf(d *ir.Design) (*nodeCode, error) {
 		if ids, known := code.evaluate(role.Processes[0].IDs); known {
 			code.nodes += ids.Len() - 1
 		}
-		for _, held := range placed.Vars(role) {
-			initial = append(initial, held.Init)
-		}
 		for _, p := range role.Processes {
 			for _, step := range p.Steps {
 				code.addStatements(step.Body)
 			}
 		}
+	}
+	for _, v := range ir.Mentions(code.steps...) {
+		initial = append(initial, v.Init)
 	}
 	code.addConstants(map[*ir.Def]bool{}, slices.Concat(code.steps, initial)...)
 	return code, nil

@@ -13,6 +13,9 @@ import (
 	"instep/runtime/schema"
 )
 
+// inMixedModel is a definition that a design may have. It is made TRUE, so that properties can allow for what old nodes did.
+const inMixedModel = "InMixedModel"
+
 // model is the mixed model of one configuration, and the two versions that it is made of.
 type model struct {
 	mixed *ir.Design
@@ -44,6 +47,11 @@ func (s *survey) load(c project.Check) (*model, error) {
 	history, err := migrate.Load(owner, settings)
 	if err != nil {
 		return nil, err
+	}
+	for _, d := range now.Design.Defs {
+		if d.Name == inMixedModel && len(d.Params) == 0 {
+			d.Body = &ir.Expr{Op: ir.OpBool, Pos: d.Pos, Int: 1}
+		}
 	}
 	m := &model{}
 	for side, d := range []*ir.Design{before.Design, now.Design} {

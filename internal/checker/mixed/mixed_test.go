@@ -24,13 +24,14 @@ func must(t *testing.T, err error) {
 // version is testdata/mirror with more settings, and with some pairs of texts replaced. It must pass its own check.
 func version(t *testing.T, settings string, replacements ...string) mixed.Version {
 	t.Helper()
-	return versionOf(t, "mirror", settings, replacements...)
+	return versionOf(t, "testdata/mirror", settings, replacements...)
 }
 
 func versionOf(t *testing.T, design, settings string, replacements ...string) mixed.Version {
 	t.Helper()
 	dir := t.TempDir()
-	must(t, os.CopyFS(dir, os.DirFS("testdata/"+design)))
+	must(t, os.CopyFS(dir, os.DirFS(design)))
+	design = filepath.Base(design)
 	for name, added := range map[string]string{design + ".tla": "", design + ".cfg": "", "instep.toml": settings} {
 		text, err := os.ReadFile(filepath.Join(dir, name))
 		must(t, err)
@@ -72,6 +73,13 @@ func TestMixedModels(t *testing.T) {
 		{
 			name: "a field that old nodes would have to keep", settings: origin, found: "invariant LastIsTheCopy",
 			edits: append([]string{"last[2].sum = total[2]", "total[2] > 0 => last[2].origin = 1"}, withOrigin...),
+		},
+		{
+			name: "a property that allows for old nodes",
+			edits: []string{
+				"self = 1 /\\", "self = 1 /\\ total < 1 /\\",
+				"CopyIsNotAhead ==", `InMixedModel == FALSE  CopyIsNotAhead == (InMixedModel \/ total[1] <= 1) /\`,
+			},
 		},
 		{name: "other units on the disk", settings: cents, edits: inCents},
 		{name: "other units without a migration", edits: inCents, found: "invariant CopyIsNotAhead", stopHelps: true},
@@ -169,8 +177,8 @@ func TestChangedConstantsAreJudged(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			next := versionOf(t, "quota", "", slices.Concat(test.edits, test.both)...)
-			requireVerdict(t, versionOf(t, "quota", "", test.both...), next, test.want, test.said)
+			next := versionOf(t, "testdata/quota", "", slices.Concat(test.edits, test.both)...)
+			requireVerdict(t, versionOf(t, "testdata/quota", "", test.both...), next, test.want, test.said)
 		})
 	}
 }
@@ -202,4 +210,27 @@ func TestEveryConfigurationMustBeJudged(t *testing.T) {
 	requireVerdict(t, old, withCheck("", ""), explore.OK, "")
 	wrapped := withCheck("More.tla", "---- MODULE More ----\nEXTENDS mirror\n====")
 	requireVerdict(t, old, wrapped, explore.Incomplete, "more.cfg gives no model of both versions")
+}
+
+func TestDurablePlainProcessesAreJudgedInAFullStop(t *testing.T) {
+	const commit = "../../../designs/commit"
+	for name, test := range map[string]struct {
+		edits []string
+		want  explore.Verdict
+	}{
+		"the same meaning":   {[]string{"await prepared = Store;", "await Store = prepared;"}, explore.OK},
+		"words that swap":    {[]string{`m.says = "yes"`, `m.says = "no"`, `"yes" ELSE "no"`, `"no" ELSE "yes"`}, explore.Invariant},
+		"another first word": {[]string{`"working"`, `"busy"`}, explore.Incomplete},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			old, next := versionOf(t, commit, ""), versionOf(t, commit, "", test.edits...)
+			if r := upgrade(t, old, next, true); r.Verdict != test.want {
+				t.Errorf("the check gives %s", r.Result)
+			}
+			if r := upgrade(t, old, next, false); r.Verdict != explore.Incomplete {
+				t.Errorf("host by host, the check gives %s", r.Result)
+			}
+		})
+	}
 }

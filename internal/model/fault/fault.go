@@ -87,7 +87,8 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 	if err != nil {
 		return nil, err
 	}
-	if bounds.Faults == 0 && opts.Kills > 0 {
+	resumes := opts.Outgoing.resumes(d, settings) && bounds.Faults == 0
+	if bounds.Faults == 0 && opts.Kills > 0 && !isPlain(d) {
 		bounds.Kills = opts.Kills
 		bounds.Faults = opts.Kills
 	}
@@ -95,7 +96,7 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 	if !addsSteps && !mayHaveResources(d, settings) {
 		return d, nil
 	}
-	if i := slices.IndexFunc(d.Processes, func(p *ir.Process) bool { return p.Placed }); i >= 0 && addsSteps {
+	if i := slices.IndexFunc(d.Processes, func(p *ir.Process) bool { return p.Placed }); i >= 0 && addsSteps && !resumes {
 		return nil, diag.Errorf(d.Processes[i].Pos, "%s is a plain process, and the model of faults, splits, urgent steps and upgrades is for archetype instances", d.Processes[i].Name).
 			Notef(diag.Pos{}, "its node stays down after a failure or, with durable = true in %s, goes on as if nothing had happened", project.FileName)
 	}
@@ -110,7 +111,7 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 		}
 	}
 	if addsSteps {
-		m.layout, err = layout.OfModel(m.Design, settings)
+		m.layout, err = layoutOf(m.Design, settings)
 		if err != nil {
 			return nil, err
 		}

@@ -38,6 +38,45 @@ type Outgoing struct {
 	Stop bool
 }
 
+// resumes reports whether the change is a full stop of durable plain processes, which go on as if nothing had happened.
+func (out *Outgoing) resumes(d *ir.Design, settings project.Settings) bool {
+	return out != nil && out.Stop && out.Settings.Durable && settings.Durable && isPlain(out.Design) && isPlain(d)
+}
+
+// isPlain reports whether all the nodes of d are plain processes.
+func isPlain(d *ir.Design) bool {
+	return slices.ContainsFunc(d.Processes, func(p *ir.Process) bool { return p.Placed }) &&
+		!slices.ContainsFunc(d.Processes, func(p *ir.Process) bool { return p.Archetype != "" })
+}
+
+// layoutOf allows plain processes the globals that they share in a model.
+func layoutOf(d *ir.Design, settings project.Settings) (*layout.Layout, error) {
+	if l := layout.OfAnyModel(d, settings); l != nil && isPlain(d) {
+		return l, nil
+	}
+	return layout.OfModel(d, settings)
+}
+
+// requireSameState refuses plain processes whose versions hold their state differently,
+// since their model does not say which node has which part of a global.
+func (m *model) requireSameState() error {
+	x := m.mixing
+	if !isPlain(m.Design) {
+		return nil
+	} else if len(x.Route.Stages) > 0 {
+		return diag.Errorf(m.Processes[0].Pos, "a migration of plain processes has no model")
+	}
+	for _, v := range m.Vars {
+		i := slices.IndexFunc(x.Design.Vars, func(old *ir.Var) bool { return x.cloner.vars[old] == v })
+		isAdded := i < 0 && v.Process != nil
+		if v != x.version && v != m.PC && !isAdded && (i < 0 || x.Design.Vars[i].Short != v.Short ||
+			slices.Contains(x.copies, v) || !m.sameValue(x.Design.Vars[i].Init, v.Init)) {
+			return diag.Errorf(v.Pos, "plain processes have no model of a change to %s or its initial value", v.Short)
+		}
+	}
+	return nil
+}
+
 const oldVersion, newVersion = "old", "new"
 
 // mixing is what a model knows of the version that it replaces.
@@ -57,12 +96,12 @@ func (m *model) isOld(id *ir.Expr) *ir.Expr {
 
 // mixIn gives the model the variables and steps of the outgoing version.
 func (m *model) mixIn(out *Outgoing, settings project.Settings) error {
-	own, err := layout.OfModel(m.Design, settings)
+	own, err := layoutOf(m.Design, settings)
 	if err != nil {
 		return err
 	}
 	x := &mixing{Outgoing: out, cloner: newCloner(), mirrors: map[*ir.Var]*ir.Var{}}
-	x.layout, err = layout.OfModel(out.Design, out.Settings)
+	x.layout, err = layoutOf(out.Design, out.Settings)
 	if err != nil {
 		return err
 	}
@@ -80,6 +119,9 @@ func (m *model) mixIn(out *Outgoing, settings project.Settings) error {
 		}
 	}
 	m.pairVariables(own)
+	if err := m.requireSameState(); err != nil {
+		return err
+	}
 	for _, old := range pairs {
 		m.mixSteps(old, x.cloner.procs[old], own)
 	}

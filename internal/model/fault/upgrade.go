@@ -185,7 +185,9 @@ func (m *model) upgradeOf(nodes []*node, meanwhile stmts) stmts {
 		for _, id := range n.ids {
 			body = append(body, slot{m.mixing.version, id}.set(str(newVersion)))
 		}
-		body = append(body, m.restart(upgrade, n)...)
+		if !isPlain(m.Design) {
+			body = append(body, m.restart(upgrade, n)...)
+		}
 	}
 	return body
 }
@@ -219,7 +221,9 @@ func (m *model) emptyLinks() stmts {
 // waitForTheStop asks a property about messages or volatile variables only of new nodes, since a full stop keeps neither.
 func (m *model) waitForTheStop() {
 	links := m.links()
-	discarded := func(v *ir.Var) bool { return slices.Contains(links, v) || !survives(v) && isState(m.layout, v) }
+	discarded := func(v *ir.Var) bool {
+		return slices.Contains(links, v) || !survives(v) && isState(m.layout, v) && !isPlain(m.Design)
+	}
 	excuse := func(e *ir.Expr) *ir.Expr {
 		if !slices.ContainsFunc(ir.Mentions(e), discarded) {
 			return e
