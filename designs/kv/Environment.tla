@@ -1,7 +1,7 @@
 ---------------------------- MODULE Environment -----------------------------
 (* Only for the model: the steps of the clients, the network, time and the   *)
 (* operator. kv.tla declares their variables, and the processes that call them. *)
-EXTENDS Workload, Plots
+EXTENDS Workload, Plots, Lulls
 
 (* How an old message may come again. A refusal promises nothing, and a vote for another boot must be ignored. *)
 Variants(m) ==
@@ -12,7 +12,7 @@ Variants(m) ==
 (*
 --mpcal Environment {
     macro Submit() {
-        await issued < Requests /\ Len(owed) < Pipeline;
+        await Stormy /\ issued < Requests /\ Len(owed) < Pipeline;
         with (n \in IF node = 0 THEN Targets ELSE {node}, kind \in Menu(self, issued + 1),
               request \in RequestsOf(kind, self, issued, session),
               id = IF node = 0 THEN <<10000 * self + issued, 0>> ELSE session.next) {
@@ -137,39 +137,18 @@ Variants(m) ==
         beatTimer := 1;
     }
 
-    \* In a lull nothing is lost, fails or is asked, and no timer fires but the beat.
-    macro BeginLull() {
-        await Lull > 0 /\ Newest # {} /\ Len(chosen) % 8 = 7;
-        weather.lull := Lull;
-        apart := {};
-        settleTimer := 0;
-        patienceTimer := 0;
-        beatTimer := 1;
-    }
-
-    \* DropWrite reads a timer, so it cannot be urgent, and a walk may put it off for ever. A real node does not.
-    macro PassLull() {
-        await ~LostWritesWait;
-        weather.lull := weather.lull - 1;
-        if (weather.lull > 0) { beatTimer := 1; } else { electionTimer := 1; };
-    }
-
     \* Timers that can always fire keep a random walk in one long election. So in a
     \* simulation they gain their budgets here, whenever no message can be delivered.
     macro Tick() {
-        await Ticks /\ Silent /\ (beatTimer = 0 \/ Beaters = {});
-        if (~Stormy) { PassLull(); }
-        else {
-            await electionTimer = 0;
-            either { Elect(); } or { Depose(); } or { Mend(); } or { BeginLull(); }
-            or { await Leaders # {}; beatTimer := 1; }
-            or { await monitor.pending # <<>>; patienceTimer := 1; }
-            or { await Newest # {}; regroupings := 1; };
-        };
+        await Ticks /\ Stormy /\ Silent /\ (beatTimer = 0 \/ Beaters = {}) /\ electionTimer = 0;
+        either { Elect(); } or { Depose(); } or { Mend(); }
+        or { await Leaders # {}; beatTimer := 1; }
+        or { await monitor.pending # <<>>; patienceTimer := 1; }
+        or { await Newest # {}; regroupings := 1; };
     }
 
     macro GiveOrder() {
-        await MayOrder(Len(ordered) + 1);
+        await Stormy /\ MayOrder(Len(ordered) + 1);
         with (op \in Orders, n \in IF op \in Advice THEN Leaders ELSE Node,
               to \in IF op \in Advice THEN Named(Node) ELSE IF op = "limit" THEN 0..Level ELSE {0}) {
             await op = "drain" => \A i \in DOMAIN ordered : ordered[i] # "drain";

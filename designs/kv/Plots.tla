@@ -193,7 +193,13 @@ WipedDuringARestore == Plot(<<
     Unheard({3}, Calmly(Scene({3}, {}, 0, {3}, 1, <<>>, <<>>))),
     Beating({2}, 1)>>)
 
-CornerPlots == {OneIsNamed, ResignsWithReads}
+(* A deposed leader's log is longer than its successor's. *)
+LoserHasMore == Plot(<<
+    Interlude({3}, {1}, 1),
+    Calmly(Scene({1}, {}, 0, {}, 1, <<"incr", "incr">>, <<>>)),
+    Interlude({1}, {2}, 1)>>)
+
+CornerPlots == {OneIsNamed, ResignsWithReads, LoserHasMore}
 HollowPlots == {HollowNodeSuspects, LoserFallsBehind, WipedDuringARestore}
 RestPlots == {FallsIdle}
 LatePlots == {HollowHeir, SnapshotIsOrphaned, DebtorFallsBehind, ResentLate, SnapshotSentLate, LeadInTurn, RunsAgain}

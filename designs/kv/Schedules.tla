@@ -5,13 +5,16 @@ EXTENDS Workload
 CONSTANTS Replicas, Node, Majority, Leaders
 VARIABLES links, pulseLinks, clients, operator, boots, electionTimer, beatTimer,
           apart, weather, plot, script, faultsBefore, issued, owed, node, monitor, chosen, answered,
-          term, log, commit, served, applied, ids, role, serving, sure, cursor, writes, blank, sweep, restore, saved, added, resting, level
+          term, log, commit, served, applied, ids, role, serving, sure, cursor, writes, blank, sweep, restore, saved, added, resting, level,
+          draining
 
+Stormy == weather.lull = NoLull
 Unparted(from, to) == (from \in apart) = (to \in apart)
 Silent == \A n \in Node : \A lane \in DOMAIN links[n] \cup DOMAIN pulseLinks[n] : ~Unparted(lane[1], n)
 Serving == {n \in Node : serving[n]}
 AppliedAt(n) == applied[n]
-Beaters == {n \in Leaders : ~resting[n]}
+Resting == {n \in Node : resting[n]}
+Beaters == Leaders \ Resting
 Newest == {n \in Leaders : \A p \in Node : term[p] <= term[n]}   \* the leader that nobody has deposed, if any
 Minorities == {nodes \in SUBSET Node : Cardinality(nodes) < Majority}
 OneNode == {{n} : n \in Node}
@@ -35,39 +38,57 @@ Unhurried == Lockstep \ {"DropRead"}
 (*********************************** Walks ***********************************)
 
 (* A random walk would spend its faults and requests before anything is committed. *)
-Stormy == weather.lull = 0
 PacedFaults(n) == Stormy /\ 2 * FaultsSoFar < Len(chosen)
 FrequentFaults(n) == Stormy /\ FaultsSoFar <= 2 * Len(chosen)
-PacedMenu(c, i) == IF Stormy /\ (AtRest \/ Cardinality(DOMAIN monitor.pending) < 5) THEN Choices ELSE {}
+PacedMenu(c, i) == IF AtRest \/ Cardinality(DOMAIN monitor.pending) < 5 THEN Choices ELSE {}
 (* A restore, and then writes. *)
 MovingMenu(c, i) ==
     LET store == StoreAt(chosen, Len(chosen))
     IN IF store.run = "" /\ DOMAIN store.data = {} THEN {"claim"}
        ELSE IF store.loading THEN {"restore"} ELSE {"write", "once"}
 PacedHangUps == Len(chosen) % 4 = 0
-PacedOrders(i) == Stormy /\ 4 * i < Len(chosen)
+PacedOrders(i) == 4 * i < Len(chosen)
 LikelyNodes == IF Serving = {} THEN {} ELSE Serving \cup {1 + (Len(chosen) % Replicas)}
 ServingOrOutdated == LikelyNodes \cup {n \in Node : role[n] = "outdated"}
 RecentTickets == LET count == Ticket(StoreAt(chosen, Len(chosen))) IN {t \in count - 2..count + 1 : t >= 0}
 
 (* A constraint on steps: a node that is cut off neither resigns nor runs for election, so it falls further behind. *)
-OnlyTheMajorityTimesOut == electionTimer' < electionTimer => \A n \in apart : role'[n] = role[n]
+OnlyTheMajorityTimesOut == (Stormy /\ electionTimer' < electionTimer) => \A n \in apart : role'[n] = role[n]
 
 LostWritesWait ==
     \E n \in Node : /\ ~serving[n] /\ writes[n] # <<>> /\ applied[n] \in 0..commit[n] - 1
                     /\ LogAt(log[n], applied[n] + 1).term > served[n]
 
-(* A lull ends with a leader that serves and owes nothing, and with every node sure and up to date. *)
-(* The exception is a group in which most disks are empty, which waits for the operator.                *)
-LullsHeal ==
-    [][(weather.lull = 1 /\ Cardinality({p \in Node : blank[p]}) < Majority) => \A n \in Newest :
-        /\ serving[n] /\ \A c \in ClientIds : node[c] = n => owed[c] = <<>>
-        /\ \A p \in Node : sure[p] /\ applied[p] = LogLast(log[n])]_(weather.lull)
-
 (* A group that starts with most of its disks empty. It waits until the operator vouches for one. *)
 MostlyBlank(nodes) == [n \in nodes |-> [state |-> IF n = 1 THEN "founded" ELSE "blank", armed |-> FALSE]]
 FirstOrder(i) == i = 1
 TwoOrders(i) == i <= 2
+
+(*********************************** Lulls ***********************************)
+
+PacedLulls == Silent /\ Len(chosen) % 8 = 7
+SomeNodeIsHollow == \E n \in Node : applied[n] < 0
+InStorms(n) == Stormy
+StepsSoFar == TLCGet("level")
+
+(* Nodes that answer each other for ever would put off the next timer, and with it the verdict. *)
+NodesFallIdle == Stormy \/ Now - weather.lull.since < 400
+
+(* These nodes must elect a leader. One that drains is about to stop, and most disks being empty needs the operator. *)
+CanElect(nodes) ==
+    \/ Cardinality({n \in nodes : sure[n] /\ ~draining[n]}) >= Majority
+    \/ nodes = Node /\ Cardinality({n \in Node : blank[n]}) < Majority /\ \A n \in Node : ~draining[n]
+
+Leaderless == Beaters \subseteq apart
+NextInTurn ==
+    LET Wait(n) == (n - weather.lull.turn - 1) % Replicas
+    IN CHOOSE n \in Node \ apart : \A p \in Node \ apart : Wait(n) <= Wait(p)
+
+(* A leader serves and owes nothing, and every node that it can reach is sure and up to date. *)
+Healed ==
+    \E n \in Serving \ apart :
+        /\ \A c \in ClientIds : node[c] = n => owed[c] = <<>>
+        /\ \A p \in Node \ apart : sure[p] /\ term[p] = term[n] /\ applied[p] = LogLast(log[n])
 
 (********************************** One node *********************************)
 
@@ -82,6 +103,16 @@ CrossingMenu(c, i) == IF c = 101 THEN Choices ELSE IF i = 1 THEN {"set"} ELSE {}
 Gathering == {"start", "Stand", "Lead", "Open", "Submit", "Replicate", "Commit", "Probe", "Answer", "AnswerLater", "Collect", "Broken"}
 
 BeforeApplying(n) == clients[n].requests = {} /\ Len(writes[n]) = Requests /\ Len(chosen) = 2 /\ LogLast(log[n]) = 2
+
+(* Three requests in all, on one connection or two. The node may be killed when they are committed and none is applied. *)
+Asks == issued[101] + issued[102]
+OrderMenu(c, i) ==
+    IF Asks = 3 \/ (c = 102 /\ issued[101] # 2) THEN {} ELSE {"ordered", "get"} \cup (IF Asks = 1 THEN {"added"} ELSE {})
+BeforeAnyIsApplied(n) == clients[n].requests = {} /\ applied[n] = 1 /\ Len(chosen) > 1 /\ Len(chosen) = LogLast(log[n])
+(* Constraints on steps: a batch leaves no request in the port, or only a few. *)
+LeavesAtMost(left) == \A n \in Node : clients[n].requests \ clients'[n].requests # {} => Cardinality(clients'[n].requests) <= left
+OneBatch == LeavesAtMost(0)
+LongBatches == LeavesAtMost(4)
 
 (* Any first value, any command, and that command again if it has an id. *)
 CommandMenu(c, i) == <<{"begin"}, {"any", "any once", "stray"}, {"retry", "reuse"}>>[i]
@@ -107,8 +138,8 @@ PlottedTargets == {Head(plot).asked}
 Calm ==
     /\ Silent /\ beatTimer = 0 /\ (Head(plot).fails = {} \/ FaultsSoFar > faultsBefore)
     /\ \A n \in Node : UnflushedSteps(n) = 0 /\ clients[n].requests = {}
-PlottedFaults(n) == n \in Head(plot).fails /\ FaultsSoFar = faultsBefore
-PlottedCandidates == \A n \in Node : role[n] = "hopeful" => n \in Head(plot).runs
+PlottedFaults(n) == Stormy /\ n \in Head(plot).fails /\ FaultsSoFar = faultsBefore
+PlottedCandidates == Stormy => \A n \in Node : role[n] = "hopeful" => n \in Head(plot).runs
 
 (*********************************** Goals ***********************************)
 
@@ -130,6 +161,15 @@ Coalesced ==
 Preserved == \E n \in Node : saved[n] # <<>> /\ added[n] # <<>>
 ThirdPage == \E s \in DOMAIN sweep : sweep[s].op = "backup" /\ sweep[s].id[2] = 2
 Restored == \E n \in Node : restore[n].loaded > 0 /\ ~restore[n].loading
+(* An entry with a large value between small ones, and a follower that has run a long entry. *)
+MixedSizes ==
+    \E at \in DOMAIN chosen :
+        LET commands == CommandsOf(chosen[at].entry)
+            IsLarge(c) == \E j \in DOMAIN c.args : Len(c.args[j]) > Len(Large)
+        IN Len(commands) = 3 /\ \A i \in 1..3 : IsLarge(commands[i]) = (i = 2)
+FollowerRanBatch == \E n \in Node \ Leaders : applied[n] > 0 /\ Len(CommandsOf(chosen[applied[n]].entry)) > 4
+(* A lull in which the nodes that are left had to elect a leader. *)
+Succeeded == ~Stormy /\ apart # {} /\ weather.lull.timeouts < LullRounds * Cardinality(Node \ apart) /\ Healed
 IdForgotten == \E n \in Node : LogBase(ids[n]) > 0
 TookOver == \E n \in Node : role[n] = "follower" /\ role'[n] = "candidate"
 (* A step that ends a leader's rest after a write. *)

@@ -24,8 +24,12 @@ Suspicions == 0      \* how often the failure detector may suspect each node
 Rests == 0           \* how often a leader may find its group idle
 Ticks == FALSE       \* whether the budgets of timers and regroupings are refilled
 Copies == 0          \* old messages that the network may hold, to deliver them again
-Lull == 0            \* beats after which a group that is left in peace must have healed; 0 for no lulls
-Weathers == {[copies |-> {}, lull |-> 0]}
+MayLull == FALSE     \* whether a lull may begin now; see Lulls.tla
+LullBeats == 6       \* within which a leader must have healed its group,
+LullRounds == 3      \* and how often each node may time out before there is one
+Now == 0             \* in a walk, the number of its step
+NoLull == [turn |-> 0, beats |-> 0, timeouts |-> 0, since |-> 0]
+Weathers == {[copies |-> {}, lull |-> NoLull]}
 Plots == {<<>>}
 
 ClientIds == 101..100 + Clients
@@ -67,6 +71,22 @@ MarkedWrites(mark) ==
     Each({"set", "incrby"}, {"k", "b"} \X {mark}) \cup Each({"mset"}, {<<"k", mark, "b", mark, "c", mark>>})
     \cup Each({"del"}, {<<"k">>, <<"b", "c">>}) \cup Each({"setif"}, {<<"c", mark, "nx", "", "get">>})
 
+RECURSIVE Padding(_)
+Padding(bits) == IF bits = 0 THEN "." ELSE LET half == Padding(bits - 1) IN half \o half
+Large == Padding(13)  \* with a mark before it, this is over BulkyBytes
+(* Whichever size a design tests, up to the gateway's limits, has one of these on each side. *)
+Paddings == {"", Padding(7), Padding(10), Large, Padding(16), Padding(18), SubSeq(Padding(20), 1, 1048000)}
+LongKey == Padding(14)
+
+(* Each way to store a value, and the other writes. Any two on one key give different results in their two orders. *)
+Storing(key, value) ==
+    {Request("set", <<key, value>>), Request("setif", <<key, value, "", "", "get">>), Request("mset", <<"b", value, key, value>>)}
+Updating(key, mark) ==
+    Each({"incrby", "decrby"}, {<<key, mark>>}) \cup Each({"del"}, {<<key>>, <<"b", key>>})
+    \cup Each({"setif"}, {<<key, mark, "nx", "", "">>, <<key, mark, "xx", "", "">>})
+SizedWrites == [i \in 0..2 |-> UNION {Storing("k", ToString(i) \o p) : p \in Paddings}]
+SizedSets == [i \in 0..2 |-> Each({"set"}, {"k", "b", LongKey} \X {ToString(i + 3) \o p : p \in Paddings})]
+
 (* The steps of a restore of three pairs, and of a rival. *)
 RestoreSteps ==
     Each({"restore"}, {<<"claim", "a">>, <<"load", "a", "0", "k", "5", "c", "6">>, <<"load", "a", "2", "k", "7">>,
@@ -100,6 +120,11 @@ RequestsOf(kind, client, i, session) ==
          [] kind = "read"   -> {Request("mget", <<"k", "b", "c">>)}
          [] kind = "write"  -> MarkedWrites(mark)
          [] kind = "stray"  -> StrayWrites
+         [] kind = "ordered" -> Updating("k", mark) \cup UNION {Storing("k", v) \cup Each({"set"}, {<<"b", v>>})
+                                    \cup Once({Request("set", <<"k", v>>)}) : v \in {mark, mark \o Large}}
+         [] kind = "sized"  -> SizedWrites[i % 3]
+         [] kind = "sized set" -> SizedSets[i % 3]
+         [] kind = "update" -> Updating("k", mark) \cup Updating(LongKey, mark)
          [] kind = "added"  -> AddedWrites
          [] kind = "begin"  -> EveryBeginning
          [] kind = "any"    -> EveryRead \cup EveryWrite

@@ -1,5 +1,7 @@
 package storeplant
 
+import "slices"
+
 const (
 	ownCopy  = "own = IF Flushed(sent).term = term THEN Flushed(sent).index ELSE 0"
 	appended = "log := LogConcat(log, m.entries);"
@@ -8,7 +10,9 @@ const (
 )
 
 // All is every mistake that the store's tests must be able to find.
-var All = []Plant{
+var All = slices.Concat(assorted, overtaking, stalling)
+
+var assorted = []Plant{
 	// Commands, request ids and replies.
 	{
 		Name:   "incr-subtracts",
