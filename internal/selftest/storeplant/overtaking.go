@@ -47,6 +47,6 @@ var overtaking = []Plant{
 	{Name: "middling-write-overtakes", Edits: overtakes(`Weight(c) \in 512..4096`), Config: "sizes.cfg"},
 	{Name: "huge-write-overtakes", Edits: overtakes(`Weight(c) > 2 * BatchBytes`), Config: "sizes.cfg"},
 	{Name: "del-of-a-long-key-overtakes", Edits: overtakes(`c.op = "del" /\ Size(c.key) > 1024`), Config: "sizes.cfg"},
-	{Name: "write-overtakes-in-a-long-entry", Edits: overtakes(`Len(gathered) >= 7`), Config: "long.cfg"},
+	{Name: "write-overtakes-in-a-long-entry", Edits: overtakes(`Len(gathered) >= 7 /\ c.op # "set"`), Config: "long.cfg"},
 	{Name: "write-overtakes-three-sets", Edits: overtakes(`Len(words) >= 6`), Config: "sizes.cfg"},
 }
