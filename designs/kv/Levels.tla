@@ -24,8 +24,9 @@ LevelsFollowTheLog == \A n \in Node : applied[n] >= 0 => level[n] = LevelAt(appl
 (* What a node has applied and still holds can be read by a design that knows no more than its level. *)
 LogsNeedNoMore == \A n \in Node : \A i \in LogBase(log[n]) + 1..applied[n] : IsWithin(LogAt(log[n], i), level[n])
 
-(* A node applies no entry behind the one that enabled what it does not know. *)
-OldNodesStop == \A n \in Node : \A i \in LogBase(log[n]) + 1..applied[n] : LevelAt(i - 1) <= KnownTo(n)
+(* A node that was put back applies no entry behind the one that enabled what it does not know. This says nothing of *)
+(* the others: in the model of a reversal, they may still run a design that knows more than this one.               *)
+OldNodesStop == \A n \in PutBack : \A i \in LogBase(log[n]) + 1..applied[n] : LevelAt(i - 1) <= KnownTo(n)
 
 (* A leader goes by what each replica has told it since it began to lead. *)
 LevelsAreEarned ==
