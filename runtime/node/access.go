@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"instep/internal/engine/disk/record"
@@ -200,6 +201,10 @@ func (tx *Tx) Compose(b []byte) {
 
 // Send sends the body on a link. Call it once for each destination.
 func (tx *Tx) Send(res int, lane wire.Lane, to int) {
+	// No link carries such a message. Losing it would also hold up all that follow it on a reliable one.
+	if size := tx.body.to - tx.body.from; size > wire.MaxMessage && tx.node.resources[res].reliable {
+		panic(fmt.Errorf("a message of %d bytes is over the limit of %d MiB", size, wire.MaxMessage>>20))
+	}
 	tx.output(res, lane).To = to
 }
 

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"strings"
 	"testing"
 
 	"instep/runtime/node"
@@ -27,5 +28,18 @@ func TestReadingItsOwnFullLaneLetsAStepSendOnIt(t *testing.T) {
 	r.Deliver(nodetest.Net, self, wire.Held, node.Message{Body: "\x01"})
 	if r.turn(t, 0); sent != 2 {
 		t.Fatalf("sent %d messages", sent)
+	}
+}
+
+func TestAMessageThatAReliableLinkWouldLoseFailsItsStep(t *testing.T) {
+	r, _ := scriptedWith(func(d *node.Design) {
+		d.Schema.Resources[nodetest.Net].Kind = node.KindReliable
+	}, 1, func(tx *node.Tx) bool {
+		tx.Compose(append(tx.Body(), make([]byte, wire.MaxMessage+1)...))
+		tx.Send(nodetest.Net, node.Held, 0)
+		return true
+	})
+	if err := r.Run(0); err == nil || !strings.Contains(err.Error(), "over the limit of 64 MiB") {
+		t.Fatalf("got %v", err)
 	}
 }

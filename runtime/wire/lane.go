@@ -8,3 +8,6 @@ const (
 	Held Lane = iota
 	Early
 )
+
+// MaxMessage is the size of the largest message that a link carries.
+const MaxMessage = 64 << 20

@@ -29,7 +29,7 @@ const (
 	fullFrame    = 48 << 10
 	maxHandshake = 4 << 10
 	// MaxMessage is the size of the largest message. A larger one is dropped.
-	MaxMessage = 64 << 20
+	MaxMessage = wire.MaxMessage
 	maxFrame   = 2 * fullFrame
 )
 
