@@ -121,7 +121,17 @@ func TestPaxosChoosesOneValueWhileNodesRestart(t *testing.T) {
 		t.Errorf("the recording has %d restarts", v.Restarts)
 	}
 
-	must(t, os.RemoveAll(c.DataDir(c.Nodes[4].Host)))
+	// An acceptor with an old disk could break its promise.
+	data := c.DataDir(c.Nodes[4].Host)
+	instep(t, 0, "down", "--dir", c.Dir)
+	must(t, os.CopyFS(data+".old", os.DirFS(data)))
+	c.restart()
+	instep(t, 0, "down", "--dir", c.Dir)
+	must(t, os.RemoveAll(data))
+	must(t, os.Rename(data+".old", data))
+	c.refusesToStart("older than the host's last run")
+
+	must(t, os.RemoveAll(data))
 	c.restart()
 	c.awaitShown("diskLost", "false", "false", "false", "false", "true")
 	if promised := c.shown("promised"); promised[2] != "0" {

@@ -13,6 +13,7 @@ import (
 
 	"instep/gateway/jsonport"
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
 )
 
 // pass is what a client needs to connect.
@@ -131,6 +132,7 @@ func TestMachinesThatWereAwayOrAreNewGetTheCredentials(t *testing.T) {
 	must(t, err)
 	file.Dir = f.dirs[1]
 	must(t, errors.Join(os.RemoveAll(file.DataDir(1)), file.Save()))
+	must(t, machine.Machine{Cluster: file}.AcceptLoss(1))
 	background(t, f.command(1)...)
 	eventually(t, "a client trusted the new address", func() bool {
 		_, err := passIn(t, f.Dir).visit(file.Nodes[1].Client)

@@ -105,6 +105,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Its surviving mutants](store-mutants.md)
 - [Mistakes that its checks must find](planted-mistakes.md)
 - [Elections that end, and order within an entry](progress-and-order.md)
+- [A lost disk under a design that cannot tell](lost-disks.md)
 - [Failing over in milliseconds](failover.md)
 - [Overload, and snapshots under load](overload.md)
 - [The cursor of `SCAN`](scan.md)

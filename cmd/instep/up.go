@@ -54,7 +54,7 @@ type upCmd struct {
 	Disk     int64         `placeholder:"MIB" help:"Each process's disk budget (default: its share of the free space)."`
 	Check    *bool         `negatable:"" help:"Check the recording while the cluster runs (default: yes, or as the cluster has it)."`
 	Copy     *bool         `negatable:"" help:"Copy each process's log to another (default: yes, or as the cluster has it)."`
-	Revive   bool          `help:"Also restart failed nodes that keep nothing on disk."`
+	Revive   bool          `help:"Also restart failed nodes that keep nothing on disk, or have lost it."`
 	Timeout  time.Duration `default:"1m" help:"How long to wait for the groups to serve."`
 }
 

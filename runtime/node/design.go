@@ -58,6 +58,8 @@ type Settings struct {
 	Replies string
 	// Capacity is how many unread messages a reliable link holds from one node to another. 0 means 1024.
 	Capacity int
+	// Arms says that the design writes to this Boot, and so can tell an old disk from its latest.
+	Arms bool
 }
 
 // The kinds of schema.Resource that the runtime implements. Any other is Supplied.

@@ -47,7 +47,7 @@ func Embed(d *node.Design, dir string, id int, p Program) (*Embedded, error) {
 	s.callers = map[string]*caller{}
 	if err := s.open(context.Background(), nil); err != nil {
 		s.close()
-		return nil, err
+		return nil, s.explainLoss(err)
 	}
 	e := &Embedded{server: s, node: id}
 	go func() {

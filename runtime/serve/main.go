@@ -188,7 +188,7 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 	if err := s.open(ctx, o.routes); ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
 		return nil
 	} else if err != nil {
-		return err
+		return s.explainLoss(err)
 	}
 	go func() {
 		for signal := range signals {

@@ -169,6 +169,7 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	s.config.Needs = s.needs()
 	s.listenHost = listenHost(c, id)
 	if s.listenHost != "" {
 		s.config.Log.Info("the machine's own name resolves to a loopback address, so it listens on every address", "peer", c.Hosts[id].Peer)

@@ -113,6 +113,9 @@ func (g *generator) settings(r *types.Resource) goExpr {
 	if r.Settings.Replies != "" {
 		fields = append(fields, tree.Keyed("Replies", tree.String(r.Settings.Replies)))
 	}
+	if r.Arms {
+		fields = append(fields, tree.Keyed("Arms", tree.Bool(true)))
+	}
 	if r.Settings.Capacity < 0 {
 		bad("capacity cannot be negative")
 	} else if r.Settings.Capacity > 0 {

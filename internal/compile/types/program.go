@@ -58,6 +58,8 @@ type Resource struct {
 	Read, Write *Type
 	// Boxes are the literals k, in order, of a link that is read as net[<<id, k>>].
 	Boxes []*Expr
+	// Arms says that a step writes to this Boot.
+	Arms bool
 
 	declared bool
 }

@@ -335,6 +335,7 @@ func (c *checker) write(w *ir.Write, sc *scope) []*Stmt {
 		want = r.Write
 	case layout.Boot:
 		want = BoolType
+		r.Arms = true
 	}
 	if s.View.Access().Write == layout.NoWrite {
 		c.errorf(w.Pos, "%s is mapped via %s, which can only be read", w.View.Param, s.View)

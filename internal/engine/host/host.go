@@ -66,6 +66,8 @@ type Config struct {
 	Host    int
 	// Found says that the cluster is being created. It has no effect on a host that has run before.
 	Found bool
+	// Needs is what the nodes must find on the disk.
+	Needs wal.Need
 	Net   netio.Net
 	Disk  wal.Disk
 	// Copy, if set, takes the log off the machine.
@@ -206,7 +208,7 @@ func open(cfg Config) (*Host, []record.BootState, error) {
 		Options: wal.Options{Retain: cfg.Retain, KeepUnchecked: cfg.KeepUnchecked, Budget: cfg.DiskBudget,
 			Sharers: cfg.DiskSharers, MaxSegment: cfg.MaxSegment, FlushDelay: cfg.FlushDelay},
 		Disk: cfg.Disk, Copy: cfg.Copy, Identity: id, Generation: cfg.Cluster.Hosts[cfg.Host].Generation,
-		Schema: h.schema, Logger: h.Log, Wake: wake, Random: h.random.Uint64,
+		Schema: h.schema, Logger: h.Log, Wake: wake, Random: h.random.Uint64, Needs: cfg.Needs,
 	}, recovering{h})
 	h.log = log
 	return h, states, err

@@ -120,7 +120,7 @@ func (s *strike) forget(host int) error {
 
 // wipe empties a host's disk. The machine may or may not have been rebooted too.
 func (s *strike) wipe(host int) error {
-	err := os.RemoveAll(s.folder.DataDir(host))
+	err := errors.Join(os.RemoveAll(s.folder.DataDir(host)), s.folder.AcceptLoss(host))
 	if s.rand.IntN(2) == 0 {
 		err = errors.Join(err, s.forget(host))
 	}
@@ -160,7 +160,7 @@ func (s *strike) flip(host int) error {
 		return err
 	}
 	data[s.rand.IntN(len(bytes.TrimRight(data, "\x00")))] ^= 1 << s.rand.IntN(8)
-	return os.WriteFile(name, data, 0o600)
+	return errors.Join(os.WriteFile(name, data, 0o600), s.folder.AcceptLoss(host))
 }
 
 // end signals some hosts at once, and waits until they are gone.

@@ -26,7 +26,7 @@ type Options struct {
 	Tool string
 	// Check and Copy, if set, switch the checker and the copying of logs on or off. A host takes that at its next start.
 	Check, Copy *bool
-	// Revive restarts failed nodes that have nothing durable, while others run.
+	// Revive restarts failed nodes that have nothing durable, while others run, and hosts that have lost data.
 	Revive bool
 	// Timeout bounds the wait for the groups, after the build. 0 means a minute.
 	Timeout time.Duration
@@ -62,6 +62,13 @@ func Up(ctx context.Context, o Options) (*Folder, error) {
 	}
 	if err := f.refuseRevival(); err != nil && !o.Revive {
 		return nil, err
+	}
+	for _, h := range f.Hosts {
+		if o.Revive && !f.Running(h.ID) {
+			if err := f.AcceptLoss(h.ID); err != nil {
+				return nil, err
+			}
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(o.Timeout, time.Minute))
 	defer cancel()

@@ -48,6 +48,8 @@ type Config struct {
 	Copy Copy
 	// Wake is called, on another thread, when Poll has something to collect.
 	Wake func()
+	// Needs is what the nodes must find on the disk. Open refuses one that has less, and leaves its log as it is.
+	Needs Need
 	// Random gives 64 random bits.
 	Random func() uint64
 }

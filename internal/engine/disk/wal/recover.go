@@ -58,6 +58,9 @@ func Open(cfg Config, nodes Nodes) (*Log, []record.BootState, error) {
 		}
 	}
 	states := r.bootStates()
+	if err := r.checkNeeds(states); err != nil {
+		return nil, nil, err
+	}
 	if err := r.resume(); err != nil {
 		return nil, nil, errors.Join(r.check(err), r.closeFull())
 	}

@@ -73,6 +73,17 @@ func (m Machine) PrepareWitnesses() error {
 // Ticket is the file that lets a host found its nodes, once. It is in memory, so no backup can bring it back.
 func (m Machine) Ticket(host int) string { return m.Witness(host) + ".found" }
 
+// Consent is the file that lets a host start once although it has lost data that its design counts on.
+func (m Machine) Consent(host int) string { return m.Witness(host) + ".revive" }
+
+// AcceptLoss writes the host's Consent.
+func (m Machine) AcceptLoss(host int) error {
+	if err := m.PrepareWitnesses(); err != nil {
+		return err
+	}
+	return os.WriteFile(m.Consent(host), nil, 0o600)
+}
+
 // Found gives tickets to the hosts of a machine that has never run.
 func (m Machine) Found(machine string) error {
 	hosts := m.HostsOf(machine)

@@ -1,0 +1,37 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"instep/internal/engine/disk/record"
+)
+
+// Need is how much of their data a host's nodes must find, because they could not tell that it is gone.
+type Need struct {
+	// Data rules out an empty disk.
+	Data bool
+	// Latest rules out a disk that is known to have lost flushed steps: by damage, or by the witness.
+	Latest bool
+}
+
+// ErrLostData is the cause of Open's error for a disk that does not meet Config.Needs.
+var ErrLostData = errors.New("the design would go on as if nothing were lost")
+
+func (r *recovery) checkNeeds(states []record.BootState) error {
+	isEmpty := slices.Contains(states, record.Founded) || slices.Contains(states, record.Blank)
+	isDamaged := r.end == record.Damaged || r.end == record.Shortened ||
+		slices.ContainsFunc(r.rebuilt, func(n rebuilt) bool { return n.lost && n.begun })
+	switch {
+	case r.Needs.Data && isEmpty:
+		return fmt.Errorf("a node's data is missing, and %w", ErrLostData)
+	case !r.Needs.Latest || r.reader == nil:
+		return nil
+	case isDamaged:
+		return fmt.Errorf("the log is damaged, and %w", ErrLostData)
+	case r.seen != nil && !r.vouched:
+		return fmt.Errorf("the data folder is older than the host's last run, and %w", ErrLostData)
+	}
+	return nil
+}

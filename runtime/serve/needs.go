@@ -1,0 +1,38 @@
+package serve
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"instep/internal/engine/disk/wal"
+	"instep/runtime/node"
+	"instep/runtime/schema"
+)
+
+// needs is what the host's nodes must find on its disk. A design learns of an empty disk only by reading Boot,
+// and of an old one only if it also arms its witness. Any other would repeat or contradict what it has answered.
+func (s *server) needs() wal.Need {
+	design := s.config.Design.Schema
+	isDurable := false
+	for _, n := range s.config.Cluster.NodesOn(s.config.Host) {
+		vars := design.Roles[design.Nodes[n.Index].Role].Vars
+		isDurable = isDurable || slices.ContainsFunc(vars, func(v schema.Var) bool { return v.Durable })
+	}
+	hasConsent := os.Remove(s.machine.Consent(s.config.Host)) == nil
+	if !isDurable || hasConsent || s.config.Found {
+		return wal.Need{}
+	}
+	boot := slices.IndexFunc(design.Resources, func(r schema.Resource) bool { return r.Kind == node.KindBoot })
+	return wal.Need{Data: boot < 0, Latest: boot < 0 || !s.config.Design.Settings[boot].Arms}
+}
+
+// explainLoss adds the ways out to an error for unmet needs.
+func (s *server) explainLoss(err error) error {
+	if !errors.Is(err, wal.ErrLostData) {
+		return err
+	}
+	return fmt.Errorf("%w; bring the data back, or accept the loss with \"instep up --revive\" or by creating the file %s",
+		err, s.machine.Consent(s.config.Host))
+}
