@@ -11,12 +11,14 @@ import (
 	"strings"
 	"sync"
 
+	"instep/internal/checker/compiled"
 	"instep/internal/checker/coverage"
 	"instep/internal/checker/explore"
 	"instep/internal/checker/walk"
 	"instep/internal/front/diag"
 	"instep/internal/front/ir"
 	"instep/internal/front/lower"
+	"instep/internal/front/optimise"
 	"instep/internal/model/fault"
 	"instep/internal/model/plain"
 	"instep/internal/model/project"
@@ -144,7 +146,21 @@ func prepare(p *project.Project, c project.Check, lib []string, known *cache) (m
 		m.result = known.get(m.key)
 		m.cached = m.result != nil
 	}
+	if !m.cached {
+		auditRewriting(m.design, p.Settings)
+	}
 	return m
+}
+
+// auditRewriting makes the nodes' steps edit their variables as compiled code will, and compare each result with the design's.
+func auditRewriting(d *ir.Design, settings project.Settings) {
+	for _, p := range compiled.Processes(d, settings) {
+		for _, step := range p.Steps {
+			if audited := optimise.Step(step).Audited; audited != nil {
+				step.Body = audited
+			}
+		}
+	}
 }
 
 func all(ctx context.Context, p *project.Project, checks []project.Check, opts Options, known *cache) (*Report, error) {

@@ -12,3 +12,13 @@ func EditOf(op Op) (Edit, bool) {
 	edit, ok := edits[op]
 	return edit, ok
 }
+
+// Operator is the inverse of EditOf.
+func (e Edit) Operator() (Op, bool) {
+	for op, edit := range edits {
+		if edit == e {
+			return op, true
+		}
+	}
+	return 0, false
+}

@@ -159,6 +159,10 @@ const (
 	OpCompose    // Args[0] \cdot Args[1]
 )
 
+// OpAgrees is TRUE if Args[0], which package optimise has made, has the value of Args[1], which the design has written.
+// Otherwise it is an error. In replay it is TRUE too if Args[1] is beyond a limit of the evaluator.
+const OpAgrees Op = 160
+
 // Probes, which only the model checker's copy of a design has. Each is TRUE, and Int is its number.
 const (
 	OpProbe     Op = iota + 192 // is hit when it is evaluated

@@ -105,7 +105,7 @@ type Assign struct {
 	Own  bool
 	Path []*Expr // keys; a field is an OpString
 	// Value is the right-hand side as written. Edit and Args say the same as a change to the target.
-	// Value is nil in an edit that package optimise has made.
+	// Value is nil in an edit that package optimise has made for the generator.
 	Value *Expr
 	Edit  Edit
 	Args  []*Expr

@@ -14,7 +14,8 @@
 // the variables' values (schedule.go), and names that nothing uses any more are dropped.
 //
 // The generator and replay both run the result, since a recording has digests of edits.
-// Replay also runs Rewritten.Audited, so that it does not have to trust this package.
+// Replay and the model checker run it with comparisons to the step as written (audit.go), so
+// that they do not have to trust this package.
 package optimise
 
 import (
@@ -27,8 +28,8 @@ import (
 type Rewritten struct {
 	// Fast computes no value that it does not need.
 	Fast []ir.Stmt
-	// Audited is the step as it was written, but for its rewritten assignments. After each of
-	// those it asserts that the target has the value that was written. It is nil if there are none.
+	// Audited also computes each rewritten value as it was written, and fails if the two differ.
+	// It is nil if nothing was rewritten.
 	Audited []ir.Stmt
 }
 
@@ -38,42 +39,47 @@ const maxReductions = 10_000
 // Step rewrites a step. If it has nothing to gain, or an expression takes too much work, Fast is its very body.
 func Step(step *ir.Step) Rewritten { return withFuel(step, maxReductions) }
 
-func withFuel(step *ir.Step, fuel int) (result Rewritten) {
+func withFuel(step *ir.Step, fuel int) (forms Rewritten) {
 	defer func() {
 		if r := recover(); r == (outOfFuel{}) {
-			result = Rewritten{Fast: step.Body}
+			forms = Rewritten{Fast: step.Body}
 		} else if r != nil {
 			panic(r)
 		}
 	}()
-	audit := newRewriter(step, nil, fuel)
-	audited := audit.list(step.Body)
-	if !audit.changed {
+	run := func(goal goal, consumed map[*ir.Bound]bool) (body []ir.Stmt, changed bool) {
+		r := &rewriter{terms: newTerms(fuel), goal: goal, consumed: consumed}
+		r.schedule = newSchedule(r.terms)
+		r.declare(step.Process.Self)
+		body = r.list(step.Body)
+		return body, r.changed
+	}
+	consumed := map[*ir.Bound]bool{}
+	if _, changed := run(findConsumed, consumed); !changed {
 		return Rewritten{Fast: step.Body}
 	}
-	fast := newRewriter(step, audit.consumed, fuel).list(step.Body)
+	fast, _ := run(writeFast, consumed)
+	audited, _ := run(writeAudited, consumed)
 	return Rewritten{Fast: dropUnused(fast, map[*ir.Bound]bool{}), Audited: audited}
 }
+
+// goal is what one pass over a step is for.
+type goal uint8
+
+const (
+	findConsumed goal = iota
+	writeFast
+	writeAudited
+)
 
 // rewriter makes one pass over a step.
 type rewriter struct {
 	*terms
 	*schedule
-	auditing bool
-	changed  bool
+	goal    goal
+	changed bool
 	// consumed has the names of with statements whose values have gone into edits. Computing one would copy what is edited.
 	consumed map[*ir.Bound]bool
-}
-
-// newRewriter makes the audited form if consumed is nil, and finds those names meanwhile.
-func newRewriter(step *ir.Step, consumed map[*ir.Bound]bool, fuel int) *rewriter {
-	r := &rewriter{terms: newTerms(fuel), auditing: consumed == nil, consumed: consumed}
-	if r.auditing {
-		r.consumed = map[*ir.Bound]bool{}
-	}
-	r.schedule = newSchedule(r.terms)
-	r.declare(step.Process.Self)
-	return r
 }
 
 func (r *rewriter) list(body []ir.Stmt) []ir.Stmt {
@@ -90,7 +96,11 @@ func (r *rewriter) statement(s ir.Stmt) {
 	case *ir.Assign:
 		r.assignment(s)
 	case *ir.Let:
-		r.emit(&ir.Let{At: s.At, Name: s.Name, Value: r.operand(s.Value)})
+		let := &ir.Let{At: s.At, Name: s.Name, Value: r.operand(s.Value)}
+		if r.goal == writeAudited && ir.Reaches(s.Value, isInfinite) {
+			let = s // an infinite set cannot be compared
+		}
+		r.emit(let)
 		if value := r.pure(s.Value); value != nil {
 			r.values[s.Name] = value
 		}
@@ -145,37 +155,37 @@ func (r *rewriter) operand(e *ir.Expr) *ir.Expr {
 		bound, ok := name.(*ir.Bound)
 		return ok && r.consumed[bound]
 	}
-	if r.auditing || !slices.ContainsFunc(r.free(e), isConsumed) {
+	if r.goal == findConsumed || !slices.ContainsFunc(r.free(e), isConsumed) {
 		return e
 	}
 	pure := r.pure(e)
 	if pure == nil {
 		return e
 	}
-	return r.place(r.simplify(pure))
+	rewritten := r.place(r.simplify(pure))
+	if r.goal == writeAudited {
+		return apply(e.Pos, ir.OpCase, apply(e.Pos, ir.OpAgrees, rewritten, e), rewritten)
+	}
+	return rewritten
 }
 
 func (r *rewriter) assignment(s *ir.Assign) {
 	changes, ok := r.plan(s)
-	if !ok {
+	r.changed = r.changed || ok
+	switch {
+	case !ok:
 		kept := *s
 		kept.Path = mapAll(s.Path, r.operand)
 		kept.Args = mapAll(s.Args, r.operand)
+		if r.goal == writeAudited && !slices.Equal(kept.Args, s.Args) {
+			kept.Value = result(&kept)
+		}
 		r.emit(&kept)
-		return
-	}
-	r.changed = true
-	if !r.auditing {
+	case r.goal == writeAudited:
+		r.audit(s, changes)
+	default:
 		r.changes(s, changes)
-		return
 	}
-	written := &ir.Bound{Name: "written"}
-	r.emit(&ir.Let{At: s.At, Name: written, Value: apply(s.Pos, ir.OpTuple, s.Value)})
-	path := mapAll(s.Path, r.pure)
-	r.changes(s, changes)
-	r.begin()
-	now := index(variable(s), mapAll(path, r.place)...)
-	r.emit(&ir.Assert{At: s.At, Cond: apply(s.Pos, ir.OpEq, apply(s.Pos, ir.OpTuple, now), use(s.Pos, written))})
 }
 
 // plan gives the changes that an assignment comes to. It reports false if they are no better than the assignment.
@@ -196,7 +206,7 @@ func (r *rewriter) plan(s *ir.Assign) ([]change, bool) {
 	case len(d.changes) == 1 && d.changes[0].cond == nil && d.changes[0].loop == nil && d.changes[0].edit == s.Edit && len(d.changes[0].path) == len(path):
 		return nil, false
 	}
-	if r.auditing {
+	if r.goal == findConsumed {
 		for _, name := range r.opened {
 			r.consumed[name] = r.isCostly(name)
 		}
@@ -244,6 +254,9 @@ func (r *rewriter) changes(s *ir.Assign, all []change) {
 		edit := &ir.Assign{At: s.At, Var: s.Var, Own: s.Own, Edit: c.edit, Path: mapAll(c.path, operand), Args: mapAll(c.args, operand)}
 		if c.edit == ir.EditSet && (edit.Args[0].Op == ir.OpVar || edit.Args[0].Op == ir.OpOwn) {
 			edit.Edit = ir.EditCopy
+		}
+		if r.goal == writeAudited {
+			edit.Value = result(edit)
 		}
 		r.emit(edit)
 	}

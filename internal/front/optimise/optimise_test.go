@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"instep/internal/front/ir"
@@ -89,7 +90,7 @@ func TestTheAuditCatchesAWrongEdit(t *testing.T) {
 	wrong := *step
 	wrong.Body = optimise.Step(step).Audited
 	assignments(wrong.Body)[0].Args[1] = &ir.Expr{Op: ir.OpInt, Int: 3}
-	if _, err := run(t, design, &wrong, true); err == nil || !err.Assertion {
+	if _, err := run(t, design, &wrong, true); err == nil || !strings.Contains(err.Msg, "rewritten this wrongly") {
 		t.Errorf("the error is %v", err)
 	}
 }

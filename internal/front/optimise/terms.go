@@ -244,6 +244,9 @@ func (s substitution) in(e *ir.Expr) *ir.Expr {
 	if e == nil || isLiteral(e) || e.Op == ir.OpFlushed {
 		return e
 	}
+	if e.Op == ir.OpCase && e.Args[0].Op == ir.OpProbe {
+		return s.in(e.Args[1]) // the model checker's copy of a step must be rewritten as the compiler's is
+	}
 	if s.instead != nil {
 		if other := s.instead(e); other != nil {
 			return other

@@ -14,7 +14,12 @@ import (
 type Arena struct {
 	block []Value
 	used  int
+	// Bulk counts the items of the large collections that have been made. It is a measure of work that needs no clock.
+	Bulk int
 }
+
+// bulky is the size above which a collection counts towards Bulk.
+const bulky = 1024
 
 // NewArena makes an arena with room for this many items.
 func NewArena(items int) *Arena { return &Arena{block: make([]Value, items)} }
@@ -28,6 +33,9 @@ func (a *Arena) Release(mark int) { a.used = mark }
 // alloc makes a collection of n > 0 items, which the caller fills.
 func (a *Arena) alloc(k Kind, n int) (Value, []Value) {
 	var s []Value
+	if n > bulky {
+		a.Bulk += n
+	}
 	if end := a.used + n + 1; end <= len(a.block) {
 		s = a.block[a.used:end]
 		a.used = end

@@ -65,6 +65,9 @@ func (c Compiler) copying(e *ir.Expr) func() value.Value {
 		case (kind == ir.EditUnion || kind == ir.EditMerge) && !x.IsInt() && !old.IsInt() && changes > old.Len() && worthSharing(x, old.Len()):
 			return value.Keep(ed.beneath(fork(x), old))
 		case worthSharing(old, changes):
+			if !old.IsBig() {
+				a.Bulk += old.Len()
+			}
 			return value.Keep(ed.Apply(fork(old), x, value.None))
 		}
 		return ed.copied(old, x)

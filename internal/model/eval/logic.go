@@ -39,6 +39,8 @@ func (c Compiler) logic(e *ir.Expr) func() bool {
 		return func() bool { return p() == q() }
 	case ir.OpEq, ir.OpNe:
 		return c.equality(e)
+	case ir.OpAgrees:
+		return c.agreement(e)
 	case ir.OpLt, ir.OpLe, ir.OpGt, ir.OpGe:
 		return c.comparison(e)
 	case ir.OpIn, ir.OpNotIn:

@@ -26,8 +26,22 @@ type trie struct {
 	dropped    int64
 	shifted    uint64 // the digest of a sequence that has dropped items; 0 if not known
 	// A set that is gone through between its edits need not be sorted anew each time.
-	sorted value.Value   // an earlier Plain form, or the zero Value
-	edited []value.Value // what has been put or removed since
+	sorted value.Value // an earlier Plain form, or the zero Value
+	edited *editedKey  // what has been put or removed since
+}
+
+// editedKey is the latest in a list of keys. Clones share the list.
+type editedKey struct {
+	key     value.Value
+	earlier *editedKey
+	count   int // of the list
+}
+
+func (k *editedKey) len() int {
+	if k == nil {
+		return 0
+	}
+	return k.count
 }
 
 type owner struct{ _ byte }
@@ -188,11 +202,11 @@ func (t *trie) noteEdit(key value.Value) {
 	}
 	t.plain = value.Value{}
 	t.shifted = 0
-	if len(t.edited) > t.count/8 {
+	if t.edited.len() > t.count/8 {
 		t.sorted = value.Value{}
 		t.edited = nil
 	} else if !t.sorted.IsInt() {
-		t.edited = append(t.edited, value.Pack(key))
+		t.edited = &editedKey{value.Pack(key), t.edited, t.edited.len() + 1}
 	}
 }
 
@@ -284,9 +298,7 @@ func (t *trie) Clone() value.Big {
 	if t.owner != nil {
 		t.owner = nil
 	}
-	clone := *t
-	clone.edited = slices.Clip(t.edited)
-	return &clone
+	return new(*t)
 }
 
 // trieOf copies a large function or set that is held in another way.
@@ -314,22 +326,4 @@ func asTrie(v value.Value) *trie {
 	}
 	t, _ := v.Big().(*trie)
 	return t
-}
-
-// SubtractSize takes the number of values in v from left. It stops counting below zero.
-func SubtractSize(left int, v value.Value) int {
-	if v.Kind() < value.KindSeq || left < 0 {
-		return left
-	}
-	left -= v.Len()
-	if left >= 0 && !v.IsBig() {
-		for _, item := range v.Items() {
-			left = SubtractSize(left, item)
-		}
-	} else if t := asTrie(v); t != nil && left >= 0 {
-		for _, item := range t.all {
-			left = SubtractSize(left, item)
-		}
-	}
-	return left
 }

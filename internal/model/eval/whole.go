@@ -1,8 +1,6 @@
 package eval
 
 import (
-	"slices"
-
 	"instep/internal/front/value"
 	"instep/runtime/digest"
 )
@@ -63,7 +61,11 @@ func (w *twig) shiftedSum(dropped int64) (sum uint64) {
 // resorted is the Plain form of a set that remembers an earlier one.
 func (t *trie) resorted() value.Value {
 	var a value.Arena
-	edited := a.Set(slices.Clone(t.edited))
+	var keys []value.Value
+	for k := t.edited; k != nil; k = k.earlier {
+		keys = append(keys, k.key)
+	}
+	edited := a.Set(keys)
 	isMember := func(x value.Value) bool {
 		_, ok := t.Get(x)
 		return ok

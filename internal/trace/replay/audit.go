@@ -1,65 +1,48 @@
 package replay
 
-import (
-	"slices"
-
-	"instep/internal/model/eval"
-)
+import "slices"
 
 // A node runs its steps as package optimise has rewritten them, and records digests of those edits, so replay
-// runs the same. The design as it was written is what counts, though. While a node's state is small enough for
-// that to be quick, replay therefore also computes each rewritten assignment as written, and compares.
+// makes the same. The design as it was written is what counts, though, so replay runs the audited form, which
+// also computes each rewritten value as written, and compares. For most spellings the two values share all but
+// the change, and every run is audited. A spelling that builds a large value anew runs up a debt, and while
+// that is too large, the step runs without the audit. Work is counted in items, so no clock has a say.
 
 const (
-	// The first runs of a step are audited, and then one in auditPeriod.
-	firstAudits = 2048
-	auditPeriod = 512
-	// maxAudited is the most values that the state may have for an audit.
-	maxAudited = 2048
-	// skippedAudits is how many go by before a state that was too large is measured again.
-	skippedAudits = 16
+	// maxDebt is the work that the audits of one step of one node may do beyond what its runs have paid for.
+	maxDebt = 1 << 22
+	// repaid is the work that each run pays for.
+	repaid = 16
 )
-
-// audit is the form of a step that compares.
-type audit struct {
-	first *instruction
-	runs  int // of the step, in either form
-}
 
 // compile chooses the forms of the step that are to run.
 func (r *Replay) compile() {
 	n := r.node
+	body := r.step.Body
 	if !n.AsWritten {
-		if rewritten := n.program.rewritten(r.step); rewritten.Audited != nil {
-			r.first = n.compileStep(r.step, rewritten.Fast)
-			r.audit = &audit{first: n.compileStep(r.step, rewritten.Audited)}
-			return
+		rewritten := n.program.rewritten(r.step)
+		body = rewritten.Fast
+		if rewritten.Audited != nil {
+			r.audited = n.compileStep(r.step, rewritten.Audited)
 		}
 	}
-	r.first = n.compileStep(r.step, r.step.Body)
+	r.first = n.compileStep(r.step, body)
+	r.index = slices.Index(r.step.Process.Steps, r.step)
+	for _, p := range n.processes[:slices.Index(n.processes, r.step.Process)] {
+		r.index += len(p.Steps)
+	}
 }
 
-func (a *audit) isDue(n *Node) bool {
-	a.runs++
-	switch {
-	case a.runs > firstAudits && a.runs%auditPeriod != 0:
-	case n.unaudited > 0:
-		n.unaudited--
-	case n.isSmall():
-		return true
-	default:
-		n.unaudited = skippedAudits
+// runWithinBudget runs the audited form of the step, unless its audits are too far in debt.
+func (r *Replay) runWithinBudget() {
+	n := r.node
+	debt := &n.debts[r.index]
+	*debt = max(*debt-repaid, 0)
+	if *debt > maxDebt {
+		n.finish(r.first)
+		return
 	}
-	return false
-}
-
-func (n *Node) isSmall() bool {
-	if slices.ContainsFunc(n.Slots, func(s *Slot) bool { return s.Value.IsBig() && s.Value.Len() > maxAudited }) {
-		return false
-	}
-	left := maxAudited
-	for _, s := range n.Slots {
-		left = eval.SubtractSize(left, s.Value)
-	}
-	return left >= 0
+	before := n.arena.Bulk
+	n.finish(r.audited)
+	*debt += n.arena.Bulk - before
 }

@@ -17,12 +17,13 @@ type Guard struct {
 
 // Replay runs steps of a Node.
 type Replay struct {
-	node  *Node
-	step  *ir.Step
-	pc    *value.Value
-	label value.Value
-	first *instruction // nil until it first runs
-	audit *audit       // nil unless the step was rewritten
+	node    *Node
+	step    *ir.Step
+	pc      *value.Value
+	label   value.Value
+	first   *instruction // nil until it first runs
+	audited *instruction // nil unless the step was rewritten
+	index   int          // among the steps of all the node's processes
 }
 
 // Step prepares to replay a step of one of the node's processes.
@@ -37,15 +38,19 @@ func (r *Replay) Run() {
 	} else if r.first == nil {
 		r.compile()
 	}
-	n := r.node
-	next := r.first
-	if r.audit != nil && r.audit.isDue(n) {
-		next = r.audit.first
+	if r.audited != nil {
+		r.runWithinBudget()
+	} else {
+		r.node.finish(r.first)
 	}
+	r.node.arena.Release(0)
+}
+
+// finish runs one form of a step to its end.
+func (n *Node) finish(next *instruction) {
 	for next != nil {
 		next = n.attempt(next)
 	}
-	n.arena.Release(0)
 }
 
 // Try calls steps, which may Run any number of them, and returns the error that

@@ -1,0 +1,67 @@
+package eval
+
+import (
+	"slices"
+
+	"instep/internal/front/ir"
+	"instep/internal/front/value"
+)
+
+// agreement compiles OpAgrees.
+func (c Compiler) agreement(e *ir.Expr) func() bool {
+	m := c.m
+	rewritten := c.Value(e.Args[0])
+	written := c.Closure(e.Args[1])
+	return func() bool {
+		var err *Error
+		want := m.Try(written, &err)
+		if err != nil && err.Limit && c.frame.node != nil {
+			m.arena.Bulk += maxSet // reaching a limit takes about as long as building the largest set
+			return true
+		}
+		if err != nil {
+			panic(err)
+		}
+		if got := rewritten.Get(); !alike(m.arena, got, want) {
+			panic(Errorf(e.Pos, "instep has rewritten this wrongly, which is no fault of the design: "+
+				"the compiled step gives %v where the design gives %v", got, want))
+		}
+		return true
+	}
+}
+
+// alike is value.Equal, but it passes over what the two values share.
+// What they do not share was built anew, so it counts towards the arena's Bulk.
+func alike(a *value.Arena, x, y value.Value) bool {
+	if x == y || x.Kind() < value.KindSeq || x.Class() != y.Class() || x.Len() != y.Len() {
+		return value.Equal(x, y)
+	}
+	s := asTrie(x)
+	t := asTrie(y)
+	if s != nil && t != nil && s.dropped == t.dropped && alikeTwigs(a, s.root, t.root) {
+		return true
+	}
+	if x.Len() > smallFunc {
+		a.Bulk += x.Len()
+	}
+	if x.IsBig() || y.IsBig() {
+		return x.Digest() == y.Digest()
+	}
+	ys := y.Items()
+	for i, item := range x.Items() {
+		if !alike(a, item, ys[i]) || x.IsFunc() && !value.Equal(x.Key(i), y.Key(i)) {
+			return false
+		}
+	}
+	return true
+}
+
+// alikeTwigs reports whether two twigs have the same entries in the same places.
+func alikeTwigs(a *value.Arena, v, w *twig) bool {
+	return v == w || slices.EqualFunc(v.slots, w.slots, func(s, t twigSlot) bool {
+		if s.below != nil && t.below != nil {
+			return alikeTwigs(a, s.below, t.below)
+		}
+		return s.below == t.below && value.Equal(s.key, t.key) && alike(a, s.v, t.v)
+	})
+}
