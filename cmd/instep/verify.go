@@ -103,6 +103,9 @@ func (c *verifyCmd) Run(ctx context.Context, out *Output) error {
 		})
 	}
 	result, err := c.check(ctx, out, design, recording, opts)
+	if beyond := verify.BeyondLimit(err); beyond != nil {
+		result, err = beyond, nil
+	}
 	if errors.Is(err, context.Canceled) {
 		out.Progress("interrupted before a verdict")
 		return Incomplete

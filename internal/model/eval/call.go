@@ -7,8 +7,18 @@ import (
 	"instep/internal/front/value"
 )
 
-// maxDepth bounds recursion.
-const maxDepth = 20000
+const (
+	// maxDepth bounds recursion.
+	maxDepth = 20000
+	// maxHeld bounds the items of the large collections that the calls in progress have made, at 16 bytes each.
+	maxHeld = 1 << 24
+)
+
+// openCall is a recursive call in progress.
+type openCall struct {
+	pool *pool
+	held int // the items that the calls around it had made as it began
+}
 
 // pool has a compiled copy of a recursive definition for each depth that it has reached.
 type pool struct {
@@ -47,12 +57,20 @@ func (p *pool) enter(m *Machine, call *ir.Expr) {
 	if len(m.calls) >= maxDepth {
 		panic(limitf(call.Pos, "recursion is more than %d calls deep", maxDepth))
 	}
+	if len(m.calls) == 0 {
+		m.released = m.arena.Bulk
+	}
+	held := m.arena.Bulk - m.released
+	if held > maxHeld {
+		panic(unsupportedf(call, "recursion has built more than %d elements in the calls that are in progress", maxHeld))
+	}
 	p.busy++
-	m.calls = append(m.calls, p)
+	m.calls = append(m.calls, openCall{p, held})
 }
 
 func (p *pool) leave(m *Machine) {
 	p.busy--
+	m.released = m.arena.Bulk - m.calls[len(m.calls)-1].held
 	m.calls = m.calls[:len(m.calls)-1]
 }
 

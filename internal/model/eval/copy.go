@@ -9,7 +9,9 @@ import (
 // with millions of entries. The copy is then a trie, which shares all but a path with the original.
 
 // shares reports whether e may give a trie. A constant does not, since the model checker's code may read it too.
-func (c Compiler) shares(e *ir.Expr) bool { return c.frame.node != nil && c.traits(e)&changeful != 0 }
+func (c Compiler) shares(e *ir.Expr) bool {
+	return (c.frame.node != nil || c.m.Shares) && c.traits(e)&changeful != 0
+}
 
 // worthSharing reports whether a copy of v with this many entries changed should share the others.
 func worthSharing(v value.Value, changes int) bool {

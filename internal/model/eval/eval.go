@@ -39,6 +39,7 @@ type Error struct {
 	Msg         string
 	Assertion   bool // an assert statement or the Assert operator
 	Limit       bool // there may be a value, but it is beyond the evaluator
+	Overflow    bool // the value is an integer of more than 64 bits
 	Unsupported bool // a Limit that TLC does not have, and so no fault of the design
 }
 
@@ -100,13 +101,16 @@ type Machine struct {
 	History func() []State
 	// Run, if set, answers TLCGet's other questions.
 	Run Run
+	// Shares, if set before anything is compiled, lets a changed copy of a large value be a table, as it is in replay.
+	Shares bool
 	// Registers may be replaced, so that machines of one goroutine share them.
 	Registers Registers
 
 	prog      *Program
 	arena     *value.Arena
 	stack     []value.Value // collections whose size is not yet known
-	calls     []*pool       // the recursive calls in progress
+	calls     []openCall    // the recursive calls in progress
+	released  int           // the part of the arena's Bulk that was made outside those calls, or by calls that have returned
 	pools     map[poolKey]*pool
 	operators map[operatorKey]*env
 	forms     map[*value.Value]*Form // in replay: of the records in slots
@@ -142,8 +146,11 @@ func (m *Machine) caught(r any, h height) *Error {
 	if !ok {
 		panic(r)
 	}
-	for _, p := range m.calls[h.calls:] {
-		p.busy--
+	for _, call := range m.calls[h.calls:] {
+		call.pool.busy--
+	}
+	if len(m.calls) > h.calls {
+		m.released = m.arena.Bulk - m.calls[h.calls].held
 	}
 	m.stack = m.stack[:h.stack]
 	m.calls = m.calls[:h.calls]

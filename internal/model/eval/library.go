@@ -10,7 +10,9 @@ import (
 )
 
 func overflow(e *ir.Expr, x int64, op string, y int64) *Error {
-	return Errorf(e.Pos, "%d %s %d overflows 64 bits", x, op, y)
+	err := Errorf(e.Pos, "%d %s %d overflows 64 bits", x, op, y)
+	err.Overflow = true
+	return err
 }
 
 // AddFits reports whether x + y fits in 64 bits.

@@ -176,7 +176,7 @@ func (c Compiler) comparison(e *ir.Expr) func() bool {
 // elements compiles the set of one of e's binders.
 func (c Compiler) elements(e *ir.Expr, b ir.Binder) Code {
 	if b.Set == nil {
-		return Failing(Errorf(e.Pos, "%s is not bound to a set, so this cannot be evaluated", b.Names[0].Name))
+		return Failing(limitf(e.Pos, "%s is not bound to a set, so this cannot be evaluated", b.Names[0].Name))
 	}
 	return c.Value(b.Set)
 }

@@ -69,6 +69,9 @@ func (c Compiler) native(e *ir.Expr) func() value.Value {
 		return func() value.Value {
 			var err *Error
 			c.m.Try(run.Get, &err)
+			if err != nil && err.Unsupported {
+				panic(err)
+			}
 			return value.Bool(err != nil)
 		}
 	case "RandomSubset":

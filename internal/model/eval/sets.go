@@ -34,7 +34,7 @@ func (c Compiler) set(e *ir.Expr) func() value.Value {
 		return func() value.Value { return value.Set(value.False, value.True) }
 	case ir.OpNat, ir.OpInts, ir.OpStrings, ir.OpSeqSet:
 		return func() value.Value {
-			panic(Errorf(e.Pos, "this set is infinite, so it can only be tested for membership"))
+			panic(limitf(e.Pos, "this set is infinite, so it can only be tested for membership"))
 		}
 	case ir.OpSet:
 		parts := c.values(e.Args)

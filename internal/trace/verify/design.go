@@ -180,7 +180,7 @@ func hasCuts(s *schema.Schema, whole, cut *ir.Design) bool {
 // initial makes the state in which a member starts. Its steps can be run if it has a world.
 func (m *model) initial(n *member, world replay.World) (*replay.Node, error) {
 	state, err := m.program.Node(n.role.Processes, n.ids, m.layout.Vars(n.role), world)
-	if failure, ok := err.(*eval.Error); ok {
+	if failure, ok := err.(*eval.Error); ok && !failure.Limit {
 		return nil, failure.Diag()
 	}
 	return state, err

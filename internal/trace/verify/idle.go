@@ -47,7 +47,9 @@ func (p *prospects) checkIdle() {
 				continue
 			}
 			p.probe(process.Steps[at]).Run(false, func(way replay.Way) {
-				if effect := p.effectOf(way); effect != "" {
+				if way.Err != nil && way.Err.Limit {
+					p.noteLimit("whether the node was right to sit idle", way.Err)
+				} else if effect := p.effectOf(way); effect != "" {
 					p.failIdle(process.Steps[at], way, effect)
 				} else if way.Err == nil && !p.guessed && !slices.Contains(labels, way.Label) {
 					labels = append(labels, way.Label)
@@ -106,7 +108,12 @@ func (p *prospects) checkFailed(step uint64) {
 		return
 	}
 	fails := false
-	complete := p.probe(p.step).Run(true, func(way replay.Way) { fails = fails || way.Err != nil })
+	complete := p.probe(p.step).Run(true, func(way replay.Way) {
+		fails = fails || way.Err != nil
+		if way.Err != nil && way.Err.Limit {
+			p.noteLimit("whether the step was right to stop the node", way.Err)
+		}
+	})
 	if complete && !fails && !p.open {
 		f := p.fail("the step stopped the node, but the design can evaluate it")
 		f.Recorded = p.stop.Reason

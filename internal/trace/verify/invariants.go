@@ -47,6 +47,7 @@ func (p *judges) take(m *model) (j *judge) {
 	}
 	j = &judge{state: make(eval.State, len(m.program.Design.Vars)), arena: value.NewArena(judgeArena)}
 	machine := m.program.Machine()
+	machine.Shares = true
 	for _, inv := range m.invariants {
 		j.formulas = append(j.formulas, machine.Formula(eval.Term{Expr: inv.expr}))
 	}
@@ -181,10 +182,14 @@ func (g *group) checkInvariants() {
 		state[v.Index] = g.assemble(j.arena, v)
 	}
 	for i, inv := range g.model.invariants {
-		holds, err := j.formulas[i].Holds(state, nil)
-		if holds {
+		if g.cuts < g.retryAt[inv.text] {
 			continue
-		} else if g.excused = g.hasLostAMajority(); g.excused {
+		}
+		holds, err := j.formulas[i].Holds(state, nil)
+		if holds || g.passOverLimit(last, inv, err) {
+			continue
+		}
+		if g.excused = g.hasLostAMajority(); g.excused {
 			last.gap(false, fmt.Sprintf("the invariant %s is false, after half of the group or more had lost events", inv.text))
 			return
 		}

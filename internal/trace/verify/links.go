@@ -155,7 +155,8 @@ type group struct {
 	compiled map[placed]*eval.Macro
 
 	cuts    int64
-	excused bool // an invariant was false after great losses, and none is evaluated any more
+	retryAt map[string]int64 // by invariant: the next cut at which it is evaluated, after it has reached a limit
+	excused bool             // an invariant was false after great losses, and none is evaluated any more
 }
 
 // newGroups makes the groups that are to be checked, with no nodes yet.

@@ -56,6 +56,8 @@ type Gap struct {
 	Node   int    `json:"node"` // -1 for all
 	After  int64  `json:"after_event"`
 	Reason string `json:"reason"`
+	// Limit says that the events are there, but that something in them is beyond a limit of the evaluator.
+	Limit bool `json:"limit,omitempty"`
 	// Lost says that a power cut or a lost disk would explain it.
 	Lost bool `json:"lost"`
 	// Messages were read by other nodes, and were sent in this gap.

@@ -66,7 +66,7 @@ func (r *run) verdict() *Result {
 	if f := result.FirstBad; f != nil && f.Limit {
 		reason := fmt.Sprintf("the check ends here, since the evaluator cannot follow: %s: %s", f.Pos, f.Reason)
 		result.FirstBad = nil
-		result.Gaps = append(result.Gaps, Gap{Host: f.Host, Node: f.Node, After: f.Event - 1, Reason: reason})
+		result.Gaps = append(result.Gaps, Gap{Host: f.Host, Node: f.Node, After: f.Event - 1, Reason: reason, Limit: true})
 	}
 	if len(r.awaited) > 0 || slices.ContainsFunc(r.nodes, r.isStarting) {
 		result.Awaited = r.awaited

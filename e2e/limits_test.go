@@ -1,0 +1,64 @@
+package e2e
+
+import (
+	"encoding/json"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// requireLimit verifies a stopped cluster, and requires a gap for a limit, at a modest cost in memory.
+func (c *cluster) requireLimit(reason string, flags ...string) {
+	c.t.Helper()
+	cmd := exec.Command(tool, append([]string{"verify", "--json", "--dir", c.Dir}, flags...)...)
+	out, _ := cmd.Output()
+	var v struct {
+		Result string
+		Gaps   []struct {
+			Reason string
+			Limit  bool
+		}
+	}
+	must(c.t, json.Unmarshal(out, &v))
+	if cmd.ProcessState.ExitCode() != 3 || v.Result != "gaps" || len(v.Gaps) != 1 || !v.Gaps[0].Limit ||
+		!strings.Contains(v.Gaps[0].Reason, reason) {
+		c.t.Errorf("verify %v gives exit code %d and %s", flags, cmd.ProcessState.ExitCode(), out)
+	}
+	// A child's peak starts at that of its parent.
+	var own syscall.Rusage
+	must(c.t, syscall.Getrusage(syscall.RUSAGE_SELF, &own))
+	peak := cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss >> 10
+	if c.t.Logf("%s: %d MiB", reason, peak); peak > max(1024, own.Maxrss>>10) {
+		c.t.Errorf("verify %v takes %d MiB", flags, peak)
+	}
+}
+
+// Each formula is true of the run.
+func TestALimitOfVerifyIsNoFailure(t *testing.T) {
+	t.Parallel()
+	source := design(t, "testdata/mint")
+	c := up(t, source, "--unchecked", "--no-check")
+	ask[int](t, c.client(0, 0), 25000)
+	instep(t, 0, "down", "--dir", c.Dir)
+	c.requireLimit("recursion is more than")
+	// The limit of one invariant does not hide that another is false.
+	instep(t, 1, "verify", "--dir", c.Dir, "--invariant", "minted = 0")
+
+	file := filepath.Join(source, "mint.tla")
+	edit(t, file, `D \ {x}`, `{y \in D : y # x}`)
+	c.requireLimit("recursion has built more than", "--design", source)
+
+	edit(t, filepath.Join(source, "instep.toml"), `"Conserved"`, "")
+	for reason, formula := range map[string]string{
+		"too large to build": `{i \in 0..200 * minted : i = 0} = {0}`,
+		"overflows 64 bits":  `minted * 4000000000 * 4000000000 >= 0`,
+		"is infinite":        `\A n \in Nat : n + minted >= 0`,
+	} {
+		c.requireLimit(reason, "--design", source, "--invariant", formula)
+	}
+
+	edit(t, file, "minted = 0;", `minted = CHOOSE n \in {i \in 0..5000000 : i = 0} : TRUE;`)
+	c.requireLimit("too large to build", "--design", source)
+}

@@ -1,0 +1,51 @@
+package verify
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"instep/internal/model/eval"
+)
+
+// What is beyond a limit of the evaluator may be right or wrong, so it makes a gap, and never a failure.
+
+func notJudged(what string, limit *eval.Error) string {
+	return fmt.Sprintf("%s is not judged, since the evaluator cannot follow: %s: %s", what, limit.Pos, limit.Msg)
+}
+
+// noteLimit notes a gap at the first event at which something could not be judged.
+func (n *node) noteLimit(what string, limit *eval.Error) {
+	reason := notJudged(what, limit)
+	if !slices.ContainsFunc(n.gaps, func(gap *Gap) bool { return gap.Reason == reason }) {
+		n.gap(false, reason).Limit = true
+	}
+}
+
+// passOverLimit reports whether an invariant's error is a limit, and then notes the gap. No node computes an
+// invariant, so an overflow in one is a limit too. Reaching a limit is slow, so the tries become ever rarer.
+func (g *group) passOverLimit(last *node, inv invariant, err error) bool {
+	limit, ok := errors.AsType[*eval.Error](err)
+	if !ok || !limit.Limit && !limit.Overflow {
+		return false
+	}
+	if g.retryAt == nil {
+		g.retryAt = map[string]int64{}
+	}
+	if g.retryAt[inv.text] == 0 {
+		last.noteLimit("the invariant "+inv.text, limit)
+	}
+	g.retryAt[inv.text] = 2 * g.cuts
+	return true
+}
+
+// BeyondLimit gives the result of a check that ended with err because a node's initial state is beyond a limit, or nil.
+func BeyondLimit(err error) *Result {
+	limit, ok := errors.AsType[*eval.Error](err)
+	if !ok || !limit.Limit {
+		return nil
+	}
+	result := &Result{Gaps: []Gap{{Host: -1, Node: -1, Reason: notJudged("the recording", limit), Limit: true}}}
+	result.decide()
+	return result
+}
