@@ -156,9 +156,7 @@ func prepare(p *project.Project, c project.Check, lib []string, known *cache) (m
 func auditRewriting(d *ir.Design, settings project.Settings) {
 	for _, p := range compiled.Processes(d, settings) {
 		for _, step := range p.Steps {
-			if audited := optimise.Step(step).Audited; audited != nil {
-				step.Body = audited
-			}
+			step.Body = optimise.ForModel(step)
 		}
 	}
 }

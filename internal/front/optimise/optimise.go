@@ -37,29 +37,45 @@ type Rewritten struct {
 const maxReductions = 10_000
 
 // Step rewrites a step. If it has nothing to gain, or an expression takes too much work, Fast is its very body.
-func Step(step *ir.Step) Rewritten { return withFuel(step, maxReductions) }
+func Step(step *ir.Step) Rewritten { return options{fuel: maxReductions}.rewrite(step) }
 
-func withFuel(step *ir.Step, fuel int) (forms Rewritten) {
+// ForModel is Audited, or the very body, for a step of a checked model. It leaves alone the assignments that the model has added.
+func ForModel(step *ir.Step) []ir.Stmt {
+	if audited := (options{fuel: maxReductions, forModel: true}).rewrite(step).Audited; audited != nil {
+		return audited
+	}
+	return step.Body
+}
+
+// options says how to rewrite.
+type options struct {
+	fuel     int // for each expression
+	forModel bool
+}
+
+func (o options) rewrite(step *ir.Step) (forms Rewritten) {
+	forms.Fast = step.Body
 	defer func() {
-		if r := recover(); r == (outOfFuel{}) {
-			forms = Rewritten{Fast: step.Body}
-		} else if r != nil {
+		if r := recover(); r != nil && r != (outOfFuel{}) {
 			panic(r)
 		}
 	}()
-	run := func(goal goal, consumed map[*ir.Bound]bool) (body []ir.Stmt, changed bool) {
-		r := &rewriter{terms: newTerms(fuel), goal: goal, consumed: consumed}
+	consumed := map[*ir.Bound]bool{}
+	run := func(goal goal) (body []ir.Stmt, changed bool) {
+		r := &rewriter{terms: newTerms(o.fuel), goal: goal, forModel: o.forModel, consumed: consumed}
 		r.schedule = newSchedule(r.terms)
 		r.declare(step.Process.Self)
 		body = r.list(step.Body)
 		return body, r.changed
 	}
-	consumed := map[*ir.Bound]bool{}
-	if _, changed := run(findConsumed, consumed); !changed {
-		return Rewritten{Fast: step.Body}
+	if _, changed := run(findConsumed); !changed {
+		return forms
 	}
-	fast, _ := run(writeFast, consumed)
-	audited, _ := run(writeAudited, consumed)
+	audited, _ := run(writeAudited)
+	if o.forModel {
+		return Rewritten{Audited: audited}
+	}
+	fast, _ := run(writeFast)
 	return Rewritten{Fast: dropUnused(fast, map[*ir.Bound]bool{}), Audited: audited}
 }
 
@@ -76,8 +92,9 @@ const (
 type rewriter struct {
 	*terms
 	*schedule
-	goal    goal
-	changed bool
+	goal     goal
+	forModel bool
+	changed  bool
 	// consumed has the names of with statements whose values have gone into edits. Computing one would copy what is edited.
 	consumed map[*ir.Bound]bool
 }
@@ -190,7 +207,7 @@ func (r *rewriter) assignment(s *ir.Assign) {
 
 // plan gives the changes that an assignment comes to. It reports false if they are no better than the assignment.
 func (r *rewriter) plan(s *ir.Assign) ([]change, bool) {
-	if s.Var.Ghost || s.Var.PerSelf && !s.Own || s.Var.Init == nil {
+	if s.Var.Ghost || s.Var.PerSelf && !s.Own || s.Var.Init == nil || r.forModel && s.Pos.Line == 0 {
 		return nil, false
 	}
 	path := mapAll(s.Path, r.pure)

@@ -1,6 +1,8 @@
 package optimise_test
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,14 +23,20 @@ import (
 // load gives a design whose one step has these statements.
 func load(t *testing.T, statements string) (*ir.Design, *ir.Step) {
 	t.Helper()
-	file := filepath.Join(t.TempDir(), "T.tla")
-	text := `---- MODULE T ----
+	return loadText(t, `---- MODULE T ----
 EXTENDS Integers, Sequences, TLC, Instep
 Put(f, k, v) == (k :> v) @@ f
 Apply(f, k) == [state |-> Put(f, k, f[k] + 1), reply |-> f[k]]
-(* --mpcal T { archetype A() variables t = 7 :> 1, s = <<1, 2>>, k = 7; { l: ` + statements + `; }
+RECURSIVE PushAll(_, _)
+PushAll(s, xs) == IF xs = <<>> THEN s ELSE PushAll(Append(s, Head(xs)), Tail(xs))
+(* --mpcal T { archetype A() variables t = 7 :> 1, s = <<1, 2>>, k = 7; { l: `+statements+`; }
 process (P = 1) == instance A(); } *)
-====`
+====`)
+}
+
+func loadText(t *testing.T, text string) (*ir.Design, *ir.Step) {
+	t.Helper()
+	file := filepath.Join(t.TempDir(), "T.tla")
 	if err := os.WriteFile(file, []byte(text), 0o666); err != nil {
 		t.Fatal(err)
 	}
@@ -85,12 +93,53 @@ func TestAStepOfEditsIsLeftAlone(t *testing.T) {
 	}
 }
 
-func TestTheAuditCatchesAWrongEdit(t *testing.T) {
-	design, step := load(t, `t := Put(t, k, 2)`)
-	wrong := *step
-	wrong.Body = optimise.Step(step).Audited
-	assignments(wrong.Body)[0].Args[1] = &ir.Expr{Op: ir.OpInt, Int: 3}
-	if _, err := run(t, design, &wrong, true); err == nil || !strings.Contains(err.Msg, "rewritten this wrongly") {
+// successorError runs the step in the model checker's way.
+func successorError(design *ir.Design) (err error) {
+	m := eval.New(design).Machine()
+	initErr := m.Init(func(s eval.State) bool {
+		err = m.Action(eval.Term{Expr: design.Model.Next}).Successors(s.Clone(), func(eval.State) bool { return true })
+		return false
+	})
+	return errors.Join(initErr, err)
+}
+
+func TestTheAuditCatchesAWrongEditAndAWrongOperand(t *testing.T) {
+	three := &ir.Expr{Op: ir.OpInt, Int: 3}
+	for name, spoil := range map[string]func(edit, reply *ir.Assign){
+		"edit": func(edit, _ *ir.Assign) {
+			edit.Args[1] = three
+			edit.Value.Args[0].Args[1] = three
+		},
+		"operand": func(_, reply *ir.Assign) { *reply.Value.Args[1] = *three },
+	} {
+		design, step := load(t, `with (r = Apply(t, k)) { t := r.state; k := r.reply; }`)
+		step.Body = optimise.Step(step).Audited
+		if err := successorError(design); err != nil {
+			t.Fatal(err)
+		}
+		all := assignments(step.Body)
+		spoil(all[0], all[len(all)-1])
+		_, replayed := run(t, design, step, true)
+		for _, err := range []error{replayed, successorError(design)} {
+			if !strings.Contains(fmt.Sprint(err), "rewritten this wrongly") {
+				t.Errorf("a wrong %s gives the error %v", name, err)
+			}
+		}
+	}
+}
+
+// In the model, as in TLC, such an assignment changes nothing, and its right side is not evaluated.
+func TestTheAuditLetsAPathLeaveTheDomain(t *testing.T) {
+	design, step := load(t, `t[8] := Put(t[8], k, 2)`)
+	step.Body = optimise.Step(step).Audited
+	if err := successorError(design); step.Body == nil || err != nil {
+		t.Errorf("the error is %v", err)
+	}
+}
+
+func TestReplayFollowsALoopThatIsTooDeepAsARecursion(t *testing.T) {
+	design, step := load(t, `s := PushAll(s, [i \in 1..30000 |-> k])`)
+	if n, err := run(t, design, step, false); err != nil || n.Slots[2].Value.Len() != 30002 {
 		t.Errorf("the error is %v", err)
 	}
 }
