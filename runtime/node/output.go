@@ -26,7 +26,6 @@ type Output struct {
 	body  span
 	sizes span   // in Tx.sizes, if it stands for a run of several early replies
 	flush uint64 // how many flushes must be done before it leaves
-	sum   uint64 // its digest, as its step committed
 }
 
 // digest is the digest of o, given that of its body. It must not look at a message's Seq, which the step did not choose.
@@ -40,21 +39,29 @@ func (o *Output) digest(r *resource, body uint64) uint64 {
 // digestOutputs ends a step's part of the chain with its outputs, which are those from first on. This is the runtime's
 // work, so that the trace checker sees the bytes, the address and the lane that will be used, whatever the step meant.
 func (tx *Tx) digestOutputs(first int) {
-	hashed := span{-1, -1}
-	body := uint64(0)
+	var last hashedBody
 	for i := first; i < len(tx.outs); i++ {
 		o := &tx.outs[i]
 		if o.isRun() {
 			tx.digestRun(o)
-			continue
+		} else {
+			tx.Mix(o.digest(&tx.node.resources[o.Resource], last.of(tx.bodies, o.body)))
 		}
-		if o.body != hashed { // a multicast has one body
-			hashed = o.body
-			body = digest.Bytes(tx.bodies[hashed.from:hashed.to])
-		}
-		o.sum = o.digest(&tx.node.resources[o.Resource], body)
-		tx.Mix(o.sum)
 	}
+}
+
+// hashedBody is the digest of the last body that was asked for, since the messages of a multicast have one body.
+type hashedBody struct {
+	at    span
+	sum   uint64
+	known bool
+}
+
+func (h *hashedBody) of(bodies []byte, at span) uint64 {
+	if !h.known || at != h.at {
+		*h = hashedBody{at, digest.Bytes(bodies[at.from:at.to]), true}
+	}
+	return h.sum
 }
 
 // Sink takes a node's outputs. No argument is valid after the call.
@@ -111,11 +118,11 @@ func (n *Node) Release() {
 
 // Emit passes on the early outputs and those that Release let go. It follows a
 // Release, and the recording must reach the kernel before they leave the process.
+// Each is digested again as it is handed over, so that the trace checker sees a change since its step.
 func (n *Node) Emit(sink Sink) {
 	if k := n.released; k > 0 {
 		for i := range k {
 			o := &n.held[i]
-			// A held output has been moved since its step, so it is digested again.
 			body := n.heldBodies[o.body.from:o.body.to]
 			n.left += o.digest(&n.resources[o.Resource], digest.Bytes(body))
 			sink.Output(o, body)
@@ -130,17 +137,19 @@ func (n *Node) Emit(sink Sink) {
 		}
 	}
 	tx := &n.tx
+	var last hashedBody
 	for i := range tx.outs {
 		o := &tx.outs[i]
 		if o.Lane != Early {
 			continue
 		}
-		n.left += o.sum
 		if o.isRun() {
 			n.run = tx.runOf(o)
+			n.left += sumOfRun(o.Resource, &n.run)
 			sink.Replies(o.Resource, &n.run)
 			n.run = port.Run{}
 		} else {
+			n.left += o.digest(&n.resources[o.Resource], last.of(tx.bodies, o.body))
 			sink.Output(o, tx.bodies[o.body.from:o.body.to])
 		}
 	}
