@@ -88,6 +88,9 @@ func (t *Table) Merge(f Table) { t.entries.Merge(&f.entries) }
 // Bucket is Bucket(t, i, n).
 func (t Table) Bucket(i, n int64) Table { return Table{t.entries.Bucket(i, n)} }
 
+// Samples yields the digests of a few buckets, for the trace checker.
+func (t Table) Samples() iter.Seq[table.Sample] { return t.entries.Samples }
+
 // All yields the entries in no fixed order.
 func (t Table) All() iter.Seq2[string, string] { return t.entries.All() }
 

@@ -134,6 +134,12 @@ type Machine interface {
 	Report() map[string]any
 }
 
+// Tabled is a Machine of which some variables are tables.
+type Tabled interface {
+	// Tables visits each of those, with its index among the Vars of the role's schema.
+	Tables(visit func(v int, t data.Table))
+}
+
 // Supplied is a resource of one node that an embedding program implements.
 // Values are encoded as the schema says. The loop's thread makes the calls.
 type Supplied interface {

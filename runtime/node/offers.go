@@ -6,6 +6,7 @@ import (
 
 	"instep/internal/engine/clients/port"
 	"instep/internal/engine/disk/record"
+	"instep/runtime/data"
 	"instep/runtime/wire"
 )
 
@@ -15,12 +16,15 @@ const (
 	maxConnections = 16
 )
 
-// Attest records, for the trace checker, the outputs that have left and whether the node is
-// idle. It must follow an Emit, with no step between. It reports whether it had anything new to say.
+// Attest records, for the trace checker, the outputs that have left, samples of the tables, and whether the
+// node is idle. It must follow an Emit, with no step between. It reports whether it had anything new to say.
 func (n *Node) Attest() bool {
 	n.trimBuffers()
 	before := len(n.tx.Rec)
 	n.noteLeft()
+	if m, ok := n.machine.(Tabled); ok && n.failure == nil {
+		m.Tables(n.noteSamples)
+	}
 	if !n.awake && n.failure == nil {
 		n.noteIdle()
 	}
@@ -31,6 +35,13 @@ func (n *Node) noteLeft() {
 	if n.left != 0 {
 		n.note(record.Event{Tag: record.TagLeft, Value: n.left})
 		n.left = 0
+	}
+}
+
+func (n *Node) noteSamples(v int, t data.Table) {
+	for s := range t.Samples() {
+		n.note(record.Event{Tag: record.TagSample})
+		n.tx.Rec = record.Sample{Var: uint64(v), Bucket: s.Bucket, Buckets: s.Buckets, Digest: s.Digest}.Append(n.tx.Rec)
 	}
 }
 

@@ -89,6 +89,8 @@ func (n *Node) replayEvent(e record.Event) bool {
 	case record.TagRelease, record.TagLeft:
 	case record.TagIdle:
 		tx.replay.Text()
+	case record.TagSample:
+		record.ReadSample(tx.replay)
 	case record.TagFailed:
 		tx.replay.Text()
 		tx.replay.Text()

@@ -25,6 +25,25 @@ func (m *machine) lifecycle() {
 	}
 	w.returns(sum)
 	m.implement("Durable", w)
+	m.tables()
+}
+
+// tables writes the method through which the runtime samples the tables that steps edit, if there are any.
+func (m *machine) tables() {
+	w := m.newWriter()
+	visit := w.param("visit", tree.TypeOf(&tree.Func{Params: []tree.Param{{Type: intType}, {Type: inData("Table")}}}))
+	index := len(m.role.Processes) // the labels come first
+	found := false
+	m.eachField(func(name string, t *types.Type) {
+		if t.IsTable() && w.edited(t) {
+			w.do(visit.Call(tree.Int(int64(index)), m.node.Dot(name)))
+			found = true
+		}
+		index++
+	})
+	if found {
+		m.steps = append(m.steps, w.finish("Tables", "Tables implements node.Tabled."))
+	}
 }
 
 // initialise gives their initial values to all variables, or to those that a restart loses.

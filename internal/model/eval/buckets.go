@@ -49,8 +49,7 @@ func (t *byteTable) bucket(a *value.Arena, i, n int64) value.Value {
 	if t.order == nil {
 		t.order = newTagOrder(t.index)
 	}
-	low, _ := bits.Div64(uint64(i), 0, uint64(n))
-	high, _ := bits.Div64(uint64(i), math.MaxUint64, uint64(n))
+	low, high := bucketBounds(i, n)
 	mask := uint32(len(t.index) - 1)
 	var keys, values []value.Value
 	for _, tag := range t.order.between(low, high) {
@@ -65,5 +64,34 @@ func (t *byteTable) bucket(a *value.Arena, i, n int64) value.Value {
 			}
 		}
 	}
+	return a.Func(keys, values)
+}
+
+// bucketBounds gives a range of digests that has all of bucket i of n.
+func bucketBounds(i, n int64) (low, high uint64) {
+	low, _ = bits.Div64(uint64(i), 0, uint64(n))
+	high, _ = bits.Div64(uint64(i), math.MaxUint64, uint64(n))
+	return low, high
+}
+
+// bucket is Bucket(t, i, n). It goes down to the twig that has the bits in which the bucket's digests agree.
+func (t *trie) bucket(a *value.Arena, i, n int64) value.Value {
+	low, high := bucketBounds(i, n)
+	w := t.root
+	for used := 0; used+twigBits <= min(bits.LeadingZeros64(low^high), digestBits); used += twigBits {
+		at, _, taken := w.locate(value.None, low, used)
+		if !taken || w.slots[at].below == nil {
+			break
+		}
+		w = w.slots[at].below
+	}
+	var keys, values []value.Value
+	w.all(func(e entry) bool {
+		if digest.Bucket(e.key.Digest(), n) == i {
+			keys = append(keys, e.key)
+			values = append(values, e.v)
+		}
+		return true
+	})
 	return a.Func(keys, values)
 }

@@ -94,10 +94,14 @@ func Size(e *ir.Expr, v value.Value) int64 {
 	return int64(total)
 }
 
-func bucket(a *value.Arena, e *ir.Expr, f value.Value, i, n int64) value.Value {
+// Bucket is the operator of that name.
+func Bucket(a *value.Arena, e *ir.Expr, f value.Value, i, n int64) value.Value {
 	if i < 0 || i >= n {
 		panic(Errorf(e.Pos, "there is no bucket %d among %d", i, n))
 	} else if t := asByteTable(f); t != nil {
+		return t.bucket(a, i, n)
+	}
+	if t := asTrie(f); t != nil && t.dropped == 0 {
 		return t.bucket(a, i, n)
 	}
 	return a.Restrict(f, func(key value.Value) bool { return digest.Bucket(key.Digest(), n) == i })
@@ -162,7 +166,7 @@ func (c Compiler) instep(e *ir.Expr) func() value.Value {
 		}
 	case ir.OpBucket:
 		return func() value.Value {
-			return bucket(a, e, AsFunc(first, x.Get()), AsInt(e.Args[1], y.Get()), AsInt(last, z.Get()))
+			return Bucket(a, e, AsFunc(first, x.Get()), AsInt(e.Args[1], y.Get()), AsInt(last, z.Get()))
 		}
 	case ir.OpNewLog:
 		return func() value.Value { return newLog(a, AsInt(first, x.Get()), value.EmptySeq) }

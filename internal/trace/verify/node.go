@@ -253,6 +253,8 @@ func (n *node) note(s *seat, e record.Event) bool {
 		n.fail("a malformed note follows this event")
 	case e.Tag == record.TagLeft:
 		n.compareLeft(e.Value)
+	case e.Tag == record.TagSample:
+		n.compareSample(record.ReadSample(&n.in))
 	default:
 		s.prospects.checkIdle()
 	}

@@ -45,7 +45,7 @@ const (
 	TagStep
 )
 
-// The tags of rare events, and of notes. ReadEvent does not read the Strings.
+// The tags of rare events, and of notes. ReadEvent does not read the Strings or the Sample.
 const (
 	// TagFailed: Uint step, String reason, String of Offers. The step could not be evaluated,
 	// and has had no effect. The node takes no more steps in this boot.
@@ -55,11 +55,13 @@ const (
 	// TagLeft: Word sum of the digests of the outputs that have left since the boot or the last such note.
 	// Those are the early outputs of all steps so far, and the held ones that have been released.
 	TagLeft
+	// TagSample: a Sample. A bucket of one of the node's tables has this digest.
+	TagSample
 )
 
 // IsNote reports whether a tag begins a note for the trace checker. Notes come by the clock, so they
 // are not counted among a node's events, whose numbers would otherwise differ from run to run.
-func (t Tag) IsNote() bool { return t == TagIdle || t == TagLeft }
+func (t Tag) IsNote() bool { return t == TagIdle || t == TagLeft || t == TagSample }
 
 // NoBranch is the branch of a tag that has none.
 const NoBranch = -1
@@ -141,6 +143,19 @@ func (c *Call) Read(r *wire.Reader) {
 	}
 }
 
+// Sample is the digest of Bucket(v, Bucket, Buckets), where v is the variable at index Var of the node's role.
+type Sample struct{ Var, Bucket, Buckets, Digest uint64 }
+
+// Append appends Uint var, Uint bucket, Uint buckets and Word digest.
+func (s Sample) Append(b []byte) []byte {
+	return wire.AppendWord(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, s.Var), s.Bucket), s.Buckets), s.Digest)
+}
+
+// ReadSample reads what Append wrote. The caller checks the ranges.
+func ReadSample(r *wire.Reader) Sample {
+	return Sample{Var: r.Uint(), Bucket: r.Uint(), Buckets: r.Uint(), Digest: wire.ReadWord(r)}
+}
+
 // ReadCheck reads the 16 bits that end a step.
 func ReadCheck(r *wire.Reader) uint16 { return uint16(r.Byte()) | uint16(r.Byte())<<8 }
 
@@ -209,7 +224,7 @@ func readRareEvent(r *wire.Reader) Event {
 	switch e.Tag {
 	case TagFailed:
 		e.Value = r.Uint()
-	case TagIdle:
+	case TagIdle, TagSample:
 	case TagLeft:
 		e.Value = wire.ReadWord(r)
 	default:
