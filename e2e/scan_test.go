@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	goredis "github.com/redis/go-redis/v9"
-
-	"instep/internal/engine/process/deploy"
 )
 
 // oldMap is the masters of a slot map, as a library keeps them until it meets a redirect.
@@ -117,19 +115,38 @@ func TestAnyMapListsEveryKeyOrFails(t *testing.T) {
 
 func TestAMapDoesNotHideAGroupThatHasNoNodeLeft(t *testing.T) {
 	t.Parallel()
+	ctx := t.Context()
 	c := up(t, design(t, "../designs/kv"), "--groups", "2", "--replicas", "3", "--layout", "node", "--unchecked")
 	keys := c.fillForScans()
 	for _, n := range c.Group(1) {
 		c.kill(n.ID)
 	}
-	eventually(t, "the map named only nodes that run", func() bool {
+	var maps []oldMap
+	eventually(t, "the map named only addresses that answer", func() bool {
+		maps = nil
 		for _, n := range c.Group(0) {
 			m := c.takeMap(n.Client)
-			if slices.ContainsFunc(c.Group(1), func(dead deploy.Node) bool { return m.names(dead.Client) }) {
+			if slices.ContainsFunc(m, func(db *goredis.Client) bool { return db.Ping(ctx).Err() != nil }) {
 				return false
 			}
-			m.list(t.Context(), t, keys)
+			maps = append(maps, m)
 		}
 		return true
 	})
+	// The lead may move between any two masters of a scan, so the dead group's must fail whoever leads.
+	check := func() {
+		for index := range c.Replicas {
+			c.moveLead(0, index)
+			for _, m := range maps {
+				m.list(ctx, t, keys)
+				if m[1].Scan(ctx, 0, "", 1000).Err() == nil || m[1].DBSize(ctx).Err() == nil {
+					t.Errorf("%s answered in place of the dead group", m[1].Options().Addr)
+				}
+			}
+		}
+	}
+	check()
+	c.restart()
+	check()
+	eventually(t, "a new map listed the keys", func() bool { return c.takeMap(c.Nodes[0].Client).list(ctx, t, keys) })
 }

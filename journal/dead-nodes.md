@@ -33,7 +33,7 @@ A recovery is told to all hosts at once, because go-redis does not try a master 
 | `CLUSTER INFO` | | Counts in `cluster_slots_fail`. `cluster_state` is `ok` while any group serves, as in Redis with `cluster-require-full-coverage no`. |
 | `CLUSTER NODES` | Has the flag `fail`, and is `disconnected` if its process does not answer | Its master has the flag `fail`. That is one of its dead nodes, if it has any. |
 | `CLUSTER SHARDS` | Has the `health` `failed` | So has its master. |
-| `CLUSTER SLOTS` | Is not among the replicas | Its master is a node that runs, if need be [a follower of another group](home-groups.md#costs-and-what-is-left). |
+| `CLUSTER SLOTS` | Is not among the replicas | Its master is a node that runs, or else [a stand-in](stand-in.md). |
 
 The last rule is for node-redis, which does not start unless it can connect to every master. go-redis, rueidis, ioredis, node-redis, redis-py and
 `redis-cli -c` all serve the other groups, also when they start during the outage.

@@ -37,6 +37,4 @@ While a host is down, its home groups are served at nodes' addresses: more conne
 
 A group's home must not change while maps exist. Moving a first node to another host needs an address that fails for older maps.
 
-A group with no node left is given a live master, or node-redis would not start. That was the node asked, which answered for its own group and hid the dead one. It is now a follower,
-and the whole map names nodes. Such a map still hides the group if the lead moves to that follower after the old leader was scanned. Naming the dead node would close this, at the price
-of node-redis's start.
+A group with no node left has [a stand-in](stand-in.md).

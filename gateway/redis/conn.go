@@ -52,6 +52,7 @@ type conn struct {
 	heard     time.Duration // when bytes last came
 
 	atHost                    bool // its door is the host's
+	atStandIn                 bool // it came by its door's stand-in
 	known, resp3, inMulti     bool
 	isLibrary                 bool // its client has said which
 	byHost                    bool // its client is given the hosts' addresses

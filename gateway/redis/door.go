@@ -2,7 +2,9 @@ package redis
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
+	"net"
 	"slices"
 	"time"
 
@@ -18,6 +20,9 @@ type door struct {
 	watched  []*conn // all that are not idle
 	tickedAt time.Duration
 	shut     bool
+
+	standIn         *member // nil until a slot map needs it
+	standInListener netio.Listener
 }
 
 func (r *Router) openDoor(addr string, home *Gateway) (d *door, err error) {
@@ -45,6 +50,32 @@ func (d *door) accept(stream netio.Conn) netio.Handler {
 	return c
 }
 
+// standIn is the address that a slot map gives to a group with no node left, or nil if none can be opened.
+// It leads to a node's door, but refuses commands for several groups for as long as it exists. No address in
+// the cluster file would do: each answers for some group at some time, and would then hide the missing one.
+func (r *Router) standIn() *member {
+	g := r.running()
+	if g == nil {
+		return nil
+	}
+	d := g.door
+	if d.standIn != nil {
+		return d.standIn
+	}
+	node := r.front(g.node.ID, false)
+	listener, err := r.net.Listen(net.JoinHostPort(node.host, "0"), func(stream netio.Conn) netio.Handler {
+		c := d.accept(stream).(*conn)
+		c.atStandIn = true
+		return c
+	})
+	if err != nil {
+		return nil
+	}
+	d.standInListener = listener
+	d.standIn = newMember(fmt.Sprint(node.id, "/", listener.Port()), node.host, listener.Port())
+	return d.standIn
+}
+
 func (d *door) tick() {
 	d.tickedAt = d.router.net.Now()
 	d.watched = slices.DeleteFunc(d.watched, (*conn).tick)
@@ -54,6 +85,9 @@ func (d *door) tick() {
 func (d *door) close() {
 	d.shut = true
 	d.listener.Close()
+	if d.standIn != nil {
+		d.standInListener.Close()
+	}
 	for _, c := range inOrder(d.conns) {
 		c.release()
 		c.close()

@@ -26,7 +26,8 @@ type rig struct {
 	in, out        []byte
 	queued         int
 	paused, closed bool
-	dialled        map[string]*rig // the far ends of relays, whose out is what the gateway has sent them
+	acceptLast     func(netio.Conn) netio.Handler // of the address that was last opened
+	dialled        map[string]*rig                // the far ends of relays, whose out is what the gateway has sent them
 }
 
 func (r *rig) Dial(addr string, h netio.Handler) netio.Conn {
@@ -37,7 +38,8 @@ func (r *rig) Dial(addr string, h netio.Handler) netio.Conn {
 	return r.dialled[addr]
 }
 
-func (r *rig) Listen(string, func(netio.Conn) netio.Handler) (netio.Listener, error) {
+func (r *rig) Listen(_ string, accept func(netio.Conn) netio.Handler) (netio.Listener, error) {
+	r.acceptLast = accept
 	return listener{}, nil
 }
 func (r *rig) Now() time.Duration { return r.now }
@@ -48,7 +50,8 @@ func (r *rig) Close()             { r.closed = true }
 
 type listener struct{}
 
-func (listener) Close() {}
+func (listener) Close()    {}
+func (listener) Port() int { return 9999 }
 
 var leading = port.Status{Role: "leader", Leader: 1, Term: 1, Serving: true}
 

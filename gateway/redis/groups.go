@@ -19,6 +19,7 @@ const (
 	errNodeOnly    = "ERR this command is for a node's address, and this is a host's"
 	errInterrupted = "ERR read interrupted by a change of leader"
 	errOldMap      = "CLUSTERDOWN this node does not lead its group; reload the slot map"
+	errStandIn     = "CLUSTERDOWN this address stands in for a group that was down; reload the slot map"
 	errAllDown     = "CLUSTERDOWN no group has a majority"
 )
 
@@ -55,6 +56,8 @@ func (r *Router) homeGroups(host, from int) (groups []int) {
 // routeByAddress is route for such a command.
 func (c *conn) routeByAddress(q *request, args [][]byte, size int) (taken bool) {
 	switch {
+	case c.atStandIn:
+		c.refuse(errStandIn)
 	case q.form.groups == declare.Scan:
 		return c.scan(q, args, size)
 	case !c.atHost && c.loadsForeignKey(q):

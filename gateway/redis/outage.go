@@ -1,11 +1,6 @@
 package redis
 
-import (
-	"slices"
-
-	"instep/internal/engine/network/hints"
-	"instep/internal/engine/process/deploy"
-)
+import "instep/internal/engine/network/hints"
 
 // outage is a host's view of which nodes are dead, and of what follows for their groups.
 type outage struct {
@@ -64,26 +59,17 @@ func (o outage) reportedMaster(group int) int {
 	return nodes[leader].ID
 }
 
-// dialledMasters gives each group's master in CLUSTER SLOTS. Some clients do not start unless they can connect to every
-// master. So while other groups serve, one that is down gets a node that runs. If it has none, it is lent a follower of
-// another group, whose address refuses commands for several groups: a leader's would answer, and hide the
-// missing group. That follower is lent, or else lent is -1.
-func (o outage) dialledMasters() (masters []int, lent int) {
-	lent = -1
-	r := o.router
-	runs := func(n deploy.Node) bool { return !o.dead(n.ID) }
-	follows := func(n deploy.Node) bool { return runs(n) && !o.down(n.Group) && r.master(n.Group) != n.ID }
-	masters = make([]int, r.cluster.Groups)
-	for group := range masters {
-		masters[group] = r.master(group)
-		if !o.dead(masters[group]) || !o.down(group) || o.total() {
-			continue
-		}
-		if i := slices.IndexFunc(r.cluster.Group(group), runs); i >= 0 {
-			masters[group] = r.cluster.Group(group)[i].ID
-		} else if lent = slices.IndexFunc(r.cluster.Nodes, follows); lent >= 0 {
-			masters[group] = lent
+// dialledMaster is a group's master in CLUSTER SLOTS. Some clients do not start unless they can connect to every
+// master. So while other groups serve, one that is down gets a node that runs, or else needs a stand-in.
+func (o outage) dialledMaster(group int) (master int, needsStandIn bool) {
+	master = o.router.master(group)
+	if !o.dead(master) || !o.down(group) || o.total() {
+		return master, false
+	}
+	for _, n := range o.router.cluster.Group(group) {
+		if !o.dead(n.ID) {
+			return n.ID, false
 		}
 	}
-	return masters, lent
+	return master, true
 }

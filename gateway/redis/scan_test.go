@@ -162,6 +162,34 @@ func TestAFollowerNeverSendsAScanToAHost(t *testing.T) {
 	}
 }
 
+func TestAScanGoesOnAtTheNewLeaderOfAGroupThatMovedBeforeItsTurn(t *testing.T) {
+	h := newHostRig()
+	next, _ := h.scanOnce(t, "scan 0", 0, "0", page("0"))
+	h.send("scan " + next + "\n")
+	h.nodes[1].answerAll(reply{kind: "moved", n: 2})
+	h.lead(1, false)
+	h.expect(t, "-"+errInterrupted+"\r\n")
+	h.send("scan " + next + "\n")
+	h.dialled[otherOfA].expect(t, resp("scan", "0"))
+	h.dialled[otherOfA].send(pageReply(0, "a"))
+	h.expect(t, pageReply(0, "a"))
+}
+
+// The node that opens the stand-in leads, and the dead group comes back.
+func TestAStandInNeverAnswersForAGroup(t *testing.T) {
+	r := newRig("")
+	r.router.hints.SetConditions(hints.Conditions{3: hints.Silent, 4: hints.Silent, 5: hints.Silent})
+	r.send("cluster slots\n")
+	if want := "*3\r\n:8192\r\n:16383\r\n*3\r\n$9\r\n127.0.0.1\r\n:9999\r\n"; !strings.Contains(string(r.out), want) {
+		t.Fatalf("the map is %q", r.out)
+	}
+	r.router.hints.SetConditions(nil)
+	client := new(rig)
+	client.handler = r.acceptLast(client)
+	client.send("ping\nscan 0\nscan 64\ndbsize\nget a\n")
+	client.expect(t, "+PONG\r\n"+strings.Repeat("-"+errStandIn+"\r\n", 3)+"-MOVED 15495 127.0.0.1:7003\r\n")
+}
+
 // mastersOf gives the addresses of the masters in a reply to CLUSTER SLOTS, and requires that no two in a row are the same.
 func mastersOf(t *rapid.T, slots []byte) (addrs []string) {
 	next := 0

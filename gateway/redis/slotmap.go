@@ -1,6 +1,7 @@
 package redis
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -21,11 +22,15 @@ type member struct {
 // member is made on first use: most nodes of a large cluster are never asked for the whole map.
 func (r *Router) member(i int, addr func(k int) string) *member {
 	if r.members[i] == nil {
-		sum := sha256.Sum256(fmt.Appendf(nil, "%s/%d", r.cluster.ID, i))
 		host, port, _ := deploy.SplitAddr(addr(r.Port))
-		r.members[i] = &member{id: hex.EncodeToString(sum[:20]), host: host, port: port, addr: fmt.Sprint(host, ":", port)}
+		r.members[i] = newMember(fmt.Sprint(r.cluster.ID, "/", i), host, port)
 	}
 	return r.members[i]
+}
+
+func newMember(name, host string, port int) *member {
+	sum := sha256.Sum256([]byte(name))
+	return &member{id: hex.EncodeToString(sum[:20]), host: host, port: port, addr: fmt.Sprint(host, ":", port)}
 }
 
 // front is where a client reaches a node: at the node's own address or, if byHost is set and there is one, at its host's.
@@ -130,11 +135,18 @@ func (r *Router) clusterInfo(e *encoder) {
 // Its replicas are the other nodes of its first group, less the dead ones, as in Redis.
 func (r *Router) slots(e *encoder, byHost bool) {
 	o := r.outage()
-	masters, lent := o.dialledMasters()
-	fronts := r.fronts(masters, byHost && lent < 0)
+	masters := make([]int, r.cluster.Groups)
+	needsStandIn := make([]bool, r.cluster.Groups)
+	for group := range masters {
+		masters[group], needsStandIn[group] = o.dialledMaster(group)
+	}
+	fronts := r.fronts(masters, byHost)
 	var starts []int
-	for group, front := range fronts {
-		if group == 0 || front != fronts[group-1] {
+	for group := range fronts {
+		if needsStandIn[group] {
+			fronts[group] = cmp.Or(r.standIn(), fronts[group])
+		}
+		if group == 0 || fronts[group] != fronts[group-1] {
 			starts = append(starts, group)
 		}
 	}
@@ -147,14 +159,15 @@ func (r *Router) slots(e *encoder, byHost bool) {
 		master := masters[group]
 		members = append(members[:0], fronts[group])
 		for _, n := range r.cluster.Group(group) {
-			if n.ID != master && n.ID != lent && !o.dead(n.ID) {
+			if n.ID != master && !o.dead(n.ID) {
 				members = append(members, r.front(n.ID, false))
 			}
 		}
 		// A leader that is away from home is listed too. An older map may have had it as a master,
 		// and some clients close the connections to what a map leaves out, with requests under way.
 		for _, leader := range masters[group:starts[i+1]] {
-			if n, own := r.cluster.Nodes[leader], r.front(leader, false); n.Index != 0 && own != fronts[group] {
+			own := r.front(leader, false)
+			if r.cluster.Nodes[leader].Index != 0 && own != fronts[group] && !o.dead(leader) {
 				members = append(members, own)
 			}
 		}

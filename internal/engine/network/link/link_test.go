@@ -50,6 +50,7 @@ func (e *end) Write(p []byte)     { e.out = append(e.out, p...) }
 func (e *end) Queued() int        { return len(e.out) }
 func (e *end) Pause(bool)         {}
 func (e *end) Close()             { e.closed = true }
+func (e *end) Port() int          { return 0 }
 func (e *end) Connected(int)      {}
 func (e *end) Reassess(int)       {}
 

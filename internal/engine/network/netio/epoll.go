@@ -310,6 +310,17 @@ func (e *Epoll) Listen(addr string, accept func(Conn) Handler) (Listener, error)
 	return l, nil
 }
 
+// Port implements Listener.
+func (l *listener) Port() int {
+	switch sa, _ := unix.Getsockname(l.fd); sa := sa.(type) { // it fails only once the listener is closed
+	case *unix.SockaddrInet4:
+		return sa.Port
+	case *unix.SockaddrInet6:
+		return sa.Port
+	}
+	return 0
+}
+
 func (l *listener) event(uint32) {
 	if !l.pending {
 		l.pending = true

@@ -25,6 +25,8 @@ type Net interface {
 
 // Listener is an open listening socket.
 type Listener interface {
+	// Port is the one that was asked for or, if that was 0, the one that was chosen.
+	Port() int
 	Close()
 }
 
