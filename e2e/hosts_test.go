@@ -4,15 +4,19 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os/exec"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	goredis "github.com/redis/go-redis/v9"
+
+	"instep/internal/engine/process/deploy"
 
 	"instep/gateway/redis"
 	"instep/internal/engine/process/admin"
@@ -44,12 +48,15 @@ func (c *cluster) moveLead(group, index int) {
 }
 
 // counter sends pipelines of INCRs for two keys to one address, whatever it is told. Each key must count up by one, and
-// nothing may run behind a redirect of its key on one connection. Only a redirect lets the host close that.
+// nothing may run behind a redirect of its key on one connection. The host may close that only between pipelines,
+// and only once the lead has returned and it has sent the client on to one of its nodes.
 type counter struct {
 	addr   string
 	conn   net.Conn
 	in     *bufio.Reader
 	moved  [2]bool
+	nodes  []deploy.Node // the host's
+	sentOn bool
 	keys   [2]string
 	counts [2]atomic.Int64
 }
@@ -60,6 +67,7 @@ func (k *counter) dial() (err error) {
 	}
 	k.in = bufio.NewReader(k.conn)
 	k.moved = [2]bool{}
+	k.sentOn = false
 	return k.conn.SetDeadline(time.Now().Add(5 * patience))
 }
 
@@ -69,7 +77,8 @@ func (k *counter) pipeline(t *testing.T) {
 	_, _ = k.conn.Write([]byte(strings.Repeat(fmt.Sprintf("INCR %s\nINCR %s\n", k.keys[0], k.keys[1]), depth)))
 	for i := 0; i < 2*depth && !t.Failed(); i++ {
 		line, err := k.in.ReadString('\n')
-		if err != nil && i == 0 && k.moved != [2]bool{} {
+		isClosed := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)
+		if isClosed && i == 0 && line == "" && k.sentOn {
 			if err := errors.Join(k.conn.Close(), k.dial()); err != nil {
 				t.Error(err)
 			}
@@ -77,6 +86,8 @@ func (k *counter) pipeline(t *testing.T) {
 		}
 		if key := i % 2; strings.HasPrefix(line, "-MOVED") {
 			k.moved[key] = true
+			isTarget := func(n deploy.Node) bool { return strings.HasSuffix(line, " "+n.Client+"\r\n") }
+			k.sentOn = k.sentOn || slices.ContainsFunc(k.nodes, isTarget)
 		} else if want := fmt.Sprintf(":%d\r\n", k.counts[key].Add(1)); line != want || k.moved[key] {
 			t.Errorf("key %d got %q, %v, and not %q; after a redirect: %v", key, line, err, want, k.moved[key])
 		}
@@ -88,6 +99,7 @@ func TestTheLeadLeavesAndReturnsUnderABusyHost(t *testing.T) {
 	c := up(t, design(t, "../designs/kv"), "--groups", "6", "--replicas", "3", "--hosts", "3", "--unchecked")
 	// Host 0 has the first node, and so the lead, of groups 0 and 1.
 	raw := &counter{addr: c.Hosts[0].Client, keys: [2]string{c.keyIn(0, "raw"), c.keyIn(1, "raw")}}
+	raw.nodes = c.NodesOn(0)
 	must(t, raw.dial())
 	defer func() { _ = raw.conn.Close() }()
 

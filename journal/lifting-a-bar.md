@@ -25,6 +25,9 @@ Such a bar is final, and ends with the connection.
 I assumed that `ASKING` always comes right before its command. node-redis 4 waits for its reply, and other callers' commands come between. Letting any `ASKING` lift every bar
 would be wrong for go-redis, whose resent pipelines mix commands with and without it. So that library is told by its name and version.
 
+At first any `ASKING` lifted a bar, so `SET a 1`, `ASKING`, `SET a 2` could get `MOVED` and then `OK`. Now it counts only from a library, and only if the node has given an `ASK` since the bar.
+Requiring that `ASK` on the same connection was not built: pools resend on any, and go-redis has four tries.
+
 ## Figures
 
 Six groups on three hosts of one loaded machine, 25 s, with a lead leaving and returning about every 1.4 s. Each client had 24 callers of `INCR`, or 4 for redis-py, and about 100,000 requests.

@@ -31,6 +31,7 @@ type bar struct {
 	barredAt int64 // if not 0, the node runs no request after this one
 	// final says that the client was resending when the lane was barred, so its next ASKING may be older than the bar.
 	final    bool
+	asksAt   int64 // the node's count of ASKs when the lane was barred
 	replaced bool  // the connection has a newer lane to the node
 	resent   int64 // the last request that came behind ASKING
 	// Of the requests up to settled, lastRun is the last that the node may have run.
@@ -43,6 +44,9 @@ type bar struct {
 func (l *lane) refuseFrom(seq int64) {
 	if c := l.conn; !c.asksApart() && (seq <= l.resent || !l.barred && c.asks > 0) {
 		l.final = true
+	}
+	if !l.barred {
+		l.asksAt = l.g.asks
 	}
 	l.barred = true
 	l.conn.barred = true
@@ -78,7 +82,7 @@ func (c *conn) asking(e *encoder, _ [][]byte) {
 	e.ok()
 	c.asks = max(c.asks-1, 0)
 	if !c.asksApart() {
-		c.isAsking = c.atHost
+		c.isAsking = c.atHost && c.isLibrary // no other client is sent ASK
 		return
 	}
 	for _, l := range c.lanes {
@@ -88,9 +92,10 @@ func (c *conn) asking(e *encoder, _ [][]byte) {
 	}
 }
 
-// lift replaces a barred lane, unless its bar is final. It gives the lane that takes the group's next request.
+// lift replaces a barred lane, unless its bar is final, or ASKING cannot be the answer to an ASK that is newer than
+// the bar. A library may have got that on another connection. It gives the lane that takes the group's next request.
 func (l *lane) lift() *lane {
-	if !l.barred || l.final {
+	if !l.barred || l.final || l.asksAt == l.g.asks {
 		return l
 	}
 	l.replaced = true
@@ -128,6 +133,7 @@ func (l *lane) sendBack(e *entry, out *encoder) (written bool) {
 		out.redirect("MOVED", int(e.slot), c.self().addr)
 	case mayAsk:
 		c.asks++
+		l.g.asks++
 		current.final = l.replaced && current.barred && !c.asksApart()
 		out.redirect("ASK", int(e.slot), c.self().addr)
 	default:

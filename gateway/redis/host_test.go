@@ -2,6 +2,7 @@ package redis
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -168,6 +169,32 @@ func TestAskingLiftsTheBar(t *testing.T) {
 	if open := len(h.nodes[0].lanes); open != 1 {
 		t.Errorf("the node has %d lanes", open)
 	}
+}
+
+// Such an ASKING may be in the same pipeline as the command that was redirected.
+func TestAnAskingThatAnswersNoAskDoesNotLiftTheBar(t *testing.T) {
+	for library, want := range map[bool]string{false: movedFromB + nodeOfB + "\r\n", true: askedBack} {
+		h := newBarredRig(t, library)
+		h.send("asking\nincrby b 2\n")
+		h.pass(0, 0)
+		h.expect(t, "+OK\r\n"+want)
+	}
+}
+
+func TestAskingMayComeOnAnotherConnectionThanAsk(t *testing.T) {
+	h := newBarredRig(t, true)
+	other := new(rig)
+	other.handler = h.router.hostDoor.accept(other)
+	h.lead(0, false)
+	other.send("client setinfo lib-name x\nincrby b 2\n")
+	h.pass(0, 0)
+	h.lead(0, true)
+	other.send("incrby b 2\n")
+	h.pass(0, 0)
+	other.expect(t, "+OK\r\n"+movedFromB+otherHost+"\r\n"+askedBack)
+	h.send("asking\nincrby b 2\n")
+	h.pass(0, 0)
+	h.expect(t, "+OK\r\n:2\r\n")
 }
 
 func TestAskingIsForTheNextCommandUnlessTheLibrarySendsItApart(t *testing.T) {
@@ -337,6 +364,9 @@ func TestLeadsComeAndGoUnderABusyConnection(t *testing.T) {
 				default:
 					acknowledged[group] = append(acknowledged[group], fmt.Sprint(next+i))
 				}
+			}
+			if sentBack := regexp.MustCompile(`-MOVED \d+ ` + thisHost); h.closed && !sentBack.Match(h.out) {
+				t.Fatalf("the connection was closed without sending the client back, after %q", h.out)
 			}
 			if h.closed || strings.Contains(string(h.out), ":700") {
 				h.reconnect(greeting)
