@@ -113,9 +113,11 @@ func (m *model) mixIn(out *Outgoing, settings project.Settings) error {
 	if err != nil {
 		return err
 	}
-	for _, name := range []string{"FaultsSoFar", "UnflushedSteps"} {
-		if def := definition(out.Design, name); def != nil && definition(m.Design, name) != nil {
-			x.cloner.defs[def] = definition(m.Design, name)
+	// Both versions run in the new design's environment, which its configuration sets through these modules.
+	for _, def := range out.Design.Defs {
+		now := definition(m.Design, def.Name)
+		if (def.Module == faultsModule || def.Module == "Resources") && now != nil && now.Module == def.Module {
+			x.cloner.defs[def] = now
 		}
 	}
 	m.pairVariables(own)
