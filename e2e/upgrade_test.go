@@ -361,7 +361,7 @@ back.last = "new.next - 1"`, forward))
 func TestAReversalDoesNotSearchAgain(t *testing.T) {
 	t.Parallel()
 	c := up(t, mirror(t), "--unchecked")
-	c.upgrade(0, inCents(t, false))
+	c.upgrade(0, inCents(t, false), "--effort", "0.5")
 	if _, said := instep(t, 0, "upgrade", "--reverse", "--dir", c.Dir); strings.Contains(said, "checking") {
 		t.Errorf("the reversal said %s", said)
 	}

@@ -19,6 +19,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Remembering what a step did, for speed](remembered-steps.md)
 - [Random walks that reach deep faults](guided-simulation.md)
 - [Checking models that we did not choose](other-peoples-models.md)
+- [TLCGet's counts](tlc-counts.md)
 - [Faults and splits as a transformation, and why the flush split is safe](split-model.md)
 - [Judging a split by clients' histories](comparing-histories.md)
 - [Refusing what no check covers](coverage.md)
@@ -92,6 +93,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Moving leaders off sick machines](sick-machines.md)
 - [Changing a design on all hosts or none](changing-designs.md)
 - [Checking an upgrade before making it](rolling-upgrades.md)
+- [Judging constants and full stops](judging-changes.md)
 - [Migrations of stored data](migrations.md)
 - [Backups and restores through the design](backups.md)
 - [Rotating passwords and certificates](rotation.md)

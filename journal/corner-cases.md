@@ -78,7 +78,7 @@ definitions and arguments. Applying a function that is defined by `[x \in S |-> 
 - If one level holds two different violations, either may be reported. The same goes for which state stands
   for a `VIEW`, or for a symmetry that the design does not really have.
 - `TLCGet` knows `"level"`, `"config"`, `"stats"` and its fields, and the registers of `TLCSet`. Any other name is refused when it is
-  evaluated. During the search the counts lag a little. `TLCSet("exit", TRUE)` makes the check incomplete.
+  evaluated. [The counts](tlc-counts.md) are exact, or refused. `TLCSet("exit", TRUE)` makes the check incomplete.
 - Registers belong to one worker. So a check whose postcondition reads one has a single worker by default, and if the
   postcondition fails with more, the check is repeated with one. A postcondition is not evaluated after a violation.
 

@@ -18,7 +18,7 @@ type upgradeCmd struct {
 	Reverse   bool          `help:"In place of a design: go back to the one before the last upgrade, finished or not."`
 	Stop      bool          `help:"Change all hosts at once. Clients are not served meanwhile."`
 	CheckOnly bool          `help:"Check the upgrade, and change nothing."`
-	Effort    float64       `default:"1" placeholder:"X" help:"Search X times as many states and random walks."`
+	Effort    *float64      `placeholder:"X" help:"Search X times as many states and random walks (default: 1)."`
 	Workers   int           `placeholder:"N" help:"Cores for that search (default: all)."`
 	Timeout   time.Duration `default:"2m" help:"How long to wait for a host to come back, or for a group to be able to spare the next."`
 }
@@ -50,7 +50,7 @@ func (r refusedUpgrade) String() string {
 func (c *upgradeCmd) Run(ctx context.Context, out *Output) error {
 	if c.Reverse == (c.Design != "") {
 		return errors.New("name the design to change to, or give --reverse, but not both")
-	} else if c.Effort <= 0 || c.Workers < 0 {
+	} else if c.Effort != nil && *c.Effort <= 0 || c.Workers < 0 {
 		return errors.New("--effort must be above 0, and --workers cannot be negative")
 	} else if c.CheckOnly && c.Unchecked {
 		return errors.New("--check-only and --unchecked together leave nothing to do")
@@ -60,27 +60,34 @@ func (c *upgradeCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	o.Timeout = c.Timeout
-	o.Search = mixed.Options{Options: explore.Options{Workers: c.Workers, Progress: out.say}, Effort: c.Effort}
+	o.Search = mixed.Options{Options: explore.Options{Workers: c.Workers, Progress: out.say}}
+	if c.Effort != nil {
+		o.Search.Effort = *c.Effort
+	}
 	done, err := cluster.Upgrade(ctx, cluster.UpgradeOptions{Options: o, Stop: c.Stop, CheckOnly: c.CheckOnly})
 	if unfinished, ok := errors.AsType[*cluster.Unfinished](err); ok {
 		return errors.Join(out.Result(notice{"incomplete", unfinished.Error()}), Incomplete)
 	} else if refusal, ok := errors.AsType[*cluster.NeedsStop](err); ok {
-		return errors.Join(out.Result(notice{"needs-stop", "Nothing was changed: " + refusal.Reason + adviseStop}), Incomplete)
+		return errors.Join(out.Result(notice{"needs-stop", unchanged + refusal.Reason + adviseStop}), Incomplete)
 	} else if err != nil {
 		return out.clusterError(err)
 	}
 	return out.Result(done)
 }
 
-const adviseStop = ".\nTo change all hosts at once, with a stop in service, run the same command with --stop."
+const (
+	unchanged  = "Nothing was changed: "
+	adviseStop = ".\nTo change all hosts at once, with a stop in service, run the same command with --stop."
+	adviseRisk = "\nSuch a change may lose data. To make it all the same, run the same command with --unchecked."
+)
 
 func refuseUpgrade(out *Output, refusal *cluster.Unapproved) error {
-	result := refusedUpgrade{Result: "incomplete", Message: "Nothing was changed: " + refusal.Reason, Counterexample: refusal.Found}
+	result := refusedUpgrade{Result: "incomplete", Message: unchanged + refusal.Reason, Counterexample: refusal.Found}
 	if refusal.StopPasses {
 		result.Result = "needs-stop"
 		result.Message += adviseStop
 	} else if refusal.Found == nil {
-		result.Message += "\nSuch a change may lose data. To make it all the same, run the same command with --unchecked."
+		result.Message += adviseRisk
 	}
 	if refusal.Found == nil {
 		return errors.Join(out.Result(result), Incomplete)

@@ -15,6 +15,9 @@ import (
 // errExit is why a check ends after TLCSet("exit", TRUE).
 var errExit = errors.New(`the specification ended the check with TLCSet("exit", TRUE)`)
 
+var errUnreadable = errors.New(
+	"can be read only in the properties, constraints and postconditions of an exhaustive check")
+
 // counts are the names under which TLCGet tells how far a search has come.
 var counts = []string{"stats", "diameter", "distinct", "generated", "initial", "queue"}
 
@@ -72,13 +75,14 @@ func (f *facts) Fact(name string) (value.Value, error) {
 	}
 	switch {
 	case name == "config":
-		return eval.Config{Deadlock: f.deadlock, Workers: f.opts.Workers, Walks: f.opts.Walks, Depth: f.opts.WalkDepth}.Value(), nil
+		o := f.opts
+		return eval.Config{Deadlock: f.deadlock, Workers: o.Workers, Walks: o.Walks, Depth: o.WalkDepth}.Value(), nil
 	case name == "duration":
 		return stats[name], nil
 	case !slices.Contains(counts, name):
 		return value.None, eval.ErrNoFact
 	case !f.readable:
-		return value.None, errors.New("can be read only in the properties, constraints and postconditions of an exhaustive check")
+		return value.None, errUnreadable
 	case name == "stats":
 		return eval.Record(stats), nil
 	}

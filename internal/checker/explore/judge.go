@@ -12,7 +12,8 @@ type judge struct {
 }
 
 func (m *model) newJudge(machine *eval.Machine) *judge {
-	j := &judge{stepper: m.newStepper(machine), coverage: newCoverage(m), checker: m.silentMachine(), formulas: map[*claim]*eval.Formula{}}
+	j := &judge{stepper: m.newStepper(machine), coverage: newCoverage(m), formulas: map[*claim]*eval.Formula{}}
+	j.checker = m.silentMachine()
 	j.checker.Registers = machine.Registers
 	j.anyStep = j.checker.Action(eval.Term{Expr: m.design.Model.Next})
 	return j

@@ -70,7 +70,7 @@ func (w *worker) sampleCounts(in *vector) error {
 func (s *search) requireSteadyCounts() error {
 	for _, a := range s.atoms {
 		if a.wasTrue && a.wasFalse {
-			return diag.Errorf(position(a.term), "this part of a temporal formula changes with the counts of TLCGet, so the formula has no verdict").
+			return diag.Errorf(position(a.term), "this changes with TLCGet's counts, so its property has no verdict").
 				Notef(diag.Pos{}, "read them in an invariant or a POSTCONDITION")
 		}
 	}

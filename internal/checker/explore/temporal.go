@@ -130,7 +130,8 @@ func bind(t eval.Term, b ir.Binder, x value.Value) (eval.Term, error) {
 }
 
 func (m *model) addAtom(t eval.Term, needs int, changes bool) *ltl.Formula {
-	m.atoms = append(m.atoms, atom{claim: m.claim("", OK, t), needs: needs, changes: changes, counting: readsCounts(t.Expr)})
+	a := atom{claim: m.claim("", OK, t), needs: needs, changes: changes, counting: readsCounts(t.Expr)}
+	m.atoms = append(m.atoms, a)
 	return ltl.Atom(len(m.atoms) - 1)
 }
 

@@ -115,7 +115,8 @@ func (n *nodeCode) evaluate(e *ir.Expr) (v value.Value, known bool) {
 	return value.Keep(v), err == nil
 }
 
-// valuesIn gives what each version has for c, or else digests of the definitions. found is false if one does not use it.
+// valuesIn gives what each version has for c, or else digests of the definitions.
+// found is false if one does not use it.
 func (c *change) valuesIn(codes pair[*nodeCode]) (values pair[value.Value], found bool) {
 	var digests pair[value.Value]
 	for side, code := range codes {
@@ -327,8 +328,8 @@ func (cs *changes) unjudged() (reasons []string) {
 func (cs *changes) probeOf(call *ir.Expr, sources []ir.Source) int64 {
 	u := use{constant: call.Def.Name, file: filepath.Base(call.Pos.File)}
 	for _, s := range sources {
-		if lines := strings.Split(s.Text, "\n"); s.Name == call.Pos.File && 0 < call.Pos.Line && call.Pos.Line <= len(lines) {
-			u.line = strings.TrimSpace(lines[call.Pos.Line-1])
+		if s.Name == call.Pos.File {
+			u.line = strings.TrimSpace(strings.Split(s.Text, "\n")[call.Pos.Line-1])
 		}
 	}
 	cs.mu.Lock()

@@ -13,7 +13,8 @@ import (
 	"instep/runtime/schema"
 )
 
-// inMixedModel is a definition that a design may have. It is made TRUE, so that properties can allow for what old nodes did.
+// inMixedModel is a definition that a design may have. It is made TRUE,
+// so that properties can allow for what old nodes did.
 const inMixedModel = "InMixedModel"
 
 // model is the mixed model of one configuration, and the two versions that it is made of.
@@ -89,7 +90,8 @@ func loadOld(old, next Version, c project.Check) (*lower.Loaded, error) {
 	if c.Module == next.Project.Module {
 		module = old.Project.Module
 	}
-	own, ownErr := old.open(lower.Options{Module: module, Config: filepath.Join(old.Project.Dir, filepath.Base(c.Config))})
+	config := filepath.Join(old.Project.Dir, filepath.Base(c.Config))
+	own, ownErr := old.open(lower.Options{Module: module, Config: config})
 	borrowed, err := old.open(lower.Options{Module: module, Config: c.Config, Borrowed: true})
 	if ownErr == nil && (err != nil || replicas(own, old) == replicas(borrowed, old)) {
 		return own, nil

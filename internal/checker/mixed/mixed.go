@@ -85,7 +85,8 @@ func (r Run) String() string {
 func Check(ctx context.Context, old, next Version, opts Options) (*Report, error) {
 	ctx, stop := check.Limits{}.Apply(ctx)
 	defer stop()
-	s := &survey{versions: pair[Version]{old, next}, opts: opts, Report: Report{Result: &explore.Result{Verdict: explore.OK}}}
+	s := &survey{versions: pair[Version]{old, next}, opts: opts}
+	s.Result = &explore.Result{Verdict: explore.OK}
 	if opts.Stop && !storesData(old.Schema) {
 		return &s.Report, nil // the new version starts as its own checks do
 	}
@@ -93,7 +94,9 @@ func Check(ctx context.Context, old, next Version, opts Options) (*Report, error
 	now, newErr := next.deployed()
 	if err := errors.Join(oldErr, newErr); err != nil {
 		return s.conclude([]string{"the two versions cannot be put in one model: " + err.Error()}), nil
-	} else if opts.Stop && len(old.Schema.Migrations) == len(next.Schema.Migrations) && meaning(before.Design) == meaning(now.Design) {
+	}
+	migrates := len(old.Schema.Migrations) != len(next.Schema.Migrations)
+	if opts.Stop && !migrates && meaning(before.Design) == meaning(now.Design) {
 		return &s.Report, nil // a restart
 	}
 	s.changes = changesBetween(s.versions, pair[*nodeCode]{before, now})
@@ -119,7 +122,7 @@ func Check(ctx context.Context, old, next Version, opts Options) (*Report, error
 	case s.skipped != nil:
 		return s.conclude(s.skipped), nil
 	case !s.upgraded:
-		return s.conclude([]string{"no check came to a state in which MayFail lets a node restart as the new version"}), nil
+		return s.conclude([]string{"in no check did MayFail let a node restart as the new version"}), nil
 	}
 	return s.conclude(s.changes.unjudged()), nil
 }

@@ -66,10 +66,19 @@ func TestMixedModels(t *testing.T) {
 		// stopHelps says that the violation needs an old node beside a new one.
 		stopHelps bool
 	}{
-		{name: "a new first label and a new string", edits: []string{"    serve:", `start: assert "new" # "old"; serve:`}},
-		{name: "a new kind of message", edits: []string{send, send + ` net[2] := [type |-> "hello"];`, take, `if (m.type = "copy") {` + take + "};"}},
+		{
+			name:  "a new first label and a new string",
+			edits: []string{"    serve:", `start: assert "new" # "old"; serve:`},
+		},
+		{
+			name:  "a new kind of message",
+			edits: []string{send, send + ` net[2] := [type |-> "hello"];`, take, `if (m.type = "copy") {` + take + "};"},
+		},
 		{name: "a new stored field", settings: origin, edits: withOrigin},
-		{name: "a new field without a migration", edits: withOrigin, found: "cannot read this message", stopHelps: true},
+		{
+			name:  "a new field without a migration",
+			edits: withOrigin, found: "cannot read this message", stopHelps: true,
+		},
 		{
 			name: "a field that old nodes would have to keep", settings: origin, found: "invariant LastIsTheCopy",
 			edits: append([]string{"last[2].sum = total[2]", "total[2] > 0 => last[2].origin = 1"}, withOrigin...),
@@ -83,8 +92,14 @@ func TestMixedModels(t *testing.T) {
 		},
 		{name: "other units on the disk", settings: cents, edits: inCents},
 		{name: "other units without a migration", edits: inCents, found: "invariant CopyIsNotAhead", stopHelps: true},
-		{name: "other units in messages too", settings: cents, edits: []string{"Unit == 1", "Unit == 100"}, found: "invariant CopyIsNotAhead", stopHelps: true},
-		{name: "a wrong migration", settings: strings.Replace(cents, "100 * old.total", "10 * old.total", 1), edits: inCents, found: "invariant"},
+		{
+			name:     "other units in messages too",
+			settings: cents, edits: []string{"Unit == 1", "Unit == 100"}, found: "invariant CopyIsNotAhead", stopHelps: true,
+		},
+		{
+			name:     "a wrong migration",
+			settings: strings.Replace(cents, "100 * old.total", "10 * old.total", 1), edits: inCents, found: "invariant",
+		},
 		{
 			name:  "a new request that goes no further",
 			edits: []string{`{"pay"}`, `{"pay", "tip"}`, `r.body.op = "pay"`, `r.body.op \in {"pay", "tip"}`},
@@ -145,15 +160,27 @@ func TestChangedConstantsAreJudged(t *testing.T) {
 	}{
 		{name: "a lower limit", edits: []string{`"1000"`, `"999"`}, want: explore.Invariant},
 		{name: "a higher limit", edits: []string{`"1000"`, `"2000"`}, want: explore.Invariant},
-		{name: "a limit that was the model's", both: []string{`"1000"`, `"1"`}, edits: []string{`"1000"`, `"5"`}, want: explore.Invariant},
-		{name: "a definition that the model replaces", both: defined("1000"), edits: defined("500"), want: explore.Invariant},
-		{name: "a limit with another name", edits: []string{`Cap = "1000"`, `Most = "999"`, "Cap", "Most"}, want: explore.Invariant},
+		{
+			name: "a limit that was the model's",
+			both: []string{`"1000"`, `"1"`}, edits: []string{`"1000"`, `"5"`}, want: explore.Invariant,
+		},
+		{
+			name: "a definition that the model replaces",
+			both: defined("1000"), edits: defined("500"), want: explore.Invariant,
+		},
+		{
+			name:  "a limit with another name",
+			edits: []string{`Cap = "1000"`, `Most = "999"`, "Cap", "Most"}, want: explore.Invariant,
+		},
 		{name: "only another name", edits: []string{"Cap", "Most"}, want: explore.OK},
 		{name: "a size that each node may have for itself", edits: []string{`"64"`, `"128"`}, want: explore.OK},
-		{name: "the same value in other words", edits: []string{`"1000"`, `"10 * 100"`, `"64"`, `"32"`}, want: explore.OK},
+		{
+			name:  "the same value in other words",
+			edits: []string{`"1000"`, `"10 * 100"`, `"64"`, `"32"`}, want: explore.OK,
+		},
 		{
 			name: "a limit that no check reaches", both: []string{"Cap = 1 ", "Cap = 7 "}, edits: []string{`"1000"`, `"999"`},
-			want: explore.Incomplete, said: "Cap changes from 1000 to 999, but no model of several nodes came to a state in which that matters at quota.tla:29",
+			want: explore.Incomplete, said: "came to a state in which that matters at quota.tla:29",
 		},
 		{
 			name: "a limit inside an operator", edits: []string{`"1000"`, `"999"`}, want: explore.Incomplete, said: "that matters",
@@ -181,6 +208,15 @@ func TestChangedConstantsAreJudged(t *testing.T) {
 			requireVerdict(t, versionOf(t, "testdata/quota", "", test.both...), next, test.want, test.said)
 		})
 	}
+}
+
+func TestOldNodesRunInTheNewEnvironment(t *testing.T) {
+	t.Parallel()
+	withWeather := func(initial, isCalm string) mixed.Version {
+		return version(t, "", "links = Links({1, 2}),", "links = Links({1, 2}), weather = "+initial+",",
+			"LastIsTheCopy ==", "Calm(from, to) == "+isCalm+"\nLastIsTheCopy ==", "MaxCrashes = 1", "MaxCrashes = 1 MayDeliver <- Calm")
+	}
+	requireVerdict(t, withWeather("0", "weather = 0"), withWeather("[wind |-> 0]", "weather.wind = 0"), explore.OK, "")
 }
 
 // A migration's fields do not reach into a boxed value, in the model as on a disk.

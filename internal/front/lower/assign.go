@@ -31,7 +31,8 @@ func (l *lowerer) placeOf(v *variable, e *syntax.Expr, sc scope) place {
 	}
 	if a.step != nil && !a.archetype && v.Process != nil && v.Process != a.step.p.ir {
 		if own, ok := a.step.p.locals[v.Short].(*variable); ok && own != v {
-			l.warnOnce("%s: process `%s` has its own `%s`, but in this procedure the name stands for that of process `%s`; give them different names",
+			l.warnOnce("%s: process `%s` has its own `%s`, but in this procedure "+
+				"the name stands for that of process `%s`; give them different names",
 				e.Pos, a.step.p.ir.Name, e.Text, v.Process.Name)
 		}
 	}

@@ -31,7 +31,7 @@ func (l *lowerer) configure() (config *syntax.Config, readErr error) {
 	}
 	root := scope{mod: l.root}
 	if l.opts.Borrowed {
-		keepKnown(config, root)
+		config = borrow(config, root)
 	}
 	for _, s := range config.Constants {
 		l.applySetting(s)
@@ -67,17 +67,13 @@ func (l *lowerer) configure() (config *syntax.Config, readErr error) {
 	return config, readErr
 }
 
-// keepKnown removes from a configuration the formulas and the replacements that a module lacks.
-func keepKnown(c *syntax.Config, root scope) {
-	unknown := func(name syntax.Name) bool { return root.find(name.Text) == nil }
-	for _, names := range []*[]syntax.Name{
-		&c.Invariants, &c.Properties, &c.Constraints, &c.ActionConstraints, &c.Postconditions, &c.Possible,
-	} {
-		*names = slices.DeleteFunc(*names, unknown)
-	}
-	c.Constants = slices.DeleteFunc(c.Constants, func(s syntax.Setting) bool {
-		return s.Value == nil && s.Module.Text == "" && (unknown(s.Name) || unknown(s.Replacement))
+// borrow keeps of another version's configuration only the behaviour, and the constants that a module has.
+func borrow(c *syntax.Config, root scope) *syntax.Config {
+	constants := slices.DeleteFunc(c.Constants, func(s syntax.Setting) bool {
+		lacks := root.find(s.Name.Text) == nil || root.find(s.Replacement.Text) == nil
+		return s.Value == nil && s.Module.Text == "" && lacks
 	})
+	return &syntax.Config{Specification: c.Specification, Init: c.Init, Next: c.Next, Constants: constants}
 }
 
 func (l *lowerer) applySetting(s syntax.Setting) {

@@ -25,7 +25,7 @@ type Options struct {
 	Module string   // the root module's file
 	Config string   // a TLC configuration file, or empty for none
 	Lib    []string // folders to search for modules, after the root module's
-	// Borrowed says that Config is another version's, so that what it says of names which this one lacks is left out.
+	// Borrowed says that Config is another version's, so its formulas, and the names that this one lacks, are left out.
 	Borrowed bool
 	// Constants gives constants and definitions values, as TLA+ text in the
 	// root module's scope. They take precedence over Config.
@@ -86,7 +86,7 @@ func (d *Loaded) RequireOwnAlgorithm() error {
 			return diag.List{diag.Errorf(m.world.decl.Module.Pos,
 				"the algorithm of %s comes through INSTANCE, so %s has its actions, but no processes to make nodes of",
 				m.Name.Text, d.Design.Name).
-				Notef(diag.Pos{}, "write `EXTENDS %s` in place of the INSTANCE and the variables, and set its constants in the .cfg file",
+				Notef(diag.Pos{}, "write `EXTENDS %s` in place of it and the variables, and set the constants in the .cfg file",
 					m.Name.Text)}
 		}
 	}

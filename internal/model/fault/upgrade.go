@@ -160,7 +160,8 @@ func (m *model) addUpgrades() {
 	pos := m.nodes[0].role.Processes[0].Pos
 	which := &ir.Either{}
 	if m.mixing.Stop {
-		which.Branches = []ir.Branch{{Name: "all nodes", Pos: pos, Body: m.upgradeOf(m.nodes, append(m.awaitLevel(), m.emptyLinks()...))}}
+		body := append(m.awaitLevel(), m.upgradeOf(m.nodes, m.emptyLinks())...)
+		which.Branches = []ir.Branch{{Name: "all nodes", Pos: pos, Body: body}}
 	} else {
 		which.Branches = each(m.nodes, func(n *node) ir.Branch {
 			return ir.Branch{Name: "node " + n.name, Pos: n.role.Processes[0].Pos, Body: m.upgradeOf([]*node{n}, nil)}
@@ -195,8 +196,9 @@ func (m *model) upgradeOf(nodes []*node, meanwhile stmts) stmts {
 // awaitLevel waits until no node's data uses a level that the new version lacks, since the tool refuses such a stop.
 func (m *model) awaitLevel() (body stmts) {
 	x := m.mixing.Forward
+	isLowered := func(v *ir.Var) bool { return x.To.Level < x.From.Level && v.Short == schema.LevelVar }
 	for _, n := range m.nodes {
-		for _, s := range m.slots(n, func(v *ir.Var) bool { return x.To.Level < x.From.Level && v.Short == schema.LevelVar }) {
+		for _, s := range m.slots(n, isLowered) {
 			body = append(body, await(op(ir.OpLe, s.get(), num(int(x.To.Level)))))
 		}
 	}
@@ -218,7 +220,8 @@ func (m *model) emptyLinks() stmts {
 	return m.refreshing(reset(each(m.links(), func(v *ir.Var) slot { return slot{v: v} })), nil, nil)
 }
 
-// waitForTheStop asks a property about messages or volatile variables only of new nodes, since a full stop keeps neither.
+// waitForTheStop asks a property about messages or volatile variables only of new nodes,
+// since a full stop keeps neither.
 func (m *model) waitForTheStop() {
 	links := m.links()
 	discarded := func(v *ir.Var) bool {

@@ -32,7 +32,7 @@ func (e *Unapproved) Error() string { return e.Reason }
 // approve requires that an upgrade passes its check. It also checks the way back, so that a reversal need not wait.
 func (f *Folder) approve(ctx context.Context, source, target *version, o UpgradeOptions) ([]mixed.Run, error) {
 	o.Search.Stop = o.Stop
-	if pass, passed := f.recall(source, target, o.Search); passed {
+	if pass, passed := f.recall(source, target, o.Options); passed {
 		o.progress("this change has passed its check before")
 		return pass.Runs, nil
 	}
@@ -76,7 +76,7 @@ func (f *Folder) approveRestart(ctx context.Context, o Options, built *build.Res
 		}
 		source, err := f.storedVersion(ctx, hash)
 		if err != nil {
-			return nil, &Unapproved{Reason: "the change was not judged, since the cluster's design cannot be read: " + err.Error()}
+			return nil, &Unapproved{Reason: "the cluster's design cannot be read, to judge the change: " + err.Error()}
 		}
 		if err := requireStorage(source, target); err != nil {
 			return nil, err
@@ -95,7 +95,7 @@ func (f *Folder) checkChange(ctx context.Context, source, target *version, o Opt
 	if o.Search.Stop {
 		how = "with a full stop"
 	}
-	pass, passed := f.recall(source, target, o.Search)
+	pass, passed := f.recall(source, target, o)
 	if passed {
 		return pass.Runs, nil
 	}
@@ -137,10 +137,15 @@ type mixedPass struct {
 
 // recall gives the pass of a change, which lacks its runs if the change has not passed.
 // A full stop is one of the ways in which hosts can change one by one, so a pass of those stands for it.
-func (f *Folder) recall(source, target *version, search mixed.Options) (pass mixedPass, passed bool) {
-	pass = mixedPass{Subject: passSubject(source, target), Effort: cmp.Or(search.Effort, 1), Stop: search.Stop}
+// A reversal takes a pass of any effort, unless one is asked for.
+func (f *Folder) recall(source, target *version, o Options) (pass mixedPass, passed bool) {
+	pass = mixedPass{Subject: passSubject(source, target), Effort: cmp.Or(o.Search.Effort, 1), Stop: o.Search.Stop}
+	least := pass.Effort
+	if o.Build.Project == nil {
+		least = o.Search.Effort
+	}
 	for _, earlier := range f.passes() {
-		if earlier.Subject == pass.Subject && earlier.Effort >= pass.Effort && (pass.Stop || !earlier.Stop) {
+		if earlier.Subject == pass.Subject && earlier.Effort >= least && (pass.Stop || !earlier.Stop) {
 			return earlier, true
 		}
 	}

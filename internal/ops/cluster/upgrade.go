@@ -247,7 +247,7 @@ func (f *Folder) requireFit(source, target *version) error {
 	} else if slices.ContainsFunc(f.Hosts, func(h deploy.Host) bool { return h.Embedded }) {
 		return &NeedsStop{Reason: "some hosts are embedded in other programs, which instep cannot replace"}
 	} else if source.early || target.early {
-		return &NeedsStop{Reason: "the cluster was built by an earlier release of instep, whose hosts cannot run beside this one's"}
+		return &NeedsStop{Reason: "the cluster is of an earlier release, whose hosts cannot run beside this one's"}
 	}
 	return requireStorage(source, target)
 }

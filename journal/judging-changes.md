@@ -1,0 +1,48 @@
+# Judging constants and full stops
+
+**The problem.** `upgrade` approved a lower `OnceBytes`, and 71 of 26,329 acknowledged increments were lost. Both versions had the `.cfg` file's 200, so the mixed model compared a design with itself.
+`--stop` checked nothing, and a migration that was off by one handed out a ticket twice. A configuration without a mixed model was a note.
+
+## Constants
+
+| Option | Outcome |
+| --- | --- |
+| Refuse every changed constant | Not built. Tuning a batch size would need `--unchecked`, and so teach people to give it. |
+| Put the deployed values in the models | Not built. No search fills 65,536 bytes, so both versions would behave alike and pass. |
+| Scale the model's value by the deployed ratio | Not built. 1000 to 999 rounds to no change. |
+| Keep the direction, and make the greater value twice the lesser | Chosen. The lesser keeps the `.cfg` file's value, which the design's coverage has shown to be reached. |
+
+That alone still passes a limit that the model never reaches. So each use of a changed integer has a probe, which evaluates its comparison with the other version's value too.
+A line whose probe no search of several nodes has hit makes the result incomplete. Lines are matched between versions by their text: a raised `Level` has a line that old code never reaches, and only the new code's probe can judge it.
+
+A wrong guess: I expected the store to show two replicas that disagree. Its specification is told `IdsKept = 1` for `OnceBytes = 200`, so one version with 400 fails by itself, before any mixing.
+Calling that unsafe would be right by accident. After a violation the altered version is now searched alone, and if it fails too the result is incomplete. Dropping the failed property and going on was rejected, since the weaker ones might pass.
+
+The store's 35 configurations, at `--effort 0.3` with 6 workers, one run each on a machine with a load of about 40:
+
+| Change | Result | Seconds |
+| --- | --- | --- |
+| `OnceBytes` 8388608 to 65536 | incomplete | 7 |
+| The same, with a stop | incomplete | 8 |
+| `BatchBytes` halved | ok | 30 |
+| A new command | ok | 41 |
+| The same, with a stop | ok | 44 |
+| Its reversal | ok | 30 |
+
+**What it costs.** A harmless change is refused if a property is tied to the model's value. A factor of two stands for any change, so a fault that needs one particular pair of values is not found.
+
+## A full stop
+
+It is the same model, with all nodes old at first and one step that restarts them all and empties the links. Three things went wrong at first:
+
+- A reversal of the store broke `OldNodesStop`, since the model stopped at a level that the tool would refuse. The step now waits for the level.
+- Old nodes' links obeyed the old configuration's `MayDeliver`, which read a model variable that the new design had reshaped. The environment is now wholly the new design's.
+- The store of 0.3.0 broke the next store's specification, which forbids a write across slots. Pruning the states in which old nodes break a new property would hide a changed meaning of an entry, the very thing to find.
+  So the design says what it allows of old nodes, with `InMixedModel`.
+
+`up` with a changed design is a full stop too, and gets the same check. Durable plain processes go on where they were, so their step only changes the version. Their migrations have no model, since it does not say which node holds which part of a global.
+
+## The way back
+
+A reversal took 81 s, for a model that differs from the upgrade's: it has the `back` rules and the old properties. Skipping it would pass what was not judged. It is now searched with the upgrade, when nobody is in a hurry, and remembered.
+That about doubles the upgrade's check. Another copy of the folder does not have the pass.
