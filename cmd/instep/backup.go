@@ -23,13 +23,13 @@ type backupCmd struct {
 }
 
 func (*backupCmd) Help() string {
-	return `Clients are served meanwhile. Each group's keys are those of one moment during the backup, and groups differ in that moment. See docs/backups.md.
+	return `Clients are served meanwhile. The keys are those of one moment of the whole cluster, for which writers wait up to 100 ms. A design that declares no hold is backed up group by group. See docs/backups.md.
 
 	instep backup --dir D -o accounts.backup`
 }
 
 func (c *backupCmd) Run(ctx context.Context, out *Output) error {
-	options, _, err := c.options(ctx, out)
+	options, restores, err := c.options(ctx, out)
 	if err != nil {
 		return out.transferError(err, "No file was written.")
 	}
@@ -37,8 +37,23 @@ func (c *backupCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return out.transferError(err, "No file was written.")
 	}
-	return out.Result(transferred{notice{"ok", fmt.Sprintf("Backed up %s to %s. Each group's are those of one moment, and groups differ in that moment.",
-		diag.Count(int(result.Keys), "key"), c.Output)}, result})
+	moment := "They are those of one moment of the whole cluster."
+	if !options.Holds {
+		moment = "The design declares no hold, so each group's are of one moment, and groups differ in that moment."
+	}
+	text := fmt.Sprintf("Backed up %s to %s. %s", diag.Count(int(result.Keys), "key"), c.Output, moment)
+	if result.Strays == 0 || !restores {
+		return out.Result(backedUp{transferred{notice{"ok", text}, result}, options.Holds})
+	}
+	text += fmt.Sprintf("\nBut groups hold %s whose slot they do not own, such as %.100q. A restore moves such a key to its owner, "+
+		"and refuses the file if that has it too.", diag.Count(int(result.Strays), "key"), result.Stray)
+	return errors.Join(out.Result(backedUp{transferred{notice{"fail", text}, result}, options.Holds}), Violation)
+}
+
+// backedUp is the result of a backup.
+type backedUp struct {
+	transferred
+	OneMoment bool `json:"one_moment"`
 }
 
 type restoreCmd struct {
@@ -90,7 +105,9 @@ func (f *transferFlags) options(ctx context.Context, out *Output) (o backup.Opti
 	} else if report.Backup == nil {
 		return o, false, errors.New("the cluster's design declares no backup; see docs/backups.md")
 	}
-	return backup.Options{Cluster: folder.Cluster, Port: report.Backup.Port, Patience: f.Timeout, Progress: out.Progress}, report.Backup.Restores, nil
+	port := report.Backup
+	o = backup.Options{Cluster: folder.Cluster, Port: port.Port, Holds: port.Holds, Patience: f.Timeout, Progress: out.Progress}
+	return o, port.Restores, nil
 }
 
 // transferError gives exit code 3 if another try may succeed.

@@ -107,7 +107,7 @@ Remembered(id, r) == 128 + Size(id) + Size(r.text)
     }
 
     macro Apply() {
-        await applied # Hollow /\ applied < commit /\ onceBytes <= OnceBytes /\ level <= KnownTo(self);
+        await applied # Hollow /\ applied < commit /\ onceBytes <= OnceBytes /\ level <= KnownTo(self) /\ ~holding;
         await reads = <<>> \/ Head(reads).index > applied;
         await later = <<>> \/ Head(later).index > applied;
         with (e = LogAt(log, applied + 1)) {

@@ -1,10 +1,17 @@
 ------------------------------- MODULE Backup -------------------------------
 (* How a group is backed up and restored. instep.toml maps the tools'        *)
-(* requests to the ops "state", "backup" and "restore".                      *)
+(* requests to the ops "state", "restore" and those that begin with "backup". *)
 (*                                                                           *)
 (* A backup is a read that takes many requests. The first fixes its moment.  *)
 (* From then on the leader saves the old value of each key that is written,  *)
 (* so that it can give each page as it was at that moment.                   *)
+(*                                                                           *)
+(* For one moment of all groups, the first request is a hold, after which    *)
+(* the leader applies nothing. Once all groups hold, the tool releases them. *)
+(* A release succeeds only if the hold is unbroken, and a page only once a   *)
+(* later round shows that this leader still leads. So the pages show the     *)
+(* group's state at every instant between the two requests. The timer only   *)
+(* bounds the writers' wait: whenever it fires, the attempt is void.         *)
 (*                                                                           *)
 (* A restore is a run of writes. It claims an empty group, loads pairs in    *)
 (* order, and finishes. The group serves nothing in between. Each step names *)
@@ -38,15 +45,17 @@ OldPage(t, saved, added, i, n) ==
 
 (*
 --mpcal Backup {
-    part Backup()
+    part Backup(ref hold)
     variables
         restore = NoRestore,  \* @lazy
         \* The backup that is under way. Of the keys written since it began: their old values, and those that had none.
         backup = NoBackup, saved = <<>>,
-        added = <<>>;  \* @type: Bytes -> Bytes;
-    { AnswerBackup(); }
+        added = <<>>,  \* @type: Bytes -> Bytes;
+        holding = FALSE;
+    { either { AnswerBackup(); } or { DropHold(); }; }
 
     macro EndBackup() {
+        holding := FALSE;
         backup := NoBackup;
         saved := <<>>;
         added := <<>>;
@@ -64,6 +73,32 @@ OldPage(t, saved, added, i, n) ==
     macro BeginBackup(connection) {
         EndBackup();
         backup := [conn |-> connection, pages |-> FewestPages(table)];
+    }
+
+    \* Neither a hold nor a release waits for a round, so writers wait for little more than one trip to the tool.
+    \* No hold prolongs another.
+    macro BeginHold(r) {
+        if (holding \/ restore.loading) { Respond(r, BackupLost); }
+        else {
+            BeginBackup(r.conn);
+            holding := TRUE;
+            Restart(hold);
+            Respond(r, Ok);
+        };
+    }
+
+    \* The cursor 0 would fix a new moment, so the first page goes by the number of pages.
+    macro EndHold(r) {
+        if (holding /\ backup.conn = r.conn) {
+            holding := FALSE;
+            Respond(r, Number(backup.pages));
+        } else { Respond(r, BackupLost); };
+    }
+
+    macro DropHold() {
+        await holding;
+        await Expired(hold);
+        EndBackup();
     }
 
     \* Every ticket that was issued before is then too old.
@@ -92,9 +127,9 @@ OldPage(t, saved, added, i, n) ==
         AwaitRead(TRUE);
         with (q = Head(reads), i = ToInt(q.cmd.args[1])) {
             if (i = 0 /\ ~restore.loading) { BeginBackup(q.conn); };
-            if (backup.conn = q.conn /\ i < backup.pages) {
-                Respond(q, OldPage(table, saved, added, i, backup.pages));
-                if (i + 1 = backup.pages) { EndBackup(); };
+            if (backup.conn = q.conn /\ i <= backup.pages) {
+                Respond(q, OldPage(table, saved, added, i % backup.pages, backup.pages));
+                if ((i + 1) % backup.pages = 0) { EndBackup(); };
             } else { Respond(q, Observed(table, LogLast(ids), restore, q.cmd)); };
         };
         reads := Tail(reads);

@@ -21,6 +21,7 @@ Barred == -1
 EntryBytes == 1048576  \* about the most that the replies to one entry's requests may hold
 BulkyBytes == EntryBytes \div 128
 CatchUpBytes == 8 * PieceBytes  \* one message to a follower that is behind; to gain on writers it must exceed WindowBytes
+HeldWindows == 8  \* the window is this much wider while a backup holds writes, so that Take can get to its release
 HandoverBeats == DeadBeats \div 5 + 2  \* long enough for a leader whose packets are slow
 
 (* A node that is taking a snapshot is hollow: its table is that of no index. *)

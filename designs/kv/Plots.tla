@@ -60,6 +60,15 @@ Deposed == Plot(<<
     Scene({1}, {2}, 1, {},  2, <<>>, <<"incr">>),
     [Scene({2}, {}, 0, {3}, 1, <<"get">>, <<>>) EXCEPT !.beats = 1]>>)
 
+(* A leader is replaced, misses a write, and leads again. A backup may hold it at any time. *)
+HoldPlots == {Plot(<<
+    Interlude({3}, {1}, 1),
+    Interlude({1}, {2}, 1),
+    Calmly(Scene({1}, {}, 0, {}, 2, <<"incr">>, <<>>)),
+    Beating({3}, 1),
+    Interlude({3}, {}, 1),
+    Interlude({2}, {1}, 1)>>)}
+
 (* One copy of a write loses its disk or its witness, and meets the node that lacks the write. *)
 Forgets(n) == Plot(<<
     Calmly(Scene({3}, {1}, 1, {}, 1, <<"pay">>, <<>>)),

@@ -34,7 +34,8 @@ EXTENDS Entries
         await role = "leader" /\ LogLast(log) > sent.index;
         await commit >= sent.index \/ Flushed(sent) = sent \/ unsent >= BatchBytes \/ joined > sent.index;
         await \/ ~serving \/ joined > sent.index
-              \/ logged - kept < WindowBytes /\ \A p \in Node : brake[p] = 0 \/ credit[p] > 0;
+              \/ /\ logged - kept < WindowBytes \/ (holding /\ logged - kept < HeldWindows * WindowBytes)
+                 /\ \A p \in Node : brake[p] = 0 \/ credit[p] > 0;
         SendEntries(inStep, sent.index, LogLast(log));
         sent.index := LogLast(log);
         if (serving) { logged := logged + unsent; };

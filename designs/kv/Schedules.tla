@@ -6,7 +6,7 @@ CONSTANTS Replicas, Node, Majority, Leaders
 VARIABLES links, pulseLinks, clients, operator, boots, electionTimer, beatTimer,
           apart, weather, plot, script, faultsBefore, issued, owed, node, monitor, chosen, answered,
           term, log, commit, served, applied, ids, role, serving, sure, cursor, writes, blank, sweep, restore, saved, added, resting, level,
-          draining
+          draining, holding
 
 Stormy == weather.lull = NoLull
 Unparted(from, to) == (from \in apart) = (to \in apart)
@@ -159,7 +159,10 @@ Coalesced ==
         /\ Len(CommandsOf(LogAt(log[n], i))) = 1 /\ Len(LogAt(log[n], i).cmd.args) = 1
 (* A backup that has outlasted a change and a new key, and a restore that has loaded keys and finished. *)
 Preserved == \E n \in Node : saved[n] # <<>> /\ added[n] # <<>>
-ThirdPage == \E s \in DOMAIN sweep : sweep[s].op = "backup" /\ sweep[s].id[2] = 2
+ThirdPage == \E s \in DOMAIN sweep : sweep[s].op = "backup" /\ ~sweep[s].marked /\ sweep[s].id[2] = 2
+(* A committed write that waits for a hold, and a hold by a leader whose successor has applied more. *)
+HeldBack == \E n \in Node : holding[n] /\ applied[n] < commit[n]
+HeldWhileDeposed == \E n, p \in Serving : holding[n] /\ term[p] > term[n] /\ applied[p] > applied[n] + 1
 Restored == \E n \in Node : restore[n].loaded > 0 /\ ~restore[n].loading
 (* An entry with a large value between small ones, and a follower that has run a long entry. *)
 MixedSizes ==

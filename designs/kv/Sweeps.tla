@@ -9,9 +9,26 @@ Reached(n) == 0  \* an index of the log that the reads at a node will see
 SweepOps == {"backup", "scan"}
 
 (* `from` is an index of the log that the sweep's first page has reached. `found` is what its pages held. *)
-NoSweep == [op |-> "", node |-> 0, id |-> <<0, 0>>, cursor |-> "0", from |-> 0, found |-> <<>>]
+(* A backup of all groups has the cursors "hold", "held" and "release" before its pages, and is `marked` from the last. *)
+NoSweep == [op |-> "", node |-> 0, id |-> <<0, 0>>, cursor |-> "0", from |-> 0, found |-> <<>>, marked |-> FALSE]
+FirstCursors == {"0", "1", "hold"}  \* of a backup
 
-PageRequest(op, cursor) == Request(op, IF op = "scan" THEN <<"", cursor, "1", "">> ELSE <<"", cursor>>)
+PageRequest(op, cursor) ==
+    CASE cursor = "hold"    -> Request("backupHold", <<"">>)
+      [] cursor = "release" -> Request("backupRelease", <<"">>)
+      [] OTHER              -> Request(op, IF op = "scan" THEN <<"", cursor, "1", "">> ELSE <<"", cursor>>)
+
+(* The tool sends its first release at an instant that all groups share, and that this group cannot foresee. A read that *)
+(* takes no time, "mark", stands for that instant, and the pages must be what it saw. Linearizable groups compose, so    *)
+(* the backup is then one read of the whole cluster. "recall" gives what the mark saw, and "forget" does not.            *)
+Instantly(monitor, client, op, reply) ==
+    LET name == ToString(client)
+        Marking(store, request) ==
+            CASE request.op = "mark"   -> [state |-> (name :> store.data) @@ store, reply |-> <<>>]
+              [] request.op = "recall" -> [state |-> Remove(store, name), reply |-> store[name]]
+              [] request.op = "forget" -> [state |-> Remove(store, name), reply |-> <<>>]
+              [] OTHER                 -> Serve(store, request)
+    IN LinReturn(LinInvoke(monitor, <<client, 0>>, Request(op, <<"">>)), <<client, 0>>, reply, Marking)
 
 (* The entries in a page. One of SCAN has no values. *)
 Entries(op, words) ==
@@ -35,7 +52,7 @@ IsFullScan(keys, chosen, from) ==
         sweeps := sweeps + 1;
         with (n \in Targets) {
             if (sweep.op = "") {
-                with (op \in SweepOps, cursor \in IF op = "backup" THEN {"0", "1"} ELSE {"0"}) {
+                with (op \in SweepOps, cursor \in IF op = "backup" THEN FirstCursors ELSE {"0"}) {
                     sweep := [NoSweep EXCEPT !.op = op, !.cursor = cursor, !.from = Reached(n)];
                 };
             };
@@ -51,6 +68,7 @@ IsFullScan(keys, chosen, from) ==
         if (sweep.op = "scan") { sweep.node := 0; }
         else {
             monitor := LinRefuse(monitor, <<sweep.id[1], 0>>);
+            if (sweep.marked) { monitor := Instantly(monitor, self, "forget", <<>>); };
             sweep := NoSweep;
         };
     }
@@ -59,6 +77,7 @@ IsFullScan(keys, chosen, from) ==
         clients[sweep.node] := PortClose(clients[sweep.node], sweep.id[1]);
         if (sweep.op = "scan") { assert IsFullScan(DOMAIN sweep.found, chosen, sweep.from); }
         else { monitor := LinReturn(monitor, <<sweep.id[1], 0>>, sweep.found, Serve); };
+        if (sweep.marked) { monitor := Instantly(monitor, self, "recall", sweep.found); };
         sweep := NoSweep;
     }
 
@@ -66,7 +85,11 @@ IsFullScan(keys, chosen, from) ==
         await sweep.node # 0;
         with (r \in PortReplies(clients[sweep.node], sweep.id[1])) {
             clients[sweep.node] := PortTake(clients[sweep.node], r);
-            if (r.body.kind # "list") { LeaveNode(); }
+            if (r.body.kind = "ok") { sweep := [sweep EXCEPT !.cursor = "held", !.id[2] = @ + 1]; }
+            else if (r.body.kind = "int") {
+                sweep := [sweep EXCEPT !.cursor = ToString(r.body.n), !.id[2] = @ + 1];
+                AskForPage();
+            } else if (r.body.kind # "list") { LeaveNode(); }
             else {
                 with (words = r.body.items[1], page = Entries(sweep.op, Tail(words))) {
                     assert DOMAIN page \cap DOMAIN sweep.found = {};
@@ -77,14 +100,22 @@ IsFullScan(keys, chosen, from) ==
         };
     }
 
-    \* Its connection breaks, or it hangs up while it waits for the second page.
+    \* The other groups may take any time to hold.
+    macro Release() {
+        await sweep.cursor = "held" /\ PortIsOpen(clients[sweep.node], sweep.id[1]);
+        monitor := Instantly(monitor, self, "mark", <<>>);
+        sweep := [sweep EXCEPT !.cursor = "release", !.marked = TRUE];
+        AskForPage();
+    }
+
+    \* Its connection breaks, or it hangs up after its first reply.
     macro GiveUp() {
         await sweep.node # 0 /\ (sweep.id[2] = 1 \/ ~PortIsOpen(clients[sweep.node], sweep.id[1]));
         LeaveNode();
     }
 
     macro Sweep() {
-        either { BeginSweep(); } or { TakePage(); } or { GiveUp(); };
+        either { BeginSweep(); } or { TakePage(); } or { Release(); } or { GiveUp(); };
     }
 }
 *)

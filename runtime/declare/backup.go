@@ -1,7 +1,7 @@
 package declare
 
 // Backup has the request, as a Term, for each step of a backup or a restore. The port's answers must give the replies that are named here.
-// A design that can only be backed up has just State and Page.
+// A design that can only be backed up has just State and Page. With Hold and Release, all its groups share one moment.
 type Backup struct {
 	// State is answered with an array of four strings: the number of keys, the greatest number that the group has
 	// handed out, the last restore's run, and "loading" or "serving".
@@ -9,6 +9,11 @@ type Backup struct {
 	// Page is answered with an array of the next cursor, or 0 at the end, and then keys and their values.
 	// The page at cursor 0 fixes the moment that the connection's later pages show.
 	Page string `toml:"page,omitempty"`
+	// Hold fixes the moment in place of cursor 0, and keeps the group's writes from taking effect for a short time.
+	Hold string `toml:"hold,omitempty"`
+	// Release lets them go on. If the connection's hold has lasted until now, it is answered with the first page's cursor,
+	// which is not 0. Otherwise it fails.
+	Release string `toml:"release,omitempty"`
 	// Claim makes an empty group refuse its clients. This and the next steps are answered with the number of pairs that are loaded.
 	Claim string `toml:"claim,omitempty"`
 	// Load adds pairs, if the group has loaded just the number that it names.
@@ -21,16 +26,21 @@ type Backup struct {
 
 // The names under which the tools send those requests.
 const (
-	StateCommand  = "BACKUP.STATE"
-	PageCommand   = "BACKUP.PAGE"
-	ClaimCommand  = "BACKUP.CLAIM"
-	LoadCommand   = "BACKUP.LOAD"
-	FinishCommand = "BACKUP.FINISH"
-	CancelCommand = "BACKUP.CANCEL"
+	StateCommand   = "BACKUP.STATE"
+	PageCommand    = "BACKUP.PAGE"
+	HoldCommand    = "BACKUP.HOLD"
+	ReleaseCommand = "BACKUP.RELEASE"
+	ClaimCommand   = "BACKUP.CLAIM"
+	LoadCommand    = "BACKUP.LOAD"
+	FinishCommand  = "BACKUP.FINISH"
+	CancelCommand  = "BACKUP.CANCEL"
 )
 
 // Restores reports whether the design can be restored.
 func (b Backup) Restores() bool { return b.Claim+b.Load+b.Finish+b.Cancel != "" }
+
+// Holds reports whether the design takes part in fixing one moment for all groups.
+func (b Backup) Holds() bool { return b.Hold+b.Release != "" }
 
 // Commands gives the steps as commands for a node's address.
 func (b Backup) Commands() ([]Command, error) {
@@ -40,6 +50,11 @@ func (b Backup) Commands() ([]Command, error) {
 	commands := []Command{
 		{Syntax: StateCommand, Request: b.State, Reads: true},
 		{Syntax: PageCommand + " cursor:int(0..)", Request: b.Page, Reads: true},
+	}
+	if b.Holds() {
+		commands = append(commands,
+			Command{Syntax: HoldCommand, Request: b.Hold, Reads: true},
+			Command{Syntax: ReleaseCommand, Request: b.Release, Reads: true})
 	}
 	if b.Restores() {
 		commands = append(commands,
@@ -59,7 +74,8 @@ func (b Backup) Commands() ([]Command, error) {
 		}
 	}
 	if !complete {
-		return nil, given.Errorf("a backup needs `state` and `page`, and a restore also `claim`, `load`, `finish` and `cancel`")
+		return nil, given.Errorf("a backup needs `state` and `page`, and a restore also `claim`, `load`, `finish` and `cancel`").
+			Hintf("`hold` and `release` are optional, but go together")
 	}
 	return commands, nil
 }

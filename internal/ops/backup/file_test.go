@@ -44,7 +44,7 @@ func TestThePartsOfAFileAreReadInTurn(t *testing.T) {
 	r, err := open(t.Context(), sample(t), &meter{say: t.Logf})
 	must(t, err)
 	var keys []byte
-	must(t, r.eachFrame(func(payload []byte) error {
+	must(t, r.eachFrame(func(_ int, payload []byte) error {
 		return eachRecord(payload, func(entry record) { keys = append(keys, entry.key()...) })
 	}))
 	if must(t, r.file.Close()); string(keys) != "adbc" || r.keys != 4 || r.Mark != 7 {

@@ -45,12 +45,14 @@ type header struct {
 	Created time.Time `json:"created,omitzero"`
 	// Mark is the greatest number, such as a ticket, that any group had handed out.
 	Mark int64 `json:"mark"`
+	// OneMoment says that all parts are of one moment.
+	OneMoment bool `json:"one_moment,omitempty"`
 }
 
 // part begins the records of one group. A restore does not need its fields.
 type part struct {
 	Group int `json:"group"`
-	// Moment is just after the one whose state the part has, by the clock of the tool.
+	// Moment is just after the one whose state the part has, by the clock of the tool. With OneMoment, that is Created.
 	Moment time.Time `json:"moment,omitzero"`
 }
 

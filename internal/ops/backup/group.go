@@ -24,6 +24,8 @@ type Options struct {
 	Cluster *deploy.Cluster
 	// Port counts the design's ports for clients, from 0, up to the one that declares the backup.
 	Port int
+	// Holds says that the design can fix one moment for all groups.
+	Holds bool
 	// Patience is how long a group may go without answering.
 	Patience time.Duration
 	// Progress shows a line.
@@ -34,6 +36,9 @@ type Options struct {
 type Result struct {
 	Keys  int64 `json:"keys"`
 	Bytes int64 `json:"bytes"` // of the file
+	// Strays counts a backup's keys that lay in a group which does not own their slot, and Stray is one of them.
+	Strays int64  `json:"strays,omitempty"`
+	Stray  string `json:"stray,omitempty"`
 }
 
 // ErrUnavailable says that a group could not be served in time. Another try may succeed.
@@ -48,27 +53,30 @@ const (
 // group is a connection to whichever node leads a group.
 type group struct {
 	*Options
-	id   int
-	node int // the index of the one to ask
-	conn net.Conn
-	in   *bufio.Reader
+	id    int
+	node  int    // the index of the one to ask
+	first string // the cursor of its first page
+	conn  net.Conn
+	in    *bufio.Reader
+
+	strays int64  // keys of other groups in its pages
+	stray  string // the last of those
 }
 
 func (o *Options) groups() []*group {
 	groups := make([]*group, o.Cluster.Groups)
 	for id := range groups {
-		groups[id] = &group{Options: o, id: id}
+		groups[id] = &group{Options: o, id: id, first: "0"}
 	}
 	return groups
 }
 
-// each works on up to limit groups at a time, until one fails. It leaves no connection open.
+// each works on up to limit groups at a time, until one fails.
 func each(ctx context.Context, groups []*group, limit int, work func(context.Context, *group) error) error {
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(limit)
 	for _, g := range groups {
 		all.Go(func() error {
-			defer g.close()
 			if err := work(ctx, g); err != nil {
 				return fmt.Errorf("group %d: %w", g.id, err)
 			}
@@ -166,6 +174,12 @@ func (g *group) close() {
 	if g.conn != nil {
 		_ = g.conn.Close()
 		g.conn = nil
+	}
+}
+
+func closeAll(groups []*group) {
+	for _, g := range groups {
+		g.close()
 	}
 }
 

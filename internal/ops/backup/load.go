@@ -54,7 +54,7 @@ func (r *restorer) deal(ctx context.Context, loaded []int64, queues []chan batch
 		}
 		batches[id] = batch{after: batches[id].after + batches[id].pairs}
 	}
-	err := r.eachFrame(func(payload []byte) error {
+	err := r.eachFrame(func(_ int, payload []byte) error {
 		err := eachRecord(payload, func(entry record) {
 			id := cluster.GroupOf(redis.Slot(entry.key()))
 			b := &batches[id]

@@ -13,6 +13,9 @@ import (
 	"io"
 	"os"
 	"slices"
+
+	"instep/gateway/redis"
+	"instep/internal/engine/process/deploy"
 )
 
 // reader is a backup file that has been checked from end to end.
@@ -23,20 +26,22 @@ type reader struct {
 	keys int64
 	// parts has the data frames of each part.
 	parts     [][]place
+	slots     [deploy.Slots]slotUse
 	checksums []byte
 	frame     []byte // the last that was read
 }
 
 // place is where a frame is, and what it was when it was checked.
 type place struct {
+	part     int
 	offset   int64
 	checksum [frameTail]byte
 }
 
 // open checks a file, and counts its bytes in a meter.
 func open(ctx context.Context, name string, m *meter) (*reader, error) {
-	if info, err := os.Stat(name); err == nil && !info.Mode().IsRegular() {
-		return nil, fmt.Errorf("%s is not a regular file; a restore reads its file twice, so it takes no pipe", name)
+	if info, err := os.Stat(name); name == "-" || err == nil && !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("%s is not a regular file; a restore reads its file twice, so it takes no pipe and no standard input", name)
 	}
 	file, err := os.Open(name)
 	if err != nil {
@@ -67,7 +72,7 @@ func (r *reader) check(ctx context.Context, m *meter) (err error) {
 		} else if err := r.take(offset); err != nil {
 			return r.damaged(offset, err)
 		} else if r.frame[0] == endFrame {
-			return nil
+			return r.checkParts(ctx)
 		}
 		m.add(int64(len(r.frame)))
 	}
@@ -114,9 +119,12 @@ func (r *reader) take(offset int64) (err error) {
 		r.parts = append(r.parts, nil)
 		err = json.Unmarshal(payload, new(part))
 	case kind == dataFrame && len(r.parts) > 0:
-		last := &r.parts[len(r.parts)-1]
-		*last = append(*last, place{offset, [frameTail]byte(checksumOf(r.frame))})
-		err = eachRecord(payload, func(record) { r.keys++ })
+		last := len(r.parts) - 1
+		r.parts[last] = append(r.parts[last], place{last, offset, [frameTail]byte(checksumOf(r.frame))})
+		err = eachRecord(payload, func(entry record) {
+			r.keys++
+			r.slots[redis.Slot(entry.key())].add(last)
+		})
 	case kind == endFrame:
 		err = r.checkEnd(offset)
 	default:
@@ -149,7 +157,7 @@ func (r *reader) id() string {
 
 // eachFrame visits the payload of each data frame. It takes one from each part in turn, so that a restore keeps all groups busy.
 // A resumed restore relies on getting the same order again.
-func (r *reader) eachFrame(visit func(payload []byte) error) error {
+func (r *reader) eachFrame(visit func(part int, payload []byte) error) error {
 	parts := slices.Clone(r.parts)
 	for len(parts) > 0 {
 		parts = slices.DeleteFunc(parts, func(frames []place) bool { return len(frames) == 0 })
@@ -159,7 +167,7 @@ func (r *reader) eachFrame(visit func(payload []byte) error) error {
 				return r.damaged(frames[0].offset, err)
 			} else if !bytes.Equal(checksumOf(r.frame), frames[0].checksum[:]) {
 				return r.damaged(frames[0].offset, errors.New("it has changed since it was checked"))
-			} else if err := visit(payloadOf(r.frame)); err != nil {
+			} else if err := visit(frames[0].part, payloadOf(r.frame)); err != nil {
 				return err
 			}
 		}

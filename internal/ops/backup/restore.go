@@ -41,6 +41,7 @@ func Restore(ctx context.Context, name string, o Options) (Result, error) {
 	}
 	defer func() { _ = file.file.Close() }()
 	r := &restorer{reader: file, groups: o.groups(), meter: m}
+	defer closeAll(r.groups)
 	return Result{Keys: file.keys, Bytes: file.size}, r.restore(ctx)
 }
 
@@ -126,23 +127,31 @@ func (r *restorer) claim(ctx context.Context) ([]int64, error) {
 func (r *restorer) isRestored(ctx context.Context) (bool, error) {
 	r.meter.begin("Comparing the cluster with the file", r.keys, "keys")
 	var difference atomic.Uint64
+	var found atomic.Int64
 	count := func(payload []byte, sign int64) error {
 		var sum uint64
 		err := eachRecord(payload, func(entry record) { sum += digest.Bytes(entry) })
 		difference.Add(uint64(sign) * sum)
 		return errors.Join(err, ctx.Err())
 	}
-	if err := r.eachFrame(func(payload []byte) error { return count(payload, 1) }); err != nil {
+	if err := r.eachFrame(func(_ int, payload []byte) error { return count(payload, 1) }); err != nil {
 		return false, err
 	}
 	err := eachSpread(ctx, r.groups, func(ctx context.Context, g *group) error {
 		return g.eachPage(ctx, func(payload []byte, keys int64) error {
 			r.meter.add(keys)
+			found.Add(keys)
 			return count(payload, -1)
 		})
 	})
 	if errors.Is(err, errInterrupted) {
 		return false, fmt.Errorf("%w: %w", err, ErrUnavailable)
+	}
+	if err == nil && found.Load() < r.keys {
+		// Only the last record of a key counts.
+		err = r.eachRepeat(ctx, func(slotUse) bool { return true }, func(_ []byte, earlier, _ occurrence) {
+			difference.Add(-earlier.digest)
+		})
 	}
 	return difference.Load() == 0, err
 }

@@ -10,36 +10,46 @@ import (
 	"time"
 
 	"instep/internal/engine/process/machine"
+	"instep/runtime/data"
 	"instep/runtime/declare"
 )
 
 const (
 	// savedAtOnce is the most groups that are read at a time. Each has one page under way.
 	savedAtOnce = 16
-	// maxRestarts is how often a group's part may be interrupted.
+	// maxRestarts is how often a backup, or a group's part of one, may be interrupted.
 	maxRestarts = 20
 )
 
 // errInterrupted says that a group no longer has the moment of its earlier pages, as after a change of leader.
-var errInterrupted = errors.New("its part was interrupted")
+var errInterrupted = errors.New("its leader changed, or another backup read it")
 
-// Save writes the cluster's keys to a file. Each group's are those of one moment, and the groups' moments differ.
-func Save(ctx context.Context, name string, o Options) (Result, error) {
-	name, err := target(name, o.Cluster.Dir)
+// Save writes the cluster's keys to a file. They are those of one moment if o.Holds, and otherwise only each group's are.
+func Save(ctx context.Context, name string, o Options) (result Result, err error) {
+	name, err = target(name, o.Cluster.Dir)
 	if err != nil {
 		return Result{}, err
 	}
-	h := header{Created: time.Now().UTC()}
+	err = o.untilWhole(ctx, "The backup", func() (err error) {
+		result, err = save(ctx, name, o)
+		return err
+	})
+	return result, err
+}
+
+func save(ctx context.Context, name string, o Options) (Result, error) {
 	groups := o.groups()
-	states, err := statesOf(ctx, groups)
+	defer closeAll(groups)
+	states, err := servingStates(ctx, groups)
+	if err == nil && o.Holds {
+		err = fixMoment(ctx, groups)
+	}
 	if err != nil {
 		return Result{}, err
 	}
+	h := header{Created: time.Now().UTC(), OneMoment: o.Holds}
 	var total int64
 	for _, s := range states {
-		if s.loading {
-			return Result{}, errors.New("a restore is loading the cluster, so it cannot be backed up yet")
-		}
 		total += s.keys
 		h.Mark = max(h.Mark, s.mark)
 	}
@@ -50,11 +60,47 @@ func Save(ctx context.Context, name string, o Options) (Result, error) {
 	defer w.discard()
 	m := &meter{say: o.Progress}
 	m.begin("Backing up", total, "keys")
-	if err := eachSpread(ctx, groups, func(ctx context.Context, g *group) error { return g.save(ctx, w, m) }); err != nil {
+	err = eachSpread(ctx, groups, func(ctx context.Context, g *group) error {
+		if o.Holds {
+			return g.save(ctx, w, m)
+		}
+		return o.untilWhole(ctx, fmt.Sprint("Group ", g.id), func() error { return g.save(ctx, w, m) })
+	})
+	if err != nil {
 		return Result{}, err
 	}
-	size, err := w.commit()
-	return Result{Keys: w.keys, Bytes: size}, err
+	result := Result{Keys: w.keys}
+	for _, g := range groups {
+		result.Strays += g.strays
+		result.Stray = max(result.Stray, g.stray)
+	}
+	result.Bytes, err = w.commit()
+	return result, err
+}
+
+// servingStates is statesOf for a cluster that no restore may be loading.
+func servingStates(ctx context.Context, groups []*group) ([]state, error) {
+	states, err := statesOf(ctx, groups)
+	if err == nil && slices.ContainsFunc(states, func(s state) bool { return s.loading }) {
+		return nil, errors.New("a restore is loading the cluster, so it cannot be backed up yet")
+	}
+	return states, err
+}
+
+// untilWhole repeats a read for as long as it is interrupted.
+func (o *Options) untilWhole(ctx context.Context, what string, read func() error) error {
+	for restarts := range maxRestarts {
+		err := read()
+		if !errors.Is(err, errInterrupted) {
+			return err
+		}
+		o.Progress("%s begins again: %v.", what, err)
+		// Two backups that interrupt each other must fall out of step.
+		if err := machine.Sleep(ctx, rand.N(retryPause<<min(restarts, 11))); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: it was interrupted %d times", ErrUnavailable, maxRestarts)
 }
 
 // eachSpread is each for long reads. Those that run together are, as a rule, on different hosts, so that a client waits behind one page at most.
@@ -74,20 +120,6 @@ func eachSpread(ctx context.Context, groups []*group, work func(context.Context,
 
 // save adds the group's part to the file.
 func (g *group) save(ctx context.Context, w *writer, m *meter) error {
-	for restarts := range maxRestarts {
-		if err := g.saveOnce(ctx, w, m); !errors.Is(err, errInterrupted) {
-			return err
-		}
-		g.Progress("Group %d begins again: its leader changed, or another backup read it.", g.id)
-		// Two backups that interrupt each other must fall out of step.
-		if err := machine.Sleep(ctx, rand.N(retryPause<<min(restarts, 8))); err != nil {
-			return err
-		}
-	}
-	return fmt.Errorf("%w: its part was interrupted %d times", ErrUnavailable, maxRestarts)
-}
-
-func (g *group) saveOnce(ctx context.Context, w *writer, m *meter) error {
 	s, err := newSpool(filepath.Dir(w.name))
 	if err != nil {
 		return err
@@ -96,7 +128,11 @@ func (g *group) saveOnce(ctx context.Context, w *writer, m *meter) error {
 	var frame []byte
 	err = g.eachPage(ctx, func(payload []byte, keys int64) error {
 		if len(s.checksums) == 0 {
-			start, err := jsonFrame(partFrame, part{Group: g.id, Moment: time.Now().UTC()})
+			p := part{Group: g.id}
+			if !g.Holds {
+				p.Moment = time.Now().UTC()
+			}
+			start, err := jsonFrame(partFrame, p)
 			err = errors.Join(err, s.write(start))
 			if err != nil {
 				return err
@@ -117,7 +153,8 @@ func (g *group) saveOnce(ctx context.Context, w *writer, m *meter) error {
 // eachPage visits the records of the group's pages, which are all of one moment.
 func (g *group) eachPage(ctx context.Context, visit func(payload []byte, keys int64) error) error {
 	var payload []byte
-	for cursor := "0"; ; {
+	g.strays = 0
+	for cursor := g.first; ; {
 		page, err := g.ask(ctx, declare.PageCommand, cursor)
 		if _, rejected := errors.AsType[rejection](err); rejected && cursor != "0" {
 			return errInterrupted
@@ -128,7 +165,12 @@ func (g *group) eachPage(ctx context.Context, visit func(payload []byte, keys in
 		}
 		payload = payload[:0]
 		for pairs := page.Items[1:]; len(pairs) > 0; pairs = pairs[2:] {
-			payload = appendRecord(payload, content(pairs[0]), content(pairs[1]))
+			key := content(pairs[0])
+			payload = appendRecord(payload, key, content(pairs[1]))
+			if g.Cluster.GroupOf(int(data.ClusterSlot(key))) != g.id {
+				g.strays++
+				g.stray = key
+			}
 		}
 		if len(payload) > maxPayload {
 			return fmt.Errorf("the design's page has more than %d bytes", maxPayload)

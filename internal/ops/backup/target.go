@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -11,7 +12,9 @@ import (
 // In the cluster's folder a backup may replace only another, since the cluster needs the other files.
 func target(name, clusterDir string) (string, error) {
 	dir, base := filepath.Split(name)
-	if base == "" {
+	if name == "-" {
+		return "", errors.New("a backup cannot go to standard output, since it may have to begin again\n    hint: name a file")
+	} else if base == "" {
 		return "", fmt.Errorf("%q is not the name of a file", name)
 	} else if _, err := os.Stat(filepath.Clean(dir)); os.IsNotExist(err) {
 		return "", fmt.Errorf("cannot write %s: there is no folder %s", name, dir)

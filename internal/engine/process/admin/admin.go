@@ -87,6 +87,7 @@ type Report struct {
 type BackupPort struct {
 	Port     int  `json:"port"` // among its ports for clients, from 0
 	Restores bool `json:"restores"`
+	Holds    bool `json:"holds"` // it can fix one moment for all groups
 }
 
 // NodeReport is one node's state.

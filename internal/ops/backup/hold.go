@@ -1,0 +1,70 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"instep/internal/engine/process/machine"
+	"instep/internal/ops/resp"
+	"instep/runtime/declare"
+)
+
+// holdPause is the least time that writers have to themselves between two attempts.
+const holdPause = 200 * time.Millisecond
+
+// fixMoment has all groups fix one moment, and notes each one's first cursor.
+//
+// No release is sent until every group has answered its hold, and a release succeeds only if that group has changed
+// nothing since. So each group's state is the one that it had when the first release was sent. testdata/Moment.tla is
+// the model of this. Time decides only when to try again.
+func fixMoment(ctx context.Context, groups []*group) error {
+	o := groups[0].Options
+	deadline := time.Now().Add(o.Patience)
+	for {
+		// This finds the leaders and connects to them, which writers should not have to wait for.
+		if _, err := servingStates(ctx, groups); err != nil {
+			return err
+		}
+		began := time.Now()
+		err := holdAndRelease(ctx, groups)
+		if err == nil {
+			o.Progress("Writes were held for at most %v.", time.Since(began).Round(100*time.Microsecond))
+			return nil
+		}
+		closeAll(groups) // which ends the holds that are left
+		if ctx.Err() != nil {
+			return ctx.Err()
+		} else if time.Now().After(deadline) {
+			return fmt.Errorf("%w: the groups never all held their writes at once; the last attempt ended at %s", ErrUnavailable, err.Error())
+		}
+		o.Progress("No moment was fixed, at %v. Trying again.", err)
+		if err := machine.Sleep(ctx, holdPause+rand.N(holdPause)); err != nil {
+			return err
+		}
+	}
+}
+
+func holdAndRelease(ctx context.Context, groups []*group) error {
+	hold := resp.AppendCommand(nil, []string{declare.HoldCommand})
+	release := resp.AppendCommand(nil, []string{declare.ReleaseCommand})
+	err := each(ctx, groups, len(groups), func(ctx context.Context, g *group) error {
+		_, err := g.attempt(ctx, hold, 1)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return each(ctx, groups, len(groups), func(ctx context.Context, g *group) error {
+		reply, err := g.attempt(ctx, release, 1)
+		if err != nil {
+			return err
+		} else if content(reply) == "0" {
+			return errors.New("the design's release gives the cursor 0, which would fix another moment")
+		}
+		g.first = content(reply)
+		return nil
+	})
+}

@@ -1,0 +1,78 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"instep/gateway/redis"
+	"instep/runtime/digest"
+)
+
+// keysAtOnce bounds the memory of a search for repeated keys. A file with more is read several times.
+const keysAtOnce = 4 << 20
+
+// slotUse is what a file has of one slot.
+type slotUse struct {
+	keys   int64
+	part   int  // the last that has one
+	shared bool // several parts have some
+}
+
+func (s *slotUse) add(part int) {
+	s.shared = s.shared || s.keys > 0 && s.part != part
+	s.part = part
+	s.keys++
+}
+
+// occurrence is a record that has been seen.
+type occurrence struct {
+	part   int
+	digest uint64
+}
+
+// eachRepeat visits each record of the chosen slots whose key an earlier record has, with the last such record.
+func (r *reader) eachRepeat(ctx context.Context, chosen func(slotUse) bool, visit func(key []byte, earlier, now occurrence)) error {
+	for from, to := 0, 0; from < len(r.slots); from = to {
+		var keys int64
+		for ; to < len(r.slots) && keys < keysAtOnce; to++ {
+			if chosen(r.slots[to]) {
+				keys += r.slots[to].keys
+			}
+		}
+		if keys == 0 {
+			break
+		}
+		seen := map[string]occurrence{}
+		err := r.eachFrame(func(part int, payload []byte) error {
+			return errors.Join(ctx.Err(), eachRecord(payload, func(entry record) {
+				if slot := redis.Slot(entry.key()); slot < from || slot >= to || !chosen(r.slots[slot]) {
+					return
+				}
+				now := occurrence{part, digest.Bytes(entry)}
+				if earlier, repeated := seen[string(entry.key())]; repeated {
+					visit(entry.key(), earlier, now)
+				}
+				seen[string(entry.key())] = now
+			}))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkParts refuses a key that is in two parts, since nothing says which value counts.
+// The parts of a sound backup share no slot, so it is not read again.
+func (r *reader) checkParts(ctx context.Context) error {
+	var conflict error
+	err := r.eachRepeat(ctx, func(s slotUse) bool { return s.shared }, func(key []byte, earlier, now occurrence) {
+		if conflict == nil && earlier.part != now.part {
+			conflict = fmt.Errorf("%s has the key %.100q in two parts, numbers %d and %d from 0\n"+
+				"    hint: write a file with the value that counts; docs/backups.md has the format",
+				r.file.Name(), key, earlier.part, now.part)
+		}
+	})
+	return errors.Join(err, conflict)
+}
