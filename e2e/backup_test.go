@@ -25,7 +25,10 @@ import (
 )
 
 // importFile writes a file as docs/backups.md tells other programs to.
-func importFile(t *testing.T, data map[string]string) string {
+func importFile(t *testing.T, data map[string]string) string { return importAll(t, data) }
+
+// importAll is importFile for several maps, which follow each other in one part.
+func importAll(t *testing.T, all ...map[string]string) string {
 	file := []byte("instep backup 1\n")
 	var checksums []byte
 	frame := func(kind byte, payload []byte) {
@@ -35,11 +38,15 @@ func importFile(t *testing.T, data map[string]string) string {
 	}
 	frame('H', []byte("{}"))
 	frame('P', []byte("{}"))
-	for key, value := range data {
-		lengths := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(len(key))), uint32(len(value)))
-		frame('D', append(lengths, key+value...))
+	keys := 0
+	for _, data := range all {
+		keys += len(data)
+		for key, value := range data {
+			lengths := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(len(key))), uint32(len(value)))
+			frame('D', append(lengths, key+value...))
+		}
 	}
-	frame('E', fmt.Appendf(nil, `{"keys": %d, "chain": %d}`, len(data), crc32.ChecksumIEEE(checksums)))
+	frame('E', fmt.Appendf(nil, `{"keys": %d, "chain": %d}`, keys, crc32.ChecksumIEEE(checksums)))
 	name := filepath.Join(t.TempDir(), "import")
 	must(t, os.WriteFile(name, file, 0o600))
 	return name
@@ -370,7 +377,9 @@ func TestAnotherDesignIsBackedUpFromItsSecondPort(t *testing.T) {
 		must(t, errors.Join(db.Do(t.Context(), "note", key, data[key]).Err(), db.Close()))
 	}
 	file := filepath.Join(t.TempDir(), "backup")
-	transfer(t, "backup", "--dir", notes.Dir, "-o", file)
+	if out, _ := instep(t, 0, "backup", "--dir", notes.Dir, "-o", file); !bytes.Contains(out, []byte("groups differ in that moment")) {
+		t.Errorf("backup said %s", out)
+	}
 	if _, said := instep(t, 2, "restore", file, "--dir", notes.Dir); !strings.Contains(said, "no restore") {
 		t.Errorf("restore said %s", said)
 	}

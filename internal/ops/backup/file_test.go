@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -17,12 +18,14 @@ func must(t *testing.T, err error) {
 }
 
 // sample writes a file of two parts, and gives its name.
-func sample(t *testing.T) string {
+func sample(t *testing.T) string { return fileOf(t, []string{"a", "b", "c"}, []string{"d"}) }
+
+func fileOf(t *testing.T, parts ...[]string) string {
 	name := filepath.Join(t.TempDir(), "backup")
 	w, err := create(name, header{Mark: 7})
 	must(t, err)
 	defer w.discard()
-	for group, keys := range [][]string{{"a", "b", "c"}, {"d"}} {
+	for group, keys := range parts {
 		s, err := newSpool(t.TempDir())
 		must(t, err)
 		start, err := jsonFrame(partFrame, part{Group: group})
@@ -49,6 +52,16 @@ func TestThePartsOfAFileAreReadInTurn(t *testing.T) {
 	}))
 	if must(t, r.file.Close()); string(keys) != "adbc" || r.keys != 4 || r.Mark != 7 {
 		t.Errorf("it has the %d keys %s, and the mark %d", r.keys, keys, r.Mark)
+	}
+}
+
+func TestAKeyMayComeTwiceOnlyInOnePart(t *testing.T) {
+	r, err := open(t.Context(), fileOf(t, []string{"{a}1", "{a}1"}, []string{"{a}2"}), &meter{say: t.Logf})
+	must(t, err)
+	must(t, r.file.Close())
+	_, err = open(t.Context(), fileOf(t, []string{"a", "b"}, []string{"c"}, []string{"b"}), &meter{say: t.Logf})
+	if err == nil || !strings.Contains(err.Error(), `the key "b" in two parts`) {
+		t.Error(err)
 	}
 }
 

@@ -30,6 +30,7 @@ func TestABackupReplacesNoFileOfTheCluster(t *testing.T) {
 	for name, want := range map[string]string{
 		"run/cluster.toml": "is no backup",
 		"alias/host-0/log": "is no backup",
+		"-":                "standard output",
 		"run":              "not a regular file",
 		"absent/file":      "no folder absent",
 		"run/":             "not the name of a file",
@@ -42,7 +43,11 @@ func TestABackupReplacesNoFileOfTheCluster(t *testing.T) {
 }
 
 func TestARestoreTakesOnlyARegularFile(t *testing.T) {
-	if _, err := open(t.Context(), t.TempDir(), &meter{}); err == nil || !strings.Contains(err.Error(), "not a regular file") {
-		t.Error(err)
+	t.Chdir(filepath.Dir(sample(t)))
+	must(t, os.Rename("backup", "-"))
+	for _, name := range []string{t.TempDir(), "-"} {
+		if _, err := open(t.Context(), name, &meter{}); err == nil || !strings.Contains(err.Error(), "not a regular file") {
+			t.Error(err)
+		}
 	}
 }

@@ -13,7 +13,33 @@ const (
 var All = slices.Concat(assorted, overtaking, stalling)
 
 var assorted = []Plant{
+	// A backup's hold.
+	{
+		Name:   "hold-lets-writes-pass",
+		Edits:  []Edit{{` /\ ~holding;`, ";"}},
+		Config: "sweep.cfg",
+	},
+	{
+		Name:   "release-after-expiry",
+		Edits:  []Edit{{"await Expired(hold);\n        EndBackup();", "await Expired(hold);\n        holding := FALSE;"}, {`holding /\ backup.conn = r.conn`, "backup.conn = r.conn"}},
+		Config: "sweep.cfg",
+	},
+	{
+		Name:   "hold-outlives-its-term",
+		Edits:  []Edit{{"bulky := 0;\n        EndBackup();", "bulky := 0;"}},
+		Config: "hold.cfg",
+	},
+	{
+		Name:   "page-without-a-round",
+		Edits:  []Edit{{`/\ Head(reads).round <= confirmed`, `/\ (isBackup \/ Head(reads).round <= confirmed)`}},
+		Config: "hold.cfg",
+	},
 	// Commands, request ids and replies.
+	{
+		Name:   "write-leaves-its-slot",
+		Edits:  []Edit{{`/\ ClusterSlot(k) # home`, `/\ ClusterSlot(k) # home /\ c.op = "mset"`}},
+		Config: "commands.cfg",
+	},
 	{
 		Name:   "incr-subtracts",
 		Edits:  []Edit{{"ToInt(old) + by", "ToInt(old) - by"}},

@@ -92,10 +92,11 @@ func (g *group) followTrial(now time.Duration) {
 	}
 }
 
-// appendDiagnoses tells the host's node of each change in whom it had better not wait for.
+// appendDiagnoses tells the host's node of each change in whom it had better not wait for, and in its own health,
+// by which it can tell an urgent move from one that may wait.
 func (g *group) appendDiagnoses(orders []Order, slot int) []Order {
 	for index, v := range g.verdicts {
-		sick := index != g.own.Index && v.sick() && v.cause != noClients
+		sick := v.sick() && (index == g.own.Index || v.cause != noClients)
 		if sick && !g.told[index] {
 			orders = append(orders, Order{slot, declare.Sick, index})
 		} else if !sick && g.told[index] {

@@ -1,0 +1,127 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	goredis "github.com/redis/go-redis/v9"
+)
+
+var isOneMoment = regexp.MustCompile(`"one_moment": ?true`)
+
+// numberIn is the value of a key in a backup of small numbers.
+func numberIn(t *testing.T, file []byte, key string) int64 {
+	at := bytes.Index(file, []byte(key))
+	if at < 0 {
+		t.Fatalf("the backup lacks %s", key)
+	}
+	n, err := strconv.ParseInt(string(file[at+len(key):][:binary.LittleEndian.Uint32(file[at-4:])]), 10, 64)
+	must(t, err)
+	return n
+}
+
+// A writer sets a key of each group to the number of its lap, in the order of the groups. So at any one moment the
+// numbers fall along that order, and by at most 1 in all.
+func TestABackupIsOneMomentOfAllGroups(t *testing.T) {
+	t.Parallel()
+	c := upStore(t, 10, "--layout", "host", "--hosts", "3")
+	transfer(t, "restore", importFile(t, someData(20000)), "--dir", c.Dir)
+	db := c.patientClient()
+	var keys []string
+	for group := range c.Groups {
+		keys = append(keys, "{"+c.keyIn(group, "lap")+"}")
+	}
+	var laps atomic.Int64
+	lap := func() {
+		for _, key := range keys {
+			insist(t, db, func() error { return db.Set(t.Context(), key, laps.Load()+1, 0).Err() })
+		}
+		laps.Add(1)
+	}
+	lap()
+	stop := workers(t, lap)
+	name := filepath.Join(t.TempDir(), "backup")
+	for range 8 {
+		before := laps.Load()
+		if out, _ := instep(t, 0, "backup", "--dir", c.Dir, "-o", name, "--json"); !isOneMoment.Match(out) {
+			t.Errorf("backup said %s", out)
+		}
+		file, err := os.ReadFile(name)
+		must(t, err)
+		var found []int64
+		for i, key := range keys {
+			found = append(found, numberIn(t, file, key))
+			if found[i] > found[max(i-1, 0)] || found[i] < found[0]-1 || found[i] < before {
+				t.Fatalf("the groups were never at the laps %v, after lap %d", found, before)
+			}
+		}
+	}
+	stop()
+	c.verify()
+}
+
+func TestAHoldThatNobodyReleasesExpires(t *testing.T) {
+	t.Parallel()
+	c := up(t, design(t, "../designs/kv"), "--unchecked", "--replicas", "1")
+	db := goredis.NewClient(&goredis.Options{Addr: c.Nodes[0].Client, ReadTimeout: patience})
+	defer func() { _ = db.Close() }()
+	holder, ctx := db.Conn(), t.Context()
+	defer func() { _ = holder.Close() }()
+	must(t, holder.Do(ctx, "BACKUP.HOLD").Err())
+	must(t, db.Set(ctx, "key", "written", 0).Err())
+	for _, request := range [][]any{{"BACKUP.RELEASE"}, {"BACKUP.PAGE", 1}} {
+		if err := holder.Do(ctx, request...).Err(); !goredis.HasErrorPrefix(err, "the backup was interrupted") {
+			t.Errorf("%v gives %v", request, err)
+		}
+	}
+	for _, args := range [][]string{{"backup", "-o", "-"}, {"restore", "-"}} {
+		if out, said := instep(t, 2, append(args, "--dir", c.Dir)...); len(out) > 0 || !strings.Contains(said, "standard") {
+			t.Errorf("%v said %s%s", args, out, said)
+		}
+	}
+	c.verify()
+}
+
+func TestAnImportWithARepeatedKeyCanRunTwice(t *testing.T) {
+	t.Parallel()
+	c := up(t, design(t, "../designs/kv"), "--unchecked", "--replicas", "1", "--groups", "2")
+	last := map[string]string{"d": "3", "e": "1"}
+	file := importAll(t, map[string]string{"d": "1", "e": "1"}, map[string]string{"d": "2"}, last)
+	for range 2 {
+		if transfer(t, "restore", file, "--dir", c.Dir); !maps.Equal(c.contents(), last) {
+			t.Errorf("the cluster holds %v", c.contents())
+		}
+	}
+	db := c.patientClient()
+	insist(t, db, func() error { return db.Set(t.Context(), "d", "2", 0).Err() })
+	instep(t, 2, "restore", file, "--dir", c.Dir)
+}
+
+// Without its guard the store is as release 0.3.0 had it, whose clusters may hold such keys.
+func TestAKeyInTheWrongGroupIsReported(t *testing.T) {
+	t.Parallel()
+	dir := design(t, "../designs/kv")
+	edit(t, filepath.Join(dir, "instep.toml"), `RealSlots = "TRUE"`, "")
+	declareCommand(t, dir, "PUT2 key:key value other value2", `[op |-> "mset", key |-> key, args |-> <<value, other, value2>>]`)
+	c := up(t, dir, "--unchecked", "--replicas", "1", "--groups", "2")
+	near, far := c.keyIn(0, "alice"), c.keyIn(1, "bob")
+	db := c.patientClient()
+	insist(t, db, func() error { return db.Set(t.Context(), far, 100, 0).Err() })
+	insist(t, db, func() error { return db.Do(t.Context(), "put2", near, 70, far, 30).Err() })
+	file := filepath.Join(t.TempDir(), "backup")
+	if out, _ := instep(t, 1, "backup", "--dir", c.Dir, "-o", file); !bytes.Contains(out, []byte(far)) {
+		t.Errorf("backup said %s", out)
+	}
+	if _, said := instep(t, 2, "restore", file, "--dir", c.Dir); !strings.Contains(said, fmt.Sprintf("%q in two parts", far)) {
+		t.Errorf("restore said %s", said)
+	}
+}
