@@ -45,8 +45,9 @@ func (c *backupCmd) Run(ctx context.Context, out *Output) error {
 	if result.Strays == 0 || !restores {
 		return out.Result(backedUp{transferred{notice{"ok", text}, result}, options.Holds})
 	}
-	text += fmt.Sprintf("\nBut groups hold %s whose slot they do not own, such as %.100q. A restore moves such a key to its owner, "+
-		"and refuses the file if that has it too.", diag.Count(int(result.Strays), "key"), result.Stray)
+	text += fmt.Sprintf("\nBut groups hold %s whose slot they do not own, such as %.100q. "+
+		"A restore moves such a key to its owner, and refuses the file if that has it too.",
+		diag.Count(int(result.Strays), "key"), result.Stray)
 	return errors.Join(out.Result(backedUp{transferred{notice{"fail", text}, result}, options.Holds}), Violation)
 }
 
@@ -106,7 +107,8 @@ func (f *transferFlags) options(ctx context.Context, out *Output) (o backup.Opti
 		return o, false, errors.New("the cluster's design declares no backup; see docs/backups.md")
 	}
 	port := report.Backup
-	o = backup.Options{Cluster: folder.Cluster, Port: port.Port, Holds: port.Holds, Patience: f.Timeout, Progress: out.Progress}
+	o = backup.Options{Cluster: folder.Cluster, Port: port.Port, Holds: port.Holds,
+		Patience: f.Timeout, Progress: out.Progress}
 	return o, port.Restores, nil
 }
 

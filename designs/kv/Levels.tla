@@ -3,7 +3,7 @@
 EXTENDS Workload
 
 CONSTANT Node
-VARIABLES pc, pulseLinks, operator, chosen, log, applied, role, level, known, limit, logLevel
+VARIABLES pc, pulseLinks, clients, operator, chosen, log, applied, role, level, known, limit, logLevel
 
 (* What the check of upgrades pretends. *)
 WithDel == <<"del">> \o NewCommands
@@ -54,4 +54,6 @@ LimitsAreObeyed ==
 (* The goals: a node has stopped, and a level that was used has been given up. *)
 Stopped == \E n \in Node : pc[n] = "outdated"
 Reversed == \E n \in Node : applied[n] > 0 /\ level[n] < Level /\ \E i \in 1..applied[n] : ~IsWithin(chosen[i].entry, level[n])
+(* A step in which a stopped node answers a client. *)
+TurnedAway == \E n \in Node : pc[n] = "outdated" /\ clients'[n].replies \ clients[n].replies # {}
 =============================================================================

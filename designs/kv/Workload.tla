@@ -151,7 +151,7 @@ Judge(monitor, id, reply, session) ==
          [] IsNotEnabled(reply)  -> IF IsDisabled(request, 0) /\ ~session.redirected THEN LinRefuse(monitor, id) ELSE Impossible(monitor)
          [] IsInterrupted(reply) -> IF OnlyReads(request) THEN LinRefuse(monitor, id) ELSE Impossible(monitor)
          [] IsUnknown(reply)     -> IF OnlyReads(request) \/ session.redirected THEN Impossible(monitor) ELSE LinUnknown(monitor, id, FALSE)
-         [] request \in StrayWrites -> IF reply = CrossSlot THEN LinRefuse(monitor, id) ELSE Impossible(monitor)
+         [] reply = CrossSlot    -> IF \E i \in DOMAIN request.args : request.args[i] = "far" THEN LinRefuse(monitor, id) ELSE Impossible(monitor)
          [] OTHER                -> IF session.redirected THEN Impossible(monitor) ELSE LinReturn(monitor, id, reply, Serve)
 
 RECURSIVE Abandoned(_, _, _)

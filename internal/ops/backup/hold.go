@@ -38,7 +38,8 @@ func fixMoment(ctx context.Context, groups []*group) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		} else if time.Now().After(deadline) {
-			return fmt.Errorf("%w: the groups never all held their writes at once; the last attempt ended at %s", ErrUnavailable, err.Error())
+			return fmt.Errorf("%w: the groups never all held their writes at once; the last attempt ended at %s",
+				ErrUnavailable, err.Error())
 		}
 		o.Progress("No moment was fixed, at %v. Trying again.", err)
 		if err := machine.Sleep(ctx, holdPause+rand.N(holdPause)); err != nil {

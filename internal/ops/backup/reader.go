@@ -41,7 +41,8 @@ type place struct {
 // open checks a file, and counts its bytes in a meter.
 func open(ctx context.Context, name string, m *meter) (*reader, error) {
 	if info, err := os.Stat(name); name == "-" || err == nil && !info.Mode().IsRegular() {
-		return nil, fmt.Errorf("%s is not a regular file; a restore reads its file twice, so it takes no pipe and no standard input", name)
+		return nil, fmt.Errorf("%s is not a regular file; a restore reads its file twice, "+
+			"so it takes no pipe and no standard input", name)
 	}
 	file, err := os.Open(name)
 	if err != nil {

@@ -32,7 +32,9 @@ type occurrence struct {
 }
 
 // eachRepeat visits each record of the chosen slots whose key an earlier record has, with the last such record.
-func (r *reader) eachRepeat(ctx context.Context, chosen func(slotUse) bool, visit func(key []byte, earlier, now occurrence)) error {
+func (r *reader) eachRepeat(ctx context.Context, chosen func(slotUse) bool,
+	visit func(key []byte, earlier, now occurrence),
+) error {
 	for from, to := 0, 0; from < len(r.slots); from = to {
 		var keys int64
 		for ; to < len(r.slots) && keys < keysAtOnce; to++ {

@@ -24,7 +24,7 @@ const (
 // errInterrupted says that a group no longer has the moment of its earlier pages, as after a change of leader.
 var errInterrupted = errors.New("its leader changed, or another backup read it")
 
-// Save writes the cluster's keys to a file. They are those of one moment if o.Holds, and otherwise only each group's are.
+// Save writes the cluster's keys to a file. All are of one moment if o.Holds, and otherwise each group's are.
 func Save(ctx context.Context, name string, o Options) (result Result, err error) {
 	name, err = target(name, o.Cluster.Dir)
 	if err != nil {

@@ -13,7 +13,8 @@ import (
 func target(name, clusterDir string) (string, error) {
 	dir, base := filepath.Split(name)
 	if name == "-" {
-		return "", errors.New("a backup cannot go to standard output, since it may have to begin again\n    hint: name a file")
+		return "", errors.New("a backup cannot go to standard output, since it may have to begin again\n" +
+			"    hint: name a file")
 	} else if base == "" {
 		return "", fmt.Errorf("%q is not the name of a file", name)
 	} else if _, err := os.Stat(filepath.Clean(dir)); os.IsNotExist(err) {

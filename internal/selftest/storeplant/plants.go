@@ -20,8 +20,11 @@ var assorted = []Plant{
 		Config: "sweep.cfg",
 	},
 	{
-		Name:   "release-after-expiry",
-		Edits:  []Edit{{"await Expired(hold);\n        EndBackup();", "await Expired(hold);\n        holding := FALSE;"}, {`holding /\ backup.conn = r.conn`, "backup.conn = r.conn"}},
+		Name: "release-after-expiry",
+		Edits: []Edit{
+			{"await Expired(hold);\n        EndBackup();", "await Expired(hold);\n        holding := FALSE;"},
+			{`holding /\ backup.conn = r.conn`, "backup.conn = r.conn"},
+		},
 		Config: "sweep.cfg",
 	},
 	{
