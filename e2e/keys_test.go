@@ -45,6 +45,13 @@ func TestAKeyThatWrittenLacksFailsTheChecks(t *testing.T) {
 	}
 }
 
+func TestAGuardThatMissesAStrayWriteFailsTheChecks(t *testing.T) {
+	t.Parallel()
+	dir := design(t, "../designs/kv")
+	edit(t, filepath.Join(dir, "Commands.tla"), `ClusterSlot(k) # home`, `ClusterSlot(k) # home /\ c.op = "mset"`)
+	instep(t, 1, "check", dir, "--config", filepath.Join(dir, "commands.cfg"))
+}
+
 func TestAWriteMustBeRoutedByItsKey(t *testing.T) {
 	t.Parallel()
 	for syntax, request := range map[string]string{

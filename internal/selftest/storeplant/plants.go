@@ -39,11 +39,6 @@ var assorted = []Plant{
 	},
 	// Commands, request ids and replies.
 	{
-		Name:   "write-leaves-its-slot",
-		Edits:  []Edit{{`/\ ClusterSlot(k) # home`, `/\ ClusterSlot(k) # home /\ c.op = "mset"`}},
-		Config: "commands.cfg",
-	},
-	{
 		Name:   "incr-subtracts",
 		Edits:  []Edit{{"ToInt(old) + by", "ToInt(old) - by"}},
 		Config: "commands.cfg",
