@@ -48,7 +48,7 @@ func TestAKeyThatWrittenLacksFailsTheChecks(t *testing.T) {
 func TestAGuardThatMissesAStrayWriteFailsTheChecks(t *testing.T) {
 	t.Parallel()
 	dir := design(t, "../designs/kv")
-	edit(t, filepath.Join(dir, "Commands.tla"), `ClusterSlot(k) # home`, `ClusterSlot(k) # home /\ c.op = "mset"`)
+	edit(t, filepath.Join(dir, "Commands.tla"), `IsAway(c.args[i])`, `i = 1 /\ IsAway(c.args[i])`)
 	instep(t, 1, "check", dir, "--config", filepath.Join(dir, "commands.cfg"))
 }
 
