@@ -96,6 +96,8 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Judging constants and full stops](judging-changes.md)
 - [Migrations of stored data](migrations.md)
 - [Backups and restores through the design](backups.md)
+- [A backup of one moment](one-moment.md)
+- [The keys that a command writes](written-keys.md)
 - [Rotating passwords and certificates](rotation.md)
 - [A library for the metrics](metrics.md)
 

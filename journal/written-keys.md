@@ -1,0 +1,44 @@
+# The keys that a command writes
+
+**The problem.** `Written` was a second list beside `Change`, and took a new command to write its arguments. A command that also wrote `KEY:held` passed
+the whole gate, and then 4,591 of 5,000 accounts did not add up in a backup. And a key that a syntax did not mark as `:key` was stored in whichever group got the request.
+
+## Derive, or check
+
+| Option | Result |
+| --- | --- |
+| Let `Put` save the old value | A command can assign to `table` without it, as the documented example does. A snapshot also needs the keys of entries that were applied long ago. |
+| Note the keys as each entry is applied | Work on every write. And a stray key would be found half way through a command, on replicas of two versions. |
+| A property: the table changes only at `Written` | I planned this first. It passes a command that removes `KEY:held`, because no client of the model ever stores that key. |
+| **Assert at each assignment, by the keys that it names** | Chosen: `Confine(table, keys)`. The gate already demands that every branch has run, so every assignment is judged, whatever the values. |
+
+The assertions read a ghost, so they are not compiled. The design with `KEY:held` now fails in `commands.cfg` after 1.5 s. With `--unchecked` it still builds, and is as wrong as before.
+A wrong key that equals a listed one in every example of the workload would also pass.
+
+`Written` used to default to all of a command's words. It is now the first key alone, since the guard below would take an amount for a key.
+The cost is one more line for a command that has two keys.
+
+## The owner of a key
+
+The design does not know its group's slots. Telling it needs a new resource, or a field in every request. It is enough that all keys share the slot of `c.key`, and that
+`c.key` chose the group. The leader tests the first before the write is logged, so replicas of two versions never disagree. `build` tests the second, by `routed_by`.
+A restore's load has keys of many slots, so the gateway tests those.
+
+In the model all keys but `"far"` count as one slot's, or every example would need a tag. My first judge required `CROSSSLOT` for that key. The upgrade from
+0.3.0 was then refused, rightly: an old node stores it. The requirement is now an assertion in the new node's own step.
+
+The first guard built the set `Written(c)`: three allocations for an `MSET` of four keys, and one for a `DEL`. Those two now go through their words.
+
+Nanoseconds for each request on five nodes together, by `BenchmarkStore` with its write changed, with this guard and [the hold](one-moment.md). Each is the best of 25 runs, on a machine with a load average above 100.
+
+| | `GET` | `SET` | `INCRBY` | `DEL` | `MSET` of 4 |
+| --- | --- | --- | --- | --- | --- |
+| The store of 0.3.0 | 166, 167 | 770, 747 | 1,392, 1,364 | 1,587, 1,690 | 2,646, 2,722 |
+| With both | 149, 154 | 758, 711 | 1,342, 1,406 | 1,544, 1,694 | 2,654, 2,656 |
+
+The differences are noise, and allocations are the same.
+
+## Keys that are already astray
+
+No client can delete one. A backup that refused them would leave such a cluster with no backup, and one that dropped them would lose data. So it writes the file, names a key, and exits with 1.
+A restore refuses a key in two parts. It notes which parts use each slot, so a sound backup is not read again, and an import is searched 4 million keys at a time.
