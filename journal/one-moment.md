@@ -30,7 +30,7 @@ a hold, a release after expiry, a hold that outlives its term, and a page withou
 
 | Load | Backups | Longest hold, as the tool saw it | Void holds | Backups begun again |
 | --- | --- | --- | --- | --- |
-| 200,000 operations a second | 5 | 11 to 29 ms | 0 of 8 | 3 |
+| 200,000 operations a second | 5, the last two after the load had ended | 11 to 29 ms | 0 of 8 | 3 |
 | The same, with moves put off | 5 | 11 to 26 ms | 0 | 0 |
 | 2.3 million a second from 2,000 connections | 2 | 13 and 19 ms | 0 | 0 |
 
