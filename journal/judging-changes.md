@@ -38,7 +38,7 @@ It is the same model, with all nodes old at first and one step that restarts the
 - A reversal of the store broke `OldNodesStop`, since the model stopped at a level that the tool would refuse. The step now waits for the level.
 - Old nodes' links obeyed the old configuration's `MayDeliver`, which read a model variable that the new design had reshaped. The environment is now wholly the new design's.
 - The store of 0.3.0 broke the next store's specification, which forbids a write across slots. Pruning the states in which old nodes break a new property would hide a changed meaning of an entry, the very thing to find.
-  So the design says what it allows of old nodes, with `InMixedModel`.
+  So the design must say what it allows of old nodes, and can do so for mixed models alone with `InMixedModel`.
 
 `up` with a changed design is a full stop too, and gets the same check. Durable plain processes go on where they were, so their step only changes the version. Their migrations have no model, since it does not say which node holds which part of a global.
 
