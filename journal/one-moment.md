@@ -38,6 +38,9 @@ I had expected the hold to be the hard part. It was the reading: hosts move lead
 A backup of 77 s might never have ended. So a leader declines a move until it has been read, unless it is sick, which its host now tells it.
 That delays balancing by up to the length of a backup, or for as long as a stopped tool keeps its connection. A crash of an unread leader still costs the whole backup.
 
+A hold and a release queue behind the clients' requests. With six groups saturated by values of 64 KiB, at a median write of 242 ms, 19 attempts were void, and the 20th
+succeeded after 20 s or so. A port of their own would mend that, but a running cluster's ports are fixed.
+
 With a period of 90 ms, a writer behind a silent tool waited 104 to 109 ms, because timers are rounded up by as much as a quarter. The period is 80 ms.
 When the tool's connection closed, the writer waited 1 ms.
 

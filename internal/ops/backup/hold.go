@@ -31,7 +31,7 @@ func fixMoment(ctx context.Context, groups []*group) error {
 		began := time.Now()
 		err := holdAndRelease(ctx, groups)
 		if err == nil {
-			o.Progress("Writes were held for at most %v.", time.Since(began).Round(100*time.Microsecond))
+			o.Progress("Fixing the moment took %v.", time.Since(began).Round(100*time.Microsecond))
 			return nil
 		}
 		closeAll(groups) // which ends the holds that are left
@@ -41,7 +41,7 @@ func fixMoment(ctx context.Context, groups []*group) error {
 			return fmt.Errorf("%w: the groups never all held their writes at once; the last attempt ended at %s",
 				ErrUnavailable, err.Error())
 		}
-		o.Progress("No moment was fixed, at %v. Trying again.", err)
+		o.Progress("An attempt to hold all writes is void, and will be repeated (%v).", err)
 		if err := machine.Sleep(ctx, holdPause+rand.N(holdPause)); err != nil {
 			return err
 		}
