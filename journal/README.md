@@ -19,6 +19,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Remembering what a step did, for speed](remembered-steps.md)
 - [Random walks that reach deep faults](guided-simulation.md)
 - [Checking models that we did not choose](other-peoples-models.md)
+- [TLCGet's counts](tlc-counts.md)
 - [Faults and splits as a transformation, and why the flush split is safe](split-model.md)
 - [Judging a split by clients' histories](comparing-histories.md)
 - [Refusing what no check covers](coverage.md)
@@ -92,8 +93,11 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Moving leaders off sick machines](sick-machines.md)
 - [Changing a design on all hosts or none](changing-designs.md)
 - [Checking an upgrade before making it](rolling-upgrades.md)
+- [Judging constants and full stops](judging-changes.md)
 - [Migrations of stored data](migrations.md)
 - [Backups and restores through the design](backups.md)
+- [A backup of one moment](one-moment.md)
+- [The keys that a command writes](written-keys.md)
 - [Rotating passwords and certificates](rotation.md)
 - [A library for the metrics](metrics.md)
 
@@ -104,9 +108,14 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Rules for each step, and invariants of a real run](store-rules.md)
 - [Its surviving mutants](store-mutants.md)
 - [Mistakes that its checks must find](planted-mistakes.md)
+- [Elections that end, and order within an entry](progress-and-order.md)
+- [A lost disk under a design that cannot tell](lost-disks.md)
 - [Failing over in milliseconds](failover.md)
 - [Overload, and snapshots under load](overload.md)
 - [The cursor of `SCAN`](scan.md)
+- [Fixed groups for each address, so that any map lists every key](home-groups.md)
+- [A stand-in for a group with no node left](stand-in.md)
+- [Lifting the bar after a redirect, without a timer](lifting-a-bar.md)
 - [Making the first version faster](store-speed.md)
 - [Where its time goes](where-the-time-goes.md)
 - [What it did for each request that the hand-written store does not](against-the-peer.md)

@@ -1,7 +1,10 @@
 package redis
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
+	"net"
 	"slices"
 	"time"
 
@@ -17,6 +20,9 @@ type door struct {
 	watched  []*conn // all that are not idle
 	tickedAt time.Duration
 	shut     bool
+
+	standIn         *member // nil until a slot map needs it
+	standInListener netio.Listener
 }
 
 func (r *Router) openDoor(addr string, home *Gateway) (d *door, err error) {
@@ -44,6 +50,32 @@ func (d *door) accept(stream netio.Conn) netio.Handler {
 	return c
 }
 
+// standIn is the address that a slot map gives to a group with no node left, or nil if none can be opened.
+// It leads to a node's door, but refuses commands for several groups for as long as it exists. No address in
+// the cluster file would do: each answers for some group at some time, and would then hide the missing one.
+func (r *Router) standIn() *member {
+	g := r.running()
+	if g == nil {
+		return nil
+	}
+	d := g.door
+	if d.standIn != nil {
+		return d.standIn
+	}
+	node := r.front(g.node.ID, false)
+	listener, err := r.net.Listen(net.JoinHostPort(node.host, "0"), func(stream netio.Conn) netio.Handler {
+		c := d.accept(stream).(*conn)
+		c.atStandIn = true
+		return c
+	})
+	if err != nil {
+		return nil
+	}
+	d.standInListener = listener
+	d.standIn = newMember(fmt.Sprint(node.id, "/", listener.Port()), node.host, listener.Port())
+	return d.standIn
+}
+
 func (d *door) tick() {
 	d.tickedAt = d.router.net.Now()
 	d.watched = slices.DeleteFunc(d.watched, (*conn).tick)
@@ -53,18 +85,24 @@ func (d *door) tick() {
 func (d *door) close() {
 	d.shut = true
 	d.listener.Close()
-	for _, c := range d.sorted() {
+	if d.standIn != nil {
+		d.standInListener.Close()
+	}
+	for _, c := range inOrder(d.conns) {
 		c.release()
 		c.close()
 	}
 }
 
-// sorted gives the connections in an order that a simulation can repeat.
-func (d *door) sorted() (conns []*conn) {
-	for _, id := range slices.Sorted(maps.Keys(d.conns)) {
-		conns = append(conns, d.conns[id])
+// inOrder gives a map's values in an order that a simulation can repeat.
+func inOrder[K cmp.Ordered, V any](m map[K]V) (values []V) {
+	if len(m) == 0 {
+		return nil // without allocating
 	}
-	return conns
+	for _, key := range slices.Sorted(maps.Keys(m)) {
+		values = append(values, m[key])
+	}
+	return values
 }
 
 // leave keeps the host's connections from waiting for a node that has stopped.
@@ -72,7 +110,7 @@ func (d *door) leave(stopped *Gateway) {
 	for _, c := range stopped.paused {
 		c.isPaused = false
 	}
-	for _, c := range d.sorted() {
+	for _, c := range inOrder(d.conns) {
 		if c.g == stopped {
 			c.g = d.router.running()
 		}

@@ -41,6 +41,7 @@ type Gateway struct {
 	lanes    map[int64]*lane
 	last     *lane // the one that was last replied to
 	lastLane int64
+	asks     int64 // how many times ASK has sent a client back to the node
 	paused   []*conn
 	line     line
 
@@ -119,9 +120,10 @@ func (g *Gateway) holds(arrived time.Duration) bool {
 	return g.unsure && now < max(arrived+guessHold, min(arrived, g.lostAt)+electionHold)
 }
 
-// givesUp is when a request that arrived at a time gets an error. A node that goes on answering others is only slow, and has longer.
-func (g *Gateway) givesUp(arrived time.Duration) time.Duration {
-	return min(max(arrived, g.workedAt)+answerTimeout, arrived+patience)
+// mayAnswer reports whether it is too early to give up on a request.
+// A node that goes on answering others is only slow, and has longer.
+func (g *Gateway) mayAnswer(e *entry) bool {
+	return !g.stopping && g.router.net.Now() < min(max(e.arrived, g.workedAt)+answerTimeout, e.arrived+patience)
 }
 
 // Reply implements port.Frontend.
@@ -155,6 +157,9 @@ func (g *Gateway) Tick(_ time.Duration, status port.Status) {
 	g.door.tick()
 	if d := g.router.hostDoor; d != nil && g.router.net.Now() >= d.tickedAt+hostTick {
 		d.tick()
+		for _, y := range inOrder(g.router.relays) {
+			y.tick()
+		}
 	}
 	g.router.Clients.Shed(g.router.net.Now())
 }
@@ -226,6 +231,9 @@ func (g *Gateway) Shutdown() {
 	g.requests = nil
 	g.door.close()
 	if r := g.router; r.hostDoor != nil && r.running() == nil {
+		for _, y := range inOrder(r.relays) {
+			y.close(errInterrupted)
+		}
 		r.hostDoor.close()
 	} else if r.hostDoor != nil {
 		r.hostDoor.leave(g)

@@ -59,17 +59,17 @@ func (o outage) reportedMaster(group int) int {
 	return nodes[leader].ID
 }
 
-// dialledMaster is a group's master in CLUSTER SLOTS, as given by the node asked. Some clients do not start unless they
-// can connect to every master. So while other groups serve, one that is down gets a node that runs, if need be from outside it.
-func (o outage) dialledMaster(group, asked int) int {
-	master := o.router.master(group)
+// dialledMaster is a group's master in CLUSTER SLOTS. Some clients do not start unless they can connect to every
+// master. So while other groups serve, one that is down gets a node that runs, or else needs a stand-in.
+func (o outage) dialledMaster(group int) (master int, needsStandIn bool) {
+	master = o.router.master(group)
 	if !o.dead(master) || !o.down(group) || o.total() {
-		return master
+		return master, false
 	}
 	for _, n := range o.router.cluster.Group(group) {
 		if !o.dead(n.ID) {
-			return n.ID
+			return n.ID, false
 		}
 	}
-	return asked
+	return master, true
 }

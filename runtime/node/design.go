@@ -58,6 +58,8 @@ type Settings struct {
 	Replies string
 	// Capacity is how many unread messages a reliable link holds from one node to another. 0 means 1024.
 	Capacity int
+	// Arms says that the design writes to this Boot, and so can tell an old disk from its latest.
+	Arms bool
 }
 
 // The kinds of schema.Resource that the runtime implements. Any other is Supplied.
@@ -130,6 +132,12 @@ type Machine interface {
 	Status() port.Status
 	// Report gives all @status variables, as values that encoding/json takes.
 	Report() map[string]any
+}
+
+// Tabled is a Machine of which some variables are tables.
+type Tabled interface {
+	// Tables visits each of those, with its index among the Vars of the role's schema.
+	Tables(visit func(v int, t data.Table))
 }
 
 // Supplied is a resource of one node that an embedding program implements.

@@ -13,6 +13,10 @@ import (
 	"instep/runtime/schema"
 )
 
+// inMixedModel is a definition that a design may have. It is made TRUE,
+// so that properties can allow for what old nodes did.
+const inMixedModel = "InMixedModel"
+
 // model is the mixed model of one configuration, and the two versions that it is made of.
 type model struct {
 	mixed *ir.Design
@@ -44,6 +48,11 @@ func (s *survey) load(c project.Check) (*model, error) {
 	history, err := migrate.Load(owner, settings)
 	if err != nil {
 		return nil, err
+	}
+	for _, d := range now.Design.Defs {
+		if d.Name == inMixedModel && len(d.Params) == 0 {
+			d.Body = &ir.Expr{Op: ir.OpBool, Pos: d.Pos, Int: 1}
+		}
 	}
 	m := &model{}
 	for side, d := range []*ir.Design{before.Design, now.Design} {
@@ -81,7 +90,8 @@ func loadOld(old, next Version, c project.Check) (*lower.Loaded, error) {
 	if c.Module == next.Project.Module {
 		module = old.Project.Module
 	}
-	own, ownErr := old.open(lower.Options{Module: module, Config: filepath.Join(old.Project.Dir, filepath.Base(c.Config))})
+	config := filepath.Join(old.Project.Dir, filepath.Base(c.Config))
+	own, ownErr := old.open(lower.Options{Module: module, Config: config})
 	borrowed, err := old.open(lower.Options{Module: module, Config: c.Config, Borrowed: true})
 	if ownErr == nil && (err != nil || replicas(own, old) == replicas(borrowed, old)) {
 		return own, nil

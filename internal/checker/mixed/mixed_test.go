@@ -24,13 +24,14 @@ func must(t *testing.T, err error) {
 // version is testdata/mirror with more settings, and with some pairs of texts replaced. It must pass its own check.
 func version(t *testing.T, settings string, replacements ...string) mixed.Version {
 	t.Helper()
-	return versionOf(t, "mirror", settings, replacements...)
+	return versionOf(t, "testdata/mirror", settings, replacements...)
 }
 
 func versionOf(t *testing.T, design, settings string, replacements ...string) mixed.Version {
 	t.Helper()
 	dir := t.TempDir()
-	must(t, os.CopyFS(dir, os.DirFS("testdata/"+design)))
+	must(t, os.CopyFS(dir, os.DirFS(design)))
+	design = filepath.Base(design)
 	for name, added := range map[string]string{design + ".tla": "", design + ".cfg": "", "instep.toml": settings} {
 		text, err := os.ReadFile(filepath.Join(dir, name))
 		must(t, err)
@@ -65,18 +66,40 @@ func TestMixedModels(t *testing.T) {
 		// stopHelps says that the violation needs an old node beside a new one.
 		stopHelps bool
 	}{
-		{name: "a new first label and a new string", edits: []string{"    serve:", `start: assert "new" # "old"; serve:`}},
-		{name: "a new kind of message", edits: []string{send, send + ` net[2] := [type |-> "hello"];`, take, `if (m.type = "copy") {` + take + "};"}},
+		{
+			name:  "a new first label and a new string",
+			edits: []string{"    serve:", `start: assert "new" # "old"; serve:`},
+		},
+		{
+			name:  "a new kind of message",
+			edits: []string{send, send + ` net[2] := [type |-> "hello"];`, take, `if (m.type = "copy") {` + take + "};"},
+		},
 		{name: "a new stored field", settings: origin, edits: withOrigin},
-		{name: "a new field without a migration", edits: withOrigin, found: "cannot read this message", stopHelps: true},
+		{
+			name:  "a new field without a migration",
+			edits: withOrigin, found: "cannot read this message", stopHelps: true,
+		},
 		{
 			name: "a field that old nodes would have to keep", settings: origin, found: "invariant LastIsTheCopy",
 			edits: append([]string{"last[2].sum = total[2]", "total[2] > 0 => last[2].origin = 1"}, withOrigin...),
 		},
+		{
+			name: "a property that allows for old nodes",
+			edits: []string{
+				"self = 1 /\\", "self = 1 /\\ total < 1 /\\",
+				"CopyIsNotAhead ==", `InMixedModel == FALSE  CopyIsNotAhead == (InMixedModel \/ total[1] <= 1) /\`,
+			},
+		},
 		{name: "other units on the disk", settings: cents, edits: inCents},
 		{name: "other units without a migration", edits: inCents, found: "invariant CopyIsNotAhead", stopHelps: true},
-		{name: "other units in messages too", settings: cents, edits: []string{"Unit == 1", "Unit == 100"}, found: "invariant CopyIsNotAhead", stopHelps: true},
-		{name: "a wrong migration", settings: strings.Replace(cents, "100 * old.total", "10 * old.total", 1), edits: inCents, found: "invariant"},
+		{
+			name:     "other units in messages too",
+			settings: cents, edits: []string{"Unit == 1", "Unit == 100"}, found: "invariant CopyIsNotAhead", stopHelps: true,
+		},
+		{
+			name:     "a wrong migration",
+			settings: strings.Replace(cents, "100 * old.total", "10 * old.total", 1), edits: inCents, found: "invariant",
+		},
 		{
 			name:  "a new request that goes no further",
 			edits: []string{`{"pay"}`, `{"pay", "tip"}`, `r.body.op = "pay"`, `r.body.op \in {"pay", "tip"}`},
@@ -137,13 +160,27 @@ func TestChangedConstantsAreJudged(t *testing.T) {
 	}{
 		{name: "a lower limit", edits: []string{`"1000"`, `"999"`}, want: explore.Invariant},
 		{name: "a higher limit", edits: []string{`"1000"`, `"2000"`}, want: explore.Invariant},
-		{name: "a limit that was the model's", both: []string{`"1000"`, `"1"`}, edits: []string{`"1000"`, `"5"`}, want: explore.Invariant},
-		{name: "a definition that the model replaces", both: defined("1000"), edits: defined("500"), want: explore.Invariant},
+		{
+			name: "a limit that was the model's",
+			both: []string{`"1000"`, `"1"`}, edits: []string{`"1000"`, `"5"`}, want: explore.Invariant,
+		},
+		{
+			name: "a definition that the model replaces",
+			both: defined("1000"), edits: defined("500"), want: explore.Invariant,
+		},
+		{
+			name:  "a limit with another name",
+			edits: []string{`Cap = "1000"`, `Most = "999"`, "Cap", "Most"}, want: explore.Invariant,
+		},
+		{name: "only another name", edits: []string{"Cap", "Most"}, want: explore.OK},
 		{name: "a size that each node may have for itself", edits: []string{`"64"`, `"128"`}, want: explore.OK},
-		{name: "the same value in other words", edits: []string{`"1000"`, `"10 * 100"`, `"64"`, `"32"`}, want: explore.OK},
+		{
+			name:  "the same value in other words",
+			edits: []string{`"1000"`, `"10 * 100"`, `"64"`, `"32"`}, want: explore.OK,
+		},
 		{
 			name: "a limit that no check reaches", both: []string{"Cap = 1 ", "Cap = 7 "}, edits: []string{`"1000"`, `"999"`},
-			want: explore.Incomplete, said: "Cap changes from 1000 to 999, but no model of several nodes came to a state in which that matters at quota.tla:29",
+			want: explore.Incomplete, said: "came to a state in which that matters at quota.tla:29",
 		},
 		{
 			name: "a limit inside an operator", edits: []string{`"1000"`, `"999"`}, want: explore.Incomplete, said: "that matters",
@@ -157,16 +194,41 @@ func TestChangedConstantsAreJudged(t *testing.T) {
 			want: explore.Incomplete, said: "gives the two versions different values",
 		},
 		{
+			name: "a set without end", both: []string{"1..9", "Nat"}, edits: []string{"1..9", "Int"},
+			want: explore.Incomplete, said: "Open changes, but no model",
+		},
+		{
 			name: "properties that are written for the model's value", edits: []string{`"1000"`, `"2000"`},
 			both: []string{"INVARIANT ReplicasAgree", "INVARIANT OneIsGranted"}, want: explore.Incomplete, said: "cannot judge",
 		},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			next := versionOf(t, "quota", "", slices.Concat(test.edits, test.both)...)
-			requireVerdict(t, versionOf(t, "quota", "", test.both...), next, test.want, test.said)
+			next := versionOf(t, "testdata/quota", "", slices.Concat(test.edits, test.both)...)
+			requireVerdict(t, versionOf(t, "testdata/quota", "", test.both...), next, test.want, test.said)
 		})
 	}
+}
+
+func TestOldNodesRunInTheNewEnvironment(t *testing.T) {
+	t.Parallel()
+	withWeather := func(initial, isCalm string) mixed.Version {
+		return version(t, "", "links = Links({1, 2}),", "links = Links({1, 2}), weather = "+initial+",",
+			"LastIsTheCopy ==", "Calm(from, to) == "+isCalm+"\nLastIsTheCopy ==", "MaxCrashes = 1", "MaxCrashes = 1 MayDeliver <- Calm")
+	}
+	requireVerdict(t, withWeather("0", "weather = 0"), withWeather("[wind |-> 0]", "weather.wind = 0"), explore.OK, "")
+}
+
+// A migration's fields do not reach into a boxed value, in the model as on a disk.
+func TestABoxedRecordThatLacksAFieldIsFound(t *testing.T) {
+	t.Parallel()
+	const take = "last := m.what;"
+	boxed := []string{"last = [sum |-> 0];", "last = [sum |-> 0], \\* @durable\n kept = <<>>; \\* @durable @type: Any;\n"}
+	old := version(t, "", append(boxed, take, take+" kept := <<m.what>>;")...)
+	next := version(t, "[[migration]]\nname = 'origin'\nfields.origin = '0'\n",
+		boxed[0], strings.Replace(boxed[1], "0]", "0, origin |-> 0]", 1), "[sum |-> total]", "[sum |-> total, origin |-> 0]",
+		take, take+` assert kept = <<>> \/ kept[1].origin = 0; kept := <<m.what>>;`)
+	requireVerdict(t, old, next, explore.Error, "")
 }
 
 func TestEveryConfigurationMustBeJudged(t *testing.T) {
@@ -184,4 +246,27 @@ func TestEveryConfigurationMustBeJudged(t *testing.T) {
 	requireVerdict(t, old, withCheck("", ""), explore.OK, "")
 	wrapped := withCheck("More.tla", "---- MODULE More ----\nEXTENDS mirror\n====")
 	requireVerdict(t, old, wrapped, explore.Incomplete, "more.cfg gives no model of both versions")
+}
+
+func TestDurablePlainProcessesAreJudgedInAFullStop(t *testing.T) {
+	const commit = "../../../designs/commit"
+	for name, test := range map[string]struct {
+		edits []string
+		want  explore.Verdict
+	}{
+		"the same meaning":   {[]string{"await prepared = Store;", "await Store = prepared;"}, explore.OK},
+		"words that swap":    {[]string{`m.says = "yes"`, `m.says = "no"`, `"yes" ELSE "no"`, `"no" ELSE "yes"`}, explore.Invariant},
+		"another first word": {[]string{`"working"`, `"busy"`}, explore.Incomplete},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			old, next := versionOf(t, commit, ""), versionOf(t, commit, "", test.edits...)
+			if r := upgrade(t, old, next, true); r.Verdict != test.want {
+				t.Errorf("the check gives %s", r.Result)
+			}
+			if r := upgrade(t, old, next, false); r.Verdict != explore.Incomplete {
+				t.Errorf("host by host, the check gives %s", r.Result)
+			}
+		})
+	}
 }

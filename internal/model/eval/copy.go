@@ -9,7 +9,9 @@ import (
 // with millions of entries. The copy is then a trie, which shares all but a path with the original.
 
 // shares reports whether e may give a trie. A constant does not, since the model checker's code may read it too.
-func (c Compiler) shares(e *ir.Expr) bool { return c.frame.node != nil && c.traits(e)&changeful != 0 }
+func (c Compiler) shares(e *ir.Expr) bool {
+	return (c.frame.node != nil || c.m.Shares) && c.traits(e)&changeful != 0
+}
 
 // worthSharing reports whether a copy of v with this many entries changed should share the others.
 func worthSharing(v value.Value, changes int) bool {
@@ -65,6 +67,9 @@ func (c Compiler) copying(e *ir.Expr) func() value.Value {
 		case (kind == ir.EditUnion || kind == ir.EditMerge) && !x.IsInt() && !old.IsInt() && changes > old.Len() && worthSharing(x, old.Len()):
 			return value.Keep(ed.beneath(fork(x), old))
 		case worthSharing(old, changes):
+			if !old.IsBig() {
+				a.Bulk += old.Len()
+			}
 			return value.Keep(ed.Apply(fork(old), x, value.None))
 		}
 		return ed.copied(old, x)

@@ -39,6 +39,8 @@ func (c Compiler) logic(e *ir.Expr) func() bool {
 		return func() bool { return p() == q() }
 	case ir.OpEq, ir.OpNe:
 		return c.equality(e)
+	case ir.OpAgrees:
+		return c.agreement(e)
 	case ir.OpLt, ir.OpLe, ir.OpGt, ir.OpGe:
 		return c.comparison(e)
 	case ir.OpIn, ir.OpNotIn:
@@ -174,7 +176,7 @@ func (c Compiler) comparison(e *ir.Expr) func() bool {
 // elements compiles the set of one of e's binders.
 func (c Compiler) elements(e *ir.Expr, b ir.Binder) Code {
 	if b.Set == nil {
-		return Failing(Errorf(e.Pos, "%s is not bound to a set, so this cannot be evaluated", b.Names[0].Name))
+		return Failing(limitf(e.Pos, "%s is not bound to a set, so this cannot be evaluated", b.Names[0].Name))
 	}
 	return c.Value(b.Set)
 }

@@ -56,6 +56,8 @@ func (c Compiler) native(e *ir.Expr) func() value.Value {
 			}
 			return value.Int(n)
 		})
+	case "Trace":
+		return c.trace(e)
 	case "TLCModelValue":
 		return c.onText(e, value.Model)
 	case "TLCFP":
@@ -67,6 +69,9 @@ func (c Compiler) native(e *ir.Expr) func() value.Value {
 		return func() value.Value {
 			var err *Error
 			c.m.Try(run.Get, &err)
+			if err != nil && err.Unsupported {
+				panic(err)
+			}
 			return value.Bool(err != nil)
 		}
 	case "RandomSubset":

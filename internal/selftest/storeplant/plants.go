@@ -1,5 +1,7 @@
 package storeplant
 
+import "slices"
+
 const (
 	ownCopy  = "own = IF Flushed(sent).term = term THEN Flushed(sent).index ELSE 0"
 	appended = "log := LogConcat(log, m.entries);"
@@ -8,7 +10,33 @@ const (
 )
 
 // All is every mistake that the store's tests must be able to find.
-var All = []Plant{
+var All = slices.Concat(assorted, overtaking, stalling)
+
+var assorted = []Plant{
+	// A backup's hold.
+	{
+		Name:   "hold-lets-writes-pass",
+		Edits:  []Edit{{` /\ ~holding;`, ";"}},
+		Config: "sweep.cfg",
+	},
+	{
+		Name: "release-after-expiry",
+		Edits: []Edit{
+			{"await Expired(hold);\n        EndBackup();", "await Expired(hold);\n        holding := FALSE;"},
+			{`holding /\ backup.conn = r.conn`, "backup.conn = r.conn"},
+		},
+		Config: "sweep.cfg",
+	},
+	{
+		Name:   "hold-outlives-its-term",
+		Edits:  []Edit{{"bulky := 0;\n        EndBackup();", "bulky := 0;"}},
+		Config: "hold.cfg",
+	},
+	{
+		Name:   "page-without-a-round",
+		Edits:  []Edit{{`/\ Head(reads).round <= confirmed`, `/\ (isBackup \/ Head(reads).round <= confirmed)`}},
+		Config: "hold.cfg",
+	},
 	// Commands, request ids and replies.
 	{
 		Name:   "incr-subtracts",
