@@ -42,7 +42,7 @@ func (s *server) handleChecking(mux *http.ServeMux) {
 		mux.Handle("POST "+mirror.StreamPath, s.source)
 	}
 	mux.Handle("POST "+admin.ReportPath, endpoint(func(_ context.Context, r verdict.Report) (bool, error) {
-		return true, verdict.Store(c, &r)
+		return verdict.Offer(c, &r)
 	}))
 	mux.Handle("POST "+admin.ReportsPath, endpoint(func(_ context.Context, query admin.ReportsQuery) ([]*verdict.Report, error) {
 		reports := slices.DeleteFunc(verdict.LoadAll(c), func(r *verdict.Report) bool { return query.Share >= 0 && r.Share != query.Share })

@@ -43,7 +43,7 @@ func Acknowledge(ctx context.Context, c *deploy.Cluster) (failures int, err erro
 func publishToCheckers(ctx context.Context, client *admin.Client, share verdict.Share, r *verdict.Report) error {
 	var refusals []error
 	for _, name := range share.Checkers {
-		if err := client.Publish(ctx, name, r); err != nil {
+		if _, err := client.Publish(ctx, name, r); err != nil {
 			refusals = append(refusals, err)
 		}
 	}

@@ -122,7 +122,7 @@ func (d *duty) step(ctx context.Context) error {
 			return err
 		}
 	}
-	news := d.collect()
+	news := d.collect(ctx)
 	if d.report == nil {
 		return nil // the next step begins again from another machine's marks
 	}
@@ -211,7 +211,7 @@ func (d *duty) takeOver(ctx context.Context) error {
 }
 
 // collect takes the worker's last update and notes its end. It reports whether there was an update.
-func (d *duty) collect() bool {
+func (d *duty) collect(ctx context.Context) bool {
 	p := d.worker.Load()
 	if p == nil {
 		return false
@@ -222,7 +222,7 @@ func (d *duty) collect() bool {
 	exited := p.hasExited()
 	u := p.take()
 	if u != nil {
-		d.adopt(u)
+		d.adopt(ctx, u)
 	}
 	if exited && d.report != nil {
 		d.worker.Store(nil)
@@ -231,9 +231,15 @@ func (d *duty) collect() bool {
 	return u != nil
 }
 
-func (d *duty) adopt(u *update) {
+func (d *duty) adopt(ctx context.Context, u *update) {
 	if u.Result == verdict.Fail && d.report.Result != verdict.Fail {
 		d.log.Error("the design does not allow an event", "share", d.share.ID, "first_bad", u.FirstBad, "evidence", u.Evidence)
+	}
+	// This machine may have been cut off from the reports of one that has checked what hosts have since deleted.
+	if u.Result != verdict.Fail && u.Gaps > d.report.Gaps {
+		if best := bestReport(ctx, d.client, d.Cluster, d.share); best != nil && best.Rank != d.rank {
+			_ = verdict.Store(d.Cluster, best) // the gap then stands
+		}
 	}
 	if u.Result != verdict.Fail && u.Gaps > 0 && d.isOvertaken(u.Gaps) {
 		d.report = nil
@@ -346,7 +352,7 @@ func (d *duty) publish(ctx context.Context, r verdict.Report) error {
 		}
 		d.calls.Go(func() {
 			defer d.calling.Delete(name)
-			if client.Publish(ctx, name, &r) == nil { // or else there is another in a second
+			if kept, _ := client.Publish(ctx, name, &r); kept { // or else there is another in a second
 				d.keeper.Release(r.Pins)
 			}
 		})

@@ -39,6 +39,7 @@
 // before, so it shows whether a node had a chunk among bytes that cannot be read.
 // The log of a single node has no checks.
 //
+// Format 3 has no Header.Branch and no TagSample.
 // Formats 1 and 2 have no copy of the header, no unflushed and no checks, and the seed is the sum before alone.
 //
 // The clock is a Lamport clock that never lags the wall clock, in microseconds
@@ -58,7 +59,7 @@ import (
 
 // Version is the format in which logs and checkpoints are written. The earlier ones are
 // read too, and one log may have segments of several.
-const Version = 3
+const Version = 4
 
 // Kind is what a block holds.
 type Kind byte

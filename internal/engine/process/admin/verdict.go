@@ -23,9 +23,10 @@ type ReportsQuery struct {
 	Detail bool `json:"detail"`
 }
 
-// Publish gives a machine a checker's report.
-func (c *Client) Publish(ctx context.Context, machine string, r *verdict.Report) error {
-	return c.callMachine(ctx, machine, ReportPath, r, new(bool))
+// Publish gives a machine a checker's report, and reports whether it kept that in place of its last.
+func (c *Client) Publish(ctx context.Context, machine string, r *verdict.Report) (kept bool, err error) {
+	err = c.callMachine(ctx, machine, ReportPath, r, &kept)
+	return kept, err
 }
 
 // Reports gathers the reports of those of some machines that answer.

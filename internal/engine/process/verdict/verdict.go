@@ -127,7 +127,7 @@ func (r *Report) replaces(old *Report, age time.Duration) bool {
 	case r.Rank == old.Rank || age >= Stale:
 		return true
 	case r.Rank < old.Rank:
-		return old.Until.Sub(r.Until) < Stale
+		return !r.Until.Before(old.Until) // hosts may have deleted by the old one
 	}
 	return r.Until.Sub(old.Until) > 2*Stale
 }
@@ -135,17 +135,28 @@ func (r *Report) replaces(old *Report, age time.Duration) bool {
 // storing lets one goroutine of a process at a time compare and replace a report.
 var storing sync.Mutex
 
-// Store keeps a report on a machine, unless that has a better one.
+// Store keeps a report on this machine, unless that has a better one.
 func Store(c *deploy.Cluster, r *Report) error {
+	_, err := Offer(c, r)
+	return err
+}
+
+// Offer is Store, and reports whether the report was kept.
+func Offer(c *deploy.Cluster, r *Report) (kept bool, err error) {
 	storing.Lock()
 	defer storing.Unlock()
 	if r.Share < 0 || r.Share >= c.Groups {
-		return fmt.Errorf("the cluster has no share %d", r.Share)
+		return false, fmt.Errorf("the cluster has no share %d", r.Share)
 	}
 	old, age := Load(c, r.Share)
 	if old != nil && !r.replaces(old, age) {
-		return nil
+		return false, nil
 	}
+	return true, write(c, r, old)
+}
+
+// write puts a report in the place of an old one, which may be nil.
+func write(c *deploy.Cluster, r, old *Report) error {
 	text, err := json.Marshal(r)
 	if err != nil {
 		return err

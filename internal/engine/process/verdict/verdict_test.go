@@ -49,7 +49,8 @@ func TestWhichReportAMachineKeeps(t *testing.T) {
 		kept               bool
 	}{
 		{"a stand-in's first", verdict.Pass, 1, 0, 0, true},
-		{"the first checker's, once it has caught up", verdict.Pass, 0, 0, time.Second, true},
+		{"the first checker's, a second earlier", verdict.Pass, 0, 0, time.Second, false},
+		{"the first checker's, once it has caught up", verdict.Pass, 0, 0, 0, true},
 		{"a stand-in's failure", verdict.Fail, 2, 0, time.Hour, true},
 		{"a pass after it", verdict.Pass, 0, 0, 0, false},
 		{"its acknowledgement", verdict.None, 2, 1, time.Hour, true},
