@@ -180,6 +180,7 @@ func (c *checker) receiveFrom(k *keeper, thin bool) {
 
 func (c *checker) hangUp(k *keeper, byHost bool, why error) {
 	c.say("checker %d loses host %d: by the host %t, starved %t, %v", c.rank, k.Host, byHost, k.Starved(), why)
+	c.hungUp = c.Now()
 	k.link.closeAtHost(false)
 	k.link = nil
 	c.must(k.End(byHost))
@@ -227,7 +228,7 @@ func (c *checker) duty() {
 		c.worker = newWorker(c)
 		return
 	}
-	if !c.worker.hasBegun() {
+	if !c.worker.hasBegun {
 		return
 	}
 	next := c.worker.report.clone()
@@ -237,10 +238,10 @@ func (c *checker) duty() {
 		return
 	}
 	c.pin(next)
-	if next.until >= c.report.until {
+	if next.until > c.report.until {
 		c.report = &next
-		c.publish()
 	}
+	c.publish()
 }
 
 func (c *checker) bestReport() (best report) {

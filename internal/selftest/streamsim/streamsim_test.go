@@ -33,8 +33,9 @@ type world struct {
 	budget   int64    // of each host's disk, or 0
 	events   []*event // by serial number, from 1
 	lastTick uint64
-	quiet    bool // the hosts take no steps
-	struck   uint64
+	quiet    bool          // the hosts take no steps
+	struck   uint64        // the clock at which the last fault ended
+	hungUp   time.Duration // when a stream last ended
 }
 
 // newWorld starts everything. With half of the seeds, the first checker is on the machine of host 0.
@@ -140,7 +141,12 @@ func (w *world) awaitReady() {
 func (w *world) verdict() []string {
 	w.struck = w.clock()
 	w.awaitReady()
-	w.Run(time.Second)
+	w.Run(2 * silence)
+	settled := w.Now()
+	w.Run(2 * silence)
+	if w.hungUp > settled {
+		w.t.Errorf("a stream ended at %v, with no fault", w.hungUp)
+	}
 	w.quiet = true
 	w.Run(2 * time.Second)
 	for _, h := range w.hosts {

@@ -10,8 +10,12 @@ import (
 	"instep/internal/engine/disk/record"
 )
 
-// blocksPerStep makes a worker a few times as fast as a host.
-const blocksPerStep = 40
+const (
+	// blocksPerStep makes a worker a few times as fast as a host.
+	blocksPerStep = 40
+	// cutWidth is how many microseconds one host is read ahead of the other, since marks move together.
+	cutWidth = 100_000
+)
 
 // mark is how far a host has been judged.
 type mark struct {
@@ -41,8 +45,9 @@ func (m *mark) trusted(folder *record.Folder) (position int64) {
 // worker stands for the trace checker. Like that, it decides only from the copies and their statuses.
 type worker struct {
 	*checker
-	report  report
-	cursors [hosts]cursor
+	report   report
+	cursors  [hosts]cursor
+	hasBegun bool // it has passed the report that it started from
 }
 
 // cursor is where a worker reads one host.
@@ -66,8 +71,6 @@ func (w *worker) close() {
 	}
 }
 
-func (w *worker) hasBegun() bool { return w.report.until > w.checker.report.until }
-
 func (w *worker) gap(id int, format string, args ...any) {
 	text := fmt.Sprintf("checker %d, host %d: ", w.rank, id) + fmt.Sprintf(format, args...)
 	w.say("gap: %s", text)
@@ -81,11 +84,12 @@ func (w *worker) step() {
 		if c.reader == nil {
 			w.enter(id)
 		}
-		if c.reader != nil {
+		if c.reader != nil && c.horizon <= max(w.report.until, w.cursors[1-id].horizon)+cutWidth {
 			w.read(id)
 		}
 		until = min(until, c.horizon)
 	}
+	w.hasBegun = w.hasBegun || until > w.report.until
 	w.report.until = max(w.report.until, until)
 }
 

@@ -29,26 +29,23 @@ func (c *Copier) settle(keepers []fs.FS) error {
 	p := c.open()
 	isEnding := slices.ContainsFunc(c.parts, func(p *stored) bool { return p.status.Ending != "" })
 	isDue := p != nil && (p.status.Rank == 0 || isEnding) && c.grant.Branches != nil
-	kept := c.grant.Branches
-	if kept[c.released.Branch] == endless && len(c.parts) == 1 {
+	if c.grant.Branches[c.released.Branch] == endless && len(c.parts) == 1 {
 		keepers = nil // all that the host has lost has been checked
 	}
-	before := new(stored)
-	if len(c.parts) > 1 {
-		before = c.parts[len(c.parts)-2]
-	}
-	own := before.status
 	c.mu.Unlock()
 	if !isDue {
 		return nil
 	}
 	found, err := c.findElsewhere(keepers)
-	for _, part := range lostSince(own, found, kept) {
-		err = errors.Join(err, c.recoverPart(part))
+	for _, part := range found {
+		if c.lacks(part.status) {
+			err = errors.Join(err, c.recoverPart(part))
+		}
 	}
 	c.mu.Lock()
-	if own.Ending == Sealed && slices.ContainsFunc(found, func(part elsewhere) bool { return part.vouchesFor(own) }) {
-		before.status.WasLive = true
+	for _, own := range c.parts {
+		isVouched := slices.ContainsFunc(found, func(part elsewhere) bool { return part.vouchesFor(own.status) })
+		own.status.WasLive = own.status.WasLive || own.status.Ending == Sealed && isVouched
 	}
 	if err != nil && c.patience > 0 {
 		c.patience--
@@ -90,19 +87,21 @@ func (c *Copier) findElsewhere(keepers []fs.FS) (found []elsewhere, failed error
 	return found, failed
 }
 
-// lostSince picks the parts that know of more than a keeper's own, and end in a place that the host's log has not kept.
-func lostSince(own Status, found []elsewhere, kept branches) (lost []elsewhere) {
-	for _, part := range found {
-		s := part.status
-		isLater := s.End.Clock > own.End.Clock || s.HeardBranch != own.HeardBranch && s.Heard > own.Heard
-		if isLater && s.End.Position > kept[s.Branch] {
-			lost = append(lost, part)
+// lacks reports whether another keeper's part ends in a place that the host's log has not kept, and tells more than
+// this keeper's own. Whatever came before a part that has its rank was settled then.
+func (c *Copier) lacks(other Status) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return other.End.Position > c.grant.Branches[other.Branch] && !slices.ContainsFunc(c.parts, func(p *stored) bool {
+		if p.status.HeardBranch == other.HeardBranch {
+			return p.status.End.Clock >= other.End.Clock
 		}
-	}
-	reach := func(part elsewhere) uint64 { return max(part.status.End.Clock, part.status.Heard) }
-	slices.SortStableFunc(lost, func(a, b elsewhere) int { return cmp.Compare(reach(a), reach(b)) })
-	return lost
+		return p.status.Rank != 0 && p.status.reach() >= other.reach()
+	})
 }
+
+// reach is the last clock that the part's keeper knows the log to have had.
+func (s Status) reach() uint64 { return max(s.End.Clock, s.Heard) }
 
 // vouchesFor reports whether the part shows that at most an instant is missing after a keeper's own.
 func (e elsewhere) vouchesFor(own Status) bool {
@@ -162,6 +161,10 @@ func (c *Copier) rank(open *stored) error {
 	if open != c.open() {
 		return nil // the host has moved on again, and the next call settles both
 	}
+	fresh := slices.IndexFunc(c.parts, func(p *stored) bool { return p.status.Rank == 0 || p == open })
+	slices.SortStableFunc(c.parts[fresh:len(c.parts)-1], func(a, b *stored) int {
+		return cmp.Compare(a.status.reach(), b.status.reach())
+	})
 	rank := 0
 	for _, p := range c.parts {
 		if p.status.Rank == 0 {

@@ -152,7 +152,7 @@ func (c *Copier) Retire() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.removeParts(func(p *stored) bool {
-		return p != c.receiving && !p.serves(c.reading) && c.judged > max(p.status.End.Clock, p.status.Heard)
+		return p != c.receiving && !p.serves(c.reading) && c.judged > p.status.reach()
 	})
 }
 

@@ -8,7 +8,7 @@
 (* also names the place at its end. An event is <<branch, position>>. A      *)
 (* folder has a path and bases, which are the positions of its checkpoints,  *)
 (* and holds the events after the least of those.                            *)
-EXTENDS Integers, Sequences, FiniteSets
+EXTENDS Integers, Sequences, FiniteSets, TLC
 
 CONSTANTS Steps, Checkpoints, Faults   \* how many of each may happen
 CONSTANT Kinds    \* of faults
@@ -97,10 +97,10 @@ NoDisk == [path |-> <<>>, bases |-> {}]
 
         \* The other keeper's parts that tell more of the branches that the host has left.
         Loans(k) ==
-            LET own == IF Final(k) > 1 THEN parts[k][Final(k) - 1] ELSE [path |-> <<>>, heard |-> 0, wasLive |-> FALSE]
-                TellsMore(p) == \/ p.heard > own.heard
-                                \/ p.heard = own.heard /\ Time(p.path) > Time(own.path)
-                                \/ p.heard = own.heard /\ p.wasLive /\ ~own.wasLive /\ Plant # "OwnCopyAloneWasLive"
+            LET own == {parts[k][i] : i \in DOMAIN parts[k]}
+                Adds(p, q) == Time(p.path) > Time(q.path) \/ (p.wasLive /\ ~q.wasLive /\ Plant # "OwnCopyAloneWasLive")
+                TellsMore(p) == \A q \in own : /\ q.heard = p.heard => Adds(p, q)
+                                               /\ q.heard > p.heard => ~q.ranked
                 found == SelectSeq(parts[Other(k)], LAMBDA p : p.heard < branch /\ TellsMore(p))
             IN IF up[Other(k)] THEN [i \in DOMAIN found |-> [found[i] EXCEPT !.state = "sealed"]] ELSE <<>>
 
@@ -263,7 +263,9 @@ NoDisk == [path |-> <<>>, bases |-> {}]
                 };
             } or {   \* Copier.settle
                 await Flowing(k) /\ ~Ranked(k, Final(k)) /\ News(k) = {};
-                with (all = Front(parts[k], Final(k) - 1) \o Loans(k) \o <<Last(parts[k])>>) {
+                with (ended = Front(parts[k], Final(k) - 1), fresh = SelectSeq(ended, LAMBDA p : ~p.ranked) \o Loans(k),
+                      all = SelectSeq(ended, LAMBDA p : p.ranked) \o SortSeq(fresh, LAMBDA p, q : p.heard < q.heard)
+                            \o <<Last(parts[k])>>) {
                     parts[k] := [i \in DOMAIN all |-> [all[i] EXCEPT !.ranked = TRUE]];
                 };
             } or {   \* Copier.trim, of a part that has ended

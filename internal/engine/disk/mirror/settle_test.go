@@ -1,0 +1,96 @@
+package mirror_test
+
+import (
+	"io/fs"
+	"slices"
+	"testing"
+
+	"instep/internal/engine/disk/mirror"
+	"instep/internal/engine/disk/wal"
+)
+
+func withStandIn(t *testing.T) (h *host, k, standIn *keeper) {
+	h, k = pair(t, 0)
+	standIn = openKeeper(t, machine(t), h, new(mirror.Bodies))
+	standIn.subscribe()
+	k.others = []fs.FS{mirror.Files(standIn.cluster)}
+	h.write(1<<20, k.pump, standIn.pump)
+	return h, k, standIn
+}
+
+func TestAKeeperThatFailedWithItsHostGetsTheLostTailFromItsStandIn(t *testing.T) {
+	h, k, standIn := withStandIn(t)
+	k.hangUp(false)
+	h.block("not flushed")
+	standIn.pump()
+	standIn.hangUp(true)
+	h.cutPower()
+	k.subscribe()
+	if parts := expect(t, k, mirror.Sealed, mirror.Sealed, mirror.Live); !slices.Contains(parts[1].chunks, "not flushed") {
+		t.Errorf("the second part lacks the tail: %+v", parts[1].Status)
+	}
+}
+
+func TestAStandInVouchesForACopyThatIsAsLongAsItsOwn(t *testing.T) {
+	h, k, standIn := withStandIn(t)
+	k.hangUp(false)
+	standIn.hangUp(true)
+	h.loseDisk()
+	k.subscribe()
+	if part := expect(t, k, mirror.Sealed, mirror.Live)[0]; !part.WasLive {
+		t.Errorf("nothing shows where the log ended: %+v", part.Status)
+	}
+}
+
+func TestAPartWithOnlyThePastStillShowsThatTheHostWentOn(t *testing.T) {
+	h, k := pair(t, 0)
+	k.pressure = mirror.Tight
+	h.write(4*retain, k.check)
+	h.block("not flushed")
+	k.check()
+	k.hangUp(true)
+	h.cutPower()
+	h.write(1 << 20)
+	stream, grant, err := h.source.Subscribe(k.Request(), new(pipe))
+	must(t, err)
+	must(t, k.Begin(grant))
+	k.stream = stream
+	h.loseDisk()
+	k.subscribe()
+	k.pump()
+	parts := expect(t, k, mirror.Sealed, mirror.Sealed, mirror.Live)
+	if parts[1].WasLive || parts[1].Heard <= parts[0].End.Clock {
+		t.Errorf("%+v follows %+v", parts[1].Status, parts[0].Status)
+	}
+}
+
+func TestACopyKeepsWhatTheReleasedPinNeeds(t *testing.T) {
+	h, k := pair(t, 0)
+	k.pressure = mirror.Tight
+	h.write(2*retain, k.check)
+	released := wal.Checked(h.disk)
+	h.write(2*retain, k.pump)
+	last := k.parts()[0]
+	k.Pin(mirror.Pin{Branch: last.Branch, Position: last.End.Position}, last.Clock)
+	k.pump()
+	if !expect(t, k, mirror.Live)[0].startsAt(released) {
+		t.Error("a check that goes back to the last report on another machine cannot start")
+	}
+}
+
+func TestANoticeThatHasWaitedDoesNotMakeACopyLive(t *testing.T) {
+	h, k := pair(t, 0)
+	h.write(1<<20, k.pump)
+	k.pressure = mirror.Full
+	k.pump()
+	if !k.Paused() {
+		t.Fatal("the copier reads on with a full disk")
+	}
+	h.source.Tick(clock.Add(1_000_000))
+	h.write(64 << 10)
+	_, _, _ = k.Receive(k.pipe) // it may ask for a new stream
+	k.hangUp(true)
+	if part := k.parts()[0]; part.WasLive {
+		t.Errorf("the copy claims to lack only an instant: %+v", part.Status)
+	}
+}
