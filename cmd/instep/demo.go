@@ -120,11 +120,12 @@ func stopAndVerify(ctx context.Context, f *cluster.Folder) (*verify.Result, erro
 	if _, err := f.Down(ctx); err != nil {
 		return nil, err
 	}
-	design, recording, err := (&recordingFlags{folderFlag: folderFlag{f.Dir}}).open()
+	flags := recordingFlags{folderFlag: folderFlag{f.Dir}}
+	design, err := flags.open(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return verify.Run(ctx, design, recording, verify.Options{Losses: []int{}, Invariants: design.Settings.Invariants})
+	return verify.Run(ctx, design, flags.recordingOf(0), verify.Options{Losses: []int{}, Invariants: design.Settings.Invariants})
 }
 
 // unpackStore writes the bundled design of the store to dir.

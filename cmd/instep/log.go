@@ -27,10 +27,11 @@ func (c *logCmd) Run(ctx context.Context, out *Output) error {
 	if q.From < 1 || q.To != 0 && q.To < q.From {
 		return errors.New("events count from 1, and the last cannot come before the first")
 	}
-	design, recording, err := c.open()
+	design, err := c.open(ctx)
 	if err != nil {
 		return err
 	}
+	recording := c.recordingOf(c.Node / c.cluster.Replicas)
 	buffered := bufio.NewWriter(out.Stdout)
 	events := []verify.Event{}
 	lines := json.NewEncoder(buffered)

@@ -5,12 +5,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
-	"instep/internal/engine/disk/mirror"
+	"golang.org/x/sync/errgroup"
+
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 	"instep/internal/engine/process/verdict"
@@ -27,44 +30,46 @@ type recordingFlags struct {
 	Lib    []string `placeholder:"DIR" sep:"none" help:"A folder to search for modules."`
 	Redact bool     `help:"Leave recorded keys and values out."`
 
-	cluster *deploy.Cluster // set by open
+	// These are set by open.
+	cluster  *deploy.Cluster
+	machines *agent.Machines
 }
 
 // built is the cluster's copy of its design.
 func (f *recordingFlags) built() string { return filepath.Join(f.Dir, "design") }
 
-func (f *recordingFlags) open() (*verify.Design, verify.Recording, error) {
+// open loads the design, and finds the machines through their hosts.
+func (f *recordingFlags) open(ctx context.Context) (*verify.Design, error) {
 	m, err := machine.Open(f.Dir)
 	if err != nil {
-		return nil, verify.Recording{}, err
+		return nil, err
 	}
 	f.cluster = m.Cluster
-	logs, err := mirror.NewLogs(m.Cluster, f.isHere)
-	if err != nil {
-		return nil, verify.Recording{}, err
+	if f.machines, err = agent.Running(ctx, m.Cluster); err != nil {
+		return nil, err
 	}
-	design, err := verify.Open(cmp.Or(f.Design, f.built()), m.Replicas, f.Lib...)
-	return design, verify.OfLogs(m.Cluster, logs), err
+	return verify.Open(cmp.Or(f.Design, f.built()), m.Replicas, f.Lib...)
 }
 
-// isHere reports whether a host's files are in this folder, and not on another machine.
-func (f *recordingFlags) isHere(host int) bool {
-	_, missing := os.Stat(f.cluster.DataDir(host))
-	return missing == nil || f.cluster.Hosts[host].Machine == ""
+// recordingOf is that of the share which has a group.
+func (f *recordingFlags) recordingOf(group int) verify.Recording {
+	shares := verdict.Shares(f.cluster)
+	i := slices.IndexFunc(shares, func(s verdict.Share) bool { return slices.Contains(s.Groups, group) })
+	return f.machines.Recording(shares[max(i, 0)])
 }
 
 type verifyCmd struct {
 	recordingFlags
-	Follow     bool     `help:"Keep up with a running cluster until it stops or Ctrl-C, and let it delete what has been checked."`
-	Invariant  []string `sep:"none" xor:"cuts" placeholder:"FORMULA" help:"Also evaluate this on consistent cuts of each group. May be repeated."`
+	Follow     bool     `help:"Keep up with a running cluster until it stops or Ctrl-C."`
+	Invariant  []string `sep:"none" placeholder:"FORMULA" help:"Also evaluate this on consistent cuts of each group. May be repeated."`
 	Lost       *[]int   `placeholder:"HOST" help:"The hosts that lost power or a disk; -1 for none. A gap on any other is then a failure."`
 	SkipMacros bool     `help:"Hold resources to the real ones' rules only, and do not execute the design's own mapping macros."`
 	HTML       string   `name:"html" placeholder:"FILE" help:"Also write the report as one HTML page, with a diagram around the bad event."`
 	Workers    int      `placeholder:"N" help:"How many cores to use. The default is all."`
 
 	Replay bool   `help:"On several machines, fetch all that the hosts keep and replay it here, instead of asking their checkers."`
-	Serve  string `xor:"cuts" placeholder:"MACHINE" help:"Replay this machine's logs for a --remote check, until Ctrl-C."`
-	Remote bool   `xor:"cuts" help:"Check a cluster on several machines, on each of which verify --serve is running."`
+	Serve  string `xor:"side" placeholder:"MACHINE" help:"Serve this machine's logs to a --remote check, until Ctrl-C."`
+	Remote bool   `xor:"side" help:"Check a cluster on several machines, on each of which verify --serve is running."`
 	Port   int    `default:"6999" help:"The port of --serve on each machine."`
 }
 
@@ -75,34 +80,33 @@ func (c *verifyCmd) Run(ctx context.Context, out *Output) error {
 	if c.Workers < 0 {
 		return errors.New("--workers cannot be negative")
 	}
-	design, recording, err := c.open()
+	design, err := c.open(ctx)
 	if err != nil {
 		return err
 	}
+	if c.Serve != "" {
+		return agent.Serve(ctx, c.cluster, c.Serve, c.Port, func(address string) {
+			out.Progress("machine %s serves its logs for `instep verify --remote` at %s", c.Serve, address)
+		})
+	}
+	if c.Remote {
+		if c.machines, err = agent.Served(ctx, c.cluster, c.Port); err != nil {
+			return err
+		}
+	}
 	verify.TuneCollector()
-	shown := time.Now()
 	opts := verify.Options{
 		Workers: c.Workers, Follow: c.Follow, Foreign: c.Design != "", Redact: c.Redact, SkipMacros: c.SkipMacros,
 		Invariants: append(design.Settings.Invariants, c.Invariant...),
-		Progress: func(events, bytes int64) {
-			if time.Since(shown) >= progressEvery {
-				shown = time.Now()
-				out.Progress("%d events checked (%.0f MB)", events, float64(bytes)/1e6)
-			}
-		},
+		Guest: !c.cluster.NoCheck,
 	}
 	if opts.Foreign {
-		opts.Built, _ = verify.Open(c.built(), recording.Replicas, c.Lib...) // it only adds to a report
+		opts.Built, _ = verify.Open(c.built(), c.cluster.Replicas, c.Lib...) // it only adds to a report
 	}
 	if c.Lost != nil {
 		opts.Losses = append([]int{}, *c.Lost...)
 	}
-	if c.Serve != "" {
-		return agent.Serve(ctx, c.cluster, c.Serve, c.Port, verify.NewReplayer(design, recording, opts), func(address string) {
-			out.Progress("machine %s checks its logs for `instep verify --remote` at %s", c.Serve, address)
-		})
-	}
-	result, err := c.check(ctx, out, design, recording, opts)
+	result, err := c.check(ctx, out, design, opts)
 	if beyond := verify.BeyondLimit(err); beyond != nil {
 		result, err = beyond, nil
 	}
@@ -115,75 +119,138 @@ func (c *verifyCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	if c.HTML != "" {
-		var html bytes.Buffer
-		if err := page.Write(context.WithoutCancel(ctx), &html, design, recording, result, c.Redact); err != nil {
-			return err
-		} else if err := os.WriteFile(c.HTML, html.Bytes(), 0o600); err != nil {
+		if err := c.writePage(context.WithoutCancel(ctx), design, result); err != nil {
 			return err
 		}
 	}
 	return map[verify.Verdict]error{verify.Fail: Violation, verify.Gaps: Incomplete}[result.Result]
 }
 
-func (c *verifyCmd) check(ctx context.Context, out *Output, design *verify.Design, recording verify.Recording, opts verify.Options) (*verify.Result, error) {
-	if !c.Remote {
-		return c.checkFromHere(ctx, out, design, recording, opts)
+func (c *verifyCmd) writePage(ctx context.Context, design *verify.Design, result *verify.Result) error {
+	group := 0
+	if result.FirstBad != nil {
+		group = result.FirstBad.Group
 	}
-	machines, err := agent.Machines(c.cluster, c.Port)
-	if err != nil {
-		return nil, err
+	var html bytes.Buffer
+	if err := page.Write(ctx, &html, design, c.recordingOf(group), result, c.Redact); err != nil {
+		return err
 	}
-	return verify.RunRemote(ctx, design, recording, machines, opts)
+	return os.WriteFile(c.HTML, html.Bytes(), 0o600)
 }
 
-// checkFromHere replays the logs if they are all here, or if it must. Otherwise the cluster's own checkers have done that.
-func (c *verifyCmd) checkFromHere(ctx context.Context, out *Output, design *verify.Design, recording verify.Recording, opts verify.Options) (*verify.Result, error) {
-	if c.Follow || !slices.ContainsFunc(c.cluster.Hosts, func(h deploy.Host) bool { return !c.isHere(h.ID) }) {
-		result, err := verify.Run(ctx, design, recording, opts)
-		// The running checker holds the nodes' states, so it can follow a lost disk's copy that has no checkpoint.
-		if err == nil && result.Result == verify.Gaps && !c.Follow && !opts.Foreign && watch.MayClose(c.cluster, result.Gaps) {
-			if _, err = watch.Await(ctx, c.cluster, showProgress(out)); err == nil {
-				result, err = verify.Run(ctx, design, recording, opts)
-			}
-		}
-		// A bad event may lie in what has since become a gap.
-		if bad := watch.Remembered(c.cluster); bad != nil && err == nil && result.Result == verify.Gaps && !opts.Foreign && !c.Redact && !c.SkipMacros {
-			result.Result = verify.Fail
-			result.FirstBad = bad
-		}
-		return result, err
-	}
-	if !c.Replay && !c.cluster.NoCheck && !opts.Foreign && c.Invariant == nil && c.Lost == nil && !c.SkipMacros && !c.Redact {
+// check replays the logs if they are all here, or if it must. Otherwise the cluster's own checkers have done that.
+func (c *verifyCmd) check(ctx context.Context, out *Output, design *verify.Design, opts verify.Options) (*verify.Result, error) {
+	isCustom := opts.Foreign || c.Invariant != nil || c.Lost != nil || c.SkipMacros || c.Redact
+	if !isCustom && !c.Replay && !c.Remote && !c.Follow && !c.cluster.NoCheck && !c.machines.AreHere() {
 		return watch.Await(ctx, c.cluster, showProgress(out))
 	}
-	return c.replayShares(ctx, design, recording, opts)
+	result, err := c.replay(ctx, out, design, opts)
+	if err != nil || result.Result != verify.Gaps || opts.Foreign {
+		return result, err
+	}
+	// Hosts may have deleted what the running checker had passed only after this check began.
+	if !c.Follow && c.machines.AreHere() && watch.MayClose(c.cluster, result.Gaps) {
+		if _, err := watch.Await(ctx, c.cluster, showProgress(out)); err != nil {
+			return nil, err
+		}
+		if result, err = c.replay(ctx, out, design, opts); err != nil {
+			return nil, err
+		}
+	}
+	// A bad event may lie in what has since become a gap.
+	if bad := watch.Remembered(c.cluster); bad != nil && result.Result == verify.Gaps && !c.Redact && !c.SkipMacros {
+		result.Result = verify.Fail
+		result.FirstBad = bad
+	}
+	return result, nil
 }
 
-// replayShares fetches and replays one share at a time, which needs only about one machine's memory.
-// As on one machine, what the checker has passed and nobody keeps any more is no gap.
-func (c *verifyCmd) replayShares(ctx context.Context, design *verify.Design, recording verify.Recording, opts verify.Options) (*verify.Result, error) {
+// replay checks one share at a time, which needs only about one machine's memory. A follower checks all at once.
+func (c *verifyCmd) replay(ctx context.Context, out *Output, design *verify.Design, opts verify.Options) (*verify.Result, error) {
 	scratch, err := os.MkdirTemp("", "instep-verify-")
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = os.RemoveAll(scratch) }()
-	recording.Marks = filepath.Join(scratch, "marks.json")
-	var results []*verify.Result
 	began := time.Now()
-	for _, share := range verdict.Shares(c.cluster) {
-		if err := watch.FetchMarks(ctx, c.cluster, share, recording.Marks); err != nil {
-			return nil, err
-		}
-		opts.Groups = share.Groups
-		result, err := verify.Run(ctx, design, recording, opts)
-		if err != nil {
-			return nil, err
-		}
-		results = append(results, result)
+	shares := verdict.Shares(c.cluster)
+	results := make([]*verify.Result, len(shares))
+	meter := &meter{out: out, shown: began, events: make([]int64, len(shares)), bytes: make([]int64, len(shares))}
+	checks, ctx := errgroup.WithContext(ctx)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if !c.Follow {
+		checks.SetLimit(1)
+	}
+	for i, share := range shares {
+		checks.Go(func() (err error) {
+			recording := c.machines.Recording(share)
+			if recording.Marks, err = c.marksOf(ctx, share, scratch); err != nil {
+				return err
+			}
+			opts := opts
+			opts.Groups = share.Groups
+			opts.Progress = func(events, bytes int64) { meter.note(i, events, bytes) }
+			own := design
+			if c.Follow && i > 0 { // a design is used by one check at a time
+				if own, err = verify.Open(cmp.Or(c.Design, c.built()), c.cluster.Replicas, c.Lib...); err != nil {
+					return err
+				}
+			}
+			if results[i], err = verify.Run(ctx, own, recording, opts); err == nil && c.Follow && results[i].FirstBad != nil {
+				stop()
+			}
+			return err
+		})
+	}
+	if err := checks.Wait(); err != nil {
+		return nil, err
 	}
 	whole := verify.Merge(results...)
 	whole.Seconds = time.Since(began).Seconds()
 	return whole, nil
+}
+
+// marksOf gives a file with what has been checked of a share, since that is no gap if nobody keeps it any more.
+func (c *verifyCmd) marksOf(ctx context.Context, share verdict.Share, scratch string) (string, error) {
+	name := fmt.Sprintf("checked-%d.json", share.ID)
+	if c.cluster.Hosts[0].Machine == "" {
+		return verify.MarksFile(c.cluster), nil
+	}
+	if c.cluster.NoCheck {
+		followed := filepath.Join(c.Dir, name)
+		if _, err := os.Stat(followed); err != nil && !c.Follow {
+			return verify.MarksFile(c.cluster), nil
+		}
+		return followed, nil
+	}
+	fetched := filepath.Join(scratch, name)
+	return fetched, watch.FetchMarks(ctx, c.cluster, share, c.machines.Reports(ctx, share), fetched)
+}
+
+// meter now and then shows how much of all shares has been checked.
+type meter struct {
+	out           *Output
+	mu            sync.Mutex
+	shown         time.Time
+	events, bytes []int64 // by share
+}
+
+func (m *meter) note(share int, events, bytes int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.events[share] = events
+	m.bytes[share] = bytes
+	if time.Since(m.shown) < progressEvery {
+		return
+	}
+	m.shown = time.Now()
+	events, bytes = 0, 0
+	for i := range m.events {
+		events += m.events[i]
+		bytes += m.bytes[i]
+	}
+	m.out.Progress("%d events checked (%.0f MB)", events, float64(bytes)/1e6)
 }
 
 // showProgress gives a function that now and then shows the checkers' verdict so far.

@@ -259,7 +259,6 @@ func (b *batch) judge(ctx context.Context, source *verify.Design, outcome *trial
 		host := &recording.Hosts[id]
 		host.Dir = folderOf(disk)
 		host.Witness = func() []byte { return disk.Witness }
-		host.Mark = nil
 	}
 	recording.Marks = ""
 	options := verify.Options{Workers: 1, Losses: append([]int{}, outcome.Losses...), Invariants: b.report.Invariants, SkipMacros: b.SkipMacros}

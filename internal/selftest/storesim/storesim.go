@@ -143,7 +143,6 @@ func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
 		h := &recording.Hosts[id]
 		h.Dir = m.Disk
 		h.Witness = m.Disk.Witness
-		h.Mark = nil
 	}
 	nemesis.UndoRot()
 	checked, err := verify.Run(context.Background(), s.Source, recording, verify.Options{Workers: 1, Losses: nemesis.Losses, Invariants: s.Source.Settings.Invariants})

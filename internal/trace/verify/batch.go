@@ -6,8 +6,8 @@ import "instep/internal/engine/disk/record"
 // lie among those of the host's other nodes, so that the replay reads its memory in order.
 type batch struct {
 	items  []item
-	boots  []*record.Boot
-	events []byte // those of each item in turn; they are written over in a later round
+	boots  []*record.Segment // with which processes began
+	events []byte            // those of each item in turn; they are written over in a later round
 }
 
 // item is a chunk of one node's events, or the start of a host's process.
@@ -37,6 +37,7 @@ func (b *batch) reset() {
 
 // backlog is the blocks of a log that have been read, and are in no round yet.
 type backlog struct {
+	wanted []bool // by slot
 	blocks []block
 	chunks []record.Chunk // those of each block in turn
 	bytes  int            // that the blocks take in memory
@@ -44,21 +45,29 @@ type backlog struct {
 }
 
 type block struct {
-	boot   *record.Boot // if it is the header with which a process began
-	clock  uint64
-	end    record.Place
+	boot   *record.Segment // if it is the header with which a process began
+	end    place
 	size   int // in memory
 	chunks int
 }
 
-// push adds the block that r has just read, with the chunks of the wanted slots.
-func (q *backlog) push(r *record.Reader, wanted []bool) {
-	b := block{clock: r.Clock, end: r.Place, size: int(r.Place.Position - r.Start)}
-	if r.Kind == record.KindHeader {
-		b.boot = r.Segment.Boot
+// newBacklog makes one that keeps the chunks of some of a host's slots.
+func newBacklog(nodes int, slots []int) backlog {
+	q := backlog{wanted: make([]bool, nodes)}
+	for _, slot := range slots {
+		q.wanted[slot] = true
+	}
+	return q
+}
+
+// push adds the block that r has just read.
+func (q *backlog) push(r *record.Reader) {
+	b := block{end: placeOf(r), size: int(r.Place.Position - r.Start)}
+	if r.Kind == record.KindHeader && r.Segment.Boot != nil {
+		b.boot = r.Segment
 	}
 	for _, c := range r.Chunks {
-		if wanted[c.Slot] {
+		if q.wanted[c.Slot] {
 			q.chunks = append(q.chunks, c)
 			b.chunks++
 			b.size += itemSize
@@ -68,28 +77,29 @@ func (q *backlog) push(r *record.Reader, wanted []bool) {
 	q.bytes += b.size
 }
 
-// take fills a batch for each slot with the blocks up to a clock. It gives the last of those, if there is one.
-func (q *backlog) take(clock uint64, batches []batch) (last block, taken bool) {
+// take fills a batch for each slot with the blocks up to a clock. It gives the end of the last of those on each branch.
+func (q *backlog) take(clock uint64, batches []batch) (ends []place) {
 	for slot := range batches {
 		batches[slot].reset()
 	}
 	blocks := q.blocks
 	chunks := q.chunks
-	for ; len(blocks) > 0 && blocks[0].clock <= clock; blocks = blocks[1:] {
-		last = blocks[0]
-		taken = true
-		q.bytes -= last.size
-		it := item{clock: last.clock, end: last.end.Position}
-		if last.boot != nil {
+	for ; len(blocks) > 0 && blocks[0].end.Clock <= clock; blocks = blocks[1:] {
+		next := &blocks[0]
+		if len(blocks) == 1 || blocks[1].end.Clock > clock || blocks[1].end.Branch != next.end.Branch {
+			ends = append(ends, next.end)
+		}
+		q.bytes -= next.size
+		it := item{clock: next.end.Clock, end: next.end.Position}
+		if next.boot != nil {
 			q.items++
-			it.order = q.items
 			for slot := range batches {
 				b := &batches[slot]
-				b.boots = append(b.boots, last.boot)
-				b.items = append(b.items, item{clock: it.clock, order: it.order, end: it.end, boot: int32(len(b.boots))})
+				b.boots = append(b.boots, next.boot)
+				b.items = append(b.items, item{clock: it.clock, order: q.items, end: it.end, boot: int32(len(b.boots))})
 			}
 		}
-		for _, c := range chunks[:last.chunks] {
+		for _, c := range chunks[:next.chunks] {
 			q.items++
 			it.order = q.items
 			it.size = int32(len(c.Events))
@@ -97,13 +107,16 @@ func (q *backlog) take(clock uint64, batches []batch) (last block, taken bool) {
 			b.items = append(b.items, it)
 			b.events = append(b.events, c.Events...)
 		}
-		chunks = chunks[last.chunks:]
+		chunks = chunks[next.chunks:]
 	}
 	q.blocks = append(q.blocks[:0], blocks...)
 	kept := copy(q.chunks, chunks)
 	clear(q.chunks[kept:])
 	q.chunks = q.chunks[:kept]
-	return last, taken
+	return ends
 }
 
 func (q *backlog) isEmpty() bool { return len(q.blocks) == 0 }
+
+// end is that of the last block.
+func (q *backlog) end() place { return q.blocks[len(q.blocks)-1].end }

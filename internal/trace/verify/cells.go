@@ -125,6 +125,9 @@ type cell struct {
 
 // noteUse queues an access for checkCells.
 func (n *node) noteUse(s *site, how execution, index, v value.Value) {
+	if !n.isNoted() {
+		return
+	}
 	_, isRead := s.stmt.(*ir.Read)
 	u := use{access{read: isRead, node: n, at: n.now(), site: s, index: value.Keep(index), message: value.Keep(v)}, how, cellKey{variable: s.view.Var}}
 	if s.view.Var.PerSelf {

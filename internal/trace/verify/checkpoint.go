@@ -4,11 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"slices"
 	"strings"
 
-	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/disk/record"
 	"instep/internal/front/value"
 	"instep/internal/trace/replay"
@@ -52,15 +50,12 @@ func isBadFile(err error) bool {
 }
 
 // readCheckpoint checks a file and, unless use is nil, lets that read its variables.
-// It may be called for several slots at once.
-func (l *hostLog) readCheckpoint(file record.CheckpointFile, use func(*record.Checkpoint, *wire.Reader) error) error {
-	if i := slices.Index(l.folder.Checkpoints, file); i >= 0 {
-		l.opened[i] = true
-	}
-	return record.ScanCheckpoint(l.Dir, file, func(c *record.Checkpoint, state *wire.Reader) error {
-		if c.Log != l.name() {
+func (p *part) readCheckpoint(file record.CheckpointFile, use func(*record.Checkpoint, *wire.Reader) error) error {
+	return record.ScanCheckpoint(p.Dir, file, func(c *record.Checkpoint, state *wire.Reader) error {
+		if c.Log != p.first().Log {
 			return errForeign
-		} else if use == nil {
+		}
+		if use == nil {
 			return nil
 		}
 		return use(c, state)
@@ -68,60 +63,129 @@ func (l *hostLog) readCheckpoint(file record.CheckpointFile, use func(*record.Ch
 }
 
 // strayCheckpoint gives the fault of a checkpoint file that no event has led to, if there is one.
-func (l *hostLog) strayCheckpoint() error {
-	for i, file := range l.folder.Checkpoints {
-		if l.opened[i] || file.Position < l.start {
+func (h *host) strayCheckpoint() error {
+	for _, file := range h.part.folder.Checkpoints {
+		i := slices.IndexFunc(h.nodes, func(n *node) bool { return n.slot == file.Slot })
+		isOthers := i < 0 && file.Slot >= 0 && file.Slot < len(h.Nodes)
+		if isOthers || file.Position < h.part.start || i >= 0 && slices.Contains(h.nodes[i].opened, file.Position) {
 			continue
-		} else if err := l.readCheckpoint(file, nil); isBadFile(err) {
+		}
+		if err := h.part.readCheckpoint(file, nil); isBadFile(err) {
 			return err
 		}
 	}
 	return nil
 }
 
-// judgeCheckpoint notes the error of reading a checkpoint, and reports whether there was none. A host deletes its old ones.
-func (n *node) judgeCheckpoint(err error) bool {
+// judgeCheckpoint notes the error of reading the checkpoint of a moment, and reports whether there was none.
+// A host deletes its old ones.
+func (n *node) judgeCheckpoint(err error, at moment) bool {
+	layer := LayerNode
 	switch {
-	case err == nil || errors.Is(err, fs.ErrNotExist):
+	case err == nil || isGone(err):
+		return err == nil
 	case isBadFile(err):
-		n.fail("%v", err).Layer = LayerLog
-	case errors.Is(err, errMisshapen) || errors.Is(err, errMisplaced):
-		n.fail("%v", err)
-	default:
+		layer = LayerLog
+	case !errors.Is(err, errMisshapen) && !errors.Is(err, errMisplaced):
 		n.err = err
+		return false
 	}
-	return err == nil
+	n.failure = n.failureAt(layer, at)
+	n.failure.Reason = err.Error()
+	return false
 }
 
 var errMisplaced = errors.New("is not of this point in the recording")
 
-// compareCheckpoint checks the file of the current checkpoint event, if the host has kept it and answers.
-// To begin again for a host that has gone down would give up the state with which its copy can be checked.
+// maxUncompared is how many of a node's checkpoints a follower stays ready to compare.
+const maxUncompared = 16
+
+// snapshot is what a checkpoint's file must agree with.
+type snapshot struct {
+	file         record.CheckpointFile
+	at           moment
+	model        *model
+	chain, nonce uint64
+	digests      []uint64 // by stored variable; 0 if the design has none of that name
+}
+
+// compareCheckpoint checks the file of the current checkpoint event. A follower does so later, if that has not come yet.
 func (n *node) compareCheckpoint() {
 	file := record.CheckpointFile{Slot: n.slot, Position: n.item.end}
+	if !n.host.follows {
+		n.opened = append(n.opened, file.Position)
+		if _, err := fs.Stat(n.host.part.Dir, file.Name()); isGone(err) {
+			return
+		}
+	}
 	n.state.PutDeferred()
-	differs := -1
-	err := n.log.readCheckpoint(file, func(c *record.Checkpoint, state *wire.Reader) error {
-		if !record.SameSchema(c.Schema, n.model.schema) {
+	s := snapshot{file, n.now(), n.model, n.state.Chain, n.boot.nonce, make([]uint64, len(n.stored.Vars))}
+	for k := range s.digests {
+		if slot, replayed := n.place(k); slot != nil {
+			s.digests[k] = replayed.Digest()
+		}
+	}
+	differs, found := n.compare(&s)
+	if differs >= 0 {
+		n.showDifference(file, differs)
+	}
+	if !found && n.host.follows {
+		n.uncompared = append(n.uncompared[max(len(n.uncompared)+1-maxUncompared, 0):], s)
+	}
+}
+
+// compareArrivals compares the checkpoints whose files have come since their events.
+func (h *host) compareArrivals() {
+	if !slices.ContainsFunc(h.nodes, func(n *node) bool { return len(n.uncompared) > 0 }) {
+		return
+	}
+	entries, _ := fs.ReadDir(h.part.Dir, ".") // a folder that is gone has none
+	for _, e := range entries {
+		file, isCheckpoint := record.CheckpointOf(e.Name())
+		for _, n := range h.nodes {
+			i := slices.IndexFunc(n.uncompared, func(s snapshot) bool { return s.file == file })
+			if isCheckpoint && i >= 0 && n.failure == nil {
+				n.compare(&n.uncompared[i])
+				n.uncompared = n.uncompared[i+1:] // a node's checkpoints come in order
+			}
+		}
+	}
+}
+
+// compare fails the node unless a checkpoint's file agrees with a snapshot.
+// It gives the variable that differs, or -1, and reports whether there is such a file.
+func (n *node) compare(s *snapshot) (differs int, found bool) {
+	differs = -1
+	vars := s.model.members[n.index].stored.Vars
+	err := n.host.part.readCheckpoint(s.file, func(c *record.Checkpoint, state *wire.Reader) error {
+		if !record.SameSchema(c.Schema, s.model.schema) {
 			return errForeign
-		} else if c.Chain != n.state.Chain || c.Nonce != n.boot.nonce || int64(c.Events) != n.events {
+		}
+		if c.Chain != s.chain || c.Nonce != s.nonce || int64(c.Events) != s.at.event {
 			return errMisplaced
 		}
-		for k, v := range n.stored.Vars {
-			stored := readDigest(state, n.state.Arena(), v.Type, n.model.symbols)
-			if slot, replayed := n.place(k); slot != nil && !state.Bad() && replayed.Digest() != stored {
+		arena := value.NewArena(entryArena)
+		for k, v := range vars {
+			if stored := readDigest(state, arena, v.Type, s.model.symbols); s.digests[k] != 0 && !state.Bad() && s.digests[k] != stored {
 				differs = k
 				return nil
 			}
 		}
 		return wholeState(state)
 	})
-	if errors.Is(err, mirror.ErrUnreachable) || !n.judgeCheckpoint(err) {
-		return
-	} else if n.checkpoints++; differs >= 0 {
-		n.failCheckpoint(file, differs)
+	if !n.judgeCheckpoint(err, s.at) {
+		return -1, !isGone(err)
 	}
+	n.checkpoints++
+	if differs >= 0 {
+		n.failure = n.failureAt(LayerNode, s.at)
+		n.failure.Reason = fmt.Sprintf("checkpoint %s has another value of %s than the recorded steps leave", s.file.Name(), vars[differs].Name)
+	}
+	return differs, true
 }
+
+// entryArena has room for one entry of a table of the usual kind.
+const entryArena = 1024
 
 func wholeState(state *wire.Reader) error {
 	if state.Bad() || state.Left() > 0 {
@@ -133,17 +197,17 @@ func wholeState(state *wire.Reader) error {
 // maxCompared is the most bytes of a checkpoint that are taken into memory to show where it differs.
 const maxCompared = 256 << 20
 
-// failCheckpoint says how a checkpoint's k-th variable differs from the replayed one.
-func (n *node) failCheckpoint(file record.CheckpointFile, k int) {
+// showDifference adds to the node's failure how a checkpoint's k-th variable differs from the replayed one.
+func (n *node) showDifference(file record.CheckpointFile, k int) {
 	v := n.stored.Vars[k]
 	slot, replayed := n.place(k)
-	f := n.fail("checkpoint %s has another value of %s than the recorded steps leave", file.Name(), v.Name)
+	f := n.failure
 	f.Values = true
 	if slot.Var != nil {
 		f.Pos = slot.Var.Pos
 	}
 	// If the file has gone meanwhile, the failure shows no values.
-	_ = n.log.readCheckpoint(file, func(_ *record.Checkpoint, state *wire.Reader) error {
+	_ = n.host.part.readCheckpoint(file, func(_ *record.Checkpoint, state *wire.Reader) error {
 		for _, before := range n.stored.Vars[:k] {
 			readDigest(state, n.state.Arena(), before.Type, n.model.symbols)
 		}
@@ -171,79 +235,17 @@ func difference(name string, a, b value.Value) (string, string) {
 	return name + " = " + a.Brief(brief), name + " = " + b.Brief(brief)
 }
 
-// checkpointsIn lists the node's checkpoints, oldest first.
-func (n *node) checkpointsIn(folder *record.Folder) []record.CheckpointFile {
-	return slices.DeleteFunc(slices.Clone(folder.Checkpoints), func(c record.CheckpointFile) bool { return c.Slot != n.slot })
-}
-
-// resume starts a node whose log has lost its beginning at its oldest usable checkpoint.
-func (n *node) resume() error {
-	files := n.checkpointsIn(n.log.folder)
-	files = slices.DeleteFunc(files, func(c record.CheckpointFile) bool { return c.Position < max(n.log.start, n.log.floors[n.slot]) })
-	reason := "its older segments were deleted before they were checked"
-	if n.log.floors[n.slot] > n.log.trusted {
-		reason = skipped
-	} else if n.log.upgraded {
-		reason = "its older events were recorded by another design"
-	}
-	var checked int64 // the last event that an earlier check saw
-	if m := n.log.prior; m != nil && m.Log == n.log.name() && !n.log.cutBack {
-		checked = m.Nodes[n.slot].Events
-	}
-	for _, file := range files {
-		if err := n.load(file, math.MaxInt64); err != nil {
-			return err
-		} else if !n.started {
-			continue
-		}
-		n.lost = &Gap{} // it has no reason, and is not reported
-		if file.Position <= n.log.trusted {
-			n.checkedBefore += n.events
-		} else {
-			checked = min(checked, n.events)
-			n.checkedBefore += checked
-			n.lost = n.gapAfter(checked, false, fmt.Sprintf("%s, so it is followed from event %d", reason, n.events+1))
-			n.missed = n.lost
-		}
-		n.boot.before = n.lost
-		return nil
-	}
-	n.unreplayed = reason + ", and it has no checkpoint to be followed from"
-	if n.log.trusted <= n.log.start {
-		n.lost = n.gap(false, n.unreplayed)
-		n.missed = n.lost
-		return nil
-	}
-	n.lost = &Gap{} // nothing is missed unless the log goes on after its mark
-	n.missed = n.lost
-	n.events = checked
-	n.skipped = checked
-	n.checkedBefore += checked
-	return nil
-}
-
-// passOver notes that an item is not replayed, since the node has no state.
-func (n *node) passOver() {
-	if n.item.end > n.log.trusted && n.item.size > 0 && n.lost.Reason == "" {
-		n.lost = n.gap(false, n.unreplayed)
-		n.missed = n.lost
-	}
-}
-
-// errUnsuited ends the reading of a checkpoint at which the node is not to start.
-var errUnsuited = errors.New("is not the one to start at")
-
-// load starts the node at a checkpoint, unless that is gone or comes after the given event.
-func (n *node) load(file record.CheckpointFile, last int64) error {
+// load starts the node at its checkpoint at a position, and reports whether it could.
+func (n *node) load(position int64) bool {
 	var c *record.Checkpoint
 	var wrote *model
 	var values []value.Value
-	err := n.log.readCheckpoint(file, func(described *record.Checkpoint, state *wire.Reader) error {
+	file := record.CheckpointFile{Slot: n.slot, Position: position}
+	n.opened = append(n.opened, position)
+	err := n.host.part.readCheckpoint(file, func(described *record.Checkpoint, state *wire.Reader) error {
 		c = described
 		wrote = n.model.lineage.modelOf(c.Schema)
-		if int64(c.Events) > last || n.log.upgraded && wrote == nil {
-			return errUnsuited
-		} else if wrote == nil || c.Held > maxUnread<<4 {
+		if wrote == nil || c.Held > maxUnread<<4 {
 			return errForeign
 		}
 		for _, v := range wrote.members[n.index].stored.Vars {
@@ -251,10 +253,11 @@ func (n *node) load(file record.CheckpointFile, last int64) error {
 		}
 		return wholeState(state)
 	})
-	if errors.Is(err, errUnsuited) || !n.judgeCheckpoint(err) {
-		return n.err
-	} else if err := n.become(wrote); err != nil {
-		return err
+	if !n.judgeCheckpoint(err, n.now()) {
+		return false
+	}
+	if n.err = n.become(wrote); n.err != nil {
+		return false
 	}
 	for k, stored := range values {
 		if _, replayed := n.place(k); replayed != nil {
@@ -262,13 +265,11 @@ func (n *node) load(file record.CheckpointFile, last int64) error {
 		}
 	}
 	n.started = true
-	n.from = file.Position
+	n.from = position
+	n.repeating = position <= n.host.part.repeated
 	n.events = int64(c.Events)
-	n.skipped = int64(c.Events)
 	n.state.Chain = c.Chain
 	n.state.Dirty = c.Dirty
-	n.begun = 0
-	n.held = nil
 	if c.Flushing {
 		n.begun = 1
 	}
@@ -280,7 +281,6 @@ func (n *node) load(file record.CheckpointFile, last int64) error {
 		}
 	}
 	n.left.partial = true
-	n.stopped = false
 	if c.Failure != "" {
 		n.halt(c.Failure)
 	}
@@ -293,5 +293,5 @@ func (n *node) load(file record.CheckpointFile, last int64) error {
 			box.left = next
 		}
 	}
-	return nil
+	return true
 }

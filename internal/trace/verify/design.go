@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 
-	"instep/internal/engine/disk/record"
 	"instep/internal/front/ir"
 	"instep/internal/front/lower"
 	"instep/internal/front/value"
@@ -18,7 +17,6 @@ import (
 	"instep/internal/model/migrate"
 	"instep/internal/model/project"
 	"instep/internal/trace/replay"
-	"instep/runtime/digest"
 	"instep/runtime/schema"
 )
 
@@ -54,17 +52,6 @@ func Open(path string, replicas int, lib ...string) (*Design, error) {
 // Sources is the files that the design was read from.
 func (d *Design) Sources() []ir.Source { return d.loaded.Design.Sources }
 
-// digest tells designs apart, wherever their files are.
-func (d *Design) digest() (sum uint64) {
-	for _, source := range d.loaded.Design.Sources {
-		sum += digest.String(source.Text)
-	}
-	for name, text := range d.Settings.Constants {
-		sum += digest.Entry(digest.String(name), digest.String(text))
-	}
-	return sum
-}
-
 // model is a design matched, by names, with the schema of a recording.
 type model struct {
 	design        *Design
@@ -98,32 +85,6 @@ type member struct {
 	ids    []value.Value // one for each of the role's processes
 	stored *schema.Role
 	steps  []*ir.Step // by the schema's index; nil if the design has no such step
-}
-
-const otherDesign = "its log was written by another design than the other hosts' logs"
-
-// bindLogs matches a design with the schema that most logs end in. It gives nil if no log has one.
-func bindLogs(d *Design, logs []*hostLog, replicas int) (*model, error) {
-	return bindVersions(d, logs, Recording{Replicas: replicas})
-}
-
-// bindMain matches a design with a schema, and refuses the logs that end in another whose sources are not at hand.
-func bindMain(d *Design, latest *schema.Schema, logs []*hostLog, replicas int) (*model, error) {
-	if len(latest.Nodes) != replicas {
-		return nil, fmt.Errorf("the recording has groups of %d nodes, and the cluster of %d", len(latest.Nodes), replicas)
-	}
-	for _, l := range logs {
-		if l.schema != nil && !record.SameSchema(l.schema, latest) && !l.hasVersion(l.schema) {
-			l.refuse(otherDesign)
-		}
-	}
-	m, err := bind(d, latest)
-	if err == nil {
-		m.withBytes = slices.ContainsFunc(logs, func(l *hostLog) bool {
-			return l.failure == nil && l.version >= firstWithBytes && record.SameSchema(l.schema, latest)
-		})
-	}
-	return m, err
 }
 
 func bind(d *Design, s *schema.Schema) (m *model, err error) {

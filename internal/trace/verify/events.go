@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io/fs"
 	"math"
 	"path/filepath"
 	"slices"
@@ -265,25 +266,20 @@ func Events(ctx context.Context, d *Design, recording Recording, q Query, visit 
 
 func trace(ctx context.Context, d *Design, recording Recording, q Query, visit func(Event) error) (*node, error) {
 	place := record.NodeID{Group: q.Node / recording.Replicas, Index: q.Node % recording.Replicas}
-	host := slices.IndexFunc(recording.Hosts, func(h Host) bool { return slices.Contains(h.Nodes, place) })
-	if host < 0 {
+	id := slices.IndexFunc(recording.Hosts, func(h Host) bool { return slices.Contains(h.Nodes, place) })
+	if id < 0 {
 		return nil, fmt.Errorf("there is no node %d: the cluster has nodes 0 to %d", q.Node, recording.Groups*recording.Replicas-1)
 	}
-	l, err := openLogAt(recording, host, q.clock)
+	p, err := recording.partAt(id, q.clock)
 	if err != nil {
 		return nil, err
 	}
-	defer l.close()
-	if l.failure != nil {
-		return nil, fmt.Errorf("%s", l.failure.Reason)
-	} else if l.reader == nil {
-		return nil, fmt.Errorf("host %d has no log", host)
-	}
-	m, err := bindVersions(d, []*hostLog{l}, recording)
+	m, err := bindVersions(d, map[int][]*part{id: {p}}, &recording)
 	if err != nil {
 		return nil, err
 	}
-	n, err := newNode(m, nil, l, slices.Index(l.Nodes, place))
+	h := &host{Host: recording.Hosts[id], id: id, stretch: stretch{part: p}}
+	n, err := newNode(m, nil, h, slices.Index(h.Nodes, place))
 	if err != nil {
 		return nil, err
 	}
@@ -293,41 +289,89 @@ func trace(ctx context.Context, d *Design, recording Recording, q Query, visit f
 			return nil, err
 		}
 	}
-	if err := n.skipTo(q); err != nil {
-		return nil, err
-	}
-	t.adapt(n.model)
 	n.tracer = t
 	n.state.Trace = t.effect
-	batches := make([]batch, len(l.Nodes))
-	for w := new(worker); !l.dry && !t.stopped && n.failure == nil; {
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
-		if err := l.fill(1 << 20); err != nil {
-			return nil, err
-		}
-		l.take(cmp.Or(q.until, math.MaxUint64), batches)
-		n.follow(&batches[n.slot], func(*model) *worker { return w })
-		if n.err != nil {
-			return nil, n.err
-		} else if !l.pending.isEmpty() {
-			break
-		}
+	p.chooseBases([]int{n.slot}, p.lastBefore(n.slot, q)+record.Overlap)
+	n.enter()
+	if err := n.replayPart(ctx); err != nil {
+		return nil, err
 	}
-	return n, t.err
+	return n, cmp.Or(n.err, t.err)
 }
 
-// skipTo starts the node at its last checkpoint before the events of q.
-func (n *node) skipTo(q Query) error {
-	for _, file := range slices.Backward(n.checkpointsIn(n.log.folder)) {
-		if file.Position <= max(n.from, n.log.start) || n.failure != nil || q.until != 0 {
-			break
-		} else if err := n.load(file, q.From-1); err != nil {
-			return err
-		} else if n.from == file.Position {
-			n.log.reader = n.log.folder.Read(file.Position)
+// replayPart replays a node that has a tracer, for as long as that wants.
+func (n *node) replayPart(ctx context.Context) error {
+	const piece = 1 << 20
+	p := n.host.part
+	r := p.folder.Read(p.start)
+	defer r.Close()
+	pending := newBacklog(len(n.host.Nodes), []int{n.slot})
+	batches := make([]batch, len(n.host.Nodes))
+	w := new(worker)
+	for more := true; more && pending.isEmpty() && !n.tracer.stopped && n.failure == nil && n.err == nil; {
+		for more && pending.bytes < piece {
+			// A version that came after the part was listed has no model.
+			if more = r.Next() && (r.Kind != record.KindHeader || n.model.lineage.modelOf(r.Segment.Schema) != nil); more {
+				pending.push(r)
+			}
 		}
+		if err := cmp.Or(ctx.Err(), r.Err()); err != nil {
+			return err
+		}
+		pending.take(cmp.Or(n.tracer.until, math.MaxUint64), batches)
+		n.follow(&batches[n.slot], func(*model) *worker { return w })
 	}
 	return nil
+}
+
+// lastBefore is the position of a node's last checkpoint before the events of q, or 0.
+func (p *part) lastBefore(slot int, q Query) int64 {
+	for _, position := range slices.Backward(p.folder.CheckpointsOf(slot)) {
+		c, err := record.OpenCheckpoint(p.Dir, record.CheckpointFile{Slot: slot, Position: position})
+		if err != nil {
+			continue
+		}
+		c.Close()
+		isEarly := func(s record.Segment) bool { return s.Start.Position >= position && s.Clock <= q.until }
+		if int64(c.Events) < q.From && (q.until == 0 || slices.ContainsFunc(p.folder.Segments, isEarly)) {
+			return position
+		}
+	}
+	return 0
+}
+
+// LogAt gives the folder with the log that a host had at a clock.
+func (r Recording) LogAt(host int, clock uint64) (fs.FS, error) {
+	p, err := r.partAt(host, clock)
+	if err != nil {
+		return nil, err
+	}
+	return p.Dir, nil
+}
+
+// partAt lists the part that has a host's events at a clock, or else its last.
+func (r *Recording) partAt(host int, clock uint64) (*part, error) {
+	parts, err := newCursor(r, host, nil, &Options{}).list()
+	if err != nil {
+		return nil, fmt.Errorf("host %d: %w", host, err)
+	}
+	parts = slices.DeleteFunc(parts, func(p *part) bool { return p.isEmpty() && p.refusal == "" })
+	if len(parts) == 0 {
+		return nil, fmt.Errorf("host %d has no log", host)
+	}
+	found := parts[len(parts)-1]
+	hasEvents := func(p *part) bool { return !p.isEmpty() && p.spans[0].from <= clock }
+	for _, p := range slices.Backward(parts[:len(parts)-1]) {
+		if !hasEvents(p) {
+			continue
+		}
+		// A host's own folder keeps more of the past than a copy of it.
+		if !hasEvents(found) || clock <= p.listed.End.Clock && !(found.isOwn() && found.contains(p)) {
+			found = p
+		}
+	}
+	if found.refusal != "" {
+		return nil, fmt.Errorf("host %d: %s", host, found.refusal)
+	}
+	return found, nil
 }

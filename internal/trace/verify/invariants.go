@@ -145,7 +145,8 @@ func (g *group) lastMover() (last *node) {
 	}
 	for _, n := range g.nodes {
 		// A node is behind the cut while it waits for its checkpoint, or stands before a gap in which it has sent.
-		if n.failure != nil || n.state == nil || n.model != g.model || !n.started || n.log.reader == nil || n.log.checked < n.from || n.item.clock < n.unrecordedUntil {
+		isBehind := !n.started || n.host.at.Position < n.from || n.item.clock < n.unrecordedUntil
+		if n.failure != nil || n.model != g.model || isBehind {
 			return nil
 		} else if n.moved && (last == nil || n.item.clock > last.item.clock) {
 			last = n
@@ -190,7 +191,7 @@ func (g *group) checkInvariants() {
 			continue
 		}
 		if g.excused = g.hasLostAMajority(); g.excused {
-			last.gap(false, fmt.Sprintf("the invariant %s is false, after half of the group or more had lost events", inv.text))
+			last.gap(fmt.Sprintf("the invariant %s is false, after half of the group or more had lost events", inv.text))
 			return
 		}
 		f := last.failureAt(LayerInvariant, last.now())

@@ -18,7 +18,7 @@ func notJudged(what string, limit *eval.Error) string {
 func (n *node) noteLimit(what string, limit *eval.Error) {
 	reason := notJudged(what, limit)
 	if !slices.ContainsFunc(n.gaps, func(gap *Gap) bool { return gap.Reason == reason }) {
-		n.gap(false, reason).Limit = true
+		n.gap(reason).Limit = true
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"instep/internal/front/value"
 	"instep/internal/model/eval"
@@ -33,7 +32,6 @@ type boot struct {
 	outboxes []outbox    // by resource, receiver and lane
 	// before and lost are the gaps that took its first and its last events, if any.
 	before, lost *Gap
-	stale        bool // the log is being read anew, and has not shown this boot yet
 }
 
 // outbox is the sender's end of a stream.
@@ -60,6 +58,7 @@ type inbox struct {
 	expected position  // what the recording means if it gives no position
 	reads    []receipt // that layer 2 has not judged
 	carried  []transit // what was on its way at the node's mark
+	owes     bool      // the node's mark had reads that were not judged
 
 	last     position // of the last read that was judged
 	lastBoot int      // the number of its boot, or 0 if that is not recorded
@@ -69,6 +68,7 @@ type receipt struct {
 	position
 	digest uint64
 	at     moment
+	owed   bool // it comes from the node's mark
 }
 
 type nonceRead struct {
@@ -85,10 +85,12 @@ func (m *model) sharedStream(resource, peer int, lane wire.Lane) int {
 	return (resource*len(m.members)+peer)*2 + int(lane)
 }
 
+// beginBoot begins a life of the node. One that is only repeated is kept apart, so that layer 2 does not see it.
 func (n *node) beginBoot(nonce uint64, state value.Value) {
-	n.repeats = n.repeats || n.bootOf(nonce) != nil
 	n.boot = &boot{number: len(n.boots) + 1, nonce: nonce, state: state, outboxes: make([]outbox, len(n.inboxes))}
-	n.boots = append(n.boots, n.boot)
+	if !n.repeating {
+		n.boots = append(n.boots, n.boot)
+	}
 }
 
 func (n *node) bootOf(nonce uint64) *boot {
@@ -104,7 +106,7 @@ func (n *node) bootOf(nonce uint64) *boot {
 func (n *node) stamp(peer int, at moment) uint64 {
 	if peer == n.index {
 		return uint64(at.event)
-	} else if n.group.hosts[peer] == n.log.id {
+	} else if n.group.hosts[peer] == n.host.id {
 		return uint64(at.order)
 	}
 	return at.clock
@@ -113,12 +115,18 @@ func (n *node) stamp(peer int, at moment) uint64 {
 func (n *node) send(to mailbox, lane wire.Lane, body uint64) {
 	box := &n.boot.outboxes[n.model.stream(to.resource, to.node, lane)]
 	next := position{n.boot.nonce, box.first + uint64(len(box.messages))}
-	if n.group == nil {
+	if n.isNoted() {
+		box.to = to.node
+		box.messages = append(box.messages, message{digest: body + n.model.salt, event: n.events})
+		if len(n.model.executed) > 0 {
+			n.accesses = append(n.accesses, access{path: path{to, n.index, lane}, position: next, node: n, at: n.now()})
+		}
+	} else {
 		box.first++
+	}
+	if n.tracer != nil {
 		box = nil
 		n.tracer.sent(n.peer(to.node, to.resource, lane, next), body)
-	} else if box.to, box.messages = to.node, append(box.messages, message{digest: body + n.model.salt, event: n.events}); len(n.model.executed) > 0 {
-		n.accesses = append(n.accesses, access{path: path{to, n.index, lane}, position: next, node: n, at: n.now()})
 	}
 	n.queue(output{box: box, digest: digest.Output(to.resource, uint8(lane), int64(to.node), 0, body)}, lane)
 }
@@ -160,7 +168,7 @@ type group struct {
 }
 
 // newGroups makes the groups that are to be checked, with no nodes yet.
-func newGroups(m *model, recording Recording, opts Options) []*group {
+func newGroups(m *model, recording *Recording, opts *Options) []*group {
 	groups := make([]*group, recording.Groups)
 	for id := range groups {
 		groups[id] = &group{id: id, model: m, nodes: make([]*node, recording.Replicas), hosts: make([]int, recording.Replicas), cells: map[cellKey]*cell{}}
@@ -173,36 +181,9 @@ func newGroups(m *model, recording Recording, opts Options) []*group {
 	return slices.DeleteFunc(groups, func(g *group) bool { return !opts.wants(g.id) })
 }
 
-// standing is what a sender's log says about a message that it does not have.
-type standing uint8
-
-const (
-	absent  standing = iota // the log has passed the time of the read, or has ended
-	awaited                 // the log may yet bring it
-	overdue                 // it may, but the patience has run out
-	silent                  // the same, and the check follows a running cluster, so that it cannot wait for the end
-)
-
-// standingAt is that of the node's log about a message that was read at a moment, in a round that ends at a clock.
-func (n *node) standingAt(at moment, clock uint64, opts *Options) standing {
-	if n.log.seen >= at.clock {
-		return absent
-	} else if n.awaitedFrom != n.log.seen || n.awaitedSince.IsZero() {
-		n.awaitedFrom = n.log.seen
-		n.awaitedSince = time.Now()
-	}
-	switch patience := opts.patience(); {
-	case opts.Follow && time.Since(n.awaitedSince) >= patience:
-		return silent
-	case !opts.Follow && clock >= at.clock+uint64(patience.Microseconds()):
-		return overdue
-	}
-	return awaited
-}
-
-// check judges what the group's nodes read in the round that ends at a clock.
-func (g *group) check(clock uint64, opts *Options) {
-	g.checkLinks(func(sender *node, at moment) standing { return sender.standingAt(at, clock, opts) })
+// check judges what the group's nodes have read in a round.
+func (g *group) check() {
+	g.checkLinks()
 	g.checkMacros(g.judgedUpTo())
 	g.checkCells()
 	g.checkNonces()
@@ -212,16 +193,23 @@ func (g *group) check(clock uint64, opts *Options) {
 	}
 }
 
-// judgedUpTo is the clock before the first read that has not been judged, or the highest.
-func (g *group) judgedUpTo() uint64 {
-	clock := uint64(math.MaxUint64)
+// undecided visits the reads of each stream that wait for more of their sender's log, if there are any.
+func (g *group) undecided(visit func(sender *node, reads []receipt)) {
 	for _, n := range g.nodes {
 		for i := range n.inboxes {
 			if reads := n.inboxes[i].reads; len(reads) > 0 {
-				clock = min(clock, reads[0].at.clock-1)
+				visit(g.senderOf(i), reads)
 			}
 		}
 	}
+}
+
+func (g *group) senderOf(stream int) *node { return g.nodes[stream/2%len(g.nodes)] }
+
+// judgedUpTo is the clock before the first read that has not been judged, or the highest.
+func (g *group) judgedUpTo() uint64 {
+	clock := uint64(math.MaxUint64)
+	g.undecided(func(_ *node, reads []receipt) { clock = min(clock, reads[0].at.clock-1) })
 	return clock
 }
 
@@ -237,26 +225,9 @@ func (n *node) forgetOldBoots() {
 	}
 }
 
-// finish judges the reads that depend on how their senders' logs end.
-func (g *group) finish() {
-	for _, n := range g.nodes {
-		if tail := n.log.lostTail; tail != "" && (n.lost == nil || n.lost.Reason != tail) {
-			n.lose(n.gap(true, tail))
-			n.lost.Damaged = n.log.tornEnd
-		}
-	}
-	g.checkLinks(func(sender *node, _ moment) standing {
-		if sender.log.failure != nil {
-			return overdue
-		}
-		return absent
-	})
-	g.checkMacros(math.MaxUint64)
-}
-
 // checkLinks judges the reads of each stream. It leaves for later a read of what
 // was not sent, if the sender's log may yet turn out to have lost its end.
-func (g *group) checkLinks(standingOf func(sender *node, at moment) standing) {
+func (g *group) checkLinks() {
 	g.rounds++
 	for _, n := range g.nodes {
 		for i := range n.inboxes {
@@ -265,10 +236,13 @@ func (g *group) checkLinks(standingOf func(sender *node, at moment) standing) {
 				continue
 			}
 			resource := i / 2 / len(g.nodes)
-			sender := g.nodes[i/2%len(g.nodes)]
+			sender := g.senderOf(i)
+			if in.owes {
+				in.reads = slices.DeleteFunc(in.reads, func(read receipt) bool { return n.wasJudged(&read) })
+			}
 			out := g.model.sharedStream(resource, n.index, wire.Lane(i%2))
 			judged := 0
-			for judged < len(in.reads) && in.reads[judged].at.clock <= n.log.settled && g.judge(n, sender, resource, out, in, &in.reads[judged], standingOf) {
+			for judged < len(in.reads) && g.judge(n, sender, resource, out, in, &in.reads[judged]) {
 				judged++
 			}
 			in.reads = slices.Delete(in.reads, 0, judged)
@@ -289,7 +263,7 @@ func (g *group) checkLinks(standingOf func(sender *node, at moment) standing) {
 }
 
 // judge reports whether a read is good, or lies in a gap.
-func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *receipt, standingOf func(*node, moment) standing) bool {
+func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *receipt) bool {
 	b := sender.bootOf(read.nonce)
 	link := &g.model.lineage.links[resource]
 	fail := func(format string, args ...any) *Failure {
@@ -302,7 +276,7 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *recei
 	isOld := same && read.seq <= in.last.seq
 	isOldBoot := b != nil && b.number < in.lastBoot
 	if (isOld || isOldBoot) && n.isPast(read.at.clock) {
-		n.passOverRead(read.at.clock)
+		n.passOverRead(read)
 		return true
 	} else if isOld {
 		fail("after it has read message %d: a link neither repeats nor reorders", in.last.seq+1)
@@ -310,7 +284,7 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *recei
 	} else if isOldBoot {
 		fail("after one from a later boot of that node")
 		return false
-	} else if link.Kind == string(layout.KindReliableLink) && len(n.boots) == 1 && n.lost == nil &&
+	} else if link.Kind == string(layout.KindReliableLink) && len(n.boots) == 1 && n.lost == nil && !in.owes &&
 		(same && read.seq != in.last.seq+1 || !same && read.seq != 0) {
 		fail("and not the one before it: a reliable link loses nothing")
 		return false
@@ -329,7 +303,7 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *recei
 	var sent *message
 	problem := "which that node never sent"
 	if b != nil && (b.outboxes == nil || read.seq >= b.outboxes[out].origin && read.seq < b.outboxes[out].first) {
-		gap = sender.gap(false, "a message was read too long after it was sent to be compared")
+		gap = sender.unreported("a message was read too long after it was sent to be compared")
 	} else if b != nil {
 		box := &b.outboxes[out]
 		gap = b.lost
@@ -352,39 +326,25 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *recei
 			}
 		}
 	}
-	standing := standingOf(sender, read.at)
-	isJudged := n.wasJudged(read.at.clock)
-	if b == nil && standing == awaited && !isJudged {
-		return false // the boot may be in a part of the log that has not come yet
-	} else if gap == nil && standing == silent && sender.failure == nil {
-		gap = sender.gap(true, "its log could not be read while its messages were")
-	}
-	if gap != nil {
-		if !isJudged {
-			sender.noteUnrecorded(gap, read.at.clock)
-		}
-		sender.unrecordedUntil = max(sender.unrecordedUntil, read.at.clock)
-		in.last = read.position
-		return true
-	} else if sender.failure != nil && earlier(sender.failure, n.failureAt(LayerResource, read.at)) == sender.failure {
+	// If the sender's log has not come as far as the read, it may yet bring the message or its boot.
+	hasPassed := sender.host.horizon >= read.at.clock
+	switch {
+	case n.wasJudged(read):
+	case gap != nil && (b != nil || hasPassed):
+		sender.noteUnrecorded(gap, read.at.clock)
+	case !hasPassed || sender.err != nil:
 		return false
-	} else if standing == absent {
+	case sender.failure != nil && earlier(sender.failure, n.failureAt(LayerResource, read.at)) == sender.failure:
+		return false
+	default:
 		if f := fail("%s", problem); sent != nil {
 			f.Sent = &Sending{sender.id, sent.event, sent.digest}
 		}
+		return false
 	}
-	return false
-}
-
-// noteUnrecorded counts a message that the node sent in a gap, and that was read at a clock.
-func (n *node) noteUnrecorded(gap *Gap, clock uint64) {
-	if gap.Reason == "" {
-		gap = n.gapAfter(0, false, "its older segments were deleted before all their messages had been compared")
-	}
-	gap.Messages++
-	if gap.Clock != 0 && clock > gap.Clock {
-		gap.Milliseconds = max(gap.Milliseconds, float64(clock-gap.Clock)/1000)
-	}
+	sender.unrecordedUntil = max(sender.unrecordedUntil, read.at.clock)
+	in.last = read.position
+	return true
 }
 
 func (g *group) checkNonces() {
@@ -404,7 +364,7 @@ func (g *group) checkNonces() {
 		if g.nonces == nil || len(g.nonces) >= maxNonces {
 			g.nonces = map[int64]bool{}
 		}
-		if g.nonces[read.nonce] && !read.node.isRepeat(read.at.clock) {
+		if g.nonces[read.nonce] {
 			f := read.node.failureAt(LayerResource, read.at)
 			f.Reason = fmt.Sprintf("it reads the nonce %d, which has been read before", read.nonce)
 			read.node.failure = earlier(f, read.node.failure)

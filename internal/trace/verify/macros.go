@@ -100,8 +100,10 @@ func (n *seat) noter(step *ir.Step, s ir.Stmt) func(index, v value.Value) {
 	case n.group == nil:
 	case n.model.executed[view.Var] && carries(n.model.layout.ViewOf(view)):
 		return func(index, message value.Value) {
-			a := &n.accesses[len(n.accesses)-1] // which the statement has just made
-			a.site, a.index, a.message = at, value.Keep(index), value.Keep(message)
+			if n.isNoted() {
+				a := &n.accesses[len(n.accesses)-1] // which the statement has just made
+				a.site, a.index, a.message = at, value.Keep(index), value.Keep(message)
+			}
 		}
 	case how > stateless || how == stateless && isRead:
 		return func(index, v value.Value) { n.noteUse(at, how, index, v) }
@@ -176,7 +178,7 @@ func (g *group) giveUp(box *modelBox, a *access, reason string) {
 
 // unheld notes the gap that begins where an access's macro is given up.
 func (n *node) unheld(a *access, reason string) {
-	n.gapAfter(a.at.event-1, false, fmt.Sprintf("its reads are no longer held against the macro %s: %s", a.site.view.Macro, reason))
+	n.gapAfter(a.at.event-1, fmt.Sprintf("its reads are no longer held against the macro %s: %s", a.site.view.Macro, reason))
 }
 
 // receive reports false if the model could not have yielded the message.
@@ -252,7 +254,7 @@ func (g *group) execute(box *modelBox, due [][]*access, read *access) bool {
 func (g *group) initial(a *access) (value.Value, bool) {
 	v := a.site.view.Var
 	whole, err := a.node.state.Initial(v)
-	if err != nil || slices.ContainsFunc(g.nodes, func(n *node) bool { return n.log.start > 0 }) {
+	if err != nil || slices.ContainsFunc(g.nodes, func(n *node) bool { return !n.isWhole }) {
 		return value.None, false
 	} else if a.index.IsNone() || v.PerSelf {
 		return whole, true

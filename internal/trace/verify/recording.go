@@ -1,13 +1,12 @@
 package verify
 
 import (
+	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
-	"strconv"
 
+	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/disk/record"
-	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/versions"
 )
@@ -27,44 +26,95 @@ type Recording struct {
 	Sources func(hash string) string
 }
 
-// Host is one process's data folder, with its log's tail.
+// Host says where one process's recording can be read.
 type Host struct {
-	Dir   fs.FS
 	Nodes []record.NodeID // by slot
-	// Logs, if set, lists in place of Dir all the logs of the host that can be read, oldest first.
-	// A log keeps its fs.FS, which must be comparable. Witness and Mark are about the last.
-	Logs func() ([]fs.FS, error)
+	// Dir is the host's data folder, with its log's tail. It is nil for a keeper's own checker, which
+	// reads only copies, and so can rely on what their keeper says will come.
+	Dir fs.FS
 	// Witness, if set, reads the host's witness file. It gives nil if there is none.
 	Witness func() []byte
-	// Mark, if set, tells the host that the log with an id has been checked up to a position.
-	Mark func(log uint64, position int64) error
+	// Copies, if set, lists the parts that keepers have of the recording. Without a Dir, the oldest must come first.
+	Copies func() ([]Copy, error)
 }
 
-// OfCluster is the recording in a cluster folder.
+// Copy is a part of a host's recording in a keeper's folder.
+type Copy struct {
+	Name   string // differs from that of the host's other copies, and never changes
+	Dir    fs.FS
+	Status func() (mirror.Status, error)
+}
+
+// MarksFile is where checks of a whole cluster keep their progress.
+func MarksFile(c *deploy.Cluster) string { return filepath.Join(c.Dir, marksFile) }
+
+// OfCluster is the recording in the data folders of a cluster's folder, without copies.
 func OfCluster(c *deploy.Cluster) Recording {
-	r := Recording{Cluster: c.ID, Groups: c.Groups, Replicas: c.Replicas, Marks: filepath.Join(c.Dir, marksFile)}
-	r.Design = filepath.Join(c.Dir, "design")
-	r.Installed = versions.Folder{Cluster: c}.Installed
-	r.Sources = versions.Folder{Cluster: c}.Sources
-	for id := range c.Hosts {
-		witness := func() []byte {
-			file, _ := os.ReadFile(c.Witness(id)) // without one, the log's end is reported as a gap
+	return OfMachines(c, 0, nil, func(string) fs.FS { return mirror.Files(c) })
+}
+
+// OfMachines is a share's recording wherever it survives: in its hosts' data folders, and in the copies on some
+// machines. filesOf gives a machine's mirror.Files. A machine that does not answer has nothing.
+func OfMachines(c *deploy.Cluster, share int, keepers []string, filesOf func(machine string) fs.FS) Recording {
+	r := describe(c)
+	for id := range r.Hosts {
+		h := &r.Hosts[id]
+		files := filesOf(c.Hosts[id].Machine)
+		h.Dir = mirror.DataOf(files, id)
+		h.Witness = func() []byte {
+			file, _ := mirror.WitnessOf(files, id) // without one, the log's end counts as lost
 			return file
 		}
-		h := Host{
-			Dir:     record.DirFS(c.DataDir(id), c.Witness(id)),
-			Witness: witness,
-			Mark: func(log uint64, position int64) error {
-				if w := record.ReadWitness(witness()); w != nil && w.Log != log {
-					return nil // the check is still in the log of a disk that the host has lost
+		if len(keepers) == 0 {
+			continue
+		}
+		h.Copies = func() (copies []Copy, _ error) {
+			for _, keeper := range keepers {
+				parts, err := mirror.AllParts(filesOf(keeper), share, id)
+				if err != nil && !errors.Is(err, mirror.ErrUnavailable) {
+					return nil, err
 				}
-				return deploy.WriteFile(filepath.Join(c.DataDir(id), wal.CheckedFile), strconv.AppendInt(nil, position, 10), 0o600)
-			},
+				copies = append(copies, copiesOf(keeper, parts)...)
+			}
+			return copies, nil
 		}
-		for _, n := range c.NodesOn(id) {
-			h.Nodes = append(h.Nodes, record.NodeID{Group: n.Group, Index: n.Index})
-		}
-		r.Hosts = append(r.Hosts, h)
 	}
 	return r
 }
+
+// OfKeeper is a share's recording as this machine's keeper has it.
+func OfKeeper(c *deploy.Cluster, share int) Recording {
+	r := describe(c)
+	for id := range r.Hosts {
+		r.Hosts[id].Copies = func() ([]Copy, error) {
+			parts, err := mirror.Parts(mirror.Files(c), share, id)
+			return copiesOf("", parts), err
+		}
+	}
+	return r
+}
+
+func copiesOf(machine string, parts []mirror.Part) (copies []Copy) {
+	for _, p := range parts {
+		copies = append(copies, Copy{machine + "/" + p.Name, p.Dir, p.Status})
+	}
+	return copies
+}
+
+// describe gives a cluster's recording, without anything to read.
+func describe(c *deploy.Cluster) Recording {
+	r := Recording{Cluster: c.ID, Groups: c.Groups, Replicas: c.Replicas, Marks: MarksFile(c)}
+	r.Design = filepath.Join(c.Dir, "design")
+	r.Installed = versions.Folder{Cluster: c}.Installed
+	r.Sources = versions.Folder{Cluster: c}.Sources
+	r.Hosts = make([]Host, len(c.Hosts))
+	for id := range r.Hosts {
+		for _, n := range c.NodesOn(id) {
+			r.Hosts[id].Nodes = append(r.Hosts[id].Nodes, record.NodeID{Group: n.Group, Index: n.Index})
+		}
+	}
+	return r
+}
+
+// hasSources reports whether the version of the design whose schema has a hash is at hand.
+func (r *Recording) hasSources(hash string) bool { return r.Sources != nil && r.Sources(hash) != "" }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"instep/internal/engine/disk/mirror"
 	"instep/internal/front/diag"
 )
 
@@ -46,8 +47,10 @@ type Result struct {
 	Invariants []string `json:"invariants,omitempty"`
 	Cuts       int64    `json:"cuts"` // at which the invariants were evaluated, over all groups
 	Seconds    float64  `json:"seconds"`
-	// Awaited lists the hosts that are down, and that a follower needs to judge the run. Its Clock is 0 meanwhile.
-	Awaited []int `json:"-"`
+	// Unavailable lists the hosts from which a follower gets nothing, and Awaited those for which it holds the others back.
+	Unavailable, Awaited []int `json:"-"`
+	// Pins has, by host, the place from which a follower would start again. It is not beyond where that reads.
+	Pins map[int]mirror.Pin `json:"-"`
 }
 
 // Gap is a part of a run that could not be checked.
@@ -64,9 +67,24 @@ type Gap struct {
 	Messages int64 `json:"unrecorded_messages"`
 	// Damaged says that the disk spoilt what it had stored. That is never a lost tail.
 	Damaged bool `json:"damaged,omitempty"`
-	// Clock is that of the last event before a loss. Milliseconds is the time from there to the last read of one of the Messages.
+	// Unbounded says that events which had been flushed may be missing. That is never a lost tail either.
+	Unbounded bool `json:"unbounded,omitempty"`
+	// Clock is that of the host's last checked events before the gap. Milliseconds is how long it is at least:
+	// up to the last read of one of the Messages, or up to the end that a damaged copy once had.
 	Clock        uint64  `json:"clock,omitempty"`
 	Milliseconds float64 `json:"milliseconds,omitempty"`
+	// AtMost is the time in milliseconds until the node ran again, if it has.
+	AtMost float64 `json:"at_most_milliseconds,omitempty"`
+	// Resumes is the event from which the node is followed again, if that comes from a checkpoint.
+	Resumes int64 `json:"resumes_at_event,omitempty"`
+}
+
+// millisecondsTo is the time from the gap's start to a clock, or 0 if that is not known.
+func (g *Gap) millisecondsTo(clock uint64) float64 {
+	if g.Clock == 0 || clock <= g.Clock {
+		return 0
+	}
+	return float64(clock-g.Clock) / 1000
 }
 
 // LostTail is the end of a node's record, at a power cut or with a disk.
@@ -77,9 +95,19 @@ type LostTail struct {
 	LastEvent int64  `json:"last_event"` // that was checked, among those of that disk
 	Reason    string `json:"reason"`
 	Note      string `json:"note"` // what the verdict cannot say
+	// Clock and AtMost are as in a Gap.
+	Clock  uint64  `json:"clock,omitempty"`
+	AtMost float64 `json:"at_most_milliseconds,omitempty"`
 }
 
-const unknownReplies = "replies in its last instant are unknown"
+// tail is the lost tail that a gap comes to, if nothing depends on it.
+func (g *Gap) tail(group int) LostTail {
+	note := "its replies since then are unknown"
+	if g.AtMost > 0 {
+		note = fmt.Sprintf("its replies are unknown for the %.1f ms until it ran again", g.AtMost)
+	}
+	return LostTail{g.Node, group, g.Host, g.After, g.Reason, note, g.Clock, g.AtMost}
+}
 
 func (t LostTail) String() string {
 	return fmt.Sprintf("lost tail at node %d after event %d: %s; no other node read what followed, and %s", t.Node, t.LastEvent, t.Reason, t.Note)
@@ -124,7 +152,7 @@ type Failure struct {
 
 	Clock uint64 `json:"clock"` // of the event's block
 
-	// The rest is for the checker, which may send it between machines.
+	// The rest is for the checker.
 	Order  int64    `json:"-"` // in its log
 	Sent   *Sending `json:"-"` // of the message that the event should have read
 	Cause  *Sending `json:"-"` // of another message that bears on it
@@ -205,6 +233,9 @@ func (g Gap) String() string {
 	}
 	if g.Milliseconds > 0 {
 		text += fmt.Sprintf("; it is about %.1f ms long", g.Milliseconds)
+	}
+	if g.AtMost > 0 && (g.Unbounded || g.Damaged) {
+		text += fmt.Sprintf("; the node ran again after %.1f ms", g.AtMost)
 	}
 	return text
 }

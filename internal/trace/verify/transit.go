@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"instep/runtime/schema"
 	"instep/runtime/wire"
 )
 
@@ -18,31 +19,74 @@ const (
 	digestSize       = 8
 )
 
+// stream names one of a node's inboxes in its mark.
+type stream struct {
+	Link   string    `json:"link"`
+	Sender int       `json:"sender"` // its index in the group
+	Lane   wire.Lane `json:"lane,omitempty"`
+}
+
+// owedRead is a read that waits for more of its sender's log. With it in the marks, a host that is down does not hold them back.
+type owedRead struct {
+	stream
+	Nonce  uint64 `json:"nonce"`
+	Seq    uint64 `json:"seq"`
+	Digest uint64 `json:"digest"` // without the salt of the receiver's version
+	Event  int64  `json:"event"`
+	Clock  uint64 `json:"clock"`
+}
+
 // transit is a run of one boot's messages that had left their sender, and had not been read.
 // An empty one says that those before First had been read.
 type transit struct {
-	Link    string    `json:"link"`
-	Sender  int       `json:"sender"` // its index in the group
-	Lane    wire.Lane `json:"lane,omitempty"`
-	Nonce   uint64    `json:"nonce"`
-	First   uint64    `json:"first"`
-	Digests []byte    `json:"digests,omitempty"` // without the salt of the receiver's version
+	stream
+	Nonce   uint64 `json:"nonce"`
+	First   uint64 `json:"first"`
+	Digests []byte `json:"digests,omitempty"` // without the salt of the receiver's version
 }
 
 func (t *transit) len() int { return len(t.Digests) / digestSize }
 
 func (t *transit) end() uint64 { return t.First + uint64(t.len()) }
 
-// recallTransits gives a node's inboxes the messages that its mark has.
-func (n *node) recallTransits(transits []transit) {
-	for _, t := range transits {
-		for resource, link := range n.model.lineage.links {
-			if link.Name == t.Link && t.Sender >= 0 && t.Sender < len(n.model.members) && t.Lane <= 1 {
-				in := &n.inboxes[n.model.sharedStream(resource, t.Sender, t.Lane)]
-				in.carried = append(in.carried, t)
-			}
+// inboxOf finds a node's inbox, or gives nil if it has no such stream.
+func (n *node) inboxOf(s stream) *inbox {
+	resource := slices.IndexFunc(n.model.lineage.links, func(link schema.Resource) bool { return link.Name == s.Link })
+	if resource < 0 || s.Sender < 0 || s.Sender >= len(n.model.members) || s.Lane > 1 {
+		return nil
+	}
+	return &n.inboxes[n.model.sharedStream(resource, s.Sender, s.Lane)]
+}
+
+// streamOf names one of the node's inboxes.
+func (n *node) streamOf(inbox int) stream {
+	members := len(n.model.members)
+	return stream{n.model.lineage.links[inbox/2/members].Name, inbox / 2 % members, wire.Lane(inbox % 2)}
+}
+
+// recallMessages gives a node's inboxes the messages and the reads that its mark has.
+func (n *node) recallMessages(m *nodeMark) {
+	for _, t := range m.Transits {
+		if in := n.inboxOf(t.stream); in != nil {
+			in.carried = append(in.carried, t)
 		}
 	}
+	for _, o := range m.Owed {
+		if in := n.inboxOf(o.stream); in != nil {
+			in.owes = true
+			in.reads = append(in.reads, receipt{position{o.Nonce, o.Seq}, o.Digest + n.model.salt, moment{event: o.Event, clock: o.Clock}, true})
+		}
+	}
+}
+
+// owedReads lists the node's reads that have not been judged.
+func (n *node) owedReads() (all []owedRead) {
+	for i := range n.inboxes {
+		for _, read := range n.inboxes[i].reads {
+			all = append(all, owedRead{n.streamOf(i), read.nonce, read.seq, read.digest - n.model.salt, read.at.event, read.at.clock})
+		}
+	}
+	return all
 }
 
 // wasCarried reports whether a read is of a message that the node's mark has.
@@ -53,7 +97,7 @@ func (n *node) wasCarried(in *inbox, read *receipt) bool {
 	})
 }
 
-// transits lists the messages that are on their way to the node, up to a limit for each stream. All its reads must have been judged.
+// transits lists the messages that are on their way to the node, up to a limit for each stream.
 func (n *node) transits(limit int) (all []transit) {
 	for i := range n.inboxes {
 		all = append(all, n.transitsOf(i, limit)...)
@@ -62,12 +106,11 @@ func (n *node) transits(limit int) (all []transit) {
 }
 
 // transitsOf lists those of one inbox, oldest first.
-func (n *node) transitsOf(stream, limit int) []transit {
-	in := &n.inboxes[stream]
-	members := len(n.group.nodes)
-	resource := stream / 2 / members
-	sender := n.group.nodes[stream/2%members]
-	blank := transit{Link: n.model.lineage.links[resource].Name, Sender: sender.index, Lane: wire.Lane(stream % 2)}
+func (n *node) transitsOf(inbox, limit int) []transit {
+	in := &n.inboxes[inbox]
+	resource := inbox / 2 / len(n.group.nodes)
+	sender := n.group.senderOf(inbox)
+	blank := transit{stream: n.streamOf(inbox)}
 	runs := in.stillCarried(blank)
 	oldest := 0 // the first of the sender's boots that may still be read
 	for _, t := range runs {

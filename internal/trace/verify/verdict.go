@@ -3,74 +3,65 @@ package verify
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
+
+	"instep/internal/engine/disk/mirror"
+	"instep/internal/engine/disk/record"
 )
 
-// conclude judges the ends of the logs, and gives the verdict.
-func (r *run) conclude(failed bool) (*Result, error) {
-	errs := make([]error, len(r.logs))
-	parallel(r.Workers, len(r.logs), func(_, i int) {
-		r.logs[i].hurried = failed && r.Follow
-		errs[i] = r.logs[i].finish()
-	})
+// conclude judges the ends of the logs, and gives the verdict. The cursors are no longer being read.
+func (r *run) conclude(cursors []*cursor, failed bool) (*Result, error) {
+	errs := make([]error, len(r.hosts))
+	parallel(len(r.hosts), len(r.hosts), func(_, i int) { errs[i] = r.hosts[i].conclude(cursors[i]) })
 	if err := errors.Join(errs...); err != nil {
 		return nil, err
 	}
-	r.finish()
-	result := r.verdict()
-	for i, l := range r.logs {
-		if r.Follow && !r.Foreign && !failed && result.FirstBad == nil && len(r.awaited) == 0 {
-			errs[i] = l.mark(true)
-		}
+	if r.Follow && !failed {
+		r.compareArrivals()
 	}
-	return result, errors.Join(errs...)
-}
-
-// finish judges the reads that were waiting for more of their senders' logs.
-func (r *run) finish() {
 	r.concluded = true
 	for _, g := range r.groups {
-		g.finish()
+		g.checkLinks()
+		g.checkMacros(g.judgedUpTo())
+		r.behind = r.behind || !failed && g.judgedUpTo() != math.MaxUint64
 	}
+	return r.verdict(), nil
 }
 
 // verdict is that on what has been judged so far. It changes nothing.
 func (r *run) verdict() *Result {
 	result := &Result{
 		Result: Pass, Gaps: []Gap{}, LostTails: []LostTail{}, Invariants: r.Invariants,
-		Bytes: r.earlierBytes, Clock: r.clock, Seconds: time.Since(r.began).Seconds(),
+		Clock: r.clock, Seconds: time.Since(r.began).Seconds(), Pins: map[int]mirror.Pin{},
+	}
+	feared := map[*node]*Gap{} // what is lost if hosts that have gone silent stay so
+	for _, h := range r.hosts {
+		r.addHost(result, h, feared)
 	}
 	for _, g := range r.groups {
 		result.Messages += g.messages
 		result.Cuts += g.cuts
 		result.Unexecuted = r.model.unexecuted
-		result.Clock = min(result.Clock, g.judgedUpTo())
+		g.undecided(func(sender *node, reads []receipt) {
+			if gap := feared[sender]; gap != nil {
+				gap.count(len(reads), reads[len(reads)-1].at.clock)
+			} else {
+				result.Clock = min(result.Clock, reads[0].at.clock-1)
+			}
+		})
 	}
 	for _, n := range r.nodes {
 		r.addNode(result, n)
-	}
-	for _, l := range r.logs {
-		result.Nodes += len(l.wantedSlots())
-		if r.Follow && !r.concluded {
-			// A log that has just gone quiet may be that of a lost machine, which the verdict does not name yet.
-			result.Clock = min(result.Clock, l.known)
-		}
-		result.Bytes += max(l.checked-l.start, 0)
-		if r.concluded && l.failure != nil && (l.checked >= l.position || result.FirstBad == nil) {
-			result.FirstBad = earlier(result.FirstBad, r.logFailure(l, l.failure))
-		} else if r.model == nil {
-			result.Gaps = append(result.Gaps, Gap{Host: l.id, Node: -1, Lost: true, Reason: missingLog})
+		if gap := feared[n]; gap != nil {
+			result.Gaps = append(result.Gaps, *gap)
 		}
 	}
 	if f := result.FirstBad; f != nil && f.Limit {
 		reason := fmt.Sprintf("the check ends here, since the evaluator cannot follow: %s: %s", f.Pos, f.Reason)
 		result.FirstBad = nil
 		result.Gaps = append(result.Gaps, Gap{Host: f.Host, Node: f.Node, After: f.Event - 1, Reason: reason, Limit: true})
-	}
-	if len(r.awaited) > 0 || slices.ContainsFunc(r.nodes, r.isStarting) {
-		result.Awaited = r.awaited
-		result.Clock = 0
 	}
 	r.sortGaps(result)
 	if r.behind {
@@ -83,16 +74,44 @@ func (r *run) verdict() *Result {
 	return result
 }
 
+// startTime is how long a follower that has just begun withholds its verdict for a host that it has not found.
+const startTime = 10 * time.Second
+
+func (r *run) addHost(result *Result, h *host, feared map[*node]*Gap) {
+	result.Bytes += h.bytes
+	for _, n := range h.Nodes {
+		if r.wants(n.Group) {
+			result.Nodes++
+		}
+	}
+	if pin := h.pin(r.marks.Hosts[h.id]); pin.Branch != 0 {
+		result.Pins[h.id] = pin
+	}
+	if h.awaited.Load() || h.supply == coming && h.horizon+uint64(nearTime.Microseconds()) < r.clock {
+		result.Awaited = append(result.Awaited, h.id)
+	}
+	switch {
+	case h.failure != "":
+		result.FirstBad = earlier(result.FirstBad, r.logFailure(h, fmt.Sprintf("host %d: %s", h.id, h.failure)))
+	case h.part == nil && r.Follow && !r.concluded && time.Since(r.began) < startTime:
+		result.Clock = 0
+	case r.model == nil:
+		result.Gaps = append(result.Gaps, Gap{Host: h.id, Node: -1, Lost: true, Reason: missingLog})
+	case h.loss != nil && !h.hasEnded:
+		result.Unavailable = append(result.Unavailable, h.id)
+		for _, n := range h.nodes {
+			feared[n] = n.ownGap(h.loss, n.last)
+		}
+	}
+}
+
 func (r *run) addNode(result *Result, n *node) {
-	result.Events += n.checked()
-	result.Steps += n.steps
+	result.Events += n.replayed
+	result.Steps += n.taken
 	result.Checkpoints += n.checkpoints
 	result.Restarts += n.restarts
-	result.CheckedBefore += n.checkedBefore
-	result.Gaps = append(result.Gaps, r.settledGaps(n)...)
-	if reason := n.log.quietEnd; reason != "" && !r.concluded {
-		result.Gaps = append(result.Gaps, Gap{Host: n.log.id, Node: n.id, After: n.events, Reason: reason, Lost: true})
-	}
+	result.CheckedBefore += n.checkedBefore()
+	result.Gaps = append(result.Gaps, n.allGaps()...)
 	result.FirstBad = earlier(result.FirstBad, n.failure)
 	if n.stop != nil {
 		stop := *n.stop
@@ -114,9 +133,8 @@ func (r *run) sortGaps(result *Result) {
 			result.FirstBad = r.unexplained(gap)
 		}
 		group := gap.Node / r.recording.Replicas
-		if gap.Lost && !gap.Damaged && gap.Messages == 0 && gap.Node >= 0 && r.group(group).hasEvents() {
-			tail := LostTail{Node: gap.Node, Group: group, Host: gap.Host, LastEvent: gap.After, Reason: gap.Reason, Note: unknownReplies}
-			result.LostTails = append(result.LostTails, tail)
+		if gap.Lost && !gap.Damaged && !gap.Unbounded && gap.Messages == 0 && gap.Node >= 0 && r.group(group).hasEvents() {
+			result.LostTails = append(result.LostTails, gap.tail(group))
 		} else {
 			result.Gaps = append(result.Gaps, gap)
 		}
@@ -124,8 +142,8 @@ func (r *run) sortGaps(result *Result) {
 }
 
 func (r *run) unexplained(gap Gap) *Failure {
-	l := r.logs[slices.IndexFunc(r.logs, func(l *hostLog) bool { return l.id == gap.Host })]
-	f := r.logFailure(l, &Failure{Reason: gap.Reason + ", and no listed fault explains that"})
+	h := r.hosts[slices.IndexFunc(r.hosts, func(h *host) bool { return h.id == gap.Host })]
+	f := r.logFailure(h, gap.Reason+", and no listed fault explains that")
 	if gap.Node >= 0 {
 		f.Node = gap.Node
 		f.Group = gap.Node / r.recording.Replicas
@@ -136,23 +154,18 @@ func (r *run) unexplained(gap Gap) *Failure {
 
 // hasEvents reports whether any of the group's run has been checked.
 func (g *group) hasEvents() bool {
-	return slices.ContainsFunc(g.nodes, func(n *node) bool { return n.steps > 0 || n.checkedBefore > 0 })
+	return slices.ContainsFunc(g.nodes, func(n *node) bool { return n.taken > 0 || n.checkedBefore() > 0 })
 }
 
 // logFailure places a fault of a whole log after the last good event of its first node.
-func (r *run) logFailure(l *hostLog, f *Failure) *Failure {
-	f.Layer = LayerLog
-	f.Host = l.id
-	f.Node = -1
-	f.Event = 1
-	f.Clock = l.seen + 1
-	if slots := l.wantedSlots(); len(slots) > 0 {
-		first := l.Nodes[slots[0]]
-		f.Group = first.Group
-		f.Node = first.Group*r.recording.Replicas + first.Index
-		if r.model != nil {
-			f.Event = r.group(first.Group).nodes[first.Index].events + 1
-		}
+func (r *run) logFailure(h *host, reason string) *Failure {
+	first := h.Nodes[slices.IndexFunc(h.Nodes, func(n record.NodeID) bool { return r.wants(n.Group) })]
+	f := &Failure{
+		Layer: LayerLog, Host: h.id, Group: first.Group, Node: first.Group*r.recording.Replicas + first.Index,
+		Event: 1, Clock: h.at.Clock + 1, Reason: reason,
+	}
+	if len(h.nodes) > 0 {
+		f.Event = h.nodes[0].events + 1
 	}
 	return f
 }

@@ -7,6 +7,9 @@
 //  2. each group compares the messages that were read with those that were sent;
 //  3. each group's invariants are evaluated.
 //
+// A host's recording is a list of parts: copies, and its own folder. A cursor reads them
+// on another goroutine, and all that the judge learns from it is in a round's stretch.
+//
 // The next round is read meanwhile. Memory depends on the nodes' state and the
 // size of a round, and not on the length of the recording. The first round with
 // a failure is the last, and its failure with the lowest clock is causally first.
@@ -21,9 +24,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"instep/internal/engine/disk/mirror"
-	"instep/internal/engine/disk/record"
 )
 
 // Options says how to check. The zero value checks what has been recorded so far.
@@ -47,48 +47,35 @@ type Options struct {
 	Progress func(events, bytes int64)
 	// Report, if set, is called about once a second with the verdict so far.
 	Report func(*Result)
-	// Opening, if set, is called before the logs are opened, and again whenever the check must begin anew. It may wait for them.
-	Opening func()
 	// Alert, if set, is given a failure at once. Explaining it then takes a replay from a checkpoint, and adds to the same Result.
 	Alert func(*Result)
 	// Groups, unless nil, lists the only groups to check. Marks then cover those alone.
 	Groups []int
 	// SkipFailure has a follower go on from each node's last checkpoint, and not from its mark. What lies between is a gap.
 	SkipFailure bool
-	// Patience is how long a read waits for the log of its sender, before that counts as lost. 0 means 30 s.
-	Patience time.Duration
-	// Absence is the least time for which a follower is ready to go back for a host that is down, if its copy leaves a gap.
-	// It stays ready for as long as the other hosts keep what that needs. 0 means a minute.
-	Absence time.Duration
+	// Guest has a follower leave the marks to another.
+	Guest bool
 	// RoundBytes is how much of each log a round takes at most. 0 picks a size.
 	RoundBytes int
 }
 
-func (o Options) patience() time.Duration { return cmp.Or(o.Patience, 30*time.Second) }
-
-func (o Options) wants(group int) bool { return o.Groups == nil || slices.Contains(o.Groups, group) }
+func (o *Options) wants(group int) bool { return o.Groups == nil || slices.Contains(o.Groups, group) }
 
 // run is one check of a recording.
 type run struct {
 	Options
 	recording Recording
 	marks     *marks
-	model     *model     // nil if no log has a header
-	logs      []*hostLog // of the hosts that have a node to check
-	nodes     []*node    // by group, then by index
+	model     *model  // nil if no log has a header
+	hosts     []*host // that have a node to check
+	nodes     []*node // by group, then by index
 	groups    []*group
 
-	began, reported time.Time
-	clock           uint64 // of the last round
-	earlierBytes    int64  // checked in logs that have ended
-	behind          bool   // it was interrupted, well short of the logs' ends
-	concluded       bool   // the logs' ends have been judged
-	marked          bool   // a round has gone into the marks
+	began, reported, compared time.Time
 
-	awaited     []int             // the hosts whose return could close a gap; no mark moves meanwhile
-	surveyed    time.Time         // when canGoBack last looked
-	stranded    bool              // it has found that going back would leave gaps of its own
-	absentSince map[int]time.Time // by host: since when this run and those before it have had only its copy
+	clock     uint64 // of the last round
+	behind    bool   // it was interrupted, well short of the logs' ends
+	concluded bool   // the logs' ends have been judged
 }
 
 // Run checks a recording. An error means that it could not: the design does
@@ -96,32 +83,18 @@ type run struct {
 func Run(ctx context.Context, d *Design, recording Recording, opts Options) (*Result, error) {
 	opts.Workers = cmp.Or(opts.Workers, runtime.GOMAXPROCS(0))
 	began := time.Now()
-	marks, err := loadMarks(recording, opts)
+	marks, err := loadMarks(&recording, &opts)
 	if err != nil {
 		return nil, err
 	}
-	absentSince := map[int]time.Time{}
 	for {
-		if opts.Opening != nil {
-			opts.Opening()
-		}
-		r := &run{Options: opts, recording: recording, marks: marks, began: began, absentSince: absentSince}
+		r := &run{Options: opts, recording: recording, marks: marks, began: began}
 		result, err := r.check(ctx, d)
-		for _, l := range r.logs {
-			l.close()
-		}
-		// What was checked before an error stays checked.
-		if err := marks.save(true); err != nil {
-			return nil, err
-		}
-		if errors.Is(err, mirror.ErrUnreachable) && ctx.Err() == nil {
-			time.Sleep(pollEvery)
-			err = errReplaced
-		}
-		if errors.Is(err, errReplaced) {
-			opts.SkipFailure = opts.SkipFailure && !r.marked // the marks have the floors
+		if errors.Is(err, errNewVersion) {
+			opts.SkipFailure = opts.SkipFailure && marks.moved.IsZero() // the marks have the floors
 			continue
-		} else if err != nil {
+		}
+		if err != nil {
 			return nil, err
 		}
 		if result.FirstBad != nil {
@@ -151,13 +124,13 @@ func parallel(workers, n int, do func(worker, i int)) {
 }
 
 func (r *run) check(ctx context.Context, d *Design) (*Result, error) {
-	if err := r.prepare(d); err != nil {
+	logs, err := r.prepare(d)
+	if err != nil {
 		return nil, err
 	}
-	logs := &source{Options: r.Options, recording: r.recording, logs: slices.Clone(r.logs)}
 	defer func() {
-		for _, l := range logs.logs {
-			l.close()
+		for _, c := range logs.cursors {
+			c.close()
 		}
 	}()
 	reading, cancel := context.WithCancel(ctx)
@@ -166,11 +139,8 @@ func (r *run) check(ctx context.Context, d *Design) (*Result, error) {
 	var readErr error
 	go func() {
 		defer close(rounds)
-		if r.model != nil || r.Follow {
-			readErr = logs.read(reading, rounds)
-		}
+		readErr = logs.read(reading, rounds)
 	}()
-	var err error
 	failed := false
 	owing := true
 	for next := range rounds {
@@ -183,86 +153,81 @@ func (r *run) check(ctx context.Context, d *Design) (*Result, error) {
 			cancel()
 		}
 	}
-	if err = cmp.Or(err, readErr); err != nil {
+	if err == nil && !failed {
+		err = cmp.Or(r.advanceMarks(), readErr)
+	}
+	if err != nil {
 		return nil, err
-	} else if ctx.Err() != nil && !r.Follow {
+	}
+	if ctx.Err() != nil && !r.Follow {
 		return nil, ctx.Err()
 	}
-	r.behind = ctx.Err() != nil && r.model != nil && (owing || slices.ContainsFunc(r.logs, (*hostLog).farAhead))
-	return r.conclude(failed)
+	r.behind = ctx.Err() != nil && r.model != nil && (owing || slices.ContainsFunc(r.hosts, (*host).isFarBehind))
+	return r.conclude(logs.cursors, failed)
 }
 
-func (r *run) prepare(d *Design) (err error) {
-	var hosts []int
+// prepare lists the recording, binds the design to it, and makes the nodes.
+func (r *run) prepare(d *Design) (logs *source, err error) {
+	logs = &source{Options: &r.Options}
 	for id, h := range r.recording.Hosts {
-		if r.Groups == nil || slices.ContainsFunc(h.Nodes, func(n record.NodeID) bool { return r.wants(n.Group) }) {
-			hosts = append(hosts, id)
+		if c := newCursor(&r.recording, id, r.marks.Hosts[id], &r.Options); len(c.slots) > 0 {
+			logs.cursors = append(logs.cursors, c)
+			r.hosts = append(r.hosts, &host{
+				Host: h, id: id, prior: r.marks.Hosts[id], follows: r.Follow, awaited: &c.awaited,
+				stretch: stretch{checked: c.checked},
+			})
 		}
 	}
-	r.logs = make([]*hostLog, len(hosts))
-	errs := make([]error, len(hosts))
-	parallel(len(hosts), len(hosts), func(_, i int) {
-		r.logs[i], errs[i] = openLog(r.recording, hosts[i], r.marks.Hosts[hosts[i]], r.Options)
-	})
-	if err := errors.Join(errs...); err != nil {
-		return err
+	parts, err := logs.list()
+	if err == nil && r.Follow && !r.Foreign {
+		err = requireVersions(parts, &r.recording)
 	}
-	if err := requireVersions(r.logs, r.recording); err != nil && r.Follow && !r.Foreign {
-		return err
+	if err != nil {
+		return nil, err
 	}
-	r.model, err = bindVersions(d, r.logs, r.recording)
-	if r.model == nil {
-		return err
-	} else if err := r.model.addInvariants(r.Invariants); err != nil {
-		return err
+	if r.model, err = bindVersions(d, parts, &r.recording); r.model == nil || err != nil {
+		return logs, err
+	}
+	if err := r.model.addInvariants(r.Invariants); err != nil {
+		return nil, err
 	}
 	r.model.findMacros(!r.SkipMacros && len(r.model.lineage.models) == 1) // a macro's state is that of one version
 	if r.RoundBytes == 0 {
-		r.RoundBytes = r.roundBytes()
+		r.RoundBytes = r.roundBytes(logs.cursors, parts)
 	}
 	for _, m := range r.model.lineage.models {
 		m.workers = make([]worker, r.Workers)
 	}
-	r.groups = newGroups(r.model, r.recording, r.Options)
-	parallel(r.Workers, len(r.logs), func(_, i int) {
-		l := r.logs[i]
-		for _, slot := range l.wantedSlots() {
-			g := r.group(l.Nodes[slot].Group)
-			g.nodes[l.Nodes[slot].Index], errs[i] = newNode(r.model, g, l, slot)
-			if errs[i] != nil {
-				return
-			}
-		}
-	})
-	if err := cmp.Or(errs...); err != nil {
-		return err
-	}
-	return r.listNodes()
+	return logs, r.makeNodes(logs.cursors)
 }
 
-func (r *run) listNodes() error {
+func (r *run) makeNodes(cursors []*cursor) error {
+	r.groups = newGroups(r.model, &r.recording, &r.Options)
+	errs := make([]error, len(cursors))
+	parallel(r.Workers, len(cursors), func(_, i int) {
+		h := r.hosts[i]
+		cursors[i].lineage = r.model.lineage
+		for _, slot := range cursors[i].slots {
+			g := r.group(h.Nodes[slot].Group)
+			n, err := newNode(r.model, g, h, slot)
+			errs[i] = cmp.Or(errs[i], err)
+			g.nodes[n.index] = n
+			h.nodes = append(h.nodes, n)
+		}
+	})
 	for _, g := range r.groups {
 		r.nodes = append(r.nodes, g.nodes...)
 	}
 	if slices.Contains(r.nodes, nil) {
 		return errors.New("a node of the cluster is on no host")
 	}
-	return nil
+	return cmp.Or(errs...)
 }
 
 // group finds one of the groups that are checked.
 func (r *run) group(id int) *group {
 	at, _ := slices.BinarySearchFunc(r.groups, id, func(g *group, id int) int { return g.id - id })
 	return r.groups[at]
-}
-
-// nodesOf lists those of a host's nodes that are checked.
-func (r *run) nodesOf(l *hostLog) (nodes []*node) {
-	for _, slot := range l.wantedSlots() {
-		at := l.Nodes[slot]
-		nodes = append(nodes, r.group(at.Group).nodes[at.Index])
-	}
-	return nodes
 }
 
 const (
@@ -278,52 +243,32 @@ const (
 )
 
 // roundBytes is how much of each log a round takes at most. A follower has a round for each poll in any case.
-func (r *run) roundBytes() int {
-	size := min(max(roundBytes/len(r.logs), leastOfALog), mostOfALog)
+func (r *run) roundBytes(cursors []*cursor, parts map[int][]*part) int {
+	size := min(max(roundBytes/len(cursors), leastOfALog), mostOfALog)
 	if len(r.model.invariants) == 0 || r.Follow {
 		return size
 	}
 	var longest, total int64
-	for _, l := range r.logs {
-		longest = max(longest, l.length())
-		total += l.length()
+	for _, c := range cursors {
+		var length int64
+		for _, p := range parts[c.id] {
+			length = max(length, p.length(c.witness()))
+		}
+		longest = max(longest, length)
+		total += length
 	}
 	least := 256
 	if total > shortRecording {
-		least = leastOfANode * len(r.logs[0].Nodes)
+		least = leastOfANode * len(cursors[0].Nodes)
 	}
 	return min(size, max(int(longest/sampledCuts), least))
 }
 
-// job is one node's part of a round.
+// job is one node's share of a round.
 type job struct {
-	node  *node
-	batch *batch
-}
-
-// enter brings the logs and their nodes up to the start of a round, and lists its jobs.
-func (r *run) enter(next *round) (jobs []job, err error) {
-	r.clock = next.clock
-	for i := range next.stretches {
-		s := &next.stretches[i]
-		nodes := r.nodesOf(s.log)
-		if old := r.logs[i]; old != s.log {
-			r.earlierBytes += max(old.checked-old.start, 0)
-			r.logs[i] = s.log
-			for _, n := range nodes {
-				err = cmp.Or(err, n.moveTo(s.log))
-			}
-		}
-		s.log.seen = s.seen
-		s.log.checked = s.taken
-		s.log.quietEnd = s.unvouched
-		s.log.known = s.known
-		for _, n := range nodes {
-			n.moved = len(s.batches[n.slot].items) > 0
-			jobs = append(jobs, job{n, &s.batches[n.slot]})
-		}
-	}
-	return jobs, err
+	node   *node
+	batch  *batch
+	enters bool // it starts anew, in another part
 }
 
 // workerBytes is about what a worker replays in a third of the time between two polls.
@@ -331,8 +276,8 @@ const workerBytes = 8 << 20
 
 // workersFor is how many workers a round gets. Each needs its own seats and its own cache,
 // so a follower that has caught up takes only as many as keep it there.
-func (r *run) workersFor(next *round) int {
-	if !next.caughtUp {
+func (r *run) workersFor(next *round, jobs []job) int {
+	if !next.caughtUp || slices.ContainsFunc(jobs, func(j job) bool { return j.enters }) {
 		return r.Workers
 	}
 	return min(r.Workers, next.bytes()/workerBytes+1)
@@ -340,22 +285,46 @@ func (r *run) workersFor(next *round) int {
 
 // checkRound reports whether anything failed.
 func (r *run) checkRound(next *round) (failed bool, err error) {
-	if r.model == nil {
-		r.report()
-		return false, nil
+	r.clock = max(r.clock, next.clock)
+	var jobs []job
+	for i, h := range r.hosts {
+		jobs = append(jobs, h.begin(&next.stretches[i])...)
 	}
-	jobs, err := r.enter(next)
-	if err != nil {
-		return false, err
+	if r.model != nil {
+		r.replay(jobs, r.workersFor(next, jobs))
 	}
+	if r.Follow && time.Since(r.compared) >= reportEvery {
+		r.compared = time.Now()
+		r.compareArrivals()
+	}
+	for _, h := range r.hosts {
+		h.end()
+		failed = failed || h.failure != ""
+	}
+	for _, n := range r.nodes {
+		failed = failed || n.failure != nil
+		err = cmp.Or(err, n.err)
+	}
+	if failed || err != nil {
+		return failed, err
+	}
+	r.limitWaiting()
+	return false, r.report()
+}
+
+// replay runs layer 1 for each job, and the other layers for each group once its nodes are done.
+func (r *run) replay(jobs []job, workers int) {
 	// The busiest nodes go first, so that no worker is left with one at the end.
 	slices.SortFunc(jobs, func(a, b job) int { return len(b.batch.events) - len(a.batch.events) })
 	replayed := make([]atomic.Int32, r.recording.Groups)
-	parallel(r.workersFor(next), len(jobs), func(w, i int) {
-		g := jobs[i].node.group
-		jobs[i].node.follow(jobs[i].batch, func(m *model) *worker { return &m.workers[w] })
-		if int(replayed[g.id].Add(1)) == len(g.nodes) {
-			g.check(next.clock, &r.Options)
+	parallel(workers, len(jobs), func(w, i int) {
+		n := jobs[i].node
+		if jobs[i].enters {
+			n.enter()
+		}
+		n.follow(jobs[i].batch, func(m *model) *worker { return &m.workers[w] })
+		if int(replayed[n.group.id].Add(1)) == len(n.group.nodes) {
+			n.group.check()
 		}
 	})
 	// A seat that stays with its worker stays in a cache, which pays if it serves several nodes in each round.
@@ -364,58 +333,35 @@ func (r *run) checkRound(next *round) (failed bool, err error) {
 			m.seats.gather(m.workers)
 		}
 	}
-	for _, n := range r.nodes {
-		failed = failed || n.failure != nil
-		err = cmp.Or(err, n.err)
-	}
-	if r.Follow && !r.Foreign && !failed && err == nil {
-		err = r.advanceMarks(next)
-	}
-	if !failed && !errors.Is(err, errReplaced) {
-		r.report()
-	}
-	return failed, err
 }
 
-func (r *run) advanceMarks(next *round) (err error) {
-	if err := r.reconsider(); err != nil || len(r.awaited) > 0 {
-		return err
-	}
-	// The marks move together, so that they stay a consistent cut: a read that is undecided needs its sender's log again.
-	isDecided := !slices.ContainsFunc(r.groups, func(g *group) bool { return g.judgedUpTo() < next.clock })
-	r.marked = r.marked || isDecided
-	for _, s := range next.stretches {
-		nodes := r.nodesOf(s.log)
-		if s.mark != nil && isDecided {
-			s.mark.count(nodes)
-			s.mark.carry(nodes, len(r.groups))
-			r.marks.advance(s.log.id, *s.mark, nodes)
-		}
-		r.marks.keepGaps(s.log, nodes)
-		if isDecided {
-			err = cmp.Or(err, s.log.mark(false))
-		}
-	}
-	return cmp.Or(err, r.marks.save(false))
+func (r *run) compareArrivals() {
+	parallel(r.Workers, len(r.hosts), func(_, i int) { r.hosts[i].compareArrivals() })
 }
 
-// report tells the caller how far the check has come.
-func (r *run) report() {
+// report tells the caller how far the check has come. A follower saves its marks first, since its pins come from those.
+func (r *run) report() error {
 	if r.Progress != nil {
-		events := int64(0)
-		bytes := r.earlierBytes
+		var events, bytes int64
 		for _, n := range r.nodes {
-			events += n.checked()
+			events += n.replayed
 		}
-		for _, l := range r.logs {
-			bytes += max(l.checked-l.start, 0)
+		for _, h := range r.hosts {
+			bytes += h.bytes
 		}
 		r.Progress(events, bytes)
 	}
-	if r.Report != nil && time.Since(r.reported) >= reportEvery {
-		r.reported = time.Now()
+	if time.Since(r.reported) < reportEvery {
+		return nil
+	}
+	r.reported = time.Now()
+	if err := r.advanceMarks(); err != nil {
+		return err
+	}
+	if r.Report != nil {
 		r.Report(r.verdict())
 	}
+	return nil
 }
 
 // reportEvery is a little short of busyPoll, so that a round that ends early does not skip a report.

@@ -3,6 +3,7 @@ package verify
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"path/filepath"
 	"slices"
@@ -24,41 +25,38 @@ type span struct {
 	schema   *schema.Schema
 	format   int
 	position int64  // of its start
-	from     uint64 // the clock of the block before it
-	until    uint64 // that of its last block, or the highest
+	from     uint64 // the clock of its first events
+	until    uint64 // in a lineage: that of the next version's first events, or the highest
 }
 
 // spansOf divides the end of a log by version. It goes back as far as the versions' sources are at hand.
-func spansOf(segments []record.Segment, sources func(hash string) string) (spans []span) {
-	until := uint64(math.MaxUint64)
-	for _, s := range slices.Backward(segments) {
+func spansOf(folder *record.Folder, recording *Recording) (spans []span) {
+	for _, s := range slices.Backward(folder.Segments) {
 		if len(spans) > 0 && record.SameSchema(s.Schema, spans[0].schema) {
 			spans[0].position = s.Start.Position
-			spans[0].from = s.Clock
 			continue
-		} else if len(spans) > 0 && (sources == nil || sources(s.Schema.Hash) == "") {
-			break
-		} else if len(spans) > 0 {
-			until = spans[0].from
 		}
-		spans = slices.Insert(spans, 0, span{schema: s.Schema, format: s.Version, position: s.Start.Position, from: s.Clock, until: until})
+		if len(spans) > 0 && !recording.hasSources(s.Schema.Hash) {
+			break
+		}
+		spans = slices.Insert(spans, 0, span{schema: s.Schema, format: s.Version, position: s.Start.Position})
+	}
+	for i := range spans {
+		spans[i].from = firstClock(folder, folder.Read(spans[i].position).First())
 	}
 	return spans
 }
 
-// schemaAt is that of the version which wrote the log at a position.
-func (l *hostLog) schemaAt(position int64) *schema.Schema {
-	for _, s := range slices.Backward(l.spans) {
-		if s.position <= position {
-			return s.schema
-		}
+// timeline gives the versions that a host has run, in order, given the spans of all its parts.
+func timeline(spans []span) []span {
+	slices.SortStableFunc(spans, func(a, b span) int { return cmp.Compare(a.from, b.from) })
+	spans = slices.CompactFunc(spans, func(a, b span) bool { return record.SameSchema(a.schema, b.schema) })
+	until := uint64(math.MaxUint64)
+	for i := range slices.Backward(spans) {
+		spans[i].until = until
+		until = spans[i].from - 1
 	}
-	return l.spans[0].schema
-}
-
-// hasVersion reports whether the sources of a version that wrote a log are at hand.
-func (l *hostLog) hasVersion(s *schema.Schema) bool {
-	return l.sources != nil && l.sources(s.Hash) != ""
+	return spans
 }
 
 // lineage is the models of all the versions in a recording.
@@ -66,7 +64,7 @@ type lineage struct {
 	models []*model
 	// links has the resources of all versions. Streams are numbered by it, so that they outlast a change.
 	links []schema.Resource
-	spans map[int][]span // by host
+	spans map[int][]span // the timeline of each host
 }
 
 // modelOf gives nil if the check has no such version.
@@ -93,109 +91,110 @@ func (v *lineage) add(m *model) {
 	}
 }
 
-// bindVersions is bindLogs for logs that may be of several versions. It gives the model of
-// the cluster's own design, whose invariants are the ones to evaluate, or of the version that most logs end in.
-func bindVersions(d *Design, logs []*hostLog, recording Recording) (*model, error) {
-	spans, err := allSpans(logs)
-	if err != nil {
-		return nil, err
+// bindVersions matches designs with the schemas of some hosts' parts. It gives the model of the cluster's own design,
+// whose invariants are the ones to evaluate, or of the version that most hosts end in. That is nil if no part has a schema.
+func bindVersions(d *Design, parts map[int][]*part, recording *Recording) (m *model, err error) {
+	timelines := map[int][]span{}
+	var latest []span // of each host
+	for _, host := range slices.Sorted(maps.Keys(parts)) {
+		var spans []span
+		for _, p := range parts[host] {
+			spans = append(spans, p.spans...)
+		}
+		if len(spans) > 0 {
+			latest = append(latest, spans[len(spans)-1])
+			timelines[host] = timeline(spans)
+		}
 	}
-	main := mainSchema(logs, recording)
+	main := mainSchema(latest, recording)
 	if main == nil {
 		return nil, nil
 	}
+	if len(main.Nodes) != recording.Replicas {
+		return nil, fmt.Errorf("the recording has groups of %d nodes, and the cluster of %d", len(main.Nodes), recording.Replicas)
+	}
 	// The folder's design may have changed since d was read from it.
-	if isOwn := d.path == filepath.Clean(recording.Design); isOwn && recording.Sources != nil && recording.Sources(main.Hash) != "" {
+	if d.path == filepath.Clean(recording.Design) && recording.hasSources(main.Hash) {
 		if d, err = Open(recording.Sources(main.Hash), recording.Replicas); err != nil {
 			return nil, err
 		}
 	}
-	m, err := bindMain(d, main, logs, recording.Replicas)
-	if err != nil {
+	if m, err = bind(d, main); err != nil {
 		return nil, err
 	}
-	m.lineage.spans = spans
-	for _, l := range logs {
-		l.lineage = m.lineage
-		for _, s := range spans[l.id] {
-			if m.lineage.modelOf(s.schema) == nil && recording.Sources != nil && l.hasVersion(s.schema) {
-				if err := m.lineage.bindStored(s, recording); err != nil {
-					return nil, fmt.Errorf("version %s of the design: %w", s.schema.Hash, err)
-				}
+	m.withBytes = slices.ContainsFunc(latest, func(s span) bool { return s.format >= firstWithBytes && record.SameSchema(s.schema, main) })
+	m.lineage.spans = timelines
+	for _, host := range slices.Sorted(maps.Keys(timelines)) {
+		for _, s := range timelines[host] {
+			if m.lineage.modelOf(s.schema) != nil || !recording.hasSources(s.schema.Hash) {
+				continue
+			}
+			if err := m.lineage.bindStored(s, recording); err != nil {
+				return nil, fmt.Errorf("version %s of the design: %w", s.schema.Hash, err)
 			}
 		}
 	}
 	return m, m.lineage.loadMigrations()
 }
 
-// allSpans gives, by host, the spans of its log and of those after that.
-func allSpans(logs []*hostLog) (map[int][]span, error) {
-	spans := map[int][]span{}
-	for _, l := range logs {
-		spans[l.id] = slices.Clone(l.spans)
-		earlier := l.Dir
-		for _, dir := range l.later {
-			segments, err := segmentsOf(dir)
-			if err != nil {
-				return nil, err
-			}
-			// An old disk that has come back begins before the log that it replaces, and says nothing of that log's end.
-			if began := firstClock(dir); began > firstClock(earlier) {
-				endSpans(spans[l.id], began)
-			}
-			spans[l.id] = append(spans[l.id], spansOf(segments, l.sources)...)
-			earlier = dir
+// foresee gives errNewVersion unless the lineage, which may be nil, has allowed for a host's running some spans.
+func (v *lineage) foresee(host int, spans ...span) error {
+	for _, s := range spans {
+		if v == nil {
+			return errNewVersion
 		}
-	}
-	return spans, nil
-}
-
-// endSpans notes that a host had left some spans by a clock. A lost log does not show that itself.
-func endSpans(spans []span, clock uint64) {
-	for i := range spans {
-		spans[i].until = min(spans[i].until, clock)
-	}
-}
-
-// foresees reports whether the lineage has allowed for a host's running a version for as long as a span says.
-func (v *lineage) foresees(host int, s span) bool {
-	return v.modelOf(s.schema) != nil &&
-		slices.ContainsFunc(v.spans[host], func(known span) bool { return record.SameSchema(known.schema, s.schema) && known.until >= s.until })
-}
-
-// requireVersions keeps a follower from judging by the wrong design, on a machine that has missed an upgrade.
-func requireVersions(logs []*hostLog, recording Recording) error {
-	for _, l := range logs {
-		if l.schema == nil || recording.Installed == nil {
-			continue
-		} else if installed := recording.Installed(); installed != "" && l.schema.Hash != installed && !l.hasVersion(l.schema) {
-			return fmt.Errorf("host %d runs a version of the design that this folder has not been sent; `instep upgrade` sends it", l.id)
+		isOnlyVersion := len(v.models) == 1 && v.modelOf(s.schema) != nil
+		isKnown := func(known span) bool { return record.SameSchema(known.schema, s.schema) && known.until >= s.from }
+		if !isOnlyVersion && !slices.ContainsFunc(v.spans[host], isKnown) {
+			return errNewVersion
 		}
 	}
 	return nil
 }
 
-func mainSchema(logs []*hostLog, recording Recording) (main *schema.Schema) {
+const otherDesign = "its log was written by another design than the other hosts' logs"
+
+// lacks reports whether a host's part ends in a version that was seen as the check began, and whose sources are not at hand.
+func (v *lineage) lacks(host int, p *part) bool {
+	return !p.isEmpty() && v.foresee(host, p.spans...) == nil && v.modelOf(p.last().Schema) == nil
+}
+
+// requireVersions keeps a follower from judging by the wrong design, on a machine that has missed an upgrade.
+func requireVersions(parts map[int][]*part, recording *Recording) error {
+	if recording.Installed == nil {
+		return nil
+	}
+	installed := recording.Installed()
+	for host, own := range parts {
+		if len(own) == 0 || own[len(own)-1].isEmpty() {
+			continue
+		}
+		if hash := own[len(own)-1].last().Schema.Hash; installed != "" && hash != installed && !recording.hasSources(hash) {
+			return fmt.Errorf("host %d runs a version of the design that this folder has not been sent; `instep upgrade` sends it", host)
+		}
+	}
+	return nil
+}
+
+func mainSchema(latest []span, recording *Recording) (main *schema.Schema) {
 	var installed string
 	if recording.Installed != nil {
 		installed = recording.Installed()
 	}
 	votes := map[string]int{}
-	for _, l := range logs {
-		if l.schema == nil {
-			continue
-		} else if l.schema.Hash == installed && l.hasVersion(l.schema) {
-			return l.schema
+	for _, s := range latest {
+		if s.schema.Hash == installed && recording.hasSources(installed) {
+			return s.schema
 		}
-		votes[l.schema.Hash]++
-		if main == nil || votes[l.schema.Hash] > votes[main.Hash] {
-			main = l.schema
+		votes[s.schema.Hash]++
+		if main == nil || votes[s.schema.Hash] > votes[main.Hash] {
+			main = s.schema
 		}
 	}
 	return main
 }
 
-func (v *lineage) bindStored(s span, recording Recording) error {
+func (v *lineage) bindStored(s span, recording *Recording) error {
 	d, err := Open(recording.Sources(s.schema.Hash), recording.Replicas)
 	if err != nil {
 		return err
@@ -244,7 +243,7 @@ func (n *node) follow(b *batch, workerOf func(*model) *worker) {
 	}()
 	for len(n.model.lineage.models) > 1 && n.started {
 		next := slices.IndexFunc(rest.items, func(it item) bool {
-			return it.boot > 0 && it.end > n.from && !record.SameSchema(n.log.schemaAt(it.end-1), n.model.schema)
+			return it.boot > 0 && it.end > n.from && !record.SameSchema(b.boots[it.boot-1].Schema, n.model.schema)
 		})
 		if next < 0 {
 			break
@@ -260,7 +259,7 @@ func (n *node) follow(b *batch, workerOf func(*model) *worker) {
 		rest = batch{rest.items[next:], b.boots, rest.events[size:]}
 		n.item = rest.items[0]
 		migratedAt = n.events + 1
-		n.migrate(n.model.lineage.modelOf(n.log.schemaAt(n.item.end - 1)))
+		n.migrate(n.model.lineage.modelOf(b.boots[n.item.boot-1].Schema))
 		if n.failure != nil || n.err != nil {
 			return
 		}
@@ -270,10 +269,8 @@ func (n *node) follow(b *batch, workerOf func(*model) *worker) {
 
 // become gives the node the initial state of a version.
 func (n *node) become(m *model) (err error) {
-	if m == n.model {
-		return nil
-	}
 	trace := n.state.Trace
+	n.slotsByVar = nil
 	n.model = m
 	n.member = &m.members[n.index]
 	n.step = nil
@@ -354,7 +351,7 @@ const inFlight = 10 * 60 * 1e6
 // post sends a message, whose bytes have a digest.
 func (n *seat) post(to mailbox, lane wire.Lane, body value.Value, hash uint64) {
 	n.send(to, lane, hash)
-	if len(n.model.passages) > 0 && n.group != nil {
+	if len(n.model.passages) > 0 && n.isNoted() {
 		n.noteConversion(to, lane, body)
 	}
 }

@@ -127,7 +127,7 @@ func (n *seat) read(s *ir.Read, view layout.View) func(value.Value) value.Value 
 		})
 	case layout.Nonce:
 		return checked("a nonce is positive", func(v value.Value) bool {
-			if n.group != nil {
+			if n.isNoted() {
 				n.nonces = append(n.nonces, nonceRead{v.Int(), n.now()})
 			}
 			return v.Int() > 0
@@ -226,14 +226,14 @@ func (n *seat) receive(s *ir.Read) func(value.Value) value.Value {
 		if from.Jump {
 			in.expected = position{from.Nonce, from.Seq}
 		}
-		if n.group != nil {
+		if n.isNoted() {
 			encoded := unread[:len(unread)-len(n.in.Rest())]
-			in.reads = append(in.reads, receipt{in.expected, n.model.messageDigest(m, encoded), n.now()})
+			in.reads = append(in.reads, receipt{position: in.expected, digest: n.model.messageDigest(m, encoded), at: n.now()})
 		}
 		if n.tracer != nil {
 			n.tracer.from = new(n.peer(from.Sender, box.resource, from.Lane, in.expected))
 		}
-		if n.group != nil && len(n.model.executed) > 0 {
+		if n.isNoted() && len(n.model.executed) > 0 {
 			n.accesses = append(n.accesses, access{path: path{box, from.Sender, from.Lane}, position: in.expected, read: true, node: n.node, at: n.now()})
 		}
 		in.expected.seq++

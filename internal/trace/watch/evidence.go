@@ -39,10 +39,10 @@ func (w *worker) alert(result *verify.Result) {
 }
 
 // conclude keeps and reports a failure with its explanation.
-func (w *worker) conclude(ctx context.Context, design *verify.Design, recording verify.Recording, result *verify.Result) error {
+func (w *worker) conclude(ctx context.Context, design *verify.Design, result *verify.Result) error {
 	var html bytes.Buffer
 	dir := w.evidenceDir(result.FirstBad)
-	err := errors.Join(w.unkept, keepReport(dir, result), w.out.Encode(w.describe(result)), page.Write(ctx, &html, design, recording, result, false))
+	err := errors.Join(w.unkept, keepReport(dir, result), w.out.Encode(w.describe(result)), page.Write(ctx, &html, design, w.recording, result, false))
 	if err = errors.Join(err, deploy.WriteFile(filepath.Join(dir, "report.html"), html.Bytes(), 0o600)); err == nil {
 		return nil
 	}
@@ -82,8 +82,11 @@ func (w *worker) keepLogs(dir string, bad *verify.Failure) error {
 	}
 	for _, host := range hosts {
 		slot := slices.IndexFunc(w.cluster.NodesOn(host), func(n deploy.Node) bool { return n.Group == bad.Group })
-		logs := w.logs.Of(host)
-		err = errors.Join(err, keepLog(logs[len(logs)-1], slot, bad.Clock, kept.DataDir(host), &room))
+		log, failed := w.recording.LogAt(host, bad.Clock)
+		if failed == nil {
+			failed = keepLog(log, slot, bad.Clock, kept.DataDir(host), &room)
+		}
+		err = errors.Join(err, failed)
 	}
 	return err
 }

@@ -92,13 +92,20 @@ func bestReport(ctx context.Context, client *admin.Client, c *deploy.Cluster, sh
 }
 
 // FetchMarks writes to a file the progress of a share's checker on another machine. The file is empty if there is none.
-func FetchMarks(ctx context.Context, c *deploy.Cluster, share verdict.Share, file string) error {
+// known has the reports that have been got in other ways.
+func FetchMarks(ctx context.Context, c *deploy.Cluster, share verdict.Share, known []*verdict.Report, file string) error {
 	client, err := admin.NewClient(c)
 	if err != nil {
 		return err
 	}
+	best := bestReport(ctx, client, c, share)
+	for _, r := range known {
+		if r.Share == share.ID && r.Supersedes(best) {
+			best = r
+		}
+	}
 	var marks []byte
-	if best := bestReport(ctx, client, c, share); best != nil {
+	if best != nil {
 		marks = best.Marks
 	}
 	return os.WriteFile(file, marks, 0o600)

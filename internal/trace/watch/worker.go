@@ -5,14 +5,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"maps"
 	"path/filepath"
-	"slices"
 	"strings"
-	"sync"
 	"time"
 
-	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/verdict"
 	"instep/internal/trace/verify"
@@ -24,17 +20,14 @@ type update struct {
 	Problem string `json:"problem,omitempty"`
 }
 
-// worker follows one share's logs.
+// worker follows one share's copies.
 type worker struct {
-	cluster *deploy.Cluster
-	share   verdict.Share
-	logs    *mirror.Logs
-	out     *json.Encoder
-	unkept  error // why some of the evidence is missing
-
-	mu      sync.Mutex
-	checked map[int]verdict.Place // by host
-	until   time.Time             // as last reported
+	cluster   *deploy.Cluster
+	share     verdict.Share
+	recording verify.Recording
+	out       *json.Encoder
+	unkept    error     // why some of the evidence is missing
+	until     time.Time // as last reported
 }
 
 // marksFile is where a machine keeps its progress in a share. On one machine, it is where every check looks for it.
@@ -55,52 +48,24 @@ func Work(ctx context.Context, c *deploy.Cluster, machine string, share int, ski
 	if err != nil {
 		return err
 	}
-	w := &worker{cluster: c, share: shares[share], out: json.NewEncoder(out), checked: map[int]verdict.Place{}}
-	if w.logs, err = mirror.NewLogs(c, func(host int) bool { return c.Hosts[host].Machine == machine }); err != nil {
-		return err
+	w := &worker{cluster: c, share: shares[share], recording: verify.OfKeeper(c, share), out: json.NewEncoder(out)}
+	w.recording.Marks = marksFile(c, machine, share)
+	options := verify.Options{
+		Follow: true, SkipFailure: skipFailure, Invariants: design.Settings.Invariants, Report: w.progress, Alert: w.alert,
 	}
-	recording := verify.OfLogs(c, w.logs)
-	recording.Marks = marksFile(c, machine, share)
-	for host := range recording.Hosts {
-		recording.Hosts[host].Mark = func(log uint64, position int64) error {
-			w.mu.Lock()
-			defer w.mu.Unlock()
-			w.checked[host] = verdict.Place{Log: log, Position: position}
-			return nil
-		}
-	}
-	options := verify.Options{Follow: true, SkipFailure: skipFailure, Invariants: design.Settings.Invariants, Report: w.progress, Alert: w.alert}
-	options.Opening = func() { w.awaitHosts(ctx) }
 	if len(shares) > 1 {
 		options.Groups = w.share.Groups
 	}
-	result, err := verify.Run(ctx, design, recording, options)
+	result, err := verify.Run(ctx, design, w.recording, options)
 	switch {
 	case err != nil:
 		return err
 	case result.Result == verify.Fail:
-		return w.conclude(ctx, design, recording, result)
+		return w.conclude(ctx, design, result)
 	case ctx.Err() == nil:
 		w.progress(result)
 	}
 	return nil
-}
-
-// hostPatience is how long a worker that is starting waits for hosts that are down, before it makes do with their copies.
-// That is cheaper than going back for a host that was only restarting.
-const hostPatience = 3 * time.Second
-
-func (w *worker) awaitHosts(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, hostPatience)
-	defer cancel()
-	hosts := slices.Clone(w.share.Hosts)
-	// A log that has been lost is with its keeper.
-	for _, host := range w.share.Hosts {
-		if keepers := mirror.Keepers(w.cluster, host); len(keepers) > 0 {
-			hosts = append(hosts, keepers[0])
-		}
-	}
-	w.logs.Await(ctx, hosts)
 }
 
 // progress reports a verdict so far. A failure is left to alert, since a log's end has yet to be judged.
@@ -108,27 +73,19 @@ func (w *worker) progress(result *verify.Result) {
 	if result.Result != verify.Fail {
 		_ = w.out.Encode(w.describe(result)) // without a reader, the worker is about to be killed
 	}
-	if c, err := deploy.Load(w.cluster.Dir); len(w.silentHosts()) > 0 && err == nil {
-		w.logs.Reconfigure(c) // a machine may have been replaced
-	}
-}
-
-func (w *worker) silentHosts() []int {
-	return slices.DeleteFunc(slices.Clone(w.share.Hosts), func(host int) bool { return !w.logs.Silent(host) })
 }
 
 func (w *worker) describe(result *verify.Result) update {
-	w.mu.Lock()
-	defer w.mu.Unlock()
 	u := update{Findings: verdict.Findings{
 		Result: string(result.Result), Events: result.Events + result.CheckedBefore,
-		Gaps: len(result.Gaps), LostTails: len(result.LostTails), Checked: maps.Clone(w.checked),
+		Gaps: len(result.Gaps), LostTails: len(result.LostTails), Pins: result.Pins,
 	}}
-	// Logs that cannot be reached look idle, which says nothing about the present.
-	if silent := len(w.silentHosts()); silent > len(w.share.Hosts)/2 {
+	if len(result.Awaited) > 0 {
+		u.Problem = fmt.Sprintf("the checker waits for the log of host %d", result.Awaited[0])
+	}
+	// A keeper that is cut off sees hosts that are down, which says nothing about the present.
+	if silent := len(result.Unavailable); silent > len(w.share.Hosts)/2 {
 		u.Problem = fmt.Sprintf("the checker cannot reach %d of its %d hosts", silent, len(w.share.Hosts))
-	} else if len(result.Awaited) > 0 {
-		u.Problem = fmt.Sprintf("the checker waits for host %d, which is down, and whose copy is not enough", result.Awaited[0])
 	} else if result.Clock > 0 {
 		w.until = time.UnixMicro(int64(result.Clock))
 	}

@@ -108,6 +108,12 @@ func (p Part) Status() (s Status, err error) {
 // oldCopies matches the folders in which hosts of release 0.3.0 kept whole logs.
 const oldCopies = "host-*"
 
+// HasOldCopies reports whether a machine's Files have copies of release 0.3.0.
+func HasOldCopies(files fs.FS) bool {
+	found, _ := fs.Glob(files, path.Join(copiesFolder, oldCopies)) // the pattern is well formed
+	return len(found) > 0
+}
+
 func (p Part) isOld() bool {
 	isOld, _ := path.Match(path.Join(copiesFolder, oldCopies, "*"), p.Name) // the pattern is well formed
 	return isOld

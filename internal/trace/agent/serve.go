@@ -1,0 +1,133 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"crypto/subtle"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"instep/internal/engine/disk/mirror"
+	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/verdict"
+)
+
+// reportPath, with a share's number, gives the machine's report on that share.
+const reportPath = "/v1/report-of/"
+
+// maxRequest bounds the bytes that are read of a request.
+const maxRequest = 64 << 10
+
+var (
+	errRefused    = errors.New("it serves another cluster, has another secret, or runs another version of instep")
+	errOneMachine = errors.New("this cluster is on one machine: run verify there, without --serve or --remote")
+)
+
+// addressOf is where one of a cluster's machines serves.
+func addressOf(c *deploy.Cluster, machine string, port int) (string, error) {
+	if c.Hosts[0].Machine == "" {
+		return "", errOneMachine
+	}
+	hosts := c.HostsOf(machine)
+	if len(hosts) == 0 {
+		return "", fmt.Errorf("the cluster has no machine %q", machine)
+	}
+	address, _, err := deploy.SplitAddr(c.Hosts[hosts[0]].Admin)
+	return net.JoinHostPort(address, strconv.Itoa(port)), err
+}
+
+// caller posts a request to a path of a machine's Serve.
+type caller = func(ctx context.Context, machine, path string, request []byte, answer *bytes.Buffer) error
+
+func newCaller(c *deploy.Cluster, port int) (_ caller, err error) {
+	if c.Hosts[0].Machine == "" {
+		return nil, errOneMachine
+	}
+	transport := &http.Transport{DialContext: (&net.Dialer{Timeout: admin.AskTimeout}).DialContext}
+	scheme := "http://"
+	if c.TLS.Peers {
+		scheme = "https://"
+		if transport.TLSClientConfig, err = c.TLS.Config(c.Hosts[0].Admin); err != nil {
+			return nil, err
+		}
+	}
+	client := &http.Client{Transport: transport, Timeout: 20 * time.Second}
+	return func(ctx context.Context, machine, path string, request []byte, answer *bytes.Buffer) error {
+		address, err := addressOf(c, machine, port)
+		if err != nil {
+			return err
+		}
+		post, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+address+path, bytes.NewReader(request))
+		if err != nil {
+			return err
+		}
+		post.Header.Set("Authorization", "Bearer "+admin.Token(c))
+		response, err := client.Do(post)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = response.Body.Close() }()
+		_, err = answer.ReadFrom(response.Body)
+		switch response.StatusCode {
+		case http.StatusOK:
+			return err
+		case http.StatusUnauthorized, http.StatusNotFound:
+			return errRefused
+		}
+		return errors.New(string(bytes.TrimSpace(answer.Bytes())))
+	}, nil
+}
+
+// handler serves this machine's files and reports to calls that carry the cluster's token.
+func handler(c *deploy.Cluster) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("POST "+mirror.FilesPath, mirror.FilesHandler(mirror.Files(c)))
+	mux.HandleFunc("POST "+reportPath+"{share}", func(w http.ResponseWriter, r *http.Request) {
+		share, _ := strconv.Atoi(r.PathValue("share")) // the caller looks at the report's own
+		report, _ := verdict.Load(c, share)
+		_ = json.NewEncoder(w).Encode(report) // the caller sees a broken answer
+	})
+	bounded := http.MaxBytesHandler(mux, maxRequest)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+admin.Token(c))) != 1 {
+			http.Error(w, errRefused.Error(), http.StatusUnauthorized)
+			return
+		}
+		bounded.ServeHTTP(w, r)
+	})
+}
+
+// Serve answers for one machine until ctx ends. It calls ready with its address once it listens.
+func Serve(ctx context.Context, c *deploy.Cluster, machine string, port int, ready func(address string)) error {
+	address, err := addressOf(c, machine, port)
+	if err != nil {
+		return err
+	}
+	var secure *tls.Config
+	if c.TLS.Peers {
+		if secure, err = c.TLS.Config(address); err != nil {
+			return err
+		}
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	if secure != nil {
+		listener = tls.NewListener(listener, secure)
+	}
+	server := &http.Server{Handler: handler(c), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	ready(listener.Addr().String())
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}

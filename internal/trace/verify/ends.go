@@ -1,0 +1,271 @@
+package verify
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"instep/internal/engine/disk/mirror"
+	"instep/internal/engine/disk/record"
+)
+
+// This file finds out what it means that a part has no more blocks. A copy's keeper says that.
+// For a host's own folder, it is the witness and the bytes that follow the last block.
+
+// The reasons for which a recording may lack some events.
+const (
+	missingLog   = "its log is missing"
+	noAnswer     = "its host does not answer"
+	noWitness    = "its host did not stop on purpose, and no witness shows that its log is whole"
+	holedEnd     = "its log ends in blank sectors, as a power cut leaves it"
+	emptyDisk    = "it started on an empty disk, so what it recorded before is lost"
+	replacedDisk = "its disk was replaced after it had been checked up to here"
+	wentBack     = "it had been checked up to here, and its log has since lost some of that"
+)
+
+// ending is what is known of the end of a recording that breaks off.
+type ending struct {
+	last place // the last that has been read, by this check or by an earlier one
+	// clock is that up to which a copy had every block. The rest says nothing if last is later.
+	clock   uint64
+	wasLive bool  // only an instant can follow
+	unread  int64 // how many bytes the copy has lost of what its keeper stored
+}
+
+// loss describes the events that may follow, for no node in particular.
+// flushedToo says that the host's disk has not kept what was flushed to it.
+func (e ending) loss(reason string, flushedToo bool) *Gap {
+	g := &Gap{Reason: reason, Lost: true, Clock: e.last.Clock}
+	isCurrent := e.clock >= e.last.Clock
+	switch {
+	case isCurrent && e.unread > 0:
+		g.Reason += fmt.Sprintf(", and its copy is damaged: the last %d bytes cannot be read", e.unread)
+		g.Damaged = true
+		g.Milliseconds = g.millisecondsTo(e.clock)
+	case isCurrent && e.wasLive:
+		g.Clock = e.clock
+	case flushedToo:
+		g.Reason += ", and no copy shows where it ended"
+		g.Unbounded = true
+	}
+	return g
+}
+
+// goesBack reports whether a place in the part's log is before the last that had been read elsewhere.
+func (p *part) goesBack(at record.Place) bool {
+	return at.Position <= p.trusted && at != p.before.last.Place
+}
+
+// lossAfter describes what may have been lost where the part's log broke off, at a place with a clock.
+func (p *part) lossAfter(at record.Place, clock uint64, reason string) *Gap {
+	e := p.before
+	if at.Position > 0 && !p.goesBack(at) {
+		e.last = place{Clock: clock}
+		return e.loss(reason, false)
+	}
+	return e.loss(reason, at.Position == 0 || e.last.Log != p.first().Log || e.last.Flushed > at.Position)
+}
+
+// isOver reports whether the cursor is done with a copy once it has read what that holds.
+func (c *cursor) isOver(status mirror.Status) bool { return status.State.Ended() || c.Dir != nil }
+
+// lookAtCopy reads on in a copy. Its status is read first, since it promises blocks.
+func (c *cursor) lookAtCopy(limit int) error {
+	status, err := c.part.Status()
+	if errors.Is(err, record.ErrDamaged) && c.Dir == nil {
+		status = mirror.Status{State: mirror.Behind} // its keeper is about to write it again
+	} else if err != nil {
+		return err
+	}
+	if _, err := c.fill(limit, record.Place{}); err != nil || c.reader == nil {
+		return err
+	}
+	r := c.reader
+	c.unread = max(status.End.Position-r.Place.Position, 0)
+	if c.goal == 0 && c.Dir == nil && (status.State == mirror.Live || status.State == mirror.Unavailable) {
+		c.goal = status.End.Position
+	}
+	if c.dry && c.unread == 0 {
+		c.horizon = max(c.horizon, status.Clock)
+	}
+	switch {
+	case !c.dry:
+	case c.isOver(status):
+		c.finish(c.part, status)
+		c.leave()
+	case c.unread > 0 && c.stuck.at == r.Place.Position:
+		c.failure = fmt.Sprintf("its copy is damaged at %s", where(r))
+	case c.unread > 0:
+		c.stuck.at = r.Place.Position
+		c.leave() // the keeper may have written the file anew
+	case status.State == mirror.Behind:
+		c.stopped = false
+	case status.State == mirror.Unavailable && c.stopped:
+		c.pause(nil)
+	case status.State == mirror.Unavailable:
+		c.pause(c.endOf(status).loss(noAnswer, true))
+	}
+	return nil
+}
+
+// finish notes that the cursor has read what it can of a copy.
+func (c *cursor) finish(p *part, status mirror.Status) {
+	c.finished[p.Name] = status.End.Position
+	c.ending = c.endOf(status)
+}
+
+// endOf is how the recording ends, if it does with a copy that has just been read.
+func (c *cursor) endOf(status mirror.Status) ending {
+	e := c.ending
+	e.last = c.checked.last()
+	read := c.at
+	if !c.pending.isEmpty() {
+		read = c.pending.end()
+	}
+	if read.Clock > e.last.Clock {
+		e.last = read
+	}
+	switch clock := max(status.Clock, read.Clock); {
+	case status.End.Clock > e.last.Clock:
+		unread := status.End.Position
+		if c.reader != nil {
+			unread -= read.Position
+		}
+		return ending{last: e.last, clock: status.End.Clock, unread: max(unread, 1)}
+	case status.Clock >= e.last.Clock && (status.WasLive || e.clock < e.last.Clock || e.unread > 0):
+		return ending{last: e.last, clock: clock, wasLive: status.WasLive}
+	}
+	return e
+}
+
+// lookAtOwn reads on in the host's own folder. Its witness is read first, since it promises blocks.
+func (c *cursor) lookAtOwn(limit int) error {
+	w := c.witness()
+	var promised record.Place
+	isWitnessed := w != nil && w.Log == c.part.first().Log
+	if isWitnessed {
+		promised = w.Place
+	}
+	passed, err := c.fill(limit, promised)
+	if err != nil || c.reader == nil {
+		return err
+	}
+	r := c.reader
+	c.unread = max(promised.Position-r.Place.Position, 0)
+	if c.goal == 0 && c.part.until == 0 {
+		c.goal = promised.Position
+	}
+	if !c.dry {
+		return nil
+	}
+	if isWitnessed && passed && c.part.until == 0 {
+		c.supply = written
+		return nil
+	}
+	if c.part.until > 0 || c.isReplaced() {
+		c.leave()
+		return nil
+	}
+	isLeftBehind := c.unread > 0 && c.stuck.at == r.Place.Position && c.stuck.promised < promised.Position
+	c.stuck = stuck{r.Place.Position, promised.Position}
+	switch now := c.witness(); {
+	case isWitnessed && promised.Position < r.Place.Position:
+		c.supply = stalled // the host stores a block before it tells its witness
+	case (now == nil) != (w == nil) || now != nil && now.Log != w.Log:
+		c.dry = false // the host is starting
+	case isLeftBehind || !c.follows:
+		c.supply = ended
+		return c.judgeEnd(w)
+	case c.stopped:
+		c.pause(nil)
+	default:
+		c.pause(c.part.lossAfter(r.Place, r.Clock, noWitness))
+	}
+	return nil
+}
+
+// isReplaced reports whether the host's folder has changed, since it was listed, to one that does not have the reader's place.
+func (c *cursor) isReplaced() bool {
+	r := c.reader
+	now, err := record.List(c.Dir)
+	if err != nil || !slices.ContainsFunc(now.Segments, func(s record.Segment) bool { return s.Body == r.Segment.Body }) {
+		return true
+	}
+	return slices.ContainsFunc(now.Segments, func(s record.Segment) bool {
+		wasListed := slices.ContainsFunc(c.part.folder.Segments, func(old record.Segment) bool { return old.Body == s.Body })
+		return !wasListed && s.Number > r.Segment.Number && s.Start.Position <= r.Place.Position
+	})
+}
+
+func where(r *record.Reader) string {
+	return fmt.Sprintf("byte %d of %s", r.Offset(), record.SegmentName(r.Segment.Number))
+}
+
+// conclude judges the end of the host's own log, if the check has come to it.
+func (c *cursor) conclude() error {
+	if c.reader == nil || !c.part.isOwn() || !c.isSpent() || c.supply == ended {
+		return nil
+	}
+	w := c.witness()
+	if c.supply == written && (w == nil || w.Place != c.reader.Place) {
+		return nil // the host has gone on
+	}
+	if err := c.judgeEnd(w); err != nil && !isGone(err) {
+		return fmt.Errorf("host %d: %w", c.id, err)
+	}
+	if c.failure != "" || c.loss != nil {
+		c.forgiveWriter(w)
+	}
+	return nil
+}
+
+// growthTime is how long a running host may take to finish a write.
+const growthTime = 100 * time.Millisecond
+
+// forgiveWriter takes back what was found at the end of a log, if its host turns out to be writing there.
+func (c *cursor) forgiveWriter(before *record.Witness) {
+	if before == nil {
+		return
+	}
+	time.Sleep(growthTime)
+	if now := c.witness(); now != nil && now.Place != before.Place {
+		c.failure = ""
+		c.loss = nil
+	}
+}
+
+// judgeEnd notes the failure or the loss at the end of the host's own log, given its witness, which may be nil.
+func (c *cursor) judgeEnd(w *record.Witness) error {
+	r := c.reader
+	end, err := r.End()
+	if err != nil {
+		return err
+	}
+	isWitnessed := w != nil && w.Log == r.Segment.Log
+	isBeyond := func(file record.CheckpointFile) bool { return file.Position > r.Place.Position }
+	c.loss = nil
+	switch {
+	case end == record.Damaged:
+		c.failure = "its log is damaged at " + where(r)
+	case end == record.Shortened:
+		c.failure = "its log has been cut short: it breaks off at " + where(r)
+	case w != nil && !isWitnessed:
+		c.failure = "its log is not the one that it last wrote, as its witness shows"
+	case isWitnessed && w.Place.Position > r.Place.Position:
+		c.failure = fmt.Sprintf("its log ends at %s, but its witness shows that %d more bytes were written",
+			where(r), w.Place.Position-r.Place.Position)
+	case isWitnessed && w.Place.Position == r.Place.Position && w.Place != r.Place:
+		c.failure = "its log has been rewritten: its last checksum is not the one in its witness"
+	case slices.ContainsFunc(c.part.folder.Checkpoints, isBeyond):
+		c.failure = "its log ends at " + where(r) + ", before one of its checkpoints"
+	case end == record.Holed:
+		c.loss = c.part.lossAfter(r.Place, r.Clock, holedEnd)
+		c.loss.Damaged = c.loss.Damaged || isWitnessed // no power cut did that
+	case end == record.Open && !isWitnessed:
+		c.loss = c.part.lossAfter(r.Place, r.Clock, noWitness)
+	case c.part.goesBack(r.Place):
+		c.loss = c.part.lossAfter(r.Place, r.Clock, wentBack)
+	}
+	return nil
+}

@@ -1,0 +1,73 @@
+package verify
+
+import (
+	"slices"
+
+	"instep/internal/engine/disk/mirror"
+	"instep/internal/engine/disk/record"
+)
+
+// maxBranches is how many of a host's branches a history remembers.
+const maxBranches = 64
+
+// place is the end of a block in one branch of a host's recording.
+type place struct {
+	Log    uint64 `json:"log"`
+	Branch uint64 `json:"branch"`
+	record.Place
+	Clock uint64 `json:"clock"`
+	// Flushed is the position up to which the host's disk had the log by then.
+	Flushed int64 `json:"flushed,omitempty"`
+}
+
+func placeOf(r *record.Reader) place {
+	return place{r.Segment.Log, r.Segment.BranchID(), r.Place, r.Clock, r.Flushed}
+}
+
+func (p place) pin() mirror.Pin { return mirror.Pin{Branch: p.Branch, Position: p.Position} }
+
+// history says how far each branch of a host's recording has been gone through. The latest comes last.
+// It is never changed once made.
+type history []place
+
+// last is the place after which everything is new, or zero.
+func (h history) last() place {
+	if len(h) == 0 {
+		return place{}
+	}
+	return h[len(h)-1]
+}
+
+// with gives the history that has gone on to a place.
+func (h history) with(p place) history {
+	others := slices.DeleteFunc(slices.Clone(h), func(old place) bool { return old.Branch == p.Branch })
+	return append(others[max(len(others)+1-maxBranches, 0):], p)
+}
+
+// reach is the position up to which a folder's log is in the history.
+func (h history) reach(folder *record.Folder) int64 {
+	for i, s := range slices.Backward(folder.Segments) {
+		for _, p := range h {
+			switch {
+			case p.Branch != s.BranchID() || p.Position <= s.Start.Position || forksBefore(folder, &s, p):
+			case i+1 < len(folder.Segments):
+				return min(p.Position, folder.Segments[i+1].Start.Position)
+			default:
+				return p.Position
+			}
+		}
+		if slices.ContainsFunc(h, func(p place) bool { return p.Log == s.Log && p.Place == s.Start }) {
+			return s.Start.Position
+		}
+	}
+	return 0
+}
+
+// forksBefore reports whether a segment was written after a place, although it begins before it.
+// Only a log of release 0.3.0 can have such a segment on the place's branch, since all its branches have one name.
+func forksBefore(folder *record.Folder, s *record.Segment, p place) bool {
+	if s.Branch != 0 || s.Body == p.Place {
+		return false
+	}
+	return s.Clock > p.Clock || s.Boot != nil && firstClock(folder, s) > p.Clock
+}

@@ -1,0 +1,120 @@
+package verify
+
+import (
+	"math"
+	"sync/atomic"
+
+	"instep/internal/engine/disk/mirror"
+)
+
+// host is what the judge knows of one host's recording. It belongs to the goroutine that checks.
+type host struct {
+	Host
+	id      int
+	nodes   []*node // those that are checked
+	prior   *mark   // when the check began, if any
+	follows bool
+	awaited *atomic.Bool // that of its cursor
+
+	stretch        // the last, whose batches are valid only in its round
+	bytes    int64 // that have been replayed, without repeats
+	hasEnded bool  // the nodes have been told that nothing more comes
+}
+
+// begin takes the host's stretch of a round, and gives its nodes' jobs.
+func (h *host) begin(s *stretch) (jobs []job) {
+	enters := s.part != h.part && !s.part.continues
+	from := h.at.Position
+	if enters {
+		from = s.part.start
+		for _, n := range h.nodes {
+			n.past = max(n.past, h.at.Clock)
+		}
+	}
+	h.stretch = *s
+	if h.part != nil {
+		h.bytes += max(h.at.Position-max(from, h.part.repeated), 0)
+	}
+	if h.hasEnded {
+		h.horizon = math.MaxUint64
+	}
+	for _, n := range h.nodes {
+		n.moved = len(s.batches[n.slot].items) > 0
+		jobs = append(jobs, job{n, &s.batches[n.slot], enters})
+	}
+	return jobs
+}
+
+// end follows the replay of a round.
+func (h *host) end() {
+	for _, n := range h.nodes {
+		if h.part != nil && h.at.Position > h.part.trusted && n.started && n.from <= h.at.Position {
+			n.last = n.events
+		}
+	}
+	if h.supply == ended {
+		h.acceptLoss()
+	}
+}
+
+// acceptLoss tells the nodes that what has not come by now is lost, if anything may be.
+func (h *host) acceptLoss() {
+	if h.hasEnded || h.loss == nil || h.failure != "" {
+		return
+	}
+	h.hasEnded = true
+	h.horizon = math.MaxUint64
+	for _, n := range h.nodes {
+		n.lose(n.keep(n.ownGap(h.loss, n.last)))
+	}
+}
+
+// conclude judges the end of the recording, if the check has come to it.
+func (h *host) conclude(c *cursor) error {
+	if h.part == c.part && h.at == c.at {
+		if err := c.conclude(); err != nil {
+			return err
+		}
+		if c.pending.isEmpty() {
+			h.loss = c.loss
+			h.failure = c.failure
+		}
+	}
+	if h.part != nil && h.failure == "" && !h.follows {
+		if err := h.strayCheckpoint(); err != nil {
+			h.failure = err.Error()
+		}
+	}
+	h.acceptLoss()
+	return nil
+}
+
+// maxBacklog is how much of a live log an interrupted follower may leave unchecked, and still pass.
+const maxBacklog = 64 << 20
+
+func (h *host) isFarBehind() bool { return h.unread > maxBacklog }
+
+// pin is the place of the host's saved mark, which may be nil, or the place that is being replayed if that is earlier.
+func (h *host) pin(saved *mark) mirror.Pin {
+	if saved == nil {
+		return mirror.Pin{}
+	}
+	if h.part != nil && h.at.Position < h.part.trusted && h.at.Clock < saved.Places.last().Clock {
+		return h.at.pin()
+	}
+	return saved.Places.last().pin()
+}
+
+// maxWaiting is how many reads and accesses may wait for one host's log, before the check waits for that too.
+const maxWaiting = 1 << 17
+
+// limitWaiting bounds the memory that hosts cost whose messages are read, while their logs do not come.
+func (r *run) limitWaiting() {
+	waiting := map[*host]int{}
+	for _, g := range r.groups {
+		g.undecided(func(sender *node, reads []receipt) { waiting[sender.host] += len(reads) + len(g.nodes[0].accesses) })
+	}
+	for _, h := range r.hosts {
+		h.awaited.Store(waiting[h] > maxWaiting)
+	}
+}

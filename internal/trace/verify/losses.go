@@ -1,0 +1,263 @@
+package verify
+
+import (
+	"fmt"
+	"slices"
+
+	"instep/internal/engine/disk/record"
+)
+
+// This file follows a node from one part of its host's recording to the next, and notes what is missing on the way.
+
+// origin is how a node's replay began in the present part.
+type origin struct {
+	started bool  // the node has a state
+	from    int64 // the position of that state. The events before it are passed over.
+	isWhole bool  // all the node's events have been replayed, from its first
+	// repeating says that this check has replayed the current event before, in another part. It is run only for the state.
+	repeating bool
+}
+
+// losses is what a node's recording lacks.
+type losses struct {
+	gaps []*Gap
+	// lost is the last gap in which whole boots may have been lost. It is not among the gaps while nothing depends on it.
+	lost *Gap
+	last int64 // the number of the last event that has been checked, by this check or by an earlier one
+	// unwitnessed says that the node's host last started without a witness to its disk.
+	unwitnessed bool
+	// unrecordedUntil is a clock up to which other nodes may have read what the node's state has not sent.
+	unrecordedUntil uint64
+	past            uint64 // the highest clock in the parts that this check has left
+}
+
+// isVouched reports whether the current item has been judged before, by this check or by an earlier one.
+func (n *node) isVouched() bool { return n.item.end <= n.host.part.trusted }
+
+// wasJudged reports whether an earlier check has judged a read.
+func (n *node) wasJudged(read *receipt) bool {
+	return n.host.prior != nil && read.at.clock <= n.host.prior.Clock && !read.owed
+}
+
+// isPast reports whether a clock is from before the end of a part that the check has left.
+// An old disk may bring back events that no copy had, after the reads and boots that really followed them.
+func (n *node) isPast(clock uint64) bool { return clock <= n.past }
+
+// passOverRead notes that a read is out of order only because its log is.
+func (n *node) passOverRead(read *receipt) {
+	if !n.wasJudged(read) {
+		n.gapAfter(0, "its disk went back to an earlier log, and some reads in that could not be compared")
+	}
+}
+
+func (n *node) gap(reason string) *Gap { return n.gapAfter(n.events, reason) }
+
+// gapAfter notes a gap that is no loss, unless it is known.
+func (n *node) gapAfter(event int64, reason string) *Gap {
+	return n.keep(n.ownGap(&Gap{Reason: reason}, event))
+}
+
+// unreported makes a gap that counts only once a message is read that was sent in it.
+func (n *node) unreported(reason string) *Gap { return n.ownGap(&Gap{Reason: reason}, n.last) }
+
+// ownGap is the node's share of a gap, after one of its events.
+func (n *node) ownGap(g *Gap, after int64) *Gap {
+	own := *g
+	own.Host = n.host.id
+	own.Node = n.id
+	own.After = after
+	return &own
+}
+
+// keep adds a gap to the node's, and gives it. If that is known, it gives the known one.
+func (n *node) keep(g *Gap) *Gap {
+	for _, known := range n.gaps {
+		switch {
+		case known == g, g.Resumes > 0 && known.Resumes == g.Resumes && known.After <= g.After:
+			return known
+		case known.After == g.After && known.Reason == g.Reason && (!g.Lost || known.Clock == g.Clock):
+			return known
+		}
+	}
+	n.gaps = append(n.gaps, g)
+	return g
+}
+
+// lose notes that a gap has taken the end of the node's last boot, and perhaps whole boots after it.
+func (n *node) lose(g *Gap) {
+	n.lost = g
+	if len(n.boots) > 0 && n.boots[len(n.boots)-1].lost == nil {
+		n.boots[len(n.boots)-1].lost = g
+	}
+}
+
+// closeLoss notes that the node runs again, which bounds the loss before its boot.
+func (n *node) closeLoss() {
+	if g := n.lost; g != nil && g.Lost && g.AtMost == 0 && !n.isVouched() {
+		g.AtMost = g.millisecondsTo(n.item.clock)
+	}
+}
+
+func (n *node) allGaps() (gaps []Gap) {
+	for _, g := range n.gaps {
+		gaps = append(gaps, *g)
+	}
+	return gaps
+}
+
+// noteUnrecorded counts a message that the node sent in a gap, and that was read at a clock.
+func (n *node) noteUnrecorded(gap *Gap, clock uint64) { n.keep(gap).count(1, clock) }
+
+// count adds messages that were sent in the gap. The last was read at a clock.
+func (g *Gap) count(messages int, clock uint64) {
+	g.Messages += int64(messages)
+	g.Milliseconds = max(g.Milliseconds, g.millisecondsTo(clock))
+}
+
+const uncompared = "its older segments were deleted before all their messages had been compared"
+
+// enter starts the node at its base in its host's new part. Its state in the part before is dropped first.
+func (n *node) enter() {
+	p := n.host.part
+	base := p.bases[n.slot]
+	n.origin = origin{isWhole: base == 0 && len(n.boots) == 0, started: base == 0, repeating: base == 0 && p.repeated > 0}
+	n.unrecordedUntil = max(n.unrecordedUntil, n.past+1)
+	n.events = 0
+	n.uncompared = nil
+	n.opened = nil
+	n.forgetBoot()
+	version := n.model
+	if base == 0 {
+		version = n.model.lineage.modelOf(p.first().Schema)
+	}
+	if n.err = n.become(version); n.err != nil || base == 0 {
+		return
+	}
+	var before *boot // the last one of the parts before
+	if len(n.boots) > 0 {
+		before = n.boots[len(n.boots)-1]
+	}
+	if base > 0 && !n.load(base) && n.failure == nil && n.err == nil {
+		n.loadLater(base)
+	}
+	if n.repeating {
+		return
+	}
+	n.lost = n.unreported(uncompared)
+	if n.started && n.from > p.trusted {
+		n.lost = n.keep(n.skippedGap(fmt.Sprintf(", so it is followed from event %d", n.events+1), n.events+1))
+	}
+	if n.started {
+		n.boot.before = n.lost
+	}
+	if before != nil && before.lost == nil {
+		before.lost = n.lost
+	}
+}
+
+// loadLater starts the node at the first checkpoint that can be read after one that has been deleted.
+func (n *node) loadLater(gone int64) {
+	folder, err := record.List(n.host.part.Dir)
+	if err != nil {
+		return
+	}
+	for _, position := range folder.CheckpointsOf(n.slot) {
+		if position > gone && (n.load(position) || n.failure != nil || n.err != nil) {
+			return
+		}
+	}
+}
+
+// skippedGap is the gap between the node's last checked event and its base.
+func (n *node) skippedGap(outcome string, resumes int64) *Gap {
+	p := n.host.part
+	reason := "its older segments were deleted before they were checked"
+	switch {
+	case p.floor.Position > 0:
+		reason = "its events around a failure were skipped"
+	case p.lostAt(n.slot, p.trusted) > 0:
+		reason = "damage to its host's disk took its state"
+	case p.isUpgraded():
+		reason = "its older events were recorded by another design"
+	}
+	return n.ownGap(&Gap{Reason: reason + outcome, Clock: p.before.last.Clock, Resumes: resumes}, n.last)
+}
+
+// passOver notes that an item is not replayed, since the node has no state.
+func (n *node) passOver() {
+	if n.item.size > 0 && !n.isVouched() && n.lost.Reason == uncompared {
+		n.lost = n.keep(n.skippedGap(", and it has no checkpoint to be followed from", 0))
+	}
+}
+
+// rejoin ends the repeating. If the node goes on in the same boot, that takes over what layer 2 has not matched yet.
+func (n *node) rejoin() {
+	n.repeating = false
+	b := n.boot
+	if b == nil || n.item.boot > 0 {
+		return
+	}
+	old := n.bootOf(b.nonce)
+	for i := range b.outboxes {
+		box := &b.outboxes[i]
+		box.origin = box.first
+		if old != nil && old.outboxes != nil && old.outboxes[i].first+uint64(len(old.outboxes[i].messages)) == box.first {
+			left := box.left
+			*box = old.outboxes[i]
+			box.left = max(box.left, left)
+		}
+	}
+	b.before = n.unreported(uncompared)
+	if old == nil {
+		n.boots = append(n.boots, b)
+		return
+	}
+	b.number = old.number
+	n.boots[slices.Index(n.boots, old)] = b
+}
+
+// hostBoot notes that the node's process has started, perhaps without the end of its log.
+func (n *node) hostBoot(s *record.Segment) {
+	p := n.host.part
+	b := s.Boot
+	n.boot = nil
+	n.unwitnessed = !b.Vouched && b.End != ""
+	isBlank := s.Start.Position == 0 && (p.blank || p.before.last.Log != 0 && !n.isVouched())
+	reason := wentBack
+	switch {
+	case n.repeating:
+		return
+	case isBlank && p.before.last.Log == 0:
+		reason = emptyDisk
+	case isBlank:
+		reason = replacedDisk
+	case n.unwitnessed:
+		reason = "its host restarted, and no witness showed that its log was whole"
+		if b.End != record.Open && b.End != record.Stopped {
+			reason += fmt.Sprintf("; recovery found it %s", b.End)
+		}
+	case n.isVouched() || !p.goesBack(s.Start):
+		return
+	}
+	if n.isVouched() {
+		n.lose(n.knownLoss())
+		return
+	}
+	after := n.events
+	if isBlank || p.goesBack(s.Start) {
+		after = n.last
+	}
+	g := n.ownGap(p.lossAfter(s.Start, s.Clock, reason), after)
+	g.Damaged = g.Damaged || b.End == record.Damaged || b.End == record.Shortened || b.Salvaged
+	n.lose(n.keep(g))
+}
+
+// knownLoss is the last loss that an earlier check found.
+func (n *node) knownLoss() *Gap {
+	for _, g := range slices.Backward(n.gaps) {
+		if g.Lost {
+			return g
+		}
+	}
+	return n.unreported(uncompared)
+}

@@ -1,0 +1,215 @@
+package verify
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+
+	"instep/internal/engine/disk/mirror"
+	"instep/internal/engine/disk/record"
+)
+
+// This file chooses the part that a cursor reads next, and where it starts there.
+
+// list gives the parts that the cursor has not finished, oldest first. The host's own folder, if it is read, is the last.
+func (c *cursor) list() (parts []*part, err error) {
+	var copies []Copy
+	if c.Copies != nil {
+		if copies, err = c.Copies(); err != nil {
+			return nil, err
+		}
+	}
+	for i, source := range copies {
+		p, err := c.listCopy(source, i == len(copies)-1)
+		if err != nil {
+			return nil, err
+		}
+		if p != nil {
+			parts = append(parts, p)
+		}
+	}
+	if c.Dir == nil {
+		return parts, nil
+	}
+	slices.SortStableFunc(parts, func(a, b *part) int { return cmp.Compare(a.listed.End.Clock, b.listed.End.Clock) })
+	hasWitness := c.witness() != nil
+	own, err := listPart(c.recording, c.id, Copy{Dir: c.Dir})
+	if err != nil {
+		return nil, err
+	}
+	own.refuseHeadless(hasWitness)
+	return append(parts, own), nil
+}
+
+// listCopy gives nil for a copy that is gone, or that the cursor has finished.
+func (c *cursor) listCopy(source Copy, isLast bool) (*part, error) {
+	status, err := source.Status()
+	isDamaged := errors.Is(err, record.ErrDamaged)
+	end, isFinished := c.finished[source.Name]
+	switch {
+	case isGone(err) || isFinished && status.End.Position <= end:
+		return nil, nil
+	case err != nil && !isDamaged:
+		return nil, err
+	}
+	p, err := listPart(c.recording, c.id, source)
+	if err != nil {
+		return nil, err
+	}
+	p.listed = status
+	if isDamaged && isLast && c.Dir == nil {
+		p.listed = mirror.Status{State: mirror.Behind, Lacking: true} // its keeper is about to write it again
+	} else if isDamaged || status.Rank < 0 {
+		p.listed = p.measure(status.WasLive)
+		p.Status = func() (mirror.Status, error) { return p.listed, nil }
+	}
+	return p, nil
+}
+
+// next chooses the part to read. It gives nil if there is none.
+func (c *cursor) next() (*part, error) {
+	parts, err := c.list()
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range parts[:c.firstNeeded(parts)] {
+		c.finished[p.Name] = math.MaxInt64
+	}
+	for i, p := range parts {
+		last := parts[len(parts)-1]
+		switch {
+		case p.isOwn():
+			return p, nil
+		case c.finished[p.Name] == math.MaxInt64:
+		case p.isEmpty() && p.refusal == "" && c.isOver(p.listed), i < len(parts)-1 && c.lineage.lacks(c.id, p):
+			c.finish(p, p.listed)
+		case !last.isOwn() || last.isEmpty() || p.isEmpty():
+			return p, nil
+		case !c.isRedundant(p, last):
+			return c.leadIn(p, last), nil
+		}
+	}
+	return nil, nil
+}
+
+// firstNeeded is the index of the part at which a follower that has read nothing begins.
+// A fork has the past of the part before it, so that is the first which goes as far as the marks.
+func (c *cursor) firstNeeded(parts []*part) int {
+	if c.part != nil || !c.follows {
+		return 0
+	}
+	for i, p := range parts {
+		if i == len(parts)-1 || !c.skips && p.listed.End.Clock >= c.checked.last().Clock {
+			return i
+		}
+	}
+	return 0
+}
+
+// isRedundant reports whether a copy adds nothing to its host's own log.
+func (c *cursor) isRedundant(p, own *part) bool {
+	isOlder := p.first().Log == own.first().Log && p.listed.End.Position < own.first().Start.Position
+	if !isOlder && !own.contains(p) {
+		return false
+	}
+	// An older copy may end in a fork, unless a check has gone beyond it.
+	if isOlder && p.listed.Rank > 0 && p.listed.End.Clock > c.checked.last().Clock {
+		return false
+	}
+	// The copy may still have what its host had to delete before it was checked.
+	trial := *own
+	trial.chooseBases(c.slots, 0)
+	trusted := c.checked.reach(own.folder)
+	hasHole := slices.ContainsFunc(c.slots, func(slot int) bool { return trial.bases[slot] < 0 || trial.bases[slot] > trusted })
+	return !hasHole || p.first().Start.Position >= own.first().Start.Position || !c.canStartIn(p)
+}
+
+// canStartIn reports whether a part has a starting state for each node.
+func (c *cursor) canStartIn(p *part) bool {
+	return !slices.ContainsFunc(c.slots, func(slot int) bool {
+		return record.Base(p.folder.CheckpointsOf(slot), p.spans[0].position, 0) < 0
+	})
+}
+
+// leadIn gives the host's own log up to where a copy forks from it, if that has earlier events which the check needs.
+// Otherwise it gives the copy.
+func (c *cursor) leadIn(p, own *part) *part {
+	start := p.first().Start.Position
+	end := place{Log: p.first().Log, Branch: p.first().BranchID(), Place: p.listed.End.Place, Clock: p.listed.End.Clock}
+	fork := history{end}.reach(own.folder)
+	done := c.replayed.reach(own.folder)
+	if c.follows {
+		done = c.checked.reach(own.folder)
+	}
+	if start <= max(own.first().Start.Position, done) || fork <= done || c.ledIn == p.Name {
+		return p
+	}
+	c.ledIn = p.Name
+	own.until = fork
+	return own
+}
+
+// enter plans how to go into a part, and gives its reader. That is nil if the part cannot be started yet.
+func (c *cursor) enter(p *part) *record.Reader {
+	p.repeated = c.replayed.reach(p.folder)
+	p.trusted = c.checked.reach(p.folder)
+	p.before = c.ending
+	p.before.last = c.checked.last()
+	var lost []int // the slots whose states damage has taken, at the place that has been reached or later
+	for _, slot := range c.slots {
+		if at := p.lostAt(slot, p.trusted); at > 0 && at >= c.at.Position {
+			lost = append(lost, slot)
+		}
+	}
+	if c.hasStates && lost == nil {
+		if r := p.seek(c.at); r != nil {
+			p.continues = true
+			return r
+		}
+	}
+	p.chooseBases(c.slots, c.pinFor(p))
+	state, hasBoot := p.firstBoot()
+	p.blank = hasBoot && state != record.Founded
+	switch {
+	case p.listed.State.Ended():
+	case c.Dir == nil && (p.listed.Lacking || slices.Contains(p.bases, -1)):
+		return nil
+	case c.Dir == nil && slices.Max(p.bases) > p.listed.End.Position:
+		return nil // only the log up to a base shows which branch that is on
+	case c.follows && slices.ContainsFunc(lost, func(slot int) bool { return p.bases[slot] < 0 }):
+		return nil // a host saves such a node as it starts, so its checkpoint is about to come
+	case p.first().Start.Position == 0 && !hasBoot && c.isBeginning(p):
+		return nil
+	}
+	return p.folder.Read(p.start)
+}
+
+// pinFor is the position from which the nodes start in a part, as record.Base takes it.
+func (c *cursor) pinFor(p *part) int64 {
+	if checkpoints := p.folder.Checkpoints; c.skips && len(checkpoints) > 0 {
+		c.floor = mirror.Pin{Branch: p.last().BranchID(), Position: checkpoints[len(checkpoints)-1].Position + record.Overlap}
+	}
+	pin := int64(0)
+	if c.follows {
+		pin = p.trusted
+	}
+	isOnFloor := func(s record.Segment) bool { return s.BranchID() == c.floor.Branch }
+	if c.follows && c.floor.Position > pin && slices.ContainsFunc(p.folder.Segments, isOnFloor) {
+		p.floor = c.floor
+		pin = c.floor.Position
+	}
+	if p.repeated > 0 {
+		pin = max(pin, p.repeated+record.Overlap) // the check has seen the messages that were on their way
+	}
+	return pin
+}
+
+// isBeginning reports whether a log that has no event to read is one whose host has yet to write its first.
+func (c *cursor) isBeginning(p *part) bool {
+	if !p.isOwn() {
+		return p.listed.End.Clock == 0
+	}
+	w := c.witness()
+	return w != nil && w.Log == p.first().Log && w.Place.Position <= p.measure(false).End.Position
+}
