@@ -3,6 +3,7 @@ package verify
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -208,10 +209,15 @@ func (c *cursor) conclude() error {
 		return nil
 	}
 	w := c.witness()
-	if c.supply == written && (w == nil || w.Place != c.reader.Place) {
+	if c.supply == written && (w == nil || w.Place != c.reader.Place) || c.isReplaced() && c.supply != written {
 		return nil // the host has gone on
 	}
-	if err := c.judgeEnd(w); err != nil && !isGone(err) {
+	switch err := c.judgeEnd(w); {
+	case errors.Is(err, fs.ErrNotExist):
+		if now, err := record.List(c.Dir); err == nil && len(now.Segments) > 0 && w != nil && w.Log == now.Segments[0].Log {
+			c.failure = "its log has been cut short: " + record.SegmentName(c.reader.Segment.Number) + " has been deleted"
+		}
+	case err != nil && !isGone(err):
 		return fmt.Errorf("host %d: %w", c.id, err)
 	}
 	if c.failure != "" || c.loss != nil {

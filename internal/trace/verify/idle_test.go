@@ -17,9 +17,6 @@ func TestARunWithFailedStepsPassesAndListsThem(t *testing.T) {
 			t.Error(result)
 		}
 	}
-	if result := r.remotely(t.Context(), r.agents(0, nil), defaults); result.Result != verify.Pass || len(result.Stopped) != 3 {
-		t.Error(result)
-	}
 	if text := r.expect(verify.Options{Redact: true}, verify.Pass).String(); strings.Contains(text, "overflow") {
 		t.Errorf("a reason may quote values:\n%s", text)
 	}

@@ -2,18 +2,17 @@ package verify_test
 
 import (
 	"context"
-	"crypto/rand"
 	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
 	"instep/internal/engine/disk/record"
-	"instep/internal/engine/disk/wal"
 	"instep/internal/trace/verify"
 )
 
@@ -33,34 +32,29 @@ func (r *recorded) trim(host int) {
 // become gives the hosts the disks and witnesses of another run, and keeps what the checker wrote.
 func (r *recorded) become(other *recorded) {
 	for id := range r.Hosts {
-		mark := filepath.Join(r.DataDir(id), wal.CheckedFile)
-		text := must(os.ReadFile(mark))
 		replace(r.DataDir(id), other.DataDir(id))
-		check(os.WriteFile(mark, text, 0o600))
 		check(os.WriteFile(r.witness(id), must(os.ReadFile(other.witness(id))), 0o600))
 	}
 }
 
 func TestDeletedSegmentsPassOnlyIfTheyWereChecked(t *testing.T) {
 	t.Parallel()
-	checkers(t, "restarts", func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result) {
-		whole := expect(following, verify.Pass)
-		r.trim(1)
-		if result := expect(defaults, verify.Pass); result.CheckedBefore == 0 || result.CheckedBefore+result.Events != whole.Events {
-			r.t.Errorf("got %v\nafter %v", result, whole)
-		}
-		expect(verify.Options{Foreign: true}, verify.Gaps)
-	})
+	r := simulate(t, "restarts")
+	whole := r.expect(following, verify.Pass)
+	r.trim(1)
+	if result := r.expect(defaults, verify.Pass); result.CheckedBefore == 0 || result.CheckedBefore+result.Events != whole.Events {
+		t.Errorf("got %v\nafter %v", result, whole)
+	}
+	r.expect(verify.Options{Foreign: true}, verify.Gaps)
 }
 
-func TestFollowResumesNearItsMark(t *testing.T) {
+func TestASecondFollowerFindsTheSameGaps(t *testing.T) {
 	t.Parallel()
-	checkers(t, "trimmed", func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result) {
-		whole := expect(following, verify.Gaps)
-		if again := expect(following, verify.Gaps); again.Events >= whole.Events || !slices.Equal(again.Gaps, whole.Gaps) {
-			r.t.Errorf("got %v\nafter %v", again, whole)
-		}
-	})
+	r := simulate(t, "trimmed")
+	whole := r.expect(following, verify.Gaps)
+	if again := r.expect(following, verify.Gaps); total(again) != total(whole) || !slices.Equal(again.Gaps, whole.Gaps) {
+		t.Errorf("got %v\nafter %v", again, whole)
+	}
 }
 
 // deleting is a data folder whose host deletes the first segment just after its header has been listed.
@@ -149,116 +143,104 @@ func TestAWipedHostMayBeStartingAsTheCheckBegins(t *testing.T) {
 
 func TestFollowingDoesNotVouchForWhatItNeverSaw(t *testing.T) {
 	t.Parallel()
-	checkers(t, "trimmed", func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result) {
-		want := expect(following, verify.Gaps)
-		if got := expect(defaults, verify.Gaps); !slices.Equal(got.Gaps, want.Gaps) {
-			r.t.Errorf("got %v\nwant %v", got, want)
-		}
-	})
+	r := simulate(t, "trimmed")
+	want := r.expect(following, verify.Gaps)
+	if got := r.expect(defaults, verify.Gaps); !slices.Equal(got.Gaps, want.Gaps) {
+		t.Errorf("got %v\nwant %v", got, want)
+	}
 }
 
 func TestAGapOutlivesItsSegment(t *testing.T) {
 	t.Parallel()
-	checkers(t, "rollback", func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result) {
-		want := expect(following, verify.Gaps)
-		folder := must(record.List(os.DirFS(r.DataDir(1))))
-		for _, number := range folder.Numbers[:len(folder.Numbers)-1] {
-			check(os.Remove(filepath.Join(r.DataDir(1), record.SegmentName(number))))
-		}
-		if got := expect(defaults, verify.Gaps); got.CheckedBefore == 0 || !slices.Equal(got.Gaps, want.Gaps) {
-			r.t.Errorf("got %v\nwant %v", got, want)
-		}
-	})
+	r := simulate(t, "rollback")
+	want := r.expect(following, verify.Gaps)
+	folder := must(record.List(os.DirFS(r.DataDir(1))))
+	for _, number := range folder.Numbers[:len(folder.Numbers)-1] {
+		check(os.Remove(filepath.Join(r.DataDir(1), record.SegmentName(number))))
+	}
+	if got := r.expect(defaults, verify.Gaps); got.CheckedBefore == 0 || !slices.Equal(got.Gaps, want.Gaps) {
+		t.Errorf("got %v\nwant %v", got, want)
+	}
 }
 
 // The two runs are the same at first. In the second, host 1 then goes back to an old disk, and writes less.
 func TestAMarkVouchesForNoOtherHistory(t *testing.T) {
 	t.Parallel()
-	checkers(t, "fork-before", func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result) {
-		expect(following, verify.Pass)
-		r.become(simulate(r.t, "fork-after"))
-		for _, name := range slices.Backward(r.files(1, "*.log")[:len(r.files(1, "*.log"))-1]) {
-			check(os.Remove(name))
-		}
-		result := expect(defaults, verify.Gaps)
-		if !strings.Contains(result.String(), "deleted before they were checked") || result.CheckedBefore != 0 {
-			r.t.Error(result)
-		}
-	})
+	r := simulate(t, "fork-before")
+	r.expect(following, verify.Pass)
+	r.become(simulate(t, "fork-after"))
+	for _, name := range slices.Backward(r.files(1, "*.log")[:len(r.files(1, "*.log"))-1]) {
+		check(os.Remove(name))
+	}
+	result := r.expect(defaults, verify.Gaps)
+	if !strings.Contains(result.String(), "deleted before they were checked") || len(result.Gaps) != 1 || result.Gaps[0].Resumes == 0 {
+		t.Error(result)
+	}
 }
 
 func TestWhatWasCheckedOutlivesItsDiskAndItsChecker(t *testing.T) {
 	t.Parallel()
-	checkers(t, "restarts", func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result) {
-		whole := expect(following, verify.Pass)
-		check(os.RemoveAll(r.DataDir(1)))
-		got := expect(defaults, verify.Pass)
-		if got.Events+got.CheckedBefore != whole.Events || len(got.LostTails) != 1 || got.LostTails[0].LastEvent != got.CheckedBefore {
-			r.t.Errorf("got %v\nafter %v", got, whole)
-		}
-	})
+	r := simulate(t, "restarts")
+	whole := r.expect(following, verify.Pass)
+	check(os.RemoveAll(r.DataDir(1)))
+	got := r.expect(defaults, verify.Pass)
+	if got.Events+got.CheckedBefore != whole.Events || len(got.LostTails) != 1 || got.LostTails[0].LastEvent != got.CheckedBefore {
+		t.Errorf("got %v\nafter %v", got, whole)
+	}
+	// Only the witness shows that the host did no more.
+	check(os.Remove(r.witness(1)))
+	r.expect(defaults, verify.Gaps, "no copy shows where it ended")
 }
 
 // A host writes its new log's header some time before its nodes' first events.
 func TestAReplacedDiskExplainsReadsBeforeItHasAnEvent(t *testing.T) {
 	t.Parallel()
-	checkers(t, "wipe-before", func(r *recorded, expect func(verify.Options, verify.Verdict) *verify.Result) {
-		expect(defaults, verify.Pass)
-		stopped, stop := context.WithCancel(t.Context())
-		defer stop()
-		opts := verify.Options{Follow: true, Progress: func(int64, int64) { stop() }}
-		must(verify.Run(stopped, r.open(), r.recording(), opts))
+	r := simulate(t, "wipe-before")
+	r.expect(defaults, verify.Pass)
+	stopped, stop := context.WithCancel(t.Context())
+	defer stop()
+	opts := verify.Options{Follow: true, Progress: func(int64, int64) { stop() }}
+	must(verify.Run(stopped, r.open(), r.recording(), opts))
 
-		later := simulate(r.t, "wipe")
-		in := must(record.List(os.DirFS(later.DataDir(1)))).Read(0)
-		defer in.Close()
-		in.Next() // the header
-		in.Next() // its copy
-		name := record.SegmentName(1)
-		segment := make([]byte, in.Segment.Size)
-		copy(segment, must(os.ReadFile(filepath.Join(later.DataDir(1), name)))[:in.Offset()])
-		replace(r.DataDir(1), r.t.TempDir())
-		check(os.WriteFile(filepath.Join(r.DataDir(1), name), segment, 0o600))
-		change(r.witness(1), func(file []byte) []byte {
-			w := record.ReadWitness(file)
-			w.Log = in.Segment.Log
-			w.Place = in.Place
-			w.Store(file, 0)
-			w.Store(file, 1)
-			return file
-		})
-		if got := expect(defaults, verify.Pass); !strings.Contains(got.String(), "disk was replaced") {
-			r.t.Error(got)
-		}
+	later := simulate(t, "wipe")
+	in := must(record.List(os.DirFS(later.DataDir(1)))).Read(0)
+	defer in.Close()
+	in.Next() // the header
+	in.Next() // its copy
+	name := record.SegmentName(1)
+	segment := make([]byte, in.Segment.Size)
+	copy(segment, must(os.ReadFile(filepath.Join(later.DataDir(1), name)))[:in.Offset()])
+	replace(r.DataDir(1), t.TempDir())
+	check(os.WriteFile(filepath.Join(r.DataDir(1), name), segment, 0o600))
+	change(r.witness(1), func(file []byte) []byte {
+		w := record.ReadWitness(file)
+		w.Log = in.Segment.Log
+		w.Place = in.Place
+		w.Store(file, 0)
+		w.Store(file, 1)
+		return file
 	})
+	if got := r.expect(defaults, verify.Gaps); got.Unrecorded > 0 || len(got.Gaps) != 1 || got.Gaps[0].After == 0 {
+		t.Error(got)
+	}
 }
 
 func TestFollowGoesOnAfterADiskIsReplaced(t *testing.T) {
 	t.Parallel()
-	for _, remote := range []bool{false, true} {
-		r, later := simulate(t, "wipe-before"), simulate(t, "wipe")
-		before, alone := r.expect(defaults, verify.Pass), later.expect(defaults, verify.Gaps)
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		caughtUp := 0
-		opts := verify.Options{Follow: true, Progress: func(events, _ int64) {
-			// A coordinator judges a machine's reads in the round after the one that reports them.
-			if events == before.Events {
-				if caughtUp++; caughtUp == 2 {
-					r.grow(later)
-				}
-			}
-		}}
-		var got *verify.Result
-		if remote {
-			got = r.remotely(ctx, r.agents(0, nil), opts)
-		} else {
-			got = must(verify.Run(ctx, r.open(), r.recording(), opts))
+	r, later := simulate(t, "wipe-before"), simulate(t, "wipe")
+	before, alone := r.expect(defaults, verify.Pass), later.expect(defaults, verify.Gaps)
+	lost := len(r.events(verify.Query{Node: 1, From: 1}))
+	grow := sync.OnceFunc(func() { r.grow(later) })
+	followed := must(verify.Run(t.Context(), r.open(), r.recording(), verify.Options{Follow: true, Progress: func(events, _ int64) {
+		if events == before.Events {
+			grow()
 		}
-		for _, got := range []*verify.Result{got, r.expect(defaults, verify.Pass)} {
-			if got.Result != verify.Pass || len(got.LostTails) != 1 || got.CheckedBefore == 0 || got.LostTails[0].LastEvent != got.CheckedBefore || got.Events != alone.Events {
-				t.Errorf("remote %t: got %v\nwithout the earlier check %v", remote, got, alone)
-			}
+	}}))
+	// Every message is accounted for, but nothing shows that the lost disk had no more than was checked.
+	for _, got := range []*verify.Result{followed, r.expect(defaults, verify.Gaps)} {
+		if len(got.Gaps) != 1 || !got.Gaps[0].Unbounded || got.Gaps[0].After != int64(lost) || got.Unrecorded > 0 ||
+			got.Events+got.CheckedBefore != alone.Events+int64(lost) {
+			t.Errorf("got %v\nwithout the earlier check %v", got, alone)
 		}
 	}
 }
@@ -274,21 +256,5 @@ func (r *recorded) grow(later *recorded) {
 			check(f.Close())
 		}
 		check(os.WriteFile(r.witness(id), must(os.ReadFile(later.witness(id))), 0o600))
-	}
-}
-
-func TestAHostIsNotToldHowFarAnotherLogWasChecked(t *testing.T) {
-	t.Parallel()
-	r := simulate(t, "killed")
-	r.ID = rand.Text() // for a witness folder of its own
-	check(os.Mkdir(r.WitnessDir(), 0o700))
-	t.Cleanup(func() { check(os.RemoveAll(r.WitnessDir())) })
-	check(os.WriteFile(r.Witness(0), must(os.ReadFile(r.witness(0))), 0o600))
-	host := verify.OfCluster(r.Cluster).Hosts[0]
-	own := record.ReadWitness(host.Witness()).Log
-	check(host.Mark(own, 500))
-	check(host.Mark(own+1, 900))
-	if got := wal.Checked(host.Dir); got != 500 {
-		t.Errorf("the host has been checked up to %d", got)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"instep/internal/compile/build"
 	"instep/internal/engine/process/deploy"
@@ -223,6 +224,24 @@ func (r *recorded) expect(opts verify.Options, verdict verify.Verdict, parts ...
 		if !strings.Contains(result.String(), part) {
 			r.t.Fatalf("want %q in:\n%v", part, result)
 		}
+	}
+	return result
+}
+
+// followUntil follows a recording until a verdict so far is the one wanted, and gives the last.
+func (r *recorded) followUntil(recording verify.Recording, opts verify.Options, wanted func(*verify.Result) bool) *verify.Result {
+	r.t.Helper()
+	ctx, cancel := context.WithTimeout(r.t.Context(), time.Minute)
+	defer cancel()
+	opts.Follow = true
+	opts.Report = func(sofar *verify.Result) {
+		if wanted(sofar) {
+			cancel()
+		}
+	}
+	result := must(verify.Run(ctx, r.open(), recording, opts))
+	if ctx.Err() == context.DeadlineExceeded {
+		r.t.Fatalf("the follower stays at %v", result)
 	}
 	return result
 }

@@ -186,10 +186,6 @@ func TestFollowThatEndsBeforeItCatchesUpIsNoPass(t *testing.T) {
 	if result := must(verify.Run(ctx, r.open(), r.recording(), opts)); result.Result != verify.Gaps || !strings.Contains(result.String(), "interrupted") {
 		t.Error(result)
 	}
-	check(os.Remove(filepath.Join(r.Dir, "checked.json")))
-	if result := r.remotely(ctx, r.agents(200, nil), opts); result.Result != verify.Gaps || !strings.Contains(result.String(), "interrupted") {
-		t.Error(result)
-	}
 	r.expect(verify.Options{Follow: true}, verify.Pass)
 }
 

@@ -15,12 +15,13 @@ func TestALostLogsVersionEndsWithIt(t *testing.T) {
 	t.Parallel()
 	old, next := &schema.Schema{Hash: "old"}, &schema.Schema{Hash: "next"}
 	v := &lineage{models: []*model{{schema: old}, {schema: next}}}
-	v.spans = map[int][]span{0: {{schema: old, until: 10}, {schema: next, from: 10, until: math.MaxUint64}}}
-	if !v.foresees(0, span{schema: next, until: math.MaxUint64}) || v.foresees(0, span{schema: old, until: math.MaxUint64}) {
-		t.Error("only a new disk with the lost one's last version lets the check go on as it is")
+	// The second part is a fork, which has some of the first one's past.
+	v.spans = map[int][]span{0: timeline([]span{{schema: old, from: 1}, {schema: old, from: 5}, {schema: next, from: 20}})}
+	if got := v.spans[0]; len(got) != 2 || got[0].until != 19 || got[1].until != math.MaxUint64 {
+		t.Errorf("the spans are %+v", got)
 	}
-	if endSpans(v.spans[0], 20); v.spans[0][0].until != 10 || v.spans[0][1].until != 20 {
-		t.Errorf("the spans are %+v", v.spans[0])
+	if v.foresee(0, span{schema: next, from: 30}) != nil || v.foresee(0, span{schema: old, from: 30}) == nil {
+		t.Error("only a new disk with the lost one's last version lets the check go on as it is")
 	}
 }
 

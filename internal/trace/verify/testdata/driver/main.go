@@ -138,7 +138,17 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		old := second.Disk.Copy()
 		pass()
 		restart(second, func() { second.Kill(); second.Disk.Restore(old) })
-	case "wipe-before":
+	case "rollback-before":
+		pass()
+	case "wipe-before", "power-before":
+	case "deep-before", "deep":
+		// The log has several segments when the disk goes back to an old one.
+		restart(second, second.Stop)
+		restart(second, second.Stop)
+		old := second.Disk.Copy()
+		if pass(); scenario == "deep" {
+			restart(second, func() { second.Kill(); second.Disk.Restore(old) })
+		}
 	case "fork-before", "fork-after":
 		old := second.Disk.Copy()
 		if c.Run(2 * time.Second); scenario == "fork-after" {
@@ -173,7 +183,7 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 			pass()
 		}
 	}
-	if scenario == "killed" || scenario == "wipe-before" || scenario == "wipe-killed" || scenario == "paused-before" {
+	if strings.HasSuffix(scenario, "killed") || strings.HasSuffix(scenario, "-before") && scenario != "fork-before" {
 		for _, m := range c.Machines {
 			m.Kill()
 		}
