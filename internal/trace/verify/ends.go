@@ -32,6 +32,8 @@ type ending struct {
 	clock   uint64
 	wasLive bool  // only an instant can follow
 	unread  int64 // how many bytes the copy has lost of what its keeper stored
+	// heard is a clock that the host had reached on a branch, by what it told a keeper that did not get that far.
+	heard, heardBranch uint64
 }
 
 // loss describes the events that may follow, for no node in particular.
@@ -44,6 +46,10 @@ func (e ending) loss(reason string, flushedToo bool) *Gap {
 		g.Reason += fmt.Sprintf(", and its copy is damaged: the last %d bytes cannot be read", e.unread)
 		g.Damaged = true
 		g.Milliseconds = g.millisecondsTo(e.clock)
+	case e.heard > e.last.Clock:
+		g.Reason += ", and its copy was behind"
+		g.Unbounded = true
+		g.Milliseconds = g.millisecondsTo(e.heard)
 	case isCurrent && e.wasLive:
 		g.Clock = e.clock
 	case flushedToo:
@@ -59,8 +65,12 @@ func (p *part) goesBack(at record.Place) bool {
 }
 
 // lossAfter describes what may have been lost where the part's log broke off, at a place with a clock.
-func (p *part) lossAfter(at record.Place, clock uint64, reason string) *Gap {
+// next is the branch on which it goes on there, or 0.
+func (p *part) lossAfter(at record.Place, clock, next uint64, reason string) *Gap {
 	e := p.before
+	if next == e.heardBranch || p.hasBranch(e.heardBranch, at.Position) {
+		e.heard = 0 // that is still to come
+	}
 	if at.Position > 0 && !p.goesBack(at) {
 		e.last = place{Clock: clock}
 		return e.loss(reason, false)
@@ -127,15 +137,21 @@ func (c *cursor) endOf(status mirror.Status) ending {
 	if read.Clock > e.last.Clock {
 		e.last = read
 	}
-	switch clock := max(status.Clock, read.Clock); {
+	switch {
 	case status.End.Clock > e.last.Clock:
-		unread := status.End.Position
+		e.clock = status.End.Clock
+		e.unread = status.End.Position
 		if c.reader != nil {
-			unread -= read.Position
+			e.unread = max(e.unread-read.Position, 1)
 		}
-		return ending{last: e.last, clock: status.End.Clock, unread: max(unread, 1)}
 	case status.Clock >= e.last.Clock && (status.WasLive || e.clock < e.last.Clock || e.unread > 0):
-		return ending{last: e.last, clock: clock, wasLive: status.WasLive}
+		e.clock = status.Clock
+		e.wasLive = status.WasLive
+		e.unread = 0
+	}
+	if !status.WasLive && status.Heard > e.heard {
+		e.heard = status.Heard
+		e.heardBranch = status.HeardBranch
 	}
 	return e
 }
@@ -181,7 +197,7 @@ func (c *cursor) lookAtOwn(limit int) error {
 	case c.stopped:
 		c.pause(nil)
 	default:
-		c.pause(c.part.lossAfter(r.Place, r.Clock, noWitness))
+		c.pause(c.part.lossAfter(r.Place, r.Clock, 0, noWitness))
 	}
 	return nil
 }
@@ -266,12 +282,12 @@ func (c *cursor) judgeEnd(w *record.Witness) error {
 	case slices.ContainsFunc(c.part.folder.Checkpoints, isBeyond):
 		c.failure = "its log ends at " + where(r) + ", before one of its checkpoints"
 	case end == record.Holed:
-		c.loss = c.part.lossAfter(r.Place, r.Clock, holedEnd)
+		c.loss = c.part.lossAfter(r.Place, r.Clock, 0, holedEnd)
 		c.loss.Damaged = c.loss.Damaged || isWitnessed // no power cut did that
 	case end == record.Open && !isWitnessed:
-		c.loss = c.part.lossAfter(r.Place, r.Clock, noWitness)
+		c.loss = c.part.lossAfter(r.Place, r.Clock, 0, noWitness)
 	case c.part.goesBack(r.Place):
-		c.loss = c.part.lossAfter(r.Place, r.Clock, wentBack)
+		c.loss = c.part.lossAfter(r.Place, r.Clock, 0, wentBack)
 	}
 	return nil
 }

@@ -178,16 +178,15 @@ func TestALossWhileACheckerCatchesUpIsDatedFromItsMarks(t *testing.T) {
 
 func TestPinsKeepWhatARestartNeeds(t *testing.T) {
 	t.Parallel()
-	r := simulate(t, "paused-after")
-	want := r.expect(defaults, verify.Pass)
+	r := simulate(t, "long")
 	k := newKeeper(t)
 	for host := range r.Hosts {
-		k.add(r, host, r.clockAt(0, 0.9), mirror.Live)
+		k.add(r, host, r.clockAt(0, 0.98), mirror.Live)
 	}
 	var pins map[int]mirror.Pin
 	r.followUntil(k.alone(r), defaults, func(sofar *verify.Result) bool {
 		pins = sofar.Pins
-		return sofar.Clock >= k.parts[1][0].status.Clock
+		return sofar.Clock+10_000 >= k.parts[1][0].status.Clock
 	})
 	for host, parts := range k.parts {
 		parts[0].grow(whole, mirror.Unavailable)
@@ -201,8 +200,16 @@ func TestPinsKeepWhatARestartNeeds(t *testing.T) {
 		isFirst = false
 		return false
 	})
-	if got.Result != verify.Pass || total(got) != want.Events || got.CheckedBefore == 0 {
-		t.Errorf("got %v\nwant %v", got, want)
+	var want int64
+	for node := range r.Replicas {
+		dir := os.DirFS(r.DataDir(node))
+		files := must(record.List(dir)).Checkpoints
+		last, _, err := record.ReadCheckpoint(dir, files[len(files)-1])
+		check(err)
+		want += int64(last.Events) + 1 // its stop comes after that
+	}
+	if got.Result != verify.Pass || total(got) != want || got.CheckedBefore == 0 {
+		t.Errorf("got %v\nwant %d events", got, want)
 	}
 }
 

@@ -247,7 +247,7 @@ func (n *node) hostBoot(s *record.Segment) {
 	if isBlank || p.goesBack(s.Start) {
 		after = n.last
 	}
-	g := n.ownGap(p.lossAfter(s.Start, s.Clock, reason), after)
+	g := n.ownGap(p.lossAfter(s.Start, s.Clock, s.BranchID(), reason), after)
 	g.Damaged = g.Damaged || b.End == record.Damaged || b.End == record.Shortened || b.Salvaged
 	n.lose(n.keep(g))
 }

@@ -186,6 +186,16 @@ func (p *part) seek(at place) *record.Reader {
 	return r
 }
 
+// hasBranch reports whether the part has a segment of a branch, from a position on.
+func (p *part) hasBranch(branch uint64, from int64) bool {
+	return slices.ContainsFunc(p.folder.Segments, func(s record.Segment) bool {
+		return s.BranchID() == branch && s.Start.Position >= from
+	})
+}
+
+// reached is the clock that the host is known to have reached, by a copy as it was listed.
+func (p *part) reached() uint64 { return max(p.listed.End.Clock, p.listed.Heard) }
+
 // lostAt is the start of the last segment up to a position before which damage took a node's state, or 0.
 func (p *part) lostAt(slot int, position int64) int64 {
 	for _, s := range slices.Backward(p.folder.Segments) {

@@ -135,6 +135,21 @@ func TestMissingEvidenceOfFlushedEventsIsNoPass(t *testing.T) {
 	}
 }
 
+// The host comes back from a power cut, and loses its disk while its next part has only the past.
+func TestALiveStreamVouchesForNothingAfterItsHostWasHeardAgain(t *testing.T) {
+	t.Parallel()
+	r, before, k, lost := losing(t, "wipe")
+	past := k.add(before, 1, before.clockAt(1, 0.5), mirror.Sealed).set(func(s *mirror.Status) {
+		s.WasLive = false
+		s.Heard = lost.status.Clock + 5000
+		s.HeardBranch = 1
+	})
+	k.parts[1] = []*copied{lost, past, k.parts[1][1]}
+	k.eachWay(r, defaults, func(got *verify.Result) bool {
+		return len(got.Gaps) == 1 && got.Gaps[0].Unbounded && got.Gaps[0].Milliseconds == 5
+	})
+}
+
 func TestAPowerCutNeedsNoLiveStreamForWhatWasFlushed(t *testing.T) {
 	t.Parallel()
 	r, _, k, lost := losing(t, "power")

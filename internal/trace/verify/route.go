@@ -32,7 +32,7 @@ func (c *cursor) list() (parts []*part, err error) {
 	if c.Dir == nil {
 		return parts, nil
 	}
-	slices.SortStableFunc(parts, func(a, b *part) int { return cmp.Compare(a.listed.End.Clock, b.listed.End.Clock) })
+	slices.SortStableFunc(parts, func(a, b *part) int { return cmp.Compare(a.reached(), b.reached()) })
 	hasWitness := c.witness() != nil
 	own, err := listPart(c.recording, c.id, Copy{Dir: c.Dir})
 	if err != nil {
@@ -100,7 +100,7 @@ func (c *cursor) firstNeeded(parts []*part) int {
 		return 0
 	}
 	for i, p := range parts {
-		if i == len(parts)-1 || !c.skips && p.listed.End.Clock >= c.checked.last().Clock {
+		if i == len(parts)-1 || !c.skips && p.reached() >= c.checked.last().Clock {
 			return i
 		}
 	}
@@ -110,7 +110,7 @@ func (c *cursor) firstNeeded(parts []*part) int {
 // isRedundant reports whether a copy adds nothing to its host's own log.
 func (c *cursor) isRedundant(p, own *part) bool {
 	isOlder := p.first().Log == own.first().Log && p.listed.End.Position < own.first().Start.Position
-	if !isOlder && !own.contains(p) {
+	if !isOlder && (!own.contains(p) || p.listed.Heard > p.listed.End.Clock && !own.hasBranch(p.listed.HeardBranch, 0)) {
 		return false
 	}
 	// An older copy may end in a fork, unless a check has gone beyond it.
@@ -194,8 +194,7 @@ func (c *cursor) pinFor(p *part) int64 {
 	if c.follows {
 		pin = p.trusted
 	}
-	isOnFloor := func(s record.Segment) bool { return s.BranchID() == c.floor.Branch }
-	if c.follows && c.floor.Position > pin && slices.ContainsFunc(p.folder.Segments, isOnFloor) {
+	if c.follows && c.floor.Position > pin && p.hasBranch(c.floor.Branch, 0) {
 		p.floor = c.floor
 		pin = c.floor.Position
 	}

@@ -73,6 +73,8 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		options.Retain = 4 << 20
 	case "trimmed", "wipe-trimmed":
 		options.Retain = 640 << 10
+	case "long":
+		options.Retain = 2 << 20
 	case "groups":
 		groups = 4
 	}
@@ -170,6 +172,8 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 			second.Pause(false)
 			pass()
 		}
+	case "long":
+		c.Run(105 * time.Second)
 	case "trimmed":
 		c.Run(50 * time.Second)
 	default:
