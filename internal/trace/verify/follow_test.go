@@ -178,7 +178,8 @@ func TestALossWhileACheckerCatchesUpIsDatedFromItsMarks(t *testing.T) {
 
 func TestPinsKeepWhatARestartNeeds(t *testing.T) {
 	t.Parallel()
-	r := simulate(t, "long")
+	r := simulate(t, "long-killed")
+	want := r.expect(defaults, verify.Pass).Events
 	k := newKeeper(t)
 	for host := range r.Hosts {
 		k.add(r, host, r.clockAt(0, 0.98), mirror.Live)
@@ -193,21 +194,13 @@ func TestPinsKeepWhatARestartNeeds(t *testing.T) {
 		parts[0].trim(pins[host])
 	}
 	isFirst := true
-	got := r.followUntil(k.alone(r), verify.Options{RoundBytes: 200}, func(sofar *verify.Result) bool {
+	got := r.followUntil(k.alone(r), verify.Options{RoundBytes: 64 << 10}, func(sofar *verify.Result) bool {
 		if isFirst && sofar.Pins[0].Position >= pins[0].Position {
 			t.Errorf("a check that reads from its bases is pinned at %v, like its marks", sofar.Pins)
 		}
 		isFirst = false
-		return false
+		return total(sofar) == want
 	})
-	var want int64
-	for node := range r.Replicas {
-		dir := os.DirFS(r.DataDir(node))
-		files := must(record.List(dir)).Checkpoints
-		last, _, err := record.ReadCheckpoint(dir, files[len(files)-1])
-		check(err)
-		want += int64(last.Events) + 1 // its stop comes after that
-	}
 	if got.Result != verify.Pass || total(got) != want || got.CheckedBefore == 0 {
 		t.Errorf("got %v\nwant %d events", got, want)
 	}

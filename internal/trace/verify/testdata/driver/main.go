@@ -73,8 +73,6 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		options.Retain = 4 << 20
 	case "trimmed", "wipe-trimmed":
 		options.Retain = 640 << 10
-	case "long":
-		options.Retain = 2 << 20
 	case "groups":
 		groups = 4
 	}
@@ -172,8 +170,11 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 			second.Pause(false)
 			pass()
 		}
-	case "long":
-		c.Run(105 * time.Second)
+	case "long-killed":
+		for _, m := range c.Machines {
+			restart(m, m.Stop)
+		}
+		c.Run(45 * time.Second)
 	case "trimmed":
 		c.Run(50 * time.Second)
 	default:
