@@ -221,8 +221,14 @@ func (d *duty) collect(ctx context.Context) bool {
 	}
 	exited := p.hasExited()
 	u := p.take()
+	if u != nil && u.Gaps > d.report.Gaps {
+		// This machine may have been cut off from the reports of one that has checked what hosts have since deleted.
+		if best := bestReport(ctx, d.client, d.Cluster, d.share); best != nil && best.Rank != d.rank {
+			_ = verdict.Store(d.Cluster, best) // the gap then stands
+		}
+	}
 	if u != nil {
-		d.adopt(ctx, u)
+		d.adopt(u)
 	}
 	if exited && d.report != nil {
 		d.worker.Store(nil)
@@ -231,15 +237,9 @@ func (d *duty) collect(ctx context.Context) bool {
 	return u != nil
 }
 
-func (d *duty) adopt(ctx context.Context, u *update) {
+func (d *duty) adopt(u *update) {
 	if u.Result == verdict.Fail && d.report.Result != verdict.Fail {
 		d.log.Error("the design does not allow an event", "share", d.share.ID, "first_bad", u.FirstBad, "evidence", u.Evidence)
-	}
-	// This machine may have been cut off from the reports of one that has checked what hosts have since deleted.
-	if u.Result != verdict.Fail && u.Gaps > d.report.Gaps {
-		if best := bestReport(ctx, d.client, d.Cluster, d.share); best != nil && best.Rank != d.rank {
-			_ = verdict.Store(d.Cluster, best) // the gap then stands
-		}
 	}
 	if u.Result != verdict.Fail && u.Gaps > 0 && d.isOvertaken(u.Gaps) {
 		d.report = nil
@@ -297,7 +297,7 @@ func (d *duty) start() {
 	d.evicted.Store(0)
 	d.startAt = time.Now()
 	d.design = d.designHash()
-	d.keeper.Prepare()
+	d.keeper.Prepare(d.report.Skips)
 	p, err := startWorker(d.Tool(), d.spareMemory()/4*3, "watch", "--dir", d.Dir, "--machine="+d.name,
 		"--share", strconv.Itoa(d.share.ID), "--skip-failure="+strconv.FormatBool(d.report.Skips))
 	if err != nil {

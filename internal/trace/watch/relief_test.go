@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/verdict"
 )
@@ -27,7 +28,7 @@ func dutyOf(t *testing.T, rank int) *duty {
 	c.Cluster = cluster
 	for _, share := range shares {
 		if rank := slices.Index(share.Checkers, c.name); rank >= 0 {
-			c.duties = append(c.duties, &duty{checker: c, share: share, rank: rank})
+			c.duties = append(c.duties, &duty{checker: c, share: share, rank: rank, keeper: new(mirror.Keeper)})
 		}
 	}
 	return c.duties[0]

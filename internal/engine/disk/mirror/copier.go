@@ -41,6 +41,7 @@ type Copier struct {
 	// offered has the host's checkpoints that the copier has yet to take or turn down.
 	offered []Checkpoint
 	afresh  bool // the last part is to be fetched again, with its bases
+	latest  bool // those are to be the last checkpoints
 	// reading is the pin by which the copy is trimmed, and judged the clock up to which the share has been checked.
 	reading  Pin
 	judged   uint64
@@ -104,7 +105,7 @@ func (c *Copier) removeParts(unwanted func(*stored) bool) {
 func (c *Copier) Request() Request {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	r := Request{Slots: c.Slots, Afresh: c.afresh, Bodies: c.Bodies != nil}
+	r := Request{Slots: c.Slots, Afresh: c.afresh, Latest: c.latest, Bodies: c.Bodies != nil}
 	if c.Unchecked {
 		r.Most = c.Retain / uncheckedShare
 	}
@@ -154,8 +155,11 @@ func (c *Copier) Begin(g Grant) error {
 	if err != nil {
 		return err
 	}
+	// A part that was seeded without its bases is fetched again at once.
+	c.afresh = c.afresh || p.status.Lacking && p.status.Rank == 0 && !p.filling
 	if g.Afresh {
 		c.afresh = false
+		c.latest = false
 		p.filling = true
 		p.bases = g.Bases
 		p.status.Lacking = true
@@ -305,6 +309,20 @@ func (c *Copier) Prepare() {
 	c.judged = 0
 	if p := c.open(); p != nil && p.status.Lacking && !p.filling {
 		c.afresh = true
+	}
+}
+
+// SkipAhead has the copy begin again at the host's last checkpoints, for a check that is to start there.
+func (c *Copier) SkipAhead() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.afresh = true
+	c.latest = true
+	if p := c.open(); p != nil {
+		p.filling = true
+		p.bases = nil
+		p.status.Lacking = true
+		_ = p.note(false) // the check then starts earlier, and may fail again
 	}
 }
 

@@ -128,10 +128,13 @@ func (k *Keeper) Release(pins map[int]Pin) {
 	}
 }
 
-// Prepare is Copier.Prepare for each host.
-func (k *Keeper) Prepare() {
+// Prepare is Copier.Prepare for each host, and Copier.SkipAhead for a check that skips a failure.
+func (k *Keeper) Prepare(skips bool) {
 	for _, copier := range k.copiers {
 		copier.Prepare()
+		if skips {
+			copier.SkipAhead()
+		}
 	}
 }
 

@@ -32,6 +32,8 @@ type Request struct {
 	Afresh bool `json:"afresh,omitempty"`
 	// Bodies asks for each large message that the nodes send, so that other streams can be thin.
 	Bodies bool `json:"bodies,omitempty"`
+	// Latest asks for the last checkpoints as bases, whatever the pin.
+	Latest bool `json:"latest,omitempty"`
 	// Most, unless it is 0, stands in for the pin of a log that nobody checks. It counts back from the log's end.
 	Most int64 `json:"most,omitempty"`
 }

@@ -215,7 +215,9 @@ func (s *Source) Subscribe(r Request, out Outlet) (*Stream, Grant, error) {
 		g.Pin = min(g.Pin, s.pins[slot])
 	}
 	s.pinning.Unlock()
-	if r.Most > 0 {
+	if r.Latest {
+		g.Pin = end + record.Overlap
+	} else if r.Most > 0 {
 		g.Pin = max(g.Pin, end-r.Most)
 	}
 	if err := s.place(&g, r); err != nil {
@@ -245,7 +247,7 @@ func (s *Source) place(g *Grant, r Request) error {
 	}
 	// A copy that ends before the bases is not worth going on with, since another checker has passed it.
 	oldest := start.Position
-	if r.Most > 0 {
+	if r.Most > 0 || r.Latest {
 		oldest = first.Start.Position
 	}
 	g.Dropped = r.Log == first.Log && r.End.Position < oldest

@@ -123,7 +123,7 @@ func (c *Copier) trimOpen(p *stored) error {
 		return nil
 	}
 	// A check that has yet to come to the part's last branch will load its nodes from the bases.
-	isEntered := c.Unchecked || c.reading.Branch == p.status.Branch
+	isEntered := c.Unchecked || c.reading.Branch == p.status.HeardBranch
 	sheds := c.pressure >= Short && isEntered
 	if p.status.Lacking || sheds {
 		p.status.Lacking = sheds || !c.hasBases(p, pin)
@@ -167,7 +167,7 @@ func (c *Copier) nextCheckpoint() (p *stored, next Checkpoint, found bool) {
 	if len(p.bases) > 0 {
 		return p, p.bases[0], true
 	}
-	if p.filling && len(p.folder.Segments) > 0 {
+	if p.filling && !c.afresh && len(p.folder.Segments) > 0 {
 		p.filling = false
 		p.status.Lacking = false
 		_ = p.note(false) // the next notice writes it again
