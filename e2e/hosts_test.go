@@ -8,6 +8,7 @@ import (
 	"net"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -15,8 +16,6 @@ import (
 	"time"
 
 	goredis "github.com/redis/go-redis/v9"
-
-	"instep/internal/engine/process/deploy"
 
 	"instep/gateway/redis"
 	"instep/internal/engine/process/admin"
@@ -49,14 +48,13 @@ func (c *cluster) moveLead(group, index int) {
 
 // counter sends pipelines of INCRs for two keys to one address, whatever it is told. Each key must count up by one, and
 // nothing may run behind a redirect of its key on one connection. The host may close that only between pipelines,
-// and only once the lead has returned and it has sent the client on to one of its nodes.
+// and only after a redirect.
 type counter struct {
 	addr   string
 	conn   net.Conn
 	in     *bufio.Reader
 	moved  [2]bool
-	nodes  []deploy.Node // the host's
-	sentOn bool
+	dials  atomic.Int64
 	keys   [2]string
 	counts [2]atomic.Int64
 }
@@ -65,9 +63,9 @@ func (k *counter) dial() (err error) {
 	if k.conn, err = net.Dial("tcp", k.addr); err != nil {
 		return err
 	}
+	k.dials.Add(1)
 	k.in = bufio.NewReader(k.conn)
 	k.moved = [2]bool{}
-	k.sentOn = false
 	return k.conn.SetDeadline(time.Now().Add(5 * patience))
 }
 
@@ -78,7 +76,7 @@ func (k *counter) pipeline(t *testing.T) {
 	for i := 0; i < 2*depth && !t.Failed(); i++ {
 		line, err := k.in.ReadString('\n')
 		isClosed := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)
-		if isClosed && i == 0 && line == "" && k.sentOn {
+		if isClosed && i == 0 && line == "" && k.moved != [2]bool{} {
 			if err := errors.Join(k.conn.Close(), k.dial()); err != nil {
 				t.Error(err)
 			}
@@ -86,8 +84,6 @@ func (k *counter) pipeline(t *testing.T) {
 		}
 		if key := i % 2; strings.HasPrefix(line, "-MOVED") {
 			k.moved[key] = true
-			isTarget := func(n deploy.Node) bool { return strings.HasSuffix(line, " "+n.Client+"\r\n") }
-			k.sentOn = k.sentOn || slices.ContainsFunc(k.nodes, isTarget)
 		} else if want := fmt.Sprintf(":%d\r\n", k.counts[key].Add(1)); line != want || k.moved[key] {
 			t.Errorf("key %d got %q, %v, and not %q; after a redirect: %v", key, line, err, want, k.moved[key])
 		}
@@ -99,7 +95,6 @@ func TestTheLeadLeavesAndReturnsUnderABusyHost(t *testing.T) {
 	c := up(t, design(t, "../designs/kv"), "--groups", "6", "--replicas", "3", "--hosts", "3", "--unchecked")
 	// Host 0 has the first node, and so the lead, of groups 0 and 1.
 	raw := &counter{addr: c.Hosts[0].Client, keys: [2]string{c.keyIn(0, "raw"), c.keyIn(1, "raw")}}
-	raw.nodes = c.NodesOn(0)
 	must(t, raw.dial())
 	defer func() { _ = raw.conn.Close() }()
 
@@ -131,6 +126,18 @@ func TestTheLeadLeavesAndReturnsUnderABusyHost(t *testing.T) {
 		advances("the stock client went on", &rounds)
 	}
 	stop()
+	// Only the return of a lead ends a connection, and each election has a higher term.
+	var terms int64
+	for line := range strings.Lines(db.ClusterNodes(t.Context()).Val()) {
+		if fields := strings.Fields(line); strings.Contains(fields[2], "master") {
+			term, err := strconv.ParseInt(fields[6], 10, 64)
+			must(t, err)
+			terms += term
+		}
+	}
+	if dials := raw.dials.Load(); dials > terms {
+		t.Errorf("the client needed %d connections in %d terms", dials, terms)
+	}
 
 	var masters []string
 	for _, r := range db.ClusterSlots(t.Context()).Val() { //nolint:staticcheck // it is what the client routes by

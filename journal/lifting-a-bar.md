@@ -17,7 +17,7 @@ It is no corner. A client keeps its connection to a host, so each lead that leav
 | Lift the bar when the client asks for the map | Clients ask on other connections, and on timers. |
 | **`ASK`, and lift the bar on `ASKING`** | Chosen for libraries. It is the one reply that a client acknowledges. |
 
-A client that has not named a library may not know `ASK`, and gets the node's address. One that heeds neither is closed. Timers choose only when, and a close cannot reorder.
+A client that has not named a library may not know `ASK`, and is closed, as is one that does not heed it. Timers choose only when, and a close cannot reorder.
 
 go-redis resends a pipeline with `ASKING` before each command. If the lead leaves and returns again inside that, a later `ASKING` is older than the new bar.
 Such a bar is final, and ends with the connection.
@@ -27,6 +27,18 @@ would be wrong for go-redis, whose resent pipelines mix commands with and withou
 
 At first any `ASKING` lifted a bar, so `SET a 1`, `ASKING`, `SET a 2` could get `MOVED` and then `OK`. Now it counts only from a library, and only if the node has given an `ASK` since the bar.
 Requiring that `ASK` on the same connection was not built: pools resend on any, and go-redis has four tries.
+
+## Redirects that spoil a map
+
+Such a client was at first sent to the node's address, and a library that was closed got `MOVED` to the address that it was at. redis-py edits its map by `MOVED`.
+A node that it adds is scanned beside its home, and an address that names itself becomes a replica, which is not scanned.
+With a lead leaving and returning about every second, redis-py 4.3.4 at a host's address counted 300 keys as 346 or 239 in 496 of 748 tries.
+
+Now a library gets `ASK` in both cases, also at a node's address. Another client is sent by way of another host, which costs it 0.1 s, a new connection and one more redirect for each return of a lead.
+All 680 counts of 4.3.4 were then right, and all 847 of 5.2.1.
+
+Three cases are left, found by reading and not seen in a run. A client that names no library still gets `MOVED` from a node to itself, since the project's own tools know no `ASK`,
+and `MOVED` to the node if it never falls silent. And a `MOVED` may name a host that an older map left out, whose home groups that map has at nodes' addresses. They then count twice.
 
 ## Figures
 

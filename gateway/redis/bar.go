@@ -14,9 +14,12 @@ import (
 // other groups, and may outlive the return of the lead. Its client is then sent back:
 //
 //   - A library gets ASK. Its ASKING shows that it has read the redirects and is resending, and opens a new lane.
-//   - Any other client is sent to the node's own address.
-//   - If commands keep coming on the barred lane, the connection is closed. Some clients resend a whole pipeline that
-//     breaks off, so the redirects are first held until the connection has fallen silent.
+//   - Any other connection is closed, and so is one whose commands keep coming on the barred lane. Some clients resend
+//     a whole pipeline that breaks off, so the redirects are first held until the connection has fallen silent.
+//   - A client that never falls silent is sent to the node's own address.
+//
+// Some clients edit their maps by MOVED. One that names the node would have them scan its group twice, and one that
+// names the address that gave it makes them take that for a replica, and not scan it. ASK leaves a map alone.
 //
 // The durations only choose among these ways, each of which keeps the order.
 const (
@@ -116,7 +119,7 @@ func (l *lane) sendBack(e *entry, out *encoder) (written bool) {
 	}
 	current := c.laneTo(l.g)
 	mayAsk := c.isLibrary && !current.final
-	if l.holdAfter == 0 && (mayAsk || !c.isLibrary) {
+	if l.holdAfter == 0 && mayAsk {
 		l.holdAfter = now + sendBackGrace
 	}
 	switch {
@@ -129,17 +132,36 @@ func (l *lane) sendBack(e *entry, out *encoder) (written bool) {
 		return false
 	}
 	switch {
-	case c.isLibrary && c.ending:
-		out.redirect("MOVED", int(e.slot), c.self().addr)
-	case mayAsk:
+	case c.ending && !c.isLibrary:
+		out.redirect("MOVED", int(e.slot), r.front(l.g.detour(), true).addr)
+	case c.ending || mayAsk:
 		c.asks++
 		l.g.asks++
 		current.final = l.replaced && current.barred && !c.asksApart()
 		out.redirect("ASK", int(e.slot), c.self().addr)
 	default:
-		out.redirect("MOVED", int(e.slot), r.front(l.g.node.ID, false).addr)
+		out.redirect(c.passingRedirect(), int(e.slot), r.front(l.g.node.ID, false).addr)
 	}
 	return true
+}
+
+// passingRedirect is the kind of redirect for an address that the client should not put in its map.
+func (c *conn) passingRedirect() string {
+	if c.isLibrary {
+		return "ASK"
+	}
+	return "MOVED" // it may know no other
+}
+
+// detour is a node that will send a client on to this one: another of its group that runs, if there is one.
+func (g *Gateway) detour() int {
+	o := g.router.outage()
+	for _, n := range g.router.cluster.Group(g.node.Group) {
+		if n.ID != g.node.ID && !o.dead(n.ID) {
+			return n.ID
+		}
+	}
+	return g.node.ID
 }
 
 // isHeldUp reports whether commands that the client sent long ago may be unread, or its replies.

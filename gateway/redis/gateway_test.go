@@ -448,3 +448,12 @@ func TestARedirectIsNotGivenIfALaterRequestRan(t *testing.T) {
 		r.expect(t, want)
 	}
 }
+
+// redis-py takes a node whose MOVED names itself for a replica, and leaves it out of scans.
+func TestALibraryIsAskedBackToANodeThatWinsItsElection(t *testing.T) {
+	r := newRig("")
+	r.send("client setinfo lib-name x\nset b 1\n")
+	r.answer(1, reply{kind: "moved"})
+	r.after(0, leading)
+	r.expect(t, "+OK\r\n-ASK 3300 127.0.0.1:7000\r\n")
+}

@@ -2,7 +2,6 @@ package redis
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,6 +27,7 @@ const (
 	otherHost  = "127.0.0.1:7013"
 	nodeOfB    = "127.0.0.1:7000"
 	movedFromB = "-MOVED 3300 "
+	detoured   = movedFromB + otherHost + "\r\n"
 	askedBack  = "-ASK 3300 " + thisHost + "\r\n"
 )
 
@@ -132,7 +132,7 @@ func newBarredRig(t *testing.T, library bool) *hostRig {
 }
 
 func TestNoLapseOfTimeLiftsABar(t *testing.T) {
-	for library, want := range map[bool]string{false: movedFromB + nodeOfB + "\r\n", true: askedBack} {
+	for library, want := range map[bool]string{false: detoured, true: askedBack} {
 		for _, busy := range []bool{false, true} {
 			h := newBarredRig(t, library)
 			for range 100 {
@@ -143,9 +143,9 @@ func TestNoLapseOfTimeLiftsABar(t *testing.T) {
 				}
 			}
 			h.send("incrby b 3\n")
-			h.pass(0, 0, 1)
-			if h.expect(t, want); h.closed || len(h.nodes[0].ran) > 0 {
-				t.Fatalf("the group ran %v, or the connection was closed", h.nodes[0].ran)
+			h.pass(drainQuiet, 0, 1)
+			if h.expect(t, want); h.closed == library || len(h.nodes[0].ran) > 0 {
+				t.Fatalf("the group ran %v; closed: %v", h.nodes[0].ran, h.closed)
 			}
 		}
 	}
@@ -173,10 +173,10 @@ func TestAskingLiftsTheBar(t *testing.T) {
 
 // Such an ASKING may be in the same pipeline as the command that was redirected.
 func TestAnAskingThatAnswersNoAskDoesNotLiftTheBar(t *testing.T) {
-	for library, want := range map[bool]string{false: movedFromB + nodeOfB + "\r\n", true: askedBack} {
+	for library, want := range map[bool]string{false: detoured, true: askedBack} {
 		h := newBarredRig(t, library)
 		h.send("asking\nincrby b 2\n")
-		h.pass(0, 0)
+		h.pass(drainQuiet, 0)
 		h.expect(t, "+OK\r\n"+want)
 	}
 }
@@ -222,25 +222,29 @@ func TestAnAskingThatMayBeOlderThanTheBarDoesNotLiftIt(t *testing.T) {
 		h.lead(0, true)
 		h.send("asking\nincrby b 4\nincrby b 6\n")
 		h.pass(2*drainQuiet, 0)
-		if ran := h.nodes[0].ran; !slices.Equal(ran, []string{"2"}) || strings.Count(string(h.out), "-MOVED") != 3 {
+		ran := h.nodes[0].ran
+		redirects := detoured + "+OK\r\n" + askedBack + askedBack
+		if !slices.Equal(ran, []string{"2"}) || !strings.HasSuffix(string(h.out), redirects) || !h.closed {
 			t.Errorf("the group ran %v, and the client got %q", ran, h.out)
 		}
 	}
 }
 
 func TestAClientThatKeepsComingIsClosedOnceItIsSilent(t *testing.T) {
-	for library, target := range map[bool]string{false: nodeOfB, true: thisHost} {
+	for library, want := range map[bool]string{false: detoured, true: askedBack} {
 		h := newBarredRig(t, library)
-		h.send("incrby b 2\n")
-		h.pass(sendBackGrace, 0)
-		h.out = nil
+		if library {
+			h.send("incrby b 2\n")
+			h.pass(sendBackGrace, 0)
+			h.expect(t, askedBack)
+		}
 		h.send("incrby b 2\n")
 		h.pass(drainQuiet/2, 0)
 		h.send("incrby a 3\n")
 		h.pass(drainQuiet/2, 0, 1)
 		h.expect(t, "")
 		h.pass(drainQuiet, 0, 1)
-		if h.expect(t, movedFromB+target+"\r\n:3\r\n"); !h.closed {
+		if h.expect(t, want+":3\r\n"); !h.closed {
 			t.Error("the client would come back on the same connection")
 		}
 	}
@@ -365,7 +369,7 @@ func TestLeadsComeAndGoUnderABusyConnection(t *testing.T) {
 					acknowledged[group] = append(acknowledged[group], fmt.Sprint(next+i))
 				}
 			}
-			if sentBack := regexp.MustCompile(`-MOVED \d+ ` + thisHost); h.closed && !sentBack.Match(h.out) {
+			if h.closed && !strings.Contains(string(h.out), "-ASK") {
 				t.Fatalf("the connection was closed without sending the client back, after %q", h.out)
 			}
 			if h.closed || strings.Contains(string(h.out), ":700") {
@@ -411,5 +415,5 @@ func TestTheHoldsOfALongPipelineDoNotAddUp(t *testing.T) {
 	}
 	h.lead(0, true)
 	h.pass(2*drainQuiet, 0)
-	h.expect(t, strings.Repeat(movedFromB+nodeOfB+"\r\n", commands))
+	h.expect(t, strings.Repeat(detoured, commands))
 }
