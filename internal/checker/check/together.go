@@ -62,6 +62,7 @@ func together(ctx context.Context, checks []project.Check, models []prepared, op
 // beside announces a check, and gives its options for running beside others.
 func beside(c project.Check, opts explore.Options) explore.Options {
 	opts.Workers = runtime.GOMAXPROCS(0) / 2
+	opts.Crowded = true
 	if c.Walks > 0 {
 		// Each worker compiles the design for itself, which costs as much as thousands of steps.
 		opts.Workers = coresPerSearch

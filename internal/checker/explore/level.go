@@ -17,6 +17,12 @@ const (
 	slowLevel   = 200 * time.Millisecond
 )
 
+// Each worker compiles the design for itself. In a crowded search, one beyond the first few needs this much of a level to pay for that.
+const (
+	fewWorkers      = 4
+	chunksPerWorker = 8
+)
+
 // piece is the states of a chunk from index from up to index to. A worker takes one at a time.
 type piece struct {
 	*chunk
@@ -70,6 +76,9 @@ func (s *search) expandLevel() *finding {
 		spent.Add(int64(time.Since(start)))
 	}
 	busy := min(s.opts.Workers, len(pieces))
+	if s.opts.Crowded {
+		busy = min(busy, max(fewWorkers, len(s.levels[len(s.levels)-1])/chunksPerWorker))
+	}
 	for len(s.workers) < busy {
 		s.workers = append(s.workers, s.newWorker())
 	}

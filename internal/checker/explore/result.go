@@ -14,6 +14,8 @@ import (
 type Options struct {
 	// Workers is the number of goroutines; 0 means one for each core.
 	Workers int
+	// Crowded says that other searches keep the cores busy, so only wide levels get many workers.
+	Crowded bool
 	// Progress, if set, is called every few seconds with a line of text.
 	Progress func(string)
 	// Print, if set, is given what the design prints. Workers call it at once.
