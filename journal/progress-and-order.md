@@ -57,3 +57,14 @@ as long, while a goal is missing. That only adds steps. It makes a mutant that i
 
 Each worker of a search compiles the design for itself, and took one mutex for each expression. `reboots.cfg` with 32 workers took
 108 CPU s and 19 s, where 4 workers needed 14 CPU s. Without the lock on that path it took 27 CPU s and 3.4 s. Walks that run beside other checks now get four workers.
+
+A search beside others gets more than four workers only at wide levels. `rest.cfg` took 14 CPU s with 3 workers and 32 with 16, in the same 5.3 s.
+
+The whole gate was run beside that of release 0.3.0, on a machine with a load of 115 to 150. It took 1,073 CPU s and 252 s, against 978 and 247.
+So the savings pay for most of the new checks, and no more. At a load of about 50, and before that last saving, it took 1,053 CPU s and 99 s.
+
+## What the change met elsewhere
+
+In a mixed model, the old version's operators read the new version's environment. With `weather.lull` as a record, no store of release 0.3.0 could
+be upgraded, so it stays a number that is 0 in a storm. Other walks also showed that `OldNodesStop` was false of a reversal: it held nodes
+of the higher level to the lower design's `KnownTo`. It now speaks only of nodes that were put back.

@@ -16,7 +16,7 @@ EXTENDS Workload
               n \in Node \ gone) {
             apart := gone;
             detector := [p \in Node |-> IF p \in suspects THEN Unlimited ELSE 0];
-            weather.lull := [turn |-> n, beats |-> LullBeats, timeouts |-> LullRounds * Cardinality(Node \ gone), since |-> Now];
+            weather := [weather EXCEPT !.lull = n, !.beats = LullBeats, !.timeouts = LullRounds * Cardinality(Node \ gone), !.since = Now];
         };
         \* A search has tried every way to deliver what is on its way. Without the storm's leftovers, its lulls share states.
         if (~Ticks) {
@@ -39,19 +39,19 @@ EXTENDS Workload
     macro PassLull() {
         await ~Stormy /\ ~Healed;
         if (Leaderless) {
-            await weather.lull.timeouts > 0;
-            weather.lull := [weather.lull EXCEPT !.turn = NextInTurn, !.timeouts = @ - 1, !.since = Now];
+            await weather.timeouts > 0;
+            weather := [weather EXCEPT !.lull = NextInTurn, !.timeouts = @ - 1, !.since = Now];
             Allow(1, 0);
         } else {
-            await weather.lull.beats > 0;
-            with (n \in Beaters \ apart) { weather.lull := [weather.lull EXCEPT !.turn = n, !.beats = @ - 1, !.since = Now]; };
+            await weather.beats > 0;
+            with (n \in Beaters \ apart) { weather := [weather EXCEPT !.lull = n, !.beats = @ - 1, !.since = Now]; };
             Allow(0, 1);
         };
     }
 
     macro EndLull() {
         await ~Stormy /\ Ticks /\ Healed;
-        weather.lull := NoLull;
+        weather := Storm(weather.copies);
         detector := [n \in Node |-> Suspicions];
         Allow(1, 0);
     }

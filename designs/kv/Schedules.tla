@@ -8,7 +8,7 @@ VARIABLES links, pulseLinks, clients, operator, boots, electionTimer, beatTimer,
           term, log, commit, served, applied, ids, role, serving, sure, cursor, writes, blank, sweep, restore, saved, added, resting, level,
           draining, holding
 
-Stormy == weather.lull = NoLull
+Stormy == weather.lull = 0
 Unparted(from, to) == (from \in apart) = (to \in apart)
 Silent == \A n \in Node : \A lane \in DOMAIN links[n] \cup DOMAIN pulseLinks[n] : ~Unparted(lane[1], n)
 Serving == {n \in Node : serving[n]}
@@ -72,7 +72,7 @@ InStorms(n) == Stormy
 StepsSoFar == TLCGet("level")
 
 (* Nodes that answer each other for ever would put off the next timer, and with it the verdict. *)
-NodesFallIdle == Stormy \/ Now - weather.lull.since < 400
+NodesFallIdle == Stormy \/ Now - weather.since < 400
 
 (* These nodes must elect a leader. One that drains is about to stop, and most disks being empty needs the operator. *)
 CanElect(nodes) ==
@@ -81,7 +81,7 @@ CanElect(nodes) ==
 
 Leaderless == Beaters \subseteq apart
 NextInTurn ==
-    LET Wait(n) == (n - weather.lull.turn - 1) % Replicas
+    LET Wait(n) == (n - weather.lull - 1) % Replicas
     IN CHOOSE n \in Node \ apart : \A p \in Node \ apart : Wait(n) <= Wait(p)
 
 (* A leader serves and owes nothing, and every node that it can reach is sure and up to date. *)
@@ -172,7 +172,7 @@ MixedSizes ==
         IN Len(commands) = 3 /\ \A i \in 1..3 : IsLarge(commands[i]) = (i = 2)
 FollowerRanBatch == \E n \in Node \ Leaders : applied[n] > 0 /\ Len(CommandsOf(chosen[applied[n]].entry)) > 4
 (* A lull in which the nodes that are left had to elect a leader. *)
-Succeeded == ~Stormy /\ apart # {} /\ weather.lull.timeouts < LullRounds * Cardinality(Node \ apart) /\ Healed
+Succeeded == ~Stormy /\ apart # {} /\ weather.timeouts < LullRounds * Cardinality(Node \ apart) /\ Healed
 IdForgotten == \E n \in Node : LogBase(ids[n]) > 0
 TookOver == \E n \in Node : role[n] = "follower" /\ role'[n] = "candidate"
 (* A step that ends a leader's rest after a write. *)

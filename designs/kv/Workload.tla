@@ -28,8 +28,9 @@ MayLull == FALSE     \* whether a lull may begin now; see Lulls.tla
 LullBeats == 6       \* within which a leader must have healed its group,
 LullRounds == 3      \* and how often each node may time out before there is one
 Now == 0             \* in a walk, the number of its step
-NoLull == [turn |-> 0, beats |-> 0, timeouts |-> 0, since |-> 0]
-Weathers == {[copies |-> {}, lull |-> NoLull]}
+(* In a lull, `lull` is the node whose timer may fire. The last three are what is left of its bounds, and when time last passed. *)
+Storm(copies) == [copies |-> copies, lull |-> 0, beats |-> 0, timeouts |-> 0, since |-> 0]
+Weathers == {Storm({})}
 Plots == {<<>>}
 
 ClientIds == 101..100 + Clients
