@@ -13,13 +13,14 @@ import (
 
 // simulation is the report of simulate.
 type simulation struct {
-	Result, Specification string
-	Seeds, Seed           int
-	Answered, Judged      int
-	Events, Cuts          int
-	Faults                map[string]int
-	Invariants, Story     []string
-	Failure               struct {
+	reach
+	Result, Reason, Specification string
+	Seeds, Seed                   int
+	Answered                      int
+	Events, Cuts                  int
+	Faults                        map[string]int
+	Invariants, Story             []string
+	Failure                       struct {
 		Kind, Reason string
 		Line         int
 		Story        []string
@@ -66,7 +67,7 @@ func TestSimulatePassesSoundDesigns(t *testing.T) {
 		"replicated": {dir: "../designs/replicated", invariant: "TotalsFit"},
 		"ledger":     {dir: "../designs/ledger", invariant: "MoneyIsConserved"},
 		"register":   {dir: "../designs/register", specification: "Specified"},
-		"kv":         {dir: "../designs/kv", specification: "Serve", invariant: "OneLeaderPerTerm"},
+		"kv":         {dir: "../designs/kv", specification: "ServeSlot", invariant: "OneLeaderPerTerm"},
 		"paxos":      {dir: specifiedPaxos(t), specification: "Apply", invariant: "Agreement"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -161,6 +162,10 @@ func TestSimulateRefusesBadInput(t *testing.T) {
 		{`init = "0"`, `init = "value"`, "uses `value`"},
 		{`init = "0"`, `init = "Timeouts"`, "uses `Timeouts`"},
 		{`init = "0"`, "init = '0'\nport = 'other'", "no such port"},
+		{`init = "0"`, "init = '0'\nby_slot = true", "for a port with declared commands"},
+		{"[specification]", "[resource.clients]\nrequests = '{1}'\n[specification]", "not of the port's type"},
+		{"[specification]", "[resource.clients]\nrequests = '{}'\n[specification]", "not empty"},
+		{"[specification]", "[resource.clients]\nrequests = '{value}'\n[specification]", "only constants"},
 	} {
 		dir := design(t, "../designs/register")
 		edit(t, filepath.Join(dir, "instep.toml"), c.old, c.text)
@@ -174,6 +179,7 @@ func TestSimulateRefusesBadInput(t *testing.T) {
 
 // use runs load, chaos or judge.
 func (c *cluster) use(code int, args ...string) (report struct {
+	reach
 	Result  string
 	Ops     int
 	Rounds  []struct{}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"instep/internal/ops/chaos"
-	"instep/internal/ops/cluster"
 )
 
 type chaosCmd struct {
@@ -15,29 +14,25 @@ type chaosCmd struct {
 	Duration time.Duration `default:"1m" help:"How long to go on starting faults."`
 	Faults   []string      `placeholder:"NAME" help:"Of kill, stop, pause, reboot, wipe, restore, flip, isolate, mute, deafen, fray, kill-group and reboot-group (default: those that the design's checks allow)."`
 	Seed     uint64        `placeholder:"N" help:"The seed of the faults and commands (default: a fresh one)."`
-	Clients  int           `default:"24" help:"Clients whose history is checked with Porcupine."`
+	Clients  int           `default:"24" help:"Clients whose history is judged."`
 	Rate     float64       `default:"2000" help:"Their commands a second, at most."`
-	LoadRate float64       `default:"20000" help:"Requests a second of the load that runs beside them."`
+	LoadRate float64       `default:"20000" help:"Requests a second of the load that runs beside them, if the design has GET and SET."`
 	LoadKeys int           `default:"100000" help:"The keys of that load."`
 	Timeout  time.Duration `default:"300ms" help:"The silence after which the load tries another node."`
 	Recovery time.Duration `default:"1m" help:"How long the cluster may take to be well again after a fault."`
 }
 
 func (c *chaosCmd) Run(ctx context.Context, out *Output) error {
-	f, err := cluster.Open(c.Dir)
+	target, err := c.target(ctx, c.Dir)
 	if err != nil {
 		return err
 	}
-	target, err := c.target(ctx, f)
-	if err != nil {
-		return err
-	}
-	report, err := chaos.Run(ctx, f, chaos.Options{Target: target, Duration: c.Duration, Faults: c.Faults, Seed: freshSeed(c.Seed), Clients: c.Clients,
+	report, err := chaos.Run(ctx, chaos.Options{Target: target, Duration: c.Duration, Faults: c.Faults, Seed: freshSeed(c.Seed), Clients: c.Clients,
 		Rate: c.Rate, LoadRate: c.LoadRate, LoadKeys: c.LoadKeys, Timeout: c.Timeout, Recovery: c.Recovery, Progress: out.Progress})
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(report.Save(f.Dir), out.Result(report)); err != nil {
+	if err := errors.Join(report.Save(target.Dir), out.Result(report)); err != nil {
 		return err
 	}
 	return clientVerdicts[report.Result]

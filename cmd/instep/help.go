@@ -40,7 +40,7 @@ func (*mutateCmd) Help() string {
 }
 
 func (*simulateCmd) Help() string {
-	return `Each seed is one run of the compiled nodes on a simulated network, disk and clock. Requests are drawn from the design's commands or its ports' types, and faults are of the kinds that its checks allow. A run fails if a step fails, if its recording leaves the design or breaks an invariant, or if the replies do not fit the design's specification. It needs the go command. See docs/testing.md.
+	return `Each seed is one run of the compiled nodes on a simulated network, disk and clock. Requests are drawn from the design's commands or its ports' types, and faults are of the kinds that its checks allow. A run fails if a step fails, if its recording leaves the design or breaks an invariant, or if the replies do not fit the design's specification. Exit code 3 means that some answer was not judged, or that no valid request of some kind was drawn. It needs the go command. See docs/testing.md.
 
 	instep simulate register
 	instep simulate lock --seeds 2000
@@ -125,7 +125,7 @@ func (*chaosCmd) Help() string {
 }
 
 func (*judgeCmd) Help() string {
-	return `It runs the clients of "instep chaos" and makes no faults, so the cluster may span machines. In the store it writes only keys of its own, and can run beside other loads. Another design needs a specification. Ctrl-C ends it early, with a verdict. See docs/testing.md.
+	return `It runs the clients of "instep chaos" and makes no faults, so the cluster may span machines. The design needs a specification. If that has keys, it can run beside other loads. Ctrl-C ends it early, with a verdict. See docs/testing.md.
 
 	instep judge --dir D --duration 5m`
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"instep/internal/ops/chaos"
-	"instep/internal/ops/cluster"
 )
 
 // judgeKeys is how many keys the load that times the gaps has in each group, on average.
@@ -17,7 +16,7 @@ type judgeCmd struct {
 	targetFlag
 	Duration time.Duration `default:"1m" help:"How long to use the cluster."`
 	Seed     uint64        `placeholder:"N" help:"The seed of the commands (default: a fresh one)."`
-	Clients  int           `default:"4" help:"Clients of each group, whose history is checked with Porcupine."`
+	Clients  int           `default:"4" help:"Clients of each group, whose history is judged."`
 	Rate     float64       `default:"6000" help:"Their commands a second, at most, over all groups."`
 	LoadRate float64       `default:"12000" help:"Requests a second of the load that times each group's gaps."`
 	Timeout  time.Duration `default:"300ms" help:"The silence after which that load tries another node."`
@@ -25,20 +24,16 @@ type judgeCmd struct {
 }
 
 func (c *judgeCmd) Run(ctx context.Context, out *Output) error {
-	m, err := cluster.Open(c.Dir)
+	target, err := c.target(ctx, c.Dir)
 	if err != nil {
 		return err
 	}
-	target, err := c.target(ctx, m)
+	j, err := chaos.Judge(ctx, chaos.Options{Target: target, Duration: c.Duration, Seed: freshSeed(c.Seed), Clients: c.Clients,
+		Rate: c.Rate, LoadRate: c.LoadRate, LoadKeys: judgeKeys * target.Groups, Timeout: c.Timeout, Recovery: c.Recovery, Progress: out.Progress})
 	if err != nil {
 		return err
 	}
-	j, err := chaos.Judge(ctx, m.Cluster, chaos.Options{Target: target, Duration: c.Duration, Seed: freshSeed(c.Seed), Clients: c.Clients,
-		Rate: c.Rate, LoadRate: c.LoadRate, LoadKeys: judgeKeys * m.Groups, Timeout: c.Timeout, Recovery: c.Recovery, Progress: out.Progress})
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(j.Save(m.Dir), out.Result(j)); err != nil {
+	if err := errors.Join(j.Save(target.Dir), out.Result(j)); err != nil {
 		return err
 	}
 	return clientVerdicts[j.Result]

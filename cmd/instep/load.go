@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"instep/internal/engine/process/machine"
-	"instep/internal/ops/cluster"
 	"instep/internal/ops/live"
 	"instep/internal/ops/load"
 	"instep/internal/ops/workload"
@@ -55,14 +54,10 @@ func (c *loadCmd) Run(ctx context.Context, out *Output) error {
 		return errors.New("give --dir, --addr or --merge")
 	}
 	if c.Dir != "" {
-		f, err := cluster.Open(c.Dir)
-		if err != nil {
+		if takes, err := c.takesLoad(c.Dir); err != nil {
 			return err
-		}
-		if target, err := c.target(ctx, f, "GET key:key", "SET key:key value"); err != nil {
-			return err
-		} else if target != nil {
-			return c.offerDescribed(ctx, out, target)
+		} else if !takes {
+			return c.offerDescribed(ctx, out)
 		}
 	} else if c.Design != "" {
 		return errors.New("--design needs --dir")
@@ -121,12 +116,16 @@ func (c *loadCmd) offer(ctx context.Context, out *Output) (*load.Report, error) 
 	return report, err
 }
 
-// offerDescribed loads a design other than the store.
-func (c *loadCmd) offerDescribed(ctx context.Context, out *Output, target *live.Target) error {
+// offerDescribed loads a design that has no GET and SET.
+func (c *loadCmd) offerDescribed(ctx context.Context, out *Output) error {
 	if c.Preload || c.Hot != 0 || c.Machines != 1 || c.Batch != 0 || c.Increments != 0 || c.Burst != 0 || c.Detail {
-		return errors.New("--preload, --hot, --increments, --burst, --batch, --detail and --machines are only for a design with the store's GET and SET")
+		return errors.New("--preload, --hot, --increments, --burst, --batch, --detail and --machines are only for a design with GET and SET")
 	} else if c.Duration <= 0 || c.Timeout <= 0 || min(c.Connections, c.Pipeline, c.Keys) < 1 || !(c.Rate >= 0) || c.Warm < 0 {
 		return errors.New("the duration, the timeout, and the numbers of connections, requests in a pipeline and keys must be positive")
+	}
+	target, err := c.target(ctx, c.Dir)
+	if err != nil {
+		return err
 	}
 	shares := target.Groups * len(target.Description.Ports)
 	clients := workload.Options{Steady: true, Count: max(c.Connections/shares, 1), Pipeline: c.Pipeline, Timeout: c.Timeout, Writes: c.Writes, Keys: c.Keys}

@@ -97,6 +97,8 @@ type Resource struct {
 	Protocol string `toml:"protocol"`
 	// Port is what a port declares. No model depends on it.
 	declare.Port `json:"-"`
+	// Requests is TLA+ text for a set of requests, which the clients of tests send beside those that they make up.
+	Requests string `toml:"requests,omitempty" json:"-"`
 	// Replies names the output whose values answer an input's, in order.
 	Replies string `toml:"replies,omitempty"`
 	// Capacity is how many unread messages a reliable link holds from one node to another.

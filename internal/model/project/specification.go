@@ -10,10 +10,17 @@ type Specification struct {
 	Port string `toml:"port,omitempty"`
 	// Init is the first state.
 	Init string `toml:"init,omitempty"`
-	// Apply is an operator of a state and a request, which gives [state |-> ..., reply |-> ...].
+	// Apply is an operator of a state and a request, which gives [state |-> ..., reply |-> ...] or a set of those.
+	// One that has no reply allows any.
 	Apply string `toml:"apply,omitempty"`
 	// Key is an operator of a request. Requests with different keys do not affect each other.
 	Key string `toml:"key,omitempty"`
+	// BySlot says the same of commands whose keys are in different hash slots.
+	BySlot bool `toml:"by_slot,omitempty"`
+	// Whole is like Apply, for all of a group's requests together. It can give a reply that depends on several keys.
+	Whole string `toml:"whole,omitempty"`
+	// Ordered says whether the answered requests of a connection take effect as they were sent. Nil means so for commands.
+	Ordered *bool `toml:"ordered,omitempty"`
 	// Refused is an operator of a reply, which is TRUE if the request never takes effect.
 	Refused string `toml:"refused,omitempty"`
 	// Unknown is an operator of a reply, which is TRUE if the request may take effect at any later time, or never.

@@ -3,11 +3,9 @@
 //
 // Faults come in rounds. A round strikes one group: either all of its hosts, or
 // up to a minority of them with one fault each. A node counts as failed until it
-// is sure again, so the next round waits for that. Two kinds of client use
-// the store meanwhile. Recording clients use every command, and their history goes to
-// Porcupine. A load checks many more answers more loosely, and times the outages.
-//
-// Any other design is used by the clients of package workload.
+// is sure again, so the next round waits for that. Meanwhile the clients of package
+// workload use the design, and their history is held against its specification. If it
+// has GET and SET, a load checks many more answers more loosely, and times the outages.
 //
 // Judge runs the same clients on any cluster, and leaves the faults to someone else.
 package chaos
@@ -23,6 +21,7 @@ import (
 	"time"
 
 	"instep/internal/engine/process/machine"
+	"instep/internal/engine/sim"
 	"instep/internal/ops/cluster"
 	"instep/internal/ops/live"
 )
@@ -30,7 +29,7 @@ import (
 // Options describes a run.
 type Options struct {
 	Duration time.Duration
-	Faults   []string // names from Kinds; all of them if empty
+	Faults   []string // names from Kinds; if empty, those that the design's checks allow
 	Seed     uint64
 	Clients  int     // that record their history
 	Rate     float64 // of those clients together
@@ -40,7 +39,7 @@ type Options struct {
 	Timeout time.Duration
 	// Recovery is how long the cluster has to be well again after a round.
 	Recovery time.Duration
-	// Target describes the design, unless it is the store. There is then no load, and Faults defaults to those that its checks allow.
+	// Target is the cluster, and its design.
 	Target   *live.Target
 	Progress func(format string, args ...any)
 }
@@ -48,10 +47,8 @@ type Options struct {
 func (o Options) validate() error {
 	if o.Duration <= 0 || o.Clients < 1 || !(o.Rate > 0 && o.LoadRate > 0) {
 		return errors.New("the duration, the number of clients and both rates must be positive")
-	} else if o.Target != nil {
-		return o.Target.RequireInitialState()
 	}
-	return nil
+	return o.Target.RequireInitialState()
 }
 
 const (
@@ -75,8 +72,9 @@ type runner struct {
 }
 
 // Run breaks the cluster for a while and leaves it running. If ctx ends, it undoes the current faults and judges what it has.
-func Run(ctx context.Context, f *cluster.Folder, o Options) (report *Report, err error) {
-	r := &runner{Options: o, folder: f, rand: rand.New(rand.NewPCG(o.Seed, 0)), report: &Report{Seed: o.Seed}}
+func Run(ctx context.Context, o Options) (report *Report, err error) {
+	f := o.Target.Folder
+	r := &runner{Options: o, folder: f, rand: rand.New(rand.NewPCG(o.Seed, 0)), report: &Report{Result: pass, Seed: o.Seed}}
 	if err := r.choose(); err != nil {
 		return nil, err
 	}
@@ -103,18 +101,15 @@ func Run(ctx context.Context, f *cluster.Folder, o Options) (report *Report, err
 		}
 	}
 	w := observer{Options: o, report: r.report, patience: o.Recovery / 4}
-	if err := w.observe(ctx, f.Cluster, r.rounds); err != nil {
+	if err := w.observe(ctx, r.rounds); err != nil {
 		return nil, err
-	}
-	if w.unread != nil {
-		r.report.fail(w.unread)
 	}
 	return r.report, nil
 }
 
 // choose checks the options, and picks the kinds of fault that the cluster has promised to survive.
 func (r *runner) choose() (err error) {
-	if r.Target != nil && len(r.Faults) == 0 {
+	if len(r.Faults) == 0 {
 		r.Faults, err = claimed(r.Target)
 		if err != nil {
 			return err
@@ -128,7 +123,7 @@ func (r *runner) choose() (err error) {
 		}
 	}
 	for _, k := range kinds {
-		if (len(r.Faults) == 0 || slices.Contains(r.Faults, k.name)) && (k.whole || r.minority() > 0) {
+		if slices.Contains(r.Faults, k.name) && (k.whole || r.minority() > 0) {
 			r.kinds = append(r.kinds, k)
 		}
 	}
@@ -139,6 +134,18 @@ func (r *runner) choose() (err error) {
 		return fmt.Errorf("a group of %d does not survive the loss of a node; choose kill-group or reboot-group", r.folder.Replicas)
 	}
 	return r.validate()
+}
+
+// claimed gives the names of the faults that the design's checks allow.
+func claimed(t *live.Target) (names []string, err error) {
+	claims, err := t.Claims()
+	for _, k := range kinds {
+		// To cut links, every host is restarted.
+		if slices.Contains(claims.Faults, k.like) && (!k.links || slices.Contains(claims.Faults, sim.Stop)) {
+			names = append(names, k.name)
+		}
+	}
+	return names, err
 }
 
 func (r *runner) minority() int { return (r.folder.Replicas - 1) / 2 }

@@ -6,13 +6,16 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"instep/internal/checker/coverage"
 	"instep/internal/compile/build"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/ops/cluster"
+	"instep/internal/ops/live"
 	"instep/internal/selftest/porttest"
 	"instep/internal/selftest/storeplant"
 )
@@ -49,8 +52,8 @@ func store(t *testing.T, plan deploy.Plan, old, flaw string) *cluster.Folder {
 	return f
 }
 
-func options(t *testing.T, d time.Duration, faults ...string) Options {
-	return Options{Duration: d, Faults: faults, Seed: 1, Clients: 12, Rate: 1000, LoadRate: 2000, LoadKeys: 1000,
+func options(t *testing.T, f *cluster.Folder, d time.Duration, faults ...string) Options {
+	return Options{Target: must(live.Open(t.Context(), f, "")), Duration: d, Faults: faults, Seed: 1, Clients: 12, Rate: 1000, LoadRate: 2000, LoadKeys: 1000,
 		Timeout: 300 * time.Millisecond, Recovery: time.Minute, Progress: t.Logf}
 }
 
@@ -76,9 +79,17 @@ func TestTheStoreKeepsItsPromisesWithAThreadForClients(t *testing.T) {
 
 func keepsItsPromises(t *testing.T, plan deploy.Plan, faults ...string) {
 	f := store(t, plan, "", "")
-	r := must(Run(t.Context(), f, options(t, 14*time.Second, faults...)))
+	r := must(Run(t.Context(), options(t, f, 14*time.Second, faults...)))
 	if err := r.Save(f.Dir); err != nil || r.Result != "pass" || len(r.Rounds) == 0 || r.History.Answered == 0 || r.Load.ReadBack == 0 {
 		t.Fatal(r, err)
+	}
+	for _, c := range r.Commands {
+		if c.Answered == 0 {
+			t.Errorf("%s was never answered", c.Name)
+		}
+	}
+	if !slices.ContainsFunc(r.Branches, func(b coverage.Branch) bool { return b.Ran }) {
+		t.Errorf("no branch ran:\n%v", r)
 	}
 	if s := f.Status(t.Context()); s.Serving != s.Groups {
 		t.Errorf("the cluster was not left running:\n%v", s)
@@ -88,11 +99,11 @@ func keepsItsPromises(t *testing.T, plan deploy.Plan, faults ...string) {
 func TestAFlawInTheDesignFails(t *testing.T) {
 	t.Parallel()
 	f := store(t, deploy.Plan{}, `c.id \in DOMAIN replies`, `c.id \in DOMAIN replies /\ c.op = "get"`)
-	r := must(Run(t.Context(), f, options(t, 2*time.Second, "kill")))
+	r := must(Run(t.Context(), options(t, f, 2*time.Second, "kill")))
 	if r.Result != "fail" || r.History.Result != "fail" {
 		t.Fatal(r)
 	}
-	if _, err := Run(t.Context(), f, options(t, time.Second, "flood")); err == nil || !strings.Contains(err.Error(), `no fault "flood"`) {
+	if _, err := Run(t.Context(), options(t, f, time.Second, "flood")); err == nil || !strings.Contains(err.Error(), `no fault "flood"`) {
 		t.Error(err)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 	"instep/internal/ops/load"
 )
@@ -20,34 +19,24 @@ type Judgement struct{ *Report }
 
 // Judge uses a running cluster, wherever it is, until the duration or ctx ends. It breaks nothing and writes only keys
 // of its own. Clients is the number for each group, Recovery is how long the final read waits for one, and Faults is ignored.
-func Judge(ctx context.Context, c *deploy.Cluster, o Options) (*Judgement, error) {
+func Judge(ctx context.Context, o Options) (*Judgement, error) {
 	if err := o.validate(); err != nil {
 		return nil, err
-	} else if o.Target != nil && o.Target.Specification == nil {
+	} else if o.Target.Specification == nil {
 		return nil, errors.New("there is nothing to judge by: the design's instep.toml has no [specification]; see docs/testing.md")
 	}
-	w := observer{Options: o, report: &Report{Seed: o.Seed}, patience: o.Recovery, anyGroup: true}
-	err := w.observe(ctx, c, func(ctx context.Context) error {
+	w := observer{Options: o, report: &Report{Result: pass, Seed: o.Seed}, patience: o.Recovery, outside: true}
+	err := w.observe(ctx, func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, o.Duration)
 		defer cancel()
-		o.Progress("clients are using %d groups", c.Groups)
+		o.Progress("clients are using %d groups", o.Target.Groups)
 		for machine.Sleep(ctx, progressEvery) == nil {
-			line := fmt.Sprintf("%5.0f s", time.Since(w.report.Start).Seconds())
-			if w.recorder != nil {
-				line += fmt.Sprintf("  %d attempts", w.recorder.count())
-			}
-			o.Progress("%s", line)
+			o.Progress("%5.0f s", time.Since(w.report.Start).Seconds())
 		}
 		return nil
 	})
 	if err != nil {
 		return nil, err
-	}
-	if w.unread != nil {
-		w.report.Reasons = append(w.report.Reasons, w.unread.Error())
-		if w.report.Result == "pass" {
-			w.report.Result = "incomplete"
-		}
 	}
 	return &Judgement{w.report}, nil
 }

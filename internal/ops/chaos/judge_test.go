@@ -21,14 +21,16 @@ func judgeDuring(t *testing.T, f *cluster.Folder, recovery time.Duration, faults
 	c.Dir = t.TempDir()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	o := options(t, time.Hour)
+	o := options(t, f, time.Hour)
+	o.Target.Folder = new(*f)
+	o.Target.Cluster = &c
 	o.Clients, o.Recovery, o.Progress = 4, recovery, func(format string, args ...any) {
 		if t.Logf(format, args...); strings.Contains(format, "clients are using") {
 			faults()
 			cancel()
 		}
 	}
-	j := must(Judge(ctx, &c, o))
+	j := must(Judge(ctx, o))
 	if err := j.Save(c.Dir); err != nil {
 		t.Fatal(err)
 	}

@@ -4,16 +4,31 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"time"
 
-	"instep/internal/engine/process/deploy"
-	"instep/internal/ops/chaos/history"
+	"instep/internal/checker/coverage"
+	"instep/internal/ops/live"
 	"instep/internal/ops/load"
+	"instep/internal/ops/sequential"
+	"instep/internal/ops/workload"
+	"instep/internal/trace/verify"
 )
 
-// searchTime bounds Porcupine on one hash tag.
-const searchTime = time.Minute
+const (
+	// replyTimeout is longer than a node usually holds a request, so that its refusals are seen too.
+	replyTimeout = 1500 * time.Millisecond
+	// hastyTimeout is shorter than any election.
+	hastyTimeout = 100 * time.Millisecond
+	// settleTime is how long clients go on as they were after the last fault.
+	settleTime = time.Second
+	// bulk is the bytes that clients may at first spend on large values.
+	bulk = 16 << 20
+	// Without keys, the whole history of a group is one search. Each client of a node that fails leaves an
+	// unknown outcome in it, and the state may grow with each request.
+	keylessClients, keylessRequests = 3, 15_000
+)
 
 // observer uses a cluster while something breaks it, and judges what its clients saw.
 type observer struct {
@@ -21,89 +36,167 @@ type observer struct {
 	report *Report
 	// patience is how long the final read waits for a group.
 	patience time.Duration
-	// anyGroup is for faults that may strike any groups at once, beside other loads. Each group
-	// then has Clients of its own, and the load is even and has its own keys.
-	anyGroup bool
-
-	recorder *recorder
-	unread   error // set if the final read missed some keys
+	// outside is for faults that are someone else's. They may strike any groups at once, beside other loads.
+	// Each group then has Clients of its own, the load is even and has its own keys, and the recording is not read.
+	outside bool
 }
 
-// observe runs the clients until faults returns, reads every key, and puts the verdict in the report.
-// A violation that faults returns is part of the verdict.
-func (o *observer) observe(ctx context.Context, c *deploy.Cluster, faults func(context.Context) error) error {
-	if o.Target != nil {
-		return o.observeDescribed(ctx, faults)
+// clients follows the options, as far as the history can then be judged whole.
+func (o *observer) clients() workload.Options {
+	const fewestOfGroup, pipeline = 4, 4
+	t := o.Target
+	w := workload.Options{Count: o.Clients, Pipeline: 1, Timeout: replyTimeout, Bulk: bulk}
+	rate := o.Rate / float64(t.Groups)
+	if !o.outside {
+		w.Count = max(o.Clients/t.Groups, min(o.Clients, fewestOfGroup))
+	}
+	if o.Target.HasKeys() {
+		w.Pipeline = pipeline
+		w.Haste = hastyTimeout
+		rate /= (1 + pipeline) / 2.0
+	} else {
+		w.Sparing = true
+		w.Count = min(w.Count, keylessClients)
+		rate = min(rate, keylessRequests/(o.Duration+longestFault).Seconds())
+	}
+	w.Pause = time.Duration(float64(w.Count*len(t.Description.Ports)) / rate * float64(time.Second))
+	return w
+}
+
+// newLoad prepares a load to run beside the clients. It gives nil if the design cannot take one.
+func (o *observer) newLoad(ctx context.Context) (*load.Generator, error) {
+	c := o.Target.Cluster
+	if !o.Target.HasKeys() || !load.Fits(o.Target.Description.Ports[0].Declared.Commands) {
+		return nil, nil
 	}
 	options := load.Options{Keys: o.LoadKeys, Skew: 0.99, ValueSize: 100, Threads: 1 + int(o.LoadRate/200_000), Machines: 1, Timeout: o.Timeout}
-	count := o.Clients
-	if o.anyGroup {
+	if o.outside {
 		options.Skew = 0
 		options.Private = true
-		count = o.Clients * c.Groups
 	}
 	if err := options.AimAt(c); err != nil {
-		return err
+		return nil, err
 	}
 	generator, err := load.New(ctx, options)
-	if err != nil {
-		return err
-	} else if groups := len(generator.Topology.Groups); groups != c.Groups {
-		return fmt.Errorf("the cluster at these addresses has %d groups, and %s has %d", groups, deploy.FileName, c.Groups)
+	if err == nil && len(generator.Topology.Groups) != c.Groups {
+		return nil, fmt.Errorf("the cluster at these addresses has %d groups, and not %d", len(generator.Topology.Groups), c.Groups)
 	}
-	o.report.Start = time.Now()
-	o.recorder = newRecorder(generator, o.report.Start)
-	using, stop := context.WithCancel(context.WithoutCancel(ctx))
-	var clients sync.WaitGroup
-	var loadErr error
-	for id := range count {
-		client := o.recorder.newClient(o.Seed, id)
-		pick := client.roam
-		if o.anyGroup {
-			pick = func() int { return id / o.Clients }
-		}
-		clients.Go(func() { client.run(using, o.Rate/float64(count), pick) })
-	}
-	clients.Go(func() {
-		o.report.Load, loadErr = generator.Run(using, load.Shape{Rate: o.LoadRate, Writes: 0.21, Connections: max(2*c.Groups, 8), Pipeline: 256,
-			Batch: time.Millisecond, Duration: o.Duration + 24*time.Hour, Seed: o.Seed})
-	})
-	err = faults(ctx)
-	stop()
-	clients.Wait()
-	o.report.Seconds = time.Since(o.report.Start).Seconds()
-	if _, ours := errors.AsType[violation](err); loadErr != nil || err != nil && !ours {
-		return errors.Join(err, loadErr)
-	}
-	o.Progress("reading back, and checking %d attempts", o.recorder.count())
-	o.readBack()
-	if o.unread == nil {
-		loadErr = generator.ReadBack(context.WithoutCancel(ctx), o.report.Load)
-	}
-	o.report.Attempts = o.recorder.attempts
-	o.report.judge(history.Check(o.recorder.attempts, searchTime), errors.Join(err, o.recorder.malformed))
-	return loadErr
+	return generator, err
 }
 
-// readBack reads the keys of every tag, in all groups at once.
-func (o *observer) readBack() {
-	tags := make([][]*tag, len(o.recorder.topology.Groups))
-	for _, t := range o.recorder.all {
-		tags[t.group] = append(tags[t.group], t)
+// observe runs the clients until faults returns, and puts the verdict in the report.
+// A violation that faults returns is part of the verdict.
+func (o *observer) observe(ctx context.Context, faults func(context.Context) error) error {
+	r := o.report
+	generator, err := o.newLoad(ctx)
+	if err != nil {
+		return err
 	}
-	missed := make([]int, len(tags))
-	var readers sync.WaitGroup
-	for group := range tags {
-		readers.Go(func() { missed[group] = o.recorder.newClient(o.Seed, 0).readBack(tags[group], o.patience) })
+	r.Start = time.Now()
+	ending := context.WithoutCancel(ctx)
+	using, stop := context.WithCancel(ending)
+	var seen *live.Report
+	var clients sync.WaitGroup
+	var clientsErr, loadErr error
+	clients.Go(func() {
+		seen, clientsErr = o.Target.Use(using, live.Options{Options: o.clients(), Seed: o.Seed, Patience: o.patience})
+	})
+	if generator != nil {
+		shape := load.Shape{Rate: o.LoadRate, Writes: 0.21, Connections: max(2*o.Target.Groups, 8), Pipeline: 256,
+			Batch: time.Millisecond, Duration: o.Duration + 24*time.Hour, Seed: o.Seed}
+		clients.Go(func() { r.Load, loadErr = generator.Run(using, shape) })
 	}
-	readers.Wait()
-	var silent []int
-	for group, n := range missed {
-		if n > 0 {
-			silent = append(silent, group)
+	broken := faults(ctx)
+	if !o.outside {
+		time.Sleep(settleTime)
+	}
+	stop()
+	r.Seconds = time.Since(r.Start).Seconds()
+	clients.Wait()
+	if _, ours := errors.AsType[violation](broken); clientsErr != nil || loadErr != nil || broken != nil && !ours {
+		return errors.Join(broken, clientsErr, loadErr)
+	} else if broken != nil {
+		r.fail(broken)
+	}
+	if generator != nil && seen.Unread == nil {
+		loadErr = generator.ReadBack(ending, r.Load)
+	}
+	o.judgeService(seen)
+	return errors.Join(loadErr, o.judgeHistory(ending, seen.Attempts))
+}
+
+// judgeService reports what is wrong whatever the specification says.
+func (o *observer) judgeService(seen *live.Report) {
+	r := o.report
+	r.loaded = r.Load != nil
+	if !r.loaded {
+		r.Load = seen.Report
+	} else if r.Load.Wrong > 0 || r.Load.Errors > 0 {
+		r.fail(fmt.Errorf("the load got %d wrong answers and %d errors", r.Load.Wrong, r.Load.Errors))
+	}
+	if seen.Broken != nil {
+		r.fail(seen.Broken)
+	}
+	if unread := fmt.Errorf("the keys of groups %v could not be read back", seen.Unread); seen.Unread != nil && o.outside {
+		r.leaveOpen(unread.Error())
+	} else if seen.Unread != nil {
+		r.fail(unread)
+	}
+	if seen.Unanswered > 0 {
+		r.leaveOpen(fmt.Sprintf("%d groups answered no request", seen.Unanswered))
+	}
+	r.tabulate()
+}
+
+// judgeHistory holds the attempts against the design's specification, and says what they reached.
+func (o *observer) judgeHistory(ctx context.Context, attempts []workload.Attempt) (err error) {
+	r := o.report
+	t := o.Target
+	o.Progress("checking %d attempts", len(attempts))
+	var verdict sequential.Verdict
+	if t.Specification != nil {
+		verdict, err = t.Specification.Judge(sequential.History{Attempts: attempts, Replicas: t.Replicas}, runtime.GOMAXPROCS(0))
+		if err != nil {
+			return err
 		}
 	}
-	if silent != nil {
-		o.unread = fmt.Errorf("the keys of groups %v could not be read back", silent)
+	r.Reach = t.NewReach()
+	r.record(attempts, verdict)
+	var entered *coverage.Tally
+	if !o.outside && r.Result != fail {
+		entered, err = o.replay(ctx)
+		if err != nil {
+			return err
+		}
 	}
+	lacks, err := t.Conclude(r.Reach, entered)
+	for _, reason := range lacks {
+		r.leaveOpen(reason)
+	}
+	return err
+}
+
+// replay finds the branches that the cluster's recording takes, for as long as a recovery may last.
+// It gives nil if the recording does not fit the design.
+func (o *observer) replay(ctx context.Context) (*coverage.Tally, error) {
+	t := o.Target
+	o.Progress("reading the recording for its branches")
+	design, err := verify.Open(t.Project.Module, t.Replicas)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, o.Recovery)
+	defer cancel()
+	entered := new(coverage.Tally)
+	result, err := verify.Run(ctx, design, verify.OfCluster(t.Cluster), verify.Options{Foreign: true, SkipMacros: true, Entered: entered.Enter})
+	switch {
+	case ctx.Err() != nil:
+	case err != nil:
+		o.report.leaveOpen("the recording could not be read for its branches: " + err.Error())
+		return nil, nil
+	case result.FirstBad != nil:
+		o.report.fail(fmt.Errorf("the recording does not fit the design: %v", result.FirstBad))
+		return nil, nil
+	}
+	return entered, nil
 }

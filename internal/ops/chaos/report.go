@@ -2,12 +2,10 @@ package chaos
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,32 +13,52 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"instep/internal/ops/chaos/history"
 	"instep/internal/ops/load"
+	"instep/internal/ops/sequential"
+	"instep/internal/ops/subject"
 	"instep/internal/ops/workload"
+)
+
+// The results.
+const (
+	pass       = "pass"
+	fail       = "fail"
+	incomplete = "incomplete"
 )
 
 // Report is what a run did, and its verdict.
 type Report struct {
-	// Result is "pass", "fail", or "incomplete" if some of the history could not be judged.
-	Result   string          `json:"result"`
-	Reasons  []string        `json:"reasons,omitempty"`
-	Seed     uint64          `json:"seed"`
-	Start    time.Time       `json:"start"`
-	Seconds  float64         `json:"seconds"`
-	Rounds   []*Round        `json:"rounds"`
-	Failover []Failover      `json:"failover"`
-	History  history.Verdict `json:"history"`
-	Load     *load.Report    `json:"load"`
+	// Result is "pass", "fail", or "incomplete" if something was not judged, or not tried.
+	Result   string       `json:"result"`
+	Reasons  []string     `json:"reasons,omitempty"`
+	Seed     uint64       `json:"seed"`
+	Start    time.Time    `json:"start"`
+	Seconds  float64      `json:"seconds"`
+	Rounds   []*Round     `json:"rounds"`
+	Failover []Failover   `json:"failover"`
+	History  History      `json:"history"`
+	Load     *load.Report `json:"load"`
 	// Lost is the hosts that lost a disk or a witness. A gap in any other's is a failure.
 	Lost []int `json:"lost_hosts"`
 	// Folder is where Save put the history.
 	Folder string `json:"folder,omitempty"`
-	// Attempts is the store's history, and Requests that of any other design.
-	Attempts []history.Attempt  `json:"-"`
-	Requests []workload.Attempt `json:"-"`
-	// Unjudged says that the design has no specification, so any reply was taken as right.
-	Unjudged bool `json:"history_not_judged,omitempty"`
+	// NotJudged says that the design has no specification, so any reply was taken as right.
+	NotJudged bool `json:"history_not_judged,omitempty"`
+	*subject.Reach
+
+	attempts []workload.Attempt
+	bad      []workload.Attempt // those on a key whose history is not linearizable
+	loaded   bool               // Load is that of a load, and not of the clients
+}
+
+// History is the verdict on the clients' attempts, and their outcomes.
+type History struct {
+	Result   string `json:"result"`
+	Attempts int    `json:"attempts"`
+	Answered int    `json:"answered"`
+	Refused  int    `json:"refused"`
+	Unknown  int    `json:"unknown"`
+	Reason   string `json:"reason,omitempty"`
 }
 
 // Round is some faults that overlap.
@@ -99,22 +117,40 @@ func (r *Round) sort() string {
 }
 
 func (r *Report) fail(err error) {
-	r.Result = "fail"
+	r.Result = fail
 	r.Reasons = append(r.Reasons, err.Error())
 }
 
-func (r *Report) judge(v history.Verdict, broken error) {
-	r.Result = v.Result
-	r.History = v
+// leaveOpen makes a pass incomplete.
+func (r *Report) leaveOpen(reason string) {
+	if r.Result != fail {
+		r.Result = incomplete
+		r.Reasons = append(r.Reasons, reason)
+	}
+}
+
+// record adds the clients' attempts, and the verdict on them.
+func (r *Report) record(attempts []workload.Attempt, v sequential.Verdict) {
+	r.attempts = attempts
+	r.bad = v.Bad
+	r.Add(attempts, v)
+	r.NotJudged = r.Specification == ""
+	h := &r.History
+	*h = History{Result: pass, Attempts: len(attempts), Reason: v.Reason}
+	for _, a := range attempts {
+		*[]*int{workload.Answered: &h.Answered, workload.Refused: &h.Refused, workload.Unknown: &h.Unknown}[a.Outcome]++
+	}
 	if v.Reason != "" {
-		r.Reasons = append(r.Reasons, v.Reason)
+		h.Result = fail
+		r.Result = fail
+		r.Reasons = slices.Insert(r.Reasons, 0, v.Reason)
+	} else if v.Unjudged > 0 {
+		h.Result = incomplete
 	}
-	if r.Requests == nil && (r.Load.Wrong > 0 || r.Load.Errors > 0) {
-		r.fail(fmt.Errorf("the load got %d wrong answers and %d errors", r.Load.Wrong, r.Load.Errors))
-	}
-	if broken != nil {
-		r.fail(broken)
-	}
+}
+
+// tabulate sums up the outages of the rounds, and the hosts that they took something from.
+func (r *Report) tabulate() {
 	for _, outage := range r.Load.Outages {
 		end := outage.From.Add(time.Duration(outage.Ms * float64(time.Millisecond)))
 		if next, _ := slices.BinarySearchFunc(r.Rounds, end, func(round *Round, t time.Time) int { return round.At.Compare(t) }); next > 0 {
@@ -146,7 +182,7 @@ func (r *Report) judge(v history.Verdict, broken error) {
 	slices.SortFunc(r.Failover, func(a, b Failover) int { return strings.Compare(a.Sort, b.Sort) })
 }
 
-// Save writes the report and the history into a new folder under dir, and a page about the first tag that did not pass.
+// Save writes the report and the history into a new folder under dir, and the attempts on a key that failed.
 func (r *Report) Save(dir string) error {
 	r.Folder = filepath.Join(dir, "chaos", fmt.Sprintf("%s-%d", r.Start.UTC().Format("20060102-150405"), r.Seed))
 	if err := os.MkdirAll(r.Folder, 0o700); err != nil {
@@ -157,38 +193,34 @@ func (r *Report) Save(dir string) error {
 		return err
 	}
 	out := bufio.NewWriter(f)
-	err = errors.Join(writeLines(out, r.Attempts), writeLines(out, r.Requests))
+	lines := json.NewEncoder(out)
+	for i := 0; i < len(r.attempts) && err == nil; i++ {
+		err = lines.Encode(&r.attempts[i])
+	}
 	text, bad := json.Marshal(r)
 	err = errors.Join(err, bad, out.Flush(), f.Close(), os.WriteFile(filepath.Join(r.Folder, "report.json"), text, 0o600))
-	// Attempts under one id that were answered differently have no page; the reason names them.
-	if page := new(bytes.Buffer); r.History.Bad != nil && history.Visualize(r.History.Bad, searchTime, page) == nil {
-		err = errors.Join(err, os.WriteFile(filepath.Join(r.Folder, "tag.html"), page.Bytes(), 0o600))
+	if r.bad == nil {
+		return err
 	}
-	return err
-}
-
-func writeLines[T history.Attempt | workload.Attempt](out io.Writer, attempts []T) error {
-	lines := json.NewEncoder(out)
-	for i := range attempts {
-		if err := lines.Encode(&attempts[i]); err != nil {
-			return err
-		}
+	var story []byte
+	for _, a := range r.bad {
+		story = fmt.Appendf(story, "%10.4fs  %v\n", a.Call.Seconds(), a)
 	}
-	return nil
+	return errors.Join(err, os.WriteFile(filepath.Join(r.Folder, "key.txt"), story, 0o600))
 }
 
 // findings is what the clients saw, in lines.
 func (r *Report) findings() string {
 	var b strings.Builder
-	for _, reason := range slices.Concat(r.Reasons, r.Load.Examples) {
+	reasons := r.Reasons
+	if r.loaded {
+		reasons = slices.Concat(reasons, r.Load.Examples)
+	}
+	for _, reason := range reasons {
 		fmt.Fprintf(&b, "  %s\n", reason)
 	}
-	h := r.History
-	if r.Unjudged {
-		h.Result = "not judged, since instep.toml has no [specification]"
-	}
-	fmt.Fprintf(&b, "history: %s; %d commands answered, %d refused, %d of unknown outcome\n", h.Result, h.Answered, h.Refused, h.Unknown)
-	if r.Requests == nil {
+	fmt.Fprintf(&b, "%v\nunanswered: %d refused, %d of unknown outcome\n", r.Reach, r.History.Refused, r.History.Unknown)
+	if r.loaded {
 		fmt.Fprintf(&b, "load: %d answers checked, %d keys read back, %d wrong\n", r.Load.Ops, r.Load.ReadBack, r.Load.Wrong)
 	}
 	return b.String()

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"instep/internal/ops/load"
 	"instep/internal/ops/subject"
 	"instep/internal/ops/workload"
+	"instep/runtime/declare"
 )
 
 const (
@@ -39,6 +41,9 @@ type Target struct {
 func Open(ctx context.Context, f *cluster.Folder, path string) (*Target, error) {
 	if path == "" {
 		path = f.DesignDir()
+		if _, err := os.Stat(path); err != nil {
+			return nil, fmt.Errorf("%s has no copy of the cluster's design; name the design with --design", f.Dir)
+		}
 	}
 	p, err := project.Open(path)
 	if err != nil {
@@ -61,9 +66,16 @@ func Open(ctx context.Context, f *cluster.Folder, path string) (*Target, error) 
 	return &Target{f, s}, nil
 }
 
-// RequireInitialState refuses to judge a cluster whose state an earlier run has changed, unless each run has names of its own.
+// RequireInitialState refuses to judge a cluster whose state an earlier run has changed, unless that is of no account:
+// each run has names of its own, and no reply that is judged depends on other names.
 func (t *Target) RequireInitialState() error {
-	if _, err := os.Stat(filepath.Join(t.Dir, usedFile)); err == nil && t.Specification != nil && !t.Description.HasNames() {
+	if _, err := os.Stat(filepath.Join(t.Dir, usedFile)); err != nil || t.Specification == nil {
+		return nil
+	}
+	seesAll := slices.ContainsFunc(t.Description.Ports, func(p workload.Port) bool {
+		return slices.ContainsFunc(p.Declared.Commands, func(c declare.Command) bool { return c.Groups != "" })
+	})
+	if !t.Description.HasNames() || seesAll && !t.Specification.HasKeys() {
 		return errors.New("an earlier run has changed this cluster's state, and the specification begins with the initial one; start a new cluster")
 	}
 	return nil
@@ -75,8 +87,8 @@ type Options struct {
 	Seed uint64
 	// Warm is the time before the measurement begins.
 	Warm time.Duration
-	// Keep keeps every attempt.
-	Keep bool
+	// Patience, if not 0, makes a run whose history is kept. It ends with workload's Finish, which may stall for so long.
+	Patience time.Duration
 }
 
 // Use runs clients until ctx ends, and waits for their last replies.
@@ -123,6 +135,9 @@ func (t *Target) Use(ctx context.Context, o Options) (*Report, error) {
 		turn()
 	}
 	m.end = net.Now()
+	if o.Patience > 0 {
+		m.report.Unread = finish(clients, o.Patience, turn)
+	}
 	for clients.Stop(); !clients.Idle(); {
 		turn()
 	}
@@ -131,8 +146,23 @@ func (t *Target) Use(ctx context.Context, o Options) (*Report, error) {
 	return m.finish(errors.Join(clients.Err, t.Status(context.WithoutCancel(ctx)).FailedStep()))
 }
 
-// watchLeaders keeps asking who leads each group, until ctx ends.
+// finish takes turns until the clients have finished or stalled. It gives the groups whose keys they could not read back.
+func finish(clients *workload.Clients, patience time.Duration, turn func()) (unread []int) {
+	clients.Finish()
+	for reached, since := 0, time.Now(); time.Since(since) < patience && !clients.Finished(); turn() {
+		if progress := clients.Progress(); progress > reached {
+			reached = progress
+			since = time.Now()
+		}
+	}
+	return clients.Unread()
+}
+
+// watchLeaders keeps asking who leads each group, until ctx ends. Clients of commands are redirected instead.
 func (t *Target) watchLeaders(ctx context.Context) func(group int) int {
+	if !slices.ContainsFunc(t.Description.Ports, func(p workload.Port) bool { return !p.TakesCommands() }) {
+		return func(int) int { return -1 }
+	}
 	leaders := make([]atomic.Int32, t.Groups)
 	ask := func() {
 		status := t.Status(ctx)
@@ -159,4 +189,8 @@ func (t *Target) watchLeaders(ctx context.Context) func(group int) int {
 type Report struct {
 	*load.Report
 	Attempts []workload.Attempt `json:"-"` // if they were kept
+	// Unread lists the groups whose keys could not be read back.
+	Unread []int `json:"-"`
+	// Broken is a failed step or a malformed reply.
+	Broken error `json:"-"`
 }

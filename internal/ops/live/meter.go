@@ -25,7 +25,7 @@ type meter struct {
 }
 
 func (t *Target) newMeter(o Options, now time.Duration) (m *meter, err error) {
-	m = &meter{Target: t, keep: o.Keep, begin: now + o.Warm, answered: make([]time.Duration, t.Groups)}
+	m = &meter{Target: t, keep: o.Patience > 0, begin: now + o.Warm, answered: make([]time.Duration, t.Groups)}
 	m.report.Report = &load.Report{Version: load.ReportVersion, Seed: o.Seed, Start: time.Now().Add(o.Warm),
 		Connections: o.Count * t.Groups * len(t.Description.Ports), GapsMs: make([]float64, t.Groups)}
 	m.stalled = slices.Repeat([]time.Duration{-1}, t.Groups)
@@ -92,6 +92,7 @@ func (m *meter) finish(wrong error) (*Report, error) {
 		}
 	}
 	if wrong != nil {
+		r.Broken = wrong
 		r.Wrong++
 		r.Examples = append(r.Examples, wrong.Error())
 	}

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"math"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,7 @@ import (
 	goredis "github.com/redis/go-redis/v9"
 
 	"instep/internal/engine/process/deploy"
+	"instep/runtime/declare"
 )
 
 // Options describes the cluster and the data. All machines of one load must be given the same, but for Machine.
@@ -292,3 +294,11 @@ func cut(conns []int, i, n int) []int {
 
 // DefaultThreads leaves half of the cores to servers on the same machine.
 func DefaultThreads() int { return max(runtime.GOMAXPROCS(0)/2, 1) }
+
+// Fits reports whether a port with these commands can take a load: it has Redis's GET and SET.
+func Fits(commands []declare.Command) bool {
+	has := func(syntax string) bool {
+		return slices.ContainsFunc(commands, func(c declare.Command) bool { return c.Syntax == syntax })
+	}
+	return has("GET key:key") && has("SET key:key value")
+}

@@ -2,236 +2,243 @@ package sequential
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
-	"sort"
 	"strings"
-	"time"
 
-	"github.com/anishathalye/porcupine"
+	"golang.org/x/sync/errgroup"
 
-	"instep/internal/engine/process/deploy"
+	"instep/internal/front/ir"
 	"instep/internal/front/value"
 	"instep/internal/ops/workload"
 )
 
-const (
-	// A search may apply the specification spareSteps times, and stepsEach more for each operation.
-	// That is a count and not a time, so that a history always gets the same verdict.
-	spareSteps, stepsEach = 100_000, 50
-	// maxOperations bounds the history of one key, since a search takes memory by the square of its length.
-	maxOperations = 30_000
-	// forever is after the end of every history.
-	forever = time.Duration(math.MaxInt64 - 2)
-)
+// A search may take some spare steps, and stepsEach more for each operation. Those are counts and not times, so that a
+// history always gets the same verdict. The search under `whole` only adds to the others, and need not reach the end.
+const spareSteps, spareForWhole, stepsEach = 2_000_000, 30_000, 50
 
 // Verdict is the judgement of a history.
 type Verdict struct {
-	// Answered counts the port's requests that got a result, and Judged those that an order was sought for.
-	// The others came after too many requests on their key, or too many unknown outcomes.
-	Answered, Judged int
+	// Judged counts, by command, the replies that an order explains, and Changed those of them whose requests changed the state.
+	Judged, Changed map[string]int
+	// Free counts the replies in place of which the specification allows any.
+	Free int
+	// Unjudged counts those that a search did not reach.
+	Unjudged int
 	// Reason is empty if the history is linearizable as far as it was judged.
 	Reason string
 	// Bad has the attempts on one key. The last is the first whose reply no order explains.
 	Bad []workload.Attempt
 }
 
-// Capacity is how many requests to one group can be judged, or 0 if keys leave that without a limit.
-func (s *Specification) Capacity() int {
-	if s.key != nil {
-		return 0
-	}
-	return maxOperations
+// History is what the clients of a cluster sent and got.
+type History struct {
+	Attempts []workload.Attempt
+	// Replicas is the number of nodes in a group.
+	Replicas int
+	// Complete says that nobody else has ever used the cluster, so that `whole` applies.
+	Complete bool
 }
 
-// operation is an attempt that may have taken effect.
-type operation struct {
-	*workload.Attempt
-	request value.Value
-}
+// HasKeys reports whether parts of a history are judged by themselves, so that it may have any length.
+func (s *Specification) HasKeys() bool { return s.key != nil || s.bySlot }
 
-// Judge searches for an order of the attempts on each key of each group. It corrects the
-// outcomes of those whose replies the specification takes for no result.
-func (s *Specification) Judge(attempts []workload.Attempt, cluster *deploy.Cluster) (Verdict, error) {
+// Judge searches for an order of the attempts on each key of each group, with this many workers.
+// It corrects the outcomes of those whose replies the specification takes for no result.
+func (s *Specification) Judge(h History, workers int) (Verdict, error) {
 	t, err := s.newTranslator()
 	if err != nil {
 		return Verdict{}, err
 	}
-	byKey, err := t.partition(attempts, cluster)
+	groups, err := t.operations(h)
 	if err != nil {
 		return Verdict{}, err
 	}
-	var v Verdict
-	for _, key := range slices.Sorted(maps.Keys(byKey)) {
-		ops := byKey[key]
-		slices.SortStableFunc(ops, func(a, b operation) int { return cmp.Compare(a.Return, b.Return) })
-		until, legal := t.judgeMost(ops)
-		v.Answered += countAnswered(ops, forever)
-		v.Judged += countAnswered(ops, until)
-		if legal {
-			continue
+	v := Verdict{Judged: map[string]int{}, Changed: map[string]int{}}
+	for _, group := range slices.Sorted(maps.Keys(groups)) {
+		ops := groups[group]
+		parts, err := t.partition(ops)
+		if err != nil {
+			return v, err
 		}
-		reason, bad := t.explain(ops, until)
-		if v.Bad == nil || bad[len(bad)-1].Return < v.Bad[len(v.Bad)-1].Return {
-			v.Reason = reason
-			v.Bad = bad
+		failures, err := s.judgeParts(parts, workers)
+		if err != nil {
+			return v, err
 		}
+		if s.whole != nil && h.Complete {
+			failures = append(failures, t.judge(ops, s.whole, spareForWhole))
+		}
+		for _, f := range failures {
+			if f.bad != nil && (v.Bad == nil || f.bad[len(f.bad)-1].Return < v.Bad[len(v.Bad)-1].Return) {
+				v.Reason = f.reason
+				v.Bad = f.bad
+			}
+		}
+		v.count(ops, s.HasKeys())
 	}
 	return v, nil
 }
 
-func countAnswered(ops []operation, until time.Duration) (n int) {
+func (v *Verdict) count(ops []*operation, byKey bool) {
 	for _, op := range ops {
-		if op.Outcome == workload.Answered && op.Return <= until {
-			n++
+		switch {
+		case op.Outcome != workload.Answered:
+		case op.compared:
+			v.Judged[op.Command]++
+			if op.changed {
+				v.Changed[op.Command]++
+			}
+		case op.explained || byKey && op.keyless:
+			v.Free++
+		default:
+			v.Unjudged++
 		}
 	}
-	return n
 }
 
-func (t *translator) partition(attempts []workload.Attempt, cluster *deploy.Cluster) (_ map[string][]operation, err error) {
-	byKey := map[string][]operation{}
-	for i := range attempts {
-		a := &attempts[i]
+// operations gives, by group, the attempts that may have taken effect or that show the state.
+func (t *translator) operations(h History) (groups map[int][]*operation, err error) {
+	groups = map[int][]*operation{}
+	for i := range h.Attempts {
+		a := &h.Attempts[i]
 		if a.Port != t.nth {
 			continue
 		}
 		a.Outcome, err = t.outcome(a)
 		if err != nil {
 			return nil, err
-		}
-		request, group := t.request(a, cluster)
-		if a.Outcome == workload.Refused || a.Outcome == workload.Unknown && a.Reads || request.IsNone() {
+		} else if a.Outcome == workload.Refused || a.Outcome == workload.Unknown && a.Reads {
 			continue
 		}
-		key := value.EmptySeq
-		if t.key != nil {
-			key, err = t.call(t.key, request, value.None)
+		if op := t.operation(a); op != nil {
+			groups[a.Node/h.Replicas] = append(groups[a.Node/h.Replicas], op)
+		}
+	}
+	return groups, nil
+}
+
+// partition sorts a group's operations by key. A write that has no key belongs to them all, and its reply to none.
+func (t *translator) partition(ops []*operation) (parts [][]*operation, err error) {
+	if !t.HasKeys() {
+		return [][]*operation{ops}, nil
+	}
+	places := map[string]int{}
+	var common []*operation
+	for _, op := range ops {
+		key := value.Int(int64(op.slot))
+		if op.keyless {
+			if !op.Reads {
+				common = append(common, op)
+			}
+			continue
+		} else if t.key != nil {
+			key, err = t.call(t.key, op.request, value.None)
 			if err != nil {
 				return nil, err
 			}
 		}
-		name := fmt.Sprint(group, key)
-		byKey[name] = append(byKey[name], operation{a, request})
+		place, known := places[key.String()]
+		if !known {
+			place = len(parts)
+			places[key.String()] = place
+			parts = append(parts, nil)
+		}
+		parts[place] = append(parts[place], op)
 	}
-	return byKey, nil
-}
-
-// judgeMost judges the history or, if that takes too long, a beginning of it with fewer unknown outcomes.
-func (t *translator) judgeMost(ops []operation) (until time.Duration, legal bool) {
-	until = forever
-	if len(ops) > maxOperations {
-		until = ops[maxOperations].Return
-	}
-	var doubts []time.Duration
-	for _, op := range ops {
-		if op.Outcome == workload.Unknown && op.Call <= until {
-			doubts = append(doubts, op.Call)
+	for i := range parts {
+		for _, op := range common {
+			parts[i] = append(parts[i], new(*op))
 		}
 	}
-	slices.Sort(doubts)
-	for {
-		if s := t.search(ops, until); s.steps > 0 {
-			return until, s.legal
-		} else if len(doubts) == 0 {
-			return 0, true
+	return parts, nil
+}
+
+// failure says why a history is not linearizable. It is empty for one that may be.
+type failure struct {
+	reason string
+	bad    []workload.Attempt
+}
+
+func (s *Specification) judgeParts(parts [][]*operation, workers int) ([]failure, error) {
+	failures := make([]failure, len(parts))
+	var all errgroup.Group
+	for first := range min(workers, len(parts)) {
+		all.Go(func() error {
+			t, err := s.newTranslator()
+			for i := first; i < len(parts) && err == nil; i += workers {
+				failures[i] = t.judge(parts[i], s.apply, spareSteps)
+			}
+			return err
+		})
+	}
+	return failures, all.Wait()
+}
+
+// judge searches for an order of some operations under `apply` or `whole`.
+func (t *translator) judge(ops []*operation, operator *ir.Expr, spare int) failure {
+	const mostWanted = 4
+	wanted := map[*operation][]string{} // what the specification gave in place of a reply
+	follow := func(state value.Value, op *operation) ([]effect, bool) {
+		return t.effects(operator, state, op, func(reply string) {
+			if len(wanted[op]) < mostWanted && !slices.Contains(wanted[op], reply) {
+				wanted[op] = append(wanted[op], reply)
+			}
+		})
+	}
+	steps := spare + stepsEach*len(ops)
+	last := newSearch(ops, t.ordered, steps, follow).run(t.init)
+	if last == nil {
+		return failure{}
+	}
+	f := failure{reason: fmt.Sprintf("the history is not linearizable: no order of the requests explains this reply\n    %v", last.Attempt)}
+	if wanted[last] != nil {
+		f.reason += fmt.Sprintf("\n    %s gives %s", t.Name, strings.Join(wanted[last], ", or "))
+	}
+	if t.ordered {
+		loose := newSearch(ops, false, steps, follow)
+		if loose.run(t.init); loose.best.at == len(loose.replies) {
+			f.reason += "\n    An order exists only if the requests of a pipeline may overtake each other. " +
+				"To allow that, put `ordered = false` under [specification]."
 		}
-		half := min(len(doubts)/2, 16)
-		until = doubts[half] - 1
-		doubts = doubts[:half]
 	}
-}
-
-// search is one search for an order.
-type search struct {
-	*translator
-	legal bool
-	steps int // that are left; if none, legal means nothing
-	// wanted has, for each attempt, what the specification gave in place of its reply.
-	wanted map[*workload.Attempt][]string
-}
-
-// search judges the history as it was at a time. Attempts that were then under way are of unknown outcome.
-func (t *translator) search(ops []operation, until time.Duration) *search {
-	s := &search{translator: t, steps: spareSteps + stepsEach*len(ops), wanted: map[*workload.Attempt][]string{}}
-	// An operation that never takes effect goes after this one, which ends the history.
-	history := []porcupine.Operation{{Input: operation{}, Output: false, Call: int64(forever), Return: int64(forever)}}
-	for _, op := range ops {
-		if op.Call > until {
-			continue
-		}
-		answered := op.Outcome == workload.Answered && op.Return <= until
-		end := forever + 1
-		if answered {
-			end = op.Return
-		}
-		history = append(history, porcupine.Operation{Input: op, Output: answered, Call: int64(op.Call), Return: int64(end)})
-	}
-	s.legal = porcupine.CheckOperations(porcupine.Model{
-		Init: func() any { return t.init },
-		Step: func(state, op, answered any) (bool, any) {
-			return s.step(state.(value.Value), op.(operation), answered.(bool))
-		},
-		Equal: func(a, b any) bool {
-			return a.(value.Value).IsNone() == b.(value.Value).IsNone() && value.Equal(a.(value.Value), b.(value.Value))
-		},
-	}, history)
-	return s
-}
-
-// step applies an operation to a state, which is None after the end of the history.
-func (s *search) step(state value.Value, op operation, answered bool) (legal bool, next value.Value) {
-	if op.Attempt == nil || state.IsNone() {
-		return true, value.None
-	} else if s.steps == 0 {
-		return false, state
-	}
-	s.steps--
-	result, err := s.call(s.apply, state, op.request)
-	if err == nil && (result.Field("state").IsNone() || result.Field("reply").IsNone()) {
-		err = errors.New("it gives " + result.Brief(200) + ", and not [state |-> ..., reply |-> ...]")
-	}
-	if err != nil {
-		s.want(op, "no value ("+err.Error()+")")
-		return false, state
-	}
-	next = result.Field("state")
-	if !answered {
-		return !value.Equal(next, state), next // one that changes nothing may as well never take effect
-	}
-	shown := s.shown(op.Attempt, result.Field("reply"))
-	if shown != op.Reply {
-		s.want(op, shown)
-	}
-	return shown == op.Reply, next
-}
-
-func (s *search) want(op operation, reply string) {
-	const most = 4
-	if wanted := s.wanted[op.Attempt]; len(wanted) < most && !slices.Contains(wanted, reply) {
-		s.wanted[op.Attempt] = append(wanted, reply)
-	}
-}
-
-// explain finds the first reply at which a history, which is illegal at a time, becomes so.
-func (t *translator) explain(ops []operation, until time.Duration) (reason string, bad []workload.Attempt) {
-	answered := slices.DeleteFunc(slices.Clone(ops), func(op operation) bool { return op.Outcome != workload.Answered || op.Return > until })
-	last := answered[sort.Search(len(answered)-1, func(i int) bool {
-		s := t.search(ops, answered[i].Return)
-		return !s.legal && s.steps > 0
-	})]
 	for _, op := range ops {
 		if op.Call <= last.Return && op != last {
-			bad = append(bad, *op.Attempt)
+			f.bad = append(f.bad, *op.Attempt)
 		}
 	}
-	slices.SortStableFunc(bad, func(a, b workload.Attempt) int { return cmp.Compare(a.Call, b.Call) })
-	reason = fmt.Sprintf("the history is not linearizable: no order of the requests explains this reply\n    %v", last.Attempt)
-	if wanted := t.search(ops, last.Return).wanted[last.Attempt]; wanted != nil {
-		reason += fmt.Sprintf("\n    %s gives %s", t.Name, strings.Join(wanted, ", or "))
+	slices.SortStableFunc(f.bad, func(a, b workload.Attempt) int { return cmp.Compare(a.Call, b.Call) })
+	f.bad = append(f.bad, *last.Attempt)
+	return f
+}
+
+// effects applies an operator. It tells unfit of each reply that the operator gives and the client did not get.
+func (t *translator) effects(operator *ir.Expr, state value.Value, op *operation, unfit func(string)) (effects []effect, sole bool) {
+	result, err := t.call(operator, state, op.request)
+	if err != nil {
+		unfit("no value (" + err.Error() + ")")
+		return nil, false
 	}
-	return reason, append(bad, *last.Attempt)
+	outcomes := []value.Value{result}
+	sole = result.Kind() != value.KindSet
+	if !sole {
+		outcomes = result.Items()
+	}
+	for _, outcome := range outcomes {
+		e := effect{state: outcome.Field("state")}
+		reply := outcome.Field("reply")
+		if e.state.IsNone() || reply.IsNone() && outcome.Len() > 1 {
+			unfit(outcome.Brief(200) + ", and not [state |-> ..., reply |-> ...]")
+			continue
+		}
+		e.compared = op.Outcome == workload.Answered && !reply.IsNone() && !(op.keyless && t.HasKeys() && operator == t.apply)
+		if e.compared {
+			if shown, fits := t.compare(op.Attempt, reply); !fits {
+				unfit(workload.Brief(shown))
+				continue
+			}
+		}
+		effects = append(effects, e)
+	}
+	return effects, sole
 }

@@ -91,7 +91,7 @@ func (s *Specification) fromMonitor(loaded *lower.Loaded) (init *ir.Expr) {
 	returns := found["LinReturn"][0]
 	reply := returns.Args[2]
 	apply := returns.Args[3]
-	if !same(found["LinInvoke"][0].Args[2], found["PortSend"][0].Args[3]) || apply.Op != ir.OpLambda ||
+	if !ir.Same(found["LinInvoke"][0].Args[2], found["PortSend"][0].Args[3]) || apply.Op != ir.OpLambda ||
 		reply.Op != ir.OpApply || reply.Args[0].Op != ir.OpBound || reply.Args[1].Str != "body" {
 		return nil
 	}
@@ -133,7 +133,7 @@ func (s *Specification) aboutReply(path []guard, reply *ir.Expr) *ir.Expr {
 	closed := true
 	var rewrite func(e *ir.Expr) *ir.Expr
 	rewrite = func(e *ir.Expr) *ir.Expr {
-		if same(e, reply) {
+		if ir.Same(e, reply) {
 			return &ir.Expr{Op: ir.OpVar, Pos: e.Pos, Var: s.arguments[0]}
 		}
 		closed = closed && e.Bound == nil && e.Binders == nil && e.Defs == nil
@@ -154,12 +154,6 @@ func (s *Specification) aboutReply(path []guard, reply *ir.Expr) *ir.Expr {
 		return nil
 	}
 	return all
-}
-
-// same reports whether two expressions without binders are written alike.
-func same(a, b *ir.Expr) bool {
-	return a.Op == b.Op && a.Int == b.Int && a.Str == b.Str && a.Var == b.Var && a.Bound == b.Bound && a.Def == b.Def &&
-		a.Binders == nil && a.Defs == nil && slices.Equal(a.Names, b.Names) && slices.EqualFunc(a.Args, b.Args, same)
 }
 
 // isClosed reports whether e binds every name that it uses.

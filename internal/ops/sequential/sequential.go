@@ -1,5 +1,5 @@
 // Package sequential judges what a design's clients saw against a sequential specification
-// in TLA+. The evaluator runs the specification, and Porcupine searches for an order.
+// in TLA+. The evaluator runs the specification, and search.go looks for an order.
 package sequential
 
 import (
@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"instep/internal/checker/coverage"
 	"instep/internal/front/diag"
 	"instep/internal/front/ir"
 	"instep/internal/front/lower"
@@ -32,10 +33,17 @@ type Specification struct {
 	port   workload.Port
 	nth    int // among the ports for clients
 	// The operators are formulas over two variables, which stand for their arguments. Those after apply may be nil.
-	arguments                    []*ir.Var
-	apply, key, refused, unknown *ir.Expr
-	program                      *eval.Program
-	init                         value.Value
+	arguments                           []*ir.Var
+	apply, whole, key, refused, unknown *ir.Expr
+	bySlot, ordered                     bool
+	program                             *eval.Program
+	init                                value.Value
+	arms                                coverage.Arms // of apply and whole
+}
+
+// Branches lists the arms of IF and CASE in `apply` and `whole`, and whether any search has taken each.
+func (s *Specification) Branches() ([]coverage.Branch, error) {
+	return s.arms.Branches(s.program.Design, s.program.Hit())
 }
 
 // Load reads the specification that the settings name, or else the one that the model gives to
@@ -69,13 +77,18 @@ func Load(p *project.Project, production lower.Options, s *schema.Schema, ports 
 			return nil, nil
 		}
 	} else {
-		init, err = spec.fromSettings(loaded, p)
+		init, err = spec.fromSettings(loaded, p, ports)
 		if err != nil {
 			return nil, err
 		}
 	}
 	spec.port = ports[spec.nth]
-	spec.program = eval.New(&ir.Design{Name: loaded.Design.Name, Sources: loaded.Design.Sources, Vars: spec.arguments, Defs: loaded.Design.Defs})
+	spec.bySlot = named.BySlot
+	spec.ordered = *cmp.Or(named.Ordered, new(spec.port.TakesCommands()))
+	design := &ir.Design{Name: loaded.Design.Name, Sources: loaded.Design.Sources, Vars: spec.arguments, Defs: loaded.Design.Defs}
+	spec.apply = spec.arms.Probe(design, spec.apply)
+	spec.whole = spec.arms.Probe(design, spec.whole)
+	spec.program = eval.New(design)
 	spec.init, err = spec.program.Machine().Formula(eval.Term{Expr: init}).Value(nil, nil)
 	if err != nil {
 		return nil, err
@@ -84,13 +97,15 @@ func Load(p *project.Project, production lower.Options, s *schema.Schema, ports 
 }
 
 // fromSettings lowers the operators that the settings name, and gives the first state.
-func (s *Specification) fromSettings(loaded *lower.Loaded, p *project.Project) (init *ir.Expr, err error) {
+func (s *Specification) fromSettings(loaded *lower.Loaded, p *project.Project, ports []workload.Port) (init *ir.Expr, err error) {
 	named := p.Specification
 	file := diag.Pos{File: filepath.Join(p.Dir, project.FileName)}
 	if named.Init == "" || named.Apply == "" {
 		return nil, diag.Errorf(file, "a specification needs both `init` and `apply`")
 	} else if s.nth < 0 {
 		return nil, diag.Errorf(file, "the specification is for %s, but the design has no such port for clients", cmp.Or(named.Port, "a port"))
+	} else if named.BySlot && (named.Key != "" || !ports[s.nth].TakesCommands()) {
+		return nil, diag.Errorf(file, "`by_slot` is for a port with declared commands, and takes the place of `key`")
 	}
 	for _, setting := range []struct {
 		name, text string
@@ -99,6 +114,7 @@ func (s *Specification) fromSettings(loaded *lower.Loaded, p *project.Project) (
 	}{
 		{"init", named.Init, 0, &init},
 		{"apply", named.Apply, 2, &s.apply},
+		{"whole", named.Whole, 2, &s.whole},
 		{"key", named.Key, 1, &s.key},
 		{"refused", named.Refused, 1, &s.refused},
 		{"unknown", named.Unknown, 1, &s.unknown},

@@ -2,17 +2,18 @@ package sequential
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 
 	"instep/gateway/jsonport"
 	"instep/gateway/redis"
-	"instep/internal/engine/process/deploy"
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
 	"instep/internal/model/eval"
 	"instep/internal/ops/resp"
 	"instep/internal/ops/workload"
 	"instep/internal/trace/verify"
+	"instep/runtime/declare"
 )
 
 // translator turns what clients sent into the specification's values, and its replies into
@@ -45,16 +46,26 @@ func (t *translator) call(operator *ir.Expr, first, second value.Value) (value.V
 	return t.formulas[operator].Value(eval.State{first, second}, nil)
 }
 
-// request gives what the design read for an attempt, and in which group. It is None if the gateway answered by itself.
-func (t *translator) request(a *workload.Attempt, cluster *deploy.Cluster) (request value.Value, group int) {
+// operation gives an attempt with the request that the design read for it, or nil if the gateway answered by itself.
+func (t *translator) operation(a *workload.Attempt) *operation {
 	if t.codec != nil {
 		if body, slot, ok := t.codec.Body(a.Request); ok {
-			return t.requests.Value(body), cluster.GroupOf(slot)
+			return &operation{Attempt: a, request: t.requests.Value(body), slot: slot, keyless: t.groupsOf(a) != ""}
 		}
 	} else if body, err := jsonport.Encode(t.schema, t.port.Read, []byte(a.Request[0])); err == nil {
-		return t.requests.Value(body), cluster.Nodes[a.Node].Group
+		return &operation{Attempt: a, request: t.requests.Value(body)}
 	}
-	return value.None, 0
+	return nil
+}
+
+// groupsOf gives the `groups` of an attempt's command.
+func (t *translator) groupsOf(a *workload.Attempt) string {
+	for i := range t.port.Declared.Commands {
+		if c := &t.port.Declared.Commands[i]; c.Syntax == a.Command {
+			return c.Groups
+		}
+	}
+	return ""
 }
 
 // outcome is the attempt's own, unless the specification says that its reply is no result.
@@ -82,6 +93,18 @@ func (t *translator) outcome(a *workload.Attempt) (workload.Outcome, error) {
 		}
 	}
 	return workload.Answered, nil
+}
+
+// pageMarks matches what is in a page of a scan beside its keys: the cursor, which the gateway changes, and the brackets.
+var pageMarks = regexp.MustCompile(`^\["\d+"(, )?\[?|\]+$`)
+
+// compare reports whether the client would have got what it did, had the design given this reply.
+func (t *translator) compare(a *workload.Attempt, reply value.Value) (shown string, fits bool) {
+	shown = t.shown(a, reply)
+	if t.groupsOf(a) == declare.Scan {
+		return shown, pageMarks.ReplaceAllString(shown, "") == pageMarks.ReplaceAllString(a.Reply, "")
+	}
+	return shown, shown == a.Reply
 }
 
 // shown is what a client gets if the design gives this reply to its attempt.

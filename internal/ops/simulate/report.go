@@ -13,7 +13,9 @@ import (
 
 	"instep/internal/engine/sim"
 	"instep/internal/front/diag"
+	"instep/internal/ops/sequential"
 	"instep/internal/ops/simulate/trial"
+	"instep/internal/ops/subject"
 	"instep/internal/ops/workload"
 	"instep/internal/trace/verify"
 )
@@ -33,16 +35,14 @@ type Report struct {
 	Seeds   uint64   `json:"seeds"`
 	Seed    *uint64  `json:"seed,omitempty"`
 	Failure *Failure `json:"failure,omitempty"`
-	// Reason says why the result is incomplete.
+	// Reason says why the result is incomplete, in one line for each cause.
 	Reason string `json:"reason,omitempty"`
 
-	Faults   map[sim.Fault]int `json:"faults"`
-	Requests int               `json:"requests"`
-	Answered int               `json:"answered"`
-	// Specification names the operator against which Judged of the answers were held.
-	Specification string `json:"specification,omitempty"`
-	Judged        int    `json:"judged"`
-	Events        int64  `json:"events"`
+	Faults map[sim.Fault]int `json:"faults"`
+	*subject.Reach
+	// UnjudgedSeeds lists those that have answers which were not judged.
+	UnjudgedSeeds []uint64 `json:"unjudged_seeds,omitempty"`
+	Events        int64    `json:"events"`
 	// Gaps counts the seeds whose recordings lack events that a fault or the limit on the log took.
 	Gaps int `json:"seeds_with_gaps"`
 	// Invariants were evaluated at Cuts consistent cuts. Unevaluated ones need what only the model has, or were skipped.
@@ -70,20 +70,22 @@ type Failure struct {
 
 // seedResult is one seed's part of a Report.
 type seedResult struct {
-	failure                    *Failure
-	unjudged                   string // why the seed has no verdict
-	faults                     map[sim.Fault]int
-	requests, answered, judged int
-	events, cuts               int64
-	gaps                       bool
-	story                      []string
+	failure      *Failure
+	unjudged     string // why the seed has no verdict
+	faults       map[sim.Fault]int
+	attempts     []workload.Attempt
+	verdict      sequential.Verdict
+	events, cuts int64
+	gaps         bool
+	story        []string
 }
 
 func (r *Report) add(seed uint64, s *seedResult) {
 	r.Seeds++
-	r.Requests += s.requests
-	r.Answered += s.answered
-	r.Judged += s.judged
+	r.Add(s.attempts, s.verdict)
+	if s.verdict.Unjudged > 0 {
+		r.UnjudgedSeeds = append(r.UnjudgedSeeds, seed)
+	}
 	r.Events += s.events
 	r.Cuts += s.cuts
 	r.Story = s.story
@@ -97,6 +99,7 @@ func (r *Report) add(seed uint64, s *seedResult) {
 		r.Result = Fail
 		r.Seed = &seed
 		r.Failure = s.failure
+		r.Reason = ""
 	} else if s.unjudged != "" {
 		r.leaveOpen(s.unjudged)
 	}
@@ -104,9 +107,9 @@ func (r *Report) add(seed uint64, s *seedResult) {
 
 // leaveOpen makes a pass incomplete.
 func (r *Report) leaveOpen(reason string) {
-	if r.Result == Pass {
+	if r.Result != Fail {
 		r.Result = Incomplete
-		r.Reason = reason
+		r.Reason = strings.TrimPrefix(r.Reason+"\n"+reason, "\n")
 	}
 }
 
@@ -126,22 +129,17 @@ func (r *Report) String() string {
 	}
 	say("%s: %s of %s", r.Result, diag.Count(int(r.Seeds), "seed"), r.Design)
 	if r.Reason != "" {
-		say("  %s", r.Reason)
+		say("  %s", strings.ReplaceAll(r.Reason, "\n", "\n  "))
+	}
+	if r.UnjudgedSeeds != nil {
+		say("  the first of %s with such answers is %d", diag.Count(len(r.UnjudgedSeeds), "seed"), r.UnjudgedSeeds[0])
 	}
 	var faults []string
 	for _, kind := range slices.Sorted(maps.Keys(r.Faults)) {
 		faults = append(faults, fmt.Sprintf("%d %s", r.Faults[kind], kind))
 	}
 	say("faults: %s", cmp.Or(strings.Join(faults, ", "), "none"))
-	say("requests: %d sent, %d answered", r.Requests, r.Answered)
-	if r.Specification != "" {
-		say("history: %d answers are linearizable under %s", r.Judged, r.Specification)
-		if r.Judged < r.Answered {
-			say("  the other %d were not judged", r.Answered-r.Judged)
-		}
-	} else {
-		say("history: not judged, since instep.toml has no [specification]")
-	}
+	say("%v", r.Reach)
 	say("recordings: %d events checked; %s had gaps from faults or deleted segments", r.Events, diag.Count(r.Gaps, "seed"))
 	if r.Invariants != nil {
 		say("invariants: %s, at %d cuts", strings.Join(r.Invariants, ", "), r.Cuts)

@@ -21,12 +21,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"instep/internal/checker/coverage"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/sim"
 	"instep/internal/front/diag"
+	"instep/internal/ops/sequential"
 	"instep/internal/ops/simulate/trial"
 	"instep/internal/ops/subject"
-	"instep/internal/ops/workload"
 	"instep/internal/trace/verify"
 )
 
@@ -59,6 +60,7 @@ type batch struct {
 	*subject.Subject
 	binary  string
 	cluster *deploy.Cluster
+	entered coverage.Tally
 
 	mu       sync.Mutex
 	report   *Report
@@ -83,10 +85,11 @@ func Run(ctx context.Context, s *subject.Subject, o Options) (*Report, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if b.report.Answered == 0 && len(s.Description.Ports) > 0 && b.report.Result == Pass {
-		b.report.leaveOpen("no request was answered")
+	lacks, err := s.Conclude(b.report.Reach, &b.entered)
+	for _, reason := range lacks {
+		b.report.leaveOpen(reason)
 	}
-	return b.report, nil
+	return b.report, err
 }
 
 func (b *batch) openSource() (*verify.Design, error) {
@@ -111,7 +114,8 @@ func (b *batch) prepare(ctx context.Context) error {
 	if b.Faults == nil {
 		b.Faults = claims.Faults
 	}
-	b.report = &Report{Result: Pass, Design: b.Built.Schema.Design, Faults: map[sim.Fault]int{}, Invariants: slices.Clone(b.Project.Invariants)}
+	b.report = &Report{Result: Pass, Design: b.Built.Schema.Design, Faults: map[sim.Fault]int{},
+		Reach: b.NewReach(), Invariants: slices.Clone(b.Project.Invariants)}
 	for _, name := range b.SkipInvariants {
 		if !slices.Contains(claims.Invariants, name) {
 			return fmt.Errorf("there is no invariant %q to skip; those of the checks are %v", name, claims.Invariants)
@@ -123,9 +127,6 @@ func (b *batch) prepare(ctx context.Context) error {
 		} else if !slices.Contains(b.report.Invariants, name) {
 			b.report.Invariants = append(b.report.Invariants, name)
 		}
-	}
-	if b.Specification != nil {
-		b.report.Specification = b.Specification.Name
 	}
 	plan := deploy.Plan{Groups: 1, Replicas: len(b.Built.Schema.Nodes), Layout: deploy.NodeLayout, Port: deploy.DefaultPort, Ports: len(b.Description.Ports)}
 	b.cluster, err = deploy.Place(plan)
@@ -194,14 +195,9 @@ func (b *batch) runSeed(ctx context.Context, source *verify.Design, seed uint64)
 	} else if err != nil {
 		return nil, err
 	}
-	result := &seedResult{faults: outcome.Faults, requests: len(outcome.Attempts)}
+	result := &seedResult{faults: outcome.Faults, attempts: outcome.Attempts}
 	if err := b.judge(ctx, source, outcome, result); err != nil {
 		return nil, fmt.Errorf("seed %d: %w", seed, err)
-	}
-	for _, a := range outcome.Attempts {
-		if a.Outcome == workload.Answered {
-			result.answered++
-		}
 	}
 	if b.Seeds == 1 {
 		result.story = tell(outcome.Story, outcome.Attempts)
@@ -215,7 +211,8 @@ func (b *batch) runSeed(ctx context.Context, source *verify.Design, seed uint64)
 // launch runs a seed's process. If that dies, its last words are the outcome's failure.
 func (b *batch) launch(ctx context.Context, seed uint64) (*trial.Outcome, error) {
 	var plan, written, said bytes.Buffer
-	err := gob.NewEncoder(&plan).Encode(trial.Plan{Seed: seed, Cluster: b.cluster, Description: b.Description, Faults: b.Faults, Extremes: b.Extremes})
+	err := gob.NewEncoder(&plan).Encode(trial.Plan{Seed: seed, Cluster: b.cluster, Description: b.Description,
+		Faults: b.Faults, Extremes: b.Extremes, Sparing: !b.HasKeys()})
 	if err != nil {
 		return nil, err
 	}
@@ -240,11 +237,11 @@ func (b *batch) launch(ctx context.Context, seed uint64) (*trial.Outcome, error)
 // judge looks for the first thing that is wrong with an outcome.
 func (b *batch) judge(ctx context.Context, source *verify.Design, outcome *trial.Outcome, result *seedResult) error {
 	if b.Specification != nil {
-		verdict, err := b.Specification.Judge(outcome.Attempts, b.cluster)
+		verdict, err := b.Specification.Judge(sequential.History{Attempts: outcome.Attempts, Replicas: b.cluster.Replicas, Complete: true}, 1)
 		if err != nil {
 			return err
 		}
-		result.judged = verdict.Judged
+		result.verdict = verdict
 		if verdict.Reason != "" {
 			result.failure = &Failure{Kind: "history", Reason: verdict.Reason, Story: lastOf(outcome.Story, verdict.Bad, verdict.Bad[len(verdict.Bad)-1].Call)}
 			return nil
@@ -263,6 +260,7 @@ func (b *batch) judge(ctx context.Context, source *verify.Design, outcome *trial
 	}
 	recording.Marks = ""
 	options := verify.Options{Workers: 1, Losses: append([]int{}, outcome.Losses...), Invariants: b.report.Invariants, SkipMacros: b.SkipMacros}
+	options.Entered = b.entered.Enter
 	checked, err := verify.Run(ctx, source, recording, options)
 	if err != nil {
 		return err

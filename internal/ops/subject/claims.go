@@ -8,6 +8,7 @@ import (
 
 	"instep/internal/checker/check"
 	"instep/internal/engine/sim"
+	"instep/internal/front/ir"
 	"instep/internal/front/lower"
 	"instep/internal/model/fault"
 	"instep/runtime/node"
@@ -26,14 +27,11 @@ func (s *Subject) Claims() (Claims, error) {
 	allowed := s.faultsUnder(fault.Bounds{})
 	var invariants []string
 	under := map[string][]sim.Fault{}
-	for _, c := range check.Plan(s.Project) {
-		if _, err := os.Stat(c.Config); errors.Is(err, fs.ErrNotExist) && len(s.Project.Checks) == 0 {
-			break
-		}
-		model, err := lower.Load(lower.Options{Module: c.Module, Config: c.Config, Lib: append(slices.Clip(s.Lib), s.Project.Dir)})
-		if err != nil {
-			return Claims{}, err
-		}
+	models, err := s.models()
+	if err != nil {
+		return Claims{}, err
+	}
+	for _, model := range models {
 		bounds, err := fault.BoundsOf(model)
 		if err != nil {
 			return Claims{}, err
@@ -52,6 +50,21 @@ func (s *Subject) Claims() (Claims, error) {
 			return slices.ContainsFunc(allowed, func(f sim.Fault) bool { return !slices.Contains(under[name], f) })
 		}),
 	}, nil
+}
+
+// loadModels lowers the design with each of its configurations.
+func (s *Subject) loadModels() (models []*ir.Design, err error) {
+	for _, c := range check.Plan(s.Project) {
+		if _, err := os.Stat(c.Config); errors.Is(err, fs.ErrNotExist) && len(s.Project.Checks) == 0 {
+			break
+		}
+		model, err := lower.Load(lower.Options{Module: c.Module, Config: c.Config, Lib: append(slices.Clip(s.Lib), s.Project.Dir)})
+		if err != nil {
+			return nil, err
+		}
+		models = append(models, model)
+	}
+	return models, nil
 }
 
 // faultsUnder gives the simulator's faults that a model with these budgets stands for.

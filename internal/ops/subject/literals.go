@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"instep/internal/front/ir"
+	"instep/internal/model/eval"
 	"instep/runtime/schema"
 )
 
@@ -85,12 +86,27 @@ func stringsOf(e *ir.Expr) (strings []string) {
 	return strings
 }
 
-// numbers lists the integers above 4 that the nodes use. Smaller ones are drawn anyway.
-func (s *Subject) numbers() (numbers []int64) {
+// numbers lists the values of the constant integers that the nodes use, and those with which they compare.
+// Those from 0 to 4 are drawn anyway, but a comparison with 0 has a side that is not.
+func (s *Subject) numbers() (numbers, bounds []int64) {
+	program := eval.New(s.Built.Compiled().Design)
+	machine := program.Machine()
+	add := func(list []int64, e *ir.Expr, leastUsual int64) []int64 {
+		if !program.IsConstant(e) {
+			return list
+		} else if v, err := machine.Const(e); err == nil && v.IsInt() && (v.Int() > 4 || v.Int() < leastUsual) {
+			return append(list, v.Int())
+		}
+		return list
+	}
 	eachExpression(s.compiledProcesses(), func(e *ir.Expr) {
-		if e.Op == ir.OpInt && e.Int > 4 {
-			numbers = append(numbers, e.Int)
+		switch {
+		case e.Op == ir.OpInt || e.Op >= ir.OpAdd && e.Op <= ir.OpNeg:
+			numbers = add(numbers, e, 0)
+		case e.Op >= ir.OpLt && e.Op <= ir.OpRange:
+			bounds = add(add(bounds, e.Args[0], 1), e.Args[1], 1)
 		}
 	})
-	return slices.Compact(slices.Sorted(slices.Values(numbers)))
+	distinct := func(list []int64) []int64 { return slices.Compact(slices.Sorted(slices.Values(list))) }
+	return distinct(append(numbers, bounds...)), distinct(bounds)
 }

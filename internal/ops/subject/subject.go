@@ -5,10 +5,12 @@ package subject
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"instep/internal/compile/build"
 	"instep/internal/engine/clients/channel"
 	"instep/internal/front/ir"
+	"instep/internal/front/lower"
 	"instep/internal/model/layout"
 	"instep/internal/model/project"
 	"instep/internal/ops/sequential"
@@ -25,6 +27,9 @@ type Subject struct {
 	Description *workload.Description
 	// Specification is nil if the design has none.
 	Specification *sequential.Specification
+
+	production lower.Options
+	models     func() ([]*ir.Design, error)
 }
 
 // Open compiles a design to Go, whether or not it has passed its checks, and describes it.
@@ -35,10 +40,18 @@ func Open(ctx context.Context, p *project.Project, lib []string, constants map[s
 		return nil, err
 	}
 	s := &Subject{Project: p, Lib: lib, Built: built}
-	s.Description = &workload.Description{Ports: s.ports(), Symbols: built.Schema.Symbols, Words: s.words(), Numbers: s.numbers()}
-	production := p.Production(lib)
-	production.Constants = built.Constants
-	s.Specification, err = sequential.Load(p, production, built.Schema, s.Description.Ports)
+	s.models = sync.OnceValues(s.loadModels)
+	s.Description = &workload.Description{Ports: s.ports(), Symbols: built.Schema.Symbols, Words: s.words()}
+	s.Description.Numbers, s.Description.Bounds = s.numbers()
+	eachExpression(s.compiledProcesses(), func(e *ir.Expr) {
+		s.Description.Measures = s.Description.Measures || e.Op == ir.OpSize || e.Op == ir.OpLen
+	})
+	s.production = p.Production(lib)
+	s.production.Constants = built.Constants
+	if err := s.addExamples(); err != nil {
+		return nil, err
+	}
+	s.Specification, err = sequential.Load(p, s.production, built.Schema, s.Description.Ports)
 	return s, err
 }
 
@@ -46,6 +59,9 @@ func Open(ctx context.Context, p *project.Project, lib []string, constants map[s
 func (s *Subject) Has(kind string) bool {
 	return slices.ContainsFunc(s.Built.Schema.Resources, func(r schema.Resource) bool { return r.Kind == kind })
 }
+
+// HasKeys reports whether a history may have any length, and leave out requests about other names.
+func (s *Subject) HasKeys() bool { return s.Specification == nil || s.Specification.HasKeys() }
 
 // ports lists the ports and channels that listen for clients.
 func (s *Subject) ports() (ports []workload.Port) {

@@ -3,11 +3,18 @@ package workload
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"instep/internal/engine/network/netio"
 	"instep/internal/engine/process/deploy"
 )
+
+// backOff is how long a client waits after a failure, or when it has nothing to send.
+const backOff = 5 * time.Millisecond
+
+// doubtsOfClient paces Options.Sparing.
+const doubtsOfClient = 16
 
 // Options says how clients behave.
 type Options struct {
@@ -19,6 +26,8 @@ type Options struct {
 	Pause time.Duration
 	// Timeout is the silence after which a client gives up, and tries another node.
 	Timeout time.Duration
+	// Haste, if not 0, is the timeout of one client in four. Their writes reach a new leader at once.
+	Haste time.Duration
 	// Pipeline is the most requests that a client sends at once.
 	Pipeline int
 	// Steady clients always send that many, and stay with the leader. Others also try other nodes.
@@ -30,6 +39,13 @@ type Options struct {
 	Keys int
 	// Extremes mixes in values such as the largest integer and the empty string.
 	Extremes bool
+	// Bulk is the bytes that may at first be spent on values of the design's sizes, over all groups.
+	Bulk int64
+	// Sparing is for a history that is judged as a whole, whose search grows with its unknown outcomes. After each
+	// doubtsOfClient of those in a group, one more of its clients retires, and after the first nobody pipelines.
+	Sparing bool
+	// Owned says that the cluster has no data of others, so that commands may write to whole groups.
+	Owned bool
 	// Prefix begins the names that the clients make up.
 	Prefix string
 	// Leader gives the index of the node that leads a group, or -1.
@@ -44,9 +60,13 @@ type Clients struct {
 	// Err is set if a node has sent bytes that are no reply.
 	Err error
 
-	net     netio.Net
-	clients []*client
-	stopped bool
+	net      netio.Net
+	clients  []*client
+	conns    int // so far
+	stopped  bool
+	closing  *closing       // nil until Finish
+	answers  map[string]int // by command
+	answered int            // in all
 }
 
 // client uses one port of one group.
@@ -57,6 +77,10 @@ type client struct {
 	id     int
 	port   int
 	node   deploy.Node // to which it is connected, or will be next
+	// A client that only reads is never held up by a write, so it stays with a leader that is cut off.
+	readsOnly bool
+	timeout   time.Duration
+	again     *openAttempt // that it will send once more
 
 	session *session      // nil without a connection
 	planned time.Duration // when a steady client with pauses should send next
@@ -65,19 +89,23 @@ type client struct {
 
 // NewClients makes clients, which do nothing until the first Tick.
 func NewClients(net netio.Net, d *Description, o Options) (*Clients, error) {
-	all := &Clients{Options: o, net: net}
+	all := &Clients{Options: o, net: net, answers: map[string]int{}}
 	for group := range o.Cluster.Groups {
-		source := &source{Description: d, rand: o.Rand, cluster: o.Cluster, group: group, prefix: o.Prefix, extremes: o.Extremes, keys: (o.Keys + o.Cluster.Groups - 1) / o.Cluster.Groups}
+		source := &source{Description: d, Options: &all.Options, rand: o.Rand, group: group, allowance: o.Bulk / int64(o.Cluster.Groups)}
 		for port := range d.Ports {
-			menu, err := newMenu(d.Ports[port].Declared.Commands)
+			menu, err := newMenu(d.Ports[port].Declared.Commands, o.Owned)
 			if err != nil {
 				return nil, err
 			}
-			if p := &d.Ports[port]; p.Read == nil || len(p.Nodes) == 0 || p.TakesCommands() && menu.all == nil {
-				continue // no step takes a request
+			if p := &d.Ports[port]; !p.IsServed() || p.TakesCommands() && menu.all == nil {
+				continue
 			}
-			for range o.Count {
-				c := &client{Clients: all, source: source, menu: menu, id: len(all.clients), port: port, planned: net.Now()}
+			for nth := range o.Count {
+				c := &client{Clients: all, source: source, menu: menu, id: len(all.clients), port: port, planned: net.Now(), timeout: o.Timeout}
+				c.readsOnly = nth%4 == 3 && !o.Steady && menu.reads != nil
+				if nth%4 == 1 && o.Haste > 0 {
+					c.timeout = o.Haste
+				}
 				c.node = c.anyNode()
 				all.clients = append(all.clients, c)
 			}
@@ -135,30 +163,42 @@ func (c *client) strays() bool {
 	if c.Steady {
 		return astray && !c.source.Ports[c.port].TakesCommands()
 	}
-	return c.Rand.IntN(40) == 0 || astray && c.Rand.IntN(6) == 0
+	return !c.readsOnly && (c.Rand.IntN(40) == 0 || astray && c.Rand.IntN(6) == 0)
 }
 
 func (c *client) send() {
-	if c.session != nil && c.strays() {
+	// greetings is how many greetings may go unanswered within one timeout.
+	const greetings = 5
+	if nth := c.id % c.Count; c.Sparing && nth > 0 && nth >= c.Count-c.source.doubts/doubtsOfClient {
+		c.due = c.net.Now() + c.Timeout
+		return
+	} else if c.session != nil && c.strays() {
 		c.leave(Unknown, "")
 	}
-	c.due = c.net.Now() + c.Timeout
 	if c.session == nil {
 		c.connect()
 		if c.waits() {
+			c.due = c.net.Now() + c.Timeout
+			if !c.Steady {
+				c.due = c.net.Now() + c.Timeout/greetings
+			}
 			return
 		}
 	}
-	count := c.Pipeline
-	if !c.Steady {
-		count = max(1, c.Rand.IntN(3*c.Pipeline)+1-2*c.Pipeline)
+	attempts := c.next()
+	c.due = c.net.Now() + c.timeout
+	if attempts == nil {
+		c.due = c.net.Now() + backOff
 	}
-	for range count {
-		a := Attempt{Client: c.id, Port: c.port, Node: c.node.ID, Call: c.net.Now()}
+	for _, a := range attempts {
+		a.Client = c.id
+		a.Port = c.port
+		a.Node = c.node.ID
+		a.Call = c.net.Now()
 		if c.keepsPace() {
 			a.Call = min(a.Call, c.planned)
 		}
-		c.draw(&a)
+		c.source.sent(a.tag, &a.Attempt)
 		c.session.send(a)
 	}
 	c.planned += c.pause()
@@ -168,32 +208,83 @@ func (c *client) keepsPace() bool { return c.Steady && c.Pause > 0 }
 
 func (c *client) pause() time.Duration { return time.Duration(c.Rand.ExpFloat64() * float64(c.Pause)) }
 
-// draw gives an attempt its request.
-func (c *client) draw(a *Attempt) {
-	c.source.begin()
-	forms := c.menu.all
-	if len(forms) == 0 {
-		a.Request = []string{c.source.value(c.source.Ports[c.port].Read, "body", 0)}
-		return
+// next gives the requests that the client sends at once.
+func (c *client) next() (attempts []openAttempt) {
+	if c.closing != nil && !c.closing.lacks(c) {
+		return c.closing.lookups(c)
+	} else if again := c.again; again != nil {
+		c.again = nil
+		return []openAttempt{*again}
 	}
-	if c.Steady && len(c.menu.reads) > 0 && len(c.menu.writes) > 0 {
-		forms = c.menu.reads
-		if c.Rand.Float64() < c.Writes {
-			forms = c.menu.writes
+	count := c.Pipeline
+	if c.Sparing && c.source.doubts >= doubtsOfClient {
+		count = 1
+	} else if !c.Steady && count > 1 {
+		count = 1 + c.Rand.IntN(c.Pipeline)
+	}
+	for i := range count {
+		if i == 0 || c.Steady {
+			c.source.begin(c.closing != nil)
 		}
+		attempts = append(attempts, c.draw())
 	}
-	form := pick(c.Rand, forms)
-	a.Request = c.source.command(c.menu, form)
-	a.Reads = slices.Contains(c.menu.reads, form)
+	return attempts
 }
 
-// end reports an attempt.
-func (c *client) end(a Attempt, outcome Outcome, reply string) {
+// draw makes a request on the source's tag.
+func (c *client) draw() openAttempt {
+	s := c.source
+	s.isSized = false
+	port := &s.Ports[c.port]
+	forms := c.menu.all
+	switch {
+	case len(port.Examples) > 0 && !c.readsOnly && c.Rand.IntN(2) == 0:
+		var words []string
+		for _, word := range pick(c.Rand, port.Examples) {
+			words = append(words, strings.ReplaceAll(word, NameMark, s.tag.name))
+		}
+		return c.attempt(words)
+	case forms == nil:
+		return c.attempt([]string{s.value(port.Read, "body", 0)})
+	case c.Steady && c.menu.writes != nil && (c.menu.reads == nil || c.Rand.Float64() < c.Writes):
+		forms = c.menu.writes
+	case c.readsOnly || c.Steady && c.menu.reads != nil:
+		forms = c.menu.reads
+	case s.tag.theme%2 == 1 && c.menu.writes != nil:
+		forms = c.menu.writes
+	}
+	return c.attempt(s.command(c.menu, s.themed(forms)))
+}
+
+// attempt says what a request on the source's tag is.
+func (c *client) attempt(request []string) openAttempt {
+	a := openAttempt{Attempt: Attempt{Request: request}, tag: c.source.tag}
+	if c.menu.all == nil && !c.Steady {
+		a.Command = c.source.commandOf(c.port, request[0])
+	} else if f := c.menu.formOf(request); f != nil {
+		a.Command = f.declared.Syntax
+		a.Reads = f.declared.Reads
+		a.wraps = f.Wraps
+	}
+	return a
+}
+
+// end reports an attempt. A command that wraps another may carry an id, so it is often sent again.
+func (c *client) end(a openAttempt, outcome Outcome, reply string) {
 	a.Outcome = outcome
 	a.Reply = reply
 	a.Return = c.net.Now()
-	c.source.learn(&a)
-	c.Done(a)
+	c.source.ended(a.tag, &a.Attempt)
+	if outcome == Answered {
+		c.answers[a.Command]++
+		c.answered++
+	}
+	if a.lookup != "" {
+		c.closing.lookedUp(c, a)
+	} else if !c.Steady && a.tag.hasRoom() && (a.wraps && (outcome == Unknown || c.Rand.IntN(3) == 0) || c.Rand.IntN(32) == 0) {
+		c.again = &a
+	}
+	c.Done(a.Attempt)
 }
 
 // rest schedules the next requests.
@@ -201,14 +292,13 @@ func (c *client) rest(atLeast time.Duration) {
 	c.due = c.net.Now() + atLeast
 	if c.keepsPace() {
 		c.due = max(c.due, c.planned)
-	} else {
+	} else if c.closing == nil {
 		c.due += c.pause()
 	}
 }
 
 // leave closes the connection, ends its open attempts with this outcome, and picks another node.
 func (c *client) leave(outcome Outcome, why string) {
-	const backOff = 5 * time.Millisecond
 	s := c.session
 	if s == nil {
 		return
@@ -216,7 +306,7 @@ func (c *client) leave(outcome Outcome, why string) {
 	c.session = nil
 	s.conn.Close()
 	for _, open := range s.open {
-		c.end(open.Attempt, outcome, why)
+		c.end(open, outcome, why)
 	}
 	s.open = nil
 	c.node = c.anyNode()

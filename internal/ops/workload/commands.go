@@ -1,51 +1,120 @@
 package workload
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
 	"strings"
 
+	"instep/gateway/redis"
 	"instep/runtime/declare"
 )
 
 // This file draws requests for a port with declared commands.
 
-// menu is the forms of a port's commands that reach the design, whichever address they are sent to.
-type menu struct {
-	all, reads []*declare.Syntax
-	writes     []*declare.Syntax // that another command can wrap
+// form is one declared command.
+type form struct {
+	*declare.Syntax
+	declared declare.Command
 }
 
-func newMenu(commands []declare.Command) (m menu, err error) {
+// weight is how often the form is drawn, beside the others. One that wraps has many commands to try.
+func (f *form) weight() int {
+	switch {
+	case f.declared.Refuse != "" || f.declared.Groups != "":
+		return 1
+	case f.Wraps:
+		return 9
+	}
+	return 3
+}
+
+// menu is the forms of a port's commands.
+type menu struct {
+	all []*form // each as often as its weight
+	// reads and writes have those that a key takes to the design. Another command can wrap the writes.
+	reads, writes []*form
+	// lookup reads a key, or is nil.
+	lookup *form
+}
+
+// newMenu leaves out the commands that write to a whole group, unless the clients own the cluster.
+func newMenu(commands []declare.Command, owned bool) (m menu, err error) {
 	for _, c := range commands {
-		syntax, err := declare.ParseSyntax(c.Syntax)
+		f := &form{declared: c}
+		f.Syntax, err = declare.ParseSyntax(c.Syntax)
 		if err != nil {
 			return m, err
-		} else if c.Refuse != "" || c.Groups != "" {
+		} else if !owned && WritesToGroup(c) {
 			continue
 		}
-		m.all = append(m.all, syntax)
-		if c.Reads {
-			m.reads = append(m.reads, syntax)
-		} else if !syntax.Wraps {
-			m.writes = append(m.writes, syntax)
+		m.all = append(m.all, slices.Repeat([]*form{f}, f.weight())...)
+		switch {
+		case c.Refuse != "" || c.Groups != "" || f.Wraps:
+		case c.Reads:
+			m.reads = append(m.reads, f)
+			if m.lookup == nil && f.Fixed > 0 && slices.ContainsFunc(f.Params[:f.Fixed], isName) {
+				m.lookup = f
+			}
+		default:
+			m.writes = append(m.writes, f)
 		}
 	}
 	return m, nil
 }
 
+func isName(p declare.Param) bool { return p.Key && p.Kind == declare.Bytes }
+
+// WritesToGroup reports whether a command may change keys that it does not name.
+func WritesToGroup(c declare.Command) bool { return c.Groups != "" && !c.Reads }
+
+// formOf finds the first form that the words of a command fit, as the gateway does. It gives nil if there is none.
+func (m menu) formOf(words []string) *form {
+	var args [][]byte
+	for _, word := range words[1:] {
+		args = append(args, []byte(word))
+	}
+	var matcher declare.Matcher
+	for _, f := range m.all {
+		if strings.EqualFold(f.Name, words[0]) && matcher.Match(f.Syntax, args) == declare.Fits {
+			return f
+		}
+	}
+	return nil
+}
+
+// CheckCommand says why clients cannot send these words as an example, or gives nil.
+func (p *Port) CheckCommand(words []string) error {
+	m, err := newMenu(p.Declared.Commands, true)
+	if err != nil {
+		return err
+	} else if f := m.formOf(words); f == nil {
+		return fmt.Errorf("%q fits no declared command", words)
+	} else if f.declared.Groups != "" {
+		return fmt.Errorf("%q has no key, and the clients make up all such commands", words)
+	}
+	return nil
+}
+
 // command draws the words of one form.
-func (s *source) command(m menu, form *declare.Syntax) []string {
+func (s *source) command(m menu, form *form) []string {
 	words := []string{strings.ToUpper(form.Name)}
 	add := func(params ...declare.Param) {
 		for _, p := range params {
-			words = append(words, s.argument(p))
+			switch scans := form.declared.Groups == declare.Scan; {
+			case scans && len(words) == 1:
+				words = append(words, "0") // any other cursor is the gateway's to give
+			case scans && p.Name == "pattern":
+				words = append(words, "*")
+			default:
+				words = append(words, s.argument(p))
+			}
 		}
 	}
 	add(form.Params[:form.Fixed]...)
 	if form.Repeated {
-		for range max(s.count()-1, form.MinRepeats) {
+		for range max(min(s.count(), maxWords/form.Group())-1, form.MinRepeats) {
 			add(form.Params[form.Fixed:]...)
 		}
 	}
@@ -66,22 +135,29 @@ func (s *source) command(m menu, form *declare.Syntax) []string {
 }
 
 func (s *source) argument(p declare.Param) string {
-	const longest = 1 << 16
-	switch p.Kind {
-	case declare.Word:
+	const longestExtreme = 1 << 16
+	var text string
+	switch {
+	case p.Kind == declare.Word:
 		return pick(s.rand, p.Words)
-	case declare.Int:
+	case p.Kind == declare.Int:
 		return strconv.FormatInt(s.integer(p.Min, p.Max), 10)
-	}
-	text := s.text()
-	if p.Key && !s.goesToExtremes() {
+	case p.Key && s.wanted != "":
+		text = s.wanted
+	case p.Key && s.goesToExtremes():
+		text = pick(s.rand, extremeTexts)
+	case p.Key && s.rand.IntN(8) == 0:
+		text = s.lengthen(s.key(), redis.MaxKey)
+	case p.Key:
 		text = s.key()
-	} else if !p.Key && s.rand.IntN(3) == 0 {
+	case s.rand.IntN(3) == 0:
 		text = strconv.FormatInt(s.integer(math.MinInt64, math.MaxInt64), 10)
+	default:
+		text = s.lengthen(s.text(s.tag.novelty), min(p.Max, maxLength))
 	}
 	length := min(max(int64(len(text)), p.Min), p.Max)
-	if p.Max <= longest && s.goesToExtremes() {
+	if p.Max <= longestExtreme && s.goesToExtremes() {
 		length = p.Max
 	}
-	return (text + strings.Repeat("x", int(min(length, longest))))[:min(length, longest)]
+	return padded(text, min(length, maxLength))
 }

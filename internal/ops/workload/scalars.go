@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"regexp"
@@ -9,15 +8,16 @@ import (
 	"strings"
 
 	"instep/gateway/redis"
-	"instep/internal/engine/process/deploy"
 )
 
-// The clients of a group share a few names, so that their requests meet. They change to new ones
-// after tagLife answers or tagDoubts unknown outcomes, which keeps the search for an order short.
-const tagLife, tagDoubts = 80, 4
-
-// keysOfTag is the number of keys that share a hash tag.
-const keysOfTag = 2
+const (
+	// maxLength is the most bytes that a string is given, and maxWords the most arguments that repeat.
+	maxLength, maxWords = redis.MaxValue, redis.MaxArgs - 32
+	// maxModest is the largest of a design's numbers that is no extreme value.
+	maxModest = 1 << 53
+	// itemBytes is about what an item of a collection takes.
+	itemBytes = 64
+)
 
 var (
 	extremeInts = []int64{math.MaxInt64, math.MaxInt64, math.MinInt64, math.MaxInt64 - 1, math.MinInt64 + 1,
@@ -27,77 +27,23 @@ var (
 	integers = regexp.MustCompile(`\b\d{1,19}\b`)
 )
 
-// source draws the requests of one group's clients.
-type source struct {
-	*Description
-	rand     *rand.Rand
-	cluster  *deploy.Cluster
-	group    int
-	prefix   string
-	extremes bool
-	keys     int
-
-	tags            []string // the last is in use
-	answers, doubts int      // since it came into use
-	tag             string   // of the request that is being drawn
-	heard           []int64  // in recent replies, such as a token that a later request must show
-	made            int
-}
-
 func pick[T any](r *rand.Rand, from []T) T { return from[r.IntN(len(from))] }
 
-// begin chooses the names for the next request. Now and then they are earlier ones, to see that nothing was lost.
-func (s *source) begin() {
-	if s.keys > 0 {
-		s.tag = s.tagFrom("load.", s.rand.IntN(s.keys/keysOfTag+1))
-		return
-	}
-	if len(s.tags) == 0 || s.answers >= tagLife || s.doubts >= tagDoubts {
-		s.addTag()
-	}
-	s.tag = s.tags[len(s.tags)-1]
-	if s.rand.IntN(6) == 0 {
-		s.tag = pick(s.rand, s.tags[max(0, len(s.tags)-8):])
-	}
-}
-
-func (s *source) addTag() {
-	s.answers = 0
-	s.doubts = 0
-	s.made++
-	s.tags = append(s.tags, s.tagFrom(s.prefix, s.made))
-}
-
-// tagFrom gives a hash tag that belongs to the group, and is another for each number.
-func (s *source) tagFrom(prefix string, number int) string {
-	tag := "{" + prefix + strconv.Itoa(number) + "}"
-	for try := 0; s.cluster.GroupOf(redis.Slot([]byte(tag))) != s.group; try++ {
-		tag = fmt.Sprintf("{%s%d.%d}", prefix, number, try)
-	}
-	return tag
-}
-
-// learn takes note of an attempt that has ended.
-func (s *source) learn(a *Attempt) {
-	const remembered = 6
-	switch a.Outcome {
-	case Unknown:
-		s.doubts++
-	case Answered:
-		s.answers++
-		if s.keys > 0 {
-			return // a load has no time to read replies
-		}
-		for _, text := range integers.FindAllString(a.Reply, remembered/2) {
-			// Sums of sums would soon be extreme.
-			if n, err := strconv.ParseInt(text, 10, 64); err == nil && n > 0 && (s.extremes || n < 1<<24) {
-				s.heard = append(s.heard[max(0, len(s.heard)+1-remembered):], n)
-			}
+// hear remembers some numbers of a reply.
+func (s *source) hear(reply string) {
+	const remembered, longest = 6, 256
+	for _, text := range integers.FindAllString(reply[:min(len(reply), longest)], remembered/2) {
+		// Sums of sums would soon be extreme.
+		if n, err := strconv.ParseInt(text, 10, 64); err == nil && n > 0 && (s.Extremes || n < 1<<24) {
+			s.heard = append(s.heard[max(0, len(s.heard)+1-remembered):], n)
 		}
 	}
 }
 
-func (s *source) goesToExtremes() bool { return s.extremes && s.rand.IntN(8) == 0 }
+// beside draws n or a neighbour.
+func (s *source) beside(n int64) int64 { return n + s.rand.Int64N(3) - 1 }
+
+func (s *source) goesToExtremes() bool { return s.Extremes && s.wanted == "" && s.rand.IntN(8) == 0 }
 
 // integer draws from least to most.
 func (s *source) integer(least, most int64) int64 {
@@ -106,13 +52,17 @@ func (s *source) integer(least, most int64) int64 {
 	case s.goesToExtremes():
 		n = pick(s.rand, extremeInts)
 		if odds < 3 && len(s.Numbers) > 0 {
-			n = pick(s.rand, s.Numbers) + s.rand.Int64N(3) - 1
+			n = s.beside(pick(s.rand, s.Numbers))
 		}
 		return min(max(n, least), most)
 	case odds < 2 && len(s.heard) > 0:
 		n = pick(s.rand, s.heard)
 	case odds < 4:
 		n = 1 + s.rand.Int64N(100)
+	case odds < 5 && !s.Steady && len(s.Numbers) > 0:
+		if number := pick(s.rand, s.Numbers); -maxModest <= number && number <= maxModest {
+			return min(max(s.beside(number), least), most)
+		}
 	}
 	if n < least && least < math.MaxInt64-n {
 		n += least
@@ -120,24 +70,59 @@ func (s *source) integer(least, most int64) int64 {
 	return min(max(n, least), most)
 }
 
-func (s *source) key() string { return s.tag + pick(s.rand, []string{"a", "a", "b"}) }
+func (s *source) key() string { return s.tag.name + pick(s.rand, []string{"a", "a", "b"}) }
 
-// text draws bytes that may be a key or a value.
-func (s *source) text() string {
+// text draws bytes that may be a key or a value. novelty is how many in eight have never been drawn before.
+func (s *source) text(novelty int) string {
 	switch {
 	case s.goesToExtremes():
 		return pick(s.rand, extremeTexts)
-	case s.keys == 0 && s.rand.IntN(8) == 0:
+	case s.Keys > 0 || s.rand.IntN(8) >= novelty:
+		return s.key()
+	case s.tag.latest == "" || s.rand.IntN(4) > 0:
 		s.made++
-		return s.tag + strconv.Itoa(s.made)
+		s.tag.latest = s.tag.name + strconv.Itoa(s.made)
 	}
-	return s.key()
+	return s.tag.latest
+}
+
+// sized draws a size beside the tag's, of at most so many units, if the request is to have one. A request has only one.
+func (s *source) sized(most, unitBytes int64) (size int64, ok bool) {
+	if s.tag.size == 0 || s.tag.size > most || s.isSized || s.rand.IntN(2) == 0 {
+		return 0, false
+	}
+	size = min(s.beside(s.tag.size), most)
+	// A large size leaves something for the smaller ones.
+	if 2*size*unitBytes > s.allowance {
+		return 0, false
+	}
+	s.allowance -= size * unitBytes
+	s.isSized = true
+	return size, true
+}
+
+// lengthen now and then fills text up to about the tag's size.
+func (s *source) lengthen(text string, most int64) string {
+	if !s.Measures {
+		return text
+	} else if size, ok := s.sized(most, 1); ok && (size >= int64(len(text)) || !strings.HasPrefix(text, s.tag.name)) {
+		return padded(text, size)
+	}
+	return text
+}
+
+func padded(text string, length int64) string {
+	return (text + strings.Repeat("x", max(0, int(length)-len(text))))[:length]
 }
 
 // count draws the size of a collection.
 func (s *source) count() int {
 	if s.goesToExtremes() {
 		return pick(s.rand, []int{0, 12})
+	} else if size, ok := s.sized(maxWords, itemBytes); ok {
+		return int(size)
+	} else if !s.Steady && s.rand.IntN(16) == 0 {
+		return pick(s.rand, []int{0, 4, 5})
 	}
 	return 1 + s.rand.IntN(3)
 }

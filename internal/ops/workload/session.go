@@ -18,9 +18,10 @@ import (
 type session struct {
 	client   *client
 	conn     netio.Conn
-	commands bool  // it speaks Redis's protocol, and not JSON
-	greeting bool  // the first reply is to a greeting
-	lines    int64 // sent so far
+	number   int
+	commands bool // it speaks Redis's protocol, and not JSON
+	greeting bool // the first reply is to a greeting
+	lines    int  // sent so far
 	open     []openAttempt
 	// movedTo is the address in a redirect. failed says that the node could not serve a command.
 	movedTo string
@@ -29,12 +30,16 @@ type session struct {
 
 type openAttempt struct {
 	Attempt
-	line int64
+	tag *tag
+	// lookup is the key that it reads back, if it does.
+	lookup string
+	wraps  bool
 }
 
 // connect opens a session. A client of commands greets first, so that a silent node leaves no write in doubt.
 func (c *client) connect() {
-	s := &session{client: c, commands: c.source.Ports[c.port].TakesCommands()}
+	c.conns++
+	s := &session{client: c, number: c.conns, commands: c.source.Ports[c.port].TakesCommands()}
 	c.session = s
 	s.conn = c.net.Dial(c.node.ClientAddr(c.port), s)
 	s.greeting = s.commands
@@ -59,9 +64,11 @@ func (s *session) write(request ...string) {
 	}
 }
 
-func (s *session) send(a Attempt) {
+func (s *session) send(a openAttempt) {
 	s.write(a.Request...)
-	s.open = append(s.open, openAttempt{a, s.lines})
+	a.Conn = s.number
+	a.Seq = s.lines
+	s.open = append(s.open, a)
 }
 
 // Received implements netio.Handler.
@@ -104,7 +111,7 @@ func (s *session) finish() {
 
 // end ends the i-th open attempt.
 func (s *session) end(i int, outcome Outcome, reply string) {
-	a := s.open[i].Attempt
+	a := s.open[i]
 	s.open = slices.Delete(s.open, i, i+1)
 	s.client.end(a, outcome, reply)
 }
@@ -140,14 +147,14 @@ func (s *session) takeLine(p []byte) (used int, err error) {
 		return 0, nil
 	}
 	var answer struct {
-		Line  int64
+		Line  int
 		Reply json.RawMessage
 		Error string
 	}
 	if err := json.Unmarshal(text, &answer); err != nil {
 		return 0, err
 	}
-	switch i := slices.IndexFunc(s.open, func(a openAttempt) bool { return a.line == answer.Line }); {
+	switch i := slices.IndexFunc(s.open, func(a openAttempt) bool { return a.Seq == answer.Line }); {
 	case i < 0:
 	case answer.Error == "":
 		s.end(i, Answered, string(answer.Reply))
@@ -164,7 +171,8 @@ func (s *session) Closed(err error) {
 	if s.client.session != s {
 		return
 	} else if errors.Is(err, syscall.ECONNREFUSED) {
-		s.open = nil // nothing was sent
+		s.client.leave(Refused, "the connection was refused")
+		return
 	}
 	s.client.leave(Unknown, "the connection broke")
 }

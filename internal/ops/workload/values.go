@@ -3,6 +3,7 @@ package workload
 import (
 	"encoding/base64"
 	"encoding/json"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -33,7 +34,7 @@ func (s *source) value(t *schema.Type, field string, depth int) string {
 		if words := s.Words[field]; len(words) > 0 && s.rand.IntN(4) > 0 {
 			return quote(pick(s.rand, words))
 		}
-		return quote(s.text())
+		return quote(s.lengthen(s.text(1), maxLength/2))
 	case schema.Optional:
 		if s.rand.IntN(4) == 0 {
 			return "null"
@@ -89,6 +90,22 @@ func (s *source) symbol(field string) string {
 		return ""
 	}
 	return pick(s.rand, s.Symbols).Text
+}
+
+// commandOf names a request by its port, and by the first word in it with which the design compares a field.
+func (d *Description) commandOf(port int, request string) string {
+	var fields map[string]json.RawMessage
+	if json.Unmarshal([]byte(request), &fields) != nil {
+		fields = map[string]json.RawMessage{"body": json.RawMessage(request)}
+	}
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		for _, word := range d.Words[name] {
+			if quote(word) == string(fields[name]) {
+				return d.Ports[port].Name + " " + quote(word)
+			}
+		}
+	}
+	return d.Ports[port].Name
 }
 
 func quote(text string) string {

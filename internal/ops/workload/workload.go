@@ -20,13 +20,21 @@ type Description struct {
 	Symbols []schema.Literal
 	// Words has the strings with which the design compares a field, by the field's name.
 	Words map[string][]string
-	// Numbers has the design's integer constants. Their neighbours are extreme values.
+	// Numbers has the values of the design's integer constants. Integers, lengths and counts are drawn on both sides of each.
 	Numbers []int64
+	// Bounds has those of them with which it compares something.
+	Bounds []int64
+	// Measures says that it takes the length or the size of something, which may be a string.
+	Measures bool
 }
 
-// HasNames reports whether requests have bytes, for which each run of clients makes up new names.
+// NameMark stands, in an example, for the beginning of a name that the clients make up.
+const NameMark = "{name}"
+
+// HasNames reports whether each run of clients makes up new names for what its requests are about.
 func (d *Description) HasNames() bool {
-	return slices.ContainsFunc(d.Ports, func(p Port) bool { return hasBytes(p.Read) })
+	isFixed := func(example []string) bool { return !strings.Contains(strings.Join(example, " "), NameMark) }
+	return slices.ContainsFunc(d.Ports, func(p Port) bool { return hasBytes(p.Read) && !slices.ContainsFunc(p.Examples, isFixed) })
 }
 
 func hasBytes(t *schema.Type) bool {
@@ -50,7 +58,12 @@ type Port struct {
 	Declared declare.Port
 	// Nodes has the indices of the group's nodes that serve it.
 	Nodes []int
+	// Examples has requests that the design supplies, in the form of Attempt.Request.
+	Examples [][]string
 }
+
+// IsServed reports whether some step takes the port's requests.
+func (p *Port) IsServed() bool { return p.Read != nil && len(p.Nodes) > 0 }
 
 // TakesCommands reports whether the port speaks Redis's protocol, and not JSON.
 func (p *Port) TakesCommands() bool { return len(p.Declared.Commands) > 0 }
@@ -70,6 +83,11 @@ type Attempt struct {
 	Client int `json:"client"`
 	Port   int `json:"port"`
 	Node   int `json:"node"` // to which it was sent, as the cluster file numbers it
+	// Conn numbers its connection among those of all clients, and Seq its place there.
+	Conn int `json:"conn"`
+	Seq  int `json:"seq"`
+	// Command is the syntax of a declared command. For JSON it is the port's name, and the word that says what is asked.
+	Command string `json:"command"`
 	// Request is the words of a command, or one JSON value.
 	Request []string `json:"request"`
 	// Reads says that the command is declared to change nothing.
@@ -91,13 +109,14 @@ func (a Attempt) String() string {
 		if i > 0 && (word == "" || strconv.Quote(word) != `"`+word+`"` || strings.Contains(word, " ")) {
 			word = strconv.Quote(word)
 		}
-		words[i] = brief(word)
+		words[i] = Brief(word)
 	}
 	note := [...]string{Refused: " (refused)", Unknown: " (outcome unknown)"}[a.Outcome]
-	return fmt.Sprintf("client %d to node %d: %s -> %s%s, at %.4fs", a.Client, a.Node, strings.Join(words, " "), brief(a.Reply), note, a.Return.Seconds())
+	return fmt.Sprintf("client %d to node %d: %s -> %s%s, at %.4fs", a.Client, a.Node, strings.Join(words, " "), Brief(a.Reply), note, a.Return.Seconds())
 }
 
-func brief(text string) string {
+// Brief cuts a long word or reply short.
+func Brief(text string) string {
 	if len(text) > shown {
 		return fmt.Sprintf("%.*s... (%d bytes)", shown, text, len(text))
 	}

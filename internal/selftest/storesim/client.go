@@ -10,7 +10,7 @@ import (
 	"instep/gateway/redis"
 	"instep/internal/engine/network/netio"
 	"instep/internal/engine/sim"
-	"instep/internal/ops/chaos/history"
+	"instep/internal/selftest/storesim/history"
 	"instep/internal/ops/resp"
 )
 

@@ -22,7 +22,7 @@ import (
 	"instep/internal/engine/network/hints"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/sim"
-	"instep/internal/ops/chaos/history"
+	"instep/internal/selftest/storesim/history"
 	"instep/internal/ops/simulate/trial"
 	"instep/internal/trace/verify"
 	"instep/runtime/node"

@@ -11,6 +11,7 @@ package replay
 import (
 	"sync"
 
+	"instep/internal/checker/compiled"
 	"instep/internal/front/ir"
 	"instep/internal/front/optimise"
 	"instep/internal/model/eval"
@@ -19,6 +20,9 @@ import (
 // Program is what the nodes of one design share.
 type Program struct {
 	*eval.Program
+	// Entered, if set before a step first runs, is told when a node first enters a step or a branch of a statement.
+	Entered func(compiled.Branch)
+
 	rewrites sync.Map // *ir.Step to a function that gives its optimise.Rewritten
 	uses     sync.Map // *ir.Process to its uses
 }

@@ -3,6 +3,7 @@ package replay
 import (
 	"slices"
 
+	"instep/internal/checker/compiled"
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
 	"instep/internal/model/eval"
@@ -86,7 +87,19 @@ type exit struct {
 // compileStep gives the first instruction of one form of a step.
 func (n *Node) compileStep(step *ir.Step, body []ir.Stmt) *instruction {
 	g := &emitter{Node: n, step: step}
-	return g.part(n.scope(step.Process, n.live(step.Process)), body, exit{next: &instruction{op: opEnd}})
+	whole := compiled.Branch{Pos: step.Pos, Kind: compiled.Step}
+	return g.arm(whole, n.scope(step.Process, n.live(step.Process)), body, exit{next: &instruction{op: opEnd}})
+}
+
+// arm is part for the statements of a branch. They are compiled when they are first reached, so Entered costs a run nothing.
+func (g *emitter) arm(b compiled.Branch, c eval.Compiler, list []ir.Stmt, x exit) *instruction {
+	if g.program.Entered == nil {
+		return g.part(c, list, x)
+	}
+	return g.rest(func(g *emitter) {
+		g.program.Entered(b)
+		g.block(c, list, x)
+	})
 }
 
 // part gives the first instruction of some statements, which are compiled when they are first reached.
@@ -177,16 +190,16 @@ func (g *emitter) require(c eval.Compiler, cond *ir.Expr, err *eval.Error) {
 
 func (g *emitter) conditional(c eval.Compiler, s *ir.If, x exit) {
 	failed := g.test(c, s.Cond)
-	g.jump(g.part(c, s.Then, x))
+	g.jump(g.arm(compiled.Branch{Pos: s.Pos, Kind: compiled.If}, c, s.Then, x))
 	g.open = failed
-	g.jump(g.part(c, s.Else, x))
+	g.jump(g.arm(compiled.Branch{Pos: s.Pos, Kind: compiled.If, Index: 1}, c, s.Else, x))
 }
 
 func (g *emitter) either(c eval.Compiler, s *ir.Either, x exit) {
 	n, taken := g.Node, g.world.Either(g.step, s)
 	var branches []*instruction
 	for _, b := range s.Branches {
-		branches = append(branches, g.part(c, b.Body, x))
+		branches = append(branches, g.arm(compiled.Branch{Pos: b.Pos, Kind: compiled.Either}, c, b.Body, x))
 	}
 	g.emit(instruction{op: opEither, detail: &detail{taken: func() *instruction {
 		i := taken()
@@ -205,7 +218,7 @@ func (g *emitter) loop(c eval.Compiler, s *ir.For) {
 	k := eval.NewCounter(s, g.value(c, s.From, nil), g.value(c, s.To, nil), slot)
 	g.do(k.Begin)
 	advance := g.emit(instruction{op: opAdvance, detail: &detail{counter: k}})
-	g.jump(g.part(inside, s.Body, exit{next: advance}))
+	g.jump(g.arm(compiled.Branch{Pos: s.Pos, Kind: compiled.For}, inside, s.Body, exit{next: advance}))
 	g.open = links{&advance.other}
 }
 

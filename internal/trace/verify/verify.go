@@ -22,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"instep/internal/checker/compiled"
 	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/disk/record"
 )
@@ -43,6 +44,8 @@ type Options struct {
 	Losses []int
 	// Redact leaves recorded values out of the result.
 	Redact bool
+	// Entered, if set, is told of each step and each branch of a statement that the replay enters, at least once.
+	Entered func(compiled.Branch)
 	// Progress, if set, is called after each round with the totals so far.
 	Progress func(events, bytes int64)
 	// Report, if set, is called about once a second with the verdict so far.
@@ -216,6 +219,7 @@ func (r *run) prepare(d *Design) (err error) {
 	} else if err := r.model.addInvariants(r.Invariants); err != nil {
 		return err
 	}
+	r.model.program.Entered = r.Entered
 	r.model.findMacros(!r.SkipMacros && len(r.model.lineage.models) == 1) // a macro's state is that of one version
 	if r.RoundBytes == 0 {
 		r.RoundBytes = r.roundBytes()

@@ -29,6 +29,8 @@ const (
 	maxMemory = 4 << 30
 	// keepAll is more log than most runs write.
 	keepAll = 8 << 20
+	// closingGlances bounds the end of a run, in quarters of a beat.
+	closingGlances = 120
 	// maxSegment keeps the simulated disks small.
 	maxSegment = 64 << 10
 )
@@ -42,6 +44,8 @@ type Plan struct {
 	Faults []sim.Fault
 	// Extremes lets the seed decide whether requests have extreme values.
 	Extremes bool
+	// Sparing is that of the clients' options.
+	Sparing bool
 }
 
 // Outcome is what a run did, and what it left.
@@ -132,6 +136,10 @@ func Run(design *node.Design, plan Plan) Outcome {
 	}
 	r.pass(5 * r.beat)
 	if clients != nil {
+		clients.Finish()
+		for glances := 0; glances < closingGlances && !clients.Finished(); glances++ {
+			r.pass(r.beat / 4)
+		}
 		clients.Close()
 	}
 	r.collect(nemesis)
@@ -244,7 +252,8 @@ func (r *run) startClients() *workload.Clients {
 	net = r.NewNet(sim.Outside, func() { r.After(time.Microsecond, turn) })
 	r.outcome.Extremes = r.Rand.IntN(2) == 0 && r.plan.Extremes
 	clients, err := workload.NewClients(net, r.plan.Description, workload.Options{
-		Cluster: r.plan.Cluster, Rand: r.Rand, Count: 2 + r.Rand.IntN(4), Pipeline: 1 + 2*r.Rand.IntN(2), Extremes: r.outcome.Extremes,
+		Cluster: r.plan.Cluster, Rand: r.Rand, Count: 1 + r.Rand.IntN(5), Pipeline: 1 + r.Rand.IntN(5),
+		Extremes: r.outcome.Extremes, Owned: true, Sparing: r.plan.Sparing, Bulk: 256 << 10 << r.Rand.IntN(5),
 		Pause: r.pick(r.beat/50, r.beat/15, r.beat/5), Timeout: r.pick(r.beat, 4*r.beat),
 		Leader: func(group int) int { return r.leaders[group] },
 		Done:   func(a workload.Attempt) { r.outcome.Attempts = append(r.outcome.Attempts, a) },

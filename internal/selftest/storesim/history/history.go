@@ -6,7 +6,6 @@ package history
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"maps"
 	"math"
 	"runtime"
@@ -180,21 +179,4 @@ func fold(op *porcupine.Operation, again porcupine.Operation) bool {
 	second := again.Output.(*Reply)
 	op.Output = cmp.Or(first, second)
 	return first == nil || second == nil || first.Equal(*second)
-}
-
-// Visualize writes a page that shows how far the attempts on one tag can be ordered.
-func Visualize(attempts []Attempt, timeout time.Duration, page io.Writer) error {
-	ops, err := Operations(attempts)
-	if err != nil {
-		return err
-	}
-	rows := map[int]int{}
-	for i, op := range ops {
-		if _, seen := rows[op.ClientId]; !seen {
-			rows[op.ClientId] = len(rows)
-		}
-		ops[i].ClientId = rows[op.ClientId]
-	}
-	_, info := porcupine.CheckOperationsVerbose(Model, ops, timeout)
-	return porcupine.Visualize(Model, info, page)
 }

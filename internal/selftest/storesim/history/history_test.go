@@ -2,7 +2,6 @@ package history
 
 import (
 	"bufio"
-	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -71,9 +70,8 @@ func TestLongHistoryWithUnknownOutcomes(t *testing.T) {
 		t.Fatalf("%+v", v)
 	}
 	v := Check(append(attempts[:120], parse(t, "999 9000 9001 GET {t}a = $never")...), 0)
-	var page bytes.Buffer
-	if err := Visualize(v.Bad, 0, &page); v.Result != "fail" || err != nil || !strings.Contains(page.String(), "$never") {
-		t.Fatal(v.Result, err)
+	if v.Result != "fail" || v.Bad[len(v.Bad)-1].Reply.Text != "$never" {
+		t.Fatal(v.Result)
 	}
 }
 

@@ -1,11 +1,9 @@
 package history
 
 import (
-	"fmt"
 	"maps"
 	"math"
 	"strconv"
-	"strings"
 
 	"github.com/anishathalye/porcupine"
 
@@ -155,14 +153,6 @@ var Model = porcupine.Model{
 		}
 		return sum
 	},
-	DescribeOperation: func(input, output any) string {
-		command := strings.Join(input.(step).words, " ")
-		if reply := output.(*Reply); reply != nil {
-			return fmt.Sprintf("%s → %v", command, reply)
-		}
-		return command + " → unknown"
-	},
-	DescribeState: func(state any) string { return fmt.Sprint(map[string]string(state.(Store))) },
 }
 
 // IsRead reports whether a command changes nothing.

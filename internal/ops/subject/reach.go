@@ -1,0 +1,202 @@
+package subject
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"instep/internal/checker/coverage"
+	"instep/internal/front/lower"
+	"instep/internal/ops/sequential"
+	"instep/internal/ops/workload"
+	"instep/runtime/declare"
+)
+
+// This file says what some runs of clients reached, and whether that is enough for a pass.
+
+// Command is what became of the requests of one kind.
+type Command struct {
+	Name string `json:"name"`
+	Sent int    `json:"sent"`
+	// Answered counts the results, and Errors those of them that are errors.
+	Answered int `json:"answered"`
+	Errors   int `json:"errors"`
+	// Judged counts the results that the specification gives too, and Changed those of them that change its state.
+	Judged  int `json:"judged"`
+	Changed int `json:"changed"`
+
+	declared *declare.Command // nil for JSON
+}
+
+// Reach is what the clients of some runs sent, and what that made the design do.
+type Reach struct {
+	Requests int `json:"requests"`
+	Answered int `json:"answered"`
+	// Specification names the operator against which Judged of the answers were held.
+	// It allowed any reply in place of Free more, and the search for an order did not get to the Unjudged ones.
+	Specification string `json:"specification,omitempty"`
+	Judged        int    `json:"judged"`
+	Free          int    `json:"free"`
+	Unjudged      int    `json:"unjudged"`
+
+	Commands []*Command `json:"commands"`
+	// Branches has the design's labels and branches of statements, and Arms the arms of IF and CASE in the specification.
+	Branches []coverage.Branch `json:"branches,omitempty"`
+	Arms     []coverage.Branch `json:"specification_branches,omitempty"`
+}
+
+// Add counts the attempts of one run, and the verdict on them if there is a specification.
+func (r *Reach) Add(attempts []workload.Attempt, v sequential.Verdict) {
+	r.Requests += len(attempts)
+	r.Free += v.Free
+	r.Unjudged += v.Unjudged
+	for i := range attempts {
+		a := &attempts[i]
+		c := r.command(a.Command)
+		c.Sent++
+		if a.Outcome == workload.Answered {
+			r.Answered++
+			c.Answered++
+			if c.declared != nil && strings.HasPrefix(a.Reply, "-") {
+				c.Errors++
+			}
+		}
+	}
+	for name, n := range v.Judged {
+		r.Judged += n
+		r.command(name).Judged += n
+		r.command(name).Changed += v.Changed[name]
+	}
+}
+
+func (r *Reach) command(name string) *Command {
+	if i := slices.IndexFunc(r.Commands, func(c *Command) bool { return c.Name == name }); i >= 0 {
+		return r.Commands[i]
+	}
+	r.Commands = append(r.Commands, &Command{Name: name})
+	return r.Commands[len(r.Commands)-1]
+}
+
+// NewReach lists the declared commands, none of which has been sent.
+func (s *Subject) NewReach() *Reach {
+	r := &Reach{Commands: []*Command{}}
+	if s.Specification != nil {
+		r.Specification = s.Specification.Name
+	}
+	for _, p := range s.Description.Ports {
+		for _, c := range p.Declared.Commands {
+			r.command(c.Syntax).declared = &c
+		}
+	}
+	return r
+}
+
+// Conclude adds the branches to r, and gives the reasons why it is not enough for a pass.
+// entered is nil if no recording was read.
+func (s *Subject) Conclude(r *Reach, entered *coverage.Tally) (lacks []string, err error) {
+	served := false
+	// A gateway may keep a branch from ever running, so commands are judged one by one instead.
+	var forJSON []string
+	for _, p := range s.Description.Ports {
+		served = served || p.IsServed()
+		if p.IsServed() && !p.TakesCommands() {
+			forJSON = append(forJSON, p.Name)
+		}
+	}
+	if entered != nil {
+		design, err := lower.Load(s.production)
+		if err != nil {
+			return nil, err
+		}
+		r.Branches, err = entered.Branches(design, s.Project.Settings, forJSON)
+		if err != nil {
+			return nil, err
+		}
+	}
+	if s.Specification != nil {
+		r.Arms, err = s.Specification.Branches()
+	}
+	switch {
+	case r.Answered == 0 && served:
+		return []string{"no request was answered"}, err
+	case r.Unjudged > 0:
+		lacks = append(lacks, fmt.Sprintf("%d answers were not judged: the search for an order gave up before them. "+
+			"They may be wrong, or too many requests of unknown outcome came first, which a `key` in the specification helps", r.Unjudged))
+	case r.Judged == 0 && s.Specification != nil:
+		lacks = append(lacks, "no answer was judged")
+	}
+	if invalid := r.lackOfValid(); invalid != nil {
+		lacks = append(append(lacks, invalid...), "To supply valid requests, list some as `requests` under the port's [resource] in instep.toml")
+	}
+	return lacks, err
+}
+
+// lackOfValid names each sign that the clients drew no valid request of some kind.
+func (r *Reach) lackOfValid() (signs []string) {
+	// A specification that has run whole may have no state to change.
+	mayChange := r.Unjudged == 0 && len(unrun(r.Arms)) > 0
+	changed := false
+	for _, c := range r.Commands {
+		changed = changed || c.Changed > 0
+		switch d := c.declared; {
+		case d == nil || d.Refuse != "" || c.Sent == 0 && workload.WritesToGroup(*d):
+		case c.Answered == c.Errors:
+			signs = append(signs, fmt.Sprintf("%s got no answer but an error, in %d tries", c.Name, c.Sent))
+		case mayChange && !d.Reads && c.Judged > 0 && c.Changed == 0:
+			signs = append(signs, fmt.Sprintf("%s never changed the specification's state, and is not declared with `reads = true`", c.Name))
+		}
+	}
+	if mayChange && r.Judged > 0 && !changed {
+		signs = append(signs, "no request changed the specification's state")
+	}
+	for _, b := range unrun(r.Branches) {
+		if b.Due {
+			signs = append(signs, fmt.Sprintf("%s: no request led to this branch: %s", b.Pos, b.Name))
+		}
+	}
+	return signs
+}
+
+func unrun(branches []coverage.Branch) []coverage.Branch {
+	return slices.DeleteFunc(slices.Clone(branches), func(b coverage.Branch) bool { return b.Ran })
+}
+
+func (r *Reach) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "requests: %d sent, %d answered\n", r.Requests, r.Answered)
+	if len(r.Commands) > 0 {
+		table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', tabwriter.AlignRight)
+		_, _ = fmt.Fprintln(table, "SENT\tANSWERED\tERRORS\tJUDGED\t  COMMAND")
+		for _, c := range r.Commands {
+			_, _ = fmt.Fprintf(table, "%d\t%d\t%d\t%d\t  %s\n", c.Sent, c.Answered, c.Errors, c.Judged, c.Name)
+		}
+		_ = table.Flush() // into memory
+	}
+	if r.Specification == "" {
+		b.WriteString("history: not judged, since instep.toml has no [specification]\n")
+	} else {
+		fmt.Fprintf(&b, "history: %d answers are linearizable under %s\n", r.Judged, r.Specification)
+	}
+	if r.Free > 0 {
+		fmt.Fprintf(&b, "  it allows any reply in place of %d more\n", r.Free)
+	}
+	writeBranches(&b, "the design", r.Branches)
+	writeBranches(&b, "the specification", r.Arms)
+	return strings.TrimSuffix(b.String(), "\n")
+}
+
+func writeBranches(b *strings.Builder, whose string, branches []coverage.Branch) {
+	const shown = 10
+	if branches == nil {
+		return
+	}
+	missed := unrun(branches)
+	fmt.Fprintf(b, "branches of %s: %d of %d ran\n", whose, len(branches)-len(missed), len(branches))
+	for _, branch := range missed[:min(len(missed), shown)] {
+		fmt.Fprintf(b, "  %s: never ran: %s\n", branch.Pos, branch.Name)
+	}
+	if len(missed) > shown {
+		fmt.Fprintf(b, "  and %d more; --json lists them all\n", len(missed)-shown)
+	}
+}
