@@ -161,6 +161,7 @@ func (o *observer) judgeHistory(ctx context.Context, attempts []workload.Attempt
 		}
 	}
 	r.Reach = t.NewReach()
+	r.MayDisable = o.outside
 	r.record(attempts, verdict)
 	var entered *coverage.Tally
 	if !o.outside && r.Result != fail {

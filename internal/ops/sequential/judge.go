@@ -219,6 +219,7 @@ func (t *translator) effects(operator *ir.Expr, state value.Value, op *operation
 		unfit("no value (" + err.Error() + ")")
 		return nil, false
 	}
+	seesAll := operator == t.whole || !t.HasKeys()
 	outcomes := []value.Value{result}
 	sole = result.Kind() != value.KindSet
 	if !sole {
@@ -231,7 +232,7 @@ func (t *translator) effects(operator *ir.Expr, state value.Value, op *operation
 			unfit(outcome.Brief(200) + ", and not [state |-> ..., reply |-> ...]")
 			continue
 		}
-		e.compared = op.Outcome == workload.Answered && !reply.IsNone() && !(op.keyless && t.HasKeys() && operator == t.apply)
+		e.compared = op.Outcome == workload.Answered && !reply.IsNone() && (seesAll || !op.keyless)
 		if e.compared {
 			if shown, fits := t.compare(op.Attempt, reply); !fits {
 				unfit(workload.Brief(shown))

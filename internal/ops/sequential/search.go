@@ -173,7 +173,7 @@ func (s *search) run(init value.Value) (bad *operation) {
 		}
 	}
 	for l := s.best.last; l != nil; l = l.before {
-		l.operation.explained = true
+		l.explained = true
 		l.operation.compared = l.operation.compared || l.compared
 		l.operation.changed = l.operation.changed || l.changed
 	}

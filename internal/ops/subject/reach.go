@@ -41,6 +41,8 @@ type Reach struct {
 	Unjudged      int    `json:"unjudged"`
 
 	Commands []*Command `json:"commands"`
+	// MayDisable says that someone else runs the cluster, and may keep a command refused, as during an upgrade.
+	MayDisable bool `json:"-"`
 	// Branches has the design's labels and branches of statements, and Arms the arms of IF and CASE in the specification.
 	Branches []coverage.Branch `json:"branches,omitempty"`
 	Arms     []coverage.Branch `json:"specification_branches,omitempty"`
@@ -141,6 +143,7 @@ func (r *Reach) lackOfValid() (signs []string) {
 		changed = changed || c.Changed > 0
 		switch d := c.declared; {
 		case d == nil || d.Refuse != "" || c.Sent == 0 && workload.WritesToGroup(*d):
+		case r.MayDisable && c.Sent > 0 && c.Answered == 0:
 		case c.Answered == c.Errors:
 			signs = append(signs, fmt.Sprintf("%s got no answer but an error, in %d tries", c.Name, c.Sent))
 		case mayChange && !d.Reads && c.Judged > 0 && c.Changed == 0:

@@ -134,6 +134,9 @@ func (s *session) takeReply(p []byte) (used int, err error) {
 		refusal, addr := resp.Classify(text)
 		outcome = [...]Outcome{resp.Rejected: Answered, resp.NeverApplied: Refused, resp.OutcomeUnknown: Unknown}[refusal]
 		s.movedTo = addr
+		if strings.HasPrefix(text, "ERR unknown command '") {
+			outcome = Refused // by the gateway of another version of the design
+		}
 	}
 	s.failed = s.failed || outcome != Answered
 	s.end(0, outcome, reply.Exact())

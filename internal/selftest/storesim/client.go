@@ -10,8 +10,8 @@ import (
 	"instep/gateway/redis"
 	"instep/internal/engine/network/netio"
 	"instep/internal/engine/sim"
-	"instep/internal/selftest/storesim/history"
 	"instep/internal/ops/resp"
+	"instep/internal/selftest/storesim/history"
 )
 
 const (

@@ -22,8 +22,8 @@ import (
 	"instep/internal/engine/network/hints"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/sim"
-	"instep/internal/selftest/storesim/history"
 	"instep/internal/ops/simulate/trial"
+	"instep/internal/selftest/storesim/history"
 	"instep/internal/trace/verify"
 	"instep/runtime/node"
 )
