@@ -49,13 +49,15 @@ func (r reach) judgedOf(start string) (n int) {
 func TestAnUnjudgedHistoryIsNoPass(t *testing.T) {
 	t.Parallel()
 	s := simulate(t, 3, "testdata/sum", "--seed", "5")
-	if s.Result != "incomplete" || s.Unjudged == 0 || s.Judged+s.Unjudged != s.Answered || !strings.Contains(s.Reason, "not judged") {
+	if s.Result != "incomplete" || s.Unjudged == 0 || s.Judged+s.Unjudged != s.Answered ||
+		!strings.Contains(s.Reason, "not judged") {
 		t.Errorf("%+v", s)
 	}
 	// The search may also get through all orders, and then it finds the mistake.
 	c := up(t, design(t, "testdata/sum"), "--unchecked")
 	said, err := exec.Command(tool, "chaos", "--dir", c.Dir, "--duration", "1s", "--faults", "kill-group").Output()
-	if err == nil || !strings.Contains(string(said), "were not judged") && !strings.Contains(string(said), "not linearizable") {
+	if err == nil || !strings.Contains(string(said), "were not judged") &&
+		!strings.Contains(string(said), "not linearizable") {
 		t.Errorf("chaos: %v\n%s", err, said)
 	}
 }
@@ -73,7 +75,8 @@ func TestARunWithNoValidRequestIsNoPass(t *testing.T) {
 	const valid = "run: if Valid(r.body)"
 	dir := postWithoutClient(t)
 	s := simulate(t, 3, dir, "--seeds", "8")
-	if s.ran(t, valid) || !s.ran(t, "Server: step run") || !strings.Contains(s.Reason, valid) || !strings.Contains(s.Reason, "no request changed") {
+	if s.ran(t, valid) || !s.ran(t, "Server: step run") || !strings.Contains(s.Reason, valid) ||
+		!strings.Contains(s.Reason, "no request changed") {
 		t.Errorf("simulate: %+v", s)
 	}
 	r := up(t, dir, "--unchecked").use(3, "chaos", "--duration", "1s", "--faults", "kill-group")
@@ -103,7 +106,8 @@ func TestClientsSendWhatTheModelsDo(t *testing.T) {
 func TestSimulateFindsADecisionThatIsNotDurable(t *testing.T) {
 	t.Parallel()
 	dir := design(t, "testdata/shards")
-	if s := simulate(t, 0, dir, "--seeds", "10"); !s.ran(t, `Receive: if m.kind = "commit"`) || s.judgedOf(`clients "pay"`) == 0 {
+	if s := simulate(t, 0, dir, "--seeds", "10"); !s.ran(t, `Receive: if m.kind = "commit"`) ||
+		s.judgedOf(`clients "pay"`) == 0 {
 		t.Errorf("%+v", s)
 	}
 	edit(t, filepath.Join(dir, "shards.tla"), `committed = {},   \* @durable`, "committed = {},")
@@ -126,7 +130,8 @@ func TestASpecificationMayAllowSeveralOutcomes(t *testing.T) {
 	if s := simulate(t, 0, dir, "--seeds", "10"); s.Judged != s.Answered || !s.ran(t, "keep: branch await held") {
 		t.Errorf("%+v", s)
 	}
-	edit(t, filepath.Join(dir, "lease.tla"), "await Expired(timer); held := FALSE;", "await Expired(timer); held := FALSE; n := 0;")
+	edit(t, filepath.Join(dir, "lease.tla"), "await Expired(timer); held := FALSE;",
+		"await Expired(timer); held := FALSE; n := 0;")
 	if s := simulate(t, 1, dir, "--seeds", "10"); !strings.Contains(s.Failure.Reason, "MayHaveExpired gives 0, or 2") {
 		t.Errorf("%+v", s)
 	}
@@ -138,7 +143,8 @@ func TestACommandThatNeverSucceedsIsNoPass(t *testing.T) {
 	settings := filepath.Join(dir, "instep.toml")
 	const hopeless = "DEBIT account:key amount:int(900000000..1000000000)"
 	edit(t, settings, "DEBIT account:key amount:int(1..1000000000)", hopeless)
-	if s := simulate(t, 3, dir, "--seeds", "2", "--no-extremes"); !strings.Contains(s.Reason, hopeless+" got no answer but an error") {
+	s := simulate(t, 3, dir, "--seeds", "2", "--no-extremes")
+	if !strings.Contains(s.Reason, hopeless+" got no answer but an error") {
 		t.Errorf("%+v", s)
 	}
 	edit(t, settings, `protocol = "redis"`, `protocol = "redis"`+"\n"+`requests = '{<<"DEBIT", "{name}a", 0>>}'`)
@@ -172,7 +178,8 @@ func TestSimulateFindsMistakesInTheStore(t *testing.T) {
 		kinds           []string
 	}{
 		"a bulky SET overtakes others": {"Intake.tla", setAgain,
-			"else if (Weight(c) > BulkyBytes) { gathered := Append(gathered, c); } " + setAgain, []string{"history", "invariant", "step"}},
+			"else if (Weight(c) > BulkyBytes) { gathered := Append(gathered, c); } " + setAgain,
+			[]string{"history", "invariant", "step"}},
 		"DBSIZE stops counting": {"Commands.tla", "Number(Cardinality(DOMAIN t))",
 			"Number(IF Cardinality(DOMAIN t) > 3 THEN 3 ELSE Cardinality(DOMAIN t))", []string{"history"}},
 	} {

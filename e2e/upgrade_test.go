@@ -206,7 +206,8 @@ func withDebit(t *testing.T) string {
 	edit(t, commands, "NewCommands == <<>>", `NewCommands == <<"debit">>`)
 	edit(t, commands, "-> Counted(t, c)", `-> Counted(t, c) [] c.op = "debit" -> Counted(t, [c EXCEPT !.op = "decrby"])`)
 	edit(t, filepath.Join(dir, "Commands.tla"), `c.op = "decrby") /\ r.kind`, `c.op = "decrby" \/ c.op = "debit") /\ r.kind`)
-	edit(t, filepath.Join(dir, "Specification.tla"), `request.op = "decrby" ->`, `request.op \in {"decrby", "debit"} ->`)
+	edit(t, filepath.Join(dir, "Specification.tla"), `request.op = "decrby" ->`,
+		`request.op \in {"decrby", "debit"} ->`)
 	edit(t, filepath.Join(dir, "instep.toml"), "[[resource.clients.command]]\nsyntax = \"TICKET", `[[resource.clients.command]]
 syntax = "DEBIT key:key amount:int(1..)"
 request = '[op |-> "debit", key |-> key, args |-> <<amount>>]'

@@ -37,7 +37,8 @@ type Tally struct{ entered sync.Map }
 func (t *Tally) Enter(b compiled.Branch) { t.entered.Store(branchEvent(b), true) }
 
 // Branches lists a design's labels and branches of statements, but for those behind one that did not run.
-// design is fresh from lowering for production, and is used up. ports names the variables through which clients reach it.
+// design is fresh from lowering for production, and is used up.
+// ports names the variables through which clients reach it.
 func (t *Tally) Branches(design *ir.Design, settings project.Settings, ports []string) ([]Branch, error) {
 	source, err := compiled.SourceOf(design)
 	if err != nil {

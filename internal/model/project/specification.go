@@ -19,7 +19,8 @@ type Specification struct {
 	BySlot bool `toml:"by_slot,omitempty"`
 	// Whole is like Apply, for all of a group's requests together. It can give a reply that depends on several keys.
 	Whole string `toml:"whole,omitempty"`
-	// Ordered says whether the answered requests of a connection take effect as they were sent. Nil means so for commands.
+	// Ordered says whether the answered requests of a connection take effect as they were sent.
+	// Nil means so for commands.
 	Ordered *bool `toml:"ordered,omitempty"`
 	// Refused is an operator of a reply, which is TRUE if the request never takes effect.
 	Refused string `toml:"refused,omitempty"`

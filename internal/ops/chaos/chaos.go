@@ -74,7 +74,8 @@ type runner struct {
 // Run breaks the cluster for a while and leaves it running. If ctx ends, it undoes the current faults and judges what it has.
 func Run(ctx context.Context, o Options) (report *Report, err error) {
 	f := o.Target.Folder
-	r := &runner{Options: o, folder: f, rand: rand.New(rand.NewPCG(o.Seed, 0)), report: &Report{Result: pass, Seed: o.Seed}}
+	r := &runner{Options: o, folder: f, rand: rand.New(rand.NewPCG(o.Seed, 0)),
+		report: &Report{Result: pass, Seed: o.Seed}}
 	if err := r.choose(); err != nil {
 		return nil, err
 	}

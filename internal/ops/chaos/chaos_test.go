@@ -53,7 +53,8 @@ func store(t *testing.T, plan deploy.Plan, old, flaw string) *cluster.Folder {
 }
 
 func options(t *testing.T, f *cluster.Folder, d time.Duration, faults ...string) Options {
-	return Options{Target: must(live.Open(t.Context(), f, "")), Duration: d, Faults: faults, Seed: 1, Clients: 12, Rate: 1000, LoadRate: 2000, LoadKeys: 1000,
+	return Options{Target: must(live.Open(t.Context(), f, "")), Duration: d, Faults: faults, Seed: 1, Clients: 12,
+		Rate: 1000, LoadRate: 2000, LoadKeys: 1000,
 		Timeout: 300 * time.Millisecond, Recovery: time.Minute, Progress: t.Logf}
 }
 
@@ -103,7 +104,8 @@ func TestAFlawInTheDesignFails(t *testing.T) {
 	if r.Result != "fail" || r.History.Result != "fail" {
 		t.Fatal(r)
 	}
-	if _, err := Run(t.Context(), options(t, f, time.Second, "flood")); err == nil || !strings.Contains(err.Error(), `no fault "flood"`) {
+	if _, err := Run(t.Context(), options(t, f, time.Second, "flood")); err == nil ||
+		!strings.Contains(err.Error(), `no fault "flood"`) {
 		t.Error(err)
 	}
 }

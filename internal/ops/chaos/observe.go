@@ -79,7 +79,8 @@ func (o *observer) newLoad(ctx context.Context) (*load.Generator, error) {
 	}
 	generator, err := load.New(ctx, options)
 	if err == nil && len(generator.Topology.Groups) != c.Groups {
-		return nil, fmt.Errorf("the cluster at these addresses has %d groups, and not %d", len(generator.Topology.Groups), c.Groups)
+		return nil, fmt.Errorf("the cluster at these addresses has %d groups, and not %d",
+			len(generator.Topology.Groups), c.Groups)
 	}
 	return generator, err
 }
@@ -137,7 +138,8 @@ func (o *observer) judgeService(seen *live.Report) {
 	if seen.Broken != nil {
 		r.fail(seen.Broken)
 	}
-	if unread := fmt.Errorf("the keys of groups %v could not be read back", seen.Unread); seen.Unread != nil && o.outside {
+	unread := fmt.Errorf("the keys of groups %v could not be read back", seen.Unread)
+	if seen.Unread != nil && o.outside {
 		r.leaveOpen(unread.Error())
 	} else if seen.Unread != nil {
 		r.fail(unread)
@@ -155,7 +157,8 @@ func (o *observer) judgeHistory(ctx context.Context, attempts []workload.Attempt
 	o.Progress("checking %d attempts", len(attempts))
 	var verdict sequential.Verdict
 	if t.Specification != nil {
-		verdict, err = t.Specification.Judge(sequential.History{Attempts: attempts, Replicas: t.Replicas}, runtime.GOMAXPROCS(0))
+		verdict, err = t.Specification.Judge(sequential.History{Attempts: attempts, Replicas: t.Replicas},
+			runtime.GOMAXPROCS(0))
 		if err != nil {
 			return err
 		}
@@ -189,7 +192,8 @@ func (o *observer) replay(ctx context.Context) (*coverage.Tally, error) {
 	ctx, cancel := context.WithTimeout(ctx, o.Recovery)
 	defer cancel()
 	entered := new(coverage.Tally)
-	result, err := verify.Run(ctx, design, verify.OfCluster(t.Cluster), verify.Options{Foreign: true, SkipMacros: true, Entered: entered.Enter})
+	result, err := verify.Run(ctx, design, verify.OfCluster(t.Cluster),
+		verify.Options{Foreign: true, SkipMacros: true, Entered: entered.Enter})
 	switch {
 	case ctx.Err() != nil:
 	case err != nil:

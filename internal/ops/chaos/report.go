@@ -219,7 +219,8 @@ func (r *Report) findings() string {
 	for _, reason := range reasons {
 		fmt.Fprintf(&b, "  %s\n", reason)
 	}
-	fmt.Fprintf(&b, "%v\nunanswered: %d refused, %d of unknown outcome\n", r.Reach, r.History.Refused, r.History.Unknown)
+	fmt.Fprintf(&b, "%v\nunanswered: %d refused, %d of unknown outcome\n", r.Reach, r.History.Refused,
+		r.History.Unknown)
 	if r.loaded {
 		fmt.Fprintf(&b, "load: %d answers checked, %d keys read back, %d wrong\n", r.Load.Ops, r.Load.ReadBack, r.Load.Wrong)
 	}

@@ -87,7 +87,8 @@ type Options struct {
 	Seed uint64
 	// Warm is the time before the measurement begins.
 	Warm time.Duration
-	// Patience, if not 0, makes a run whose history is kept. It ends with workload's Finish, which may stall for so long.
+	// Patience, if not 0, makes a run whose history is kept.
+	// It ends with workload's Finish, which may stall for so long.
 	Patience time.Duration
 }
 
@@ -146,7 +147,8 @@ func (t *Target) Use(ctx context.Context, o Options) (*Report, error) {
 	return m.finish(errors.Join(clients.Err, t.Status(context.WithoutCancel(ctx)).FailedStep()))
 }
 
-// finish takes turns until the clients have finished or stalled. It gives the groups whose keys they could not read back.
+// finish takes turns until the clients have finished or stalled.
+// It gives the groups whose keys they could not read back.
 func finish(clients *workload.Clients, patience time.Duration, turn func()) (unread []int) {
 	clients.Finish()
 	for reached, since := 0, time.Now(); time.Since(since) < patience && !clients.Finished(); turn() {

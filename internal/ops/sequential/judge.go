@@ -20,7 +20,8 @@ const spareSteps, spareForWhole, stepsEach = 2_000_000, 30_000, 50
 
 // Verdict is the judgement of a history.
 type Verdict struct {
-	// Judged counts, by command, the replies that an order explains, and Changed those of them whose requests changed the state.
+	// Judged counts, by command, the replies that an order explains, and Changed those of them
+	// whose requests changed the state.
 	Judged, Changed map[string]int
 	// Free counts the replies in place of which the specification allows any.
 	Free int
@@ -191,7 +192,8 @@ func (t *translator) judge(ops []*operation, operator *ir.Expr, spare int) failu
 	if last == nil {
 		return failure{}
 	}
-	f := failure{reason: fmt.Sprintf("the history is not linearizable: no order of the requests explains this reply\n    %v", last.Attempt)}
+	var f failure
+	f.reason = "the history is not linearizable: no order of the requests explains this reply\n    " + last.String()
 	if wanted[last] != nil {
 		f.reason += fmt.Sprintf("\n    %s gives %s", t.Name, strings.Join(wanted[last], ", or "))
 	}
@@ -213,7 +215,7 @@ func (t *translator) judge(ops []*operation, operator *ir.Expr, spare int) failu
 }
 
 // effects applies an operator. It tells unfit of each reply that the operator gives and the client did not get.
-func (t *translator) effects(operator *ir.Expr, state value.Value, op *operation, unfit func(string)) (effects []effect, sole bool) {
+func (t *translator) effects(operator *ir.Expr, state value.Value, op *operation, unfit func(string)) ([]effect, bool) {
 	result, err := t.call(operator, state, op.request)
 	if err != nil {
 		unfit("no value (" + err.Error() + ")")
@@ -221,10 +223,11 @@ func (t *translator) effects(operator *ir.Expr, state value.Value, op *operation
 	}
 	seesAll := operator == t.whole || !t.HasKeys()
 	outcomes := []value.Value{result}
-	sole = result.Kind() != value.KindSet
+	sole := result.Kind() != value.KindSet
 	if !sole {
 		outcomes = result.Items()
 	}
+	var effects []effect
 	for _, outcome := range outcomes {
 		e := effect{state: outcome.Field("state")}
 		reply := outcome.Field("reply")

@@ -39,7 +39,8 @@ type reply struct {
 	seen     map[uint64][]*prefix // by the digest of the state
 }
 
-// doubt is an operation of unknown outcome. Those with equal requests are a class, whose members can stand for each other.
+// doubt is an operation of unknown outcome.
+// Those with equal requests are a class, whose members can stand for each other.
 type doubt struct {
 	*operation
 	class, nth int // the index of the first member, and how many come before this one

@@ -42,7 +42,8 @@ func history(r *rand.Rand, length, doubtEvery int) (ops []*operation) {
 	for i := range length {
 		request := r.Int64N(5)
 		states, reply := outcomes(state, request)
-		a := &workload.Attempt{Conn: i, Reads: request == 0, Reply: reply, Call: time.Duration(2*i - r.IntN(6)), Return: time.Duration(2*i + r.IntN(6))}
+		a := &workload.Attempt{Conn: i, Reads: request == 0, Reply: reply, Call: time.Duration(2*i - r.IntN(6)),
+			Return: time.Duration(2*i + r.IntN(6))}
 		if request != 0 && r.IntN(doubtEvery) == 0 {
 			a.Outcome = workload.Unknown
 		}
@@ -89,7 +90,8 @@ func TestTheSearchAgreesWithPorcupine(t *testing.T) {
 		legal := s.run(value.Int(0)) == nil
 		verdicts[legal]++
 		if legal != porcupineAllows(ops) || legal != (s.best.at == len(s.replies)) {
-			t.Fatalf("history %d: the search explains %d of %d replies, and gives %v", round, s.best.at, len(s.replies), legal)
+			t.Fatalf("history %d: the search explains %d of %d replies, and gives %v", round, s.best.at, len(s.replies),
+				legal)
 		}
 	}
 	if min(verdicts[true], verdicts[false]) < 1000 {

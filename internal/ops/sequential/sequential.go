@@ -77,7 +77,7 @@ func Load(p *project.Project, production lower.Options, s *schema.Schema, ports 
 			return nil, nil
 		}
 	} else {
-		init, err = spec.fromSettings(loaded, p, ports)
+		init, err = spec.fromSettings(loaded, p, spec.nth >= 0 && ports[spec.nth].TakesCommands())
 		if err != nil {
 			return nil, err
 		}
@@ -85,7 +85,8 @@ func Load(p *project.Project, production lower.Options, s *schema.Schema, ports 
 	spec.port = ports[spec.nth]
 	spec.bySlot = named.BySlot
 	spec.ordered = *cmp.Or(named.Ordered, new(spec.port.TakesCommands()))
-	design := &ir.Design{Name: loaded.Design.Name, Sources: loaded.Design.Sources, Vars: spec.arguments, Defs: loaded.Design.Defs}
+	design := &ir.Design{Name: loaded.Design.Name, Sources: loaded.Design.Sources, Vars: spec.arguments,
+		Defs: loaded.Design.Defs}
 	spec.apply = spec.arms.Probe(design, spec.apply)
 	spec.whole = spec.arms.Probe(design, spec.whole)
 	spec.program = eval.New(design)
@@ -97,14 +98,14 @@ func Load(p *project.Project, production lower.Options, s *schema.Schema, ports 
 }
 
 // fromSettings lowers the operators that the settings name, and gives the first state.
-func (s *Specification) fromSettings(loaded *lower.Loaded, p *project.Project, ports []workload.Port) (init *ir.Expr, err error) {
+func (s *Specification) fromSettings(loaded *lower.Loaded, p *project.Project, commands bool) (init *ir.Expr, err error) {
 	named := p.Specification
 	file := diag.Pos{File: filepath.Join(p.Dir, project.FileName)}
 	if named.Init == "" || named.Apply == "" {
 		return nil, diag.Errorf(file, "a specification needs both `init` and `apply`")
 	} else if s.nth < 0 {
 		return nil, diag.Errorf(file, "the specification is for %s, but the design has no such port for clients", cmp.Or(named.Port, "a port"))
-	} else if named.BySlot && (named.Key != "" || !ports[s.nth].TakesCommands()) {
+	} else if named.BySlot && (named.Key != "" || !commands) {
 		return nil, diag.Errorf(file, "`by_slot` is for a port with declared commands, and takes the place of `key`")
 	}
 	for _, setting := range []struct {

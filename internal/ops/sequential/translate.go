@@ -95,7 +95,8 @@ func (t *translator) outcome(a *workload.Attempt) (workload.Outcome, error) {
 	return workload.Answered, nil
 }
 
-// pageMarks matches what is in a page of a scan beside its keys: the cursor, which the gateway changes, and the brackets.
+// pageMarks matches what is in a page of a scan beside its keys: the cursor, which the gateway
+// changes, and the brackets.
 var pageMarks = regexp.MustCompile(`^\["\d+"(, )?\[?|\]+$`)
 
 // compare reports whether the client would have got what it did, had the design given this reply.

@@ -58,7 +58,9 @@ func (s *Subject) loadModels() (models []*ir.Design, err error) {
 		if _, err := os.Stat(c.Config); errors.Is(err, fs.ErrNotExist) && len(s.Project.Checks) == 0 {
 			break
 		}
-		model, err := lower.Load(lower.Options{Module: c.Module, Config: c.Config, Lib: append(slices.Clip(s.Lib), s.Project.Dir)})
+		lib := append(slices.Clip(s.Lib), s.Project.Dir)
+		model, err := lower.Load(lower.Options{Module: c.Module, Config: c.Config, Lib: lib,
+			ModelValues: s.Project.ModelValues})
 		if err != nil {
 			return nil, err
 		}

@@ -21,10 +21,12 @@ import (
 
 // This file finds requests that are known to mean something to a design. Random values seldom pass a test of validity.
 
-// A model is walked for walkSteps, beginning again after walkDepth. Each step chooses among the first walkWidth successors.
+// A model is walked for walkSteps, beginning again after walkDepth.
+// Each step chooses among the first walkWidth successors.
 const walkSteps, walkDepth, walkWidth = 1500, 60, 256
 
-// addExamples gives each port the requests that the settings supply or else, for JSON, those that the model's clients send.
+// addExamples gives each port the requests that the settings supply or else, for JSON, those that
+// the model's clients send.
 func (s *Subject) addExamples() (err error) {
 	for i := range s.Description.Ports {
 		p := &s.Description.Ports[i]
@@ -33,7 +35,7 @@ func (s *Subject) addExamples() (err error) {
 		case text != "":
 			p.Examples, err = s.supplied(p, text)
 		case !p.TakesCommands() && s.Built.Schema.Resources[p.Index].Kind == node.KindPort:
-			p.Examples, err = s.modelled(p)
+			p.Examples = s.modelled(p)
 		}
 		if err != nil {
 			return err
@@ -62,12 +64,14 @@ func (s *Subject) supplied(p *workload.Port, text string) (examples [][]string, 
 	if err != nil {
 		return nil, err
 	} else if set.Kind() != value.KindSet || set.Len() == 0 {
-		return nil, diag.Errorf(file, "%s is %s, and must be a set of requests that is not empty", setting, set.Brief(80))
+		return nil, diag.Errorf(file, "%s is %s, and must be a set of requests that is not empty", setting,
+			set.Brief(80))
 	}
 	for _, request := range set.Items() {
 		example, fits := s.example(p, request)
 		if !fits && p.TakesCommands() {
-			return nil, diag.Errorf(file, "%s has %s, which is no sequence of strings and integers", setting, request.Brief(200))
+			return nil, diag.Errorf(file, "%s has %s, which is no sequence of strings and integers", setting,
+				request.Brief(200))
 		} else if !fits {
 			return nil, diag.Errorf(file, "%s has %s, which is not of the port's type", setting, request.Brief(200))
 		} else if p.TakesCommands() {
@@ -106,11 +110,8 @@ func (s *Subject) example(p *workload.Port, request value.Value) (words []string
 
 // modelled lists the requests that wait at a port in random walks of the models, as far as they fit its type.
 // A string that the nodes do not know is taken for a name, so that each run of clients has its own.
-func (s *Subject) modelled(p *workload.Port) (examples [][]string, err error) {
-	models, err := s.models()
-	if err != nil {
-		return nil, err
-	}
+func (s *Subject) modelled(p *workload.Port) (examples [][]string) {
+	models, _ := s.models() // clients can do without, and Claims gives the error
 	known := map[string]bool{"": true}
 	eachExpression(s.compiledProcesses(), func(e *ir.Expr) { known[e.Str] = true })
 	named := func(v value.Value) value.Value {
@@ -135,7 +136,7 @@ func (s *Subject) modelled(p *workload.Port) (examples [][]string, err error) {
 			examples = append(examples, example)
 		}
 	}
-	return examples, nil
+	return examples
 }
 
 // renamed replaces the scalars in a value, but for the names of fields.
@@ -161,7 +162,8 @@ func appendWaiting(bodies []value.Value, ports value.Value) []value.Value {
 	if waiting := ports.Field("requests"); waiting.Kind() == value.KindSet {
 		for _, r := range waiting.Items() {
 			body := r.Field("body")
-			if !body.IsNone() && !slices.ContainsFunc(bodies, func(b value.Value) bool { return value.Equal(b, body) }) {
+			if !body.IsNone() &&
+				!slices.ContainsFunc(bodies, func(b value.Value) bool { return value.Equal(b, body) }) {
 				bodies = append(bodies, body)
 			}
 		}

@@ -43,7 +43,8 @@ type Reach struct {
 	Commands []*Command `json:"commands"`
 	// MayDisable says that someone else runs the cluster, and may keep a command refused, as during an upgrade.
 	MayDisable bool `json:"-"`
-	// Branches has the design's labels and branches of statements, and Arms the arms of IF and CASE in the specification.
+	// Branches has the design's labels and branches of statements, and Arms the arms of IF and CASE
+	// in the specification.
 	Branches []coverage.Branch `json:"branches,omitempty"`
 	Arms     []coverage.Branch `json:"specification_branches,omitempty"`
 }
@@ -124,12 +125,13 @@ func (s *Subject) Conclude(r *Reach, entered *coverage.Tally) (lacks []string, e
 		return []string{"no request was answered"}, err
 	case r.Unjudged > 0:
 		lacks = append(lacks, fmt.Sprintf("%d answers were not judged: the search for an order gave up before them. "+
-			"They may be wrong, or too many requests of unknown outcome came first, which a `key` in the specification helps", r.Unjudged))
+			"They may be wrong, or follow too many unknown outcomes. A `key` in the specification helps", r.Unjudged))
 	case r.Judged == 0 && s.Specification != nil:
 		lacks = append(lacks, "no answer was judged")
 	}
 	if invalid := r.lackOfValid(); invalid != nil {
-		lacks = append(append(lacks, invalid...), "To supply valid requests, list some as `requests` under the port's [resource] in instep.toml")
+		lacks = append(append(lacks, invalid...),
+			"To supply valid requests, list some as `requests` under the port's [resource] in instep.toml")
 	}
 	return lacks, err
 }
@@ -147,7 +149,7 @@ func (r *Reach) lackOfValid() (signs []string) {
 		case c.Answered == c.Errors:
 			signs = append(signs, fmt.Sprintf("%s got no answer but an error, in %d tries", c.Name, c.Sent))
 		case mayChange && !d.Reads && c.Judged > 0 && c.Changed == 0:
-			signs = append(signs, fmt.Sprintf("%s never changed the specification's state, and is not declared with `reads = true`", c.Name))
+			signs = append(signs, c.Name+" never changed the specification's state, and lacks `reads = true`")
 		}
 	}
 	if mayChange && r.Judged > 0 && !changed {

@@ -91,7 +91,8 @@ type client struct {
 func NewClients(net netio.Net, d *Description, o Options) (*Clients, error) {
 	all := &Clients{Options: o, net: net, answers: map[string]int{}}
 	for group := range o.Cluster.Groups {
-		source := &source{Description: d, Options: &all.Options, rand: o.Rand, group: group, allowance: o.Bulk / int64(o.Cluster.Groups)}
+		source := &source{Description: d, Options: &all.Options, rand: o.Rand, group: group,
+			allowance: o.Bulk / int64(o.Cluster.Groups)}
 		for port := range d.Ports {
 			menu, err := newMenu(d.Ports[port].Declared.Commands, o.Owned)
 			if err != nil {
@@ -101,7 +102,8 @@ func NewClients(net netio.Net, d *Description, o Options) (*Clients, error) {
 				continue
 			}
 			for nth := range o.Count {
-				c := &client{Clients: all, source: source, menu: menu, id: len(all.clients), port: port, planned: net.Now(), timeout: o.Timeout}
+				c := &client{Clients: all, source: source, menu: menu, id: len(all.clients), port: port,
+					planned: net.Now(), timeout: o.Timeout}
 				c.readsOnly = nth%4 == 3 && !o.Steady && menu.reads != nil
 				if nth%4 == 1 && o.Haste > 0 {
 					c.timeout = o.Haste
@@ -281,7 +283,8 @@ func (c *client) end(a openAttempt, outcome Outcome, reply string) {
 	}
 	if a.lookup != "" {
 		c.closing.lookedUp(c, a)
-	} else if !c.Steady && a.tag.hasRoom() && (a.wraps && (outcome == Unknown || c.Rand.IntN(3) == 0) || c.Rand.IntN(32) == 0) {
+	} else if !c.Steady && a.tag.hasRoom() &&
+		(a.wraps && (outcome == Unknown || c.Rand.IntN(3) == 0) || c.Rand.IntN(32) == 0) {
 		c.again = &a
 	}
 	c.Done(a.Attempt)

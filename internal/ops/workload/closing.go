@@ -11,7 +11,8 @@ import (
 const (
 	// A command needs enoughAnswers for each unit of its weight.
 	enoughAnswers = 7
-	// A run needs spareAnswers more than each of the design's numbers up to maxCounted, so that what counts them gets past it.
+	// A run needs spareAnswers more than each of the design's numbers up to maxCounted, so that
+	// what counts them gets past it.
 	spareAnswers, maxCounted = 100, 2000
 	// Clients give up on those after closingTimeouts, or after closingTries pipelines for each answer that is needed.
 	closingTimeouts, closingTries = 4, 4
@@ -36,7 +37,8 @@ type unread struct {
 
 // Finish begins the end of the run. The clients no longer pause.
 func (all *Clients) Finish() {
-	e := &closing{needed: spareAnswers, deadline: all.net.Now() + closingTimeouts*all.Timeout, unread: map[reader]*unread{}}
+	e := &closing{needed: spareAnswers, deadline: all.net.Now() + closingTimeouts*all.Timeout,
+		unread: map[reader]*unread{}}
 	for _, c := range all.clients {
 		c.timeout = c.Timeout
 		e.unread[reader{c.source.group, c.port}] = &unread{}

@@ -19,7 +19,8 @@ const (
 	recentTags = 8
 	// A number with which the design compares is drawn as a size boundsWeight more times than any other.
 	boundsWeight = 3
-	// Each request adds income bytes to what may be spent on values of the design's sizes, and a share of its reply is taken off.
+	// Each request adds income bytes to what may be spent on values of the design's sizes, and a
+	// share of its reply is taken off.
 	income, replyShare = 256, 2
 )
 

@@ -20,7 +20,8 @@ type Description struct {
 	Symbols []schema.Literal
 	// Words has the strings with which the design compares a field, by the field's name.
 	Words map[string][]string
-	// Numbers has the values of the design's integer constants. Integers, lengths and counts are drawn on both sides of each.
+	// Numbers has the values of the design's integer constants.
+	// Integers, lengths and counts are drawn on both sides of each.
 	Numbers []int64
 	// Bounds has those of them with which it compares something.
 	Bounds []int64
@@ -34,7 +35,8 @@ const NameMark = "{name}"
 // HasNames reports whether each run of clients makes up new names for what its requests are about.
 func (d *Description) HasNames() bool {
 	isFixed := func(example []string) bool { return !strings.Contains(strings.Join(example, " "), NameMark) }
-	return slices.ContainsFunc(d.Ports, func(p Port) bool { return hasBytes(p.Read) && !slices.ContainsFunc(p.Examples, isFixed) })
+	return slices.ContainsFunc(d.Ports,
+		func(p Port) bool { return hasBytes(p.Read) && !slices.ContainsFunc(p.Examples, isFixed) })
 }
 
 func hasBytes(t *schema.Type) bool {
@@ -86,7 +88,8 @@ type Attempt struct {
 	// Conn numbers its connection among those of all clients, and Seq its place there.
 	Conn int `json:"conn"`
 	Seq  int `json:"seq"`
-	// Command is the syntax of a declared command. For JSON it is the port's name, and the word that says what is asked.
+	// Command is the syntax of a declared command.
+	// For JSON it is the port's name, and the word that says what is asked.
 	Command string `json:"command"`
 	// Request is the words of a command, or one JSON value.
 	Request []string `json:"request"`
@@ -112,7 +115,8 @@ func (a Attempt) String() string {
 		words[i] = Brief(word)
 	}
 	note := [...]string{Refused: " (refused)", Unknown: " (outcome unknown)"}[a.Outcome]
-	return fmt.Sprintf("client %d to node %d: %s -> %s%s, at %.4fs", a.Client, a.Node, strings.Join(words, " "), Brief(a.Reply), note, a.Return.Seconds())
+	return fmt.Sprintf("client %d to node %d: %s -> %s%s, at %.4fs", a.Client, a.Node, strings.Join(words, " "),
+		Brief(a.Reply), note, a.Return.Seconds())
 }
 
 // Brief cuts a long word or reply short.

@@ -91,7 +91,8 @@ func (n *Node) compileStep(step *ir.Step, body []ir.Stmt) *instruction {
 	return g.arm(whole, n.scope(step.Process, n.live(step.Process)), body, exit{next: &instruction{op: opEnd}})
 }
 
-// arm is part for the statements of a branch. They are compiled when they are first reached, so Entered costs a run nothing.
+// arm is part for the statements of a branch.
+// They are compiled when they are first reached, so Entered costs a run nothing.
 func (g *emitter) arm(b compiled.Branch, c eval.Compiler, list []ir.Stmt, x exit) *instruction {
 	if g.program.Entered == nil {
 		return g.part(c, list, x)
