@@ -62,6 +62,17 @@ func TestAnUnjudgedHistoryIsNoPass(t *testing.T) {
 	}
 }
 
+func TestARecordingBeyondTheEvaluatorIsNoPass(t *testing.T) {
+	t.Parallel()
+	dir := design(t, "testdata/lease")
+	module := filepath.Join(dir, "lease.tla")
+	edit(t, module, "(* --mpcal", "RECURSIVE Deep(_)\nDeep(k) == IF k = 0 THEN 0 ELSE 1 + Deep(k - 1)\n(* --mpcal")
+	edit(t, module, "n := n + 1;", "n := Deep(n + 30001) - 30000;")
+	if s := simulate(t, 3, dir, "--seeds", "1", "--faults", "none"); !strings.Contains(s.Reason, "not checked") {
+		t.Errorf("%+v", s)
+	}
+}
+
 // postWithoutClient books a valid posting wrongly, and no client of its model sends one.
 func postWithoutClient(t *testing.T) string {
 	dir := design(t, "testdata/post")

@@ -100,7 +100,7 @@ func (r *Report) add(seed uint64, s *seedResult) {
 		r.Seed = &seed
 		r.Failure = s.failure
 		r.Reason = ""
-	} else if s.unjudged != "" {
+	} else if s.unjudged != "" && r.Result == Pass {
 		r.leaveOpen(s.unjudged)
 	}
 }
