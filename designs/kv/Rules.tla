@@ -9,7 +9,7 @@ CONSTANT Node
 VARIABLES pc, links, pulseLinks, clients, operator, boots, chosen,
           term, log, baseTerm, blank, sent, applied, role, serving, sure, nonce, commit, votes, nonces, blanks,
           leader, named, due, pressure, crowded, draining, match, round, confirmed, echo, served, reads, later, writes,
-          table, backup, saved, added
+          table, backup, saved, added, holding
 
 IsMajority(nodes) == 2 * Cardinality(nodes) > Cardinality(Node)
 
@@ -242,6 +242,9 @@ FullMemoryRefuses ==
 Shown(n) == [k \in (DOMAIN saved[n] \cup DOMAIN table[n]) \ DOMAIN added[n] |-> IF k \in DOMAIN saved[n] THEN saved[n][k] ELSE table[n][k]]
 BackupsKeepTheirMoment ==
     [][\A n \in Node : (serving[n] /\ serving'[n] /\ backup[n].pages > 0) => Shown(n)' = Shown(n)]_table
+
+(* No hold takes the place of another, so one period of the timer bounds what writers wait. *)
+HoldsAreNotProlonged == [][\A n \in Node : (holding[n] /\ holding'[n]) => backup'[n] = backup[n]]_backup
 
 (*********************************** Orders **********************************)
 

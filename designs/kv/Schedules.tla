@@ -163,6 +163,8 @@ ThirdPage == \E s \in DOMAIN sweep : sweep[s].op = "backup" /\ ~sweep[s].marked 
 (* A committed write that waits for a hold, and a hold by a leader whose successor has applied more. *)
 HeldBack == \E n \in Node : holding[n] /\ applied[n] < commit[n]
 HeldWhileDeposed == \E n, p \in Serving : holding[n] /\ term[p] > term[n] /\ applied[p] > applied[n] + 1
+(* A page that comes after a release, and after a write which that let through. *)
+Released == \E s \in DOMAIN sweep, n \in Node : sweep[s].marked /\ sweep[s].id[2] = 3 /\ saved[n] # <<>>
 Restored == \E n \in Node : restore[n].loaded > 0 /\ ~restore[n].loading
 (* An entry with a large value between small ones, and a follower that has run a long entry. *)
 MixedSizes ==

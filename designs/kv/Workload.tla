@@ -62,7 +62,8 @@ EveryBeginning ==
     \cup Each({"mset"}, {<<"b", "1">>, <<"c", "1", "", "2", "b", "3">>})
 
 (* Writes of a key that another group may own. *)
-StrayWrites == Each({"mset"}, {<<"k", "1", "far", "2">>}) \cup Each({"del"}, {<<"k", "far">>, <<"k", "b", "far">>})
+StrayWrites == Each({"mset"}, {<<"k", "1", "far", "2">>, <<"k", "1", "b", "2", "far", "3">>})
+               \cup Each({"del"}, {<<"k", "far">>, <<"k", "b", "far">>})
 
 (* The writes that a user has added. A mixed cluster gets them, listed in NewCommands or not. *)
 AddedWrites == {w \in EveryWrite : w.op \notin {"set", "setif", "mset", "del", "incrby", "decrby", "no such op"}}
