@@ -24,6 +24,8 @@ Such a bar is final, and ends with the connection.
 
 I assumed that `ASKING` always comes right before its command. node-redis 4 waits for its reply, and other callers' commands come between. Letting any `ASKING` lift every bar
 would be wrong for go-redis, whose resent pipelines mix commands with and without it. So that library is told by its name and version.
+The version was at first guessed to be 4, but 4.7.1 sends `1.6.0`, that of `@redis/client`. With 24 callers over six groups and a lead that kept moving, the client
+was closed and never recovered in 8 runs of 8 that did not recognise it. Recognised, it had no error in 3 runs of about 45,000 requests.
 
 At first any `ASKING` lifted a bar, so `SET a 1`, `ASKING`, `SET a 2` could get `MOVED` and then `OK`. Now it counts only from a library, and only if the node has given an `ASK` since the bar.
 Requiring that `ASK` on the same connection was not built: pools resend on any, and go-redis has four tries.

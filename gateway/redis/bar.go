@@ -75,9 +75,9 @@ func (l *lane) overtaken() (overtaken, known bool) {
 }
 
 // asksApart reports whether the client is node-redis 4. That sends other commands between ASKING and the one that it
-// resends, but never sends ASKING within a pipeline.
+// resends, but never sends ASKING within a pipeline. It gives the version of its package @redis/client, which is 1.
 func (c *conn) asksApart() bool {
-	return strings.HasPrefix(c.libName, "node-redis") && strings.HasPrefix(c.libVersion, "4.")
+	return strings.HasPrefix(c.libName, "node-redis") && strings.HasPrefix(c.libVersion, "1.")
 }
 
 // asking lifts the bar for the next command or, if it comes apart, each bar for which the client has been sent back.

@@ -198,7 +198,7 @@ func TestAskingMayComeOnAnotherConnectionThanAsk(t *testing.T) {
 }
 
 func TestAskingIsForTheNextCommandUnlessTheLibrarySendsItApart(t *testing.T) {
-	for version, want := range map[string]string{"4.7.1": ":2\r\n", "5.0.0": askedBack} {
+	for version, want := range map[string]string{"1.6.0": ":2\r\n", "5.0.0": askedBack} {
 		h := newBarredRig(t, true)
 		h.send("client setinfo LIB-NAME node-redis\nclient setinfo LIB-VER " + version + "\nincrby b 2\n")
 		h.pass(0, 0)
