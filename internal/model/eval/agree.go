@@ -56,9 +56,16 @@ func alike(a *value.Arena, x, y value.Value) bool {
 	return true
 }
 
+// slotsPerItem is how many slots of a twig are copied in the time that it takes to compute one item of a collection.
+const slotsPerItem = 4
+
 // alikeTwigs reports whether two twigs have the same entries in the same places.
 func alikeTwigs(a *value.Arena, v, w *twig) bool {
-	return v == w || slices.EqualFunc(v.slots, w.slots, func(s, t twigSlot) bool {
+	if v == w {
+		return true
+	}
+	a.Bulk += len(v.slots) / slotsPerItem
+	return slices.EqualFunc(v.slots, w.slots, func(s, t twigSlot) bool {
 		if s.below != nil && t.below != nil {
 			return alikeTwigs(a, s.below, t.below)
 		}

@@ -4,16 +4,23 @@ import "slices"
 
 // A node runs its steps as package optimise has rewritten them, and records digests of those edits, so replay
 // makes the same. The design as it was written is what counts, though, so replay runs the audited form, which
-// also computes each rewritten value as written, and compares. For most spellings the two values share all but
-// the change, and every run is audited. A spelling that builds a large value anew runs up a debt, and while
-// that is too large, the step runs without the audit. Work is counted in items, so no clock has a say.
+// also computes each rewritten value as written, and compares. That is free while the values are small. For a
+// large one it copies a path of a tree or, in some spellings, the whole value, and the step runs up a debt.
+// Work is counted in items of collections, so no clock has a say in which runs are audited.
 
 const (
-	// maxDebt is the work that the audits of one step of one node may do beyond what its runs have paid for.
+	// maxDebt is the work after which the audits of one step of one node pause. Each run repays one item.
 	maxDebt = 1 << 22
-	// repaid is the work that each run pays for.
-	repaid = 16
+	// resumeDebt is that at which they go on. They come in long bursts, since a tree
+	// that an audit has shared is copied bit by bit by all the edits that follow.
+	resumeDebt = maxDebt * 3 / 4
 )
+
+// budget is what the audits of one step of one node have cost.
+type budget struct {
+	debt   int
+	paused bool
+}
 
 // compile chooses the forms of the step that are to run.
 func (r *Replay) compile() {
@@ -36,13 +43,14 @@ func (r *Replay) compile() {
 // runWithinBudget runs the audited form of the step, unless its audits are too far in debt.
 func (r *Replay) runWithinBudget() {
 	n := r.node
-	debt := &n.debts[r.index]
-	*debt = max(*debt-repaid, 0)
-	if *debt > maxDebt {
+	b := &n.budgets[r.index]
+	b.debt = max(b.debt-1, 0)
+	b.paused = b.debt > maxDebt || b.paused && b.debt > resumeDebt
+	if b.paused {
 		n.finish(r.first)
 		return
 	}
 	before := n.arena.Bulk
 	n.finish(r.audited)
-	*debt += n.arena.Bulk - before
+	b.debt += n.arena.Bulk - before
 }

@@ -79,7 +79,7 @@ type Node struct {
 	processes []*ir.Process
 	ids       []value.Value
 	failed    *Guard
-	debts     []int // by step: the work that audits have done and that runs have not paid for
+	budgets   []budget // by step
 	slab      slab
 	trying    *instruction // the opTry that is in force, or nil
 	copied    []*Slot      // those of which some step asks for Flushed
@@ -103,7 +103,7 @@ func (n *Node) makeSlots(vars []*ir.Var) {
 	put := map[*ir.Var]bool{}
 	for _, process := range n.processes {
 		slots = append(slots, Slot{Process: process, initial: value.Symbol(process.Steps[0].Label)})
-		n.debts = append(n.debts, make([]int, len(process.Steps))...)
+		n.budgets = append(n.budgets, make([]budget, len(process.Steps))...)
 		u := n.program.usesOf(process)
 		maps.Copy(copied, u.flushed)
 		maps.Copy(put, u.put)
@@ -237,7 +237,7 @@ func (n *Node) Swap(other *Node) {
 	n.Chain, other.Chain = other.Chain, n.Chain
 	n.Dirty, other.Dirty = other.Dirty, n.Dirty
 	n.Trace, other.Trace = other.Trace, n.Trace
-	n.debts, other.debts = other.debts, n.debts
+	n.budgets, other.budgets = other.budgets, n.budgets
 	for i, s := range n.Slots {
 		o := other.Slots[i]
 		s.Value, o.Value = o.Value, s.Value
