@@ -17,8 +17,8 @@ type tagOrder struct {
 	shift uint
 }
 
-// slotsPerBin makes a bin hold a few tags.
-const slotsPerBin = 16
+// slotsPerBin makes a bin hold a few dozen tags, so that the bins stay in the cache while keys are added.
+const slotsPerBin = 128
 
 func newTagOrder(index []uint64) *tagOrder {
 	depth := bits.Len(uint(len(index) / slotsPerBin))
