@@ -118,7 +118,7 @@ func TestMistakesPlantedInTheToolAreCaught(t *testing.T) {
 			ask[int](t, puts, map[string]int{"key": key, "value": 1})
 		}
 		ask[int](t, puts, map[string]int{"key": 7, "value": 2})
-		planted.requireCaught(t, c, miswritten)
+		planted.requireCaught(t, c, "gives value[7] = 1 where the design gives value[7] = 2")
 	})
 	t.Run("a value that is stored wrongly and never read", func(t *testing.T) {
 		c, db := store(t)

@@ -32,6 +32,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Inferring types](type-inference.md)
 - [Editing in place without breaking value semantics](edits-in-place.md)
 - [A step costs what it changes, however it is spelt](spellings.md)
+- [Checking the rewriting against the design as written](auditing-the-rewriting.md)
 - [Refusing what the compiler would leave out](leaving-nothing-out.md)
 - [Generated Go that can be read](generated-code.md)
 - [The cost of a step](step-cost.md)
@@ -75,6 +76,8 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [The speed of replay](replay-speed.md)
 - [Replay as a package of its own](replay-package.md)
 - [Checking what left a node, and when it sat idle](checking-outputs.md)
+- [What happens after a digest: late outputs and stored values](after-the-digest.md)
+- [A limit of the trace checker is a gap](limits-of-verify.md)
 - [Checking while the cluster runs](always-checking.md)
 - [What the running checker spends](checker-costs.md)
 - [Copying logs to another machine](copying-logs.md)

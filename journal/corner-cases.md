@@ -160,8 +160,8 @@ another node's mailbox, port, clock or timer. It also fails at a step that sends
 | `{i \in DOMAIN log : i > applied}` | The loop starts after `applied`. |
 
 Any other changed copy shares structure with the original, and costs a logarithm of its size. So does a write before an `await` or a send that may block,
-whose old value must be kept. Recovery runs the same code, and `verify` has containers of its own that do likewise. While a node's state has at most 2,048 values,
-`verify` also computes rewritten assignments as they are written, and compares: in each step's first 2,048 runs, and then in one of 512.
+whose old value must be kept. Recovery runs the same code, and `verify` has containers of its own that do likewise.
+`verify` also computes rewritten values as they are written, and compares, [within a budget](auditing-the-rewriting.md).
 
 ## Simulation and chaos
 

@@ -14,7 +14,7 @@
 It then looks for the old value inside the new one. Reads of the new value, such as a reply, become reads of the old one and of the change, and move ahead of the write.
 
 **The price is a shared pass.** A mistake in it would be in the node and in `verify` alike. So replay has a second form of each step, which also computes the assignment as written and compares.
-That form is linear, so it runs only while the state is small. Random designs, and a walk of the model beside replay, test the pass too.
+That form was linear, so it ran only while the state was small, which [was not enough](auditing-the-rewriting.md). Random designs, and a walk of the model beside replay, test the pass too.
 Recordings of formats 1 and 2 are replayed as written. A node never replays such a log, since the program that wrote it settles it.
 
 **The containers.** A page of a map remembers its part of the digest. A sequence stays an array, because the store's queues must not pay for this, and becomes a tree

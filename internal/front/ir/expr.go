@@ -160,7 +160,8 @@ const (
 )
 
 // OpAgrees is TRUE if Args[0], which package optimise has made, has the value of Args[1], which the design has written.
-// Otherwise it is an error. In replay it is TRUE too if Args[1] is beyond a limit of the evaluator.
+// Both are tuples of one item. If they differ, that is an error.
+// In replay it is TRUE too if Args[1] is beyond a limit of the evaluator.
 const OpAgrees Op = 160
 
 // Probes, which only the model checker's copy of a design has. Each is TRUE, and Int is its number.

@@ -31,6 +31,8 @@ type Rewritten struct {
 	// Audited also computes each rewritten value as it was written, and fails if the two differ.
 	// It is nil if nothing was rewritten.
 	Audited []ir.Stmt
+	// OutOfFuel says that the step is left as it was written because rewriting it takes too much work.
+	OutOfFuel bool
 }
 
 // maxReductions bounds the work on one expression, since inlining can take exponential time.
@@ -56,7 +58,9 @@ type options struct {
 func (o options) rewrite(step *ir.Step) (forms Rewritten) {
 	forms.Fast = step.Body
 	defer func() {
-		if r := recover(); r != nil && r != (outOfFuel{}) {
+		r := recover()
+		forms.OutOfFuel = r == outOfFuel{}
+		if r != nil && !forms.OutOfFuel {
 			panic(r)
 		}
 	}()
@@ -181,7 +185,8 @@ func (r *rewriter) operand(e *ir.Expr) *ir.Expr {
 	}
 	rewritten := r.place(r.simplify(pure))
 	if r.goal == writeAudited {
-		return apply(e.Pos, ir.OpCase, apply(e.Pos, ir.OpAgrees, rewritten, e), rewritten)
+		agrees := apply(e.Pos, ir.OpAgrees, apply(e.Pos, ir.OpTuple, rewritten), apply(e.Pos, ir.OpTuple, e))
+		return apply(e.Pos, ir.OpCase, agrees, rewritten)
 	}
 	return rewritten
 }

@@ -153,3 +153,20 @@ func TestOldRecordingsAreReplayedAsWritten(t *testing.T) {
 		t.Errorf("the chain is %x, not %x; error %v", n.Chain, want, err)
 	}
 }
+
+// Release 0.3.0 made edits of a step for which it had too little fuel. Their digests prove no fault of the run.
+func TestAHalfRewrittenStepIsALimitOfReplay(t *testing.T) {
+	design, err := lower.Load(lower.Options{Module: "../../../e2e/testdata/bill/bill.tla"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := design.Processes[0]
+	n, err := replay.New(design).Node(design.Processes[:1], []value.Value{value.Int(1)}, server.Locals, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.HalfRewritten = true
+	if failure, _ := n.Try(n.Step(server.Steps[0]).Run); failure == nil || !failure.Limit {
+		t.Errorf("the error is %v", failure)
+	}
+}

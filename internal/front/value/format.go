@@ -107,3 +107,20 @@ func (v Value) IsRecord() bool {
 	}
 	return true
 }
+
+// Difference shows two values of one name in Brief, narrowed to a part in which they differ.
+func Difference(name string, a, b Value, limit int) (ofA, ofB string) {
+	if a.IsFunc() && b.IsFunc() {
+		a = a.Plain()
+		b = b.Plain()
+		for _, f := range []Value{a, b} {
+			for i := range f.Len() {
+				x, _ := a.Get(f.Key(i))
+				if y, _ := b.Get(f.Key(i)); !Equal(x, y) {
+					return Difference(name+"["+f.Key(i).Brief(limit)+"]", x, y, limit)
+				}
+			}
+		}
+	}
+	return name + " = " + a.Brief(limit), name + " = " + b.Brief(limit)
+}

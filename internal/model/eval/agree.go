@@ -23,8 +23,9 @@ func (c Compiler) agreement(e *ir.Expr) func() bool {
 			panic(err)
 		}
 		if got := rewritten.Get(); !alike(m.arena, got, want) {
+			compiled, meant := value.Difference("value", got.Items()[0], want.Items()[0], 200)
 			panic(Errorf(e.Pos, "instep has rewritten this wrongly, which is no fault of the design: "+
-				"the compiled step gives %v where the design gives %v", got, want))
+				"the compiled step gives %s where the design gives %s", compiled, meant))
 		}
 		return true
 	}

@@ -1,6 +1,10 @@
 package replay
 
-import "slices"
+import (
+	"slices"
+
+	"instep/internal/model/eval"
+)
 
 // A node runs its steps as package optimise has rewritten them, and records digests of those edits, so replay
 // makes the same. The design as it was written is what counts, though, so replay runs the audited form, which
@@ -28,6 +32,9 @@ func (r *Replay) compile() {
 	body := r.step.Body
 	if !n.AsWritten {
 		rewritten := n.program.rewritten(r.step)
+		if rewritten.OutOfFuel && n.HalfRewritten {
+			panic(&eval.Error{Pos: r.step.Pos, Limit: true, Msg: "release 0.3.0 may have miscompiled this step"})
+		}
 		body = rewritten.Fast
 		if rewritten.Audited != nil {
 			r.audited = n.compileStep(r.step, rewritten.Audited)

@@ -68,6 +68,9 @@ type Node struct {
 	Unmixed func(*ir.Write) bool
 	// AsWritten, if set before a step first runs, says that the digests are of the assignments as the design spells them.
 	AsWritten bool
+	// HalfRewritten, if set by then, says that the compiler went on rewriting a step after its fuel was spent.
+	// The edits of such a step are not known, so it is beyond a limit.
+	HalfRewritten bool
 	// Slots has the variables, and each process's label.
 	Slots []*Slot
 

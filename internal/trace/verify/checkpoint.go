@@ -148,27 +148,11 @@ func (n *node) failCheckpoint(file record.CheckpointFile, k int) {
 			readDigest(state, n.state.Arena(), before.Type, n.model.symbols)
 		}
 		if state.Left() <= maxCompared {
-			f.Allowed, f.Recorded = difference(v.Name, *replayed, readVariable(state, v.Type, n.model.symbols))
+			stored := readVariable(state, v.Type, n.model.symbols)
+			f.Allowed, f.Recorded = value.Difference(v.Name, *replayed, stored, brief)
 		}
 		return nil
 	})
-}
-
-// difference shows two values of one name, narrowed to a part in which they differ.
-func difference(name string, a, b value.Value) (string, string) {
-	if a.IsFunc() && b.IsFunc() {
-		a = a.Plain()
-		b = b.Plain()
-		for _, f := range []value.Value{a, b} {
-			for i := range f.Len() {
-				x, _ := a.Get(f.Key(i))
-				if y, _ := b.Get(f.Key(i)); !value.Equal(x, y) {
-					return difference(name+"["+f.Key(i).Brief(brief)+"]", x, y)
-				}
-			}
-		}
-	}
-	return name + " = " + a.Brief(brief), name + " = " + b.Brief(brief)
 }
 
 // checkpointsIn lists the node's checkpoints, oldest first.

@@ -71,6 +71,7 @@ type model struct {
 	program       *replay.Program
 	layout        *layout.Layout
 	schema        *schema.Schema
+	format        int  // of the recording
 	withBytes     bool // the recording has digests of the bytes of outputs
 	symbols       []value.Value
 	members       []member // by index in a group
@@ -119,9 +120,12 @@ func bindMain(d *Design, latest *schema.Schema, logs []*hostLog, replicas int) (
 	}
 	m, err := bind(d, latest)
 	if err == nil {
-		m.withBytes = slices.ContainsFunc(logs, func(l *hostLog) bool {
-			return l.failure == nil && l.version >= firstWithBytes && record.SameSchema(l.schema, latest)
-		})
+		for _, l := range logs {
+			if l.failure == nil && l.version > m.format && record.SameSchema(l.schema, latest) {
+				m.format = l.version
+			}
+		}
+		m.withBytes = m.format >= firstWithBytes
 	}
 	return m, err
 }

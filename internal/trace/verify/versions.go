@@ -204,6 +204,7 @@ func (v *lineage) bindStored(s span, recording Recording) error {
 	if err != nil {
 		return err
 	}
+	m.format = s.format
 	m.withBytes = s.format >= firstWithBytes
 	m.findMacros(false)
 	v.add(m)

@@ -3,6 +3,7 @@ package verify
 import (
 	"sync"
 
+	"instep/internal/engine/disk/record"
 	"instep/internal/front/ir"
 	"instep/internal/front/value"
 	"instep/internal/trace/replay"
@@ -85,6 +86,7 @@ func newSeat(n *node) (s *seat, err error) {
 	}
 	s.engine.Unmixed = n.model.leavesAsBytes
 	s.engine.AsWritten = !n.model.withBytes // the compilers of those formats rewrote nothing
+	s.engine.HalfRewritten = n.model.format == firstWithBytes && n.model.format < record.Version
 	s.prospects = prospects{seat: s, probes: map[*ir.Step]*replay.Probe{}}
 	s.arena = s.engine.Arena()
 	for i, step := range n.member.steps {
