@@ -156,7 +156,8 @@ func TestOldRecordingsAreReplayedAsWritten(t *testing.T) {
 
 // Release 0.3.0 made edits of a step for which it had too little fuel. Their digests prove no fault of the run.
 func TestAHalfRewrittenStepIsALimitOfReplay(t *testing.T) {
-	design, err := lower.Load(lower.Options{Module: "../../../e2e/testdata/bill/bill.tla"})
+	const bill = "../../../e2e/testdata/bill/bill.tla"
+	design, err := lower.Load(lower.Options{Module: bill, Constants: map[string]string{"Accounts": "1"}})
 	if err != nil {
 		t.Fatal(err)
 	}
