@@ -23,8 +23,9 @@ func (c Compiler) agreement(e *ir.Expr) func() bool {
 			panic(err)
 		}
 		if got := rewritten.Get(); !alike(m.arena, got, want) {
+			compiled, meant := value.Difference("value", got.Items()[0], want.Items()[0], 200)
 			panic(Errorf(e.Pos, "instep has rewritten this wrongly, which is no fault of the design: "+
-				"the compiled step gives %v where the design gives %v", got, want))
+				"the compiled step gives %s where the design gives %s", compiled, meant))
 		}
 		return true
 	}
@@ -56,9 +57,16 @@ func alike(a *value.Arena, x, y value.Value) bool {
 	return true
 }
 
+// slotsPerItem is how many slots of a twig are copied in the time that it takes to compute one item of a collection.
+const slotsPerItem = 4
+
 // alikeTwigs reports whether two twigs have the same entries in the same places.
 func alikeTwigs(a *value.Arena, v, w *twig) bool {
-	return v == w || slices.EqualFunc(v.slots, w.slots, func(s, t twigSlot) bool {
+	if v == w {
+		return true
+	}
+	a.Bulk += len(v.slots) / slotsPerItem
+	return slices.EqualFunc(v.slots, w.slots, func(s, t twigSlot) bool {
 		if s.below != nil && t.below != nil {
 			return alikeTwigs(a, s.below, t.below)
 		}

@@ -58,6 +58,7 @@ type model struct {
 	program       *replay.Program
 	layout        *layout.Layout
 	schema        *schema.Schema
+	format        int  // of the recording
 	withBytes     bool // the recording has digests of the bytes of outputs
 	symbols       []value.Value
 	members       []member // by index in a group

@@ -122,7 +122,12 @@ func bindVersions(d *Design, parts map[int][]*part, recording *Recording) (m *mo
 	if m, err = bind(d, main); err != nil {
 		return nil, err
 	}
-	m.withBytes = slices.ContainsFunc(latest, func(s span) bool { return s.format >= firstWithBytes && record.SameSchema(s.schema, main) })
+	for _, s := range latest {
+		if record.SameSchema(s.schema, main) {
+			m.format = max(m.format, s.format)
+		}
+	}
+	m.withBytes = m.format >= firstWithBytes
 	m.lineage.spans = timelines
 	for _, host := range slices.Sorted(maps.Keys(timelines)) {
 		for _, s := range timelines[host] {
@@ -203,6 +208,7 @@ func (v *lineage) bindStored(s span, recording *Recording) error {
 	if err != nil {
 		return err
 	}
+	m.format = s.format
 	m.withBytes = s.format >= firstWithBytes
 	m.findMacros(false)
 	v.add(m)
