@@ -31,7 +31,7 @@ func TestPeersAnswerRightlyThroughAKill(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			run := &runCmd{ServerCores: fmt.Sprint("0-", runtime.NumCPU()-1), scratch: t.TempDir()}
+			run := &runCmd{setup: setup{ServerCores: fmt.Sprint("0-", runtime.NumCPU()-1)}, scratch: t.TempDir()}
 			var after sample
 			c := benchCase{sleepy: true, groups: 3, layout: deploy.HostLayout, keys: 500, valueSize: 100, measure: func(t *trial, ctx context.Context) error {
 				shape := load.Shape{Rate: 5000, Writes: 0.5, Connections: 12, Pipeline: 64}
@@ -106,7 +106,7 @@ func TestPairedRatiosCompareEachRound(t *testing.T) {
 
 func TestPairedModeGivesEachCopyEveryRound(t *testing.T) {
 	cores := fmt.Sprint("0-", runtime.NumCPU()-1)
-	run := &runCmd{ServerCores: cores, LoadCores: cores, Rounds: 2, Slice: 50 * time.Millisecond, scratch: t.TempDir()}
+	run := &runCmd{setup: setup{ServerCores: cores, LoadCores: cores}, Rounds: 2, Slice: 50 * time.Millisecond, scratch: t.TempDir()}
 	s, err := parseSystem("map --ballast 0")
 	if err != nil {
 		t.Fatal(err)

@@ -12,6 +12,7 @@ import (
 
 const (
 	replicas  = 5
+	fullCores = 8 // the servers' cores for which the cases are sized
 	keySize   = 20
 	writes    = 0.21
 	zipf      = 0.99
@@ -81,6 +82,17 @@ func allCases() []benchCase {
 		c.keys, c.valueSize = cmp.Or(c.keys, 1_000_000), cmp.Or(c.valueSize, 100)
 	}
 	return cases
+}
+
+// shrink gives each of fewer cores the share of groups, keys and load that it has at full size.
+func (c *benchCase) shrink(cores int) {
+	if cores >= fullCores || c.groups == 1 {
+		return
+	}
+	c.groups = c.groups * cores / fullCores
+	c.keys = c.keys * cores / fullCores
+	c.shape.Connections = c.shape.Connections * cores / fullCores
+	c.shape.Rate *= float64(cores) / fullCores
 }
 
 // peak finds the highest rates that are held within the two limits.

@@ -12,8 +12,9 @@ import (
 
 func main() {
 	var cli struct {
-		Run   runCmd   `cmd:"" default:"withargs" help:"Run the cases on the systems, in turn."`
-		Serve serveCmd `cmd:"" help:"Run one host of a hand-written store."`
+		Run    runCmd    `cmd:"" default:"withargs" help:"Run the cases on the systems, in turn."`
+		Levers leversCmd `cmd:"" help:"Switch levers at random in one running cluster, and report what each gains."`
+		Serve  serveCmd  `cmd:"" help:"Run one host of a hand-written store."`
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

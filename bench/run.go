@@ -16,36 +16,41 @@ import (
 	"time"
 )
 
-// runCmd is the benchmark.
-type runCmd struct {
-	Cases   []string      `placeholder:"NAME" help:"The cases to run (default: all)."`
-	Systems []string      `placeholder:"NAME" help:"Of instep, etcd, dragonboat, map, valkey and floor, the ones to run (default: all)."`
-	Try     []string      `sep:"none" placeholder:"SYSTEM" help:"Run this in place of a case's own systems, such as 'etcd hosts=5 --ride'. It can be repeated."`
-	Rounds  int           `help:"How often each case runs on each system (default: 3, or 12 after each start with --paired)."`
-	Probe   time.Duration `default:"2s" help:"The length of a probe of the search."`
-	Hold    time.Duration `default:"60s" help:"How long a rate must be held to count."`
-	Rate    float64       `help:"With --quick, also offer this rate in an open loop."`
-	Quick   bool          `help:"Run only the closed loop with which a search begins."`
-	Verify  bool          `help:"Check instep's recording after each trial."`
-	Paired  bool          `help:"Keep a case's systems up together, give them short slices in turn, and compare each round's figures."`
-	Starts  int           `help:"With --paired, how often the systems start afresh, since no two starts place memory and leaders alike (default: 4, or 1 if --rounds is given)."`
-	Slice   time.Duration `default:"500ms" help:"With --paired, the length of a slice."`
-	Within  time.Duration `help:"With --paired, follow the rate at which p99 is this, in place of a closed loop."`
-	Keys    int           `help:"The number of keys, if not the case's own."`
-	Depth   int           `help:"The most requests in flight on a connection, or in an application, if not the case's own."`
+// setup is what all ways of measuring on one machine are told.
+type setup struct {
+	Cases   []string `placeholder:"NAME" help:"The cases to run (default: all)."`
+	Systems []string `placeholder:"NAME" help:"Of instep, etcd, dragonboat, map, valkey and floor, the ones to run (default: all)."`
+	Try     []string `sep:"none" placeholder:"SYSTEM" help:"Run this in place of a case's own systems, such as 'etcd hosts=5 --ride'. It can be repeated."`
+	Keys    int      `help:"The number of keys, if not the case's own."`
+	Depth   int      `help:"The most requests in flight on a connection, or in an application, if not the case's own."`
+	Verify  bool     `help:"Check instep's recording after each trial."`
 
 	Root        string `default:".." type:"existingdir" help:"instep's source."`
 	Instep      string `type:"existingfile" help:"An instep binary (default: build it)."`
 	Floor       string `type:"existingdir" help:"The source of the I/O floor. Without it the floor is left out."`
 	Valkey      string `help:"A valkey-server or redis-server binary. Without it that yardstick is left out."`
-	ServerCores string `default:"0-7" help:"The servers' cores, as FIRST-LAST."`
+	ServerCores string `default:"0-7" help:"The servers' cores, as FIRST-LAST. With fewer than 8, the cases shrink in proportion."`
 	LoadCores   string `help:"The load's cores (default: the rest)."`
-	Threads     int    `help:"The load's threads (default: up to 8, leaving one core)."`
+	Threads     int    `help:"The load's threads (default: as many as the servers have cores, up to 8, leaving one core)."`
 	Spin        bool   `default:"true" negatable:"" help:"Never let the load's threads sleep, so that servers do not pay to wake them."`
 	Dir         string `type:"existingdir" help:"Where the servers' folders go (default: the temporary folder). It must be on a real disk."`
 	Port        int    `default:"9000" help:"The first of up to 1,800 ports, or of 1,000 for each system with --paired."`
-	JSON        string `placeholder:"FILE" help:"Also write every value to this file."`
 	Verbose     bool   `short:"v" help:"Print each probe."`
+}
+
+// runCmd is the benchmark.
+type runCmd struct {
+	setup  `embed:""`
+	Rounds int           `help:"How often each case runs on each system (default: 3, or 12 after each start with --paired)."`
+	Probe  time.Duration `default:"2s" help:"The length of a probe of the search."`
+	Hold   time.Duration `default:"60s" help:"How long a rate must be held to count."`
+	Rate   float64       `help:"With --quick, also offer this rate in an open loop."`
+	Quick  bool          `help:"Run only the closed loop with which a search begins."`
+	Paired bool          `help:"Keep a case's systems up together, give them short slices in turn, and compare each round's figures."`
+	Starts int           `help:"With --paired, how often the systems start afresh, since no two starts place memory and leaders alike (default: 4, or 1 if --rounds is given)."`
+	Slice  time.Duration `default:"500ms" help:"With --paired, the length of a slice."`
+	Within time.Duration `help:"With --paired, follow the rate at which p99 is this, in place of a closed loop."`
+	JSON   string        `placeholder:"FILE" help:"Also write every value to this file."`
 
 	serverCores int
 	scratch     string
@@ -53,7 +58,11 @@ type runCmd struct {
 	results     results
 }
 
-func (c *runCmd) Run(ctx context.Context) (err error) {
+// withTrials plans one round's trials, builds their programs, and calls do on the load's cores.
+func (c *runCmd) withTrials(do func([]trial) error) (err error) {
+	if err := c.divideCores(); err != nil {
+		return err
+	}
 	trials, err := c.plan()
 	if err != nil {
 		return err
@@ -65,12 +74,17 @@ func (c *runCmd) Run(ctx context.Context) (err error) {
 	if err := c.build(trials); err != nil {
 		return err
 	}
-	if err := c.pin(); err != nil {
+	if _, err := output(exec.Command("taskset", "-a", "-p", "-c", c.LoadCores, strconv.Itoa(os.Getpid()))); err != nil {
 		return err
 	}
-	for i := range trials {
-		trials[i].threads = c.Threads
-	}
+	return do(trials)
+}
+
+func (c *runCmd) Run(ctx context.Context) error {
+	return c.withTrials(func(trials []trial) error { return c.compare(ctx, trials) })
+}
+
+func (c *runCmd) compare(ctx context.Context, trials []trial) (err error) {
 	c.results.Paired = c.Paired
 	if c.Paired {
 		if c.Rounds == 0 {
@@ -133,6 +147,7 @@ func (c *runCmd) plan() (trials []trial, err error) {
 		}
 	}
 	for _, bc := range cases {
+		bc.shrink(c.serverCores)
 		bc.shape.Pipeline = cmp.Or(c.Depth, bc.shape.Pipeline)
 		bc.keys = cmp.Or(c.Keys, bc.keys)
 		if len(c.Cases) > 0 && !slices.Contains(c.Cases, bc.name) {
@@ -152,7 +167,7 @@ func (c *runCmd) plan() (trials []trial, err error) {
 			}
 			missing := s.name == "floor" && c.Floor == "" || s.name == "valkey" && c.Valkey == ""
 			if !missing && (len(c.Systems) == 0 || slices.Contains(c.Systems, s.name)) {
-				trials = append(trials, trial{runCmd: c, benchCase: bc, system: s, firstPort: c.Port})
+				trials = append(trials, trial{runCmd: c, benchCase: bc, system: s, firstPort: c.Port, threads: c.Threads})
 			}
 		}
 	}
@@ -187,20 +202,20 @@ func (c *runCmd) build(trials []trial) error {
 	return nil
 }
 
-// pin moves this program, which is the load, off the servers' cores.
-func (c *runCmd) pin() error {
+// divideCores settles the cores and the threads of this program, which is the load.
+func (c *runCmd) divideCores() error {
 	first, last, err := coreRange(c.ServerCores)
 	if err != nil {
 		return err
 	}
-	c.serverCores, c.LoadCores = last-first+1, cmp.Or(c.LoadCores, fmt.Sprintf("%d-%d", last+1, runtime.NumCPU()-1))
+	c.serverCores = last - first + 1
+	c.LoadCores = cmp.Or(c.LoadCores, fmt.Sprintf("%d-%d", last+1, runtime.NumCPU()-1))
 	if first, last, err = coreRange(c.LoadCores); err != nil {
 		return fmt.Errorf("the load needs cores of its own: %w", err)
 	}
-	c.Threads = cmp.Or(c.Threads, min(max(last-first, 1), 8))
+	c.Threads = cmp.Or(c.Threads, min(max(last-first, 1), c.serverCores, fullCores))
 	runtime.GOMAXPROCS(max(last-first+1, c.Threads+1))
-	_, err = output(exec.Command("taskset", "-a", "-p", "-c", c.LoadCores, strconv.Itoa(os.Getpid())))
-	return err
+	return nil
 }
 
 func coreRange(text string) (first, last int, err error) {

@@ -79,6 +79,8 @@ type Shape struct {
 	Seed   uint64
 	// Detail keeps the latencies of each second in the report, and lists shorter gaps.
 	Detail bool
+	// Lap, if not nil, divides the series in place of the clock: an answer counts in the entry that Lap then holds.
+	Lap *atomic.Int32
 }
 
 // Generator runs loads on one cluster, one at a time. It remembers what it

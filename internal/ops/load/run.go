@@ -167,7 +167,11 @@ func (t *thread) answered(o *op, now time.Duration) {
 		t.latency[o.kind].Add(now - o.due)
 	}
 	if now >= t.from && now < t.end {
-		if second := int((now - t.from) / time.Second); second != t.second {
+		second := int((now - t.from) / time.Second)
+		if t.Lap != nil {
+			second = int(t.Lap.Load())
+		}
+		if second != t.second {
 			t.closeSecond()
 			t.second = second
 		}
