@@ -21,7 +21,7 @@ const (
 	noWitness    = "its host did not stop on purpose, and no witness shows that its log is whole"
 	holedEnd     = "its log ends in blank sectors, as a power cut leaves it"
 	emptyDisk    = "it started on an empty disk, so what it recorded before is lost"
-	replacedDisk = "its disk was replaced after it had been checked up to here"
+	replacedDisk = "its disk was replaced"
 	wentBack     = "it had been checked up to here, and its log has since lost some of that"
 )
 
