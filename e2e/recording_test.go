@@ -11,21 +11,21 @@ import (
 	"syscall"
 	"testing"
 
-	"instep/internal/engine/disk/mirror"
+	copies "instep/internal/engine/disk/mirror"
 	"instep/internal/engine/process/machine"
 	"instep/internal/selftest/porttest"
 )
 
 // awaitBreak waits until the keeper has taken all that a killed host had sent.
-func (c *cluster) awaitBreak(host int) mirror.Part {
+func (c *cluster) awaitBreak(host int) copies.Part {
 	c.t.Helper()
-	var last mirror.Part
+	var last copies.Part
 	eventually(c.t, "the keeper saw the stream break", func() bool {
-		parts, err := mirror.Parts(mirror.Files(c.Cluster), 0, host)
+		parts, err := copies.Parts(copies.Files(c.Cluster), 0, host)
 		must(c.t, err)
 		last = parts[len(parts)-1]
 		status, _ := last.Status()
-		return status.State == mirror.Unavailable
+		return status.State == copies.Unavailable
 	})
 	return last
 }
@@ -94,12 +94,15 @@ func (f *fleet) workers(m int) (pids []int) {
 func TestADiskThatIsLostWhileItsCheckerRestartsLeavesNoGap(t *testing.T) {
 	t.Parallel()
 	const here = "127.0.0.1"
-	f := planFleet(t, design(t, "../designs/kv"), "replicas = 3\ngroups = 1\nlayout = 'host'\nretain_mib = 1\n", here, here, here, here)
+	f := planFleet(t, design(t, "../designs/kv"), "replicas = 3\ngroups = 1\nlayout = 'host'\nretain_mib = 1\n", here, here, here)
 	f.runAll("--found")
 	f.awaitSure()
-	eventually(t, "the first segments were deleted", func() bool {
-		conn := f.connect(f.leader())
-		repeat(func(i int) { conn.say(setKey(i)) }, 0, 10)
+	f.awaitVerdict("the first segments were deleted", func(v soFar) bool {
+		if v.Behind >= 0 && v.Behind < 3 {
+			conn := f.connect(f.leader())
+			conn.say("AUTH default " + f.Password + "\r\n")
+			repeat(func(i int) { conn.say(setKey(i)) }, 0, 10)
+		}
 		_, err := os.Stat(filepath.Join(f.dirs[1], "host-1", "00000001.log"))
 		return err != nil
 	})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/disk/record"
@@ -81,6 +82,28 @@ func TestAFollowerGoesOnWithoutAHostThatDoesNotAnswer(t *testing.T) {
 		})
 		if got.Result != verify.Pass || total(got) != want.Events || len(got.LostTails) > 0 || !restarts && got.Messages != want.Messages {
 			t.Errorf("restarts %t: got %v\nwant %v", restarts, got, want)
+		}
+	}
+}
+
+func TestAFollowerHoldsOnlySoManyReadsForAHost(t *testing.T) {
+	t.Parallel()
+	for patience, want := range map[time.Duration]verify.Verdict{time.Hour: verify.Pass, time.Nanosecond: verify.Gaps} {
+		r := simulate(t, "restarts")
+		k := keeperOf(r, 1)
+		cutOff := k.add(r, 1, r.clockAt(1, 0.2), mirror.Unavailable)
+		opts := verify.Options{MaxWaiting: 20, Patience: patience, RoundBytes: 200}
+		got := r.followUntil(k.alone(r), opts, func(sofar *verify.Result) bool {
+			if want == verify.Pass && sofar.Unrecorded > 60 {
+				t.Errorf("the follower has gone on: %v", sofar)
+			}
+			if want == verify.Pass && len(sofar.Awaited) > 0 || sofar.Clock >= r.clockAt(0, 1) {
+				cutOff.grow(whole, mirror.Unavailable)
+			}
+			return false
+		})
+		if got.Result != want || total(got) != r.expect(defaults, want).Events {
+			t.Errorf("with a patience of %v: %v", patience, got)
 		}
 	}
 }

@@ -1,8 +1,10 @@
 package verify
 
 import (
+	"cmp"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"instep/internal/engine/disk/mirror"
 )
@@ -10,15 +12,16 @@ import (
 // host is what the judge knows of one host's recording. It belongs to the goroutine that checks.
 type host struct {
 	Host
-	id      int
-	nodes   []*node // those that are checked
-	prior   *mark   // when the check began, if any
-	follows bool
-	awaited *atomic.Bool // that of its cursor
+	id           int
+	nodes        []*node // those that are checked
+	prior        *mark   // when the check began, if any
+	follows      bool
+	awaited      *atomic.Bool // that of its cursor
+	awaitedSince time.Time
 
 	stretch        // the last, whose batches are valid only in its round
 	bytes    int64 // that have been replayed, without repeats
-	hasEnded bool  // the nodes have been told that nothing more comes
+	hasEnded bool  // the nodes have been told that nothing more comes, and nothing has
 }
 
 // begin takes the host's stretch of a round, and gives its nodes' jobs.
@@ -35,7 +38,7 @@ func (h *host) begin(s *stretch) (jobs []job) {
 	if h.part != nil {
 		h.bytes += max(h.at.Position-max(from, h.part.repeated), 0)
 	}
-	if h.hasEnded {
+	if h.hasEnded = h.hasEnded && h.supply >= stalled; h.hasEnded {
 		h.horizon = math.MaxUint64
 	}
 	for _, n := range h.nodes {
@@ -105,16 +108,23 @@ func (h *host) pin(saved *mark) mirror.Pin {
 	return saved.Places.last().pin()
 }
 
-// maxWaiting is how many reads and accesses may wait for one host's log, before the check waits for that too.
-const maxWaiting = 1 << 17
-
 // limitWaiting bounds the memory that hosts cost whose messages are read, while their logs do not come.
 func (r *run) limitWaiting() {
 	waiting := map[*host]int{}
 	for _, g := range r.groups {
-		g.undecided(func(sender *node, reads []receipt) { waiting[sender.host] += len(reads) + len(g.nodes[0].accesses) })
+		accesses := 0 // of macros, which wait for every read before them
+		for _, n := range g.nodes {
+			accesses += len(n.accesses)
+		}
+		g.undecided(func(sender *node, reads []receipt) { waiting[sender.host] += len(reads) + accesses })
 	}
 	for _, h := range r.hosts {
-		h.awaited.Store(waiting[h] > maxWaiting)
+		isAwaited := h.supply == stalled && waiting[h] > cmp.Or(r.MaxWaiting, 1<<17)
+		if !h.awaited.Swap(isAwaited) {
+			h.awaitedSince = time.Now()
+		} else if isAwaited && time.Since(h.awaitedSince) > cmp.Or(r.Patience, time.Minute) {
+			h.loss = cmp.Or(h.loss, &Gap{Reason: noAnswer, Lost: true, Clock: h.at.Clock})
+			h.acceptLoss()
+		}
 	}
 }

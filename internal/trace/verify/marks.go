@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"math"
 	"os"
 	"slices"
 	"time"
@@ -18,7 +19,7 @@ const (
 	// folder, so it outlives their disks and does not go back in time with them.
 	marksFile    = "checked.json"
 	marksVersion = 2
-	// maxOwed is the most reads that the marks hold for later.
+	// maxOwed is the most reads that the marks hold for later. To a check that begins from the marks, more are a gap.
 	maxOwed = 4096
 )
 
@@ -107,7 +108,8 @@ func (r *run) advanceMarks() error {
 	for _, g := range r.groups {
 		g.undecided(func(_ *node, reads []receipt) { owed += len(reads) })
 	}
-	if !r.Follow || r.Foreign || r.model == nil || owed > maxOwed {
+	feared, judged := r.fearedGaps()
+	if !r.Follow || r.Foreign || r.model == nil || owed > maxOwed && judged != math.MaxUint64 {
 		return nil
 	}
 	// A floor is known once its host's part has been entered.
@@ -116,6 +118,14 @@ func (r *run) advanceMarks() error {
 	}
 	for _, h := range r.hosts {
 		r.marks.Hosts[h.id] = h.mark(max(transitPerCheck/len(r.groups), transitPerStream))
+	}
+	for _, n := range r.nodes {
+		m := &r.marks.Hosts[n.host.id].Nodes[n.slot]
+		if owed <= maxOwed {
+			m.Owed = n.owedReads()
+		} else if gap := feared[n]; gap != nil && gap.Messages > 0 {
+			m.Gaps = append(m.Gaps, *gap)
+		}
 	}
 	r.marks.moved = time.Now()
 	if r.marks.file == "" {
@@ -139,7 +149,7 @@ func (h *host) mark(transits int) *mark {
 	for _, n := range h.nodes {
 		m.Nodes[n.slot] = nodeMark{
 			Events: n.last, Earlier: n.checkedBefore() + n.replayed - n.last,
-			Gaps: n.allGaps(), Transits: n.transits(transits), Owed: n.owedReads(),
+			Gaps: n.allGaps(), Transits: n.transits(transits),
 		}
 	}
 	return m

@@ -36,25 +36,19 @@ func (r *run) verdict() *Result {
 		Result: Pass, Gaps: []Gap{}, LostTails: []LostTail{}, Invariants: r.Invariants,
 		Clock: r.clock, Seconds: time.Since(r.began).Seconds(), Pins: map[int]mirror.Pin{},
 	}
-	feared := map[*node]*Gap{} // what is lost if hosts that have gone silent stay so
 	for _, h := range r.hosts {
-		r.addHost(result, h, feared)
+		r.addHost(result, h)
 	}
 	for _, g := range r.groups {
 		result.Messages += g.messages
 		result.Cuts += g.cuts
 		result.Unexecuted = r.model.unexecuted
-		g.undecided(func(sender *node, reads []receipt) {
-			if gap := feared[sender]; gap != nil {
-				gap.count(len(reads), reads[len(reads)-1].at.clock)
-			} else {
-				result.Clock = min(result.Clock, reads[0].at.clock-1)
-			}
-		})
 	}
+	feared, judged := r.fearedGaps()
+	result.Clock = min(result.Clock, judged)
 	for _, n := range r.nodes {
 		r.addNode(result, n)
-		if gap := feared[n]; gap != nil {
+		if gap := feared[n]; gap != nil && !r.isStarting(n.host) {
 			result.Gaps = append(result.Gaps, *gap)
 		}
 	}
@@ -77,7 +71,11 @@ func (r *run) verdict() *Result {
 // startTime is how long a follower that has just begun withholds its verdict for a host that it has not found.
 const startTime = 10 * time.Second
 
-func (r *run) addHost(result *Result, h *host, feared map[*node]*Gap) {
+func (r *run) isStarting(h *host) bool {
+	return h.part == nil && r.Follow && !r.concluded && time.Since(r.began) < startTime
+}
+
+func (r *run) addHost(result *Result, h *host) {
 	result.Bytes += h.bytes
 	for _, n := range h.Nodes {
 		if r.wants(n.Group) {
@@ -87,22 +85,42 @@ func (r *run) addHost(result *Result, h *host, feared map[*node]*Gap) {
 	if pin := h.pin(r.marks.Hosts[h.id]); pin.Branch != 0 {
 		result.Pins[h.id] = pin
 	}
-	if h.awaited.Load() || h.supply == coming && h.horizon+uint64(nearTime.Microseconds()) < r.clock {
+	if h.awaited.Load() {
 		result.Awaited = append(result.Awaited, h.id)
+	}
+	if h.loss != nil {
+		result.Unavailable = append(result.Unavailable, h.id)
 	}
 	switch {
 	case h.failure != "":
 		result.FirstBad = earlier(result.FirstBad, r.logFailure(h, fmt.Sprintf("host %d: %s", h.id, h.failure)))
-	case h.part == nil && r.Follow && !r.concluded && time.Since(r.began) < startTime:
+	case r.isStarting(h):
 		result.Clock = 0
 	case r.model == nil:
 		result.Gaps = append(result.Gaps, Gap{Host: h.id, Node: -1, Lost: true, Reason: missingLog})
-	case h.loss != nil && !h.hasEnded:
-		result.Unavailable = append(result.Unavailable, h.id)
-		for _, n := range h.nodes {
+	}
+}
+
+// fearedGaps gives, by node, what is lost if the hosts that have gone silent stay so.
+// The clock is that up to which all other reads have been judged, or the highest.
+func (r *run) fearedGaps() (feared map[*node]*Gap, judged uint64) {
+	feared = map[*node]*Gap{}
+	for _, n := range r.nodes {
+		if h := n.host; h.loss != nil && !h.hasEnded {
 			feared[n] = n.ownGap(h.loss, n.last)
 		}
 	}
+	judged = math.MaxUint64
+	for _, g := range r.groups {
+		g.undecided(func(sender *node, reads []receipt) {
+			if gap := feared[sender]; gap != nil {
+				gap.count(len(reads), reads[len(reads)-1].at.clock)
+			} else {
+				judged = min(judged, reads[0].at.clock-1)
+			}
+		})
+	}
+	return feared, judged
 }
 
 func (r *run) addNode(result *Result, n *node) {

@@ -57,8 +57,12 @@ type Options struct {
 	Groups []int
 	// SkipFailure has a follower go on from each node's last checkpoint, and not from its mark. What lies between is a gap.
 	SkipFailure bool
-	// Guest has a follower leave the marks to another.
-	Guest bool
+	// Guest has a follower leave the marks to another, and Endless has it go on while every host is stopped.
+	Guest, Endless bool
+	// MaxWaiting is how many reads may wait for the log of a host that does not answer. 0 means 131,072. The follower then
+	// waits for that host too, so that its memory is bounded. After Patience, for which 0 means a minute, the reads are a gap.
+	MaxWaiting int
+	Patience   time.Duration
 	// RoundBytes is how much of each log a round takes at most. 0 picks a size.
 	RoundBytes int
 }
@@ -290,7 +294,7 @@ func (r *run) workersFor(next *round, jobs []job) int {
 
 // checkRound reports whether anything failed.
 func (r *run) checkRound(next *round) (failed bool, err error) {
-	r.clock = max(r.clock, next.clock)
+	r.clock = next.clock
 	var jobs []job
 	for i, h := range r.hosts {
 		jobs = append(jobs, h.begin(&next.stretches[i])...)

@@ -38,7 +38,7 @@ func marksFile(c *deploy.Cluster, machine string, share int) string {
 	return filepath.Join(verdict.Dir(c), fmt.Sprintf("marks-%d-%s.json", share, machine))
 }
 
-// Work follows one share until ctx ends, its hosts have stopped or an event is bad. It writes a line of JSON about once a second.
+// Work follows one share until ctx ends or an event is bad. It writes a line of JSON about once a second.
 func Work(ctx context.Context, c *deploy.Cluster, machine string, share int, skipFailure bool, out io.Writer) error {
 	shares := verdict.Shares(c)
 	if share < 0 || share >= len(shares) {
@@ -51,19 +51,21 @@ func Work(ctx context.Context, c *deploy.Cluster, machine string, share int, ski
 	w := &worker{cluster: c, share: shares[share], recording: verify.OfKeeper(c, share), out: json.NewEncoder(out)}
 	w.recording.Marks = marksFile(c, machine, share)
 	options := verify.Options{
-		Follow: true, SkipFailure: skipFailure, Invariants: design.Settings.Invariants, Report: w.progress, Alert: w.alert,
+		Follow: true, Endless: true, SkipFailure: skipFailure, Invariants: design.Settings.Invariants,
+		Report: w.progress, Alert: w.alert,
 	}
 	if len(shares) > 1 {
 		options.Groups = w.share.Groups
 	}
 	result, err := verify.Run(ctx, design, w.recording, options)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case result.Result == verify.Fail:
+	}
+	if result.Result == verify.Fail {
 		return w.conclude(ctx, design, result)
-	case ctx.Err() == nil:
-		w.progress(result)
+	}
+	if ctx.Err() == nil {
+		w.progress(result) // the evaluator has reached a limit
 	}
 	return nil
 }
