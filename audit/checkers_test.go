@@ -34,7 +34,7 @@ func TestVerdictWithMachineDown(t *testing.T) {
 				t.Log("the checkers are behind:", v.Gaps)
 				return v.text
 			}
-			if !pickByLength(r.showsLoss, r.namesJustTheLost)(v) {
+			if !r.namesJustTheLost(v) {
 				t.Errorf("with a machine down, verify exited with %d: %s", v.code, v.text)
 			}
 			return ""

@@ -121,14 +121,13 @@ func (r *trial) awaitCopies() {
 }
 
 // namesJustTheLost says whether the verdict is a pass whose lost tails are just the nodes of the wiped hosts.
-// A copy that has fallen behind may leave a gap, so a short run also takes gaps that name just those nodes.
 func (r *trial) namesJustTheLost(v verdict) bool {
 	for id := range v.named() {
 		if !r.wiped[r.nodes[id].Host] {
 			return false
 		}
 	}
-	return r.showsLoss(v) && (v.Result == "pass" || *long == 0)
+	return r.showsLoss(v) && v.Result == "pass"
 }
 
 // Whole machines are lost under load, one at a time. The checkers' verdict is a pass, whose lost tails are just those machines' nodes.
@@ -142,14 +141,11 @@ func TestLostMachines(t *testing.T) {
 			r.mustServe(r.h)
 		}})
 		r.mustVerify(r.namesJustTheLost)
-		// A later machine may take the copy of this one's log with it. A replay then relies on the checkers' progress, which is timing.
-		if i == 0 || *long > 0 {
-			r.mustVerify(r.namesJustTheLost, "--replay")
-		}
+		r.mustVerify(r.namesJustTheLost, "--replay")
 	}
 	r.conclude()
 	r.mustVerify(r.namesJustTheLost)
-	r.mustVerify(r.showsLoss, "--replay")
+	r.mustVerify(r.namesJustTheLost, "--replay")
 	if v := r.liveVerdict(); v.LostTails+v.Gaps == 0 || v.Result == "fail" {
 		t.Errorf("after machines were lost, the verdict in status is %+v", v)
 	}

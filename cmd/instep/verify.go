@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 	"instep/internal/engine/process/verdict"
@@ -60,7 +61,7 @@ func (f *recordingFlags) recordingOf(group int) verify.Recording {
 
 type verifyCmd struct {
 	recordingFlags
-	Follow     bool     `help:"Keep up with a running cluster until it stops or Ctrl-C."`
+	Follow     bool     `help:"Keep up with a running cluster until it stops or Ctrl-C, and let it delete what has been checked."`
 	Invariant  []string `sep:"none" placeholder:"FORMULA" help:"Also evaluate this on consistent cuts of each group. May be repeated."`
 	Lost       *[]int   `placeholder:"HOST" help:"The hosts that lost power or a disk; -1 for none. A gap on any other is then a failure."`
 	SkipMacros bool     `help:"Hold resources to the real ones' rules only, and do not execute the design's own mapping macros."`
@@ -98,7 +99,13 @@ func (c *verifyCmd) Run(ctx context.Context, out *Output) error {
 	opts := verify.Options{
 		Workers: c.Workers, Follow: c.Follow, Foreign: c.Design != "", Redact: c.Redact, SkipMacros: c.SkipMacros,
 		Invariants: append(design.Settings.Invariants, c.Invariant...),
-		Guest: !c.cluster.NoCheck,
+	}
+	// A follower does the checker's part for hosts that run without one.
+	_, isChecked := machine.Holder(c.Dir, machine.CheckerLock(""))
+	isOneMachine := c.cluster.Hosts[0].Machine == ""
+	opts.Guest = !c.cluster.NoCheck && (isChecked || !isOneMachine)
+	if c.Follow && isOneMachine && !opts.Guest {
+		opts.Report = func(sofar *verify.Result) { c.release(out, sofar.Pins) }
 	}
 	if opts.Foreign {
 		opts.Built, _ = verify.Open(c.built(), c.cluster.Replicas, c.Lib...) // it only adds to a report
@@ -124,6 +131,15 @@ func (c *verifyCmd) Run(ctx context.Context, out *Output) error {
 		}
 	}
 	return map[verify.Verdict]error{verify.Fail: Violation, verify.Gaps: Incomplete}[result.Result]
+}
+
+// release lets the hosts delete what has been checked.
+func (c *verifyCmd) release(out *Output, pins map[int]mirror.Pin) {
+	for host, pin := range pins {
+		if err := mirror.ReleaseHere(c.cluster, host, pin); err != nil {
+			out.Progress("host %d keeps what has been checked: %v", host, err)
+		}
+	}
 }
 
 func (c *verifyCmd) writePage(ctx context.Context, design *verify.Design, result *verify.Result) error {

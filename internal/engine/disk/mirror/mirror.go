@@ -15,11 +15,16 @@
 package mirror
 
 import (
+	"errors"
+	"io/fs"
 	"math"
+	"os"
 	"path/filepath"
+	"strconv"
 	"unsafe"
 
 	"instep/internal/engine/disk/record"
+	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/verdict"
 )
@@ -52,6 +57,19 @@ func branchesOf(segments []record.Segment) branches {
 
 // position gives the last position of the log that a pin vouches for, which is 0 if the log lacks its branch.
 func (b branches) position(pin Pin) int64 { return min(pin.Position, b[pin.Branch]) }
+
+// ReleaseHere gives a pin to a host on this machine, for a check that reads its data folder in place of a keeper's.
+func ReleaseHere(c *deploy.Cluster, host int, pin Pin) error {
+	folder, err := record.List(os.DirFS(c.DataDir(host)))
+	if err == nil {
+		text := strconv.AppendInt(nil, branchesOf(folder.Segments).position(pin), 10)
+		err = deploy.WriteFile(filepath.Join(c.DataDir(host), wal.CheckedFile), text, 0o600)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // a host whose disk is gone has nothing to be told
+	}
+	return err
+}
 
 // frozen gives as a string bytes that do not change while that is in use.
 func frozen(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
