@@ -142,7 +142,7 @@ func TestARunWhoseLeadersLoseTheirDisksPasses(t *testing.T) {
 	c.verify()
 	// The copies alone are enough, without the checker's progress.
 	must(t, os.Remove(filepath.Join(c.Dir, "checked.json")))
-	if out, _ := instep(t, 0, "verify", "--dir", c.Dir); strings.Count(string(out), "replies in its last instant are unknown") != 3 {
+	if out, _ := instep(t, 0, "verify", "--dir", c.Dir); strings.Count(string(out), "lost tail at node") != 3 {
 		t.Errorf("verify says:\n%s", out)
 	}
 }
