@@ -199,6 +199,18 @@ func TestALossWhileACheckerCatchesUpIsDatedFromItsMarks(t *testing.T) {
 	}
 }
 
+func TestMarksMayBeBeforeTheFirstEvent(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "restarts")
+	k := keeperOf(r, 1)
+	late := k.add(r, 1, 0, mirror.Behind)
+	r.followUntil(k.alone(r), defaults, func(*verify.Result) bool { return true })
+	late.grow(whole, mirror.Unavailable)
+	if got := r.run(k.alone(r), following); got.Result != verify.Pass || len(got.LostTails) > 0 {
+		t.Error(got)
+	}
+}
+
 func TestPinsKeepWhatARestartNeeds(t *testing.T) {
 	t.Parallel()
 	r := simulate(t, "long-killed")

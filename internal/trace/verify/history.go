@@ -66,7 +66,7 @@ func (h history) reach(folder *record.Folder) int64 {
 // forksBefore reports whether a segment was written after a place, although it begins before it.
 // Only a log of release 0.3.0 can have such a segment on the place's branch, since all its branches have one name.
 func forksBefore(folder *record.Folder, s *record.Segment, p place) bool {
-	if s.Branch != 0 || s.Body == p.Place {
+	if s.Branch != 0 || s.Clock == p.Clock {
 		return false
 	}
 	return s.Clock > p.Clock || s.Boot != nil && firstClock(folder, s) > p.Clock
