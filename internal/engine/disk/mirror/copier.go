@@ -333,6 +333,14 @@ func (c *Copier) IsLive() bool {
 	return c.receiving != nil && c.receiving.status.State == Live && !c.starved
 }
 
+// offersBodies reports whether the host sends its nodes' messages as they leave. That is so even while
+// its own stream waits for one, which under load it does for a moment in most reads.
+func (c *Copier) offersBodies() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.Bodies != nil && c.receiving != nil && c.receiving.status.State == Live
+}
+
 // Size is how many bytes the parts take.
 func (c *Copier) Size() (total int64) {
 	c.mu.Lock()

@@ -219,7 +219,7 @@ func (k *Keeper) session(ctx context.Context, c *Copier) error {
 // isThin reports whether messages should be left out of the share's streams.
 func (k *Keeper) isThin() bool {
 	for _, c := range k.copiers {
-		if !c.IsLive() || c.Bodies == nil {
+		if !c.offersBodies() {
 			return false
 		}
 	}
