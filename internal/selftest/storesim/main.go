@@ -34,7 +34,16 @@ func Main(design *node.Design, path string) {
 	count := flag.Uint64("seeds", 1, "how many seeds")
 	overload := flag.Bool("overload", false, "overload the store and hang a follower, in place of random faults")
 	scene := flag.String("scene", "", "run the scripted scene of this name, in place of random faults")
+	cost := flag.String("cost", "", "print what an operation costs under the load of this name, as JSON")
+	part := flag.String("part", "", "with -cost, run only the `warm-up` or the whole, for a tool that counts instructions")
 	flag.Parse()
+	if *cost != "" {
+		if err := printCosts(design, *cost, *part, *first); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+			os.Exit(1)
+		}
+		return
+	}
 	debug.SetGCPercent(400) // a run keeps little
 	source, err := verify.Open(path, len(design.Schema.Nodes))
 	if err != nil {
