@@ -135,6 +135,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Checking answers from outside](checking-answers.md)
 - [Checking a release from outside](release-checks.md)
 - [Tests that failed once](test-stability.md)
+- [Counting what an operation costs](ratchet.md)
 
 ## Measurements
 
