@@ -23,9 +23,17 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
+func self(t *testing.T) string {
+	program, err := os.Executable()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return program
+}
+
 // A peer that lost writes or served stale reads would be no yardstick.
 func TestPeersAnswerRightlyThroughAKill(t *testing.T) {
-	for _, text := range []string{"etcd --checkpoint 100000", "etcd --ride --no-direct", "dragonboat --ride --snapshot 100000"} {
+	for _, text := range []string{"live --checkpoint 100000", "live --ride --no-direct", "dragonboat --ride --snapshot 100000"} {
 		t.Run(text, func(t *testing.T) {
 			s, err := parseSystem(text + " --ballast 0")
 			if err != nil {
@@ -45,7 +53,7 @@ func TestPeersAnswerRightlyThroughAKill(t *testing.T) {
 				after, err = t.offer(ctx, shape, time.Second)
 				return err
 			}}
-			if err := (&trial{runCmd: run, benchCase: c, system: s, firstPort: porttest.Reserve(t), threads: 1}).run(t.Context()); err != nil || !after.complete {
+			if err := (&trial{runCmd: run, benchCase: c, system: s, program: self(t), firstPort: porttest.Reserve(t), threads: 1}).run(t.Context()); err != nil || !after.complete {
 				t.Fatalf("%+v: %v", after, err)
 			}
 		})
@@ -79,7 +87,7 @@ func TestSearchFindsBothLimits(t *testing.T) {
 
 func TestRatioIsToTheBetterPeer(t *testing.T) {
 	var r results
-	for system, values := range map[string][]float64{"instep": {300, 200, 240}, "etcd --pin": {100, 120, 150}, "dragonboat": {50, 60, 400}} {
+	for system, values := range map[string][]float64{"instep": {300, 200, 240}, "live --pin": {100, 120, 150}, "dragonboat": {50, 60, 400}} {
 		for _, v := range values {
 			r.add("case", "rate", higher, system, v)
 			r.add("case", "delay", lower, system, v)
@@ -97,7 +105,7 @@ func TestPairedRatiosCompareEachRound(t *testing.T) {
 	r := results{Paired: true}
 	for _, speed := range []float64{100, 200, 150} {
 		r.add("case", "rate", higher, "instep", 1.5*speed)
-		r.add("case", "rate", higher, "etcd", speed)
+		r.add("case", "rate", higher, "live", speed)
 	}
 	if want := "1.50 (1.50–1.50)"; !strings.Contains(r.String(), want) {
 		t.Errorf("no %q in\n%v", want, &r)
@@ -114,7 +122,7 @@ func TestPairedModeGivesEachCopyEveryRound(t *testing.T) {
 	c := benchCase{sleepy: true, groups: 2, layout: deploy.HostLayout, keys: 100, valueSize: 100, shape: load.Shape{Writes: 0.5, Connections: 4, Pipeline: 1}}
 	var trials []trial
 	for range 2 {
-		trials = append(trials, trial{runCmd: run, benchCase: c, system: s, firstPort: porttest.Reserve(t), threads: 1})
+		trials = append(trials, trial{runCmd: run, benchCase: c, system: s, program: self(t), firstPort: porttest.Reserve(t), threads: 1})
 	}
 	if err := run.runPaired(t.Context(), trials); err != nil {
 		t.Fatal(err)
@@ -122,5 +130,28 @@ func TestPairedModeGivesEachCopyEveryRound(t *testing.T) {
 	rates := run.results.Figures[0].Series
 	if len(rates) != 2 || len(rates[0].Values) != 2 || len(rates[1].Values) != 2 || rates[1].median() <= 0 {
 		t.Errorf("got\n%v", &run.results)
+	}
+}
+
+func TestSummaryComparesTheBestArrangementsAndKeepsVariantsApart(t *testing.T) {
+	r := results{Paired: true}
+	rates := map[string]float64{"instep": 100, "instep hosts=-1": 120, "instep --no-check": 240, "fixed": 80, "fixed hosts=-1": 60, "live hosts=-1": 96, "live": 50}
+	for system, rate := range rates {
+		r.add("case", "rate", higher, system, rate).key = true
+	}
+	got := strings.Join(strings.Fields(r.summary()), " ")
+	for _, want := range []string{
+		"instep /fixed peer /live peer case, rate 120 1.50 (1.50–1.50) 1.25 (1.25–1.25) with hosts=-1",
+		"instep --no-check /fixed peer /live peer case, rate 240 3.00 (3.00–3.00) 2.50 (2.50–2.50)",
+	} {
+		if !strings.Contains(got, want) {
+			t.Errorf("no %q in %q", want, got)
+		}
+	}
+}
+
+func TestTheFixedPeerRefusesOtherSource(t *testing.T) {
+	if err := (&sources{Fixed: ".."}).findFixed(); err == nil {
+		t.Error("this checkout passed for the release")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"instep/internal/engine/process/deploy"
@@ -37,6 +38,8 @@ type benchCase struct {
 	// stock says that the load is applications with a stock client: shape.Connections of them, with shape.Pipeline callers in each.
 	stock bool
 	shape load.Shape
+	// climbs says that the paired mode also follows the rate at which p99 is 20 ms.
+	climbs bool
 	// systems are the ones that can run the case, each with the best settings found for it.
 	systems []string
 	measure func(*trial, context.Context) error
@@ -49,24 +52,27 @@ func allCases() []benchCase {
 	hot := unpipelined
 	allWrites.Writes = 1
 	hot.Hot = 0.1
-	stores := []string{"instep", "etcd hosts=-1 --pin --no-keep-slot --gap", "dragonboat hosts=5 --ride", "map --pin", "valkey"}
-	batching := []string{"instep", "etcd --pin --ride", "dragonboat hosts=5 --ride", "map --pin", "valkey"}
-	lean := []string{"instep", "etcd --ballast 0 --gc 25", "dragonboat --ballast 0 --gc 25"}
+	others := []string{"dragonboat hosts=5 --ride", "map --pin", "valkey"}
+	unbatched := withSpareCore(rivals("--pin --no-keep-slot --gap"))
+	stores := slices.Concat(unbatched, others)
+	batching := append(rivals("--pin --ride"), others...)
+	lean := append(rivals("--ballast 0 --gc 25"), "dragonboat --ballast 0 --gc 25")
 	splits := []string{"instep --no-split", "instep design=flush-split", "instep"}
 	cases := []benchCase{
-		{name: "headline", shape: unpipelined, systems: stores, measure: (*trial).peakAndKill},
+		{name: "headline", climbs: true, shape: unpipelined, systems: stores, measure: (*trial).peakAndKill},
 		{name: "pipelined", shape: pipelined, systems: batching, measure: (*trial).peak},
 		{name: "uniform", uniform: true, shape: pipelined, systems: batching, measure: (*trial).peak},
 		{name: "applications", stock: true, shape: load.Shape{Writes: writes, Connections: 100, Pipeline: 64}, systems: batching, measure: (*trial).peak},
 		{name: "writes", shape: allWrites, systems: stores, measure: (*trial).peak},
 		{name: "hot", shape: hot, systems: stores, measure: (*trial).peak},
-		{name: "large", keys: 100_000, valueSize: 4096, shape: unpipelined, systems: []string{"instep", "etcd --pin --ride --no-huge", batching[2]}, measure: (*trial).peak},
+		{name: "large", keys: 100_000, valueSize: 4096, shape: unpipelined,
+			systems: append(withSpareCore(rivals("--pin --ride --no-huge")), others[0]), measure: (*trial).peak},
 		{name: "single", groups: 1, keys: 400_000, shape: load.Shape{Writes: writes, Connections: 16, Pipeline: 4096, Batch: 200 * time.Microsecond},
-			systems: []string{"instep", "etcd --pin --ride --apart", "dragonboat --tan --ride", "map", "valkey", "floor"}, measure: (*trial).peak},
+			systems: append(rivals("--pin --ride --apart"), "dragonboat --tan --ride", "map", "valkey", "floor"), measure: (*trial).peak},
 		{name: "latency", sleepy: true, groups: 1, keys: 10_000, shape: load.Shape{Writes: writes, Connections: 1, Pipeline: 1},
-			systems: []string{"instep", "etcd", "dragonboat --tan", "floor"}, measure: (*trial).latency},
+			systems: append(rivals(""), "dragonboat --tan", "floor"), measure: (*trial).latency},
 		{name: "mixed", valueSize: 210, largestValue: 16 << 10, shape: load.Shape{Rate: 380_000, Writes: writes, Connections: 2400, Pipeline: 1},
-			systems: stores[:2], measure: (*trial).steady},
+			systems: unbatched, measure: (*trial).steady},
 		{name: "processes", uniform: true, layout: deploy.NodeLayout, shape: load.Shape{Rate: 380_000, Writes: writes, Connections: 480, Pipeline: 1024, Batch: time.Millisecond},
 			systems: []string{"instep cores=all INSTEP_PACE=5ms", "floor cores=all -interval 5ms"}, measure: (*trial).cores},
 		{name: "idle", layout: deploy.NodeLayout, keys: 10_000, systems: []string{"instep"}, measure: (*trial).idle},
@@ -82,6 +88,18 @@ func allCases() []benchCase {
 		c.keys, c.valueSize = cmp.Or(c.keys, 1_000_000), cmp.Or(c.valueSize, 100)
 	}
 	return cases
+}
+
+// rivals is instep with its defaults, and both peers on etcd's Raft with some flags.
+func rivals(flags string) []string { return []string{"instep", "fixed " + flags, "live " + flags} }
+
+// withSpareCore gives each system a second arrangement, which leaves one core to its background threads.
+func withSpareCore(systems []string) (both []string) {
+	for _, text := range systems {
+		name, flags, _ := strings.Cut(text, " ")
+		both = append(both, text, name+" hosts=-1 "+flags)
+	}
+	return both
 }
 
 // shrink gives each of fewer cores the share of groups, keys and load that it has at full size.
@@ -114,7 +132,8 @@ func (t *trial) peaks(ctx context.Context) (tightRate float64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	t.note("closed loop, ops/s", higher, top.rate)
+	t.noteKey("closed loop, ops/s", higher, top.rate)
+	t.noteCosts(top)
 	if t.Quick {
 		t.note("closed loop p99, ms", lower, top.p99())
 		return 0, t.fixedRate(ctx)
@@ -135,9 +154,9 @@ func (t *trial) peaks(ctx context.Context) (tightRate float64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	t.note("ops/s at 20 ms", higher, within.offered)
+	t.noteKey("ops/s at 20 ms", higher, within.offered)
 	if within.long {
-		t.note("  server cores there", neither, within.cores)
+		t.note("  server cores there", neither, within.Cores)
 	}
 	if within.p999 > 0 {
 		t.note("  p99.9 there, ms", lower, within.p999)
@@ -156,7 +175,7 @@ func (t *trial) fixedRate(ctx context.Context) error {
 	}
 	s, err := t.offer(ctx, shape, t.Probe)
 	t.note("open loop p99, ms", lower, s.p99())
-	t.note("  server cores there", lower, s.cores)
+	t.note("  server cores there", lower, s.Cores)
 	return err
 }
 
@@ -180,11 +199,15 @@ func (t *trial) latency(ctx context.Context) error {
 		return err
 	}
 	s, err := t.offer(ctx, t.shape, t.Hold/2)
-	t.note("read p50, ms", lower, s.read50)
-	t.note("read p99, ms", lower, s.read99)
-	t.note("write p50, ms", lower, s.write50)
-	t.note("write p99, ms", lower, s.write99)
+	t.noteLatencies(s)
+	t.noteCosts(s)
 	return err
+}
+
+func (t *trial) noteLatencies(s sample) {
+	t.noteKey("read p50, ms", lower, s.read50)
+	t.noteKey("write p50, ms", lower, s.write50)
+	t.noteKey("p99, ms", lower, s.p99())
 }
 
 // cores is steady with few threads of load, for servers that use all cores. Keys are uniform
@@ -200,11 +223,11 @@ func (t *trial) steady(ctx context.Context) error {
 		return err
 	}
 	s, err := t.offer(ctx, t.shape, t.Hold)
-	t.note("server cores", lower, s.cores)
+	t.note("server cores", lower, s.Cores)
 	t.note("ops/s", neither, s.rate)
-	t.note("read p99, ms", lower, s.read99)
-	t.note("write p99, ms", lower, s.write99)
+	t.noteLatencies(s)
 	t.note("p99.9, ms", lower, s.p999)
+	t.noteCosts(s)
 	return err
 }
 
@@ -256,6 +279,7 @@ func (t *trial) split(ctx context.Context) error {
 		}
 	}
 	t.note("writes/s", higher, best)
+	t.noteCosts(light)
 	t.note("write p50 at 100 ops/s, ms", lower, light.write50)
 	t.note("read p99 at 100 ops/s, ms", lower, light.read99)
 	return err

@@ -34,7 +34,7 @@ func (t *trial) startFloor(context.Context) error {
 			if i == 0 {
 				args = append(args, "-peers", strings.Join(addrs[1:], ","))
 			}
-			if err := t.spawn(t.programs[t.Floor], append(args, t.system.flags...)...); err != nil {
+			if err := t.spawn(t.program, append(args, t.system.flags...)...); err != nil {
 				return err
 			}
 		}
@@ -43,7 +43,7 @@ func (t *trial) startFloor(context.Context) error {
 }
 
 func (t *trial) offerFloor(ctx context.Context, shape load.Shape, d time.Duration) (sample, error) {
-	text, err := output(exec.CommandContext(ctx, t.programs[t.Floor], "load", "-groups", "@"+filepath.Join(t.dir, "groups"),
+	text, err := output(exec.CommandContext(ctx, t.program, "load", "-groups", "@"+filepath.Join(t.dir, "groups"),
 		"-rate", fmt.Sprint(shape.Rate), "-conns", strconv.Itoa(shape.Connections/t.groups), "-window", strconv.Itoa(shape.Pipeline),
 		"-threads", strconv.Itoa(min(t.threads, 4)), "-keys", strconv.Itoa(t.keys/t.groups), "-warm", warmUp.String(), "-dur", d.String()))
 	figures := map[string]float64{}
@@ -51,6 +51,6 @@ func (t *trial) offerFloor(ctx context.Context, shape load.Shape, d time.Duratio
 		name, value, _ := strings.Cut(word, "=")
 		figures[name], _ = strconv.ParseFloat(value, 64)
 	}
-	return sample{offered: shape.Rate, rate: figures["ops/s"], cores: figures["cores"], complete: figures["unanswered"] == 0,
+	return sample{offered: shape.Rate, rate: figures["ops/s"], usage: usage{Cores: figures["cores"], Late: true}, complete: figures["unanswered"] == 0,
 		read50: figures["r50"], read99: figures["r99"], write50: figures["w50"], write99: figures["w99"]}, err
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,19 +20,25 @@ import (
 	"instep/internal/ops/load"
 )
 
-// leversCmd measures levers inside one running cluster, under one steady load. Slices come in pairs:
-// the first draws every lever at random, and the second has each the other way. So a drift of the machine's
-// speed cancels, and every pair says something about every lever.
+// leversCmd measures levers inside one running cluster, under one steady load.
 type leversCmd struct {
-	setup  `embed:""`
+	setup `embed:""`
+	draws `embed:""`
+	On    []string `placeholder:"NAME" help:"Levers to hold on."`
+	Off   []string `placeholder:"NAME" help:"Levers to hold off."`
+	Rate  float64  `help:"Offer this rate in an open loop, in place of the case's own load."`
+}
+
+// draws is a series of slices. They come in pairs: the first draws every lever at random, and the second has each
+// the other way. So a drift of the machine's speed cancels, and every pair says something about every lever.
+type draws struct {
 	Levers []string      `required:"" placeholder:"NAME" help:"The levers to draw. A+B moves two together."`
-	On     []string      `placeholder:"NAME" help:"Levers to hold on."`
-	Off    []string      `placeholder:"NAME" help:"Levers to hold off."`
 	For    time.Duration `default:"60s" help:"How long to measure each case. Four times as long halves the error."`
 	Warm   time.Duration `default:"3s" help:"How long the load runs first."`
 	Settle time.Duration `default:"30ms" help:"The time after each switch that does not count."`
 	Slice  time.Duration `default:"70ms" help:"The time after that which counts."`
-	Rate   float64       `help:"Offer this rate in an open loop, in place of the case's own load."`
+
+	seed [32]byte
 }
 
 // placebo is a lever that no code reads. Its gain shows the noise.
@@ -38,7 +46,7 @@ const placebo = "(placebo)"
 
 // slice is a time in which no lever moved.
 type slice struct {
-	on        []bool // for each of the command's Levers
+	on        []bool // for each of the Levers
 	lap       int32  // its entry in the load's series
 	took, cpu time.Duration
 	answers   load.Second
@@ -50,7 +58,7 @@ func (c *leversCmd) Run(ctx context.Context) error {
 		run.Cases = []string{"headline"}
 	}
 	if len(run.Systems)+len(run.Try) == 0 {
-		run.Systems = []string{"instep"}
+		run.Try = []string{"instep"}
 	}
 	c.Levers = append(c.Levers, placebo)
 	return run.withTrials(func(trials []trial) (err error) {
@@ -62,91 +70,125 @@ func (c *leversCmd) Run(ctx context.Context) error {
 }
 
 func (c *leversCmd) runTrial(ctx context.Context, t *trial) error {
-	file := filepath.Join(t.scratch, "levers")
-	drawn := strings.Split(strings.Join(c.Levers, "+"), "+")
-	names := slices.Concat(drawn, c.On, c.Off)
-	board, err := lever.Create(file, names)
-	if err != nil {
-		return err
-	}
-	move(board, slices.Concat(drawn, c.On), true)
-	t.system.env = append(t.system.env, lever.Env+"="+file)
+	t.system.on = slices.Concat(t.system.on, c.On, leverNames(c.Levers))
+	t.system.off = append(t.system.off, c.Off...)
+	t.shape.Rate = cmp.Or(c.Rate, t.shape.Rate)
 	t.measure = func(t *trial, ctx context.Context) error {
 		if err := t.preload(ctx); err != nil {
 			return err
 		}
-		for _, name := range names {
-			if l, _ := board.Find(name); !l.Declared() && name != placebo {
-				return fmt.Errorf("no server has a lever %q", name)
-			}
+		c.seed = sha256.Sum256([]byte(t.dir))
+		taken, report, err := c.offer(ctx, t)
+		if err != nil {
+			return err
 		}
-		taken, err := c.measure(ctx, t, board)
-		if err == nil {
-			fmt.Printf("%s on %s: %s", t.name, t.system.text, gainsTable(c.Levers, taken))
-		}
-		return err
+		return c.print(t, taken, report)
 	}
 	fmt.Fprintf(os.Stderr, "starting %s on %s\n", t.name, t.system.text)
 	return t.run(ctx)
 }
 
+// holdLevers gives the servers a board with the levers that the system names.
+func (t *trial) holdLevers() (err error) {
+	names := slices.Concat(t.system.on, t.system.off)
+	if len(names) == 0 {
+		return nil
+	}
+	file := filepath.Join(t.dir, "levers")
+	if t.board, err = lever.Create(file, names); err != nil {
+		return err
+	}
+	move(t.board, t.system.on, true)
+	t.system.env = append(slices.Clip(t.system.env), lever.Env+"="+file)
+	return nil
+}
+
+// checkLevers refuses a lever on the board that no running server has declared.
+func (t *trial) checkLevers() error {
+	for _, name := range slices.Concat(t.system.on, t.system.off) {
+		if l, listed := t.board.Find(name); listed && !l.Declared() && name != placebo {
+			return fmt.Errorf("no server has a lever %q", name)
+		}
+	}
+	return nil
+}
+
+// leverNames splits the levers that move together.
+func leverNames(levers []string) []string { return strings.Split(strings.Join(levers, "+"), "+") }
+
+// move sets those of the levers that are on the board. A load machine has none.
 func move(board lever.Board, names []string, on bool) {
 	for _, name := range names {
-		l, _ := board.Find(name)
-		l.Set(on)
+		if l, listed := board.Find(name); listed {
+			l.Set(on)
+		}
 	}
 }
 
-// measure offers the load for as long as slices are taken, and gives them with their answers.
-func (c *leversCmd) measure(ctx context.Context, t *trial, board lever.Board) ([]slice, error) {
+// offer runs the trial's load for as long as slices are taken.
+func (d *draws) offer(ctx context.Context, t *trial) (taken []slice, report *load.Report, err error) {
 	shape := t.shape
-	shape.Rate = cmp.Or(c.Rate, shape.Rate)
-	shape.Duration = c.Warm + c.For + time.Minute // the last slice ends it
+	shape.Warm = 0
+	shape.Duration = d.Warm + d.For + time.Minute // the last slice ends it
 	shape.Seed = rand.Uint64()
 	shape.Detail = true
 	shape.Lap = new(atomic.Int32)
 	loading, stop := context.WithCancel(ctx)
-	done := make(chan []slice)
-	go func() {
+	var taking sync.WaitGroup
+	taking.Go(func() {
 		defer stop()
-		_ = machine.Sleep(loading, c.Warm)
-		done <- c.takeSlices(loading, &t.servers, board, shape.Lap)
-	}()
-	report, err := t.generator.Run(loading, shape)
+		taken = d.take(loading, t, shape.Lap)
+	})
+	report, err = t.generator.Run(loading, shape)
 	stop()
-	taken := <-done
-	if err := errors.Join(err, ctx.Err()); err != nil {
-		return nil, err
+	taking.Wait()
+	if err == nil && report.Wrong+report.Errors > 0 {
+		err = errors.New(report.String())
 	}
-	if report.Wrong+report.Errors > 0 || len(taken) == 0 || int(taken[len(taken)-1].lap) >= len(report.Series) {
-		return nil, fmt.Errorf("the load did not run well to the end: %v", report)
-	}
-	for i := range taken {
-		taken[i].answers = report.Series[taken[i].lap]
-	}
-	return taken, nil
+	return taken, report, errors.Join(err, ctx.Err())
 }
 
-func (c *leversCmd) takeSlices(ctx context.Context, s *servers, board lever.Board, lap *atomic.Int32) (taken []slice) {
-	for end := time.Now().Add(c.For); ctx.Err() == nil && time.Now().Before(end); {
+// take switches the trial's levers, and advances lap at each end of a slice. It keeps to a timetable, so that
+// several machines that start together stay together.
+func (d *draws) take(ctx context.Context, t *trial, lap *atomic.Int32) (taken []slice) {
+	random := rand.New(rand.NewChaCha8(d.seed))
+	due := time.Now()
+	wait := func(length time.Duration) {
+		due = due.Add(length)
+		_ = machine.Sleep(ctx, time.Until(due))
+	}
+	wait(d.Warm)
+	for range max(d.For/(2*(d.Settle+d.Slice)), 1) {
 		var draw, opposite []bool
-		for range c.Levers {
-			on := rand.N(2) == 0
+		for range d.Levers {
+			on := random.IntN(2) == 0
 			draw = append(draw, on)
 			opposite = append(opposite, !on)
 		}
 		for _, on := range [][]bool{draw, opposite} {
-			for i, names := range c.Levers {
-				move(board, strings.Split(names, "+"), on[i])
+			for i := range d.Levers {
+				move(t.board, leverNames(d.Levers[i:i+1]), on[i])
 			}
-			time.Sleep(c.Settle)
-			before := s.cpu()
+			wait(d.Settle)
+			before := t.servers.cpu()
 			start := time.Now()
 			entry := lap.Add(1)
-			time.Sleep(c.Slice)
+			wait(d.Slice)
 			lap.Add(1)
-			taken = append(taken, slice{on: on, lap: entry, took: time.Since(start), cpu: s.cpu() - before})
+			taken = append(taken, slice{on: on, lap: entry, took: time.Since(start), cpu: t.servers.cpu() - before})
 		}
 	}
 	return taken
+}
+
+// print gives the slices their answers, and prints the levers' gains.
+func (d *draws) print(t *trial, taken []slice, report *load.Report) error {
+	if int(taken[len(taken)-1].lap) >= len(report.Series) {
+		return fmt.Errorf("the answers ended before the slices: %v", report)
+	}
+	for i := range taken {
+		taken[i].answers = report.Series[taken[i].lap]
+	}
+	fmt.Printf("%s on %s: %s", t.name, t.system.text, gainsTable(d.Levers, taken))
+	return nil
 }

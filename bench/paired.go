@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -16,7 +18,7 @@ import (
 // round then gives a ratio of two measurements that were made seconds apart.
 
 const (
-	portsPerSystem = 1000
+	portsPerSystem = 650
 	// stairStep is how much the offered rate rises after a slice that holds, and falls after one that does not.
 	stairStep = 1.05
 	// settlingRounds come first and do not count. In them leaders move, heaps grow and the stairs find their level.
@@ -49,19 +51,35 @@ func (c *runCmd) runPaired(ctx context.Context, trials []trial) (err error) {
 			return s.explain(err)
 		}
 	}
+	if err := c.takeTurns(ctx, all, (*contender).slice); err != nil {
+		return err
+	}
+	if first := trials[0]; first.shape.Rate == 0 && (first.climbs || c.Within > 0) {
+		return c.takeTurns(ctx, all, (*contender).climb)
+	}
+	return nil
+}
+
+// takeTurns gives each system the servers' cores for one slice in each round. Negative rounds do not count.
+func (c *runCmd) takeTurns(ctx context.Context, all []*contender, slice func(*contender, context.Context, int) error) error {
 	for round := -settlingRounds; round < c.Rounds; round++ {
-		// Every other round goes backwards, so that no system always follows the same one.
-		order := slices.Clone(all)
-		if round%2 != 0 {
-			slices.Reverse(order)
-		}
-		for _, s := range order {
-			if err := s.slice(ctx, round); err != nil {
+		for _, s := range turnOrder(all, round) {
+			s.unpark()
+			if err := errors.Join(slice(s, ctx, round), s.park()); err != nil {
 				return s.explain(err)
 			}
 		}
 	}
 	return nil
+}
+
+// turnOrder goes backwards in every other round, so that no system always follows the same one.
+func turnOrder[T any](systems []T, round int) []T {
+	order := slices.Clone(systems)
+	if round%2 != 0 {
+		slices.Reverse(order)
+	}
+	return order
 }
 
 func countOf(trials []trial, system string) int {
@@ -82,56 +100,51 @@ func (s *contender) enter(ctx context.Context) error {
 	return errors.Join(err, s.park())
 }
 
-// slice gives the system the servers' cores for one slice. It notes the figures unless the round is negative.
+// slice offers the case's own load.
 func (s *contender) slice(ctx context.Context, round int) error {
-	s.unpark()
 	shape := s.shape
-	climbs := s.Within > 0 && shape.Rate == 0
-	if climbs {
-		shape.Rate = s.offered
-	}
-	if shape.Rate > 0 {
-		shape.MaxLag = 2 * loose
-	}
+	shape.MaxLag = 2 * loose
 	x, err := s.offer(ctx, shape, s.Slice)
-	if err != nil {
+	if err != nil || round < 0 {
 		return err
 	}
-	if climbs {
-		s.climb(x, round)
-	}
-	if round >= 0 {
-		s.noteSlice(x, climbs)
-	}
-	return s.park()
+	s.noteSlice(x)
+	s.note("resident MiB", neither, float64(s.servers.resident())/(1<<20))
+	return nil
 }
 
-// climb sets the next rate. The rates so come to lie around the one at which half the slices hold.
-func (s *contender) climb(x sample, round int) {
+// climb offers a rate, and sets the next. The rates so come to lie around the one at which half the slices hold.
+func (s *contender) climb(ctx context.Context, round int) error {
+	shape := s.shape
+	shape.Rate = s.offered
+	shape.MaxLag = 2 * loose
+	x, err := s.offer(ctx, shape, s.Slice)
+	limit := cmp.Or(s.Within, tight)
 	step := stairStep
 	if round < 0 {
 		step *= stairStep * stairStep
-	}
-	if x.holds(s.Within) {
-		s.offered *= step
 	} else {
-		s.offered /= step
+		// Each step depends on the one before, so their spread understates the error.
+		s.noteKey(fmt.Sprintf("ops/s at %v", limit), higher, s.offered).leastMargin = math.Log(stairStep)
+		s.noteKey("p99 there, ms", lower, x.p99())
 	}
+	if !x.holds(limit) {
+		step = 1 / step
+	}
+	s.offered *= step
+	return err
 }
 
-func (s *contender) noteSlice(x sample, climbs bool) {
-	switch {
-	case climbs:
-		s.note(fmt.Sprintf("ops/s at %v", s.Within), higher, x.offered)
-	case s.shape.Connections == 1:
-		s.note("read p50, ms", lower, x.read50)
-		s.note("write p50, ms", lower, x.write50)
-	default:
-		s.note("ops/s", higher, x.rate)
+// noteSlice notes the latencies of a lone client or of a fixed rate, and otherwise the rate.
+func (t *trial) noteSlice(x sample) {
+	if t.shape.Connections == 1 || t.shape.Rate > 0 {
+		t.note("ops/s", higher, x.rate)
+		t.noteLatencies(x)
+	} else {
+		t.noteKey("ops/s", higher, x.rate)
+		t.note("p99, ms", lower, x.p99())
 	}
-	s.note("server CPU for each, µs", lower, 1e6*x.cores/x.rate)
-	s.note("p99, ms", lower, x.p99())
-	s.note("resident MiB", neither, float64(s.servers.resident())/(1<<20))
+	t.noteCosts(x)
 }
 
 // park moves the system's threads to the load's cores, so that its idle work costs the others nothing.
@@ -139,7 +152,7 @@ func (s *contender) noteSlice(x sample, climbs bool) {
 func (s *contender) park() error {
 	away, err := coreSet(s.LoadCores)
 	s.homes = map[int]unix.CPUSet{}
-	for _, thread := range s.servers.threads() {
+	for _, thread := range threadsOf(s.servers.pids) {
 		var home unix.CPUSet
 		if unix.SchedGetaffinity(thread, &home) == nil { // else it has ended
 			s.homes[thread] = home
@@ -155,7 +168,7 @@ func (s *contender) unpark() {
 		return
 	}
 	all, _ := coreSet(s.ServerCores)
-	for _, thread := range s.servers.threads() {
+	for _, thread := range threadsOf(s.servers.pids) {
 		home, known := s.homes[thread]
 		if !known {
 			home = all

@@ -1,8 +1,12 @@
 package main
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
+	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -25,10 +29,12 @@ type results struct {
 }
 
 type figure struct {
-	Case   string    `json:"case"`
-	Name   string    `json:"name"`
-	Series []*series `json:"systems"`
-	better direction
+	Case        string    `json:"case"`
+	Name        string    `json:"name"`
+	Series      []*series `json:"systems"`
+	better      direction
+	leastMargin float64 // of a paired ratio's logarithm
+	key         bool    // the summary shows it
 }
 
 // series is one system's values, one for each round.
@@ -37,7 +43,7 @@ type series struct {
 	Values []float64 `json:"values"`
 }
 
-func (r *results) add(benchCase, name string, better direction, system string, value float64) {
+func (r *results) add(benchCase, name string, better direction, system string, value float64) *figure {
 	i := slices.IndexFunc(r.Figures, func(f *figure) bool { return f.Case == benchCase && f.Name == name })
 	if i < 0 {
 		i = len(r.Figures)
@@ -50,6 +56,7 @@ func (r *results) add(benchCase, name string, better direction, system string, v
 		f.Series = append(f.Series, &series{System: system})
 	}
 	f.Series[i].Values = append(f.Series[i].Values, value)
+	return f
 }
 
 func (s *series) median() float64 {
@@ -76,15 +83,18 @@ func short(x float64) string {
 	return fmt.Sprintf("%.3g", x)
 }
 
-// best is the series with the best median among those of some stores, or nil.
-func (f *figure) best(stores ...string) (best *series) {
+// best is the series with the best median among those of the chosen systems, or nil.
+func (f *figure) best(chosen func(system string) bool) (best *series) {
 	for _, s := range f.Series {
-		name, _, _ := strings.Cut(s.System, " ")
-		if slices.Contains(stores, name) && (best == nil || s.median() > best.median() == (f.better == higher)) {
+		if chosen(s.System) && (best == nil || s.median() > best.median() == (f.better == higher)) {
 			best = s
 		}
 	}
 	return best
+}
+
+func named(stores ...string) func(system string) bool {
+	return func(system string) bool { return slices.Contains(stores, strings.Fields(system)[0]) }
 }
 
 // ratio is the ratio of two medians, and the least and the most that any two runs give.
@@ -96,7 +106,7 @@ func ratio(a, b *series) string {
 }
 
 // pairedRatio is the geometric mean of the rounds' ratios, and the range of two standard errors around it.
-func pairedRatio(a, b *series) string {
+func (f *figure) pairedRatio(a, b *series) string {
 	var sum, squares, n float64
 	for i := range min(len(a.Values), len(b.Values)) {
 		x := math.Log(a.Values[i] / b.Values[i])
@@ -105,7 +115,7 @@ func pairedRatio(a, b *series) string {
 		n++
 	}
 	mean := sum / n
-	margin := 2 * math.Sqrt(max(squares/n-mean*mean, 0)/max(n-1, 1))
+	margin := max(2*math.Sqrt(max(squares/n-mean*mean, 0)/max(n-1, 1)), f.leastMargin)
 	return fmt.Sprintf("%.2f (%.2f–%.2f)", math.Exp(mean), math.Exp(mean-margin), math.Exp(mean+margin))
 }
 
@@ -144,17 +154,73 @@ func (r *results) table(b *strings.Builder, benchCase string, columns []*series)
 			_, _ = fmt.Fprintln(w, strings.Join(row, "\t")+"\t")
 			row = []string{"    the first's ratio to it"}
 			for _, s := range f.Series {
-				row = append(row, pairedRatio(f.Series[0], s))
+				row = append(row, f.pairedRatio(f.Series[0], s))
 			}
-		} else if ours := f.best("instep"); ours != nil && f.better != neither {
-			if peer := f.best("etcd", "dragonboat"); peer != nil {
+		} else if ours := f.best(named("instep")); ours != nil && f.better != neither {
+			if peer := f.best(named("fixed", "live", "dragonboat")); peer != nil {
 				row = append(row, "instep/better peer "+ratio(ours, peer))
 			}
-			if floor := f.best("floor"); floor != nil {
+			if floor := f.best(named("floor")); floor != nil {
 				row = append(row, "instep/floor "+ratio(ours, floor))
 			}
 		}
 		_, _ = fmt.Fprintln(w, strings.Join(row, "\t")+"\t")
 	}
 	_ = w.Flush()
+}
+
+// arrangement matches the setting in which the arrangements of one system differ.
+var arrangement = regexp.MustCompile(` hosts=\S+`)
+
+// summary has instep's ratio to each peer for the key figures, with each store in its best arrangement for that figure.
+func (r *results) summary() string {
+	var b strings.Builder
+	w := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
+	for _, variant := range r.variants() {
+		_, _ = fmt.Fprintf(w, "%s\t\t/fixed peer\t/live peer\n", variant)
+		for _, f := range r.Figures {
+			ours := f.best(func(system string) bool { return arrangement.ReplaceAllString(system, "") == variant })
+			if !f.key || ours == nil {
+				continue
+			}
+			compare := ratio
+			if r.Paired {
+				compare = f.pairedRatio
+			}
+			_, _ = fmt.Fprintf(w, "  %s, %s\t%s", f.Case, f.Name, short(ours.median()))
+			for _, name := range []string{"fixed", "live"} {
+				cell := ""
+				if peer := f.best(named(name)); peer != nil {
+					cell = compare(ours, peer)
+				}
+				_, _ = fmt.Fprint(w, "\t", cell)
+			}
+			_, _ = fmt.Fprintln(w, strings.Replace(arrangement.FindString(ours.System), " ", " with ", 1))
+		}
+	}
+	_ = w.Flush()
+	return b.String()
+}
+
+// variants lists instep's systems without their arrangements, if any peer ran beside them.
+func (r *results) variants() (variants []string) {
+	for _, f := range r.Figures {
+		for _, s := range f.Series {
+			variant := arrangement.ReplaceAllString(s.System, "")
+			if named("instep")(variant) && f.best(named("fixed", "live")) != nil && !slices.Contains(variants, variant) {
+				variants = append(variants, variant)
+			}
+		}
+	}
+	return variants
+}
+
+// publish prints the tables and then the summary, and writes every value to a file if one is named.
+func (r *results) publish(file string) error {
+	fmt.Print(r, "\n", r.summary())
+	if file == "" {
+		return nil
+	}
+	text, err := json.MarshalIndent(r, "", " ")
+	return errors.Join(err, os.WriteFile(file, text, 0o644))
 }

@@ -3,12 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
@@ -19,22 +17,20 @@ import (
 // setup is what all ways of measuring on one machine are told.
 type setup struct {
 	Cases   []string `placeholder:"NAME" help:"The cases to run (default: all)."`
-	Systems []string `placeholder:"NAME" help:"Of instep, etcd, dragonboat, map, valkey and floor, the ones to run (default: all)."`
-	Try     []string `sep:"none" placeholder:"SYSTEM" help:"Run this in place of a case's own systems, such as 'etcd hosts=5 --ride'. It can be repeated."`
+	Systems []string `placeholder:"NAME" help:"Of instep, fixed, live, dragonboat, map, valkey and floor, the ones to run (default: all)."`
+	Try     []string `sep:"none" placeholder:"SYSTEM" help:"Run this in place of a case's own systems, such as 'live hosts=5 --ride'. It can be repeated."`
 	Keys    int      `help:"The number of keys, if not the case's own."`
 	Depth   int      `help:"The most requests in flight on a connection, or in an application, if not the case's own."`
 	Verify  bool     `help:"Check instep's recording after each trial."`
 
-	Root        string `default:".." type:"existingdir" help:"instep's source."`
-	Instep      string `type:"existingfile" help:"An instep binary (default: build it)."`
-	Floor       string `type:"existingdir" help:"The source of the I/O floor. Without it the floor is left out."`
+	sources     `embed:""`
 	Valkey      string `help:"A valkey-server or redis-server binary. Without it that yardstick is left out."`
 	ServerCores string `default:"0-7" help:"The servers' cores, as FIRST-LAST. With fewer than 8, the cases shrink in proportion."`
 	LoadCores   string `help:"The load's cores (default: the rest)."`
 	Threads     int    `help:"The load's threads (default: as many as the servers have cores, up to 8, leaving one core)."`
 	Spin        bool   `default:"true" negatable:"" help:"Never let the load's threads sleep, so that servers do not pay to wake them."`
 	Dir         string `type:"existingdir" help:"Where the servers' folders go (default: the temporary folder). It must be on a real disk."`
-	Port        int    `default:"9000" help:"The first of up to 1,800 ports, or of 1,000 for each system with --paired."`
+	Port        int    `default:"9000" help:"The first of up to 1,800 ports, or of 650 for each system with --paired."`
 	Verbose     bool   `short:"v" help:"Print each probe."`
 }
 
@@ -49,12 +45,11 @@ type runCmd struct {
 	Paired bool          `help:"Keep a case's systems up together, give them short slices in turn, and compare each round's figures."`
 	Starts int           `help:"With --paired, how often the systems start afresh, since no two starts place memory and leaders alike (default: 4, or 1 if --rounds is given)."`
 	Slice  time.Duration `default:"500ms" help:"With --paired, the length of a slice."`
-	Within time.Duration `help:"With --paired, follow the rate at which p99 is this, in place of a closed loop."`
+	Within time.Duration `help:"With --paired, also follow the rate at which p99 is this (default: 20ms, for the headline alone)."`
 	JSON   string        `placeholder:"FILE" help:"Also write every value to this file."`
 
 	serverCores int
 	scratch     string
-	programs    map[string]string // by the folders of their sources
 	results     results
 }
 
@@ -71,7 +66,7 @@ func (c *runCmd) withTrials(do func([]trial) error) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(c.scratch)) }()
-	if err := c.build(trials); err != nil {
+	if err := c.build(trials, c.scratch); err != nil {
 		return err
 	}
 	if _, err := output(exec.Command("taskset", "-a", "-p", "-c", c.LoadCores, strconv.Itoa(os.Getpid()))); err != nil {
@@ -96,12 +91,24 @@ func (c *runCmd) compare(ctx context.Context, trials []trial) (err error) {
 		c.Rounds = cmp.Or(c.Rounds, 3)
 		err = c.inTurn(ctx, trials)
 	}
-	fmt.Print(&c.results)
-	if c.JSON != "" {
-		text, bad := json.MarshalIndent(&c.results, "", " ")
-		err = errors.Join(err, bad, os.WriteFile(c.JSON, text, 0o644))
+	return errors.Join(err, c.results.publish(c.JSON))
+}
+
+// tableCmd is the paired mode for the cases and systems by which instep is judged.
+type tableCmd struct {
+	runCmd `embed:""`
+}
+
+func (c *tableCmd) Run(ctx context.Context) error {
+	c.Paired = true
+	c.Rounds = cmp.Or(c.Rounds, 12)
+	if len(c.Cases) == 0 {
+		c.Cases = []string{"headline", "pipelined", "uniform", "single", "large", "latency", "mixed"}
 	}
-	return err
+	if len(c.Systems)+len(c.Try) == 0 {
+		c.Systems = []string{"instep", "fixed", "live"}
+	}
+	return c.runCmd.Run(ctx)
 }
 
 // inTurn runs each trial by itself, from fresh folders in each round.
@@ -175,31 +182,6 @@ func (c *runCmd) plan() (trials []trial, err error) {
 		return nil, errors.New("none of those systems runs any of those cases")
 	}
 	return trials, nil
-}
-
-// build compiles the programs that the trials need.
-func (c *runCmd) build(trials []trial) error {
-	c.programs = map[string]string{c.Root: c.Instep}
-	for i, t := range trials {
-		dir := t.source()
-		pkg := "./cmd/instep"
-		if t.system.name == "floor" {
-			dir = c.Floor
-			pkg = "."
-		} else if t.system.name != "instep" {
-			continue
-		}
-		if c.programs[dir] != "" {
-			continue
-		}
-		c.programs[dir] = filepath.Join(c.scratch, fmt.Sprint(t.system.name, i))
-		cmd := exec.Command("go", "build", "-buildvcs=false", "-o", c.programs[dir], pkg)
-		cmd.Dir, cmd.Env = dir, append(os.Environ(), "CGO_ENABLED=0")
-		if _, err := output(cmd); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // divideCores settles the cores and the threads of this program, which is the load.

@@ -3,15 +3,25 @@ package main
 import (
 	"math"
 	"time"
+
+	"instep/internal/ops/load"
 )
 
 // sample is the result of offering one load. Latencies are in milliseconds.
 type sample struct {
-	offered, rate, cores             float64
+	usage
+	offered, rate                    float64
 	read50, read99, write50, write99 float64
 	p999, gap                        float64
 	complete                         bool // every request was answered, and none with an error
 	long                             bool // it lasted the whole holding time
+}
+
+// newSample is what a load's report and its servers' usage come to.
+func newSample(shape load.Shape, r *load.Report, used usage) sample {
+	return sample{usage: used, offered: shape.Rate, rate: r.Rate,
+		read50: r.Read.P50, read99: r.Read.P99, write50: r.Write.P50, write99: r.Write.P99, p999: max(r.Read.P999, r.Write.P999),
+		gap: r.LongestGapMs(), complete: r.Result == "pass" && r.Seconds >= shape.Duration.Seconds()}
 }
 
 func (s sample) p99() float64 { return max(s.read99, s.write99) }

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -23,50 +24,9 @@ import (
 	"instep/internal/engine/process/machine"
 )
 
-// system is a store and its settings, written as words: its name, then any of
-// hosts=N, cores=all or cores=one, design=DIR, source=DIR, replay=servers, NAME=value for the environment, and its own flags.
-type system struct {
-	text, name string
-	hosts      int
-	cores      string
-	design     string
-	source     string // another checkout of instep, whose tool and store are to run
-	replayHere bool   // its checker stays on the servers' cores
-	env, flags []string
-}
-
-func parseSystem(text string) (s system, err error) {
-	words := strings.Fields(text)
-	if len(words) == 0 || starters[words[0]] == nil {
-		return s, fmt.Errorf("system %q must begin with instep, etcd, dragonboat, map, valkey or floor", text)
-	}
-	s = system{text: strings.Join(words, " "), name: words[0]}
-	for _, word := range words[1:] {
-		switch name, value, isSetting := strings.Cut(word, "="); {
-		case !isSetting || strings.HasPrefix(name, "-"):
-			s.flags = append(s.flags, word)
-		case name == "hosts":
-			if s.hosts, err = strconv.Atoi(value); err != nil {
-				return s, fmt.Errorf("system %q: %w", text, err)
-			}
-		case word == "cores=all" || word == "cores=one":
-			s.cores = value
-		case word == "replay=servers":
-			s.replayHere = true
-		case name == "design":
-			s.design = value
-		case name == "source":
-			s.source = value
-		default:
-			s.env = append(s.env, word)
-		}
-	}
-	return s, nil
-}
-
 var starters = map[string]func(*trial, context.Context) error{
-	"instep": (*trial).startInstep, "etcd": (*trial).startPeer, "dragonboat": (*trial).startPeer, "floor": (*trial).startFloor,
-	"map": (*trial).startPeer, "valkey": (*trial).startValkey,
+	"instep": (*trial).startInstep, "fixed": (*trial).startPeer, "live": (*trial).startPeer,
+	"dragonboat": (*trial).startPeer, "map": (*trial).startPeer, "valkey": (*trial).startValkey, "floor": (*trial).startFloor,
 }
 
 // serversLog is the file, in a trial's folder, in which its servers complain.
@@ -75,13 +35,47 @@ const serversLog = "servers.log"
 // servers is the processes of one running system.
 type servers struct {
 	cluster  *deploy.Cluster
-	pids     []int
+	pids     []int       // the hosts, and then the keeper
+	keeper   int         // the process that keeps copies of logs and starts the checker, or 0
 	children []*exec.Cmd // those that this program must wait for
 }
 
 // cpu is the processor time that the living servers have used.
-func (s *servers) cpu() (total time.Duration) {
-	for _, pid := range s.pids {
+func (s *servers) cpu() time.Duration { return cpuOf(s.pids) }
+
+// checkers lists the processes that replay the recording.
+func (s *servers) checkers() (pids []int) {
+	for _, thread := range threadsOf([]int{s.keeper}) {
+		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%d/children", s.keeper, thread))
+		for child := range strings.FieldsSeq(string(text)) {
+			pid, _ := strconv.Atoi(child)
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
+
+// findInstep notes the hosts and the keeper of one machine, once they all run.
+func (s *servers) findInstep(ctx context.Context, name string) error {
+	m := machine.Machine{Cluster: s.cluster}
+	return retry(ctx, func() error {
+		s.pids = nil
+		for _, host := range m.HostsOf(name) {
+			s.pids = append(s.pids, m.Pid(host))
+		}
+		// With --no-check alone, only some releases have a keeper.
+		if s.keeper, _ = machine.Holder(m.Dir, machine.CheckerLock(name)); s.keeper != 0 || !m.NoCheck {
+			s.pids = append(s.pids, s.keeper)
+		}
+		if slices.Contains(s.pids, 0) {
+			return errors.New("not all of instep's processes have started")
+		}
+		return nil
+	})
+}
+
+func cpuOf(pids []int) (total time.Duration) {
+	for _, pid := range pids {
 		var ts unix.Timespec
 		if unix.ClockGettime(int32(^pid<<3|2), &ts) == nil { // as clock_getcpuclockid makes it
 			total += time.Duration(ts.Nano())
@@ -100,9 +94,8 @@ func (s *servers) resident() (bytes int64) {
 	return bytes
 }
 
-// threads lists the ids of the servers' threads.
-func (s *servers) threads() (ids []int) {
-	for _, pid := range s.pids {
+func threadsOf(pids []int) (ids []int) {
+	for _, pid := range pids {
 		tasks, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
 		for _, task := range tasks {
 			id, _ := strconv.Atoi(task.Name())
@@ -117,11 +110,14 @@ func (s *servers) killOne() { _ = syscall.Kill(s.pids[0], syscall.SIGKILL) }
 
 // command is a program that runs on the servers' cores.
 func (t *trial) command(program string, args ...string) *exec.Cmd {
-	cores := t.ServerCores
-	if t.system.cores == "all" {
-		cores += "," + t.LoadCores
+	cmd := exec.Command(program, args...)
+	if t.ServerCores != "" {
+		cores := t.ServerCores
+		if t.system.cores == "all" {
+			cores += "," + t.LoadCores
+		}
+		cmd = exec.Command("taskset", append([]string{"-c", cores, program}, args...)...)
 	}
-	cmd := exec.Command("taskset", append([]string{"-c", cores, program}, args...)...)
 	cmd.Env = append(os.Environ(), t.system.env...)
 	return cmd
 }
@@ -144,7 +140,8 @@ func (t *trial) spawn(program string, args ...string) error {
 	}
 	cmd.Dir = t.dir
 	cmd.Stderr = log
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	// The kernel may share cores out by session, and each of instep's hosts has its own.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	if err := errors.Join(cmd.Start(), log.Close()); err != nil {
 		return err
 	}
@@ -185,21 +182,28 @@ func (t *trial) place(layout deploy.Layout) (err error) {
 }
 
 func (t *trial) startPeer(context.Context) error {
-	self, err := os.Executable()
-	if err == nil {
-		err = errors.Join(t.place(t.layout), os.WriteFile(filepath.Join(t.dir, dragonboat.SettingsFile), []byte(dragonboat.Settings), 0o600))
+	if err := t.place(t.layout); err != nil {
+		return err
 	}
-	for i := 0; err == nil && i < len(t.servers.cluster.Hosts); i++ {
-		err = t.spawn(self, append([]string{"serve", t.system.name, "--dir", t.dir, "--host", strconv.Itoa(i)}, t.system.flags...)...)
+	return t.spawnPeer("")
+}
+
+// spawnPeer starts one machine's hosts of a hand-written store.
+func (t *trial) spawnPeer(machine string) error {
+	store := t.system.name
+	if store == "fixed" || store == "live" {
+		store = "etcd"
+	}
+	err := os.WriteFile(filepath.Join(t.dir, dragonboat.SettingsFile), []byte(dragonboat.Settings), 0o600)
+	for _, host := range t.servers.cluster.HostsOf(machine) {
+		args := []string{"serve", store, "--dir", t.servers.cluster.Dir, "--host", strconv.Itoa(host)}
+		err = errors.Join(err, t.spawn(t.program, append(args, t.system.flags...)...))
 	}
 	return err
 }
 
 // source is the checkout of instep that the trial runs.
 func (t *trial) source() string { return cmp.Or(t.system.source, t.Root) }
-
-// tool is the instep command of that checkout.
-func (t *trial) tool() string { return t.programs[t.source()] }
 
 func (t *trial) startInstep(ctx context.Context) error {
 	design, err := t.design()
@@ -212,38 +216,22 @@ func (t *trial) startInstep(ctx context.Context) error {
 	if t.layout == deploy.HostLayout {
 		args = append(args, "--hosts", strconv.Itoa(t.hosts()))
 	}
-	_, err = output(t.command(t.tool(), append(args, t.system.flags...)...))
+	_, err = output(t.command(t.program, append(args, t.system.flags...)...))
 	if t.servers.cluster, _ = deploy.Load(dir); err != nil {
 		return err
 	}
-	if !t.system.replayHere {
-		if err := t.moveChecker(ctx); err != nil {
-			return err
-		}
-	}
-	text, err := output(exec.Command(t.tool(), "status", "--dir", dir, "--json"))
-	if err != nil {
-		return err
-	}
-	var status struct{ Nodes []struct{ Pid int } }
-	err = json.Unmarshal(text, &status)
-	seen := map[int]bool{0: true}
-	for _, n := range status.Nodes {
-		if !seen[n.Pid] {
-			seen[n.Pid], t.servers.pids = true, append(t.servers.pids, n.Pid)
-		}
-	}
-	return err
+	return t.servers.findInstep(ctx, "")
 }
 
-// moveChecker starts the cluster's checker again, if it has one, on the cores of this program and the load.
-func (t *trial) moveChecker(ctx context.Context) error {
-	m := machine.Machine{Cluster: t.servers.cluster}
-	if err := m.Stop(ctx, machine.Halt, machine.CheckerLock("")); err != nil {
-		return err
+// moveChecker gives the checker the load's cores. It inherits the servers' whenever the keeper starts it.
+func (t *trial) moveChecker() {
+	away, err := coreSet(t.LoadCores)
+	if err != nil || t.system.replayHere {
+		return
 	}
-	_, err := m.StartChecker("")
-	return err
+	for _, thread := range threadsOf(t.servers.checkers()) {
+		_ = unix.SchedSetaffinity(thread, &away) // it may have ended
+	}
 }
 
 var declaredSplit = regexp.MustCompile(`via Early|\bFlushed\(`)
@@ -285,12 +273,14 @@ func (t *trial) stop(verify bool) (err error) {
 		_ = cmd.Process.Signal(syscall.SIGTERM)
 	}
 	for _, cmd := range t.servers.children {
-		force := time.AfterFunc(5*time.Second, func() { _ = cmd.Process.Kill() })
+		force := time.AfterFunc(30*time.Second, func() { _ = cmd.Process.Kill() })
 		_ = cmd.Wait()
 		force.Stop()
 	}
 	if c := t.servers.cluster; c != nil && t.system.name == "instep" {
-		_, err = output(exec.Command(t.tool(), "down", "--dir", c.Dir))
+		if len(t.servers.children) == 0 { // no supervisor has stopped the hosts
+			_, err = output(exec.Command(t.program, "down", "--dir", c.Dir))
+		}
 		err = errors.Join(err, os.RemoveAll(c.WitnessDir()))
 		if err == nil && verify {
 			err = t.verify(c.Dir)
@@ -300,7 +290,7 @@ func (t *trial) stop(verify bool) (err error) {
 }
 
 func (t *trial) verify(dir string) error {
-	cmd := exec.Command(t.tool(), "verify", "--dir", dir, "--json")
+	cmd := exec.Command(t.program, "verify", "--dir", dir, "--json")
 	text, err := output(cmd)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,10 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"instep/internal/engine/process/lever"
+	"instep/internal/engine/process/machine"
 	"instep/internal/ops/load"
 )
 
@@ -25,11 +30,15 @@ type trial struct {
 	*runCmd
 	benchCase
 	system  system
+	program string // the instep command, or the server
 	dir     string
 	servers servers
 
 	firstPort    int
 	threads      int
+	loadMachine  int // this one, among the loadMachines that share the load
+	loadMachines int
+	board        lever.Board
 	generator    *load.Generator
 	applications []application
 }
@@ -49,6 +58,9 @@ func (t *trial) start(ctx context.Context) (err error) {
 	if t.dir, err = os.MkdirTemp(t.scratch, t.name); err != nil {
 		return err
 	}
+	if err := t.holdLevers(); err != nil {
+		return err
+	}
 	err = starters[t.system.name](t, ctx)
 	if err == nil && t.system.cores == "one" {
 		err = t.confine()
@@ -62,14 +74,19 @@ func (t *trial) finish(ctx context.Context, err error) error {
 		a.Close()
 	}
 	if err == nil && t.generator != nil && !t.Quick {
-		report := new(load.Report)
-		err = t.generator.ReadBack(ctx, report)
-		if err == nil && report.Result != "pass" {
-			err = fmt.Errorf("reading back: %v", report)
-		}
+		err = t.readBack(ctx)
 	}
 	err = errors.Join(t.explain(err), t.stop(t.Verify && err == nil), os.RemoveAll(t.dir))
 	syscall.Sync() // or the next trial pays for this one's files
+	return err
+}
+
+func (t *trial) readBack(ctx context.Context) error {
+	report := new(load.Report)
+	err := t.generator.ReadBack(ctx, report)
+	if err == nil && report.Result != "pass" {
+		err = fmt.Errorf("reading back: %v", report)
+	}
 	return err
 }
 
@@ -94,24 +111,58 @@ func (t *trial) note(name string, better direction, value float64) {
 	t.results.add(t.name, name, better, t.system.text, value)
 }
 
+// noteKey notes a figure that the summary also shows.
+func (t *trial) noteKey(name string, better direction, value float64) *figure {
+	f := t.results.add(t.name, name, better, t.system.text, value)
+	f.key = true
+	return f
+}
+
+// noteCosts notes what each operation of a sample cost.
+func (t *trial) noteCosts(s sample) {
+	if s.rate == 0 {
+		return
+	}
+	t.note("server CPU for each, µs", lower, 1e6*s.Cores/s.rate)
+	t.note("checker's CPU for each, µs", neither, 1e6*s.CheckerCores/s.rate)
+	if !s.Late {
+		t.note("packets sent for each", neither, s.Packets/s.rate)
+		t.note("bytes sent for each", neither, s.Bytes/s.rate)
+	}
+}
+
+// retry calls try until it succeeds, for as long as a start may take.
+func retry(ctx context.Context, try func() error) error {
+	for deadline := time.Now().Add(startTime); ; {
+		err := try()
+		if err == nil || time.Now().After(deadline) || machine.Sleep(ctx, 50*time.Millisecond) != nil {
+			return err
+		}
+	}
+}
+
 // awaitListeners waits for every node to listen.
 func (t *trial) awaitListeners(ctx context.Context) error {
-	nodes, deadline := t.servers.cluster.Nodes, time.Now().Add(startTime)
-	for _, n := range nodes {
-		conn, err := net.Dial("tcp", n.Client)
-		for ; err != nil; conn, err = net.Dial("tcp", n.Client) {
-			time.Sleep(50 * time.Millisecond)
-			if ctx.Err() != nil || time.Now().After(deadline) {
-				return err
-			}
+	for _, n := range t.servers.cluster.Nodes {
+		if err := awaitListener(ctx, n.Client); err != nil {
+			return err
 		}
-		_ = conn.Close()
 	}
 	return nil
 }
 
+func awaitListener(ctx context.Context, address string) error {
+	return retry(ctx, func() error {
+		conn, err := net.DialTimeout("tcp", address, time.Second)
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	})
+}
+
 // connect makes the generator.
-func (t *trial) connect(ctx context.Context) (err error) {
+func (t *trial) connect(ctx context.Context) error {
 	if err := t.awaitListeners(ctx); err != nil {
 		return err
 	}
@@ -120,20 +171,25 @@ func (t *trial) connect(ctx context.Context) (err error) {
 		skew = 0
 	}
 	options := load.Options{Keys: t.keys, Skew: skew, ValueSize: t.valueSize, LargestValue: t.largestValue,
-		Threads: t.threads, Machines: 1, Timeout: 2 * time.Second, Spin: t.Spin && !t.sleepy}
-	if err = options.AimAt(t.servers.cluster); err == nil {
-		t.generator, err = load.New(ctx, options)
+		Threads: t.threads, Machine: t.loadMachine, Machines: max(t.loadMachines, 1),
+		Timeout: 2 * time.Second, Spin: t.Spin && !t.sleepy}
+	if err := options.AimAt(t.servers.cluster); err != nil {
+		return err
 	}
-	return err
+	return retry(ctx, func() (err error) { // until every group has a leader
+		t.generator, err = load.New(ctx, options)
+		return err
+	})
 }
 
 func (t *trial) preload(ctx context.Context) error {
 	if t.system.name == "floor" {
 		return nil
 	}
-	if err := t.connect(ctx); err != nil {
+	if err := cmp.Or(t.connect(ctx), t.checkLevers()); err != nil {
 		return err
 	}
+	t.moveChecker()
 	report, err := t.generator.Preload(ctx)
 	if err == nil && report.Result != "pass" {
 		err = fmt.Errorf("preloading: %v", report)
@@ -154,22 +210,28 @@ func (t *trial) offer(ctx context.Context, shape load.Shape, d time.Duration) (s
 	}
 	if t.Verbose {
 		fmt.Fprintf(os.Stderr, "  %4.1fs offered %.0f got %.0f on %.1f cores; p50 %.2f/%.2f p99 %.1f/%.1f ms; complete %v\n",
-			d.Seconds(), s.offered, s.rate, s.cores, s.read50, s.write50, s.read99, s.write99, s.complete)
+			d.Seconds(), s.offered, s.rate, s.Cores, s.read50, s.write50, s.read99, s.write99, s.complete)
 	}
 	return s, errors.Join(err, ctx.Err())
 }
 
 func (t *trial) offerRedis(ctx context.Context, shape load.Shape, d time.Duration) (sample, error) {
 	shape.Warm, shape.Duration, shape.Seed = min(warmUp, d/2), d, rand.Uint64()
-	before := t.servers.cpu()
-	start := time.Now()
+	t.moveChecker()
+	loading, stop := context.WithCancel(ctx)
+	var used usage
+	var meter errgroup.Group
+	meter.Go(func() (err error) {
+		used, err = t.servers.meter(loading, shape)
+		return err
+	})
 	r, err := t.runLoad(ctx, shape)
-	if err != nil {
+	stop()
+	if err := errors.Join(err, meter.Wait()); err != nil {
 		return sample{}, err
-	} else if r.Wrong > 0 {
+	}
+	if r.Wrong > 0 {
 		return sample{}, errors.New(r.String())
 	}
-	return sample{offered: shape.Rate, rate: r.Rate, cores: float64(t.servers.cpu()-before) / float64(time.Since(start)),
-		read50: r.Read.P50, read99: r.Read.P99, write50: r.Write.P50, write99: r.Write.P99, p999: max(r.Read.P999, r.Write.P999),
-		gap: r.LongestGapMs(), complete: r.Result == "pass" && r.Seconds >= d.Seconds()}, nil
+	return newSample(shape, r, used), nil
 }
