@@ -4,12 +4,13 @@ import (
 	"fmt"
 	"slices"
 
+	"instep/internal/front/diag"
 	"instep/internal/front/ir"
 )
 
 // confinement is a statement Confine(f, keys). To the end of its block, an assignment to f asserts that it touches
 // only those keys. A key that the assignment names counts even if its value stays as it is, so a model need not
-// reach a state in which the mistake does harm.
+// reach a state in which the mistake does harm. For that, the keys that it names must not depend on f.
 type confinement struct {
 	variable *variable
 	call     *node
@@ -29,32 +30,68 @@ func (b *stepBuilder) checkConfined(p place, s *ir.Assign) {
 		if c.variable != p.variable {
 			continue
 		}
-		keys := b.expr(c.call.Args[1].Value, c.call)
 		old := b.l.load(place{variable: p.variable, own: p.own}, s.Pos, b.actor)
-		value := except(old, s.Path, s.Value)
-		others := func(f *ir.Expr) *ir.Expr { return op(ir.OpRemoveAll, s.Pos, f, keys) }
-		conditions := []*ir.Expr{op(ir.OpEq, s.Pos, others(value), others(old))}
-		for _, named := range namedKeys(value) {
-			conditions = append(conditions, op(ir.OpSubsetEq, s.Pos, named, keys))
+		named, isChain := namedKeys(except(old, s.Path, s.Value), old)
+		if !isChain || slices.ContainsFunc(named, func(e *ir.Expr) bool { return b.dependsOn(e, p.Var) }) {
+			b.l.errorf(s.Pos, "`Confine` cannot tell which keys of %s this writes", p.Short).
+				Notef(diag.Pos{}, "apply :> with @@, EXCEPT, Remove or RemoveAll to %s, with keys that do not read it", p.Short)
+			return
+		}
+		keys := b.expr(c.call.Args[1].Value, c.call)
+		for i, set := range named {
+			named[i] = op(ir.OpSubsetEq, s.Pos, set, keys)
 		}
 		failure := str(s.Pos, fmt.Sprintf("this writes a key of %s that is not in %s", p.Short, c.call.Args[1].Value))
-		b.emit(&ir.Assert{At: s.At, Cond: op(ir.OpAssert, s.Pos, junction(ir.OpAnd, s.Pos, conditions...), failure)})
+		b.emit(&ir.Assert{At: s.At, Cond: op(ir.OpAssert, s.Pos, junction(ir.OpAnd, s.Pos, named...), failure)})
 	}
 }
 
-// namedKeys gives the sets of keys that a chain of updates names.
-func namedKeys(e *ir.Expr) []*ir.Expr {
-	switch e.Op {
-	case ir.OpPair:
-		return []*ir.Expr{op(ir.OpSet, e.Pos, e.Args[0])}
-	case ir.OpMerge:
-		return append(namedKeys(e.Args[0]), namedKeys(e.Args[1])...)
-	case ir.OpRemove:
-		return append(namedKeys(e.Args[0]), op(ir.OpSet, e.Pos, e.Args[1]))
-	case ir.OpRemoveAll:
-		return append(namedKeys(e.Args[0]), e.Args[1])
-	case ir.OpExcept:
-		return append(namedKeys(e.Args[0]), op(ir.OpSet, e.Pos, e.Args[2]))
+// dependsOn reports whether e reads v, perhaps by way of a name that the step has bound.
+func (b *stepBuilder) dependsOn(e *ir.Expr, v *ir.Var) bool {
+	return ir.Reaches(e, func(e *ir.Expr) bool {
+		return e.Var == v || e.Op == ir.OpBound && b.dependsOn(b.sources[e.Bound], v)
+	})
+}
+
+// namedKeys gives the sets of keys that e names, if it is a chain of updates of the function f.
+func namedKeys(e, f *ir.Expr) (sets []*ir.Expr, isChain bool) {
+	after := func(inner *ir.Expr, own ...*ir.Expr) ([]*ir.Expr, bool) {
+		sets, isChain := namedKeys(inner, f)
+		return append(sets, own...), isChain
 	}
-	return nil
+	switch e.Op {
+	case ir.OpMerge:
+		if sets, isChain := after(e.Args[1], domains(e.Args[0])...); isChain {
+			return sets, true
+		}
+		return after(e.Args[0], domains(e.Args[1])...)
+	case ir.OpRemove:
+		return after(e.Args[0], op(ir.OpSet, e.Pos, e.Args[1]))
+	case ir.OpRemoveAll:
+		return after(e.Args[0], unfiltered(e.Args[1]))
+	case ir.OpExcept:
+		return after(e.Args[0], op(ir.OpSet, e.Pos, e.Args[2]))
+	}
+	return nil, ir.Same(e, f)
+}
+
+// domains gives sets that together hold the domain of the function e.
+func domains(e *ir.Expr) []*ir.Expr {
+	switch {
+	case e.Op == ir.OpPair:
+		return []*ir.Expr{op(ir.OpSet, e.Pos, e.Args[0])}
+	case e.Op == ir.OpMerge:
+		return append(domains(e.Args[0]), domains(e.Args[1])...)
+	case e.Op == ir.OpFunc && len(e.Binders) == 1:
+		return []*ir.Expr{unfiltered(e.Binders[0].Set)}
+	}
+	return []*ir.Expr{op(ir.OpDomain, e.Pos, e)}
+}
+
+// unfiltered is a set without its conditions, which no state of a model need meet.
+func unfiltered(set *ir.Expr) *ir.Expr {
+	if set.Op == ir.OpFilter {
+		return unfiltered(set.Binders[0].Set)
+	}
+	return set
 }

@@ -22,6 +22,7 @@ type stepBuilder struct {
 	out       []ir.Stmt
 	written   varSet // what may have been assigned so far in this step
 	confined  []confinement
+	sources   map[*ir.Bound]*ir.Expr // what each name of a Let or a Choose was taken from
 	snapshots []ir.Stmt
 	old       map[*ir.Var]*ir.Bound
 }
@@ -53,7 +54,7 @@ func (c *code) label(name string) string {
 
 // lowerSteps builds p's steps, and those of a procedure that nothing calls if one is given.
 func (a *algorithm) lowerSteps(p *process, unused *procedure) {
-	b := &stepBuilder{l: a.l, a: a, p: p}
+	b := &stepBuilder{l: a.l, a: a, p: p, sources: map[*ir.Bound]*ir.Expr{}}
 	b.codes = []*code{{unit: &p.unit, locals: p.locals}}
 	if unused != nil {
 		c := b.codeFor(unused, nil)
@@ -122,6 +123,12 @@ func (b *stepBuilder) step(nodes []*node, after string) {
 
 func (b *stepBuilder) emit(s ir.Stmt) {
 	s.Origin().Macro = b.macro
+	switch s := s.(type) {
+	case *ir.Let:
+		b.sources[s.Name] = s.Value
+	case *ir.Choose:
+		b.sources[s.Name] = s.Set
+	}
 	b.out = append(b.out, s)
 }
 
