@@ -10,10 +10,11 @@ import (
 	goredis "github.com/redis/go-redis/v9"
 )
 
-func declareCommand(t *testing.T, dir, syntax, request string) {
+func declareCommand(t *testing.T, dir, syntax, request string, settings ...string) {
 	const next = "[[resource.clients.command]]\nsyntax = \"TICKET"
 	edit(t, filepath.Join(dir, "instep.toml"), next,
-		fmt.Sprintf("[[resource.clients.command]]\nsyntax = '%s'\nrequest = '%s'\n\n%s", syntax, request, next))
+		fmt.Sprintf("[[resource.clients.command]]\nsyntax = '%s'\nrequest = '%s'\n%s\n%s",
+			syntax, request, strings.Join(settings, "\n"), next))
 }
 
 // withNote is the store with NOTE key text, which answers OK and changes KEY:note as the texts say.
@@ -66,6 +67,17 @@ func TestAWriteMustBeRoutedByItsKey(t *testing.T) {
 		if !strings.Contains(string(out)+said, "a group that does not own its `key`") {
 			t.Errorf("of %s, build said %s%s", syntax, out, said)
 		}
+	}
+}
+
+// Such a read would miss keys that exist, and a write that is declared as one would store its key astray.
+func TestAReadMustBeRoutedByItsKey(t *testing.T) {
+	t.Parallel()
+	dir := design(t, "../designs/kv")
+	declareCommand(t, dir, "PEEK key", `[op |-> "get", key |-> key]`, "reads = true")
+	out, said := instep(t, 2, "build", dir, "--unchecked", "--emit", t.TempDir())
+	if !strings.Contains(string(out)+said, "a group that does not own its `key`") {
+		t.Errorf("build said %s%s", out, said)
 	}
 }
 

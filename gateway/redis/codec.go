@@ -77,8 +77,9 @@ func NewCodec(s *schema.Schema, port schema.Resource, declared declare.Port) (*C
 	var forms []*form
 	for i, d := range slices.Concat(declared.Commands, forBackups) {
 		f, err := c.compile(port, d, shared)
-		if err == nil && declared.RoutedBy != "" && i < len(declared.Commands) && f.writes && f.term != nil {
-			err = f.term.CheckRoutedBy(declared.RoutedBy)
+		if err == nil && declared.RoutedBy != "" && i < len(declared.Commands) && f.term != nil &&
+			(f.writes || f.groups == "") {
+			err = f.term.CheckRoutedBy(declared.RoutedBy, f.writes)
 		}
 		if err != nil {
 			return nil, err

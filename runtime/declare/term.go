@@ -121,15 +121,15 @@ func (t *Term) field(name string) *Term {
 	return nil
 }
 
-// CheckRoutedBy requires that a field of a write's request is an argument that chooses the group.
-// A command that takes another may leave the field to that.
-func (t *Term) CheckRoutedBy(field string) error {
+// CheckRoutedBy requires that a field of a request is an argument that chooses the group.
+// A read may leave the field out, and a command that takes another may leave it to that.
+func (t *Term) CheckRoutedBy(field string, writes bool) error {
 	value := t.field(field)
 	isKey := func(p Param) bool { return p.Key && value != nil && value.Kind == TermName && p.Name == value.Text }
-	if slices.ContainsFunc(t.scope.Params, isKey) || value == nil && t.scope.Wraps {
+	if slices.ContainsFunc(t.scope.Params, isKey) || value == nil && (t.scope.Wraps || !writes) {
 		return nil
 	}
-	return cmp.Or(value, t).Errorf("this write could reach a group that does not own its `%s`", field).
+	return cmp.Or(value, t).Errorf("this command could reach a group that does not own its `%s`", field).
 		Hintf("give the field an argument that the syntax marks with :key")
 }
 
