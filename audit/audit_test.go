@@ -255,7 +255,7 @@ func (r *trial) report(rec record) {
 	count, refusals := map[string]int{}, map[string]int{}
 	for _, o := range rec.ops {
 		slowest = max(slowest, rec.waited(o))
-		if o.outcome() == refused && !strings.HasPrefix(o.reply, "-MOVED ") {
+		if o.outcome() == refused && !o.isRedirect() {
 			refusals[o.reply]++
 		}
 		for kind, is := range map[string]bool{

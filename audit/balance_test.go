@@ -30,7 +30,7 @@ func TestBalancing(t *testing.T) {
 		}
 		var bad []op
 		for _, o := range r.load.ops[from:] {
-			if o.outcome() != answered && !strings.HasPrefix(o.reply, "-MOVED ") {
+			if o.outcome() != answered && !o.isRedirect() {
 				bad = append(bad, o)
 			}
 		}

@@ -272,7 +272,7 @@ func (l *load) client(group int, patience, think time.Duration) {
 			if o.args[0] == "TICKET" && strings.HasPrefix(o.reply, ":") {
 				ticket = o.reply[1:]
 			}
-			if o.args[0] == "ONCE" && (o.outcome() == unknown || strings.HasPrefix(o.reply, "-MOVED ")) && len(owed) < 3 {
+			if o.args[0] == "ONCE" && (o.outcome() == unknown || o.isRedirect()) && len(owed) < 3 {
 				owed = append(owed, batch[i])
 			}
 		}
@@ -294,7 +294,7 @@ func (l *load) repeat(once []string) []string {
 }
 
 func (l *load) redirect(o op) (node, bool) {
-	if words := strings.Fields(o.reply); len(words) == 3 && words[0] == "-MOVED" {
+	if words := strings.Fields(o.reply); len(words) == 3 && o.isRedirect() {
 		return l.c.nodeAt(words[2])
 	}
 	return node{}, false

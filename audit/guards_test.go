@@ -97,6 +97,6 @@ type exchange struct {
 
 // interrupted says whether the reply is one that a change of leader causes.
 func (o op) interrupted() bool {
-	return slices.ContainsFunc([]string{"-MOVED", "-ERR outcome unknown", "-ERR read interrupted", "-ERR the group did not answer"},
+	return slices.ContainsFunc([]string{"-MOVED", "-ASK", "-ERR outcome unknown", "-ERR read interrupted", "-ERR the group did not answer"},
 		func(prefix string) bool { return strings.HasPrefix(o.reply, prefix) })
 }

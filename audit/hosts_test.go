@@ -75,7 +75,7 @@ func (l *load) hostClient(n node, think time.Duration) (shared int) {
 				if o.outcome() == answered {
 					served[o.group] = true
 				}
-				if _, toNode := l.redirect(o); strings.HasPrefix(o.reply, "-MOVED ") && !toNode && !l.c.isHostAddr(strings.Fields(o.reply)[2]) {
+				if _, toNode := l.redirect(o); o.isRedirect() && !toNode && !l.c.isHostAddr(strings.Fields(o.reply)[2]) {
 					l.c.t.Errorf("a redirect names no address of the cluster: %v", o)
 				}
 			}

@@ -137,7 +137,7 @@ func judgeRedirects(r record) (found []finding) {
 		if !o.own || o.malformed() || o.reply == "" {
 			continue
 		}
-		if strings.HasPrefix(o.reply, "-MOVED ") {
+		if o.isRedirect() {
 			moved[o.conn] = o
 		} else if earlier, ok := moved[o.conn]; ok && (!o.isRead() || o.outcome() != refused) {
 			f := finding{sticky, fmt.Sprintf("%v, after %v", o, earlier)}

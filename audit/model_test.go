@@ -44,6 +44,10 @@ func (o op) outcome() outcome {
 	return answered
 }
 
+func (o op) isRedirect() bool {
+	return strings.HasPrefix(o.reply, "-MOVED ") || strings.HasPrefix(o.reply, "-ASK ")
+}
+
 func (o op) isRead() bool {
 	return slices.Contains([]string{"GET", "MGET", "EXISTS", "TICKET"}, o.args[0])
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 )
@@ -74,7 +73,7 @@ func (r *trial) insist(group int, patience time.Duration, commands ...[]string) 
 			return err.Error()
 		}
 		defer c.close()
-		if ops = r.load.send(c, group, patience, commands...); strings.HasPrefix(ops[0].reply, "-MOVED ") {
+		if ops = r.load.send(c, group, patience, commands...); ops[0].isRedirect() {
 			return ops[0].String()
 		}
 		return ""

@@ -99,7 +99,7 @@ func (r *trial) mustDebit(enabled bool) {
 		key := keyIn(r.load.privateCell(g))
 		r.eventually(func() string {
 			o := r.insist(g, patient, []string{"INCRBY", key, "5"}, []string{"DEBIT", key, "3"})[1]
-			if o.outcome() == unknown || strings.HasPrefix(o.reply, "-MOVED ") {
+			if o.outcome() == unknown || o.isRedirect() {
 				return o.String()
 			}
 			if (o.outcome() == answered) != enabled {
@@ -124,7 +124,7 @@ func (r *trial) onlyRedirects(name string, do func()) {
 	r.inflicted++
 	bad := slices.DeleteFunc(slices.Clone(r.load.ops[from:]), func(o op) bool {
 		heldBack := o.args[0] == "DEBIT" && (o.malformed() || strings.HasPrefix(o.reply, "-ERR command is not enabled"))
-		return o.outcome() == answered || strings.HasPrefix(o.reply, "-MOVED ") || heldBack
+		return o.outcome() == answered || o.isRedirect() || heldBack
 	})
 	if len(bad) > 0 {
 		pickByLength(r.t.Logf, r.t.Errorf)("%s: %d of %d ops got neither a result nor MOVED: %v", name, len(bad), len(r.load.ops)-from, bad[:min(len(bad), 5)])

@@ -19,7 +19,8 @@ import (
 //   - A client that never falls silent is sent to the node's own address.
 //
 // Some clients edit their maps by MOVED. One that names the node would have them scan its group twice, and one that
-// names the address that gave it makes them take that for a replica, and not scan it. ASK leaves a map alone.
+// names the address that gave it makes them take that for a replica, and not scan it. ASK leaves a map alone. A client that
+// has named no library may not know ASK, so it goes by way of another node where it can.
 //
 // The durations only choose among these ways, each of which keeps the order.
 const (
@@ -132,7 +133,7 @@ func (l *lane) sendBack(e *entry, out *encoder) (written bool) {
 		return false
 	}
 	switch {
-	case c.ending && !c.isLibrary:
+	case c.ending && !c.isLibrary && l.g.detour() != l.g.node.ID:
 		out.redirect("MOVED", int(e.slot), r.front(l.g.detour(), true).addr)
 	case c.ending || mayAsk:
 		c.asks++
@@ -140,23 +141,28 @@ func (l *lane) sendBack(e *entry, out *encoder) (written bool) {
 		current.final = l.replaced && current.barred && !c.asksApart()
 		out.redirect("ASK", int(e.slot), c.self().addr)
 	default:
-		out.redirect(c.passingRedirect(), int(e.slot), r.front(l.g.node.ID, false).addr)
+		out.redirect("ASK", int(e.slot), r.front(l.g.node.ID, false).addr)
 	}
 	return true
 }
 
-// passingRedirect is the kind of redirect for an address that the client should not put in its map.
-func (c *conn) passingRedirect() string {
-	if c.isLibrary {
-		return "ASK"
+// returnToNode writes the redirect of a request at a node's address whose client should come back to that node.
+func (c *conn) returnToNode(e *entry, out *encoder) {
+	via := c.g.detour()
+	if via == c.g.node.ID || c.isLibrary && e.form.groups == "" {
+		out.redirect("ASK", int(e.slot), c.self().addr)
+		return
 	}
-	return "MOVED" // it may know no other
+	out.redirect("MOVED", int(e.slot), c.router.front(via, false).addr)
 }
 
 // detour is a node that will send a client on to this one: another of its group that runs, if there is one.
+// The former leader comes last, since it may have failed unnoticed.
 func (g *Gateway) detour() int {
 	o := g.router.outage()
-	for _, n := range g.router.cluster.Group(g.node.Group) {
+	nodes := g.router.cluster.Group(g.node.Group)
+	for i := range nodes {
+		n := nodes[(g.followed+1+i)%len(nodes)]
 		if n.ID != g.node.ID && !o.dead(n.ID) {
 			return n.ID
 		}

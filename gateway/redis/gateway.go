@@ -62,6 +62,7 @@ type Gateway struct {
 
 	status   port.Status
 	target   int           // the index of the node to which the group's clients are sent
+	followed int           // the index of the last other node that led
 	unsure   bool          // target is not known to lead
 	lostAt   time.Duration // since when
 	stopping bool
@@ -188,6 +189,9 @@ func (g *Gateway) aim(leader int) {
 	onlyNews := leader < 0 && term >= g.status.Term && g.router.NoLeader
 	if (newer || onlyNews) && hinted != self && leader != self {
 		leader = hinted
+	}
+	if leader >= 0 && leader != self {
+		g.followed = leader
 	}
 	if leader >= 0 && (leader != self || g.status.Serving) || g.status.Role == "" {
 		g.unsure = false

@@ -266,9 +266,34 @@ func TestAConnectionBarredByTheLeaderIsClosed(t *testing.T) {
 	r := newRig("")
 	r.send("get b\n")
 	r.answer(1, reply{kind: "moved", n: 1})
-	r.expect(t, "-MOVED 3300 127.0.0.1:7000\r\n")
+	r.expect(t, "-MOVED 3300 127.0.0.1:7001\r\n")
 	if !r.closed {
 		t.Fatal("the client would come back on the same connection")
+	}
+}
+
+// After a MOVED from an address to itself, redis-py takes that for a replica's, and scans the cluster without it.
+func TestANodeThatWinsGivesNoMovedToItself(t *testing.T) {
+	for _, test := range []struct {
+		replicas, former int
+		commands, want   string
+	}{
+		{3, 2, "get b\n", "-MOVED 3300 127.0.0.1:7002\r\n"},
+		{3, 3, "get b\n", "-MOVED 3300 127.0.0.1:7001\r\n"},
+		{3, 3, "dbsize\n", "-MOVED 0 127.0.0.1:7001\r\n"},
+		{3, 2, "client setinfo lib-name x\nget b\n", "+OK\r\n-ASK 3300 127.0.0.1:7000\r\n"},
+		{1, 0, "get b\n", "-ASK 3300 127.0.0.1:7000\r\n"},
+	} {
+		c := must(deploy.Place(deploy.Plan{Groups: 2, Replicas: test.replicas, Layout: deploy.NodeLayout, Port: 7000}))
+		r := new(rig)
+		r.Gateway = must(NewRouter(r, c, hints.NewTable(2), storeCodec).Open(c.Nodes[0])).(*Gateway)
+		r.handler = r.door.accept(r)
+		r.after(0, port.Status{Role: "follower", Leader: int64(test.former), Term: 1})
+		r.after(0, port.Status{Role: "candidate", Term: 2})
+		r.send(test.commands)
+		r.answer(1, reply{kind: "moved"})
+		r.after(0, port.Status{Role: "leader", Leader: 1, Term: 2, Serving: true})
+		r.expect(t, test.want)
 	}
 }
 

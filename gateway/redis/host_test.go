@@ -27,7 +27,7 @@ const (
 	otherHost  = "127.0.0.1:7013"
 	nodeOfB    = "127.0.0.1:7000"
 	movedFromB = "-MOVED 3300 "
-	detoured   = movedFromB + otherHost + "\r\n"
+	detoured   = movedFromB + "127.0.0.1:7014\r\n" // by way of the host that has not led
 	askedBack  = "-ASK 3300 " + thisHost + "\r\n"
 )
 
@@ -223,7 +223,7 @@ func TestAnAskingThatMayBeOlderThanTheBarDoesNotLiftIt(t *testing.T) {
 		h.send("asking\nincrby b 4\nincrby b 6\n")
 		h.pass(2*drainQuiet, 0)
 		ran := h.nodes[0].ran
-		redirects := detoured + "+OK\r\n" + askedBack + askedBack
+		redirects := movedFromB + otherHost + "\r\n+OK\r\n" + askedBack + askedBack
 		if !slices.Equal(ran, []string{"2"}) || !strings.HasSuffix(string(h.out), redirects) || !h.closed {
 			t.Errorf("the group ran %v, and the client got %q", ran, h.out)
 		}
@@ -256,7 +256,7 @@ func TestAClientThatNeverFallsSilentIsNotClosed(t *testing.T) {
 		h.send("incrby b 2\n")
 		h.pass(20*time.Millisecond, 0)
 	}
-	h.expect(t, strings.Repeat(movedFromB+nodeOfB+"\r\n", 200))
+	h.expect(t, strings.Repeat("-ASK 3300 "+nodeOfB+"\r\n", 200))
 	if h.closed {
 		t.Error("the connection was closed")
 	}

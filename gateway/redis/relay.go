@@ -72,8 +72,8 @@ func (y *relay) Received(p []byte) (used int) {
 			break
 		}
 		// A redirect bars the relay's connection too.
-		if o != complete || len(y.owed) == 0 || bytes.HasPrefix(p[used:], []byte("-MOVED ")) ||
-			y.owed[0].conn == nil && p[used] == '-' {
+		isRedirect := bytes.HasPrefix(p[used:], []byte("-MOVED ")) || bytes.HasPrefix(p[used:], []byte("-ASK "))
+		if o != complete || len(y.owed) == 0 || isRedirect || y.owed[0].conn == nil && p[used] == '-' {
 			y.close(errInterrupted)
 			return len(p)
 		}

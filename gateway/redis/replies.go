@@ -250,8 +250,8 @@ func (c *conn) writeUnanswered(e *entry) bool {
 	case c.atHost && master == g.node.ID && g.stopping && !c.door.shut:
 		c.writeError(e, errStopped)
 		return true
-	case !c.atHost && master == g.node.ID && c.isLibrary && hasKey:
-		out.redirect("ASK", int(e.slot), c.self().addr)
+	case !c.atHost && master == g.node.ID:
+		c.returnToNode(e, out)
 	case !c.atHost || !g.serves():
 		out.redirect("MOVED", int(e.slot), r.front(master, c.byHost && hasKey).addr)
 	case !l.sendBack(e, out):

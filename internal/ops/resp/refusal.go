@@ -27,7 +27,7 @@ var refusals = map[string]Refusal{
 
 // Classify reads an error reply. For a redirect it also gives the address to try.
 func Classify(text string) (refusal Refusal, addr string) {
-	if strings.HasPrefix(text, "MOVED ") {
+	if strings.HasPrefix(text, "MOVED ") || strings.HasPrefix(text, "ASK ") {
 		return NeverApplied, text[strings.LastIndexByte(text, ' ')+1:]
 	}
 	for start, refusal := range refusals {
