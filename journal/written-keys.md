@@ -15,6 +15,9 @@ the whole gate, and then 4,591 of 5,000 accounts did not add up in a backup. And
 The assertions read a ghost, so they are not compiled. The design with `KEY:held` now fails in `commands.cfg` after 1.5 s. With `--unchecked` it still builds, and is as wrong as before.
 A wrong key that equals a listed one in every example of the workload would also pass.
 
+At first, an assignment of any other form was judged by what it changed. Five commands then passed that touch a derived key only if it exists, or for a long value: by an operator, an `IF`,
+a new domain, an intersection and a filter. The first four forms are now refused, and a filter's condition is ignored. A key that depends on the table by way of another variable is still not seen.
+
 `Written` used to default to all of a command's words. It is now the first key alone, since the guard below would take an amount for a key.
 The cost is one more line for a command that has two keys.
 
