@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -119,7 +120,7 @@ func (t *trial) pack(k *kit, dir string) error {
 		return t.packInstep(machines, k.Groups, dir)
 	}
 	c, err := deploy.Place(deploy.Plan{Groups: k.Groups, Replicas: replicas, Layout: deploy.HostLayout, Hosts: max(t.system.hosts, 1),
-		Port: t.firstPort, Routed: true, Machines: machines})
+		Port: t.firstPort, Routed: true, Password: rand.Text(), Machines: machines})
 	if err != nil {
 		return err
 	}

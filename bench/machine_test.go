@@ -78,3 +78,11 @@ func TestAMachineWithOtherFlagsStopsAll(t *testing.T) {
 		}
 	}
 }
+
+// A cluster beyond loopback is refused without a password. Making a kit dials nothing.
+func TestAKitTakesNames(t *testing.T) {
+	c := kitCmd{Out: filepath.Join(t.TempDir(), "kit"), Servers: []string{"a", "b", "c", "d", "e"}, Loads: []string{"f"}, Try: []string{"live"}, Port: 9000}
+	if err := c.Run(); err != nil {
+		t.Error(err)
+	}
+}
