@@ -66,6 +66,7 @@ type Clients struct {
 	stopped  bool
 	closing  *closing       // nil until Finish
 	answers  map[string]int // by command
+	results  map[string]int // those that are no errors
 	answered int            // in all
 }
 
@@ -89,7 +90,7 @@ type client struct {
 
 // NewClients makes clients, which do nothing until the first Tick.
 func NewClients(net netio.Net, d *Description, o Options) (*Clients, error) {
-	all := &Clients{Options: o, net: net, answers: map[string]int{}}
+	all := &Clients{Options: o, net: net, answers: map[string]int{}, results: map[string]int{}}
 	for group := range o.Cluster.Groups {
 		source := &source{Description: d, Options: &all.Options, rand: o.Rand, group: group,
 			allowance: o.Bulk / int64(o.Cluster.Groups)}
@@ -280,6 +281,9 @@ func (c *client) end(a openAttempt, outcome Outcome, reply string) {
 	if outcome == Answered {
 		c.answers[a.Command]++
 		c.answered++
+		if !strings.HasPrefix(reply, "-") {
+			c.results[a.Command]++
+		}
 	}
 	if a.lookup != "" {
 		c.closing.lookedUp(c, a)

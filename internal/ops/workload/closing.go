@@ -9,8 +9,8 @@ import (
 // was, and then read back every key that they have used.
 
 const (
-	// A command needs enoughAnswers for each unit of its weight.
-	enoughAnswers = 7
+	// A command needs enoughAnswers for each unit of its weight, and enoughResults that are no errors.
+	enoughAnswers, enoughResults = 7, 2
 	// A run needs spareAnswers more than each of the design's numbers up to maxCounted, so that
 	// what counts them gets past it.
 	spareAnswers, maxCounted = 100, 2000
@@ -73,7 +73,10 @@ func (all *Clients) Unread() (groups []int) {
 
 // isShort reports whether the run, or a command of the client's port, has too few answers, and may get more.
 func (e *closing) isShort(c *client) bool {
-	isRare := func(f *form) bool { return c.answers[f.declared.Syntax] < enoughAnswers*f.weight() }
+	isRare := func(f *form) bool {
+		return c.answers[f.declared.Syntax] < enoughAnswers*f.weight() ||
+			c.results[f.declared.Syntax] < enoughResults && f.declared.Refuse == ""
+	}
 	return e.tries > 0 && c.net.Now() < e.deadline && (c.answered < e.needed || slices.ContainsFunc(c.menu.all, isRare))
 }
 
