@@ -113,6 +113,7 @@ func (t *translator) operations(h History) (groups map[int][]*operation, err err
 			continue
 		}
 		if op := t.operation(a); op != nil {
+			op.seesOthers = op.keyless && !h.Complete
 			groups[a.Node/h.Replicas] = append(groups[a.Node/h.Replicas], op)
 		}
 	}
@@ -235,7 +236,7 @@ func (t *translator) effects(operator *ir.Expr, state value.Value, op *operation
 			unfit(outcome.Brief(200) + ", and not [state |-> ..., reply |-> ...]")
 			continue
 		}
-		e.compared = op.Outcome == workload.Answered && !reply.IsNone() && (seesAll || !op.keyless)
+		e.compared = op.Outcome == workload.Answered && !reply.IsNone() && !op.seesOthers && (seesAll || !op.keyless)
 		if e.compared {
 			if shown, fits := t.compare(op.Attempt, reply); !fits {
 				unfit(workload.Brief(shown))

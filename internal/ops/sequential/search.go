@@ -25,6 +25,8 @@ type operation struct {
 	request value.Value
 	slot    int
 	keyless bool
+	// seesOthers says that its reply may depend on requests that are not in the history.
+	seesOthers bool
 	// The rest is what an order has shown. An operation is compared unless the specification allows any reply.
 	explained, compared, changed bool
 }
