@@ -102,7 +102,7 @@ func TestEverySettingAndTheToolCount(t *testing.T) {
 	eachSetting("", reflect.ValueOf(&settings).Elem(), func(name string) {
 		stamp := Of(settings, nil, nil)
 		// No model depends on the waivers, the declarations, the specification of histories or the level.
-		ignored := slices.ContainsFunc([]string{".Waivers", ".Status.", ".Resources.Port.", ".Specification.", ".Level"}, func(prefix string) bool {
+		ignored := slices.ContainsFunc([]string{".Waivers", ".Status.", ".Resources.Port.", ".Resources.Requests", ".Specification.", ".Level"}, func(prefix string) bool {
 			return strings.HasPrefix(name, prefix)
 		})
 		if same, ok := seen[stamp]; ok != ignored && name != ".Resources.Port.Commands.Syntax" { // which is the first to add a resource
