@@ -77,6 +77,6 @@ The load is the same in both, and still runs beside the clients for any design w
 ## Costs
 
 - 100 seeds of the store send 312,000 requests where they sent 91,000, and took 380 s of processor time where they took 119 s, on a busy machine.
-- A search that gives up takes seconds.
+- A search that gives up takes seconds. With steps alone as its budget, one on the store with no key had not ended after nine minutes, so a stuck move is also charged for the size of its state.
 - `chaos` replays the recording for its branches, for at most `--recovery`. `judge` needs the design, and not only the cluster's file.
 - A failure in `chaos` has a list of the key's attempts, and no longer Porcupine's page.

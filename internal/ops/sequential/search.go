@@ -274,6 +274,8 @@ func (s *search) admit(p *prefix) *prefix {
 	}
 	if s.best == nil || p.at > s.best.at {
 		s.best = p
+	} else {
+		s.steps -= breadth(p.state) / itemsOfStep
 	}
 	if p.at == len(s.replies) {
 		return p
@@ -308,6 +310,23 @@ func (s *search) takeReads(p *prefix) {
 			p.last = &link{op, effects[0].compared, false, p.last}
 		}
 	}
+}
+
+// itemsOfStep is how many items of a state count as one more step, in a move that gets no further than an earlier one.
+// A specification may copy its whole state, and a search that is stuck must still end in seconds.
+const itemsOfStep = 8
+
+// breadth counts the items of a state, and those of its parts.
+func breadth(state value.Value) (items int) {
+	if !state.IsFunc() && state.Kind() != value.KindSet {
+		return 0
+	}
+	for _, part := range state.Items() {
+		if part.IsFunc() || part.Kind() == value.KindSet {
+			items += part.Len()
+		}
+	}
+	return items + state.Len()
 }
 
 // with gives a copy of a sorted list, with one more number.
