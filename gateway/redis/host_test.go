@@ -313,13 +313,14 @@ func (h *hostRig) reconnect(greeting string) {
 	h.out = nil
 }
 
-// A library writes a pipeline in pieces, with pauses of any length, and reads all its replies before the next.
+// A client writes a pipeline in pieces, with pauses of any length, and reads all its replies before the next.
 // Meanwhile leads come and go. It heeds ASK, and reconnects if it is closed or sent to a node's address.
 func TestLeadsComeAndGoUnderABusyConnection(t *testing.T) {
-	const greeting = "client setinfo lib-name x\n"
+	greetings := rapid.SampledFrom([]string{"client setinfo lib-name x\n", ""})
 	pauses := rapid.SampledFrom([]time.Duration{0, 0, 0, 5, 20, 20, 150, 700})
 	rapid.Check(t, func(t *rapid.T) {
 		h, next := newHostRig(), 0
+		greeting := greetings.Draw(t, "greeting")
 		h.reconnect(greeting)
 		var acknowledged [2][]string
 		var asked [2]int
@@ -369,7 +370,7 @@ func TestLeadsComeAndGoUnderABusyConnection(t *testing.T) {
 					acknowledged[group] = append(acknowledged[group], fmt.Sprint(next+i))
 				}
 			}
-			if h.closed && !strings.Contains(string(h.out), "-ASK") {
+			if h.closed && !strings.Contains(string(h.out), "-ASK") && (greeting != "" || moved == [2]bool{}) {
 				t.Fatalf("the connection was closed without sending the client back, after %q", h.out)
 			}
 			if h.closed || strings.Contains(string(h.out), ":700") {
