@@ -16,7 +16,7 @@ only small values, and another made every value large. So the branch had run, an
 | The same, with batches of any length | The walks favour a set's first element, which is the shortest batch. Now a batch leaves at most four requests. |
 | `long.cfg`: every batch of twelve SETs and INCRs | 77,831 states. A large value ends an entry early, so the walks seldom build a long one. |
 
-A plant that let only an empty value overtake survived all three, so `order.cfg` has an eighteenth request.
+Plants that let only an empty value overtake, or only `IFEQ`, survived all three. So `order.cfg` has those too, and an `INCRBY` with an id: 20 requests.
 
 Values are really large, and the limits are not scaled down, so a threshold under a new name or a literal one is met too.
 A wrong guess: two plants that survived seemed to show gaps, and were equivalent. If *every* write of a long key skips the

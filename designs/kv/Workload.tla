@@ -122,7 +122,8 @@ RequestsOf(kind, client, i, session) ==
          [] kind = "read"   -> {Request("mget", <<"k", "b", "c">>)}
          [] kind = "write"  -> MarkedWrites(mark)
          [] kind = "stray"  -> StrayWrites
-         [] kind = "ordered" -> Updating("k", mark) \cup {Request("set", <<"k", "">>)}
+         [] kind = "ordered" -> Updating("k", mark) \cup Once({Request("incrby", <<"k", mark>>)})
+                                \cup {Request("set", <<"k", "">>), Request("setif", <<"k", mark, "ifeq", "", "">>)}
                                 \cup UNION {Storing("k", v) \cup Each({"set"}, {<<"b", v>>})
                                     \cup Once({Request("set", <<"k", v>>)}) : v \in {mark, mark \o Large}}
          [] kind = "sized"  -> SizedWrites[i % 3]
