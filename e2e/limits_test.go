@@ -45,6 +45,7 @@ func TestALimitOfVerifyIsNoFailure(t *testing.T) {
 	c.requireLimit("recursion is more than")
 	// The limit of one invariant does not hide that another is false.
 	instep(t, 1, "verify", "--dir", c.Dir, "--invariant", "minted = 0")
+	instep(t, 2, "verify", "--dir", c.Dir, "--invariant", `TLCGet("level") < 2`)
 
 	file := filepath.Join(source, "mint.tla")
 	edit(t, file, `D \ {x}`, `{y \in D : y # x}`)

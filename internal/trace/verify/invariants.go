@@ -73,6 +73,8 @@ func (m *model) addInvariants(texts []string) error {
 			return err
 		} else if m.program.Level(eval.Term{Expr: e}) > eval.StateLevel {
 			return diag.Errorf(e.Pos, "%s is not a formula about one state", text)
+		} else if ir.ReachesOp(e, ir.OpTLCGet, ir.OpTLCSet) {
+			return diag.Errorf(e.Pos, "the invariant %s uses TLCGet or TLCSet, which mean nothing in a recording", text)
 		}
 		inv := invariant{text: text, expr: e}
 		for _, v := range ir.Mentions(e) {
