@@ -148,11 +148,7 @@ func (m *model) transform(ownVars int, addsSteps, observe bool) {
 		m.chooseVersions()
 		m.mirrorOldSteps()
 		m.keepRequestsReadable()
-		if m.mixing.Stop {
-			m.waitForTheStop()
-		} else {
-			m.skipWhatOldNodesLack()
-		}
+		m.spareOldNodes()
 	}
 	m.addBudget()
 	m.addLossBudget()

@@ -220,25 +220,22 @@ func (m *model) emptyLinks() stmts {
 	return m.refreshing(reset(each(m.links(), func(v *ir.Var) slot { return slot{v: v} })), nil, nil)
 }
 
-// waitForTheStop asks a property about messages or volatile variables only of new nodes,
-// since a full stop keeps neither.
-func (m *model) waitForTheStop() {
-	links := m.links()
-	discarded := func(v *ir.Var) bool {
-		return slices.Contains(links, v) || !survives(v) && isState(m.layout, v) && !isPlain(m.Design)
-	}
+// spareOldNodes asks the properties that old nodes cannot be expected to keep only once all nodes are new.
+func (m *model) spareOldNodes() {
+	anyOld := func() *ir.Expr { return anyOf(each(m.nodes, func(n *node) *ir.Expr { return m.isOld(n.key()) })...) }
+	var property string
 	excuse := func(e *ir.Expr) *ir.Expr {
-		if !slices.ContainsFunc(ir.Mentions(e), discarded) {
+		if !slices.ContainsFunc(ir.Mentions(e), func(v *ir.Var) bool { return m.isBeyondOldNodes(property, v) }) {
 			return e
 		}
-		return &ir.Expr{Op: ir.OpOr, Pos: e.Pos, Args: []*ir.Expr{m.isOld(m.nodes[0].key()), e}}
+		return &ir.Expr{Op: ir.OpOr, Pos: e.Pos, Args: []*ir.Expr{anyOld(), e}}
 	}
 	var always func(e *ir.Expr) *ir.Expr
 	always = func(e *ir.Expr) *ir.Expr {
 		excused := *e
 		switch {
 		case e.Op == ir.OpAlways:
-			excused.Args = each(e.Args, excuse)
+			excused.Args = []*ir.Expr{eachConjunct(e.Args[0], excuse)}
 		case e.Op == ir.OpAnd || e.Op == ir.OpForall:
 			excused.Args = each(e.Args, always)
 		case e.Op == ir.OpCall && len(e.Args) == 0 && !e.Def.Recursive:
@@ -247,9 +244,11 @@ func (m *model) waitForTheStop() {
 		return &excused
 	}
 	for i, f := range m.Model.Invariants {
-		m.Model.Invariants[i].Expr = excuse(f.Expr)
+		property = f.Name
+		m.Model.Invariants[i].Expr = eachConjunct(f.Expr, excuse)
 	}
 	for i, f := range m.Model.Properties {
+		property = f.Name
 		m.Model.Properties[i].Expr = always(f.Expr)
 	}
 }
@@ -261,21 +260,28 @@ func (m *model) startsAfresh(n *node, v *ir.Var) bool {
 	return slices.Contains(x.copies, v) || wasVolatile && m.migrated(n)[v.Short] == nil
 }
 
-// skipWhatOldNodesLack drops the properties that only the new design has, if they read a volatile variable that only it has.
-// Old nodes cannot be expected to keep those.
-func (m *model) skipWhatOldNodesLack() {
+// isBeyondOldNodes reports whether a property that reads v says nothing of old nodes. A full stop keeps neither
+// messages nor volatile variables. Otherwise the property must be new, and v a volatile variable that they lack.
+func (m *model) isBeyondOldNodes(property string, v *ir.Var) bool {
 	x := m.mixing
-	onlyNew := func(v *ir.Var) bool {
-		paired := slices.Contains(slices.Collect(maps.Values(x.cloner.vars)), v) || slices.Contains(slices.Collect(maps.Values(x.mirrors)), v)
-		return !paired && !survives(v) && slices.ContainsFunc(m.layout.Roles, func(r *layout.Role) bool { return slices.Contains(m.layout.Vars(r), v) })
+	isVolatile := !survives(v) && isState(m.layout, v)
+	if x.Stop {
+		return slices.Contains(m.links(), v) || isVolatile && !isPlain(m.Design)
 	}
-	for _, list := range []*[]ir.Named{&m.Model.Invariants, &m.Model.Properties} {
-		*list = slices.DeleteFunc(*list, func(f ir.Named) bool {
-			skip := definition(x.Design, f.Name) == nil && slices.ContainsFunc(ir.Mentions(f.Expr), onlyNew)
-			if skip {
-				m.Model.Warnings = append(m.Model.Warnings, f.Name+" is not checked beside old nodes, since it is about variables that they lack")
-			}
-			return skip
-		})
+	isPaired := slices.Contains(slices.Collect(maps.Values(x.cloner.vars)), v) ||
+		slices.Contains(slices.Collect(maps.Values(x.mirrors)), v)
+	return isVolatile && !isPaired && definition(x.Design, property) == nil
+}
+
+// eachConjunct gives the conjunction of what f makes of the conjuncts of e.
+func eachConjunct(e *ir.Expr, f func(*ir.Expr) *ir.Expr) *ir.Expr {
+	switch {
+	case e.Op == ir.OpCall && len(e.Args) == 0 && !e.Def.Recursive && e.Def.Body != nil && e.Def.Body.Op == ir.OpAnd:
+		return eachConjunct(e.Def.Body, f)
+	case e.Op != ir.OpAnd:
+		return f(e)
 	}
+	made := *e
+	made.Args = each(e.Args, func(arg *ir.Expr) *ir.Expr { return eachConjunct(arg, f) })
+	return &made
 }
