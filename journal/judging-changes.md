@@ -31,6 +31,24 @@ The store's 35 configurations, at `--effort 0.3` with 6 workers, one run each on
 
 **What it costs.** A harmless change is refused if a property is tied to the model's value. A factor of two stands for any change, so a fault that needs one particular pair of values is not found.
 
+## Limits without a name
+
+A review changed `applied < 1000` to `applied < 500` beside a condition that the model did reach. Coverage was content, both versions behaved alike in the model, and `upgrade` passed. So did eight other spellings, and a changed `read`.
+
+| Option | Outcome |
+| --- | --- |
+| Pair each edited expression with its old form, and probe for a state in which they differ | Kept, but alone it passed 10 of the next 24 changes wrongly: a guard that came or went, a renamed operand, a limit that arrived through a `with`, a `LET`, an operator or an initial value. |
+| Require every comparison that only one version has to be seen true and false | Not built. A bounded search would refuse most new code. |
+| Require that only where a number other than 0, 1 or -1 flows in | Added to the first. It also covers a modulus, and the rules of migrations. |
+
+Three things refused harmless changes of the store. Counting 0 and 1 as limits paired `i + 1 = pages` with `(i + 1) % pages = 0`, and refused the way back to 0.3.0.
+Following every argument into its parameter made nine limits out of `DEBIT`, which has none; only constant arguments are followed. The wider window of a hold is a new limit, and the mixed search of an upgrade from 0.3.0 failed with it,
+so a wholly new limit that a `.cfg` file scales down counts as modelled.
+
+**What it costs.** Numbers are not followed through messages or computed assignments, and an operator that other callers take both ways hides a new limit. A scaled new limit may still be unreached, and so may a changed connective between limits that stay. A harmless literal limit is refused if it is new or its operand is renamed, until it is a constant.
+
+A new property that read a new volatile variable was dropped whole, with its conjuncts about stored data, and `granted <= Cap` passed. Each such conjunct is now asked once all nodes are new, as in a full stop.
+
 ## A full stop
 
 It is the same model, with all nodes old at first and one step that restarts them all and empties the links. Three things went wrong at first:

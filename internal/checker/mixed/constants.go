@@ -14,6 +14,7 @@ import (
 	"instep/internal/front/value"
 	"instep/internal/model/eval"
 	"instep/internal/model/layout"
+	"instep/internal/model/migrate"
 )
 
 // A configuration gives a constant a small value of its own, so both versions' models may have the same
@@ -22,6 +23,8 @@ import (
 
 // pair is one thing for each version: the old one's, and then the new one's.
 type pair[T any] [2]T
+
+var sideNames = pair[string]{"old", "new"}
 
 // change is a constant that the nodes of both versions use, and that is deployed with different values.
 // A definition without parameters or variables counts as a constant.
@@ -44,17 +47,21 @@ func (c change) String() string {
 type nodeCode struct {
 	*ir.Design
 	nodes     int
-	steps     []*ir.Expr // the operands of their statements
-	constants []*ir.Def  // that these or the initial values use, each after those that it is made from
+	steps     []*ir.Expr               // the operands of their statements
+	constants []*ir.Def                // that these or the initial values use, each after those that it is made from
+	named     map[*ir.Bound][]*ir.Expr // the values of their withs and the constants behind other bound names
+	assigned  map[*ir.Var][]*ir.Expr   // the constants that they assign
+	asserted  map[*ir.Expr]bool        // the parts of their assertions
 }
 
-// codeOf finds the nodes' code in a design that has been lowered from v.
-func (v Version) codeOf(d *ir.Design) (*nodeCode, error) {
+// codeOf finds the nodes' code in a design that has been lowered from v. The rules of its migrations count as steps.
+func (v Version) codeOf(d *ir.Design, rules []*ir.Expr) (*nodeCode, error) {
 	placed := layout.OfAnyModel(d, v.Project.Settings)
 	if placed == nil {
 		return nil, fmt.Errorf("the settings do not describe the nodes of %s", d.Name)
 	}
-	code := &nodeCode{Design: d}
+	code := &nodeCode{Design: d, steps: rules, named: map[*ir.Bound][]*ir.Expr{}, asserted: map[*ir.Expr]bool{}}
+	code.assigned = map[*ir.Var][]*ir.Expr{}
 	var initial []*ir.Expr
 	for _, role := range placed.Roles {
 		code.nodes++
@@ -71,6 +78,18 @@ func (v Version) codeOf(d *ir.Design) (*nodeCode, error) {
 		initial = append(initial, v.Init)
 	}
 	code.addConstants(map[*ir.Def]bool{}, slices.Concat(code.steps, initial)...)
+	ir.Reach(func(e *ir.Expr) {
+		for _, b := range e.Binders {
+			if b.Set != nil && ir.DependsOnlyOn(b.Set) {
+				code.named[b.Names[0]] = []*ir.Expr{b.Set}
+			}
+		}
+		for i, arg := range e.Args {
+			if e.Op == ir.OpCall && i < len(e.Def.Params) && ir.DependsOnlyOn(arg) {
+				code.named[e.Def.Params[i]] = append(code.named[e.Def.Params[i]], arg)
+			}
+		}
+	}, code.steps...)
 	return code, nil
 }
 
@@ -78,6 +97,23 @@ func (n *nodeCode) addStatements(body []ir.Stmt) {
 	ir.WalkStmts(body, func(s ir.Stmt) {
 		if assign, ok := s.(*ir.Assign); !ok || !assign.Var.Ghost {
 			n.steps = append(n.steps, ir.Operands(s)...)
+		}
+		switch s := s.(type) {
+		case *ir.Let:
+			n.named[s.Name] = append(n.named[s.Name], s.Value)
+		case *ir.Choose:
+			if ir.DependsOnlyOn(s.Set) {
+				n.named[s.Name] = append(n.named[s.Name], s.Set)
+			}
+		case *ir.Assign:
+			if s.Value != nil && ir.DependsOnlyOn(s.Value) {
+				n.assigned[s.Var] = append(n.assigned[s.Var], s.Value)
+			}
+		case *ir.Assert:
+			ir.Walk(s.Cond, func(e *ir.Expr) bool {
+				n.asserted[e] = true
+				return true
+			})
 		}
 		if view, model := ir.Access(s); view != nil && !view.Standard {
 			n.addStatements(model)
@@ -137,15 +173,20 @@ func (c *change) valuesIn(codes pair[*nodeCode]) (values pair[value.Value], foun
 
 func alike(a, b value.Value) bool { return a.Digest() == b.Digest() }
 
-// deployed gives the nodes' code as it is compiled.
-func (v Version) deployed() (*nodeCode, error) {
+// deployed gives one version's code as it is compiled.
+func (s *survey) deployed(side int) (*nodeCode, error) {
+	v := s.versions[side]
 	production := v.Project.Production(v.Lib)
 	maps.Copy(production.Constants, v.Constants)
-	d, err := lower.Load(production)
+	loaded, err := lower.Open(production)
 	if err != nil {
 		return nil, err
 	}
-	return v.codeOf(d)
+	history, err := migrate.Load(loaded, v.Project.Settings)
+	if err != nil {
+		return nil, err
+	}
+	return v.codeOf(loaded.Design, s.rulesOf(side, history))
 }
 
 // use is a line of the nodes' code that has a changed integer. Its text identifies it in both versions.
@@ -154,24 +195,29 @@ type use struct{ constant, file, line string }
 // changes is the changed constants of an upgrade, and what the searches have shown of them.
 type changes struct {
 	all        []change
+	edits      []edit
 	replicated bool // so a model of one node shows nothing
 
 	mu      sync.Mutex
-	uses    []use          // by the number of each one's probe, less firstProbe
+	uses    []use          // by the number of each one's probe, less firstUse
 	places  map[use]string // for messages
 	carried map[pair[string]]bool
-	matters map[use]bool
+	hit     map[int64]bool // the probes
 }
 
 // firstProbe is the first number that package fault leaves free.
 const firstProbe = 1
 
+// firstUse is the first number that the edits leave free.
+func (cs *changes) firstUse() int { return firstProbe + probesPerEdit*len(cs.edits) }
+
 // changesBetween compares the constants by name. One that only the old settings have is compared with one
 // that only the new settings have, unless it has the value of any such.
 func changesBetween(versions pair[Version], deployed pair[*nodeCode]) *changes {
 	cs := &changes{
+		edits:      editsBetween(deployed),
 		replicated: deployed[1].nodes > 1,
-		places:     map[use]string{}, carried: map[pair[string]]bool{}, matters: map[use]bool{},
+		places:     map[use]string{}, carried: map[pair[string]]bool{}, hit: map[int64]bool{},
 	}
 	compare := func(old, now string) (c change, differs bool) {
 		c.names = pair[string]{old, now}
@@ -210,6 +256,7 @@ type carriage struct {
 	altered pair[[]string]
 	// counts says that the models have enough nodes to show what the changes do.
 	counts bool
+	scaled []int // probes that count as hit
 }
 
 // carry makes the models differ in each changed constant, if it can, and puts a probe at each use.
@@ -231,8 +278,10 @@ func (cs *changes) carry(models pair[*nodeCode]) carriage {
 			others[1][c.names[1]] = values[0]
 		}
 	}
+	edited, scaled := variantsOfEdits(cs.edits, models)
+	to.scaled = scaled
 	for side, code := range models {
-		p := prober{changes: cs, code: code, other: others[side], met: map[*ir.Expr]bool{}}
+		p := prober{changes: cs, code: code, other: others[side], edited: edited, met: map[*ir.Expr]bool{}}
 		for _, e := range code.steps {
 			p.root(e)
 		}
@@ -294,8 +343,8 @@ func (cs *changes) record(c carriage, hit []int) {
 	for _, shown := range c.shown {
 		cs.carried[shown.names] = true
 	}
-	for i, u := range cs.uses {
-		cs.matters[u] = cs.matters[u] || slices.Contains(hit, firstProbe+i)
+	for _, probe := range slices.Concat(hit, c.scaled) {
+		cs.hit[int64(probe)] = true
 	}
 }
 
@@ -305,23 +354,35 @@ func (cs *changes) unjudged() (reasons []string) {
 	if cs.replicated {
 		models = "model of several nodes"
 	}
+	unreached := func(what, places string) string {
+		return fmt.Sprintf("%s, but no %s came to a state in which that matters at %s; "+
+			"let a check reach the limit, or give more --effort", what, models, places)
+	}
 	for _, c := range cs.all {
 		if !cs.carried[c.names] {
 			reasons = append(reasons, fmt.Sprintf("%s, but no %s gives the two versions different values", c, models))
 			continue
 		}
 		var places []string
-		for _, u := range cs.uses {
-			if slices.Contains(c.names[:], u.constant) && !cs.matters[u] {
+		for i, u := range cs.uses {
+			if slices.Contains(c.names[:], u.constant) && !cs.hit[int64(cs.firstUse()+i)] {
 				places = append(places, cs.places[u])
 			}
 		}
 		if places != nil {
-			reasons = append(reasons, fmt.Sprintf("%s, but no %s came to a state in which that matters at %s; "+
-				"let a check reach the limit, or give more --effort", c, models, strings.Join(places, " and ")))
+			reasons = append(reasons, unreached(c.String(), strings.Join(places, " and ")))
 		}
 	}
-	return reasons
+	if reasons != nil {
+		return reasons // the edits would name those lines again
+	}
+	for _, ed := range cs.edits {
+		if !ed.isJudged(cs.hit) {
+			reasons = append(reasons, unreached("a limit comes, goes or changes", ed.String()))
+		}
+	}
+	slices.Sort(reasons)
+	return slices.Compact(reasons)
 }
 
 // probeOf gives the number of the probe for a call of a changed constant.
@@ -338,5 +399,5 @@ func (cs *changes) probeOf(call *ir.Expr, sources []ir.Source) int64 {
 		cs.uses = append(cs.uses, u)
 	}
 	cs.places[u] = fmt.Sprintf("%s:%d", u.file, call.Pos.Line)
-	return int64(firstProbe + slices.Index(cs.uses, u))
+	return int64(cs.firstUse() + slices.Index(cs.uses, u))
 }

@@ -10,7 +10,6 @@ import (
 	"instep/internal/model/migrate"
 	"instep/internal/model/plain"
 	"instep/internal/model/project"
-	"instep/runtime/schema"
 )
 
 // inMixedModel is a definition that a design may have. It is made TRUE,
@@ -27,10 +26,6 @@ type model struct {
 // load gives the model for one of the new design's checks.
 func (s *survey) load(c project.Check) (*model, error) {
 	old, next := s.versions[0], s.versions[1]
-	route, err := schema.RouteBetween(old.Schema, next.Schema)
-	if err != nil {
-		return nil, err
-	}
 	now, err := next.open(lower.Options{Module: c.Module, Config: c.Config})
 	if err != nil {
 		return nil, err
@@ -41,7 +36,7 @@ func (s *survey) load(c project.Check) (*model, error) {
 	}
 	owner := now
 	settings := next.Project.Settings
-	if route.Back {
+	if s.route.Back {
 		owner = before
 		settings = old.Project.Settings
 	}
@@ -57,17 +52,31 @@ func (s *survey) load(c project.Check) (*model, error) {
 	m := &model{}
 	for side, d := range []*ir.Design{before.Design, now.Design} {
 		d.Model = safetyOf(d.Model)
-		m.alone[side], err = s.versions[side].codeOf(d)
+		m.alone[side], err = s.versions[side].codeOf(d, s.rulesOf(side, history))
 		if err != nil {
 			return nil, err
 		}
 	}
 	m.carriage = s.changes.carry(m.alone)
 	m.mixed, err = fault.Apply(now.Design, next.Project.Settings, fault.Options{Kills: 1, Outgoing: &fault.Outgoing{
-		Design: before.Design, Settings: old.Project.Settings, Route: route, Rules: history.Rules, Stop: s.opts.Stop,
+		Design: before.Design, Settings: old.Project.Settings, Stop: s.opts.Stop,
+		Route: s.route, Rules: history.Rules,
 		Forward: migrate.NewPassage(old.Schema, next.Schema), Backward: migrate.NewPassage(next.Schema, old.Schema),
 	}})
 	return m, err
+}
+
+// rulesOf lists the rules that the data goes through, if they are this version's.
+func (s *survey) rulesOf(side int, history *migrate.History) (rules []*ir.Expr) {
+	if s.route.Back != (side == 0) {
+		return nil
+	}
+	for _, stage := range s.route.Stages {
+		for _, rule := range stage.Rules {
+			rules = append(rules, history.Rules[rule.Number].Body)
+		}
+	}
+	return rules
 }
 
 // open lowers a version under a configuration, as its own checks do.

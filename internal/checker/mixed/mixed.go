@@ -90,9 +90,11 @@ func Check(ctx context.Context, old, next Version, opts Options) (*Report, error
 	if opts.Stop && !storesData(old.Schema) {
 		return &s.Report, nil // the new version starts as its own checks do
 	}
-	before, oldErr := old.deployed()
-	now, newErr := next.deployed()
-	if err := errors.Join(oldErr, newErr); err != nil {
+	var routeErr error
+	s.route, routeErr = schema.RouteBetween(old.Schema, next.Schema)
+	before, oldErr := s.deployed(0)
+	now, newErr := s.deployed(1)
+	if err := errors.Join(routeErr, oldErr, newErr); err != nil {
 		return s.conclude([]string{"the two versions cannot be put in one model: " + err.Error()}), nil
 	}
 	migrates := len(old.Schema.Migrations) != len(next.Schema.Migrations)
@@ -124,7 +126,17 @@ func Check(ctx context.Context, old, next Version, opts Options) (*Report, error
 	case !s.upgraded:
 		return s.conclude([]string{"in no check did MayFail let a node restart as the new version"}), nil
 	}
-	return s.conclude(s.changes.unjudged()), nil
+	return s.conclude(append(s.changes.unjudged(), changedReads(old.Project.Settings, next.Project.Settings)...)), nil
+}
+
+// changedReads names the variables whose reads the settings replace differently. No model has those texts.
+func changedReads(old, next project.Settings) (reasons []string) {
+	for name, r := range next.Resources {
+		if before := old.Resources[name].Read; before != "" && r.Read != before {
+			reasons = append(reasons, fmt.Sprintf("the read of [resource.%s] changes, and no model has it", name))
+		}
+	}
+	return reasons
 }
 
 func storesData(s *schema.Schema) bool {
@@ -138,6 +150,7 @@ func meaning(d *ir.Design) string { return stamp.Of(project.Settings{}, []*ir.De
 // survey is a Check under way.
 type survey struct {
 	versions pair[Version]
+	route    schema.Route
 	opts     Options
 	share    float64 // of the states and steps, for each configuration
 	changes  *changes
@@ -214,7 +227,7 @@ func (s *survey) judge(ctx context.Context, m *model, c project.Check, run *Run)
 		if values == "" {
 			continue
 		}
-		standIns = append(standIns, fmt.Sprintf("%s in the %s version", values, pair[string]{"old", "new"}[side]))
+		standIns = append(standIns, fmt.Sprintf("%s in the %s version", values, sideNames[side]))
 		if !result.Violation() {
 			continue
 		}

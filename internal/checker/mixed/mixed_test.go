@@ -210,6 +210,104 @@ func TestChangedConstantsAreJudged(t *testing.T) {
 	}
 }
 
+func TestEditedLimitsAreJudged(t *testing.T) {
+	const definitions = `Window, Open  Least(a, b) == IF a < b THEN a ELSE b  Limits == [most |-> 1000]`
+	for _, test := range []struct {
+		before, after string // stand for the test of the limit
+		edits         []string
+		want          explore.Verdict
+	}{
+		{before: "granted < 1000", after: "granted < 500", want: explore.Incomplete},
+		{before: "granted < 1000", after: "granted <= 1000", want: explore.Incomplete},
+		{before: "granted < 1000", after: "500 > granted + 1", want: explore.Incomplete},
+		{before: "granted < 1000", after: "LET last == 500 IN granted < last", want: explore.Incomplete},
+		{before: `granted \in 0..999`, after: `granted \in 0..499`, want: explore.Incomplete},
+		{before: "applied % 1000 # 0", after: "applied % 500 # 0", want: explore.Incomplete},
+		{before: "Least(granted, 1000) = granted", after: "Least(granted, 500) = granted", want: explore.Incomplete},
+		{before: "granted < Cap", after: "granted < Window", want: explore.Incomplete},
+		{
+			before: "granted < Limits.most", after: "granted < Limits.most", edits: []string{"|-> 1000", "|-> 500"},
+			want: explore.Incomplete,
+		},
+		{before: "granted < Cap", after: `granted < Cap /\ applied < 500`, want: explore.Incomplete},
+		{before: `granted < Cap /\ applied < 500`, after: "granted < Cap", want: explore.Incomplete},
+		{
+			before: `granted < Cap /\ granted < 1000`, after: `granted < Cap /\ granted < 500`,
+			want: explore.Incomplete,
+		},
+		{
+			before: "LET room == 1000 - granted IN room > 0", after: "LET room == 500 - granted IN room > 0",
+			want: explore.Incomplete,
+		},
+		{before: "granted < most", after: "granted < most", edits: []string{"= 900", "= 500"}, want: explore.Incomplete},
+		{before: "granted < top", after: "granted < top", edits: []string{"= 800", "= 500"}, want: explore.Incomplete},
+		{before: "granted < Cap", after: `(applied < 2 \/ applied > 1) /\ granted < Cap`, want: explore.OK},
+		{before: "granted < Cap", after: `granted < Cap /\ known < 4 * Window`, want: explore.OK},
+		{before: "applied < 700", after: "known < 700", want: explore.Incomplete},
+		{before: "granted < Cap", after: `granted < Cap /\ applied \notin {700}`, want: explore.Incomplete},
+		{before: `\A k \in 900..910 : applied # k`, after: `\A k \in 800..910 : applied # k`, want: explore.Incomplete},
+		{before: "applied < 900", after: "~(applied >= 800)", want: explore.Incomplete},
+		{before: "granted < 1000", after: "granted < 1", want: explore.Invariant},
+		{before: "granted < Cap", after: "granted <= Cap", want: explore.Invariant},
+		{before: "granted < 1000", after: "1000 > granted", want: explore.OK},
+		{before: "granted < 1000", after: "granted < Limits.most", want: explore.OK},
+		{before: "granted < 2", after: "granted <= 1", want: explore.Incomplete},
+		{before: "applied < 2", after: "applied <= 1", want: explore.OK},
+		{before: "granted < 1", after: "granted = 0", want: explore.OK},
+	} {
+		t.Run(test.before+" to "+test.after, func(t *testing.T) {
+			t.Parallel()
+			with := func(limit string, edits ...string) mixed.Version {
+				edited := strings.NewReplacer(edits...).Replace
+				return versionOf(t, "testdata/quota", "",
+					"Window, Open", edited(definitions), "known = 0, ", edited("most = 900,\n known = 0, "),
+					"if (granted < Cap) { granted := granted + 1; };",
+					edited("with (top = 800) { if ("+limit+") { granted := granted + 1; }; };"))
+			}
+			requireVerdict(t, with(test.before), with(test.after, test.edits...), test.want, "")
+		})
+	}
+}
+
+func TestANewPropertyOfANewVariableIsAskedOfUpgradedNodes(t *testing.T) {
+	t.Parallel()
+	with := func(limit string) mixed.Version {
+		return versionOf(t, "testdata/quota", "", "granted < Cap", limit, "known = 0, ", "busy = FALSE,\n known = 0, ",
+			"applied := applied + 1;", "applied := applied + 1; busy := TRUE;",
+			"ReplicasAgree ==", `Sound == (busy[1] => applied[1] > 0) /\ `, "ReplicasAgree", "Sound",
+			"applied[1] = applied[2] => granted[1] = granted[2]", "(applied[1] = applied[2] => granted[1] = granted[2])")
+	}
+	old := versionOf(t, "testdata/quota", "")
+	requireVerdict(t, old, with("granted < Cap"), explore.OK, "")
+	requireVerdict(t, old, with("granted <= Cap"), explore.Invariant, "")
+}
+
+func TestLimitsInMigrationsAreJudged(t *testing.T) {
+	for rule, want := range map[string]explore.Verdict{
+		"old.granted":       explore.OK,
+		"old.granted % 256": explore.Incomplete,
+		"IF old.granted > 255 THEN 255 ELSE old.granted": explore.Incomplete,
+		"Least(old.granted, 255)":                        explore.Incomplete,
+	} {
+		t.Run(rule, func(t *testing.T) {
+			t.Parallel()
+			next := versionOf(t, "testdata/quota", "[[migration]]\nname = 'given'\nforward.given = '"+rule+"'\n",
+				"granted", "given", "Window, Open", "Window, Open  Least(a, b) == IF a < b THEN a ELSE b")
+			requireVerdict(t, versionOf(t, "testdata/quota", ""), next, want, "")
+		})
+	}
+}
+
+func TestAChangedReadIsNotJudged(t *testing.T) {
+	t.Parallel()
+	with := func(read string) mixed.Version {
+		return versionOf(t, "testdata/quota", "[resource.rule]\nread = '"+read+"'\n",
+			"ref port[_])", "ref port[_], ref rule)", "ref clients[_])", "ref clients[_], ref rule)",
+			"links = Links", "rule = TRUE, links = Links", "granted < Cap", `rule /\ granted < Cap`)
+	}
+	requireVerdict(t, with("TRUE"), with("FALSE"), explore.Incomplete, "resource.rule")
+}
+
 func TestOldNodesRunInTheNewEnvironment(t *testing.T) {
 	t.Parallel()
 	withWeather := func(initial, isCalm string) mixed.Version {

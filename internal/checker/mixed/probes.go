@@ -8,13 +8,14 @@ import (
 	"instep/internal/model/eval"
 )
 
-// prober puts a probe at each use of a changed integer in one version's code. The probe is hit if the other
-// version's value would give another result: of the comparison that the use is in, or else of its whole expression.
+// prober puts a probe at each use of a changed integer in one version's code, and at each edit. The probe is hit if
+// the other version would give another result: of the comparison that the use is in, or else of its whole expression.
 type prober struct {
 	*changes
-	code  *nodeCode
-	other map[string]value.Value
-	met   map[*ir.Expr]bool
+	code   *nodeCode
+	other  map[string]value.Value
+	edited map[*ir.Expr][]variant
+	met    map[*ir.Expr]bool
 }
 
 // variant is an expression in which one use has the other version's value.
@@ -40,6 +41,7 @@ func (p prober) variants(e *ir.Expr) (all []variant) {
 		}
 		p.root(e.Def.Body)
 	}
+	all = slices.Clone(p.edited[e])
 	for _, b := range e.Binders {
 		p.root(b.Set)
 	}
@@ -66,10 +68,10 @@ func (prober) attach(e *ir.Expr, variants []variant) {
 	own := new(*e)
 	var probes []*ir.Expr
 	for _, v := range variants {
-		differs := op(ir.OpNe, own, v.expr)
-		fails := op(ir.OpNative, op(ir.OpString), differs)
-		fails.Str = "AssertError"
-		probes = append(probes, op(ir.OpImplies, op(ir.OpOr, fails, differs), &ir.Expr{Op: ir.OpProbe, Int: v.probe}))
+		unequal := op(ir.OpNe, own, v.expr)
+		broken := op(ir.OpNative, op(ir.OpString), unequal)
+		broken.Str = "AssertError"
+		probes = append(probes, op(ir.OpImplies, op(ir.OpOr, broken, unequal), &ir.Expr{Op: ir.OpProbe, Int: v.probe}))
 	}
 	if probes != nil {
 		*e = *op(ir.OpIf, op(ir.OpAnd, probes...), own, own)
