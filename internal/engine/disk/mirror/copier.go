@@ -45,6 +45,7 @@ type Copier struct {
 	// reading is the pin by which the copy is trimmed, and judged the clock up to which the share has been checked.
 	reading  Pin
 	judged   uint64
+	firstPin Pin // the first since Prepare
 	released Pin // the one that the host is told
 	pressure Pressure
 	patience int // how many more times the other keepers are asked, if some do not answer
@@ -200,13 +201,14 @@ func (c *Copier) beginPart(old *stored, g Grant) (*stored, error) {
 	}
 	c.patience = keeperTries
 	if old != nil {
-		if old.status.WasLive {
-			c.patience = 0
-		}
 		old.status.State = Behind
 		old.status.Ending = Sealed
 		if g.Dropped {
 			old.status.Ending = Dropped
+			old.status.WasLive = false
+		}
+		if old.status.WasLive {
+			c.patience = 0
 		}
 		if err := old.note(true); err != nil {
 			return nil, err
@@ -283,6 +285,7 @@ func (c *Copier) Unreachable() error {
 func (c *Copier) Pin(pin Pin, judged uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.firstPin = cmp.Or(c.firstPin, pin)
 	c.reading = pin
 	c.judged = judged
 }
@@ -305,6 +308,7 @@ func (c *Copier) Released() Pin {
 func (c *Copier) Prepare() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.firstPin = Pin{}
 	c.reading = Pin{}
 	c.judged = 0
 	if p := c.open(); p != nil && p.status.Lacking && !p.filling {

@@ -194,6 +194,7 @@ func TestACopyThatIsShortOfRoomFetchesItsBasesForTheNextCheck(t *testing.T) {
 		t.Fatalf("the copy has its bases: %+v", p.Status)
 	}
 	k.Prepare()
+	k.Pin(k.Released(), 0) // a check reports the pin of its marks while it waits for the bases
 	k.subscribe()
 	k.pump()
 	if !expect(t, k, mirror.Live)[0].startsAt(wal.Checked(h.disk)) {

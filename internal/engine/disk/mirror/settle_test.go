@@ -64,17 +64,22 @@ func TestAPartWithOnlyThePastStillShowsThatTheHostWentOn(t *testing.T) {
 	}
 }
 
-func TestACopyKeepsWhatTheReleasedPinNeeds(t *testing.T) {
-	h, k := pair(t, 0)
-	k.pressure = mirror.Tight
-	h.write(2*retain, k.check)
-	released := wal.Checked(h.disk)
-	h.write(2*retain, k.pump)
-	last := k.parts()[0]
-	k.Pin(mirror.Pin{Branch: last.Branch, Position: last.End.Position}, last.Clock)
-	k.pump()
-	if !expect(t, k, mirror.Live)[0].startsAt(released) {
-		t.Error("a check that goes back to the last report on another machine cannot start")
+func TestACopyKeepsWhatEitherPinNeeds(t *testing.T) {
+	for name, advance := range map[string]func(*keeper, mirror.Pin){
+		"the last report on another machine is behind": func(k *keeper, pin mirror.Pin) { k.Pin(pin, 0) },
+		"its own check is behind another":              (*keeper).Release,
+	} {
+		h, k := pair(t, 0)
+		k.pressure = mirror.Tight
+		h.write(2*retain, k.check)
+		behind := wal.Checked(h.disk)
+		h.write(2*retain, k.pump)
+		last := k.parts()[0]
+		advance(k, mirror.Pin{Branch: last.Branch, Position: last.End.Position})
+		k.pump()
+		if !expect(t, k, mirror.Live)[0].startsAt(behind) {
+			t.Errorf("%s, and a check cannot start there", name)
+		}
 	}
 }
 

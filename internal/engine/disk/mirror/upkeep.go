@@ -122,8 +122,8 @@ func (c *Copier) trimOpen(p *stored) error {
 	if pin <= p.start() {
 		return nil
 	}
-	// A check that has yet to come to the part's last branch will load its nodes from the bases.
-	isEntered := c.Unchecked || c.reading.Branch == p.status.HeardBranch
+	// A check may still have to load its nodes from the bases, until its pin has moved, and is on the host's branch.
+	isEntered := c.Unchecked || c.reading != c.firstPin && c.reading.Branch == p.status.HeardBranch
 	sheds := c.pressure >= Short && isEntered
 	if p.status.Lacking || sheds {
 		p.status.Lacking = sheds || !c.hasBases(p, pin)
