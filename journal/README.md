@@ -81,6 +81,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Checking while the cluster runs](always-checking.md)
 - [What the running checker spends](checker-costs.md)
 - [Copying logs to another machine](copying-logs.md)
+- [Checking the way from a log to its verdict](checking-the-stream.md)
 - [The verdict when a machine is lost](lost-tails.md)
 - [Gaps that only the running checkers had](false-gaps.md)
 - [No gap when a minority fails](minority-gaps.md)

@@ -45,6 +45,7 @@ type checker struct {
 	dir           string
 	cutOff        bool
 	pressure      mirror.Pressure
+	trusts        [hosts]bool // the host's last stream was live until the host's end of it broke
 
 	keepers []*keeper // by host; nil while its process is down
 	started time.Duration
@@ -143,6 +144,7 @@ func (c *checker) subscribe(k *keeper, h *host) {
 	c.must(err)
 	c.say("checker %d gets host %d from %d: contains %t, afresh %t, dropped %t, pin %d",
 		c.rank, h.id, grant.From.Position, grant.Contains, grant.Afresh, grant.Dropped, grant.Pin)
+	c.trusts[h.id] = false
 	l.stream = stream
 	h.links = append(h.links, l)
 	k.link = l
@@ -181,6 +183,7 @@ func (c *checker) receiveFrom(k *keeper, thin bool) {
 func (c *checker) hangUp(k *keeper, byHost bool, why error) {
 	c.say("checker %d loses host %d: by the host %t, starved %t, %v", c.rank, k.Host, byHost, k.Starved(), why)
 	c.hungUp = c.Now()
+	c.trusts[k.Host] = byHost && k.IsLive()
 	k.link.closeAtHost(false)
 	k.link = nil
 	c.must(k.End(byHost))

@@ -1,5 +1,6 @@
 // Package streamsim runs the real log, source and copier in the simulator, from a seed, under faults of hosts and
-// checkers. Each event names the one before it, so a worker finds any wrong base, and the test knows what went unjudged.
+// checkers. Each event names the one before it, so a worker finds any wrong base, and the test knows
+// what went unjudged.
 //
 //	go test ./internal/selftest/streamsim -seeds 1000
 //	go test ./internal/selftest/streamsim -seeds 1000 -run 'Storm/^417$' -v

@@ -315,7 +315,7 @@ func (h *host) fail(power bool) {
 	h.stop(power)
 }
 
-// endOfCopy gives the clock at which a host's last part ends, and whether its keeper takes it for live.
+// endOfCopy gives the clock at which a host's last part ends, and whether its keeper may take it for live.
 func (c *checker) endOfCopy(id int) (clock uint64, isLive bool) {
 	parts, err := mirror.AllParts(os.DirFS(c.dir), 0, id)
 	c.must(err)
@@ -324,5 +324,5 @@ func (c *checker) endOfCopy(id int) (clock uint64, isLive bool) {
 	}
 	status, err := parts[len(parts)-1].Status()
 	c.must(err)
-	return status.End.Clock, status.WasLive || status.State == mirror.Live && c.isUp()
+	return status.End.Clock, c.trusts[id] || c.isUp() && status.State == mirror.Live
 }

@@ -82,6 +82,7 @@ NoDisk == [path |-> <<>>, bases |-> {}]
         Flowing(k) == stream[k] \in {"behind", "live"}
         Copied(k) == UNION {Stored(parts[k][i]) : i \in DOMAIN parts[k]}
         NotLive(k) == IF parts[k] = <<>> THEN <<>> ELSE [parts[k] EXCEPT ![Final(k)].wasLive = FALSE]
+        Restarted(was, kept) == IF was = "broken" /\ kept # <<>> /\ Last(kept).wasLive THEN "broken" ELSE "off"
         Ranked(k, i) == i \in DOMAIN parts[k] /\ parts[k][i].ranked
 
         \* A part goes on only in the branch that it knows, since another keeper may have more of that one.
@@ -90,8 +91,9 @@ NoDisk == [path |-> <<>>, bases |-> {}]
         Ended(k) ==
             IF parts[k] = <<>> \/ (Plant = "OldDiskDiscardsCopy" /\ Common(End(k), log.path) \in 1..(Len(End(k)) - 1))
             THEN <<>>
-            ELSE [parts[k] EXCEPT ![Final(k)].state =
-                    IF Common(End(k), log.path) > 0 /\ Len(End(k)) < Start(log) THEN "dropped" ELSE "sealed"]
+            ELSE IF Common(End(k), log.path) > 0 /\ Len(End(k)) < Start(log)
+            THEN [NotLive(k) EXCEPT ![Final(k)].state = "dropped"]
+            ELSE [parts[k] EXCEPT ![Final(k)].state = "sealed"]
         NewPart == [path |-> Front(log.path, Max({Base(log, told.mark), 1})), bases |-> {Base(log, told.mark)},
                     state |-> "open", heard |-> branch, wasLive |-> FALSE, ranked |-> FALSE]
 
@@ -161,7 +163,8 @@ NoDisk == [path |-> <<>>, bases |-> {}]
             lost := lost \cup gone;
             lostFlushed := lostFlushed \cup {e \in gone : e[2] <= flushed};
             inFlight := inFlight \cup {e \in gone : \E k \in Checker : stream[k] = "live" /\ e \notin Events(End(k))};
-            unseen := unseen \cup {e \in gone : \E k \in Checker : stream[k] \in {"live", "broken"} /\ e \notin Events(End(k))};
+            unseen := unseen \cup {e \in gone : \E k \in Checker :
+                                       stream[k] \in {"live", "broken"} /\ e \notin Events(End(k))};
         };
         log := folder;
         flushed := Len(folder.path);
@@ -170,7 +173,9 @@ NoDisk == [path |-> <<>>, bases |-> {}]
     }
 
     macro StreamsBreak(off) {
-        stream := [k \in Checker |-> IF k \in off \/ stream[k] \in {"off", "behind"} THEN "off" ELSE "broken"];
+        stream := [k \in Checker |-> IF k \in off THEN Restarted(stream[k], parts[k])
+                                     ELSE IF stream[k] = "live" THEN "broken"
+                                     ELSE IF stream[k] = "behind" THEN "off" ELSE stream[k]];
     }
 
     \* Neither an open part nor a report is flushed. The disk may be gone too.
@@ -180,13 +185,13 @@ NoDisk == [path |-> <<>>, bases |-> {}]
         cursor[k] := Stopped;
         sawFork := sawFork \ {k};
         either { skip; } or { report[k] := FirstReport; };
-        with (kept = IF Plant = "WasLiveSurvivesRestart" THEN parts[k] ELSE NotLive(k)) {
-            either { parts[k] := kept; }
-            or { parts[k] := <<>>; }
-            or {
-                await kept # <<>> /\ Len(End(k)) > Max(Last(kept).bases \cup {1});
-                parts[k] := [kept EXCEPT ![Final(k)].path = Front(@, Len(@) - 1)];
-            };
+        either {
+            if (stream[k] # "broken" /\ Plant # "WasLiveSurvivesRestart") { parts[k] := NotLive(k); };
+        } or {
+            parts[k] := <<>>;
+        } or {
+            await parts[k] # <<>> /\ Len(End(k)) > Max(Last(parts[k]).bases \cup {1});
+            parts[k] := [NotLive(k) EXCEPT ![Final(k)].path = Front(@, Len(@) - 1)];
         };
     }
 
@@ -263,6 +268,7 @@ NoDisk == [path |-> <<>>, bases |-> {}]
                 };
             } or {   \* Copier.settle
                 await Flowing(k) /\ ~Ranked(k, Final(k)) /\ News(k) = {};
+                if (~up[Other(k)]) { sawFork := sawFork \ {Other(k)}; };
                 with (ended = Front(parts[k], Final(k) - 1), fresh = SelectSeq(ended, LAMBDA p : ~p.ranked) \o Loans(k),
                       all = SelectSeq(ended, LAMBDA p : p.ranked) \o SortSeq(fresh, LAMBDA p, q : p.heard < q.heard)
                             \o <<Last(parts[k])>>) {
@@ -300,7 +306,8 @@ NoDisk == [path |-> <<>>, bases |-> {}]
             } or {   \* It enters the first part, or the next. What lies between the mark and the base is a hole.
                 await IF cursor[k] = Stopped THEN News(k) = {} ELSE cursor[k].at = Len(Reading(k).path);
                 await Ranked(k, cursor[k].part + 1);
-                with (i = cursor[k].part + 1, base = Base(parts[k][i], report[k].mark), place = Front(parts[k][i].path, base)) {
+                with (i = cursor[k].part + 1, base = Base(parts[k][i], report[k].mark),
+                      place = Front(parts[k][i].path, base)) {
                     if (Time(place) > Time(report[k].mark)) {
                         await News(k) = {};
                         if (Plant = "TrimmedIsEnded" /\ i > 1) {
@@ -360,7 +367,7 @@ NoDisk == [path |-> <<>>, bases |-> {}]
                 with (k \in IF Beside THEN {2} ELSE Checker) {
                     Fault("checkerPower");
                     CheckerLosesPower(k);
-                    stream[k] := "off";
+                    stream[k] := Restarted(stream[k], parts[k]);
                 };
             } or {
                 with (k \in Checker) { await ~up[k]; up[k] := TRUE; };
@@ -395,7 +402,7 @@ PassCoversWhatWasRead == \A k \in Checker : ~report[k].gap => report[k].vouched 
 
 (* Two losses leave no trace. A keeper cannot tell a partition that ends in  *)
 (* a lost disk from the lost disk alone. And an old disk looks like a power  *)
-(* cut, unless the copy has more than it.                                    *)
+(* cut, unless a copy that can be reached has more than it.                  *)
 Traceless(k) == unseen \cup (IF k \in sawFork THEN {} ELSE rolledBack)
 PassCoversWhatWasFlushed ==
     \A k \in Checker : Settled(k) /\ ~report[k].gap =>

@@ -1,9 +1,11 @@
 // Command driver runs a test design in the simulator, and leaves a cluster folder.
 //
 //	driver DIR SCENARIO [BUG]
+//	driver DIR SEED
 //
 // With a bug it runs twice from one seed, with the bug and without, and prints
 // the node and the number of the first event at which the two runs differ.
+// With a seed it has a keeper copy the logs, and takes its faults from its standard input.
 package main
 
 import (
@@ -11,6 +13,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -201,6 +204,10 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 
 func main() {
 	dir, scenario := os.Args[1], os.Args[2]
+	if seed, err := strconv.ParseUint(scenario, 10, 64); err == nil {
+		stream(dir, seed)
+		return
+	}
 	var clean []plant.Event
 	if len(os.Args) > 3 {
 		plant.Bug = os.Args[3]
