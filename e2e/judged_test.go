@@ -103,6 +103,15 @@ requests = "{[debit |-> -2 * n, credit |-> n, fee |-> n] : n \\in {363}}"
 	}
 }
 
+func TestATestOfValidityMayAlsoReadTheState(t *testing.T) {
+	t.Parallel()
+	dir := postWithoutClient(t)
+	edit(t, filepath.Join(dir, "post.tla"), "if (Valid(r.body))", `if (fees >= 0 /\ Valid(r.body))`)
+	if s := simulate(t, 3, dir, "--seeds", "2"); !strings.Contains(s.Reason, "no request led to this branch") {
+		t.Errorf("%+v", s)
+	}
+}
+
 func TestClientsSendWhatTheModelsDo(t *testing.T) {
 	t.Parallel()
 	if s := simulate(t, 1, "testdata/post"); s.Failure.Kind != "history" {

@@ -87,15 +87,30 @@ func (c requestChoices) find(body []ir.Stmt, known []*ir.Bound) {
 				known = append(slices.Clip(known), s.Name)
 			}
 		case *ir.If:
-			if ir.DependsOnlyOn(s.Cond, known...) && !ir.DependsOnlyOn(s.Cond, known[0]) {
-				c.branches[compiled.Branch{Pos: s.Pos, Kind: compiled.If}] = c.acts(s.Then)
+			if isAboutRequest(s.Cond, known) {
 				c.branches[compiled.Branch{Pos: s.Pos, Kind: compiled.If, Index: 1}] = c.acts(s.Else)
+			}
+			if isAboutRequest(s.Cond, known) || requiresValid(s.Cond, known) {
+				c.branches[compiled.Branch{Pos: s.Pos, Kind: compiled.If}] = c.acts(s.Then)
 			}
 		}
 		for _, block := range ir.Blocks(s) {
 			c.find(*block, known)
 		}
 	}
+}
+
+// isAboutRequest reports whether a condition depends on a request, and on no state. known begins with self.
+func isAboutRequest(cond *ir.Expr, known []*ir.Bound) bool {
+	return ir.DependsOnlyOn(cond, known...) && !ir.DependsOnlyOn(cond, known[0])
+}
+
+// requiresValid reports whether a conjunct tests the request alone, for more than which kind it is.
+func requiresValid(cond *ir.Expr, known []*ir.Bound) bool {
+	return cond.Op == ir.OpAnd && slices.ContainsFunc(cond.Args, func(e *ir.Expr) bool {
+		selects := slices.Contains([]ir.Op{ir.OpEq, ir.OpIn}, e.Op) && e.Args[0].Op == ir.OpApply
+		return requiresValid(e, known) || e.Op != ir.OpAnd && !selects && isAboutRequest(e, known)
+	})
 }
 
 func (c requestChoices) acts(body []ir.Stmt) (found bool) {

@@ -47,10 +47,13 @@ type Reach struct {
 	// in the specification.
 	Branches []coverage.Branch `json:"branches,omitempty"`
 	Arms     []coverage.Branch `json:"specification_branches,omitempty"`
+
+	runs int
 }
 
 // Add counts the attempts of one run, and the verdict on them if there is a specification.
 func (r *Reach) Add(attempts []workload.Attempt, v sequential.Verdict) {
+	r.runs++
 	r.Requests += len(attempts)
 	r.Free += v.Free
 	r.Unjudged += v.Unjudged
@@ -140,9 +143,9 @@ func (s *Subject) Conclude(r *Reach, entered *coverage.Tally) (lacks []string, e
 func (r *Reach) lackOfValid() (signs []string) {
 	// A specification that has run whole may have no state to change.
 	mayChange := r.Unjudged == 0 && len(unrun(r.Arms)) > 0
-	changed := false
+	changed := 0
 	for _, c := range r.Commands {
-		changed = changed || c.Changed > 0
+		changed += c.Changed
 		switch d := c.declared; {
 		case d == nil || d.Refuse != "" || c.Sent == 0 && workload.WritesToGroup(*d):
 		case r.MayDisable && c.Sent > 0 && c.Answered == 0:
@@ -152,8 +155,10 @@ func (r *Reach) lackOfValid() (signs []string) {
 			signs = append(signs, c.Name+" never changed the specification's state, and lacks `reads = true`")
 		}
 	}
-	if mayChange && r.Judged > 0 && !changed {
+	if mayChange && r.Judged > 0 && changed == 0 {
 		signs = append(signs, "no request changed the specification's state")
+	} else if r.Unjudged == 0 && changed > 0 && 2*changed < r.runs {
+		signs = append(signs, fmt.Sprintf("the specification's state changed only %d times in %d runs", changed, r.runs))
 	}
 	for _, b := range unrun(r.Branches) {
 		if b.Due {
