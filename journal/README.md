@@ -85,6 +85,8 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [The verdict when a machine is lost](lost-tails.md)
 - [Gaps that only the running checkers had](false-gaps.md)
 - [No gap when a minority fails](minority-gaps.md)
+- [Reading a recording as a list of parts](reading-parts.md)
+- [What a broken-off recording proves](broken-ends.md)
 
 ## Operating
 

@@ -30,6 +30,7 @@ type cursor struct {
 	slots     []int    // of the nodes that are checked
 	follows   bool
 	skips     bool       // Options.SkipFailure, until a part has been entered
+	marked    uint64     // the clock of the marks
 	floor     mirror.Pin // of the marks, or of that skip
 	// awaited is set by the judge when too many reads wait for this host. Cuts then wait for it too.
 	awaited atomic.Bool
@@ -79,6 +80,7 @@ func newCursor(recording *Recording, id int, prior *mark, opts *Options) *cursor
 	c.pending = newBacklog(len(c.Nodes), c.slots)
 	if prior != nil {
 		c.checked = prior.Places
+		c.marked = prior.Places.last().Clock
 		c.floor = prior.Floor
 		c.ending = ending{clock: prior.Places.last().Clock, wasLive: prior.WasLive}
 	}
@@ -163,6 +165,9 @@ func (c *cursor) await(next *part) {
 	}
 	e := c.ending
 	e.last = c.checked.last()
+	if next != nil {
+		e.heard = max(e.heard, next.reached())
+	}
 	if w := c.witness(); w != nil && w.Place == e.last.Place {
 		e = ending{last: e.last, clock: e.last.Clock, wasLive: true}
 	}

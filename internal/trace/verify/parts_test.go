@@ -1,6 +1,7 @@
 package verify_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"io/fs"
 	"os"
@@ -274,6 +275,33 @@ func oldCopy(r, of *recorded, host int) (lastSegment string) {
 	return lastSegment
 }
 
+// firstVersion writes marks as release 0.3.0 did.
+func firstVersion(text []byte) []byte {
+	var marks struct {
+		Version int    `json:"version"`
+		Cluster string `json:"cluster"`
+		Hosts   []struct {
+			Log    uint64            `json:"log"`
+			Places []json.RawMessage `json:"places"`
+			Clock  uint64            `json:"clock"`
+			Nodes  json.RawMessage   `json:"nodes"`
+		} `json:"hosts"`
+	}
+	check(json.Unmarshal(text, &marks))
+	marks.Version = 1
+	for i := range marks.Hosts {
+		h := &marks.Hosts[i]
+		var last struct {
+			Log uint64
+			record.Place
+		}
+		check(json.Unmarshal(h.Places[len(h.Places)-1], &last))
+		h.Log = last.Log
+		h.Places = []json.RawMessage{must(json.Marshal(last.Place))}
+	}
+	return must(json.Marshal(marks))
+}
+
 func TestCopiesOfAnEarlierReleaseAreRead(t *testing.T) {
 	t.Parallel()
 	r := simulate(t, "wipe")
@@ -283,6 +311,13 @@ func TestCopiesOfAnEarlierReleaseAreRead(t *testing.T) {
 	if got := r.run(recording, defaults); got.Result != verify.Pass || len(got.LostTails) != 1 {
 		t.Error(got)
 	}
+	// Its marks have only the last log of each host.
+	want := r.run(recording, following)
+	change(verify.MarksFile(r.Cluster), firstVersion)
+	if got := r.run(recording, defaults); got.Result != verify.Pass || total(got) != want.Events || len(got.LostTails) != 1 {
+		t.Errorf("with its marks: got %v\nwant %v", got, want)
+	}
+	r.forget()
 	change(segment, func(b []byte) []byte { b[len(b)-3] ^= 4; return b })
 	if got := r.run(recording, defaults); got.Result != verify.Gaps || !got.Gaps[0].Unbounded {
 		t.Error(got)

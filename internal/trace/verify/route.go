@@ -154,6 +154,10 @@ func (c *cursor) leadIn(p, own *part) *part {
 func (c *cursor) enter(p *part) *record.Reader {
 	p.repeated = c.replayed.reach(p.folder)
 	p.trusted = c.checked.reach(p.folder)
+	// An earlier check has gone beyond this copy, so its marks have a gap for whatever it did not see of that.
+	if !p.isOwn() && c.isOver(p.listed) && p.listed.End.Clock < c.marked {
+		p.trusted = max(p.trusted, p.listed.End.Position)
+	}
 	p.before = c.ending
 	p.before.last = c.checked.last()
 	var lost []int // the slots whose states damage has taken, at the place that has been reached or later
