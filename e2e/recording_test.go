@@ -94,7 +94,8 @@ func (f *fleet) workers(m int) (pids []int) {
 func TestADiskThatIsLostWhileItsCheckerRestartsLeavesNoGap(t *testing.T) {
 	t.Parallel()
 	const here = "127.0.0.1"
-	f := planFleet(t, design(t, "../designs/kv"), "replicas = 3\ngroups = 1\nlayout = 'host'\nretain_mib = 1\n", here, here, here)
+	const settings = "replicas = 3\ngroups = 1\nlayout = 'host'\nretain_mib = 1\n"
+	f := planFleet(t, design(t, "../designs/kv"), settings, here, here, here)
 	f.runAll("--found")
 	f.awaitSure()
 	f.awaitVerdict("the first segments were deleted", func(v soFar) bool {
@@ -124,7 +125,7 @@ func TestADiskThatIsLostWhileItsCheckerRestartsLeavesNoGap(t *testing.T) {
 	must(t, syscall.Kill(second, syscall.SIGSTOP))
 	advance()
 	lost := (checker + 2) % 3
-	eventually(t, "the log was being copied", func() bool { return strings.Contains(f.metrics(lost), "instep_copy_live 1") })
+	f.awaitCopies()
 	f.loseMachine(lost)
 	background(t, f.command(lost)...)
 	f.awaitSure()
@@ -151,7 +152,8 @@ func (f *fleet) serve(m, port int) (stop func()) {
 
 func TestStoppedMachinesServeTheirLogs(t *testing.T) {
 	t.Parallel()
-	f := planFleet(t, design(t, "../designs/kv"), "replicas = 3\ngroups = 3\nlayout = 'host'\n", "127.0.0.1", "127.0.0.2", "127.0.0.3")
+	const settings = "replicas = 3\ngroups = 3\nlayout = 'host'\n"
+	f := planFleet(t, design(t, "../designs/kv"), settings, "127.0.0.1", "127.0.0.2", "127.0.0.3")
 	f.runAll("--found")
 	f.awaitSure()
 	f.awaitCopies()

@@ -228,23 +228,27 @@ func TestTheCheckerGivesUpItsMemoryBeforeAWriteIsRefused(t *testing.T) {
 }
 
 // An upgrade that finds a host crashed has the old version settle its log, which is then the first recovery.
-func TestSettlingAfterAPowerCutTakesTheTailBack(t *testing.T) {
+func TestSettlingAfterAPowerCutLeavesNoGap(t *testing.T) {
 	t.Parallel()
 	c := up(t, design(t, "../designs/kv"), "--unchecked", "--replicas", "3")
 	// A cut just after a flush loses nothing.
-	eventually(t, "a tail was taken back", func() bool {
+	eventually(t, "a power cut took a tail", func() bool {
 		c.restart()
 		c.awaitCopies()
 		c.kill(0)
+		status, err := c.awaitBreak(0).Status()
+		must(t, err)
 		lost, _ := filepath.Glob(c.Witness(0) + "*")
 		for _, name := range lost {
 			must(t, os.Remove(name))
 		}
-		said, err := exec.Command(filepath.Join(c.Dir, "bin", "node"), "settle", "--dir", c.Dir, "--id", "0").CombinedOutput()
+		must(t, exec.Command(filepath.Join(c.Dir, "bin", "node"), "settle", "--dir", c.Dir, "--id", "0").Run())
+		isKept, err := record.Contains(os.DirFS(c.DataDir(0)), status.End)
 		must(t, err)
-		return strings.Contains(string(said), "took the end of the log back")
+		return !isKept
 	})
 	c.restart()
+	c.awaitPass()
 	c.verify()
 }
 
@@ -282,11 +286,11 @@ func (f *fleet) loseMachine(m int) {
 func (f *fleet) deleteLostLog(host int) {
 	file, err := os.ReadFile(f.Witness(host))
 	must(f.t, err)
-	present := fmt.Sprintf("%016x", record.ReadWitness(file).Log)
 	for _, dir := range f.dirs {
 		copies, _ := filepath.Glob(filepath.Join(dir, "copies", "*", fmt.Sprint(host, "-*")))
 		for _, name := range copies {
-			if !strings.HasSuffix(name, present) {
+			folder, err := record.List(os.DirFS(name))
+			if err == nil && len(folder.Segments) > 0 && folder.Segments[0].Log != record.ReadWitness(file).Log {
 				must(f.t, os.RemoveAll(name))
 			}
 		}

@@ -109,7 +109,8 @@ type snapshot struct {
 	digests      []uint64 // by stored variable; 0 if the design has none of that name
 }
 
-// compareCheckpoint checks the file of the current checkpoint event. A follower does so later, if that has not come yet.
+// compareCheckpoint checks the file of the current checkpoint event. A follower does so later, if that has not come
+// yet.
 func (n *node) compareCheckpoint() {
 	file := record.CheckpointFile{Slot: n.slot, Position: n.item.end}
 	if !n.host.follows {
@@ -166,7 +167,8 @@ func (n *node) compare(s *snapshot) (differs int, found bool) {
 		}
 		arena := value.NewArena(entryArena)
 		for k, v := range vars {
-			if stored := readDigest(state, arena, v.Type, s.model.symbols); s.digests[k] != 0 && !state.Bad() && s.digests[k] != stored {
+			stored := readDigest(state, arena, v.Type, s.model.symbols)
+			if s.digests[k] != 0 && !state.Bad() && s.digests[k] != stored {
 				differs = k
 				return nil
 			}
@@ -179,7 +181,8 @@ func (n *node) compare(s *snapshot) (differs int, found bool) {
 	n.checkpoints++
 	if differs >= 0 {
 		n.failure = n.failureAt(LayerNode, s.at)
-		n.failure.Reason = fmt.Sprintf("checkpoint %s has another value of %s than the recorded steps leave", s.file.Name(), vars[differs].Name)
+		n.failure.Reason = fmt.Sprintf("checkpoint %s has another value of %s than the recorded steps leave",
+			s.file.Name(), vars[differs].Name)
 	}
 	return differs, true
 }

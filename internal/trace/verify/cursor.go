@@ -159,8 +159,8 @@ func (c *cursor) open() error {
 // await notes what to expect of a host that has no part to read. next is the one that is not ready, if any.
 func (c *cursor) await(next *part) {
 	// A keeper ends a part only when it has begun the next.
-	isComing := c.Dir == nil && (next == nil && len(c.finished) > 0 || next != nil && next.listed.State != mirror.Unavailable)
-	if isComing {
+	isComing := next == nil && len(c.finished) > 0 || next != nil && next.listed.State != mirror.Unavailable
+	if c.Dir == nil && isComing {
 		return
 	}
 	e := c.ending
@@ -242,13 +242,15 @@ func (c *cursor) fill(limit int, wanted record.Place) (passed bool, _ error) {
 }
 
 // needsNewPlan reports whether a boot changes the way through the recording. Damage may have taken the states of
-// nodes. The log may leave the branch that the plan took it to be on. Or a copy may have what the host's own folder lost.
+// nodes. The log may leave the branch that the plan took it to be on. Or a copy may have what the host's own folder
+// lost.
 func (c *cursor) needsNewPlan(s *record.Segment) bool {
 	p := c.part
 	if len(s.Boot.Lost) > 0 && s.Start.Position > p.trusted {
 		return true
 	}
-	return s.Number > p.last().Number && !s.Boot.Vouched && (s.Start.Position < p.trusted || p.isOwn() && c.Copies != nil)
+	isNewBranch := s.Number > p.last().Number && !s.Boot.Vouched
+	return isNewBranch && (s.Start.Position < p.trusted || p.isOwn() && c.Copies != nil)
 }
 
 // take hands out the pending blocks up to a clock, in a batch for each slot.

@@ -202,17 +202,21 @@ func (c *cursor) lookAtOwn(limit int) error {
 	return nil
 }
 
-// isReplaced reports whether the host's folder has changed, since it was listed, to one that does not have the reader's place.
+// isReplaced reports whether the host's folder has changed, since it was listed, to one that does not have the
+// reader's place.
 func (c *cursor) isReplaced() bool {
 	r := c.reader
 	now, err := record.List(c.Dir)
-	if err != nil || !slices.ContainsFunc(now.Segments, func(s record.Segment) bool { return s.Body == r.Segment.Body }) {
+	if err != nil || !hasSegment(now, r.Segment) {
 		return true
 	}
 	return slices.ContainsFunc(now.Segments, func(s record.Segment) bool {
-		wasListed := slices.ContainsFunc(c.part.folder.Segments, func(old record.Segment) bool { return old.Body == s.Body })
-		return !wasListed && s.Number > r.Segment.Number && s.Start.Position <= r.Place.Position
+		return s.Number > r.Segment.Number && s.Start.Position <= r.Place.Position && !hasSegment(c.part.folder, &s)
 	})
+}
+
+func hasSegment(folder *record.Folder, s *record.Segment) bool {
+	return slices.ContainsFunc(folder.Segments, func(other record.Segment) bool { return other.Body == s.Body })
 }
 
 func where(r *record.Reader) string {
@@ -230,8 +234,9 @@ func (c *cursor) conclude() error {
 	}
 	switch err := c.judgeEnd(w); {
 	case errors.Is(err, fs.ErrNotExist):
-		if now, err := record.List(c.Dir); err == nil && len(now.Segments) > 0 && w != nil && w.Log == now.Segments[0].Log {
-			c.failure = "its log has been cut short: " + record.SegmentName(c.reader.Segment.Number) + " has been deleted"
+		now, err := record.List(c.Dir)
+		if err == nil && len(now.Segments) > 0 && w != nil && w.Log == now.Segments[0].Log {
+			c.failure = "its log has been cut short: its last segment has been deleted"
 		}
 	case err != nil && !isGone(err):
 		return fmt.Errorf("host %d: %w", c.id, err)

@@ -147,8 +147,8 @@ func (t *tracer) begin(n *node, e record.Event) {
 	case e.Tag == record.TagRelease:
 		t.event.Detail = fmt.Sprint(e.Value)
 	case e.Tag >= record.TagStep:
-		if i, _ := e.Step(len(n.member.steps)); i < len(n.member.steps) && n.member.steps[i] != nil {
-			step := n.member.steps[i]
+		if i, _ := e.Step(len(n.steps)); i < len(n.steps) && n.steps[i] != nil {
+			step := n.steps[i]
 			t.event.Step, t.event.Pos, t.event.Line = step.Label, step.Pos, step.Pos.Line
 		}
 	}
@@ -311,7 +311,8 @@ func (n *node) replayPart(ctx context.Context) error {
 	for more := true; more && pending.isEmpty() && !n.tracer.stopped && n.failure == nil && n.err == nil; {
 		for more && pending.bytes < piece {
 			// A version that came after the part was listed has no model.
-			if more = r.Next() && (r.Kind != record.KindHeader || n.model.lineage.modelOf(r.Segment.Schema) != nil); more {
+			more = r.Next() && (r.Kind != record.KindHeader || n.model.lineage.modelOf(r.Segment.Schema) != nil)
+			if more {
 				pending.push(r)
 			}
 		}
@@ -366,7 +367,8 @@ func (r *Recording) partAt(host int, clock uint64) (*part, error) {
 			continue
 		}
 		// A host's own folder keeps more of the past than a copy of it.
-		if !hasEvents(found) || clock <= p.listed.End.Clock && !(found.isOwn() && found.contains(p)) {
+		isRedundant := found.isOwn() && hasEvents(found) && found.contains(p)
+		if !hasEvents(found) || clock <= p.listed.End.Clock && !isRedundant {
 			found = p
 		}
 	}

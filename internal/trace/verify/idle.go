@@ -97,12 +97,12 @@ func (p *prospects) checkFailed(step uint64) {
 	reason := p.in.Text()
 	if !p.begin() {
 		return
-	} else if step >= uint64(len(p.member.steps)) {
+	} else if step >= uint64(len(p.steps)) {
 		p.fail("the event is malformed")
 		return
 	}
 	p.halt(reason)
-	p.step = p.member.steps[step]
+	p.step = p.steps[step]
 	if p.step == nil || p.engine.Label(p.step.Process) != p.step.Label {
 		p.fail("the node was stopped by a step at which none of its processes stands")
 		return

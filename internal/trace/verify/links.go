@@ -114,7 +114,7 @@ func (n *node) stamp(peer int, at moment) uint64 {
 
 func (n *node) send(to mailbox, lane wire.Lane, body uint64) {
 	box := &n.boot.outboxes[n.model.stream(to.resource, to.node, lane)]
-	next := position{n.boot.nonce, box.first + uint64(len(box.messages))}
+	next := position{n.boot.nonce, box.next()}
 	if n.isNoted() {
 		box.to = to.node
 		box.messages = append(box.messages, message{digest: body + n.model.salt, event: n.events})
@@ -131,6 +131,9 @@ func (n *node) send(to mailbox, lane wire.Lane, body uint64) {
 	n.queue(output{box: box, digest: digest.Output(to.resource, uint8(lane), int64(to.node), 0, body)}, lane)
 }
 
+// next is the number that the next message gets.
+func (b *outbox) next() uint64 { return b.first + uint64(len(b.messages)) }
+
 // leave notes that the next message leaves its sender now.
 func (b *outbox) leave(n *node) {
 	if b.left >= b.first {
@@ -141,7 +144,7 @@ func (b *outbox) leave(n *node) {
 
 // forget drops the messages before a number.
 func (b *outbox) forget(seq uint64) {
-	seq = min(seq, b.first+uint64(len(b.messages)))
+	seq = min(seq, b.next())
 	if seq > b.first {
 		b.messages = slices.Delete(b.messages, 0, int(seq-b.first))
 		b.first = seq
@@ -255,7 +258,7 @@ func (g *group) checkLinks() {
 					box.forget(in.last.seq + 1)
 				}
 				if len(box.messages) > 2*maxUnread {
-					box.forget(box.first + uint64(len(box.messages)) - maxUnread)
+					box.forget(box.next() - maxUnread)
 				}
 			}
 		}

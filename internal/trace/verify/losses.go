@@ -13,15 +13,17 @@ import (
 type origin struct {
 	started bool  // the node has a state
 	from    int64 // the position of that state. The events before it are passed over.
-	isWhole bool  // all the node's events have been replayed, from its first
-	// repeating says that this check has replayed the current event before, in another part. It is run only for the state.
+	isLate  bool  // the replay did not begin with the node's first event
+	// repeating says that this check has replayed the current event before, in another part. It is run only for the
+	// state.
 	repeating bool
 }
 
 // losses is what a node's recording lacks.
 type losses struct {
 	gaps []*Gap
-	// lost is the last gap in which whole boots may have been lost. It is not among the gaps while nothing depends on it.
+	// lost is the last gap in which whole boots may have been lost. It is not among the gaps while nothing depends
+	// on it.
 	lost *Gap
 	last int64 // the number of the last event that has been checked, by this check or by an earlier one
 	// unwitnessed says that the node's host last started without a witness to its disk.
@@ -120,7 +122,7 @@ const uncompared = "its older segments were deleted before all their messages ha
 func (n *node) enter() {
 	p := n.host.part
 	base := p.bases[n.slot]
-	n.origin = origin{isWhole: base == 0 && len(n.boots) == 0, started: base == 0, repeating: base == 0 && p.repeated > 0}
+	n.origin = origin{isLate: base != 0, started: base == 0, repeating: base == 0 && p.repeated > 0}
 	n.unrecordedUntil = max(n.unrecordedUntil, n.past+1)
 	n.events = 0
 	n.uncompared = nil
@@ -201,7 +203,7 @@ func (n *node) rejoin() {
 	for i := range b.outboxes {
 		box := &b.outboxes[i]
 		box.origin = box.first
-		if old != nil && old.outboxes != nil && old.outboxes[i].first+uint64(len(old.outboxes[i].messages)) == box.first {
+		if old != nil && old.outboxes != nil && old.outboxes[i].next() == box.first {
 			left := box.left
 			*box = old.outboxes[i]
 			box.left = max(box.left, left)

@@ -254,7 +254,7 @@ func (g *group) execute(box *modelBox, due [][]*access, read *access) bool {
 func (g *group) initial(a *access) (value.Value, bool) {
 	v := a.site.view.Var
 	whole, err := a.node.state.Initial(v)
-	if err != nil || slices.ContainsFunc(g.nodes, func(n *node) bool { return !n.isWhole }) {
+	if err != nil || slices.ContainsFunc(g.nodes, func(n *node) bool { return n.isLate }) {
 		return value.None, false
 	} else if a.index.IsNone() || v.PerSelf {
 		return whole, true

@@ -247,6 +247,10 @@ func TestFollowGoesOnAfterADiskIsReplaced(t *testing.T) {
 
 // grow turns the folders into those of a longer run, under a reader that has them open.
 func (r *recorded) grow(later *recorded) {
+	// The logs grow out of order here, so no witness may say meanwhile that its host has sent nothing more.
+	for id := range r.Hosts {
+		check(os.Remove(r.witness(id)))
+	}
 	check(os.RemoveAll(r.DataDir(1)))
 	for _, id := range []int{0, 2, 1} {
 		check(os.MkdirAll(r.DataDir(id), 0o700))

@@ -224,7 +224,7 @@ func (n *node) runStep(replays []*replay.Replay, e record.Event) bool {
 	if i >= len(replays) {
 		n.fail("the recording has no step number %d", i)
 		return false
-	} else if n.step = n.member.steps[i]; n.step == nil {
+	} else if n.step = n.steps[i]; n.step == nil {
 		n.fail("the design has no step %s of %s", n.stored.Steps[i].Label, n.stored.Steps[i].Process)
 		return false
 	}

@@ -32,10 +32,12 @@ type part struct {
 type plan struct {
 	// continues says that the part has the place that the check has reached, so the nodes keep their states.
 	continues bool
-	// bases has, by slot, the position of the checkpoint at which the node starts. That is 0 for the log's start, or -1.
+	// bases has, by slot, the position of the checkpoint at which the node starts. That is 0 for the log's start, or
+	// -1.
 	bases []int64
 	start int64 // of the first segment that is read
-	// This check has replayed the log up to repeated in other parts. This one or an earlier one has judged it up to trusted.
+	// This check has replayed the log up to repeated in other parts. This one or an earlier one has judged it up to
+	// trusted.
 	repeated, trusted int64
 	// floor, if set, is the pin from which the nodes start beyond a failure.
 	floor mirror.Pin

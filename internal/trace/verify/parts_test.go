@@ -15,8 +15,8 @@ import (
 	"instep/internal/trace/verify"
 )
 
-// losing is a run in which host 1 loses its tail or its disk, or gets an old one. The keeper has all that each host did.
-// before is the same run, up to the loss.
+// losing is a run in which host 1 loses its tail or its disk, or gets an old one. The keeper has all that each host
+// did. before is the same run, up to the loss.
 func losing(t *testing.T, scenario string) (r, before *recorded, k *keeper, lost *copied) {
 	r = simulate(t, scenario)
 	before = simulate(t, strings.Split(scenario, "-")[0]+"-before")

@@ -26,7 +26,8 @@ type Result struct {
 	Bytes    int64    `json:"bytes"`
 	FirstBad *Failure `json:"first_bad"`
 	Gaps     []Gap    `json:"gaps"`
-	// LostTails lists where the records of nodes end that lost power or a disk. No checked event depends on what came after.
+	// LostTails lists where the records of nodes end that lost power or a disk. No checked event depends on what
+	// came after.
 	LostTails []LostTail `json:"lost_tails"`
 	// Clock is that up to which the run has been judged, in microseconds since 1970.
 	Clock uint64 `json:"clock"`
@@ -47,7 +48,8 @@ type Result struct {
 	Invariants []string `json:"invariants,omitempty"`
 	Cuts       int64    `json:"cuts"` // at which the invariants were evaluated, over all groups
 	Seconds    float64  `json:"seconds"`
-	// Unavailable lists the hosts from which a follower gets nothing, and Awaited those for which it holds the others back.
+	// Unavailable lists the hosts from which a follower gets nothing, and Awaited those for which it holds the
+	// others back.
 	Unavailable, Awaited []int `json:"-"`
 	// Pins has, by host, the place from which a follower would start again. It is not beyond where that reads.
 	Pins map[int]mirror.Pin `json:"-"`
@@ -147,7 +149,8 @@ type Failure struct {
 	Reason     string `json:"reason"`
 	Allowed    string `json:"allowed,omitempty"`
 	Recorded   string `json:"recorded,omitempty"`
-	// Trail is the events that led there, in causal order. The last is the bad one, as far as the design could follow it.
+	// Trail is the events that led there, in causal order. The last is the bad one, as far as the design could
+	// follow it.
 	Trail []Event `json:"trail,omitempty"`
 
 	Clock uint64 `json:"clock"` // of the event's block

@@ -12,7 +12,8 @@ import (
 
 // This file chooses the part that a cursor reads next, and where it starts there.
 
-// list gives the parts that the cursor has not finished, oldest first. The host's own folder, if it is read, is the last.
+// list gives the parts that the cursor has not finished, oldest first. The host's own folder, if it is read, is the
+// last.
 func (c *cursor) list() (parts []*part, err error) {
 	var copies []Copy
 	if c.Copies != nil {
@@ -110,7 +111,8 @@ func (c *cursor) firstNeeded(parts []*part) int {
 // isRedundant reports whether a copy adds nothing to its host's own log.
 func (c *cursor) isRedundant(p, own *part) bool {
 	isOlder := p.first().Log == own.first().Log && p.listed.End.Position < own.first().Start.Position
-	if !isOlder && (!own.contains(p) || p.listed.Heard > p.listed.End.Clock && !own.hasBranch(p.listed.HeardBranch, 0)) {
+	heardOfMore := p.listed.Heard > p.listed.End.Clock && !own.hasBranch(p.listed.HeardBranch, 0)
+	if !isOlder && (heardOfMore || !own.contains(p)) {
 		return false
 	}
 	// An older copy may end in a fork, unless a check has gone beyond it.
@@ -121,7 +123,9 @@ func (c *cursor) isRedundant(p, own *part) bool {
 	trial := *own
 	trial.chooseBases(c.slots, 0)
 	trusted := c.checked.reach(own.folder)
-	hasHole := slices.ContainsFunc(c.slots, func(slot int) bool { return trial.bases[slot] < 0 || trial.bases[slot] > trusted })
+	hasHole := slices.ContainsFunc(c.slots, func(slot int) bool {
+		return trial.bases[slot] < 0 || trial.bases[slot] > trusted
+	})
 	return !hasHole || p.first().Start.Position >= own.first().Start.Position || !c.canStartIn(p)
 }
 
@@ -192,7 +196,8 @@ func (c *cursor) enter(p *part) *record.Reader {
 // pinFor is the position from which the nodes start in a part, as record.Base takes it.
 func (c *cursor) pinFor(p *part) int64 {
 	if checkpoints := p.folder.Checkpoints; c.skips && len(checkpoints) > 0 {
-		c.floor = mirror.Pin{Branch: p.last().BranchID(), Position: checkpoints[len(checkpoints)-1].Position + record.Overlap}
+		last := checkpoints[len(checkpoints)-1]
+		c.floor = mirror.Pin{Branch: p.last().BranchID(), Position: last.Position + record.Overlap}
 	}
 	pin := int64(0)
 	if c.follows {

@@ -12,8 +12,8 @@ import (
 // does not replay its sending. So each node's mark has the digests of the messages that were on their way to it.
 
 const (
-	// The marks hold at most transitPerCheck messages for each stream of a group, divided among the groups, but at least transitPerStream.
-	// The oldest are kept, since a link whose queue is full drops what comes next.
+	// The marks hold at most transitPerCheck messages for each stream of a group, divided among the groups, but at
+	// least transitPerStream. The oldest are kept, since a link whose queue is full drops what comes next.
 	transitPerCheck  = 1 << 14
 	transitPerStream = 256
 	digestSize       = 8
@@ -26,7 +26,8 @@ type stream struct {
 	Lane   wire.Lane `json:"lane,omitempty"`
 }
 
-// owedRead is a read that waits for more of its sender's log. With it in the marks, a host that is down does not hold them back.
+// owedRead is a read that waits for more of its sender's log. With it in the marks, a host that is down does not
+// hold them back.
 type owedRead struct {
 	stream
 	Nonce  uint64 `json:"nonce"`
@@ -74,7 +75,8 @@ func (n *node) recallMessages(m *nodeMark) {
 	for _, o := range m.Owed {
 		if in := n.inboxOf(o.stream); in != nil {
 			in.owes = true
-			in.reads = append(in.reads, receipt{position{o.Nonce, o.Seq}, o.Digest + n.model.salt, moment{event: o.Event, clock: o.Clock}, true})
+			at := moment{event: o.Event, clock: o.Clock}
+			in.reads = append(in.reads, receipt{position{o.Nonce, o.Seq}, o.Digest + n.model.salt, at, true})
 		}
 	}
 }
@@ -83,7 +85,8 @@ func (n *node) recallMessages(m *nodeMark) {
 func (n *node) owedReads() (all []owedRead) {
 	for i := range n.inboxes {
 		for _, read := range n.inboxes[i].reads {
-			all = append(all, owedRead{n.streamOf(i), read.nonce, read.seq, read.digest - n.model.salt, read.at.event, read.at.clock})
+			digest := read.digest - n.model.salt
+			all = append(all, owedRead{n.streamOf(i), read.nonce, read.seq, digest, read.at.event, read.at.clock})
 		}
 	}
 	return all
@@ -148,7 +151,8 @@ func (n *node) transitsOf(inbox, limit int) []transit {
 	return runs
 }
 
-// stillCarried gives the runs of the mark that come after the last read. The first run is of that read's boot, even if it is empty.
+// stillCarried gives the runs of the mark that come after the last read. The first run is of that read's boot, even
+// if it is empty.
 func (in *inbox) stillCarried(blank transit) []transit {
 	if in.last == (position{}) {
 		return slices.Clone(in.carried)

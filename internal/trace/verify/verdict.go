@@ -151,7 +151,8 @@ func (r *run) sortGaps(result *Result) {
 			result.FirstBad = r.unexplained(gap)
 		}
 		group := gap.Node / r.recording.Replicas
-		if gap.Lost && !gap.Damaged && !gap.Unbounded && gap.Messages == 0 && gap.Node >= 0 && r.group(group).hasEvents() {
+		isHarmless := gap.Lost && !gap.Damaged && !gap.Unbounded && gap.Messages == 0
+		if isHarmless && gap.Node >= 0 && r.group(group).hasEvents() {
 			result.LostTails = append(result.LostTails, gap.tail(group))
 		} else {
 			result.Gaps = append(result.Gaps, gap)

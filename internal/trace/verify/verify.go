@@ -51,16 +51,19 @@ type Options struct {
 	Progress func(events, bytes int64)
 	// Report, if set, is called about once a second with the verdict so far.
 	Report func(*Result)
-	// Alert, if set, is given a failure at once. Explaining it then takes a replay from a checkpoint, and adds to the same Result.
+	// Alert, if set, is given a failure at once. Explaining it then takes a replay from a checkpoint, and adds to
+	// the same Result.
 	Alert func(*Result)
 	// Groups, unless nil, lists the only groups to check. Marks then cover those alone.
 	Groups []int
-	// SkipFailure has a follower go on from each node's last checkpoint, and not from its mark. What lies between is a gap.
+	// SkipFailure has a follower go on from each node's last checkpoint, and not from its mark. What lies between is
+	// a gap.
 	SkipFailure bool
 	// Guest has a follower leave the marks to another, and Endless has it go on while every host is stopped.
 	Guest, Endless bool
-	// MaxWaiting is how many reads may wait for the log of a host that does not answer. 0 means 131,072. The follower then
-	// waits for that host too, so that its memory is bounded. After Patience, for which 0 means a minute, the reads are a gap.
+	// MaxWaiting is how many reads may wait for the log of a host that does not answer. 0 means 131,072. The
+	// follower then waits for that host too, so that its memory is bounded. After Patience, for which 0 means a
+	// minute, the reads are a gap.
 	MaxWaiting int
 	Patience   time.Duration
 	// RoundBytes is how much of each log a round takes at most. 0 picks a size.

@@ -92,7 +92,8 @@ func (v *lineage) add(m *model) {
 }
 
 // bindVersions matches designs with the schemas of some hosts' parts. It gives the model of the cluster's own design,
-// whose invariants are the ones to evaluate, or of the version that most hosts end in. That is nil if no part has a schema.
+// whose invariants are the ones to evaluate, or of the version that most hosts end in. That is nil if no part has a
+// schema.
 func bindVersions(d *Design, parts map[int][]*part, recording *Recording) (m *model, err error) {
 	timelines := map[int][]span{}
 	var latest []span // of each host
@@ -159,7 +160,8 @@ func (v *lineage) foresee(host int, spans ...span) error {
 
 const otherDesign = "its log was written by another design than the other hosts' logs"
 
-// lacks reports whether a host's part ends in a version that was seen as the check began, and whose sources are not at hand.
+// lacks reports whether a host's part ends in a version that was seen as the check began, and whose sources are not
+// at hand.
 func (v *lineage) lacks(host int, p *part) bool {
 	return !p.isEmpty() && v.foresee(host, p.spans...) == nil && v.modelOf(p.last().Schema) == nil
 }
@@ -174,7 +176,8 @@ func requireVersions(parts map[int][]*part, recording *Recording) error {
 		if len(own) == 0 || own[len(own)-1].isEmpty() {
 			continue
 		}
-		if hash := own[len(own)-1].last().Schema.Hash; installed != "" && hash != installed && !recording.hasSources(hash) {
+		hash := own[len(own)-1].last().Schema.Hash
+		if installed != "" && hash != installed && !recording.hasSources(hash) {
 			return fmt.Errorf("host %d runs a version of the design that this folder has not been sent; `instep upgrade` sends it", host)
 		}
 	}
@@ -351,7 +354,8 @@ func (n *node) migrate(to *model) {
 	})
 }
 
-// inFlight is the longest, in microseconds, that a message on a lossy link is taken to wait for its receiver to change its version.
+// inFlight is the longest, in microseconds, that a message on a lossy link is taken to wait for its receiver to
+// change its version.
 const inFlight = 10 * 60 * 1e6
 
 // post sends a message, whose bytes have a digest.

@@ -80,7 +80,7 @@ func (w *worker) seatFor(n *node) (s *seat, err error) {
 }
 
 func newSeat(n *node) (s *seat, err error) {
-	s = &seat{replays: make([]*replay.Replay, len(n.member.steps))}
+	s = &seat{replays: make([]*replay.Replay, len(n.steps))}
 	if s.engine, err = n.model.initial(n.member, s); err != nil {
 		return nil, err
 	}
@@ -89,7 +89,7 @@ func newSeat(n *node) (s *seat, err error) {
 	s.engine.HalfRewritten = n.model.format == firstWithBytes && n.model.format < record.Version
 	s.prospects = prospects{seat: s, probes: map[*ir.Step]*replay.Probe{}}
 	s.arena = s.engine.Arena()
-	for i, step := range n.member.steps {
+	for i, step := range n.steps {
 		if step != nil {
 			s.replays[i] = s.engine.Step(step)
 		}

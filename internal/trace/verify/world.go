@@ -54,7 +54,7 @@ func (n *seat) Either(_ *ir.Step, s *ir.Either) func() int {
 
 // Choose implements replay.World.
 func (n *seat) Choose(step *ir.Step, s *ir.Choose) func() value.Value {
-	if sites := n.stored.Steps[slices.Index(n.member.steps, step)].Sites; s.Site < len(sites) {
+	if sites := n.stored.Steps[slices.Index(n.steps, step)].Sites; s.Site < len(sites) {
 		return n.reader(s, sites[s.Site])
 	}
 	return n.reader(s, nil)
@@ -228,7 +228,8 @@ func (n *seat) receive(s *ir.Read) func(value.Value) value.Value {
 		}
 		if n.isNoted() {
 			encoded := unread[:len(unread)-len(n.in.Rest())]
-			in.reads = append(in.reads, receipt{position: in.expected, digest: n.model.messageDigest(m, encoded), at: n.now()})
+			digest := n.model.messageDigest(m, encoded)
+			in.reads = append(in.reads, receipt{position: in.expected, digest: digest, at: n.now()})
 		}
 		if n.tracer != nil {
 			n.tracer.from = new(n.peer(from.Sender, box.resource, from.Lane, in.expected))
