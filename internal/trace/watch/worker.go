@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"time"
 
@@ -28,6 +29,7 @@ type worker struct {
 	out       *json.Encoder
 	unkept    error     // why some of the evidence is missing
 	until     time.Time // as last reported
+	cores     cores
 }
 
 // marksFile is where a machine keeps its progress in a share. On one machine, it is where every check looks for it.
@@ -49,6 +51,7 @@ func Work(ctx context.Context, c *deploy.Cluster, machine string, share int, ski
 		return err
 	}
 	w := &worker{cluster: c, share: shares[share], recording: verify.OfKeeper(c, share), out: json.NewEncoder(out)}
+	w.cores = cores{most: runtime.GOMAXPROCS(0), measured: time.Now()}
 	w.recording.Marks = marksFile(c, machine, share)
 	options := verify.Options{
 		Follow: true, Endless: true, SkipFailure: skipFailure, Invariants: design.Settings.Invariants,
@@ -75,6 +78,7 @@ func (w *worker) progress(result *verify.Result) {
 	if result.Result != verify.Fail {
 		_ = w.out.Encode(w.describe(result)) // without a reader, the worker is about to be killed
 	}
+	w.cores.follow(time.Since(w.until))
 }
 
 func (w *worker) describe(result *verify.Result) update {
