@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -229,6 +230,9 @@ func (d *duty) collect(ctx context.Context) bool {
 	}
 	if u != nil {
 		d.adopt(u)
+	}
+	if u != nil && !exited && slices.ContainsFunc(u.Awaited, d.keeper.HasShed) {
+		d.stopWorker() // it must load nodes again, and the next start fetches their bases
 	}
 	if exited && d.report != nil {
 		d.worker.Store(nil)

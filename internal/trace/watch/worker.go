@@ -19,6 +19,7 @@ import (
 type update struct {
 	verdict.Findings
 	Problem string `json:"problem,omitempty"`
+	Awaited []int  `json:"awaited,omitempty"` // the hosts whose logs it waits for
 }
 
 // worker follows one share's copies.
@@ -87,6 +88,7 @@ func (w *worker) describe(result *verify.Result) update {
 		Gaps: len(result.Gaps), LostTails: len(result.LostTails), Pins: result.Pins,
 	}}
 	if len(result.Awaited) > 0 {
+		u.Awaited = result.Awaited
 		u.Problem = fmt.Sprintf("the checker waits for the log of host %d", result.Awaited[0])
 	}
 	// A keeper that is cut off sees hosts that are down, which says nothing about the present.

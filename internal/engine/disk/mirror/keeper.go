@@ -138,6 +138,15 @@ func (k *Keeper) Prepare(skips bool) {
 	}
 }
 
+// HasShed reports whether a host's copy is live but has given up its bases, so that only Prepare brings them back.
+func (k *Keeper) HasShed(host int) bool {
+	c := k.copiers[host]
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p := c.receiving
+	return p != nil && p.status.State == Live && p.status.Lacking && !p.filling && !c.afresh
+}
+
 func (k *Keeper) start(c *Copier) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
