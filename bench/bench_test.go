@@ -33,7 +33,8 @@ func self(t *testing.T) string {
 
 // A peer that lost writes or served stale reads would be no yardstick.
 func TestPeersAnswerRightlyThroughAKill(t *testing.T) {
-	for _, text := range []string{"live --checkpoint 100000", "live --ride --no-direct", "dragonboat --ride --snapshot 100000"} {
+	for _, text := range []string{"live --checkpoint 100000", "live --ride --no-direct",
+		"dragonboat --ride --snapshot 100000"} {
 		t.Run(text, func(t *testing.T) {
 			s, err := parseSystem(text + " --ballast 0")
 			if err != nil {
@@ -53,7 +54,9 @@ func TestPeersAnswerRightlyThroughAKill(t *testing.T) {
 				after, err = t.offer(ctx, shape, time.Second)
 				return err
 			}}
-			if err := (&trial{runCmd: run, benchCase: c, system: s, program: self(t), firstPort: porttest.Reserve(t), threads: 1}).run(t.Context()); err != nil || !after.complete {
+			one := trial{runCmd: run, benchCase: c, system: s, program: self(t), firstPort: porttest.Reserve(t),
+				threads: 1}
+			if err := one.run(t.Context()); err != nil || !after.complete {
 				t.Fatalf("%+v: %v", after, err)
 			}
 		})
@@ -87,7 +90,8 @@ func TestSearchFindsBothLimits(t *testing.T) {
 
 func TestRatioIsToTheBetterPeer(t *testing.T) {
 	var r results
-	for system, values := range map[string][]float64{"instep": {300, 200, 240}, "live --pin": {100, 120, 150}, "dragonboat": {50, 60, 400}} {
+	for system, values := range map[string][]float64{"instep": {300, 200, 240}, "live --pin": {100, 120, 150},
+		"dragonboat": {50, 60, 400}} {
 		for _, v := range values {
 			r.add("case", "rate", higher, system, v)
 			r.add("case", "delay", lower, system, v)
@@ -114,7 +118,8 @@ func TestPairedRatiosCompareEachRound(t *testing.T) {
 
 func TestPairedModeGivesEachCopyEveryRound(t *testing.T) {
 	cores := fmt.Sprint("0-", runtime.NumCPU()-1)
-	run := &runCmd{setup: setup{ServerCores: cores, LoadCores: cores}, Rounds: 2, Slice: 50 * time.Millisecond, scratch: t.TempDir()}
+	run := &runCmd{setup: setup{ServerCores: cores, LoadCores: cores}, Rounds: 2, Slice: 50 * time.Millisecond,
+		scratch: t.TempDir()}
 	s, err := parseSystem("map --ballast 0")
 	if err != nil {
 		t.Fatal(err)
@@ -122,7 +127,8 @@ func TestPairedModeGivesEachCopyEveryRound(t *testing.T) {
 	c := benchCase{sleepy: true, groups: 2, layout: deploy.HostLayout, keys: 100, valueSize: 100, shape: load.Shape{Writes: 0.5, Connections: 4, Pipeline: 1}}
 	var trials []trial
 	for range 2 {
-		trials = append(trials, trial{runCmd: run, benchCase: c, system: s, program: self(t), firstPort: porttest.Reserve(t), threads: 1})
+		trials = append(trials, trial{runCmd: run, benchCase: c, system: s, program: self(t),
+			firstPort: porttest.Reserve(t), threads: 1})
 	}
 	if err := run.runPaired(t.Context(), trials); err != nil {
 		t.Fatal(err)
@@ -135,7 +141,8 @@ func TestPairedModeGivesEachCopyEveryRound(t *testing.T) {
 
 func TestSummaryComparesTheBestArrangementsAndKeepsVariantsApart(t *testing.T) {
 	r := results{Paired: true}
-	rates := map[string]float64{"instep": 100, "instep hosts=-1": 120, "instep --no-check": 240, "fixed": 80, "fixed hosts=-1": 60, "live hosts=-1": 96, "live": 50}
+	rates := map[string]float64{"instep": 100, "instep hosts=-1": 120, "instep --no-check": 240, "fixed": 80,
+		"fixed hosts=-1": 60, "live hosts=-1": 96, "live": 50}
 	for system, rate := range rates {
 		r.add("case", "rate", higher, system, rate).key = true
 	}

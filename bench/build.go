@@ -112,7 +112,8 @@ func sourceSum(dir string) string {
 	files := os.DirFS(dir)
 	for _, part := range fixedParts {
 		_ = fs.WalkDir(files, part, func(name string, _ fs.DirEntry, _ error) error {
-			if slices.Contains([]string{".go", ".s", ".mod"}, filepath.Ext(name)) && !strings.HasSuffix(name, "_test.go") {
+			if slices.Contains([]string{".go", ".s", ".mod"}, filepath.Ext(name)) && !strings.HasSuffix(name,
+				"_test.go") {
 				text, _ := fs.ReadFile(files, name)
 				_, _ = fmt.Fprintf(hash, "%s %d\n%s", name, len(text), text)
 			}

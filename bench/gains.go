@@ -88,7 +88,8 @@ func medianSize(values []float64) float64 {
 	return sizes.median()
 }
 
-// pooledP99 is the p99, in milliseconds, of all the slices with one lever in one state. Unlike a gain, it shows rare stalls.
+// pooledP99 is the p99, in milliseconds, of all the slices with one lever in one state.
+// Unlike a gain, it shows rare stalls.
 func pooledP99(taken []slice, lever int, on bool) float64 {
 	var all load.Report
 	for _, s := range taken {
@@ -109,7 +110,8 @@ func gainsTable(levers []string, taken []slice) string {
 		took += s.took.Seconds()
 		cpu += s.cpu.Seconds()
 	}
-	fmt.Fprintf(&b, "%d slices, %s ops/s on %.1f cores, %s µs each\n", len(taken), short(ops/took), cpu/took, short(1e6*cpu/ops))
+	fmt.Fprintf(&b, "%d slices, %s ops/s on %.1f cores, %s µs each\n", len(taken), short(ops/took), cpu/took,
+		short(1e6*cpu/ops))
 	head := "on/off, ±2 standard errors"
 	rows := slices.Clone(levers)
 	for _, figure := range sliceFigures {
@@ -121,7 +123,8 @@ func gainsTable(levers []string, taken []slice) string {
 	w := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
 	_, _ = fmt.Fprintf(w, "  %s\tpooled p99 on, off, ms\n", head)
 	for j, row := range rows {
-		_, _ = fmt.Fprintf(w, "  %s\t%s, %s\n", row, short(pooledP99(taken, j, true)), short(pooledP99(taken, j, false)))
+		_, _ = fmt.Fprintf(w, "  %s\t%s, %s\n", row, short(pooledP99(taken, j, true)), short(pooledP99(taken, j,
+			false)))
 	}
 	_ = w.Flush()
 	return b.String()

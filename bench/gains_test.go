@@ -7,7 +7,8 @@ import (
 	"time"
 )
 
-// The machine drifts, each slice is noisy, and one in twenty stalls. Two standard errors must still cover the truth about 19 times in 20.
+// The machine drifts, each slice is noisy, and one in twenty stalls.
+// Two standard errors must still cover the truth about 19 times in 20.
 func TestGainsAreFoundThroughDriftAndStalls(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	truth := []float64{1.08, 1.02, 1, 0.95}

@@ -45,10 +45,13 @@ var kitSystems = []string{
 	"live hosts=1 --no-keep-slot --gap --ride", "live hosts=2 --no-keep-slot --gap --ride",
 }
 
+func (k *kit) machines() int { return len(k.Servers) + len(k.Loads) }
+
 func machineName(index int) string { return "m" + strconv.Itoa(index) }
 
 func (c *kitCmd) Run() (err error) {
-	k := kit{Servers: c.Servers, Loads: c.Loads, Groups: cmp.Or(c.Groups, 3*len(c.Servers)), Port: c.Port, Systems: c.Try}
+	k := kit{Servers: c.Servers, Loads: c.Loads, Groups: cmp.Or(c.Groups, 3*len(c.Servers)), Port: c.Port,
+		Systems: c.Try}
 	if len(k.Systems) == 0 {
 		k.Systems = kitSystems
 	}
@@ -119,8 +122,9 @@ func (t *trial) pack(k *kit, dir string) error {
 	if t.system.name == "instep" {
 		return t.packInstep(machines, k.Groups, dir)
 	}
-	c, err := deploy.Place(deploy.Plan{Groups: k.Groups, Replicas: replicas, Layout: deploy.HostLayout, Hosts: max(t.system.hosts, 1),
-		Port: t.firstPort, Routed: true, Password: rand.Text(), Machines: machines})
+	c, err := deploy.Place(deploy.Plan{Groups: k.Groups, Replicas: replicas, Layout: deploy.HostLayout,
+		Hosts: max(t.system.hosts, 1),
+		Port:  t.firstPort, Routed: true, Password: rand.Text(), Machines: machines})
 	if err != nil {
 		return err
 	}

@@ -66,7 +66,7 @@ func (c *machineCmd) Run(ctx context.Context) (err error) {
 	}
 	if c.Index == len(c.kit.Servers) {
 		var stop func()
-		if c.chair, stop, err = startChair(c.chairAddress(), len(c.kit.Servers)+len(c.kit.Loads), c.digest); err != nil {
+		if c.chair, stop, err = startChair(c.chairAddress(), c.kit.machines(), c.digest); err != nil {
 			return err
 		}
 		defer stop()
@@ -100,7 +100,7 @@ func (c *machineCmd) readKit() error {
 	if err := cmp.Or(err, json.Unmarshal(manifest, &c.kit)); err != nil {
 		return err
 	}
-	if machines := len(c.kit.Servers) + len(c.kit.Loads); c.Index < 0 || c.Index >= machines {
+	if machines := c.kit.machines(); c.Index < 0 || c.Index >= machines {
 		return fmt.Errorf("the index is from 0 to %d", machines-1)
 	}
 	c.digest = fmt.Sprintf("%x", sha256.Sum256(fmt.Append(manifest, c.schedule)))
@@ -112,10 +112,12 @@ func (c *machineCmd) cases() (cases []benchCase, err error) {
 	servers := len(c.kit.Servers)
 	loads := c.Load
 	if len(loads) == 0 {
-		loads = []string{fmt.Sprint("rate=", 9_500*servers), fmt.Sprint("rate=", 150_000*servers, " batch=1ms"), "pipeline=128"}
+		loads = []string{fmt.Sprint("rate=", 9_500*servers), fmt.Sprint("rate=", 150_000*servers, " batch=1ms"),
+			"pipeline=128"}
 	}
 	for _, text := range loads {
-		shape := load.Shape{Writes: writes, Connections: cmp.Or(c.Connections, 50*servers), Pipeline: 64, Warm: c.Warm, Duration: c.Slice}
+		shape := load.Shape{Writes: writes, Connections: cmp.Or(c.Connections, 50*servers), Pipeline: 64,
+			Warm: c.Warm, Duration: c.Slice}
 		for word := range strings.FieldsSeq(text) {
 			switch name, value, _ := strings.Cut(word, "="); name {
 			case "rate":
@@ -133,7 +135,8 @@ func (c *machineCmd) cases() (cases []benchCase, err error) {
 				return nil, fmt.Errorf("load %q: %w", text, err)
 			}
 		}
-		cases = append(cases, benchCase{name: text, keys: cmp.Or(c.Keys, 100_000*servers), valueSize: 100, shape: shape})
+		cases = append(cases, benchCase{name: text, keys: cmp.Or(c.Keys, 100_000*servers), valueSize: 100,
+			shape: shape})
 	}
 	return cases, nil
 }
@@ -166,7 +169,8 @@ func (c *machineCmd) trials(run *runCmd, first benchCase) (chosen []*trial, err 
 // action is what a machine does in one step. It fills in its part.
 type action func(context.Context, *part) error
 
-// step takes this machine's action, which may be nil, and meets the others. On the chair's machine it gives the sum of all parts.
+// step takes this machine's action, which may be nil, and meets the others.
+// On the chair's machine it gives the sum of all parts.
 func (c *machineCmd) step(ctx context.Context, t *trial, onServer, onLoad action) (sum part, err error) {
 	act := onLoad
 	if c.serves() {
@@ -251,7 +255,8 @@ func (t *trial) startShare(ctx context.Context, name, run string) (err error) {
 	if t.system.name != "instep" {
 		return t.spawnPeer(name)
 	}
-	if err := t.spawn(machine.Machine{Cluster: c}.Binary(), "run", "--dir", c.Dir, "--machine", name, "--found"); err != nil {
+	node := machine.Machine{Cluster: c}.Binary()
+	if err := t.spawn(node, "run", "--dir", c.Dir, "--machine", name, "--found"); err != nil {
 		return err
 	}
 	return t.servers.findInstep(ctx, name)
@@ -302,8 +307,9 @@ func (c *machineCmd) noteSlice(t *trial, sum part) {
 func (c *machineCmd) drawLevers(ctx context.Context, trials []*trial) error {
 	t := trials[0]
 	// The machines' steps begin some milliseconds apart, so these slices are longer than on one machine.
-	d := draws{Levers: c.Levers, For: c.For, Warm: 2 * time.Second, Settle: 60 * time.Millisecond, Slice: 140 * time.Millisecond,
-		seed: sha256.Sum256([]byte(c.runName + t.name))}
+	d := draws{Levers: c.Levers, For: c.For, Warm: 2 * time.Second, Settle: 60 * time.Millisecond,
+		Slice: 140 * time.Millisecond,
+		seed:  sha256.Sum256([]byte(c.runName + t.name))}
 	var taken []slice
 	sum, err := c.step(ctx, t, func(ctx context.Context, p *part) error {
 		if err := t.checkLevers(); err != nil {

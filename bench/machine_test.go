@@ -20,7 +20,8 @@ func loopbackKit(t *testing.T, systems ...string) string {
 	for i := range 7 {
 		addresses = append(addresses, fmt.Sprint("127.0.1.", i+1))
 	}
-	c := kitCmd{Out: filepath.Join(t.TempDir(), "kit"), Servers: addresses[:5], Loads: addresses[5:], Groups: 2, Try: systems, Port: porttest.Reserve(t)}
+	c := kitCmd{Out: filepath.Join(t.TempDir(), "kit"), Servers: addresses[:5], Loads: addresses[5:], Groups: 2,
+		Try: systems, Port: porttest.Reserve(t)}
 	if err := c.Run(); err != nil {
 		t.Fatal(err)
 	}
@@ -33,7 +34,8 @@ func runMachines(t *testing.T, kit string, adjust func(*machineCmd)) []error {
 	var all sync.WaitGroup
 	for i := range errs {
 		c := machineCmd{Kit: kit, Index: i, Dir: t.TempDir(),
-			schedule: schedule{Load: []string{"pipeline=2"}, Keys: 200, Connections: 4, Rounds: 2, Slice: 500 * time.Millisecond}}
+			schedule: schedule{Load: []string{"pipeline=2"}, Keys: 200, Connections: 4, Rounds: 2,
+				Slice: 500 * time.Millisecond}}
 		adjust(&c)
 		all.Go(func() { errs[i] = c.Run(t.Context()) })
 	}
@@ -43,7 +45,8 @@ func runMachines(t *testing.T, kit string, adjust func(*machineCmd)) []error {
 
 func TestMachinesTakeTurnsAndAddUpTheirFigures(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "figures.json")
-	for i, err := range runMachines(t, loopbackKit(t, "live --ballast 0", "map --ballast 0"), func(c *machineCmd) { c.JSON = file }) {
+	kit := loopbackKit(t, "live --ballast 0", "map --ballast 0")
+	for i, err := range runMachines(t, kit, func(c *machineCmd) { c.JSON = file }) {
 		if err != nil {
 			t.Fatalf("machine %d: %v", i, err)
 		}
@@ -81,7 +84,8 @@ func TestAMachineWithOtherFlagsStopsAll(t *testing.T) {
 
 // A cluster beyond loopback is refused without a password. Making a kit dials nothing.
 func TestAKitTakesNames(t *testing.T) {
-	c := kitCmd{Out: filepath.Join(t.TempDir(), "kit"), Servers: []string{"a", "b", "c", "d", "e"}, Loads: []string{"f"}, Try: []string{"live"}, Port: 9000}
+	c := kitCmd{Out: filepath.Join(t.TempDir(), "kit"), Servers: []string{"a", "b", "c", "d", "e"},
+		Loads: []string{"f"}, Try: []string{"live"}, Port: 9000}
 	if err := c.Run(); err != nil {
 		t.Error(err)
 	}

@@ -59,7 +59,8 @@ func (s *servers) read() (r reading, err error) {
 	return r, err
 }
 
-// meter measures the servers under a load that starts now. It stops before the load does, since a socket's counters go with it.
+// meter measures the servers under a load that starts now.
+// It stops before the load does, since a socket's counters go with it.
 // Counting by socket leaves out whatever else runs on the machine.
 func (s *servers) meter(ctx context.Context, shape load.Shape) (usage, error) {
 	end := time.Now().Add(shape.Warm + shape.Duration)
@@ -72,8 +73,9 @@ func (s *servers) meter(ctx context.Context, shape load.Shape) (usage, error) {
 	_ = machine.Sleep(ctx, time.Until(end)-min(shape.Duration/4, time.Second))
 	after, err := s.read()
 	span := float64(after.at.Sub(before.at))
-	used := usage{Cores: float64(after.cpu-before.cpu) / span, CheckerCores: float64(max(after.checker-before.checker, 0)) / span,
-		Late: ctx.Err() != nil || time.Now().After(end)}
+	used := usage{Cores: float64(after.cpu-before.cpu) / span,
+		CheckerCores: float64(max(after.checker-before.checker, 0)) / span,
+		Late:         ctx.Err() != nil || time.Now().After(end)}
 	seconds := after.socketsAt.Sub(before.socketsAt).Seconds()
 	separate := s.cluster.Hosts != nil && s.cluster.Hosts[0].Machine != ""
 	// By now the load may have closed some sockets, and it may have opened others since the first reading.
@@ -128,8 +130,10 @@ func tcpSockets() (map[uint32]socket, error) {
 	defer func() { _ = unix.Close(fd) }()
 	sockets := map[uint32]socket{}
 	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
-		request := diagRequest{family: family, protocol: unix.IPPROTO_TCP, extensions: 1 << (diagInfo - 1), states: 1 << unix.BPF_TCP_ESTABLISHED}
-		request.header = unix.NlMsghdr{Len: uint32(unsafe.Sizeof(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP}
+		request := diagRequest{family: family, protocol: unix.IPPROTO_TCP, extensions: 1 << (diagInfo - 1),
+			states: 1 << unix.BPF_TCP_ESTABLISHED}
+		request.header = unix.NlMsghdr{Len: uint32(unsafe.Sizeof(request)), Type: unix.SOCK_DIAG_BY_FAMILY,
+			Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP}
 		if _, err := unix.Write(fd, bytesOf(&request)); err != nil {
 			return nil, err
 		}

@@ -60,8 +60,11 @@ func (c *runCmd) runPaired(ctx context.Context, trials []trial) (err error) {
 	return nil
 }
 
+// turn is a slice of one system in one round.
+type turn func(s *contender, ctx context.Context, round int) error
+
 // takeTurns gives each system the servers' cores for one slice in each round. Negative rounds do not count.
-func (c *runCmd) takeTurns(ctx context.Context, all []*contender, slice func(*contender, context.Context, int) error) error {
+func (c *runCmd) takeTurns(ctx context.Context, all []*contender, slice turn) error {
 	for round := -settlingRounds; round < c.Rounds; round++ {
 		for _, s := range turnOrder(all, round) {
 			s.unpark()

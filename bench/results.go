@@ -207,7 +207,8 @@ func (r *results) variants() (variants []string) {
 	for _, f := range r.Figures {
 		for _, s := range f.Series {
 			variant := arrangement.ReplaceAllString(s.System, "")
-			if named("instep")(variant) && f.best(named("fixed", "live")) != nil && !slices.Contains(variants, variant) {
+			if named("instep")(variant) && f.best(named("fixed", "live")) != nil && !slices.Contains(variants,
+				variant) {
 				variants = append(variants, variant)
 			}
 		}

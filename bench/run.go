@@ -174,7 +174,8 @@ func (c *runCmd) plan() (trials []trial, err error) {
 			}
 			missing := s.name == "floor" && c.Floor == "" || s.name == "valkey" && c.Valkey == ""
 			if !missing && (len(c.Systems) == 0 || slices.Contains(c.Systems, s.name)) {
-				trials = append(trials, trial{runCmd: c, benchCase: bc, system: s, firstPort: c.Port, threads: c.Threads})
+				trials = append(trials, trial{runCmd: c, benchCase: bc, system: s, firstPort: c.Port,
+					threads: c.Threads})
 			}
 		}
 	}

@@ -20,7 +20,8 @@ type sample struct {
 // newSample is what a load's report and its servers' usage come to.
 func newSample(shape load.Shape, r *load.Report, used usage) sample {
 	return sample{usage: used, offered: shape.Rate, rate: r.Rate,
-		read50: r.Read.P50, read99: r.Read.P99, write50: r.Write.P50, write99: r.Write.P99, p999: max(r.Read.P999, r.Write.P999),
+		read50: r.Read.P50, read99: r.Read.P99, write50: r.Write.P50, write99: r.Write.P99, p999: max(r.Read.P999,
+			r.Write.P999),
 		gap: r.LongestGapMs(), complete: r.Result == "pass" && r.Seconds >= shape.Duration.Seconds()}
 }
 

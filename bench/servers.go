@@ -26,7 +26,8 @@ import (
 
 var starters = map[string]func(*trial, context.Context) error{
 	"instep": (*trial).startInstep, "fixed": (*trial).startPeer, "live": (*trial).startPeer,
-	"dragonboat": (*trial).startPeer, "map": (*trial).startPeer, "valkey": (*trial).startValkey, "floor": (*trial).startFloor,
+	"dragonboat": (*trial).startPeer, "map": (*trial).startPeer, "valkey": (*trial).startValkey,
+	"floor": (*trial).startFloor,
 }
 
 // serversLog is the file, in a trial's folder, in which its servers complain.
