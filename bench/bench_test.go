@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -160,5 +161,30 @@ func TestSummaryComparesTheBestArrangementsAndKeepsVariantsApart(t *testing.T) {
 func TestTheFixedPeerRefusesOtherSource(t *testing.T) {
 	if err := (&sources{Fixed: ".."}).findFixed(); err == nil {
 		t.Error("this checkout passed for the release")
+	}
+}
+
+// No request of this slice is ever sent. Latencies of 0 would count as the best of all.
+func TestAnOverloadedSliceShowsItsLatency(t *testing.T) {
+	s, err := parseSystem("map --ballast 0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	run := &runCmd{Slice: time.Second, scratch: t.TempDir()}
+	c := benchCase{sleepy: true, groups: 1, layout: deploy.HostLayout, keys: 100, valueSize: 100,
+		shape: load.Shape{Rate: 1e8, Connections: 1, Pipeline: 1}}
+	c.measure = func(t *trial, ctx context.Context) error {
+		if err := t.preload(ctx); err != nil {
+			return err
+		}
+		return (&contender{trial: t}).slice(ctx, 0)
+	}
+	one := trial{runCmd: run, benchCase: c, system: s, program: self(t), firstPort: porttest.Reserve(t), threads: 1}
+	if err := one.run(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	i := slices.IndexFunc(run.results.Figures, func(f *figure) bool { return f.Name == "p99, ms" })
+	if p99 := run.results.Figures[i].Series[0].Values[0]; p99 < 100 {
+		t.Errorf("the p99 is %v ms", p99)
 	}
 }

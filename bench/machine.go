@@ -268,7 +268,6 @@ func (c *machineCmd) takeTurns(ctx context.Context, trials []*trial) error {
 		for _, t := range turnOrder(trials, round) {
 			shape := t.shape
 			shape.Seed = rand.Uint64()
-			shape.MaxLag = 10 * loose
 			sum, err := c.step(ctx, t, func(ctx context.Context, p *part) (err error) {
 				p.Usage, err = t.servers.meter(ctx, shape)
 				return err

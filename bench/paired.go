@@ -103,11 +103,9 @@ func (s *contender) enter(ctx context.Context) error {
 	return errors.Join(err, s.park())
 }
 
-// slice offers the case's own load.
+// slice offers the case's own load. It is never ended for lagging, which would leave it with no latencies.
 func (s *contender) slice(ctx context.Context, round int) error {
-	shape := s.shape
-	shape.MaxLag = 2 * loose
-	x, err := s.offer(ctx, shape, s.Slice)
+	x, err := s.offer(ctx, s.shape, s.Slice)
 	if err != nil || round < 0 {
 		return err
 	}
@@ -120,7 +118,6 @@ func (s *contender) slice(ctx context.Context, round int) error {
 func (s *contender) climb(ctx context.Context, round int) error {
 	shape := s.shape
 	shape.Rate = s.offered
-	shape.MaxLag = 2 * loose
 	x, err := s.offer(ctx, shape, s.Slice)
 	limit := cmp.Or(s.Within, tight)
 	step := stairStep

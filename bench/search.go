@@ -19,6 +19,12 @@ type sample struct {
 
 // newSample is what a load's report and its servers' usage come to.
 func newSample(shape load.Shape, r *load.Report, used usage) sample {
+	if r.Unanswered > 0 && r.P99() == 0 {
+		// The load never reached the requests that were due in the measured time, so they waited through it.
+		waited := float64(shape.Duration.Milliseconds())
+		r.Read = load.Latency{P50: waited, P99: waited, P999: waited}
+		r.Write = r.Read
+	}
 	return sample{usage: used, offered: shape.Rate, rate: r.Rate,
 		read50: r.Read.P50, read99: r.Read.P99, write50: r.Write.P50, write99: r.Write.P99, p999: max(r.Read.P999,
 			r.Write.P999),
