@@ -5,7 +5,7 @@
 
 | Run | Before | Now |
 | --- | --- | --- |
-| A disk is lost just after its checker has restarted | Gaps of 62 to 69 s, in 2 runs of 2 | A pass with six lost tails, in 1 run |
+| A disk is lost just after its checker has restarted | Gaps of 62 to 69 s, in 2 runs of 2 | A pass, in 1 run by a kill of the checker and 1 by a power cut of its machine |
 | The same, while the new checker is held up and its keeper is short of disk | Gaps of 27 to 46 s, in 3 of 3 | A pass, in 1 run |
 | A bad event just after another node has started on an empty disk | An innocent reader was named in 5 of 8 | The bad step, in 8 of 8 |
 
@@ -47,6 +47,14 @@ Past 131,072 waiting reads the cut waits for the host too, which bounds the memo
 
 `--remote` had a protocol of its own, in which each machine replayed its logs and a coordinator matched digests: 772 lines, with no invariants or macros. It is now the ordinary check over served files.
 **That costs** the parallel replay on a stopped cluster, and recorded values now cross the network, under the cluster's token and TLS.
+
+## Measured
+
+Six "machines" on loopback ran six groups of three at 30,000 requests a second, with `retain_mib = 64`. Six power cuts and six lost disks came 12 s apart, in one run.
+The verdict was 1.0 s behind in calm and 0.4 to 1.0 s behind 10 s after each return. It ended as a pass with 36 lost tails and no gap, and so did `--replay`.
+A power cut there was a kill that deleted the witness and the tail, so **it lost nothing that was in a socket's buffer or in an unflushed copy,** as a real one does.
+
+A stopped recording of 4.1 million events took 8.8 to 9.3 s of processor time before, and 8.8 to 9.2 s now, in three runs each on a busy machine.
 
 ## Mistakes on the way
 
