@@ -223,6 +223,7 @@ func (d *duty) collect(ctx context.Context) bool {
 	exited := p.hasExited()
 	u := p.take()
 	if u != nil && u.Gaps > d.report.Gaps {
+		d.log.Warn("part of the run cannot be checked", "share", d.share.ID, "gaps", u.Gaps, "last", u.LastGap)
 		// This machine may have been cut off from the reports of one that has checked what hosts have since deleted.
 		if best := bestReport(ctx, d.client, d.Cluster, d.share); best != nil && best.Rank != d.rank {
 			_ = verdict.Store(d.Cluster, best) // the gap then stands

@@ -19,6 +19,7 @@ import (
 type update struct {
 	verdict.Findings
 	Problem string `json:"problem,omitempty"`
+	LastGap string `json:"last_gap,omitempty"`
 	Awaited []int  `json:"awaited,omitempty"` // the hosts whose logs it waits for
 }
 
@@ -87,6 +88,9 @@ func (w *worker) describe(result *verify.Result) update {
 		Result: string(result.Result), Events: result.Events + result.CheckedBefore,
 		Gaps: len(result.Gaps), LostTails: len(result.LostTails), Pins: result.Pins,
 	}}
+	if len(result.Gaps) > 0 {
+		u.LastGap = result.Gaps[len(result.Gaps)-1].String()
+	}
 	if len(result.Awaited) > 0 {
 		u.Awaited = result.Awaited
 		u.Problem = fmt.Sprintf("the checker waits for the log of host %d", result.Awaited[0])

@@ -25,8 +25,10 @@ const (
 )
 
 const (
-	// A node's checkpoints are taken once the log has grown by checkpointSpan times the state, which bounds their cost.
+	// A node's checkpoint is taken once the log has grown by checkpointSpan times the state, or the state could have been
+	// sent at checkpointRate bytes a microsecond. That bounds their cost, and a slow log gets them all.
 	checkpointSpan = 3
+	checkpointRate = 4
 	// While there is room, a copy keeps 1/slackShare of the host's retention although it has been checked,
 	// and ended parts that have been up to 1/endedShare. Those serve checks against other designs and invariants.
 	slackShare, endedShare = 8, 2
@@ -193,7 +195,19 @@ func (c *Copier) isWorthTaking(p *stored, file Checkpoint) bool {
 	case p.breaksBetween(last, file.Position) || c.pressure == Tight:
 		return true
 	}
-	return c.pressure == Roomy && file.Position-last >= checkpointSpan*c.grant.State
+	elapsed := int64(p.status.End.Clock - p.clockAt(last))
+	isCheap := file.Position-last >= checkpointSpan*c.grant.State || elapsed >= c.grant.State/checkpointRate
+	return c.pressure == Roomy && isCheap
+}
+
+// clockAt is about the clock at a position: that of the first segment which begins there or later.
+func (p *stored) clockAt(position int64) uint64 {
+	for _, s := range p.folder.Segments {
+		if s.Start.Position >= position && s.Clock > 0 {
+			return s.Clock
+		}
+	}
+	return p.status.End.Clock
 }
 
 // breaksBetween reports whether a node may follow from its next checkpoint alone, and not from its events,
