@@ -59,6 +59,7 @@ func (l *load) acrossGroups(c *conn, byGroup [][][]string) []op {
 // It returns how many of its pipelines had results from several groups.
 func (l *load) hostClient(n node, think time.Duration) (shared int) {
 	n.Addr = n.HostAddr
+	var standIn string // the last that was tried
 	for ; !l.stopped.Load(); time.Sleep(50 * time.Millisecond) {
 		c, err := dial(n)
 		if err != nil {
@@ -75,8 +76,14 @@ func (l *load) hostClient(n node, think time.Duration) (shared int) {
 				if o.outcome() == answered {
 					served[o.group] = true
 				}
-				if _, toNode := l.redirect(o); o.isRedirect() && !toNode && !l.c.isHostAddr(strings.Fields(o.reply)[2]) {
-					l.c.t.Errorf("a redirect names no address of the cluster: %v", o)
+				if _, toNode := l.redirect(o); o.isRedirect() && !toNode {
+					addr := strings.Fields(o.reply)[2]
+					if !l.c.isHostAddr(addr) && addr != standIn && !isStandIn(n, addr) {
+						l.c.t.Errorf("a redirect names no address of the cluster: %v", o)
+					}
+					if !l.c.isHostAddr(addr) {
+						standIn = addr
+					}
 				}
 			}
 			if len(served) > 1 {
@@ -86,6 +93,22 @@ func (l *load) hostClient(n node, think time.Duration) (shared int) {
 		c.close()
 	}
 	return shared
+}
+
+// isStandIn reports whether addr is a port of n's machine that says it is a stand-in. Its host may have failed since.
+func isStandIn(n node, addr string) bool {
+	machine, _, _ := strings.Cut(n.Addr, ":")
+	if !strings.HasPrefix(addr, machine+":") {
+		return false
+	}
+	n.Addr = addr
+	c, err := dial(n)
+	if err != nil {
+		return true
+	}
+	defer c.close()
+	reply := c.pipeline(0, patient, []string{"DBSIZE"})[0].reply
+	return reply == "" || strings.HasPrefix(reply, "-CLUSTERDOWN this address stands in")
 }
 
 func (c *cluster) isHostAddr(addr string) bool {

@@ -43,9 +43,7 @@ A client that names no library still got `MOVED` from a node to itself when that
 and 62 of 8,364 scans missed a group. Such a client now goes by way of another node too, and not the former leader if there is a choice. Then 0 of 9,021 did. `ASK` for all would be simpler,
 but a client written by hand may know only `MOVED`. So it is given only where there is no other way: in a group of one, and to a client that never falls silent. That last case was not seen to miss a key.
 
-Two wrong answers are left. A `MOVED` may name a host that an older map left out, whose home groups that map has at nodes' addresses. They then count twice, as in 4 of those 9,021 sums.
-A node cannot refuse such a sum, since a library that is aimed at it on purpose sends the same bytes. And redis-py 4.3.4 keeps the old role of an address when it reloads its map,
-so it skips a master that was once a replica, with no redirect at all.
+Two more wrong answers needed [other means](patched-maps.md).
 
 An `ASKING` may also answer an `ASK` that another connection got. 34,056 pipelines of go-redis, with a host paused every 2.6 s, showed no reordering.
 

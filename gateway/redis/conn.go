@@ -55,6 +55,7 @@ type conn struct {
 	atStandIn                 bool // it came by its door's stand-in
 	known, resp3, inMulti     bool
 	isLibrary                 bool // its client has said which
+	askedInfo                 bool // its client has sent INFO
 	byHost                    bool // its client is given the hosts' addresses
 	barred                    bool // one of its lanes has been
 	isAsking                  bool // its last command was ASKING
@@ -173,7 +174,7 @@ func (c *conn) route(q *request, size int, asking bool) (taken bool) {
 		c.refuse(errTransaction)
 	case g == nil || !c.atHost && g != c.g:
 		e := r.encoder(c.resp3)
-		e.redirect("MOVED", q.slot, r.front(r.master(group), c.byHost).addr)
+		c.moveTo(r.master(group), q.slot, e)
 		r.stats.Redirects++
 		r.hints.Referrals.Refer(group)
 		c.say(e.b)

@@ -50,7 +50,8 @@ func (d *door) accept(stream netio.Conn) netio.Handler {
 	return c
 }
 
-// standIn is the address that a slot map gives to a group with no node left, or nil if none can be opened.
+// standIn is the address that a slot map gives to a group with no node left, and by way of which some redirects go.
+// It is nil if none can be opened.
 // It leads to a node's door, but refuses commands for several groups for as long as it exists. No address in
 // the cluster file would do: each answers for some group at some time, and would then hide the missing one.
 func (r *Router) standIn() *member {
@@ -73,6 +74,7 @@ func (r *Router) standIn() *member {
 	}
 	d.standInListener = listener
 	d.standIn = newMember(fmt.Sprint(node.id, "/", listener.Port()), node.host, listener.Port())
+	r.lastStandIn = d.standIn
 	return d.standIn
 }
 

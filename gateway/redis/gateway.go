@@ -223,6 +223,9 @@ func (g *Gateway) guess(i int) int {
 
 // Shutdown implements port.Frontend.
 func (g *Gateway) Shutdown() {
+	if d := g.router.hostDoor; d != nil && len(d.conns) > 0 {
+		g.router.standIn() // the last redirects may need its address
+	}
 	if g.stopping {
 		return
 	}

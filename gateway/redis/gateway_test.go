@@ -280,7 +280,7 @@ func TestANodeThatWinsGivesNoMovedToItself(t *testing.T) {
 	}{
 		{3, 2, "get b\n", "-MOVED 3300 127.0.0.1:7002\r\n"},
 		{3, 3, "get b\n", "-MOVED 3300 127.0.0.1:7001\r\n"},
-		{3, 3, "dbsize\n", "-MOVED 0 127.0.0.1:7001\r\n"},
+		{3, 3, "dbsize\n", "-" + errOldMap + "\r\n"},
 		{3, 2, "client setinfo lib-name x\nget b\n", "+OK\r\n-ASK 3300 127.0.0.1:7000\r\n"},
 		{1, 0, "get b\n", "-ASK 3300 127.0.0.1:7000\r\n"},
 	} {

@@ -27,7 +27,8 @@ const (
 	otherHost  = "127.0.0.1:7013"
 	nodeOfB    = "127.0.0.1:7000"
 	movedFromB = "-MOVED 3300 "
-	detoured   = movedFromB + "127.0.0.1:7014\r\n" // by way of the host that has not led
+	standIn    = "127.0.0.1:9999"
+	detoured   = movedFromB + standIn + "\r\n"
 	askedBack  = "-ASK 3300 " + thisHost + "\r\n"
 )
 
@@ -119,14 +120,16 @@ func TestAStalledGroupDelaysOthersOnlyUntilItsTimeout(t *testing.T) {
 // newBarredRig has a client that was redirected for group 0, whose lead has come back since.
 func newBarredRig(t *testing.T, library bool) *hostRig {
 	h := newHostRig()
+	to := standIn
 	if library {
+		to = otherHost
 		h.send("client setinfo lib-name x\n")
 		h.expect(t, "+OK\r\n")
 	}
 	h.lead(0, false)
 	h.send("incrby b 1\nincrby a 2\n")
 	h.pass(0, 0, 1)
-	h.expect(t, movedFromB+otherHost+"\r\n:2\r\n")
+	h.expect(t, movedFromB+to+"\r\n:2\r\n")
 	h.lead(0, true)
 	return h
 }
@@ -269,7 +272,7 @@ func TestAStoppedNodeLeavesTheOtherGroupsServed(t *testing.T) {
 	h.nodes[0].Shutdown()
 	h.send("incrby b 2\nincrby a 3\n")
 	h.pass(2*guessHold, 1)
-	h.expect(t, "-"+errOutcome+"\r\n"+movedFromB+otherHost+"\r\n:3\r\n")
+	h.expect(t, "-"+errOutcome+"\r\n"+detoured+":3\r\n")
 	h.send("incrby a 4\n")
 	h.nodes[1].Requests()
 	h.nodes[1].Shutdown()

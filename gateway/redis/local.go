@@ -226,6 +226,7 @@ func (c *conn) config(e *encoder, args [][]byte) {
 }
 
 func (c *conn) info(e *encoder, _ [][]byte) {
+	c.askedInfo = true
 	e.bulk(fmt.Sprintf("# Server\r\nredis_version:%s\r\nredis_mode:cluster\r\nserver_name:instep\r\nprocess_id:%d\r\ntcp_port:%d\r\n\r\n"+
 		"# Clients\r\nconnected_clients:%d\r\n\r\n# Persistence\r\nloading:0\r\n\r\n# Stats\r\ntotal_commands_processed:%d\r\n\r\n"+
 		"# Replication\r\nrole:%s\r\n\r\n# Cluster\r\ncluster_enabled:1\r\n",

@@ -244,16 +244,18 @@ func (c *conn) writeUnanswered(e *entry) bool {
 	case c.atHost && !hasKey:
 		c.writeError(e, errInterrupted) // no other address stands for the same groups
 		return true
-	case c.isLibrary && !hasKey && e.form.groups != declare.Own:
-		c.writeError(e, errOldMap) // libraries follow a redirect only for a key, and this makes some reload their maps
+	case !hasKey && e.form.groups != declare.Own:
+		c.writeError(e, errOldMap) // the client's map may name the leader already; this makes some reload theirs
 		return true
 	case c.atHost && master == g.node.ID && g.stopping && !c.door.shut:
 		c.writeError(e, errStopped)
 		return true
 	case !c.atHost && master == g.node.ID:
 		c.returnToNode(e, out)
+	case !hasKey:
+		out.redirect("MOVED", int(e.slot), r.front(master, false).addr)
 	case !c.atHost || !g.serves():
-		out.redirect("MOVED", int(e.slot), r.front(master, c.byHost && hasKey).addr)
+		c.moveTo(master, int(e.slot), out)
 	case !l.sendBack(e, out):
 		return false
 	}

@@ -39,6 +39,8 @@ type Router struct {
 	lastConn int64
 	members  []*member // by node, and then by host
 	stats    port.Stats
+	// lastStandIn is for the redirects of a host whose nodes have all stopped.
+	lastStandIn *member
 	// large is, for each slot, about the largest value that has passed lately, in units of
 	// largeUnit. A burst of requests for large values is then paced before the first reply.
 	large      [deploy.Slots]uint8

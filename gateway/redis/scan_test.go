@@ -148,8 +148,8 @@ func TestARelayOutlivesTheClientThatItServes(t *testing.T) {
 	h.expect(t, ":50\r\n")
 }
 
-// A host's address would stand for other groups.
-func TestAFollowerNeverSendsAScanToAHost(t *testing.T) {
+// A host's address would stand for other groups, and redis-py takes a master that a MOVED names again for a replica.
+func TestAFollowerNeverRedirectsAScan(t *testing.T) {
 	for _, command := range []string{"dbsize\n", "scan 0\n"} {
 		h := newHostRig()
 		h.lead(0, false)
@@ -157,7 +157,7 @@ func TestAFollowerNeverSendsAScanToAHost(t *testing.T) {
 		plain.send(command)
 		library.send("client setinfo lib-name x\n" + command)
 		h.pass(0, 0)
-		plain.expect(t, "-MOVED 0 "+otherOfB+"\r\n")
+		plain.expect(t, "-"+errOldMap+"\r\n")
 		library.expect(t, "+OK\r\n-"+errOldMap+"\r\n")
 	}
 }
@@ -216,7 +216,7 @@ func TestEveryMapStandsForEachGroupOnce(t *testing.T) {
 			r.hints.Announce(group, rapid.IntRange(0, 2).Draw(t, "leader"), 1)
 		}
 		var e encoder
-		r.slots(&e, true)
+		(&conn{router: r, byHost: true}).slots(&e)
 		masters := mastersOf(t, e.b)
 		for group := range c.Groups {
 			home := c.Hosts[c.Group(group)[0].Host].Client

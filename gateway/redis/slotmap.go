@@ -95,7 +95,7 @@ func (c *conn) cluster(e *encoder, args [][]byte) {
 	c.router.hints.Referrals.Visit()
 	switch r, sub := c.router, args[1]; {
 	case is(sub, "slots"):
-		r.slots(e, c.byHost)
+		c.slots(e)
 	case is(sub, "nodes"):
 		c.nodes(e)
 	case is(sub, "shards"):
@@ -133,14 +133,15 @@ func (r *Router) clusterInfo(e *encoder) {
 
 // slots has a range for each run of groups with one master's address.
 // Its replicas are the other nodes of its first group, less the dead ones, as in Redis.
-func (r *Router) slots(e *encoder, byHost bool) {
+func (c *conn) slots(e *encoder) {
+	r := c.router
 	o := r.outage()
 	masters := make([]int, r.cluster.Groups)
 	needsStandIn := make([]bool, r.cluster.Groups)
 	for group := range masters {
 		masters[group], needsStandIn[group] = o.dialledMaster(group)
 	}
-	fronts := r.fronts(masters, byHost)
+	fronts := r.fronts(masters, c.byHost)
 	var starts []int
 	for group := range fronts {
 		if needsStandIn[group] {
@@ -174,10 +175,14 @@ func (r *Router) slots(e *encoder, byHost bool) {
 		e.array(2 + len(members))
 		e.int(first)
 		e.int(last)
-		for _, m := range members {
+		for j, m := range members {
 			e.array(3)
 			e.bulk(m.host)
-			e.int(m.port)
+			if j == 0 {
+				e.int(m.port)
+			} else {
+				c.replicaPort(e, m.port)
+			}
 			e.bulk(m.id)
 		}
 	}

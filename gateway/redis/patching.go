@@ -1,0 +1,50 @@
+package redis
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+)
+
+// This file keeps the maps of redis-py such that each group is stood for once. That library sends a command for
+// several groups to every address that it takes for a master. It adds the address in a MOVED to those, and before
+// version 4.6 it may keep an address's old role when it reloads its map.
+
+// mayPatchMap reports whether the client may be redis-py or a fork. Before version 5 it gives no name.
+func (c *conn) mayPatchMap() bool { return !c.isLibrary || strings.Contains(c.libName, "-py") }
+
+// moveTo writes the redirect that sends a command with a key to a node.
+//
+// A map that leaves a host out has other addresses for its home groups, so that host must not be added to it. A map
+// that sends a group to a host names the group's home. The way to any other host leads through the stand-in, which
+// stays in the client's map, and refuses commands for several groups, until that map is reloaded.
+func (c *conn) moveTo(node, slot int, out *encoder) {
+	r := c.router
+	n := &r.cluster.Nodes[node]
+	var to *member
+	switch {
+	case !c.mayPatchMap():
+		to = r.front(node, c.byHost)
+	case !c.atHost:
+		to = r.front(node, false)
+	case n.Host == r.home(n.Group):
+		to = r.front(node, true)
+	default:
+		to = cmp.Or(r.standIn(), r.lastStandIn)
+	}
+	if to == nil {
+		out.error(errBusy) // no port could be opened
+		return
+	}
+	out.redirect("MOVED", slot, to.addr)
+}
+
+// replicaPort writes a replica's port in a slot map. redis-py 4, which asks for INFO before each map, gets it as text
+// with a leading zero. It can dial that, but does not take it for the address that a later map has as a master.
+func (c *conn) replicaPort(e *encoder, port int) {
+	if c.askedInfo && !c.isLibrary {
+		e.bulk(fmt.Sprint("0", port))
+		return
+	}
+	e.int(port)
+}

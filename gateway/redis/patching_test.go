@@ -1,0 +1,60 @@
+package redis
+
+import (
+	"strings"
+	"testing"
+)
+
+// The client's map may have left the leader's host out, and have other addresses for its home groups.
+func TestARedirectAddsNoHostToAMapThatCanStillBeCounted(t *testing.T) {
+	for greeting, greeted := range map[string]string{"": "", "client setinfo lib-name redis-py\n": "+OK\r\n"} {
+		h := newHostRig()
+		h.lead(0, false)
+		h.send(greeting + "incrby b 1\n")
+		h.pass(0, 0)
+		h.expect(t, greeted+detoured)
+
+		atStandIn, atNode := new(rig), h.another()
+		atStandIn.handler = h.acceptLast(atStandIn)
+		for _, client := range []*rig{atStandIn, atNode} {
+			client.send(greeting + "incrby b 1\n")
+			h.pass(0, 0)
+			client.expect(t, greeted+movedFromB+otherOfB+"\r\n")
+		}
+		atStandIn.send("dbsize\n")
+		atStandIn.expect(t, "-"+errStandIn+"\r\n")
+	}
+}
+
+func TestARedirectToAGroupsHomeIsDirect(t *testing.T) {
+	h := newHostRig()
+	nodes := h.router.cluster.Nodes
+	nodes[0].Host = 1 // the home of group 0, and that of its next leader
+	h.lead(0, false)
+	h.send("incrby b 1\n")
+	h.pass(0, 0)
+	h.expect(t, movedFromB+otherHost+"\r\n")
+}
+
+func TestAClientThatKeepsOldRolesNeverSeesAMastersAddressAsAReplicas(t *testing.T) {
+	for greeting, want := range map[string]string{
+		"":                                  ":7001\r\n",
+		"info\n":                            "$5\r\n07001\r\n",
+		"client setinfo lib-name x\ninfo\n": ":7001\r\n",
+	} {
+		r := newRig("")
+		r.send(greeting + "cluster slots\n")
+		if got := string(r.out); !strings.Contains(got, want) || !strings.Contains(got, ":7000\r\n") {
+			t.Errorf("after %q, the map is %q", greeting, got)
+		}
+	}
+}
+
+func TestAHostThatStopsAddsNoHostToAMap(t *testing.T) {
+	h := newHostRig()
+	h.send("incrby b 1\n")
+	h.nodes[0].answerAll(reply{kind: "moved"})
+	h.nodes[1].Shutdown()
+	h.nodes[0].Shutdown()
+	h.expect(t, detoured)
+}
