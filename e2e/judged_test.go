@@ -71,6 +71,29 @@ func TestARecordingBeyondTheEvaluatorIsNoPass(t *testing.T) {
 	if s := simulate(t, 3, dir, "--seeds", "1", "--faults", "none"); !strings.Contains(s.Reason, "not checked") {
 		t.Errorf("%+v", s)
 	}
+	r := up(t, dir, "--unchecked").use(3, "chaos", "--duration", "1s", "--faults", "kill-group")
+	if !strings.Contains(strings.Join(r.Reasons, "\n"), "not checked") {
+		t.Errorf("chaos: %+v", r)
+	}
+}
+
+func TestADesignThatStopsAnsweringIsNoPass(t *testing.T) {
+	t.Parallel()
+	const reply = "port[self] := [r EXCEPT !.body = IF count > 600 THEN -7 ELSE out.reply];"
+	for name, change := range map[string]struct{ reply, specification string }{
+		"silent":  {"if (count < 3) { " + reply + " };", ""},
+		"unknown": {strings.Replace(reply, "600", "3", 1), `unknown = "LAMBDA reply : reply = -7"`},
+		"refused": {strings.Replace(reply, "600", "3", 1), `refused = "LAMBDA reply : reply = -7"`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := design(t, "testdata/sum")
+			edit(t, filepath.Join(dir, "sum.tla"), reply, change.reply)
+			edit(t, filepath.Join(dir, "instep.toml"), "[specification]", "[specification]\n"+change.specification)
+			if s := simulate(t, 3, dir, "--seeds", "2"); !strings.Contains(s.Reason, "stopped answering") {
+				t.Errorf("%+v", s)
+			}
+		})
+	}
 }
 
 // postWithoutClient books a valid posting wrongly, and no client of its model sends one.

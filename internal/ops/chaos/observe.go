@@ -202,6 +202,8 @@ func (o *observer) replay(ctx context.Context) (*coverage.Tally, error) {
 	case result.FirstBad != nil:
 		o.report.fail(fmt.Errorf("the recording does not fit the design: %v", result.FirstBad))
 		return nil, nil
+	case result.Unjudged() != "":
+		o.report.leaveOpen(result.Unjudged())
 	}
 	return entered, nil
 }

@@ -268,9 +268,7 @@ func (b *batch) judge(ctx context.Context, source *verify.Design, outcome *trial
 	result.events = checked.Events
 	result.cuts = checked.Cuts
 	result.gaps = checked.Result == verify.Gaps
-	if i := slices.IndexFunc(checked.Gaps, func(g verify.Gap) bool { return g.Limit }); i >= 0 {
-		result.unjudged = "a recording was not checked to its end: " + checked.Gaps[i].String()
-	}
+	result.unjudged = cmp.Or(checked.Unjudged(), result.unjudged)
 	if bad := checked.FirstBad; checked.Result == verify.Fail {
 		result.failure = &Failure{Kind: "recording", Pos: bad.Pos, Reason: strings.TrimSpace(bad.String()), FirstBad: bad}
 		if bad.Layer == verify.LayerInvariant {

@@ -239,3 +239,13 @@ func union(names, more []string) []string {
 	}
 	return names
 }
+
+// Unjudged says which limit of the evaluator kept a part of the recording from being checked. It is empty if none did.
+func (r *Result) Unjudged() string {
+	for _, g := range r.Gaps {
+		if g.Limit {
+			return "a recording was not checked to its end: " + g.String()
+		}
+	}
+	return ""
+}
