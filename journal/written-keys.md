@@ -16,7 +16,8 @@ The assertions read a ghost, so they are not compiled. The design with `KEY:held
 A wrong key that equals a listed one in every example of the workload would also pass.
 
 At first, an assignment of any other form was judged by what it changed. Five commands then passed that touch a derived key only if it exists, or for a long value: by an operator, an `IF`,
-a new domain, an intersection and a filter. The first four forms are now refused, and a filter's condition is ignored. A key that depends on the table by way of another variable is still not seen.
+a new domain, an intersection and a filter. The first four forms are now refused, and a filter's condition is ignored.
+A key could still depend on the table by way of another variable, even one from an earlier step, so within the block a key may read none. Names from before `Confine` are trusted, as the command must be.
 
 `Written` used to default to all of a command's words. It is now the first key alone, since the guard below would take an amount for a key.
 The cost is one more line for a command that has two keys.

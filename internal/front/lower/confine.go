@@ -2,6 +2,7 @@ package lower
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"instep/internal/front/diag"
@@ -10,10 +11,12 @@ import (
 
 // confinement is a statement Confine(f, keys). To the end of its block, an assignment to f asserts that it touches
 // only those keys. A key that the assignment names counts even if its value stays as it is, so a model need not
-// reach a state in which the mistake does harm. For that, the keys that it names must not depend on f.
+// reach a state in which the mistake does harm. For that, the keys that it names must not depend on f,
+// nor read any variable within the block, since that may hold what was once taken from f.
 type confinement struct {
 	variable *variable
 	call     *node
+	earlier  map[*ir.Bound]*ir.Expr // the names that were bound before it
 }
 
 func (b *stepBuilder) confine(n *node) {
@@ -21,7 +24,7 @@ func (b *stepBuilder) confine(n *node) {
 	if t.variable != nil && (t.ref != nil || len(t.path) > 0) {
 		b.l.errorf(t.pos, "`Confine` takes the name of a variable that is not mapped")
 	}
-	b.confined = append(slices.Clip(b.confined), confinement{t.variable, n})
+	b.confined = append(slices.Clip(b.confined), confinement{t.variable, n, maps.Clone(b.sources)})
 }
 
 // checkConfined emits the assertions that go before s, which assigns to p.
@@ -32,9 +35,11 @@ func (b *stepBuilder) checkConfined(p place, s *ir.Assign) {
 		}
 		old := b.l.load(place{variable: p.variable, own: p.own}, s.Pos, b.actor)
 		named, isChain := namedKeys(except(old, s.Path, s.Value), old)
-		if !isChain || slices.ContainsFunc(named, func(e *ir.Expr) bool { return b.dependsOn(e, p.Var) }) {
+		isHidden := func(e *ir.Expr) bool { return b.dependsOn(e, p.Var) || b.readsSince(e, c) }
+		if !isChain || slices.ContainsFunc(named, isHidden) {
 			b.l.errorf(s.Pos, "`Confine` cannot tell which keys of %s this writes", p.Short).
-				Notef(diag.Pos{}, "apply :> with @@, EXCEPT, Remove or RemoveAll to %s, with keys that do not read it", p.Short)
+				Notef(diag.Pos{}, "apply :> with @@, EXCEPT, Remove or RemoveAll to %s, with keys that read no variable",
+					p.Short)
 			return
 		}
 		keys := b.expr(c.call.Args[1].Value, c.call)
@@ -50,6 +55,13 @@ func (b *stepBuilder) checkConfined(p place, s *ir.Assign) {
 func (b *stepBuilder) dependsOn(e *ir.Expr, v *ir.Var) bool {
 	return ir.Reaches(e, func(e *ir.Expr) bool {
 		return e.Var == v || e.Op == ir.OpBound && b.dependsOn(b.sources[e.Bound], v)
+	})
+}
+
+// readsSince reports whether e reads a variable, other than by way of a name that was bound before c.
+func (b *stepBuilder) readsSince(e *ir.Expr, c confinement) bool {
+	return ir.Reaches(e, func(e *ir.Expr) bool {
+		return e.Var != nil || e.Op == ir.OpBound && c.earlier[e.Bound] == nil && b.readsSince(b.sources[e.Bound], c)
 	})
 }
 

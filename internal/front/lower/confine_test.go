@@ -17,9 +17,13 @@ func TestConfineRefusesWhatItCannotJudgeInEveryState(t *testing.T) {
 		`with (dead = {"z"} \cap DOMAIN f, same = dead) { f := RemoveAll(f, same) }`,
 		`with (g = Remove(f, "z")) { f := g }`,
 		`f := <<>>`,
+		`other := {"z"} \cap DOMAIN f; f := RemoveAll(f, other)`,
+		`with (dead = other) { f := RemoveAll(f, dead) }; other := {"z"} \cap DOMAIN f`,
+		`for (i \in 1..(IF "z" \in DOMAIN f THEN 2 ELSE 1)) { f := Remove(f, <<"a", "z">>[i]) }`,
 	} {
 		opts, _ := writeChunk(t, fmt.Sprintf(`Dropped(g) == Remove(g, "z")
-			(* --mpcal M { variables f = "a" :> 0; process (P = 1) { l: Confine(f, {"a"}); %s } } *)`+"\n", statement))
+			(* --mpcal M { variables f = "a" :> 0, other = {};
+			process (P = 1) { l: Confine(f, {"a"}); %s } } *)`+"\n", statement))
 		if _, err := Load(opts); err == nil || !strings.Contains(err.Error(), "cannot tell which keys of f") {
 			t.Errorf("%s gives %v", statement, err)
 		}

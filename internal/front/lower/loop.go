@@ -17,6 +17,7 @@ func (b *stepBuilder) forLoop(n *node) {
 	loop.From = b.expr(bounds.Args[0], n)
 	loop.To = b.expr(bounds.Args[1], n)
 	n.bound.Bound = loop.Name
+	b.sources[loop.Name] = op(ir.OpSet, n.Pos, loop.From, loop.To)
 	body := func() { b.list(n.blocks[0], "") }
 	// The first pass finds what the body assigns, which a later round may find already changed.
 	if b.isStraight(n, b.collect(body)) {

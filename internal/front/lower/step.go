@@ -22,7 +22,7 @@ type stepBuilder struct {
 	out       []ir.Stmt
 	written   varSet // what may have been assigned so far in this step
 	confined  []confinement
-	sources   map[*ir.Bound]*ir.Expr // what each name of a Let or a Choose was taken from
+	sources   map[*ir.Bound]*ir.Expr // what each name of a Let, a Choose or a For was taken from
 	snapshots []ir.Stmt
 	old       map[*ir.Var]*ir.Bound
 }
