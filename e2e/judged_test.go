@@ -80,16 +80,18 @@ func TestARecordingBeyondTheEvaluatorIsNoPass(t *testing.T) {
 func TestADesignThatStopsAnsweringIsNoPass(t *testing.T) {
 	t.Parallel()
 	const reply = "port[self] := [r EXCEPT !.body = IF count > 600 THEN -7 ELSE out.reply];"
-	for name, change := range map[string]struct{ reply, specification string }{
-		"silent":  {"if (count < 3) { " + reply + " };", ""},
-		"unknown": {strings.Replace(reply, "600", "3", 1), `unknown = "LAMBDA reply : reply = -7"`},
-		"refused": {strings.Replace(reply, "600", "3", 1), `refused = "LAMBDA reply : reply = -7"`},
+	const stopped, unknown = "stopped answering", `unknown = "LAMBDA reply : reply = -7"`
+	for name, change := range map[string]struct{ reply, specification, want string }{
+		"silent":  {"if (count < 3) { " + reply + " };", "", stopped},
+		"unknown": {strings.Replace(reply, "600", "3", 1), unknown, stopped},
+		"refused": {strings.Replace(reply, "600", "3", 1), `refused = "LAMBDA reply : reply = -7"`, stopped},
+		"writes":  {strings.Replace(reply, "count > 600", "~r.body.peek", 1), unknown, "peek = false was never"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := design(t, "testdata/sum")
 			edit(t, filepath.Join(dir, "sum.tla"), reply, change.reply)
 			edit(t, filepath.Join(dir, "instep.toml"), "[specification]", "[specification]\n"+change.specification)
-			if s := simulate(t, 3, dir, "--seeds", "2"); !strings.Contains(s.Reason, "stopped answering") {
+			if s := simulate(t, 3, dir, "--seeds", "2"); !strings.Contains(s.Reason, change.want) {
 				t.Errorf("%+v", s)
 			}
 		})

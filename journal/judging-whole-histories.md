@@ -80,3 +80,9 @@ The load is the same in both, and still runs beside the clients for any design w
 - A search that gives up takes seconds. With steps alone as its budget, one on the store with no key had not ended after nine minutes, so a stuck move is also charged for the size of its state.
 - `chaos` replays the recording for its branches, for at most `--recovery`. `judge` needs the design, and not only the cluster's file.
 - A failure in `chaos` has a list of the key's attempts, and no longer Porcupine's page.
+
+## Designs that stop answering
+
+A design that fell silent after three replies passed, since those three were right. The first rule looked only at the later half of a run. Five of nine new designs passed it:
+one answered again after each restart, and four answered only reads or only writes. So a run also needs the 100 answers that its clients wait for, or half of its requests.
+Requiring an answer to every kind of JSON request failed `tickets` and the shards, which rightly drop what they do not know. It is now required only of both values of a Boolean field.

@@ -50,6 +50,7 @@ type Reach struct {
 
 	// runs counts those that were added, and silent those of them in which the design all but stopped answering.
 	runs, silent int
+	kinds        kinds
 }
 
 // Add counts the attempts of one run, and the verdict on them if there is a specification.
@@ -65,6 +66,9 @@ func (r *Reach) Add(attempts []workload.Attempt, v sequential.Verdict) {
 		a := &attempts[i]
 		c := r.command(a.Command)
 		c.Sent++
+		if c.declared == nil {
+			r.kinds.add(a)
+		}
 		if a.Outcome == workload.Answered {
 			r.Answered++
 			c.Answered++
@@ -78,20 +82,6 @@ func (r *Reach) Add(attempts []workload.Attempt, v sequential.Verdict) {
 		r.command(name).Judged += n
 		r.command(name).Changed += v.Changed[name]
 	}
-}
-
-// fellSilent reports whether the later half of a run's attempts got next to no answers.
-// A run ends without faults, and its clients then go on until they have enough answers or give up.
-func fellSilent(attempts []workload.Attempt) bool {
-	const triesForEach = 20
-	late := attempts[len(attempts)/2:]
-	answered := 0
-	for i := range late {
-		if late[i].Outcome == workload.Answered {
-			answered++
-		}
-	}
-	return answered*triesForEach < len(late)
 }
 
 func (r *Reach) command(name string) *Command {
@@ -146,12 +136,15 @@ func (s *Subject) Conclude(r *Reach, entered *coverage.Tally) (lacks []string, e
 		return []string{"no request was answered"}, err
 	case 2*r.silent > r.runs:
 		lacks = append(lacks, fmt.Sprintf("the design stopped answering: in %d of %d runs, "+
-			"nearly all of the later requests got no reply, a refusal or an unknown outcome", r.silent, r.runs))
+			"most requests got no reply, a refusal or an unknown outcome", r.silent, r.runs))
 	case r.Unjudged > 0:
 		lacks = append(lacks, fmt.Sprintf("%d answers were not judged: the search for an order gave up before them. "+
 			"They may be wrong, or follow too many unknown outcomes. A `key` in the specification helps", r.Unjudged))
 	case r.Judged == 0 && s.Specification != nil:
 		lacks = append(lacks, "no answer was judged")
+	}
+	if s.Specification != nil && lacks == nil && !r.MayDisable {
+		lacks = r.kinds.unanswered()
 	}
 	if invalid := r.lackOfValid(); invalid != nil {
 		lacks = append(append(lacks, invalid...),

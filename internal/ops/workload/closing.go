@@ -11,9 +11,9 @@ import (
 const (
 	// A command needs enoughAnswers for each unit of its weight, and enoughResults that are no errors.
 	enoughAnswers, enoughResults = 7, 2
-	// A run needs spareAnswers more than each of the design's numbers up to maxCounted, so that
+	// A run needs SpareAnswers more than each of the design's numbers up to maxCounted, so that
 	// what counts them gets past it.
-	spareAnswers, maxCounted = 100, 2000
+	SpareAnswers, maxCounted = 100, 2000
 	// Clients give up on those after closingTimeouts, or after closingTries pipelines for each answer that is needed.
 	closingTimeouts, closingTries = 4, 4
 )
@@ -37,7 +37,7 @@ type unread struct {
 
 // Finish begins the end of the run. The clients no longer pause.
 func (all *Clients) Finish() {
-	e := &closing{needed: spareAnswers, deadline: all.net.Now() + closingTimeouts*all.Timeout,
+	e := &closing{needed: SpareAnswers, deadline: all.net.Now() + closingTimeouts*all.Timeout,
 		unread: map[reader]*unread{}}
 	for _, c := range all.clients {
 		c.timeout = c.Timeout
@@ -45,7 +45,7 @@ func (all *Clients) Finish() {
 		e.needed = max(e.needed, enoughAnswers*len(c.menu.all))
 		for _, n := range c.source.Numbers {
 			if n <= maxCounted {
-				e.needed = max(e.needed, int(n)+spareAnswers)
+				e.needed = max(e.needed, int(n)+SpareAnswers)
 			}
 		}
 	}
