@@ -22,7 +22,7 @@ func (b *PutBatch) Postpone(variable *value.Value, key, v value.Value, keyDigest
 	}
 	// Whatever reads the variable makes those puts first, so a table that took one put is still fit for the next.
 	if len(b.puts) == 0 {
-		if t := asByteTable(*variable); t == nil || t.shared || t.pages.isFull() || !variable.Temporary() {
+		if t := asByteTable(*variable); t == nil || t.cloned || t.holder.full.Load() || !variable.Temporary() {
 			return false
 		}
 	}
@@ -41,15 +41,7 @@ func (b *PutBatch) Flush(variable *value.Value) {
 }
 
 func (b *PutBatch) putAll(variable *value.Value) {
-	t := asByteTable(*variable)
-	var hashes [maxBatch]uint64
-	for i := range b.puts {
-		hashes[i] = b.puts[i].keyDigest
-	}
-	t.warm(hashes[:len(b.puts)])
-	for _, p := range b.puts {
-		t.putString(p)
-	}
+	asByteTable(*variable).putAll(b.puts)
 	clear(b.puts)
 	*variable = value.Lend(variable.Lent())
 	b.puts = b.puts[:0]
@@ -63,8 +55,10 @@ func IsUncached(v value.Value) bool { return v.Len() > cachedEntries && asByteTa
 
 // Prefetch brings the entries of some keys, given by their digests, into the processor's cache. IsUncached must hold for the table.
 func Prefetch(table value.Value, keys []uint64) {
-	t := asByteTable(table)
+	h := asByteTable(table).holder
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	for hashes := range slices.Chunk(keys, maxBatch) {
-		t.warm(hashes)
+		h.warm(hashes)
 	}
 }

@@ -32,7 +32,7 @@ func ownTable(f value.Value) *value.Big {
 	case f.Kind() != value.KindFunc && f.Len() > 0:
 		return new(value.Big(trieOf(f)))
 	}
-	b := new(value.Big(new(byteTable)))
+	b := new(value.Big(newByteTable()))
 	for i, v := range f.Items() {
 		tablePut(b, f.Key(i), v)
 	}

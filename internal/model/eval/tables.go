@@ -1,6 +1,8 @@
 package eval
 
 import (
+	"slices"
+
 	"instep/internal/front/value"
 	"instep/runtime/digest"
 )
@@ -32,32 +34,24 @@ func (f *flat) flatten(all func(func(key, v value.Value) bool)) value.Value {
 	return f.plain
 }
 
-// byteTable maps strings to strings, and holds no pointer for the collector to follow.
-// Clones share storage until one of them is edited, which then copies it all.
+// byteTable maps strings to strings. Clones share a holder until one of them is edited, which then copies its entries.
 type byteTable struct {
 	flat
-	// index is probed linearly. A slot is empty, vacated, or a tag above an entry's address.
-	// The tag is the high half of the key's digest, and its low bits say where probing starts.
-	index []uint64
-	pages pages
+	holder *holder
 	// found is the entry that Get last found, if the table has not been edited since. Steps often test a key and then read it.
-	found  stored
-	count  int
-	used   int    // slots that are not empty
-	bytes  int    // of live keys and values
-	sum    uint64 // what the entries add to the digest
-	shared bool
-	// order is nil until a bucket is asked for, and again once the index has been rebuilt.
-	order *tagOrder
+	found stored
+	count int
+	bytes int    // of keys and values
+	sum   uint64 // what the entries add to the digest
+	// sums is that by the top bits of the keys' digests. It is nil until the digest of a bucket is asked for.
+	sums    []uint64
+	cloned  bool
+	adopted bool // its holder is from a SharedTables
 	// edits counts those since the table was last copied, and hurried the copies in a row that came after only a few.
 	edits, hurried int
 }
 
-const (
-	vacated  = 1
-	tagShift = 32
-	tagMask  = 1<<64 - 1<<tagShift
-)
+func newByteTable() *byteTable { return &byteTable{holder: &holder{newEntrySet(), 1}} }
 
 func asByteTable(v value.Value) *byteTable {
 	if v.Kind() != value.KindBig {
@@ -67,146 +61,55 @@ func asByteTable(v value.Value) *byteTable {
 	return t
 }
 
-func (t *byteTable) entry(slot uint64) (key, v []byte) { return t.pages.at(uint32(slot)).parts() }
-
-// find gives the key's slot, or the empty one that ends its probe.
-func (t *byteTable) find(key string, hash uint64) *uint64 {
-	for i := hash >> tagShift; ; i++ {
-		slot := &t.index[i&uint64(len(t.index)-1)]
-		if *slot == 0 {
-			return slot
-		} else if *slot != vacated && (*slot^hash)&tagMask == 0 {
-			if k, _ := t.entry(*slot); view(k) == key {
-				return slot
-			}
-		}
-	}
-}
-
 func (t *byteTable) Get(key value.Value) (value.Value, bool) {
 	if key.Kind() != value.KindString || t.count == 0 {
 		return value.None, false
 	}
 	if t.found != nil {
-		if k, v := t.found.parts(); view(k) == key.Text() {
-			return value.Borrow(view(v)), true
+		if k, v := t.found.parts(); k == key.Text() {
+			return value.Borrow(v), true
 		}
 	}
-	slot := *t.find(key.Text(), key.Digest())
-	if slot == 0 {
+	e := t.holder.get(key.Text(), key.Digest())
+	if e == nil {
 		return value.None, false
 	}
-	t.found = t.pages.at(uint32(slot))
-	_, v := t.found.parts()
-	return value.Borrow(view(v)), true
+	t.found = e
+	_, v := e.parts()
+	return value.Borrow(v), true
 }
 
 // fewEdits is too few to be worth a copy of a table.
 const fewEdits = 64
 
 // isCopiedOften reports whether the table is about to be copied, and would be better off as a trie.
-func (t *byteTable) isCopiedOften() bool { return t.shared && t.hurried >= 8 && t.count > smallSeq }
+func (t *byteTable) isCopiedOften() bool { return t.cloned && t.hurried >= 8 && t.count > smallSeq }
 
-// prepare makes the table private, with room for one more entry and little waste.
-func (t *byteTable) prepare() {
+// prepare makes the table ready for some edits, which its clones will not see.
+func (t *byteTable) prepare(edits int) {
 	t.plain = value.Value{}
 	t.found = nil
-	t.edits++
-	if t.shared {
-		t.unshare()
+	t.edits += edits
+	if !t.cloned {
+		return
 	}
-	if 4*t.used >= 3*len(t.index) {
-		t.reindex()
-	}
-	if live := t.bytes + (entryHead+word)*t.count; t.pages.size > live+live/2+4096 {
-		t.compact()
-	}
-}
-
-func (t *byteTable) unshare() {
 	t.hurried++
 	if t.edits > fewEdits {
 		t.hurried = 0
 	}
 	t.edits = 0
-	t.shared = false
-	t.pages = t.pages.clone()
-	t.reindex()
-}
-
-// reindex makes a new index, which is at most half full.
-func (t *byteTable) reindex() {
-	old := t.index
-	slots := 64
-	for slots < 2*t.count {
-		slots *= 2
-	}
-	t.index = make([]uint64, slots)
-	clear(t.index) // a fresh page of memory that is read before it is written costs two faults
-	t.used = t.count
-	t.order = nil
-	for _, slot := range old {
-		if slot > vacated {
-			i := slot >> tagShift
-			for t.index[i&uint64(slots-1)] != 0 {
-				i++
-			}
-			t.index[i&uint64(slots-1)] = slot
-		}
-	}
-}
-
-// compact moves the live entries to new pages, and to a new index.
-func (t *byteTable) compact() {
-	old := t.pages
-	oldIndex := t.index
-	t.pages = pages{}
-	t.index = nil
-	t.reindex()
-	old.drain(func(address uint32, s stored) {
-		key, v := s.parts()
-		hash := digest.String(view(key))
-		for i := hash >> tagShift; oldIndex[i&uint64(len(oldIndex)-1)] != 0; i++ {
-			if oldIndex[i&uint64(len(oldIndex)-1)] == hash&tagMask|uint64(address) {
-				*t.find(view(key), hash) = hash&tagMask | uint64(t.pages.add(view(key), view(v), s.share()))
-				return
-			}
-		}
-	})
+	t.cloned = false
+	t.adopted = false
+	t.holder = t.holder.copy(t.count)
+	t.sums = slices.Clone(t.sums)
 }
 
 func (t *byteTable) put(key, v value.Value) bool {
-	if key.Kind() != value.KindString || v.Kind() != value.KindString || t.isCopiedOften() || t.pages.isFull() {
+	if key.Kind() != value.KindString || v.Kind() != value.KindString || t.isCopiedOften() || t.holder.full.Load() {
 		return false
 	}
-	t.putString(textPut{key.Text(), v.Text(), key.Digest(), v.Digest()})
+	t.putAll([]textPut{{key.Text(), v.Text(), key.Digest(), v.Digest()}})
 	return true
-}
-
-// warm touches the slots at which the probes for up to maxBatch digests start, and then the entries that they hold.
-//
-//go:noinline
-func (t *byteTable) warm(hashes []uint64) (sum byte) {
-	var slots [maxBatch]uint64
-	for i, hash := range hashes {
-		slots[i] = t.index[hash>>tagShift&uint64(len(t.index)-1)]
-	}
-	for i, hash := range hashes {
-		if slot := t.probe(slots[i], hash); slot != 0 {
-			s := t.pages.at(uint32(slot))
-			sum += s[0] + s[min(64, len(s)-1)] + s[min(128, len(s)-1)]
-		}
-	}
-	return sum
-}
-
-// probe gives the first slot with the tag of a digest, or 0. first is the slot at which probing starts.
-func (t *byteTable) probe(first, hash uint64) uint64 {
-	slot := first
-	for i := hash>>tagShift + 1; slot == vacated || slot != 0 && (slot^hash)&tagMask != 0; i++ {
-		slot = t.index[i&uint64(len(t.index)-1)]
-	}
-	return slot
 }
 
 // textPut is an entry that is to be put, with the digests of its parts.
@@ -215,52 +118,50 @@ type textPut struct {
 	keyDigest, valDigest uint64
 }
 
-func (t *byteTable) putString(p textPut) {
-	t.prepare()
-	slot := t.find(p.key, p.keyDigest)
-	share := digest.Entry(p.keyDigest, p.valDigest)
-	t.sum += share
-	if *slot != 0 {
-		s := t.pages.at(uint32(*slot))
-		t.sum -= s.share()
-		_, old := s.parts()
-		if len(old) == len(p.v) {
-			s.setShare(share)
-			copy(old, p.v)
-			return
+// putAll makes up to maxBatch puts.
+func (t *byteTable) putAll(puts []textPut) {
+	t.prepare(len(puts))
+	h := t.holder
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(puts) > 1 {
+		var hashes [maxBatch]uint64
+		for i := range puts {
+			hashes[i] = puts[i].keyDigest
 		}
-		t.count--
-		t.bytes -= len(p.key) + len(old)
-	} else {
-		t.used++
-		if t.order != nil {
-			t.order.add(p.keyDigest)
-		}
+		h.warm(hashes[:len(puts)])
 	}
-	*slot = p.keyDigest&tagMask | uint64(t.pages.add(p.key, p.v, share))
-	t.count++
-	t.bytes += len(p.key) + len(p.v)
+	for _, p := range puts {
+		if oldDigest, oldLen := h.put(p.key, p.v, p.keyDigest); oldLen >= 0 {
+			t.tally(-1, len(p.key)+oldLen, p.keyDigest, oldDigest)
+		}
+		t.tally(1, len(p.key)+len(p.v), p.keyDigest, p.valDigest)
+	}
 }
 
 func (t *byteTable) remove(key value.Value) {
-	if old, ok := t.Get(key); ok {
-		t.prepare()
-		slot := t.find(key.Text(), key.Digest())
-		t.sum -= t.pages.at(uint32(*slot)).share()
-		*slot = vacated
-		t.count--
-		t.bytes -= key.Len() + old.Len()
+	if _, ok := t.Get(key); ok {
+		t.prepare(1)
+		hash := key.Digest()
+		oldDigest, oldLen := t.holder.remove(key.Text(), hash)
+		t.tally(-1, key.Len()+oldLen, hash, oldDigest)
+	}
+}
+
+// tally counts an entry in or out.
+func (t *byteTable) tally(sign, bytes int, keyDigest, valDigest uint64) {
+	share := uint64(sign) * digest.Entry(keyDigest, valDigest)
+	t.count += sign
+	t.bytes += sign * bytes
+	t.sum += share
+	if t.sums != nil {
+		t.sums[digest.Bucket(keyDigest, int64(len(t.sums)))] += share
 	}
 }
 
 func (t *byteTable) all(visit func(key, v value.Value) bool) {
-	for _, slot := range t.index {
-		if slot > vacated {
-			if k, v := t.entry(slot); !visit(value.Borrow(view(k)), value.Borrow(view(v))) {
-				return
-			}
-		}
-	}
+	goesOn := true
+	t.holder.each(func(key, v string) { goesOn = goesOn && visit(value.Borrow(key), value.Borrow(v)) })
 }
 
 func (t *byteTable) anyKey() value.Value { return value.String("") }
@@ -270,20 +171,8 @@ func (t *byteTable) Digest() uint64     { return digest.EmptyFunc + t.sum }
 func (t *byteTable) Plain() value.Value { return t.flatten(t.all) }
 
 func (t *byteTable) Clone() value.Big {
-	t.shared = true
+	t.cloned = true
 	return new(*t)
 }
 
 type entry struct{ key, v value.Value }
-
-// TableBuilder makes a large function on strings, entry by entry, in the form in which replay edits it.
-type TableBuilder struct{ table value.Big }
-
-// NewTableBuilder starts with no entry.
-func NewTableBuilder() *TableBuilder { return &TableBuilder{new(byteTable)} }
-
-// Put adds a copy of an entry.
-func (b *TableBuilder) Put(key, v value.Value) { tablePut(&b.table, key, v) }
-
-// Owned gives the function. It may be the Value of one Slot; anything else must Keep it.
-func (b *TableBuilder) Owned() value.Value { return value.Lend(&b.table) }

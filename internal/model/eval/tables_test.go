@@ -15,7 +15,7 @@ import (
 func TestATableStaysRightAndSmallUnderOverwrites(t *testing.T) {
 	const keys, longest = 20_000, 1000
 	random, filler := rand.New(rand.NewPCG(1, 2)), strings.Repeat("x", 5<<20)
-	lengths, table := make([]int, keys), eval.NewTableBuilder()
+	lengths, table := make([]int, keys), new(eval.SharedTables).NewTableBuilder("t")
 	var before, after runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&before)

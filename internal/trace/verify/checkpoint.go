@@ -9,6 +9,7 @@ import (
 
 	"instep/internal/engine/disk/record"
 	"instep/internal/front/value"
+	"instep/internal/model/eval"
 	"instep/internal/trace/replay"
 	"instep/runtime/wire"
 )
@@ -215,7 +216,7 @@ func (n *node) showDifference(file record.CheckpointFile, k int) {
 			readDigest(state, n.state.Arena(), before.Type, n.model.symbols)
 		}
 		if state.Left() <= maxCompared {
-			stored := readVariable(state, v.Type, n.model.symbols)
+			stored := readVariable(state, v, n.model.symbols, nil)
 			f.Allowed, f.Recorded = value.Difference(v.Name, *replayed, stored, brief)
 		}
 		return nil
@@ -227,6 +228,10 @@ func (n *node) load(position int64) bool {
 	var c *record.Checkpoint
 	var wrote *model
 	var values []value.Value
+	var tables *eval.SharedTables
+	if n.group != nil {
+		tables = &n.group.tables
+	}
 	file := record.CheckpointFile{Slot: n.slot, Position: position}
 	n.opened = append(n.opened, position)
 	err := n.host.part.readCheckpoint(file, func(described *record.Checkpoint, state *wire.Reader) error {
@@ -236,7 +241,7 @@ func (n *node) load(position int64) bool {
 			return errForeign
 		}
 		for _, v := range wrote.members[n.index].stored.Vars {
-			values = append(values, readVariable(state, v.Type, wrote.symbols))
+			values = append(values, readVariable(state, v, wrote.symbols, tables))
 		}
 		return wholeState(state)
 	})

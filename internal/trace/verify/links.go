@@ -164,6 +164,7 @@ type group struct {
 	cells    map[cellKey]*cell
 	machine  *eval.Machine // that runs macros
 	compiled map[placed]*eval.Macro
+	tables   eval.SharedTables
 
 	cuts    int64
 	retryAt map[string]int64 // by invariant: the next cut at which it is evaluated, after it has reached a limit
@@ -194,6 +195,7 @@ func (g *group) check() {
 	for _, n := range g.nodes {
 		n.forgetOldBoots()
 	}
+	g.shareTables()
 }
 
 // undecided visits the reads of each stream that wait for more of their sender's log, if there are any.

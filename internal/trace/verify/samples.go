@@ -21,9 +21,7 @@ func (n *node) compareSample(s record.Sample) {
 	}
 	var sum uint64
 	if replayed.IsFunc() {
-		arena := n.state.Arena()
-		defer arena.Release(arena.Mark())
-		sum = eval.Bucket(arena, nil, *replayed, int64(s.Bucket), int64(s.Buckets)).Digest()
+		sum = eval.BucketDigest(n.state.Arena(), *replayed, int64(s.Bucket), int64(s.Buckets))
 	}
 	if sum != s.Digest {
 		name := n.stored.Vars[s.Var].Name

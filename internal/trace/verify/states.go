@@ -10,8 +10,8 @@ import (
 	"instep/runtime/wire"
 )
 
-// This file reads the variables in a checkpoint as they stream by. A table
-// or a log may fill much of the memory, so there is no room for a second copy.
+// A table or a log may fill much of the memory, so there is no room for a second copy. This file reads
+// the variables in a checkpoint as they stream by, and has the nodes of a group share their tables' entries.
 
 // errMisshapen says that a checkpoint's bytes are whole, but are not the variables of its schema.
 var errMisshapen = errors.New("does not hold the node's variables")
@@ -19,8 +19,9 @@ var errMisshapen = errors.New("does not hold the node's variables")
 // largeTable is the number of entries from which a stored function on strings is read straight into a table.
 const largeTable = 1024
 
-// readVariable gives the value of a stored variable, for one Slot.
-func readVariable(r *wire.Reader, t *schema.Type, symbols []value.Value) value.Value {
+// readVariable gives the value of a stored variable, for one Slot. A table shares its entries unless tables is nil.
+func readVariable(r *wire.Reader, v schema.Var, symbols []value.Value, tables *eval.SharedTables) value.Value {
+	t := v.Type
 	a := new(value.Arena)
 	if t.Kind != schema.Func || t.Key.Kind != schema.Bytes {
 		return value.Keep(newDecoder(t, symbols)(r, a))
@@ -30,7 +31,7 @@ func readVariable(r *wire.Reader, t *schema.Type, symbols []value.Value) value.V
 	if count < largeTable {
 		return value.Keep(readEntries(r, a, count, readBytes, elem))
 	}
-	table := eval.NewTableBuilder()
+	table := tables.NewTableBuilder(v.Name)
 	for range count {
 		table.Put(readBytes(r, a), elem(r, a))
 	}
@@ -67,4 +68,19 @@ func readDigest(r *wire.Reader, a *value.Arena, t *schema.Type, symbols []value.
 		return next(newDecoder(t, symbols))
 	}
 	return h
+}
+
+// shareTables lets the nodes' large tables keep their common entries once. No node of the group may be running.
+func (g *group) shareTables() {
+	g.tables.Tidy()
+	for _, n := range g.nodes {
+		if n.err != nil {
+			continue
+		}
+		for _, s := range n.state.Slots {
+			if s.Var != nil && s.Value.IsBig() {
+				g.tables.Adopt(s.Var.Short, s.Value)
+			}
+		}
+	}
 }

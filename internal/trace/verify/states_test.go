@@ -31,7 +31,7 @@ func TestAStreamedVariableIsTheOneThatWasStored(t *testing.T) {
 			newEncoder(typ, nil)(&e, stored)
 			stream := func() *wire.Reader { return new(wire.NewStream(bytes.NewReader(e.bytes), len(e.bytes))) }
 			whole, digested := stream(), stream()
-			if got := readVariable(whole, typ, nil); !value.Equal(got, stored) || wholeState(whole) != nil {
+			if got := readVariable(whole, schema.Var{Type: typ}, nil, nil); !value.Equal(got, stored) || wholeState(whole) != nil {
 				t.Errorf("%s of %d: got %s", typ.Kind, size, got.Brief(brief))
 			}
 			if readDigest(digested, value.NewArena(64), typ, nil) != stored.Digest() || wholeState(digested) != nil {
