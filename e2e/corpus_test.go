@@ -317,3 +317,21 @@ func TestAProgramEmbedsTheCorpusRaftsClients(t *testing.T) {
 	sh.run("go run . "+c.Dir, "a running node is refused: true\na aa\nb bb\nc cc\na bad request is refused: true\na stopped node refuses: true")
 	c.verifyPerSender()
 }
+
+// A node of this design has two mailboxes on one link. While the primary's log is out of the checker's reach,
+// the checker saves its progress with reads from both that it has yet to judge.
+func TestReadsThatAwaitTheirSenderKeepTheirMailboxes(t *testing.T) {
+	t.Parallel()
+	c, do := pbkvs.up(t)
+	m := machine.Machine{Cluster: c.Cluster}
+	must(t, m.Stop(t.Context(), machine.Halt, machine.CheckerLock("")))
+	repeat(do, 0, 21)
+	c.kill(0)
+	_, err := m.StartChecker("")
+	must(t, err)
+	eventually(t, "the checker saved reads that it had not judged", func() bool {
+		marks, _ := os.ReadFile(filepath.Join(c.Dir, "checked.json"))
+		return strings.Contains(string(marks), `"owed"`)
+	})
+	c.verify()
+}

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"instep/runtime/schema"
 	"instep/runtime/wire"
 )
 
@@ -22,7 +21,8 @@ const (
 // stream names one of a node's inboxes in its mark.
 type stream struct {
 	Link   string    `json:"link"`
-	Sender int       `json:"sender"` // its index in the group
+	Nth    int       `json:"nth,omitempty"` // among the links of that name: a node may have several mailboxes on one
+	Sender int       `json:"sender"`        // its index in the group
 	Lane   wire.Lane `json:"lane,omitempty"`
 }
 
@@ -52,17 +52,25 @@ func (t *transit) end() uint64 { return t.First + uint64(t.len()) }
 
 // inboxOf finds a node's inbox, or gives nil if it has no such stream.
 func (n *node) inboxOf(s stream) *inbox {
-	resource := slices.IndexFunc(n.model.lineage.links, func(link schema.Resource) bool { return link.Name == s.Link })
-	if resource < 0 || s.Sender < 0 || s.Sender >= len(n.model.members) || s.Lane > 1 {
-		return nil
+	for inbox := range n.inboxes {
+		if n.streamOf(inbox) == s {
+			return &n.inboxes[inbox]
+		}
 	}
-	return &n.inboxes[n.model.sharedStream(resource, s.Sender, s.Lane)]
+	return nil
 }
 
 // streamOf names one of the node's inboxes.
 func (n *node) streamOf(inbox int) stream {
 	members := len(n.model.members)
-	return stream{n.model.lineage.links[inbox/2/members].Name, inbox / 2 % members, wire.Lane(inbox % 2)}
+	links := n.model.lineage.links[:inbox/2/members+1]
+	s := stream{Link: links[len(links)-1].Name, Sender: inbox / 2 % members, Lane: wire.Lane(inbox % 2)}
+	for _, earlier := range links[:len(links)-1] {
+		if earlier.Name == s.Link {
+			s.Nth++
+		}
+	}
+	return s
 }
 
 // recallMessages gives a node's inboxes the messages and the reads that its mark has.
@@ -72,8 +80,12 @@ func (n *node) recallMessages(m *nodeMark) {
 			in.carried = append(in.carried, t)
 		}
 	}
-	for _, o := range m.Owed {
-		if in := n.inboxOf(o.stream); in != nil {
+	var in *inbox
+	for i, o := range m.Owed {
+		if i == 0 || o.stream != m.Owed[i-1].stream {
+			in = n.inboxOf(o.stream)
+		}
+		if in != nil {
 			in.owes = true
 			at := moment{event: o.Event, clock: o.Clock}
 			in.reads = append(in.reads, receipt{position{o.Nonce, o.Seq}, o.Digest + n.model.salt, at, true})

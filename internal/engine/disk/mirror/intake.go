@@ -147,7 +147,7 @@ func (c *Copier) takeHeader(data []byte) error {
 	}
 	p.block.Place = s.Body
 	p.block.Clock = s.Clock
-	return c.writeExcerpts()
+	return errors.Join(c.writeExcerpts(), c.endFilling(p))
 }
 
 func (c *Copier) takeNotice(text []byte) error {

@@ -169,11 +169,6 @@ func (c *Copier) nextCheckpoint() (p *stored, next Checkpoint, found bool) {
 	if len(p.bases) > 0 {
 		return p, p.bases[0], true
 	}
-	if p.filling && !c.afresh && len(p.folder.Segments) > 0 {
-		p.filling = false
-		p.status.Lacking = false
-		_ = p.note(false) // the next notice writes it again
-	}
 	for len(c.offered) > 0 && c.offered[0].Position <= p.status.End.Position {
 		next = c.offered[0]
 		c.offered = c.offered[1:]
@@ -237,6 +232,16 @@ func (c *Copier) fetchCheckpoints(data fs.FS) error {
 	}
 }
 
+// endFilling lets checks start in a part that began afresh, once it has its bases and its first segment.
+func (c *Copier) endFilling(p *stored) error {
+	if !p.filling || c.afresh || len(p.bases) > 0 || len(p.folder.Segments) == 0 {
+		return nil
+	}
+	p.filling = false
+	p.status.Lacking = false
+	return p.note(false)
+}
+
 // adopt gives a checkpoint its name in a part, given the outcome of its download.
 func (c *Copier) adopt(p *stored, file Checkpoint, temporary string, err error) error {
 	c.mu.Lock()
@@ -261,5 +266,5 @@ func (c *Copier) adopt(p *stored, file Checkpoint, temporary string, err error) 
 	p.bases = slices.DeleteFunc(slices.Clone(p.bases), func(base Checkpoint) bool { return base == file })
 	p.folder.Checkpoints = append(p.folder.Checkpoints, file.CheckpointFile)
 	slices.SortFunc(p.folder.Checkpoints, func(a, b record.CheckpointFile) int { return cmp.Compare(a.Position, b.Position) })
-	return nil
+	return c.endFilling(p)
 }
