@@ -220,6 +220,7 @@ func (c *conn) establish() error {
 	p.pause = 0
 	p.complaint = ""
 	p.heard = c.heard
+	netio.Urgent(c.stream)
 	m.beginWatch(p)
 	m.stats.Connects++
 	m.Logger.Debug("connected", "peer", p.host)

@@ -32,13 +32,14 @@ type conn struct {
 	in           []byte // what the handler left
 	err          error  // to be reported by Closed
 
-	isReady, isDirty bool // it is in the Epoll's list of that name
+	isReady, isDirty bool // it is in the Epoll's list of that name, or dirty in its backlog
 	readable         bool // the kernel may hold bytes
 	hungUp           bool // the kernel holds the end of the stream, and will not say so again
 	ended            bool // the handler has been told so
 	blocked          bool // the kernel takes nothing until it says so
 	paused, resumed  bool
 	closing          bool
+	urgent           bool
 }
 
 func (c *conn) connect(to netip.AddrPort) {
@@ -56,6 +57,7 @@ func (c *conn) connect(to netip.AddrPort) {
 }
 
 func (c *conn) event(mask uint32) {
+	c.net.called = c.net.called || c.urgent
 	if mask&unix.EPOLLOUT != 0 && c.blocked {
 		c.blocked = false
 		c.markDirty()

@@ -24,6 +24,9 @@ type Epoll struct {
 	// LookTwice makes a Poll that has read a little from each of many connections look once more, without waiting.
 	// What came meanwhile, such as a peer's answer, then joins this turn of the owner's loop and need not wait for the next.
 	LookTwice bool
+	// Interleave lets Flush leave some connections that are not Urgent for the next Flush, and Poll then does not wait.
+	// The owner must not sleep between the two. A Flush that closes a connection leaves none.
+	Interleave bool
 	// ListenHost, if it is not empty, replaces the host in each address that is given to Listen.
 	ListenHost string
 
@@ -45,6 +48,7 @@ type Epoll struct {
 	start         time.Time
 	now           time.Duration
 	state         atomic.Int32
+	interleaving
 
 	mu       sync.Mutex
 	resolved []func() // the second halves of dials by name
@@ -146,6 +150,9 @@ func (e *Epoll) Wake() {
 	}
 }
 
+// Waker is an eventfd. A write to it, such as the kernel's at the end of asynchronous work, ends the current or next Poll.
+func (e *Epoll) Waker() int { return e.waker }
+
 // manyConns is how many connections take long enough to read that a second look finds more.
 const manyConns = 16
 
@@ -153,14 +160,14 @@ const manyConns = 16
 func (e *Epoll) Poll(timeout time.Duration) {
 	e.bytesRead = 0
 	e.look(timeout)
-	if e.LookTwice && len(e.turn) >= manyConns && e.bytesRead < readSize {
+	if e.LookTwice && !(e.Interleave && interleaveLever.On()) && len(e.turn) >= manyConns && e.bytesRead < readSize {
 		e.look(0)
 	}
 }
 
 // look waits for events once, and serves the sockets that have any.
 func (e *Epoll) look(timeout time.Duration) {
-	if len(e.ready) > 0 || e.eager || timeout < 0 {
+	if len(e.ready)+len(e.backlog) > 0 || e.eager || e.called || timeout < 0 {
 		timeout = 0
 	}
 	n := 0
@@ -177,14 +184,8 @@ func (e *Epoll) look(timeout time.Duration) {
 	}
 	e.now = time.Since(e.start)
 	e.nestedIsReady = false
-	// Events only mark sockets. Handlers run afterwards, so none can reuse a descriptor that has an event pending.
-	for _, ev := range e.events[:n] {
-		if ev.Fd == nestedEvent {
-			e.nestedIsReady = true
-		} else if s := e.sockets[ev.Fd]; s != nil {
-			s.event(ev.Events)
-		}
-	}
+	e.mark(n)
+	e.called = false
 	if e.state.Swap(running) == woken {
 		e.finishDials()
 	}
@@ -199,20 +200,46 @@ func (e *Epoll) look(timeout time.Duration) {
 		l.acceptAll()
 	}
 	e.ready, e.turn = e.turn[:0], e.ready
+	postpones := e.postponesClients()
 	for _, c := range e.turn {
-		c.deliver()
+		if postpones && !c.urgent {
+			e.ready = append(e.ready, c)
+		} else {
+			c.deliver()
+		}
 	}
 	clear(e.turn)
+}
+
+// mark notes the first n events. Handlers run afterwards, so none can reuse a descriptor that has an event pending.
+func (e *Epoll) mark(n int) {
+	for _, ev := range e.events[:n] {
+		switch fd := int(ev.Fd); {
+		case fd == nestedEvent:
+			e.nestedIsReady = true
+		case fd == e.waker:
+			e.called = true
+		case e.sockets[fd] != nil:
+			e.sockets[fd].event(ev.Events)
+		}
+	}
 }
 
 // Flush implements Net. The last connections to be written go first: a host writes
 // to its peers last, and they can then work while it answers its clients.
 func (e *Epoll) Flush() {
+	if e.Interleave && interleaveLever.On() && e.closing == 0 {
+		e.flushInSlices()
+		return
+	}
 	for _, c := range slices.Backward(e.dirty) {
 		c.flush()
 	}
-	clear(e.dirty)
-	e.dirty = e.dirty[:0]
+	for _, c := range e.backlog {
+		c.flush()
+	}
+	e.dirty = slices.Delete(e.dirty, 0, len(e.dirty))
+	e.backlog = slices.Delete(e.backlog, 0, len(e.backlog))
 	e.closing = 0
 }
 
