@@ -187,6 +187,7 @@ type osFile struct {
 	*os.File
 	fd     int
 	direct bool
+	synced bool // a Sync has covered every WriteAt
 }
 
 func (f *osFile) Direct(on bool) {
@@ -202,6 +203,7 @@ func (f *osFile) Direct(on bool) {
 // WriteAt leaves to the kernel's cache whatever a direct write does not take: some
 // file systems accept the flag and refuse the write. Other errors are final.
 func (f *osFile) WriteAt(p []byte, offset int64) (int, error) {
+	f.synced = false
 	if !f.direct || len(p) == 0 {
 		return f.File.WriteAt(p, offset)
 	}
@@ -223,6 +225,7 @@ func (f *osFile) Sync() error {
 	for {
 		switch _, _, errno := blocking.Syscall6(unix.SYS_FDATASYNC, uintptr(f.fd), 0, 0, 0, 0, 0); errno {
 		case 0:
+			f.synced = true
 			return nil
 		case unix.EINTR:
 		default:

@@ -49,6 +49,8 @@ type Config struct {
 	Copy Copy
 	// Wake is called, on another thread, when Poll has something to collect.
 	Wake func()
+	// Waker, if it is not 0, is an eventfd that does the same when the kernel writes to it.
+	Waker int
 	// Needs is what the nodes must find on the disk. Open refuses one that has less, and leaves its log as it is.
 	Needs Need
 	// Random gives 64 random bits.
@@ -101,6 +103,7 @@ type Log struct {
 	half    int
 
 	tail
+	submitter
 	segments
 	checkpoints
 	tidier
@@ -326,6 +329,7 @@ func (l *Log) flushEnded(well bool) {
 // Poll collects the results of jobs, and starts those that were waiting for them.
 // It reports whether a flush has ended.
 func (l *Log) Poll() (flushed bool, err error) {
+	l.collectSubmitted(false)
 	if l.flush.running && l.flush.done.Load() {
 		flushed = l.finished(&l.flush)
 		l.flushEnded(flushed)
@@ -340,6 +344,7 @@ func (l *Log) Poll() (flushed bool, err error) {
 // Wait waits for all jobs. It reports whether a flush ended meanwhile.
 func (l *Log) Wait() (flushed bool, err error) {
 	for {
+		l.collectSubmitted(true)
 		l.Disk.Wait()
 		ended, err := l.Poll()
 		flushed = flushed || ended
@@ -360,6 +365,8 @@ func (l *Log) Stop() error {
 
 // Close closes the files, and returns the Log's first error.
 func (l *Log) Close() error {
+	l.collectSubmitted(true)
+	l.kernel.close()
 	l.Disk.Wait()
 	if l.flush.running {
 		l.flushEnded(l.finished(&l.flush))

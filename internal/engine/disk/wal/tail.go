@@ -79,13 +79,18 @@ func (b *buffer) write() error {
 		if r.end == r.first {
 			continue
 		}
-		end := int(toPageEnd(int64(r.end)))
-		clear(b.memory[r.end:end])
-		if _, err := r.file.WriteAt(b.memory[r.start:end], r.offset); err != nil {
+		if _, err := r.file.WriteAt(b.pages(r), r.offset); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// pages is a run's bytes, filled up with zeros to whole pages.
+func (b *buffer) pages(r run) []byte {
+	end := int(toPageEnd(int64(r.end)))
+	clear(b.memory[r.end:end])
+	return b.memory[r.start:end]
 }
 
 // openTail starts with an empty tail. The segments must have all that an earlier process left in it.
@@ -169,6 +174,7 @@ func (l *Log) store(block []byte) error {
 func (l *Log) spill(block []byte) error {
 	l.stats.Spills++
 	// The running flush writes the page with which this buffer begins, as it was then.
+	l.collectSubmitted(true)
 	l.Disk.WaitFlush()
 	if l.flush.running && l.flush.err != nil {
 		return l.flush.err

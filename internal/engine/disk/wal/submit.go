@@ -1,0 +1,154 @@
+package wal
+
+import (
+	"io/fs"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"instep/internal/engine/process/blocking"
+)
+
+// The usual flush is one direct write to a file that has nothing else to flush. The Log's own thread can hand that to the
+// kernel as an asynchronous write with O_DSYNC, which ends when a write and an fdatasync would. No thread is woken for it.
+// Any other flush, and any that the kernel turns down, goes to the flusher. See journal/submitted-flushes.md.
+
+// submitter is the part of a Log that does so.
+type submitter struct {
+	kernel    kernelQueue
+	refused   bool    // the kernel or the file system has no such writes
+	submitted *osFile // that the kernel is writing to, or nil
+	redo      func()  // the same flush, for the flusher
+}
+
+// SubmitFlush is StartFlush, without a thread where that is possible. It may wait for the file system's journal.
+func (l *Log) SubmitFlush() {
+	r := l.filling.runs[0]
+	f, isReal := r.file.(*osFile)
+	isOneWrite := len(l.full) == 0 && len(l.filling.runs) == 1 && r.end > r.first
+	// The kernel would wait for a write that makes the file longer.
+	isWithin := toPageEnd(l.offset()) <= l.header.Size
+	if l.Waker == 0 || l.refused || l.FlushDelay > 0 || !isReal || !isOneWrite || !isWithin || !f.direct || !f.synced {
+		l.StartFlush()
+		return
+	}
+	pages := l.filling.pages(r)
+	l.redo = l.track(&l.flush, l.flushJob())
+	l.submitted = f
+	if errno := l.kernel.submit(f.fd, pages, r.offset, l.Waker); errno != 0 {
+		l.refused = errno != unix.EAGAIN || l.kernel.context == 0
+		l.redoSubmitted()
+	}
+}
+
+// collectSubmitted ends the flush that the kernel has, if that is done or is to be waited for. It may pass it to the flusher.
+func (l *Log) collectSubmitted(wait bool) {
+	if l.submitted == nil {
+		return
+	}
+	if errno, ended := l.kernel.result(wait); ended {
+		l.endSubmitted(errno)
+	}
+}
+
+func (l *Log) endSubmitted(errno unix.Errno) {
+	switch {
+	case errno == unix.EINVAL || errno == unix.EOPNOTSUPP:
+		l.refused = true
+		l.redoSubmitted()
+		return
+	case errno == unix.EAGAIN || errno == unix.EINTR || isFull(errno):
+		// The flusher writes every byte again, and its error tells a full disk from a failed flush.
+		l.redoSubmitted()
+		return
+	case errno != 0:
+		l.flush.err = &fs.PathError{Op: "flush", Path: l.submitted.Name(), Err: errno}
+	default:
+		l.flush.err = nil
+	}
+	l.submitted = nil
+	l.flush.done.Store(true)
+}
+
+func (l *Log) redoSubmitted() {
+	l.submitted = nil
+	l.Disk.GoFlush(l.redo)
+}
+
+// kernelQueue is a context of Linux's asynchronous I/O, for one write at a time. It must be on the heap, which does not move.
+type kernelQueue struct {
+	context uintptr // 0 until the first write
+	request ioRequest
+	list    [1]*ioRequest
+	event   ioEvent
+	noTime  unix.Timespec
+}
+
+// ioRequest is struct iocb, on a little-endian machine.
+type ioRequest struct {
+	_                    uint64
+	_, writeFlags        uint32
+	operation, _         uint16
+	fd                   uint32
+	memory, size, offset uint64
+	_                    uint64
+	flags, eventFD       uint32
+}
+
+// ioEvent is struct io_event.
+type ioEvent struct {
+	_, _      uint64
+	result, _ int64
+}
+
+// These are IOCB_CMD_PWRITE and IOCB_FLAG_RESFD.
+const ioWrite, ioSignalsEventFD = 1, 1
+
+// submit starts a durable write of memory that is not Go's. The kernel writes to an eventfd at its end.
+func (q *kernelQueue) submit(fd int, p []byte, offset int64, eventFD int) unix.Errno {
+	if q.context == 0 {
+		if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
+			return errno
+		}
+	}
+	q.request = ioRequest{
+		operation: ioWrite, writeFlags: unix.RWF_DSYNC | unix.RWF_NOWAIT, fd: uint32(fd),
+		memory: uint64(uintptr(unsafe.Pointer(&p[0]))), size: uint64(len(p)), offset: uint64(offset),
+		flags: ioSignalsEventFD, eventFD: uint32(eventFD),
+	}
+	q.list[0] = &q.request
+	_, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&q.list)))
+	return errno
+}
+
+// result gives the outcome of the write once it has ended. That of a short write is EAGAIN.
+func (q *kernelQueue) result(wait bool) (_ unix.Errno, ended bool) {
+	call, timeout := unix.RawSyscall6, &q.noTime
+	if wait {
+		call, timeout = blocking.Syscall6, nil
+	}
+	for {
+		n, _, errno := call(unix.SYS_IO_GETEVENTS, q.context, 1, 1, uintptr(unsafe.Pointer(&q.event)), uintptr(unsafe.Pointer(timeout)), 0)
+		switch {
+		case errno == unix.EINTR:
+		case errno != 0:
+			q.close() // that waits for the write, whose outcome is unknown
+			return unix.EIO, true
+		case n == 0:
+			return 0, false
+		case q.event.result < 0:
+			return unix.Errno(-q.event.result), true
+		case uint64(q.event.result) < q.request.size:
+			return unix.EAGAIN, true
+		default:
+			return 0, true
+		}
+	}
+}
+
+func (q *kernelQueue) close() {
+	if q.context != 0 {
+		_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, q.context, 0, 0) // it fails only for a context that does not exist
+	}
+	q.context = 0
+}
