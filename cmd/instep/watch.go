@@ -6,6 +6,7 @@ import (
 	"runtime"
 
 	"instep/internal/engine/process/machine"
+	"instep/internal/engine/process/tune"
 	"instep/internal/trace/verify"
 	"instep/internal/trace/watch"
 )
@@ -24,6 +25,9 @@ func (c *watchCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	} else if c.Share == nil {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 4)) // it only stores streams, and more threads would wake each other
+		if c.Machine == "" {
+			tune.GiveWay(0) // it shares the hosts' cores, and its copies leave no machine
+		}
 		return watch.Run(ctx, m, c.Machine, slog.New(slog.NewTextHandler(out.Stderr, nil)))
 	}
 	watch.Yield()

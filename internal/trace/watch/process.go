@@ -7,12 +7,13 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"strconv"
 	"strings"
 	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"instep/internal/engine/process/tune"
 )
 
 // process is a running worker.
@@ -106,14 +107,7 @@ func Yield() {
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
 	// Where the kernel shares cores out by session, a thread's policy counts only within its own.
 	_ = os.WriteFile("/proc/self/autogroup", []byte("19"), 0)
-	// A new thread inherits its policy. The second pass is for those that were made during the first.
-	for range 2 {
-		threads, _ := os.ReadDir("/proc/self/task")
-		for _, thread := range threads {
-			id, _ := strconv.Atoi(thread.Name())
-			_ = unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0)
-		}
-	}
+	tune.Schedule(&unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0)
 }
 
 // resident is the memory that a process has in use, or 0 if it is gone.

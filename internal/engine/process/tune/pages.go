@@ -128,10 +128,25 @@ func isResident(page uintptr) bool {
 	return bytes.Count(parts, []byte{0}) <= len(parts)/mostUnused
 }
 
-// collapse makes one huge page, and rests. That can take milliseconds in a virtual
-// machine, and meanwhile holds up a core and every thread that uses the page.
+// collapse makes one huge page, and rests. It holds up a core, and every thread that uses the page.
 func collapse(page uintptr) {
 	began := time.Now()
+	warmHugePage()
 	_, _, _ = blocking.Syscall6(unix.SYS_MADVISE, page, hugePage, unix.MADV_COLLAPSE, 0, 0, 0)
 	time.Sleep(collapseRest * time.Since(began))
+}
+
+// warmHugePage uses a huge page and frees it, so that the kernel gives it out next. In a virtual machine
+// the first use of one takes several milliseconds, for which a collapse would lock the loop out of the heap's page.
+func warmHugePage() {
+	memory, err := unix.Mmap(-1, 0, 2*hugePage, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		return
+	}
+	if unix.Madvise(memory, unix.MADV_HUGEPAGE) == nil {
+		// A store would do, but Go could not stop its thread meanwhile.
+		page := (uintptr(unsafe.Pointer(&memory[0])) + hugePage - 1) &^ (hugePage - 1)
+		_, _, _ = blocking.Syscall6(unix.SYS_MADVISE, page, 1, unix.MADV_POPULATE_WRITE, 0, 0, 0)
+	}
+	_ = unix.Munmap(memory)
 }

@@ -5,6 +5,7 @@ package tune
 import (
 	"os"
 	"runtime"
+	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -45,5 +46,34 @@ func Prompt() {
 	if attr, err := unix.SchedGetAttr(0, 0); err == nil {
 		attr.Runtime = uint64(promptSlice)
 		_ = unix.SchedSetAttr(0, attr, 0)
+	}
+}
+
+// A thread that gives way is this much nicer than it was, and runs for backgroundSlice at a time.
+const (
+	backgroundNice  = 5
+	backgroundSlice = 150 * time.Microsecond
+)
+
+// GiveWay has the process's threads, except the one with an id, take a loop's core only briefly, and for a quarter of the time.
+// It is for where loops leave no core spare, and is only advice. The slices need Linux 6.12. See journal/slow-turns.md.
+func GiveWay(except int) {
+	if attr, err := unix.SchedGetAttr(0, 0); err == nil {
+		attr.Nice += backgroundNice
+		attr.Runtime = uint64(backgroundSlice)
+		Schedule(attr, except)
+	}
+}
+
+// Schedule sets how the kernel schedules the process's threads, except the one with an id. It is only advice.
+func Schedule(attr *unix.SchedAttr, except int) {
+	// A new thread inherits that. The second pass is for those that were made during the first.
+	for range 2 {
+		threads, _ := os.ReadDir("/proc/self/task")
+		for _, thread := range threads {
+			if id, _ := strconv.Atoi(thread.Name()); id != except {
+				_ = unix.SchedSetAttr(id, attr, 0)
+			}
+		}
 	}
 }
