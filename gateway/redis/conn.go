@@ -255,6 +255,7 @@ func (c *conn) submit(l *lane, q *request) {
 		g.line.writing += size
 	}
 	r.stats.Requests++
+	*g.ready = true
 	g.requests = append(g.requests, port.Request{Conn: l.id, Seq: seq, Body: body})
 }
 
@@ -304,6 +305,7 @@ func (c *conn) pause() {
 	if !c.isPaused {
 		c.isPaused = true
 		c.g.paused = append(c.g.paused, c)
+		*c.g.ready = true
 	}
 }
 

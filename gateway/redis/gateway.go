@@ -47,6 +47,7 @@ type Gateway struct {
 
 	requests, requestsTaken []port.Request
 	closed, closedTaken     []int64
+	ready                   *bool // see port.Flagging
 
 	pending   int // bytes of requests that are owed an answer
 	abandoned backlog
@@ -87,6 +88,9 @@ func (g *Gateway) serves() bool { return g.leads() && !g.unsure && !g.stopping }
 // full reports whether the node has as much to answer as it may.
 func (g *Gateway) full() bool { return g.pending+g.owed*g.replySize >= maxPending }
 
+// FlagAt implements port.Flagging.
+func (g *Gateway) FlagAt(ready *bool) { g.ready = ready }
+
 // Requests implements port.Frontend.
 func (g *Gateway) Requests() (requests []port.Request, closed []int64) {
 	if len(g.paused) > 0 && !g.full() {
@@ -95,6 +99,7 @@ func (g *Gateway) Requests() (requests []port.Request, closed []int64) {
 	if len(g.line.conns) > 0 {
 		g.line.advance()
 	}
+	*g.ready = len(g.paused)+len(g.line.conns) > 0
 	if len(g.requests)+len(g.closed) == 0 {
 		return nil, nil
 	}

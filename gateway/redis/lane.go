@@ -23,6 +23,7 @@ func (l *lane) open(c *conn, g *Gateway) {
 func (l *lane) close() {
 	if l.first+int64(l.owed) > 1 && !l.g.stopping {
 		l.g.closed = append(l.g.closed, l.id)
+		*l.g.ready = true
 	}
 	delete(l.g.lanes, l.id)
 	l.owed = 0

@@ -38,6 +38,7 @@ func (c *conn) waitsInLine(size int) bool {
 	if !c.place.inLine {
 		c.place = place{line: &c.g.line, inLine: true, wanted: size}
 		c.g.line.conns = append(c.g.line.conns, c)
+		*c.g.ready = true
 	}
 	return true
 }

@@ -77,6 +77,7 @@ func (r *Router) Stats() port.Stats {
 // Open listens on a node's client address. For the host's first node, it also listens on the host's, if it has one.
 func (r *Router) Open(n deploy.Node) (_ port.Frontend, err error) {
 	g := &Gateway{router: r, node: n, ordinal: r.opened, lanes: map[int64]*lane{}, target: n.Index, replySize: firstReplySize}
+	g.ready = new(bool)
 	if g.door, err = r.openDoor(n.ClientAddr(r.Port), g); err != nil {
 		return nil, err
 	}

@@ -22,11 +22,12 @@ type caller struct {
 	seq      int64
 	requests []port.Request
 	waiting  map[int64]chan<- string
+	ready    *bool // see port.Flagging
 	stopped  bool
 }
 
 func newCaller(resource schema.Resource) *caller {
-	return &caller{resource: resource, waiting: map[int64]chan<- string{}}
+	return &caller{resource: resource, waiting: map[int64]chan<- string{}, ready: new(bool)}
 }
 
 // queue gives the node a request's body. The channel gets the reply's, or is closed if the node stops.
@@ -39,6 +40,7 @@ func (c *caller) queue(body string) (<-chan string, error) {
 	}
 	reply := make(chan string, 1)
 	c.seq++
+	*c.ready = true
 	c.requests = append(c.requests, port.Request{Conn: 1, Seq: c.seq, Body: body})
 	c.waiting[c.seq] = reply
 	return reply, nil
@@ -69,11 +71,12 @@ func (s *server) call(ctx context.Context, c *caller, body string) (string, erro
 	}
 }
 
+func (c *caller) FlagAt(ready *bool) { c.ready = ready }
+
 func (c *caller) Requests() (requests []port.Request, closed []int64) {
-	if len(c.requests) > 0 {
-		requests = c.requests
-		c.requests = nil
-	}
+	requests = c.requests
+	c.requests = nil
+	*c.ready = false
 	return requests, nil
 }
 

@@ -190,6 +190,9 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 	} else if err != nil {
 		return s.explainLoss(err)
 	}
+	if s.pinned {
+		tune.GiveWay(syscall.Gettid())
+	}
 	go func() {
 		for signal := range signals {
 			s.stop(signal == machine.Halt)
@@ -220,11 +223,11 @@ func (s *server) tune() (undo func(), err error) {
 	// Hosts wake each other only in a cluster on one machine. Elsewhere a pinned loop would wait behind the network's threads.
 	together := len(here) == len(c.Hosts)
 	// Under a CPU quota the cores are shared with others, who would pick the same ones.
-	pinned := together && c.Layout == deploy.HostLayout && spare >= 0 && spare <= 1 && quota.Cores() == runtime.NumCPU()
-	paced := !pinned && os.Getenv("INSTEP_PACE") == ""
+	s.pinned = together && c.Layout == deploy.HostLayout && spare >= 0 && spare <= 1 && quota.Cores() == runtime.NumCPU()
+	paced := !s.pinned && os.Getenv("INSTEP_PACE") == ""
 	s.config.FollowQueueing = os.Getenv("INSTEP_PACE") == ""
 	s.mayPart = clientThread == "on" || clientThread != "off" && paced && spare > 0
-	if pinned {
+	if s.pinned {
 		return tune.Pin(slices.IndexFunc(here, func(h deploy.Host) bool { return h.ID == id }))
 	} else if paced {
 		s.pacer = tune.NewPacer()

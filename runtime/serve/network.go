@@ -36,6 +36,8 @@ func (s *server) openNet(routes map[int]string) error {
 	if err != nil {
 		return err
 	}
+	kernel.Interleave = s.pinned && !s.mayPart && s.config.Pace == 0
+	s.config.Waker = kernel.Waker()
 	peers := layer{kernel: kernel, routes: map[string]string{}}
 	if peers.Net, err = s.openClientNet(kernel); err != nil {
 		return err

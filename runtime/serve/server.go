@@ -49,6 +49,7 @@ type server struct {
 	nextSample time.Duration
 	troubles   troubles
 
+	pinned  bool         // the loop has a core of its own, and none to spare
 	mayPart bool         // the clients may get a thread of their own
 	front   *front.Front // nil if they may not
 	policy  front.Policy

@@ -32,6 +32,9 @@ func (h *Host) admit() {
 	first := h.firstPort
 	for i := range h.ports {
 		at := (first + i) % len(h.ports)
+		if !h.ready[at] && readyLever.On() {
+			continue
+		}
 		p := &h.ports[at]
 		requests, closed := p.Requests()
 		held := &p.backlog
@@ -61,6 +64,7 @@ func (h *Host) admit() {
 			*held = backlog{slices.Clone(requests[n:]), slices.Clone(closed)}
 		}
 		h.backlogs++
+		h.ready[at] = true
 	}
 }
 

@@ -82,6 +82,8 @@ type Config struct {
 	Needs wal.Need
 	Net   netio.Net
 	Disk  wal.Disk
+	// Waker, if it is not 0, is an eventfd that ends a Poll of Net.
+	Waker int
 	// Copy, if set, takes the log off the machine.
 	Copy Copy
 	// Frontend opens a node's port, which is an index into the schema's resources.
@@ -116,6 +118,7 @@ type Host struct {
 	members []*member // by slot
 	byID    []*member // by the cluster's node id; nil for those elsewhere
 	ports   []memberPort
+	ready   []bool // by port: it may have something for its node
 	outbox  outbox
 
 	active, turn    []*member // with work for the next iteration; those of this one
@@ -125,6 +128,7 @@ type Host struct {
 	now, deadline       time.Duration // no node's timer expires before deadline
 	nextTick, lastBusy  time.Duration
 	nextAttest          time.Duration
+	attested            int           // the last lot of nodes that was attested
 	dirtyAt, flushingAt time.Duration // since when the nodes in those lists have waited
 	flushAt, nextFlush  time.Duration // when the last flush began; the next may
 	began               time.Time     // when the last steps did
@@ -220,7 +224,7 @@ func open(cfg Config) (*Host, []record.BootState, error) {
 		Options: wal.Options{Retain: cfg.Retain, KeepUnchecked: cfg.KeepUnchecked, Budget: cfg.DiskBudget,
 			Sharers: cfg.DiskSharers, MaxSegment: cfg.MaxSegment, FlushDelay: cfg.FlushDelay},
 		Disk: cfg.Disk, Copy: cfg.Copy, Identity: id, Generation: cfg.Cluster.Hosts[cfg.Host].Generation,
-		Schema: h.schema, Logger: h.Log, Wake: wake, Random: h.random.Uint64, Needs: cfg.Needs,
+		Schema: h.schema, Logger: h.Log, Wake: wake, Waker: cfg.Waker, Random: h.random.Uint64, Needs: cfg.Needs,
 	}, recovering{h})
 	h.log = log
 	return h, states, err
@@ -256,6 +260,12 @@ func (h *Host) connect() error {
 	for _, m := range h.members {
 		if err := m.openResources(); err != nil {
 			return err
+		}
+	}
+	h.ready = slices.Repeat([]bool{true}, len(h.ports))
+	for i, p := range h.ports {
+		if f, ok := p.Frontend.(port.Flagging); ok {
+			f.FlagAt(&h.ready[i])
 		}
 	}
 	mesh, err := link.New(link.Config{
@@ -308,7 +318,9 @@ func (h *Host) Notify(id, res int) {
 // each node's state in a checkpoint. It returns Step's error, if there was one.
 func (h *Host) Stop() error {
 	if h.err == nil {
-		h.attest()
+		for _, m := range h.members {
+			m.Attest()
+		}
 		h.err = h.drain()
 	}
 	h.disconnect()

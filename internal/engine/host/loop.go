@@ -3,6 +3,7 @@ package host
 import (
 	"time"
 
+	"instep/internal/engine/process/lever"
 	"instep/internal/engine/process/tune"
 	"instep/runtime/node"
 )
@@ -12,10 +13,14 @@ const (
 	busyTick  = 20 * time.Millisecond
 	idleTick  = 200 * time.Millisecond
 	idleAfter = 2 * time.Second
-	// Nodes tell the trace checker this often whether they are idle.
+	// Nodes tell the trace checker this often whether they are idle, in lots of attestLot that share a block.
 	attestEvery = 250 * time.Millisecond
+	attestLot   = 4
 	// Timers expire on multiples of this, so that many nodes share one waking.
 	timerGrain = time.Millisecond
+	// The loop itself submits a flush that serves busyNodes or more, while flushes take less than quickFlush.
+	busyNodes  = 4
+	quickFlush = 10 * time.Millisecond
 )
 
 // Step runs one iteration. If there is no work it waits for some, for a fifth of a
@@ -68,7 +73,7 @@ func (h *Host) iterate() error {
 		return err
 	}
 	if flush {
-		h.log.StartFlush()
+		h.startFlush()
 	}
 	h.emit(h.turn)
 	for _, m := range h.turn {
@@ -88,15 +93,22 @@ func (h *Host) iterate() error {
 	return nil
 }
 
-// attest has each node record what has left it and whether it is idle. The next iteration writes that.
+// attest has the nodes that are due record what has left them and whether they are idle. The next iteration writes that.
+// They take turns, since each also reads samples of its tables, and all at once would hold the loop up for milliseconds.
 func (h *Host) attest() {
-	h.nextAttest = h.now + attestEvery
-	for _, m := range h.members {
-		if m.Attest() {
-			m.activate()
+	lots := (len(h.members) + attestLot - 1) / attestLot
+	spacing := attestEvery / time.Duration(lots)
+	for h.nextAttest = max(h.nextAttest, h.now+spacing-attestEvery); h.nextAttest <= h.now; h.nextAttest += spacing {
+		h.attested = (h.attested + 1) % lots
+		for slot := h.attested; slot < len(h.members); slot += lots {
+			if m := h.members[slot]; m.Attest() {
+				m.activate()
+			}
 		}
 	}
 }
+
+var readyLever = lever.New("ready", true)
 
 // gather wakes the nodes that a flush, a client or a timer has work for.
 func (h *Host) gather() error {
@@ -204,6 +216,17 @@ func (h *Host) flushBegun() {
 		h.join(m)
 	}
 }
+
+// startFlush saves a busy host the waking of a thread. Submitting can wait for the file system's journal, so a slow disk gets the thread.
+func (h *Host) startFlush() {
+	if len(h.flushing) >= busyNodes && h.flushTime < quickFlush && submitLever.On() {
+		h.log.SubmitFlush()
+	} else {
+		h.log.StartFlush()
+	}
+}
+
+var submitLever = lever.New("submit", true)
 
 // flushDone tells the witness and the nodes. The next block stores the one before it releases the others' outputs.
 func (h *Host) flushDone() {

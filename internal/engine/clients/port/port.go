@@ -29,6 +29,12 @@ type Frontend interface {
 	Shutdown()
 }
 
+// Flagging is a Frontend that says when it is worth asking, since most of a host's ports have nothing at most times.
+type Flagging interface {
+	// FlagAt has the front end keep *ready true while a call of Requests would give or do anything. Only that call clears it.
+	FlagAt(ready *bool)
+}
+
 // Prepare does some of a node's work on requests ahead of time, given how many the front end has had before them. It keeps only their bodies.
 type Prepare func(before uint64, requests []Request)
 
