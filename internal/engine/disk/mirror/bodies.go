@@ -1,8 +1,8 @@
 package mirror
 
 import (
-	"bytes"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 
@@ -21,8 +21,9 @@ const (
 	largeBody = 96
 	// maxUnreadBodies is how many of a node's messages are looked for in its next block.
 	maxUnreadBodies = 256
-	// A keeper holds between one and two times bodyBytes of a share's last messages.
-	bodyBytes = 16 << 20
+	// A keeper holds at least bodyBytes of a share's last messages, in blocks of about bodyBlockBytes.
+	bodyBytes      = 16 << 20
+	bodyBlockBytes = 1 << 20
 )
 
 // thinning is the part of a Stream that leaves messages out.
@@ -71,22 +72,52 @@ func (t *Stream) thinOut(start int, block *record.Block) {
 
 // Bodies is the large messages that a share's nodes have lately sent. The zero value is empty.
 type Bodies struct {
-	mu           sync.Mutex
-	newer, older map[uint64][]byte
-	size         int // of the newer
+	mu     sync.Mutex
+	blocks []bodyBlock // the oldest first
+	size   int
+}
+
+// bodyBlock is messages that came one after another. Its memory is used again, so they make no garbage.
+type bodyBlock struct {
+	bytes []byte
+	spans map[uint64][2]uint32 // by hash: a message's start and end
 }
 
 func (b *Bodies) add(body []byte) {
 	hash := xxh3.Hash(body)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.newer == nil || b.size >= bodyBytes {
-		b.older = b.newer
-		b.newer = make(map[uint64][]byte, len(b.older))
-		b.size = 0
+	if len(b.blocks) == 0 || len(b.blocks[len(b.blocks)-1].bytes)+len(body) > bodyBlockBytes {
+		b.beginBlock()
 	}
-	b.newer[hash] = bytes.Clone(body)
+	last := &b.blocks[len(b.blocks)-1]
+	last.spans[hash] = [2]uint32{uint32(len(last.bytes)), uint32(len(last.bytes) + len(body))}
+	last.bytes = append(last.bytes, body...)
 	b.size += len(body)
+}
+
+// beginBlock drops the blocks that are too old, and adds an empty one.
+func (b *Bodies) beginBlock() {
+	var spare bodyBlock
+	for len(b.blocks) > 0 && b.size-len(b.blocks[0].bytes) >= bodyBytes {
+		spare = b.blocks[0]
+		b.size -= len(spare.bytes)
+		b.blocks = slices.Delete(b.blocks, 0, 1)
+	}
+	if cap(spare.bytes) != bodyBlockBytes {
+		spare = bodyBlock{make([]byte, 0, bodyBlockBytes), map[uint64][2]uint32{}}
+	}
+	clear(spare.spans)
+	b.blocks = append(b.blocks, bodyBlock{spare.bytes[:0], spare.spans})
+}
+
+func (b *Bodies) find(hash uint64) []byte {
+	for _, block := range slices.Backward(b.blocks) {
+		if span, ok := block.spans[hash]; ok {
+			return block.bytes[span[0]:span[1]]
+		}
+	}
+	return nil
 }
 
 var errNoBody = errors.New("a message has not come from its sender")
@@ -97,11 +128,7 @@ func (b *Bodies) fill(excerpt, thin []byte) ([]byte, error) {
 	defer b.mu.Unlock()
 	in := wire.NewReader(frozen(thin))
 	for excerpt = append(excerpt, in.Text()...); in.Rest() != "" && !in.Bad(); excerpt = append(excerpt, in.Text()...) {
-		hash := wire.ReadWord(&in)
-		body := b.newer[hash]
-		if body == nil {
-			body = b.older[hash]
-		}
+		body := b.find(wire.ReadWord(&in))
 		if body == nil {
 			return nil, errNoBody
 		}
