@@ -324,19 +324,45 @@ func (r *run) checkRound(next *round) (failed bool, err error) {
 	return false, r.report()
 }
 
+// schedule sorts jobs, and gives lists of them for the workers to take in turn. Each job is in two lists, and runs once.
+// The busiest nodes go first, so that no worker is left with one at the end. Each brings the rest of its group, whose
+// shared tables then stay in one core's cache. Once every group has had a worker, the idle ones help with single nodes.
+func schedule(jobs []job) (turns [][]int) {
+	slices.SortFunc(jobs, func(a, b job) int { return len(b.batch.events) - len(a.batch.events) })
+	turnOf := map[*group]int{}
+	for i, j := range jobs {
+		turn, ok := turnOf[j.node.group]
+		if !ok {
+			turn = len(turns)
+			turnOf[j.node.group] = turn
+			turns = append(turns, nil)
+		}
+		turns[turn] = append(turns[turn], i)
+	}
+	for i := range jobs {
+		turns = append(turns, []int{i})
+	}
+	return turns
+}
+
 // replay runs layer 1 for each job, and the other layers for each group once its nodes are done.
 func (r *run) replay(jobs []job, workers int) {
-	// The busiest nodes go first, so that no worker is left with one at the end.
-	slices.SortFunc(jobs, func(a, b job) int { return len(b.batch.events) - len(a.batch.events) })
+	turns := schedule(jobs)
+	taken := make([]atomic.Bool, len(jobs))
 	replayed := make([]atomic.Int32, r.recording.Groups)
-	parallel(workers, len(jobs), func(w, i int) {
-		n := jobs[i].node
-		if jobs[i].enters {
-			n.enter()
-		}
-		n.follow(jobs[i].batch, func(m *model) *worker { return &m.workers[w] })
-		if int(replayed[n.group.id].Add(1)) == len(n.group.nodes) {
-			n.group.check()
+	parallel(min(workers, len(jobs)), len(turns), func(w, turn int) {
+		for _, i := range turns[turn] {
+			if taken[i].Swap(true) {
+				continue
+			}
+			n := jobs[i].node
+			if jobs[i].enters {
+				n.enter()
+			}
+			n.follow(jobs[i].batch, func(m *model) *worker { return &m.workers[w] })
+			if int(replayed[n.group.id].Add(1)) == len(n.group.nodes) {
+				n.group.check()
+			}
 		}
 	})
 	// A seat that stays with its worker stays in a cache, which pays if it serves several nodes in each round.
