@@ -17,6 +17,7 @@ import (
 	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
+	"instep/internal/engine/process/tune"
 	"instep/internal/engine/process/verdict"
 	"instep/internal/trace/agent"
 	"instep/internal/trace/page"
@@ -95,7 +96,7 @@ func (c *verifyCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		}
 	}
-	verify.TuneCollector()
+	verify.TuneCollector(tune.Collector)
 	opts := verify.Options{
 		Workers: c.Workers, Follow: c.Follow, Foreign: c.Design != "", Redact: c.Redact, SkipMacros: c.SkipMacros,
 		Invariants: append(design.Settings.Invariants, c.Invariant...),

@@ -20,6 +20,7 @@ type watchCmd struct {
 }
 
 func (c *watchCmd) Run(ctx context.Context, out *Output) error {
+	verify.TuneCollector(tune.LeanCollector)
 	m, err := machine.Open(c.Dir)
 	if err != nil {
 		return err
@@ -31,6 +32,5 @@ func (c *watchCmd) Run(ctx context.Context, out *Output) error {
 		return watch.Run(ctx, m, c.Machine, slog.New(slog.NewTextHandler(out.Stderr, nil)))
 	}
 	watch.Yield()
-	verify.TuneCollector()
 	return watch.Work(ctx, m.Cluster, c.Machine, *c.Share, c.SkipFailure, out.Stdout)
 }

@@ -12,18 +12,22 @@ const (
 	// is live, and by a multiple of what a collection has to scan.
 	minHeadroom = 8 << 20
 	liveShare   = 16
-	scanFactor  = 4
-	// A process that would then collect more often than once a cycle gets up to maxBurst more.
+	// A process that would then collect more often than once a cycle gets up to a burst more.
 	// It gives that back once it has not needed it for calm.
-	cycle    = time.Second
-	maxBurst = 192 << 20
-	calm     = 30 * time.Second
+	cycle = time.Second
+	calm  = 30 * time.Second
 )
 
 // Collector sets the heap's headroom after each collection by what the next will
 // cost. Go's default of as much again as is live would double the size of tables that it never scans.
-func Collector() {
-	c := &collector{at: time.Now()}
+func Collector() { (&collector{scanFactor: 4, maxBurst: 192 << 20}).start() }
+
+// LeanCollector is Collector for a process that shares a machine with hosts, and that no client waits for.
+// It collects more often, and so takes less memory.
+func LeanCollector() { (&collector{scanFactor: 1, maxBurst: 32 << 20}).start() }
+
+func (c *collector) start() {
+	c.at = time.Now()
 	c.giveBack = time.AfterFunc(calm, debug.FreeOSMemory)
 	afterEachCollection(c.collected)
 }
@@ -35,6 +39,8 @@ func afterEachCollection(f func()) {
 }
 
 type collector struct {
+	scanFactor, maxBurst uint64
+
 	giveBack  *time.Timer
 	at        time.Time // of the last collection
 	allocated uint64    // by then
@@ -56,12 +62,12 @@ func (c *collector) collected() {
 	perCycle = max(perCycle, uint64(float64(c.perCycle)*max(0, 1-float64(now.Sub(c.at))/float64(calm))))
 	c.at = now
 	c.allocated = allocated
-	c.perCycle = min(perCycle, 2*maxBurst)
+	c.perCycle = min(perCycle, 2*c.maxBurst)
 	c.giveBack.Stop()
 	if live > 0 {
-		headroom := minHeadroom + live/liveShare + scanFactor*metric("/gc/scan/heap:bytes")
+		headroom := minHeadroom + live/liveShare + c.scanFactor*metric("/gc/scan/heap:bytes")
 		if perCycle > headroom && recovered.Load() {
-			headroom = min(perCycle, headroom+maxBurst)
+			headroom = min(perCycle, headroom+c.maxBurst)
 			c.giveBack.Reset(calm)
 		}
 		if !recovered.Load() && ceiling.Load() > 0 {
