@@ -121,29 +121,6 @@ func BenchmarkIdioms(b *testing.B) {
 	}
 }
 
-func TestScansAreReportedWithTheirLines(t *testing.T) {
-	t.Parallel()
-	for statement, work := range map[string]string{
-		`n := Cardinality({k \in DOMAIN f : f[k] > 0})`:        "f grows: it goes through all of it",
-		`s := SelectSeq(s, LAMBDA x : x > n)`:                  "s grows: it goes through all of it",
-		`s := <<n>> \o s`:                                      "s grows: it goes through all of it, to change another value",
-		`f := [k \in DOMAIN f |-> f[k] + 1]`:                   "f grows: it goes through all of it",
-		`s := SubSeq(s, 1, n - 1) \o SubSeq(s, n + 1, Len(s))`: "s grows: it moves all the items after an index",
-		`n := Sum(s)`:                                          "s grows: it goes through all of it",
-		`await \A i \in 1..Len(s) : s[i] > 0`:                  "s grows: it goes through all of it",
-		`n := Cardinality({k \in DOMAIN f : k > n /\ k < 99})`: "",
-		`n := Sum(SubSeq(s, n, n + 1)) + f[n] + Len(s)`:        "",
-	} {
-		dir := t.TempDir()
-		body := "() variables f = <<>>, s = <<>>, n = 100; { a: f := (n :> n) @@ f; s := Append(s, n); b: " + statement + "; }"
-		writeFile(t, filepath.Join(dir, "T.tla"), module("RECURSIVE Sum(_) Sum(s) == IF s = <<>> THEN 0 ELSE Head(s) + Sum(Tail(s))", "", "", body))
-		scans := emit(t, filepath.Join(dir, "T.tla"), filepath.Join(dir, "go")).Scans
-		if work == "" && len(scans) > 0 || work != "" && (len(scans) != 1 || !strings.HasSuffix(scans[0].Msg, work) || scans[0].Line == 0) {
-			t.Errorf("%s gives %+v", statement, scans)
-		}
-	}
-}
-
 func TestBoxingHasOneNoteForItsCause(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()

@@ -299,7 +299,7 @@ func (c *checker) rearrange(e *ir.Expr, sc *scope) *Expr {
 	if e.Op == ir.OpSortSeq {
 		return c.node(Expr{Op: e.Op, Type: s.Type, Locals: items, Args: []*Expr{s, body}})
 	}
-	return c.node(Expr{Op: e.Op, Type: s.Type, Binders: []Binder{{items[0], s}}, Args: []*Expr{body}})
+	return c.hoisted(Expr{Op: e.Op, Type: s.Type, Binders: []Binder{{items[0], s}}, Args: []*Expr{body}})
 }
 
 // item gives the position among t's Items of a literal key, or -1.

@@ -4,14 +4,17 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"instep/internal/front/diag"
 	"instep/internal/front/ir"
 )
 
-// Scans lists the places at which a step takes time for the whole of a variable that can grow.
+const goesThrough = "goes through all of it"
+
+// Scans lists the places at which a step takes time for the whole of a container that can grow.
 func (p *Program) Scans() []diag.Note {
-	s := &sizer{grows: map[*Var]bool{}, growsInside: map[*Var]bool{}}
+	s := &sizer{vars: growths{}}
 	eachStmt := func(visit func(*Stmt)) {
 		for _, role := range p.Roles {
 			for _, process := range role.Processes {
@@ -21,80 +24,49 @@ func (p *Program) Scans() []diag.Note {
 			}
 		}
 	}
-	eachStmt(s.noteGrowth)
+	eachStmt(s.vars.learn)
 	eachStmt(s.statement)
 	slices.SortStableFunc(s.notes, func(a, b diag.Note) int { return a.Line - b.Line })
 	return s.notes
 }
 
-// sizer follows which values are about as large as which variable.
+// sizer follows which values are about as large as which containers of the state.
 type sizer struct {
-	grows       map[*Var]bool
-	growsInside map[*Var]bool // a container in one of its containers does
-	notes       []diag.Note
+	vars  growths
+	notes []diag.Note
 
-	stmt *Stmt
-	// sizes has, for the present statement, the variable that each name is as large as, or nil.
-	sizes   map[*Local]*Var
-	calling []*Function
+	stmt    *Stmt
+	names   map[*Local]size // in the present statement
+	calling []*Expr
 }
 
-// isOpenEnded reports whether the values of t can have any number of entries.
-func (t *Type) isOpenEnded() bool {
-	isFew := func(key *Type) bool { return key.Small || key.Kind <= Bool || key.Kind == Symbol }
-	switch t.Kind {
-	case Seq, Log, Boxed:
-		return true
-	case Set:
-		return !isFew(t.Elem)
-	case Func:
-		return !isFew(t.Key) || t.Elem.isOpenEnded()
-	}
-	return slices.ContainsFunc(t.Parts(), (*Type).isOpenEnded)
-}
-
-func (s *sizer) noteGrowth(stmt *Stmt) {
-	if stmt.Kind != Assign {
-		return
-	}
-	switch ed := stmt.Edit; ed.Op {
-	case ir.EditPut, ir.EditMerge, ir.EditAppend, ir.EditConcat, ir.EditUnion, ir.EditLogAppend, ir.EditLogConcat:
-		s.grows[stmt.Var] = true
-		s.growsInside[stmt.Var] = s.growsInside[stmt.Var] || len(ed.Path) > 0
-	case ir.EditSet:
-		// It may be large from the start, be a copy of another, or be built from its old value.
-		s.grows[stmt.Var] = s.grows[stmt.Var] || len(ed.Path) > 0
-		Walk(func(e *Expr) {
-			s.grows[stmt.Var] = s.grows[stmt.Var] || e.Op == ir.OpVar && e.Type.isOpenEnded()
-		}, ed.Args...)
-	}
-}
-
-// note reports work on all of v, if there is one. Work in a library is put down to the statement.
-func (s *sizer) note(pos diag.Pos, v *Var, work string) {
-	if v == nil {
-		return
-	}
+// note reports work on all of a value, if that can grow. Work in a library is put down to the statement.
+func (s *sizer) note(pos diag.Pos, z size, work string) {
 	if filepath.Dir(pos.File) != filepath.Dir(s.stmt.Pos.File) {
 		pos = s.stmt.Pos
 	}
-	if pos.Line == 0 {
-		return // the compiler has added the statement, so the design cannot mend it
+	if len(z) == 0 || pos.Line == 0 {
+		return // the design cannot mend a statement that the compiler has added
 	}
-	note := diag.Note{Pos: pos, Msg: fmt.Sprintf("this takes longer as %s grows: it %s", v.Short, work)}
-	if !slices.ContainsFunc(s.notes, func(n diag.Note) bool { return n.Msg == note.Msg && n.File == pos.File && n.Line == pos.Line }) {
-		s.notes = append(s.notes, note)
+	cause := fmt.Sprintf("this takes longer as %s grows: it ", z[0].name)
+	isSame := func(n diag.Note) bool {
+		return strings.HasPrefix(n.Msg, cause) && n.File == pos.File && n.Line == pos.Line
+	}
+	if !slices.ContainsFunc(s.notes, isSame) {
+		s.notes = append(s.notes, diag.Note{Pos: pos, Msg: cause + work})
 	}
 }
 
 func (s *sizer) statement(stmt *Stmt) {
 	s.stmt = stmt
-	s.sizes = map[*Local]*Var{}
+	s.names = map[*Local]size{}
 	switch stmt.Kind {
 	case Write:
 		s.note(stmt.Pos, s.size(stmt.Value), "sends all of it")
 	case Choose:
-		s.note(stmt.Pos, s.viewed(stmt.Value), "counts its way to a member")
+		s.note(stmt.Pos, s.viewed(stmt.Value).whole(), "counts its way to a member")
+	case For:
+		s.note(stmt.Pos, s.spanned(stmt.Index, stmt.Value), goesThrough)
 	case Assign:
 		if stmt.Edit.Op == ir.EditSet {
 			s.stored(stmt)
@@ -115,8 +87,10 @@ func (s *sizer) rejoined(stmt *Stmt) {
 		return
 	}
 	Walk(func(e *Expr) {
-		if e.Op == ir.OpSubSeq && e.Args[2].Op == ir.OpLen && s.size(e.Args[0]) == stmt.Var {
-			s.note(stmt.Pos, stmt.Var, "moves all the items after an index")
+		isOwnEnd := e.Op == ir.OpSubSeq && e.Args[2].Op == ir.OpLen &&
+			mentionsVar(e.Args[0], func(v *Var) bool { return v == stmt.Var })
+		if isOwnEnd {
+			s.note(stmt.Pos, s.size(e.Args[0]).whole(), "moves all the items after an index")
 		}
 	}, stmt.Edit.Args...)
 }
@@ -124,7 +98,7 @@ func (s *sizer) rejoined(stmt *Stmt) {
 // stored looks at the digest that a whole new value needs. Containers keep theirs up to date, but not if every index changes.
 func (s *sizer) stored(stmt *Stmt) {
 	value := stmt.Edit.Args[0]
-	v := s.size(value)
+	z := s.size(value)
 	if stmt.Source != nil {
 		return
 	}
@@ -132,8 +106,8 @@ func (s *sizer) stored(stmt *Stmt) {
 	var visit func(e *Expr)
 	visit = func(e *Expr) {
 		shifts := e.Op == ir.OpTail || e.Op == ir.OpSubSeq && e.Args[1].Op != ir.OpInt || e.Edit != nil && e.Edit.Op == ir.EditLogDrop
-		if shifts && v != nil && e.Type.layout == value.Type.layout {
-			s.note(stmt.Pos, v, "stores a copy in which every item has moved")
+		if shifts && e.Type.layout == value.Type.layout {
+			s.note(stmt.Pos, z.whole(), "stores a copy in which every item has moved")
 		}
 		if e.Function != nil && !seen[e.Function] {
 			seen[e.Function] = true
@@ -143,80 +117,81 @@ func (s *sizer) stored(stmt *Stmt) {
 	Walk(visit, value)
 }
 
-func (s *sizer) edit(pos diag.Pos, ed *Edit) (stored *Var) {
-	for _, e := range ed.Operands() {
-		v := s.size(e)
-		switch ed.Op {
-		case ir.EditSet, ir.EditPut, ir.EditAppend, ir.EditLogAppend:
-			stored = either(stored, v)
+// edit notes the scans in an edit, and gives the size of what it puts into its target.
+func (s *sizer) edit(pos diag.Pos, ed *Edit) (stored size) {
+	path := ""
+	for _, k := range ed.Path {
+		s.size(k.Key)
+		path += k.step()
+	}
+	for _, e := range ed.Args {
+		switch z := s.size(e); ed.Op {
+		case ir.EditSet:
+			stored = z
+		case ir.EditPut, ir.EditAppend, ir.EditLogAppend:
+			stored = stored.and(z.under(anyKey))
 		default:
-			s.note(pos, v, "goes through all of it, to change another value")
+			s.note(pos, z, goesThrough+", to change another value")
+			stored = stored.and(z)
 		}
 	}
-	return stored
-}
-
-func either(a, b *Var) *Var {
-	if a != nil {
-		return a
-	}
-	return b
+	return stored.under(path)
 }
 
 // viewed is size for a set that is not built if it is a domain or a range.
-func (s *sizer) viewed(set *Expr) *Var {
+func (s *sizer) viewed(set *Expr) size {
 	switch set.Op {
 	case ir.OpDomain:
-		return s.size(set.Args[0])
+		return s.size(set.Args[0]).whole()
 	case ir.OpRange:
 		return s.spanned(set.Args[0], set.Args[1])
 	}
 	return s.size(set)
 }
 
-// spanned gives the variable from whose start to whose end two indices reach, or nil.
-func (s *sizer) spanned(from, to *Expr) (v *Var) {
+// spanned gives the size of the sequence from whose start to whose end two indices reach, if they do.
+func (s *sizer) spanned(from, to *Expr) size {
 	s.size(from)
 	s.size(to)
-	end := func(e *Expr) *Expr {
-		for e.Op == ir.OpAdd || e.Op == ir.OpSub || e.Op == ir.OpBound && e.Local.Value != nil {
-			if e.Op == ir.OpBound {
-				e = e.Local.Value
-			} else {
-				e = e.Args[0]
-			}
-		}
-		return e
-	}
-	from = end(from)
-	to = end(to)
-	if (from.Op == ir.OpInt || from.Op == ir.OpLogBase) && (to.Op == ir.OpLen || to.Op == ir.OpLogLast) {
-		return s.size(to.Args[0])
+	if from, to = anchor(from), anchor(to); isStart(from) && isEnd(to) {
+		return s.size(to.Args[0]).whole()
 	}
 	return nil
 }
 
-// size notes the scans in e, and gives a variable that its value is as large as, or nil.
-func (s *sizer) size(e *Expr) *Var {
-	v := s.operate(e)
+// anchor gives the index from which e counts.
+func anchor(e *Expr) *Expr {
+	switch {
+	case e.Op == ir.OpBound && e.Local.Value != nil:
+		return anchor(e.Local.Value)
+	case e.Op == ir.OpAdd || e.Op == ir.OpSub:
+		return anchor(e.Args[0])
+	}
+	return e
+}
+
+func isStart(index *Expr) bool { return index.Op == ir.OpInt || index.Op == ir.OpLogBase }
+
+func isEnd(index *Expr) bool { return index.Op == ir.OpLen || index.Op == ir.OpLogLast }
+
+// size notes the scans in e, and gives the size of its value.
+func (s *sizer) size(e *Expr) size {
+	z := s.operate(e)
 	if !e.Type.isOpenEnded() {
 		return nil
 	}
-	return v
+	return z
 }
 
-func (s *sizer) operate(e *Expr) (v *Var) {
+func (s *sizer) operate(e *Expr) (z size) {
 	switch e.Op {
 	case ir.OpVar, ir.OpFlushed:
-		if s.grows[e.Var] {
-			return e.Var
-		}
-		return nil
+		return s.vars[e.Var]
 	case ir.OpBound:
-		if _, known := s.sizes[e.Local]; !known && e.Local.Value != nil {
-			s.sizes[e.Local] = s.size(e.Local.Value)
+		if _, known := s.names[e.Local]; !known && e.Local.Value != nil {
+			s.names[e.Local] = s.size(e.Local.Value)
 		}
-		return s.sizes[e.Local]
+		return s.names[e.Local]
 	case ir.OpCall:
 		return s.call(e)
 	case ir.OpIn:
@@ -227,88 +202,173 @@ func (s *sizer) operate(e *Expr) (v *Var) {
 		s.viewed(e.Args[0])
 		return nil
 	case ir.OpDomain, ir.OpRange:
-		s.note(e.Pos, s.viewed(e), "builds the set of all its keys")
-		return nil
+		z = s.viewed(e)
+		s.note(e.Pos, z, "builds the set of all its keys")
+		return z
 	case ir.OpSubSeq, ir.OpLogSlice:
-		if whole := s.size(e.Args[0]); s.spanned(e.Args[1], e.Args[2]) != nil {
-			return whole
+		if z = s.size(e.Args[0]); s.spanned(e.Args[1], e.Args[2]) != nil {
+			return z
 		}
-		return nil
+		return z.part(anyKey).under(anyKey)
 	case OpEdit:
-		return either(s.size(e.Args[0]), s.edit(e.Pos, e.Edit))
+		return s.size(e.Args[0]).and(s.edit(e.Pos, e.Edit))
 	case ir.OpEq:
 		if left, right := s.size(e.Args[0]), s.size(e.Args[1]); right != nil {
 			s.note(e.Pos, left, "may compare all of it")
 		}
 		return nil
 	}
+	if e.Binders != nil {
+		return s.loop(e)
+	}
+	for i, a := range e.Args {
+		z = z.and(s.size(a).under(e.stepTo(i)))
+	}
+	return s.result(e, z)
+}
+
+// stepTo is the step of a path from a constructor's value to operand i. It is empty for other operators.
+func (e *Expr) stepTo(i int) string {
+	switch e.Op {
+	case ir.OpRecord:
+		return "." + e.Names[i]
+	case ir.OpTuple, ir.OpSet, ir.OpPair:
+		return e.Type.step(i)
+	}
+	return ""
+}
+
+// loop is operate for a quantifier or a constructor over sets.
+func (s *sizer) loop(e *Expr) size {
+	var sources, rounds size
 	for _, b := range e.Binders {
+		z := s.viewed(b.Set)
+		s.names[b.Local] = z.part(anyKey)
+		sources = sources.and(z)
 		isFirst := e.Op == ir.OpChoose && e.Args[0].Op == ir.OpBool && (b.Set.Op != ir.OpDomain || !b.Set.Args[0].Type.IsTable())
-		from, upTo := e.KeyRange()
-		if whole := s.viewed(b.Set); !isFirst && from == nil && upTo == nil {
-			s.note(e.Pos, whole, "goes through all of it")
+		if from, upTo := e.KeyRange(); !isFirst && from == nil && upTo == nil {
+			rounds = rounds.and(z.whole())
 		}
 	}
-	for _, a := range e.Args {
-		v = either(v, s.size(a))
+	s.note(e.Pos, rounds, goesThrough)
+	body := s.size(e.Args[0])
+	switch e.Op {
+	case ir.OpFunc, ir.OpMap:
+		return rounds.and(body.under(anyKey))
+	case ir.OpChoose:
+		return sources.part(anyKey)
 	}
-	return s.result(e, v)
+	members := sources.part(anyKey).under(anyKey)
+	if picksFew(e.Args[0]) {
+		return members
+	}
+	return rounds.and(members)
+}
+
+// picksFew reports whether a filter's condition demands that two values be equal.
+func picksFew(cond *Expr) bool {
+	switch cond.Op {
+	case ir.OpAnd, ir.OpLet:
+		return slices.ContainsFunc(cond.Args, picksFew)
+	case ir.OpEq:
+		return cond.Args[0].Type.Kind != Symbol && cond.Args[0].Type.Kind != Bool
+	}
+	return false
 }
 
 // result is the size of e, given that of its operands.
-func (s *sizer) result(e *Expr, v *Var) *Var {
+func (s *sizer) result(e *Expr, z size) size {
 	switch e.Op {
 	case ir.OpApply, ir.OpLogAt:
-		if !s.growsInside[v] {
-			return nil
-		}
-	case ir.OpSortSeq, ir.OpToString, ir.OpInOrder, ir.OpFingerprint:
-		s.note(e.Pos, v, "goes through all of it")
-		return nil
+		return z.part(anyKey)
+	case OpField:
+		return z.part("." + e.Str)
+	case OpItem:
+		return z.part(e.Args[0].Type.step(int(e.Int)))
+	case ir.OpSortSeq, ir.OpInOrder:
+		s.note(e.Pos, z.whole(), goesThrough)
+	case ir.OpToString, ir.OpFingerprint:
+		s.note(e.Pos, z, goesThrough)
 	case ir.OpBucket:
 		if !e.Type.IsTable() {
-			s.note(e.Pos, v, "goes through all of it")
+			s.note(e.Pos, z.whole(), goesThrough)
 		}
 		return nil
 	case OpConvert:
-		from := e.Args[0].Type.structured()
-		to := e.Type.structured()
-		if e.Args[0].Type.present().Kind == Union && to.classes()&(functions|sets) == 0 {
-			return nil
-		} else if from.layout != to.layout {
-			s.note(e.Pos, v, fmt.Sprintf("copies all of it, from the type %s to %s", from, e.Type))
+		if e.Args[0].Type.present().Kind == Union && e.Type.structured().classes()&(functions|sets) == 0 {
 			return nil
 		}
+		s.converted(e.Pos, z, e.Args[0].Type, e.Type)
 	}
-	return v
+	return z
 }
 
-// call follows the arguments into an operator. A recursion that takes a variable apart goes through it.
-func (s *sizer) call(e *Expr) (v *Var) {
+// converted notes the containers that a conversion copies. Fields that keep their layout are only moved.
+func (s *sizer) converted(pos diag.Pos, z size, from, to *Type) {
+	from = from.structured()
+	to = to.structured()
+	switch {
+	case from.layout == to.layout:
+	case from.Kind == Record && to.Kind == Record:
+		for i, name := range from.Names {
+			if slices.Contains(to.Names, name) {
+				s.converted(pos, z.part(from.step(i)), from.Items[i], to.Field(name))
+			}
+		}
+	default:
+		s.note(pos, z, fmt.Sprintf("copies all of it, from the type %s to %s", from, to))
+	}
+}
+
+// call follows the arguments into an operator.
+func (s *sizer) call(e *Expr) (z size) {
 	f := e.Function
-	recurs := slices.Contains(s.calling, f)
-	var args []*Var
+	var args []size
 	for _, a := range e.Args {
 		args = append(args, s.size(a))
-		v = either(v, args[len(args)-1])
-		if shrinks := a.Op == ir.OpTail || a.Edit != nil && a.Edit.Op == ir.EditMinus; recurs && shrinks {
-			s.note(e.Pos, args[len(args)-1], "goes through all of it")
-		}
+		z = z.and(args[len(args)-1])
 	}
-	if recurs || v == nil && !f.Closure {
-		return v
+	if i := slices.IndexFunc(s.calling, func(outer *Expr) bool { return outer.Function == f }); i >= 0 {
+		s.recursion(s.calling[i], e, args)
+		return z
 	}
-	outer := s.sizes
-	s.sizes = map[*Local]*Var{}
-	if f.Closure {
-		s.sizes = outer
+	if z == nil && !f.Closure {
+		return nil
+	}
+	outer := s.names
+	if !f.Closure {
+		s.names = map[*Local]size{}
 	}
 	for i, p := range f.Params {
-		s.sizes[p] = args[i]
+		s.names[p] = args[i]
 	}
-	s.calling = append(s.calling, f)
-	v = s.size(f.Body)
+	s.calling = append(s.calling, e)
+	z = s.size(f.Body)
 	s.calling = s.calling[:len(s.calling)-1]
-	s.sizes = outer
-	return v
+	s.names = outer
+	return z
+}
+
+// recursion notes an operator that takes a container apart, or that counts through one from an end.
+func (s *sizer) recursion(first, again *Expr, args []size) {
+	f := again.Function
+	for i, a := range again.Args {
+		if a.Op == ir.OpTail || a.Edit != nil && a.Edit.Op == ir.EditMinus {
+			s.note(again.Pos, args[i].whole(), goesThrough)
+		}
+		start := anchor(first.Args[i])
+		if a.Local == f.Params[i] || anchor(a).Local != f.Params[i] || !isStart(start) && !isEnd(start) {
+			continue
+		}
+		Walk(func(e *Expr) {
+			if (e.Op == ir.OpApply || e.Op == ir.OpLogAt) && e.Args[1].Local == f.Params[i] && isPlace(e.Args[0]) {
+				s.note(again.Pos, s.size(e.Args[0]).whole(), goesThrough)
+			}
+		}, f.Body)
+	}
+}
+
+// isPlace reports whether e is a variable or a parameter, or a field of one.
+func isPlace(e *Expr) bool {
+	return e.Op == ir.OpVar || e.Op == ir.OpBound && e.Local.Value == nil || e.Op == OpField && isPlace(e.Args[0])
 }

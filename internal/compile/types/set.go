@@ -91,6 +91,9 @@ func (c *checker) member(x, s *Expr) *Expr {
 	if s.test != nil && s.Op != ir.OpSet {
 		return c.let("x", x, s.test)
 	}
+	if s.filters != nil && x.Type.layout == s.Type.Elem.layout {
+		return c.let("x", x, s.filters)
+	}
 	s = c.set(s)
 	return c.searched(x, s, func(x *Expr) *Expr { return c.has(x, s) })
 }
@@ -190,7 +193,7 @@ func (c *checker) bound(op ir.Op, binders []Binder, body *Expr) *Expr {
 		// The result is empty, or there is none.
 		return c.choice(c.bound(ir.OpForall, binders, body), map[ir.Op]*Expr{ir.OpMap: c.setOf(), ir.OpFunc: c.tuple()}[op], body)
 	}
-	return c.node(Expr{Op: op, Type: t, Binders: binders, Args: []*Expr{body}})
+	return c.hoisted(Expr{Op: op, Type: t, Binders: binders, Args: []*Expr{body}})
 }
 
 // functionOn is the type of a function with this very domain.
@@ -300,8 +303,12 @@ func (c *checker) filter(set *Expr, name string, keep func(*Expr) *Expr) *Expr {
 		}
 		return c.setOf(chosen...)
 	}
-	return c.tested(c.each(ir.OpFilter, set, name, keep), set.Op == OpFail || set.Op == ir.OpRange || set.test != nil,
-		func(x *Expr) *Expr { return c.junction(ir.OpAnd, c.member(x, set), keep(x)) })
+	built := *c.each(ir.OpFilter, set, name, keep)
+	test := func(x *Expr) *Expr { return c.junction(ir.OpAnd, c.member(x, set), keep(x)) }
+	if built.Op == ir.OpFilter && !set.Type.IsMask() {
+		built.filters = test
+	}
+	return c.tested(&built, set.Op == OpFail || set.Op == ir.OpRange || set.test != nil, test)
 }
 
 // tested gives a set a test of membership, if that is worthwhile.
