@@ -49,20 +49,28 @@ func Prompt() {
 	}
 }
 
-// A thread that gives way is this much nicer than it was, and runs for backgroundSlice at a time.
 const (
+	// A thread that gives way is this much nicer than it was, and runs for backgroundSlice at a time.
 	backgroundNice  = 5
 	backgroundSlice = 150 * time.Microsecond
+	// The kernel pays such a thread back in one piece for each of the loop's slices, so those are short too.
+	loopSlice = 400 * time.Microsecond
 )
 
-// GiveWay has the process's threads, except the one with an id, take a loop's core only briefly, and for a quarter of the time.
-// It is for where loops leave no core spare, and is only advice. The slices need Linux 6.12. See journal/slow-turns.md.
-func GiveWay(except int) {
-	if attr, err := unix.SchedGetAttr(0, 0); err == nil {
-		attr.Nice += backgroundNice
-		attr.Runtime = uint64(backgroundSlice)
-		Schedule(attr, except)
+// GiveWay has the process's threads take a loop's core only briefly. It is given the id of the loop's thread, or 0 if that is in
+// another process. It is for where loops leave no core spare, and is only advice. Slices need Linux 6.12. See journal/slow-turns.md.
+func GiveWay(loop int) {
+	attr, err := unix.SchedGetAttr(0, 0)
+	if err != nil {
+		return
 	}
+	if loop != 0 {
+		attr.Runtime = uint64(loopSlice)
+		_ = unix.SchedSetAttr(loop, attr, 0)
+	}
+	attr.Nice += backgroundNice
+	attr.Runtime = uint64(backgroundSlice)
+	Schedule(attr, loop)
 }
 
 // Schedule sets how the kernel schedules the process's threads, except the one with an id. It is only advice.
