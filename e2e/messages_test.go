@@ -39,7 +39,7 @@ func TestAProcedureThatUsesAnotherProcessesVariableIsNoted(t *testing.T) {
 func TestBuildWarnsOnlyOfTheDesignsVariables(t *testing.T) {
 	t.Parallel()
 	ping := design(t, "testdata/misleading/ping")
-	said := requireSaid(t, "takes longer as box grows", 0, "build", ping, "--unchecked", "--emit", t.TempDir())
+	said := requireSaid(t, "takes longer as box[_] grows", 0, "build", ping, "--unchecked", "--emit", t.TempDir())
 	if strings.Contains(said, "outbox") {
 		t.Errorf("build said %s", said)
 	}

@@ -64,7 +64,7 @@ func TestScansAreReportedWithTheirLines(t *testing.T) {
 		`n := Sum(SubSeq(s, n, n + 1)) + f[n] + Len(s) + SumFrom(s, n)`:     nil,
 		`await \A p \in jobs[n].parts : p > 0`:                              nil,
 		`await \A limit \in book.limits : limit # n`:                        nil,
-		`await n \in {k \in DOMAIN f : f[k] > 0}`:                           nil,
+		`await n \in {k \in DOMAIN f : f[k] > 0}`:                           through("f"),
 		`n := (IF n > 0 THEN [all |-> s] ELSE [all |-> s, k |-> n]).all[1]`: nil,
 	} {
 		if scans, _ := emitScanning(t, statement); !slices.Equal(scans, want) {

@@ -140,8 +140,6 @@ type Expr struct {
 
 	// test gives x \in this set without building it. It is nil if that is no better.
 	test func(x *Expr) *Expr
-	// filters is such a test for a Filter. A name for the filter does not inherit it, since that is built only once.
-	filters func(x *Expr) *Expr
 }
 
 // Edit is a change to a part of a value.

@@ -91,9 +91,6 @@ func (c *checker) member(x, s *Expr) *Expr {
 	if s.test != nil && s.Op != ir.OpSet {
 		return c.let("x", x, s.test)
 	}
-	if s.filters != nil && x.Type.layout == s.Type.Elem.layout {
-		return c.let("x", x, s.filters)
-	}
 	s = c.set(s)
 	return c.searched(x, s, func(x *Expr) *Expr { return c.has(x, s) })
 }
@@ -303,12 +300,8 @@ func (c *checker) filter(set *Expr, name string, keep func(*Expr) *Expr) *Expr {
 		}
 		return c.setOf(chosen...)
 	}
-	built := *c.each(ir.OpFilter, set, name, keep)
-	test := func(x *Expr) *Expr { return c.junction(ir.OpAnd, c.member(x, set), keep(x)) }
-	if built.Op == ir.OpFilter && !set.Type.IsMask() {
-		built.filters = test
-	}
-	return c.tested(&built, set.Op == OpFail || set.Op == ir.OpRange || set.test != nil, test)
+	return c.tested(c.each(ir.OpFilter, set, name, keep), set.Op == OpFail || set.Op == ir.OpRange || set.test != nil,
+		func(x *Expr) *Expr { return c.junction(ir.OpAnd, c.member(x, set), keep(x)) })
 }
 
 // tested gives a set a test of membership, if that is worthwhile.
