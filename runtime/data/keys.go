@@ -1,48 +1,159 @@
 package data
 
-import "strings"
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"strings"
+)
 
-// A search of a page of strings would miss the cache at each key that it compares. In a large map,
-// the keys of a page therefore lie side by side in one string, which also leaves the collector less to do.
+// A search of a page of strings would miss the cache at each key that it compares. In a large map, a page
+// therefore has heads: the prefix that all its keys share, and each key's next four bytes. A search reads a key
+// only if those are the same as in the one that it seeks.
 
 const (
-	largeMap = 4096 // entries
-	// maxPacked is the most bytes of keys that are copied when a page gets one more.
+	largeMap  = 4096 // entries
+	maxPrefix = 31
+	// maxPacked is the most bytes of keys that are copied when a page is split.
 	maxPacked = 2048
 )
 
-// pack moves a page's keys together, if they are strings.
-func (p *page[K, V]) pack() {
-	keys, ok := any(&p.keys).(*[]string)
-	if !ok {
+// heads orders a page's keys as far as their first bytes do.
+type heads struct {
+	prefix [maxPrefix]byte
+	skip   uint8 // the prefix's length
+	words  [pageKeys]uint32
+}
+
+// blank makes an empty page like p. One with heads is a single allocation, so that its parts lie in one page of memory.
+func (p *page[K, V]) blank() *page[K, V] {
+	switch {
+	case p.heads == nil:
+		return new(page[K, V])
+	case p.kids == nil:
+		return newWithHeads(func(p *page[K, V], values *[pageKeys]V) { p.values = values[:0] })
+	}
+	return newWithHeads(func(p *page[K, V], kids *[pageKeys + 1]*page[K, V]) { p.kids = kids[:0] })
+}
+
+func newWithHeads[K, V, Room any](use func(*page[K, V], *Room)) *page[K, V] {
+	all := new(struct {
+		page  page[K, V]
+		heads heads
+		keys  [pageKeys]K
+		room  Room
+	})
+	all.page.heads = &all.heads
+	all.page.keys = all.keys[:0]
+	use(&all.page, &all.room)
+	return &all.page
+}
+
+// reset makes h the heads of sorted keys, of which there is at least one.
+func (h *heads) reset(keys []string) {
+	h.skip = 0
+	first := keys[0]
+	last := keys[len(keys)-1]
+	for int(h.skip) < min(len(first), len(last), maxPrefix) && first[h.skip] == last[h.skip] {
+		h.skip++
+	}
+	copy(h.prefix[:], first[:h.skip])
+	for i, key := range keys {
+		h.words[i] = h.word(key)
+	}
+}
+
+// word is the bytes of a key after the prefix, with zeros for those that it lacks.
+func (h *heads) word(key string) uint32 {
+	rest := key[h.skip:]
+	if len(rest) >= 4 {
+		return binary.BigEndian.Uint32([]byte(rest[:4]))
+	}
+	var word uint32
+	for i := range len(rest) {
+		word |= uint32(rest[i]) << (24 - 8*i)
+	}
+	return word
+}
+
+// side compares the start of a key with the prefix.
+func (h *heads) side(key string) int {
+	start := key[:min(len(key), int(h.skip))]
+	if start == string(h.prefix[:h.skip]) {
+		return 0
+	}
+	return cmp.Compare(start, string(h.prefix[:h.skip]))
+}
+
+// search is slices.BinarySearch in the keys whose heads these are.
+func (h *heads) search(keys []string, key string) (at int, found bool) {
+	if side := h.side(key); side != 0 {
+		return max(side, 0) * len(keys), false
+	}
+	word := h.word(key)
+	from, _ := Natural[uint32]{}.Search(h.words[:len(keys)], word)
+	to := from
+	for to < len(keys) && h.words[to] == word {
+		to++
+	}
+	at, found = slices.BinarySearch(keys[from:to], key)
+	return from + at, found
+}
+
+// search finds a key in a leaf, or the kid that would hold it in a branch.
+func search[K, V any, O Order[K]](p *page[K, V], key K) (at int, found bool) {
+	if p.heads != nil {
+		at, found = p.heads.search(*any(&p.keys).(*[]string), *any(&key).(*string))
+	} else {
+		var order O
+		at, found = order.Search(p.keys, key)
+	}
+	if found && p.kids != nil {
+		at++
+	}
+	return at, found
+}
+
+// insertKey adds a key to a page of a map of this size.
+func (p *page[K, V]) insertKey(at int, key K, size int64) {
+	p.keys = slices.Insert(p.keys, at, key)
+	if size <= largeMap && p.heads == nil {
 		return
 	}
+	keys, areStrings := any(&p.keys).(*[]string)
+	switch h := p.heads; {
+	case h != nil && h.side((*keys)[at]) == 0:
+		copy(h.words[at+1:], h.words[at:])
+		h.words[at] = h.word((*keys)[at])
+	case h != nil:
+		h.reset(*keys)
+	case areStrings:
+		p.heads = new(heads)
+		p.heads.reset(*keys)
+	}
+}
+
+func (p *page[K, V]) deleteKey(at int) {
+	p.keys = slices.Delete(p.keys, at, at+1)
+	if p.heads != nil {
+		copy(p.heads.words[at:], p.heads.words[at+1:])
+	}
+}
+
+// settle gives a half of a page of strings new heads, and moves its keys together, which leaves the collector less to do.
+func (p *page[K, V]) settle() {
+	keys := *any(&p.keys).(*[]string)
+	p.heads.reset(keys)
 	size := 0
-	for _, key := range *keys {
+	for _, key := range keys {
 		size += len(key)
 	}
 	if size > maxPacked {
 		return
 	}
-	all := strings.Join(*keys, "")
-	for i, key := range *keys {
-		(*keys)[i] = all[:len(key)]
+	all := strings.Join(keys, "")
+	for i, key := range keys {
+		keys[i] = all[:len(key)]
 		all = all[len(key):]
 	}
-}
-
-// warm reads a byte from each part of a page's keys, if they are strings, so that the misses of a search overlap.
-//
-//go:noinline
-func (p *page[K, V]) warm() (sum byte) {
-	keys, ok := any(&p.keys).(*[]string)
-	if !ok {
-		return 0
-	}
-	for i := 0; i < len(*keys); i += 2 {
-		if key := (*keys)[i]; key != "" {
-			sum += key[len(key)-1]
-		}
-	}
-	return sum
 }

@@ -54,6 +54,7 @@ const pageKeys = 32
 type page[K, V any] struct {
 	owner  *owner
 	keys   []K
+	heads  *heads // of the keys, or nil
 	values []V
 	kids   []*page[K, V]
 	// A step tests a key, reads it and edits it, so a root remembers where the last key was found.
@@ -80,16 +81,6 @@ func (m Map[K, V, O]) Share() Map[K, V, O] {
 // Len is the number of keys.
 func (m Map[K, V, O]) Len() int64 { return m.size }
 
-// search finds a key in a leaf, or the kid that would hold it in a branch.
-func search[K, V any, O Order[K]](p *page[K, V], key K) (int, bool) {
-	var order O
-	at, found := order.Search(p.keys, key)
-	if found && p.kids != nil {
-		at++
-	}
-	return at, found
-}
-
 // sameWord reports whether two keys are one word long and identical. Unlike a method of an Order, it is inlined.
 func sameWord[K any](a, b *K) bool {
 	return unsafe.Sizeof(*a) == 8 && unsafe.Alignof(*a) == 8 && *(*uint64)(unsafe.Pointer(a)) == *(*uint64)(unsafe.Pointer(b))
@@ -113,12 +104,7 @@ func (m Map[K, V, O]) descend(key K) *V {
 	}
 	m.sort()
 	for p := m.root; ; {
-		if m.size > largeMap {
-			p.warm()
-		}
-		switch at, found := order.Search(p.keys, key); {
-		case p.kids != nil && found:
-			p = p.kids[at+1]
+		switch at, found := search[K, V, O](p, key); {
 		case p.kids != nil:
 			p = p.kids[at]
 		case found:
@@ -163,7 +149,24 @@ func (p *page[K, V]) own(o *owner) *page[K, V] {
 		}
 		return p
 	}
-	return &page[K, V]{owner: o, keys: slices.Clone(p.keys), values: slices.Clone(p.values), kids: slices.Clone(p.kids)}
+	return p.copyFrom(0, o)
+}
+
+// copyFrom makes a page of p's keys from one on, with their values or kids.
+func (p *page[K, V]) copyFrom(at int, o *owner) *page[K, V] {
+	copied := p.blank()
+	copied.owner = o
+	copied.keys = append(copied.keys, p.keys[at:]...)
+	if p.kids == nil {
+		copied.values = append(copied.values, p.values[at:]...)
+	} else {
+		copied.kids = append(copied.kids, p.kids[at:]...)
+	}
+	if p.heads != nil {
+		*copied.heads = *p.heads
+		copy(copied.heads.words[:], p.heads.words[at:])
+	}
+	return copied
 }
 
 // newRoot makes the first page of a map, its owner and room for an entry in one allocation. Most maps in messages stay that small.
@@ -192,25 +195,26 @@ func (m *Map[K, V, O]) ownRoot() {
 	m.root.recent = nil
 }
 
-// split moves the upper half of the full page p.kids[at] to a new one.
-func (p *page[K, V]) split(at int) {
+// split moves the upper half of the full page p.kids[at] to a new one. size is the map's.
+func (p *page[K, V]) split(at int, size int64) {
 	const half = pageKeys / 2
 	left := p.kids[at]
-	right := &page[K, V]{owner: p.owner}
 	separator := left.keys[half]
+	var right *page[K, V]
 	if left.kids == nil {
-		right.keys = slices.Clone(left.keys[half:])
-		right.values = slices.Clone(left.values[half:])
+		right = left.copyFrom(half, p.owner)
 		left.values = slices.Delete(left.values, half, pageKeys)
 	} else {
-		right.keys = slices.Clone(left.keys[half+1:])
-		right.kids = slices.Clone(left.kids[half+1:])
+		right = left.copyFrom(half+1, p.owner)
 		left.kids = slices.Delete(left.kids, half+1, pageKeys+1)
 	}
 	left.keys = slices.Delete(left.keys, half, pageKeys)
-	p.keys = slices.Insert(p.keys, at, separator)
+	if left.heads != nil {
+		left.settle()
+		right.settle()
+	}
+	p.insertKey(at, separator, size)
 	p.kids = slices.Insert(p.kids, at+1, right)
-	p.pack()
 }
 
 // slot gives the writable place of a key's value, adding the key if need be.
@@ -222,14 +226,14 @@ func (m *Map[K, V, O]) slot(key K) (value *V, found bool) {
 	m.ownRoot()
 	if len(m.root.keys) == pageKeys {
 		m.root = &page[K, V]{owner: m.root.owner, kids: []*page[K, V]{m.root}}
-		m.root.split(0)
+		m.root.split(0, m.size)
 	}
 	p := m.root
 	for p.kids != nil {
 		at, _ := search[K, V, O](p, key)
 		p.kids[at] = p.kids[at].own(p.owner)
 		if len(p.kids[at].keys) == pageKeys {
-			p.split(at)
+			p.split(at, m.size)
 		} else {
 			p = p.kids[at]
 		}
@@ -237,12 +241,9 @@ func (m *Map[K, V, O]) slot(key K) (value *V, found bool) {
 	at, found := search[K, V, O](p, key)
 	if !found {
 		var zero V
-		p.keys = slices.Insert(p.keys, at, key)
+		p.insertKey(at, key, m.size)
 		p.values = slices.Insert(p.values, at, zero)
 		m.size++
-		if m.size > largeMap {
-			p.pack()
-		}
 	}
 	m.root.recent = p
 	m.root.recentAt = at
@@ -291,7 +292,7 @@ func (m *Map[K, V, O]) remove(p *page[K, V], key K) (empty bool) {
 	at, found := search[K, V, O](p, key)
 	if p.kids == nil {
 		if found {
-			p.keys = slices.Delete(p.keys, at, at+1)
+			p.deleteKey(at)
 			p.values = slices.Delete(p.values, at, at+1)
 			m.size--
 		}
@@ -304,7 +305,7 @@ func (m *Map[K, V, O]) remove(p *page[K, V], key K) (empty bool) {
 	p.kids = slices.Delete(p.kids, at, at+1)
 	if len(p.kids) > 0 {
 		at = max(at, 1)
-		p.keys = slices.Delete(p.keys, at-1, at)
+		p.deleteKey(at - 1)
 	}
 	return len(p.kids) == 0
 }

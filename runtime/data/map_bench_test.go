@@ -23,3 +23,20 @@ func BenchmarkMapOfStrings(b *testing.B) {
 		m.Put(key, m.At(key)+1)
 	}
 }
+
+// BenchmarkNewStrings adds keys to a map that is shared before each, as by an operator that the compiler does not see through.
+func BenchmarkNewStrings(b *testing.B) {
+	for _, shared := range []bool{false, true} {
+		b.Run(fmt.Sprint("shared=", shared), func(b *testing.B) {
+			var m data.Map[string, int64, data.Natural[string]]
+			for b.Loop() {
+				if shared {
+					m.Share()
+				}
+				if key := fmt.Sprintf("account:%012d", rand.IntN(1<<24)); !m.Has(key) {
+					m.Put(key, 0)
+				}
+			}
+		})
+	}
+}
