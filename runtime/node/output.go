@@ -22,9 +22,12 @@ type Output struct {
 	To       int   // a message's destination
 	Conn     int64 // a reply's connection, as the front end numbers it
 	Seq      int64 // a reply's request, or a message's place in its stream
+	// Digest is digest.Bytes of the body that a Sink is given.
+	Digest uint64
 
 	body  span
 	sizes span   // in Tx.sizes, if it stands for a run of several early replies
+	sum   uint64 // of the digests of those replies
 	flush uint64 // how many flushes must be done before it leaves
 }
 
@@ -124,7 +127,8 @@ func (n *Node) Emit(sink Sink) {
 		for i := range k {
 			o := &n.held[i]
 			body := n.heldBodies[o.body.from:o.body.to]
-			n.left += o.digest(&n.resources[o.Resource], digest.Bytes(body))
+			o.Digest = digest.Bytes(body)
+			n.left += o.digest(&n.resources[o.Resource], o.Digest)
 			sink.Output(o, body)
 		}
 		cut := n.held[k-1].body.to
@@ -145,11 +149,12 @@ func (n *Node) Emit(sink Sink) {
 		}
 		if o.isRun() {
 			n.run = tx.runOf(o)
-			n.left += sumOfRun(o.Resource, &n.run)
+			n.left += o.sumOfRun(&n.run)
 			sink.Replies(o.Resource, &n.run)
 			n.run = port.Run{}
 		} else {
-			n.left += o.digest(&n.resources[o.Resource], last.of(tx.bodies, o.body))
+			o.Digest = last.of(tx.bodies, o.body)
+			n.left += o.digest(&n.resources[o.Resource], o.Digest)
 			sink.Output(o, tx.bodies[o.body.from:o.body.to])
 		}
 	}

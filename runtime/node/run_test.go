@@ -23,6 +23,11 @@ func (c *runCounter) Replies(res int, run *port.Run) {
 
 // answering takes one step for a batch of six requests. between runs before each reply.
 func answering(t *testing.T, between func(tx *node.Tx, conn, seq int64)) (sink *runCounter, recording []byte) {
+	return answeringThen(t, between, func() {})
+}
+
+// answeringThen is answering, and runs after between the step and the leaving of its replies.
+func answeringThen(t *testing.T, between func(*node.Tx, int64, int64), after func()) (*runCounter, []byte) {
 	r, _ := scripted(1, func(tx *node.Tx) bool {
 		var conn int64
 		count := tx.Batch(nodetest.Port)
@@ -40,7 +45,8 @@ func answering(t *testing.T, between func(tx *node.Tx, conn, seq int64)) (sink *
 	if err := r.Run(0); err != nil {
 		t.Fatal(err)
 	}
-	sink = &runCounter{rig: r}
+	after()
+	sink := &runCounter{rig: r}
 	r.Release()
 	r.Emit(sink)
 	r.Stop()
@@ -60,6 +66,17 @@ func TestRepliesInOrderLeaveAsRunsAndAreDigestedSingly(t *testing.T) {
 	}
 	if !bytes.Equal(bulkRecording, singleRecording) {
 		t.Errorf("runs change the recording:\n%x\n%x", bulkRecording, singleRecording)
+	}
+}
+
+func TestARunThatChangesAfterItsStepChangesTheRecording(t *testing.T) {
+	_, sound := answering(t, func(*node.Tx, int64, int64) {})
+	for at := range 6 {
+		var stepped *node.Tx
+		_, damaged := answeringThen(t, func(tx *node.Tx, _, _ int64) { stepped = tx }, func() { stepped.Body()[at]++ })
+		if bytes.Equal(sound, damaged) {
+			t.Errorf("a change of byte %d of the replies leaves the recording as it was", at)
+		}
 	}
 }
 

@@ -61,8 +61,9 @@ type Options struct {
 // Copy takes a host's log off its machine. No call waits.
 type Copy interface {
 	wal.Copy
-	// Sent is given each message that leaves the host, after its block. Received is given each that comes.
-	Sent(slot int, body []byte)
+	// Sent is given each message that leaves the host, after its block, with the digest.Bytes of its body.
+	Sent(slot int, body []byte, sum uint64)
+	// Received is given each message that comes.
 	Received(slot int, body string)
 	// Send hands the network the blocks that caused the messages so far. The host calls it before it sends those.
 	Send()

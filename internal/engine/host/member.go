@@ -141,7 +141,7 @@ func (m *member) Output(o *node.Output, body []byte) {
 		if kind == toReliable {
 			m.reliable.keep(&m.envelope, body)
 		}
-		m.send(&m.envelope, body)
+		m.send(&m.envelope, body, o.Digest)
 	}
 }
 
@@ -152,8 +152,8 @@ func (m *member) Replies(res int, run *port.Run) {
 	}
 }
 
-// send fills in the envelope's sender, and sends it to a node of the group.
-func (m *member) send(e *link.Envelope, body []byte) {
+// send fills in the envelope's sender, and sends it to a node of the group. sum is the digest.Bytes of body.
+func (m *member) send(e *link.Envelope, body []byte, sum uint64) {
 	e.Group = m.place.Group
 	e.From = m.place.Index
 	h := m.host
@@ -163,7 +163,7 @@ func (m *member) send(e *link.Envelope, body []byte) {
 		return
 	}
 	if h.Copy != nil {
-		h.Copy.Sent(m.slot, body)
+		h.Copy.Sent(m.slot, body, sum)
 	}
 	if m.kinds[e.Resource] == toLink && m.postpones(body) {
 		h.outbox.add(to, e, body)

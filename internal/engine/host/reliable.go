@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"instep/internal/engine/network/link"
+	"instep/runtime/digest"
 	"instep/runtime/node"
 	"instep/runtime/wire"
 )
@@ -95,7 +96,7 @@ func (r *reliable) acknowledge() {
 		e.Nonce = s.nonce
 		e.Seq = s.read
 		s.isOwed = false
-		r.member.send(&e, nil)
+		r.member.send(&e, nil, digest.Bytes(nil))
 	}
 	r.owed = r.owed[:0]
 }
@@ -112,7 +113,7 @@ func (r *reliable) resend(host int) {
 			e := s.address
 			e.Nonce = m.Nonce()
 			e.Seq = s.first + uint64(k)
-			m.send(&e, body)
+			m.send(&e, body, digest.Bytes(body))
 		}
 		if s.nonce != 0 {
 			r.owe(s)

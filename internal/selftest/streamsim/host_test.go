@@ -12,6 +12,7 @@ import (
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/sim"
+	"instep/runtime/digest"
 	"instep/runtime/schema"
 	"instep/runtime/wire"
 )
@@ -157,7 +158,7 @@ func (h *host) write() {
 		h.must(h.log.End())
 	}
 	body := strings.Repeat(fmt.Sprint(e.serial, " "), 100)
-	h.source.Sent(0, []byte(body))
+	h.source.Sent(0, []byte(body), digest.String(body))
 	h.source.Send()
 	if peer := h.hosts[1-h.id]; peer.isUp() {
 		peer.inbox = append(peer.inbox, body)

@@ -36,11 +36,11 @@ type thinning struct {
 	scratch      []byte
 }
 
-func (t *Stream) offerBody(body []byte) {
+func (t *Stream) offerBody(body []byte, hash uint64) {
 	if !t.offersBodies || len(body) < largeBody || !t.takesBlocks() {
 		return
 	}
-	if hash := xxh3.Hash(body); hash != t.lastBody {
+	if hash != t.lastBody {
 		t.lastBody = hash
 		t.gathered = appendFrame(t.gathered, kindBody, body)
 	}

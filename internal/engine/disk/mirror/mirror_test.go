@@ -16,6 +16,7 @@ import (
 	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/disk/wal"
+	"instep/runtime/digest"
 )
 
 func pair(t *testing.T, budget int64) (*host, *keeper) {
@@ -65,11 +66,11 @@ func TestACopyHasItsSharesEventsAndNoOthers(t *testing.T) {
 func TestABlockLeavesBeforeItsMessage(t *testing.T) {
 	h, k := pair(t, 0)
 	h.block("a reply")
-	h.source.Sent(1, nil)
+	h.source.Sent(1, nil, 0)
 	if h.source.Send(); k.pipe.Len() > 0 {
 		t.Error("a message of another share made the stream send")
 	}
-	h.source.Sent(0, nil)
+	h.source.Sent(0, nil, 0)
 	h.source.Send()
 	k.receive()
 	k.hangUp(true)
@@ -251,7 +252,7 @@ func TestAMessageCrossesOnceAndIsStoredWhole(t *testing.T) {
 		reader.pump()
 	}
 	body := strings.Repeat("message", 1000)
-	sender.host.source.Sent(0, []byte(body))
+	sender.host.source.Sent(0, []byte(body), digest.String(body))
 	sender.host.source.Send()
 	before := reader.pipe.carried
 	if read(body); !reader.Starved() || reader.pipe.carried-before > 500 {

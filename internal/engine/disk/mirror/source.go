@@ -111,13 +111,13 @@ func (s *Source) Saved(file record.CheckpointFile, size int64) {
 }
 
 // Sent implements host.Copy.
-func (s *Source) Sent(slot int, body []byte) {
+func (s *Source) Sent(slot int, body []byte, sum uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, t := range s.streams {
 		if t.wanted[slot] {
 			t.urgent = !s.lazy
-			t.offerBody(body)
+			t.offerBody(body, sum)
 		}
 	}
 }
