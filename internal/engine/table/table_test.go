@@ -199,6 +199,59 @@ func TestBucketsPartitionTheTable(t *testing.T) {
 	}
 }
 
+func TestABusyTableIsSampledSeldomAndWhollyOnceItIsQuiet(t *testing.T) {
+	table, keys := fill(5000)
+	const calls = 200
+	sampled := 0
+	for call := range calls {
+		for _, key := range keys[call*busyEdits:][:busyEdits] {
+			table.Put(key, "new")
+		}
+		sampled += min(1, len(slices.Collect(table.Samples)))
+	}
+	if sampled < calls/(2*minSkips) || sampled > calls/minSkips {
+		t.Errorf("%d of %d calls gave samples", sampled, calls)
+	}
+	table.Put(keys[0], "last")
+	digests := map[uint64]uint64{}
+	for range calls {
+		for s := range table.Samples {
+			digests[s.Bucket] = s.Digest - digest.EmptyFunc
+		}
+	}
+	sum := digest.EmptyFunc
+	for _, d := range digests {
+		sum += d
+	}
+	if sum != table.Digest() {
+		t.Errorf("the samples of %d buckets do not add up to the table's digest", len(digests))
+	}
+}
+
+func TestLentReadsSeeEveryEdit(t *testing.T) {
+	table, keys := fill(50_000)
+	table.Lend(true)
+	want := maps.Collect(table.All())
+	r := rand.New(rand.NewPCG(1, 3))
+	for i := range 100_000 {
+		if i == 50_000 {
+			defer table.Borrow().Release() // so that edits go aside
+		}
+		switch key := keys[r.IntN(200)]; r.IntN(8) {
+		case 0:
+			table.Delete(key)
+			delete(want, key)
+		case 1, 2, 3:
+			want[key] = strings.Repeat(string(rune('a'+i%26)), 95+r.IntN(12)) // some sizes are padded to a cell
+			table.Put(key, want[key])
+		default:
+			if got, ok := table.GetDigested(key, digest.MemoOf(key)); got != want[key] || ok != (got != "") {
+				t.Fatalf("GetDigested(%q) = %q, %v; want %q", key, got, ok, want[key])
+			}
+		}
+	}
+}
+
 func fill(n int) (Table, []string) {
 	var table Table
 	keys := make([]string, n)
