@@ -256,7 +256,7 @@ func (c *conn) submit(l *lane, q *request) {
 	}
 	r.stats.Requests++
 	*g.ready = true
-	g.requests = append(g.requests, port.Request{Conn: l.id, Seq: seq, Body: body})
+	g.requests = append(g.requests, port.Request{Conn: l.id, Seq: seq, Body: body, Writes: q.form.writes})
 }
 
 func (c *conn) unread() int { return c.stashed + c.stream.Queued() }

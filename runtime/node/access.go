@@ -262,6 +262,7 @@ type effect struct {
 	res   int
 	armed bool
 	text  string
+	value int64
 }
 
 type effectKind uint8
@@ -270,6 +271,7 @@ const (
 	rearm effectKind = iota
 	arm
 	show
+	publish
 )
 
 // take is a read that is consumed when its step commits.

@@ -17,6 +17,7 @@ type batch struct {
 	from     *resource
 	requests []port.Request
 	next     int
+	sighting record.Sighting
 	prepared *prepared // nil unless another thread has decoded them
 }
 
@@ -35,14 +36,14 @@ func (tx *Tx) Batch(res int) int {
 	if from == nil {
 		return 0
 	}
-	waiting := from.items[from.head+from.taken:]
+	waiting, sighting := r.alike(from.items[from.head+from.taken:])
 	count, prepared := r.nextBatch(waiting)
 	if count == 0 {
 		return 0
 	}
 	from.taken += count
 	tx.takes = append(tx.takes, take{from: r, taken: &from.taken, more: count - 1})
-	tx.batch = batch{from: r, requests: waiting[:count], prepared: prepared}
+	tx.batch = batch{from: r, requests: waiting[:count], prepared: prepared, sighting: sighting}
 	tx.Rec = wire.AppendUint(tx.Rec, uint64(count))
 	if prepared == nil {
 		tx.recordRequests(r, waiting[:count])

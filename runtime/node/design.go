@@ -60,6 +60,8 @@ type Settings struct {
 	Capacity int
 	// Arms says that the design writes to this Boot, and so can tell an old disk from its latest.
 	Arms bool
+	// Fenced says that the design uses this port via Fence.
+	Fenced bool
 }
 
 // The kinds of schema.Resource that the runtime implements. Any other is Supplied.

@@ -58,6 +58,7 @@ type Node struct {
 
 	dirty, armed bool
 	begun, done  uint64 // flushes
+	published    publication
 	held         []Output
 	heldBodies   []byte
 	run          port.Run // that Emit is passing on

@@ -23,6 +23,7 @@ type portEnd struct {
 	served   uint64 // requests that have left that queue
 	closings queue[closing]
 	prepared *preparations // nil unless another thread may prepare batches
+	sighted  sighted
 
 	separated map[int64]*connection
 	turns     []*connection // the same ones, in the order in which they are offered

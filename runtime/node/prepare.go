@@ -103,6 +103,14 @@ func (all *preparations) dropBefore(read uint64) *prepared {
 	return all.ready[0]
 }
 
+// Overtaken says that the last request submitted to a port has passed this many, which will follow it.
+// A batch that was prepared with any of them has them in another order, and is forgotten.
+func (n *Node) Overtaken(res, count int) {
+	if r := &n.resources[res]; r.prepared != nil && count > 0 {
+		r.prepared.dropBefore(r.served + uint64(r.requests.len()+count))
+	}
+}
+
 // nextBatch says how many of the waiting requests of the port r a step takes, and gives their prepared batch if there is one.
 func (r *resource) nextBatch(waiting []port.Request) (int, *prepared) {
 	if r.prepared == nil || len(r.turns) > 0 {

@@ -15,7 +15,7 @@ func (n *Node) Checkpoint() (record.Progress, func(*Encoder)) {
 	n.note(record.Event{Tag: record.TagCheckpoint, Value: n.tx.chain})
 	p := record.Progress{
 		Nonce: n.nonce, Chain: n.tx.chain, Events: n.events, Dirty: n.dirty, Flushing: n.begun > n.done,
-		Sent: make([][]uint64, len(n.resources)),
+		Published: n.published.value, Sent: make([][]uint64, len(n.resources)),
 	}
 	if n.failure != nil {
 		p.Failure = n.failure.Error()

@@ -301,6 +301,8 @@ func (n *Node) apply() (resources uint64) {
 			n.rearm(r)
 		case arm:
 			n.armed = e.armed
+		case publish:
+			n.publish(e.res, e.value)
 		case show:
 			n.env.Print(e.text)
 		}

@@ -88,7 +88,7 @@ func batchRead(s ir.Stmt, settings project.Settings) *ir.Read {
 	if !read.View.Standard {
 		macro = settings.Resources[read.View.Var.Name].Views[macro]
 	}
-	if layout.View(macro) != layout.PortBatch {
+	if !layout.View(macro).ReadsBatches() {
 		return nil
 	}
 	return read
@@ -97,7 +97,7 @@ func batchRead(s ir.Stmt, settings project.Settings) *ir.Read {
 // probeBatch gives a statement whose probe is hit if the read gave several requests.
 func (p *Probes) probeBatch(read *ir.Read) ir.Stmt {
 	apply := func(op ir.Op, args ...*ir.Expr) *ir.Expr { return &ir.Expr{Op: op, Pos: read.Pos, Args: args} }
-	size := apply(ir.OpLen, &ir.Expr{Op: ir.OpBound, Pos: read.Pos, Bound: read.Into})
+	size := apply(ir.OpLen, layout.View(read.View.Macro).RequestsOf(&ir.Expr{Op: ir.OpBound, Pos: read.Pos, Bound: read.Into}))
 	single := apply(ir.OpLe, size, &ir.Expr{Op: ir.OpInt, Int: 1})
 	return compiled.ProbeStmt(apply(ir.OpOr, single, p.probe(ir.OpPathProbe, event{batch: compiled.Canonical(read.Pos)})))
 }

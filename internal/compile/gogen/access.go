@@ -82,8 +82,10 @@ func (w *writer) read(s *types.Stmt) {
 		w.decodeInto(request.Dot("body"), w.machine.input(in), s.Resource.Read)
 		w.set(request.Dot("conn"), conn)
 		w.set(request.Dot("seq"), seq)
-	case layout.PortBatch:
+	case layout.PortBatch, layout.Fence:
 		w.readBatch(s)
+	case types.Seen:
+		answer(tx.Method("Seen"))
 	case layout.PortClosed:
 		conn := newVar(l.Name)
 		ok := newVar("ok")
@@ -155,6 +157,10 @@ func (w *writer) write(s *types.Stmt) {
 		written := value()
 		w.do(tx.Method("Rearm", res))
 		w.mixWrite(s, index, written)
+	case layout.Fence:
+		written := value()
+		w.do(tx.Method("Publish", res, written))
+		w.mixWrite(s, index, written)
 	case layout.Boot:
 		written := value()
 		w.do(tx.Method("Arm", written))
@@ -191,7 +197,7 @@ func (w *writer) mixWrite(s *types.Stmt, index, value goExpr) {
 // siteType is the type of what an event records at a site, or nil.
 func siteType(s *types.Stmt) *schema.Type {
 	switch {
-	case s.Kind == types.Read && s.View.ReadsRequests():
+	case s.Kind == types.Read && (s.View.ReadsRequests() || s.View == types.Seen):
 		return describe(s.Resource.Read)
 	case s.Kind == types.Read || s.Kind == types.Choose:
 		return describe(s.Local.Type)

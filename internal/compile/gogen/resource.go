@@ -113,6 +113,9 @@ func (g *generator) settings(r *types.Resource) goExpr {
 	if r.Settings.Replies != "" {
 		fields = append(fields, tree.Keyed("Replies", tree.String(r.Settings.Replies)))
 	}
+	if r.Fenced {
+		fields = append(fields, tree.Keyed("Fenced", tree.Bool(true)))
+	}
 	if r.Arms {
 		fields = append(fields, tree.Keyed("Arms", tree.Bool(true)))
 	}

@@ -325,6 +325,8 @@ func (c *checker) apply(f, key *Expr) *Expr {
 	t := f.Type
 	outside := c.fail("a key is outside the function's domain")
 	switch i := item(t, key); {
+	case i >= 0 && f.apart:
+		return f.Args[i]
 	case i >= 0 && t.Kind == Record:
 		return c.node(Expr{Op: OpField, Type: t.Items[i], Args: []*Expr{f}, Str: key.Str})
 	case i >= 0 && f.Op == ir.OpTuple && Total(f, noneKnown):

@@ -140,6 +140,8 @@ type Expr struct {
 
 	// test gives x \in this set without building it. It is nil if that is no better.
 	test func(x *Expr) *Expr
+	// apart marks a record that is not worth building, since its fields cannot fail and depend on no variable.
+	apart bool
 }
 
 // Edit is a change to a part of a value.

@@ -247,7 +247,7 @@ func (c *checker) access(kind StmtKind, site int, view *ir.View, index *ir.Expr,
 		}
 	}
 	switch s.View.Access().Index {
-	case layout.InValue:
+	case layout.InValue, layout.NoIndex:
 		if index != nil {
 			c.errorf(view.Pos, "%s is mapped without [_]", s.View)
 		}
@@ -281,8 +281,11 @@ func (c *checker) read(r *ir.Read, sc *scope) ([]*Stmt, *scope) {
 		c.findBox(s)
 	case s.View == layout.Port:
 		s.Local.Type = RecordOf(portFields, s.Resource.Read, IntType, IntType)
-	case s.View == layout.PortBatch:
+	case s.View.ReadsBatches():
 		s.Local.Type = SeqOf(RecordOf(portFields, s.Resource.Read, IntType, IntType))
+	}
+	if s.View == layout.Fence {
+		return c.readFence(r, s, sc)
 	}
 	if t := answerType(s.View); t != nil {
 		s.Local.Type = t
@@ -333,6 +336,8 @@ func (c *checker) write(w *ir.Write, sc *scope) []*Stmt {
 		want = RecordOf(portFields, r.Write, IntType, IntType)
 	case layout.External:
 		want = r.Write
+	case layout.Fence:
+		want = IntType
 	case layout.Boot:
 		want = BoolType
 		r.Arms = true

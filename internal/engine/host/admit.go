@@ -85,7 +85,14 @@ func firstBytes(requests []port.Request, limit int64) (n int, bytes int64) {
 	return n, bytes
 }
 
+// submit gives a node requests, unless they first wait for the fence.
 func (h *Host) submit(p *memberPort, requests []port.Request, closed []int64) {
+	if !h.awaitFence(p, requests, closed) {
+		h.hand(p, requests, closed)
+	}
+}
+
+func (h *Host) hand(p *memberPort, requests []port.Request, closed []int64) {
 	p.member.Submit(p.res, requests, closed)
 	p.member.activate()
 	p.member.requests += int64(len(requests))

@@ -121,6 +121,7 @@ type Host struct {
 	ports   []memberPort
 	ready   []bool // by port: it may have something for its node
 	outbox  outbox
+	fence   fence
 
 	active, turn    []*member // with work for the next iteration; those of this one
 	dirty, flushing []*member // that need a flush; that the running one is for
@@ -150,6 +151,7 @@ type memberPort struct {
 	member  *member
 	res     int
 	backlog backlog
+	fenced  fenced
 }
 
 // New recovers a host's nodes from its disk, boots them, and opens its ports.
@@ -271,7 +273,7 @@ func (h *Host) connect() error {
 	}
 	mesh, err := link.New(link.Config{
 		Net: h.Net, Cluster: h.Cluster, Host: h.Host, Design: convert.WireName(h.Design.Schema),
-		Release: h.Design.Schema.Hash, Understands: h.understands,
+		Release: h.Design.Schema.Hash, Understands: h.understands, Fence: h.fenceName(),
 		Receiver: receiver{h}, Logger: h.Log, Random: h.random.Uint64,
 	})
 	if err == nil {

@@ -47,7 +47,7 @@ func (h *Host) Idle() time.Duration {
 	if h.needsFlush() {
 		next = min(next, h.nextFlush)
 	}
-	return max(0, next-h.now)
+	return max(0, min(next, h.fence.due())-h.now)
 }
 
 func (h *Host) iterate() error {
@@ -127,6 +127,7 @@ func (h *Host) gather() error {
 		h.mesh.Tick()
 	}
 	h.admit()
+	h.passFence()
 	if h.now >= h.deadline {
 		h.deadline = node.Never
 		for _, m := range h.members {
@@ -309,6 +310,7 @@ func (h *Host) emit(members []*member) {
 			m.reliable.acknowledge()
 		}
 	}
+	h.flushFence(members)
 	if h.mesh.Pending() {
 		h.sendCopy()
 	}

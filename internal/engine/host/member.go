@@ -2,6 +2,7 @@ package host
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"instep/internal/engine/clients/port"
@@ -32,6 +33,7 @@ type member struct {
 	isActive, inTurn, isDirty bool // it is in the host's list of that name
 	arming                    bool // what the running flush will tell the witness
 	envelope                  link.Envelope
+	shown                     int64 // in the fence, as far as the peers have been told
 
 	heldBack   bool          // at the last tick it was not allowed a step
 	heldBackAt time.Duration // since when
@@ -215,6 +217,9 @@ func (r receiver) Receive(from int, e *link.Envelope, body string) bool {
 // Connected implements link.Receiver.
 func (r receiver) Connected(host int) {
 	for _, m := range r.members {
+		if m.shown != 0 && slices.Contains(m.hosts, host) {
+			r.mesh.Show(host, m.place.ID, m.shown)
+		}
 		if m.reliable != nil {
 			m.reliable.resend(host)
 		}

@@ -83,6 +83,32 @@ PortBatches(p, room) ==
     LET Rests(r) == IF room = 1 THEN {} ELSE PortBatches([p EXCEPT !.requests = @ \ {r}], room - 1)
     IN UNION {{<<r>>} \cup {<<r>> \o rest : rest \in Rests(r)} : r \in PortNext(p)}
 
+(* A fence. Each node publishes an integer, or 0 for nothing. A batch comes  *)
+(* with nodes that have published the reader's value at some time since all  *)
+(* of its requests were sent. So `earlier` has <<request, node>> for each    *)
+(* node that gave the value up while that request was waiting.               *)
+NoFence == [value |-> 0, earlier |-> {}]
+FenceOf(p) == IF "fence" \in DOMAIN p THEN p.fence ELSE NoFence
+FencePut(p, f) == IF f = NoFence THEN [k \in DOMAIN p \ {"fence"} |-> p[k]] ELSE [fence |-> f] @@ p
+FenceValue(p) == FenceOf(p).value
+
+FencePublish(ports, node, value) ==
+    LET old == FenceValue(ports[node])
+        Note(p) == IF old = 0 \/ FenceValue(p) # old \/ p.requests = {} THEN p
+                   ELSE [p EXCEPT !.fence.earlier = @ \cup {<<r, node>> : r \in p.requests}]
+    IN IF value = old THEN ports
+       ELSE [n \in DOMAIN ports |-> IF n = node THEN FencePut(ports[n], [NoFence EXCEPT !.value = value])
+                                               ELSE Note(ports[n])]
+
+FenceSeen(ports, node, requests) ==
+    LET f == FenceOf(ports[node])
+    IN IF f.value = 0 THEN {}
+       ELSE {n \in DOMAIN ports : FenceValue(ports[n]) = f.value \/ \A r \in requests : <<r, n>> \in f.earlier}
+
+FenceTake(p, requests) ==
+    LET left == [p EXCEPT !.requests = @ \ requests]
+    IN IF FenceOf(p).earlier = {} THEN left ELSE [left EXCEPT !.fence.earlier = {e \in @ : e[1] \in left.requests}]
+
 (* The clients' end, for processes that are only in the model. A client      *)
 (* picks a conn that nobody has used, opens it by sending seq 0, and counts  *)
 (* up. What PortSend adds and PortTake removes is the client-visible history. *)
@@ -201,6 +227,18 @@ BootRelease(boot, outs) ==
             }
         }
         write { assert FALSE; yield $variable; }
+    }
+
+    \* A real node shows a value only once it is flushed. That only makes `seen` smaller.
+    mapping macro Fence {
+        read {
+            with (batch \in PortBatches($variable[self], MaxBatch), taken = {batch[i] : i \in DOMAIN batch},
+                  seen \in SUBSET FenceSeen($variable, self, taken)) {
+                $variable := [$variable EXCEPT ![self] = FenceTake(@, taken)];
+                yield [requests |-> batch, seen |-> seen];
+            }
+        }
+        write { yield FencePublish($variable, self, $value); }
     }
 
     mapping macro EarlyPort {

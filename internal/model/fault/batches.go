@@ -5,7 +5,6 @@ import (
 
 	"instep/internal/front/diag"
 	"instep/internal/front/ir"
-	"instep/internal/model/layout"
 )
 
 // The model offers a step every batch, and a real node only the one that is waiting.
@@ -29,7 +28,7 @@ func (m *model) refuseBlocking(body, after stmts) {
 		}); cut >= 0 {
 			rest = rest[:cut]
 		}
-		if r, ok := s.(*ir.Read); ok && m.layout.ViewOf(r.View) == layout.PortBatch && canBlock(rest) {
+		if r, ok := s.(*ir.Read); ok && m.layout.ViewOf(r.View).ReadsBatches() && canBlock(rest) {
 			m.errs = append(m.errs, diag.Errorf(r.Pos, "this step may block after it has read a batch from %s, but a node cannot offer it another", r.View.Param).
 				Notef(diag.Pos{}, "put each await, and each with over a set, before the read; or read single requests via Port"))
 		}

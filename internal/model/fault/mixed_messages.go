@@ -98,6 +98,11 @@ func carried(s *schema.Schema, resource *ir.Var, view layout.View, written bool)
 		return around("conn", "seq")
 	case view == layout.PortBatch:
 		return &schema.Type{Kind: schema.Seq, Elem: around("conn", "seq")}
+	case view == layout.Fence && !written:
+		return &schema.Type{Kind: schema.Record, Shapes: [][]schema.Field{{
+			{Name: "requests", Type: carried(s, resource, layout.PortBatch, false)},
+			{Name: "seen", Type: &schema.Type{Kind: schema.Boxed}},
+		}}}
 	}
 	return nil
 }

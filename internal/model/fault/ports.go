@@ -87,7 +87,7 @@ func (m *model) countReplies() {
 					return stmts{s, owed.set(op(ir.OpUnion, owed.get(), m.requestsIn(s)))}
 				}
 			case *ir.Write:
-				if s.View.Var == r.Var && s.View.Standard {
+				if s.View.Var == r.Var && s.View.Standard && m.layout.ViewOf(s.View) != layout.Fence {
 					return m.replyOnce(s, r, owed, p)
 				}
 			}
@@ -99,9 +99,11 @@ func (m *model) countReplies() {
 // requestsIn is the set of the requests that a read has given, each as <<conn, seq>>.
 func (m *model) requestsIn(s *ir.Read) *ir.Expr {
 	read := named(s.Into)
-	if m.layout.ViewOf(s.View) == layout.Port {
+	view := m.layout.ViewOf(s.View)
+	if view == layout.Port {
 		return op(ir.OpSet, requestOf(read))
 	}
+	read = view.RequestsOf(read)
 	return over(ir.OpMap, op(ir.OpDomain, read), func(i *ir.Expr) *ir.Expr { return requestOf(at(read, i)) })
 }
 

@@ -212,6 +212,9 @@ func (m *model) restartResources(k *kind, n *node) stmts {
 		switch r.Kind.Traits().Restart {
 		case layout.Untouched:
 		case layout.Reset:
+			if r.Fenced {
+				body = append(body, set(r.Var, m.call("FencePublish", whole(r.Var), n.key(), num(0))))
+			}
 			body = append(body, reset(m.endsOf(n, r))...)
 		case layout.LosesMessages, layout.LosesOrRepeats:
 			body = append(body, m.breakLink(r, n)...)

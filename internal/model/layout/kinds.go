@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"instep/internal/front/ir"
 	"instep/internal/model/project"
 	"instep/runtime/node"
 	"instep/runtime/schema"
@@ -83,7 +84,7 @@ var kinds = map[Kind]Traits{
 		Restart: LosesMessages, Disk: StandardMacros, Release: "LinkRelease",
 	},
 	KindReliableLink: {Views: []View{ReliableLink, Multicast, LinkLength, LinkEnabled}, Restart: LosesOrRepeats, Disk: NoDisk},
-	KindPort:         {Views: []View{Port, PortBatch, EarlyPort, PortClosed}, PerNode: "Ports", Restart: Reset, Disk: StandardMacros, Release: "PortRelease"},
+	KindPort:         {Views: []View{Port, PortBatch, EarlyPort, PortClosed, Fence}, PerNode: "Ports", Restart: Reset, Disk: StandardMacros, Release: "PortRelease"},
 	KindTimer:        {Views: []View{Timer}, Restart: Untouched, Disk: AnyMacro},
 	KindDetector:     {Views: []View{Detector}, Restart: Untouched, Disk: AnyMacro},
 	KindClock:        {Views: []View{Clock}, PerNode: "Clocks", Restart: Reset, Disk: AnyMacro},
@@ -131,6 +132,9 @@ const (
 	External    View = "External"
 	// PortBatch reads a sequence of one or more requests.
 	PortBatch View = "PortBatch"
+	// Fence reads a batch of a port, with the nodes that were seen to publish the same integer as this one after the
+	// batch arrived. A write publishes that integer.
+	Fence View = "Fence"
 	// MemoryPressure reads how near the node's host is to its memory budget.
 	MemoryPressure View = "MemoryPressure"
 )
@@ -150,6 +154,8 @@ const (
 	AnyID
 	// Ignored: there may be one, and it has no effect.
 	Ignored
+	// NoIndex: there is none, since the model needs the whole variable. It is used at the node's own id.
+	NoIndex
 )
 
 // Read is what a read through a view gives, and so what a recording keeps of it.
@@ -199,6 +205,7 @@ var accesses = map[View]Access{
 	LinkEnabled:    {Index: Ignored, Read: Answer, Answer: schema.Bool, Write: Local},
 	Port:           {Index: OwnID, Read: Input, Write: Held},
 	PortBatch:      {Index: OwnID, Read: Input},
+	Fence:          {Index: NoIndex, Read: Input, Write: Local},
 	EarlyPort:      {Index: OwnID, Write: Early},
 	PortClosed:     {Index: OwnID, Read: Input, Answer: schema.Int},
 	Timer:          {Index: OwnID, Read: Answer, Answer: schema.Bool, Write: Local},
@@ -220,7 +227,19 @@ func (v View) Early() bool { return v.Access().Write == Early }
 func (v View) Held() bool { return v.Access().Write == Held }
 
 // ReadsRequests reports whether reads through v take requests from a port.
-func (v View) ReadsRequests() bool { return v == Port || v == PortBatch }
+func (v View) ReadsRequests() bool { return v == Port || v.ReadsBatches() }
+
+// ReadsBatches reports whether they take several at once.
+func (v View) ReadsBatches() bool { return v == PortBatch || v == Fence }
+
+// RequestsOf is the sequence of requests in what a read through v has given, if v reads batches.
+func (v View) RequestsOf(read *ir.Expr) *ir.Expr {
+	if v != Fence {
+		return read
+	}
+	name := &ir.Expr{Op: ir.OpString, Pos: read.Pos, Str: "requests"}
+	return &ir.Expr{Op: ir.OpApply, Pos: read.Pos, Args: []*ir.Expr{read, name}}
+}
 
 // Kinds lists the kinds of resource by name.
 func Kinds() []Kind { return slices.Sorted(maps.Keys(kinds)) }

@@ -71,6 +71,7 @@ type Resource struct {
 	Kind     Kind
 	Index    int // in Layout.Resources
 	Settings project.Resource
+	Fenced   bool // it is the port that is used via Fence
 }
 
 // Of lays a design out. Its errors are a diag.List.

@@ -33,6 +33,7 @@ func (b *builder) findResources() {
 	for _, v := range b.design.Vars {
 		b.findResource(v, views[v])
 	}
+	b.findFence()
 }
 
 // findResource decides whether v is a resource, and what each of its views is.
@@ -124,7 +125,7 @@ func (b *builder) variableNames() string {
 
 // Unkeyed reports whether compiled code maps the whole of r's variable, and not a part of it for each id.
 func (l *Layout) Unkeyed(r *Resource) (unkeyed bool) {
-	l.eachView(r, func(_ *Role, v *ir.View) { unkeyed = unkeyed || !v.Indexed && !r.Var.PerSelf })
+	l.eachView(r, func(_ *Role, v *ir.View) { unkeyed = unkeyed || !v.Indexed && !r.Var.PerSelf && l.ViewOf(v) != Fence })
 	return unkeyed
 }
 

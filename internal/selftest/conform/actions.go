@@ -270,6 +270,21 @@ func (p *process) servePort(f *front) {
 	if len(p.role.processes) == 1 && p.Seed%3 == 0 {
 		p.add(func(a *action) { a.serveBatch(f, key) })
 	}
+	if len(p.role.processes) == 1 && p.Seed%3 == 1 && (p.fenced == nil || p.fenced == f) {
+		p.fenced = f
+		p.add(func(a *action) { a.serveFenced(f, key) })
+	}
+}
+
+// serveFenced answers a batch with the number of nodes that its fence has seen, and then publishes 1 or 2.
+func (a *action) serveFenced(f *front, key string) {
+	fence := a.view(f.name, "Fence", false)
+	a.say("with (batch = %s) { for (i \\in 1..Len(batch.requests)) { with (r = batch.requests[i]) {", fence)
+	a.set("asked"+f.name, "r.body")
+	a.accept()
+	a.say("%s%s := [conn |-> r.conn, seq |-> r.seq, body |-> r.body * %d + Cardinality(batch.seen)]; }; }; };",
+		a.view(f.name, "Port", true), key, answerBase)
+	a.say("%s := 1 + ((%s \\div 8) %% 2);", fence, a.count())
 }
 
 // serveBatch answers the requests of a batch in a loop.

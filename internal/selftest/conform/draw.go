@@ -72,6 +72,7 @@ type drawing struct {
 	// ordersNonces says that it compares nonces by size. The model has every order of only a few.
 	ordersNonces bool
 	hazard       string
+	fenced       *front // the port that is used via Fence, if any
 	globals      []string
 	declared     map[string]bool
 	macros       []string
@@ -295,7 +296,7 @@ func (d *drawing) config() string {
 
 func (d *drawing) module() string {
 	var b strings.Builder
-	b.WriteString("---- MODULE D ----\nEXTENDS Integers, Sequences, Instep\nCONSTANT N\n(* --mpcal D {\n")
+	b.WriteString("---- MODULE D ----\nEXTENDS Integers, Sequences, FiniteSets, Instep\nCONSTANT N\n(* --mpcal D {\n")
 	for _, macro := range d.macros {
 		fmt.Fprintf(&b, "    %s\n", macro)
 	}

@@ -262,6 +262,7 @@ func (n *node) load(position int64) bool {
 	n.events = int64(c.Events)
 	n.state.Chain = c.Chain
 	n.state.Dirty = c.Dirty
+	n.published = publication{value: c.Published, isLoaded: true}
 	if c.Flushing {
 		n.begun = 1
 	}

@@ -187,6 +187,7 @@ func newGroups(m *model, recording *Recording, opts *Options) []*group {
 
 // check judges what the group's nodes have read in a round.
 func (g *group) check() {
+	g.checkSightings()
 	g.checkLinks()
 	g.checkMacros(g.judgedUpTo())
 	g.checkCells()
@@ -205,6 +206,9 @@ func (g *group) undecided(visit func(sender *node, reads []receipt)) {
 			if reads := n.inboxes[i].reads; len(reads) > 0 {
 				visit(g.senderOf(i), reads)
 			}
+		}
+		for _, s := range n.sightings {
+			visit(g.nodes[s.peer], []receipt{{at: s.at}})
 		}
 	}
 }

@@ -88,6 +88,7 @@ func (n *node) keep(g *Gap) *Gap {
 // lose notes that a gap has taken the end of the node's last boot, and perhaps whole boots after it.
 func (n *node) lose(g *Gap) {
 	n.lost = g
+	n.loseShowings(g, 0)
 	if len(n.boots) > 0 && n.boots[len(n.boots)-1].lost == nil {
 		n.boots[len(n.boots)-1].lost = g
 	}
@@ -149,6 +150,7 @@ func (n *node) enter() {
 	if n.started && n.from > p.trusted {
 		n.lost = n.keep(n.skippedGap(fmt.Sprintf(", so it is followed from event %d", n.events+1), n.events+1))
 	}
+	n.loseShowings(n.lost, untilFurtherNotice)
 	if n.started {
 		n.boot.before = n.lost
 	}

@@ -39,11 +39,13 @@ type node struct {
 	losses
 	tally
 
-	boots    []*boot
-	inboxes  []inbox // by resource, sender and lane
-	nonces   []nonceRead
-	accesses []access
-	uses     []use
+	boots     []*boot
+	inboxes   []inbox // by resource, sender and lane
+	nonces    []nonceRead
+	accesses  []access
+	uses      []use
+	showings  []showing
+	sightings []sighting
 	// uncompared has the last checkpoints whose files had not come, and opened the positions of those that had.
 	uncompared []snapshot
 	opened     []int64
@@ -62,6 +64,7 @@ type life struct {
 	produced    []uint64 // the digests of all of its outputs
 	left        outflow
 	ports       ports
+	published   publication
 	clock       int64 // the last reading of a Clock
 	stopped     bool  // by a step that failed
 }
@@ -153,6 +156,9 @@ func (n *node) replayItem(b *batch, s *seat, events string) bool {
 	if n.repeating && n.item.end > n.host.part.repeated {
 		n.rejoin()
 	}
+	if n.published.isLoaded {
+		n.resumeShowing()
+	}
 	if n.item.boot > 0 {
 		n.hostBoot(b.boots[n.item.boot-1])
 	}
@@ -243,6 +249,9 @@ func (n *node) runStep(replays []*replay.Replay, e record.Event) bool {
 		return false
 	}
 	n.hold()
+	if n.published.isNew {
+		n.holdPublication()
+	}
 	return true
 }
 
@@ -263,6 +272,7 @@ func (n *node) runtimeEvent(e record.Event) {
 		}
 		n.done++
 		n.state.FlushDone()
+		n.show()
 	case record.TagRelease:
 		n.release(e.Value)
 	default:
@@ -298,6 +308,7 @@ func (n *node) restart(e record.Event) {
 	n.state.Chain = e.Nonce
 	n.state.Dirty = false
 	n.closeLoss()
+	n.cutShowing()
 	n.forgetBoot()
 	n.ports.whole = true
 	n.beginBoot(e.Nonce, value.Symbol(e.State.String()))

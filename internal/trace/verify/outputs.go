@@ -185,13 +185,18 @@ func (n *node) digestOutputs() {
 // hold makes the held outputs of a step that has committed wait for their flush.
 func (n *node) hold() {
 	for _, o := range n.heldInStep {
-		o.flush = n.begun
-		if n.state.Dirty {
-			o.flush++
-		}
+		o.flush = n.coveringFlush()
 		n.held = append(n.held, o)
 	}
 	n.heldInStep = n.heldInStep[:0]
+}
+
+// coveringFlush is how many flushes must be done before no crash can take back the steps so far.
+func (n *node) coveringFlush() uint64 {
+	if n.state.Dirty {
+		return n.begun + 1
+	}
+	return n.begun
 }
 
 // release lets the oldest k held outputs leave.

@@ -145,13 +145,18 @@ func (p *prospects) Offer(step *ir.Step, s *ir.Read) func(value.Value, func(valu
 			p.offerInputs(s, usedOnce{resource: mailbox(index), view: view}, record.OfferMessage, decoders, next)
 		case view == layout.Port:
 			p.offerInputs(s, usedOnce{resource: res, view: view}, record.OfferRequest, decoders, next)
-		case view == layout.PortBatch:
+		case view.ReadsBatches():
 			// The record does not list the requests that could follow these in a batch.
 			p.open = p.open || p.amount(res, record.OfferWaiting) > 1
 			p.offerInputs(s, usedOnce{resource: res, view: view}, record.OfferRequest, decoders, func(request value.Value) {
 				batch, items := p.arena.NewSeq(1)
 				items[0] = request
-				next(batch)
+				if view == layout.PortBatch {
+					next(batch)
+					return
+				}
+				p.open = true // nor whom the fence has seen
+				p.guess(p.fencedBatch(batch, 0), next)
 			})
 		case view == layout.PortClosed:
 			p.offerInputs(s, usedOnce{resource: res, view: view}, record.OfferClosing, decoders, next)

@@ -23,6 +23,7 @@ func (r *run) conclude(cursors []*cursor, failed bool) (*Result, error) {
 	}
 	r.concluded = true
 	for _, g := range r.groups {
+		g.checkSightings()
 		g.checkLinks()
 		g.checkMacros(g.judgedUpTo())
 		r.behind = r.behind || !failed && g.judgedUpTo() != math.MaxUint64

@@ -102,6 +102,8 @@ func (n *seat) read(s *ir.Read, view layout.View) func(value.Value) value.Value 
 		return n.request(s, res, n.reader(s, payload))
 	case layout.PortBatch:
 		return n.batch(s, n.request(s, res, n.reader(s, payload)))
+	case layout.Fence:
+		return n.fenced(s, n.batch(s, n.request(s, res, n.reader(s, payload))))
 	case layout.PortClosed:
 		return func(value.Value) value.Value {
 			conn := n.in.Uint()
@@ -263,6 +265,8 @@ func (n *seat) write(s *ir.Write, view layout.View) func(index, v value.Value, d
 	switch {
 	case isOutput(view):
 		return n.output(s, view)
+	case view == layout.Fence:
+		return func(_, v value.Value, _ uint64) { n.publish(s, v) }
 	case view == layout.Boot:
 		return func(_, _ value.Value, _ uint64) { n.state.Dirty = true }
 	}

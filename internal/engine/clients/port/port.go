@@ -10,6 +10,8 @@ type Request struct {
 	Conn int64 // counts from 1 at each boot; the node adds a base drawn from its nonce
 	Seq  int64 // counts from 1 on each connection
 	Body string
+	// Writes says that the request is declared to change something, so it gains nothing by waiting for a fence.
+	Writes bool
 }
 
 // Frontend is the clients' side of one port of one node.

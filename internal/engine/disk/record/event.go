@@ -39,6 +39,7 @@ const (
 	//	with                  the value
 	//	read of a link        a Source, then the message
 	//	read of a port        a Call, then the body
+	//	read of Fence         Uint count, that many requests, then a Sighting
 	//	read of PortClosed    Uint conn less the boot's nonce
 	//	any other read        the value
 	//	write                 nothing

@@ -19,6 +19,7 @@ type hello struct {
 	Cluster    string    `json:"cluster"`
 	Design     string    `json:"design"`
 	Release    string    `json:"release,omitempty"`
+	Fence      string    `json:"fence,omitempty"`
 	From       int       `json:"from"`
 	To         int       `json:"to"`
 	Generation int       `json:"generation"`
@@ -53,6 +54,7 @@ type conn struct {
 	generation int    // the other end's
 	greeting   uint64 // how many hellos the mesh had answered, with this one's
 	heard      time.Duration
+	exchange   *exchange // nil unless both ends have the same fence
 	envelope   Envelope
 	assemblies map[streamID]*assembly
 	announced  int // the sum of their sizes
@@ -77,8 +79,8 @@ func (m *Mesh) accept(stream netio.Conn) netio.Handler {
 
 func (m *Mesh) hello(p *peer) []byte {
 	text, _ := json.Marshal(hello{ // its types cannot fail
-		Version: Version, Cluster: m.Cluster.ID, Design: m.Design, Release: m.Release, From: m.Host, To: p.host,
-		Generation: m.Cluster.Hosts[m.Host].Generation, Nonce: [2]uint64{m.Random(), m.Random()},
+		Version: Version, Cluster: m.Cluster.ID, Design: m.Design, Release: m.Release, Fence: m.Fence,
+		From: m.Host, To: p.host, Generation: m.Cluster.Hosts[m.Host].Generation, Nonce: [2]uint64{m.Random(), m.Random()},
 	})
 	return text
 }
@@ -126,6 +128,8 @@ func (c *conn) handle(kind byte, body []byte) error {
 		return c.data(body)
 	case kind == kindPart && c.open:
 		return c.part(body)
+	case kind == kindFence && c.open && c.exchange != nil:
+		return c.takeFence(body)
 	case kind == kindBeat && c.open:
 		return c.heartbeat(body)
 	case kind == kindRefusal && c.peer != nil:
@@ -186,12 +190,15 @@ func (c *conn) check(text []byte) error {
 	if h.Design != m.Design {
 		c.dialect = h.Release
 	}
+	if h.Fence != "" && h.Fence == m.Fence {
+		c.exchange = &exchange{shown: map[int]int64{}}
+	}
 	c.peer = m.byHost[h.From]
 	c.generation = h.Generation
-	return c.fence()
+	return c.checkGeneration()
 }
 
-func (c *conn) fence() error {
+func (c *conn) checkGeneration() error {
 	if p := c.peer; c.generation < p.generation {
 		return refuse("host %d has been replaced: generation %d is older than %d", p.host, c.generation, p.generation)
 	}
@@ -203,7 +210,7 @@ func (c *conn) fence() error {
 func (c *conn) establish() error {
 	m := c.mesh
 	p := c.peer
-	if err := c.fence(); err != nil {
+	if err := c.checkGeneration(); err != nil {
 		return err
 	}
 	if c.greeting < p.greeting {

@@ -70,7 +70,10 @@ func (e *end) carry(to *end, n int) {
 }
 
 // dialed gives two ends, of which the first has written its hello.
-func dialed(t testing.TB) (from, to *end) {
+func dialed(t testing.TB) (from, to *end) { return dialedWith(t, "", "") }
+
+// dialedWith is dialed for ends that have these fences.
+func dialedWith(t testing.TB, fences ...string) (from, to *end) {
 	cluster, err := deploy.Place(deploy.Plan{Groups: 1, Replicas: 2, Layout: deploy.NodeLayout, Port: 7000})
 	if err != nil {
 		t.Fatal(err)
@@ -78,14 +81,17 @@ func dialed(t testing.TB) (from, to *end) {
 	from, to = new(end), new(end)
 	for host, e := range []*end{from, to} {
 		e.Mesh, _ = New(Config{Net: e, Cluster: cluster, Host: host, Receiver: e, Logger: slog.New(slog.DiscardHandler), Random: rand.Uint64})
+		e.Fence = fences[host]
 	}
 	from.Tick()
 	to.handler = to.accept(to)
 	return from, to
 }
 
-func connected(t testing.TB) (from, to *end) {
-	from, to = dialed(t)
+func connected(t testing.TB) (from, to *end) { return connectedWith(t, "", "") }
+
+func connectedWith(t testing.TB, fences ...string) (from, to *end) {
+	from, to = dialedWith(t, fences...)
 	from.carry(to, maxHandshake)
 	to.carry(from, maxHandshake)
 	from.carry(to, maxHandshake)

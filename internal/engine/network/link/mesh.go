@@ -66,8 +66,10 @@ type Config struct {
 	// whether the Receiver can take the messages of a release whose Design differs.
 	Release     string
 	Understands func(release string) bool
-	Receiver    Receiver
-	Logger      *slog.Logger
+	// Fence names the design's fence, if it has one. A peer that names another, or none, shows nothing and is asked nothing.
+	Fence    string
+	Receiver Receiver
+	Logger   *slog.Logger
 	// Random gives 64 unpredictable bits.
 	Random func() uint64
 }
@@ -107,6 +109,10 @@ type Mesh struct {
 	nextRound time.Duration   // of heartbeats to idle peers
 	waits     []time.Duration // Queueing's buffer
 	beatFrame []byte
+
+	owed       []*conn // a frame of the fence
+	fenceFrame []byte
+	answered   bool // such a frame has come since the last call of Answered
 }
 
 type peer struct {
