@@ -1,9 +1,9 @@
 package audit
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"os/exec"
+	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
@@ -85,21 +85,23 @@ func TestHotGroup(t *testing.T) {
 	mustHaveFollowed(t, follow, lostNothing)
 }
 
-// On a slow network a leader starts a round for new reads before the last is confirmed. No read is stale for that.
-func TestOverlappingRounds(t *testing.T) {
+var seenMajority = regexp.MustCompile(`seen \|-> \{\d, \d, \d`)
+
+// On a slow network a host asks about new reads before its last question is answered. No read is stale for that.
+func TestOverlappingFences(t *testing.T) {
 	onlyLong(t)
 	r := newTrial(newCluster(t, "host", 2))
 	r.net.delay.Store(int64(4 * time.Millisecond))
 	r.restartWith() // Hosts remember their fastest round trips for a while.
 	r.inflictAll(processFaults, 2)
 	r.finishWithReport()
-	overlaps := 0
+	fenced := 0
 	for _, n := range r.members(0) {
 		events, err := exec.Command(r.tool, "log", "--dir", r.dir, "--node", strconv.Itoa(n.ID), "--to", "20000").Output()
 		must(t, err)
-		overlaps += bytes.Count(events, []byte("ProbeAgain"))
+		fenced += len(seenMajority.FindAll(events, -1))
 	}
-	if t.Log(overlaps, "rounds overlapped, early in group 0"); overlaps == 0 {
+	if t.Log(fenced, "batches came with a majority, early in group 0"); fenced == 0 {
 		t.Error("the record proves too little")
 	}
 }

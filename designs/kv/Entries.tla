@@ -45,6 +45,10 @@ Through(queue, index, lo, hi) ==
 WaitingFor(queue, index) ==
     IF queue = <<>> \/ Head(queue).index # index THEN 0 ELSE Through(queue, index, 1, Len(queue))
 
+(* The round that the last of the waiting reads needs. *)
+LastRound(reads, later) ==
+    Max(IF reads = <<>> THEN 0 ELSE reads[Len(reads)].round, IF later = <<>> THEN 0 ELSE later[Len(later)].round)
+
 \* The writes of term `served` that are not applied are lost for good, once the next committed entry is of a later term.
 AreLost(log, applied, commit, served) == applied # Hollow /\ applied < commit /\ LogAt(log, applied + 1).term > served
 

@@ -50,8 +50,10 @@ OneLeaderPerTerm == \A a, b \in Leaders : term[a] = term[b] => a = b
 (* No majority would vote again in a leader's term, or follow an earlier leader. *)
 LeadersWereElected == \A a \in Leaders : NoSureMajority(LAMBDA n : term[n] < term[a])
 
-(* No majority would confirm a read for a deposed leader. *)
-NoStaleRead == chosen # <<>> => NoSureMajority(LAMBDA n : term[n] < chosen[Len(chosen)].term)
+(* No majority would confirm a read for a deposed leader, in a round or through the fence. *)
+NoStaleRead ==
+    /\ chosen # <<>> => NoSureMajority(LAMBDA n : term[n] < chosen[Len(chosen)].term)
+    /\ \A n \in Node : FenceValue(clients[n]) # 0 => sure[n] /\ FenceValue(clients[n]) = term[n]
 
 (* A node that has dropped its table holds no entries, has none to cut, and does not lead. No other takes a later piece. *)
 HollowNodesFollow ==

@@ -1,6 +1,6 @@
 ------------------------------ MODULE Reading -------------------------------
-(* A read is answered from the table, once a round that began after it is    *)
-(* confirmed.                                                                *)
+(* The reads that Take has not answered at once. Each is answered from the   *)
+(* table, once the fence or a round that began after it has confirmed it.    *)
 EXTENDS Entries
 
 (*

@@ -28,8 +28,14 @@ EXTENDS Entries
         serving := FALSE;
     }
 
+    \* Only a sure node confirms reads: an unsure one may have forgotten a later term.
+    macro EnterTerm(t) {
+        term := t;
+        if (sure) { fence := term; };
+    }
+
     macro Follow(t) {
-        if (t > term) { term := t; };
+        if (t > term) { EnterTerm(t); };
         role := "follower";
         ForgetLeader();
     }
@@ -54,6 +60,7 @@ EXTENDS Entries
 
     macro BecomeSure() {
         sure := TRUE;
+        fence := term;
         blank := FALSE;
         nonces[self] := 0;
         blanks := blanks \ {self};

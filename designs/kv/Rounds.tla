@@ -4,49 +4,26 @@ EXTENDS Entries
 
 (*
 --mpcal Rounds {
-    part Rounds(ref pulse[_], ref pulseCast, ref beat, ref overlap)
+    part Rounds(ref pulse[_], ref pulseCast, ref beat)
     variables
         round = 0, confirmed = 0,        \* the last that began, and that a majority has confirmed
         echo = Zeros,                    \* the last that each follower has confirmed
-        fan = {},                        \* the followers that the next round asks
-        sick = {},                       \* nodes on slow machines, for which nobody should wait
+        sick = {},                       \* nodes on slow machines, which should not lead
         silent = Zeros,                  \* beats since each follower was heard
         beatIndex = 0, beatApplied = 0;  \* what was sent, and applied, at the last beat
-    { either { Probe(); } or { ProbeAgain(); } or { Beat(); } or { ProbeAll(); }; }
+    { either { Probe(); } or { Beat(); }; }
 
     \* Rounds have a link of their own, so that they do not wait behind entries.
-    macro StartRound(nodes, kind) {
+    macro StartRound(kind) {
         round := round + 1;
         if (Majority = 1) { confirmed := round; };
-        pulseCast := [to |-> nodes, body |-> [type |-> kind, from |-> self, term |-> term, round |-> round]];
+        pulseCast := [to |-> Node \ {self}, body |-> [type |-> kind, from |-> self, term |-> term, round |-> round]];
     }
 
-    \* One round serves every read that came before it. It asks only the nodes
-    \* that confirmed the last one, unless one of those is sick; each beat asks them all.
-    macro ProbeForReads() {
-        await (reads # <<>> /\ reads[Len(reads)].round > round) \/ (later # <<>> /\ later[Len(later)].round > round);
-        Restart(overlap);
-        StartRound(fan, "probe");
-    }
-
+    \* One round serves every read that came before it, and that the fence has not confirmed.
     macro Probe() {
-        await serving /\ confirmed = round;
-        ProbeForReads();
-    }
-
-    \* On a slow network, reads do not wait for the round that is under way.
-    macro ProbeAgain() {
-        await serving /\ confirmed < round;
-        await Expired(overlap);
-        ProbeForReads();
-    }
-
-    \* Nor do they wait for the next beat if a node that was asked is gone.
-    macro ProbeAll() {
-        await serving /\ confirmed < round /\ fan # Node \ {self} /\ (reads # <<>> \/ later # <<>>);
-        with (p \in fan) { await down[p]; };
-        fan := Node \ {self};
-        StartRound(fan, "probe");
+        await serving /\ confirmed = round /\ LastRound(reads, later) > round;
+        StartRound("probe");
     }
 
     macro OnProbe(m) {
@@ -65,12 +42,7 @@ EXTENDS Entries
             if (silent[m.from] # 0) { silent[m.from] := 0; };
             if (m.ok /\ m.round > confirmed) {
                 echo[m.from] := m.round;
-                with (quick = {p \in Node : echo[p] >= m.round}) {
-                    if (Cardinality(quick) + 1 >= Majority) {
-                        confirmed := m.round;
-                        fan := IF quick \cap sick = {} THEN quick ELSE Node \ {self};
-                    };
-                };
+                if (Cardinality({p \in Node : echo[p] >= m.round}) + 1 >= Majority) { confirmed := m.round; };
             };
         };
     }
@@ -113,7 +85,7 @@ EXTENDS Entries
         beatIndex := sent.index;
         beatApplied := applied;
         SendEntries(Node \ {self}, sent.index, sent.index);
-        StartRound(Node \ {self}, IF resting THEN "rest" ELSE "beat");
+        StartRound(IF resting THEN "rest" ELSE "beat");
     }
 }
 *)

@@ -181,13 +181,23 @@ Queued(queue) == {queue[i] : i \in DOMAIN queue}
 Waiting(n) == Queued(reads[n]) \cup Queued(later[n])
 Taken(n) == Waiting(n) \cup Queued(writes[n])
 
-(* A read waits for a round or an entry that begins after it, under the leader that took it. *)
+(* The fence can stand for the round of a request that is still in the port. Backups and refusals do not use it. *)
+IsFenced(n, q) ==
+    \E r \in clients[n].requests :
+        /\ r.conn = q.conn /\ r.seq = q.seq /\ OnlyReads(r.body) /\ r.body.op # "backup"
+        /\ IsMajority(FenceSeen(clients, n, {r}))
+
+(* A read waits for a fence, a round or an entry that begins after it, under the leader that took it. *)
+(* One that is answered at once has nothing ahead of it on its connection.                            *)
 ReadsWaitForANewRound ==
     [][\A n \in Node :
-        /\ \A q \in Waiting(n)' \ Waiting(n) : serving[n] /\ q.round > round[n]
+        /\ \A q \in Waiting(n)' \ Waiting(n) : serving[n] /\ (q.round > round[n] \/ IsFenced(n, q))
+        /\ \A r \in clients[n].requests \ clients'[n].requests : \A a \in clients'[n].replies \ clients[n].replies :
+            (a.conn = r.conn /\ a.seq = r.seq /\ IsResult(a.body) /\ r.body.op \notin {"backupHold", "backupRelease"}) =>
+                serving[n] /\ IsFenced(n, r) /\ \A q \in Taken(n)' : q.conn = r.conn => q.seq > r.seq
         /\ \A q \in Queued(writes'[n]) \ Queued(writes[n]) :
             serving[n] /\ q.index > LogLast(log[n]) /\ q.index <= LogLast(log'[n])
-        /\ (serving'[n] /\ ~serving[n]) => Waiting(n) = {} /\ writes[n] = <<>>]_<<reads, later, writes, serving>>
+        /\ (serving'[n] /\ ~serving[n]) => Waiting(n) = {} /\ writes[n] = <<>>]_<<reads, later, writes, serving, clients>>
 
 (********************************** Replies **********************************)
 

@@ -100,6 +100,20 @@ func TestPreparedBatchesAreUsedOnlyWhole(t *testing.T) {
 	}
 }
 
+func TestAPreparedBatchIsNotUsedOnceARequestHasOvertakenSomeOfIt(t *testing.T) {
+	requests := numbered(600)
+	k := newTaker(t)
+	k.prepare(0, requests[:300])
+	k.prepare(300, requests[300:])
+	k.Submit(nodetest.Port, requests[:290], nil)
+	k.Overtaken(nodetest.Port, 10)
+	k.Submit(nodetest.Port, requests[290:], nil)
+	k.turn(t, 0)
+	if want := []int{-300, 300}; !slices.Equal(k.sizes, want) {
+		t.Errorf("batches of %v, want %v", k.sizes, want)
+	}
+}
+
 func TestAPreparedBatchIsRecordedLikeAnyOther(t *testing.T) {
 	requests := numbered(300)
 	plain := newTaker(t)

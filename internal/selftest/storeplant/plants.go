@@ -132,7 +132,37 @@ var assorted = []Plant{
 	},
 	{
 		Name:   "read-on-an-earlier-round",
-		Edits:  []Edit{{"round |-> round + 1, cmd", "round |-> round, cmd"}},
+		Edits:  []Edit{{"later) ELSE round + 1", "later) ELSE round"}},
+		Config: "walk3.cfg",
+	},
+	{
+		Name:   "fence-of-a-minority",
+		Edits:  []Edit{{"Cardinality(batch.seen) >= Majority", "Cardinality(batch.seen) >= Majority - 1"}},
+		Config: "kv.cfg",
+	},
+	{
+		Name:   "fence-keeps-an-old-term",
+		Edits:  []Edit{{"if (t > term) { EnterTerm(t); };", "if (t > term) { term := t; };"}},
+		Config: "leaders.cfg",
+	},
+	{
+		Name:   "unsure-node-in-a-fence",
+		Edits:  []Edit{{"if (sure) { fence := term; };", "fence := term;"}},
+		Config: "walk3.cfg",
+	},
+	{
+		Name:   "fenced-read-passes-a-write",
+		Edits:  []Edit{{`slim /\ behind <= applied`, "slim"}},
+		Config: "pipeline.cfg",
+	},
+	{
+		Name:   "fenced-read-passes-a-read",
+		Edits:  []Edit{{` /\ reads = <<>> /\ ~IsDue`, ` /\ ~IsDue`}},
+		Config: "pipeline.cfg",
+	},
+	{
+		Name:   "fenced-read-passes-a-pipelined-read",
+		Edits:  []Edit{{` /\ ~IsDue(later, applied)`, ""}},
 		Config: "pipeline.cfg",
 	},
 	{

@@ -48,8 +48,8 @@ func compile(t *testing.T, replicas int, plant storeplant.Plant) (binary string)
 	return compileWith(t, small, replicas, plant)
 }
 
-// compileWith is compile with these constants in place of the store's own.
-func compileWith(t *testing.T, constants map[string]string, replicas int, plant storeplant.Plant) (binary string) {
+// compileWith is compile with these constants in place of the store's own, and these faults in the runtime.
+func compileWith(t *testing.T, constants map[string]string, replicas int, plant storeplant.Plant, faults ...fault) (binary string) {
 	dir := t.TempDir()
 	source, module := filepath.Join(dir, "kv"), filepath.Join(dir, "module")
 	root, err := filepath.Abs("../../..")
@@ -74,6 +74,9 @@ func compileWith(t *testing.T, constants map[string]string, replicas int, plant 
 	must(t, err)
 	for _, file := range files {
 		overlay[filepath.Join(root, "overlay/design", filepath.Base(file))] = file
+	}
+	for _, f := range faults {
+		overlay[filepath.Join(root, f.file)] = f.write(t, root)
 	}
 	text, err := json.Marshal(map[string]map[string]string{"Replace": overlay})
 	must(t, err)
