@@ -1,0 +1,100 @@
+# A fence: one round trip for the reads of all groups
+
+## The problem
+
+A read of the store cost more steps than a write shares: `Take`, `Probe`, two followers' `Listen`, two `Listen` at the leader, and `Answer`.
+With 15 leaders on a host and few reads waiting for each, a round served little more than one read. A throwaway build that confirmed no reads ran at 1.25 to 1.31 of the release,
+which was more than leaving out the flushes (1.13) or anything else. The rounds of a host's groups all go to the same few hosts, and all ask the same thing.
+
+## The prototype
+
+It kept reads in front of the node, asked two neighbouring hosts for the terms of their sure nodes, and passed the outcome to the design as `down[self]`. On 12 cores of a shared machine, ±0.04:
+
+| Prototype | Rate |
+| --- | --- |
+| The fence alone | 1.04 |
+| With replies interleaved with looks at the peers | 1.07 |
+| All the prototypes' levers but the fence, as a share of all | 0.91 |
+| No confirmation at all, on top of all levers | 1.09 |
+| Questions as datagrams | 1.01: a datagram cost three quarters of a TCP send |
+| Sleeping through requests until the next question | 0.97 in a closed loop, 1.03 within 20 ms |
+| No least gap between questions | No gain within 20 ms: hosts with time to spare spent it on tiny turns |
+
+It had the quorum rule and the word "term" in Go. Nothing of it was in the model, and `verify` took its answer on trust.
+
+## The resource
+
+| Option | Why not |
+| --- | --- |
+| A ticket: the design takes a number, queues its reads, and later reads who has answered that number | The host need hold nothing. But each read is queued, digested and taken out again, in two steps or more. |
+| The read gives a count of nodes | Simpler to compile, and fewer choices in the model. It fixes the quorum rule as a count. |
+| The set is read apart from the batch, and covers all requests read so far | Its model must remember evidence after the requests are gone, which adds states everywhere. |
+| Publishing is an early send | It would be a split, with a hard case to reach, and gains nothing: a new term is flushed anyway. |
+| **A view of a port, whose batch comes with a set** | Chosen. The model adds state only while a request waits at a node whose value another node gives up. |
+
+**The reader is in its own set, and may be missing from it.** I first left it out. A group of one then always had its majority, and the exhaustive checks of one node would never have queued a read for a round again.
+
+**Values are shown after their flush, and withdrawn at once.** Take a run with a crash, and drop the steps that the crash took back. Each value that another node saw was written by a step that remains,
+and no later write had come. So the argument for the flush split still holds. The model shows a value at once, which allows more.
+
+**The fence's part of a port exists only when it is used.** With a new initial value, the check of the way back to 0.3.0 would have run the new steps on old ports.
+
+## The runtime
+
+Hosts send each other their nodes' values as changes, on the connection that carries the answers, and forget them with it. So an answer is a few bytes, however many groups there are.
+One number serves as the time at which requests arrived, as the question and as the evidence for `verify`: a reading of the Lamport clock.
+
+- **Whom to ask.** The quickest hosts, and among equals the nearest by number, so that all groups ask the same two. A host that is 2 ms late no longer counts, and the next is asked.
+- **When to give up.** No timer decides it. Requests go on as soon as no majority can be seen, because nodes show other values, are suspected, or run a version without the fence. The store then uses a round.
+- **Rounds became simple.** They ask all followers, one round at a time. The choice of quick followers, the probe after a suspicion and overlapping rounds were only for speed, and are gone.
+
+## Figures
+
+`bench levers`, with five hosts on five cores of a busy machine, each lever on against off, with two standard errors. Off, the store had its old rounds in full.
+
+| Case | Lever | Rate | Rate for each CPU second | Read p50 | Write p50 | p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Headline, load average 100 to 170 | Fence | 1.03 ±0.02 | 1.05 ±0.02 | 0.90 | 1.15 | 1.07 |
+| Headline, load average 40 | Fence | 1.10 ±0.02 | 1.09 ±0.02 | 0.82 | 1.18 | 1.06 |
+| Pipelined | Fence | 0.97 ±0.02 | 0.98 ±0.02 | 1.02 | 1.02 | 0.89 |
+| One group | Fence | 0.99 ±0.04 | 1.01 ±0.05 | 0.99 | 0.99 | 0.98 |
+| One client | Fence | 1.08 ±0.04 | 1.07 ±0.03 | 0.91 | 1.01 | 0.99 |
+| Headline | Writes pass | 1.02 ±0.02 | 1.01 ±0.02 | 1.11 | 0.81 | 0.90 |
+| Headline at 100,000 a second | Writes pass | | 0.98 ±0.01 | 0.98 | 0.87 | 0.90 |
+| Headline, three runs | Least gap | 0.99, 1.03, 1.01 | 0.99, 1.02, 1.02 | 1.01, 0.97, 0.99 | 1.00, 0.98, 0.99 | 1.03, 0.96, 0.97 |
+| Headline at 100,000 a second | Least gap | | 1.02 ±0.01 | 1.24 | 1.02 | 0.98 |
+
+The first five rows are of a version that kept a port's requests in one order. I had guessed that a write would hardly notice one more round trip, and it lost 18%.
+So a write now passes the reads of other connections. That costs a step of its own, since it arrived after the question and may not share their batch.
+
+The least gap is 100 µs for each further port that waits, up to 800 µs. By itself it saves 2% of the CPU, and costs reads a quarter at a moderate load.
+
+The ratchet, for each operation, before and after:
+
+| Load | Steps | Messages | Packets | Instructions |
+| --- | --- | --- | --- | --- |
+| Headline | 4.63, 2.44 | 2.19, 0.97 | 1.98, 1.68 | 31,500, 26,600 |
+| Lone | 9.15, 4.47 | 5.04, 1.92 | 9.48, 7.30 | 74,400, 59,200 |
+| Pipelined | 0.173, 0.121 | 0.079, 0.057 | 0.240, 0.242 | 7,520, 7,640 |
+
+Pipelines gain nothing. Most of their reads follow a write of their connection and ride with its entry, and the fence copies each request once more.
+
+## What verify checks
+
+A step records the nodes and the clock at which its last request arrived. A host that answers moves its clock past the question, so whatever it records later is later than that.
+Each node that was seen must have shown the value before the read, and not have withdrawn it by the arrival.
+
+A restart forgets the clock, so the next boot's clock says nothing when machines' clocks differ. A boot's value therefore ends, for each reader, when that has read a message of a later boot.
+`verify` cannot know when a request really arrived. A runtime that lied about that would be left to the simulator's histories.
+
+Mistakes planted in the runtime, under the simulator's random faults with three nodes. `verify` named the fence for each.
+
+| Mistake | Seeds that failed |
+| --- | --- |
+| A node that shows nothing is counted, as an unsure one would be | 18 of 53 |
+| A value is shown before its flush | 11 of 64 |
+| An answer from before the read is used | 2 of 100 |
+
+A value that is kept across a peer's restart was found too. A stale answer is wrong only while a deposed leader still serves, which is why so few seeds show it.
+
+One old plant escaped at first: a read that takes an earlier round. In a group of one the fence could always have confirmed it, so the rule now allows it there. Three nodes find it.
