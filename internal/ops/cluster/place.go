@@ -28,8 +28,10 @@ func place(o Options, built *build.Result) (*deploy.Cluster, error) {
 	p := o.Plan
 	p.Groups = cmp.Or(p.Groups, 1)
 	p.Replicas = len(built.Schema.Nodes)
-	p.Layout = cmp.Or(p.Layout, deploy.NodeLayout)
-	p.Hosts = cmp.Or(p.Hosts, max(p.Replicas, min(quota.Cores(), p.Groups)))
+	if len(p.Machines) == 0 {
+		p.Layout = cmp.Or(p.Layout, deploy.NodeLayout)
+		p.Hosts = cmp.Or(p.Hosts, max(p.Replicas, min(quota.Cores(), p.Groups)))
+	}
 	for _, r := range built.Schema.Resources {
 		if o.Build.Project.Listens(r.Name, r.Kind == "port") {
 			p.Ports++

@@ -77,7 +77,8 @@ func (r *run) isStarting(h *host) bool {
 }
 
 func (r *run) addHost(result *Result, h *host) {
-	result.Bytes += h.bytes
+	// Each check of some of a host's nodes counts their part of its log, so that merged results count it once.
+	result.Bytes += h.bytes * int64(len(h.nodes)) / int64(len(h.Nodes))
 	for _, n := range h.Nodes {
 		if r.wants(n.Group) {
 			result.Nodes++

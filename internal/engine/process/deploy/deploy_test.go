@@ -133,3 +133,30 @@ func TestMistakesInAPlanAreNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlanThatNamesNoLayoutGetsFewHosts(t *testing.T) {
+	for _, c := range []struct {
+		groups int
+		named  Layout
+		layout Layout
+		hosts  int
+	}{
+		{2, "", NodeLayout, 10},
+		{30, "", HostLayout, 10},
+		{120, "", HostLayout, 20},
+		{1200, "", HostLayout, 20},
+		{30, NodeLayout, NodeLayout, 150},
+	} {
+		p := Plan{Groups: c.groups, Replicas: 5, Layout: c.named, Port: DefaultPort}
+		for i := range 10 {
+			p.Machines = append(p.Machines, Machine{Name: fmt.Sprint("m", i), Address: fmt.Sprint("192.0.2.", i+1)})
+		}
+		placed, err := Place(p)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if placed.Layout != c.layout || len(placed.Hosts) != c.hosts {
+			t.Errorf("%d groups get %d hosts in the %s layout", c.groups, len(placed.Hosts), placed.Layout)
+		}
+	}
+}

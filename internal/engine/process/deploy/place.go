@@ -72,7 +72,7 @@ var (
 
 // LoadPlan reads a file that names a cluster's machines.
 func LoadPlan(name string) (Plan, error) {
-	p := Plan{Groups: 1, Layout: NodeLayout, Hosts: 1, Port: DefaultPort}
+	p := Plan{Groups: 1, Port: DefaultPort}
 	text, err := os.ReadFile(name)
 	if err == nil {
 		err = tomlfile.Decode(name, text, &p)
@@ -88,12 +88,34 @@ func LoadPlan(name string) (Plan, error) {
 	case p.Hosts > 1 && p.Layout == NodeLayout:
 		err = fmt.Errorf("hosts goes with layout = %q", HostLayout)
 	default:
-		err = whole.validate()
+		err = whole.withDefaults().validate()
 	}
 	if err != nil {
 		return p, fmt.Errorf("%s: %w", name, err)
 	}
 	return p, nil
+}
+
+// Between machines the cost is for each packet, so few hosts are best, until one loop has too many nodes.
+// journal/default-layout.md has the figures.
+const (
+	nodesPerHost = 32
+	// maxDefaultHosts leaves half of a machine of four cores to the kernel and the checker. A plan does not know the cores.
+	maxDefaultHosts = 2
+)
+
+// withDefaults gives a plan for several machines the fastest layout and number of hosts, unless it names them.
+func (p Plan) withDefaults() Plan {
+	if len(p.Machines) == 0 {
+		return p
+	}
+	nodes := (p.Groups*p.Replicas + len(p.Machines) - 1) / len(p.Machines) // on each machine
+	if p.Layout == "" && nodes <= 1 && p.Hosts <= 1 {
+		p.Layout = NodeLayout
+	}
+	p.Layout = cmp.Or(p.Layout, HostLayout)
+	p.Hosts = cmp.Or(p.Hosts, min((nodes+nodesPerHost-1)/nodesPerHost, maxDefaultHosts))
+	return p
 }
 
 // validateAddress refuses what other machines could not dial.
@@ -110,6 +132,7 @@ type seat struct{ machine, process int }
 // Place makes a new cluster. On several machines its groups lie in cells, and on one they lie on a ring of hosts.
 // If the machines have zones, no zone gets a majority of a group.
 func Place(p Plan) (*Cluster, error) {
+	p = p.withDefaults()
 	if err := p.validate(); err != nil {
 		return nil, err
 	}
