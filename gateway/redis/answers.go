@@ -125,35 +125,33 @@ type redirect struct {
 }
 
 // render turns a reply's body into RESP, unless it is a redirect.
-func (c *Codec) render(e *encoder, f *form, body string, replicas int) redirect {
+func (c *Codec) render(e *encoder, f *form, body []byte, replicas int) redirect {
+	if c.renderUsual(e, f, body) {
+		return redirect{}
+	}
 	for i := range f.answers {
 		a := &f.answers[i]
-		part, ok := a.Match(body)
+		part, ok := a.Match(view(body))
 		if !ok {
 			continue
-		} else if a.constant != "" {
-			part = a.constant
 		}
-		in := wire.NewReader(part)
-		switch {
-		case a.send == sendValue && a.Part.Kind == schema.Bytes:
-			e.bulk(in.Text())
-		case a.send == sendOK:
-			e.ok()
-		case a.send >= sendMoved:
+		part = cmp.Or(a.constant, part)
+		if a.send >= sendMoved {
 			return redirect{given: true, bars: a.send == sendBarred, leader: c.leader(a.Part, part, replicas)}
-		default:
-			c.renderOther(e, a, part)
 		}
+		c.renderPart(e, a, part)
 		return redirect{}
 	}
 	e.error(errReply)
 	return redirect{}
 }
 
-func (c *Codec) renderOther(e *encoder, a *answer, part string) {
+// renderPart writes an answer that is no redirect, given its encoded operand.
+func (c *Codec) renderPart(e *encoder, a *answer, part string) {
 	in := wire.NewReader(part)
 	switch a.send {
+	case sendOK:
+		e.ok()
 	case sendNull:
 		e.null()
 	case sendBulk:

@@ -13,8 +13,10 @@ type Codec struct {
 	schema *schema.Schema
 	// commands is searched in order: the declared ones, and then the gateway's own.
 	commands []*command
-	nodes    map[string]int // the index of the node that has each id, as TLA+ text
-	ids      []nodeID       // those that are integers
+	// shortcuts is searched in order too.
+	shortcuts []shortcut
+	nodes     map[string]int // the index of the node that has each id, as TLA+ text
+	ids       []nodeID       // those that are integers
 }
 
 type nodeID struct {
@@ -43,14 +45,13 @@ type form struct {
 	term    *declare.Term
 	request *declare.Template
 	answers []answer
+	usual   []usual
 	// wrapped has, for a form that takes a command, the request for each form of that.
 	wrapped map[*form]*declare.Template
 	// groups is that of the declaration.
 	groups string
 	// rewrite, if not nil, edits each reply before it is written. Such a form is a copy that belongs to one command.
 	rewrite func(reply *encoder)
-	// simple says that it needs no check but of the number of its arguments, of which one is a key.
-	simple bool
 	// large says that its reply may be as large as a value: it reads, or has had such a reply.
 	large bool
 }
@@ -96,6 +97,9 @@ func NewCodec(s *schema.Schema, port schema.Resource, declared declare.Port) (*C
 			return nil, err
 		}
 	}
+	for _, cmd := range c.commands {
+		c.shortcuts = append(c.shortcuts, cmd.shortcuts()...)
+	}
 	c.commands = append(c.commands, localCommands()...)
 	return c, nil
 }
@@ -122,7 +126,6 @@ func (c *Codec) compile(port schema.Resource, d declare.Command, shared []answer
 	if err := f.checkGroups(); err != nil || f.refusal != "" {
 		return f, err
 	}
-	f.simple = syntax.TakesAnyWords() && len(f.keys) == 1
 	f.term, err = declare.ParseTerm(d.Request, syntax)
 	if err != nil || syntax.Wraps {
 		return f, err
@@ -135,6 +138,7 @@ func (c *Codec) compile(port schema.Resource, d declare.Command, shared []answer
 	if err == nil && len(f.answers) == 0 {
 		f.answers, err = c.compileAnswers(port.Write, []declare.Answer{{Send: "value reply"}})
 	}
+	f.usual = c.usualOf(f.answers)
 	return f, err
 }
 

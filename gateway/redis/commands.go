@@ -51,14 +51,6 @@ type request struct {
 
 // fill checks a declared command, whose args include its name, and turns it into r.
 func (r *request) fill(codec *Codec, cmd *command, args [][]byte) (refusal string) {
-	if f := cmd.forms[0]; f.simple && len(args) == 1+f.syntax.Fixed && len(args[1+f.keys[0]]) <= MaxKey {
-		r.form = f
-		r.template = f.request
-		r.values = args[1:]
-		r.slot = Slot(r.values[f.keys[0]])
-		r.keys = 1
-		return ""
-	}
 	r.slot = 0
 	r.keys = 0
 	refusal = r.match(cmd, args)

@@ -72,6 +72,9 @@ func (c *conn) Received(p []byte) (used int) {
 	c.heard = r.net.Now()
 	c.beginTurn()
 	for used < len(p) && !c.ending {
+		if used += c.takeShort(p[used:]); used == len(p) || c.ending {
+			break
+		}
 		if c.full() {
 			c.pause()
 			break
@@ -218,17 +221,26 @@ func (c *conn) enqueue() (place uint32) {
 	return c.first + uint32(c.owed-1)
 }
 
-// submit gives a request its place among the replies, and passes it to the lane's node unless the lane is barred.
+// submit encodes a request, and sends it down a lane.
 func (c *conn) submit(l *lane, q *request) {
+	size := 0
+	for _, value := range q.values {
+		size += len(value)
+	}
+	c.send(l, q.form, q.slot, q.keys, c.router.encode(q.form, q.template, q.values, size))
+}
+
+// send gives a request its place among the replies, and passes it to the lane's node unless the lane is barred.
+func (c *conn) send(l *lane, f *form, slot, keys int, body string) {
 	r := c.router
 	g := l.g
 	place := c.enqueue()
 	seq := l.add(place)
 	e := c.entry(place)
 	e.lane = l
-	e.form = q.form
+	e.form = f
 	e.arrived = c.active
-	e.slot = uint16(q.slot)
+	e.slot = uint16(slot)
 	e.resp3 = c.resp3
 	if l.barred || g.stopping {
 		e.state = refused
@@ -237,10 +249,9 @@ func (c *conn) submit(l *lane, q *request) {
 		c.barred = true
 		return
 	}
-	body := r.encode(q)
 	size := len(body) + perRequest
-	if r.largeSlots > 0 && q.form.large {
-		size += min(int(r.large[q.slot])*largeUnit*max(q.keys, 1), maxInFlight)
+	if r.largeSlots > 0 && f.large {
+		size += min(int(r.large[slot])*largeUnit*max(keys, 1), maxInFlight)
 	}
 	if len(body) >= largeUnit {
 		r.saw(e.slot, len(body))
@@ -251,22 +262,28 @@ func (c *conn) submit(l *lane, q *request) {
 	c.awaited++
 	g.pending += size
 	g.owed++
-	if q.form.writes {
+	if f.writes {
 		g.line.writing += size
 	}
 	r.stats.Requests++
 	*g.ready = true
-	g.requests = append(g.requests, port.Request{Conn: l.id, Seq: seq, Body: body, Writes: q.form.writes})
+	g.requests = append(g.requests, port.Request{Conn: l.id, Seq: seq, Body: body, Writes: f.writes})
 }
 
 func (c *conn) unread() int { return c.stashed + c.stream.Queued() }
 
+// expected is the bytes of the requests without a reply, and of the replies that they are likely to get.
+func (c *conn) expected() int { return c.pending + c.awaited*c.replySize }
+
+// owedMost reports whether the connection has as many requests without a reply as it may.
+func (c *conn) owedMost() bool { return c.owed >= maxOwed || c.expected() >= maxInFlight }
+
 // full reports whether the connection should not be read for now.
 func (c *conn) full() bool {
-	expected := c.pending + c.awaited*c.replySize
-	if c.owed >= maxOwed || expected >= maxInFlight {
+	if c.owedMost() {
 		return true
 	}
+	expected := c.expected()
 	// A connection that has had only small replies does not wait for the large ones that others have asked for.
 	if c.g.full() && (expected+c.replySize > lightShare || c.g.pending >= 2*maxPending) {
 		return true
@@ -377,7 +394,7 @@ func (c *conn) Closed(error) {
 			e.lane.g.abandoned.add(1, int(e.size))
 			e.leaveNode(refused)
 		}
-		e.leaveLane()
+		e.lane.drop(1)
 	}
 	if !c.atHost {
 		c.own.close()

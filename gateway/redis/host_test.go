@@ -40,13 +40,15 @@ type fakeNode struct {
 	ran    []string
 }
 
-func newHostRig() *hostRig {
+func newHostRig() *hostRig { return newHostRigOf(storeCodec) }
+
+func newHostRigOf(codec *Codec) *hostRig {
 	c := must(deploy.Place(deploy.Plan{Groups: 2, Replicas: 3, Layout: deploy.HostLayout, Hosts: 3, Port: 7000, Routed: true}))
 	for i := range c.Nodes {
 		c.Nodes[i].Host = c.Nodes[i].Index
 	}
 	h := &hostRig{rig: new(rig)}
-	router := NewRouter(h.rig, c, hints.NewTable(2), storeCodec)
+	router := NewRouter(h.rig, c, hints.NewTable(2), codec)
 	for group, n := range c.NodesOn(0) {
 		h.nodes[group] = &fakeNode{Gateway: must(router.Open(n)).(*Gateway), barred: map[int64]bool{}}
 		h.lead(group, true)

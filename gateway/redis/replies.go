@@ -50,16 +50,35 @@ func (e *entry) finish(reply *encoder) {
 	}
 }
 
+// tally is what some requests count for against the bounds.
+type tally struct {
+	count, bytes int
+	writing      int // the bytes of the writes
+}
+
+func (t *tally) add(e *entry) {
+	t.count++
+	t.bytes += int(e.size)
+	if e.form.writes {
+		t.writing += int(e.size)
+	}
+}
+
 // leaveNode ends a request's wait for its node.
 func (e *entry) leaveNode(next state) {
-	g := e.lane.g
+	var t tally
+	t.add(e)
 	e.state = next
-	e.lane.conn.awaited--
-	g.pending -= int(e.size)
-	g.owed--
-	if e.form.writes {
-		g.line.writing -= int(e.size)
-	}
+	e.lane.leaveNode(t)
+}
+
+// leaveNode takes some of the lane's requests off its node's bounds.
+func (l *lane) leaveNode(t tally) {
+	g := l.g
+	l.conn.awaited -= t.count
+	g.pending -= t.bytes
+	g.owed -= t.count
+	g.line.writing -= t.writing
 	if len(g.line.conns) > 0 {
 		g.line.advance()
 	}
@@ -87,7 +106,7 @@ func (c *conn) say(text []byte) {
 func (c *conn) reply(e *entry, seq int64, body []byte) {
 	r := c.router
 	out := r.encoder(e.resp3)
-	if to := r.codec.render(out, e.form, view(body), r.cluster.Replicas); to.given {
+	if to := r.codec.render(out, e.form, body, r.cluster.Replicas); to.given {
 		c.redirected(e, seq, to)
 		return
 	}
@@ -166,7 +185,7 @@ func (c *conn) release() {
 				e.text = nil
 			}
 		}
-		c.retire(e)
+		c.retire(e.lane, tally{count: 1, bytes: int(e.size)})
 	}
 	c.charge()
 	if c.barred && c.owed == 0 && (c.ending || !c.atHost && c.g.serves()) {
@@ -181,23 +200,22 @@ func (c *conn) release() {
 	}
 }
 
-// retire takes the first request off the connection, once its reply is on its way.
-func (c *conn) retire(e *entry) {
-	c.first++
-	c.owed--
-	c.pending -= int(e.size)
-	c.router.stats.Owed--
-	e.leaveLane()
+// retire takes the first requests off the connection, once their replies are on their way. All are of one lane, or of none.
+func (c *conn) retire(l *lane, t tally) {
+	c.first += uint32(t.count)
+	c.owed -= t.count
+	c.pending -= t.bytes
+	c.router.stats.Owed -= t.count
+	l.drop(t.count)
 }
 
-// leaveLane takes the first request off its lane. A lane that has been replaced ends with its last.
-func (e *entry) leaveLane() {
-	l := e.lane
+// drop takes the first requests off a lane, which may be nil. One that has been replaced ends with its last.
+func (l *lane) drop(count int) {
 	if l == nil {
 		return
 	}
-	l.first++
-	l.owed--
+	l.first += int64(count)
+	l.owed -= count
 	if l.replaced && l.owed == 0 {
 		l.close()
 	}

@@ -169,9 +169,28 @@ func (e *encoder) pairs(n int) {
 	}
 }
 
+// bulkHeads has the line that begins a short bulk string, by its length. The last byte is that line's length.
+var bulkHeads = func() (heads [smallReply][8]byte) {
+	for n := range heads {
+		heads[n][7] = byte(copy(heads[n][:], "$"+strconv.Itoa(n)+"\r\n"))
+	}
+	return heads
+}()
+
 func (e *encoder) bulk(s string) {
-	e.head('$', int64(len(s)))
-	e.b = append(append(e.b, s...), '\r', '\n')
+	at := len(e.b)
+	if len(s) >= len(bulkHeads) || cap(e.b)-at < len(s)+10 {
+		e.head('$', int64(len(s)))
+		e.b = append(append(e.b, s...), '\r', '\n')
+		return
+	}
+	head := &bulkHeads[len(s)]
+	*(*[8]byte)(e.b[at : at+8]) = *head
+	at += int(head[7])
+	end := at + len(s)
+	e.b = e.b[:end+2]
+	*(*[2]byte)(e.b[end:]) = [2]byte{'\r', '\n'}
+	copy(e.b[at:end], s)
 }
 
 func (e *encoder) bulks(all ...string) {

@@ -17,6 +17,7 @@ import (
 	"instep/internal/engine/network/hints"
 	"instep/internal/engine/network/netio"
 	"instep/internal/engine/process/deploy"
+	"instep/runtime/declare"
 )
 
 // Router is what the gateways of one host share.
@@ -47,9 +48,10 @@ type Router struct {
 	largeSlots int // that are not 0 there; without any, it is not worth its cache misses
 
 	// Space that connections use in turn.
-	args    [][]byte
-	request request
-	out     encoder
+	args      [][]byte
+	shortArgs [maxShortArgs][]byte
+	request   request
+	out       encoder
 	// Bodies are cut from these. A store keeps writes for long, so they do not share a chunk with reads.
 	reads, writes []byte
 }
@@ -99,26 +101,23 @@ func (r *Router) running() *Gateway {
 	return nil
 }
 
-// encode gives a request's body.
-func (r *Router) encode(q *request) string {
-	most := 0
-	for _, value := range q.values {
-		most += len(value)
-	}
-	most = q.template.Most(most, len(q.values))
+// encode gives the body of a request whose values have at most size bytes.
+func (r *Router) encode(f *form, t *declare.Template, values declare.Values, size int) string {
+	most := t.Most(size, len(values))
 	if most > chunkSize/4 {
-		return view(q.template.Append(make([]byte, 0, most), q.values))
+		return view(t.Append(make([]byte, 0, most), values))
 	}
 	chunk := &r.reads
-	if q.form.writes {
+	if f.writes {
 		chunk = &r.writes
 	}
-	if cap(*chunk) < most {
+	if cap(*chunk)-len(*chunk) < most {
 		*chunk = make([]byte, 0, chunkSize)
 	}
-	b := q.template.Append(*chunk, q.values)
-	*chunk = b[len(b):]
-	return view(b)
+	start := len(*chunk)
+	b := t.Append(*chunk, values)
+	*chunk = (*chunk)[:len(b)]
+	return view(b[start:])
 }
 
 // saw notes the size of a request or a reply. Small ones wear down the memory of a large one.

@@ -26,30 +26,39 @@ func (g *Gateway) ReplyRun(run *port.Run) {
 // replyInOrder writes and drops the first replies of a run, for as long as each is small and is the next that its client is owed.
 // It reports whether there were any. The lane may be nil.
 func (g *Gateway) replyInOrder(l *lane, run *port.Run) bool {
-	r := g.router
-	out := r.encoder(false)
-	first := run.Seq
-	for len(run.Sizes) > 0 && run.Sizes[0] <= smallReply && len(out.b) < stretchBytes {
-		e := l.waiting(run.Seq)
-		if e == nil || e != l.conn.entry(l.conn.first) || len(e.text) > 0 || e.form.rewrite != nil {
-			break
-		}
-		start := len(out.b)
-		out.resp3 = e.resp3
-		if r.codec.render(out, e.form, view(run.First()), r.cluster.Replicas).given {
-			break
-		}
-		l.conn.measure(e, len(out.b)-start)
-		e.leaveNode(answered)
-		l.conn.retire(e)
-		run.Drop()
-	}
-	if run.Seq == first {
+	if l == nil || run.Seq != l.first {
 		return false
 	}
+	r := g.router
+	c := l.conn
+	out := r.encoder(false)
+	bodies := run.Bodies
+	var done tally
+	for _, size := range run.Sizes[:min(len(run.Sizes), l.owed)] {
+		e := c.entry(c.first + uint32(done.count))
+		start := len(out.b)
+		if size > smallReply || start >= stretchBytes || e.lane != l || e.state != waiting || len(e.text) > 0 || e.form.rewrite != nil {
+			break
+		}
+		out.resp3 = e.resp3
+		if body := bodies[:size]; !r.codec.renderUsual(out, e.form, body) && r.codec.render(out, e.form, body, r.cluster.Replicas).given {
+			break
+		}
+		bodies = bodies[size:]
+		c.measure(e, len(out.b)-start)
+		done.add(e)
+	}
+	if done.count == 0 {
+		return false
+	}
+	run.Seq += int64(done.count)
+	run.Bodies = bodies
+	run.Sizes = run.Sizes[done.count:]
+	l.leaveNode(done)
+	c.retire(l, done)
 	g.abandoned = backlog{}
-	l.conn.stream.Write(out.b)
-	l.conn.release()
+	c.stream.Write(out.b)
+	c.release()
 	r.Clients.Shed(r.net.Now())
 	return true
 }

@@ -29,7 +29,7 @@ func (c *Codec) Body(words []string) (body string, slot int, ok bool) {
 func (c *Codec) Answer(words []string, body string) []byte {
 	var e encoder
 	if r := c.translate(words); r != nil {
-		c.render(&e, r.form, body, len(c.schema.Nodes))
+		c.render(&e, r.form, []byte(body), len(c.schema.Nodes))
 	}
 	return e.b
 }

@@ -1,6 +1,12 @@
 package data
 
-import "strings"
+import (
+	"strings"
+
+	"instep/internal/engine/process/lever"
+)
+
+var crcLever = lever.New("crc", true)
 
 // crcTables[k][b] is the CRC16/XMODEM of byte b followed by k zeros.
 var crcTables = func() (t [8][256]uint16) {
@@ -18,6 +24,11 @@ var crcTables = func() (t [8][256]uint16) {
 
 // ClusterSlot is the hash slot of a key, by which a cluster places it: of its {tag}, if it has one that is not empty.
 func ClusterSlot(key string) int64 {
+	if len(key) >= 16 && canFold && crcLever.On() {
+		if crc, hasBrace := foldCRC(key); !hasBrace {
+			return int64(crc % 16384)
+		}
+	}
 	if open := strings.IndexByte(key, '{'); open >= 0 {
 		if n := strings.IndexByte(key[open+1:], '}'); n > 0 {
 			key = key[open+1:][:n]

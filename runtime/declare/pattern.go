@@ -182,3 +182,35 @@ func (p *Pattern) Match(body string) (part string, ok bool) {
 	}
 	return part, true
 }
+
+// Plainest gives the first bytes of the pattern's replies whose other values before and among those that it tests
+// are zero or empty, and where the part begins. It is not ok if one of those values has a type that cannot be so.
+func (p *Pattern) Plainest() (prefix string, partAt int, ok bool) {
+	for _, t := range p.tests {
+		switch t.kind {
+		case expectBytes:
+			prefix += t.bytes
+		case markPart:
+			partAt = len(prefix)
+		case skipNumber, skipCollection:
+			prefix += "\x00"
+		default:
+			return "", 0, false
+		}
+	}
+	return prefix, partAt, true
+}
+
+// Excludes reports whether it is certain that no reply matches both patterns: they expect different bytes in one place.
+func (p *Pattern) Excludes(other *Pattern) bool {
+	isMark := func(t test) bool { return t.kind == markPart }
+	ours := slices.DeleteFunc(slices.Clone(p.tests), isMark)
+	theirs := slices.DeleteFunc(slices.Clone(other.tests), isMark)
+	for i := range min(len(ours), len(theirs)) {
+		if a, b := ours[i], theirs[i]; a != b {
+			n := min(len(a.bytes), len(b.bytes))
+			return a.bytes[:n] != b.bytes[:n]
+		}
+	}
+	return false
+}
