@@ -235,7 +235,11 @@ func (c *conn) send(l *lane, f *form, slot, keys int, body string) {
 	r := c.router
 	g := l.g
 	place := c.enqueue()
-	seq := l.add(place)
+	if c.atHost {
+		l.note(place)
+	}
+	seq := l.first + int64(l.owed)
+	l.owed++
 	e := c.entry(place)
 	e.lane = l
 	e.form = f

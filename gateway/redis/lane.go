@@ -44,17 +44,12 @@ func (c *conn) laneTo(g *Gateway) *lane {
 	return c.lanes[g.ordinal]
 }
 
-// add gives the request at a place of the connection's ring its sequence number.
-func (l *lane) add(place uint32) (seq int64) {
-	seq = l.first + int64(l.owed)
-	if l.conn.atHost {
-		if l.owed == len(l.places) {
-			l.places = grown(l.places, uint32(l.first), l.owed)
-		}
-		l.places[int(seq)&(len(l.places)-1)] = place
+// note records where the lane's next request is in the ring of a connection that has several lanes.
+func (l *lane) note(place uint32) {
+	if l.owed == len(l.places) {
+		l.places = grown(l.places, uint32(l.first), l.owed)
 	}
-	l.owed++
-	return seq
+	l.places[(int(l.first)+l.owed)&(len(l.places)-1)] = place
 }
 
 // grown doubles a full ring, which has count items from first on.

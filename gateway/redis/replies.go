@@ -146,11 +146,11 @@ func (c *conn) measure(e *entry, size int) {
 	} else if size >= largeUnit {
 		e.form.large = true
 	}
-	g.replySize += (size - g.replySize) / 16
+	g.replySize += (size - g.replySize) >> 4
 	c.expectReplies(size)
 }
 
-func (c *conn) expectReplies(size int) { c.replySize = max(size, c.replySize-c.replySize/16) }
+func (c *conn) expectReplies(size int) { c.replySize = max(size, c.replySize-c.replySize>>4) }
 
 func (c *conn) redirected(e *entry, seq int64, to redirect) {
 	l := e.lane

@@ -53,7 +53,12 @@ type Router struct {
 	request   request
 	out       encoder
 	// Bodies are cut from these. A store keeps writes for long, so they do not share a chunk with reads.
-	reads, writes []byte
+	reads, writes chunk
+}
+
+type chunk struct {
+	bytes *[chunkSize]byte
+	left  int // at its end
 }
 
 // NewRouter makes a host's router. Its gateways announce their leaders in table, and route by it.
@@ -111,13 +116,13 @@ func (r *Router) encode(f *form, t *declare.Template, values declare.Values, siz
 	if f.writes {
 		chunk = &r.writes
 	}
-	if cap(*chunk)-len(*chunk) < most {
-		*chunk = make([]byte, 0, chunkSize)
+	if chunk.left < most {
+		chunk.bytes = new([chunkSize]byte)
+		chunk.left = chunkSize
 	}
-	start := len(*chunk)
-	b := t.Append(*chunk, values)
-	*chunk = (*chunk)[:len(b)]
-	return view(b[start:])
+	body := t.Put(chunk.bytes[chunkSize-chunk.left:], values)
+	chunk.left -= len(body)
+	return view(body)
 }
 
 // saw notes the size of a request or a reply. Small ones wear down the memory of a large one.

@@ -131,6 +131,7 @@ func (c *conn) takeShort(p []byte) (used int) {
 		c.unread() > maxUnread || !parseLever.On() {
 		return 0
 	}
+	var l *lane
 	for used < len(p) && !c.owedMost() && !c.g.full() {
 		s, size := r.codec.parseShort(p[used:], &r.shortArgs)
 		if s == nil {
@@ -148,14 +149,17 @@ func (c *conn) takeShort(p []byte) (used int) {
 			}
 			values = r.request.matcher.Values
 		}
-		if !c.seat.Admit() {
-			break
+		if l == nil || l.g != g {
+			if !c.seat.Admit() {
+				break
+			}
+			l = c.laneTo(g)
+			c.g = g
+			c.active = c.heard
+			c.need = 0
+			g.probed = c.heard
 		}
-		c.g = g
-		g.probed = c.heard
-		c.active = c.heard
-		c.send(c.laneTo(g), s.form, slot, 1, r.encode(s.form, s.form.request, values, size))
-		c.need = 0
+		c.send(l, s.form, slot, 1, r.encode(s.form, s.form.request, values, size))
 		used += size
 	}
 	c.place.turn -= used

@@ -38,7 +38,7 @@ func (c *compiler) template() *Template {
 	if len(c.constant) > 0 {
 		c.add(piece{})
 	}
-	t := &Template{pieces: c.pieces}
+	t := &Template{pieces: c.pieces, flat: flatten(c.pieces), overhead: 8} // a constant is written as 8 bytes
 	for _, p := range c.pieces {
 		t.overhead += len(p.constant) + perValue
 		t.copies = max(t.copies, c.uses[p.value])

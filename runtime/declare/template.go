@@ -16,6 +16,27 @@ type Template struct {
 	overhead int
 	// copies is the number of pieces that write the bytes of the argument that is written most often.
 	copies int
+	// flat has the pieces again, if each is a short constant and an argument as text. The last has only its constant.
+	flat []flatPiece
+}
+
+type flatPiece struct {
+	constant    uint64
+	size, value int32
+}
+
+// flatten gives nil unless the pieces can be flat.
+func flatten(pieces []piece) (flat []flatPiece) {
+	if len(pieces) == 0 || pieces[len(pieces)-1].action != writeNothing {
+		pieces = append(slices.Clip(pieces), piece{})
+	}
+	for i, p := range pieces {
+		if len(p.constant) > 8 || p.action != writeText && i < len(pieces)-1 {
+			return nil
+		}
+		flat = append(flat, flatPiece{p.short, int32(len(p.constant)), int32(p.value)})
+	}
+	return flat
 }
 
 // piece is some constant bytes, and then something that depends on the arguments.
@@ -51,6 +72,32 @@ const perValue = 10
 
 // Most bounds the size of a body, given the size and the number of all its arguments.
 func (t *Template) Most(size, count int) int { return t.overhead + t.copies*(size+count*perValue) }
+
+// Put writes a body at the start of room, which has at least Most bytes.
+func (t *Template) Put(room []byte, values Values) []byte {
+	if t.flat == nil {
+		return t.Append(room[:0], values)
+	}
+	at := 0
+	for i, p := range t.flat {
+		binary.LittleEndian.PutUint64(room[at:at+8], p.constant)
+		at += int(p.size)
+		if i == len(t.flat)-1 {
+			break
+		}
+		value := values[p.value]
+		n := len(value)
+		for ; n >= 0x80; n >>= 7 {
+			room[at] = byte(n) | 0x80
+			at++
+		}
+		room[at] = byte(n)
+		start := at + 1
+		at = start + len(value)
+		copy(room[start:at], value)
+	}
+	return room[:at]
+}
 
 // Append writes a body.
 func (t *Template) Append(b []byte, values Values) []byte {
