@@ -171,3 +171,35 @@ func TestAHalfRewrittenStepIsALimitOfReplay(t *testing.T) {
 		t.Errorf("the error is %v", failure)
 	}
 }
+
+// Replay computes a LET's definition once, and anything else in a loop in each round.
+func TestALoopDoesNotFilterADomainInEachRound(t *testing.T) {
+	_, step := loadText(t, `---- MODULE T ----
+EXTENDS Integers, FiniteSets, TLC
+Expire(b) == [b EXCEPT !.due = [h \in {x \in DOMAIN b.due : b.due[x] > 0} |-> b.due[h]]]
+Late(b) == Cardinality({h \in DOMAIN b.due : b.due[h] > 5})
+Apply(b, k) == LET live == Expire(b) IN [state |-> [live EXCEPT !.due = (k :> k) @@ @], reply |-> Late(live)]
+(* --mpcal T { archetype A() variables book = [due |-> 7 :> 1], k = 7; {
+l: with (r = Apply(book, k)) { book := r.state; k := r.reply; }; }
+process (P = 1) == instance A(); } *)
+====`)
+	loops := 0
+	isLoop := func(e *ir.Expr) bool { return e.Op == ir.OpFilter }
+	ir.WalkStmts(optimise.Step(step).Fast, func(s ir.Stmt) {
+		ir.Reach(func(e *ir.Expr) {
+			if !isLoop(e) {
+				return
+			}
+			loops++
+			ir.Walk(e.Args[0], func(inner *ir.Expr) bool {
+				if isLoop(inner) {
+					t.Errorf("the filter at %v has another in its condition", e.Pos)
+				}
+				return true
+			})
+		}, ir.Operands(s)...)
+	})
+	if loops == 0 {
+		t.Error("the step has no filter")
+	}
+}

@@ -250,7 +250,7 @@ func (t *terms) simpler(e *ir.Expr) *ir.Expr {
 		return t.rewrite(value, t.simpler)
 	}
 	// What replaces e is copied apart from the binders around e, so it must not use their names.
-	if slices.ContainsFunc(t.free(e), func(name ir.Name) bool { return !t.isOuter(name) }) {
+	if !t.isOuterOnly(e) {
 		return nil
 	}
 	var other *ir.Expr

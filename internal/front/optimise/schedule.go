@@ -165,6 +165,7 @@ func (s *schedule) place(e *ir.Expr) *ir.Expr {
 // spelt gives e with variables for its snapshots, and with a LET for each shorthand that it may need more than once.
 func (s *schedule) spelt(e *ir.Expr) *ir.Expr {
 	t := s.known
+	e = t.namingDomains(e)
 	uses := map[*ir.Bound]int{}
 	var count func(e *ir.Expr, weight int)
 	count = func(root *ir.Expr, weight int) {
@@ -206,4 +207,28 @@ func (s *schedule) spelt(e *ir.Expr) *ir.Expr {
 		return body
 	}
 	return &ir.Expr{Op: ir.OpLet, Pos: e.Pos, Defs: defs, Args: []*ir.Expr{body}}
+}
+
+// namingDomains gives a shorthand to the filtered domain of each function that a loop applies.
+// Looking through a name leaves the function's text there, and each application would build the domain again.
+func (t *terms) namingDomains(e *ir.Expr) *ir.Expr {
+	domains := map[*ir.Expr]bool{}
+	ir.Walk(e, func(e *ir.Expr) bool {
+		if e.Op != ir.OpApply || e.Args[0].Op != ir.OpFunc || !hasOneName(e.Args[0]) {
+			return true
+		}
+		if set := e.Args[0].Binders[0].Set; set.Op == ir.OpFilter && t.isOuterOnly(set) && !t.isOuterOnly(e.Args[1]) {
+			domains[set] = true
+		}
+		return true
+	})
+	if len(domains) == 0 {
+		return e
+	}
+	return t.rewrite(e, func(e *ir.Expr) *ir.Expr {
+		if !domains[e] {
+			return nil
+		}
+		return t.abbreviate("domain", e)
+	})
 }

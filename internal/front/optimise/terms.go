@@ -160,10 +160,14 @@ func (t *terms) isOuter(name ir.Name) bool {
 	return bound != nil && (declared || isSnapshot || t.shorthands[bound])
 }
 
+// isOuterOnly reports whether e depends on no quantifier around it.
+func (t *terms) isOuterOnly(e *ir.Expr) bool {
+	return !slices.ContainsFunc(t.free(e), func(name ir.Name) bool { return !t.isOuter(name) })
+}
+
 // abbreviate gives a shorthand for e, or e itself if that is as short or depends on a quantifier around it.
 func (t *terms) abbreviate(hint string, e *ir.Expr) *ir.Expr {
-	isInner := func(name ir.Name) bool { return !t.isOuter(name) }
-	if isLiteral(e) || isName(e) || isView(e) || e.Op == ir.OpSet || e.Op == ir.OpLambda || slices.ContainsFunc(t.free(e), isInner) {
+	if isLiteral(e) || isName(e) || isView(e) || e.Op == ir.OpSet || e.Op == ir.OpLambda || !t.isOuterOnly(e) {
 		return e
 	}
 	name := &ir.Bound{Name: hint, Pos: e.Pos}
