@@ -39,6 +39,11 @@ func (s *Set[T, O]) Remove(x T) { s.members.Remove(x) }
 // Merge is s := s \cup t.
 func (s *Set[T, O]) Merge(t Set[T, O]) { s.members.Merge(t.members) }
 
+// Only yields the member of {x}, which is not built.
+func Only[T any](x T) iter.Seq[T] {
+	return func(yield func(T) bool) { yield(x) }
+}
+
 // MaskLimit is one more than the greatest member that a Mask can have.
 const MaskLimit = 64
 

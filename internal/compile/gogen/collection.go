@@ -57,6 +57,10 @@ func (w *writer) nest(op ir.Op, binders []types.Binder, body func()) *tree.Stmt 
 		last := w.expr(b.Set.Args[1])
 		return tree.For(tree.Define(x, first), x.Op(token.LEQ, last), tree.Update(x, token.INC), inside()...)
 	}
+	if set := b.Set; set.Op == ir.OpSet && len(set.Args) == 1 && !set.Type.IsMask() {
+		only := inData("Only").Index(w.goType(set.Type.Elem)).Call(w.keep(set.Args[0]))
+		return tree.Range(x, only, inside()...)
+	}
 	if op == ir.OpSelectSeq {
 		return tree.RangePairs(tree.Blank, x, w.expr(b.Set).Method("Items"), inside()...)
 	}
