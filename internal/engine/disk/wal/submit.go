@@ -15,7 +15,7 @@ import (
 
 // submitter is the part of a Log that does so.
 type submitter struct {
-	kernel    kernelQueue
+	kernel    KernelQueue
 	refused   bool    // the kernel or the file system has no such writes
 	submitted *osFile // that the kernel is writing to, or nil
 	redo      func()  // the same flush, for the flusher
@@ -35,7 +35,7 @@ func (l *Log) SubmitFlush() {
 	pages := l.filling.pages(r)
 	l.redo = l.track(&l.flush, l.flushJob())
 	l.submitted = f
-	if errno := l.kernel.submit(f.fd, pages, r.offset, l.Waker); errno != 0 {
+	if errno := l.kernel.Submit(f.fd, pages, r.offset, l.Waker); errno != 0 {
 		l.refused = errno != unix.EAGAIN || l.kernel.context == 0
 		l.redoSubmitted()
 	}
@@ -46,7 +46,7 @@ func (l *Log) collectSubmitted(wait bool) {
 	if l.submitted == nil {
 		return
 	}
-	if errno, ended := l.kernel.result(wait); ended {
+	if errno, ended := l.kernel.Result(wait); ended {
 		l.endSubmitted(errno)
 	}
 }
@@ -75,8 +75,8 @@ func (l *Log) redoSubmitted() {
 	l.Disk.GoFlush(l.redo)
 }
 
-// kernelQueue is a context of Linux's asynchronous I/O, for one write at a time. It must be on the heap, which does not move.
-type kernelQueue struct {
+// KernelQueue is a context of Linux's asynchronous I/O, for one write at a time. It must be on the heap, which does not move.
+type KernelQueue struct {
 	context uintptr // 0 until the first write
 	request ioRequest
 	list    [1]*ioRequest
@@ -104,8 +104,8 @@ type ioEvent struct {
 // These are IOCB_CMD_PWRITE and IOCB_FLAG_RESFD.
 const ioWrite, ioSignalsEventFD = 1, 1
 
-// submit starts a durable write of memory that is not Go's. The kernel writes to an eventfd at its end.
-func (q *kernelQueue) submit(fd int, p []byte, offset int64, eventFD int) unix.Errno {
+// Submit starts a durable write of memory that is not Go's. The kernel writes to an eventfd at its end.
+func (q *KernelQueue) Submit(fd int, p []byte, offset int64, eventFD int) unix.Errno {
 	if q.context == 0 {
 		if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
 			return errno
@@ -121,8 +121,8 @@ func (q *kernelQueue) submit(fd int, p []byte, offset int64, eventFD int) unix.E
 	return errno
 }
 
-// result gives the outcome of the write once it has ended. That of a short write is EAGAIN.
-func (q *kernelQueue) result(wait bool) (_ unix.Errno, ended bool) {
+// Result gives the outcome of the write once it has ended. That of a short write is EAGAIN.
+func (q *KernelQueue) Result(wait bool) (_ unix.Errno, ended bool) {
 	call, timeout := unix.RawSyscall6, &q.noTime
 	if wait {
 		call, timeout = blocking.Syscall6, nil
@@ -146,7 +146,7 @@ func (q *kernelQueue) result(wait bool) (_ unix.Errno, ended bool) {
 	}
 }
 
-func (q *kernelQueue) close() {
+func (q *KernelQueue) close() {
 	if q.context != 0 {
 		_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, q.context, 0, 0) // it fails only for a context that does not exist
 	}

@@ -127,7 +127,7 @@ func (s *submitting) failWith(errno unix.Errno) {
 	for s.submit(100); s.submitted == nil; s.submit(100) {
 		s.await()
 	}
-	s.kernel.result(true)
+	s.kernel.Result(true)
 	f, err := os.OpenFile(s.submitted.Name(), os.O_WRONLY, 0)
 	s.must(err)
 	_, err = f.WriteAt(make([]byte, s.kernel.request.size), int64(s.kernel.request.offset))
