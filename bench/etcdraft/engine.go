@@ -22,6 +22,7 @@ import (
 // Tuning is this store's own settings.
 type Tuning struct {
 	Direct     bool  `default:"true" negatable:"" help:"Write the log with O_DIRECT and O_DSYNC, and not with write and fdatasync."`
+	Submit     bool  `default:"true" negatable:"" help:"Hand a direct write that serves many groups to the kernel without a thread, as instep does."`
 	Thrifty    bool  `default:"true" negatable:"" help:"Send ReadIndex rounds to a bare majority, and empty appends only once a beat."`
 	Gap        bool  `negatable:"" help:"Space flushes that serve many groups, as instep does."`
 	Checkpoint int64 `default:"67108864" help:"The least bytes of log between checkpoints. It is three times the data if that is more."`
@@ -67,6 +68,9 @@ func New(h *peer.Host, tuning Tuning) (*Engine, error) {
 	var err error
 	if e.log, err = openLog(h.Cluster.DataDir(h.ID), tuning.Direct, h.Net.Wake); err != nil {
 		return nil, err
+	}
+	if tuning.Direct && tuning.Submit {
+		e.log.waker = h.Waker
 	}
 	for _, r := range h.Replicas {
 		g := &group{Replica: r, hosts: []int{-1}, applied: 1}

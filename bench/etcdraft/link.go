@@ -51,6 +51,7 @@ func (e *Engine) connect() {
 			}
 			if l := &e.links[to]; l.stream == nil {
 				l.stream = e.host.Net.Dial(e.host.Cluster.Hosts[to].Peer, &receiver{engine: e, link: l})
+				netio.Urgent(l.stream)
 				l.stream.Write(binary.LittleEndian.AppendUint32(nil, uint32(e.host.ID)))
 			}
 		}
@@ -73,6 +74,7 @@ func (r *receiver) Received(p []byte) (used int) {
 		r.link = &r.engine.links[binary.LittleEndian.Uint32(p)]
 		used = 4
 		r.link.stream = r.stream
+		netio.Urgent(r.stream)
 	}
 	for len(p)-used >= frameHead {
 		head := binary.LittleEndian.Uint64(p[used:])

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"instep/bench/peer"
+	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/table"
 )
@@ -24,6 +25,8 @@ const (
 	zeroedSegments = 3
 	pageSize       = 4096
 	blockHead      = 16 // the block's number, length and checksum
+	// The loop itself submits a write that this many groups wait for.
+	busyGroups = 4
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -57,9 +60,13 @@ type sharedLog struct {
 	blocks chan block
 	done   chan error
 	writer writer
+
+	kernel    wal.KernelQueue
+	waker     int // the eventfd that the kernel signals; 0 if no write is to be submitted
+	submitted int // the size of the write that the kernel has, or 0
 }
 
-// writer belongs to the goroutine that writes the log.
+// writer belongs to the goroutine that writes the log while that has a block, and otherwise to the loop.
 type writer struct {
 	dir        string
 	flags      int
@@ -129,7 +136,9 @@ func (l *sharedLog) start() (started bool) {
 	started = !l.busy && len(l.open) > 0
 	if started {
 		l.sinceCheckpoint += int64(len(l.open))
-		l.blocks <- block{l.open, l.images}
+		if !l.submit() {
+			l.blocks <- block{l.open, l.images}
+		}
 		l.busy = true
 		l.images = nil
 		l.open, l.flying = l.flying[:0], l.open
@@ -138,8 +147,45 @@ func (l *sharedLog) start() (started bool) {
 	return started
 }
 
+// submit gives the open block to the kernel if it is one write to the current segment, and reports whether it did.
+func (l *sharedLog) submit() bool {
+	w := &l.writer
+	size := wholePages(blockHead + len(l.open))
+	fits := size <= len(w.aligned) && len(w.live) > 0 && w.at+int64(size) <= segmentSize
+	if l.waker == 0 || len(l.waiting) < busyGroups || l.images != nil || !fits {
+		return false
+	}
+	w.frame(l.open)
+	if l.kernel.Submit(int(w.live[len(w.live)-1].Fd()), w.aligned[:size], w.at, l.waker) != 0 {
+		return false
+	}
+	l.submitted = size
+	return true
+}
+
+// collect ends the write that the kernel has, if that is done. The goroutine makes one again that the kernel turned down.
+func (l *sharedLog) collect() {
+	errno, ended := l.kernel.Result(false)
+	switch {
+	case !ended:
+		return
+	case errno == 0:
+		l.writer.number++
+		l.writer.at += int64(l.submitted)
+		l.done <- nil
+	case errno == unix.EAGAIN || errno == unix.EINVAL || errno == unix.EOPNOTSUPP:
+		l.blocks <- block{data: l.flying}
+	default:
+		l.done <- errno
+	}
+	l.submitted = 0
+}
+
 // flushed gives the messages that a finished flush releases.
 func (l *sharedLog) flushed() ([]held, error) {
+	if l.submitted > 0 {
+		l.collect()
+	}
 	select {
 	case err := <-l.done:
 		clear(l.out)
@@ -192,10 +238,8 @@ func (w *writer) write(b block) error {
 		w.live = nil
 	}
 	for data := b.data; len(data) > 0; {
-		n := copy(w.aligned[blockHead:], data)
+		n := w.frame(data)
 		w.number++
-		binary.LittleEndian.PutUint64(w.aligned, w.number)
-		binary.LittleEndian.PutUint64(w.aligned[8:], uint64(n)<<32|uint64(crc32.Checksum(data[:n], castagnoli)))
 		if err := w.put(blockHead + n); err != nil {
 			return err
 		}
@@ -207,11 +251,21 @@ func (w *writer) write(b block) error {
 	return nil
 }
 
+// frame makes the next block in the aligned buffer, and gives how much of data it holds.
+func (w *writer) frame(data []byte) (n int) {
+	n = copy(w.aligned[blockHead:], data)
+	binary.LittleEndian.PutUint64(w.aligned, w.number+1)
+	binary.LittleEndian.PutUint64(w.aligned[8:], uint64(n)<<32|uint64(crc32.Checksum(data[:n], castagnoli)))
+	return n
+}
+
+func wholePages(size int) int { return (size + pageSize - 1) &^ (pageSize - 1) }
+
 // put makes the first size bytes of the aligned buffer durable.
 func (w *writer) put(size int) error {
 	direct := w.flags&unix.O_DIRECT != 0
 	if direct {
-		size = (size + pageSize - 1) &^ (pageSize - 1)
+		size = wholePages(size)
 	}
 	if len(w.live) == 0 || w.at+int64(size) > segmentSize {
 		if err := w.rotate(); err != nil {

@@ -25,14 +25,15 @@ const tickEvery = 20 * time.Millisecond
 
 // Tuning is the settings that both stores have.
 type Tuning struct {
-	Pace      time.Duration `help:"The least time from one turn of the loop to the next."`
-	Proposals int           `default:"4" help:"The most batches of writes that a group has in flight."`
-	Pin       bool          `help:"Keep each host's loop on a core of its own."`
-	KeepSlot  bool          `default:"true" negatable:"" help:"Keep the loop's place in Go's scheduler while it waits, as instep's hosts do."`
-	Balance   bool          `default:"true" negatable:"" help:"Move leaders off busy hosts, by instep's own rule."`
-	Apart     bool          `help:"Give the clients a thread of their own, as instep's hosts do when they are busy and a core is spare."`
-	Coalesce  bool          `default:"true" negatable:"" help:"Leave out of an entry each write that a later one in it overwrites."`
-	Ride      bool          `help:"Let a batch of writes confirm the reads that came with it, in place of a ReadIndex round."`
+	Pace       time.Duration `help:"The least time from one turn of the loop to the next."`
+	Proposals  int           `default:"4" help:"The most batches of writes that a group has in flight."`
+	Pin        bool          `help:"Keep each host's loop on a core of its own."`
+	Interleave bool          `default:"true" negatable:"" help:"Let a pinned loop look at its peers between its replies, as instep's does."`
+	KeepSlot   bool          `default:"true" negatable:"" help:"Keep the loop's place in Go's scheduler while it waits, as instep's hosts do."`
+	Balance    bool          `default:"true" negatable:"" help:"Move leaders off busy hosts, by instep's own rule."`
+	Apart      bool          `help:"Give the clients a thread of their own, as instep's hosts do when they are busy and a core is spare."`
+	Coalesce   bool          `default:"true" negatable:"" help:"Leave out of an entry each write that a later one in it overwrites."`
+	Ride       bool          `help:"Let a batch of writes confirm the reads that came with it, in place of a ReadIndex round."`
 }
 
 // Engine replicates the groups of one host. All its methods are called on the
@@ -56,6 +57,7 @@ type Host struct {
 	Cluster  *deploy.Cluster
 	ID       int
 	Net      netio.Net
+	Waker    int // an eventfd that ends a Poll of Net
 	Replicas []*Replica
 
 	front    *front.Front // nil unless Apart
@@ -86,12 +88,15 @@ func NewHost(dir string, id int, tuning Tuning) (*Host, error) {
 	h.balancer = balance.New(c, id, gossip)
 	router := redis.NewRouter(clients, c, leaders, redis.Plain())
 	for _, n := range c.NodesOn(id) {
-		r := &Replica{Node: n, Place: len(h.Replicas), host: h, batch: 1, heir: -1}
+		r := &Replica{Node: n, Place: len(h.Replicas), host: h, batch: 1, heir: -1, ready: true}
 		if r.gateway, err = router.Open(n); err != nil {
 			return nil, err
 		}
 		if h.Apart {
 			r.gateway = h.front.Port(r.gateway)
+		}
+		if f, ok := r.gateway.(port.Flagging); ok {
+			f.FlagAt(&r.ready)
 		}
 		h.Replicas = append(h.Replicas, r)
 	}
@@ -106,6 +111,8 @@ func (h *Host) openNet() (netio.Net, error) {
 	}
 	h.Net, loop.KeepSlot = loop, h.KeepSlot && runtime.GOMAXPROCS(0) >= 3
 	loop.LookTwice = true
+	loop.Interleave = h.Interleave && h.Pin && !h.Apart && h.Pace == 0
+	h.Waker = loop.Waker()
 	if !h.Apart {
 		return loop, nil
 	}
@@ -127,6 +134,7 @@ func (h *Host) Run(ctx context.Context, engine Engine) error {
 		if _, err := tune.Pin(h.ID); err != nil {
 			return err
 		}
+		tune.GiveWay(unix.Gettid())
 	}
 	for nextTick := time.Duration(0); ; {
 		start := time.Now()

@@ -38,6 +38,7 @@ type Replica struct {
 
 	host    *Host
 	gateway port.Frontend
+	ready   bool // the gateway may have requests
 	status  port.Status
 
 	reads, ordered []request
@@ -55,6 +56,7 @@ type Replica struct {
 type request struct {
 	conn, seq    int64
 	key, value   string
+	memo         digest.Memo // of the key
 	write        bool
 	overwritten  bool
 	batch, round uint64
@@ -134,7 +136,7 @@ func (r *Replica) passRun() {
 func (r *Replica) take() {
 	h := r.host
 	var requests []port.Request
-	if !r.handsOver() {
+	if !r.handsOver() && r.ready {
 		requests, _ = r.gateway.Requests()
 	}
 	r.requests += int64(len(requests))
@@ -144,6 +146,7 @@ func (r *Replica) take() {
 		}
 		redis.DecodeRequest(in.Body, &h.args)
 		q := request{conn: in.Conn, seq: in.Seq, key: h.args.Key, batch: r.batch, round: r.round + 1}
+		q.memo = digest.MemoOf(q.key)
 		last := &r.conns[in.Conn]
 		q.write = h.args.Op == redis.OpSet
 		switch {
@@ -155,12 +158,12 @@ func (r *Replica) take() {
 		case !q.write && *last <= r.applied:
 			r.reads = append(r.reads, q)
 			if len(r.reads) <= lookahead {
-				r.Table.Expect(q.key)
+				r.Table.ExpectDigested(q.key, q.memo)
 			}
 		default:
 			r.open = true
 			if !q.write && len(r.ordered) < lookahead {
-				r.Table.Expect(q.key)
+				r.Table.ExpectDigested(q.key, q.memo)
 			} else if q.write {
 				q.value = h.args.Args[0]
 				r.size += len(q.key) + len(q.value)
@@ -223,7 +226,7 @@ func (h *Host) markOverwritten(batch []request) (size int) {
 		if !q.write {
 			continue
 		}
-		later := &latest[digest.String(q.key)%uint64(len(latest))]
+		later := &latest[uint64(q.memo)%uint64(len(latest))]
 		q.overwritten = *later != nil && (*later).key == q.key
 		if q.overwritten {
 			size += len(q.key) + len(q.value)
@@ -252,12 +255,12 @@ func (r *Replica) serve(queue *[]request, due func(*request) bool) {
 	r.Table.Lend(true)
 	for ; n < len(*queue) && due(&(*queue)[n]); n++ {
 		if ahead := n + lookahead; ahead < len(*queue) && !(*queue)[ahead].write {
-			r.Table.Expect((*queue)[ahead].key)
+			r.Table.ExpectDigested((*queue)[ahead].key, (*queue)[ahead].memo)
 		}
 		if q := &(*queue)[n]; q.write {
-			r.Table.Put(q.key, q.value)
+			r.Table.PutDigested(q.key, q.memo, q.value)
 			r.answerInRun(q, redis.Reply{Kind: redis.KindOK})
-		} else if value, ok := r.Table.Get(q.key); ok {
+		} else if value, ok := r.Table.GetDigested(q.key, q.memo); ok {
 			r.answerInRun(q, redis.Reply{Kind: redis.KindBulk, Text: value})
 		} else {
 			r.answerInRun(q, redis.Reply{Kind: redis.KindNil})
