@@ -112,7 +112,7 @@ func TestMistakesInAPlanAreNamed(t *testing.T) {
 		{"'p'", "1234", "m.toml:5:12: expected text in quotes; found a TOML integer"},
 		{"['peers']", "true", "expected a list of texts"},
 		{"'host'", "'Host'", `not "Host"`},
-		{"hosts = 2", "hosts = 0", "at least one host"},
+		{"hosts = 2", "hosts = -1", "at least one host"},
 		{"10.0.0.2", "10.0.0.1", "machines a and b are both at 10.0.0.1"},
 	} {
 		if _, err := load(bad[0], bad[1]); err == nil || !strings.Contains(err.Error(), bad[2]) {
@@ -147,7 +147,7 @@ func TestAPlanThatNamesNoLayoutGetsFewHosts(t *testing.T) {
 		{1200, "", HostLayout, 20},
 		{30, NodeLayout, NodeLayout, 150},
 	} {
-		p := Plan{Groups: c.groups, Replicas: 5, Layout: c.named, Port: DefaultPort}
+		p := Plan{Groups: c.groups, Replicas: 5, Layout: c.named, Port: DefaultPort, Password: "p"}
 		for i := range 10 {
 			p.Machines = append(p.Machines, Machine{Name: fmt.Sprint("m", i), Address: fmt.Sprint("192.0.2.", i+1)})
 		}
