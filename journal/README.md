@@ -32,6 +32,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Inferring types](type-inference.md)
 - [Editing in place without breaking value semantics](edits-in-place.md)
 - [A step costs what it changes, however it is spelt](spellings.md)
+- [What first drafts cost](first-drafts.md)
 - [Checking the rewriting against the design as written](auditing-the-rewriting.md)
 - [Refusing what the compiler would leave out](leaving-nothing-out.md)
 - [Generated Go that can be read](generated-code.md)

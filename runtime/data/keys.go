@@ -140,7 +140,7 @@ func (p *page[K, V]) deleteKey(at int) {
 	}
 }
 
-// settle gives a half of a page of strings new heads, and moves its keys together, which leaves the collector less to do.
+// settle gives a half of a page of strings new heads, and moves its keys together, for the collector's sake.
 func (p *page[K, V]) settle() {
 	keys := *any(&p.keys).(*[]string)
 	p.heads.reset(keys)

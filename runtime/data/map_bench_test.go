@@ -24,7 +24,7 @@ func BenchmarkMapOfStrings(b *testing.B) {
 	}
 }
 
-// BenchmarkNewStrings adds keys to a map that is shared before each, as by an operator that the compiler does not see through.
+// BenchmarkNewStrings adds keys to a map, which may be shared before each.
 func BenchmarkNewStrings(b *testing.B) {
 	for _, shared := range []bool{false, true} {
 		b.Run(fmt.Sprint("shared=", shared), func(b *testing.B) {
