@@ -160,7 +160,7 @@ const manyConns = 16
 func (e *Epoll) Poll(timeout time.Duration) {
 	e.bytesRead = 0
 	e.look(timeout)
-	if e.LookTwice && !(e.Interleave && interleaveLever.On()) && len(e.turn) >= manyConns && e.bytesRead < readSize {
+	if e.LookTwice && len(e.backlog) == 0 && len(e.turn) >= manyConns && e.bytesRead < readSize {
 		e.look(0)
 	}
 }

@@ -16,6 +16,8 @@ const (
 	sliceSends = 8
 	// Clients are read when leadSends connections are left. What they cause then travels while those are written.
 	leadSends = 24
+	// A connection with bulkBytes to send joins no backlog. Pipelines make long turns, for which their replies would wait.
+	bulkBytes = 1 << 10
 	// Clients are read after maxUnread at the latest, however long the backlog stays.
 	maxUnread = 10 * time.Millisecond
 )
@@ -41,7 +43,12 @@ func (e *Epoll) flushInSlices() {
 	for _, c := range e.dirty {
 		if c.urgent {
 			c.flush()
-		} else {
+		}
+	}
+	for _, c := range e.dirty {
+		if c.queued >= bulkBytes {
+			c.flush()
+		} else if !c.urgent {
 			e.backlog = append(e.backlog, c)
 		}
 	}

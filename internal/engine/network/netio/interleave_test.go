@@ -102,3 +102,12 @@ func TestAFlushThatClosesLeavesNothing(t *testing.T) {
 		t.Fatalf("%d connections wait", c.unsent())
 	}
 }
+
+func TestTheRepliesOfAPipelineJoinNoBacklog(t *testing.T) {
+	c := newCrowd(t)
+	c.near[1].conn.Write(make([]byte, bulkBytes))
+	c.say(t, 0)
+	if c.Flush(); c.near[1].conn.Queued() > 0 || c.near[2].conn.Queued() == 0 {
+		t.Fatalf("%d bytes of the pipeline wait, and %d of the next client", c.near[1].conn.Queued(), c.near[2].conn.Queued())
+	}
+}
