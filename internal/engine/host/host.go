@@ -134,7 +134,7 @@ type Host struct {
 	dirtyAt, flushingAt time.Duration // since when the nodes in those lists have waited
 	flushAt, nextFlush  time.Duration // when the last flush began; the next may
 	began               time.Time     // when the last steps did
-	queuePace           time.Duration // the least time from then to the next iteration, for the network's sake
+	queueing            time.Duration // what round trips lately spent in queues
 	traffic             int64         // the mesh's, before the last iteration
 	taken               int           // requests, in the last iteration
 	backlogs            int           // ports with requests that wait for the disk

@@ -11,25 +11,30 @@ import (
 // so a loop that turns as fast as it can fills whatever carries its packets, and then waits in that queue.
 
 const (
-	// The pace for the network's sake is queuePercent of the time that a round trip spends in queues. That time includes
-	// half a pace at each end, so the pace settles at one and a half times the network's own queueing, and ends with it.
+	// The pace for the network's sake is queuePercent of the time that a round trip spends in queues beyond calmQueueing,
+	// and at most maxQueuePace. In calm a pace would save a quarter of the processor time, but add as much to latency
+	// and take a seventh of a pipelined rate. See journal/queue-pacing.md.
 	queuePercent = 60
-	// It moves by one part in queueSmoothing at each tick, up to maxQueuePace. Below minQueuePace it is not worth a sleep.
+	calmQueueing = 5 * time.Millisecond
+	maxQueuePace = 5 * time.Millisecond
+	// The queueing is smoothed by one part in queueSmoothing at each tick, and counts from minQueueing.
 	queueSmoothing = 8
-	minQueuePace   = 300 * time.Microsecond
-	maxQueuePace   = 5 * time.Millisecond
+	minQueueing    = 500 * time.Microsecond
 	// An iteration that moves bulkTraffic bytes on the links has full packets, which gain nothing by waiting.
 	bulkTraffic = 64 << 10
 )
 
-// followQueueing brings queuePace up to date.
+// followQueueing brings the host's estimate of the queueing up to date.
 func (h *Host) followQueueing() {
-	wanted := min(h.mesh.Queueing()*queuePercent/100, maxQueuePace)
-	h.queuePace += (wanted - h.queuePace) / queueSmoothing
+	const most = calmQueueing + maxQueuePace*100/queuePercent
+	h.queueing += (min(h.mesh.Queueing(), most) - h.queueing) / queueSmoothing
 }
 
-// isQueuePaced reports whether the host spaces its iterations for the network's sake.
-func (h *Host) isQueuePaced() bool { return h.FollowQueueing && h.queuePace >= minQueuePace }
+// isQueued reports whether the host's round trips wait in queues.
+func (h *Host) isQueued() bool { return h.FollowQueueing && h.queueing >= minQueueing }
+
+// queuePace is the pace for the network's sake.
+func (h *Host) queuePace() time.Duration { return max(h.queueing-calmQueueing, 0) * queuePercent / 100 }
 
 // nextPace is the least time from the last steps to the next iteration. Call it once for each.
 // Options.Pace counts only after several requests: a lone client that waits for each reply would gain nothing.
@@ -41,8 +46,8 @@ func (h *Host) nextPace() (pace time.Duration) {
 	}
 	// A lone node without clients only answers its peers, whose pace already spaces its packets.
 	onlyAnswers := len(h.members) == 1 && h.taken == 0
-	if h.isQueuePaced() && moved < bulkTraffic && !onlyAnswers {
-		pace = max(pace, h.queuePace)
+	if h.FollowQueueing && moved < bulkTraffic && !onlyAnswers {
+		pace = max(pace, h.queuePace())
 	}
 	return pace
 }

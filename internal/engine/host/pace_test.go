@@ -41,8 +41,11 @@ func TestThePaceFollowsQueuesBetweenMachines(t *testing.T) {
 		t.Errorf("with two sick peers the pace is %v", pace)
 	}
 	r.paceAfter(0, 1, 2)
-	if pace := r.paceAfter(2*time.Millisecond, 0); pace < time.Millisecond || pace > 2*time.Millisecond {
+	if pace := r.paceAfter(2*time.Millisecond, 0); pace > 0 {
 		t.Errorf("with a queue of 2 ms the pace is %v", pace)
+	}
+	if pace := r.paceAfter(8*time.Millisecond, 0); pace < time.Millisecond || pace > 2*time.Millisecond {
+		t.Errorf("with a queue of 8 ms the pace is %v", pace)
 	}
 	if pace := r.paceAfter(50*time.Millisecond, 0); pace > 5*time.Millisecond {
 		t.Errorf("with a queue of 50 ms the pace is %v", pace)
@@ -64,7 +67,7 @@ func TestDistanceIsNoQueue(t *testing.T) {
 
 func TestHostsOfOneMachineIgnoreTheirRoundTrips(t *testing.T) {
 	r := pacedGroup(t, 1, 500*time.Microsecond)
-	if pace := r.paceAfter(5*time.Millisecond, 0); pace != 0 {
+	if pace := r.paceAfter(10*time.Millisecond, 0); pace != 0 {
 		t.Errorf("the pace is %v", pace)
 	}
 }

@@ -50,7 +50,7 @@ func (h *Host) Stats() Stats {
 	s := h.stats
 	s.Log = h.log.Stats()
 	s.Links = h.mesh.Stats()
-	s.Pace = h.queuePace
+	s.Pace = h.queuePace()
 	for _, m := range h.members {
 		s.Steps += int64(m.Steps())
 		s.Requests += m.requests

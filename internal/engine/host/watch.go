@@ -87,8 +87,8 @@ func (m *member) Near(limit time.Duration) bool {
 	if m.host.mesh == nil {
 		return true
 	}
-	// A round trip of a paced host takes whole iterations. If it has several nodes, their messages share packets that leave anyway.
-	if m.host.isQueuePaced() && len(m.host.members) > 1 {
+	// A round trip that waits in queues takes whole iterations. If the host has several nodes, their messages share packets that leave anyway.
+	if m.host.isQueued() && len(m.host.members) > 1 {
 		return false
 	}
 	near := 0
