@@ -146,9 +146,11 @@ type remoteFiles struct {
 	post Poster
 }
 
-func (r *remoteFiles) ask(request fileRequest) (entries []entry, data []byte, err error) {
+// ask gives data that lies in answer, which it empties first.
+func (r *remoteFiles) ask(request fileRequest, answer *bytes.Buffer) (entries []entry, data []byte, err error) {
 	text, _ := json.Marshal(request) // its types cannot fail
-	answer := bytes.NewBuffer(make([]byte, 0, min(request.Size, maxRead)+2*bytes.MinRead))
+	answer.Reset()
+	answer.Grow(min(request.Size, maxRead) + 2*bytes.MinRead)
 	if err := r.post(r.ctx, text, answer); err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
@@ -174,7 +176,7 @@ func (r *remoteFiles) Open(name string) (fs.File, error) {
 
 // ReadDir implements fs.ReadDirFS.
 func (r *remoteFiles) ReadDir(name string) (list []fs.DirEntry, _ error) {
-	entries, _, err := r.ask(fileRequest{Name: name})
+	entries, _, err := r.ask(fileRequest{Name: name}, new(bytes.Buffer))
 	if err != nil {
 		return nil, err
 	}
@@ -190,8 +192,9 @@ type remoteFile struct {
 	name         string
 	isCheckpoint bool  // so it never changes, and can be read ahead
 	offset       int64 // of the next Read
-	window       []byte
-	start        int64 // of the window
+	answer       bytes.Buffer
+	window       []byte // in that
+	start        int64  // of the window
 }
 
 // ReadAt implements io.ReaderAt.
@@ -204,7 +207,7 @@ func (f *remoteFile) ReadAt(p []byte, offset int64) (n int, err error) {
 				size = max(size, 4*len(f.window))
 			}
 			f.start = at
-			if _, f.window, err = f.files.ask(fileRequest{f.name, at, size}); err != nil {
+			if _, f.window, err = f.files.ask(fileRequest{f.name, at, size}, &f.answer); err != nil {
 				return n, err
 			}
 			if len(f.window) == 0 {
@@ -225,7 +228,7 @@ func (f *remoteFile) Read(p []byte) (int, error) {
 
 // Stat implements fs.File.
 func (f *remoteFile) Stat() (fs.FileInfo, error) {
-	entries, _, err := f.files.ask(fileRequest{Name: f.name})
+	entries, _, err := f.files.ask(fileRequest{Name: f.name}, new(bytes.Buffer))
 	if err != nil {
 		return nil, err
 	}
