@@ -26,6 +26,11 @@ func Collector() { (&collector{scanFactor: 4, maxBurst: 192 << 20}).start() }
 // It collects more often, and so takes less memory.
 func LeanCollector() { (&collector{scanFactor: 1, maxBurst: 32 << 20}).start() }
 
+// BatchCollector is Collector for a process that keeps all cores busy, and so makes garbage in proportion to them.
+func BatchCollector() {
+	(&collector{scanFactor: 4, maxBurst: uint64(max(runtime.GOMAXPROCS(0), 8)) * 24 << 20}).start()
+}
+
 func (c *collector) start() {
 	c.at = time.Now()
 	c.giveBack = time.AfterFunc(calm, debug.FreeOSMemory)
