@@ -96,7 +96,7 @@ func (c *verifyCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		}
 	}
-	verify.TuneCollector(tune.BatchCollector)
+	verify.TuneCollector(tune.Batch)
 	opts := verify.Options{
 		Workers: c.Workers, Follow: c.Follow, Foreign: c.Design != "", Redact: c.Redact, SkipMacros: c.SkipMacros,
 		Invariants: append(design.Settings.Invariants, c.Invariant...),

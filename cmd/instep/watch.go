@@ -20,7 +20,6 @@ type watchCmd struct {
 }
 
 func (c *watchCmd) Run(ctx context.Context, out *Output) error {
-	verify.TuneCollector(tune.LeanCollector)
 	m, err := machine.Open(c.Dir)
 	if err != nil {
 		return err
@@ -29,8 +28,10 @@ func (c *watchCmd) Run(ctx context.Context, out *Output) error {
 		if c.Machine == "" {
 			tune.GiveWay(0) // it shares the hosts' cores, and its copies leave no machine
 		}
+		verify.TuneCollector(tune.Least)
 		return watch.Run(ctx, m, c.Machine, slog.New(slog.NewTextHandler(out.Stderr, nil)))
 	}
 	watch.Yield()
+	verify.TuneCollector(tune.Lean)
 	return watch.Work(ctx, m.Cluster, c.Machine, *c.Share, c.SkipFailure, out.Stdout)
 }

@@ -7,10 +7,10 @@ import (
 )
 
 // TuneCollector is for a process whose job is to check. Most of its heap is tables that the garbage collector
-// never scans, and Go's default would double those. start is one of package tune's collectors. GOGC, if set, overrides it.
-func TuneCollector(start func()) {
+// never scans, and Go's default would double those. GOGC, if set, overrides it.
+func TuneCollector(headroom tune.Headroom) {
 	if os.Getenv("GOGC") == "" {
-		start()
+		headroom.Start()
 		tune.Recovered()
 	}
 }

@@ -12,27 +12,34 @@ const (
 	// is live, and by a multiple of what a collection has to scan.
 	minHeadroom = 8 << 20
 	liveShare   = 16
-	// A process that would then collect more often than once a cycle gets up to a burst more.
-	// It gives that back once it has not needed it for calm.
-	cycle = time.Second
-	calm  = 30 * time.Second
+	// A process gives back the headroom of a burst once it has not needed it for calm.
+	calm = 30 * time.Second
 )
 
-// Collector sets the heap's headroom after each collection by what the next will
-// cost. Go's default of as much again as is live would double the size of tables that it never scans.
-func Collector() { (&collector{scanFactor: 4, maxBurst: 192 << 20}).start() }
-
-// LeanCollector is Collector for a process that shares a machine with hosts, and that no client waits for.
-// It collects more often, and so takes less memory.
-func LeanCollector() { (&collector{scanFactor: 1, maxBurst: 32 << 20}).start() }
-
-// BatchCollector is Collector for a process that keeps all cores busy, and so makes garbage in proportion to them.
-func BatchCollector() {
-	(&collector{scanFactor: 4, maxBurst: uint64(max(runtime.GOMAXPROCS(0), 8)) * 24 << 20}).start()
+// Headroom says how much memory a process gives for fewer collections.
+type Headroom struct {
+	scanFactor uint64
+	// A process that would collect more often than once a cycle gets up to maxBurst more.
+	cycle    time.Duration
+	maxBurst uint64
 }
 
-func (c *collector) start() {
-	c.at = time.Now()
+var (
+	// Lean is for a process that takes memory from hosts, and that no client waits for.
+	Lean = Headroom{scanFactor: 1, cycle: time.Second / 2, maxBurst: 128 << 20}
+	// Least is Lean for one whose collections have little to scan.
+	Least = Headroom{scanFactor: 1}
+	// Batch is for one that keeps all cores busy, and so makes garbage in proportion to them.
+	Batch = Headroom{scanFactor: 4, cycle: time.Second, maxBurst: uint64(max(runtime.GOMAXPROCS(0), 8)) * 24 << 20}
+)
+
+// Collector starts a host's Headroom.
+func Collector() { Headroom{scanFactor: 4, cycle: time.Second, maxBurst: 192 << 20}.Start() }
+
+// Start sets the heap's headroom after each collection by what the next will
+// cost. Go's default of as much again as is live would double the size of tables that it never scans.
+func (h Headroom) Start() {
+	c := &collector{Headroom: h, at: time.Now()}
 	c.giveBack = time.AfterFunc(calm, debug.FreeOSMemory)
 	afterEachCollection(c.collected)
 }
@@ -44,8 +51,7 @@ func afterEachCollection(f func()) {
 }
 
 type collector struct {
-	scanFactor, maxBurst uint64
-
+	Headroom
 	giveBack  *time.Timer
 	at        time.Time // of the last collection
 	allocated uint64    // by then
@@ -62,7 +68,7 @@ func (c *collector) collected() {
 	now := time.Now()
 	allocated := metric("/gc/heap/allocs:bytes")
 	live := metric("/gc/heap/live:bytes")
-	perCycle := uint64(float64(allocated-c.allocated) * float64(cycle) / float64(now.Sub(c.at)+1))
+	perCycle := uint64(float64(allocated-c.allocated) * float64(c.cycle) / float64(now.Sub(c.at)+1))
 	// It fades slowly, since memory that is given back and taken again costs more than a collection.
 	perCycle = max(perCycle, uint64(float64(c.perCycle)*max(0, 1-float64(now.Sub(c.at))/float64(calm))))
 	c.at = now
