@@ -121,6 +121,23 @@ func isOneMoment(b backup, writes []op) bool {
 	return len(differs) == 0
 }
 
+// tear finds a receipt that the backup lacks, although it was acknowledged before one that the backup has was sent.
+func tear(b backup, ops []op) (lacked, held op, torn bool) {
+	isHeld := func(o op) bool { return b.get(o.args[1]) == "$"+o.args[2] }
+	receipts := slices.DeleteFunc(slices.Clone(ops), func(o op) bool { return !o.onReceipts() || o.args[0] != "SET" })
+	for _, o := range receipts {
+		if isHeld(o) && o.call > held.call {
+			held = o
+		}
+	}
+	for _, o := range receipts {
+		if o.outcome() == answered && o.done < held.call && !isHeld(o) {
+			return o, held, true
+		}
+	}
+	return op{}, op{}, false
+}
+
 // judgeBackup checks a backup's ledgers and receipts, and adds its cells to the record, as reads that lasted as long as the command.
 func (r *trial) judgeBackup(b backup) {
 	ledgers, cells := make([][]op, r.groups), map[string]bool{}
@@ -142,6 +159,9 @@ func (r *trial) judgeBackup(b backup) {
 			r.t.Errorf("%s, of [%.4f %.4f], does not have group %d at one moment of that time", b.path, b.from.Seconds(), b.to.Seconds(), g)
 		}
 	}
+	if lacked, held, torn := tear(b, r.load.ops); torn {
+		r.t.Errorf("%s lacks %v, and has the later %v", b.path, lacked, held)
+	}
 	const noNode = -1
 	r.stopped = append(r.stopped, span{from: b.from, to: b.to, nodes: []int{noNode}})
 	for tag := range cells {
@@ -160,8 +180,11 @@ func (r *trial) takeBackup(delay time.Duration, meanwhile func()) (b backup, ove
 	time.Sleep(delay)
 	overlapped = j.running()
 	meanwhile()
-	var result struct{ Keys int }
-	if code := j.wait(r.t, &result); code != 0 {
+	var result struct {
+		Keys      int
+		OneMoment bool `json:"one_moment"`
+	}
+	if code := j.wait(r.t, &result); code != 0 || !result.OneMoment {
 		r.t.Fatalf("%s: backup exited with %d: %s", r.name, code, &j.out)
 	}
 	b.to = now()
@@ -171,7 +194,7 @@ func (r *trial) takeBackup(delay time.Duration, meanwhile func()) (b backup, ove
 	return b, overlapped
 }
 
-// Backups under load and faults have each group at one moment. The last is restored into more groups, whose leaders are killed meanwhile.
+// Backups under load and faults have all groups at one moment. The last is restored into more groups, whose leaders are killed meanwhile.
 func TestBackupAndRestore(t *testing.T) {
 	inLayouts(t, "host", func(t *testing.T, layout string) {
 		r := newTrial(newCluster(t, layout, 2))
@@ -187,6 +210,9 @@ func TestBackupAndRestore(t *testing.T) {
 		r.load.start(pickByLength(40*time.Millisecond, 10*time.Millisecond))
 		for g := range r.groups {
 			r.load.wg.Go(func() { r.load.keepLedger(g, pickByLength(10*time.Millisecond, 4*time.Millisecond)) })
+			r.load.wg.Go(func() { // Receipts so close together show groups whose moments differ.
+				r.load.keepSending(g, time.Millisecond, func([]op) [][]string { return [][]string{r.load.receipt(g)} })
+			})
 		}
 		time.Sleep(time.Second)
 		calm, _ := r.takeBackup(0, func() {})
@@ -285,6 +311,16 @@ func TestDoctoredListings(t *testing.T) {
 		}
 		if isOneMoment(b, writes) != legal {
 			t.Errorf("a backup of %q should be legal: %v", state, legal)
+		}
+	}
+	writes = script("1 SET {receipt}1 x -> +OK; 2 SET {receipt}2 x -> ; 3 SET {receipt}3 x -> +OK").ops
+	for ids, legal := range map[string]bool{"": true, "1": true, "13": true, "123": true, "2": false, "3": false} {
+		b := backup{values: map[string]string{}}
+		for _, id := range ids {
+			b.values[fmt.Sprintf("{receipt}%c", id)] = "x"
+		}
+		if _, _, torn := tear(b, writes); torn == legal {
+			t.Errorf("a backup of %v should be legal: %v", b.values, legal)
 		}
 	}
 	writes = script("1 SET {receipt}1 x -> +OK; 1 SET {receipt}2 x -> +OK; 1 DEL {receipt}2 -> :1; 1 SET {receipt}3 x -> ; 1 SET {receipt}4 x -> -MOVED 1 a").ops

@@ -1,8 +1,10 @@
 package audit
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -78,7 +80,7 @@ func (l *load) hostClient(n node, think time.Duration) (shared int) {
 				}
 				if _, toNode := l.redirect(o); o.isRedirect() && !toNode {
 					addr := strings.Fields(o.reply)[2]
-					if !l.c.isHostAddr(addr) && addr != standIn && !isStandIn(n, addr) {
+					if !l.c.isHostAddr(addr) && addr != standIn && !isStandIn(c, addr) {
 						l.c.t.Errorf("a redirect names no address of the cluster: %v", o)
 					}
 					if !l.c.isHostAddr(addr) {
@@ -95,20 +97,97 @@ func (l *load) hostClient(n node, think time.Duration) (shared int) {
 	return shared
 }
 
-// isStandIn reports whether addr is a port of n's machine that says it is a stand-in. Its host may have failed since.
-func isStandIn(n node, addr string) bool {
+// isStandIn reports whether addr is a port of the host's machine that says it is a stand-in.
+// Silence there is excused only if the host is silent too, on the connection that got the redirect.
+func isStandIn(host *conn, addr string) bool {
+	n := host.node
 	machine, _, _ := strings.Cut(n.Addr, ":")
 	if !strings.HasPrefix(addr, machine+":") {
 		return false
 	}
 	n.Addr = addr
-	c, err := dial(n)
-	if err != nil {
-		return true
+	for range 3 { // The host may have been paused between the two questions.
+		if c, err := dial(n); err == nil {
+			reply := c.pipeline(0, patient, []string{"DBSIZE"})[0].reply
+			if c.close(); reply != "" {
+				return strings.HasPrefix(reply, "-CLUSTERDOWN this address stands in")
+			}
+		}
+		if host.pipeline(0, patient, []string{"PING"})[0].reply == "" {
+			host.close()
+			return true
+		}
 	}
-	defer c.close()
-	reply := c.pipeline(0, patient, []string{"DBSIZE"})[0].reply
-	return reply == "" || strings.HasPrefix(reply, "-CLUSTERDOWN this address stands in")
+	return false
+}
+
+// listing is one pass of SCAN, and then of DBSIZE, over the addresses of all hosts.
+type listing struct {
+	scan
+	size int
+}
+
+// listHosts asks each host until it has answered, whoever leads its groups meanwhile.
+func (l *load) listHosts() (listing, error) {
+	all := listing{scan: scan{from: now()}}
+	for _, n := range l.c.members(0) {
+		n.Addr = n.HostAddr
+		for cursor, more := "0", true; more; more = cursor != "0" {
+			reply, err := insist(n, "SCAN", cursor, "COUNT", pick("50", "500"))
+			if err != nil {
+				return all, err
+			}
+			cursor = all.add(reply)
+		}
+		reply, err := insist(n, "DBSIZE")
+		if err != nil {
+			return all, err
+		}
+		size, _ := strconv.Atoi(reply[1:])
+		all.size += size
+	}
+	all.to = now()
+	return all, nil
+}
+
+// insist repeats a read until it gets no error.
+func insist(n node, command ...string) (reply string, err error) {
+	for deadline := now() + 2*time.Minute; now() < deadline; time.Sleep(20 * time.Millisecond) {
+		c, err := dial(n)
+		if err != nil {
+			continue
+		}
+		reply = c.pipeline(0, patient, command)[0].reply
+		if c.close(); reply != "" && reply[0] != '-' {
+			return reply, nil
+		}
+	}
+	return "", fmt.Errorf("%s gave %v no result for two minutes; the last reply was %q", n.Addr, command, reply)
+}
+
+// judgeListing requires that the hosts covered each group once.
+func (r *trial) judgeListing(all listing) {
+	least, most := 0, 0
+	for g := range r.groups {
+		s := all.scan
+		s.group = g
+		s.keys = slices.DeleteFunc(slices.Clone(s.keys), func(key string) bool { return r.slots[slotOf(tagOf(key))] != g })
+		if broken := judgeScan(s, r.load.ops); len(broken) > 0 {
+			r.t.Errorf("the hosts' scan in [%.4f %.4f] has %d faults in group %d, such as: %s",
+				s.from.Seconds(), s.to.Seconds(), len(broken), g, broken[0])
+		}
+		possible, certain := s.bounds(r.load.ops)
+		most += len(possible)
+		for _, required := range certain {
+			if required {
+				least++
+			}
+		}
+	}
+	if all.size < least || all.size > most {
+		r.t.Errorf("the hosts' sizes in [%.4f %.4f] add up to %d, and not to between %d and %d",
+			all.from.Seconds(), all.to.Seconds(), all.size, least, most)
+	}
 }
 
 func (c *cluster) isHostAddr(addr string) bool {
@@ -116,6 +195,7 @@ func (c *cluster) isHostAddr(addr string) bool {
 }
 
 // Pipelines that span groups at a host's address, and overwrite their own SETs, keep the promises through the faults.
+// So do SCAN and DBSIZE there.
 func TestHostAddresses(t *testing.T) {
 	together(t)
 	r := newTrial(recipe{layout: "host", groups: 6, options: []string{"--hosts", "5"}}.create(t))
@@ -126,11 +206,26 @@ func TestHostAddresses(t *testing.T) {
 			shared[n.Host] = r.load.hostClient(n, pickByLength(200*time.Millisecond, 100*time.Millisecond))
 		})
 	}
+	var listings []listing
+	r.load.wg.Go(func() {
+		for ; !r.load.stopped.Load(); time.Sleep(300 * time.Millisecond) {
+			all, err := r.load.listHosts()
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			listings = append(listings, all)
+		}
+	})
 	faults := pickByLength([]fault{kills[1], processFaults[3], processFaults[4], {"storm", (*trial).storm}}, processFaults)
 	for _, i := range rand.Perm(len(faults)) {
 		r.inflict(faults[i])
 	}
 	r.finish(passes, "--lost=-1")
+	for _, all := range listings {
+		r.judgeListing(all)
+	}
+	t.Logf("%d listings of all hosts", len(listings))
 	if t.Logf("pipelines with results from several groups, by host: %v", shared); slices.Max(shared) == 0 {
 		t.Error("the record proves too little: no pipeline had results from several groups")
 	}

@@ -165,13 +165,17 @@ func (j *job) mustFail(t *testing.T, why string) {
 
 // planCluster creates a cluster of five machines, each with one host and its own folder. The settings are lines of the plan.
 func planCluster(t *testing.T, design string, supervised bool, settings ...string) *cluster {
+	return planMachines(t, 5, design, supervised, settings...)
+}
+
+func planMachines(t *testing.T, count int, design string, supervised bool, settings ...string) *cluster {
 	port := freePorts(t, 20)
 	c := recipe{groups: 2, password: fmt.Sprint("p", rand.Uint64())}.empty(t)
 	plan := fmt.Sprintf("groups = %d\nlayout = 'host'\nhosts = 1\nport = %d\npassword = %q\n", c.groups, port, c.access.password)
 	for _, line := range settings {
 		plan += line + "\n"
 	}
-	for i := range 5 {
+	for i := range count {
 		plan += fmt.Sprintf("[[machine]]\nname = 'm%d'\naddress = %q\n", i, machineAddress(i))
 	}
 	machines := filepath.Join(t.TempDir(), "machines.toml")

@@ -18,6 +18,17 @@ type scan struct {
 	nodes    map[int]bool // those that gave it a page
 }
 
+// add takes the keys of a page, and returns its cursor.
+func (s *scan) add(reply string) string {
+	page := elements(reply)
+	for _, key := range page[1:] {
+		if key != "" { // An empty page has one empty element.
+			s.keys = append(s.keys, key[1:])
+		}
+	}
+	return page[0][1:]
+}
+
 // scan follows a cursor to its end, from leader to leader, and waits for think between pages.
 func (l *load) scan(group int, think time.Duration) (scan, error) {
 	s := scan{group: group, from: now(), nodes: map[int]bool{}}
@@ -36,15 +47,9 @@ func (l *load) scan(group int, think time.Duration) (scan, error) {
 			target = pick(l.c.members(group)...)
 			continue
 		}
-		page := elements(o.reply)
-		for _, key := range page[1:] {
-			if key != "" { // An empty page has one empty element.
-				s.keys = append(s.keys, key[1:])
-			}
-		}
 		s.nodes[target.ID] = true
 		progress = now()
-		if cursor = page[0][1:]; cursor == "0" {
+		if cursor = s.add(o.reply); cursor == "0" {
 			s.to = now()
 			return s, nil
 		}
@@ -52,9 +57,10 @@ func (l *load) scan(group int, think time.Duration) (scan, error) {
 	return s, fmt.Errorf("group %d gave no page of a scan for two minutes", group)
 }
 
-// judgeScan compares a scan with the writes of its group. Only keys that are SET once and deleted at most once must be in it, or out of it.
-func judgeScan(s scan, ops []op) (broken []string) {
-	possible, certain := map[string]bool{}, map[string]bool{}
+// bounds says which keys the scan may have, and which it must.
+// Only keys that are SET once and deleted at most once must be in it, or out of it.
+func (s scan) bounds(ops []op) (possible, certain map[string]bool) {
+	possible, certain = map[string]bool{}, map[string]bool{}
 	for _, o := range ops {
 		if o.group != s.group || o.isRead() || o.outcome() == refused || o.call > s.to {
 			continue
@@ -73,6 +79,12 @@ func judgeScan(s scan, ops []op) (broken []string) {
 			}
 		}
 	}
+	return possible, certain
+}
+
+// judgeScan compares a scan with the writes of its group.
+func judgeScan(s scan, ops []op) (broken []string) {
+	possible, certain := s.bounds(ops)
 	seen := map[string]bool{}
 	for _, key := range s.keys {
 		if seen[key] {

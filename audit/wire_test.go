@@ -79,6 +79,17 @@ func (n *network) split(a, b []int) {
 	n.block(b, a)
 }
 
+// join ends the cuts among the hosts.
+func (n *network) join(hosts []int) {
+	n.with(func() {
+		for _, a := range hosts {
+			for _, b := range hosts {
+				delete(n.cut, [2]int{a, b})
+			}
+		}
+	})
+}
+
 func (n *network) heal() { n.with(func() { clear(n.cut) }) }
 
 // reset breaks every connection.

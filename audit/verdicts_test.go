@@ -1,0 +1,115 @@
+package audit
+
+import (
+	"encoding/json"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// watchVerdict keeps asking `status` for the checkers' verdict, which must never have a failure or a gap.
+// Its result ends that.
+func (c *cluster) watchVerdict() (stop func()) {
+	var stopped atomic.Bool
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		passes, wasGood := 0, true
+		for ; !stopped.Load(); time.Sleep(200 * time.Millisecond) {
+			out, _ := c.instep("status") // Its exit code says whether all groups serve.
+			var status struct{ Verdict liveVerdict }
+			if err := json.Unmarshal(out, &status); err != nil {
+				c.t.Errorf("status: %v: %s", err, out)
+				return
+			}
+			v := status.Verdict
+			good := v.Result != "fail" && v.Gaps == 0
+			if !good && wasGood {
+				c.t.Errorf("at %.4f, the verdict in status is %+v", now().Seconds(), v)
+			}
+			if wasGood = good; v.Result == "pass" {
+				passes++
+			}
+		}
+		if c.t.Logf("status showed a pass %d times", passes); passes == 0 {
+			c.t.Error("the record proves too little: status never showed a pass")
+		}
+	})
+	stop = func() {
+		stopped.Store(true)
+		wg.Wait()
+	}
+	c.t.Cleanup(stop)
+	return stop
+}
+
+// cutPower kills machines, and takes their witnesses, their tails and the ends of the copies, which are never flushed.
+func (r *trial) cutPower(hosts ...int) {
+	r.kill(hosts...)
+	r.reboot(hosts...)
+	for _, h := range hosts {
+		segments, err := filepath.Glob(filepath.Join(r.hosts[h].folder, "copies", "*", "*", "*.log"))
+		must(r.t, err)
+		last := map[string]string{} // by folder
+		for _, path := range segments {
+			last[filepath.Dir(path)] = path
+		}
+		for _, path := range last {
+			info, err := os.Stat(path)
+			must(r.t, err)
+			must(r.t, os.Truncate(path, max(0, info.Size()-rand.N[int64](100_000))))
+		}
+		r.note("host %d loses power, and the ends of %d copies", h, len(last))
+	}
+}
+
+// Faults of one machine, which may hold nodes, a checker's work or both.
+var machineFaults = []fault{
+	{"a machine is lost", onAnyMachine((*trial).loseMachine)},
+	{"a machine loses power", onAnyMachine(func(r *trial, h int) { r.cutPower(h) })},
+	{"a machine is killed", onAnyMachine(func(r *trial, h int) { r.kill(h) })},
+	{"a machine gets an old disk", onAnyMachine(func(r *trial, h int) {
+		r.kill(h)
+		must(r.t, os.RemoveAll(r.oldDisk(h)))
+		must(r.t, os.CopyFS(r.oldDisk(h), os.DirFS(r.hosts[h].data)))
+		r.mend("a copy of a disk")
+		r.mustServe(r.h)
+		r.awaitCopies()
+		r.kill(h)
+		r.rewind(h)
+		r.forget(h)
+	})},
+}
+
+// onAnyMachine gives the fault to one machine, which stays away for a moment or until another checker has taken over.
+func onAnyMachine(do func(r *trial, h int)) func(*trial) {
+	return func(r *trial) {
+		h := pick(r.all()...)
+		r.awaitCopies()
+		r.note("it is host %d", h)
+		do(r, h)
+		r.mustServe(r.h)
+		time.Sleep(rand.N(pickByLength(2*time.Second, pick(2*time.Second, 25*time.Second))))
+	}
+}
+
+// While one machine at a time fails, the verdict has no gap and no failure, not even for a moment.
+// Of ten machines, each checks groups of which it holds no node.
+func TestVerdictAtEveryMoment(t *testing.T) {
+	together(t)
+	for name, machines := range pickByLength(map[string]int{"ten": 10}, map[string]int{"five": 5, "ten": 10}) {
+		t.Run(name, func(t *testing.T) {
+			r := newTrial(planMachines(t, machines, design, true))
+			stop := r.watchVerdict()
+			r.inflictAll(machineFaults, pickByLength(1, 3))
+			r.conclude()
+			stop()
+			fits := func(v verdict) bool { return r.showsLoss(v) && v.Result == "pass" }
+			r.mustVerify(fits)
+			r.mustVerify(fits, "--replay")
+		})
+	}
+}
