@@ -84,6 +84,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [What the running checker spends](checker-costs.md)
 - [Copying logs to another machine](copying-logs.md)
 - [Checking the way from a log to its verdict](checking-the-stream.md)
+- [Gaps that came and went as machines returned](passing-gaps.md)
 - [The verdict when a machine is lost](lost-tails.md)
 - [Gaps that only the running checkers had](false-gaps.md)
 - [No gap when a minority fails](minority-gaps.md)

@@ -28,6 +28,10 @@ const (
 	lastPause  = 30 * time.Second
 	// One that was evicted is started again when twice its memory is spare, or else after this long.
 	evictedPause = 2 * time.Minute
+	// hostPause is the time between two looks at a host that is starting.
+	hostPause = 50 * time.Millisecond
+	// returnTime is how long the stream of a host that has returned may take to show in an update: a dial may hang first.
+	returnTime = admin.AskTimeout + 3*reportEvery
 	// leastMemory is what a worker needs to be worth starting.
 	leastMemory = 32 << 20
 )
@@ -43,6 +47,7 @@ type duty struct {
 	advanced bool            // a worker has added to the report
 	sent     time.Time
 	needed   time.Time // when another checker was last too slow to do without this one
+	doubted  time.Time // since when updates have had a new gap that a silent host may close
 	design   []byte    // the hash of the one that the worker has read
 	startAt  time.Time // when the worker started, or the next may
 	pause    time.Duration
@@ -116,6 +121,10 @@ func (d *duty) isTurn() bool {
 func (d *duty) step(ctx context.Context) error {
 	if d.NoCheck {
 		return d.showLife(ctx)
+	}
+	if d.awaitsOwnHost() {
+		d.startAt = time.Now().Add(hostPause)
+		return nil
 	}
 	if d.report == nil || d.isAcknowledged() || d.isOvertaken(0) {
 		d.stopWorker()
@@ -222,6 +231,9 @@ func (d *duty) collect(ctx context.Context) bool {
 	}
 	exited := p.hasExited()
 	u := p.take()
+	if u != nil && !exited && d.isPremature(u) {
+		return false
+	}
 	if u != nil && u.Gaps > d.report.Gaps {
 		d.log.Warn("part of the run cannot be checked", "share", d.share.ID, "gaps", u.Gaps, "last", u.LastGap)
 		// This machine may have been cut off from the reports of one that has checked what hosts have since deleted.
@@ -240,6 +252,19 @@ func (d *duty) collect(ctx context.Context) bool {
 		d.ended(p.err)
 	}
 	return u != nil
+}
+
+// isPremature reports whether an update is to be passed over, because its new gap may be of a host that has just returned.
+// Other nodes read that host's messages before its keeper has dialled it again.
+func (d *duty) isPremature(u *update) bool {
+	if u.Result == verdict.Fail || u.Gaps <= d.report.Gaps || u.Silent == 0 {
+		d.doubted = time.Time{}
+		return false
+	}
+	if d.doubted.IsZero() {
+		d.doubted = time.Now()
+	}
+	return time.Since(d.doubted) < returnTime
 }
 
 func (d *duty) adopt(u *update) {

@@ -40,6 +40,14 @@ func (d *duty) keep(isTurn bool) (err error) {
 	return nil
 }
 
+// awaitsOwnHost reports whether a host of the share, on this machine, has yet to answer since the checker started.
+// If they failed together, only the next checker has the end of its log. So this one stays silent, and leaves it the turn.
+func (d *duty) awaitsOwnHost() bool {
+	return len(d.share.Checkers) > 1 && slices.ContainsFunc(d.share.Hosts, func(host int) bool {
+		return d.Hosts[host].Machine == d.name && !d.keeper.HasHeard(host)
+	})
+}
+
 func (d *duty) closeKeeper() {
 	if d.keeper != nil {
 		d.keeper.Close()

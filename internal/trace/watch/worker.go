@@ -21,6 +21,7 @@ type update struct {
 	Problem string `json:"problem,omitempty"`
 	LastGap string `json:"last_gap,omitempty"`
 	Awaited []int  `json:"awaited,omitempty"` // the hosts whose logs it waits for
+	Silent  int    `json:"silent,omitempty"`  // how many hosts do not answer
 }
 
 // worker follows one share's copies.
@@ -96,8 +97,8 @@ func (w *worker) describe(result *verify.Result) update {
 		u.Problem = fmt.Sprintf("the checker waits for the log of host %d", result.Awaited[0])
 	}
 	// A keeper that is cut off sees hosts that are down, which says nothing about the present.
-	if silent := len(result.Unavailable); silent > len(w.share.Hosts)/2 {
-		u.Problem = fmt.Sprintf("the checker cannot reach %d of its %d hosts", silent, len(w.share.Hosts))
+	if u.Silent = len(result.Unavailable); u.Silent > len(w.share.Hosts)/2 {
+		u.Problem = fmt.Sprintf("the checker cannot reach %d of its %d hosts", u.Silent, len(w.share.Hosts))
 	} else if result.Clock > 0 {
 		w.until = time.UnixMicro(int64(result.Clock))
 	}

@@ -147,6 +147,14 @@ func (k *Keeper) HasShed(host int) bool {
 	return p != nil && p.status.State == Live && p.status.Lacking && !p.filling && !c.afresh
 }
 
+// HasHeard reports whether a host has granted a stream since the keeper was opened.
+func (k *Keeper) HasHeard(host int) bool {
+	c := k.copiers[host]
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.grant.Branches != nil
+}
+
 func (k *Keeper) start(c *Copier) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

@@ -1,0 +1,35 @@
+package watch
+
+import (
+	"testing"
+	"time"
+
+	"instep/internal/engine/process/verdict"
+)
+
+func TestOnlyANewGapBesideASilentHostIsHeldBackAndNotForLong(t *testing.T) {
+	d := dutyOf(t, 0)
+	d.report = &verdict.Report{Findings: verdict.Findings{Result: verdict.Gaps, Gaps: 1}}
+	for _, step := range []struct {
+		what, result string
+		gaps, silent int
+		after        time.Duration
+		held         bool
+	}{
+		{"an old gap", verdict.Gaps, 1, 1, 0, false},
+		{"a new gap, with all hosts there", verdict.Gaps, 2, 0, 0, false},
+		{"a failure", verdict.Fail, 2, 1, 0, false},
+		{"a new gap", verdict.Gaps, 2, 1, 0, true},
+		{"a new gap that has lasted", verdict.Gaps, 2, 1, returnTime, false},
+		{"its end", verdict.Gaps, 1, 0, 0, false},
+		{"the next", verdict.Gaps, 2, 1, 0, true},
+	} {
+		if step.after > 0 {
+			d.doubted = d.doubted.Add(-step.after)
+		}
+		u := &update{Findings: verdict.Findings{Result: step.result, Gaps: step.gaps}, Silent: step.silent}
+		if d.isPremature(u) != step.held {
+			t.Errorf("%s should be held back: %t", step.what, step.held)
+		}
+	}
+}

@@ -1,0 +1,14 @@
+# Gaps that came and went as machines returned
+
+On ten machines, the verdict showed three gaps for about 10 s after power came back, and then `pass` again. Such a gap raises an alert for nothing.
+The audit had only asked for a verdict after each fault. Asking `status` five times a second found two causes, and either needs only one machine to fail.
+
+| Cause | Seen | Mend |
+| --- | --- | --- |
+| A checker is back before the host on its own machine. Its copy of that host is short, and it fetches the next checker's only once the host grants a stream. | In both of the two runs that cut a checker's machine for 1 s and held its host up for 3 s. Not after 20 s, when the next checker had already judged the end. | The checker stays silent until its own hosts have answered, so the next one takes its turn. |
+| Other nodes read a returned host's messages before its keeper has dialled it again. To the worker, a silent host has sent what its copy lacks. | In one of two rounds in which three of ten machines returned. | A new gap beside a silent host is reported only once it has lasted 5 s. |
+
+Two other mends were considered, and not built. The keeper could fetch the other copy while the host is silent, but it orders parts by the branches that the host's grant names.
+The worker could wait for every silent host, but then a machine that is lost for good would stop the check.
+
+The cost is that a true gap at a silent host shows 5 s later. The verdict covers no later time meanwhile, so `verify` waits, and gives no pass over it. A failure is never held back.
