@@ -176,7 +176,7 @@ func TestStoppedMachinesServeTheirLogs(t *testing.T) {
 	instep(t, 1, append(remote, "--invariant", `\A n \in DOMAIN term : term[n] = 0`)...)
 
 	stop()
-	if out, _ := exec.Command(tool, append(remote, "--lost=-1")...).Output(); !strings.Contains(string(out), "does not answer") {
+	if out, _ := instep(t, 1, append(remote, "--lost=-1")...); !strings.Contains(string(out), "does not answer") {
 		t.Errorf("without one machine, verify says:\n%s", out)
 	}
 	edit(t, filepath.Join(f.Dir, "cluster.toml"), f.Secret, strings.Repeat("0", len(f.Secret)))

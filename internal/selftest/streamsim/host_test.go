@@ -46,6 +46,8 @@ type host struct {
 	id      int
 	disk    *sim.Disk
 	oldDisk map[string][]byte
+	// oldClock is when oldDisk was copied.
+	oldClock uint64
 
 	mount    *sim.Mount // nil while it is down
 	log      *wal.Log

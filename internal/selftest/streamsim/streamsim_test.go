@@ -234,7 +234,7 @@ func (w *world) strike() time.Duration {
 	case 5:
 		w.say("FAULT: host %d loses its data folder, or gets an old one", h.id)
 		h.fail(true)
-		if h.oldDisk != nil {
+		if h.oldDisk != nil && !h.isCopiedBeyond(h.oldClock) { // or else a copy shows that the disk is old
 			h.excuse(func(e *event) bool { return !e.arrived })
 		}
 		h.disk.Restore(h.oldDisk)
@@ -243,6 +243,7 @@ func (w *world) strike() time.Duration {
 		w.say("FAULT: host %d is killed, and its folder is copied", h.id)
 		h.stop(true)
 		h.oldDisk = h.disk.Copy()
+		h.oldClock = w.clock()
 	case 7:
 		w.say("FAULT: checker %d is killed", c.rank)
 		c.kill()
@@ -313,6 +314,12 @@ func (h *host) fail(power bool) {
 		}
 	}
 	h.stop(power)
+}
+
+// isCopiedBeyond reports whether the first checker's copy of the host has an event after a clock.
+func (h *host) isCopiedBeyond(clock uint64) bool {
+	end, _ := h.checkers[0].endOfCopy(h.id)
+	return end > clock
 }
 
 // endOfCopy gives the clock at which a host's last part ends, and whether its keeper may take it for live.

@@ -226,7 +226,7 @@ func TestALogThatComesBackIsNoFailure(t *testing.T) {
 		r.forget()
 		opts := verify.Options{Follow: true, Invariants: []string{"n[1] >= 0"}}
 		for _, got := range []*verify.Result{r.run(k.beside(r), defaults), r.run(k.alone(r), opts), r.run(r.recording(), defaults)} {
-			if got.Result == verify.Fail || c.want == verify.Pass && (got.Result != c.want || len(got.LostTails) != 2) {
+			if got.Result != c.want || c.want == verify.Pass && len(got.LostTails) != 2 {
 				t.Errorf("want %s, got %v", c.want, got)
 			}
 		}
