@@ -11,7 +11,7 @@ import (
 func TestKilledCheckers(t *testing.T) {
 	together(t)
 	r := newTrial(planCluster(t, design, true))
-	r.watchVerdict()
+	r.watchVerdict(noFailure) // Until a killed host answers, the verdict lists what would be lost with it.
 	r.load.start(pickByLength(20*time.Millisecond, 2*time.Millisecond))
 	for _, f := range slices.Repeat([]fault{kills[1], {"kill all", killAll(3)}}, pickByLength(1, 4)) {
 		r.inflict(f)

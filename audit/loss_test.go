@@ -134,7 +134,7 @@ func (r *trial) namesJustTheLost(v verdict) bool {
 func TestLostMachines(t *testing.T) {
 	together(t)
 	r := newTrial(planCluster(t, design, true))
-	r.watchVerdict()
+	r.watchVerdict(noGap)
 	r.load.start(pickByLength(20*time.Millisecond, 2*time.Millisecond))
 	for i := range pickByLength(2, 6) {
 		r.inflict(fault{"a machine is lost", func(r *trial) {

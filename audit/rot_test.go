@@ -132,8 +132,12 @@ func TestRottenCheckpoints(t *testing.T) {
 
 // metric returns a value from a host's /metrics, or -1.
 func (c *cluster) metric(h int, name string) float64 {
-	client := http.Client{Timeout: patient, Transport: &http.Transport{DisableKeepAlives: true}}
-	response, err := client.Get("http://audit:" + c.access.password + "@" + c.nodes[c.nodesOn(h)[0]].Admin + "/metrics")
+	client := http.Client{Timeout: patient, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: c.access.tls}}
+	scheme := "http"
+	if c.access.tls != nil {
+		scheme = "https"
+	}
+	response, err := client.Get(scheme + "://audit:" + c.access.password + "@" + c.nodes[c.nodesOn(h)[0]].Admin + "/metrics")
 	if err != nil {
 		return -1
 	}

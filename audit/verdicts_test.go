@@ -1,19 +1,22 @@
 package audit
 
 import (
+	"bytes"
 	"encoding/json"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 )
 
-// watchVerdict keeps asking `status` for the checkers' verdict, which must never have a failure or a gap.
-// Its result ends that.
-func (c *cluster) watchVerdict() (stop func()) {
+// watchVerdict keeps asking `status` for the checkers' verdict, which must always be good. Its result ends that.
+func (c *cluster) watchVerdict(isGood func(liveVerdict) bool) (stop func()) {
 	var stopped atomic.Bool
 	var wg sync.WaitGroup
 	wg.Go(func() {
@@ -26,7 +29,7 @@ func (c *cluster) watchVerdict() (stop func()) {
 				return
 			}
 			v := status.Verdict
-			good := v.Result != "fail" && v.Gaps == 0
+			good := isGood(v)
 			if !good && wasGood {
 				c.t.Errorf("at %.4f, the verdict in status is %+v", now().Seconds(), v)
 			}
@@ -44,6 +47,33 @@ func (c *cluster) watchVerdict() (stop func()) {
 	}
 	c.t.Cleanup(stop)
 	return stop
+}
+
+func noFailure(v liveVerdict) bool { return v.Result != "fail" }
+
+func noGap(v liveVerdict) bool { return noFailure(v) && v.Gaps == 0 }
+
+// startSlowly starts machines whose hosts are held up, as by a long recovery, while their checkers run.
+func (r *trial) startSlowly(delay time.Duration, hosts ...int) {
+	for _, h := range hosts {
+		r.start(h)
+		for deadline, held := now()+time.Minute, false; !held; time.Sleep(time.Millisecond) {
+			for _, pid := range children(r.hosts[h].cmd.Process.Pid) {
+				words, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // It may have ended.
+				if bytes.Contains(words, []byte("\x00host\x00")) {
+					held = syscall.Kill(pid, syscall.SIGSTOP) == nil
+					defer func() { _ = syscall.Kill(pid, syscall.SIGCONT) }()
+				}
+			}
+			if now() > deadline {
+				r.t.Fatalf("machine %d has started no host in a minute", h)
+			}
+		}
+	}
+	r.note("hosts %v are slow to start", hosts)
+	from := now()
+	time.Sleep(delay)
+	r.stopped = append(r.stopped, span{from: from, to: now(), nodes: r.nodesOn(hosts...)})
 }
 
 // cutPower kills machines, and takes their witnesses, their tails and the ends of the copies, which are never flushed.
@@ -85,6 +115,7 @@ var machineFaults = []fault{
 }
 
 // onAnyMachine gives the fault to one machine, which stays away for a moment or until another checker has taken over.
+// Its checker may be back before its host.
 func onAnyMachine(do func(r *trial, h int)) func(*trial) {
 	return func(r *trial) {
 		h := pick(r.all()...)
@@ -93,6 +124,9 @@ func onAnyMachine(do func(r *trial, h int)) func(*trial) {
 		do(r, h)
 		r.mustServe(r.h)
 		time.Sleep(rand.N(pickByLength(2*time.Second, pick(2*time.Second, 25*time.Second))))
+		if oneIn(2) {
+			r.startSlowly(rand.N(pickByLength(2*time.Second, 10*time.Second)), h)
+		}
 	}
 }
 
@@ -102,8 +136,8 @@ func TestVerdictAtEveryMoment(t *testing.T) {
 	together(t)
 	for name, machines := range pickByLength(map[string]int{"ten": 10}, map[string]int{"five": 5, "ten": 10}) {
 		t.Run(name, func(t *testing.T) {
-			r := newTrial(planMachines(t, machines, design, true))
-			stop := r.watchVerdict()
+			r := newTrial(planMachines(t, machines, design, true, "tls = ['clients', 'peers']"))
+			stop := r.watchVerdict(noGap)
 			r.inflictAll(machineFaults, pickByLength(1, 3))
 			r.conclude()
 			stop()
@@ -112,4 +146,24 @@ func TestVerdictAtEveryMoment(t *testing.T) {
 			r.mustVerify(fits, "--replay")
 		})
 	}
+}
+
+// A checker and its host lose power together, and the checker is back first. Only another machine has that log's end.
+func TestCheckerBackBeforeItsHost(t *testing.T) {
+	together(t)
+	r := newTrial(planCluster(t, design, true))
+	r.watchVerdict(noGap)
+	r.inflictAll([]fault{{"a checker's machine loses power", func(r *trial) {
+		checkers := slices.DeleteFunc(r.all(), func(h int) bool {
+			said, err := os.ReadFile(filepath.Join(r.dir, "logs", fmt.Sprintf("checker-m%d.log", h)))
+			must(t, err)
+			return !bytes.Contains(said, []byte("rank=0"))
+		})
+		h := pick(checkers...)
+		r.awaitCopies()
+		r.cutPower(h)
+		r.startSlowly(8*time.Second, h)
+	}}}, pickByLength(1, 4))
+	r.conclude()
+	r.mustVerify(func(v verdict) bool { return v.Result == "pass" })
 }
