@@ -92,7 +92,7 @@ func newCluster(t *testing.T, layout string, groups int) *cluster {
 func (r recipe) empty(t *testing.T) *cluster {
 	dir, err := os.MkdirTemp("", "audit-")
 	must(t, err)
-	c := &cluster{t: t, tool: cmp.Or(r.tool, binary), dir: dir, groups: r.groups, net: network{cut: map[[2]int]bool{}, conns: map[net.Conn]bool{}}}
+	c := &cluster{t: t, tool: cmp.Or(r.tool, binary), dir: dir, groups: r.groups, net: network{cut: map[[2]int]bool{}, conns: map[net.Conn][2]int{}}}
 	c.access.password = r.password
 	c.upgraded = r.tool != ""
 	t.Cleanup(c.remove)

@@ -86,7 +86,7 @@ func (r *trial) outvote() (a attached, least int) {
 
 // changeSides moves the third host to the old leader's side. Nothing that was held back arrives.
 func (r *trial) changeSides() {
-	r.net.reset()
+	r.net.resetIf(func(way [2]int) bool { return way[0] == r.h[2] || way[1] == r.h[2] })
 	r.net.split(r.h[:3], r.h[3:])
 	r.net.join(r.h[:3])
 }

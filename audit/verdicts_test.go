@@ -53,27 +53,40 @@ func noFailure(v liveVerdict) bool { return v.Result != "fail" }
 
 func noGap(v liveVerdict) bool { return noFailure(v) && v.Gaps == 0 }
 
-// startSlowly starts machines whose hosts are held up, as by a long recovery, while their checkers run.
-func (r *trial) startSlowly(delay time.Duration, hosts ...int) {
-	for _, h := range hosts {
-		r.start(h)
-		for deadline, held := now()+time.Minute, false; !held; time.Sleep(time.Millisecond) {
-			for _, pid := range children(r.hosts[h].cmd.Process.Pid) {
-				words, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // It may have ended.
-				if bytes.Contains(words, []byte("\x00host\x00")) {
-					held = syscall.Kill(pid, syscall.SIGSTOP) == nil
-					defer func() { _ = syscall.Kill(pid, syscall.SIGCONT) }()
-				}
-			}
-			if now() > deadline {
-				r.t.Fatalf("machine %d has started no host in a minute", h)
+// startSlowly starts a machine whose host is held up, as by a long recovery, while its checker runs.
+// If the host has booted before it is caught, it is let go, since a pause would be a second fault.
+func (r *trial) startSlowly(delay time.Duration, h int) (held bool) {
+	boots := func() int {
+		said, err := os.ReadFile(filepath.Join(r.dir, "logs", fmt.Sprintf("host-%d.log", h)))
+		must(r.t, err)
+		return bytes.Count(said, []byte("msg=booted"))
+	}
+	before, from := boots(), now()
+	r.start(h)
+	pid := r.hostProcess(h)
+	must(r.t, syscall.Kill(pid, syscall.SIGSTOP))
+	time.Sleep(50 * time.Millisecond)
+	if held = boots() == before; held {
+		r.note("host %d is slow to start", h)
+		time.Sleep(delay)
+	}
+	must(r.t, syscall.Kill(pid, syscall.SIGCONT))
+	r.stopped = append(r.stopped, span{from: from, to: now(), nodes: r.nodesOn(h)})
+	return held
+}
+
+// hostProcess waits until a machine's `run` has started its host.
+func (c *cluster) hostProcess(h int) int {
+	for deadline := now() + time.Minute; now() < deadline; time.Sleep(time.Millisecond) {
+		for _, pid := range children(c.hosts[h].cmd.Process.Pid) {
+			words, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // It may have ended.
+			if bytes.Contains(words, []byte("\x00host\x00")) {
+				return pid
 			}
 		}
 	}
-	r.note("hosts %v are slow to start", hosts)
-	from := now()
-	time.Sleep(delay)
-	r.stopped = append(r.stopped, span{from: from, to: now(), nodes: r.nodesOn(hosts...)})
+	c.t.Fatalf("machine %d has started no host in a minute", h)
+	return 0
 }
 
 // cutPower kills machines, and takes their witnesses, their tails and the ends of the copies, which are never flushed.
@@ -162,7 +175,9 @@ func TestCheckerBackBeforeItsHost(t *testing.T) {
 		h := pick(checkers...)
 		r.awaitCopies()
 		r.cutPower(h)
-		r.startSlowly(8*time.Second, h)
+		if !r.startSlowly(8*time.Second, h) {
+			t.Log("the host was too quick to be held up")
+		}
 	}}}, pickByLength(1, 4))
 	r.conclude()
 	r.mustVerify(func(v verdict) bool { return v.Result == "pass" })

@@ -11,9 +11,9 @@ import (
 // A cut holds bytes back, as a lossy path does to TCP; healing delivers them late.
 type network struct {
 	mu    sync.Mutex
-	cut   map[[2]int]bool // from, to
-	conns map[net.Conn]bool
-	delay atomic.Int64 // the nanoseconds for which a relay keeps what it has read
+	cut   map[[2]int]bool     // from, to
+	conns map[net.Conn][2]int // with the way of what is read from each
+	delay atomic.Int64        // the nanoseconds for which a relay keeps what it has read
 }
 
 // relay serves host from's route to host to, until the listener closes.
@@ -34,7 +34,7 @@ func (n *network) relay(l net.Listener, from, to int, addr string) {
 }
 
 func (n *network) pump(src, dst net.Conn, way [2]int) {
-	n.with(func() { n.conns[src] = true })
+	n.with(func() { n.conns[src] = way })
 	defer n.with(func() {
 		delete(n.conns, src)
 		_, _ = src.Close(), dst.Close()
@@ -93,10 +93,15 @@ func (n *network) join(hosts []int) {
 func (n *network) heal() { n.with(func() { clear(n.cut) }) }
 
 // reset breaks every connection.
-func (n *network) reset() {
+func (n *network) reset() { n.resetIf(func([2]int) bool { return true }) }
+
+// resetIf breaks the connections on some ways.
+func (n *network) resetIf(isBroken func(way [2]int) bool) {
 	n.with(func() {
-		for c := range n.conns {
-			_ = c.Close()
+		for c, way := range n.conns {
+			if isBroken(way) {
+				_ = c.Close()
+			}
 		}
 	})
 }
