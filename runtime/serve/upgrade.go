@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"syscall"
 
+	"instep/internal/engine/disk/record"
 	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/host"
 	"instep/internal/engine/process/admin"
@@ -25,11 +26,17 @@ import (
 // schemaCommand is the command of a node binary that prints its schema.
 const schemaCommand = "schema"
 
+// formatCommand is the one that prints the latest format of logs that it reads. Release 0.3.0 lacks it.
+const formatCommand = "format"
+
 // serveTool runs the commands that only the tool and other versions give. It reports false for any other.
 func serveTool(d *node.Design, args []string) (code int, served bool) {
 	switch {
 	case len(args) == 2 && args[0] == host.RuleCommand:
 		return host.ServeRule(d, args[1]), true
+	case len(args) == 1 && args[0] == formatCommand:
+		fmt.Println(record.Version)
+		return 0, true
 	case len(args) == 1 && args[0] == schemaCommand:
 		if json.NewEncoder(os.Stdout).Encode(d.Schema) != nil {
 			return 1, true

@@ -8,9 +8,12 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
+	"strings"
 
 	"instep/internal/checker/mixed"
 	"instep/internal/compile/build"
+	"instep/internal/engine/disk/record"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 	"instep/internal/engine/process/versions"
@@ -58,6 +61,8 @@ type version struct {
 	design map[string][]byte
 	// early says that the binary is of a release that cannot tell its schema, so Schema is made from the sources.
 	early bool
+	// readsLogs says that a stored binary reads the format in which this release writes logs.
+	readsLogs bool
 }
 
 func (v *version) hash() string { return v.Schema.Hash }
@@ -170,7 +175,16 @@ func (f *Folder) targetOf(ctx context.Context, o Options) (*version, error) {
 		if hash == "" {
 			return nil, errors.New("this folder knows of no upgrade to reverse; name the design to go back to")
 		}
-		return f.storedVersion(ctx, hash)
+		origin, err := f.storedVersion(ctx, hash)
+		if err != nil || origin.readsLogs {
+			return origin, err
+		}
+		if from, _ := f.versions().UnderWay(); from != "" {
+			return nil, errors.New("the earlier release cannot read the logs that upgraded hosts have written; " +
+				"finish the upgrade, and then reverse it")
+		}
+		o.progress("the earlier release cannot read the logs, so its design is compiled again")
+		o.Build.Project = origin.Project
 	}
 	o.Plan.Replicas = f.Replicas
 	o.Build.Installed = f.DesignDir()
@@ -227,6 +241,8 @@ func (f *Folder) storedVersion(ctx context.Context, hash string) (v *version, er
 	if err != nil {
 		return nil, err
 	}
+	format, _ := exec.CommandContext(ctx, binary, "format").Output() // one that cannot tell reads an earlier one
+	v.readsLogs = strings.TrimSpace(string(format)) == strconv.Itoa(record.Version)
 	described, err := exec.CommandContext(ctx, binary, "schema").Output()
 	v.early = err != nil || json.Unmarshal(described, &v.Schema) != nil
 	if v.early {
