@@ -67,6 +67,9 @@ type Gateway struct {
 	unsure   bool          // target is not known to lead
 	lostAt   time.Duration // since when
 	stopping bool
+
+	// recent has lanes that were replied to, by the low bits of their ids. The map would cost three cache misses.
+	recent [64]*lane
 }
 
 // backlog is the requests that the node may still hold, though no client waits
@@ -130,20 +133,6 @@ func (g *Gateway) holds(arrived time.Duration) bool {
 // A node that goes on answering others is only slow, and has longer.
 func (g *Gateway) mayAnswer(e *entry) bool {
 	return !g.stopping && g.router.net.Now() < min(max(e.arrived, g.workedAt)+answerTimeout, e.arrived+patience)
-}
-
-// Reply implements port.Frontend.
-func (g *Gateway) Reply(conn, seq int64, body []byte) {
-	if g.last == nil || g.last.id != conn {
-		g.last = g.lanes[conn]
-	}
-	if e := g.last.waiting(seq); e != nil {
-		g.abandoned = backlog{}
-		g.last.conn.reply(e, seq, body)
-		g.router.Clients.Shed(g.router.net.Now())
-	} else if g.abandoned.count > 0 {
-		g.abandoned.add(-1, -g.abandoned.bytes/g.abandoned.count)
-	}
 }
 
 // Tick implements port.Frontend.

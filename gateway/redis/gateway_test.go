@@ -42,11 +42,12 @@ func (r *rig) Listen(_ string, accept func(netio.Conn) netio.Handler) (netio.Lis
 	r.acceptLast = accept
 	return listener{}, nil
 }
-func (r *rig) Now() time.Duration { return r.now }
-func (r *rig) Write(p []byte)     { r.out = append(r.out, p...) }
-func (r *rig) Queued() int        { return r.queued }
-func (r *rig) Pause(paused bool)  { r.paused = paused }
-func (r *rig) Close()             { r.closed = true }
+func (r *rig) Now() time.Duration      { return r.now }
+func (r *rig) Write(p []byte)          { r.out = append(r.out, p...) }
+func (r *rig) AvailableBuffer() []byte { return r.out[len(r.out):] }
+func (r *rig) Queued() int             { return r.queued }
+func (r *rig) Pause(paused bool)       { r.paused = paused }
+func (r *rig) Close()                  { r.closed = true }
 
 type listener struct{}
 

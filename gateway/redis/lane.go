@@ -26,7 +26,19 @@ func (l *lane) close() {
 		*l.g.ready = true
 	}
 	delete(l.g.lanes, l.id)
+	*l.g.recentLane(l.id) = nil
 	l.owed = 0
+}
+
+func (g *Gateway) recentLane(id int64) **lane { return &g.recent[uint64(id)%uint64(len(g.recent))] }
+
+// lane gives nil if no open lane has the id.
+func (g *Gateway) lane(id int64) *lane {
+	l := g.recentLane(id)
+	if *l == nil || (*l).id != id {
+		*l = g.lanes[id]
+	}
+	return *l
 }
 
 // laneTo gives the connection's lane to a node, and opens it if need be.

@@ -52,6 +52,8 @@ type Router struct {
 	shortArgs [maxShortArgs][]byte
 	request   request
 	out       encoder
+	oneSize   [1]int32 // of a reply that comes alone
+	lent      encoder  // on a connection's queue
 	// Bodies are cut from these. A store keeps writes for long, so they do not share a chunk with reads.
 	reads, writes chunk
 }

@@ -1,29 +1,54 @@
 package redis
 
-import "instep/internal/engine/clients/port"
+import (
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/network/netio"
+	"instep/internal/engine/process/lever"
+)
 
-// A pipeline's replies mostly come in the order of its requests. Small ones are then rendered side by side,
-// and the connection's stream, bounds and timeouts are looked at once for all of them.
+// A connection's replies mostly come in the order of its requests. They are then rendered side by side, straight
+// into its queue, and its bounds and timeouts are looked at once for all of them.
 const (
 	smallReply = 512
-	// stretchBytes is about the most that is written at once, so that it is still in the cache.
+	// stretchBytes is about the most that is written at once, so that it is still in the cache if it must be copied.
 	stretchBytes = 16 << 10
 )
 
+var directLever = lever.New("direct", true)
+
 var _ port.Bulk = (*Gateway)(nil)
+
+// Reply implements port.Frontend.
+func (g *Gateway) Reply(conn, seq int64, body []byte) {
+	size := &g.router.oneSize
+	size[0] = int32(len(body))
+	g.ReplyRun(&port.Run{Conn: conn, Seq: seq, Bodies: body, Sizes: size[:]})
+}
 
 // ReplyRun implements port.Bulk.
 func (g *Gateway) ReplyRun(run *port.Run) {
-	l := g.lanes[run.Conn]
+	l := g.lane(run.Conn)
+	g.last = l
 	for rest := *run; len(rest.Sizes) > 0; {
 		if !g.replyInOrder(l, &rest) {
-			g.Reply(rest.Conn, rest.Seq, rest.First())
+			g.replyAlone(l, rest.Seq, rest.First())
 			rest.Drop()
 		}
 	}
 }
 
-// replyInOrder writes and drops the first replies of a run, for as long as each is small and is the next that its client is owed.
+// replyAlone takes any reply. The lane may be nil.
+func (g *Gateway) replyAlone(l *lane, seq int64, body []byte) {
+	if e := l.waiting(seq); e != nil {
+		g.abandoned = backlog{}
+		l.conn.reply(e, seq, body)
+		g.router.Clients.Shed(g.router.net.Now())
+	} else if g.abandoned.count > 0 {
+		g.abandoned.add(-1, -g.abandoned.bytes/g.abandoned.count)
+	}
+}
+
+// replyInOrder writes and drops the first replies of a run, for as long as each is the next that its client is owed.
 // It reports whether there were any. The lane may be nil.
 func (g *Gateway) replyInOrder(l *lane, run *port.Run) bool {
 	if l == nil || run.Seq != l.first {
@@ -31,34 +56,52 @@ func (g *Gateway) replyInOrder(l *lane, run *port.Run) bool {
 	}
 	r := g.router
 	c := l.conn
-	out := r.encoder(false)
-	bodies := run.Bodies
+	out := c.encoderFor(min(len(run.Bodies), stretchBytes))
 	var done tally
+	at := 0
 	for _, size := range run.Sizes[:min(len(run.Sizes), l.owed)] {
 		e := c.entry(c.first + uint32(done.count))
 		start := len(out.b)
-		if size > smallReply || start >= stretchBytes || e.lane != l || e.state != waiting || len(e.text) > 0 || e.form.rewrite != nil {
+		if start >= stretchBytes || e.lane != l || e.state != waiting || len(e.text) > 0 || e.form.rewrite != nil {
 			break
 		}
 		out.resp3 = e.resp3
-		if body := bodies[:size]; !r.codec.renderUsual(out, e.form, body) && r.codec.render(out, e.form, body, r.cluster.Replicas).given {
+		body := run.Bodies[at : at+int(size)]
+		if !r.codec.renderUsual(out, e.form, body) && r.codec.render(out, e.form, body, r.cluster.Replicas).given {
 			break
 		}
-		bodies = bodies[size:]
+		if len(out.b)-start > smallReply && c.unread()+start > dropUnread {
+			out.b = out.b[:start]
+			break
+		}
+		at += int(size)
 		c.measure(e, len(out.b)-start)
 		done.add(e)
 	}
+	text := out.b
+	r.lent.b = nil
 	if done.count == 0 {
 		return false
 	}
+	c.stream.Write(text)
 	run.Seq += int64(done.count)
-	run.Bodies = bodies
+	run.Bodies = run.Bodies[at:]
 	run.Sizes = run.Sizes[done.count:]
 	l.leaveNode(done)
 	c.retire(l, done)
 	g.abandoned = backlog{}
-	c.stream.Write(out.b)
 	c.release()
 	r.Clients.Shed(r.net.Now())
 	return true
+}
+
+// encoderFor gives an encoder for about size bytes, which writes in the connection's queue if that has room.
+func (c *conn) encoderFor(size int) *encoder {
+	r := c.router
+	if lender, ok := c.stream.(netio.Lender); ok && directLever.On() {
+		if r.lent.b = lender.AvailableBuffer(); cap(r.lent.b) >= size {
+			return &r.lent
+		}
+	}
+	return r.encoder(false)
 }

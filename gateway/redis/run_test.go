@@ -22,6 +22,8 @@ func TestARunIsItsRepliesOneByOne(t *testing.T) {
 		text := strings.Join(rapid.SliceOfN(commands, 1, 60).Draw(t, "commands"), "")
 		single.send(text)
 		bulk.send(text)
+		single.queued = rapid.SampledFrom([]int{0, 0, dropUnread + 1}).Draw(t, "unread")
+		bulk.queued = single.queued
 		next := int64(1)
 		for range rapid.IntRange(1, 6).Draw(t, "runs") {
 			run := port.Run{Conn: 1, Seq: next + rapid.SampledFrom([]int64{0, 0, 0, 2, -4}).Draw(t, "jump")}
@@ -31,7 +33,7 @@ func TestARunIsItsRepliesOneByOne(t *testing.T) {
 			}
 			next = run.Seq + int64(len(run.Sizes))
 			for seq, body := range run.All() {
-				single.Reply(1, seq, body)
+				single.replyAlone(single.lane(1), seq, body)
 			}
 			bulk.ReplyRun(&run)
 			if string(single.out) != string(bulk.out) {

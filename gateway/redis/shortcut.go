@@ -150,7 +150,7 @@ func (c *conn) takeShort(p []byte) (used int) {
 			values = r.request.matcher.Values
 		}
 		if l == nil || l.g != g {
-			if !c.seat.Admit() {
+			if c.ring == nil && !c.seat.Admit() { // one with a ring has been admitted, and its seat is out of the cache
 				break
 			}
 			l = c.laneTo(g)

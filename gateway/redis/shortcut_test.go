@@ -88,7 +88,7 @@ func (all twins) answer(t rapid.TB, group int, answers []reply) {
 		for i, q := range requests {
 			body := answers[i%len(answers)].body()
 			if h == all[1] {
-				n.Reply(q.Conn, q.Seq, body)
+				n.replyAlone(n.lanes[q.Conn], q.Seq, body)
 				continue
 			}
 			if q.Conn != run.Conn || q.Seq != run.Seq+int64(len(run.Sizes)) {
@@ -222,4 +222,35 @@ func FuzzShortcuts(f *testing.F) {
 			all.answer(t, 0, twinAnswers)
 		}
 	})
+}
+
+func BenchmarkPipeline(b *testing.B) {
+	const commands = 128
+	r := newRig("")
+	var in []byte
+	run := port.Run{Conn: 1, Seq: 1}
+	value := strings.Repeat("v", 100)
+	for i := 0; len(run.Sizes) < commands; i++ {
+		key := fmt.Sprintf("key:%016d", i)
+		if r.router.cluster.GroupOf(Slot([]byte(key))) != 0 {
+			continue
+		}
+		command, body := resp("GET", key), reply{kind: "bulk", text: value}.body()
+		if i%5 == 0 {
+			command, body = resp("SET", key, value), reply{}.body()
+		}
+		in = append(in, command...)
+		run.Bodies = append(run.Bodies, body...)
+		run.Sizes = append(run.Sizes, int32(len(body)))
+	}
+	r.handler.(*conn).replySize = 0
+	r.replySize = 0
+	for b.Loop() {
+		r.out = r.out[:0]
+		r.handler.Received(in)
+		r.Requests()
+		r.ReplyRun(&run)
+		run.Seq += commands
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(r.answered), "ns/request")
 }

@@ -244,10 +244,16 @@ func (c *conn) Write(p []byte) {
 		c.older = append(c.older, c.out)
 		c.out = make([]byte, 0, max(pieceSize, len(p)))
 	}
-	c.out = append(c.out, p...)
+	if room := c.AvailableBuffer(); len(p) <= cap(room) && unsafe.SliceData(p) == unsafe.SliceData(room) {
+		c.out = c.out[:len(c.out)+len(p)]
+	} else {
+		c.out = append(c.out, p...)
+	}
 	c.queued += len(p)
 	c.markDirty()
 }
+
+func (c *conn) AvailableBuffer() []byte { return c.out[len(c.out):] }
 
 func (c *conn) Queued() int { return c.queued }
 

@@ -42,6 +42,12 @@ type Conn interface {
 	Close()
 }
 
+// Lender is a Conn that can be written without a copy.
+type Lender interface {
+	// AvailableBuffer is the empty room after the queue. It may be appended to, and given to the very next Write.
+	AvailableBuffer() []byte
+}
+
 // Handler receives one connection's events.
 type Handler interface {
 	// Received is given all bytes not yet used, and returns how many it used.
