@@ -3,7 +3,6 @@ package redis
 import (
 	"instep/internal/engine/clients/port"
 	"instep/internal/engine/network/netio"
-	"instep/internal/engine/process/lever"
 )
 
 // A connection's replies mostly come in the order of its requests. They are then rendered side by side, straight
@@ -13,8 +12,6 @@ const (
 	// stretchBytes is about the most that is written at once, so that it is still in the cache if it must be copied.
 	stretchBytes = 16 << 10
 )
-
-var directLever = lever.New("direct", true)
 
 var _ port.Bulk = (*Gateway)(nil)
 
@@ -98,7 +95,7 @@ func (g *Gateway) replyInOrder(l *lane, run *port.Run) bool {
 // encoderFor gives an encoder for about size bytes, which writes in the connection's queue if that has room.
 func (c *conn) encoderFor(size int) *encoder {
 	r := c.router
-	if lender, ok := c.stream.(netio.Lender); ok && directLever.On() {
+	if lender, ok := c.stream.(netio.Lender); ok {
 		if r.lent.b = lender.AvailableBuffer(); cap(r.lent.b) >= size {
 			return &r.lent
 		}

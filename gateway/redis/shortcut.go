@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"instep/internal/engine/clients/quota"
-	"instep/internal/engine/process/lever"
 	"instep/runtime/declare"
 )
 
@@ -19,9 +18,6 @@ const (
 	// maxShortArgs arguments of up to 9,999 bytes make a request that no connection is too crowded to send.
 	maxShortArgs = quota.Small / 10_100
 )
-
-var parseLever = lever.New("parse", true)
-var renderLever = lever.New("render", true)
 
 // pattern is up to 8 bytes that a word must begin with.
 type pattern struct{ mask, want uint64 }
@@ -128,7 +124,7 @@ func endsLine(p []byte, end int) bool { return string(p[end-2:end]) == "\r\n" }
 func (c *conn) takeShort(p []byte) (used int) {
 	r := c.router
 	if !c.known || c.inMulti || c.isAsking || c.skipBytes > 0 || c.skipArgs > 0 || r.Clients.Crowded() ||
-		c.unread() > maxUnread || !parseLever.On() {
+		c.unread() > maxUnread {
 		return 0
 	}
 	var l *lane

@@ -45,7 +45,7 @@ func (c *Codec) usualOf(answers []answer) (all []usual) {
 
 // renderUsual writes a reply if it is a usual one, and reports whether it was.
 func (c *Codec) renderUsual(e *encoder, f *form, body []byte) bool {
-	if cap(body) < 8 || !renderLever.On() {
+	if cap(body) < 8 {
 		return false
 	}
 	word := binary.LittleEndian.Uint64(body[:8]) // what lies beyond the body is masked

@@ -1,12 +1,6 @@
 package data
 
-import (
-	"strings"
-
-	"instep/internal/engine/process/lever"
-)
-
-var crcLever = lever.New("crc", true)
+import "strings"
 
 // crcTables[k][b] is the CRC16/XMODEM of byte b followed by k zeros.
 var crcTables = func() (t [8][256]uint16) {
@@ -24,7 +18,7 @@ var crcTables = func() (t [8][256]uint16) {
 
 // ClusterSlot is the hash slot of a key, by which a cluster places it: of its {tag}, if it has one that is not empty.
 func ClusterSlot(key string) int64 {
-	if len(key) >= 16 && canFold && crcLever.On() {
+	if len(key) >= 16 && canFold {
 		if crc, hasBrace := foldCRC(key); !hasBrace {
 			return int64(crc % 16384)
 		}
