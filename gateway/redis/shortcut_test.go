@@ -171,6 +171,8 @@ func TestShortcutsStopAtEachBound(t *testing.T) {
 		"unread":    func(h *hostRig) { h.queued = maxUnread + 1 },
 		"stopped":   func(h *hostRig) { h.Shutdown() },
 		"skipping":  func(h *hostRig) { h.send(fmt.Sprintf("*1\r\n$%d\r\n", MaxValue+1)) },
+		"too many":  func(h *hostRig) { h.send("*3000\r\n") },
+		"full node": func(h *hostRig) { h.pending += 2 * maxPending },
 		"anonymous": func(h *hostRig) { h.handler.(*conn).known = false },
 		"crowded": func(h *hostRig) {
 			h.router.Clients.Buffers = 0
@@ -191,6 +193,21 @@ func TestShortcutsStopAtEachBound(t *testing.T) {
 				all.do(t, func(h *hostRig) { h.send(text) })
 			}
 		})
+	}
+}
+
+func TestShortcutsTakeNoSpoiltCommand(t *testing.T) {
+	command := resp("SET", "b", "0123456789")
+	spoilt := []string{strings.Replace(command, "$10", "$:", 1)}
+	for at := range len(command) {
+		for _, b := range []byte{'\r', '\n', '$', '*', '0', '/', ':', command[at] ^ 0x20, command[at] ^ 0x80} {
+			spoilt = append(spoilt, command[:at]+string([]byte{b})+command[at+1:])
+		}
+	}
+	for _, text := range spoilt {
+		all := newTwins(false)
+		all.do(t, func(h *hostRig) { h.send(text + command) })
+		all.answer(t, 0, twinAnswers)
 	}
 }
 
