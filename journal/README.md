@@ -67,6 +67,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [A second thread for clients](client-thread.md)
 - [Descriptors and buffers](client-budgets.md)
 - [The Redis gateway's holds, barred connections and bounds](gateway.md)
+- [Shortcuts for commands and replies](shortcuts.md)
 - [Commands that a design declares](declared-commands.md)
 - [One address for each host](host-addresses.md)
 - [Telling clients which nodes are dead](dead-nodes.md)

@@ -163,7 +163,7 @@ func (l *sharedLog) submit() bool {
 	return true
 }
 
-// collect ends the write that the kernel has, if that is done. The goroutine makes one again that the kernel turned down.
+// collect ends the write that the kernel has, if that is done. One that it turned down goes to the goroutine.
 func (l *sharedLog) collect() {
 	errno, ended := l.kernel.Result(false)
 	switch {

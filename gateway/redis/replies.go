@@ -200,7 +200,8 @@ func (c *conn) release() {
 	}
 }
 
-// retire takes the first requests off the connection, once their replies are on their way. All are of one lane, or of none.
+// retire takes the first requests off the connection, once their replies are on their way.
+// All are of one lane, or of none.
 func (c *conn) retire(l *lane, t tally) {
 	c.first += uint32(t.count)
 	c.owed -= t.count

@@ -80,7 +80,8 @@ func (c *Codec) parseShort(p []byte, args *[maxShortArgs][]byte) (s *shortcut, s
 			return nil, 0
 		}
 		s = &c.shortcuts[i]
-		if s.head[1].matches(second) && s.head[0].matches(first) && s.head[2].matches(binary.LittleEndian.Uint64(p[16:])) {
+		if s.head[1].matches(second) && s.head[0].matches(first) &&
+			s.head[2].matches(binary.LittleEndian.Uint64(p[16:])) {
 			break
 		}
 	}
@@ -136,7 +137,8 @@ func (c *conn) takeShort(p []byte) (used int) {
 		values := declare.Values(r.shortArgs[:s.args])
 		slot := Slot(values[s.key])
 		g := r.gateways[r.cluster.GroupOf(slot)]
-		if g != c.g && (!c.atHost || g == nil || g.full()) || g.stopping || g.line.busy() || g.abandoned.bytes >= maxPending {
+		if g != c.g && (!c.atHost || g == nil || g.full()) ||
+			g.stopping || g.line.busy() || g.abandoned.bytes >= maxPending {
 			break
 		}
 		if s.checks {

@@ -2,6 +2,7 @@ package redis
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -61,9 +62,11 @@ var twinCodecs = func() (codecs [2]*Codec) {
 func (h *hostRig) observe() string {
 	c := h.handler.(*conn)
 	seen := fmt.Sprintf("%q %d %v %v %+v", h.out, len(h.in), h.paused, h.closed, h.router.Stats())
-	seen += fmt.Sprintln(c.parser, c.owed, c.awaited, c.pending, c.replySize, c.active, c.place.turn, c.g.ordinal, c.isAsking)
+	seen += fmt.Sprintln(c.parser, c.owed, c.awaited, c.pending, c.replySize, c.active, c.place.turn, c.g.ordinal)
+	seen += fmt.Sprintln(c.isAsking, reflect.ValueOf(h.router.Clients).Elem().FieldByName("admitted").Int())
 	for _, n := range h.nodes {
-		seen += fmt.Sprintln(len(n.requests), n.closed, n.pending, n.owed, n.replySize, n.answered, n.probed, n.line.writing)
+		seen += fmt.Sprintln(len(n.requests), n.closed, n.pending, n.owed, n.replySize, n.answered, n.probed,
+			n.line.writing)
 	}
 	h.out = nil
 	return seen
@@ -77,7 +80,7 @@ func (all twins) do(t rapid.TB, act func(h *hostRig)) {
 	}
 }
 
-// answer has a group's node give its requests the answers in turn: to the first host in runs, and to the second one by one.
+// answer has a group's node give the answers in turn: to the first host in runs, and to the second one by one.
 func (all twins) answer(t rapid.TB, group int, answers []reply) {
 	var taken [][]port.Request
 	all.do(t, func(h *hostRig) {
@@ -106,23 +109,33 @@ func (all twins) answer(t rapid.TB, group int, answers []reply) {
 }
 
 var twinAnswers = []reply{
-	{}, {kind: "nil"}, {kind: "int"}, {kind: "int", n: -70}, {kind: "bulk"}, {kind: "bulk", text: "v"}, {kind: "bulk", n: 3},
-	{kind: "bulk", text: strings.Repeat("v", 127)}, {kind: "bulk", text: strings.Repeat("v", 128)}, {kind: "error", text: "no"},
-	{kind: "array"}, {kind: "array", items: [][]string{{"x"}, {}}}, {kind: "ok", items: [][]string{{}}}, {kind: "get"},
-	{kind: "bulk", text: strings.Repeat("v", 9000)}, {kind: "moved", n: 2},
+	{}, {kind: "nil"}, {kind: "int"}, {kind: "int", n: -70}, {kind: "error", text: "no"}, {kind: "get"},
+	{kind: "bulk"}, {kind: "bulk", text: "v"}, {kind: "bulk", n: 3}, {kind: "bulk", text: strings.Repeat("v", 127)},
+	{kind: "bulk", text: strings.Repeat("v", 128)}, {kind: "bulk", text: strings.Repeat("v", 9000)},
+	{kind: "array"}, {kind: "array", items: [][]string{{"x"}, {}}}, {kind: "ok", items: [][]string{{}}},
+	{kind: "moved", n: 2},
+}
+
+// twinCommands have k for a key and v for a value.
+var twinCommands = []string{
+	"GET k", "get k", "gEt k", "SET k v", "set k v", "set k v nx", "get k v", "incr k", "incrby k 12", "incrby k v",
+	"del k", "del k k", "mset k v", "mget k", "type k", "setnx k v", "once k 1 id set k v",
+	"a_longer_name v k", "A_LONGER_NAMF v k", "a\x7flonger_name v k", "a_still_longer_name k v",
+	"pick k LEFT", "pick k v", "shadowed k v",
+	"ping", "asking", "multi", "discard", "hello 3", "client setinfo lib-name x",
 }
 
 // anyCommand is mostly well formed.
 var anyCommand = rapid.Custom(func(t *rapid.T) string {
-	shapes := strings.Split("GET k,get k,gEt k,SET k v,set k v,set k v nx,get k v,incr k,incrby k 12,incrby k v,del k,del k k,"+
-		"mset k v,mget k,type k,setnx k v,a_longer_name v k,A_LONGER_NAMF v k,a\x7flonger_name v k,a_still_longer_name k v,"+
-		"pick k LEFT,pick k v,shadowed k v,once k 1 id set k v,ping,asking,multi,discard,hello 3,client setinfo lib-name x", ",")
-	words := strings.Fields(rapid.SampledFrom(shapes).Draw(t, "shape"))
+	keys := rapid.SampledFrom([]string{"b", "b", "a", "", "{b}" + strings.Repeat("k", 17)})
+	sizes := rapid.SampledFrom([]int{0, 9, 10, 99, 100, 999, 1000, 9999, 10_000})
+	words := strings.Fields(rapid.SampledFrom(twinCommands).Draw(t, "command"))
 	for i, word := range words {
-		if word == "k" {
-			words[i] = rapid.SampledFrom([]string{"b", "b", "a", "", "{b}" + strings.Repeat("k", 17)}).Draw(t, "key")
-		} else if word == "v" {
-			words[i] = strings.Repeat("\n", rapid.SampledFrom([]int{0, 9, 10, 99, 100, 999, 1000, 9999, 10_000}).Draw(t, "size"))
+		switch word {
+		case "k":
+			words[i] = keys.Draw(t, "key")
+		case "v":
+			words[i] = strings.Repeat("\n", sizes.Draw(t, "size"))
 		}
 	}
 	text := []byte(resp(words...))
@@ -147,7 +160,8 @@ func TestShortcutsChangeNothing(t *testing.T) {
 				unsent = unsent[cut:]
 			},
 			"answer": func(t *rapid.T) {
-				all.answer(t, groups.Draw(t, "group"), rapid.SliceOfN(rapid.SampledFrom(twinAnswers), 1, 5).Draw(t, "answers"))
+				answers := rapid.SliceOfN(rapid.SampledFrom(twinAnswers), 1, 5).Draw(t, "answers")
+				all.answer(t, groups.Draw(t, "group"), answers)
 			},
 			"lead": func(t *rapid.T) {
 				group, here := groups.Draw(t, "group"), rapid.Bool().Draw(t, "here")
@@ -227,8 +241,9 @@ func TestWhichFormsHaveShortcuts(t *testing.T) {
 
 // FuzzShortcuts requires that any bytes, in pieces of any size, do the same with shortcuts as without.
 func FuzzShortcuts(f *testing.F) {
-	f.Add(resp("GET", "b")+resp("SET", "a", strings.Repeat("v", 100))+resp("incrby", "b", "1")+resp("del", "b"), uint8(255))
-	f.Add("*2\r\n$3\r\nget\r\n$0001\r\nb\r\n*2\r\n$3\r\nget\r\n$00001\r\nb\r\n*2\r\n$3\r\nget\r\n$\r\n\r\n+padding", uint8(30))
+	f.Add(resp("GET", "b")+resp("SET", "a", strings.Repeat("v", 100))+resp("incrby", "b", "1"), uint8(255))
+	const get = "*2\r\n$3\r\nget\r\n"
+	f.Add(get+"$0001\r\nb\r\n"+get+"$00001\r\nb\r\n"+get+"$\r\n\r\n+padding", uint8(30))
 	f.Fuzz(func(t *testing.T, text string, cut uint8) {
 		if strings.Contains(strings.ToLower(text), "cluster") {
 			t.Skip("the ids of nodes differ between the twins")

@@ -7,7 +7,7 @@ import (
 	"instep/runtime/schema"
 )
 
-// usual is the replies of one answer that have nothing but what it tests and sends, so that their first bytes tell them.
+// usual is the replies of one answer that hold nothing but what it tests and sends. Their first bytes tell them.
 type usual struct {
 	prefix pattern
 	size   int // the least of such a reply

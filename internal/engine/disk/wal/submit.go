@@ -75,7 +75,8 @@ func (l *Log) redoSubmitted() {
 	l.Disk.GoFlush(l.redo)
 }
 
-// KernelQueue is a context of Linux's asynchronous I/O, for one write at a time. It must be on the heap, which does not move.
+// KernelQueue is a context of Linux's asynchronous I/O, for one write at a time.
+// It must be on the heap, which does not move.
 type KernelQueue struct {
 	context uintptr // 0 until the first write
 	request ioRequest
