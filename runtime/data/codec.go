@@ -114,16 +114,6 @@ func decode(r *wire.Reader, depth int) Value {
 	return Value{}
 }
 
-// Below reads a Uint that must be less than n, and gives 0 if it is not.
-func Below(r *wire.Reader, n uint64) uint64 {
-	u := r.Uint()
-	if u >= n {
-		r.Fail()
-		return 0
-	}
-	return u
-}
-
 // Expect reads a count that must be n.
 func Expect(r *wire.Reader, n uint64) {
 	if r.Uint() != n {

@@ -128,7 +128,7 @@ func (s Seq[T]) Digest(item func(T) uint64) uint64 {
 	if len(s.items) < longSeq || s.buf == nil || !s.buf.shared {
 		sum := digest.EmptyFunc
 		for i := range items {
-			sum += term(int64(i+1), items[i])
+			sum += digest.Entry(digest.Int(int64(i+1)), item(items[i]))
 		}
 		return sum
 	}

@@ -3,6 +3,7 @@ package data
 import (
 	"unsafe"
 
+	"instep/internal/engine/process/lever"
 	"instep/runtime/wire"
 )
 
@@ -51,13 +52,26 @@ func (s *Slab[T]) Read(r *wire.Reader) []T {
 type Scratch[T any] struct {
 	items []T
 	used  int
+	spare *[]T // holds its own items, while it uses those of a spare
 }
+
+// ownItems is the longest sequence that is not worth taking a spare for.
+const ownItems = 16
 
 // Reset lets the memory be used again, and lets go of the input that its items point into.
 func (s *Scratch[T]) Reset() {
 	if s.used > 0 {
-		clear(s.items[:s.used])
-		s.used = 0
+		s.release()
+	}
+}
+
+func (s *Scratch[T]) release() {
+	clear(s.items[:s.used])
+	s.used = 0
+	if s.spare != nil {
+		s.items, *s.spare = *s.spare, s.items
+		giveBack(s.spare)
+		s.spare = nil
 	}
 }
 
@@ -66,9 +80,15 @@ func (s *Scratch[T]) Read(r *wire.Reader) []T { return s.Make(r.Count()) }
 
 // Make gives n zero items.
 func (s *Scratch[T]) Make(n int) []T {
+	if s.used == 0 && n > ownItems && sharesScratch.On() {
+		s.spare = takeSpare[[]T]()
+		s.items, *s.spare = *s.spare, s.items
+	}
 	s.used += n
 	if s.used > len(s.items) {
 		s.items = make([]T, s.used+s.used/2)
 	}
 	return s.items[s.used-n : s.used : s.used]
 }
+
+var sharesScratch = lever.New("scratch", true)

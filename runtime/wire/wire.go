@@ -116,6 +116,26 @@ func (r *Reader) longUint() uint64 {
 	return 0
 }
 
+// Below reads a Uint that must be less than n, and gives 0 if it is not.
+func (r *Reader) Below(n uint64) uint64 { return r.belowOr(n, (*Reader).longBelow) }
+
+func (r *Reader) belowOr(n uint64, slow func(*Reader, uint64) uint64) uint64 {
+	if r.at >= len(r.data) || uint64(r.data[r.at]) >= min(n, 0x80) {
+		return slow(r, n)
+	}
+	r.at++
+	return uint64(r.data[r.at-1])
+}
+
+func (r *Reader) longBelow(n uint64) uint64 {
+	u := r.Uint()
+	if u >= n {
+		r.Fail()
+		return 0
+	}
+	return u
+}
+
 // Int reads what AppendInt wrote.
 func (r *Reader) Int() int64 {
 	u := r.Uint()
@@ -147,13 +167,35 @@ func (r *Reader) Text() string { return r.TextOrCopy(false) }
 
 // TextOrCopy is Text, or if asked a copy, which does not hold on to the input.
 func (r *Reader) TextOrCopy(copied bool) string {
-	if data, at := r.data, r.at; !copied && uint(at) < uint(len(data)) && data[at] < 0x80 {
-		if size := int(data[at]); size < len(data)-at {
-			r.at = at + 1 + size
-			return data[at+1:][:size]
-		}
+	if text, end := shortText(r.data, r.at); end > 0 && !copied {
+		r.at = end
+		return text
 	}
 	return r.longText(copied)
+}
+
+// Texts is TextOrCopy for each of some strings.
+func (r *Reader) Texts(texts []string, copied bool) {
+	for i := range texts {
+		if text, end := shortText(r.data, r.at); end > 0 && !copied {
+			r.at = end
+			texts[i] = text
+		} else {
+			texts[i] = r.longText(copied)
+		}
+	}
+}
+
+// shortText gives the string at an offset, and its end, if it has 1 to 127 bytes and all are there. If not, end is 0.
+func shortText(data string, at int) (text string, end int) {
+	if uint(at) >= uint(len(data)) || data[at] >= 0x80 {
+		return "", 0
+	}
+	start := uint(at) + 1
+	if end := start + uint(data[at]); start < end && end <= uint(len(data)) {
+		return data[start:end], int(end)
+	}
+	return "", 0
 }
 
 func (r *Reader) longText(copied bool) string {

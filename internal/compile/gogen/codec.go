@@ -132,7 +132,7 @@ func (w *writer) decode(in input, t *types.Type) goExpr {
 	case types.Int:
 		return in.reader.Method("Int")
 	case types.Symbol:
-		return symbolType.Call(inData("Below").Call(in.reader, tree.Const("symbolCount")))
+		return symbolType.Call(in.reader.Method("Below", tree.Const("symbolCount")))
 	case types.Bytes:
 		return in.decoder.Method("text", in.reader)
 	case types.Boxed:
@@ -154,7 +154,7 @@ func (w *writer) decodeInto(place goExpr, in input, t *types.Type) {
 	w.method(t, "decode", func(w *writer, v goExpr) {
 		in := w.inputParams()
 		if len(t.Shapes) > 1 {
-			w.set(v.Dot("shape"), tree.Builtin("uint8", inData("Below").Call(in.reader, tree.Int(len(t.Shapes)))))
+			w.set(v.Dot("shape"), tree.Builtin("uint8", in.reader.Method("Below", tree.Int(len(t.Shapes)))))
 		}
 		w.parts(v, t, func(p part) {
 			field := w.divert(func() {
@@ -175,7 +175,11 @@ func (w *writer) decodeParts(v goExpr, in input, t *types.Type) {
 	r, i := in.reader, newVar("i")
 	expect := func(count int64) { w.do(inData("Expect").Call(r, tree.Int(count))) }
 	readAll := func(items goExpr) goExpr {
-		w.each(i, items, func() { w.decodeInto(items.Index(i), in, t.Elem) })
+		if t.Elem.Kind == types.Bytes {
+			w.do(r.Method("Texts", items, in.decoder.Dot("keep")))
+		} else {
+			w.each(i, items, func() { w.decodeInto(items.Index(i), in, t.Elem) })
+		}
 		return inData("SeqOf").Call(items.Spread())
 	}
 	switch {

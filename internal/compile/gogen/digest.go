@@ -64,6 +64,9 @@ func (w *writer) digest(code goExpr, t *types.Type) goExpr {
 
 // digester names a func(T) uint64.
 func (g *generator) digester(t *types.Type) goExpr {
+	if t.Kind == types.Bytes {
+		return inDigest("String")
+	}
 	return g.helper("digester "+t.Layout(), "digest"+g.title(t), func(w *writer) {
 		v := w.param("v", g.goType(t))
 		w.gives(uint64Type)

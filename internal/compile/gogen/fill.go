@@ -40,6 +40,17 @@ func needsPlace(e *types.Expr) bool {
 	return e.Op == ir.OpCall && fills(e.Function) || e.Op == ir.OpRecord && isFilled(e.Type) && slices.ContainsFunc(e.Args, needsPlace)
 }
 
+// isZero reports whether e is a literal that Go holds as a zero value.
+func isZero(e *types.Expr) bool {
+	switch e.Op {
+	case ir.OpInt, ir.OpBool:
+		return e.Int == 0 && e.Str == "" && (e.Type.Kind == types.Int || e.Type.Kind == types.Bool)
+	case ir.OpString:
+		return e.Str == "" && e.Type.Kind == types.Bytes
+	}
+	return e.Op == ir.OpTuple && len(e.Args) == 0 && (e.Type.Kind == types.Seq || e.Type.Kind == types.Empty)
+}
+
 // named is expr, but the variable that e may need is named after hint.
 func (w *writer) named(hint string, e *types.Expr) goExpr {
 	if !needsPlace(e) {
@@ -63,7 +74,9 @@ func (w *writer) into(place goExpr, e *types.Expr, kept bool) {
 			w.set(place.Dot("shape"), tree.Int(e.Type.Shape(e.Names)))
 		}
 		for i, name := range e.Names {
-			w.into(place.Dot(w.fieldName(e.Type, name)), e.Args[i], kept)
+			if !isZero(e.Args[i]) {
+				w.into(place.Dot(w.fieldName(e.Type, name)), e.Args[i], kept)
+			}
 		}
 	case kept:
 		w.set(place, w.keep(e))
