@@ -3,7 +3,6 @@ package data
 import (
 	"unsafe"
 
-	"instep/internal/engine/process/lever"
 	"instep/runtime/wire"
 )
 
@@ -80,7 +79,7 @@ func (s *Scratch[T]) Read(r *wire.Reader) []T { return s.Make(r.Count()) }
 
 // Make gives n zero items.
 func (s *Scratch[T]) Make(n int) []T {
-	if s.used == 0 && n > ownItems && sharesScratch.On() {
+	if s.used == 0 && n > ownItems {
 		s.spare = takeSpare[[]T]()
 		s.items, *s.spare = *s.spare, s.items
 	}
@@ -90,5 +89,3 @@ func (s *Scratch[T]) Make(n int) []T {
 	}
 	return s.items[s.used-n : s.used : s.used]
 }
-
-var sharesScratch = lever.New("scratch", true)

@@ -68,6 +68,9 @@ func (t Table) ExpectDigested(key string, memo digest.Memo) bool {
 	return true
 }
 
+// IsRead reports whether lookups have followed the keys that were last expected.
+func (t Table) IsRead() bool { return t.entries.IsRead() }
+
 // Lend says whether the strings that t gives need be valid only until it is edited.
 func (t Table) Lend(lend bool) { t.entries.Lend(lend) }
 

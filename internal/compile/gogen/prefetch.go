@@ -86,6 +86,10 @@ func (w *writer) expect(items, i goExpr, q queue, demands []demand) {
 		if cond := m.condition(item, q, d.when); cond != nil {
 			expect = tree.If(cond, expect)
 		}
+		if q.counted {
+			// Whether a loop looks its keys up, or queues them, may depend on more than the analysis follows.
+			expect = tree.If(m.field(d.table).Method("IsRead"), expect)
+		}
 		w.emit(expect)
 	}
 }

@@ -169,7 +169,13 @@ func (h *Host) run() {
 		return
 	}
 	h.began = time.Now()
-	for _, m := range h.turn {
+	for i, m := range h.turn {
+		if i+2 < len(h.turn) {
+			h.turn[i+2].Prefetch()
+		}
+		if i+1 < len(h.turn) {
+			h.turn[i+1].PrefetchParts()
+		}
 		m.isActive = false
 		m.inTurn = true
 		if err := m.Run(h.now); err != nil {

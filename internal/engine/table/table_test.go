@@ -252,6 +252,24 @@ func TestLentReadsSeeEveryEdit(t *testing.T) {
 	}
 }
 
+func TestATableIsReadUntilItsExpectedKeysGoUnread(t *testing.T) {
+	table, keys := fill(1000)
+	for _, key := range keys {
+		table.Expect(key)
+	}
+	if table.IsRead() {
+		t.Error("the table counts as read, though no expected key was")
+	}
+	table.Lend(true)
+	for _, key := range keys {
+		table.GetDigested(key, digest.MemoOf(key))
+		table.Expect(key)
+		if !table.IsRead() {
+			t.Fatal("the table does not count as read, though each expected key is")
+		}
+	}
+}
+
 func fill(n int) (Table, []string) {
 	var table Table
 	keys := make([]string, n)

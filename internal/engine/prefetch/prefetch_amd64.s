@@ -1,7 +1,7 @@
 #include "textflag.h"
 
-// func prefetch(a, b, c, d uintptr)
-TEXT ·prefetch(SB), NOSPLIT, $0-32
+// func Lines(a, b, c, d uintptr)
+TEXT ·Lines(SB), NOSPLIT, $0-32
 	MOVQ a+0(FP), AX
 	MOVQ b+8(FP), BX
 	MOVQ c+16(FP), CX
@@ -14,8 +14,8 @@ TEXT ·prefetch(SB), NOSPLIT, $0-32
 	PREFETCHT0 (DX)
 	RET
 
-// func prefetchAll(addresses []uintptr)
-TEXT ·prefetchAll(SB), NOSPLIT, $0-24
+// func Each(addresses []uintptr)
+TEXT ·Each(SB), NOSPLIT, $0-24
 	MOVQ addresses_base+0(FP), SI
 	MOVQ addresses_len+8(FP), CX
 	LEAQ (SI)(CX*8), CX
@@ -28,5 +28,22 @@ next:
 
 test:
 	CMPQ SI, CX
+	JB   next
+	RET
+
+// func Range(from, size uintptr)
+TEXT ·Range(SB), NOSPLIT, $0-16
+	MOVQ from+0(FP), AX
+	MOVQ size+8(FP), CX
+	ADDQ AX, CX
+	ANDQ $-64, AX
+	JMP  test
+
+next:
+	PREFETCHT0 (AX)
+	ADDQ $64, AX
+
+test:
+	CMPQ AX, CX
 	JB   next
 	RET

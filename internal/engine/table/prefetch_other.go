@@ -1,7 +1,0 @@
-//go:build !amd64
-
-package table
-
-func prefetch(_, _, _, _ uintptr) {}
-
-func prefetchAll([]uintptr) {}
