@@ -38,6 +38,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Generated Go that can be read](generated-code.md)
 - [The cost of a step](step-cost.md)
 - [Hashing each value once](hashing-once.md)
+- [Cheaper steps and tables](steps-and-tables.md)
 - [A table of strings that the garbage collector need not scan](byte-table.md)
 
 ## Running steps
