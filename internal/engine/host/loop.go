@@ -170,11 +170,8 @@ func (h *Host) run() {
 	}
 	h.began = time.Now()
 	for i, m := range h.turn {
-		if i+2 < len(h.turn) {
-			h.turn[i+2].Prefetch()
-		}
 		if i+1 < len(h.turn) {
-			h.turn[i+1].PrefetchParts()
+			h.turn[i+1].Prefetch()
 		}
 		m.isActive = false
 		m.inTurn = true

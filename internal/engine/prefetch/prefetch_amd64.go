@@ -8,5 +8,5 @@ func Lines(a, b, c, d uintptr)
 //go:noescape
 func Each(addresses []uintptr)
 
-// Range starts to load size bytes from an address.
+// Range starts to load size bytes from an address, and up to three lines beyond.
 func Range(from, size uintptr)
