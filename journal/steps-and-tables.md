@@ -39,24 +39,23 @@ The machine's load average was 50 to 330, and [switching levers](levers.md) reso
 
 | Change | Its own gain |
 | --- | --- |
-| A run of replies is hashed whole, at its step and as it leaves. Its replies are hashed again only if the two differ. | See below |
-| A table with 16 edits since the last call is sampled once in 6 to 11 calls. A quiet one still gets its whole round. | See below |
+| A run of replies is hashed whole, at its step and as it leaves. Its replies are hashed again only if the two differ. | At the step and as they leave, 2.6% of a pipelined host and then 2.0% |
+| A table with 16 edits since the last call is sampled once in 6 to 11 calls. A quiet one still gets its whole round. | 1.6% of a pipelined host, and then 0.4% and 0.7%. At the headline 0.08 cores and then 0.03, at a quarter of the rate. |
 | The stream names a message by the digest that its node made. | One hash for each destination; not measured alone |
 | An entry is padded to whole cache lines if that adds at most a sixteenth, and a lent read skips the table's memory of its last key. | Tables alone: a leader's operation 72 ns to 64 with Zipf keys, and 94 to 79 with uniform ones; a follower's put 111 to 98, and 126 to 120 |
 | A deferred put prefetches its key and value. | 0.75% of a pipelined host |
-| A loop announces keys to a table only while lookups follow. | See below |
+| A loop announces keys to a table only while lookups follow. | 2.2% of a pipelined host, and then 0.5% |
 | A batch's items and its hash index come from a pool. | 0.98 (±0.02) of the steps' time pipelined, and 1.01 (±0.03) at the headline |
-| A host prefetches the next two nodes. | 0.97 (±0.02) of the steps' time pipelined; 0.95, 0.98 and 1.00 (each ±0.03) at the headline |
+| A host prefetches the next node's variables. | The test of guards took 0.5% to 0.6% of a host at the headline, against 0.85% to 1.1%. |
 | Sequences of strings are decoded in one call, symbols in line, and a result's zero fields are not written again. | 40 instructions for each request |
-
-PROFILE
 
 The padding costs 5 bytes for a 20-byte key with a 100-byte value, and does nothing for most other sizes. A busy table's round is about 8 times slower, so there a wrongly stored value is more often found by a checkpoint than by a sample.
 
 **A wrong guess.** Comparing keys took 0.8% of a host, and I blamed the table's entries. The cold key was that of a deferred put: since [strings carry their digests](hashing-once.md), nothing had touched it.
 
-**Two losses that only profiles showed.** Once `Take` could answer a read at once, the compiler announced every read's key there, though nearly all pipelined reads wait for a write.
-And the first quick read went round the code that starts the loads of a short batch. No test or count noticed either.
+**Three losses that only profiles showed.** Once `Take` could answer a read at once, the compiler announced every read's key there, though nearly all pipelined reads wait for a write.
+And the first quick read went round the code that starts the loads of a short batch. With that mended, a third of a pipeline's lookups searched the line for the end of their batch, which took 1.1%.
+No test or count noticed any of them.
 
 ## What failed
 
@@ -66,6 +65,7 @@ And the first quick read went round the code that starts the loads of a short ba
 | Lookups prefetched in blocks of 8 | 64 ns against 56, and 84 against 76. A burst of prefetches stalls, where a line of them overlaps with work. |
 | Puts prefetched in the lookups' line | 129 ns against 79 |
 | Prefetching the next node's log, queues and table | 1.03 (±0.03) of the steps' time. The stalls moved into the prefetches, which probably wait for page tables. |
+| Prefetching the node's own fields and first resources too | With the variables, 0.95, 0.98 and 1.00 (each ±0.03) of the steps' time at the headline, and 0.97 (±0.02) pipelined. Only the guards gained, and the headline's instructions rose by 3.8%. |
 | Prefetching its buffers, or its first messages | Not resolved |
 | Inlining more, with `-gcflags=-l=4` on the generated package | 52 instructions of 7,255 |
 
