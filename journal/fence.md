@@ -67,6 +67,12 @@ One number serves as the time at which requests arrived, as the question and as 
 The first five rows are of a version that kept a port's requests in one order. I had guessed that a write would hardly notice one more round trip, and it lost 18%.
 So a write now passes the reads of other connections. That costs a step of its own, since it arrived after the question and may not share their batch.
 
+**A write never waits.** At first one did, if it followed a read of its connection. On one machine that cost pipelines 3%, which I took for copying. On ten machines, with 128 requests in flight on each connection,
+the fence gave 0.85 of the rate, and at 1.5 million a second a p50 of 1.14: such a connection paid for the fence's round trip and then for the commit's. At 95,000 a second its reads had 0.97, and the least gap gained nothing.
+Now such a write lets all that waits at its port go on without the fence, so that the round and the commit run side by side. The tables here are from before that.
+It raised the ratchet's pipelined steps from 0.122 to 0.194, messages from 0.057 to 0.100, packets by 5% and allocations by 24%. Those are above the counts without any fence, since a round now asks four followers and not two.
+So removing the choice of quick followers was premature. Bringing it back, or letting such reads ride with their batch's entry, has not been tried.
+
 The least gap is 100 µs for each further port that waits, up to 800 µs. By itself it saves 2% of the CPU, and costs reads a quarter at a moderate load.
 
 The ratchet, for each operation, before and after:
@@ -77,7 +83,7 @@ The ratchet, for each operation, before and after:
 | Lone | 9.15, 4.47 | 5.04, 1.92 | 9.48, 7.30 | 74,400, 59,200 |
 | Pipelined | 0.173, 0.121 | 0.079, 0.057 | 0.240, 0.242 | 7,520, 7,640 |
 
-Pipelines gain nothing. Most of their reads follow a write of their connection and ride with its entry, and the fence copies each request once more.
+Pipelines gain nothing. Most of their reads follow a write of their connection and ride with its entry.
 
 ## What verify checks
 

@@ -23,15 +23,14 @@ const (
 	maxGap     = 800 * time.Microsecond
 	// Another host is asked too once one has taken this much longer than its fastest round trip.
 	hedgeAfter = 2 * time.Millisecond
-	// A write passes the reads of other connections while at most this many requests wait. More come from pipelines,
-	// in which most writes follow a read of their own connection.
+	// Writes are sorted from reads only among this many requests. More come from pipelines, in which most writes
+	// follow a read of their own connection.
 	maxOvertaken = 64
 )
 
 var (
-	fenceOn   = lever.New("fence", true)
-	fencePass = lever.New("fence-pass", true)
-	fenceGap  = lever.New("fence-gap", true)
+	fenceOn  = lever.New("fence", true)
+	fenceGap = lever.New("fence-gap", true)
 )
 
 // fence is a host's side of the fence. Its numbers are readings of the Lamport clock.
@@ -74,20 +73,31 @@ func (f *fence) due() time.Duration {
 	return f.deadline
 }
 
-// awaitFence takes charge of requests that have just arrived, unless none of them need wait. It copies those that do.
+// awaitFence takes charge of requests that have just arrived, unless none of them is to wait. It copies those that do.
 func (h *Host) awaitFence(p *memberPort, requests []port.Request, closed []int64) bool {
 	held := &p.fenced
 	value, changes := p.member.Published()
+	if value == 0 || !h.Design.Settings[p.res].Fenced || !fenceOn.On() || !held.letsWritesPass(requests) {
+		h.skipFence(p)
+		return false
+	}
 	if len(held.lots) == 0 {
-		reads := func(r port.Request) bool { return !r.Writes }
-		if value == 0 || !h.Design.Settings[p.res].Fenced || !slices.ContainsFunc(requests, reads) || !fenceOn.On() {
+		if !slices.ContainsFunc(requests, func(r port.Request) bool { return !r.Writes }) {
 			return false
 		}
 		h.fence.waiting = append(h.fence.waiting, p)
 		h.fence.deadline = 0
 	}
-	count := h.holdForFence(p, requests)
-	if count+len(closed) > 0 {
+	before := len(held.requests)
+	for i, r := range requests {
+		if r.Writes {
+			h.hand(p, requests[i:i+1], nil)
+			p.member.Overtaken(p.res, len(held.requests))
+		} else {
+			held.requests = append(held.requests, r)
+		}
+	}
+	if count := len(held.requests) - before; count+len(closed) > 0 {
 		h.fence.arrived = h.mesh.Advance(max(h.log.Clock(), h.wallClock()))
 		h.fence.deadline = min(h.fence.deadline, h.fence.askedAt+maxGap)
 		held.lots = append(held.lots, lot{count, slices.Clone(closed), h.fence.arrived, changes})
@@ -95,23 +105,35 @@ func (h *Host) awaitFence(p *memberPort, requests []port.Request, closed []int64
 	return true
 }
 
-// holdForFence gives the number of requests that it adds to those that wait. The node gets the others at once.
-func (h *Host) holdForFence(p *memberPort, requests []port.Request) int {
-	held := &p.fenced
-	before := len(held.requests)
-	if before+len(requests) > maxOvertaken || !fencePass.On() {
-		held.requests = append(held.requests, requests...)
-		return len(requests)
-	}
+// letsWritesPass reports whether the writes among new requests can go ahead of all reads, in each connection's order.
+// A write that waited would pay for the fence's round trip and then for its own.
+func (f *fenced) letsWritesPass(requests []port.Request) bool {
 	for i, r := range requests {
-		if r.Writes && !slices.ContainsFunc(held.requests, func(q port.Request) bool { return q.Conn == r.Conn }) {
-			h.hand(p, requests[i:i+1], nil)
-			p.member.Overtaken(p.res, len(held.requests))
-		} else {
-			held.requests = append(held.requests, r)
+		if !r.Writes {
+			continue
+		}
+		isAhead := func(q port.Request) bool { return q.Conn == r.Conn && !q.Writes }
+		if len(f.requests)+len(requests) > maxOvertaken ||
+			slices.ContainsFunc(f.requests, isAhead) || slices.ContainsFunc(requests[:i], isAhead) {
+			return false
 		}
 	}
-	return len(held.requests) - before
+	return true
+}
+
+// skipFence hands over all that waits at a port, whether or not anyone has been seen.
+func (h *Host) skipFence(p *memberPort) {
+	held := &p.fenced
+	if len(held.lots) == 0 {
+		return
+	}
+	h.release(p)
+	for _, l := range held.lots {
+		h.hand(p, held.requests[:l.count], l.closed)
+		held.requests = held.requests[l.count:]
+	}
+	*held = fenced{}
+	h.fence.waiting = slices.DeleteFunc(h.fence.waiting, func(other *memberPort) bool { return other == p })
 }
 
 // passFence gives the nodes the requests that need wait no longer, and asks about the others.
