@@ -257,7 +257,7 @@ func (d *duty) collect(ctx context.Context) bool {
 // isPremature reports whether an update is to be passed over, because its new gap may be of a host that has just returned.
 // Other nodes read that host's messages before its keeper has dialled it again.
 func (d *duty) isPremature(u *update) bool {
-	if u.Result == verdict.Fail || u.Gaps <= d.report.Gaps || u.Silent == 0 {
+	if u.Result == verdict.Fail || u.Gaps <= d.report.Gaps || len(u.Silent) == 0 {
 		d.doubted = time.Time{}
 		return false
 	}
@@ -275,6 +275,7 @@ func (d *duty) adopt(u *update) {
 		d.report = nil
 		return
 	}
+	u.explainSilence(d.share, d.keeper.IsUnreachable)
 	d.keeper.Pin(u.Pins, u.Until)
 	// A new worker replays some of what had been checked, which is no step back.
 	if u.Result != verdict.Fail && u.Until.Before(d.report.Until) {

@@ -27,9 +27,27 @@ func TestOnlyANewGapBesideASilentHostIsHeldBackAndNotForLong(t *testing.T) {
 		if step.after > 0 {
 			d.doubted = d.doubted.Add(-step.after)
 		}
-		u := &update{Findings: verdict.Findings{Result: step.result, Gaps: step.gaps}, Silent: step.silent}
+		u := &update{Findings: verdict.Findings{Result: step.result, Gaps: step.gaps}, Silent: make([]int, step.silent)}
 		if d.isPremature(u) != step.held {
 			t.Errorf("%s should be held back: %t", step.what, step.held)
+		}
+	}
+}
+
+func TestOnlyHostsThatFailedToAnswerAreCalledUnreachable(t *testing.T) {
+	share := verdict.Share{Hosts: []int{0, 1, 2, 3, 4}}
+	for _, c := range []struct {
+		silent, down int
+		want         string
+	}{
+		{2, 2, ""},
+		{5, 0, "the checker is fetching the recordings of 5 of its 5 hosts"},
+		{5, 1, "the checker is fetching the recordings of 4 of its 5 hosts"},
+		{5, 3, "the checker cannot reach 3 of its 5 hosts"},
+	} {
+		u := &update{Silent: share.Hosts[:c.silent]}
+		if u.explainSilence(share, func(host int) bool { return host < c.down }); u.Problem != c.want {
+			t.Errorf("with %d silent and %d down: %q", c.silent, c.down, u.Problem)
 		}
 	}
 }

@@ -21,7 +21,28 @@ type update struct {
 	Problem string `json:"problem,omitempty"`
 	LastGap string `json:"last_gap,omitempty"`
 	Awaited []int  `json:"awaited,omitempty"` // the hosts whose logs it waits for
-	Silent  int    `json:"silent,omitempty"`  // how many hosts do not answer
+	Silent  []int  `json:"silent,omitempty"`  // the hosts of which the copies bring nothing for now
+}
+
+// lacksMost reports whether the worker goes on without most of a share's hosts.
+func (u *update) lacksMost(share verdict.Share) bool { return len(u.Silent) > len(share.Hosts)/2 }
+
+// explainSilence says why it does, if it does. Only the keeper knows which hosts have failed to answer.
+func (u *update) explainSilence(share verdict.Share, isUnreachable func(host int) bool) {
+	if !u.lacksMost(share) {
+		return
+	}
+	unreachable := 0
+	for _, host := range u.Silent {
+		if isUnreachable(host) {
+			unreachable++
+		}
+	}
+	all := len(share.Hosts)
+	u.Problem = fmt.Sprintf("the checker is fetching the recordings of %d of its %d hosts", len(u.Silent)-unreachable, all)
+	if unreachable > all/2 {
+		u.Problem = fmt.Sprintf("the checker cannot reach %d of its %d hosts", unreachable, all)
+	}
 }
 
 // worker follows one share's copies.
@@ -97,9 +118,8 @@ func (w *worker) describe(result *verify.Result) update {
 		u.Problem = fmt.Sprintf("the checker waits for the log of host %d", result.Awaited[0])
 	}
 	// A keeper that is cut off sees hosts that are down, which says nothing about the present.
-	if u.Silent = len(result.Unavailable); u.Silent > len(w.share.Hosts)/2 {
-		u.Problem = fmt.Sprintf("the checker cannot reach %d of its %d hosts", u.Silent, len(w.share.Hosts))
-	} else if result.Clock > 0 {
+	u.Silent = result.Unavailable
+	if !u.lacksMost(w.share) && result.Clock > 0 {
 		w.until = time.UnixMicro(int64(result.Clock))
 	}
 	u.Until = w.until

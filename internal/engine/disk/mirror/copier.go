@@ -43,12 +43,13 @@ type Copier struct {
 	afresh  bool // the last part is to be fetched again, with its bases
 	latest  bool // those are to be the last checkpoints
 	// reading is the pin by which the copy is trimmed, and judged the clock up to which the share has been checked.
-	reading  Pin
-	judged   uint64
-	firstPin Pin // the first since Prepare
-	released Pin // the one that the host is told
-	pressure Pressure
-	patience int // how many more times the other keepers are asked, if some do not answer
+	reading     Pin
+	judged      uint64
+	firstPin    Pin  // the first since Prepare
+	released    Pin  // the one that the host is told
+	unreachable bool // the last request for a stream got no grant
+	pressure    Pressure
+	patience    int // how many more times the other keepers are asked, if some do not answer
 }
 
 // OpenCopier takes over the parts that an earlier copier left.
@@ -138,6 +139,7 @@ func (c *Copier) Begin(g Grant) error {
 	defer c.mu.Unlock()
 	c.intake = intake{}
 	c.grant = g
+	c.unreachable = false
 	c.offered = slices.Clone(g.Checkpoints)
 	p := c.open()
 	// Even if the host has all that the part does, another keeper may have more of a branch that it has left.
@@ -272,6 +274,7 @@ func (c *Copier) End(byHost bool) error {
 func (c *Copier) Unreachable() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.unreachable = true
 	p := c.open()
 	if p == nil || p.status.State == Unavailable {
 		return nil

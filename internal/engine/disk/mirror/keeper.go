@@ -155,6 +155,14 @@ func (k *Keeper) HasHeard(host int) bool {
 	return c.grant.Branches != nil
 }
 
+// IsUnreachable reports whether a host failed to answer when it was last asked for a stream.
+func (k *Keeper) IsUnreachable(host int) bool {
+	c := k.copiers[host]
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.unreachable
+}
+
 func (k *Keeper) start(c *Copier) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
