@@ -39,9 +39,13 @@ Reads of messages that its copy lacks must wait, since the host may bring their 
 | --- | --- |
 | Hold the marks while any read waits, as before | Three messages from a dead host then pin every log of the share for the whole outage. |
 | Call them a gap after 30 s, as before | A gap for good, though the host returns with everything. |
-| **Put the reads in the marks** | Chosen, for up to 4,096. Beyond that the marks hold a gap, which counts only if the checker restarts before the host returns. |
+| **Put the reads in the marks** | Chosen. All of them go there, packed, and so do the answers of a fence that wait. |
+| The same for up to 4,096 reads, and a gap in the marks beyond that | Tried first, in the belief that a checker seldom restarts while so many wait. An upgrade from 0.3.0 does both: old hosts serve no stream, and each host's new version restarts the check. Whole logs got gaps of 6 s. |
 
-Past 131,072 waiting reads the cut waits for the host too, which bounds the memory, and after a minute they become a gap. Those three figures were chosen, not measured.
+Past 131,072 waiting reads the cut waits for the host too, which bounds the memory, and after a minute they become a gap. Those two figures were chosen, not measured.
+**That costs** marks of some megabytes while that many wait, which go to the other checkers each second.
+Such a gap is marked as abandoned. A later check drops it if it has replayed every event of the group and compared each of those reads.
+The running checker cannot, since keeping the readers' logs for a host that may never return is what the first option failed on.
 
 ## Other machines
 

@@ -54,6 +54,7 @@ type sighting struct {
 	value int64
 	since uint64
 	at    moment
+	owed  bool // it comes from the node's mark
 }
 
 // fenced compiles a read through Fence.
@@ -69,7 +70,8 @@ func (n *seat) fenced(s *ir.Read, batch func(value.Value) value.Value) func(valu
 			replay.Reject(s, "%s has seen nodes publish this node's value, but it has none", s.View.Param)
 		}
 		for others := seen.Nodes &^ (1 << n.index); others != 0 && n.isNoted(); others &= others - 1 {
-			n.sightings = append(n.sightings, sighting{bits.TrailingZeros64(others), n.published.value, seen.Since, n.now()})
+			peer := bits.TrailingZeros64(others)
+			n.sightings = append(n.sightings, sighting{peer: peer, value: n.published.value, since: seen.Since, at: n.now()})
 		}
 		return n.fencedBatch(requests, seen.Nodes)
 	}
@@ -223,9 +225,9 @@ func (n *node) judgeSighting(s sighting) bool {
 			problem = "had given that up before the requests arrived"
 		}
 	}
-	read := &receipt{at: s.at}
+	read := &receipt{at: s.at, owed: s.owed}
 	switch {
-	case peer.published.isLoaded && peer.published.value == s.value, n.wasJudged(read):
+	case peer.published.isLoaded && peer.published.value == s.value, n.excuses(read, peer):
 	case peer.host.horizon < s.at.clock || peer.err != nil:
 		return false
 	case peer.failure != nil && earlier(peer.failure, n.failureAt(LayerResource, s.at)) == peer.failure:

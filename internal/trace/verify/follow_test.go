@@ -102,8 +102,75 @@ func TestAFollowerHoldsOnlySoManyReadsForAHost(t *testing.T) {
 			}
 			return false
 		})
-		if got.Result != want || total(got) != r.expect(defaults, want).Events {
+		if got.Result != want || total(got) != r.expect(defaults, verify.Pass).Events {
 			t.Errorf("with a patience of %v: %v", patience, got)
+		}
+	}
+}
+
+// giveUp follows a run until the follower has given up on host 1, and has come to the end of the other logs.
+func giveUp(r *recorded) {
+	k := keeperOf(r, 1)
+	k.add(r, 1, r.clockAt(1, 0.2), mirror.Unavailable)
+	opts := verify.Options{MaxWaiting: 20, Patience: time.Nanosecond, RoundBytes: 200}
+	r.followUntil(k.alone(r), opts, func(sofar *verify.Result) bool { return sofar.Clock >= r.clockAt(0, 1) })
+}
+
+func TestAGapFromGivingUpGoesOnlyOnceItsReadsHaveBeenCompared(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		spoil func(*recorded)
+		want  verify.Verdict
+	}{
+		"whole logs":             {func(*recorded) {}, verify.Pass},
+		"a reader's log trimmed": {func(r *recorded) { r.trim(0) }, verify.Gaps},
+		"the sender's log lost":  {func(r *recorded) { check(os.RemoveAll(r.DataDir(1))) }, verify.Gaps},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := simulate(t, "restarts")
+			giveUp(r)
+			c.spoil(r)
+			got := r.expect(defaults, c.want)
+			if slices.ContainsFunc(got.Gaps, func(g verify.Gap) bool { return g.Abandoned }) != (c.want == verify.Gaps) {
+				t.Error(got)
+			}
+		})
+	}
+}
+
+// Thousands of a silent host's messages have been read when the checker stops, and again when the next one does.
+func TestAHostThatReturnsToAnotherCheckerLeavesNoGap(t *testing.T) {
+	t.Parallel()
+	for _, everAnswered := range []bool{false, true} {
+		r := simulate(t, "long-killed")
+		want := r.expect(defaults, verify.Pass)
+		k := keeperOf(r, 1)
+		if everAnswered {
+			k.add(r, 1, r.clockAt(1, 0.05), mirror.Unavailable).set(wasBehind)
+		}
+		end := min(r.clockAt(0, 1), r.clockAt(2, 1))
+		for range 2 {
+			// The last hosts' events have been checked when a round brings no more.
+			var last int64
+			got := r.followUntil(k.alone(r), defaults, func(sofar *verify.Result) bool {
+				isDone := sofar.Events == last && (sofar.Clock >= end || sofar.Clock == 0)
+				last = sofar.Events
+				return isDone
+			})
+			if got.Result != verify.Gaps || got.Unrecorded < 5000 {
+				t.Fatalf("while the host does not answer: %v", got)
+			}
+		}
+		if got := r.expect(defaults, verify.Pass); len(got.LostTails) > 0 {
+			t.Errorf("from the hosts' folders: %v", got)
+		}
+		returned := keeperOf(r)
+		got := r.followUntil(returned.alone(r), defaults, func(sofar *verify.Result) bool {
+			return total(sofar) == want.Events
+		})
+		if got.Result != verify.Pass || got.Unrecorded > 0 {
+			t.Errorf("from the copies: %v", got)
 		}
 	}
 }

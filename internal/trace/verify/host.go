@@ -123,7 +123,9 @@ func (r *run) limitWaiting() {
 		if !h.awaited.Swap(isAwaited) {
 			h.awaitedSince = time.Now()
 		} else if isAwaited && time.Since(h.awaitedSince) > cmp.Or(r.Patience, time.Minute) {
-			h.loss = cmp.Or(h.loss, &Gap{Reason: noAnswer, Lost: true, Clock: h.at.Clock})
+			loss := *cmp.Or(h.loss, &Gap{Reason: noAnswer, Lost: true, Clock: h.at.Clock})
+			loss.Abandoned = true
+			h.loss = &loss
 			h.acceptLoss()
 		}
 	}

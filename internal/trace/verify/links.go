@@ -247,7 +247,7 @@ func (g *group) checkLinks() {
 			resource := i / 2 / len(g.nodes)
 			sender := g.senderOf(i)
 			if in.owes {
-				in.reads = slices.DeleteFunc(in.reads, func(read receipt) bool { return n.wasJudged(&read) })
+				in.reads = slices.DeleteFunc(in.reads, func(read receipt) bool { return n.excuses(&read, sender) })
 			}
 			out := g.model.sharedStream(resource, n.index, wire.Lane(i%2))
 			judged := 0
@@ -338,7 +338,7 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *recei
 	// If the sender's log has not come as far as the read, it may yet bring the message or its boot.
 	hasPassed := sender.host.horizon >= read.at.clock
 	switch {
-	case n.wasJudged(read):
+	case n.excuses(read, sender):
 	case gap != nil && (b != nil || hasPassed):
 		sender.noteUnrecorded(gap, read.at.clock)
 	case !hasPassed || sender.err != nil:

@@ -31,6 +31,8 @@ type losses struct {
 	// unrecordedUntil is a clock up to which other nodes may have read what the node's state has not sent.
 	unrecordedUntil uint64
 	past            uint64 // the highest clock in the parts that this check has left
+	// uncomparedUntil is the clock of the last read of the node's that this check has not compared with its sending.
+	uncomparedUntil uint64
 }
 
 // isVouched reports whether the current item has been judged before, by this check or by an earlier one.
@@ -109,7 +111,10 @@ func (n *node) allGaps() (gaps []Gap) {
 }
 
 // noteUnrecorded counts a message that the node sent in a gap, and that was read at a clock.
-func (n *node) noteUnrecorded(gap *Gap, clock uint64) { n.keep(gap).count(1, clock) }
+func (n *node) noteUnrecorded(gap *Gap, clock uint64) {
+	n.keep(gap).count(1, clock)
+	n.noteUncompared(clock)
+}
 
 // count adds messages that were sent in the gap. The last was read at a clock.
 func (g *Gap) count(messages int, clock uint64) {

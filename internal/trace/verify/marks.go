@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
-	"math"
 	"os"
 	"slices"
 	"time"
@@ -19,14 +18,12 @@ const (
 	// folder, so it outlives their disks and does not go back in time with them.
 	marksFile    = "checked.json"
 	marksVersion = 2
-	// maxOwed is the most reads that the marks hold for later. To a check that begins from the marks, more are a gap.
-	maxOwed = 4096
 )
 
 // mark is how far one host has been checked, and what was found on the way. It is never changed once made.
 type mark struct {
 	Places history `json:"places"`
-	// Clock is that up to which the host's reads have been judged, but for its nodes' Owed.
+	// Clock is that up to which the host's reads have been judged, but for those that its nodes' marks hold.
 	Clock uint64 `json:"clock"`
 	// WasLive says that the host's stream broke at the last place, while it was live.
 	WasLive bool `json:"was_live,omitempty"`
@@ -38,11 +35,13 @@ type mark struct {
 }
 
 type nodeMark struct {
-	Events   int64      `json:"events"`            // the number of the last that was checked
-	Earlier  int64      `json:"earlier,omitempty"` // how many more were checked, on other disks and branches
-	Gaps     []Gap      `json:"gaps,omitempty"`
-	Transits []transit  `json:"transits,omitempty"`
-	Owed     []owedRead `json:"owed,omitempty"`
+	Events   int64     `json:"events"`            // the number of the last that was checked
+	Earlier  int64     `json:"earlier,omitempty"` // how many more were checked, on other disks and branches
+	Gaps     []Gap     `json:"gaps,omitempty"`
+	Transits []transit `json:"transits,omitempty"`
+	// Owed and Sightings are the reads that wait for more of another host's log.
+	Owed      []owedReads `json:"owed,omitempty"`
+	Sightings []byte      `json:"sightings,omitempty"`
 
 	Floor int64 `json:"floor,omitempty"` // only in version 1
 }
@@ -104,12 +103,7 @@ func (m *mark) convert(nodes []record.NodeID, opts *Options) bool {
 
 // advanceMarks moves a follower's marks to the last round, and saves them. They move together, so that they stay a cut.
 func (r *run) advanceMarks() error {
-	owed := 0
-	for _, g := range r.groups {
-		g.undecided(func(_ *node, reads []receipt) { owed += len(reads) })
-	}
-	feared, judged := r.fearedGaps()
-	if !r.Follow || r.Foreign || r.model == nil || owed > maxOwed && judged != math.MaxUint64 {
+	if !r.Follow || r.Foreign || r.model == nil {
 		return nil
 	}
 	// A floor is known once its host's part has been entered.
@@ -118,14 +112,6 @@ func (r *run) advanceMarks() error {
 	}
 	for _, h := range r.hosts {
 		r.marks.Hosts[h.id] = h.mark(max(transitPerCheck/len(r.groups), transitPerStream))
-	}
-	for _, n := range r.nodes {
-		m := &r.marks.Hosts[n.host.id].Nodes[n.slot]
-		if owed <= maxOwed {
-			m.Owed = n.owedReads()
-		} else if gap := feared[n]; gap != nil && gap.Messages > 0 {
-			m.Gaps = append(m.Gaps, *gap)
-		}
 	}
 	r.marks.moved = time.Now()
 	if r.marks.file == "" {
@@ -149,7 +135,7 @@ func (h *host) mark(transits int) *mark {
 	for _, n := range h.nodes {
 		m.Nodes[n.slot] = nodeMark{
 			Events: n.last, Earlier: n.checkedBefore() + n.replayed - n.last,
-			Gaps: n.allGaps(), Transits: n.transits(transits),
+			Gaps: n.allGaps(), Transits: n.transits(transits), Owed: n.owedReads(), Sightings: n.owedSightings(),
 		}
 	}
 	return m

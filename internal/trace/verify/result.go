@@ -71,6 +71,8 @@ type Gap struct {
 	Damaged bool `json:"damaged,omitempty"`
 	// Unbounded says that events which had been flushed may be missing. That is never a lost tail either.
 	Unbounded bool `json:"unbounded,omitempty"`
+	// Abandoned says that a follower gave up waiting for the host, which may still have the events.
+	Abandoned bool `json:"abandoned,omitempty"`
 	// Clock is that of the host's last checked events before the gap. Milliseconds is how long it is at least:
 	// up to the last read of one of the Messages, or up to the end that a damaged copy once had.
 	Clock        uint64  `json:"clock,omitempty"`

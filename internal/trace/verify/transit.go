@@ -26,17 +26,6 @@ type stream struct {
 	Lane   wire.Lane `json:"lane,omitempty"`
 }
 
-// owedRead is a read that waits for more of its sender's log. With it in the marks, a host that is down does not
-// hold them back.
-type owedRead struct {
-	stream
-	Nonce  uint64 `json:"nonce"`
-	Seq    uint64 `json:"seq"`
-	Digest uint64 `json:"digest"` // without the salt of the receiver's version
-	Event  int64  `json:"event"`
-	Clock  uint64 `json:"clock"`
-}
-
 // transit is a run of one boot's messages that had left their sender, and had not been read.
 // An empty one says that those before First had been read.
 type transit struct {
@@ -80,28 +69,10 @@ func (n *node) recallMessages(m *nodeMark) {
 			in.carried = append(in.carried, t)
 		}
 	}
-	var in *inbox
-	for i, o := range m.Owed {
-		if i == 0 || o.stream != m.Owed[i-1].stream {
-			in = n.inboxOf(o.stream)
-		}
-		if in != nil {
-			in.owes = true
-			at := moment{event: o.Event, clock: o.Clock}
-			in.reads = append(in.reads, receipt{position{o.Nonce, o.Seq}, o.Digest + n.model.salt, at, true})
-		}
+	for _, owed := range m.Owed {
+		n.recallReads(owed)
 	}
-}
-
-// owedReads lists the node's reads that have not been judged.
-func (n *node) owedReads() (all []owedRead) {
-	for i := range n.inboxes {
-		for _, read := range n.inboxes[i].reads {
-			digest := read.digest - n.model.salt
-			all = append(all, owedRead{n.streamOf(i), read.nonce, read.seq, digest, read.at.event, read.at.clock})
-		}
-	}
-	return all
+	n.recallSightings(m.Sightings)
 }
 
 // wasCarried reports whether a read is of a message that the node's mark has.

@@ -26,6 +26,7 @@ func (r *run) conclude(cursors []*cursor, failed bool) (*Result, error) {
 		g.checkSightings()
 		g.checkLinks()
 		g.checkMacros(g.judgedUpTo())
+		g.closeAbandoned()
 		r.behind = r.behind || !failed && g.judgedUpTo() != math.MaxUint64
 	}
 	return r.verdict(), nil
