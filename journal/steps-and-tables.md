@@ -49,6 +49,9 @@ The machine's load average was 50 to 330, and [switching levers](levers.md) reso
 | A host prefetches the next node's variables. | The test of guards took 0.5% to 0.6% of a host at the headline, against 0.85% to 1.1%. |
 | Sequences of strings are decoded in one call, symbols in line, and a result's zero fields are not written again. | 40 instructions for each request |
 
+The prefetches save time and cost instructions. With all from the deferred put's row down, the [ratchet](ratchet.md) counts 1.6% more at the headline, and 1.1% fewer pipelined.
+The first four rows had taken the pipelined count from 7,514 to 7,295.
+
 The padding costs 5 bytes for a 20-byte key with a 100-byte value, and does nothing for most other sizes. A busy table's round is about 8 times slower, so there a wrongly stored value is more often found by a checkpoint than by a sample.
 
 **A wrong guess.** Comparing keys took 0.8% of a host, and I blamed the table's entries. The cold key was that of a deferred put: since [strings carry their digests](hashing-once.md), nothing had touched it.

@@ -35,7 +35,7 @@ type Node struct {
 	begin     mark // where the running step began
 	machine   Machine
 	variables extent // of the machine
-	index     int // in its group
+	index     int    // in its group
 	design    *Design
 	role      *Role
 	names     []schema.Step
