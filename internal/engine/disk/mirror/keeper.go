@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"net"
 	"os"
 	"slices"
@@ -93,20 +94,23 @@ func OpenKeeper(c *deploy.Cluster, machine string, share verdict.Share, room *Ro
 // Keep streams these hosts of the share from now on, and no others. It reaches them with a client.
 func (k *Keeper) Keep(hosts []int, client *admin.Client) {
 	k.client.Store(client)
-	var stopping sync.WaitGroup
-	for host, copier := range k.copiers {
-		stop := k.streams[host]
-		switch isWanted := slices.Contains(hosts, host); {
-		case isWanted && stop == nil:
-			k.streams[host] = k.start(copier)
-		case !isWanted && stop != nil:
-			delete(k.streams, host)
+	// A thin stream needs the others' messages, and would starve without them. So if one stream ends, all do.
+	isUnwanted := func(host int) bool { return !slices.Contains(hosts, host) }
+	if slices.ContainsFunc(slices.Collect(maps.Keys(k.streams)), isUnwanted) {
+		var stopping sync.WaitGroup
+		for _, stop := range k.streams {
 			stopping.Go(stop)
-		case !isWanted:
+		}
+		stopping.Wait()
+		clear(k.streams)
+	}
+	for host, copier := range k.copiers {
+		if isUnwanted(host) {
 			copier.Retire()
+		} else if k.streams[host] == nil {
+			k.streams[host] = k.start(copier)
 		}
 	}
-	stopping.Wait()
 }
 
 // Close takes what has arrived, and ends the streams.
