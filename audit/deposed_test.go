@@ -91,18 +91,25 @@ func (r *trial) changeSides() {
 	r.net.join(r.h[:3])
 }
 
-// Faults after which a leader that does not know of its successor hears from a majority, or from all that it asked before.
-var deposals = []fault{
-	{"a voter for the successor loses its disk, and joins the old leader", func(r *trial) {
+// forgetfulVoter gives the old leader a third node, which has lost its vote for the successor with its disk.
+func forgetfulVoter(lose func(r *trial, h int)) func(*trial) {
+	return func(r *trial) {
 		r.copyDisks(r.h[2])
 		a, least := r.outvote()
 		r.kill(r.h[2])
-		r.spoil(r.h[2])
+		lose(r, r.h[2])
 		r.changeSides()
 		r.start(r.h[2])
 		time.Sleep(rand.N(500 * time.Millisecond))
 		r.bar(r.h, func() { a.mustNotLag(least, func() { r.resume(r.h[:2]...) }) })
-	}},
+	}
+}
+
+// Faults after which a leader that does not know of its successor hears from a majority, or from all that it asked before.
+var deposals = []fault{
+	{"a voter for the successor is wiped, and joins the old leader", forgetfulVoter((*trial).wipe)},
+	{"a voter for the successor gets an old or empty disk, and joins the old leader",
+		forgetfulVoter(func(r *trial, h int) { r.spoil(h) })},
 	{"a voter for the successor joins the old leader, perhaps after a restart", func(r *trial) {
 		a, least := r.outvote()
 		if oneIn(2) {
