@@ -1,0 +1,28 @@
+package mirror_test
+
+import (
+	"log/slog"
+	"testing"
+
+	"instep/internal/engine/disk/mirror"
+	"instep/internal/engine/process/verdict"
+)
+
+func TestCopiesStayWithinAThirdOfTheHostsDiskBudgets(t *testing.T) {
+	h, k := pair(t, 0)
+	h.write(4*retain, k.pump)
+	c := *k.cluster
+	machine := c.Hosts[0].Machine
+	const budget = 3 * retain
+	c.DiskMiB = 3 * budget >> 20 / int64(len(c.HostsOf(machine)))
+	room := mirror.NewRoom(&c, machine)
+	_, err := mirror.OpenKeeper(&c, machine, verdict.Share{Hosts: []int{0}}, room, slog.New(slog.DiscardHandler))
+	must(t, err)
+	if got := room.Pressure(); got < mirror.Short {
+		t.Fatalf("copies of %d bytes, with room for %d, give the pressure %d", k.Size(), budget, got)
+	}
+	k.pressure = mirror.Short
+	if h.write(4*retain, k.check); k.Size() > budget {
+		t.Errorf("the copies take %d bytes of %d", k.Size(), budget)
+	}
+}
