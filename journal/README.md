@@ -84,6 +84,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [A limit of the trace checker is a gap](limits-of-verify.md)
 - [Checking while the cluster runs](always-checking.md)
 - [What the running checker spends](checker-costs.md)
+- [One copy of a group's tables in the checker](shared-tables.md)
 - [Copying logs to another machine](copying-logs.md)
 - [Checking the way from a log to its verdict](checking-the-stream.md)
 - [Gaps that came and went as machines returned](passing-gaps.md)

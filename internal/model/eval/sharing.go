@@ -49,7 +49,8 @@ func (s *SharedTables) join(variable string) *holder {
 	return h
 }
 
-// Adopt moves the entries of a Slot's value to those of its variable, if it is a large table. No step may be running on it.
+// Adopt moves the entries of a Slot's value to those of its variable, if it is a large table.
+// No step may be running on it.
 func (s *SharedTables) Adopt(variable string, v value.Value) {
 	t := asByteTable(v)
 	// A table that is cloned gets entries of its own again, so its edits must have paid for the move.
@@ -75,7 +76,8 @@ func (s *SharedTables) Adopt(variable string, v value.Value) {
 	}
 }
 
-// Tidy frees the entries of the tables that are gone. No step may be running on any replica, since it may have borrowed those.
+// Tidy frees the entries of the tables that are gone.
+// No step may be running on any replica, since it may have borrowed those.
 func (s *SharedTables) Tidy() {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -50,7 +50,8 @@ func (r *replica) compare(t *testing.T, random *rand.Rand) {
 	for _, n := range []int64{1, 7, 1 << random.IntN(14)} {
 		i := random.Int64N(n)
 		bucket := eval.Bucket(a, nil, want, i, n)
-		if !value.Equal(eval.Bucket(a, nil, r.table, i, n), bucket) || eval.BucketDigest(a, r.table, i, n) != bucket.Digest() {
+		got := eval.Bucket(a, nil, r.table, i, n)
+		if !value.Equal(got, bucket) || eval.BucketDigest(a, r.table, i, n) != bucket.Digest() {
 			t.Errorf("bucket %d of %d differs", i, n)
 		}
 	}

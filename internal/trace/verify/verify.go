@@ -324,7 +324,7 @@ func (r *run) checkRound(next *round) (failed bool, err error) {
 	return false, r.report()
 }
 
-// schedule sorts jobs, and gives lists of them for the workers to take in turn. Each job is in two lists, and runs once.
+// schedule sorts jobs, and gives lists of them for the workers to take in turn. Each is in two, and runs once.
 // The busiest nodes go first, so that no worker is left with one at the end. Each brings the rest of its group, whose
 // shared tables then stay in one core's cache. Once every group has had a worker, the idle ones help with single nodes.
 func schedule(jobs []job) (turns [][]int) {
