@@ -55,6 +55,7 @@ Worker and keeper each count the same 30 MB of the program.
 
 The keeper first grew: the hosts' rule for headroom took its start for a burst. With 32 MiB a worker that started again took 5.6 CPU seconds in place of 3.9 to 4.7, which is why bursts get more.
 At this size the checker misses the half, since the two processes take 115 MB with no key. With the target's 1.25 million keys for each machine and its load, the worker took 370 MB and the keeper 75, beside a host's 1,014: 44%.
+That was with 32 MiB for bursts. With the kept settings, and three times the load offered, they took 403 and 79 beside 1,015: 47%.
 
 ## Starting again
 
