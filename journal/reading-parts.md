@@ -45,7 +45,9 @@ Reads of messages that its copy lacks must wait, since the host may bring their 
 Past 131,072 waiting reads the cut waits for the host too, which bounds the memory, and after a minute they become a gap. Those two figures were chosen, not measured.
 **That costs** marks of some megabytes while that many wait, which go to the other checkers each second.
 Such a gap is marked as abandoned. A later check drops it if it has replayed every event of the group and compared each of those reads.
-The running checker cannot, since keeping the readers' logs for a host that may never return is what the first option failed on.
+The other direction showed in the same upgrade: a silent host also reads, and the marks had room for 3,276 messages on their way in each stream.
+Up to 14,913 reads of one sender were then "deleted before they had been compared". A host whose log is behind now has room for 131,072 more, and a whole replay drops those gaps too.
+The running checker can drop neither, since keeping the readers' logs for a host that may never return is what the first option failed on.
 
 ## Other machines
 

@@ -139,7 +139,7 @@ func TestAGapFromGivingUpGoesOnlyOnceItsReadsHaveBeenCompared(t *testing.T) {
 	}
 }
 
-// Thousands of a silent host's messages have been read when the checker stops, and again when the next one does.
+// A silent host has sent and read thousands of messages when the checker stops, and again when the next one does.
 func TestAHostThatReturnsToAnotherCheckerLeavesNoGap(t *testing.T) {
 	t.Parallel()
 	for _, everAnswered := range []bool{false, true} {
@@ -153,7 +153,7 @@ func TestAHostThatReturnsToAnotherCheckerLeavesNoGap(t *testing.T) {
 		for range 2 {
 			// The last hosts' events have been checked when a round brings no more.
 			var last int64
-			got := r.followUntil(k.alone(r), defaults, func(sofar *verify.Result) bool {
+			got := r.followUntil(k.alone(r), verify.Options{MaxTransit: 10}, func(sofar *verify.Result) bool {
 				isDone := sofar.Events == last && (sofar.Clock >= end || sofar.Clock == 0)
 				last = sofar.Events
 				return isDone

@@ -108,6 +108,9 @@ func (h *host) pin(saved *mark) mirror.Pin {
 	return saved.Places.last().pin()
 }
 
+// maxWaiting is the default of Options.MaxWaiting.
+const maxWaiting = 1 << 17
+
 // limitWaiting bounds the memory that hosts cost whose messages are read, while their logs do not come.
 func (r *run) limitWaiting() {
 	waiting := map[*host]int{}
@@ -119,7 +122,7 @@ func (r *run) limitWaiting() {
 		g.undecided(func(sender *node, reads []receipt) { waiting[sender.host] += len(reads) + accesses })
 	}
 	for _, h := range r.hosts {
-		isAwaited := h.supply == stalled && waiting[h] > cmp.Or(r.MaxWaiting, 1<<17)
+		isAwaited := h.supply == stalled && waiting[h] > cmp.Or(r.MaxWaiting, maxWaiting)
 		if !h.awaited.Swap(isAwaited) {
 			h.awaitedSince = time.Now()
 		} else if isAwaited && time.Since(h.awaitedSince) > cmp.Or(r.Patience, time.Minute) {

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -110,8 +111,16 @@ func (r *run) advanceMarks() error {
 	if r.SkipFailure && slices.ContainsFunc(r.hosts, func(h *host) bool { return h.part == nil && h.loss == nil }) {
 		return nil
 	}
+	var reached uint64
 	for _, h := range r.hosts {
-		r.marks.Hosts[h.id] = h.mark(max(transitPerCheck/len(r.groups), transitPerStream))
+		reached = max(reached, h.at.Clock)
+	}
+	for _, h := range r.hosts {
+		room := transitRoom{each: cmp.Or(r.MaxTransit, max(transitPerCheck/len(r.groups), transitPerStream))}
+		if h.horizon < reached {
+			room.shared = cmp.Or(r.MaxWaiting, maxWaiting)
+		}
+		r.marks.Hosts[h.id] = h.mark(&room)
 	}
 	r.marks.moved = time.Now()
 	if r.marks.file == "" {
@@ -121,8 +130,8 @@ func (r *run) advanceMarks() error {
 	return deploy.WriteFile(r.marks.file, text, 0o600)
 }
 
-// mark is that of the last round, with up to so many messages on their way for each stream.
-func (h *host) mark(transits int) *mark {
+// mark is that of the last round.
+func (h *host) mark(room *transitRoom) *mark {
 	m := &mark{Places: h.checked, Clock: h.checked.last().Clock, Nodes: make([]nodeMark, len(h.Nodes))}
 	m.WasLive = h.loss != nil && !h.loss.Unbounded && !h.loss.Damaged && h.Dir == nil
 	if h.prior != nil {
@@ -135,7 +144,7 @@ func (h *host) mark(transits int) *mark {
 	for _, n := range h.nodes {
 		m.Nodes[n.slot] = nodeMark{
 			Events: n.last, Earlier: n.checkedBefore() + n.replayed - n.last,
-			Gaps: n.allGaps(), Transits: n.transits(transits), Owed: n.owedReads(), Sightings: n.owedSightings(),
+			Gaps: n.allGaps(), Transits: n.transits(room), Owed: n.owedReads(), Sightings: n.owedSightings(),
 		}
 	}
 	return m

@@ -101,15 +101,16 @@ func (n *node) excuses(read *receipt, sender *node) bool {
 
 func (n *node) noteUncompared(clock uint64) { n.uncomparedUntil = max(n.uncomparedUntil, clock) }
 
-// closeAbandoned drops each gap that an earlier check left by giving up on a host, if this check has had that host's
-// later events, and has compared all the reads again. It is for the end of a check.
-func (g *group) closeAbandoned() {
+// closeUncompared drops each gap that an earlier check left because it gave up on a host or had forgotten a sending,
+// if this check has had those events, and has compared all the reads again. It is for the end of a check.
+func (g *group) closeUncompared() {
 	if slices.ContainsFunc(g.nodes, func(n *node) bool { return n.host.prior == nil || n.checkedBefore() > 0 }) {
 		return
 	}
 	for _, n := range g.nodes {
 		n.gaps = slices.DeleteFunc(n.gaps, func(gap *Gap) bool {
-			return gap.Abandoned && n.uncomparedUntil <= gap.Clock && n.host.at.Clock > gap.Clock
+			mayClose := gap.Abandoned || gap.Reason == uncompared
+			return mayClose && n.uncomparedUntil <= gap.Clock && n.host.at.Clock > gap.Clock
 		})
 	}
 }

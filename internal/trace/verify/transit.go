@@ -18,6 +18,10 @@ const (
 	digestSize       = 8
 )
 
+// transitRoom is how many messages a host's mark may hold: some for each stream, and more that its streams share.
+// A host that does not answer needs those, since it may be reading all the while.
+type transitRoom struct{ each, shared int }
+
 // stream names one of a node's inboxes in its mark.
 type stream struct {
 	Link   string    `json:"link"`
@@ -83,10 +87,16 @@ func (n *node) wasCarried(in *inbox, read *receipt) bool {
 	})
 }
 
-// transits lists the messages that are on their way to the node, up to a limit for each stream.
-func (n *node) transits(limit int) (all []transit) {
+// transits lists the messages that are on their way to the node, as far as there is room.
+func (n *node) transits(room *transitRoom) (all []transit) {
 	for i := range n.inboxes {
-		all = append(all, n.transitsOf(i, limit)...)
+		runs := n.transitsOf(i, room.each+room.shared)
+		excess := -room.each
+		for _, t := range runs {
+			excess += t.len()
+		}
+		room.shared -= min(max(excess, 0), room.shared)
+		all = append(all, runs...)
 	}
 	return all
 }

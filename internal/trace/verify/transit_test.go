@@ -52,4 +52,8 @@ func TestAMarkVouchesOnlyForTheMessagesThatWereSent(t *testing.T) {
 	}
 	check(os.WriteFile(name, other, 0o600))
 	r.expect(defaults, verify.Gaps, "before all their messages had been compared")
+	// A follower puts that gap in its marks. It goes when a check has the sendings.
+	r.expect(following, verify.Gaps, "before all their messages had been compared")
+	r.become(simulate(t, "paused-after"))
+	r.expect(defaults, verify.Pass)
 }

@@ -26,7 +26,7 @@ func (r *run) conclude(cursors []*cursor, failed bool) (*Result, error) {
 		g.checkSightings()
 		g.checkLinks()
 		g.checkMacros(g.judgedUpTo())
-		g.closeAbandoned()
+		g.closeUncompared()
 		r.behind = r.behind || !failed && g.judgedUpTo() != math.MaxUint64
 	}
 	return r.verdict(), nil

@@ -66,6 +66,9 @@ type Options struct {
 	// minute, the reads are a gap.
 	MaxWaiting int
 	Patience   time.Duration
+	// MaxTransit is how many unread messages of each stream the marks hold. 0 picks a number. They hold MaxWaiting
+	// more for a host whose log is behind the others.
+	MaxTransit int
 	// RoundBytes is how much of each log a round takes at most. 0 picks a size.
 	RoundBytes int
 }
