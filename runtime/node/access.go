@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"instep/internal/engine/disk/record"
@@ -129,6 +130,9 @@ func (tx *Tx) Suspects(res, node int) bool {
 	}
 	n := tx.node
 	r := tx.touch(res)
+	if n.design.Settings[res].Spare {
+		return tx.answerBool(node < 0 || slices.Contains(n.spare, node))
+	}
 	period := n.design.Settings[res].Period
 	if period == 0 {
 		return tx.answerBool(node < 0 || n.env.Suspects(node))

@@ -52,6 +52,8 @@ type Settings struct {
 	Period, Jitter time.Duration
 	// MinRoundTrip, if not 0, makes rearming stop a timer while a majority of the group is nearer than this.
 	MinRoundTrip time.Duration
+	// Spare says that a detector reads what Node.SetSpare was given.
+	Spare bool
 	// Protocol is what a port speaks.
 	Protocol string
 	// Replies names the output channel that answers an input channel.

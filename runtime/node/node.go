@@ -45,6 +45,7 @@ type Node struct {
 	resources []resource
 	supplied  []Supplied
 	pressure  Pressure
+	spare     []int // nodes of the group
 	awake     bool
 	next      int    // the process with which the next Run begins
 	woken     waking // whose readers have all been woken, and have not slept since

@@ -81,6 +81,13 @@ func (n *Node) Preparer(res int) port.Prepare {
 	}
 }
 
+// HasPrepared reports whether a batch of a port has been prepared and not read. It is found by its place among the
+// port's requests, so those must then be submitted in their order.
+func (n *Node) HasPrepared(res int) bool {
+	r := &n.resources[res]
+	return r.prepared != nil && r.prepared.dropBefore(r.served) != nil
+}
+
 // fill records and decodes requests of the port r, and reports whether they are well formed.
 func (p *prepared) fill(r *resource, requests []port.Request) bool {
 	p.tx = Tx{node: p.tx.node, Rec: p.tx.Rec[:0], batch: batch{from: r, requests: requests}}

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"instep/runtime/wire"
@@ -168,6 +169,20 @@ func (n *Node) Acknowledged(res, to, k int) {
 func (n *Node) Supply(res int, s Supplied) {
 	n.resources[res].supplied = s
 	n.supplied = append(n.supplied, s)
+}
+
+// SetSpare says which nodes of the group this one need not wait for, and reports whether that is news.
+func (n *Node) SetSpare(nodes []int) bool {
+	if slices.Equal(n.spare, nodes) {
+		return false
+	}
+	n.spare = append(n.spare[:0], nodes...)
+	for res := range n.design.Settings {
+		if n.design.Settings[res].Spare {
+			n.Notify(res)
+		}
+	}
+	return true
 }
 
 // Notify wakes the steps that wait for a resource.

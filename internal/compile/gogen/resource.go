@@ -116,6 +116,11 @@ func (g *generator) settings(r *types.Resource) goExpr {
 	if r.Fenced {
 		fields = append(fields, tree.Keyed("Fenced", tree.Bool(true)))
 	}
+	if r.Settings.Spare && (r.Kind != layout.KindDetector || r.Settings.Period != "") {
+		bad("spare is for a detector without a period")
+	} else if r.Settings.Spare {
+		fields = append(fields, tree.Keyed("Spare", tree.Bool(true)))
+	}
 	if r.Arms {
 		fields = append(fields, tree.Keyed("Arms", tree.Bool(true)))
 	}

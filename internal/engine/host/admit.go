@@ -49,12 +49,12 @@ func (h *Host) admit() {
 		room -= bytes
 		h.admitted += bytes
 		if n == len(requests) {
-			h.submit(p, requests, closed)
+			h.takeIn(p, requests, closed)
 			*held = backlog{}
 			continue
 		}
 		if n > 0 {
-			h.submit(p, requests[:n], nil)
+			h.takeIn(p, requests[:n], nil)
 			h.firstPort = at + 1
 		}
 		if isBehind {

@@ -247,8 +247,7 @@ func (h *Host) askFor(p *memberPort) {
 		host := m.hosts[index]
 		w := h.mesh.Witness(host, m.id(index))
 		fastest := h.mesh.Fastest(host)
-		away := max(host-h.Host, h.Host-host)
-		c := choice{host, w.Asked >= s.Since, fastest / hedgeAfter, min(away, len(h.Cluster.Hosts)-away)}
+		c := choice{host, w.Asked >= s.Since, fastest / hedgeAfter, h.distanceTo(host)}
 		if w.Asked > w.Answered && h.now-w.Awaited > fastest+hedgeAfter {
 			c.slowness = node.Never
 		}

@@ -123,6 +123,9 @@ type Host struct {
 	outbox  outbox
 	fence   fence
 
+	epochs   epochs
+	partners partners
+
 	active, turn    []*member // with work for the next iteration; those of this one
 	dirty, flushing []*member // that need a flush; that the running one is for
 	failing         []*member // stopped by a failed step, with outputs still held
@@ -152,6 +155,7 @@ type memberPort struct {
 	res     int
 	backlog backlog
 	fenced  fenced
+	held    []port.Request // until the next epoch
 }
 
 // New recovers a host's nodes from its disk, boots them, and opens its ports.
@@ -278,6 +282,7 @@ func (h *Host) connect() error {
 	})
 	if err == nil {
 		h.mesh = mesh
+		h.findPartners()
 	}
 	return err
 }

@@ -45,9 +45,9 @@ func (h *Host) Idle() time.Duration {
 	next := min(h.deadline, h.nextTick, h.mesh.Deadline())
 	next += timerGrain - 1 - (next+timerGrain-1)%timerGrain
 	if h.needsFlush() {
-		next = min(next, h.nextFlush)
+		next = min(next, h.flushDue())
 	}
-	return max(0, min(next, h.fence.due())-h.now)
+	return max(0, min(next, h.fence.due(), h.epochDeadline())-h.now)
 }
 
 func (h *Host) iterate() error {
@@ -65,7 +65,7 @@ func (h *Host) iterate() error {
 			return err
 		}
 	}
-	flush := h.needsFlush() && h.now >= h.nextFlush
+	flush := h.needsFlush() && h.now >= h.flushDue()
 	if flush {
 		h.flushBegun()
 	}
@@ -126,6 +126,7 @@ func (h *Host) gather() error {
 	} else if meshIsDue {
 		h.mesh.Tick()
 	}
+	h.turnEpoch()
 	h.admit()
 	h.passFence()
 	if h.now >= h.deadline {
@@ -153,6 +154,7 @@ func (h *Host) tick() {
 	h.takeVitals()
 	h.mesh.Tick()
 	h.followQueueing()
+	h.tickEpochs()
 	for _, p := range h.ports {
 		p.Tick(h.now, p.member.status)
 	}
@@ -214,6 +216,7 @@ func (h *Host) flushBegun() {
 	h.admitted = 0
 	h.flushing, h.dirty = h.dirty, h.flushing[:0]
 	h.flushAt, h.flushingAt, h.nextFlush = h.now, h.dirtyAt, h.now+tune.FlushGap(len(h.flushing))
+	h.sealEpoch()
 	for _, m := range h.flushing {
 		m.FlushBegun()
 		m.isDirty, m.arming = false, m.Armed()
@@ -318,6 +321,7 @@ func (h *Host) emit(members []*member) {
 		h.sendCopy()
 	}
 	h.mesh.Flush()
+	h.tellEpoch()
 }
 
 // sendCopy lets blocks leave the machine ahead of the messages that they caused. Those that caused only replies wait for a tick.

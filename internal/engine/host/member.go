@@ -35,6 +35,8 @@ type member struct {
 	envelope                  link.Envelope
 	shown                     int64 // in the fence, as far as the peers have been told
 
+	busyTill time.Duration // with writes that wait for epochs
+
 	heldBack   bool          // at the last tick it was not allowed a step
 	heldBackAt time.Duration // since when
 

@@ -93,6 +93,8 @@ type Resource struct {
 	Jitter string `toml:"jitter"`
 	// MinRoundTrip makes a timer run only on a network that is at least this slow.
 	MinRoundTrip string `toml:"min_round_trip,omitempty" json:",omitempty"`
+	// Spare makes a detector name the nodes that a busy node need not wait for, and not those that seem to have failed.
+	Spare bool `toml:"spare,omitempty" json:"-"`
 	// Protocol is what a port speaks: one of package protocol's.
 	Protocol string `toml:"protocol"`
 	// Port is what a port declares. No model depends on it.

@@ -132,6 +132,7 @@ func (r *costRun) counts() Costs {
 	for _, m := range r.Machines {
 		stats := m.Host.Stats()
 		c["steps"] += float64(stats.Steps)
+		c["flushes"] += float64(stats.FlushTime.Count)
 		c["messages"] += float64(stats.Links.Sent)
 		c["log bytes"] += float64(stats.Log.Bytes)
 	}

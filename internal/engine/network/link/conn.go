@@ -19,6 +19,7 @@ type hello struct {
 	Cluster    string    `json:"cluster"`
 	Design     string    `json:"design"`
 	Release    string    `json:"release,omitempty"`
+	Marks      bool      `json:"marks,omitempty"` // it takes frames of kindMark
 	Fence      string    `json:"fence,omitempty"`
 	From       int       `json:"from"`
 	To         int       `json:"to"`
@@ -54,6 +55,7 @@ type conn struct {
 	generation int    // the other end's
 	greeting   uint64 // how many hellos the mesh had answered, with this one's
 	heard      time.Duration
+	marks      *marks    // nil unless both ends take them
 	exchange   *exchange // nil unless both ends have the same fence
 	envelope   Envelope
 	assemblies map[streamID]*assembly
@@ -79,7 +81,7 @@ func (m *Mesh) accept(stream netio.Conn) netio.Handler {
 
 func (m *Mesh) hello(p *peer) []byte {
 	text, _ := json.Marshal(hello{ // its types cannot fail
-		Version: Version, Cluster: m.Cluster.ID, Design: m.Design, Release: m.Release, Fence: m.Fence,
+		Version: Version, Cluster: m.Cluster.ID, Design: m.Design, Release: m.Release, Fence: m.Fence, Marks: true,
 		From: m.Host, To: p.host, Generation: m.Cluster.Hosts[m.Host].Generation, Nonce: [2]uint64{m.Random(), m.Random()},
 	})
 	return text
@@ -128,6 +130,8 @@ func (c *conn) handle(kind byte, body []byte) error {
 		return c.data(body)
 	case kind == kindPart && c.open:
 		return c.part(body)
+	case kind == kindMark && c.open && c.marks != nil:
+		return c.takeMark(body)
 	case kind == kindFence && c.open && c.exchange != nil:
 		return c.takeFence(body)
 	case kind == kindBeat && c.open:
@@ -189,6 +193,9 @@ func (c *conn) check(text []byte) error {
 	}
 	if h.Design != m.Design {
 		c.dialect = h.Release
+	}
+	if h.Marks {
+		c.marks = new(marks)
 	}
 	if h.Fence != "" && h.Fence == m.Fence {
 		c.exchange = &exchange{shown: map[int]int64{}}

@@ -19,6 +19,7 @@ const (
 	kindRefusal = 'R' // the reason, as text
 	kindData    = 'D' // Word clock, then messages
 	kindBeat    = 'B' // Word clock, then a heartbeat
+	kindMark    = 'E' // Word clock, then a Mark
 	kindFence   = 'F' // Word clock, then a question, an answer and news: see fence.go
 	kindPart    = 'M' // Word clock, Uint size of a message's body, then the message with the next part of that
 )

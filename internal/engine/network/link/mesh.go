@@ -112,6 +112,8 @@ type Mesh struct {
 
 	owed       []*conn // a frame of the fence
 	fenceFrame []byte
+	marked     bool // a mark has come
+	markFrame  []byte
 	answered   bool // such a frame has come since the last call of Answered
 }
 
