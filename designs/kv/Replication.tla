@@ -36,8 +36,9 @@ EXTENDS Entries
         await \/ ~serving \/ joined > sent.index
               \/ /\ logged - kept < WindowBytes \/ (holding /\ logged - kept < HeldWindows * WindowBytes)
                  /\ \A p \in Node : brake[p] = 0 \/ credit[p] > 0;
-        SendEntries(inStep, sent.index, LogLast(log));
+        SendEntries(inStep \ laggards, sent.index, LogLast(log));
         sent.index := LogLast(log);
+        if (laggards # {}) { FallBehind(unsent); };
         if (serving) { logged := logged + unsent; };
         if (brake # Zeros) { credit := [p \in Node |-> credit[p] - unsent]; };
         unsent := 0;

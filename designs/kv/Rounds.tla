@@ -84,7 +84,8 @@ EXTENDS Entries
         };
         beatIndex := sent.index;
         beatApplied := applied;
-        SendEntries(Node \ {self}, sent.index, sent.index);
+        SendEntries((Node \ {self}) \ laggards, sent.index, sent.index);
+        if (laggards # {}) { Relay(); };
         StartRound(IF resting THEN "rest" ELSE "beat");
     }
 }

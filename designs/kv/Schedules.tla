@@ -6,7 +6,7 @@ CONSTANTS Replicas, Node, Majority, Leaders
 VARIABLES links, pulseLinks, clients, operator, boots, electionTimer, beatTimer,
           apart, weather, plot, script, faultsBefore, issued, owed, node, monitor, chosen, answered,
           term, log, commit, served, applied, ids, role, serving, sure, cursor, writes, blank, sweep, restore, saved, added, resting, level,
-          draining, holding
+          draining, holding, laggards, relayed
 
 Stormy == weather.lull = 0
 Unparted(from, to) == (from \in apart) = (to \in apart)
@@ -175,6 +175,10 @@ MixedSizes ==
 FollowerRanBatch == \E n \in Node \ Leaders : applied[n] > 0 /\ Len(CommandsOf(chosen[applied[n]].entry)) > 4
 (* A lull in which the nodes that are left had to elect a leader. *)
 Succeeded == ~Stormy /\ apart # {} /\ weather.timeouts < LullRounds * Cardinality(Node \ apart) /\ Healed
+(* A leader that has committed an entry which its laggards have not been sent, and one that then loses its place. *)
+Lags(n) == laggards[n] # {} /\ commit[n] > relayed[n]
+Lagged == \E n \in Serving : Lags(n)
+LostWhileLagging == \E n \in Serving : Lags(n) /\ ~serving'[n]
 IdForgotten == \E n \in Node : LogBase(ids[n]) > 0
 TookOver == \E n \in Node : role[n] = "follower" /\ role'[n] = "candidate"
 (* A step that ends a leader's rest after a write. *)

@@ -21,6 +21,7 @@ MayOrder(i) == FALSE \* and whether the i-th may come now
 Advice == {"move", "sick", "well"}  \* orders that go to a leader and name a node,
 Named(nodes) == nodes \cup {0}      \* perhaps one that does not exist
 Suspicions == 0      \* how often the failure detector may suspect each node
+Spares == 0          \* and call it spare
 Rests == 0           \* how often a leader may find its group idle
 Ticks == FALSE       \* whether the budgets of timers and regroupings are refilled
 Copies == 0          \* old messages that the network may hold, to deliver them again

@@ -67,11 +67,15 @@ type run struct {
 }
 
 // Run runs one seed. The hosts log to log.
-func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
+func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) { return s.runWith(seed, log, 0, 0) }
+
+// runWith is Run with so many groups, and clients that pause for about so long. The seed draws whichever is 0.
+func (s Store) runWith(seed uint64, log *slog.Logger, groups int, pause time.Duration) (Result, error) {
 	w := sim.NewWorld(seed)
+	groups = cmp.Or(groups, 1+w.Rand.IntN(4)/3)
 	pick := func(values ...time.Duration) time.Duration { return values[w.Rand.IntN(len(values))] }
 	replicas := len(s.Design.Schema.Nodes)
-	file, err := deploy.Place(deploy.Plan{Groups: 1 + w.Rand.IntN(4)/3, Replicas: replicas, Layout: deploy.HostLayout, Hosts: replicas, Port: 7000})
+	file, err := deploy.Place(deploy.Plan{Groups: groups, Replicas: replicas, Layout: deploy.HostLayout, Hosts: replicas, Port: 7000})
 	if err != nil {
 		return Result{}, err
 	}
@@ -105,7 +109,7 @@ func (s Store) Run(seed uint64, log *slog.Logger) (Result, error) {
 			r.working++
 			c := r.newClient(g)
 			c.reader = i == 0
-			c.work(pick(5*time.Millisecond, 30*time.Millisecond))
+			c.work(cmp.Or(pause, pick(5*time.Millisecond, 30*time.Millisecond)))
 		}
 	}
 	nemesis := r.Unleash(pick(150*time.Millisecond, 400*time.Millisecond, time.Second), faults)
