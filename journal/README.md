@@ -49,6 +49,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [A memory budget, and pressure as an input](memory-budget.md)
 - [Waking the flush, and pacing](flush-thread-and-pacing.md)
 - [A fence: one round trip for the reads of all groups](fence.md)
+- [Batching by policy: epochs, and followers that lag](epochs.md)
 - [Pacing by queues](queue-pacing.md)
 - [Where the slowest requests lost their time](stalls.md)
 - [Two long outages, and the tail of failovers](long-outages.md)

@@ -22,7 +22,8 @@ type scout struct {
 
 func (s scout) Step(tx *node.Tx, step int) bool {
 	if s.Total > 0 {
-		*s.spare = slices.DeleteFunc([]int{0, 1, 2, 3, 4}, func(index int) bool { return !tx.Suspects(nodetest.Boot+1, index) })
+		isNeeded := func(index int) bool { return !tx.Suspects(nodetest.Boot+1, index) }
+		*s.spare = slices.DeleteFunc([]int{0, 1, 2, 3, 4}, isNeeded)
 	}
 	return s.Tally.Step(tx, step)
 }
@@ -110,7 +111,8 @@ func TestAnEpochHoldsWritesAndWhatFollowsThem(t *testing.T) {
 		c.Run(10*time.Millisecond + time.Duration(round)*100*time.Microsecond)
 		// The reads are answered early, with what was flushed.
 		before := 11 * round
-		if got, want := c.clients[id].answers[4*round:], []int64{before, before, before + 1, before + 11}; !slices.Equal(got, want) {
+		want := []int64{before, before, before + 1, before + 11}
+		if got := c.clients[id].answers[4*round:]; !slices.Equal(got, want) {
 			t.Fatalf("the answers are %v, want %v", got, want)
 		}
 	}

@@ -61,7 +61,7 @@ func (b *busy) allLag() bool {
 	return len(lagging) == busyGroups
 }
 
-// troubleBusyHosts fails if a write waits for a follower that has stopped, or for a slow disk, although it has laggards.
+// troubleBusyHosts fails if writes wait for a follower that has stopped or has a slow disk, while others lag.
 func (s Store) troubleBusyHosts(seed uint64) (report string, _ error) {
 	troubles := []struct {
 		name   string
@@ -85,11 +85,13 @@ func (s Store) troubleBusyHosts(seed uint64) (report string, _ error) {
 				continue
 			}
 			if seen.failed > 0 || len(seen.writes) < busyRate*8/10 {
-				return report, fmt.Errorf("after %s, group %d has %d replies and %d errors", trouble.name, group, len(seen.writes), seen.failed)
+				return report, fmt.Errorf("after %s, group %d has %d replies and %d errors",
+					trouble.name, group, len(seen.writes), seen.failed)
 			}
 			times = append(times, seen.writes...)
 		}
-		report += fmt.Sprintf("after %s: writes p50 %v, longest %v\n", trouble.name, quantile(times, 0.5), quantile(times, 1))
+		report += fmt.Sprintf("after %s: writes p50 %v, longest %v\n",
+			trouble.name, quantile(times, 0.5), quantile(times, 1))
 		if quantile(times, 1) > 25*ms {
 			return report, errors.New("a write took over 25 ms")
 		}
