@@ -60,6 +60,7 @@ The rows between the first and the last are of the first version, whose bookkeep
 - **Packets and flushes did not fall.** I expected both to. The fence's questions are probably most of the packets between hosts, and a ring of hosts probably runs at the shortest length of any.
   At full size the length is at its limit of 3 ms either way. Beginning an epoch only in an iteration that asks a question was not tried.
 - **The stream to the checker grew by 9%,** and the ratchet's table with it. An entry is now in two different messages, and the stream has each message's body once.
+- **Allocations rose by 5%,** to 0.71 for each operation. More entries have several commands, which is the likely cause.
 - **Values of 4 KiB gained 1% of instructions, for 13% more stream.** So a request of over 1 KiB is not held, and makes no follower lag.
 - **A lone client paid 11% more instructions** for looking at marks in each iteration. A host that is in no epoch now skips that, and pays 3%.
 
