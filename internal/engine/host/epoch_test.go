@@ -53,12 +53,12 @@ func newCrowded(t *testing.T) *crowded {
 	return c
 }
 
-// send gives a node a request, which is a write unless the amount is 0.
+// send gives a node a request, which is declared to write if the amount is odd.
 func (c *crowded) send(id int, conn, amount int64) {
 	to := c.clients[id]
 	to.sent++
 	body := string(wire.AppendInt(nil, amount))
-	to.queue = append(to.queue, port.Request{Conn: conn, Seq: to.sent, Body: body, Writes: amount != 0})
+	to.queue = append(to.queue, port.Request{Conn: conn, Seq: to.sent, Body: body, Writes: amount%2 == 1})
 	to.net.Wake()
 }
 
@@ -99,25 +99,22 @@ func TestAnEpochHoldsWritesAndWhatFollowsThem(t *testing.T) {
 	overtaken := 0
 	for round := range int64(20) {
 		c.send(id, 1, 1)
-		c.send(id, 1, 0)
-		c.send(id, 2, 0)
 		c.send(id, 1, 10)
-		c.Until(time.Second, func() bool { return c.given() > 4*round })
-		if given := c.given() - 4*round; given == 1 {
-			overtaken++
-		} else if given != 4 {
-			t.Fatalf("%d requests entered at once", given)
-		}
+		c.send(id, 2, 100)
+		c.send(id, 1, 1001)
 		c.Run(10*time.Millisecond + time.Duration(round)*100*time.Microsecond)
-		// The reads are answered early, with what was flushed.
-		before := 11 * round
-		want := []int64{before, before, before + 1, before + 11}
-		if got := c.clients[id].answers[4*round:]; !slices.Equal(got, want) {
-			t.Fatalf("the answers are %v, want %v", got, want)
+		var sums []int64
+		for _, total := range c.clients[id].answers[4*round:] {
+			sums = append(sums, total-1112*round)
+		}
+		if slices.Equal(sums, []int64{100, 101, 111, 1112}) {
+			overtaken++
+		} else if !slices.Equal(sums, []int64{1, 11, 111, 1112}) {
+			t.Fatalf("the sums are %v, so a connection's requests are out of order", sums)
 		}
 	}
 	if overtaken < 10 {
-		t.Errorf("only %d reads of 20 passed another connection's writes", overtaken)
+		t.Errorf("only %d requests of 20 passed another connection's writes", overtaken)
 	}
 }
 
