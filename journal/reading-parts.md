@@ -49,6 +49,9 @@ The other direction showed in the same upgrade: a silent host also reads, and th
 Up to 14,913 reads of one sender were then "deleted before they had been compared". A host whose log is behind now has room for 131,072 more, and a whole replay drops those gaps too.
 The running checker can drop neither, since keeping the readers' logs for a host that may never return is what the first option failed on.
 
+One case still holds the marks: an upgrade with a host that runs, but of which no log has come. A digest in the marks is that for the receiver's version, which is then unknown.
+Without that hold, the same upgrade left 3,005 reads uncompared. It ends a minute after the host's last message, or when the checker gives up on the host.
+
 ## Other machines
 
 `--remote` had a protocol of its own, in which each machine replayed its logs and a coordinator matched digests: 772 lines, with no invariants or macros. It is now the ordinary check over served files.

@@ -108,8 +108,11 @@ func (h *host) pin(saved *mark) mirror.Pin {
 	return saved.Places.last().pin()
 }
 
-// maxWaiting is the default of Options.MaxWaiting.
-const maxWaiting = 1 << 17
+// The defaults of Options.MaxWaiting and Options.Patience.
+const (
+	maxWaiting      = 1 << 17
+	defaultPatience = time.Minute
+)
 
 // limitWaiting bounds the memory that hosts cost whose messages are read, while their logs do not come.
 func (r *run) limitWaiting() {
@@ -125,7 +128,7 @@ func (r *run) limitWaiting() {
 		isAwaited := h.supply == stalled && waiting[h] > cmp.Or(r.MaxWaiting, maxWaiting)
 		if !h.awaited.Swap(isAwaited) {
 			h.awaitedSince = time.Now()
-		} else if isAwaited && time.Since(h.awaitedSince) > cmp.Or(r.Patience, time.Minute) {
+		} else if isAwaited && time.Since(h.awaitedSince) > cmp.Or(r.Patience, defaultPatience) {
 			loss := *cmp.Or(h.loss, &Gap{Reason: noAnswer, Lost: true, Clock: h.at.Clock})
 			loss.Abandoned = true
 			h.loss = &loss

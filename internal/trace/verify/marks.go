@@ -104,7 +104,7 @@ func (m *mark) convert(nodes []record.NodeID, opts *Options) bool {
 
 // advanceMarks moves a follower's marks to the last round, and saves them. They move together, so that they stay a cut.
 func (r *run) advanceMarks() error {
-	if !r.Follow || r.Foreign || r.model == nil {
+	if !r.Follow || r.Foreign || r.model == nil || r.awaitsVersion() {
 		return nil
 	}
 	// A floor is known once its host's part has been entered.
@@ -128,6 +128,20 @@ func (r *run) advanceMarks() error {
 	}
 	text, _ := json.Marshal(r.marks) // its types cannot fail
 	return deploy.WriteFile(r.marks.file, text, 0o600)
+}
+
+// awaitsVersion reports whether an upgrade has a host of which no log has come, though its messages have lately been
+// read. What it is sent cannot be converted for it yet, so the next check must replay those sendings.
+func (r *run) awaitsVersion() (awaits bool) {
+	lineage := r.model.lineage
+	patience := uint64(cmp.Or(r.Patience, defaultPatience).Microseconds())
+	for _, g := range r.groups {
+		g.undecided(func(sender *node, reads []receipt) {
+			isRunning := reads[len(reads)-1].at.clock+patience > r.clock
+			awaits = awaits || isRunning && len(lineage.spans[sender.host.id]) == 0
+		})
+	}
+	return awaits && len(lineage.models) > 1
 }
 
 // mark is that of the last round.
