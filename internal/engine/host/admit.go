@@ -32,7 +32,7 @@ func (h *Host) admit() {
 	first := h.firstPort
 	for i := range h.ports {
 		at := (first + i) % len(h.ports)
-		if !h.ready[at] && readyLever.On() {
+		if !h.ready[at] {
 			continue
 		}
 		p := &h.ports[at]

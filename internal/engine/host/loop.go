@@ -3,7 +3,6 @@ package host
 import (
 	"time"
 
-	"instep/internal/engine/process/lever"
 	"instep/internal/engine/process/tune"
 	"instep/runtime/node"
 )
@@ -107,8 +106,6 @@ func (h *Host) attest() {
 		}
 	}
 }
-
-var readyLever = lever.New("ready", true)
 
 // gather wakes the nodes that a flush, a client or a timer has work for.
 func (h *Host) gather() error {
@@ -226,14 +223,12 @@ func (h *Host) flushBegun() {
 
 // startFlush saves a busy host the waking of a thread. Submitting can wait for the file system's journal, so a slow disk gets the thread.
 func (h *Host) startFlush() {
-	if len(h.flushing) >= busyNodes && h.flushTime < quickFlush && submitLever.On() {
+	if len(h.flushing) >= busyNodes && h.flushTime < quickFlush {
 		h.log.SubmitFlush()
 	} else {
 		h.log.StartFlush()
 	}
 }
-
-var submitLever = lever.New("submit", true)
 
 // flushDone tells the witness and the nodes. The next block stores the one before it releases the others' outputs.
 func (h *Host) flushDone() {
