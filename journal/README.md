@@ -50,6 +50,9 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Waking the flush, and pacing](flush-thread-and-pacing.md)
 - [A fence: one round trip for the reads of all groups](fence.md)
 - [Batching by policy: epochs, and followers that lag](epochs.md)
+- [Interleaving replies with looks at the peers](interleaving.md)
+- [Flushes that wake no thread](submitted-flushes.md)
+- [Slow turns](slow-turns.md)
 - [Pacing by queues](queue-pacing.md)
 - [Where the slowest requests lost their time](stalls.md)
 - [Two long outages, and the tail of failovers](long-outages.md)

@@ -118,6 +118,9 @@ A cgroup's CPU quota counts as the number of cores, and a host under one is neve
 | What a host does | When | Why |
 | --- | --- | --- |
 | Pins its loop to one core | In the host layout, if the machine has a host for each core, or for all but one | Loops that wake each other are otherwise drawn onto the same cores. |
+| Runs its other threads at nice 5, in slices of 150 µs | If it is pinned | They otherwise [hold the loop up](slow-turns.md) for milliseconds. |
+| Looks at its peers after every 16 small replies | If it is pinned | A peer's message [need not wait](interleaving.md) for all of them. |
+| Hands a flush to the kernel, as one asynchronous `O_DSYNC` write | If it serves four nodes or more, and flushes take under 10 ms | That [wakes no thread](submitted-flushes.md). |
 | Gives its clients a second thread | Otherwise, if the machine has more cores than hosts: from when the loop is 75% busy with at least 20,000 requests a second, until that rate has stayed halved for 5 s, or it queues for a core for a fifth of its time. That thread also [decodes batches](hot-group.md). | Clients' sockets and the gateway are a third of a busy loop's work. A quiet host stays on one thread, which saves each request two wake-ups. |
 | Lets requests gather for up to 5 ms | If it is not pinned, while its loop has to queue for a core and takes several requests at once | Wake-ups then cost more than steps. The pace is twelve times the mean wait, so a machine with free cores adds no delay. |
 | Starts flushes up to 3 ms apart | When the last flush served several nodes: 150 µs for each beyond the first | A flush costs about 100 µs of CPU. A host of one node never waits. |

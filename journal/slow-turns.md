@@ -1,0 +1,44 @@
+# Slow turns
+
+**Problem.** In a trace of 0.3.0 at the headline, 999 turns took over 3 ms. In about 840 another thread of the store had the loop's core: collapsing huge pages 375, the collector 141, the copy 90, the scrub 82, checkpoints 41.
+
+## Short slices
+
+A pinned host's other threads now run at nice 5 with slices of 150 µs, and so does the keeper on one machine. The kernel still paid them back in one piece for each of the loop's long slices, so the loop asks for 400 µs.
+These are spells in which the store's own threads held a loop's core, from `perf record --switch-events`: five hosts for 10 s on a crowded machine, one run each.
+
+| Spells of over | 0.5 ms | 1 ms | 2 ms | 3 ms |
+| --- | --- | --- | --- | --- |
+| Default scheduling | 1,406 | 594 | 254 | 154 |
+| Background threads give way | 1,280 | 517 | 160 | 54 |
+| And the loop has short slices | 1,010 | 265 | 24 | 3 |
+
+On an idle machine the closed loop's rate is 0.995 to 1.007 of what it was, ±0.012, and its p99 is the same. The gain in the rate within 20 ms was not measured. The prototype's was 1.14 in one run, and unresolved in others.
+`SCHED_IDLE` gave the prototype 0.92, since flushes stalled. Slices need Linux 6.12, and were tried only on a later kernel.
+
+## Collapsing
+
+A collapse took 7 to 8 ms, and locks every thread out of its page meanwhile. In a virtual machine about 6 ms of that is the first use of the new page. So the collapser first uses and frees a huge page, which the kernel gives out next.
+That part can be preempted, and holds nobody up. The collapse then takes 1.3 to 1.4 ms at the median, over 100 pages in each of two runs. The work is the same.
+
+## Samples of tables
+
+The loop made slow turns of its own. Every 250 ms it attested all 75 nodes at once, and their samples were 2.2% of the profile, or about 5 ms each time. Now four nodes take their turn at a time, and share a block.
+One at a time gave 1.01 ±0.02 on a crowded machine. It also spread a small host's notes over its log, so that a lost stretch cost more nodes, which a test of damage caught. A scan now also prefetches each page whole, which took the samples to 1.5%, and gains 1.002, 1.008 and 1.013, each ±0.012.
+
+## A slow core
+
+Nothing relieves a host whose core is slow. Three prototypes did not pay:
+
+| Prototype | Closed loop | Within 20 ms, ±0.07 |
+| --- | --- | --- |
+| Rotating loops among cores | 0.89 | 1.01 |
+| A thread on idle cores that sends a busy host's replies | 1.00 | 0.96 to 1.05 |
+| Moving leaders by idle time, which some load tools cannot follow | 0.95 | 1.00, 1.07 |
+
+## What remains
+
+In 36 s of closed loop on an idle machine, 171 to 542 turns of eight hosts took over 5 ms, and none over 20. Two to four polls overran by 20 to 44 ms, for a reason that was not found.
+With 8 hosts on 12 cores at 380,000 a second, no turn took over 7 ms and no flush over 15, and yet the p99 was 1 s. So that tail is a queue, and no stall.
+
+The kernel is most of the profile. Before the fence, sends to clients and peers took 44%, receives 8%, epoll 3%, steps 17%, the gateway 4%, the copy's sends 3% and submitting flushes 2%.
