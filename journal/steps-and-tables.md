@@ -40,16 +40,15 @@ The machine's load average was 50 to 330, and [switching levers](levers.md) reso
 | Change | Its own gain |
 | --- | --- |
 | A run of replies is hashed whole, at its step and as it leaves. Its replies are hashed again only if the two differ. | At the step and as they leave, 2.6% of a pipelined host and then 2.0% |
-| A table with 16 edits since the last call is sampled once in 6 to 11 calls. A quiet one still gets its whole round. | 1.6% of a pipelined host, and then 0.4% and 0.7%. At the headline 0.08 cores and then 0.03, at a quarter of the rate. |
+| A table with 16 edits since the last call is sampled once in 6 to 11 calls. A quiet one still gets its whole round. | 1.6% of a pipelined host, and then 0.4% and 0.7%. At the headline 1.8%, and then 0.3%; 1.5% in a run at a third of the rate. |
 | The stream names a message by the digest that its node made. | One hash for each destination; not measured alone |
 | An entry is padded to whole cache lines if that adds at most a sixteenth, and a lent read skips the table's memory of its last key. | Tables alone: a leader's operation 72 ns to 64 with Zipf keys, and 94 to 79 with uniform ones; a follower's put 111 to 98, and 126 to 120 |
 | A deferred put prefetches its key and value. | 0.75% of a pipelined host |
 | A loop announces keys to a table only while lookups follow. | 2.2% of a pipelined host, and then 0.5% |
 | A batch's items and its hash index come from a pool. | 0.98 (±0.02) of the steps' time pipelined, and 1.01 (±0.03) at the headline |
-| A host prefetches the next node's variables. | The test of guards took 0.5% to 0.6% of a host at the headline, against 0.85% to 1.1%. |
 | Sequences of strings are decoded in one call, symbols in line, and a result's zero fields are not written again. | 40 instructions for each request |
 
-The prefetches save time and cost instructions. With all from the deferred put's row down, the [ratchet](ratchet.md) counts 1.6% more at the headline, and 1.1% fewer pipelined.
+The prefetches save time and cost instructions. With all from the deferred put's row down, the [ratchet](ratchet.md) counts 1.2% more at the headline, and 1.2% fewer pipelined.
 The first four rows had taken the pipelined count from 7,514 to 7,295.
 
 The padding costs 5 bytes for a 20-byte key with a 100-byte value, and does nothing for most other sizes. A busy table's round is about 8 times slower, so there a wrongly stored value is more often found by a checkpoint than by a sample.
@@ -57,7 +56,7 @@ The padding costs 5 bytes for a 20-byte key with a 100-byte value, and does noth
 **A wrong guess.** Comparing keys took 0.8% of a host, and I blamed the table's entries. The cold key was that of a deferred put: since [strings carry their digests](hashing-once.md), nothing had touched it.
 
 **Three losses that only profiles showed.** Once `Take` could answer a read at once, the compiler announced every read's key there, though nearly all pipelined reads wait for a write.
-And the first quick read went round the code that starts the loads of a short batch. With that mended, a third of a pipeline's lookups searched the line for the end of their batch, which took 1.1%.
+And the first quick read went round the code that starts the loads of a short batch. With that mended, a third of a pipeline's lookups searched the line for the end of their batch, which took 1.1% and now takes 0.35%.
 No test or count noticed any of them.
 
 ## What failed
@@ -67,8 +66,9 @@ No test or count noticed any of them.
 | A table that nobody reads lists its puts, and makes the last of each key: the commit "Let a table that nobody reads list its puts" | Tables alone, a follower's put with its hashing: 90 ns against 98 with Zipf keys, 115 against 120 with uniform ones, and 156 against 123 in a table of a million keys. In a cluster, 1.06 (±0.06) and 1.02 (±0.08). Puts are under 4% of a host, so those are mostly noise. |
 | Lookups prefetched in blocks of 8 | 64 ns against 56, and 84 against 76. A burst of prefetches stalls, where a line of them overlaps with work. |
 | Puts prefetched in the lookups' line | 129 ns against 79 |
-| Prefetching the next node's log, queues and table | 1.03 (±0.03) of the steps' time. The stalls moved into the prefetches, which probably wait for page tables. |
-| Prefetching the node's own fields and first resources too | With the variables, 0.95, 0.98 and 1.00 (each ±0.03) of the steps' time at the headline, and 0.97 (±0.02) pipelined. Only the guards gained, and the headline's instructions rose by 3.8%. |
+| Prefetching a node's log, queues and table before its turn | 1.03 (±0.03) of the steps' time. The stalls moved into the prefetches, which probably wait for page tables. |
+| Prefetching the next nodes' fields, variables and first resources: the commit "Prefetch the next nodes and a put's strings, and no keys that go unread" | 0.95, 0.98 and 1.00 (each ±0.03) of the steps' time at the headline, and 0.97 (±0.02) pipelined. That is about 0.4% of a host, for 3.8% more instructions. |
+| Prefetching only the variables, since the gain had been in the tests of guards | 0.98 (±0.02), beside two placebos of 0.99. Those tests fell by 0.12% of a host, and the prefetch took 0.2%. Their misses are probably on the resources. |
 | Prefetching its buffers, or its first messages | Not resolved |
 | Inlining more, with `-gcflags=-l=4` on the generated package | 52 instructions of 7,255 |
 

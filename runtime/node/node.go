@@ -34,8 +34,7 @@ type Node struct {
 	tx        Tx
 	begin     mark // where the running step began
 	machine   Machine
-	variables extent // of the machine
-	index     int    // in its group
+	index     int // in its group
 	design    *Design
 	role      *Role
 	names     []schema.Step
@@ -85,7 +84,6 @@ func New(d *Design, index int, env Env) *Node {
 		env: env, deadline: Never, resources: make([]resource, len(d.Schema.Resources)),
 	}
 	n.tx.node = n
-	n.variables = extentOf(n.machine)
 	n.numberPorts()
 	n.processes = make([]process, n.role.Processes)
 	n.branches = n.role.branchTables(len(n.names))

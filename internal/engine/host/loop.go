@@ -168,10 +168,7 @@ func (h *Host) run() {
 		return
 	}
 	h.began = time.Now()
-	for i, m := range h.turn {
-		if i+1 < len(h.turn) {
-			h.turn[i+1].Prefetch()
-		}
+	for _, m := range h.turn {
 		m.isActive = false
 		m.inTurn = true
 		if err := m.Run(h.now); err != nil {
