@@ -66,13 +66,15 @@ The rows between the first and the last are of the first version, whose bookkeep
 
 ## Times
 
-`bench levers` at the headline, of the first version, with five hosts on five cores at a load average of about 100. It resolved nothing:
+`bench levers` at the headline, with five hosts on five cores at a load average of about 100. Each cell has the first version's ratio, and then the last's:
 
-| Lever | Rate, ±0.04 | Rate for each CPU second, ±0.035 | Write p50, ±0.035 |
+| Lever | Rate, ±0.04 and ±0.03 | Rate for each CPU second, ±0.035 and ±0.03 | Write p50, ±0.035 and ±0.025 |
 | --- | --- | --- | --- |
-| `epochs` | 1.00 | 1.02 | 1.03 |
-| `epoch-flush`: the flush waits for the partners | 0.98 | 0.98 | 0.99 |
-| `spare` | 1.01 | 1.03 | 1.04 |
+| `epochs` | 1.00, 1.00 | 1.02, 1.02 | 1.03, 1.01 |
+| `epoch-flush`: the flush waits for the partners | 0.98, 1.00 | 0.98, 1.00 | 0.99, 0.95 |
+| `spare` | 1.01, 1.04 | 1.03, 1.05 | 1.04, 1.04 |
+
+So the laggards gain about 4%, and the prototype's 6% for epochs was not reproduced. In the second run the pooled p99 was 39 ms with epochs and 28 without, though the slices' p99 did not differ.
 
 In the simulator, with 20 groups of 1,000 writes a second and a round trip of 0.5 ms, the longest write took 5.6 ms. It took 10 to 11 ms when a follower's host was killed, fell silent or got a slow disk.
 A killed leader left a gap of 12 ms at the median and 14 at most, also when one of the two eager followers died with it.
