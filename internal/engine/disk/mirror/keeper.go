@@ -97,12 +97,7 @@ func (k *Keeper) Keep(hosts []int, client *admin.Client) {
 	// A thin stream needs the others' messages, and would starve without them. So if one stream ends, all do.
 	isUnwanted := func(host int) bool { return !slices.Contains(hosts, host) }
 	if slices.ContainsFunc(slices.Collect(maps.Keys(k.streams)), isUnwanted) {
-		var stopping sync.WaitGroup
-		for _, stop := range k.streams {
-			stopping.Go(stop)
-		}
-		stopping.Wait()
-		clear(k.streams)
+		k.Close()
 	}
 	for host, copier := range k.copiers {
 		if isUnwanted(host) {
@@ -113,8 +108,15 @@ func (k *Keeper) Keep(hosts []int, client *admin.Client) {
 	}
 }
 
-// Close takes what has arrived, and ends the streams.
-func (k *Keeper) Close() { k.Keep(nil, k.client.Load()) }
+// Close takes what has arrived, and ends the streams. It deletes no copy.
+func (k *Keeper) Close() {
+	var stopping sync.WaitGroup
+	for _, stop := range k.streams {
+		stopping.Go(stop)
+	}
+	stopping.Wait()
+	clear(k.streams)
+}
 
 // Pin is Copier.Pin for each host.
 func (k *Keeper) Pin(pins map[int]Pin, judged time.Time) {
