@@ -2,6 +2,7 @@
 package live
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 
 	"instep/internal/engine/network/netio"
 	"instep/internal/engine/process/machine"
+	"instep/internal/engine/process/versions"
 	"instep/internal/model/project"
 	"instep/internal/ops/cluster"
 	"instep/internal/ops/load"
@@ -37,10 +39,20 @@ type Target struct {
 	*subject.Subject
 }
 
+// ownDesign is the folder of a cluster's design. An upgrade ends by rewriting that file by file, so while one is
+// under way, it is the stored sources of the installed version.
+func ownDesign(f *cluster.Folder) string {
+	stored := versions.Folder{Cluster: f.Cluster}
+	if from, _ := stored.UnderWay(); from != "" {
+		return cmp.Or(stored.Sources(stored.Installed()), f.DesignDir())
+	}
+	return f.DesignDir()
+}
+
 // Open describes a cluster by the design at path or, if that is empty, by its own copy.
 func Open(ctx context.Context, f *cluster.Folder, path string) (*Target, error) {
 	if path == "" {
-		path = f.DesignDir()
+		path = ownDesign(f)
 		if _, err := os.Stat(path); err != nil {
 			return nil, fmt.Errorf("%s has no copy of the cluster's design; name the design with --design", f.Dir)
 		}
