@@ -2,6 +2,7 @@ package watch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -30,8 +31,8 @@ const (
 	evictedPause = 2 * time.Minute
 	// hostPause is the time between two looks at a host that is starting.
 	hostPause = 50 * time.Millisecond
-	// returnTime is how long the stream of a host that has returned may take to show in an update: a dial may hang first.
-	returnTime = admin.AskTimeout + 3*reportEvery
+	// returnTime is how long a silent host has to close a gap before that shows. It may be recovering from a power cut.
+	returnTime = time.Minute
 	// leastMemory is what a worker needs to be worth starting.
 	leastMemory = 32 << 20
 )
@@ -207,6 +208,7 @@ func (d *duty) takeOver(ctx context.Context) error {
 	}
 	best.Rank = d.rank
 	best.Problem = ""
+	best.Pending = false
 	if err := os.Mkdir(verdict.Dir(d.Cluster), 0o700); err != nil && !errors.Is(err, os.ErrExist) {
 		return err
 	} else if len(best.Marks) > 0 {
@@ -231,7 +233,15 @@ func (d *duty) collect(ctx context.Context) bool {
 	}
 	exited := p.hasExited()
 	u := p.take()
-	if u != nil && !exited && d.isPremature(u) {
+	if u != nil && !exited && slices.ContainsFunc(u.Awaited, d.keeper.HasShed) {
+		d.stopWorker() // it must load nodes again, and the next start fetches their bases
+	}
+	if u != nil {
+		d.report.Pending = !exited && d.isPremature(u)
+	}
+	if u != nil && d.report.Pending {
+		u.explainSilence(d.share, d.keeper.IsUnreachable)
+		d.report.Problem = cmp.Or(u.Problem, waitsFor(u.Silent[0]))
 		return false
 	}
 	if u != nil && u.Gaps > d.report.Gaps {
@@ -244,9 +254,6 @@ func (d *duty) collect(ctx context.Context) bool {
 	if u != nil {
 		d.adopt(u)
 	}
-	if u != nil && !exited && slices.ContainsFunc(u.Awaited, d.keeper.HasShed) {
-		d.stopWorker() // it must load nodes again, and the next start fetches their bases
-	}
 	if exited && d.report != nil {
 		d.worker.Store(nil)
 		d.ended(p.err)
@@ -254,8 +261,7 @@ func (d *duty) collect(ctx context.Context) bool {
 	return u != nil
 }
 
-// isPremature reports whether an update is to be passed over, because its new gap may be of a host that has just returned.
-// Other nodes read that host's messages before its keeper has dialled it again.
+// isPremature reports whether an update is to be passed over, because a silent host may yet close its new gap.
 func (d *duty) isPremature(u *update) bool {
 	if u.Result == verdict.Fail || u.Gaps <= d.report.Gaps || len(u.Silent) == 0 {
 		d.doubted = time.Time{}

@@ -24,7 +24,8 @@ const (
 
 // patienceWith is how long to wait without progress, given the reports that are behind.
 func patienceWith(behind []*verdict.Report) time.Duration {
-	if len(behind) == 0 || slices.ContainsFunc(behind, func(r *verdict.Report) bool { return !isFresh(r) || r.Problem != "" }) {
+	isStuck := func(r *verdict.Report) bool { return !isFresh(r) || r.Problem != "" && !r.Pending }
+	if len(behind) == 0 || slices.ContainsFunc(behind, isStuck) {
 		return patience
 	}
 	return startPatience

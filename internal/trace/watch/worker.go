@@ -24,6 +24,8 @@ type update struct {
 	Silent  []int  `json:"silent,omitempty"`  // the hosts of which the copies bring nothing for now
 }
 
+func waitsFor(host int) string { return fmt.Sprintf("the checker waits for the log of host %d", host) }
+
 // lacksMost reports whether the worker goes on without most of a share's hosts.
 func (u *update) lacksMost(share verdict.Share) bool { return len(u.Silent) > len(share.Hosts)/2 }
 
@@ -115,7 +117,7 @@ func (w *worker) describe(result *verify.Result) update {
 	}
 	if len(result.Awaited) > 0 {
 		u.Awaited = result.Awaited
-		u.Problem = fmt.Sprintf("the checker waits for the log of host %d", result.Awaited[0])
+		u.Problem = waitsFor(result.Awaited[0])
 	}
 	// A keeper that is cut off sees hosts that are down, which says nothing about the present.
 	u.Silent = result.Unavailable

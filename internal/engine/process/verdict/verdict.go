@@ -41,6 +41,8 @@ type Report struct {
 	Acknowledged int  `json:"acknowledged,omitempty"`
 	Skips        bool `json:"skips,omitempty"`
 	Findings
+	// Pending says that the checker is giving a silent host time to close a gap. That ends by itself.
+	Pending bool `json:"pending,omitempty"`
 	// Marks is the checker's file of progress, from which another can go on.
 	Marks json.RawMessage `json:"marks,omitempty"`
 }
