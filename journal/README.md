@@ -54,6 +54,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Flushes that wake no thread](submitted-flushes.md)
 - [Slow turns](slow-turns.md)
 - [Pacing by queues](queue-pacing.md)
+- [The layout that `plan` picks](default-layout.md)
 - [Where the slowest requests lost their time](stalls.md)
 - [Two long outages, and the tail of failovers](long-outages.md)
 
@@ -90,6 +91,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [What the running checker spends](checker-costs.md)
 - [One copy of a group's tables in the checker](shared-tables.md)
 - [Copying logs to another machine](copying-logs.md)
+- [One stream from a step to its checker](one-stream.md)
 - [Checking the way from a log to its verdict](checking-the-stream.md)
 - [Gaps that came and went as machines returned](passing-gaps.md)
 - [The verdict when a machine is lost](lost-tails.md)

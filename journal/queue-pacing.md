@@ -78,3 +78,20 @@ Then, in one start of the `node` layout, the calm p99 and the increments' were 7
 - The bounds of 2.2 round trips and of 20 ms for the increments were met only in the `host` layout, and only while the machines were quick.
 - A pipelined closed loop through the namespaces' tunnel did 0.8 to 0.9 million operations a second, paced or not, where 0.2.0 did 1.7. The bytes that checkers fetch are the likely cause.
 - A closed loop without pipelining did 43,000 a second with the pace, and 46,000 without.
+
+## Only long queues
+
+With one host on each machine and one stream to the checker, packets no longer fill the tunnels in calm, and the pace only added waiting. These are from ten servers with 30 groups, with the levers switched at random in one cluster.
+Two figures are two runs, the second with the fence. Each is on over off, within 0.02 to 0.05.
+
+| Lever | 95,000 a second: read p50 | Operations for each CPU second | 1.5 million: read p50 | Closed loop, pipelined: rate |
+| --- | --- | --- | --- | --- |
+| The pace for queues | 1.13, 1.19 | 1.28, 1.30 | 1.21, 1.36 | 0.88, 0.85 |
+| Capping that at 1 ms | 0.98, 0.96 | 0.99, 0.97 | 0.93, 0.87 | 1.09, 1.10 |
+| The pace for a busy processor | 1.05, 1.04 | 1.07, 1.05 | 1.03, 1.01 | 0.98, 0.99 |
+| The gap between flushes | 0.98 | 1.04 | 1.02 | 1.00 |
+
+The pace now begins at 5 ms of queueing, so it is left for overloads such as the hot increments above. I did not run those again. In calm this costs up to 30% more CPU, on cores that are idle then.
+On 40 machines a fixed pace of 2 ms saved a sixth of the CPU, and made p50 10 to 15% longer.
+
+The other brakes are as they were: one controller in place of the two paces, the gap, admission, the gateway's line and the collector's brake was not built.
