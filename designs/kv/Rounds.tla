@@ -4,26 +4,49 @@ EXTENDS Entries
 
 (*
 --mpcal Rounds {
-    part Rounds(ref pulse[_], ref pulseCast, ref beat)
+    part Rounds(ref pulse[_], ref pulseCast, ref beat, ref overlap)
     variables
         round = 0, confirmed = 0,        \* the last that began, and that a majority has confirmed
         echo = Zeros,                    \* the last that each follower has confirmed
-        sick = {},                       \* nodes on slow machines, which should not lead
+        fan = {},                        \* the followers that the next round asks
+        sick = {},                       \* nodes on slow machines, for which nobody should wait
         silent = Zeros,                  \* beats since each follower was heard
         beatIndex = 0, beatApplied = 0;  \* what was sent, and applied, at the last beat
-    { either { Probe(); } or { Beat(); }; }
+    { either { Probe(); } or { ProbeAgain(); } or { Beat(); } or { ProbeAll(); }; }
 
     \* Rounds have a link of their own, so that they do not wait behind entries.
-    macro StartRound(kind) {
+    macro StartRound(nodes, kind) {
         round := round + 1;
         if (Majority = 1) { confirmed := round; };
-        pulseCast := [to |-> Node \ {self}, body |-> [type |-> kind, from |-> self, term |-> term, round |-> round]];
+        pulseCast := [to |-> nodes, body |-> [type |-> kind, from |-> self, term |-> term, round |-> round]];
     }
 
-    \* One round serves every read that came before it, and that the fence has not confirmed.
+    \* One round serves every read that came before it, and that the fence has not confirmed. It asks
+    \* only the nodes that confirmed the last one, unless one of those is sick; each beat asks them all.
+    macro ProbeForReads() {
+        await LastRound(reads, later) > round;
+        Restart(overlap);
+        StartRound(fan, "probe");
+    }
+
     macro Probe() {
-        await serving /\ confirmed = round /\ LastRound(reads, later) > round;
-        StartRound("probe");
+        await serving /\ confirmed = round;
+        ProbeForReads();
+    }
+
+    \* On a slow network, reads do not wait for the round that is under way.
+    macro ProbeAgain() {
+        await serving /\ confirmed < round;
+        await Expired(overlap);
+        ProbeForReads();
+    }
+
+    \* Nor do they wait for the next beat if a node that was asked is gone.
+    macro ProbeAll() {
+        await serving /\ confirmed < round /\ fan # Node \ {self} /\ (reads # <<>> \/ later # <<>>);
+        with (p \in fan) { await down[p]; };
+        fan := Node \ {self};
+        StartRound(fan, "probe");
     }
 
     macro OnProbe(m) {
@@ -42,7 +65,12 @@ EXTENDS Entries
             if (silent[m.from] # 0) { silent[m.from] := 0; };
             if (m.ok /\ m.round > confirmed) {
                 echo[m.from] := m.round;
-                if (Cardinality({p \in Node : echo[p] >= m.round}) + 1 >= Majority) { confirmed := m.round; };
+                with (quick = {p \in Node : echo[p] >= m.round}) {
+                    if (Cardinality(quick) + 1 >= Majority) {
+                        confirmed := m.round;
+                        fan := IF quick \cap sick = {} THEN quick ELSE Node \ {self};
+                    };
+                };
             };
         };
     }
@@ -86,7 +114,7 @@ EXTENDS Entries
         beatApplied := applied;
         SendEntries((Node \ {self}) \ laggards, sent.index, sent.index);
         if (laggards # {}) { Relay(); };
-        StartRound(IF resting THEN "rest" ELSE "beat");
+        StartRound(Node \ {self}, IF resting THEN "rest" ELSE "beat");
     }
 }
 *)
