@@ -8,7 +8,6 @@ import (
 
 	"instep/internal/engine/clients/port"
 	"instep/internal/engine/disk/record"
-	"instep/internal/engine/process/lever"
 	"instep/runtime/node"
 )
 
@@ -17,20 +16,13 @@ import (
 // decides what that is worth. Times choose only whom to ask and when. What was seen depends on sightingOf alone.
 
 const (
-	// Questions are gapPerPort apart for each port that waits beside the first, up to maxGap. So a lone read is asked
-	// about at once, and a busy host does not spend its time on small packets. One that is under way also means maxGap.
-	gapPerPort = 100 * time.Microsecond
-	maxGap     = 800 * time.Microsecond
+	// A question that is under way delays the next by at most this long, so questions overlap on a slow network.
+	maxGap = 800 * time.Microsecond
 	// Another host is asked too once one has taken this much longer than its fastest round trip.
 	hedgeAfter = 2 * time.Millisecond
 	// Writes are sorted from reads only among this many requests. More come from pipelines, in which most writes
 	// follow a read of their own connection.
 	maxOvertaken = 64
-)
-
-var (
-	fenceOn  = lever.New("fence", true)
-	fenceGap = lever.New("fence-gap", true)
 )
 
 // fence is a host's side of the fence. Its numbers are readings of the Lamport clock.
@@ -77,7 +69,7 @@ func (f *fence) due() time.Duration {
 func (h *Host) awaitFence(p *memberPort, requests []port.Request, closed []int64) bool {
 	held := &p.fenced
 	value, changes := p.member.Published()
-	if value == 0 || !h.Design.Settings[p.res].Fenced || !fenceOn.On() || !held.letsWritesPass(requests) {
+	if value == 0 || !h.Design.Settings[p.res].Fenced || !held.letsWritesPass(requests) {
 		h.skipFence(p)
 		return false
 	}
@@ -145,7 +137,7 @@ func (h *Host) passFence() {
 	f.waiting = slices.DeleteFunc(f.waiting, h.release)
 	f.deadline = h.now + hedgeAfter/2
 	if len(f.waiting) > 0 && f.arrived > f.question {
-		if at := f.askedAt + f.gap(); h.now < at {
+		if at := f.askedAt + maxGap; h.now < at && f.isAsking() {
 			f.deadline = min(f.deadline, at)
 		} else {
 			f.question = f.arrived
@@ -157,15 +149,9 @@ func (h *Host) passFence() {
 	}
 }
 
-// gap is the least time from the last question to the next.
-func (f *fence) gap() time.Duration {
-	if slices.ContainsFunc(f.waiting, func(p *memberPort) bool { return p.fenced.lots[0].arrived <= f.question }) {
-		return maxGap
-	}
-	if !fenceGap.On() {
-		return 0
-	}
-	return min(time.Duration(len(f.waiting)-1)*gapPerPort, maxGap)
+// isAsking reports whether a port still waits for the answer to a question.
+func (f *fence) isAsking() bool {
+	return slices.ContainsFunc(f.waiting, func(p *memberPort) bool { return p.fenced.lots[0].arrived <= f.question })
 }
 
 // release hands over a port's first lots, as far as their wait is over, and reports whether none is left.
