@@ -46,7 +46,7 @@ One number serves as the time at which requests arrived, as the question and as 
 
 - **Whom to ask.** The quickest hosts, and among equals the nearest by number, so that all groups ask the same two. A host that is 2 ms late no longer counts, and the next is asked.
 - **When to give up.** No timer decides it. Requests go on as soon as no majority can be seen, because nodes show other values, are suspected, or run a version without the fence. The store then uses a round.
-- **Rounds became simple.** They ask all followers, one round at a time. The choice of quick followers, the probe after a suspicion and overlapping rounds were only for speed, and are gone.
+- **Rounds stay as they were.** For a while they asked all followers, one round at a time, since I expected them to be rare. [Pipelines made that wrong](#rounds-ask-the-quick-followers-again).
 
 ## Figures
 
@@ -70,10 +70,10 @@ So a write now passes the reads of other connections. That costs a step of its o
 **A write never waits.** At first one did, if it followed a read of its connection. On one machine that cost pipelines 3%, which I took for copying. On ten machines, with 128 requests in flight on each connection,
 the fence gave 0.85 of the rate, and at 1.5 million a second a p50 of 1.14: such a connection paid for the fence's round trip and then for the commit's. At 95,000 a second its reads had 0.97, and the least gap gained nothing.
 Now such a write lets all that waits at its port go on without the fence, so that the round and the commit run side by side. The tables here are from before that.
-It raised the ratchet's pipelined steps from 0.122 to 0.194, messages from 0.057 to 0.100, packets by 5% and allocations by 24%. Those are above the counts without any fence, since a round now asks four followers and not two.
-So removing the choice of quick followers was premature. Bringing it back, or letting such reads ride with their batch's entry, has not been tried.
+It raised the ratchet's pipelined steps from 0.122 to 0.194, messages from 0.057 to 0.100, packets by 5% and allocations by 24%. Those were above the counts without any fence, since a round then asked four followers and not two.
 
-The least gap is 100 µs for each further port that waits, up to 800 µs. By itself it saves 2% of the CPU, and costs reads a quarter at a moderate load.
+**The least gap lost, and is gone.** It was 100 µs for each further port that waited, up to 800 µs. It saved 2% of the CPU, cost reads a quarter at a moderate load, and gained nothing on ten machines.
+Without it no count of the ratchet moved by more than 0.3%. A question that is under way still delays the next by up to 800 µs.
 
 The ratchet, for each operation, before and after:
 
@@ -84,6 +84,46 @@ The ratchet, for each operation, before and after:
 | Pipelined | 0.173, 0.121 | 0.079, 0.057 | 0.240, 0.242 | 7,520, 7,640 |
 
 Pipelines gain nothing. Most of their reads follow a write of their connection and ride with its entry.
+
+## On ten machines
+
+Ten servers of 4 cores, 30 groups, a million keys and 500 connections. Each lever is on against off, over 124 slices, with two standard errors.
+This was before 18c5f5a, so a write still waited behind a read of its connection, and "off" had the rounds that ask all followers.
+
+| Load | Lever | Rate | Rate for each CPU second | Read p50 | Write p50 | p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 95,000 a second | Fence | 0.998 ±0.004 | 1.010 ±0.017 | 0.974 ±0.014 | 1.007 ±0.016 | 0.987 ±0.040 |
+| | Least gap | 0.996 ±0.004 | 1.011 ±0.017 | 0.997 ±0.015 | 1.004 ±0.016 | 0.989 ±0.040 |
+| | Writes pass | 0.998 ±0.004 | 0.985 ±0.016 | 0.999 ±0.015 | 0.837 ±0.013 | 1.013 ±0.041 |
+| | Placebo | 1.000 ±0.004 | 0.998 ±0.016 | 1.003 ±0.015 | 1.014 ±0.016 | 1.018 ±0.041 |
+| 1.5 million a second | Fence | 0.939 ±0.010 | 0.986 ±0.017 | 1.138 ±0.041 | 1.148 ±0.041 | 0.999 ±0.007 |
+| | Least gap | 1.001 ±0.011 | 0.998 ±0.017 | 1.009 ±0.036 | 1.011 ±0.036 | 1.002 ±0.007 |
+| | Writes pass | 1.001 ±0.011 | 1.003 ±0.017 | 0.986 ±0.035 | 0.984 ±0.035 | 1.002 ±0.007 |
+| | Placebo | 0.996 ±0.011 | 0.992 ±0.017 | 0.989 ±0.035 | 0.989 ±0.036 | 1.002 ±0.007 |
+| Pipelines of 128, at 2.6 million a second | Fence | 0.845 ±0.012 | 0.916 ±0.020 | 1.222 ±0.018 | 1.229 ±0.019 | 0.996 ±0.042 |
+| | Least gap | 0.993 ±0.014 | 0.999 ±0.022 | 1.002 ±0.015 | 1.001 ±0.015 | 1.061 ±0.044 |
+| | Writes pass | 1.006 ±0.014 | 1.010 ±0.022 | 0.993 ±0.015 | 0.994 ±0.015 | 0.968 ±0.040 |
+| | Placebo | 1.003 ±0.014 | 0.999 ±0.022 | 0.998 ±0.015 | 0.999 ±0.015 | 0.979 ±0.041 |
+
+The second load was more than the cluster could keep up with: its p99 was 2.8 s either way. So its latencies are those of a backlog.
+
+On these machines the fence gained 3% of a read's time at the first load, and lost at the other two. Its gain in rate, 1.03 to 1.10, has been seen only on one machine.
+Its lever is gone on the strength of that and of the ratchet's counts. The loss is put down to writes that waited, and **has not been measured on separate machines since they stopped**.
+
+## Rounds ask the quick followers again
+
+A pipeline that mixes reads with writes uses rounds, so they are not rare. They have all three of their old devices back: a round asks only the followers that confirmed the last,
+a suspicion widens it, and rounds overlap on a slow network. The ratchet, for each operation:
+
+| Load | Rounds | Steps | Messages | Packets | Allocations | Instructions |
+| --- | --- | --- | --- | --- | --- | --- |
+| Pipelined | Ask all | 0.193 | 0.099 | 0.256 | 0.153 | 6,440 |
+| Pipelined | Ask the quick | 0.171 | 0.077 | 0.241 | 0.138 | 6,400 |
+| Headline | Ask all | 1.737 | 0.509 | 1.672 | 0.701 | 21,690 |
+| Headline | Ask the quick | 1.745 | 0.508 | 1.681 | 0.697 | 21,940 |
+
+Pipelines are back at their counts from before the fence. The other loads pay about 1% more instructions, probably for two more guards to try.
+The ratchet has no slow network, so what overlapping gains was not measured again. Letting such reads ride with their batch's entry has not been tried.
 
 ## What verify checks
 
