@@ -97,7 +97,7 @@ var assorted = []Plant{
 	// Replication, reads and snapshots.
 	{
 		Name:   "read-quorum-of-two",
-		Edits:  []Edit{{"echo[p] >= m.round}) + 1 >= Majority", "echo[p] >= m.round}) >= 1"}},
+		Edits:  []Edit{{"Cardinality(quick) + 1 >= Majority", "Cardinality(quick) >= 1"}},
 		Config: "walk5.cfg", Five: true,
 	},
 	{
