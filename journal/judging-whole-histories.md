@@ -85,4 +85,5 @@ The load is the same in both, and still runs beside the clients for any design w
 
 A design that fell silent after three replies passed, since those three were right. The first rule looked only at the later half of a run. Five of nine new designs passed it:
 one answered again after each restart, and four answered only reads or only writes. So a run also needs the 100 answers that its clients wait for, or half of its requests.
-Requiring an answer to every kind of JSON request failed `tickets` and the shards, which rightly drop what they do not know. It is now required only of both values of a Boolean field.
+Requiring an answer to every kind of JSON request failed `tickets` and the shards, which rightly drop what they do not know. It is now required only of both values of a Boolean field, and of each word that the design compares a field with.
+A word that the nodes make themselves and no client of the model has is excused, since fields are known by name and a message may share one with a request.

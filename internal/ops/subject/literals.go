@@ -58,6 +58,22 @@ func (s *Subject) words() map[string][]string {
 	return words
 }
 
+// ownWords lists the strings that the nodes put into values or pass on, and that no client of the model has.
+// They may be those of the nodes' own messages, in a field that has the same name as one of a request.
+func (s *Subject) ownWords() (own []string) {
+	eachExpression(s.compiledProcesses(), func(e *ir.Expr) {
+		if e.Names != nil || e.Op == ir.OpCall {
+			for _, arg := range e.Args {
+				own = append(own, stringsOf(arg)...)
+			}
+		}
+	})
+	eachExpression(s.Built.Compiled().Layout.ModelOnly, func(e *ir.Expr) {
+		own = slices.DeleteFunc(own, func(word string) bool { return e.Op == ir.OpString && e.Str == word })
+	})
+	return own
+}
+
 // nameOf gives the name of a field, a bound name or a variable. For any other expression it is empty.
 func nameOf(e *ir.Expr) string {
 	switch {

@@ -144,7 +144,7 @@ func (s *Subject) Conclude(r *Reach, entered *coverage.Tally) (lacks []string, e
 		lacks = append(lacks, "no answer was judged")
 	}
 	if s.Specification != nil && lacks == nil && !r.MayDisable {
-		lacks = r.kinds.unanswered()
+		lacks = append(r.kinds.unanswered(), r.unansweredWords(s.ownWords())...)
 	}
 	if invalid := r.lackOfValid(); invalid != nil {
 		lacks = append(append(lacks, invalid...),

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"instep/internal/ops/workload"
 )
@@ -55,10 +56,26 @@ func (k *kinds) add(a *workload.Attempt) {
 	}
 }
 
-// unanswered names the kinds that got no answer, in so many tries that faults do not explain it. A design may drop
-// what it does not know, so a kind counts only if its opposite was answered.
+// enoughTries is so many requests without an answer that faults do not explain it.
+const enoughTries = 50
+
+// unansweredWords names the JSON requests that a word of the design selects, and that got no answer.
+// A design may drop any other word, and those that are its own.
+func (r *Reach) unansweredWords(own []string) (lacks []string) {
+	for _, c := range r.Commands {
+		_, quoted, _ := strings.Cut(c.Name, " ")
+		var word string
+		isKnown := c.declared == nil && json.Unmarshal([]byte(quoted), &word) == nil && !slices.Contains(own, word)
+		if isKnown && c.Sent >= enoughTries && c.Answered == 0 {
+			lacks = append(lacks, fmt.Sprintf("%s was never answered, in %d tries", c.Name, c.Sent))
+		}
+	}
+	return lacks
+}
+
+// unanswered names the kinds that got no answer.
+// A design may drop what it does not know, so a kind counts only if its opposite was answered.
 func (k *kinds) unanswered() (lacks []string) {
-	const enoughTries = 50
 	for own, sent := range k.sent {
 		if sent >= enoughTries && k.answered[own] == 0 && k.answered[kind{own.command, own.field, !own.value}] > 0 {
 			lacks = append(lacks, fmt.Sprintf("%s with %s = %v was never answered, in %d tries",
