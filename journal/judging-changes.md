@@ -45,7 +45,10 @@ Three things refused harmless changes of the store. Counting 0 and 1 as limits p
 Following every argument into its parameter made nine limits out of `DEBIT`, which has none; only constant arguments are followed. The wider window of a hold is a new limit, and the mixed search of an upgrade from 0.3.0 failed with it,
 so a wholly new limit that a `.cfg` file scales down counts as modelled.
 
-**What it costs.** Numbers are not followed through messages or computed assignments, and an operator that other callers take both ways hides a new limit. A scaled new limit may still be unreached, and so may a changed connective between limits that stay. A harmless literal limit is refused if it is new or its operand is renamed, until it is a constant.
+Two more changes passed: a new `Least(x, 500)`, whose comparison other callers took both ways, and `\/` to `/\` between limits that stayed.
+So the operator's comparisons are now probed at the call, with its arguments, and a limit counts as new when the condition around it changes.
+
+**What it costs.** Numbers are not followed through messages or computed assignments, and an operator that other callers take both ways hides a new limit if it is recursive, or compares it with a local name. A scaled new limit may still be unreached. A harmless literal limit is refused if it is new or its operand is renamed, until it is a constant.
 
 A new property that read a new volatile variable was dropped whole, with its conjuncts about stored data, and `granted <= Cap` passed. Each such conjunct is now asked once all nodes are new, as in a full stop.
 

@@ -21,6 +21,8 @@ type edit struct {
 	probe int64 // the first of its probes
 	// isNovel says that the other version has not even the same comparison with other limits.
 	isNovel bool
+	// test says which of its tests a call is asked for, if only one version has the call.
+	test int
 }
 
 // The probes of an edit, by their distance from its first.
@@ -49,8 +51,9 @@ func unmatched(sites pair[[]site], key func(site) string) (kept pair[[]site]) {
 
 // editsBetween pairs the sites that have gone with those that have come.
 func editsBetween(deployed pair[*nodeCode]) (edits []edit) {
-	add := func(sites pair[*site]) {
-		edits = append(edits, edit{sites: sites, probe: int64(firstProbe + probesPerEdit*len(edits))})
+	add := func(ed edit) {
+		ed.probe = int64(firstProbe + probesPerEdit*len(edits))
+		edits = append(edits, ed)
 	}
 	hasLimit := func(side int, s site) bool { return slices.ContainsFunc(deployed[side].numbersOf(s.expr), isLimit) }
 	meant := func(s site) string { return fmt.Sprint(s.text, s.limits) }
@@ -61,26 +64,40 @@ func editsBetween(deployed pair[*nodeCode]) (edits []edit) {
 		}
 		return names
 	}
-	changed := unmatched(unmatched(pair[[]site]{deployed[0].sites(), deployed[1].sites()}, written), meant)
+	all := pair[[]site]{deployed[0].sites(), deployed[1].sites()}
+	changed := unmatched(unmatched(all, written), meant)
 	paired := map[*ir.Expr]bool{}
 	for _, old := range changed[0] {
 		for _, now := range changed[1] {
 			if old.shape == now.shape && old.text != now.text && (hasLimit(0, old) || hasLimit(1, now)) {
-				add(pair[*site]{&old, &now})
+				add(edit{sites: pair[*site]{&old, &now}})
 				paired[old.expr], paired[now.expr] = true, true
 			}
 		}
 	}
 	for side, sites := range changed {
 		for _, s := range sites {
-			if s.limits != nil && !paired[s.expr] && !deployed[side].asserted[s.expr] {
-				var alone pair[*site]
-				alone[side] = &s
-				add(alone)
-				edits[len(edits)-1].isNovel = !slices.ContainsFunc(changed[1-side], func(o site) bool {
-					return o.text == s.text
-				})
+			if paired[s.expr] || deployed[side].asserted[s.expr] {
+				continue
 			}
+			var alone pair[*site]
+			alone[side] = &s
+			isNovel := !slices.ContainsFunc(changed[1-side], func(o site) bool { return o.text == s.text })
+			if s.limits != nil {
+				add(edit{sites: alone, isNovel: isNovel})
+			}
+			for i, test := range deployed[side].testsOf(s.expr) {
+				var at pair[*site]
+				at[side] = &site{expr: s.expr, limits: deployed[side].limitsIn(map[*ir.Expr]bool{}, test.Args...)}
+				add(edit{sites: at, isNovel: isNovel, test: i})
+			}
+		}
+	}
+	// A limit that stays is new to a condition that has changed around it.
+	for _, s := range unmatched(all, func(s site) string { return meant(s) + s.context })[1] {
+		isChanged := slices.ContainsFunc(changed[1], func(o site) bool { return o.expr == s.expr })
+		if s.limits != nil && !isChanged && !deployed[1].asserted[s.expr] {
+			add(edit{sites: pair[*site]{nil, &s}, isNovel: true})
 		}
 	}
 	return edits
@@ -120,9 +137,14 @@ func isScaled(modelled, deployed []int64) bool {
 // variants gives those of own, which is one side of the edit in a model. others is the other side in its model.
 func (ed edit) variants(models pair[*nodeCode], side int, own *ir.Expr, others []*ir.Expr) []variant {
 	first := ed.probe + int64(side)
-	outcomes := []variant{{eval.Literal(value.True), first + fails}, {eval.Literal(value.False), first + holds}}
-	if ed.sites[1-side] == nil && own.Op == ir.OpMod {
-		return []variant{{own.Args[0], ed.probe + differs}}
+	outcomes := []variant{
+		{expr: eval.Literal(value.True), probe: first + fails},
+		{expr: eval.Literal(value.False), probe: first + holds},
+	}
+	if ed.sites[1-side] == nil && own.Op == ir.OpCall {
+		return ed.outcomesAt(models[side], side, own)
+	} else if ed.sites[1-side] == nil && own.Op == ir.OpMod {
+		return []variant{{expr: own.Args[0], probe: ed.probe + differs}}
 	} else if ed.sites[1-side] == nil {
 		return outcomes
 	}
@@ -142,11 +164,11 @@ func (ed edit) variants(models pair[*nodeCode], side int, own *ir.Expr, others [
 		// If a search passes the deployed limit and the versions never differ, they say the same in other words.
 		isDeployed := code.text(own) == ed.sites[side].text && otherCode.text(other) == ed.sites[1-side].text
 		if !isDeployed || !hasOneLimit(own) || !hasOneLimit(twin) {
-			return []variant{{twin, ed.probe + differs}}
+			return []variant{{expr: twin, probe: ed.probe + differs}}
 		} else if own.Op != twin.Op {
 			return outcomes // a comparison differs at once from its opposite
 		}
-		return append(outcomes, variant{twin, ed.probe + differs})
+		return append(outcomes, variant{expr: twin, probe: ed.probe + differs})
 	}
 	return nil
 }

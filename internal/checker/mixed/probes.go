@@ -1,6 +1,7 @@
 package mixed
 
 import (
+	"cmp"
 	"slices"
 
 	"instep/internal/front/ir"
@@ -22,6 +23,8 @@ type prober struct {
 type variant struct {
 	expr  *ir.Expr
 	probe int64
+	// of, if it is set, is compared with expr in place of the expression that has the variant.
+	of *ir.Expr
 }
 
 var comparisons = []ir.Op{ir.OpEq, ir.OpNe, ir.OpLt, ir.OpLe, ir.OpGt, ir.OpGe, ir.OpIn, ir.OpNotIn}
@@ -37,7 +40,7 @@ func (p prober) root(e *ir.Expr) {
 func (p prober) variants(e *ir.Expr) (all []variant) {
 	if e.Def != nil {
 		if v, changed := p.other[e.Def.Name]; changed && v.IsInt() && e.Def == p.code.constant(e.Def.Name) {
-			return []variant{{eval.Literal(v), p.probeOf(e, p.code.Sources)}}
+			return []variant{{expr: eval.Literal(v), probe: p.probeOf(e, p.code.Sources)}}
 		}
 		p.root(e.Def.Body)
 	}
@@ -53,10 +56,14 @@ func (p prober) variants(e *ir.Expr) (all []variant) {
 			continue
 		}
 		for _, v := range p.variants(arg) {
+			if v.of != nil {
+				p.attach(arg, []variant{v})
+				continue
+			}
 			whole := *e
 			whole.Args = slices.Clone(e.Args)
 			whole.Args[i] = v.expr
-			all = append(all, variant{&whole, v.probe})
+			all = append(all, variant{expr: &whole, probe: v.probe})
 		}
 	}
 	return all
@@ -68,7 +75,7 @@ func (prober) attach(e *ir.Expr, variants []variant) {
 	own := new(*e)
 	var probes []*ir.Expr
 	for _, v := range variants {
-		unequal := op(ir.OpNe, own, v.expr)
+		unequal := op(ir.OpNe, cmp.Or(v.of, own), v.expr)
 		broken := op(ir.OpNative, op(ir.OpString), unequal)
 		broken.Str = "AssertError"
 		probes = append(probes, op(ir.OpImplies, op(ir.OpOr, broken, unequal), &ir.Expr{Op: ir.OpProbe, Int: v.probe}))

@@ -19,6 +19,8 @@ type site struct {
 	text string
 	// limits are the integers that flow into a comparison or a modulus.
 	limits []int64
+	// context is the form of the condition that it is a part of.
+	context string
 }
 
 var arithmetic = []ir.Op{ir.OpAdd, ir.OpSub, ir.OpMul, ir.OpDiv, ir.OpMod, ir.OpPow, ir.OpNeg, ir.OpRange}
@@ -95,11 +97,12 @@ func head(e *ir.Expr) string {
 
 // sites lists those of the nodes' steps.
 func (n *nodeCode) sites() (sites []site) {
+	contexts := n.contexts()
 	ir.Reach(func(e *ir.Expr) {
 		if e.Binders != nil || e.Defs != nil || e.Op == ir.OpExcept || ir.DependsOnlyOn(e) {
 			return
 		}
-		s := site{expr: e, shape: fmt.Sprint(e.Op, head(e), len(e.Args))}
+		s := site{expr: e, context: contexts[e], shape: fmt.Sprint(e.Op, head(e), len(e.Args))}
 		if slices.Contains(comparisons, e.Op) {
 			s.shape = "comparison"
 			s.limits = n.limitsIn(map[*ir.Expr]bool{}, e.Args...)
