@@ -154,7 +154,9 @@ func (h *Host) choosePartners() {
 func (h *Host) chooseFor(m *member) {
 	ranking := h.rank(m)
 	majority := len(ranking)/2 + 1
-	maySpare := spareLever.On() && slices.ContainsFunc(h.Design.Settings, func(s node.Settings) bool { return s.Spare })
+	// Where round trips wait in queues, any follower may be the quickest, and sparing some costs more than it saves.
+	maySpare := spareLever.On() && !h.isQueued() &&
+		slices.ContainsFunc(h.Design.Settings, func(s node.Settings) bool { return s.Spare })
 	for _, c := range ranking[:majority] {
 		c.isNeeded = true
 		maySpare = maySpare && !c.isLate
