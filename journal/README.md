@@ -163,6 +163,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Release 0.2.0 on many machines](scale-0.2.0.md)
 - [The target on 40 machines](target-runs.md)
 - [The figures of release 0.2.0](figures-0.2.0.md)
+- [The figures of release 0.3.0](figures-0.3.0.md)
 - [Release 0.2.0 beside the work on 0.3.0](figures-during-0.3.0.md)
 - [Failover and sick machines](failover-runs.md)
 

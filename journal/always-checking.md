@@ -19,7 +19,7 @@ They had 1.8 and 2.2 GB beside the hosts' 1.5. The shares that those machines he
 A planted mistake that first showed after ten minutes was named, on one heavily loaded machine, after 22 s. On the real machines it took 17 s, five minutes into the run.
 The alert had waited for a second replay that explains the event, and for a look at every checkpoint. It now waits for neither, and that was not timed again.
 
-Thirty minutes at three times the target were not run. [Later work](checker-costs.md) cut the polling, and [docs/figures.md](../docs/figures.md#the-checker-that-runs-with-the-cluster) has the long runs on one machine.
+Thirty minutes at three times the target were not run. [Later work](checker-costs.md) cut the polling, and [figures-0.3.0.md](figures-0.3.0.md#the-checker-that-runs-with-the-cluster) has the long runs on one machine.
 
 ## What it costs
 

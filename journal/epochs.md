@@ -79,7 +79,23 @@ So the laggards gain about 4%, and the prototype's 6% for epochs was not reprodu
 In the simulator, with 20 groups of 1,000 writes a second and a round trip of 0.5 ms, the longest write took 5.6 ms. It took 10 to 11 ms when a follower's host was killed, fell silent or got a slow disk.
 A killed leader left a gap of 12 ms at the median and 14 at most, also when one of the two eager followers died with it.
 
+## On separate machines
+
+Ten servers of 4 cores had 30 groups, and the levers were drawn in slices. Each figure is on over off:
+
+| Lever | 95,000 a second: read p50, write p50 | Its rate for each CPU second | 1.5 million: p50 | Pipelined rate |
+| --- | --- | --- | --- | --- |
+| `epochs` | 0.95, 1.035 | 1.04 | 1.04 | 1.00 |
+| `epoch-flush` | 0.98, 1.05 | | 1.02 | 0.99 |
+| `spare` | writes 1.086 | | 1.08 | 0.957 |
+| `spare`, but not while round trips wait in queues; other machines, ±0.012 | 1.01, 1.01 | 0.99 | 1.01 | 1.00 |
+| `epochs` in that run | 0.89, 1.09 | 1.12 | 1.05 | 0.99 |
+
+The laggards gain 4% on one machine and lost as much here. My guess is that delays vary so much that the quickest two of four followers beat any fixed two. So a host whose round trips wait in queues now spares nobody.
+Epochs move time from reads to writes, and save processor time at the target's rate, which is why they stay. They cost 5% of p50 at the high rate.
+At 1.5 million a second the pooled p99 of that last run was 1.8 s with each lever on or off. Its slices followed each other without a rest, and I did not find the stall.
+
 ## What it costs elsewhere
 
 For up to a beat, an acknowledged write of a busy group is on three disks, where it was soon on five. The promise was always a majority.
-A new leader needs one more round trip to bring its laggards up to date. The switches stay until they have been timed on separate machines.
+A new leader needs one more round trip to bring its laggards up to date.

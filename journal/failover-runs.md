@@ -36,7 +36,7 @@ With reads alone and 1 s flushes on the first node, release 0.2.0 had seven outa
 
 ## On separate machines
 
-These are of `da82134`, and [figures.md](../docs/figures.md#on-ten-machines) has the table of faults. The calm read p50 was 12, 9.5, 8.4 and 6.5 ms, in the order of the columns below; with 20 ms more it was 58, 53, 61 and 58; and the increments' p99 was 103, 48, 39 and 24. [Later runs](queue-pacing.md) found why. Three sets of ten servers ran side by side, and the third ran 0.2.0's two layouts in turn.
+These are of `da82134`, and [figures-0.3.0.md](figures-0.3.0.md#on-ten-machines) has the table of faults. The calm read p50 was 12, 9.5, 8.4 and 6.5 ms, in the order of the columns below; with 20 ms more it was 58, 53, 61 and 58; and the increments' p99 was 103, 48, 39 and 24. [Later runs](queue-pacing.md) found why. Three sets of ten servers ran side by side, and the third ran 0.2.0's two layouts in turn.
 The list of machines took the three zones in turn, as 0.2.0's manual advised. Each fault came once, but for three kills and three silences, which gave about nine gaps each.
 
 | | New, `node` | New, `host` | 0.2.0, `node` | 0.2.0, `host` |

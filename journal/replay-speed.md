@@ -44,7 +44,7 @@ So no single change could give much. These are pairs of runs at the same moment,
 | Invariants find their slots once, rounds are not small, and a sequence that is edited stays in place when it is appended to (90 groups) | 26.1 to 15.1 s | 11.4 to 8.9 s |
 | Empty fields fold away, and only the fields that are read are loaded (90 groups) | 6.8 to 7.0 s | 4.8 to 4.5 s |
 
-[docs/figures.md](../docs/figures.md#the-cost-of-verify) has the result on a quiet machine. It is level with 0.2.0, with invariants on, and not the large gain that I aimed for.
+[figures-0.3.0.md](figures-0.3.0.md#the-cost-of-verify) has the result on a quiet machine. It is level with 0.2.0, with invariants on, and not the large gain that I aimed for.
 
 | Option | Why not |
 | --- | --- |

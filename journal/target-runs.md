@@ -1,6 +1,6 @@
 # The target on 40 machines
 
-These runs closed the work on release 0.3.0. Each was made once. [docs/figures.md](../docs/figures.md#many-machines) has the method and the main figures, and this entry has the rest.
+These runs closed the work on release 0.3.0. Each was made once. [figures-0.3.0.md](figures-0.3.0.md#many-machines) has the method and the main figures, and this entry has the rest.
 Unless a section says otherwise, the code is `0555625`. The servers had 4 cores, 16 GiB and a data disk of 8 GiB. A script on each sampled its processes every 3 s, and another machine asked `status` as often.
 The hosts' text logs were kept off the data disk, so that they outlasted power cuts.
 
