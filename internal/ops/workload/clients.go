@@ -213,9 +213,13 @@ func (c *client) pause() time.Duration { return time.Duration(c.Rand.ExpFloat64(
 
 // next gives the requests that the client sends at once.
 func (c *client) next() (attempts []openAttempt) {
-	if c.closing != nil && !c.closing.lacks(c) {
+	if c.closing != nil && !c.closing.isShort(c) {
 		return c.closing.lookups(c)
-	} else if again := c.again; again != nil {
+	}
+	if c.closing != nil && !c.closing.takeTry(c) {
+		return nil
+	}
+	if again := c.again; again != nil {
 		c.again = nil
 		return []openAttempt{*again}
 	}

@@ -80,10 +80,10 @@ func (e *closing) isShort(c *client) bool {
 	return e.tries > 0 && c.net.Now() < e.deadline && (c.answered < e.needed || slices.ContainsFunc(c.menu.all, isRare))
 }
 
-// lacks is isShort for a client that is about to send. One that only reads takes no tries:
-// while writes are held up, it would use them all.
-func (e *closing) lacks(c *client) bool {
-	if c.readsOnly || !e.isShort(c) {
+// takeTry reports whether a client may send one more pipeline for lack of answers.
+// One that only reads may not: while writes are held up, it would use all the tries.
+func (e *closing) takeTry(c *client) bool {
+	if c.readsOnly {
 		return false
 	}
 	e.tries--
