@@ -93,6 +93,22 @@ func TestAWordThatIsNeverAnsweredIsNoPass(t *testing.T) {
 	}
 }
 
+// Here the design passes the word to an operator, as it might one of its own.
+func TestAWordOfTheSpecificationMustBeAnswered(t *testing.T) {
+	t.Parallel()
+	dir := design(t, "testdata/sum")
+	source := filepath.Join(dir, "sum.tla")
+	edit(t, source, "peek: Bool", "op: Str")
+	edit(t, source, "(t * 31 + (n % 1000)) % 1000003", "n % 2")
+	edit(t, source, "IF r.peek", `IF r.op \in {"peek", "look", "see"}`)
+	edit(t, source, "IF count > 600 THEN -7 ELSE out.reply", `IF r.body.op = "mix" THEN 0 ELSE out.reply`)
+	edit(t, source, "port[self] := [r", `if (LET Is(a, b) == a = b IN ~Is(r.body.op, "see")) { port[self] := [r`)
+	edit(t, source, "out.reply];", "out.reply]; };")
+	if s := simulate(t, 3, dir, "--seeds", "4"); !strings.Contains(s.Reason, `"see" was never answered`) {
+		t.Errorf("%+v", s)
+	}
+}
+
 func TestADesignThatStopsAnsweringIsNoPass(t *testing.T) {
 	t.Parallel()
 	const reply = "port[self] := [r EXCEPT !.body = IF count > 600 THEN -7 ELSE out.reply];"

@@ -67,3 +67,9 @@ It is the same model, with all nodes old at first and one step that restarts the
 
 A reversal took 81 s, for a model that differs from the upgrade's: it has the `back` rules and the old properties. Skipping it would pass what was not judged. It is now searched with the upgrade, when nobody is in a hurry, and remembered.
 That about doubles the upgrade's check. Another copy of the folder does not have the pass.
+
+## What is still passed
+
+A new call of an old operator is passed although the operator has a limit that no model reaches: with `Short(n) == n % 1000` already in use, `last := Short(last + 1)` is approved, and tickets then repeat.
+So is a call such as `Least(last, 500)` that moves to another step with another argument. Asking for evidence at every changed call would probably refuse the store's ordinary changes, and has not been tried.
+Each review of these rules found another spelling, so they need another mechanism, such as searches that start near each limit.

@@ -87,3 +87,5 @@ A design that fell silent after three replies passed, since those three were rig
 one answered again after each restart, and four answered only reads or only writes. So a run also needs the 100 answers that its clients wait for, or half of its requests.
 Requiring an answer to every kind of JSON request failed `tickets` and the shards, which rightly drop what they do not know. It is now required only of both values of a Boolean field, and of each word that the design compares a field with.
 A word that the nodes make themselves and no client of the model has is excused, since fields are known by name and a message may share one with a request.
+That excused a word which a reply repeats, and missed one that only an operator or the specification compares. So the specification's strings now count as words of requests.
+An integer that selects a request is still missed, and so is a `Str` that only the specification has, which the port does not take. These rules have become a list of cases: asking that each arm of the specification be reached by an answered request would replace them, and is not built.

@@ -41,6 +41,9 @@ type Specification struct {
 	arms                                coverage.Arms // of apply and whole
 }
 
+// Apply is the formula that answers a request.
+func (s *Specification) Apply() *ir.Expr { return s.apply }
+
 // Branches lists the arms of IF and CASE in `apply` and `whole`, and whether any search has taken each.
 func (s *Specification) Branches() ([]coverage.Branch, error) {
 	return s.arms.Branches(s.program.Design, s.program.Hit())

@@ -24,19 +24,28 @@ func eachExpression(processes []*ir.Process, visit func(*ir.Expr)) {
 	ir.Reach(visit, roots...)
 }
 
-// words gives, for each name of a field, the strings that the nodes compare it with, and
+// eachSpecified visits all that the specification evaluates to answer a request, if there is one.
+func (s *Subject) eachSpecified(visit func(*ir.Expr)) {
+	if s.Specification != nil {
+		ir.Reach(visit, s.Specification.Apply())
+	}
+}
+
+// words gives, for each name of a field, the strings that the nodes or the specification compare it with, and
 // those that the model's clients put in it.
 func (s *Subject) words() map[string][]string {
 	words := map[string][]string{}
 	add := func(name string, strings []string) {
 		words[name] = slices.Compact(slices.Sorted(slices.Values(append(words[name], strings...))))
 	}
-	eachExpression(s.compiledProcesses(), func(e *ir.Expr) {
+	addCompared := func(e *ir.Expr) {
 		if slices.Contains([]ir.Op{ir.OpEq, ir.OpNe, ir.OpIn, ir.OpNotIn}, e.Op) {
 			add(nameOf(e.Args[0]), stringsOf(e.Args[1]))
 			add(nameOf(e.Args[1]), stringsOf(e.Args[0]))
 		}
-	})
+	}
+	eachExpression(s.compiledProcesses(), addCompared)
+	s.eachSpecified(addCompared)
 	// A string that only the model has, such as the name of an account, means nothing to a node.
 	addKnown := func(name string, e *ir.Expr) {
 		add(name, slices.DeleteFunc(stringsOf(e), func(text string) bool {
@@ -58,7 +67,8 @@ func (s *Subject) words() map[string][]string {
 	return words
 }
 
-// ownWords lists the strings that the nodes put into values or pass on, and that no client of the model has.
+// ownWords lists the strings that the nodes put into values or pass on, and that neither a client of the model
+// nor the specification has.
 // They may be those of the nodes' own messages, in a field that has the same name as one of a request.
 func (s *Subject) ownWords() (own []string) {
 	eachExpression(s.compiledProcesses(), func(e *ir.Expr) {
@@ -68,9 +78,11 @@ func (s *Subject) ownWords() (own []string) {
 			}
 		}
 	})
-	eachExpression(s.Built.Compiled().Layout.ModelOnly, func(e *ir.Expr) {
+	disown := func(e *ir.Expr) {
 		own = slices.DeleteFunc(own, func(word string) bool { return e.Op == ir.OpString && e.Str == word })
-	})
+	}
+	eachExpression(s.Built.Compiled().Layout.ModelOnly, disown)
+	s.eachSpecified(disown)
 	return own
 }
 

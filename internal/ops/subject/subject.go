@@ -41,7 +41,7 @@ func Open(ctx context.Context, p *project.Project, lib []string, constants map[s
 	}
 	s := &Subject{Project: p, Lib: lib, Built: built}
 	s.models = sync.OnceValues(s.loadModels)
-	s.Description = &workload.Description{Ports: s.ports(), Symbols: built.Schema.Symbols, Words: s.words()}
+	s.Description = &workload.Description{Ports: s.ports(), Symbols: built.Schema.Symbols}
 	s.Description.Numbers, s.Description.Bounds = s.numbers()
 	eachExpression(s.compiledProcesses(), func(e *ir.Expr) {
 		s.Description.Measures = s.Description.Measures || e.Op == ir.OpSize || e.Op == ir.OpLen
@@ -52,7 +52,11 @@ func Open(ctx context.Context, p *project.Project, lib []string, constants map[s
 		return nil, err
 	}
 	s.Specification, err = sequential.Load(p, s.production, built.Schema, s.Description.Ports)
-	return s, err
+	if err != nil {
+		return nil, err
+	}
+	s.Description.Words = s.words()
+	return s, nil
 }
 
 // Has reports whether the design has a resource of this kind.
