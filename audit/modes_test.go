@@ -85,23 +85,41 @@ func TestHotGroup(t *testing.T) {
 	mustHaveFollowed(t, follow, lostNothing)
 }
 
-var seenMajority = regexp.MustCompile(`seen \|-> \{\d, \d, \d`)
+// fencedBatch finds the clock, in microseconds, of a step that takes reads which a majority was seen for.
+var fencedBatch = regexp.MustCompile(`"clock":(\d+),.*seen \|-> \{\d, \d, \d`)
+
+// overlaps counts the fenced batches that follow another by less than the delay of one way.
+// A host that asked one question at a time would get its answers a whole round trip apart.
+func overlaps(t *testing.T, events []byte, delay time.Duration) (count int) {
+	const sameAnswer = 500 * time.Microsecond
+	var last int64
+	for _, match := range fencedBatch.FindAllSubmatch(events, -1) {
+		clock, err := strconv.ParseInt(string(match[1]), 10, 64)
+		must(t, err)
+		if gap := time.Duration(clock-last) * time.Microsecond; gap > sameAnswer && gap < delay {
+			count++
+		}
+		last = clock
+	}
+	return count
+}
 
 // On a slow network a host asks about new reads before its last question is answered. No read is stale for that.
 func TestOverlappingFences(t *testing.T) {
 	onlyLong(t)
 	r := newTrial(newCluster(t, "host", 2))
-	r.net.delay.Store(int64(4 * time.Millisecond))
+	const delay = 4 * time.Millisecond
+	r.net.delay.Store(int64(delay))
 	r.restartWith() // Hosts remember their fastest round trips for a while.
 	r.inflictAll(processFaults, 2)
 	r.finishWithReport()
-	fenced := 0
+	overlapped := 0
 	for _, n := range r.members(0) {
 		events, err := exec.Command(r.tool, "log", "--dir", r.dir, "--node", strconv.Itoa(n.ID), "--to", "20000").Output()
 		must(t, err)
-		fenced += len(seenMajority.FindAll(events, -1))
+		overlapped += overlaps(t, events, delay)
 	}
-	if t.Log(fenced, "batches came with a majority, early in group 0"); fenced == 0 {
+	if t.Log(overlapped, "fences overlapped, early in group 0"); overlapped == 0 {
 		t.Error("the record proves too little")
 	}
 }

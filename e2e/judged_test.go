@@ -86,27 +86,18 @@ func TestAWordThatIsNeverAnsweredIsNoPass(t *testing.T) {
 	edit(t, source, "IF r.peek", `IF r.op \in {"peek", "look", "see"}`)
 	edit(t, source, "IF count > 600 THEN -7 ELSE out.reply", `IF r.body.op = "mix" THEN 0 ELSE out.reply`)
 	simulate(t, 0, dir, "--seeds", "4")
+	requireLack := func() {
+		t.Helper()
+		if s := simulate(t, 3, dir, "--seeds", "4"); !strings.Contains(s.Reason, `"see" was never answered`) {
+			t.Errorf("%+v", s)
+		}
+	}
 	edit(t, source, "port[self] := [r", `if (r.body.op # "see") { port[self] := [r`)
 	edit(t, source, "out.reply];", "out.reply]; };")
-	if s := simulate(t, 3, dir, "--seeds", "4"); !strings.Contains(s.Reason, `"see" was never answered`) {
-		t.Errorf("%+v", s)
-	}
-}
-
-// Here the design passes the word to an operator, as it might one of its own.
-func TestAWordOfTheSpecificationMustBeAnswered(t *testing.T) {
-	t.Parallel()
-	dir := design(t, "testdata/sum")
-	source := filepath.Join(dir, "sum.tla")
-	edit(t, source, "peek: Bool", "op: Str")
-	edit(t, source, "(t * 31 + (n % 1000)) % 1000003", "n % 2")
-	edit(t, source, "IF r.peek", `IF r.op \in {"peek", "look", "see"}`)
-	edit(t, source, "IF count > 600 THEN -7 ELSE out.reply", `IF r.body.op = "mix" THEN 0 ELSE out.reply`)
-	edit(t, source, "port[self] := [r", `if (LET Is(a, b) == a = b IN ~Is(r.body.op, "see")) { port[self] := [r`)
-	edit(t, source, "out.reply];", "out.reply]; };")
-	if s := simulate(t, 3, dir, "--seeds", "4"); !strings.Contains(s.Reason, `"see" was never answered`) {
-		t.Errorf("%+v", s)
-	}
+	requireLack()
+	// Now the design passes the word to an operator, as it might one of its own.
+	edit(t, source, `r.body.op # "see"`, `LET Is(a, b) == a = b IN ~Is(r.body.op, "see")`)
+	requireLack()
 }
 
 func TestADesignThatStopsAnsweringIsNoPass(t *testing.T) {
