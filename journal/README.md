@@ -158,6 +158,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 
 - [An instrument that can see a gain](paired-benchmark.md)
 - [Resolving a gain of 2%](levers.md)
+- [One machine, after the levers](one-machine-runs.md)
 - [Tuning the hand-written stores](peers.md)
 - [The first runs on separate machines](scale.md)
 - [Release 0.2.0 on many machines](scale-0.2.0.md)
