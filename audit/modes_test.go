@@ -88,7 +88,7 @@ func TestHotGroup(t *testing.T) {
 // fencedBatch finds the clock, in microseconds, of a step that takes reads which a majority was seen for.
 var fencedBatch = regexp.MustCompile(`"clock":(\d+),.*seen \|-> \{\d, \d, \d`)
 
-// overlaps counts the fenced batches that follow another by less than the delay of one way.
+// overlaps counts the fenced batches that follow another by less than a round trip, at a delay each way.
 // A host that asked one question at a time would get its answers a whole round trip apart.
 func overlaps(t *testing.T, events []byte, delay time.Duration) (count int) {
 	const sameAnswer = 500 * time.Microsecond
@@ -96,7 +96,7 @@ func overlaps(t *testing.T, events []byte, delay time.Duration) (count int) {
 	for _, match := range fencedBatch.FindAllSubmatch(events, -1) {
 		clock, err := strconv.ParseInt(string(match[1]), 10, 64)
 		must(t, err)
-		if gap := time.Duration(clock-last) * time.Microsecond; gap > sameAnswer && gap < delay {
+		if gap := time.Duration(clock-last) * time.Microsecond; gap > sameAnswer && gap < 2*delay {
 			count++
 		}
 		last = clock
