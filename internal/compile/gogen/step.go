@@ -104,7 +104,7 @@ func (m *machine) first() {
 			for i, body := range b.bodies {
 				w.emit(tree.Comment(b.names[i]))
 				bit := awake.Op(token.AND, tree.Int(1).Op(token.SHL, tree.Int(i)))
-				w.when(bit.Op(token.NEQ, tree.Int(0)), func() { w.ifGuards(w.hoist(body), tree.Int(i)) })
+				w.ifGuards(bit.Op(token.NEQ, tree.Int(0)), w.hoist(body), tree.Int(i))
 			}
 		})
 	}
@@ -112,14 +112,20 @@ func (m *machine) first() {
 	m.implement("First", w)
 }
 
-// ifGuards returns the number of a branch, unless its body would block at its start: on
+// ifGuards returns the number of a branch if cond holds, unless its body would block at its start: on
 // a guard that is a single Go expression, or on a resource that has nothing for it.
-func (w *writer) ifGuards(body []*types.Stmt, branch goExpr) {
+func (w *writer) ifGuards(cond goExpr, body []*types.Stmt, branch goExpr) {
 	at := slices.IndexFunc(body, func(s *types.Stmt) bool { return s.Kind != types.Let })
 	if test := w.readiness(body[max(at, 0):]); test != "" {
-		w.emit(tree.If(w.machine.tx.Method(test, w.resources[body[at].Resource].name, branch), tree.Return(branch)))
+		isReady := w.machine.tx.Method(test, w.resources[body[at].Resource].name, branch)
+		w.emit(tree.If(tree.Join(token.LAND, cond, isReady), tree.Return(branch)))
 		return
 	}
+	w.when(cond, func() { w.ifAwait(body, at, branch) })
+}
+
+// ifAwait is ifGuards for a body whose first statement but for definitions, if it has one, is body[at].
+func (w *writer) ifAwait(body []*types.Stmt, at int, branch goExpr) {
 	if at < 0 || body[at].Kind != types.Await {
 		w.returns(branch)
 		return
@@ -139,7 +145,7 @@ func (w *writer) ifGuards(body []*types.Stmt, branch goExpr) {
 		w.returns(branch)
 		return
 	}
-	w.when(tree.Join(token.LAND, codes...), func() { w.ifGuards(rest, branch) })
+	w.ifGuards(tree.Join(token.LAND, codes...), rest, branch)
 }
 
 // readBits is the node.Vars on which it depends whether statements have an effect.
