@@ -40,3 +40,19 @@ The checker must now keep each table's tags in order, as it did only after a sna
 The likely cost is that of adding new keys to the bins, which an overwrite does not pay; it was not profiled.
 
 **A wrong guess.** Pipelined reads of large values were to make runs of replies for the test. On one connection they never did, so its mistake is planted on small ones.
+
+## Six more mistakes, planted again
+
+They were planted one at a time on a store of three nodes. The running checker and `verify` failed each run, and passed one with no plant.
+
+| Mistake | Load | The first bad event |
+| --- | --- | --- |
+| A table's deferred puts lose their chain | A preload, and pipelines of 16 | An `Apply` |
+| A run of replies goes on across connections | The same | An `Apply` |
+| A growing hash index drops an entry | 400 keys, each set twice in one pipeline | A `Take` |
+| A long value that was read is overwritten in place | `ONCE ... GETSET` over 20,000 bytes | That `Apply` |
+| A checkpoint leaves out deferred puts | A stop under load, and a start | The recovery |
+| A bucket leaves out its last page | 100,000 keys, and an emptied follower | The leader's `CatchUp` |
+
+Two passed at first, under other loads. A quiet table's sample makes its deferred puts, so one `SET` and a stop leave none to lose. And an index is pooled and
+grows only a few times, so random keys seldom come back to the entry that it dropped.

@@ -113,6 +113,9 @@ func TestMistakesInAPlanAreNamed(t *testing.T) {
 		{"['peers']", "true", "expected a list of texts"},
 		{"'host'", "'Host'", `not "Host"`},
 		{"hosts = 2", "hosts = -1", "at least one host"},
+		{"hosts = 2", "hosts = 0", "at least one host, not 0"},
+		{"layout = 'host'\nhosts = 2", "hosts = 0", "at least one host, not 0"},
+		{"hosts = 2", "replicas = 0", "at least one node, not 0"},
 		{"10.0.0.2", "10.0.0.1", "machines a and b are both at 10.0.0.1"},
 	} {
 		if _, err := load(bad[0], bad[1]); err == nil || !strings.Contains(err.Error(), bad[2]) {

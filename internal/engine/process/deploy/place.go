@@ -80,11 +80,20 @@ func LoadPlan(name string) (Plan, error) {
 	if err != nil {
 		return p, err
 	}
+	// The counts that have defaults are read again over others, so that a zero shows that it was written.
+	written := Plan{Replicas: 1, Hosts: 1}
+	if err := tomlfile.Decode(name, text, &written); err != nil {
+		return p, err
+	}
 	whole := p
-	whole.Replicas = cmp.Or(p.Replicas, 1)
-	switch { // without replicas, the design says later
+	whole.Replicas = written.Replicas // without replicas, the design says later
+	switch {
 	case len(p.Machines) == 0:
 		err = errors.New("no [[machine]] is listed")
+	case written.Hosts < 1:
+		err = fmt.Errorf("each machine needs at least one host, not %d: leave hosts out for the default", p.Hosts)
+	case written.Replicas < 1:
+		err = fmt.Errorf("a group needs at least one node, not %d: leave replicas out for the design's", p.Replicas)
 	case p.Hosts > 1 && p.Layout == NodeLayout:
 		err = fmt.Errorf("hosts goes with layout = %q", HostLayout)
 	default:
@@ -220,8 +229,6 @@ func (p Plan) validate() error {
 		return fmt.Errorf("groups of %d need as many machines, not %d", p.Replicas, len(p.Machines))
 	case p.Layout == HostLayout && len(p.Machines) == 0 && p.Hosts < p.Replicas:
 		return fmt.Errorf("groups of %d need as many hosts, not %d", p.Replicas, p.Hosts)
-	case p.Layout == HostLayout && p.Hosts < 1:
-		return fmt.Errorf("each machine needs at least one host, not %d", p.Hosts)
 	}
 	for i, m := range p.Machines {
 		if !plainName.MatchString(m.Name) || slices.ContainsFunc(p.Machines[:i], func(o Machine) bool { return o.Name == m.Name }) {
