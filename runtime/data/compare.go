@@ -30,18 +30,21 @@ func CompareSets[K any, S Members[K]](a, b S, compare func(K, K) int) int {
 	return slices.CompareFunc(slices.Collect(a.Keys()), slices.Collect(b.Keys()), compare)
 }
 
-// CompareFuncs orders by domain, then value by value.
+// CompareFuncs orders by domain, then value by value. It takes the values by position, since a lookup compares the
+// keys again, which is exponential in their depth where keys are themselves functions.
 func CompareFuncs[K, V any, F interface {
 	Members[K]
-	At(K) V
+	Sorted() iter.Seq2[K, V]
 }](a, b F, keys func(K, K) int, values func(V, V) int) int {
 	if order := CompareSets(a, b, keys); order != 0 {
 		return order
 	}
-	for key := range a.Keys() {
-		if order := values(a.At(key), b.At(key)); order != 0 {
-			return order
-		}
+	return slices.CompareFunc(valuesOf(a.Sorted()), valuesOf(b.Sorted()), values)
+}
+
+func valuesOf[K, V any](entries iter.Seq2[K, V]) (values []V) {
+	for _, value := range entries {
+		values = append(values, value)
 	}
-	return 0
+	return values
 }

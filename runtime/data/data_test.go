@@ -173,6 +173,13 @@ func FuzzDecode(f *testing.F) {
 	fields.Put(BoxString("a"), BoxSeq(SeqOf(BoxInt(-3), BoxBool(true), BoxSet(set), Value{})))
 	f.Add(BoxFunc(fields).Encode(nil))
 	f.Add([]byte{7, 200})
+	nested := BoxInt(0)
+	for range 40 { // Each function is the only key of the next.
+		var outer ValueMap
+		outer.Put(nested, BoxBool(true))
+		nested = BoxFunc(outer)
+	}
+	f.Add(nested.Encode(nil))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		r := wire.NewReader(string(input))
 		v := Decode(&r)

@@ -335,6 +335,9 @@ func (m Map[K, V, O]) All() iter.Seq2[K, V] {
 	}
 }
 
+// Sorted is All, under the name that a Table has for its entries in the order of their keys.
+func (m Map[K, V, O]) Sorted() iter.Seq2[K, V] { return m.All() }
+
 // Keys yields the domain in order.
 func (m Map[K, V, O]) Keys() iter.Seq[K] {
 	return func(yield func(K) bool) {
