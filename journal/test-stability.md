@@ -17,6 +17,12 @@ So the whole suite was run again and again, at load averages of 70 to 450, and e
 
 The wrong guess was that a busy machine only needs longer deadlines. Six of the nine were faults of the product or its store.
 
+## A fuzzer that failed at its deadline
+
+CI failed a third time, in `FuzzAClientsBytes`, with `context deadline exceeded` and no input. The target uses no context. The message came from Go 1.26's coordinator of fuzzing:
+when `-fuzztime` ends, it wakes on the parent context, and excuses the error only if it equals that of the child. The parent's channel closes before the child is cancelled, so the child's error can still be nil.
+That is read from `internal/fuzz/fuzz.go`, and was not reproduced. With sixteen targets in each run it was bound to come. A number of inputs sets no deadline, so each target now gets about as many as it had in 5 s on 32 cores.
+
 ## Making the suite quicker
 
 It took 152 s. Six end-to-end tests ran alone for 86 s before the others began, and the longest tests of six other packages ran one after another. They now run side by side.
