@@ -34,7 +34,7 @@ dqueue would lose items, so a full output stops the node's steps instead.
 
 ## Promises in PGo's published designs
 
-A real resource cannot keep every promise that a design's own macro makes. `build` refuses [a link's macro that promises too much](../docs/coverage.md#what-build-requires),
+A real resource cannot keep every promise that a design's own macro makes. `build` refuses [a macro of a link or a detector that promises too much](../docs/coverage.md#what-build-requires),
 unless that is waived. `verify` [executes those that it can](../docs/recording.md#a-designs-own-macros),
 and fails a run that leaves them. For the others, check the design with a weaker macro. These are in
 PGo's published designs:

@@ -1,7 +1,7 @@
-// Package promise finds where a design's own macros on a link promise more than the real link gives.
+// Package promise finds where a design's own macros on a link or a detector promise more than the real one gives.
 //
-// A macro can keep a mailbox in any shape, so it is judged by running it: two messages
-// are written, and the read macro must be able to give them as a real link could.
+// A macro can keep its variable in any shape, so it is judged by running it: two messages are written, and
+// the read macro must be able to give them as a real link could. A detector must be able to suspect a live node.
 package promise
 
 import (
@@ -15,7 +15,7 @@ import (
 	"instep/internal/model/layout"
 )
 
-// Promise is something that holds in every check of a design, and not on a real link.
+// Promise is something that holds in every check of a design, and not for a real resource.
 type Promise struct {
 	Pos diag.Pos
 	// Name stays the same when the design is edited elsewhere.
@@ -40,19 +40,44 @@ type link struct {
 func Find(d *ir.Design, placed *layout.Layout, liveness bool) (all []Promise) {
 	machine := eval.New(d).Machine()
 	for _, r := range placed.Resources {
-		if !r.Kind.IsLink() {
+		if !r.Kind.IsLink() && r.Kind != layout.KindDetector {
 			continue
 		}
 		l := &link{Resource: r, machine: machine}
 		l.findAccesses(placed)
 		isOwn := func(a access) bool { return !a.view.Standard }
 		initial, err := machine.Const(r.Var.Init)
-		if err == nil && len(l.reads) > 0 && slices.ContainsFunc(slices.Concat(l.reads, l.writes), isOwn) {
-			l.initial = value.Keep(initial)
+		if err != nil || len(l.reads) == 0 || !slices.ContainsFunc(slices.Concat(l.reads, l.writes), isOwn) {
+			continue
+		}
+		l.initial = value.Keep(initial)
+		if r.Kind.IsLink() {
 			all = append(all, l.promises(liveness)...)
+		} else {
+			all = append(all, l.accuracy()...)
 		}
 	}
 	return all
+}
+
+// accuracy gives the promise of a detector that cannot suspect some node in the initial state, where all are alive.
+func (l *link) accuracy() []Promise {
+	for _, read := range l.reads {
+		isTrusted := func(key value.Value) bool {
+			isAsked := read.key.IsNone() || value.Equal(read.key, key)
+			return isAsked && len(l.read([]value.Value{l.initial}, read, key, value.True)) == 0
+		}
+		if read.view.Standard || !slices.ContainsFunc(l.keys(), isTrusted) {
+			continue
+		}
+		return []Promise{{
+			Pos: read.view.Pos, Name: "false suspicion on " + l.Var.Name,
+			Message: fmt.Sprintf("the detector %s never suspects a live node in the model, so no check has explored "+
+				"what happens when a node is only slow or cut off", l.Var.Short),
+			Hint: "map it via Detector, which EXTENDS Instep gives; or via a macro whose read can always yield TRUE",
+		}}
+	}
+	return nil
 }
 
 func (l *link) promises(liveness bool) (all []Promise) {

@@ -64,21 +64,56 @@ func TestAMacroMayPromiseNoMoreThanItsLink(t *testing.T) {
 		{"Set", "{}", "reliable-link", toAny, false, []string{"equal messages on mail"}},
 		{"ReliableLink", "<<>>", "reliable-link", toAny, true, nil},
 	} {
-		p := &project.Project{Module: filepath.Join(t.TempDir(), "M.tla")}
-		p.Resources = map[string]project.Resource{"mail": {Kind: c.kind}}
-		must(t, os.WriteFile(p.Module, fmt.Appendf(nil, module, c.send, c.empty, c.macro), 0o600))
-		d, err := lower.Load(p.Production(nil))
-		must(t, err)
-		placed, err := layout.Of(d, p.Settings)
-		must(t, err)
-		var got []string
-		for _, found := range promise.Find(d, placed, c.liveness) {
-			got = append(got, found.Name)
-		}
+		got := promises(t, fmt.Sprintf(module, c.send, c.empty, c.macro), "mail", c.kind, c.liveness)
 		if !slices.Equal(got, c.want) {
 			t.Errorf("%+v: the promises are %q", c, got)
 		}
 	}
+}
+
+const watching = `---- MODULE M ----
+EXTENDS Integers, Instep
+(* --mpcal M {
+    mapping macro Perfect { read { yield $variable; } write { yield $value; } }
+    mapping macro Mistaken { read { either { yield TRUE; } or { yield $variable; } } write { yield $value; } }
+    mapping macro Any { read { with (b \in BOOLEAN) { yield b; } } write { yield $value; } }
+    archetype Node(ref fd[_]) variable next = 1; { watch: if (fd[next]) { next := 2; }; }
+    variable dead = [p \in 1..3 |-> %s];
+    process (N \in 1..3) == instance Node(ref dead[_]) %s;
+} *)
+====`
+
+func TestADetectorMustBeAbleToSuspectALiveNode(t *testing.T) {
+	for _, c := range []struct {
+		mapping, initial string
+		isPerfect        bool
+	}{
+		{"mapping @1[_] via Perfect", "FALSE", true},
+		{"", "FALSE", true},
+		{"mapping @1[_] via Mistaken", "FALSE", false},
+		{"mapping @1[_] via Any", "FALSE", false},
+		{"mapping @1[_] via Detector", "1", false},
+	} {
+		got := promises(t, fmt.Sprintf(watching, c.initial, c.mapping), "dead", "detector", false)
+		if slices.Contains(got, "false suspicion on dead") != c.isPerfect {
+			t.Errorf("%+v: the promises are %q", c, got)
+		}
+	}
+}
+
+// promises names those of a module whose variable is a resource of some kind.
+func promises(t *testing.T, text, variable, kind string, liveness bool) (names []string) {
+	p := &project.Project{Module: filepath.Join(t.TempDir(), "M.tla")}
+	p.Resources = map[string]project.Resource{variable: {Kind: kind}}
+	must(t, os.WriteFile(p.Module, []byte(text), 0o600))
+	d, err := lower.Load(p.Production(nil))
+	must(t, err)
+	placed, err := layout.Of(d, p.Settings)
+	must(t, err)
+	for _, found := range promise.Find(d, placed, liveness) {
+		names = append(names, found.Name)
+	}
+	return names
 }
 
 func must(t *testing.T, err error) {
