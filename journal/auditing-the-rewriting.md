@@ -65,4 +65,19 @@ A planted mistake that loses one overwrite is named at 3,100 keys and at 100,000
 
 A set that had once been gone through kept its later edits in a slice, which each copy then copied: 33 KB a step. Audits made that common, and it is now a shared list.
 
-**Not built.** Auditing each path through the edits the first time that it is taken at each size would catch a rare mistake past the budget. But the path is known only after the old value is gone.
+## What the budget passed over
+
+One budget for a step left three holes, and the verdict showed none of them. A busy branch spent the budget of a rare one. A function that is rebuilt as it grows spent it
+at about 2,900 entries, and was next compared a million runs later. And a value whose spelling is beyond the evaluator's limit was taken to agree.
+
+| Option | Judgement |
+| --- | --- |
+| Decide at each statement whether to compare | The `with` that it needs has been computed by then, or its old value is gone. |
+| Compare at runs 1, 2, 4, 8 and so on | Another step may be the one that makes the variable grow. |
+| A debt for each rewritten statement, and a form of the step for each set of paused ones | Chosen. Names that only paused audits use are dropped from that form. |
+| Credit for a paused statement at each new size, four to a doubling | Chosen too. The sizes form a geometric series, so all these audits cost about as much as six at the last size, plus 65,536 items for each size. |
+| Any run that was not compared is a gap | Every long run of such a design would then be incomplete, although each digest was checked. The verdict gives the count, and only a statement that was never compared is a gap. |
+
+In the tests, a function that grows to 100,000 entries is compared at least once in every quarter of growth, for under 8.4 million items in all. As written, it would build 5,000 million.
+
+**Not built.** The branches inside one rewritten assignment share a budget. A variable's size is that of its largest collection within three levels of small ones, so one large value in a large table does not count as growth.

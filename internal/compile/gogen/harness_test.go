@@ -176,7 +176,7 @@ func replayAll(n *replay.Node, p *ir.Process, r *recorded, replays map[int]*repl
 			if replays[i] == nil {
 				replays[i] = n.Step(step)
 			}
-			if err, _ := n.Try(replays[i].Run); err != nil {
+			if err, _ := n.Try(func() { replays[i].Run() }); err != nil {
 				return steps, err
 			}
 			if steps++; record.ReadCheck(&r.Reader) != uint16(n.Chain) {

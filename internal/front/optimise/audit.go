@@ -1,6 +1,33 @@
 package optimise
 
-import "instep/internal/front/ir"
+import (
+	"slices"
+
+	"instep/internal/front/ir"
+)
+
+// sites is the choice of the statements that a form audits.
+type sites struct {
+	all    []ir.Stmt
+	chosen func(site int) bool
+	marks  map[ir.Stmt]int
+}
+
+// mark sets the goal for a statement, and writes its mark if it is a site.
+// A name that only audits use is no site. It is audited with them, or dropped.
+func (r *rewriter) mark(s ir.Stmt) {
+	r.goal = writeAudited
+	site := slices.Index(r.sites.all, s)
+	if site < 0 {
+		return
+	}
+	mark := &ir.Assert{At: ir.At{Pos: s.Position()}, Cond: truth(s.Position())}
+	r.sites.marks[mark] = site
+	r.emit(mark)
+	if !r.sites.chosen(site) {
+		r.goal = writeFast
+	}
+}
 
 // audit writes the changes of an assignment between the computing of its value as written and a comparison with that.
 // The comparison uses nothing that this package has derived.

@@ -111,7 +111,7 @@ func follow(design *ir.Design, step *ir.Step, body []ir.Stmt, want []eval.State)
 	step.Body = body
 	r := n.Step(step)
 	for i, state := range want {
-		if err, _ := n.Try(r.Run); err != nil {
+		if err, _ := n.Try(func() { r.Run() }); err != nil {
 			return 0, err
 		}
 		for _, slot := range n.Slots[1:] {

@@ -33,6 +33,18 @@ type Rewritten struct {
 	Audited []ir.Stmt
 	// OutOfFuel says that the step is left as it was written because rewriting it takes too much work.
 	OutOfFuel bool
+	// Sites has the statements of the step that were rewritten, and Vars the variables that they edit in place.
+	Sites []ir.Stmt
+	Vars  []*ir.Var
+	// Partly gives a third form, which audits only the chosen sites. It is nil if nothing was rewritten.
+	Partly func(chosen func(site int) bool) Marked
+}
+
+// Marked is a body in which each site follows a mark, which does nothing.
+type Marked struct {
+	Body []ir.Stmt
+	// Marks gives the site of each mark, as an index in Sites.
+	Marks map[ir.Stmt]int
 }
 
 // maxReductions bounds the work on one expression, since inlining can take exponential time.
@@ -65,22 +77,33 @@ func (o options) rewrite(step *ir.Step) (forms Rewritten) {
 		}
 	}()
 	consumed := map[*ir.Bound]bool{}
-	run := func(goal goal) (body []ir.Stmt, changed bool) {
-		r := &rewriter{terms: newTerms(o.fuel), goal: goal, forModel: o.forModel, consumed: consumed}
+	run := func(goal goal, sites *sites) (*rewriter, []ir.Stmt) {
+		r := &rewriter{terms: newTerms(o.fuel), goal: goal, forModel: o.forModel, consumed: consumed, sites: sites}
 		r.schedule = newSchedule(r.terms)
 		r.declare(step.Process.Self)
-		body = r.list(step.Body)
-		return body, r.changed
+		return r, r.list(step.Body)
 	}
-	if _, changed := run(findConsumed); !changed {
+	first, _ := run(findConsumed, nil)
+	if first.edited == nil {
 		return forms
 	}
-	audited, _ := run(writeAudited)
+	_, audited := run(writeAudited, nil)
 	if o.forModel {
 		return Rewritten{Audited: audited}
 	}
-	fast, _ := run(writeFast)
-	return Rewritten{Fast: dropUnused(fast, map[*ir.Bound]bool{}), Audited: audited}
+	used := map[*ir.Bound]bool{}
+	last, fast := run(writeFast, nil)
+	fast = dropUnused(fast, used)
+	all := slices.DeleteFunc(last.rewritten, func(s ir.Stmt) bool {
+		let, ok := s.(*ir.Let)
+		return ok && !used[let.Name]
+	})
+	partly := func(chosen func(int) bool) Marked {
+		sites := &sites{all: all, chosen: chosen, marks: map[ir.Stmt]int{}}
+		_, body := run(writeAudited, sites)
+		return Marked{dropUnused(body, map[*ir.Bound]bool{}), sites.marks}
+	}
+	return Rewritten{Fast: fast, Audited: audited, Sites: all, Vars: first.edited, Partly: partly}
 }
 
 // goal is what one pass over a step is for.
@@ -98,7 +121,11 @@ type rewriter struct {
 	*schedule
 	goal     goal
 	forModel bool
-	changed  bool
+	sites    *sites // nil unless only some statements are to be audited
+	// present is the statement that is being written, rewritten has those that came out changed, and edited their variables.
+	present   ir.Stmt
+	rewritten []ir.Stmt
+	edited    []*ir.Var
 	// consumed has the names of with statements whose values have gone into edits. Computing one would copy what is edited.
 	consumed map[*ir.Bound]bool
 }
@@ -113,6 +140,10 @@ func (r *rewriter) list(body []ir.Stmt) []ir.Stmt {
 
 func (r *rewriter) statement(s ir.Stmt) {
 	r.begin()
+	r.present = s
+	if r.sites != nil {
+		r.mark(s)
+	}
 	switch s := s.(type) {
 	case *ir.Assign:
 		r.assignment(s)
@@ -183,6 +214,7 @@ func (r *rewriter) operand(e *ir.Expr) *ir.Expr {
 	if pure == nil {
 		return e
 	}
+	r.rewritten = withItem(r.rewritten, r.present)
 	rewritten := r.place(r.simplify(pure))
 	if r.goal == writeAudited {
 		agrees := apply(e.Pos, ir.OpAgrees, apply(e.Pos, ir.OpTuple, rewritten), apply(e.Pos, ir.OpTuple, e))
@@ -193,7 +225,10 @@ func (r *rewriter) operand(e *ir.Expr) *ir.Expr {
 
 func (r *rewriter) assignment(s *ir.Assign) {
 	changes, ok := r.plan(s)
-	r.changed = r.changed || ok
+	if ok {
+		r.rewritten = withItem(r.rewritten, r.present)
+		r.edited = withItem(r.edited, s.Var)
+	}
 	switch {
 	case !ok:
 		kept := *s
@@ -318,6 +353,14 @@ func dropUnused(body []ir.Stmt, used map[*ir.Bound]bool) []ir.Stmt {
 	}
 	slices.Reverse(kept)
 	return kept
+}
+
+// withItem adds an item to a list that lacks it.
+func withItem[T comparable](list []T, item T) []T {
+	if slices.Contains(list, item) {
+		return list
+	}
+	return append(list, item)
 }
 
 func mapAll(all []*ir.Expr, f func(*ir.Expr) *ir.Expr) []*ir.Expr {

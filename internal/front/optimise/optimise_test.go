@@ -63,7 +63,7 @@ func run(t *testing.T, design *ir.Design, step *ir.Step, asWritten bool) (*repla
 		t.Fatal(err)
 	}
 	n.AsWritten = asWritten
-	failure, _ := n.Try(n.Step(step).Run)
+	failure, _ := n.Try(func() { n.Step(step).Run() })
 	return n, failure
 }
 
@@ -167,7 +167,7 @@ func TestAHalfRewrittenStepIsALimitOfReplay(t *testing.T) {
 		t.Fatal(err)
 	}
 	n.HalfRewritten = true
-	if failure, _ := n.Try(n.Step(server.Steps[0]).Run); failure == nil || !failure.Limit {
+	if failure, _ := n.Try(func() { n.Step(server.Steps[0]).Run() }); failure == nil || !failure.Limit {
 		t.Errorf("the error is %v", failure)
 	}
 }

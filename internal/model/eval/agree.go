@@ -17,6 +17,7 @@ func (c Compiler) agreement(e *ir.Expr) func() bool {
 		want := m.Try(written, &err)
 		if err != nil && err.Limit && c.frame.node != nil {
 			m.arena.Bulk += maxSet // reaching a limit takes about as long as building the largest set
+			m.Uncompared++
 			return true
 		}
 		if err != nil {

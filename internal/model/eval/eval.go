@@ -105,6 +105,8 @@ type Machine struct {
 	Shares bool
 	// Registers may be replaced, so that machines of one goroutine share them.
 	Registers Registers
+	// Uncompared counts the rewritten values that were let pass, since the design's spelling was beyond a limit.
+	Uncompared int
 
 	prog      *Program
 	arena     *value.Arena

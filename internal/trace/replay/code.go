@@ -137,9 +137,10 @@ type links []**instruction
 type emitter struct {
 	*Node
 	step     *ir.Step
-	open     links          // that lead to what is emitted next
-	filled   []*value.Value // the cells that are sure to hold their values here
-	unrolled int            // how many recursive calls have been inlined around this place
+	marks    map[ir.Stmt]int // see optimise.Marked
+	open     links           // that lead to what is emitted next
+	filled   []*value.Value  // the cells that are sure to hold their values here
+	unrolled int             // how many recursive calls have been inlined around this place
 }
 
 // emit adds an instruction.

@@ -82,7 +82,8 @@ type Node struct {
 	processes []*ir.Process
 	ids       []value.Value
 	failed    *Guard
-	budgets   []budget // by step
+	audits    []audits // by step
+	reached   siteSet  // by the running step
 	slab      slab
 	trying    *instruction // the opTry that is in force, or nil
 	copied    []*Slot      // those of which some step asks for Flushed
@@ -106,7 +107,7 @@ func (n *Node) makeSlots(vars []*ir.Var) {
 	put := map[*ir.Var]bool{}
 	for _, process := range n.processes {
 		slots = append(slots, Slot{Process: process, initial: value.Symbol(process.Steps[0].Label)})
-		n.budgets = append(n.budgets, make([]budget, len(process.Steps))...)
+		n.audits = append(n.audits, make([]audits, len(process.Steps))...)
 		u := n.program.usesOf(process)
 		maps.Copy(copied, u.flushed)
 		maps.Copy(put, u.put)
@@ -240,7 +241,7 @@ func (n *Node) Swap(other *Node) {
 	n.Chain, other.Chain = other.Chain, n.Chain
 	n.Dirty, other.Dirty = other.Dirty, n.Dirty
 	n.Trace, other.Trace = other.Trace, n.Trace
-	n.budgets, other.budgets = other.budgets, n.budgets
+	n.audits, other.audits = other.audits, n.audits
 	for i, s := range n.Slots {
 		o := other.Slots[i]
 		s.Value, o.Value = o.Value, s.Value

@@ -110,7 +110,7 @@ func TestRewritingTheEndOfALogDoesNotCopyIt(t *testing.T) {
 	for range 2 { // the first pass may copy a few times
 		runtime.ReadMemStats(&before)
 		for range steps {
-			if err, _ := node.Try(step.Run); err != nil {
+			if err, _ := node.Try(func() { step.Run() }); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 
 	"instep/internal/checker/compiled"
 	"instep/internal/front/ir"
+	"instep/internal/front/optimise"
 	"instep/internal/front/value"
 	"instep/internal/model/eval"
 	"instep/runtime/digest"
@@ -23,8 +24,7 @@ type Replay struct {
 	pc      *value.Value
 	label   value.Value
 	first   *instruction // nil until it first runs
-	audited *instruction // nil unless the step was rewritten
-	index   int          // among the steps of all the node's processes
+	auditor *auditor     // nil unless the step was rewritten
 }
 
 // Step prepares to replay a step of one of the node's processes.
@@ -33,18 +33,19 @@ func (n *Node) Step(step *ir.Step) *Replay {
 }
 
 // Run takes the step. It must be called inside the node's Try.
-func (r *Replay) Run() {
+func (r *Replay) Run() (audit Audit) {
 	if *r.pc != r.label && !value.Equal(*r.pc, r.label) {
 		panic(eval.Errorf(r.step.Pos, "the process is at label %s, not at %s", r.pc.Text(), r.step.Label))
 	} else if r.first == nil {
 		r.compile()
 	}
-	if r.audited != nil {
-		r.runWithinBudget()
+	if r.auditor != nil {
+		audit = r.runWithinBudget()
 	} else {
 		r.node.finish(r.first)
 	}
 	r.node.arena.Release(0)
+	return audit
 }
 
 // finish runs one form of a step to its end.
@@ -85,10 +86,10 @@ type exit struct {
 }
 
 // compileStep gives the first instruction of one form of a step.
-func (n *Node) compileStep(step *ir.Step, body []ir.Stmt) *instruction {
-	g := &emitter{Node: n, step: step}
+func (n *Node) compileStep(step *ir.Step, form optimise.Marked) *instruction {
+	g := &emitter{Node: n, step: step, marks: form.Marks}
 	whole := compiled.Branch{Pos: step.Pos, Kind: compiled.Step}
-	return g.arm(whole, n.scope(step.Process, n.live(step.Process)), body, exit{next: &instruction{op: opEnd}})
+	return g.arm(whole, n.scope(step.Process, n.live(step.Process)), form.Body, exit{next: &instruction{op: opEnd}})
 }
 
 // arm is part for the statements of a branch.
@@ -134,7 +135,10 @@ func (g *emitter) block(c eval.Compiler, list []ir.Stmt, x exit) {
 	case *ir.Await:
 		g.require(c, s.Cond, eval.Errorf(s.Pos, "the step is not enabled: this await is false"))
 	case *ir.Assert:
-		if !c.ReadsGhost(s.Cond) {
+		if site, isMark := g.marks[s]; isMark {
+			n := g.Node
+			g.do(func() { n.reached |= siteBit(site) })
+		} else if !c.ReadsGhost(s.Cond) {
 			g.require(c, s.Cond, &eval.Error{Pos: s.Pos, Msg: "assertion failed", Assertion: true})
 		}
 	case *ir.Assign:

@@ -22,6 +22,16 @@ func (n *node) noteLimit(what string, limit *eval.Error) {
 	}
 }
 
+// unauditedGaps has a gap for each rewritten statement that the node ran, and that was never compared with the design.
+func (n *node) unauditedGaps() (gaps []Gap) {
+	for _, pos := range n.state.NeverCompared() {
+		reason := fmt.Sprintf("%s: instep has rewritten this statement, and no run of it could be compared with "+
+			"the design's spelling, which builds too large a value", pos)
+		gaps = append(gaps, *n.ownGap(&Gap{Reason: reason, Limit: true}, n.events))
+	}
+	return gaps
+}
+
 // passOverLimit reports whether an invariant's error is a limit, and then notes the gap. No node computes an
 // invariant, so an overflow in one is a limit too. Reaching a limit is slow, so the tries become ever rarer.
 func (g *group) passOverLimit(last *node, inv invariant, err error) bool {

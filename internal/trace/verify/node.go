@@ -73,6 +73,7 @@ type life struct {
 type tally struct {
 	replayed, taken, restarts, checkpoints int64
 	again                                  int64 // the replayed events that an earlier check had passed
+	audits                                 [replay.Uncompared + 1]int64
 }
 
 const otherState = "the node recovered another durable state than its recorded steps left"
@@ -234,7 +235,7 @@ func (n *node) runStep(replays []*replay.Replay, e record.Event) bool {
 		n.fail("the design has no step %s of %s", n.stored.Steps[i].Label, n.stored.Steps[i].Process)
 		return false
 	}
-	replays[i].Run()
+	n.audits[replays[i].Run()]++
 	n.digestOutputs()
 	n.taken++
 	if check := record.ReadCheck(&n.in); n.branch != record.NoBranch {

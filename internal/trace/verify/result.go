@@ -41,6 +41,10 @@ type Result struct {
 	Messages    int64 `json:"messages"` // matched with their sending
 	Restarts    int64 `json:"restarts"`
 	Checkpoints int64 `json:"checkpoints"` // compared with the replayed state
+	// RewrittenCompared counts the steps whose rewritten statements were compared with the design as written, and
+	// RewrittenUncompared those in which one was not. Their digests were checked all the same.
+	RewrittenCompared   int64 `json:"rewritten_steps_compared"`
+	RewrittenUncompared int64 `json:"rewritten_steps_not_compared"`
 	// CheckedBefore counts events that an earlier check had passed, and this one did not replay.
 	CheckedBefore int64 `json:"events_checked_before,omitempty"`
 	// Unexecuted lists the design's own mapping macros that reads were not held against.
@@ -209,6 +213,10 @@ func (r *Result) String() string {
 	fmt.Fprintf(&b, "%s: %d events of %s (%.1f MB) in %.1f s\n", r.Result, r.Events, diag.Count(r.Nodes, "node"), float64(r.Bytes)/1e6, r.Seconds)
 	fmt.Fprintf(&b, "    %s replayed, %s matched, %s, %s compared\n",
 		diag.Count(r.Steps, "step"), diag.Count(r.Messages, "message"), diag.Count(r.Restarts, "restart"), diag.Count(r.Checkpoints, "checkpoint"))
+	if rewritten := r.RewrittenCompared + r.RewrittenUncompared; rewritten > 0 {
+		fmt.Fprintf(&b, "    %s ran rewritten statements: %d were compared with the design as written, and %d were not\n",
+			diag.Count(rewritten, "step"), r.RewrittenCompared, r.RewrittenUncompared)
+	}
 	if r.Unrecorded > 0 {
 		fmt.Fprintf(&b, "    %d messages were read whose sending is not recorded\n", r.Unrecorded)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/disk/record"
+	"instep/internal/trace/replay"
 )
 
 // conclude judges the ends of the logs, and gives the verdict. The cursors are no longer being read.
@@ -132,7 +133,10 @@ func (r *run) addNode(result *Result, n *node) {
 	result.Checkpoints += n.checkpoints
 	result.Restarts += n.restarts
 	result.CheckedBefore += n.checkedBefore()
+	result.RewrittenCompared += n.audits[replay.Compared]
+	result.RewrittenUncompared += n.audits[replay.Uncompared]
 	result.Gaps = append(result.Gaps, n.allGaps()...)
+	result.Gaps = append(result.Gaps, n.unauditedGaps()...)
 	result.FirstBad = earlier(result.FirstBad, n.failure)
 	if n.stop != nil {
 		stop := *n.stop
@@ -220,6 +224,8 @@ func Merge(results ...*Result) *Result {
 		whole.Messages += part.Messages
 		whole.Restarts += part.Restarts
 		whole.Checkpoints += part.Checkpoints
+		whole.RewrittenCompared += part.RewrittenCompared
+		whole.RewrittenUncompared += part.RewrittenUncompared
 		whole.CheckedBefore += part.CheckedBefore
 		whole.Unexecuted = union(whole.Unexecuted, part.Unexecuted)
 		whole.Invariants = union(whole.Invariants, part.Invariants)

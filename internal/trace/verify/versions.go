@@ -278,6 +278,9 @@ func (n *node) follow(b *batch, workerOf func(*model) *worker) {
 
 // become gives the node the initial state of a version.
 func (n *node) become(m *model) (err error) {
+	for _, gap := range n.unauditedGaps() {
+		n.keep(&gap)
+	}
 	trace := n.state.Trace
 	n.slotsByVar = nil
 	n.model = m
