@@ -49,7 +49,6 @@ func (r *trial) killCheckers() {
 // minorityTrial returns five machines with their checkers, under load, whose logs have lost their start.
 // A checker that restarts there needs checkpoints.
 func minorityTrial(t *testing.T) *trial {
-	onlyLong(t)
 	r := newTrial(planCluster(t, design, true, "retain_mib = 32"))
 	r.load.start(4 * time.Millisecond)
 	r.eventually(func() string {
@@ -64,8 +63,9 @@ func minorityTrial(t *testing.T) *trial {
 
 // A machine is lost with events that no checker has seen, and every checker restarts. The copy alone must let them go on.
 func TestLostMachineAndCheckers(t *testing.T) {
+	together(t)
 	r := minorityTrial(t)
-	for i := range 4 {
+	for i := range pickByLength(1, 4) {
 		r.inflict(fault{"a machine is lost as the checkers restart", func(r *trial) {
 			r.awaitCopies()
 			r.killCheckers()
@@ -80,6 +80,7 @@ func TestLostMachineAndCheckers(t *testing.T) {
 
 // A follower hangs while much is written, and then reads old messages. Checkers that restart in between still reach a pass.
 func TestLateMessages(t *testing.T) {
+	onlyLong(t)
 	r := minorityTrial(t)
 	for _, restart := range []bool{false, true} {
 		r.inflict(fault{"a follower hangs", func(r *trial) {
@@ -104,7 +105,7 @@ func TestLateMessages(t *testing.T) {
 // A follower's disk is replaced while writers go on at tens of megabytes a second. The verdict is a pass.
 func TestWipeUnderHeavyWrites(t *testing.T) {
 	r := minorityTrial(t)
-	for range 2 {
+	for range pickByLength(1, 2) {
 		r.inflict(fault{"a follower is wiped under heavy writes", func(r *trial) {
 			j := r.startTraffic(10*time.Second, "--threads 2 --connections 8 --keys 5000 --writes 1 --rate 2500 --value-size 16000")
 			from := now()
