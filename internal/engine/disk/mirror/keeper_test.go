@@ -1,0 +1,79 @@
+package mirror_test
+
+import (
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"instep/internal/engine/disk/mirror"
+	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/verdict"
+)
+
+// serve lets real keepers subscribe to the host, and gives the count of their streams.
+func (h *host) serve() (address string, streams *atomic.Int32) {
+	streams = new(atomic.Int32)
+	mux := http.NewServeMux()
+	mux.Handle(mirror.FilesPath, mirror.FilesHandler(mirror.Files(h.cluster)))
+	mux.HandleFunc(mirror.StreamPath, func(w http.ResponseWriter, r *http.Request) {
+		streams.Add(1)
+		h.source.ServeHTTP(w, r)
+	})
+	server := httptest.NewUnstartedServer(mux)
+	server.Listener = mirror.Listener{Listener: server.Listener}
+	server.Start()
+	h.t.Cleanup(server.Close)
+	return server.Listener.Addr().String(), streams
+}
+
+// A stand-in that hands a share back goes on with one host, whose stream was thin. It no longer gets the messages
+// that such a stream names, so Keep must have ended that stream when it returns.
+func TestAStreamIsNotLeftThinWhenTheOthersEnd(t *testing.T) {
+	hosts := machine(t)
+	checker := machine(t)
+	reader := startHost(t, hosts, 0, 0)
+	sender := startHost(t, hosts, 1, 0)
+	var streams *atomic.Int32
+	checker.Hosts[0].Admin, streams = reader.serve()
+	checker.Hosts[1].Admin, _ = sender.serve()
+	client, err := admin.NewClient(checker)
+	must(t, err)
+	share := verdict.Share{Groups: []int{0}, Hosts: []int{0, 1}, Checkers: []string{"first", "second"}}
+	k, err := mirror.OpenKeeper(checker, "second", share, mirror.NewRoom(checker, ""), slog.New(slog.DiscardHandler))
+	must(t, err)
+	defer k.Close()
+	await := func(what string, holds func() bool) {
+		for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(5 * time.Millisecond) {
+			reader.source.Tick(clock.Add(1_000_000))
+			sender.source.Tick(clock.Add(1_000_000))
+			if time.Now().After(deadline) {
+				t.Fatalf("it never happened that %s", what)
+			}
+		}
+	}
+	reaches := func(host int, clock uint64) func() bool {
+		return func() bool {
+			parts, err := mirror.Parts(mirror.Files(checker), 0, host)
+			if must(t, err); len(parts) == 0 {
+				return false
+			}
+			status, _ := parts[0].Status() // a damaged one is not live
+			return status.State == mirror.Live && status.Clock >= clock
+		}
+	}
+	k.Keep(share.Hosts, client)
+	await("the reader's copy was live", reaches(0, clock.Load()))
+	await("the sender's copy was live", reaches(1, clock.Load()))
+
+	before := streams.Load()
+	k.Keep([]int{0}, client)
+	await("the reader's stream began again", func() bool { return streams.Load() > before })
+	body := strings.Repeat("message", 1000)
+	reader.source.Received(0, body)
+	reader.block("before " + body + " after")
+	await("the copy had a message that no sender had offered", reaches(0, clock.Load()))
+}
