@@ -32,3 +32,16 @@ block there, and moved on by the stale size. A test that changes a file between 
 **A log that comes back.** A fault test gave a host a blank disk, and later a copy of its first one. The host's last log then began before its second had ended, and its oldest reads
 were judged after newer ones: a false failure. Events from before the end of an earlier log are now replayed for the state, and a read among them that is out of order is passed over.
 That is a gap, unless a follower had already judged it.
+
+**Losses that look like a power cut.** Two were known: a host that is cut off from its keeper and then loses its disk, and a reboot on an old disk of which no copy goes further. I ran each in the simulator, with 200 ms of acknowledged requests in the loss.
+
+| Loss | Another node read from it | Nobody did |
+| --- | --- | --- |
+| Cut off, and then the disk | A gap, wherever the copy ends | A pass. The lost tail names the copy's last event, and at most 200 ms and the restart. |
+| An old disk, with a reboot | A gap | The same |
+| An old disk, with no reboot | A gap | It was a pass, and is now a gap. |
+
+The first two are what a pass promises. The third was not on the list. Its witness shows that the log went further, and no power cut leaves a witness. The host knew that, but its header said only "not vouched for".
+The header now tells the two apart. A test had skipped just this case, with the remark that nothing could.
+
+An answer of the fence that comes from beyond a record's end counts as a read only if its value is not the one that the record ends with. A host that rests answers the fence and records nothing, so the two cannot be told apart.

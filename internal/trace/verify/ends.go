@@ -65,17 +65,18 @@ func (p *part) goesBack(at record.Place) bool {
 }
 
 // lossAfter describes what may have been lost where the part's log broke off, at a place with a clock.
-// next is the branch on which it goes on there, or 0.
-func (p *part) lossAfter(at record.Place, clock, next uint64, reason string) *Gap {
+// next is the header with which it goes on there, or nil.
+func (p *part) lossAfter(at record.Place, clock uint64, next *record.Segment, reason string) *Gap {
 	e := p.before
-	if next == e.heardBranch || p.hasBranch(e.heardBranch, at.Position) {
+	isRefuted := next != nil && next.Boot.Refuted
+	if next != nil && next.BranchID() == e.heardBranch || p.hasBranch(e.heardBranch, at.Position) {
 		e.heard = 0 // that is still to come
 	}
 	if at.Position > 0 && !p.goesBack(at) {
 		e.last = place{Clock: clock}
-		return e.loss(reason, false)
+		return e.loss(reason, isRefuted)
 	}
-	return e.loss(reason, at.Position == 0 || e.last.Log != p.first().Log || e.last.Flushed > at.Position)
+	return e.loss(reason, isRefuted || at.Position == 0 || e.last.Log != p.first().Log || e.last.Flushed > at.Position)
 }
 
 // isOver reports whether the cursor is done with a copy once it has read what that holds.
@@ -197,7 +198,7 @@ func (c *cursor) lookAtOwn(limit int) error {
 	case c.stopped:
 		c.pause(nil)
 	default:
-		c.pause(c.part.lossAfter(r.Place, r.Clock, 0, noWitness))
+		c.pause(c.part.lossAfter(r.Place, r.Clock, nil, noWitness))
 	}
 	return nil
 }
@@ -287,12 +288,12 @@ func (c *cursor) judgeEnd(w *record.Witness) error {
 	case slices.ContainsFunc(c.part.folder.Checkpoints, isBeyond):
 		c.failure = "its log ends at " + where(r) + ", before one of its checkpoints"
 	case end == record.Holed:
-		c.loss = c.part.lossAfter(r.Place, r.Clock, 0, holedEnd)
+		c.loss = c.part.lossAfter(r.Place, r.Clock, nil, holedEnd)
 		c.loss.Damaged = c.loss.Damaged || isWitnessed // no power cut did that
 	case end == record.Open && !isWitnessed:
-		c.loss = c.part.lossAfter(r.Place, r.Clock, 0, noWitness)
+		c.loss = c.part.lossAfter(r.Place, r.Clock, nil, noWitness)
 	case c.part.goesBack(r.Place):
-		c.loss = c.part.lossAfter(r.Place, r.Clock, 0, wentBack)
+		c.loss = c.part.lossAfter(r.Place, r.Clock, nil, wentBack)
 	}
 	return nil
 }

@@ -240,6 +240,8 @@ func (n *node) hostBoot(s *record.Segment) {
 		reason = emptyDisk
 	case isBlank:
 		reason = replacedDisk
+	case n.unwitnessed && b.Refuted:
+		reason = "its host restarted with less log than its witness had"
 	case n.unwitnessed:
 		reason = "its host restarted, and no witness showed that its log was whole"
 		if b.End != record.Open && b.End != record.Stopped {
@@ -256,7 +258,7 @@ func (n *node) hostBoot(s *record.Segment) {
 	if isBlank || p.goesBack(s.Start) {
 		after = n.last
 	}
-	g := n.ownGap(p.lossAfter(s.Start, s.Clock, s.BranchID(), reason), after)
+	g := n.ownGap(p.lossAfter(s.Start, s.Clock, s, reason), after)
 	g.Damaged = g.Damaged || b.End == record.Damaged || b.End == record.Shortened || b.Salvaged
 	n.lose(n.keep(g))
 }

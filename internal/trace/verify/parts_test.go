@@ -121,9 +121,6 @@ func TestMissingEvidenceOfFlushedEventsIsNoPass(t *testing.T) {
 		"no copy":                  {func(c *copied) { c.keeper.parts[1] = c.keeper.parts[1][1:] }, "no copy shows where it ended"},
 	} {
 		for _, scenario := range []string{"wipe", "rollback"} {
-			if name == "no copy" && scenario == "rollback" {
-				continue // nothing is left that tells it from a power cut
-			}
 			t.Run(name+", "+scenario, func(t *testing.T) {
 				t.Parallel()
 				r, _, k, lost := losing(t, scenario)
@@ -133,6 +130,76 @@ func TestMissingEvidenceOfFlushedEventsIsNoPass(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// No keeper can tell these from a power cut: a host that was cut off from it and then lost its disk, and a host that
+// rebooted on an old disk of which no copy goes further. They pass only if no node has read from what is missing.
+func TestALossThatLooksLikeAPowerCutPassesOnlyIfNobodyReadFromIt(t *testing.T) {
+	t.Parallel()
+	for scenario, want := range map[string]verify.Verdict{
+		"wipe-alone": verify.Pass, "rollback-alone-rebooted": verify.Pass, "rollback-rebooted": verify.Gaps,
+		"rollback-alone": verify.Gaps, // without a reboot, its witness shows the loss
+	} {
+		t.Run(scenario, func(t *testing.T) {
+			t.Parallel()
+			r := simulate(t, scenario)
+			k := keeperOf(r, 1)
+			kept := r.events(verify.Query{Node: 1, From: 1})
+			last := slices.IndexFunc(kept[1:], func(e verify.Event) bool { return e.Kind == "boot" }) + 1
+			if scenario == "wipe-alone" {
+				before := simulate(t, "wipe-before")
+				k.add(before, 1, whole, mirror.Sealed)
+				last = len(before.events(verify.Query{Node: 1, From: 1}))
+			}
+			k.add(r, 1, whole, mirror.Unavailable)
+			k.eachWay(r, defaults, func(got *verify.Result) bool {
+				if got.Result == verify.Gaps {
+					return want == verify.Gaps && len(got.Gaps) == 1 && got.Gaps[0].After == int64(last) &&
+						(got.Unrecorded == 0) == strings.Contains(scenario, "alone")
+				}
+				return got.Result == want && len(got.LostTails) == 1 && got.LostTails[0].Node == 1 &&
+					got.LostTails[0].LastEvent == int64(last) && got.LostTails[0].AtMost >= 200
+			})
+		})
+	}
+}
+
+// Wherever a live stream breaks, a pass needs the copy to have the sending of each message that was read.
+func TestNoPassHasAReadFromBeyondACopy(t *testing.T) {
+	t.Parallel()
+	r, before := simulate(t, "wipe"), simulate(t, "wipe-before")
+	isRead := map[verify.Peer]bool{} // by the reader, in place of the sender
+	for _, reader := range []int{0, 2} {
+		for _, e := range r.events(verify.Query{Node: reader, From: 1}) {
+			for _, effect := range e.Effects {
+				if from := effect.From; from != nil && from.Node == 1 {
+					isRead[verify.Peer{Node: reader, Link: from.Link, Early: from.Early, Boot: from.Boot, Seq: from.Seq}] = true
+				}
+			}
+		}
+	}
+	var lastRead int64 // the last event that sent such a message
+	for _, e := range before.events(verify.Query{Node: 1, From: 1}) {
+		for _, effect := range e.Effects {
+			if slices.ContainsFunc(effect.To, func(to verify.Peer) bool { return isRead[to] }) {
+				lastRead = e.Event
+			}
+		}
+	}
+	seen := map[verify.Verdict]bool{}
+	for percent := 85; percent <= 100; percent++ {
+		k := keeperOf(r, 1)
+		k.add(before, 1, before.clockAt(1, float64(percent)/100), mirror.Sealed)
+		k.add(r, 1, whole, mirror.Unavailable)
+		got := r.run(k.beside(r), defaults)
+		seen[got.Result] = true
+		if got.Result == verify.Pass && got.LostTails[0].LastEvent < lastRead {
+			t.Errorf("a message of event %d was read: %v", lastRead, got)
+		}
+	}
+	if lastRead == 0 || !seen[verify.Pass] || !seen[verify.Gaps] || seen[verify.Fail] {
+		t.Errorf("the verdicts are %v, and the last read is of event %d", seen, lastRead)
 	}
 }
 

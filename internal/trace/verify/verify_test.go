@@ -38,7 +38,7 @@ func TestKillsAndStopsLeaveNoGap(t *testing.T) {
 
 func TestLostEventsAreGaps(t *testing.T) {
 	t.Parallel()
-	for scenario, reason := range map[string]string{"power": "no witness", "rollback": "no witness", "wipe": "empty disk"} {
+	for scenario, reason := range map[string]string{"power": "no witness", "rollback": "less log", "wipe": "empty disk"} {
 		r := simulate(t, scenario)
 		for _, roundBytes := range []int{0, 200} {
 			result := r.expect(verify.Options{Losses: []int{1}, RoundBytes: roundBytes}, verify.Gaps, reason)

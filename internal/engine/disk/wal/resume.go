@@ -12,6 +12,7 @@ import (
 // resume cuts the log at its end, makes what was read durable, and begins the next segment.
 func (r *recovery) resume() error {
 	boot := &record.Boot{Generation: r.Generation, End: r.end, Vouched: r.vouched, Salvaged: len(r.damaged) > 0}
+	boot.Refuted = r.seen != nil && !r.vouched
 	for slot, n := range r.rebuilt {
 		if n.lost {
 			boot.Lost = append(boot.Lost, slot)

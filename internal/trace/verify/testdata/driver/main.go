@@ -141,6 +141,21 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		old := second.Disk.Copy()
 		pass()
 		restart(second, func() { second.Kill(); second.Disk.Restore(old) })
+	case "wipe-alone", "rollback-alone", "rollback-alone-rebooted", "rollback-rebooted":
+		// The host serves its clients for a while that no disk will show. If it is alone, no node hears from it.
+		c.Cut(1, 0, strings.Contains(scenario, "alone"))
+		c.Cut(1, 2, strings.Contains(scenario, "alone"))
+		var old map[string][]byte
+		if scenario != "wipe-alone" {
+			pass()
+			old = second.Disk.CopyFlushed()
+		}
+		pass()
+		end := second.Kill
+		if scenario == "wipe-alone" || strings.HasSuffix(scenario, "rebooted") {
+			end = second.PowerCut
+		}
+		restart(second, func() { end(); second.Disk.Restore(old) })
 	case "rollback-before":
 		pass()
 	case "wipe-before", "power-before":
