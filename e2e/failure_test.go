@@ -3,12 +3,14 @@ package e2e
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	goredis "github.com/redis/go-redis/v9"
 
 	"instep/gateway/redis"
+	"instep/internal/engine/process/deploy"
 )
 
 // Without its two checks of the amount, the store commits an INCRBY that no node can apply.
@@ -79,6 +81,12 @@ func (c *cluster) expectPoisoned(spared []string) {
 		}
 		return 2*stopped > c.Replicas
 	})
+	if !slices.ContainsFunc(c.Group(0), func(n deploy.Node) bool {
+		_, metrics := c.probe(n.Host, "/metrics")
+		return strings.Contains(metrics, fmt.Sprintf(`instep_node_failed{group="0",node="%d"} 1`, n.ID))
+	}) {
+		c.t.Error("no metric shows a failed node")
+	}
 	store := c.store()
 	for _, key := range spared {
 		must(c.t, store.IncrBy(c.t.Context(), key, 0).Err())

@@ -42,7 +42,7 @@ func TestAHostWithoutALeaderIsHealthyAndNotReady(t *testing.T) {
 
 func TestTheAlertsUseMetricsThatHostsHave(t *testing.T) {
 	t.Parallel()
-	c := upStore(t, 1)
+	c := upStore(t, 1, "--tls", "clients")
 	rules, err := os.ReadFile("../ops/alerts.yml")
 	must(t, err)
 	for _, name := range regexp.MustCompile(`instep_\w+`).FindAllString(string(rules), -1) {

@@ -18,6 +18,44 @@ groups:
           summary: No node of group {{ $labels.group }} serves.
           action: Run instep status, and start or replace the nodes that are down.
 
+      - alert: InstepClusterDown
+        expr: max by (job) (up{job=~"instep.*"}) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: No host of {{ $labels.job }} answers.
+          action: Start its machines.
+
+      # Such a group has no series, so the rule knows it from the last minutes, and after those from this alert itself.
+      - alert: InstepGroupHostsDown
+        expr: |
+          count by (job, group) (
+            last_over_time({__name__=~"instep_node_status|instep_node_failed"}[10m])
+            or ALERTS{alertname="InstepGroupHostsDown"}
+          )
+          unless on (job, group) {__name__=~"instep_node_status|instep_node_failed"}
+          and on (job) up == 0
+          and on (job) up == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: No host of group {{ $labels.group }} answers.
+          action: Run instep status, and start or replace the machines that are down.
+
+      - alert: InstepNodeFailed
+        expr: max by (job, group) (instep_node_failed) == 1
+        labels: { severity: page }
+        annotations:
+          summary: A failed step has stopped a node of group {{ $labels.group }}.
+          action: Run instep status, which names the line of the design.
+
+      - alert: InstepCertificateExpiring
+        expr: min by (job, stream) (instep_certificate_expiry_time_seconds) - time() < 24 * 3600
+        labels: { severity: page }
+        annotations:
+          summary: The certificate for the {{ $labels.stream }} of {{ $labels.job }} has expired, or will within a day.
+          action: Run instep rotate certificate, with --cert and --key if it is your own.
+
       - alert: InstepMemoryFull
         expr: instep_memory_pressure == 2
         for: 1m
@@ -41,6 +79,13 @@ groups:
         annotations:
           summary: The host at {{ $labels.instance }} does not answer.
           action: Start it, or run instep replace.
+
+      - alert: InstepCertificateDue
+        expr: min by (job, stream) (instep_certificate_expiry_time_seconds) - time() < 14 * 24 * 3600
+        labels: { severity: ticket }
+        annotations:
+          summary: The certificate for the {{ $labels.stream }} of {{ $labels.job }} expires within 14 days.
+          action: Run instep rotate certificate, with --cert and --key if it is your own.
 
       - alert: InstepNodeUnsure
         expr: instep_node_status{variable="sure"} == 0

@@ -13,6 +13,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"instep"
+	"instep/internal/engine/process/deploy"
 )
 
 // commands is the command line. Each command is a type with
@@ -77,10 +78,23 @@ func main() {
 		call.BindTo(ctx, (*context.Context)(nil))
 		err = call.Run(out)
 		stop()
+		handOver(call, out)
 	}
 	exit := out.finish(err)
 	if bad, ok := errors.AsType[*kong.ParseError](err); ok {
 		out.Progress("Run \"%s --help\" for the usage.", cmp.Or(bad.Context.Selected(), parser.Model.Node).FullPath())
 	}
 	os.Exit(int(exit))
+}
+
+// handOver leaves nothing of root's in the folder that a command has named, however the command ended.
+func handOver(call *kong.Context, out *Output) {
+	for _, flag := range call.Flags() {
+		if flag.Name != "dir" || !flag.Set {
+			continue
+		}
+		if err := deploy.HandOver(flag.Target.String()); err != nil {
+			out.Progress("warning: the cluster's user may be unable to use some of its files: %v", err)
+		}
+	}
 }

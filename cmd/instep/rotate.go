@@ -35,14 +35,27 @@ func (c *rotatePasswordCmd) Run(ctx context.Context, out *Output) error {
 
 type rotateCertificateCmd struct {
 	folderFlag
-	Cert string `and:"own" placeholder:"FILE" help:"A certificate of your own, to show to clients."`
-	Key  string `and:"own" placeholder:"FILE" help:"Its private key."`
+	Cert   string `and:"own" xor:"shown" placeholder:"FILE" help:"A certificate of your own, to show to clients."`
+	Key    string `and:"own" placeholder:"FILE" help:"Its private key."`
+	Name   string `help:"The name that clients expect in it (default: each machine's address)."`
+	Revert bool   `xor:"shown" help:"Show clients the cluster's certificate again, in place of yours."`
 }
 
 func (c *rotateCertificateCmd) Run(ctx context.Context, out *Output) error {
 	const done = "New connections get the new certificate."
-	if c.Cert == "" {
-		return rotate(c.Dir, out, func(f *cluster.Folder) error { return f.RotateCertificate(ctx) }, done)
+	switch {
+	case c.Cert == "" && c.Name != "":
+		return errors.New("--name goes with --cert")
+	case c.Revert:
+		return rotate(c.Dir, out, func(f *cluster.Folder) error { return f.ShowClients(ctx, nil, "") },
+			"New connections get the cluster's certificate, which clients check with ca.pem.")
+	case c.Cert == "":
+		said := done
+		if file, err := deploy.Load(c.Dir); err == nil && file.TLS.Cert != "" {
+			said = "The hosts have a new certificate for each other. Clients are still shown yours: " +
+				"renew it with --cert and --key, or go back to the cluster's with --revert."
+		}
+		return rotate(c.Dir, out, func(f *cluster.Folder) error { return f.RotateCertificate(ctx) }, said)
 	}
 	cert, badCert := os.ReadFile(c.Cert)
 	key, badKey := os.ReadFile(c.Key)
@@ -50,7 +63,7 @@ func (c *rotateCertificateCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	own := deploy.Pair{Cert: string(cert), Key: string(key)}
-	return rotate(c.Dir, out, func(f *cluster.Folder) error { return f.ShowClients(ctx, own) }, done)
+	return rotate(c.Dir, out, func(f *cluster.Folder) error { return f.ShowClients(ctx, &own, c.Name) }, done)
 }
 
 type rotateAuthorityCmd struct{ folderFlag }

@@ -20,7 +20,7 @@ type watchCmd struct {
 }
 
 func (c *watchCmd) Run(ctx context.Context, out *Output) error {
-	m, err := machine.Open(c.Dir)
+	m, err := machine.Enter(c.Dir)
 	if err != nil {
 		return err
 	} else if c.Share == nil {

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"instep/gateway/jsonport"
+	"instep/internal/engine/process/machine"
 	"instep/runtime/node"
 	"instep/runtime/schema"
 )
@@ -31,7 +32,10 @@ type Embedded struct {
 
 // Embed starts node id of the cluster in dir. Its JSON ports and channels do not listen: Call reaches them.
 func Embed(d *node.Design, dir string, id int, p Program) (*Embedded, error) {
-	m, err := openMachine(d, dir)
+	m, err := machine.Open(dir)
+	if err == nil {
+		err = checkReplicas(d, m)
+	}
 	if err != nil {
 		return nil, err
 	} else if id < 0 || id >= len(m.Nodes) {

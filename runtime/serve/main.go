@@ -126,17 +126,19 @@ func parse(args []string) (command string, o options, err error) {
 	return command, o, err
 }
 
-// openMachine reads the cluster in dir, which must be one of this design.
-func openMachine(d *node.Design, dir string) (machine.Machine, error) {
-	m, err := machine.Open(dir)
-	if err == nil && len(d.Schema.Nodes) != m.Replicas {
-		err = fmt.Errorf("the design has %d nodes, and the cluster's groups have %d", len(d.Schema.Nodes), m.Replicas)
+// checkReplicas refuses a cluster that is not one of this design.
+func checkReplicas(d *node.Design, m machine.Machine) error {
+	if len(d.Schema.Nodes) != m.Replicas {
+		return fmt.Errorf("the design has %d nodes, and the cluster's groups have %d", len(d.Schema.Nodes), m.Replicas)
 	}
-	return m, err
+	return nil
 }
 
 func run(d *node.Design, command string, o options, log *slog.Logger) error {
-	m, err := openMachine(d, o.dir)
+	m, err := machine.Enter(o.dir)
+	if err == nil {
+		err = checkReplicas(d, m)
+	}
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"instep/internal/engine/clients/port"
 	"instep/internal/engine/host"
+	"instep/internal/engine/process/deploy"
 )
 
 // metrics answers Prometheus. The loop keeps plain counters, and they become metrics only here.
@@ -35,6 +36,7 @@ func (s *server) metrics(w http.ResponseWriter, r *http.Request) {
 	p.process(s.started)
 	p.memory(s.memory.Reading())
 	p.checking(s)
+	p.certificates(s.config.Cluster.Current().TLS)
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(p)
 	// A compressor would take 2 MiB in each process, for a page of a few kilobytes.
@@ -116,16 +118,16 @@ func (p *page) host(s host.Stats) {
 func (p *page) nodes(nodes []host.NodeReport) {
 	const help = "The design's @status variables. Text is in the label value, and TRUE is 1."
 	for _, n := range nodes {
+		place := prometheus.Labels{"node": strconv.Itoa(n.Node.ID), "group": strconv.Itoa(n.Node.Group)}
+		p.add(describe("node_failed", "1 if a failed step has stopped the node.", place), prometheus.GaugeValue, flag01(n.Failure != ""))
 		for name, v := range n.Vars {
-			labels := prometheus.Labels{"node": strconv.Itoa(n.Node.ID), "group": strconv.Itoa(n.Node.Group), "variable": name}
+			labels := prometheus.Labels{"node": place["node"], "group": place["group"], "variable": name}
 			value := 0.0
 			switch v := v.(type) {
 			case int64:
 				value = float64(v)
 			case bool:
-				if v {
-					value = 1
-				}
+				value = flag01(v)
 			case string:
 				labels["value"] = strings.ToValidUTF8(v, "\uFFFD")
 				value = 1
@@ -152,6 +154,13 @@ func (p *page) clients(ports map[string]port.Stats) {
 	each("client_refusals_total", counter, "Errors of the gateway's own.", func(s port.Stats) int64 { return s.Refusals })
 	each("client_stalled_total", counter, "Connections closed because their clients stopped reading or sending.", func(s port.Stats) int64 { return s.Stalled })
 	each("client_malformed_total", counter, "Connections closed for their bytes.", func(s port.Stats) int64 { return s.Malformed })
+}
+
+func (p *page) certificates(t deploy.TLS) {
+	const help = "When the first certificate that a stream needs expires, in Unix time."
+	for stream, at := range t.Expiries() {
+		p.add(describe("certificate_expiry_time_seconds", help, prometheus.Labels{"stream": stream}), prometheus.GaugeValue, float64(at.Unix()))
+	}
 }
 
 func (p *page) process(started time.Time) {

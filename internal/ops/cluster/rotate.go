@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
@@ -47,18 +48,27 @@ func (f *Folder) RotateCertificate(ctx context.Context) error {
 	})
 }
 
-// ShowClients has the hosts show their clients a certificate of the operator's own.
-func (f *Folder) ShowClients(ctx context.Context, own deploy.Pair) error {
+// ShowClients has the hosts show their clients a certificate of the operator's own or, if that is nil, the cluster's.
+// It must be valid for the name that clients expect or, if that is empty, for all addresses that they are sent to.
+func (f *Folder) ShowClients(ctx context.Context, own *deploy.Pair, name string) error {
 	return f.rotate(ctx, func(c *deploy.Cluster) error {
 		if !c.TLS.Clients {
 			return errors.New("the cluster has no TLS for clients")
-		} else if _, err := own.Parse(); err != nil {
-			return fmt.Errorf("those are not a certificate and its key: %w", err)
+		}
+		c.TLS.CertRotation = c.Rotation + 1
+		if own == nil {
+			c.TLS.Cert = ""
+			c.TLS.Key = ""
+			return nil
 		}
 		c.TLS.Cert = own.Cert
 		c.TLS.Key = own.Key
-		c.TLS.CertRotation = c.Rotation + 1
-		return nil
+		var names []string
+		for _, n := range c.Nodes {
+			host, _, _ := deploy.SplitAddr(n.Client) // the cluster file has been checked
+			names = append(names, cmp.Or(name, host))
+		}
+		return own.CheckFor(names, time.Now())
 	})
 }
 

@@ -147,7 +147,7 @@ func (c *Cluster) DataDir(host int) string { return filepath.Join(c.Dir, c.Hosts
 
 // WitnessDir is a folder in memory that outlives the cluster's processes but not the machine's boot.
 func (c *Cluster) WitnessDir() string {
-	return fmt.Sprintf("/dev/shm/instep-%d-%s", os.Getuid(), c.ID)
+	return fmt.Sprintf("/dev/shm/instep-%d-%s", c.User(), c.ID)
 }
 
 // Witness is the file, in WitnessDir, that vouches for a host's data folder.
@@ -222,7 +222,7 @@ func WriteFile(name string, content []byte, mode os.FileMode) error {
 		return err
 	}
 	_, err = f.Write(content)
-	if err = errors.Join(err, f.Chmod(mode), f.Sync(), f.Close()); err != nil {
+	if err = errors.Join(err, f.Chmod(mode), HandOver(name), f.Sync(), f.Close()); err != nil {
 		return errors.Join(err, os.Remove(f.Name()))
 	}
 	if err := os.Rename(f.Name(), name); err != nil {

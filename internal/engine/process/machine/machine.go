@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"strconv"
 	"syscall"
@@ -33,6 +34,16 @@ func Open(dir string) (Machine, error) {
 		err = fmt.Errorf("%s holds no cluster: it has no %s", dir, deploy.FileName)
 	}
 	return Machine{c}, err
+}
+
+// Enter is Open for a process that stays with the cluster: a supervisor, a host or a checker. The process becomes
+// the cluster's user, and outlives a hangup or a closed output. It has no settings that a signal could reload.
+func Enter(dir string) (Machine, error) {
+	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
+	if err := deploy.BecomeUser(dir); err != nil {
+		return Machine{}, err
+	}
+	return Open(dir)
 }
 
 // Binary is the compiled design.
@@ -60,11 +71,15 @@ func (m Machine) Running(host int) bool {
 
 // PrepareWitnesses makes the witnesses' folder. It is in a place that all users share, so it must be ours alone.
 func (m Machine) PrepareWitnesses() error {
-	if err := os.Mkdir(m.WitnessDir(), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+	err := os.Mkdir(m.WitnessDir(), 0o700)
+	if err == nil {
+		err = os.Lchown(m.WitnessDir(), m.User(), -1)
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	var stat unix.Stat_t
-	if err := unix.Lstat(m.WitnessDir(), &stat); err != nil || int(stat.Uid) != os.Getuid() || stat.Mode&(unix.S_IFMT|0o077) != unix.S_IFDIR {
+	if err := unix.Lstat(m.WitnessDir(), &stat); err != nil || int(stat.Uid) != m.User() || stat.Mode&(unix.S_IFMT|0o077) != unix.S_IFDIR {
 		return fmt.Errorf("%s must be a folder that only this user can reach", m.WitnessDir())
 	}
 	return nil

@@ -1,0 +1,68 @@
+package deploy
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"time"
+)
+
+// certificates parses those in some PEM text, and skips whatever else is there.
+func certificates(text string) (all []*x509.Certificate) {
+	for block, rest := pem.Decode([]byte(text)); block != nil; block, rest = pem.Decode(rest) {
+		if cert, err := x509.ParseCertificate(block.Bytes); err == nil {
+			all = append(all, cert)
+		}
+	}
+	return all
+}
+
+// CheckFor refuses a pair that a client which verifies would refuse now, when it expects any of some names or
+// addresses. Which authorities such a client trusts is not known here.
+func (p Pair) CheckFor(names []string, now time.Time) error {
+	parsed, err := p.Parse()
+	if err != nil {
+		return fmt.Errorf("those are not a certificate and its key: %w", err)
+	}
+	for _, cert := range certificates(p.Cert) {
+		if now.After(cert.NotAfter) {
+			return fmt.Errorf("the certificate of %q expired at %s", cert.Subject, cert.NotAfter.Format(time.RFC3339))
+		}
+		if now.Before(cert.NotBefore) {
+			return fmt.Errorf("the certificate of %q is not valid until %s", cert.Subject, cert.NotBefore.Format(time.RFC3339))
+		}
+	}
+	for _, name := range names {
+		if err := parsed.Leaf.VerifyHostname(name); err != nil {
+			return fmt.Errorf("clients that connect to %s would refuse the certificate: %w\n"+
+				"    hint: if they all expect one name in place of the addresses, give that with --name", name, err)
+		}
+	}
+	itself := x509.NewCertPool()
+	itself.AddCert(parsed.Leaf)
+	if _, err := parsed.Leaf.Verify(x509.VerifyOptions{Roots: itself, CurrentTime: now}); err != nil {
+		return fmt.Errorf("the certificate is not one for a server: %w", err)
+	}
+	return nil
+}
+
+// Expiries gives, for "clients" and "peers" if they are encrypted, when the first certificate that they need expires.
+func (t TLS) Expiries() map[string]time.Time {
+	expiries := map[string]time.Time{}
+	note := func(stream, chain string) {
+		for _, cert := range certificates(chain) {
+			if first, known := expiries[stream]; !known || cert.NotAfter.Before(first) {
+				expiries[stream] = cert.NotAfter
+			}
+		}
+	}
+	if t.Peers {
+		note("peers", t.Member.Cert+t.Authority)
+	}
+	if t.Clients && t.Cert != "" {
+		note("clients", t.Cert)
+	} else if t.Clients {
+		note("clients", t.Member.Cert+t.Authority)
+	}
+	return expiries
+}
