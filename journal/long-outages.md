@@ -44,10 +44,23 @@ The simulator's random runs missed it, probably because they heal the network be
 ## Elections on slow disks
 
 With 700 ms for every flush, a group elected no leader: it went through 199 terms in 32 s. A candidate flushes its term, and then each voter does, which outlasts the election timer.
-This is not mended, and is among the limits. Three ways were thought through, and none was built:
 
-| Way | Objection |
+| Way | Verdict |
 | --- | --- |
 | The runtime stretches the timer by its own host's flushes | A node with a quick disk still overrules the slow voters. |
 | The runtime backs a timer off each time it expires | Nodes that were cut off would be slow to act when the network heals. |
-| The design skips timeouts, more of them for each term without a leader | It looks right, since a failed pre-vote raises no term. It needs a counter in the model, and a check that reaches it. |
+| The design skips timeouts, as many on each node, and more for each term without a leader | Not enough, on paper. A campaign is unseen until its flush ends, and the timers of five nodes all expire within that time. |
+| A candidate says at once that it stands, or a node that supports another restarts its timer | The first is a new message, which 0.3.0 does not know. With the second, a node that cannot win could keep another from ever trying. |
+| **The design skips timeouts, in proportion to the terms without a leader and to the node's number** | Chosen. The lowest node that can win runs alone, and the next is a whole wait behind it. |
+
+The first two terms skip nothing, and a failed pre-vote raises no term, so a calm election is as it was. A timeout can only come later, so no election is added.
+The count is 0 in all checks but `backoff.cfg`, whose lulls must still end. These gaps are from the scene `slow-elections`, over 12 seeds of a killed leader or a restart of all:
+
+| Each flush | Median | Longest |
+| --- | --- | --- |
+| 350 ms | 2.3 s | 4.5 s |
+| 700 ms | 4.1 s | 7.2 s |
+| 1.2 s | 8.4 s | 21 s |
+
+With flushes of over a second the leader stays, but gives up on writes that make no progress for that long, and their outcome is unknown.
+A node forgets its count when it hears a leader, so each election on such disks learns it again.

@@ -24,6 +24,12 @@ CatchUpBytes == 8 * PieceBytes  \* one message to a follower that is behind; to 
 HeldWindows == 8  \* the window is this much wider while a backup holds writes, so that Take can get to its release
 HandoverBeats == DeadBeats \div 5 + 2  \* long enough for a leader whose packets are slow
 
+(* An election takes two flushes in a row, which on slow disks outlast the election timer. So after HastyTerms terms *)
+(* without a leader a node skips timeouts: more with each term, and more the higher its number, so that one runs alone. *)
+HastyTerms == 2
+MostVainTerms == 0  \* instep.toml sets it, and so does backoff.cfg; the other checks are spared the count
+Backoff(vainTerms, node) == IF vainTerms > HastyTerms THEN (vainTerms - HastyTerms) * node ELSE 0
+
 (* A node that is taking a snapshot is hollow: its table is that of no index. *)
 (* It keeps no entries, takes none, and does not run for election.            *)
 Hollow == -1  \* its value of `applied`

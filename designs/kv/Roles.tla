@@ -18,6 +18,7 @@ EXTENDS Entries
         sure = FALSE,   \* @status
         \* The disk was empty, and the node has not been sure since.
         blank = TRUE,   \* @durable
+        vainTerms = 0, skips = 0,     \* terms since it last knew a leader, and timeouts that it has yet to skip
         nonce = 0,                    \* of this boot
         nonces = Zeros, blanks = {};  \* what each node last said of itself
 
@@ -32,6 +33,14 @@ EXTENDS Entries
     macro EnterTerm(t) {
         term := t;
         if (sure) { fence := term; };
+        vainTerms := Min(vainTerms + 1, MostVainTerms);
+        skips := Backoff(vainTerms, self);
+    }
+
+    macro KnowLeader(p) {
+        leader := p;
+        vainTerms := 0;
+        skips := 0;
     }
 
     macro Follow(t) {
@@ -50,7 +59,7 @@ EXTENDS Entries
         if (leader # m.from) {
             assert role # "leader";
             role := "follower";
-            leader := m.from;
+            KnowLeader(m.from);
             if (pressure = MemoryFull) { Report(0); };
         };
         if (bid # NoBid) { bid := NoBid; };

@@ -6,7 +6,7 @@ CONSTANTS Replicas, Node, Majority, Leaders
 VARIABLES links, pulseLinks, clients, operator, boots, electionTimer, beatTimer,
           apart, weather, plot, script, faultsBefore, issued, owed, node, monitor, chosen, answered,
           term, log, commit, served, applied, ids, role, serving, sure, cursor, writes, blank, sweep, restore, saved, added, resting, level,
-          draining, holding, laggards, relayed
+          draining, holding, laggards, relayed, skips
 
 Stormy == weather.lull = 0
 Unparted(from, to) == (from \in apart) = (to \in apart)
@@ -180,6 +180,8 @@ Lags(n) == laggards[n] # {} /\ commit[n] > relayed[n]
 Lagged == \E n \in Serving : Lags(n)
 LostWhileLagging == \E n \in Serving : Lags(n) /\ ~serving'[n]
 IdForgotten == \E n \in Node : LogBase(ids[n]) > 0
+(* A candidate that skips a timeout, and stays one. *)
+BackedOff == \E n \in Node : role[n] = "candidate" /\ role'[n] = "candidate" /\ skips'[n] < skips[n]
 TookOver == \E n \in Node : role[n] = "follower" /\ role'[n] = "candidate"
 (* A step that ends a leader's rest after a write. *)
 Woken == \E n \in Serving : resting[n] /\ ~resting'[n] /\ serving'[n] /\ LogLast(log[n]) > 1

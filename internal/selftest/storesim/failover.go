@@ -96,6 +96,59 @@ func (s Store) loseLeader(seed uint64, n network, strike fault) (time.Duration, 
 	return r.timeWrite(leader)
 }
 
+// electOnSlowDisks fails unless a lost leader is replaced, and the next one stays, while flushes outlast the election timer.
+func (s Store) electOnSlowDisks(seed uint64) (report string, _ error) {
+	for _, flush := range []time.Duration{350 * ms, 700 * ms, 1200 * ms} {
+		var gaps []time.Duration
+		for i := range uint64(failovers) {
+			gap, err := s.electWith(seed*failovers+i, flush, i%2 == 0)
+			if err != nil {
+				return report, fmt.Errorf("with flushes of %v: %w", flush, err)
+			}
+			gaps = append(gaps, gap)
+		}
+		report += fmt.Sprintf("flushes of %v: median gap %v, longest %v\n", flush, quantile(gaps, 0.5), quantile(gaps, 1))
+	}
+	return report, nil
+}
+
+// electWith slows all disks, kills the leader or restarts all hosts, and gives the time until a leader serves.
+func (s Store) electWith(seed uint64, flush time.Duration, restartsAll bool) (time.Duration, error) {
+	r, err := s.startSteady(seed, deploy.NodeLayout, 1, 2*ms)
+	if err != nil {
+		return 0, err
+	}
+	leader, _ := r.leaderOf(0)
+	for host, m := range r.Machines {
+		m.Disk.Latency = flush
+		if restartsAll || host == leader.Host {
+			m.Kill()
+		}
+		if restartsAll {
+			m.Start()
+		}
+	}
+	began := r.Now()
+	isServed := func() bool {
+		_, term := r.leaderOf(0)
+		return term > 0
+	}
+	if !r.Until(2*recoveryTime, isServed) {
+		return 0, cmp.Or(r.Err, fmt.Errorf("no leader serves: %s", r.describe()))
+	}
+	gap := r.Now() - began
+	leader, term := r.leaderOf(0)
+	var seen latencies
+	r.offer(leader, 20, r.newTag(0).name, 0.5, &seen)
+	r.Run(10 * time.Second)
+	// The store gives up on a write that has made no progress for a second.
+	isServing := len(seen.writes) > 0 && (seen.failed == 0 || flush >= time.Second)
+	if now := r.Machines[leader.Host].Host.Nodes()[0].Status; now.Term != term || now.Role != "leader" || !isServing {
+		return 0, fmt.Errorf("the leader of term %d is then a %s in term %d, with %v", term, now.Role, now.Term, &seen)
+	}
+	return gap, r.Err
+}
+
 // timeWrite asks a follower of a lost leader to write, follows its redirect, and gives the time until that has succeeded.
 func (r *run) timeWrite(lost deploy.Node) (time.Duration, error) {
 	follower := r.file.Group(lost.Group)[(lost.Index+1)%r.file.Replicas]

@@ -13,7 +13,7 @@ func TestScenes(t *testing.T) {
 	t.Parallel()
 	binary := compileWith(t, nil, 5, storeplant.Plant{})
 	for _, scene := range []string{"kill", "kill-follower", "silence", "deafen", "stalls", "rest", "faults-at-rest", "distant", "bursts",
-		"rest-when-busy", "deposed-leader", "lead-again", "failovers", "unsure-majority",
+		"rest-when-busy", "deposed-leader", "lead-again", "slow-elections", "failovers", "unsure-majority",
 		"busy-trouble", "busy-kill", "busy-faults",
 		"delay", "loss", "slow-disk", "no-clients", "slow-first-node", "parted-first-node"} {
 		t.Run(scene, func(t *testing.T) {
