@@ -79,6 +79,9 @@ So the laggards gain about 4%, and the prototype's 6% for epochs was not reprodu
 In the simulator, with 20 groups of 1,000 writes a second and a round trip of 0.5 ms, the longest write took 5.6 ms. It took 10 to 11 ms when a follower's host was killed, fell silent or got a slow disk.
 A killed leader left a gap of 12 ms at the median and 14 at most, also when one of the two eager followers died with it.
 
+The flush that waits for the partners looked useless in those closed loops, and nearly went. In an open loop at 85% of that rate it gives a write p50 of 0.78 ±0.06, a read p50 of 0.92 ±0.09
+and a p99 of 0.89 ±0.10, for the same CPU. All three levers have lost their switches.
+
 ## On separate machines
 
 Ten servers of 4 cores had 30 groups, and the levers were drawn in slices. Each figure is on over off:

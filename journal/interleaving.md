@@ -15,7 +15,7 @@ All figures are on over off, by [levers](levers.md), with two standard errors. *
 | Quiet, with the fence and epochs: slices of 12; of 32 | 1.006; 1.001, ±0.015 | 0.98 | 1.08; 1.07 | 0.81; 0.84 | 0.88; 0.88 |
 
 **A wrong guess.** This was expected to be the largest lever, and by itself it loses 3%. It removes waiting, and the quiet hosts were 97% busy without it. The crowded machine had waiting to remove, and misled.
-It stays for the p99 that it gives with epochs, since the headline is a rate within 20 ms. That rate was not measured with it and without it, so the lever `interleave` stays too.
+It stays for the p99 that it gives with epochs, since the headline is a rate within 20 ms. That rate was not measured with it and without it.
 
 | Also tried | Result |
 | --- | --- |

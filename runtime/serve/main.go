@@ -112,6 +112,7 @@ func parse(args []string) (command string, o options, err error) {
 	default:
 		return "", o, fmt.Errorf("unknown command %q", command)
 	}
+	// These are for measurements and tests: a slower disk, and a fixed pace in place of the one that follows the cores.
 	for name, into := range map[string]*time.Duration{"INSTEP_FLUSH_DELAY": &o.FlushDelay, "INSTEP_PACE": &o.Pace} {
 		if text := os.Getenv(name); text != "" {
 			if *into, err = time.ParseDuration(text); err != nil {
@@ -226,8 +227,8 @@ func (s *server) tune() (undo func(), err error) {
 	together := len(here) == len(c.Hosts)
 	// Under a CPU quota the cores are shared with others, who would pick the same ones.
 	s.pinned = together && c.Layout == deploy.HostLayout && spare >= 0 && spare <= 1 && quota.Cores() == runtime.NumCPU()
-	paced := !s.pinned && os.Getenv("INSTEP_PACE") == ""
-	s.config.FollowQueueing = os.Getenv("INSTEP_PACE") == ""
+	paced := !s.pinned && s.config.Pace == 0
+	s.config.FollowQueueing = true
 	s.mayPart = clientThread == "on" || clientThread != "off" && paced && spare > 0
 	if s.pinned {
 		return tune.Pin(slices.IndexFunc(here, func(h deploy.Host) bool { return h.ID == id }))

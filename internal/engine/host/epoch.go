@@ -6,7 +6,6 @@ import (
 
 	"instep/internal/engine/clients/port"
 	"instep/internal/engine/network/link"
-	"instep/internal/engine/process/lever"
 	"instep/internal/engine/process/tune"
 	"instep/runtime/node"
 )
@@ -27,11 +26,6 @@ const (
 	partnerWait = 2 * time.Millisecond
 	// So many requests of one port are a full batch, which gains nothing by waiting. So is one of over bulkBytes.
 	fullBatch = 64
-)
-
-var (
-	epochLever = lever.New("epochs", true)
-	syncLever  = lever.New("epoch-flush", true)
 )
 
 // epochs is a host's place in the series of epochs.
@@ -72,11 +66,11 @@ func (h *Host) hold(p *memberPort, requests []port.Request) []port.Request {
 	e := &h.epochs
 	if slices.ContainsFunc(requests, func(r port.Request) bool { return r.Writes }) {
 		p.member.busyTill = h.now + busyFor
-		e.isWanted = !e.isBeginning && (epochLever.On() || spareLever.On())
+		e.isWanted = !e.isBeginning
 	} else if len(p.held) == 0 {
 		return requests
 	}
-	if e.isBeginning || !epochLever.On() {
+	if e.isBeginning {
 		h.submitHeld(p)
 		return requests
 	}
@@ -168,7 +162,7 @@ func (h *Host) sealDue() time.Duration {
 func (h *Host) flushDue() time.Duration {
 	e := &h.epochs
 	switch {
-	case !e.isBusy() || !epochLever.On() || !syncLever.On():
+	case !e.isBusy():
 		return h.nextFlush
 	case e.sealed < e.begun:
 		return h.sealDue()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"instep/internal/engine/network/link"
-	"instep/internal/engine/process/lever"
 	"instep/runtime/node"
 )
 
@@ -22,14 +21,13 @@ const (
 	usualSmoothing = 16
 )
 
-var spareLever = lever.New("spare", true)
-
 // partners is the hosts that share a group with this one, itself included.
 type partners struct {
 	all   []partner     // in the order of their numbers
 	usual time.Duration // from the beginning of an epoch until a partner has stored it
-	// hasSpare says that some node here is told of spare ones.
-	hasSpare bool
+
+	asksForSpare bool // the design has a detector for spare nodes
+	hasSpare     bool // some node here is told of spare ones
 
 	// choosePartners' buffers.
 	ranking []candidate
@@ -59,6 +57,7 @@ type candidate struct {
 func outOfLine(usual time.Duration) time.Duration { return 2*usual + slack }
 
 func (h *Host) findPartners() {
+	h.partners.asksForSpare = slices.ContainsFunc(h.Design.Settings, func(s node.Settings) bool { return s.Spare })
 	for _, host := range slices.Sorted(slices.Values(append(h.Cluster.Peers(h.Host), h.Host))) {
 		h.partners.all = append(h.partners.all, partner{host: host})
 	}
@@ -155,8 +154,7 @@ func (h *Host) chooseFor(m *member) {
 	ranking := h.rank(m)
 	majority := len(ranking)/2 + 1
 	// Where round trips wait in queues, any follower may be the quickest, and sparing some costs more than it saves.
-	maySpare := spareLever.On() && !h.isQueued() &&
-		slices.ContainsFunc(h.Design.Settings, func(s node.Settings) bool { return s.Spare })
+	maySpare := h.partners.asksForSpare && !h.isQueued()
 	for _, c := range ranking[:majority] {
 		c.isNeeded = true
 		maySpare = maySpare && !c.isLate

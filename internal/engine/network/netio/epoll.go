@@ -228,7 +228,7 @@ func (e *Epoll) mark(n int) {
 // Flush implements Net. The last connections to be written go first: a host writes
 // to its peers last, and they can then work while it answers its clients.
 func (e *Epoll) Flush() {
-	if e.Interleave && interleaveLever.On() && e.closing == 0 {
+	if e.Interleave && e.closing == 0 {
 		e.flushInSlices()
 		return
 	}

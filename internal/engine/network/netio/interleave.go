@@ -3,8 +3,6 @@ package netio
 import (
 	"slices"
 	"time"
-
-	"instep/internal/engine/process/lever"
 )
 
 // Replies to clients take half of a busy loop's time, and a peer that waits for this host would wait for all of them.
@@ -21,9 +19,6 @@ const (
 	// Clients are read after maxUnread at the latest, however long the backlog stays.
 	maxUnread = 10 * time.Millisecond
 )
-
-// At the headline, interleaving costs 2% of the work for each operation. With epochs it lowers the p99 by an eighth, at the same rate.
-var interleaveLever = lever.New("interleave", true)
 
 // interleaving is the part of an Epoll that puts urgent connections first.
 type interleaving struct {
