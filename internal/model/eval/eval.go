@@ -118,6 +118,7 @@ type Machine struct {
 	forms     map[*value.Value]*Form // in replay: of the records in slots
 
 	watcher  Watcher
+	probed   func(number int)
 	chooser  Chooser
 	instance *instance
 	step     *ir.Step

@@ -7,8 +7,17 @@ import (
 	"instep/internal/front/ir"
 )
 
+// OnProbe has m report every evaluation of a probe, in place of Hit. It must come before m compiles anything.
+func (m *Machine) OnProbe(report func(number int)) { m.probed = report }
+
 // probe compiles OpProbe or OpPathProbe. Once a probe has been hit, it costs one load.
 func (m *Machine) probe(e *ir.Expr) func() bool {
+	if m.probed != nil {
+		return func() bool {
+			m.probed(int(e.Int))
+			return true
+		}
+	}
 	shared, _ := m.prog.probes.LoadOrStore(int(e.Int), new(atomic.Bool))
 	hit := shared.(*atomic.Bool)
 	return func() bool {
