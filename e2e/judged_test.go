@@ -88,7 +88,7 @@ func TestAWordThatIsNeverAnsweredIsNoPass(t *testing.T) {
 	simulate(t, 0, dir, "--seeds", "4")
 	requireLack := func() {
 		t.Helper()
-		if s := simulate(t, 3, dir, "--seeds", "4"); !strings.Contains(s.Reason, `"see" was never answered`) {
+		if s := simulate(t, 3, dir, "--seeds", "4"); !strings.Contains(s.Reason, `request.op = "see" was never answered`) {
 			t.Errorf("%+v", s)
 		}
 	}
@@ -108,7 +108,7 @@ func TestADesignThatStopsAnsweringIsNoPass(t *testing.T) {
 		"silent":  {"if (count < 3) { " + reply + " };", "", stopped},
 		"unknown": {strings.Replace(reply, "600", "3", 1), unknown, stopped},
 		"refused": {strings.Replace(reply, "600", "3", 1), `refused = "LAMBDA reply : reply = -7"`, stopped},
-		"writes":  {strings.Replace(reply, "count > 600", "~r.body.peek", 1), unknown, "peek = false was never"},
+		"writes":  {strings.Replace(reply, "count > 600", "~r.body.peek", 1), unknown, `"peek":false`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := design(t, "testdata/sum")

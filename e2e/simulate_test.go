@@ -62,7 +62,7 @@ func TestSimulatePassesSoundDesigns(t *testing.T) {
 	for name, c := range map[string]struct {
 		dir, specification, invariant string
 	}{
-		"tickets":    {dir: "../designs/tickets"},
+		"tickets":    {dir: "../designs/tickets", specification: "Specified"},
 		"lock":       {dir: "../designs/lock"},
 		"replicated": {dir: "../designs/replicated", invariant: "TotalsFit"},
 		"ledger":     {dir: "../designs/ledger", invariant: "MoneyIsConserved"},

@@ -58,4 +58,11 @@ Reply(request, n) == [conn |-> request.conn, seq |-> request.seq, body |-> n]
 *)
 
 NoTicketTwice == \A i, j \in DOMAIN taken : taken[i] = taken[j] => i = j
+
+(* What one correct server would answer. `instep simulate` and `instep chaos` hold every reply against it. *)
+FirstState == 0
+Specified(n, body) ==
+    IF body = "take" THEN [state |-> n + 1, reply |-> n + 1]
+    ELSE IF body = "peek" THEN [state |-> n, reply |-> n]
+    ELSE {}
 =============================================================================

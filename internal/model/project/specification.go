@@ -2,6 +2,8 @@ package project
 
 // Specification is a sequential specification, as TLA+ text. Each operator is a name or a LAMBDA.
 type Specification struct {
+	// None says that the design has no specification on purpose, so a run can pass with its replies unjudged.
+	None bool `toml:"none,omitempty"`
 	// Module is the file in whose scope the rest is read, if that is not the root module.
 	Module string `toml:"module,omitempty"`
 	// Constants gives constants and definitions of that module values, or replaces the root module's production values.

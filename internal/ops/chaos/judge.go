@@ -23,7 +23,7 @@ func Judge(ctx context.Context, o Options) (*Judgement, error) {
 	if err := o.validate(); err != nil {
 		return nil, err
 	} else if o.Target.Specification == nil {
-		return nil, errors.New("there is nothing to judge by: the design's instep.toml has no [specification]; see docs/testing.md")
+		return nil, errors.New("there is nothing to judge by: the design has no specification; see docs/testing.md")
 	}
 	w := observer{Options: o, report: &Report{Result: pass, Seed: o.Seed}, patience: o.Recovery, outside: true}
 	err := w.observe(ctx, func(ctx context.Context) error {

@@ -27,6 +27,10 @@ type Verdict struct {
 	Free int
 	// Unjudged counts those that a search did not reach.
 	Unjudged int
+	// Kinds is what became of each kind of request.
+	Kinds Kinds
+	// Unowed has the attempts without an answer for which the specification promises none.
+	Unowed map[*workload.Attempt]bool
 	// Reason is empty if the history is linearizable as far as it was judged.
 	Reason string
 	// Bad has the attempts on one key. The last is the first whose reply no order explains.
@@ -56,7 +60,8 @@ func (s *Specification) Judge(h History, workers int) (Verdict, error) {
 	if err != nil {
 		return Verdict{}, err
 	}
-	v := Verdict{Judged: map[string]int{}, Changed: map[string]int{}}
+	v := Verdict{Judged: map[string]int{}, Changed: map[string]int{}, Kinds: Kinds{},
+		Unowed: map[*workload.Attempt]bool{}}
 	for _, group := range slices.Sorted(maps.Keys(groups)) {
 		ops := groups[group]
 		parts, err := t.partition(ops)
@@ -67,6 +72,7 @@ func (s *Specification) Judge(h History, workers int) (Verdict, error) {
 		if err != nil {
 			return v, err
 		}
+		t.sort(parts, &v)
 		if s.whole != nil && h.Complete {
 			failures = append(failures, t.judge(ops, s.whole, spareForWhole))
 		}
@@ -98,7 +104,7 @@ func (v *Verdict) count(ops []*operation, byKey bool) {
 	}
 }
 
-// operations gives, by group, the attempts that may have taken effect or that show the state.
+// operations gives the attempts on the port, by group.
 func (t *translator) operations(h History) (groups map[int][]*operation, err error) {
 	groups = map[int][]*operation{}
 	for i := range h.Attempts {
@@ -109,8 +115,6 @@ func (t *translator) operations(h History) (groups map[int][]*operation, err err
 		a.Outcome, err = t.outcome(a)
 		if err != nil {
 			return nil, err
-		} else if a.Outcome == workload.Refused || a.Outcome == workload.Unknown && a.Reads {
-			continue
 		}
 		if op := t.operation(a); op != nil {
 			op.seesOthers = op.keyless && !h.Complete
@@ -118,6 +122,11 @@ func (t *translator) operations(h History) (groups map[int][]*operation, err err
 		}
 	}
 	return groups, nil
+}
+
+// isIdle reports whether an operation neither may have taken effect nor shows the state.
+func (op *operation) isIdle() bool {
+	return op.Outcome == workload.Refused || op.Outcome == workload.Unknown && op.Reads
 }
 
 // partition sorts a group's operations by key. A write that has no key belongs to them all, and its reply to none.
@@ -130,12 +139,15 @@ func (t *translator) partition(ops []*operation) (parts [][]*operation, err erro
 	for _, op := range ops {
 		key := value.Int(int64(op.slot))
 		if op.keyless {
-			if !op.Reads {
+			if !op.Reads && !op.isIdle() {
 				common = append(common, op)
 			}
 			continue
 		} else if t.key != nil {
 			key, err = t.call(t.key, op.request, value.None)
+			if err != nil && op.isIdle() {
+				continue
+			}
 			if err != nil {
 				return nil, err
 			}
@@ -180,6 +192,7 @@ func (s *Specification) judgeParts(parts [][]*operation, workers int) ([]failure
 // judge searches for an order of some operations under `apply` or `whole`.
 func (t *translator) judge(ops []*operation, operator *ir.Expr, spare int) failure {
 	const mostWanted = 4
+	ops = slices.DeleteFunc(slices.Clone(ops), (*operation).isIdle)
 	wanted := map[*operation][]string{} // what the specification gave in place of a reply
 	follow := func(state value.Value, op *operation) ([]effect, bool) {
 		return t.effects(operator, state, op, func(reply string) {
@@ -223,13 +236,8 @@ func (t *translator) effects(operator *ir.Expr, state value.Value, op *operation
 		return nil, false
 	}
 	seesAll := operator == t.whole || !t.HasKeys()
-	outcomes := []value.Value{result}
-	sole := result.Kind() != value.KindSet
-	if !sole {
-		outcomes = result.Items()
-	}
 	var effects []effect
-	for _, outcome := range outcomes {
+	for _, outcome := range outcomesOf(result) {
 		e := effect{state: outcome.Field("state")}
 		reply := outcome.Field("reply")
 		if e.state.IsNone() || reply.IsNone() && outcome.Len() > 1 {
@@ -245,5 +253,5 @@ func (t *translator) effects(operator *ir.Expr, state value.Value, op *operation
 		}
 		effects = append(effects, e)
 	}
-	return effects, sole
+	return effects, result.Kind() != value.KindSet
 }

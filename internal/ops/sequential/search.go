@@ -19,7 +19,7 @@ import (
 // When it is stuck, it tries the likeliest other move before the last 1, 2, 1, 4, 1, 2, 1, 8 ... replies. A mistake
 // far back thus gets its turn, where a depth-first search would first try every subset of the doubts.
 
-// operation is an attempt that may have taken effect.
+// operation is an attempt, and the request that the design reads for it.
 type operation struct {
 	*workload.Attempt
 	request value.Value
@@ -29,6 +29,7 @@ type operation struct {
 	seesOthers bool
 	// The rest is what an order has shown. An operation is compared unless the specification allows any reply.
 	explained, compared, changed bool
+	from, to                     value.Value // the states before and after it, if it is explained
 }
 
 // reply is an answered operation, and the prefixes that explain all earlier ones.
@@ -62,8 +63,9 @@ type prefix struct {
 // link is one operation of an order.
 type link struct {
 	*operation
-	compared, changed bool
-	before            *link
+	compared bool
+	from, to value.Value
+	before   *link
 }
 
 // nextCost is the cost of the prefix after its next move. Moves are tried from the likeliest on.
@@ -178,7 +180,8 @@ func (s *search) run(init value.Value) (bad *operation) {
 	for l := s.best.last; l != nil; l = l.before {
 		l.explained = true
 		l.operation.compared = l.operation.compared || l.compared
-		l.operation.changed = l.operation.changed || l.changed
+		l.changed = l.changed || !value.Equal(l.from, l.to)
+		l.operation.from, l.operation.to = l.from, l.to
 	}
 	if s.best.at < len(s.replies) && s.open == 0 {
 		return s.replies[s.best.at].operation
@@ -256,7 +259,7 @@ func (s *search) isNext(p *prefix, i int) bool {
 
 func (p *prefix) grow(op *operation, e effect) *prefix {
 	return &prefix{state: e.state, at: p.at, early: p.early, spent: p.spent, cost: p.nextCost(),
-		last: &link{op, e.compared, !value.Equal(e.state, p.state), p.last}}
+		last: &link{op, e.compared, p.state, e.state, p.last}}
 }
 
 // admit completes a new prefix. It gives nil if another can do all that this one can.
@@ -307,7 +310,7 @@ func (s *search) takeReads(p *prefix) {
 		s.steps--
 		if effects, sole := s.rule(p.state, op); sole && len(effects) == 1 && value.Equal(effects[0].state, p.state) {
 			p.early = with(p.early, i)
-			p.last = &link{op, effects[0].compared, false, p.last}
+			p.last = &link{op, effects[0].compared, p.state, p.state, p.last}
 		}
 	}
 }

@@ -24,6 +24,9 @@ import (
 // unnamed is the Name of a specification whose Apply is a LAMBDA.
 const unnamed = "the specification"
 
+// A module that defines both of these needs no settings for its specification.
+const usualInit, usualApply = "FirstState", "Specified"
+
 // Specification is what one correct server would answer on one port.
 type Specification struct {
 	// Name is that of its Apply.
@@ -39,20 +42,24 @@ type Specification struct {
 	program                             *eval.Program
 	init                                value.Value
 	arms                                coverage.Arms // of apply and whole
+	traced                              *ir.Expr      // is apply, with a probe for each outcome of each of its tests
+	tests                               []diag.Pos    // by half the number of a probe
+	constants                           []*ir.Expr    // in apply
 }
-
-// Apply is the formula that answers a request.
-func (s *Specification) Apply() *ir.Expr { return s.apply }
 
 // Branches lists the arms of IF and CASE in `apply` and `whole`, and whether any search has taken each.
 func (s *Specification) Branches() ([]coverage.Branch, error) {
 	return s.arms.Branches(s.program.Design, s.program.Hit())
 }
 
-// Load reads the specification that the settings name, or else the one that the model gives to
-// its monitor. It gives nil if there is neither. production says how the design is lowered.
+// Load reads the specification that the settings name, or else the one that the module defines under the usual names,
+// or else the one that the model gives to its monitor. It gives nil if there is none.
+// production says how the design is lowered.
 func Load(p *project.Project, production lower.Options, s *schema.Schema, ports []workload.Port) (*Specification, error) {
 	named := cmp.Or(p.Specification, new(project.Specification))
+	if named.None && named.Apply == "" {
+		return nil, nil
+	}
 	constants := map[string]string{}
 	if named.Module == "" {
 		maps.Copy(constants, production.Constants)
@@ -65,13 +72,16 @@ func Load(p *project.Project, production lower.Options, s *schema.Schema, ports 
 	if err != nil {
 		return nil, err
 	}
-	spec := &Specification{Name: named.Apply, schema: s, arguments: []*ir.Var{{Name: "first", Index: 0}, {Name: "second", Index: 1}}}
+	if p.Specification == nil && len(ports) > 0 && defines(loaded.Design, usualInit) && defines(loaded.Design, usualApply) {
+		named = &project.Specification{Init: usualInit, Apply: usualApply}
+	}
+	spec := &Specification{Name: named.Apply, arguments: []*ir.Var{{Name: "first", Index: 0}, {Name: "second", Index: 1}}}
 	if strings.Contains(named.Apply, "LAMBDA") {
 		spec.Name = unnamed
 	}
 	spec.nth = slices.IndexFunc(ports, func(port workload.Port) bool { return named.Port == "" || port.Name == named.Port })
 	var init *ir.Expr
-	if p.Specification == nil {
+	if p.Specification == nil && named.Apply == "" {
 		if len(ports) != 1 || ports[0].TakesCommands() {
 			return nil, nil
 		}
@@ -80,16 +90,18 @@ func Load(p *project.Project, production lower.Options, s *schema.Schema, ports 
 			return nil, nil
 		}
 	} else {
-		init, err = spec.fromSettings(loaded, p, spec.nth >= 0 && ports[spec.nth].TakesCommands())
+		init, err = spec.fromSettings(loaded, p.Dir, named, spec.nth >= 0 && ports[spec.nth].TakesCommands())
 		if err != nil {
 			return nil, err
 		}
 	}
+	spec.schema = new(*s) // Survey adds to its symbols
 	spec.port = ports[spec.nth]
 	spec.bySlot = named.BySlot
 	spec.ordered = *cmp.Or(named.Ordered, new(spec.port.TakesCommands()))
 	design := &ir.Design{Name: loaded.Design.Name, Sources: loaded.Design.Sources, Vars: spec.arguments,
 		Defs: loaded.Design.Defs}
+	spec.probeTests(design)
 	spec.apply = spec.arms.Probe(design, spec.apply)
 	spec.whole = spec.arms.Probe(design, spec.whole)
 	spec.program = eval.New(design)
@@ -100,12 +112,17 @@ func Load(p *project.Project, production lower.Options, s *schema.Schema, ports 
 	return spec, nil
 }
 
+func defines(d *ir.Design, name string) bool {
+	return slices.ContainsFunc(d.Defs, func(def *ir.Def) bool { return def.Name == name })
+}
+
 // fromSettings lowers the operators that the settings name, and gives the first state.
-func (s *Specification) fromSettings(loaded *lower.Loaded, p *project.Project, commands bool) (init *ir.Expr, err error) {
-	named := p.Specification
-	file := diag.Pos{File: filepath.Join(p.Dir, project.FileName)}
-	if named.Init == "" || named.Apply == "" {
-		return nil, diag.Errorf(file, "a specification needs both `init` and `apply`")
+func (s *Specification) fromSettings(
+	loaded *lower.Loaded, dir string, named *project.Specification, commands bool,
+) (init *ir.Expr, err error) {
+	file := diag.Pos{File: filepath.Join(dir, project.FileName)}
+	if named.Init == "" || named.Apply == "" || named.None {
+		return nil, diag.Errorf(file, "a specification needs both `init` and `apply`, or else only `none = true`")
 	} else if s.nth < 0 {
 		return nil, diag.Errorf(file, "the specification is for %s, but the design has no such port for clients", cmp.Or(named.Port, "a port"))
 	} else if named.BySlot && (named.Key != "" || !commands) {

@@ -24,15 +24,8 @@ func eachExpression(processes []*ir.Process, visit func(*ir.Expr)) {
 	ir.Reach(visit, roots...)
 }
 
-// eachSpecified visits all that the specification evaluates to answer a request, if there is one.
-func (s *Subject) eachSpecified(visit func(*ir.Expr)) {
-	if s.Specification != nil {
-		ir.Reach(visit, s.Specification.Apply())
-	}
-}
-
-// words gives, for each name of a field, the strings that the nodes or the specification compare it with, and
-// those that the model's clients put in it.
+// words gives, for each name of a field, the strings that the nodes compare it with, and those that the model's
+// clients put in it. They only guide the draws, and no verdict rests on them.
 func (s *Subject) words() map[string][]string {
 	words := map[string][]string{}
 	add := func(name string, strings []string) {
@@ -45,7 +38,6 @@ func (s *Subject) words() map[string][]string {
 		}
 	}
 	eachExpression(s.compiledProcesses(), addCompared)
-	s.eachSpecified(addCompared)
 	// A string that only the model has, such as the name of an account, means nothing to a node.
 	addKnown := func(name string, e *ir.Expr) {
 		add(name, slices.DeleteFunc(stringsOf(e), func(text string) bool {
@@ -65,25 +57,6 @@ func (s *Subject) words() map[string][]string {
 	})
 	delete(words, "")
 	return words
-}
-
-// ownWords lists the strings that the nodes put into values or pass on, and that neither a client of the model
-// nor the specification has.
-// They may be those of the nodes' own messages, in a field that has the same name as one of a request.
-func (s *Subject) ownWords() (own []string) {
-	eachExpression(s.compiledProcesses(), func(e *ir.Expr) {
-		if e.Names != nil || e.Op == ir.OpCall {
-			for _, arg := range e.Args {
-				own = append(own, stringsOf(arg)...)
-			}
-		}
-	})
-	disown := func(e *ir.Expr) {
-		own = slices.DeleteFunc(own, func(word string) bool { return e.Op == ir.OpString && e.Str == word })
-	}
-	eachExpression(s.Built.Compiled().Layout.ModelOnly, disown)
-	s.eachSpecified(disown)
-	return own
 }
 
 // nameOf gives the name of a field, a bound name or a variable. For any other expression it is empty.

@@ -50,25 +50,26 @@ type Reach struct {
 
 	// runs counts those that were added, and silent those of them in which the design all but stopped answering.
 	runs, silent int
-	kinds        kinds
+	// owed counts the requests that the specification answers.
+	owed  int
+	kinds sequential.Kinds
 }
 
 // Add counts the attempts of one run, and the verdict on them if there is a specification.
 func (r *Reach) Add(attempts []workload.Attempt, v sequential.Verdict) {
 	r.runs++
-	if fellSilent(attempts) {
-		r.silent++
-	}
 	r.Requests += len(attempts)
+	r.kinds.Add(v.Kinds)
 	r.Free += v.Free
 	r.Unjudged += v.Unjudged
+	var owed []workload.Attempt
 	for i := range attempts {
 		a := &attempts[i]
+		if !v.Unowed[a] {
+			owed = append(owed, *a)
+		}
 		c := r.command(a.Command)
 		c.Sent++
-		if c.declared == nil {
-			r.kinds.add(a)
-		}
 		if a.Outcome == workload.Answered {
 			r.Answered++
 			c.Answered++
@@ -77,11 +78,32 @@ func (r *Reach) Add(attempts []workload.Attempt, v sequential.Verdict) {
 			}
 		}
 	}
+	r.owed += len(owed)
+	if fellSilent(owed) {
+		r.silent++
+	}
 	for name, n := range v.Judged {
 		r.Judged += n
 		r.command(name).Judged += n
 		r.command(name).Changed += v.Changed[name]
 	}
+}
+
+// fellSilent reports whether a run got too few answers, in all or in its later half.
+// A run ends without faults, and its clients then go on until they have enough answers or give up.
+func fellSilent(attempts []workload.Attempt) bool {
+	const triesForEach = 20
+	late := attempts[len(attempts)/2:]
+	return answers(attempts) < min(workload.SpareAnswers, len(attempts)/2) || answers(late)*triesForEach < len(late)
+}
+
+func answers(attempts []workload.Attempt) (n int) {
+	for i := range attempts {
+		if attempts[i].Outcome == workload.Answered {
+			n++
+		}
+	}
+	return n
 }
 
 func (r *Reach) command(name string) *Command {
@@ -94,7 +116,7 @@ func (r *Reach) command(name string) *Command {
 
 // NewReach lists the declared commands, none of which has been sent.
 func (s *Subject) NewReach() *Reach {
-	r := &Reach{Commands: []*Command{}}
+	r := &Reach{Commands: []*Command{}, kinds: sequential.Kinds{}}
 	if s.Specification != nil {
 		r.Specification = s.Specification.Name
 	}
@@ -142,9 +164,12 @@ func (s *Subject) Conclude(r *Reach, entered *coverage.Tally) (lacks []string, e
 			"They may be wrong, or follow too many unknown outcomes. A `key` in the specification helps", r.Unjudged))
 	case r.Judged == 0 && s.Specification != nil:
 		lacks = append(lacks, "no answer was judged")
+	case served && s.Specification == nil && s.Project.Specification == nil:
+		lacks = append(lacks, "no reply was judged, since the design has no specification. Give `init` and `apply` "+
+			"under [specification] in instep.toml,\nor put `none = true` there if no single server could stand for it")
 	}
-	if s.Specification != nil && lacks == nil && !r.MayDisable {
-		lacks = append(r.kinds.unanswered(), r.unansweredWords(s.ownWords())...)
+	if s.Specification != nil && r.Unjudged == 0 && !r.MayDisable {
+		lacks = append(lacks, s.Specification.Unanswered(r.kinds, float64(r.Answered)/float64(r.owed))...)
 	}
 	if invalid := r.lackOfValid(); invalid != nil {
 		lacks = append(append(lacks, invalid...),
@@ -197,9 +222,9 @@ func (r *Reach) String() string {
 		}
 		_ = table.Flush() // into memory
 	}
-	if r.Specification == "" {
-		b.WriteString("history: not judged, since instep.toml has no [specification]\n")
-	} else {
+	if r.Specification == "" && r.Requests > 0 {
+		b.WriteString("history: not judged, since the design has no specification\n")
+	} else if r.Specification != "" {
 		fmt.Fprintf(&b, "history: %d answers are linearizable under %s\n", r.Judged, r.Specification)
 	}
 	if r.Free > 0 {

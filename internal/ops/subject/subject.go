@@ -56,6 +56,9 @@ func Open(ctx context.Context, p *project.Project, lib []string, constants map[s
 		return nil, err
 	}
 	s.Description.Words = s.words()
+	if s.Specification != nil {
+		s.Specification.Survey(s.Description)
+	}
 	return s, nil
 }
 

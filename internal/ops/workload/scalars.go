@@ -13,8 +13,8 @@ import (
 const (
 	// maxLength is the most bytes that a string is given, and maxWords the most arguments that repeat.
 	maxLength, maxWords = redis.MaxValue, redis.MaxArgs - 32
-	// maxModest is the largest of a design's numbers that is no extreme value.
-	maxModest = 1 << 53
+	// MaxModest is the largest of a design's numbers that is no extreme value.
+	MaxModest = 1 << 53
 	// itemBytes is about what an item of a collection takes.
 	itemBytes = 64
 )
@@ -60,7 +60,7 @@ func (s *source) integer(least, most int64) int64 {
 	case odds < 4:
 		n = 1 + s.rand.Int64N(100)
 	case odds < 5 && !s.Steady && len(s.Numbers) > 0:
-		if number := pick(s.rand, s.Numbers); -maxModest <= number && number <= maxModest {
+		if number := pick(s.rand, s.Numbers); -MaxModest <= number && number <= MaxModest {
 			return min(max(s.beside(number), least), most)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,12 +22,25 @@ const maxDepth = 4
 var boxedTypes = []*schema.Type{{Kind: schema.Bool}, {Kind: schema.Int}, {Kind: schema.Int}, {Kind: schema.Bytes}, {Kind: schema.Bytes},
 	{Kind: schema.Seq, Elem: &schema.Type{Kind: schema.Int}}}
 
+// Sample draws a request for a port that speaks JSON, with no cluster.
+func (d *Description) Sample(port int, random *rand.Rand) string {
+	p := &d.Ports[port]
+	if len(p.Examples) > 0 && random.IntN(2) == 0 {
+		return pick(random, p.Examples)[0]
+	}
+	s := source{Description: d, Options: &Options{}, rand: random, tag: &tag{name: NameMark}}
+	return s.value(p.Read, "body", 0)
+}
+
 // value draws JSON text of type t, for the field with this name.
 func (s *source) value(t *schema.Type, field string, depth int) string {
 	switch t.Kind {
 	case schema.Bool:
 		return strconv.FormatBool(s.rand.IntN(2) == 0)
 	case schema.Int:
+		if codes := s.Codes[field]; len(codes) > 0 && !s.Steady && s.rand.IntN(3) == 0 {
+			return strconv.FormatInt(pick(s.rand, codes), 10)
+		}
 		return strconv.FormatInt(s.integer(math.MinInt64, math.MaxInt64), 10)
 	case schema.Symbol:
 		return quote(s.symbol(field))

@@ -18,8 +18,9 @@ import (
 type Description struct {
 	Ports   []Port
 	Symbols []schema.Literal
-	// Words has the strings with which the design compares a field, by the field's name.
+	// Words and Codes have the strings and the integers that mean something in a field, by the field's name.
 	Words map[string][]string
+	Codes map[string][]int64
 	// Numbers has the values of the design's integer constants.
 	// Integers, lengths and counts are drawn on both sides of each.
 	Numbers []int64
@@ -31,6 +32,9 @@ type Description struct {
 
 // NameMark stands, in an example, for the beginning of a name that the clients make up.
 const NameMark = "{name}"
+
+// IsMadeUp reports whether text may be a name that the clients made up.
+func IsMadeUp(text string) bool { return strings.HasPrefix(text, "{") }
 
 // HasNames reports whether each run of clients makes up new names for what its requests are about.
 func (d *Description) HasNames() bool {

@@ -1,0 +1,106 @@
+package sequential
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"instep/internal/front/value"
+	"instep/internal/ops/workload"
+	"instep/runtime/schema"
+)
+
+// This file finds the values that select something in a specification, so that clients send them.
+
+// A survey draws up to surveyRequests, and ends after surveyTrials evaluations.
+// Of a large constant it takes only the first and the last constantItems.
+const surveyRequests, surveyTrials, constantItems = 200, 100_000, 64
+
+// Survey tries each of the specification's constants in each place of some JSON requests. It adds to d those
+// that the specification treats unlike a value that means nothing, even if the port does not take them.
+func (s *Specification) Survey(d *workload.Description) {
+	t, err := s.newTranslator()
+	if err != nil || s.port.TakesCommands() { // Judge gives the error
+		return
+	}
+	evaluate := s.newTracer()
+	constants := s.scalarConstants()
+	random := rand.New(rand.NewPCG(1, 1))
+	d.Codes = map[string][]int64{}
+	state := s.init
+	for drawn, trials := 0, 0; drawn < surveyRequests && trials < surveyTrials; drawn++ {
+		op := t.operation(&workload.Attempt{Request: []string{d.Sample(s.nth, random)}})
+		if op == nil {
+			continue
+		}
+		symbols := len(d.Symbols)
+		for _, place := range scalarsOf(op.request) {
+			strange := evaluate(state, place.estranged()[0])
+			for _, c := range constants {
+				if c.IsInt() != place.IsInt() || place.Kind() == value.KindBool {
+					continue
+				}
+				trials++
+				tried := evaluate(state, place.replace(c))
+				isUsual := c.IsInt() && c.Int() >= 0 && c.Int() <= 4 // drawn often anyway
+				if len(tried.outcomes) > 0 && (len(strange.outcomes) == 0 || tried.way != strange.way && !isUsual) {
+					addSelector(d, place.field, c)
+				}
+			}
+		}
+		if len(d.Symbols) > symbols {
+			s.schema.Symbols = d.Symbols
+			t, _ = s.newTranslator() // it had no error before
+		}
+		if outcomes := evaluate(state, op.request).outcomes; len(outcomes) > 0 && outcomes[0].IsFunc() {
+			state = outcomes[0].Field("state")
+		}
+	}
+}
+
+func addSelector(d *workload.Description, field string, v value.Value) {
+	if v.IsInt() {
+		d.Codes[field] = including(d.Codes[field], v.Int())
+		return
+	}
+	d.Words[field] = including(d.Words[field], v.Text())
+	d.Symbols = including(d.Symbols, schema.Literal{Text: v.Text(), Model: v.Kind() == value.KindModel})
+}
+
+func including[T comparable](list []T, item T) []T {
+	if slices.Contains(list, item) {
+		return list
+	}
+	return append(slices.Clip(list), item)
+}
+
+// scalarConstants lists the strings in the first state and in the constants of `apply`, and their integers with
+// both neighbours.
+func (s *Specification) scalarConstants() []value.Value {
+	var found []value.Value
+	var gather func(v value.Value)
+	gather = func(v value.Value) {
+		switch {
+		case v.Kind() == value.KindString || v.Kind() == value.KindModel:
+			found = append(found, v)
+		case v.IsInt() && -workload.MaxModest <= v.Int() && v.Int() <= workload.MaxModest:
+			found = append(found, value.Int(v.Int()-1), v, value.Int(v.Int()+1))
+		case v.IsFunc() || v.Kind() == value.KindSet:
+			for i, item := range v.Items() {
+				if i >= constantItems && i < v.Len()-constantItems {
+					continue
+				}
+				if gather(item); v.IsFunc() {
+					gather(v.Key(i))
+				}
+			}
+		}
+	}
+	gather(s.init)
+	machine := s.program.Machine()
+	for _, e := range s.constants {
+		if v, err := machine.Const(e); err == nil { // a set may be infinite
+			gather(v)
+		}
+	}
+	return value.Set(found...).Items()
+}
