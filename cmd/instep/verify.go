@@ -242,7 +242,7 @@ func (c *verifyCmd) marksOf(ctx context.Context, share verdict.Share, scratch st
 		return followed, nil
 	}
 	fetched := filepath.Join(scratch, name)
-	return fetched, watch.FetchMarks(ctx, c.cluster, share, c.machines.Reports(ctx, share), fetched)
+	return fetched, watch.FetchMarks(ctx, c.machines.Client, c.cluster, share, fetched)
 }
 
 // meter now and then shows how much of all shares has been checked.

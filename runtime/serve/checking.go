@@ -45,16 +45,7 @@ func (s *server) handleChecking(mux *http.ServeMux) {
 		return verdict.Offer(c, &r)
 	}))
 	mux.Handle("POST "+admin.ReportsPath, endpoint(func(_ context.Context, query admin.ReportsQuery) ([]*verdict.Report, error) {
-		reports := slices.DeleteFunc(verdict.LoadAll(c), func(r *verdict.Report) bool { return query.Share >= 0 && r.Share != query.Share })
-		for _, r := range reports {
-			if query.Share < 0 {
-				r.Marks = nil
-			}
-			if !query.Detail {
-				r.Detail = nil
-			}
-		}
-		return reports, nil
+		return query.Answer(c), nil
 	}))
 }
 

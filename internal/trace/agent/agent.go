@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"slices"
 	"sync"
@@ -23,12 +24,12 @@ import (
 
 // Machines is the files of a cluster's machines.
 type Machines struct {
+	// Client calls the machines' hosts, or their Serve.
+	Client  *admin.Client
 	cluster *deploy.Cluster
 	remote  map[string]fs.FS // by name: those that are not in the cluster's folder here
 	// oldKeepers lists the machines that have copies of release 0.3.0, which could be on any.
 	oldKeepers func() []string
-	// served, if set, calls a machine's Serve.
-	served func(ctx context.Context, machine, path string, request []byte, answer *bytes.Buffer) error
 }
 
 // Running reaches the machines whose data folders are not here through their hosts.
@@ -38,11 +39,7 @@ func Running(ctx context.Context, c *deploy.Cluster) (*Machines, error) {
 		return nil, err
 	}
 	client.KeepConnections()
-	return reach(ctx, c, func(machine string) mirror.Poster { return mirror.PosterTo(client, c.HostsOf(machine)) }), nil
-}
-
-func reach(ctx context.Context, c *deploy.Cluster, posterTo func(machine string) mirror.Poster) *Machines {
-	m := &Machines{cluster: c, remote: map[string]fs.FS{}}
+	m := &Machines{Client: client, cluster: c, remote: map[string]fs.FS{}}
 	isHere := map[string]bool{"": true}
 	for _, h := range c.Hosts {
 		_, missing := os.Stat(c.DataDir(h.ID))
@@ -51,7 +48,8 @@ func reach(ctx context.Context, c *deploy.Cluster, posterTo func(machine string)
 	for machine, here := range isHere {
 		if !here {
 			// A follower that is interrupted still reads, to judge the logs' ends.
-			m.remote[machine] = mirror.RemoteFiles(context.WithoutCancel(ctx), sparing(posterTo(machine)))
+			post := sparing(mirror.PosterTo(client, c.HostsOf(machine)))
+			m.remote[machine] = mirror.RemoteFiles(context.WithoutCancel(ctx), post)
 		}
 	}
 	m.oldKeepers = sync.OnceValue(func() (keepers []string) {
@@ -65,7 +63,7 @@ func reach(ctx context.Context, c *deploy.Cluster, posterTo func(machine string)
 		})
 		return keepers
 	})
-	return m
+	return m, nil
 }
 
 // each calls visit for all the remote machines at once.
@@ -128,40 +126,25 @@ func (m *Machines) Recording(share verdict.Share) verify.Recording {
 
 // Served reaches the machines whose data folders are not here through Serve, on a port.
 // The error says that one of them refuses. One that does not answer has no files.
-func Served(ctx context.Context, c *deploy.Cluster, port int) (*Machines, error) {
-	call, err := newCaller(c, port)
-	if err != nil {
+func Served(ctx context.Context, c *deploy.Cluster, port int) (m *Machines, err error) {
+	served := *c
+	served.Hosts = slices.Clone(c.Hosts)
+	for id, h := range c.Hosts {
+		if served.Hosts[id].Admin, err = addressOf(c, h.Machine, port); err != nil {
+			return nil, err
+		}
+	}
+	if m, err = Running(ctx, &served); err != nil {
 		return nil, err
 	}
-	m := reach(ctx, c, func(machine string) mirror.Poster {
-		return func(ctx context.Context, request json.RawMessage, answer *bytes.Buffer) error {
-			return call(ctx, machine, mirror.FilesPath, request, answer)
-		}
-	})
-	m.served = call
 	var mu sync.Mutex
 	m.each(func(machine string) {
-		if _, failed := fs.Stat(m.remote[machine], "."); errors.Is(failed, errRefused) {
+		_, failed := fs.Stat(m.remote[machine], ".")
+		if refusal, ok := errors.AsType[*admin.Refusal](failed); ok && refusal.Status != http.StatusConflict {
 			mu.Lock()
 			defer mu.Unlock()
 			err = fmt.Errorf("machine %s: %w", machine, errRefused)
 		}
 	})
 	return m, err
-}
-
-// Reports gives those on a share that its checkers' machines have, if they are reached through Serve.
-func (m *Machines) Reports(ctx context.Context, share verdict.Share) (reports []*verdict.Report) {
-	if m.served == nil {
-		return nil
-	}
-	for _, machine := range share.Checkers {
-		var answer bytes.Buffer
-		var report *verdict.Report
-		err := m.served(ctx, machine, fmt.Sprint(reportPath, share.ID), nil, &answer)
-		if err == nil && json.Unmarshal(answer.Bytes(), &report) == nil && report != nil {
-			reports = append(reports, report)
-		}
-	}
-	return reports
 }

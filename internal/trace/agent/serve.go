@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"bytes"
 	"context"
 	"crypto/subtle"
 	"crypto/tls"
@@ -16,11 +15,7 @@ import (
 	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
-	"instep/internal/engine/process/verdict"
 )
-
-// reportPath, with a share's number, gives the machine's report on that share.
-const reportPath = "/v1/report-of/"
 
 // maxRequest bounds the bytes that are read of a request.
 const maxRequest = 64 << 10
@@ -43,56 +38,15 @@ func addressOf(c *deploy.Cluster, machine string, port int) (string, error) {
 	return net.JoinHostPort(address, strconv.Itoa(port)), err
 }
 
-// caller posts a request to a path of a machine's Serve.
-type caller = func(ctx context.Context, machine, path string, request []byte, answer *bytes.Buffer) error
-
-func newCaller(c *deploy.Cluster, port int) (_ caller, err error) {
-	if c.Hosts[0].Machine == "" {
-		return nil, errOneMachine
-	}
-	transport := &http.Transport{DialContext: (&net.Dialer{Timeout: admin.AskTimeout}).DialContext}
-	scheme := "http://"
-	if c.TLS.Peers {
-		scheme = "https://"
-		if transport.TLSClientConfig, err = c.TLS.Config(c.Hosts[0].Admin); err != nil {
-			return nil, err
-		}
-	}
-	client := &http.Client{Transport: transport, Timeout: 20 * time.Second}
-	return func(ctx context.Context, machine, path string, request []byte, answer *bytes.Buffer) error {
-		address, err := addressOf(c, machine, port)
-		if err != nil {
-			return err
-		}
-		post, err := http.NewRequestWithContext(ctx, http.MethodPost, scheme+address+path, bytes.NewReader(request))
-		if err != nil {
-			return err
-		}
-		post.Header.Set("Authorization", "Bearer "+admin.Token(c))
-		response, err := client.Do(post)
-		if err != nil {
-			return err
-		}
-		defer func() { _ = response.Body.Close() }()
-		_, err = answer.ReadFrom(response.Body)
-		switch response.StatusCode {
-		case http.StatusOK:
-			return err
-		case http.StatusUnauthorized, http.StatusNotFound:
-			return errRefused
-		}
-		return errors.New(string(bytes.TrimSpace(answer.Bytes())))
-	}, nil
-}
-
-// handler serves this machine's files and reports to calls that carry the cluster's token.
+// handler serves this machine's files and reports as its hosts do, to calls that carry the cluster's token.
 func handler(c *deploy.Cluster) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+mirror.FilesPath, mirror.FilesHandler(mirror.Files(c)))
-	mux.HandleFunc("POST "+reportPath+"{share}", func(w http.ResponseWriter, r *http.Request) {
-		share, _ := strconv.Atoi(r.PathValue("share")) // the caller looks at the report's own
-		report, _ := verdict.Load(c, share)
-		_ = json.NewEncoder(w).Encode(report) // the caller sees a broken answer
+	mux.HandleFunc("POST "+admin.ReportsPath, func(w http.ResponseWriter, r *http.Request) {
+		var query admin.ReportsQuery
+		if json.NewDecoder(r.Body).Decode(&query) == nil {
+			_ = json.NewEncoder(w).Encode(query.Answer(c)) // the caller sees a broken answer
+		}
 	})
 	bounded := http.MaxBytesHandler(mux, maxRequest)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -1,13 +1,11 @@
 package watch
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/trace/page"
@@ -91,96 +90,45 @@ func (w *worker) keepLogs(dir string, bad *verify.Failure) error {
 	return err
 }
 
-// keepLog copies what it takes to replay one node up to a clock, as far as there is room.
+// keepLog copies the files that it takes to replay one node up to a clock, as far as there is room.
 func keepLog(log fs.FS, slot int, clock uint64, dir string, room *int64) error {
 	folder, err := record.List(log)
 	if err != nil || len(folder.Segments) == 0 {
 		return err
-	} else if err := os.Mkdir(dir, 0o700); err != nil {
-		return err
 	}
-	// before is the start of the segment that has the clock.
-	var before, from int64
+	var before int64 // the start of the segment that has the clock
 	for _, s := range folder.Segments {
 		if s.Clock < clock {
 			before = s.Start.Position
 		}
 	}
-	for _, file := range folder.Checkpoints {
-		if file.Slot == slot && file.Position <= before {
-			from = file.Position
-		}
-	}
-	out := &evidenceFile{room: room}
-	if name := (record.CheckpointFile{Slot: slot, Position: from}).Name(); from > 0 {
-		f, err := log.Open(name)
-		if err != nil {
-			return err
-		}
-		defer func() { _ = f.Close() }()
-		if err = out.begin(filepath.Join(dir, name)); err == nil {
-			_, err = io.Copy(out, f)
-		}
-		if err != nil {
-			return errors.Join(err, out.end())
-		}
-	}
-	return errors.Join(copyBlocks(folder.Read(max(from-1, 0)), clock, dir, out), out.end())
-}
-
-// copyBlocks writes a reader's blocks to segments, up to the first after a clock.
-func copyBlocks(r *record.Reader, clock uint64, dir string, out *evidenceFile) error {
-	defer r.Close()
-	for r.Clock <= clock && r.Next() {
-		block, err := r.Bytes()
-		if err == nil && r.Kind == record.KindHeader {
-			err = out.begin(filepath.Join(dir, record.SegmentName(r.Segment.Number)))
-			out.size = r.Segment.Size
-		}
-		if err == nil {
-			_, err = io.WriteString(out, block)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return r.Err()
-}
-
-// evidenceFile writes one file after another, within the room for all of them.
-type evidenceFile struct {
-	room    *int64
-	file    *os.File
-	buffer  *bufio.Writer
-	size    int64 // that the file must have at least, or a reader would take it to have been cut short
-	written int64
-}
-
-func (f *evidenceFile) begin(name string) (err error) {
-	if err := f.end(); err != nil {
+	if err := os.Mkdir(dir, 0o700); err != nil {
 		return err
 	}
-	f.file, err = os.OpenFile(name, os.O_WRONLY|os.O_CREATE, 0o600)
-	f.buffer = bufio.NewWriterSize(f.file, 1<<20)
-	f.size = 0
-	f.written = 0
+	base := record.Base(folder.CheckpointsOf(slot), folder.Segments[0].Start.Position, before+record.Overlap)
+	if base > 0 {
+		err = keepFile(log, record.CheckpointFile{Slot: slot, Position: base}.Name(), 0, dir, room)
+	}
+	first := folder.Read(base - 1).First().Number
+	for _, s := range folder.Segments {
+		if err == nil && s.Number >= first && s.Clock <= clock {
+			err = keepFile(log, record.SegmentName(s.Number), s.Size, dir, room)
+		}
+	}
 	return err
 }
 
-func (f *evidenceFile) Write(p []byte) (int, error) {
-	*f.room -= int64(len(p))
-	if *f.room < 0 {
-		return 0, errors.New("the disk has no room for all the logs")
+// keepFile pads the file to a size. In a data folder, a shorter one would seem to have been cut short.
+func keepFile(log fs.FS, name string, size int64, dir string, room *int64) error {
+	info, err := fs.Stat(log, name)
+	if err != nil {
+		return err
 	}
-	f.written += int64(len(p))
-	return f.buffer.Write(p)
-}
-
-func (f *evidenceFile) end() error {
-	if f.file == nil {
-		return nil
+	if *room -= info.Size(); *room < 0 {
+		return errors.New("the disk has no room for all the logs")
 	}
-	file := f.file
-	f.file = nil
-	return errors.Join(f.buffer.Flush(), file.Truncate(max(f.size, f.written)), file.Sync(), file.Close())
+	if err := mirror.Download(log, name, dir); err != nil || info.Size() >= size {
+		return err
+	}
+	return os.Truncate(filepath.Join(dir, name), size)
 }

@@ -93,18 +93,8 @@ func bestReport(ctx context.Context, client *admin.Client, c *deploy.Cluster, sh
 }
 
 // FetchMarks writes to a file the progress of a share's checker on another machine. The file is empty if there is none.
-// known has the reports that have been got in other ways.
-func FetchMarks(ctx context.Context, c *deploy.Cluster, share verdict.Share, known []*verdict.Report, file string) error {
-	client, err := admin.NewClient(c)
-	if err != nil {
-		return err
-	}
+func FetchMarks(ctx context.Context, client *admin.Client, c *deploy.Cluster, share verdict.Share, file string) error {
 	best := bestReport(ctx, client, c, share)
-	for _, r := range known {
-		if r.Share == share.ID && r.Supersedes(best) {
-			best = r
-		}
-	}
 	var marks []byte
 	if best != nil {
 		marks = best.Marks

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"instep/internal/engine/disk/record"
@@ -143,11 +142,7 @@ func downloadAll(from fs.FS, dir string) error {
 		if _, isCheckpoint := record.CheckpointOf(e.Name()); !isSegment && !isCheckpoint {
 			continue
 		}
-		temporary, err := download(from, e.Name(), dir)
-		if err != nil {
-			return err
-		}
-		if err := os.Rename(temporary, filepath.Join(dir, e.Name())); err != nil {
+		if err := Download(from, e.Name(), dir); err != nil {
 			return err
 		}
 	}

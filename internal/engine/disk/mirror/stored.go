@@ -213,6 +213,15 @@ func (p *stored) seed(from *stored, until record.Place) error {
 	return nil
 }
 
+// Download copies a file into a folder, where it appears whole.
+func Download(from fs.FS, name, dir string) error {
+	temporary, err := download(from, name, dir)
+	if err != nil {
+		return err
+	}
+	return os.Rename(temporary, filepath.Join(dir, name))
+}
+
 // download copies a file into a folder under a temporary name, which it gives.
 // The file is flushed, since a torn one would be taken for damage.
 func download(from fs.FS, name, dir string) (temporary string, _ error) {

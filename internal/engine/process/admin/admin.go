@@ -256,8 +256,16 @@ func refusal(host int, response *http.Response) error {
 		return nil
 	}
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, 512))
-	return fmt.Errorf("host %d: %s", host, bytes.TrimSpace(reason))
+	return &Refusal{host, response.StatusCode, string(bytes.TrimSpace(reason))}
 }
+
+// Refusal is the error of a call that was answered, with another HTTP status than OK.
+type Refusal struct {
+	Host, Status int
+	Reason       string
+}
+
+func (r *Refusal) Error() string { return fmt.Sprintf("host %d: %s", r.Host, r.Reason) }
 
 func (c *Client) call(ctx context.Context, host int, path string, in, out any) error {
 	request, err := c.request(ctx, host, path, in)

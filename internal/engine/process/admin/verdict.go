@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/verdict"
 )
 
@@ -21,6 +22,22 @@ type ReportsQuery struct {
 	Share int `json:"share"`
 	// Detail asks for each report's Detail.
 	Detail bool `json:"detail"`
+}
+
+// Answer gives the reports that the query asks for, of those in a machine's folder.
+func (q ReportsQuery) Answer(c *deploy.Cluster) (reports []*verdict.Report) {
+	for _, r := range verdict.LoadAll(c) {
+		if q.Share < 0 {
+			r.Marks = nil
+		}
+		if !q.Detail {
+			r.Detail = nil
+		}
+		if q.Share < 0 || r.Share == q.Share {
+			reports = append(reports, r)
+		}
+	}
+	return reports
 }
 
 // Publish gives a machine a checker's report, and reports whether it kept that in place of its last.
