@@ -63,3 +63,24 @@ func TestALimitOfVerifyIsNoFailure(t *testing.T) {
 	edit(t, file, "minted = 0;", `minted = CHOOSE n \in {i \in 0..5000000 : i = 0} : TRUE;`)
 	c.requireLimit("too large to build", "--design", source)
 }
+
+func TestTheVerdictCountsTheRewrittenStepsThatWereCompared(t *testing.T) {
+	t.Parallel()
+	source := design(t, "testdata/puts")
+	c := up(t, source, "--unchecked", "--no-check")
+	for key := range 5 {
+		ask[int](t, c.client(0, 0), map[string]int{"key": key, "value": 1})
+	}
+	if v := c.verify(); v.Compared != 5 || v.Uncompared != 0 {
+		t.Errorf("%d steps were compared, and %d were not", v.Compared, v.Uncompared)
+	}
+	// The node makes the same edits, but as this is written it cannot be evaluated.
+	edit(t, filepath.Join(source, "puts.tla"), "(k :> v) @@ f",
+		`[next |-> (k :> v) @@ f, unused |-> {i + v : i \in 1..5000000}].next`)
+	out, _ := instep(t, 3, "verify", "--dir", c.Dir, "--design", source)
+	for _, want := range []string{"no run of it could be compared", "0 were compared with the design as written, and 5 were not"} {
+		if !strings.Contains(string(out), want) {
+			t.Errorf("the verdict lacks %q:\n%s", want, out)
+		}
+	}
+}

@@ -176,6 +176,8 @@ type verdict struct {
 	Result                           string
 	Events, Messages, Restarts, Cuts int64
 	Seconds                          float64
+	Compared                         int64 `json:"rewritten_steps_compared"`
+	Uncompared                       int64 `json:"rewritten_steps_not_compared"`
 }
 
 // verify stops the cluster, and requires that its recording passes.
