@@ -81,11 +81,18 @@ func TestAKindThatIsNeverAnsweredIsNoPass(t *testing.T) {
 			`"op":"double"`},
 		"a word by itself": {cell{request: "Str", drops: `b = "double"`, definitions: `Specified(t, r) ==
     CASE r = "inc" -> Out((t + 1) % 5, 0) [] r = "double" -> Out(t, 2 * t) [] OTHER -> Out(t, t)`}, `"double"`},
-		"a key of a record": {cell{request: byWord, drops: `b.op = "c"`, definitions: `Specified(t, r) ==
+		"a key of a record": {cell{request: byWord, definitions: `Specified(t, r) ==
     [a |-> Out(r.n % 5, 0), b |-> Out(t, t), c |-> Out(t, 2 * t)][r.op]`,
 			step: `if (b.op \in {"a", "b"}) { Serve(); };`}, `request.op = "c"`},
 		"a number that no test reads": {cell{request: "Int", drops: "b = 2",
 			definitions: "Specified(t, r) == Out(r % 5, t)"}, "request = 2"},
+		"an empty sequence": {cell{request: "Seq(Int)", drops: "b = <<>>",
+			definitions: "Specified(t, r) == Out(Len(r) % 5, t)"}, "request has size 0"},
+		"a request that may get any reply": {cell{request: byNumber,
+			definitions: strings.Replace(numbers, "Out(t, 2 * t)", "[state |-> t]", 1),
+			step:        fmt.Sprintf(setsAndGets, "1", "2") + " else if (b.op # 3) { Answer(-1); };"}, `"op":3`},
+		"a state that no test reads": {cell{request: byNumber, drops: `b.op % 2 = 1 /\ t = 3`,
+			definitions: "Specified(t, r) == Out(IF r.op % 2 = 0 THEN r.n % 5 ELSE t, t)"}, "the reply would be 3"},
 		"a request in one state": {cell{request: byNumber, drops: `b.op = 2 /\ t = 0`,
 			definitions: `Shown(t) == IF t = 0 THEN -2 ELSE t
 Specified(t, r) == IF r.op = 1 THEN Out(r.n % 2, 0) ELSE Out(t, Shown(t) + (IF r.op = 2 THEN 9 ELSE 0))`}, `"op":2`},
@@ -98,6 +105,23 @@ Specified(t, r) == IF r.op = 1 THEN Out(r.n % 2, 0) ELSE Out(t, Shown(t) + (IF r
 			}
 		})
 	}
+}
+
+func TestAnEquationThatNoRequestMeetsIsNoPass(t *testing.T) {
+	t.Parallel()
+	c := cell{request: byNumber, step: fmt.Sprintf(setsAndGets, "1", "2") + " else { Answer(-1); };",
+		definitions: strings.Replace(numbers, "r.op = 3", `r.op \div 100 = 4711`, 1)}
+	if s := simulate(t, 3, c.write(t), "--seeds", "4"); !strings.Contains(s.Reason, "no request made the two sides") {
+		t.Errorf("%+v", s)
+	}
+	c.settings = "[resource.clients]\nrequests = '{[op |-> 471100, n |-> 0]}'"
+	simulate(t, 1, c.write(t), "--seeds", "4")
+}
+
+// Many requests are under way at once in this seed, and the search ends only if it knows which of them are reads.
+func TestTheReadsOfAJSONPortAreRecognised(t *testing.T) {
+	t.Parallel()
+	simulate(t, 0, "../designs/tickets", "--seed", "98")
 }
 
 func TestChaosGivesNoPassForAKindThatIsNeverAnswered(t *testing.T) {
@@ -116,6 +140,8 @@ func TestADesignMayDropWhatItsSpecificationDoesNotKnow(t *testing.T) {
 		"nothing": {request: byWord, definitions: words, drops: "FALSE"},
 		"what has no outcome": {request: byNumber, definitions: selecting("1", "2", "3", "{}"),
 			drops: `b.op \notin 1..3`},
+		"any bytes but its words": {request: "{op: Bytes, n: Int}", step: fmt.Sprintf(setsAndGets, `"set"`, `"get"`) + ";",
+			definitions: `Specified(t, r) == IF r.op = "set" THEN Out(r.n % 5, 0) ELSE Out(t, t)`},
 		"what shares an arm with a known word": {request: byWord, step: fmt.Sprintf(setsAndGets, `"set"`, `"get"`) + ";",
 			definitions: `Specified(t, r) == IF r.op = "set" THEN Out(r.n % 5, 0) ELSE Out(t, t)`},
 	} {

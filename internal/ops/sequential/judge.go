@@ -29,7 +29,7 @@ type Verdict struct {
 	Unjudged int
 	// Kinds is what became of each kind of request.
 	Kinds Kinds
-	// Unowed has the attempts without an answer for which the specification promises none.
+	// Unowed is true of the unanswered attempts to which the specification gives no outcome.
 	Unowed map[*workload.Attempt]bool
 	// Reason is empty if the history is linearizable as far as it was judged.
 	Reason string
@@ -50,7 +50,7 @@ type History struct {
 func (s *Specification) HasKeys() bool { return s.key != nil || s.bySlot }
 
 // Judge searches for an order of the attempts on each key of each group, with this many workers.
-// It corrects the outcomes of those whose replies the specification takes for no result.
+// It corrects the outcomes of those whose replies the specification takes for no result, and marks JSON reads.
 func (s *Specification) Judge(h History, workers int) (Verdict, error) {
 	t, err := s.newTranslator()
 	if err != nil {
@@ -60,7 +60,7 @@ func (s *Specification) Judge(h History, workers int) (Verdict, error) {
 	if err != nil {
 		return Verdict{}, err
 	}
-	v := Verdict{Judged: map[string]int{}, Changed: map[string]int{}, Kinds: Kinds{},
+	v := Verdict{Judged: map[string]int{}, Changed: map[string]int{}, Kinds: NewKinds(),
 		Unowed: map[*workload.Attempt]bool{}}
 	for _, group := range slices.Sorted(maps.Keys(groups)) {
 		ops := groups[group]
@@ -72,7 +72,7 @@ func (s *Specification) Judge(h History, workers int) (Verdict, error) {
 		if err != nil {
 			return v, err
 		}
-		t.sort(parts, &v)
+		t.classify(parts, &v)
 		if s.whole != nil && h.Complete {
 			failures = append(failures, t.judge(ops, s.whole, spareForWhole))
 		}
@@ -117,6 +117,7 @@ func (t *translator) operations(h History) (groups map[int][]*operation, err err
 			return nil, err
 		}
 		if op := t.operation(a); op != nil {
+			a.Reads = a.Reads || t.onlyReads(op.request)
 			op.seesOthers = op.keyless && !h.Complete
 			groups[a.Node/h.Replicas] = append(groups[a.Node/h.Replicas], op)
 		}

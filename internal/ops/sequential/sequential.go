@@ -43,7 +43,7 @@ type Specification struct {
 	init                                value.Value
 	arms                                coverage.Arms // of apply and whole
 	traced                              *ir.Expr      // is apply, with a probe for each outcome of each of its tests
-	tests                               []diag.Pos    // by half the number of a probe
+	tests                               []*ir.Expr    // by half the number of a probe
 	constants                           []*ir.Expr    // in apply
 }
 

@@ -12,8 +12,8 @@ import (
 // This file finds the values that select something in a specification, so that clients send them.
 
 // A survey draws up to surveyRequests, and ends after surveyTrials evaluations.
-// Of a large constant it takes only the first and the last constantItems.
-const surveyRequests, surveyTrials, constantItems = 200, 100_000, 64
+// Of a constant with more than constantItems, such as a range, it takes only the first and the last.
+const surveyRequests, surveyTrials, constantItems = 200, 100_000, 256
 
 // Survey tries each of the specification's constants in each place of some JSON requests. It adds to d those
 // that the specification treats unlike a value that means nothing, even if the port does not take them.
@@ -22,7 +22,6 @@ func (s *Specification) Survey(d *workload.Description) {
 	if err != nil || s.port.TakesCommands() { // Judge gives the error
 		return
 	}
-	evaluate := s.newTracer()
 	constants := s.scalarConstants()
 	random := rand.New(rand.NewPCG(1, 1))
 	d.Codes = map[string][]int64{}
@@ -33,14 +32,17 @@ func (s *Specification) Survey(d *workload.Description) {
 			continue
 		}
 		symbols := len(d.Symbols)
-		for _, place := range scalarsOf(op.request) {
-			strange := evaluate(state, place.estranged()[0])
+		for _, place := range partsOf(op.request) {
+			if !place.IsInt() && !place.isWord() {
+				continue
+			}
+			strange := t.trace(state, place.estranged())
 			for _, c := range constants {
-				if c.IsInt() != place.IsInt() || place.Kind() == value.KindBool {
+				if c.IsInt() != place.IsInt() {
 					continue
 				}
 				trials++
-				tried := evaluate(state, place.replace(c))
+				tried := t.trace(state, place.replace(c))
 				isUsual := c.IsInt() && c.Int() >= 0 && c.Int() <= 4 // drawn often anyway
 				if len(tried.outcomes) > 0 && (len(strange.outcomes) == 0 || tried.way != strange.way && !isUsual) {
 					addSelector(d, place.field, c)
@@ -51,7 +53,7 @@ func (s *Specification) Survey(d *workload.Description) {
 			s.schema.Symbols = d.Symbols
 			t, _ = s.newTranslator() // it had no error before
 		}
-		if outcomes := evaluate(state, op.request).outcomes; len(outcomes) > 0 && outcomes[0].IsFunc() {
+		if outcomes := t.trace(state, op.request).outcomes; len(outcomes) > 0 && outcomes[0].IsFunc() {
 			state = outcomes[0].Field("state")
 		}
 	}
@@ -86,7 +88,7 @@ func (s *Specification) scalarConstants() []value.Value {
 			found = append(found, value.Int(v.Int()-1), v, value.Int(v.Int()+1))
 		case v.IsFunc() || v.Kind() == value.KindSet:
 			for i, item := range v.Items() {
-				if i >= constantItems && i < v.Len()-constantItems {
+				if v.Len() > constantItems && i > 0 && i < v.Len()-1 {
 					continue
 				}
 				if gather(item); v.IsFunc() {

@@ -1,6 +1,7 @@
 package sequential
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -13,10 +14,10 @@ import (
 // This file watches the specification answer a request, to learn what it tells apart. How it is spelt does not matter.
 
 const (
-	// maxScalars is how many of a request's Booleans, integers and strings are looked at.
-	maxScalars = 12
-	// A specification is taken to have no special case for these.
-	strangeInt, strangeText = 7_368_787, "\x00strange"
+	// maxParts is how many parts of a request are looked at.
+	maxParts = 32
+	// stateProbe is passed when the state is read.
+	stateProbe = -1
 )
 
 // probeTests makes traced. A test is a comparison, a condition of IF or CASE, a conjunct or a disjunct.
@@ -27,7 +28,7 @@ func (s *Specification) probeTests(design *ir.Design) {
 			return e
 		}
 		number := int64(2 * len(s.tests))
-		s.tests = append(s.tests, e.Pos)
+		s.tests = append(s.tests, e)
 		holds, fails := &ir.Expr{Op: ir.OpProbe, Int: number + 1}, not(&ir.Expr{Op: ir.OpProbe, Int: number})
 		e = &ir.Expr{Op: ir.OpIf, Pos: e.Pos, Args: []*ir.Expr{e, holds, fails}}
 		probed[e] = true
@@ -42,6 +43,9 @@ func (s *Specification) probeTests(design *ir.Design) {
 					e.Args[i] = test(arg)
 				}
 			}
+			if e.Var == s.arguments[0] {
+				return compiled.Probed(&ir.Expr{Op: ir.OpProbe, Int: stateProbe}, e)
+			}
 			if e.Op >= ir.OpEq && e.Op <= ir.OpSubsetEq || e.Op >= ir.OpLt && e.Op <= ir.OpGe {
 				return test(e)
 			}
@@ -54,6 +58,8 @@ func (s *Specification) probeTests(design *ir.Design) {
 type trace struct {
 	// way has a byte for each probe, which is 1 if the evaluation passed it.
 	way string
+	// stateless is the way up to the first read of the state, so the request alone chose it.
+	stateless string
 	// outcomes is empty if the evaluation failed.
 	outcomes []value.Value
 }
@@ -65,17 +71,38 @@ func (a trace) equal(b trace) bool {
 // newTracer gives a function that evaluates `apply`. Only one goroutine may use it.
 func (s *Specification) newTracer() func(state, request value.Value) trace {
 	way := make([]byte, 2*len(s.tests))
+	var stateless string
 	machine := s.program.Machine()
-	machine.OnProbe(func(number int) { way[number] = 1 })
+	machine.OnProbe(func(number int) {
+		if number != stateProbe {
+			way[number] = 1
+		} else if stateless == "" {
+			stateless = string(way)
+		}
+	})
 	formula := machine.Formula(eval.Term{Expr: s.traced})
 	return func(state, request value.Value) trace {
 		clear(way)
+		stateless = ""
 		result, err := formula.Value(eval.State{state, request}, nil)
-		if err != nil {
-			return trace{way: string(way)}
+		traced := trace{way: string(way), stateless: cmp.Or(stateless, string(way))}
+		if err == nil {
+			traced.outcomes = outcomesOf(result)
 		}
-		return trace{string(way), outcomesOf(result)}
+		return traced
 	}
+}
+
+// onlyReads reports whether a request is sure to leave every state as it is: with no test of the state,
+// the specification hands back one that it can do nothing else with.
+func (t *translator) onlyReads(request value.Value) bool {
+	if t.whole != nil || t.codec != nil { // a command says so itself
+		return false
+	}
+	opaque := value.Model("\x00state")
+	traced := t.trace(opaque, request)
+	return traced.way == traced.stateless && len(traced.outcomes) == 1 && traced.outcomes[0].IsFunc() &&
+		value.Equal(traced.outcomes[0].Field("state"), opaque)
 }
 
 // outcomesOf lists the outcomes in a value of `apply`.
@@ -86,45 +113,44 @@ func outcomesOf(result value.Value) []value.Value {
 	return []value.Value{result}
 }
 
-// scalar is a Boolean, an integer or a string in a request.
-type scalar struct {
+// part is a request, or a value in one.
+type part struct {
 	value.Value
 	path, field string // such as request.legs[1].amount, and amount
 	// replace gives the request with another value in this place.
 	replace func(value.Value) value.Value
 }
 
-// estranged gives the request with values in this place that mean nothing.
-// There are two integers, since a remainder may be the same for one by chance.
-func (s scalar) estranged() []value.Value {
-	if s.IsInt() {
-		return []value.Value{s.replace(value.Int(strangeInt)), s.replace(value.Int(strangeInt + 1))}
+func (p part) isCollection() bool { return p.IsFunc() || p.Kind() == value.KindSet }
+
+func (p part) isWord() bool { return p.Kind() == value.KindString || p.Kind() == value.KindModel }
+
+// estranged gives the request with a word or an integer in this place for which no specification has a case.
+func (p part) estranged() value.Value {
+	if p.IsInt() {
+		return p.replace(value.Int(7_368_787))
 	}
-	return []value.Value{s.replace(value.String(strangeText))}
+	return p.replace(value.String("\x00strange"))
 }
 
-// scalarsOf lists the first scalars of a request, the outermost first.
-func scalarsOf(request value.Value) (scalars []scalar) {
-	parts := []scalar{{request, "request", "body", func(v value.Value) value.Value { return v }}}
-	for ; len(parts) > 0 && len(scalars) < maxScalars; parts = parts[1:] {
-		whole := parts[0]
-		if !whole.IsFunc() && whole.Kind() != value.KindSet {
-			scalars = append(scalars, whole)
-			continue
-		}
-		for i, item := range whole.Items()[:min(whole.Len(), maxScalars)] {
-			part := scalar{item, whole.path + "[_]", whole.field,
+// partsOf lists the first parts of a request, the outermost first.
+func partsOf(request value.Value) []part {
+	parts := []part{{request, "request", "body", func(v value.Value) value.Value { return v }}}
+	for next := 0; next < len(parts); next++ {
+		whole := parts[next]
+		for i := 0; whole.isCollection() && i < whole.Len() && len(parts) < maxParts; i++ {
+			item := part{whole.Items()[i], whole.path + "[_]", whole.field,
 				func(v value.Value) value.Value { return whole.replace(withItem(whole.Value, i, v)) }}
 			if whole.Kind() == value.KindSeq {
-				part.path = fmt.Sprintf("%s[%d]", whole.path, i+1)
+				item.path = fmt.Sprintf("%s[%d]", whole.path, i+1)
 			} else if whole.IsRecord() {
-				part.field = whole.Key(i).Text()
-				part.path = whole.path + "." + part.field
+				item.field = whole.Key(i).Text()
+				item.path = whole.path + "." + item.field
 			}
-			parts = append(parts, part)
+			parts = append(parts, item)
 		}
 	}
-	return scalars
+	return parts
 }
 
 // withItem replaces an item of a set or a function.

@@ -50,9 +50,7 @@ type Reach struct {
 
 	// runs counts those that were added, and silent those of them in which the design all but stopped answering.
 	runs, silent int
-	// owed counts the requests that the specification answers.
-	owed  int
-	kinds sequential.Kinds
+	kinds        sequential.Kinds
 }
 
 // Add counts the attempts of one run, and the verdict on them if there is a specification.
@@ -78,7 +76,6 @@ func (r *Reach) Add(attempts []workload.Attempt, v sequential.Verdict) {
 			}
 		}
 	}
-	r.owed += len(owed)
 	if fellSilent(owed) {
 		r.silent++
 	}
@@ -116,7 +113,7 @@ func (r *Reach) command(name string) *Command {
 
 // NewReach lists the declared commands, none of which has been sent.
 func (s *Subject) NewReach() *Reach {
-	r := &Reach{Commands: []*Command{}, kinds: sequential.Kinds{}}
+	r := &Reach{Commands: []*Command{}, kinds: sequential.NewKinds()}
 	if s.Specification != nil {
 		r.Specification = s.Specification.Name
 	}
@@ -168,10 +165,12 @@ func (s *Subject) Conclude(r *Reach, entered *coverage.Tally) (lacks []string, e
 		lacks = append(lacks, "no reply was judged, since the design has no specification. Give `init` and `apply` "+
 			"under [specification] in instep.toml,\nor put `none = true` there if no single server could stand for it")
 	}
+	invalid := r.lackOfValid()
 	if s.Specification != nil && r.Unjudged == 0 && !r.MayDisable {
-		lacks = append(lacks, s.Specification.Unanswered(r.kinds, float64(r.Answered)/float64(r.owed))...)
+		invalid = append(invalid, s.Specification.Unmet(r.kinds)...)
+		lacks = append(lacks, s.Specification.Unanswered(r.kinds)...)
 	}
-	if invalid := r.lackOfValid(); invalid != nil {
+	if invalid != nil {
 		lacks = append(append(lacks, invalid...),
 			"To supply valid requests, list some as `requests` under the port's [resource] in instep.toml")
 	}

@@ -174,7 +174,7 @@ func (s *session) Closed(err error) {
 	if s.client.session != s {
 		return
 	} else if errors.Is(err, syscall.ECONNREFUSED) {
-		s.client.leave(Refused, "the connection was refused")
+		s.client.leave(Refused, NoConnection)
 		return
 	}
 	s.client.leave(Unknown, "the connection broke")

@@ -84,6 +84,9 @@ const (
 	Unknown          // it may take effect at any later time, or never
 )
 
+// NoConnection is the Reply of an attempt on a node that was not listening.
+const NoConnection = "the connection was refused"
+
 // Attempt is one sending of one request.
 type Attempt struct {
 	Client int `json:"client"`
