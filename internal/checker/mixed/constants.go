@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 
 	"instep/internal/front/ir"
 	"instep/internal/front/lower"
@@ -15,11 +13,11 @@ import (
 	"instep/internal/model/eval"
 	"instep/internal/model/layout"
 	"instep/internal/model/migrate"
+	"instep/runtime/schema"
 )
 
 // A configuration gives a constant a small value of its own, so both versions' models may have the same
-// one although the deployed values differ. This file carries each such change into the models, and
-// finds out whether the search came upon a state in which the change matters.
+// one although the deployed values differ. This file carries each such change into the models.
 
 // pair is one thing for each version: the old one's, and then the new one's.
 type pair[T any] [2]T
@@ -46,79 +44,68 @@ func (c change) String() string {
 // nodeCode is the part of a lowered version that nodes run.
 type nodeCode struct {
 	*ir.Design
+	machine   *eval.Machine
 	nodes     int
-	steps     []*ir.Expr               // the operands of their statements
-	constants []*ir.Def                // that these or the initial values use, each after those that it is made from
-	named     map[*ir.Bound][]*ir.Expr // the values of their withs and the constants behind other bound names
-	assigned  map[*ir.Var][]*ir.Expr   // the constants that they assign
-	asserted  map[*ir.Expr]bool        // the parts of their assertions
+	sizes     map[*ir.Def]bool // the constants that say which nodes there are
+	links     []*ir.Var
+	steps     []*ir.Step
+	rules     []rule    // of its migrations, if the data goes through them
+	constants []*ir.Def // that these or the initial values use, each after those that it is made from
 }
 
-// codeOf finds the nodes' code in a design that has been lowered from v. The rules of its migrations count as steps.
-func (v Version) codeOf(d *ir.Design, rules []*ir.Expr) (*nodeCode, error) {
+// rule is one of a migration.
+type rule struct {
+	schema.Rule
+	def *ir.Def
+}
+
+// codeOf finds the nodes' code in a design that has been lowered from v.
+func (v Version) codeOf(d *ir.Design, rules []rule) (*nodeCode, error) {
 	placed := layout.OfAnyModel(d, v.Project.Settings)
 	if placed == nil {
 		return nil, fmt.Errorf("the settings do not describe the nodes of %s", d.Name)
 	}
-	code := &nodeCode{Design: d, steps: rules, named: map[*ir.Bound][]*ir.Expr{}, asserted: map[*ir.Expr]bool{}}
-	code.assigned = map[*ir.Var][]*ir.Expr{}
-	var initial []*ir.Expr
+	code := &nodeCode{Design: d, machine: eval.New(d).Machine(), rules: rules, sizes: map[*ir.Def]bool{}}
 	for _, role := range placed.Roles {
 		code.nodes++
+		ir.Reach(func(e *ir.Expr) { code.sizes[e.Def] = e.Def != nil }, role.Processes[0].IDs)
 		if ids, known := code.evaluate(role.Processes[0].IDs); known {
 			code.nodes += ids.Len() - 1
 		}
 		for _, p := range role.Processes {
-			for _, step := range p.Steps {
-				code.addStatements(step.Body)
-			}
+			code.steps = append(code.steps, p.Steps...)
 		}
 	}
-	for _, v := range ir.Mentions(code.steps...) {
-		initial = append(initial, v.Init)
+	for _, r := range placed.Resources {
+		if r.Kind.IsLink() {
+			code.links = append(code.links, r.Var)
+		}
 	}
-	code.addConstants(map[*ir.Def]bool{}, slices.Concat(code.steps, initial)...)
-	ir.Reach(func(e *ir.Expr) {
-		for _, b := range e.Binders {
-			if b.Set != nil && ir.DependsOnlyOn(b.Set) {
-				code.named[b.Names[0]] = []*ir.Expr{b.Set}
-			}
-		}
-		for i, arg := range e.Args {
-			if e.Op == ir.OpCall && i < len(e.Def.Params) && ir.DependsOnlyOn(arg) {
-				code.named[e.Def.Params[i]] = append(code.named[e.Def.Params[i]], arg)
-			}
-		}
-	}, code.steps...)
+	var used []*ir.Expr
+	for _, r := range rules {
+		used = append(used, r.def.Body)
+	}
+	for _, step := range code.steps {
+		used = append(used, usedBy(step.Body)...)
+	}
+	for _, v := range ir.Mentions(used...) {
+		used = append(used, v.Init)
+	}
+	code.addConstants(map[*ir.Def]bool{}, used...)
 	return code, nil
 }
 
-func (n *nodeCode) addStatements(body []ir.Stmt) {
+// usedBy lists the expressions that a node evaluates in body.
+func usedBy(body []ir.Stmt) (used []*ir.Expr) {
 	ir.WalkStmts(body, func(s ir.Stmt) {
 		if assign, ok := s.(*ir.Assign); !ok || !assign.Var.Ghost {
-			n.steps = append(n.steps, ir.Operands(s)...)
-		}
-		switch s := s.(type) {
-		case *ir.Let:
-			n.named[s.Name] = append(n.named[s.Name], s.Value)
-		case *ir.Choose:
-			if ir.DependsOnlyOn(s.Set) {
-				n.named[s.Name] = append(n.named[s.Name], s.Set)
-			}
-		case *ir.Assign:
-			if s.Value != nil && ir.DependsOnlyOn(s.Value) {
-				n.assigned[s.Var] = append(n.assigned[s.Var], s.Value)
-			}
-		case *ir.Assert:
-			ir.Walk(s.Cond, func(e *ir.Expr) bool {
-				n.asserted[e] = true
-				return true
-			})
+			used = append(used, ir.Operands(s)...)
 		}
 		if view, model := ir.Access(s); view != nil && !view.Standard {
-			n.addStatements(model)
+			used = append(used, usedBy(model)...)
 		}
 	})
+	return used
 }
 
 func (n *nodeCode) addConstants(met map[*ir.Def]bool, roots ...*ir.Expr) {
@@ -147,7 +134,7 @@ func (n *nodeCode) evaluate(e *ir.Expr) (v value.Value, known bool) {
 	if e == nil || ir.ReachesOp(e, ir.OpPowerSet, ir.OpFuncSet, ir.OpRecordSet, ir.OpProduct) {
 		return v, false
 	}
-	v, err := eval.New(n.Design).Machine().Const(e)
+	v, err := n.machine.Const(e)
 	return value.Keep(v), err == nil
 }
 
@@ -189,36 +176,18 @@ func (s *survey) deployed(side int) (*nodeCode, error) {
 	return v.codeOf(loaded.Design, s.rulesOf(side, history))
 }
 
-// use is a line of the nodes' code that has a changed integer. Its text identifies it in both versions.
-type use struct{ constant, file, line string }
-
-// changes is the changed constants of an upgrade, and what the searches have shown of them.
+// changes is the changed constants and limits of an upgrade, and what the searches have shown of them.
 type changes struct {
 	all        []change
-	edits      []edit
+	limits     *limits
 	replicated bool // so a model of one node shows nothing
-
-	mu      sync.Mutex
-	uses    []use          // by the number of each one's probe, less firstUse
-	places  map[use]string // for messages
-	carried map[pair[string]]bool
-	hit     map[int64]bool // the probes
+	carried    map[pair[string]]bool
 }
-
-// firstProbe is the first number that package fault leaves free.
-const firstProbe = 1
-
-// firstUse is the first number that the edits leave free.
-func (cs *changes) firstUse() int { return firstProbe + probesPerEdit*len(cs.edits) }
 
 // changesBetween compares the constants by name. One that only the old settings have is compared with one
 // that only the new settings have, unless it has the value of any such.
 func changesBetween(versions pair[Version], deployed pair[*nodeCode]) *changes {
-	cs := &changes{
-		edits:      editsBetween(deployed),
-		replicated: deployed[1].nodes > 1,
-		places:     map[use]string{}, carried: map[pair[string]]bool{}, hit: map[int64]bool{},
-	}
+	cs := &changes{replicated: deployed[1].nodes > 1, carried: map[pair[string]]bool{}}
 	compare := func(old, now string) (c change, differs bool) {
 		c.names = pair[string]{old, now}
 		c.deployed, differs = c.valuesIn(deployed)
@@ -246,6 +215,7 @@ func changesBetween(versions pair[Version], deployed pair[*nodeCode]) *changes {
 		}
 		cs.all = append(cs.all, candidates...)
 	}
+	cs.limits = limitsBetween(deployed, cs.all)
 	return cs
 }
 
@@ -255,14 +225,13 @@ type carriage struct {
 	// altered lists, as text, the values that a version has in place of its configuration's.
 	altered pair[[]string]
 	// counts says that the models have enough nodes to show what the changes do.
-	counts bool
-	scaled []int // probes that count as hit
+	counts    bool
+	sightings []*sighting
 }
 
-// carry makes the models differ in each changed constant, if it can, and puts a probe at each use.
+// carry makes the models differ in each changed constant, if it can, and has them watch the limits.
 func (cs *changes) carry(models pair[*nodeCode]) carriage {
 	to := carriage{counts: models[1].nodes > 1 || !cs.replicated}
-	others := pair[map[string]value.Value]{{}, {}} // for each version, the other one's values
 	for _, c := range cs.all {
 		values, found := c.valuesIn(models)
 		if !found {
@@ -274,18 +243,9 @@ func (cs *changes) carry(models pair[*nodeCode]) carriage {
 		}
 		if c.isShownBy(values) {
 			to.shown = append(to.shown, c)
-			others[0][c.names[0]] = values[1]
-			others[1][c.names[1]] = values[0]
 		}
 	}
-	edited, scaled := variantsOfEdits(cs.edits, models)
-	to.scaled = scaled
-	for side, code := range models {
-		p := prober{changes: cs, code: code, other: others[side], edited: edited, met: map[*ir.Expr]bool{}}
-		for _, e := range code.steps {
-			p.root(e)
-		}
-	}
+	to.sightings = cs.limits.watch(models)
 	return to
 }
 
@@ -330,21 +290,18 @@ func (n *nodeCode) replace(name string, v value.Value) bool {
 		d.Body = configured
 		return false
 	}
+	n.machine = eval.New(n.Design).Machine() // the last one remembers the configured value
 	return true
 }
 
-// record notes what a search that found no violation has shown. hit is the numbers of its probes that were hit.
-func (cs *changes) record(c carriage, hit []int) {
+// record notes what a search that found no violation has shown.
+func (cs *changes) record(c carriage) {
+	cs.limits.record(c.sightings, c.counts)
 	if !c.counts {
 		return
 	}
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
 	for _, shown := range c.shown {
 		cs.carried[shown.names] = true
-	}
-	for _, probe := range slices.Concat(hit, c.scaled) {
-		cs.hit[int64(probe)] = true
 	}
 }
 
@@ -354,50 +311,18 @@ func (cs *changes) unjudged() (reasons []string) {
 	if cs.replicated {
 		models = "model of several nodes"
 	}
-	unreached := func(what, places string) string {
-		return fmt.Sprintf("%s, but no %s came to a state in which that matters at %s; "+
-			"let a check reach the limit, or give more --effort", what, models, places)
-	}
+	var changed []string
 	for _, c := range cs.all {
+		changed = append(changed, c.String())
 		if !cs.carried[c.names] {
 			reasons = append(reasons, fmt.Sprintf("%s, but no %s gives the two versions different values", c, models))
-			continue
-		}
-		var places []string
-		for i, u := range cs.uses {
-			if slices.Contains(c.names[:], u.constant) && !cs.hit[int64(cs.firstUse()+i)] {
-				places = append(places, cs.places[u])
-			}
-		}
-		if places != nil {
-			reasons = append(reasons, unreached(c.String(), strings.Join(places, " and ")))
 		}
 	}
-	if reasons != nil {
-		return reasons // the edits would name those lines again
+	unreached := cs.limits.unreached()
+	if reasons != nil || unreached == nil {
+		return reasons
 	}
-	for _, ed := range cs.edits {
-		if !ed.isJudged(cs.hit) {
-			reasons = append(reasons, unreached("a limit comes, goes or changes", ed.String()))
-		}
-	}
-	slices.Sort(reasons)
-	return slices.Compact(reasons)
-}
-
-// probeOf gives the number of the probe for a call of a changed constant.
-func (cs *changes) probeOf(call *ir.Expr, sources []ir.Source) int64 {
-	u := use{constant: call.Def.Name, file: filepath.Base(call.Pos.File)}
-	for _, s := range sources {
-		if s.Name == call.Pos.File {
-			u.line = strings.TrimSpace(strings.Split(s.Text, "\n")[call.Pos.Line-1])
-		}
-	}
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	if !slices.Contains(cs.uses, u) {
-		cs.uses = append(cs.uses, u)
-	}
-	cs.places[u] = fmt.Sprintf("%s:%d", u.file, call.Pos.Line)
-	return int64(cs.firstUse() + slices.Index(cs.uses, u))
+	return []string{fmt.Sprintf("%s, but no %s came to a state in which that matters at %s\n"+
+		"make each limit a constant that a .cfg file scales down until its check passes it, or give more --effort",
+		strings.Join(append(changed, "code that has a limit changes"), ", "), models, strings.Join(unreached, ",\n  nor at "))}
 }

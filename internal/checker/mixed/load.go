@@ -67,13 +67,13 @@ func (s *survey) load(c project.Check) (*model, error) {
 }
 
 // rulesOf lists the rules that the data goes through, if they are this version's.
-func (s *survey) rulesOf(side int, history *migrate.History) (rules []*ir.Expr) {
+func (s *survey) rulesOf(side int, history *migrate.History) (rules []rule) {
 	if s.route.Back != (side == 0) {
 		return nil
 	}
 	for _, stage := range s.route.Stages {
-		for _, rule := range stage.Rules {
-			rules = append(rules, history.Rules[rule.Number].Body)
+		for _, r := range stage.Rules {
+			rules = append(rules, rule{r, history.Rules[r.Number]})
 		}
 	}
 	return rules

@@ -198,7 +198,7 @@ func (s *survey) check(ctx context.Context, c project.Check) error {
 		return errFailed
 	}
 	s.upgraded = s.upgraded || slices.Contains(result.Hit, fault.UpgradeProbe)
-	s.changes.record(m.carriage, result.Hit)
+	s.changes.record(m.carriage)
 	if s.opts.Progress != nil {
 		for _, warning := range m.mixed.Model.Warnings {
 			s.opts.Progress("note: " + warning)

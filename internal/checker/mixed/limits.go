@@ -1,0 +1,217 @@
+package mixed
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"instep/internal/front/ir"
+)
+
+// A search says nothing of what happens beyond a limit that it does not reach. So if the versions differ in a jump,
+// or in what depends on it, a search must cross it. This file compares the versions' jumps.
+
+// need is a jump that a search must cross.
+type need struct {
+	*jump
+	side  int
+	grade grade
+	// rivals are the needs of the other version that differ from it only in their constants.
+	rivals []*need
+
+	isModelled, isEvaluated, isScaled, isCrossed bool // in some model
+}
+
+// grade says how near to a jump the versions differ.
+type grade uint8
+
+const (
+	unchanged grade = iota
+	// afar: in an operator that an operand calls, in a condition above it, or in what reads its result from a variable
+	afar
+	inUse      // in what is done with its result
+	inOperands // in what it is given, or in what its result is stored in
+	inLimits   // the other version has no jump with its limits
+)
+
+// limits is the needs of a change.
+type limits struct {
+	roots pair[*site]
+	needs []*need
+}
+
+// trait is something about a jump that the other version may have too.
+type trait struct {
+	grade  grade // of a jump whose trait it lacks
+	digest uint64
+}
+
+func limitsBetween(deployed pair[*nodeCode], changes []change) *limits {
+	var versions pair[*unfolding]
+	for side, code := range deployed {
+		changed := map[*ir.Def]string{}
+		for _, c := range changes {
+			changed[code.constant(c.names[side])] = c.names[1]
+		}
+		versions[side] = unfold(code, changed)
+	}
+	for _, r := range slices.Concat(deployed[0].rules, deployed[1].rules) {
+		versions[1].migrate(r, versions[0])
+	}
+	l := &limits{roots: pair[*site]{&versions[0].root, &versions[1].root}}
+	traits := pair[map[trait][]*jump]{versions[0].traits(), versions[1].traits()}
+	for side := range traits {
+		for j, g := range gradesOf(traits[side], traits[1-side]) {
+			l.needs = append(l.needs, &need{jump: j, side: side, grade: g})
+		}
+	}
+	for _, n := range l.needs {
+		for _, other := range l.needs {
+			if n.side != other.side && n.form == other.form && (n.key != other.key || n.hasChangedLimit()) {
+				n.rivals = append(n.rivals, other)
+			}
+		}
+	}
+	return l
+}
+
+// gradesOf grades the jumps that have a trait which the other version has less often.
+func gradesOf(own, other map[trait][]*jump) map[*jump]grade {
+	grades := map[*jump]grade{}
+	for t, jumps := range own {
+		for _, j := range jumps {
+			switch {
+			case j.hasChangedLimit():
+				grades[j] = inLimits
+			case len(other[t]) == 0 || len(other[t]) < len(jumps) && t.grade <= inUse:
+				grades[j] = max(grades[j], t.grade)
+			}
+		}
+	}
+	// What is done with a jump differs in any case if its operands do. Then its text says how near the difference is.
+	for j, g := range grades {
+		text := trait{unchanged, j.site.text}
+		switch {
+		case g == inLimits || other[trait{unchanged, j.key}] != nil:
+		case len(other[text]) >= len(own[text]):
+			grades[j] = afar
+		default:
+			grades[j] = inOperands
+		}
+	}
+	maps.DeleteFunc(grades, func(_ *jump, g grade) bool { return g == unchanged })
+	return grades
+}
+
+// traits lists the jumps on which some effect depends, by their traits.
+func (u *unfolding) traits() map[trait][]*jump {
+	jumps := u.findJumps()
+	traits := map[trait][]*jump{}
+	isUsed := map[*jump]bool{}
+	add := func(j *jump, g grade, parts ...uint64) {
+		t := trait{g, hashOf("", append(parts, j.key)...)}
+		traits[t] = append(traits[t], j)
+		isUsed[j] = true
+	}
+	for _, e := range u.effects {
+		guards := hashOf(e.label, newTerm(ir.OpAnd, "", e.terms[1:]...).digest)
+		within := hashOf(e.label) // all that the next term decides
+		for i, t := range e.terms {
+			uses := t.usesOfJumps()
+			for j, use := range uses {
+				add(j, inUse, within, use)
+				add(j, afar, guards)
+				if i == 0 {
+					add(j, inOperands, hashOf(e.label))
+				}
+			}
+			for _, j := range marked(jumps, &u.node(t, part{}).reached[decides]) {
+				if _, isDirect := uses[j]; !isDirect {
+					add(j, afar, guards, e.terms[0].digest)
+				}
+			}
+			within = hashOf("", within, t.digest)
+		}
+	}
+	for j := range isUsed {
+		for _, t := range []trait{{inLimits, j.limitsKey}, {unchanged, j.key}, {unchanged, j.site.text}} {
+			traits[t] = append(traits[t], j)
+		}
+	}
+	return traits
+}
+
+// usesOfJumps gives the jumps in t, each with a digest of what t does with its result.
+// That leaves out the other arms of the conditionals that it is in.
+func (t *term) usesOfJumps() map[*jump]uint64 {
+	if t.uses != nil {
+		return t.uses
+	}
+	t.uses = map[*jump]uint64{}
+	for i, arg := range t.args {
+		around := t.digestWithout(i)
+		for j, use := range arg.usesOfJumps() {
+			t.uses[j] += hashOf("", around, use)
+		}
+	}
+	if t.jump != nil {
+		t.uses[t.jump]++
+	}
+	return t.uses
+}
+
+func (t *term) digestWithout(operand int) uint64 {
+	switch isLast := operand+1 == len(t.args); {
+	case t.op != ir.OpIf && t.op != ir.OpCase:
+		others := slices.Clone(t.args)
+		others[operand] = &term{}
+		return newTerm(t.op, fmt.Sprint(t.names), others...).digest
+	case operand%2 == 1 || isLast && t.op == ir.OpIf:
+		return hashOf("arm", t.args[(operand-1)/2*2].digest, uint64(operand%2))
+	case isLast:
+		return hashOf("other")
+	}
+	return t.digest
+}
+
+// record notes what the search of one configuration has shown. A new limit needs a model that has enough nodes.
+func (l *limits) record(sightings []*sighting, hasEnoughNodes bool) {
+	for _, s := range sightings {
+		n := s.need
+		if !hasEnoughNodes && n.grade == inLimits {
+			continue
+		}
+		n.isModelled = n.isModelled || s.isWatched
+		n.isEvaluated = n.isEvaluated || s.low != nil
+		n.isScaled = n.isScaled || s.hasOtherLimits
+		n.isCrossed = n.isCrossed || slices.ContainsFunc(sightings, func(other *sighting) bool {
+			return other.key == n.key && (other == s || n.grade < inOperands || n.hasChangedLimit()) &&
+				(other.crosses() || n.hasChangedLimit() && other.passesLimitOf(s))
+		})
+	}
+}
+
+// isJudged reports whether the searches have shown enough of the jump.
+func (n *need) isJudged() bool {
+	isDead := n.isModelled && !n.isEvaluated
+	switch {
+	case n.isCrossed:
+		return true
+	case n.grade == inLimits:
+		return isDead && n.isScaled && !n.hasChangedLimit()
+	case n.grade == inOperands:
+		return isDead
+	}
+	return isDead || n.isScaled || n.grade == afar && !n.isSharp()
+}
+
+// unreached says where the jumps are that the searches have not judged.
+func (l *limits) unreached() []string {
+	places := map[string]bool{}
+	for _, n := range l.needs {
+		if !n.isJudged() {
+			places[n.jump.String()+pair[string]{", in the old version", ""}[n.side]] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(places))
+}
