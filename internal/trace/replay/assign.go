@@ -26,7 +26,8 @@ func (n *Node) targetOf(c eval.Compiler, process *ir.Process, s *ir.Assign) (*Sl
 	if s.Var.PerSelf && !s.Own {
 		if len(path) == 0 {
 			return nil, nil
-		} else if self := c.Value(path[0]); !self.Fixed || !value.Equal(*self.Slot, c.Self()) {
+		}
+		if self := c.Value(path[0]); !self.Fixed || !value.Equal(*self.Slot, c.Self()) {
 			return nil, nil
 		}
 		path = path[1:]

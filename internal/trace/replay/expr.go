@@ -70,14 +70,18 @@ func (g *emitter) load(k eval.Code, dst *value.Value) eval.Code {
 func (g *emitter) value(c eval.Compiler, e *ir.Expr, dst *value.Value) eval.Code {
 	if c.IsConstant(e) {
 		return g.load(c.Value(e), dst)
-	} else if k, ok := c.Place(e); ok {
+	}
+	if k, ok := c.Place(e); ok {
 		return k
-	} else if op, ok := unaryOps[e.Op]; ok {
+	}
+	if op, ok := unaryOps[e.Op]; ok {
 		return g.result(dst, instruction{op: op, e: e, a: g.operand(c, e.Args[0])})
-	} else if op, ok := binaryOps[e.Op]; ok {
+	}
+	if op, ok := binaryOps[e.Op]; ok {
 		x := g.operands(c, e.Args)
 		return g.result(dst, instruction{op: op, e: e, a: x[0], b: x[1], detail: &detail{arithmetic: eval.IntegerOps[e.Op]}})
-	} else if slices.Contains(booleanOps, e.Op) {
+	}
+	if slices.Contains(booleanOps, e.Op) {
 		return g.truth(c, e, dst)
 	}
 	switch e.Op {
@@ -204,7 +208,8 @@ func (g *emitter) fillCell(o eval.Opened) {
 func (g *emitter) choice(c eval.Compiler, e *ir.Expr, dst *value.Value) eval.Code {
 	if arm := c.Decided(e); arm != nil {
 		return g.value(c, arm, dst)
-	} else if args := c.LiveArms(e); len(args) == 1 {
+	}
+	if args := c.LiveArms(e); len(args) == 1 {
 		return g.value(c, args[0], dst)
 	}
 	dst = g.slotOr(dst)
@@ -284,11 +289,14 @@ func (g *emitter) construct(c eval.Compiler, e *ir.Expr, dst *value.Value) eval.
 
 // test emits a condition. The open links are those on which it holds, and it gives the others.
 func (g *emitter) test(c eval.Compiler, e *ir.Expr) links {
-	if holds, ok := c.KnownTruth(e); ok && holds {
+	holds, ok := c.KnownTruth(e)
+	if ok && holds {
 		return nil
-	} else if ok {
+	}
+	if ok {
 		return g.swap(nil)
-	} else if c.IsConstant(e) {
+	}
+	if c.IsConstant(e) {
 		return g.isTrue(c, e)
 	}
 	switch e.Op {
@@ -323,7 +331,8 @@ func (g *emitter) isTrue(c eval.Compiler, e *ir.Expr) links {
 	k := g.value(c, e, nil)
 	if k.Fixed && *k.Slot == value.True {
 		return nil
-	} else if k.Fixed && *k.Slot == value.False {
+	}
+	if k.Fixed && *k.Slot == value.False {
 		return g.swap(nil)
 	}
 	return g.branch(instruction{op: opIsTrue, e: e, a: k.Slot})

@@ -198,12 +198,14 @@ func (n *Node) live(p *ir.Process) eval.Variables {
 	reader := func(part func(*Slot) *value.Value) func(*ir.Expr) eval.Code {
 		return func(e *ir.Expr) eval.Code {
 			if e.Op == ir.OpOwn || !e.Var.PerSelf {
-				if s := n.slot(e.Var, p); s != nil && s.batched {
+				s := n.slot(e.Var, p)
+				if s != nil && s.batched {
 					return eval.Closure(func() value.Value {
 						s.putDeferred()
 						return s.Value
 					})
-				} else if s != nil {
+				}
+				if s != nil {
 					return eval.Code{Slot: part(s)}
 				}
 			}

@@ -30,7 +30,8 @@ func (n *Node) tookHead(queue *Slot) {
 	for _, s := range n.tables {
 		if !eval.IsUncached(s.Value) {
 			continue
-		} else if len(n.keys) == 0 {
+		}
+		if len(n.keys) == 0 {
 			n.noteKeys(next, keyDepth)
 		}
 		eval.Prefetch(s.Value, n.keys)

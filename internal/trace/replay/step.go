@@ -36,7 +36,8 @@ func (n *Node) Step(step *ir.Step) *Replay {
 func (r *Replay) Run() (audit Audit) {
 	if *r.pc != r.label && !value.Equal(*r.pc, r.label) {
 		panic(eval.Errorf(r.step.Pos, "the process is at label %s, not at %s", r.pc.Text(), r.step.Label))
-	} else if r.first == nil {
+	}
+	if r.first == nil {
 		r.compile()
 	}
 	if r.auditor != nil {

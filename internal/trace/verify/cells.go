@@ -94,7 +94,8 @@ func (m *model) executionOf(r *layout.Resource, v *ir.View, u usage) execution {
 	for _, needed := range u.needsState {
 		if stateful && needed && (r.Var.PerSelf || !u.foreignIndex || len(u.members) == 1) {
 			return private
-		} else if stateful && needed {
+		}
+		if stateful && needed {
 			return shared
 		}
 	}

@@ -155,7 +155,8 @@ func (m *model) nodesOf(role *layout.Role) ([][]value.Value, error) {
 		set, err := machine.Const(p.IDs)
 		if failure, ok := err.(*eval.Error); ok {
 			return nil, failure.Diag()
-		} else if set.Kind() != value.KindSet {
+		}
+		if set.Kind() != value.KindSet {
 			return nil, fmt.Errorf("%s: the ids of %s are not a set", p.Pos, p.Name)
 		}
 		ids = append(ids, set.Items())

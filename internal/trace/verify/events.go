@@ -240,7 +240,8 @@ func startOf(b *ir.Branch) diag.Pos {
 func (t *tracer) end(n *node) bool {
 	if n.events < t.From {
 		return true
-	} else if t.expr != nil {
+	}
+	if t.expr != nil {
 		if v, err := n.state.Value(t.expr); err != nil {
 			t.event.Error = err.Error()
 		} else {
@@ -258,7 +259,8 @@ func Events(ctx context.Context, d *Design, recording Recording, q Query, visit 
 	n, err := trace(ctx, d, recording, q, visit)
 	if err != nil {
 		return nil, err
-	} else if n.failure != nil && q.Redact {
+	}
+	if n.failure != nil && q.Redact {
 		n.failure.redact()
 	}
 	return n.failure, nil

@@ -68,7 +68,8 @@ func (p *prospects) effectOf(way replay.Way) string {
 		name := p.model.schema.Resources[u.resource].Name
 		if !u.written {
 			return "read what waits on " + name
-		} else if u.view != layout.Timer || p.find(u.resource, record.OfferExpired) != nil {
+		}
+		if u.view != layout.Timer || p.find(u.resource, record.OfferExpired) != nil {
 			return "write to " + name
 		}
 	}
@@ -97,7 +98,8 @@ func (p *prospects) checkFailed(step uint64) {
 	reason := p.in.Text()
 	if !p.begin() {
 		return
-	} else if step >= uint64(len(p.steps)) {
+	}
+	if step >= uint64(len(p.steps)) {
 		p.fail("the event is malformed")
 		return
 	}

@@ -71,9 +71,11 @@ func (m *model) addInvariants(texts []string) error {
 		e, err := m.lower("invariant", text)
 		if err != nil {
 			return err
-		} else if m.program.Level(eval.Term{Expr: e}) > eval.StateLevel {
+		}
+		if m.program.Level(eval.Term{Expr: e}) > eval.StateLevel {
 			return diag.Errorf(e.Pos, "%s is not a formula about one state", text)
-		} else if ir.ReachesOp(e, ir.OpTLCGet, ir.OpTLCSet) {
+		}
+		if ir.ReachesOp(e, ir.OpTLCGet, ir.OpTLCSet) {
 			return diag.Errorf(e.Pos, "the invariant %s uses TLCGet or TLCSet, which mean nothing in a recording", text)
 		}
 		inv := invariant{text: text, expr: e}
@@ -119,9 +121,11 @@ func (g *group) assemble(a *value.Arena, v *ir.Var) value.Value {
 	whole := value.None
 	for _, n := range g.nodes {
 		for _, at := range g.slotsOf(n, v) {
-			if s := n.state.Slots[at]; s.Process != nil && s.Process.Beside != nil {
+			s := n.state.Slots[at]
+			if s.Process != nil && s.Process.Beside != nil {
 				continue // the design's text has no such process
-			} else if s.Process != nil && v.PerSelf {
+			}
+			if s.Process != nil && v.PerSelf {
 				if whole.IsNone() {
 					whole = value.EmptySeq
 				}
@@ -150,7 +154,8 @@ func (g *group) lastMover() (last *node) {
 		isBehind := !n.started || n.host.at.Position < n.from || n.item.clock < n.unrecordedUntil
 		if n.failure != nil || n.model != g.model || isBehind {
 			return nil
-		} else if n.moved && (last == nil || n.item.clock > last.item.clock) {
+		}
+		if n.moved && (last == nil || n.item.clock > last.item.clock) {
 			last = n
 		}
 	}

@@ -106,7 +106,8 @@ func (n *node) bootOf(nonce uint64) *boot {
 func (n *node) stamp(peer int, at moment) uint64 {
 	if peer == n.index {
 		return uint64(at.event)
-	} else if n.group.hosts[peer] == n.host.id {
+	}
+	if n.group.hosts[peer] == n.host.id {
 		return uint64(at.order)
 	}
 	return at.clock
@@ -287,13 +288,16 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *recei
 	if (isOld || isOldBoot) && n.isPast(read.at.clock) {
 		n.passOverRead(read)
 		return true
-	} else if isOld {
+	}
+	if isOld {
 		fail("after it has read message %d: a link neither repeats nor reorders", in.last.seq+1)
 		return false
-	} else if isOldBoot {
+	}
+	if isOldBoot {
 		fail("after one from a later boot of that node")
 		return false
-	} else if link.Kind == string(layout.KindReliableLink) && len(n.boots) == 1 && n.lost == nil && !in.owes &&
+	}
+	if link.Kind == string(layout.KindReliableLink) && len(n.boots) == 1 && n.lost == nil && !in.owes &&
 		(same && read.seq != in.last.seq+1 || !same && read.seq != 0) {
 		fail("and not the one before it: a reliable link loses nothing")
 		return false
@@ -325,7 +329,8 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *recei
 		if sent != nil && sent.digest != read.digest && sent.converted != read.digest {
 			fail("and it is not what that node sent").Sent = &Sending{sender.id, sent.event, sent.digest}
 			return false
-		} else if sent != nil && read.seq < box.left {
+		}
+		if sent != nil && read.seq < box.left {
 			gap = nil
 			if sent.left < n.stamp(sender.index, read.at) {
 				g.messages++

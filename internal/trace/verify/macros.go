@@ -36,7 +36,8 @@ func (m *model) findMacros(execute bool) {
 			for _, v := range p.Views {
 				if v.Var != r.Var || m.layout.RoleOf(p) == nil {
 					continue
-				} else if !v.Standard && v.Macro != lower.Unmapped {
+				}
+				if !v.Standard && v.Macro != lower.Unmapped {
 					own = append(own, v)
 				}
 				view := m.layout.ViewOf(v)
@@ -49,7 +50,8 @@ func (m *model) findMacros(execute bool) {
 			if link && simple {
 				m.executed[r.Var] = true
 				continue
-			} else if !link && execute {
+			}
+			if !link && execute {
 				m.executions[v] = m.executionOf(r, v, used)
 			}
 			if m.executions[v] == unexecuted && !slices.Contains(m.unexecuted, v.Macro) {
@@ -158,7 +160,8 @@ func (g *group) checkMacros(upTo uint64) {
 		past[a.node.index] = a.at.event
 		if a.read && !g.receive(box, a, past) {
 			return
-		} else if !a.read && !box.gaveUp {
+		}
+		if !a.read && !box.gaveUp {
 			a.past, box.waiting[a.sender] = slices.Clone(past), append(box.waiting[a.sender], a)
 			if len(box.waiting[a.sender]) > maxUnread {
 				box.waiting[a.sender] = box.waiting[a.sender][1:]
@@ -256,9 +259,11 @@ func (g *group) initial(a *access) (value.Value, bool) {
 	whole, err := a.node.state.Initial(v)
 	if err != nil || slices.ContainsFunc(g.nodes, func(n *node) bool { return n.isLate }) {
 		return value.None, false
-	} else if a.index.IsNone() || v.PerSelf {
+	}
+	if a.index.IsNone() || v.PerSelf {
 		return whole, true
-	} else if !whole.IsFunc() {
+	}
+	if !whole.IsFunc() {
 		return value.None, false
 	}
 	part, ok := whole.Get(a.index)
@@ -348,7 +353,8 @@ func (g *group) deliver(states []value.Value, due [][]*access) ([]value.Value, e
 				})
 				if err != nil {
 					return nil, err
-				} else if len(next) > maxCandidates {
+				}
+				if len(next) > maxCandidates {
 					return nil, fmt.Errorf("more than %d states of the mailbox fit the recording", maxCandidates)
 				}
 			}

@@ -231,20 +231,24 @@ func (n *node) runStep(replays []*replay.Replay, e record.Event) bool {
 	if i >= len(replays) {
 		n.fail("the recording has no step number %d", i)
 		return false
-	} else if n.step = n.steps[i]; n.step == nil {
+	}
+	if n.step = n.steps[i]; n.step == nil {
 		n.fail("the design has no step %s of %s", n.stored.Steps[i].Label, n.stored.Steps[i].Process)
 		return false
 	}
 	n.audits[replays[i].Run()]++
 	n.digestOutputs()
 	n.taken++
-	if check := record.ReadCheck(&n.in); n.branch != record.NoBranch {
+	check := record.ReadCheck(&n.in)
+	if n.branch != record.NoBranch {
 		n.fail("the step's record has a branch, and the design's step has none")
 		return false
-	} else if n.in.Bad() {
+	}
+	if n.in.Bad() {
 		n.fail("the step's record is shorter than the design's step")
 		return false
-	} else if check != uint16(n.state.Chain) {
+	}
+	if check != uint16(n.state.Chain) {
 		f := n.fail("the node's edits and sends are not the design's")
 		f.Allowed, f.Recorded = fmt.Sprintf("digest %04x", uint16(n.state.Chain)), fmt.Sprintf("digest %04x", check)
 		return false

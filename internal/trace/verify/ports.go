@@ -29,7 +29,8 @@ func (p *ports) of(res int, conn uint64) *uint64 {
 func (p *ports) placeOf(key uint64) int32 {
 	if place, ok := p.places[key]; ok {
 		return place
-	} else if len(p.next) >= maxConnections {
+	}
+	if len(p.next) >= maxConnections {
 		*p = ports{}
 	}
 	if p.places == nil {

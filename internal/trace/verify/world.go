@@ -197,7 +197,8 @@ func (n *seat) addresser(s ir.Stmt, link *ir.Var) func(value.Value) mailbox {
 		box, ok := known[index.Digest()]
 		if ok {
 			return box
-		} else if box, ok = n.model.mailbox(link, index); !ok {
+		}
+		if box, ok = n.model.mailbox(link, index); !ok {
 			replay.Reject(s, "no node has the address %v on %s", index, link.Short)
 		} else if isSmall {
 			small[index.Int()].mailbox = box

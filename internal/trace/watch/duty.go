@@ -111,7 +111,8 @@ func (d *duty) isTurn() bool {
 	last, age := verdict.Load(d.Cluster, d.share.ID)
 	if d.relieves(last) {
 		return true
-	} else if last == nil {
+	}
+	if last == nil {
 		age = time.Since(d.started)
 	} else if last.Rank >= d.rank && d.report != nil {
 		return true
@@ -211,7 +212,8 @@ func (d *duty) takeOver(ctx context.Context) error {
 	best.Pending = false
 	if err := os.Mkdir(verdict.Dir(d.Cluster), 0o700); err != nil && !errors.Is(err, os.ErrExist) {
 		return err
-	} else if len(best.Marks) > 0 {
+	}
+	if len(best.Marks) > 0 {
 		if err := deploy.WriteFile(marksFile(d.Cluster, d.name, d.share.ID), best.Marks, 0o600); err != nil {
 			return err
 		}
@@ -227,7 +229,8 @@ func (d *duty) collect(ctx context.Context) bool {
 	p := d.worker.Load()
 	if p == nil {
 		return false
-	} else if !bytes.Equal(d.design, d.designHash()) {
+	}
+	if !bytes.Equal(d.design, d.designHash()) {
 		d.stopWorker() // what it says from here on is about a design that is gone
 		return false
 	}
@@ -384,7 +387,8 @@ func (d *duty) publish(ctx context.Context, r verdict.Report) error {
 	for _, name := range audience {
 		if name == d.name {
 			continue
-		} else if _, busy := d.calling.LoadOrStore(name, true); busy {
+		}
+		if _, busy := d.calling.LoadOrStore(name, true); busy {
 			continue
 		}
 		d.calls.Go(func() {

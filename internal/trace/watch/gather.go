@@ -117,7 +117,8 @@ func earliest(reports []*verdict.Report) time.Time {
 	for _, r := range reports {
 		if r == nil {
 			return time.Time{}
-		} else if r.Until.Before(until) {
+		}
+		if r.Until.Before(until) {
 			until = r.Until
 		}
 	}
