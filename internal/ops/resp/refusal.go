@@ -19,6 +19,7 @@ var refusals = map[string]Refusal{
 	"OOM":                          NeverApplied,
 	"LOADING":                      NeverApplied,
 	"ERR the node is overloaded":   NeverApplied,
+	"ERR the command was not run":  NeverApplied,
 	"ERR outcome unknown":          OutcomeUnknown,
 	"ERR read interrupted":         OutcomeUnknown,
 	"ERR the group did not answer": OutcomeUnknown,
