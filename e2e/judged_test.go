@@ -88,7 +88,7 @@ func TestAWordThatIsNeverAnsweredIsNoPass(t *testing.T) {
 	simulate(t, 0, dir, "--seeds", "4")
 	requireLack := func() {
 		t.Helper()
-		if s := simulate(t, 3, dir, "--seeds", "4"); !strings.Contains(s.Reason, `request.op = "see" was never answered`) {
+		if s := simulate(t, 3, dir, "--seeds", "4"); !strings.Contains(s.Reason, `op = "see" was never answered`) {
 			t.Errorf("%+v", s)
 		}
 	}

@@ -41,7 +41,8 @@ func (c cell) write(t *testing.T) string {
 	if c.step == "" {
 		c.step = fmt.Sprintf("if (~(%s)) { Serve(); };", c.drops)
 	}
-	must(t, os.WriteFile(filepath.Join(dir, "sum.tla"), fmt.Appendf(nil, cellModule, c.definitions, c.step, c.request), 0o600))
+	module := fmt.Appendf(nil, cellModule, c.definitions, c.step, c.request)
+	must(t, os.WriteFile(filepath.Join(dir, "sum.tla"), module, 0o600))
 	edit(t, filepath.Join(dir, "instep.toml"), "[specification]", c.settings+"\n[specification]")
 	return dir
 }
@@ -74,7 +75,8 @@ func TestAKindThatIsNeverAnsweredIsNoPass(t *testing.T) {
 		"a word that only the specification has": {cell{request: byWord, definitions: words,
 			step: fmt.Sprintf(setsAndGets, `"set"`, `"get"`) + " else { Answer(-1); };"}, `"op":"double"`},
 		"an integer that only the specification has": {cell{request: byNumber,
-			definitions: selecting("1", "2", "4711", "{}"), step: fmt.Sprintf(setsAndGets, "1", "2") + ";"}, `"op":4711`},
+			definitions: selecting("1", "2", "4711", "{}"),
+			step:        fmt.Sprintf(setsAndGets, "1", "2") + ";"}, `"op":4711`},
 		"a word that an operator compares": {cell{request: byWord, definitions: words + "\nIs(q, w) == q.op = w",
 			drops:    `Is(b, "double")`,
 			settings: "[resource.clients]\n" + `requests = '{[op |-> o, n |-> 1] : o \in {"set", "get", "double"}}'`},
@@ -104,6 +106,18 @@ Specified(t, r) == IF r.op = 1 THEN Out(r.n % 2, 0) ELSE Out(t, Shown(t) + (IF r
 				t.Errorf("%+v", s)
 			}
 		})
+	}
+}
+
+// In seed 7 the gateway also says that a command was not run, which is no answer of the design's.
+func TestACommandThatIsNeverAnsweredForOneValueIsNoPass(t *testing.T) {
+	t.Parallel()
+	dir := specifiedPaxos(t)
+	const reads = "with (req = port[self]) {"
+	edit(t, filepath.Join(dir, "paxos.tla"), reads+"\n                    if (",
+		reads+` if (req.body.op = "debit" /\ req.body.amount = 3) { skip; } else if (`)
+	if s := simulate(t, 3, dir, "--seeds", "10", "--no-extremes"); !strings.Contains(s.Reason, "request.amount = 3") {
+		t.Errorf("%+v", s)
 	}
 }
 
@@ -140,7 +154,8 @@ func TestADesignMayDropWhatItsSpecificationDoesNotKnow(t *testing.T) {
 		"nothing": {request: byWord, definitions: words, drops: "FALSE"},
 		"what has no outcome": {request: byNumber, definitions: selecting("1", "2", "3", "{}"),
 			drops: `b.op \notin 1..3`},
-		"any bytes but its words": {request: "{op: Bytes, n: Int}", step: fmt.Sprintf(setsAndGets, `"set"`, `"get"`) + ";",
+		"any bytes but its words": {request: "{op: Bytes, n: Int}",
+			step:        fmt.Sprintf(setsAndGets, `"set"`, `"get"`) + ";",
 			definitions: `Specified(t, r) == IF r.op = "set" THEN Out(r.n % 5, 0) ELSE Out(t, t)`},
 		"what shares an arm with a known word": {request: byWord, step: fmt.Sprintf(setsAndGets, `"set"`, `"get"`) + ";",
 			definitions: `Specified(t, r) == IF r.op = "set" THEN Out(r.n % 5, 0) ELSE Out(t, t)`},

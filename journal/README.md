@@ -148,6 +148,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [The simulated network, disk and clock](simulator.md)
 - [Simulating any design](simulating-any-design.md)
 - [No pass for what was not judged or tried](judging-whole-histories.md)
+- [Finding the requests that a design never answers](unanswered-requests.md)
 - [Testing a resource against its model](conformance.md)
 - [Following real runs of random designs in the model](random-designs.md)
 - [Checking answers from outside](checking-answers.md)

@@ -43,7 +43,6 @@ For declared commands a request would have to be turned back into words, so thos
 "Every branch must run" cannot be the rule: the store runs 285 of 321 in 100 seeds, and the rest need a backup, an upgrade or 8 MiB of ids.
 I first required each branch that the request alone chooses. That failed the store at once, for a guard that its gateway keeps from ever running.
 So that rule is for JSON only, and declared commands must each succeed, and change the specification's state if they write.
-A design with no specification still passes, since `replicated` is not linearizable and could have none.
 
 ## Sizes
 
@@ -88,4 +87,4 @@ one answered again after each restart, and four answered only reads or only writ
 Requiring an answer to every kind of JSON request failed `tickets` and the shards, which rightly drop what they do not know. It is now required only of both values of a Boolean field, and of each word that the design compares a field with.
 A word that the nodes make themselves and no client of the model has is excused, since fields are known by name and a message may share one with a request.
 That excused a word which a reply repeats, and missed one that only an operator or the specification compares. So the specification's strings now count as words of requests.
-An integer that selects a request is still missed, and so is a `Str` that only the specification has, which the port does not take. These rules have become a list of cases: asking that each arm of the specification be reached by an answered request would replace them, and is not built.
+An integer that selects a request was still missed, and so was a `Str` that only the specification has. These rules had become a list of cases, and [evaluating the specification](unanswered-requests.md) replaced them.

@@ -237,6 +237,9 @@ func (t *translator) effects(operator *ir.Expr, state value.Value, op *operation
 		return nil, false
 	}
 	seesAll := operator == t.whole || !t.HasKeys()
+	if len(outcomesOf(result)) == 0 {
+		unfit("no outcome")
+	}
 	var effects []effect
 	for _, outcome := range outcomesOf(result) {
 		e := effect{state: outcome.Field("state")}

@@ -21,7 +21,7 @@ const (
 	// and it had enoughTries. Faults come in bursts, so fewestTries do only if all other requests had no more misses.
 	byChance, enoughTries, fewestTries = 1e-7, 10, 3
 	// An equation that so many requests have failed, and none has met, is not going to be met by chance.
-	manyFailures = 200
+	manyFailures = 1000
 	// mostNamed is how many kinds a report names.
 	mostNamed = 3
 )
@@ -205,9 +205,14 @@ func (k Kinds) isIgnored(f fate) bool {
 }
 
 // Unanswered names some kinds that the design ignored.
-func (s *Specification) Unanswered(kinds Kinds) (lacks []string) {
+// mayDisable excuses declared commands, which someone else may have kept refused.
+func (s *Specification) Unanswered(kinds Kinds, mayDisable bool) (lacks []string) {
+	if mayDisable && s.port.TakesCommands() {
+		return nil
+	}
 	fates := kinds.fates
-	missed := slices.DeleteFunc(slices.Collect(maps.Keys(fates)), func(k kind) bool { return !kinds.isIgnored(fates[k]) })
+	missed := slices.DeleteFunc(slices.Collect(maps.Keys(fates)),
+		func(k kind) bool { return !kinds.isIgnored(fates[k]) })
 	// The widest kind comes first, and of two as wide the one that is easier to name.
 	slices.SortFunc(missed, func(a, b kind) int {
 		return cmp.Or(fates[b].tries-fates[a].tries, strings.Compare(a.way, b.way), b.probe-a.probe,
@@ -228,16 +233,13 @@ func (s *Specification) Unanswered(kinds Kinds) (lacks []string) {
 }
 
 func (s *Specification) describe(k kind) string {
-	var traits []string
-	if k.fact != "" {
-		traits = append(traits, k.fact)
+	switch {
+	case k.probe >= 0:
+		return fmt.Sprintf("the test at %s is %v", s.tests[k.probe/2].Pos, value.Bool(k.probe%2 == 1))
+	case k.way != "":
+		return strings.TrimPrefix(k.fact+" and the specification goes as it does for the one below", " and ")
 	}
-	for probe := range 2 * len(s.tests) {
-		if probe == k.probe || k.way != "" && k.way[probe] == 1 {
-			traits = append(traits, fmt.Sprintf("the test at %s is %v", s.tests[probe/2].Pos, value.Bool(probe%2 == 1)))
-		}
-	}
-	return cmp.Or(strings.Join(traits, " and "), s.Name+" has an outcome")
+	return cmp.Or(k.fact, "the specification has an outcome")
 }
 
 // Unmet names the equations about a JSON request alone that no request met. What lies behind one was not even sent.

@@ -72,10 +72,12 @@ func Load(p *project.Project, production lower.Options, s *schema.Schema, ports 
 	if err != nil {
 		return nil, err
 	}
-	if p.Specification == nil && len(ports) > 0 && defines(loaded.Design, usualInit) && defines(loaded.Design, usualApply) {
+	if p.Specification == nil && len(ports) > 0 &&
+		defines(loaded.Design, usualInit) && defines(loaded.Design, usualApply) {
 		named = &project.Specification{Init: usualInit, Apply: usualApply}
 	}
-	spec := &Specification{Name: named.Apply, arguments: []*ir.Var{{Name: "first", Index: 0}, {Name: "second", Index: 1}}}
+	spec := &Specification{Name: named.Apply,
+		arguments: []*ir.Var{{Name: "first", Index: 0}, {Name: "second", Index: 1}}}
 	if strings.Contains(named.Apply, "LAMBDA") {
 		spec.Name = unnamed
 	}

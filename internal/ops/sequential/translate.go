@@ -32,7 +32,8 @@ func (s *Specification) newTranslator() (t *translator, err error) {
 		return nil, fmt.Errorf("port %s has a specification, but no step both reads and answers it", s.port.Name)
 	}
 	t = &translator{Specification: s, machine: s.program.Machine(), formulas: map[*ir.Expr]*eval.Formula{},
-		trace: s.newTracer(), requests: verify.NewBodies(s.schema, s.port.Read), replies: verify.NewBodies(s.schema, s.port.Write)}
+		trace:    s.newTracer(),
+		requests: verify.NewBodies(s.schema, s.port.Read), replies: verify.NewBodies(s.schema, s.port.Write)}
 	if s.port.TakesCommands() {
 		t.codec, err = redis.NewCodec(s.schema, s.port.Resource, s.port.Declared)
 	}

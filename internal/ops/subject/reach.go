@@ -166,9 +166,9 @@ func (s *Subject) Conclude(r *Reach, entered *coverage.Tally) (lacks []string, e
 			"under [specification] in instep.toml,\nor put `none = true` there if no single server could stand for it")
 	}
 	invalid := r.lackOfValid()
-	if s.Specification != nil && r.Unjudged == 0 && !r.MayDisable {
+	if s.Specification != nil && r.Unjudged == 0 {
 		invalid = append(invalid, s.Specification.Unmet(r.kinds)...)
-		lacks = append(lacks, s.Specification.Unanswered(r.kinds)...)
+		lacks = append(lacks, s.Specification.Unanswered(r.kinds, r.MayDisable)...)
 	}
 	if invalid != nil {
 		lacks = append(append(lacks, invalid...),
