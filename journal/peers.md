@@ -69,3 +69,18 @@ loans, and huge pages, which are off with 4 KiB values. [The clients' thread](cl
 
 Two changes to the search apply to every system. A run at 70% of the closed loop comes first, so that leaders have moved before a probe counts. A probe of 1.5 s that
 fails with a good median gets a second try, because one stall could otherwise cap the whole search. A hold gets none, so no figure rests on a retry.
+
+## Epochs and lagging followers in the live peer
+
+The live peer is to have each of the store's levers that its library allows. The fence it does not allow: etcd's Raft confirms reads for one group at a time.
+The other two were built, in the commit "Try epochs and lagging followers in the live peer". All groups propose in one turn of each epoch, and appends to the two far followers are joined into one message for each beat.
+Each was drawn at random for 40 s, with seven hosts on seven cores. The figures are on over off:
+
+| Lever | Headline's rate, ±0.012 | Its read p50 and write p50, ±0.015 | Pipelined rate, ±0.019 |
+| --- | --- | --- | --- |
+| Epochs | 1.007 | 0.91, 1.18 | 1.021 |
+| Lagging followers | 1.001 | 0.95, 1.07 | 0.971 |
+| A placebo | 1.005 | 0.99, 1.00 | 0.972 |
+
+Neither moves the rate by more than the placebo did, and both move time from reads to writes, which set the peer's p99. So both were taken out again.
+I had expected the store's 4% from the laggards. The likely reason is that the library still makes a message for each follower and entry, so only the sending and the followers' steps are saved.

@@ -55,8 +55,6 @@ type group struct {
 	hosts   []int // by raft id
 	listed  bool  // in Engine.ready
 
-	laggards []laggard // by raft id
-
 	leader, term   uint64
 	applied        uint64
 	sawPreferred   bool
@@ -81,7 +79,6 @@ func New(h *peer.Host, tuning Tuning) (*Engine, error) {
 			g.hosts = append(g.hosts, n.Host)
 			g.storage.members.Voters = append(g.storage.members.Voters, uint64(n.Index+1))
 		}
-		g.laggards = make([]laggard, len(g.hosts))
 		g.node, err = raft.NewRawNode(&raft.Config{ID: uint64(r.Index + 1), Storage: g.storage, Applied: 1, AsyncStorageWrites: true,
 			HeartbeatTick: 1, ElectionTick: electionBeats, PreVote: true, CheckQuorum: true, ReadOnlyOption: raft.ReadOnlySafe,
 			MaxSizePerMsg: 1 << 20, MaxCommittedSizePerReady: 64 << 20, MaxInflightMsgs: 1024, MaxInflightBytes: 16 << 20,
@@ -126,11 +123,6 @@ func (e *Engine) Move(r *peer.Replica, index int) {
 
 // Tick implements peer.Engine.
 func (e *Engine) Tick(now time.Duration) {
-	for _, g := range e.groups {
-		if now >= e.nextBeat || g.Waited(now) > lateAfter {
-			e.releaseAll(g)
-		}
-	}
 	if now < e.nextBeat {
 		return
 	}
@@ -217,7 +209,7 @@ func (e *Engine) handle(g *group) {
 			g.apply(m.Entries)
 			e.deliver(g, m.Responses)
 		default:
-			if (!e.Thrifty || g.needs(m)) && !e.hold(g, m) {
+			if !e.Thrifty || g.needs(m) {
 				e.send(g, m)
 			}
 		}

@@ -18,11 +18,8 @@ import (
 	"instep/internal/engine/network/hints"
 	"instep/internal/engine/network/netio"
 	"instep/internal/engine/process/deploy"
-	"instep/internal/engine/process/lever"
 	"instep/internal/engine/process/tune"
 )
-
-var epochs = lever.New("peer-epochs", false)
 
 const tickEvery = 20 * time.Millisecond
 
@@ -70,11 +67,6 @@ type Host struct {
 	run      port.Run // of replies, while a replica serves its queue
 	args     redis.Request
 	latest   [2048]*request // by the hash of a key: a batch's last write of it
-
-	isEpoch   bool          // writes may be proposed in this turn
-	proposers int           // how many groups did so
-	epoch     time.Duration // the length of the last epoch
-	nextEpoch time.Duration
 }
 
 // NewHost opens a host's ports for clients.
@@ -146,11 +138,7 @@ func (h *Host) Run(ctx context.Context, engine Engine) error {
 	}
 	for nextTick := time.Duration(0); ; {
 		start := time.Now()
-		wake := nextTick
-		if h.nextEpoch > h.Net.Now() || !h.isEpoch {
-			wake = min(wake, h.nextEpoch)
-		}
-		h.Net.Poll(max(wake-h.Net.Now(), 0))
+		h.Net.Poll(nextTick - h.Net.Now())
 		if now := h.Net.Now(); now >= nextTick {
 			nextTick = now + tickEvery
 			if ctx.Err() != nil {
@@ -168,7 +156,9 @@ func (h *Host) Run(ctx context.Context, engine Engine) error {
 		if err := engine.Work(); err != nil {
 			return err
 		}
-		h.take()
+		for _, r := range h.Replicas {
+			r.take()
+		}
 		if err := engine.Work(); err != nil {
 			return err
 		}
@@ -181,25 +171,6 @@ func (h *Host) Run(ctx context.Context, engine Engine) error {
 		}
 	}
 }
-
-// take lets each group take its requests. While many have writes, they all propose in one turn of each epoch.
-func (h *Host) take() {
-	now := h.Net.Now()
-	h.isEpoch = now >= h.nextEpoch
-	h.proposers = 0
-	for _, r := range h.Replicas {
-		r.take()
-	}
-	if h.proposers > 0 {
-		h.epoch = tune.FlushGap((h.proposers - 1) * h.Cluster.Replicas)
-		if epochs.On() {
-			h.nextEpoch = now + h.epoch
-		}
-	}
-}
-
-// IsBusy reports whether the host leads several groups.
-func (h *Host) IsBusy() bool { return len(h.Replicas) > h.Cluster.Replicas }
 
 func (h *Host) rebalance(now time.Duration) {
 	var nodes []balance.Node

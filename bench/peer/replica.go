@@ -48,7 +48,6 @@ type Replica struct {
 	batch, applied uint64 // the number of the open batch, and of the last one that is done with
 	round, proven  uint64 // the last ReadIndex round begun, and the last one ended
 	progress       time.Duration
-	committed      time.Duration // when a batch was last applied, or none was waiting
 	requests       int64
 	heir           int           // the index of the replica that is to lead once this one owes nothing, or -1
 	quietUntil     time.Duration // requests wait for a handover until then
@@ -76,14 +75,6 @@ func (r *Replica) Lead(index int, term uint64, serving bool) {
 
 // Leader is the index of the leader, or -1.
 func (r *Replica) Leader() int { return int(r.status.Leader) - 1 }
-
-// Waited is how long the oldest write has waited at least.
-func (r *Replica) Waited(now time.Duration) time.Duration {
-	if len(r.ordered) == 0 {
-		return 0
-	}
-	return now - r.committed
-}
 
 func (r *Replica) tick(now time.Duration) {
 	if len(r.reads)+len(r.ordered) == 0 {
@@ -171,9 +162,6 @@ func (r *Replica) take() {
 			}
 		default:
 			r.open = true
-			if len(r.ordered) == 0 {
-				r.committed = h.Net.Now()
-			}
 			if !q.write && len(r.ordered) < lookahead {
 				r.Table.ExpectDigested(q.key, q.memo)
 			} else if q.write {
@@ -186,9 +174,8 @@ func (r *Replica) take() {
 			}
 		}
 	}
-	if r.open && h.isEpoch && r.batch-r.applied <= uint64(h.Proposals) {
+	if r.open && r.batch-r.applied <= uint64(h.Proposals) {
 		r.propose()
-		h.proposers++
 	}
 	if n := len(r.reads); n > 0 && r.proven == r.round && r.reads[n-1].round > r.round && (!h.Ride || r.reads[n-1].batch == r.batch && !r.open) {
 		r.round++
@@ -301,7 +288,6 @@ func (r *Replica) Apply(entry []byte) {
 		return
 	}
 	r.applied = batch
-	r.committed = r.host.Net.Now()
 	r.serve(&r.reads, func(q *request) bool { return q.batch <= batch })
 	for ; len(r.ordered) > 0 && r.ordered[0].batch < batch; r.ordered = r.ordered[1:] {
 		r.lose(&r.ordered[0])
