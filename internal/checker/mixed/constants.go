@@ -49,8 +49,9 @@ type nodeCode struct {
 	sizes     map[*ir.Def]bool // the constants that say which nodes there are
 	links     []*ir.Var
 	steps     []*ir.Step
-	rules     []rule    // of its migrations, if the data goes through them
-	constants []*ir.Def // that these or the initial values use, each after those that it is made from
+	defaults  map[string]*ir.Expr // that its migrations give to fields
+	rules     []rule              // of its migrations, if the data goes through them
+	constants []*ir.Def           // that these or the initial values use, each after those that it is made from
 }
 
 // rule is one of a migration.
@@ -173,7 +174,11 @@ func (s *survey) deployed(side int) (*nodeCode, error) {
 	if err != nil {
 		return nil, err
 	}
-	return v.codeOf(loaded.Design, s.rulesOf(side, history))
+	code, err := v.codeOf(loaded.Design, s.rulesOf(side, history))
+	if err == nil {
+		code.defaults = history.Defaults
+	}
+	return code, err
 }
 
 // changes is the changed constants and limits of an upgrade, and what the searches have shown of them.
@@ -323,6 +328,7 @@ func (cs *changes) unjudged() (reasons []string) {
 		return reasons
 	}
 	return []string{fmt.Sprintf("%s, but no %s came to a state in which that matters at %s\n"+
-		"make each limit a constant that a .cfg file scales down until its check passes it, or give more --effort",
+		"make each limit a constant, and let a .cfg file scale it down until the model goes beyond it, "+
+		"with the limits in their deployed order; or give more --effort",
 		strings.Join(append(changed, "code that has a limit changes"), ", "), models, strings.Join(unreached, ",\n  nor at "))}
 }

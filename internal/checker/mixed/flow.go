@@ -166,11 +166,11 @@ func (t *term) madeFrom(p part, yield func(*term, part, role)) {
 		yield(t, part{}, decides)
 		return
 	}
+	if t.given != nil {
+		each(*t.given, p, copied)
+	}
 	switch args := t.args; t.op {
 	case ir.OpVar:
-		if t.given != nil {
-			each(*t.given, p, copied)
-		}
 	case ir.OpRecord:
 		for i, name := range t.names {
 			for _, inner := range p.within(name) {
@@ -186,11 +186,10 @@ func (t *term) madeFrom(p part, yield func(*term, part, role)) {
 	case ir.OpDomain:
 		yield(args[0], p.of(keys), copied)
 	case ir.OpLen, ir.OpSize, ir.OpLogBase, ir.OpLogLast:
-		switch {
-		case p != part{}:
-		case t.op == ir.OpSize:
+		if p == (part{}) {
 			yield(args[0], part{aspect: size}, computed)
-		default:
+		}
+		if p == (part{}) && t.op != ir.OpSize {
 			yield(args[0], part{aspect: keys}, computed)
 		}
 	case ir.OpPair:

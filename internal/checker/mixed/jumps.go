@@ -3,7 +3,6 @@ package mixed
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"path/filepath"
 	"slices"
 
@@ -16,11 +15,11 @@ import (
 // jump is a primitive operation at which behaviour can change suddenly, and to which a limit flows.
 type jump struct {
 	*term
-	rule      crossing
-	limitsKey uint64 // and this if they have the same limits
-	key       uint64 // the same for jumps of either version that have the same operands and limits
-	// limits are the constants that flow to its operands.
-	limits []limit
+	rule crossing
+	// key is the same for jumps of either version that have the same operands and limits, and limitsKey for the limits.
+	key, limitsKey uint64
+	limits         []limit          // that flow to its operands, in order
+	effects        map[*effect]bool // that have it in their values or their guards
 	// exact has, for each operand, the sign of a limit that it may be, if it is never computed from one.
 	exact []int
 }
@@ -52,10 +51,19 @@ var crossings = map[ir.Op]crossing{
 // meeting gives the operands of t from which a limit makes it a jump. The others are nil.
 func (u *unfolding) meeting(t *term) (operands []*node) {
 	rule, ok := crossings[t.op]
-	isWord := func(arg *term) bool { return !arg.value.IsNone() && !arg.isAltered && extent(arg.value, part{}) == nil }
-	if !ok || t.site == nil || t.isFixed || len(t.args) < 2 ||
-		slices.ContainsFunc(t.args[rule.from:], isWord) || t.isDoubledBy(t.args[1]) {
+	if !ok || t.site == nil || t.isFixed || len(t.args) < 2 || t.isDoubledBy(t.args[1]) {
 		return nil
+	}
+	var p part
+	for _, arg := range t.args[rule.from:] {
+		switch v := arg.value; {
+		case v.Kind() == value.KindSeq && v.Len() == 0:
+			p.aspect = keys
+		case v.Kind() == value.KindModel, v.Kind() == value.KindBool:
+			return nil
+		case v.Kind() == value.KindString && !slices.ContainsFunc(t.args, (*term).isNumeral):
+			return nil
+		}
 	}
 	for i, arg := range t.args[rule.from:] {
 		switch {
@@ -64,7 +72,7 @@ func (u *unfolding) meeting(t *term) (operands []*node) {
 		case t.op == ir.OpApply || rule.outcome == ir.OpDiv && i == 0:
 			operands = append(operands, nil)
 		default:
-			operands = append(operands, u.node(arg, part{}))
+			operands = append(operands, u.node(arg, p))
 		}
 	}
 	return operands
@@ -86,16 +94,18 @@ func (u *unfolding) markLimits() (all []limit) {
 
 // numbers are the extent of a constant, or the limit that a primitive has in itself.
 func (n *node) numbers() []int64 {
-	if (n.op == ir.OpFromInt || n.op == ir.OpToString) && n.part.aspect != items {
+	if n.isNumeral() && n.part.aspect == size {
 		return []int64{10} // from which a number has another digit
 	}
 	return slices.Compact(extent(n.value, n.part))
 }
 
+func (t *term) isNumeral() bool { return t.op == ir.OpFromInt || t.op == ir.OpToString }
+
 // jumpAt gives the jump that t is, or nil.
 func (u *unfolding) jumpAt(t *term, all []limit) *jump {
 	operands := u.meeting(t)
-	j := &jump{term: t, rule: crossings[t.op], exact: make([]int, len(operands))}
+	j := &jump{term: t, rule: crossings[t.op], exact: make([]int, len(operands)), effects: map[*effect]bool{}}
 	for i, operand := range operands {
 		if operand == nil {
 			continue
@@ -113,15 +123,20 @@ func (u *unfolding) jumpAt(t *term, all []limit) *jump {
 			j.limits = slices.Concat(j.limits, own, derived)
 		}
 	}
-	if n := u.nodes[t][part{}]; t.op == ir.OpAddFits && operands != nil && n != nil {
-		clear(j.exact)
-		j.limits = append(j.limits, limit{n, math.MaxInt64})
-	}
 	if len(j.limits) == 0 {
 		return nil
 	}
 	slices.SortFunc(j.limits, byNumber)
-	j.limitsKey = j.makeKey()
+	var numbers []uint64
+	for _, l := range j.limits {
+		if l.isAltered {
+			numbers = append(numbers, l.digest)
+		} else {
+			numbers = append(numbers, uint64(l.number))
+		}
+	}
+	slices.Sort(numbers)
+	j.limitsKey = hashOf("", slices.Compact(numbers)...)
 	j.key = hashOf("", j.limitsKey, j.digest)
 	return j
 }
@@ -135,23 +150,28 @@ func (j *jump) hasChangedLimit() bool {
 	return slices.ContainsFunc(j.limits, func(l limit) bool { return l.isAltered })
 }
 
-func (j *jump) makeKey() uint64 {
-	var limits []uint64
-	for _, l := range j.limits {
-		if l.isAltered {
-			limits = append(limits, l.digest)
-		} else {
-			limits = append(limits, uint64(l.number))
-		}
+// farthest is the limit that is farthest from 0.
+func (j *jump) farthest() limit {
+	if last := j.limits[len(j.limits)-1]; last.number > 0 {
+		return last
 	}
-	slices.Sort(limits)
-	return hashOf("", slices.Compact(limits)...)
+	return j.limits[0]
 }
 
-// isSharp reports whether one of the operands is a limit or another constant, and not only computed from one.
+// isAtLimit reports whether an operand is a limit, or adds one. Otherwise the limits have only gone into its variables.
+func (j *jump) isAtLimit() bool {
+	var addsLimit func(t *term) bool
+	addsLimit = func(t *term) bool {
+		return slices.ContainsFunc(j.limits, func(l limit) bool { return l.term == t }) ||
+			slices.Contains(arithmetic, t.op) && slices.ContainsFunc(t.args, addsLimit)
+	}
+	isExact := slices.ContainsFunc(j.exact, func(sign int) bool { return sign != 0 })
+	return isExact || slices.ContainsFunc(j.args, addsLimit)
+}
+
+// isSharp reports whether the jump is at any constant.
 func (j *jump) isSharp() bool {
-	return slices.ContainsFunc(j.exact, func(sign int) bool { return sign != 0 }) ||
-		slices.ContainsFunc(j.args, func(arg *term) bool { return arg.isFixed })
+	return j.isAtLimit() || slices.ContainsFunc(j.args, func(arg *term) bool { return arg.isFixed })
 }
 
 // findJumps lists the jumps, and marks each node with those on which it depends.
@@ -182,7 +202,7 @@ func (u *unfolding) findJumps() (jumps []*jump) {
 // String gives the jump's line, its greatest limit, and the statement that leads to it.
 func (j *jump) String() string {
 	line := func(s *site) string { return fmt.Sprintf("%s:%d", filepath.Base(s.pos.File), s.pos.Line) }
-	text := fmt.Sprintf("%s, with the limit %v", line(j.site), value.Int(j.limits[len(j.limits)-1].number))
+	text := fmt.Sprintf("%s, with the limit %d", line(j.site), j.farthest().number)
 	caller := j.site
 	for s := j.site; s.outer.outer != nil; s = s.outer {
 		if s.operand == intoBody && s.outer.operand != intoBody {

@@ -16,8 +16,8 @@ type need struct {
 	*jump
 	side  int
 	grade grade
-	// rivals are the needs of the other version that differ from it only in their constants.
-	rivals []*need
+	// rivals are the jumps of each version that have its operands or its effects. It may come before or after them.
+	rivals pair[[]*jump]
 
 	isModelled, isEvaluated, isScaled, isCrossed bool // in some model
 }
@@ -53,26 +53,44 @@ func limitsBetween(deployed pair[*nodeCode], changes []change) *limits {
 		for _, c := range changes {
 			changed[code.constant(c.names[side])] = c.names[1]
 		}
-		versions[side] = unfold(code, changed)
+		versions[side] = unfold(code, changed, versions[0])
 	}
 	for _, r := range slices.Concat(deployed[0].rules, deployed[1].rules) {
-		versions[1].migrate(r, versions[0])
+		versions[1].migrate(r)
 	}
 	l := &limits{roots: pair[*site]{&versions[0].root, &versions[1].root}}
-	traits := pair[map[trait][]*jump]{versions[0].traits(), versions[1].traits()}
-	for side := range traits {
-		for j, g := range gradesOf(traits[side], traits[1-side]) {
-			l.needs = append(l.needs, &need{jump: j, side: side, grade: g})
-		}
-	}
-	for _, n := range l.needs {
-		for _, other := range l.needs {
-			if n.side != other.side && n.form == other.form && (n.key != other.key || n.hasChangedLimit()) {
-				n.rivals = append(n.rivals, other)
+	jumps := pair[[]*jump]{versions[0].findJumps(), versions[1].findJumps()}
+	traits := pair[map[trait][]*jump]{versions[0].traits(jumps[0]), versions[1].traits(jumps[1])}
+	grades := pair[map[*jump]grade]{gradesOf(traits[0], traits[1]), gradesOf(traits[1], traits[0])}
+	for side := range grades {
+		for j, g := range grades[side] {
+			n := &need{jump: j, side: side, grade: g}
+			for i := range jumps {
+				for _, other := range jumps[i] {
+					if g >= inOperands && j.isRival(other, i != side && grades[i][other] >= inOperands) {
+						n.rivals[i] = append(n.rivals[i], other)
+					}
+				}
 			}
+			l.needs = append(l.needs, n)
 		}
 	}
 	return l
+}
+
+// isRival reports whether it matters which of two jumps comes first. replaced says that j may stand in other's place.
+func (j *jump) isRival(other *jump, replaced bool) bool {
+	if len(other.effects) == 0 || !j.isAtLimit() || !other.isAtLimit() {
+		return false
+	}
+	for e := range j.effects {
+		for f := range other.effects {
+			if !j.hasChangedLimit() && (e == f || replaced && e.label == f.label) {
+				return true
+			}
+		}
+	}
+	return j.form == other.form
 }
 
 // gradesOf grades the jumps that have a trait which the other version has less often.
@@ -104,8 +122,7 @@ func gradesOf(own, other map[trait][]*jump) map[*jump]grade {
 }
 
 // traits lists the jumps on which some effect depends, by their traits.
-func (u *unfolding) traits() map[trait][]*jump {
-	jumps := u.findJumps()
+func (u *unfolding) traits(jumps []*jump) map[trait][]*jump {
 	traits := map[trait][]*jump{}
 	isUsed := map[*jump]bool{}
 	add := func(j *jump, g grade, parts ...uint64) {
@@ -117,8 +134,12 @@ func (u *unfolding) traits() map[trait][]*jump {
 		guards := hashOf(e.label, newTerm(ir.OpAnd, "", e.terms[1:]...).digest)
 		within := hashOf(e.label) // all that the next term decides
 		for i, t := range e.terms {
+			if t.isAltered && u.before != nil {
+				within++ // it has the same digest in both versions, and yet differs
+			}
 			uses := t.usesOfJumps()
 			for j, use := range uses {
+				j.effects[e] = true
 				add(j, inUse, within, use)
 				add(j, afar, guards)
 				if i == 0 {
@@ -182,11 +203,11 @@ func (l *limits) record(sightings []*sighting, hasEnoughNodes bool) {
 			continue
 		}
 		n.isModelled = n.isModelled || s.isWatched
-		n.isEvaluated = n.isEvaluated || s.low != nil
+		n.isEvaluated = n.isEvaluated || s.isEvaluated.Load()
 		n.isScaled = n.isScaled || s.hasOtherLimits
 		n.isCrossed = n.isCrossed || slices.ContainsFunc(sightings, func(other *sighting) bool {
 			return other.key == n.key && (other == s || n.grade < inOperands || n.hasChangedLimit()) &&
-				(other.crosses() || n.hasChangedLimit() && other.passesLimitOf(s))
+				(other.crosses() || n.hasChangedLimit() && (other.passesLimitOf(s) || s.passesLimitOf(other)))
 		})
 	}
 }

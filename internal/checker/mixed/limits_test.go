@@ -12,6 +12,7 @@ import (
 type tickets struct {
 	take, peek string // the statements that make the next ticket, and what a peek answers
 	variables  string
+	step       string // the value of Step
 }
 
 const operators = `
@@ -30,7 +31,7 @@ Reply(request, n) ==`
 func (v tickets) build(t *testing.T, settings string) mixed.Version {
 	t.Helper()
 	return versionOf(t, "testdata/tickets", settings,
-		"Reply(request, n) ==", operators, "EXTENDS Integers,", "EXTENDS Integers, FiniteSets, TLC,",
+		"Reply(request, n) ==", "Step == "+cmp.Or(v.step, "1")+operators, "EXTENDS Integers,", "EXTENDS Integers, FiniteSets, TLC,",
 		"last = 0;", v.variables+"\n last = 0;",
 		"last := last + 1;", cmp.Or(v.take, "last := last + 1;"),
 		"\"peek\") {\n                    port[self] := Reply(request, last);",
@@ -104,6 +105,20 @@ func TestLimitsBeyondTheModelAreNotPassed(t *testing.T) {
 			tickets{variables: "by = 0,", take: "by := 1; last := last + Short(by);"},
 			tickets{variables: "by = 0,", take: "by := last + 1; last := last + Short(by);"},
 		},
+		"a changed constant on the far side": {
+			tickets{take: "last := IF last < 1000 THEN last + 1 ELSE last + Step;"},
+			tickets{take: "last := IF last < 1000 THEN last + 1 ELSE last + Step;", step: "0"},
+		},
+		"a distance with another operand": {
+			tickets{take: "with (from = last) { last := Near(last + 1, from); };"},
+			tickets{take: "with (from = last - last) { last := Near(last + 1, from); };"},
+		},
+		"a value that the old version has stored": {
+			tickets{variables: "most = 500, \\* @durable"},
+			tickets{variables: "most = 0, \\* @durable", take: "last := IF most = 0 \\/ last < most THEN last + 1 ELSE 1;"},
+		},
+		"a pool":              held(`if (free # {}) { free := free \ {last}; last := last + 1; };`, "free = 0..900,", "free = 0..50,"),
+		"a queue":             held("if (free # <<>>) { free := Tail(free); last := last + 1; };", `free = [i \in 1..90 |-> 0],`, `free = [i \in 1..50 |-> 0],`),
 		"an initial value":    held("last := Least(last + 1, most);", "most = 9000000,", "most = 500,"),
 		"an initial record":   held("last := Least(last + 1, most.a.b);", "most = [a |-> [b |-> 9000000]],", "most = [a |-> [b |-> 500]],"),
 		"an initial sequence": held("last := Least(last + 1, Len(most));", `most = [i \in 1..900 |-> 0],`, `most = [i \in 1..50 |-> 0],`),
@@ -115,6 +130,26 @@ func TestLimitsBeyondTheModelAreNotPassed(t *testing.T) {
 			requireVerdict(t, test.old.build(t, ""), test.next.build(t, ""), explore.Incomplete, "that matters at tickets.tla")
 		})
 	}
+}
+
+func TestALimitInAMigrationsFieldIsNotPassed(t *testing.T) {
+	t.Parallel()
+	old := tickets{variables: `rule = [on |-> TRUE], \* @durable`, take: "await rule.on; last := last + 1;"}
+	next := tickets{
+		variables: `rule = [on |-> TRUE, most |-> 0], \* @durable`,
+		take:      `await rule.on; last := IF rule.most = 0 \/ last < rule.most THEN last + 1 ELSE 1;`,
+	}
+	migration := "[[migration]]\nname = 'most'\nfields.most = '500'\n"
+	requireVerdict(t, old.build(t, ""), next.build(t, migration), explore.Incomplete, "with the limit 500")
+}
+
+func TestALimitInAMessageIsNotPassed(t *testing.T) {
+	t.Parallel()
+	with := func(most string) mixed.Version {
+		return versionOf(t, "testdata/quota", "", "net[2] := known;", "net[2] := [known |-> known, most |-> "+most+"];",
+			"if (m > known) { known := m; };", "if (m.known > known /\\ m.known < m.most) { known := m.known; };")
+	}
+	requireVerdict(t, with("1000"), with("500"), explore.Incomplete, "with the limit 1000")
 }
 
 func TestLimitsThatAreReachedOrUntouchedArePassed(t *testing.T) {

@@ -27,10 +27,10 @@ type term struct {
 	uses  map[*jump]uint64 // see usesOfJumps
 	names []string         // of a record's fields
 	value value.Value      // of a constant, and else None
-	// given has the terms that a variable, a read or a recursive call may give.
+	// given has the terms that a variable, a read or a recursive call may give, or that a migration gives a field.
 	given *[]*term
 	// digest is the same for equal terms of both versions. A changed constant counts by its name.
-	// form is too, but takes any constant for any other.
+	// form is too, but takes any constant for any other, and so any arithmetic and any comparison.
 	digest, form uint64
 	isFixed      bool // it needs nothing but constants
 	countsNodes  bool // it is a constant that is made from the number of nodes
@@ -104,6 +104,7 @@ type unfolding struct {
 	program *eval.Program
 	changed map[*ir.Def]string // the changed constants, with their new names
 	root    site
+	before  *unfolding
 	flow
 	primitives []*term // which may be jumps
 	effects    []*effect
@@ -124,6 +125,7 @@ func hashOf(label string, parts ...uint64) uint64 {
 
 var (
 	commutative = []ir.Op{ir.OpAnd, ir.OpOr, ir.OpEq, ir.OpNe, ir.OpAdd, ir.OpMul, ir.OpSet, ir.OpUnion, ir.OpIntersect}
+	arithmetic  = []ir.Op{ir.OpAdd, ir.OpSub, ir.OpNeg, ir.OpMul}
 	mirrored    = map[ir.Op]ir.Op{ir.OpGt: ir.OpLt, ir.OpGe: ir.OpLe}
 )
 
@@ -147,7 +149,13 @@ func newTerm(op ir.Op, label string, args ...*term) *term {
 		slices.Sort(forms)
 	}
 	t.digest = hashOf(label, append(digests, uint64(op))...)
-	if !t.isFixed {
+	switch {
+	case t.isFixed:
+	case crossings[op].outcome != 0 || slices.Contains(arithmetic, op):
+		for _, form := range forms {
+			t.form += form
+		}
+	default:
 		t.form = hashOf(label, append(forms, uint64(op))...)
 	}
 	return t
@@ -186,9 +194,10 @@ func placed(path []*term, v *term) *term {
 	return v
 }
 
-// unfold gives the terms of a version's steps.
-func unfold(code *nodeCode, changed map[*ir.Def]string) *unfolding {
-	u := &unfolding{code: code, program: eval.New(code.Design), changed: changed, stored: map[string]*[]*term{}}
+// unfold gives the terms of a version's steps. before is the version whose data and messages it takes over, or nil.
+func unfold(code *nodeCode, changed map[*ir.Def]string, before *unfolding) *unfolding {
+	u := &unfolding{code: code, program: eval.New(code.Design), changed: changed, before: before}
+	u.stored = map[string]*[]*term{}
 	u.nodes = map[*term]map[part]*node{}
 	u.constants = map[*ir.Expr]*term{}
 	for _, step := range code.steps {
@@ -202,10 +211,10 @@ func unfold(code *nodeCode, changed map[*ir.Def]string) *unfolding {
 }
 
 // migrate adds a rule, which makes a variable of this version from those of the old one.
-func (u *unfolding) migrate(r rule, old *unfolding) {
+func (u *unfolding) migrate(r rule) {
 	var read []*term
 	for _, name := range r.Reads {
-		read = append(read, newTerm(ir.OpMerge, "", cell(name, old.valuesOf(name)), cell(name, u.valuesOf(name))))
+		read = append(read, cell(name, u.valuesOf(name)))
 	}
 	in := scope{values: map[*ir.Bound]*term{r.def.Params[0]: record(r.Reads, read...)}}
 	made := u.expr(r.def.Body, in, u.root.at(r.def.Body.Pos, r.Number))
@@ -223,6 +232,9 @@ func (u *unfolding) valuesOf(variable string) *[]*term {
 		return u.stored[variable]
 	}
 	u.stored[variable] = new([]*term)
+	if u.before != nil {
+		u.give(variable, cell(variable, u.before.valuesOf(variable)))
+	}
 	for _, v := range u.code.Vars {
 		if v.Short != variable || v.Init == nil {
 			continue
@@ -403,6 +415,9 @@ func (u *unfolding) expr(e *ir.Expr, in scope, at *site) *term {
 		return t
 	}
 	t := newTerm(e.Op, fmt.Sprint(e.Str, e.Names), append(args, sets...)...)
+	if e.Op == ir.OpApply && u.code.defaults[e.Args[1].Str] != nil {
+		t.given = &[]*term{u.expr(u.code.defaults[e.Args[1].Str], scope{}, nil)}
+	}
 	t.expr = e
 	t.site = at
 	u.primitives = append(u.primitives, t)

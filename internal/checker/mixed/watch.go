@@ -1,9 +1,11 @@
 package mixed
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"instep/internal/front/diag"
 	"instep/internal/front/ir"
@@ -18,6 +20,8 @@ type sighting struct {
 	*need
 	isWatched      bool // the model has the jump
 	hasOtherLimits bool // than the deployed ones
+
+	isEvaluated atomic.Bool
 
 	mu        sync.Mutex
 	outcome   value.Value // the first
@@ -78,15 +82,29 @@ func (s *sighting) passesLimitOf(twin *sighting) bool {
 // watch edits the models of both versions, so that they report to the sightings.
 func (l *limits) watch(models pair[*nodeCode]) (all []*sighting) {
 	w := watcher{sightings: map[*site]*sighting{}, leads: map[*site]bool{}, locals: map[*ir.Def]bool{}}
+	scales := pair[map[*jump]int64]{{}, {}}
+	scaled := func(j *jump, side int) int64 {
+		if _, ok := scales[side][j]; !ok {
+			scales[side][j] = j.farthest().in(models[side])
+		}
+		return scales[side][j]
+	}
 	for _, n := range l.needs {
-		if slices.ContainsFunc(n.rivals, func(twin *need) bool {
-			return n.grade > afar && twin.grade > afar && isBlurred(n.jump, twin.jump, n.side, models)
-		}) {
+		deployed, modelled := n.farthest().number, scaled(n.jump, n.side)
+		keepsOrder := true
+		for side, rivals := range n.rivals {
+			for _, rival := range rivals {
+				other, otherModelled := rival.farthest().number, scaled(rival, side)
+				// A limit that is not scaled says nothing of the scale of another quantity.
+				isComparable := rival.form == n.form || deployed != modelled && other != otherModelled
+				keepsOrder = keepsOrder && (!isComparable || cmp.Compare(deployed, other) == cmp.Compare(modelled, otherModelled))
+			}
+		}
+		if !keepsOrder {
 			continue
 		}
-		seen := &sighting{need: n}
+		seen := &sighting{need: n, hasOtherLimits: deployed != modelled}
 		all = append(all, seen)
-		seen.hasOtherLimits = !slices.Equal(n.numbersIn(models[n.side]))
 		if n.grade <= inUse && seen.hasOtherLimits || n.grade == afar && !n.isSharp() {
 			continue
 		}
@@ -106,22 +124,17 @@ func (l *limits) watch(models pair[*nodeCode]) (all []*sighting) {
 	return all
 }
 
-// isBlurred reports whether the models fail to order the limits of j and its rival as they are deployed.
-func isBlurred(j, rival *jump, side int, models pair[*nodeCode]) bool {
-	deployed, modelled := j.numbersIn(models[side])
-	otherDeployed, otherModelled := rival.numbersIn(models[1-side])
-	return slices.Compare(deployed, otherDeployed) != slices.Compare(modelled, otherModelled)
-}
-
-// numbersIn gives the jump's limits, and what a model has in their places.
-func (j *jump) numbersIn(model *nodeCode) (deployed, modelled []int64) {
-	for _, l := range j.limits {
-		deployed = append(deployed, extent(l.value, l.part)...)
-		if v, known := model.evaluate(model.counterpart(l.expr)); known {
-			modelled = append(modelled, extent(v, l.part)...)
-		}
+// in gives what a model has in the limit's place.
+func (l limit) in(model *nodeCode) int64 {
+	v, known := model.evaluate(model.counterpart(l.expr))
+	modelled := extent(v, l.part)
+	switch {
+	case !known || l.value.IsNone() || modelled == nil:
+		return l.number
+	case l.number < 0:
+		return modelled[0]
 	}
-	return deployed, modelled
+	return modelled[1]
 }
 
 // counterpart is a constant expression of the deployed version, with this model's definitions.
@@ -201,7 +214,7 @@ func (w watcher) expr(e *ir.Expr, at *site, open map[*ir.Def]*ir.Def) *ir.Expr {
 	switch d := e.Def; {
 	case open[d] != nil:
 		copied.Def = open[d]
-	case d != nil && w.leads[inner[turn{d.Pos, intoBody}]]:
+	case d != nil && (w.leads[inner[turn{d.Pos, intoBody}]] || open != nil && w.locals[d]):
 		copied.Def = new(*d)
 		copied.Def.Native = 0
 		if d.Recursive {
@@ -236,14 +249,13 @@ func (s *sighting) report(pos diag.Pos, args []*ir.Expr) *ir.Expr {
 		}
 		seen.Args = append(seen.Args, arg)
 	}
-	param := &ir.Bound{Name: "seen"}
-	call := op(ir.OpCall, seen)
-	call.Def = &ir.Def{
-		Name: "See", Params: []*ir.Bound{param}, Body: &ir.Expr{Op: ir.OpBound, Bound: param},
-		Native: ir.NativeGo, Go: s.see,
+	evaluated := func(v value.Value) value.Value {
+		s.isEvaluated.Store(true)
+		return v
 	}
-	// An operand that has no value by itself must not fail the step.
-	tried := op(ir.OpNative, op(ir.OpString), call)
-	tried.Str = "AssertError"
-	return op(ir.OpOr, tried, &ir.Expr{Op: ir.OpProbe, Int: fault.UpgradeProbe + 1})
+	// An operand that has no value by itself must not fail the step. The probe keeps the call from being a constant.
+	fails := op(ir.OpNative, op(ir.OpString), fault.Native("See", s.see, seen))
+	fails.Str = "AssertError"
+	probe := &ir.Expr{Op: ir.OpProbe, Int: fault.UpgradeProbe + 1}
+	return op(ir.OpAnd, fault.Native("Evaluated", evaluated, probe), op(ir.OpOr, fails, probe))
 }

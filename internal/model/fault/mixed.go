@@ -299,8 +299,8 @@ func beside(isOld func() *ir.Expr, old, now stmts) stmts {
 	return stmts{joined}
 }
 
-// native is a call of a Go function on a value.
-func native(name string, f func(value.Value) value.Value, arg *ir.Expr) *ir.Expr {
+// Native is a call of a Go function on a value.
+func Native(name string, f func(value.Value) value.Value, arg *ir.Expr) *ir.Expr {
 	param := &ir.Bound{Name: "x"}
 	def := &ir.Def{Name: name, Params: []*ir.Bound{param}, Body: named(param), Native: ir.NativeGo, Go: f}
 	return &ir.Expr{Op: ir.OpCall, Pos: arg.Pos, Def: def, Args: []*ir.Expr{arg}}
@@ -311,7 +311,7 @@ func fit(p *migrate.Passage, e *ir.Expr, t *schema.Type) *ir.Expr {
 	if !p.Reshapes(t) {
 		return e
 	}
-	return native("Fit", func(v value.Value) value.Value { return p.Fit(v, t) }, e)
+	return Native("Fit", func(v value.Value) value.Value { return p.Fit(v, t) }, e)
 }
 
 // typeOf is the type of one process's value of v in a compiled design, or nil.

@@ -155,8 +155,8 @@ func (m *model) receive(read *ir.Read, view layout.View, label string, r reader)
 			}
 			return value.String(fmt.Sprintf("a node of the %s version cannot read this message, which holds %s", r.name, misfit))
 		}
-		unreadable := native("Unreadable", func(v value.Value) value.Value { return value.Bool(r.misfit(v, own, other) != "") }, sent)
-		text := native("Complaint", complaint, sent)
+		unreadable := Native("Unreadable", func(v value.Value) value.Value { return value.Bool(r.misfit(v, own, other) != "") }, sent)
+		text := Native("Complaint", complaint, sent)
 		failure := &ir.Expr{Op: ir.OpAssert, Pos: read.Pos, Args: []*ir.Expr{op(ir.OpEq, text, str("")), text}}
 		lose := await(truth(false)) // a later read skips the message
 		if len(m.bounds.Urgent) > 0 {
@@ -186,7 +186,7 @@ func (m *model) keepRequestsReadable() {
 		var all []*ir.Expr
 		for _, n := range m.nodes {
 			for _, end := range m.endsOf(n, port) {
-				all = append(all, op(ir.OpImplies, m.isOld(n.key()), native("Readable", readable, end.get())))
+				all = append(all, op(ir.OpImplies, m.isOld(n.key()), Native("Readable", readable, end.get())))
 			}
 		}
 		m.Model.Constraints = append(m.Model.Constraints, ir.Named{Name: "OldNodesGetOldRequests", Expr: op(ir.OpAnd, all...)})

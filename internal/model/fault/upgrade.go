@@ -104,7 +104,7 @@ func (m *model) mirror(n *node) (body stmts) {
 			differ := func(pair value.Value) value.Value {
 				return value.Bool(pair.Items()[0].Digest() != pair.Items()[1].Digest())
 			}
-			body = append(body, when(native("Differ", differ, tuple(s.get(), part)), s.set(part)))
+			body = append(body, when(Native("Differ", differ, tuple(s.get(), part)), s.set(part)))
 		}
 	}
 	return body

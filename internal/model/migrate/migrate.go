@@ -21,6 +21,8 @@ type History struct {
 	Migrations []schema.Migration
 	// Rules has each rule by its number, as an operator on the record of the variables that it reads.
 	Rules []*ir.Def
+	// Defaults has the last value that a migration gives each new field.
+	Defaults map[string]*ir.Expr
 	// Level is the highest level of features that the design knows.
 	Level int64
 
@@ -31,7 +33,7 @@ var settingsFile = diag.Pos{File: project.FileName}
 
 // Load lowers the migrations of a design's settings.
 func Load(loaded *lower.Loaded, settings project.Settings) (*History, error) {
-	h := &History{loaded: loaded}
+	h := &History{loaded: loaded, Defaults: map[string]*ir.Expr{}}
 	for _, m := range settings.Migrations {
 		if err := h.add(m); err != nil {
 			return nil, err
@@ -75,6 +77,7 @@ func (h *History) add(m project.Migration) (err error) {
 			lowered.Fields = schema.Fields{}
 		}
 		lowered.Fields[name] = box(nil, v)
+		h.Defaults[name] = eval.Literal(v)
 	}
 	lowered.Forward, err = h.rules(m.Name, "forward", "old", m.Forward)
 	if err != nil {
