@@ -18,10 +18,9 @@ import (
 )
 
 const (
-	maxBatch  = 256 << 10 // bytes of writes, past which a batch is proposed without waiting for room
-	patience  = time.Second
-	barred    = math.MaxUint64
-	lookahead = 24 // how many requests ahead the table is told what to expect
+	maxBatch = 256 << 10 // bytes of writes, past which a batch is proposed without waiting for room
+	patience = time.Second
+	barred   = math.MaxUint64
 )
 
 // Replica is one node. All the writes that arrive while the group has no room
@@ -157,14 +156,9 @@ func (r *Replica) take() {
 			r.answer(&q, redis.Reply{Kind: redis.KindError, Text: "ERR this store has only GET and SET"})
 		case !q.write && *last <= r.applied:
 			r.reads = append(r.reads, q)
-			if len(r.reads) <= lookahead {
-				r.Table.ExpectDigested(q.key, q.memo)
-			}
 		default:
 			r.open = true
-			if !q.write && len(r.ordered) < lookahead {
-				r.Table.ExpectDigested(q.key, q.memo)
-			} else if q.write {
+			if q.write {
 				q.value = h.args.Args[0]
 				r.size += len(q.key) + len(q.value)
 			}
@@ -252,12 +246,15 @@ func (r *Replica) Confirmed(round uint64, ok bool) {
 // serve runs the requests at the front of a queue for as long as they are due.
 func (r *Replica) serve(queue *[]request, due func(*request) bool) {
 	n := 0
-	r.Table.Lend(true)
+	r.Table.ExpectAnew()
 	for ; n < len(*queue) && due(&(*queue)[n]); n++ {
-		if ahead := n + lookahead; ahead < len(*queue) && !(*queue)[ahead].write {
-			r.Table.ExpectDigested((*queue)[ahead].key, (*queue)[ahead].memo)
+		if q := &(*queue)[n]; !q.write {
+			r.Table.Expect(q.key, q.memo)
 		}
-		if q := &(*queue)[n]; q.write {
+	}
+	r.Table.Lend(true)
+	for i := range n {
+		if q := &(*queue)[i]; q.write {
 			r.Table.PutDigested(q.key, q.memo, q.value)
 			r.answerInRun(q, redis.Reply{Kind: redis.KindOK})
 		} else if value, ok := r.Table.GetDigested(q.key, q.memo); ok {

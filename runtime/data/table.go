@@ -64,12 +64,15 @@ func (t Table) Expect(key string) bool { return t.ExpectDigested(key, 0) }
 
 // ExpectDigested is Expect.
 func (t Table) ExpectDigested(key string, memo digest.Memo) bool {
-	t.entries.ExpectDigested(key, memo)
+	t.entries.Expect(key, memo)
 	return true
 }
 
-// IsRead reports whether lookups have followed the keys that were last expected.
-func (t Table) IsRead() bool { return t.entries.IsRead() }
+// ExpectAnew forgets the keys that were expected.
+func (t Table) ExpectAnew() { t.entries.ExpectAnew() }
+
+// ExpectFrom reports whether the keys in a queue, which has a number above 0, should now be given to Expect.
+func (t Table) ExpectFrom(queue int) bool { return t.entries.ExpectFrom(queue) }
 
 // Lend says whether the strings that t gives need be valid only until it is edited.
 func (t Table) Lend(lend bool) { t.entries.Lend(lend) }

@@ -18,9 +18,8 @@ func (w *writer) forLoop(s *types.Stmt) {
 	body := s.Branches[0].Body
 	i := newVar(s.Local.Name)
 	w.beforeLoop(operands(body...)...)
-	prefetch := w.prefetchInLoop(s, first, i)
+	w.prefetchForLoop(s, first, last)
 	rounds := w.capture(func() {
-		w.emit(prefetch...)
 		w.scope.values[s.Local] = i
 		w.statements(body)
 	})

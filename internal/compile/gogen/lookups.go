@@ -99,6 +99,7 @@ func (a facts) or(b facts) facts {
 type finder struct {
 	written varSet
 	popped  varSet
+	looped  varSet // for a step: those of them that a loop pops, and so prefetches for
 	// For a loop: its counter, and the test for a name that has a value before it.
 	counter *types.Local
 	known   func(*types.Local) bool
@@ -118,21 +119,38 @@ func findDemands(demands []demand, body []*types.Stmt) []demand {
 		}
 		return demands
 	}
-	f := &finder{written: writes(body...), popped: varSet{}, demands: demands, seen: map[string]bool{}}
+	f := &finder{written: writes(body...), popped: pops(body), demands: demands, seen: map[string]bool{}}
+	f.looped = varSet{}
 	types.WalkStmts(body, func(s *types.Stmt) {
-		if s.Kind == types.Assign && s.Edit.Op == ir.EditTail && len(s.Edit.Path) == 0 {
-			f.popped[s.Var] = true
+		if s.Kind == types.For {
+			maps.Copy(f.looped, pops(s.Branches[0].Body))
 		}
 	})
 	f.stmts(body, facts{})
 	return f.demands
 }
 
-// loopDemands finds the demands of the items that a loop takes by its counter.
+func isPop(s *types.Stmt) bool {
+	return s.Kind == types.Assign && s.Edit.Op == ir.EditTail && len(s.Edit.Path) == 0
+}
+
+// pops is the variables of which some statements take the tail.
+func pops(body []*types.Stmt) varSet {
+	popped := varSet{}
+	types.WalkStmts(body, func(s *types.Stmt) {
+		if isPop(s) {
+			popped[s.Var] = true
+		}
+	})
+	return popped
+}
+
+// loopDemands finds the demands of the items that a loop takes by its counter, or from the front of a queue.
 func (w *writer) loopDemands(loop *types.Stmt) []demand {
-	f := &finder{written: writes(loop), counter: loop.Local, known: w.known, seen: map[string]bool{}}
-	f.stmts(loop.Branches[0].Body, facts{})
-	return slices.DeleteFunc(f.demands, func(d demand) bool { return !d.key.counted || w.machine.told[d.table] })
+	body := loop.Branches[0].Body
+	f := &finder{written: writes(loop), popped: pops(body), counter: loop.Local, known: w.known, seen: map[string]bool{}}
+	f.stmts(body, facts{})
+	return slices.DeleteFunc(f.demands, func(d demand) bool { return d.key.cursor != nil || w.machine.told[d.table] })
 }
 
 func (f *finder) stmts(body []*types.Stmt, known facts) {
@@ -197,7 +215,7 @@ func (f *finder) bind(call *types.Expr, in frame) frame {
 
 func (f *finder) lookUp(table, key *types.Expr, in frame, known facts) {
 	d := demand{f.source(table, in).table, f.source(key, in), known}
-	if d.table == nil || !d.key.exists() || d.key.typed().Kind != types.Bytes {
+	if d.table == nil || !d.key.exists() || d.key.typed().Kind != types.Bytes || f.looped[d.key.items] {
 		return
 	}
 	if i := slices.IndexFunc(f.demands, func(old demand) bool { return old.table == d.table && old.key == d.key }); i >= 0 {

@@ -13,14 +13,13 @@ import (
 )
 
 // Finding a key in a large table misses the cache, and only the misses of different keys can overlap. So the table
-// is told the key of each item of a queue as that item comes within a window of the next few to be taken.
-// That happens in setters: when an item is added to a short queue, or when the queue moves on.
-// A loop that counts through a sequence does it at the start of each round.
+// is told the keys of the items that a step is about to take from a queue. A loop tells it all of them before it
+// begins. Elsewhere, the setter that moves a queue on tells it the next few whenever it has none of them left.
 
-// lookahead is the number of items in the window. It is a little more than a table's own prefetching lags.
-const lookahead = 24
+// lookahead is the number of those few.
+const lookahead = 32
 
-// prefetcher is a method that tells tables the keys of the item at an index of a queue, if that is in the window.
+// prefetcher is a method that tells tables the keys of the next items of a queue.
 type prefetcher struct {
 	queue
 	method string
@@ -57,80 +56,105 @@ func queues(demands []demand) (all []queue) {
 	return all
 }
 
-func (m *machine) prefetcher(q queue, demands []demand) prefetcher {
-	w := m.newWriter()
-	i := w.param("i", m.goType(types.IntType))
-	before, last := bounds(m.field(q.items), q)
-	w.emit(tree.If(tree.Join(token.LOR, i.Op(token.GTR, m.windowEnd(q)), i.Op(token.GTR, last), i.Op(token.LEQ, before)), tree.Return()))
-	w.expect(m.field(q.items), i, q, demands)
-	name := m.members.fresh("prefetchFor" + upper(q.items.Short))
-	doc := fmt.Sprintf("%s has what item i of %s will look up brought into the cache, if its turn is near.", name, q.items.Short)
-	m.setters = append(m.setters, declared{rank: slices.Index(m.role.Vars, q.items), method: w.finish(name, doc)})
-	return prefetcher{q, name}
-}
-
-// expect tells the tables the keys of items[i], which exists.
-func (w *writer) expect(items, i goExpr, q queue, demands []demand) {
-	m := w.machine
-	var item goExpr
-	if isStruct(q.holder().Elem) {
-		item = w.define("item", items.Method("Ref", i), nil).Deref()
-	} else {
-		item = w.define("item", items.Method("At", i), nil)
-	}
+// byTable parts the demands of a queue by their tables.
+func byTable(q queue, demands []demand) (parts [][]demand) {
 	for _, d := range demands {
 		if d.key.queue != q {
 			continue
 		}
-		expect := tree.Do(m.byKey(m.field(d.table), d.table.Type, "Expect", m.inItem(item, d.key)))
-		if cond := m.condition(item, q, d.when); cond != nil {
-			expect = tree.If(cond, expect)
+		if i := slices.IndexFunc(parts, func(part []demand) bool { return part[0].table == d.table }); i >= 0 {
+			parts[i] = append(parts[i], d)
+		} else {
+			parts = append(parts, []demand{d})
 		}
-		if q.counted {
-			// Whether a loop looks its keys up, or queues them, may depend on more than the analysis follows.
-			expect = tree.If(m.field(d.table).Method("IsRead"), expect)
-		}
-		w.emit(expect)
 	}
+	return parts
 }
 
-// prefetchInLoop prepares for a loop whose counter i begins at first, and gives the statements that begin each round.
-func (w *writer) prefetchInLoop(loop *types.Stmt, first, i goExpr) (round tree.Block) {
+func (m *machine) prefetcher(q queue, demands []demand) prefetcher {
+	w := m.newWriter()
+	first := tree.Int(1)
+	last := tree.Int(lookahead)
+	if q.cursor != nil {
+		first = m.field(q.cursor).Plus(q.offset)
+		last = m.field(q.cursor).Plus(q.offset + lookahead - 1) // if it overflows, nothing is prefetched
+	}
+	for _, part := range byTable(q, demands) {
+		isDue := m.field(part[0].table).Method("ExpectFrom", tree.Int(int64(len(m.prefetchers)+1)))
+		w.emit(tree.If(isDue, w.expect(m.field(q.items), first, last, part)))
+	}
+	name := m.members.fresh("prefetchFor" + upper(q.items.Short))
+	doc := fmt.Sprintf("%s says which keys the next items of %s will look up.", name, q.items.Short)
+	m.setters = append(m.setters, declared{rank: slices.Index(m.role.Vars, q.items), method: w.finish(name, doc)})
+	return prefetcher{q, name}
+}
+
+// expect gives a loop that tells one table the keys of those of items[first..last] that exist.
+func (w *writer) expect(items, first, last goExpr, demands []demand) *tree.Stmt {
+	m := w.machine
+	q := demands[0].key.queue
+	at := newVar("ahead")
+	body := w.capture(func() {
+		var item goExpr
+		if isStruct(q.holder().Elem) {
+			item = w.define("item", items.Method("Ref", at), nil).Deref()
+		} else {
+			item = w.define("item", items.Method("At", at), nil)
+		}
+		for _, d := range demands {
+			expect := tree.Do(m.byKey(m.field(d.table), d.table.Type, "Expect", m.inItem(item, d.key)))
+			if cond := m.condition(item, q, d.when); cond != nil {
+				expect = tree.If(cond, expect)
+			}
+			w.emit(expect)
+		}
+	})
+	least, most := bounds(items, q)
+	if q.counted || q.cursor != nil {
+		first = tree.Name("max").Call(first, least)
+	} else {
+		first = m.goType(types.IntType).Call(first)
+	}
+	more := at.Op(token.LEQ, tree.Name("min").Call(last, most))
+	return tree.For(tree.Define(at, first), more, tree.Update(at, token.INC), body...)
+}
+
+// prefetchForLoop tells the tables the keys of the items that a loop from first to last will take.
+func (w *writer) prefetchForLoop(loop *types.Stmt, first, last goExpr) {
 	demands := w.loopDemands(loop)
 	for _, q := range queues(demands) {
+		if w.scope.tried[q.named] != nil {
+			continue // it may have no value
+		}
 		var items goExpr
 		if q.named != nil {
 			items = w.local(q.named)
 		} else {
 			items = w.machine.field(q.items)
 		}
-		if w.scope.tried[q.named] != nil {
-			continue // it may have no value
+		from := first.Plus(q.offset)
+		to := last.Plus(q.offset)
+		if !q.counted {
+			from = tree.Int(1)
+			to = last.Op(token.SUB, first).Plus(1)
 		}
-		before, last := bounds(items, q)
-		told := w.define("prefetched", tree.Name("max").Call(first.Plus(q.offset-1), before), nil)
-		due := told.Op(token.LSS, tree.Name("min").Call(i.Plus(q.offset+lookahead), last))
-		if cond := w.machine.flagsOf(q, demands); cond != nil {
-			due = tree.Join(token.LAND, cond, due)
+		for _, part := range byTable(q, demands) {
+			tell := tree.Block{tree.Do(w.machine.field(part[0].table).Method("ExpectAnew")), w.expect(items, from, to, part)}
+			if cond := w.machine.flagsOf(part); cond != nil {
+				tell = tree.Block{tree.If(cond, tell...)}
+			}
+			w.emit(tell...)
 		}
-		round = append(round, tree.While(due, w.capture(func() {
-			w.emit(tree.Update(told, token.INC))
-			w.expect(items, told, q, demands)
-		})...))
 	}
-	return round
 }
 
-// flagsOf tests whether the variables allow any demand of a queue, whatever its items hold. It is nil if they always do.
-func (m *machine) flagsOf(q queue, demands []demand) goExpr {
+// flagsOf tests whether the variables allow any demand, whatever the items hold. It is nil if they always do.
+func (m *machine) flagsOf(demands []demand) goExpr {
 	var allowed []goExpr
 	for _, d := range demands {
-		if d.key.queue != q {
-			continue
-		}
 		flags := maps.Clone(d.when)
 		maps.DeleteFunc(flags, func(s source, _ literals) bool { return s.flag == nil })
-		cond := m.condition(nil, q, flags)
+		cond := m.condition(nil, d.key.queue, flags)
 		if cond == nil {
 			return nil
 		}
@@ -139,20 +163,12 @@ func (m *machine) flagsOf(q queue, demands []demand) goExpr {
 	return tree.Join(token.LOR, allowed...)
 }
 
-// bounds gives the index before the first of a queue's items, and that of its last.
-func bounds(items goExpr, q queue) (before, last goExpr) {
+// bounds gives the indices of the first and the last of a queue's items.
+func bounds(items goExpr, q queue) (first, last goExpr) {
 	if q.holder().Kind == types.Log {
-		return items.Method("Base"), items.Method("Last")
+		return items.Method("Base").Plus(1), items.Method("Last")
 	}
-	return tree.Int(0), items.Method("Len")
-}
-
-// windowEnd is the index of the last item in a queue's window. If it overflows, nothing is prefetched.
-func (m *machine) windowEnd(q queue) goExpr {
-	if q.cursor == nil {
-		return tree.Int(lookahead)
-	}
-	return m.field(q.cursor).Plus(q.offset + lookahead - 1)
+	return tree.Int(1), items.Method("Len")
 }
 
 // inItem is a value in the item of a queue. A field that the item's shape lacks is zero.
@@ -190,22 +206,11 @@ func (m *machine) condition(item goExpr, q queue, known facts) goExpr {
 	return tree.Join(token.LAND, all...)
 }
 
-// prefetch ends the setter of s with the prefetches for the items that its edit brings into a window.
+// prefetch ends the setter of s with the prefetches for the queues that its edit moves on.
 func (e *editor) prefetch(s *types.Stmt) {
-	m := e.machine
-	for _, p := range m.prefetchers {
-		_, last := bounds(m.field(p.items), p.queue)
-		own := s.Var == p.items && len(e.Path) == 0
-		switch {
-		case s.Var == p.cursor, own && p.cursor == nil && e.Op == ir.EditTail:
-			e.do(m.node.Method(p.method, m.windowEnd(p.queue)))
-		case own && (e.Op == ir.EditAppend || e.Op == ir.EditLogAppend):
-			e.emit(tree.If(last.Op(token.LEQ, m.windowEnd(p.queue)), tree.Do(m.node.Method(p.method, last))))
-		case own && (e.Op == ir.EditConcat || e.Op == ir.EditLogConcat):
-			i := newVar("i")
-			before := last.Op(token.SUB, e.args[0].Method("Len"))
-			more := i.Op(token.LSS, tree.Name("min").Call(last, m.windowEnd(p.queue)))
-			e.emit(tree.For(tree.Define(i, before), more, tree.Update(i, token.INC), tree.Do(m.node.Method(p.method, i.Plus(1)))))
+	for _, p := range e.machine.prefetchers {
+		if s.Var == p.cursor || s.Var == p.items && p.cursor == nil && isPop(s) {
+			e.do(e.machine.node.Method(p.method))
 		}
 	}
 }

@@ -144,10 +144,11 @@ func TestKeysArePrefetchedWithoutAHint(t *testing.T) {
 	const fill = `fill: while (i < 60) { i := i + 1; t := (ToString(i) :> "v") @@ t;
 		with (c = [op |-> IF i % 2 = 0 THEN "get" ELSE "put", key |-> ToString(i)]) { q := Append(q, c); log := LogConcat(log, <<c, c>>); }; };`
 	cases := []struct{ work, want string }{
-		{`while (q # <<>>) { seen := seen \o Find(t, Head(q)); q := Tail(q); }`, `(?s)prefetchForQ\(i int64\).*item.op == symGet.*n.t.Expect\(item.key\)`},
-		{`while (at < LogLast(log)) { with (e = LogAt(log, at + 1)) { seen := seen \o t[e.key]; }; at := at + 1; }`, `n.prefetchForLog\(n.at \+ 24\)`},
-		{`for (k \in 1..Len(q)) { seen := seen \o Find(t, q[k]); };`, `(?s)prefetched < min\(k\+24, n.q.Len\(\)\).*n.t.Expect\(item.key\)`},
-		{`with (s = Tail(q)) { for (k \in 0..Len(s) - 1) { seen := seen \o t[s[k + 1].key]; }; };`, `s.Ref\(prefetched\)`},
+		{`while (q # <<>>) { seen := seen \o Find(t, Head(q)); q := Tail(q); }`, `(?s)prefetchForQ\(\).*ExpectFrom\(1\).*item.op == symGet.*n.t.Expect\(item.key\)`},
+		{`while (at < LogLast(log)) { with (e = LogAt(log, at + 1)) { seen := seen \o t[e.key]; }; at := at + 1; }`, `ahead <= min\(n.at\+32, n.log.Last\(\)\)`},
+		{`for (k \in 1..Len(q)) { seen := seen \o Find(t, q[k]); };`, `(?s)ExpectAnew\(\).*ahead <= min\(last, n.q.Len\(\)\).*n.t.Expect\(item.key\)`},
+		{`with (s = Tail(q)) { for (k \in 0..Len(s) - 1) { seen := seen \o t[s[k + 1].key]; }; };`, `s.Ref\(ahead\)`},
+		{`for (k \in 1..Len(q)) { seen := seen \o Find(t, Head(q)); q := Tail(q); };`, `(?s)ExpectAnew\(\).*min\(last-first\+1,`},
 		{`seen := t[Head(q).key];`, ""}, // it does not work through the queue
 		{`while (q # <<>>) { assert Expect(t, Head(q).key); seen := seen \o t[Head(q).key]; q := Tail(q); }`, ""},
 	}
@@ -158,7 +159,7 @@ func TestKeysArePrefetchedWithoutAHint(t *testing.T) {
 			compiled.agree(t)
 			files := compiled.result.Generated()
 			code := slices.Concat(files["steps.go"], files["edits.go"])
-			if bytes.Contains(code, []byte("prefetch")) != (c.want != "") || !regexp.MustCompile(c.want).Match(code) {
+			if bytes.Contains(code, []byte("ahead")) != (c.want != "") || !regexp.MustCompile(c.want).Match(code) {
 				t.Errorf("%s gives\n%s", c.work, code)
 			}
 		})

@@ -1,7 +1,9 @@
 package prefetch
 
-// Lines starts to load the lines at a, b and d, and the 128 bytes from c.
-func Lines(a, b, c, d uintptr)
+// Spans starts to load the 128 bytes from each address.
+//
+//go:noescape
+func Spans(addresses []uintptr)
 
 // Each starts to load the line at each address.
 //

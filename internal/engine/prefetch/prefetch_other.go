@@ -2,8 +2,8 @@
 
 package prefetch
 
-// Lines does nothing on this processor.
-func Lines(_, _, _, _ uintptr) {}
+// Spans does nothing on this processor.
+func Spans([]uintptr) {}
 
 // Each does nothing on this processor.
 func Each([]uintptr) {}

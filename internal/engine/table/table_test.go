@@ -55,7 +55,7 @@ func TestRandomEditsAndClonesMatchAMap(t *testing.T) {
 				w.table.Delete(key)
 				delete(w.want, key)
 			case p < 9995:
-				w.table.Expect(fmt.Sprint(r.IntN(keys)))
+				w.table.Expect(fmt.Sprint(r.IntN(keys)), 0)
 				got, ok := w.table.Get(key)
 				if want, there := w.want[key]; got != want || ok != there || w.table.Has(key) != there {
 					t.Fatalf("seed %d: Get(%q) = %q, %v; want %q, %v", seed, key, got, ok, want, there)
@@ -252,21 +252,50 @@ func TestLentReadsSeeEveryEdit(t *testing.T) {
 	}
 }
 
-func TestATableIsReadUntilItsExpectedKeysGoUnread(t *testing.T) {
+func TestLookupsLoadTheExpectedKeysAheadOfThem(t *testing.T) {
 	table, keys := fill(1000)
 	for _, key := range keys {
-		table.Expect(key)
+		table.Expect(key, 0)
 	}
-	if table.IsRead() {
-		t.Error("the table counts as read, though no expected key was")
+	if table.slotsTo > 0 {
+		t.Error("keys are loaded before any lookup")
 	}
 	table.Lend(true)
-	for _, key := range keys {
-		table.GetDigested(key, digest.MemoOf(key))
-		table.Expect(key)
-		if !table.IsRead() {
-			t.Fatal("the table does not count as read, though each expected key is")
+	for i := 0; i < len(keys); i++ {
+		if i%100 == 99 {
+			i += 50 // some are not looked up
+			table.Has("nor is each lookup expected")
 		}
+		if i >= len(keys) {
+			break
+		}
+		table.GetDigested(keys[i], digest.MemoOf(keys[i]))
+		if table.next != i+1 || table.entriesTo < min(i+minLead/2, len(keys)) || table.entriesTo > i+maxLead {
+			t.Fatalf("after lookup %d, key %d is next, and %d are loaded", i, table.next, table.entriesTo)
+		}
+	}
+}
+
+func TestAQueueIsAskedForKeysOnlyWhenNoneOfItsOwnAreLeft(t *testing.T) {
+	table, keys := fill(1000)
+	for _, unlisted := range []int{0, maxStrays} {
+		if !table.ExpectFrom(1) {
+			t.Fatal("a queue with no expected keys is not asked")
+		}
+		table.Expect(keys[0], 0)
+		if table.ExpectFrom(1) {
+			t.Fatal("a queue is asked although its key is expected")
+		}
+		for _, key := range keys[min(unlisted, 1) : unlisted+1] {
+			table.Has(key)
+		}
+	}
+	if !table.ExpectFrom(1) {
+		t.Error("a key that is never looked up keeps its queue from being asked")
+	}
+	table.Expect(keys[0], 0)
+	if !table.ExpectFrom(2) {
+		t.Error("one queue's key keeps another queue from being asked")
 	}
 }
 
