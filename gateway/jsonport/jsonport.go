@@ -35,6 +35,8 @@ const (
 	// A connection is closed when this many bytes are unread, and the design sends more than is owed.
 	dropUnread = 32 << 20
 	perRequest = 128
+	// maxRefused is how many bad lines a connection is told of between two ticks. They take no room at the node.
+	maxRefused = 256
 	// keptSpace bounds the buffers that are kept from one line to the next.
 	keptSpace = 64 << 10
 	// linger is how long a closed connection's requests still count, how long a client
@@ -68,6 +70,7 @@ type conn struct {
 	seat        *quota.Seat
 	partial     int // bytes that have come, and have not been taken
 	replySize   int // of recent large replies, fading
+	refused     int // bad lines since the last tick
 	id          int64
 	line, seq   int64
 	lines       lineIndex
@@ -151,6 +154,7 @@ func (c *conn) lineOf(seq int64) int64 {
 // Tick implements port.Frontend.
 func (p *Port) Tick(now time.Duration, _ port.Status) {
 	for _, c := range p.conns {
+		c.refused = 0
 		switch expired := now > c.since+linger; {
 		case c.gone && (expired || len(c.owed) == 0):
 			for _, size := range c.owed {
@@ -185,13 +189,13 @@ func (c *conn) full() bool {
 	unread := c.stream.Queued()
 	expected := len(c.owed) * c.replySize
 	return len(c.owed) >= maxOwed || c.port.pending >= maxPending || unread >= maxUnread || expected >= maxExpected ||
-		unread+expected > quota.Small && c.port.clients.Crowded()
+		c.refused >= maxRefused || unread+expected > quota.Small && c.port.clients.Crowded()
 }
 
 // Backlog implements quota.Client.
 func (c *conn) Backlog() quota.Backlog {
 	unread := c.stream.Queued()
-	return quota.Backlog{Unread: unread, Partial: c.partial, Excused: unread == 0 && c.full()}
+	return quota.Backlog{Unread: unread, Partial: c.partial, Excused: unread == 0 && (c.full() || netio.IsBehind(c.stream))}
 }
 
 // TurnAway implements quota.Client.
@@ -299,6 +303,7 @@ func (c *conn) take(line []byte) {
 		return
 	} else if err != nil {
 		c.say(answer{Line: c.line, Error: err.Error()})
+		c.refused++
 		return
 	}
 	c.seq++

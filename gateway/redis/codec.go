@@ -54,6 +54,7 @@ type form struct {
 	rewrite func(reply *encoder)
 	// large says that its reply may be as large as a value: it reads, or has had such a reply.
 	large bool
+	work  int // what a request costs beyond its bytes and its keys
 }
 
 // NewCodec compiles the declarations of a design's port. A mistake in one is a *declare.Error.

@@ -18,6 +18,8 @@ const (
 	// Past dropUnread, large replies that were already under way are replaced by an error.
 	dropUnread     = 128 << 20
 	firstReplySize = 128 << 10
+	// maxSaid is the work of the gateway's own replies after which a connection lets the others have the host.
+	maxSaid = 32 << 10
 )
 
 const (
@@ -71,7 +73,9 @@ func (c *conn) Received(p []byte) (used int) {
 	r := c.router
 	c.heard = r.net.Now()
 	c.beginTurn()
-	for used < len(p) && !c.ending {
+	c.place.isLight = len(p) <= lightBytes
+	r.said = 0
+	for used < len(p) && !c.ending && r.said < maxSaid {
 		if used += c.takeShort(p[used:]); used == len(p) || c.ending {
 			break
 		}
@@ -87,15 +91,15 @@ func (c *conn) Received(p []byte) (used int) {
 		}
 		args, n, outcome := c.next(p[used:], r.args[:0], limit)
 		r.args = args
+		c.partial = len(p) - used
 		if outcome == complete && len(args) > 0 && !c.run(args, n) {
 			break
 		}
 		used += n
-		c.place.turn -= n
 		if outcome == incomplete {
 			// A request is read to its end before it waits, unless the buffers are crowded.
-			if c.g.line.busy() && r.Clients.Crowded() {
-				c.waitsInLine(c.need)
+			if c.need > quota.Small && r.Clients.Crowded() && c.g.busy() && !c.passes(c.need) {
+				c.waitInLine(c.need+lightShare, 1)
 			}
 			break
 		} else if outcome != complete {
@@ -108,6 +112,12 @@ func (c *conn) Received(p []byte) (used int) {
 	c.partial = len(p) - used
 	if c.barred && !c.gone {
 		c.release()
+	}
+	if used > 0 {
+		c.place.limit = 0 // a turn lasts only while its first request is being read
+	}
+	if c.partial > 0 && r.said >= maxSaid {
+		c.pause()
 	}
 	c.charge()
 	return used
@@ -181,7 +191,7 @@ func (c *conn) route(q *request, size int, asking bool) (taken bool) {
 		r.stats.Redirects++
 		r.hints.Referrals.Refer(group)
 		c.say(e.b)
-	case !g.stopping && c.waitsFor(g, size):
+	case !g.stopping && c.waitsFor(g, q, size):
 		return false
 	case !g.stopping && g.abandoned.bytes >= maxPending && now < g.probed+probeEvery:
 		c.refuse(errBusy)
@@ -198,16 +208,16 @@ func (c *conn) route(q *request, size int, asking bool) (taken bool) {
 	return true
 }
 
-// waitsFor reports whether a node has no room for a request of this size, and if so pauses the connection.
-func (c *conn) waitsFor(g *Gateway, size int) bool {
-	if g != c.g {
-		c.g = g
-		if g.full() && c.full() {
-			c.pause()
-			return true
-		}
+// waitsFor reports whether a node has no room for a request of this size, and if so puts the connection in line.
+func (c *conn) waitsFor(g *Gateway, q *request, size int) bool {
+	c.g = g
+	cost := c.cost(q.form, q.slot, q.keys, size)
+	if !g.busy() || c.passes(cost) {
+		return false
 	}
-	return g.line.busy() && c.waitsInLine(size)
+	// The other requests that have come are taken to be like this one, with as much again to spare.
+	c.waitInLine(cost, 2*c.partial/size-1)
+	return true
 }
 
 // enqueue gives the next place among the replies.
@@ -253,10 +263,7 @@ func (c *conn) send(l *lane, f *form, slot, keys int, body string) {
 		c.barred = true
 		return
 	}
-	size := len(body) + perRequest
-	if r.largeSlots > 0 && f.large {
-		size += min(int(r.large[slot])*largeUnit*max(keys, 1), maxInFlight)
-	}
+	size := c.cost(f, slot, keys, len(body))
 	if len(body) >= largeUnit {
 		r.saw(e.slot, len(body))
 	}
@@ -266,9 +273,6 @@ func (c *conn) send(l *lane, f *form, slot, keys int, body string) {
 	c.awaited++
 	g.pending += size
 	g.owed++
-	if f.writes {
-		g.line.writing += size
-	}
 	r.stats.Requests++
 	*g.ready = true
 	g.requests = append(g.requests, port.Request{Conn: l.id, Seq: seq, Body: body, Writes: f.writes})
@@ -287,25 +291,21 @@ func (c *conn) full() bool {
 	if c.owedMost() {
 		return true
 	}
-	expected := c.expected()
-	// A connection that has had only small replies does not wait for the large ones that others have asked for.
-	if c.g.full() && (expected+c.replySize > lightShare || c.g.pending >= 2*maxPending) {
-		return true
-	}
 	unread := c.unread()
-	return unread > maxUnread || unread+expected > quota.Small && c.router.Clients.Crowded()
+	return unread > maxUnread || unread+c.expected() > quota.Small && c.router.Clients.Crowded()
 }
 
 // charge counts the connection's buffers against the host.
 func (c *conn) charge() {
-	if c.partial+c.unread() > quota.Small {
+	if (quota.Backlog{Unread: c.unread(), Partial: c.partial}).Counts() {
 		c.seat.Hold(c.Backlog(), c.router.net.Now())
 	}
 }
 
 // Backlog implements quota.Client.
 func (c *conn) Backlog() quota.Backlog {
-	return quota.Backlog{Unread: c.unread(), Partial: c.partial, Excused: c.stream.Queued() == 0 && (c.isPaused || c.place.inLine || c.owed > 0)}
+	waits := c.isPaused || c.place.turn > 0 || c.owed > 0 || netio.IsBehind(c.stream)
+	return quota.Backlog{Unread: c.unread(), Partial: c.partial, Excused: c.stream.Queued() == 0 && waits}
 }
 
 // TurnAway implements quota.Client.
@@ -336,7 +336,7 @@ func (c *conn) resume() bool {
 		return false
 	}
 	c.isPaused = false
-	c.stream.Pause(false)
+	c.stream.Pause(c.place.inLine)
 	return true
 }
 

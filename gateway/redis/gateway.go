@@ -26,8 +26,8 @@ const (
 	// patience is the time that a client has to log in, or to read its last replies, and that a slow node has to answer.
 	patience = 30 * time.Second
 
-	maxPending = 32 << 20 // bytes of requests that one node owes answers to, with their expected replies
-	perRequest = 128      // what a request counts for beyond its body
+	maxPending = 32 << 20 // the work at a node past which light connections wait too
+	perRequest = 128      // the work of a request beyond its bytes, for each of its keys
 	largeUnit  = 8 << 10
 	chunkSize  = 32 << 10
 )
@@ -88,19 +88,16 @@ func (g *Gateway) leads() bool { return g.target == g.node.Index }
 // serves reports whether the node is known to lead.
 func (g *Gateway) serves() bool { return g.leads() && !g.unsure && !g.stopping }
 
-// full reports whether the node has as much to answer as it may.
-func (g *Gateway) full() bool { return g.pending+g.owed*g.replySize >= maxPending }
-
 // FlagAt implements port.Flagging.
 func (g *Gateway) FlagAt(ready *bool) { g.ready = ready }
 
 // Requests implements port.Frontend.
 func (g *Gateway) Requests() (requests []port.Request, closed []int64) {
-	if len(g.paused) > 0 && !g.full() {
+	if len(g.paused) > 0 {
 		g.paused = slices.DeleteFunc(g.paused, (*conn).resume)
 	}
 	if len(g.line.conns) > 0 {
-		g.line.advance()
+		g.advance()
 	}
 	*g.ready = len(g.paused)+len(g.line.conns) > 0
 	if len(g.requests)+len(g.closed) == 0 {

@@ -413,7 +413,7 @@ func TestReadsOfAKnownLargeValueArePaced(t *testing.T) {
 		r.answer(seq, reply{kind: "nil"})
 	}
 	r.take()
-	if r.send(strings.Repeat("get b\n", 4000)); len(r.take()) != maxInFlight/MaxValue {
+	if r.send(strings.Repeat("get b\n", 4000)); len(r.take()) != window/MaxValue {
 		t.Fatal("the reads were not paced by the value's size")
 	}
 }
@@ -445,7 +445,7 @@ func TestSmallRequestsPassOthersLargeReplies(t *testing.T) {
 		r.door.accept(r).Received([]byte("get b\n"))
 	}
 	r.take()
-	if r.send("get f\n"); !r.full() || len(r.take()) != 1 {
+	if r.send("get f\n"); !r.busy() || len(r.take()) != 1 {
 		t.Fatal("the small read waited, or the large ones did not fill the node")
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"instep/internal/engine/clients/port"
 )
 
 // another connects one more client to the rig's gateway.
@@ -23,7 +25,7 @@ func TestHeavyWritersTakeTurnsAndLightOnesGoBy(t *testing.T) {
 	}
 	r.send(resp("INCR", "b"))
 	requests, _ := r.Requests()
-	if n := len(requests); n > 10 || requests[n-1].Conn != 1 {
+	if n := len(requests); n > 5 || requests[n-1].Conn != 1 {
 		t.Fatalf("the node has %d requests, and the last is of connection %d", n, requests[n-1].Conn)
 	}
 	var order []int64
@@ -39,12 +41,114 @@ func TestHeavyWritersTakeTurnsAndLightOnesGoBy(t *testing.T) {
 		}
 		requests, _ = r.Requests()
 	}
-	// The first four wrote twice before the line formed. The others have their turns in order.
-	for i, conn := range order[9:41] {
-		if conn != int64(6+i) || len(order) != 81 {
+	// The first two wrote twice before the line formed. The others have their turns in order.
+	for i, conn := range order[5:41] {
+		if conn != int64(4+i) || len(order) != 81 {
 			t.Fatalf("the connections were served in the order %v", order)
 		}
 	}
+}
+
+// crowd is a rig with many clients that each have much to ask, and a node that answers when told.
+type crowd struct {
+	*rig
+	clients []*rig
+	owed    []port.Request
+}
+
+func newCrowd(text string) *crowd {
+	c := &crowd{rig: newRig("")}
+	c.send(resp("SET", "b", strings.Repeat("v", MaxValue)))
+	c.answerAll()
+	for range 200 {
+		c.clients = append(c.clients, c.another())
+		c.clients[len(c.clients)-1].send(text)
+	}
+	return c
+}
+
+// poll lets the clients that are not paused send, and gives the node their requests.
+func (c *crowd) poll() {
+	for _, client := range c.clients {
+		if !client.paused {
+			client.send("")
+		}
+	}
+	requests, _ := c.Requests()
+	c.owed = append(c.owed, requests...)
+}
+
+func (c *crowd) answerAll() {
+	c.poll()
+	for _, q := range c.owed {
+		c.Reply(q.Conn, q.Seq, reply{kind: "nil"}.body())
+	}
+	c.owed = nil
+}
+
+func TestAModestClientWaitsForOneWindowOfOthersWork(t *testing.T) {
+	manyKeys := strings.Repeat(" {f}", 2000)
+	for name, load := range map[string]struct {
+		text string
+		most int // requests at the node
+	}{
+		"large replies": {strings.Repeat("mget b b b b b b b b b b b b b b b\n", 100), 1},
+		"many keys":     {strings.Repeat("mset"+manyKeys+"\n", 10), 40},
+		"scans":         {strings.Repeat("scan 0\n", 200), 9},
+		"costly scans":  {strings.Repeat("scan 0 match *"+strings.Repeat("a?", 2000)+"*\n", 5), 1},
+		"deep pipeline": {strings.Repeat("dbsize\n", 4000), window / perRequest},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrowd(load.text)
+			for range 30 {
+				c.answerAll()
+			}
+			if c.poll(); len(c.owed) == 0 || len(c.owed) > load.most {
+				t.Fatalf("the node has %d requests", len(c.owed))
+			}
+			light := c.another()
+			if light.send(resp("INCR", "{f}n")); len(light.in) > 0 {
+				t.Error("a new connection's small request waits")
+			}
+			modest := c.another()
+			modest.send(resp("SET", "{f}n", strings.Repeat("v", 4*lightBytes)))
+			c.clients = append(c.clients, modest)
+			for range 30 {
+				c.answerAll()
+			}
+			if len(modest.in) > 0 {
+				t.Error("a modest request waits for the whole crowd")
+			}
+		})
+	}
+}
+
+func TestLightConnectionsCannotStarveTheLine(t *testing.T) {
+	r := newRig("")
+	r.pending = window
+	r.send(resp("SET", "b", strings.Repeat("v", 100_000)))
+	for range 2000 {
+		r.another().send(resp("GET", "f"))
+	}
+	if r.take(); r.paused {
+		t.Error("the connection in line has had no turn")
+	}
+}
+
+func TestTheGatewaysOwnRepliesComeInSlices(t *testing.T) {
+	r := newRig("")
+	const pings = 10_000
+	r.send(strings.Repeat("PING\r\n", pings))
+	if n := len(r.out) / len("+PONG\r\n"); n > maxSaid/perRequest {
+		t.Fatalf("%d replies at once", n)
+	}
+	for len(r.in) > 0 {
+		if r.take(); r.paused {
+			t.Fatal("the connection was not resumed")
+		}
+		r.send("")
+	}
+	r.expect(t, strings.Repeat("+PONG\r\n", pings))
 }
 
 func TestASlowNodeThatAnswersIsWaitedFor(t *testing.T) {

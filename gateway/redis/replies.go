@@ -53,15 +53,11 @@ func (e *entry) finish(reply *encoder) {
 // tally is what some requests count for against the bounds.
 type tally struct {
 	count, bytes int
-	writing      int // the bytes of the writes
 }
 
 func (t *tally) add(e *entry) {
 	t.count++
 	t.bytes += int(e.size)
-	if e.form.writes {
-		t.writing += int(e.size)
-	}
 }
 
 // leaveNode ends a request's wait for its node.
@@ -78,9 +74,8 @@ func (l *lane) leaveNode(t tally) {
 	l.conn.awaited -= t.count
 	g.pending -= t.bytes
 	g.owed -= t.count
-	g.line.writing -= t.writing
 	if len(g.line.conns) > 0 {
-		g.line.advance()
+		g.advance()
 	}
 }
 
@@ -93,6 +88,7 @@ func (c *conn) refuse(text string) {
 
 // say writes a reply of the gateway's own, after all that are owed.
 func (c *conn) say(text []byte) {
+	c.router.said += len(text) + perRequest
 	if c.owed == 0 {
 		c.stream.Write(text)
 		return
@@ -106,6 +102,7 @@ func (c *conn) say(text []byte) {
 func (c *conn) reply(e *entry, seq int64, body []byte) {
 	r := c.router
 	out := r.encoder(e.resp3)
+	out.b = slices.Grow(out.b, roomFor(len(body)))
 	if to := r.codec.render(out, e.form, body, r.cluster.Replicas); to.given {
 		c.redirected(e, seq, to)
 		return
@@ -195,7 +192,7 @@ func (c *conn) release() {
 			c.close()
 		}
 	}
-	if c.isPaused && !c.full() {
+	if c.isPaused && !c.place.inLine && !c.full() {
 		c.stream.Pause(false)
 	}
 }

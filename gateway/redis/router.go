@@ -48,6 +48,7 @@ type Router struct {
 	largeSlots int // that are not 0 there; without any, it is not worth its cache misses
 
 	// Space that connections use in turn.
+	said      int // the work of the gateway's own replies, in this call of Received
 	args      [][]byte
 	shortArgs [maxShortArgs][]byte
 	request   request

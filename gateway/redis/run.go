@@ -1,6 +1,8 @@
 package redis
 
 import (
+	"slices"
+
 	"instep/internal/engine/clients/port"
 	"instep/internal/engine/network/netio"
 )
@@ -11,6 +13,8 @@ const (
 	smallReply = 512
 	// stretchBytes is about the most that is written at once, so that it is still in the cache if it must be copied.
 	stretchBytes = 16 << 10
+	// A buffer that grew to hold a reply of more than largeReply would copy it five times, so room is made for it first.
+	largeReply = 256 << 10
 )
 
 var _ port.Bulk = (*Gateway)(nil)
@@ -53,7 +57,12 @@ func (g *Gateway) replyInOrder(l *lane, run *port.Run) bool {
 	}
 	r := g.router
 	c := l.conn
-	out := c.encoderFor(min(len(run.Bodies), stretchBytes))
+	room := min(len(run.Bodies), stretchBytes)
+	if first := int(run.Sizes[0]); first > largeReply {
+		room = roomFor(first)
+		netio.Reserve(c.stream, room)
+	}
+	out := c.encoderFor(room)
 	var done tally
 	at := 0
 	for _, size := range run.Sizes[:min(len(run.Sizes), l.owed)] {
@@ -100,5 +109,10 @@ func (c *conn) encoderFor(size int) *encoder {
 			return &r.lent
 		}
 	}
-	return r.encoder(false)
+	out := r.encoder(false)
+	out.b = slices.Grow(out.b, size)
+	return out
 }
+
+// roomFor is about the most that a reply's body of this size becomes.
+func roomFor(size int) int { return size + size/32 }

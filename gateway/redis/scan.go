@@ -11,8 +11,11 @@ import (
 const (
 	// placeBits is the width of a design's own cursor.
 	placeBits = 24
-	errCursor = "ERR invalid cursor"
-	errPage   = "ERR the design's reply is not a cursor below 2^24 and some keys"
+	// pageWork is the work of one pass over a page's keys. Making the page takes about pagePasses of those.
+	pageWork   = 128 << 10
+	pagePasses = 3
+	errCursor  = "ERR invalid cursor"
+	errPage    = "ERR the design's reply is not a cursor below 2^24 and some keys"
 )
 
 // The gateways keep nothing of a scan. At a node's address, the cursor is the design's own. At a host's, the bits above
@@ -33,9 +36,13 @@ func (c *conn) scan(q *request, args [][]byte, size int) (taken bool) {
 	if i := slices.IndexFunc(q.form.syntax.Params, isPattern); i >= 0 && q.values[i] != nil {
 		pattern = bytes.Clone(q.values[i])
 	}
+	wanted := compileGlob(pattern)
+	own := *q.form
+	own.work = pageWork * (pagePasses + wanted.steps())
+	q.form = &own
 	q.values[0] = strconv.AppendUint(nil, cursor%(1<<placeBits), 10)
 	if !c.atHost {
-		q.rewriteWith(func(reply *encoder) { rewritePage(reply, pattern) })
+		q.rewriteWith(func(reply *encoder) { rewritePage(reply, wanted) })
 		return c.routeTo(c.g.node.Group, q, size)
 	}
 	group := int(above) - 1
@@ -53,14 +60,14 @@ func (c *conn) scan(q *request, args [][]byte, size int) (taken bool) {
 		return true
 	}
 	q.rewriteWith(func(reply *encoder) {
-		rewritePage(reply, pattern)
+		rewritePage(reply, wanted)
 		r.rewriteCursor(reply, group)
 	})
 	return c.routeTo(group, q, size)
 }
 
 // rewritePage turns a group's page into the reply at a node's address.
-func rewritePage(reply *encoder, pattern []byte) {
+func rewritePage(reply *encoder, wanted glob) {
 	if reply.b[0] == '-' {
 		return
 	}
@@ -75,7 +82,6 @@ func rewritePage(reply *encoder, pattern []byte) {
 		reply.error(errPage)
 		return
 	}
-	wanted := compileGlob(pattern)
 	keys := slices.DeleteFunc(words[1:], func(key []byte) bool { return !wanted.matches(key) })
 	reply.array(2)
 	reply.bulk(strconv.FormatUint(place, 10))

@@ -129,7 +129,7 @@ func (c *conn) takeShort(p []byte) (used int) {
 		return 0
 	}
 	var l *lane
-	for used < len(p) && !c.owedMost() && !c.g.full() {
+	for used < len(p) && !c.owedMost() {
 		s, size := r.codec.parseShort(p[used:], &r.shortArgs)
 		if s == nil {
 			break
@@ -137,8 +137,8 @@ func (c *conn) takeShort(p []byte) (used int) {
 		values := declare.Values(r.shortArgs[:s.args])
 		slot := Slot(values[s.key])
 		g := r.gateways[r.cluster.GroupOf(slot)]
-		if g != c.g && (!c.atHost || g == nil || g.full()) ||
-			g.stopping || g.line.busy() || g.abandoned.bytes >= maxPending {
+		if g != c.g && (!c.atHost || g == nil) || g.stopping || g.abandoned.bytes >= maxPending ||
+			g.busy() && c.expected()+c.cost(s.form, slot, 1, size) > c.place.limit {
 			break
 		}
 		if s.checks {
@@ -160,6 +160,5 @@ func (c *conn) takeShort(p []byte) (used int) {
 		c.send(l, s.form, slot, 1, r.encode(s.form, s.form.request, values, size))
 		used += size
 	}
-	c.place.turn -= used
 	return used
 }

@@ -62,11 +62,11 @@ var twinCodecs = func() (codecs [2]*Codec) {
 func (h *hostRig) observe() string {
 	c := h.handler.(*conn)
 	seen := fmt.Sprintf("%q %d %v %v %+v", h.out, len(h.in), h.paused, h.closed, h.router.Stats())
-	seen += fmt.Sprintln(c.parser, c.owed, c.awaited, c.pending, c.replySize, c.active, c.place.turn, c.g.ordinal)
+	seen += fmt.Sprintln(c.parser, c.owed, c.awaited, c.pending, c.replySize, c.active, c.place.limit, c.g.ordinal)
 	seen += fmt.Sprintln(c.isAsking, reflect.ValueOf(h.router.Clients).Elem().FieldByName("admitted").Int())
 	for _, n := range h.nodes {
 		seen += fmt.Sprintln(len(n.requests), n.closed, n.pending, n.owed, n.replySize, n.answered, n.probed,
-			n.line.writing)
+			n.line.passed)
 	}
 	h.out = nil
 	return seen
@@ -180,7 +180,7 @@ func TestShortcutsStopAtEachBound(t *testing.T) {
 	for name, prepare := range map[string]func(h *hostRig){
 		"none":      func(*hostRig) {},
 		"node":      func(h *hostRig) { h.pending += maxPending - 20_000 },
-		"line":      func(h *hostRig) { h.line.writing += maxWriting - 20_000 },
+		"line":      func(h *hostRig) { h.pending += window - 20_000 },
 		"abandoned": func(h *hostRig) { h.abandoned.add(1, maxPending) },
 		"unread":    func(h *hostRig) { h.queued = maxUnread + 1 },
 		"stopped":   func(h *hostRig) { h.Shutdown() },

@@ -172,6 +172,7 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 	told := make(chan os.Signal, 1)
 	signal.Notify(signals, machine.Drain, machine.Halt)
 	signal.Notify(told, machine.Drain, machine.Halt)
+	go quota.GrowDescriptors()
 	s, err := newServer(d, m, o, log)
 	if err != nil {
 		return err

@@ -21,8 +21,14 @@ func AppendBool(b []byte, v bool) []byte {
 	return append(b, 0)
 }
 
+// append grows a large buffer by a quarter, so it would copy a list of strings that are longer than longString five times.
+const longString = 64 << 10
+
 // AppendString appends the length of s and then its bytes.
 func AppendString(b []byte, s string) []byte {
+	if len(s) > longString && len(s) >= cap(b)-len(b) {
+		b = append(make([]byte, 0, 2*(len(b)+len(s))), b...)
+	}
 	return append(binary.AppendUvarint(b, uint64(len(s))), s...)
 }
 

@@ -12,12 +12,16 @@ const (
 	MaxClients = 20_000
 	// Small is the backlog of a connection that does not count.
 	Small = 64 << 10
+	// smallPartial is the same for a part of a request, which thousands of connections can each leave at no cost.
+	smallPartial = 8 << 10
 
 	defaultBuffers = 256 << 20
 	// A client with a backlog loses its connection if it moves no byte for patience,
-	// or for crowdedPatience while the buffers are crowded.
+	// for crowdedPatience while the buffers are crowded, or for shortPatience once partial requests are about
+	// to fill theirs, which would have those of other clients refused.
 	patience        = 20 * time.Second
 	crowdedPatience = time.Second
+	shortPatience   = 50 * time.Millisecond
 	recountEvery    = 20 * time.Millisecond
 )
 
@@ -40,6 +44,9 @@ type Backlog struct {
 }
 
 func (b Backlog) size() int { return b.Unread + b.Partial }
+
+// Counts reports whether the backlog is large enough to count against the host.
+func (b Backlog) Counts() bool { return b.size() > Small || b.Partial > smallPartial }
 
 // Clients is the connections to all of a host's ports. It belongs to the thread that serves them.
 //
@@ -129,7 +136,7 @@ func (s *Seat) Hold(b Backlog, now time.Duration) {
 	if s.left {
 		return
 	}
-	if b.size() <= Small {
+	if !b.Counts() {
 		b = Backlog{}
 	}
 	if b != s.backlog || b.Excused {
@@ -186,7 +193,9 @@ func (c *Clients) shed(now time.Duration) {
 	}
 	for _, s := range c.holders {
 		stalled := now - s.moved
-		if stalled > patience || stalled > crowdedPatience && c.Crowded() || s.backlog.Unread > Small && c.overfull() {
+		isInTheWay := s.backlog.Unread > Small && c.overfull() ||
+			s.backlog.Partial > 0 && stalled > shortPatience && c.total.Partial > c.Buffers/4*3
+		if stalled > patience || stalled > crowdedPatience && c.Crowded() || isInTheWay {
 			s.Leave()
 			s.client.Drop()
 		}

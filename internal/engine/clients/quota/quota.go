@@ -25,6 +25,14 @@ func Descriptors() int {
 	return int(min(limit.Cur, 1<<30))
 }
 
+// GrowDescriptors has the kernel make room for all that the process may come to have, which takes 256 KiB.
+// It would otherwise double its table as clients arrive, and each doubling stops the caller for 20 to 130 ms.
+func GrowDescriptors() {
+	if fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, min(Descriptors(), MaxClients)-1); err == nil {
+		_ = unix.Close(fd) // the table stays
+	}
+}
+
 // Handshakes is how many connections to a host's peer address may be unproven, beyond one for each peer.
 func Handshakes() int { return min(max(Descriptors()/16, 4), 1024) }
 

@@ -3,7 +3,6 @@ package netio
 import (
 	"io"
 	"net/netip"
-	"slices"
 	"syscall"
 	"unsafe"
 
@@ -34,6 +33,7 @@ type conn struct {
 
 	isReady, isDirty bool // it is in the Epoll's list of that name, or dirty in its backlog
 	readable         bool // the kernel may hold bytes
+	isBulk           bool // it is ready, and in the Epoll's queue of that name
 	hungUp           bool // the kernel holds the end of the stream, and will not say so again
 	ended            bool // the handler has been told so
 	blocked          bool // the kernel takes nothing until it says so
@@ -109,19 +109,26 @@ func (c *conn) deliver() {
 		}
 		c.markReady()
 	case c.readable:
-		room := c.room()
-		n, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, uintptr(c.fd), uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)), 0, 0, 0)
-		c.received(room, int(n), errno)
+		c.receive()
 	}
 }
 
+func (c *conn) receive() {
+	room := c.room()
+	n, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, uintptr(c.fd), uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)), 0, 0, 0)
+	c.received(room, int(n), errno)
+}
+
 // room is where the next bytes go: after what the handler left, or in the shared buffer.
+// A connection's own buffer doubles, so it takes at most twice what the handler counts.
 func (c *conn) room() []byte {
 	if len(c.in) <= readSize/16 {
 		return c.net.scratch[len(c.in):]
 	}
-	c.in = slices.Grow(c.in, readSize)
-	return c.in[len(c.in):][:readSize]
+	if cap(c.in)-len(c.in) < smallRead {
+		c.in = append(make([]byte, 0, 2*len(c.in)+smallRead), c.in...)
+	}
+	return c.in[len(c.in):min(len(c.in)+readSize, cap(c.in))]
 }
 
 func (c *conn) received(room []byte, n int, errno unix.Errno) {
@@ -272,6 +279,18 @@ func (c *conn) Close() {
 	}
 	c.closing = true
 	c.markDirty()
+}
+
+// Reserve makes room after a connection's queue for one large write, so that a Lender need not copy it.
+func Reserve(c Conn, size int) {
+	plain, ok := c.(*conn)
+	if !ok || cap(plain.out)-len(plain.out) >= size {
+		return
+	}
+	if len(plain.out) > 0 {
+		plain.older = append(plain.older, plain.out)
+	}
+	plain.out = make([]byte, 0, size)
 }
 
 // Abort closes a connection, and frees its queue at once instead of offering it to the network.

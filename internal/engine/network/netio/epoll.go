@@ -39,6 +39,7 @@ type Epoll struct {
 	events        []unix.EpollEvent
 	sockets       []socket    // by descriptor
 	ready, turn   []*conn     // with something to deliver; those of this Poll
+	bulk          []*conn     // with much to deliver, in the order of their turns
 	dirty         []*conn     // with something to send, or closing
 	waiting       []*listener // with connections that could not be accepted yet
 	eager         bool        // one of those can go on without waiting
@@ -160,14 +161,14 @@ const manyConns = 16
 func (e *Epoll) Poll(timeout time.Duration) {
 	e.bytesRead = 0
 	e.look(timeout)
-	if e.LookTwice && len(e.backlog) == 0 && len(e.turn) >= manyConns && e.bytesRead < readSize {
+	if e.LookTwice && len(e.backlog)+len(e.bulk) == 0 && len(e.turn) >= manyConns && e.bytesRead < readSize {
 		e.look(0)
 	}
 }
 
 // look waits for events once, and serves the sockets that have any.
 func (e *Epoll) look(timeout time.Duration) {
-	if len(e.ready)+len(e.backlog) > 0 || e.eager || e.called || timeout < 0 {
+	if len(e.ready)+len(e.bulk)+len(e.backlog) > 0 || e.eager || e.called || timeout < 0 {
 		timeout = 0
 	}
 	n := 0
@@ -200,14 +201,7 @@ func (e *Epoll) look(timeout time.Duration) {
 		l.acceptAll()
 	}
 	e.ready, e.turn = e.turn[:0], e.ready
-	postpones := e.postponesClients()
-	for _, c := range e.turn {
-		if postpones && !c.urgent {
-			e.ready = append(e.ready, c)
-		} else {
-			c.deliver()
-		}
-	}
+	e.serveTurn()
 	clear(e.turn)
 }
 
