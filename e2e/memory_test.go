@@ -182,3 +182,31 @@ func TestAFullFollowerStopsWrites(t *testing.T) {
 	}
 	c.verify()
 }
+
+func TestARestoreThatDoesNotFitSaysSoAndLeavesTheDiskAlone(t *testing.T) {
+	t.Parallel()
+	const budgetMiB, keys = 64, 1000
+	c := upStore(t, 1, "--memory", strconv.Itoa(budgetMiB), "--no-check", "--no-copy")
+	data := map[string]string{}
+	for i := range keys {
+		data[fmt.Sprint("key", i)] = strings.Repeat("v", valueBytes)
+	}
+	file := importFile(t, data)
+	if out, _ := instep(t, 3, "restore", file, "--dir", c.Dir, "--timeout", "8s"); !strings.Contains(string(out), "--memory") {
+		t.Errorf("the error does not say how to make room: %s", out)
+	}
+	c.requireWithinBudget("after the restore")
+	for host := range c.Hosts {
+		_, metrics := c.probe(host, "/metrics")
+		_, figure, _ := strings.Cut(metrics, "\ninstep_log_bytes_total ")
+		var logged float64
+		if _, err := fmt.Sscan(figure, &logged); err != nil || logged > keys*valueBytes {
+			t.Errorf("host %d has logged %.0f bytes, which is more than the whole file (%v)", host, logged, err)
+		}
+	}
+	instep(t, 0, "up", "--dir", c.Dir, "--memory", "512")
+	instep(t, 0, "restart", "--dir", c.Dir)
+	if restored := transfer(t, "restore", file, "--dir", c.Dir); restored != keys {
+		t.Errorf("%d keys were restored", restored)
+	}
+}

@@ -41,6 +41,11 @@ type Result struct {
 	Stray  string `json:"stray,omitempty"`
 }
 
+// errFull says that a group had no room for a write.
+var errFull = errors.New("the memory or the disk of one of its hosts is full\n" +
+	"    hint: that host's log says which. Raise the budget with --memory or --disk of \"instep up\", or with " +
+	"memory_mib or disk_mib, and run \"instep restart\"; or restore into more machines")
+
 // ErrUnavailable says that a group could not be served in time. Another try may succeed.
 var ErrUnavailable = errors.New("it did not take a request in time")
 
@@ -58,6 +63,9 @@ type group struct {
 	first string // the cursor of its first page
 	conn  net.Conn
 	in    *bufio.Reader
+	// probe is a small write that changes nothing, or nil. A node records even the requests that it refuses,
+	// so one that is full is sent only this until it has room.
+	probe []byte
 
 	strays int64  // keys of other groups in its pages
 	stray  string // the last of those
@@ -99,20 +107,34 @@ func (g *group) ask(ctx context.Context, words ...string) (resp.Reply, error) {
 // send repeats a pipeline of commands until a leader has answered them all, and gives the last reply. Each must be harmless to repeat.
 func (g *group) send(ctx context.Context, commands []byte, count int) (resp.Reply, error) {
 	deadline := time.Now().Add(g.Patience)
+	wasFull := false
 	for try := 0; ctx.Err() == nil; try++ {
-		reply, err := g.attempt(ctx, commands, count)
+		var reply resp.Reply
+		var err error
+		if wasFull && g.probe != nil {
+			_, err = g.attempt(ctx, g.probe, 1)
+		}
+		if err == nil {
+			reply, err = g.attempt(ctx, commands, count)
+		}
 		if err == nil {
 			return reply, nil
 		}
 		g.close()
 		text, isReply := errors.AsType[rejection](err)
 		refusal, addr := resp.Classify(string(text))
-		if isReply && refusal == resp.Rejected {
+		isFull := strings.HasPrefix(string(text), "OOM")
+		wasFull = wasFull || isFull
+		switch isLate := time.Now().After(deadline); {
+		case isReply && refusal == resp.Rejected:
 			return reply, err
-		} else if time.Now().After(deadline) {
+		case isLate && wasFull:
+			return reply, fmt.Errorf("%w: %w", ErrUnavailable, errFull)
+		case isLate:
 			return reply, fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+		case !isFull:
+			g.turnTo(addr)
 		}
-		g.turnTo(addr)
 		if try > 0 {
 			_ = machine.Sleep(ctx, retryPause) // the loop's condition has its error
 		}

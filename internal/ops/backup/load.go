@@ -87,6 +87,7 @@ func (r *restorer) deal(ctx context.Context, loaded []int64, queues []chan batch
 
 // feed sends a group its batches until the queue is closed.
 func (r *restorer) feed(ctx context.Context, g *group, queue <-chan batch) error {
+	g.probe = resp.AppendCommand(nil, []string{declare.ClaimCommand, r.run})
 	for {
 		select {
 		case <-ctx.Done():
