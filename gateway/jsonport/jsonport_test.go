@@ -65,6 +65,19 @@ func (s *stream) Queued() int        { return 0 }
 func (s *stream) Pause(paused bool)  { s.paused = paused }
 func (s *stream) Close()             { s.closed = true }
 
+func TestBadLinesAreAnsweredInSlices(t *testing.T) {
+	s := new(stream)
+	p := &Port{net: s, clients: quota.NewClients(0, 0), schema: design, resource: schema.Resource{Read: integer},
+		conns: map[int64]*conn{}}
+	const line = "true\n"
+	if used := p.accept(s).Received([]byte(strings.Repeat(line, 10_000))); used != maxRefused*len(line) || !s.paused {
+		t.Fatalf("%d lines were answered at once", used/len(line))
+	}
+	if p.Tick(0, port.Status{}); s.paused {
+		t.Error("the connection was not resumed")
+	}
+}
+
 func TestAConversation(t *testing.T) {
 	s, intruder := new(stream), new(stream)
 	p := &Port{net: s, clients: quota.NewClients(0, 0), schema: design, resource: schema.Resource{Read: integer, Write: integer},

@@ -253,7 +253,7 @@ func TestPatternsMatchAsTheirRegularExpressionsDo(t *testing.T) {
 	items := rapid.SampledFrom([]string{"a", "b", "*", "*", "?", `\*`, "[ab]", "[^a]", "[c-a]", `[\]*]`})
 	rapid.Check(t, func(t *rapid.T) {
 		var pattern, expression string
-		for _, item := range rapid.SliceOfN(items, 0, 5).Draw(t, "items") {
+		for _, item := range rapid.SliceOfN(items, 0, 7).Draw(t, "items") {
 			pattern += item
 			expression += meanings[item]
 		}
@@ -269,10 +269,15 @@ func TestPatternsMatchAsTheirRegularExpressionsDo(t *testing.T) {
 func TestPatternsOfManyItems(t *testing.T) {
 	for _, n := range []int{62, 63, 64, 65, 128, 4000} {
 		run := strings.Repeat("a", n)
-		g := compileGlob([]byte("*" + run + "*?b"))
-		for text, want := range map[string]bool{run + "ab": true, run + "b": false, "b" + run + run + "xb": true, run + run: false} {
-			if g.matches([]byte(text)) != want {
-				t.Errorf("with runs of %d, a text of %d bytes gives %v", n, len(text), !want)
+		for pattern, steps := range map[string]int{"*" + run + "*?b": 1, "*" + run[1:] + "[a]*?b": (n + 63) / 64} {
+			g := compileGlob([]byte(pattern))
+			if g.steps() != steps {
+				t.Errorf("a run of %d takes %d steps for a byte, not %d", n, g.steps(), steps)
+			}
+			for text, want := range map[string]bool{run + "ab": true, run + "b": false, "b" + run + run + "xb": true, run + run: false} {
+				if g.matches([]byte(text)) != want {
+					t.Errorf("with runs of %d, a text of %d bytes gives %v", n, len(text), !want)
+				}
 			}
 		}
 	}

@@ -99,3 +99,18 @@ func TestAPauseOfTheHostIsNotItsClientsFault(t *testing.T) {
 		t.Error("the client had no chance to read")
 	}
 }
+
+func TestHalfSentRequestsMakeRoomForOthers(t *testing.T) {
+	all := NewClients(0, 0)
+	sender := holding(all, Backlog{Partial: 1 << 20}, 0)
+	for range all.Buffers/Small + 1 {
+		holding(all, Backlog{Partial: Small}, 0)
+	}
+	if arrive(all).MayBeLarge() {
+		t.Fatal("the parts do not count")
+	}
+	sender.backlog.Partial++
+	if all.Shed(tick); sender.dropped || !arrive(all).MayBeLarge() {
+		t.Errorf("%d bytes are still held, and the client that goes on sending is %+v", all.Buffered(), sender)
+	}
+}
