@@ -74,6 +74,7 @@ func (c *conn) Received(p []byte) (used int) {
 	c.heard = r.net.Now()
 	c.beginTurn()
 	c.place.isLight = len(p) <= lightBytes
+	wasIdle := c.owed == 0
 	r.said = 0
 	for used < len(p) && !c.ending && r.said < maxSaid {
 		if used += c.takeShort(p[used:]); used == len(p) || c.ending {
@@ -112,6 +113,9 @@ func (c *conn) Received(p []byte) (used int) {
 	c.partial = len(p) - used
 	if c.barred && !c.gone {
 		c.release()
+	}
+	if wasIdle && c.place.isLight && c.awaited > 0 {
+		r.narrow(c.heard)
 	}
 	if used > 0 {
 		c.place.limit = 0 // a turn lasts only while its first request is being read
@@ -264,8 +268,8 @@ func (c *conn) send(l *lane, f *form, slot, keys int, body string) {
 		return
 	}
 	size := c.cost(f, slot, keys, len(body))
-	if len(body) >= largeUnit {
-		r.saw(e.slot, len(body))
+	if size >= largeUnit {
+		r.sawLarge(e, len(body), size)
 	}
 	e.state = waiting
 	e.size = int32(size)

@@ -145,6 +145,9 @@ func (g *Gateway) Tick(_ time.Duration, status port.Status) {
 		leader = g.router.codec.index(status.Leader, g.router.cluster.Replicas)
 	}
 	g.aim(leader)
+	if g.router.net.Now() > g.router.widenAt {
+		g.router.window = wideWindow
+	}
 	g.watchSilence()
 	g.door.tick()
 	if d := g.router.hostDoor; d != nil && g.router.net.Now() >= d.tickedAt+hostTick {

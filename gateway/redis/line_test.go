@@ -123,6 +123,25 @@ func TestAModestClientWaitsForOneWindowOfOthersWork(t *testing.T) {
 	}
 }
 
+func TestTheWindowIsWideOnlyForPipelinesOfSmallRequests(t *testing.T) {
+	for text, want := range map[string]int{
+		strings.Repeat(resp("GET", "b"), 1000):        wideWindow,
+		resp("PING"):                                  wideWindow,
+		resp("GET", "b"):                              window,
+		resp("SET", "b", strings.Repeat("v", costly)): window,
+	} {
+		r := newRig("")
+		r.after(time.Second, leading)
+		r.send(text)
+		if r.after(time.Second, leading); r.router.window != want {
+			t.Errorf("after %.20q the window is %d", text, r.router.window)
+		}
+		if r.after(narrowFor, leading); r.router.window != wideWindow {
+			t.Errorf("after %.20q the window stays narrow", text)
+		}
+	}
+}
+
 func TestLightConnectionsCannotStarveTheLine(t *testing.T) {
 	r := newRig("")
 	r.pending = window

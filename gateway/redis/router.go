@@ -12,6 +12,8 @@
 package redis
 
 import (
+	"time"
+
 	"instep/internal/engine/clients/port"
 	"instep/internal/engine/clients/quota"
 	"instep/internal/engine/network/hints"
@@ -40,6 +42,8 @@ type Router struct {
 	lastConn int64
 	members  []*member // by node, and then by host
 	stats    port.Stats
+	window   int // the work that each node may have
+	widenAt  time.Duration
 	// lastStandIn is for the redirects of a host whose nodes have all stopped.
 	lastStandIn *member
 	// large is, for each slot, about the largest value that has passed lately, in units of
@@ -66,7 +70,7 @@ type chunk struct {
 
 // NewRouter makes a host's router. Its gateways announce their leaders in table, and route by it.
 func NewRouter(net netio.Net, c *deploy.Cluster, table *hints.Table, codec *Codec) *Router {
-	return &Router{Clients: quota.NewClients(0, 0), net: net, cluster: c, hints: table, codec: codec,
+	return &Router{window: window, Clients: quota.NewClients(0, 0), net: net, cluster: c, hints: table, codec: codec,
 		relays:   map[int]*relay{},
 		gateways: make([]*Gateway, c.Groups), members: make([]*member, len(c.Nodes)+len(c.Hosts))}
 }
@@ -126,6 +130,16 @@ func (r *Router) encode(f *form, t *declare.Template, values declare.Values, siz
 	body := t.Put(chunk.bytes[chunkSize-chunk.left:], values)
 	chunk.left -= len(body)
 	return view(body)
+}
+
+// sawLarge notes a request that has a large body or a large cost.
+func (r *Router) sawLarge(e *entry, size, cost int) {
+	if size >= largeUnit {
+		r.saw(e.slot, size)
+	}
+	if cost >= costly {
+		r.narrow(e.arrived)
+	}
 }
 
 // saw notes the size of a request or a reply. Small ones wear down the memory of a large one.
