@@ -125,7 +125,7 @@ func TestAnEquationThatNoRequestMeetsIsNoPass(t *testing.T) {
 	t.Parallel()
 	c := cell{request: byNumber, step: fmt.Sprintf(setsAndGets, "1", "2") + " else { Answer(-1); };",
 		definitions: strings.Replace(numbers, "r.op = 3", `r.op \div 100 = 4711`, 1)}
-	if s := simulate(t, 3, c.write(t), "--seeds", "4"); !strings.Contains(s.Reason, "no request made the two sides") {
+	if s := simulate(t, 3, c.write(t), "--seeds", "1"); !strings.Contains(s.Reason, "no request made the two sides") {
 		t.Errorf("%+v", s)
 	}
 	c.settings = "[resource.clients]\nrequests = '{[op |-> 471100, n |-> 0]}'"

@@ -23,6 +23,7 @@ Only strings do: `IF op = "take" ... ELSE` answers every word as a read, and a d
 The same evaluation guides the draws. Before a run, each constant of the specification is tried in each place of 200 requests, and those that take it another way are drawn there.
 A `Str` that the port refuses is sent all the same, so its refusals count. Taking 128 values of a range diluted the draws, so a range gives its ends.
 An equation such as `op \div 100 = 4711` is met by no constant. If the request alone decides it and 1,000 failed it, that is exit code 3 too. With 200, one of 30 single seeds of the shards raised it for `legs # <<>>`.
+Ten seeds may send fewer, so 5,000 requests that are only drawn count too.
 
 ## How many tries
 

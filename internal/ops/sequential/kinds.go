@@ -251,7 +251,8 @@ func (s *Specification) Unmet(kinds Kinds) (lacks []string) {
 			met, failed = failed, met
 		}
 		if (test.Op == ir.OpEq || test.Op == ir.OpNe) && !s.port.TakesCommands() &&
-			kinds.passed[met] == 0 && kinds.chose[failed] >= manyFailures {
+			kinds.passed[met]+s.surveyed.passed[met] == 0 &&
+			kinds.chose[failed]+s.surveyed.chose[failed] >= manyFailures {
 			lacks = append(lacks, fmt.Sprintf("%s: no request made the two sides of this test equal", test.Pos))
 		}
 	}

@@ -44,6 +44,7 @@ type Specification struct {
 	arms                                coverage.Arms // of apply and whole
 	traced                              *ir.Expr      // is apply, with a probe for each outcome of each of its tests
 	tests                               []*ir.Expr    // by half the number of a probe
+	surveyed                            Kinds         // has the probes of requests that were drawn and not sent
 	constants                           []*ir.Expr    // in apply
 }
 

@@ -57,6 +57,14 @@ func (s *Specification) Survey(d *workload.Description) {
 			state = outcomes[0].Field("state")
 		}
 	}
+	// A short run has too few requests to show that the draws cannot meet an equation.
+	s.surveyed = NewKinds()
+	kindsOf := t.newClassifier(s.surveyed)
+	for range 5 * manyFailures {
+		if op := t.operation(&workload.Attempt{Request: []string{d.Sample(s.nth, random)}}); op != nil {
+			kindsOf(state, op.request)
+		}
+	}
 }
 
 func addSelector(d *workload.Description, field string, v value.Value) {
