@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"time"
 	"unsafe"
@@ -17,7 +18,7 @@ const (
 	// hugeFrom is the size of heap from which huge pages save more than they waste.
 	hugeFrom = 32 << 20
 	hugePage = 2 << 20
-	// After making a huge page, the thread rests this many times as long as that took.
+	// After making a huge page, the thread of a busy process rests this many times as long as it worked.
 	collapseRest = 19
 	// A huge page is made only of memory that is all in use, but for one part in mostUnused.
 	mostUnused = 16
@@ -130,10 +131,23 @@ func isResident(page uintptr) bool {
 
 // collapse makes one huge page, and rests. It holds up a core, and every thread that uses the page.
 func collapse(page uintptr) {
-	began := time.Now()
+	runtime.LockOSThread()
+	began := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)
 	warmHugePage()
 	_, _, _ = blocking.Syscall6(unix.SYS_MADVISE, page, hugePage, unix.MADV_COLLAPSE, 0, 0, 0)
-	time.Sleep(collapseRest * time.Since(began))
+	worked := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) - began
+	runtime.UnlockOSThread()
+
+	// The first part of the rest shows how busy the process is. An idle one has nobody to hold up.
+	before := cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)
+	time.Sleep(worked)
+	time.Sleep((collapseRest - 1) * min(cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)-before, worked))
+}
+
+func cpuTime(clock int32) time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(clock, &t) // it fails only for an unknown clock
+	return time.Duration(t.Nano())
 }
 
 // warmHugePage uses a huge page and frees it, so that the kernel gives it out next. In a virtual machine
