@@ -279,7 +279,13 @@ func (c *conn) send(l *lane, f *form, slot, keys int, body string) {
 	g.owed++
 	r.stats.Requests++
 	*g.ready = true
-	g.requests = append(g.requests, port.Request{Conn: l.id, Seq: seq, Body: body, Writes: f.writes})
+	// A literal would be built on the stack, and copying it would wait for the stores of its fields.
+	g.requests = append(g.requests, port.Request{})
+	q := &g.requests[len(g.requests)-1]
+	q.Conn = l.id
+	q.Seq = seq
+	q.Body = body
+	q.Writes = f.writes
 }
 
 func (c *conn) unread() int { return c.stashed + c.stream.Queued() }
