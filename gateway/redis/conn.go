@@ -74,7 +74,6 @@ func (c *conn) Received(p []byte) (used int) {
 	c.heard = r.net.Now()
 	c.beginTurn()
 	c.place.isLight = len(p) <= lightBytes
-	wasIdle := c.owed == 0
 	r.said = 0
 	for used < len(p) && !c.ending && r.said < maxSaid {
 		if used += c.takeShort(p[used:]); used == len(p) || c.ending {
@@ -114,7 +113,7 @@ func (c *conn) Received(p []byte) (used int) {
 	if c.barred && !c.gone {
 		c.release()
 	}
-	if wasIdle && c.place.isLight && c.awaited > 0 {
+	if c.place.isLight && c.awaited > 0 && len(c.ring) <= lightShare/perRequest { // it has never had more in flight
 		r.narrow(c.heard)
 	}
 	if used > 0 {

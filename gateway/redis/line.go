@@ -13,7 +13,7 @@ import (
 const (
 	window = 4 << 20
 	// Deep pipelines of small requests get up to 40% more from wideWindow. So a host has that once narrowFor has
-	// passed without a light request, which it would delay, or a costly one, which would gain nothing.
+	// passed without a client that is always light, which it would delay, or a costly request, which would gain nothing.
 	wideWindow = 12 << 20
 	narrowFor  = 5 * time.Second
 	costly     = 64 << 10
