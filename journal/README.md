@@ -54,6 +54,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Flushes that wake no thread](submitted-flushes.md)
 - [Slow turns](slow-turns.md)
 - [Pacing by queues](queue-pacing.md)
+- [One throttle](throttle.md)
 - [The layout that `plan` picks](default-layout.md)
 - [Where the slowest requests lost their time](stalls.md)
 - [Two long outages, and the tail of failovers](long-outages.md)

@@ -94,4 +94,4 @@ Two figures are two runs, the second with the fence. Each is on over off, within
 The pace now begins at 5 ms of queueing, so it is left for overloads such as the hot increments above. I did not run those again. In calm this costs up to 30% more CPU, on cores that are idle then.
 On 40 machines a fixed pace of 2 ms saved a sixth of the CPU, and made p50 10 to 15% longer.
 
-The other brakes are as they were: one controller in place of the two paces, the gap, admission, the gateway's line and the collector's brake was not built.
+The two paces have since become one, in [the throttle](throttle.md).

@@ -16,7 +16,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"instep/bench/peer"
-	"instep/internal/engine/process/tune"
+	"instep/internal/engine/host"
 )
 
 // Tuning is this store's own settings.
@@ -185,7 +185,7 @@ func (e *Engine) Work() error {
 	}
 	e.ready = e.ready[:0]
 	if now := e.host.Net.Now(); now >= e.nextFlush && e.log.start() && e.Gap {
-		e.nextFlush = now + tune.FlushGap(len(e.log.riding))
+		e.nextFlush = now + host.FlushGap(len(e.log.riding))
 	}
 	return err
 }

@@ -229,13 +229,13 @@ func (s *server) tune() (undo func(), err error) {
 	// Under a CPU quota the cores are shared with others, who would pick the same ones.
 	s.pinned = together && c.Layout == deploy.HostLayout && spare >= 0 && spare <= 1 && quota.Cores() == runtime.NumCPU()
 	paced := !s.pinned && s.config.Pace == 0
-	s.config.FollowQueueing = true
 	s.mayPart = clientThread == "on" || clientThread != "off" && paced && spare > 0
 	if s.pinned {
 		return tune.Pin(slices.IndexFunc(here, func(h deploy.Host) bool { return h.ID == id }))
 	} else if paced {
-		s.pacer = tune.NewPacer()
-		return s.pacer.Close, nil
+		s.core = tune.NewCoreGauge()
+		s.config.CoreWait = s.core.Wait
+		return s.core.Close, nil
 	}
 	return func() {}, nil
 }

@@ -84,7 +84,7 @@ func (p *page) histogram(name, help string, h host.Histogram) {
 
 func (p *page) host(s host.Stats) {
 	p.counter("iterations", "Turns of the host's loop.", float64(s.Iterations))
-	p.gauge("pace_seconds", "The least time between turns, while packets to other machines wait in queues.", s.Pace.Seconds())
+	p.gauge("pace_seconds", "The least time between turns, while turns wait for a core or packets in queues.", s.Pace.Seconds())
 	p.counter("steps", "Committed steps.", float64(s.Steps))
 	p.counter("step_seconds", "Time spent on steps, aborted ones included.", s.StepTime.Seconds())
 	p.counter("requests", "Requests given to the nodes.", float64(s.Requests))

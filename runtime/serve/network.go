@@ -116,7 +116,7 @@ func (s *server) shareWork() {
 	if s.front == nil || s.drain != nil {
 		return
 	}
-	if clientThread == "on" || s.policy.Apart(s.config.Net.Now(), s.front.Taken(), s.pacer.Share(), s.pacer.Queueing()) {
+	if clientThread == "on" || s.policy.Apart(s.config.Net.Now(), s.front.Taken(), s.core.Share(), s.core.Queueing()) {
 		s.front.Part()
 	} else {
 		s.front.Join()

@@ -40,7 +40,7 @@ type server struct {
 	started time.Time
 	host    *host.Host
 	calls   chan func()
-	pacer   *tune.Pacer // nil if the pace is fixed
+	core    *tune.CoreGauge // nil if the loop is pinned, or its pace is fixed
 
 	lock       *machine.Held
 	absent     []string // machines that a change of design does not wait for
@@ -129,9 +129,6 @@ func (s *server) stop(halt bool) {
 // serve runs the open host until it is told to stop.
 func (s *server) serve() error {
 	for !s.halt && (s.drain == nil || !s.drained()) {
-		if s.pacer != nil {
-			s.host.Pace = s.pacer.Pace(s.config.Net.Now())
-		}
 		if s.host.Step() != nil {
 			break // Stop gives the error
 		}
@@ -222,6 +219,7 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 		return err
 	}
 	s.config.MaxRun = maxRun
+	s.config.RealTime = true
 	if s.host, err = host.New(s.config); err == nil {
 		err = s.startSource()
 		s.followMemory()

@@ -1,19 +1,9 @@
 package host
 
 import (
-	"math"
 	"slices"
-	"time"
 
 	"instep/internal/engine/clients/port"
-)
-
-const (
-	// stuckFlush is how long a flush may hold requests back. After that the disk is
-	// not merely slow, and the design should see the requests, so that it can send them elsewhere.
-	stuckFlush = time.Second
-	// While the log is crowded, a lossy link loses the messages that are larger than bulkBytes.
-	bulkBytes = 1 << 10
 )
 
 // backlog is what a port has given, and its node has not been given yet.
@@ -22,12 +12,12 @@ type backlog struct {
 	closed   []int64
 }
 
-// admit gives the nodes as many requests as the log has room for, and shares that room among the
+// admit gives the nodes as many requests as the throttle has room for, and shares that room among the
 // ports. Clients that outrun the disk then wait. Otherwise the tail would fill, and stop the whole host.
 func (h *Host) admit() {
 	room := h.room()
 	share := max(room/int64(max(h.backlogs, 1)), 1)
-	h.taken = 0
+	h.throttle.taken = 0
 	h.backlogs = 0
 	first := h.firstPort
 	for i := range h.ports {
@@ -47,7 +37,7 @@ func (h *Host) admit() {
 		}
 		n, bytes := firstBytes(requests, min(share, room))
 		room -= bytes
-		h.admitted += bytes
+		h.throttle.admitted += bytes
 		if n == len(requests) {
 			h.takeIn(p, requests, closed)
 			*held = backlog{}
@@ -66,14 +56,6 @@ func (h *Host) admit() {
 		h.backlogs++
 		h.ready[at] = true
 	}
-}
-
-// room is how many bytes of requests the nodes may be given now.
-func (h *Host) room() int64 {
-	if h.log.Flushing() && h.now-h.flushAt > stuckFlush {
-		return math.MaxInt64
-	}
-	return h.log.Headroom(h.admitted)
 }
 
 // firstBytes counts the first requests, and their bytes, up to the one that reaches a limit.
@@ -97,5 +79,5 @@ func (h *Host) hand(p *memberPort, requests []port.Request, closed []int64) {
 	p.member.activate()
 	p.member.requests += int64(len(requests))
 	h.lastBusy = h.now
-	h.taken += len(requests)
+	h.throttle.taken += len(requests)
 }

@@ -6,7 +6,6 @@ import (
 
 	"instep/internal/engine/clients/port"
 	"instep/internal/engine/network/link"
-	"instep/internal/engine/process/tune"
 	"instep/runtime/node"
 )
 
@@ -16,10 +15,8 @@ import (
 // writes and its partners'. An epoch only delays inputs and flushes, as any design's model allows.
 
 const (
-	// An epoch lasts for the gap that its flush calls for, which is smoothed by one part in gapSmoothing.
-	// A host whose gap is below minEpoch is not busy, and holds nothing back.
-	gapSmoothing = 4
-	minEpoch     = 400 * time.Microsecond
+	// An epoch lasts for the throttle's period. A host whose period is below minEpoch is not busy, and holds nothing back.
+	minEpoch = 400 * time.Microsecond
 	// An epoch also lasts until its flush has ended, but not beyond maxEpoch.
 	maxEpoch = 5 * time.Millisecond
 	// A flush waits this long for the partners.
@@ -34,7 +31,6 @@ type epochs struct {
 	begun, sealed, stored uint64
 
 	beganAt     time.Duration
-	length      time.Duration
 	isRunning   bool // the host is busy, or has to do with one that is; otherwise an iteration skips the epochs
 	isBeginning bool // in this iteration
 	isWanted    bool // by writes that have come since the last began
@@ -42,11 +38,11 @@ type epochs struct {
 	passing     []port.Request // hold's buffer
 }
 
-func (e *epochs) isBusy() bool { return e.length >= minEpoch }
+func (h *Host) isBusy() bool { return h.throttle.period >= minEpoch }
 
 // takeIn submits the requests that do not wait for the next epoch.
 func (h *Host) takeIn(p *memberPort, requests []port.Request, closed []int64) {
-	if h.epochs.isBusy() && !isFullBatch(p.held, requests) && len(closed) == 0 && !p.member.HasPrepared(p.res) {
+	if h.isBusy() && !isFullBatch(p.held, requests) && len(closed) == 0 && !p.member.HasPrepared(p.res) {
 		requests = h.hold(p, requests)
 	} else {
 		h.submitHeld(p)
@@ -137,7 +133,7 @@ func (h *Host) epochDue() time.Duration {
 	case isCalled:
 		return 0
 	}
-	return e.beganAt + e.length
+	return e.beganAt + h.throttle.period
 }
 
 // latestEpoch is the highest that a peer has told of.
@@ -162,12 +158,12 @@ func (h *Host) sealDue() time.Duration {
 func (h *Host) flushDue() time.Duration {
 	e := &h.epochs
 	switch {
-	case !e.isBusy():
-		return h.nextFlush
+	case !h.isBusy():
+		return h.flushAt + h.throttle.period
 	case e.sealed < e.begun:
 		return h.sealDue()
 	}
-	return max(h.nextFlush, e.beganAt+e.length*3/2)
+	return max(h.flushAt+h.throttle.period, e.beganAt+h.throttle.period*3/2)
 }
 
 // epochDeadline is when turnEpoch next has work, unless something arrives.
@@ -195,19 +191,8 @@ func (h *Host) sealEpoch() {
 		nodes = nodes * size / (size/2 + 1)
 	}
 	e.sealed = e.begun
-	e.length += (tune.FlushGap(nodes) - e.length) / gapSmoothing
-	e.isRunning = e.isRunning || e.isBusy()
-}
-
-// tickEpochs ends the epochs of a host that no longer writes, and chooses the partners again.
-func (h *Host) tickEpochs() {
-	if !h.log.Flushing() && h.now-h.flushAt > busyTick {
-		h.epochs.length = 0
-	}
-	if h.epochs.isRunning {
-		h.timePartners()
-		h.choosePartners()
-	}
+	h.throttle.flushBegun(nodes)
+	e.isRunning = e.isRunning || h.isBusy()
 }
 
 // tellEpoch follows an iteration's messages.
@@ -216,7 +201,7 @@ func (h *Host) tellEpoch() {
 	if !e.isRunning {
 		return
 	}
-	e.isRunning = e.isBusy() || e.stored < e.begun || h.epochDue() != node.Never
+	e.isRunning = h.isBusy() || e.stored < e.begun || h.epochDue() != node.Never
 	for i := range h.partners.all {
 		p := &h.partners.all[i]
 		h.mesh.Tell(p.host, link.Mark{Begun: e.begun, Stored: e.stored, Needs: p.isNeeded})

@@ -45,12 +45,12 @@ type Options struct {
 	MaxSegment int64
 	// FlushDelay is added to each flush, to measure what a slower disk would do.
 	FlushDelay time.Duration
-	// Pace is the least time from an iteration that takes clients' requests to the next.
-	// It trades latency for larger batches. The default is none.
+	// Pace is a least time between turns, for measurements. It trades latency for larger batches.
 	Pace time.Duration
-	// FollowQueueing also paces the host while its messages to other machines wait in queues.
-	// A simulator leaves it off, since the host sleeps in real time.
-	FollowQueueing bool
+	// CoreWait, if set, gives the time that the loop has lately waited each time it wanted a core.
+	CoreWait func(now time.Duration) time.Duration
+	// RealTime lets the host sleep for its pace, and avoid what queues make slow. A simulator leaves it off.
+	RealTime bool
 	// Overlap lets another thread send large messages while the next steps run. A simulator leaves it off.
 	Overlap bool
 	// MaxRun is about the longest that one node may take steps before the host does anything else.
@@ -123,6 +123,7 @@ type Host struct {
 	outbox  outbox
 	fence   fence
 
+	throttle throttle
 	epochs   epochs
 	partners partners
 
@@ -135,13 +136,8 @@ type Host struct {
 	nextAttest          time.Duration
 	attested            int           // the last lot of nodes that was attested
 	dirtyAt, flushingAt time.Duration // since when the nodes in those lists have waited
-	flushAt, nextFlush  time.Duration // when the last flush began; the next may
-	began               time.Time     // when the last steps did
-	queueing            time.Duration // what round trips lately spent in queues
-	traffic             int64         // the mesh's, before the last iteration
-	taken               int           // requests, in the last iteration
+	flushAt             time.Duration // when the last flush began
 	backlogs            int           // ports with requests that wait for the disk
-	admitted            int64         // bytes of requests, since the last flush began or a tick found none running
 	firstPort           int           // the one whose requests are admitted first
 	stats               Stats
 
@@ -234,6 +230,9 @@ func open(cfg Config) (*Host, []record.BootState, error) {
 		Schema: h.schema, Logger: h.Log, Wake: wake, Waker: cfg.Waker, Random: h.random.Uint64, Needs: cfg.Needs,
 	}, recovering{h})
 	h.log = log
+	if err == nil {
+		h.throttle.logged = log.Position()
+	}
 	return h, states, err
 }
 

@@ -3,7 +3,6 @@ package host
 import (
 	"time"
 
-	"instep/internal/engine/process/tune"
 	"instep/runtime/node"
 )
 
@@ -26,7 +25,7 @@ const (
 // second at most, or until Net.Wake. After an error, call only Stop.
 func (h *Host) Step() error {
 	if h.err == nil {
-		h.pace()
+		h.holdBack()
 		h.Net.Poll(h.Idle())
 		h.now = h.Net.Now()
 		h.err = h.iterate()
@@ -36,7 +35,7 @@ func (h *Host) Step() error {
 
 // Idle is how long the host has nothing to do, unless something arrives.
 func (h *Host) Idle() time.Duration {
-	if h.log.Behind() && len(h.outbox.parcels) == 0 {
+	if h.isHalted() && len(h.outbox.parcels) == 0 {
 		return timerGrain
 	} else if len(h.active)+len(h.outbox.parcels) > 0 || h.backlogs > 0 && h.room() > 0 {
 		return 0
@@ -55,7 +54,7 @@ func (h *Host) iterate() error {
 		return err
 	}
 	h.turn = h.turn[:0]
-	if !h.log.Behind() {
+	if !h.isHalted() {
 		h.turn, h.active = h.active, h.turn
 	}
 	h.runWhileSending()
@@ -145,13 +144,13 @@ func (h *Host) tick() {
 	if h.Copy != nil {
 		h.Copy.Tick(max(h.log.Clock(), h.wallClock()-1))
 	}
-	if !h.log.Flushing() {
-		h.admitted = 0
-	}
 	h.takeVitals()
 	h.mesh.Tick()
-	h.followQueueing()
-	h.tickEpochs()
+	h.tickThrottle()
+	if h.epochs.isRunning {
+		h.timePartners()
+		h.choosePartners()
+	}
 	for _, p := range h.ports {
 		p.Tick(h.now, p.member.status)
 	}
@@ -167,7 +166,7 @@ func (h *Host) run() {
 	if len(h.turn) == 0 {
 		return
 	}
-	h.began = time.Now()
+	h.throttle.began = time.Now()
 	for _, m := range h.turn {
 		m.isActive = false
 		m.inTurn = true
@@ -191,7 +190,7 @@ func (h *Host) run() {
 			}
 		}
 	}
-	h.stats.StepTime += time.Since(h.began)
+	h.stats.StepTime += time.Since(h.throttle.began)
 }
 
 // join adds a node to this iteration, for the sake of an event that is not a step.
@@ -207,9 +206,9 @@ func (h *Host) needsFlush() bool {
 }
 
 func (h *Host) flushBegun() {
-	h.admitted = 0
 	h.flushing, h.dirty = h.dirty, h.flushing[:0]
-	h.flushAt, h.flushingAt, h.nextFlush = h.now, h.dirtyAt, h.now+tune.FlushGap(len(h.flushing))
+	h.flushAt = h.now
+	h.flushingAt = h.dirtyAt
 	h.sealEpoch()
 	for _, m := range h.flushing {
 		m.FlushBegun()

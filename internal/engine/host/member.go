@@ -204,7 +204,7 @@ func (r receiver) Receive(from int, e *link.Envelope, body string) bool {
 		m.reliable.receive(e, body)
 	case kind != toLink || e.Ack:
 		return false
-	case len(body) > bulkBytes && r.log.Crowded():
+	case r.sheds(body):
 		r.stats.Overflowed++
 	case !m.Deliver(e.Resource, e.From, e.Lane, node.Message{Nonce: e.Nonce, Seq: e.Seq, Body: body}):
 		r.stats.Overflowed++

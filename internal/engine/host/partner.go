@@ -133,7 +133,7 @@ func (h *Host) choosePartners() {
 	ps.hasSpare = false
 	for _, m := range h.members {
 		ps.spare = ps.spare[:0]
-		if h.now < m.busyTill && h.epochs.isBusy() {
+		if h.now < m.busyTill && h.isBusy() {
 			h.chooseFor(m)
 		}
 		ps.hasSpare = ps.hasSpare || len(ps.spare) > 0

@@ -23,7 +23,7 @@ type Stats struct {
 	Held, Inputs int
 	// Overflowed messages were dropped because a node had too many waiting.
 	Overflowed int64
-	// Pace is the least time between iterations that queues on the way to other machines now call for.
+	// Pace is the least time between iterations that the throttle now calls for.
 	Pace  time.Duration
 	Log   wal.Stats
 	Links link.Stats
@@ -50,7 +50,7 @@ func (h *Host) Stats() Stats {
 	s := h.stats
 	s.Log = h.log.Stats()
 	s.Links = h.mesh.Stats()
-	s.Pace = h.queuePace()
+	s.Pace = h.throttle.pace
 	for _, m := range h.members {
 		s.Steps += int64(m.Steps())
 		s.Requests += m.requests

@@ -47,7 +47,7 @@ func (h *Host) noteFlush(took time.Duration) {
 // takeVitals brings the heartbeats up to date.
 func (h *Host) takeVitals() {
 	v := link.Vitals{Flush: max(h.flushTime, h.FlushWait()), Note: h.vitals.Note}
-	behind := h.log.Behind()
+	behind := h.isHalted()
 	hung := h.FlushWait() >= HungAfter
 	for _, m := range h.members {
 		wasHeldBack := m.heldBack

@@ -15,7 +15,6 @@ import (
 	"unsafe"
 
 	"instep/internal/engine/disk/record"
-	"instep/internal/engine/process/tune"
 	"instep/runtime/schema"
 )
 
@@ -171,6 +170,9 @@ func (l *Log) Stats() Stats {
 	return s
 }
 
+// Position is the end of the log.
+func (l *Log) Position() int64 { return l.place.Position }
+
 // Clock is the clock of the last block.
 func (l *Log) Clock() uint64 { return l.clock }
 
@@ -220,7 +222,6 @@ func (l *Log) End() error {
 	if l.place.Position >= l.measureFrom {
 		l.untidy = true
 	}
-	tune.Brake(len(block)) // a block has all that the nodes took in, so it stands for their garbage
 	return nil
 }
 

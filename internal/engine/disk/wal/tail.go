@@ -10,15 +10,13 @@ import (
 // A block is safe from a kill once it is stored in the tail, which takes no system call. A flush
 // takes the buffer that was being filled, and writes it to the segment past the kernel's cache.
 const (
+	// MaxTail is the most bytes that can gather for one flush. More hold the Log's thread up until they are written.
+	MaxTail = largestSegment
 	// A buffer has room for at least its index and three pages.
 	minBuffer = record.TailHead + 3*pageSize
 	// Blocks that no node waits for are flushed once there are lazyBytes of them, or after lazyPeriod.
 	lazyBytes  = 256 << 10
 	lazyPeriod = 10 * time.Second
-	// Clients wait once admitBytes have gathered for the next flush, and the log is crowded at crowdedBytes.
-	// A buffer that is too small for these holds the loop up when it is full, but only briefly.
-	admitBytes   = largestSegment / 16
-	crowdedBytes = largestSegment / 4 * 3
 )
 
 // tail is the part of a Log that holds blocks until a flush has written them.
@@ -197,19 +195,12 @@ func (l *Log) spill(block []byte) error {
 	}
 }
 
-// Headroom is how many more bytes the host should take from its clients before the next flush begins.
-// It is a small part of a buffer, since other hosts' clients fill the rest, through the links.
-// Those that it has admitted count, although steps may not have recorded them yet.
-func (l *Log) Headroom(admitted int64) int64 {
-	return admitBytes - max(admitted, l.place.Position-l.flushing)
-}
-
-// Crowded reports whether the disk is so far behind that the tail will soon be full.
-func (l *Log) Crowded() bool { return l.place.Position-l.flushing > crowdedBytes }
+// Gathered is the bytes that wait for the next flush to begin.
+func (l *Log) Gathered() int64 { return l.place.Position - l.flushing }
 
 // tailIsDue reports whether the tail should be flushed although no node waits for that.
 func (l *Log) tailIsDue() bool {
-	waiting := l.place.Position - l.flushing
+	waiting := l.Gathered()
 	return waiting >= min(lazyBytes, l.header.Size) || waiting > 0 && l.sinceFlush > lazyPeriod
 }
 
