@@ -83,7 +83,8 @@ func (s Store) runWith(seed uint64, log *slog.Logger, groups int, pause time.Dur
 	file.Secret = "secret"
 	r := &run{file: file}
 	// Most runs keep their whole recording. The others roll segments and write checkpoints all the time.
-	options := host.Options{Retain: []int64{16 << 10, 128 << 10, keepAll, keepAll}[w.Rand.IntN(4)]}
+	whole := keepAll * int64((groups+1)/2)
+	options := host.Options{Retain: []int64{16 << 10, 128 << 10, whole, whole}[w.Rand.IntN(4)]}
 	faults := sim.Faults
 	if w.Rand.IntN(4) == 0 {
 		faults = slices.DeleteFunc(slices.Clone(faults), sim.Fault.LosesEvents)
@@ -160,7 +161,7 @@ func (s Store) runWith(seed uint64, log *slog.Logger, groups int, pause time.Dur
 		return result, fmt.Errorf("the recording fails: %s", text)
 	}
 	// A host deletes old segments to keep within its retention or a small disk, or to start on a full one.
-	mayDelete := options.Retain != keepAll || diskSize != 0 || nemesis.Counts[sim.FullDisk] > 0
+	mayDelete := options.Retain != whole || diskSize != 0 || nemesis.Counts[sim.FullDisk] > 0
 	if result.Gaps && len(nemesis.Losses) == 0 && (!mayDelete || !onlyDeletions(checked)) {
 		return result, fmt.Errorf("the recording has gaps that nothing accounts for: %+v", checked.Gaps)
 	}
