@@ -40,3 +40,15 @@ At the headline on six cores, each drawn by itself against the limit of 3 ms:
 | 4.5 ms | 0.992 | 1.07 | 0.97 | |
 
 The optimum is flat. An epoch also lasts until its flush has ended, which took 1.1 to 1.6 ms here, so the shorter limit gave only a tenth more flushes. It stays at 3 ms.
+
+## On ten machines
+
+Each brake was drawn by itself there, with one host on each machine of 4 cores. The figures are on over off, ±0.015.
+
+| Brake | p50 at 95,000 a second | p50 at 1.5 million | Now |
+| --- | --- | --- | --- |
+| Epochs, while round trips wait in queues | 1.17 for writes | 1.12 | A host with such queues holds no writes. Its flushes keep their period. |
+| The pace for cores | 1.04 | 1.10 | Only a machine with more hosts than cores has it. The loop had waited behind the network's threads while other cores idled. |
+| The pace for queues | 1.00 | 1.00 | It stays, for overloads. |
+
+Both changes cost processor time on cores that are idle then: about 12% and 7% in earlier runs.

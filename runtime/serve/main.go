@@ -112,7 +112,7 @@ func parse(args []string) (command string, o options, err error) {
 	default:
 		return "", o, fmt.Errorf("unknown command %q", command)
 	}
-	// These are for measurements and tests: a slower disk, and a fixed pace in place of the one that follows the cores.
+	// These are for measurements and tests: a slower disk, and a least pace.
 	for name, into := range map[string]*time.Duration{"INSTEP_FLUSH_DELAY": &o.FlushDelay, "INSTEP_PACE": &o.Pace} {
 		if text := os.Getenv(name); text != "" {
 			if *into, err = time.ParseDuration(text); err != nil {
@@ -217,8 +217,8 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 }
 
 // tune gives the calling goroutine a core of its own if the whole cluster is on a machine with about
-// one host for each core. Otherwise the host paces itself by how scarce cores are, unless a pace was given,
-// and its clients may get a thread of their own if a core is spare.
+// one host for each core. With fewer cores the host paces itself by its wait for one, and with more
+// its clients may get a thread of their own.
 func (s *server) tune() (undo func(), err error) {
 	c := s.config.Cluster
 	id := s.config.Host
@@ -228,14 +228,13 @@ func (s *server) tune() (undo func(), err error) {
 	together := len(here) == len(c.Hosts)
 	// Under a CPU quota the cores are shared with others, who would pick the same ones.
 	s.pinned = together && c.Layout == deploy.HostLayout && spare >= 0 && spare <= 1 && quota.Cores() == runtime.NumCPU()
-	paced := !s.pinned && s.config.Pace == 0
-	s.mayPart = clientThread == "on" || clientThread != "off" && paced && spare > 0
+	s.mayPart = clientThread == "on" || clientThread != "off" && !s.pinned && s.config.Pace == 0 && spare > 0
 	if s.pinned {
 		return tune.Pin(slices.IndexFunc(here, func(h deploy.Host) bool { return h.ID == id }))
-	} else if paced {
-		s.core = tune.NewCoreGauge()
-		s.config.CoreWait = s.core.Wait
-		return s.core.Close, nil
 	}
-	return func() {}, nil
+	s.core = tune.NewCoreGauge()
+	if spare < 0 {
+		s.config.CoreWait = s.core.Wait
+	}
+	return s.core.Close, nil
 }

@@ -116,7 +116,8 @@ func (s *server) shareWork() {
 	if s.front == nil || s.drain != nil {
 		return
 	}
-	if clientThread == "on" || s.policy.Apart(s.config.Net.Now(), s.front.Taken(), s.core.Share(), s.core.Queueing()) {
+	now := s.config.Net.Now()
+	if clientThread == "on" || s.policy.Apart(now, s.front.Taken(), s.core.Share(now), s.core.Queueing(now)) {
 		s.front.Part()
 	} else {
 		s.front.Join()

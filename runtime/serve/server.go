@@ -40,7 +40,7 @@ type server struct {
 	started time.Time
 	host    *host.Host
 	calls   chan func()
-	core    *tune.CoreGauge // nil if the loop is pinned, or its pace is fixed
+	core    *tune.CoreGauge // nil if the loop is pinned
 
 	lock       *machine.Held
 	absent     []string // machines that a change of design does not wait for

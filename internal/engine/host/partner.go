@@ -153,8 +153,7 @@ func (h *Host) choosePartners() {
 func (h *Host) chooseFor(m *member) {
 	ranking := h.rank(m)
 	majority := len(ranking)/2 + 1
-	// Where round trips wait in queues, any follower may be the quickest, and sparing some costs more than it saves.
-	maySpare := h.partners.asksForSpare && !h.isQueued()
+	maySpare := h.partners.asksForSpare
 	for _, c := range ranking[:majority] {
 		c.isNeeded = true
 		maySpare = maySpare && !c.isLate

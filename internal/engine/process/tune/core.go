@@ -38,20 +38,23 @@ func (g *CoreGauge) Close() {
 	runtime.UnlockOSThread()
 }
 
-// Wait takes a sample if one is due, and gives the time that the thread has lately waited each time it wanted a core.
-func (g *CoreGauge) Wait(now time.Duration) time.Duration {
+// Wait is the time that the thread has lately waited each time it wanted a core.
+func (g *CoreGauge) Wait(now time.Duration) time.Duration { return g.at(now).wait }
+
+// Share is the part of its time for which the thread has lately run.
+func (g *CoreGauge) Share(now time.Duration) float64 { return g.at(now).share }
+
+// Queueing is the part of its time for which the thread has lately waited for a core.
+func (g *CoreGauge) Queueing(now time.Duration) float64 { return g.at(now).queueing }
+
+// at takes a sample if one is due.
+func (g *CoreGauge) at(now time.Duration) *CoreGauge {
 	if now >= g.sampled+sampleEvery {
 		g.sample(now - g.sampled)
 		g.sampled = now
 	}
-	return g.wait
+	return g
 }
-
-// Share is the part of its time for which the thread has lately run.
-func (g *CoreGauge) Share() float64 { return g.share }
-
-// Queueing is the part of its time for which the thread has lately waited for a core.
-func (g *CoreGauge) Queueing() float64 { return g.queueing }
 
 func (g *CoreGauge) sample(elapsed time.Duration) {
 	var text [64]byte
