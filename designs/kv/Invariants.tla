@@ -69,8 +69,11 @@ ServersAreCurrent ==
 
 (************************************ Logs ***********************************)
 
-(* Take leaves no write behind, which would go into an entry of a later term. *)
-EntriesAreSealed == \A n \in Node : gathered[n] = <<>> /\ words[n] = <<>>
+(* Take leaves no write behind, which would go into an entry of a later term, and no read that waits for an entry to come. *)
+EntriesAreSealed ==
+    \A n \in Node :
+        /\ gathered[n] = <<>> /\ words[n] = <<>>
+        /\ serving[n] => \A i \in 1..Len(writes[n]) : writes[n][i].index <= LogLast(log[n])
 
 (* Two entries with one term and index are the same, and so are the entries before them. *)
 LogsMatch ==

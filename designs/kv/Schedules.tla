@@ -157,6 +157,8 @@ Coalesced ==
     \E n \in Node : \E i \in LogBase(log[n]) + 1..LogLast(log[n]) :
         /\ Len(SelectSeq(writes[n], LAMBDA w : w.index = i /\ w.cmd.op = "set")) > 1
         /\ Len(CommandsOf(LogAt(log[n], i))) = 1 /\ Len(LogAt(log[n], i).cmd.args) = 1
+(* A read that rides ahead of its entry's first write. *)
+RodeAhead == \E n \in Node : writes[n] # <<>> /\ Head(writes[n]).cmd.op = "get"
 (* A backup that has outlasted a change and a new key, and a restore that has loaded keys and finished. *)
 Preserved == \E n \in Node : saved[n] # <<>> /\ added[n] # <<>>
 ThirdPage == \E s \in DOMAIN sweep : sweep[s].op = "backup" /\ ~sweep[s].marked /\ sweep[s].id[2] = 2

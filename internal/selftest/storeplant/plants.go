@@ -93,6 +93,11 @@ var assorted = []Plant{
 		Edits:  []Edit{{"if (behind > LogLast(log) /\\ gatheredBytes > 0) { Ride(r, c); }", "if (FALSE) { Ride(r, c); }"}},
 		Config: "batch.cfg",
 	},
+	{
+		Name:   "read-rides-with-a-refused-write",
+		Edits:  []Edit{{`/\ ~noRoom /\ ~holding`, `/\ ~holding`}},
+		Config: "ahead.cfg",
+	},
 
 	// Replication, reads and snapshots.
 	{
