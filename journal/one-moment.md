@@ -26,7 +26,7 @@ a hold, a release after expiry, a hold that outlives its term, and a page withou
 
 ## Runs
 
-120 groups of 3 in 6 processes, with 2 million keys, on one machine that other work kept at a load average of 55 to 70. None was on several machines.
+120 groups of 3 in 6 processes, with 2 million keys, on one machine that other work kept at a load average of 55 to 70.
 
 | Load | Backups | Longest hold, as the tool saw it | Void holds | Backups begun again |
 | --- | --- | --- | --- | --- |
@@ -45,3 +45,19 @@ With a period of 90 ms, a writer behind a silent tool waited 104 to 109 ms, beca
 When the tool's connection closed, the writer waited 1 ms.
 
 All groups now keep old values from the moment until their turn, where each did so only while it was read.
+
+## On separate machines
+
+Six servers of 2 cores had 18 groups and a million keys, under 5,000 to 10,000 operations a second. Twelve clients each incremented six keys of random groups in a fixed order, one at a time.
+So a state that existed has counts that fall by at most one along each chain, and a total between those acknowledged before and after the backup.
+
+| During the backup | Backups | Took | One moment |
+| --- | --- | --- | --- |
+| Nothing | 8 | 6 to 7 s | All |
+| One machine lost power; the next backup met its return | 2 | 9 and 10 s | Both |
+| One machine was cut off for 6 s | 1 | 17 s | Yes |
+| All six lost power | 1 | 27 s | Yes |
+| The tool was killed in its first 0.1 s, three times after a second's stop | 4 | | No file was left, and no writer waited over 123 ms. |
+
+The backups of the first power cut, the partition and the second power cut were restored into clusters of 5, 10 and 15 groups. Each chain read back as its file had it.
+While backups ran without a pause on those small machines, the other clients' p99 was 100 ms.
