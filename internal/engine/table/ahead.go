@@ -116,15 +116,12 @@ func (s *state) loadAhead() {
 
 // loadSlots starts to load the first slot in which each of up to maxLoads digests is looked for.
 func (s *state) loadSlots(hashes []uint64) {
-	var due, cells [maxLoads]uintptr
+	var due [maxLoads]uintptr
 	for i, h := range hashes {
-		p := s.pages[s.place(h)]
-		home := int(h) & (len(p.slots) - 1)
-		due[i] = uintptr(unsafe.Pointer(&p.slots[home]))
-		cells[i] = p.address(slot(home * p.cell))
+		slots := s.pages[s.place(h)].slots
+		due[i] = uintptr(unsafe.Pointer(&slots[int(h)&(len(slots)-1)]))
 	}
 	prefetch.Each(due[:len(hashes)])
-	prefetch.Spans(cells[:len(hashes)]) // most entries are in their first slots
 }
 
 // loadEntries starts to load the entry that is likely to be that of each of up to maxLoads digests.
