@@ -12,8 +12,7 @@
 | Scale the model's value by the deployed ratio | Not built. 1000 to 999 rounds to no change. |
 | Keep the direction, and make the greater value twice the lesser | Chosen. The lesser keeps the `.cfg` file's value, which the design's coverage has shown to be reached. |
 
-That alone still passes a limit that the model never reaches. So each use of a changed integer has a probe, which evaluates its comparison with the other version's value too.
-A line whose probe no search of several nodes has hit makes the result incomplete. Lines are matched between versions by their text: a raised `Level` has a line that old code never reaches, and only the new code's probe can judge it.
+That alone still passes a limit that the model never reaches; see [the limits of an upgrade](limits-of-an-upgrade.md).
 
 A wrong guess: I expected the store to show two replicas that disagree. Its specification is told `IdsKept = 1` for `OnceBytes = 200`, so one version with 400 fails by itself, before any mixing.
 Calling that unsafe would be right by accident. After a violation the altered version is now searched alone, and if it fails too the result is incomplete. Dropping the failed property and going on was rejected, since the weaker ones might pass.
@@ -32,6 +31,8 @@ The store's 35 configurations, at `--effort 0.3` with 6 workers, one run each on
 **What it costs.** A harmless change is refused if a property is tied to the model's value. A factor of two stands for any change, so a fault that needs one particular pair of values is not found.
 
 ## Limits without a name
+
+These rules have been [replaced](limits-of-an-upgrade.md).
 
 A review changed `applied < 1000` to `applied < 500` beside a condition that the model did reach. Coverage was content, both versions behaved alike in the model, and `upgrade` passed. So did eight other spellings, and a changed `read`.
 
@@ -67,9 +68,3 @@ It is the same model, with all nodes old at first and one step that restarts the
 
 A reversal took 81 s, for a model that differs from the upgrade's: it has the `back` rules and the old properties. Skipping it would pass what was not judged. It is now searched with the upgrade, when nobody is in a hurry, and remembered.
 That about doubles the upgrade's check. Another copy of the folder does not have the pass.
-
-## What is still passed
-
-A new call of an old operator is passed although the operator has a limit that no model reaches: with `Short(n) == n % 1000` already in use, `last := Short(last + 1)` is approved, and tickets then repeat.
-So is a call such as `Least(last, 500)` that moves to another step with another argument. Asking for evidence at every changed call would probably refuse the store's ordinary changes, and has not been tried.
-Each review of these rules found another spelling, so they need another mechanism, such as searches that start near each limit.

@@ -44,9 +44,10 @@ func (c change) String() string {
 // nodeCode is the part of a lowered version that nodes run.
 type nodeCode struct {
 	*ir.Design
-	machine   *eval.Machine
-	nodes     int
-	sizes     map[*ir.Def]bool // the constants that say which nodes there are
+	machine *eval.Machine
+	nodes   int
+	// counts has the constants that count its nodes or its levels, with those numbers. Models have as many as matter.
+	counts    map[*ir.Def]int64
 	links     []*ir.Var
 	steps     []*ir.Step
 	defaults  map[string]*ir.Expr // that its migrations give to fields
@@ -66,16 +67,18 @@ func (v Version) codeOf(d *ir.Design, rules []rule) (*nodeCode, error) {
 	if placed == nil {
 		return nil, fmt.Errorf("the settings do not describe the nodes of %s", d.Name)
 	}
-	code := &nodeCode{Design: d, machine: eval.New(d).Machine(), rules: rules, sizes: map[*ir.Def]bool{}}
+	code := &nodeCode{Design: d, machine: eval.New(d).Machine(), rules: rules, counts: map[*ir.Def]int64{}}
 	for _, role := range placed.Roles {
 		code.nodes++
-		ir.Reach(func(e *ir.Expr) { code.sizes[e.Def] = e.Def != nil }, role.Processes[0].IDs)
 		if ids, known := code.evaluate(role.Processes[0].IDs); known {
 			code.nodes += ids.Len() - 1
 		}
 		for _, p := range role.Processes {
 			code.steps = append(code.steps, p.Steps...)
 		}
+	}
+	for _, role := range placed.Roles {
+		code.count(role.Processes[0].IDs, int64(code.nodes))
 	}
 	for _, r := range placed.Resources {
 		if r.Kind.IsLink() {
@@ -94,6 +97,14 @@ func (v Version) codeOf(d *ir.Design, rules []rule) (*nodeCode, error) {
 	}
 	code.addConstants(map[*ir.Def]bool{}, used...)
 	return code, nil
+}
+
+func (n *nodeCode) count(e *ir.Expr, count int64) {
+	ir.Reach(func(e *ir.Expr) {
+		if e.Op == ir.OpCall && len(e.Args) == 0 {
+			n.counts[e.Def] = count
+		}
+	}, e)
 }
 
 // usedBy lists the expressions that a node evaluates in body.
@@ -175,10 +186,12 @@ func (s *survey) deployed(side int) (*nodeCode, error) {
 		return nil, err
 	}
 	code, err := v.codeOf(loaded.Design, s.rulesOf(side, history))
-	if err == nil {
-		code.defaults = history.Defaults
+	if err != nil {
+		return nil, err
 	}
-	return code, err
+	code.defaults = history.Defaults
+	code.count(history.LevelExpr, history.Level)
+	return code, nil
 }
 
 // changes is the changed constants and limits of an upgrade, and what the searches have shown of them.
@@ -327,8 +340,10 @@ func (cs *changes) unjudged() (reasons []string) {
 	if reasons != nil || unreached == nil {
 		return reasons
 	}
-	return []string{fmt.Sprintf("%s, but no %s came to a state in which that matters at %s\n"+
-		"make each limit a constant, and let a .cfg file scale it down until the model goes beyond it, "+
-		"with the limits in their deployed order; or give more --effort",
-		strings.Join(append(changed, "code that has a limit changes"), ", "), models, strings.Join(unreached, ",\n  nor at "))}
+	what := strings.Join(append(changed, "code that has a limit changes"), ", ")
+	return []string{fmt.Sprintf("%s, but no %s came to a state in which that matters at %s\n%s",
+		what, models, strings.Join(unreached, ",\n  nor at "), advice)}
 }
+
+const advice = "make each limit a constant, and let a .cfg file scale it down until the model goes beyond it, " +
+	"with the limits in their deployed order; or give more --effort"

@@ -39,12 +39,12 @@ type crossing struct {
 }
 
 var crossings = map[ir.Op]crossing{
-	ir.OpEq: {outcome: ir.OpEq}, ir.OpNe: {outcome: ir.OpNe}, ir.OpIn: {outcome: ir.OpIn}, ir.OpNotIn: {outcome: ir.OpIn},
-	ir.OpLt: {outcome: ir.OpLt}, ir.OpLe: {outcome: ir.OpLe}, ir.OpGt: {outcome: ir.OpGt}, ir.OpGe: {outcome: ir.OpGe},
-	ir.OpSubsetEq: {outcome: ir.OpSubsetEq}, ir.OpMod: {outcome: ir.OpDiv}, ir.OpDiv: {outcome: ir.OpDiv},
-	ir.OpRange: {outcome: ir.OpLe}, ir.OpSubSeq: {from: 1, outcome: ir.OpLe}, ir.OpLogSlice: {from: 1, outcome: ir.OpLe},
-	ir.OpAddFits: {outcome: ir.OpAddFits},
-	ir.OpSet:     {}, ir.OpUnion: {}, ir.OpIntersect: {}, ir.OpMinus: {},
+	ir.OpEq: {outcome: ir.OpEq}, ir.OpNe: {outcome: ir.OpEq}, ir.OpLt: {outcome: ir.OpLt}, ir.OpLe: {outcome: ir.OpLe},
+	ir.OpGt: {outcome: ir.OpGt}, ir.OpGe: {outcome: ir.OpGe}, ir.OpAddFits: {outcome: ir.OpAddFits},
+	ir.OpIn: {outcome: ir.OpIn}, ir.OpNotIn: {outcome: ir.OpIn}, ir.OpSubsetEq: {outcome: ir.OpSubsetEq},
+	ir.OpMod: {outcome: ir.OpDiv}, ir.OpDiv: {outcome: ir.OpDiv}, ir.OpRange: {outcome: ir.OpLe},
+	ir.OpSubSeq: {from: 1, outcome: ir.OpLe}, ir.OpLogSlice: {from: 1, outcome: ir.OpLe},
+	ir.OpSet: {}, ir.OpUnion: {}, ir.OpIntersect: {}, ir.OpMinus: {},
 	ir.OpApply: {keys: true}, ir.OpRemove: {keys: true}, ir.OpRemoveAll: {keys: true},
 }
 
@@ -82,8 +82,7 @@ func (u *unfolding) meeting(t *term) (operands []*node) {
 func (u *unfolding) markLimits() (all []limit) {
 	for _, n := range u.all {
 		for _, number := range n.numbers() {
-			isNode := n.countsNodes && number > 0 && number <= int64(u.code.nodes)
-			if (number > 1 || number < -1) && !isNode {
+			if number > max(1, n.count) || number < -1 {
 				n.reached[copied].SetBit(&n.reached[copied], len(all), 1)
 				all = append(all, limit{n, number})
 			}
@@ -141,7 +140,7 @@ func (u *unfolding) jumpAt(t *term, all []limit) *jump {
 	return j
 }
 
-// isTwo holds of a limit that is too small to matter unless it is compared with directly.
+// isTwo holds of a limit that is so near that it matters only in a new comparison with it.
 func isTwo(l limit) bool { return l.number == 2 || l.number == -2 }
 
 func byNumber(a, b limit) int { return cmp.Compare(a.number, b.number) }

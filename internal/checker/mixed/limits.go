@@ -9,7 +9,9 @@ import (
 )
 
 // A search says nothing of what happens beyond a limit that it does not reach. So if the versions differ in a jump,
-// or in what depends on it, a search must cross it. This file compares the versions' jumps.
+// or in what depends on it, a search must cross it. Both versions are unfolded into terms (unfold.go), limits are
+// followed (flow.go) to their jumps (jumps.go), and the models report on those (watch.go) in which the versions differ.
+// This file finds these differences, and says what each needs.
 
 // need is a jump that a search must cross.
 type need struct {
@@ -26,12 +28,11 @@ type need struct {
 type grade uint8
 
 const (
-	unchanged grade = iota
-	// afar: in an operator that an operand calls, in a condition above it, or in what reads its result from a variable
-	afar
-	inUse      // in what is done with its result
-	inOperands // in what it is given, or in what its result is stored in
-	inLimits   // the other version has no jump with its limits
+	unchanged  grade = iota
+	afar             // in an operator that an operand calls, in a condition above it, or in who reads its result
+	inUse            // in what is done with its result
+	inOperands       // in what it is given, or in what its result is stored in
+	inLimits         // the other version has no jump with its limits
 )
 
 // limits is the needs of a change.
@@ -42,7 +43,7 @@ type limits struct {
 
 // trait is something about a jump that the other version may have too.
 type trait struct {
-	grade  grade // of a jump whose trait it lacks
+	grade  grade // that the jump has if the other version lacks the trait
 	digest uint64
 }
 
@@ -117,7 +118,7 @@ func gradesOf(own, other map[trait][]*jump) map[*jump]grade {
 			grades[j] = inOperands
 		}
 	}
-	maps.DeleteFunc(grades, func(_ *jump, g grade) bool { return g == unchanged })
+	maps.DeleteFunc(grades, func(j *jump, g grade) bool { return g == unchanged || g <= inUse && isTwo(j.farthest()) })
 	return grades
 }
 
@@ -181,6 +182,7 @@ func (t *term) usesOfJumps() map[*jump]uint64 {
 	return t.uses
 }
 
+// digestWithout is a digest of what t does with one of its operands.
 func (t *term) digestWithout(operand int) uint64 {
 	switch isLast := operand+1 == len(t.args); {
 	case t.op != ir.OpIf && t.op != ir.OpCase:
@@ -231,7 +233,7 @@ func (l *limits) unreached() []string {
 	places := map[string]bool{}
 	for _, n := range l.needs {
 		if !n.isJudged() {
-			places[n.jump.String()+pair[string]{", in the old version", ""}[n.side]] = true
+			places[n.String()+pair[string]{", in the old version", ""}[n.side]] = true
 		}
 	}
 	return slices.Sorted(maps.Keys(places))

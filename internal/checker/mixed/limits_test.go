@@ -31,7 +31,8 @@ Reply(request, n) ==`
 func (v tickets) build(t *testing.T, settings string) mixed.Version {
 	t.Helper()
 	return versionOf(t, "testdata/tickets", settings,
-		"Reply(request, n) ==", "Step == "+cmp.Or(v.step, "1")+operators, "EXTENDS Integers,", "EXTENDS Integers, FiniteSets, TLC,",
+		"Reply(request, n) ==", "Step == "+cmp.Or(v.step, "1")+operators,
+		"EXTENDS Integers,", "EXTENDS Integers, FiniteSets, TLC,",
 		"last = 0;", v.variables+"\n last = 0;",
 		"last := last + 1;", cmp.Or(v.take, "last := last + 1;"),
 		"\"peek\") {\n                    port[self] := Reply(request, last);",
@@ -63,27 +64,53 @@ func TestLimitsBeyondTheModelAreNotPassed(t *testing.T) {
 		"a distance":                        next("Near(last + 1, last - last)", "Near(last, last)"),
 		"an operator as an argument":        next("Apply(Short, last + 1)", "Apply(Short, last)"),
 		"a lambda":                          next("Apply(LAMBDA n : n % 1000, last + 1)", ""),
-		"a local operator":                  next("LET F(n, m) == Least(n, m) IN F(last + 1, 1000) + 0 * F(last, 2)", ""),
-		"a field":                           next("Least(last + 1, [a |-> last, b |-> 1000].b)", ""),
-		"a field by a computed name":        next(`Least(last + 1, Limits[IF last = 0 THEN "soft" ELSE "hard"])`, ""),
-		"a near limit and a far one":        next("IF last = 0 THEN Least(1, 1) ELSE Least(last + 1, IF last = 1 THEN 2 ELSE 1000)", ""),
-		"a range that is left from below":   next(`IF last \in 1..1000 \/ last = 0 THEN last + 1 ELSE 1`, ""),
-		"a set":                             next(`IF last \in {0, 1000} THEN 1 ELSE last + 1`, ""),
-		"a choice":                          next(`CHOOSE n \in {last + 1, 1000} : \A m \in {last + 1, 1000} : n <= m`, ""),
-		"an order":                          next("InOrder({last + 1, 1000})[1]", ""),
-		"an intersection":                   next(`Cardinality((1..(last + 1)) \cap (1..1000))`, ""),
-		"a difference":                      next(`last + Cardinality({last} \ {1000})`, ""),
-		"an empty range":                    next("last + 1 - Cardinality(1000..last)", ""),
-		"a filter":                          next(`Cardinality({n \in 0..last : n < 1000})`, ""),
-		"a selection":                       next(`Len(SelectSeq([n \in 1..(last + 1) |-> n], LAMBDA n : n < 1000))`, ""),
-		"a table":                           next(`IF last \in DOMAIN [n \in 0..999 |-> 0] THEN last + 1 ELSE 1`, ""),
-		"a string's length":                 next("IF Size(FromInt(last)) > 3 THEN 1 ELSE last + 1", ""),
-		"a second digit":                    next("IF Size(FromInt(last)) > 1 THEN 1 ELSE last + 1", ""),
-		"a number as a string":              next(`IF FromInt(last) = "1000" THEN 1 ELSE last + 1`, ""),
-		"a wrap at the start":               next("IF last = 0 THEN 1 + 0 * ((last - 1) % 1000) ELSE ((last - 1) % 1000) + 2", ""),
-		"a power":                           next("(last + 1) % (2 ^ 16)", ""),
-		"an overflow":                       next("IF AddFits(last, 9223372036854775000) THEN last + 1 ELSE 1", ""),
-		"a limit that moves":                {tickets{peek: "Least(last, 500)"}, tickets{take: "last := Least(last + 1, 500);"}},
+		"a local operator": next(
+			"LET F(n, m) == Least(n, m) IN F(last + 1, 1000) + 0 * F(last, 2)", ""),
+		"a field": next("Least(last + 1, [a |-> last, b |-> 1000].b)", ""),
+		"a field by a computed name": next(
+			`Least(last + 1, Limits[IF last = 0 THEN "soft" ELSE "hard"])`, ""),
+		"a near limit and a far one": next(
+			"IF last = 0 THEN Least(1, 1) ELSE Least(last + 1, IF last = 1 THEN 2 ELSE 1000)", ""),
+		"a range that is left from below": next(`IF last \in 1..1000 \/ last = 0 THEN last + 1 ELSE 1`, ""),
+		"a set":                           next(`IF last \in {0, 1000} THEN 1 ELSE last + 1`, ""),
+		"a choice": next(
+			`CHOOSE n \in {last + 1, 1000} : \A m \in {last + 1, 1000} : n <= m`, ""),
+		"an order":        next("InOrder({last + 1, 1000})[1]", ""),
+		"an intersection": next(`Cardinality((1..(last + 1)) \cap (1..1000))`, ""),
+		"a difference":    next(`last + Cardinality({last} \ {1000})`, ""),
+		"an empty range":  next("last + 1 - Cardinality(1000..last)", ""),
+		"a filter":        next(`Cardinality({n \in 0..last : n < 1000})`, ""),
+		"a selection": next(
+			`Len(SelectSeq([n \in 1..(last + 1) |-> n], LAMBDA n : n < 1000))`, ""),
+		"a table": next(
+			`IF last \in DOMAIN [n \in 0..999 |-> 0] THEN last + 1 ELSE 1`, ""),
+		"a string's length":    next("IF Size(FromInt(last)) > 3 THEN 1 ELSE last + 1", ""),
+		"a second digit":       next("IF Size(FromInt(last)) > 1 THEN 1 ELSE last + 1", ""),
+		"a number as a string": next(`IF FromInt(last) = "1000" THEN 1 ELSE last + 1`, ""),
+		"a wrap at the start": next(
+			"IF last = 0 THEN 1 + 0 * ((last - 1) % 1000) ELSE ((last - 1) % 1000) + 2", ""),
+		"a negative limit": next("IF 0 - last < -1000 THEN 1 ELSE last + 1", ""),
+		"a half":           next(`IF last \div 2 > 250 THEN 1 ELSE last + 1`, ""),
+		"a square":         next("CASE last * last > 1000 -> 1 [] OTHER -> last + 1", ""),
+		"a multiple":       next("IF last > 1000 * (1 + 0 * last) THEN 1 ELSE last + 1", ""),
+		"a recursive function": next(
+			`LET f[n \in Nat] == IF n > 1000 THEN f[n - 1000] ELSE n IN f[last + 1]`, ""),
+		"a local recursion": next(
+			"LET RECURSIVE F(_) F(n) == IF n < 2 THEN n ELSE Short(F(n - 1) + 1) IN F(last + 1)", "Short(last)"),
+		"a tuple":              next("Least(last + 1, <<last + 1, 1000>>[2])", ""),
+		"a subset":             next(`IF 0..last \subseteq 0..1000 THEN last + 1 ELSE 1`, ""),
+		"a quantifier":         next(`IF \E n \in {0, 1000} : n = last THEN 1 ELSE last + 1`, ""),
+		"a key":                next(`IF last \in DOMAIN (1000 :> 1 @@ 0 :> last) THEN 1 ELSE last + 1`, ""),
+		"a change of a record": next("Least(last + 1, [[a |-> last] EXCEPT !.a = @ - last + 1000].a)", ""),
+		"a near and a far distance": next(
+			"IF (IF last = 0 THEN 0 ELSE 1000) - last > 0 THEN last + 1 ELSE 1", ""),
+		"a power": next("(last + 1) % (2 ^ 16)", ""),
+		"an overflow": next(
+			"IF AddFits(last, 9223372036854775000) THEN last + 1 ELSE 1", ""),
+		"a limit that moves": {
+			tickets{peek: "Least(last, 500)"},
+			tickets{take: "last := Least(last + 1, 500);"},
+		},
 		"a guard that becomes a reset": {
 			tickets{take: "await ~SoldOut(last); last := last + 1;"},
 			tickets{take: "if (SoldOut(last)) { last := 1; } else { last := last + 1; };"},
@@ -115,19 +142,27 @@ func TestLimitsBeyondTheModelAreNotPassed(t *testing.T) {
 		},
 		"a value that the old version has stored": {
 			tickets{variables: "most = 500, \\* @durable"},
-			tickets{variables: "most = 0, \\* @durable", take: "last := IF most = 0 \\/ last < most THEN last + 1 ELSE 1;"},
+			tickets{variables: `most = 0, \* @durable`, take: `last := IF most \in 1..last THEN 1 ELSE last + 1;`},
 		},
-		"a pool":              held(`if (free # {}) { free := free \ {last}; last := last + 1; };`, "free = 0..900,", "free = 0..50,"),
-		"a queue":             held("if (free # <<>>) { free := Tail(free); last := last + 1; };", `free = [i \in 1..90 |-> 0],`, `free = [i \in 1..50 |-> 0],`),
-		"an initial value":    held("last := Least(last + 1, most);", "most = 9000000,", "most = 500,"),
-		"an initial record":   held("last := Least(last + 1, most.a.b);", "most = [a |-> [b |-> 9000000]],", "most = [a |-> [b |-> 500]],"),
-		"an initial sequence": held("last := Least(last + 1, Len(most));", `most = [i \in 1..900 |-> 0],`, `most = [i \in 1..50 |-> 0],`),
-		"an initial string":   held("last := Least(last + 1, Size(most));", `most = "0123456789",`, `most = "01234567",`),
-		"a countdown":         held("if (left > 0) { left := left - 1; last := last + 1; };", "left = 9000000,", "left = 500,"),
+		"a pool": held(
+			`if (free # {}) { free := free \ {last}; last := last + 1; };`, "free = 0..900,", "free = 0..50,"),
+		"a queue": held(
+			"if (free # <<>>) { free := Tail(free); last := last + 1; };",
+			`free = [i \in 1..90 |-> 0],`, `free = [i \in 1..50 |-> 0],`),
+		"an initial value": held("last := Least(last + 1, most);", "most = 9000000,", "most = 500,"),
+		"an initial record": held(
+			"last := Least(last + 1, most.a.b);", "most = [a |-> [b |-> 9000000]],", "most = [a |-> [b |-> 500]],"),
+		"an initial sequence": held(
+			"last := Least(last + 1, Len(most));", `most = [i \in 1..900 |-> 0],`, `most = [i \in 1..50 |-> 0],`),
+		"an initial string": held(
+			"last := Least(last + 1, Size(most));", `most = "0123456789",`, `most = "01234567",`),
+		"a countdown": held(
+			"if (left > 0) { left := left - 1; last := last + 1; };", "left = 9000000,", "left = 500,"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			requireVerdict(t, test.old.build(t, ""), test.next.build(t, ""), explore.Incomplete, "that matters at tickets.tla")
+			old, next := test.old.build(t, ""), test.next.build(t, "")
+			requireVerdict(t, old, next, explore.Incomplete, "that matters at tickets.tla")
 		})
 	}
 }
@@ -154,17 +189,23 @@ func TestALimitInAMessageIsNotPassed(t *testing.T) {
 
 func TestLimitsThatAreReachedOrUntouchedArePassed(t *testing.T) {
 	for name, test := range map[string]struct{ old, next tickets }{
-		"beside the change": {tickets{peek: "Least(last, 500)"}, tickets{peek: "Least(last, 500)", take: "last := 1 + last;"}},
-		"spelt out":         {tickets{peek: "Short(last)"}, tickets{peek: "LET m == 10 * 100 IN last % m"}},
-		"a comparison":      {next: tickets{peek: "Least(last, Narrow)"}},
-		"a modulus":         {next: tickets{peek: "last % Narrow"}},
-		"a recursion":       {next: tickets{peek: "Reduced(last + 1, Narrow)"}},
-		"a local operator":  {next: tickets{peek: "LET F(m) == Least(last, m) IN F(Narrow) + F(1)"}},
-		"a lambda":          {next: tickets{peek: "Apply(LAMBDA n : n % Narrow, last)"}},
-		"a range":           {next: tickets{peek: `IF last \in 1..Narrow THEN 1 ELSE 0`}},
-		"a loop":            {next: tickets{take: `for (i \in Narrow..last) { last := last + 0; }; last := last + 1;`}},
-		"a variable":        {next: tickets{variables: "most = Narrow,", peek: "Least(last, most)"}},
-		"no limit":          {next: tickets{peek: "100 * last + 7"}},
+		"beside the change": {
+			tickets{peek: "Least(last, 500)"},
+			tickets{peek: "Least(last, 500)", take: "last := 1 + last;"},
+		},
+		"spelt out":        {tickets{peek: "Short(last)"}, tickets{peek: "LET m == 10 * 100 IN last % m"}},
+		"a comparison":     {next: tickets{peek: "Least(last, Narrow)"}},
+		"a modulus":        {next: tickets{peek: "last % Narrow"}},
+		"a recursion":      {next: tickets{peek: "Reduced(last + 1, Narrow)"}},
+		"a local operator": {next: tickets{peek: "LET F(m) == Least(last, m) IN F(Narrow) + F(1)"}},
+		"a lambda":         {next: tickets{peek: "Apply(LAMBDA n : n % Narrow, last)"}},
+		"a range":          {next: tickets{peek: `IF last \in 1..Narrow THEN 1 ELSE 0`}},
+		"a loop":           {next: tickets{take: `for (i \in Narrow..last) { last := last + 0; }; last := last + 1;`}},
+		"a variable":       {next: tickets{variables: "most = Narrow,", peek: "Least(last, most)"}},
+		"a countdown": {next: tickets{
+			variables: "left = 3,", take: "if (left > 0) { left := left - 1; }; last := last + 1;",
+		}},
+		"no limit": {next: tickets{peek: "100 * last + 7"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -50,6 +50,16 @@ func TestTheStoreMayGainAndLoseACommand(t *testing.T) {
 	}
 }
 
+// A level is a number that changes with each new command, and yet no limit.
+func TestTheStoreMayGainAFourthCommand(t *testing.T) {
+	t.Parallel()
+	old, next := store(t, `<<"a", "b", "c">>`), store(t, `<<"a", "b", "c", "d">>`)
+	report, err := mixed.Check(t.Context(), old, next, mixed.Options{Options: explore.Options{Workers: 2}, Effort: 0.01})
+	if must(t, err); report.Verdict != explore.OK {
+		t.Errorf("the check gives %s", report.Result)
+	}
+}
+
 // Old replicas would run a request that new ones find too old.
 func TestTheStoreMayNotRememberFewerRequestIds(t *testing.T) {
 	t.Parallel()

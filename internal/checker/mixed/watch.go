@@ -27,6 +27,8 @@ type sighting struct {
 	outcome   value.Value // the first
 	varies    bool
 	low, high []int64 // of each operand
+	// isFar and isHalfway say that an operand has been of about the limit's size, and of about half that.
+	isFar, isHalfway bool
 }
 
 // see takes the outcome of one evaluation, and then its operands.
@@ -44,6 +46,9 @@ func (s *sighting) see(seen value.Value) value.Value {
 		for _, n := range extent(operand, part{}) {
 			s.low[i] = min(s.low[i], n)
 			s.high[i] = max(s.high[i], n)
+			share := math.Abs(float64(n) / float64(s.farthest().number))
+			s.isFar = s.isFar || share > 0.75
+			s.isHalfway = s.isHalfway || share > 0.25 && share <= 0.75
 		}
 	}
 	return value.True
@@ -57,10 +62,14 @@ func (s *sighting) crosses() bool {
 	if s.rule.outcome == ir.OpDiv {
 		return s.high[0]-s.low[0] >= s.high[1]-1 // a whole period
 	}
+	if s.grade >= inOperands && !s.hasOtherLimits && !s.isAtLimit() && s.isFar && !s.isHalfway {
+		return false // it may count down from the limit, and have crossed only from a nearer one
+	}
 	for i, sign := range s.exact {
 		reached := sign == 0 || s.varies && s.args[s.rule.from+1-i].isFixed
 		for other := range s.exact {
-			reached = reached || other != i && (sign > 0 && s.high[other] >= s.high[i] || sign < 0 && s.low[other] <= s.low[i])
+			isAsFar := sign > 0 && s.high[other] >= s.high[i] || sign < 0 && s.low[other] <= s.low[i]
+			reached = reached || other != i && isAsFar
 		}
 		if !reached {
 			return false
@@ -76,12 +85,13 @@ func (s *sighting) passesLimitOf(twin *sighting) bool {
 	if !isOrder || i < 0 || twin.op != s.op || s.low == nil || twin.low == nil {
 		return false
 	}
-	return s.high[1-i] > min(s.low[i], twin.low[i]) && s.low[1-i] < max(s.low[i], twin.low[i]) && s.low[i] != twin.low[i]
+	lesser, greater := min(s.low[i], twin.low[i]), max(s.low[i], twin.low[i])
+	return lesser < greater && s.high[1-i] > lesser && s.low[1-i] < greater
 }
 
 // watch edits the models of both versions, so that they report to the sightings.
 func (l *limits) watch(models pair[*nodeCode]) (all []*sighting) {
-	w := watcher{sightings: map[*site]*sighting{}, leads: map[*site]bool{}, locals: map[*ir.Def]bool{}}
+	w := watcher{sightings: map[*site]*sighting{}, leads: map[*site]bool{}, lets: map[*ir.Def]*ir.Expr{}}
 	scales := pair[map[*jump]int64]{{}, {}}
 	scaled := func(j *jump, side int) int64 {
 		if _, ok := scales[side][j]; !ok {
@@ -90,20 +100,10 @@ func (l *limits) watch(models pair[*nodeCode]) (all []*sighting) {
 		return scales[side][j]
 	}
 	for _, n := range l.needs {
-		deployed, modelled := n.farthest().number, scaled(n.jump, n.side)
-		keepsOrder := true
-		for side, rivals := range n.rivals {
-			for _, rival := range rivals {
-				other, otherModelled := rival.farthest().number, scaled(rival, side)
-				// A limit that is not scaled says nothing of the scale of another quantity.
-				isComparable := rival.form == n.form || deployed != modelled && other != otherModelled
-				keepsOrder = keepsOrder && (!isComparable || cmp.Compare(deployed, other) == cmp.Compare(modelled, otherModelled))
-			}
-		}
-		if !keepsOrder {
+		if !n.keepsOrder(scaled) {
 			continue
 		}
-		seen := &sighting{need: n, hasOtherLimits: deployed != modelled}
+		seen := &sighting{need: n, hasOtherLimits: scaled(n.jump, n.side) != n.farthest().number}
 		all = append(all, seen)
 		if n.grade <= inUse && seen.hasOtherLimits || n.grade == afar && !n.isSharp() {
 			continue
@@ -122,6 +122,22 @@ func (l *limits) watch(models pair[*nodeCode]) (all []*sighting) {
 		}
 	}
 	return all
+}
+
+// keepsOrder reports whether a model has the need's limit before or after its rivals' as it is deployed.
+func (n *need) keepsOrder(scaled func(j *jump, side int) int64) bool {
+	deployed, modelled := n.farthest().number, scaled(n.jump, n.side)
+	for side, rivals := range n.rivals {
+		for _, rival := range rivals {
+			other, otherModelled := rival.farthest().number, scaled(rival, side)
+			// A limit that is not scaled says nothing of the scale of another quantity.
+			isComparable := rival.form == n.form || deployed != modelled && other != otherModelled
+			if isComparable && cmp.Compare(deployed, other) != cmp.Compare(modelled, otherModelled) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // in gives what a model has in the limit's place.
@@ -154,7 +170,7 @@ func (n *nodeCode) counterpart(e *ir.Expr) *ir.Expr {
 type watcher struct {
 	sightings map[*site]*sighting
 	leads     map[*site]bool
-	locals    map[*ir.Def]bool // the definitions of LETs
+	lets      map[*ir.Def]*ir.Expr // by each of its definitions, the last copy of a LET
 }
 
 func (w watcher) block(body []ir.Stmt, outer *site) []ir.Stmt {
@@ -199,10 +215,10 @@ func (w watcher) expr(e *ir.Expr, at *site, open map[*ir.Def]*ir.Def) *ir.Expr {
 	if at != nil {
 		inner = at.inner
 	}
-	for _, d := range e.Defs {
-		w.locals[d] = true
-	}
 	copied := new(*e)
+	for _, d := range e.Defs {
+		w.lets[d] = copied
+	}
 	copied.Args = slices.Clone(e.Args)
 	copied.Binders = slices.Clone(e.Binders)
 	for i, arg := range e.Args {
@@ -214,18 +230,19 @@ func (w watcher) expr(e *ir.Expr, at *site, open map[*ir.Def]*ir.Def) *ir.Expr {
 	switch d := e.Def; {
 	case open[d] != nil:
 		copied.Def = open[d]
-	case d != nil && (w.leads[inner[turn{d.Pos, intoBody}]] || open != nil && w.locals[d]):
+	case d != nil && (w.leads[inner[turn{d.Pos, intoBody}]] || open != nil && w.lets[d] != nil):
 		copied.Def = new(*d)
 		copied.Def.Native = 0
 		if d.Recursive {
 			open = with(open, d, copied.Def)
 		}
 		copied.Def.Body = w.expr(d.Body, inner[turn{d.Pos, intoBody}], open)
-		if e.Op == ir.OpCall && w.locals[d] {
-			return &ir.Expr{Op: ir.OpLet, Pos: e.Pos, Defs: []*ir.Def{copied.Def}, Args: []*ir.Expr{copied}}
+		if let := w.lets[d]; let != nil {
+			let.Defs = append(slices.Clip(let.Defs), copied.Def)
 		}
 	case w.sightings[at] != nil && w.sightings[at].op == e.Op:
-		return &ir.Expr{Op: ir.OpIf, Pos: e.Pos, Args: []*ir.Expr{w.sightings[at].report(e.Pos, e.Args), copied, copied}}
+		report := w.sightings[at].report(e.Pos, e.Args)
+		return &ir.Expr{Op: ir.OpIf, Pos: e.Pos, Args: []*ir.Expr{report, copied, copied}}
 	}
 	return copied
 }

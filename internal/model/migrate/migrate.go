@@ -25,6 +25,8 @@ type History struct {
 	Defaults map[string]*ir.Expr
 	// Level is the highest level of features that the design knows.
 	Level int64
+	// LevelExpr is Level as the settings give it, or nil.
+	LevelExpr *ir.Expr
 
 	loaded *lower.Loaded
 }
@@ -59,7 +61,8 @@ func (h *History) setLevel(text string) error {
 		return diag.Errorf(settingsFile, "level is %v, which is no integer", known)
 	}
 	h.Level = known.Int()
-	return nil
+	h.LevelExpr, err = h.loaded.Expr("level", text)
+	return err
 }
 
 func (h *History) add(m project.Migration) (err error) {
