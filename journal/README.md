@@ -114,6 +114,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Changing a design on all hosts or none](changing-designs.md)
 - [Checking an upgrade before making it](rolling-upgrades.md)
 - [Judging constants and full stops](judging-changes.md)
+- [The limits of an upgrade](limits-of-an-upgrade.md)
 - [Migrations of stored data](migrations.md)
 - [Backups and restores through the design](backups.md)
 - [A backup of one moment](one-moment.md)
