@@ -299,6 +299,7 @@ func (c *machineCmd) noteSlice(t *trial, sum part) {
 		t.note("  its packets a second", neither, s.Packets/servers)
 		t.note("  its MB a second", neither, s.Bytes/servers/1e6)
 	}
+	t.note("queued in the load, %", neither, 100*float64(sum.Report.Queued)/float64(max(sum.Report.Ops, 1)))
 	t.note("errors and unanswered", neither, float64(sum.Report.Errors+sum.Report.Unanswered))
 }
 

@@ -23,7 +23,9 @@ type lane struct {
 	due       float64 // of the next request, in an open loop
 	nextSend  time.Duration
 	exhausted bool
-	again     queue[op] // to be sent again; bounded, because no new request is drawn before these
+	isFull    bool          // after the last send, every pipeline was
+	fullTill  time.Duration // when one last had room again
+	again     queue[op]     // to be sent again; bounded, because no new request is drawn before these
 
 	target string
 	redial time.Duration
@@ -77,6 +79,9 @@ func (l *lane) take() (op, bool) {
 		if l.rate > 0 {
 			o.due = time.Duration(l.due)
 		}
+		if l.from <= o.due && o.due < l.fullTill {
+			l.counts.Queued++
+		}
 		l.advance()
 		l.open[o.kind]++
 		if l.waiting[o.kind] == 0 {
@@ -88,6 +93,9 @@ func (l *lane) take() (op, bool) {
 
 // send puts what is due on free connections, and says when it will next have something to send.
 func (l *lane) send() time.Duration {
+	if l.isFull {
+		l.fullTill = l.clock
+	}
 	for l.free.len() > 0 && l.clock >= l.nextSend {
 		c := l.free.all()[0]
 		l.buf = l.buf[:0]
@@ -110,6 +118,7 @@ func (l *lane) send() time.Duration {
 			break
 		}
 	}
+	l.isFull = l.open[opRead]+l.open[opWrite] >= l.want*l.Pipeline
 	if l.rate == 0 || l.free.len() == 0 || !l.more() {
 		return forever
 	}

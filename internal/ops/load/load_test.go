@@ -60,6 +60,31 @@ func TestOpenLoopOffersItsRateAndMix(t *testing.T) {
 	})
 }
 
+func TestRequestsThatFindNoRoomAreCounted(t *testing.T) {
+	f := newFake(t)
+	g := preloaded(t, f, 0, 1)
+	f.change(func() {
+		f.get = func(k string) (string, bool) {
+			time.Sleep(time.Millisecond)
+			return f.data[k], true
+		}
+	})
+	s := testShape
+	s.Rate = 4000
+	s.Warm = 0
+	s.Duration = 100 * time.Millisecond
+	for pipeline, isTooShort := range map[int]bool{1: true, 1000: false} {
+		s.Pipeline = pipeline
+		r := runAndReadBack(t, g, s)
+		if isTooShort && (r.Queued < 200 || !strings.Contains(r.String(), "raise --connections")) {
+			t.Errorf("with a pipeline of 1, %d were queued: %v", r.Queued, r)
+		}
+		if !isTooShort && r.Queued > 0 {
+			t.Errorf("with a pipeline of 1000, %d were queued", r.Queued)
+		}
+	}
+}
+
 func TestCatchesAMisbehavingStore(t *testing.T) {
 	for name, c := range map[string]struct {
 		plant func(f *fake)

@@ -43,6 +43,7 @@ type Counts struct {
 	Unanswered int64    `json:"unanswered"` // due, but not answered by the end
 	Unknown    int64    `json:"unknown"`    // attempts to write of unknown outcome, which were made again
 	Redirects  int64    `json:"redirects"`  // attempts that were turned away, and made again
+	Queued     int64    `json:"queued"`     // in an open loop, due while all pipelines to their group were full
 	Examples   []string `json:"examples"`   // the first wrong answers and errors
 }
 
@@ -93,6 +94,7 @@ func (c *Counts) add(o *Counts) {
 	c.Unanswered += o.Unanswered
 	c.Unknown += o.Unknown
 	c.Redirects += o.Redirects
+	c.Queued += o.Queued
 	for _, text := range o.Examples {
 		c.example(text)
 	}
@@ -179,6 +181,10 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "\n  %d answers checked, %d keys read back, %d wrong", r.Ops, r.ReadBack, r.Wrong)
 	fmt.Fprintf(&b, "\n  %d errors, %d unanswered, %d of unknown outcome, %d redirected; longest gap %.0f ms",
 		r.Errors, r.Unanswered, r.Unknown, r.Redirects, r.LongestGapMs())
+	if r.Queued > r.Ops/100 {
+		fmt.Fprintf(&b, "\n  %d requests first waited for a connection with room, which counts as latency;"+
+			" raise --connections or --pipeline", r.Queued)
+	}
 	b.WriteString(explainLongest(r.Outages))
 	for _, text := range r.Examples {
 		b.WriteString("\n  " + text)
