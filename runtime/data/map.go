@@ -62,6 +62,8 @@ type page[K, V any] struct {
 	recentAt int
 	// sum is what the entries under the page add to the digest, or 0 if that is not known. Threads share constants.
 	sum atomic.Uint64
+	// origin, in a root, is what its sum can be derived from.
+	origin origin[K, V]
 	// index, in a root, has the entries in place of the tree.
 	index *index[K, V]
 }
@@ -189,8 +191,11 @@ func (m *Map[K, V, O]) ownRoot() {
 	if m.root == nil {
 		m.root = newRoot[K, V]()
 	} else if m.root.owner.shared {
-		m.root = m.root.own(new(owner))
+		old := m.root
+		m.root = old.own(new(owner))
+		m.root.origin.inherit(old)
 	}
+	m.root.origin.countEdit()
 	m.root = m.root.own(m.root.owner)
 	m.root.recent = nil
 }
@@ -225,6 +230,7 @@ func (m *Map[K, V, O]) slot(key K) (value *V, found bool) {
 	}
 	m.ownRoot()
 	if len(m.root.keys) == pageKeys {
+		m.root.origin.forget()
 		m.root = &page[K, V]{owner: m.root.owner, kids: []*page[K, V]{m.root}}
 		m.root.split(0, m.size)
 	}
@@ -262,6 +268,7 @@ func (m *Map[K, V, O]) Edit(key K) *V {
 	if !found {
 		panic(outside())
 	}
+	m.root.origin.forget() // the value may change and keep its bits
 	return place
 }
 
@@ -379,7 +386,9 @@ func (m Map[K, V, O]) sum(term func(K, V) uint64) uint64 {
 		return 0
 	}
 	m.sort()
-	return m.root.total(term)
+	sum := m.root.totalFrom(m.root.origin.root.Load(), term)
+	m.root.origin.forget()
+	return sum
 }
 
 func (p *page[K, V]) total(term func(K, V) uint64) uint64 {
