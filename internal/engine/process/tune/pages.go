@@ -138,10 +138,11 @@ func collapse(page uintptr) {
 	worked := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) - began
 	runtime.UnlockOSThread()
 
-	// The first part of the rest shows how busy the process is. An idle one has nobody to hold up.
+	// The first part of the rest shows how busy the process is.
+	// Half a core is busy, and an idle one has nobody to hold up.
 	before := cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)
-	time.Sleep(worked)
-	time.Sleep((collapseRest - 1) * min(cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)-before, worked))
+	time.Sleep(2 * worked)
+	time.Sleep((collapseRest - 2) * min(cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)-before, worked))
 }
 
 func cpuTime(clock int32) time.Duration {
