@@ -67,6 +67,18 @@ func (f *file) readExactly() {
 	}
 }
 
+// WithoutReadAhead is a folder of whose files the kernel reads only what is asked for.
+type WithoutReadAhead struct{ fs.FS }
+
+// Open implements fs.FS.
+func (d WithoutReadAhead) Open(name string) (fs.File, error) {
+	opened, err := d.FS.Open(name)
+	if f, ok := opened.(randomAccess); ok && err == nil {
+		(&file{f}).readExactly()
+	}
+	return opened, err
+}
+
 // closeFile closes a file that was only read, so an error means nothing.
 func closeFile(f fs.File) { _ = f.Close() }
 

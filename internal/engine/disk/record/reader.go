@@ -37,6 +37,8 @@ type Reader struct {
 	// Block is the one that Next read last, and Segment has it. The next call writes over its Chunks.
 	Block
 	Segment *Segment
+	// Scratch, if it is set, is the memory that the reader reads ahead into. Next then writes over the last block's bytes.
+	Scratch []byte
 
 	dir    fs.FS
 	first  *Segment
@@ -175,8 +177,11 @@ func (r *Reader) fill(n int) bool {
 		ahead = idleWindow
 	}
 	size := min(int64(max(n, ahead)), info.Size()-r.Offset())
-	tune.Brake(int(size))
-	b := make([]byte, size)
+	b := r.Scratch[:min(int64(len(r.Scratch)), size)]
+	if len(b) < n {
+		tune.Brake(int(size))
+		b = make([]byte, size)
+	}
 	got, err := r.file.ReadAt(b, r.Offset())
 	if err != nil && err != io.EOF {
 		r.err = err

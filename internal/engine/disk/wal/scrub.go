@@ -15,10 +15,13 @@ import (
 // checkpoint mends any damage, and nothing is asked of the other replicas.
 const (
 	// scrubRate is how many bytes are read in a second, in slices of at most scrubSlice of that time.
-	scrubRate  = 32 << 20
+	// A slice of a busy host must be short, since its loop may wait for the core meanwhile.
+	scrubRate  = 8 << 20
 	scrubSlice = 100 * time.Millisecond
+	// Files are read scrubWindow at a time. The kernel would read megabytes ahead, and flushes would queue behind that.
+	scrubWindow = 128 << 10
 	// After a pass the scrub rests scrubRest times as long as that takes at this rate, and at least minRest.
-	scrubRest = 9
+	scrubRest = 1.5
 	minRest   = 5 * time.Second
 )
 
@@ -26,6 +29,7 @@ const (
 type scrubber struct {
 	scrubbing  task
 	queue      []*scrubbed // what is left of this pass
+	scratch    []byte      // for the file that is being read
 	readBefore int64       // Stats.Scrubbed, as this pass began
 	slicedAt   time.Duration
 	nextPass   time.Duration
@@ -62,6 +66,7 @@ func (l *Log) Tick(now time.Duration) {
 	}
 	if l.queue == nil {
 		l.queue = l.neededFiles()
+		l.scratch = make([]byte, scrubWindow)
 		l.readBefore = l.stats.Scrubbed
 	}
 	for len(l.queue) > 0 && (l.queue[0].result != nil || !l.needs(l.queue[0])) {
@@ -80,7 +85,7 @@ func (l *Log) Tick(now time.Duration) {
 	l.start(&l.scrubbing, func() error {
 		for _, f := range files {
 			before := f.read
-			f.readOn(l.Disk, size)
+			f.readOn(l.Disk, size, l.scratch)
 			size -= f.read - before
 			if size <= 0 || f.result == nil {
 				break
@@ -133,7 +138,7 @@ func (f *scrubbed) name() string {
 }
 
 // readOn reads about size more bytes. It leaves none of them in the kernel's cache.
-func (f *scrubbed) readOn(disk Disk, size int64) {
+func (f *scrubbed) readOn(disk Disk, size int64, scratch []byte) {
 	flushed := f.end - f.segment.start
 	if f.checkpoint != nil {
 		flushed = 1 << 62
@@ -141,37 +146,39 @@ func (f *scrubbed) readOn(disk Disk, size int64) {
 	if f.read == 0 {
 		disk.Evict(f.name(), flushed)
 	}
-	if f.checkpoint != nil {
-		f.result = f.readCheckpoint(disk, size)
+	if dir := (record.WithoutReadAhead{FS: disk}); f.checkpoint != nil {
+		f.result = f.readCheckpoint(dir, size, scratch)
 	} else {
-		f.result = f.readSegment(disk, size)
+		f.result = f.readSegment(dir, size, scratch)
 	}
-	if f.result == nil {
-		flushed = f.read // what the kernel has read ahead is wanted next
-	} else {
+	if f.result != nil {
 		f.close()
 	}
 	disk.Evict(f.name(), flushed)
 }
 
-func (f *scrubbed) readCheckpoint(disk Disk, size int64) (err error) {
+func (f *scrubbed) readCheckpoint(dir fs.FS, size int64, scratch []byte) (err error) {
 	if f.state == nil {
-		f.state, err = record.OpenCheckpoint(disk, *f.checkpoint)
+		f.state, err = record.OpenCheckpoint(dir, *f.checkpoint)
 		if err != nil {
 			return err
 		}
 	}
-	n, err := io.CopyN(io.Discard, f.state, max(size, 1))
-	f.read += n
+	for limit := f.read + max(size, 1); f.read < limit && err == nil; {
+		var n int
+		n, err = f.state.Read(scratch)
+		f.read += int64(n)
+	}
 	return err
 }
 
-func (f *scrubbed) readSegment(disk Disk, size int64) (err error) {
+func (f *scrubbed) readSegment(dir fs.FS, size int64, scratch []byte) (err error) {
 	if f.blocks == nil {
-		f.blocks, err = record.ReadSegment(disk, f.segment.number)
+		f.blocks, err = record.ReadSegment(dir, f.segment.number)
 		if err != nil {
 			return err
 		}
+		f.blocks.Scratch = scratch
 	}
 	for limit := f.read + size; f.blocks.Next(); {
 		f.read = f.blocks.Offset()
