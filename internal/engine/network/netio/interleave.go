@@ -51,7 +51,11 @@ func (e *Epoll) flushInSlices() {
 	clear(e.dirty)
 	e.dirty = e.dirty[:0]
 	sent := 0
-	for _, c := range e.backlog {
+	warms := warmConns.On()
+	for i, c := range e.backlog {
+		if warms {
+			warm(e.backlog, i, false)
+		}
 		c.flush()
 		sent++
 		left := len(e.backlog) - sent
