@@ -1,7 +1,6 @@
 package node
 
 import (
-	"reflect"
 	"slices"
 	"time"
 
@@ -32,24 +31,23 @@ type Node struct {
 	// MaxRun, if not 0, is the real time after which a Run ends, so that slow steps do not hold up the host.
 	MaxRun time.Duration
 
-	tx                     Tx
-	begin                  mark // where the running step began
-	machine                Machine
-	machineAt, machineSize uintptr
-	index                  int // in its group
-	design                 *Design
-	role                   *Role
-	names                  []schema.Step
-	env                    Env
-	processes              []process
-	branches               []*branches // by step
-	resources              []resource
-	supplied               []Supplied
-	pressure               Pressure
-	spare                  []int // nodes of the group
-	awake                  bool
-	next                   int    // the process with which the next Run begins
-	woken                  waking // whose readers have all been woken, and have not slept since
+	tx        Tx
+	begin     mark // where the running step began
+	machine   Machine
+	index     int // in its group
+	design    *Design
+	role      *Role
+	names     []schema.Step
+	env       Env
+	processes []process
+	branches  []*branches // by step
+	resources []resource
+	supplied  []Supplied
+	pressure  Pressure
+	spare     []int // nodes of the group
+	awake     bool
+	next      int    // the process with which the next Run begins
+	woken     waking // whose readers have all been woken, and have not slept since
 
 	now, booted, deadline time.Duration
 	nonce, bootSymbol     uint64
@@ -86,7 +84,6 @@ func New(d *Design, index int, env Env) *Node {
 		env: env, deadline: Never, resources: make([]resource, len(d.Schema.Resources)),
 	}
 	n.tx.node = n
-	n.machineAt, n.machineSize = reflect.ValueOf(n.machine).Pointer(), reflect.TypeOf(n.machine).Elem().Size()
 	n.numberPorts()
 	n.processes = make([]process, n.role.Processes)
 	n.branches = n.role.branchTables(len(n.names))

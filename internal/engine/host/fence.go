@@ -139,8 +139,6 @@ func (h *Host) passFence() {
 	if len(f.waiting) > 0 && f.arrived > f.question {
 		if at := f.askedAt + maxGap; h.now < at && f.isAsking() {
 			f.deadline = min(f.deadline, at)
-		} else if at := f.askedAt + h.throttle.period/6; fenceGap.On() && h.now < at {
-			f.deadline = min(f.deadline, at)
 		} else {
 			f.question = f.arrived
 			f.askedAt = h.now

@@ -167,19 +167,7 @@ func (h *Host) run() {
 		return
 	}
 	h.throttle.began = time.Now()
-	warms := warmNodes.On()
-	for i, m := range h.turn {
-		if warms {
-			if i+2 < len(h.turn) {
-				h.turn[i+2].Warm()
-			}
-			if i == 0 {
-				m.WarmMore(warmRes.On())
-			}
-			if i+1 < len(h.turn) {
-				h.turn[i+1].WarmMore(warmRes.On())
-			}
-		}
+	for _, m := range h.turn {
 		m.isActive = false
 		m.inTurn = true
 		if err := m.Run(h.now); err != nil {

@@ -89,14 +89,7 @@ func (h *Host) tickThrottle() {
 // flushBegun follows the number of nodes that a flush serves.
 func (t *throttle) flushBegun(nodes int) {
 	t.admitted = 0
-	gap := FlushGap(nodes)
-	if longer.On() {
-		gap = gap * 3 / 2
-	}
-	if shorter.On() {
-		gap = gap * 2 / 3
-	}
-	t.period += (gap - t.period) / periodSmoothing
+	t.period += (FlushGap(nodes) - t.period) / periodSmoothing
 }
 
 // room is how many bytes of requests the nodes may be given now. Those that no step has recorded yet count too.

@@ -39,7 +39,7 @@ type conn struct {
 	blocked          bool // the kernel takes nothing until it says so
 	paused, resumed  bool
 	closing          bool
-	urgent, reno     bool
+	urgent           bool
 }
 
 func (c *conn) connect(to netip.AddrPort) {
@@ -216,10 +216,6 @@ func (c *conn) flush() {
 
 // send offers the queue's first piece to the kernel.
 func (c *conn) send() {
-	if reno.On() != c.reno {
-		c.reno = !c.reno
-		_ = unix.SetsockoptString(c.fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, map[bool]string{true: "reno", false: "bbr"}[c.reno])
-	}
 	piece := c.out
 	if len(c.older) > 0 {
 		piece = c.older[0]

@@ -51,11 +51,7 @@ func (e *Epoll) flushInSlices() {
 	clear(e.dirty)
 	e.dirty = e.dirty[:0]
 	sent := 0
-	warms := warmConns.On()
-	for i, c := range e.backlog {
-		if warms {
-			warm(e.backlog, i, false)
-		}
+	for _, c := range e.backlog {
 		c.flush()
 		sent++
 		left := len(e.backlog) - sent
