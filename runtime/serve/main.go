@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
@@ -231,8 +230,7 @@ func (s *server) tune() (undo func(), err error) {
 	s.pinned = together && c.Layout == deploy.HostLayout && spare >= 0 && spare <= 1 && quota.Cores() == runtime.NumCPU()
 	s.mayPart = clientThread == "on" || clientThread != "off" && !s.pinned && s.config.Pace == 0 && spare > 0
 	if s.pinned {
-		s.seat, err = tune.TakeSeat(filepath.Join(c.WitnessDir(), "seats"), id, len(here))
-		return s.seat.Close, err
+		return tune.Pin(slices.IndexFunc(here, func(h deploy.Host) bool { return h.ID == id }))
 	}
 	s.core = tune.NewCoreGauge()
 	if spare < 0 {

@@ -37,7 +37,6 @@ func (s *server) openNet(routes map[int]string) error {
 		return err
 	}
 	kernel.Interleave = s.pinned && !s.mayPart && s.config.Pace == 0
-	s.kernel = kernel
 	s.config.Waker = kernel.Waker()
 	peers := layer{kernel: kernel, routes: map[string]string{}}
 	if peers.Net, err = s.openClientNet(kernel); err != nil {

@@ -49,9 +49,7 @@ type server struct {
 	nextSample time.Duration
 	troubles   troubles
 
-	pinned  bool // the loop has a core of its own, and none to spare
-	seat    *tune.Seat
-	kernel  *netio.Epoll
+	pinned  bool         // the loop has a core of its own, and none to spare
 	mayPart bool         // the clients may get a thread of their own
 	front   *front.Front // nil if they may not
 	policy  front.Policy
@@ -133,9 +131,6 @@ func (s *server) serve() error {
 	for !s.halt && (s.drain == nil || !s.drained()) {
 		if s.host.Step() != nil {
 			break // Stop gives the error
-		}
-		if s.seat != nil {
-			s.seat.Turned(s.kernel.Woke())
 		}
 		s.sampleHealth()
 		s.watchTroubles()

@@ -25,11 +25,7 @@ func (e *Epoll) serveTurn() {
 	postpones := e.postponesClients()
 	asks := len(e.bulk) > 0
 	var largeAt time.Time // of the first large read
-	warms := warmConns.On() && !postpones
-	for i, c := range e.turn {
-		if warms {
-			warm(e.turn, i, true)
-		}
+	for _, c := range e.turn {
 		switch before := e.bytesRead; {
 		case c.urgent:
 			c.deliver()

@@ -139,9 +139,6 @@ func (e *Epoll) link(op int, events uint32) error {
 // Now implements Net.
 func (e *Epoll) Now() time.Duration { return e.now }
 
-// Woke is Now, as a real time.
-func (e *Epoll) Woke() time.Time { return e.start.Add(e.now) }
-
 // Wake implements Net.
 func (e *Epoll) Wake() {
 	if e.state.Swap(woken) != sleeping {

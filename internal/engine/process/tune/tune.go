@@ -15,21 +15,10 @@ import (
 // use, until undo is called. Loops that wake each other are otherwise drawn onto
 // the same cores, and leave others idle.
 func Pin(n int) (undo func(), err error) {
-	var allowed unix.CPUSet
+	var allowed, one unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		return nil, os.NewSyscallError("sched_getaffinity", err)
 	}
-	runtime.LockOSThread()
-	undo = func() {
-		_ = unix.SchedSetaffinity(0, &allowed)
-		runtime.UnlockOSThread()
-	}
-	return undo, pinTo(&allowed, n)
-}
-
-// pinTo moves the calling thread to the n-th of some cores.
-func pinTo(allowed *unix.CPUSet, n int) error {
-	var one unix.CPUSet
 	n %= allowed.Count()
 	for core := 0; one.Count() == 0; core++ {
 		if allowed.IsSet(core) {
@@ -39,7 +28,12 @@ func pinTo(allowed *unix.CPUSet, n int) error {
 			}
 		}
 	}
-	return os.NewSyscallError("sched_setaffinity", unix.SchedSetaffinity(0, &one))
+	runtime.LockOSThread()
+	undo = func() {
+		_ = unix.SchedSetaffinity(0, &allowed)
+		runtime.UnlockOSThread()
+	}
+	return undo, os.NewSyscallError("sched_setaffinity", unix.SchedSetaffinity(0, &one))
 }
 
 // promptSlice is the shortest turn on a core that a thread can ask for.
