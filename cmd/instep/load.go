@@ -42,7 +42,7 @@ type loadCmd struct {
 	Detail      bool          `help:"With --json, give each second's histograms, and each gap from 15 ms."`
 
 	Threads  int           `placeholder:"N" help:"Threads (default: half of the cores)."`
-	Spin     bool          `help:"Never let a thread sleep."`
+	Spin     bool          `help:"Keep each thread awake, on a core of its own."`
 	Timeout  time.Duration `default:"1s" help:"The silence after which another node is tried."`
 	Machines int           `default:"1" help:"The number of machines that share this load. Rate and connections are their totals."`
 	Machine  int           `placeholder:"N" help:"This machine's number among them, from 0."`

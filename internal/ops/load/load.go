@@ -45,7 +45,7 @@ type Options struct {
 	Private bool
 	// Timeout is the silence after which a connection is given up and another node is tried.
 	Timeout time.Duration
-	// Spin keeps threads from sleeping, which on one machine spares the servers the cost of waking them.
+	// Spin keeps each thread awake on a core of its own, which on one machine spares the servers the cost of waking it.
 	Spin bool
 }
 

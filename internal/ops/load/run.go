@@ -5,11 +5,13 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"instep/internal/engine/network/netio"
+	"instep/internal/engine/process/tune"
 )
 
 const (
@@ -120,6 +122,15 @@ func (r *run) run(ctx context.Context) (*Report, error) {
 }
 
 func (t *thread) loop(start time.Duration) error {
+	if t.Spin {
+		// The kernel would leave two spinning threads on one core for as long as idle-time work fills the others.
+		undo, err := tune.Pin(t.Machine*t.Threads + slices.Index(t.threads, t))
+		if err != nil {
+			t.endNow()
+			return err
+		}
+		defer undo()
+	}
 	kernel, err := netio.NewEpoll()
 	if err != nil {
 		t.endNow()
