@@ -295,6 +295,10 @@ func newSocket(addr netip.AddrPort) (int, unix.Sockaddr, error) {
 			return -1, nil, errors.Join(err, unix.Close(fd))
 		}
 	}
+	if addr.Addr().IsLoopback() {
+		// Nothing is congested within a machine, so the cheapest algorithm will do. It is only advice.
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	}
 	return fd, sa, nil
 }
 
