@@ -15,6 +15,7 @@ const outsideSeq = "an index is outside the domain"
 type rope[T any] struct {
 	trie[T]
 	calm int64 // edits since it was last shared
+	flat *flat // if set, it has the items, and the trie only their number
 }
 
 // isRope reports whether the items are in s.buf.rope.
@@ -39,13 +40,19 @@ func (b *buffer[T]) ropeRef(i int64) *T {
 	if b == nil {
 		panic(Failure(outsideSeq))
 	}
+	if b.rope.flat != nil {
+		return &b.rope.flatItems()[i-1]
+	}
 	return &b.rope.leaf(b.rope.place(i))[0]
 }
 
 func (b *buffer[T]) ropeItems() []T { return b.rope.slice(1, b.rope.size()) }
 
-// slice copies the items from..to.
+// slice gives the items from..to in an array, which must not be written.
 func (r *rope[T]) slice(from, to int64) []T {
+	if r.flat != nil {
+		return r.flatItems()[from-1 : to]
+	}
 	items := make([]T, to-from+1)
 	for done := 0; done < len(items); {
 		done += copy(items[done:], r.leaf(r.place(from+int64(done))))
@@ -70,7 +77,7 @@ func (s *Seq[T]) becomeRope() {
 func (s *Seq[T]) ownRope() *rope[T] {
 	r := s.buf.rope
 	switch {
-	case r.calm > r.size(), r.size() < longSeq/2:
+	case r.flat != nil, r.calm > r.size(), r.size() < longSeq/2:
 		*s = SeqOf(r.slice(1, r.size())...)
 		return nil
 	case s.buf.shared:
@@ -88,7 +95,7 @@ func (s *Seq[T]) keepOfRope(from, to int64) {
 	}
 	s.buf.rope.place(from)
 	s.buf.rope.place(to)
-	if 2*(to-from+1) <= s.Len() {
+	if 2*(to-from+1) <= s.Len() || s.buf.rope.flat != nil {
 		*s = SeqOf(s.buf.rope.slice(from, to)...)
 		return
 	}
@@ -120,6 +127,9 @@ type prefix struct {
 // digested only at its end, or a rope that differs anywhere, takes time for the difference.
 func (s Seq[T]) Digest(item func(T) uint64) uint64 {
 	term := func(i int64, x T) uint64 { return digest.Entry(digest.Int(i), item(x)) }
+	if s.isRope() && s.buf.rope.flat != nil {
+		return s.buf.rope.flat.digest
+	}
 	if s.isRope() && s.buf.rope.first == 0 {
 		r := s.buf.rope
 		return digest.EmptyFunc + r.root.total(0, r.shift, func(place int64, x T) uint64 { return term(place+1, x) })

@@ -11,7 +11,8 @@ import (
 
 // A string from a client or a peer is digested at each edit that it is part of, and again by the table that it is a key of.
 // So a record that is both decoded and stored carries a digest.Memo beside each of its strings, made when it is decoded.
-// A sequence of strings has one for its first item. A zero memo is always right, so code that builds a record may leave it out.
+// A sequence of strings has one for its first item, and a long one is flat, with a memo for each.
+// A zero memo is always right, so code that builds a record may leave it out.
 
 var memoType = inDigest("Memo")
 
@@ -40,9 +41,9 @@ func eachRecord(t *types.Type, visit func(*types.Type)) {
 }
 
 // hasMemo reports whether a carrier has a memo for a field of type t.
-func hasMemo(t *types.Type) bool {
-	return t.Kind == types.Bytes || t.Kind == types.Seq && t.Elem.Kind == types.Bytes
-}
+func hasMemo(t *types.Type) bool { return t.Kind == types.Bytes || isTexts(t) }
+
+func isTexts(t *types.Type) bool { return t.Kind == types.Seq && t.Elem.Kind == types.Bytes }
 
 func (g *generator) isCarrier(t *types.Type) bool { return g.carriers[t.Layout()] }
 
@@ -67,10 +68,14 @@ func (g *generator) member(record goExpr, t *types.Type, name string) goExpr {
 	return code
 }
 
-// carryFirst gives code, which is the operation e on a sequence, that sequence's memo if it takes the first item.
-func (g *generator) carryFirst(code goExpr, e *types.Expr, sequence goExpr) goExpr {
-	if e.Op == ir.OpApply && e.Args[0].Type.Kind == types.Seq && e.Args[1].Op == ir.OpInt && e.Args[1].Int == 1 {
-		g.memos[code] = g.memos[sequence]
+// carryItem gives code, which is the operation e on args, a memo if it takes an item of a carrier's sequence.
+func (g *generator) carryItem(code goExpr, e *types.Expr, args []goExpr) goExpr {
+	switch {
+	case e.Op != ir.OpApply || !isTexts(e.Args[0].Type) || g.memos[args[0]] == nil:
+	case e.Args[1].Op == ir.OpInt && e.Args[1].Int == 1:
+		g.memos[code] = g.memos[args[0]]
+	default:
+		g.memos[code] = inData("MemoAt").Call(args...)
 	}
 	return code
 }
@@ -82,7 +87,7 @@ func (w *writer) makeMemo(field goExpr, t *types.Type) {
 	case t.Kind == types.Bytes:
 		w.set(memo, inDigest("MemoOf").Call(field))
 	default:
-		first := tree.Assign(memo, inDigest("MemoOf").Call(field.Method("At", tree.Int(1))))
+		first := tree.Assign(memo, inDigest("MemoOf").Call(inData("TextAt").Call(field, tree.Int(1))))
 		w.emit(tree.If(field.Method("Len").Op(token.GTR, tree.Int(0)), first))
 	}
 }

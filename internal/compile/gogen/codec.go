@@ -41,6 +41,9 @@ func (w *writer) encode(b, code goExpr, t *types.Type) goExpr {
 		w.drop(code)
 		return tree.Name("append").Call(b, tree.Int(0))
 	}
+	if isTexts(t) {
+		return inData("AppendTexts").Call(b, code)
+	}
 	write := func(w *writer, b, v goExpr) {
 		w.gives(bytesType)
 		w.encodeParts(b, v, t, "Sorted", func(p goExpr, partT *types.Type) {
@@ -199,6 +202,10 @@ func (w *writer) decodeParts(v goExpr, in input, t *types.Type) {
 			w.decodeInto(v.Index(i), in, t.Elem)
 		})
 	case t.Kind == types.Seq:
+		if isTexts(t) && !w.passing(t) {
+			isLong := tree.Join(token.LAND, in.decoder.Dot("keep").Not(), inData("IsLong").Call(r))
+			w.emit(tree.If(isLong, tree.Return(inData("ReadFlat").Call(r))))
+		}
 		w.set(v, readAll(w.define("items", in.decoder.Dot(w.newSlab(t)).Method("Read", r), nil)))
 	case t.Kind == types.Log && t.Elem.Kind == types.None:
 		w.set(v, inData("LogOf").Call(r.Method("Int"), v.Method("Seq")))

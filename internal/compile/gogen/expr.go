@@ -109,7 +109,7 @@ func (w *writer) expr(e *types.Expr) goExpr {
 		return w.collection(e)
 	}
 	args := w.exprs(e.Args, w.expr)
-	return w.carryFirst(risky(e, w.operator(e, args)), e, args[0])
+	return w.carryItem(risky(e, w.operator(e, args)), e, args)
 }
 
 // risky marks the code of an operation that can fail by itself. Operators are inlined,
@@ -191,6 +191,8 @@ func (w *writer) operator(e *types.Expr, args []goExpr) goExpr {
 		args = append(args, w.digester(first.Key))
 	case first.Kind == types.Array:
 		return w.arrayItem(args[0], first, args[1])
+	case e.Op == ir.OpApply && isTexts(first):
+		return inData("TextAt").Call(args...)
 	case (e.Op == ir.OpLogAt || e.Op == ir.OpApply && first.Kind == types.Seq) && isStruct(e.Type):
 		return args[0].Method("Ref", args[1]).Deref()
 	}
