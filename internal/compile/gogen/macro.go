@@ -218,16 +218,13 @@ func (w *writer) movable(e *types.Expr, written varSet, bound map[*types.Local]b
 	own := map[*types.Local]bool{} // bound inside e
 	// A range or a domain is not built where it is only gone through.
 	unbuilt := !e.Type.IsMask() && (e.Op == ir.OpRange || e.Op == ir.OpDomain)
-	movable := !unbuilt && !isUnit(e.Type) && !w.reads(e).meets(written)
 	types.Walk(func(e *types.Expr) {
 		for _, l := range binds(e) {
 			own[l] = true
 		}
-		if l := e.Local; l != nil && (bound[l] || l.Value == nil && !own[l] && !w.known(l)) {
-			movable = false
-		}
 	}, e)
-	return movable
+	isMissing := func(l *types.Local) bool { return bound[l] || l.Value == nil && !own[l] && !w.known(l) }
+	return !unbuilt && !isUnit(e.Type) && !w.reads(e).meets(written) && !slices.ContainsFunc(w.mentions(e), isMissing)
 }
 
 // binds lists the names without a value that e binds.
