@@ -17,6 +17,7 @@ func (w *writer) forLoop(s *types.Stmt) {
 	last := w.define("last", w.expr(s.Value), types.IntType)
 	body := s.Branches[0].Body
 	i := newVar(s.Local.Name)
+	w.countsBetween(s.Local, s.Index, s.Value)
 	w.beforeLoop(operands(body...)...)
 	w.prefetchForLoop(s, first, last)
 	rounds := w.capture(func() {

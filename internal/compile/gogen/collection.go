@@ -42,6 +42,9 @@ func (w *writer) loop(e *types.Expr, body func(leave *tree.Stmt)) {
 func (w *writer) nest(op ir.Op, binders []types.Binder, body func()) *tree.Stmt {
 	b := binders[0]
 	x := newVar(b.Local.Name)
+	if b.Set.Op == ir.OpRange {
+		w.countsBetween(b.Local, b.Set.Args[0], b.Set.Args[1])
+	}
 	inside := func() tree.Block {
 		return w.capture(func() {
 			w.scope.values[b.Local] = x

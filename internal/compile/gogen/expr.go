@@ -168,6 +168,8 @@ func (w *writer) operator(e *types.Expr, args []goExpr) goExpr {
 	switch {
 	case infix[e.Op] != token.ILLEGAL:
 		return args[0].Op(infix[e.Op], args[1])
+	case w.cannotOverflow(e) && (!args[0].IsConst() || !args[1].IsConst()):
+		return args[0].Op(plainOperators[e.Op], args[1])
 	case functions[e.Op] != "":
 		return inData(functions[e.Op]).Call(args...)
 	case e.Op == ir.OpEq:
