@@ -80,6 +80,52 @@ func (g *generator) carryItem(code goExpr, e *types.Expr, args []goExpr) goExpr 
 	return code
 }
 
+// offerMemo lets the call of an operator that only picks a string out of a carrier have that string's memo.
+// A second function picks the memo in the same way, so the arguments must be cheap to compute again.
+func (w *writer) offerMemo(call goExpr, e *types.Expr, args []goExpr) {
+	f := e.Function
+	isCarrier := func(p *types.Local) bool { return w.isCarrier(p.Type) }
+	if f.Closure || f.Result.Kind != types.Bytes || !slices.ContainsFunc(f.Params, isCarrier) ||
+		!w.isTrivial(f.Body) || slices.ContainsFunc(e.Args, func(a *types.Expr) bool { return !w.isTrivial(a) }) {
+		return
+	}
+	w.offered[call] = func() goExpr {
+		name := w.topLevel(f)
+		return w.helper("memo of "+name, "memoOf"+name, func(w *writer) {
+			w.gives(memoType)
+			w.operatorParams(f)
+			w.returnMemo(f.Body)
+		}).Call(args...)
+	}
+}
+
+// isTrivial reports whether e only compares, adds and selects, from names that have been computed.
+func (w *writer) isTrivial(e *types.Expr) bool {
+	switch e.Op {
+	case ir.OpBound:
+		return e.Local.Value == nil || w.known(e.Local)
+	case ir.OpApply:
+		if !isTexts(e.Args[0].Type) {
+			return false
+		}
+	case ir.OpEq:
+		if !isPlain(e.Args[0].Type) {
+			return false
+		}
+	case ir.OpInt, ir.OpString, ir.OpIf, types.OpField, ir.OpAdd, ir.OpSub, ir.OpMul, ir.OpLt, ir.OpLe, ir.OpGt, ir.OpGe, ir.OpLen:
+	default:
+		return false
+	}
+	return !slices.ContainsFunc(e.Args, func(a *types.Expr) bool { return !w.isTrivial(a) })
+}
+
+func (w *writer) returnMemo(e *types.Expr) {
+	for ; e.Op == ir.OpIf; e = e.Args[2] {
+		w.when(w.expr(e.Args[0]), func() { w.returnMemo(e.Args[1]) })
+	}
+	w.returns(w.memoArg(w.expr(e)))
+}
+
 // makeMemo sets the memo of a field that has just been decoded, if it has one.
 func (w *writer) makeMemo(field goExpr, t *types.Type) {
 	switch memo := w.memos[field]; {

@@ -52,14 +52,15 @@ type generator struct {
 	functions map[*types.Function]string
 	bodies    map[string]string // operators' names, by their tree.Func.Key
 	symbols   map[schema.Literal]string
-	hashes    map[string]string    // constants, by the string that they are the digest of
-	constants map[string]string    // the design's, by name and value
-	inPlace   map[string]bool      // the layouts that some step edits in place
-	perBatch  varSet               // the maps and sequences that a loop empties
-	hashed    map[string]bool      // the layouts of those whose keys are strings
-	carriers  map[string]bool      // the layouts of the records that carry memos
-	memos     map[goExpr]goExpr    // for the code of a string that has a memo, the code of that
-	counters  map[*types.Local]int // the magnitudes of the names that count through a range
+	hashes    map[string]string        // constants, by the string that they are the digest of
+	constants map[string]string        // the design's, by name and value
+	inPlace   map[string]bool          // the layouts that some step edits in place
+	perBatch  varSet                   // the maps and sequences that a loop empties
+	hashed    map[string]bool          // the layouts of those whose keys are strings
+	carriers  map[string]bool          // the layouts of the records that carry memos
+	memos     map[goExpr]goExpr        // for the code of a string that has a memo, the code of that
+	offered   map[goExpr]func() goExpr // for a call, what writes the code of its memo, if an edit wants that
+	counters  map[*types.Local]int     // the magnitudes of the names that count through a range
 	resources map[*types.Resource]*resource
 	slabs     []slab
 	sources   map[string][]string // the lines of each file of the design
@@ -81,8 +82,9 @@ func Generate(p *types.Program, options Options) (*Output, error) {
 		symbols: map[schema.Literal]string{}, hashes: map[string]string{}, constants: map[string]string{},
 		inPlace: map[string]bool{}, perBatch: varSet{}, hashed: map[string]bool{},
 		resources: map[*types.Resource]*resource{}, sources: map[string][]string{},
-		carriers: map[string]bool{}, memos: map[goExpr]goExpr{}, counters: map[*types.Local]int{},
-		schema: schema.Schema{Design: p.Design.Name, Migrations: options.Migrations, Level: options.Level},
+		carriers: map[string]bool{}, memos: map[goExpr]goExpr{}, offered: map[goExpr]func() goExpr{},
+		counters: map[*types.Local]int{},
+		schema:   schema.Schema{Design: p.Design.Name, Migrations: options.Migrations, Level: options.Level},
 	}
 	for _, source := range p.Design.Sources {
 		g.sources[source.Name] = strings.Split(source.Text, "\n")

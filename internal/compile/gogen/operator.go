@@ -113,6 +113,11 @@ func (w *writer) operatorBody(f *types.Function) {
 	} else {
 		w.gives(w.goType(f.Result))
 	}
+	w.operatorParams(f)
+	w.result(f.Body, to)
+}
+
+func (w *writer) operatorParams(f *types.Function) {
 	for _, p := range f.Params {
 		w.scope.values[p] = w.valueParam(p.Name, p.Type, byPointer(f, p))
 		if w.takesMemo(f, p) {
@@ -122,7 +127,6 @@ func (w *writer) operatorBody(f *types.Function) {
 	if takesDepth(f) {
 		w.countDepth(f)
 	}
-	w.result(f.Body, to)
 }
 
 // invoke is the call of an operator, with the place of its result if it fills one.
@@ -139,5 +143,7 @@ func (w *writer) invoke(e *types.Expr, out ...goExpr) goExpr {
 	if takesDepth(e.Function) {
 		args = append(args, w.depth())
 	}
-	return function.Call(append(out, args...)...)
+	call := function.Call(append(out, args...)...)
+	w.offerMemo(call, e, args)
+	return call
 }

@@ -167,6 +167,9 @@ func (w *writer) place(hint string, code goExpr) goExpr {
 
 // apart gives code a line of its own if it can fail at another line of the design, since a line of Go has one position.
 func (w *writer) apart(hint string, code goExpr) goExpr {
+	if memo := w.offered[code]; memo != nil {
+		w.memos[code] = memo()
+	}
 	if risk := code.Risk(); risk.Line > 0 && !tree.SameLine(risk, w.pos) {
 		v := w.define(hint, code, nil)
 		w.memos[v] = w.memos[code]
