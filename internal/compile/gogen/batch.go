@@ -117,6 +117,9 @@ func (w *writer) lendable(s *types.Stmt) (tables []*types.Var) {
 		return nil
 	}
 	borrowed := w.borrowed([]*types.Stmt{s})
+	if s.Kind == types.If && !w.reads(s.Value).meets(borrowed) {
+		return nil // only the statements that read a table need pay for a loan
+	}
 	uses := w.uses(operands(s)...)
 	// A name that s is the first to compute would outlast the loan.
 	if slices.ContainsFunc(w.scope.pending, func(l *types.Local) bool {

@@ -59,14 +59,33 @@ func (w *writer) compute(l *types.Local) goExpr {
 		})
 		return memo.Dot("V")
 	}
+	if w.step.lent[l] && l.Value.Op == ir.OpIf {
+		pointer := w.declare(l.Name, tree.PointerTo(w.goType(l.Type)))
+		w.pointAt(pointer, l.Value)
+		return pointer.Deref()
+	}
 	switch code := w.named(l.Name, l.Value); {
-	case w.step.lent[l] && code.IsDeref():
-		return w.define(l.Name, code.Addr(), nil).Deref()
 	case code.IsConst() || code.Root() != nil && !w.inState(code):
 		return code
+	case w.step.lent[l] && code.Root() == nil && code.Addressable():
+		return w.define(l.Name, code.Addr(), nil).Deref()
 	default:
 		return w.define(l.Name, code, l.Type)
 	}
+}
+
+// pointAt gives a pointer the place of e, if that is in a container, or else of a copy.
+func (w *writer) pointAt(pointer goExpr, e *types.Expr) {
+	if e.Op == ir.OpIf {
+		cond := w.expr(e.Args[0])
+		w.ifElse(cond, w.capture(func() { w.pointAt(pointer, e.Args[1]) }), w.capture(func() { w.pointAt(pointer, e.Args[2]) }))
+		return
+	}
+	code := w.named("value", e)
+	if !code.Addressable() || !liesInItem(e) && !needsPlace(e) {
+		code = w.define("value", code, e.Type)
+	}
+	w.set(pointer, code.Addr())
 }
 
 // inState reports whether a place is part of the node, so that an assignment may change it.

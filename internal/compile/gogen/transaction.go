@@ -138,15 +138,40 @@ func (w *writer) protect(s *types.Stmt, rest []*types.Stmt) {
 	}
 }
 
-// staysPut reports whether l is an item of a sequence or a log, and body is done with it before it edits a container that l reads.
+// staysPut reports whether l may lie in a container, and body is done with it before it edits a container that l reads.
 func (w *writer) staysPut(l *types.Local, body []*types.Stmt) bool {
-	if op := l.Value.Op; !isBulky(l.Type) || op != ir.OpLogAt && op != ir.OpApply {
+	if !isBulky(l.Type) || !liesInItem(l.Value) {
 		return false
 	}
 	containers := w.reads(l.Value)
 	maps.DeleteFunc(containers, func(v *types.Var, _ bool) bool { return !contains(v.Type, isContainer) && v.Type.Kind != types.Boxed })
-	edit := slices.IndexFunc(body, func(s *types.Stmt) bool { return writes(s).meets(containers) })
-	return edit < 0 || w.uses(operands(body[edit:]...)...)[l] == 0
+	stays := true
+	// follow takes and gives whether some way has edited one of those.
+	var follow func(body []*types.Stmt, edited bool) bool
+	follow = func(body []*types.Stmt, edited bool) bool {
+		for _, s := range body {
+			edited = edited || (s.Kind == types.Assign || s.Kind == types.For) && writes(s).meets(containers)
+			stays = stays && (!edited || w.uses(s.Operands()...)[l] == 0)
+			before := edited
+			for _, b := range s.Branches {
+				edited = follow(b.Body, before) || edited
+			}
+		}
+		return edited
+	}
+	follow(body, false)
+	return stays
+}
+
+// liesInItem reports whether e is an item of a sequence or a log, or a field of one, or chooses among values of which one is.
+func liesInItem(e *types.Expr) bool {
+	switch e.Op {
+	case types.OpField:
+		return liesInItem(e.Args[0])
+	case ir.OpIf:
+		return liesInItem(e.Args[1]) || liesInItem(e.Args[2])
+	}
+	return e.Op == ir.OpLogAt || e.Op == ir.OpApply && e.Args[0].Type.Kind == types.Seq
 }
 
 // needs reports whether statements always use a name, before they can be abandoned.
