@@ -58,8 +58,9 @@ type page[K, V any] struct {
 	values []V
 	kids   []*page[K, V]
 	// A step tests a key, reads it and edits it, so a root remembers where the last key was found.
-	recent   *page[K, V] // nil once a key may have moved
-	recentAt int
+	recent      *page[K, V] // nil once a key may have moved
+	recentKey   K
+	recentValue *V
 	// sum is what the entries under the page add to the digest, or 0 if that is not known. Threads share constants.
 	sum atomic.Uint64
 	// origin, in a root, is what its sum can be derived from.
@@ -88,21 +89,23 @@ func sameWord[K any](a, b *K) bool {
 	return unsafe.Sizeof(*a) == 8 && unsafe.Alignof(*a) == 8 && *(*uint64)(unsafe.Pointer(a)) == *(*uint64)(unsafe.Pointer(b))
 }
 
+// isRecent reports whether a key of one word is the one that was last found under the root p, which may be nil.
+func (p *page[K, V]) isRecent(key *K) bool { return p != nil && p.recent != nil && sameWord(&p.recentKey, key) }
+
+func (p *page[K, V]) remember(leaf *page[K, V], at int) {
+	p.recent = leaf
+	p.recentKey = leaf.keys[at]
+	p.recentValue = &leaf.values[at]
+}
+
+// find gives the place of a key's value, or nil. Callers that are in a hurry ask isRecent first, and save a call.
 func (m Map[K, V, O]) find(key K) *V {
+	var order O
 	if m.size == 0 {
 		return nil
 	}
-	if p, at := m.root.recent, m.root.recentAt; p != nil && sameWord(&p.keys[at], &key) {
-		return &p.values[at]
-	}
-	return m.descend(key)
-}
-
-// descend is the rest of find. Kept apart, it does not make a repeated lookup save its registers.
-func (m Map[K, V, O]) descend(key K) *V {
-	var order O
-	if p, at := m.root.recent, m.root.recentAt; p != nil && order.Is(p.keys[at], key) {
-		return &p.values[at]
+	if m.root.recent != nil && order.Is(m.root.recentKey, key) {
+		return m.root.recentValue
 	}
 	m.sort()
 	for p := m.root; ; {
@@ -111,8 +114,7 @@ func (m Map[K, V, O]) descend(key K) *V {
 			p = p.kids[at]
 		case found:
 			if !m.root.owner.shared {
-				m.root.recent = p
-				m.root.recentAt = at
+				m.root.remember(p, at)
 			}
 			return &p.values[at]
 		default:
@@ -122,12 +124,15 @@ func (m Map[K, V, O]) descend(key K) *V {
 }
 
 // Has is key \in DOMAIN m.
-func (m Map[K, V, O]) Has(key K) bool { return m.find(key) != nil }
+func (m Map[K, V, O]) Has(key K) bool { return m.root.isRecent(&key) || m.find(key) != nil }
 
 func outside() *Fault { return Failure("a key is outside the function's domain") }
 
 // Get gives m[key], if there is one.
 func (m Map[K, V, O]) Get(key K) (value V, ok bool) {
+	if m.root.isRecent(&key) {
+		return *m.root.recentValue, true
+	}
 	if v := m.find(key); v != nil {
 		return *v, true
 	}
@@ -136,6 +141,9 @@ func (m Map[K, V, O]) Get(key K) (value V, ok bool) {
 
 // At is m[key].
 func (m Map[K, V, O]) At(key K) V {
+	if m.root.isRecent(&key) {
+		return *m.root.recentValue
+	}
 	v := m.find(key)
 	if v == nil {
 		panic(outside())
@@ -225,8 +233,8 @@ func (p *page[K, V]) split(at int, size int64) {
 // slot gives the writable place of a key's value, adding the key if need be.
 func (m *Map[K, V, O]) slot(key K) (value *V, found bool) {
 	var order O
-	if r := m.root; r != nil && r.recent != nil && r.recent.owner == r.owner && r.recent.sum.Load() == 0 && !r.owner.shared && order.Is(r.recent.keys[r.recentAt], key) {
-		return &r.recent.values[r.recentAt], true
+	if r := m.root; r != nil && r.recent != nil && r.recent.owner == r.owner && r.recent.sum.Load() == 0 && !r.owner.shared && order.Is(r.recentKey, key) {
+		return r.recentValue, true
 	}
 	m.ownRoot()
 	if len(m.root.keys) == pageKeys {
@@ -251,8 +259,7 @@ func (m *Map[K, V, O]) slot(key K) (value *V, found bool) {
 		p.values = slices.Insert(p.values, at, zero)
 		m.size++
 	}
-	m.root.recent = p
-	m.root.recentAt = at
+	m.root.remember(p, at)
 	return &p.values[at], found
 }
 

@@ -8,7 +8,7 @@ import (
 func overflow() *Fault { return Failure("integer overflow") }
 
 // AddFits reports whether a + b is a 64-bit integer.
-func AddFits(a, b int64) bool { return (a^(a+b))&(b^(a+b)) >= 0 }
+func AddFits(a, b int64) bool { return (a+b < a) == (b < 0) }
 
 // Add is a + b.
 func Add(a, b int64) int64 {
@@ -20,7 +20,7 @@ func Add(a, b int64) int64 {
 
 // Sub is a - b.
 func Sub(a, b int64) int64 {
-	if (a^b)&(a^(a-b)) < 0 {
+	if (a-b > a) != (b < 0) {
 		panic(overflow())
 	}
 	return a - b

@@ -98,7 +98,7 @@ func (r *Reader) Bool() bool { return r.Byte() != 0 }
 func (r *Reader) Uint() uint64 { return r.uintOr((*Reader).longUint) }
 
 func (r *Reader) uintOr(slow func(*Reader) uint64) uint64 {
-	if r.at >= len(r.data) || r.data[r.at] >= 0x80 {
+	if uint(r.at) >= uint(len(r.data)) || r.data[r.at] >= 0x80 {
 		return slow(r)
 	}
 	r.at++
