@@ -38,49 +38,59 @@ func IsLong(r *wire.Reader) bool {
 
 // ReadFlat reads a sequence of strings, which holds on to the input.
 func ReadFlat(r *wire.Reader) Seq[string] {
-	start := *r
-	input := r.Rest()
-	texts := make([]flatText, r.Count())
-	end := r.Offset() - start.Offset()
-	// A value that is sent has only one encoding, so one with padded counts must not be passed on.
-	isPadded := isPadded(input[:end])
-	sum := digest.EmptyFunc
-	for i := range texts {
-		from := end + 1
-		if from <= len(input) && input[end] < 0x80 {
-			end = from + int(input[end])
-		} else {
-			rest := wire.NewReader(input[end:])
-			size := rest.Count()
-			from = end + max(rest.Offset(), 1)
-			isPadded = isPadded || rest.Bad() || input[from-1] == 0
-			end = from + size
-		}
-		if end > len(input) || isPadded {
-			break
-		}
-		memo := digest.MemoOf(input[from:end])
-		texts[i] = flatText{uint32(from), uint32(end), memo}
-		sum += digest.Entry(digest.Int(int64(i+1)), uint64(memo))
-	}
-	*r = start
-	if end > len(input) || isPadded {
-		items := make([]string, r.Count())
-		r.Texts(items, false)
-		return SeqOf(items...)
-	}
 	all := new(struct {
 		buffer buffer[string]
 		rope   rope[string]
 		flat   flat
 	})
-	all.flat = flat{encoding: r.Take(end), texts: texts, digest: sum}
-	all.rope = rope[string]{trie: trie[string]{end: int64(len(texts))}, flat: &all.flat}
-	all.buffer = buffer[string]{shared: true, rope: &all.rope}
+	if !all.flat.scan(r.Rest()) {
+		items := make([]string, r.Count())
+		r.Texts(items, false)
+		return SeqOf(items...)
+	}
+	r.Take(len(all.flat.encoding))
+	all.rope.end = int64(len(all.flat.texts))
+	all.rope.flat = &all.flat
+	all.buffer.shared = true
+	all.buffer.rope = &all.rope
 	return Seq[string]{buf: &all.buffer}
 }
 
-func isPadded(count string) bool { return count[len(count)-1] == 0 }
+// scan makes f the sequence at the start of input. It reports false unless that is well formed and in its one encoding.
+func (f *flat) scan(input string) bool {
+	count, end, ok := countAt(input, 0)
+	texts := make([]flatText, count)
+	sum := digest.EmptyFunc
+	for i := range texts {
+		size, from := 0, end+1
+		if end < len(input) && input[end] < 0x80 {
+			size = int(input[end])
+		} else if size, from, ok = countAt(input, end); !ok {
+			return false
+		}
+		if end = from + size; end > len(input) {
+			return false
+		}
+		memo := digest.MemoOf(input[from:end])
+		texts[i] = flatText{uint32(from), uint32(end), memo}
+		sum += digest.Entry(digest.Int(int64(i+1)), uint64(memo))
+	}
+	f.encoding = input[:end]
+	f.texts = texts
+	f.digest = sum
+	return ok
+}
+
+// countAt reads a count that is neither zero nor padded, and gives the offset after it.
+func countAt(input string, at int) (count, end int, ok bool) {
+	r := wire.NewReader(input[at:])
+	count = r.Count()
+	end = at + r.Offset()
+	if r.Bad() || input[end-1] == 0 {
+		return 0, 0, false
+	}
+	return count, end, true
+}
 
 // AppendTexts appends the encoding of s.
 func AppendTexts(b []byte, s Seq[string]) []byte {

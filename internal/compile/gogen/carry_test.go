@@ -11,6 +11,7 @@ import (
 const carrying = `---- MODULE T ----
 EXTENDS Integers, Sequences, TLC, Instep
 Find(t, k) == IF k \in DOMAIN t THEN t[k] ELSE "none"
+Word(c, i) == IF i = 0 THEN c.last ELSE c.args[i]
 (* --mpcal T {
 archetype A(ref port[_])
 variables queue = <<>>, (* @durable *)
@@ -27,8 +28,9 @@ variables queue = <<>>, (* @durable *)
     queue := Append(queue, copy);
     table := (copy.pair.key :> "copy") @@ table;
     assert Find(table, c.pair.key \o "?") = "copy" /\ Find(table, c.pair.key \o "") = c.args[1];
+    for (i \in 0..Len(c.args)) { table := (Word(c, i) :> "word") @@ table; assert Find(table, Word(c, i) \o "") = "word"; };
 } } }
-\* @type: {pair: {key: Bytes, n: Int}, args: Seq(Bytes)} -> Int;
+\* @type: {pair: {key: Bytes, n: Int}, args: Seq(Bytes), last: Bytes} -> Int;
 variables clients = Ports({1});
 process (P = 1) == instance A(ref clients[_]) mapping @1[_] via Port;
 } *)
@@ -42,6 +44,9 @@ func TestStringsCarryTheirDigests(t *testing.T) {
 	files := emit(t, filepath.Join(dir, "T.tla"), filepath.Join(dir, "go")).Generated()
 	if code := string(files["edits.go"]); !strings.Contains(code, "n.table.PutDigested(key, keyDigest, value)") || !strings.Contains(code, "valueDigest.Of(value)") {
 		t.Errorf("a key or a value is hashed again:\n%s", code)
+	}
+	if code := string(files["steps.go"]); !strings.Contains(code, "memoOfWord(") {
+		t.Errorf("a string that an operator picks is hashed again:\n%s", code)
 	}
 	generated := filepath.Join(dir, "go", "designs", "t")
 	writeFile(t, filepath.Join(generated, "carry_test.go"), string(must(os.ReadFile("testdata/carry_test.go.txt"))))

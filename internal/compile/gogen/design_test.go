@@ -35,6 +35,8 @@ func TestFaultsNameTheirPlace(t *testing.T) {
 		{"x := big + 1", "integer overflow"},
 		{"x := (0 - big) - 2", "integer overflow"},
 		{"x := big * 2", "integer overflow"},
+		{"x := Len(s) * 4611686018427387904", "integer overflow"},
+		{"for (i \\in big - 1..big - 1) { x := i + Len(s); }", "integer overflow"},
 		{"x := 2 ^ (x + 63)", "integer overflow"},
 		{"x := 1 \\div x", "division by zero"},
 		{"x := 1 % x", "must be positive"},
@@ -136,6 +138,11 @@ func TestFeaturesAgreeWithTheEvaluator(t *testing.T) {
 		// The arithmetic at the edges.
 		"() variables min = -9223372036854775807 - 1, y = <<>>;"+durable+
 			"{ l: y := <<min \\div 2, (min + 1) \\div (-1), min % 7, (-7) \\div 2, AddFits(min, -1), IsInt(FromInt(min)), IsInt(\"-0\"), IsInt(\"+1\"), IsInt(\"01\"), IsInt(\"9223372036854775808\")>>; print y; }",
+		// A name may point into a queue only while no way has edited that.
+		"() variables q = Append(Append(Append(<<>>, [c |-> [a |-> 1, b |-> 2]]), [c |-> [a |-> 3, b |-> 4]]), [c |-> [a |-> 5, b |-> 6]]),"+
+			" spare = [a |-> 7, b |-> 8], y = <<>>;"+durable+"{ l: for (i \\in 1..3) { with (c = IF i # 2 THEN Head(q).c ELSE spare) {"+
+			" if (i = 1) { y := Append(y, c.a); q := Tail(q); } else { spare.a := 9; y := Append(y, c.a); }; }; };"+
+			" m: with (c = IF y[1] = 1 THEN Head(q).c ELSE spare) { if (c.a = 3) { q[1].c.b := 0; }; y := Append(y, c.b); }; }",
 		// Neither a name nor another variable sees an edit inside a container's item.
 		"() variables a = <<>>, b = <<>>, c = <<>>, d = <<>>;"+durable+"{ l: a := (100 :> {100}) @@ a; a[100] := a[100] \\cup {200}; b := a; a[100] := a[100] \\cup {300};"+
 			" c := Append(c, 1); with (old = c) { c[1] := 2; d := old; }; }",
