@@ -49,6 +49,23 @@ their replies depend on which node was asked, and a specification that allowed a
 That exposed the search: 2 of 400 seeds of `tickets` were not judged, since nothing said that `"peek"` is a read, and every subset of those under way was tried.
 A JSON request is now a read if the specification hands back an opaque state without testing it. 1,000 seeds then pass.
 
+## Drops that the specification cannot see
+
+The next review wrote six designs that drop requests for reasons of their own, such as serving only the first of a batch, or nothing after a restart. All six passed,
+with up to 7% of their requests unanswered and no fault. No kind of request was always dropped, so the kinds could not show it.
+
+What these have in common is a silence that no fault explains. So the end of each run, from four beats after the last fault, now owes every request an answer.
+
+| Rule | Outcome |
+| --- | --- |
+| Any silence in the calm | Not built. A follower may leave requests to its leader, and a client that waits for one beat sees a slow disk as silence. |
+| A silence of four beats, at a node that answered the same command | Caught all six, in 7 to 17 of 30 seeds. It also refused both shards, which rightly drop a word that their specification takes for a payment. |
+| The same, without such words, and only if a later request overtook it or no node answered | Chosen. It catches all six, in 6 to 16 of 30 seeds. The store, `register` and both shards pass 100 seeds. |
+
+`chaos` has only the overtaking, since a real machine may stall. Its calm is about a second, so it can miss a rare drop that `simulate` finds.
+
+A second port passed whatever it answered, and also if it answered nothing. It must now answer, and be named as unjudged. Judging two ports by one specification would be better, and is not built.
+
 ## Costs and what is left
 
 - 30 seeds of the store took 93 s of processor time where they took 77 s, on a busy machine. The code is longer than the rules that it replaced.

@@ -10,6 +10,8 @@ type Specification struct {
 	Constants map[string]string `toml:"constants,omitempty"`
 	// Port is the port whose clients are judged, if that is not the first.
 	Port string `toml:"port,omitempty"`
+	// Unjudged lists the other ports for clients. Naming them lets a run pass with their replies unjudged.
+	Unjudged []string `toml:"unjudged,omitempty"`
 	// Init is the first state.
 	Init string `toml:"init,omitempty"`
 	// Apply is an operator of a state and a request, which gives [state |-> ..., reply |-> ...] or a set of those.

@@ -12,6 +12,7 @@ import (
 	"instep/internal/ops/live"
 	"instep/internal/ops/load"
 	"instep/internal/ops/sequential"
+	"instep/internal/ops/subject"
 	"instep/internal/ops/workload"
 	"instep/internal/trace/verify"
 )
@@ -123,7 +124,7 @@ func (o *observer) observe(ctx context.Context, faults func(context.Context) err
 		loadErr = generator.ReadBack(ending, r.Load)
 	}
 	o.judgeService(seen)
-	return errors.Join(loadErr, o.judgeHistory(ending, seen.Attempts))
+	return errors.Join(loadErr, o.judgeHistory(ending, seen))
 }
 
 // judgeService reports what is wrong whatever the specification says.
@@ -151,7 +152,8 @@ func (o *observer) judgeService(seen *live.Report) {
 }
 
 // judgeHistory holds the attempts against the design's specification, and says what they reached.
-func (o *observer) judgeHistory(ctx context.Context, attempts []workload.Attempt) (err error) {
+func (o *observer) judgeHistory(ctx context.Context, seen *live.Report) (err error) {
+	attempts := seen.Attempts
 	r := o.report
 	t := o.Target
 	o.Progress("checking %d attempts", len(attempts))
@@ -168,6 +170,10 @@ func (o *observer) judgeHistory(ctx context.Context, attempts []workload.Attempt
 	r.record(attempts, verdict)
 	var entered *coverage.Tally
 	if !o.outside && r.Result != fail {
+		calm := subject.Calm{From: seen.Ended - settleTime, Patience: replyTimeout, MayStall: true}
+		if dropped := t.Dropped(attempts, verdict, calm); dropped != "" {
+			r.leaveOpen(dropped)
+		}
 		entered, err = o.replay(ctx)
 		if err != nil {
 			return err

@@ -148,6 +148,7 @@ func (t *Target) Use(ctx context.Context, o Options) (*Report, error) {
 		turn()
 	}
 	m.end = net.Now()
+	m.report.Ended = m.end
 	if o.Patience > 0 {
 		m.report.Unread = finish(clients, o.Patience, turn)
 	}
@@ -203,6 +204,8 @@ func (t *Target) watchLeaders(ctx context.Context) func(group int) int {
 type Report struct {
 	*load.Report
 	Attempts []workload.Attempt `json:"-"` // if they were kept
+	// Ended is when the run was told to end, on the clock of the attempts.
+	Ended time.Duration `json:"-"`
 	// Unread lists the groups whose keys could not be read back.
 	Unread []int `json:"-"`
 	// Broken is a failed step or a malformed reply.

@@ -30,7 +30,8 @@ type Verdict struct {
 	// Kinds is what became of each kind of request.
 	Kinds Kinds
 	// Unowed is true of the unanswered attempts to which the specification gives no outcome.
-	Unowed map[*workload.Attempt]bool
+	// Owed is true of those that have one, and no word that it treats like any unknown one.
+	Unowed, Owed map[*workload.Attempt]bool
 	// Reason is empty if the history is linearizable as far as it was judged.
 	Reason string
 	// Bad has the attempts on one key. The last is the first whose reply no order explains.
@@ -61,7 +62,7 @@ func (s *Specification) Judge(h History, workers int) (Verdict, error) {
 		return Verdict{}, err
 	}
 	v := Verdict{Judged: map[string]int{}, Changed: map[string]int{}, Kinds: NewKinds(),
-		Unowed: map[*workload.Attempt]bool{}}
+		Unowed: map[*workload.Attempt]bool{}, Owed: map[*workload.Attempt]bool{}}
 	for _, group := range slices.Sorted(maps.Keys(groups)) {
 		ops := groups[group]
 		parts, err := t.partition(ops)

@@ -81,7 +81,8 @@ func (t *translator) classify(keys [][]*operation, v *Verdict) {
 	kindsOf := t.newClassifier(v.Kinds)
 	all := answersOf(slices.Concat(keys...))
 	for _, op := range all {
-		for _, kind := range kindsOf(op.from, op.request) {
+		kinds, _ := kindsOf(op.from, op.request)
+		for _, kind := range kinds {
 			v.Kinds.add(kind, fate{answers: 1})
 		}
 	}
@@ -101,8 +102,9 @@ func (t *translator) classify(keys [][]*operation, v *Verdict) {
 			if n := countBefore(answers, op); n > 0 {
 				state = answers[n-1].to
 			}
-			kinds := kindsOf(state, op.request)
+			kinds, isStrange := kindsOf(state, op.request)
 			v.Unowed[op.Attempt] = kinds == nil
+			v.Owed[op.Attempt] = kinds != nil && !isStrange
 			for _, kind := range kinds {
 				this := try{kind: kind, since: countBefore(all, op)}
 				if strings.HasPrefix(kind.fact, replyIs) { // a key may keep a rare state for as long as it is cut off
@@ -134,7 +136,8 @@ func countBefore(answers []*operation, op *operation) int {
 
 // newClassifier gives a function that counts the probes of a request, and lists its kinds,
 // of which the first is its way. A request has none if the specification gives it no outcome.
-func (t *translator) newClassifier(counts Kinds) func(state, request value.Value) []kind {
+// A strange request has a word that the specification treats like any unknown one.
+func (t *translator) newClassifier(counts Kinds) func(state, request value.Value) (kinds []kind, isStrange bool) {
 	inExamples := map[string]bool{}
 	for _, example := range t.port.Examples {
 		if op := t.operation(&workload.Attempt{Request: example}); op != nil {
@@ -143,7 +146,7 @@ func (t *translator) newClassifier(counts Kinds) func(state, request value.Value
 			}
 		}
 	}
-	return func(state, request value.Value) (kinds []kind) {
+	return func(state, request value.Value) (kinds []kind, isStrange bool) {
 		traced := t.trace(state, request)
 		kinds = []kind{{-1, "", traced.way}}
 		if traced.way != "" {
@@ -157,7 +160,7 @@ func (t *translator) newClassifier(counts Kinds) func(state, request value.Value
 			}
 		}
 		if len(traced.outcomes) == 0 {
-			return nil
+			return nil, false
 		}
 		if outcome := traced.outcomes[0]; len(traced.outcomes) == 1 && outcome.IsFunc() && outcome.Len() > 1 {
 			kinds = append(kinds, kind{-1, replyIs + outcome.Field("reply").Brief(briefly), traced.way})
@@ -167,11 +170,12 @@ func (t *translator) newClassifier(counts Kinds) func(state, request value.Value
 			// A specification's last arm takes every word that it does not know, and a design may drop those.
 			isUnknown := p.isWord() && !inExamples[fact] && counts.fates[kind{-1, fact, traced.way}].answers == 0 &&
 				traced.equal(t.trace(state, p.estranged()))
+			isStrange = isStrange || isUnknown
 			if !isUnknown {
 				kinds = append(kinds, kind{-1, fact, ""}, kind{-1, fact, traced.way})
 			}
 		}
-		return kinds
+		return kinds, isStrange
 	}
 }
 

@@ -48,6 +48,9 @@ type Specification struct {
 	constants                           []*ir.Expr    // in apply
 }
 
+// Port gives the place, among the ports for clients, of the one that is judged.
+func (s *Specification) Port() int { return s.nth }
+
 // Branches lists the arms of IF and CASE in `apply` and `whole`, and whether any search has taken each.
 func (s *Specification) Branches() ([]coverage.Branch, error) {
 	return s.arms.Branches(s.program.Design, s.program.Hit())

@@ -42,6 +42,8 @@ type Report struct {
 	*subject.Reach
 	// UnjudgedSeeds lists those that have answers which were not judged.
 	UnjudgedSeeds []uint64 `json:"unjudged_seeds,omitempty"`
+	// DroppingSeeds lists those in which a request got no answer while there was no fault.
+	DroppingSeeds []uint64 `json:"dropping_seeds,omitempty"`
 	Events        int64    `json:"events"`
 	// Gaps counts the seeds whose recordings lack events that a fault or the limit on the log took.
 	Gaps int `json:"seeds_with_gaps"`
@@ -75,6 +77,7 @@ type seedResult struct {
 	faults       map[sim.Fault]int
 	attempts     []workload.Attempt
 	verdict      sequential.Verdict
+	dropped      string // says which request got no answer in the calm at its end
 	events, cuts int64
 	gaps         bool
 	story        []string
@@ -85,6 +88,12 @@ func (r *Report) add(seed uint64, s *seedResult) {
 	r.Add(s.attempts, s.verdict)
 	if s.verdict.Unjudged > 0 {
 		r.UnjudgedSeeds = append(r.UnjudgedSeeds, seed)
+	}
+	if s.dropped != "" {
+		if r.DroppingSeeds == nil {
+			r.leaveOpen(fmt.Sprintf("in seed %d, %s", seed, s.dropped))
+		}
+		r.DroppingSeeds = append(r.DroppingSeeds, seed)
 	}
 	r.Events += s.events
 	r.Cuts += s.cuts

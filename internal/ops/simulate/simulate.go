@@ -243,6 +243,7 @@ func (b *batch) judge(ctx context.Context, source *verify.Design, outcome *trial
 			return err
 		}
 		result.verdict = verdict
+		result.dropped = b.Dropped(outcome.Attempts, verdict, subject.Calm{From: outcome.CalmFrom, Patience: outcome.Patience})
 		if verdict.Reason != "" {
 			result.failure = &Failure{Kind: "history", Reason: verdict.Reason, Story: lastOf(outcome.Story, verdict.Bad, verdict.Bad[len(verdict.Bad)-1].Call)}
 			return nil

@@ -1,6 +1,7 @@
 package subject
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,9 +9,11 @@ import (
 
 	"instep/internal/checker/coverage"
 	"instep/internal/front/lower"
+	"instep/internal/model/project"
 	"instep/internal/ops/sequential"
 	"instep/internal/ops/workload"
 	"instep/runtime/declare"
+	"instep/runtime/node"
 )
 
 // This file says what some runs of clients reached, and whether that is enough for a pass.
@@ -51,6 +54,7 @@ type Reach struct {
 	// runs counts those that were added, and silent those of them in which the design all but stopped answering.
 	runs, silent int
 	kinds        sequential.Kinds
+	answersOn    map[int]int // by port
 }
 
 // Add counts the attempts of one run, and the verdict on them if there is a specification.
@@ -70,6 +74,7 @@ func (r *Reach) Add(attempts []workload.Attempt, v sequential.Verdict) {
 		c.Sent++
 		if a.Outcome == workload.Answered {
 			r.Answered++
+			r.answersOn[a.Port]++
 			c.Answered++
 			if c.declared != nil && strings.HasPrefix(a.Reply, "-") {
 				c.Errors++
@@ -113,7 +118,7 @@ func (r *Reach) command(name string) *Command {
 
 // NewReach lists the declared commands, none of which has been sent.
 func (s *Subject) NewReach() *Reach {
-	r := &Reach{Commands: []*Command{}, kinds: sequential.NewKinds()}
+	r := &Reach{Commands: []*Command{}, kinds: sequential.NewKinds(), answersOn: map[int]int{}}
 	if s.Specification != nil {
 		r.Specification = s.Specification.Name
 	}
@@ -165,6 +170,7 @@ func (s *Subject) Conclude(r *Reach, entered *coverage.Tally) (lacks []string, e
 		lacks = append(lacks, "no reply was judged, since the design has no specification. Give `init` and `apply` "+
 			"under [specification] in instep.toml,\nor put `none = true` there if no single server could stand for it")
 	}
+	lacks = append(lacks, s.otherPorts(r)...)
 	invalid := r.lackOfValid()
 	if s.Specification != nil && r.Unjudged == 0 {
 		invalid = append(invalid, s.Specification.Unmet(r.kinds)...)
@@ -175,6 +181,22 @@ func (s *Subject) Conclude(r *Reach, entered *coverage.Tally) (lacks []string, e
 			"To supply valid requests, list some as `requests` under the port's [resource] in instep.toml")
 	}
 	return lacks, err
+}
+
+// otherPorts names each port with replies that the specification is not for, unless the settings excuse it and it answered.
+func (s *Subject) otherPorts(r *Reach) (lacks []string) {
+	settings := cmp.Or(s.Project.Specification, new(project.Specification))
+	for nth, p := range s.Description.Ports {
+		switch {
+		case !p.IsServed() || p.Kind != node.KindPort || p.Write == nil:
+		case r.answersOn[nth] == 0:
+			lacks = append(lacks, "no request on the port "+p.Name+" was answered")
+		case s.Specification != nil && s.Specification.Port() != nth && !slices.Contains(settings.Unjudged, p.Name):
+			lacks = append(lacks, fmt.Sprintf("no reply on the port %s was judged, since the specification is for another. "+
+				"To pass without that, put `unjudged = [%[1]q]` under [specification] in instep.toml", p.Name))
+		}
+	}
+	return lacks
 }
 
 // lackOfValid names each sign that the clients drew no valid request of some kind.

@@ -123,7 +123,7 @@ func (all *Clients) Tick() (next time.Duration) {
 	next = now + all.Timeout
 	for _, c := range all.clients {
 		if c.due <= now && c.waits() {
-			c.leave(Unknown, "no reply in time")
+			c.leave(Unknown, NoReply)
 		} else if c.due <= now && !all.stopped {
 			c.send()
 		}

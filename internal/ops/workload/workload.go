@@ -87,6 +87,9 @@ const (
 // NoConnection is the Reply of an attempt on a node that was not listening.
 const NoConnection = "the connection was refused"
 
+// NoReply is the Reply of an attempt whose client gave up waiting.
+const NoReply = "no reply in time"
+
 // Attempt is one sending of one request.
 type Attempt struct {
 	Client int `json:"client"`

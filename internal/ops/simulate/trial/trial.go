@@ -54,8 +54,10 @@ type Outcome struct {
 	Failure  string
 	Extremes bool // requests had extreme values
 	Attempts []workload.Attempt
-	Story    []Event
-	Faults   map[sim.Fault]int
+	// CalmFrom is when the design has had time to recover from the last fault. Patience is the longest that clients wait.
+	CalmFrom, Patience time.Duration
+	Story              []Event
+	Faults             map[sim.Fault]int
 	// Losses lists the hosts that may have lost recorded events.
 	Losses []int
 	Disks  []Disk // by host
@@ -118,6 +120,7 @@ func Run(design *node.Design, plan Plan) Outcome {
 	clients := r.startClients()
 	r.pass(3 * r.beat)
 
+	r.outcome.CalmFrom = r.Now()
 	nemesis := &sim.Nemesis{}
 	// One seed in eight has no faults, so that all of its history and its recording can be judged.
 	if len(plan.Faults) > 0 && r.Rand.IntN(8) > 0 {
@@ -131,6 +134,7 @@ func Run(design *node.Design, plan Plan) Outcome {
 			r.tell("the faults end")
 			nemesis.Calm()
 		}
+		r.outcome.CalmFrom = r.Now() + 4*r.beat
 	} else {
 		r.pass(6 * r.beat)
 	}
@@ -138,6 +142,10 @@ func Run(design *node.Design, plan Plan) Outcome {
 	if clients != nil {
 		clients.Finish()
 		for glances := 0; glances < closingGlances && !clients.Finished(); glances++ {
+			r.pass(r.beat / 4)
+		}
+		clients.Stop()
+		for glances := 0; glances < closingGlances && !clients.Idle(); glances++ {
 			r.pass(r.beat / 4)
 		}
 		clients.Close()
@@ -251,10 +259,11 @@ func (r *run) startClients() *workload.Clients {
 	}
 	net = r.NewNet(sim.Outside, func() { r.After(time.Microsecond, turn) })
 	r.outcome.Extremes = r.Rand.IntN(2) == 0 && r.plan.Extremes
+	r.outcome.Patience = 4 * r.beat
 	clients, err := workload.NewClients(net, r.plan.Description, workload.Options{
 		Cluster: r.plan.Cluster, Rand: r.Rand, Count: 1 + r.Rand.IntN(5), Pipeline: 1 + r.Rand.IntN(5),
 		Extremes: r.outcome.Extremes, Owned: true, Sparing: r.plan.Sparing, Bulk: 256 << 10 << r.Rand.IntN(5),
-		Pause: r.pick(r.beat/50, r.beat/15, r.beat/5), Timeout: r.pick(r.beat, 4*r.beat),
+		Pause: r.pick(r.beat/50, r.beat/15, r.beat/5), Timeout: r.pick(r.beat, r.outcome.Patience),
 		Leader: func(group int) int { return r.leaders[group] },
 		Done:   func(a workload.Attempt) { r.outcome.Attempts = append(r.outcome.Attempts, a) },
 	})
