@@ -118,6 +118,9 @@ func (c *cursor) look(limit int) (err error) {
 	return nil
 }
 
+// readAhead is how much of a log is read at a time. It stays in the cache until its events have been copied.
+const readAhead = 256 << 10
+
 // open goes into the next part, if there is one that can be read.
 func (c *cursor) open() error {
 	p, err := c.next()
@@ -144,6 +147,7 @@ func (c *cursor) open() error {
 		c.await(p)
 		return nil
 	}
+	c.reader.Scratch = make([]byte, readAhead)
 	c.part = p
 	c.skips = false
 	c.goal = 0

@@ -203,7 +203,7 @@ func (n *node) passOver() {
 func (n *node) rejoin() {
 	n.repeating = false
 	b := n.boot
-	if b == nil || n.item.boot > 0 {
+	if b == nil || n.item.boot != nil {
 		return
 	}
 	old := n.bootOf(b.nonce)

@@ -135,7 +135,7 @@ func (n *node) replay(b *batch, s *seat) {
 			rest = rest[n.item.size:]
 			if !n.started {
 				n.passOver()
-			} else if n.item.end > n.from && !n.replayItem(b, s, events) {
+			} else if n.item.end > n.from && !n.replayItem(s, events) {
 				return
 			}
 		}
@@ -153,15 +153,15 @@ func (n *node) replay(b *batch, s *seat) {
 }
 
 // replayItem checks the current item, and reports whether the replay goes on.
-func (n *node) replayItem(b *batch, s *seat, events string) bool {
+func (n *node) replayItem(s *seat, events string) bool {
 	if n.repeating && n.item.end > n.host.part.repeated {
 		n.rejoin()
 	}
 	if n.published.isLoaded {
 		n.resumeShowing()
 	}
-	if n.item.boot > 0 {
-		n.hostBoot(b.boots[n.item.boot-1])
+	if n.item.boot != nil {
+		n.hostBoot(n.item.boot)
 	}
 	before := n.tally
 	for n.in = wire.NewReader(events); n.in.Offset() < len(events); {

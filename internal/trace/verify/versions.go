@@ -252,23 +252,20 @@ func (n *node) follow(b *batch, workerOf func(*model) *worker) {
 	}()
 	for len(n.model.lineage.models) > 1 && n.started {
 		next := slices.IndexFunc(rest.items, func(it item) bool {
-			return it.boot > 0 && it.end > n.from && !record.SameSchema(b.boots[it.boot-1].Schema, n.model.schema)
+			return it.boot != nil && it.end > n.from && !record.SameSchema(it.boot.Schema, n.model.schema)
 		})
 		if next < 0 {
 			break
 		}
-		size := 0
-		for _, it := range rest.items[:next] {
-			size += int(it.size)
-		}
-		workerOf(n.model).replay(n, &batch{rest.items[:next], b.boots, rest.events[:size]})
+		before, after := rest.split(next)
+		workerOf(n.model).replay(n, &before)
 		if n.failure != nil || n.err != nil || n.tracer != nil && n.tracer.stopped {
 			return
 		}
-		rest = batch{rest.items[next:], b.boots, rest.events[size:]}
+		rest = after
 		n.item = rest.items[0]
 		migratedAt = n.events + 1
-		n.migrate(n.model.lineage.modelOf(b.boots[n.item.boot-1].Schema))
+		n.migrate(n.model.lineage.modelOf(n.item.boot.Schema))
 		if n.failure != nil || n.err != nil {
 			return
 		}
