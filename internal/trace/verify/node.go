@@ -31,6 +31,7 @@ type node struct {
 	step       *ir.Step // the one being replayed, if any
 	branch     int      // in its tag, until an either takes it
 	call       record.Call
+	recent     recentMessages // nil unless its group is being replayed on one worker
 	tracer     *tracer
 	events     int64 // the number of the last one, counted over the whole log
 

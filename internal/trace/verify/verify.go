@@ -354,6 +354,10 @@ func (r *run) replay(jobs []job, workers int) {
 	taken := make([]atomic.Bool, len(jobs))
 	replayed := make([]atomic.Int32, r.recording.Groups)
 	parallel(min(workers, len(jobs)), len(turns), func(w, turn int) {
+		var recent recentMessages
+		if len(turns[turn]) > 2 {
+			recent = recentMessages{}
+		}
 		for _, i := range turns[turn] {
 			if taken[i].Swap(true) {
 				continue
@@ -362,7 +366,9 @@ func (r *run) replay(jobs []job, workers int) {
 			if jobs[i].enters {
 				n.enter()
 			}
+			n.recent = recent
 			n.follow(jobs[i].batch, func(m *model) *worker { return &m.workers[w] })
+			n.recent = nil
 			if int(replayed[n.group.id].Add(1)) == len(n.group.nodes) {
 				n.group.check()
 			}

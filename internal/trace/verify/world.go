@@ -223,15 +223,12 @@ func (n *seat) receive(s *ir.Read) func(value.Value) value.Value {
 		if bodies[box.resource] == nil {
 			bodies[box.resource] = n.reader(s, n.model.schema.Resources[box.resource].Read)
 		}
-		unread := n.in.Rest()
-		m := bodies[box.resource]()
+		m, digest := n.readMessage(n.model.schema.Resources[box.resource].Read, bodies[box.resource])
 		in := &n.inboxes[n.model.stream(box.resource, from.Sender, from.Lane)]
 		if from.Jump {
 			in.expected = position{from.Nonce, from.Seq}
 		}
 		if n.isNoted() {
-			encoded := unread[:len(unread)-len(n.in.Rest())]
-			digest := n.model.messageDigest(m, encoded)
 			in.reads = append(in.reads, receipt{position: in.expected, digest: digest, at: n.now()})
 		}
 		if n.tracer != nil {
