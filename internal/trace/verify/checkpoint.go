@@ -91,14 +91,15 @@ func (n *node) judgeCheckpoint(err error, at moment) bool {
 		n.err = err
 		return false
 	}
-	n.failure = n.failureAt(layer, at)
-	n.failure.Reason = err.Error()
+	f := n.failureAt(layer, at)
+	f.Reason = err.Error()
+	n.failure = earlier(n.failure, f)
 	return false
 }
 
 var errMisplaced = errors.New("is not of this point in the recording")
 
-// maxUncompared is how many of a node's checkpoints a follower stays ready to compare.
+// maxUncompared is how many of a node's checkpoints may wait to be compared.
 const maxUncompared = 16
 
 // snapshot is what a checkpoint's file must agree with.
@@ -110,9 +111,9 @@ type snapshot struct {
 	digests      []uint64 // by stored variable; 0 if the design has none of that name
 }
 
-// compareCheckpoint checks the file of the current checkpoint event. A follower does so later, if that has not come
-// yet.
-func (n *node) compareCheckpoint() {
+// noteCheckpoint notes what the file of the current checkpoint event must hold. A large file takes longer to compare
+// than a round does, and a follower's may not have come yet, so that waits. A node that is traced compares it at once.
+func (n *node) noteCheckpoint() {
 	file := record.CheckpointFile{Slot: n.slot, Position: n.item.end}
 	if !n.host.follows {
 		n.opened = append(n.opened, file.Position)
@@ -127,36 +128,40 @@ func (n *node) compareCheckpoint() {
 			s.digests[k] = replayed.Digest()
 		}
 	}
-	differs, found := n.compare(&s)
-	if differs >= 0 {
-		n.showDifference(file, differs)
-	}
-	if !found && n.host.follows {
-		n.uncompared = append(n.uncompared[max(len(n.uncompared)+1-maxUncompared, 0):], s)
-	}
-}
-
-// compareArrivals compares the checkpoints whose files have come since their events.
-func (h *host) compareArrivals() {
-	if !slices.ContainsFunc(h.nodes, func(n *node) bool { return len(n.uncompared) > 0 }) {
+	if n.tracer != nil {
+		n.showDifference(file, n.compare(&s))
 		return
 	}
-	entries, _ := fs.ReadDir(h.part.Dir, ".") // a folder that is gone has none
-	for _, e := range entries {
-		file, isCheckpoint := record.CheckpointOf(e.Name())
-		for _, n := range h.nodes {
-			i := slices.IndexFunc(n.uncompared, func(s snapshot) bool { return s.file == file })
-			if isCheckpoint && i >= 0 && n.failure == nil {
-				n.compare(&n.uncompared[i])
-				n.uncompared = n.uncompared[i+1:] // a node's checkpoints come in order
-			}
-		}
+	if len(n.uncompared) == maxUncompared {
+		n.compare(&n.uncompared[0])
+		n.uncompared = n.uncompared[1:]
 	}
+	n.uncompared = append(n.uncompared, s)
 }
 
-// compare fails the node unless a checkpoint's file agrees with a snapshot.
-// It gives the variable that differs, or -1, and reports whether there is such a file.
-func (n *node) compare(s *snapshot) (differs int, found bool) {
+// compareCheckpoints compares, side by side, the waiting checkpoints whose files are there.
+func (r *run) compareCheckpoints() {
+	listings := make([][]fs.DirEntry, len(r.recording.Hosts))
+	parallel(r.Workers, len(r.hosts), func(_, i int) {
+		if h := r.hosts[i]; slices.ContainsFunc(h.nodes, func(n *node) bool { return len(n.uncompared) > 0 }) {
+			listings[h.id], _ = fs.ReadDir(h.part.Dir, ".") // a folder that is gone has none
+		}
+	})
+	parallel(r.Workers, len(r.nodes), func(_, i int) {
+		n := r.nodes[i]
+		waiting := n.uncompared
+		for at := range waiting {
+			name := waiting[at].file.Name()
+			if slices.ContainsFunc(listings[n.host.id], func(e fs.DirEntry) bool { return e.Name() == name }) {
+				n.compare(&waiting[at])
+				n.uncompared = waiting[at+1:] // a node's checkpoints come in order
+			}
+		}
+	})
+}
+
+// compare fails the node if a checkpoint's file disagrees with a snapshot. It gives the variable that differs, or -1.
+func (n *node) compare(s *snapshot) (differs int) {
 	differs = -1
 	vars := s.model.members[n.index].stored.Vars
 	err := n.host.part.readCheckpoint(s.file, func(c *record.Checkpoint, state *wire.Reader) error {
@@ -177,15 +182,16 @@ func (n *node) compare(s *snapshot) (differs int, found bool) {
 		return wholeState(state)
 	})
 	if !n.judgeCheckpoint(err, s.at) {
-		return -1, !isGone(err)
+		return -1
 	}
 	n.checkpoints++
 	if differs >= 0 {
-		n.failure = n.failureAt(LayerNode, s.at)
-		n.failure.Reason = fmt.Sprintf("checkpoint %s has another value of %s than the recorded steps leave",
+		f := n.failureAt(LayerNode, s.at)
+		f.Reason = fmt.Sprintf("checkpoint %s has another value of %s than the recorded steps leave",
 			s.file.Name(), vars[differs].Name)
+		n.failure = earlier(n.failure, f)
 	}
-	return differs, true
+	return differs
 }
 
 // entryArena has room for one entry of a table of the usual kind.
@@ -201,8 +207,12 @@ func wholeState(state *wire.Reader) error {
 // maxCompared is the most bytes of a checkpoint that are taken into memory to show where it differs.
 const maxCompared = 256 << 20
 
-// showDifference adds to the node's failure how a checkpoint's k-th variable differs from the replayed one.
+// showDifference adds to the node's failure how a checkpoint's k-th variable differs from the replayed one, if k
+// is not -1.
 func (n *node) showDifference(file record.CheckpointFile, k int) {
+	if k < 0 {
+		return
+	}
 	v := n.stored.Vars[k]
 	slot, replayed := n.place(k)
 	f := n.failure

@@ -75,6 +75,12 @@ func (r *run) explainEvent(ctx context.Context, d *Design, f *Failure) {
 	if f.Layer == LayerInvariant || f.Afterwards || bad.Kind == eventKinds[record.TagFailed] {
 		return
 	}
+	if again := n.failure; bad.Kind == eventKinds[record.TagCheckpoint] && again != nil && again.Reason == f.Reason {
+		again.Trail = f.Trail
+		again.Order = f.Order
+		*f = *again // it shows the values
+		return
+	}
 	f.Step = bad.Step
 	f.Branch = bad.Branch
 	if f.Layer == LayerResource {

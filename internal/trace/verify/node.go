@@ -47,7 +47,7 @@ type node struct {
 	uses      []use
 	showings  []showing
 	sightings []sighting
-	// uncompared has the last checkpoints whose files had not come, and opened the positions of those that had.
+	// uncompared has the last checkpoints that wait to be compared, and opened the positions of those that need not.
 	uncompared []snapshot
 	opened     []int64
 
@@ -286,7 +286,7 @@ func (n *node) runtimeEvent(e record.Event) {
 			f := n.fail("the digest of the node's steps so far is not the design's")
 			f.Allowed, f.Recorded = fmt.Sprintf("digest %016x", n.state.Chain), fmt.Sprintf("digest %016x", e.Value)
 		} else if e.Tag == record.TagCheckpoint && !n.repeating {
-			n.compareCheckpoint()
+			n.noteCheckpoint()
 		}
 	}
 }

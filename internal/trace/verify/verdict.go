@@ -19,9 +19,6 @@ func (r *run) conclude(cursors []*cursor, failed bool) (*Result, error) {
 	if err := errors.Join(errs...); err != nil {
 		return nil, err
 	}
-	if r.Follow && !failed {
-		r.compareArrivals()
-	}
 	r.concluded = true
 	for _, g := range r.groups {
 		g.checkSightings()

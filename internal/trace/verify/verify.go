@@ -85,7 +85,7 @@ type run struct {
 	nodes     []*node // by group, then by index
 	groups    []*group
 
-	began, reported, compared time.Time
+	began, reported time.Time
 
 	clock     uint64 // of the last round
 	behind    bool   // it was interrupted, well short of the logs' ends
@@ -166,6 +166,10 @@ func (r *run) check(ctx context.Context, d *Design) (*Result, error) {
 		if failed || err != nil {
 			cancel()
 		}
+	}
+	if err == nil {
+		r.compareCheckpoints()
+		failed, err = r.outcome()
 	}
 	if err == nil && !failed {
 		err = cmp.Or(r.advanceMarks(), readErr)
@@ -303,28 +307,40 @@ func (r *run) checkRound(next *round) (failed bool, err error) {
 	r.clock = next.clock
 	var jobs []job
 	for i, h := range r.hosts {
+		if h.part != nil && next.stretches[i].part != h.part {
+			r.compareCheckpoints()
+		}
 		jobs = append(jobs, h.begin(&next.stretches[i])...)
 	}
 	if r.model != nil {
 		r.replay(jobs, r.workersFor(next, jobs))
 	}
-	if r.Follow && time.Since(r.compared) >= reportEvery {
-		r.compared = time.Now()
-		r.compareArrivals()
+	reports := time.Since(r.reported) >= reportEvery
+	if reports {
+		r.reported = time.Now()
+		r.compareCheckpoints()
 	}
 	for _, h := range r.hosts {
 		h.end()
-		failed = failed || h.failure != ""
 	}
+	if failed, err := r.outcome(); failed || err != nil {
+		return failed, err
+	}
+	r.limitWaiting()
+	r.showProgress()
+	if !reports {
+		return false, nil
+	}
+	return false, r.report()
+}
+
+// outcome reports whether anything has failed so far.
+func (r *run) outcome() (failed bool, err error) {
 	for _, n := range r.nodes {
 		failed = failed || n.failure != nil
 		err = cmp.Or(err, n.err)
 	}
-	if failed || err != nil {
-		return failed, err
-	}
-	r.limitWaiting()
-	return false, r.report()
+	return failed || slices.ContainsFunc(r.hosts, func(h *host) bool { return h.failure != "" }), err
 }
 
 // schedule sorts jobs, and gives lists of them for the workers to take in turn. Each is in two, and runs once.
@@ -382,26 +398,22 @@ func (r *run) replay(jobs []job, workers int) {
 	}
 }
 
-func (r *run) compareArrivals() {
-	parallel(r.Workers, len(r.hosts), func(_, i int) { r.hosts[i].compareArrivals() })
+func (r *run) showProgress() {
+	if r.Progress == nil {
+		return
+	}
+	var events, bytes int64
+	for _, n := range r.nodes {
+		events += n.replayed
+	}
+	for _, h := range r.hosts {
+		bytes += h.bytes
+	}
+	r.Progress(events, bytes)
 }
 
-// report tells the caller how far the check has come. A follower saves its marks first, since its pins come from those.
+// report gives the caller the verdict so far. A follower saves its marks first, since its pins come from those.
 func (r *run) report() error {
-	if r.Progress != nil {
-		var events, bytes int64
-		for _, n := range r.nodes {
-			events += n.replayed
-		}
-		for _, h := range r.hosts {
-			bytes += h.bytes
-		}
-		r.Progress(events, bytes)
-	}
-	if time.Since(r.reported) < reportEvery {
-		return nil
-	}
-	r.reported = time.Now()
 	if err := r.advanceMarks(); err != nil {
 		return err
 	}
