@@ -250,10 +250,12 @@ func (r *run) group(id int) *group {
 }
 
 const (
-	// A round has about roundBytes of all logs together, within these bounds for each.
-	roundBytes  = 64 << 20
-	leastOfALog = 256 << 10
-	mostOfALog  = 4 << 20
+	// A follower's round has about roundBytes of all logs together, within these bounds for each. Workers wait for
+	// each other at a round's end, so a check of a long recording takes up to bytesForAWorker for each of them.
+	roundBytes      = 64 << 20
+	leastOfALog     = 256 << 10
+	mostOfALog      = 4 << 20
+	bytesForAWorker = 8 << 20
 	// With invariants, a recording is cut about sampledCuts times. Each round finds the nodes'
 	// states outside the cache, so unless the recording is short, a node gets at least leastOfANode.
 	sampledCuts    = 200
@@ -264,7 +266,7 @@ const (
 // roundBytes is how much of each log a round takes at most. A follower has a round for each poll in any case.
 func (r *run) roundBytes(cursors []*cursor, parts map[int][]*part) int {
 	size := min(max(roundBytes/len(cursors), leastOfALog), mostOfALog)
-	if len(r.model.invariants) == 0 || r.Follow {
+	if r.Follow {
 		return size
 	}
 	var longest, total int64
@@ -280,7 +282,11 @@ func (r *run) roundBytes(cursors []*cursor, parts map[int][]*part) int {
 	if total > shortRecording {
 		least = leastOfANode * len(cursors[0].Nodes)
 	}
-	return min(size, max(int(longest/sampledCuts), least))
+	if len(r.model.invariants) == 0 {
+		least = size
+	}
+	most := max(size, r.Workers*bytesForAWorker/len(cursors))
+	return min(most, max(int(longest/sampledCuts), least))
 }
 
 // job is one node's share of a round.
