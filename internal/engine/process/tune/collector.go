@@ -22,11 +22,13 @@ type Headroom struct {
 	// A process that would collect more often than once a cycle gets up to maxBurst more.
 	cycle    time.Duration
 	maxBurst uint64
+	// burstShare, unless it is 0, bounds that by one part in so many of what is live.
+	burstShare uint64
 }
 
 var (
 	// Lean is for a process that takes memory from hosts, and that no client waits for.
-	Lean = Headroom{scanFactor: 1, cycle: time.Second / 2, maxBurst: 128 << 20}
+	Lean = Headroom{scanFactor: 1, cycle: time.Second / 2, maxBurst: 128 << 20, burstShare: 4}
 	// Least is Lean for one whose collections have little to scan.
 	Least = Headroom{scanFactor: 1}
 	// Batch is for one that keeps all cores busy, and so makes garbage in proportion to them.
@@ -78,7 +80,11 @@ func (c *collector) collected() {
 	if live > 0 {
 		headroom := minHeadroom + live/liveShare + c.scanFactor*metric("/gc/scan/heap:bytes")
 		if perCycle > headroom && recovered.Load() {
-			headroom = min(perCycle, headroom+c.maxBurst)
+			burst := c.maxBurst
+			if c.burstShare > 0 {
+				burst = min(burst, live/c.burstShare)
+			}
+			headroom = min(perCycle, headroom+burst)
 			c.giveBack.Reset(calm)
 		}
 		if !recovered.Load() && ceiling.Load() > 0 {
