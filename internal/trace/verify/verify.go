@@ -349,9 +349,10 @@ func (r *run) outcome() (failed bool, err error) {
 	return failed || slices.ContainsFunc(r.hosts, func(h *host) bool { return h.failure != "" }), err
 }
 
-// schedule sorts jobs, and gives lists of them for the workers to take in turn. Each is in two, and runs once.
+// schedule sorts jobs, and gives lists of them for the workers to take in turn. Each is in three, and runs once.
 // The busiest nodes go first, so that no worker is left with one at the end. Each brings the rest of its group, whose
-// shared tables then stay in one core's cache. Once every group has had a worker, the idle ones help with single nodes.
+// shared tables and messages then stay in one core's cache. Once every group has had a worker, the idle ones help with
+// a group from its other end, and then with single nodes.
 func schedule(jobs []job) (turns [][]int) {
 	slices.SortFunc(jobs, func(a, b job) int { return len(b.batch.events) - len(a.batch.events) })
 	turnOf := map[*group]int{}
@@ -363,6 +364,11 @@ func schedule(jobs []job) (turns [][]int) {
 			turns = append(turns, nil)
 		}
 		turns[turn] = append(turns[turn], i)
+	}
+	for _, group := range turns {
+		reversed := slices.Clone(group)
+		slices.Reverse(reversed)
+		turns = append(turns, reversed)
 	}
 	for i := range jobs {
 		turns = append(turns, []int{i})
