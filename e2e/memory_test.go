@@ -192,7 +192,8 @@ func TestARestoreThatDoesNotFitSaysSoAndLeavesTheDiskAlone(t *testing.T) {
 		data[fmt.Sprint("key", i)] = strings.Repeat("v", valueBytes)
 	}
 	file := importFile(t, data)
-	if out, _ := instep(t, 3, "restore", file, "--dir", c.Dir, "--timeout", "8s"); !strings.Contains(string(out), "--memory") {
+	out, _ := instep(t, 3, "restore", file, "--dir", c.Dir, "--timeout", "8s")
+	if !strings.Contains(string(out), "--memory") {
 		t.Errorf("the error does not say how to make room: %s", out)
 	}
 	c.requireWithinBudget("after the restore")

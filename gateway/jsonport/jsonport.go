@@ -195,7 +195,8 @@ func (c *conn) full() bool {
 // Backlog implements quota.Client.
 func (c *conn) Backlog() quota.Backlog {
 	unread := c.stream.Queued()
-	return quota.Backlog{Unread: unread, Partial: c.partial, Excused: unread == 0 && (c.full() || netio.IsBehind(c.stream))}
+	waits := c.full() || netio.IsBehind(c.stream)
+	return quota.Backlog{Unread: unread, Partial: c.partial, Excused: unread == 0 && waits}
 }
 
 // TurnAway implements quota.Client.

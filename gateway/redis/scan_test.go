@@ -274,7 +274,8 @@ func TestPatternsOfManyItems(t *testing.T) {
 			if g.steps() != steps {
 				t.Errorf("a run of %d takes %d steps for a byte, not %d", n, g.steps(), steps)
 			}
-			for text, want := range map[string]bool{run + "ab": true, run + "b": false, "b" + run + run + "xb": true, run + run: false} {
+			texts := map[string]bool{run + "ab": true, run + "b": false, "b" + run + run + "xb": true, run + run: false}
+			for text, want := range texts {
 				if g.matches([]byte(text)) != want {
 					t.Errorf("with runs of %d, a text of %d bytes gives %v", n, len(text), !want)
 				}

@@ -119,7 +119,8 @@ func (p *page) nodes(nodes []host.NodeReport) {
 	const help = "The design's @status variables. Text is in the label value, and TRUE is 1."
 	for _, n := range nodes {
 		place := prometheus.Labels{"node": strconv.Itoa(n.Node.ID), "group": strconv.Itoa(n.Node.Group)}
-		p.add(describe("node_failed", "1 if a failed step has stopped the node.", place), prometheus.GaugeValue, flag01(n.Failure != ""))
+		failed := describe("node_failed", "1 if a failed step has stopped the node.", place)
+		p.add(failed, prometheus.GaugeValue, flag01(n.Failure != ""))
 		for name, v := range n.Vars {
 			labels := prometheus.Labels{"node": place["node"], "group": place["group"], "variable": name}
 			value := 0.0
@@ -159,7 +160,8 @@ func (p *page) clients(ports map[string]port.Stats) {
 func (p *page) certificates(t deploy.TLS) {
 	const help = "When the first certificate that a stream needs expires, in Unix time."
 	for stream, at := range t.Expiries() {
-		p.add(describe("certificate_expiry_time_seconds", help, prometheus.Labels{"stream": stream}), prometheus.GaugeValue, float64(at.Unix()))
+		expiry := describe("certificate_expiry_time_seconds", help, prometheus.Labels{"stream": stream})
+		p.add(expiry, prometheus.GaugeValue, float64(at.Unix()))
 	}
 }
 

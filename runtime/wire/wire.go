@@ -21,7 +21,7 @@ func AppendBool(b []byte, v bool) []byte {
 	return append(b, 0)
 }
 
-// append grows a large buffer by a quarter, so it would copy a list of strings that are longer than longString five times.
+// append grows a large buffer by a quarter, so it would copy a list of strings over longString five times.
 const longString = 64 << 10
 
 // AppendString appends the length of s and then its bytes.

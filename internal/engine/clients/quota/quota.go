@@ -28,7 +28,8 @@ func Descriptors() int {
 // GrowDescriptors has the kernel make room for all that the process may come to have, which takes 256 KiB.
 // It would otherwise double its table as clients arrive, and each doubling stops the caller for 20 to 130 ms.
 func GrowDescriptors() {
-	if fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, min(Descriptors(), MaxClients)-1); err == nil {
+	last := min(Descriptors(), MaxClients) - 1
+	if fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, last); err == nil {
 		_ = unix.Close(fd) // the table stays
 	}
 }

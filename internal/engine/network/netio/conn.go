@@ -115,7 +115,8 @@ func (c *conn) deliver() {
 
 func (c *conn) receive() {
 	room := c.room()
-	n, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, uintptr(c.fd), uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)), 0, 0, 0)
+	n, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, uintptr(c.fd),
+		uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)), 0, 0, 0)
 	c.received(room, int(n), errno)
 }
 

@@ -26,10 +26,10 @@ func (p Pair) CheckFor(names []string, now time.Time) error {
 	}
 	for _, cert := range certificates(p.Cert) {
 		if now.After(cert.NotAfter) {
-			return fmt.Errorf("the certificate of %q expired at %s", cert.Subject, cert.NotAfter.Format(time.RFC3339))
+			return fmt.Errorf("the certificate of %q expired at %v", cert.Subject, cert.NotAfter)
 		}
 		if now.Before(cert.NotBefore) {
-			return fmt.Errorf("the certificate of %q is not valid until %s", cert.Subject, cert.NotBefore.Format(time.RFC3339))
+			return fmt.Errorf("the certificate of %q is not valid until %v", cert.Subject, cert.NotBefore)
 		}
 	}
 	for _, name := range names {

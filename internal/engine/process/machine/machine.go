@@ -79,7 +79,8 @@ func (m Machine) PrepareWitnesses() error {
 		return err
 	}
 	var stat unix.Stat_t
-	if err := unix.Lstat(m.WitnessDir(), &stat); err != nil || int(stat.Uid) != m.User() || stat.Mode&(unix.S_IFMT|0o077) != unix.S_IFDIR {
+	err = unix.Lstat(m.WitnessDir(), &stat)
+	if err != nil || int(stat.Uid) != m.User() || stat.Mode&(unix.S_IFMT|0o077) != unix.S_IFDIR {
 		return fmt.Errorf("%s must be a folder that only this user can reach", m.WitnessDir())
 	}
 	return nil
