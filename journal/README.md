@@ -74,6 +74,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Epoll, and how to wait](client-io.md)
 - [A second thread for clients](client-thread.md)
 - [Descriptors and buffers](client-budgets.md)
+- [What one client can do to the others](one-client.md)
 - [The Redis gateway's holds, barred connections and bounds](gateway.md)
 - [Shortcuts for commands and replies](shortcuts.md)
 - [Commands that a design declares](declared-commands.md)

@@ -15,7 +15,7 @@ A host divides its limit on open files (`ulimit -Hn`, or `LimitNOFILE`), so that
 | Clients of all ports | The rest. Seven eighths of it, and at most 20,000, go to clients that have logged in and sent a request. | The oldest connection that has not done so is closed. If there is none to spare, a new client's first request gets `ERR max number of clients reached`, or `too many connections` in JSON. |
 
 A host keeps up to 256 MiB of replies that clients have not read, and as much of requests that have not arrived whole. A client
-with more than 64 KiB of either loses its connection if it moves no byte for 20 s, or for 1 s while the host holds half its bound.
+with more than 64 KiB of the first or 8 KiB of the second loses its connection if it moves no byte for 20 s, or for 1 s while the host holds half its bound.
 At the bound, the connection that has held the most for the longest is closed at once.
 
 ## The tail

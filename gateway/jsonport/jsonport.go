@@ -30,6 +30,9 @@ const (
 	maxOwed    = 1024     // requests of one connection that have no reply
 	maxPending = 32 << 20 // bytes of those of all connections
 	maxUnread  = 1 << 20
+	// From busyPending on, a connection may have only busyOwed, so that deep pipelines make no long queue for others.
+	busyPending = 4 << 20
+	busyOwed    = 64
 	// maxExpected bounds the replies that one connection is owed, if they are as large as its recent ones.
 	maxExpected = 32 << 20
 	// A connection is closed when this many bytes are unread, and the design sends more than is owed.
@@ -189,7 +192,8 @@ func (c *conn) full() bool {
 	unread := c.stream.Queued()
 	expected := len(c.owed) * c.replySize
 	return len(c.owed) >= maxOwed || c.port.pending >= maxPending || unread >= maxUnread || expected >= maxExpected ||
-		c.refused >= maxRefused || unread+expected > quota.Small && c.port.clients.Crowded()
+		len(c.owed) >= busyOwed && c.port.pending >= busyPending || c.refused >= maxRefused ||
+		unread+expected > quota.Small && c.port.clients.Crowded()
 }
 
 // Backlog implements quota.Client.

@@ -78,6 +78,18 @@ func TestBadLinesAreAnsweredInSlices(t *testing.T) {
 	}
 }
 
+func TestDeepPipelinesShareABusyPort(t *testing.T) {
+	p := &Port{net: new(stream), clients: quota.NewClients(0, 0), schema: design, resource: schema.Resource{Read: integer},
+		conns: map[int64]*conn{}}
+	const clients = 200
+	for range clients {
+		p.accept(new(stream)).Received([]byte(strings.Repeat("7\n", maxOwed)))
+	}
+	if p.accept(new(stream)).Received([]byte("7\n")) == 0 || len(p.requests) > busyPending/perRequest+clients*busyOwed {
+		t.Errorf("a small request waits, or is behind %d", len(p.requests))
+	}
+}
+
 func TestAConversation(t *testing.T) {
 	s, intruder := new(stream), new(stream)
 	p := &Port{net: s, clients: quota.NewClients(0, 0), schema: design, resource: schema.Resource{Read: integer, Write: integer},
