@@ -29,11 +29,20 @@ A jump that no search evaluates at some call is left to [coverage](coverage.md),
 
 A wrong guess: I expected crossings to be enough. But a model in which two limits are both 1 crosses each, and hides the change from one to the other. So a model counts only if it keeps the order of limits that meet.
 
+## Constants that hide a change
+
+A review then passed `b + n - Fee`, with `Fee = 0` in the `.cfg` file: no jump, and no constant that differs. And a literal that became a scaled constant was called unsafe, since only one model had it scaled.
+Equal operands now get equal values. A constant that changed code computes with gets a second search with its deployed value. That could not replace the first, since a deployed limit is out of reach.
+It missed `old.last - Base`, whose tickets repeat only after a thousand, so a 0 or 1 is also tried as 2.
+
+The store's `RealSlots = TRUE` breaks `FullMemoryRefuses` in one version alone. The mixed walks found that by luck, the search of one version did not, and the upgrade from 0.3.0 was called unsafe.
+That search is now 16 times as long as the second one, and what it finds under any configuration holds for all.
+
 ## What it costs
 
-Unfolding and comparing two versions of the store takes about 2 s. The upgrade from 0.3.0 passes, in 337 s of processor time, where the old rules took 374 s (one run each, 4 workers, on a loaded machine).
+Unfolding and comparing two versions of the store takes about 2 s. The upgrade from 0.3.0 passed in 337 s of processor time, where the old rules took 374 s. With the second searches it takes 436 s at `--effort 0.3`, against 264 s (one run each, 4 workers, on a loaded machine).
 `DEBIT` and half of `BatchBytes` pass too. The latter needs the default effort: at 0.2 no search crosses one of its three uses.
 
-The code is about 950 lines longer than the rules were; I had hoped for fewer. A harmless new literal of 1000 is refused until it is a constant, and so is a harmless change beside an old one.
+The code is about 1,200 lines longer than the rules were; I had hoped for fewer. A harmless new literal of 1000 is refused until it is a constant, and so is a harmless change beside an old one.
 A model that ends at a crossing does not show what follows: `(last + 1) % 4` passes with four tickets. The primitives that can jump are a table, and a collision of hashes is not in it.
-A literal that becomes a scaled constant differs between the two models, so a replicated design may be called unsafe for that step alone.
+Nor is a far literal offset, such as `last - 1000`, a jump: its fault shows only in a longer run.

@@ -198,6 +198,7 @@ func (s *survey) deployed(side int) (*nodeCode, error) {
 type changes struct {
 	all        []change
 	limits     *limits
+	scales     *scales
 	replicated bool // so a model of one node shows nothing
 	carried    map[pair[string]]bool
 }
@@ -233,7 +234,9 @@ func changesBetween(versions pair[Version], deployed pair[*nodeCode]) *changes {
 		}
 		cs.all = append(cs.all, candidates...)
 	}
-	cs.limits = limitsBetween(deployed, cs.all)
+	unfolded := unfoldBoth(deployed, cs.all)
+	cs.limits = limitsBetween(unfolded)
+	cs.scales = scalesBetween(unfolded)
 	return cs
 }
 
@@ -245,11 +248,23 @@ type carriage struct {
 	// counts says that the models have enough nodes to show what the changes do.
 	counts    bool
 	sightings []*sighting
+	// isUnscaled says that the exposed constants have their deployed values.
+	isUnscaled bool
+	others     []scale // at which the configuration must be searched too
 }
 
 // carry makes the models differ in each changed constant, if it can, and has them watch the limits.
-func (cs *changes) carry(models pair[*nodeCode]) carriage {
-	to := carriage{counts: models[1].nodes > 1 || !cs.replicated}
+// At another scale than the configured one they watch nothing.
+func (cs *changes) carry(models pair[*nodeCode], at scale) carriage {
+	to := carriage{counts: models[1].nodes > 1 || !cs.replicated, altered: cs.scales.equalise(models)}
+	settings := func(at scale) []setting { return cs.scales.scaledIn(models, cs.scales.exposed, at) }
+	rescale(models, settings(at), &to.altered)
+	to.isUnscaled = settings(asDeployed) == nil
+	for _, other := range []scale{asDeployed, asNear} {
+		if at == asConfigured && settings(other) != nil {
+			to.others = append(to.others, other)
+		}
+	}
 	for _, c := range cs.all {
 		values, found := c.valuesIn(models)
 		if !found {
@@ -263,7 +278,9 @@ func (cs *changes) carry(models pair[*nodeCode]) carriage {
 			to.shown = append(to.shown, c)
 		}
 	}
-	to.sightings = cs.limits.watch(models)
+	if at == asConfigured {
+		to.sightings = cs.limits.watch(models)
+	}
 	return to
 }
 
@@ -318,6 +335,7 @@ func (cs *changes) record(c carriage) {
 	if !c.counts {
 		return
 	}
+	cs.scales.isShown = cs.scales.isShown || c.isUnscaled
 	for _, shown := range c.shown {
 		cs.carried[shown.names] = true
 	}
@@ -335,6 +353,10 @@ func (cs *changes) unjudged() (reasons []string) {
 		if !cs.carried[c.names] {
 			reasons = append(reasons, fmt.Sprintf("%s, but no %s gives the two versions different values", c, models))
 		}
+	}
+	if cs.scales.exposed != nil && !cs.scales.isShown {
+		reasons = append(reasons, fmt.Sprintf("changed code uses %s, but no %s passes with the deployed values, "+
+			"even of one version alone", strings.Join(cs.scales.exposed, ", "), models))
 	}
 	unreached := cs.limits.unreached()
 	if reasons != nil || unreached == nil {

@@ -19,6 +19,7 @@ type jump struct {
 	// key is the same for jumps of either version that have the same operands and limits, and limitsKey for the limits.
 	key, limitsKey uint64
 	limits         []limit          // that flow to its operands, in order
+	near           []limit          // those that an operand is, or adds; the others have only gone into its variables
 	effects        map[*effect]bool // that have it in their values or their guards
 	// exact has, for each operand, the sign of a limit that it may be, if it is never computed from one.
 	exact []int
@@ -105,6 +106,7 @@ func (t *term) isNumeral() bool { return t.op == ir.OpFromInt || t.op == ir.OpTo
 func (u *unfolding) jumpAt(t *term, all []limit) *jump {
 	operands := u.meeting(t)
 	j := &jump{term: t, rule: crossings[t.op], exact: make([]int, len(operands)), effects: map[*effect]bool{}}
+	var exact []limit
 	for i, operand := range operands {
 		if operand == nil {
 			continue
@@ -117,6 +119,7 @@ func (u *unfolding) jumpAt(t *term, all []limit) *jump {
 		}
 		if len(own) > 0 && len(derived) == 0 {
 			j.exact[i] = cmp.Compare(slices.MaxFunc(own, byNumber).number, 0)
+			exact = append(exact, own...)
 		}
 		if j.rule.outcome != 0 || j.exact[i] != 0 {
 			j.limits = slices.Concat(j.limits, own, derived)
@@ -126,6 +129,10 @@ func (u *unfolding) jumpAt(t *term, all []limit) *jump {
 		return nil
 	}
 	slices.SortFunc(j.limits, byNumber)
+	j.near = slices.DeleteFunc(slices.Clone(j.limits), func(l limit) bool { return !t.adds(l.term) })
+	if len(j.near) == 0 {
+		j.near = slices.SortedFunc(slices.Values(exact), byNumber)
+	}
 	var numbers []uint64
 	for _, l := range j.limits {
 		if l.isAltered {
@@ -149,24 +156,26 @@ func (j *jump) hasChangedLimit() bool {
 	return slices.ContainsFunc(j.limits, func(l limit) bool { return l.isAltered })
 }
 
-// farthest is the limit that is farthest from 0.
-func (j *jump) farthest() limit {
-	if last := j.limits[len(j.limits)-1]; last.number > 0 {
-		return last
-	}
-	return j.limits[0]
+// adds reports whether a constant is an operand of t, or of the arithmetic that gives one.
+func (t *term) adds(constant *term) bool {
+	return slices.ContainsFunc(t.args, func(arg *term) bool {
+		return arg == constant || slices.Contains(arithmetic, arg.op) && arg.adds(constant)
+	})
 }
 
-// isAtLimit reports whether an operand is a limit, or adds one. Otherwise the limits have only gone into its variables.
-func (j *jump) isAtLimit() bool {
-	var addsLimit func(t *term) bool
-	addsLimit = func(t *term) bool {
-		return slices.ContainsFunc(j.limits, func(l limit) bool { return l.term == t }) ||
-			slices.Contains(arithmetic, t.op) && slices.ContainsFunc(t.args, addsLimit)
+// farthest is the limit that is farthest from 0, of the near ones if there are any.
+func (j *jump) farthest() limit {
+	limits := j.limits
+	if j.isAtLimit() {
+		limits = j.near
 	}
-	isExact := slices.ContainsFunc(j.exact, func(sign int) bool { return sign != 0 })
-	return isExact || slices.ContainsFunc(j.args, addsLimit)
+	if last := limits[len(limits)-1]; last.number > 0 {
+		return last
+	}
+	return limits[0]
 }
+
+func (j *jump) isAtLimit() bool { return len(j.near) > 0 }
 
 // isSharp reports whether the jump is at any constant.
 func (j *jump) isSharp() bool {

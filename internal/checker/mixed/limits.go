@@ -47,18 +47,7 @@ type trait struct {
 	digest uint64
 }
 
-func limitsBetween(deployed pair[*nodeCode], changes []change) *limits {
-	var versions pair[*unfolding]
-	for side, code := range deployed {
-		changed := map[*ir.Def]string{}
-		for _, c := range changes {
-			changed[code.constant(c.names[side])] = c.names[1]
-		}
-		versions[side] = unfold(code, changed, versions[0])
-	}
-	for _, r := range slices.Concat(deployed[0].rules, deployed[1].rules) {
-		versions[1].migrate(r)
-	}
+func limitsBetween(versions pair[*unfolding]) *limits {
 	l := &limits{roots: pair[*site]{&versions[0].root, &versions[1].root}}
 	jumps := pair[[]*jump]{versions[0].findJumps(), versions[1].findJumps()}
 	traits := pair[map[trait][]*jump]{versions[0].traits(jumps[0]), versions[1].traits(jumps[1])}

@@ -178,6 +178,14 @@ func TestALimitInAMigrationsFieldIsNotPassed(t *testing.T) {
 	requireVerdict(t, old.build(t, ""), next.build(t, migration), explore.Incomplete, "with the limit 500")
 }
 
+// With the deployed offset, tickets repeat only after a thousand.
+func TestAnOffsetThatTheModelHidesIsFound(t *testing.T) {
+	t.Parallel()
+	next := versionOf(t, "testdata/tickets", "[[migration]]\nname = 'offset'\nforward.last = 'old.last - Wide'\n",
+		"Wide = 100", "Wide = 0")
+	requireVerdict(t, versionOf(t, "testdata/tickets", ""), next, explore.Invariant, "")
+}
+
 func TestALimitInAMessageIsNotPassed(t *testing.T) {
 	t.Parallel()
 	with := func(most string) mixed.Version {

@@ -24,7 +24,7 @@ type model struct {
 }
 
 // load gives the model for one of the new design's checks.
-func (s *survey) load(c project.Check) (*model, error) {
+func (s *survey) load(c project.Check, at scale) (*model, error) {
 	old, next := s.versions[0], s.versions[1]
 	now, err := next.open(lower.Options{Module: c.Module, Config: c.Config})
 	if err != nil {
@@ -57,7 +57,7 @@ func (s *survey) load(c project.Check) (*model, error) {
 			return nil, err
 		}
 	}
-	m.carriage = s.changes.carry(m.alone)
+	m.carriage = s.changes.carry(m.alone, at)
 	m.mixed, err = fault.Apply(now.Design, next.Project.Settings, fault.Options{Kills: 1, Outgoing: &fault.Outgoing{
 		Design: before.Design, Settings: old.Project.Settings, Stop: s.opts.Stop,
 		Route: s.route, Rules: history.Rules,

@@ -113,10 +113,15 @@ func Check(ctx context.Context, old, next Version, opts Options) (*Report, error
 	s.opts.Workers = max(workers/atOnce, 1)
 	all.SetLimit(atOnce)
 	for _, c := range checks {
-		all.Go(func() error { return s.check(ctx, c) })
+		all.Go(func() error { return s.check(ctx, c, asConfigured) })
 	}
 	if err := all.Wait(); err != nil && !errors.Is(err, errFailed) {
 		return nil, err
+	}
+	for _, o := range s.doubted {
+		if _, isTied := s.tied.Load(o.result.Violated); !isTied && s.add(o) != nil {
+			break
+		}
 	}
 	switch {
 	case s.Verdict != explore.OK:
@@ -157,8 +162,12 @@ type survey struct {
 
 	mu sync.Mutex
 	Report
-	skipped  []string // why each of some configurations has no mixed model
-	upgraded bool     // some search has taken the step Upgrade
+	skipped []string // why each of some configurations has no mixed model
+	// doubted are violations at other scales. They count unless the property is tied to the models' values,
+	// which one version alone has shown under some configuration.
+	doubted  []outcome
+	tied     sync.Map
+	upgraded bool // some search has taken the step Upgrade
 }
 
 // conclude gives the report of searches that found no violation, with the reasons why they prove too little.
@@ -172,20 +181,57 @@ func (s *survey) conclude(unjudged []string) *Report {
 
 var errFailed = errors.New("another configuration has failed")
 
+// These multiply a configuration's share of the states and steps.
+const (
+	rescaledShare = 0.25 // for its searches at other scales
+	controlShare  = 4    // for that of one version alone, which must find again what the mixed model may have found by luck
+)
+
 // check adds one configuration's outcome to the report, unless that has a failure already.
-func (s *survey) check(ctx context.Context, c project.Check) error {
+// If the configuration's values may hide the change, it is searched again at other scales.
+func (s *survey) check(ctx context.Context, c project.Check, at scale) error {
 	run := Run{Config: filepath.Base(c.Config)}
-	m, err := s.load(c)
+	m, err := s.load(c, at)
 	if err != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.skipped = append(s.skipped, fmt.Sprintf("%s gives no model of both versions: %v", run.Config, err))
 		return nil
 	}
-	result, err := s.judge(ctx, m, c, &run)
-	if err != nil {
-		return err
+	share := s.share
+	if at != asConfigured {
+		share *= rescaledShare
 	}
+	result, err := s.judge(ctx, m, c, share, &run)
+	switch {
+	case err != nil:
+		return err
+	case at != asConfigured && result.Verdict == explore.Incomplete && ctx.Err() == nil:
+		return nil // its properties are written for its own values, and another's may not be
+	case at != asConfigured && result.Violation():
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.doubted = append(s.doubted, outcome{m, run, result})
+		return nil
+	}
+	err = s.add(outcome{m, run, result})
+	for _, other := range m.others {
+		if err == nil {
+			err = s.check(ctx, c, other)
+		}
+	}
+	return err
+}
+
+// outcome is that of one model's search.
+type outcome struct {
+	model  *model
+	run    Run
+	result *explore.Result
+}
+
+func (s *survey) add(o outcome) error {
+	m, run, result := o.model, o.run, o.result
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.Verdict != explore.OK {
@@ -203,24 +249,25 @@ func (s *survey) check(ctx context.Context, c project.Check) error {
 		for _, warning := range m.mixed.Model.Warnings {
 			s.opts.Progress("note: " + warning)
 		}
-		s.opts.Progress("old and new, " + run.String())
+		s.opts.Progress(strings.TrimSuffix("old and new, "+run.String()+", with "+run.StandIns, ", with "))
 	}
 	return nil
 }
 
 // judge searches a mixed model. A violation says nothing about the upgrade if one
 // version has it by itself, only because a constant has another value than its configuration gives.
-func (s *survey) judge(ctx context.Context, m *model, c project.Check, run *Run) (*explore.Result, error) {
+func (s *survey) judge(ctx context.Context, m *model, c project.Check, share float64, run *Run) (*explore.Result, error) {
 	quiet := s.opts.Options
 	quiet.Progress = nil
-	result, err := run.search(ctx, m.mixed, c, s.share, quiet)
+	result, err := run.search(ctx, m.mixed, c, share, quiet)
 	if err != nil {
 		return nil, err
 	}
 	quiet.NoTrace = true
-	var standIns, changed []string
-	for _, c := range m.shown {
-		changed = append(changed, c.String())
+	var standIns []string
+	changed := []string{"the design changes"}
+	for i, c := range m.shown {
+		changed = append(changed[:i], c.String())
 	}
 	for side, v := range s.versions {
 		values := strings.Join(m.altered[side], ", ")
@@ -235,10 +282,12 @@ func (s *survey) judge(ctx context.Context, m *model, c project.Check, run *Run)
 		if err != nil {
 			return nil, err
 		}
-		control, err := new(Run).search(ctx, alone, c, s.share, quiet)
+		control, err := new(Run).search(ctx, alone, c, s.share*controlShare, quiet)
 		if err != nil {
 			return nil, err
-		} else if control.Violation() {
+		}
+		if control.Violation() {
+			s.tied.Store(control.Violated, true)
 			return &explore.Result{Verdict: explore.Incomplete, Reason: fmt.Sprintf(
 				"%s, but %s cannot judge that: with %s, its properties do not hold even of one version alone",
 				strings.Join(changed, ", "), run.Config, values)}, nil

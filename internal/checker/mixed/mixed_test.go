@@ -281,6 +281,38 @@ func TestEditedLimitsAreJudged(t *testing.T) {
 	}
 }
 
+// The model has 1 for Window, which is deployed as 64, and for Cap, which is 1000.
+func TestModelsStandForTheDeployedValues(t *testing.T) {
+	for _, test := range []struct {
+		before, after string // stand for what is granted
+		edits         []string
+		want          explore.Verdict
+	}{
+		{before: "granted + 1", after: "granted + Window", want: explore.Invariant},
+		{before: "granted + Window", after: "granted + 1", want: explore.Invariant},
+		{before: "granted + Window", after: "granted + Cap", want: explore.Invariant},
+		{before: "granted + 1", after: "(granted + 1) * Window", want: explore.Invariant},
+		{before: "granted + 1", after: `(granted + 1) \div Window`, want: explore.Invariant},
+		{before: "granted + 1", after: "IF Window > 1 THEN 0 ELSE granted + 1", want: explore.Invariant},
+		{before: "granted + 1 + applied * (Cap - 1)", after: "granted + 1 - applied * (Cap - 1)", want: explore.Invariant},
+		{before: "granted + 1", after: "granted + step", edits: []string{"known = 0, ", "step = Window,\n known = 0, "}, want: explore.Invariant},
+		{before: "granted + 64", after: "granted + Window", want: explore.OK},
+		{before: "granted + Window", after: "granted + 64", want: explore.OK},
+		{before: "granted + Window", after: "granted + Window + 0 * applied", want: explore.OK},
+		{before: "granted + Window", after: "granted + Window", edits: []string{"Window = 1", "Window = 2"}, want: explore.OK},
+		{before: "IF granted < 1000 THEN granted + 1 ELSE 0", after: "IF granted < Cap THEN granted + 1 ELSE 0", want: explore.OK},
+	} {
+		t.Run(test.before+" to "+test.after, func(t *testing.T) {
+			t.Parallel()
+			with := func(granted string, edits ...string) mixed.Version {
+				return versionOf(t, "testdata/quota", "",
+					append(edits, "if (granted < Cap) { granted := granted + 1; };", "granted := "+granted+";")...)
+			}
+			requireVerdict(t, with(test.before), with(test.after, test.edits...), test.want, "")
+		})
+	}
+}
+
 func TestANewPropertyOfANewVariableIsAskedOfUpgradedNodes(t *testing.T) {
 	t.Parallel()
 	with := func(limit string) mixed.Version {
@@ -299,6 +331,7 @@ func TestLimitsInMigrationsAreJudged(t *testing.T) {
 		"old.granted":       explore.OK,
 		"old.granted % 256": explore.Incomplete,
 		"IF old.granted > 255 THEN 255 ELSE old.granted": explore.Incomplete,
+		"old.granted * Window":                           explore.Invariant,
 		"Least(old.granted, 255)":                        explore.Incomplete,
 	} {
 		t.Run(rule, func(t *testing.T) {

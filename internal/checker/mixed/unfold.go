@@ -43,9 +43,24 @@ type unfolding struct {
 	flow
 	primitives []*term // which may be jumps
 	effects    []*effect
+	initial    []*effect           // the values at which its variables start
 	stored     map[string]*[]*term // what each variable is ever given
 	yielded    *[]*term            // by the Read that is being unfolded
 	constants  map[*ir.Expr]*term
+}
+
+func unfoldBoth(deployed pair[*nodeCode], changes []change) (versions pair[*unfolding]) {
+	for side, code := range deployed {
+		changed := map[*ir.Def]string{}
+		for _, c := range changes {
+			changed[code.constant(c.names[side])] = c.names[1]
+		}
+		versions[side] = unfold(code, changed, versions[0])
+	}
+	for _, r := range slices.Concat(deployed[0].rules, deployed[1].rules) {
+		versions[1].migrate(r)
+	}
+	return versions
 }
 
 // unfold gives the terms of a version's steps. before is the version whose data and messages it takes over, or nil.
@@ -102,6 +117,7 @@ func (u *unfolding) valuesOf(variable string) *[]*term {
 			t = elementOf(variable, t)
 		}
 		u.give(variable, t)
+		u.initial = append(u.initial, &effect{"start " + variable, []*term{t}})
 	}
 	return u.stored[variable]
 }
@@ -332,7 +348,8 @@ func (u *unfolding) constant(e *ir.Expr) *term {
 	ir.Reach(func(part *ir.Expr) {
 		t.count = max(t.count, u.code.counts[part.Def])
 		if name, ok := u.changed[part.Def]; ok {
-			t.isAltered = true
+			_, isLevel := u.code.counts[part.Def] // which the models raise and lower as a cluster does
+			t.isAltered = t.isAltered || !isLevel
 			t.digest = hashOf(name)
 		}
 	}, e)
