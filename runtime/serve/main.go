@@ -226,8 +226,10 @@ func (s *server) tune() (undo func(), err error) {
 	spare := quota.Cores() - len(here)
 	// Hosts wake each other only in a cluster on one machine. Elsewhere a pinned loop would wait behind the network's threads.
 	together := len(here) == len(c.Hosts)
+	// With fewer groups than hosts, some hosts only follow, and leave most of their cores to the others' threads.
+	isEven := c.Layout == deploy.HostLayout && c.Groups >= len(here)
 	// Under a CPU quota the cores are shared with others, who would pick the same ones.
-	s.pinned = together && c.Layout == deploy.HostLayout && spare >= 0 && spare <= 1 && quota.Cores() == runtime.NumCPU()
+	s.pinned = together && isEven && spare >= 0 && spare <= 1 && quota.Cores() == runtime.NumCPU()
 	s.mayPart = clientThread == "on" || clientThread != "off" && !s.pinned && s.config.Pace == 0 && spare > 0
 	if s.pinned {
 		return tune.Pin(slices.IndexFunc(here, func(h deploy.Host) bool { return h.ID == id }))

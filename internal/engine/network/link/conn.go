@@ -198,7 +198,7 @@ func (c *conn) check(text []byte) error {
 		c.marks = new(marks)
 	}
 	if h.Fence != "" && h.Fence == m.Fence {
-		c.exchange = &exchange{shown: map[int]int64{}}
+		c.exchange = &exchange{shown: make([]int64, len(m.Cluster.Nodes))}
 	}
 	c.peer = m.byHost[h.From]
 	c.generation = h.Generation

@@ -19,7 +19,7 @@ import (
 type exchange struct {
 	asked, answered uint64        // this host's last question, and the last that the peer has answered
 	awaited         time.Duration // since when an answer is due
-	shown           map[int]int64 // by the peer's nodes
+	shown           []int64       // by the ids of the peer's nodes
 	toAnswer        uint64
 	news            []byte
 	isOwed          bool // it is in Mesh.owed
@@ -121,7 +121,7 @@ func (c *conn) takeFence(body []byte) error {
 		if node >= uint64(len(m.Cluster.Nodes)) || m.Cluster.Nodes[node].Host != c.peer.host {
 			return errMalformed
 		}
-		x.shown[int(node)] = r.Int()
+		x.shown[node] = r.Int()
 		m.answered = true
 	}
 	if r.Bad() || answer > x.asked {
