@@ -146,7 +146,8 @@ func TestAPlanThatNamesNoLayoutGetsFewHosts(t *testing.T) {
 	}{
 		{2, "", NodeLayout, 10},
 		{30, "", HostLayout, 10},
-		{120, "", HostLayout, 20},
+		{120, "", HostLayout, 10},
+		{150, "", HostLayout, 20},
 		{1200, "", HostLayout, 20},
 		{30, NodeLayout, NodeLayout, 150},
 	} {

@@ -108,7 +108,7 @@ func LoadPlan(name string) (Plan, error) {
 // Between machines the cost is for each packet, so few hosts are best, until one loop has too many nodes.
 // journal/default-layout.md has the figures.
 const (
-	nodesPerHost = 32
+	nodesPerHost = 64
 	// maxDefaultHosts leaves half of a machine of four cores to the kernel and the checker. A plan does not know the cores.
 	maxDefaultHosts = 2
 )
