@@ -167,10 +167,11 @@ func (h *Host) run() {
 		return
 	}
 	h.throttle.began = time.Now()
-	for _, m := range h.turn {
+	for i, err := range h.runNodes() {
+		m := h.turn[i]
 		m.isActive = false
 		m.inTurn = true
-		if err := m.Run(h.now); err != nil {
+		if err != nil {
 			m.failed(err)
 		}
 		if m.Dirty() && !m.isDirty {
