@@ -17,7 +17,6 @@ import (
 	"maps"
 	mathrand "math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"instep/internal/engine/clients/port"
@@ -104,13 +103,12 @@ type Config struct {
 // Host is running nodes. One thread calls all its methods, and polls its Net through Step.
 type Host struct {
 	Config
-	random  *mathrand.ChaCha8
-	drawing sync.Mutex     // for random, while several loops run
-	epoch   int64          // in microseconds
-	schema  *schema.Schema // the design's, as readers share it
-	log     *wal.Log
-	mesh    *link.Mesh
-	err     error
+	random *mathrand.ChaCha8
+	epoch  int64          // in microseconds
+	schema *schema.Schema // the design's, as readers share it
+	log    *wal.Log
+	mesh   *link.Mesh
+	err    error
 
 	dialects map[string]*convert.Messages // for peers of other versions, by their design's hash
 

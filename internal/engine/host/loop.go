@@ -167,11 +167,10 @@ func (h *Host) run() {
 		return
 	}
 	h.throttle.began = time.Now()
-	for i, err := range h.runNodes() {
-		m := h.turn[i]
+	for _, m := range h.turn {
 		m.isActive = false
 		m.inTurn = true
-		if err != nil {
+		if err := m.Run(h.now); err != nil {
 			m.failed(err)
 		}
 		if m.Dirty() && !m.isDirty {

@@ -121,11 +121,7 @@ func (m *member) activate() {
 }
 
 // Random implements node.Env.
-func (m *member) Random() uint64 {
-	m.host.drawing.Lock()
-	defer m.host.drawing.Unlock()
-	return m.host.random.Uint64()
-}
+func (m *member) Random() uint64 { return m.host.random.Uint64() }
 
 // Consumed implements node.Env.
 func (m *member) Consumed(res, sender int, lane wire.Lane, message node.Message) {
