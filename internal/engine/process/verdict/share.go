@@ -1,7 +1,10 @@
 package verdict
 
 import (
+	"cmp"
+	"os"
 	"slices"
+	"strconv"
 
 	"instep/internal/engine/process/deploy"
 )
@@ -22,7 +25,8 @@ type Share struct {
 // Shares divides a cluster's groups.
 func Shares(c *deploy.Cluster) []Share {
 	machines := machinesOf(c)
-	shares := make([]Share, min(c.Groups, len(machines)))
+	most, _ := strconv.Atoi(os.Getenv("INSTEP_SHARES"))
+	shares := make([]Share, min(c.Groups, cmp.Or(most, len(machines))))
 	for g := range c.Groups {
 		s := &shares[g*len(shares)/c.Groups]
 		s.Groups = append(s.Groups, g)
