@@ -3,7 +3,6 @@ package host
 import (
 	"time"
 
-	"instep/internal/engine/process/lever"
 	"instep/runtime/node"
 )
 
@@ -21,9 +20,6 @@ const (
 	busyNodes  = 4
 	quickFlush = 10 * time.Millisecond
 )
-
-// lazyStream lets messages leave ahead of their blocks while round trips wait in queues.
-var lazyStream = lever.New("lazy-stream", false)
 
 // Step runs one iteration. If there is no work it waits for some, for a fifth of a
 // second at most, or until Net.Wake. After an error, call only Stop.
@@ -321,7 +317,7 @@ func (h *Host) emit(members []*member) {
 
 // sendCopy lets blocks leave the machine ahead of the messages that they caused. Those that caused only replies wait for a tick.
 func (h *Host) sendCopy() {
-	if h.Copy != nil && !(lazyStream.On() && h.isQueued()) {
+	if h.Copy != nil {
 		h.Copy.Send()
 	}
 }

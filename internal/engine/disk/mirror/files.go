@@ -17,7 +17,6 @@ import (
 
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/process/deploy"
-	"instep/internal/engine/process/lever"
 	"instep/runtime/wire"
 )
 
@@ -77,8 +76,6 @@ type fileRequest struct {
 	Offset int64  `json:"offset"`
 	Size   int    `json:"size"`
 }
-
-var smallFetches = lever.New("small-fetches", false)
 
 // maxRead bounds one answer, and is how far a checkpoint is read ahead.
 const maxRead = 4 << 20
@@ -208,9 +205,6 @@ func (f *remoteFile) ReadAt(p []byte, offset int64) (n int, err error) {
 			size := len(p) - n
 			if f.isCheckpoint {
 				size = max(size, 4*len(f.window))
-				if smallFetches.On() {
-					size = 96 << 10
-				}
 			}
 			f.start = at
 			if _, f.window, err = f.files.ask(fileRequest{f.name, at, size}, &f.answer); err != nil {

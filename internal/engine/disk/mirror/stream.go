@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"instep/internal/engine/disk/record"
-	"instep/internal/engine/process/lever"
 )
 
 const (
@@ -20,8 +19,6 @@ const (
 	// vouchEvery is the time between two notices on a live stream, in microseconds.
 	vouchEvery = 400_000
 )
-
-var smallSends = lever.New("small-sends", false)
 
 // Outlet is a stream's connection. No call waits.
 type Outlet interface {
@@ -89,7 +86,7 @@ func (t *Stream) gather(block *record.Block) {
 	if t.thin && len(t.gathered) > start {
 		t.thinOut(start, block)
 	}
-	if len(t.gathered) >= maxGathered || smallSends.On() && len(t.gathered) >= maxGathered/16 {
+	if len(t.gathered) >= maxGathered {
 		t.send()
 	}
 }

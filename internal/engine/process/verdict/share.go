@@ -1,10 +1,7 @@
 package verdict
 
 import (
-	"cmp"
-	"os"
 	"slices"
-	"strconv"
 
 	"instep/internal/engine/process/deploy"
 )
@@ -25,8 +22,7 @@ type Share struct {
 // Shares divides a cluster's groups.
 func Shares(c *deploy.Cluster) []Share {
 	machines := machinesOf(c)
-	most, _ := strconv.Atoi(os.Getenv("INSTEP_SHARES"))
-	shares := make([]Share, min(c.Groups, cmp.Or(most, len(machines))))
+	shares := make([]Share, min(c.Groups, len(machines)))
 	for g := range c.Groups {
 		s := &shares[g*len(shares)/c.Groups]
 		s.Groups = append(s.Groups, g)
