@@ -184,7 +184,7 @@ var errFailed = errors.New("another configuration has failed")
 // These multiply a configuration's share of the states and steps.
 const (
 	rescaledShare = 0.25 // for its searches at other scales
-	controlShare  = 4    // for that of one version alone, which must find again what the mixed model may have found by luck
+	controlShare  = 4    // for that of one version alone, which must find what a mixed one found by luck
 )
 
 // check adds one configuration's outcome to the report, unless that has a failure already.
@@ -256,7 +256,9 @@ func (s *survey) add(o outcome) error {
 
 // judge searches a mixed model. A violation says nothing about the upgrade if one
 // version has it by itself, only because a constant has another value than its configuration gives.
-func (s *survey) judge(ctx context.Context, m *model, c project.Check, share float64, run *Run) (*explore.Result, error) {
+func (s *survey) judge(
+	ctx context.Context, m *model, c project.Check, share float64, run *Run,
+) (*explore.Result, error) {
 	quiet := s.opts.Options
 	quiet.Progress = nil
 	result, err := run.search(ctx, m.mixed, c, share, quiet)
