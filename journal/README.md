@@ -40,6 +40,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Hashing each value once](hashing-once.md)
 - [Cheaper steps and tables](steps-and-tables.md)
 - [A table of strings that the garbage collector need not scan](byte-table.md)
+- [Loading a batch's keys when its lookups begin; huge pages; cells](expected-keys.md)
 
 ## Running steps
 

@@ -56,8 +56,8 @@ where a step works through a sequence or a log, and looks up a key that each ite
 | `LogAt(log, i + 1)` or `s[i]`, for a variable `i` | an assignment to `i` |
 | `s[i]`, where `s` is a variable or a `with` name | `for (i \in m..n)` |
 
-The key may be the item or a field in it, and the lookup may be inside operators and macros. A key is prefetched when its item is
-among the next 24. If the lookup depends on a field such as `c.op = "get"`, so does the prefetch.
+The key may be the item or a field in it, and the lookup may be inside operators and macros. A loop lists its keys before it begins, and any other step lists
+the next 32. [The lookups](expected-keys.md) then start the loads. If the lookup depends on a field such as `c.op = "get"`, so does the prefetch.
 
 For other cases, `assert Expect(f, k)` is always true and says that `f[k]` will be read soon. The compiler adds nothing for a table that has one.
 

@@ -50,6 +50,17 @@ What remains is mostly that: five calls for a request and three for a reply, and
 That would be 5% of the store's instructions, in the code that reads clients' bytes, with a second copy of the connection's accounting.
 The least that the work needs is perhaps 250: 40 to parse, 45 for the slot, 75 for the copies, and 90 to queue and retire.
 
+## Cold connections
+
+By [shares of profiles](expected-keys.md), one run each:
+
+| Change | Gain |
+| --- | --- |
+| A request is filled in its queue. Copying it from the stack had waited for the stores of its fields. | `send` fell from 1.1% to 0.7% of the pipelined case. |
+| A connection is prefetched before its `recvfrom`, and holds its first ring. | Reading requests fell from 1.2% to 0.8% of the headline. |
+| It is also prefetched before a reply. | None: 1.1% and 1.2%. Taken out. |
+| Its ring, its queue and the node's requests are prefetched for a pipeline. | None: 7.2% and 7.5% for the whole gateway. Taken out. |
+
 ## How it is tested
 
 Two hosts get the same bytes, cuts, replies, ticks and changes of leader. One has no shortcuts and no usual replies, and is answered one by one. Their requests, replies and counts must be equal.

@@ -2,10 +2,12 @@ package redis
 
 import (
 	"time"
+	"unsafe"
 
 	"instep/internal/engine/clients/port"
 	"instep/internal/engine/clients/quota"
 	"instep/internal/engine/network/netio"
+	"instep/internal/engine/prefetch"
 )
 
 // Bounds on one connection. At any of the first three it is not read for a while.
@@ -41,7 +43,8 @@ type conn struct {
 	place  place
 	parser
 
-	ring      []entry // the requests from first on; a power of two long
+	ring      []entry  // the requests from first on; a power of two long
+	firstRing [1]entry // for a client that does not pipeline
 	first     uint32
 	owed      int
 	awaited   int // those of them that a node has yet to answer
@@ -67,6 +70,9 @@ type conn struct {
 	gone                      bool
 	name, libName, libVersion string
 }
+
+// Prefetch implements netio.Prefetcher. A busy host's turn touches more than its cache holds.
+func (c *conn) Prefetch() { prefetch.Range(uintptr(unsafe.Pointer(c)), unsafe.Sizeof(*c)) }
 
 // Received implements netio.Handler.
 func (c *conn) Received(p []byte) (used int) {
@@ -225,7 +231,9 @@ func (c *conn) waitsFor(g *Gateway, q *request, size int) bool {
 
 // enqueue gives the next place among the replies.
 func (c *conn) enqueue() (place uint32) {
-	if c.owed == len(c.ring) {
+	if c.ring == nil {
+		c.ring = c.firstRing[:]
+	} else if c.owed == len(c.ring) {
 		c.ring = grown(c.ring, c.first, c.owed)
 	}
 	c.owed++

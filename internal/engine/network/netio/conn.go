@@ -114,6 +114,9 @@ func (c *conn) deliver() {
 }
 
 func (c *conn) receive() {
+	if p, ok := c.handler.(Prefetcher); ok {
+		p.Prefetch()
+	}
 	room := c.room()
 	n, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, uintptr(c.fd),
 		uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)), 0, 0, 0)

@@ -57,6 +57,11 @@ type Handler interface {
 	Closed(err error)
 }
 
+// Prefetcher is a Handler that can have its memory loaded while the kernel receives for it.
+type Prefetcher interface {
+	Prefetch()
+}
+
 // Finisher is a Handler that goes on writing after the other end has sent its last byte.
 type Finisher interface {
 	Handler

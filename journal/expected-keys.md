@@ -1,0 +1,58 @@
+# Loading a batch's keys when its lookups begin
+
+## The problem
+
+In a profile of the pipelined case with uniform keys, the table took 15.5% of the servers' CPU: 9.2 for reads and 6.0 for puts. That was about 270 ns for a read, although reads were prefetched.
+All figures here are shares of profiles of 4 s, on seven cores of a busy virtual machine. Rates there drifted by half, and two profiles of one binary gave the table 8.5% and 8.4%.
+
+**The roofline.** A small C program read random 128-byte entries in 128 to 512 MiB.
+
+| ns for each | Huge pages | Small pages |
+| --- | --- | --- |
+| One miss after the other | 209 to 242 | 301 to 385 |
+| Prefetched 4 entries ahead | 24 | 26 |
+| 32 ahead | 9 to 11 | 9 to 12 |
+
+A lookup has three dependent misses, so it costs over 600 ns alone and could cost about 25 in a long batch. Nothing stays in the cache from one turn to the next: a turn touches several MiB, and the shared level answered no faster than memory.
+
+**The cause.** A queue announced its first 24 keys as they were appended, in `Take`. `Apply` read them milliseconds later, cold, and a batch has only 60 to 100.
+The line that staged the loads also left its last ten keys unfinished, and its lags of 3 and 7 keys were shorter than a miss.
+
+## The choice
+
+Announcing a key now only lists its digest. The first lookup starts the loads, and later ones keep them 8 to 32 keys ahead, so a list that nobody follows costs no miss.
+A loop lists all its keys before it begins. Any other step lists 32 when its queue moves on and none is left. The table no longer needs to say whether it is being read.
+
+| Share of the servers' CPU | Before | With lists | And with [huge pages](#huge-pages) |
+| --- | --- | --- | --- |
+| Uniform keys: reads, with their announcing | 9.2 | 4.7 | 3.6 |
+| Uniform keys: puts | 6.0 | 6.2 | 4.6 |
+| Uniform keys: all steps | 40.2 | 37.8 | 32.7 |
+| Headline: reads | 2.6 | not run | 0.9, while pages were still being made |
+
+A table keeps its longest list, which is 16 bytes for each key and at most 4,096 keys. `Take` lists keys that it mostly only queues. The live peer lists its keys in the same way.
+
+## Huge pages
+
+Eight seconds into a load, 39 of a host's 410 MB were in huge pages. The collapser rested 19 times the *wall* time of each page, and it [gives way](slow-turns.md) to a loop that never sleeps.
+With no rest the heap was done within 4 s. The steps then took 2.20 times the kernel's sends, against 2.51: about 7% of all CPU.
+
+It now rests by its CPU time, and hardly at all in an idle process. Under an unbroken load it takes 5% of the CPU for about 40 s, where it took 2% for minutes, and meanwhile gains about what it costs.
+Most of that is the hypervisor's first touch of each page. Advising the heap before it is touched would move that wait of 3 to 8 ms into the loop, so it was not tried.
+
+## Cells
+
+The commit "Keep entries of one size in cells at their slots" gave each slot of a uniform page a cell, and loaded a key's first cell together with its slot.
+A prototype outside a cluster had halved a lookup that way. It had no pages, and its tags stayed in the cache.
+
+| Two profiles each, uniform keys | Packed | Cells |
+| --- | --- | --- |
+| The table's share | 8.5, 8.4 | 10.2, 9.9 |
+| Bytes for each key, beyond key and value | 26 | 111 to 132 |
+
+The slot must still be read, since a quarter of the keys are not in their first cell, and for those the early load is wasted. The table is also twice as large. So cells were taken out.
+
+## What is left
+
+Half of what remains is waiting at the start of a batch, for the directory, the pages and the first slots. Only loads from an earlier node's turn could hide that.
+At the headline all reads now take 0.9%, so that bounds the gain of prefetching keys across nodes. [Prefetching the next nodes' fields](steps-and-tables.md#what-failed) had gained 0.4%.
