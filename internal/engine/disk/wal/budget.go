@@ -7,6 +7,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"instep/internal/engine/disk/record"
 )
 
 // A data folder has a budget: what it takes now, plus its share of the free space. The budget must
@@ -31,25 +33,35 @@ type space struct {
 	used   int64 // without the checkpoint that is being written
 	low    bool  // less than the reserve is free
 	aside  bool  // there are files that were set aside
+	// checkpoints is their sizes by name. They are most of the files, and never change.
+	checkpoints map[string]int64
 }
 
 func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
-// measure reads the space. Any thread may call it.
-func (c *Config) measure() (space, error) {
+// measure reads the space, with the help of an earlier reading. Any thread may call it.
+func (c *Config) measure(last space) (space, error) {
 	entries, err := fs.ReadDir(c.Disk, ".")
 	if err != nil {
 		return space{}, err
 	}
-	var s space
+	s := space{checkpoints: make(map[string]int64, len(last.checkpoints))}
 	for _, e := range entries {
-		info, err := e.Info()
-		if err != nil {
-			continue // it has been renamed or removed since
+		size, isCheckpoint := last.checkpoints[e.Name()]
+		if !isCheckpoint {
+			info, err := e.Info()
+			if err != nil {
+				continue // it has been renamed or removed since
+			}
+			size = info.Size()
+			_, isCheckpoint = record.CheckpointOf(e.Name())
 		}
-		s.budget += info.Size()
+		if isCheckpoint {
+			s.checkpoints[e.Name()] = size
+		}
+		s.budget += size
 		if e.Name() != tempFile {
-			s.used += info.Size()
+			s.used += size
 		}
 		s.aside = s.aside || strings.HasPrefix(e.Name(), asidePrefix)
 	}

@@ -39,7 +39,7 @@ func (r *recovery) resume() error {
 	if boot.Salvaged {
 		r.wholeFrom = r.place.Position
 	}
-	r.space, err = r.measure()
+	r.space, err = r.measure(space{})
 	if err != nil {
 		return err
 	}

@@ -40,7 +40,7 @@ type tidyPlan struct {
 
 	// Set by the task.
 	checked int64
-	space   space
+	space   space // until then, the last reading
 }
 
 func (l *Log) pollTidy() {
@@ -139,6 +139,7 @@ func (l *Log) tidy(plan tidyPlan) {
 		}
 	}
 	plan.position = l.flushed
+	plan.space = l.space
 	l.measureFrom = l.place.Position + l.maxSegment()
 	l.untidy = false
 	l.plan = plan
@@ -165,7 +166,7 @@ func (p *tidyPlan) run(cfg *Config) (err error) {
 			return err
 		}
 	}
-	p.space, err = cfg.measure()
+	p.space, err = cfg.measure(p.space)
 	return err
 }
 
