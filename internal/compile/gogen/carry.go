@@ -12,6 +12,7 @@ import (
 // A string from a client or a peer is digested at each edit that it is part of, and again by the table that it is a key of.
 // So a record that is both decoded and stored carries a digest.Memo beside each of its strings, made when it is decoded.
 // A sequence of strings has one for its first item, and a long one is flat, with a memo for each.
+// If those are all that need hashing, decoding also adds up the record's own digest.
 // A zero memo is always right, so code that builds a record may leave it out.
 
 var memoType = inDigest("Memo")
@@ -56,7 +57,24 @@ func (g *generator) declareMemos(r *structure, t *types.Type, names namer) (fiel
 			fields = append(fields, tree.Spec{Name: r.memos[name], Type: memoType, Remark: choose(t.Items[i].Kind == types.Seq, "of the first item", "")})
 		}
 	}
+	if g.isCarrier(t) && len(t.Shapes) == 1 && !slices.ContainsFunc(t.Items, isNested) {
+		r.whole = names.fresh("wholeDigest")
+		fields = append(fields, tree.Spec{Name: r.whole, Type: uint64Type})
+	}
 	return fields
+}
+
+// isNested reports whether a field of type t has parts whose digests decoding does not make.
+func isNested(t *types.Type) bool {
+	return !hasMemo(t) && t.Kind != types.Bool && t.Kind != types.Int && t.Kind != types.Symbol
+}
+
+// wholeMemo is the field of a record that holds its digest or zero. It is nil if records of type t have none.
+func (g *generator) wholeMemo(record goExpr, t *types.Type) goExpr {
+	if name := g.record(t, "").whole; name != "" {
+		return record.Dot(name)
+	}
+	return nil
 }
 
 // member is a field of a record, without a check of its shape. If the field has a memo, that is remembered for the code.
@@ -138,10 +156,12 @@ func (w *writer) makeMemo(field goExpr, t *types.Type) {
 	}
 }
 
-// forgetMemo clears the memo of a field that is about to be edited, if it has one.
-func (w *writer) forgetMemo(field goExpr) {
-	if memo := w.memos[field]; memo != nil {
-		w.set(memo, tree.Int(0))
+// forgetMemos clears the memos that an edit of a record's field makes stale.
+func (w *writer) forgetMemos(record goExpr, t *types.Type, field goExpr) {
+	for _, memo := range []goExpr{w.memos[field], w.wholeMemo(record, t)} {
+		if memo != nil {
+			w.set(memo, tree.Int(0))
+		}
 	}
 }
 

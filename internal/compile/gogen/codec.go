@@ -159,18 +159,37 @@ func (w *writer) decodeInto(place goExpr, in input, t *types.Type) {
 		if len(t.Shapes) > 1 {
 			w.set(v.Dot("shape"), tree.Builtin("uint8", in.reader.Method("Below", tree.Int(len(t.Shapes)))))
 		}
-		w.parts(v, t, func(p part) {
-			field := w.divert(func() {
-				w.decodeInto(p.value, in, p.valueT)
-				w.makeMemo(p.value, p.valueT)
-			})
-			if p.valueT.Kind == types.Seq || p.valueT.Kind == types.Bytes {
-				field = tree.Block{tree.If(in.reader.Method("SkipEmpty").Not(), field...)}
-			}
-			w.emit(field...)
-		})
+		whole := w.wholeMemo(v, t)
+		if whole == nil {
+			w.parts(v, t, func(p part) { w.decodeField(p, in, nil) })
+			return
+		}
+		sum := w.define("sum", inDigest("EmptyFunc"), nil)
+		w.parts(v, t, func(p part) { w.decodeField(p, in, sum) })
+		w.set(whole, sum)
 	})
 	w.do(place.Method("decode", in.reader, in.decoder.Addr()))
+}
+
+// decodeField reads a field of a struct, and adds its share of the record's digest to sum, unless that is nil.
+func (w *writer) decodeField(p part, in input, sum goExpr) {
+	var empty tree.Block
+	field := w.divert(func() {
+		w.decodeInto(p.value, in, p.valueT)
+		w.makeMemo(p.value, p.valueT)
+		if sum != nil {
+			w.add(sum, entry(w.hash(p.name), w.digest(p.value, p.valueT)))
+		}
+	})
+	if p.valueT.Kind != types.Seq && p.valueT.Kind != types.Bytes {
+		w.emit(field...)
+		return
+	}
+	if sum != nil {
+		nothing := choose(p.valueT.Kind == types.Seq, inDigest("EmptyFunc"), inDigest("String").Call(tree.String("")))
+		empty = tree.Block{tree.Update(sum, token.ADD_ASSIGN, entry(w.hash(p.name), nothing))}
+	}
+	w.emit(tree.If(in.reader.Method("SkipEmpty").Not(), field...).Else(empty...))
 }
 
 // decodeParts reads into v a value that has parts.

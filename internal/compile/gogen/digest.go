@@ -57,7 +57,16 @@ func (w *writer) digest(code goExpr, t *types.Type) goExpr {
 			w.gives(uint64Type)
 			w.sumParts(v, t)
 		})
-		return w.place("value", code).Method("digest")
+		place := w.place("value", code)
+		if w.record(t, "").whole == "" {
+			return place.Method("digest")
+		}
+		w.method(t, "knownDigest", func(w *writer, v goExpr) {
+			w.gives(uint64Type)
+			w.emit(tree.If(w.wholeMemo(v, t).Op(token.NEQ, tree.Int(0)), tree.Return(w.wholeMemo(v, t))))
+			w.returns(v.Method("digest"))
+		})
+		return place.Method("knownDigest")
 	}
 	return w.digester(t).Call(code)
 }

@@ -112,7 +112,7 @@ func (e *editor) at(place goExpr, t *types.Type, i int, nested bool) {
 	switch key := e.Path[i].Key; {
 	case view.Kind == types.Record:
 		field := e.field(place, view, key.Str)
-		e.forgetMemo(field)
+		e.forgetMemos(place, view, field)
 		e.at(field, view.Field(key.Str), i+1, nested)
 	case view.Kind == types.Tuple:
 		e.at(place.Dot(e.record(view, "").fields[key.Int-1]), view.Items[key.Int-1], i+1, nested)

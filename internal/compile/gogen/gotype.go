@@ -23,6 +23,7 @@ type structure struct {
 	name   string
 	fields []string
 	memos  map[string]string // the fields for memos, by the name of the design's field
+	whole  string            // the field for the digest of the whole record, if there is one
 }
 
 // elem is the type of a container's items. A mask's are integers even if it is always empty.
@@ -117,7 +118,7 @@ func (g *generator) record(t *types.Type, hint string) *structure {
 	}
 	r := &structure{name: g.globals.fresh(upper(hint))}
 	g.records[t.Layout()] = r
-	names := newNamer("shape", "has", "digest", "encode", "decode")
+	names := newNamer("shape", "has", "digest", "knownDigest", "encode", "decode")
 	decl := &tree.Struct{Name: r.name, Doc: recordDoc(r.name, t)}
 	if len(t.Shapes) > 1 {
 		decl.Fields = []tree.Spec{{Name: "shape", Type: tree.Name("uint8"), Remark: "fields that the shape lacks are zero"}}
