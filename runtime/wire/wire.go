@@ -11,7 +11,10 @@ import (
 func AppendUint(b []byte, u uint64) []byte { return binary.AppendUvarint(b, u) }
 
 // AppendInt appends i as a zigzag varint.
-func AppendInt(b []byte, i int64) []byte { return binary.AppendUvarint(b, uint64(i<<1^i>>63)) }
+func AppendInt(b []byte, i int64) []byte { return binary.AppendUvarint(b, Zigzag(i)) }
+
+// Zigzag is the Uint that stands for i.
+func Zigzag(i int64) uint64 { return uint64(i<<1 ^ i>>63) }
 
 // AppendBool appends one byte, 0 or 1.
 func AppendBool(b []byte, v bool) []byte {

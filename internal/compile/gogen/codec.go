@@ -6,6 +6,7 @@ import (
 
 	"instep/internal/compile/gogen/tree"
 	"instep/internal/compile/types"
+	"instep/internal/model/layout"
 )
 
 // This file encodes and decodes values.
@@ -58,12 +59,58 @@ func (w *writer) encode(b, code goExpr, t *types.Type) goExpr {
 		w.returns(b)
 	}
 	if isStruct(t) {
-		w.method(t, "encode", func(w *writer, v goExpr) { write(w, w.param("b", bytesType), v) })
+		w.method(t, "encode", func(w *writer, v goExpr) {
+			b := w.param("b", bytesType)
+			w.encodeShort(b, v, t)
+			write(w, b, v)
+		})
 		return w.place("value", code).Method("encode", b)
 	}
 	return w.helper("encode "+t.Layout(), "encode"+w.title(t), func(w *writer) {
 		write(w, w.param("b", bytesType), w.param("v", w.goType(t)))
 	}).Call(b, code)
+}
+
+// encodeShort begins the encoder of a record that is a reply. The usual reply has small numbers, empty
+// sequences and at most a short string at its end, and all but that string can be appended at once.
+func (w *writer) encodeShort(b, v goExpr, t *types.Type) {
+	isReply := func(r *types.Resource) bool { return r.Kind == layout.KindPort && r.Write.Layout() == t.Layout() }
+	if t.Kind != types.Record || len(t.Shapes) > 1 || len(t.Items) < 2 || !slices.ContainsFunc(w.Resources, isReply) {
+		return
+	}
+	var tests []goExpr
+	var text goExpr
+	head := []goExpr{b}
+	for i, name := range t.Names {
+		field := v.Dot(w.fieldName(t, name))
+		var small goExpr
+		switch kind := t.Items[i].Kind; {
+		case kind == types.Seq || isUnit(t.Items[i]):
+			if kind == types.Seq {
+				tests = append(tests, field.Method("Len").Op(token.EQL, tree.Int(0)))
+			}
+			head = append(head, tree.Int(0))
+			continue
+		case kind == types.Symbol:
+			small = field
+		case kind == types.Int:
+			small = inWire("Zigzag").Call(field)
+		case kind == types.Bytes && i == len(t.Names)-1:
+			small = tree.Builtin("len", field)
+			text = field.Spread()
+		default:
+			return
+		}
+		tests = append(tests, small.Op(token.LSS, tree.Number("0x80")))
+		head = append(head, tree.Builtin("byte", small))
+	}
+	encoded := tree.Name("append").Call(head...)
+	if text != nil {
+		encoded = tree.Name("append").Call(encoded, text)
+	}
+	if tests != nil {
+		w.emit(tree.If(tree.Join(token.LAND, tests...), tree.Return(encoded)))
+	}
 }
 
 // encodeParts appends a value that has parts to b, and leaves each part to inner. entries is the method
