@@ -42,7 +42,7 @@ func group(body []*types.Stmt, open []*ir.MacroCall) (grouped []*types.Stmt) {
 }
 
 func groupBranches(s *types.Stmt, open []*ir.MacroCall) *types.Stmt {
-	if s.Branches == nil || s.Kind == types.For { // a loop's macros stay in line, which saves their calls
+	if s.Branches == nil {
 		return s
 	}
 	grouped := *s
