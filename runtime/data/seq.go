@@ -123,7 +123,11 @@ func (s *Seq[T]) move(n int) {
 		s.items = s.buf.array[:copy(s.buf.array, old)]
 		clear(old[max(0, len(old)-(len(s.buf.array)-cap(old))):])
 	} else {
-		s.buf = &buffer[T]{array: make([]T, 2*need)}
+		size := 2 * need
+		if s.owned() && cap(s.items) < len(s.buf.array) {
+			size += need // or a queue would need a new array whenever it is a little longer
+		}
+		s.buf = &buffer[T]{array: make([]T, size)}
 		s.items = s.buf.array[:copy(s.buf.array, s.items)]
 	}
 	s.buf.spare = cap(s.items) - len(s.items)
