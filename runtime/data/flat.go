@@ -1,7 +1,6 @@
 package data
 
 import (
-	"encoding/binary"
 	"math"
 	"sync/atomic"
 	"unsafe"
@@ -14,12 +13,8 @@ import (
 // digest of each item. So each string is hashed once, sending or storing the sequence is one copy, and the collector
 // has no pointers to follow. To a Seq it is a rope without a trie, and any edit makes an array of it.
 
-const (
-	// minFlat is the fewest items that are worth allocations of their own.
-	minFlat = 8
-	// maxCopiedText is the mean size up to which strings are worth copying to make them flat.
-	maxCopiedText = 512
-)
+// minFlat is the fewest items that are worth allocations of their own.
+const minFlat = 8
 
 // flat is a sequence of strings as it was encoded.
 type flat struct {
@@ -59,25 +54,6 @@ func ReadFlat(r *wire.Reader) Seq[string] {
 	all.buffer.shared = true
 	all.buffer.rope = &all.rope
 	return Seq[string]{buf: &all.buffer}
-}
-
-// ShareFlat is Share for a sequence that a batch has gathered, and that will soon be cleared. The result is a flat
-// copy, so the array serves the next batch, and the requests' bytes are not kept for the sake of a few strings.
-func ShareFlat(s Seq[string]) Seq[string] {
-	if len(s.items) < minFlat || !s.owned() || s.buf.flattened {
-		return s.Share()
-	}
-	s.buf.flattened = true
-	size := 0
-	for _, text := range s.items {
-		size += len(text)
-	}
-	if size > min(maxCopiedText*len(s.items), math.MaxInt32) {
-		return s.Share()
-	}
-	encoding := AppendTexts(make([]byte, 0, size+size/0x80+len(s.items)+binary.MaxVarintLen64), s)
-	r := wire.NewReader(unsafe.String(unsafe.SliceData(encoding), len(encoding)))
-	return ReadFlat(&r)
 }
 
 // scan makes f the sequence at the start of input. It reports false unless that is well formed and in its one encoding.

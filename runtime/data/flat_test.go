@@ -78,22 +78,3 @@ func TestAFlatSequenceThatIsCutShortIsMalformed(t *testing.T) {
 		}
 	}
 }
-
-func TestAGatheredSequenceIsCopiedOnceAndKeepsItsArray(t *testing.T) {
-	var gathered Seq[string]
-	for batch := range 3 {
-		for i := range 2 * minFlat {
-			gathered.Append(strings.Repeat("x", 20*i+batch))
-		}
-		want := slices.Clone(gathered.Items()[1:])
-		kept := ShareFlat(gathered.Tail())
-		*gathered.Edit(2) = "edited"
-		if !kept.isRope() || !gathered.owned() || !slices.Equal(kept.Items(), want) {
-			t.Fatalf("batch %d is not kept flat", batch)
-		}
-		if batch == 2 && ShareFlat(gathered).isRope() {
-			t.Error("a batch is copied twice")
-		}
-		gathered.Clear()
-	}
-}

@@ -17,8 +17,6 @@ type buffer[T any] struct {
 	spare  int
 	shared bool
 	copied bool // it was made to edit a shared sequence, and not for room
-	// flattened says that ShareFlat has gone through it since it was last empty. Once is all that its appends pay for.
-	flattened bool
 
 	digested prefix
 	rope     *rope[T]
@@ -193,7 +191,6 @@ func (s *Seq[T]) Keep(from, to int64) {
 	case from > to:
 		clear(s.items)
 		s.items = s.buf.array[:0]
-		s.buf.flattened = false
 	default:
 		clear(s.items[:from-1])
 		clear(s.items[to:])

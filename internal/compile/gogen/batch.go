@@ -108,15 +108,6 @@ func (g *generator) notePerBatch(loop *types.Stmt) {
 	})
 }
 
-// isGathered reports whether e is a sequence of strings that a loop empties, or a stretch of one.
-func (g *generator) isGathered(e *types.Expr) bool {
-	e = named(e)
-	if e.Op == ir.OpTail || e.Op == ir.OpSubSeq {
-		return g.isGathered(e.Args[0])
-	}
-	return e.Op == ir.OpVar && g.perBatch[e.Var] && isTexts(e.Type)
-}
-
 // lendable lists the tables that may lend their strings to s alone, in a step that cannot borrow them throughout.
 func (w *writer) lendable(s *types.Stmt) (tables []*types.Var) {
 	leaves := anyStmt(s, func(s *types.Stmt) bool {

@@ -25,9 +25,6 @@ func (w *writer) keep(e *types.Expr) goExpr {
 	case ir.OpSet, ir.OpPair, ir.OpFunc, ir.OpFilter, ir.OpMap, ir.OpRange, ir.OpDomain, ir.OpNewLog, ir.OpBucket, ir.OpInOrder, types.OpFail:
 		return w.expr(e)
 	}
-	if w.isGathered(e) {
-		return inData("ShareFlat").Call(w.expr(e))
-	}
 	if holds(e.Type, w.edited) && e.Op != types.OpEdit && e.Op != ir.OpCall {
 		types.Walk(func(source *types.Expr) {
 			if source.Op == ir.OpVar && holds(source.Type, w.edited) && (source == e || e.Op == ir.OpSubSeq || e.Op == ir.OpLogSlice) {
