@@ -56,3 +56,13 @@ The slot must still be read, since a quarter of the keys are not in their first 
 
 Half of what remains is waiting at the start of a batch, for the directory, the pages and the first slots. Only loads from an earlier node's turn could hide that.
 At the headline all reads now take 0.9%, so that bounds the gain of prefetching keys across nodes. [Prefetching the next nodes' fields](steps-and-tables.md#what-failed) had gained 0.4%.
+
+Two more changes gained nothing, and were not kept. Three copies of the package took turns in one process, on 60 cold tables, with visits of 25 puts or 80 reads. These are three runs on a crowded machine.
+
+| | A put, ns | A read, ns |
+| --- | --- | --- |
+| As it is | 156, 119, 137 | 148, 109, 128 |
+| Up to 255 deferred puts, loaded in a pipeline of lots of 32 | 157, 130, 140 | 155, 120, 125 |
+| And a search that compares four slots with no branch | 166, 132, 143 | 171, 124, 142 |
+
+In a cluster the first gave puts 6.2% against 6.1. I had blamed the start of each batch, and then mispredicted probes. A put that took 70 ns at one moment took 140 at the next, so other users of the memory or the core set the pace.
