@@ -39,6 +39,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [The cost of a step](step-cost.md)
 - [Hashing each value once](hashing-once.md)
 - [Cheaper steps and tables](steps-and-tables.md)
+- [Flat views, and loops over batches](flat-views.md)
 - [A table of strings that the garbage collector need not scan](byte-table.md)
 - [Loading a batch's keys when its lookups begin; huge pages; cells](expected-keys.md)
 

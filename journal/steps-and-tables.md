@@ -76,6 +76,8 @@ The listing pays only if a follower need not read its entries, and a digest for 
 
 ## What was not built
 
+Views, loops and the digests of a sequence's strings were [built later](flat-views.md).
+
 - **Views of a record's bytes.** A command's arguments are a sequence that any operator may index. The prototype decoded them anew at each such use, through a global cache. A sound view needs an index, and so
   a second type of sequence throughout the generator. By the profile it would save a follower's allocation, 0.6% of a host, and about 1.5% in the leader's queue.
 - **Loops that are rewritten whole.** The prototype knew which commands are common. Tests that a loop cannot change cost two instructions each, so hoisting them gives nothing. Its gain came from some

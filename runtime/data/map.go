@@ -90,7 +90,9 @@ func sameWord[K any](a, b *K) bool {
 }
 
 // isRecent reports whether a key of one word is the one that was last found under the root p, which may be nil.
-func (p *page[K, V]) isRecent(key *K) bool { return p != nil && p.recent != nil && sameWord(&p.recentKey, key) }
+func (p *page[K, V]) isRecent(key *K) bool {
+	return p != nil && p.recent != nil && sameWord(&p.recentKey, key)
+}
 
 func (p *page[K, V]) remember(leaf *page[K, V], at int) {
 	p.recent = leaf
