@@ -38,7 +38,11 @@ func TestAKeyThatWrittenLacksFailsTheChecks(t *testing.T) {
 	t.Parallel()
 	// No client of the model ever stores the key that the second one removes.
 	removing := withNote(t, `Without(data, words[1] \o ":note")`, `table := Remove(table, c.key \o ":note");`)
-	for _, dir := range []string{storingNote(t), removing} {
+	// The workload's one example of this has one pair, which is in Written.
+	pairs := withNote(t, `[k \in DOMAIN data \cup {words[2 * i - 1] : i \in 1..Len(words) \div 2} |-> `+
+		`IF \E i \in 1..Len(words) \div 2 : words[2 * i - 1] = k THEN "0" ELSE data[k]]`,
+		`for (j \in 1..Words(c) \div 2) { Put(Word(c, 2 * j - 1), "0"); };`)
+	for _, dir := range []string{storingNote(t), removing, pairs} {
 		out, said := instep(t, 1, "check", dir, "--config", filepath.Join(dir, "commands.cfg"))
 		if !strings.Contains(string(out)+said, "writes a key of table that is not in keysInWritten") {
 			t.Errorf("check said %s%s", out, said)

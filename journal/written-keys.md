@@ -22,6 +22,14 @@ A key could still depend on the table by way of another variable, even one from 
 `Written` used to default to all of a command's words. It is now the first key alone, since the guard below would take an amount for a key.
 The cost is one more line for a command that has two keys.
 
+A later review added `ZERO key [more...]` with one example, of one key. It passed the gate, and a backup had 34 of 20,000 pairs torn.
+
+| Option | Outcome |
+| --- | --- |
+| Compile the assertion for added commands | Not built. It would stop every replica at the same entry, again after each restart. |
+| Let `Written` default to all words in the key's slot | Not built. It misses a word of another slot that the syntax does not mark as a key. |
+| **Also try each example with its words repeated on another key** | Chosen. It changes no compiled code, and adds no state for the store as it comes. |
+
 ## The owner of a key
 
 The design does not know its group's slots. Telling it needs a new resource, or a field in every request. It is enough that all keys share the slot of `c.key`, and that

@@ -69,6 +69,9 @@ StrayWrites == Each({"mset"}, {<<"k", "1", "far", "2">>, <<"k", "1", "b", "2", "
 (* The writes that a user has added. A mixed cluster gets them, listed in NewCommands or not. *)
 AddedWrites == {w \in EveryWrite : w.op \notin {"set", "setif", "mset", "del", "incrby", "decrby", "no such op"}}
 
+(* Each of those with its words repeated on another key, in case it takes any number of them. That key is a number too. *)
+LongerWrites == {[w EXCEPT !.args = @ \o <<"7">> \o @] : w \in AddedWrites}
+
 (* Writes whose results tell them apart, because no two requests have the same mark. *)
 MarkedWrites(mark) ==
     Each({"set", "incrby"}, {"k", "b"} \X {mark}) \cup Each({"mset"}, {<<"k", mark, "b", mark, "c", mark>>})
@@ -132,7 +135,7 @@ RequestsOf(kind, client, i, session) ==
          [] kind = "update" -> Updating("k", mark) \cup Updating(LongKey, mark)
          [] kind = "added"  -> AddedWrites
          [] kind = "begin"  -> EveryBeginning
-         [] kind = "any"    -> EveryRead \cup EveryWrite
+         [] kind = "any"    -> EveryRead \cup EveryWrite \cup LongerWrites
          [] kind = "any once" -> Once(EveryWrite)
 
 (********************************** Replies **********************************)
