@@ -97,6 +97,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [One copy of a group's tables in the checker](shared-tables.md)
 - [Copying logs to another machine](copying-logs.md)
 - [One stream from a step to its checker](one-stream.md)
+- [What checking costs on a network, and where the tails came from](checking-on-a-network.md)
 - [Checking the way from a log to its verdict](checking-the-stream.md)
 - [Gaps that came and went as machines returned](passing-gaps.md)
 - [The verdict when a machine is lost](lost-tails.md)

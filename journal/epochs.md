@@ -96,7 +96,7 @@ Ten servers of 4 cores had 30 groups, and the levers were drawn in slices. Each 
 
 The laggards gain 4% on one machine and lost as much here. My guess is that delays vary so much that the quickest two of four followers beat any fixed two. So a host whose round trips wait in queues now spares nobody.
 Epochs move time from reads to writes, and save processor time at the target's rate, which is why they stay. They cost 5% of p50 at the high rate.
-At 1.5 million a second the pooled p99 of that last run was 1.8 s with each lever on or off. Its slices followed each other without a rest, and I did not find the stall.
+At 1.5 million a second the pooled p99 of that last run was 1.8 s with each lever on or off. Its slices followed each other without a rest, and there was no stall: [the load's pipelines were full](checking-on-a-network.md).
 
 ## What it costs elsewhere
 

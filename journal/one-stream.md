@@ -62,8 +62,8 @@ Sending a block before its messages is what makes a lost machine a pass. Switche
 | Read p50 | 1.12, 1.09 | 1.08, 1.05 | 1.03, 1.02 |
 | Rate | | | 0.97, 0.98 |
 
-That is most of the distance to a cluster with no checker. It comes from the packets: each turn sends one to each share that spoke. Fewer shares for each cell would trade it for
-a busier checker, and I did not try that. On 40 machines, in turn on the same ones:
+That is most of the distance to a cluster with no checker. It comes from the packets: each turn sends one to each share that spoke. [Fewer shares for each cell](checking-on-a-network.md)
+were tried later, and starve the checker. On 40 machines, in turn on the same ones:
 
 | | This | No checker or copy | Release 0.3.0, one host a machine | Peer |
 | --- | --- | --- | --- | --- |
