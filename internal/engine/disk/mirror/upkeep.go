@@ -28,7 +28,7 @@ const (
 	// A node's checkpoint is taken once the log has grown by checkpointSpan times the state, or the state could have been
 	// sent at checkpointRate bytes a microsecond. That bounds their cost, and a slow log gets them all.
 	checkpointSpan = 3
-	checkpointRate = 4
+	checkpointRate = 6
 	// While there is room, a copy keeps 1/slackShare of the host's retention although it has been checked,
 	// and ended parts that have been up to 1/endedShare. Those serve checks against other designs and invariants.
 	slackShare, endedShare = 8, 2
