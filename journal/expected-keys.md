@@ -52,6 +52,17 @@ A prototype outside a cluster had halved a lookup that way. It had no pages, and
 
 The slot must still be read, since a quarter of the keys are not in their first cell, and for those the early load is wasted. The table is also twice as large. So cells were taken out.
 
+## Searching once
+
+With pipelines of 1,024 the batches are long, and the two searches of a page's slots were 4.4% of the CPU: one for the prefetch, and one for the lookup. No predictor knows their length.
+Copies of the package took turns as below, with visits of 150 puts or 600 reads. Each figure is the mean of four runs.
+
+| Against no change | A put | A read | |
+| --- | --- | --- | --- |
+| The lookup first tries the slot that its prefetch found | 0.91 | 0.90 | Kept |
+| Twice the slots | 0.85, 0.90 | 0.84, 1.01 | It would take about 8 more bytes for each key. |
+| Four slots are compared with no branch | 1.06 | 1.04 | |
+
 ## What is left
 
 Half of what remains is waiting at the start of a batch, for the directory, the pages and the first slots. Only loads from an earlier node's turn could hide that.

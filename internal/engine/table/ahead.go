@@ -28,6 +28,8 @@ const (
 type expected struct {
 	hashes []uint64
 	texts  []uintptr // the addresses of the keys, which are only prefetched
+	// guesses has the likely slots of the keys whose entries have been loaded, in a ring.
+	guesses [maxLoads]uint16
 	course
 }
 
@@ -44,7 +46,9 @@ type course struct {
 // ExpectAnew forgets the keys that were expected.
 func (t Table) ExpectAnew() {
 	if t.state != nil {
-		t.expected = expected{hashes: t.hashes[:0], texts: t.texts[:0]}
+		t.hashes = t.hashes[:0]
+		t.texts = t.texts[:0]
+		t.course = course{}
 	}
 }
 
@@ -74,16 +78,17 @@ func (t Table) Expect(key string, memo digest.Memo) {
 	t.texts = append(t.texts, prefetch.Text(key))
 }
 
-// follow notes a lookup of digest h.
-func (s *state) follow(h uint64) {
+// follow notes a lookup of digest h, and gives a guess at its slot.
+func (s *state) follow(h uint64) int {
 	if s.next >= len(s.hashes) || s.hashes[s.next] != h && !s.skipTo(h) {
-		return
+		return int(h)
 	}
 	if s.next >= s.due {
 		s.loadAhead()
 	}
 	s.next++
 	s.strays = 0
+	return int(s.guesses[uint(s.next-1)%maxLoads])
 }
 
 // skipTo passes over the expected keys before that of digest h, and reports whether it is among them.
@@ -109,7 +114,7 @@ func (s *state) loadAhead() {
 	}
 	if from, to := max(s.entriesTo, s.next), min(s.next+lead, len(s.hashes)); from < to {
 		prefetch.Each(s.texts[from:to])
-		s.loadEntries(s.hashes[from:to])
+		s.loadEntries(s.hashes[from:to], &s.guesses, from)
 		s.entriesTo = to
 	}
 }
@@ -125,11 +130,14 @@ func (s *state) loadSlots(hashes []uint64) {
 }
 
 // loadEntries starts to load the entry that is likely to be that of each of up to maxLoads digests.
-func (s *state) loadEntries(hashes []uint64) {
+// It leaves their slots in a ring, from a place on.
+func (s *state) loadEntries(hashes []uint64, guesses *[maxLoads]uint16, from int) {
 	var due [maxLoads]uintptr
 	for i, h := range hashes {
 		p := s.pages[s.place(h)]
-		due[i] = p.address(p.guess(h))
+		at, slot := p.guess(h)
+		guesses[uint(from+i)%maxLoads] = uint16(at)
+		due[i] = p.address(slot)
 	}
 	prefetch.Spans(due[:len(hashes)])
 }

@@ -237,6 +237,13 @@ func TestLentReadsSeeEveryEdit(t *testing.T) {
 		if i == 50_000 {
 			defer table.Borrow().Release() // so that edits go aside
 		}
+		if i%50 == 0 {
+			// Guesses at slots go stale, since edits follow them.
+			table.ExpectAnew()
+			for range 200 {
+				table.Expect(keys[r.IntN(200)], 0)
+			}
+		}
 		switch key := keys[r.IntN(200)]; r.IntN(8) {
 		case 0:
 			table.Delete(key)
