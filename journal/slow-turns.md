@@ -26,6 +26,27 @@ That part can be preempted, and holds nobody up. The collapse then takes 1.3 to 
 The loop made slow turns of its own. Every 250 ms it attested all 75 nodes at once, and their samples were 2.2% of the profile, or about 5 ms each time. Now four nodes take their turn at a time, and share a block.
 One at a time gave 1.01 ±0.02 on a crowded machine. It also spread a small host's notes over its log, so that a lost stretch cost more nodes, which a test of damage caught. A scan now also prefetches each page whole, which took the samples to 1.5%, and gains 1.002, 1.008 and 1.013, each ±0.012.
 
+## The scrub
+
+A later trace, on six cores with an open loop near the limit, showed that short slices are not enough. That kernel does not preempt its own code, and otherwise waits for its tick of 4 ms.
+In 10 s the scrub held a loop's core for over 2 ms 182 times, 564 ms in all, which was more than all else together.
+
+| Cause | Change |
+| --- | --- |
+| It allocated all that it read, 32 MiB a second. The time was mostly in the first touch of new pages, and that garbage also raised the collector's headroom. | One buffer of 128 KiB |
+| The kernel read up to 8 MiB ahead, on the disk that flushes wait for. | No read-ahead |
+| A slice was 640 KiB. | A quarter of the rate with a shorter rest, so that passes are as far apart as before |
+
+A trace after the three had no such spell of the scrub. They were not traced apart, and that run kept half as much log. What was left in it:
+
+| Thread | Spells over 2 ms, in 10 s on six cores | Cause |
+| --- | --- | --- |
+| The keeper; checkpoints | 67; 42 | Mostly making a file. An ext4 with no journal scans the inodes that were lately deleted. With the default retention that was 0.06% of the profile, against 0.4%. |
+| Collapsing | 37 | The first touch of a huge page. It ends once the heap has stopped growing. |
+| The collector and its sweeper | 13 | |
+
+The load had the same trouble. With the checker on its idle cores, two of its spinning threads shared a core for 4 to 8 ms, 423 times in 10 s. They are now pinned, for every system, and that count is 0.
+
 ## A slow core
 
 Nothing relieves a host whose core is slow. Three prototypes did not pay:
@@ -35,6 +56,20 @@ Nothing relieves a host whose core is slow. Three prototypes did not pay:
 | Rotating loops among cores | 0.89 | 1.01 |
 | A thread on idle cores that sends a busy host's replies | 1.00 | 0.96 to 1.05 |
 | Moving leaders by idle time, which some load tools cannot follow | 0.95 | 1.00, 1.07 |
+
+A fourth was built in the commit "Let a loop that is behind trade cores with another", and taken out. Loops published the mean length of their turns in shared memory.
+One whose turns were twice another's swapped cores with it, so that a slow core went round only while it hurt.
+
+| Window, and least time on a core | Cores | Rate within 20 ms, about ±0.03 | Also |
+| --- | --- | --- | --- |
+| 10 ms, 30 ms | As they came | 0.98 | Read p50 1.23 ±0.08, with about nine trades a second for each host |
+| 40 ms, 120 ms | As they came, three runs | 0.98, 1.005, 0.985 | It hardly ever traded. |
+| 40 ms, 120 ms | One shared with a thread that asks for 35% of it | 1.04 | Pooled p99 of 29 ms against 62 |
+
+I had put a move at 0.5 ms, for the second-level cache. The p50 says that it costs several, probably since virtual cores are on different chiplets. So a trade that is quick enough for 20 ms costs what it saves.
+It would pay on a machine with one core that is always slow, and a host fewer does that too.
+
+These rates are from a staircase inside one cluster: slices of 0.2 to 0.4 s in pairs, one with the lever and one without. When both hold or both fail, the rate moves. When one does, the lever's offset moves.
 
 ## What remains
 
