@@ -57,6 +57,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 - [Slow turns](slow-turns.md)
 - [Pacing by queues](queue-pacing.md)
 - [One throttle](throttle.md)
+- [The headline beside its roofline](headline-roofline.md)
 - [Reads that ride ahead of a write](riding-ahead.md)
 - [The layout that `plan` picks](default-layout.md)
 - [Where the slowest requests lost their time](stalls.md)

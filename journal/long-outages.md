@@ -54,7 +54,8 @@ With 700 ms for every flush, a group elected no leader: it went through 199 term
 | **The design skips timeouts, in proportion to the terms without a leader and to the node's number** | Chosen. The lowest node that can win runs alone, and the next is a whole wait behind it. |
 
 The first two terms skip nothing, and a failed pre-vote raises no term, so a calm election is as it was. A timeout can only come later, so no election is added.
-The count is 0 in all checks but `backoff.cfg`, whose lulls must still end. These gaps are from the scene `slow-elections`, over 12 seeds of a killed leader or a restart of all:
+The count is 0 in all checks but two. The lulls of `backoff.cfg` must still end, and `vain.cfg` crosses both of its limits, without which an upgrade from 0.3.0 is not judged.
+These gaps are from the scene `slow-elections`, over 12 seeds of a killed leader or a restart of all:
 
 | Each flush | Median | Longest |
 | --- | --- | --- |

@@ -37,7 +37,7 @@ At the headline on six cores, each drawn by itself against the limit of 3 ms:
 | Limit | Closed loop, ±0.012 | Write p50, ±0.017 | Read p50, ±0.012 | Rate within 20 ms, about ±0.03 |
 | --- | --- | --- | --- | --- |
 | 2 ms | 1.002 | 0.94 | 1.04 | 0.97 |
-| 4.5 ms | 0.992 | 1.07 | 0.97 | |
+| 4.5 ms | 0.992 | 1.07 | 0.97 | 1.03 with 4 ms, for a write p50 of 1.11 |
 
 The optimum is flat. An epoch also lasts until its flush has ended, which took 1.1 to 1.6 ms here, so the shorter limit gave only a tenth more flushes. It stays at 3 ms.
 
