@@ -54,7 +54,7 @@ These are three starts of `bench table`, against the peer with a host on each co
 | Closed loop | 1.23 (1.18–1.27) | 1.29 (1.27–1.32) | 1.25 (1.18–1.33) |
 | Within 20 ms | 0.88 | 1.52 | 1.01 |
 
-The second row says nothing: both stores held only 40 to 70% of their closed loops, and slices failed at any rate. In a trace of such slices, a flush of over 10 ms was the commonest cause, on a disk that others were writing to.
+The second row says nothing: both stores held only 40 to 70% of their closed loops, and slices failed at any rate. In a trace of such slices, a flush of over 10 ms was the commonest stall, on a disk that others were writing to.
 In longer runs of the store alone, the rate that half the slices held was roughly 85% of the closed loops of runs before and after.
 
 ## One group
