@@ -20,7 +20,7 @@ type jump struct {
 	key, limitsKey uint64
 	limits         []limit          // that flow to its operands, in order
 	near           []limit          // those that an operand is, or adds; the others have only gone into its variables
-	effects        map[*effect]bool // that have it in their values or their guards
+	effects        map[*effect]bool // that have it in their values or, if true, in their guards
 	// exact has, for each operand, the sign of a limit that it may be, if it is never computed from one.
 	exact []int
 }

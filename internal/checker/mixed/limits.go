@@ -73,9 +73,9 @@ func (j *jump) isRival(other *jump, replaced bool) bool {
 	if len(other.effects) == 0 || !j.isAtLimit() || !other.isAtLimit() {
 		return false
 	}
-	for e := range j.effects {
-		for f := range other.effects {
-			if !j.hasChangedLimit() && (e == f || replaced && e.label == f.label) {
+	for e, guards := range j.effects {
+		for f, otherGuards := range other.effects {
+			if !j.hasChangedLimit() && guards == otherGuards && (e == f || replaced && e.label == f.label) {
 				return true
 			}
 		}
@@ -129,7 +129,7 @@ func (u *unfolding) traits(jumps []*jump) map[trait][]*jump {
 			}
 			uses := t.usesOfJumps()
 			for j, use := range uses {
-				j.effects[e] = true
+				j.effects[e] = j.effects[e] || i > 0
 				add(j, inUse, within, use)
 				add(j, afar, guards)
 				if i == 0 {

@@ -27,7 +27,7 @@ type sighting struct {
 	outcome   value.Value // the first
 	varies    bool
 	low, high []int64 // of each operand
-	// isFar and isHalfway say that an operand has been of about the limit's size, and of about half that.
+	// isFar and isHalfway say that an operand has been a little short of the limit, and at about half of it.
 	isFar, isHalfway bool
 }
 
@@ -47,7 +47,7 @@ func (s *sighting) see(seen value.Value) value.Value {
 			s.low[i] = min(s.low[i], n)
 			s.high[i] = max(s.high[i], n)
 			share := math.Abs(float64(n) / float64(s.farthest().number))
-			s.isFar = s.isFar || share > 0.75
+			s.isFar = s.isFar || share > 0.75 && share < 1
 			s.isHalfway = s.isHalfway || share > 0.25 && share <= 0.75
 		}
 	}
