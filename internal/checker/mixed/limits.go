@@ -197,8 +197,12 @@ func (l *limits) record(sightings []*sighting, hasEnoughNodes bool) {
 		n.isEvaluated = n.isEvaluated || s.isEvaluated.Load()
 		n.isScaled = n.isScaled || s.hasOtherLimits
 		n.isCrossed = n.isCrossed || slices.ContainsFunc(sightings, func(other *sighting) bool {
-			return other.key == n.key && (other == s || n.grade < inOperands || n.hasChangedLimit()) &&
-				(other.crosses() || n.hasChangedLimit() && (other.passesLimitOf(s) || s.passesLimitOf(other)))
+			if other.key != n.key {
+				return false
+			}
+			// One expansion of a macro stands for the others.
+			isAlike := n.grade < inOperands || n.hasChangedLimit() || other.side == n.side && other.String() == n.String()
+			return isAlike && (other.crosses() || n.hasChangedLimit() && (other.passesLimitOf(s) || s.passesLimitOf(other)))
 		})
 	}
 }
