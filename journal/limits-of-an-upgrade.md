@@ -34,6 +34,7 @@ A wrong guess: I expected crossings to be enough. But a model in which two limit
 A review then passed `b + n - Fee`, with `Fee = 0` in the `.cfg` file: no jump, and no constant that differs. And a literal that became a scaled constant was called unsafe, since only one model had it scaled.
 Equal operands now get equal values. A constant that changed code computes with gets a second search with its deployed value. That could not replace the first, since a deployed limit is out of reach.
 It missed `old.last - Base`, whose tickets repeat only after a thousand, so a 0 or 1 is also tried as 2.
+The next review raised one constant and lowered another, and the two doublings cancelled. So changed constants get the second search too, and each has its own factor.
 
 The store's `RealSlots = TRUE` breaks `FullMemoryRefuses` in one version alone. The mixed walks found that by luck, the search of one version did not, and the upgrade from 0.3.0 was called unsafe.
 That search is now 16 times as long as the second one, and what it finds under any configuration holds for all.

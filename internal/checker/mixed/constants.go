@@ -265,12 +265,14 @@ func (cs *changes) carry(models pair[*nodeCode], at scale) carriage {
 			to.others = append(to.others, other)
 		}
 	}
+	factor := int64(2) // each change has its own, so that two do not cancel
 	for _, c := range cs.all {
 		values, found := c.valuesIn(models)
 		if !found {
 			continue
 		}
-		if side, v, needed := c.standIn(values); needed && models[side].replace(c.names[side], v) {
+		if side, v, needed := c.standIn(values, factor); needed && models[side].replace(c.names[side], v) {
+			factor++
 			values[side] = v
 			to.altered[side] = append(to.altered[side], fmt.Sprintf("%s = %s", c.names[side], v.Brief(40)))
 		}
@@ -297,8 +299,8 @@ func (c change) isNumeric(model pair[value.Value]) bool {
 }
 
 // standIn gives a value for one version with which the models show the change. If one model has
-// its deployed value, the other gets its own too. Otherwise the greater of two numbers is twice the lesser.
-func (c change) standIn(model pair[value.Value]) (side int, v value.Value, needed bool) {
+// its deployed value, the other gets its own too. Otherwise the greater of two numbers is factor times the lesser.
+func (c change) standIn(model pair[value.Value], factor int64) (side int, v value.Value, needed bool) {
 	switch {
 	case c.opaque || c.isShownBy(model):
 		return 0, v, false
@@ -313,7 +315,7 @@ func (c change) standIn(model pair[value.Value]) (side int, v value.Value, neede
 		side = 1
 	}
 	lesser := model[1-side].Int()
-	return side, value.Int(max(2*lesser, lesser+1)), true
+	return side, value.Int(max(factor*lesser, lesser+factor-1)), true
 }
 
 // replace gives a constant a value, unless the design's assumptions forbid it.

@@ -296,6 +296,11 @@ func TestModelsStandForTheDeployedValues(t *testing.T) {
 		{before: "granted + 1", after: "IF Window > 1 THEN 0 ELSE granted + 1", want: explore.Invariant},
 		{before: "granted + 1 + applied * (Cap - 1)", after: "granted + 1 - applied * (Cap - 1)", want: explore.Invariant},
 		{before: "granted + 1", after: "granted + step", edits: []string{"known = 0, ", "step = Window,\n known = 0, "}, want: explore.Invariant},
+		{
+			before: "granted + Cap + Window", after: "granted + Cap + Window",
+			edits: []string{`"1000"`, `"2000"`, `"64"`, `"32"`}, want: explore.Invariant,
+		},
+		{before: "granted + 2 * Window", after: "granted + Window", edits: []string{`"64"`, `"200"`}, want: explore.Invariant},
 		{before: "granted + 64", after: "granted + Window", want: explore.OK},
 		{before: "granted + Window", after: "granted + 64", want: explore.OK},
 		{before: "granted + Window", after: "granted + Window + 0 * applied", want: explore.OK},

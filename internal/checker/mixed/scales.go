@@ -12,12 +12,12 @@ import (
 // A configuration's value for a constant can hide a change, as a fee of 0 hides that it is charged. It can also make
 // one up, if the other version has a literal in the constant's place. This file gives models the deployed values there.
 
-// scales is where the configured values of unchanged constants matter to a change.
+// scales is where the configured values of constants matter to a change.
 type scales struct {
 	deployed pair[*nodeCode]
 	// equals are constant expressions that have one place and one deployed value in the two versions.
 	equals []pair[*ir.Expr]
-	// exposed are the constants that changed code computes with. A limit that it only compares with is none.
+	// exposed are the constants that are computed with, if they or that code change. A mere limit is none.
 	exposed []string
 	isShown bool // a model with enough nodes has had their deployed values, and passed
 }
@@ -52,7 +52,7 @@ func scalesBetween(versions pair[*unfolding]) *scales {
 	}
 	for _, o := range operands[1] {
 		surplus[o.whole]++
-		if e := old[o.place]; e != nil && textOf(e) != textOf(o.expr) {
+		if e := old[o.place]; e != nil && !o.isAltered && textOf(e) != textOf(o.expr) {
 			equals[pair[*ir.Expr]{e, o.expr}] = true
 		}
 	}
@@ -60,7 +60,7 @@ func scalesBetween(versions pair[*unfolding]) *scales {
 	for side := range operands {
 		for _, o := range operands[side] {
 			isCompared := o.of.jump != nil && o.of.op != ir.OpDiv && o.of.op != ir.OpMod && o.of.op != ir.OpApply
-			if surplus[o.whole] != 0 && !isCompared {
+			if (surplus[o.whole] != 0 || o.isAltered) && !isCompared {
 				s.exposed = append(s.exposed, s.deployed[side].constantsIn(o.expr)...)
 			}
 		}
@@ -69,14 +69,14 @@ func scalesBetween(versions pair[*unfolding]) *scales {
 	return s
 }
 
-// operands lists the unchanged constants of each effect and initial value.
+// operands lists the constants of each effect and initial value.
 func (u *unfolding) operands() (all []operand) {
 	for _, e := range slices.Concat(u.effects, u.initial) {
 		for _, whole := range e.terms {
 			met := map[*term]bool{}
 			var add func(t, of *term)
 			add = func(t, of *term) {
-				if !t.value.IsNone() && t.expr != nil && !t.isAltered {
+				if !t.value.IsNone() && t.expr != nil {
 					all = append(all, operand{t, of, hashOf("", of.digest, t.digest), hashOf(e.label, whole.digest)})
 				}
 				if !met[t] {
