@@ -250,13 +250,15 @@ type carriage struct {
 	sightings []*sighting
 	// isUnscaled says that the exposed constants have their deployed values.
 	isUnscaled bool
-	others     []scale // at which the configuration must be searched too
+	overrides  []ir.Override // of both configurations
+	others     []scale       // at which the configuration must be searched too
 }
 
 // carry makes the models differ in each changed constant, if it can, and has them watch the limits.
 // At another scale than the configured one they watch nothing.
 func (cs *changes) carry(models pair[*nodeCode], at scale) carriage {
 	to := carriage{counts: models[1].nodes > 1 || !cs.replicated, altered: cs.scales.equalise(models)}
+	to.overrides = slices.Concat(models[0].Model.Overrides, models[1].Model.Overrides)
 	settings := func(at scale) []setting { return cs.scales.scaledIn(models, cs.scales.exposed, at) }
 	rescale(models, settings(at), &to.altered)
 	to.isUnscaled = settings(asDeployed) == nil
@@ -338,6 +340,9 @@ func (cs *changes) record(c carriage) {
 		return
 	}
 	cs.scales.isShown = cs.scales.isShown || c.isUnscaled
+	maps.DeleteFunc(cs.scales.unseen, func(name string, _ bool) bool {
+		return !slices.ContainsFunc(c.overrides, func(o ir.Override) bool { return o.Name == name })
+	})
 	for _, shown := range c.shown {
 		cs.carried[shown.names] = true
 	}
@@ -359,6 +364,9 @@ func (cs *changes) unjudged() (reasons []string) {
 	if cs.scales.exposed != nil && !cs.scales.isShown {
 		reasons = append(reasons, fmt.Sprintf("changed code uses %s, but no %s passes with the deployed values, "+
 			"even of one version alone", strings.Join(cs.scales.exposed, ", "), models))
+	}
+	for name := range cs.scales.unseen {
+		reasons = append(reasons, fmt.Sprintf("%s or a call of it changes, but no %s has it as it is deployed", name, models))
 	}
 	unreached := cs.limits.unreached()
 	if reasons != nil || unreached == nil {

@@ -318,6 +318,13 @@ func TestModelsStandForTheDeployedValues(t *testing.T) {
 	}
 }
 
+func TestAnOperatorThatEveryModelReplacesIsNotJudged(t *testing.T) {
+	t.Parallel()
+	next := versionOf(t, "testdata/quota", "", "Window, Open", "Window, Open  Bonus(n) == n  None(n) == 0",
+		"granted + 1", "granted + 1 + Bonus(applied)", "MaxCrashes = 1", "MaxCrashes = 1  Bonus <- None")
+	requireVerdict(t, versionOf(t, "testdata/quota", ""), next, explore.Incomplete, "Bonus or a call of it changes")
+}
+
 func TestANewPropertyOfANewVariableIsAskedOfUpgradedNodes(t *testing.T) {
 	t.Parallel()
 	with := func(limit string) mixed.Version {

@@ -19,6 +19,8 @@ type scales struct {
 	equals []pair[*ir.Expr]
 	// exposed are the constants that are computed with, if they or that code change. A mere limit is none.
 	exposed []string
+	// unseen are the operators whose calls differ, until a model with enough nodes has had them as they are deployed.
+	unseen  map[string]bool
 	isShown bool // a model with enough nodes has had their deployed values, and passed
 }
 
@@ -42,6 +44,14 @@ type operand struct {
 
 func scalesBetween(versions pair[*unfolding]) *scales {
 	s := &scales{deployed: pair[*nodeCode]{versions[0].code, versions[1].code}}
+	s.unseen = map[string]bool{}
+	for side, u := range versions {
+		for name, digest := range u.calls {
+			if digest != versions[1-side].calls[name] {
+				s.unseen[name] = true
+			}
+		}
+	}
 	operands := pair[[]operand]{versions[0].operands(), versions[1].operands()}
 	old := map[uint64]*ir.Expr{}
 	surplus := map[uint64]int{}
@@ -92,10 +102,14 @@ func (u *unfolding) operands() (all []operand) {
 	return all
 }
 
-// constantsIn names those that e is made from, but for the counts of nodes and levels.
+// constantsIn names those that e is made from, but for those that follow from the nodes or the levels.
 func (n *nodeCode) constantsIn(e *ir.Expr) (names []string) {
+	isCount := func(e *ir.Expr) bool {
+		_, ok := n.counts[e.Def]
+		return ok
+	}
 	ir.Reach(func(e *ir.Expr) {
-		if _, isCount := n.counts[e.Def]; !isCount && slices.Contains(n.constants, e.Def) {
+		if slices.Contains(n.constants, e.Def) && !ir.Reaches(e, isCount) {
 			names = append(names, e.Def.Name)
 		}
 	}, e)

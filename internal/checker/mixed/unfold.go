@@ -43,6 +43,7 @@ type unfolding struct {
 	flow
 	primitives []*term // which may be jumps
 	effects    []*effect
+	calls      map[string]uint64   // for each operator, a digest of all its calls
 	initial    []*effect           // the values at which its variables start
 	stored     map[string]*[]*term // what each variable is ever given
 	yielded    *[]*term            // by the Read that is being unfolded
@@ -68,6 +69,7 @@ func unfold(code *nodeCode, changed map[*ir.Def]string, before *unfolding) *unfo
 	u := &unfolding{code: code, program: eval.New(code.Design), changed: changed, before: before}
 	u.stored = map[string]*[]*term{}
 	u.nodes = map[*term]map[part]*node{}
+	u.calls = map[string]uint64{}
 	u.constants = map[*ir.Expr]*term{}
 	for _, step := range code.steps {
 		first := len(u.effects)
@@ -346,6 +348,9 @@ func (u *unfolding) constant(e *ir.Expr) *term {
 	}
 	t := &term{op: ir.OpInt, expr: e, value: v, isFixed: true, digest: v.Digest()}
 	ir.Reach(func(part *ir.Expr) {
+		if part.Op == ir.OpCall && len(part.Args) > 0 {
+			u.calls[part.Def.Name] += v.Digest()
+		}
 		t.count = max(t.count, u.code.counts[part.Def])
 		if name, ok := u.changed[part.Def]; ok {
 			_, isLevel := u.code.counts[part.Def] // which the models raise and lower as a cluster does
@@ -410,5 +415,6 @@ func (u *unfolding) call(d *ir.Def, args []*term, in scope, at *site) *term {
 		in.open = with(in.open, d, append(params, cell("", result)))
 	}
 	*result = []*term{u.expr(d.Body, in, at.at(d.Pos, intoBody))}
+	u.calls[d.Name] += (*result)[0].digest
 	return (*result)[0]
 }
