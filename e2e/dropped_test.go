@@ -36,6 +36,24 @@ func TestARequestThatIsDroppedInCalmIsNoPass(t *testing.T) {
 	})
 }
 
+func TestFreeTextInARequestExcusesNoDrop(t *testing.T) {
+	t.Parallel()
+	for _, text := range []string{"Bytes", "Str"} {
+		dir := counting(t, "n # 3")
+		edit(t, filepath.Join(dir, "sum.tla"), "n: Int}", "n: Int, memo: "+text+"}")
+		if s := simulate(t, 3, dir, "--seeds", "10"); !strings.Contains(s.Reason, "no fault was near") {
+			t.Errorf("%+v", s)
+		}
+	}
+}
+
+func TestARequestMayBeDroppedInAStateWhereItHasNoOutcome(t *testing.T) {
+	t.Parallel()
+	simulate(t, 0, cell{request: "Int", drops: `b % 2 = 1 /\ t = 0`,
+		definitions: `Specified(t, r) == IF r % 2 = 0 THEN Out(1, t) ELSE IF t = 1 THEN Out(0, t) ELSE {}`,
+	}.write(t), "--seeds", "40")
+}
+
 // withSecondPort is a right cell with another port, whose request a gets this treatment.
 func withSecondPort(t *testing.T, treatment string) string {
 	dir := cell{request: byWord, definitions: words, drops: "FALSE"}.write(t)

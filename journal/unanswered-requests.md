@@ -62,6 +62,10 @@ What these have in common is a silence that no fault explains. So the end of eac
 | A silence of four beats, at a node that answered the same command | Caught all six, in 7 to 17 of 30 seeds. It also refused both shards, which rightly drop a word that their specification takes for a payment. |
 | The same, without such words, and only if a later request overtook it or no node answered | Chosen. It catches all six, in 6 to 16 of 30 seeds. The store, `register` and both shards pass 100 seeds. |
 
+That rule was wrong in both directions, as one more review showed. An account's name or a memo is also a word that the specification treats like any other, so it excused every drop.
+A word now excuses one only if the design never took it in that place, and all made-up names count as one word. And a right design was refused for dropping a withdrawal without funds,
+since the request was judged in one guessed state. It must now have an outcome in every state that its key is known to have had meanwhile.
+
 `chaos` has only the overtaking, since a real machine may stall. Its calm is about a second, so it can miss a rare drop that `simulate` finds.
 
 A second port passed whatever it answered, and also if it answered nothing. It must now answer, and be named as unjudged. Judging two ports by one specification would be better, and is not built.

@@ -30,7 +30,7 @@ type Verdict struct {
 	// Kinds is what became of each kind of request.
 	Kinds Kinds
 	// Unowed is true of the unanswered attempts to which the specification gives no outcome.
-	// Owed is true of those that have one, and no word that it treats like any unknown one.
+	// Owed is true of those that timed out, and that the design had no reason to drop.
 	Unowed, Owed map[*workload.Attempt]bool
 	// Reason is empty if the history is linearizable as far as it was judged.
 	Reason string
@@ -74,6 +74,7 @@ func (s *Specification) Judge(h History, workers int) (Verdict, error) {
 			return v, err
 		}
 		t.classify(parts, &v)
+		t.findOwed(parts, v.Owed)
 		if s.whole != nil && h.Complete {
 			failures = append(failures, t.judge(ops, s.whole, spareForWhole))
 		}

@@ -81,8 +81,7 @@ func (t *translator) classify(keys [][]*operation, v *Verdict) {
 	kindsOf := t.newClassifier(v.Kinds)
 	all := answersOf(slices.Concat(keys...))
 	for _, op := range all {
-		kinds, _ := kindsOf(op.from, op.request)
-		for _, kind := range kinds {
+		for _, kind := range kindsOf(op.from, op.request) {
 			v.Kinds.add(kind, fate{answers: 1})
 		}
 	}
@@ -102,9 +101,8 @@ func (t *translator) classify(keys [][]*operation, v *Verdict) {
 			if n := countBefore(answers, op); n > 0 {
 				state = answers[n-1].to
 			}
-			kinds, isStrange := kindsOf(state, op.request)
+			kinds := kindsOf(state, op.request)
 			v.Unowed[op.Attempt] = kinds == nil
-			v.Owed[op.Attempt] = kinds != nil && !isStrange
 			for _, kind := range kinds {
 				this := try{kind: kind, since: countBefore(all, op)}
 				if strings.HasPrefix(kind.fact, replyIs) { // a key may keep a rare state for as long as it is cut off
@@ -136,8 +134,7 @@ func countBefore(answers []*operation, op *operation) int {
 
 // newClassifier gives a function that counts the probes of a request, and lists its kinds,
 // of which the first is its way. A request has none if the specification gives it no outcome.
-// A strange request has a word that the specification treats like any unknown one.
-func (t *translator) newClassifier(counts Kinds) func(state, request value.Value) (kinds []kind, isStrange bool) {
+func (t *translator) newClassifier(counts Kinds) func(state, request value.Value) []kind {
 	inExamples := map[string]bool{}
 	for _, example := range t.port.Examples {
 		if op := t.operation(&workload.Attempt{Request: example}); op != nil {
@@ -146,7 +143,7 @@ func (t *translator) newClassifier(counts Kinds) func(state, request value.Value
 			}
 		}
 	}
-	return func(state, request value.Value) (kinds []kind, isStrange bool) {
+	return func(state, request value.Value) (kinds []kind) {
 		traced := t.trace(state, request)
 		kinds = []kind{{-1, "", traced.way}}
 		if traced.way != "" {
@@ -160,7 +157,7 @@ func (t *translator) newClassifier(counts Kinds) func(state, request value.Value
 			}
 		}
 		if len(traced.outcomes) == 0 {
-			return nil, false
+			return nil
 		}
 		if outcome := traced.outcomes[0]; len(traced.outcomes) == 1 && outcome.IsFunc() && outcome.Len() > 1 {
 			kinds = append(kinds, kind{-1, replyIs + outcome.Field("reply").Brief(briefly), traced.way})
@@ -170,12 +167,11 @@ func (t *translator) newClassifier(counts Kinds) func(state, request value.Value
 			// A specification's last arm takes every word that it does not know, and a design may drop those.
 			isUnknown := p.isWord() && !inExamples[fact] && counts.fates[kind{-1, fact, traced.way}].answers == 0 &&
 				traced.equal(t.trace(state, p.estranged()))
-			isStrange = isStrange || isUnknown
 			if !isUnknown {
 				kinds = append(kinds, kind{-1, fact, ""}, kind{-1, fact, traced.way})
 			}
 		}
-		return kinds, isStrange
+		return kinds
 	}
 }
 
