@@ -222,3 +222,15 @@ func TestJudgeNeedsTheInitialState(t *testing.T) {
 		t.Errorf("it said %s", said)
 	}
 }
+
+func TestOnlyAPerfectDetectorSparesADesignPauses(t *testing.T) {
+	t.Parallel()
+	dir := design(t, "testdata/crew")
+	if s := simulate(t, 3, dir, "--seeds", "5"); s.Faults["pause"] == 0 {
+		t.Errorf("a detector that may be wrong got the faults %v", s.Faults)
+	}
+	edit(t, filepath.Join(dir, "crew.tla"), "read { either { yield FALSE; } or { yield TRUE; }; }", "read { yield $variable; }")
+	if s := simulate(t, 3, dir, "--seeds", "5"); s.Faults["pause"] > 0 {
+		t.Errorf("a perfect detector got the faults %v", s.Faults)
+	}
+}

@@ -20,6 +20,8 @@ type Promise struct {
 	Pos diag.Pos
 	// Name stays the same when the design is edited elsewhere.
 	Name, Message, Hint string
+	// IsAccuracy says that it is a detector's promise never to suspect a live node.
+	IsAccuracy bool
 }
 
 var (
@@ -71,7 +73,7 @@ func (l *link) accuracy() []Promise {
 			continue
 		}
 		return []Promise{{
-			Pos: read.view.Pos, Name: "false suspicion on " + l.Var.Name,
+			Pos: read.view.Pos, Name: "false suspicion on " + l.Var.Name, IsAccuracy: true,
 			Message: fmt.Sprintf("the detector %s never suspects a live node in the model, so no check has explored "+
 				"what happens when a node is only slow or cut off", l.Var.Short),
 			Hint: "map it via Detector, which EXTENDS Instep gives; or via a macro whose read can always yield TRUE",

@@ -7,10 +7,12 @@ import (
 	"slices"
 
 	"instep/internal/checker/check"
+	"instep/internal/checker/promise"
 	"instep/internal/engine/sim"
 	"instep/internal/front/ir"
 	"instep/internal/front/lower"
 	"instep/internal/model/fault"
+	"instep/internal/model/layout"
 	"instep/runtime/node"
 )
 
@@ -24,7 +26,11 @@ type Claims struct {
 
 // Claims reads the design's configurations. It runs no check.
 func (s *Subject) Claims() (Claims, error) {
-	allowed := s.faultsUnder(fault.Bounds{})
+	isPerfect, err := s.hasPerfectDetector()
+	if err != nil {
+		return Claims{}, err
+	}
+	allowed := s.faultsUnder(fault.Bounds{}, isPerfect)
 	var invariants []string
 	under := map[string][]sim.Fault{}
 	models, err := s.models()
@@ -36,7 +42,7 @@ func (s *Subject) Claims() (Claims, error) {
 		if err != nil {
 			return Claims{}, err
 		}
-		kinds := s.faultsUnder(bounds)
+		kinds := s.faultsUnder(bounds, isPerfect)
 		allowed = append(allowed, kinds...)
 		for _, invariant := range model.Model.Invariants {
 			invariants = append(invariants, invariant.Name)
@@ -50,6 +56,20 @@ func (s *Subject) Claims() (Claims, error) {
 			return slices.ContainsFunc(allowed, func(f sim.Fault) bool { return !slices.Contains(under[name], f) })
 		}),
 	}, nil
+}
+
+// hasPerfectDetector reports whether the design's own macro for a detector never suspects a live node.
+func (s *Subject) hasPerfectDetector() (bool, error) {
+	design, err := lower.Load(s.production)
+	if err != nil {
+		return false, err
+	}
+	placed, err := layout.Of(design, s.Project.Settings)
+	if err != nil {
+		return false, err
+	}
+	isAccuracy := func(p promise.Promise) bool { return p.IsAccuracy }
+	return slices.ContainsFunc(promise.Find(design, placed, false), isAccuracy), nil
 }
 
 // loadModels lowers the design with each of its configurations.
@@ -70,20 +90,16 @@ func (s *Subject) loadModels() (models []*ir.Design, err error) {
 }
 
 // faultsUnder gives the simulator's faults that a model with these budgets stands for.
-func (s *Subject) faultsUnder(b fault.Bounds) (kinds []sim.Fault) {
+func (s *Subject) faultsUnder(b fault.Bounds, isPerfect bool) (kinds []sim.Fault) {
 	allow := func(allowed bool, more ...sim.Fault) {
 		if allowed {
 			kinds = append(kinds, more...)
 		}
 	}
 	budgeted := func(budget int) bool { return budget != 0 && b.Faults != 0 }
-	// Every model allows any delay, but a design's own macro for a detector may promise that no slow node is suspected.
-	ownDetector := false
-	for _, r := range s.Project.Resources {
-		ownDetector = ownDetector || r.Kind == node.KindDetector
-	}
+	// Every model allows any delay, unless it has a perfect detector.
 	allow(true, sim.Reset, sim.DropCache)
-	allow(!ownDetector, sim.Pause, sim.Skew, sim.Partition, sim.OneWay, sim.Hang)
+	allow(!isPerfect, sim.Pause, sim.Skew, sim.Partition, sim.OneWay, sim.Hang)
 	allow(s.Has(node.KindMemory), sim.Pressure)
 	allow(budgeted(b.Kills) || budgeted(b.Crashes) || budgeted(b.Reboots), sim.Kill, sim.KillAll, sim.Stop, sim.FullDisk)
 	// A durable node of plain processes goes on as if nothing had happened.
