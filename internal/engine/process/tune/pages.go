@@ -18,8 +18,10 @@ const (
 	// hugeFrom is the size of heap from which huge pages save more than they waste.
 	hugeFrom = 32 << 20
 	hugePage = 2 << 20
-	// After making a huge page, the thread of a busy process rests this many times as long as it worked.
+	// After making a huge page, the thread rests until its process has used this many times the CPU that it took,
+	// or has been nearly idle for a restSpan. A shorter span could fall between two of the kernel's ticks.
 	collapseRest = 19
+	restSpan     = 10 * time.Millisecond
 	// A huge page is made only of memory that is all in use, but for one part in mostUnused.
 	mostUnused = 16
 )
@@ -137,12 +139,15 @@ func collapse(page uintptr) {
 	_, _, _ = blocking.Syscall6(unix.SYS_MADVISE, page, hugePage, unix.MADV_COLLAPSE, 0, 0, 0)
 	worked := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) - began
 	runtime.UnlockOSThread()
-
-	// The first part of the rest shows how busy the process is.
-	// Half a core is busy, and an idle one has nobody to hold up.
-	before := cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)
-	time.Sleep(2 * worked)
-	time.Sleep((collapseRest - 2) * min(cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)-before, worked))
+	for owed := collapseRest * worked; owed > 0; {
+		before := cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)
+		time.Sleep(restSpan)
+		used := cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID) - before
+		if used < restSpan/10 {
+			return
+		}
+		owed -= used
+	}
 }
 
 func cpuTime(clock int32) time.Duration {
