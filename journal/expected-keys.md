@@ -37,8 +37,9 @@ A table keeps its longest list, which is 16 bytes for each key and at most 4,096
 Eight seconds into a load, 39 of a host's 410 MB were in huge pages. The collapser rested 19 times the *wall* time of each page, and it [gives way](slow-turns.md) to a loop that never sleeps.
 With no rest the heap was done within 4 s. The steps then took 2.20 times the kernel's sends, against 2.51: about 7% of all CPU.
 
-It now rests by its CPU time, and hardly at all in an idle process. Under an unbroken load it takes 5% of the CPU for about 40 s, where it took 2% for minutes, and meanwhile gains about what it costs.
-Most of that is the hypervisor's first touch of each page. Advising the heap before it is touched would move that wait of 3 to 8 ms into the loop, so it was not tried.
+It now rests until its process has used 19 times the CPU that the page took, or is idle for 10 ms. Under an unbroken load it so takes 5% of the CPU for about 40 s, where it took 2% for minutes.
+Meanwhile it gains about what it costs. A first version took a twentieth of a *core*, which was 11% of a half-busy ledger whose heap kept growing.
+Most of a page's cost is the hypervisor's first touch of each page. Advising the heap before it is touched would move that wait of 3 to 8 ms into the loop, so it was not tried.
 
 ## Cells
 

@@ -126,7 +126,7 @@ A cgroup's CPU quota counts as the number of cores, and a host under one is neve
 | Starts flushes up to 3 ms apart | When the last flush served several nodes: 150 µs for each beyond the first | A flush costs about 100 µs of CPU. A host of one node never waits. |
 | Collects garbage early | Unless `GOGC` is set | The headroom is 8 MiB, a sixteenth of the live heap and four times what a collection scans, so tables are not doubled. It grows by up to 192 MiB while collections would come more than once a second, and shrinks to a 24th of the [memory budget](../docs/operating.md#memory) near that. |
 | Sets Go's memory limit to nine tenths of its budget | Unless `GOMEMLIMIT` is set, or the node is embedded | A cgroup is also charged for sockets and for pages of the log. |
-| Asks for huge pages, and makes them one at a time, with a twentieth of a core while it is busy | From 32 MiB of heap, up to three quarters of the budget | Reads of a large table miss the TLB. Giving memory back breaks them up, so they are made again once it is in use. |
+| Asks for huge pages, and makes them one at a time, with a twentieth of its CPU unless it is idle | From 32 MiB of heap, up to three quarters of the budget | Reads of a large table miss the TLB. Giving memory back breaks them up, so they are made again once it is in use. |
 
 ## Moving leaders off sick machines
 

@@ -11,7 +11,8 @@ import (
 	"testing"
 )
 
-const scanOperators = `RECURSIVE Sum(_), SumFrom(_, _), SumOver(_, _)
+const scanOperators = `RECURSIVE Sum(_), SumFrom(_, _), SumOver(_, _), Drain(_, _)
+Drain(g, k) == IF k \in DOMAIN g THEN Drain(Remove(g, k), g[k] + 1) ELSE g
 Sum(q) == IF q = <<>> THEN 0 ELSE Head(q) + Sum(Tail(q))
 SumFrom(q, i) == IF i > Len(q) THEN 0 ELSE q[i] + SumFrom(q, i + 1)
 SumOver(g, S) == IF S = {} THEN 0 ELSE LET k == CHOOSE k \in S : TRUE IN g[k] + SumOver(g, S \ {k})
@@ -58,6 +59,7 @@ func TestScansAreReportedWithTheirLines(t *testing.T) {
 		`n := SumOver(f, {k \in DOMAIN f : f[k] > n})`:                      through("f", "f"),
 		`n := SumOver(f, {k \in DOMAIN f : f[k] = n})`:                      through("f"),
 		`with (r = Apply(book, n)) { book := r.state; n := r.reply; }`:      through("book.due", "book.due"),
+		`f := (n :> 1) @@ Drain(f, n)`:                                      {"f grows: it copies the parts that it changes, since Drain is recursive"},
 		`s := <<n>> \o s`:                                                   {through("s")[0] + ", to change another value"},
 		`s := SubSeq(s, 1, n - 1) \o SubSeq(s, n + 1, Len(s))`:              {"s grows: it moves all the items after an index"},
 		`n := Cardinality({k \in DOMAIN f : k > n /\ k < 99})`:              nil,

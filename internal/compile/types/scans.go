@@ -96,12 +96,14 @@ func (s *sizer) rejoined(stmt *Stmt) {
 }
 
 // stored looks at the digest that a whole new value needs. Containers keep theirs up to date, but not if every index changes.
+// It also names a recursion that keeps an update from being made in place.
 func (s *sizer) stored(stmt *Stmt) {
 	value := stmt.Edit.Args[0]
 	z := s.size(value)
 	if stmt.Source != nil {
 		return
 	}
+	isUpdate := mentionsVar(value, func(v *Var) bool { return v == stmt.Var })
 	seen := map[*Function]bool{}
 	var visit func(e *Expr)
 	visit = func(e *Expr) {
@@ -112,6 +114,9 @@ func (s *sizer) stored(stmt *Stmt) {
 		if e.Function != nil && !seen[e.Function] {
 			seen[e.Function] = true
 			Walk(visit, e.Function.Body)
+			if e.Function.Recursive && isUpdate && e.Type.layout == value.Type.layout {
+				s.note(stmt.Pos, z, "copies the parts that it changes, since "+e.Function.Def.Name+" is recursive")
+			}
 		}
 	}
 	Walk(visit, value)
