@@ -21,7 +21,7 @@ type Nodes interface {
 	Reset()
 	// Restore loads a checkpoint. It is called for several nodes at once.
 	Restore(c *record.Checkpoint, state *wire.Reader) error
-	// Replay runs recorded events again.
+	// Replay runs recorded events again. It is called for several nodes at once.
 	Replay(slot int, events string) error
 }
 

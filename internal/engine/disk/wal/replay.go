@@ -1,18 +1,18 @@
 package wal
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"instep/internal/engine/disk/record"
-	"instep/internal/engine/process/tune"
 )
 
 // replay is what a recovery has learnt from reading the log.
 type replay struct {
 	rebuilt []rebuilt // by slot
 	checks  []uint32  // by slot, of the last chunk that the node's state includes
+	steps   *replayer
 
 	reader  *record.Reader // at the end of the log; nil if there is none
 	end     record.End
@@ -44,7 +44,11 @@ func (r *recovery) replayLog() (bad []string, err error) {
 		return nil, err
 	}
 	in := r.folder.Read(min(r.firstNeeded(), tailStart))
-	defer func() { in.Close() }()
+	r.steps = newReplayer(r.target, len(r.rebuilt))
+	defer func() {
+		in.Close()
+		err = cmp.Or(r.steps.finish(), err)
+	}()
 	for {
 		for in.Next() {
 			if err := r.replayBlock(in); err != nil {
@@ -101,27 +105,26 @@ func (r *recovery) replayBlock(in *record.Reader) error {
 			n.doubted = false
 			n.lost = n.lost || !in.Segment.HasChecks() || !c.Follows(r.checks[c.Slot])
 		}
-		if err := r.replayChunk(c); err != nil {
-			return fmt.Errorf("%s, offset %d: %w", record.SegmentName(in.Segment.Number), in.Start-in.Segment.Start.Position, err)
+		if err := r.replayChunk(c, in.Segment.Number, in.Start-in.Segment.Start.Position); err != nil {
+			return err
 		}
 	}
 	r.pass(in.Segment, in.Place)
 	return r.noteUnflushed(in)
 }
 
-func (r *recovery) replayChunk(c record.Chunk) error {
+func (r *recovery) replayChunk(c record.Chunk, segment int, offset int64) error {
 	n := &r.rebuilt[c.Slot]
 	if !n.follows() {
 		return nil
-	} else if !r.ours {
-		return ErrUnsettled
+	}
+	if !r.ours {
+		return fmt.Errorf("%s, offset %d: %w", record.SegmentName(segment), offset, ErrUnsettled)
 	}
 	n.begun = true
 	r.checks[c.Slot] = c.Check
 	r.nodes[c.Slot].logged += int64(len(c.Events))
-	tune.Brake(len(c.Events))
-	// What a node keeps of its events must not keep the reader's whole window, with the other nodes' events in it.
-	return r.target.Replay(c.Slot, strings.Clone(c.Events))
+	return r.steps.add(c, segment, offset)
 }
 
 func (r *recovery) enterSegment(s *record.Segment) {
@@ -213,9 +216,9 @@ func (r *recovery) stepOver(in *record.Reader) (*record.Reader, error) {
 	}
 	r.pass(in.Segment, next.Place)
 	for c := range hole.Chunks(r.checks) {
-		if err := r.replayChunk(c); err != nil {
+		if err := r.replayChunk(c, in.Segment.Number, in.Offset()); err != nil {
 			next.Close()
-			return nil, fmt.Errorf("%s, after offset %d: %w", record.SegmentName(in.Segment.Number), in.Offset(), err)
+			return nil, err
 		}
 	}
 	return next, nil
