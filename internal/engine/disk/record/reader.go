@@ -39,6 +39,8 @@ type Reader struct {
 	Segment *Segment
 	// Scratch, if it is set, is the memory that the reader reads ahead into. Next then writes over the last block's bytes.
 	Scratch []byte
+	// AtRest says that nobody writes the log, and that it will be read to its end. The disk can then work ahead.
+	AtRest bool
 
 	dir    fs.FS
 	first  *Segment
@@ -111,7 +113,7 @@ func (r *Reader) enter(s *Segment) bool {
 	if r.err != nil {
 		return false
 	}
-	if r.idle {
+	if r.idle && !r.AtRest {
 		r.file.readExactly()
 	}
 	r.begin(s)

@@ -50,6 +50,7 @@ func (r *recovery) replayLog() (bad []string, err error) {
 		err = cmp.Or(r.steps.finish(), err)
 	}()
 	for {
+		in.AtRest = true
 		for in.Next() {
 			if err := r.replayBlock(in); err != nil {
 				return nil, err
