@@ -4,9 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"instep/internal/engine/disk/record"
+	"instep/internal/engine/process/tune"
 )
+
+// readAhead is how much of the log a recovery asks for at a time. It fits in a core's cache.
+const readAhead = 256 << 10
 
 // replay is what a recovery has learnt from reading the log.
 type replay struct {
@@ -49,8 +54,10 @@ func (r *recovery) replayLog() (bad []string, err error) {
 		in.Close()
 		err = cmp.Or(r.steps.finish(), err)
 	}()
+	scratch := make([]byte, readAhead)
 	for {
 		in.AtRest = true
+		in.Scratch = scratch
 		for in.Next() {
 			if err := r.replayBlock(in); err != nil {
 				return nil, err
@@ -182,6 +189,8 @@ func (r *recovery) noteUnflushed(in *record.Reader) error {
 		return nil
 	}
 	bytes, err := in.Bytes()
+	tune.Brake(len(bytes))
+	bytes = strings.Clone(bytes) // the reader writes over its own
 	b := rawBlock{segment: in.Segment.Number, offset: in.Start - in.Segment.Start.Position, end: in.Place.Position, bytes: bytes}
 	b.source, b.sourceOffset = in.Source()
 	r.unflushed.add(b)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"runtime"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -20,30 +19,39 @@ const roundBytes = 2 << 20
 // What recovery decides about the log never depends on a node's state, so its reader can be a round ahead.
 type replayer struct {
 	target           Nodes
-	filling, running [][]placedChunk // by slot
-	filled           int             // bytes
-	round            sync.WaitGroup
+	filling, running round
+	job              sync.WaitGroup
 	err              error // of the last round
 }
 
-// placedChunk is a node's events, with the place to blame for them.
-type placedChunk struct {
-	events  string
-	segment int
-	offset  int64
+// round is a stretch of the log, sorted by node.
+type round struct {
+	events []byte
+	chunks [][]queuedChunk // by slot
+}
+
+// queuedChunk is a range of a round's events, and where the log has it.
+type queuedChunk struct {
+	from, to int
+	segment  int
+	offset   int64
 }
 
 func newReplayer(target Nodes, slots int) *replayer {
-	return &replayer{target: target, filling: make([][]placedChunk, slots), running: make([][]placedChunk, slots)}
+	return &replayer{
+		target:  target,
+		filling: round{chunks: make([][]queuedChunk, slots)},
+		running: round{chunks: make([][]queuedChunk, slots)},
+	}
 }
 
-// add queues a chunk that is at an offset of a segment. The error is that of an earlier chunk.
+// add queues a copy of a chunk that is at an offset of a segment. The error is that of an earlier chunk.
 func (p *replayer) add(c record.Chunk, segment int, offset int64) error {
-	tune.Brake(len(c.Events))
-	// What a node keeps of its events must not keep the reader's whole window, with the other nodes' events in it.
-	p.filling[c.Slot] = append(p.filling[c.Slot], placedChunk{strings.Clone(c.Events), segment, offset})
-	p.filled += len(c.Events)
-	if p.filled < roundBytes {
+	next := &p.filling
+	from := len(next.events)
+	next.events = append(next.events, c.Events...)
+	next.chunks[c.Slot] = append(next.chunks[c.Slot], queuedChunk{from, len(next.events), segment, offset})
+	if len(next.events) < roundBytes {
 		return nil
 	}
 	return p.startRound()
@@ -54,33 +62,35 @@ func (p *replayer) startRound() error {
 	if err := p.wait(); err != nil {
 		return err
 	}
+	tune.Brake(len(p.filling.events))
 	p.filling, p.running = p.running, p.filling
-	p.filled = 0
-	p.round.Go(func() {
+	p.filling.events = p.filling.events[:0]
+	p.job.Go(func() {
 		var jobs errgroup.Group
 		jobs.SetLimit(runtime.GOMAXPROCS(0))
-		for slot := range p.running {
-			jobs.Go(func() error { return p.run(slot) })
+		for slot, chunks := range p.running.chunks {
+			if len(chunks) > 0 {
+				jobs.Go(func() error { return p.run(slot, chunks) })
+			}
+			p.running.chunks[slot] = chunks[:0]
 		}
 		p.err = jobs.Wait()
 	})
 	return nil
 }
 
-func (p *replayer) run(slot int) error {
-	chunks := p.running[slot]
+func (p *replayer) run(slot int, chunks []queuedChunk) error {
 	for _, c := range chunks {
-		if err := p.target.Replay(slot, c.events); err != nil {
+		// A node may keep parts of its events, so each chunk gets memory of its own.
+		if err := p.target.Replay(slot, string(p.running.events[c.from:c.to])); err != nil {
 			return fmt.Errorf("%s, offset %d: %w", record.SegmentName(c.segment), c.offset, err)
 		}
 	}
-	clear(chunks)
-	p.running[slot] = chunks[:0]
 	return nil
 }
 
 func (p *replayer) wait() error {
-	p.round.Wait()
+	p.job.Wait()
 	return p.err
 }
 
