@@ -7,11 +7,15 @@ import (
 
 	"instep/internal/engine/table"
 	"instep/runtime/digest"
+	"instep/runtime/wire"
 )
 
 // Table is a function from strings to strings, with the methods of a Map.
 // Those whose names end in Digested take a key with its memo, and so need not hash it.
 type Table struct{ entries table.Table }
+
+// ReadTable decodes a table.
+func ReadTable(r *wire.Reader) Table { return Table{table.Read(r)} }
 
 // Share lets the result be kept while t is edited. It takes a moment for each page of t.
 func (t Table) Share() Table { return Table{t.entries.Clone()} }

@@ -280,6 +280,8 @@ func (w *writer) decodeParts(v goExpr, in input, t *types.Type) {
 		base := w.define("base", r.Method("Int"), nil)
 		items := w.define("items", tree.Name("make").Call(tree.SliceOf(w.goType(t.Elem)), r.Method("Count")), nil)
 		w.set(v, inData("LogOf").Call(base, readAll(items)))
+	case t.IsTable():
+		w.set(v, inData("ReadTable").Call(r))
 	default:
 		n := newVar("n")
 		more := n.Op(token.GTR, tree.Int(0)).Op(token.LAND, r.Method("Bad").Not())
@@ -295,8 +297,6 @@ func (w *writer) decodeEntry(v goExpr, in input, t *types.Type) goExpr {
 		return v.Method("Add", inData("IntIn").Call(in.reader, tree.Int(0), inData("MaskLimit").Plus(-1)))
 	case t.Kind == types.Set:
 		return v.Method("Add", next(t.Elem))
-	case t.IsTable():
-		return v.Method("Put", in.reader.Method("Text"), in.reader.Method("Text"))
 	}
 	return v.Method("Put", next(t.Key), next(t.Elem))
 }
