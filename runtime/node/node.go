@@ -51,6 +51,7 @@ type Node struct {
 
 	now, booted, deadline time.Duration
 	nonce, bootSymbol     uint64
+	durable               *uint64 // the digest of the state with which it boots
 	watch                 watch
 	portBits              int // the low bits of a connection's number, which tell the ports apart
 	arrivals              uint64
@@ -116,9 +117,18 @@ func (n *Node) Nonce() uint64 { return n.nonce }
 // Steps is the number of steps taken since New, without replayed ones.
 func (n *Node) Steps() uint64 { return n.steps }
 
+// PrepareBoot does the part of Boot that reads the whole state, and needs nothing of the Env. A host can
+// thus do it for all its nodes at once. Only Boot may follow it.
+func (n *Node) PrepareBoot() {
+	if n.durable == nil {
+		n.machine.Restart()
+		n.durable = new(n.machine.Durable())
+	}
+}
+
 // Boot starts the node, after any recovery. It is called once.
 func (n *Node) Boot(state record.BootState, now time.Duration) {
-	n.machine.Restart()
+	n.PrepareBoot()
 	n.nonce = NewNonce(n.env.Random())
 	n.tx.call = record.Call{}
 	n.tx.chain = n.nonce
@@ -126,7 +136,7 @@ func (n *Node) Boot(state record.BootState, now time.Duration) {
 	n.booted = now
 	n.armed = state == record.Intact
 	n.tx.dice = dice(n.nonce)
-	n.note(record.Event{Tag: record.TagBoot, Nonce: n.nonce, State: state, Value: n.machine.Durable()})
+	n.note(record.Event{Tag: record.TagBoot, Nonce: n.nonce, State: state, Value: *n.durable})
 	n.bootSymbol = uint64(max(0, slices.Index(n.design.Schema.Symbols, schema.Literal{Text: state.String()})))
 	for i, s := range n.design.Schema.Resources {
 		if s.Kind == KindTimer {

@@ -17,6 +17,7 @@ import (
 	"maps"
 	mathrand "math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"instep/internal/engine/clients/port"
@@ -238,6 +239,11 @@ func open(cfg Config) (*Host, []record.BootState, error) {
 
 // boot starts the recovered nodes, and replaces what damage has made useless on the disk.
 func (h *Host) boot(states []record.BootState) error {
+	var prepared sync.WaitGroup
+	for _, m := range h.members {
+		prepared.Go(m.PrepareBoot)
+	}
+	prepared.Wait()
 	var stale []*member
 	counts := map[record.BootState]int{}
 	for _, m := range h.members {
