@@ -189,9 +189,13 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 		return err
 	}
 	s.closers = append(s.closers, untie)
-	if err := s.open(ctx, o.routes); ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
+	narrow := widen(len(m.NodesOn(o.id)))
+	err = s.open(ctx, o.routes)
+	narrow()
+	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
 		return nil
-	} else if err != nil {
+	}
+	if err != nil {
 		return s.explainLoss(err)
 	}
 	if s.pinned {
@@ -214,6 +218,15 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 	}
 	untie() // or the next program would inherit the one core
 	return syscall.Exec(m.Binary(), os.Args, os.Environ())
+}
+
+// widen lets a recovery use a core for each node and one for the log, if there are so many, until narrow is called.
+func widen(nodes int) (narrow func()) {
+	usual := runtime.GOMAXPROCS(0)
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(max(usual, min(quota.Cores(), nodes+1)))
+	}
+	return func() { runtime.GOMAXPROCS(usual) }
 }
 
 // tune gives the calling goroutine a core of its own if the whole cluster is on a machine with about
