@@ -2,6 +2,7 @@ package wal
 
 import (
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -19,6 +20,10 @@ const (
 	// maxStretch times the span: the disk is then the bottleneck, and a recovery takes longer.
 	calmPeriod = 20 * time.Second
 	maxStretch = 4
+	// While they would take less than calmRate bytes a second, the span is only one part in calmShare
+	// of their size. A recovery then costs little more than loading them. See journal/fast-restart.md.
+	calmRate  = 16 << 20
+	calmShare = 2
 )
 
 // checkpoints is the part of a Log that writes checkpoints.
@@ -91,18 +96,28 @@ func (l *Log) Due() int {
 		return oldest
 	}
 	part := l.share / float64(len(l.nodes))
-	span := max(spanFactor*size, min(minSpan, l.Retain/4))
-	own := span
-	if time.Duration(l.clock-l.savedAt)*time.Microsecond < time.Duration(part*float64(calmPeriod)) {
-		own = max(span, min(maxStretch*span, l.Retain/2))
-	}
+	period := float64(l.clock-l.savedAt) / 1e6 / part
+	own := l.span(size, period)
 	// The second bound makes up for turns that came late.
 	l.due = min(latest+int64(part*float64(own)), l.nodes[oldest].last()+own)
 	if l.place.Position < l.due {
-		l.due = min(l.due, l.place.Position+int64(part*float64(span))/16) // a stretch ends with time
+		l.due = min(l.due, l.place.Position+int64(part*float64(l.span(size, math.Inf(1))))/16) // a span shrinks with time
 		return -1
 	}
 	return oldest
+}
+
+// span is how far the log may grow in a round of checkpoints of this total size, which would take period seconds.
+func (l *Log) span(size int64, period float64) int64 {
+	least := min(minSpan, l.Retain/4)
+	usual := max(spanFactor*size, least)
+	switch {
+	case period < calmPeriod.Seconds():
+		return max(usual, min(maxStretch*usual, l.Retain/2))
+	case period*calmRate < float64(size):
+		return usual
+	}
+	return max(size/calmShare, least)
 }
 
 // stagger draws when the next checkpoint is due, so that a group's nodes do not all write at once.

@@ -1,0 +1,43 @@
+package wal_test
+
+import (
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"instep/internal/engine/disk/record"
+	"instep/internal/engine/sim"
+)
+
+func TestASlowLogGetsCloseCheckpointsAndAFastOneDoesNot(t *testing.T) {
+	const state, block = 256 << 10, 1 << 10
+	for _, c := range []struct {
+		perBlock    time.Duration
+		least, most int64
+	}{{time.Second, state / 4, state/2 + 4*block}, {time.Millisecond, state * 3 / 2, 2*state + 16*block}} {
+		world := sim.NewWorld(1)
+		l := &life{t: t}
+		l.open(world, world.NewDisk(), 1, new(heapWatcher))
+		var saved []int64
+		for len(saved) < 3 {
+			l.Begin(l.Clock() + uint64(c.perBlock.Microseconds()))
+			l.Add(0, []byte(strings.Repeat("x", block)))
+			l.must(l.End())
+			l.must(l.Flush())
+			_, err := l.Wait()
+			l.must(err)
+			if l.Due() < 0 {
+				continue
+			}
+			saved = append(saved, l.Position())
+			l.must(l.Save(0, record.Progress{}, func(w io.Writer) error {
+				_, err := w.Write(make([]byte, state))
+				return err
+			}))
+		}
+		if span := saved[2] - saved[1]; span < c.least || span > c.most {
+			t.Errorf("with a block each %v, checkpoints of %d bytes were %d apart", c.perBlock, state, span)
+		}
+	}
+}
