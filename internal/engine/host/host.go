@@ -391,7 +391,10 @@ func (h *Host) saveNow(members []*member) error {
 		return err
 	}
 	for i, m := range members {
-		if err := h.log.Save(m.slot, progress[i], encoder(snapshots[i])); err != nil {
+		state := encoder(snapshots[i])
+		if i+1 < len(members) && h.log.FitTogether(m.slot, members[i+1].slot) {
+			h.log.Checkpoint(m.slot, progress[i], state)
+		} else if err := h.log.Save(m.slot, progress[i], state); err != nil {
 			return err
 		}
 	}

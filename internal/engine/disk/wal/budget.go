@@ -30,7 +30,7 @@ const (
 // space is a reading of the disk.
 type space struct {
 	budget int64
-	used   int64 // without the checkpoint that is being written
+	used   int64 // without the checkpoints that are being written
 	low    bool  // less than the reserve is free
 	aside  bool  // there are files that were set aside
 	// checkpoints is their sizes by name. They are most of the files, and never change.
@@ -60,7 +60,7 @@ func (c *Config) measure(last space) (space, error) {
 			s.checkpoints[e.Name()] = size
 		}
 		s.budget += size
-		if e.Name() != tempFile {
+		if !strings.HasPrefix(e.Name(), draftPrefix) {
 			s.used += size
 		}
 		s.aside = s.aside || strings.HasPrefix(e.Name(), asidePrefix)
@@ -76,9 +76,11 @@ func (c *Config) measure(last space) (space, error) {
 
 // room is what the budget has left once the next checkpoint is written.
 func (l *Log) room() int64 {
-	next := l.expected
-	if l.written == nil {
-		next = 0
+	var next int64
+	for _, d := range l.drafts {
+		next += d.expected
+	}
+	if len(l.drafts) == 0 {
 		for i := range l.nodes {
 			next = max(next, l.nodes[i].nextSize())
 		}
@@ -94,7 +96,7 @@ func (l *Log) setSafeUntil(position int64) { l.safeUntil = position + (l.room()-
 
 // Behind reports whether the log has outrun the work that makes room for it. Nodes should take no steps meanwhile.
 func (l *Log) Behind() bool {
-	return l.place.Position >= l.safeUntil && (l.tidying.running || l.spare.running || l.written != nil)
+	return l.place.Position >= l.safeUntil && (l.tidying.running || l.spare.running || len(l.drafts) > 0)
 }
 
 // Full reports whether the nodes' state is about as large as the budget can hold, so that it should not grow.

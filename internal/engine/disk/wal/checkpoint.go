@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"fmt"
 	"io"
 	"math"
 	"slices"
@@ -10,7 +11,9 @@ import (
 )
 
 const (
-	tempFile = "checkpoint.tmp"
+	// A checkpoint is written under draftPrefix and a number. A host that waits for many has up to maxDrafts written at once.
+	draftPrefix = "checkpoint.tmp"
+	maxDrafts   = 16
 
 	// A node's checkpoint is due when the log has grown by this many times the size of all
 	// of them, so that checkpoints cost a fixed share of the writing and of a recovery.
@@ -36,12 +39,28 @@ type checkpoints struct {
 	// changed is where the design last changed, or 0. Checking starts at each node's first checkpoint after it.
 	changed int64
 
-	writing      task
-	written      *record.CheckpointFile // in the temporary file
-	writtenSize  int64                  // set by that task
-	expected     int64                  // the most that it should come to
-	loggedBefore int64                  // of its node, when it began
-	abandoned    error                  // why the last was not finished, if it had no room
+	drafts    []*draft
+	abandoned error // why one of the last drafts was not finished, if it had no room
+}
+
+// draft is a checkpoint that does not have its name yet.
+type draft struct {
+	record.CheckpointFile
+	task
+	temporary    string
+	size         int64 // set by the task
+	expected     int64 // the most that it should come to
+	loggedBefore int64 // of its node, when it began
+}
+
+// writing reports whether any draft is still being written.
+func (c *checkpoints) writing() bool {
+	return slices.ContainsFunc(c.drafts, func(d *draft) bool { return d.running })
+}
+
+// waitsBeyond reports whether the drafts are written, and need the log on disk beyond a position.
+func (c *checkpoints) waitsBeyond(position int64) bool {
+	return len(c.drafts) > 0 && !c.writing() && position < c.drafts[len(c.drafts)-1].Position
 }
 
 // saved is one node's checkpoints.
@@ -76,7 +95,7 @@ func (l *Log) Hasten(slot int) {
 // Due gives the slot of a node that should be checkpointed now, or -1. Nodes take
 // turns, evenly spaced along the log, so that the disk's extra work never comes in bursts.
 func (l *Log) Due() int {
-	if l.place.Position < max(l.due, l.notBefore) || l.written != nil || l.tidying.running {
+	if l.place.Position < max(l.due, l.notBefore) || len(l.drafts) > 0 || l.tidying.running {
 		return -1
 	}
 	var size, latest int64
@@ -123,22 +142,27 @@ func (l *Log) span(size int64, period float64) int64 {
 // stagger draws when the next checkpoint is due, so that a group's nodes do not all write at once.
 func (l *Log) stagger() { l.share = 0.75 + float64(l.Random()%256)/1024 }
 
-// Checkpoint starts to write a node's state as of the end of the log. No other
-// checkpoint may be under way: call it when Due says.
+// Checkpoint starts to write a node's state as of the end of the log. Call it when Due says, or
+// after Wait and Flush, as one of several that end with Save.
 func (l *Log) Checkpoint(slot int, p record.Progress, state func(io.Writer) error) {
 	c := &record.Checkpoint{
 		Version: record.Version, Log: l.header.Log, Slot: slot, Place: l.place,
 		Check: l.header.Checks[slot], Progress: p, Schema: l.Schema,
 	}
-	l.written = &record.CheckpointFile{Slot: slot, Position: l.place.Position}
+	if len(l.drafts) == 0 {
+		l.abandoned = nil
+	}
+	s := &l.nodes[slot]
+	d := &draft{
+		CheckpointFile: record.CheckpointFile{Slot: slot, Position: l.place.Position},
+		temporary:      fmt.Sprint(draftPrefix, len(l.drafts)), expected: s.nextSize(), loggedBefore: s.logged,
+	}
+	l.drafts = append(l.drafts, d)
 	l.savedAt = l.clock
-	l.expected = l.nodes[slot].nextSize()
-	l.loggedBefore = l.nodes[slot].logged
-	l.abandoned = nil
-	l.nodes[slot].wanted = false
-	l.start(&l.writing, func() error {
-		f, size, err := create(l.Disk, tempFile, func(w *pacedWriter) error { return record.WriteCheckpoint(w, c, state) })
-		l.writtenSize = size
+	s.wanted = false
+	l.start(&d.task, func() error {
+		f, size, err := create(l.Disk, d.temporary, func(w *pacedWriter) error { return record.WriteCheckpoint(w, c, state) })
+		d.size = size
 		if err != nil {
 			return err
 		}
@@ -146,7 +170,12 @@ func (l *Log) Checkpoint(slot int, p record.Progress, state func(io.Writer) erro
 	})
 }
 
-// Save is Checkpoint, and waits until the file has its name. Call it after Wait and Flush.
+// FitTogether reports whether the checkpoints of two more nodes can be written beside those under way.
+func (l *Log) FitTogether(slot, other int) bool {
+	return len(l.drafts)+2 <= maxDrafts && l.room()-l.nodes[slot].nextSize()-l.nodes[other].nextSize() >= l.margin()
+}
+
+// Save is Checkpoint, and waits until all those under way have their names. Call it after Wait and Flush.
 func (l *Log) Save(slot int, p record.Progress, state func(io.Writer) error) error {
 	l.Checkpoint(slot, p, state)
 	if _, err := l.Wait(); err != nil {
@@ -155,34 +184,39 @@ func (l *Log) Save(slot int, p record.Progress, state func(io.Writer) error) err
 	return l.abandoned
 }
 
-func (l *Log) pollCheckpoint() {
-	if err := l.ranOutOfRoom(&l.writing); err != nil {
-		l.Logger.Warn("the disk has no room for a checkpoint; trying again later", "error", err)
-		l.abandoned = err
-		l.written = nil
-		l.notBefore = l.place.Position + l.minSegment()
-	}
-	l.finished(&l.writing)
+func (l *Log) pollCheckpoints() {
+	l.drafts = slices.DeleteFunc(l.drafts, func(d *draft) bool {
+		err := l.ranOutOfRoom(&d.task)
+		if err != nil {
+			l.Logger.Warn("the disk has no room for a checkpoint; trying again later", "error", err)
+			l.abandoned = err
+			l.notBefore = l.place.Position + l.minSegment()
+		}
+		l.finished(&d.task)
+		return err != nil
+	})
 }
 
-// adoptCheckpoint counts the written checkpoint as its node's last, once the log is on
-// disk up to it. It gives the file that is to get its name, or else nil.
-func (l *Log) adoptCheckpoint() *record.CheckpointFile {
-	c := l.written
-	if c == nil || l.writing.running || l.flushed < c.Position {
+// adoptCheckpoints counts the drafts as their nodes' last checkpoints, once all are
+// written and the log is on disk up to them. It gives those that are to get their names.
+func (l *Log) adoptCheckpoints() []*draft {
+	if len(l.drafts) == 0 || l.writing() || l.waitsBeyond(l.flushed) {
 		return nil
 	}
-	s := &l.nodes[c.Slot]
-	s.positions = append(s.positions, c.Position)
-	s.size = l.writtenSize
-	s.logged -= l.loggedBefore
-	s.stale = false
-	l.written = nil
+	adopted := l.drafts
+	for _, d := range adopted {
+		s := &l.nodes[d.Slot]
+		s.positions = append(s.positions, d.Position)
+		s.size = d.size
+		s.logged -= d.loggedBefore
+		s.stale = false
+		l.stats.Checkpoints++
+		l.stats.CheckpointBytes += d.size
+	}
+	l.drafts = nil
 	l.due = 0
 	l.stagger()
-	l.stats.Checkpoints++
-	l.stats.CheckpointBytes += s.size
-	return c
+	return adopted
 }
 
 // oldCheckpoints forgets the checkpoints that are not worth their room, and names them.

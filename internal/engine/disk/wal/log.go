@@ -256,7 +256,7 @@ func (l *Log) Flushing() bool { return l.flush.running }
 
 // WantsFlush reports whether a full segment, a long tail or a checkpoint waits for a flush.
 func (l *Log) WantsFlush() bool {
-	return len(l.full) > 0 || l.tailIsDue() || l.written != nil && !l.writing.running && l.flushing < l.written.Position
+	return len(l.full) > 0 || l.tailIsDue() || l.waitsBeyond(l.flushing)
 }
 
 // StartFlush begins to flush the blocks so far. No flush may be running.
@@ -336,7 +336,7 @@ func (l *Log) Poll() (flushed bool, err error) {
 		l.flushEnded(flushed)
 	}
 	l.pollSpare()
-	l.pollCheckpoint()
+	l.pollCheckpoints()
 	l.pollScrub()
 	l.pollTidy()
 	return flushed, l.err
@@ -349,7 +349,7 @@ func (l *Log) Wait() (flushed bool, err error) {
 		l.Disk.Wait()
 		ended, err := l.Poll()
 		flushed = flushed || ended
-		if err != nil || !l.writing.running && !l.tidying.running {
+		if err != nil || !l.writing() && !l.tidying.running {
 			return flushed, err
 		}
 	}

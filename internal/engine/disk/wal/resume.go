@@ -25,7 +25,7 @@ func (r *recovery) resume() error {
 		return err
 	}
 	r.headerSize = int64(len(blocks))
-	if err := remove(r.Disk, tempFile); err != nil {
+	if err := removeAll(r.Disk, draftPrefix); err != nil {
 		return err
 	}
 	if err := removeAll(r.Disk, retiredPrefix); err != nil {

@@ -29,12 +29,12 @@ type tidier struct {
 
 // tidyPlan is one round of tidying.
 type tidyPlan struct {
-	saved    *record.CheckpointFile // the checkpoint in the temporary file, if it is to get its name
-	files    []string               // to remove
-	aside    bool                   // remove the files that were set aside
-	segments []retiredSegment       // that leave the log, oldest first
-	retiring []retiredSegment       // those of them that are kept to be used again
-	from, to int64                  // the part of the log that they held
+	saved    []*draft         // to get their names
+	files    []string         // to remove
+	aside    bool             // remove the files that were set aside
+	segments []retiredSegment // that leave the log, oldest first
+	retiring []retiredSegment // those of them that are kept to be used again
+	from, to int64            // the part of the log that they held
 	crowded  bool
 	position int64 // up to which the files had the log, as it began
 
@@ -51,7 +51,7 @@ func (l *Log) pollTidy() {
 	if l.err != nil || l.tidying.running {
 		return
 	}
-	saved := l.adoptCheckpoint()
+	saved := l.adoptCheckpoints()
 	// A reading of the space is acted on at once, or never.
 	measured := tidied && saved == nil
 	if saved == nil && !measured && !l.untidy {
@@ -68,8 +68,10 @@ func (l *Log) pollTidy() {
 
 func (l *Log) collectTidy() {
 	l.retired = append(l.retired, l.plan.retiring...)
-	if c := l.plan.saved; c != nil && l.Copy != nil {
-		l.Copy.Saved(*c, l.nodes[c.Slot].size)
+	if l.Copy != nil {
+		for _, d := range l.plan.saved {
+			l.Copy.Saved(d.CheckpointFile, d.size)
+		}
 	}
 	l.space = l.plan.space
 	l.setSafeUntil(l.plan.position)
@@ -147,8 +149,13 @@ func (l *Log) tidy(plan tidyPlan) {
 }
 
 func (p *tidyPlan) run(cfg *Config) (err error) {
+	for _, d := range p.saved {
+		if err := cfg.Disk.Rename(d.temporary, d.Name()); err != nil {
+			return err
+		}
+	}
 	if p.saved != nil {
-		if err := rename(cfg.Disk, tempFile, p.saved.Name()); err != nil {
+		if err := cfg.Disk.SyncDir(); err != nil {
 			return err
 		}
 	}
