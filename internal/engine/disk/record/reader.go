@@ -39,8 +39,6 @@ type Reader struct {
 	Segment *Segment
 	// Scratch, if it is set, is the memory that the reader reads ahead into. Next then writes over the last block's bytes.
 	Scratch []byte
-	// AtRest says that nobody writes the log, and that it will be read to its end. The disk can then work ahead.
-	AtRest bool
 
 	dir    fs.FS
 	first  *Segment
@@ -51,6 +49,8 @@ type Reader struct {
 	bytes  string // of the last block, unless it is a header
 	idle   bool   // the last Next found nothing
 	err    error
+	// caughtUp says that the log has ended in this segment, so that the next is likely to be unfinished too.
+	caughtUp bool
 
 	omitted int64 // in a copy, how much shorter the segment is up to Place than the log's own
 }
@@ -86,6 +86,7 @@ func (r *Reader) Next() bool {
 	}
 	r.window = ""
 	if !r.leadsTo(next) {
+		r.caughtUp = true
 		// A segment that has left the folder may have been written over.
 		_, r.err = fs.Stat(r.dir, SegmentName(r.Segment.Number))
 		return false
@@ -113,7 +114,7 @@ func (r *Reader) enter(s *Segment) bool {
 	if r.err != nil {
 		return false
 	}
-	if r.idle && !r.AtRest {
+	if r.caughtUp {
 		r.file.readExactly()
 	}
 	r.begin(s)
@@ -129,6 +130,7 @@ func (r *Reader) begin(s *Segment) {
 	r.Clock = s.Clock
 	r.Chunks = r.Chunks[:0]
 	r.idle = false
+	r.caughtUp = false
 	r.window = ""
 	r.bytes = ""
 	r.buffer = ""

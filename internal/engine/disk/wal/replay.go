@@ -56,7 +56,6 @@ func (r *recovery) replayLog() (bad []string, err error) {
 	}()
 	scratch := make([]byte, readAhead)
 	for {
-		in.AtRest = true
 		in.Scratch = scratch
 		for in.Next() {
 			if err := r.replayBlock(in); err != nil {
