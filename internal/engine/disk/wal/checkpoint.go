@@ -98,14 +98,13 @@ func (l *Log) Due() int {
 	if l.place.Position < max(l.due, l.notBefore) || len(l.drafts) > 0 || l.tidying.running {
 		return -1
 	}
-	var size, latest int64
+	var latest int64
 	oldest := 0
 	for i := range l.nodes {
 		if l.Stale(i) || l.nodes[i].wanted {
 			return i
 		}
 		s := &l.nodes[i]
-		size += s.size
 		latest = max(latest, s.last())
 		if s.last() < l.nodes[oldest].last() {
 			oldest = i
@@ -115,6 +114,7 @@ func (l *Log) Due() int {
 		return oldest
 	}
 	part := l.share / float64(len(l.nodes))
+	size := l.savedSize()
 	period := float64(l.clock-l.savedAt) / 1e6 / part
 	own := l.span(size, period)
 	// The second bound makes up for turns that came late.
@@ -124,6 +124,14 @@ func (l *Log) Due() int {
 		return -1
 	}
 	return oldest
+}
+
+// savedSize is the size of the nodes' last checkpoints.
+func (l *Log) savedSize() (size int64) {
+	for i := range l.nodes {
+		size += l.nodes[i].size
+	}
+	return size
 }
 
 // span is how far the log may grow in a round of checkpoints of this total size, which would take period seconds.
@@ -223,7 +231,8 @@ func (l *Log) adoptCheckpoints() []*draft {
 // Beside the last and the base, a few are kept, so that checking can start near the start of the log as that moves.
 func (l *Log) oldCheckpoints() (names []string) {
 	// A log that waits for the checker is longer than Retain, and its checkpoints are then further apart.
-	spacing := max(l.Retain, l.place.Position-l.kept[0].start) / 4
+	// Closer than their own size, they would take more room than the log that they save reading.
+	spacing := max(max(l.Retain, l.place.Position-l.kept[0].start)/4, l.savedSize())
 	for slot := range l.nodes {
 		s := &l.nodes[slot]
 		next := l.kept[0].start
