@@ -25,7 +25,9 @@ func Read(r *wire.Reader) (t Table) {
 		return t
 	}
 	var batch []put
+	scratch := make([]byte, min(r.Left(), loadBytes+maxKey+maxValue))
 	for left > 0 && !r.Bad() {
+		r.FetchInto(scratch) // the pages have copies of the last batch
 		batch = batch[:0]
 		bytes := 0
 		for ; len(batch) < left && bytes < loadBytes; bytes += batch[len(batch)-1].room() {

@@ -33,9 +33,9 @@ func TestReadGivesWhatPutsWould(t *testing.T) {
 			encoded = wire.AppendString(wire.AppendString(encoded, key), value)
 		}
 		for _, order := range []string{"any", "Scan's"} {
-			r := wire.NewReader(string(encoded))
+			r := wire.NewStream(strings.NewReader(string(encoded)+"next"), len(encoded)+len("next"))
 			got := Read(&r)
-			if r.Bad() || r.Rest() != "" || got.Len() != len(want) || !maps.Equal(maps.Collect(got.Scan()), want) {
+			if r.Bad() || r.Rest() != "next" || got.Len() != len(want) || !maps.Equal(maps.Collect(got.Scan()), want) {
 				t.Fatalf("%s, in %s order: read %d entries of %d", name, order, got.Len(), len(want))
 			}
 			short := wire.NewReader(string(encoded[:len(encoded)/2]))

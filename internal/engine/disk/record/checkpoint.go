@@ -175,7 +175,8 @@ func (r *CheckpointReader) Read(p []byte) (int, error) {
 
 // finish reads what is left, and checks the sum.
 func (r *CheckpointReader) finish() error {
-	_, err := io.Copy(io.Discard, r)
+	// Hiding Discard's own method of copying makes it use this larger buffer.
+	_, err := io.CopyBuffer(struct{ io.Writer }{io.Discard}, r, make([]byte, min(r.size+1, 128<<10)))
 	return err
 }
 
