@@ -49,7 +49,7 @@ func (r *recovery) replayLog() (bad []string, err error) {
 		return nil, err
 	}
 	in := r.folder.Read(min(r.firstNeeded(), tailStart))
-	r.steps = newReplayer(r.target, len(r.rebuilt), r.savedSize())
+	r.steps = newReplayer(r.target, len(r.rebuilt))
 	defer func() {
 		in.Close()
 		err = cmp.Or(r.steps.finish(), err)

@@ -12,18 +12,13 @@ import (
 	"instep/internal/engine/process/tune"
 )
 
-// A round has one part in roundShare of the state's size in events, and at least minRound bytes. Each ends by waiting
-// for its slowest node, so large ones are quicker, and small ones take less memory. See journal/fast-restart.md.
-const (
-	roundShare = 48
-	minRound   = 2 << 20
-)
+// roundBytes is about how much of the log is replayed while the next part is read. See journal/fast-restart.md.
+const roundBytes = 2 << 20
 
 // replayer runs chunks again in rounds. Within a round the nodes run side by side, each in the order of the log.
 // What recovery decides about the log never depends on a node's state, so its reader can be a round ahead.
 type replayer struct {
 	target           Nodes
-	roundBytes       int
 	filling, running round
 	job              sync.WaitGroup
 	err              error // of the last round
@@ -42,12 +37,11 @@ type queuedChunk struct {
 	offset   int64
 }
 
-func newReplayer(target Nodes, slots int, stateBytes int64) *replayer {
+func newReplayer(target Nodes, slots int) *replayer {
 	return &replayer{
-		target:     target,
-		roundBytes: max(minRound, int(stateBytes/roundShare)),
-		filling:    round{chunks: make([][]queuedChunk, slots)},
-		running:    round{chunks: make([][]queuedChunk, slots)},
+		target:  target,
+		filling: round{chunks: make([][]queuedChunk, slots)},
+		running: round{chunks: make([][]queuedChunk, slots)},
 	}
 }
 
@@ -57,7 +51,7 @@ func (p *replayer) add(c record.Chunk, segment int, offset int64) error {
 	from := len(next.events)
 	next.events = append(next.events, c.Events...)
 	next.chunks[c.Slot] = append(next.chunks[c.Slot], queuedChunk{from, len(next.events), segment, offset})
-	if len(next.events) < p.roundBytes {
+	if len(next.events) < roundBytes {
 		return nil
 	}
 	return p.startRound()
