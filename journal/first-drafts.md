@@ -71,3 +71,26 @@ The table has the CPU of the busiest node for a write, in µs: the median of thr
 **The second ledger misses the aim, and no warning names the cause.** Its `Expire` is a recursion that the rewriting does not see through, so each write copies a path of each map that it changes, and digests those pages again.
 That is logarithmic, and the copies and digests were a fifth of the leader's CPU. Unrolling such a recursion once would make the usual case an edit in place. It was not built: it changes the edits that a step
 records, so replay would need the old rules for the recordings of release 0.3.0.
+
+## Later: digests by difference, and a warning
+
+A copied map's digest now starts from its original's, and hashes only the entries that differ. In the second ledger's profile that took digests from 17.7% to 6.0%, and no digest changed.
+Copying pages is still a fifth, so `build` now names the line: `copies the parts that it changes, since Expire is recursive`.
+
+Two other ways were left on paper. Editing in place without the rewriting would save the copies, but lose the original that makes the digest cheap.
+Pages that share their keys would copy less, but each would keep an old subtree alive.
+
+The store got faster too, so the ratios did not fall. These are µs of the busiest node for a write, in runs of 5 s that took turns on a busy machine. The last three came after a change to [the collapser](expected-keys.md#huge-pages).
+
+| Design | Three runs | Three more | Times the store's, by medians | `build` names a line |
+| --- | --- | --- | --- | --- |
+| The store | 2.6, 4.0, 3.8 | 3.6, 3.6, 4.2 | | |
+| `raftbank` | 6.3, 8.5, 7.4 | | 2.0 | No |
+| The second shards | 10.1, 10.5, 9.6 | | 2.7 | Yes |
+| The first shards | 10.1, 10.4, 10.9 | | 2.8 | Yes |
+| The first ledger | 10.9, 12.8, 14.9 | 12.0, 11.7, 13.6 | 3.4; 3.3 | Yes, but its scans are only about a tenth under this load |
+| The second ledger | 11.3, 13.2, 14.4 | 11.8, 12.5, 13.8 | 3.5; 3.5 | Yes, the copy |
+| `chain` | 54 | | 21, in one run | Yes |
+
+Both ledgers keep every request's id and entry for ever. Searching a tree of random ids takes 12 to 14%, and the page faults of a growing heap 11% in the second.
+The filter is linear: a request took 0.08, 0.13, 0.18, 0.40, 0.88 and 1.9 ms with 100 to 3,200 holds.

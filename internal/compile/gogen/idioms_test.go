@@ -42,8 +42,12 @@ func measureIdioms(t testing.TB, many, rounds int) (costs []idiomCost) {
 	writeFile(t, filepath.Join(dir, "instep.toml"), fmt.Sprintf("[constants]\nFew = '1000'\nMany = '%d'\nRounds = '%d'", many, rounds))
 	module := filepath.Join(dir, "go")
 	built := emit(t, dir, module)
+	lines := strings.Split(string(must(os.ReadFile("testdata/Idioms.tla"))), "\n")
 	for _, scan := range built.Scans {
-		t.Errorf("%s: %s", scan.Pos, scan.Msg)
+		// The opaque idioms are there to be copied, a few pages at a time.
+		if !strings.Contains(lines[scan.Line-1], "opaque") || !strings.HasSuffix(scan.Msg, " is recursive") {
+			t.Errorf("%s: %s", scan.Pos, scan.Msg)
+		}
 	}
 	driver := strings.Replace(string(must(os.ReadFile("testdata/costs.go.txt"))), "PACKAGE", built.Package, 1)
 	writeFile(t, filepath.Join(module, "costs", "main.go"), driver)
