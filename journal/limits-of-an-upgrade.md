@@ -42,8 +42,8 @@ That search is now 16 times as long as the second one, and what it finds under a
 ## What it costs
 
 Unfolding and comparing two versions of the store takes about 2 s. The upgrade from 0.3.0 passed in 337 s of processor time, where the old rules took 374 s. With the second searches it takes 448 s at `--effort 0.3`, against 264 s (one run each, 4 workers, on a loaded machine).
-`DEBIT` and half of `BatchBytes` pass too. The latter needs the default effort: at 0.2 no search crosses one of its three uses.
+`DEBIT` needs no second search (363 s at the default effort), and half of `BatchBytes` does (591 s, against 389 s without). Both pass. The latter needs the default effort: at 0.2 no search crosses one of its three uses.
 
-The code is about 1,200 lines longer than the rules were; I had hoped for fewer. A harmless new literal of 1000 is refused until it is a constant, and so is a harmless change beside an old one.
+The code is about 1,300 lines longer than the rules were; I had hoped for fewer. A harmless new literal of 1000 is refused until it is a constant, and so is a harmless change beside an old one.
 A model that ends at a crossing does not show what follows: `(last + 1) % 4` passes with four tickets. The primitives that can jump are a table, and a collision of hashes is not in it.
 Nor is a far literal offset, such as `last - 1000`, a jump: its fault shows only in a longer run.
