@@ -61,3 +61,12 @@ In longer runs of the store alone, the rate that half the slices held was roughl
 
 With five hosts on five or six cores, the hosts were pinned, and so the one leader got no thread for its clients. A cluster with fewer groups than hosts is no longer pinned.
 Two runs, minutes apart, gave 1.47 and then 1.84 million a second. The benchmark's eight cores were never pinned. The leader's loop is then 91% busy, with 77 points of that in steps, and its clients' thread 52%.
+Against the fixed peer it had 0.76 (0.66–0.88) in one start.
+
+## Mixed sizes
+
+Half of the target's 380,000 a second on half of its 12 cores had a pooled p99 of 44 to 59 ms in two runs, at a load average of over 100. That is no figure for a quiet machine.
+A trace from 18 s into the load had 556 spells of over 2 ms in which another thread held a loop's core. The collapser had about 420 and the collector 86.
+
+The collapser's are the first touch of each huge page, which takes 3.5 ms and cannot be sliced. They last for about 40 s after the heap has grown.
+**Not built:** having Go map its heap ahead of need, so that the advice comes before the first touch and nothing is collapsed. The loop would then take those faults itself, while the heap grows.
