@@ -93,4 +93,8 @@ The store got faster too, so the ratios did not fall. These are µs of the busie
 | `chain` | 54 | | 21, in one run | Yes |
 
 Both ledgers keep every request's id and entry for ever. Searching a tree of random ids takes 12 to 14%, and the page faults of a growing heap 11% in the second.
+
+A search of a large map now also prefetches each page whole. In three pairs of runs side by side, adding a key took 1.2 to 1.3 µs against 1.5 to 1.7, and editing one 1.5 to 1.7 against 1.5 to 2.2.
+Clusters could not resolve that. In three more runs the medians were 2.1 times the store's for `raftbank`, 3.1 for both shards, and 3.9 and 3.4 for the ledgers. One of those runs took the store twice as long as the others.
+
 The filter is linear: a request took 0.08, 0.13, 0.18, 0.40, 0.88 and 1.9 ms with 100 to 3,200 holds.

@@ -5,6 +5,9 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"unsafe"
+
+	"instep/internal/engine/prefetch"
 )
 
 // A search of a page of strings would miss the cache at each key that it compares. In a large map, a page
@@ -98,6 +101,19 @@ func (h *heads) search(keys []string, key string) (at int, found bool) {
 	}
 	at, found = slices.BinarySearch(keys[from:to], key)
 	return from + at, found
+}
+
+// maxPrefetch is the most bytes of a page that are loaded ahead.
+const maxPrefetch = 2048
+
+// kid is p.kids[at]. In a large map it starts to load all of that page, whose parts a search would miss in turn.
+func (p *page[K, V]) kid(at int) *page[K, V] {
+	kid := p.kids[at]
+	if p.heads != nil {
+		size := unsafe.Sizeof(*p) + unsafe.Sizeof(heads{}) + pageKeys*(unsafe.Sizeof(p.keys[0])+unsafe.Sizeof(p.values[0]))
+		prefetch.Range(uintptr(unsafe.Pointer(kid)), min(size, maxPrefetch))
+	}
+	return kid
 }
 
 // search finds a key in a leaf, or the kid that would hold it in a branch.

@@ -113,7 +113,7 @@ func (m Map[K, V, O]) find(key K) *V {
 	for p := m.root; ; {
 		switch at, found := search[K, V, O](p, key); {
 		case p.kids != nil:
-			p = p.kids[at]
+			p = p.kid(at)
 		case found:
 			if !m.root.owner.shared {
 				m.root.remember(p, at)
@@ -247,7 +247,7 @@ func (m *Map[K, V, O]) slot(key K) (value *V, found bool) {
 	p := m.root
 	for p.kids != nil {
 		at, _ := search[K, V, O](p, key)
-		p.kids[at] = p.kids[at].own(p.owner)
+		p.kids[at] = p.kid(at).own(p.owner)
 		if len(p.kids[at].keys) == pageKeys {
 			p.split(at, m.size)
 		} else {
