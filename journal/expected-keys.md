@@ -69,6 +69,21 @@ Copies of the package took turns as below, with visits of 150 puts or 600 reads.
 Half of what remains is waiting at the start of a batch, for the directory, the pages and the first slots. Only loads from an earlier node's turn could hide that.
 At the headline all reads now take 0.9%, so that bounds the gain of prefetching keys across nodes. [Prefetching the next nodes' fields](steps-and-tables.md#what-failed) had gained 0.4%.
 
+Profiles above were of pipelines of 128, but for those under "Searching once". With 1,024 and uniform keys, an operation took 1.24 µs, in these shares. It was 3 to 7 s into the load, with `--retain 256`, which makes many checkpoints.
+
+| Part | Share | The least that it could be |
+| --- | --- | --- |
+| The table | 11 | About 4: 1.8 lookups at 25 ns |
+| The rest of the steps, with their digests | 22 | |
+| The gateway | 7 | [About 2](shortcuts.md#what-failed-or-was-left) |
+| The log's copy and its keeper | 19 | The peer has none. |
+| Checkpoints, tidying and the scrub | 10 | |
+| Making huge pages | 5 | 0, once they are made |
+| Sockets, links, the log and the rest | 26 | |
+
+So a perfect table and gateway would gain an eighth, and parity needs more. One paired start of 12 rounds then gave 0.82 (0.69–0.97) of the fixed peer's rate pipelined, and 0.56 (0.44–0.73) with uniform keys.
+The CPU for an operation was 1.38 and 1.67 times the peer's. A start of 8 rounds twenty minutes earlier, with slices that stalled for both stores, had given 0.59 and 0.53.
+
 Two more changes gained nothing, and were not kept. Three copies of the package took turns in one process, on 60 cold tables, with visits of 25 puts or 80 reads. These are three runs on a crowded machine.
 
 | | A put, ns | A read, ns |
