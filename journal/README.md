@@ -111,6 +111,7 @@ An entry is as of the time when it was written. [The manual](../README.md#docume
 
 - [Founding, finding and fencing processes](operating.md)
 - [What starting a cluster costs](starting.md)
+- [Restarting in about the time that reading the state takes](fast-restart.md)
 - [When a draining host may stop](draining.md)
 - [Placing groups in zones](zones.md)
 - [Cells, and who checks them](cells.md)

@@ -51,7 +51,7 @@ checkpoints from the nodes' memory. No node stops, and nothing is asked of other
 A checkpoint is a copy-on-write snapshot that another thread writes. A host's nodes take turns, evenly spaced along
 the log. Each has its turn after the log has grown by 1.5 to 2 times the size of all the host's checkpoints, and by at
 least 48 to 64 MiB, or a quarter of a smaller retention. The factor is random, so a group's nodes do not all write at once. A clean stop writes all of them.
-If a round of turns would take under about 20 s, the log may grow by up to four times as much, within half of the retention. The disk is
+A slow log gets [closer ones](fast-restart.md#closer-checkpoints). If a round of turns would take under about 20 s, the log may grow by up to four times as much, within half of the retention. The disk is
 the bottleneck at such rates, and the price is a longer recovery. A table of 4 MiB or more keeps its writes aside while its
 checkpoint is written, up to a quarter of its size, so that it need not stop to copy its pages.
 
