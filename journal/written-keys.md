@@ -30,6 +30,10 @@ A later review added `ZERO key [more...]` with one example, of one key. It passe
 | Let `Written` default to all words in the key's slot | Not built. It misses a word of another slot that the syntax does not mark as a key. |
 | **Also try each example with its words repeated on another key** | Chosen. It changes no compiled code, and adds no state for the store as it comes. |
 
+The review after that left an option out of its one example, `RESET key [INTO to]`, and tore 584 pairs. Examples can always be too few, so the second option was added after all, for running nodes only:
+any word in the first key's slot counts as written, which is safe since `Written` may list too much. The model keeps the strict list, and also fills each empty word with a key.
+What remains is a word of another slot that the syntax does not mark as a key, and that no example reaches. `simulate` draws from the syntax, and failed that design in seed 2.
+
 ## The owner of a key
 
 The design does not know its group's slots. Telling it needs a new resource, or a field in every request. It is enough that all keys share the slot of `c.key`, and that
