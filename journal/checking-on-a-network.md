@@ -63,5 +63,24 @@ One share for a cell saves only a quarter of the stream's packets, since most tu
 ## Why the stream still goes first
 
 A lazy stream is the only lever that gains. With it, checking added 1% and 14% to p50 at 95,000 a second in two starts, but still 29% and 31% at 1.5 million. There the stream's bytes, which are half as many again, and the worker cost the rest.
-Its price is that a machine which is lost under load leaves a gap, where today the run passes. A gap stays in the verdict. That is too much for 5 to 10% of latency, and `no_copy` already offers the trade.
+Its price is that a machine which is lost under load leaves a gap, where today the run passes. A gap stays in the verdict. That is too much for 5 to 14% of latency, and `no_copy` already offers the trade.
 Riding in the peers' packets was not built: the checker is in another cell, so a peer would have to pass the bytes on.
+
+## Where that leaves the store
+
+These are two runs of `bench machine` with its default loads, on the same machines, which slowed between them. The first was at 68c1486, and the second at 19bc376, which writes more checkpoints.
+The peer is the fixed one, in the better of one and two hosts for each figure.
+
+| As a multiple of the peer's | Defaults | `no_copy`, first run only | No checker or copy |
+| --- | --- | --- | --- |
+| 95,000 a second: read p50 | 1.27, 1.31 | 1.09 | 1.01, 1.03 |
+| Write p50 | 1.18, 1.18 | 1.02 | 0.96, 0.94 |
+| p99 | 1.16, 1.57 | 1.01 | 0.98, 1.11 |
+| 1.5 million a second: p50 | 1.28, 1.35 | 1.12 | 0.91, 0.91 |
+| p99, unresolved within a factor of 3 | 1.5, 4.0 | 1.1 | 1.1, 1.8 |
+| Closed loop, pipelined: rate | 0.76, 0.73 | 0.80 | 0.93, 0.87 |
+
+So what remains is checking. It adds 26 to 28% to read p50 at 95,000 a second, and 41 to 48% at 1.5 million, where it sends 88 to 92 bytes for each operation. Those shares grew as the unchecked store got faster.
+Here the lazy stream took 12 to 14% off p50, which is more than the levers had shown. In 40 s at 1.5 million the verdict was at most 7 s behind.
+
+A power cut, a lost disk and a partition under 600,000 pipelined operations a second gave a pass, and no wrong answer in 39 million. After a power cut, two hosts with 1 GB of checkpoints each started in 4.0 and 5.0 s.
