@@ -47,13 +47,14 @@ func (r *trial) killCheckers() {
 }
 
 // minorityTrial returns five machines with their checkers, under load, whose logs have lost their start.
-// A checker that restarts there needs checkpoints.
+// A checker that restarts there needs checkpoints. It gets only idle cores, so these tests run alone.
 func minorityTrial(t *testing.T) *trial {
 	r := newTrial(planCluster(t, design, true, "retain_mib = 32"))
 	r.load.start(4 * time.Millisecond)
 	r.eventually(func() string {
 		r.startTraffic(0, "--threads 2 --preload --keys 10000 --value-size 1000").traffic(t)
 		if first, _ := filepath.Glob(filepath.Join(r.dir, "machine-*", "host-*", "00000001.log")); len(first) > 0 {
+			r.verify() // A host deletes only what has been checked, so more writes would only fill the disk.
 			return fmt.Sprint(first, " are not deleted")
 		}
 		return ""
@@ -63,7 +64,6 @@ func minorityTrial(t *testing.T) *trial {
 
 // A machine is lost with events that no checker has seen, and every checker restarts. The copy alone must let them go on.
 func TestLostMachineAndCheckers(t *testing.T) {
-	together(t)
 	r := minorityTrial(t)
 	for i := range pickByLength(1, 4) {
 		r.inflict(fault{"a machine is lost as the checkers restart", func(r *trial) {

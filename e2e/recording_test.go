@@ -23,6 +23,9 @@ func (c *cluster) awaitBreak(host int) copies.Part {
 	eventually(c.t, "the keeper saw the stream break", func() bool {
 		parts, err := copies.Parts(copies.Files(c.Cluster), 0, host)
 		must(c.t, err)
+		if len(parts) == 0 {
+			return false // a keeper lists its first part once it has ranked that
+		}
 		last = parts[len(parts)-1]
 		status, _ := last.Status()
 		return status.State == copies.Unavailable
