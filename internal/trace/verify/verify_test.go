@@ -326,3 +326,21 @@ func TestEditedEventsFailEvenWithValidChecksums(t *testing.T) {
 	}
 	t.Logf("%d of %d edits made a legal run", missed, edits)
 }
+
+// A checkpoint is compared some rounds after its event, when the replayed state has moved on.
+func TestAWrongCheckpointIsNamedBeforeLaterFailuresAndShowsItsValues(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "deep-before") // host 1's last checkpoint is from the middle of the run
+	r.forgeCheckpoint(1, "tidy", "tidx", "document", "dokument")
+	want := r.expect(defaults, verify.Fail, "another value of").FirstBad
+	if want.Allowed == "" || want.Allowed == want.Recorded {
+		t.Fatal(want)
+	}
+	ticks := r.events(verify.Query{Node: 0, From: 1, Expr: "n"})
+	r.edit("n := n + 1;", "n := IF self = 1 /\\ n >= "+ticks[len(ticks)-1].Value+" - 9 THEN 0 ELSE n + 1;")
+	for _, opts := range []verify.Options{defaults, {RoundBytes: 200}} {
+		if got := r.expect(opts, verify.Fail).FirstBad; got.Reason != want.Reason || got.Allowed != want.Allowed {
+			t.Errorf("got %v\nwant %v", got, want)
+		}
+	}
+}
