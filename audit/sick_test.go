@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"syscall"
 	"testing"
+	"time"
 )
 
 // A leader whose flushes become slow hands over, and leads again once they are not.
@@ -37,4 +38,24 @@ func TestSlowDisk(t *testing.T) {
 		})
 		r.finish(passes, "--lost=-1")
 	})
+}
+
+// A group elects a leader although an election's two flushes outlast its timer, of 400 to 700 ms.
+func TestSlowElections(t *testing.T) {
+	together(t)
+	r := newTrial(newCluster(t, "node", 1))
+	from := now()
+	r.restartWith("INSTEP_FLUSH_DELAY=500ms")
+	cutOff := fault{"cut off the leader and a follower", func(r *trial) {
+		r.net.split(r.h[:2], r.h[2:])
+		r.bar(r.h[:2], func() { r.failover(2, func() {}) })
+	}}
+	faults := []fault{processFaults[0], cutOff}
+	r.inflictAll(pickByLength([]fault{pick(faults...)}, faults), pickByLength(1, 4))
+	r.stopped = append(r.stopped, span{from: from, to: now(), nodes: r.nodesOn(r.all()...)})
+	for _, s := range r.failovers {
+		t.Logf("%s: a write after %v", s.why, (s.to - s.from).Round(time.Millisecond))
+	}
+	r.restartWith()
+	r.finish(passes, "--lost=-1")
 }
