@@ -27,6 +27,7 @@ func TestReadsAheadOfWrites(t *testing.T) {
 	inLayouts(t, "host", func(t *testing.T, layout string) {
 		r := newTrial(newCluster(t, layout, 2))
 		l := r.load
+		l.values = l.fresh // No read rides ahead in a group that holds a large value.
 		for g := range r.groups {
 			next := func() [][]string { return l.readsAhead(l.cell(g, false)) }
 			for range 3 {
