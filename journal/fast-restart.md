@@ -30,9 +30,11 @@ Each row adds one change. The rows down to the cores are three interleaved runs,
 
 The last gained nothing, and raised the peak from 1.16 to 1.2 times the memory at rest. Its commit is "Size a replay's rounds by the state".
 On four cores the result is 0.8 to 0.9 s, and on a machine with five runnable threads for each core 1.2 to 1.9 s.
+Killed in a running cluster, the host took 0.68 to 0.91 s in one series of four, and 0.83 to 1.43 s in another, while other programs kept the disk busy.
 
 A host of 1.2 GB with 510 MB of log took 3.3 to 3.5 s on four cores, and 2.7 to 2.9 s on twelve. Reading its files takes 0.6 s.
-All its nodes led, so it had more to replay than a host of a real cluster. It was not run on separate machines.
+All its nodes led, so it had more to replay than a host of a real cluster.
+On ten real machines, after power cuts under 95,000 requests a second, two hosts of 0.98 GB started in 4.0 and 5.0 s. That misses the aim of 4 s, and was not profiled.
 
 ## What the profile had hidden
 
