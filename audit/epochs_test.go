@@ -81,18 +81,19 @@ func TestLaggingFollowers(t *testing.T) {
 	inflict := func(faults []fault) {
 		l.stopped.Store(false)
 		for i := range 3 * r.groups {
-			g, think := i%r.groups, pickByLength(15*time.Millisecond, 3*time.Millisecond)
+			g, think := i%r.groups, pickByLength(4*time.Millisecond, time.Millisecond)
 			l.wg.Go(func() { l.follow(g, think, func() [][]string { return l.single(g) }) })
 		}
 		for _, f := range faults {
 			r.inflict(fault{f.name, func(r *trial) {
 				r.nearestFirst()
 				r.note("by distance: %v", r.h)
-				for g := range r.groups {
-					if first := r.members(g)[0]; first.Host == r.h[0] {
-						leaders = append(leaders, first.ID)
+				for _, n := range r.status() {
+					if n.Host == r.h[0] && n.Role == "leader" {
+						leaders = append(leaders, n.ID)
 					}
 				}
+				time.Sleep(300 * time.Millisecond) // Hosts that were late, after their start, are trusted again.
 				f.do(r)
 			}})
 		}
