@@ -47,3 +47,21 @@ Unfolding and comparing two versions of the store takes about 2 s. The upgrade f
 The code is about 1,300 lines longer than the rules were; I had hoped for fewer. A harmless new literal of 1000 is refused until it is a constant, and so is a harmless change beside an old one.
 A model that ends at a crossing does not show what follows: `(last + 1) % 4` passes with four tickets. The primitives that can jump are a table, and a collision of hashes is not in it.
 Nor is a far literal offset, such as `last - 1000`, a jump: its fault shows only in a longer run.
+
+## The third review
+
+Of 40 unsafe changes, 9 passed, and five were shown to leave replicas with different balances.
+
+Six had a limit that entered or left a named set or table, as from `Free == {2}` to `{2, 20}`. A changed constant counted as crossed if either version's search crossed it, which is right for a bound and wrong for a set.
+Each version's set must now be crossed with its deployed members. All six are refused, and the review's six controls still pass.
+
+**Three still pass.** In each the scaled values hide the change, and the search with the deployed values is too short to reach it:
+
+| Change | Model | Live |
+| --- | --- | --- |
+| A fee of `Max(Floor, n \div Den)`, with `Den` from 100 to 50 | `Floor = 1`, `Den = 2`, `n` up to 3 | 59400 and 58880 |
+| Rounding by `(Den + 1) \div 2` in place of `Den \div 2`, with `Den = 25` | `Den = 2` | 720 and 669 |
+| `n > Low` becomes `n = High` | The two agree on all its values | 660 and 710 |
+
+Crossing a jump is not the same as seeing the versions differ. The next thing to try is to evaluate each changed expression of both versions on integers around its deployed limits, outside any search.
+If they differ there, some search must have seen them differ, or the result is incomplete.

@@ -156,6 +156,13 @@ func (j *jump) hasChangedLimit() bool {
 	return slices.ContainsFunc(j.limits, func(l limit) bool { return l.isAltered })
 }
 
+// hasChangedSet reports whether a limit is in a set or a table that changed.
+func (j *jump) hasChangedSet() bool {
+	return slices.ContainsFunc(j.limits, func(l limit) bool {
+		return l.isAltered && (l.value.Kind() == value.KindSet || l.value.IsFunc())
+	})
+}
+
 // adds reports whether a constant is an operand of t, or of the arithmetic that gives one.
 func (t *term) adds(constant *term) bool {
 	return slices.ContainsFunc(t.args, func(arg *term) bool {

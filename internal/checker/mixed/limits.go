@@ -200,6 +200,10 @@ func (l *limits) record(sightings []*sighting, hasEnoughNodes bool) {
 			if other.key != n.key {
 				return false
 			}
+			// Sets may agree at one's farthest member, so each version's must be crossed as it is deployed.
+			if n.hasChangedSet() {
+				return other.side == n.side && !other.hasOtherLimits && other.crosses()
+			}
 			// One expansion of a macro stands for the others.
 			isAlike := n.grade < inOperands || n.hasChangedLimit() || other.side == n.side && other.String() == n.String()
 			return isAlike && (other.crosses() || n.hasChangedLimit() && (other.passesLimitOf(s) || s.passesLimitOf(other)))

@@ -221,3 +221,14 @@ func TestLimitsThatAreReachedOrUntouchedArePassed(t *testing.T) {
 		})
 	}
 }
+
+// A model that has met one member of a set says nothing of another.
+func TestAMemberThatEntersOrLeavesANamedSetMustBeMet(t *testing.T) {
+	with := func(set string) mixed.Version {
+		return tickets{step: set, take: `last := last + (IF last \in Step THEN 2 ELSE 1);`}.build(t, "")
+	}
+	few, more := with("{2}"), with("{2, 1000}")
+	for _, change := range [][2]mixed.Version{{few, more}, {more, few}} {
+		requireVerdict(t, change[0], change[1], explore.Incomplete, "that matters at tickets.tla")
+	}
+}
