@@ -42,10 +42,7 @@ func TestAKeyThatWrittenLacksFailsTheChecks(t *testing.T) {
 	pairs := withNote(t, `[k \in DOMAIN data \cup {words[2 * i - 1] : i \in 1..Len(words) \div 2} |-> `+
 		`IF \E i \in 1..Len(words) \div 2 : words[2 * i - 1] = k THEN "0" ELSE data[k]]`,
 		`for (j \in 1..Words(c) \div 2) { Put(Word(c, 2 * j - 1), "0"); };`)
-	optional := withNote(t, `IF words[2] = "" THEN data ELSE With(data, words[2], "0")`,
-		`if (c.args[1] # "") { Put(c.args[1], "0"); };`)
-	edit(t, filepath.Join(optional, "Workload.tla"), `Request("note", <<"k", "x">>)`, `Request("note", <<"k", "">>)`)
-	for _, dir := range []string{storingNote(t), removing, pairs, optional} {
+	for _, dir := range []string{storingNote(t), removing, pairs} {
 		out, said := instep(t, 1, "check", dir, "--config", filepath.Join(dir, "commands.cfg"))
 		if !strings.Contains(string(out)+said, "writes a key of table that is not in keysInWritten") {
 			t.Errorf("check said %s%s", out, said)

@@ -31,8 +31,11 @@ A later review added `ZERO key [more...]` with one example, of one key. It passe
 | **Also try each example with its words repeated on another key** | Chosen. It changes no compiled code, and adds no state for the store as it comes. |
 
 The review after that left an option out of its one example, `RESET key [INTO to]`, and tore 584 pairs. Examples can always be too few, so the second option was added after all, for running nodes only:
-any word in the first key's slot counts as written, which is safe since `Written` may list too much. The model keeps the strict list, and also fills each empty word with a key.
-What remains is a word of another slot that the syntax does not mark as a key, and that no example reaches. `simulate` draws from the syntax, and failed that design in seed 2.
+any word in the first key's slot counts as written, which is safe since `Written` may list too much. That design's backup then had no torn pair.
+The model keeps the strict list. Filling each empty word of an example with a key was tried too, and taken out: it refused right commands whose option is a word, since no client can send that request.
+
+**What remains** is a key that no example leads to, and that is either derived or in another slot. `SAVE key value kind:word(main|draft)`, which writes `key \o Suffix[kind]` and has an example of `main` alone,
+passes the gate and `simulate`, and a backup had 197 of 20,000 pairs torn. The model's requests should come from the declared syntax, with each of its words and options, and not from examples.
 
 ## The owner of a key
 

@@ -69,9 +69,8 @@ StrayWrites == Each({"mset"}, {<<"k", "1", "far", "2">>, <<"k", "1", "b", "2", "
 (* The writes that a user has added. A mixed cluster gets them, listed in NewCommands or not. *)
 AddedWrites == {w \in EveryWrite : w.op \notin {"set", "setif", "mset", "del", "incrby", "decrby", "no such op"}}
 
-(* Each of those with another key, which is a number too: after its words, and in place of the options that it leaves out. *)
-Filled(args) == [i \in 1..Len(args) |-> IF args[i] = "" THEN "7" ELSE args[i]]
-LongerWrites == UNION {{[w EXCEPT !.args = @ \o <<"7">> \o @], [w EXCEPT !.args = Filled(@)]} : w \in AddedWrites}
+(* Each of those with its words repeated on another key, in case it takes any number of them. That key is a number too. *)
+LongerWrites == {[w EXCEPT !.args = @ \o <<"7">> \o @] : w \in AddedWrites}
 
 (* Writes whose results tell them apart, because no two requests have the same mark. *)
 MarkedWrites(mark) ==
