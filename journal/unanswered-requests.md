@@ -34,6 +34,7 @@ So the chance is computed, from the share of the other requests that were lost.
 | --- | --- |
 | Tries count only if some answer came between them | One outage is one piece of evidence |
 | The rate is that of requests which go the same way, if that is worse | In 100 seeds of the shards, 19 reads with one rare value were all refused by chance |
+| With `by_slot`, a slot gives one try | On a starved machine, `chaos` called the store incomplete for 12 tries of one rare size of id. The example was a hasty client's `ONCE`, which is sent again after each timeout |
 | A node that is not listening gives no try | Clients retry there every 5 ms |
 | Three tries do, if the other requests had no more misses | Three of ten wrong designs passed 3 s of `chaos` with ten as the least. Then none of eleven did, which included those three |
 

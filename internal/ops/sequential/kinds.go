@@ -105,7 +105,9 @@ func (t *translator) classify(keys [][]*operation, v *Verdict) {
 			v.Unowed[op.Attempt] = kinds == nil
 			for _, kind := range kinds {
 				this := try{kind: kind, since: countBefore(all, op)}
-				if strings.HasPrefix(kind.fact, replyIs) { // a key may keep a rare state for as long as it is cut off
+				if t.bySlot { // a slot is used only for a while, and a client may send one request there again and again
+					this = try{kind: kind, key: key}
+				} else if strings.HasPrefix(kind.fact, replyIs) { // a key may keep a rare state for as long as it is cut off
 					this = try{kind, key, countBefore(changes, op)}
 				}
 				miss := fate{misses: 1}
