@@ -23,6 +23,12 @@ CI failed a third time, in `FuzzAClientsBytes`, with `context deadline exceeded`
 when `-fuzztime` ends, it wakes on the parent context, and excuses the error only if it equals that of the child. The parent's channel closes before the child is cancelled, so the child's error can still be nil.
 That is read from `internal/fuzz/fuzz.go`, and was not reproduced. With sixteen targets in each run it was bound to come. A number of inputs sets no deadline, so each target now gets about as many as it had in 5 s on 32 cores.
 
+## A starved machine
+
+One run of the suite shared its machine with two other suites, at a load average of 380. Eight tests failed that were not known to be broken. In five a write timed out as "outcome unknown".
+In two the clients got too few answers: to reach a planted mistake, and to see `UNLINK` change anything. The last found [a wrong count of tries](unanswered-requests.md#how-many-tries), which is mended. No test was changed.
+So the suite can still fail when it gets a tenth of the cores that it sees.
+
 ## Making the suite quicker
 
 It took 152 s. Six end-to-end tests ran alone for 86 s before the others began, and the longest tests of six other packages ran one after another. They now run side by side.
