@@ -60,6 +60,9 @@ func (s *Subject) Claims() (Claims, error) {
 
 // hasPerfectDetector reports whether the design's own macro for a detector never suspects a live node.
 func (s *Subject) hasPerfectDetector() (bool, error) {
+	if !s.Has(node.KindDetector) {
+		return false, nil
+	}
 	design, err := lower.Load(s.production)
 	if err != nil {
 		return false, err
