@@ -39,3 +39,27 @@ The case `latency` ran first, on 6c263c3. The servers' CPU for an operation, in 
 - That figure's two starts disagree, 1.11 and 0.81 of the live peer, and a different number of hosts won in each.
 - The first starts of `pipelined` and `uniform` had slices at a fifth to a half of the usual rate, for every store. Four stores shared one disk then, and three in the second starts. That is a guess at the cause.
 - In the quiet run of `mixed`, write p50 was 5.6 ms beside the peers' 5.3 and 3.7, and read p50 was 1.4 ms beside 2.3 and 1.5.
+
+## After flat sequences, prefetching and the throttle
+
+Commit 5dab532 ran on a fresh machine of the same kind, with `bench table --rounds 6`. It was not paired with 9c6f3f6, so the two compare only through the fixed peer.
+
+| Case, over the fixed peer | 9c6f3f6 | 5dab532 |
+| --- | --- | --- |
+| `headline`, within 20 ms | 1.06, 0.96 | 0.96, 1.08 |
+| `headline`, closed | 1.08, 1.11 | 1.12, 1.09 |
+| `pipelined` | 0.62, 0.66 | 0.71, 0.73 |
+| `uniform` | 0.48, 0.68 | 0.42 |
+| `single` | 0.78, 0.84 | 0.85, 0.89 |
+
+The headline did not move, although three runs on a busy machine's 6 cores had given 1.23 to 1.29 in a closed loop. `uniform` may be worse, despite the prefetching that was meant for it; its one start has a range of 0.32 to 0.54.
+A lone read and write had a p50 of 0.97 and 0.98 times the fixed peer's.
+
+Searches with holds of 60 s took turns with release 0.3.0. A limit of 330 s cut off each of the peer's searches, and the first of 5dab532 before its kill.
+
+| | Held within 20 ms, thousands a second | Longest gap when a host is killed at that rate, ms |
+| --- | --- | --- |
+| Release 0.3.0 | 140, 156, 246 | 62, 52, 66 |
+| 5dab532 | 217, 348, 277 | not run, 146, 172 |
+
+The longer gap is not explained. It was measured at higher rates, and lagging followers need one more round trip after an election.
