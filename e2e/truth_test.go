@@ -177,7 +177,7 @@ func TestACopyOfARunningFolderDoesNotComeUp(t *testing.T) {
 		return exec.Command("cp", "-r", c.Dir, copied).Run() == nil
 	})
 	t.Cleanup(func() { instep(t, 0, "down", "--dir", copied) })
-	if _, said := instep(t, 2, "up", "--dir", copied); !strings.Contains(said, "address already in use") {
+	if _, said := instep(t, 2, "up", "--dir", copied); !strings.Contains(said, "running from another copy") {
 		t.Errorf("up said %s", said)
 	}
 	c.killHosts()

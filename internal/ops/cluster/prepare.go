@@ -34,7 +34,7 @@ func prepare(ctx context.Context, o Options) (f *Folder, unlock func(), err erro
 	if _, missing := os.Stat(filepath.Join(o.Dir, deploy.FileName)); !errors.Is(missing, fs.ErrNotExist) || o.Build.Project == nil {
 		f, err = Open(o.Dir)
 		if err == nil {
-			err = errors.Join(f.matches(o.Plan), f.TLS.CheckCertificate())
+			err = errors.Join(f.matches(o.Plan), f.TLS.CheckCertificate(), f.requireOwnHosts(ctx))
 		}
 		if err != nil {
 			return nil, nil, err

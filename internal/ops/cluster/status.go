@@ -165,7 +165,8 @@ type hostStatus struct {
 
 func (f *Folder) ask(ctx context.Context, host int) hostStatus {
 	pid, here := machine.Holder(f.Dir, machine.HostLock(host))
-	if !here && f.Local() {
+	// Whoever listens at the address of a host that is down must not be sent the token.
+	if !here && f.Local() && !f.runsElsewhere(host) {
 		return hostStatus{role: RoleDown, problem: stopReason(f.LastMessage(host))}
 	}
 	report, err := f.admin.Status(ctx, host)

@@ -11,11 +11,10 @@ import (
 	"path/filepath"
 	"slices"
 
-	"golang.org/x/sys/unix"
-
 	"instep/internal/engine/disk/mirror"
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/kernel"
 	"instep/internal/trace/page"
 	"instep/internal/trace/verify"
 )
@@ -60,11 +59,11 @@ func keepReport(dir string, result *verify.Result) error {
 
 // keepLogs makes dir a cluster folder with the logs of a failure's group, the bad node's first.
 func (w *worker) keepLogs(dir string, bad *verify.Failure) error {
-	var disk unix.Statfs_t
-	if err := unix.Statfs(dir, &disk); err != nil {
+	free, _, err := kernel.SpaceAt(dir)
+	if err != nil {
 		return err
 	}
-	room := int64(disk.Bavail) * disk.Bsize / evidenceShare
+	room := free / evidenceShare
 	kept := *w.cluster
 	kept.Dir = dir
 	// The folder has none of the cluster's credentials.
@@ -72,7 +71,7 @@ func (w *worker) keepLogs(dir string, bad *verify.Failure) error {
 	kept.Password = "evidence"
 	kept.LastPassword = ""
 	kept.TLS = deploy.TLS{}
-	err := errors.Join(kept.Save(), os.CopyFS(filepath.Join(dir, "design"), os.DirFS(filepath.Join(w.cluster.Dir, "design"))))
+	err = errors.Join(kept.Save(), os.CopyFS(filepath.Join(dir, "design"), os.DirFS(filepath.Join(w.cluster.Dir, "design"))))
 	hosts := []int{bad.Host}
 	for _, n := range w.cluster.Group(bad.Group) {
 		if n.Host != bad.Host {

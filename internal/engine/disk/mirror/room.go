@@ -7,10 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/kernel"
 )
 
 // A machine's copies have a budget: half of the disk that they, its hosts and nobody take, or less if the hosts' state
@@ -58,11 +57,10 @@ func (r *Room) Pressure() Pressure {
 }
 
 func (r *Room) measure() Pressure {
-	var disk unix.Statfs_t
-	if unix.Statfs(r.cluster.Dir, &disk) != nil {
+	free, _, err := kernel.SpaceAt(r.cluster.Dir)
+	if err != nil {
 		return Full
 	}
-	free := int64(disk.Bavail) * disk.Bsize
 	var copies, state int64
 	for _, c := range r.copiers {
 		copies += c.Size()

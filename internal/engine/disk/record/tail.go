@@ -32,7 +32,10 @@ const (
 var TailFiles = [2]string{".tail0", ".tail1"}
 
 // DirFS gives a data folder together with its tail.
-func DirFS(folder, witness string) fs.FS { return dirFS{os.DirFS(folder), witness} }
+func DirFS(folder, witness string) fs.FS { return WithTail(os.DirFS(folder), witness) }
+
+// WithTail is DirFS for a folder that is open.
+func WithTail(folder fs.FS, witness string) fs.FS { return dirFS{folder, witness} }
 
 type dirFS struct {
 	folder  fs.FS

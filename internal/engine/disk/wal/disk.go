@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -13,6 +14,7 @@ import (
 
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/process/blocking"
+	"instep/internal/engine/process/kernel"
 )
 
 // Disk is a data folder, its witness, and the threads that wait for them.
@@ -57,26 +59,58 @@ type File interface {
 	Evict()
 }
 
-// Dir is a Disk in the operating system's files.
+// Dir is a Disk in the operating system's files. It keeps to the folder that it opened, wherever that is moved.
 type Dir struct {
 	fs.FS
-	path, witness string
-	mapped        []byte
-	buffers       []*sharedFile
-	jobs          sync.WaitGroup
-	flusher       *flusher
+	root            *os.Root
+	folder, witness *os.File // both locked
+	mapped          []byte
+	buffers         []*sharedFile
+	jobs            sync.WaitGroup
+	flusher         *flusher
 }
 
-// OpenDir opens a data folder, which it makes if need be. The witness file
-// belongs on a file system in memory. The caller keeps other processes out.
+// ownerByte is the byte of a witness that is locked while a Dir has it, and its tail.
+const ownerByte = 0
+
+// WitnessInUse reports whether a Dir has a witness. Its data folder may be any copy of the host's.
+func WitnessInUse(witness string) bool { return kernel.ByteIsTakenAt(witness, ownerByte) }
+
+// OpenDir opens a data folder, which it makes if need be. The witness file belongs on a file
+// system in memory. If another Dir has either, the cause of the error is kernel.ErrTaken.
 func OpenDir(path, witness string) (*Dir, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return nil, err
+	d := new(Dir)
+	if err := d.open(path, witness); err != nil {
+		return nil, errors.Join(err, d.Close())
 	}
-	return &Dir{FS: record.DirFS(path, witness), path: path, witness: witness}, syncPath(filepath.Dir(path))
+	return d, nil
 }
 
-// Close waits for jobs and lets go of the memory of the witness and the tail.
+func (d *Dir) open(path, witness string) error {
+	err := errors.Join(os.MkdirAll(path, 0o700), os.MkdirAll(filepath.Dir(witness), 0o700))
+	if err != nil {
+		return err
+	}
+	if d.root, err = os.OpenRoot(path); err != nil {
+		return err
+	}
+	d.FS = record.WithTail(d.root.FS(), witness)
+	if d.folder, err = d.root.Open("."); err != nil {
+		return err
+	}
+	if err := kernel.LockFolder(d.folder); err != nil {
+		return fmt.Errorf("the data folder is not free: %w", err)
+	}
+	if d.witness, err = os.OpenFile(witness, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+		return err
+	}
+	if err := kernel.LockByte(d.witness, ownerByte); err != nil {
+		return fmt.Errorf("the host may be running from another copy of the cluster's folder: %w", err)
+	}
+	return syncPath(filepath.Dir(path))
+}
+
+// Close waits for jobs, and lets go of the folder, the witness and the tail.
 func (d *Dir) Close() error {
 	d.Wait()
 	if d.flusher != nil {
@@ -90,14 +124,22 @@ func (d *Dir) Close() error {
 	for _, b := range d.buffers {
 		err = errors.Join(err, b.close())
 	}
-	d.mapped = nil
-	d.buffers = nil
+	for _, locked := range []*os.File{d.witness, d.folder} {
+		if locked != nil {
+			err = errors.Join(err, kernel.Release(locked))
+		}
+	}
+	if d.root != nil {
+		err = errors.Join(err, d.root.Close())
+	}
+	d.mapped, d.buffers = nil, nil
+	d.witness, d.folder = nil, nil
 	return err
 }
 
 // Write implements Disk.
 func (d *Dir) Write(name string) (File, error) {
-	f, err := os.OpenFile(filepath.Join(d.path, name), os.O_WRONLY|os.O_CREATE, 0o600)
+	f, err := d.root.OpenFile(name, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -105,15 +147,13 @@ func (d *Dir) Write(name string) (File, error) {
 }
 
 // Rename implements Disk.
-func (d *Dir) Rename(from, to string) error {
-	return os.Rename(filepath.Join(d.path, from), filepath.Join(d.path, to))
-}
+func (d *Dir) Rename(from, to string) error { return d.root.Rename(from, to) }
 
 // Remove implements Disk.
-func (d *Dir) Remove(name string) error { return os.Remove(filepath.Join(d.path, name)) }
+func (d *Dir) Remove(name string) error { return d.root.Remove(name) }
 
 // SyncDir implements Disk.
-func (d *Dir) SyncDir() error { return syncPath(d.path) }
+func (d *Dir) SyncDir() error { return d.folder.Sync() }
 
 func syncPath(path string) error {
 	f, err := os.Open(path)
@@ -125,37 +165,37 @@ func syncPath(path string) error {
 
 // Evict implements Disk. It is only advice, so it has no error.
 func (d *Dir) Evict(name string, size int64) {
-	if f, err := os.Open(filepath.Join(d.path, name)); err == nil {
+	if f, err := d.root.Open(name); err == nil {
 		_ = unix.Fadvise(int(f.Fd()), 0, size, unix.FADV_DONTNEED)
 		_ = f.Close()
 	}
 }
 
-// Space implements Disk.
+// Space implements Disk. It fails once the folder has left its path, where the host's next start would look for it.
 func (d *Dir) Space() (free, total int64, err error) {
-	var s unix.Statfs_t
-	err = unix.Statfs(d.path, &s)
-	return int64(s.Bavail) * s.Bsize, int64(s.Blocks) * s.Bsize, os.NewSyscallError("statfs", err)
+	if kernel.HasMoved(d.folder) {
+		return 0, 0, fmt.Errorf("the data folder %s has been moved or deleted", d.root.Name())
+	}
+	return kernel.Space(d.folder)
 }
 
 // Witness implements Disk.
 func (d *Dir) Witness(size int) ([]byte, error) {
-	if err := os.MkdirAll(filepath.Dir(d.witness), 0o700); err != nil {
-		return nil, err
+	// Writing it now turns a full file system into an error, not a signal at the first store.
+	content := make([]byte, size)
+	_, err := d.witness.ReadAt(content, 0)
+	if err == io.EOF {
+		_, err = d.witness.WriteAt(content, 0)
 	}
-	f, err := os.OpenFile(d.witness, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	// Writing it now turns a full file system into an error, not a signal at the first store.
-	content := make([]byte, size)
-	_, err = f.ReadAt(content, 0)
-	if err == io.EOF {
-		_, err = f.WriteAt(content, 0)
+	// A mapping keeps its file open, so it gets one without the lock, which must not outlast a process that is killed.
+	f, err := os.OpenFile(d.witness.Name(), os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
 	}
-	if err == nil {
-		d.mapped, err = unix.Mmap(int(f.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	}
+	d.mapped, err = unix.Mmap(int(f.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	return d.mapped, errors.Join(err, f.Close())
 }
 
@@ -234,9 +274,7 @@ func (f *osFile) Sync() error {
 	}
 }
 
-func (f *osFile) Allocate(size int64) error {
-	return os.NewSyscallError("fallocate", unix.Fallocate(f.fd, 0, 0, size))
-}
+func (f *osFile) Allocate(size int64) error { return kernel.Allocate(f.File, size) }
 
 // Evict is only advice, so it has no error.
 func (f *osFile) Evict() { _ = unix.Fadvise(f.fd, 0, 0, unix.FADV_DONTNEED) }

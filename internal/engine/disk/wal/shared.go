@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"instep/internal/engine/process/kernel"
 	"instep/internal/engine/process/tune"
 )
 
@@ -26,7 +27,7 @@ type sharedFile struct {
 
 // Buffer implements Disk.
 func (d *Dir) Buffer(name string) (Buffer, error) {
-	f, err := os.OpenFile(d.witness+name, os.O_RDWR|os.O_CREATE, 0o600)
+	f, err := os.OpenFile(d.witness.Name()+name, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -58,11 +59,11 @@ func (s *sharedFile) Resize(size int) ([]byte, error) {
 // grow writes the new pages, which turns a full file system into an error, not a signal at the first store.
 // Other hosts and programs need that file system too, so half of it is left to them.
 func (s *sharedFile) grow(size int) error {
-	var stat unix.Statfs_t
-	if err := unix.Fstatfs(int(s.file.Fd()), &stat); err != nil {
-		return os.NewSyscallError("statfs", err)
+	free, total, err := kernel.Space(s.file)
+	if err != nil {
+		return err
 	}
-	if free := int64(stat.Bavail)*stat.Bsize - int64(size-s.size); s.size > 0 && stat.Blocks > 0 && 2*free < int64(stat.Blocks)*stat.Bsize {
+	if s.size > 0 && total > 0 && 2*(free-int64(size-s.size)) < total {
 		return unix.ENOSPC
 	}
 	for at := s.size; at < size; at += len(zeros) {

@@ -1,193 +1,167 @@
 package machine
 
 import (
-	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
+
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/kernel"
 )
 
+// A lock has two parts. A mark on the cluster's folder says that it is held, and nobody can delete that.
+// A lock on a file in run/ says by which process. The holder makes the file again if it is deleted.
+
 // The bytes of a file in run/. A process locks the first for as long as it lives. A tool that
-// cannot signal that process, because it is in another PID namespace, locks the second to ask it to stop.
+// cannot signal that process, because it is in another PID namespace, marks the second to ask it to stop.
 const (
 	aliveByte = iota
 	stopByte
 )
 
-// stopCheck is how often a process looks for a request to stop.
-const stopCheck = 500 * time.Millisecond
+// watchPeriod is how often a process looks at its lock.
+const watchPeriod = 500 * time.Millisecond
 
-func writeLock(offset int64) *unix.Flock_t {
-	return &unix.Flock_t{Type: unix.F_WRLCK, Start: offset, Len: 1}
-}
+func lockFile(dir, name string) string { return filepath.Join(dir, "run", name) }
+
+// markOf is the byte of the cluster's folder that stands for a lock.
+func markOf(name string) int64 { return int64(xxh3.HashString(name) >> 2) }
+
+// ownName, added to a lock's name, gives a second mark by which this process knows its own locks.
+// It must not open their files, since closing any descriptor of a file would unlock that.
+var ownName = rand.Text()
+
+func aliveLock() *unix.Flock_t { return &unix.Flock_t{Type: unix.F_WRLCK, Start: aliveByte, Len: 1} }
 
 // Held is a lock that this process holds.
 type Held struct {
-	file     *os.File
-	released chan struct{}
-	watcher  sync.WaitGroup
+	name         string
+	folder, file *os.File
+	obeys        atomic.Bool
+	released     chan struct{}
+	watcher      sync.WaitGroup
 }
 
 // Lock takes a lock of the cluster folder dir, until it is released or the process ends.
-// The process that holds a lock must not ask for its Holder, which would release it.
 func Lock(dir, name string) (*Held, error) {
-	if err := os.MkdirAll(filepath.Join(dir, "run"), 0o700); err != nil {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	f, err := os.OpenFile(filepath.Join(dir, "run", name), os.O_RDWR|os.O_CREATE, 0o600)
+	folder, err := os.Open(dir)
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.FcntlFlock(f.Fd(), unix.F_SETLK, writeLock(aliveByte)); err != nil {
-		user := "another process"
-		if pid, _ := Holder(dir, name); pid != 0 {
-			user = fmt.Sprint("process ", pid)
-		}
-		return nil, errors.Join(fmt.Errorf("%s is in use by %s", f.Name(), user), f.Close())
+	h := &Held{name: name, folder: folder, released: make(chan struct{})}
+	if err := h.take(); err != nil {
+		h.Release()
+		return nil, err
 	}
-	return &Held{file: f, released: make(chan struct{})}, nil
+	h.watcher.Go(h.watch)
+	return h, nil
 }
 
-// ObeyStop makes this process send itself Halt when Stop is called for the lock in another PID namespace.
-func (h *Held) ObeyStop() {
-	h.watcher.Go(func() {
-		for {
-			select {
-			case <-h.released:
-				return
-			case <-time.After(stopCheck):
-			}
-			if lock := writeLock(stopByte); unix.FcntlFlock(h.file.Fd(), unix.F_GETLK, lock) == nil && lock.Type != unix.F_UNLCK {
-				_ = syscall.Kill(os.Getpid(), Halt) // a process may always signal itself
-				return
-			}
+// take lets the file decide between processes that come at once. The mark decides if the file has been deleted, and within one process.
+func (h *Held) take() error {
+	mark := markOf(h.name)
+	if kernel.ByteIsTaken(h.folder, mark) {
+		return h.inUse()
+	}
+	if err := h.lockFile(); err != nil {
+		return err
+	}
+	if err := errors.Join(kernel.MarkByte(h.folder, markOf(h.name+ownName)), kernel.MarkByte(h.folder, mark)); err != nil {
+		return err
+	}
+	if kernel.ByteIsTaken(h.folder, mark) {
+		return h.inUse()
+	}
+	return nil
+}
+
+// lockFile locks the file in run/, which it makes if there is none.
+func (h *Held) lockFile() error {
+	if h.file == nil || kernel.HasMoved(h.file) {
+		path := lockFile(h.folder.Name(), h.name)
+		if err := os.Mkdir(filepath.Dir(path), 0o700); err != nil && !errors.Is(err, os.ErrExist) {
+			return err
 		}
-	})
+		f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+		if err != nil {
+			return err
+		}
+		_ = h.file.Close() // if there is one; nothing was written
+		h.file = f
+	}
+	if unix.FcntlFlock(h.file.Fd(), unix.F_SETLK, aliveLock()) != nil {
+		return h.inUse()
+	}
+	return nil
+}
+
+func (h *Held) inUse() error {
+	user := "another process"
+	if pid, _ := Holder(h.folder.Name(), h.name); pid != 0 {
+		user = fmt.Sprint("process ", pid)
+	}
+	return fmt.Errorf("%s is in use by %s", lockFile(h.folder.Name(), h.name), user)
+}
+
+// ObeyStop makes this process send itself Halt when Stop is called for the lock in another PID namespace, or when it is Stranded.
+func (h *Held) ObeyStop() { h.obeys.Store(true) }
+
+// Stranded reports whether the cluster's folder has left its path. What is there now may be another cluster's.
+func (h *Held) Stranded() bool { return kernel.HasMoved(h.folder) }
+
+func (h *Held) watch() {
+	for {
+		select {
+		case <-h.released:
+			return
+		case <-time.After(watchPeriod):
+		}
+		stranded := h.Stranded()
+		// A folder without its cluster file is being deleted, which a new file would hinder.
+		if _, err := os.Stat(filepath.Join(h.folder.Name(), deploy.FileName)); err == nil && !stranded {
+			_ = h.lockFile() // the mark holds meanwhile
+		}
+		if (stranded || kernel.ByteIsTaken(h.file, stopByte)) && h.obeys.CompareAndSwap(true, false) {
+			if stranded {
+				slog.Warn("stopping, because the cluster's folder has been moved or deleted", "dir", h.folder.Name())
+			}
+			_ = syscall.Kill(os.Getpid(), Halt) // a process may always signal itself
+		}
+	}
 }
 
 // Release gives up the lock.
 func (h *Held) Release() {
 	close(h.released)
 	h.watcher.Wait()
-	_ = h.file.Close() // nothing was written
+	_ = kernel.Release(h.folder) // nothing was written to either
+	_ = h.file.Close()
 }
 
-// Holder reports whether a lock is held, and by which process. The pid is
-// one of the caller's PID namespace, or 0 if the holder cannot be seen from there.
+// Holder reports whether a lock is held, and by which process. The pid is one of the caller's PID
+// namespace. It is 0 if the holder cannot be seen from there, or has yet to make its deleted file again.
 func Holder(dir, name string) (pid int, held bool) {
-	f, err := os.Open(filepath.Join(dir, "run", name))
-	if err != nil {
-		return 0, false
+	if kernel.ByteIsTakenAt(dir, markOf(name+ownName)) {
+		return os.Getpid(), true
 	}
-	defer func() { _ = f.Close() }()
-	lock := writeLock(aliveByte)
-	if unix.FcntlFlock(f.Fd(), unix.F_GETLK, lock) != nil || lock.Type == unix.F_UNLCK {
-		return 0, false
-	}
-	return max(int(lock.Pid), 0), true
-}
-
-// The signals that end a host cleanly.
-const (
-	Drain = syscall.SIGTERM // hand over leadership first
-	Halt  = syscall.SIGINT
-)
-
-// stopTimeout is how long a process may take to stop before it is killed.
-const stopTimeout = time.Minute
-
-// ErrOutOfReach says that a process did not stop when asked, and cannot be killed from this PID namespace.
-var ErrOutOfReach = errors.New("it runs in another PID namespace, and did not stop when asked; stop it from there")
-
-// Stop ends the holders of some locks, and waits for that. A holder in another PID namespace gets Halt, whatever the signal.
-func (m Machine) Stop(ctx context.Context, signal syscall.Signal, locks ...string) error {
-	for _, name := range locks {
-		pid, held := Holder(m.Dir, name)
-		if held && pid == 0 {
-			request, err := m.requestStop(name)
-			if err != nil {
-				return err
-			}
-			defer func() { _ = request.Close() }()
-		} else if err := m.signal(name, signal, syscall.SIGCONT); err != nil {
-			return err
+	if f, err := os.Open(lockFile(dir, name)); err == nil {
+		defer func() { _ = f.Close() }()
+		if lock := aliveLock(); unix.FcntlFlock(f.Fd(), unix.F_GETLK, lock) == nil && lock.Type != unix.F_UNLCK {
+			return max(int(lock.Pid), 0), true
 		}
 	}
-	killAt := time.Now().Add(stopTimeout)
-	for running := m.held(locks); len(running) > 0; running = m.held(running) {
-		if time.Now().After(killAt) {
-			if err := m.kill(running); err != nil {
-				return err
-			}
-		}
-		if err := Sleep(ctx, 10*time.Millisecond); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// held gives those of some locks that have a holder.
-func (m Machine) held(locks []string) (held []string) {
-	for _, name := range locks {
-		if _, is := Holder(m.Dir, name); is {
-			held = append(held, name)
-		}
-	}
-	return held
-}
-
-func (m Machine) kill(locks []string) (err error) {
-	for _, name := range locks {
-		if pid, held := Holder(m.Dir, name); held && pid == 0 {
-			err = errors.Join(err, fmt.Errorf("%s: %w", name, ErrOutOfReach))
-		} else {
-			err = errors.Join(err, m.signal(name, syscall.SIGKILL))
-		}
-	}
-	return err
-}
-
-// requestStop asks the holder of a lock to stop, until the file is closed.
-func (m Machine) requestStop(name string) (*os.File, error) {
-	f, err := os.OpenFile(filepath.Join(m.Dir, "run", name), os.O_RDWR, 0)
-	if err != nil {
-		return nil, err
-	}
-	// This kind of lock belongs to the descriptor, so it outlasts calls of Holder. It is shared, so two tools can ask at once.
-	request := writeLock(stopByte)
-	request.Type = unix.F_RDLCK
-	if err := unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, request); err != nil {
-		return nil, errors.Join(fmt.Errorf("%s: %w", name, ErrOutOfReach), f.Close())
-	}
-	return f, nil
-}
-
-// signal sends signals to the holder of a lock, if it has one that can be seen from here.
-func (m Machine) signal(name string, signals ...syscall.Signal) error {
-	pid, _ := Holder(m.Dir, name)
-	if pid == 0 {
-		return nil
-	}
-	p, err := os.FindProcess(pid)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = p.Release() }()
-	// From here on p is one process, whoever gets its number later. It is the right one if the number still holds the lock.
-	if again, _ := Holder(m.Dir, name); again != pid {
-		return nil
-	}
-	for _, s := range signals {
-		if err := p.Signal(s); err != nil && !errors.Is(err, os.ErrProcessDone) {
-			return fmt.Errorf("stop process %d: %w", pid, err)
-		}
-	}
-	return nil
+	return 0, kernel.ByteIsTakenAt(dir, markOf(name))
 }

@@ -63,6 +63,12 @@ func (m Machine) Supervise(ctx context.Context, name string, found bool, log *sl
 	err = m.followRoster(ctx, hosts, log)
 	cancel()
 	keepers.Wait()
+	if lock.Stranded() {
+		// Its processes stop by themselves, and the locks at its path may be another cluster's.
+		stopChecking()
+		checker.Wait()
+		return fmt.Errorf("the folder %s has been moved or deleted", m.Dir)
+	}
 	failed := m.Stop(context.Background(), Drain, locks...)
 	stopChecking()
 	checker.Wait()

@@ -1,0 +1,59 @@
+// Package kernel has the calls on files that package os lacks. Like those of os, each is made again if a signal interrupts it.
+package kernel
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// call makes a system call on a file, until no signal interrupts it.
+func call(op string, f *os.File, try func(fd int) error) error {
+	for {
+		if err := try(int(f.Fd())); err == nil {
+			return nil
+		} else if err != unix.EINTR {
+			return &fs.PathError{Op: op, Path: f.Name(), Err: err}
+		}
+	}
+}
+
+// Allocate makes a file at least this long, with room on the disk.
+func Allocate(f *os.File, size int64) error {
+	return call("fallocate", f, func(fd int) error { return unix.Fallocate(fd, 0, 0, size) })
+}
+
+// Space gives the free and the total bytes of a file's file system.
+func Space(f *os.File) (free, total int64, err error) {
+	var s unix.Statfs_t
+	err = call("statfs", f, func(fd int) error { return unix.Fstatfs(fd, &s) })
+	free, total = inBytes(&s)
+	return free, total, err
+}
+
+// inBytes counts in fragments. Bsize is only the best size for a write, and may be far larger.
+func inBytes(s *unix.Statfs_t) (free, total int64) {
+	return int64(s.Bavail) * s.Frsize, int64(s.Blocks) * s.Frsize
+}
+
+// SpaceAt is Space for a path.
+func SpaceAt(path string) (free, total int64, err error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return 0, 0, err
+	}
+	defer func() { _ = f.Close() }()
+	return Space(f)
+}
+
+// HasMoved reports whether the path by which a file was opened is known to lead to another now, or to none.
+func HasMoved(f *os.File) bool {
+	named, err := os.Stat(f.Name())
+	if err != nil {
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	opened, err := f.Stat()
+	return err == nil && !os.SameFile(named, opened)
+}
