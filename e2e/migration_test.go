@@ -42,14 +42,16 @@ func TestMigrationsRunForwardAndBack(t *testing.T) {
 	c.requireTill("", 0, `<<300, <<<<"tea", 3>>>>, [tea |-> [last |-> 3, state |-> "new"]]>>`)
 	c.requireTill("tea", 4, `<<700, <<<<"tea", 3>>, <<"tea", 4>>>>, [tea |-> [last |-> 4, state |-> "new"]]>>`)
 
+	instep(t, 0, "upgrade", "--reverse", "--dir", c.Dir, "--unchecked")
+	c.requireTill("", 0, `<<7, <<[item |-> "tea", price |-> 3], [item |-> "tea", price |-> 4]>>, [tea |-> [last |-> 4]]>>`)
+	c.change(0, v2)
+
 	// A later version does not run them again.
 	v3 := design(t, "testdata/till/v2")
 	edit(t, filepath.Join(v3, "till.tla"), "r.body.price > 0", "r.body.price > 1")
 	c.change(0, v3)
 	c.requireTill("", 0, `<<700, <<<<"tea", 3>>, <<"tea", 4>>>>, [tea |-> [last |-> 4, state |-> "new"]]>>`)
 
-	c.change(0, v1)
-	c.requireTill("", 0, `<<7, <<[item |-> "tea", price |-> 3], [item |-> "tea", price |-> 4]>>, [tea |-> [last |-> 4]]>>`)
 	c.verify()
 
 	// The checker takes each migration from the sources, so a node that did something else fails.
@@ -96,7 +98,10 @@ func TestAMigrationThatCannotRunChangesNothing(t *testing.T) {
 	c.requireTill("", 0, data)
 
 	c.change(0, variant("back.sales", "# back.sales"))
-	if said := c.change(2, v1); !strings.Contains(said, "no back.sales") {
+	if _, said := instep(t, 2, "upgrade", "--reverse", "--dir", c.Dir); !strings.Contains(said, "no back.sales") {
+		t.Errorf("the refusal is %s", said)
+	}
+	if said := c.change(2, v1); !strings.Contains(said, "keep earlier migrations") {
 		t.Errorf("the refusal is %s", said)
 	}
 }

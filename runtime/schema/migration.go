@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -73,11 +74,22 @@ func (f Fields) lacking(record, wanted []Field) (count int, known bool) {
 	return count, true
 }
 
+// HasRecords reports whether a value of type t may hold records that gain or lose fields. t may be nil.
+func (t *Type) HasRecords() bool {
+	return t != nil && (t.Kind == Record || t.Kind == Union || t.Key.HasRecords() || t.Elem.HasRecords() || slices.ContainsFunc(t.Items, (*Type).HasRecords))
+}
+
+// IsAfter reports whether s has more migrations than another design, so that its data goes there only if they are undone.
+func (s *Schema) IsAfter(other *Schema) bool { return len(s.Migrations) > len(other.Migrations) }
+
 // Route is the way from one design's data to another's.
 type Route struct {
 	Owner  *Schema // the design that has the rules
 	Back   bool    // migrations are undone
 	Stages []Stage
+
+	end        *Schema
+	migrations []Migration // those of the stages
 }
 
 // Stage is one migration, in the direction of its route.
@@ -95,24 +107,33 @@ func RouteBetween(from, to *Schema) (Route, error) {
 			return Route{}, fmt.Errorf("the data has been through migration %s, and this design has %s in its place; keep earlier migrations in instep.toml, and add new ones after them", m.Name, other)
 		}
 	}
-	route := Route{Owner: to}
+	route := Route{Owner: to, end: to, migrations: slices.Concat(from.Migrations[shared:], to.Migrations[shared:])}
 	for _, m := range to.Migrations[shared:] {
 		route.Stages = append(route.Stages, Stage{m.Name, m.Forward, append(readBy(m.Forward), m.Drops...)})
 	}
 	for _, m := range slices.Backward(from.Migrations[shared:]) {
 		route.Owner = from
 		route.Back = true
-		if err := m.requireWayBack(from, to); err != nil {
-			return Route{}, err
-		}
 		route.Stages = append(route.Stages, Stage{m.Name, m.Back, readBy(m.Back)})
 	}
 	return route, nil
 }
 
-// requireWayBack refuses to undo a migration that would leave a variable of the earlier design without its data, or with another meaning.
+// RequireWhole refuses a way back that would leave a variable of the earlier design without its data, or with another meaning.
+func (r Route) RequireWhole() error {
+	if !r.Back {
+		return nil
+	}
+	for _, m := range r.migrations {
+		if err := m.requireWayBack(r.Owner, r.end); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (m Migration) requireWayBack(later, earlier *Schema) error {
-	lost := slices.DeleteFunc(readBy(m.Forward), later.Stores)
+	lost := append(slices.DeleteFunc(readBy(m.Forward), later.Stores), m.Drops...)
 	for _, rule := range m.Forward {
 		lost = append(lost, rule.Var)
 	}
@@ -132,9 +153,27 @@ func readBy(rules []Rule) (names []string) {
 }
 
 // Drops reports whether the design at the route's end may lack a durable variable.
-// On the way back it may lack any, since it never had a use for what came later.
+// On the way back it may lack any, if nothing is lost with it. Only the stored data can show that.
 func (r Route) Drops(name string) bool {
 	return r.Back || slices.ContainsFunc(r.Stages, func(s Stage) bool { return slices.Contains(s.spent, name) })
+}
+
+// GivesUp reports whether a way forward has a migration that lists a variable under drop.
+func (r Route) GivesUp(name string) bool {
+	return !r.Back && slices.ContainsFunc(r.migrations, func(m Migration) bool { return slices.Contains(m.Drops, name) })
+}
+
+// Disputes reports whether two of the route's migrations give a field different values.
+func (r Route) Disputes(field string) bool {
+	var first []byte
+	for _, m := range r.migrations {
+		if value := m.Fields[field]; first == nil {
+			first = value
+		} else if value != nil && !bytes.Equal(value, first) {
+			return true
+		}
+	}
+	return false
 }
 
 // Stores reports whether some node has a durable variable of this name.

@@ -47,7 +47,9 @@ type Type struct {
 	Elem   *Type     `json:"elem,omitempty"`
 	Items  []*Type   `json:"items,omitempty"`
 	Shapes [][]Field `json:"shapes,omitempty"` // each sorted by name
-	Absent string    `json:"absent,omitempty"` // of an Optional; empty for defaultInitValue
+	Absent string    `json:"absent,omitempty"` // of an Optional, where empty is defaultInitValue; or see NoModel
+	// NoModel says that a stored Symbol is no model value, but for one that Absent names.
+	NoModel bool `json:"no_model,omitempty"`
 }
 
 // Nothing names the model value that an Optional is when it is no Elem.

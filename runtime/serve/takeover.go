@@ -28,10 +28,24 @@ import (
 // promiseFile, in a data folder, says that other hosts may be counting on this data to stay as it is.
 const promiseFile = "changing-design"
 
-// rehearse is the command of that name. It takes no lock, since the tool that runs it holds the host's.
-func rehearse(config host.Config) error {
+// tryConversion tries the conversion of the host's data. It takes no lock, since its caller, or the tool that runs that, holds the host's.
+func tryConversion(config host.Config) error {
 	c := config.Cluster
 	return host.Rehearse(config, record.DirFS(c.DataDir(config.Host), c.Witness(config.Host)))
+}
+
+// rehearse is the command of that name: tryConversion for a design that was installed, and not chosen by an upgrade.
+func rehearse(config host.Config) error {
+	written, err := host.WrittenBy(os.DirFS(config.Cluster.DataDir(config.Host)))
+	if err != nil {
+		return err
+	}
+	if written != nil {
+		if err := (versions.Folder{Cluster: config.Cluster}).RequireMigrations(written, config.Design.Schema); err != nil {
+			return err
+		}
+	}
+	return tryConversion(config)
 }
 
 // takeOver converts the host's data, if that is of another design.
@@ -46,7 +60,11 @@ func (s *server) takeOver(ctx context.Context) error {
 	folder := versions.Folder{Cluster: c}
 	rolling := changed && folder.MayRunBeside(written.Hash)
 	if changed && folder.Chosen(id).Hash == "" { // or else becomeChosen has rehearsed
-		if err := rehearse(s.config); err != nil {
+		try := rehearse
+		if c.Hosts[id].Machine == "" && !c.Hosts[id].Embedded {
+			try = tryConversion // the tool has judged the change, and has then ended any upgrade that was under way
+		}
+		if err := try(s.config); err != nil {
 			return fmt.Errorf("this design cannot take over the data, which is unchanged; put the earlier design back on every machine: %w", err)
 		}
 	}

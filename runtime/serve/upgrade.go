@@ -32,8 +32,8 @@ const formatCommand = "format"
 // serveTool runs the commands that only the tool and other versions give. It reports false for any other.
 func serveTool(d *node.Design, args []string) (code int, served bool) {
 	switch {
-	case len(args) == 2 && args[0] == host.RuleCommand:
-		return host.ServeRule(d, args[1]), true
+	case len(args) == 2 && (args[0] == host.RuleCommand || args[0] == host.InitialCommand):
+		return host.ServeVersion(d, args[0], args[1]), true
 	case len(args) == 1 && args[0] == formatCommand:
 		fmt.Println(record.Version)
 		return 0, true
@@ -62,7 +62,7 @@ func becomeChosen(config host.Config) error {
 	if err != nil || written == nil || written.Hash == own || !folder.Has(written.Hash) {
 		return err
 	}
-	err = rehearse(config)
+	err = tryConversion(config)
 	if errors.Is(err, wal.ErrUnsettled) {
 		// The host was killed, and only the version that took its last steps can replay them.
 		settle := exec.Command(folder.VersionBinary(written.Hash), "settle", "--dir", folder.Dir, "--id", strconv.Itoa(id))
@@ -70,7 +70,7 @@ func becomeChosen(config host.Config) error {
 		if err := settle.Run(); err != nil {
 			return fmt.Errorf("the version that wrote the log did not settle it: %w", err)
 		}
-		err = rehearse(config)
+		err = tryConversion(config)
 	}
 	if err == nil {
 		return nil

@@ -6,7 +6,11 @@ import (
 )
 
 // describe is the encoding of a type.
-func describe(t *types.Type) *schema.Type {
+func describe(t *types.Type) *schema.Type { return describeAs(t, false) }
+
+// describeAs is describe. For a stored variable it also says which model values the code expects.
+func describeAs(t *types.Type, stored bool) *schema.Type {
+	describe := func(part *types.Type) *schema.Type { return describeAs(part, stored) }
 	nothing := &schema.Type{Kind: schema.Boxed}
 	switch t.Kind {
 	case types.None, types.Boxed:
@@ -27,6 +31,9 @@ func describe(t *types.Type) *schema.Type {
 		d.Absent = t.Absent
 	}
 	switch {
+	case t.Kind == types.Symbol && stored:
+		d.NoModel = !t.Model || t.Absent != ""
+		d.Absent = t.Absent
 	case t.Kind == types.Array && t.Lo != 1:
 		return describe(types.FuncOf(types.IntType, t.Elem))
 	case t.Elem != nil:

@@ -149,7 +149,7 @@ func (m *machine) declare() {
 
 // describeVar adds a variable, and its flushed copies, to the schema.
 func (m *machine) describeVar(v *types.Var) {
-	described := schema.Var{Name: v.Short, Type: describe(v.Type), Durable: v.Durable || v.Lazy}
+	described := schema.Var{Name: v.Short, Type: describeAs(v.Type, v.Durable || v.Lazy), Durable: v.Durable || v.Lazy}
 	if v.Owner != nil {
 		described.Process = v.Owner.Name
 	}

@@ -65,6 +65,9 @@ func Infer(design *ir.Design, l *layout.Layout, rules ...*ir.Def) (*Program, err
 			c.typeRole()
 		}
 		c.typeRules(rules)
+		if !c.grew {
+			c.widenStored()
+		}
 	}
 	c.Notes = append(c.boxingNotes(), c.Notes...)
 	if len(c.errs) > 0 {

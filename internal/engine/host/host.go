@@ -429,7 +429,7 @@ func (r recovering) Restore(c *record.Checkpoint, state *wire.Reader) error {
 // restore loads one of the member's checkpoints into a new node.
 func (m *member) restore(n *node.Node, c *record.Checkpoint, state *wire.Reader) error {
 	if h := m.host; !record.SameSchema(c.Schema, h.schema) {
-		converted, err := convert.State(c.Schema, state.Rest(), h.Design, m.place.Index, h.runRule)
+		converted, err := convert.State(c.Schema, state.Rest(), h.Design, m.place.Index, binaries{h})
 		if err != nil {
 			return fmt.Errorf("it was written by another design, and %w", err)
 		}

@@ -20,17 +20,32 @@ import (
 
 // This file is what a host does with the data and the messages of other versions of its design.
 
-// RuleCommand is the command of a node binary that ServeRule implements.
-const RuleCommand = "rule"
+// The commands of a node binary that other versions give. Each takes a number.
+const (
+	// RuleCommand computes a rule of the design's migrations from standard input.
+	RuleCommand = "rule"
+	// InitialCommand prints the initial state of a node.
+	InitialCommand = "initial"
+)
 
-// runRule implements convert.Runner. Only a later design knows how to undo its migrations, so its binary is asked.
-func (h *Host) runRule(design *schema.Schema, rule int, read string) (string, error) {
-	if design.Hash == h.Design.Schema.Hash {
-		return computeRule(h.Design, rule, read)
+// binaries implements convert.Versions. Only a later design knows its migrations, so on the way back its binary is asked.
+type binaries struct{ *Host }
+
+func (b binaries) Rule(design *schema.Schema, rule int, read string) (string, error) {
+	if design.Hash == b.Design.Schema.Hash {
+		return computeRule(b.Design, rule, read)
 	}
-	cmd := exec.Command(h.Cluster.VersionBinary(design.Hash), RuleCommand, strconv.Itoa(rule))
+	return b.ask(design, RuleCommand, rule, read)
+}
+
+func (b binaries) Initial(design *schema.Schema, index int) (string, error) {
+	return b.ask(design, InitialCommand, index, "")
+}
+
+func (b binaries) ask(design *schema.Schema, command string, number int, input string) (string, error) {
+	cmd := exec.Command(b.Cluster.VersionBinary(design.Hash), command, strconv.Itoa(number))
 	var said bytes.Buffer
-	cmd.Stdin = strings.NewReader(read)
+	cmd.Stdin = strings.NewReader(input)
 	cmd.Stderr = &said
 	made, err := cmd.Output()
 	if err != nil {
@@ -39,13 +54,30 @@ func (h *Host) runRule(design *schema.Schema, rule int, read string) (string, er
 	return string(made), nil
 }
 
-// ServeRule computes a rule of d's migrations from standard input to standard output, and gives the exit code.
-func ServeRule(d *node.Design, number string) int {
-	if err := serveRule(d, number); err != nil {
+// ServeVersion runs RuleCommand or InitialCommand, with the result on standard output, and gives the exit code.
+func ServeVersion(d *node.Design, command, number string) int {
+	serve := serveRule
+	if command == InitialCommand {
+		serve = serveInitial
+	}
+	if err := serve(d, number); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		return 1
 	}
 	return 0
+}
+
+func serveInitial(d *node.Design, number string) error {
+	index, err := strconv.Atoi(number)
+	if err != nil || index < 0 || index >= len(d.Schema.Nodes) {
+		return fmt.Errorf("the design has no node %s", number)
+	}
+	state, err := convert.Initial(d, index)
+	if err != nil {
+		return err
+	}
+	_, err = os.Stdout.WriteString(state)
+	return err
 }
 
 func serveRule(d *node.Design, number string) error {

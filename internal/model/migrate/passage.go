@@ -36,8 +36,7 @@ func (p *Passage) Knows(literal string) bool { return p.literals[literal] }
 
 // Reshapes reports whether Fit can change a value that it gives type t.
 func (p *Passage) Reshapes(t *schema.Type) bool {
-	return t != nil && len(p.fields) > 0 &&
-		(t.Kind == schema.Record || t.Kind == schema.Union || p.Reshapes(t.Key) || p.Reshapes(t.Elem) || slices.ContainsFunc(t.Items, p.Reshapes))
+	return len(p.fields) > 0 && t.HasRecords()
 }
 
 // Fit gives v the type t: its records gain and lose the fields that migrations name. What cannot fit stays as it is.

@@ -48,8 +48,8 @@ func (f *Folder) approve(ctx context.Context, source, target *version, o Upgrade
 	} else if err != nil {
 		return nil, err
 	}
-	if o.Build.Project == nil || requireStorage(target, source) != nil {
-		return runs, nil // it is a reversal, or cannot be reversed
+	if o.Build.Project == nil || requireStorage(target.Schema, source.Schema) != nil {
+		return runs, nil // it is a reversal, or has been said not to be reversible
 	}
 	o.progress("looking at the way back")
 	_, err = f.checkChange(ctx, target, source, o.Options)
@@ -78,7 +78,7 @@ func (f *Folder) approveRestart(ctx context.Context, o Options, built *build.Res
 		if err != nil {
 			return nil, &Unapproved{Reason: "the cluster's design cannot be read, to judge the change: " + err.Error()}
 		}
-		if err := requireStorage(source, target); err != nil {
+		if err := requireStorage(source.Schema, target.Schema); err != nil {
 			return nil, err
 		}
 		runs, err = f.approve(ctx, source, target, UpgradeOptions{Options: o, Stop: true})

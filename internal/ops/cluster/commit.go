@@ -29,14 +29,19 @@ func (f *Folder) stagesAfterCommit() []stage {
 	return []stage{
 		f.versions().Abandon,
 		f.retireDesign,
-		func() error {
-			if !exists(f.staged(f.DesignDir())) {
-				return nil
-			}
-			return move(f.staged(f.DesignDir()), f.DesignDir())
-		},
+		f.moveIfStaged(f.DesignDir()),
+		f.moveIfStaged(f.versions().PreviousFile()),
 		func() error { return move(f.staged(f.hashFile()), f.hashFile()) },
 		func() error { return os.RemoveAll(f.changeDir()) },
+	}
+}
+
+func (f *Folder) moveIfStaged(final string) stage {
+	return func() error {
+		if !exists(f.staged(final)) {
+			return nil
+		}
+		return move(f.staged(final), final)
 	}
 }
 

@@ -79,6 +79,11 @@ func (f *Folder) install(ctx context.Context, o Options, built *build.Result) er
 		return err
 	}
 	defer in.unlockHosts()
+	if in.oldHash != "" && in.oldHash != built.Schema.Hash {
+		if old, err := f.storedVersion(ctx, in.oldHash); err == nil {
+			o.noteWayBack(old.Schema, built.Schema)
+		}
+	}
 	if err := runStages(in.stages(ctx)); err != nil {
 		return errors.Join(err, f.resolveChange())
 	}
@@ -125,6 +130,7 @@ func (in *installation) stages(ctx context.Context) []stage {
 		in.stageBinary,
 		in.stageDesign,
 		in.keepVersions,
+		in.stagePrevious,
 		func() error { return deploy.WriteFile(in.staged(in.hashFile()), []byte(in.built.Schema.Hash), 0o600) },
 		func() error { return in.settle(ctx) },
 		in.lockHosts,
@@ -167,6 +173,32 @@ func (in *installation) keepVersions() error {
 		return err
 	}
 	return deploy.WriteFile(in.VersionBinary(s.Hash), in.binary, 0o700)
+}
+
+// stagePrevious notes what a reversal is to go back to, and keeps its binary.
+// After an upgrade that was not finished, no one design ran before any but its target.
+func (in *installation) stagePrevious() error {
+	hash := in.built.Schema.Hash
+	from, to := in.versions().UnderWay()
+	previous := in.oldHash
+	switch {
+	case from == "" && previous == hash, previous == "":
+		return nil
+	case from != "" && to == hash:
+		previous = from
+	case from != "":
+		previous = ""
+	}
+	if previous == in.oldHash && exists(in.Binary()) && exists(in.VersionDesign(previous)) {
+		binary, err := os.ReadFile(in.Binary())
+		if err == nil {
+			err = deploy.WriteFile(in.VersionBinary(previous), binary, 0o700)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return deploy.WriteFile(in.staged(in.versions().PreviousFile()), []byte(previous), 0o600)
 }
 
 func (in *installation) stageDesign() error {

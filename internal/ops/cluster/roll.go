@@ -75,7 +75,7 @@ func (r *roller) run(ctx context.Context) error {
 }
 
 func (r *roller) unfinished(why string) error {
-	return &Unfinished{fmt.Sprintf("The upgrade is not finished: %s.\nRun the same command to go on, or undo it with: instep upgrade --reverse --dir %s", why, r.Folder.Dir)}
+	return &Unfinished{fmt.Sprintf("The upgrade is not finished: %s.\nRun the same command to go on, or undo it with: %s", why, r.undoCommand())}
 }
 
 // requireKnownVersions refuses to work from a copy of the folder that has missed an upgrade.
@@ -268,7 +268,15 @@ func (r *roller) refused(ctx context.Context, c versions.Choice) error {
 		others := slices.DeleteFunc(r.allHosts(), func(h int) bool { return h == c.Host })
 		return errors.Join(errors.New(why), firstError(r.restartAs(ctx, r.source, others)))
 	}
-	return fmt.Errorf("%s\nUndo the upgrade with: instep upgrade --reverse --dir %s", why, r.Folder.Dir)
+	return fmt.Errorf("%s\nUndo the change with: %s", why, r.undoCommand())
+}
+
+// undoCommand takes all hosts to the source again. During a reversal, --reverse would only go on with that.
+func (r *roller) undoCommand() string {
+	if r.Build.Project == nil || r.versions().Origin() == r.target.hash() {
+		return fmt.Sprintf("instep upgrade DESIGN --dir %s, where DESIGN is the later design", r.Folder.Dir)
+	}
+	return "instep upgrade --reverse --dir " + r.Folder.Dir
 }
 
 // isComplete reports whether every node is fit again, and uses all that the design knows.

@@ -14,6 +14,7 @@ import (
 	"instep/internal/checker/mixed"
 	"instep/internal/compile/build"
 	"instep/internal/engine/disk/record"
+	"instep/internal/engine/host"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 	"instep/internal/engine/process/versions"
@@ -63,6 +64,8 @@ type version struct {
 	early bool
 	// readsLogs says that a stored binary reads the format in which this release writes logs.
 	readsLogs bool
+	// undoesSafely says that it undoes migrations only if no data is lost.
+	undoesSafely bool
 }
 
 func (v *version) hash() string { return v.Schema.Hash }
@@ -93,8 +96,16 @@ func Upgrade(ctx context.Context, o UpgradeOptions) (*Upgraded, error) {
 		return nil, err
 	}
 	result := &Upgraded{Result: "ok", From: source.hash(), To: target.hash()}
+	if o.Build.Project != nil {
+		if err := f.versions().RequireMigrations(source.Schema, target.Schema); err != nil {
+			return nil, err
+		}
+	}
 	if err := f.requireFit(source, target); err != nil {
 		return nil, err
+	}
+	if o.Build.Project != nil {
+		o.noteWayBack(source.Schema, target.Schema)
 	}
 	_, heading := f.versions().UnderWay()
 	resumed := heading == target.hash() && f.versions().MayRunBeside(heading) && !o.CheckOnly
@@ -115,6 +126,14 @@ func Upgrade(ctx context.Context, o UpgradeOptions) (*Upgraded, error) {
 	result.Hosts = len(r.changed)
 	result.Message = describeUpgrade(len(f.Hosts), result.Hosts, "restarted")
 	return result, nil
+}
+
+// noteWayBack says so if a change cannot be reversed, whatever the data.
+func (o Options) noteWayBack(source, target *schema.Schema) {
+	if err := requireStorage(target, source); err != nil {
+		reason, _, _ := strings.Cut(err.Error(), "\n")
+		o.progress("note: this change cannot be reversed: on the way back, %s", reason)
+	}
 }
 
 // isMixed reports whether the nodes that answered run more than one version.
@@ -176,14 +195,18 @@ func (f *Folder) targetOf(ctx context.Context, o Options) (*version, error) {
 			return nil, errors.New("this folder knows of no upgrade to reverse; name the design to go back to")
 		}
 		origin, err := f.storedVersion(ctx, hash)
-		if err != nil || origin.readsLogs {
+		if err != nil {
+			return nil, err
+		}
+		lack, err := f.lackOf(ctx, origin)
+		if err != nil || lack == "" {
 			return origin, err
 		}
 		if from, _ := f.versions().UnderWay(); from != "" {
-			return nil, errors.New("the earlier release cannot read the logs that upgraded hosts have written; " +
-				"finish the upgrade, and then reverse it")
+			return nil, fmt.Errorf("the earlier release %s; finish the upgrade, and then reverse it\n"+
+				"    hint: on one machine, a full stop also undoes it: instep upgrade %s --stop --dir %s", lack, f.VersionDesign(from), f.Dir)
 		}
-		o.progress("the earlier release cannot read the logs, so its design is compiled again")
+		o.progress("the earlier release %s, so its design is compiled again", lack)
 		o.Build.Project = origin.Project
 	}
 	o.Plan.Replicas = f.Replicas
@@ -193,6 +216,21 @@ func (f *Folder) targetOf(ctx context.Context, o Options) (*version, error) {
 		return nil, err
 	}
 	return builtVersion(o, built)
+}
+
+// lackOf says why a reversal cannot use the binary that the folder has kept, if it cannot.
+func (f *Folder) lackOf(ctx context.Context, origin *version) (string, error) {
+	if !origin.readsLogs {
+		return "cannot read the logs that upgraded hosts have written", nil
+	}
+	if origin.undoesSafely {
+		return "", nil
+	}
+	later, err := f.sourceFor(ctx, origin)
+	if err != nil || !later.Schema.IsAfter(origin.Schema) {
+		return "", err
+	}
+	return "does not see whether undoing a migration loses data", nil
 }
 
 func builtVersion(o Options, built *build.Result) (v *version, err error) {
@@ -243,6 +281,7 @@ func (f *Folder) storedVersion(ctx context.Context, hash string) (v *version, er
 	}
 	format, _ := exec.CommandContext(ctx, binary, "format").Output() // one that cannot tell reads an earlier one
 	v.readsLogs = strings.TrimSpace(string(format)) == strconv.Itoa(record.Version)
+	v.undoesSafely = exec.CommandContext(ctx, binary, host.InitialCommand, "0").Run() == nil
 	described, err := exec.CommandContext(ctx, binary, "schema").Output()
 	v.early = err != nil || json.Unmarshal(described, &v.Schema) != nil
 	if v.early {
@@ -265,19 +304,21 @@ func (f *Folder) requireFit(source, target *version) error {
 	} else if source.early || target.early {
 		return &NeedsStop{Reason: "the cluster is of an earlier release, whose hosts cannot run beside this one's"}
 	}
-	return requireStorage(source, target)
+	return requireStorage(source.Schema, target.Schema)
 }
 
 // requireStorage refuses a target that has no place for some of the source's data.
-func requireStorage(source, target *version) error {
-	route, err := schema.RouteBetween(source.Schema, target.Schema)
+func requireStorage(source, target *schema.Schema) error {
+	route, err := schema.RouteBetween(source, target)
 	if err != nil {
 		return err
+	} else if err := route.RequireWhole(); err != nil {
+		return err
 	}
-	for _, role := range source.Schema.Roles {
+	for _, role := range source.Roles {
 		for _, v := range role.Vars {
-			if v.Durable && !target.Schema.Stores(v.Name) && !route.Drops(v.Name) {
-				return fmt.Errorf("the new design has no durable variable %s to hold its data, and no [[migration]] in instep.toml reads or drops it\n"+
+			if v.Durable && !target.Stores(v.Name) && !route.Drops(v.Name) {
+				return fmt.Errorf("the design has no durable variable %s to hold its data, and no [[migration]] in instep.toml reads or drops it\n"+
 					"    hint: to rename it, give a migration forward.NEW = \"old.%[1]s\"; to give its data up, drop = [\"%[1]s\"]; see docs/upgrading.md", v.Name)
 			}
 		}

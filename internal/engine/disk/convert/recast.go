@@ -107,14 +107,17 @@ func (c *converter) write(v untyped, t *schema.Type) {
 	case t.Kind == schema.Bytes && v.tag == schema.TagString:
 		c.out = wire.AppendString(c.out, v.text)
 	case t.Kind == schema.Symbol && (v.tag == schema.TagString || v.tag == schema.TagModel):
-		c.literal(schema.Literal{Text: v.text, Model: v.tag == schema.TagModel}, t.Kind)
+		c.literal(schema.Literal{Text: v.text, Model: v.tag == schema.TagModel}, t)
 	case t.Kind == schema.Seq && v.isSequence(), t.Kind == schema.Set && v.tag == schema.TagSet, t.Kind == schema.Func && isFunction:
 		c.out = wire.AppendUint(c.out, uint64(len(v.items)))
+		keys := c.newKeys(t)
 		for i, item := range v.items {
+			start := len(c.out)
 			if t.Kind == schema.Func {
 				c.write(v.keys[i], t.Key)
 			}
 			c.write(item, t.Elem)
+			keys.add(start)
 		}
 	case t.Kind == schema.Tuple && v.isSequence() && len(v.items) == len(t.Items):
 		for i, item := range v.items {

@@ -15,8 +15,13 @@ import (
 	"instep/runtime/wire"
 )
 
-// Runner computes a rule of a design. It takes the boxed record of what the rule reads, and gives a boxed value.
-type Runner func(design *schema.Schema, rule int, read string) (string, error)
+// Versions computes what only the binary of a version of the design can.
+type Versions interface {
+	// Rule takes the boxed record of what a rule reads, and gives a boxed value.
+	Rule(design *schema.Schema, rule int, read string) (string, error)
+	// Initial is what the function of that name gives in that binary.
+	Initial(design *schema.Schema, index int) (string, error)
+}
 
 // variable is a stored value on its way to another design.
 type variable struct {
@@ -24,47 +29,84 @@ type variable struct {
 	encoded string
 }
 
+// Initial encodes the initial state of node index.
+func Initial(d *node.Design, index int) (string, error) {
+	var initial strings.Builder
+	err := node.Encode(&initial, d.New(index).Snapshot())
+	return initial.String(), err
+}
+
 // State re-encodes the state of node index for the design d. Durable variables are
 // migrated, and then matched by name. The others, and new ones, get their initial values.
-func State(old *schema.Schema, state string, d *node.Design, index int, run Runner) (string, error) {
+// It fails if that would lose data which no migration gives up.
+func State(old *schema.Schema, state string, d *node.Design, index int, versions Versions) (string, error) {
 	if len(old.Nodes) != len(d.Schema.Nodes) {
 		return "", fmt.Errorf("that had %d nodes", len(old.Nodes))
 	}
-	route, err := schema.RouteBetween(old, d.Schema)
+	initial, err := Initial(d, index)
 	if err != nil {
 		return "", err
 	}
-	var initial strings.Builder
-	if err := node.Encode(&initial, d.New(index).Snapshot()); err != nil {
-		return "", err
-	}
-	to := d.Schema.Roles[d.Schema.Nodes[index].Role].Vars
-	fresh, err := split(to, initial.String())
+	return transfer{old, d.Schema, index, versions}.state(state, initial)
+}
+
+// transfer is one node's change from one design to another.
+type transfer struct {
+	from, to *schema.Schema
+	index    int
+	versions Versions
+}
+
+func (t transfer) state(state, initial string) (string, error) {
+	fresh, err := split(varsOf(t.to, t.index), initial)
 	if err != nil {
 		return "", err
 	}
-	stored, err := split(old.Roles[old.Nodes[index].Role].Vars, state)
+	stored, err := split(varsOf(t.from, t.index), state)
 	if err != nil {
 		return "", err
 	}
-	stored = slices.DeleteFunc(stored, func(v variable) bool { return !v.Durable })
-	if err := requireKnownLevel(old, stored, d.Schema); err != nil {
+	if err := requireKnownLevel(t.from, durable(stored), t.to); err != nil {
 		return "", err
 	}
-	m := migrator{converter: newConverter(old, d.Schema), run: run, owner: route.Owner, stored: stored, made: map[string]string{}, target: to}
-	for _, stage := range route.Stages {
-		if err := m.apply(stage); err != nil {
-			return "", fmt.Errorf("migration %s: %w", stage.Name, err)
+	if err := t.carry(stored, fresh); err != nil {
+		return "", err
+	}
+	if t.from.IsAfter(t.to) {
+		if err := t.requireRoundTrip(stored, fresh); err != nil {
+			return "", err
 		}
-	}
-	if err := m.fill(fresh, route); err != nil {
-		return "", err
 	}
 	var converted strings.Builder
 	for _, v := range fresh {
 		converted.WriteString(v.encoded)
 	}
 	return converted.String(), nil
+}
+
+// carry puts the data of the source's durable variables in the target's. Those that get none stay as they are.
+func (t transfer) carry(source, target []variable) error {
+	route, err := schema.RouteBetween(t.from, t.to)
+	if err != nil {
+		return err
+	} else if err := route.RequireWhole(); err != nil {
+		return err
+	}
+	m := migrator{converter: newConverter(t.from, t.to), versions: t.versions,
+		stored: durable(source), made: map[string]string{}, target: varsOf(t.to, t.index)}
+	m.route = &route
+	for _, stage := range route.Stages {
+		if err := m.apply(stage); err != nil {
+			return fmt.Errorf("migration %s: %w", stage.Name, err)
+		}
+	}
+	return m.fill(target)
+}
+
+func varsOf(s *schema.Schema, index int) []schema.Var { return s.Roles[s.Nodes[index].Role].Vars }
+
+func durable(vars []variable) []variable {
+	return slices.DeleteFunc(slices.Clone(vars), func(v variable) bool { return !v.Durable })
 }
 
 // requireKnownLevel refuses data that depends on features which the design lacks.
@@ -102,11 +144,10 @@ func split(vars []schema.Var, state string) ([]variable, error) {
 // migrator takes one node's durable variables through migrations.
 type migrator struct {
 	*converter
-	run    Runner
-	owner  *schema.Schema // of the rules
-	stored []variable
-	made   map[string]string // boxed, by name; they take the place of stored ones
-	target []schema.Var
+	versions Versions
+	stored   []variable
+	made     map[string]string // boxed, by name; they take the place of stored ones
+	target   []schema.Var
 }
 
 // apply runs the rules of one stage. All of them read the variables as they were before it.
@@ -119,7 +160,7 @@ func (m *migrator) apply(stage schema.Stage) error {
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", rule.Var, err)
 		}
-		made[rule.Var], err = m.run(m.owner, rule.Number, read)
+		made[rule.Var], err = m.versions.Rule(m.route.Owner, rule.Number, read)
 		if err != nil {
 			return fmt.Errorf("%s: %w", rule.Var, err)
 		}
@@ -155,7 +196,7 @@ func (m *migrator) arguments(rule schema.Rule) (string, error) {
 }
 
 // fill puts the data in place of the target's initial values.
-func (m *migrator) fill(fresh []variable, route schema.Route) error {
+func (m *migrator) fill(fresh []variable) error {
 	put := func(i int, encoded string, t *schema.Type) error {
 		converted, err := m.whole(encoded, t, fresh[i].Type)
 		if err != nil {
@@ -170,8 +211,10 @@ func (m *migrator) fill(fresh []variable, route schema.Route) error {
 	}
 	for i, v := range m.stored {
 		kept := slices.ContainsFunc(m.target, func(t schema.Var) bool { return t.Durable && t.Name == v.Name })
-		if _, replaced := m.made[v.Name]; replaced || !kept && route.Drops(v.Name) {
+		if _, replaced := m.made[v.Name]; replaced || !kept && m.route.Drops(v.Name) {
 			continue
+		} else if m.route.GivesUp(v.Name) {
+			return fmt.Errorf("a migration drops %s, which this one still stores; give it its new value with forward.%[1]s", v.Name)
 		}
 		j, err := counterpart(from, m.target, i)
 		if err != nil {

@@ -13,9 +13,11 @@ import (
 type converter struct {
 	from, to *schema.Schema
 	fields   schema.Fields // that a record may gain or lose
-	in       wire.Reader
-	out      []byte
-	err      error
+	// route is set for stored data, of which nothing may be lost. A message may lose what its receiver does not know.
+	route *schema.Route
+	in    wire.Reader
+	out   []byte
+	err   error
 }
 
 var boxedType = &schema.Type{Kind: schema.Boxed}
@@ -60,7 +62,7 @@ func (c *converter) value(from, to *schema.Type) {
 	case c.in.Bad():
 		return
 	case from.Kind == schema.Symbol && (to.Kind == schema.Symbol || to.Kind == schema.Bytes):
-		c.symbol(to.Kind)
+		c.symbol(to)
 		return
 	case from.Kind != to.Kind || from.Kind == schema.Union || from.Absent != to.Absent || len(from.Items) != len(to.Items):
 		c.write(c.read(from), to)
@@ -77,11 +79,14 @@ func (c *converter) value(from, to *schema.Type) {
 		if from.Kind == schema.Log {
 			c.out = wire.AppendInt(c.out, c.in.Int())
 		}
+		keys := c.newKeys(to)
 		for range c.count() {
+			start := len(c.out)
 			if from.Kind == schema.Func {
 				c.value(from.Key, to.Key)
 			}
 			c.value(from.Elem, to.Elem)
+			keys.add(start)
 		}
 	case schema.Tuple:
 		for i := range from.Items {
@@ -100,7 +105,7 @@ func (c *converter) value(from, to *schema.Type) {
 	}
 }
 
-func (c *converter) symbol(to schema.Kind) {
+func (c *converter) symbol(to *schema.Type) {
 	i := c.in.Uint()
 	if i >= uint64(len(c.from.Symbols)) {
 		c.in.Fail()
@@ -109,12 +114,15 @@ func (c *converter) symbol(to schema.Kind) {
 	c.literal(c.from.Symbols[i], to)
 }
 
-func (c *converter) literal(literal schema.Literal, to schema.Kind) {
-	if j := slices.Index(c.to.Symbols, literal); j >= 0 && to == schema.Symbol {
+func (c *converter) literal(literal schema.Literal, to *schema.Type) {
+	switch j := slices.Index(c.to.Symbols, literal); {
+	case literal.Model && to.NoModel && literal.Text != to.Absent:
+		c.fail("the stored value is %s, which the design never puts there", literal.Text)
+	case j >= 0 && to.Kind == schema.Symbol:
 		c.out = wire.AppendUint(c.out, uint64(j))
-	} else if to == schema.Bytes && !literal.Model {
+	case to.Kind == schema.Bytes && !literal.Model:
 		c.out = wire.AppendString(c.out, literal.Text)
-	} else {
+	default:
 		c.fail("the stored value %q is no longer in the design", literal.Text)
 	}
 }
@@ -149,12 +157,13 @@ func (c *converter) record(from, to [][]schema.Field) {
 // beginRecord chooses the shape that a record with the stored fields takes, and gives its fields.
 func (c *converter) beginRecord(stored []schema.Field, shapes [][]schema.Field) []schema.Field {
 	i := c.fields.Fit(stored, shapes)
-	if i < 0 {
+	if i < 0 || c.route != nil && !c.route.Back && !hasAll(shapes[i], stored) {
 		var names []string
 		for _, f := range stored {
 			names = append(names, f.Name)
 		}
-		c.fail("a stored record has the fields %s, and none there has just those now; a [[migration]] in instep.toml can add or drop fields", strings.Join(names, ", "))
+		c.fail("a stored record has the fields %s, and none there has just those now; "+
+			"a [[migration]] in instep.toml can add fields with `fields`, and remove them with `forward`", strings.Join(names, ", "))
 		return nil
 	}
 	if len(shapes) > 1 {
@@ -165,6 +174,10 @@ func (c *converter) beginRecord(stored []schema.Field, shapes [][]schema.Field) 
 
 // gain writes the value that a migration gives a field.
 func (c *converter) gain(f schema.Field) {
+	if c.route != nil && c.route.Disputes(f.Name) {
+		c.fail("a stored record lacks the field %s, to which two migrations give different values; change to a design with the first of them before this one", f.Name)
+		return
+	}
 	rest := c.in
 	c.in = wire.NewReader(string(c.fields[f.Name]))
 	c.value(boxedType, f.Type)

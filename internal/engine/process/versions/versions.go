@@ -6,7 +6,7 @@
 //	bin/upgrade/between                  the two versions of the upgrade that is under way
 //	bin/upgrade/host-N                   the version that this host is to run, if not the installed one
 //	bin/upgrade/host-N.refusal           why it went back to the version of its data
-//	bin/previous                         the version that the last upgrade replaced
+//	bin/previous                         the version that the last change of design replaced
 package versions
 
 import (
@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -100,8 +101,11 @@ func (f Folder) Installed() string { return read(f.bin("design-hash")) }
 // Origin is the version that the last upgrade set out from, whether it has finished or not. It is empty once that is undone.
 func (f Folder) Origin() string {
 	from, _ := f.UnderWay()
-	return cmp.Or(from, read(f.bin("previous")))
+	return cmp.Or(from, read(f.PreviousFile()))
 }
+
+// PreviousFile has the hash of the version that the last change of design replaced.
+func (f Folder) PreviousFile() string { return f.bin("previous") }
 
 // Has reports whether the folder has all of a version.
 func (f Folder) Has(hash string) bool {
@@ -193,6 +197,31 @@ func (f Folder) UnderWay() (from, to string) {
 	return from, to
 }
 
+// RequireMigrations refuses a design that lacks migrations which the data has been through, unless it is the other
+// version of the upgrade under way. Migrations are undone only by a reversal, and never because they have been deleted.
+func (f Folder) RequireMigrations(data, design *schema.Schema) error {
+	from, to := f.UnderWay()
+	if !data.IsAfter(design) || data.Hash == to && f.isBuildOf(from, design.Hash) || data.Hash == from && design.Hash == to {
+		return nil
+	}
+	if _, err := schema.RouteBetween(data, design); err != nil {
+		return err
+	}
+	return fmt.Errorf("the data has been through migration %s, which this design lacks; keep earlier migrations in instep.toml, "+
+		"or go back to the design before with instep upgrade --reverse", data.Migrations[len(design.Migrations)].Name)
+}
+
+// isBuildOf reports whether two versions have the same modules, as when a later release has compiled a design again.
+func (f Folder) isBuildOf(a, b string) bool {
+	modules := func(hash string) map[string][]byte {
+		files, _ := ReadFiles(f.VersionDesign(hash)) // what cannot be read differs
+		maps.DeleteFunc(files, func(name string, _ []byte) bool { return filepath.Ext(name) != ".tla" })
+		return files
+	}
+	first := modules(a)
+	return a == b || len(first) > 0 && maps.EqualFunc(first, modules(b), bytes.Equal)
+}
+
 // MayRunBeside reports whether an upgrade has allowed hosts to run beside a version.
 func (f Folder) MayRunBeside(hash string) bool {
 	_, err := os.Stat(f.VersionSchema(hash))
@@ -241,7 +270,7 @@ func (f Folder) Finish(hash string) error {
 	if replaced == hash {
 		replaced = ""
 	}
-	if err := errors.Join(f.write(f.bin("previous"), []byte(replaced), 0o600), f.replaceDesign(design)); err != nil {
+	if err := errors.Join(f.write(f.PreviousFile(), []byte(replaced), 0o600), f.replaceDesign(design)); err != nil {
 		return err
 	}
 	if err := f.write(f.bin("node"), binary, 0o700); err != nil {
