@@ -212,11 +212,15 @@ func describeInputs(design *ir.Design, settings project.Settings, constants map[
 	return json.Marshal(inputs)
 }
 
-var notInName = regexp.MustCompile(`^[^a-z]+|[^a-z0-9]`)
+var (
+	notInName = regexp.MustCompile(`^[^a-z]+|[^a-z0-9]`)
+	// reservedName matches what Go takes for no folder of an ordinary package. It refuses the devices of Windows on every system.
+	reservedName = regexp.MustCompile(`^(|main|init|internal|vendor|testdata|documentation|con|prn|aux|nul|(com|lpt)[0-9])$`)
+)
 
 func packageName(design string) string {
 	name := notInName.ReplaceAllString(strings.ToLower(design), "")
-	if token.IsKeyword(name) || map[string]bool{"": true, "main": true, "init": true, "internal": true, "vendor": true, "testdata": true, "documentation": true}[name] {
+	if token.IsKeyword(name) || reservedName.MatchString(name) {
 		return name + "design"
 	}
 	return name

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"instep/internal/front/diag"
 	"instep/internal/model/project"
@@ -153,6 +154,31 @@ func TestBadSettings(t *testing.T) {
 	} {
 		if _, err := Source(t.Context(), Options{Project: counter(t, 3, settings), Unchecked: true}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: the error is %v, not %s", settings, err, want)
+		}
+	}
+}
+
+func TestABinaryThatIsInUseIsNotPruned(t *testing.T) {
+	t.Setenv("GOCACHE", strings.TrimSpace(string(must(goCommand(t.Context(), "", "env", "GOCACHE")))))
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	used := must(Binary(t.Context(), Options{Project: counter(t, 3, ""), Unchecked: true})).Binary
+	cache := filepath.Dir(used)
+	err := os.Chtimes(used, time.Time{}, time.Now().Add(-2*time.Hour))
+	for i := range cacheEntries + 3 {
+		other := filepath.Join(cache, fmt.Sprint("node-", i))
+		err = errors.Join(err, os.WriteFile(other, nil, 0o600), os.Chtimes(other, time.Time{}, time.Now().Add(-time.Hour)))
+	}
+	prune(cache)
+	_, gone := os.Stat(used)
+	if left := len(must(os.ReadDir(cache))); err != nil || gone != nil || left != cacheEntries+1 {
+		t.Errorf("%d entries are left: %v", left, errors.Join(err, gone))
+	}
+}
+
+func TestAModuleMayBeNamedAsADevice(t *testing.T) {
+	for _, name := range []string{"Aux", "CON", "Nul", "prn", "Com1", "LPT_9"} {
+		if _, err := goCommand(t.Context(), t.TempDir(), "mod", "init", "instep/cmd/"+packageName(name)); err != nil {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"os/exec"
@@ -14,16 +13,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"syscall"
-	"time"
 
 	"instep/internal/engine/process/deploy"
-)
-
-// The cache keeps the binaries that may still be in use, and cacheEntries more.
-const (
-	inUse        = 5 * time.Minute
-	cacheEntries = 16
 )
 
 // compile finds the binary in the cache or builds it there. progress may be nil.
@@ -43,9 +34,7 @@ func (r *Result) compile(ctx context.Context, progress func(format string, args 
 		hash.Write(fmt.Appendf(nil, "%s %d\n%s", name, len(r.files[name]), r.files[name]))
 	}
 	r.Binary = filepath.Join(cache, fmt.Sprintf("node-%x", hash.Sum(nil)[:16]))
-	unlock := lockCache(cache)
-	r.Cached = os.Chtimes(r.Binary, time.Now(), time.Now()) == nil
-	unlock()
+	r.Cached = useCached(r.Binary, "") == nil
 	if !r.Cached {
 		if progress != nil {
 			progress("compiling %s", r.Schema.Design)
@@ -86,13 +75,18 @@ func (r *Result) runCompiler(ctx context.Context, cache string) error {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
+	held, err := hold(dir)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = held.Close() }()
 	if err := r.emit(dir); err != nil {
 		return err
 	}
 	if _, err := goCommand(ctx, dir, "build", "-trimpath", "-buildvcs=false", "-o", "node", "./cmd/"+path.Base(r.Package)); err != nil {
 		return err
 	}
-	return os.Rename(filepath.Join(dir, "node"), r.Binary)
+	return useCached(r.Binary, filepath.Join(dir, "node"))
 }
 
 // goSettings builds for this machine, whatever the user has set for their own programs. Only their settings
@@ -115,30 +109,4 @@ func goCommand(ctx context.Context, dir string, args ...string) ([]byte, error) 
 		return nil, fmt.Errorf("go %s: %w\n%s", args[0], err, bytes.TrimSpace(said))
 	}
 	return said, nil
-}
-
-// lockCache keeps one build from deleting a binary as unused while another marks it as used.
-func lockCache(cache string) (unlock func()) {
-	dir, err := os.Open(cache)
-	if err != nil {
-		return func() {} // there is no cache yet
-	}
-	_ = syscall.Flock(int(dir.Fd()), syscall.LOCK_EX) // without the lock, a build can at worst fail and be run again
-	return func() { _ = dir.Close() }
-}
-
-// prune deletes what the cache has not used for longest. What it cannot delete stays for the next time.
-func prune(cache string) {
-	defer lockCache(cache)()
-	entries, _ := os.ReadDir(cache)
-	var old []fs.FileInfo
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > inUse {
-			old = append(old, info)
-		}
-	}
-	slices.SortFunc(old, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
-	for _, info := range old[min(len(old), cacheEntries):] {
-		_ = os.RemoveAll(filepath.Join(cache, info.Name()))
-	}
 }
