@@ -254,7 +254,8 @@ func (r *recorded) grow(later *recorded) {
 	check(os.RemoveAll(r.DataDir(1)))
 	for _, id := range []int{0, 2, 1} {
 		check(os.MkdirAll(r.DataDir(id), 0o700))
-		for _, name := range later.files(id, "*") {
+		// A host has a segment before it has a checkpoint.
+		for _, name := range slices.Concat(later.files(id, "*.log"), later.files(id, "*.checkpoint")) {
 			f := must(os.OpenFile(filepath.Join(r.DataDir(id), filepath.Base(name)), os.O_WRONLY|os.O_CREATE, 0o600))
 			must(f.Write(must(os.ReadFile(name))))
 			check(f.Close())
