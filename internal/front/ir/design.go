@@ -110,6 +110,9 @@ type Var struct {
 	Shown Shown
 	// Timeout is the period of a timer that the settings do not name.
 	Timeout time.Duration
+	// Parts is, for a Private global of which plain processes write disjoint parts, a constant set of
+	// pairs: a process's id, and the tuple of keys that leads to a part which only its node writes.
+	Parts *Expr
 }
 
 // Shown is how much of a variable a node reports.

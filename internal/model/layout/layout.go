@@ -56,13 +56,13 @@ const (
 	Private
 	// Copied is in a model's layout only. It stands for Private if the settings ask for that and steps write it.
 	Copied
-	// Parted: plain processes use only their own parts of it, in ways that package plain has judged.
+	// Parted: plain processes write only their own parts of it, which its Parts lists.
 	Parted
 )
 
 // HoldsPart reports whether each of the role's nodes holds the parts of the global v at its own ids.
 func (r *Role) HoldsPart(v *ir.Var) bool {
-	return slices.Contains(r.Globals, Global{v, Indexed}) || slices.Contains(r.Globals, Global{v, Parted})
+	return slices.Contains(r.Globals, Global{v, Indexed})
 }
 
 // Resource is a global that the runtime, or an embedding program, implements.

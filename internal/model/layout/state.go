@@ -91,7 +91,7 @@ func (b *builder) place(v *ir.Var, uses []use) {
 			r.Frames = append(r.Frames, v)
 		}
 		return
-	case v.Private && v.Shown == ir.ShowOwnPart:
+	case v.Parts != nil:
 		sharing = Parted
 	case v.Private:
 		sharing = Private

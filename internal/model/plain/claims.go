@@ -12,6 +12,24 @@ import (
 type pattern struct {
 	key   value.Value // value.None for any
 	parts []pattern   // of a tuple
+	has   *entry      // of a function of which no more is known, not even its length
+}
+
+// entry is a key of a function, and the value there.
+type entry struct{ key, value value.Value }
+
+// mayHave reports whether one of p's keys is a function with the entry e.
+func (p pattern) mayHave(e entry) bool {
+	switch {
+	case p.has != nil:
+		return !value.Equal(p.has.key, e.key) || value.Equal(p.has.value, e.value)
+	case p.parts != nil:
+		return e.key.IsInt() && 1 <= e.key.Int() && e.key.Int() <= int64(len(p.parts)) && p.parts[e.key.Int()-1].meets(exactly(e.value))
+	case p.key.IsFunc():
+		found, ok := p.key.Get(e.key)
+		return ok && value.Equal(found, e.value)
+	}
+	return false
 }
 
 func exactly(key value.Value) pattern {
@@ -25,12 +43,16 @@ func exactly(key value.Value) pattern {
 	return p
 }
 
-func (p pattern) isAny() bool { return p.key.IsNone() && p.parts == nil }
+func (p pattern) isAny() bool { return p.key.IsNone() && p.parts == nil && p.has == nil }
 
 func (p pattern) meets(q pattern) bool {
 	switch {
 	case p.isAny() || q.isAny():
 		return true
+	case p.has != nil:
+		return q.mayHave(*p.has)
+	case q.has != nil:
+		return p.mayHave(*q.has)
 	case p.parts != nil || q.parts != nil:
 		return slices.EqualFunc(p.parts, q.parts, pattern.meets)
 	}
@@ -58,25 +80,55 @@ func (d *design) stakes(claims []claim) (all []stake) {
 			if slices.ContainsFunc(c.guards, isRuledOut) {
 				continue
 			}
-			s := stake{claim: c, instance: in}
-			for _, key := range c.keys {
-				s.path = append(s.path, d.patternIn(in, key))
-			}
-			all = append(all, s)
+			all = append(all, stake{c, in, d.patternsIn(in, c.keys)})
 		}
 	}
 	return all
 }
 
+func (d *design) patternsIn(in instance, keys []*ir.Expr) (all []pattern) {
+	for _, key := range keys {
+		all = append(all, d.patternIn(in, key))
+	}
+	return all
+}
+
 func (d *design) patternIn(in instance, key *ir.Expr) pattern {
-	if key.Op != ir.OpTuple || len(key.Args) == 0 {
-		return exactly(d.valueIn(in, key))
+	switch {
+	case hasKnownPart(key):
+		known := entry{d.valueIn(in, key.Args[2]), d.valueIn(in, key.Args[1])}
+		if known.key.IsNone() {
+			return pattern{key: value.None}
+		}
+		return pattern{key: value.None, has: &known}
+	case key.Op == ir.OpTuple && len(key.Args) > 0:
+		return pattern{key: value.None, parts: d.patternsIn(in, key.Args)}
 	}
-	p := pattern{key: value.None}
-	for _, part := range key.Args {
-		p.parts = append(p.parts, d.patternIn(in, part))
+	return exactly(d.valueIn(in, key))
+}
+
+// exact is p's only key, or value.None if it has several.
+func (p pattern) exact() value.Value {
+	if p.parts == nil {
+		return p.key
 	}
-	return p
+	items := exactPrefix(p.parts)
+	if len(items) < len(p.parts) {
+		return value.None
+	}
+	return tuple(items)
+}
+
+// exactPrefix gives the keys of a path, up to the first pattern that has several.
+func exactPrefix(path []pattern) (keys []value.Value) {
+	for _, p := range path {
+		key := p.exact()
+		if key.IsNone() {
+			break
+		}
+		keys = append(keys, key)
+	}
+	return keys
 }
 
 // valueIn is the value of a term in one instance, or value.None if that depends on the state.
@@ -118,7 +170,8 @@ func (s stake) rank() (rank int) {
 }
 
 func (p pattern) names(id value.Value) bool {
-	return !p.key.IsNone() && value.Equal(p.key, id) || slices.ContainsFunc(p.parts, func(p pattern) bool { return p.names(id) })
+	return !p.key.IsNone() && value.Equal(p.key, id) || p.has != nil && value.Equal(p.has.value, id) ||
+		slices.ContainsFunc(p.parts, func(p pattern) bool { return p.names(id) })
 }
 
 func (in instance) String() string { return fmt.Sprintf("%s[%s]", in.process.Name, in.id.Brief(40)) }

@@ -20,6 +20,40 @@ type env struct {
 	meaning closure
 	// drawn says that the name is a message which the step has chosen from its mailbox.
 	drawn bool
+	// last is the step's last assignment before this place.
+	last *assigned
+}
+
+// assigned is a list of a step's assignments, last first.
+type assigned struct {
+	v      *ir.Var
+	before *assigned
+}
+
+func (e *env) lastAssigned() *assigned {
+	if e == nil {
+		return nil
+	}
+	return e.last
+}
+
+// after is e, once the assignments in s may have run.
+func (e *env) after(s ir.Stmt) *env {
+	ir.WalkStmts([]ir.Stmt{s}, func(s ir.Stmt) {
+		if assign, ok := s.(*ir.Assign); ok {
+			e = &env{outer: e, last: &assigned{assign.Var, e.lastAssigned()}}
+		}
+	})
+	return e
+}
+
+// version is the last assignment to v before this place, or nil.
+func (e *env) version(v *ir.Var) *assigned {
+	last := e.lastAssigned()
+	for last != nil && last.v != v {
+		last = last.before
+	}
+	return last
 }
 
 func (e *env) find(name ir.Name) *env {
@@ -30,11 +64,21 @@ func (e *env) find(name ir.Name) *env {
 }
 
 func (e *env) bind(name *ir.Bound, meaning closure) *env {
-	return &env{name: name, outer: e, meaning: meaning}
+	return &env{name: name, outer: e, meaning: meaning, last: e.lastAssigned()}
 }
 
 // arg is an operand of c.
 func (c closure) arg(i int) closure { return closure{c.Args[i], c.env} }
+
+// combine is an operation on two closures.
+func combine(op ir.Op, left, right closure) closure {
+	x := &ir.Bound{}
+	y := &ir.Bound{}
+	return closure{operation(op, named(x), named(y)), (*env)(nil).bind(x, left).bind(y, right)}
+}
+
+// at is c[key].
+func (c closure) at(key closure) closure { return combine(ir.OpApply, c, key) }
 
 // unfold replaces a name, a call or a LET by what it stands for. It does not enter a recursive operator.
 func (c closure) unfold() (closure, bool) {
@@ -55,7 +99,7 @@ func (c closure) unfold() (closure, bool) {
 	case ir.OpLet:
 		inner := c.env
 		for _, d := range c.Defs {
-			inner = &env{name: d, outer: inner}
+			inner = &env{name: d, outer: inner, last: inner.lastAssigned()}
 		}
 		return closure{c.Args[0], inner}, true
 	case ir.OpCase:
@@ -68,10 +112,16 @@ func (c closure) unfold() (closure, bool) {
 
 // enter is the body of d, whose scope is inner, applied to c's operands.
 func (c closure) enter(d *ir.Def, inner *env) closure {
+	inner = &env{outer: inner, last: c.env.lastAssigned()}
 	for i, param := range d.Params[:min(len(d.Params), len(c.Args))] {
 		inner = inner.bind(param, c.arg(i))
 	}
 	return closure{d.Body, inner}
+}
+
+// enterWithout is the body of the operator that c calls, whose parameters may be anything.
+func (c closure) enterWithout() closure {
+	return closure{c.Def.Body, &env{outer: c.env.find(c.Def), last: c.env.lastAssigned()}}
 }
 
 // follow unfolds c as far as it can.
@@ -120,8 +170,17 @@ func (c closure) term(known map[*ir.Bound]*ir.Expr) *ir.Expr {
 	for i := range c.Args {
 		copied.Args = append(copied.Args, c.arg(i).term(known))
 	}
+	if f := copied.Args[0]; c.Op == ir.OpApply && hasKnownPart(f) && ir.Same(f.Args[2], copied.Args[1]) {
+		return f.Args[1]
+	}
 	return &copied
 }
+
+// withKnownPart is the meaning of a name f, where f[key] is known to be part.
+func withKnownPart(f, key, part *ir.Expr) *ir.Expr { return operation(ir.OpExcept, f, part, key) }
+
+// hasKnownPart reports whether withKnownPart has made e. An EXCEPT of the design has a name for @.
+func hasKnownPart(e *ir.Expr) bool { return e.Op == ir.OpExcept && e.Bound == nil }
 
 // conjuncts splits c at each /\.
 func (c closure) conjuncts() (all []closure) {

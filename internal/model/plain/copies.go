@@ -33,7 +33,13 @@ func (d *design) delayCopies(b *mailbox) {
 	params := []*ir.Bound{s.bind("id")}
 	s.with("coming", s.expr("late[id]"))
 	if b.to != nil {
-		s.with("coming", b.part(s, "late[id]", "to = id"))
+		var ids, readers []value.Value
+		for _, reader := range b.slots {
+			ids = append(ids, reader.key)
+			readers = append(readers, b.readersOn(reader.owner.node))
+		}
+		s.with("readers", table(s.expr("id"), ids, readers))
+		s.with("coming", b.part(s, "late[id]", `to \in readers`))
 	}
 	arrive := d.arrival(b, params, s.expr(`\E m \in coming : late' = [late EXCEPT ![id] = @ \ {m}]`), late)
 	for _, reader := range b.slots {
@@ -81,11 +87,24 @@ func (d *design) makeLate(s *script, b *mailbox) {
 			watched := &ir.Def{Name: "Watched", Params: []*ir.Bound{p.Self, messages}, Body: filter(b.message, named(messages), operation(ir.OpOr, filters...))}
 			s.with("watched", &ir.Expr{Op: ir.OpCall, Def: watched, Args: []*ir.Expr{s.expr("id"), s.expr("new")}})
 		}
+		s.with("threads", literal(d.threadsOf(*reader.owner)))
 		if b.to != nil {
-			s.with("astray", b.part(s, "new", `to \notin {id}`))
+			s.with("readers", literal(b.readersOn(reader.owner.node)))
+			s.with("astray", b.part(s, "new", `to \notin readers`))
 		}
-		s.assign("late[id]", `IF self \in {id} THEN late[id] \ sent ELSE late[id] \cup watched \cup astray`)
+		s.assign("late[id]", `IF self \in threads THEN late[id] \ sent ELSE late[id] \cup watched \cup astray`)
 	}
+}
+
+// threadsOf is the set of the ids on an instance's node, which all have one copy.
+func (d *design) threadsOf(in instance) value.Value {
+	var ids []value.Value
+	for _, other := range d.instances {
+		if other.node == in.node {
+			ids = append(ids, other.id)
+		}
+	}
+	return value.Set(ids...)
 }
 
 // twins rewrites a step that runs on a node's copy of a mailbox, so that it can also evaluate its expressions on all the messages.

@@ -32,25 +32,15 @@ func (a *analysis) edit(c closure, path []closure, operand *ir.Expr) {
 	case isBox && a.editBox(c, path, operand):
 	case !isBox && c.Op == ir.OpExcept:
 		a.editExcept(c, path, operand)
-	case !isBox && c.Op == ir.OpFunc:
-		key := operation(ir.OpTuple)
-		for _, b := range c.Binders {
-			read(closure{b.Set, c.env})
-			for _, name := range b.Names {
-				key.Args = append(key.Args, named(name))
-			}
+	case !isBox && (c.Op == ir.OpFunc || a.kind != nil && (c.Op == ir.OpRecord || c.Op == ir.OpTuple)) && a.keepsKeys(c, path):
+		a.editValues(c, path, operand)
+	case !isBox && c.Op == ir.OpMerge && slices.Contains([]ir.Op{ir.OpPair, ir.OpFunc}, c.arg(0).follow().Op):
+		// A value that is built on the old one at its key has no new key.
+		writes := a.writes()
+		a.editValues(c.arg(0).follow(), path, operand)
+		if a.writes() > writes && !a.addsNoKey(c.arg(0).follow(), path) {
+			a.loosen(c.Pos, path)
 		}
-		if len(key.Args) == 1 {
-			key = key.Args[0]
-		}
-		a.edit(c.arg(0), append(slices.Clip(path), closure{Expr: key}), operand)
-	case !isBox && c.Op == ir.OpMerge && c.arg(0).follow().Op == ir.OpPair:
-		pair := c.arg(0).follow()
-		read(pair.arg(0))
-		a.edit(pair.arg(1), append(slices.Clip(path), pair.arg(0)), operand)
-		a.edit(c.arg(1), path, operand)
-	case !isBox && c.Op == ir.OpMerge && c.arg(0).follow().Op == ir.OpFunc && c.arg(1).mentions(a.v):
-		a.edit(c.arg(0), path, operand)
 		a.edit(c.arg(1), path, operand)
 	default:
 		a.overwrite(c, path, operand)
@@ -58,9 +48,53 @@ func (a *analysis) edit(c closure, path []closure, operand *ir.Expr) {
 	}
 }
 
+// editValues analyses each value of the function that c builds as the new value at its key, in the part at path.
+func (a *analysis) editValues(c closure, path []closure, operand *ir.Expr) {
+	edit := func(key, v closure) { a.edit(v, append(slices.Clip(path), key), operand) }
+	switch c.Op {
+	case ir.OpPair:
+		a.watch(operand, a.read(c.arg(0)))
+		edit(c.arg(0), c.arg(1))
+	case ir.OpFunc:
+		key := operation(ir.OpTuple)
+		for _, b := range c.Binders {
+			a.watch(operand, a.read(closure{b.Set, c.env}))
+			part := operation(ir.OpTuple)
+			for _, name := range b.Names {
+				part.Args = append(part.Args, named(name))
+			}
+			if !b.Tuple {
+				part = part.Args[0]
+			}
+			key.Args = append(key.Args, part)
+		}
+		if len(key.Args) == 1 {
+			key = key.Args[0]
+		}
+		edit(closure{Expr: key}, c.arg(0))
+	default:
+		for i := range c.Args {
+			edit(closure{Expr: keyAt(c.Expr, i)}, c.arg(i))
+		}
+	}
+}
+
+// writes counts the claims so far that change the variable.
+func (a *analysis) writes() (n int) {
+	for _, c := range a.claims {
+		if c.write {
+			n++
+		}
+	}
+	return n
+}
+
 // overwrite notes a change of which nothing more is known.
 func (a *analysis) overwrite(c closure, path []closure, operand *ir.Expr) {
 	a.take(c, path)
+	a.overwrites = append(a.overwrites, a.claimAt(c.Pos, path, true))
+	a.overwriting[operand] = true
+	a.loosen(c.Pos, path)
 	a.watch(operand, reading{uses: []use{{filter: literal(value.True)}}})
 }
 
@@ -85,7 +119,7 @@ func (a *analysis) editExcept(c closure, path []closure, operand *ir.Expr) {
 		inner = append(inner, closure{key, c.env})
 	}
 	// Earlier clauses have been judged, so @ may stand for the part as it was before them.
-	old := a.partAt(inner)
+	old := a.partAt(inner, c.env)
 	if len(outer) == len(keys) {
 		a.edit(closure{c.Args[1], c.env.bind(c.Bound, old)}, inner, operand)
 		return
@@ -147,10 +181,21 @@ func areDrawn(c closure) bool {
 	return c.Op == ir.OpSet
 }
 
+// recursion is a recursive operator whose parameter, the carrier, stands for the part at path.
+type recursion struct {
+	def     *ir.Def
+	carrier int
+	path    []closure
+}
+
 // editRecursion analyses an operator that passes the part at path on to itself, as a loop of sends does.
 func (a *analysis) editRecursion(c closure, path []closure, operand *ir.Expr) bool {
 	carrier := slices.IndexFunc(c.Args, func(e *ir.Expr) bool { return closure{e, c.env}.mentions(a.v) })
 	if carrier < 0 || c.Def.Body == nil {
+		return false
+	}
+	outer := slices.IndexFunc(a.editing, func(r recursion) bool { return r.def == c.Def })
+	if outer >= 0 && (a.editing[outer].carrier != carrier || !a.samePath(a.editing[outer].path, path)) {
 		return false
 	}
 	for i := range c.Args {
@@ -160,18 +205,19 @@ func (a *analysis) editRecursion(c closure, path []closure, operand *ir.Expr) bo
 			a.watch(operand, a.read(c.arg(i)))
 		}
 	}
-	if slices.Contains(a.entered, c.Def) {
+	if outer >= 0 {
 		return true
 	}
-	a.entered = append(a.entered, c.Def)
-	a.edit(closure{c.Def.Body, c.env.find(c.Def).bind(c.Def.Params[carrier], a.partAt(path))}, path, operand)
-	a.entered = a.entered[:len(a.entered)-1]
+	a.editing = append(a.editing, recursion{c.Def, carrier, path})
+	body := c.enterWithout()
+	a.edit(closure{body.Expr, body.env.bind(c.Def.Params[carrier], a.partAt(path, c.env))}, path, operand)
+	a.editing = a.editing[:len(a.editing)-1]
 	return true
 }
 
-// partAt is the variable's part at path.
-func (a *analysis) partAt(path []closure) closure {
-	part := closure{Expr: whole(a.v)}
+// partAt is the variable's part at path, as it is in names.
+func (a *analysis) partAt(path []closure, names *env) closure {
+	part := closure{whole(a.v), names}
 	for _, key := range path {
 		name := &ir.Bound{}
 		part = closure{applied(part.Expr, named(name)), part.env.bind(name, key)}

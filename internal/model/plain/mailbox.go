@@ -100,6 +100,10 @@ func (d *design) mailbox(v *ir.Var, settings Mailbox) *mailbox {
 			`a send keeps what is there, as %[1]s[p] := %[1]s[p] \cup {m} or Append(%[1]s[p], m) does; one that overwrites a slot needs to see that it is free`, v.Short)
 		return nil
 	}
+	if b.fixed < b.depth {
+		hint(d.errorf(b.loosened, "this may add a box to the mailbox %s, or take one away; it must keep the boxes with which it starts", v.Short),
+			`build it over its DOMAIN or over the constant keys of its initial value, or change single boxes, as in %s[p] := ...`, v.Short)
+	}
 	switch {
 	case b.depth == 0 && b.grows():
 		b.route = toAll
@@ -107,6 +111,11 @@ func (d *design) mailbox(v *ir.Var, settings Mailbox) *mailbox {
 		b.route = byAddress
 	}
 	d.readSettings(b)
+	if b.route == byAddress {
+		// A new value of the only box may have messages for anyone.
+		b.additions = append(b.additions, b.overwrites...)
+		maps.Copy(b.adding, b.overwriting)
+	}
 	if b.route == byKey {
 		d.findOwners(b)
 	} else {

@@ -90,7 +90,10 @@ func (b *mailbox) keys(test func(slot) bool) (keys []value.Value) {
 
 // own is, in a step of p, the set of the keys of its node's slots.
 func (d *design) own(b *mailbox, p *ir.Process) *ir.Expr {
-	return d.bySelf(p, func(in instance) value.Value {
-		return value.Set(b.keys(func(s slot) bool { return s.owner != nil && s.owner.node == in.node })...)
-	})
+	return d.bySelf(p, func(in instance) value.Value { return b.readersOn(in.node) })
+}
+
+// readersOn is the set of the keys of a node's slots.
+func (b *mailbox) readersOn(node int) value.Value {
+	return value.Set(b.keys(func(s slot) bool { return s.owner != nil && s.owner.node == node })...)
 }

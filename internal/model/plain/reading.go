@@ -87,8 +87,8 @@ func (a *analysis) read(c closure) reading {
 			return a.read(other).flipped()
 		}
 	case ir.OpDomain:
-		if path, ok := a.locate(c.arg(0)); ok && len(path) < a.depth && (a.kind != nil || len(path) == 0) {
-			return reading{} // the keys are the same on every node
+		if path, ok := a.locate(c.arg(0)); ok && len(path) < a.fixed && (a.kind != nil || len(path) == 0) {
+			return a.readKeys(path) // the part has the same keys on every node
 		}
 		return arg(0)
 	case ir.OpHead, ir.OpApply:
@@ -107,14 +107,17 @@ func (a *analysis) read(c closure) reading {
 
 func (a *analysis) readPart(c closure, path []closure) reading {
 	a.claim(c.Pos, path, false)
-	var keys []reading
-	for _, key := range path {
-		keys = append(keys, a.read(key).eitherWay())
-	}
-	r := joined(keys...)
+	r := a.readKeys(path)
 	if a.kind != nil {
 		r.isMessages = len(path) == a.depth
 		r.uses = append(r.uses, use{rises: true, falls: !r.isMessages, filter: literal(value.True)})
+	}
+	return r
+}
+
+func (a *analysis) readKeys(path []closure) (r reading) {
+	for _, key := range path {
+		r = joined(r, a.read(key).eitherWay())
 	}
 	return r
 }
@@ -161,7 +164,7 @@ func (a *analysis) readRecursion(c closure) reading {
 	r := a.readOperands(c)
 	if c.Def.Body != nil && !slices.Contains(a.entered, c.Def) {
 		a.entered = append(a.entered, c.Def)
-		r = joined(r, a.read(closure{c.Def.Body, c.env.find(c.Def)}))
+		r = joined(r, a.read(c.enterWithout()))
 		a.entered = a.entered[:len(a.entered)-1]
 	}
 	return r.eitherWay()

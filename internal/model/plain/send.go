@@ -72,12 +72,8 @@ func (n *network) scriptOn(b *mailbox, p *ir.Process) *script {
 func (n *network) adaptSteps(p *ir.Process) {
 	for _, step := range p.Steps {
 		for _, b := range n.boxes {
-			sends := false
-			step.Body = n.afterAdditions(step.Body, b, func(s *script) {
-				sends = true
-				n.dispatch(s, b)
-			}, p)
-			if sends {
+			if b.isAddedTo(step.Body) {
+				step.Body = n.dispatching(step.Body, b, p)
 				s := n.scriptOn(b, p).with("capacity", number(b.capacity()))
 				s.await(`\A c \in couriers : Len(outbox[c]) < capacity`)
 				step.Body = append(s.body, step.Body...)
@@ -94,33 +90,42 @@ func (n *network) adaptSteps(p *ir.Process) {
 	}
 }
 
-// afterAdditions lets write follow each assignment that adds messages to b. Its texts may use before, the variable's old value.
-func (n *network) afterAdditions(body []ir.Stmt, b *mailbox, write func(*script), p *ir.Process) []ir.Stmt {
-	isAssignment := func(s ir.Stmt) bool {
+// isAddedTo reports whether body may add messages to b.
+func (b *mailbox) isAddedTo(body []ir.Stmt) (found bool) {
+	ir.WalkStmts(body, func(s ir.Stmt) {
 		assign, ok := s.(*ir.Assign)
-		return ok && assign.Var == b.v
+		found = found || ok && assign.Var == b.v && b.adding[assign.Value]
+	})
+	return found
+}
+
+// dispatching makes body dispatch once, when it has finished with b. The model's step does so at its end, so what
+// a step adds to a box arrives whole. A branch that adds nothing is left as it is, unless b is used after it.
+func (n *network) dispatching(body []ir.Stmt, b *mailbox, p *ir.Process) []ir.Stmt {
+	first := slices.IndexFunc(body, func(s ir.Stmt) bool { return b.isAddedTo([]ir.Stmt{s}) })
+	if first < 0 {
+		return body
 	}
-	adds := func(s ir.Stmt) bool { return isAssignment(s) && b.adding[s.(*ir.Assign).Value] }
+	_, isLoop := body[first].(*ir.For)
+	if len(ir.Blocks(body[first])) > 0 && !isLoop && !usedIn(body[first+1:], b.v) {
+		body = ir.CopyStmts(body)
+		for _, block := range ir.Blocks(body[first]) {
+			*block = n.dispatching(*block, b, p)
+		}
+		return body
+	}
 	s := n.scriptOn(b, p)
-	for len(body) > 0 {
-		// The assignments of x[a] := u || x[b] := v are one change.
-		count := 1
-		for count < len(body) && isAssignment(body[0]) && isAssignment(body[count]) {
-			count++
+	s.add(body[:first]...)
+	s.let("before", "mail")
+	dispatch := func() []ir.Stmt { return s.nested(func(s *script) { n.dispatch(s, b) }) }
+	s.add(ir.Rewrite(body[first:], func(stmt ir.Stmt) []ir.Stmt {
+		if _, exits := stmt.(*ir.Goto); exits {
+			return append(dispatch(), stmt)
 		}
-		if change := body[:count]; slices.ContainsFunc(change, adds) {
-			s.let("before", "mail")
-			s.add(change...)
-			write(s)
-		} else {
-			for _, stmt := range ir.CopyStmts(change) {
-				for _, block := range ir.Blocks(stmt) {
-					*block = n.afterAdditions(*block, b, write, p)
-				}
-				s.add(stmt)
-			}
-		}
-		body = body[count:]
+		return []ir.Stmt{stmt}
+	})...)
+	if ir.RunsOff(body[first:]) {
+		s.add(dispatch()...)
 	}
 	return s.body
 }

@@ -82,7 +82,10 @@ func (d *design) stateUsage(v *ir.Var) *usage {
 // keep says how nodes hold and show a variable that they do not share.
 func (d *design) keep(u *usage) {
 	v := u.v
-	isWritten := slices.ContainsFunc(u.claims, func(c claim) bool { return c.write })
+	isWritten := slices.ContainsFunc(u.claims, func(c claim) bool { return c.write }) ||
+		slices.ContainsFunc(d.placed(), func(p *ir.Process) bool {
+			return slices.ContainsFunc(p.Steps, func(s *ir.Step) bool { return assigns(s, v) })
+		})
 	if !isWritten || v == d.Design.PC || d.isUsedByArchetype(v) {
 		return
 	}
@@ -94,27 +97,57 @@ func (d *design) keep(u *usage) {
 	if v.Process != nil {
 		return
 	}
+	stakes := slices.DeleteFunc(d.stakes(u.claims), func(s stake) bool { return s.observer != nil })
 	nodes := map[int]bool{}
-	for _, s := range d.stakes(u.claims) {
-		if s.observer == nil {
-			nodes[s.instance.node] = true
-		}
+	for _, s := range stakes {
+		nodes[s.instance.node] = true
 	}
 	// A variable that one node has to itself needs no copies, unless other nodes run the same code.
 	v.Private = len(nodes) > 1 || slices.ContainsFunc(u.claims, func(c claim) bool { return len(d.instancesOf(c.process)) > 1 || !d.isOnAny(c.process, nodes) })
-	isElsewhere := func(c claim) bool {
-		return c.observer == nil && (len(c.keys) == 0 || !slices.ContainsFunc(d.stakes([]claim{c}), stake.isAtSelf))
+	if v.Private {
+		v.Parts = writtenParts(stakes)
 	}
-	if !slices.ContainsFunc(u.claims, isElsewhere) {
+	if !slices.ContainsFunc(stakes, func(s stake) bool { return !s.isAtSelf() }) && d.eachHolderIsAKey(u) {
 		v.Shown = ir.ShowOwnPart
 	}
+}
+
+// writtenParts is a value for ir.Var's Parts, or nil if constant keys do not tell the nodes' parts apart.
+func writtenParts(stakes []stake) *ir.Expr {
+	var parts []stake
+	var pairs []value.Value
+	for _, s := range stakes {
+		if !s.write {
+			continue
+		}
+		keys := exactPrefix(s.path)
+		s.path = s.path[:len(keys)]
+		if slices.ContainsFunc(parts, func(o stake) bool { return o.instance.node != s.instance.node && meet(o.path, s.path) }) {
+			return nil
+		}
+		parts = append(parts, s)
+		pairs = append(pairs, tuple([]value.Value{s.instance.id, tuple(keys)}))
+	}
+	return literal(value.Set(pairs...))
+}
+
+// eachHolderIsAKey reports whether the variable starts with a part for each instance that holds it.
+func (d *design) eachHolderIsAKey(u *usage) bool {
+	initial := u.initial()
+	return initial.IsFunc() && !slices.ContainsFunc(d.instances, func(in instance) bool {
+		_, isKey := initial.Get(in.id)
+		return !isKey && uses(in.process, u.v)
+	})
 }
 
 func (d *design) isOnAny(p *ir.Process, nodes map[int]bool) bool {
 	return slices.ContainsFunc(d.instancesOf(p), func(in instance) bool { return nodes[in.node] })
 }
 
-func (s stake) isAtSelf() bool { return s.path[0].parts == nil && s.path[0].names(s.instance.id) }
+func (s stake) isAtSelf() bool {
+	keys := exactPrefix(s.path)
+	return len(keys) > 0 && value.Equal(keys[0], s.instance.id)
+}
 
 func (d *design) isUsedByArchetype(v *ir.Var) bool {
 	return slices.ContainsFunc(d.Design.Processes, func(p *ir.Process) bool {
@@ -123,12 +156,13 @@ func (d *design) isUsedByArchetype(v *ir.Var) bool {
 }
 
 // uses reports whether a step of p reads or writes v.
-func uses(p *ir.Process, v *ir.Var) (found bool) {
-	for _, step := range p.Steps {
-		found = found || assigns(step, v)
-		ir.WalkModels(step.Body, func(s ir.Stmt) { found = found || slices.Contains(ir.Mentions(operands(s)...), v) })
-	}
-	return found
+func uses(p *ir.Process, v *ir.Var) bool {
+	return slices.ContainsFunc(p.Steps, func(s *ir.Step) bool { return usedIn(s.Body, v) })
+}
+
+func usedIn(body []ir.Stmt, v *ir.Var) (found bool) {
+	ir.WalkModels(body, func(s ir.Stmt) { found = found || slices.Contains(ir.Mentions(operands(s)...), v) })
+	return found || assigns(&ir.Step{Body: body}, v)
 }
 
 func assigns(step *ir.Step, v *ir.Var) (found bool) {

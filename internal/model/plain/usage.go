@@ -2,9 +2,11 @@ package plain
 
 import (
 	"slices"
+	"sync"
 
 	"instep/internal/front/diag"
 	"instep/internal/front/ir"
+	"instep/internal/front/value"
 )
 
 // usage is how the steps of nodes use one variable.
@@ -16,20 +18,26 @@ type usage struct {
 	v     *ir.Var
 	kind  *kind // nil unless v is a mailbox
 	depth int   // how many keys lead to a box
+	// fixed is for how many levels of keys no step changes them. loosened is a step that may change the next.
+	fixed    int
+	loosened diag.Pos
+	initial  func() value.Value // value.None if it is not known
 
-	claims    []claim
-	additions []claim
-	removes   bool // some step does more to a box than add to it
+	claims     []claim
+	additions  []claim
+	overwrites []claim // changes of which nothing more is known
+	removes    bool    // some step does more to a box than add to it
 	// watched has, for each process, conditions on the name message. If more messages that meet one
 	// arrive, a step may lose a way that it had. More of any other messages can only give it more ways.
 	watched map[*ir.Process][]*ir.Expr
 	message *ir.Bound
 
 	// What the transformations must know of the design's steps and their operands.
-	touches   map[*ir.Step]bool
-	watching  map[*ir.Expr]bool // it reads watched messages
-	observing map[*ir.Expr]bool // it reads v for an assertion, a print or a ghost
-	adding    map[*ir.Expr]bool // it is an assigned value that adds messages
+	touches     map[*ir.Step]bool
+	watching    map[*ir.Expr]bool // it reads watched messages
+	observing   map[*ir.Expr]bool // it reads v for an assertion, a print or a ghost
+	adding      map[*ir.Expr]bool // it is an assigned value that adds messages
+	overwriting map[*ir.Expr]bool // it is an assigned value with such a change
 }
 
 // claim is a use of the part of a variable at some keys.
@@ -52,7 +60,9 @@ type analysis struct {
 	guards   []*ir.Expr
 	known    map[*ir.Bound]*ir.Expr // names that are known to be self
 	filled   [][]closure            // sequences that an await has found not to be empty
-	entered  []*ir.Def              // recursive operators
+	entered  []*ir.Def              // recursive operators that are being read
+	editing  []recursion
+	loose    int // what fixed is, as far as the steps so far go
 }
 
 // unlimited is the depth of a variable that is no mailbox.
@@ -60,11 +70,33 @@ const unlimited = 1 << 10
 
 // usageOf analyses the steps of the design's plain nodes. k is nil for a variable that is no mailbox.
 func (d *design) usageOf(v *ir.Var, k *kind, depth int) *usage {
-	a := &analysis{design: d, known: map[*ir.Bound]*ir.Expr{}, usage: &usage{
-		v: v, kind: k, depth: depth, message: &ir.Bound{Name: "m"},
-		watched: map[*ir.Process][]*ir.Expr{}, touches: map[*ir.Step]bool{},
-		watching: map[*ir.Expr]bool{}, observing: map[*ir.Expr]bool{}, adding: map[*ir.Expr]bool{},
-	}}
+	initial := sync.OnceValue(func() value.Value {
+		if v.Init == nil {
+			return value.None
+		}
+		return d.first(v)
+	})
+	// Keys are fixed by induction: steps keep them, given that they are still the first ones.
+	var loosened diag.Pos
+	for fixed := depth; ; {
+		a := d.analyse(&usage{v: v, kind: k, depth: depth, fixed: fixed, loosened: loosened, initial: initial})
+		if a.loose == fixed {
+			return a.usage
+		}
+		fixed = a.loose
+		loosened = a.loosened
+	}
+}
+
+func (d *design) analyse(u *usage) *analysis {
+	u.message = &ir.Bound{Name: "m"}
+	u.watched = map[*ir.Process][]*ir.Expr{}
+	u.touches = map[*ir.Step]bool{}
+	u.watching = map[*ir.Expr]bool{}
+	u.observing = map[*ir.Expr]bool{}
+	u.overwriting = map[*ir.Expr]bool{}
+	u.adding = map[*ir.Expr]bool{}
+	a := &analysis{usage: u, design: d, known: map[*ir.Bound]*ir.Expr{}, loose: u.fixed}
 	for _, a.process = range d.placed() {
 		for _, step := range a.process.Steps {
 			before := len(a.claims) + len(a.additions)
@@ -73,7 +105,7 @@ func (d *design) usageOf(v *ir.Var, k *kind, depth int) *usage {
 			a.touches[step] = len(a.claims)+len(a.additions) > before
 		}
 	}
-	return a.usage
+	return a
 }
 
 func (a *analysis) stmts(body []ir.Stmt, names *env) {
@@ -86,7 +118,7 @@ func (a *analysis) stmts(body []ir.Stmt, names *env) {
 		} else if ir.OnlyObserves(s) {
 			a.observe(s, names)
 		} else {
-			names = a.statement(s, names)
+			names = a.statement(s, names).after(s)
 		}
 	}
 }
@@ -127,7 +159,7 @@ func (a *analysis) statement(s ir.Stmt, names *env) *env {
 	case *ir.Choose:
 		set := a.read(closure{s.Set, names})
 		a.watch(s.Set, set.falling())
-		return &env{name: s.Name, outer: names, drawn: set.isMessages}
+		return &env{name: s.Name, outer: names, drawn: set.isMessages, last: names.lastAssigned()}
 	case *ir.If:
 		cond := closure{s.Cond, names}
 		a.watch(s.Cond, a.read(cond))
@@ -139,6 +171,9 @@ func (a *analysis) statement(s ir.Stmt, names *env) *env {
 	default:
 		for _, e := range operands(s) {
 			a.watch(e, a.read(closure{e, names}))
+		}
+		if _, repeats := s.(*ir.For); repeats {
+			names = names.after(s)
 		}
 		filled := a.filled
 		for _, block := range ir.Blocks(s) {
@@ -155,9 +190,6 @@ func (a *analysis) assignment(s *ir.Assign, names *env) {
 		for _, e := range operands(s) {
 			a.watch(e, a.read(closure{e, names}))
 		}
-		a.filled = slices.DeleteFunc(slices.Clone(a.filled), func(path []closure) bool {
-			return slices.ContainsFunc(path, func(key closure) bool { return key.mentions(s.Var) })
-		})
 		return
 	}
 	path := s.Path
@@ -197,7 +229,7 @@ func (a *analysis) branch(cond closure, truth bool, code func()) {
 	a.filled = filled
 }
 
-// equalToSelf gives a name that must be self, or a pair with self in it, if cond has the given truth. The name is nil if there is none.
+// equalToSelf gives a name that must be self, or have self as a part, if cond has the given truth. The name is nil if there is none.
 func (a *analysis) equalToSelf(cond *ir.Expr, truth bool) (name *ir.Bound, meaning *ir.Expr) {
 	if isEqual := cond.Op == ir.OpEq && truth || cond.Op == ir.OpNe && !truth; !isEqual {
 		return nil, nil
@@ -208,10 +240,8 @@ func (a *analysis) equalToSelf(cond *ir.Expr, truth bool) (name *ir.Bound, meani
 		case self.Op != ir.OpBound || self.Bound != a.process.Self:
 		case side.Op == ir.OpBound:
 			return side.Bound, self
-		case side.Op == ir.OpApply && side.Args[0].Op == ir.OpBound && (side.Args[1].Int == 1 || side.Args[1].Int == 2):
-			pair := operation(ir.OpTuple, applied(side.Args[0], number(1)), applied(side.Args[0], number(2)))
-			pair.Args[side.Args[1].Int-1] = self
-			return side.Args[0].Bound, pair
+		case side.Op == ir.OpApply && side.Args[0].Op == ir.OpBound && ir.DependsOnlyOn(side.Args[1]):
+			return side.Args[0].Bound, withKnownPart(side.Args[0], side.Args[1], self)
 		}
 	}
 	return nil, nil
@@ -282,14 +312,4 @@ func (a *analysis) isEditedWhole(c closure) bool {
 func (a *analysis) isAt(c closure, path []closure) bool {
 	found, ok := a.locate(c)
 	return ok && a.samePath(found, path)
-}
-
-func (a *analysis) samePath(x, y []closure) bool {
-	return slices.EqualFunc(x, y, func(x, y closure) bool {
-		left := x.term(a.known)
-		right := y.term(a.known)
-		// A macro's argument is lowered once for each use, each time with bound names of its own.
-		isOneText := left.Op == ir.OpChoose && right.Op == ir.OpChoose && left.Pos == right.Pos && left != right
-		return isOneText || ir.Same(left, right)
-	})
 }

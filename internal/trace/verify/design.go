@@ -63,7 +63,8 @@ type model struct {
 	symbols       []value.Value
 	members       []member // by index in a group
 	invariants    []invariant
-	invariantVars []*ir.Var // that any of them needs
+	invariantVars []*ir.Var               // that any of them needs
+	parts         map[*ir.Var]value.Value // the Parts of those that have them
 	judges        judges
 	executed      map[*ir.Var]bool       // links whose mapping macros are the design's own
 	executions    map[*ir.View]execution // of those on other resources

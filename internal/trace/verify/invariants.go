@@ -89,6 +89,9 @@ func (m *model) addInvariants(texts []string) error {
 			inv.vars = append(inv.vars, v)
 			if !slices.Contains(m.invariantVars, v) {
 				m.invariantVars = append(m.invariantVars, v)
+				if err := m.addParts(v); err != nil {
+					return err
+				}
 			}
 		}
 		m.invariants = append(m.invariants, inv)
@@ -132,6 +135,8 @@ func (g *group) assemble(a *value.Arena, v *ir.Var) value.Value {
 				whole = a.Put(whole, n.ids[slices.Index(n.role.Processes, s.Process)], s.Value)
 			} else if whole.IsNone() {
 				whole = s.Value
+			} else if v.Parts != nil {
+				whole = withPartsOf(a, whole, s.Value, g.model.parts[v], n.ids)
 			} else if whole.IsFunc() && n.role.HoldsPart(v) {
 				for _, id := range n.ids {
 					if own, ok := s.Value.Get(id); ok {
