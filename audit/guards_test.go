@@ -65,7 +65,7 @@ func TestRefusals(t *testing.T) {
 	} {
 		converse(name, dialLive, exchange{command, "-"}, unchanged)
 	}
-	converse("a transaction", dialLive, exchange{cmd("MULTI"), "-"}, exchange{cmd("SET {k}b 1"), "-"}, exchange{cmd("EXEC"), "-"}, unchanged)
+	converse("a transaction", dialLive, exchange{cmd("MULTI"), "+OK"}, exchange{cmd("SET {k}b 1"), "-"}, exchange{cmd("EXEC"), "-EXECABORT"}, unchanged)
 	converse("at the limits", dialLive,
 		exchange{[]string{"SET", "{k}" + long(16<<10-3), long(1 << 20)}, "+OK"},
 		exchange{[]string{"GET", "{k}" + long(16<<10-3)}, "$" + brief(long(1<<20))},

@@ -134,7 +134,7 @@ func (l *lane) sendBack(e *entry, out *encoder) (written bool) {
 	}
 	switch {
 	case c.ending && !c.isLibrary && l.g.detour() != l.g.node.ID:
-		c.moveTo(l.g.detour(), int(e.slot), out)
+		c.moveTo(l.g.detour(), e.form, int(e.slot), out)
 	case c.ending || mayAsk:
 		c.asks++
 		l.g.asks++

@@ -33,6 +33,8 @@ type command struct {
 	arity int // the number of args, or minus the least number
 	local func(c *conn, e *encoder, args [][]byte)
 	open  bool // allowed before AUTH
+	// endsMulti says that it is allowed after MULTI.
+	endsMulti bool
 }
 
 // form is a compiled declare.Command.
@@ -46,8 +48,9 @@ type form struct {
 	request *declare.Template
 	answers []answer
 	usual   []usual
-	// wrapped has, for a form that takes a command, the request for each form of that.
-	wrapped map[*form]*declare.Template
+	// wrapped has, for a form that takes a command, what each form of that becomes in it.
+	wrapped   map[*form]*form
+	isWrapped bool
 	// groups is that of the declaration.
 	groups string
 	// rewrite, if not nil, edits each reply before it is written. Such a form is a copy that belongs to one command.
@@ -148,7 +151,7 @@ func (c *Codec) compileWrapped(port schema.Resource, outer *form, all []*form) e
 	if !outer.syntax.Wraps || outer.refusal != "" {
 		return nil
 	}
-	outer.wrapped = map[*form]*declare.Template{}
+	outer.wrapped = map[*form]*form{}
 	for _, inner := range all {
 		if !inner.writes || inner.request == nil || inner.groups != "" {
 			continue
@@ -157,9 +160,12 @@ func (c *Codec) compileWrapped(port schema.Resource, outer *form, all []*form) e
 		if err != nil {
 			return err
 		}
-		if outer.wrapped[inner], err = declare.NewTemplate(c.schema, port.Read, term); err != nil {
+		both := *inner
+		both.isWrapped = true
+		if both.request, err = declare.NewTemplate(c.schema, port.Read, term); err != nil {
 			return err
 		}
+		outer.wrapped[inner] = &both
 	}
 	return nil
 }

@@ -39,11 +39,10 @@ func errArgument(p *declare.Param) string {
 
 // request is a declared command on its way to becoming a body.
 type request struct {
-	form     *form
-	template *declare.Template
-	values   declare.Values
-	slot     int // 0 for a command without a key
-	keys     int
+	form   *form
+	values declare.Values
+	slot   int // 0 for a command without a key
+	keys   int
 
 	matcher declare.Matcher
 	wrapped declare.Values // space for the values of two commands
@@ -53,7 +52,7 @@ type request struct {
 func (r *request) fill(codec *Codec, cmd *command, args [][]byte) (refusal string) {
 	r.slot = 0
 	r.keys = 0
-	refusal = r.match(cmd, args)
+	refusal, _ = r.match(cmd, args)
 	if refusal != "" || !r.form.syntax.Wraps {
 		return refusal
 	}
@@ -61,28 +60,34 @@ func (r *request) fill(codec *Codec, cmd *command, args [][]byte) (refusal strin
 	inner := args[1+len(r.values):]
 	r.wrapped = append(r.wrapped[:0], r.values...)
 	cmd = codec.find(inner[0])
+	var wrong *declare.Param
 	if cmd == nil {
-		return errUnknown(inner[0])
+		refusal = errUnknown(inner[0])
 	} else if cmd.local == nil {
-		refusal = r.match(cmd, inner)
+		refusal, wrong = r.match(cmd, inner)
 	}
-	r.template = outer.wrapped[r.form]
-	if refusal == "" && r.template == nil {
+	r.form = outer.wrapped[r.form]
+	switch {
+	case refusal != "" && isFinal(refusal, wrong):
+		return refusal
+	case refusal != "":
+		return leftOpen(refusal)
+	case r.form == nil:
 		return fmt.Sprintf("ERR %s takes a write, and %s is not one", strings.ToUpper(outer.syntax.Name), quote(inner[0]))
 	}
 	r.wrapped = append(r.wrapped, r.values...)
 	r.values = r.wrapped
-	return refusal
+	return ""
 }
 
-// match finds the first of a command's forms that the args fit. If there is none, the one that came nearest says why.
-func (r *request) match(cmd *command, args [][]byte) (refusal string) {
+// match finds the first of a command's forms that the args fit. If there is none, the one that came nearest says why,
+// and gives the parameter that is to blame, if one is.
+func (r *request) match(cmd *command, args [][]byte) (refusal string, wrong *declare.Param) {
 	nearest := declare.WrongCount
-	var wrong *declare.Param
 	for _, f := range cmd.forms {
 		fit := r.matcher.Match(f.syntax, args[1:])
 		if fit == declare.Fits {
-			return r.take(f)
+			return r.take(f), nil
 		} else if fit > nearest {
 			nearest = fit
 			wrong = r.matcher.Wrong
@@ -90,17 +95,16 @@ func (r *request) match(cmd *command, args [][]byte) (refusal string) {
 	}
 	switch nearest {
 	case declare.WrongCount:
-		return errArity(cmd.name)
+		return errArity(cmd.name), nil
 	case declare.WrongWord:
-		return errSyntax
+		return errSyntax, nil
 	}
-	return errArgument(wrong)
+	return errArgument(wrong), wrong
 }
 
 // take adopts the form that has just matched, and checks its keys.
 func (r *request) take(f *form) (refusal string) {
 	r.form = f
-	r.template = f.request
 	r.values = r.matcher.Values
 	refusal = f.refusal
 	for _, i := range f.keys {

@@ -109,7 +109,7 @@ func (c *conn) Received(p []byte) (used int) {
 			}
 			break
 		} else if outcome != complete {
-			c.reject(outcome, limit)
+			c.reject(outcome, limit, args)
 		}
 	}
 	if c.ending {
@@ -132,7 +132,8 @@ func (c *conn) Received(p []byte) (used int) {
 	return used
 }
 
-func (c *conn) reject(o outcome, limit int) {
+// reject refuses a command that cannot be read. It begins with args.
+func (c *conn) reject(o outcome, limit int, args [][]byte) {
 	switch {
 	case o == malformed || !c.known:
 		c.router.stats.Malformed++
@@ -140,8 +141,8 @@ func (c *conn) reject(o outcome, limit int) {
 		c.end()
 	case o == valueTooLarge:
 		c.refuse(errValue)
-	case limit < MaxRequest:
-		c.refuse(errBusy)
+	case limit < MaxRequest && len(args) > 0:
+		c.refuse(c.router.codec.find(args[0]).denial(errBusy))
 	default:
 		c.refuse(errRequest)
 	}
@@ -156,7 +157,7 @@ func (c *conn) run(args [][]byte, size int) (taken bool) {
 	switch {
 	case cmd == nil && (is(args[0], "post") || is(args[0], "host:")):
 		// A web page can make a browser send commands in the body of an HTTP request.
-		c.reject(malformed, 0)
+		c.reject(malformed, 0, args)
 	case cmd == nil:
 		c.refuse(errUnknown(args[0]))
 	case cmd.local != nil && !cmd.takes(len(args)):
@@ -164,6 +165,8 @@ func (c *conn) run(args [][]byte, size int) (taken bool) {
 	case !c.known && !cmd.open:
 		c.refuse(errNoAuth)
 	case c.known && !c.seat.Admit():
+	case c.inMulti && !cmd.endsMulti:
+		c.refuse(cmd.denial(errTransaction))
 	case cmd.local != nil:
 		e := r.encoder(c.resp3)
 		cmd.local(c, e, args)
@@ -192,18 +195,16 @@ func (c *conn) route(q *request, size int, asking bool) (taken bool) {
 	group := r.cluster.GroupOf(q.slot)
 	now := r.net.Now()
 	switch g := r.gateways[group]; {
-	case c.inMulti && q.form.writes:
-		c.refuse(errTransaction)
 	case g == nil || !c.atHost && g != c.g:
 		e := r.encoder(c.resp3)
-		c.moveTo(r.master(group), q.slot, e)
+		c.moveTo(r.master(group), q.form, q.slot, e)
 		r.stats.Redirects++
 		r.hints.Referrals.Refer(group)
 		c.say(e.b)
 	case !g.stopping && c.waitsFor(g, q, size):
 		return false
 	case !g.stopping && g.abandoned.bytes >= maxPending && now < g.probed+probeEvery:
-		c.refuse(errBusy)
+		c.refuse(q.form.denial(errBusy))
 	default:
 		g.probed = now
 		c.active = now
@@ -248,7 +249,7 @@ func (c *conn) submit(l *lane, q *request) {
 	for _, value := range q.values {
 		size += len(value)
 	}
-	c.send(l, q.form, q.slot, q.keys, c.router.encode(q.form, q.template, q.values, size))
+	c.send(l, q.form, q.slot, q.keys, c.router.encode(q.form, q.values, size))
 }
 
 // send gives a request its place among the replies, and passes it to the lane's node unless the lane is barred.

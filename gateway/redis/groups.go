@@ -2,8 +2,10 @@ package redis
 
 import (
 	"bytes"
+	"math/big"
 	"slices"
 	"strconv"
+	"strings"
 
 	"instep/runtime/declare"
 )
@@ -21,6 +23,8 @@ const (
 	errOldMap      = "CLUSTERDOWN this node does not lead its group; reload the slot map"
 	errStandIn     = "CLUSTERDOWN this address stands in for a group that was down; reload the slot map"
 	errAllDown     = "CLUSTERDOWN no group has a majority"
+	errTerm        = "ERR a group's answer is not an integer, so there is no sum"
+	errSum         = "ERR the sum of the groups' answers would overflow"
 )
 
 // checkGroups finds a mistake in a form's way of joining groups.
@@ -133,23 +137,35 @@ func (c *conn) sum(q *request, args [][]byte) {
 // total makes one reply of several. They are owed side by side, so the last to come can stand for them all.
 type total struct {
 	left    int
-	sum     int64
-	failure []byte // a reply that was no integer
+	sum     big.Int // so that the order of the terms does not matter
+	failure []byte  // an error
 }
 
+// add takes an integer, or a string that spells one. The sum has the form of the last term.
 func (t *total) add(reply *encoder) {
-	n, err := strconv.ParseInt(string(bytes.TrimSpace(reply.b[1:])), 10, 64)
-	if reply.b[0] != ':' || err != nil {
-		t.failure = bytes.Clone(reply.b)
+	mark := reply.b[0]
+	text := reply.b[1:]
+	if mark == '$' {
+		_, text, _ = bytes.Cut(text, []byte("\n"))
 	}
-	t.sum += n
+	n, err := strconv.ParseInt(strings.TrimSuffix(view(text), "\r\n"), 10, 64)
+	if mark == '-' {
+		t.failure = bytes.Clone(reply.b)
+	} else if err != nil || !strings.ContainsRune(":$+", rune(mark)) {
+		t.failure = []byte("-" + errTerm + "\r\n")
+	}
+	t.sum.Add(&t.sum, big.NewInt(n))
 	t.left--
 	reply.b = reply.b[:0]
 	switch {
 	case t.left > 0:
 	case t.failure != nil:
 		reply.raw(view(t.failure))
+	case !t.sum.IsInt64():
+		reply.error(errSum)
+	case mark == '$':
+		reply.bulk(t.sum.String())
 	default:
-		reply.head(':', t.sum)
+		reply.line(mark, t.sum.String())
 	}
 }

@@ -9,10 +9,9 @@ import (
 const redisVersion = "7.2.0"
 
 const (
-	errNoAuth      = "NOAUTH Authentication required."
-	errWrongPass   = "WRONGPASS invalid username-password pair or user is disabled."
-	errTransaction = "ERR transactions are not supported; writes are refused until EXEC or DISCARD"
-	maxName        = 256
+	errNoAuth    = "NOAUTH Authentication required."
+	errWrongPass = "WRONGPASS invalid username-password pair or user is disabled."
+	maxName      = 256
 )
 
 // localCommands are those that the gateway answers by itself.
@@ -22,7 +21,7 @@ func localCommands() []*command {
 		{name: "echo", arity: 2, local: (*conn).ping},
 		{name: "hello", arity: -1, local: (*conn).hello, open: true},
 		{name: "auth", arity: -2, local: (*conn).auth, open: true},
-		{name: "quit", arity: -1, local: (*conn).quit, open: true},
+		{name: "quit", arity: -1, local: (*conn).quit, open: true, endsMulti: true},
 		{name: "cluster", arity: -2, local: (*conn).cluster},
 		{name: "client", arity: -2, local: (*conn).client},
 		{name: "command", arity: -1, local: (*conn).command},
@@ -32,9 +31,9 @@ func localCommands() []*command {
 		{name: "asking", arity: 1, local: (*conn).asking},
 		{name: "readonly", arity: 1, local: (*conn).agree},
 		{name: "readwrite", arity: 1, local: (*conn).agree},
-		{name: "multi", arity: 1, local: (*conn).transaction},
-		{name: "exec", arity: 1, local: (*conn).transaction},
-		{name: "discard", arity: 1, local: (*conn).transaction},
+		{name: "multi", arity: 1, local: (*conn).multi},
+		{name: "exec", arity: 1, local: (*conn).exec, endsMulti: true},
+		{name: "discard", arity: 1, local: (*conn).discard, endsMulti: true},
 	}
 }
 
@@ -70,17 +69,6 @@ func (c *conn) selectDB(e *encoder, args [][]byte) {
 		e.ok()
 	} else {
 		e.error("ERR SELECT is not allowed in cluster mode")
-	}
-}
-
-// transaction refuses MULTI. Clients send the whole transaction before they
-// read that, so the writes inside it must be refused as well.
-func (c *conn) transaction(e *encoder, args [][]byte) {
-	c.inMulti = is(args[0], "multi")
-	if c.inMulti {
-		e.error(errTransaction)
-	} else {
-		e.error("ERR transactions are not supported")
 	}
 }
 

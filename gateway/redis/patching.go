@@ -18,7 +18,7 @@ func (c *conn) mayPatchMap() bool { return !c.isLibrary || strings.Contains(c.li
 // A map that leaves a host out has other addresses for its home groups, so that host must not be added to it. A map
 // that sends a group to a host names the group's home. The way to any other host leads through the stand-in, which
 // stays in the client's map, and refuses commands for several groups, until that map is reloaded.
-func (c *conn) moveTo(node, slot int, out *encoder) {
+func (c *conn) moveTo(node int, f *form, slot int, out *encoder) {
 	r := c.router
 	n := &r.cluster.Nodes[node]
 	var to *member
@@ -33,7 +33,7 @@ func (c *conn) moveTo(node, slot int, out *encoder) {
 		to = cmp.Or(r.standIn(), r.lastStandIn)
 	}
 	if to == nil {
-		out.error(errBusy) // no port could be opened
+		out.error(f.denial(errBusy)) // no port could be opened
 		return
 	}
 	out.redirect("MOVED", slot, to.addr)

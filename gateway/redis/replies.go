@@ -255,7 +255,7 @@ func (c *conn) writeUnanswered(e *entry) bool {
 	out := r.encoder(e.resp3)
 	switch {
 	case overtaken:
-		c.writeError(e, errOvertaken) // a client would resend it after a redirect, out of order
+		c.writeError(e, e.form.denial(errOvertaken)) // a client would resend it after a redirect, out of order
 		return true
 	case c.atHost && !hasKey:
 		c.writeError(e, errInterrupted) // no other address stands for the same groups
@@ -264,14 +264,14 @@ func (c *conn) writeUnanswered(e *entry) bool {
 		c.writeError(e, errOldMap) // the client's map may name the leader already; this makes some reload theirs
 		return true
 	case c.atHost && master == g.node.ID && g.stopping && !c.door.shut:
-		c.writeError(e, errStopped)
+		c.writeError(e, e.form.denial(errStopped))
 		return true
 	case !c.atHost && master == g.node.ID:
 		c.returnToNode(e, out)
 	case !hasKey:
 		out.redirect("MOVED", int(e.slot), r.front(master, false).addr)
 	case !c.atHost || !g.serves():
-		c.moveTo(master, int(e.slot), out)
+		c.moveTo(master, e.form, int(e.slot), out)
 	case !l.sendBack(e, out):
 		return false
 	}

@@ -114,7 +114,8 @@ func (r *Router) running() *Gateway {
 }
 
 // encode gives the body of a request whose values have at most size bytes.
-func (r *Router) encode(f *form, t *declare.Template, values declare.Values, size int) string {
+func (r *Router) encode(f *form, values declare.Values, size int) string {
+	t := f.request
 	most := t.Most(size, len(values))
 	if most > chunkSize/4 {
 		return view(t.Append(make([]byte, 0, most), values))

@@ -157,7 +157,7 @@ func (c *conn) takeShort(p []byte) (used int) {
 			c.need = 0
 			g.probed = c.heard
 		}
-		c.send(l, s.form, slot, 1, r.encode(s.form, s.form.request, values, size))
+		c.send(l, s.form, slot, 1, r.encode(s.form, values, size))
 		used += size
 	}
 	return used

@@ -22,7 +22,7 @@ func (c *Codec) Body(words []string) (body string, slot int, ok bool) {
 	if r == nil {
 		return "", 0, false
 	}
-	return string(r.template.Append(nil, r.values)), r.slot, true
+	return string(r.form.request.Append(nil, r.values)), r.slot, true
 }
 
 // Answer gives the RESP2 bytes that a client gets if the design replies to a command with body. For a redirect it gives none.

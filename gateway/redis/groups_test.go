@@ -1,0 +1,30 @@
+package redis
+
+import (
+	"math"
+	"testing"
+)
+
+func TestASumIsOfAllItsGroupsOrFails(t *testing.T) {
+	number := func(n int64) reply { return reply{kind: "int", n: n} }
+	text := func(s string) reply { return reply{kind: "bulk", text: s} }
+	for _, test := range []struct {
+		first, second reply
+		want          string
+	}{
+		{text("100"), text("23"), "$3\r\n123"},
+		{text("-100"), number(23), ":-77"},
+		{text("many"), text("23"), "-" + errTerm},
+		{number(1), reply{kind: "nil"}, "-" + errTerm},
+		{reply{kind: "list", items: [][]string{{}}}, number(1), "-" + errTerm},
+		{reply{}, reply{}, "-" + errTerm},
+		{number(math.MaxInt64), number(1), "-" + errSum},
+		{reply{kind: "error", text: "ERR no"}, text("23"), "-ERR no"},
+	} {
+		h := newHostRig()
+		h.send("dbsize\n")
+		h.nodes[0].answerAll(test.first)
+		h.nodes[1].answerAll(test.second)
+		h.expect(t, test.want+"\r\n")
+	}
+}

@@ -1,0 +1,40 @@
+package redis
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"instep/runtime/declare"
+)
+
+// A command that wraps a write, as ONCE does, may be the retry of one that took effect. Only the design can look that
+// up. So the gateway says that it did not run only if it would have refused every earlier attempt in the same way.
+
+const errEarlier = "ERR outcome unknown: an earlier attempt may have taken effect, and this one was refused: "
+
+// leftOpen turns a refusal into one that denies no earlier attempt.
+func leftOpen(refusal string) string { return errEarlier + strings.TrimPrefix(refusal, "ERR ") }
+
+// denial gives the error for a request that was not run, for a reason that may pass.
+func (f *form) denial(refusal string) string {
+	if f.isWrapped {
+		return leftOpen(refusal)
+	}
+	return refusal
+}
+
+// denial is that of a command whose form is not known. The command may be nil.
+func (cmd *command) denial(refusal string) string {
+	if cmd != nil && slices.ContainsFunc(cmd.forms, func(f *form) bool { return f.syntax.Wraps }) {
+		return leftOpen(refusal)
+	}
+	return refusal
+}
+
+// isFinal reports whether every version of a design refuses a command so. Another may have more commands,
+// more forms of them, and wider ranges. Unless it is nil, wrong is the parameter that the command did not fit.
+func isFinal(refusal string, wrong *declare.Param) bool {
+	isNoInteger := wrong != nil && wrong.Kind == declare.Int && wrong.Min == math.MinInt64 && wrong.Max == math.MaxInt64
+	return isNoInteger || refusal == errKey || refusal == errCrossSlot
+}

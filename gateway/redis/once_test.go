@@ -1,0 +1,52 @@
+package redis
+
+import (
+	"strings"
+	"testing"
+
+	"instep/internal/engine/clients/port"
+	"instep/runtime/declare"
+)
+
+// Another version of the design may have run the first attempt.
+func TestARetryThatThisVersionCannotReadIsNotDenied(t *testing.T) {
+	for write, reason := range map[string]string{
+		"double b":     "unknown command 'double'",
+		"incr b 2":     "wrong number of arguments for 'incr' command",
+		"set b v less": "syntax error",
+		"set b v ex 1": "keys do not expire",
+	} {
+		r := newRig("")
+		r.send("once b 7 id " + write + "\n")
+		if !strings.HasPrefix(string(r.out), "-"+errEarlier+reason) || len(r.take()) > 0 {
+			t.Errorf("%s gave %q", write, r.out)
+		}
+	}
+}
+
+func TestARetryIsNotDeniedForAReasonThatMayPass(t *testing.T) {
+	const once = "once b 7 id incr b\n"
+	declared := storeDeclared
+	declared.Answers = append([]declare.Answer{{When: `[kind |-> "moved"]`, Send: "moved n"}}, declared.Answers...)
+	for name, test := range map[string]struct {
+		do     func(r *rig)
+		reason string
+	}{
+		"abandoned requests": {func(r *rig) {
+			r.abandoned.add(1, maxPending)
+			r.send(once)
+		}, errBusy},
+		"a transaction": {func(r *rig) { r.send("multi\n" + once) }, errTransaction},
+		"a later request": {func(r *rig) {
+			r.send(once + "incr b\n")
+			r.answer(1, reply{kind: "moved", n: 3})
+			r.answer(2, reply{})
+			r.after(guessHold, port.Status{Role: "follower", Leader: 3, Term: 2})
+		}, errOvertaken},
+	} {
+		r := newRigOf(must(NewCodec(schemaOf(storeSymbols), storePort, declared)), "")
+		if test.do(r); !strings.Contains(string(r.out), "-"+leftOpen(test.reason)+"\r\n") {
+			t.Errorf("after %s, the client got %q", name, r.out)
+		}
+	}
+}
