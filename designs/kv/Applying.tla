@@ -88,7 +88,7 @@ Remembered(id, r) == 128 + Size(id) + Size(r.text)
                             slim := slim /\ IsSlim(c.args);
                             Finish(Number(restore.loaded));
                         } else { Finish(NotRestored(c)); };
-                    } else if (restore.loading) { Finish(Loading); }
+                    } else if (restore.loading) { Finish(IF c.id = "" THEN Loading ELSE Unknown); }  \* it may be in the backup
                     else if (IsPlainSet(c)) { Put(c.key, c.args[1]); Finish(Ok); }
                     else { Execute(c); };
                 };

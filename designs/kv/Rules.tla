@@ -223,15 +223,22 @@ LostWritesGoFirst ==
     [][\A n \in Node : (Runs(n) /\ writes[n] # <<>> /\ applied[n] \in 0..commit[n] - 1) =>
         (LogAt(log[n], applied[n] + 1).term > served[n] => applied'[n] = applied[n])]_applied
 
-(* A request id is refused for lack of memory only after a round, and only if it neither has run nor is in the log. *)
+InMixedModel == FALSE   \* TRUE beside an older version, which may deny an id that is not enabled, or during a restore
+
+(* A request id is told that it has not run only after a round, and only if it neither has run nor is in the log. *)
 RetriesAreNotRefused ==
-    [][\A n \in Node : \A r \in {x \in clients[n].requests \ clients'[n].requests : x.body.id # "" /\ ~IsDisabled(x.body, 0)} :
+    [][\A n \in Node : \A r \in {x \in clients[n].requests \ clients'[n].requests : x.body.id # "" /\ ~(InMixedModel /\ IsDisabled(x.body, 0))} :
         LET Own(q) == q.conn = r.conn /\ q.seq = r.seq
             used == StoreAt(chosen, applied[n]).used
         IN /\ \A a \in clients'[n].replies : Own(a) => ~IsOutOfMemory(a.body)
-           /\ (\E q \in Taken(n)' : Own(q) /\ q.cmd.op = "refused") =>
+           /\ (\E q \in Taken(n)' : Own(q) /\ q.cmd.op = "refused" /\ ~IsUnknown(SaysError(q.cmd.args[1]))) =>
                 /\ \A i \in DOMAIN used : used[i].id # r.body.id
                 /\ \A i \in applied[n] + 1..LogLast(log'[n]) : \A c \in Queued(CommandsOf(LogAt(log'[n], i))) : c.id # r.body.id]_clients
+
+(* The backup that is being loaded may hold the effect of an earlier attempt. *)
+RestoresDenyNoId ==
+    [][\A n \in Node : \A w \in Queued(writes[n]) : \A r \in clients'[n].replies \ clients[n].replies :
+        (w.cmd.id # "" /\ w.conn = r.conn /\ w.seq = r.seq /\ StoreAt(chosen, applied[n]).loading) => InMixedModel \/ ~IsResult(r.body)]_clients
 
 (* Only full memory refuses a write, and then none enters the log but a DEL or a possible retry. *)
 FullMemoryRefuses ==
