@@ -182,8 +182,7 @@ func (p *Port) Shutdown() {
 	p.listener.Close()
 	for _, c := range p.conns {
 		c.abandon("the node is stopping")
-		c.stream.Close()
-		c.seat.Leave()
+		netio.Finish(c.stream, c.seat.Leave)
 	}
 	clear(p.conns)
 }
@@ -202,6 +201,9 @@ func (c *conn) Backlog() quota.Backlog {
 	waits := c.full() || netio.IsBehind(c.stream)
 	return quota.Backlog{Unread: unread, Partial: c.partial, Excused: unread == 0 && waits}
 }
+
+// Undelivered implements quota.Client.
+func (c *conn) Undelivered() int { return netio.Undelivered(c.stream) }
 
 // TurnAway implements quota.Client.
 func (c *conn) TurnAway() { c.end("too many connections") }

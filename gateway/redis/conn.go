@@ -326,10 +326,14 @@ func (c *conn) Backlog() quota.Backlog {
 	return quota.Backlog{Unread: c.unread(), Partial: c.partial, Excused: c.stream.Queued() == 0 && waits}
 }
 
+// Undelivered implements quota.Client.
+func (c *conn) Undelivered() int { return netio.Undelivered(c.stream) }
+
 // TurnAway implements quota.Client.
 func (c *conn) TurnAway() {
 	c.refuse(errClients)
-	c.close()
+	c.stream.Close() // its descriptor is needed
+	c.Closed(nil)
 }
 
 // Drop implements quota.Client.
@@ -372,8 +376,8 @@ func (c *conn) tick() bool {
 	}
 	c.release()
 	idle := c.router.net.Now() - c.active
-	done := c.owed == 0 && c.stream.Queued() == 0
-	if done && (c.ending || c.barred && !c.atHost && idle > barredIdle && c.partial == 0) || (c.ending || !c.known) && idle > patience {
+	isIdle := c.barred && !c.atHost && idle > barredIdle && c.partial == 0 && c.stream.Queued() == 0
+	if c.owed == 0 && (c.ending || isIdle) || !c.known && idle > patience {
 		c.close()
 	}
 	c.isWatched = c.owed > 0 || c.barred && !c.atHost || c.ending || !c.known
@@ -386,25 +390,31 @@ func (c *conn) end() {
 	c.watch()
 }
 
+// close ends the connection. It keeps its seat until its last replies have been delivered.
 func (c *conn) close() {
 	if !c.gone {
-		c.stream.Close()
-		c.Closed(nil)
+		c.leave()
+		netio.Finish(c.stream, c.seat.Leave)
 	}
 }
 
 // Ended implements netio.Finisher: a client that has closed its half still gets its replies.
 func (c *conn) Ended() {
-	if c.owed == 0 && c.stream.Queued() == 0 {
+	if c.owed == 0 {
 		c.close()
-	} else if !c.ending {
-		c.active = c.router.net.Now()
+	} else {
 		c.end()
 	}
 }
 
 // Closed implements netio.Handler.
 func (c *conn) Closed(error) {
+	c.leave()
+	c.seat.Leave()
+}
+
+// leave takes the connection off its nodes and its door.
+func (c *conn) leave() {
 	if c.gone {
 		return
 	}
@@ -429,10 +439,11 @@ func (c *conn) Closed(error) {
 	delete(c.door.conns, c.id)
 	c.router.stats.Connections--
 	c.router.stats.Owed -= c.owed
-	c.seat.Leave()
 	c.lanes = nil
 	c.ending = true
 	c.ring = nil
 	c.owed = 0
 	c.pending = 0
+	c.stashed = 0
+	c.partial = 0
 }

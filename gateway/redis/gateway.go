@@ -23,7 +23,7 @@ const (
 	hostTick = 5 * time.Millisecond
 	// probeEvery is how often a request goes to a node that has stopped answering.
 	probeEvery = 2 * time.Second
-	// patience is the time that a client has to log in, or to read its last replies, and that a slow node has to answer.
+	// patience is the time that a client has to log in, and that a slow node has to answer.
 	patience = 30 * time.Second
 
 	maxPending = 32 << 20 // the work at a node past which light connections wait too

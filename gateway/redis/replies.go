@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"instep/internal/engine/clients/quota"
 	"instep/runtime/declare"
 )
 
@@ -187,10 +186,7 @@ func (c *conn) release() {
 	c.charge()
 	if c.barred && c.owed == 0 && (c.ending || !c.atHost && c.g.serves()) {
 		// Its client is sent back to this node, and must come on a new connection.
-		c.end()
-		if c.stream.Queued() <= quota.Small {
-			c.close()
-		}
+		c.close()
 	}
 	if c.isPaused && !c.place.inLine && !c.full() {
 		c.stream.Pause(false)

@@ -19,10 +19,12 @@ const (
 )
 
 // drain is a host's wait to be out of use. It is in use while a node of it leads, and also while
-// clients send it requests or wait for replies: a node that has just lost the lead still has both.
+// clients send it requests, wait for replies or take them: a node that has just lost the lead still has all three.
+// Replies that are left after that are sent as its sockets close.
 type drain struct {
 	checkAt, stopAt, giveUpAt time.Duration
 	requests                  int64 // as of the last check
+	buffered                  int   // likewise
 }
 
 // startDrain asks each node to give up leading. A second call can only shorten the wait.
@@ -53,11 +55,12 @@ func (s *server) drained() bool {
 	}
 	clients := s.clients()
 	leads := slices.ContainsFunc(s.host.Nodes(), func(n host.NodeReport) bool { return n.Status.Role == port.Leader })
-	if now < d.giveUpAt && (leads || clients.Owed > 0 || clients.Requests != d.requests) {
+	if now < d.giveUpAt && (leads || clients.Owed > 0 || clients.Requests != d.requests || clients.Buffered != d.buffered) {
 		d.stopAt = now + drainLinger
 	}
 	d.checkAt = now + drainCheck
 	d.requests = clients.Requests
+	d.buffered = clients.Buffered
 	if now < d.stopAt {
 		return false
 	}
@@ -80,6 +83,7 @@ func (s *server) clients() (all port.Stats) {
 		all.Connections += stats.Connections
 		all.Owed += stats.Owed
 		all.Requests += stats.Requests
+		all.Buffered = stats.Buffered // the ports share it
 	}
 	return all
 }

@@ -29,6 +29,8 @@ const (
 type Client interface {
 	// Backlog is what the host holds for it now.
 	Backlog() Backlog
+	// Undelivered is the bytes of its replies that its client has not acknowledged, with those that the kernel holds.
+	Undelivered() int
 	// TurnAway says that there are too many connections, and closes this one.
 	TurnAway()
 	// Drop closes the connection, and forgets its backlog at once.
@@ -72,13 +74,14 @@ func NewClients(peers, listeners int) *Clients {
 
 // Seat is one connection's part of its host's Clients.
 type Seat struct {
-	all      *Clients
-	client   Client
-	newcomer *list.Element // nil once it is admitted or has left
-	backlog  Backlog       // zero if it is small
-	moved    time.Duration // when the backlog last changed
-	isHolder bool
-	left     bool
+	all         *Clients
+	client      Client
+	newcomer    *list.Element // nil once it is admitted or has left
+	backlog     Backlog       // zero if it is small
+	moved       time.Duration // when the backlog last changed
+	undelivered int           // at the last look since then, or 0
+	isHolder    bool
+	left        bool
 }
 
 // limits gives how many connections may be admitted, and how many may be open.
@@ -141,6 +144,7 @@ func (s *Seat) Hold(b Backlog, now time.Duration) {
 	}
 	if b != s.backlog || b.Excused {
 		s.moved = now
+		s.undelivered = 0
 	}
 	c := s.all
 	c.total.Unread += b.Unread - s.backlog.Unread
@@ -150,6 +154,18 @@ func (s *Seat) Hold(b Backlog, now time.Duration) {
 		s.isHolder = true
 		c.holders = append(c.holders, s)
 	}
+}
+
+// watchDelivery counts what the client takes from the kernel, which asks for more of the backlog only in large steps.
+func (s *Seat) watchDelivery(now time.Duration) {
+	if s.backlog.Unread == 0 || now < s.moved+crowdedPatience/4 {
+		return
+	}
+	left := s.client.Undelivered()
+	if left < s.undelivered {
+		s.moved = now
+	}
+	s.undelivered = left
 }
 
 // MayBeLarge reports whether the connection may go on with a request that is larger than Small.
@@ -180,6 +196,7 @@ func (c *Clients) shed(now time.Duration) {
 		}
 		if !s.left {
 			s.Hold(s.client.Backlog(), now)
+			s.watchDelivery(now)
 		}
 	}
 	c.holders = slices.DeleteFunc(c.holders, func(s *Seat) bool {

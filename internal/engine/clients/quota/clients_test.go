@@ -10,10 +10,12 @@ const tick = 100 * time.Millisecond
 type client struct {
 	*Seat
 	backlog             Backlog
+	inKernel            int
 	turnedAway, dropped bool
 }
 
 func (c *client) Backlog() Backlog { return c.backlog }
+func (c *client) Undelivered() int { return c.backlog.Unread + c.inKernel }
 func (c *client) TurnAway()        { c.turnedAway = true }
 func (c *client) Drop()            { c.dropped = true }
 
@@ -112,5 +114,19 @@ func TestHalfSentRequestsMakeRoomForOthers(t *testing.T) {
 	sender.backlog.Partial++
 	if all.Shed(tick); sender.dropped || !arrive(all).MayBeLarge() {
 		t.Errorf("%d bytes are still held, and the client that goes on sending is %+v", all.Buffered(), sender)
+	}
+}
+
+func TestAClientThatTakesItsRepliesFromTheKernelIsKept(t *testing.T) {
+	for _, size := range []int{1 << 20, defaultBuffers * 3 / 4} {
+		all := NewClients(0, 0)
+		c := holding(all, Backlog{Unread: size}, 0)
+		c.inKernel = 256 << 10
+		for now := tick; now <= 2*patience; now += tick {
+			c.inKernel -= 200
+			if all.Shed(now); c.dropped {
+				t.Fatalf("with %d bytes unread, it was dropped after %v", size, now)
+			}
+		}
 	}
 }

@@ -27,9 +27,10 @@ type conn struct {
 	older        [][]byte // the queue is these pieces and then out, less the first sent bytes
 	out          []byte
 	sent, queued int
-	slack        int    // sends in a row that needed little of out
-	in           []byte // what the handler left
-	err          error  // to be reported by Closed
+	slack        int     // sends in a row that needed little of out
+	in           []byte  // what the handler left
+	err          error   // to be reported by Closed
+	ending       *ending // nil unless it is being finished
 
 	isReady, isDirty bool // it is in the Epoll's list of that name, or dirty in its backlog
 	readable         bool // the kernel may hold bytes
@@ -96,6 +97,8 @@ func (c *conn) fail(err error) {
 func (c *conn) deliver() {
 	c.isReady = false
 	switch {
+	case c.ending != nil:
+		c.markDirty()
 	case c.closing:
 	case c.err != nil:
 		c.Close()
@@ -207,14 +210,27 @@ func (c *conn) flush() {
 	for !c.blocked && c.queued > 0 {
 		c.send()
 	}
-	if c.closing && c.fd >= 0 {
-		c.net.forget(c.fd)
-		c.fd = -1
-		c.blocked = true
-		c.in = nil
-		c.older = nil
-		c.out = nil
-		c.queued = 0
+	if c.closing && c.fd >= 0 && (c.ending == nil || c.linger(finishPatience)) {
+		c.release()
+		c.endFinish()
+	}
+}
+
+// release frees the descriptor and the buffers.
+func (c *conn) release() {
+	c.net.forget(c.fd)
+	c.fd = -1
+	c.blocked = true
+	c.in = nil
+	c.older = nil
+	c.out = nil
+	c.queued = 0
+}
+
+func (c *conn) endFinish() {
+	if e := c.ending; e != nil {
+		c.ending = nil
+		e.done()
 	}
 }
 
@@ -278,10 +294,11 @@ func (c *conn) Pause(paused bool) {
 }
 
 func (c *conn) Close() {
-	if !c.closing {
+	if !c.closing || c.ending != nil {
 		c.net.closing++
 	}
 	c.closing = true
+	c.endFinish()
 	c.markDirty()
 }
 

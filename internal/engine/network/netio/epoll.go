@@ -37,10 +37,12 @@ type Epoll struct {
 	timeout       unix.Timespec
 	pulse         pulse
 	events        []unix.EpollEvent
-	sockets       []socket    // by descriptor
-	ready, turn   []*conn     // with something to deliver; those of this Poll
-	bulk          []*conn     // with much to deliver, in the order of their turns
-	dirty         []*conn     // with something to send, or closing
+	sockets       []socket // by descriptor
+	ready, turn   []*conn  // with something to deliver; those of this Poll
+	bulk          []*conn  // with much to deliver, in the order of their turns
+	dirty         []*conn  // with something to send, or closing
+	finishing     []*conn  // see Finish; some may have closed since
+	sweptAt       time.Duration
 	waiting       []*listener // with connections that could not be accepted yet
 	eager         bool        // one of those can go on without waiting
 	closing       int         // connections that keep their descriptors until the next Flush
@@ -84,13 +86,16 @@ func NewEpoll() (*Epoll, error) {
 	return e, os.NewSyscallError("eventfd", err)
 }
 
-// Close closes every socket. No handler is called.
+// Close closes every socket. It waits for the connections that are being finished. No handler is called.
 func (e *Epoll) Close() {
 	for fd, s := range e.sockets {
-		if s != nil {
+		if c, ok := s.(*conn); ok && c.ending == nil {
+			c.release()
+		} else if !ok && s != nil {
 			e.forget(fd)
 		}
 	}
+	e.awaitFinished()
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.closed = true
@@ -186,6 +191,7 @@ func (e *Epoll) look(timeout time.Duration) {
 	e.now = time.Since(e.start)
 	e.nestedIsReady = false
 	e.mark(n)
+	e.sweep()
 	e.called = false
 	if e.state.Swap(running) == woken {
 		e.finishDials()

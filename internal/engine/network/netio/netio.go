@@ -39,6 +39,7 @@ type Conn interface {
 	// Pause stops or resumes calls of Received.
 	Pause(paused bool)
 	// Close ends the stream once a Flush has offered the queue to the network. Closed is not called.
+	// What the network does not take at once is lost; see Finish.
 	Close()
 }
 

@@ -227,6 +227,12 @@ func (c *tlsConn) Pause(paused bool) {
 }
 
 func (c *tlsConn) Close() {
+	c.end()
+	c.under.Close()
+}
+
+// end writes the last records.
+func (c *tlsConn) end() {
 	if c.closed {
 		return
 	}
@@ -237,7 +243,6 @@ func (c *tlsConn) Close() {
 	}
 	c.seal()
 	_ = c.tls.CloseWrite()
-	c.under.Close()
 }
 
 // transport is what the library takes for a socket.
