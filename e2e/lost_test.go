@@ -89,3 +89,25 @@ func TestANodeThatCannotKnowOfALossDoesNotStart(t *testing.T) {
 	must(t, os.RemoveAll(data))
 	c.refusesToStart("data is missing")
 }
+
+func TestAnOldDiskIsRefusedByAChangeOfDesignAndAfterAReboot(t *testing.T) {
+	t.Parallel()
+	source := design(t, "../designs/tickets")
+	c := up(t, source, "--unchecked")
+	instep(t, 0, "down", "--dir", c.Dir)
+	old := filepath.Join(t.TempDir(), "data")
+	must(t, os.CopyFS(old, os.DirFS(c.DataDir(0))))
+	c.restart()
+	instep(t, 0, "call", "--dir", c.Dir, `"take"`)
+	instep(t, 0, "down", "--dir", c.Dir)
+	must(t, os.RemoveAll(c.DataDir(0)))
+	must(t, os.Rename(old, c.DataDir(0)))
+
+	edit(t, filepath.Join(source, "tickets.tla"), `request.body = "peek"`, `request.body = "look"`)
+	if _, said := instep(t, 2, "up", source, "--dir", c.Dir, "--unchecked"); !strings.Contains(said, "older than the host's last run") {
+		t.Fatalf("a change of design said %s", said)
+	}
+	must(t, os.RemoveAll(c.WitnessDir()))
+	c.refusesToStart("older than the host's last run")
+	instep(t, 0, "up", source, "--dir", c.Dir, "--unchecked", "--revive")
+}

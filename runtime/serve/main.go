@@ -179,7 +179,7 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 	}
 	defer s.close()
 	if command == "settle" {
-		return host.Settle(s.config)
+		return s.explainLoss(host.Settle(s.config))
 	}
 	s.lock.ObeyStop()
 	// A TLS handshake is a coroutine, which must end as it began, tied to this thread or not.

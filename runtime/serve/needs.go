@@ -3,6 +3,7 @@ package serve
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 
@@ -20,12 +21,51 @@ func (s *server) needs() wal.Need {
 		vars := design.Roles[design.Nodes[n.Index].Role].Vars
 		isDurable = isDurable || slices.ContainsFunc(vars, func(v schema.Var) bool { return v.Durable })
 	}
-	hasConsent := os.Remove(s.machine.Consent(s.config.Host)) == nil
-	if !isDurable || hasConsent || s.config.Found {
+	if !isDurable {
 		return wal.Need{}
 	}
 	boot := slices.IndexFunc(design.Resources, func(r schema.Resource) bool { return r.Kind == node.KindBoot })
 	return wal.Need{Data: boot < 0, Latest: boot < 0 || !s.config.Design.Settings[boot].Arms}
+}
+
+// openDisk opens the host's files, and says what any opening of its log must find in them.
+func (s *server) openDisk() error {
+	m := s.machine
+	id := s.config.Host
+	if err := m.PrepareWitnesses(); err != nil {
+		return err
+	}
+	disk, err := wal.OpenDir(m.DataDir(id), m.Witness(id))
+	if err != nil {
+		return err
+	}
+	s.config.Disk = disk
+	s.closers = append(s.closers, func() { _ = disk.Close() })
+	s.config.Needs = s.needs()
+	if err := s.openReceipt(); err != nil {
+		return err
+	}
+	if hasConsent := os.Remove(m.Consent(id)) == nil; hasConsent {
+		s.config.Needs = wal.Need{}
+	}
+	return nil
+}
+
+// openReceipt gives a receipt to a host that needs the latest disk. Any other removes one that an earlier design kept.
+func (s *server) openReceipt() error {
+	path := s.machine.Receipt(s.config.Host)
+	if !s.config.Needs.Latest {
+		if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	}
+	receipt, err := wal.OpenReceipt(path)
+	if err == nil {
+		s.config.Receipt = receipt
+		s.closers = append(s.closers, func() { _ = receipt.Close() }) // the log has flushed it
+	}
+	return err
 }
 
 // explainLoss adds the ways out to an error for unmet needs.

@@ -16,11 +16,39 @@ type layer struct {
 	netio.Net
 	kernel netio.Net
 	routes map[string]string
+	held   *heldPort // nil unless the host is founding
 }
 
 func (l layer) Listen(addr string, accept func(netio.Conn) netio.Handler) (netio.Listener, error) {
+	if l.held != nil {
+		l.held.accept = accept
+		return l.held.Listener, nil
+	}
 	return l.kernel.Listen(addr, accept)
 }
+
+// heldPort is the port for peers, opened before the host can take any.
+type heldPort struct {
+	netio.Listener
+	accept func(netio.Conn) netio.Handler // nil until then
+}
+
+func holdPort(kernel netio.Net, addr string) (p *heldPort, err error) {
+	p = new(heldPort)
+	p.Listener, err = kernel.Listen(addr, func(c netio.Conn) netio.Handler {
+		if p.accept == nil {
+			c.Close() // the peer dials again
+			return turnedAway{}
+		}
+		return p.accept(c)
+	})
+	return p, err
+}
+
+type turnedAway struct{}
+
+func (turnedAway) Received(p []byte) int { return len(p) }
+func (turnedAway) Closed(error)          {}
 
 func (l layer) Dial(addr string, h netio.Handler) netio.Conn {
 	if via, ok := l.routes[addr]; ok {
@@ -41,6 +69,11 @@ func (s *server) openNet(routes map[int]string) error {
 	peers := layer{kernel: kernel, routes: map[string]string{}}
 	if peers.Net, err = s.openClientNet(kernel); err != nil {
 		return err
+	}
+	if s.config.Found {
+		if peers.held, err = holdPort(kernel, c.Hosts[s.config.Host].Peer); err != nil {
+			return err
+		}
 	}
 	for peer, via := range routes {
 		if peer < 0 || peer >= len(c.Hosts) {

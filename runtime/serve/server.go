@@ -98,15 +98,10 @@ func newServer(d *node.Design, m machine.Machine, o options, log *slog.Logger) (
 		routers: map[int]protocol.Router{}, orders: map[int]*operator{}, closers: []func(){lock.Release},
 		lock: lock, absent: o.absent, health: newHealth(m.NodesOn(o.id)), troubles: troubles{spells: map[int]*spell{}},
 	}
-	var disk *wal.Dir
-	if err = m.PrepareWitnesses(); err == nil {
-		disk, err = wal.OpenDir(m.DataDir(o.id), m.Witness(o.id))
-	}
-	if err != nil {
+	if err := s.openDisk(); err != nil {
 		s.close()
 		return nil, err
 	}
-	s.config.Disk, s.closers = disk, append(s.closers, func() { _ = disk.Close() })
 	return s, nil
 }
 
@@ -167,7 +162,9 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	s.config.Needs = s.needs()
+	if s.config.Found {
+		s.config.Needs = wal.Need{}
+	}
 	s.listenHost = listenHost(c, id)
 	if s.listenHost != "" {
 		s.config.Log.Info("the machine's own name resolves to a loopback address, so it listens on every address", "peer", c.Hosts[id].Peer)

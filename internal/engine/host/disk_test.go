@@ -206,8 +206,9 @@ func TestReaderTellsHowALogEnded(t *testing.T) {
 			}
 			continue
 		}
+		// The truncation takes only unused space.
 		kept, _ := fs.Glob(m.Disk, "damaged-*")
-		if boot, whole := m.Host.Nodes()[0].Boot, test.want == record.Open; (boot == record.Intact) != (whole || name == "header") || (len(kept) == 0) != whole {
+		if boot, whole := m.Host.Nodes()[0].Boot, test.want == record.Open || name == "truncated"; (boot == record.Intact) != (whole || name == "header") || (len(kept) == 0) != whole {
 			t.Errorf("%s: booted %v, and kept %v", name, boot, kept)
 		}
 		m.Stop()

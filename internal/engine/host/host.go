@@ -82,8 +82,10 @@ type Config struct {
 	Found bool
 	// Needs is what the nodes must find on the disk.
 	Needs wal.Need
-	Net   netio.Net
-	Disk  wal.Disk
+	// Receipt, if set, is evidence of what has been flushed, from outside the disk.
+	Receipt *wal.Receipt
+	Net     netio.Net
+	Disk    wal.Disk
 	// Waker, if it is not 0, is an eventfd that ends a Poll of Net.
 	Waker int
 	// Copy, if set, takes the log off the machine.
@@ -167,7 +169,6 @@ func New(cfg Config) (*Host, error) {
 		h.Epoch = time.Now().Add(-h.now)
 	}
 	h.epoch = h.Epoch.UnixMicro()
-	// Listening comes first, so that a port in use does not cost a new cluster its founding boot.
 	if err = h.connect(); err == nil {
 		err = h.boot(states)
 	}
@@ -228,7 +229,8 @@ func open(cfg Config) (*Host, []record.BootState, error) {
 		Options: wal.Options{Retain: cfg.Retain, KeepUnchecked: cfg.KeepUnchecked, Budget: cfg.DiskBudget,
 			Sharers: cfg.DiskSharers, MaxSegment: cfg.MaxSegment, FlushDelay: cfg.FlushDelay},
 		Disk: cfg.Disk, Copy: cfg.Copy, Identity: id, Generation: cfg.Cluster.Hosts[cfg.Host].Generation,
-		Schema: h.schema, Logger: h.Log, Wake: wake, Waker: cfg.Waker, Random: h.random.Uint64, Needs: cfg.Needs,
+		Schema: h.schema, Logger: h.Log, Wake: wake, Waker: cfg.Waker, Random: h.random.Uint64,
+		Needs: cfg.Needs, Receipt: cfg.Receipt,
 	}, recovering{h})
 	h.log = log
 	if err == nil {

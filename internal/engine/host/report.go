@@ -45,6 +45,9 @@ func (h *Histogram) add(d time.Duration) {
 	h.Buckets[min(bits.Len64(uint64(d/h.Bound(0))), len(h.Buckets)-1)]++
 }
 
+// Met gives the generation of each host that has been connected to this one since it started.
+func (h *Host) Met() map[int]int { return h.mesh.Met() }
+
 // Stats is the counts so far.
 func (h *Host) Stats() Stats {
 	s := h.stats

@@ -259,11 +259,25 @@ func (in *installation) settle(ctx context.Context) error {
 		}
 		own := maps.Clone(in.changing)
 		maps.DeleteFunc(own, func(_ int, hash string) bool { return hash != version || !exists(binary) })
+		if err := in.passConsent(own); err != nil {
+			return err
+		}
 		if err := in.runForHosts(ctx, binary, "settle", own); err != nil {
 			return fmt.Errorf("the earlier design cannot read its own data: %w", err)
 		}
 	}
 	return nil
+}
+
+// passConsent lets hosts settle although they have lost data, if the operator has allowed that.
+func (in *installation) passConsent(hosts map[int]string) (err error) {
+	if !in.options.Revive {
+		return nil
+	}
+	for id := range hosts {
+		err = errors.Join(err, in.AcceptLoss(id))
+	}
+	return err
 }
 
 // lockHosts keeps the hosts from starting, and so from writing what the rehearsal has not seen.

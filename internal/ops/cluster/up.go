@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -126,7 +125,7 @@ func (f *Folder) refuseRevival() error {
 		return nil
 	}
 	for _, h := range f.Hosts {
-		if data, _ := os.ReadDir(f.DataDir(h.ID)); h.Forgetful && !h.Embedded && len(data) > 0 && !f.Running(h.ID) {
+		if h.Forgetful && !h.Embedded && f.HasRun(h.ID) && !f.Running(h.ID) {
 			return fmt.Errorf("host %d is down, and its design keeps nothing on disk, so it would come back in its initial state; "+
 				"use --revive if the design allows that, or else \"instep down\" first, to start all nodes afresh", h.ID)
 		}

@@ -73,6 +73,9 @@ func (v *version) hash() string { return v.Schema.Hash }
 // Upgrade changes the design of a running cluster.
 func Upgrade(ctx context.Context, o UpgradeOptions) (*Upgraded, error) {
 	f, err := Open(o.Dir)
+	if err == nil && f.Local() && !o.CheckOnly {
+		err = f.requireOwnHosts(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -287,7 +287,7 @@ func (c *cursor) judgeEnd(w *record.Witness) error {
 		c.failure = "its log has been rewritten: its last checksum is not the one in its witness"
 	case slices.ContainsFunc(c.part.folder.Checkpoints, isBeyond):
 		c.failure = "its log ends at " + where(r) + ", before one of its checkpoints"
-	case end == record.Holed:
+	case end == record.Holed && (!isWitnessed || w.Place != r.Place): // a kill in a long write may leave zeros, with bytes after them
 		c.loss = c.part.lossAfter(r.Place, r.Clock, nil, holedEnd)
 		c.loss.Damaged = c.loss.Damaged || isWitnessed // no power cut did that
 	case end == record.Open && !isWitnessed:

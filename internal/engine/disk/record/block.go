@@ -18,8 +18,8 @@ import (
 const (
 	// frameSize is the size of a block's length, sum and parity.
 	frameSize = 13
-	// maxBlock and maxPosition bound the numbers that a reader believes.
-	maxBlock    = 1 << 30
+	// MaxBlock is the longest block, and maxPosition the highest position, that a reader believes.
+	MaxBlock    = 1 << 30
 	maxPosition = 1 << 62
 )
 
@@ -98,7 +98,7 @@ func blockSize(data string) int {
 		return 0
 	}
 	length := binary.LittleEndian.Uint32([]byte(data[:4]))
-	if length == 0 || length > maxBlock {
+	if length == 0 || length > MaxBlock {
 		return 0
 	}
 	return frameSize + int(length)

@@ -126,7 +126,7 @@ type Boot struct {
 	// Vouched says that the witness showed that no recorded event was lost, as after a kill.
 	// If not, events after this point of the log may have been lost with a power cut or a disk.
 	Vouched bool `json:"vouched"`
-	// Refuted says that the witness had a block which the log lacks. A power cut takes the witness, so none did that.
+	// Refuted says that the witness or the receipt had a block which the log lacks. No power cut does that.
 	Refuted bool `json:"refuted,omitempty"`
 	// Salvaged says that recovery stepped over damage, so the segments before this one are to be deleted.
 	Salvaged bool `json:"salvaged,omitempty"`

@@ -80,7 +80,7 @@ func tailRuns(dir fs.FS) (runs []tailRun, err error) {
 		}
 		for ; len(index) >= runSize; index = index[runSize:] {
 			run := tailRun{name, int64(binary.LittleEndian.Uint64(index)), int64(binary.LittleEndian.Uint64(index[8:]))}
-			if run.position > 0 && run.offset >= 0 && run.offset < maxBlock {
+			if run.position > 0 && run.offset >= 0 && run.offset < MaxBlock {
 				runs = append(runs, run)
 			}
 		}

@@ -20,9 +20,6 @@ const (
 	// Other programs use the disk too. Nothing that recovery can do without is kept with
 	// less than a twentieth of it free, or this much if that is less.
 	maxReserve = 8 << 30
-	// The free space is divided among at most this many hosts. Hundreds do not all write
-	// their checkpoints at once, and one of them may hold far more than an even share.
-	maxSharers = 16
 	// measurePeriod is the longest time between two readings of the space.
 	measurePeriod = 5 * time.Second
 )
@@ -67,7 +64,7 @@ func (c *Config) measure(last space) (space, error) {
 	}
 	free, total, err := c.Disk.Space()
 	s.low = free < min(total/20, maxReserve)
-	s.budget += free / int64(min(max(c.Sharers, 1), maxSharers))
+	s.budget += free / int64(max(c.Sharers, 1)) // at a stop, all write their checkpoints at once
 	if c.Budget > 0 {
 		s.budget = min(s.budget, c.Budget)
 	}
@@ -120,5 +117,5 @@ func (l *Log) makesRoom(oldest *saved) bool {
 	if l.pressed && l.place.Position-oldest.last() >= 2*l.maxSegment() {
 		return true
 	}
-	return time.Duration(l.clock-l.savedAt)*time.Microsecond > calmPeriod/time.Duration(len(l.nodes)) && l.Full()
+	return l.now-l.savedAt > calmPeriod/time.Duration(len(l.nodes)) && l.Full()
 }

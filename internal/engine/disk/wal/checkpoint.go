@@ -27,6 +27,8 @@ const (
 	// of their size. A recovery then costs little more than loading them. See journal/fast-restart.md.
 	calmRate  = 16 << 20
 	calmShare = 2
+
+	longAgo = -1000 * time.Hour
 )
 
 // checkpoints is the part of a Log that writes checkpoints.
@@ -35,7 +37,8 @@ type checkpoints struct {
 	due       int64   // no checkpoint is due before this position
 	notBefore int64   // nor before this one, after one that had no room
 	share     float64 // of a node's part of the span, after which the next is due
-	savedAt   uint64  // the clock when the last began
+	// savedAt is when the last began, or longAgo.
+	savedAt time.Duration
 	// changed is where the design last changed, or 0. Checking starts at each node's first checkpoint after it.
 	changed int64
 
@@ -115,7 +118,7 @@ func (l *Log) Due() int {
 	}
 	part := l.share / float64(len(l.nodes))
 	size := l.savedSize()
-	period := float64(l.clock-l.savedAt) / 1e6 / part
+	period := (l.now - l.savedAt).Seconds() / part
 	own := l.span(size, period)
 	// The second bound makes up for turns that came late.
 	l.due = min(latest+int64(part*float64(own)), l.nodes[oldest].last()+own)
@@ -166,7 +169,7 @@ func (l *Log) Checkpoint(slot int, p record.Progress, state func(io.Writer) erro
 		temporary:      fmt.Sprint(draftPrefix, len(l.drafts)), expected: s.nextSize(), loggedBefore: s.logged,
 	}
 	l.drafts = append(l.drafts, d)
-	l.savedAt = l.clock
+	l.savedAt = l.now
 	s.wanted = false
 	l.start(&d.task, func() error {
 		f, size, err := create(l.Disk, d.temporary, func(w *pacedWriter) error { return record.WriteCheckpoint(w, c, state) })

@@ -20,8 +20,9 @@ func TestASlowLogGetsCloseCheckpointsAndAFastOneDoesNot(t *testing.T) {
 		l := &life{t: t}
 		l.open(world, world.NewDisk(), 1, new(heapWatcher))
 		var saved []int64
-		for len(saved) < 3 {
-			l.Begin(l.Clock() + uint64(c.perBlock.Microseconds()))
+		for now := c.perBlock; len(saved) < 3; now += c.perBlock {
+			l.Tick(now)
+			l.Begin(0) // as when the blocks' clock is ahead of the time of day
 			l.Add(0, []byte(strings.Repeat("x", block)))
 			l.must(l.End())
 			l.must(l.Flush())

@@ -9,6 +9,7 @@ package wal
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -52,6 +53,8 @@ type Config struct {
 	Waker int
 	// Needs is what the nodes must find on the disk. Open refuses one that has less, and leaves its log as it is.
 	Needs Need
+	// Receipt, if set, is kept up to date, and is evidence for Open.
+	Receipt *Receipt
 	// Random gives 64 random bits.
 	Random func() uint64
 }
@@ -85,6 +88,8 @@ type Log struct {
 	Config
 	stats Stats
 	err   error
+	// now is the time of the last Tick, by which periods are measured. The blocks' clock stands almost still while it is ahead of the time of day.
+	now time.Duration
 
 	header     record.Header // of the segment that is being written, but with the latest Checks
 	headerSize int64         // roughly
@@ -96,6 +101,7 @@ type Log struct {
 
 	flush             task
 	flushing, flushed int64
+	flushingSum       uint64 // of the block that ends at flushing
 
 	witness record.Witness
 	memory  []byte
@@ -203,6 +209,9 @@ func (l *Log) End() error {
 	if l.err != nil {
 		return l.err
 	}
+	if len(block) > record.MaxBlock {
+		return l.check(fmt.Errorf("one turn has recorded %d bytes, and recovery reads at most %d", len(block), record.MaxBlock))
+	}
 	end := l.header.Seal(block, l.place)
 	if err := l.store(block); err != nil {
 		return l.check(err)
@@ -276,7 +285,7 @@ func (l *Log) flushJob() func() error {
 	file := l.file
 	l.full = nil
 	l.closing = full
-	l.flushing = l.place.Position
+	l.flushing, l.flushingSum = l.place.Position, l.place.Sum
 	blocks := l.swapBuffers()
 	return func() error {
 		time.Sleep(l.FlushDelay)
@@ -321,6 +330,7 @@ func (l *Log) flushEnded(well bool) {
 		l.flushed = l.flushing
 		l.stats.Flushes++
 		l.other.empty()
+		_ = l.check(l.Receipt.write(l.header.Log, record.Place{Position: l.flushed, Sum: l.flushingSum})) // l.err has it
 	} else if l.flush.err != nil && !errors.As(l.flush.err, new(unwritten)) {
 		// The kernel may now show bytes that the disk lacks, so nothing can vouch for it.
 		clear(l.memory)
@@ -375,7 +385,7 @@ func (l *Log) Close() error {
 	}
 	l.closeScrubbed()
 	l.closeTail()
-	err := errors.Join(l.err, l.file.Close(), removeAll(l.Disk, retiredPrefix))
+	err := errors.Join(l.err, l.file.Close(), l.Receipt.sync(), removeAll(l.Disk, retiredPrefix))
 	for _, s := range l.full {
 		err = errors.Join(err, s.file.Close())
 	}

@@ -12,25 +12,24 @@ import (
 type Need struct {
 	// Data rules out an empty disk.
 	Data bool
-	// Latest rules out a disk that is known to have lost flushed steps: by damage, or by the witness.
+	// Latest rules out a disk that is known to have lost flushed steps: by damage, by the witness or by the receipt.
 	Latest bool
 }
 
 // ErrLostData is the cause of Open's error for a disk that does not meet Config.Needs.
 var ErrLostData = errors.New("the design would go on as if nothing were lost")
 
-func (r *recovery) checkNeeds(states []record.BootState) error {
-	isEmpty := slices.Contains(states, record.Founded) || slices.Contains(states, record.Blank)
-	isDamaged := r.end == record.Damaged || r.end == record.Shortened ||
-		slices.ContainsFunc(r.rebuilt, func(n rebuilt) bool { return n.lost && n.begun })
+func (r *recovery) checkNeeds() error {
+	isEmpty := r.reader == nil || slices.ContainsFunc(r.rebuilt, func(n rebuilt) bool { return n.lost && !n.begun })
+	looksDamaged := !r.vouched && (r.end == record.Damaged || r.end == record.Shortened)
 	switch {
 	case r.Needs.Data && isEmpty:
 		return fmt.Errorf("a node's data is missing, and %w", ErrLostData)
 	case !r.Needs.Latest || r.reader == nil:
 		return nil
-	case isDamaged:
+	case looksDamaged || r.isShort() || slices.ContainsFunc(r.rebuilt, func(n rebuilt) bool { return n.lost && n.begun }):
 		return fmt.Errorf("the log is damaged, and %w", ErrLostData)
-	case r.seen != nil && !r.vouched:
+	case r.seen != nil && !r.vouched || r.isBehindReceipt():
 		return fmt.Errorf("the data folder is older than the host's last run, and %w", ErrLostData)
 	}
 	return nil

@@ -35,6 +35,10 @@ type recovery struct {
 	seen   *record.Witness
 	found  incident
 	folder *record.Folder
+	// unusable is the checkpoints that attempts have failed on. They keep their names until
+	// the disk is accepted, so that a start after a refusal finds the same evidence.
+	unusable []string
+	proof
 	replay
 }
 
@@ -51,16 +55,25 @@ func Open(cfg Config, nodes Nodes) (*Log, []record.BootState, error) {
 		return nil, nil, fmt.Errorf("witness: %w", err)
 	}
 	r.seen = record.ReadWitness(r.memory)
-	for done := false; !done; {
-		done, err = r.attempt()
-		if err != nil {
-			return nil, nil, err
-		}
-	}
-	states := r.bootStates()
-	if err := r.checkNeeds(states); err != nil {
+	if r.receipted, err = r.Receipt.read(); err != nil {
 		return nil, nil, err
 	}
+	for {
+		bad, err := r.attempt()
+		if err != nil {
+			return nil, nil, err
+		} else if len(bad) == 0 {
+			break
+		}
+		r.unusable = append(r.unusable, bad...)
+	}
+	if err := r.checkNeeds(); err != nil {
+		return nil, nil, err
+	}
+	if err := r.setAside(); err != nil {
+		return nil, nil, err
+	}
+	states := r.bootStates()
 	if err := r.resume(); err != nil {
 		return nil, nil, errors.Join(r.check(err), r.closeFull())
 	}
@@ -90,49 +103,50 @@ func (r *recovery) bootStates() []record.BootState {
 	return states
 }
 
-// attempt tries to recover from each node's last checkpoint. If it sets a file aside, it is not done.
-func (r *recovery) attempt() (done bool, err error) {
+// attempt tries to recover from each node's last checkpoint. It writes nothing. If it names bad ones, another is needed.
+func (r *recovery) attempt() (bad []string, err error) {
 	r.folder, err = record.List(r.Disk)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	if err := r.folder.Salvage(r.Identity.Cluster); err != nil {
-		return false, err
+		return nil, err
 	}
+	r.folder.Checkpoints = slices.DeleteFunc(r.folder.Checkpoints, func(c record.CheckpointFile) bool { return slices.Contains(r.unusable, c.Name()) })
 	size := len(r.Identity.Nodes)
 	r.target.Reset()
-	if r.found.prefix != "" {
+	if len(r.unusable) > 0 {
 		runtime.GC() // what an earlier attempt loaded must not stay beside what this one does
 	}
 	r.nodes = make([]saved, size)
 	r.replay = replay{rebuilt: make([]rebuilt, size), checks: make([]uint32, size)}
 	if len(r.folder.Segments) == 0 {
-		return true, r.abandon()
+		return nil, nil
 	}
 	for _, s := range r.folder.Segments {
 		if s.Cluster != r.Identity.Cluster || s.Host != r.Identity.Host || !slices.Equal(s.Nodes, r.Identity.Nodes) {
-			return false, fmt.Errorf("%s belongs to host %d of cluster %s, with %d nodes; this is host %d of cluster %s, with %d",
+			return nil, fmt.Errorf("%s belongs to host %d of cluster %s, with %d nodes; this is host %d of cluster %s, with %d",
 				record.SegmentName(s.Number), s.Host, s.Cluster, len(s.Nodes), r.Identity.Host, r.Identity.Cluster, size)
 		}
 	}
 	for _, c := range r.folder.Checkpoints {
 		if c.Slot < 0 || c.Slot >= size || c.Position <= 0 {
-			return false, r.found.move(c.Name())
+			return []string{c.Name()}, nil
 		}
 		r.nodes[c.Slot].positions = append(r.nodes[c.Slot].positions, c.Position)
 	}
-	bad, err := r.restoreAll()
-	if err == nil && len(bad) == 0 {
-		bad, err = r.replayLog()
+	r.written = max(r.written, r.lastCheckpoint())
+	if bad, err = r.restoreAll(); err != nil || len(bad) > 0 {
+		return bad, err
 	}
-	if err != nil {
-		return false, err
-	}
-	return len(bad) == 0, r.found.move(bad...)
+	return r.replayLog()
 }
 
-// abandon sets aside the files of a folder that has no log.
-func (r *recovery) abandon() error {
+// setAside renames the checkpoints that are of no use, and all the files of a folder that has no log.
+func (r *recovery) setAside() error {
+	if err := r.found.move(r.unusable...); err != nil || r.reader != nil {
+		return err
+	}
 	for _, c := range r.folder.Checkpoints {
 		if err := r.found.move(c.Name()); err != nil {
 			return err

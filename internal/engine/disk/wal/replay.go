@@ -21,7 +21,7 @@ type replay struct {
 
 	reader  *record.Reader // at the end of the log; nil if there is none
 	end     record.End
-	vouched bool // the log has the witness's block
+	vouched bool // the log has the witness's block, and all else that is known to have been written
 	ours    bool // the segment being read is of this design
 
 	unflushed unflushed
@@ -82,9 +82,8 @@ func (r *recovery) replayLog() (bad []string, err error) {
 		}
 	}
 	r.reader = in
-	r.end, err = in.End()
-	r.vouched = r.vouched && (r.end == record.Open || r.end == record.Stopped)
-	return bad, err
+	r.forked = r.forked || len(bad) > 0
+	return bad, r.judgeEnd()
 }
 
 // firstNeeded is the position of the oldest checkpoint that the log still reaches. The other nodes are lost.
@@ -106,6 +105,7 @@ func (r *recovery) replayBlock(in *record.Reader) error {
 	if in.Kind == record.KindHeader {
 		r.enterSegment(in.Segment)
 	}
+	r.compareReceipt(&in.Block)
 	for _, c := range in.Chunks {
 		n := &r.rebuilt[c.Slot]
 		if n.doubted {
@@ -231,28 +231,4 @@ func (r *recovery) stepOver(in *record.Reader) (*record.Reader, error) {
 		}
 	}
 	return next, nil
-}
-
-// wasWhole reports whether something later shows that the block at which a reader has stopped
-// was once whole. If not, a power cut may have torn it, and nothing after it was promised to anyone.
-func (r *recovery) wasWhole(in *record.Reader) (bool, error) {
-	stopped := in.Place.Position
-	if r.lastCheckpoint() > stopped {
-		return true, nil
-	}
-	for {
-		_, next, err := in.Skip(r.folder)
-		if err != nil || next == nil {
-			return false, err
-		}
-		in = next
-		shown := false
-		for !shown && in.Next() {
-			shown = in.Flushed > stopped || r.witnessed(in.Segment, in.Place)
-		}
-		in.Close()
-		if shown || in.Err() != nil {
-			return shown, in.Err()
-		}
-	}
 }

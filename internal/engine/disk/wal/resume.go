@@ -12,7 +12,10 @@ import (
 // resume cuts the log at its end, makes what was read durable, and begins the next segment.
 func (r *recovery) resume() error {
 	boot := &record.Boot{Generation: r.Generation, End: r.end, Vouched: r.vouched, Salvaged: len(r.damaged) > 0}
-	boot.Refuted = r.seen != nil && !r.vouched
+	boot.Refuted = r.seen != nil && !r.vouched || r.reader != nil && r.isBehindReceipt()
+	if r.vouched && !r.endsCleanly() {
+		boot.End = record.Open // what follows the witness's block was never promised
+	}
 	for slot, n := range r.rebuilt {
 		if n.lost {
 			boot.Lost = append(boot.Lost, slot)
@@ -55,6 +58,8 @@ func (r *recovery) resume() error {
 	}
 	r.enter(f, r.header.Number+1, r.minSegment())
 	r.stagger()
+	r.savedAt = longAgo
+	r.enteredAt = longAgo // so that the next segment is small too
 	r.setSafeUntil(r.place.Position)
 	r.untidy = true
 	r.nextPass = minRest // all that the scrub would read has just been read
@@ -75,7 +80,7 @@ func (r *recovery) cut() error {
 	r.header.Number = last.Number
 	r.place = r.reader.Place
 	r.clock = r.reader.Clock
-	if r.end != record.Stopped && (r.end != record.Open || last.Reused && !r.vouched) {
+	if !r.vouched && r.end != record.Stopped && (r.end != record.Open || last.Reused) {
 		r.damaged = append(r.damaged, last.Number)
 	}
 	if err := r.dropSegments(last.Number); err != nil {
@@ -221,7 +226,7 @@ func (r *recovery) dropSegments(after int) error {
 		if err != nil {
 			return err
 		}
-		if written >= 0 && (r.end != record.Stopped && r.end != record.Open || written < pageSize && !r.vouched) {
+		if written >= 0 && (!r.endsCleanly() || written < pageSize && !r.vouched) {
 			err = r.found.move(name)
 		} else {
 			err = r.Disk.Remove(name)
@@ -261,6 +266,9 @@ func (r *recovery) firstSegment() (File, error) {
 		return nil, err
 	}
 	if err := r.Disk.SyncDir(); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(r.Receipt.write(r.header.Log, r.place), r.Receipt.sync()); err != nil {
 		return nil, err
 	}
 	return createSegment(r.Disk, r.header.Number+1, r.minSegment(), true)

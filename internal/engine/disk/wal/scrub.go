@@ -52,6 +52,7 @@ type scrubbed struct {
 
 // Tick lets the Log do its work in the background. Call it several times a second.
 func (l *Log) Tick(now time.Duration) {
+	l.now = now
 	if now >= l.measureAt {
 		l.measureAt = now + measurePeriod
 		l.ageTail()

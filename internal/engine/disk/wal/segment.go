@@ -40,6 +40,7 @@ type segments struct {
 	kept          []keptSegment // all on disk; the last is being written
 	prepareAt     int64         // the offset at which the next is made
 	flushesBefore int64         // the last segment began
+	enteredAt     time.Duration // when it did
 }
 
 type keptSegment struct {
@@ -70,7 +71,7 @@ func (l *Log) segmentUpTo(size int64) int64 {
 
 // prepare starts to make the next segment.
 func (l *Log) prepare() {
-	age := time.Duration(l.clock-l.header.Clock+1) * time.Microsecond
+	age := l.now - l.enteredAt + time.Microsecond
 	wanted := min(float64(l.offset())*float64(segmentLife)/float64(age), 4*float64(l.header.Size))
 	number := l.header.Number + 1
 	size := min(max(int64(wanted), l.minSegment()), l.maxSegment())
@@ -181,6 +182,7 @@ func (l *Log) enter(f File, number int, size int64) {
 	l.file = f
 	l.kept = append(l.kept, keptSegment{number, l.place.Position})
 	l.flushesBefore = l.stats.Flushes
+	l.enteredAt = l.now
 	l.header.Number = number
 	l.header.Size = size
 	l.header.Start = l.place

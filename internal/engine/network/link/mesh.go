@@ -121,6 +121,7 @@ type peer struct {
 	host       int
 	conn       *conn // perhaps still in its handshake, if this host dials
 	generation int   // the highest known
+	metAs      int   // the generation that was last connected, or 0
 	greeting   uint64
 	frame      []byte
 	backlog    backlog
@@ -193,6 +194,17 @@ func (m *Mesh) Silence(host int) time.Duration {
 		return m.Net.Now() - p.heard
 	}
 	return 0
+}
+
+// Met gives the generation of each host that has ever been connected.
+func (m *Mesh) Met() map[int]int {
+	met := map[int]int{}
+	for _, p := range m.peers {
+		if p.met {
+			met[p.host] = p.metAs
+		}
+	}
+	return met
 }
 
 // Stats is the counts so far.

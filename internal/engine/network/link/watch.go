@@ -190,6 +190,7 @@ func (m *Mesh) learn(delays *peak, delay time.Duration) {
 // beginWatch follows a new connection, perhaps to a new process.
 func (m *Mesh) beginWatch(p *peer) {
 	p.met = true
+	p.metAs = p.generation
 	p.promise = idleBeat
 	p.stamp = 0
 	p.deafSince = 0

@@ -1,0 +1,75 @@
+package wal
+
+import "instep/internal/engine/disk/record"
+
+// A log has lost data if it ends before a position that is proved to have been written. The proofs are the witness,
+// the receipt, a checkpoint's name, and a later block that says how far the log was flushed. What the
+// bytes at the end look like decides only where there is no witness, and then only against the disk.
+
+// proof is what a recovery knows of the log as it once was. It lasts from one attempt to the next.
+type proof struct {
+	receipted *record.Witness // nil without a receipt
+	written   int64           // the log once reached this position, by a checkpoint or a later block
+	forked    bool            // it lacks the place of a whole checkpoint
+	diverged  bool            // it has another block in the receipt's place
+}
+
+// judgeEnd decides how the log ends, and whether the witness vouches for it.
+func (r *recovery) judgeEnd() (err error) {
+	if r.end, err = r.reader.End(); err != nil {
+		return err
+	}
+	if r.vouched && !r.endsCleanly() {
+		// A witness that is itself old must not hide what follows its block.
+		if _, err := r.wasWhole(r.reader); err != nil {
+			return err
+		}
+	}
+	r.vouched = r.vouched && !r.isShort() && !r.isBehindReceipt()
+	return nil
+}
+
+func (r *recovery) endsCleanly() bool { return r.end == record.Open || r.end == record.Stopped }
+
+// isShort reports whether the data folder itself proves that its log once had more.
+func (r *recovery) isShort() bool { return r.forked || r.reader.Place.Position < r.written }
+
+// isBehindReceipt reports whether the receipt is for another log, or for a block that this one lacks.
+func (r *recovery) isBehindReceipt() bool {
+	w := r.receipted
+	return w != nil && (r.diverged || w.Log != r.reader.Segment.Log || r.reader.Place.Position < w.Place.Position)
+}
+
+// compareReceipt looks whether a block lies where the receipt's did, and is another.
+func (p *proof) compareReceipt(b *record.Block) {
+	if w := p.receipted; w != nil && b.Start < w.Place.Position && w.Place.Position <= b.Place.Position && b.Place != w.Place {
+		p.diverged = true
+	}
+}
+
+// wasWhole reports whether something later shows that the block at which a reader has stopped
+// was once whole. If not, a power cut may have torn it, and nothing after it was promised to anyone.
+func (r *recovery) wasWhole(in *record.Reader) (bool, error) {
+	stopped := in.Place.Position
+	if r.lastCheckpoint() > stopped {
+		return true, nil
+	}
+	for {
+		_, next, err := in.Skip(r.folder)
+		if err != nil || next == nil {
+			return false, err
+		}
+		in = next
+		shown := false
+		for !shown && in.Next() {
+			shown = in.Flushed > stopped || r.witnessed(in.Segment, in.Place)
+		}
+		in.Close()
+		if shown {
+			r.written = max(r.written, stopped+1)
+		}
+		if shown || in.Err() != nil {
+			return shown, in.Err()
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package wal_test
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"instep/internal/engine/disk/record"
+	"instep/internal/engine/disk/wal"
+	"instep/runtime/schema"
+)
+
+// rebooted opens the log in a folder with a new witness, flushes some blocks, and leaves it without a checkpoint.
+func rebooted(t *testing.T, folder string, needs wal.Need, blocks ...[]byte) error {
+	disk, err := wal.OpenDir(folder, filepath.Join(t.TempDir(), "witness"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = disk.Close() }()
+	receipt, err := wal.OpenReceipt("receipt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = receipt.Close() }()
+	l, _, err := wal.Open(wal.Config{
+		Disk: disk, Receipt: receipt, Needs: needs, Schema: &schema.Schema{}, Identity: record.Identity{Log: rand.Uint64(), Nodes: []record.NodeID{{}}},
+		Logger: slog.New(slog.DiscardHandler), Wake: func() {}, Random: rand.Uint64,
+	}, new(restored))
+	if err != nil {
+		return err
+	}
+	for _, events := range blocks {
+		l.Begin(0)
+		l.Add(0, events)
+		err = errors.Join(err, l.End(), l.Flush())
+	}
+	return errors.Join(err, l.Close())
+}
+
+func TestTheReceiptShowsAnOldDiskAfterAReboot(t *testing.T) {
+	t.Chdir(t.TempDir())
+	latest := wal.Need{Latest: true}
+	short, long := []byte("a"), make([]byte, 10000)
+	expect := func(what string, err, want error) {
+		t.Helper()
+		if !errors.Is(err, want) {
+			t.Fatalf("%s gave %v", what, err)
+		}
+	}
+	expect("another log", rebooted(t, "other", latest, long, long, long), nil)
+	expect("the founding", rebooted(t, "data", latest, short), nil)
+	expect("copying", os.CopyFS("old", os.DirFS("data")), nil)
+	expect("a restart", rebooted(t, "data", latest, long), nil)
+	for range 2 {
+		expect("an old copy", rebooted(t, "old", latest), wal.ErrLostData)
+	}
+	expect("a longer log of before", rebooted(t, "other", latest), wal.ErrLostData)
+	expect("the latest", rebooted(t, "data", latest, short), nil)
+
+	expect("accepting the loss", rebooted(t, "old", wal.Need{}, short), nil)
+	expect("the accepted copy", rebooted(t, "old", latest, short), nil)
+	expect("the longer history that was given up", rebooted(t, "data", latest), wal.ErrLostData)
+}
+
+func TestNoBlockIsWrittenThatCannotBeRead(t *testing.T) {
+	t.Chdir(t.TempDir())
+	if rebooted(t, "data", wal.Need{}, make([]byte, record.MaxBlock)) == nil {
+		t.Error("it was flushed")
+	}
+}

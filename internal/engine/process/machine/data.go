@@ -1,0 +1,20 @@
+package machine
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+
+	"instep/internal/engine/disk/wal"
+)
+
+// HasRun reports whether a host's data folder has any file of a log. What else is there, such as a new disk's lost+found, does not count.
+func (m Machine) HasRun(host int) bool {
+	entries, _ := os.ReadDir(m.DataDir(host)) // the host's start reports a folder that cannot be read
+	return slices.ContainsFunc(entries, func(e os.DirEntry) bool { return wal.Owns(e.Name()) })
+}
+
+// Receipt is the path of a host's wal.Receipt. It is outside the data folder, so that an old copy of that does not bring its own.
+func (m Machine) Receipt(host int) string {
+	return lockFile(m.Dir, filepath.Base(m.Witness(host))+".flushed")
+}
