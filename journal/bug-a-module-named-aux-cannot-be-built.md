@@ -1,6 +1,6 @@
 # A module named `Aux` could not be built
 
-Found by an independent tester (a model) of the compiler.
+Found by an independent tester (a model).
 
 **How it showed.** `build` exited with 2 and Go's "malformed import path".
 

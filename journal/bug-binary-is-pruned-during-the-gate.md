@@ -1,6 +1,6 @@
 # Another build deleted a binary while its checks ran
 
-Found by an independent tester (a model) of the compiler.
+Found by an independent tester (a model).
 
 **How it showed.** After a long gate, `up` exited with 2: its binary was no longer in the cache.
 

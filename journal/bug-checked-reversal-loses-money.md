@@ -1,6 +1,6 @@
 # A checked reversal lost money
 
-Found by an independent tester (a model) of upgrades.
+Found by an independent tester (a model).
 
 **How it showed.** After an upgrade from euros to cents and a payment of 99 cents, `upgrade --reverse` exited with 0 and left 1000 of 1099 cents.
 

@@ -1,6 +1,6 @@
 # Deleting a finished migration undid it
 
-Found by an independent tester (a model) of upgrades.
+Found by an independent tester (a model).
 
 **How it showed.** An upgrade to a design that only lacked a finished migration turned 100 cents into 1, with exit code 0.
 

@@ -1,6 +1,6 @@
 # A migration dropped a field from another record
 
-Found by an independent tester (a model) of upgrades.
+Found by an independent tester (a model).
 
 **How it showed.** `fields.fee`, meant for a tariff, took `fee` from a stored receipt whose shape the new design no longer wrote.
 

@@ -1,6 +1,6 @@
 # A reversal merged two keys of a table
 
-Found by an independent tester (a model) of upgrades.
+Found by an independent tester (a model).
 
 **How it showed.** Keys `[owner, pot]` went back to `[owner]`, and of 100 in pot 0 and 30 in pot 1 only the 30 were left, with exit code 0.
 

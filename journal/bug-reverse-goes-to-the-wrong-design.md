@@ -1,6 +1,6 @@
 # After a full stop, `--reverse` went back two designs
 
-Found by an independent tester (a model) of upgrades.
+Found by an independent tester (a model).
 
 **How it showed.** After `up A`, `upgrade B` and `upgrade C --stop`, `upgrade --reverse` exited with 0 and ran A.
 

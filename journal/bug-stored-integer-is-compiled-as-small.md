@@ -1,6 +1,6 @@
 # A stored integer was compiled as a small one
 
-Found by an independent tester (a model) of upgrades.
+Found by an independent tester (a model).
 
 **How it showed.** A durable integer held 200. The next design only ever assigned it 1, and its node stopped at `{0, owner}`, again after each restart.
 

@@ -1,6 +1,6 @@
 # A stored set was compiled as always empty
 
-Found by an independent tester (a model) of upgrades.
+Found by an independent tester (a model).
 
 **How it showed.** A design that had lost its command to freeze accounts said that a frozen account was not.
 

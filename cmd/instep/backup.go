@@ -34,8 +34,15 @@ func (c *backupCmd) Run(ctx context.Context, out *Output) error {
 		return out.transferError(err, "No file was written.")
 	}
 	result, err := backup.Save(ctx, c.Output, options)
-	if err != nil {
+	if errors.Is(err, backup.ErrUnflushed) {
+		return out.transferError(err, "It may not outlast a failure of this machine.")
+	} else if err != nil {
 		return out.transferError(err, "No file was written.")
+	}
+	if result.Unfit != "" {
+		text := fmt.Sprintf("Wrote %s to %s, and replaced no earlier backup, since a restore would refuse it: %s",
+			diag.Count(int(result.Keys), "key"), result.File, result.Unfit)
+		return errors.Join(out.Result(backedUp{transferred{notice{"fail", text}, result}, options.Holds}), Violation)
 	}
 	moment := "They are those of one moment of the whole cluster."
 	if !options.Holds {
@@ -46,7 +53,7 @@ func (c *backupCmd) Run(ctx context.Context, out *Output) error {
 		return out.Result(backedUp{transferred{notice{"ok", text}, result}, options.Holds})
 	}
 	text += fmt.Sprintf("\nBut groups hold %s whose slot they do not own, such as %.100q. "+
-		"A restore moves such a key to its owner, and refuses the file if that has it too.",
+		"A restore moves such a key to its owner.",
 		diag.Count(int(result.Strays), "key"), result.Stray)
 	return errors.Join(out.Result(backedUp{transferred{notice{"fail", text}, result}, options.Holds}), Violation)
 }
@@ -109,14 +116,21 @@ func (f *transferFlags) options(ctx context.Context, out *Output) (o backup.Opti
 	port := report.Backup
 	o = backup.Options{Cluster: folder.Cluster, Port: port.Port, Holds: port.Holds,
 		Patience: f.Timeout, Progress: out.Progress}
+	o.Migrations = func(ctx context.Context) ([]string, error) {
+		asking, cancel := context.WithTimeout(ctx, f.Timeout)
+		defer cancel()
+		return folder.Migrations(asking)
+	}
 	return o, port.Restores, nil
 }
 
 // transferError gives exit code 3 if another try may succeed.
 func (o *Output) transferError(err error, advice string) error {
+	_, late := errors.AsType[*cluster.NotReady](err)
+	_, upgrading := errors.AsType[*cluster.Unfinished](err)
 	if errors.Is(err, context.Canceled) {
 		err = errors.New("interrupted")
-	} else if _, late := errors.AsType[*cluster.NotReady](err); !late && !errors.Is(err, backup.ErrUnavailable) {
+	} else if !late && !upgrading && !errors.Is(err, backup.ErrUnavailable) && !errors.Is(err, backup.ErrUnflushed) {
 		return err
 	}
 	return errors.Join(o.Result(notice{"incomplete", fmt.Sprintf("%v\n%s", err, advice)}), Incomplete)

@@ -82,6 +82,17 @@ func (t *Type) HasRecords() bool {
 // IsAfter reports whether s has more migrations than another design, so that its data goes there only if they are undone.
 func (s *Schema) IsAfter(other *Schema) bool { return len(s.Migrations) > len(other.Migrations) }
 
+// Rewritings names the migrations that do more than add fields to records. The result is not nil.
+func (s *Schema) Rewritings() []string {
+	names := []string{}
+	for _, m := range s.Migrations {
+		if len(m.Forward)+len(m.Drops) > 0 {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
 // Route is the way from one design's data to another's.
 type Route struct {
 	Owner  *Schema // the design that has the rules

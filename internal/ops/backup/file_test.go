@@ -38,8 +38,7 @@ func fileOf(t *testing.T, parts ...[]string) string {
 		must(t, w.add(s))
 		must(t, s.file.Close())
 	}
-	_, err = w.commit()
-	must(t, err)
+	must(t, w.commit(t.Context(), &meter{say: t.Logf}, &Result{}))
 	return name
 }
 

@@ -47,6 +47,8 @@ type header struct {
 	Mark int64 `json:"mark"`
 	// OneMoment says that all parts are of one moment.
 	OneMoment bool `json:"one_moment,omitempty"`
+	// Migrations names those that have rewritten the data. It is nil if that is not known.
+	Migrations []string `json:"migrations,omitzero"`
 }
 
 // part begins the records of one group. A restore does not need its fields.
@@ -106,7 +108,8 @@ func eachRecord(payload []byte, visit func(record)) error {
 		if size > len(payload) {
 			return errShortRecord
 		} else if key > redis.MaxKey || value > redis.MaxValue {
-			return fmt.Errorf("it has a key of %d bytes with a value of %d, and the limits are %d and %d", key, value, redis.MaxKey, redis.MaxValue)
+			return fmt.Errorf("it has the key %.100q, of %d bytes with a value of %d, and the limits are %d and %d",
+				record(payload).key(), key, value, redis.MaxKey, redis.MaxValue)
 		}
 		visit(payload[:size])
 		payload = payload[size:]

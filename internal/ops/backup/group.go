@@ -26,6 +26,8 @@ type Options struct {
 	Port int
 	// Holds says that the design can fix one moment for all groups.
 	Holds bool
+	// Migrations asks the hosts which migrations have rewritten their data. It gives nil if that is not known, and fails if they differ.
+	Migrations func(context.Context) ([]string, error)
 	// Patience is how long a group may go without answering.
 	Patience time.Duration
 	// Progress shows a line.
@@ -39,6 +41,9 @@ type Result struct {
 	// Strays counts a backup's keys that lay in a group which does not own their slot, and Stray is one of them.
 	Strays int64  `json:"strays,omitempty"`
 	Stray  string `json:"stray,omitempty"`
+	// Unfit is why a restore would refuse a backup, if it would. Such a file replaces no other, and File is its name.
+	Unfit string `json:"unfit,omitempty"`
+	File  string `json:"file,omitempty"`
 }
 
 // errFull says that a group had no room for a write.

@@ -5,12 +5,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"instep/internal/engine/process/machine"
 	"instep/runtime/declare"
 	"instep/runtime/digest"
 )
@@ -20,15 +22,21 @@ const (
 	margin = 1 << 40
 	// maxMark leaves room for that.
 	maxMark = 1 << 61
+	// maxOvertakings is how many attempts a restore makes while others take its groups.
+	maxOvertakings = 8
 )
 
-// restorer is one attempt at a run of a restore.
+var errOvertaken = errors.New("another restore keeps taking the groups")
+
+// restorer loads one file.
 type restorer struct {
 	*reader
 	groups []*group
 	meter  *meter
 	// run is the file's id, and then a random word. The groups keep it, so a later attempt finds it.
 	run string
+	// migrations are those of the cluster as the restore began.
+	migrations []string
 }
 
 // Restore loads a file into an empty cluster, or goes on with an earlier restore of that file.
@@ -42,40 +50,106 @@ func Restore(ctx context.Context, name string, o Options) (Result, error) {
 	defer func() { _ = file.file.Close() }()
 	r := &restorer{reader: file, groups: o.groups(), meter: m}
 	defer closeAll(r.groups)
-	return Result{Keys: file.keys, Bytes: file.size}, r.restore(ctx)
+	result := Result{Keys: file.keys, Bytes: file.size}
+	if r.migrations, err = o.Migrations(ctx); err != nil {
+		return result, err
+	} else if err := r.requireMigrations(r.migrations, o.Progress); err != nil {
+		return result, err
+	}
+	for try := range maxOvertakings {
+		if err := r.restore(ctx); !errors.Is(err, errOvertaken) {
+			return result, err
+		}
+		// Restores of different files that overtake each other must fall out of step.
+		if err := machine.Sleep(ctx, mathrand.N(retryPause<<try)); err != nil {
+			return result, err
+		}
+	}
+	return result, fmt.Errorf("%w: %w", errOvertaken, ErrUnavailable)
 }
 
+// restore makes one attempt. An empty group takes any new claim, so of two restores at once each may get some groups.
+// Neither loads a key until it has seen that all are its own, so only one run ever has keys.
 func (r *restorer) restore(ctx context.Context) error {
 	states, err := statesOf(ctx, r.groups)
 	if err != nil {
 		return err
 	}
-	isOfFile := func(s state) bool { return strings.HasPrefix(s.run, r.id()) }
-	r.run = r.id() + rand.Text()
-	if i := slices.IndexFunc(states, func(s state) bool { return s.loading && isOfFile(s) }); i >= 0 {
-		r.run = states[i].run
-	} else if i := slices.IndexFunc(states, func(s state) bool { return s.keys > 0 }); i >= 0 && isOfFile(states[i]) {
-		// An earlier attempt may have been killed just as it finished.
-		if same, err := r.isRestored(ctx); same || err != nil {
-			return err
-		}
-	}
-	for id, s := range states {
-		if s.keys > 0 && s.run != r.run {
-			return otherData(id, s)
-		}
+	if done, err := r.chooseRun(ctx, states); done || err != nil {
+		return err
 	}
 	loaded, err := r.claim(ctx)
 	if err != nil {
 		return err
-	} else if err := r.load(ctx, loaded); err != nil {
+	}
+	if err := r.load(ctx, loaded); err != nil {
+		return r.unlessOvertaken(ctx, err)
+	}
+	if err := r.groups[0].requireUnchanged(ctx, r.migrations); err != nil {
 		return err
 	}
 	epoch := strconv.FormatInt(r.epoch(time.Now()), 10)
-	return each(ctx, r.groups, atOnce, func(ctx context.Context, g *group) error {
+	return r.unlessOvertaken(ctx, each(ctx, r.groups, atOnce, func(ctx context.Context, g *group) error {
 		_, err := g.ask(ctx, declare.FinishCommand, r.run, epoch)
 		return err
+	}))
+}
+
+func (r *restorer) isOfFile(s state) bool { return strings.HasPrefix(s.run, r.id()) }
+
+// chooseRun takes the run that has got furthest with the file, or makes one up. It reports whether that run is complete.
+func (r *restorer) chooseRun(ctx context.Context, states []state) (done bool, err error) {
+	r.run = r.id() + rand.Text()
+	filled := slices.IndexFunc(states, func(s state) bool { return s.keys > 0 })
+	if filled >= 0 && r.isOfFile(states[filled]) {
+		r.run = states[filled].run
+	} else if i := slices.IndexFunc(states, func(s state) bool { return s.loading && r.isOfFile(s) }); i >= 0 {
+		r.run = states[i].run
+	}
+	for id, s := range states {
+		if s.keys > 0 && s.run != r.run {
+			return false, errors.Join(otherData(id, s), r.withdraw(ctx, states))
+		}
+	}
+	if filled < 0 || slices.ContainsFunc(states, func(s state) bool { return s.loading && s.run == r.run }) {
+		return false, nil
+	}
+	// An earlier attempt may have been killed just as it finished.
+	same, err := r.isRestored(ctx, slices.DeleteFunc(slices.Clone(r.groups), func(g *group) bool { return states[g.id].loading }))
+	if err == nil && !same {
+		err = errors.Join(otherData(filled, states[filled]), r.withdraw(ctx, states))
+	}
+	return !slices.ContainsFunc(states, func(s state) bool { return s.run != r.run }), err
+}
+
+// withdraw lets the groups serve again that were claimed for the file in vain. While keys are being loaded, none may serve.
+func (r *restorer) withdraw(ctx context.Context, states []state) error {
+	if slices.ContainsFunc(states, func(s state) bool { return s.loading && s.keys > 0 }) {
+		return nil
+	}
+	return each(ctx, r.groups, atOnce, func(ctx context.Context, g *group) error {
+		s := states[g.id]
+		if !s.loading || !r.isOfFile(s) {
+			return nil
+		}
+		_, err := g.ask(ctx, declare.CancelCommand, s.run)
+		return err
 	})
+}
+
+// unlessOvertaken gives errOvertaken in place of a rejection, if a group no longer has the run.
+func (r *restorer) unlessOvertaken(ctx context.Context, cause error) error {
+	if _, rejected := errors.AsType[rejection](cause); !rejected {
+		return cause
+	}
+	closeAll(r.groups) // some were cut off with replies to come
+	states, err := statesOf(ctx, r.groups)
+	if err != nil {
+		return err
+	} else if slices.ContainsFunc(states, func(s state) bool { return s.run != r.run }) {
+		return errOvertaken
+	}
+	return cause
 }
 
 func otherData(group int, s state) error {
@@ -96,7 +170,7 @@ func (h header) epoch(now time.Time) int64 {
 }
 
 // claim stops all groups from serving, and gives the number of pairs that each has loaded.
-// If a client has written to one meanwhile, it lets the others serve again.
+// If another restore or a client's write has come between, it gives errOvertaken.
 func (r *restorer) claim(ctx context.Context) ([]int64, error) {
 	loaded := make([]int64, len(r.groups))
 	rejections := make([]error, len(r.groups))
@@ -111,20 +185,23 @@ func (r *restorer) claim(ctx context.Context) ([]int64, error) {
 		}
 		return err
 	})
-	refusal := errors.Join(rejections...)
-	if err != nil || refusal == nil {
-		return loaded, err
+	if err != nil {
+		return nil, err
 	}
-	return nil, errors.Join(refusal, each(ctx, r.groups, atOnce, func(ctx context.Context, g *group) (err error) {
-		if rejections[g.id] == nil {
-			_, err = g.ask(ctx, declare.CancelCommand, r.run)
-		}
-		return err
-	}))
+	states, err := statesOf(ctx, r.groups)
+	switch refusal := errors.Join(rejections...); {
+	case err != nil:
+		return nil, err
+	case slices.ContainsFunc(states, func(s state) bool { return s.run != r.run && (s.keys > 0 || s.loading && refusal == nil) }):
+		return nil, errOvertaken
+	case refusal != nil:
+		return nil, errors.Join(refusal, r.withdraw(ctx, states))
+	}
+	return loaded, nil
 }
 
-// isRestored reports whether the cluster has just the file's records.
-func (r *restorer) isRestored(ctx context.Context) (bool, error) {
+// isRestored reports whether some groups have just the file's records.
+func (r *restorer) isRestored(ctx context.Context, groups []*group) (bool, error) {
 	r.meter.begin("Comparing the cluster with the file", r.keys, "keys")
 	var difference atomic.Uint64
 	var found atomic.Int64
@@ -137,7 +214,7 @@ func (r *restorer) isRestored(ctx context.Context) (bool, error) {
 	if err := r.eachFrame(func(_ int, payload []byte) error { return count(payload, 1) }); err != nil {
 		return false, err
 	}
-	err := eachSpread(ctx, r.groups, func(ctx context.Context, g *group) error {
+	err := eachSpread(ctx, groups, func(ctx context.Context, g *group) error {
 		return g.eachPage(ctx, func(payload []byte, keys int64) error {
 			r.meter.add(keys)
 			found.Add(keys)

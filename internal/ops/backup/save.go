@@ -40,6 +40,10 @@ func Save(ctx context.Context, name string, o Options) (result Result, err error
 func save(ctx context.Context, name string, o Options) (Result, error) {
 	groups := o.groups()
 	defer closeAll(groups)
+	migrations, err := o.Migrations(ctx)
+	if err != nil {
+		return Result{}, err
+	}
 	states, err := servingStates(ctx, groups)
 	if err == nil && o.Holds {
 		err = fixMoment(ctx, groups)
@@ -47,7 +51,7 @@ func save(ctx context.Context, name string, o Options) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	h := header{Created: time.Now().UTC(), OneMoment: o.Holds}
+	h := header{Created: time.Now().UTC(), OneMoment: o.Holds, Migrations: migrations}
 	var total int64
 	for _, s := range states {
 		total += s.keys
@@ -66,6 +70,9 @@ func save(ctx context.Context, name string, o Options) (Result, error) {
 		}
 		return o.untilWhole(ctx, fmt.Sprint("Group ", g.id), func() error { return g.save(ctx, w, m) })
 	})
+	if err == nil {
+		err = o.requireUnchanged(ctx, migrations)
+	}
 	if err != nil {
 		return Result{}, err
 	}
@@ -74,7 +81,7 @@ func save(ctx context.Context, name string, o Options) (Result, error) {
 		result.Strays += g.strays
 		result.Stray = max(result.Stray, g.stray)
 	}
-	result.Bytes, err = w.commit()
+	err = w.commit(ctx, m, &result)
 	return result, err
 }
 

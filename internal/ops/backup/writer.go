@@ -1,11 +1,15 @@
 package backup
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"instep/internal/engine/process/deploy"
@@ -39,8 +43,17 @@ type writer struct {
 	spool
 }
 
-// partial ends the name of a file that is being written.
-const partial = ".partial"
+// partial ends the name of a file that is being written, and unfit that of one which may not replace an earlier one.
+const (
+	partial = ".partial"
+	unfit   = ".unfit"
+)
+
+// ErrUnflushed says that a backup is complete and has its name, which it may lose if the machine fails.
+var ErrUnflushed = errors.New("is written, but its folder could not be flushed")
+
+// syncDir is replaced by tests.
+var syncDir = deploy.SyncDir
 
 func create(name string, h header) (*writer, error) {
 	frame, err := jsonFrame(headerFrame, h)
@@ -74,21 +87,34 @@ func (w *writer) add(p *spool) error {
 	return err
 }
 
-// commit ends the file, and gives its size.
-func (w *writer) commit() (size int64, err error) {
+// commit ends the file, checks it as a restore would, and gives it its name. It fills in the result's Bytes, Unfit and File.
+func (w *writer) commit(ctx context.Context, m *meter, result *Result) error {
 	frame, err := jsonFrame(endFrame, end{Keys: w.keys, Chain: crc32.ChecksumIEEE(w.checksums)})
 	err = errors.Join(err, w.write(frame), w.file.Sync())
 	if err != nil {
-		return 0, err
+		return err
 	}
-	size, err = w.file.Seek(0, io.SeekCurrent)
-	if err != nil {
-		return 0, err
+	written := &reader{file: w.file}
+	refusal := written.check(ctx, m)
+	if ctx.Err() != nil {
+		return ctx.Err()
 	}
-	if err := os.Rename(w.file.Name(), w.name); err != nil {
-		return 0, err
+	result.Bytes = written.size
+	name := w.name
+	if refusal != nil {
+		if _, err := os.Lstat(name); !errors.Is(err, fs.ErrNotExist) {
+			name += unfit
+		}
+		result.File = name
+		result.Unfit = strings.ReplaceAll(refusal.Error(), w.file.Name(), name)
 	}
-	return size, deploy.SyncDir(filepath.Dir(w.name))
+	if err := os.Rename(w.file.Name(), name); err != nil {
+		return err
+	}
+	if err := syncDir(filepath.Dir(name)); err != nil {
+		return fmt.Errorf("%s %w: %w", name, ErrUnflushed, err)
+	}
+	return nil
 }
 
 // discard closes the file, and deletes it unless it was committed.

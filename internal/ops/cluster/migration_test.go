@@ -95,7 +95,11 @@ func TestAReversalThatWouldLoseMoneyIsRefused(t *testing.T) {
 func TestADeletedMigrationIsNotUndone(t *testing.T) {
 	p := newPurse(t)
 	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")
+	before := must(p.Migrations(t.Context()))
 	p.change(purseDesign(t, inCents), false, "")
+	if after := must(p.Migrations(t.Context())); before == nil || fmt.Sprint(before, after) != "[] [cents]" {
+		t.Errorf("the data had the migrations %#v, and then %#v", before, after)
+	}
 	for _, stop := range []bool{false, true} {
 		p.change(purseDesign(t, ""), stop, "keep earlier migrations")
 		p.pay(0, "<<100, {0, 1}, FALSE, 1>>")

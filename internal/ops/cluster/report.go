@@ -17,3 +17,36 @@ func (f *Folder) AnyReport(ctx context.Context) (report *admin.Report, err error
 	})
 	return report, err
 }
+
+// Migrations names the migrations that have rewritten the data of the hosts which answer. It gives nil if that is not known.
+// If the hosts differ in them, the error is Unfinished.
+func (f *Folder) Migrations(ctx context.Context) (names []string, err error) {
+	byDesign := map[string]*admin.Report{}
+	_, err = f.await(ctx, func(s *Status) (bool, error) {
+		for _, report := range s.reports {
+			if report != nil {
+				byDesign[report.Design] = report
+			}
+		}
+		return len(byDesign) > 0, nil
+	})
+	for _, report := range byDesign {
+		own := f.migrationsOf(ctx, report)
+		if own == nil {
+			continue
+		} else if names != nil && !slices.Equal(names, own) {
+			return nil, &Unfinished{"an upgrade is migrating the cluster's data, and must first be finished or reversed"}
+		}
+		names = own
+	}
+	return names, err
+}
+
+// migrationsOf asks the folder about a host's design.
+func (f *Folder) migrationsOf(ctx context.Context, report *admin.Report) []string {
+	stored, err := f.storedVersion(ctx, report.Design)
+	if err != nil {
+		return nil
+	}
+	return stored.Schema.Rewritings()
+}

@@ -1,0 +1,155 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"instep/gateway/redis"
+	"instep/runtime/declare"
+)
+
+// crossClaims holds each group's first claim until its second has come. The first group then takes
+// the greater run last, and the second the lesser.
+func (c *fakeCluster) crossClaims() {
+	for id, g := range c.fakes {
+		var claims atomic.Int32
+		other := [2]chan string{make(chan string, 1), make(chan string, 1)}
+		firstDone, secondDone := make(chan struct{}), make(chan struct{})
+		g.turn = func(words []string) func() {
+			if words[0] != declare.ClaimCommand {
+				return func() {}
+			}
+			nth := claims.Add(1) - 1
+			if nth > 1 {
+				return func() {}
+			}
+			other[1-nth] <- words[1]
+			if words[1] < <-other[nth] == (id == 0) {
+				return func() { close(firstDone); <-secondDone }
+			}
+			<-firstDone
+			return func() { close(secondDone) }
+		}
+	}
+}
+
+func (c *fakeCluster) restoreAtOnce(t *testing.T, files ...string) []error {
+	c.crossClaims()
+	errs := make([]error, len(files))
+	var all sync.WaitGroup
+	for i, file := range files {
+		all.Go(func() { _, errs[i] = Restore(t.Context(), file, c.Options) })
+	}
+	all.Wait()
+	return errs
+}
+
+func TestTwoRestoresOfOneFileBothEnd(t *testing.T) {
+	c, file := newFakeCluster(t), sample(t)
+	must(t, errors.Join(c.restoreAtOnce(t, file, file)...))
+	c.requireServes(t, "a", "b", "c", "d")
+}
+
+func TestOfTwoRestoresOfDifferentFilesOneEnds(t *testing.T) {
+	c := newFakeCluster(t)
+	keys := [][]string{{"a", "b"}, {"c", "d"}}
+	errs := c.restoreAtOnce(t, fileOf(t, keys[0]), fileOf(t, keys[1]))
+	winner := 0
+	if errs[0] != nil {
+		winner = 1
+	}
+	if errs[winner] != nil || errs[1-winner] == nil || !strings.Contains(errs[1-winner].Error(), "other data") {
+		t.Fatalf("the restores gave %v", errs)
+	}
+	c.requireServes(t, keys[winner]...)
+}
+
+func TestARestoreThatCannotGoOnFreesItsGroups(t *testing.T) {
+	c, file := newFakeCluster(t), sample(t)
+	r, err := open(t.Context(), file, &meter{say: t.Logf})
+	must(t, err)
+	must(t, r.file.Close())
+	c.with(0, func(g *fakeGroup) { g.run, g.loading = r.id()+"interrupted", true })
+	c.set("a", "of a client")
+	if _, err := Restore(t.Context(), file, c.Options); err == nil || !strings.Contains(err.Error(), "other data") {
+		t.Errorf("the restore gave %v", err)
+	}
+	c.requireServes(t, "a")
+}
+
+func TestABackupGoesOnlyIntoADesignWithItsMigrations(t *testing.T) {
+	for _, had := range [][]string{nil, {"cents"}} {
+		from, file := newFakeCluster(t, had...), filepath.Join(t.TempDir(), "backup")
+		from.set("a", "25")
+		_, err := Save(t.Context(), file, from.Options)
+		must(t, err)
+		for _, has := range [][]string{nil, {"cents"}} {
+			to := newFakeCluster(t, has...)
+			_, err := Restore(t.Context(), file, to.Options)
+			if len(had) == len(has) {
+				must(t, err)
+				to.requireServes(t, "a")
+				continue
+			}
+			if err == nil || !strings.Contains(err.Error(), "cents") {
+				t.Errorf("from %v to %v the restore gave %v", had, has, err)
+			}
+			to.requireServes(t)
+		}
+	}
+	imported := newFakeCluster(t, "cents")
+	_, err := Restore(t.Context(), sample(t), imported.Options)
+	must(t, err)
+	imported.requireServes(t, "a", "b", "c", "d")
+}
+
+func TestABackupDuringAMigrationIsNotKept(t *testing.T) {
+	c, file := newFakeCluster(t), filepath.Join(t.TempDir(), "backup")
+	answers := [][]string{{}, {"cents"}}
+	c.Migrations = func(context.Context) (now []string, _ error) {
+		now, answers = answers[0], answers[1:]
+		return now, nil
+	}
+	_, err := Save(t.Context(), file, c.Options)
+	if _, missing := os.Stat(file); !errors.Is(err, ErrUnavailable) || missing == nil {
+		t.Errorf("the backup gave %v", err)
+	}
+}
+
+func TestAFileThatCannotBeRestoredReplacesNoBackup(t *testing.T) {
+	for reason, spoil := range map[string]func(*fakeCluster){
+		"the limits are": func(c *fakeCluster) { c.set("b", strings.Repeat("x", redis.MaxValue+1)) },
+		"in two parts":   func(c *fakeCluster) { c.with(0, func(g *fakeGroup) { g.data["a"] = "astray" }) },
+	} {
+		c, file := newFakeCluster(t), filepath.Join(t.TempDir(), "backup")
+		c.set("a", "1")
+		_, err := Save(t.Context(), file, c.Options)
+		must(t, err)
+		good, err := os.ReadFile(file)
+		must(t, err)
+		spoil(c)
+		result, err := Save(t.Context(), file, c.Options)
+		must(t, err)
+		if kept, _ := os.ReadFile(file); !bytes.Equal(kept, good) || !strings.Contains(result.Unfit, reason) || !isBackup(result.File) {
+			t.Errorf("where %q was due, the result is %+v", reason, result)
+		}
+	}
+}
+
+func TestABackupWhoseFolderIsNotFlushedSaysThatItIsWritten(t *testing.T) {
+	flush := syncDir
+	t.Cleanup(func() { syncDir = flush })
+	syncDir = func(string) error { return syscall.EIO }
+	file := filepath.Join(t.TempDir(), "backup")
+	if _, err := Save(t.Context(), file, newFakeCluster(t).Options); !errors.Is(err, ErrUnflushed) || !isBackup(file) {
+		t.Errorf("the backup gave %v", err)
+	}
+}
