@@ -7,6 +7,6 @@
 **Fix.** A log that has the witness's block is vouched for, whatever follows, unless a checkpoint, a later block or the receipt proves that there was more. That guard is for a witness that is itself old.
 `verify` likewise no longer takes such an end for a loss.
 
-**Tests.** `TestNothingAfterTheWitnessesBlockCostsANode` and `TestAnOldWitnessDoesNotVouchForDamageAfterItsBlock` in `host`.
+**Tests.** `TestNothingAfterTheWitnessesBlockCostsANode` and `TestAnOldWitnessDoesNotVouchForDamageAfterItsBlock` in `host`, and `TestAKillInALongWriteOfZerosIsNoLoss` in `verify`.
 
 **Cost.** Such a start scans the rest of the segment once.

@@ -20,7 +20,6 @@ import (
 	"instep/internal/engine/clients/port"
 	"instep/internal/engine/clients/quota"
 	"instep/internal/engine/disk/mirror"
-	"instep/internal/engine/disk/wal"
 	"instep/internal/engine/host"
 	"instep/internal/engine/network/hints"
 	"instep/internal/engine/network/netio"
@@ -162,9 +161,7 @@ func (s *server) open(ctx context.Context, routes map[int]string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if s.config.Found {
-		s.config.Needs = wal.Need{}
-	}
+	s.config.Needs.Data = s.config.Needs.Data && !s.config.Found
 	s.listenHost = listenHost(c, id)
 	if s.listenHost != "" {
 		s.config.Log.Info("the machine's own name resolves to a loopback address, so it listens on every address", "peer", c.Hosts[id].Peer)
