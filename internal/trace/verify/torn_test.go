@@ -23,5 +23,5 @@ func TestAKillInALongWriteOfZerosIsNoLoss(t *testing.T) {
 	})
 	r.expect(verify.Options{Losses: []int{}}, verify.Pass)
 	check(os.Remove(r.witness(1)))
-	r.expect(defaults, verify.Gaps)
+	r.expect(defaults, verify.Pass, "lost tail at node 1")
 }
