@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	goredis "github.com/redis/go-redis/v9"
 )
@@ -104,6 +105,19 @@ func TestAnImportWithARepeatedKeyCanRunTwice(t *testing.T) {
 	db := c.patientClient()
 	insist(t, db, func() error { return db.Set(t.Context(), "d", "2", 0).Err() })
 	instep(t, 2, "restore", file, "--dir", c.Dir)
+}
+
+// A cluster that was restored twice has tickets that are days ahead of the clock, and an import does not say so.
+func TestEveryTicketFromBeforeAnImportIsTooOld(t *testing.T) {
+	t.Parallel()
+	c := up(t, design(t, "../designs/kv"), "--unchecked", "--replicas", "1", "--groups", "2")
+	transfer(t, "restore", importFile(t, map[string]string{"d": "1"}), "--dir", c.Dir)
+	db := c.patientClient()
+	for _, ticket := range []int64{0, time.Now().UnixMicro() + 1<<40} {
+		if err := db.Do(t.Context(), "once", "d", ticket, "id", "del", "d").Err(); !goredis.HasErrorPrefix(err, "ticket too old") {
+			t.Errorf("the ticket %d gets %v", ticket, err)
+		}
+	}
 }
 
 // Without its guard the store is as release 0.3.0 had it, whose clusters may hold such keys.

@@ -53,10 +53,11 @@ Remembered(id, r) == 128 + Size(id) + Size(r.text)
 
     \* A ticket is a count of the ids remembered so far. An id that was used
     \* after its ticket was issued is still here if the ticket's place is.
+    \* After a restore, a ticket of any size may be an earlier cluster's.
     macro Execute(c) {
         if (c.id # "" /\ c.id \in DOMAIN replies) {
             Finish(IF c.id \in DOMAIN asked /\ asked[c.id] # Asked(c) THEN IdReused ELSE replies[c.id]);
-        } else if (c.id # "" /\ c.ticket > LogLast(ids)) { Finish(NotIssued); }
+        } else if (c.id # "" /\ c.ticket > LogLast(ids)) { Finish(IF restore.run = "" THEN NotIssued ELSE TooOld); }
         else if (c.id # "" /\ c.ticket < LogBase(ids)) { Finish(TooOld); }
         else {
             with (r = WriteReply(table, c)) {

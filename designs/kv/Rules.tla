@@ -223,8 +223,6 @@ LostWritesGoFirst ==
     [][\A n \in Node : (Runs(n) /\ writes[n] # <<>> /\ applied[n] \in 0..commit[n] - 1) =>
         (LogAt(log[n], applied[n] + 1).term > served[n] => applied'[n] = applied[n])]_applied
 
-InMixedModel == FALSE   \* TRUE beside an older version, which may deny an id that is not enabled, or during a restore
-
 (* A request id is told that it has not run only after a round, and only if it neither has run nor is in the log. *)
 RetriesAreNotRefused ==
     [][\A n \in Node : \A r \in {x \in clients[n].requests \ clients'[n].requests : x.body.id # "" /\ ~(InMixedModel /\ IsDisabled(x.body, 0))} :

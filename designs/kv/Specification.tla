@@ -127,7 +127,9 @@ ServeClient(store, request) ==
        THEN Only(SaysError("ERR ticket too old: this request may or may not have been applied"))
        ELSE IF places # {}
        THEN Only(IF earlier.command = command THEN earlier.reply ELSE SaysError("ERR request id was already used with another command"))
-       ELSE IF request.ticket > Ticket(store) THEN Only(SaysError("ERR ticket was not issued by this key's group"))
+       ELSE IF request.ticket > Ticket(store)
+       THEN Only(SaysError(IF store.run = "" THEN "ERR ticket was not issued by this key's group"
+                           ELSE "ERR ticket too old: this request may or may not have been applied"))
        ELSE [state |-> [store EXCEPT !.data = ran.data, !.used = Append(@, [id |-> request.id, command |-> command, reply |-> ran.reply])],
              reply |-> ran.reply]
 

@@ -151,6 +151,14 @@ Impossible(monitor) == [monitor EXCEPT !.worlds = {}]
 Unanswered(monitor, id, session) ==
     IF session.redirected THEN LinRefuse(monitor, id) ELSE LinUnknown(monitor, id, OnlyReads(monitor.pending[id].op))
 
+(* TRUE beside an older version. That may deny an id that is not enabled, or *)
+(* during a restore, and may call a ticket from before a restore unissued.   *)
+InMixedModel == FALSE
+Blurred(reply) == IF reply = NotIssued THEN TooOld ELSE reply
+ServeBlurred(store, request) == [Serve(store, request) EXCEPT !.reply = Blurred(@)]
+Returned(monitor, id, reply) ==
+    IF InMixedModel THEN LinReturn(monitor, id, Blurred(reply), ServeBlurred) ELSE LinReturn(monitor, id, reply, Serve)
+
 Judge(monitor, id, reply, session) ==
     LET request == monitor.pending[id].op
     IN CASE IsRedirect(reply)    -> LinRefuse(monitor, id)
@@ -160,7 +168,7 @@ Judge(monitor, id, reply, session) ==
          [] IsInterrupted(reply) -> IF OnlyReads(request) THEN LinRefuse(monitor, id) ELSE Impossible(monitor)
          [] IsUnknown(reply)     -> IF OnlyReads(request) \/ session.redirected THEN Impossible(monitor) ELSE LinUnknown(monitor, id, FALSE)
          [] reply = CrossSlot    -> IF \E i \in DOMAIN request.args : request.args[i] = "far" THEN LinRefuse(monitor, id) ELSE Impossible(monitor)
-         [] OTHER                -> IF session.redirected THEN Impossible(monitor) ELSE LinReturn(monitor, id, reply, Serve)
+         [] OTHER                -> IF session.redirected THEN Impossible(monitor) ELSE Returned(monitor, id, reply)
 
 RECURSIVE Abandoned(_, _, _)
 Abandoned(monitor, ids, session) ==
