@@ -120,6 +120,29 @@ func TestEveryTicketFromBeforeAnImportIsTooOld(t *testing.T) {
 	}
 }
 
+func TestOnlyTheToolMayClaimAGroup(t *testing.T) {
+	t.Parallel()
+	c := up(t, design(t, "../designs/kv"), "--unchecked", "--replicas", "1", "--password", "of clients")
+	client := goredis.NewClient(&goredis.Options{Addr: c.Nodes[0].Client, Password: c.Password, ReadTimeout: patience})
+	defer func() { _ = client.Close() }()
+	db := client.Conn()
+	for _, request := range [][]any{
+		{"AUTH", "instep-restore", c.Password}, {"backup.claim", "x"}, {"ONCE", "k", 0, "id", "BACKUP.CLAIM", "x"},
+		{"BACKUP.LOAD", "x", 0, "k", "v"}, {"BACKUP.FINISH", "x", 5}, {"BACKUP.CANCEL", "x"},
+	} {
+		if db.Do(t.Context(), request...).Err() == nil {
+			t.Errorf("%v is taken", request)
+		}
+	}
+	if err := db.Get(t.Context(), "k").Err(); err != goredis.Nil {
+		t.Errorf("the group answers %v", err)
+	}
+	transfer(t, "restore", importFile(t, map[string]string{"k": "1"}), "--dir", c.Dir)
+	if got := db.Get(t.Context(), "k"); got.Val() != "1" {
+		t.Errorf("after a restore, %v", got)
+	}
+}
+
 // Without its guard the store is as release 0.3.0 had it, whose clusters may hold such keys.
 func TestAKeyInTheWrongGroupIsReported(t *testing.T) {
 	t.Parallel()

@@ -59,6 +59,7 @@ type conn struct {
 	atHost                    bool // its door is the host's
 	atStandIn                 bool // it came by its door's stand-in
 	known, resp3, inMulti     bool
+	mayRestore                bool // it has also logged in as deploy.RestoreUser
 	isLibrary                 bool // its client has said which
 	askedInfo                 bool // its client has sent INFO
 	byHost                    bool // its client is given the hosts' addresses

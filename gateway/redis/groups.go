@@ -66,6 +66,8 @@ func (c *conn) routeByAddress(q *request, args [][]byte, size int) (taken bool) 
 		return c.scan(q, args, size)
 	case !c.atHost && c.loadsForeignKey(q):
 		c.refuse(errForeignKey)
+	case !c.mayRestore && declare.IsRestoreStep(q.form.syntax.Name):
+		c.refuse(errNotRestorer)
 	case !c.atHost:
 		return c.routeTo(c.g.node.Group, q, size)
 	case q.form.groups == declare.Sum:

@@ -6,7 +6,10 @@ import (
 	"instep/runtime/declare"
 )
 
-const errForeignKey = "ERR this group does not own the slot of a key"
+const (
+	errForeignKey  = "ERR this group does not own the slot of a key"
+	errNotRestorer = "ERR only instep restore may send this, from a folder with the cluster's secret"
+)
 
 // loadsForeignKey reports whether a request at a node's address is a restore's load, with a key of another group.
 func (c *conn) loadsForeignKey(q *request) bool {

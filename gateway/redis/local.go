@@ -3,6 +3,8 @@ package redis
 import (
 	"fmt"
 	"os"
+
+	"instep/internal/engine/process/deploy"
 )
 
 // redisVersion is the release whose handshake the gateway follows.
@@ -75,6 +77,10 @@ func (c *conn) selectDB(e *encoder, args [][]byte) {
 // login checks a user and password, and reports a refusal.
 func (c *conn) login(e *encoder, user, password []byte) bool {
 	cluster := c.router.cluster
+	if c.known && view(user) == deploy.RestoreUser && cluster.AcceptsRestorer(password) {
+		c.mayRestore = true
+		return true
+	}
 	if view(user) != "default" || cluster.Password != "" && !cluster.Accepts(view(password)) {
 		e.error(errWrongPass)
 		return false

@@ -1,5 +1,10 @@
 package declare
 
+import (
+	"slices"
+	"strings"
+)
+
 // Backup has the request, as a Term, for each step of a backup or a restore. The port's answers must give the replies that are named here.
 // A design that can only be backed up has just State and Page. With Hold and Release, all its groups share one moment.
 type Backup struct {
@@ -35,6 +40,11 @@ const (
 	FinishCommand  = "BACKUP.FINISH"
 	CancelCommand  = "BACKUP.CANCEL"
 )
+
+// IsRestoreStep reports whether a command is one by which a restore stops a group or changes its data.
+func IsRestoreStep(name string) bool {
+	return slices.Contains([]string{ClaimCommand, LoadCommand, FinishCommand, CancelCommand}, strings.ToUpper(name))
+}
 
 // Restores reports whether the design can be restored.
 func (b Backup) Restores() bool { return b.Claim+b.Load+b.Finish+b.Cancel != "" }

@@ -32,6 +32,8 @@ type Options struct {
 	Patience time.Duration
 	// Progress shows a line.
 	Progress func(format string, args ...any)
+
+	restores bool // connections log in for a restore's steps
 }
 
 // Result is what a backup or a restore did.
@@ -172,6 +174,13 @@ func (g *group) attempt(ctx context.Context, commands []byte, count int) (reply 
 		if g.Cluster.Password != "" {
 			reply, err = g.exchange(ctx, resp.AppendCommand(nil, []string{"AUTH", g.Cluster.Password}), 1)
 			if err != nil {
+				return reply, err
+			}
+		}
+		if g.restores {
+			// A host of an earlier release knows no such user, and needs none. Any other then refuses the claim.
+			_, err = g.exchange(ctx, resp.AppendCommand(nil, []string{"AUTH", deploy.RestoreUser, g.Cluster.RestorePassword()}), 1)
+			if _, refused := errors.AsType[rejection](err); err != nil && !refused {
 				return reply, err
 			}
 		}

@@ -48,6 +48,7 @@ func Restore(ctx context.Context, name string, o Options) (Result, error) {
 		return Result{}, err
 	}
 	defer func() { _ = file.file.Close() }()
+	o.restores = true
 	r := &restorer{reader: file, groups: o.groups(), meter: m}
 	defer closeAll(r.groups)
 	result := Result{Keys: file.keys, Bytes: file.size}
