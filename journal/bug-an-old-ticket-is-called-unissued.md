@@ -12,3 +12,4 @@ A mixed model takes the two errors as one, so that the store can be upgraded fro
 **Tests.** `TestEveryTicketFromBeforeAnImportIsTooOld`, and `epoch.cfg`.
 
 **Cost.** In a restored cluster, a ticket of the wrong group no longer gets an error of its own.
+The checked upgrade from the released store passes, but its reversal is refused without `--unchecked`: the way back is held to the old specification, which requires the wrong error.
