@@ -88,6 +88,7 @@ func (s *server) handleUpgrades(mux *http.ServeMux) {
 	mux.Handle("GET "+admin.VersionsPath, endpoint(func(context.Context, struct{}) (admin.Versions, error) {
 		from, _ := folder.UnderWay()
 		v := admin.Versions{Installed: folder.Installed(), ToolSum: folder.ToolSum(), UnderWay: from != "", Chosen: folder.Chosen(s.config.Host)}
+		v.Migrations = s.config.Design.Schema.Rewritings()
 		entries, _ := os.ReadDir(filepath.Dir(folder.VersionDir("any"))) // a new folder has none
 		for _, entry := range entries {
 			if folder.Has(entry.Name()) {

@@ -97,7 +97,8 @@ func TestADeletedMigrationIsNotUndone(t *testing.T) {
 	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")
 	before := must(p.Migrations(t.Context()))
 	p.change(purseDesign(t, inCents), false, "")
-	if after := must(p.Migrations(t.Context())); before == nil || fmt.Sprint(before, after) != "[] [cents]" {
+	copied := folder(t, *p.Cluster) // it has no binary to ask
+	if after := must(copied.Migrations(t.Context())); before == nil || fmt.Sprint(before, after) != "[] [cents]" {
 		t.Errorf("the data had the migrations %#v, and then %#v", before, after)
 	}
 	for _, stop := range []bool{false, true} {

@@ -31,22 +31,21 @@ func (f *Folder) Migrations(ctx context.Context) (names []string, err error) {
 		return len(byDesign) > 0, nil
 	})
 	for _, report := range byDesign {
-		own := f.migrationsOf(ctx, report)
-		if own == nil {
-			continue
-		} else if names != nil && !slices.Equal(names, own) {
+		has, err := f.admin.Versions(ctx, report.Host)
+		own := has.Migrations
+		if own == nil { // the host is of an earlier release, or has just gone
+			stored, unknown := f.storedVersion(ctx, report.Design)
+			if unknown != nil && err != nil {
+				return nil, &Unfinished{err.Error()}
+			} else if unknown != nil {
+				continue
+			}
+			own = stored.Schema.Rewritings()
+		}
+		if names != nil && !slices.Equal(names, own) {
 			return nil, &Unfinished{"an upgrade is migrating the cluster's data, and must first be finished or reversed"}
 		}
 		names = own
 	}
 	return names, err
-}
-
-// migrationsOf asks the folder about a host's design.
-func (f *Folder) migrationsOf(ctx context.Context, report *admin.Report) []string {
-	stored, err := f.storedVersion(ctx, report.Design)
-	if err != nil {
-		return nil
-	}
-	return stored.Schema.Rewritings()
 }
