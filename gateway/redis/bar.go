@@ -1,7 +1,7 @@
 package redis
 
 import (
-	"strings"
+	"hash/maphash"
 	"time"
 
 	"instep/internal/engine/clients/quota"
@@ -13,7 +13,7 @@ import (
 // At a node's address the client comes back on a new connection. A connection to a host's address goes on serving
 // other groups, and may outlive the return of the lead. Its client is then sent back:
 //
-//   - A library gets ASK. Its ASKING shows that it has read the redirects and is resending, and opens a new lane.
+//   - A library gets ASK. If it sends ASKING and that very command, it has read the redirects, and gets a new lane.
 //   - Any other connection is closed, and so is one whose commands keep coming on the barred lane. Some clients resend
 //     a whole pipeline that breaks off, so the redirects are first held until the connection has fallen silent.
 //   - A client that never falls silent is sent to the node's own address.
@@ -33,11 +33,12 @@ const (
 type bar struct {
 	barred   bool  // a request was redirected, so the node gets no more
 	barredAt int64 // if not 0, the node runs no request after this one
-	// final says that the client was resending when the lane was barred, so its next ASKING may be older than the bar.
+	// final says that the client was resending when a request was redirected, so its next ASKING may be older than that.
 	final    bool
-	asksAt   int64 // the node's count of ASKs when the lane was barred
-	replaced bool  // the connection has a newer lane to the node
-	resent   int64 // the last request that came behind ASKING
+	asksAt   int64           // the host's count of ASKs when the lane was barred, or its last request came
+	asked    map[uint64]bool // the fingerprints of the first commands that got ASK
+	replaced bool            // the connection has a newer lane to the node
+	resent   int64           // the last request that came behind ASKING
 	// Of the requests up to settled, lastRun is the last that the node may have run.
 	settled, lastRun int64
 
@@ -50,7 +51,7 @@ func (l *lane) refuseFrom(seq int64) {
 		l.final = true
 	}
 	if !l.barred {
-		l.asksAt = l.g.asks
+		l.asksAt = l.conn.router.asks
 	}
 	l.barred = true
 	l.conn.barred = true
@@ -75,14 +76,45 @@ func (l *lane) overtaken() (overtaken, known bool) {
 	return l.lastRun > l.first, true
 }
 
-// asksApart reports whether the client is node-redis 4. That sends other commands between ASKING and the one that it
-// resends, but never sends ASKING within a pipeline. It gives the version of its package @redis/client, which is 1.
-func (c *conn) asksApart() bool {
-	return strings.HasPrefix(c.libName, "node-redis") && strings.HasPrefix(c.libVersion, "1.")
+// Bounds on the fingerprints that are kept. A command that is forgotten lifts no bar.
+const (
+	maxLaneAsks = 256
+	maxHostAsks = 16 << 10
+)
+
+// askBook is the commands that ASK has lately sent back to a host's address.
+type askBook struct {
+	asks  int64            // how many there have been
+	asked map[uint64]int64 // that count as of each one's last ASK, by fingerprint
+}
+
+var fingerprintSeed = maphash.MakeSeed()
+
+func fingerprint(body string) uint64 { return maphash.String(fingerprintSeed, body) }
+
+// noteAsk records that a request of the lane has been sent back.
+func (l *lane) noteAsk(e *entry) {
+	book := &l.conn.router.askBook
+	if book.asked == nil || len(book.asked) >= maxHostAsks {
+		book.asked = map[uint64]int64{}
+	}
+	book.asks++
+	book.asked[e.fingerprint] = book.asks
+	if l.asked == nil {
+		l.asked = map[uint64]bool{}
+	}
+	if len(l.asked) < maxLaneAsks {
+		l.asked[e.fingerprint] = true
+	}
+	l.conn.asks++
 }
 
 // asking lifts the bar for the next command or, if it comes apart, each bar for which the client has been sent back.
 func (c *conn) asking(e *encoder, _ [][]byte) {
+	if c.reloadsOnClose() && c.owed == 0 {
+		c.close()
+		return
+	}
 	e.ok()
 	c.asks = max(c.asks-1, 0)
 	if !c.asksApart() {
@@ -90,18 +122,31 @@ func (c *conn) asking(e *encoder, _ [][]byte) {
 		return
 	}
 	for _, l := range c.lanes {
-		if l != nil && l.holdAfter != 0 {
+		if l != nil && l.asked != nil && !l.final {
 			l.lift()
 		}
 	}
 }
 
-// lift replaces a barred lane, unless its bar is final, or ASKING cannot be the answer to an ASK that is newer than
-// the bar. A library may have got that on another connection. It gives the lane that takes the group's next request.
-func (l *lane) lift() *lane {
-	if !l.barred || l.final || l.asksAt == l.g.asks {
+// resend gives the lane that takes a command which came behind ASKING.
+//
+// That lifts a bar only if it cannot be in one pipeline with a request that the lane has redirected. So the lane must owe
+// no redirect, and the command must have got ASK: on this lane, or since its last request on another, as a pool may have it.
+func (l *lane) resend(fingerprint uint64) *lane {
+	if !l.barred {
 		return l
 	}
+	c := l.conn
+	wasAsked := l.asked[fingerprint] || c.router.asked[fingerprint] > l.asksAt
+	if l.final = l.final || !wasAsked || l.owed > 0 && !c.interleaves(); l.final {
+		return l
+	}
+	return l.lift()
+}
+
+// lift replaces a barred lane, and gives the new one.
+func (l *lane) lift() *lane {
+	delete(l.conn.pins, l.g.node.Group)
 	l.replaced = true
 	if l.owed == 0 {
 		l.close()
@@ -110,8 +155,11 @@ func (l *lane) lift() *lane {
 	return l.conn.laneTo(l.g)
 }
 
-// sendBack writes the redirect of a request at a host's address whose node leads again, unless that should wait.
-func (l *lane) sendBack(e *entry, out *encoder) (written bool) {
+// wayBack is ASK for the address that the client is at.
+func (c *conn) wayBack() way { return way{"ASK", c.self().addr} }
+
+// sendBack gives the way of a request at a host's address whose node leads again, unless that should wait.
+func (l *lane) sendBack(e *entry) (to way, isDue bool) {
 	c := l.conn
 	r := c.router
 	now := r.net.Now()
@@ -130,30 +178,25 @@ func (l *lane) sendBack(e *entry, out *encoder) (written bool) {
 	case now >= e.arrived+drainHold:
 		l.holdAfter = now + patience
 	default:
-		return false
+		return way{}, false
 	}
 	switch {
 	case c.ending && !c.isLibrary && l.g.detour() != l.g.node.ID:
-		c.moveTo(l.g.detour(), e.form, int(e.slot), out)
+		return c.wayTo(l.g.detour()), true
 	case c.ending || mayAsk:
-		c.asks++
-		l.g.asks++
 		current.final = l.replaced && current.barred && !c.asksApart()
-		out.redirect("ASK", int(e.slot), c.self().addr)
-	default:
-		out.redirect("ASK", int(e.slot), r.front(l.g.node.ID, false).addr)
+		return c.wayBack(), true
 	}
-	return true
+	return way{"ASK", r.front(l.g.node.ID, false).addr}, true
 }
 
-// returnToNode writes the redirect of a request at a node's address whose client should come back to that node.
-func (c *conn) returnToNode(e *entry, out *encoder) {
+// returnToNode gives the way of a request at a node's address whose client should come back to that node.
+func (c *conn) returnToNode(e *entry) way {
 	via := c.g.detour()
-	if via == c.g.node.ID || c.isLibrary && e.form.groups == "" {
-		out.redirect("ASK", int(e.slot), c.self().addr)
-		return
+	if via == c.g.node.ID || c.isLibrary && e.form.groups == "" || c.reloadsOnClose() {
+		return c.wayBack()
 	}
-	out.redirect("MOVED", int(e.slot), c.router.front(via, false).addr)
+	return way{"MOVED", c.router.front(via, false).addr}
 }
 
 // detour is a node that will send a client on to this one: another of its group that runs, if there is one.

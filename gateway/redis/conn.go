@@ -42,34 +42,37 @@ type conn struct {
 	id     int64
 	place  place
 	parser
+	library
 
 	ring      []entry  // the requests from first on; a power of two long
 	firstRing [1]entry // for a client that does not pipeline
 	first     uint32
 	owed      int
-	awaited   int // those of them that a node has yet to answer
-	pending   int // the sizes of the entries
-	stashed   int // the lengths of their texts
-	partial   int // bytes of an incomplete request
-	replySize int // of recent large replies, fading
-	asks      int // ASKs that no ASKING has followed
+	awaited   int           // those of them that a node has yet to answer
+	pending   int           // the sizes of the entries
+	stashed   int           // the lengths of their texts
+	partial   int           // bytes of an incomplete request
+	replySize int           // of recent large replies, fading
+	stretch   int           // bytes since it was last at rest
+	pins      map[int]pin   // by group
+	holdFor   time.Duration // the reply to the gateway's own command that is being run waits this long
+	asks      int           // ASKs that no ASKING has followed
 	active    time.Duration
 	heard     time.Duration // when bytes last came
 
-	atHost                    bool // its door is the host's
-	atStandIn                 bool // it came by its door's stand-in
-	known, resp3, inMulti     bool
-	mayRestore                bool // it has also logged in as deploy.RestoreUser
-	isLibrary                 bool // its client has said which
-	askedInfo                 bool // its client has sent INFO
-	byHost                    bool // its client is given the hosts' addresses
-	barred                    bool // one of its lanes has been
-	isAsking                  bool // its last command was ASKING
-	ending                    bool // it is to be closed once its replies are out
-	isWatched                 bool // it is in its door's list of that name
-	isPaused                  bool // it is in a gateway's list of that name
-	gone                      bool
-	name, libName, libVersion string
+	atHost                bool // its door is the host's
+	atStandIn             bool // it came by its door's stand-in
+	known, resp3, inMulti bool
+	mayRestore            bool // it has also logged in as deploy.RestoreUser
+	askedInfo             bool // its client has sent INFO
+	byHost                bool // its client is given the hosts' addresses
+	barred                bool // one of its lanes has been
+	isAsking              bool // its last command was ASKING
+	ending                bool // it is to be closed once its replies are out
+	isWatched             bool // it is in its door's list of that name
+	isPaused              bool // it is in a gateway's list of that name
+	gone                  bool
+	name                  string
 }
 
 // Prefetch implements netio.Prefetcher. A busy host's turn touches more than its cache holds.
@@ -79,6 +82,7 @@ func (c *conn) Prefetch() { prefetch.Range(uintptr(unsafe.Pointer(c)), unsafe.Si
 func (c *conn) Received(p []byte) (used int) {
 	r := c.router
 	c.heard = r.net.Now()
+	c.hear(len(p))
 	c.beginTurn()
 	c.place.isLight = len(p) <= lightBytes
 	r.said = 0
@@ -173,8 +177,9 @@ func (c *conn) run(args [][]byte, size int) (taken bool) {
 		cmd.local(c, e, args)
 		// The command may have been the one that logs in.
 		if !c.known || c.seat.Admit() {
-			c.say(e.b)
+			c.sayLate(e.b, c.holdFor)
 		}
+		c.holdFor = 0
 	default:
 		refusal := r.request.fill(r.codec, cmd, args)
 		switch {
@@ -198,8 +203,7 @@ func (c *conn) route(q *request, size int, asking bool) (taken bool) {
 	switch g := r.gateways[group]; {
 	case g == nil || !c.atHost && g != c.g:
 		e := r.encoder(c.resp3)
-		c.moveTo(r.master(group), q.form, q.slot, e)
-		r.stats.Redirects++
+		c.redirect(e, q.form, q.slot, c.wayTo(r.master(group)), leadView{master: r.master(group)})
 		r.hints.Referrals.Refer(group)
 		c.say(e.b)
 	case !g.stopping && c.waitsFor(g, q, size):
@@ -211,7 +215,7 @@ func (c *conn) route(q *request, size int, asking bool) (taken bool) {
 		c.active = now
 		l := c.laneTo(g)
 		if asking {
-			l = l.lift()
+			l = l.resend(fingerprint(q.body(r)))
 			l.resent = l.first + int64(l.owed)
 		}
 		c.submit(l, q)
@@ -245,12 +249,14 @@ func (c *conn) enqueue() (place uint32) {
 }
 
 // submit encodes a request, and sends it down a lane.
-func (c *conn) submit(l *lane, q *request) {
+func (c *conn) submit(l *lane, q *request) { c.send(l, q.form, q.slot, q.keys, q.body(c.router)) }
+
+func (q *request) body(r *Router) string {
 	size := 0
 	for _, value := range q.values {
 		size += len(value)
 	}
-	c.send(l, q.form, q.slot, q.keys, c.router.encode(q.form, q.values, size))
+	return r.encode(q.form, q.values, size)
 }
 
 // send gives a request its place among the replies, and passes it to the lane's node unless the lane is barred.
@@ -269,7 +275,11 @@ func (c *conn) send(l *lane, f *form, slot, keys int, body string) {
 	e.arrived = c.active
 	e.slot = uint16(slot)
 	e.resp3 = c.resp3
+	if c.atHost && c.isLibrary {
+		e.fingerprint = fingerprint(body)
+	}
 	if l.barred || g.stopping {
+		l.asksAt = r.asks
 		e.state = refused
 		e.size = 0
 		r.hints.Referrals.Refer(g.node.Group)

@@ -41,7 +41,6 @@ type Gateway struct {
 	lanes    map[int64]*lane
 	last     *lane // the one that was last replied to
 	lastLane int64
-	asks     int64 // how many times ASK has sent a client back to the node
 	paused   []*conn
 	line     line
 

@@ -60,6 +60,10 @@ func (r *Router) homeGroups(host, from int) (groups []int) {
 // routeByAddress is route for such a command.
 func (c *conn) routeByAddress(q *request, args [][]byte, size int) (taken bool) {
 	switch {
+	case c.atStandIn && c.reloadsOnClose():
+		out := c.router.encoder(c.resp3)
+		out.redirect("ASK", 0, c.self().addr)
+		c.say(out.b)
 	case c.atStandIn:
 		c.refuse(errStandIn)
 	case q.form.groups == declare.Scan:

@@ -328,15 +328,17 @@ func TestLeadsComeAndGoUnderABusyConnection(t *testing.T) {
 		greeting := greetings.Draw(t, "greeting")
 		h.reconnect(greeting)
 		var acknowledged [2][]string
-		var asked [2]int
+		var asked [2][]int // the amounts that are to be resent
 		pipeline := func(unsteady bool) (redirected bool) {
 			groups := rapid.SliceOfN(rapid.IntRange(0, 1), 1, 20).Draw(t, "groups")
+			amounts := make([]int, len(groups))
 			for i, group := range groups {
-				if asked[group] > 0 {
-					asked[group]--
+				amounts[i] = next + i
+				if len(asked[group]) > 0 {
+					amounts[i], asked[group] = asked[group][0], asked[group][1:]
 					h.send("asking\n")
 				}
-				h.send(fmt.Sprintf("incrby %c %d\n", "ba"[group], next+i))
+				h.send(fmt.Sprintf("incrby %c %d\n", "ba"[group], amounts[i]))
 				if !unsteady {
 					continue
 				}
@@ -360,19 +362,19 @@ func TestLeadsComeAndGoUnderABusyConnection(t *testing.T) {
 			}
 			var moved [2]bool
 			for _, group := range groups {
-				asked[group] = 0
+				asked[group] = nil
 			}
 			for i, line := range replies() {
 				switch group := groups[i]; {
 				case strings.HasPrefix(line, "-ASK"):
-					asked[group]++
+					asked[group] = append(asked[group], amounts[i])
 					moved[group] = true
 				case strings.HasPrefix(line, "-MOVED"):
 					moved[group] = true
-				case moved[group] || line != fmt.Sprintf(":%d\r\n", next+i):
+				case moved[group] || line != fmt.Sprintf(":%d\r\n", amounts[i]):
 					t.Fatalf("command %d of the groups %v got %s, in %q", i, groups, line, h.out)
 				default:
-					acknowledged[group] = append(acknowledged[group], fmt.Sprint(next+i))
+					acknowledged[group] = append(acknowledged[group], fmt.Sprint(amounts[i]))
 				}
 			}
 			if h.closed && !strings.Contains(string(h.out), "-ASK") && (greeting != "" || moved == [2]bool{}) {

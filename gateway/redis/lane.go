@@ -7,9 +7,10 @@ type lane struct {
 	id   int64
 	// places has, by sequence number, where each request from first on is in the connection's ring. It is a power of two long.
 	// A connection's only lane needs none.
-	places []uint32
-	first  int64
-	owed   int
+	places  []uint32
+	skipped uint32 // the places that the connection has given to replies of the gateway's own, if it has none
+	first   int64
+	owed    int
 	bar
 }
 
@@ -88,7 +89,7 @@ func (l *lane) waiting(seq int64) *entry {
 // entry gives that of a request which the lane is owed.
 func (l *lane) entry(seq int64) *entry {
 	if l.places == nil {
-		return l.conn.entry(uint32(seq - 1))
+		return l.conn.entry(uint32(seq-1) + l.skipped)
 	}
 	return l.conn.entry(l.places[int(seq)&(len(l.places)-1)])
 }

@@ -154,15 +154,7 @@ func role(leads bool, other string) string {
 func (c *conn) client(e *encoder, args [][]byte) {
 	switch sub := args[1]; {
 	case is(sub, "setinfo") && len(args) == 4:
-		// Cluster libraries name themselves so, and they all follow a map in which one address has many ranges.
-		c.isLibrary = true
-		c.byHost = true
-		value := string(args[3][:min(len(args[3]), maxName)])
-		if is(args[2], "lib-name") {
-			c.libName = value
-		} else if is(args[2], "lib-ver") {
-			c.libVersion = value
-		}
+		c.setInfo(args[2], string(args[3][:min(len(args[3]), maxName)]))
 		e.ok()
 	case is(sub, "setname") && len(args) == 3 && len(args[2]) <= maxName:
 		c.name = string(args[2])

@@ -3,26 +3,24 @@ package redis
 import (
 	"cmp"
 	"fmt"
-	"strings"
 )
 
 // This file keeps the maps of redis-py such that each group is stood for once. That library sends a command for
 // several groups to every address that it takes for a master. It adds the address in a MOVED to those, and before
 // version 4.6 it may keep an address's old role when it reloads its map.
 
-// mayPatchMap reports whether the client may be redis-py or a fork. Before version 5 it gives no name.
-func (c *conn) mayPatchMap() bool { return !c.isLibrary || strings.Contains(c.libName, "-py") }
-
-// moveTo writes the redirect that sends a command with a key to a node.
+// wayTo is the way of a command with a key to a node.
 //
 // A map that leaves a host out has other addresses for its home groups, so that host must not be added to it. A map
 // that sends a group to a host names the group's home. The way to any other host leads through the stand-in, which
 // stays in the client's map, and refuses commands for several groups, until that map is reloaded.
-func (c *conn) moveTo(node int, f *form, slot int, out *encoder) {
+func (c *conn) wayTo(node int) way {
 	r := c.router
 	n := &r.cluster.Nodes[node]
 	var to *member
 	switch {
+	case c.reloadsOnClose():
+		return c.wayBack()
 	case !c.mayPatchMap():
 		to = r.front(node, c.byHost)
 	case !c.atHost:
@@ -33,10 +31,9 @@ func (c *conn) moveTo(node int, f *form, slot int, out *encoder) {
 		to = cmp.Or(r.standIn(), r.lastStandIn)
 	}
 	if to == nil {
-		out.error(f.denial(errBusy)) // no port could be opened
-		return
+		return way{}
 	}
-	out.redirect("MOVED", slot, to.addr)
+	return way{"MOVED", to.addr}
 }
 
 // replicaPort writes a replica's port in a slot map. redis-py 4, which asks for INFO before each map, gets it as text

@@ -11,14 +11,14 @@ func TestARedirectAddsNoHostToAMapThatCanStillBeCounted(t *testing.T) {
 		h := newHostRig()
 		h.lead(0, false)
 		h.send(greeting + "incrby b 1\n")
-		h.pass(0, 0)
+		h.pass(greetingHold, 0)
 		h.expect(t, greeted+detoured)
 
 		atStandIn, atNode := new(rig), h.another()
 		atStandIn.handler = h.acceptLast(atStandIn)
 		for _, client := range []*rig{atStandIn, atNode} {
 			client.send(greeting + "incrby b 1\n")
-			h.pass(0, 0)
+			h.pass(greetingHold, 0)
 			client.expect(t, greeted+movedFromB+otherOfB+"\r\n")
 		}
 		atStandIn.send("dbsize\n")

@@ -24,20 +24,22 @@ const (
 	answered              // its text is ready
 	refused               // it is to be redirected
 	relayed               // a relay owes its reply
+	held                  // its text is the gateway's own, and is due at the time that it has for its arrival
 )
 
 // entry is a request whose reply has not been written.
 type entry struct {
 	// text is its reply once it is answered. Until then, and after that reply,
 	// come the gateway's own replies to the commands that follow it.
-	text    []byte
-	lane    *lane // nil if it went by a relay
-	form    *form
-	arrived time.Duration
-	size    int32
-	slot    uint16
-	state   state
-	resp3   bool
+	text        []byte
+	lane        *lane // nil if it went by a relay, or is held
+	form        *form
+	arrived     time.Duration
+	fingerprint uint64 // of its body, if a library sent it to a host's address
+	size        int32
+	slot        uint16
+	state       state
+	resp3       bool
 }
 
 func (c *conn) entry(place uint32) *entry { return &c.ring[int(place)&(len(c.ring)-1)] }
@@ -95,6 +97,15 @@ func (c *conn) say(text []byte) {
 	last := c.entry(c.first + uint32(c.owed) - 1)
 	last.text = append(last.text, text...)
 	c.stashed += len(text)
+}
+
+// sayLate is say after a delay. A connection that is owed other replies has none.
+func (c *conn) sayLate(text []byte, delay time.Duration) {
+	if delay > 0 && c.owed == 0 {
+		*c.entry(c.enqueue()) = entry{state: held, arrived: c.router.net.Now() + delay}
+		c.own.skipped++
+	}
+	c.say(text)
 }
 
 // reply takes the node's answer to request seq of an entry's lane.
@@ -170,7 +181,10 @@ func (c *conn) redirected(e *entry, seq int64, to redirect) {
 func (c *conn) release() {
 	for c.owed > 0 {
 		e := c.entry(c.first)
-		if e.state != answered && (e.state == relayed || !c.writeUnanswered(e)) {
+		if e.state == held && (c.router.net.Now() >= e.arrived || c.door.shut) {
+			e.state = answered
+		}
+		if e.state != answered && (e.lane == nil || !c.writeUnanswered(e)) {
 			break
 		}
 		if len(e.text) > 0 {
@@ -184,7 +198,7 @@ func (c *conn) release() {
 		c.retire(e.lane, tally{count: 1, bytes: int(e.size)})
 	}
 	c.charge()
-	if c.barred && c.owed == 0 && (c.ending || !c.atHost && c.g.serves()) {
+	if c.barred && c.owed == 0 && (c.ending || !c.atHost && c.g.serves() && !c.mayGoOn()) {
 		// Its client is sent back to this node, and must come on a new connection.
 		c.close()
 	}
@@ -246,32 +260,52 @@ func (c *conn) writeUnanswered(e *entry) bool {
 	if g.leads() && !g.serves() {
 		g.target = g.guess(g.target)
 	}
-	master := r.master(g.node.Group)
+	view := leadView{r.master(g.node.Group), g.serves()}
 	hasKey := e.form.groups == ""
-	out := r.encoder(e.resp3)
 	switch {
 	case overtaken:
 		c.writeError(e, e.form.denial(errOvertaken)) // a client would resend it after a redirect, out of order
-		return true
 	case c.atHost && !hasKey:
 		c.writeError(e, errInterrupted) // no other address stands for the same groups
-		return true
-	case !hasKey && e.form.groups != declare.Own:
+	case !hasKey && e.form.groups != declare.Own && !c.reloadsOnClose():
 		c.writeError(e, errOldMap) // the client's map may name the leader already; this makes some reload theirs
-		return true
-	case c.atHost && master == g.node.ID && g.stopping && !c.door.shut:
+	case c.atHost && view.master == g.node.ID && g.stopping && !c.door.shut:
 		c.writeError(e, e.form.denial(errStopped))
-		return true
-	case !c.atHost && master == g.node.ID:
-		c.returnToNode(e, out)
-	case !hasKey:
-		out.redirect("MOVED", int(e.slot), r.front(master, false).addr)
-	case !c.atHost || !g.serves():
-		c.moveTo(master, e.form, int(e.slot), out)
-	case !l.sendBack(e, out):
+	default:
+		return c.writeRedirect(e, view)
+	}
+	return true
+}
+
+// writeRedirect writes that of the first request, unless it should wait.
+func (c *conn) writeRedirect(e *entry, view leadView) (written bool) {
+	r := c.router
+	l := e.lane
+	group := l.g.node.Group
+	pin, isPinned := c.pins[group]
+	isOutdated := isPinned && pin.view != view
+	// Before the next pipeline, the pin must end, or the connection.
+	if (isOutdated || !c.atHost && view.isHere) && c.awaitsEnd(e, group) {
 		return false
 	}
-	r.stats.Redirects++
+	var to way
+	switch _, isPinned = c.pins[group]; {
+	case isPinned && isOutdated:
+	case !c.atHost && view.master == l.g.node.ID:
+		to = c.returnToNode(e)
+	case e.form.groups != "" && !c.reloadsOnClose():
+		to = way{"MOVED", r.front(view.master, false).addr}
+	case !c.atHost || !view.isHere:
+		to = c.wayTo(view.master)
+	default:
+		if to, written = l.sendBack(e); !written {
+			return false
+		}
+	}
+	out := r.encoder(e.resp3)
+	if c.redirect(out, e.form, int(e.slot), to, view) == c.wayBack() && c.atHost {
+		l.noteAsk(e)
+	}
 	c.active = r.net.Now()
 	c.stream.Write(out.b)
 	return true

@@ -40,10 +40,11 @@ type Router struct {
 	hostDoor *door          // nil if the host has no address
 	relays   map[int]*relay // by node
 	lastConn int64
-	members  []*member // by node, and then by host
-	stats    port.Stats
-	window   int // the work that each node may have
-	widenAt  time.Duration
+	askBook
+	members []*member // by node, and then by host
+	stats   port.Stats
+	window  int // the work that each node may have
+	widenAt time.Duration
 	// lastStandIn is for the redirects of a host whose nodes have all stopped.
 	lastStandIn *member
 	// large is, for each slot, about the largest value that has passed lately, in units of

@@ -96,6 +96,9 @@ func (c *conn) cluster(e *encoder, args [][]byte) {
 	switch r, sub := c.router, args[1]; {
 	case is(sub, "slots"):
 		c.slots(e)
+		if c.isNodeRedis() {
+			c.holdFor = mapHold
+		}
 	case is(sub, "nodes"):
 		c.nodes(e)
 	case is(sub, "shards"):

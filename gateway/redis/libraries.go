@@ -1,0 +1,80 @@
+package redis
+
+import (
+	"slices"
+	"strings"
+	"time"
+)
+
+// Some libraries lose or repeat other callers' writes, or miscount groups, when they are sent elsewhere in the usual
+// way. This file tells them apart, by what they say in CLIENT SETINFO, and has what is done for each.
+
+const (
+	// greetingHold is how long redis-py's name waits for its reply, to see whether its version comes without that.
+	greetingHold = 20 * time.Millisecond
+	// mapHold is how long a slot map waits before it goes to node-redis, which then drops the connections to all other
+	// addresses. By then a leader that the map has replaced has answered or redirected what it had.
+	mapHold = 100 * time.Millisecond
+)
+
+// library is what is known of a connection's client.
+type library struct {
+	isLibrary           bool // it has said which
+	libName, libVersion string
+	// isAsyncPy says that it is the asyncio client of redis-py. At CLUSTERDOWN, and at every fifth MOVED, that closes all
+	// its connections and resends the writes that were under way. It reloads its map without harm only when a connection
+	// breaks. So it is sent ASK for the address that it is at, and its ASKING, which always comes alone, ends the connection.
+	isAsyncPy bool
+}
+
+// setInfo takes what a cluster library says of itself. They all follow a map in which one address has many ranges.
+func (c *conn) setInfo(attribute []byte, value string) {
+	c.isLibrary = true
+	switch {
+	case is(attribute, "lib-name"):
+		c.libName = value
+		if c.isPy() {
+			c.holdFor = greetingHold
+		}
+	case is(attribute, "lib-ver"):
+		c.libVersion = value
+		// Both of redis-py's clients give one name, but the other waits for each reply.
+		if c.isPy() && c.owed > 0 && c.entry(c.first).state == held {
+			c.isAsyncPy = true
+			c.entry(c.first).state = answered
+			c.release()
+		}
+	}
+	c.byHost = !c.needsNodes()
+}
+
+func (l *library) isOneOf(names ...string) bool {
+	name, _, _ := strings.Cut(strings.ToLower(l.libName), "(") // a framework may add its own
+	return slices.Contains(names, name)
+}
+
+func (l *library) isPy() bool { return strings.Contains(l.libName, "-py") }
+
+func (l *library) isNodeRedis() bool { return strings.HasPrefix(l.libName, "node-redis") }
+
+// asksApart reports whether the client is node-redis 4. That sends other commands between ASKING and the one that it
+// resends, but never sends ASKING within a pipeline. It gives the version of its package @redis/client, which is 1.
+func (l *library) asksApart() bool { return l.isNodeRedis() && strings.HasPrefix(l.libVersion, "1.") }
+
+// interleaves reports whether the client's callers share a connection, so that a resend may come behind a new command.
+func (l *library) interleaves() bool { return l.isOneOf("rueidis", "valkey", "lettuce") }
+
+// needsNodes reports whether the client must be given nodes' addresses only. A host's address enters and leaves the
+// map with its last lead, and the addresses of its home groups then change though their leaders do not.
+//
+// ioredis adds the address in a MOVED to its masters, and would count those groups twice. node-redis would drop writes
+// that are under way at the old addresses. The asyncio client follows an ASK only to an address that its map has.
+func (l *library) needsNodes() bool {
+	return l.isOneOf("ioredis", "iovalkey") || l.isNodeRedis() && !l.asksApart() || l.isAsyncPy
+}
+
+// mayPatchMap reports whether the client may be redis-py or a fork. Before version 5 it gives no name.
+func (l *library) mayPatchMap() bool { return !l.isLibrary || l.isPy() }
+
+// reloadsOnClose reports whether the connection gets neither MOVED nor CLUSTERDOWN; see library.isAsyncPy.
+func (c *conn) reloadsOnClose() bool { return c.isAsyncPy && !c.atHost }

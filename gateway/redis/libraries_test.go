@@ -1,0 +1,81 @@
+package redis
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+const (
+	pyName    = "client setinfo LIB-NAME redis-py\n"
+	pyVersion = "client setinfo LIB-VER 7.4.0\n"
+)
+
+func TestTheAsyncioClientIsSentOnByAClose(t *testing.T) {
+	h := newHostRig()
+	h.lead(0, false)
+	client := h.another()
+	client.send(pyName)
+	h.pass(greetingHold / 2)
+	client.send(pyVersion)
+	client.expect(t, "+OK\r\n+OK\r\n")
+	client.send("incrby b 1\nincrby a 2\ndbsize\n")
+	h.pass(0, 0)
+	client.expect(t, "-ASK 3300 "+nodeOfB+"\r\n-ASK 15495 "+nodeOfB+"\r\n-ASK 0 "+nodeOfB+"\r\n")
+	if client.send("asking\n"); !client.closed || len(client.out) > 0 {
+		t.Errorf("its ASKING got %q", client.out)
+	}
+}
+
+func TestTheClientOfRedisPyThatWaitsGetsMoved(t *testing.T) {
+	h := newHostRig()
+	client := h.another()
+	client.send(pyName)
+	h.pass(greetingHold)
+	client.expect(t, "+OK\r\n")
+	client.send(pyVersion + "incrby b 1\n")
+	h.pass(0, 0)
+	h.lead(0, false)
+	client.send("incrby b 2\nasking\n")
+	h.pass(0, 0)
+	client.expect(t, "+OK\r\n:1\r\n"+movedFromB+otherOfB+"\r\n+OK\r\n")
+}
+
+func TestSomeLibrariesAreNeverGivenAHostsAddress(t *testing.T) {
+	for _, greeting := range []string{
+		"client setinfo LIB-VER 6.2.0\nclient setinfo LIB-NAME ioredis\n",
+		"client setinfo LIB-NAME ioredis(framework_v1)\n",
+		"client setinfo LIB-VER 6.4.0\nclient setinfo LIB-NAME node-redis\n",
+		pyName + pyVersion,
+	} {
+		h := newHostRig()
+		h.lead(0, false)
+		for _, client := range []*rig{h.rig, h.another()} {
+			client.send(greeting + "cluster slots\n")
+			h.pass(mapHold)
+			if got := string(client.out); !strings.Contains(got, ":7001\r\n") || strings.Contains(got, ":701") {
+				t.Errorf("after %q, the map is %q", greeting, got)
+			}
+		}
+		client := h.another()
+		client.send(greeting + "incrby b 1\n")
+		if h.pass(0, 0); !strings.Contains(string(client.out), " 3300 127.0.0.1:700") {
+			t.Errorf("after %q, the redirect is %q", greeting, client.out)
+		}
+	}
+}
+
+// It drops its connection to a leader that a map has replaced, so that one must have had time to answer.
+func TestNodeRedisGetsAMapOnlyOnceThatIsOld(t *testing.T) {
+	h := newHostRig()
+	client := h.another()
+	client.send("client setinfo LIB-NAME node-redis\ncluster slots\nincrby b 1\n")
+	h.pass(mapHold-time.Millisecond, 0)
+	client.expect(t, "+OK\r\n")
+	h.lead(0, false)
+	h.pass(time.Millisecond)
+	got := string(client.out)
+	if !strings.Contains(got, ":8191\r\n*3\r\n$9\r\n127.0.0.1\r\n:7000\r\n") || !strings.HasSuffix(got, "\r\n:1\r\n") {
+		t.Errorf("it got %q", got)
+	}
+}
