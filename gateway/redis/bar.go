@@ -133,15 +133,20 @@ func (c *conn) asking(e *encoder, _ [][]byte) {
 // That lifts a bar only if it cannot be in one pipeline with a request that the lane has redirected. So the lane must owe
 // no redirect, and the command must have got ASK: on this lane, or since its last request on another, as a pool may have it.
 func (l *lane) resend(fingerprint uint64) *lane {
-	if !l.barred {
+	if !l.barred || l.final {
 		return l
 	}
 	c := l.conn
 	wasAsked := l.asked[fingerprint] || c.router.asked[fingerprint] > l.asksAt
-	if l.final = l.final || !wasAsked || l.owed > 0 && !c.interleaves(); l.final {
-		return l
+	if wasAsked && (l.owed == 0 || c.interleaves()) {
+		return l.lift()
 	}
-	return l.lift()
+	if l.owed == 0 && c.hasFewTries() {
+		delete(c.pins, l.g.node.Group) // it sends ASKING before all of a pipeline's commands for a group, or before none
+	}
+	l.final = true
+	l.holdAfter = 0 // so that the connection is closed
+	return l
 }
 
 // lift replaces a barred lane, and gives the new one.
@@ -183,6 +188,7 @@ func (l *lane) sendBack(e *entry) (to way, isDue bool) {
 	switch {
 	case c.ending && !c.isLibrary && l.g.detour() != l.g.node.ID:
 		return c.wayTo(l.g.detour()), true
+	case c.ending && c.hasFewTries(): // its other connections to the host may be barred too
 	case c.ending || mayAsk:
 		current.final = l.replaced && current.barred && !c.asksApart()
 		return c.wayBack(), true

@@ -1,6 +1,7 @@
 package redis
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -42,5 +43,17 @@ func TestAResendMayComeBehindANewCommandOnlyOnASharedConnection(t *testing.T) {
 		if h.pass(2*drainQuiet, 0); len(h.nodes[0].ran) != ran {
 			t.Errorf("for %s, the group ran %v", name, h.nodes[0].ran)
 		}
+	}
+}
+
+func TestGoRedisResendsToTheNodeOnceAConnectionIsGivenUp(t *testing.T) {
+	h := newBarredRig(t, true)
+	h.send("client setinfo lib-name go-redis(,go1.26)\n" + strings.Repeat("incrby b 2\n", 300))
+	h.pass(0, 0)
+	h.expect(t, "+OK\r\n"+strings.Repeat(askedBack, 300))
+	h.send("asking\nincrby b 3\n")
+	h.pass(drainQuiet, 0)
+	if h.expect(t, "+OK\r\n-ASK 3300 "+nodeOfB+"\r\n"); !h.closed {
+		t.Error("the connection was kept")
 	}
 }

@@ -64,6 +64,9 @@ func (l *library) asksApart() bool { return l.isNodeRedis() && strings.HasPrefix
 // interleaves reports whether the client's callers share a connection, so that a resend may come behind a new command.
 func (l *library) interleaves() bool { return l.isOneOf("rueidis", "valkey", "lettuce") }
 
+// hasFewTries reports whether the client is go-redis, which gives a command four, and follows ASK to any address.
+func (l *library) hasFewTries() bool { return l.isOneOf("go-redis") }
+
 // needsNodes reports whether the client must be given nodes' addresses only. A host's address enters and leaves the
 // map with its last lead, and the addresses of its home groups then change though their leaders do not.
 //

@@ -13,8 +13,8 @@ import (
 // So pins end at a rest that follows a short stretch of bytes, or a silence in which the client waited for its replies.
 const (
 	longStretch = 2 << 10
-	// A pin that has not been used for pinLife ends at any rest.
-	pinLife = time.Second
+	// A pin that has not been used for pinLife ends at any rest. An outdated one costs go-redis two of its four tries.
+	pinLife = 250 * time.Millisecond
 )
 
 // way is where a redirect sends its client. It has no address if none could be opened.

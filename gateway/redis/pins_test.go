@@ -58,7 +58,7 @@ func TestAPipelinesRedirectsAllGoOneWay(t *testing.T) {
 				h.lead(0, false)
 				pipeline := strings.Repeat(command, commands)
 				h.send(pipeline[:cut])
-				h.work(300 * time.Millisecond)
+				h.work(pinLife / 2)
 				do(h)
 				h.send(pipeline[cut:])
 				h.work(500 * time.Millisecond)
