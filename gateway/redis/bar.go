@@ -111,7 +111,7 @@ func (l *lane) noteAsk(e *entry) {
 
 // asking lifts the bar for the next command or, if it comes apart, each bar for which the client has been sent back.
 func (c *conn) asking(e *encoder, _ [][]byte) {
-	if c.reloadsOnClose() && c.owed == 0 {
+	if c.reloadsOnClose() && c.owed == 0 && (c.atStandIn || !c.g.serves()) {
 		c.close()
 		return
 	}

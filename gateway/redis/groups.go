@@ -62,7 +62,7 @@ func (c *conn) routeByAddress(q *request, args [][]byte, size int) (taken bool) 
 	switch {
 	case c.atStandIn && c.reloadsOnClose():
 		out := c.router.encoder(c.resp3)
-		out.redirect("ASK", 0, c.self().addr)
+		out.redirect("ASK", 0, c.door.standIn.addr)
 		c.say(out.b)
 	case c.atStandIn:
 		c.refuse(errStandIn)

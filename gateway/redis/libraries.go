@@ -12,8 +12,8 @@ import (
 const (
 	// greetingHold is how long redis-py's name waits for its reply, to see whether its version comes without that.
 	greetingHold = 20 * time.Millisecond
-	// mapHold is how long a slot map waits before it goes to node-redis, which then drops the connections to all other
-	// addresses. By then a leader that the map has replaced has answered or redirected what it had.
+	// mapHold is how long a slot map waits before it goes to a client that then forgets its other masters.
+	// By then a leader that the map has replaced has answered or redirected what it had.
 	mapHold = 100 * time.Millisecond
 )
 
@@ -23,7 +23,7 @@ type library struct {
 	libName, libVersion string
 	// isAsyncPy says that it is the asyncio client of redis-py. At CLUSTERDOWN, and at every fifth MOVED, that closes all
 	// its connections and resends the writes that were under way. It reloads its map without harm only when a connection
-	// breaks. So it is sent ASK for the address that it is at, and its ASKING, which always comes alone, ends the connection.
+	// breaks. So it gets ASK, and where no leader is, its ASKING ends the connection. That command always comes alone.
 	isAsyncPy bool
 }
 
@@ -71,13 +71,29 @@ func (l *library) hasFewTries() bool { return l.isOneOf("go-redis") }
 // map with its last lead, and the addresses of its home groups then change though their leaders do not.
 //
 // ioredis adds the address in a MOVED to its masters, and would count those groups twice. node-redis would drop writes
-// that are under way at the old addresses. The asyncio client follows an ASK only to an address that its map has.
+// that are under way at the old addresses. The asyncio client needs a node's address for its ASK.
 func (l *library) needsNodes() bool {
 	return l.isOneOf("ioredis", "iovalkey") || l.isNodeRedis() && !l.asksApart() || l.isAsyncPy
 }
+
+// forgetsOldMasters reports whether a new map harms the client's requests that are under way at an address which is
+// no longer a master. node-redis drops them, and the asyncio client can no longer follow their ASK.
+func (l *library) forgetsOldMasters() bool { return l.isNodeRedis() || l.isAsyncPy }
 
 // mayPatchMap reports whether the client may be redis-py or a fork. Before version 5 it gives no name.
 func (l *library) mayPatchMap() bool { return !l.isLibrary || l.isPy() }
 
 // reloadsOnClose reports whether the connection gets neither MOVED nor CLUSTERDOWN; see library.isAsyncPy.
 func (c *conn) reloadsOnClose() bool { return c.isAsyncPy && !c.atHost }
+
+// askOn is the way of that client's command to a node. It goes to another group's node only before it has a map, and its
+// first one then has the leader. Otherwise its map is out of date, and may lack that.
+func (c *conn) askOn(node int) way {
+	switch {
+	case c.atStandIn:
+		return way{"ASK", c.door.standIn.addr}
+	case c.router.cluster.Nodes[node].Group != c.g.node.Group:
+		return way{"ASK", c.router.front(node, false).addr}
+	}
+	return c.wayBack()
+}

@@ -9,6 +9,7 @@ import (
 const (
 	pyName    = "client setinfo LIB-NAME redis-py\n"
 	pyVersion = "client setinfo LIB-VER 7.4.0\n"
+	nodeOfA   = "127.0.0.1:7003"
 )
 
 func TestTheAsyncioClientIsSentOnByAClose(t *testing.T) {
@@ -21,9 +22,29 @@ func TestTheAsyncioClientIsSentOnByAClose(t *testing.T) {
 	client.expect(t, "+OK\r\n+OK\r\n")
 	client.send("incrby b 1\nincrby a 2\ndbsize\n")
 	h.pass(0, 0)
-	client.expect(t, "-ASK 3300 "+nodeOfB+"\r\n-ASK 15495 "+nodeOfB+"\r\n-ASK 0 "+nodeOfB+"\r\n")
+	client.expect(t, "-ASK 3300 "+nodeOfB+"\r\n-ASK 15495 "+nodeOfA+"\r\n-ASK 0 "+nodeOfB+"\r\n")
 	if client.send("asking\n"); !client.closed || len(client.out) > 0 {
 		t.Errorf("its ASKING got %q", client.out)
+	}
+}
+
+// Its first command goes to any master, and each retry would as well.
+func TestTheAsyncioClientMayAskALeader(t *testing.T) {
+	h := newHostRig()
+	client := h.another()
+	client.send(pyName + pyVersion + "asking\nincrby b 1\n")
+	h.pass(0, 0)
+	client.expect(t, "+OK\r\n+OK\r\n+OK\r\n:1\r\n")
+}
+
+func TestTheAsyncioClientReloadsAMapThatHasAStandIn(t *testing.T) {
+	h := newHostRig()
+	h.router.standIn()
+	client := new(rig)
+	client.handler = h.acceptLast(client)
+	client.send(pyName + pyVersion + "incrby a 1\ndbsize\nasking\n")
+	if client.expect(t, "+OK\r\n+OK\r\n-ASK 15495 "+standIn+"\r\n-ASK 0 "+standIn+"\r\n"); !client.closed {
+		t.Error("its connection was kept")
 	}
 }
 
@@ -65,17 +86,21 @@ func TestSomeLibrariesAreNeverGivenAHostsAddress(t *testing.T) {
 	}
 }
 
-// It drops its connection to a leader that a map has replaced, so that one must have had time to answer.
-func TestNodeRedisGetsAMapOnlyOnceThatIsOld(t *testing.T) {
-	h := newHostRig()
-	client := h.another()
-	client.send("client setinfo LIB-NAME node-redis\ncluster slots\nincrby b 1\n")
-	h.pass(mapHold-time.Millisecond, 0)
-	client.expect(t, "+OK\r\n")
-	h.lead(0, false)
-	h.pass(time.Millisecond)
-	got := string(client.out)
-	if !strings.Contains(got, ":8191\r\n*3\r\n$9\r\n127.0.0.1\r\n:7000\r\n") || !strings.HasSuffix(got, "\r\n:1\r\n") {
-		t.Errorf("it got %q", got)
+// They forget a leader that a map has replaced, so that one must have had time to answer.
+func TestSomeLibrariesGetAMapOnlyOnceItIsOld(t *testing.T) {
+	for _, greeting := range []string{"client setinfo LIB-NAME node-redis\n", pyName + pyVersion} {
+		h := newHostRig()
+		client := h.another()
+		client.send(greeting)
+		client.out = nil
+		client.send("cluster slots\nincrby b 1\n")
+		h.pass(mapHold-time.Millisecond, 0)
+		client.expect(t, "")
+		h.lead(0, false)
+		h.pass(time.Millisecond)
+		got := string(client.out)
+		if !strings.Contains(got, ":8191\r\n*3\r\n$9\r\n127.0.0.1\r\n:7000\r\n") || !strings.HasSuffix(got, "\r\n:1\r\n") {
+			t.Errorf("after %q, the client got %q", greeting, got)
+		}
 	}
 }

@@ -20,7 +20,7 @@ func (c *conn) wayTo(node int) way {
 	var to *member
 	switch {
 	case c.reloadsOnClose():
-		return c.wayBack()
+		return c.askOn(node)
 	case !c.mayPatchMap():
 		to = r.front(node, c.byHost)
 	case !c.atHost:
@@ -38,8 +38,9 @@ func (c *conn) wayTo(node int) way {
 
 // replicaPort writes a replica's port in a slot map. redis-py 4, which asks for INFO before each map, gets it as text
 // with a leading zero. It can dial that, but does not take it for the address that a later map has as a master.
+// So does the asyncio client, which keeps old roles in later versions too.
 func (c *conn) replicaPort(e *encoder, port int) {
-	if c.askedInfo && !c.isLibrary {
+	if c.askedInfo && !c.isLibrary || c.isAsyncPy {
 		e.bulk(fmt.Sprint("0", port))
 		return
 	}

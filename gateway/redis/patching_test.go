@@ -41,9 +41,11 @@ func TestAClientThatKeepsOldRolesNeverSeesAMastersAddressAsAReplicas(t *testing.
 		"":                                  ":7001\r\n",
 		"info\n":                            "$5\r\n07001\r\n",
 		"client setinfo lib-name x\ninfo\n": ":7001\r\n",
+		pyName + pyVersion:                  "$5\r\n07001\r\n",
 	} {
 		r := newRig("")
 		r.send(greeting + "cluster slots\n")
+		r.after(mapHold, leading)
 		if got := string(r.out); !strings.Contains(got, want) || !strings.Contains(got, ":7000\r\n") {
 			t.Errorf("after %q, the map is %q", greeting, got)
 		}

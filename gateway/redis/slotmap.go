@@ -96,7 +96,7 @@ func (c *conn) cluster(e *encoder, args [][]byte) {
 	switch r, sub := c.router, args[1]; {
 	case is(sub, "slots"):
 		c.slots(e)
-		if c.isNodeRedis() {
+		if c.forgetsOldMasters() {
 			c.holdFor = mapHold
 		}
 	case is(sub, "nodes"):
