@@ -1,0 +1,59 @@
+package e2e
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// lossyConn breaks when a reply comes, once that has been asked for. A client sees the same if its leader dies after committing.
+type lossyConn struct {
+	net.Conn
+	loses *atomic.Bool
+}
+
+func (c lossyConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 && p[0] == ':' && c.loses.CompareAndSwap(true, false) {
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+// The defaults are expected to fail: see Known issues in README.md.
+func TestAnIncrementWhoseReplyIsLostAppliesOnce(t *testing.T) {
+	t.Parallel()
+	c := up(t, design(t, "../designs/kv"), "--replicas", "3", "--unchecked")
+	for name, maxRedirects := range map[string]int{"defaults": 0, "no resends": -1} {
+		t.Run(name, func(t *testing.T) {
+			var loses atomic.Bool
+			db := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{c.Nodes[0].Client}, MaxRedirects: maxRedirects, ReadTimeout: patience,
+				Dialer: func(ctx context.Context, network, addr string) (net.Conn, error) {
+					conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+					return lossyConn{conn, &loses}, err
+				}})
+			defer func() { _ = db.Close() }()
+			loses.Store(true)
+			insist(t, db, func() error {
+				if err := db.Incr(t.Context(), name).Err(); loses.Load() {
+					return err
+				}
+				return nil
+			})
+			var count int
+			insist(t, db, func() (err error) {
+				count, err = db.Get(t.Context(), name).Int()
+				return err
+			})
+			if count == 2 && maxRedirects == 0 {
+				t.Skip("expected failure: go-redis sent the increment again, and it was applied twice")
+			} else if count != 1 {
+				t.Errorf("one increment gave %d", count)
+			}
+		})
+	}
+}

@@ -1,0 +1,16 @@
+# ioredis counted a group twice after leaders moved
+
+Found by an independent tester (a model) of the clients. `DBSIZE` over its masters gave 401 for 300 keys.
+
+**Cause.** ioredis adds the address in a `MOVED` to its masters. A host that its map had left out then stood for groups that also had their nodes' addresses there.
+
+**Fix.** ioredis gets nodes' addresses only, in maps and redirects (gateway/redis/libraries.go). Each stands for one group, and only while it leads.
+
+The stand-in, which guards redis-py, would not do. ioredis reloads its map while it follows the redirect, so the stand-in can be gone before the next `MOVED` adds a node.
+
+**Test.** `TestSomeLibrariesAreNeverGivenAHostsAddress`.
+
+**Cost.** One connection for each group, in place of one for each host.
+
+**Left.** A client that adds to its map, such as ioredis or redis-py 4, can have two nodes of one group as masters. Both answer only if the lead passes from one to the other between the two requests of a sum.
+That was not seen. Each answer is right when it is given, and neither node can know of the other request. An ioredis that gives no name, and is pointed at a host's address, still gets hosts' addresses.
