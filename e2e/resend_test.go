@@ -32,6 +32,7 @@ func TestAnIncrementWhoseReplyIsLostAppliesOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var loses atomic.Bool
 			db := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{c.Nodes[0].Client}, MaxRedirects: maxRedirects, ReadTimeout: patience,
+				Protocol: 2, // or it waits for pushes on a connection that it cannot poll
 				Dialer: func(ctx context.Context, network, addr string) (net.Conn, error) {
 					conn, err := new(net.Dialer).DialContext(ctx, network, addr)
 					return lossyConn{conn, &loses}, err
