@@ -56,3 +56,12 @@ func TestPartsWhoseKeysAreNotTheNodesIdsAreShownAndJudged(t *testing.T) {
 		})
 	}
 }
+
+func TestABagOfEqualMessagesMakesItsSenderWait(t *testing.T) {
+	t.Parallel()
+	c := up(t, design(t, "testdata/heap"), "--unchecked")
+	c.awaitShown("most", "10")
+	c.awaitShown("taken", "50")
+	c.awaitShown("most", "10")
+	c.verify()
+}

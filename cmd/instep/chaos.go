@@ -1,8 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"instep/internal/ops/chaos"
@@ -32,6 +35,8 @@ func (c *chaosCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
+	lost := cmp.Or(strings.ReplaceAll(strings.Trim(fmt.Sprint(report.Lost), "[]"), " ", ","), "-1")
+	report.Verify = fmt.Sprintf("instep verify --dir %s --lost=%s", shellWord(target.Dir), lost)
 	if err := errors.Join(report.Save(target.Dir), out.Result(report)); err != nil {
 		return err
 	}

@@ -166,5 +166,6 @@ func (c *loadCmd) merge(context.Context, *Output) (*load.Report, error) {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
 	}
+	total.RequireAllMachines()
 	return total, nil
 }

@@ -7,6 +7,11 @@ EXTENDS Integers, Sequences, FiniteSets, TLC
 Copies(bag, m) == IF m \in DOMAIN bag THEN bag[m] ELSE 0
 BagJoin(a, b) == [m \in DOMAIN a \cup DOMAIN b |-> Copies(a, m) + Copies(b, m)]
 NoCopies(bag) == [m \in DOMAIN bag |-> 0]
+(* The first disjunct implies the second, and takes no time for each copy.   *)
+BagHasRoom(bag, capacity) ==
+    LET kinds == Cardinality(DOMAIN bag)
+    IN \/ \A m \in DOMAIN bag : bag[m] * kinds < capacity
+       \/ Cardinality(UNION {{<<m, i>> : i \in 1..bag[m]} : m \in DOMAIN bag}) < capacity
 
 Join(kind, a, b) ==
     CASE kind = "set" -> a \cup b

@@ -98,7 +98,7 @@ func (c *courier) deliver(s *script, letter string) {
 		target := b.box(letter + ".key")
 		s.with("box", s.expr(target)).with("more", s.expr(letter+".box"))
 		if !b.grows() {
-			s.await(b.kind.size + " < capacity")
+			s.await(b.kind.hasRoom)
 		}
 		s.assign(target, b.kind.join)
 	})

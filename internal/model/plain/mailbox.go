@@ -11,18 +11,18 @@ import (
 	"instep/internal/front/value"
 )
 
-// kind is a way of holding messages. Its texts are TLA+ about the boxes box and more.
+// kind is a way of holding messages. Its texts are TLA+ about the boxes box and more, and the capacity.
 type kind struct {
 	name                       string
-	join, empty, isEmpty, size string
+	join, empty, isEmpty, hasRoom string
 }
 
 var (
-	set      = &kind{"set", `box \cup more`, `{}`, `box = {}`, `Cardinality(box)`}
-	sequence = &kind{"sequence", `box \o more`, `<<>>`, `Len(box) = 0`, `Len(box)`}
-	bag      = &kind{"bag", `BagJoin(box, more)`, `<<>>`, `DOMAIN box = {}`, `Cardinality(DOMAIN box)`}
+	set      = &kind{"set", `box \cup more`, `{}`, `box = {}`, `Cardinality(box) < capacity`}
+	sequence = &kind{"sequence", `box \o more`, `<<>>`, `Len(box) = 0`, `Len(box) < capacity`}
+	bag      = &kind{"bag", `BagJoin(box, more)`, `<<>>`, `DOMAIN box = {}`, `BagHasRoom(box, capacity)`}
 	// counts is a bag that has every possible message as a key, with 0 for those that it lacks.
-	counts = &kind{"bag", `BagJoin(box, more)`, `NoCopies(box)`, `box = NoCopies(box)`, `0`}
+	counts = &kind{"bag", `BagJoin(box, more)`, `NoCopies(box)`, `box = NoCopies(box)`, `BagHasRoom(box, capacity)`}
 )
 
 func (k *kind) isBag() bool { return k == bag || k == counts }

@@ -11,6 +11,7 @@ type Specification struct {
 	// Port is the port whose clients are judged, if that is not the first.
 	Port string `toml:"port,omitempty"`
 	// Unjudged lists the other ports for clients. Naming them lets a run pass with their replies unjudged.
+	// Naming the judged port does that for all but the first reply to each request.
 	Unjudged []string `toml:"unjudged,omitempty"`
 	// Init is the first state.
 	Init string `toml:"init,omitempty"`

@@ -139,7 +139,7 @@ func (o *observer) judgeService(seen *live.Report) {
 	if seen.Broken != nil {
 		r.fail(seen.Broken)
 	}
-	unread := fmt.Errorf("the keys of groups %v could not be read back", seen.Unread)
+	unread := fmt.Errorf("at the end, the state of groups %v could not be read back", seen.Unread)
 	if seen.Unread != nil && o.outside {
 		r.leaveOpen(unread.Error())
 	} else if seen.Unread != nil {
@@ -168,6 +168,7 @@ func (o *observer) judgeHistory(ctx context.Context, seen *live.Report) (err err
 	r.Reach = t.NewReach()
 	r.MayDisable = o.outside
 	r.record(attempts, verdict)
+	r.Surplus.Add(seen.Surplus)
 	var entered *coverage.Tally
 	if !o.outside && r.Result != fail {
 		calm := subject.Calm{From: seen.Ended - settleTime, Patience: replyTimeout, MayStall: true}

@@ -2,7 +2,6 @@ package chaos
 
 import (
 	"bufio"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -42,6 +41,8 @@ type Report struct {
 	Lost []int `json:"lost_hosts"`
 	// Folder is where Save put the history.
 	Folder string `json:"folder,omitempty"`
+	// Verify is the command that checks the run's recording.
+	Verify string `json:"verify,omitempty"`
 	// NotJudged says that the design has no specification, so any reply was taken as right.
 	NotJudged bool `json:"history_not_judged,omitempty"`
 	*subject.Reach
@@ -236,8 +237,7 @@ func (r *Report) String() string {
 		_, _ = fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%.0f ms\n", f.Sort, f.Rounds, outage(f.MedianMs), outage(f.WorstMs), f.WorstRecoveryMs)
 	}
 	_ = table.Flush() // into memory
-	lost := cmp.Or(strings.ReplaceAll(strings.Trim(fmt.Sprint(r.Lost), "[]"), " ", ","), "-1")
-	fmt.Fprintf(&b, "\nThe history is in %s\nCheck the recording with instep verify --lost=%s", r.Folder, lost)
+	fmt.Fprintf(&b, "\nThe history is in %s\nCheck the recording with %s", r.Folder, r.Verify)
 	return b.String()
 }
 

@@ -157,6 +157,7 @@ func (t *Target) Use(ctx context.Context, o Options) (*Report, error) {
 	}
 	clients.Close()
 	net.Flush()
+	m.report.Surplus = clients.Surplus
 	return m.finish(errors.Join(clients.Err, t.Status(context.WithoutCancel(ctx)).FailedStep()))
 }
 
@@ -208,6 +209,8 @@ type Report struct {
 	Ended time.Duration `json:"-"`
 	// Unread lists the groups whose keys could not be read back.
 	Unread []int `json:"-"`
+	// Surplus has the replies that are in no attempt.
+	Surplus workload.Surpluses `json:"-"`
 	// Broken is a failed step or a malformed reply.
 	Broken error `json:"-"`
 }

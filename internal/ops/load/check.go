@@ -53,12 +53,14 @@ type checker struct {
 	floors []atomic.Int64
 	counts func() []atomic.Int64 // by key; made when the first increment is sent
 
+	sightings sightings
+
 	mu       sync.Mutex
 	doubtful map[write]struct{} // writes of unknown outcome; any write may be one once it is full
 }
 
-func newChecker(space keyspace, keys int) *checker {
-	return &checker{keyspace: space, writer: rand.Uint32(), filler: filler(), floors: make([]atomic.Int64, keys), doubtful: map[write]struct{}{},
+func newChecker(space keyspace, keys int, now func() time.Duration) *checker {
+	return &checker{keyspace: space, sightings: newSightings(keys, now), writer: rand.Uint32(), filler: filler(), floors: make([]atomic.Int64, keys), doubtful: map[write]struct{}{},
 		counts: sync.OnceValue(func() []atomic.Int64 { return make([]atomic.Int64, keys) })}
 }
 
@@ -121,7 +123,8 @@ func (c *checker) judge(key uint32, floor time.Duration, value []byte, shared bo
 	}
 	_, err := hex.Decode(header[:], value[:headerSize])
 	w := write{binary.BigEndian.Uint32(header[:]), time.Duration(binary.BigEndian.Uint64(header[8:]))}
-	ours := binary.BigEndian.Uint32(header[4:]) == c.writer
+	writer := binary.BigEndian.Uint32(header[4:])
+	ours := writer == c.writer
 	switch {
 	case err != nil || !bytes.Equal(value[headerSize:], c.fill(w, len(value))):
 		return c.wrong(key, "has a value that no load wrote: %.60q", value)
@@ -129,6 +132,8 @@ func (c *checker) judge(key uint32, floor time.Duration, value []byte, shared bo
 		return c.wrong(key, "has the value of %s", c.appendKey(nil, w.key))
 	case !ours && !shared && floor > 0:
 		return c.wrong(key, "has an earlier load's value after an acknowledged write")
+	case !ours && shared && c.sightings.note(w, writer) < floor:
+		return c.wrong(key, "still has another load's value that was read before an acknowledged write was sent")
 	case ours && w.stamp < floor && !c.doubted(w):
 		return c.wrong(key, "has the value sent at %v, which an acknowledged write sent after %v replaced", w.stamp, floor)
 	}

@@ -32,7 +32,7 @@ func (m *mapClient) Set(_ context.Context, key, value string) error {
 
 func TestAnswersThroughALibraryAreChecked(t *testing.T) {
 	for forgetful, want := range map[bool]string{false: "pass", true: "fail"} {
-		g := &Generator{Options: Options{Keys: 2, ValueSize: MinValue}, checker: newChecker(accounts, 2), epoch: time.Now()}
+		g := &Generator{Options: Options{Keys: 2, ValueSize: MinValue}, checker: newChecker(accounts, 2, nil), epoch: time.Now()}
 		g.sampler = func() sampler { return newSampler([]uint32{0, 1}, 0) }
 		store := &mapClient{values: map[string][]byte{}, forgetful: forgetful}
 		var all Report

@@ -129,7 +129,8 @@ func New(ctx context.Context, o Options) (*Generator, error) {
 	if o.Private {
 		space = privateKeyspace()
 	}
-	g := &Generator{Options: o, Topology: topology, checker: newChecker(space, o.Keys), sizes: newSizes(o.ValueSize, o.LargestValue), epoch: time.Now()}
+	g := &Generator{Options: o, Topology: topology, sizes: newSizes(o.ValueSize, o.LargestValue), epoch: time.Now()}
+	g.checker = newChecker(space, o.Keys, g.now)
 	g.sampler = sync.OnceValue(func() sampler {
 		var keys []uint32
 		for _, gr := range g.groups {

@@ -197,6 +197,34 @@ func TestMachinesShareOneLoad(t *testing.T) {
 	}
 }
 
+func TestMachinesThatShareAGroupFindLostWrites(t *testing.T) {
+	f := newFake(t)
+	options := preloaded(t, f, 0, 1).Options
+	options.Shared = true
+	f.change(func() { f.set = func(string, string) string { return "+OK\r\n" } })
+	if r := runAndReadBack(t, must(New(t.Context(), options)), testShape); r.Result != "fail" || !strings.Contains(r.Examples[0], "another load's value") {
+		t.Fatal(r)
+	}
+}
+
+func TestAMergeNeedsEachMachineOnce(t *testing.T) {
+	part := func(machine int) *Report { return &Report{Version: ReportVersion, Machines: 2, Parts: []int{machine}} }
+	total := &Report{Version: ReportVersion}
+	if err := total.Merge(part(0)); err != nil {
+		t.Fatal(err)
+	}
+	if total.RequireAllMachines(); total.Result != "incomplete" {
+		t.Errorf("one machine of two gives %v", total)
+	}
+	if total.Merge(part(0)) == nil {
+		t.Error("a machine was counted twice")
+	}
+	err := total.Merge(part(1))
+	if total.RequireAllMachines(); err != nil || total.Result != "pass" {
+		t.Errorf("both machines give %v, %v", total, err)
+	}
+}
+
 // A machine that has a group to itself knows that no other load's value can be newer than its own.
 func TestAMachineFindsItsWritesRolledBack(t *testing.T) {
 	f := newFake(t)

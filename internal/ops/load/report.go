@@ -3,6 +3,7 @@ package load
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -27,6 +28,9 @@ type Report struct {
 	Read        Latency   `json:"read"`
 	Write       Latency   `json:"write"`
 	Counts
+	// Machines is how many shared the load, and Parts has the numbers of those that the report covers.
+	Machines int   `json:"machines"`
+	Parts    []int `json:"machine_numbers"`
 	// ReadBack is the number of written keys that were read again at the end.
 	ReadBack int64 `json:"read_back"`
 	// GapsMs has, for each group, the longest time for which reads or writes waited and none was served.
@@ -138,6 +142,11 @@ func (r *Report) Merge(o *Report) error {
 	if o.Version != ReportVersion || len(o.GapsMs) != len(r.GapsMs) {
 		return fmt.Errorf("not a version %d report of a load on the same cluster", ReportVersion)
 	}
+	if len(r.Parts) > 0 && (o.Machines != r.Machines || slices.ContainsFunc(o.Parts, func(part int) bool { return slices.Contains(r.Parts, part) })) {
+		return fmt.Errorf("it is of machines %v of %d, which is no further part of a load with machines %v of %d", o.Parts, o.Machines, r.Parts, r.Machines)
+	}
+	r.Machines = o.Machines
+	r.Parts = append(r.Parts, o.Parts...)
 	r.add(&o.Counts)
 	r.Seconds = max(r.Seconds, o.Seconds)
 	r.Connections += o.Connections
@@ -158,6 +167,17 @@ func (r *Report) Merge(o *Report) error {
 	}
 	r.Summarize()
 	return nil
+}
+
+// RequireAllMachines makes a merged report incomplete unless it covers every machine of its load.
+func (r *Report) RequireAllMachines() {
+	if len(r.Parts) == r.Machines && r.Machines > 0 {
+		return
+	}
+	r.Examples = append(r.Examples, fmt.Sprintf("the reports name only machines %v of %d", r.Parts, r.Machines))
+	if r.Result == "pass" {
+		r.Result = "incomplete"
+	}
 }
 
 // Speed is the result, the rate and the latencies, as text.

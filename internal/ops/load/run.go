@@ -58,7 +58,7 @@ type thread struct {
 func (g *Generator) newRun(s Shape) *run {
 	return &run{
 		Generator: g, Shape: s, lanes: make([][]*lane, len(g.groups)),
-		report: &Report{Version: ReportVersion, Seed: s.Seed, GapsMs: make([]float64, len(g.groups))},
+		report: &Report{Version: ReportVersion, Machines: g.Machines, Parts: []int{g.Machine}, Seed: s.Seed, GapsMs: make([]float64, len(g.groups))},
 	}
 }
 

@@ -50,6 +50,7 @@ func TestADetailedReportKeepsEachSecondsLatenciesThroughAMerge(t *testing.T) {
 	g := preloaded(t, newFake(t), 0, 1)
 	total, part := must(g.Run(t.Context(), s)), must(g.Run(t.Context(), s))
 	part.Start = total.Start
+	part.Parts = []int{1} // as if another machine had run it
 	if err := total.Merge(part); err != nil {
 		t.Fatal(err)
 	}

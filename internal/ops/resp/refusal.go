@@ -1,6 +1,9 @@
 package resp
 
-import "strings"
+import (
+	"net"
+	"strings"
+)
 
 // Refusal is what an error reply says about its command.
 type Refusal int
@@ -26,10 +29,15 @@ var refusals = map[string]Refusal{
 	"ERR the command ran, but":     OutcomeUnknown,
 }
 
-// Classify reads an error reply. For a redirect it also gives the address to try.
+// Classify reads an error reply. For a redirect it also gives the address to try, in the form that Dial takes.
 func Classify(text string) (refusal Refusal, addr string) {
 	if strings.HasPrefix(text, "MOVED ") || strings.HasPrefix(text, "ASK ") {
-		return NeverApplied, text[strings.LastIndexByte(text, ' ')+1:]
+		// Redis writes an IPv6 address without brackets.
+		addr = text[strings.LastIndexByte(text, ' ')+1:]
+		if colon := strings.LastIndexByte(addr, ':'); colon >= 0 {
+			addr = net.JoinHostPort(strings.Trim(addr[:colon], "[]"), addr[colon+1:])
+		}
+		return NeverApplied, addr
 	}
 	for start, refusal := range refusals {
 		if strings.HasPrefix(text, start) {

@@ -78,7 +78,7 @@ func (k Kinds) add(kind kind, f fate) {
 // classify adds a group's operations to their kinds, once the order of each key has been searched for.
 // One that has no answer is taken to have met the state that its key had when it was sent.
 func (t *translator) classify(keys [][]*operation, v *Verdict) {
-	kindsOf := t.newClassifier(v.Kinds)
+	kindsOf := t.newClassifier(v.Kinds, wordsTaken(slices.Concat(keys...)))
 	all := answersOf(slices.Concat(keys...))
 	for _, op := range all {
 		for _, kind := range kindsOf(op.from, op.request) {
@@ -136,7 +136,7 @@ func countBefore(answers []*operation, op *operation) int {
 
 // newClassifier gives a function that counts the probes of a request, and lists its kinds,
 // of which the first is its way. A request has none if the specification gives it no outcome.
-func (t *translator) newClassifier(counts Kinds) func(state, request value.Value) []kind {
+func (t *translator) newClassifier(counts Kinds, taken map[wordAt]bool) func(state, request value.Value) []kind {
 	inExamples := map[string]bool{}
 	for _, example := range t.port.Examples {
 		if op := t.operation(&workload.Attempt{Request: example}); op != nil {
@@ -167,8 +167,7 @@ func (t *translator) newClassifier(counts Kinds) func(state, request value.Value
 		for _, p := range partsOf(request) {
 			fact := p.fact()
 			// A specification's last arm takes every word that it does not know, and a design may drop those.
-			isUnknown := p.isWord() && !inExamples[fact] && counts.fates[kind{-1, fact, traced.way}].answers == 0 &&
-				traced.equal(t.trace(state, p.estranged()))
+			isUnknown := t.mayBeUnknown(p, taken) && !inExamples[fact] && traced.equal(t.trace(state, p.estranged()))
 			if !isUnknown {
 				kinds = append(kinds, kind{-1, fact, ""}, kind{-1, fact, traced.way})
 			}

@@ -17,6 +17,25 @@ func (p part) wordAt() wordAt {
 	return wordAt{p.path, p.Text()}
 }
 
+// wordsTaken is the words of the requests that were answered.
+func wordsTaken(ops []*operation) map[wordAt]bool {
+	taken := map[wordAt]bool{}
+	for _, op := range answersOf(ops) {
+		for _, p := range partsOf(op.request) {
+			if p.isWord() {
+				taken[p.wordAt()] = true
+			}
+		}
+	}
+	return taken
+}
+
+// mayBeUnknown reports whether a design may drop a request for this part, if its specification has no case for it.
+// That takes a word which the nodes never compare that field with and never took, in a place where they take no made-up names either.
+func (t *translator) mayBeUnknown(p part, taken map[wordAt]bool) bool {
+	return p.isWord() && !slices.Contains(t.mentioned[p.field], p.Text()) && !taken[p.wordAt()] && !taken[wordAt{p.path, workload.NameMark}]
+}
+
 // findOwed marks the operations that got no reply, although the design should have given one.
 // The order of each key must have been searched for.
 func (t *translator) findOwed(keys [][]*operation, owed map[*workload.Attempt]bool) {
@@ -25,14 +44,7 @@ func (t *translator) findOwed(keys [][]*operation, owed map[*workload.Attempt]bo
 	if !slices.ContainsFunc(all, isSilent) {
 		return
 	}
-	taken := map[wordAt]bool{}
-	for _, op := range answersOf(all) {
-		for _, p := range partsOf(op.request) {
-			if p.isWord() {
-				taken[p.wordAt()] = true
-			}
-		}
-	}
+	taken := wordsTaken(all)
 	for _, ops := range keys {
 		answers := answersOf(ops)
 		for _, op := range ops {
@@ -59,11 +71,11 @@ func (t *translator) statesMet(answers []*operation, op *operation) []value.Valu
 }
 
 // isOwed reports whether the specification gives a request an outcome in each of these states, and the design knows
-// its words. The design may not know one that it never took, and that the specification treats like any other.
+// its words. It need not know one that the specification treats like any other.
 func (t *translator) isOwed(request value.Value, states []value.Value, taken map[wordAt]bool) bool {
 	traced := t.trace(states[0], request)
 	isStrange := func(p part) bool {
-		return p.isWord() && !taken[p.wordAt()] && traced.equal(t.trace(states[0], p.estranged()))
+		return t.mayBeUnknown(p, taken) && traced.equal(t.trace(states[0], p.estranged()))
 	}
 	isRefused := func(state value.Value) bool { return len(t.trace(state, request).outcomes) == 0 }
 	return !slices.ContainsFunc(partsOf(request), isStrange) && !slices.ContainsFunc(states, isRefused)

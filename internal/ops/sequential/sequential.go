@@ -34,7 +34,9 @@ type Specification struct {
 
 	schema *schema.Schema
 	port   workload.Port
-	nth    int // among the ports for clients
+	// mentioned has, by the name of a field, the words that the nodes compare it with.
+	mentioned map[string][]string
+	nth       int // among the ports for clients
 	// The operators are formulas over two variables, which stand for their arguments. Those after apply may be nil.
 	arguments                           []*ir.Var
 	apply, whole, key, refused, unknown *ir.Expr

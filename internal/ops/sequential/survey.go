@@ -1,6 +1,7 @@
 package sequential
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -18,6 +19,7 @@ const surveyRequests, surveyTrials, constantItems = 200, 100_000, 256
 // Survey tries each of the specification's constants in each place of some JSON requests. It adds to d those
 // that the specification treats unlike a value that means nothing, even if the port does not take them.
 func (s *Specification) Survey(d *workload.Description) {
+	s.mentioned = maps.Clone(d.Words)
 	t, err := s.newTranslator()
 	if err != nil || s.port.TakesCommands() { // Judge gives the error
 		return
@@ -59,7 +61,7 @@ func (s *Specification) Survey(d *workload.Description) {
 	}
 	// A short run has too few requests to show that the draws cannot meet an equation.
 	s.surveyed = NewKinds()
-	kindsOf := t.newClassifier(s.surveyed)
+	kindsOf := t.newClassifier(s.surveyed, nil)
 	for range 5 * manyFailures {
 		if op := t.operation(&workload.Attempt{Request: []string{d.Sample(s.nth, random)}}); op != nil {
 			kindsOf(state, op.request)

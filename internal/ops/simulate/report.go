@@ -47,7 +47,8 @@ type Report struct {
 	Events        int64    `json:"events"`
 	// Gaps counts the seeds whose recordings lack events that a fault or the limit on the log took.
 	Gaps int `json:"seeds_with_gaps"`
-	// Invariants were evaluated at Cuts consistent cuts. Unevaluated ones need what only the model has, or were skipped.
+	// Invariants were evaluated at Cuts consistent cuts. Unevaluated ones need what only the model has,
+	// were skipped, or are checked only without some fault that every seed had.
 	Invariants  []string `json:"invariants,omitempty"`
 	Cuts        int64    `json:"cuts"`
 	Unevaluated []string `json:"invariants_not_evaluated,omitempty"`
@@ -55,6 +56,8 @@ type Report struct {
 	Story []string `json:"story,omitempty"`
 	// Rerun is the command that repeats the failing seed.
 	Rerun string `json:"rerun,omitempty"`
+
+	evaluated []string // the invariants of some seed
 }
 
 // Failure is what was wrong with one seed.
@@ -76,6 +79,8 @@ type seedResult struct {
 	unjudged     string // why the seed has no verdict
 	faults       map[sim.Fault]int
 	attempts     []workload.Attempt
+	surplus      workload.Surpluses
+	invariants   []string
 	verdict      sequential.Verdict
 	dropped      string // says which request got no answer in the calm at its end
 	events, cuts int64
@@ -86,6 +91,8 @@ type seedResult struct {
 func (r *Report) add(seed uint64, s *seedResult) {
 	r.Seeds++
 	r.Add(s.attempts, s.verdict)
+	r.Surplus.Add(s.surplus)
+	r.evaluated = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.evaluated, s.invariants))))
 	if s.verdict.Unjudged > 0 {
 		r.UnjudgedSeeds = append(r.UnjudgedSeeds, seed)
 	}
@@ -112,6 +119,17 @@ func (r *Report) add(seed uint64, s *seedResult) {
 	} else if s.unjudged != "" && r.Result == Pass {
 		r.leaveOpen(s.unjudged)
 	}
+}
+
+// dropUnmetInvariants lists the invariants that no seed was held to among the unevaluated.
+func (r *Report) dropUnmetInvariants() {
+	r.Invariants = slices.DeleteFunc(r.Invariants, func(name string) bool {
+		isUnmet := r.Result != Fail && !slices.Contains(r.evaluated, name)
+		if isUnmet {
+			r.Unevaluated = append(r.Unevaluated, name)
+		}
+		return isUnmet
+	})
 }
 
 // leaveOpen makes a pass incomplete.
@@ -150,7 +168,7 @@ func (r *Report) String() string {
 	say("faults: %s", cmp.Or(strings.Join(faults, ", "), "none"))
 	say("%v", r.Reach)
 	say("recordings: %d events checked; %s had gaps from faults or deleted segments", r.Events, diag.Count(r.Gaps, "seed"))
-	if r.Invariants != nil {
+	if len(r.Invariants) > 0 {
 		say("invariants: %s, at %d cuts", strings.Join(r.Invariants, ", "), r.Cuts)
 	}
 	if r.Unevaluated != nil {

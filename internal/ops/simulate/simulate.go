@@ -59,6 +59,7 @@ type batch struct {
 	Options
 	*subject.Subject
 	binary  string
+	claims  subject.Claims
 	cluster *deploy.Cluster
 	entered coverage.Tally
 
@@ -85,6 +86,7 @@ func Run(ctx context.Context, s *subject.Subject, o Options) (*Report, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	b.report.dropUnmetInvariants()
 	lacks, err := s.Conclude(b.report.Reach, &b.entered)
 	for _, reason := range lacks {
 		b.report.leaveOpen(reason)
@@ -107,6 +109,7 @@ func (b *batch) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	b.claims = claims
 	source, err := b.openSource()
 	if err != nil {
 		return err
@@ -195,7 +198,7 @@ func (b *batch) runSeed(ctx context.Context, source *verify.Design, seed uint64)
 	} else if err != nil {
 		return nil, err
 	}
-	result := &seedResult{faults: outcome.Faults, attempts: outcome.Attempts}
+	result := &seedResult{faults: outcome.Faults, attempts: outcome.Attempts, surplus: outcome.Surplus}
 	if err := b.judge(ctx, source, outcome, result); err != nil {
 		return nil, fmt.Errorf("seed %d: %w", seed, err)
 	}
@@ -260,7 +263,10 @@ func (b *batch) judge(ctx context.Context, source *verify.Design, outcome *trial
 		host.Witness = func() []byte { return disk.Witness }
 	}
 	recording.Marks = ""
-	options := verify.Options{Workers: 1, Losses: append([]int{}, outcome.Losses...), Invariants: b.report.Invariants, SkipMacros: b.SkipMacros}
+	result.invariants = slices.DeleteFunc(slices.Clone(b.report.Invariants), func(name string) bool {
+		return !slices.Contains(b.Project.Invariants, name) && !b.claims.Covers(name, outcome.Faults)
+	})
+	options := verify.Options{Workers: 1, Losses: append([]int{}, outcome.Losses...), Invariants: result.invariants, SkipMacros: b.SkipMacros}
 	options.Entered = b.entered.Enter
 	checked, err := verify.Run(ctx, source, recording, options)
 	if err != nil {

@@ -20,8 +20,15 @@ import (
 type Claims struct {
 	// Faults has the kinds that some check allows.
 	Faults []sim.Fault
-	// Invariants names those that are checked under each of these kinds.
+	// Invariants names those that some check has.
 	Invariants []string
+	under      map[string][]sim.Fault // by invariant, the kinds that its checks allow
+}
+
+// Covers reports whether the checks say that an invariant holds after these faults.
+// It is held to a kind that no check allows as it is to the others, since only the user can have asked for that.
+func (c Claims) Covers(invariant string, faults map[sim.Fault]int) bool {
+	return !slices.ContainsFunc(c.Faults, func(f sim.Fault) bool { return faults[f] > 0 && !slices.Contains(c.under[invariant], f) })
 }
 
 // Claims reads the design's configurations. It runs no check.
@@ -51,10 +58,9 @@ func (s *Subject) Claims() (Claims, error) {
 	}
 	slices.Sort(invariants)
 	return Claims{
-		Faults: slices.DeleteFunc(slices.Clone(sim.Faults), func(f sim.Fault) bool { return !slices.Contains(allowed, f) }),
-		Invariants: slices.DeleteFunc(slices.Compact(invariants), func(name string) bool {
-			return slices.ContainsFunc(allowed, func(f sim.Fault) bool { return !slices.Contains(under[name], f) })
-		}),
+		Faults:     slices.DeleteFunc(slices.Clone(sim.Faults), func(f sim.Fault) bool { return !slices.Contains(allowed, f) }),
+		Invariants: slices.Compact(invariants),
+		under:      under,
 	}, nil
 }
 

@@ -25,7 +25,7 @@ func eachExpression(processes []*ir.Process, visit func(*ir.Expr)) {
 }
 
 // words gives, for each name of a field, the strings that the nodes compare it with, and those that the model's
-// clients put in it. They only guide the draws, and no verdict rests on them.
+// clients put in it. They guide the draws, and a design may not drop one as unknown.
 func (s *Subject) words() map[string][]string {
 	words := map[string][]string{}
 	add := func(name string, strings []string) {

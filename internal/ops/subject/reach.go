@@ -44,6 +44,8 @@ type Reach struct {
 	Unjudged      int    `json:"unjudged"`
 
 	Commands []*Command `json:"commands"`
+	// Surplus has the replies that are in no attempt, and so were not judged.
+	Surplus workload.Surpluses `json:"-"`
 	// MayDisable says that someone else runs the cluster, and may keep a command refused, as during an upgrade.
 	MayDisable bool `json:"-"`
 	// Branches has the design's labels and branches of statements, and Arms the arms of IF and CASE
@@ -118,7 +120,7 @@ func (r *Reach) command(name string) *Command {
 
 // NewReach lists the declared commands, none of which has been sent.
 func (s *Subject) NewReach() *Reach {
-	r := &Reach{Commands: []*Command{}, kinds: sequential.NewKinds(), answersOn: map[int]int{}}
+	r := &Reach{Commands: []*Command{}, Surplus: workload.Surpluses{}, kinds: sequential.NewKinds(), answersOn: map[int]int{}}
 	if s.Specification != nil {
 		r.Specification = s.Specification.Name
 	}
@@ -183,11 +185,14 @@ func (s *Subject) Conclude(r *Reach, entered *coverage.Tally) (lacks []string, e
 	return lacks, err
 }
 
-// otherPorts names each port with replies that the specification is not for, unless the settings excuse it and it answered.
+// otherPorts names each port with replies that the specification is not for or has no place for, unless the settings excuse it and it answered.
 func (s *Subject) otherPorts(r *Reach) (lacks []string) {
 	settings := cmp.Or(s.Project.Specification, new(project.Specification))
 	for nth, p := range s.Description.Ports {
-		switch {
+		switch surplus := r.Surplus[nth]; {
+		case surplus.Count > 0 && s.Specification != nil && s.Specification.Port() == nth && !slices.Contains(settings.Unjudged, p.Name):
+			lacks = append(lacks, fmt.Sprintf("%d replies on the port %s were not judged, since the specification gives one to each request:\n  %s\n"+
+				"To pass with only the first ones judged, put `unjudged = [%[2]q]` under [specification] in instep.toml", surplus.Count, p.Name, surplus.Example))
 		case !p.IsServed() || p.Kind != node.KindPort || p.Write == nil:
 		case r.answersOn[nth] == 0:
 			lacks = append(lacks, "no request on the port "+p.Name+" was answered")

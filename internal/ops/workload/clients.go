@@ -59,15 +59,18 @@ type Clients struct {
 	Options
 	// Err is set if a node has sent bytes that are no reply.
 	Err error
+	// Surplus has the replies that are in no attempt.
+	Surplus Surpluses
 
 	net      netio.Net
 	clients  []*client
 	conns    int // so far
 	stopped  bool
-	closing  *closing       // nil until Finish
-	answers  map[string]int // by command
-	results  map[string]int // those that are no errors
-	answered int            // in all
+	closing  *closing                 // nil until Finish
+	answers  map[string]int           // by command
+	results  map[string]int           // those that are no errors
+	answered int                      // in all
+	heard    map[reader]time.Duration // when the last request that got an answer was sent
 }
 
 // client uses one port of one group.
@@ -90,7 +93,7 @@ type client struct {
 
 // NewClients makes clients, which do nothing until the first Tick.
 func NewClients(net netio.Net, d *Description, o Options) (*Clients, error) {
-	all := &Clients{Options: o, net: net, answers: map[string]int{}, results: map[string]int{}}
+	all := &Clients{Options: o, net: net, Surplus: Surpluses{}, heard: map[reader]time.Duration{}, answers: map[string]int{}, results: map[string]int{}}
 	for group := range o.Cluster.Groups {
 		source := &source{Description: d, Options: &all.Options, rand: o.Rand, group: group,
 			allowance: o.Bulk / int64(o.Cluster.Groups)}
@@ -213,7 +216,10 @@ func (c *client) pause() time.Duration { return time.Duration(c.Rand.ExpFloat64(
 
 // next gives the requests that the client sends at once.
 func (c *client) next() (attempts []openAttempt) {
-	if c.closing != nil && !c.closing.isShort(c) {
+	if c.closing != nil && !c.closing.isShort(c) && c.closing.awaitsSign(c) {
+		c.source.begin(true)
+		return []openAttempt{c.draw()}
+	} else if c.closing != nil && !c.closing.isShort(c) {
 		return c.closing.lookups(c)
 	}
 	if c.closing != nil && !c.closing.takeTry(c) {
@@ -285,6 +291,7 @@ func (c *client) end(a openAttempt, outcome Outcome, reply string) {
 	if outcome == Answered {
 		c.answers[a.Command]++
 		c.answered++
+		c.heard[c.reader()] = max(c.heard[c.reader()], a.Call)
 		if !strings.HasPrefix(reply, "-") {
 			c.results[a.Command]++
 		}

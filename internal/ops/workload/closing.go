@@ -6,7 +6,7 @@ import (
 )
 
 // This file ends a run. Clients go on until each command has had some answers, however short or troubled the run
-// was, and then read back every key that they have used.
+// was, and then read back every key that they have used. A port that has no way to read one must answer once more.
 
 const (
 	// A command needs enoughAnswers for each unit of its weight, and enoughResults that are no errors.
@@ -19,15 +19,17 @@ const (
 )
 
 type closing struct {
-	needed   int // answers in all
-	tries    int // pipelines that may still be sent for lack of answers
-	deadline time.Duration
-	unread   map[reader]*unread
-	steps    int // answers to lookups
+	needed          int // answers in all
+	tries           int // pipelines that may still be sent for lack of answers
+	began, deadline time.Duration
+	unread          map[reader]*unread
+	steps           int // answers to lookups
 }
 
 // reader stands for the clients of one port of one group.
 type reader struct{ group, port int }
+
+func (c *client) reader() reader { return reader{c.source.group, c.port} }
 
 type unread struct {
 	tags int           // how many of the source's have been listed
@@ -37,11 +39,11 @@ type unread struct {
 
 // Finish begins the end of the run. The clients no longer pause.
 func (all *Clients) Finish() {
-	e := &closing{needed: SpareAnswers, deadline: all.net.Now() + closingTimeouts*all.Timeout,
+	e := &closing{needed: SpareAnswers, began: all.net.Now(), deadline: all.net.Now() + closingTimeouts*all.Timeout,
 		unread: map[reader]*unread{}}
 	for _, c := range all.clients {
 		c.timeout = c.Timeout
-		e.unread[reader{c.source.group, c.port}] = &unread{}
+		e.unread[c.reader()] = &unread{}
 		e.needed = max(e.needed, enoughAnswers*len(c.menu.all))
 		for _, n := range c.source.Numbers {
 			if n <= maxCounted {
@@ -61,14 +63,20 @@ func (all *Clients) Finished() bool {
 // Progress grows as keys are read back.
 func (all *Clients) Progress() int { return all.closing.steps }
 
-// Unread lists the groups that have keys which have not been read back.
+// Unread lists the groups that have keys which have not been read back, or a port that has stopped answering.
 func (all *Clients) Unread() (groups []int) {
 	for _, c := range all.clients {
-		if u := all.closing.list(c); len(u.keys)+u.open > 0 {
+		if u := all.closing.list(c); len(u.keys)+u.open > 0 || all.closing.awaitsSign(c) {
 			groups = append(groups, c.source.group)
 		}
 	}
 	return slices.Compact(groups)
+}
+
+// awaitsSign reports whether the client's port has no keys to read back, and has answered only before the end began.
+func (e *closing) awaitsSign(c *client) bool {
+	last, hasAnswered := c.heard[c.reader()]
+	return c.menu.lookup == nil && hasAnswered && last < e.began
 }
 
 // isShort reports whether the run, or a command of the client's port, has too few answers, and may get more.
@@ -93,7 +101,7 @@ func (e *closing) takeTry(c *client) bool {
 // list adds the keys of new tags to those that the client's port has not read back.
 func (e *closing) list(c *client) *unread {
 	s := c.source
-	u := e.unread[reader{s.group, c.port}]
+	u := e.unread[c.reader()]
 	for ; c.menu.lookup != nil && u.tags < len(s.tags); u.tags++ {
 		for _, ending := range keysOfTag {
 			u.keys = append(u.keys, openAttempt{tag: s.tags[u.tags], lookup: s.tags[u.tags].name + ending})
@@ -122,7 +130,7 @@ func (e *closing) lookups(c *client) (attempts []openAttempt) {
 
 // lookedUp takes note of the end of a lookup.
 func (e *closing) lookedUp(c *client, a openAttempt) {
-	u := e.unread[reader{c.source.group, c.port}]
+	u := e.unread[c.reader()]
 	u.open--
 	if a.Outcome == Answered {
 		e.steps++

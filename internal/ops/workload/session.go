@@ -23,6 +23,7 @@ type session struct {
 	greeting bool // the first reply is to a greeting
 	lines    int  // sent so far
 	open     []openAttempt
+	ended    map[int]ending // by line, for JSON
 	// movedTo is the address in a redirect. failed says that the node could not serve a command.
 	movedTo string
 	failed  bool
@@ -39,7 +40,7 @@ type openAttempt struct {
 // connect opens a session. A client of commands greets first, so that a silent node leaves no write in doubt.
 func (c *client) connect() {
 	c.conns++
-	s := &session{client: c, number: c.conns, commands: c.source.Ports[c.port].TakesCommands()}
+	s := &session{client: c, number: c.conns, ended: map[int]ending{}, commands: c.source.Ports[c.port].TakesCommands()}
 	c.session = s
 	s.conn = c.net.Dial(c.node.ClientAddr(c.port), s)
 	s.greeting = s.commands
@@ -143,7 +144,7 @@ func (s *session) takeReply(p []byte) (used int, err error) {
 	return used, nil
 }
 
-// takeLine reads a line of JSON, if it has all arrived. Only the first reply to a request counts.
+// takeLine reads a line of JSON, if it has all arrived. The first reply to a request ends it.
 func (s *session) takeLine(p []byte) (used int, err error) {
 	text, _, whole := bytes.Cut(p, []byte("\n"))
 	if !whole {
@@ -157,14 +158,17 @@ func (s *session) takeLine(p []byte) (used int, err error) {
 	if err := json.Unmarshal(text, &answer); err != nil {
 		return 0, err
 	}
-	switch i := slices.IndexFunc(s.open, func(a openAttempt) bool { return a.Seq == answer.Line }); {
-	case i < 0:
-	case answer.Error == "":
-		s.end(i, Answered, string(answer.Reply))
-	case strings.HasPrefix(answer.Error, "outcome unknown"):
-		s.end(i, Unknown, answer.Error)
-	default:
-		s.end(i, Refused, answer.Error)
+	outcome, reply := Answered, string(answer.Reply)
+	if strings.HasPrefix(answer.Error, "outcome unknown") {
+		outcome, reply = Unknown, answer.Error
+	} else if answer.Error != "" {
+		outcome, reply = Refused, answer.Error
+	}
+	if i := slices.IndexFunc(s.open, func(a openAttempt) bool { return a.Seq == answer.Line }); i >= 0 {
+		s.noteEnding(answer.Line, outcome, answer.Reply)
+		s.end(i, outcome, reply)
+	} else if outcome == Answered {
+		s.noteSurplus(answer.Line, answer.Reply)
 	}
 	return len(text) + 1, nil
 }

@@ -54,6 +54,7 @@ type Outcome struct {
 	Failure  string
 	Extremes bool // requests had extreme values
 	Attempts []workload.Attempt
+	Surplus  workload.Surpluses
 	// CalmFrom is when the design has had time to recover from the last fault. Patience is the longest that clients wait.
 	CalmFrom, Patience time.Duration
 	Story              []Event
@@ -149,6 +150,7 @@ func Run(design *node.Design, plan Plan) Outcome {
 			r.pass(r.beat / 4)
 		}
 		clients.Close()
+		r.outcome.Surplus = clients.Surplus
 	}
 	r.collect(nemesis)
 	return r.outcome
