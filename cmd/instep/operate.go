@@ -48,10 +48,12 @@ func (c *replaceCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	r, err := f.Replace(ctx, addresses)
-	if err != nil {
+	if errors.Is(err, cluster.ErrUnconfirmed) {
+		return errors.Join(out.Result(notice{"incomplete", err.Error()}), Incomplete)
+	} else if err != nil {
 		return err
 	}
-	if err := out.Result(r); err != nil || r.Fenced {
+	if err := out.Result(r); err != nil || r.Fenced && len(r.Unheard) == 0 {
 		return err
 	}
 	return Incomplete
@@ -72,7 +74,7 @@ func (c *trustCmd) Run(ctx context.Context, out *Output) error {
 		err = f.Trust(ctx, c.Nodes)
 	}
 	if err != nil {
-		return err
+		return out.clusterError(err)
 	}
 	return out.Result(notice{"trusted", fmt.Sprintf("Trusted %s.", diag.Count(len(c.Nodes), "node"))})
 }

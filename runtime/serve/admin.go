@@ -3,7 +3,6 @@ package serve
 import (
 	"container/list"
 	"context"
-	"crypto/subtle"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -47,6 +46,9 @@ func (s *server) openAdmin() error {
 	})
 	s.handleUpgrades(mux)
 	s.handleChecking(mux)
+	if err := s.handleSecret(mux); err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	mux.HandleFunc("GET /metrics", s.metrics)
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
@@ -66,20 +68,10 @@ func (s *server) openAdmin() error {
 // guard lets tools do anything. Whoever may use the store may also look: with
 // its password as that of basic authentication, if it has one.
 func guard(c *deploy.Cluster, next http.Handler) http.Handler {
-	same := func(a, b string) bool { return subtle.ConstantTimeCompare([]byte(a), []byte(b)) == 1 }
-	token := "Bearer " + admin.Token(c)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return admin.Guard(c, maxAdminBody, func(r *http.Request) bool {
 		_, password, _ := r.BasicAuth()
-		switch meant := r.Header.Get(admin.ClusterHeader); {
-		case meant != "" && meant != c.ID:
-			http.Error(w, "the process at this address belongs to another cluster", http.StatusMisdirectedRequest)
-		case same(r.Header.Get("Authorization"), token), r.Method == http.MethodGet && c.Accepts(password):
-			next.ServeHTTP(w, r)
-		default:
-			w.Header().Set("WWW-Authenticate", `Basic realm="instep"`)
-			http.Error(w, "the credentials are wrong or missing", http.StatusUnauthorized)
-		}
-	})
+		return r.Method == http.MethodGet && c.Accepts(password)
+	}, next)
 }
 
 // endpoint serves a function whose argument and result are JSON.

@@ -30,10 +30,12 @@ func KeyFile(authority string) (string, error) {
 	return filepath.Join(dir, fmt.Sprintf("authority-%x.key", sum[:8])), nil
 }
 
-func keepKey(authority deploy.Pair) error {
+func keepKey(c *deploy.Cluster, authority deploy.Pair) error {
 	name, err := KeyFile(authority.Cert)
 	if err != nil {
 		return err
+	} else if deploy.IsWithin(name, c.Dir) {
+		return fmt.Errorf("the authority's key would be kept in %s, inside the folder that goes to every machine; set %s to another", filepath.Dir(name), KeysVariable)
 	}
 	err = os.MkdirAll(filepath.Dir(name), 0o700)
 	if err == nil {
@@ -52,22 +54,29 @@ var errNoKey = errors.New("the authority's key is not here")
 func recertify(c *deploy.Cluster) error {
 	authority := deploy.Pair{Cert: c.TLS.Authority, Key: c.TLS.AuthorityKey}
 	if authority.Key != "" {
-		if err := keepKey(authority); err != nil {
+		if err := keepKey(c, authority); err != nil {
 			return err
 		}
 		return c.Recertify(authority)
 	}
-	name, err := KeyFile(authority.Cert)
+	key, err := keptKey(authority.Cert)
 	if err != nil {
 		return err
 	}
+	authority.Key = key
+	return c.Recertify(authority)
+}
+
+// keptKey reads the private key of an authority.
+func keptKey(authority string) (string, error) {
+	name, err := KeyFile(authority)
+	if err != nil {
+		return "", err
+	}
 	key, err := os.ReadFile(name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: there is no %s\n    hint: set %s to the folder that has it; if it is lost, \"instep rotate authority\" makes another",
+		return "", fmt.Errorf("%w: there is no %s\n    hint: set %s to the folder that has it; if it is lost, \"instep rotate authority\" makes another",
 			errNoKey, name, KeysVariable)
-	} else if err != nil {
-		return err
 	}
-	authority.Key = string(key)
-	return c.Recertify(authority)
+	return string(key), err
 }

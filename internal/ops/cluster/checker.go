@@ -3,7 +3,6 @@ package cluster
 import (
 	"bytes"
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"time"
@@ -17,17 +16,21 @@ import (
 func (f *Folder) setChecking(ctx context.Context, o Options) error {
 	noCheck := f.NoCheck
 	noCopy := f.NoCopy
-	if o.Check != nil {
-		f.NoCheck = !*o.Check
-	}
-	if o.Copy != nil {
-		f.NoCopy = !*o.Copy
-	}
-	if f.NoCheck != noCheck || f.NoCopy != noCopy {
-		// The checker reads these settings when it starts.
-		if err := errors.Join(f.Save(), f.Stop(ctx, machine.Halt, machine.CheckerLock(""))); err != nil {
-			return err
+	err := f.edit(func(c *deploy.Cluster) error {
+		if o.Check != nil {
+			c.NoCheck = !*o.Check
 		}
+		if o.Copy != nil {
+			c.NoCopy = !*o.Copy
+		}
+		return nil
+	})
+	if err == nil && (f.NoCheck != noCheck || f.NoCopy != noCopy) {
+		// The checker reads these settings when it starts.
+		err = f.Stop(ctx, machine.Halt, machine.CheckerLock(""))
+	}
+	if err != nil {
+		return err
 	}
 	if o.Tool == "" || !f.HasChecker() {
 		return nil

@@ -28,12 +28,17 @@ import (
 // TestMain lets the test binary stand in for a compiled design.
 func TestMain(m *testing.M) {
 	if filepath.Base(os.Args[0]) == "node" {
-		design := nodetest.Design(3, node.KindLink)
+		design := nodetest.Design(replicasOf(os.Args), node.KindLink)
 		design.Settings[nodetest.Port].Protocol = ""
 		serve.Main(design)
 		return
 	}
 	os.Exit(m.Run())
+}
+
+// replicasOf gives the size of the groups in the folder that a command line names.
+func replicasOf(args []string) int {
+	return must(deploy.Load(args[slices.Index(args, "--dir")+1])).Replicas
 }
 
 func must[T any](value T, err error) T {

@@ -82,20 +82,12 @@ func prepare(ctx context.Context, o Options) (f *Folder, unlock func(), err erro
 
 // setBudgets saves those of the plan's budgets that are set.
 func (f *Folder) setBudgets(p deploy.Plan) error {
-	changed := false
-	set := func(budget *int64, mib int64) {
-		if mib > 0 && mib != *budget {
-			*budget = mib
-			changed = true
-		}
-	}
-	set(&f.RetainMiB, p.RetainMiB)
-	set(&f.DiskMiB, p.DiskMiB)
-	set(&f.MemoryMiB, p.MemoryMiB)
-	if !changed {
+	return f.edit(func(c *deploy.Cluster) error {
+		c.RetainMiB = cmp.Or(max(p.RetainMiB, 0), c.RetainMiB)
+		c.DiskMiB = cmp.Or(max(p.DiskMiB, 0), c.DiskMiB)
+		c.MemoryMiB = cmp.Or(max(p.MemoryMiB, 0), c.MemoryMiB)
 		return nil
-	}
-	return f.Save()
+	})
 }
 
 // matches refuses a plan that asks for another cluster than this one.

@@ -22,73 +22,168 @@ type Replacement struct {
 	Revision int      `json:"revision"`
 	Machines []string `json:"machines"`
 	Unheard  []string `json:"unheard"` // other machines, that have not confirmed
-	Warning  string   `json:"warning,omitempty"`
-	dir      string
+	// Outnumbered lists the groups of which the old machines are a majority by themselves.
+	Outnumbered []int    `json:"outnumbered,omitempty"`
+	Warning     string   `json:"warning,omitempty"`
+	awaited     []string // those of Unheard that share a group with an old machine
+	dir         string
 }
 
 func (r *Replacement) String() string {
-	if !r.Fenced {
-		return fmt.Sprintf("Do not start the new machines yet: the old ones could still form a majority with %s, which did not confirm.\n"+
-			"Run this command again when those are reachable, or name them in it to replace them too.", strings.Join(r.Unheard, ", "))
+	if len(r.awaited) > 0 {
+		return fmt.Sprintf("Do not start the new machines yet: %s did not confirm, and could still count the old ones.\n"+
+			"Run this command again when those are reachable, or name them in it to replace them too.", strings.Join(r.awaited, ", "))
 	}
-	text := "The old machines are fenced. Copy cluster.toml, bin and design from " + r.dir + " to each new one, and run there:"
+	text := "The old machines are fenced. Copy"
+	if !r.Fenced {
+		text = fmt.Sprintf("The old machines cannot be fenced: they are a majority of group %d, and would serve by themselves if they came back.\n"+
+			"Make sure that they never run again. Only then, copy", r.Outnumbered[0])
+	}
+	text += " cluster.toml, bin and design from " + r.dir + " to each new one, and run there:"
 	for _, name := range r.Machines {
 		text += "\n  bin/node run --dir . --machine " + name
 	}
 	return strings.TrimSpace(text + "\n" + r.Warning)
 }
 
-// Replace gives machines new addresses, by name, and tells all hosts to refuse the old ones.
+// Replace gives machines new addresses, by name, tells all hosts to refuse the old ones, and ends the secret that those know.
 func (f *Folder) Replace(ctx context.Context, addresses map[string]string) (*Replacement, error) {
-	r := &Replacement{Machines: slices.Sorted(maps.Keys(addresses)), Unheard: []string{}, dir: f.Dir}
+	unlock, err := f.lock()
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	r := &Replacement{Machines: slices.Sorted(maps.Keys(addresses)), dir: f.Dir}
 	staying := slices.DeleteFunc(f.allHosts(), func(h int) bool { return addresses[f.Hosts[h].Machine] != "" })
-	// This folder may be behind the cluster, and a replacement must build on all earlier ones.
-	f.tell(ctx, staying)
-	f, err := Open(f.Dir)
+	if _, err := withAddresses(f.Cluster, addresses); err != nil {
+		return nil, err
+	} else if _, err := f.catchUp(ctx, staying, r.Machines); err != nil {
+		return nil, err
+	}
+	planned, err := withAddresses(f.Cluster, addresses)
 	if err != nil {
 		return nil, err
 	}
-	next := f.Cluster
-	for _, name := range r.Machines {
-		next, err = next.Replace(name, addresses[name])
-		if err != nil {
-			return nil, err
-		}
-	}
-	if next != f.Cluster && next.TLS.Member != (deploy.Pair{}) {
-		// A missing key must not keep a dead machine in its groups. Peers do not check addresses.
-		if err := recertify(next); errors.Is(err, errNoKey) {
-			r.Warning = fmt.Sprintf("Clients that use TLS will refuse the new addresses until you run \"instep rotate certificate\", since %v", err)
-		} else if err != nil {
-			return nil, err
-		}
-		next.Rotation++
-	}
-	f.relieve(ctx, slices.DeleteFunc(f.allHosts(), func(h int) bool { return next.Hosts[h].Generation == f.Hosts[h].Generation }))
-	f.Machine, err = f.Adopt(next.Roster())
-	if err != nil {
+	if err := f.requireCurrentDesign(ctx, staying); err != nil {
 		return nil, err
 	}
-	unheard := f.tell(ctx, staying)
-	r.Fenced = true
-	r.Revision = f.Revision
-	for group := range f.Groups {
-		// A seat may side with an old machine if it has not confirmed, or has an old machine of its own.
-		doubtful := 0
-		silent := false
-		for _, n := range f.Group(group) {
-			if h := f.Hosts[n.Host]; unheard[h.ID] != nil || h.Generation > 1 {
-				doubtful++
-				silent = silent || unheard[h.ID] != nil
-			}
-		}
-		touched := slices.ContainsFunc(f.Group(group), func(n deploy.Node) bool { return !slices.Contains(staying, n.Host) })
-		r.Fenced = r.Fenced && (!touched || !silent || doubtful <= f.Replicas/2)
+	leaving := slices.DeleteFunc(f.allHosts(), func(h int) bool { return planned.Hosts[h].Generation == f.Hosts[h].Generation })
+	if err := f.refuseLiveMajority(ctx, leaving); err != nil {
+		return nil, err
 	}
-	for _, host := range slices.Sorted(maps.Keys(unheard)) {
-		r.Unheard = slices.Compact(append(r.Unheard, f.Hosts[host].Machine))
+	f.relieve(ctx, leaving)
+	if err := f.edit(func(c *deploy.Cluster) error { return r.move(c, addresses) }); err != nil {
+		return nil, err
+	}
+	// A machine that an earlier run has moved may have started since.
+	present := slices.DeleteFunc(f.allHosts(), func(h int) bool { return slices.Contains(leaving, h) })
+	r.judge(f, staying, f.tell(ctx, present))
+	if len(r.awaited) > 0 {
+		return r, nil
+	}
+	switch err := f.renewSecret(ctx, present, r.Machines); {
+	case errors.Is(err, ErrUnconfirmed):
+		r.Warning += fmt.Sprintf("The secret on the old machines' disks still works, until \"instep rotate finish\" succeeds: %v\n", err)
+	case err != nil:
+		return nil, err
+	default:
+		r.Warning += "The cluster has a new secret, so also copy cluster.toml to any other folder from which you run the tools.\n"
 	}
 	return r, nil
+}
+
+// requireCurrentDesign refuses a folder that has missed an upgrade, since the new machines get their design from it.
+func (f *Folder) requireCurrentDesign(ctx context.Context, hosts []int) error {
+	own := f.versions().Installed()
+	from, to := f.versions().UnderWay()
+	return firstError(admin.Each(hosts, func(host int) error {
+		if report, err := f.admin.Status(ctx, host); err == nil && own != "" && !slices.Contains([]string{own, from, to}, report.Design) {
+			return fmt.Errorf("host %d runs another version of the design than %s has for the new machines; run this in the folder of machine %s",
+				host, f.Dir, f.Hosts[host].Machine)
+		}
+		return nil
+	}))
+}
+
+// withAddresses is a cluster with machines at new addresses, or c itself if all are there already.
+func withAddresses(c *deploy.Cluster, addresses map[string]string) (_ *deploy.Cluster, err error) {
+	for _, name := range slices.Sorted(maps.Keys(addresses)) {
+		if c, err = c.Replace(name, addresses[name]); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+// move puts the new addresses into a cluster file, and into its certificate.
+func (r *Replacement) move(c *deploy.Cluster, addresses map[string]string) error {
+	next, err := withAddresses(c, addresses)
+	if err != nil || next == c {
+		return err
+	}
+	*c = *next
+	if c.TLS.Member == (deploy.Pair{}) {
+		return nil
+	}
+	c.Rotation++
+	// A missing key must not keep a dead machine in its groups. Peers do not check addresses.
+	if err = recertify(c); errors.Is(err, errNoKey) {
+		r.Warning = fmt.Sprintf("Clients that use TLS will refuse the new addresses until you run \"instep rotate certificate\", since %v\n", err)
+		return nil
+	}
+	return err
+}
+
+// judge says whether the old machines are fenced. In each of their groups, every host that stays must refuse them, since
+// a leader that does not would count them, and they must be no majority by themselves. Package seatmodel has the model.
+func (r *Replacement) judge(f *Folder, staying []int, failed map[int]error) {
+	var awaited []int
+	for group := range f.Groups {
+		old := 0
+		var silent []int
+		for _, n := range f.Group(group) {
+			if !slices.Contains(staying, n.Host) {
+				old++
+			} else if failed[n.Host] != nil {
+				silent = append(silent, n.Host)
+			}
+		}
+		if old > 0 {
+			awaited = append(awaited, silent...)
+		}
+		if old > f.Replicas/2 {
+			r.Outnumbered = append(r.Outnumbered, group)
+		}
+	}
+	slices.Sort(awaited)
+	r.awaited = f.machinesOf(awaited)
+	r.Unheard = f.machinesOf(slices.DeleteFunc(slices.Clone(staying), func(h int) bool { return failed[h] == nil }))
+	r.Fenced = len(r.awaited) == 0 && len(r.Outnumbered) == 0
+	r.Revision = f.Revision
+}
+
+// refuseLiveMajority keeps a majority of a group from leaving at once while some of it runs, since it may hold writes that the rest lacks.
+func (f *Folder) refuseLiveMajority(ctx context.Context, leaving []int) error {
+	var doubtful []int
+	for group := range f.Groups {
+		hosts := slices.DeleteFunc(slices.Clone(leaving), func(h int) bool {
+			return !slices.ContainsFunc(f.Group(group), func(n deploy.Node) bool { return n.Host == h })
+		})
+		if len(hosts) > f.Replicas/2 {
+			doubtful = append(doubtful, hosts...)
+		}
+	}
+	slices.Sort(doubtful)
+	doubtful = slices.Compact(doubtful)
+	silent := admin.Each(doubtful, func(host int) error {
+		_, err := f.admin.Status(ctx, host)
+		return err
+	})
+	if running := slices.DeleteFunc(doubtful, func(h int) bool { return silent[h] != nil }); len(running) > 0 {
+		return fmt.Errorf("nothing was changed: these machines are a majority of a group, so they may hold writes that no other has, and not all have stopped (%s)\n"+
+			"    hint: replace fewer at a time, the dead ones first, and let each new one catch up", strings.Join(f.machinesOf(running), ", "))
+	}
+	return nil
 }
 
 // relieve has those of some hosts that still answer hand over their groups, so that fencing them cuts off no
@@ -119,16 +214,5 @@ func (f *Folder) relieve(ctx context.Context, hosts []int) {
 			}
 			_ = machine.Sleep(ctx, 20*time.Millisecond) // if ctx has ended, so will the next call
 		}
-	})
-}
-
-// tell offers the folder's roster to hosts, saves any newer one, and gives the hosts that do not hold it now.
-func (f *Folder) tell(ctx context.Context, hosts []int) map[int]error {
-	return admin.Each(hosts, func(host int) error {
-		held, err := f.admin.Exchange(ctx, host, f.Roster())
-		if err == nil && held.Revision > f.Revision {
-			_, err = f.Adopt(held)
-		}
-		return err
 	})
 }

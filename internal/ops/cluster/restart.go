@@ -14,6 +14,11 @@ import (
 // service. Hosts that share no group go together. Each round starts only when
 // the groups that it touches are whole, and may take up to timeout.
 func (f *Folder) Restart(ctx context.Context, machines []string, timeout time.Duration, progress func(string, ...any)) (int, error) {
+	unlock, err := f.lock()
+	if err != nil {
+		return 0, err
+	}
+	defer unlock()
 	var hosts []int
 	for _, name := range machines {
 		if len(f.HostsOf(name)) == 0 {

@@ -5,23 +5,19 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
-	"maps"
 	"slices"
-	"strings"
 	"time"
 
-	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
 )
-
-// ErrUnconfirmed says that some machines may lack the latest passwords or certificates.
-var ErrUnconfirmed = errors.New("some hosts did not confirm")
 
 var errNoTLS = errors.New("the cluster has no TLS")
 
 // RotatePassword makes a new password work beside the present one. If it is empty, one is made up.
 func (f *Folder) RotatePassword(ctx context.Context, password string) error {
+	if err := deploy.CheckPassword(password); err != nil {
+		return err
+	}
 	return f.rotate(ctx, func(c *deploy.Cluster) error {
 		switch {
 		case c.Password == "":
@@ -73,14 +69,19 @@ func (f *Folder) ShowClients(ctx context.Context, own *deploy.Pair, name string)
 }
 
 // RotateAuthority makes a new authority, which is trusted beside the present one.
+// It takes the place of one that an earlier try made, if that one's key is not here.
 func (f *Folder) RotateAuthority(ctx context.Context) error {
-	return f.rotate(ctx, func(c *deploy.Cluster) error {
+	isLost := func(c *deploy.Cluster) bool {
+		_, err := keptKey(c.TLS.NextAuthority)
+		return c.TLS.NextAuthority != "" && errors.Is(err, errNoKey)
+	}
+	renew := func(c *deploy.Cluster) error {
 		switch {
 		case c.TLS.Authority == "":
 			return errNoTLS
 		case c.TLS.LastAuthority != "":
 			return errors.New("the last change of authority is not complete; run \"instep rotate finish\" first")
-		case c.TLS.NextAuthority != "":
+		case c.TLS.NextAuthority != "" && !isLost(c):
 			return nil
 		}
 		next, err := deploy.NewAuthority(c.ID)
@@ -88,12 +89,19 @@ func (f *Folder) RotateAuthority(ctx context.Context) error {
 			return err
 		}
 		c.TLS.NextAuthority = next.Cert
-		return keepKey(next)
-	})
+		return keepKey(c, next)
+	}
+	// A lost authority is given up only in the second step, when all machines have confirmed that none shows its certificate yet.
+	return f.rotate(ctx, func(c *deploy.Cluster) error {
+		if isLost(c) {
+			return nil
+		}
+		return renew(c)
+	}, renew)
 }
 
-// FinishRotation ends the old password, and the old authority. Hosts could not reach each
-// other if one showed a certificate that another did not trust, so each step for the authority waits for them all.
+// FinishRotation ends the old password, the old authority, and the secrets of replaced machines. Hosts could not reach
+// each other if one showed a certificate that another did not trust, so each step for the authority waits for them all.
 func (f *Folder) FinishRotation(ctx context.Context) error {
 	steps := []func(*deploy.Cluster) error{
 		func(c *deploy.Cluster) error {
@@ -115,69 +123,49 @@ func (f *Folder) FinishRotation(ctx context.Context) error {
 			return nil
 		},
 	}
+	unlock, err := f.lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if err := f.rotateLocked(ctx, steps); err != nil {
+		return err
+	}
+	return f.renewSecret(ctx, f.allHosts(), nil)
+}
+
+// rotate changes the credentials in the folder, and on every machine that answers. Each step waits for all to confirm the last.
+func (f *Folder) rotate(ctx context.Context, steps ...func(*deploy.Cluster) error) error {
+	unlock, err := f.lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return f.rotateLocked(ctx, steps)
+}
+
+func (f *Folder) rotateLocked(ctx context.Context, steps []func(*deploy.Cluster) error) error {
 	for _, step := range steps {
-		if err := f.rotate(ctx, step); err != nil {
+		held, err := f.catchUp(ctx, f.allHosts(), nil)
+		if err != nil {
+			return err
+		} else if slices.ContainsFunc(held, func(r deploy.Roster) bool { return r.Credentials == nil }) {
+			return errors.New("the cluster runs an earlier release, which cannot rotate; update it with \"instep up\" or \"instep plan\" first")
+		}
+		err = f.edit(func(c *deploy.Cluster) error {
+			before := *c
+			err := step(c)
+			if c.Password != before.Password || c.LastPassword != before.LastPassword || c.TLS != before.TLS {
+				c.Revision++
+				c.Rotation++
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		} else if err := f.unconfirmed(f.tell(ctx, f.allHosts())); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// rotate changes the credentials in the folder, and on every machine that answers.
-func (f *Folder) rotate(ctx context.Context, change func(*deploy.Cluster) error) error {
-	if err := f.catchUp(ctx); err != nil {
-		return err
-	}
-	next := *f.Cluster
-	if err := change(&next); err != nil {
-		return err
-	}
-	if next.Password != f.Password || next.LastPassword != f.LastPassword || next.TLS != f.TLS {
-		next.Revision++
-		next.Rotation++
-		var err error
-		f.Machine, err = f.Adopt(next.Roster())
-		if err != nil {
-			return err
-		}
-	}
-	return f.unconfirmed(f.tell(ctx, f.allHosts()))
-}
-
-// catchUp gives the folder the newest cluster file that a host has, since a rotation must build on all earlier ones.
-func (f *Folder) catchUp(ctx context.Context) error {
-	errOld := errors.New("the cluster runs an earlier release, which cannot rotate; update it with \"instep up\" or \"instep plan\" first")
-	failed := admin.Each(f.allHosts(), func(host int) error {
-		held, err := f.admin.Exchange(ctx, host, f.Roster())
-		if err != nil {
-			return err
-		} else if held.Credentials == nil {
-			return errOld
-		} else if held.Revision > f.Revision {
-			_, err = f.Adopt(held)
-		}
-		return err
-	})
-	if slices.Contains(slices.Collect(maps.Values(failed)), errOld) {
-		return errOld
-	} else if len(failed) == len(f.Hosts) {
-		return fmt.Errorf("%w: none answers, so nothing was changed: %w", ErrUnconfirmed, firstError(failed))
-	}
-	f.Cluster = f.Current()
-	return nil
-}
-
-// unconfirmed is nil if each machine has saved the change. Its hosts share a cluster file, so one can speak for all.
-func (f *Folder) unconfirmed(failed map[int]error) error {
-	var machines []string
-	for _, host := range slices.Sorted(maps.Keys(failed)) {
-		name := f.Hosts[host].Machine
-		if !f.Local() && !slices.ContainsFunc(f.HostsOf(name), func(other int) bool { return failed[other] == nil }) {
-			machines = append(machines, name)
-		}
-	}
-	if len(machines) == 0 {
-		return nil
-	}
-	return fmt.Errorf("%w, on %s: %w", ErrUnconfirmed, strings.Join(slices.Compact(machines), ", "), firstError(failed))
 }

@@ -1,17 +1,60 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"instep/internal/engine/process/admin"
 	"instep/runtime/declare"
 )
 
-// Trust tells unsure nodes of groups that do not serve that their disks are good enough.
+// trustTimeout is how long the groups that have a sure majority again may take to serve.
+const trustTimeout = time.Minute
+
+// Trust tells unsure nodes of groups that do not serve that their disks are good enough, and waits for the groups
+// that can then serve. It never makes more than a bare majority of a group sure. An election then needs the vote of
+// each, so the leader has all that any of them holds. Package seatmodel has the model.
 func (f *Folder) Trust(ctx context.Context, nodes []int) error {
+	unlock, err := f.lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	s := f.Status(ctx)
+	if err := s.requireUnsure(nodes); err != nil {
+		return err
+	}
+	var trusted []Node
+	var opened []int
+	for group := range slices.Chunk(s.Nodes, f.Replicas) {
+		chosen, opens, err := chooseTrusted(group, nodes, f.statusNames())
+		if err != nil {
+			return err
+		} else if opens {
+			opened = append(opened, group[0].Group)
+		}
+		trusted = append(trusted, chosen...)
+	}
+	for _, n := range trusted {
+		if accepted, err := f.admin.Order(ctx, admin.Order{Node: n.ID, Op: declare.Trust}); err != nil {
+			return err
+		} else if !accepted {
+			return fmt.Errorf("node %d refused the order", n.ID)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, trustTimeout)
+	defer cancel()
+	_, err = f.await(ctx, func(s *Status) (bool, error) {
+		return !slices.ContainsFunc(opened, func(g int) bool { return !compare(s.Nodes[g*f.Replicas : (g+1)*f.Replicas]) }), nil
+	})
+	return err
+}
+
+func (s *Status) requireUnsure(nodes []int) error {
 	for _, id := range nodes {
 		if id < 0 || id >= len(s.Nodes) {
 			return fmt.Errorf("the cluster has no node %d", id)
@@ -25,12 +68,38 @@ func (f *Folder) Trust(ctx context.Context, nodes []int) error {
 			return fmt.Errorf("node %d is not unsure", id)
 		}
 	}
-	for _, id := range nodes {
-		if accepted, err := f.admin.Order(ctx, admin.Order{Node: id, Op: declare.Trust}); err != nil {
-			return err
-		} else if !accepted {
-			return fmt.Errorf("node %d refused the order", id)
+	return nil
+}
+
+// chooseTrusted gives those of a group's named nodes that are to get the order, the fullest first, and reports whether
+// a majority is then sure. It leaves out only nodes that hold nothing, which catch up like any other.
+func chooseTrusted(group []Node, named []int, names declare.Status) (chosen []Node, opens bool, err error) {
+	room := len(group)/2 + 1
+	for _, n := range group {
+		if slices.Contains(named, n.ID) {
+			chosen = append(chosen, n)
+		} else if n.Up() && !n.Unsure {
+			room--
 		}
 	}
-	return nil
+	if len(chosen) == 0 {
+		return nil, false, nil
+	} else if room <= 0 {
+		return nil, false, fmt.Errorf("a majority of group %d is sure already, so node %d will catch up by itself", group[0].Group, chosen[0].ID)
+	}
+	slices.SortStableFunc(chosen, func(a, b Node) int { return cmp.Or(cmp.Compare(b.progress, a.progress), cmp.Compare(b.term, a.term)) })
+	// A node that has never been in a term has never had a leader to give it anything.
+	isEmpty := func(n Node) bool { return n.Vars[names.Term] != nil && n.term == 0 && n.progress == 0 }
+	for len(chosen) > room && isEmpty(chosen[len(chosen)-1]) {
+		chosen = chosen[:len(chosen)-1]
+	}
+	if len(chosen) <= room {
+		return chosen, len(chosen) == room, nil
+	}
+	var described []string
+	for _, n := range chosen {
+		described = append(described, fmt.Sprintf("node %d has applied %d and is in term %d", n.ID, n.progress, n.term))
+	}
+	return nil, false, fmt.Errorf("nothing was changed: name at most %d of the nodes of group %d, or some could elect a leader without the others, and overwrite what those hold\n"+
+		"    hint: %s", room, group[0].Group, strings.Join(described, "; "))
 }

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"crypto/subtle"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -38,7 +37,7 @@ func addressOf(c *deploy.Cluster, machine string, port int) (string, error) {
 	return net.JoinHostPort(address, strconv.Itoa(port)), err
 }
 
-// handler serves this machine's files and reports as its hosts do, to calls that carry the cluster's token.
+// handler serves this machine's files and reports as its hosts do, to calls that are signed with the cluster's secret.
 func handler(c *deploy.Cluster) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+mirror.FilesPath, mirror.FilesHandler(mirror.Files(c)))
@@ -48,14 +47,7 @@ func handler(c *deploy.Cluster) http.Handler {
 			_ = json.NewEncoder(w).Encode(query.Answer(c)) // the caller sees a broken answer
 		}
 	})
-	bounded := http.MaxBytesHandler(mux, maxRequest)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+admin.Token(c))) != 1 {
-			http.Error(w, errRefused.Error(), http.StatusUnauthorized)
-			return
-		}
-		bounded.ServeHTTP(w, r)
-	})
+	return admin.Guard(c, maxRequest, nil, mux)
 }
 
 // Serve answers for one machine until ctx ends. It calls ready with its address once it listens.

@@ -1,8 +1,9 @@
 package link
 
 import (
-	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"instep/internal/engine/clients/quota"
 	"instep/internal/engine/network/netio"
+	"instep/internal/engine/process/deploy"
 )
 
 // hello is what each end says of itself.
@@ -24,6 +26,7 @@ type hello struct {
 	From       int       `json:"from"`
 	To         int       `json:"to"`
 	Generation int       `json:"generation"`
+	Seats      string    `json:"seats,omitempty"` // see Mesh.seats
 	Nonce      [2]uint64 `json:"nonce"`
 }
 
@@ -82,9 +85,26 @@ func (m *Mesh) accept(stream netio.Conn) netio.Handler {
 func (m *Mesh) hello(p *peer) []byte {
 	text, _ := json.Marshal(hello{ // its types cannot fail
 		Version: Version, Cluster: m.Cluster.ID, Design: m.Design, Release: m.Release, Fence: m.Fence, Marks: true,
-		From: m.Host, To: p.host, Generation: m.Cluster.Hosts[m.Host].Generation, Nonce: [2]uint64{m.Random(), m.Random()},
+		From: m.Host, To: p.host, Generation: m.Cluster.Hosts[m.Host].Generation, Seats: m.seats(p.host),
+		Nonce: [2]uint64{m.Random(), m.Random()},
 	})
 	return text
+}
+
+// seats digests the generations of all hosts in the groups that this one shares with another. Two hosts link only if they
+// agree on it. A host that has missed a replacement could otherwise count the old machine together with one that refuses it.
+func (m *Mesh) seats(host int) string {
+	sum := sha256.New()
+	for _, own := range m.Cluster.NodesOn(m.Host) {
+		group := m.Cluster.Group(own.Group)
+		if !slices.ContainsFunc(group, func(n deploy.Node) bool { return n.Host == host }) {
+			continue
+		}
+		for _, n := range group {
+			sum.Write(binary.AppendVarint(nil, int64(m.Cluster.Hosts[n.Host].Generation)))
+		}
+	}
+	return hex.EncodeToString(sum.Sum(nil)[:8])
 }
 
 func (c *conn) send(kind byte, parts ...[]byte) {
@@ -93,9 +113,11 @@ func (c *conn) send(kind byte, parts ...[]byte) {
 
 // proof is what the sender of a frame of this kind shows.
 func (c *conn) proof(kind byte) []byte {
-	mac := hmac.New(sha256.New, []byte(c.mesh.Cluster.Secret))
-	mac.Write(append([]byte{kind}, c.hellos...))
-	return mac.Sum(nil)
+	return c.mesh.Cluster.Prove(append([]byte{kind}, c.hellos...))
+}
+
+func (c *conn) isProof(shown []byte, kind byte) bool {
+	return c.mesh.Cluster.IsProof(shown, append([]byte{kind}, c.hellos...))
 }
 
 // Received implements netio.Handler.
@@ -146,13 +168,13 @@ func (c *conn) handle(kind byte, body []byte) error {
 		if err := c.check(body[sha256.Size:]); err != nil {
 			return err
 		}
-		if !hmac.Equal(body[:sha256.Size], c.proof(kindWelcome)) {
+		if !c.isProof(body[:sha256.Size], kindWelcome) {
 			return refuse("the hosts have different secrets")
 		}
 		c.send(kindProof, c.proof(kindProof))
 		return c.establish()
 	case kind == kindProof && !c.dialed && c.peer != nil:
-		if !hmac.Equal(body, c.proof(kindProof)) {
+		if !c.isProof(body, kindProof) {
 			return refuse("the hosts have different secrets")
 		}
 		return c.establish()
@@ -202,7 +224,12 @@ func (c *conn) check(text []byte) error {
 	}
 	c.peer = m.byHost[h.From]
 	c.generation = h.Generation
-	return c.checkGeneration()
+	if err := c.checkGeneration(); err != nil {
+		return err
+	} else if h.Seats != "" && h.Seats != m.seats(h.From) {
+		return refuse("one of hosts %d and %d has not heard of a replacement", h.From, m.Host)
+	}
+	return nil
 }
 
 func (c *conn) checkGeneration() error {

@@ -6,8 +6,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
 	"crypto/tls"
 	"encoding/hex"
 	"encoding/json"
@@ -27,7 +25,7 @@ import (
 	"instep/internal/engine/process/deploy"
 )
 
-// The paths. Those that change something are POSTed, and need the Token.
+// The paths. Those that change something are POSTed, and must be signed: see Guard.
 const (
 	StatusPath  = "/v1/status"
 	RosterPath  = "/v1/roster"
@@ -60,6 +58,9 @@ const (
 
 // ErrHung says that a host took a connection, and then gave no answer.
 var ErrHung = errors.New("it takes connections, and did not answer in " + AskTimeout.String())
+
+// ErrReplaced says that the machine for which a client speaks has been replaced.
+var ErrReplaced = errors.New("this machine was replaced")
 
 // Report is a host's state.
 type Report struct {
@@ -108,18 +109,16 @@ type Order struct {
 	N    int64  `json:"n"`
 }
 
-// Token is the bearer token of a cluster's tools. It does not reveal the secret.
-func Token(c *deploy.Cluster) string {
-	mac := hmac.New(sha256.New, []byte(c.Secret))
-	mac.Write([]byte("admin"))
-	return hex.EncodeToString(mac.Sum(nil))
-}
+// earlierToken is what hosts of earlier releases take in place of a signature. The tool needs it to upgrade them.
+func earlierToken(c *deploy.Cluster) string { return hex.EncodeToString(c.Prove([]byte("admin"))) }
 
 // Client reaches the hosts of one cluster.
 type Client struct {
 	cluster *deploy.Cluster
 	scheme  string
 	http    http.Client
+	keep    bool   // connections outlast a call
+	sender  string // for senderHeader
 }
 
 const (
@@ -133,7 +132,8 @@ const (
 
 // NewClient makes a client.
 func NewClient(c *deploy.Cluster) (*Client, error) {
-	transport := &http.Transport{DisableKeepAlives: true, DialContext: (&net.Dialer{Timeout: AskTimeout}).DialContext}
+	// A connection is idle only between a challenge and its request.
+	transport := &http.Transport{IdleConnTimeout: time.Second, DialContext: (&net.Dialer{Timeout: AskTimeout}).DialContext}
 	client := &Client{cluster: c, scheme: "http://", http: http.Client{Transport: transport, Timeout: changeTimeout}}
 	var err error
 	if c.TLS.Peers {
@@ -145,10 +145,12 @@ func NewClient(c *deploy.Cluster) (*Client, error) {
 
 // KeepConnections is for a client that calls the same hosts every second. It must come before the first call.
 func (c *Client) KeepConnections() {
-	transport := c.http.Transport.(*http.Transport)
-	transport.DisableKeepAlives = false
-	transport.IdleConnTimeout = time.Minute
+	c.keep = true
+	c.http.Transport.(*http.Transport).IdleConnTimeout = time.Minute
 }
+
+// SpeakFor names a host of the caller's machine, so that calls end with ErrReplaced once that has been replaced.
+func (c *Client) SpeakFor(host, generation int) { c.sender = fmt.Sprint(host, generation) }
 
 // Status asks a host for its state.
 func (c *Client) Status(ctx context.Context, host int) (*Report, error) {
@@ -164,7 +166,10 @@ func (c *Client) status(ctx context.Context, host int, path string) (*Report, er
 	var connected atomic.Bool
 	ask, cancel := context.WithTimeout(ctx, AskTimeout)
 	defer cancel()
-	ask = httptrace.WithClientTrace(ask, &httptrace.ClientTrace{ConnectDone: func(_, _ string, err error) { connected.Store(err == nil) }})
+	ask = httptrace.WithClientTrace(ask, &httptrace.ClientTrace{
+		ConnectDone: func(_, _ string, err error) { connected.Store(err == nil) },
+		GotConn:     func(httptrace.GotConnInfo) { connected.Store(true) },
+	})
 	r := new(Report)
 	if err := c.call(ask, host, path, nil, r); err != nil {
 		if connected.Load() && ask.Err() != nil && ctx.Err() == nil {
@@ -202,7 +207,9 @@ func (c *Client) Post(ctx context.Context, host int, path string, request json.R
 // Stream sends a request on a connection of its own, and gives that with the answer's body. The host then takes the
 // connection over, and must send nothing more until it has been sent something. The connection closes when ctx ends.
 func (c *Client) Stream(ctx context.Context, host int, path string, in json.RawMessage) (net.Conn, []byte, error) {
-	request, err := c.request(ctx, host, path, in)
+	asking, cancel := context.WithTimeout(ctx, streamTimeout)
+	defer cancel()
+	request, err := c.request(asking, host, path, in)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -231,7 +238,7 @@ func (c *Client) Stream(ctx context.Context, host int, path string, in json.RawM
 	return conn, answer, errors.Join(err, conn.SetDeadline(time.Time{}))
 }
 
-// request is a GET, or else a POST of in as JSON.
+// request is a GET, or else a POST of in as JSON. It is signed for one use at one host.
 func (c *Client) request(ctx context.Context, host int, path string, in any) (*http.Request, error) {
 	method := http.MethodGet
 	body := new(bytes.Buffer)
@@ -241,19 +248,56 @@ func (c *Client) request(ctx context.Context, host int, path string, in any) (*h
 			return nil, err
 		}
 	}
+	request, err := c.unsigned(ctx, host, method, path, body)
+	if err != nil {
+		return nil, err
+	}
+	challenge, err := c.challenge(ctx, host)
+	if err != nil {
+		return nil, err
+	} else if challenge == "" {
+		request.Header.Set("Authorization", "Bearer "+earlierToken(c.cluster))
+	} else {
+		sign(c.cluster, request, challenge, body.Bytes())
+	}
+	return request, nil
+}
+
+func (c *Client) unsigned(ctx context.Context, host int, method, path string, body io.Reader) (*http.Request, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.scheme+c.cluster.Hosts[host].Admin+path, body)
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Authorization", "Bearer "+Token(c.cluster))
 	request.Header.Set(ClusterHeader, c.cluster.ID)
+	if c.sender != "" {
+		request.Header.Set(senderHeader, c.sender)
+	}
 	return request, nil
+}
+
+// challenge asks a host for one. It is empty if the host is of an earlier release, which has none.
+func (c *Client) challenge(ctx context.Context, host int) (string, error) {
+	request, err := c.unsigned(ctx, host, http.MethodGet, challengePath, nil)
+	if err != nil {
+		return "", err
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if err := refusal(host, response); err != nil && response.StatusCode != http.StatusUnauthorized && response.StatusCode != http.StatusNotFound {
+		return "", err
+	}
+	return response.Header.Get(challengeHeader), nil
 }
 
 // refusal is the error that a response carries, if any.
 func refusal(host int, response *http.Response) error {
 	if response.StatusCode == http.StatusOK {
 		return nil
+	} else if response.StatusCode == http.StatusGone && response.Request.URL.Path == challengePath {
+		return ErrReplaced
 	}
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, 512))
 	return &Refusal{host, response.StatusCode, string(bytes.TrimSpace(reason))}
@@ -272,6 +316,7 @@ func (c *Client) call(ctx context.Context, host int, path string, in, out any) e
 	if err != nil {
 		return err
 	}
+	request.Close = !c.keep
 	response, err := c.http.Do(request)
 	if err != nil {
 		return err

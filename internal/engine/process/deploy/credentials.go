@@ -9,7 +9,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
+	"unicode/utf8"
 )
 
 // The passwords and certificates of a running cluster can change. A roster carries the new ones to
@@ -22,9 +25,11 @@ type watchedFile struct {
 	mu     sync.Mutex
 	seen   os.FileInfo
 	latest *Cluster
+	least  edition // the highest that has been read
 }
 
-// read gives the last valid content, or nil if there has been none. Unless the file has changed, it costs a stat.
+// read gives the last valid content, or nil if there has been none. An earlier edition than one that
+// has been read is not valid, since it could bring back what a rotation has ended. Unless the file has changed, it costs a stat.
 func (w *watchedFile) read() *Cluster {
 	if w == nil {
 		return nil
@@ -39,7 +44,8 @@ func (w *watchedFile) read() *Cluster {
 	if _, unread := errors.AsType[*os.PathError](err); !unread {
 		w.seen = info
 	}
-	if err == nil && c.ID == w.id {
+	if err == nil && c.ID == w.id && !c.edition().lags(w.least) {
+		w.least = c.edition()
 		c.TLS.file = w
 		w.latest = c
 	}
@@ -80,19 +86,44 @@ type credentials struct {
 	TLS                    TLS
 }
 
-// sealer encrypts with the cluster's secret, since admin endpoints may have no TLS.
-func (c *Cluster) sealer() cipher.AEAD {
-	key := sha256.Sum256([]byte("credentials " + c.Secret))
+func (c *Cluster) credentials() credentials {
+	own := credentials{c.Rotation, c.Password, c.LastPassword, c.TLS}
+	own.TLS.AuthorityKey = ""
+	own.TLS.file = nil
+	return own
+}
+
+// common is the credentials that all machines must have alike. Each may show clients a certificate of its own.
+func (c *Cluster) common() credentials {
+	own := c.credentials()
+	if own.TLS.CertRotation != own.Rotation || own.Rotation == 0 {
+		own.TLS.Cert, own.TLS.Key = "", ""
+	}
+	own.TLS.CertRotation, own.TLS.Clients, own.TLS.Peers = 0, false, false
+	return own
+}
+
+// sealer encrypts with a secret of the cluster, since admin endpoints may have no TLS.
+func sealer(secret string) cipher.AEAD {
+	key := sha256.Sum256([]byte("credentials " + secret))
 	block, _ := aes.NewCipher(key[:])                // its length is right
 	sealer, _ := cipher.NewGCMWithRandomNonce(block) // it takes AES
 	return sealer
 }
 
 func (c *Cluster) sealCredentials() []byte {
-	own := credentials{c.Rotation, c.Password, c.LastPassword, c.TLS}
-	own.TLS.AuthorityKey = ""
-	text, _ := json.Marshal(own) // it has only strings, numbers and Booleans
-	return c.sealer().Seal(nil, nil, text, nil)
+	text, _ := json.Marshal(c.credentials()) // it has only strings, numbers and Booleans
+	return sealer(c.Current().Secret).Seal(nil, nil, text, nil)
+}
+
+func (c *Cluster) unseal(sealed []byte) (given credentials, err error) {
+	for _, secret := range append(c.Secrets(), c.Secret) {
+		if text, err := sealer(secret).Open(nil, nil, sealed, nil); err == nil {
+			err := json.Unmarshal(text, &given)
+			return given, err
+		}
+	}
+	return given, errors.New("the roster's credentials were not sealed with the secret in this folder's " + FileName)
 }
 
 // takeCredentials adopts sealed ones, if they are of a later rotation.
@@ -100,13 +131,14 @@ func (c *Cluster) takeCredentials(sealed []byte) error {
 	if len(sealed) == 0 {
 		return nil
 	}
-	var given credentials
-	text, err := c.sealer().Open(nil, nil, sealed, nil)
-	if err != nil {
-		return errors.New("the roster's credentials were not sealed with the cluster's secret")
-	} else if err := json.Unmarshal(text, &given); err != nil || given.Rotation <= c.Rotation {
-		return err
+	given, err := c.unseal(sealed)
+	if err == nil && given.Rotation > c.Rotation {
+		c.setCredentials(given)
 	}
+	return err
+}
+
+func (c *Cluster) setCredentials(given credentials) {
 	c.Rotation = given.Rotation
 	c.Password = given.Password
 	c.LastPassword = given.LastPassword
@@ -117,10 +149,29 @@ func (c *Cluster) takeCredentials(sealed []byte) error {
 	}
 	c.TLS.NextAuthority = given.TLS.NextAuthority
 	c.TLS.LastAuthority = given.TLS.LastAuthority
-	if given.TLS.CertRotation > c.TLS.CertRotation {
-		c.TLS.CertRotation = given.TLS.CertRotation
-		c.TLS.Cert = given.TLS.Cert
-		c.TLS.Key = given.TLS.Key
+	c.takeOwnCertificate(given.TLS)
+}
+
+// takeOwnCertificate adopts the operator's certificate for clients, if a later rotation brought it.
+func (c *Cluster) takeOwnCertificate(given TLS) {
+	if given.CertRotation > c.TLS.CertRotation {
+		c.TLS.CertRotation = given.CertRotation
+		c.TLS.Cert = given.Cert
+		c.TLS.Key = given.Key
+	}
+}
+
+// CheckPassword refuses a new password that the cluster file cannot hold as it was given.
+func CheckPassword(password string) error {
+	// This finds invalid bytes, and also what the parser of a command line has put in their place.
+	if strings.ContainsRune(password, utf8.RuneError) {
+		return errors.New("a password must be text in UTF-8, without U+FFFD; give random bytes as hex or base64")
 	}
 	return nil
+}
+
+// Logins is the passwords for a tool to try, in order. Until a rotation has reached a machine, only the last works there.
+func (c *Cluster) Logins() []string {
+	c = c.Current()
+	return slices.DeleteFunc([]string{c.Password, c.LastPassword}, func(password string) bool { return password == "" })
 }

@@ -38,6 +38,8 @@ type Cluster struct {
 	Revision int `toml:"revision"`
 	// Secret is what hosts and tools prove that they know.
 	Secret string `toml:"secret"`
+	// OtherSecrets are accepted too, while the secret is being changed.
+	OtherSecrets []string `toml:"other_secrets,omitempty"`
 	// Password is what clients must give, if it is not empty.
 	Password string `toml:"password,omitempty"`
 	// LastPassword works too, until its rotation is finished.
@@ -179,7 +181,7 @@ func Load(dir string) (*Cluster, error) {
 		return nil, err
 	}
 	c.Dir = dir
-	c.TLS.file = &watchedFile{dir: dir, id: c.ID}
+	c.TLS.file = &watchedFile{dir: dir, id: c.ID, least: c.edition()}
 	return c, nil
 }
 
@@ -198,7 +200,8 @@ func Parse(name string, text []byte) (*Cluster, error) {
 // Text is the cluster file's text.
 func (c *Cluster) Text() ([]byte, error) { return toml.Marshal(c) }
 
-// Save replaces the cluster file in c.Dir and, with TLS, the file of the authorities that clients trust.
+// Save writes the cluster file in c.Dir and, with TLS, the file of the authorities that clients trust.
+// It is for a new folder: Edit changes one that is in use.
 func (c *Cluster) Save() error {
 	text, err := c.Text()
 	if err == nil && c.TLS.Authority != "" {

@@ -145,6 +145,9 @@ func Place(p Plan) (*Cluster, error) {
 	if err := p.validate(); err != nil {
 		return nil, err
 	}
+	if err := CheckPassword(p.Password); err != nil {
+		return nil, err
+	}
 	seats, err := p.seats()
 	if err != nil {
 		return nil, err

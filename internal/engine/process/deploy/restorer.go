@@ -1,8 +1,6 @@
 package deploy
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
 	"encoding/hex"
 )
 
@@ -11,12 +9,11 @@ const RestoreUser = "instep-restore"
 
 // RestorePassword is that user's password. It does not reveal the secret.
 func (c *Cluster) RestorePassword() string {
-	mac := hmac.New(sha256.New, []byte(c.Secret))
-	mac.Write([]byte(RestoreUser))
-	return hex.EncodeToString(mac.Sum(nil))
+	return hex.EncodeToString(c.Prove([]byte(RestoreUser)))
 }
 
 // AcceptsRestorer reports whether a password is that user's.
 func (c *Cluster) AcceptsRestorer(password []byte) bool {
-	return hmac.Equal(password, []byte(c.RestorePassword()))
+	proof, err := hex.DecodeString(string(password))
+	return err == nil && c.IsProof(proof, []byte(RestoreUser))
 }

@@ -199,29 +199,9 @@ func Sleep(ctx context.Context, d time.Duration) error {
 
 // Adopt saves a roster in the cluster file if it is newer, and gives the cluster as it then is.
 func (m Machine) Adopt(r deploy.Roster) (Machine, error) {
-	// The hosts of a machine share the file. Most find that another has done the work, and need no turn.
-	if saved, err := deploy.Load(m.Dir); err == nil && saved.Revision >= r.Revision {
-		_, err := saved.With(r)
-		return Machine{saved}, errors.Join(err, deploy.SyncDir(m.Dir))
-	}
-	dir, err := os.Open(m.Dir)
+	c, err := m.Cluster.Adopt(r)
 	if err != nil {
 		return m, err
 	}
-	defer func() { _ = dir.Close() }()
-	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX); err != nil {
-		return m, err
-	}
-	saved, err := deploy.Load(m.Dir)
-	if err != nil {
-		return m, err
-	}
-	next, err := saved.With(r)
-	if err == nil && next != saved {
-		err = next.Save()
-	}
-	if err != nil {
-		return m, err
-	}
-	return Machine{next}, nil
+	return Machine{c}, nil
 }

@@ -3,6 +3,7 @@ package machine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -116,8 +117,11 @@ func (m Machine) followRoster(ctx context.Context, own []int, log *slog.Logger) 
 		if err != nil {
 			return err
 		}
+		client.SpeakFor(own[0], generation)
 		other := rand.N(len(m.Hosts))
-		if report, err := client.Status(ctx, other); err == nil && report.Revision != m.Revision {
+		if report, err := client.Status(ctx, other); errors.Is(err, admin.ErrReplaced) {
+			return err
+		} else if err == nil && report.Revision != m.Revision {
 			theirs, err := client.Exchange(ctx, other, m.Roster())
 			if err == nil {
 				m, err = m.Adopt(theirs)

@@ -1,0 +1,83 @@
+package deploy
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// Edit is the one way to change a cluster file that exists. It locks the folder, reads the file, has change alter
+// that, and saves the result, which it gives. So no change is made to a stale copy, and none undoes another.
+func (c *Cluster) Edit(change func(*Cluster) error) (*Cluster, error) {
+	dir, err := os.Open(c.Dir)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = dir.Close() }()
+	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX); err != nil {
+		return nil, err
+	}
+	next, err := Load(c.Dir)
+	if err != nil {
+		return nil, err
+	} else if next.ID != c.ID {
+		return nil, fmt.Errorf("%s now holds another cluster", c.Dir)
+	}
+	before, err := next.Text()
+	if err != nil {
+		return nil, err
+	}
+	if known := c.Current(); next.edition().lags(known.edition()) {
+		// Someone has put an earlier copy in the file's place.
+		if ageOf(next.Secret) < ageOf(known.Secret) {
+			next.Secret, next.OtherSecrets = known.Secret, known.OtherSecrets
+		}
+		if next, err = next.With(known.Roster()); err != nil {
+			return nil, err
+		}
+	}
+	if err := change(next); err != nil {
+		return nil, err
+	} else if err := next.validate(); err != nil {
+		return nil, err
+	}
+	if c.TLS.file != nil {
+		next.TLS.file = c.TLS.file
+	}
+	after, err := next.Text()
+	if err != nil {
+		return nil, err
+	} else if bytes.Equal(before, after) {
+		return next, SyncDir(c.Dir) // whoever saved this may have been killed before it was durable
+	}
+	return next, next.Save()
+}
+
+// edition has the numbers of a cluster file that only rise.
+type edition struct{ revision, rotation, secret int }
+
+func (c *Cluster) edition() edition { return edition{c.Revision, c.Rotation, ageOf(c.Secret)} }
+
+func (e edition) lags(other edition) bool {
+	return e.revision < other.revision || e.rotation < other.rotation || e.secret < other.secret
+}
+
+// Adopt saves a roster in the cluster file if it is newer, and gives the cluster as it then is.
+func (c *Cluster) Adopt(r Roster) (*Cluster, error) {
+	// The hosts of a machine share the file. Most find that another has done the work, and need no turn.
+	if saved, err := Load(c.Dir); err == nil && saved.Revision >= r.Revision && !saved.edition().lags(c.Current().edition()) {
+		if _, err := saved.With(r); err != nil {
+			return nil, err
+		}
+		return saved, SyncDir(c.Dir)
+	}
+	return c.Edit(func(saved *Cluster) error {
+		next, err := saved.With(r)
+		if err == nil {
+			*saved = *next
+		}
+		return err
+	})
+}

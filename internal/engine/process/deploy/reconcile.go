@@ -1,0 +1,110 @@
+package deploy
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Copies of a folder that could not reach each other may each have made a revision of the same number.
+// So a number only says which roster to take. Whether a host has a change is judged by the content.
+
+// Shares reports whether a roster has this cluster's revision, hosts and credentials.
+func (c *Cluster) Shares(r Roster) bool {
+	theirs, err := c.describedBy(r)
+	return err == nil && theirs.Revision == c.Revision && c.sameContent(theirs)
+}
+
+// describedBy is the cluster as a roster has it, whether that is newer or not.
+func (c *Cluster) describedBy(r Roster) (*Cluster, error) {
+	if r.ID != c.ID || len(r.Hosts) != len(c.Hosts) || len(r.Nodes) != len(c.Nodes) {
+		return nil, fmt.Errorf("the roster is of cluster %s, not %s", r.ID, c.ID)
+	}
+	theirs := *c
+	theirs.Revision, theirs.Hosts, theirs.Nodes = r.Revision, r.Hosts, r.Nodes
+	if len(r.Credentials) == 0 {
+		return &theirs, nil // it is from a release that cannot rotate
+	}
+	given, err := c.unseal(r.Credentials)
+	theirs.Rotation, theirs.Password, theirs.LastPassword, theirs.TLS = given.Rotation, given.Password, given.LastPassword, given.TLS
+	return &theirs, err
+}
+
+func (c *Cluster) sameContent(other *Cluster) bool {
+	return slices.Equal(c.Hosts, other.Hosts) && c.common() == other.common()
+}
+
+// Reconcile makes c a cluster that builds on the rosters that some hosts hold, and that each of those will take.
+// Where they contradict each other, neither side was ever confirmed by all. One side's credentials are then chosen,
+// and a machine with two addresses is an error, unless it is among those that are about to get another.
+func (c *Cluster) Reconcile(held []Roster, moving []string) error {
+	var versions []*Cluster
+	for _, r := range held {
+		theirs, err := c.describedBy(r)
+		if err != nil {
+			return err
+		}
+		versions = append(versions, theirs)
+	}
+	own := *c
+	if err := c.reconcileHosts(versions, moving); err != nil {
+		return err
+	}
+	c.reconcileCredentials(versions)
+	versions = append(versions, &own)
+	for _, v := range versions {
+		c.Revision = max(c.Revision, v.Revision)
+	}
+	if slices.ContainsFunc(versions, func(v *Cluster) bool { return v.Revision == c.Revision && !c.sameContent(v) }) {
+		c.Revision++
+	}
+	return nil
+}
+
+// latest gives those of some versions for which a number is highest, or none if it is below least for all.
+func latest(versions []*Cluster, least int, number func(*Cluster) int) []*Cluster {
+	for _, v := range versions {
+		least = max(least, number(v))
+	}
+	return slices.DeleteFunc(slices.Clone(versions), func(v *Cluster) bool { return number(v) < least })
+}
+
+func (c *Cluster) reconcileHosts(versions []*Cluster, moving []string) error {
+	c.Hosts, c.Nodes = slices.Clone(c.Hosts), slices.Clone(c.Nodes)
+	for id := range c.Hosts {
+		newest := latest(versions, c.Hosts[id].Generation, func(v *Cluster) int { return v.Hosts[id].Generation })
+		if len(newest) == 0 {
+			continue
+		}
+		h := newest[0].Hosts[id]
+		if i := slices.IndexFunc(newest, func(v *Cluster) bool { return v.Hosts[id] != h }); i >= 0 {
+			if !slices.Contains(moving, h.Machine) {
+				return fmt.Errorf("some hosts have machine %s at %s, and others at %s; settle that with \"instep replace %[1]s=ADDRESS\"",
+					h.Machine, h.Peer, newest[i].Hosts[id].Peer)
+			}
+			h.Generation++
+		}
+		if h == c.Hosts[id] {
+			continue
+		}
+		c.Hosts[id] = h
+		for _, n := range c.NodesOn(id) {
+			c.Nodes[n.ID].Client = newest[0].Nodes[n.ID].Client
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) reconcileCredentials(versions []*Cluster) {
+	if newest := latest(versions, c.Rotation, func(v *Cluster) int { return v.Rotation }); len(newest) > 0 {
+		// This folder's own are kept only if a host has them too. If none has, the hosts' may be in use by clients.
+		if !slices.ContainsFunc(newest, func(v *Cluster) bool { return v.common() == c.common() }) {
+			c.setCredentials(newest[0].credentials())
+		}
+		if slices.ContainsFunc(newest, func(v *Cluster) bool { return v.common() != c.common() }) {
+			c.Rotation++
+		}
+	}
+	for _, v := range versions {
+		c.takeOwnCertificate(v.TLS)
+	}
+}

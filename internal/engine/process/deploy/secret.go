@@ -1,0 +1,89 @@
+package deploy
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// A machine that has been replaced still has the cluster's secret on its disk, so a replacement calls for a new one.
+// That begins with the number of hosts that had been replaced when it was made, and a dot.
+
+// SecretStage is a step in the change of the secret. Each begins only when all machines have taken the one before.
+type SecretStage int
+
+// The stages.
+const (
+	AcceptSecret SecretStage = iota // others may show the new secret
+	UseSecret                       // this machine shows it
+	OnlySecret                      // no other is accepted
+)
+
+// Secrets is all that are accepted now. The first is the one to show.
+func (c *Cluster) Secrets() []string {
+	c = c.Current()
+	return append([]string{c.Secret}, c.OtherSecrets...)
+}
+
+// Prove gives the proof that the sender of a message knows the secret.
+func (c *Cluster) Prove(message []byte) []byte { return mac(c.Current().Secret, message) }
+
+// IsProof reports whether a proof of a message was made with an accepted secret.
+func (c *Cluster) IsProof(proof, message []byte) bool {
+	return slices.ContainsFunc(c.Secrets(), func(secret string) bool { return hmac.Equal(proof, mac(secret, message)) })
+}
+
+func mac(secret string, message []byte) []byte {
+	h := hmac.New(sha256.New, []byte(secret))
+	h.Write(message)
+	return h.Sum(nil)
+}
+
+// Replacements is how often a host has been replaced.
+func (c *Cluster) Replacements() (count int) {
+	for _, h := range c.Hosts {
+		count += max(h.Generation-1, 0)
+	}
+	return count
+}
+
+func ageOf(secret string) int {
+	prefix, _, _ := strings.Cut(secret, ".")
+	age, err := strconv.Atoi(prefix)
+	if err != nil || prefix == secret {
+		return 0
+	}
+	return age
+}
+
+// SoundSecret gives a secret that no replaced machine has had: the cluster's own, or else a new one.
+func (c *Cluster) SoundSecret() string {
+	if ageOf(c.Secret) >= c.Replacements() {
+		return c.Secret
+	}
+	return fmt.Sprint(c.Replacements(), ".", rand.Text())
+}
+
+// TakeSecret takes one stage of the change to a secret. A stage may be repeated.
+func (c *Cluster) TakeSecret(secret string, stage SecretStage) error {
+	others := slices.DeleteFunc(slices.Clone(c.OtherSecrets), func(s string) bool { return s == secret })
+	switch {
+	case secret == c.Secret && stage == OnlySecret:
+		c.OtherSecrets = nil
+	case secret == c.Secret:
+	case ageOf(secret) < ageOf(c.Secret):
+		return errors.New("the cluster has a later secret")
+	case stage == AcceptSecret:
+		c.OtherSecrets = append(others, secret)
+	case stage == UseSecret && slices.Contains(c.OtherSecrets, secret):
+		c.Secret, c.OtherSecrets = secret, append(others, c.Secret)
+	default:
+		return errors.New("another change of the secret has come between")
+	}
+	return nil
+}

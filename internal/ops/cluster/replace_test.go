@@ -1,0 +1,136 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"instep/internal/engine/process/deploy"
+	"instep/internal/selftest/porttest"
+)
+
+// fleet is one group, with a folder for each machine and one for the operator.
+type fleet struct {
+	*Folder
+	t       *testing.T
+	folders []*Folder
+	ended   []<-chan string
+}
+
+func newFleet(t *testing.T, size int, tls ...string) *fleet {
+	plan := deploy.Plan{Groups: 1, Replicas: size, Layout: deploy.NodeLayout, Port: porttest.Reserve(t), Password: "first", TLS: tls}
+	for m := range size {
+		plan.Machines = append(plan.Machines, deploy.Machine{Name: fmt.Sprint("m", m), Address: loopback()})
+	}
+	c := must(deploy.Place(plan))
+	f := &fleet{Folder: folder(t, *c), t: t, ended: make([]<-chan string, size)}
+	for m := range size {
+		f.folders = append(f.folders, folder(t, *c))
+		f.start(m, "--found")
+	}
+	return f
+}
+
+func (f *fleet) start(m int, args ...string) {
+	f.ended[m] = supervise(f.folders[m], append([]string{fmt.Sprint("m", m)}, args...)...)
+	eventually(f.t, "the machine ran", func() bool { return f.file(m).Status(f.t.Context()).reports[m] != nil })
+}
+
+func (f *fleet) stop(machines ...int) {
+	for _, m := range machines {
+		must(f.folders[m].Down(context.Background()))
+	}
+}
+
+// file reads a machine's cluster file as it is now.
+func (f *fleet) file(m int) *Folder { return must(Open(f.folders[m].Dir)) }
+
+func TestOneSilentMachineOfFiveKeepsAnotherFromBeingFenced(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 5)
+	f.stop(0, 4)
+	moves := map[string]string{"m4": loopback()}
+	if r := must(f.Replace(t.Context(), moves)); r.Fenced || !slices.Equal(r.Unheard, []string{"m0"}) {
+		t.Fatalf("while m0 could still count the old m4: %+v", r)
+	}
+	moves["m0"] = loopback()
+	if r := must(f.Replace(t.Context(), moves)); !r.Fenced {
+		t.Fatalf("with both named: %+v", r)
+	}
+}
+
+func TestAMajorityIsNeverSaidToBeFenced(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	moves := map[string]string{"m1": loopback(), "m2": loopback()}
+	f.stop(1)
+	if _, err := f.Replace(t.Context(), moves); err == nil || f.file(0).Revision != 1 {
+		t.Fatalf("a majority that partly runs was replaced: %v", err)
+	}
+	f.stop(2)
+	for range 2 {
+		if r := must(f.Replace(t.Context(), moves)); r.Fenced || !strings.Contains(r.String(), "never run again") {
+			t.Fatalf("two dead machines of three: %+v", r)
+		}
+	}
+	if f.file(0).Replacements() != 2 {
+		t.Error("the machine that stays does not know the new addresses")
+	}
+}
+
+func TestTwoAddressesForOneMachineAreSettledByAThird(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	f.stop(1, 2)
+	must(f.file(0).Replace(t.Context(), map[string]string{"m2": loopback()}))
+	f.stop(0)
+	f.start(1)
+	second := map[string]string{"m2": loopback()}
+	must(f.file(1).Replace(t.Context(), second))
+	f.start(0)
+	if err := f.RotatePassword(t.Context(), ""); err == nil || !strings.Contains(err.Error(), "instep replace m2=") {
+		t.Errorf("a rotation said %v", err)
+	}
+	if r := must(f.Replace(t.Context(), second)); !r.Fenced || f.file(0).Hosts[2] != f.file(1).Hosts[2] {
+		t.Errorf("%+v, and the machines have %v and %v", r, f.file(0).Hosts[2], f.file(1).Hosts[2])
+	}
+}
+
+func TestNothingIsReplacedFromAFolderThatReachesNoHost(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	f.stop(0, 1, 2)
+	if _, err := f.Replace(t.Context(), map[string]string{"m2": loopback()}); !errors.Is(err, ErrUnconfirmed) || must(Open(f.Dir)).Revision != 1 {
+		t.Error(err)
+	}
+}
+
+func TestAReplacedMachinesDiskHasNoPower(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	f.stop(2)
+	if r := must(f.Replace(t.Context(), map[string]string{"m2": loopback()})); !r.Fenced {
+		t.Fatal(r)
+	}
+	if err := f.file(2).RotatePassword(t.Context(), "taken"); err == nil || f.file(0).Password != "first" {
+		t.Errorf("the old folder changed the password: %v", err)
+	}
+	if file := f.file(1); file.Secret != f.Secret || len(file.OtherSecrets) > 0 || f.Status(t.Context()).reports[1] == nil {
+		t.Error("a machine that stays has other secrets than the tool")
+	}
+	if said := <-supervise(f.folders[2], "m2"); !strings.Contains(said, "was replaced") {
+		t.Errorf("the old machine said %q", said)
+	}
+}
+
+func TestAFolderThatMissedAnUpgradeReplacesNothing(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	succeed(t, deploy.WriteFile(f.hashFile(), []byte("earlier"), 0o600))
+	if _, err := f.Replace(t.Context(), map[string]string{"m2": loopback()}); err == nil || f.file(0).Revision != 1 {
+		t.Error(err)
+	}
+}

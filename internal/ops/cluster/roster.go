@@ -1,0 +1,118 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
+)
+
+// ErrUnconfirmed says that some machines may lack a change of the cluster file.
+var ErrUnconfirmed = errors.New("some hosts did not confirm")
+
+var errOtherContent = errors.New("it has other hosts or credentials in its cluster file")
+
+// lock keeps other commands from changing the folder or its cluster, and then reads the cluster file again.
+func (f *Folder) lock() (unlock func(), err error) {
+	held, err := machine.Lock(f.Dir, "tool")
+	if err != nil {
+		return nil, err
+	}
+	if err := f.reload(); err != nil {
+		held.Release()
+		return nil, err
+	}
+	return held.Release, nil
+}
+
+func (f *Folder) reload() error {
+	fresh, err := Open(f.Dir)
+	if err == nil {
+		*f = *fresh
+	}
+	return err
+}
+
+// edit changes the folder's cluster file.
+func (f *Folder) edit(change func(*deploy.Cluster) error) error {
+	if _, err := f.Edit(change); err != nil {
+		return err
+	}
+	return f.reload()
+}
+
+// survey gives the rosters of those of some hosts that answer, and changes none.
+func (f *Folder) survey(ctx context.Context, hosts []int) (held []deploy.Roster, failed map[int]error) {
+	var mu sync.Mutex
+	byHost := map[int]deploy.Roster{}
+	failed = admin.Each(hosts, func(host int) error {
+		r, err := f.admin.Exchange(ctx, host, deploy.Roster{ID: f.ID, Hosts: f.Hosts})
+		if err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			byHost[host] = r
+		}
+		return err
+	})
+	for _, host := range slices.Sorted(maps.Keys(byHost)) {
+		held = append(held, byHost[host])
+	}
+	return held, failed
+}
+
+// catchUp makes the folder's cluster file build on those of some hosts, since a change must build on all earlier ones.
+// It gives their rosters. The machines that are moving are about to get new addresses.
+func (f *Folder) catchUp(ctx context.Context, hosts []int, moving []string) ([]deploy.Roster, error) {
+	held, failed := f.survey(ctx, hosts)
+	if len(held) == 0 && len(hosts) > 0 {
+		return nil, fmt.Errorf("%w: none answers, so nothing was changed: %w", ErrUnconfirmed, firstError(failed))
+	}
+	return held, f.edit(func(c *deploy.Cluster) error { return c.Reconcile(held, moving) })
+}
+
+// tell offers the folder's roster to hosts, and gives those that do not answer with the same content.
+func (f *Folder) tell(ctx context.Context, hosts []int) map[int]error {
+	offer := f.Roster()
+	return admin.Each(hosts, func(host int) error {
+		held, err := f.admin.Exchange(ctx, host, offer)
+		if err == nil && !f.Shares(held) {
+			return fmt.Errorf("host %d: %w", host, errOtherContent)
+		}
+		return err
+	})
+}
+
+// unconfirmed is nil if each machine has saved a change. Its hosts share a cluster file, so one can speak for those that
+// gave no answer, and so can the tool in a cluster on one machine. A host that answers and does not agree always counts.
+func (f *Folder) unconfirmed(failed map[int]error) error {
+	counted := map[int]error{}
+	for host, err := range failed {
+		_, refused := errors.AsType[*admin.Refusal](err)
+		spokenFor := f.Local() || slices.ContainsFunc(f.HostsOf(f.Hosts[host].Machine), func(other int) bool { return failed[other] == nil })
+		if refused || errors.Is(err, errOtherContent) || !spokenFor {
+			counted[host] = err
+		}
+	}
+	if len(counted) == 0 {
+		return nil
+	} else if f.Local() {
+		return fmt.Errorf("%w: %w", ErrUnconfirmed, firstError(counted))
+	}
+	return fmt.Errorf("%w, on %s: %w", ErrUnconfirmed, strings.Join(f.machinesOf(slices.Sorted(maps.Keys(counted))), ", "), firstError(counted))
+}
+
+// machinesOf names the machines of some hosts, which are in order.
+func (f *Folder) machinesOf(hosts []int) []string {
+	names := []string{}
+	for _, host := range hosts {
+		names = append(names, f.Hosts[host].Machine)
+	}
+	return slices.Compact(names)
+}

@@ -1,0 +1,126 @@
+package cluster
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"instep/internal/engine/process/deploy"
+)
+
+func succeed(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestTwoTriesOfARotationEndInOnePassword(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	f.stop(0, 1)
+	if err := f.file(2).RotatePassword(t.Context(), ""); !errors.Is(err, ErrUnconfirmed) {
+		t.Fatal(err)
+	}
+	f.stop(2)
+	f.start(0)
+	f.start(1)
+	if err := f.file(0).RotatePassword(t.Context(), ""); !errors.Is(err, ErrUnconfirmed) {
+		t.Fatal(err)
+	}
+	password := f.file(0).Password
+	f.start(2)
+	if failed := f.file(0).tell(t.Context(), []int{2}); failed[2] == nil {
+		t.Error("a host with another password confirmed")
+	}
+	succeed(t, f.file(0).RotatePassword(t.Context(), ""))
+	for m := range 3 {
+		if file := f.file(m); file.Password != password || file.LastPassword != "first" {
+			t.Errorf("machine %d has %q and %q, not %q", m, file.Password, file.LastPassword, password)
+		}
+	}
+}
+
+func TestAPasswordThatReachedNoHostYieldsToOneThatDid(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	succeed(t, f.edit(func(c *deploy.Cluster) error { // as a rotation that was killed at once leaves it
+		c.Revision, c.Rotation, c.Password, c.LastPassword = 2, 1, "unsent", "first"
+		return nil
+	}))
+	succeed(t, f.file(0).RotatePassword(t.Context(), "second"), f.FinishRotation(t.Context()))
+	if file := f.file(1); file.Password != "second" || f.Password != "second" {
+		t.Errorf("a machine has %q, and the folder %q", file.Password, f.Password)
+	}
+}
+
+func TestAnEarlierCopyOfTheFileBringsNoPasswordBack(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, "peers")
+	earlier := f.file(0)
+	succeed(t, f.RotatePassword(t.Context(), "second"), f.FinishRotation(t.Context()))
+	if code, _ := get(f.Folder, 0, "GET", "/metrics", "second"); code != 200 {
+		t.Fatal(code)
+	}
+	succeed(t, earlier.Save())
+	old, _ := get(f.Folder, 0, "GET", "/metrics", "first")
+	if now, _ := get(f.Folder, 0, "GET", "/metrics", "second"); old != 401 || now != 200 {
+		t.Errorf("the old password gets %d, and the new %d", old, now)
+	}
+	if failed := f.tell(t.Context(), []int{0}); len(failed) > 0 || f.file(0).Password != "second" {
+		t.Errorf("the file was not put right: %v", failed)
+	}
+}
+
+func TestSettingsAreChangedInTheFileAsItIsNow(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	slow := f.file(0)
+	succeed(t, f.RotatePassword(t.Context(), "second"), f.FinishRotation(t.Context()))
+	succeed(t, slow.setChecking(t.Context(), Options{Check: new(false)}))
+	if file := f.file(0); file.Password != "second" || !file.NoCheck {
+		t.Errorf("the file has the password %q, and no_check = %v", file.Password, file.NoCheck)
+	}
+}
+
+func TestALostKeyOfTheNextAuthorityIsReplaced(t *testing.T) {
+	keys := filepath.Join(t.TempDir(), "keys")
+	t.Setenv(KeysVariable, keys)
+	f := newFleet(t, 3, "clients", "peers")
+	succeed(t, f.RotateCertificate(t.Context()), f.RotateAuthority(t.Context()))
+	old, lost := f.TLS.Authority, f.TLS.NextAuthority
+	if succeed(t, f.RotateAuthority(t.Context())); f.TLS.NextAuthority != lost {
+		t.Error("a second try made another authority, though the key was there")
+	}
+	succeed(t, os.RemoveAll(keys), f.RotateAuthority(t.Context()), f.FinishRotation(t.Context()))
+	if trusted := f.file(1).TLS.Trusted(); strings.Contains(trusted, old) || strings.Contains(trusted, lost) {
+		t.Error("an old authority is still trusted")
+	}
+}
+
+func TestAPasswordThatTheFileCannotHoldIsRefused(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	for _, password := range []string{"caf\xe9", "caf\ufffd"} {
+		if err := f.RotatePassword(t.Context(), password); err == nil || f.file(0).Password != "first" {
+			t.Fatalf("%q gave %v", password, err)
+		}
+		if _, err := deploy.Place(deploy.Plan{Groups: 1, Replicas: 1, Port: 7000, Password: password}); err == nil {
+			t.Errorf("a cluster was made with %q", password)
+		}
+	}
+	const odd = "café \x01\t'\"\\\n<&>\u2028"
+	if succeed(t, f.RotatePassword(t.Context(), odd)); f.file(0).Password != odd {
+		t.Errorf("the password became %q", f.file(0).Password)
+	}
+}
+
+func TestNoAuthorityKeyIsKeptInTheFolder(t *testing.T) {
+	f := newFleet(t, 3, "clients")
+	t.Setenv(KeysVariable, filepath.Join(f.Dir, ".config", "keys"))
+	if err := f.RotateAuthority(t.Context()); err == nil || exists(filepath.Join(f.Dir, ".config")) {
+		t.Error(err)
+	}
+}

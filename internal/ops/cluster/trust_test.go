@@ -1,0 +1,77 @@
+package cluster
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"instep/internal/engine/process/deploy"
+	"instep/runtime/declare"
+)
+
+func TestTrustKeepsWhatANamedNodeHolds(t *testing.T) {
+	const groups = 8
+	f, _ := store(t, deploy.Plan{Groups: groups, Replicas: 3, Layout: deploy.HostLayout, Hosts: 3})
+	client := connect(t, f)
+	for i := range 64 {
+		expect(t, client, fmt.Sprintf("set k%d %[1]d", i), "OK")
+	}
+	eventually(t, "no node lagged", func() bool {
+		return !slices.ContainsFunc(f.Status(t.Context()).Nodes, func(n Node) bool { return n.Lag > 0 })
+	})
+	restart := func(lose ...int) {
+		must(f.Down(t.Context()))
+		succeed(t, os.RemoveAll(f.WitnessDir()))
+		for _, host := range lose {
+			succeed(t, os.RemoveAll(f.DataDir(host)))
+		}
+		succeed(t, f.Start(0), f.Start(1), f.Start(2))
+		eventually(t, "all were unsure", func() bool {
+			return !slices.ContainsFunc(f.Status(t.Context()).Nodes, func(n Node) bool { return !n.Unsure })
+		})
+	}
+	restart(0, 1)
+	var all []int
+	for _, n := range f.Nodes {
+		all = append(all, n.ID)
+	}
+	succeed(t, f.Trust(t.Context(), all))
+	if s := f.Status(t.Context()); s.Serving != groups {
+		t.Errorf("trust returned when %d groups served", s.Serving)
+	}
+	client = connect(t, f)
+	for i := range 64 {
+		expect(t, client, fmt.Sprint("get k", i), fmt.Sprint(i))
+	}
+}
+
+func TestNoMoreThanABareMajorityIsMadeSure(t *testing.T) {
+	names := declare.Status{Term: "term"}
+	// A letter is a node: sure, down, empty, or with data. Capitals are named.
+	for nodes, want := range map[string]string{
+		"EEEWW": "[3 4 0] true", "WWWdd": "[0 1 2] true", "sWWdd": "[1 2] true", "sEEWd": "[3 1] true", "Wwwdd": "[0] false",
+		"WWWWd": "at most 3", "ssWWd": "at most 1", "sssWd": "sure already",
+	} {
+		var group []Node
+		var named []int
+		for id, kind := range nodes {
+			n := Node{ID: id, up: kind != 'd', Unsure: kind != 's', Vars: map[string]any{names.Term: 0}}
+			if kind == 'W' {
+				n.term = 1
+			}
+			if group = append(group, n); kind < 'a' {
+				named = append(named, id)
+			}
+		}
+		chosen, opens, err := chooseTrusted(group, named, names)
+		var ids []int
+		for _, n := range chosen {
+			ids = append(ids, n.ID)
+		}
+		if got := fmt.Sprint(ids, opens, err); !strings.Contains(got, want) {
+			t.Errorf("%s: got %s, want %s", nodes, got, want)
+		}
+	}
+}

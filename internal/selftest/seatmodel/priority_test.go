@@ -1,0 +1,3 @@
+package seatmodel_test
+
+import _ "instep/internal/selftest/lowpriority"

@@ -1,0 +1,62 @@
+------------------------------- MODULE Trust --------------------------------
+(* Opening a group that cannot gather its nodes. A log is a number: one that *)
+(* wins an election against another has all its acknowledged writes. 0 is a  *)
+(* disk that has never had a leader. A sure majority elects a node whose log *)
+(* is as high as each of theirs, and the leader overwrites all the others.   *)
+(* A node that gives the tool no answer is taken to stay away until then.    *)
+EXTENDS Integers, FiniteSets
+
+CONSTANTS Nodes, Runs
+CONSTANT Plant    \* a mistake to make, or "none"
+
+Node == 1..Nodes
+Majority == Nodes \div 2 + 1
+
+(*
+--algorithm Trust {
+    variables
+        \* The nodes are alike, so their logs are in order.
+        log \in {f \in [Node -> 0..2] : \A n \in 2..Nodes : f[n - 1] <= f[n]},
+        present \in SUBSET Node,
+        sure \in {nodes \in SUBSET present : Cardinality(nodes) < Majority},
+        orders = {},     \* yet to be given
+        promised = {},   \* named in a run that was not refused
+        leader = 0, runs = 0;
+
+    define {
+        Room == Majority - (IF Plant = "SureNodesAreNotCounted" THEN 0 ELSE Cardinality(sure))
+        Choices(named) ==
+            IF Plant = "EveryNamedNodeIsTrusted" THEN {named}
+            ELSE IF Cardinality(named) <= Room THEN {named}
+            ELSE {chosen \in SUBSET named :
+                    /\ Room > 0 /\ Cardinality(chosen) = Room
+                    /\ Plant = "AnyNodeMayBeLeftOut" \/ \A n \in named \ chosen : log[n] = 0}
+
+        NamedWritesAreKept == leader # 0 => \A n \in promised : log[n] <= log[leader]
+    }
+
+    process (Operator = "operator") {
+    run:
+        while (leader = 0) {
+            either with (named \in SUBSET (present \ sure) \ {{}}, chosen \in Choices(named)) {
+                await orders = {} /\ runs < Runs;
+                runs := runs + 1;
+                orders := chosen;
+                promised := promised \cup named;
+            } or with (n \in orders) {
+                sure := sure \cup {n};
+                orders := orders \ {n};
+            };
+        };
+    }
+
+    process (Group = "group") {
+    elect:
+        with (n \in sure) {
+            await Cardinality({v \in sure : log[v] <= log[n]}) >= Majority;
+            leader := n;
+        };
+    }
+}
+*)
+=============================================================================
