@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"instep/gateway/redis"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 	"instep/internal/ops/resp"
@@ -163,26 +164,42 @@ func (g *group) attempt(ctx context.Context, commands []byte, count int) (reply 
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	if g.conn == nil {
-		g.conn, err = g.Cluster.DialClient(ctx, g.Cluster.Group(g.id)[g.node].ClientAddr(g.Port))
-		if err != nil {
+		if err := g.connect(ctx); err != nil {
 			return reply, err
-		}
-		g.in = bufio.NewReaderSize(g.conn, 64<<10)
-		if g.Cluster.Password != "" {
-			reply, err = g.exchange(ctx, resp.AppendCommand(nil, []string{"AUTH", g.Cluster.Password}), 1)
-			if err != nil {
-				return reply, err
-			}
-		}
-		if g.restores {
-			// A host of an earlier release knows no such user, and needs none. Any other then refuses the claim.
-			_, err = g.exchange(ctx, resp.AppendCommand(nil, []string{"AUTH", deploy.RestoreUser, g.Cluster.RestorePassword()}), 1)
-			if _, refused := errors.AsType[rejection](err); err != nil && !refused {
-				return reply, err
-			}
 		}
 	}
 	return g.exchange(ctx, commands, count)
+}
+
+// connect logs in at the node to ask, and makes sure that it is that node.
+func (g *group) connect(ctx context.Context) (err error) {
+	node := g.Cluster.Group(g.id)[g.node]
+	g.conn, err = g.Cluster.DialClient(ctx, node.ClientAddr(g.Port))
+	if err != nil {
+		return err
+	}
+	g.in = bufio.NewReaderSize(g.conn, 64<<10)
+	say := func(words ...string) (resp.Reply, error) { return g.exchange(ctx, resp.AppendCommand(nil, words), 1) }
+	if g.Cluster.Password != "" {
+		if _, err := say("AUTH", g.Cluster.Password); err != nil {
+			return err
+		}
+	}
+	// A machine that has left the cluster may now serve another, at the same address and with the same password.
+	if name, err := say("CLUSTER", "MYID"); err != nil {
+		return err
+	} else if content(name) != redis.NodeName(g.Cluster, node.ID) {
+		return fmt.Errorf("what answers at %s is not node %d of this cluster", node.ClientAddr(g.Port), node.ID)
+	}
+	if !g.restores {
+		return nil
+	}
+	// A host of an earlier release knows no such user, and needs none. Any other then refuses the claim.
+	_, err = say("AUTH", deploy.RestoreUser, g.Cluster.RestorePassword())
+	if _, refused := errors.AsType[rejection](err); refused {
+		return nil
+	}
+	return err
 }
 
 func (g *group) exchange(ctx context.Context, commands []byte, count int) (reply resp.Reply, err error) {

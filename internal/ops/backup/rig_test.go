@@ -3,6 +3,7 @@ package backup
 import (
 	"bufio"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"maps"
 	"net"
@@ -21,6 +22,7 @@ import (
 // fakeGroup answers the tools' requests as docs/backups.md asks of a design.
 type fakeGroup struct {
 	mu      sync.Mutex
+	name    string
 	data    map[string]string
 	run     string
 	loading bool
@@ -38,6 +40,8 @@ func (g *fakeGroup) answer(words []string) []byte {
 	switch command := words[0]; {
 	case command == "AUTH":
 		return []byte("+OK\r\n")
+	case command == "CLUSTER":
+		return []byte("+" + g.name + "\r\n")
 	case command == declare.StateCommand:
 		phase := map[bool]string{true: "loading", false: "serving"}[g.loading]
 		return resp.AppendCommand(nil, []string{strconv.Itoa(len(g.data)), "0", g.run, phase})
@@ -88,10 +92,10 @@ type fakeCluster struct {
 }
 
 func newFakeCluster(t *testing.T, migrations ...string) *fakeCluster {
-	c := &fakeCluster{Options: Options{Cluster: &deploy.Cluster{Dir: t.TempDir(), Groups: 2, Replicas: 1}, Patience: time.Minute, Progress: t.Logf,
+	c := &fakeCluster{Options: Options{Cluster: &deploy.Cluster{ID: rand.Text(), Dir: t.TempDir(), Groups: 2, Replicas: 1}, Patience: time.Minute, Progress: t.Logf,
 		Migrations: func(context.Context) ([]string, error) { return append([]string{}, migrations...), nil }}}
 	for id := range c.fakes {
-		g := &fakeGroup{data: map[string]string{}}
+		g := &fakeGroup{name: redis.NodeName(c.Cluster, id), data: map[string]string{}}
 		c.fakes[id] = g
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		must(t, err)

@@ -153,3 +153,17 @@ func TestABackupWhoseFolderIsNotFlushedSaysThatItIsWritten(t *testing.T) {
 		t.Errorf("the backup gave %v", err)
 	}
 }
+
+func TestANodeOfAnotherClusterIsNeitherReadNorLoaded(t *testing.T) {
+	c, other := newFakeCluster(t), newFakeCluster(t)
+	c.Cluster.Nodes[0].Client = other.Cluster.Nodes[0].Client
+	c.Patience = 0
+	_, saved := Save(t.Context(), filepath.Join(t.TempDir(), "backup"), c.Options)
+	_, restored := Restore(t.Context(), sample(t), c.Options)
+	for _, err := range []error{saved, restored} {
+		if err == nil || !strings.Contains(err.Error(), "is not node 0 of this cluster") {
+			t.Errorf("the error is %v", err)
+		}
+	}
+	other.requireServes(t)
+}
