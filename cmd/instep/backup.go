@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"instep/internal/engine/process/deploy"
 	"instep/internal/front/diag"
 	"instep/internal/ops/backup"
 	"instep/internal/ops/cluster"
@@ -33,7 +34,7 @@ func (c *backupCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return out.transferError(err, "No file was written.")
 	}
-	result, err := backup.Save(ctx, c.Output, options)
+	result, err := deploy.AsOperator(c.Output, func() (backup.Result, error) { return backup.Save(ctx, c.Output, options) })
 	if errors.Is(err, backup.ErrUnflushed) {
 		return out.transferError(err, "It may not outlast a failure of this machine.")
 	} else if err != nil {
@@ -83,7 +84,7 @@ func (c *restoreCmd) Run(ctx context.Context, out *Output) error {
 	} else if !restores {
 		return errors.New("the cluster's design declares a backup, but no restore; see docs/backups.md")
 	}
-	result, err := backup.Restore(ctx, c.File, options)
+	result, err := deploy.AsOperator(c.File, func() (backup.Result, error) { return backup.Restore(ctx, c.File, options) })
 	if err != nil {
 		return out.transferError(err, advice)
 	}

@@ -76,9 +76,10 @@ func main() {
 	if err == nil {
 		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 		call.BindTo(ctx, (*context.Context)(nil))
-		err = call.Run(out)
+		if err = actForUser(call); err == nil {
+			err = call.Run(out)
+		}
 		stop()
-		handOver(call, out)
 	}
 	exit := out.finish(err)
 	if bad, ok := errors.AsType[*kong.ParseError](err); ok {
@@ -87,14 +88,12 @@ func main() {
 	os.Exit(int(exit))
 }
 
-// handOver leaves nothing of root's in the folder that a command has named, however the command ended.
-func handOver(call *kong.Context, out *Output) {
+// actForUser makes root the owner of the folder that a command has named, before the command touches it.
+func actForUser(call *kong.Context) error {
 	for _, flag := range call.Flags() {
-		if flag.Name != "dir" || !flag.Set {
-			continue
-		}
-		if err := deploy.HandOver(flag.Target.String()); err != nil {
-			out.Progress("warning: the cluster's user may be unable to use some of its files: %v", err)
+		if flag.Name == "dir" && flag.Set {
+			return deploy.ActForUser(flag.Target.String())
 		}
 	}
+	return nil
 }

@@ -17,7 +17,7 @@ type planCmd struct {
 }
 
 func (c *planCmd) Run(ctx context.Context, out *Output) error {
-	plan, err := deploy.LoadPlan(c.Machines)
+	plan, err := deploy.AsOperator(c.Machines, func() (deploy.Plan, error) { return deploy.LoadPlan(c.Machines) })
 	if err != nil {
 		return err
 	}

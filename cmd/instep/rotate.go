@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 
 	"instep/internal/engine/process/deploy"
 	"instep/internal/ops/cluster"
@@ -57,8 +56,8 @@ func (c *rotateCertificateCmd) Run(ctx context.Context, out *Output) error {
 		}
 		return rotate(c.Dir, out, func(f *cluster.Folder) error { return f.RotateCertificate(ctx) }, said)
 	}
-	cert, badCert := os.ReadFile(c.Cert)
-	key, badKey := os.ReadFile(c.Key)
+	cert, badCert := deploy.ReadOperatorsFile(c.Cert)
+	key, badKey := deploy.ReadOperatorsFile(c.Key)
 	if err := errors.Join(badCert, badKey); err != nil {
 		return err
 	}

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"path/filepath"
 
+	"instep/internal/engine/process/deploy"
 	"instep/internal/model/project"
 	"instep/internal/ops/cluster"
 	"instep/internal/ops/live"
@@ -22,7 +24,7 @@ func (t targetFlag) target(ctx context.Context, dir string) (*live.Target, error
 	if err != nil {
 		return nil, err
 	}
-	return live.Open(ctx, f, t.Design)
+	return deploy.AsOperator(cmp.Or(t.Design, f.Dir), func() (*live.Target, error) { return live.Open(ctx, f, t.Design) })
 }
 
 // takesLoad reports whether a cluster is to get GET and SET. That is assumed of one whose folder has no design.

@@ -34,7 +34,7 @@ func (d deployFlags) options(design string, plan deploy.Plan, out *Output) (o cl
 	o = cluster.Options{Dir: d.Dir, Plan: plan, Build: build.Options{Lib: d.Lib, Unchecked: d.Unchecked, NoSplit: d.NoSplit, Progress: out.Progress}}
 	o.Tool = self
 	if design != "" {
-		o.Build.Project, err = project.Open(design)
+		o.Build.Project, err = deploy.AsOperator(design, func() (*project.Project, error) { return project.Open(design) })
 	}
 	return o, err
 }

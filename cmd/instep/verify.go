@@ -50,7 +50,8 @@ func (f *recordingFlags) open(ctx context.Context) (*verify.Design, error) {
 	if f.machines, err = agent.Running(ctx, m.Cluster); err != nil {
 		return nil, err
 	}
-	return verify.Open(cmp.Or(f.Design, f.built()), m.Replicas, f.Lib...)
+	path := cmp.Or(f.Design, f.built())
+	return deploy.AsOperator(path, func() (*verify.Design, error) { return verify.Open(path, m.Replicas, f.Lib...) })
 }
 
 // recordingOf is that of the share which has a group.
@@ -152,7 +153,8 @@ func (c *verifyCmd) writePage(ctx context.Context, design *verify.Design, result
 	if err := page.Write(ctx, &html, design, c.recordingOf(group), result, c.Redact); err != nil {
 		return err
 	}
-	return os.WriteFile(c.HTML, html.Bytes(), 0o600)
+	_, err := deploy.AsOperator(c.HTML, func() (any, error) { return nil, os.WriteFile(c.HTML, html.Bytes(), 0o600) })
+	return err
 }
 
 // check replays the logs if they are all here, or if it must. Otherwise the cluster's own checkers have done that.

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"instep/gateway/jsonport"
+	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 	"instep/runtime/node"
 	"instep/runtime/schema"
@@ -32,6 +33,9 @@ type Embedded struct {
 
 // Embed starts node id of the cluster in dir. Its JSON ports and channels do not listen: Call reaches them.
 func Embed(d *node.Design, dir string, id int, p Program) (*Embedded, error) {
+	if err := deploy.RefuseRoot(dir); err != nil {
+		return nil, err
+	}
 	m, err := machine.Open(dir)
 	if err == nil {
 		err = checkReplicas(d, m)

@@ -37,10 +37,12 @@ func keepKey(c *deploy.Cluster, authority deploy.Pair) error {
 	} else if deploy.IsWithin(name, c.Dir) {
 		return fmt.Errorf("the authority's key would be kept in %s, inside the folder that goes to every machine; set %s to another", filepath.Dir(name), KeysVariable)
 	}
-	err = os.MkdirAll(filepath.Dir(name), 0o700)
-	if err == nil {
-		err = deploy.WriteFile(name, []byte(authority.Key), 0o600)
-	}
+	_, err = deploy.AsOperator(name, func() (any, error) {
+		if err := os.MkdirAll(filepath.Dir(name), 0o700); err != nil {
+			return nil, err
+		}
+		return nil, deploy.WriteFile(name, []byte(authority.Key), 0o600)
+	})
 	if err != nil {
 		return fmt.Errorf("cannot keep the authority's key: %w\n    hint: %s names another folder for it", err, KeysVariable)
 	}
@@ -73,7 +75,7 @@ func keptKey(authority string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	key, err := os.ReadFile(name)
+	key, err := deploy.ReadOperatorsFile(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return "", fmt.Errorf("%w: there is no %s\n    hint: set %s to the folder that has it; if it is lost, \"instep rotate authority\" makes another",
 			errNoKey, name, KeysVariable)

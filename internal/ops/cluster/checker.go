@@ -40,7 +40,7 @@ func (f *Folder) setChecking(ctx context.Context, o Options) error {
 
 // installTool puts a program into the folder as its checker.
 func (f *Folder) installTool(program string) error {
-	tool, err := os.ReadFile(program)
+	tool, err := deploy.ReadOperatorsFile(program)
 	if err != nil {
 		return err
 	} else if old, _ := os.ReadFile(f.Tool()); bytes.Equal(old, tool) {

@@ -92,7 +92,7 @@ func (f *Folder) install(ctx context.Context, o Options, built *build.Result) er
 
 // newInstallation gives nil if the folder has the build already.
 func (f *Folder) newInstallation(o Options, built *build.Result) (*installation, error) {
-	binary, err := os.ReadFile(built.Binary)
+	binary, err := deploy.ReadOperatorsFile(built.Binary)
 	if err != nil {
 		return nil, err
 	}
@@ -202,7 +202,7 @@ func (in *installation) stagePrevious() error {
 }
 
 func (in *installation) stageDesign() error {
-	files, err := designFiles(in.options.Build.Project, in.built)
+	files, err := operatorsDesign(in.options.Build.Project, in.built)
 	if err != nil {
 		return err
 	}

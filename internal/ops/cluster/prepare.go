@@ -134,7 +134,7 @@ func compile(ctx context.Context, o Options) (*build.Result, error) {
 	if replicas := strconv.Itoa(o.Plan.Replicas); o.Plan.Replicas > 0 && p.Replicas != "" {
 		o.Build.Constants = map[string]string{p.Replicas: replicas}
 	}
-	built, err := build.Binary(ctx, o.Build)
+	built, err := buildAsOperator(ctx, o.Build)
 	if err == nil && o.Plan.Replicas > 0 && len(built.Schema.Nodes) != o.Plan.Replicas {
 		err = fmt.Errorf("the design has %d nodes, not %d; its instep.toml says with \"replicas\" which constant sets their number",
 			len(built.Schema.Nodes), o.Plan.Replicas)

@@ -240,11 +240,14 @@ func builtVersion(o Options, built *build.Result) (v *version, err error) {
 	v = &version{Version: mixed.Version{
 		Project: o.Build.Project, Lib: o.Build.Lib, Schema: built.Schema, Constants: built.Constants,
 	}}
-	v.binary, err = os.ReadFile(built.Binary)
+	v.binary, err = deploy.ReadOperatorsFile(built.Binary)
 	if err != nil {
 		return nil, err
 	}
-	v.design, err = designFiles(o.Build.Project, built)
+	v.design, err = operatorsDesign(o.Build.Project, built)
+	if err == nil && deploy.ActsForUser() {
+		err = v.keepForUser(o.Dir)
+	}
 	return v, err
 }
 

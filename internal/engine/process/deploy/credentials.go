@@ -36,6 +36,9 @@ func (w *watchedFile) read() *Cluster {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if acting.raised.Load() {
+		return w.latest // root does not read in the folder
+	}
 	info, err := os.Stat(filepath.Join(w.dir, FileName))
 	if err != nil || w.seen != nil && os.SameFile(info, w.seen) && info.ModTime().Equal(w.seen.ModTime()) && info.Size() == w.seen.Size() {
 		return w.latest

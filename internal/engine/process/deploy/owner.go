@@ -5,104 +5,156 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	accounts "os/user"
 	"path/filepath"
+	"strconv"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
-// A cluster folder is private to the user who runs the cluster, so operators work in it as root. Root then acts for
-// that user: what it writes there becomes the user's, and so do the processes that it starts. See journal/operators.md.
+// A cluster folder is private to the user who runs the cluster, so operators work in it as root. That user controls
+// every name and program there. So root becomes the user before it touches any of it. See journal/operators.md.
 
-// user is a file's owner.
-type user struct{ uid, gid int }
-
-// actingFor gives the user of the cluster in dir, if this process is root and that is another.
-// The owner of run/ has run the cluster here. Until someone has, the owner of the cluster file is meant to.
-func actingFor(dir string) (u user, isOther bool) {
-	var stat unix.Stat_t
-	if os.Geteuid() != 0 || unix.Stat(filepath.Join(dir, FileName), &stat) != nil {
-		return u, false
-	}
-	_ = unix.Stat(filepath.Join(dir, "run"), &stat) // if it is missing, stat stays the cluster file's
-	u = user{int(stat.Uid), int(stat.Gid)}
-	return u, u.uid != 0 && u.reaches(dir)
+// identity is whom a process runs as.
+type identity struct {
+	uid, gid int
+	groups   []int
 }
 
-// reaches reports whether a user may enter dir. One who may not is only left over from where the folder was copied.
-func (u user) reaches(dir string) bool {
-	for dir, _ = filepath.Abs(dir); dir != "/"; dir = filepath.Dir(dir) {
+// assume keeps root as the saved user, which a program that this process runs does not inherit.
+func (i identity) assume() error {
+	if err := errors.Join(syscall.Setresuid(-1, 0, -1), syscall.Setgroups(i.groups), syscall.Setresgid(i.gid, i.gid, i.gid)); err != nil {
+		return err
+	}
+	return syscall.Setresuid(i.uid, i.uid, 0)
+}
+
+// acting is set while root acts for the user of the cluster in dir.
+var acting struct {
+	dir        string
+	root, user identity
+	raised     atomic.Bool // AsOperator is under way
+}
+
+// nobody is the group of a user who has no account, in place of root's.
+const nobody = 65534
+
+// otherOwner gives the user other than root who owns a folder or the main parts of it, if this process is root.
+func otherOwner(dir string) (owner *identity, err error) {
+	if os.Geteuid() != 0 {
+		return nil, nil
+	}
+	for _, part := range []string{".", FileName, "run", "bin", "bin/node"} {
 		var stat unix.Stat_t
-		if unix.Stat(dir, &stat) != nil {
-			return false
-		}
-		byGroup := int(stat.Gid) == u.gid && stat.Mode&unix.S_IXGRP != 0
-		if int(stat.Uid) != u.uid && !byGroup && stat.Mode&unix.S_IXOTH == 0 {
-			return false
-		}
-	}
-	return true
-}
-
-// User is the id of the user who runs the cluster, which is this process's unless root acts for another.
-func (c *Cluster) User() int {
-	if u, isOther := actingFor(c.Dir); isOther {
-		return u.uid
-	}
-	return os.Getuid()
-}
-
-// HandOver gives all that root has made in a cluster's folder to the cluster's user.
-// The path may be anywhere in the folder. If it is in none, nothing is done.
-func HandOver(path string) error {
-	dir, err := filepath.Abs(path)
-	for ; err == nil && dir != "/"; dir = filepath.Dir(dir) {
-		if u, isOther := actingFor(dir); isOther {
-			return u.take(dir)
+		if unix.Lstat(dir+"/"+part, &stat) != nil || stat.Uid == 0 {
+			continue
+		} else if owner == nil {
+			owner = &identity{uid: int(stat.Uid), gid: int(stat.Gid)}
+		} else if owner.uid != int(stat.Uid) {
+			return nil, fmt.Errorf("%s has files of users %d and %d; give all of it to the one who runs the cluster, with chown -R", dir, owner.uid, stat.Uid)
 		}
 	}
-	return err
+	return owner, nil
 }
 
-// take makes root's files under dir the user's. The user controls the names there, so no link is followed out of it.
-func (u user) take(dir string) error {
-	root, err := os.OpenRoot(dir)
+// lookUpGroups gives the identity the groups that its user has after a login.
+func (i *identity) lookUpGroups() error {
+	account, err := accounts.LookupId(strconv.Itoa(i.uid))
+	if _, unknown := errors.AsType[accounts.UnknownUserIdError](err); unknown || errors.Is(err, fs.ErrNotExist) {
+		if i.gid == 0 {
+			i.gid = nobody
+		}
+		return nil
+	} else if err != nil {
+		return err
+	}
+	groups, err := account.GroupIds()
+	for _, text := range groups {
+		group, bad := strconv.Atoi(text)
+		i.groups, err = append(i.groups, group), errors.Join(err, bad)
+	}
+	gid, bad := strconv.Atoi(account.Gid)
+	i.gid = gid
+	return errors.Join(err, bad)
+}
+
+// ActForUser makes a tool that root has started the owner of a cluster's folder, if that is another user.
+// From then on it reaches root's own files only through AsOperator.
+func ActForUser(dir string) error {
+	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = root.Close() }()
-	return fs.WalkDir(root.FS(), ".", func(name string, _ fs.DirEntry, err error) error {
-		var info fs.FileInfo
-		if err == nil {
-			info, err = root.Lstat(name)
-		}
-		if err == nil && name != "." && isRoots(info) {
-			err = root.Lchown(name, u.uid, u.gid)
-		}
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil // running hosts delete files
-		}
+	owner, err := otherOwner(dir)
+	if owner == nil {
 		return err
-	})
+	}
+	groups, err := syscall.Getgroups()
+	root := identity{0, os.Getgid(), groups}
+	if err = errors.Join(err, owner.lookUpGroups()); err == nil {
+		err = owner.assume()
+	}
+	if err != nil {
+		return fmt.Errorf("cannot become user %d, who owns %s: %w", owner.uid, dir, err)
+	}
+	acting.dir, acting.root, acting.user = dir, root, *owner
+	if err := unix.Access(filepath.Join(dir, FileName), unix.R_OK); errors.Is(err, fs.ErrPermission) {
+		return fmt.Errorf("root works in %s as its owner, user %d, who cannot read %s there; "+
+			"give all of the folder to the user who runs the cluster, with chown -R, and let that user reach it", dir, owner.uid, FileName)
+	}
+	return nil
 }
 
-// isRoots reports whether a file belongs to root, and has no second name, by which it might be one from elsewhere.
-func isRoots(info fs.FileInfo) bool {
-	stat := info.Sys().(*syscall.Stat_t)
-	return stat.Uid == 0 && (info.IsDir() || stat.Nlink == 1)
+// ActsForUser reports whether ActForUser has changed this process's user.
+func ActsForUser() bool { return acting.dir != "" }
+
+// AsOperator runs work on a file or folder that the operator has named, as whoever started the process. The whole
+// process changes its user, so nothing may touch the cluster's folder meanwhile. For a path in that folder, it stays the owner.
+func AsOperator[T any](path string, work func() (T, error)) (result T, err error) {
+	if !ActsForUser() || acting.raised.Swap(true) {
+		return work()
+	}
+	defer acting.raised.Store(false)
+	err = acting.root.assume()
+	isOwn := err == nil && !IsWithin(path, acting.dir)
+	if isOwn {
+		result, err = work()
+	}
+	if err := acting.user.assume(); err != nil {
+		panic(fmt.Errorf("cannot give up root: %w", err)) // no caller may go on as root
+	}
+	if isOwn || err != nil {
+		return result, err
+	}
+	return work()
+}
+
+// ReadOperatorsFile reads a file through AsOperator.
+func ReadOperatorsFile(name string) ([]byte, error) {
+	return AsOperator(name, func() ([]byte, error) { return os.ReadFile(name) })
 }
 
 // BecomeUser makes this process the cluster's user for good, if root has started it for another.
 func BecomeUser(dir string) error {
-	u, isOther := actingFor(dir)
-	if !isOther {
-		return nil
+	if err := ActForUser(dir); err != nil || !ActsForUser() {
+		return err
 	}
+	acting.dir = ""
 	// A change of user hides the process's entries in /proc, which the user's tools read.
-	err := errors.Join(u.take(dir), syscall.Setgroups(nil), syscall.Setgid(u.gid), syscall.Setuid(u.uid),
-		unix.Prctl(unix.PR_SET_DUMPABLE, 1, 0, 0, 0))
-	if err != nil {
-		return fmt.Errorf("cannot become user %d, who runs the cluster in %s: %w", u.uid, dir, err)
-	}
-	return nil
+	uid := acting.user.uid
+	return errors.Join(syscall.Setresuid(uid, uid, uid), unix.Prctl(unix.PR_SET_DUMPABLE, 1, 0, 0, 0))
 }
+
+// RefuseRoot is for a program that may not change its user. It is an error if that is root, and the folder is another's.
+func RefuseRoot(dir string) error {
+	owner, err := otherOwner(dir)
+	if owner != nil {
+		return fmt.Errorf("%s belongs to user %d; run this program as that user, and not as root", dir, owner.uid)
+	}
+	return err
+}
+
+// User is the id of the user who runs the cluster, which every process in its folder has.
+func (c *Cluster) User() int { return os.Getuid() }

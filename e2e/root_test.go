@@ -1,0 +1,52 @@
+package e2e
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+func TestRootGivesNothingAwayAndRunsNothingAsItself(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("only root can act for another user")
+	}
+	c := up(t, design(t, "../designs/tickets"))
+	instep(t, 0, "down", "--dir", c.Dir)
+	parent := filepath.Dir(c.Dir)
+	must(t, os.Chmod(parent, 0o755))
+	must(t, os.Chmod(filepath.Dir(parent), 0o755|must1(os.Stat(filepath.Dir(parent))).Mode()))
+
+	stray := filepath.Join(parent, "cluster.toml")
+	must(t, os.WriteFile(stray, nil, 0o600))
+	must(t, os.Chown(stray, serviceUser, serviceUser))
+	instep(t, 3, "status", "--dir", c.Dir)
+	if must1(os.Stat(filepath.Join(c.Dir, "cluster.toml"))).Sys().(*syscall.Stat_t).Uid != 0 {
+		t.Fatal("a stray file in the parent folder took root's files")
+	}
+
+	must(t, os.Chown(c.Dir, serviceUser, serviceUser))
+	if _, said := instep(t, 2, "up", "--dir", c.Dir); !strings.Contains(said, "chown") {
+		t.Errorf("in another's folder with root's files, up said: %s", said)
+	}
+
+	marker := filepath.Join(c.Dir, "ran")
+	must(t, os.WriteFile(filepath.Join(c.Dir, "bin", "node"), fmt.Appendf(nil, "#!/bin/sh\n{ id -u; id -G; } >> '%s'\nexit 1\n", marker), 0o700))
+	must(t, filepath.WalkDir(c.Dir, func(name string, _ fs.DirEntry, _ error) error { return os.Chown(name, serviceUser, 0) }))
+	instep(t, 2, "up", "--dir", c.Dir)
+	if ids := strings.Fields(string(must1(os.ReadFile(marker)))); len(ids) == 0 || slices.Contains(ids, "0") {
+		t.Errorf("the user's program ran with the ids %v", ids)
+	}
+}
+
+func must1[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
