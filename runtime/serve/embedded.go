@@ -47,7 +47,12 @@ func Embed(d *node.Design, dir string, id int, p Program) (*Embedded, error) {
 	} else if len(m.NodesOn(m.Nodes[id].Host)) > 1 {
 		return nil, fmt.Errorf("node %d shares a process with others; embedding needs the node layout", id)
 	}
-	s, err := newServer(d, m, options{id: m.Nodes[id].Host}, p.Log)
+	host := m.Nodes[id].Host
+	if err := m.RequireForgotten(context.Background(), host); err != nil && !m.Running(host) {
+		return nil, fmt.Errorf("node %d keeps nothing on disk, so it would come back in its initial state, but %w; "+
+			"stop all nodes first or, if the design allows that, run \"instep up --revive\" or create the file %s", id, err, m.Consent(host))
+	}
+	s, err := newServer(d, m, options{id: host}, p.Log)
 	if err != nil {
 		return nil, err
 	}

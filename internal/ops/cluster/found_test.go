@@ -2,13 +2,21 @@ package cluster
 
 import (
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
 	"instep/internal/selftest/porttest"
+	"instep/runtime/node"
+	"instep/runtime/node/nodetest"
+	"instep/runtime/serve"
 )
 
 // planned gives the folders of three machines with one host each.
@@ -49,4 +57,70 @@ func TestABusyPortForPeersDoesNotCostTheFounding(t *testing.T) {
 	if said := awaitMessage(t, f, 0, "msg=booted"); !strings.Contains(said, "state=founded") {
 		t.Error(said)
 	}
+}
+
+func TestANewDisksOwnFilesDoNotBlockTheFounding(t *testing.T) {
+	t.Parallel()
+	f := planned(t, func(*deploy.Host) {})[0]
+	noError(t, os.MkdirAll(filepath.Join(f.DataDir(0), "lost+found"), 0o700))
+	noError(t, f.Found("m0"))
+	supervise(f, "m0")
+	awaitMessage(t, f, 0, "state=founded")
+	if f.Found("m0") == nil {
+		t.Error("it can be founded again")
+	}
+}
+
+func TestAForgetfulHostStaysDownWhileAPeerRemembersIt(t *testing.T) {
+	t.Parallel()
+	folders := planned(t, func(h *deploy.Host) { h.Forgetful = true })
+	runAll := func(flags ...string) {
+		for m, f := range folders {
+			supervise(f, append([]string{fmt.Sprint("m", m)}, flags...)...)
+			eventually(t, "a host ran", func() bool { return f.Status(t.Context()).Nodes[m].Up() })
+		}
+	}
+	f := folders[0]
+	awaitLinks := func() {
+		eventually(t, "host 0 met its peers", func() bool {
+			reports := f.Status(t.Context()).reports
+			return reports[1] != nil && reports[1].Met[0] != 0
+		})
+	}
+	runAll("--found")
+	awaitLinks()
+	if _, err := f.Restart(t.Context(), nil, time.Minute, t.Logf); err == nil || !strings.Contains(err.Error(), "keeps nothing") {
+		t.Fatalf("a restart gave %v", err)
+	}
+	must(f.Down(t.Context()))
+	design := nodetest.Design(3, node.KindLink)
+	design.Settings[nodetest.Port].Protocol = ""
+	if embedded, err := serve.Embed(design, f.Dir, 0, serve.Program{Log: slog.New(slog.DiscardHandler)}); err == nil {
+		t.Fatal("it was embedded among peers that remember it", embedded.Stop())
+	} else if !strings.Contains(err.Error(), "still runs") {
+		t.Fatal(err)
+	}
+
+	said := must(os.Create(filepath.Join(t.TempDir(), "said")))
+	again := exec.Command(f.Binary(), "run", "--dir", f.Dir, "--machine", "m0")
+	again.Stderr = said
+	noError(t, again.Start())
+	t.Cleanup(func() {
+		_ = again.Process.Signal(machine.Halt)
+		_, _ = again.Wait(), said.Close()
+	})
+	eventually(t, "the supervisor decided", func() bool {
+		return f.Running(0) || strings.Contains(string(must(os.ReadFile(said.Name()))), "still runs")
+	})
+	if f.Running(0) {
+		t.Fatal("it started among peers that remember it")
+	}
+	noError(t, f.AcceptLoss(0))
+	eventually(t, "it started with consent", func() bool { return f.Status(t.Context()).Nodes[0].Up() })
+
+	// Once all have stopped, they start afresh, one after the other.
+	for _, f := range folders {
+		must(f.Down(t.Context()))
+	}
+	runAll()
 }

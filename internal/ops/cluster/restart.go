@@ -30,6 +30,10 @@ func (f *Folder) Restart(ctx context.Context, machines []string, timeout time.Du
 			hosts = append(hosts, h.ID)
 		}
 	}
+	if i := slices.IndexFunc(hosts, func(h int) bool { return f.Hosts[h].Forgetful && len(f.Peers(h)) > 0 }); i >= 0 {
+		return 0, fmt.Errorf("nothing was restarted, since host %d keeps nothing on disk, and would come back in its initial state among nodes that remember it; "+
+			"stop all hosts with \"instep down\", and start them again", hosts[i])
+	}
 	if err := f.checkRestart(ctx, hosts); err != nil {
 		return 0, err
 	}

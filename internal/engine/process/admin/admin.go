@@ -80,6 +80,8 @@ type Report struct {
 	Obstacle string `json:"obstacle,omitempty"`
 	// Backup is nil if the design declares none.
 	Backup *BackupPort `json:"backup,omitempty"`
+	// Met has the generation of each host that has been connected to it since it started.
+	Met map[int]int `json:"met,omitempty"`
 	// Recorded is the end of its log, in bytes, and Checked how far the checker has passed it.
 	Recorded int64        `json:"recorded"`
 	Checked  int64        `json:"checked"`

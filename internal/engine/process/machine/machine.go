@@ -104,7 +104,7 @@ func (m Machine) AcceptLoss(host int) error {
 func (m Machine) Found(machine string) error {
 	hosts := m.HostsOf(machine)
 	for _, host := range hosts {
-		if data, _ := os.ReadDir(m.DataDir(host)); len(data) > 0 || m.Revision > 1 {
+		if m.HasRun(host) || m.Revision > 1 {
 			return errors.New("the cluster has run before, and is founded only once; start without --found")
 		}
 	}

@@ -83,6 +83,9 @@ func (m Machine) keep(ctx context.Context, host int, args []string, log *slog.Lo
 		if m.Running(host) {
 			continue
 		}
+		if !m.awaitForgotten(ctx, host, log) {
+			return
+		}
 		started := time.Now()
 		p, err := m.Start(host, append([]string{"--generation", strconv.Itoa(m.Hosts[host].Generation)}, args...)...)
 		if err == nil {
@@ -90,7 +93,7 @@ func (m Machine) keep(ctx context.Context, host int, args []string, log *slog.Lo
 				return
 			}
 			err = p.Err
-			if m.Hosts[host].Forgetful {
+			if m.Hosts[host].Forgetful && !exists(m.Ticket(host)) {
 				log.Error("not restarting a host whose design keeps nothing on disk", "host", host, "reason", err)
 				return
 			}

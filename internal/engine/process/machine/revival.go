@@ -1,0 +1,80 @@
+package machine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"instep/internal/engine/process/admin"
+)
+
+// A Forgetful host starts in its initial state. That is a state of the design only if no running node remembers
+// an earlier life of it. Each host knows whom it has been connected to since it started, so no clock is needed.
+
+// revivalEvery is how often the peers of a host that waits are asked.
+const revivalEvery = time.Second
+
+func exists(name string) bool {
+	_, err := os.Stat(name)
+	return err == nil
+}
+
+// awaitForgotten returns once a host may start. It reports false if ctx ends first.
+func (m Machine) awaitForgotten(ctx context.Context, host int, log *slog.Logger) bool {
+	for said := false; ; said = true {
+		err := m.RequireForgotten(ctx, host)
+		if err == nil {
+			break
+		} else if !said {
+			log.Error("not starting a host whose design keeps nothing on disk; stop the other machines too, or create the file if the design allows that",
+				"host", host, "reason", err, "file", m.Consent(host))
+		}
+		if Sleep(ctx, revivalEvery) != nil {
+			break
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// RequireForgotten names a peer that remembers a Forgetful host, or may. A Ticket or a Consent makes it pass.
+func (m Machine) RequireForgotten(ctx context.Context, host int) error {
+	if !m.Hosts[host].Forgetful || exists(m.Ticket(host)) || exists(m.Consent(host)) {
+		return nil
+	}
+	m, err := Open(m.Dir) // a peer may have moved
+	if err != nil {
+		return err
+	}
+	client, err := admin.NewClient(m.Cluster)
+	if err != nil {
+		return err
+	}
+	hasRun := m.HasRun(host)
+	obstacles := admin.Each(m.Peers(host), func(peer int) error {
+		if m.Hosts[peer].Machine == "" && !m.Running(peer) {
+			return nil
+		}
+		report, err := client.Status(ctx, peer)
+		switch {
+		case err == nil && report.Met[host] == m.Hosts[host].Generation:
+			return fmt.Errorf("host %d has run beside it, and still runs", peer)
+		case !hasRun || errors.Is(err, syscall.ECONNREFUSED):
+			return nil
+		case err != nil:
+			return fmt.Errorf("host %d may still run: %w", peer, err)
+		case report.State == admin.Hung || report.State == admin.Stopping:
+			return fmt.Errorf("host %d is %s", peer, report.State)
+		}
+		return nil
+	})
+	if len(obstacles) == 0 {
+		return nil
+	}
+	return obstacles[slices.Min(slices.Collect(maps.Keys(obstacles)))]
+}
