@@ -86,8 +86,8 @@ func (l *lowerer) applySetting(s syntax.Setting) {
 		if s.Value != nil && m.names[s.Name.Text] == nil {
 			l.ignore(s, m)
 			continue
-		} else if s.Value != nil && s.Name.Text == defaultInitValue && s.Value.Text == defaultInitValue {
-			continue
+		} else if s.Value != nil && s.Name.Text == defaultInitValue && s.Value.Text == defaultInitValue && isBuiltin(m.names[defaultInitValue].entity) {
+			continue // an algorithm has given it that meaning
 		}
 		if s.Module.Text == "" {
 			l.replaceName(s.Name, l.settingMeaning(s))
@@ -96,6 +96,11 @@ func (l *lowerer) applySetting(s syntax.Setting) {
 		}
 		l.noteOverride(s, m)
 	}
+}
+
+func isBuiltin(e entity) bool {
+	_, ok := e.(*builtin)
+	return ok
 }
 
 // settingMeaning is the right side of a setting. TRUE and FALSE can replace an operator with any parameters.

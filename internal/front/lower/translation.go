@@ -52,6 +52,9 @@ func (a *algorithm) declareTranslation() {
 	next := formula("Next", func() *ir.Expr { return a.next(terminating) })
 	formula("Spec", func() *ir.Expr {
 		always := op(ir.OpAlways, pos, square(pos, a.call(next), a.call(vars)))
+		if slices.Contains(a.Options, "nof") {
+			return op(ir.OpAnd, pos, a.call(init), always)
+		}
 		fairness := a.fairness(a.call(next), a.call(vars))
 		if len(fairness) == 0 {
 			if spec := a.translatedSpec(); spec != nil {

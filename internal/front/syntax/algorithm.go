@@ -9,7 +9,6 @@ import (
 var (
 	mpcalStart   = regexp.MustCompile(`--(mpcal\s+\w)`)
 	pluscalStart = regexp.MustCompile(`--((fair\s+)?algorithm\s+\w)`)
-	optionsLine  = regexp.MustCompile(`PlusCal\s+options\s*\(([^)]*)\)`)
 )
 
 // findAlgorithm returns the offset of the first match of start that no `\*` comments out, or -1.
@@ -22,12 +21,21 @@ func findAlgorithm(src string, start *regexp.Regexp) int {
 	return -1
 }
 
-// parseAlgorithm parses the file's algorithm, if it has one. MPCal wins over
+// startOfAlgorithm gives the offset of the algorithm in src, or -1. MPCal wins over
 // PlusCal, because the PlusCal beside it is its translation.
+func startOfAlgorithm(src string) int {
+	if start := findAlgorithm(src, mpcalStart); start >= 0 {
+		return start
+	}
+	return findAlgorithm(src, pluscalStart)
+}
+
+// parseAlgorithm parses the file's algorithm, if it has one. One may stand outside the module only if none is inside.
 func parseAlgorithm(file, src string) (a *Algorithm, err error) {
-	start := findAlgorithm(src, mpcalStart)
-	if start < 0 {
-		start = findAlgorithm(src, pluscalStart)
+	from, to := moduleSpan(src)
+	start := from + startOfAlgorithm(src[from:to])
+	if start < from {
+		start = startOfAlgorithm(src)
 	}
 	if start < 0 {
 		return nil, nil
@@ -38,8 +46,9 @@ func parseAlgorithm(file, src string) (a *Algorithm, err error) {
 	}); err != nil {
 		return nil, err
 	}
-	if m := optionsLine.FindStringSubmatch(src); m != nil {
-		a.Options = strings.Fields(strings.NewReplacer("-", " ", ",", " ").Replace(m[1]))
+	a.Options, err = parseOptions(file, src)
+	if err != nil {
+		return nil, err
 	}
 	return a, nil
 }

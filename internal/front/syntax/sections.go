@@ -53,6 +53,17 @@ func firstModule(text string) string {
 	return strings.Join(lines[:all[next].first], "")
 }
 
+// moduleSpan gives the offsets between which the first module of text lies, or those of all of it.
+func moduleSpan(text string) (from, to int) {
+	lines := strings.SplitAfter(text, "\n")
+	for _, s := range sections(lines) {
+		if s.keyword == "MODULE" {
+			return len(strings.Join(lines[:s.first], "")), len(strings.Join(lines[:s.last+1], ""))
+		}
+	}
+	return 0, len(text)
+}
+
 // ModuleIn returns the text of the module of that name in src, on its own lines, or nil.
 func ModuleIn(src []byte, name string) []byte { return extract(src, "MODULE", name, 0) }
 

@@ -96,10 +96,14 @@ func (c Compiler) Closure(e *ir.Expr) func() value.Value {
 
 // lazily is Value, but it evaluates nothing while compiling e itself.
 func (c Compiler) lazily(e *ir.Expr) Code {
-	if t := c.traits(e); t&changeful == 0 {
+	if t := c.traits(e); t&changeful == 0 && !isLiteral(e) { // a literal costs nothing
 		return c.constant(e, t|costly)
 	}
 	return c.Value(e)
+}
+
+func isLiteral(e *ir.Expr) bool {
+	return e.Op == ir.OpBool || e.Op == ir.OpInt || e.Op == ir.OpString || e.Op == ir.OpModelValue
 }
 
 // constant compiles an expression that has one value. Cheap ones are evaluated now.
