@@ -180,10 +180,15 @@ func (g *group) connect(ctx context.Context) (err error) {
 	}
 	g.in = bufio.NewReaderSize(g.conn, 64<<10)
 	say := func(words ...string) (resp.Reply, error) { return g.exchange(ctx, resp.AppendCommand(nil, words), 1) }
-	if g.Cluster.Password != "" {
-		if _, err := say("AUTH", g.Cluster.Password); err != nil {
-			return err
+	// A machine that has missed a rotation takes only the last password.
+	for _, password := range g.Cluster.Logins() {
+		_, err = say("AUTH", password)
+		if _, refused := errors.AsType[rejection](err); !refused {
+			break
 		}
+	}
+	if err != nil {
+		return err
 	}
 	// A machine that has left the cluster may now serve another, at the same address and with the same password.
 	if name, err := say("CLUSTER", "MYID"); err != nil {

@@ -38,6 +38,8 @@ func (g *fakeGroup) answer(words []string) []byte {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch command := words[0]; {
+	case command == "AUTH" && words[1] == "unknown here":
+		return []byte("-WRONGPASS invalid username-password pair\r\n")
 	case command == "AUTH":
 		return []byte("+OK\r\n")
 	case command == "CLUSTER":
