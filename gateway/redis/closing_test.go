@@ -48,3 +48,13 @@ func TestRepliesThatAreQueuedOutliveTheirConnection(t *testing.T) {
 		})
 	}
 }
+
+func TestTheRequestsOfAClosedConnectionAreCountedAsDeparted(t *testing.T) {
+	r := newRig("")
+	r.send("get b\nget b\n")
+	r.another().send("get b\n")
+	r.handler.Closed(nil)
+	if stats := r.router.Stats(); stats.Requests != 3 || stats.Departed != 2 {
+		t.Errorf("the counts are %+v", stats)
+	}
+}

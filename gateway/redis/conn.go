@@ -22,6 +22,8 @@ const (
 	firstReplySize = 128 << 10
 	// maxSaid is the work of the gateway's own replies after which a connection lets the others have the host.
 	maxSaid = 32 << 10
+	// smallRation is little enough that a part of a request of this size does not count against the host.
+	smallRation = 4 << 10
 )
 
 const (
@@ -52,6 +54,7 @@ type conn struct {
 	pending   int           // the sizes of the entries
 	stashed   int           // the lengths of their texts
 	partial   int           // bytes of an incomplete request
+	given     int64         // requests that a node has had
 	replySize int           // of recent large replies, fading
 	stretch   int           // bytes since it was last at rest
 	pins      map[int]pin   // by group
@@ -97,8 +100,6 @@ func (c *conn) Received(p []byte) (used int) {
 		limit := MaxRequest
 		if !c.known {
 			limit = maxAnonymous
-		} else if !c.seat.MayBeLarge() {
-			limit = quota.Small
 		}
 		args, n, outcome := c.next(p[used:], r.args[:0], limit)
 		r.args = args
@@ -107,14 +108,19 @@ func (c *conn) Received(p []byte) (used int) {
 			break
 		}
 		used += n
+		if n > quota.Small || outcome > complete {
+			c.seat.Repay()
+		}
 		if outcome == incomplete {
 			// A request is read to its end before it waits, unless the buffers are crowded.
 			if c.need > quota.Small && r.Clients.Crowded() && c.g.busy() && !c.passes(c.need) {
 				c.waitInLine(c.need+lightShare, 1)
+			} else if c.lacksRoom() {
+				c.pause()
 			}
 			break
 		} else if outcome != complete {
-			c.reject(outcome, limit, args)
+			c.reject(outcome)
 		}
 	}
 	if c.ending {
@@ -137,8 +143,22 @@ func (c *conn) Received(p []byte) (used int) {
 	return used
 }
 
-// reject refuses a command that cannot be read. It begins with args.
-func (c *conn) reject(o outcome, limit int, args [][]byte) {
+// lacksRoom reports whether the rest of a large request must stay unread for now.
+func (c *conn) lacksRoom() bool { return c.need > quota.Small && !c.seat.Overdraw() }
+
+// Ration implements netio.Rationer. While the buffers are full, a large request is found out before much of it has been read.
+func (c *conn) Ration() int {
+	switch {
+	case !c.router.Clients.Full() || c.seat.MayBeLarge():
+		return 0
+	case c.need > quota.Small:
+		return smallRation
+	}
+	return max(smallRation, c.need-c.partial)
+}
+
+// reject refuses a command that cannot be read.
+func (c *conn) reject(o outcome) {
 	switch {
 	case o == malformed || !c.known:
 		c.router.stats.Malformed++
@@ -146,8 +166,6 @@ func (c *conn) reject(o outcome, limit int, args [][]byte) {
 		c.end()
 	case o == valueTooLarge:
 		c.refuse(errValue)
-	case limit < MaxRequest && len(args) > 0:
-		c.refuse(c.router.codec.find(args[0]).denial(errBusy))
 	default:
 		c.refuse(errRequest)
 	}
@@ -162,7 +180,7 @@ func (c *conn) run(args [][]byte, size int) (taken bool) {
 	switch {
 	case cmd == nil && (is(args[0], "post") || is(args[0], "host:")):
 		// A web page can make a browser send commands in the body of an HTTP request.
-		c.reject(malformed, 0, args)
+		c.reject(malformed)
 	case cmd == nil:
 		c.refuse(errUnknown(args[0]))
 	case cmd.local != nil && !cmd.takes(len(args)):
@@ -297,6 +315,7 @@ func (c *conn) send(l *lane, f *form, slot, keys int, body string) {
 	g.pending += size
 	g.owed++
 	r.stats.Requests++
+	c.given++
 	*g.ready = true
 	// A literal would be built on the stack, and copying it would wait for the stores of its fields.
 	g.requests = append(g.requests, port.Request{})
@@ -365,7 +384,7 @@ func (c *conn) pause() {
 
 // resume reads the connection again if it has room, and reports whether it may leave the paused list.
 func (c *conn) resume() bool {
-	if !c.gone && c.full() {
+	if !c.gone && (c.full() || c.lacksRoom()) {
 		return false
 	}
 	c.isPaused = false
@@ -449,6 +468,7 @@ func (c *conn) leave() {
 	}
 	delete(c.door.conns, c.id)
 	c.router.stats.Connections--
+	c.router.stats.Departed += c.given
 	c.router.stats.Owed -= c.owed
 	c.lanes = nil
 	c.ending = true

@@ -1,11 +1,13 @@
 package redis
 
 import (
+	"cmp"
 	"strings"
 	"testing"
 	"time"
 
 	"instep/internal/engine/clients/port"
+	"instep/internal/engine/clients/quota"
 )
 
 // another connects one more client to the rig's gateway.
@@ -182,4 +184,36 @@ func TestASlowNodeThatAnswersIsWaitedFor(t *testing.T) {
 	}
 	r.after(answerTimeout, leading)
 	r.expect(t, "-"+errOutcome+"\r\n")
+}
+
+// The clients offer all that they have, as far as their rations allow, and the node is slow to begin.
+func TestWritersThatFillTheBuffersOnlyWait(t *testing.T) {
+	const writers, buffers, readSize = 120, 4 << 20, 256 << 10
+	for _, size := range []int{200_000, MaxValue} {
+		r, set := newRig(""), resp("SET", "b", strings.Repeat("v", size))
+		r.router.Clients.Buffers = buffers
+		clients, unsent := make([]*rig, writers), make([]string, writers)
+		for i := range clients {
+			clients[i], unsent[i] = r.another(), set
+		}
+		for round := 0; r.answered < writers; round++ {
+			for i, c := range clients {
+				if !c.paused {
+					n := min(len(unsent[i]), cmp.Or(c.handler.(*conn).Ration(), readSize))
+					c.send(unsent[i][:n])
+					unsent[i] = unsent[i][n:]
+				}
+				if len(c.out) > 0 && string(c.out) != "+OK\r\n" {
+					t.Fatalf("a write of %d bytes got %q", size, c.out)
+				}
+			}
+			r.after(20*time.Millisecond, leading) // what has been passed on is counted again
+			if held := r.router.Clients.Buffered(); held > buffers+20*size+writers*quota.Small/8 || round > 10*writers {
+				t.Fatalf("after %d rounds, %d writes of %d bytes are done, and %d bytes are held", round, r.answered, size, held)
+			}
+			if round > 5 {
+				(&fakeNode{Gateway: r.Gateway}).answerAll(reply{})
+			}
+		}
+	}
 }

@@ -24,9 +24,9 @@ func (f *form) denial(refusal string) string {
 	return refusal
 }
 
-// denial is that of a command whose form is not known. The command may be nil.
+// denial is that of a command whose form is not known.
 func (cmd *command) denial(refusal string) string {
-	if cmd != nil && slices.ContainsFunc(cmd.forms, func(f *form) bool { return f.syntax.Wraps }) {
+	if slices.ContainsFunc(cmd.forms, func(f *form) bool { return f.syntax.Wraps }) {
 		return leftOpen(refusal)
 	}
 	return refusal

@@ -202,7 +202,7 @@ func (c *conn) release() {
 		// Its client is sent back to this node, and must come on a new connection.
 		c.close()
 	}
-	if c.isPaused && !c.place.inLine && !c.full() {
+	if c.isPaused && !c.place.inLine && !c.full() && !c.lacksRoom() {
 		c.stream.Pause(false)
 	}
 }

@@ -76,14 +76,14 @@ func (s *server) drained() bool {
 	return true
 }
 
-// clients adds up the connections and requests of the host's ports for commands.
+// clients adds up the open connections, and their requests, of the host's ports for commands.
 func (s *server) clients() (all port.Stats) {
 	for _, r := range s.routers {
 		stats := r.Stats()
 		all.Connections += stats.Connections
 		all.Owed += stats.Owed
-		all.Requests += stats.Requests
-		all.Buffered = stats.Buffered // the ports share it
+		all.Requests += stats.Requests - stats.Departed // a client that has left cannot be cut off
+		all.Buffered = stats.Buffered                   // the ports share it
 	}
 	return all
 }

@@ -63,6 +63,7 @@ type Stats struct {
 	Owed        int   // requests that wait for their reply now
 	Buffered    int   // bytes held now for clients that are slow, or that send large requests
 	Requests    int64 // given to a node
+	Departed    int64 // those of them whose connections have closed
 	Redirects   int64
 	Timeouts    int64
 	Refusals    int64 // errors of the front ends' own

@@ -16,9 +16,11 @@ const (
 	smallPartial = 8 << 10
 
 	defaultBuffers = 256 << 20
+	// maxOverdrafts connections at a time may read a large request though the buffers are full, so that some are completed.
+	maxOverdrafts = 16
 	// A client with a backlog loses its connection if it moves no byte for patience,
 	// for crowdedPatience while the buffers are crowded, or for shortPatience once partial requests are about
-	// to fill theirs, which would have those of other clients refused.
+	// to fill theirs, which would hold up those of other clients.
 	patience        = 20 * time.Second
 	crowdedPatience = time.Second
 	shortPatience   = 50 * time.Millisecond
@@ -61,6 +63,7 @@ type Clients struct {
 
 	peers, listeners int
 	admitted         int
+	overdrafts       int
 	newcomers        list.List // of *Seat, oldest first
 	holders          []*Seat   // all that have a backlog, and some that have lately had one
 	total            Backlog
@@ -80,6 +83,7 @@ type Seat struct {
 	backlog     Backlog       // zero if it is small
 	moved       time.Duration // when the backlog last changed
 	undelivered int           // at the last look since then, or 0
+	overdraws   bool
 	isHolder    bool
 	left        bool
 }
@@ -125,6 +129,7 @@ func (s *Seat) Leave() {
 		return
 	}
 	s.Hold(Backlog{}, 0)
+	s.Repay()
 	s.left = true
 	if s.newcomer == nil {
 		s.all.admitted--
@@ -169,7 +174,29 @@ func (s *Seat) watchDelivery(now time.Duration) {
 }
 
 // MayBeLarge reports whether the connection may go on with a request that is larger than Small.
-func (s *Seat) MayBeLarge() bool { return s.all.total.Partial-s.backlog.Partial <= s.all.Buffers }
+func (s *Seat) MayBeLarge() bool {
+	return s.overdraws || s.all.total.Partial-s.backlog.Partial <= s.all.Buffers
+}
+
+// Overdraw is MayBeLarge for a connection that would otherwise wait. If it gets one of the few overdrafts, it keeps that until Repay.
+func (s *Seat) Overdraw() bool {
+	if !s.MayBeLarge() && !s.left && s.all.overdrafts < maxOverdrafts {
+		s.overdraws = true
+		s.all.overdrafts++
+	}
+	return s.MayBeLarge()
+}
+
+// Repay ends the connection's overdraft, if it has one.
+func (s *Seat) Repay() {
+	if s.overdraws {
+		s.overdraws = false
+		s.all.overdrafts--
+	}
+}
+
+// Full reports whether partial requests fill their buffers.
+func (c *Clients) Full() bool { return c.total.Partial > c.Buffers }
 
 // Buffered is the size of all backlogs that are not small.
 func (c *Clients) Buffered() int { return c.total.size() }

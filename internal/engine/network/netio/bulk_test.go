@@ -70,3 +70,29 @@ func TestALookServesOnlySomeOfTheConnectionsThatHaveMuch(t *testing.T) {
 		}
 	}
 }
+
+// rationed takes a little at a time, and notes the most that it was given.
+type rationed struct{ got, most int }
+
+func (*rationed) Ration() int  { return 4 << 10 }
+func (*rationed) Closed(error) {}
+
+func (r *rationed) Received(p []byte) int {
+	r.got += len(p)
+	r.most = max(r.most, len(p))
+	return len(p)
+}
+
+func TestAHandlerIsGivenItsRation(t *testing.T) {
+	nets(t, func(t *testing.T, n Net) {
+		const size, tlsRecord = 1 << 20, 16 << 10
+		server, addr := new(rationed), freeAddr(t)
+		if _, err := n.Listen(addr, func(Conn) Handler { return server }); err != nil {
+			t.Fatal(err)
+		}
+		n.Dial(addr, &peer{unit: 1}).Write(make([]byte, size))
+		if until(t, n, func() bool { return server.got == size }); server.most > tlsRecord+server.Ration() {
+			t.Errorf("it was given %d bytes at once", server.most)
+		}
+	})
+}

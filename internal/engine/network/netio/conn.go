@@ -121,9 +121,19 @@ func (c *conn) receive() {
 		p.Prefetch()
 	}
 	room := c.room()
+	if most := ration(c.handler); most > 0 {
+		room = room[:min(len(room), most)]
+	}
 	n, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, uintptr(c.fd),
 		uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)), 0, 0, 0)
 	c.received(room, int(n), errno)
+}
+
+func ration(h Handler) int {
+	if r, ok := h.(Rationer); ok {
+		return r.Ration()
+	}
+	return 0
 }
 
 // room is where the next bytes go: after what the handler left, or in the shared buffer.

@@ -63,6 +63,12 @@ type Prefetcher interface {
 	Prefetch()
 }
 
+// Rationer is a Handler that sometimes has no room for much.
+type Rationer interface {
+	// Ration is about the most that it should be given in addition to what it has left, or 0 for no limit.
+	Ration() int
+}
+
 // Finisher is a Handler that goes on writing after the other end has sent its last byte.
 type Finisher interface {
 	Handler

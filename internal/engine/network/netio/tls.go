@@ -164,6 +164,8 @@ func (c *tlsConn) Received(p []byte) int {
 	return len(p)
 }
 
+func (c *tlsConn) Ration() int { return ration(c.handler) }
+
 func (c *tlsConn) offer() {
 	if len(c.in) > 0 && !c.paused && !c.closed {
 		if used := c.handler.Received(c.in); used == len(c.in) {
