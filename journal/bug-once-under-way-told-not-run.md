@@ -6,7 +6,7 @@ Found by an independent tester (a model) of the clients. With the followers paus
 **Cause.** The gateway spoke for the request, and knew only about this attempt. Only the design can look an id up.
 
 **Fix.** gateway/redis/once.go. Each refusal of a wrapping command for a reason that may pass now begins with `ERR outcome unknown`, and keeps its reason:
-overload, a crowded host, a transaction, a later request that ran, a group whose only node has stopped, and a stand-in that could not be opened.
+overload, a transaction, a later request that ran, a group whose only node has stopped, and a stand-in that could not be opened.
 
 Redirects and errors about the connection (`NOAUTH`, `WRONGPASS`, too many clients) keep their words, since libraries act on those, and most answer `HELLO` and not the `ONCE`.
 docs/store.md says that they tell nothing of earlier attempts, and its `pay` tries again after them.

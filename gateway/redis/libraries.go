@@ -1,6 +1,7 @@
 package redis
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -21,7 +22,7 @@ const (
 type library struct {
 	isLibrary           bool // it has said which
 	libName, libVersion string
-	// isAsyncPy says that it is the asyncio client of redis-py. At CLUSTERDOWN, and at every fifth MOVED, that closes all
+	// isAsyncPy says that it is the asyncio client of a current redis-py. At CLUSTERDOWN, and at every fifth MOVED, that closes all
 	// its connections and resends the writes that were under way. It reloads its map without harm only when a connection
 	// breaks. So it gets ASK, and where no leader is, its ASKING ends the connection. That command always comes alone.
 	isAsyncPy bool
@@ -40,7 +41,7 @@ func (c *conn) setInfo(attribute []byte, value string) {
 		c.libVersion = value
 		// Both of redis-py's clients give one name, but the other waits for each reply.
 		if c.isPy() && c.owed > 0 && c.entry(c.first).state == held {
-			c.isAsyncPy = true
+			c.isAsyncPy = c.isAtLeast(7, 2) // older ones close all their connections when one breaks, too
 			c.entry(c.first).state = answered
 			c.release()
 		}
@@ -51,6 +52,12 @@ func (c *conn) setInfo(attribute []byte, value string) {
 func (l *library) isOneOf(names ...string) bool {
 	name, _, _ := strings.Cut(strings.ToLower(l.libName), "(") // a framework may add its own
 	return slices.Contains(names, name)
+}
+
+func (l *library) isAtLeast(major, minor int) bool {
+	var version [2]int
+	_, err := fmt.Sscanf(l.libVersion, "%d.%d", &version[0], &version[1])
+	return err == nil && slices.Compare(version[:], []int{major, minor}) >= 0
 }
 
 func (l *library) isPy() bool { return strings.Contains(l.libName, "-py") }

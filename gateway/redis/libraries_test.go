@@ -62,6 +62,14 @@ func TestTheClientOfRedisPyThatWaitsGetsMoved(t *testing.T) {
 	client.expect(t, "+OK\r\n:1\r\n"+movedFromB+otherOfB+"\r\n+OK\r\n")
 }
 
+func TestAnOldAsyncioClientGetsMoved(t *testing.T) {
+	for version, want := range map[string]string{"6.4.0": "-MOVED", "7.1.1": "-MOVED", "next": "-MOVED", "7.2.0": "-ASK", "10.0.0b1": "-ASK"} {
+		client := newRig("")
+		client.send(pyName + "client setinfo LIB-VER " + version + "\nget a\n")
+		client.expect(t, "+OK\r\n+OK\r\n"+want+" 15495 "+nodeOfA+"\r\n")
+	}
+}
+
 func TestSomeLibrariesAreNeverGivenAHostsAddress(t *testing.T) {
 	for _, greeting := range []string{
 		"client setinfo LIB-VER 6.2.0\nclient setinfo LIB-NAME ioredis\n",

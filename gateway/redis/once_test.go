@@ -45,7 +45,7 @@ func TestARetryIsNotDeniedForAReasonThatMayPass(t *testing.T) {
 		}, errOvertaken},
 	} {
 		r := newRigOf(must(NewCodec(schemaOf(storeSymbols), storePort, declared)), "")
-		if test.do(r); !strings.Contains(string(r.out), "-"+leftOpen(test.reason)+"\r\n") {
+		if test.do(r); !strings.Contains(string(r.out), "-"+errEarlier+strings.TrimPrefix(test.reason, "ERR ")+"\r\n") {
 			t.Errorf("after %s, the client got %q", name, r.out)
 		}
 	}
