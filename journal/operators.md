@@ -3,22 +3,17 @@
 Four acts each took a machine or its clients out, and nothing said so.
 
 **Root in the service's folder.** The folder is private to the service's user, so operators use `sudo`. `rotate` then left a `cluster.toml` that the
-service could not read, and `upgrade` a `bin/versions` that it could not write. About 30 places in the tool make files in a folder. These were weighed, and only the last was built:
+service could not read, and `upgrade` a `bin/versions` that it could not write. These were weighed:
 
 | Option | Why not |
 | --- | --- |
-| Refuse root | `sudo -u instep` needs a home for Go's cache, and cannot read the operator's key files or design. |
-| Become the user at the start | The same, and `sudo instep backup -o /root/x`, which worked, would fail. |
-| Become the user, and keep `CAP_DAC_OVERRIDE` | It reads everything, but the authority's key, backups and root's build cache would then belong to the service. |
+| Refuse root, or become the user for good | The user has no home for Go's cache, and cannot read the operator's key files or design. `sudo instep backup -o /root/x` would fail. |
+| Become the user, and keep `CAP_DAC_OVERRIDE` | The user's links would lead it to root's files. |
 | A `chown` at each place | The next new place forgets it. |
-| One sweep, `HandOver` | |
+| One sweep that gives root's files to the user | It was built, and [gave root away](bug-a-stray-cluster-file-takes-roots-files.md). |
 
-The sweep gives root's files under the folder to the user. It runs when any command with `--dir` ends, and in `WriteFile` before the rename, because hosts
-act on those files while the command still runs, and a command can be killed. A supervisor, host or checker that root starts sweeps, and then becomes the user.
-The user controls the names in the folder, so the sweep follows no link out of it and skips files with a second name. It costs root a walk of the folder for each file that it writes.
-
-The user is the owner of `run/`, and not of the folder: a cluster that root has always run in someone's folder must stay root's, or its witnesses would move.
-An owner who cannot reach the folder is taken as a leftover of `tar`.
+The tool now becomes the user at its start, and keeps root only as its saved user, which no child inherits. It is root again for the files that the operator names, and for the build.
+A place that forgets this fails with "permission denied", and gives nothing away.
 
 **SIGHUP** is ignored. Draining and restarting on it would make `logrotate` habits cost elections, and there is nothing to reload: credentials follow the file. SIGPIPE is ignored
 too, since Go otherwise ends a supervisor whose terminal's pipe has closed.
