@@ -4,7 +4,6 @@ package build
 
 import (
 	"context"
-	"encoding/json"
 	"go/token"
 	"maps"
 	"path/filepath"
@@ -163,12 +162,8 @@ func generate(o Options) (*Result, error) {
 	if len(program.Doomed) > 0 && !o.KeepDoomed {
 		return nil, program.Doomed.Distinct()
 	}
-	inputs, err := describeInputs(design, o.Project.Settings, production.Constants)
-	if err != nil {
-		return nil, err
-	}
 	name := packageName(design.Name)
-	out, err := gogen.Generate(program, gogen.Options{Package: name, Inputs: inputs, Coarse: o.NoSplit, Migrations: history.Migrations, Level: history.Level})
+	out, err := gogen.Generate(program, gogen.Options{Package: name, Coarse: o.NoSplit, Migrations: history.Migrations, Level: history.Level})
 	if err != nil {
 		return nil, err
 	}
@@ -180,7 +175,10 @@ func generate(o Options) (*Result, error) {
 	for _, scan := range result.Scans {
 		o.progress("%s: %s", scan.Pos, scan.Msg)
 	}
-	return result, result.assemble(name, out.Files)
+	if err := result.assemble(name, out.Files); err != nil {
+		return nil, err
+	}
+	return result, result.identify(o.Project, out)
 }
 
 // falseAssumptions passes over those that need a constant which only the model has.
@@ -192,24 +190,6 @@ func falseAssumptions(design *ir.Design) (at []diag.Pos) {
 		}
 	}
 	return at
-}
-
-// describeInputs is all that a compiled design depends on, wherever its files are.
-func describeInputs(design *ir.Design, settings project.Settings, constants map[string]string) ([]byte, error) {
-	settings.Root = ""
-	settings.Constants = constants
-	settings.Checks = nil
-	settings.SplitConfigs = nil
-	settings.Invariants = nil
-	sources := map[string]string{}
-	for _, s := range design.Sources {
-		sources[filepath.Base(s.Name)] = s.Text
-	}
-	inputs := []any{sources, settings}
-	if settings.Level != "" {
-		inputs = append(inputs, settings.Level)
-	}
-	return json.Marshal(inputs)
 }
 
 var (

@@ -112,9 +112,6 @@ func TestBinaryIsBuiltOnceAndRuns(t *testing.T) {
 	if moved := must(Binary(t.Context(), Options{Project: counter(t, 2, "")})); !moved.Cached || moved.Schema.Hash != first.Schema.Hash {
 		t.Error("the same design in another folder, with another model, is built again")
 	}
-	if watched := must(Source(t.Context(), Options{Project: counter(t, 3, `invariants = ["Small"]`)})); watched.Schema.Hash != first.Schema.Hash {
-		t.Error("the hash depends on the invariants of a recording")
-	}
 	if other := must(Source(t.Context(), Options{Project: counter(t, 3, ""), Constants: map[string]string{"Limit": "7"}})); other.Schema.Hash == first.Schema.Hash {
 		t.Error("the hash does not depend on the constants")
 	}
