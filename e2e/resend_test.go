@@ -2,12 +2,15 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
+
+	"instep/internal/selftest/known"
 )
 
 // lossyConn breaks when a reply comes, once that has been asked for. A client sees the same if its leader dies after committing.
@@ -50,11 +53,14 @@ func TestAnIncrementWhoseReplyIsLostAppliesOnce(t *testing.T) {
 				count, err = db.Get(t.Context(), name).Int()
 				return err
 			})
-			if count == 2 && maxRedirects == 0 {
-				t.Skip("expected failure: go-redis sent the increment again, and it was applied twice")
-			} else if count != 1 {
-				t.Errorf("one increment gave %d", count)
+			var wrong error
+			if count != 1 {
+				wrong = fmt.Errorf("one increment gave %d", count)
 			}
+			if maxRedirects == 0 && count <= 2 {
+				known.Issue(t, "failover-doubles-increments", wrong)
+			}
+			must(t, wrong)
 		})
 	}
 }

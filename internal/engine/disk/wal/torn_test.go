@@ -2,6 +2,7 @@ package wal_test
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/disk/wal"
+	"instep/internal/selftest/known"
 	"instep/runtime/schema"
 )
 
@@ -33,7 +35,6 @@ func (f watchedFile) WriteAt(p []byte, offset int64) (int, error) {
 	return f.File.WriteAt(p, offset)
 }
 
-// This test is expected to fail, and then skips itself. See journal/bug-a-torn-page-takes-acknowledged-writes.md.
 func TestAFlushWritesNoFlushedByteAgain(t *testing.T) {
 	dir, err := wal.OpenDir(t.TempDir(), filepath.Join(t.TempDir(), "witness"))
 	if err != nil {
@@ -57,7 +58,7 @@ func TestAFlushWritesNoFlushedByteAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	if began < flushed {
-		t.Skipf("known bug: the log was flushed up to %d, and the next write began at %d", flushed, began)
+		err = fmt.Errorf("the log was flushed up to %d, and the next write began at %d", flushed, began)
 	}
-	t.Error("the bug is gone, so make this test require that")
+	known.Issue(t, "a-torn-page-takes-acknowledged-writes", err)
 }

@@ -1,0 +1,48 @@
+package known
+
+import (
+	"io/fs"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func names(pattern *regexp.Regexp, text string) (found []string) {
+	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
+		found = append(found, match[1])
+	}
+	return found
+}
+
+func TestTheReadmeListsJustTheIssuesThatHaveTests(t *testing.T) {
+	root := os.DirFS("../../..")
+	var tested []string
+	marked := regexp.MustCompile(`known\.Issue\(t, "([\w-]+)"`)
+	err := fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		text, err := fs.ReadFile(root, path)
+		tested = append(tested, names(marked, string(text))...)
+		return err
+	})
+	readme, unread := fs.ReadFile(root, "README.md")
+	if err != nil || unread != nil {
+		t.Fatal(err, unread)
+	}
+	_, section, _ := strings.Cut(string(readme), "## Known issues")
+	section, _, _ = strings.Cut(section, "\n## ")
+	listed := names(regexp.MustCompile(`\(journal/bug-([\w-]+)\.md\)`), section)
+	slices.Sort(tested)
+	slices.Sort(listed)
+	if !slices.Equal(slices.Compact(tested), slices.Compact(listed)) {
+		t.Errorf("the tests show %v,\nand the README lists %v", tested, listed)
+	}
+	for _, name := range listed {
+		if _, err := fs.Stat(root, "journal/bug-"+name+".md"); err != nil {
+			t.Error(err)
+		}
+	}
+}
