@@ -124,6 +124,9 @@ func (t *Tried[T]) Try(p *Positions, compute func()) {
 	done = true
 }
 
+// Ok reports whether there is a value.
+func (t *Tried[T]) Ok() bool { return t.fault == nil }
+
 // Must gives the place of the value, or raises the fault.
 func (t *Tried[T]) Must() *T {
 	if t.fault != nil {

@@ -259,12 +259,22 @@ func Funcs(from, to ValueSet) ValueSet { return functions(from, to, false) }
 func Permutations(s ValueSet) ValueSet { return functions(s, s, true) }
 
 func functions(from, to ValueSet, distinct bool) (all ValueSet) {
+	size := int64(1)
+	for i := range from.Len() {
+		if distinct {
+			size *= to.Len() - i
+		} else {
+			size *= to.Len()
+		}
+		if size > maxMembers {
+			failf("a set of more than %d members is too large to build", maxMembers)
+		}
+	}
 	keys := slices.Collect(from.Keys())
 	var extend func(f ValueMap, free ValueSet)
 	extend = func(f ValueMap, free ValueSet) {
 		if f.Len() == from.Len() {
 			all.Add(BoxFunc(f))
-			CheckSize(all.Len())
 			return
 		}
 		for value := range free.Keys() {

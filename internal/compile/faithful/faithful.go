@@ -6,8 +6,11 @@
 package faithful
 
 import (
+	"slices"
+
 	"instep/internal/front/diag"
 	"instep/internal/front/ir"
+	"instep/internal/model/fault"
 	"instep/internal/model/layout"
 	"instep/internal/model/project"
 )
@@ -24,6 +27,7 @@ func (c Compiled) Check() error {
 	errs := c.leftOutProcesses(false)
 	errs = append(errs, c.openChoices()...)
 	errs = append(errs, c.waitsInLoops()...)
+	errs = append(errs, c.modelsKnowledge()...)
 	errs = append(errs, c.initialMessages(c.Design)...)
 	return errs.Distinct().Err()
 }
@@ -50,6 +54,21 @@ func (c Compiled) waitsInLoops() (errs diag.List) {
 			}
 		})
 	})
+	return errs
+}
+
+// modelsKnowledge refuses the operators whose values the model checker supplies. A node would have their placeholders.
+func (c Compiled) modelsKnowledge() (errs diag.List) {
+	// What reads a ghost is an assertion that only the model has.
+	compiled := slices.DeleteFunc(c.code(), func(e *ir.Expr) bool {
+		return slices.ContainsFunc(ir.Mentions(e), func(v *ir.Var) bool { return v.Ghost })
+	})
+	ir.Reach(func(e *ir.Expr) {
+		if e.Def != nil && fault.IsSupplied(e.Def) {
+			errs = append(errs, hint(diag.Errorf(e.Pos, "only the model knows %s, so compiled code cannot depend on it", e.Def.Name),
+				"use it in goals, constraints and ghosts; a node has `Boot` and `Flushed`"))
+		}
+	}, compiled...)
 	return errs
 }
 

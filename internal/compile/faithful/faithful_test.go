@@ -73,6 +73,10 @@ func must(t *testing.T, err error) {
 var examples = map[string]example{
 	"nothing left out": {},
 
+	"count of faults":            {step: "n := 1000 * FaultsSoFar + n;", want: "only the model knows FaultsSoFar"},
+	"count of unflushed steps":   {definitions: "Lag(p) == UnflushedSteps(p)", step: "await Lag(self) = 0;", want: "only the model knows UnflushedSteps"},
+	"count of faults in a ghost": {locals: ",\n hidden = 0 \\* @ghost\n", step: "assert hidden <= FaultsSoFar; hidden := FaultsSoFar;"},
+
 	"initial message":                {link: `[p \in 1..2 |-> IF p = 2 THEN <<7>> ELSE <<>>]`, want: "starts with the message 7"},
 	"initial message in a model":     {definitions: "CONSTANT First", link: `[p \in 1..2 |-> First]`, config: "First <- One", want: "starts with the message 1"},
 	"open choice":                    {locals: `, keen \in BOOLEAN`, want: "keen may start with any of several values"},

@@ -23,6 +23,9 @@ func (w *writer) forLoop(s *types.Stmt) {
 	rounds := w.capture(func() {
 		w.scope.values[s.Local] = i
 		w.statements(body)
+		if w.magnitude(s.Value, rangeDepth) >= allBits-1 { // the counter would wrap round after the largest integer
+			w.emit(tree.If(i.Op(token.EQL, last), tree.Break()))
+		}
 	})
 	w.emit(tree.For(tree.Define(i, first), i.Op(token.LEQ, last), tree.Update(i, token.INC), rounds...))
 }

@@ -103,7 +103,7 @@ func (g *generator) carryItem(code goExpr, e *types.Expr, args []goExpr) goExpr 
 func (w *writer) offerMemo(call goExpr, e *types.Expr, args []goExpr) {
 	f := e.Function
 	isCarrier := func(p *types.Local) bool { return w.isCarrier(p.Type) }
-	if f.Closure || f.Result.Kind != types.Bytes || !slices.ContainsFunc(f.Params, isCarrier) ||
+	if f.Closure || f.Recursive || f.Result.Kind != types.Bytes || !slices.ContainsFunc(f.Params, isCarrier) ||
 		!w.isTrivial(f.Body) || slices.ContainsFunc(e.Args, func(a *types.Expr) bool { return !w.isTrivial(a) }) {
 		return
 	}
@@ -206,7 +206,7 @@ func (g *generator) keyDigest(key goExpr) goExpr {
 
 // takesMemo reports whether an operator's parameter comes with a memo: it is a key that the operator looks up in a table.
 func (g *generator) takesMemo(f *types.Function, p *types.Local) (takes bool) {
-	if p.Type.Kind != types.Bytes {
+	if p.Type.Kind != types.Bytes || p.Lazy {
 		return false
 	}
 	types.Walk(func(e *types.Expr) {

@@ -81,6 +81,8 @@ func (w *writer) expr(e *types.Expr) goExpr {
 		return w.junction(e)
 	case ir.OpNot:
 		return w.expr(e.Args[0]).Not()
+	case ir.OpDefined:
+		return w.attempt("tried", e.Args[0], false).Method("Ok")
 	case ir.OpRecord, ir.OpTuple:
 		return w.construct(e, w.expr)
 	case types.OpEdit:

@@ -109,7 +109,8 @@ func (m *machine) checkpoints() {
 		if t.IsTable() && w.edited(t) {
 			w.set(frozen.Dot(name), m.node.Dot(name).Method("Borrow"))
 		} else {
-			w.shareInPlace(frozen.Dot(name), t, w.edited)
+			// Even reading a table writes to it, so the checkpoint's thread needs its own.
+			w.shareInPlace(frozen.Dot(name), t, func(t *types.Type) bool { return t.IsTable() || w.edited(t) })
 		}
 	})
 	w.returns(frozen.Dot(encode))

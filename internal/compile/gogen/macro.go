@@ -113,7 +113,7 @@ func (w *writer) callMacro(s *types.Stmt) {
 func (w *writer) pass(method *writer, p parameter) []goExpr {
 	l := p.local
 	if tried := w.scope.tried[l]; tried != nil {
-		method.bindTried(l, method.param(p.name, tree.PointerTo(w.triedType(l))).Deref())
+		method.bindTried(l, method.param(p.name, tree.PointerTo(w.triedType(l.Type))).Deref())
 		return []goExpr{tried.Addr()}
 	}
 	// A record that holds a table comes by pointer too: it is shared in place only where the caller owns it.
@@ -241,7 +241,7 @@ func binds(e *types.Expr) []*types.Local {
 
 // harmless reports whether e cannot fail, and takes a moment however large the state is.
 func (w *writer) harmless(e *types.Expr) bool {
-	harmless := types.Total(e, w.known)
+	harmless := types.Total(e, w.sure)
 	types.Walk(func(e *types.Expr) {
 		if e.Op == types.OpConvert || e.Op == ir.OpEq {
 			harmless = harmless && isPlain(e.Args[0].Type)

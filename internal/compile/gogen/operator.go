@@ -6,6 +6,7 @@ import (
 
 	"instep/internal/compile/gogen/tree"
 	"instep/internal/compile/types"
+	"instep/internal/front/ir"
 )
 
 // This file makes Go functions of the design's operators.
@@ -96,7 +97,9 @@ func (w *writer) freeze(code goExpr, t *types.Type) {
 
 // byPointer reports whether an operator reads an argument where it lies, since Go would copy it through memory.
 // A closure does not: the argument would move to the heap.
-func byPointer(f *types.Function, p *types.Local) bool { return !f.Closure && isBulky(p.Type) }
+func byPointer(f *types.Function, p *types.Local) bool {
+	return !f.Closure && !p.Lazy && isBulky(p.Type)
+}
 
 // isBulky reports whether t is a log or a record that is worth reading through a pointer.
 // Sharing a table writes to its place, so a value that holds one is always copied.
@@ -119,6 +122,10 @@ func (w *writer) operatorBody(f *types.Function) {
 
 func (w *writer) operatorParams(f *types.Function) {
 	for _, p := range f.Params {
+		if p.Lazy {
+			w.bindTried(p, w.param(p.Name, w.triedType(p.Type)))
+			continue
+		}
 		w.scope.values[p] = w.valueParam(p.Name, p.Type, byPointer(f, p))
 		if w.takesMemo(f, p) {
 			w.memoParam(p.Name, w.scope.values[p])
@@ -132,7 +139,10 @@ func (w *writer) operatorParams(f *types.Function) {
 // invoke is the call of an operator, with the place of its result if it fills one.
 func (w *writer) invoke(e *types.Expr, out ...goExpr) goExpr {
 	function := w.function(e.Function)
-	values := w.exprs(e.Args, w.expr)
+	values := make([]goExpr, len(e.Args))
+	for i, a := range e.Args {
+		values[i] = choose(e.Function.Params[i].Lazy, w.lazyArgument, w.expr)(a)
+	}
 	var args []goExpr
 	for i, p := range e.Function.Params {
 		args = append(args, w.argument("arg", values[i], byPointer(e.Function, p)))
@@ -146,4 +156,12 @@ func (w *writer) invoke(e *types.Expr, out ...goExpr) goExpr {
 	call := function.Call(append(out, args...)...)
 	w.offerMemo(call, e, args)
 	return call
+}
+
+// lazyArgument gives a data.Tried for an argument that the operator may not need.
+func (w *writer) lazyArgument(a *types.Expr) goExpr {
+	if a.Op == ir.OpBound && w.scope.tried[a.Local] != nil {
+		return w.scope.tried[a.Local]
+	}
+	return w.attempt("arg", a, false)
 }

@@ -125,6 +125,7 @@ Same(x) == x
 Pick(c, x, y) == IF c THEN x ELSE y
 Both(x, y) == <<x, y, x>>
 Twice(Op(_), x) == Op(Op(x))
+OrElse(c, x, y) == Pick(c, Same(x), y)
 Pairs == {S \in SUBSET (1..4) : Cardinality(S) = 2}
 Squares == [i \in {1, 5, 70} |-> {i * i, 99}]
 RECURSIVE Last(_, _), Reversed(_), Fold(_, _, _), Each(_, _, _)
@@ -151,6 +152,10 @@ func (a *author) archetype() string {
 		if a.shapes = append(a.shapes, s); s.kind == "log" {
 			a.shapes = append(a.shapes, &shape{kind: "seq", a: s.a})
 		}
+	}
+	if a.IntN(3) == 0 { // a table, and tables inside a container
+		table := &shape{kind: "func", a: textShape, b: textShape}
+		a.shapes = append(a.shapes, table, pick(a, &shape{kind: "func", a: intShape, b: table}, &shape{kind: "seq", a: table}))
 	}
 	text := "variables round = 0, sum = 0,\n"
 	var vars []name
@@ -230,7 +235,8 @@ var compounds = map[string][]string{
 
 // uses are expressions over a value %x of a compound shape, by the part or scalar that they give.
 var uses = map[string]map[byte][]string{
-	"seq": {'a': {"IF %x = <<>> THEN $a ELSE Head(%x)", "Last(%x, $a)", "LET %y == %x[2] IN IF Len(%x) > 1 THEN %y ELSE $a", "Pick(Len(%x) > 0, %x[Len(%x)], $a)"},
+	"seq": {'a': {"IF %x = <<>> THEN $a ELSE Head(%x)", "Last(%x, $a)", "LET %y == %x[2] IN IF Len(%x) > 1 THEN %y ELSE $a", "Pick(Len(%x) > 0, %x[Len(%x)], $a)",
+		"OrElse(Len(%x) > 0, %x[1], $a)", "Last(<<$a>>, %x[3])"},
 		'i': {"Len(%x)", "Cardinality(DOMAIN %x)"}, 'c': {"%x # <<>>", "$i \\in DOMAIN %x"}},
 	"set": {'a': {"IF %x = {} THEN $a ELSE CHOOSE %y \\in %x : TRUE"}, 'i': {"Cardinality(%x)", "Len(InOrder(%x))", "Fingerprint(%x) % 100"}, 'c': {"%x = {}", "$a \\in %x", "%x \\subseteq $s", "%x \\in SUBSET $s"}},
 	"func": {'b': {"LET %y == $a IN IF %y \\in DOMAIN %x THEN %x[%y] ELSE $b"}, 'a': {"IF %x = <<>> THEN $a ELSE CHOOSE %y \\in DOMAIN %x : TRUE"},
@@ -310,10 +316,11 @@ func (a *author) use(s, of *shape, depth int) string {
 	return a.fill("LET %x == $s IN "+pick(a, templates...), of, depth)
 }
 
-// changes are statements that edit the place @, which has a compound shape.
+// changes are statements that edit the place @, which has a compound shape. ! stands for the @ of TLA+.
 var changes = map[string][]string{
 	"seq": {"if (Len(@) < 40) { @ := Append(@, $a); }", "if (Len(@) < 40) { @ := Append(@, $a); }", "if (Len(@) < 9) { @ := @ \\o $s; }", "if (@ # <<>>) { @ := Tail(@); }",
-		"@ := SubSeq(@, 2, Len(@) - 1)", "@ := <<>>", "if (Len(@) > 0) { @[Len(@)] := $a; }", "if (Len(@) < 9) { @ := @ \\o @; }"},
+		"@ := SubSeq(@, 2, Len(@) - 1)", "@ := <<>>", "if (Len(@) > 0) { @[Len(@)] := $a; }", "if (Len(@) < 9) { @ := @ \\o @; }",
+		"if (Len(@) > 1) { @[1 + (round % 2)] := $a || @[2] := Pick($c, !, $a); }"},
 	"set":  {"if (Cardinality(@) < 9) { @ := @ \\cup {$a}; }", "if (Cardinality(@) < 9) { @ := $s \\cup @; }", "@ := @ \\ {$a}", "@ := @ \\ $s"},
 	"func": {"@ := ($a :> $b) @@ @", "@ := ($a :> $b) @@ @", "@ := $s @@ @", "@ := Remove(@, $a)", "@ := RemoveAll(@, DOMAIN $s)", "with (%x = $a) { if (%x \\in DOMAIN @) { @[%x] := $b; }; }"},
 	"log": {"@ := LogAppend(@, $a)", "@ := LogConcat(@, <<$a, $a>>)", "@ := LogDrop(@, (LogBase(@) + LogLast(@) + 1) \\div 2)",
@@ -327,11 +334,13 @@ var spellings = map[string][]string{
 		"[%x \\in 1..(Len(@) - 1) |-> @[%x + 1]]", "[%x \\in 1..(Len(@) + 1) |-> IF %x <= Len(@) THEN @[%x] ELSE $a]",
 		"LET %y == 1 + ($i % 3) IN IF %y > Len(@) + 1 THEN @ ELSE SubSeq(@, 1, %y - 1) \\o <<$a>> \\o SubSeq(@, %y + 1, Len(@))",
 		"Each(LAMBDA %x, %y : IF Len(%x) < 6 THEN Append(%x, %y) ELSE Tail(%x), ?, $s)"},
-	"set": {"? \\cup {$a}", "{$a} \\cup ?", "UNION {?, $s}", "? \\ {$a, $a}", "{%x \\in ? : %x \\notin {$a}}", "LET %x == ? \\ $s IN IF $a \\in %x THEN %x ELSE %x \\cup {$a}",
+	"set": {"? \\cup {$a}", "{$a} \\cup ?", "UNION {?, $s}", "? \\ {$a, $a}", "{%x \\in ? : %x \\notin {$a}}",
+		"LET %y == IF $c THEN [key |-> $a] ELSE [none |-> 0] IN {%x \\in @ : \"none\" \\in DOMAIN %y \\/ %x \\notin {%y.key}}", "LET %x == ? \\ $s IN IF $a \\in %x THEN %x ELSE %x \\cup {$a}",
 		"Each(LAMBDA %x, %y : IF %y \\in %x THEN %x \\ {%y} ELSE %x \\cup {%y}, ?, <<$a, $a, $a>>)"},
 	"func": {"($a :> $b) @@ ?", "? @@ ($a :> $b)", "? @@ $s", "Remove(?, $a)", "[? EXCEPT ![$a] = $b, ![$a] = Same(@)]",
 		"LET %y == $a IN [%x \\in DOMAIN @ \\cup {%y} |-> IF %x \\in {%y} THEN $b ELSE @[%x]]", "[%x \\in DOMAIN @ \\ {$a} |-> @[%x]]",
 		"[%x \\in DOMAIN @ |-> IF %x \\notin DOMAIN $s THEN @[%x] ELSE $b]", "[%x \\in {%y \\in DOMAIN @ : %y \\notin {$a}} |-> @[%x]]",
+		"LET %y == IF $c THEN [key |-> $a] ELSE [none |-> 0] IN [%x \\in DOMAIN @ |-> IF \"key\" \\in DOMAIN %y /\\ %x \\in {%y.key} THEN $b ELSE @[%x]]",
 		"LET %y == $a  %x == (%y :> $b) @@ ? IN ($a :> %x[%y]) @@ %x"},
 	"array": {"[? EXCEPT ![$i % 5] = $a, ![2] = @]", "[%x \\in 1..3 |-> IF %x = $i % 5 THEN $a ELSE @[%x]]"}, "array0": {"[? EXCEPT ![$i % 4] = $a]"},
 	"record": {"[? EXCEPT !.p = $a, !.q = Same(@)]", "[p |-> @.p, q |-> $b]"}, "union": {"[? EXCEPT !.p = $a]"}, "tuple": {"[? EXCEPT ![2] = $b]"},
@@ -381,7 +390,7 @@ func (a *author) change(place string, s *shape) string {
 		key := a.fresh("x")
 		return fmt.Sprintf("if (%s # <<>>) { with (%s = CHOOSE k \\in DOMAIN %[1]s : TRUE) { %[3]s; }; }", place, key, a.change(place+"["+key+"]", s.b))
 	case changes[s.kind] != nil && !s.mixedKeys():
-		return a.fill(strings.NewReplacer("@@", "@@", "@", place).Replace(pick(a, changes[s.kind]...)), s, 2)
+		return a.fill(strings.NewReplacer("@@", "@@", "@", place, "!", "@").Replace(pick(a, changes[s.kind]...)), s, 2)
 	}
 	return place + " := " + a.expr(s, 3)
 }
@@ -444,7 +453,8 @@ func (a *author) stmts(depth int) (text string) {
 			// The name has no value if the sequence is empty, and is used after the sequence has changed.
 			had := a.fresh("x")
 			x, body := a.bind(v.a, inner)
-			text += fmt.Sprintf("with (%s = %s # <<>>, %s = Head(%[2]s)) {\n%[4]s;\nif (%[1]s) {\n%[5]s};\n}", had, v.text, x, a.change(v.text, v.shape), body)
+			text += fmt.Sprintf("with (%s = %s # <<>>, %s = Head(%[2]s), %[6]s = <<%[3]s, sum>>) {\n%[4]s;\nsum := sum + 1;\nif (%[1]s) {\n%[5]ssum := %[6]s[2];\n};\n}",
+				had, v.text, x, a.change(v.text, v.shape), body, a.fresh("x"))
 		default:
 			x, body := a.bind(v.shape, inner)
 			text += fmt.Sprintf("with (%s = %s) {\n%s;\n%s;\n%ssum := (sum + Len(ToString(%[1]s))) %% 1000;\n%[6]s := %[1]s;\n}",

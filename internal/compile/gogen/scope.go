@@ -42,6 +42,9 @@ func (sc scope) inner() scope {
 
 func (w *writer) known(l *types.Local) bool { return w.scope.values[l] != nil }
 
+// sure reports whether a name has been computed, and has a value. One that was only tried may have a fault in its place.
+func (w *writer) sure(l *types.Local) bool { return w.known(l) && w.scope.tried[l] == nil }
+
 // local gives the value of a name, and computes it if this is the first time that it is needed.
 func (w *writer) local(l *types.Local) goExpr {
 	if !w.known(l) {
@@ -94,14 +97,17 @@ func (w *writer) inState(place goExpr) bool {
 }
 
 // try computes a name now, and keeps a fault for the moment when the name is used.
-func (w *writer) try(l *types.Local) {
-	tried := w.declare(l.Name, w.triedType(l))
-	compute := w.closure(func() { w.into(tried.Dot("V"), l.Value, true) })
+func (w *writer) try(l *types.Local) { w.bindTried(l, w.attempt(l.Name, l.Value, true)) }
+
+// attempt gives a data.Tried that has the value of e, or its fault. kept is as for keep.
+func (w *writer) attempt(hint string, e *types.Expr, kept bool) goExpr {
+	tried := w.declare(hint, w.triedType(e.Type))
+	compute := w.closure(func() { w.into(tried.Dot("V"), e, kept) })
 	w.do(tried.Method("Try", positions.Addr(), tree.Closure(compute)))
-	w.bindTried(l, tried)
+	return tried
 }
 
-func (g *generator) triedType(l *types.Local) goExpr { return inData("Tried").Index(g.goType(l.Type)) }
+func (g *generator) triedType(t *types.Type) goExpr { return inData("Tried").Index(g.goType(t)) }
 
 func (w *writer) bindTried(l *types.Local, tried goExpr) {
 	w.scope.tried[l] = tried
@@ -112,7 +118,7 @@ func (w *writer) bindTried(l *types.Local, tried goExpr) {
 func (w *writer) remember(l *types.Local) {
 	switch {
 	case w.known(l) || w.scope.memos[l] != nil:
-	case types.Total(l.Value, w.known):
+	case types.Total(l.Value, w.sure):
 		w.local(l)
 	default:
 		w.scope.memos[l] = w.declare(l.Name, inData("Opt").Index(w.goType(l.Type)))

@@ -130,7 +130,7 @@ func (w *writer) protect(s *types.Stmt, rest []*types.Stmt) {
 		}
 		switch {
 		case w.scope.tried[l] != nil: // it was shared then
-		case w.known(l) || types.Total(l.Value, w.known) || needs(append([]*types.Stmt{s}, rest...), l):
+		case w.known(l) || types.Total(l.Value, w.sure) || needs(append([]*types.Stmt{s}, rest...), l):
 			w.shareInPlace(w.local(l), l.Type, w.edited)
 		default:
 			w.try(l)

@@ -1,6 +1,7 @@
 package types
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -17,6 +18,8 @@ type signatureKey struct {
 type signature struct {
 	params []*Type
 	result *Type
+	// By parameter: the operator may not need it, and some call's argument can fail.
+	spare, risky []bool
 }
 
 // activation is a recursive operator whose body is being typed.
@@ -135,6 +138,9 @@ func (c *checker) function(def *ir.Def, bindings []*binding) *Expr {
 		}
 		f.Body = c.expr(def.Body, sc)
 		f.Result = f.Body.Type
+		for _, p := range f.Params {
+			p.spare = !Needs(f.Body, p)
+		}
 		c.functions[key] = f
 	}
 	body := f.Body
@@ -145,7 +151,7 @@ func (c *checker) function(def *ir.Def, bindings []*binding) *Expr {
 		return nil
 	}
 	for i, a := range args {
-		if !Total(a, noneKnown) && !Needs(f.Body, f.Params[i]) {
+		if f.Params[i].spare && !Total(a, noneKnown) {
 			return nil
 		}
 	}
@@ -172,17 +178,14 @@ func (c *checker) recursive(def *ir.Def, params []*ir.Bound, body *ir.Expr, home
 			args = append(args, c.use(b))
 		}
 	}
-	if dead := deadIn(args); dead != nil {
-		return dead
+	for i := range args {
+		args[i] = cmp.Or(deadIn(args[i:i+1]), args[i])
 	}
 	a := c.active(def, home, operators)
 	if a == nil {
 		key := signatureKey{def, typesKey(args)}
 		if c.signatures[key] == nil {
-			c.signatures[key] = &signature{params: make([]*Type, len(args)), result: NoneType}
-			for i, arg := range args {
-				c.signatures[key].params[i] = arg.Type
-			}
+			c.signatures[key] = &signature{typesOf(args), NoneType, make([]bool, len(args)), make([]bool, len(args))}
 		}
 		a = (&activation{c.functions[key], c.signatures[key], home, operators})
 		if a.Function == nil {
@@ -194,10 +197,22 @@ func (c *checker) recursive(def *ir.Def, params []*ir.Bound, body *ir.Expr, home
 		}
 	}
 	for i, arg := range args {
+		if arg.Op == OpFail && !a.spare[i] {
+			return arg
+		}
+		c.learn(&a.risky[i], !Total(arg, noneKnown))
 		c.grow(&a.params[i], arg.Type, false, "")
 		args[i] = c.convert(arg, a.Params[i].Type)
 	}
 	return c.node(Expr{Op: ir.OpCall, Type: a.Result, Function: a.Function, Args: args})
+}
+
+// learn sets a fact of a signature if it has been found to hold. That takes another pass.
+func (c *checker) learn(fact *bool, holds bool) {
+	if holds && !*fact {
+		*fact = true
+		c.grew = true
+	}
 }
 
 // active finds the activation that a call belongs to, or nil.
@@ -223,7 +238,8 @@ func (c *checker) define(a *activation, params []*ir.Bound, body *ir.Expr, sc *s
 			sc = sc.bind(p, bindings[i])
 			continue
 		}
-		l := &Local{Name: p.Name, Type: a.params[len(a.Params)]}
+		n := len(a.Params)
+		l := &Local{Name: p.Name, Type: a.params[n], spare: a.spare[n], Lazy: a.spare[n] && a.risky[n]}
 		a.Params = append(a.Params, l)
 		sc = sc.with(p, c.ref(l))
 	}
@@ -233,6 +249,9 @@ func (c *checker) define(a *activation, params []*ir.Bound, body *ir.Expr, sc *s
 	c.calling = c.calling[:len(c.calling)-1]
 	c.grow(&a.result, typed.Type, false, "the result of "+a.Def.Name)
 	a.Body = c.convert(typed, a.Result)
+	for i, p := range a.Params {
+		c.learn(&a.spare[i], !Needs(typed, p))
+	}
 }
 
 // applyMapping types f[key] for f[x \in S] == e, without building f.

@@ -45,9 +45,9 @@ func (c *checker) infer(e *ir.Expr, sc *scope) *Expr {
 		return c.model(e.Str)
 	case ir.OpVar, ir.OpOwn:
 		if e.Op == ir.OpVar && e.Var.PerSelf && c.process != nil {
-			return c.pair(c.self(c.process), c.load(e.Var))
+			return c.pair(c.self(c.process), c.valueOf(e.Var, sc))
 		}
-		return c.load(e.Var)
+		return c.valueOf(e.Var, sc)
 	case ir.OpFlushed:
 		return c.flushed(e.Args[0])
 	case ir.OpBound:
@@ -59,7 +59,7 @@ func (c *checker) infer(e *ir.Expr, sc *scope) *Expr {
 	case ir.OpCall:
 		b := sc.find(e.Def)
 		if b == nil {
-			b = &binding{operator: e.Def}
+			b = &binding{operator: e.Def, scope: sc.homeOf(e.Def)}
 		} else if b.operator == nil {
 			return c.use(b)
 		}
@@ -83,6 +83,8 @@ func (c *checker) infer(e *ir.Expr, sc *scope) *Expr {
 		})
 	case ir.OpSelectSeq, ir.OpSortSeq:
 		return c.rearrange(e, sc)
+	case ir.OpDefined:
+		return c.defined(c.expr(e.Args[0], sc))
 	case ir.OpAssert:
 		return c.choice(c.expr(e.Args[0], sc), c.boolean(true), c.fail("assertion failed"))
 	}
@@ -96,6 +98,14 @@ func (c *checker) flushed(x *ir.Expr) *Expr {
 		e.Var.Flushed = true
 	}
 	return e
+}
+
+// defined tests whether evaluating e gives a value.
+func (c *checker) defined(e *Expr) *Expr {
+	if dead := deadIn([]*Expr{e}) != nil; dead || Total(e, noneKnown) {
+		return c.boolean(!dead)
+	}
+	return c.op(ir.OpDefined, BoolType, e)
 }
 
 // cases types condition, value, ..., and perhaps a last value.
@@ -119,7 +129,7 @@ func (c *checker) application(f *ir.Expr, sc *scope, key *Expr) *Expr {
 	case f.Op == ir.OpFunc:
 		return c.applyLambda(f, sc, key)
 	case f.Op == ir.OpCall && isMapping(f.Def):
-		var home *scope
+		home := sc.homeOf(f.Def)
 		if b := sc.find(f.Def); b != nil {
 			home = b.scope
 		}
@@ -127,8 +137,8 @@ func (c *checker) application(f *ir.Expr, sc *scope, key *Expr) *Expr {
 	}
 	typed := c.expr(f, sc)
 	if f.Op == ir.OpBound && len(f.Args) == 0 && typed.Op == OpFail {
-		// An argument that cannot be built may be a function with an infinite domain.
-		if b := sc.find(f.Bound); b.source != nil && !b.pinned {
+		// A name whose value cannot be built may be a function with an infinite domain.
+		if b := sc.find(f.Bound); b.source != nil {
 			return c.application(b.source, b.scope, key)
 		}
 	}

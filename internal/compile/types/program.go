@@ -70,11 +70,14 @@ type Local struct {
 	Name  string
 	Type  *Type
 	Value *Expr
+	// Lazy says of a recursive operator's parameter that a fault of its argument counts only if the parameter is used.
+	Lazy bool
 
+	spare   bool // it is a parameter that its operator may not need
 	unnamed bool // it is a resource's answer, which takes the first name that a with gives it
 }
 
-// Function is an operator, typed for one list of arguments, all of which it needs.
+// Function is an operator, typed for one list of arguments. Each is needed, or cannot fail, or has a Lazy parameter.
 type Function struct {
 	Def       *ir.Def
 	Params    []*Local
@@ -112,6 +115,7 @@ const (
 //	Call                         Function and Args
 //	Let                          Args[0]; Locals are worth computing first
 //	If And Or Not Eq             the operands of Eq have one layout
+//	Defined                      of an expression that can fail
 //	Forall Exists Choose Filter Map Func SelectSeq   Binders and Args[0]; Func has one binder, and that of SelectSeq ranges over a sequence
 //	SortSeq                      Args[0] sorted by Args[1], in which Locals are the two items
 //	Set Tuple Record Pair        Tuple builds any kind of sequence

@@ -9,6 +9,33 @@ type scope struct {
 	outer   *scope
 	key     ir.Name
 	binding *binding
+	moment  *moment // nil unless variables stand for earlier values
+}
+
+// moment is the values that variables had at a with statement. A value that cannot be built, such as an
+// infinite set, is typed anew wherever it is tested, and must not see what has been assigned since.
+type moment struct {
+	vars map[*ir.Var]*binding
+	home *scope // of the module's definitions
+}
+
+// at gives sc with the variables as they were at a moment.
+func (sc *scope) at(m *moment) *scope { return &scope{outer: sc, moment: m} }
+
+// homeOf gives the scope of the body of a module's definition that is used in sc.
+func (sc *scope) homeOf(def *ir.Def) *scope {
+	if sc == nil || sc.moment == nil || len(ir.Mentions(def.Body)) == 0 {
+		return nil
+	}
+	return sc.moment.home
+}
+
+// valueOf is load for a variable that is named in sc.
+func (c *checker) valueOf(v *ir.Var, sc *scope) *Expr {
+	if sc != nil && sc.moment != nil && sc.moment.vars[v] != nil {
+		return c.use(sc.moment.vars[v])
+	}
+	return c.load(v)
 }
 
 // binding is a value, or an operator. A value is typed when it is first used,
@@ -18,12 +45,19 @@ type binding struct {
 	local    *Local
 	source   *ir.Expr
 	operator *ir.Def
-	scope    *scope // of source or operator
-	pinned   bool   // by a statement, so it means the value at that point
-	once     bool   // it is mentioned once, so its value can stand in its place
+	scope    *scope  // of source or operator
+	pinned   bool    // by a statement, so it means the value at that point
+	moment   *moment // of that statement
+	once     bool    // it is mentioned once, so its value can stand in its place
 }
 
-func (sc *scope) bind(key ir.Name, b *binding) *scope { return &scope{sc, key, b} }
+func (sc *scope) bind(key ir.Name, b *binding) *scope {
+	inner := &scope{outer: sc, key: key, binding: b}
+	if sc != nil {
+		inner.moment = sc.moment
+	}
+	return inner
+}
 
 func (sc *scope) with(name *ir.Bound, value *Expr) *scope {
 	return sc.bind(name, &binding{value: value})
@@ -42,6 +76,10 @@ func (sc *scope) find(key ir.Name) *binding {
 func (c *checker) use(b *binding) *Expr {
 	if b.value == nil {
 		b.value = c.expr(b.source, b.scope)
+		if b.value.Op == OpFail && b.moment != nil {
+			b.scope = b.scope.at(b.moment)
+			b.value = c.expr(b.source, b.scope)
+		}
 	}
 	l := b.local
 	v := b.value

@@ -59,6 +59,9 @@ func (c *checker) domain(f *Expr) *Expr {
 		}
 	}
 	m := c.mapping(f)
+	if m.Type.Kind == Empty && !f.Type.isFunc() {
+		return c.mismatch("DOMAIN", f.Type)
+	}
 	built := c.op(ir.OpDomain, SetOf(m.Type.keys()), m)
 	return c.tested(built, f.Type.Kind == Record, func(x *Expr) *Expr {
 		if x.Op != ir.OpString || !slices.Contains(f.Type.Names, x.Str) || f.Type.Always(x.Str) {
@@ -329,7 +332,15 @@ func (c *checker) all(set *Expr, test func(*Expr) *Expr) *Expr {
 }
 
 func (c *checker) subset(s, t *Expr) *Expr {
-	return c.let("all", t, func(t *Expr) *Expr { return c.all(s, func(x *Expr) *Expr { return c.member(x, t) }) })
+	if s.Op == ir.OpRange && t.Op == ir.OpRange {
+		atMost := func(a, b *Expr) *Expr { return c.arithmetic(ir.OpLe, BoolType, a, b) }
+		return c.junction(ir.OpOr, c.not(atMost(s.Args[0], s.Args[1])), c.junction(ir.OpAnd, atMost(t.Args[0], s.Args[0]), atMost(s.Args[1], t.Args[1])))
+	}
+	inside := func(t *Expr) *Expr { return c.all(s, func(x *Expr) *Expr { return c.member(x, t) }) }
+	if t.Op == ir.OpDomain {
+		return c.let("f", t.Args[0], func(f *Expr) *Expr { return inside(c.domain(f)) })
+	}
+	return c.let("all", t, inside)
 }
 
 // functionSet gives built a test for the functions on domain(f) whose values pass.
@@ -450,8 +461,14 @@ func (c *checker) bigUnion(sets *ir.Expr, sc *scope) *Expr {
 			}
 		}
 	case ir.OpMap:
-		if binders, inner := c.binders(sets.Binders, sc); isInfinite(c.expr(sets.Args[0], inner)) {
+		binders, inner := c.binders(sets.Binders, sc)
+		part := c.expr(sets.Args[0], inner)
+		if isInfinite(part) {
 			test = func(x *Expr) *Expr { return c.bound(ir.OpExists, binders, c.member(x, c.expr(sets.Args[0], inner))) }
+		} else if part.Type.Kind == Set && part.Op != OpFail {
+			// Together the parts may be far larger than a set may be, so they are not all built first.
+			x := &Local{Name: "x", Type: part.Type.Elem}
+			return c.bound(ir.OpMap, append(binders, Binder{x, part}), c.ref(x))
 		}
 	}
 	if test != nil {

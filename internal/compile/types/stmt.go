@@ -24,8 +24,10 @@ func (c *checker) stmts(body []ir.Stmt, sc *scope) []*Stmt {
 		}
 	}
 	// A name that nothing has used, but for ghosts, was never typed.
-	return slices.DeleteFunc(out, func(s *Stmt) bool { return s.Kind == Let && s.Local.Value == nil })
+	return slices.DeleteFunc(out, isUnused)
 }
+
+func isUnused(s *Stmt) bool { return s.Kind == Let && s.Local.Value == nil }
 
 func (c *checker) one(s Stmt) []*Stmt {
 	s.Pos = c.pos
@@ -82,10 +84,7 @@ func (c *checker) stmt(s ir.Stmt, sc *scope) ([]*Stmt, *scope) {
 		}
 		let, inner := c.letStmt(s.Arg, s.Value, sc)
 		model := c.ownMacro(s.View, s.Model, inner)
-		if let[0].Local.Value != nil {
-			model = append(let, model...)
-		}
-		return model, sc
+		return append(slices.DeleteFunc(let, isUnused), model...), sc
 	}
 	return nil, sc
 }
@@ -98,8 +97,20 @@ func (c *checker) guard(kind StmtKind, cond *Expr) []*Stmt {
 }
 
 func (c *checker) letStmt(name *ir.Bound, value *ir.Expr, sc *scope) ([]*Stmt, *scope) {
-	b := &binding{local: &Local{Name: name.Name}, source: value, scope: sc, pinned: true}
-	return c.one(Stmt{Kind: Let, Local: b.local}), sc.bind(name, b)
+	var lets []*Stmt
+	pin := func(name string, value *ir.Expr) *binding {
+		b := &binding{local: &Local{Name: name}, source: value, scope: sc, pinned: true}
+		lets = append(lets, c.one(Stmt{Kind: Let, Local: b.local})...)
+		return b
+	}
+	now := &moment{vars: map[*ir.Var]*binding{}}
+	now.home = &scope{moment: now}
+	for _, v := range ir.Mentions(value) {
+		now.vars[v] = pin(v.Short, &ir.Expr{Op: ir.OpOwn, Pos: value.Pos, Var: v})
+	}
+	b := pin(name.Name, value)
+	b.moment = now
+	return lets, sc.bind(name, b)
 }
 
 func (c *checker) ifStmt(s *ir.If, sc *scope) []*Stmt {

@@ -8,7 +8,7 @@ import (
 
 // TLA+ evaluates a name only where it is used. These say when Go may do so sooner.
 
-// Total reports whether evaluating e cannot fail. Names for which known holds have been computed.
+// Total reports whether evaluating e cannot fail. Names for which known holds have their values.
 func Total(e *Expr, known func(*Local) bool) bool { return total(e, known, map[*Local]bool{}) }
 
 func total(e *Expr, known func(*Local) bool, seen map[*Local]bool) bool {
@@ -16,7 +16,9 @@ func total(e *Expr, known func(*Local) bool, seen map[*Local]bool) bool {
 	case ir.OpBound:
 		again := seen[e.Local]
 		seen[e.Local] = true
-		return again || e.Local.Value == nil || known(e.Local) || total(e.Local.Value, known, seen)
+		return !e.Local.Lazy && (again || e.Local.Value == nil || known(e.Local) || total(e.Local.Value, known, seen))
+	case ir.OpDefined:
+		return true
 	case OpField:
 		if !e.Args[0].Type.Always(e.Str) {
 			return false
@@ -43,7 +45,7 @@ func total(e *Expr, known func(*Local) bool, seen map[*Local]bool) bool {
 	return true
 }
 
-// Needs reports whether evaluating e always evaluates l, or fails.
+// Needs reports whether the design, in evaluating e, always evaluates l or fails.
 func Needs(e *Expr, l *Local) bool {
 	answers := map[*Local]bool{l: true}
 	var needs func(e *Expr) bool
@@ -60,6 +62,15 @@ func Needs(e *Expr, l *Local) bool {
 			return needs(e.Args[0]) || needs(e.Args[1]) && needs(e.Args[2])
 		case ir.OpAnd, ir.OpOr, ir.OpSortSeq:
 			return needs(e.Args[0])
+		case ir.OpDefined:
+			return false
+		case ir.OpCall:
+			for i, p := range e.Function.Params {
+				if !p.spare && needs(e.Args[i]) {
+					return true
+				}
+			}
+			return false
 		}
 		if len(e.Binders) > 0 {
 			return needs(e.Binders[0].Set)

@@ -21,15 +21,36 @@ func (t *Type) withTrees() *Type {
 	if t.IsTable() {
 		return FuncOf(t.Key, treeBytes)
 	}
+	return t.withParts((*Type).withTrees)
+}
+
+// withParts is t with a change made to each of its parts.
+func (t *Type) withParts(change func(*Type) *Type) *Type {
 	changed := *t
+	if t.Key != nil {
+		changed.Key = change(t.Key)
+	}
 	if t.Elem != nil {
-		changed.Elem = t.Elem.withTrees()
+		changed.Elem = change(t.Elem)
 	}
 	changed.Items = nil
 	for _, item := range t.Items {
-		changed.Items = append(changed.Items, item.withTrees())
+		changed.Items = append(changed.Items, change(item))
 	}
 	return finish(changed)
+}
+
+// withTreesInside is t with trees for the tables that lie in its containers. Even reading a table writes to it,
+// and a checkpoint reads a container's items on another thread, while the node has them too.
+func (t *Type) withTreesInside() *Type {
+	if !slices.ContainsFunc(t.Parts(), (*Type).holdsTable) {
+		return t
+	}
+	switch t.Kind {
+	case Seq, Log, Set, Func:
+		return t.withTrees()
+	}
+	return t.withParts((*Type).withTreesInside)
 }
 
 // chooseTrees gives trees to the variables that statements copy and edit. written has the variables that
@@ -37,10 +58,12 @@ func (t *Type) withTrees() *Type {
 func (c *checker) chooseTrees(body []*Stmt, written []*Var) []*Var {
 	for i, s := range body {
 		for _, v := range c.role.Vars {
-			if v.Type.holdsTable() && copies(s, v, slices.Contains(written, v), body[i:]) {
-				v.Type = v.Type.withTrees()
-				c.grew = true
+			t := v.Type.withTreesInside()
+			if t.holdsTable() && copies(s, v, slices.Contains(written, v), body[i:]) {
+				t = t.withTrees()
 			}
+			c.grew = c.grew || t.id != v.Type.id
+			v.Type = t
 		}
 		if s.Kind == Assign {
 			written = append(slices.Clip(written), s.Var)

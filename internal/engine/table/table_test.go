@@ -368,3 +368,20 @@ func BenchmarkPiece(b *testing.B) {
 		})
 	}
 }
+
+// A key that another table has lent changes when that table is written to.
+func TestALookupDoesNotRememberALentKey(t *testing.T) {
+	var team, phone Table
+	phone.Put("red", "1")
+	phone.Put("tan", "2")
+	for _, c := range [][2]string{{"red", "1"}, {"tan", "2"}, {"sky", ""}, {"red", "1"}} {
+		team.Put("ann", c[0])
+		team.Len() // makes the deferred Put
+		team.Lend(true)
+		name, _ := team.Get("ann")
+		if got, _ := phone.Get(name); got != c[1] {
+			t.Errorf("the phone of %s is %q, not %q", name, got, c[1])
+		}
+		team.Lend(false)
+	}
+}

@@ -163,6 +163,8 @@ func (l *lowerer) invoke(operator entity, e *syntax.Expr, args []*ir.Expr, sc sc
 			return use(pos, o.expr.Bound)
 		}
 		return o.expr
+	case *oldValue:
+		return o.lower()
 	case *part:
 		return l.expr(o.expr, o.sc)
 	case *inlined:

@@ -122,36 +122,6 @@ func (b *stepBuilder) target(e *syntax.Expr, sc scope) target {
 	return t
 }
 
-// assignAll lowers `a := x || b := y`, in which every expression sees the values from before.
-func (b *stepBuilder) assignAll(n *node) {
-	targets := make([]target, len(n.Assigns))
-	values := make([]*ir.Expr, len(n.Assigns))
-	for i, a := range n.Assigns {
-		// The translation of an assignment is an EXCEPT, so @ is the target's old value.
-		sc := b.scope(n).with("@", &argument{expr: a.Target, names: n.names})
-		values[i] = b.pinDefinitions(b.l.expr(a.Value, sc))
-		targets[i] = b.target(a.Target, b.scope(n))
-	}
-	earlier := varSet{}
-	for i, t := range targets {
-		if t.variable == nil {
-			return
-		}
-		for j, key := range t.path {
-			t.path[j] = b.pin(key, "key", earlier)
-		}
-		values[i] = b.pin(values[i], t.Short, earlier)
-		earlier[t.Var] = true
-	}
-	for i, t := range targets {
-		if t.ref != nil {
-			b.writeReference(t.ref, t.pos, t.path, values[i])
-		} else {
-			b.assign(t.place, t.pos, values[i])
-		}
-	}
-}
-
 // pin names the present value of e, if writing the given variables could change it.
 func (b *stepBuilder) pin(e *ir.Expr, name string, changing varSet) *ir.Expr {
 	for v := range changing {

@@ -20,6 +20,7 @@ type definition struct {
 	onDemand  bool         // it is a theorem or a name of the translation, and is lowered only if something uses it
 	replaces  bool         // the configuration put it in the place of another
 	done      bool
+	depth     int // of one in a LET: how many definitions were being lowered around that
 }
 
 func (d *definition) arities() []int {
@@ -84,7 +85,10 @@ func (l *lowerer) lowerDef(d *definition, pos diag.Pos) {
 			l.errorf(pos, "`%s` is defined in terms of itself", d.def.Name).Notef(diag.Pos{}, "%s", hint)
 		}
 		for _, d := range cycle {
-			d.def.Recursive = true
+			// A name that a LET gives within one call is computed once in that call, like any other.
+			if d.depth <= i || len(d.def.Params) > 0 {
+				d.def.Recursive = true
+			}
 		}
 		return
 	}
@@ -107,6 +111,7 @@ func (l *lowerer) let(e *syntax.Expr, sc scope) *ir.Expr {
 		if d.Body != nil {
 			scopes[i] = sc
 			defs[i] = l.define(d, &scopes[i], nil)
+			defs[i].depth = len(l.lowering)
 			if recursive[d.Name.Text] {
 				defs[i].recursive = true
 				sc = sc.with(d.Name.Text, defs[i])

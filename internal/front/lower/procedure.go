@@ -91,9 +91,6 @@ func (b *stepBuilder) refArgument(arg syntax.Arg, n *node) *reference {
 		case nil:
 			return nil
 		case *variable:
-			if own := b.code.procedure; own != nil && own.Name.Text == n.Name.Text && own.locals[found.Short] == found {
-				b.l.errorf(arg.Pos, "a procedure cannot pass its own variable to itself by `ref`")
-			}
 			return &reference{place: b.l.placeOf(found, root.expr, root.sc), depth: arg.Depth}
 		case *reference:
 			if arg.Depth < found.depth || found.view != nil && arg.Depth != found.depth {
@@ -107,6 +104,11 @@ func (b *stepBuilder) refArgument(arg syntax.Arg, n *node) *reference {
 	}
 	b.l.errorf(arg.Pos, "only a variable can be passed by `ref`")
 	return nil
+}
+
+// owns reports whether v is one of the variables that a call of p saves, and its return puts back.
+func (p *procedure) owns(v *variable) bool {
+	return slices.ContainsFunc(p.vars, func(d *declared) bool { return d.variable == v })
 }
 
 // arguments lowers the arguments of a call of p.
@@ -129,6 +131,11 @@ func (b *stepBuilder) arguments(n *node, p *procedure) (values map[*declared]*ir
 		if arg.Ref != param.Ref || arg.Depth != param.Depth {
 			ok = false
 		} else if ref := b.refArgument(arg, n); ref != nil {
+			// The call's return would put the variable back, and undo what was written through the reference.
+			if p.owns(ref.variable) && (!n.inTail || p != b.code.procedure) {
+				b.l.errorf(arg.Pos, "a procedure cannot pass its own variable to itself by `ref`, directly or through another procedure").
+					Notef(ref.Pos, "this is `%s` of `%s`", ref.Short, p.Name.Text)
+			}
 			refs = append(refs, ref)
 		} else {
 			ok = false
@@ -154,7 +161,10 @@ func (b *stepBuilder) call(n, tail *node, resume string) {
 	}
 	pos := n.Pos
 	caller := b.code.procedure
-	if returning && slices.ContainsFunc(refs, func(r *reference) bool { return caller.locals[r.Short] == r.variable }) {
+	isPutBack := func(r *reference) bool {
+		return caller.locals[r.Short] == r.variable || p != caller && caller.owns(r.variable) && b.a.awaitsItself(caller)
+	}
+	if returning && slices.ContainsFunc(refs, isPutBack) {
 		b.l.errorf(tail.Pos, "this `return` needs a label, because the call before it takes one of this procedure's variables by `ref`")
 	}
 	stack := b.l.load(b.own(b.a.stack), pos, b.actor)

@@ -3,6 +3,7 @@ package lower
 import (
 	"iter"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -15,7 +16,7 @@ import (
 )
 
 // entity is what a name means: a *builtin, *definition, *variable, *instance,
-// *bound, *fixed, *argument, *part, *inlined, *reference or *place.
+// *bound, *fixed, *argument, *oldValue, *part, *inlined, *reference or *place.
 type entity interface {
 	// arities has one element for each parameter: how many arguments that parameter takes.
 	arities() []int
@@ -224,6 +225,19 @@ func (l *lowerer) marks(name syntax.Name, notes syntax.Notes) ir.Marks {
 		} else if best := nearest(mark, maps.Keys(known)); best != "" {
 			l.errorf(name.Pos, "`%s` has the unknown mark @%s", name.Text, mark).Notef(diag.Pos{}, "did you mean @%s?", best)
 		}
+	}
+	return m
+}
+
+// strayMark finds a mark that keeps data and follows other words, unless it is itself one of the words of a sentence.
+var strayMark = regexp.MustCompile(`(?m)[.,;:(-] *@(durable|lazy)\b| @(durable|lazy)[.,;)]? *(?:$|@)`)
+
+// variableMarks is marks for a variable. To pass over a mark that is out of place would lose its data silently.
+func (l *lowerer) variableMarks(name syntax.Name, notes syntax.Notes) ir.Marks {
+	m := l.marks(name, notes)
+	if found := strayMark.FindStringSubmatch(m.Doc); found != nil && !m.Durable && !m.Lazy {
+		l.errorf(name.Pos, "the comment on `%s` has @%s after other words, where it does not count", name.Text, found[1]+found[2]).
+			Notef(diag.Pos{}, "start the comment with the mark, or put it in backquotes if it is only mentioned")
 	}
 	return m
 }

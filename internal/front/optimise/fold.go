@@ -1,6 +1,7 @@
 package optimise
 
 import (
+	"math"
 	"slices"
 
 	"instep/internal/front/ir"
@@ -139,7 +140,10 @@ func (t *terms) drive(l *loop, param, first, next, stop *ir.Expr) bool {
 	l.from = first
 	l.to = stop.Args[1]
 	if stop.Op == ir.OpGe {
-		l.to = apply(pos, ir.OpSub, l.to, integer(pos, 1))
+		// No integer is below the least, and a loop that ends there has no round.
+		isLeast := apply(pos, ir.OpEq, l.to, integer(pos, math.MinInt64))
+		l.from = apply(pos, ir.OpIf, isLeast, integer(pos, 1), first)
+		l.to = apply(pos, ir.OpIf, isLeast, integer(pos, 0), apply(pos, ir.OpSub, l.to, integer(pos, 1)))
 	}
 	t.values[param.Bound] = counter
 	needed := t.needs(l.to)

@@ -1,6 +1,7 @@
 package optimise
 
 import (
+	"math"
 	"slices"
 
 	"instep/internal/front/ir"
@@ -9,17 +10,65 @@ import (
 // This file derives sets and functions that are built anew and differ from the old ones in a few keys:
 //
 //	[k \in DOMAIN f \cup {new} |-> IF k = new THEN v ELSE f[k]]
+//
+// The keys are taken out of the conditions in which they stand, and computed first. If the design might not
+// have computed one, it is only tried, and where that fails the value is built as it is written.
 
 // keys is some single keys and the members of some sets. Nil stands for too many to list.
 type keys struct {
 	single, sets []*ir.Expr
+	guarded      []*ir.Expr // those of them that the design computes only under some condition
 }
 
 func (k *keys) and(other *keys) *keys {
 	if k == nil || other == nil {
 		return nil
 	}
-	return &keys{slices.Concat(k.single, other.single), slices.Concat(k.sets, other.sets)}
+	return &keys{slices.Concat(k.single, other.single), slices.Concat(k.sets, other.sets), slices.Concat(k.guarded, other.guarded)}
+}
+
+func (k *keys) all() []*ir.Expr { return slices.Concat(k.single, k.sets) }
+
+// underGuard is k, which may be nil, as keys that the design computes only under some condition.
+func (k *keys) underGuard() *keys {
+	if k == nil {
+		return nil
+	}
+	return &keys{k.single, k.sets, k.all()}
+}
+
+// computable tests whether all the keys have values, but for those that are sure to be computed anyway. It is nil if none can fail.
+func (t *terms) computable(keys, sure []*ir.Expr) *ir.Expr {
+	var tests []*ir.Expr
+	for _, key := range keys {
+		if !isLiteral(key) && !slices.ContainsFunc(sure, func(other *ir.Expr) bool { return t.same(key, other) }) {
+			tests = append(tests, apply(key.Pos, ir.OpDefined, key))
+		}
+	}
+	if tests == nil {
+		return nil
+	}
+	return apply(tests[0].Pos, ir.OpAnd, append(tests, truth(tests[0].Pos))...)
+}
+
+// orAsWritten is d if cond is nil or holds, and otherwise the replacement of the target by e.
+func orAsWritten(cond *ir.Expr, d derivation, p target, e *ir.Expr) derivation {
+	if cond != nil {
+		d.changes = either(cond, d, replaced(p, e)).changes
+	}
+	return d
+}
+
+// unlessEmpty is d, which computes keys that the design computes for each member of a set.
+// Where the set isEmpty and they have no value, it is instead.
+func (t *terms) unlessEmpty(isEmpty *ir.Expr, k *keys, sure []*ir.Expr, d derivation, instead func() derivation) derivation {
+	if !t.isSimple(k) {
+		return either(isEmpty, instead(), d)
+	}
+	if ok := t.computable(k.all(), sure); ok != nil {
+		d.changes = either(apply(ok.Pos, ir.OpOr, ok, apply(ok.Pos, ir.OpNot, isEmpty)), d, instead()).changes
+	}
+	return d
 }
 
 // set writes the keys as one set.
@@ -71,9 +120,8 @@ func (t *terms) where(cond *ir.Expr, want bool, x *ir.Bound, known *ir.Expr) *ke
 		all := &keys{}
 		for i, part := range cond.Args {
 			found := t.where(part, want, x, known)
-			// The keys are computed outside the condition, so no earlier operand may be guarding them.
-			if i > 0 && found != nil && !t.isHarmless(found) {
-				found = nil
+			if i > 0 {
+				found = t.behindGuard(found)
 			}
 			if found != nil && want == (cond.Op == ir.OpAnd) {
 				return found
@@ -85,16 +133,23 @@ func (t *terms) where(cond *ir.Expr, want bool, x *ir.Bound, known *ir.Expr) *ke
 	return nil
 }
 
-// isHarmless reports whether computing the keys cannot fail.
-func (t *terms) isHarmless(k *keys) bool {
-	return !slices.ContainsFunc(slices.Concat(k.single, k.sets), func(e *ir.Expr) bool {
+// behindGuard gives keys that follow a condition, if they are worth trying without it, and otherwise nil.
+func (t *terms) behindGuard(k *keys) *keys {
+	if k == nil || !t.isSimple(k) {
+		return nil
+	}
+	return k.underGuard()
+}
+
+// isSimple reports whether the keys are only names and their fields, give or take a number. Those take no time, but can still fail.
+func (t *terms) isSimple(k *keys) bool {
+	return !slices.ContainsFunc(k.all(), func(e *ir.Expr) bool {
 		e = t.reduce(e)
-		// A field of what was just received is as good as a name, unless the design reads a field that is not there.
 		for e.Op == ir.OpApply && e.Args[1].Op == ir.OpString {
 			e = t.reduce(e.Args[0])
 		}
 		if (e.Op == ir.OpAdd || e.Op == ir.OpSub) && isLiteral(e.Args[1]) {
-			return !t.isHarmless(&keys{single: e.Args[:1]})
+			return !t.isSimple(&keys{single: e.Args[:1]})
 		}
 		return !isLiteral(e) && !isName(e)
 	})
@@ -125,7 +180,7 @@ func (t *terms) differing(body *ir.Expr, x *ir.Bound, f, known *ir.Expr) *keys {
 		rest = apply(body.Pos, ir.OpCase, body.Args[2:]...)
 	}
 	inArm := func(arm *ir.Expr, want bool) *keys {
-		if found := t.differing(arm, x, f, known); found != nil && t.isHarmless(found) {
+		if found := t.behindGuard(t.differing(arm, x, f, known)); found != nil {
 			return found
 		}
 		return t.where(cond, want, x, known)
@@ -152,6 +207,9 @@ func (t *terms) difference(set, old *ir.Expr) (added, removed *keys) {
 		return added, removed.and(t.members(set.Args[1]))
 	case set.Op == ir.OpFilter && hasOneName(set):
 		added, removed = t.difference(set.Binders[0].Set, old)
+		if removed != nil && !removed.isEmpty() { // the filter's set may be empty though old is not
+			return added, removed.and(t.ruledOut(set).underGuard())
+		}
 		return added, removed.and(t.ruledOut(set))
 	}
 	return nil, nil
@@ -208,10 +266,8 @@ func (t *terms) filtered(p target, e *ir.Expr) derivation {
 	}
 	isEmpty := apply(e.Pos, ir.OpEq, b.Set, apply(e.Pos, ir.OpSet))
 	removal := edited(p, ir.EditMinus, t.gone(removed, e, b.Set))
-	if !t.isHarmless(removed) {
-		removal = either(isEmpty, unchanged, removal)
-	}
-	return t.derivation(p, b.Set).followedBy(removal)
+	removal = t.unlessEmpty(isEmpty, removed, nil, removal, func() derivation { return unchanged })
+	return orAsWritten(t.computable(removed.guarded, nil), t.derivation(p, b.Set).followedBy(removal), p, e)
 }
 
 // rebuilt derives [x \in S |-> body].
@@ -239,13 +295,12 @@ func (t *terms) rebuilt(p target, e *ir.Expr) derivation {
 	d := t.atKeys(p, e, changed.and(added), !added.isEmpty())
 	if !removed.isEmpty() {
 		d = d.followedBy(edited(p, ir.EditRemoveAll, t.gone(removed, set, domain)))
+		changed = changed.underGuard() // the new domain may be empty though the old one is not
 	}
-	if !t.isHarmless(changed.and(removed)) {
-		// On an empty domain the design computes nothing that could fail.
-		isEmpty := apply(e.Pos, ir.OpEq, apply(e.Pos, ir.OpCardinality, domain), integer(e.Pos, 0))
-		d = either(isEmpty, t.atKeys(p, e, added, true), d)
-	}
-	return d
+	needed := changed.and(removed)
+	d = orAsWritten(t.computable(needed.guarded, added.all()), d, p, e)
+	isEmpty := apply(e.Pos, ir.OpEq, apply(e.Pos, ir.OpCardinality, domain), integer(e.Pos, 0))
+	return t.unlessEmpty(isEmpty, needed, added.all(), d, func() derivation { return t.atKeys(p, e, added, true) })
 }
 
 // atKeys gives the target the values that the function e has at some keys.
@@ -295,8 +350,8 @@ func (t *terms) decided(e *ir.Expr) *ir.Expr {
 	return e
 }
 
-// sameDomain derives a function on a set that is not spelt as the old one's domain. The function reads
-// the old one at all but a few keys. If those are in the old domain too, and the sizes agree, the sets are one.
+// sameDomain derives a function on a set that is not spelt as the old one's domain, for the case that the two are one.
+// If it has more keys than it changes, it reads the old function, so that has a domain.
 func (t *terms) sameDomain(p target, e *ir.Expr) derivation {
 	x := e.Binders[0].Names[0]
 	set := e.Binders[0].Set
@@ -309,6 +364,10 @@ func (t *terms) sameDomain(p target, e *ir.Expr) derivation {
 	conds := []*ir.Expr{
 		apply(e.Pos, ir.OpGt, size, integer(e.Pos, len(changed.single))),
 		apply(e.Pos, ir.OpEq, size, apply(e.Pos, ir.OpCardinality, apply(e.Pos, ir.OpDomain, p.old))),
+		apply(e.Pos, ir.OpSubsetEq, set, apply(e.Pos, ir.OpDomain, p.old)),
+	}
+	if ok := t.computable(changed.guarded, nil); ok != nil {
+		conds = append(conds, ok)
 	}
 	for _, key := range changed.single {
 		conds = append(conds, inDomain(key, p.old))
@@ -360,7 +419,9 @@ func (t *terms) resized(p target, e *ir.Expr) derivation {
 	case t.same(body, index(p.old, x)):
 		return edited(p, ir.EditSubSeq, integer(e.Pos, 1), n)
 	case n.Op == ir.OpSub && t.same(body, index(p.old, apply(e.Pos, ir.OpAdd, x, n.Args[1]))):
-		return edited(p, ir.EditSubSeq, apply(e.Pos, ir.OpAdd, integer(e.Pos, 1), n.Args[1]), length)
+		dropped := n.Args[1]
+		isLargest := apply(e.Pos, ir.OpEq, dropped, integer(e.Pos, math.MaxInt64))
+		return edited(p, ir.EditSubSeq, apply(e.Pos, ir.OpIf, isLargest, dropped, apply(e.Pos, ir.OpAdd, integer(e.Pos, 1), dropped)), length)
 	case n.Op != ir.OpAdd || !t.same(n.Args[1], integer(e.Pos, 1)) || body.Op != ir.OpIf:
 		return derivation{}
 	}

@@ -97,6 +97,9 @@ func (t *terms) openLet(e *ir.Expr) *ir.Expr {
 
 func isConditional(e *ir.Expr) bool { return e.Op == ir.OpIf || e.Op == ir.OpCase }
 
+// provided is e if cond holds, and otherwise an error.
+func provided(cond, e *ir.Expr) *ir.Expr { return apply(cond.Pos, ir.OpCase, cond, e) }
+
 // inArms applies f to each value that a conditional can have.
 func inArms(e *ir.Expr, f func(*ir.Expr) *ir.Expr) *ir.Expr {
 	args := slices.Clone(e.Args)
@@ -144,7 +147,7 @@ func (t *terms) lookUp(f, key *ir.Expr) *ir.Expr {
 		old := t.abbreviate("old", index(f.Args[0], key))
 		changed := apply(pos, ir.OpIf, inDomain(key, f.Args[0]), t.exceptValue(f, old), old)
 		if isLiteral(key) {
-			changed = changed.Args[1]
+			changed = provided(changed.Args[0], changed.Args[1])
 		}
 		return t.choice(key, f.Args[2], changed, old)
 	case f.Op == ir.OpMerge:
@@ -153,13 +156,13 @@ func (t *terms) lookUp(f, key *ir.Expr) *ir.Expr {
 		}
 		return apply(pos, ir.OpIf, inDomain(key, f.Args[0]), index(f.Args[0], key), index(f.Args[1], key))
 	case f.Op == ir.OpRemove, f.Op == ir.OpRemoveAll:
-		return apply(pos, ir.OpCase, inDomain(key, f), index(f.Args[0], key))
+		return provided(inDomain(key, f), index(f.Args[0], key))
 	case f.Op == ir.OpAppend:
 		last := apply(pos, ir.OpLen, f)
 		return t.choice(key, last, f.Args[1], index(f.Args[0], key))
 	case f.Op == ir.OpFunc && hasOneName(f):
 		b := f.Binders[0]
-		return apply(pos, ir.OpCase, apply(pos, ir.OpIn, key, b.Set), t.replace(f.Args[0], b.Names[0], t.abbreviate("key", key)))
+		return provided(apply(pos, ir.OpIn, key, b.Set), t.replace(f.Args[0], b.Names[0], t.abbreviate("key", key)))
 	}
 	return nil
 }
@@ -209,7 +212,7 @@ func (t *terms) member(x, set *ir.Expr) *ir.Expr {
 	return nil
 }
 
-// length gives Len(s) in a form that does not build s, or nil.
+// length gives Len(s) in a form that does not build s, or nil. It fails if s is a part that its sequence lacks.
 func (t *terms) length(s *ir.Expr) *ir.Expr {
 	pos := s.Pos
 	length := func(s *ir.Expr) *ir.Expr { return apply(pos, ir.OpLen, s) }
@@ -224,10 +227,14 @@ func (t *terms) length(s *ir.Expr) *ir.Expr {
 	case s.Op == ir.OpExcept:
 		return length(s.Args[0])
 	case s.Op == ir.OpTail:
-		return apply(pos, ir.OpSub, length(s.Args[0]), integer(pos, 1))
+		whole := t.abbreviate("length", length(s.Args[0]))
+		return provided(apply(pos, ir.OpGt, whole, integer(pos, 0)), apply(pos, ir.OpSub, whole, integer(pos, 1)))
 	case s.Op == ir.OpSubSeq:
-		span := apply(pos, ir.OpRange, s.Args[1], s.Args[2])
-		return apply(pos, ir.OpCardinality, span)
+		from := t.abbreviate("from", s.Args[1])
+		to := t.abbreviate("to", s.Args[2])
+		inside := apply(pos, ir.OpAnd, apply(pos, ir.OpGe, from, integer(pos, 1)), apply(pos, ir.OpLe, to, length(s.Args[0])))
+		exists := apply(pos, ir.OpOr, apply(pos, ir.OpGt, from, to), inside)
+		return provided(exists, apply(pos, ir.OpCardinality, apply(pos, ir.OpRange, from, to)))
 	}
 	return nil
 }

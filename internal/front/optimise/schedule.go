@@ -214,6 +214,10 @@ func (s *schedule) spelt(e *ir.Expr) *ir.Expr {
 func (t *terms) namingDomains(e *ir.Expr) *ir.Expr {
 	domains := map[*ir.Expr]bool{}
 	ir.Walk(e, func(e *ir.Expr) bool {
+		if e.Op == ir.OpApply && e.Args[0].Op == ir.OpCase && len(e.Args[0].Args) == 2 {
+			// A function is applied without being built only if nothing stands between the two.
+			*e = *provided(e.Args[0].Args[0], index(e.Args[0].Args[1], e.Args[1]))
+		}
 		if e.Op != ir.OpApply || e.Args[0].Op != ir.OpFunc || !hasOneName(e.Args[0]) {
 			return true
 		}

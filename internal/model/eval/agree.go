@@ -32,6 +32,20 @@ func (c Compiler) agreement(e *ir.Expr) func() bool {
 	}
 }
 
+// defined compiles OpDefined. A limit of the evaluator is no answer, since a node has other limits.
+func (c Compiler) defined(e *ir.Expr) func() bool {
+	m := c.m
+	operand := c.Closure(e.Args[0])
+	return func() bool {
+		var err *Error
+		m.Try(operand, &err)
+		if err != nil && err.Limit {
+			panic(err)
+		}
+		return err == nil
+	}
+}
+
 // alike is value.Equal, but it passes over what the two values share.
 // What they do not share was built anew, so it counts towards the arena's Bulk.
 func alike(a *value.Arena, x, y value.Value) bool {

@@ -60,12 +60,18 @@ func (p *pool) enter(m *Machine, call *ir.Expr) {
 	if len(m.calls) == 0 {
 		m.released = m.arena.Bulk
 	}
+	held := m.held(call)
+	p.busy++
+	m.calls = append(m.calls, openCall{p, held})
+}
+
+// held counts the items that the calls in progress have made, and fails if they are too many.
+func (m *Machine) held(call *ir.Expr) int {
 	held := m.arena.Bulk - m.released
 	if held > maxHeld {
 		panic(unsupportedf(call, "recursion has built more than %d elements in the calls that are in progress", maxHeld))
 	}
-	p.busy++
-	m.calls = append(m.calls, openCall{p, held})
+	return held
 }
 
 func (p *pool) leave(m *Machine) {
@@ -76,6 +82,15 @@ func (p *pool) leave(m *Machine) {
 
 // call compiles a call of the definition in p.
 func (p *pool) call(m *Machine, e *ir.Expr, args []Code) Code {
+	// An argument is computed when it is needed, which for an accumulator is after the last call has begun.
+	counted := make([]func() value.Value, len(args))
+	for i := range args {
+		counted[i] = func() value.Value {
+			v := args[i].Run()
+			m.held(e)
+			return v
+		}
+	}
 	return Closure(func() value.Value {
 		p.enter(m, e)
 		for p.busy > len(p.copies) {
@@ -90,7 +105,7 @@ func (p *pool) call(m *Machine, e *ir.Expr, args []Code) Code {
 			if arg := &args[i]; arg.Slot != nil {
 				a.args[i] = *arg.Slot
 			} else {
-				a.args[i], a.lazy[i] = value.None, arg.Run
+				a.args[i], a.lazy[i] = value.None, counted[i]
 			}
 		}
 		v := a.body.Get()

@@ -41,6 +41,8 @@ func (c Compiler) logic(e *ir.Expr) func() bool {
 		return c.equality(e)
 	case ir.OpAgrees:
 		return c.agreement(e)
+	case ir.OpDefined:
+		return c.defined(e)
 	case ir.OpLt, ir.OpLe, ir.OpGt, ir.OpGe:
 		return c.comparison(e)
 	case ir.OpIn, ir.OpNotIn:
@@ -49,6 +51,9 @@ func (c Compiler) logic(e *ir.Expr) func() bool {
 		want := e.Op == ir.OpIn
 		return func() bool { return has(x.Get()) == want }
 	case ir.OpSubsetEq:
+		if e.Args[0].Op == ir.OpRange && e.Args[1].Op == ir.OpDomain {
+			return c.rangeInDomain(e.Args[0], e.Args[1])
+		}
 		s := c.Value(e.Args[0])
 		subset := c.contains(e.Args[1])
 		return func() bool { return subset(As(value.KindSet, e.Args[0], s.Get()).Items()) }

@@ -46,6 +46,28 @@ func InDomain(a *value.Arena, e *ir.Expr, f, x value.Value) bool {
 	return Has(e, a.Domain(f), x)
 }
 
+// rangeInDomain compiles lo..hi \subseteq DOMAIN f, which builds neither set.
+func (c Compiler) rangeInDomain(span, domain *ir.Expr) func() bool {
+	from, to := c.Value(span.Args[0]), c.Value(span.Args[1])
+	function := c.Value(domain.Args[0])
+	return func() bool {
+		lo, hi := AsInt(span.Args[0], from.Get()), AsInt(span.Args[1], to.Get())
+		if lo > hi {
+			return true
+		}
+		f := AsFunc(domain.Args[0], function.Get())
+		if t := asTrie(f); f.Kind() == value.KindSeq || t != nil && t.isSequence {
+			return lo >= 1 && hi <= int64(f.Len())
+		}
+		for x := lo; InDomain(c.m.arena, domain, f, value.Int(x)); x++ {
+			if x == hi {
+				return true
+			}
+		}
+		return false
+	}
+}
+
 // fits reports whether x is of the class of e's elements. Only a model value may be of another.
 func fits(e *ir.Expr, class value.Kind, x value.Value) bool {
 	if x.Class() == class {

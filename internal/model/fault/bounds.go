@@ -24,13 +24,17 @@ type Bounds struct {
 // BoundsOf reads the bounds of d. A design that does not extend Faults has none.
 func BoundsOf(d *ir.Design) (Bounds, error) {
 	b := Bounds{Unflushed: 1}
-	if definition(d, "DiskWrite") == nil {
+	if standard(d, "DiskWrite") == nil || standard(d, "MaxUnflushed") == nil {
 		return b, nil
 	}
 	machine := eval.New(d).Machine()
 	var errs diag.List
 	read := func(name, want string, ok func(value.Value) bool, fallback value.Value) value.Value {
-		def := definition(d, name)
+		def := standard(d, name)
+		if def == nil {
+			errs = append(errs, diag.Errorf(standard(d, "DiskWrite").Pos, "this module %s lacks %s, which the standard one has", faultsModule, name))
+			return fallback
+		}
 		v, err := machine.Const(&ir.Expr{Op: ir.OpCall, Def: def})
 		if err != nil || !ok(v) {
 			errs = append(errs, diag.Errorf(def.Pos, "the configuration must set %s to %s", name, want))

@@ -13,6 +13,7 @@ package fault
 
 import (
 	"slices"
+	"strings"
 
 	"instep/internal/front/diag"
 	"instep/internal/front/ir"
@@ -219,12 +220,21 @@ func survives(v *ir.Var) bool { return v.Durable || v.Lazy }
 
 // call applies a definition of a standard module.
 func (m *model) call(name string, args ...*ir.Expr) *ir.Expr {
-	def := definition(m.Design, name)
+	def := standard(m.Design, name)
 	if def == nil || len(def.Params) != len(args) {
 		m.errs = append(m.errs, diag.Errorf(m.Processes[0].Pos, "the model of this design's faults and splits needs the standard definition %s", name).
 			Notef(diag.Pos{}, "add Instep to EXTENDS, and give no definition of your own that name"))
 	}
 	return &ir.Expr{Op: ir.OpCall, Def: def, Args: args}
+}
+
+// standard finds a definition of Faults or Resources. A design that does not extend them may have its own of that name.
+func standard(d *ir.Design, name string) *ir.Def {
+	isStandard := func(f *ir.Def) bool { return f.Name == name && (f.Module == faultsModule || f.Module == "Resources") }
+	if i := slices.IndexFunc(d.Defs, isStandard); i >= 0 {
+		return d.Defs[i]
+	}
+	return nil
 }
 
 func definition(d *ir.Design, name string) *ir.Def {
@@ -253,6 +263,12 @@ func (m *model) addProcess(name string, pos diag.Pos, body stmts) *ir.Step {
 	m.Processes = append(m.Processes, p)
 	m.PC.Init = op(ir.OpMerge, m.PC.Init, op(ir.OpPair, eval.Literal(id), str(step.Label)))
 	return step
+}
+
+// IsSupplied reports whether f is FaultsSoFar or UnflushedSteps, which have their values only in a model.
+func IsSupplied(f *ir.Def) bool {
+	name := f.Name[strings.LastIndex(f.Name, "!")+1:]
+	return f.Module == faultsModule && (name == "FaultsSoFar" || name == "UnflushedSteps")
 }
 
 // supplyValues gives their meaning to Flushed, FaultsSoFar and UnflushedSteps.

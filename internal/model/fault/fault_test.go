@@ -150,3 +150,19 @@ func TestCuts(t *testing.T) {
 		t.Error("a cut is left")
 	}
 }
+
+func TestADesignMayUseTheNamesOfFaultsForItself(t *testing.T) {
+	module := filepath.Join(t.TempDir(), "M.tla")
+	const text = `---- MODULE M ----
+VARIABLE x
+MaxUnflushed == "any"
+DiskWrite == x' = ~x
+Spec == x = TRUE /\ [][DiskWrite]_x
+====`
+	if err := os.WriteFile(module, []byte(text), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	if bounds, err := fault.BoundsOf(open(t, module, "").Design); err != nil || bounds.Faults != 0 {
+		t.Errorf("the bounds are %v, with error %v", bounds, err)
+	}
+}

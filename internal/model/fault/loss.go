@@ -14,7 +14,7 @@ import (
 
 // lossyLinks lists the links whose last messages the model must be able to lose.
 func (m *model) lossyLinks() []*layout.Resource {
-	if len(m.Model.Fairness) == 0 || len(m.Model.Properties) == 0 || definition(m.Design, "MaxLosses") == nil {
+	if len(m.Model.Fairness) == 0 || len(m.Model.Properties) == 0 || standard(m.Design, "MaxLosses") == nil {
 		return nil
 	}
 	losses, err := m.machine.Const(op(ir.OpAnd, m.call("MaySkip"), op(ir.OpNe, m.call("MaxLosses"), num(0))))
