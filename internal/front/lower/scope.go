@@ -229,15 +229,15 @@ func (l *lowerer) marks(name syntax.Name, notes syntax.Notes) ir.Marks {
 	return m
 }
 
-// strayMark finds a mark that keeps data and follows other words, unless it is itself one of the words of a sentence.
-var strayMark = regexp.MustCompile(`(?m)[.,;:(-] *@(durable|lazy)\b| @(durable|lazy)[.,;)]? *(?:$|@)`)
+// strayMark finds a mark that keeps data, unless it is in backquotes.
+var strayMark = regexp.MustCompile("(?:^|[^`\\w])@(durable|lazy)\\b")
 
 // variableMarks is marks for a variable. To pass over a mark that is out of place would lose its data silently.
 func (l *lowerer) variableMarks(name syntax.Name, notes syntax.Notes) ir.Marks {
 	m := l.marks(name, notes)
-	if found := strayMark.FindStringSubmatch(m.Doc); found != nil && !m.Durable && !m.Lazy {
-		l.errorf(name.Pos, "the comment on `%s` has @%s after other words, where it does not count", name.Text, found[1]+found[2]).
-			Notef(diag.Pos{}, "start the comment with the mark, or put it in backquotes if it is only mentioned")
+	if found := strayMark.FindStringSubmatch(m.Doc + " " + m.Type); found != nil && !m.Durable && !m.Lazy {
+		l.errorf(name.Pos, "the comment on `%s` has @%s where it does not count", name.Text, found[1]).
+			Notef(diag.Pos{}, "start the comment with the mark and a space, or put it in backquotes if it is only mentioned")
 	}
 	return m
 }
