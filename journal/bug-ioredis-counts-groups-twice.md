@@ -10,6 +10,9 @@ The stand-in, which guards redis-py, would not do. ioredis reloads its map while
 
 **Test.** `TestSomeLibrariesAreNeverGivenAHostsAddress`.
 
+The tester's script now runs all its eight rounds, and its set-up failed in two runs of four: it polls `instep status`, which exits with 3 if it meets a handover.
+A copy that allows that had no wrong sum among 372,000 in two runs, and 194 that failed.
+
 **Cost.** One connection for each group, in place of one for each host.
 
 **Left.** A client that adds to its map, such as ioredis or redis-py 4, can have two nodes of one group as masters. Both answer only if the lead passes from one to the other between the two requests of a sum.

@@ -20,7 +20,7 @@ redirected what it had, and callers that were redirected wait for the map.
 | The same, before the fix | 95,000 | 23 | 2 |
 | 4.7, 120 callers | 806,000 | 19 | 15 |
 
-One of four runs with a single group, at a load average near 80, had 120 unknown outcomes and 120 closed connections. Its logs were not kept; a stall of the machine would explain it.
+One of ten runs with a single group, at a load average near 80, had 120 unknown outcomes and 120 closed connections. Its logs were not kept; a stall of the machine would explain it.
 
 **Left.** A new call goes to the old master until the map arrives, so one that is made in the last round trip fails, without effect. No answer can be in time for it.
 node-redis 4 keeps hosts' addresses: it [does not recover](lifting-a-bar.md) from the close with which a node's address ends a bar.
