@@ -15,5 +15,4 @@ A copy that allows that had no wrong sum among 372,000 in two runs, and 194 that
 
 **Cost.** One connection for each group, in place of one for each host.
 
-**Left.** A client that adds to its map, such as ioredis or redis-py 4, can have two nodes of one group as masters. Both answer only if the lead passes from one to the other between the two requests of a sum.
-That was not seen. Each answer is right when it is given, and neither node can know of the other request. An ioredis that gives no name, and is pointed at a host's address, still gets hosts' addresses.
+**Left.** Its map can briefly have [two nodes of one group](bug-two-masters-count-a-group-twice.md). An ioredis that gives no name, and is pointed at a host's address, still gets hosts' addresses.

@@ -21,7 +21,7 @@ So that reply is kept back for 20 ms. An asyncio client that stalls for longer b
 - Passing requests on to the leader was not built. The host that does so is the one that stops, so the client must still be made to leave it, and only a close does that safely.
 
 **Left.** Before version 7.2, a broken connection also makes it close all the others. Every way to a new map then repeats what is under way at hosts that are not restarting, and a host that stops must break its connections.
-Given the same treatment, 5.2.1 and 6.4.0 doubled 59 to 178 increments in two restarts, against 65 before. So they keep `MOVED`, and need `ONCE`. 7.2.0 doubled none.
+Given the same treatment, 5.2.1 and 6.4.0 doubled 59 to 178 increments in two restarts, against 65 before. So they keep `MOVED`, and need `ONCE`. 7.2.0 doubled none. `TestAnOldAsyncioClientRepeatsNoWriteWhenALeadMoves` is expected to fail.
 
 **Cost.** 20 ms for each connection of the ordinary client, and 100 ms for each map of the asyncio one. With its retries off, that gets a connection error in a handover, for a command that did not run.
 Its client for one server gets an `ASK` that does not name the leader.

@@ -23,6 +23,6 @@ redirected what it had, and callers that were redirected wait for the map.
 One of ten runs with a single group, at a load average near 80, had 120 unknown outcomes and 120 closed connections. Its logs were not kept; a stall of the machine would explain it.
 
 **Left.** A new call goes to the old master until the map arrives, so one that is made in the last round trip fails, without effect. No answer can be in time for it.
-node-redis 4 keeps hosts' addresses: it [does not recover](lifting-a-bar.md) from the close with which a node's address ends a bar.
+node-redis 4 keeps hosts' addresses: it [does not recover](lifting-a-bar.md) from the close with which a node's address ends a bar. `TestNodeRedis4KeepsTheAddressOfALeaderThatStays` is expected to fail.
 
 **Cost.** One connection for each group, and 100 ms for each map.
