@@ -231,8 +231,11 @@ func quote(s string) string {
 	return string(append(b, '"'))
 }
 
+// PrintLine writes a line to standard error. A host replaces it, before its nodes run, with one that does not wait.
+var PrintLine = func(text string) { fmt.Fprintln(os.Stderr, text) }
+
 // Print is Print(text, value). It writes to standard error, even if the step is then abandoned.
 func Print[T any](text string, value T) T {
-	fmt.Fprintln(os.Stderr, text)
+	PrintLine(text)
 	return value
 }

@@ -23,23 +23,29 @@ func listenHost(c *deploy.Cluster, id int) string {
 		return ""
 	}
 	own := resolve(c.Hosts[id].Peer)
-	if !own.IsLoopback() || own != debianSelf && othersAreOnLoopback(c, id) {
+	if !own.IsLoopback() {
 		return ""
 	}
-	return "0.0.0.0" // which the kernel's sockets and Go's alike take for every IPv4 address
+	switch other := anotherMachine(c, id); {
+	case own != debianSelf && other.IsLoopback():
+		return ""
+	case other.Is6():
+		return "::"
+	}
+	return "0.0.0.0"
 }
 
-// othersAreOnLoopback judges by the first other machine whose name resolves.
-func othersAreOnLoopback(c *deploy.Cluster, id int) bool {
+// anotherMachine gives the address of the first other machine whose name resolves, or the zero address.
+func anotherMachine(c *deploy.Cluster, id int) netip.Addr {
 	for _, h := range c.Hosts {
 		if h.Machine == c.Hosts[id].Machine {
 			continue
 		}
 		if ip := resolve(h.Peer); ip.IsValid() {
-			return ip.IsLoopback()
+			return ip
 		}
 	}
-	return false
+	return netip.Addr{}
 }
 
 // resolve gives the zero address if a name is unknown.

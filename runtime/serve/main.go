@@ -22,6 +22,7 @@ import (
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 	"instep/internal/engine/process/tune"
+	"instep/runtime/data"
 	"instep/runtime/node"
 )
 
@@ -178,6 +179,7 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 		return err
 	}
 	defer s.close()
+	data.PrintLine = func(text string) { s.messages.Put(len(text), func() { fmt.Fprintln(os.Stderr, text) }) }
 	if command == "settle" {
 		return s.explainLoss(host.Settle(s.config))
 	}
@@ -216,6 +218,7 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 	if len(told) > 0 {
 		return nil
 	}
+	s.messages.Flush()
 	untie() // or the next program would inherit the one core
 	return syscall.Exec(m.Binary(), os.Args, os.Environ())
 }

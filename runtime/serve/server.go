@@ -27,6 +27,7 @@ import (
 	"instep/internal/engine/process/budget"
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
+	"instep/internal/engine/process/outlet"
 	"instep/internal/engine/process/tune"
 	"instep/runtime/node"
 	"instep/runtime/schema"
@@ -34,12 +35,13 @@ import (
 
 // server is a running host. Its fields belong to the loop's thread; others use do.
 type server struct {
-	config  host.Config
-	machine machine.Machine
-	started time.Time
-	host    *host.Host
-	calls   chan func()
-	core    *tune.CoreGauge // nil if the loop is pinned
+	messages *outlet.Outlet
+	config   host.Config
+	machine  machine.Machine
+	started  time.Time
+	host     *host.Host
+	calls    chan func()
+	core     *tune.CoreGauge // nil if the loop is pinned
 
 	lock       *machine.Held
 	absent     []string // machines that a change of design does not wait for
@@ -91,10 +93,12 @@ func newServer(d *node.Design, m machine.Machine, o options, log *slog.Logger) (
 	o.Retain = m.RetainMiB << 20
 	o.DiskBudget = m.DiskMiB << 20
 	o.DiskSharers = diskSharers(m.Cluster, o.id)
+	messages := outlet.New(log)
 	s := &server{
-		config:  host.Config{Design: d, Cluster: m.Cluster, Host: o.id, Log: log.With("host", o.id), Options: o.Options},
-		machine: m, started: time.Now(), calls: make(chan func(), 16), stopped: make(chan struct{}),
-		routers: map[int]protocol.Router{}, orders: map[int]*operator{}, closers: []func(){lock.Release},
+		messages: messages,
+		config:   host.Config{Design: d, Cluster: m.Cluster, Host: o.id, Log: messages.Logger().With("host", o.id), Options: o.Options},
+		machine:  m, started: time.Now(), calls: make(chan func(), 16), stopped: make(chan struct{}),
+		routers: map[int]protocol.Router{}, orders: map[int]*operator{}, closers: []func(){messages.Flush, lock.Release},
 		lock: lock, absent: o.absent, health: newHealth(m.NodesOn(o.id)), troubles: troubles{spells: map[int]*spell{}},
 	}
 	if err := s.openDisk(); err != nil {

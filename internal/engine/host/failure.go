@@ -37,6 +37,7 @@ func (m *member) close() {
 	m.closed = true
 	h.log.Hasten(m.slot)
 	h.ports = slices.DeleteFunc(h.ports, func(p memberPort) bool { return p.member == m })
+	h.flagPorts()
 	for _, f := range m.frontends {
 		if f != nil {
 			f.Shutdown()

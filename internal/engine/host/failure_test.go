@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"instep/internal/engine/clients/port"
 	"instep/internal/engine/disk/record"
 	"instep/internal/engine/host"
+	"instep/internal/engine/process/deploy"
 	"instep/runtime/node"
 	"instep/runtime/node/nodetest"
 	"instep/runtime/schema"
@@ -58,6 +60,42 @@ func TestAFailedStepStopsOnlyItsNode(t *testing.T) {
 		nodes := r.Machines[0].Host.Nodes()
 		if !strings.Contains(nodes[0].Failure, "tally.tla:7:9") || nodes[0].Status.Serving || nodes[1].Failure != "" {
 			t.Errorf("the nodes report %+v", nodes)
+		}
+	}
+}
+
+// flagged is a client that says when it has requests, as a gateway does.
+type flagged struct {
+	*client
+	ready *bool
+}
+
+func (f *flagged) FlagAt(ready *bool) { f.ready = ready }
+
+func (f *flagged) Requests() ([]port.Request, []int64) {
+	*f.ready = false
+	return f.client.Requests()
+}
+
+func TestTheOtherPortsAreHeardAfterAFailedStep(t *testing.T) {
+	r := newRig(t, 1, 3, 1, node.KindLink)
+	plain := r.design.New
+	r.design.New = func(i int) node.Machine { return fragile{plain(i)} }
+	ports := map[int]*flagged{}
+	r.adjust = func(cfg *host.Config) {
+		cfg.Frontend = func(n deploy.Node, _ int) (port.Frontend, error) {
+			r.clients[n.ID] = &client{net: cfg.Net}
+			ports[n.ID] = &flagged{client: r.clients[n.ID]}
+			return ports[n.ID], nil
+		}
+	}
+	r.StartAll()
+	r.clients[0].add(poison)
+	r.Run(100 * time.Millisecond)
+	for _, id := range []int{2, 1} {
+		*ports[id].ready = true
+		if total := r.add(id, 3); total != 3 {
+			t.Errorf("node %d answers %d", id, total)
 		}
 	}
 }

@@ -276,12 +276,7 @@ func (h *Host) connect() error {
 			return err
 		}
 	}
-	h.ready = slices.Repeat([]bool{true}, len(h.ports))
-	for i, p := range h.ports {
-		if f, ok := p.Frontend.(port.Flagging); ok {
-			f.FlagAt(&h.ready[i])
-		}
-	}
+	h.flagPorts()
 	mesh, err := link.New(link.Config{
 		Net: h.Net, Cluster: h.Cluster, Host: h.Host, Design: convert.WireName(h.Design.Schema),
 		Release: h.Design.Schema.Hash, Understands: h.understands, Fence: h.fenceName(),
@@ -292,6 +287,16 @@ func (h *Host) connect() error {
 		h.findPartners()
 	}
 	return err
+}
+
+// flagPorts gives each port its flag in ready. It must follow any change of ports.
+func (h *Host) flagPorts() {
+	h.ready = slices.Repeat([]bool{true}, len(h.ports))
+	for i, p := range h.ports {
+		if f, ok := p.Frontend.(port.Flagging); ok {
+			f.FlagAt(&h.ready[i])
+		}
+	}
 }
 
 func (h *Host) disconnect() {

@@ -257,7 +257,7 @@ func (g *Gossip) send(host int, datagrams ...[]byte) {
 	}
 }
 
-// resolved is the result of looking up a peer address. It is good for resolveEvery.
+// resolved is the result of looking up a peer address. It is looked up again after resolveEvery.
 type resolved struct {
 	peer string
 	addr *net.UDPAddr // nil if the name is unknown
@@ -266,12 +266,22 @@ type resolved struct {
 
 const resolveEvery = 5 * time.Second
 
+// resolve waits only for a name's first lookup. Its address is then kept until a later one gives another.
 func (g *Gossip) resolve(host int) *net.UDPAddr {
 	peer := g.cluster.Load().Hosts[host].Peer
-	if last := g.addrs[host].Load(); last != nil && last.peer == peer && time.Since(last.at) < resolveEvery {
-		return last.addr
+	last := g.addrs[host].Load()
+	if last == nil || last.peer != peer {
+		addr, _ := net.ResolveUDPAddr("udp", peer)
+		g.addrs[host].Store(&resolved{peer, addr, time.Now()})
+		return addr
 	}
-	addr, _ := net.ResolveUDPAddr("udp", peer)
-	g.addrs[host].Store(&resolved{peer, addr, time.Now()})
-	return addr
+	if time.Since(last.at) >= resolveEvery {
+		g.addrs[host].Store(&resolved{peer, last.addr, time.Now()})
+		go func() {
+			if addr, err := net.ResolveUDPAddr("udp", peer); err == nil {
+				g.addrs[host].Store(&resolved{peer, addr, time.Now()})
+			}
+		}()
+	}
+	return last.addr
 }

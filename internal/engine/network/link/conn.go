@@ -26,7 +26,8 @@ type hello struct {
 	From       int       `json:"from"`
 	To         int       `json:"to"`
 	Generation int       `json:"generation"`
-	Seats      string    `json:"seats,omitempty"` // see Mesh.seats
+	Seats      string    `json:"seats,omitempty"`   // see Mesh.seats
+	Expects    int       `json:"expects,omitempty"` // the other end's generation, as the sender knows it
 	Nonce      [2]uint64 `json:"nonce"`
 }
 
@@ -86,7 +87,8 @@ func (m *Mesh) hello(p *peer) []byte {
 	text, _ := json.Marshal(hello{ // its types cannot fail
 		Version: Version, Cluster: m.Cluster.ID, Design: m.Design, Release: m.Release, Fence: m.Fence, Marks: true,
 		From: m.Host, To: p.host, Generation: m.Cluster.Hosts[m.Host].Generation, Seats: m.seats(p.host),
-		Nonce: [2]uint64{m.Random(), m.Random()},
+		Expects: m.Cluster.Hosts[p.host].Generation,
+		Nonce:   [2]uint64{m.Random(), m.Random()},
 	})
 	return text
 }
@@ -226,6 +228,8 @@ func (c *conn) check(text []byte) error {
 	c.generation = h.Generation
 	if err := c.checkGeneration(); err != nil {
 		return err
+	} else if own := m.Cluster.Hosts[m.Host].Generation; own < h.Expects {
+		return refuseReplaced(m.Host, own, h.Expects)
 	} else if h.Seats != "" && h.Seats != m.seats(h.From) {
 		return refuse("one of hosts %d and %d has not heard of a replacement", h.From, m.Host)
 	}
@@ -234,9 +238,13 @@ func (c *conn) check(text []byte) error {
 
 func (c *conn) checkGeneration() error {
 	if p := c.peer; c.generation < p.generation {
-		return refuse("host %d has been replaced: generation %d is older than %d", p.host, c.generation, p.generation)
+		return refuseReplaced(p.host, c.generation, p.generation)
 	}
 	return nil
+}
+
+func refuseReplaced(host, generation, newest int) error {
+	return refuse("host %d has been replaced: generation %d is older than %d", host, generation, newest)
 }
 
 // establish makes this the peer's connection. A dialer sends data only on its latest

@@ -1,6 +1,7 @@
 package netio
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -30,7 +31,8 @@ type Epoll struct {
 	// ListenHost, if it is not empty, replaces the host in each address that is given to Listen.
 	ListenHost string
 
-	outer         *Epoll // if it is not nil, it waits for this one, unless detached
+	listenIPs     map[string]string // by the host that was given to Listen
+	outer         *Epoll            // if it is not nil, it waits for this one, unless detached
 	detached      bool
 	nestedIsReady bool // at the last Poll, the Epoll that is nested in this one had events
 	poller, waker int
@@ -315,16 +317,31 @@ type listener struct {
 	pending bool // it is in net.waiting
 }
 
+// listenAddr is where to listen for addr. A name is looked up only once, since a later Listen may be on a loop that serves.
+func (e *Epoll) listenAddr(addr string) (netip.AddrPort, error) {
+	host, port, err := net.SplitHostPort(addr)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	host = cmp.Or(e.ListenHost, host)
+	at, err := net.ResolveTCPAddr("tcp", net.JoinHostPort(cmp.Or(e.listenIPs[host], host), port))
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	if e.listenIPs == nil {
+		e.listenIPs = map[string]string{}
+	}
+	e.listenIPs[host], _, _ = net.SplitHostPort(at.String())
+	return at.AddrPort(), nil
+}
+
 // Listen implements Net.
 func (e *Epoll) Listen(addr string, accept func(Conn) Handler) (Listener, error) {
-	if _, port, err := net.SplitHostPort(addr); err == nil && e.ListenHost != "" {
-		addr = net.JoinHostPort(e.ListenHost, port)
-	}
-	at, err := net.ResolveTCPAddr("tcp", addr)
+	at, err := e.listenAddr(addr)
 	if err != nil {
 		return nil, err
 	}
-	fd, sa, err := newSocket(at.AddrPort())
+	fd, sa, err := newSocket(at)
 	if err != nil {
 		return nil, fmt.Errorf("listen on %s: %w", addr, err)
 	}

@@ -135,7 +135,7 @@ const (
 // NewClient makes a client.
 func NewClient(c *deploy.Cluster) (*Client, error) {
 	// A connection is idle only between a challenge and its request.
-	transport := &http.Transport{IdleConnTimeout: time.Second, DialContext: (&net.Dialer{Timeout: AskTimeout}).DialContext}
+	transport := &http.Transport{IdleConnTimeout: time.Second, DialContext: dial}
 	client := &Client{cluster: c, scheme: "http://", http: http.Client{Transport: transport, Timeout: changeTimeout}}
 	var err error
 	if c.TLS.Peers {
@@ -166,7 +166,7 @@ func (c *Client) Check(ctx context.Context, host int) (*Report, error) {
 
 func (c *Client) status(ctx context.Context, host int, path string) (*Report, error) {
 	var connected atomic.Bool
-	ask, cancel := context.WithTimeout(ctx, AskTimeout)
+	ask, cancel := withAskTimeout(ctx)
 	defer cancel()
 	ask = httptrace.WithClientTrace(ask, &httptrace.ClientTrace{
 		ConnectDone: func(_, _ string, err error) { connected.Store(err == nil) },

@@ -50,7 +50,7 @@ func (k SecretKey) Open(c *deploy.Cluster, change SecretChange) (string, error) 
 
 // SecretKey asks a host for its public key.
 func (c *Client) SecretKey(ctx context.Context, host int) (hpke.PublicKey, error) {
-	ctx, cancel := context.WithTimeout(ctx, AskTimeout)
+	ctx, cancel := withAskTimeout(ctx)
 	defer cancel()
 	var public []byte
 	if err := c.call(ctx, host, SecretKeyPath, nil, &public); err != nil {

@@ -66,7 +66,7 @@ func (c *Client) Reports(ctx context.Context, machines []string, query ReportsQu
 
 // callMachine calls a machine's hosts in turn, until one answers or the time is up.
 func (c *Client) callMachine(ctx context.Context, machine, path string, in, out any) error {
-	ctx, cancel := context.WithTimeout(ctx, AskTimeout)
+	ctx, cancel := withAskTimeout(ctx)
 	defer cancel()
 	err := errors.New("the cluster has no such machine")
 	for _, host := range c.cluster.HostsOf(machine) {
