@@ -208,12 +208,22 @@ LoserHasMore == Plot(<<
     Calmly(Scene({1}, {}, 0, {}, 1, <<"incr", "incr">>, <<>>)),
     Interlude({1}, {2}, 1)>>)
 
+(* A client pipelines two requests as a follower answers a beat, as the lead is handed over, or before a snapshot. *)
+Pipelines(apart, fails, asked) == Scene(apart, {}, 0, fails, asked, <<"pay", "get">>, <<>>)
+PipelinesInABeat == Plot(<<Interlude({3}, {1}, 1), [Pipelines({3}, {2}, 1) EXCEPT !.beats = 1]>>)
+PipelinesInAHandover == Plot(<<[Scene({3}, {2}, 1, {2}, 2, <<"get", "get">>, <<>>) EXCEPT !.moves = 1, !.beats = 1]>>)
+PipelinesBeforeASnapshot == Plot(<<
+    Interlude({3}, {1}, 1),
+    Calmly(Pipelines({3}, {}, 1)),
+    Scene({2}, {}, 0, {1}, 1, <<>>, <<"incr">>)>>)
+
 CornerPlots == {OneIsNamed, ResignsWithReads, LoserHasMore}
 HollowPlots == {HollowNodeSuspects, LoserFallsBehind, WipedDuringARestore}
 RestPlots == {FallsIdle}
 LatePlots == {HollowHeir, SnapshotIsOrphaned, DebtorFallsBehind, ResentLate, SnapshotSentLate, LeadInTurn, RunsAgain}
-LeaderPlots == {CopyFails(1), CopyFails(2), VoterFails, LeadsAgain, HandsOver, StillWriting, StillReporting}
+LeaderPlots == {CopyFails(1), CopyFails(2), VoterFails, LeadsAgain, HandsOver, StillWriting, StillReporting,
+                PipelinesInABeat, PipelinesInAHandover}
 RejoinPlots == {Forgets(1), Forgets(2), Returns, Deposed}
 FivePlots == {OldLeaderIsVisited, OldCandidateIsVisited}
-SnapshotPlots == {FallsBehind}
+SnapshotPlots == {FallsBehind, PipelinesBeforeASnapshot}
 =============================================================================

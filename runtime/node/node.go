@@ -65,8 +65,10 @@ type Node struct {
 	heldBodies   []byte
 	run          port.Run // that Emit is passing on
 	sorted       int      // outputs in the Tx that Release has seen
-	released     int      // held outputs that may leave
-	left         uint64   // the sum of the digests of the outputs that have left since the last TagLeft
+	newlyHeld    int      // held outputs that are also in tx.outs
+	trailers     trailers
+	released     int    // held outputs that may leave
+	left         uint64 // the sum of the digests of the outputs that have left since the last TagLeft
 
 	used struct{ rec, bodies, held highWater }
 

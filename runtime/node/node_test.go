@@ -69,8 +69,10 @@ func (r *rig) turn(t testing.TB, now time.Duration) string {
 	return strings.Join(r.outputs, " ")
 }
 
-func (r *rig) add(seq, amount int64) {
-	r.Submit(nodetest.Port, []port.Request{{Conn: 1, Seq: seq, Body: string(wire.AppendInt(nil, amount))}}, nil)
+func (r *rig) add(seq, amount int64) { r.addOn(1, seq, amount) }
+
+func (r *rig) addOn(conn, seq, amount int64) {
+	r.Submit(nodetest.Port, []port.Request{{Conn: conn, Seq: seq, Body: string(wire.AppendInt(nil, amount))}}, nil)
 }
 
 func (r *rig) tell(from int, seq uint64, total int64) {
@@ -89,17 +91,63 @@ func TestHeldOutputsWaitForTheirFlush(t *testing.T) {
 		}
 	}
 	r.add(1, 1)
-	r.add(2, 0)
+	r.addOn(2, 2, 0)
 	expect("2:00")
 	r.FlushBegun()
 	r.add(3, 1)
 	expect("")
 	r.FlushDone()
-	r.add(4, 0)
+	r.addOn(2, 4, 0)
 	expect("1:02 4:02")
 	r.FlushBegun()
 	r.FlushDone()
 	expect("3:04")
+}
+
+func TestAConnectionsRepliesLeaveInTheOrderOfTheirSteps(t *testing.T) {
+	r := booted(t, nodetest.Design(3, node.KindLink))
+	expect := func(want string) {
+		t.Helper()
+		if got := r.turn(t, 0); got != want {
+			t.Fatalf("outputs %q, want %q", got, want)
+		}
+	}
+	r.add(1, 0)
+	r.add(2, 1)
+	r.add(3, 0)
+	expect("1:00")
+	r.FlushBegun()
+	r.add(4, 1)
+	r.add(5, 0)
+	r.addOn(2, 9, 0)
+	expect("9:00")
+	r.FlushDone()
+	r.add(6, 0)
+	expect("2:02 3:00")
+	r.FlushBegun()
+	r.FlushDone()
+	r.add(7, 0)
+	expect("4:04 5:00 6:02 7:04")
+}
+
+func TestAnEarlyReplyIsNotOvertakenByTheNextOne(t *testing.T) {
+	r, _ := scripted(1, func(tx *node.Tx) bool {
+		if tx.Batch(nodetest.Port) == 0 {
+			return false
+		}
+		conn, seq, _ := tx.Next()
+		for i, lane := range []wire.Lane{node.Early, node.Held, node.Early} {
+			tx.Compose(append(tx.Body(), byte(i)))
+			tx.Reply(nodetest.Port, lane, conn, seq)
+		}
+		return true
+	})
+	r.FlushBegun()
+	r.FlushDone()
+	r.add(1, 0)
+	if got := r.turn(t, 0); got != "1:00 1:01 1:02" {
+		t.Fatalf("the replies left as %q", got)
+	}
 }
 
 func TestBlockedMessageStarvesNoOtherSender(t *testing.T) {

@@ -106,6 +106,7 @@ func (n *Node) Release() {
 			n.heldBodies = append(n.heldBodies, tx.bodies[o.body.from:o.body.to]...)
 			o.body = span{from, len(n.heldBodies)}
 			n.held = append(n.held, o)
+			n.newlyHeld++
 		}
 	}
 	n.sorted = len(tx.outs)
@@ -119,49 +120,83 @@ func (n *Node) Release() {
 	}
 }
 
-// Emit passes on the early outputs and those that Release let go. It follows a
-// Release, and the recording must reach the kernel before they leave the process.
+// Emit passes on the early outputs and those that Release let go, in the order in which they were written. It follows
+// a Release, and the recording must reach the kernel before they leave the process.
 // Each is digested again as it is handed over, so that the trace checker sees a change since its step.
 func (n *Node) Emit(sink Sink) {
-	if k := n.released; k > 0 {
-		for i := range k {
-			o := &n.held[i]
-			body := n.heldBodies[o.body.from:o.body.to]
-			o.Digest = digest.Bytes(body)
-			n.left += o.digest(&n.resources[o.Resource], o.Digest)
-			sink.Output(o, body)
+	tx := &n.tx
+	written := len(n.held) - n.newlyHeld // how many held outputs precede the one at hand
+	for i := range min(written, n.released) {
+		n.emitHeld(i, sink)
+	}
+	var last hashedBody
+	for i := range tx.outs {
+		switch o := &tx.outs[i]; o.Lane {
+		case Early:
+			n.emitEarly(o, written, &last, sink)
+		case Held:
+			if written < n.released {
+				n.emitHeld(written, sink)
+			}
+			written++
 		}
+	}
+	if k := n.released; k > 0 {
 		cut := n.held[k-1].body.to
 		n.heldBodies = append(n.used.held.reuse(n.heldBodies), n.heldBodies[cut:]...)
 		n.held = n.held[:copy(n.held, n.held[k:])]
 		n.released = 0
+		n.trailers.emitted += uint64(k)
 		for i := range n.held {
 			n.held[i].body.from -= cut
 			n.held[i].body.to -= cut
 		}
 	}
-	tx := &n.tx
-	var last hashedBody
-	for i := range tx.outs {
-		o := &tx.outs[i]
-		if o.Lane != Early {
-			continue
-		}
-		if o.isRun() {
-			n.run = tx.runOf(o)
-			n.left += o.sumOfRun(&n.run)
-			sink.Replies(o.Resource, &n.run)
-			n.run = port.Run{}
-		} else {
-			o.Digest = last.of(tx.bodies, o.body)
-			n.left += o.digest(&n.resources[o.Resource], o.Digest)
-			sink.Output(o, tx.bodies[o.body.from:o.body.to])
-		}
-	}
+	n.newlyHeld = 0
 	tx.outs = tx.outs[:0]
 	tx.sizes = tx.sizes[:0]
 	tx.bodies = n.used.bodies.reuse(tx.bodies)
 	n.sorted = 0
+}
+
+func (n *Node) emitHeld(i int, sink Sink) {
+	o := &n.held[i]
+	body := n.heldBodies[o.body.from:o.body.to]
+	o.Digest = digest.Bytes(body)
+	n.left += o.digest(&n.resources[o.Resource], o.Digest)
+	sink.Output(o, body)
+	if len(n.trailers.last) > 0 {
+		n.trailers.follow(o, n.trailers.emitted+uint64(i), sink)
+	}
+}
+
+// emitEarly hands over o, which was written after that many of the held outputs.
+func (n *Node) emitEarly(o *Output, written int, last *hashedBody, sink Sink) {
+	tx := &n.tx
+	r := &n.resources[o.Resource]
+	leader, trails := uint64(0), false
+	if written > n.released && !r.isLink {
+		leader, trails = n.leaderOf(o, written)
+	}
+	if o.isRun() {
+		n.run = tx.runOf(o)
+		n.left += o.sumOfRun(&n.run)
+		if trails {
+			n.trailers.add(leader, o.Resource, n.run)
+		} else {
+			sink.Replies(o.Resource, &n.run)
+		}
+		n.run = port.Run{}
+		return
+	}
+	body := tx.bodies[o.body.from:o.body.to]
+	o.Digest = last.of(tx.bodies, o.body)
+	n.left += o.digest(r, o.Digest)
+	if trails {
+		n.trailers.add(leader, o.Resource, port.Run{Conn: o.Conn, Seq: o.Seq, Bodies: body, Sizes: []int32{int32(len(body))}})
+	} else {
+		sink.Output(o, body)
+	}
 }
 
 // Held is the number of outputs that wait for a flush.
@@ -169,5 +204,5 @@ func (n *Node) Held() int { return len(n.held) }
 
 // Stalled reports whether the node may take no step, because its outputs have nowhere to go.
 func (n *Node) Stalled() bool {
-	return len(n.heldBodies)+heldOverhead*len(n.held) >= maxHeld || slices.ContainsFunc(n.supplied, Supplied.Full)
+	return len(n.heldBodies)+n.trailers.bytes+heldOverhead*len(n.held) >= maxHeld || slices.ContainsFunc(n.supplied, Supplied.Full)
 }

@@ -4,18 +4,20 @@ import (
 	"context"
 	"slices"
 
+	"instep/internal/checker/explore"
 	"instep/internal/front/value"
 	"instep/internal/model/fault"
 )
 
 // hardCase is a pattern of steps in which a split could change what clients see.
 // It is a small automaton, which reads the notes of the steps along a path, and
-// always ends with a client taking a reply.
+// always ends with a reply to a client.
 type hardCase struct {
 	text   string
 	begin  func(notes []fault.Note) []phase
 	follow func(p phase, notes []fault.Note) (next phase, alive bool)
-	config string // the first that reached it
+	// config is the first that reached it, and pipelined the first in which it began on a path where a client pipelines.
+	config, pipelined string
 }
 
 // phase is how far a path has come. node and subject, which is a message or a process, are digests.
@@ -42,7 +44,8 @@ func hardCases(i int, d fault.Declaration, hasDisk bool) []*hardCase {
 		return func(notes []fault.Note) (phases []phase) {
 			for _, n := range notes {
 				if n.Kind == kind && when(n, notes) {
-					phases = append(phases, phase{node: n.Node.Digest(), subject: n.Value.Digest(), exposed: exposed})
+					arrives := slices.ContainsFunc(answers(notes), func(reply value.Value) bool { return kind == fault.Send && value.Equal(reply, n.Value) })
+					phases = append(phases, phase{node: n.Node.Digest(), subject: n.Value.Digest(), exposed: exposed || arrives})
 				}
 			}
 			return phases
@@ -90,7 +93,7 @@ func hardCases(i int, d fault.Declaration, hasDisk bool) []*hardCase {
 	}
 	if cases == nil {
 		add("another node or a client takes a step at the cut", untilResumed(func(_ phase, notes []fault.Note) bool {
-			return has(notes, fault.Run, nil) || has(notes, fault.Resume, nil) || eventsIn(notes) != ""
+			return has(notes, fault.Run, nil) || has(notes, fault.Resume, nil) || has(notes, fault.PortEvents, nil)
 		}))
 	}
 	return cases
@@ -99,7 +102,7 @@ func hardCases(i int, d fault.Declaration, hasDisk bool) []*hardCase {
 // untilLost waits for the subject's delivery and for a crash that loses all that the node has not flushed.
 func untilLost(p phase, notes []fault.Note) (phase, bool) {
 	is := func(v value.Value) bool { return v.Digest() == p.subject }
-	if has(notes, fault.Receive, func(n fault.Note) bool { return is(n.Value) }) || slices.ContainsFunc(replies(notes), is) {
+	if has(notes, fault.Receive, func(n fault.Note) bool { return is(n.Value) }) || slices.ContainsFunc(answers(notes), is) {
 		p.exposed = true
 	}
 	p.past = p.past || has(notes, fault.LoseAll, p.atNode)
@@ -130,6 +133,25 @@ func (c *hardCase) beginsIn(g *graph) bool {
 	return false
 }
 
+// meets reports whether one path of g has the beginning of the case and one of the marked states, in either order.
+func (c *hardCase) meets(g *graph, marked bitset) bool {
+	const begun, passed, both = 1, 2, 3
+	begins := make([]bool, len(g.notes))
+	for label, notes := range g.notes {
+		begins[label] = len(c.begin(notes)) > 0
+	}
+	_, ok := g.shortest(both, func(done int, e explore.Edge) (int, bool) {
+		if begins[e.Label] {
+			done |= begun
+		}
+		if marked.has(e.To) {
+			done |= passed
+		}
+		return done, true
+	})
+	return ok
+}
+
 // occursIn searches the product of g and the automaton.
 func (c *hardCase) occursIn(ctx context.Context, g *graph) bool {
 	// A layer is the states met in one phase, and where each label leads from it.
@@ -153,10 +175,10 @@ func (c *hardCase) occursIn(ctx context.Context, g *graph) bool {
 		return layers[p]
 	}
 	starts := make([][]phase, len(g.notes))
-	answers := make([]bool, len(g.notes))
+	replies := make([]bool, len(g.notes))
 	for label, notes := range g.notes {
 		starts[label] = c.begin(notes)
-		answers[label] = len(replies(notes)) > 0
+		replies[label] = len(answers(notes)) > 0
 	}
 
 	var stack []visit
@@ -176,7 +198,7 @@ func (c *hardCase) occursIn(ctx context.Context, g *graph) bool {
 				next, known := v.next[e.Label]
 				if v.phase == awaitingReply {
 					next = v.layer
-					if answers[e.Label] {
+					if replies[e.Label] {
 						return true
 					}
 				} else if !known {

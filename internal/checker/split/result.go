@@ -59,10 +59,12 @@ type Split struct {
 
 // Comparison is the work done for one configuration.
 type Comparison struct {
-	Config        string `json:"config"`
-	Bounds        string `json:"bounds"`
-	UnsplitStates int    `json:"unsplit_states"`
-	SplitStates   int    `json:"split_states"`
+	Config string `json:"config"`
+	Bounds string `json:"bounds"`
+	// AnyRequests, if above 0, is how many requests a client that may do anything sent, in place of the design's own clients.
+	AnyRequests   int `json:"any_requests,omitempty"`
+	UnsplitStates int `json:"unsplit_states"`
+	SplitStates   int `json:"split_states"`
 	// Classes counts the histories that were compared. Those that lead to the same states count once.
 	Classes int `json:"history_classes"`
 }
@@ -96,8 +98,12 @@ func (r *Result) String() string {
 		section("Where a split might gain:", strings.Split(r.Advice.Error(), "\n")...)
 	}
 	for _, c := range r.Comparisons {
-		fmt.Fprintf(&b, "%s (%s): %d unsplit states, %d split states, %d classes of history\n",
-			c.Config, c.Bounds, c.UnsplitStates, c.SplitStates, c.Classes)
+		clients := ""
+		if c.AnyRequests > 0 {
+			clients = fmt.Sprintf(", with any %d requests", c.AnyRequests)
+		}
+		fmt.Fprintf(&b, "%s (%s)%s: %d unsplit states, %d split states, %d classes of history\n",
+			c.Config, c.Bounds, clients, c.UnsplitStates, c.SplitStates, c.Classes)
 	}
 	for _, s := range slices.SortedStableFunc(slices.Values(r.Splits), func(a, b Split) int { return a.Pos.Line - b.Pos.Line }) {
 		fmt.Fprintf(&b, "%s: %s (%s): %s\n", s.Pos, s.Kind, s.Name, s.outcome())

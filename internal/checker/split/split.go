@@ -1,6 +1,7 @@
 // Package split judges a design's splits. It builds the state graphs of the
 // unsplit and the split model, and shows that each history that clients can see
-// in the second is also one of the first (compare.go). That is evidence only if
+// in the second is also one of the first (history.go, compare.go), with the design's
+// clients and with one that may do anything (stranger.go). That is evidence only if
 // the bounds let each split meet the case in which it could matter (hard.go).
 package split
 
@@ -10,10 +11,8 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"instep/internal/checker/check"
-	"instep/internal/checker/explore"
 	"instep/internal/front/diag"
 	"instep/internal/front/ir"
 	"instep/internal/front/lower"
@@ -44,6 +43,11 @@ func (o Options) configs(p *project.Project) []string {
 	if len(o.Configs) > 0 {
 		return o.Configs
 	}
+	return Configs(p)
+}
+
+// Configs lists the files of the configurations within which a design's splits are judged.
+func Configs(p *project.Project) []string {
 	if len(p.SplitConfigs) == 0 {
 		return []string{p.Config()}
 	}
@@ -86,12 +90,12 @@ func Check(ctx context.Context, p *project.Project, opts Options) (*Result, erro
 	if len(j.cases) == 0 && !opts.Compare {
 		return j.Result, nil
 	}
-	if !slices.ContainsFunc(l.Resources, func(r *layout.Resource) bool { return r.Kind == layout.KindPort }) {
-		j.giveUp("the design has no standard port, so its clients' history cannot be seen")
+	if reason := unseenClients(l); reason != "" {
+		j.giveUp(reason)
 		return j.Result, nil
 	}
 	for _, config := range opts.configs(p) {
-		if err := j.compare(config); ctx.Err() != nil {
+		if err := j.judgeWithin(config); ctx.Err() != nil {
 			j.giveUp(context.Cause(ctx).Error())
 		} else if err != nil {
 			return nil, err
@@ -102,6 +106,24 @@ func Check(ctx context.Context, p *project.Project, opts Options) (*Result, erro
 	}
 	j.conclude()
 	return j.Result, nil
+}
+
+// unseenClients says why a history would lack something that clients can see. It is empty if they have only standard ports.
+func unseenClients(l *layout.Layout) string {
+	for _, role := range l.Roles {
+		for _, p := range role.Processes {
+			for _, v := range p.Views {
+				r := l.ResourceOf(v.Var)
+				if r != nil && (r.Kind == layout.KindExternal || r.Kind == layout.KindPort && !v.Standard) {
+					return fmt.Sprintf("%s faces clients and is not used as a standard port, so its history cannot be seen", v.Var.Short)
+				}
+			}
+		}
+	}
+	if !slices.ContainsFunc(l.Resources, func(r *layout.Resource) bool { return r.Kind == layout.KindPort }) {
+		return "the design has no standard port, so its clients' history cannot be seen"
+	}
+	return ""
 }
 
 // load lowers the design with no configuration.
@@ -115,99 +137,6 @@ func load(p *project.Project, opts Options) (*ir.Design, *layout.Layout, error) 
 		return nil, nil, err
 	}
 	return d, l, fault.CheckAssumptions(l)
-}
-
-// graph explores one of the two models, with nothing to check on the way.
-func (j *judge) graph(d *ir.Design, mode fault.Mode) (*graph, error) {
-	model, err := fault.Apply(d, j.project.Settings, fault.Options{Mode: mode, Observe: true, Splits: j.declared})
-	if err != nil {
-		return nil, err
-	}
-	m := model.Model
-	// A symmetry or a view would merge states whose histories differ.
-	model.Model = ir.Model{Init: m.Init, Next: m.Next, Constraints: m.Constraints, ActionConstraints: m.ActionConstraints}
-	g, err := explore.Labelled(j.ctx, model, explore.Options{Workers: j.opts.Workers, Progress: j.opts.Progress})
-	if err != nil {
-		return nil, err
-	}
-	return newGraph(g), nil
-}
-
-// compare judges the splits within the bounds of one configuration.
-func (j *judge) compare(config string) error {
-	// A branch that is never compiled must not explain what a split does.
-	d, err := lower.Load(lower.Options{Module: j.project.Module, Config: config, Lib: j.opts.Lib, Never: j.project.Never})
-	if err != nil {
-		return err
-	}
-	bounds, err := fault.BoundsOf(d)
-	if err != nil {
-		return err
-	}
-	j.opts.say("%s: exploring the unsplit model", config)
-	unsplit, err := j.graph(d, fault.Unsplit)
-	if err != nil {
-		return err
-	}
-	if f := unsplit.Failure; f != nil {
-		j.giveUp("the design fails even without its splits, at the end of this trace")
-		j.Errors = f.Errors
-		j.Trace = f.Trace
-		return nil
-	}
-	j.opts.say("%s: exploring the split model", config)
-	split, err := j.graph(d, fault.Split)
-	if err != nil {
-		return err
-	}
-	// With urgent work, the unsplit model may need an earlier restart just to keep a node from a step.
-	showRestarts := len(bounds.Urgent) == 0
-	split.showFaults(showRestarts)
-	unsplit.showFaults(showRestarts)
-	extra, classes := extraHistory(j.ctx, split, unsplit)
-	if slices.ContainsFunc(extra, func(event string) bool { return strings.HasSuffix(event, fault.LostWitness) }) {
-		// A node can lose its witness in this way even without splits. That model is larger, so it comes second.
-		j.opts.say("%s: exploring the unsplit model with lost witnesses", config)
-		wider, err := j.graph(d, fault.UnsplitLosingWitness)
-		if err != nil {
-			return err
-		}
-		if wider.Failure == nil {
-			unsplit = wider
-			unsplit.showFaults(showRestarts)
-			extra, classes = extraHistory(j.ctx, split, unsplit)
-		}
-	}
-	j.Comparisons = append(j.Comparisons, Comparison{
-		Config:        config,
-		Bounds:        bounds.String(),
-		UnsplitStates: unsplit.States(),
-		SplitStates:   split.States(),
-		Classes:       classes,
-	})
-	switch {
-	case j.ctx.Err() != nil:
-	case extra != nil:
-		path := split.pathOf(extra)
-		j.History = split.describe(path)
-		j.Trace = split.Trace(path)
-		reason := "clients can see a history that the unsplit design does not have, within the bounds of " + config
-		if len(bounds.Urgent) > 0 || len(d.Model.Constraints)+len(d.Model.ActionConstraints) > 0 {
-			reason += "; if it is a legal history, Urgent or a constraint keeps the unsplit model from it"
-		}
-		j.refuse(split.along(path), reason)
-	case split.Failure != nil:
-		j.Errors = split.Failure.Errors
-		j.Trace = split.Failure.Trace
-		j.refuse(nil, "a node stops, which it never does in the unsplit design, within the bounds of "+config)
-	default:
-		for _, c := range slices.Concat(j.cases...) {
-			if c.config == "" && c.occursIn(j.ctx, split) {
-				c.config = config
-			}
-		}
-	}
-	return nil
 }
 
 // refuse blames the splits whose hard case the counterexample goes through or,
@@ -250,9 +179,12 @@ func (j *judge) conclude() {
 		s := &j.Splits[i]
 		s.Status = Checked
 		for _, c := range cases {
-			if c.config == "" {
+			if c.config == "" || c.pipelined == "" {
 				s.Status = NotReached
 				s.Missing = c.text
+				if c.config != "" {
+					s.Missing = "the split is used in a run in which a client has two open requests on one connection"
+				}
 				j.Verdict = Incomplete
 				j.Reason = "the bounds are too small to judge every split"
 			} else if !slices.Contains(s.Bounds, c.config) {

@@ -65,6 +65,15 @@ var (
 	earlyReplicate = edit{"net[2] :=", "fast[2] :="}
 	earlyAnswer    = edit{"port[self] := ack", "early[self] := ack"}
 	onlyPrimary    = edit{"Targets = {1, 2}", "Targets = {1}"}
+	// onlyOneRequest makes the design fail for a client that sends another, so only its own clients can judge it.
+	onlyOneRequest = edit{"with (r = port[self]) {", "with (r = port[self]) { assert r.seq = 0 /\\ r.conn = 1020;"}
+	// With inTurn, each teller has its own port, so neither takes a request of a connection that the other is serving.
+	inTurn = []edit{
+		{"clients = Ports({1, 2}),", "clients = Ports({1}), others = Ports({2}),"},
+		{"(Right \\in {2}) == instance Teller(ref clients[_]", "(Right \\in {2}) == instance Teller(ref others[_]"},
+		{"    process (Client ", "    process (Other = 103) { other: with (op \\in Ops) { others[2] := PortSend(others[2], 1, 0, op); }; }\n    process (Client "},
+		{"Targets = {1, 2}", "Targets = {1}"},
+	}
 )
 
 func TestUnsafeSplitsAreRefused(t *testing.T) {
@@ -106,12 +115,14 @@ func TestSafeSplitsPass(t *testing.T) {
 		edits        []edit
 	}{
 		{"a constant is answered early", "counter", []edit{earlyPing}},
-		{"a flushed value is answered early", "counter", []edit{flushedGet}},
+		{"a flushed value is answered early to those who have not written", "counter", []edit{
+			{"port[self] := Reply(r, count);", "if (r.conn \\in adders) { port[self] := Reply(r, count); } else { early[self] := Reply(r, Flushed(count)); };"},
+			{"count = 0, ", "adders = {}, count = 0, "}, {"copy := count;", "copy := count; adders := adders \\cup {r.conn};"}}},
 		{"a statistic is lazy", "counter", []edit{{`looks = 0;    \* @durable`, `looks = 0; \* @lazy`}}},
 		{"a cut after the durable writes", "counter", []edit{cutBefore("port[self] := Reply(r, copy)")}},
-		{"a cut before the test", "bank", []edit{cutBefore("if (current > 0)")}},
-		{"a cut between a write and its reply", "bank", []edit{cutBefore("port[self] := Reply(r, 1)")}},
-		{"a cut between a read and its reply", "bank", []edit{cutBefore("port[self] := Reply(r, sum)")}},
+		{"a cut before the test", "bank", append(inTurn, cutBefore("if (current > 0)"))},
+		{"a cut between a write and its reply", "bank", append(inTurn, cutBefore("port[self] := Reply(r, 1)"))},
+		{"a cut between a read and its reply", "bank", append(inTurn, cutBefore("port[self] := Reply(r, sum)"))},
 		{"an acknowledged put is answered early", "mirror", []edit{earlyAnswer}},
 		{"early replication to a backup that nobody reads", "mirror", []edit{earlyReplicate, onlyPrimary}},
 		{"the primary waits for its own flush", "mirror", []edit{earlyReplicate, onlyPrimary,
@@ -133,7 +144,8 @@ func TestBoundsThatMissTheHardCaseDoNotPass(t *testing.T) {
 		"no crash":         {earlyAdd, {"MaxCrashes = 1", "MaxCrashes = 0"}},
 		"only kills":       {earlyAdd, {"MaxCrashes = 1", "MaxKills = 1"}},
 		"nothing to lose":  {earlyPing, {`"add", "get", "audit", `, ""}},
-		"no reply follows": {earlyAdd, bound("Clients = {102}")},
+		"no reply follows": {earlyAdd, bound("Clients = {102}"), onlyOneRequest},
+		"no pipeline":      {earlyPing, {"with (r = port[self]) {", "with (r = port[self]) { assert r.seq = 0;"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := judged(t, variant(t, "testdata/counter", edits...), small)

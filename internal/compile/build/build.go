@@ -61,8 +61,9 @@ type Result struct {
 	Scans  []diag.Note
 	Cached bool // the binary had been built before
 
-	files    map[string][]byte // of the whole module
-	compiled faithful.Compiled
+	files          map[string][]byte // of the whole module
+	compiled       faithful.Compiled
+	declaresSplits bool
 }
 
 func (o *Options) progress(format string, args ...any) {
@@ -111,7 +112,7 @@ func Source(ctx context.Context, o Options) (*Result, error) {
 // approve runs the gate, and then writes the source if that was asked for.
 func (r *Result) approve(ctx context.Context, o Options) error {
 	if !o.Unchecked {
-		if err := sameAsModels(r.compiled, o); err != nil {
+		if err := r.sameAsModels(o); err != nil {
 			return err
 		} else if err := gate(ctx, o); err != nil {
 			return err
@@ -140,6 +141,7 @@ func generate(o Options) (*Result, error) {
 	for _, pos := range falseAssumptions(design) {
 		o.progress("note: %s: this assumption is false with the constants that are compiled, so the design's checks do not cover them", pos)
 	}
+	uncut := design
 	if !o.NoSplit {
 		design = fault.Cuts(design)
 	}
@@ -171,6 +173,7 @@ func generate(o Options) (*Result, error) {
 		return nil, err
 	}
 	result := &Result{Package: "instep/designs/" + name, Schema: out.Schema, Sources: design.Sources, Constants: production.Constants, Notes: out.Notes, compiled: compiled}
+	result.declaresSplits = design != uncut || len(fault.Declarations(design, placed)) > 0
 	result.Scans = program.Scans()
 	for _, scan := range result.Scans {
 		o.progress("%s: %s", scan.Pos, scan.Msg)

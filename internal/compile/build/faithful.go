@@ -2,21 +2,22 @@ package build
 
 import (
 	"errors"
-	"path/filepath"
 	"slices"
 
 	"instep/internal/checker/check"
-	"instep/internal/compile/faithful"
+	"instep/internal/checker/split"
 	"instep/internal/front/diag"
 	"instep/internal/front/lower"
 	"instep/internal/model/project"
 )
 
 // sameAsModels requires that each configuration which the gate runs is a model of the compiled design.
-func sameAsModels(compiled faithful.Compiled, o Options) error {
+func (r *Result) sameAsModels(o Options) error {
 	checks := check.Plan(o.Project)
-	for _, config := range o.Project.SplitConfigs {
-		checks = append(checks, project.Check{Module: o.Project.Module, Config: filepath.Join(o.Project.Dir, config)})
+	if r.declaresSplits {
+		for _, config := range split.Configs(o.Project) {
+			checks = append(checks, project.Check{Module: o.Project.Module, Config: config})
+		}
 	}
 	var errs diag.List
 	noted := map[string]bool{} // a bound is named once, however many checks replace it
@@ -25,7 +26,7 @@ func sameAsModels(compiled faithful.Compiled, o Options) error {
 		if err != nil {
 			return err
 		}
-		notes, err := compiled.CheckModel(model)
+		notes, err := r.compiled.CheckModel(model)
 		for _, note := range notes {
 			if !noted[note.Bound] {
 				noted[note.Bound] = true

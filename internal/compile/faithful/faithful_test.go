@@ -98,8 +98,11 @@ var examples = map[string]example{
 	"replaced standard operator":    {definitions: "Two(s) == 2", step: "n := Len(<<m>>);", config: "Len <- Two", want: "replaces Len"},
 	"replaced formula of constants": {definitions: `CONSTANT Size Quorum == Size \div 2`, step: "n := Quorum;", config: "Size = 3 Quorum = 2", settings: "[constants]\nSize = '5'", want: "replaces Quorum"},
 	"replaced only in the model":    {definitions: "Bump(x) == x Good(x) == x + 1", others: "process (B = 3) { b: await Bump(1) > 0; }", config: "Bump <- Good"},
-	"replaced limit":                {definitions: "Limit == 64 * 1024", step: "await n < Limit;", config: "Limit = 2", want: "note: the check has 2 for Limit"},
-	"replaced and stated":           {definitions: "Keys == {1, 2, 3}", step: `await n \in Keys;`, config: "Keys = {1}", settings: "[constants]\nKeys = '1..9'"},
+	"replaced limit":                {definitions: "Limit == 64 * 1024", step: "await n < Limit;", config: "Limit = 2", want: "state the real value under [constants]"},
+	"replaced infinite set":         {definitions: "Few == 0..2", step: `await n \in Nat;`, config: "Nat <- Few", want: "note: the check has Few for Nat"},
+	"replaced behind an initial value": {definitions: "Tills == {} Some == {1}", locals: `, stride = IF trays[1] = <<>> THEN 1 ELSE 0`, step: "n := stride;",
+		link: `[p \in 1..2 \cup Tills |-> <<>>]`, config: "Tills <- Some", want: "replaces Tills"},
+	"replaced and stated": {definitions: "Keys == {1, 2, 3}", step: `await n \in Keys;`, config: "Keys = {1}", settings: "[constants]\nKeys = '1..9'"},
 }
 
 func TestWhatWouldBeLeftOutIsRefused(t *testing.T) {
@@ -142,15 +145,26 @@ func TestBuildRefuses(t *testing.T) {
 	}
 }
 
+func TestTheDefaultConfigurationOfSplitsIsVetted(t *testing.T) {
+	e := examples["replaced operator"]
+	e.step += " Cut();"
+	e.settings = "[[check]]\nconfig = \"other.cfg\""
+	p := e.write(t)
+	must(t, os.WriteFile(filepath.Join(p.Dir, "other.cfg"), []byte("CHECK_DEADLOCK FALSE"), 0o666))
+	if _, err := build.Source(t.Context(), build.Options{Project: p}); err == nil || !strings.Contains(err.Error(), e.want) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestABoundIsNotedOnceForAllChecks(t *testing.T) {
-	e := examples["replaced limit"]
+	e := examples["replaced infinite set"]
 	e.settings = "[[check]]\nconfig = \"M.cfg\"\n[[check]]\nconfig = \"other.cfg\""
 	p := e.write(t)
-	must(t, os.WriteFile(filepath.Join(p.Dir, "other.cfg"), []byte("CHECK_DEADLOCK FALSE CONSTANT Limit = 3"), 0o666))
+	must(t, os.WriteFile(filepath.Join(p.Dir, "other.cfg"), []byte("CHECK_DEADLOCK FALSE CONSTANT Nat <- Few"), 0o666))
 	var said strings.Builder
 	progress := func(format string, args ...any) { fmt.Fprintf(&said, format+"\n", args...) }
 	_, _ = build.Source(t.Context(), build.Options{Project: p, Progress: progress}) // the gate comes later, and refuses a design without a property
-	if n := strings.Count(said.String(), "for Limit"); n != 1 {
+	if n := strings.Count(said.String(), "for Nat"); n != 1 {
 		t.Errorf("the bound was noted %d times:\n%s", n, &said)
 	}
 }

@@ -19,7 +19,7 @@ type Note struct {
 	Text  string
 }
 
-// overrides refuses the model's replacements of what compiled code uses, unless they only change a bound.
+// overrides refuses the model's replacements of what compiled code uses, unless they make a set finite or change a declared constant.
 func (c Compiled) overrides(model *ir.Design) (notes []Note, errs diag.List) {
 	code := c.code()
 	for _, o := range model.Model.Overrides {
@@ -32,8 +32,6 @@ func (c Compiled) overrides(model *ir.Design) (notes []Note, errs diag.List) {
 		case stated && (strings.TrimSpace(production) == o.With || isValue(o.Def) && (used.Def == nil || isValue(used.Def))):
 		case slices.Contains(boundless, o.Name) && used.Def == nil:
 			notes = append(notes, Note{o.Name, fmt.Sprintf("%s: the check has %s for %s, which compiled code does not bound", o.Pos, o.With, o.Name)})
-		case isNumber(o.Def) && used.Def != nil && isNumber(used.Def):
-			notes = append(notes, Note{o.Name, fmt.Sprintf("%s: the check has %s for %s, and compiled code has its own definition", o.Pos, o.With, o.Name)})
 		default:
 			errs = append(errs, replacesCode(o, used))
 		}
@@ -56,14 +54,6 @@ func unqualified(name string) string { return name[strings.LastIndex(name, "!")+
 
 // isValue reports whether d takes no arguments and reads no variable.
 func isValue(d *ir.Def) bool { return len(d.Params) == 0 && len(ir.Mentions(d.Body)) == 0 }
-
-// isNumber reports whether d is an integer that is worked out from literals alone, as a limit is.
-func isNumber(d *ir.Def) bool {
-	arithmetic := []ir.Op{ir.OpInt, ir.OpAdd, ir.OpSub, ir.OpMul, ir.OpPow, ir.OpNeg}
-	return len(d.Params) == 0 && d.Body != nil && !ir.Reaches(d.Body, func(e *ir.Expr) bool {
-		return !slices.Contains(arithmetic, e.Op) && (e.Op != ir.OpCall || e.Def.Constant)
-	})
-}
 
 func replacesCode(o ir.Override, used *ir.Expr) *diag.Error {
 	err := diag.Errorf(o.Pos, "this check replaces %s, so it does not check the code that is compiled", o.Name).

@@ -111,7 +111,7 @@ FenceTake(p, requests) ==
 
 (* The clients' end, for processes that are only in the model. A client      *)
 (* picks a conn that nobody has used, opens it by sending seq 0, and counts  *)
-(* up. What PortSend adds and PortTake removes is the client-visible history. *)
+(* up. PortHistory is what a step of theirs has done to the ports.           *)
 PortSend(p, conn, seq, body) ==
     [p EXCEPT !.open = @ \cup {conn}, !.requests = @ \cup {[conn |-> conn, seq |-> seq, body |-> body]}]
 PortReplies(p, conn) == IF conn \in p.open THEN {r \in p.replies : r.conn = conn} ELSE {}
@@ -120,6 +120,7 @@ PortIsOpen(p, conn) == conn \in p.open
 PortClose(p, conn) == IF conn \in p.open THEN [p EXCEPT !.open = @ \ {conn}, !.closed = @ \cup {conn}] ELSE p
 PortHistory(old, new) ==
     [sent |-> UNION {{<<n, r>> : r \in new[n].requests \ old[n].requests} : n \in DOMAIN new},
+     closed |-> UNION {{<<n, c>> : c \in old[n].open \ new[n].open} : n \in DOMAIN new},
      taken |-> UNION {{<<n, r>> : r \in (old[n].replies \ new[n].replies) \cup (old[n].repeats \ new[n].repeats)}
                       : n \in DOMAIN new}]
 

@@ -91,6 +91,14 @@ func (m *model) instrumentStep(step *ir.Step, n *node, halves []*ir.Step) {
 				held = m.bufferedBootWrite(w, n, held)
 			}
 			w.Model = held
+		} else if ok && m.isReply(w) {
+			w.Model = m.replyAtOnce(w, step.Process)
+			if m.buffered(n) && m.holdsRepliesOn(n, w.View.Var) {
+				w.Model = m.trailing(w, n, w.Model)
+				if r := m.layout.ResourceOf(w.View.Var); !slices.Contains(outputs, r) {
+					outputs = append(outputs, r)
+				}
+			}
 		}
 		return m.observe(s, n, halves)
 	})
@@ -144,7 +152,11 @@ func (m *model) release(resources []*layout.Resource, outs *ir.Expr) stmts {
 	var body stmts
 	for _, r := range resources {
 		own := let(&body, "leaving"+strconv.Itoa(r.Index), m.call("HeldFor", num(r.Index), outs))
-		body = append(body, when(nonEmpty(own), set(r.Var, m.call(r.Kind.Traits().Release, whole(r.Var), own))))
+		var noted stmts
+		if r.Kind == layout.KindPort {
+			noted = m.noteReleased(r.Var, own)
+		}
+		body = append(body, when(nonEmpty(own), append(noted, set(r.Var, m.call(r.Kind.Traits().Release, whole(r.Var), own)))...))
 	}
 	return body
 }

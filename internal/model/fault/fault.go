@@ -52,6 +52,8 @@ type Options struct {
 	Outgoing *Outgoing
 	// Kills is allowed to a configuration that has no faults of its own.
 	Kills int
+	// Stranger, if set, takes the place of the design's clients. It needs Observe.
+	Stranger *Stranger
 }
 
 // model is a copy of a design, on its way to being the model.
@@ -129,7 +131,7 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 		return nil, err
 	}
 	m.splits = inOrderOf(opts.Splits, Declarations(m.Design, m.layout))
-	m.transform(len(d.Vars), addsSteps, opts.Observe)
+	m.transform(len(d.Vars), addsSteps, opts)
 	if len(m.errs) > 0 {
 		return nil, m.errs[0]
 	}
@@ -137,13 +139,16 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 }
 
 // transform adds the model's variables and steps. The first ownVars variables are the design's own.
-func (m *model) transform(ownVars int, addsSteps, observe bool) {
+func (m *model) transform(ownVars int, addsSteps bool, opts Options) {
 	var halves []*ir.Step
 	if !m.mode.isUnsplit() {
 		halves = cutAll(m.Design, true)
 	}
 	if addsSteps {
 		needPC(m.Design)
+	}
+	if opts.Stranger != nil {
+		m.addStranger(opts.Stranger)
 	}
 	if m.mixing != nil {
 		m.chooseVersions()
@@ -162,10 +167,10 @@ func (m *model) transform(ownVars int, addsSteps, observe bool) {
 	m.supplyValues()
 	m.deploy()
 	view := each(m.Vars[ownVars:], whole)
-	if observe {
+	if opts.Observe {
 		m.notes = addVar(m.Design, "notes", tuple())
 	}
-	m.findUrgent(observe && m.mode.isUnsplit())
+	m.findUrgent(opts.Observe && m.mode.isUnsplit())
 	m.instrument(halves)
 	m.addFlushes()
 	m.prioritize()

@@ -36,8 +36,10 @@ const (
 	// Run: the process whose id is Value took a step. Only designs with cuts report it.
 	Run
 	// Fault: the node failed, and Value says what that cost it. It is one of the strings below.
-	// A model-only process that changes a node's state is a fault too: Node is its id, and Value names its step.
+	// A model-only process that changes a node's state or a link is a fault too: Node is its id, and Value names its step.
 	Fault
+	// Arrive: replies reached the port whose name is Node. Value is a sequence of [to, value], with the node's key and the reply.
+	Arrive
 )
 
 // The values of a Fault note.
@@ -95,7 +97,7 @@ func (m *model) splitAt(kind SplitKind, s ir.Stmt) int {
 	return slices.IndexFunc(m.splits, func(d Declaration) bool { return d.Kind == kind && d.Pos == s.Position() })
 }
 
-// observeClient makes a model-only step report what it does to each port, and to the state of nodes.
+// observeClient makes a model-only step report what it does to each port, and to the state of nodes and their links.
 func (m *model) observeClient(step *ir.Step) {
 	if m.notes == nil {
 		return
@@ -111,7 +113,7 @@ func (m *model) observeClient(step *ir.Step) {
 		if r := m.layout.ResourceOf(a.Var); r != nil && r.Kind == layout.KindPort {
 			old := let(&first, "old_"+a.Var.Name, whole(a.Var))
 			last = append(last, m.note(PortEvents, -1, &node{ids: []*ir.Expr{str(a.Var.Short)}}, m.call("PortHistory", old, whole(a.Var)))...)
-		} else if m.isNodeState(a.Var) {
+		} else if m.isNodeState(a.Var) || r != nil && r.Kind.IsLink() {
 			old := let(&first, "old_"+a.Var.Name, whole(a.Var))
 			meddler := &node{ids: []*ir.Expr{named(step.Process.Self)}}
 			last = append(last, when(op(ir.OpNe, old, whole(a.Var)), m.note(Fault, -1, meddler, str("takes step "+step.Label))...))
@@ -127,7 +129,7 @@ func (m *model) isNodeState(v *ir.Var) bool {
 	})
 }
 
-// observe returns s with its notes. Only the split model has any but PortEvents.
+// observe returns s with its notes. Only the split model has these.
 func (m *model) observe(s ir.Stmt, n *node, halves []*ir.Step) stmts {
 	switch s := s.(type) {
 	case *ir.Read:

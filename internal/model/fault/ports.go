@@ -111,10 +111,7 @@ func requestOf(r *ir.Expr) *ir.Expr { return tuple(field(r, "conn"), field(r, "s
 
 // replyOnce is the write w, after an assertion that its reply is owed or has nobody to go to.
 func (m *model) replyOnce(w *ir.Write, r *layout.Resource, owed slot, p *ir.Process) stmts {
-	port := slot{r.Var, w.Index}
-	if w.Index == nil && r.Var.PerSelf {
-		port.key = named(p.Self)
-	}
+	port := portOf(w, p)
 	var body stmts
 	w.Value = let(&body, "reply", w.Value)
 	request := let(&body, "request", requestOf(w.Value))

@@ -1,0 +1,48 @@
+package split
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+// expectRefusal requires a refusal whose history ends with lines that have these texts.
+func expectRefusal(t *testing.T, r *Result, last ...string) {
+	t.Helper()
+	if r.Verdict != Refuse || len(r.History) < len(last) || !slices.EqualFunc(r.History[len(r.History)-len(last):], last, strings.Contains) {
+		t.Fatalf("want a history that ends with %q, and got\n%s", last, r)
+	}
+}
+
+func TestAPipelineIsTriedThoughNoClientOfTheDesignSendsOne(t *testing.T) {
+	t.Parallel()
+	expectRefusal(t, judged(t, variant(t, "testdata/counter", flushedGet), small), `seq 1: "add"`, `seq 2: "get"`, "seq 1: 1", "seq 2: 0")
+}
+
+func TestAConnectionsRepliesMayNotChangeTheirOrder(t *testing.T) {
+	t.Parallel()
+	// At the cut, the other teller answers the connection's next request.
+	expectRefusal(t, judged(t, variant(t, "testdata/bank", cutBefore("port[self] := Reply(r, sum)")), small), `seq 1: "total"`, "seq 2", "reply from clients[1], conn 1010, seq 2")
+}
+
+func TestAClientKnowsThatItHasNotClosed(t *testing.T) {
+	t.Parallel()
+	expectRefusal(t, judged(t, variant(t, "testdata/seat"), small), ": TRUE", ": TRUE")
+}
+
+func TestAReplyCountsThoughNoClientTakesIt(t *testing.T) {
+	t.Parallel()
+	expectRefusal(t, judged(t, variant(t, "testdata/cell"), small), "restarts", `"get"`, ": 0")
+}
+
+func TestAChannelBesideAPortIsNotJudged(t *testing.T) {
+	t.Parallel()
+	if r := judged(t, variant(t, "testdata/relay"), small); r.Verdict != Incomplete || !strings.Contains(r.Reason, "requests faces clients") {
+		t.Fatalf("got\n%s", r)
+	}
+}
+
+func TestAMessageFromTheModelAloneExplainsNothing(t *testing.T) {
+	t.Parallel()
+	expectRefusal(t, judged(t, variant(t, "testdata/console"), small), "restarts", `"get"`, ": 0")
+}

@@ -1,0 +1,152 @@
+package split
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"instep/internal/checker/explore"
+	"instep/internal/front/ir"
+	"instep/internal/front/lower"
+	"instep/internal/model/fault"
+)
+
+// models is the two models of one configuration, with the design's own clients or with a stranger.
+type models struct {
+	*judge
+	config   string
+	design   *ir.Design
+	bounds   fault.Bounds
+	stranger *fault.Stranger
+}
+
+// errUnfit means that a stranger makes the models too large, or makes even the unsplit one fail.
+var errUnfit = errors.New("the design cannot be compared with any client")
+
+// judgeWithin judges the splits within the bounds of one configuration.
+func (j *judge) judgeWithin(config string) error {
+	// A branch that is never compiled must not explain what a split does.
+	d, err := lower.Load(lower.Options{Module: j.project.Module, Config: config, Lib: j.opts.Lib, Never: j.project.Never})
+	if err != nil {
+		return err
+	}
+	m := &models{judge: j, config: config, design: d}
+	if m.bounds, err = fault.BoundsOf(d); err != nil {
+		return err
+	}
+	split, err := m.compare()
+	if err != nil || j.Verdict != Pass {
+		return err
+	}
+	menus := menusIn(split)
+	for requests := fewestRequests; len(menus) > 0 && requests <= mostRequests && j.Verdict == Pass; requests++ {
+		m.stranger = &fault.Stranger{Requests: requests, Ports: menus}
+		if _, err := m.compare(); errors.Is(err, errUnfit) {
+			break // the hard cases then need the design's own clients to pipeline
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// graph explores one of the two models, with nothing to check on the way.
+func (m *models) graph(mode fault.Mode, name string) (*graph, error) {
+	model, err := fault.Apply(m.design, m.project.Settings, fault.Options{Mode: mode, Observe: true, Splits: m.declared, Stranger: m.stranger})
+	if err != nil {
+		return nil, err
+	}
+	opts := explore.Options{Workers: m.opts.Workers, Progress: m.opts.Progress}
+	if m.stranger == nil {
+		m.opts.say("%s: exploring the %s", m.config, name)
+	} else {
+		m.opts.say("%s: exploring the %s, with any %d requests", m.config, name, m.stranger.Requests)
+		opts.MaxStates = strangerStates
+	}
+	whole := model.Model
+	// A symmetry or a view would merge states whose histories differ.
+	model.Model = ir.Model{Init: whole.Init, Next: whole.Next, Constraints: whole.Constraints, ActionConstraints: whole.ActionConstraints}
+	labelled, err := explore.Labelled(m.ctx, model, opts)
+	if m.stranger != nil && (err != nil || labelled.Failure != nil && mode == fault.Unsplit) {
+		return nil, errUnfit
+	} else if err != nil {
+		return nil, err
+	}
+	// A protocol with one reply for each request puts them in order itself.
+	g := newGraph(labelled, func(port string) bool { return !m.project.Resources[port].RepliesOnce() })
+	// With urgent work, the unsplit model may need an earlier restart just to keep a node from a step.
+	g.showFaults(len(m.bounds.Urgent) == 0)
+	return g, nil
+}
+
+// compare judges the splits on these models, and gives the split one.
+func (m *models) compare() (split *graph, err error) {
+	unsplit, err := m.graph(fault.Unsplit, "unsplit model")
+	if err != nil {
+		return nil, err
+	}
+	if f := unsplit.Failure; f != nil {
+		m.giveUp("the design fails even without its splits, at the end of this trace")
+		m.Errors = f.Errors
+		m.Trace = f.Trace
+		return nil, nil
+	}
+	if split, err = m.graph(fault.Split, "split model"); err != nil {
+		return nil, err
+	}
+	extra, classes := extraHistory(m.ctx, split, unsplit)
+	if slices.ContainsFunc(extra, func(event string) bool { return strings.HasSuffix(event, fault.LostWitness) }) {
+		// A node can lose its witness in this way even without splits. That model is larger, so it comes second.
+		wider, err := m.graph(fault.UnsplitLosingWitness, "unsplit model with lost witnesses")
+		if err != nil {
+			return nil, err
+		}
+		if wider.Failure == nil {
+			unsplit = wider
+			extra, classes = extraHistory(m.ctx, split, unsplit)
+		}
+	}
+	done := Comparison{Config: m.config, Bounds: m.bounds.String(), UnsplitStates: unsplit.States(), SplitStates: split.States(), Classes: classes}
+	if m.stranger != nil {
+		done.AnyRequests = m.stranger.Requests
+	}
+	m.Comparisons = append(m.Comparisons, done)
+	switch {
+	case m.ctx.Err() != nil:
+	case extra != nil:
+		m.refuseHistory(split, extra)
+	case split.Failure != nil:
+		m.Errors = split.Failure.Errors
+		m.Trace = split.Failure.Trace
+		m.refuse(nil, "a node stops, which it never does in the unsplit design, within the bounds of "+m.config)
+	default:
+		m.noteHardCases(split)
+	}
+	return split, nil
+}
+
+func (m *models) refuseHistory(split *graph, history []string) {
+	path, _ := split.pathOf(history)
+	m.History = split.describe(path)
+	m.Trace = split.Trace(path)
+	reason := "clients can see a history that the unsplit design does not have, within the bounds of " + m.config
+	if m.stranger != nil {
+		reason += "; the design's own clients do not send their requests so, but a real client may"
+	}
+	if model := m.design.Model; len(m.bounds.Urgent) > 0 || len(model.Constraints)+len(model.ActionConstraints) > 0 {
+		reason += "; if it is a legal history, Urgent or a constraint keeps the unsplit model from it"
+	}
+	m.refuse(split.along(path), reason)
+}
+
+func (m *models) noteHardCases(split *graph) {
+	pipelined := split.pipelined()
+	for _, c := range slices.Concat(m.cases...) {
+		if c.config == "" && c.occursIn(m.ctx, split) {
+			c.config = m.config
+		}
+		if c.pipelined == "" && c.meets(split, pipelined) {
+			c.pipelined = m.config
+		}
+	}
+}
