@@ -114,8 +114,8 @@ func (o *Options) untilWhole(ctx context.Context, what string, read func() error
 func eachSpread(ctx context.Context, groups []*group, work func(context.Context, *group) error) error {
 	order := slices.Clone(groups)
 	rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
-	turns := make([]int, len(groups))
-	led := map[int]int{} // by host
+	turns := map[int]int{} // by group
+	led := map[int]int{}   // by host
 	for _, g := range order {
 		host := g.Cluster.Group(g.id)[0].Host // of its preferred leader
 		turns[g.id] = led[host]

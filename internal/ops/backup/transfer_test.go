@@ -72,6 +72,18 @@ func TestOfTwoRestoresOfDifferentFilesOneEnds(t *testing.T) {
 	c.requireServes(t, keys[winner]...)
 }
 
+func TestARestoreTakesBackAGroupThatGotNoKeys(t *testing.T) {
+	for empty, keys := range [][]string{{"a", "d"}, {"b", "c"}} {
+		c, file := newFakeCluster(t), fileOf(t, keys)
+		_, err := Restore(t.Context(), file, c.Options)
+		must(t, err)
+		c.with(empty, func(g *fakeGroup) { g.run, g.loading = "of another file", true })
+		_, err = Restore(t.Context(), file, c.Options)
+		must(t, err)
+		c.requireServes(t, keys...)
+	}
+}
+
 func TestARestoreThatCannotGoOnFreesItsGroups(t *testing.T) {
 	c, file := newFakeCluster(t), sample(t)
 	r, err := open(t.Context(), file, &meter{say: t.Logf})
