@@ -20,7 +20,8 @@ Update(v, b) ==
 NextBallot(b, n) == b + 1 + ((n - b - 1) % Replicas)
 Message(kind, from, ballot, seen, value) == [kind |-> kind, from |-> from, ballot |-> ballot, seen |-> seen, value |-> value]
 Outcome(result, old) == [result |-> result, old |-> old]
-Specified(v, b) == [state |-> Update(v, b), reply |-> Outcome("ok", v)]
+Result(v, b) == IF b.op = "swap" \/ (AddFits(v, b.n) /\ b.op = "add") THEN "ok" ELSE "invalid"
+Specified(v, b) == [state |-> Update(v, b), reply |-> Outcome(Result(v, b), v)]
 
 (*
 --mpcal register {
@@ -48,7 +49,7 @@ Specified(v, b) == [state |-> Update(v, b), reply |-> Outcome("ok", v)]
     macro Advance() {
         await phase # "idle" /\ Cardinality(ayes) >= Majority;
         if (phase = "accept") {
-            Finish(Outcome("ok", old));
+            Finish(Outcome(Result(old, request.body), old));
         } else if (promised > ballot) {
             GiveUp();
         } else {
@@ -136,9 +137,9 @@ Specified(v, b) == [state |-> Update(v, b), reply |-> Outcome("ok", v)]
         with (at = Orders[self].at, r \in PortReplies(clients[at], self), id = <<self, 1>>) {
             clients[at] := PortTake(clients[at], r);
             result := r.body.result;
-            monitor := CASE result = "ok"   -> LinReturn(monitor, id, r.body, Specified)
-                         [] result = "busy" -> LinRefuse(monitor, id)
-                         [] OTHER           -> LinUnknown(monitor, id, FALSE);
+            monitor := CASE result = "busy"    -> LinRefuse(monitor, id)
+                         [] result = "unknown" -> LinUnknown(monitor, id, FALSE)
+                         [] OTHER              -> LinReturn(monitor, id, r.body, Specified);
         };
     }
 }
@@ -148,7 +149,9 @@ HistoryIsLinearizable == LinHolds(monitor)
 
 Order(at, op, n, expect) == [at |-> at, body |-> [op |-> op, n |-> n, expect |-> expect]]
 AddAndSwap == 101 :> Order(1, "add", 1, 0) @@ 102 :> Order(2, "swap", 5, 0)
+AddAndGuess == 101 :> Order(1, "add", 1, 0) @@ 102 :> Order(2, "subtract", 1, 0)
 
+SomeInvalid == \E c \in DOMAIN Orders : result[c] = "invalid"
 BothAcrossFault == FaultsSoFar > 0 /\ \A c \in DOMAIN Orders : result[c] = "ok"
 SomeUnknown == \E c \in DOMAIN Orders : result[c] = "unknown"
 =============================================================================

@@ -8,7 +8,8 @@ EXTENDS Integers, FiniteSets, Instep
 CONSTANTS
     Replicas,
     MaxTotal,   \* the most that one node may add to the counter, or take from it
-    MaxSize     \* a node whose set is this large adds nothing more
+    MaxSize,    \* a node whose set is this large adds nothing more
+    MaxBytes    \* what the set may weigh, since it must fit one message
 CONSTANTS Rounds, Updates, Ops   \* bounds of the model
 
 Node == 1..Replicas
@@ -19,6 +20,14 @@ SumUpTo(f, n) == IF n = 0 THEN 0 ELSE f[n] + SumUpTo(f, n - 1)
 (* An addition to the set is [item, by, at]: it was update number at of node by. *)
 Items(additions) == {a.item : a \in additions}
 Of(additions, item) == {a \in additions : a.item = item}
+
+(* Nodes add without asking, so each has a share of MaxBytes. Nobody holds   *)
+(* more additions of a node than that node itself held at some time.         *)
+PerAddition == 32
+Weight(items) == Size([item \in items |-> ""]) + PerAddition * Cardinality(items)
+Own(additions, n) == Items({a \in additions : a.by = n})
+HasRoom(additions, n, item) ==
+    Cardinality(additions) < MaxSize /\ Weight(Own(additions, n) \cup {item}) <= MaxBytes \div Replicas
 
 (* An addition that one side has heard of and lacks was removed there. *)
 Merge(ours, ourClock, theirs, theirClock) ==
@@ -44,7 +53,7 @@ Merge(ours, ourClock, theirs, theirClock) ==
             } else if (b.op = "count" /\ b.n >= -MaxTotal - totals[self] /\ b.n <= MaxTotal - totals[self]) {
                 Count(b.n, {}, {});
                 Answer(r, TRUE, {});
-            } else if (b.op = "remove" \/ (b.op = "add" /\ Cardinality(additions) < MaxSize)) {
+            } else if (b.op = "remove" \/ (b.op = "add" /\ HasRoom(additions, self, b.item))) {
                 with (removed = Of(additions, b.item),
                       added = IF b.op = "add" THEN {[item |-> b.item, by |-> self, at |-> clock[self] + 1]} ELSE {}) {
                     Count(0, removed, added);
@@ -119,6 +128,7 @@ SetFollowsUpdates == \A n \in Node : additions[n] = (UNION {u.added : u \in Hear
 CounterFollowsUpdates ==
     \A n, by \in Node :
         totals[n][by] = SumUpTo([at \in 1..clock[n][by] |-> (CHOOSE u \in updates : u.by = by /\ u.at = at).n], clock[n][by])
+SharesFit == \A n, by \in Node : Weight(Own(additions[n], by)) <= MaxBytes \div Replicas
 TotalsFit == \A n, by \in Node : totals[n][by] <= MaxTotal
 
 AdditionOutlivesRemoval == \E n \in Node : \E u \in Heard(n) : u.removed # {} /\ u.added = {} /\ \E a \in additions[n] : a.by # u.by
