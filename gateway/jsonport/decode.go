@@ -35,7 +35,7 @@ func (d *decoder) value(t *schema.Type) {
 	case schema.Int:
 		d.b = strconv.AppendInt(d.b, d.in.Int(), 10)
 	case schema.Symbol:
-		d.b = appendText(d.b, d.symbols[d.in.Uint()].Text)
+		d.literal(d.symbols[d.in.Uint()])
 	case schema.Bytes:
 		d.b = appendText(d.b, d.in.Text())
 	case schema.Optional:
@@ -56,6 +56,15 @@ func (d *decoder) value(t *schema.Type) {
 		d.boxed()
 	default:
 		d.list(t)
+	}
+}
+
+// literal writes a string, or a model value's name.
+func (d *decoder) literal(l schema.Literal) {
+	if l == unset {
+		d.b = append(d.b, "null"...)
+	} else {
+		d.b = appendText(d.b, l.Text)
 	}
 }
 
@@ -103,6 +112,8 @@ func (d *decoder) boxed() {
 	switch tag := schema.Tag(d.in.Byte()); {
 	case tag == schema.TagFalse || tag == schema.TagTrue:
 		d.b = strconv.AppendBool(d.b, tag == schema.TagTrue)
+	case tag == schema.TagModel:
+		d.literal(schema.Literal{Text: d.in.Text(), Model: true})
 	case tag == schema.TagFunc && hasOnlyNames(d.in):
 		d.b = append(d.b, '{')
 		for range d.in.Count() {

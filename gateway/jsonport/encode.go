@@ -20,7 +20,15 @@ func Encode(s *schema.Schema, t *schema.Type, text []byte) (string, error) {
 	return new(encoder).encode(s, t, text)
 }
 
+// EncodeReply is Encode for what Decode gave, in which a string may also be the name of a model value.
+func EncodeReply(s *schema.Schema, t *schema.Type, text []byte) (string, error) {
+	return (&encoder{isReply: true}).encode(s, t, text)
+}
+
 const maxDepth = 64
+
+// unset is the model value that null stands for.
+var unset = schema.Literal{Text: "defaultInitValue", Model: true}
 
 var boxed = &schema.Type{Kind: schema.Boxed}
 
@@ -30,12 +38,13 @@ type encoder struct {
 	symbols []schema.Literal
 	b       []byte
 	members []member // of the arrays and objects that are open, outermost first
+	isReply bool
 }
 
 // encode gives errSyntax if the text is not JSON, whatever else is wrong with it.
 func (e *encoder) encode(s *schema.Schema, t *schema.Type, text []byte) (string, error) {
 	if cap(e.b) > keptSpace || cap(e.members) > keptSpace {
-		*e = encoder{}
+		*e = encoder{isReply: e.isReply}
 	}
 	e.design = s
 	e.symbols = s.Symbols
@@ -52,6 +61,8 @@ func (e *encoder) encode(s *schema.Schema, t *schema.Type, text []byte) (string,
 		return "", errSyntax
 	case !utf8.Valid(text):
 		return "", errors.New(`the text is not UTF-8; send other bytes as {"base64": "..."}`)
+	case hasLoneSurrogate(text):
+		return "", errors.New(`a string has half of a surrogate pair; send bytes that are not UTF-8 as {"base64": "..."}`)
 	}
 	return "", err
 }
@@ -73,6 +84,8 @@ func (e *encoder) value(t *schema.Type, text []byte, depth int) error {
 		return e.nested(t, text, depth)
 	case first == '"':
 		return e.text(t, text)
+	case t.Kind == schema.Symbol && string(text) == "null" && e.isReply && e.symbol(unset):
+		return nil
 	case t.Kind == schema.Bool && (string(text) == "true" || string(text) == "false"):
 		e.b = wire.AppendBool(e.b, first == 't')
 		return nil
@@ -109,14 +122,19 @@ func (e *encoder) text(t *schema.Type, text []byte) error {
 		return nil
 	case t.Kind != schema.Symbol:
 		return mismatch(t, text)
-	}
-	for i := range e.symbols {
-		if e.symbols[i].Text == string(content) {
-			e.b = wire.AppendUint(e.b, uint64(i))
-			return nil
-		}
+	case e.symbol(schema.Literal{Text: string(content)}), e.isReply && e.symbol(schema.Literal{Text: string(content), Model: true}):
+		return nil
 	}
 	return fmt.Errorf("%.40s is not a string that the design's compiled code names; to accept any string, make this a Bytes in the port's @type, and not a Str", string(text))
+}
+
+// symbol writes a literal, if the design has it.
+func (e *encoder) symbol(l schema.Literal) bool {
+	i := slices.Index(e.symbols, l)
+	if i >= 0 {
+		e.b = wire.AppendUint(e.b, uint64(i))
+	}
+	return i >= 0
 }
 
 func (e *encoder) appendBytes(content []byte) {
@@ -271,8 +289,12 @@ func (e *encoder) boxed(text []byte, depth int) error {
 		return e.boxedRecord(text, depth)
 	case '"':
 		tag = schema.TagString
-	case '[', 'n':
+	case '[':
 		tag = schema.TagSeq
+	}
+	if string(text) == "null" {
+		e.b = wire.AppendString(append(e.b, byte(schema.TagModel)), unset.Text)
+		return nil
 	}
 	e.b = append(e.b, byte(tag))
 	return e.value(tag.Type(), text, depth)

@@ -16,7 +16,7 @@ var seeds = []string{
 	`{"op":"get","text":"é\u0000"}`, `{"op":"put","text":{"base64":"/w=="}}`, `{"any":{"a":[1,true,"x"],"b":{"base64":"/w=="}}}`,
 	`{"f":[[1,null],[-9223372036854775808,2]]}`, `{"t":[true,[2,1]]}`, `{"any":[[],{}]}`, `{"any":1e3}`, `{"any":1,"any":2}`,
 	` { "t" : [ false , [ -0 , 10 ] ] } `, `{"t":[true,[01]]}`, `{"t":[true,[1,]]}`, `{"any":"a\"}`, `{"any":[1}}`, `{"any":tru,"any":1}`, `{"\u0061ny":"<é\n"}`,
-	`{"sets":[[2,"a"],[],[{"b":1,"a":[]}]]}`,
+	`{"sets":[[2,"a"],[],[{"b":1,"a":[]}]]}`, `{"any":"\ud83d\ude00\ud83d"}`,
 }
 
 // FuzzValues requires that a value which is taken comes back as JSON that means the same.

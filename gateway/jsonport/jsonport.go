@@ -16,6 +16,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -37,7 +38,9 @@ const (
 	maxExpected = 32 << 20
 	// A connection is closed when this many bytes are unread, and the design sends more than is owed.
 	dropUnread = 32 << 20
-	perRequest = 128
+	perRequest = port.Overhead
+	// trickle is what is received at a time while the node is behind. Clients that give up then leave their bytes with the kernel.
+	trickle = 4 << 10
 	// maxRefused is how many bad lines a connection is told of between two ticks. They take no room at the node.
 	maxRefused = 256
 	// keptSpace bounds the buffers that are kept from one line to the next.
@@ -58,6 +61,7 @@ type Port struct {
 	conns    map[int64]*conn
 	lastID   int64
 	pending  int
+	isBehind atomic.Bool // the node has too much unread
 	requests []port.Request
 	taken    []port.Request // by the last call of Requests
 	closed   []int64
@@ -79,8 +83,9 @@ type conn struct {
 	lines       lineIndex
 	owed        map[int64]int // by sequence number, the size of each request that has no reply
 	known, gone bool
-	ending      bool          // the client has sent its last byte
+	ending      bool          // no more of its lines are taken
 	since       time.Duration // its start or its end; while it is ending, its last progress
+	probe       probe
 }
 
 type answer struct {
@@ -124,7 +129,8 @@ func (p *Port) Reply(conn, seq int64, body []byte) {
 	size, owed := c.owed[seq]
 	delete(c.owed, seq)
 	p.pending -= size
-	if !owed && c.stream.Queued() >= dropUnread {
+	if !owed && !c.gone && c.stream.Queued() >= dropUnread {
+		c.abandon("too many replies are unread")
 		c.close()
 	}
 	if c.gone {
@@ -158,6 +164,7 @@ func (c *conn) lineOf(seq int64) int64 {
 func (p *Port) Tick(now time.Duration, _ port.Status) {
 	for _, c := range p.conns {
 		c.refused = 0
+		c.ageProbe()
 		switch expired := now > c.since+linger; {
 		case c.gone && (expired || len(c.owed) == 0):
 			for _, size := range c.owed {
@@ -166,8 +173,8 @@ func (p *Port) Tick(now time.Duration, _ port.Status) {
 			delete(p.conns, c.id)
 		case c.gone:
 		case !c.known && expired:
-			c.end("the password did not come")
-		case c.ending && (expired || c.done()):
+			c.turnAway("the password did not come")
+		case c.ending && (expired || len(c.owed) == 0):
 			c.abandon("no reply came in time")
 			c.close()
 		default:
@@ -177,12 +184,19 @@ func (p *Port) Tick(now time.Duration, _ port.Status) {
 	p.clients.Shed(p.net.Now())
 }
 
+// HeedUnread implements port.Heeding.
+func (p *Port) HeedUnread(unread func() int) { p.isBehind.Store(unread() >= port.MaxUnread) }
+
+func (p *Port) full() bool { return p.pending >= maxPending || p.isBehind.Load() }
+
 // Shutdown implements port.Frontend.
 func (p *Port) Shutdown() {
 	p.listener.Close()
 	for _, c := range p.conns {
-		c.abandon("the node is stopping")
-		netio.Finish(c.stream, c.seat.Leave)
+		if !c.gone {
+			c.abandon("the node is stopping")
+			netio.Finish(c.stream, c.seat.Leave)
+		}
 	}
 	clear(p.conns)
 }
@@ -190,9 +204,17 @@ func (p *Port) Shutdown() {
 func (c *conn) full() bool {
 	unread := c.stream.Queued()
 	expected := len(c.owed) * c.replySize
-	return len(c.owed) >= maxOwed || c.port.pending >= maxPending || unread >= maxUnread || expected >= maxExpected ||
+	return len(c.owed) >= maxOwed || c.port.full() || unread >= maxUnread || expected >= maxExpected ||
 		len(c.owed) >= busyOwed && c.port.pending >= busyPending || c.refused >= maxRefused ||
 		unread+expected > quota.Small && c.port.clients.Crowded()
+}
+
+// Ration implements netio.Rationer.
+func (c *conn) Ration() int {
+	if c.port.full() {
+		return trickle
+	}
+	return 0
 }
 
 // Backlog implements quota.Client.
@@ -206,7 +228,16 @@ func (c *conn) Backlog() quota.Backlog {
 func (c *conn) Undelivered() int { return netio.Undelivered(c.stream) }
 
 // TurnAway implements quota.Client.
-func (c *conn) TurnAway() { c.end("too many connections") }
+func (c *conn) TurnAway() { c.turnAway("too many connections") }
+
+// turnAway closes a connection that has no requests, and frees its descriptor at once.
+func (c *conn) turnAway(why string) {
+	if !c.gone {
+		c.say(answer{Line: c.line, Error: why})
+	}
+	c.stream.Close()
+	c.Closed(nil)
+}
 
 // Drop implements quota.Client.
 func (c *conn) Drop() {
@@ -226,11 +257,24 @@ func (c *conn) abandon(why string) {
 	}
 }
 
-func (c *conn) done() bool { return len(c.owed) == 0 && c.stream.Queued() == 0 }
-
 // Ended implements netio.Finisher: a client that has closed its half still gets its replies.
 func (c *conn) Ended() {
-	if c.done() {
+	if c.partial > 0 && !c.ending {
+		// It may have been cut short, and would then be another value.
+		c.refuse(c.line+1, "the last line does not end with a newline")
+	}
+	c.end()
+}
+
+// refuse says why neither a line nor any later one is taken.
+func (c *conn) refuse(line int64, why string) {
+	c.say(answer{Line: line, Error: why})
+	c.end()
+}
+
+// end takes no more lines. The connection closes once the earlier ones have their replies.
+func (c *conn) end() {
+	if len(c.owed) == 0 {
 		c.close()
 	} else if !c.ending {
 		c.ending = true
@@ -238,21 +282,23 @@ func (c *conn) Ended() {
 	}
 }
 
-// end says why the connection is closed.
-func (c *conn) end(why string) {
-	c.say(answer{Line: c.line, Error: why})
-	c.close()
-}
-
+// close keeps the connection's seat until its last lines have been delivered.
 func (c *conn) close() {
 	if !c.gone {
-		c.stream.Close()
-		c.Closed(nil)
+		c.leave()
+		netio.Finish(c.stream, c.seat.Leave)
 	}
 }
 
 func (c *conn) Closed(error) {
 	c.seat.Leave()
+	c.leave()
+}
+
+func (c *conn) leave() {
+	if c.gone {
+		return
+	}
 	c.gone = true
 	c.since = c.port.net.Now()
 	if c.seq > 0 {
@@ -269,16 +315,16 @@ func (c *conn) Received(p []byte) (used int) {
 }
 
 func (c *conn) takeLines(p []byte) (used int) {
-	for !c.gone {
+	for !c.gone && !c.ending {
 		line, _, whole := bytes.Cut(p[used:], []byte{'\n'})
 		switch {
 		case c.full():
 			c.stream.Pause(true)
 			return used
 		case len(line) > maxLine:
-			c.end("the line is longer than 1 MiB")
+			c.refuse(c.line+1, "the line is longer than 1 MiB")
 		case !whole && len(line) > quota.Small && !c.seat.MayBeLarge():
-			c.end("the node is overloaded with long lines")
+			c.refuse(c.line+1, "the node is overloaded with long lines")
 		case !whole:
 			return used
 		default:
@@ -293,9 +339,8 @@ func (c *conn) take(line []byte) {
 	p := c.port
 	c.line++
 	if !c.known {
-		var password string
-		if json.Unmarshal(line, &password) != nil || !p.accepts(password) {
-			c.end("the first line must be the password, as a JSON string")
+		if password, ok := unescape(line); !ok || !p.accepts(string(password)) {
+			c.refuse(c.line, "the first line must be the password, as a JSON string")
 			return
 		}
 		c.known = true
@@ -306,7 +351,7 @@ func (c *conn) take(line []byte) {
 	}
 	body, err := p.encoder.encode(p.schema, p.resource.Read, line)
 	if errors.Is(err, errSyntax) {
-		c.end("the line is not one JSON value")
+		c.refuse(c.line, "the line is not one JSON value")
 		return
 	} else if err != nil {
 		c.say(answer{Line: c.line, Error: err.Error()})

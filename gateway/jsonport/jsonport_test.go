@@ -28,7 +28,7 @@ var (
 
 func TestValuesComeBackTheSame(t *testing.T) {
 	for _, text := range []string{`{"op":"get","text":"é"}`, `{"op":"put","text":{"base64":"/w=="}}`, `{"any":{"a":[1,true,"x"],"b":false}}`,
-		`{"f":[[1,null],[-9223372036854775808,2]]}`, `{"t":[true,[]]}`} {
+		`{"f":[[1,null],[-9223372036854775808,2]]}`, `{"t":[true,[]]}`, `{"any":null}`, `{"any":[null,"defaultInitValue"]}`} {
 		encoded, err := Encode(design, body, []byte(text))
 		if err != nil || string(Decode(design, body, encoded)) != text {
 			t.Errorf("%s: %q, %v", text, encoded, err)
@@ -37,7 +37,7 @@ func TestValuesComeBackTheSame(t *testing.T) {
 }
 
 func TestValuesOfAnotherTypeAreRefused(t *testing.T) {
-	for _, text := range []string{`1`, `null`, `{}`, `{"op":"nope","text":""}`, `{"any":1.5}`, `{"any":null}`, `{"f":[[1,1],[1,2]]}`, `{"f":[1]}`,
+	for _, text := range []string{`1`, `null`, `{}`, `{"op":"nope","text":""}`, `{"any":1.5}`, `{"any":nul}`, `{"f":[[1,1],[1,2]]}`, `{"f":[1]}`,
 		`{"sets":[[1,2],[2,1]]}`, `{"sets":[[[],{}]]}`, `{"any":1}0`, "{\"any\":\"\xff\"}", `{"op":"put","text":{"base64":"","x":1}}`,
 		`{"t":[true]}`, `{"t":[true,[1,1]]}`, `{"any":` + strings.Repeat("[", 99) + strings.Repeat("]", 99) + `}`} {
 		if _, err := Encode(design, body, []byte(text)); err == nil {

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"strconv"
+	"unicode/utf16"
 	"unicode/utf8"
 )
 
@@ -118,8 +120,37 @@ func unquote(text []byte) (content []byte, ok bool) {
 
 func unescape(text []byte) (content []byte, ok bool) {
 	var s string
-	ok = utf8.Valid(text) && json.Unmarshal(text, &s) == nil
+	ok = utf8.Valid(text) && json.Unmarshal(text, &s) == nil && !hasLoneSurrogate(text)
 	return []byte(s), ok
+}
+
+// hasLoneSurrogate reports whether valid JSON escapes one half of a UTF-16 pair without the other.
+// No bytes stand for that, and encoding/json would put U+FFFD in its place.
+func hasLoneSurrogate(text []byte) bool {
+	const size = len(`\u0000`)
+	for at := 0; at < len(text); at++ {
+		if text[at] != '\\' {
+			continue
+		}
+		if first := escapedUnit(text[at:]); utf16.IsSurrogate(first) {
+			at += size
+			if utf16.DecodeRune(first, escapedUnit(text[at:])) == utf8.RuneError {
+				return true
+			}
+		}
+		at++
+	}
+	return false
+}
+
+// escapedUnit gives the number in the \u escape with which a part of valid JSON begins, or 0 if there is none.
+func escapedUnit(text []byte) rune {
+	digits, ok := bytes.CutPrefix(text, []byte(`\u`))
+	if !ok {
+		return 0
+	}
+	unit, _ := strconv.ParseUint(string(digits[:4]), 16, 16)
+	return rune(unit)
 }
 
 // find gives the last member with a name, or nil.

@@ -4,6 +4,7 @@
 //
 // Values cross as encoding/json has them: a record is a struct or a map, a
 // sequence or a set is a slice, and a function is a slice of [key, value] pairs.
+// A nil slice or map is an empty one, and a string that is not UTF-8 is an error.
 package app
 
 import (
@@ -62,9 +63,10 @@ func Start(design *node.Design, dir string, id int, options ...Option) (*Node, e
 
 // Call sends a request to a port or a channel, which has the name of its variable,
 // and stores the answer in the value that reply points to, unless that is nil.
-// If ctx ends first, the request may still take effect.
+// If ctx ends first, the request may still take effect, but it takes no value from an output.
+// Calls that overlap have a connection each.
 func (n *Node) Call(ctx context.Context, port string, request, reply any) error {
-	text, err := json.Marshal(request)
+	text, err := marshal(request)
 	if err == nil {
 		text, err = n.host.Call(ctx, port, text)
 	}

@@ -2,6 +2,7 @@ package app
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -22,7 +23,7 @@ type Resource[T any] interface {
 	// Abort gives back all values that are still reserved.
 	Abort()
 	// Write gets what a step wrote, once that step is committed and recorded.
-	// Later steps may have read before then. An error stops the node.
+	// No later step runs before then. An error stops the node, once that step's other writes are done.
 	Write(value T) error
 }
 
@@ -65,7 +66,7 @@ func (a *adapter[T]) Peek(skip int) (string, bool) {
 
 func (a *adapter[T]) reserve(value T) {
 	var body string
-	text, err := json.Marshal(value)
+	text, err := marshal(value)
 	if err == nil {
 		body, err = jsonport.Encode(a.schema, a.resource.Read, text)
 	}
@@ -79,20 +80,26 @@ func (a *adapter[T]) Consume() bool {
 	return true
 }
 
+// Wrote ends the node's turn, so that no later step takes a value for good if this write fails.
+func (a *adapter[T]) Wrote(int) bool { return true }
+
+// Write hands the value over even after an error, since its step has committed.
 func (a *adapter[T]) Write(body []byte) {
-	if a.abortReads() != nil {
-		return
-	}
+	_ = a.abortReads() // the node asks for the error when the turn is over
 	var value T
-	a.err = json.Unmarshal(jsonport.Decode(a.schema, a.resource.Write, string(body)), &value)
-	if a.err == nil {
-		a.err = a.user.Write(value)
+	text := jsonport.Decode(a.schema, a.resource.Write, string(body))
+	err := json.Unmarshal(text, &value)
+	if err == nil {
+		err = a.user.Write(value)
+	} else {
+		err = fmt.Errorf("a step wrote %s: %w", text, err)
 	}
+	a.err = errors.Join(a.err, err)
 }
 
 func (a *adapter[T]) Full() bool { return a.err != nil }
 
-// abortReads aborts the reads that no step has committed, and gives the resource's first error.
+// abortReads aborts the reads that no step has committed, and gives the resource's errors.
 func (a *adapter[T]) abortReads() error {
 	if len(a.reserved) > 0 {
 		a.reserved = nil

@@ -75,3 +75,17 @@ func TestAResourcesMistakesStopTheNode(t *testing.T) {
 		t.Error("a failed write went unnoticed")
 	}
 }
+
+func TestEachCommittedWriteIsHandedOver(t *testing.T) {
+	c := new(counter)
+	s, _ := supply("numbers", schema.Int, c)
+	r := s.Resources["numbers"]
+	if !r.Wrote(0) {
+		t.Error("later steps may run before the write")
+	}
+	r.Write(wire.AppendInt(nil, -1))
+	r.Write(wire.AppendInt(nil, 2))
+	if got := strings.Join(c.calls, ", "); got != "write -1, write 2" || s.closers[0]() == nil {
+		t.Errorf("the calls were %s, and the error is %v", got, s.closers[0]())
+	}
+}

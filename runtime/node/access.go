@@ -205,11 +205,17 @@ func (tx *Tx) Compose(b []byte) {
 
 // Send sends the body on a link. Call it once for each destination.
 func (tx *Tx) Send(res int, lane wire.Lane, to int) {
-	// No link carries such a message. Losing it would also hold up all that follow it on a reliable one.
-	if size := tx.body.to - tx.body.from; size > wire.MaxMessage && tx.node.resources[res].reliable {
+	// No link carries such a message. Where none may be lost, it would also hold up all that follow it.
+	if size := tx.body.to - tx.body.from; size > wire.MaxMessage && tx.mustArrive(res, to) {
 		panic(fmt.Errorf("a message of %d bytes is over the limit of %d MiB", size, wire.MaxMessage>>20))
 	}
 	tx.output(res, lane).To = to
+}
+
+// mustArrive reports whether the design counts on a message. What is being recovered was sent long ago, if at all.
+func (tx *Tx) mustArrive(res, to int) bool {
+	n := tx.node
+	return n.resources[res].reliable || n.design.Settings[res].Resent && tx.replay == nil && to != n.index
 }
 
 // output adds an output of the body. Filling it where it lies saves a copy that stalls the processor.
@@ -244,7 +250,12 @@ func (tx *Tx) Room(res, to int) bool {
 }
 
 // Write writes the body to a Supplied resource.
-func (tx *Tx) Write(res int) { tx.output(res, Held) }
+func (tx *Tx) Write(res int) {
+	tx.output(res, Held)
+	if tx.replay == nil {
+		tx.effects = append(tx.effects, effect{kind: supply, res: res, value: int64(len(tx.takes))})
+	}
+}
 
 // Rearm writes to a timer.
 func (tx *Tx) Rearm(res int) { tx.effects = append(tx.effects, effect{kind: rearm, res: res}) }
@@ -276,6 +287,7 @@ const (
 	arm
 	show
 	publish
+	supply // its value is how many takes came before it
 )
 
 // take is a read that is consumed when its step commits.

@@ -64,6 +64,8 @@ type Settings struct {
 	Arms bool
 	// Fenced says that the design uses this port via Fence.
 	Fenced bool
+	// Resent says that each message of this link is sent again until it arrives.
+	Resent bool
 }
 
 // The kinds of schema.Resource that the runtime implements. Any other is Supplied.
@@ -153,6 +155,9 @@ type Supplied interface {
 	// Consume says that a step that made one read has committed.
 	// It reports whether that changed the resource.
 	Consume() bool
+	// Wrote says that a step that made one write has committed. It follows the step's calls of Consume, of which
+	// the last laterReads were for reads after the write. It reports whether the next step should wait for the Write.
+	Wrote(laterReads int) (wait bool)
 	// Write is a held output. The value is valid only during the call.
 	Write(value []byte)
 	// Full reports whether it takes no more writes for now. The node then takes

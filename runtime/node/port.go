@@ -218,3 +218,13 @@ func (p *portEnd) unreadRequests() int {
 	}
 	return count
 }
+
+// UnreadBytes is the port.Size of the requests of a port that no step has read.
+func (n *Node) UnreadBytes(res int) int {
+	p := &n.resources[res]
+	bytes := port.Size(p.requests.items[p.requests.head:])
+	for _, c := range p.turns {
+		bytes += port.Size(c.requests.items[c.requests.head:])
+	}
+	return bytes
+}

@@ -215,6 +215,20 @@ func (n *Node) consume(t take) bool {
 	return true
 }
 
+// wrote tells a Supplied resource of a committed write, which the step made before the reads in later.
+func (n *Node) wrote(res int, later []take) {
+	s := n.resources[res].supplied
+	reads := 0
+	for _, t := range later {
+		if t.from.supplied == s {
+			reads++
+		}
+	}
+	if s.Wrote(reads) {
+		n.tx.awaitsWrite = true
+	}
+}
+
 func (r *resource) consumeMessage(s *stream) {
 	m := &s.messages.items[s.messages.head]
 	s.bytes -= len(m.Body)

@@ -31,15 +31,18 @@ func TestReadingItsOwnFullLaneLetsAStepSendOnIt(t *testing.T) {
 	}
 }
 
-func TestAMessageThatAReliableLinkWouldLoseFailsItsStep(t *testing.T) {
-	r, _ := scriptedWith(func(d *node.Design) {
-		d.Schema.Resources[nodetest.Net].Kind = node.KindReliable
-	}, 1, func(tx *node.Tx) bool {
-		tx.Compose(append(tx.Body(), make([]byte, wire.MaxMessage+1)...))
-		tx.Send(nodetest.Net, node.Held, 0)
-		return true
-	})
-	if err := r.Run(0); err == nil || !strings.Contains(err.Error(), "over the limit of 64 MiB") {
-		t.Fatalf("got %v", err)
+func TestAMessageThatMustArriveAndCannotFailsItsStep(t *testing.T) {
+	for name, change := range map[string]func(*node.Design){
+		"reliable": func(d *node.Design) { d.Schema.Resources[nodetest.Net].Kind = node.KindReliable },
+		"resent":   func(d *node.Design) { d.Settings[nodetest.Net].Resent = true },
+	} {
+		r, _ := scriptedWith(change, 1, func(tx *node.Tx) bool {
+			tx.Compose(append(tx.Body(), make([]byte, wire.MaxMessage+1)...))
+			tx.Send(nodetest.Net, node.Held, 1)
+			return true
+		})
+		if err := r.Run(0); err == nil || !strings.Contains(err.Error(), "over the limit of 64 MiB") {
+			t.Errorf("%s: got %v", name, err)
+		}
 	}
 }

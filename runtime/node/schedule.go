@@ -104,6 +104,7 @@ func (n *Node) Run(now time.Duration) (err error) {
 		}
 	}()
 	tx := &n.tx
+	tx.awaitsWrite = false
 	first := n.next
 	n.next = 0
 	if first == 0 && len(n.processes) > 1 {
@@ -117,7 +118,7 @@ func (n *Node) Run(now time.Duration) (err error) {
 			p := &n.processes[i]
 			for turn := turnSteps; !p.asleep && p.label != Done && n.try(i, p); turn-- {
 				budget--
-				if budget == 0 || len(tx.Rec)+len(tx.bodies) >= runBytes || budget%clockEvery == 0 && watch.isPast(n.MaxRun) {
+				if budget == 0 || tx.awaitsWrite || len(tx.Rec)+len(tx.bodies) >= runBytes || budget%clockEvery == 0 && watch.isPast(n.MaxRun) {
 					n.interrupt(i)
 					return nil
 				}
@@ -303,6 +304,8 @@ func (n *Node) apply() (resources uint64) {
 			n.armed = e.armed
 		case publish:
 			n.publish(e.res, e.value)
+		case supply:
+			n.wrote(e.res, tx.takes[e.value:])
 		case show:
 			n.env.Print(e.text)
 		}

@@ -163,6 +163,7 @@ func (*queue) Full() bool { return false }
 
 func (q *queue) Consume() bool { *q = (*q)[1:]; return true }
 func (q *queue) Write([]byte)  {}
+func (*queue) Wrote(int) bool  { return false }
 
 func (q *queue) Peek(skip int) (string, bool) {
 	if skip >= len(*q) {

@@ -31,6 +31,8 @@ type Tx struct {
 	process int // for Offers
 	dice    dice
 
+	awaitsWrite bool // a Supplied resource wants its write before the next step
+
 	call   record.Call // the last that was recorded or replayed, if it is known
 	batch  batch
 	in     wire.Reader

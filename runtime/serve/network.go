@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 
 	"instep/internal/engine/clients/front"
 	"instep/internal/engine/clients/port"
@@ -64,6 +65,8 @@ func (s *server) openNet(routes map[int]string) error {
 	if err != nil {
 		return err
 	}
+	// An output asks a client's socket whether it is still there, and gives the value at once. So one thread does both.
+	s.mayPart = s.mayPart && !slices.ContainsFunc(s.config.Design.Settings, isOutput)
 	kernel.Interleave = s.pinned && !s.mayPart && s.config.Pace == 0
 	s.config.Waker = kernel.Waker()
 	peers := layer{kernel: kernel, routes: map[string]string{}}

@@ -27,8 +27,7 @@ func (o *operator) give(order string, id int64) (queued bool) {
 	if !takes {
 		return false
 	}
-	_, err := o.queue(body)
-	return err == nil
+	return o.queue(newCall(), body) == nil
 }
 
 // order serves the tools' orders.

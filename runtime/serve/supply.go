@@ -15,8 +15,10 @@ type nodeChannel struct {
 }
 
 func isChannel(s node.Settings) bool {
-	return s.Protocol == channel.Input || s.Protocol == channel.Output
+	return s.Protocol == channel.Input || isOutput(s)
 }
+
+func isOutput(s node.Settings) bool { return s.Protocol == channel.Output }
 
 // openExternal opens a node's channels, and finds its other external resources.
 func (s *server) openExternal(n deploy.Node, supplied map[[2]int]node.Supplied) (err error) {
@@ -34,6 +36,7 @@ func (s *server) openExternal(n deploy.Node, supplied map[[2]int]node.Supplied) 
 		if c.Frontend, err = s.openJSON(n, res, c.Port); err != nil {
 			return err
 		}
+		s.closers = append(s.closers, c.Frontend.Shutdown)
 		s.channels = append(s.channels, nodeChannel{c, n.ID})
 		for _, end := range c.Resources {
 			supplied[[2]int{n.ID, end}] = c
@@ -69,3 +72,5 @@ func (a absent) Peek(int) (string, bool) {
 func (absent) Consume() bool { return false }
 
 func (absent) Full() bool { return false }
+
+func (absent) Wrote(int) bool { return true }

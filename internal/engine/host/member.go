@@ -36,6 +36,7 @@ type member struct {
 	shown                     int64 // in the fence, as far as the peers have been told
 
 	busyTill time.Duration // with writes that wait for epochs
+	warnAt   time.Duration // the earliest for another warning of a message that is too large
 
 	heldBack   bool          // at the last tick it was not allowed a step
 	heldBackAt time.Duration // since when
@@ -165,6 +166,10 @@ func (m *member) send(e *link.Envelope, body []byte, sum uint64) {
 	if to == h.Host {
 		receiver{h}.Receive(to, e, string(body))
 		return
+	}
+	if len(body) > link.MaxMessage && h.now >= m.warnAt {
+		m.warnAt = h.now + time.Minute
+		h.Log.Warn("dropped a message that is over the limit of 64 MiB", "node", m.place.ID, "link", h.Design.Schema.Resources[e.Resource].Name, "bytes", len(body))
 	}
 	if h.Copy != nil {
 		h.Copy.Sent(m.slot, body, sum)

@@ -78,7 +78,7 @@ func (t *translator) outcome(a *workload.Attempt) (workload.Outcome, error) {
 	text, isError := strings.CutPrefix(a.Reply, "-")
 	reply := value.String(text)
 	if t.codec == nil {
-		body, err := jsonport.Encode(t.schema, t.port.Write, []byte(a.Reply))
+		body, err := jsonport.EncodeReply(t.schema, t.port.Write, []byte(a.Reply))
 		if err != nil {
 			return 0, fmt.Errorf("the reply %s: %w", a.Reply, err)
 		}

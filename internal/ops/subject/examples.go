@@ -91,7 +91,9 @@ func (s *Subject) example(p *workload.Port, request value.Value) (words []string
 		if !fits {
 			return nil, false
 		}
-		return []string{string(jsonport.Decode(s.Built.Schema, p.Read, body))}, true
+		text := jsonport.Decode(s.Built.Schema, p.Read, body)
+		_, refusal := jsonport.Encode(s.Built.Schema, p.Read, text) // no client can send a model value as a Str
+		return []string{string(text)}, refusal == nil
 	} else if request.Kind() != value.KindSeq {
 		return nil, false
 	}

@@ -100,10 +100,12 @@ func (s *source) symbol(field string) string {
 	})
 	if len(words) > 0 && !s.goesToExtremes() {
 		return pick(s.rand, words)
-	} else if len(s.Symbols) == 0 {
+	}
+	taken := slices.DeleteFunc(slices.Clone(s.Symbols), func(l schema.Literal) bool { return l.Model })
+	if len(taken) == 0 {
 		return ""
 	}
-	return pick(s.rand, s.Symbols).Text
+	return pick(s.rand, taken).Text
 }
 
 // commandOf names a request by its port, and by the first word in it with which the design compares a field.

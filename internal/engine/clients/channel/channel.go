@@ -45,8 +45,9 @@ type Channel struct {
 	reads, writes bool
 	unread        []port.Request
 	takers        []port.Request // each is owed the next value written
-	answered      port.Request   // the last that was given one; its Seq is 0 before that
-	untaken       []string
+	answered      port.Request   // the last for which a reply was written; its Seq is 0 before that
+	addressees    []port.Request // of the replies that steps have written, and that have yet to leave
+	untaken       []string       // of an output alone
 	bytes         int
 	nextTick      time.Duration
 }
@@ -77,6 +78,9 @@ func New(d *node.Design, res int) *Channel {
 func (c *Channel) Pump(now time.Duration) bool {
 	if now >= c.nextTick {
 		c.nextTick = now + tickEvery
+		if h, ok := c.Frontend.(port.Heeding); ok {
+			h.HeedUnread(func() int { return port.Size(c.unread) })
+		}
 		c.Frontend.Tick(now, port.Status{})
 	}
 	requests, closed := c.Frontend.Requests()
@@ -88,8 +92,9 @@ func (c *Channel) Pump(now time.Duration) bool {
 	for _, conn := range closed {
 		c.forget(conn)
 	}
+	before := len(c.untaken)
 	c.match()
-	return len(requests) > 0
+	return len(c.untaken) < before || len(requests) > 0
 }
 
 // forget keeps an output's values from a client that has gone.
@@ -97,14 +102,27 @@ func (c *Channel) forget(conn int64) {
 	c.takers = slices.DeleteFunc(c.takers, func(r port.Request) bool { return r.Conn == conn })
 }
 
+// match gives an output's values to the oldest requests whose clients are there. A value that has been given is gone.
 func (c *Channel) match() {
-	for len(c.takers) > 0 && len(c.untaken) > 0 {
-		c.Frontend.Reply(c.takers[0].Conn, c.takers[0].Seq, []byte(c.untaken[0]))
+	attended, canTell := c.Frontend.(port.Attended)
+	var passed []port.Request
+	awaits := map[int64]bool{}
+	next := 0
+	for ; next < len(c.takers) && len(c.untaken) > 0; next++ {
+		r := c.takers[next]
+		if _, asked := awaits[r.Conn]; !asked {
+			awaits[r.Conn] = !canTell || attended.Awaits(r.Conn)
+		}
+		if !awaits[r.Conn] {
+			passed = append(passed, r)
+			continue
+		}
+		c.Frontend.Reply(r.Conn, r.Seq, []byte(c.untaken[0]))
 		c.bytes -= len(c.untaken[0]) + perValue
-		c.answered = c.takers[0]
-		c.takers = c.takers[1:]
 		c.untaken = c.untaken[1:]
 	}
+	c.takers = c.takers[next-len(passed):]
+	copy(c.takers, passed)
 }
 
 // Peek implements node.Supplied.
@@ -127,11 +145,26 @@ func (c *Channel) Consume() bool {
 	return true
 }
 
-// Write implements node.Supplied. A reply that is not owed is one more to the last request.
+// Wrote implements node.Supplied. A reply is for the oldest request that was read before it and has none, or else one more for the last.
+func (c *Channel) Wrote(laterReads int) bool {
+	if !c.reads {
+		return false
+	}
+	if len(c.takers) > laterReads {
+		c.answered = c.takers[0]
+		c.takers = c.takers[1:]
+	}
+	c.addressees = append(c.addressees, c.answered)
+	return false
+}
+
+// Write implements node.Supplied.
 func (c *Channel) Write(value []byte) {
-	if c.reads && len(c.takers) == 0 {
-		if c.answered.Seq > 0 {
-			c.Frontend.Reply(c.answered.Conn, c.answered.Seq, value)
+	if c.reads {
+		to := c.addressees[0]
+		c.addressees = c.addressees[1:]
+		if to.Seq > 0 {
+			c.Frontend.Reply(to.Conn, to.Seq, value)
 		}
 		return
 	}

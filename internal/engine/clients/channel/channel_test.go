@@ -17,7 +17,13 @@ type frontend struct {
 	requests []port.Request
 	closed   []int64
 	replies  []string
+	away     int64 // a connection whose client may have gone
+	unread   int
 }
+
+func (f *frontend) Awaits(conn int64) bool { return conn != f.away }
+
+func (f *frontend) HeedUnread(unread func() int) { f.unread = unread() }
 
 func (f *frontend) Tick(time.Duration, port.Status) {}
 
@@ -47,6 +53,7 @@ func (f *frontend) want(t *testing.T, replies ...string) {
 
 func TestRepliesGoToTheRequestsThatWereRead(t *testing.T) {
 	c, f := open(node.Settings{Protocol: Input, Replies: "second"}, port.Request{Conn: 1, Seq: 1, Body: "a"}, port.Request{Conn: 2, Seq: 1, Body: "b"})
+	c.Wrote(0)
 	c.Write([]byte("stray"))
 	if second, _ := c.Peek(1); second != "b" {
 		t.Fatalf("the second value is %q", second)
@@ -55,6 +62,9 @@ func TestRepliesGoToTheRequestsThatWereRead(t *testing.T) {
 	c.Consume()
 	if _, more := c.Peek(0); more {
 		t.Fatal("a value was read twice")
+	}
+	for range 3 {
+		c.Wrote(0)
 	}
 	c.Write([]byte("A"))
 	c.Write([]byte("B"))
@@ -82,4 +92,41 @@ func TestAnOutputKeepsItsValuesUntilTheyAreTaken(t *testing.T) {
 		t.Fatal("taking the value did not let the node go on")
 	}
 	f.want(t, `2.1 "xxxxx"`)
+}
+
+func TestAReplyIsForARequestThatWasReadBeforeIt(t *testing.T) {
+	c, f := open(node.Settings{Protocol: Input, Replies: "second"}, port.Request{Conn: 1, Seq: 1}, port.Request{Conn: 2, Seq: 1}, port.Request{Conn: 3, Seq: 1})
+	// All of one turn's steps commit before any write leaves.
+	c.Wrote(0)
+	c.Consume()
+	c.Wrote(0)
+	c.Wrote(0)
+	c.Consume()
+	c.Wrote(0)
+	c.Consume() // this step writes, reads and writes
+	c.Wrote(1)
+	c.Wrote(0)
+	for _, value := range []string{"stray", "A1", "A2", "B1", "B2", "C1"} {
+		c.Write([]byte(value))
+	}
+	f.want(t, `1.1 "A1"`, `1.1 "A2"`, `2.1 "B1"`, `2.1 "B2"`, `3.1 "C1"`)
+}
+
+func TestAnOutputPassesOverAClientThatMayHaveGone(t *testing.T) {
+	c, f := open(node.Settings{Protocol: Output}, port.Request{Conn: 1, Seq: 1}, port.Request{Conn: 2, Seq: 1}, port.Request{Conn: 1, Seq: 2}, port.Request{Conn: 3, Seq: 1})
+	f.away = 1
+	c.Write([]byte("a"))
+	f.away = 0
+	for _, value := range []string{"b", "c", "d"} {
+		c.Write([]byte(value))
+	}
+	f.want(t, `2.1 "a"`, `1.1 "b"`, `1.2 "c"`, `3.1 "d"`)
+}
+
+func TestAnInputSaysHowMuchIsUnread(t *testing.T) {
+	c, f := open(node.Settings{Protocol: Input}, port.Request{Conn: 1, Seq: 1, Body: "abc"})
+	f.closed = []int64{1}
+	if c.Pump(time.Second); f.unread != 3+port.Overhead {
+		t.Fatalf("%d bytes are unread", f.unread)
+	}
 }

@@ -21,6 +21,13 @@ type proxy struct {
 // PrepareWith implements port.Threaded.
 func (p *proxy) PrepareWith(prepare port.Prepare) { p.prepare = prepare }
 
+// HeedUnread implements port.Heeding.
+func (p *proxy) HeedUnread(unread func() int) {
+	if h, ok := p.inner.(port.Heeding); ok {
+		h.HeedUnread(unread)
+	}
+}
+
 // Requests implements port.Frontend.
 func (p *proxy) Requests() (requests []port.Request, closed []int64) {
 	if !p.front.apart {

@@ -37,6 +37,33 @@ type Flagging interface {
 	FlagAt(ready *bool)
 }
 
+// Attended is a Frontend that can tell whether a reply would reach anyone.
+type Attended interface {
+	// Awaits reports whether a connection's client is there now. If so, the caller must answer its oldest request at once.
+	// If not, the connection will be reported as closed, or a later call will say yes.
+	Awaits(conn int64) bool
+}
+
+// A Frontend counts a request as Overhead bytes more than its body. It takes none while its node has MaxUnread bytes unread.
+const (
+	Overhead  = 128
+	MaxUnread = 32 << 20
+)
+
+// Size is what some requests count for.
+func Size(requests []Request) (bytes int) {
+	for i := range requests {
+		bytes += len(requests[i].Body) + Overhead
+	}
+	return bytes
+}
+
+// Heeding is a Frontend that forgets the requests of clients that have gone, and so cannot tell how many its node still holds.
+type Heeding interface {
+	// HeedUnread is called at each tick, on the node's thread. unread gives the bytes of the requests that no step has read.
+	HeedUnread(unread func() int)
+}
+
 // Prepare does some of a node's work on requests ahead of time, given how many the front end has had before them. It keeps only their bodies.
 type Prepare func(before uint64, requests []Request)
 

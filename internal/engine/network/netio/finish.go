@@ -63,7 +63,7 @@ func Undelivered(c Conn) int {
 func (c *conn) linger(patience time.Duration) bool {
 	e := c.ending
 	n, err := unix.Read(c.fd, c.net.scratch)
-	if err != nil && err != unix.EAGAIN {
+	if err != nil && err != unix.EAGAIN || n == 0 && IsBroken(c) {
 		return true
 	} else if n > 0 {
 		c.markReady()

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"io"
 	"net"
+	"runtime"
 	"testing"
 )
 
@@ -76,5 +77,28 @@ func TestAnEpollClosesAfterItsFinishedConnections(t *testing.T) {
 	e.Close()
 	if all := <-got; !bytes.Equal(all, data) {
 		t.Errorf("the client got %d bytes of %d", len(all), len(data))
+	}
+}
+
+func TestAFinishEndsOnceItsClientHasGone(t *testing.T) {
+	e, server, addr := newEpoll(t), &finisher{peer: peer{unit: 1}}, freeAddr(t)
+	if _, err := e.Listen(addr, func(c Conn) Handler { server.conn = c; return server }); err != nil {
+		t.Fatal(err)
+	}
+	client, err := net.Dial("tcp", addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = client.Close()
+	until(t, e, func() bool { return server.ended })
+	server.conn.Write([]byte("first"))
+	for e.Flush(); !IsBroken(server.conn); {
+		runtime.Gosched()
+	}
+	server.conn.Write([]byte("last"))
+	done := false
+	Finish(server.conn, func() { done = true })
+	if e.Flush(); !done {
+		t.Error("it waits for a client that has reset the stream")
 	}
 }

@@ -1,0 +1,137 @@
+package jsonport
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"instep/internal/engine/clients/port"
+	"instep/internal/engine/clients/quota"
+	"instep/internal/engine/network/netio"
+	"instep/internal/selftest/porttest"
+	"instep/runtime/schema"
+)
+
+func TestALineThatEndsAConnectionLeavesEarlierOnesTheirReplies(t *testing.T) {
+	for rest, why := range map[string]string{
+		strings.Repeat("1", maxLine+1): "the line is longer than 1 MiB",
+		"\n8\n":                        "the line is not one JSON value",
+		"8":                            "the last line does not end with a newline",
+	} {
+		s := new(stream)
+		p := &Port{net: s, clients: quota.NewClients(0, 0), schema: design, resource: schema.Resource{Read: integer, Write: integer}, conns: map[int64]*conn{}}
+		c := p.accept(s).(*conn)
+		c.Received([]byte("7\n" + rest))
+		c.Ended()
+		requests, _ := p.Requests()
+		for _, r := range requests {
+			p.Reply(r.Conn, r.Seq, []byte(r.Body))
+		}
+		p.Tick(0, port.Status{})
+		if want := `{"line":2,"error":"` + why + `"}` + "\n" + `{"line":1,"reply":7}` + "\n"; s.String() != want || !s.closed {
+			t.Errorf("closed is %v, and the client got\n%s", s.closed, s)
+		}
+	}
+}
+
+func TestNothingIsTakenWhileTheNodeIsBehind(t *testing.T) {
+	s := new(stream)
+	p := &Port{net: s, clients: quota.NewClients(0, 0), schema: design, resource: schema.Resource{Read: integer}, conns: map[int64]*conn{}}
+	p.HeedUnread(func() int { return port.MaxUnread })
+	if p.accept(s).Received([]byte("7\n")) > 0 || !s.paused {
+		t.Fatal("a request was taken")
+	}
+	p.HeedUnread(func() int { return 0 })
+	if p.Tick(0, port.Status{}); s.paused {
+		t.Error("the connection was not resumed")
+	}
+}
+
+// taker is a real client of a port, and the port's loop.
+type taker struct {
+	*net.TCPConn
+	t    *testing.T
+	loop *netio.Epoll
+	port *Port
+}
+
+func newTaker(t *testing.T) *taker {
+	loop, err := netio.NewEpoll()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(loop.Close)
+	addr := fmt.Sprint("127.0.0.1:", porttest.Reserve(t))
+	p, err := Open(loop, quota.NewClients(0, 0), addr, nil, design, schema.Resource{Read: integer, Write: integer})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(p.Shutdown)
+	client, err := net.Dial("tcp", addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = client.Close() })
+	return &taker{client.(*net.TCPConn), t, loop, p}
+}
+
+func (k *taker) until(what string, fact func() bool) {
+	k.t.Helper()
+	for end := time.Now().Add(time.Minute); !fact(); {
+		if time.Now().After(end) {
+			k.t.Fatal("never " + what)
+		}
+		k.loop.Flush()
+		k.loop.Poll(time.Millisecond)
+	}
+}
+
+// ask sends requests until they are all sent or the network takes no more, and waits until the port may be in doubt of the client.
+func (k *taker) ask(count int, end func() error) {
+	k.t.Helper()
+	err := k.SetWriteDeadline(time.Now().Add(time.Second))
+	if _, sendErr := io.WriteString(k, strings.Repeat("7\n", count)); !errors.Is(sendErr, os.ErrDeadlineExceeded) {
+		err = errors.Join(err, sendErr)
+	}
+	k.until("asked", func() bool { return len(k.port.requests) == min(count, maxOwed) })
+	if count == 1 && !k.port.Awaits(1) {
+		k.t.Error("an open connection is in doubt")
+	}
+	if err = errors.Join(err, end()); err != nil {
+		k.t.Fatal(err)
+	}
+	k.until("in doubt", func() bool { return netio.MayHaveLeft(k.port.conns[1].stream) })
+}
+
+func TestAClientThatHasGoneAwaitsNothing(t *testing.T) {
+	for _, requests := range []int{1, 2 * maxOwed, 8 << 20} {
+		k := newTaker(t)
+		k.ask(requests, k.Close)
+		k.until("closed", func() bool {
+			if k.port.Awaits(1) {
+				t.Fatalf("after %d requests, the client is taken to be there", requests)
+			}
+			return len(k.port.closed) > 0
+		})
+	}
+}
+
+func TestAClientThatHasClosedItsHalfStillAwaitsItsReply(t *testing.T) {
+	k := newTaker(t)
+	k.ask(1, k.CloseWrite)
+	k.until("there", func() bool { return k.port.Awaits(1) })
+	k.port.Reply(1, 1, []byte(k.port.requests[0].Body))
+	k.until("closed", func() bool {
+		k.port.Tick(0, port.Status{})
+		return len(k.port.closed) > 0
+	})
+	k.loop.Flush()
+	if got, err := io.ReadAll(k); err != nil || string(got) != ` {"line":1,"reply":7}`+"\n" {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
