@@ -132,6 +132,8 @@ func (c *compiler) record(term *Term, t *schema.Type) error {
 			}
 		} else if slices.Contains(emptyIsZero, f.Type.Kind) {
 			c.constant = append(c.constant, 0)
+		} else if empty, err := c.symbol(term, ""); err == nil && f.Type.Kind == schema.Symbol {
+			c.constant = append(c.constant, empty...)
 		} else {
 			return term.Errorf("the field `%s` is missing, and %s has no empty value", f.Name, Describe(f.Type))
 		}

@@ -165,11 +165,8 @@ func generate(o Options) (*Result, error) {
 		return nil, program.Doomed.Distinct()
 	}
 	name := packageName(design.Name)
-	out, err := gogen.Generate(program, gogen.Options{Package: name, Coarse: o.NoSplit, Migrations: history.Migrations, Level: history.Level})
+	out, err := generateDeclared(o.Project, program, gogen.Options{Package: name, Coarse: o.NoSplit, Migrations: history.Migrations, Level: history.Level})
 	if err != nil {
-		return nil, err
-	}
-	if err := addDeclared(out.Files, name, o.Project, program, out.Schema); err != nil {
 		return nil, err
 	}
 	result := &Result{Package: "instep/designs/" + name, Schema: out.Schema, Sources: design.Sources, Constants: production.Constants, Notes: out.Notes, compiled: compiled}
@@ -182,6 +179,20 @@ func generate(o Options) (*Result, error) {
 		return nil, err
 	}
 	return result, result.identify(o.Project, out)
+}
+
+// generateDeclared generates a design's package, with its declarations. Those may need the Str "", for what a request leaves out.
+func generateDeclared(p *project.Project, program *types.Program, options gogen.Options) (*gogen.Output, error) {
+	out, err := gogen.Generate(program, options)
+	if err != nil {
+		return nil, err
+	}
+	err = addDeclared(out.Files, options.Package, p, program, out.Schema)
+	if err != nil && !slices.Contains(out.Schema.Symbols, schema.Literal{}) {
+		options.Strings = []string{""}
+		return generateDeclared(p, program, options)
+	}
+	return out, err
 }
 
 // falseAssumptions passes over those that need a constant which only the model has.

@@ -29,6 +29,8 @@ type Options struct {
 	// Migrations and Level go into the schema.
 	Migrations []schema.Migration
 	Level      int64
+	// Strings become symbols even if no step names them.
+	Strings []string
 }
 
 // Output is a generated package.
@@ -94,6 +96,9 @@ func Generate(p *types.Program, options Options) (*Output, error) {
 	}
 	for _, source := range p.Design.Sources {
 		g.sources[source.Name] = strings.Split(source.Text, "\n")
+	}
+	for _, text := range options.Strings {
+		g.symbol(text, false)
 	}
 	g.findCarriers()
 	var machines []*machine

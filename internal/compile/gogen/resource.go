@@ -103,6 +103,8 @@ func (g *generator) settings(r *types.Resource) goExpr {
 			d, err := time.ParseDuration(setting.text)
 			if err != nil || d < 0 {
 				bad("%s %q is not a time such as \"250ms\"", setting.key, setting.text)
+			} else if d < time.Microsecond && setting.key == "period" {
+				bad("period %q is too short; the least is \"1us\"", setting.text)
 			}
 			fields = append(fields, tree.Keyed(setting.field, tree.Int(d.Microseconds()).Op(token.MUL, tree.Imported("time", "Microsecond"))))
 		}
@@ -115,6 +117,9 @@ func (g *generator) settings(r *types.Resource) goExpr {
 	}
 	if r.Fenced {
 		fields = append(fields, tree.Keyed("Fenced", tree.Bool(true)))
+	}
+	if r.Resent {
+		fields = append(fields, tree.Keyed("Resent", tree.Bool(true)))
 	}
 	if r.Settings.Spare && (r.Kind != layout.KindDetector || r.Settings.Period != "") {
 		bad("spare is for a detector without a period")

@@ -55,6 +55,8 @@ func Infer(design *ir.Design, l *layout.Layout, rules ...*ir.Def) (*Program, err
 		return nil, c.errs
 	} else if err := l.CheckEnds(func(r *layout.Role) int { return len(c.Roles[slices.Index(l.Roles, r)].Nodes) }); err != nil {
 		return nil, err
+	} else if err := l.CheckChannels(); err != nil {
+		return nil, err
 	}
 	for pass := 0; pass == 0 || c.grew; pass++ {
 		if pass == maxPasses {

@@ -124,13 +124,18 @@ func (m *model) endsOf(n *node, r *layout.Resource) []slot {
 	if m.layout.Unkeyed(r) {
 		return []slot{{v: r.Var}}
 	}
-	var ends []slot
+	return m.partsOf(n, r.Var)
+}
+
+// partsOf lists the parts that v has at n's ids.
+func (m *model) partsOf(n *node, v *ir.Var) []slot {
+	var parts []slot
 	for _, id := range n.ids {
-		if m.inDomain(r.Var, id) {
-			ends = append(ends, slot{r.Var, id})
+		if m.inDomain(v, id) {
+			parts = append(parts, slot{v, id})
 		}
 	}
-	return ends
+	return parts
 }
 
 // forgiveDamage stops counting as damaged the nodes that have armed their witness again.
@@ -226,6 +231,32 @@ func (m *model) restartResources(k *kind, n *node) stmts {
 	}
 	for _, v := range m.unanswered {
 		body = append(body, slot{v, n.key()}.set(op(ir.OpSet)))
+	}
+	return append(body, m.emptyOutputs(n)...)
+}
+
+// emptyOutputs may lose the values of n's outputs, which were in its memory unless clients had taken them.
+func (m *model) emptyOutputs(n *node) stmts {
+	var body stmts
+	for _, r := range m.layout.Resources {
+		var ends []slot
+		for i, p := range n.role.Processes {
+			for _, v := range p.Views {
+				switch {
+				case v.Var != r.Var || !r.IsOutput():
+				case r.Var.PerSelf:
+					ends = append(ends, slot{r.Var, n.ids[i]})
+				case v.Indexed:
+					ends = append(ends, m.partsOf(n, r.Var)...)
+				default:
+					ends = append(ends, slot{v: r.Var})
+				}
+			}
+		}
+		if len(ends) > 0 {
+			lost := choose(&body, "lost_"+r.Var.Name, op(ir.OpSet, truth(false), truth(true)))
+			body = append(body, when(lost, reset(ends)...))
+		}
 	}
 	return body
 }

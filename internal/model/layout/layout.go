@@ -72,6 +72,7 @@ type Resource struct {
 	Index    int // in Layout.Resources
 	Settings project.Resource
 	Fenced   bool // it is the port that is used via Fence
+	Resent   bool // it is a link on which couriers send each message again until it arrives
 }
 
 // Of lays a design out. Its errors are a diag.List.
@@ -102,7 +103,7 @@ func OfAnyModel(design *ir.Design, settings project.Settings) *Layout {
 }
 
 func newBuilder(design *ir.Design, settings project.Settings) *builder {
-	return &builder{Layout: &Layout{views: map[*ir.View]View{}}, design: design, settings: settings}
+	return &builder{Layout: &Layout{views: map[*ir.View]View{}}, design: design, settings: settings, isReply: settings.IsReply}
 }
 
 func newModelBuilder(design *ir.Design, settings project.Settings) *builder {
@@ -113,6 +114,7 @@ func newModelBuilder(design *ir.Design, settings project.Settings) *builder {
 		}
 	}
 	copied := map[string]bool{}
+	isReply := settings.IsReply
 	settings.Resources = maps.Clone(settings.Resources)
 	for name, r := range settings.Resources {
 		copied[name] = r.Kind == project.Private && r.Read == ""
@@ -124,6 +126,7 @@ func newModelBuilder(design *ir.Design, settings project.Settings) *builder {
 	}
 	b := newBuilder(design, settings)
 	b.copied = copied
+	b.isReply = isReply
 	return b
 }
 
@@ -210,7 +213,8 @@ type builder struct {
 	*Layout
 	design   *ir.Design
 	settings project.Settings
-	copied   map[string]bool // in a model, the globals that the user's settings call private
+	copied   map[string]bool        // in a model, the globals that the user's settings call private
+	isReply  func(name string) bool // as the user's settings have it
 	errs     diag.List
 }
 

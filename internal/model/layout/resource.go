@@ -34,6 +34,11 @@ func (b *builder) findResources() {
 		b.findResource(v, views[v])
 	}
 	b.findFence()
+	for _, r := range b.Resources {
+		r.Resent = r.Kind == KindLink && slices.ContainsFunc(b.design.Processes, func(p *ir.Process) bool {
+			return p.Beside != nil && slices.ContainsFunc(p.Views, func(v *ir.View) bool { return v.Var == r.Var })
+		})
+	}
 }
 
 // findResource decides whether v is a resource, and what each of its views is.
@@ -89,7 +94,7 @@ func (b *builder) findResource(v *ir.Var, views []*ir.View) {
 	}
 	if kind == project.Input || kind == project.Output {
 		settings.Protocol = string(kind)
-		if b.settings.IsReply(v.Name) {
+		if b.isReply(v.Name) {
 			settings.Protocol = channel.Reply
 		}
 	}
