@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"instep/internal/front/diag"
@@ -19,5 +20,9 @@ func (c *downCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return out.clusterError(err)
 	}
-	return out.Result(notice{"down", fmt.Sprintf("Stopped %s on this machine.", diag.Count(stopped, "process"))})
+	said := fmt.Sprintf("Stopped %s on this machine.", diag.Count(stopped, "process"))
+	if err := f.RequireDown(ctx); err != nil {
+		return errors.Join(out.Result(notice{"incomplete", said + " " + err.Error()}), Incomplete)
+	}
+	return out.Result(notice{"down", said})
 }

@@ -3,6 +3,7 @@ package cluster
 import (
 	"bytes"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -21,7 +22,23 @@ func (f *Folder) resolveChange() error {
 	if err := errors.Join(os.RemoveAll(f.staged(f.hashFile())), deploy.SyncDir(f.changeDir())); err != nil {
 		return err
 	}
-	return os.RemoveAll(f.changeDir())
+	return f.clearChange()
+}
+
+// clearChange deletes what an installation stages, and then change/ itself, unless somebody keeps other files there.
+func (f *Folder) clearChange() error {
+	var err error
+	for _, final := range []string{f.hashFile(), f.Binary(), f.DesignDir(), f.versions().PreviousFile()} {
+		err = errors.Join(err, os.RemoveAll(f.staged(final)))
+		halfWritten, _ := fs.Glob(os.DirFS(f.changeDir()), "."+filepath.Base(final)+"-*")
+		for _, name := range halfWritten {
+			err = errors.Join(err, os.Remove(filepath.Join(f.changeDir(), name)))
+		}
+	}
+	if others, unread := os.ReadDir(f.changeDir()); err != nil || unread != nil || len(others) > 0 {
+		return err
+	}
+	return os.Remove(f.changeDir())
 }
 
 // stagesAfterCommit can be run again from the first, wherever they were cut short.
@@ -32,7 +49,7 @@ func (f *Folder) stagesAfterCommit() []stage {
 		f.moveIfStaged(f.DesignDir()),
 		f.moveIfStaged(f.versions().PreviousFile()),
 		func() error { return move(f.staged(f.hashFile()), f.hashFile()) },
-		func() error { return os.RemoveAll(f.changeDir()) },
+		f.clearChange,
 	}
 }
 

@@ -19,17 +19,40 @@ func (f *Folder) runsElsewhere(host int) bool {
 
 // requireOwnHosts refuses a folder whose hosts run from another copy of it.
 func (f *Folder) requireOwnHosts(ctx context.Context) error {
+	host, err := f.firstElsewhere(ctx, f.allHosts())
+	if err != nil || host < 0 {
+		return err
+	}
+	return fmt.Errorf("host %d is running from another copy of %s, so nothing was changed; use that folder, or stop the cluster there first", host, f.Dir)
+}
+
+// RequireDown gives Unfinished if a host that Down was meant to stop still runs on this machine, from another copy of the folder.
+// A machine's folder stands only for the hosts that have run in it, since several machines may share a computer.
+func (f *Folder) RequireDown(ctx context.Context) error {
+	hosts := slices.DeleteFunc(f.allHosts(), func(host int) bool { return !f.HasRun(host) })
+	if len(hosts) == 0 {
+		hosts = f.allHosts()
+	}
+	host, err := f.firstElsewhere(ctx, hosts)
+	if err != nil || host < 0 {
+		return err
+	}
+	return &Unfinished{fmt.Sprintf("Host %d still runs on this machine, from another copy of %s; stop it with that folder.", host, f.Dir)}
+}
+
+// firstElsewhere gives the first of some hosts that runs from another copy of the folder, or -1.
+func (f *Folder) firstElsewhere(ctx context.Context, hosts []int) (int, error) {
 	// A host of this folder that is starting or dying may look like that for a moment.
 	const looks, pause = 20, 50 * time.Millisecond
 	for look := 1; ; look++ {
-		host := slices.IndexFunc(f.allHosts(), f.runsElsewhere)
-		if host < 0 {
-			return nil
+		i := slices.IndexFunc(hosts, f.runsElsewhere)
+		if i < 0 {
+			return -1, nil
 		} else if look == looks {
-			return fmt.Errorf("host %d is running from another copy of %s, so nothing was changed; use that folder, or stop the cluster there first", host, f.Dir)
+			return hosts[i], nil
 		}
 		if err := machine.Sleep(ctx, pause); err != nil {
-			return err
+			return -1, err
 		}
 	}
 }

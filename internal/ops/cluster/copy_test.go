@@ -39,7 +39,13 @@ func TestACopyOfTheFolderSeesTheHostsAndLeavesThemAlone(t *testing.T) {
 	if said, err := exec.Command(other.Binary(), "settle", "--dir", copied, "--id", "0").CombinedOutput(); err == nil || !strings.Contains(string(said), "another copy") {
 		t.Errorf("settling the copy gave %v: %s", err, said)
 	}
+	must(other.Down(t.Context()))
+	if err := other.RequireDown(t.Context()); err == nil || !strings.Contains(err.Error(), "still runs") {
+		t.Errorf("stopping the copy gave %v", err)
+	}
 	expect(t, client, "get k", "new")
+	must(f.Down(t.Context()))
+	noError(t, other.RequireDown(t.Context()))
 }
 
 func TestDownFindsHostsWhoseLockFilesAreDeleted(t *testing.T) {

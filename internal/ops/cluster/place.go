@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -20,10 +19,8 @@ import (
 
 // place lays out a new cluster. Without a port, it takes the first free run of ports from the default on.
 func place(o Options, built *build.Result) (*deploy.Cluster, error) {
-	for _, pattern := range []string{"design", "bin", "logs", "host-*"} {
-		if names, _ := fs.Glob(os.DirFS(o.Dir), pattern); len(names) > 0 {
-			return nil, fmt.Errorf("%s has %s but no %s; a new cluster needs a folder of its own", o.Dir, names[0], deploy.FileName)
-		}
+	if err := requireRoom(o.Dir); err != nil {
+		return nil, err
 	}
 	p := o.Plan
 	p.Groups = cmp.Or(p.Groups, 1)

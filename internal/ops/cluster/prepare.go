@@ -108,7 +108,7 @@ func (f *Folder) matches(p deploy.Plan) error {
 		{"tls", len(p.TLS) > 0 && (slices.Contains(p.TLS, "clients") != f.TLS.Clients || slices.Contains(p.TLS, "peers") != f.TLS.Peers), "another"},
 	} {
 		if setting.differs {
-			return fmt.Errorf("the cluster in %s was made with %s: %v, and that cannot change", f.Dir, setting.name, setting.has)
+			return fmt.Errorf("the cluster in %s was made with %s: %v, and that cannot change%s", f.Dir, setting.name, setting.has, environmentHint(setting.name))
 		}
 	}
 	for _, m := range p.Machines {
@@ -122,6 +122,15 @@ func (f *Folder) matches(p deploy.Plan) error {
 		}
 	}
 	return nil
+}
+
+// environmentHint names the variable from which a setting may have come unnoticed.
+func environmentHint(setting string) string {
+	variable := map[string]string{"port": "INSTEP_PORT", "password": "INSTEP_PASSWORD"}[setting]
+	if os.Getenv(variable) == "" {
+		return ""
+	}
+	return fmt.Sprintf("\n    hint: %s is set, and stands for --%s", variable, setting)
 }
 
 func compile(ctx context.Context, o Options) (*build.Result, error) {
