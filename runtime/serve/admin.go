@@ -162,9 +162,19 @@ func (s *server) exchange(ctx context.Context, offer deploy.Roster) (deploy.Rost
 	return m.Roster(), refusal
 }
 
+// answerLinger lets the answer to a restart leave before the process does.
+const answerLinger = drainLinger / 10
+
 func (s *server) restart(ctx context.Context, _ bool) (bool, error) {
 	if err := s.checkRestart(); err != nil {
 		return false, err
+	}
+	select {
+	case s.recalls <- struct{}{}:
+		return true, nil
+	case <-ctx.Done():
+		return false, ctx.Err()
+	case <-s.tookOver:
 	}
 	return true, s.do(ctx, func() {
 		timeout := restartTimeout
@@ -173,7 +183,6 @@ func (s *server) restart(ctx context.Context, _ bool) (bool, error) {
 		}
 		s.again = s.again || s.drain == nil
 		s.startDrain(timeout)
-		// The answer must leave before the process does.
-		s.drain.stopAt = max(s.drain.stopAt, s.config.Net.Now()+drainLinger/10)
+		s.drain.stopAt = max(s.drain.stopAt, s.config.Net.Now()+answerLinger)
 	})
 }

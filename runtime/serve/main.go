@@ -197,18 +197,14 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
 		return nil
 	}
-	if err != nil {
+	if err == nil {
+		err = s.serveUntil(signals)
+	} else if errors.Is(err, errRecalled) {
+		s.again, err = true, nil
+	} else {
 		return s.explainLoss(err)
 	}
-	if s.pinned {
-		tune.GiveWay(syscall.Gettid())
-	}
-	go func() {
-		for signal := range signals {
-			s.stop(signal == machine.Halt)
-		}
-	}()
-	if err := s.serve(); err != nil || !s.again {
+	if err != nil || !s.again {
 		return err
 	}
 	// A signal that came after the loop had ended cancels the restart too, and a later one ends the process.
@@ -221,6 +217,19 @@ func run(d *node.Design, command string, o options, log *slog.Logger) error {
 	s.messages.Flush()
 	untie() // or the next program would inherit the one core
 	return syscall.Exec(m.Binary(), os.Args, os.Environ())
+}
+
+// serveUntil runs the open host, and stops it at a signal.
+func (s *server) serveUntil(signals <-chan os.Signal) error {
+	if s.pinned {
+		tune.GiveWay(syscall.Gettid())
+	}
+	go func() {
+		for signal := range signals {
+			s.stop(signal == machine.Halt)
+		}
+	}()
+	return s.serve()
 }
 
 // widen lets a recovery use a core for each node and one for the log, if there are so many, until narrow is called.

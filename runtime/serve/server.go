@@ -43,6 +43,9 @@ type server struct {
 	calls    chan func()
 	core     *tune.CoreGauge // nil if the loop is pinned
 
+	recalls  chan struct{} // takes an order to restart while the host waits for other machines
+	tookOver chan struct{} // closed once it waits for none
+
 	lock       *machine.Held
 	absent     []string // machines that a change of design does not wait for
 	listenHost string   // see that function
@@ -99,6 +102,7 @@ func newServer(d *node.Design, m machine.Machine, o options, log *slog.Logger) (
 		config:   host.Config{Design: d, Cluster: m.Cluster, Host: o.id, Log: messages.Logger().With("host", o.id), Options: o.Options},
 		machine:  m, started: time.Now(), calls: make(chan func(), 16), stopped: make(chan struct{}),
 		routers: map[int]protocol.Router{}, orders: map[int]*operator{}, closers: []func(){messages.Flush, lock.Release},
+		recalls: make(chan struct{}), tookOver: make(chan struct{}),
 		lock: lock, absent: o.absent, health: newHealth(m.NodesOn(o.id)), troubles: troubles{spells: map[int]*spell{}},
 	}
 	if err := s.openDisk(); err != nil {

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,9 @@ import (
 
 // promiseFile, in a data folder, says that other hosts may be counting on this data to stay as it is.
 const promiseFile = "changing-design"
+
+// errRecalled says that a host which waited for the others was told to restart. Its promise stays.
+var errRecalled = errors.New("told to restart")
 
 // tryConversion tries the conversion of the host's data. It takes no lock, since its caller, or the tool that runs that, holds the host's.
 func tryConversion(config host.Config) error {
@@ -83,6 +87,7 @@ func (s *server) takeOver(ctx context.Context) error {
 			return err
 		}
 	}
+	close(s.tookOver)
 	if changed {
 		// Checkpoints of this design let its recording be checked from its first step.
 		s.config.Log.Info("converting the data to a changed design")
@@ -131,8 +136,12 @@ func (s *server) awaitOthers(ctx context.Context) error {
 			logged = names
 			s.config.Log.Info("waiting for other machines to take this design", "machines", names, "first_reason", unfit[others[0]])
 		}
-		if err := machine.Sleep(ctx, pause); err != nil {
-			return err
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-s.recalls:
+			return cmp.Or(machine.Sleep(ctx, answerLinger), errRecalled)
 		}
 	}
 }

@@ -89,6 +89,9 @@ func (s *server) handleUpgrades(mux *http.ServeMux) {
 		from, _ := folder.UnderWay()
 		v := admin.Versions{Installed: folder.Installed(), ToolSum: folder.ToolSum(), UnderWay: from != "", Chosen: folder.Chosen(s.config.Host)}
 		v.Migrations = s.config.Design.Schema.Rewritings()
+		if written, _ := host.WrittenBy(os.DirFS(folder.DataDir(s.config.Host))); written != nil {
+			v.Written = written.Hash
+		}
 		entries, _ := os.ReadDir(filepath.Dir(folder.VersionDir("any"))) // a new folder has none
 		for _, entry := range entries {
 			if folder.Has(entry.Name()) {

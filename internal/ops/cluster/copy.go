@@ -27,11 +27,14 @@ func (f *Folder) requireOwnHosts(ctx context.Context) error {
 }
 
 // RequireDown gives Unfinished if a host that Down was meant to stop still runs on this machine, from another copy of the folder.
-// A machine's folder stands only for the hosts that have run in it, since several machines may share a computer.
+// Several machines may share a computer, so a folder stands for one: that which has run in it, or else the only one here.
 func (f *Folder) RequireDown(ctx context.Context) error {
 	hosts := slices.DeleteFunc(f.allHosts(), func(host int) bool { return !f.HasRun(host) })
 	if len(hosts) == 0 {
-		hosts = f.allHosts()
+		hosts = slices.DeleteFunc(f.allHosts(), func(host int) bool { return !f.runsElsewhere(host) })
+	}
+	if slices.ContainsFunc(hosts, func(host int) bool { return f.Hosts[host].Machine != f.Hosts[hosts[0]].Machine }) {
+		return nil
 	}
 	host, err := f.firstElsewhere(ctx, hosts)
 	if err != nil || host < 0 {

@@ -30,9 +30,8 @@ func (f *Folder) Restart(ctx context.Context, machines []string, timeout time.Du
 			hosts = append(hosts, h.ID)
 		}
 	}
-	if i := slices.IndexFunc(hosts, func(h int) bool { return f.Hosts[h].Forgetful && len(f.Peers(h)) > 0 }); i >= 0 {
-		return 0, fmt.Errorf("nothing was restarted, since host %d keeps nothing on disk, and would come back in its initial state among nodes that remember it; "+
-			"stop all hosts with \"instep down\", and start them again", hosts[i])
+	if host := f.firstRemembered(hosts); host >= 0 {
+		return 0, fmt.Errorf("nothing was restarted, since "+wouldBeRevived+"; stop all hosts with \"instep down\", and start them again", host)
 	}
 	if err := f.checkRestart(ctx, hosts); err != nil {
 		return 0, err
@@ -45,6 +44,19 @@ func (f *Folder) Restart(ctx context.Context, machines []string, timeout time.Du
 		}
 	}
 	return len(hosts), nil
+}
+
+// wouldBeRevived is the format of the reason why a host cannot restart alone.
+const wouldBeRevived = "host %d keeps nothing on disk, and would come back in its initial state among nodes that remember it"
+
+// firstRemembered gives the first of some hosts that is forgetful and has peers, or -1.
+func (f *Folder) firstRemembered(hosts []int) int {
+	for _, host := range hosts {
+		if f.Hosts[host].Forgetful && len(f.Peers(host)) > 0 {
+			return host
+		}
+	}
+	return -1
 }
 
 // checkRestart refuses a restart after which some host could not start. Each machine has a cluster file of its own.

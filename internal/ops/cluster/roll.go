@@ -34,6 +34,9 @@ type roller struct {
 	heard    map[int]time.Time // when each host last answered
 	revived  map[int]time.Time // when each dead host on this machine was last started
 	limited  map[int]time.Time // the start of each host's process that has been given the level
+	pinned   map[int]bool      // the hosts that had the target already, and have been told to keep it
+	stopped  bool              // some host waits in a full stop
+	undoing  bool              // it undoes a full stop that a host has refused
 	advanced time.Time         // when the upgrade last got further
 	waitsFor string
 }
@@ -43,7 +46,7 @@ func newRoller(f *Folder, source, target *version, o UpgradeOptions) *roller {
 	r := &roller{
 		Folder: f, UpgradeOptions: o, source: source, target: target, advanced: time.Now(),
 		prepared: map[string]bool{}, changed: map[int]bool{}, moving: map[int]time.Time{}, goals: map[int]int64{},
-		heard: map[int]time.Time{}, revived: map[int]time.Time{}, limited: map[int]time.Time{},
+		heard: map[int]time.Time{}, revived: map[int]time.Time{}, limited: map[int]time.Time{}, pinned: map[int]bool{},
 	}
 	for host := range f.Hosts {
 		r.heard[host] = r.advanced
@@ -52,8 +55,15 @@ func newRoller(f *Folder, source, target *version, o UpgradeOptions) *roller {
 }
 
 func (r *roller) run(ctx context.Context) error {
-	if err := r.requireKnownVersions(r.Status(ctx)); err != nil {
+	s := r.Status(ctx)
+	if err := r.requireKnownVersions(s); err != nil {
 		return err
+	}
+	if r.Stop && !s.isStopped() {
+		toChange := slices.DeleteFunc(r.allHosts(), func(host int) bool { return r.hasTarget(s, host) })
+		if err := r.checkRestart(ctx, toChange); err != nil {
+			return err
+		}
 	}
 	if err := r.renewTool(ctx, r.Tool); err != nil {
 		return err
@@ -61,6 +71,14 @@ func (r *roller) run(ctx context.Context) error {
 	if err := r.begin(); err != nil {
 		return err
 	}
+	if err := r.drive(ctx); err != nil {
+		return err
+	}
+	return r.finish(ctx)
+}
+
+// drive returns once every host runs the target.
+func (r *roller) drive(ctx context.Context) error {
 	_, err := r.await(ctx, func(s *Status) (bool, error) {
 		done, err := r.look(ctx, s)
 		if err == nil && !done && time.Since(r.advanced) > r.Timeout {
@@ -75,13 +93,16 @@ func (r *roller) run(ctx context.Context) error {
 }
 
 func (r *roller) unfinished(why string) error {
+	if r.undoing {
+		return errors.New(why)
+	}
 	return &Unfinished{fmt.Sprintf("The upgrade is not finished: %s.\nRun the same command to go on, or undo it with: %s", why, r.undoCommand())}
 }
 
 // requireKnownVersions refuses to work from a copy of the folder that has missed an upgrade.
 func (r *roller) requireKnownVersions(s *Status) error {
-	for host, report := range s.reports {
-		if report != nil && report.Design != r.source.hash() && report.Design != r.target.hash() {
+	for host := range r.Hosts {
+		if report := s.placed(host); report != nil && report.Design != r.source.hash() && report.Design != r.target.hash() {
 			return fmt.Errorf("host %d runs a version that this folder does not know; use the folder from which it was upgraded, or that of its machine", host)
 		}
 	}
@@ -127,8 +148,9 @@ func (r *roller) begin() error {
 	return r.versions().Begin(r.upgrade)
 }
 
-// look does whatever the cluster's state allows next, and reports whether the upgrade is over.
+// look does whatever the cluster's state allows next, and reports whether every host runs the target.
 func (r *roller) look(ctx context.Context, s *Status) (bool, error) {
+	r.stopped = s.isStopped()
 	for _, n := range s.Nodes {
 		if n.Up() || n.failed || n.Role != RoleDown && n.Role != RoleUnreachable && n.Role != RoleHung {
 			r.heard[n.Host] = time.Now()
@@ -138,13 +160,16 @@ func (r *roller) look(ctx context.Context, s *Status) (bool, error) {
 		return false, err
 	}
 	r.limitLevels(ctx, s)
+	if !r.pinHosts(ctx, s) {
+		return false, nil
+	}
 	var pending, lost []int
-	for host, report := range s.reports {
+	for host := range r.Hosts {
 		if r.Hosts[host].Embedded {
 			continue
 		} else if r.isLost(host) {
 			lost = append(lost, host)
-		} else if report == nil || report.Design != r.target.hash() {
+		} else if !r.hasTarget(s, host) {
 			pending = append(pending, host)
 		}
 	}
@@ -153,13 +178,18 @@ func (r *roller) look(ctx context.Context, s *Status) (bool, error) {
 		return false, r.nextRound(ctx, s, pending, lost)
 	case len(lost) > 0:
 		return false, r.unfinished(r.names(lost) + " did not answer; every other host has the design")
-	case !r.isComplete(s):
-		return false, nil
 	}
-	return true, r.finish(ctx)
+	return r.isComplete(s), nil
 }
 
-func (r *roller) isLost(host int) bool { return time.Since(r.heard[host]) > lostAfter }
+// hasTarget reports whether a host runs the target, or waits to.
+func (r *roller) hasTarget(s *Status, host int) bool {
+	report := s.placed(host)
+	return report != nil && report.Design == r.target.hash()
+}
+
+// isLost reports whether to go on without a host. Hosts that wait for it cannot, and it is silent while it tries its conversion.
+func (r *roller) isLost(host int) bool { return !r.stopped && time.Since(r.heard[host]) > lostAfter }
 
 // names is some hosts for a message: their machines, if they have any.
 func (r *roller) names(hosts []int) string {
@@ -180,7 +210,7 @@ func (r *roller) prepareMachines(ctx context.Context, s *Status) error {
 	if r.Local() {
 		return nil
 	}
-	hosts := r.firstOfMachines(slices.DeleteFunc(r.allHosts(), func(h int) bool { return s.reports[h] == nil || r.prepared[r.Hosts[h].Machine] }))
+	hosts := r.firstOfMachines(slices.DeleteFunc(r.allHosts(), func(h int) bool { return s.placed(h) == nil || r.prepared[r.Hosts[h].Machine] }))
 	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
 	failed := admin.Each(hosts, func(host int) error {
@@ -240,7 +270,7 @@ func (r *roller) reviveHosts() error {
 // welcomeBack notes the hosts that have restarted, and where their groups were then.
 func (r *roller) welcomeBack(ctx context.Context, s *Status) error {
 	for host, told := range r.moving {
-		report := s.reports[host]
+		report := s.placed(host)
 		if r.isLost(host) {
 			delete(r.moving, host)
 		}
@@ -264,11 +294,17 @@ func (r *roller) welcomeBack(ctx context.Context, s *Status) error {
 // refused is the error for a host whose data the target cannot take. After a full stop, the others are waiting for it, and go back.
 func (r *roller) refused(ctx context.Context, c versions.Choice) error {
 	why := fmt.Sprintf("host %d keeps its design, since the new one cannot take over its data: %s", c.Host, c.Refusal)
-	if r.Stop {
-		others := slices.DeleteFunc(r.allHosts(), func(h int) bool { return h == c.Host })
-		return errors.Join(errors.New(why), firstError(r.restartAs(ctx, r.source, others)))
+	if !r.Stop {
+		return fmt.Errorf("%s\nUndo the change with: %s", why, r.undoCommand())
+	} else if r.undoing {
+		return errors.New(why)
 	}
-	return fmt.Errorf("%s\nUndo the change with: %s", why, r.undoCommand())
+	back := newRoller(r.Folder, r.target, r.source, r.UpgradeOptions)
+	back.undoing, back.bundles, back.upgrade = true, r.bundles, r.upgrade
+	if err := back.drive(ctx); err != nil {
+		return &Unfinished{fmt.Sprintf("%s\nNot all the others have gone back: %v.\nUndo the change with: %s --stop", why, err, r.undoCommand())}
+	}
+	return errors.New(why)
 }
 
 // undoCommand takes all hosts to the source again. During a reversal, --reverse would only go on with that.

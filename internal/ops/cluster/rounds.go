@@ -25,7 +25,7 @@ func (r *roller) nextRound(ctx context.Context, s *Status, pending, lost []int) 
 	slices.SortStableFunc(pending, func(a, b int) int { return r.worth(s, a) - r.worth(s, b) })
 	for _, host := range pending {
 		groups := r.groupsOn(host)
-		if s.reports[host] == nil || !r.Local() && !r.prepared[r.Hosts[host].Machine] {
+		if s.placed(host) == nil || !r.Local() && !r.prepared[r.Hosts[host].Machine] {
 			r.waitsFor = r.names([]int{host}) + " does not run its nodes; " + s.summary()
 		} else if r.usesHigherLevel(s, host) {
 			r.waitsFor = r.names([]int{host}) + " still uses features that the design lacks"
@@ -40,7 +40,7 @@ func (r *roller) nextRound(ctx context.Context, s *Status, pending, lost []int) 
 		return nil
 	}
 	r.progress("restarting %s; %d of %d still to go after that", diag.Count(len(round), "host"), len(pending)+len(lost)-len(round), len(r.Hosts))
-	failed := r.restartAs(ctx, r.target, round)
+	failed := r.restartAsTarget(ctx, round)
 	for _, host := range round {
 		if failed[host] != nil {
 			r.waitsFor = failed[host].Error()
@@ -48,7 +48,7 @@ func (r *roller) nextRound(ctx context.Context, s *Status, pending, lost []int) 
 		}
 		r.advanced = time.Now()
 		r.changed[host] = true
-		r.moving[host] = s.reports[host].Started
+		r.moving[host] = s.placed(host).Started
 	}
 	return nil
 }
@@ -91,18 +91,38 @@ func (r *roller) canSpare(s *Status, group, host int) bool {
 	return true
 }
 
-// restartAs tells hosts to drain, and to start again as a version.
-func (r *roller) restartAs(ctx context.Context, v *version, hosts []int) map[int]error {
+// restartAsTarget tells hosts to drain, and to start again as the target.
+func (r *roller) restartAsTarget(ctx context.Context, hosts []int) map[int]error {
 	return admin.Each(hosts, func(host int) error {
-		choice := versions.Choice{Host: host, Hash: v.hash()}
-		// The tool's folder learns it too, since a replacement machine is made from that.
-		err := r.versions().Choose(choice)
-		if err == nil && !r.Local() {
-			err = r.admin.Choose(ctx, choice)
-		}
-		if err != nil {
+		if err := r.chooseTarget(ctx, host); err != nil {
 			return err
 		}
 		return r.admin.Restart(ctx, host)
 	})
+}
+
+// chooseTarget makes the target the version of a host's next start.
+func (r *roller) chooseTarget(ctx context.Context, host int) error {
+	choice := versions.Choice{Host: host, Hash: r.target.hash()}
+	// The tool's folder learns it too, since a replacement machine is made from that.
+	err := r.versions().Choose(choice)
+	if err == nil && !r.Local() {
+		err = r.admin.Choose(ctx, choice)
+	}
+	return err
+}
+
+// pinHosts takes back an earlier order from the hosts that have the target, since they may be about to obey it.
+// It reports whether all had been pinned before the status was taken.
+func (r *roller) pinHosts(ctx context.Context, s *Status) bool {
+	hosts := slices.DeleteFunc(r.allHosts(), func(host int) bool {
+		return r.source == r.target || r.pinned[host] || r.changed[host] || !r.hasTarget(s, host)
+	})
+	failed := admin.Each(hosts, func(host int) error { return r.chooseTarget(ctx, host) })
+	for _, host := range hosts {
+		if r.pinned[host] = failed[host] == nil; !r.pinned[host] {
+			r.waitsFor = failed[host].Error()
+		}
+	}
+	return len(hosts) == 0
 }

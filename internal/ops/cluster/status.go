@@ -40,6 +40,15 @@ type Status struct {
 	Verdict *verdict.Summary `json:"verdict,omitempty"`
 
 	reports []*admin.Report // by host; nil for one that did not answer, or runs no steps
+	waiting []*admin.Report // by host; nil unless it waits for other machines to take its design
+}
+
+// placed gives the report of a host that has settled on a version, which it runs or waits with. Otherwise it gives nil.
+func (s *Status) placed(host int) *admin.Report { return cmp.Or(s.reports[host], s.waiting[host]) }
+
+// isStopped reports whether some host waits in a full stop.
+func (s *Status) isStopped() bool {
+	return slices.ContainsFunc(s.waiting, func(r *admin.Report) bool { return r != nil })
 }
 
 // Recording is how many bytes a host has recorded, and how many of them the checker has passed.
@@ -116,10 +125,12 @@ func (f *Folder) statusNames() declare.Status {
 // Status asks every host.
 func (f *Folder) Status(ctx context.Context) *Status {
 	s := &Status{Groups: f.Groups, Recordings: []Recording{}, reports: make([]*admin.Report, len(f.Hosts))}
+	s.waiting = make([]*admin.Report, len(f.Hosts))
 	hosts := make([]hostStatus, len(f.Hosts))
 	admin.Each(f.allHosts(), func(host int) error {
 		hosts[host] = f.ask(ctx, host)
 		s.reports[host] = hosts[host].report
+		s.waiting[host] = hosts[host].waiting
 		return nil
 	})
 	for _, n := range f.Nodes {
@@ -158,9 +169,9 @@ func (f *Folder) Status(ctx context.Context) *Status {
 
 // hostStatus is a host's report or, if it runs no steps, the role and the problem of all its nodes.
 type hostStatus struct {
-	pid           int
-	report        *admin.Report
-	role, problem string
+	pid             int
+	report, waiting *admin.Report
+	role, problem   string
 }
 
 func (f *Folder) ask(ctx context.Context, host int) hostStatus {
@@ -182,6 +193,8 @@ func (f *Folder) ask(ctx context.Context, host int) hostStatus {
 		return hostStatus{pid: pid, role: RoleHung, problem: err.Error()}
 	case err != nil:
 		return hostStatus{pid: pid, role: RoleUnreachable, problem: err.Error()}
+	case report.State == admin.Waiting:
+		return hostStatus{pid: pid, role: string(report.State), problem: report.Problem, waiting: report}
 	case report.State != "":
 		return hostStatus{pid: pid, role: string(report.State), problem: report.Problem}
 	}

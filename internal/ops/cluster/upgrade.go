@@ -94,25 +94,32 @@ func Upgrade(ctx context.Context, o UpgradeOptions) (*Upgraded, error) {
 	if err := f.resolveChange(); err != nil {
 		return nil, err
 	}
+	if err := f.dropFruitless(ctx, target, o); err != nil {
+		return nil, err
+	}
 	source, err := f.sourceFor(ctx, target)
 	if err != nil {
 		return nil, err
 	}
+	// Hosts that wait in a full stop can only go on or go back together.
+	s := f.Status(ctx)
+	o.Stop = o.Stop || s.isStopped()
+	converts := source != target && (o.CheckOnly || !f.hasOnlyDataOf(ctx, s, target.hash()))
 	result := &Upgraded{Result: "ok", From: source.hash(), To: target.hash()}
 	if o.Build.Project != nil {
 		if err := f.versions().RequireMigrations(source.Schema, target.Schema); err != nil {
 			return nil, err
 		}
 	}
-	if err := f.requireFit(source, target); err != nil {
-		return nil, err
+	if converts {
+		if err := f.requireFit(source, target, o.Stop); err != nil {
+			return nil, errors.Join(err, f.doubtAboutData(s, target))
+		}
 	}
 	if o.Build.Project != nil {
 		o.noteWayBack(source.Schema, target.Schema)
 	}
-	_, heading := f.versions().UnderWay()
-	resumed := heading == target.hash() && f.versions().MayRunBeside(heading) && !o.CheckOnly
-	if !o.Build.Unchecked && source != target && !resumed {
+	if !o.Build.Unchecked && converts {
 		result.Checks, err = f.approve(ctx, source, target, o)
 		if err != nil {
 			return nil, err
@@ -302,13 +309,13 @@ func (f *Folder) storedVersion(ctx context.Context, hash string) (v *version, er
 }
 
 // requireFit refuses what can be seen to fail before any host is touched.
-func (f *Folder) requireFit(source, target *version) error {
-	if source == target {
-		return nil
-	} else if slices.ContainsFunc(f.Hosts, func(h deploy.Host) bool { return h.Embedded }) {
+func (f *Folder) requireFit(source, target *version, stop bool) error {
+	if slices.ContainsFunc(f.Hosts, func(h deploy.Host) bool { return h.Embedded }) {
 		return &NeedsStop{Reason: "some hosts are embedded in other programs, which instep cannot replace"}
 	} else if source.early || target.early {
 		return &NeedsStop{Reason: "the cluster is of an earlier release, whose hosts cannot run beside this one's"}
+	} else if host := f.firstRemembered(f.allHosts()); host >= 0 && !stop {
+		return &NeedsStop{Reason: fmt.Sprintf(wouldBeRevived, host)}
 	}
 	return requireStorage(source.Schema, target.Schema)
 }

@@ -23,6 +23,8 @@ type Versions struct {
 	ToolSum   string          `json:"tool_sum"`
 	UnderWay  bool            `json:"under_way"`
 	Chosen    versions.Choice `json:"chosen"`
+	// Written is the version that wrote the host's data, if that is known.
+	Written string `json:"written,omitempty"`
 	// Migrations names those of the host's design that rewrite data. It is nil from a host of an earlier release.
 	Migrations []string `json:"migrations"`
 }

@@ -1,0 +1,72 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"instep/internal/engine/host"
+	"instep/internal/engine/process/admin"
+)
+
+// An upgrade that is under way may have converted no host's data. Going back then needs neither a migration nor a check.
+
+// hasOnlyDataOf reports whether an upgrade is under way, and every host is known to have data of one version.
+func (f *Folder) hasOnlyDataOf(ctx context.Context, s *Status, hash string) bool {
+	if from, _ := f.versions().UnderWay(); from == "" {
+		return false
+	}
+	return len(admin.Each(f.allHosts(), func(id int) error {
+		if f.dataVersion(ctx, s, id) != hash {
+			return errors.New("it has other data")
+		}
+		return nil
+	})) == 0
+}
+
+// dataVersion gives the version that a host's data is of, or "" if that is not known.
+func (f *Folder) dataVersion(ctx context.Context, s *Status, id int) string {
+	switch {
+	case s.reports[id] != nil:
+		return s.reports[id].Design
+	case s.waiting[id] != nil:
+		has, _ := f.admin.Versions(ctx, id) // without an answer it is not known
+		return has.Written
+	case f.Local() && !f.Running(id):
+		if written, _ := host.WrittenBy(os.DirFS(f.DataDir(id))); written != nil {
+			return written.Hash
+		}
+	}
+	return ""
+}
+
+// doubtAboutData names a silent host, if it is all that keeps an upgrade from being seen to have converted nothing.
+func (f *Folder) doubtAboutData(s *Status, target *version) error {
+	silent := slices.IndexFunc(f.allHosts(), func(id int) bool { return s.placed(id) == nil })
+	converted := slices.ContainsFunc(s.reports, func(r *admin.Report) bool { return r != nil && r.Design != target.hash() })
+	if from, _ := f.versions().UnderWay(); from != target.hash() || silent < 0 || converted {
+		return nil
+	}
+	return fmt.Errorf("    hint: that holds only if host %d has converted its data; try again once it answers", silent)
+}
+
+// dropFruitless ends an upgrade between other versions than the target, if all hosts run the one that it set out from.
+func (f *Folder) dropFruitless(ctx context.Context, target *version, o UpgradeOptions) error {
+	from, to := f.versions().UnderWay()
+	if from == "" || from == target.hash() || to == target.hash() || o.CheckOnly ||
+		slices.ContainsFunc(f.Status(ctx).reports, func(r *admin.Report) bool { return r == nil || r.Design != from }) {
+		return nil
+	}
+	origin, err := f.storedVersion(ctx, from)
+	if err != nil {
+		return err
+	}
+	other, err := f.storedVersion(ctx, to)
+	if err != nil {
+		return err
+	}
+	o.progress("ending an earlier upgrade, which no host has taken")
+	return newRoller(f, other, origin, o).run(ctx)
+}
