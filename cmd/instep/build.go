@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"instep/internal/checker/coverage"
+	"instep/internal/checker/split"
 	"instep/internal/compile/build"
 	"instep/internal/front/diag"
 	"instep/internal/model/project"
@@ -100,6 +101,9 @@ func refuseBuild(out *Output, refusal *build.Refusal) error {
 	out.Progress("the design is not built; --unchecked builds it all the same")
 	if refusal.Uncovered != nil {
 		return errors.Join(out.Result(uncovered{"incomplete", refusal.Error(), refusal.Uncovered.Holes}), Incomplete)
+	}
+	if failure, judged := errors.AsType[*split.Failure](refusal); refusal.Report == nil && (!judged || failure.Verdict == split.Incomplete) {
+		return errors.Join(out.Result(refusedSplit{"incomplete", refusal.Error()}), Incomplete)
 	}
 	if refusal.Report == nil {
 		if err := out.Result(refusedSplit{"refused", refusal.Error()}); err != nil {

@@ -7,7 +7,6 @@ package split
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -206,10 +205,18 @@ func (r *Result) Err() error {
 		}
 	}
 	if len(errs) == 0 {
-		return errors.New(r.Reason)
+		return &Failure{r.Verdict, r.Reason}
 	}
 	last := len(errs) - 1
 	errs[last] = errs[last].Notef(diag.Pos{}, "%s", r.Reason).
 		Notef(diag.Pos{}, "instep split shows the details; --no-split builds the design without its splits")
-	return errors.New(errs.Error()) // not a diag.List, which would mean bad input
+	return &Failure{r.Verdict, errs.Error()} // not a diag.List, which would mean bad input
 }
+
+// Failure is the error for splits that have not passed.
+type Failure struct {
+	Verdict Verdict
+	Reason  string
+}
+
+func (f *Failure) Error() string { return f.Reason }

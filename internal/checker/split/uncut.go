@@ -38,7 +38,11 @@ func GateUnsplit(ctx context.Context, p *project.Project, opts Options) error {
 			return err
 		}
 		if r.Verdict != explore.OK {
-			return fmt.Errorf("%s\nwithout its cuts the design does not pass %s, so it is not built", r, c.Config)
+			verdict := Refuse
+			if r.Verdict == explore.Incomplete {
+				verdict = Incomplete
+			}
+			return &Failure{verdict, fmt.Sprintf("%s\nwithout its cuts the design does not pass %s, so it is not built", r, c.Config)}
 		}
 	}
 	return nil
