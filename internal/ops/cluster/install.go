@@ -15,7 +15,6 @@ import (
 	"strconv"
 	"syscall"
 
-	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/sync/errgroup"
 
 	"instep/internal/compile/build"
@@ -25,8 +24,6 @@ import (
 	"instep/internal/engine/process/deploy"
 	"instep/internal/engine/process/machine"
 	"instep/internal/engine/process/versions"
-	"instep/internal/front/lower"
-	"instep/internal/model/project"
 	"instep/runtime/schema"
 )
 
@@ -202,7 +199,7 @@ func (in *installation) stagePrevious() error {
 }
 
 func (in *installation) stageDesign() error {
-	files, err := operatorsDesign(in.options.Build.Project, in.built)
+	files, err := operatorsDesign(in.options.Build, in.built)
 	if err != nil {
 		return err
 	}
@@ -212,35 +209,6 @@ func (in *installation) stageDesign() error {
 		err = errors.Join(err, deploy.WriteFile(filepath.Join(dir, name), content, 0o600))
 	}
 	return err
-}
-
-// designFiles is a design folder that needs no library, with the constants that were used.
-func designFiles(p *project.Project, built *build.Result) (map[string][]byte, error) {
-	settings := p.Settings
-	settings.Root = filepath.Base(p.Module)
-	settings.Constants = maps.Clone(built.Constants)
-	text, err := toml.Marshal(settings)
-	if err != nil {
-		return nil, err
-	}
-	files := map[string][]byte{project.FileName: text}
-	for _, source := range built.Sources {
-		if filepath.Dir(source.Name) != lower.StandardDir {
-			files[filepath.Base(source.Name)] = []byte(source.Text)
-		}
-	}
-	configs, _ := fs.Glob(os.DirFS(p.Dir), "*.cfg")
-	modules, _ := fs.Glob(os.DirFS(p.Dir), "*.tla") // a specification or a check may have its own
-	for _, name := range append(configs, modules...) {
-		if files[name] != nil {
-			continue
-		}
-		files[name], err = os.ReadFile(filepath.Join(p.Dir, name))
-		if err != nil {
-			return nil, err
-		}
-	}
-	return files, nil
 }
 
 // settle has the old binary turn its logs into checkpoints, which are still its own.

@@ -37,8 +37,8 @@ func buildAsOperator(ctx context.Context, o build.Options) (*build.Result, error
 }
 
 // operatorsDesign is designFiles for a design that the operator has named.
-func operatorsDesign(p *project.Project, built *build.Result) (map[string][]byte, error) {
-	return deploy.AsOperator(p.Dir, func() (map[string][]byte, error) { return designFiles(p, built) })
+func operatorsDesign(o build.Options, built *build.Result) (map[string][]byte, error) {
+	return deploy.AsOperator(o.Project.Dir, func() (map[string][]byte, error) { return designFiles(o.Project, o.Lib, built) })
 }
 
 // keepForUser moves a version's sources to a copy in the cluster's folder, where its user can check the change.

@@ -251,7 +251,7 @@ func builtVersion(o Options, built *build.Result) (v *version, err error) {
 	if err != nil {
 		return nil, err
 	}
-	v.design, err = operatorsDesign(o.Build.Project, built)
+	v.design, err = operatorsDesign(o.Build, built)
 	if err == nil && deploy.ActsForUser() {
 		err = v.keepForUser(o.Dir)
 	}

@@ -1,0 +1,107 @@
+package cluster
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"instep/internal/checker/check"
+	"instep/internal/checker/split"
+	"instep/internal/compile/build"
+	"instep/internal/front/lower"
+	"instep/internal/model/project"
+)
+
+// flatFolder is the files of a folder that has no others in it, by name.
+type flatFolder map[string][]byte
+
+// designFiles is a design folder that needs no library and no other folder, with the constants that were used.
+func designFiles(p *project.Project, lib []string, built *build.Result) (_ map[string][]byte, err error) {
+	files := flatFolder{}
+	for _, source := range built.Sources {
+		if filepath.Dir(source.Name) != lower.StandardDir {
+			files[filepath.Base(source.Name)] = []byte(source.Text)
+		}
+	}
+	// A specification or a check may have its own. Hidden files, such as an editor's locks, are none.
+	configs, _ := fs.Glob(os.DirFS(p.Dir), "[^.]*.cfg")
+	modules, _ := fs.Glob(os.DirFS(p.Dir), "[^.]*.tla")
+	for _, name := range append(configs, modules...) {
+		if files[name] != nil {
+			continue
+		}
+		files[name], err = os.ReadFile(filepath.Join(p.Dir, name))
+		if err != nil {
+			return nil, err
+		}
+	}
+	settings := p.Settings
+	settings.Root = filepath.Base(p.Module)
+	settings.Constants = maps.Clone(built.Constants)
+	settings.Checks = slices.Clone(p.Checks)
+	for i := range settings.Checks {
+		files.addCheck(p, lib, &settings.Checks[i], check.Plan(p)[i])
+	}
+	settings.SplitConfigs = slices.Clone(p.SplitConfigs)
+	for i := range settings.SplitConfigs {
+		files.add(split.Configs(p)[i], &settings.SplitConfigs[i])
+	}
+	files[project.FileName], err = toml.Marshal(settings)
+	return files, err
+}
+
+// addCheck adds the files of a check, whose paths are in planned, and makes c name them.
+// A check that cannot be kept as it is goes on naming files that the folder lacks, and so judges nothing.
+func (files flatFolder) addCheck(p *project.Project, lib []string, c *project.Check, planned project.Check) {
+	if c.Module != "" {
+		if !files.addModules(p, lib, planned) {
+			return
+		}
+		files.add(planned.Module, &c.Module)
+	}
+	if c.Config != "" || c.Module != "" {
+		files.add(planned.Config, &c.Config)
+	}
+	if c.Replay != "" {
+		files.add(planned.Replay, &c.Replay)
+	}
+}
+
+// addModules adds the modules that a check's own one uses. It reports false if one has the name of another.
+func (files flatFolder) addModules(p *project.Project, lib []string, c project.Check) bool {
+	d, err := check.Load(p, c, lib)
+	if err != nil {
+		return true // the copy fails as well
+	}
+	for _, source := range d.Sources {
+		name := filepath.Base(source.Name)
+		if filepath.Ext(name) != ".tla" || source.Name == c.Module || filepath.Dir(source.Name) == lower.StandardDir {
+			continue
+		} else if kept, taken := files[name]; taken && string(kept) != source.Text {
+			return false
+		}
+		files[name] = []byte(source.Text)
+	}
+	return true
+}
+
+// add copies a file, and sets name to that of the copy: its own, unless another file has that.
+func (files flatFolder) add(path string, name *string) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return // an unchecked build needs no check
+	}
+	own := strings.TrimLeft(filepath.Base(path), ".")
+	*name = own
+	for n := 2; files[*name] != nil && !bytes.Equal(files[*name], content); n++ {
+		*name = fmt.Sprintf("%d-%s", n, own)
+	}
+	files[*name] = content
+}
