@@ -176,7 +176,7 @@ func TestACopyOfARunningFolderDoesNotComeUp(t *testing.T) {
 		must(t, os.RemoveAll(copied))
 		return exec.Command("cp", "-r", c.Dir, copied).Run() == nil
 	})
-	t.Cleanup(func() { instep(t, 3, "down", "--dir", copied) }) // the original still runs
+	t.Cleanup(func() { instep(t, 0, "down", "--dir", copied) })
 	if _, said := instep(t, 2, "up", "--dir", copied); !strings.Contains(said, "running from another copy") {
 		t.Errorf("up said %s", said)
 	}
