@@ -4,6 +4,6 @@
 
 **Cause.** A host that is told to restart executes itself, past the checks of `up` and of the supervisor.
 
-**Fix.** `restart` refuses before it touches any host, if one that it would restart is forgetful and has peers. A rolling upgrade still restarts such hosts.
+**Fix.** `restart` refuses before it touches any host, if one that it would restart is forgetful and has peers.
 
 **Test.** `TestAForgetfulHostStaysDownWhileAPeerRemembersIt` in `ops/cluster`. **Cost.** Such a cluster needs `down` and `up`.
