@@ -66,8 +66,12 @@ type started struct {
 }
 
 func (s started) String() string {
-	return fmt.Sprintf("%d of %d groups serve: %s in %s. The first is at %s.",
+	text := fmt.Sprintf("%d of %d groups serve: %s in %s. The first is at %s.",
 		s.Serving, s.Groups, diag.Count(len(s.Nodes), "node"), diag.Count(s.processes, "process"), s.Nodes[0].Addr)
+	if s.Restoring > 0 {
+		text += "\nnote: " + cluster.RestoreAdvice
+	}
+	return text
 }
 
 func (c *upCmd) Run(ctx context.Context, out *Output) error {

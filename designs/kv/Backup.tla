@@ -47,7 +47,7 @@ OldPage(t, saved, added, i, n) ==
 --mpcal Backup {
     part Backup(ref hold)
     variables
-        restore = NoRestore,  \* @lazy
+        restore = NoRestore,  \* @lazy @status
         \* The backup that is under way. Of the keys written since it began: their old values, and those that had none.
         backup = NoBackup, saved = <<>>,
         added = <<>>,  \* @type: Bytes -> Bytes;

@@ -105,6 +105,12 @@ type Status struct {
 	Progress string `toml:"progress,omitempty"`
 }
 
+// RestoreVar names the @status record of a design that can be restored. Its field loading is TRUE from a claim to its end.
+const RestoreVar = "restore"
+
+// RestoringVar stands for that record in a host's reports. It is true while a restore loads, and else absent.
+const RestoringVar = "restoring"
+
 // Pick takes a node's status from all its @status variables. One that has a value of another type, such as NULL, counts as zero.
 func (s *Status) Pick(vars map[string]any) (status port.Status) {
 	status.Role, _ = vars[s.Role].(string)

@@ -133,7 +133,7 @@ func (s *server) fill(ctx context.Context, report admin.Report, to chan<- *admin
 		report.Revision = s.config.Cluster.Revision
 		report.Met = s.host.Met()
 		report.Recorded = s.host.Stats().Log.Position
-		for _, n := range s.host.Nodes() {
+		for _, n := range s.shownNodes() {
 			report.Nodes = append(report.Nodes, admin.NodeReport{ID: n.Node.ID, Status: n.Status, Vars: n.Vars, Failure: n.Failure})
 		}
 		to <- &report

@@ -22,7 +22,7 @@ func (s *server) metrics(w http.ResponseWriter, r *http.Request) {
 	var nodes []host.NodeReport
 	clients := map[string]port.Stats{}
 	if s.do(r.Context(), func() {
-		stats, nodes = s.host.Stats(), s.host.Nodes()
+		stats, nodes = s.host.Stats(), s.shownNodes()
 		for res, router := range s.routers {
 			clients[s.config.Design.Schema.Resources[res].Name] = router.Stats()
 		}

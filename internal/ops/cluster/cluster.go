@@ -93,9 +93,9 @@ func (f *Folder) Remove(ctx context.Context) error {
 	return errors.Join(os.RemoveAll(f.WitnessDir()), os.RemoveAll(f.Dir))
 }
 
-// Wait returns once every group serves.
+// Wait returns once every group serves its clients, or a restore.
 func (f *Folder) Wait(ctx context.Context) error {
-	_, err := f.await(ctx, func(s *Status) (bool, error) { return s.Serving == s.Groups, nil })
+	_, err := f.await(ctx, func(s *Status) (bool, error) { return s.isUp(), nil })
 	return err
 }
 

@@ -58,5 +58,5 @@ func (s *Status) hopeless(replicas int) bool {
 			return false
 		}
 	}
-	return s.Serving < s.Groups
+	return !s.isUp()
 }

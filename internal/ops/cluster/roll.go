@@ -327,7 +327,7 @@ func (r *roller) isComplete(s *Status) bool {
 		}
 	}
 	r.waitsFor = s.summary()
-	return s.Serving == s.Groups
+	return s.isUp()
 }
 
 // finish makes the target the installed version: on each machine, and last in the tool's folder.

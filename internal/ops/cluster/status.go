@@ -31,9 +31,11 @@ const (
 
 // Status is the state of a cluster, as its hosts report it.
 type Status struct {
-	Groups  int    `json:"groups"`
-	Serving int    `json:"serving"` // groups
-	Nodes   []Node `json:"nodes"`
+	Groups  int `json:"groups"`
+	Serving int `json:"serving"` // groups
+	// Restoring counts the groups that would serve, but for a restore that is loading them.
+	Restoring int    `json:"restoring,omitempty"`
+	Nodes     []Node `json:"nodes"`
 	// Recordings has those of the hosts that answered.
 	Recordings []Recording `json:"recordings"`
 	// Verdict is set by WithVerdict.
@@ -42,6 +44,9 @@ type Status struct {
 	reports []*admin.Report // by host; nil for one that did not answer, or runs no steps
 	waiting []*admin.Report // by host; nil unless it waits for other machines to take its design
 }
+
+// isUp reports whether every group serves its clients, or a restore.
+func (s *Status) isUp() bool { return s.Serving+s.Restoring == s.Groups }
 
 // placed gives the report of a host that has settled on a version, which it runs or waits with. Otherwise it gives nil.
 func (s *Status) placed(host int) *admin.Report { return cmp.Or(s.reports[host], s.waiting[host]) }
@@ -160,7 +165,11 @@ func (f *Folder) Status(ctx context.Context) *Status {
 		}
 	}
 	for group := range slices.Chunk(s.Nodes, f.Replicas) {
-		if compare(group) && !stalled(group) {
+		switch {
+		case !compare(group) || stalled(group):
+		case slices.ContainsFunc(group, func(n Node) bool { return n.Serving && n.Vars[declare.RestoringVar] == true }):
+			s.Restoring++
+		default:
 			s.Serving++
 		}
 	}

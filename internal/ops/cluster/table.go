@@ -8,8 +8,14 @@ import (
 	"text/tabwriter"
 )
 
+// RestoreAdvice explains the groups that a Status counts as Restoring.
+const RestoreAdvice = "a restore is loading the cluster, and must be run again if it was interrupted"
+
 func (s *Status) summary() string {
 	text := fmt.Sprintf("%d of %d groups serve", s.Serving, s.Groups)
+	if s.Restoring > 0 {
+		text += "; " + RestoreAdvice
+	}
 	if s.isMixed() {
 		text += "; an upgrade is not finished, so hosts run two versions of the design"
 	}

@@ -109,7 +109,7 @@ func (f *Folder) bringUp(ctx context.Context) error {
 		if !waiting && s.hopeless(f.Replicas) {
 			return false, &NotReady{Last: s}
 		}
-		if waiting || s.Serving < s.Groups {
+		if waiting || !s.isUp() {
 			return false, nil
 		}
 		served = cmp.Or(served, time.Now())
