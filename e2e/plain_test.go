@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -64,4 +65,13 @@ func TestABagOfEqualMessagesMakesItsSenderWait(t *testing.T) {
 	c.awaitShown("taken", "50")
 	c.awaitShown("most", "10")
 	c.verify()
+}
+
+func TestAPlainRecordingOfTheReleaseStillPasses(t *testing.T) {
+	t.Parallel()
+	c := unpackRelease(t, "testdata/commit-262fd4c.tar.gz")
+	must(t, os.RemoveAll(filepath.Join(c.Dir, "checked.json")))
+	if v := c.verify("--invariant", "Consistent"); v.Events < 50 {
+		t.Errorf("the verdict is %+v", v)
+	}
 }

@@ -10,4 +10,4 @@
 
 **Test.** `TestWhatOneStepSendsToABoxArrivesWhole` in `e2e`.
 
-**Cost.** The dispatch's code is repeated at each exit that follows a send.
+**Cost.** None.

@@ -3,6 +3,7 @@ package explore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -45,6 +46,9 @@ func (g *Graph) From(state uint32) []Edge {
 	return g.Edges[g.Ends[state-1]:g.Ends[state]]
 }
 
+// ErrIncomplete says that a limit or an interruption ended the search before the graph was whole.
+var ErrIncomplete = errors.New("the graph is not complete")
+
 // Labelled builds the graph of d, whose last variable is no part of the state:
 // it is <<>> before each step, and what the step leaves in it is the edge's label.
 // d must have no invariants, properties, symmetry or view.
@@ -67,7 +71,7 @@ func Labelled(ctx context.Context, d *ir.Design, opts Options) (*Graph, error) {
 	case r.Violation():
 		return nil, r.Errors
 	}
-	return nil, errors.New(r.Reason)
+	return nil, fmt.Errorf("%w: %s", ErrIncomplete, r.Reason)
 }
 
 // takeLabel moves the change of the last variable out of o's changes.

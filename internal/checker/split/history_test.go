@@ -46,3 +46,21 @@ func TestAMessageFromTheModelAloneExplainsNothing(t *testing.T) {
 	t.Parallel()
 	expectRefusal(t, judged(t, variant(t, "testdata/console"), small), "restarts", `"get"`, ": 0")
 }
+
+func TestAGhostDoesNotKeepTheSuppliedClientOut(t *testing.T) {
+	t.Parallel()
+	p := variant(t, "testdata/counter", flushedGet,
+		edit{"ref early[_])", "ref early[_], ref moved)"}, edit{"ref clients[_])", "ref clients[_], ref moves)"},
+		edit{"Ports({1})", "Ports({1}),\n moves = FALSE \\* @ghost\n"}, edit{"me := m.me;", "me := m.me; moves := TRUE;"},
+		edit{"copy := count;", "copy := count; assert moved;"})
+	expectRefusal(t, judged(t, p, small), "seq 1: 1", "seq 2: 0")
+}
+
+func TestTheSuppliedClientSendsEachRequestToEachNode(t *testing.T) {
+	t.Parallel()
+	p := variant(t, "testdata/counter", flushedGet,
+		edit{"Ports({1})", "Ports({1, 2})"}, edit{"Server \\in {1}", "Server \\in {1, 2}"}, edit{`"add", "get", "audit", "ping"`, `"add"`},
+		edit{"    process (Client", `    process (Reader = 103) { read: clients[2] := PortSend(clients[2], 1, 0, "get"); }
+    process (Client`})
+	expectRefusal(t, judged(t, p, small), "seq 1: 1", "seq 2: 0")
+}

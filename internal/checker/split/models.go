@@ -2,6 +2,7 @@ package split
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -20,8 +21,8 @@ type models struct {
 	stranger *fault.Stranger
 }
 
-// errUnfit means that a stranger makes the models too large, or makes even the unsplit one fail.
-var errUnfit = errors.New("the design cannot be compared with any client")
+// errTooLarge means that a stranger gives a model more than strangerStates states.
+var errTooLarge = errors.New("the model is too large")
 
 // judgeWithin judges the splits within the bounds of one configuration.
 func (j *judge) judgeWithin(config string) error {
@@ -41,8 +42,10 @@ func (j *judge) judgeWithin(config string) error {
 	menus := menusIn(split)
 	for requests := fewestRequests; len(menus) > 0 && requests <= mostRequests && j.Verdict == Pass; requests++ {
 		m.stranger = &fault.Stranger{Requests: requests, Ports: menus}
-		if _, err := m.compare(); errors.Is(err, errUnfit) {
-			break // the hard cases then need the design's own clients to pipeline
+		if _, err := m.compare(); errors.Is(err, errTooLarge) {
+			// The hard cases may then need the design's own clients to pipeline.
+			j.Notes = append(j.Notes, fmt.Sprintf("%s: not compared with any %d requests, since a model then has over %d states", config, requests, strangerStates))
+			break
 		} else if err != nil {
 			return err
 		}
@@ -67,8 +70,8 @@ func (m *models) graph(mode fault.Mode, name string) (*graph, error) {
 	// A symmetry or a view would merge states whose histories differ.
 	model.Model = ir.Model{Init: whole.Init, Next: whole.Next, Constraints: whole.Constraints, ActionConstraints: whole.ActionConstraints}
 	labelled, err := explore.Labelled(m.ctx, model, opts)
-	if m.stranger != nil && (err != nil || labelled.Failure != nil && mode == fault.Unsplit) {
-		return nil, errUnfit
+	if m.stranger != nil && errors.Is(err, explore.ErrIncomplete) && m.ctx.Err() == nil {
+		return nil, errTooLarge
 	} else if err != nil {
 		return nil, err
 	}
@@ -85,7 +88,8 @@ func (m *models) compare() (split *graph, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if f := unsplit.Failure; f != nil {
+	// A stranger may well stop a node. The graphs lack such steps, and the rest of them is still compared.
+	if f := unsplit.Failure; f != nil && m.stranger == nil {
 		m.giveUp("the design fails even without its splits, at the end of this trace")
 		m.Errors = f.Errors
 		m.Trace = f.Trace
@@ -101,7 +105,7 @@ func (m *models) compare() (split *graph, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if wider.Failure == nil {
+		if wider.Failure == nil || m.stranger != nil {
 			unsplit = wider
 			extra, classes = extraHistory(m.ctx, split, unsplit)
 		}
@@ -115,7 +119,7 @@ func (m *models) compare() (split *graph, err error) {
 	case m.ctx.Err() != nil:
 	case extra != nil:
 		m.refuseHistory(split, extra)
-	case split.Failure != nil:
+	case split.Failure != nil && unsplit.Failure == nil:
 		m.Errors = split.Failure.Errors
 		m.Trace = split.Failure.Trace
 		m.refuse(nil, "a node stops, which it never does in the unsplit design, within the bounds of "+m.config)

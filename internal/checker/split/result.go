@@ -37,6 +37,8 @@ type Result struct {
 	Reason      string       `json:"reason,omitempty"`
 	Splits      []Split      `json:"splits"`
 	Comparisons []Comparison `json:"comparisons,omitempty"`
+	// Notes names the comparisons that were left out.
+	Notes []string `json:"notes,omitempty"`
 	// History is what clients saw in the split model only, and Trace is the steps
 	// to it. If Errors is set, Trace leads to that failure instead.
 	History []string       `json:"history,omitempty"`
@@ -104,6 +106,9 @@ func (r *Result) String() string {
 		}
 		fmt.Fprintf(&b, "%s (%s)%s: %d unsplit states, %d split states, %d classes of history\n",
 			c.Config, c.Bounds, clients, c.UnsplitStates, c.SplitStates, c.Classes)
+	}
+	for _, note := range r.Notes {
+		fmt.Fprintf(&b, "%s\n", note)
 	}
 	for _, s := range slices.SortedStableFunc(slices.Values(r.Splits), func(a, b Split) int { return a.Pos.Line - b.Pos.Line }) {
 		fmt.Fprintf(&b, "%s: %s (%s): %s\n", s.Pos, s.Kind, s.Name, s.outcome())

@@ -65,6 +65,7 @@ var (
 	earlyReplicate = edit{"net[2] :=", "fast[2] :="}
 	earlyAnswer    = edit{"port[self] := ack", "early[self] := ack"}
 	onlyPrimary    = edit{"Targets = {1, 2}", "Targets = {1}"}
+	mute           = edit{"port[self] := Reply(r, copy)", "port[self] := Reply(r, 0)"} // the backup shows nothing
 	// onlyOneRequest makes the design fail for a client that sends another, so only its own clients can judge it.
 	onlyOneRequest = edit{"with (r = port[self]) {", "with (r = port[self]) { assert r.seq = 0 /\\ r.conn = 1020;"}
 	// With inTurn, each teller has its own port, so neither takes a request of a connection that the other is serving.
@@ -124,8 +125,8 @@ func TestSafeSplitsPass(t *testing.T) {
 		{"a cut between a write and its reply", "bank", append(inTurn, cutBefore("port[self] := Reply(r, 1)"))},
 		{"a cut between a read and its reply", "bank", append(inTurn, cutBefore("port[self] := Reply(r, sum)"))},
 		{"an acknowledged put is answered early", "mirror", []edit{earlyAnswer}},
-		{"early replication to a backup that nobody reads", "mirror", []edit{earlyReplicate, onlyPrimary}},
-		{"the primary waits for its own flush", "mirror", []edit{earlyReplicate, onlyPrimary,
+		{"early replication to a backup that nobody reads", "mirror", []edit{earlyReplicate, mute}},
+		{"the primary waits for its own flush", "mirror", []edit{earlyReplicate, mute,
 			{"port[self] := ack", "await Flushed(version) >= ack.body; early[self] := ack"}}},
 		{"the backup shows its flushed copy", "mirror", []edit{{"port[self] := Reply(r, copy)", "early[self] := Reply(r, Flushed(copy))"}}},
 	} {

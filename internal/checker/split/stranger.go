@@ -30,10 +30,10 @@ func menusIn(g *graph) (menus []fault.Menu) {
 	for _, port := range slices.Sorted(maps.Keys(sent)) {
 		menu := fault.Menu{Port: port}
 		for _, e := range sent[port] {
-			menu.Requests = append(menu.Requests, value.Keep(new(value.Arena).Seq([]value.Value{e.node, e.item.Field("body")})))
+			menu.Bodies = append(menu.Bodies, e.item.Field("body"))
 			menu.Conns = append(menu.Conns, e.item.Field("conn"))
 		}
-		menu.Requests = value.Set(menu.Requests...).Items()
+		menu.Bodies = value.Set(menu.Bodies...).Items()
 		menu.Conns = slices.Clone(value.Set(menu.Conns...).Items())
 		for last := menu.Conns[len(menu.Conns)-1]; last.IsInt() && len(menu.Conns) < mostRequests; menu.Conns = append(menu.Conns, last) {
 			last = value.Int(last.Int() + 1)

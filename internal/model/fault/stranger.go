@@ -18,10 +18,9 @@ type Stranger struct {
 
 // Menu is what a Stranger may send to one port.
 type Menu struct {
-	Port string
-	// Requests has pairs of a node's key and a body.
-	Requests []value.Value
-	Conns    []value.Value // the names of its connections, in the order in which it opens them
+	Port   string
+	Bodies []value.Value // each may go to any node that has the port
+	Conns  []value.Value // the names of its connections, in the order in which it opens them
 }
 
 // addStranger stops each model-only process that uses a port, and adds s.
@@ -30,9 +29,12 @@ func (m *model) addStranger(s *Stranger) {
 		m.bounds.Urgent = nil // it was chosen for the design's own clients, and may rule out what explains a stranger's history
 	}
 	for _, p := range m.Processes {
-		if m.layout.RoleOf(p) == nil && m.usesPorts(p) {
-			for _, step := range p.Steps {
+		isClient := m.layout.RoleOf(p) == nil && m.usesPorts(p)
+		for _, step := range p.Steps {
+			if isClient {
 				step.Body = disabled(step)
+			} else if m.layout.RoleOf(p) != nil {
+				step.Body = withoutGhosts(step.Body)
 			}
 		}
 	}
@@ -52,6 +54,27 @@ func (m *model) addStranger(s *Stranger) {
 	m.addProcess("AnyClient", m.Processes[0].Pos, stmts{moves})
 }
 
+// withoutGhosts leaves out what a node's step does with ghosts, which the design's own clients keep up.
+func withoutGhosts(body stmts) stmts {
+	haunted := map[*ir.Bound]bool{}
+	isHaunted := func(e *ir.Expr) bool {
+		return ir.Reaches(e, func(e *ir.Expr) bool { return e.Var != nil && e.Var.Ghost || haunted[e.Bound] })
+	}
+	ir.WalkStmts(body, func(s ir.Stmt) {
+		if let, ok := s.(*ir.Let); ok && isHaunted(let.Value) {
+			haunted[let.Name] = true
+		}
+	})
+	return ir.Rewrite(body, func(s ir.Stmt) stmts {
+		_, isLet := s.(*ir.Let)
+		assign, isAssign := s.(*ir.Assign)
+		if !isLet && ir.OnlyObserves(s) && (isAssign && assign.Var.Ghost || slices.ContainsFunc(ir.Operands(s), isHaunted)) {
+			return nil
+		}
+		return stmts{s}
+	})
+}
+
 func (m *model) usesPorts(p *ir.Process) (found bool) {
 	for _, step := range p.Steps {
 		ir.WalkModels(step.Body, func(s ir.Stmt) {
@@ -66,8 +89,8 @@ func (m *model) usesPorts(p *ir.Process) (found bool) {
 
 func (m *model) strangerSends(menu Menu, ports, conns, left *ir.Var) stmts {
 	body := stmts{await(op(ir.OpGt, whole(left), num(0)))}
-	request := at(tuple(each(menu.Requests, eval.Literal)...), choose(&body, "request", op(ir.OpRange, num(1), num(len(menu.Requests)))))
-	to := let(&body, "to", at(request, num(1)))
+	request := at(tuple(each(menu.Bodies, eval.Literal)...), choose(&body, "request", op(ir.OpRange, num(1), num(len(menu.Bodies)))))
+	to := choose(&body, "to", op(ir.OpDomain, whole(ports)))
 	i := choose(&body, "connection", op(ir.OpRange, num(1), op(ir.OpAdd, length(whole(conns)), num(1))))
 	body = append(body, await(op(ir.OpLe, i, num(len(menu.Conns)))))
 	name := let(&body, "conn", menu.conn(i))
@@ -80,7 +103,7 @@ func (m *model) strangerSends(menu Menu, ports, conns, left *ir.Var) stmts {
 	})
 	seq := let(&body, "seq", op(ir.OpAdd, at(own.get(), num(2)), num(1))) // real ports count from 1
 	return append(body,
-		port.set(m.call("PortSend", port.get(), name, seq, at(request, num(2)))),
+		port.set(m.call("PortSend", port.get(), name, seq, request)),
 		own.set(tuple(to, seq)),
 		set(left, op(ir.OpSub, whole(left), num(1))))
 }

@@ -1,6 +1,8 @@
 package plain
 
 import (
+	"slices"
+
 	"instep/internal/front/ir"
 )
 
@@ -20,6 +22,8 @@ type env struct {
 	meaning closure
 	// drawn says that the name is a message which the step has chosen from its mailbox.
 	drawn bool
+	// among is the set from which a `with` has chosen the name.
+	among closure
 	// last is the step's last assignment before this place.
 	last *assigned
 }
@@ -124,6 +128,25 @@ func (c closure) enterWithout() closure {
 	return closure{c.Def.Body, &env{outer: c.env.find(c.Def), last: c.env.lastAssigned()}}
 }
 
+// withFreshNames gives c's binders names of their own. One operator may be entered within its own
+// argument, and what is known of a name in one of those calls says nothing of the other.
+func (c closure) withFreshNames() closure {
+	if len(c.Binders) == 0 {
+		return c
+	}
+	renamed := closure{new(*c.Expr), c.env}
+	renamed.Binders = slices.Clone(c.Binders)
+	for i, b := range c.Binders {
+		renamed.Binders[i].Names = nil
+		for _, name := range b.Names {
+			fresh := new(*name)
+			renamed.Binders[i].Names = append(renamed.Binders[i].Names, fresh)
+			renamed.env = renamed.env.bind(name, closure{Expr: named(fresh)})
+		}
+	}
+	return renamed
+}
+
 // follow unfolds c as far as it can.
 func (c closure) follow() closure {
 	for more := true; more; {
@@ -181,6 +204,16 @@ func withKnownPart(f, key, part *ir.Expr) *ir.Expr { return operation(ir.OpExcep
 
 // hasKnownPart reports whether withKnownPart has made e. An EXCEPT of the design has a name for @.
 func hasKnownPart(e *ir.Expr) bool { return e.Op == ir.OpExcept && e.Bound == nil }
+
+// items lists the parts of c, if it is written as a tuple.
+func (c closure) items() (all []closure) {
+	if c = c.follow(); c.Op == ir.OpTuple {
+		for i := range c.Args {
+			all = append(all, c.arg(i))
+		}
+	}
+	return all
+}
 
 // conjuncts splits c at each /\.
 func (c closure) conjuncts() (all []closure) {

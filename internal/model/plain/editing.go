@@ -18,7 +18,7 @@ func (a *analysis) edit(c closure, path []closure, operand *ir.Expr) {
 	case isBox && a.kind.isBag() && a.editBag(written, path, read):
 	case c.Op == ir.OpIf:
 		read(c.arg(0))
-		a.branch(c.arg(0), true, func() { a.edit(c.arg(1), path, operand) })
+		a.branch(c.arg(0), true, func() { a.edit(c.arg(1), a.pathGiven(c.arg(0), path), operand) })
 		a.branch(c.arg(0), false, func() { a.edit(c.arg(2), path, operand) })
 	case c.Op == ir.OpCase:
 		for i := range c.Args {
@@ -35,7 +35,7 @@ func (a *analysis) edit(c closure, path []closure, operand *ir.Expr) {
 	case !isBox && (c.Op == ir.OpFunc || a.kind != nil && (c.Op == ir.OpRecord || c.Op == ir.OpTuple)) && a.keepsKeys(c, path):
 		a.editValues(c, path, operand)
 	case !isBox && c.Op == ir.OpMerge && slices.Contains([]ir.Op{ir.OpPair, ir.OpFunc}, c.arg(0).follow().Op):
-		// A value that is built on the old one at its key has no new key.
+		// A value that only adds to the old one at its key has no new key.
 		writes := a.writes()
 		a.editValues(c.arg(0).follow(), path, operand)
 		if a.writes() > writes && !a.addsNoKey(c.arg(0).follow(), path) {
@@ -48,6 +48,19 @@ func (a *analysis) edit(c closure, path []closure, operand *ir.Expr) {
 	}
 }
 
+// pathGiven spells path with the keys that cond equates it with, if that is <<its first keys>> = <<others>>.
+// The @ of a simultaneous assignment has such a condition, under which it is an earlier clause's value.
+func (a *analysis) pathGiven(cond closure, path []closure) []closure {
+	if cond = cond.follow(); cond.Op != ir.OpEq {
+		return path
+	}
+	own, others := cond.arg(0).items(), cond.arg(1).items()
+	if len(own) != len(others) || len(own) > len(path) || !a.samePath(own, path[:len(own)]) {
+		return path
+	}
+	return slices.Concat(others, path[len(own):])
+}
+
 // editValues analyses each value of the function that c builds as the new value at its key, in the part at path.
 func (a *analysis) editValues(c closure, path []closure, operand *ir.Expr) {
 	edit := func(key, v closure) { a.edit(v, append(slices.Clip(path), key), operand) }
@@ -56,6 +69,7 @@ func (a *analysis) editValues(c closure, path []closure, operand *ir.Expr) {
 		a.watch(operand, a.read(c.arg(0)))
 		edit(c.arg(0), c.arg(1))
 	case ir.OpFunc:
+		c = c.withFreshNames()
 		key := operation(ir.OpTuple)
 		for _, b := range c.Binders {
 			a.watch(operand, a.read(closure{b.Set, c.env}))
@@ -92,10 +106,25 @@ func (a *analysis) writes() (n int) {
 // overwrite notes a change of which nothing more is known.
 func (a *analysis) overwrite(c closure, path []closure, operand *ir.Expr) {
 	a.take(c, path)
-	a.overwrites = append(a.overwrites, a.claimAt(c.Pos, path, true))
-	a.overwriting[operand] = true
+	if !a.isWithin(c, path) {
+		a.overwrites = append(a.overwrites, a.claimAt(c.Pos, path, true))
+		a.overwriting[operand] = true
+	}
 	a.loosen(c.Pos, path)
 	a.watch(operand, reading{uses: []use{{filter: literal(value.True)}}})
+}
+
+// isWithin reports whether c plainly has no message that the box at path lacks.
+func (a *analysis) isWithin(c closure, path []closure) bool {
+	switch c = c.follow(); c.Op {
+	case ir.OpMinus, ir.OpIntersect, ir.OpRemove, ir.OpRemoveAll:
+		return a.isWithin(c.arg(0), path)
+	case ir.OpFilter:
+		return a.isWithin(closure{c.Binders[0].Set, c.env}, path)
+	case ir.OpSet, ir.OpTuple:
+		return len(c.Args) == 0
+	}
+	return c.Op != ir.OpExcept && a.isAt(c, path)
 }
 
 // take notes that c has less than the part at path.
@@ -163,7 +192,7 @@ func (a *analysis) isBuiltOn(c closure, path []closure) bool {
 	case ir.OpMinus, ir.OpAppend, ir.OpConcat, ir.OpTail, ir.OpSubSeq, ir.OpSelectSeq:
 		return a.isBuiltOn(c.arg(0), path)
 	case ir.OpIf:
-		return a.isBuiltOn(c.arg(1), path)
+		return a.isBuiltOn(c.arg(1), path) || a.isBuiltOn(c.arg(2), path)
 	case ir.OpFilter:
 		return a.isBuiltOn(closure{c.Binders[0].Set, c.env}, path)
 	}

@@ -24,7 +24,11 @@ func (a *analysis) keysOf(c closure) *ir.Expr {
 	keys := operation(ir.OpSet)
 	switch c.Op {
 	case ir.OpPair:
-		keys.Args = append(keys.Args, c.arg(0).term(a.known))
+		key := c.arg(0).follow()
+		if chosen := key.env.find(key.Bound); key.Op == ir.OpBound && chosen != nil && chosen.among.Expr != nil {
+			return a.setOf(chosen.among) // the key is one of these, and only addsNoKey asks about a pair
+		}
+		keys.Args = append(keys.Args, key.term(a.known))
 	case ir.OpRecord, ir.OpTuple:
 		for i := range c.Args {
 			keys.Args = append(keys.Args, keyAt(c.Expr, i))
@@ -32,17 +36,44 @@ func (a *analysis) keysOf(c closure) *ir.Expr {
 	default:
 		keys = operation(ir.OpProduct)
 		for _, b := range c.Binders {
-			set := closure{b.Set, c.env}
-			if f := set.follow(); f.Op == ir.OpDomain && a.fixed > 0 && a.isAt(f.arg(0), nil) && a.initial().IsFunc() {
-				set = closure{Expr: operation(ir.OpDomain, literal(a.initial()))}
-			}
-			keys.Args = append(keys.Args, set.term(a.known))
+			keys.Args = append(keys.Args, a.setOf(closure{b.Set, c.env}))
 		}
 		if len(keys.Args) == 1 {
 			return keys.Args[0]
 		}
 	}
 	return keys
+}
+
+// setOf is a set as a term, with the initial value in the place of each variable in it that cannot change the set.
+func (a *analysis) setOf(set closure) *ir.Expr {
+	if f := set.follow(); f.Op == ir.OpDomain {
+		if of := f.arg(0).follow(); of.Op == ir.OpVar && a.keepsItsKeys(of.Var) && a.first(of.Var).IsFunc() {
+			return operation(ir.OpDomain, literal(a.first(of.Var)))
+		}
+	}
+	term := set.term(a.known)
+	for _, v := range ir.Mentions(term) {
+		if a.isConstant(v) {
+			term = a.lowered(a.Replace(term, v, a.firstValue(v), nil))
+		}
+	}
+	return term
+}
+
+// keepsItsKeys reports whether v is known to have the same keys for ever.
+func (a *analysis) keepsItsKeys(v *ir.Var) bool {
+	if v == a.v {
+		return a.fixed > 0 && v.Init != nil
+	}
+	return slices.ContainsFunc(a.boxes, func(b *mailbox) bool { return b.v == v && b.fixed > 0 })
+}
+
+// isConstant reports whether v is a global with one initial value, which no step assigns.
+func (d *design) isConstant(v *ir.Var) bool {
+	return isGlobal(v) && !v.InitIn && len(ir.Mentions(v.Init)) == 0 && !slices.ContainsFunc(d.Design.Processes, func(p *ir.Process) bool {
+		return slices.ContainsFunc(p.Steps, func(s *ir.Step) bool { return assigns(s, v) })
+	})
 }
 
 // keyAt is the key of the i-th operand of a record or a tuple.
@@ -60,7 +91,28 @@ func (a *analysis) keepsKeys(c closure, path []closure) bool {
 
 // addsNoKey reports whether the part at path has each key of the function that c builds.
 func (a *analysis) addsNoKey(c closure, path []closure) bool {
-	return a.isOverDomain(c, path) || a.comparesWithKeys(a.keysOf(c), ir.OpSubsetEq, path)
+	return a.isOverDomain(c, path) || a.needsOldValues(c, path) || a.comparesWithKeys(a.keysOf(c), ir.OpSubsetEq, path)
+}
+
+// needsOldValues reports whether each value of the function that c builds is made from the old one at its key.
+func (a *analysis) needsOldValues(c closure, path []closure) bool {
+	var key, made closure
+	switch {
+	case c.Op == ir.OpPair:
+		key, made = c.arg(0), c.arg(1)
+	case bindsOneName(c):
+		key, made = closure{named(c.Binders[0].Names[0]), c.env}, c.arg(0)
+	default:
+		return false
+	}
+	for ; ; made = made.arg(0) {
+		made = made.follow()
+		if made.Op == ir.OpApply && a.isAt(made, append(slices.Clip(path), key)) {
+			return true
+		} else if !slices.Contains([]ir.Op{ir.OpTail, ir.OpSubSeq, ir.OpSelectSeq, ir.OpAppend, ir.OpConcat, ir.OpMinus, ir.OpUnion, ir.OpAdd, ir.OpSub}, made.Op) {
+			return false
+		}
+	}
 }
 
 // isOverDomain reports whether c is [k \in DOMAIN part |-> ...], for the part at path.

@@ -13,7 +13,7 @@ import (
 
 // kind is a way of holding messages. Its texts are TLA+ about the boxes box and more, and the capacity.
 type kind struct {
-	name                       string
+	name                          string
 	join, empty, isEmpty, hasRoom string
 }
 

@@ -55,7 +55,7 @@ func (a *analysis) read(c closure) reading {
 	if !c.mentions(a.v) {
 		return reading{}
 	}
-	c = c.follow()
+	c = c.follow().withFreshNames()
 	if path, ok := a.locate(c); ok {
 		return a.readPart(c, path)
 	}

@@ -100,14 +100,21 @@ func (b *mailbox) isAddedTo(body []ir.Stmt) (found bool) {
 }
 
 // dispatching makes body dispatch once, when it has finished with b. The model's step does so at its end, so what
-// a step adds to a box arrives whole. A branch that adds nothing is left as it is, unless b is used after it.
+// a step adds to a box arrives whole. It is done no later than that needs, since recordings have the order of edits.
 func (n *network) dispatching(body []ir.Stmt, b *mailbox, p *ir.Process) []ir.Stmt {
 	first := slices.IndexFunc(body, func(s ir.Stmt) bool { return b.isAddedTo([]ir.Stmt{s}) })
 	if first < 0 {
 		return body
 	}
-	_, isLoop := body[first].(*ir.For)
-	if len(ir.Blocks(body[first])) > 0 && !isLoop && !usedIn(body[first+1:], b.v) {
+	end := first + 1
+	for i := end; i < len(body); i++ {
+		// The assignments of x[a] := u || x[b] := v are one change, and a step can read what it has sent only by address.
+		rest := body[i : i+1]
+		if i == end && b.isAssignedBy(body[i-1]) && b.isAssignedBy(body[i]) || b.isAddedTo(rest) || b.route == byAddress && usedIn(rest, b.v) {
+			end = i + 1
+		}
+	}
+	if _, isLoop := body[first].(*ir.For); end == first+1 && len(ir.Blocks(body[first])) > 0 && !isLoop {
 		body = ir.CopyStmts(body)
 		for _, block := range ir.Blocks(body[first]) {
 			*block = n.dispatching(*block, b, p)
@@ -117,17 +124,23 @@ func (n *network) dispatching(body []ir.Stmt, b *mailbox, p *ir.Process) []ir.St
 	s := n.scriptOn(b, p)
 	s.add(body[:first]...)
 	s.let("before", "mail")
+	sending := body[first:end]
 	dispatch := func() []ir.Stmt { return s.nested(func(s *script) { n.dispatch(s, b) }) }
-	s.add(ir.Rewrite(body[first:], func(stmt ir.Stmt) []ir.Stmt {
+	s.add(ir.Rewrite(sending, func(stmt ir.Stmt) []ir.Stmt {
 		if _, exits := stmt.(*ir.Goto); exits {
 			return append(dispatch(), stmt)
 		}
 		return []ir.Stmt{stmt}
 	})...)
-	if ir.RunsOff(body[first:]) {
+	if ir.RunsOff(sending) {
 		s.add(dispatch()...)
 	}
-	return s.body
+	return append(s.body, body[end:]...)
+}
+
+func (b *mailbox) isAssignedBy(s ir.Stmt) bool {
+	assign, ok := s.(*ir.Assign)
+	return ok && assign.Var == b.v
 }
 
 // eachForeignSlot repeats body for each slot of another node, or of none, with the names key and courier.

@@ -35,6 +35,7 @@ func expectBuild(t *testing.T, p *project.Project, refusal string) {
 const pair = `---- MODULE d ----
 EXTENDS Integers, Sequences, FiniteSets, TLC
 P == {1, 2}
+With(f, who, v) == [p \in P |-> IF p = who THEN v ELSE f[p]]
 (* --algorithm d {
     variables inbox = [p \in P |-> {}], g = START;
     process (Node \in P) variables peer = 3 - self, seen = 0; {
@@ -48,7 +49,7 @@ P == {1, 2}
 
 func TestAGlobalIsSharedUnlessARuleShowsThatItIsNot(t *testing.T) {
 	const (
-		shared  = "d.tla:(7|10):.*state of another process"
+		shared  = "d.tla:(4|8|11):.*state of another process"
 		numbers = `[p \in P |-> 0]`
 		logs    = `[p \in P |-> <<7, 8, 9>>]`
 		pairs   = `[c \in P \X P |-> 0]`
@@ -56,24 +57,26 @@ func TestAGlobalIsSharedUnlessARuleShowsThatItIsNot(t *testing.T) {
 		records = `[c \in [owner : P, n : P] |-> 0]`
 	)
 	for name, c := range map[string]struct{ start, write, read, refusal string }{
-		"another's log is cut":          {logs, `g[3 - self] := [i \in 1..1 |-> g[3 - self][i]]`, "Len(g[self])", shared},
-		"its own log is cut":            {logs, `g[self] := [i \in 1..1 |-> g[self][i]]`, "Len(g[self])", ""},
-		"another's key is dropped":      {numbers, `g := [p \in {self} |-> g[p]]`, "g[self]", shared},
-		"keys depend on the state":      {numbers, `g := [p \in P \ {peer} |-> g[p]]`, "g[self]", shared},
-		"rebuilt over its first keys":   {numbers, `g := [p \in P |-> IF p = self THEN 1 ELSE g[p]]`, "g[self]", ""},
-		"rebuilt over its domain":       {numbers, `g := [p \in DOMAIN g |-> IF p = self THEN 1 ELSE g[p]]`, "g[self]", ""},
-		"rows with their own keys":      {`[p \in P |-> [q \in 1..p |-> 0]]`, `g := [p \in P |-> [q \in 1..p |-> IF p = self THEN 1 ELSE g[p][q]]]`, "g[self][1]", ""},
-		"rows that get the same keys":   {`[p \in P |-> [q \in 1..p |-> 0]]`, `g := [p \in P |-> [q \in 1..1 |-> IF p = self THEN 1 ELSE g[p][q]]]`, "g[self][1]", shared},
-		"added keys are counted":        {"<<>>", "g := (self :> 1) @@ g", "Cardinality(DOMAIN g)", shared},
-		"an added key is read":          {"<<>>", "g := (self :> 1) @@ g", "g[self]", ""},
-		"fixed keys are counted":        {numbers, "g := (self :> 1) @@ g", "Cardinality(DOMAIN g)", ""},
-		"another's triple is read":      {triples, `g := [c \in DOMAIN g |-> IF c[1] = self THEN 1 ELSE g[c]]`, "g[3 - self, 1, 1]", shared},
-		"its own triple is read":        {triples, `g := [c \in DOMAIN g |-> IF c[3] = self THEN 1 ELSE g[c]]`, "g[1, 1, self]", ""},
-		"triples by two of their parts": {triples, `g := [c \in DOMAIN g |-> IF c[self] = self THEN 1 ELSE g[c]]`, "g[self, self, 1]", shared},
-		"a pair is spelt out":           {pairs, `g := [c \in P \X P |-> IF c[1] = self THEN 1 ELSE g[c[1], c[2]]]`, "g[self, 1]", ""},
-		"a pair is bound by parts":      {pairs, `g := [<<p, q>> \in P \X P |-> IF p = self THEN 1 ELSE g[p, q]]`, "g[self, 1]", ""},
-		"its own record is read":        {records, `g := [c \in DOMAIN g |-> IF c.owner = self THEN 1 ELSE g[c]]`, "g[[owner |-> self, n |-> 1]]", ""},
-		"a key changes under a name":    {numbers, `with (old = peer) { peer := self; g[peer] := g[old] }`, "g[self]", shared},
+		"another's log is cut":            {logs, `g[3 - self] := [i \in 1..1 |-> g[3 - self][i]]`, "Len(g[self])", shared},
+		"its own log is cut":              {logs, `g[self] := [i \in 1..1 |-> g[self][i]]`, "Len(g[self])", ""},
+		"another's key is dropped":        {numbers, `g := [p \in {self} |-> g[p]]`, "g[self]", shared},
+		"keys depend on the state":        {numbers, `g := [p \in P \ {peer} |-> g[p]]`, "g[self]", shared},
+		"rebuilt over its first keys":     {numbers, `g := [p \in P |-> IF p = self THEN 1 ELSE g[p]]`, "g[self]", ""},
+		"rebuilt over its domain":         {numbers, `g := [p \in DOMAIN g |-> IF p = self THEN 1 ELSE g[p]]`, "g[self]", ""},
+		"rows with their own keys":        {`[p \in P |-> [q \in 1..p |-> 0]]`, `g := [p \in P |-> [q \in 1..p |-> IF p = self THEN 1 ELSE g[p][q]]]`, "g[self][1]", ""},
+		"rows that get the same keys":     {`[p \in P |-> [q \in 1..p |-> 0]]`, `g := [p \in P |-> [q \in 1..1 |-> IF p = self THEN 1 ELSE g[p][q]]]`, "g[self][1]", shared},
+		"added keys are counted":          {"<<>>", "g := (self :> 1) @@ g", "Cardinality(DOMAIN g)", shared},
+		"an added key is read":            {"<<>>", "g := (self :> 1) @@ g", "g[self]", ""},
+		"fixed keys are counted":          {numbers, "g := (self :> 1) @@ g", "Cardinality(DOMAIN g)", ""},
+		"another's triple is read":        {triples, `g := [c \in DOMAIN g |-> IF c[1] = self THEN 1 ELSE g[c]]`, "g[3 - self, 1, 1]", shared},
+		"its own triple is read":          {triples, `g := [c \in DOMAIN g |-> IF c[3] = self THEN 1 ELSE g[c]]`, "g[1, 1, self]", ""},
+		"triples by two of their parts":   {triples, `g := [c \in DOMAIN g |-> IF c[self] = self THEN 1 ELSE g[c]]`, "g[self, self, 1]", shared},
+		"a pair is spelt out":             {pairs, `g := [c \in P \X P |-> IF c[1] = self THEN 1 ELSE g[c[1], c[2]]]`, "g[self, 1]", ""},
+		"a pair is bound by parts":        {pairs, `g := [<<p, q>> \in P \X P |-> IF p = self THEN 1 ELSE g[p, q]]`, "g[self, 1]", ""},
+		"its own record is read":          {records, `g := [c \in DOMAIN g |-> IF c.owner = self THEN 1 ELSE g[c]]`, "g[[owner |-> self, n |-> 1]]", ""},
+		"rebuilt over a mailbox's keys":   {numbers, `g := [p \in DOMAIN inbox |-> IF p = self THEN 1 ELSE g[p]]`, "g[self]", ""},
+		"an operator in its own argument": {numbers, `g := With(g, self, With(g, self, 0)[1] + With(g, self, 0)[2])`, "1", shared},
+		"a key changes under a name":      {numbers, `with (old = peer) { peer := self; g[peer] := g[old] }`, "g[self]", shared},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -84,15 +87,20 @@ func TestAGlobalIsSharedUnlessARuleShowsThatItIsNot(t *testing.T) {
 
 func TestASendKeepsTheBoxesAndBuildsOnItsOwn(t *testing.T) {
 	for write, refusal := range map[string]string{
-		`inbox := (peer :> inbox[peer] \cup {0}) @@ inbox`:                          "",
-		`peer := self || inbox[peer] := inbox[peer] \cup {0}`:                       "",
-		`with (old = peer) { peer := 3 - old; inbox[peer] := inbox[old] \cup {0} }`: "d.tla:7:.*for another process",
-		`inbox := [p \in {self} |-> inbox[p]]`:                                      "d.tla:7:.*must keep the boxes",
-		`inbox := (self + 2 :> {}) @@ inbox`:                                        "d.tla:7:.*must keep the boxes",
+		`inbox := (peer :> inbox[peer] \cup {0}) @@ inbox`:                                               "",
+		`peer := self || inbox[peer] := inbox[peer] \cup {0}`:                                            "",
+		`with (old = peer) { peer := 3 - old; inbox[peer] := inbox[old] \cup {0} }`:                      "d.tla:8:.*for another process",
+		`inbox[self] := @ \ {0} || inbox[peer] := @ \cup {0}`:                                            "",
+		`inbox[1] := @ \cup {0} || inbox[peer] := @ \cup {3}`:                                            "",
+		`inbox[self] := @ \cup {0} || inbox[peer] := @ \ {0}`:                                            "d.tla:8:.*for another process",
+		`inbox := [p \in g |-> inbox[p] \cup {0}]`:                                                       "",
+		`inbox := [p \in {self} \ {peer} |-> IF p = self THEN inbox[p] ELSE inbox[p] \cup {0}] @@ inbox`: "",
+		`inbox := [p \in {self} |-> inbox[p]]`:                                                           "d.tla:8:.*must keep the boxes",
+		`inbox := (self + 2 :> {}) @@ inbox`:                                                             "d.tla:8:.*must keep the boxes",
 	} {
 		t.Run(write, func(t *testing.T) {
 			t.Parallel()
-			expectBuild(t, written(t, pair, "[mailbox.inbox]\nkind = 'set'", "START", "0", "WRITE", write, "READ", "1"), refusal)
+			expectBuild(t, written(t, pair, "[mailbox.inbox]\nkind = 'set'", "START", "P", "WRITE", write, "READ", "1"), refusal)
 		})
 	}
 }

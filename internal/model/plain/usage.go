@@ -25,7 +25,7 @@ type usage struct {
 
 	claims     []claim
 	additions  []claim
-	overwrites []claim // changes of which nothing more is known
+	overwrites []claim // changes of which nothing more is known, and that may add messages
 	removes    bool    // some step does more to a box than add to it
 	// watched has, for each process, conditions on the name message. If more messages that meet one
 	// arrive, a step may lose a way that it had. More of any other messages can only give it more ways.
@@ -159,7 +159,7 @@ func (a *analysis) statement(s ir.Stmt, names *env) *env {
 	case *ir.Choose:
 		set := a.read(closure{s.Set, names})
 		a.watch(s.Set, set.falling())
-		return &env{name: s.Name, outer: names, drawn: set.isMessages, last: names.lastAssigned()}
+		return &env{name: s.Name, outer: names, drawn: set.isMessages, among: closure{s.Set, names}, last: names.lastAssigned()}
 	case *ir.If:
 		cond := closure{s.Cond, names}
 		a.watch(s.Cond, a.read(cond))
