@@ -9,7 +9,8 @@ import (
 // Tick also lets the front end know how far its node is behind.
 func (p *memberPort) Tick(now time.Duration, status port.Status) {
 	if h, ok := p.Frontend.(port.Heeding); ok {
-		h.HeedUnread(func() int { return port.Size(p.backlog.requests) + p.member.UnreadBytes(p.res) })
+		m, res, waiting := p.member, p.res, p.backlog.requests // so that p need not be on the heap
+		h.HeedUnread(func() int { return port.Size(waiting) + m.UnreadBytes(res) })
 	}
 	p.Frontend.Tick(now, status)
 }
