@@ -6,6 +6,6 @@
 
 **Fix.** `build` refuses a write to an input, a read of an output, and a kind of node that uses only one end of an input with `replies`.
 
-**Test.** `TestWhatAChannelCannotCarryIsRefused` in `compile/build`.
+**Test.** `TestWhatAChannelCannotCarryIsRefused` in `compile/build`, which also has uses that are right. The tester's control runs a design that writes its input, so its set-up no longer passes.
 
 **Cost.** None. It cannot see that one node of a kind answers for another of the same kind.

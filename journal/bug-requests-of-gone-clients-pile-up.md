@@ -6,6 +6,6 @@
 
 **Fix.** At each tick, a port, a channel or an embedding program's caller hears how much its node has unread, and takes nothing from 32 MiB on. A full port also receives only 4 KiB from each connection. Dropping such requests was rejected: a client may send and leave on purpose.
 
-**Test.** `TestNothingIsTakenWhileTheNodeIsBehind` in `gateway/jsonport`, and `TestAnInputSaysHowMuchIsUnread` in `channel`.
+**Test.** `TestNothingIsTakenWhileTheNodeIsBehind` in `gateway/jsonport`, `TestAnInputSaysHowMuchIsUnread` in `channel`, and `TestRefusedRequestsOfClosedConnectionsAreStillUnread` in `runtime/node`.
 
-**Cost.** A pass over the unread requests at each tick.
+**Cost.** A pass over the unread requests at each tick. The first version also allocated at each tick of each port, which the ratchet caught.

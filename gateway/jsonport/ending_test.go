@@ -94,18 +94,22 @@ func (k *taker) until(what string, fact func() bool) {
 // ask sends requests until they are all sent or the network takes no more, and waits until the port may be in doubt of the client.
 func (k *taker) ask(count int, end func() error) {
 	k.t.Helper()
-	err := k.SetWriteDeadline(time.Now().Add(time.Second))
-	if _, sendErr := io.WriteString(k, strings.Repeat("7\n", count)); !errors.Is(sendErr, os.ErrDeadlineExceeded) {
-		err = errors.Join(err, sendErr)
+	text := strings.Repeat("7\n", count)
+	for sent := 0; sent == 0; {
+		_ = k.SetWriteDeadline(time.Now().Add(100 * time.Millisecond)) // the write reports a closed connection
+		var err error
+		if sent, err = io.WriteString(k, text); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			k.t.Fatal(err)
+		}
 	}
 	k.until("asked", func() bool { return len(k.port.requests) == min(count, maxOwed) })
 	if count == 1 && !k.port.Awaits(1) {
 		k.t.Error("an open connection is in doubt")
 	}
-	if err = errors.Join(err, end()); err != nil {
+	if err := end(); err != nil {
 		k.t.Fatal(err)
 	}
-	k.until("in doubt", func() bool { return netio.MayHaveLeft(k.port.conns[1].stream) })
+	k.until("in doubt", func() bool { return k.port.conns[1].mayHaveLeft() })
 }
 
 func TestAClientThatHasGoneAwaitsNothing(t *testing.T) {
@@ -133,5 +137,15 @@ func TestAClientThatHasClosedItsHalfStillAwaitsItsReply(t *testing.T) {
 	k.loop.Flush()
 	if got, err := io.ReadAll(k); err != nil || string(got) != ` {"line":1,"reply":7}`+"\n" {
 		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestADeepPipelineIsNotProbedForEachBatch(t *testing.T) {
+	k := newTaker(t)
+	k.ask(8<<20, func() error { return nil })
+	k.until("there", func() bool { return k.port.Awaits(1) })
+	k.port.Reply(1, 1, []byte(k.port.requests[0].Body))
+	if k.port.conns[1].stream.Pause(true); !k.port.Awaits(1) {
+		t.Error("a client that is taking values is in doubt")
 	}
 }

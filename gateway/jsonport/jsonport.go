@@ -86,6 +86,7 @@ type conn struct {
 	ending      bool          // no more of its lines are taken
 	since       time.Duration // its start or its end; while it is ending, its last progress
 	probe       probe
+	streamsTill time.Duration
 }
 
 type answer struct {
@@ -145,6 +146,7 @@ func (p *Port) Reply(conn, seq int64, body []byte) {
 	}
 	c.replySize = max(len(line), c.replySize-c.replySize/16)
 	c.stream.Pause(c.full())
+	c.streamsTill = p.net.Now() + streaming
 	if c.ending {
 		c.since = p.net.Now()
 	}

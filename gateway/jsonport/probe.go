@@ -1,6 +1,10 @@
 package jsonport
 
-import "instep/internal/engine/network/netio"
+import (
+	"time"
+
+	"instep/internal/engine/network/netio"
+)
 
 // A client that has gone and one that has only closed its half look the same until they are sent something:
 // the kernel of the first resets the stream, and that of the second acknowledges it. A space before the next line is harmless.
@@ -14,13 +18,16 @@ const (
 	probeAged // it had been acknowledged at the last tick, and proves nothing after the next
 )
 
+// streaming is how long a reply stands in for a probe, if the client has not hung up. One that had gone would reset the stream.
+const streaming = 50 * time.Millisecond
+
 // Awaits implements port.Attended.
 func (p *Port) Awaits(conn int64) bool {
 	c := p.conns[conn]
 	switch {
 	case c == nil || c.gone:
 		return false
-	case !c.ending && !netio.MayHaveLeft(c.stream):
+	case !c.mayHaveLeft():
 		return true
 	case netio.IsBroken(c.stream):
 		c.Drop()
@@ -31,6 +38,10 @@ func (p *Port) Awaits(conn int64) bool {
 		return false
 	}
 	return c.Undelivered() == 0
+}
+
+func (c *conn) mayHaveLeft() bool {
+	return c.ending || netio.HasHungUp(c.stream) || c.port.net.Now() >= c.streamsTill && netio.IsBackedUp(c.stream)
 }
 
 func (c *conn) ageProbe() {

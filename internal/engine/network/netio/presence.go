@@ -2,17 +2,16 @@ package netio
 
 import "golang.org/x/sys/unix"
 
-// MayHaveLeft reports whether the other end has closed its half or all of a connection, whether or not its handler
-// has been told. It also does while the connection is paused with bytes unread, behind which such news would wait.
-func MayHaveLeft(c Conn) bool {
+// HasHungUp reports whether the kernel knows that the other end has closed its half or all of a connection.
+func HasHungUp(c Conn) bool {
 	plain, ok := underlying(c).(*conn)
-	if !ok {
-		return false
-	}
-	if plain.state() != unix.BPF_TCP_ESTABLISHED {
-		return true
-	}
-	if !plain.paused {
+	return ok && plain.state() != unix.BPF_TCP_ESTABLISHED
+}
+
+// IsBackedUp reports whether a connection is paused with bytes unread. News of a hang-up may wait behind those.
+func IsBackedUp(c Conn) bool {
+	plain, ok := underlying(c).(*conn)
+	if !ok || !plain.paused {
 		return false
 	}
 	unread, err := unix.IoctlGetInt(plain.fd, unix.SIOCINQ)
