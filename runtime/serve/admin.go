@@ -111,6 +111,9 @@ func (s *server) report(ctx context.Context) *admin.Report {
 	report := &admin.Report{Host: s.config.Host, Pid: os.Getpid(), Started: s.started, Design: s.config.Design.Schema.Hash,
 		Level: s.config.Design.Schema.Level, Revision: s.machine.Revision, Unproven: !s.health.fit.Load(), Backup: backupPort(s.config.Design)}
 	report.State, report.Problem = s.health.state(hungAfter)
+	if report.State == "" && s.lock.Leaving() {
+		report.State, report.Problem = admin.Stopping, admin.Stranded
+	}
 	if report.State != "" {
 		return report
 	}

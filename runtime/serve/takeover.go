@@ -65,7 +65,7 @@ func (s *server) takeOver(ctx context.Context) error {
 	rolling := changed && folder.MayRunBeside(written.Hash)
 	if changed && folder.Chosen(id).Hash == "" { // or else becomeChosen has rehearsed
 		try := rehearse
-		if c.Hosts[id].Machine == "" && !c.Hosts[id].Embedded {
+		if c.Hosts[id].Machine == "" && (!c.Hosts[id].Embedded || folder.Installed() == s.config.Design.Schema.Hash) {
 			try = tryConversion // the tool has judged the change, and has then ended any upgrade that was under way
 		}
 		if err := try(s.config); err != nil {
@@ -91,6 +91,9 @@ func (s *server) takeOver(ctx context.Context) error {
 	if changed {
 		// Checkpoints of this design let its recording be checked from its first step.
 		s.config.Log.Info("converting the data to a changed design")
+		if err := s.machine.NoteDesign(s.config.Design.Schema, id); err != nil {
+			return err
+		}
 		if err := host.Settle(s.config); err != nil {
 			return err
 		}

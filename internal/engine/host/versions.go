@@ -12,6 +12,7 @@ import (
 
 	"instep/internal/engine/disk/convert"
 	"instep/internal/engine/network/link"
+	"instep/internal/engine/process/versions"
 	"instep/runtime/data"
 	"instep/runtime/node"
 	"instep/runtime/schema"
@@ -38,8 +39,12 @@ func (b binaries) Rule(design *schema.Schema, rule int, read string) (string, er
 	return b.ask(design, RuleCommand, rule, read)
 }
 
-func (b binaries) Initial(design *schema.Schema, index int) (string, error) {
-	return b.ask(design, InitialCommand, index, "")
+func (b binaries) Initial(design *schema.Schema, index int) (*schema.Schema, string, error) {
+	if kept := (versions.Folder{Cluster: b.Cluster}).Initial(design.Hash); index < len(kept.States) {
+		return kept.Schema, string(kept.States[index]), nil
+	}
+	state, err := b.ask(design, InitialCommand, index, "")
+	return design, state, err
 }
 
 func (b binaries) ask(design *schema.Schema, command string, number int, input string) (string, error) {

@@ -3,10 +3,12 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
 	"instep/internal/engine/disk/wal"
+	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/machine"
 )
 
@@ -15,6 +17,27 @@ import (
 // runsElsewhere reports whether a host runs on this machine from another copy of the folder.
 func (f *Folder) runsElsewhere(host int) bool {
 	return !f.Running(host) && wal.WitnessInUse(f.Witness(host))
+}
+
+// runsUnlocked is runsElsewhere for a folder of an earlier release, whose hosts do not lock their witnesses.
+func (f *Folder) runsUnlocked(ctx context.Context, host int) bool {
+	if f.Running(host) || !exists(f.Witness(host)) || !exists(f.Binary()) {
+		return false
+	}
+	conn, err := (&net.Dialer{Timeout: admin.AskTimeout}).DialContext(ctx, "tcp", f.Hosts[host].Admin)
+	if err != nil {
+		return false
+	}
+	_ = conn.Close()
+	return !isRecent(ctx, f.Binary())
+}
+
+// stopStranded stops the processes that ran in the folder before it was moved. They are about to stop anyway.
+func (f *Folder) stopStranded(ctx context.Context) (err error) {
+	if f.Local() && slices.ContainsFunc(f.Status(ctx).Nodes, func(n Node) bool { return n.Problem == admin.Stranded }) {
+		_, err = f.Down(ctx)
+	}
+	return err
 }
 
 // requireOwnHosts refuses a folder whose hosts run from another copy of it.
@@ -48,7 +71,7 @@ func (f *Folder) firstElsewhere(ctx context.Context, hosts []int) (int, error) {
 	// A host of this folder that is starting or dying may look like that for a moment.
 	const looks, pause = 20, 50 * time.Millisecond
 	for look := 1; ; look++ {
-		i := slices.IndexFunc(hosts, f.runsElsewhere)
+		i := slices.IndexFunc(hosts, func(host int) bool { return f.runsElsewhere(host) || f.runsUnlocked(ctx, host) })
 		if i < 0 {
 			return -1, nil
 		} else if look == looks {

@@ -27,7 +27,8 @@ back.total = 'new.total \div 100'
 // purse is a cluster of one node of the design in testdata/purse.
 type purse struct {
 	*Folder
-	t *testing.T
+	t    *testing.T
+	node int
 }
 
 // purseDesign is that design with more settings, and with pairs of texts of which the second replaces the first.
@@ -45,14 +46,14 @@ func purseDesign(t *testing.T, settings string, edits ...string) *project.Projec
 func newPurse(t *testing.T) purse {
 	t.Parallel()
 	o := Options{Dir: t.TempDir(), Build: build.Options{Project: purseDesign(t, ""), Unchecked: true}, Plan: deploy.Plan{Port: porttest.Reserve(t)}}
-	p := purse{must(Up(t.Context(), o)), t}
+	p := purse{must(Up(t.Context(), o)), t, 0}
 	t.Cleanup(func() { _ = p.Remove(context.Background()) })
 	return p
 }
 
 func (p purse) pay(amount int, want string) {
 	p.t.Helper()
-	client := jsonport.NewClient(must(net.Dial("tcp", p.Nodes[0].Client)), p.Password)
+	client := jsonport.NewClient(must(net.Dial("tcp", p.Nodes[p.node].Client)), p.Password)
 	defer func() { _ = client.Close() }()
 	var got string
 	if err := client.Call(amount, &got); err != nil || got != want {

@@ -59,7 +59,7 @@ func markHosts(c *deploy.Cluster, s *schema.Schema, embedded []string) error {
 	for _, n := range c.Nodes {
 		role := s.Roles[s.Nodes[n.Index].Role]
 		h := &c.Hosts[n.Host]
-		h.Forgetful = h.Forgetful || !slices.ContainsFunc(role.Vars, func(v schema.Var) bool { return v.Durable })
+		h.Forgetful = h.Forgetful || machine.Forgets(s, n.Index)
 		h.Embedded = slices.ContainsFunc(role.Steps, func(step schema.Step) bool { return slices.Contains(embedded, step.Process) })
 		if h.Embedded && c.Layout != deploy.NodeLayout {
 			return errors.New("a design with embedded processes needs the node layout")

@@ -62,6 +62,9 @@ func prepare(ctx context.Context, o Options) (f *Folder, unlock func(), err erro
 		f, err = create(created)
 	}
 	if err == nil {
+		err = f.stopStranded(ctx)
+	}
+	if err == nil {
 		err = f.setBudgets(o.Plan)
 	}
 	if err == nil {
@@ -72,6 +75,9 @@ func prepare(ctx context.Context, o Options) (f *Folder, unlock func(), err erro
 	}
 	if err == nil && built != nil {
 		err = f.install(ctx, o, built)
+	}
+	if err == nil && built != nil && f.versions().Installed() == built.Schema.Hash {
+		err = f.NoteDesign(built.Schema, f.allHosts()...)
 	}
 	if err != nil {
 		unlock()

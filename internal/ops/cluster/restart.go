@@ -52,7 +52,7 @@ const wouldBeRevived = "host %d keeps nothing on disk, and would come back in it
 // firstRemembered gives the first of some hosts that is forgetful and has peers, or -1.
 func (f *Folder) firstRemembered(hosts []int) int {
 	for _, host := range hosts {
-		if f.Hosts[host].Forgetful && len(f.Peers(host)) > 0 {
+		if f.Forgetful(host) && len(f.Peers(host)) > 0 {
 			return host
 		}
 	}

@@ -30,7 +30,7 @@ func (f *Folder) stopFailed(ctx context.Context) error {
 	var locks []string
 	for _, h := range f.Hosts {
 		others := slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Host == h.ID && !n.failed })
-		if s.failedOn(h.ID) && (!others || !h.Forgetful) {
+		if s.failedOn(h.ID) && (!others || !f.Forgetful(h.ID)) {
 			locks = append(locks, machine.HostLock(h.ID))
 		}
 	}

@@ -68,6 +68,11 @@ func (r *roller) run(ctx context.Context) error {
 	if err := r.renewTool(ctx, r.Tool); err != nil {
 		return err
 	}
+	if r.target.replaces != "" {
+		if err := r.replaceOrigin(ctx); err != nil {
+			return err
+		}
+	}
 	if err := r.begin(); err != nil {
 		return err
 	}
@@ -102,7 +107,7 @@ func (r *roller) unfinished(why string) error {
 // requireKnownVersions refuses to work from a copy of the folder that has missed an upgrade.
 func (r *roller) requireKnownVersions(s *Status) error {
 	for host := range r.Hosts {
-		if report := s.placed(host); report != nil && report.Design != r.source.hash() && report.Design != r.target.hash() {
+		if report := s.placed(host); report != nil && !slices.Contains([]string{r.source.hash(), r.target.hash(), r.target.replaces}, report.Design) {
 			return fmt.Errorf("host %d runs a version that this folder does not know; use the folder from which it was upgraded, or that of its machine", host)
 		}
 	}
@@ -131,21 +136,32 @@ func (r *roller) begin() error {
 		return nil
 	}
 	for _, v := range []*version{r.source, r.target} {
-		bundle, err := versions.NewBundle(v.Schema, v.binary, v.design)
-		if err == nil && !r.versions().Has(v.hash()) {
-			err = r.versions().Store(bundle)
-		}
+		bundle, err := r.store(v)
 		if err != nil {
 			return err
 		}
 		r.bundles = append(r.bundles, bundle)
 	}
 	r.upgrade = versions.Upgrade{From: r.source.Schema, To: r.target.Schema, Rolling: !r.Stop}
-	if r.versions().Origin() == r.target.hash() {
+	if r.goesBack() {
 		// Going back to the original version undoes an upgrade. If that is cut short, --reverse must still mean the same.
 		r.upgrade.From, r.upgrade.To = r.upgrade.To, r.upgrade.From
 	}
 	return r.versions().Begin(r.upgrade)
+}
+
+// store packs a version, and puts it in the tool's own folder.
+func (r *roller) store(v *version) (*versions.Bundle, error) {
+	bundle, err := versions.NewBundle(v.Schema, v.binary, v.design)
+	if err == nil && !r.versions().Has(v.hash()) {
+		err = r.versions().Store(bundle)
+	}
+	return bundle, err
+}
+
+// goesBack reports whether the target is the design that the last upgrade set out from.
+func (r *roller) goesBack() bool {
+	return r.Build.Project == nil || r.versions().Origin() == r.target.hash()
 }
 
 // look does whatever the cluster's state allows next, and reports whether every host runs the target.
@@ -219,7 +235,7 @@ func (r *roller) prepareMachines(ctx context.Context, s *Status) error {
 			err = r.admin.StoreTool(ctx, host, r.tool)
 		}
 		for _, bundle := range r.bundles {
-			if err == nil && !slices.Contains(has.Stored, bundle.Schema.Hash) {
+			if err == nil && (!slices.Contains(has.Stored, bundle.Schema.Hash) || bundle.Design[versions.InitialFile] != nil) {
 				err = r.admin.Store(ctx, host, bundle)
 			}
 		}
@@ -250,7 +266,7 @@ func (r *roller) reviveHosts() error {
 		_, moving := r.moving[host]
 		mayBeStarting := time.Since(r.revived[host]) < lostAfter/2 || moving && time.Since(r.heard[host]) < lostAfter/2
 		// A host that keeps nothing on disk is left to `up --revive`.
-		if h := r.Hosts[host]; !r.Local() || h.Embedded || h.Forgetful || r.Running(host) || mayBeStarting {
+		if h := r.Hosts[host]; !r.Local() || h.Embedded || r.Forgetful(host) || r.Running(host) || mayBeStarting {
 			continue
 		}
 		if chosen := r.versions().Chosen(host); r.source != r.target && chosen.Refusal == "" && !r.lowersLevel() {
@@ -309,7 +325,7 @@ func (r *roller) refused(ctx context.Context, c versions.Choice) error {
 
 // undoCommand takes all hosts to the source again. During a reversal, --reverse would only go on with that.
 func (r *roller) undoCommand() string {
-	if r.Build.Project == nil || r.versions().Origin() == r.target.hash() {
+	if r.goesBack() {
 		return fmt.Sprintf("instep upgrade DESIGN --dir %s, where DESIGN is the later design", r.Folder.Dir)
 	}
 	return "instep upgrade --reverse --dir " + r.Folder.Dir
@@ -337,6 +353,9 @@ func (r *roller) finish(ctx context.Context) error {
 		if err := firstError(failed); err != nil {
 			return r.unfinished(err.Error())
 		}
+	}
+	if err := r.NoteDesign(r.target.Schema, r.allHosts()...); err != nil {
+		return err
 	}
 	return r.versions().Finish(r.target.hash())
 }

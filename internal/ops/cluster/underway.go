@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 
 	"instep/internal/engine/host"
 	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/versions"
 )
 
 // An upgrade that is under way may have converted no host's data. Going back then needs neither a migration nor a check.
@@ -52,21 +54,38 @@ func (f *Folder) doubtAboutData(s *Status, target *version) error {
 	return fmt.Errorf("    hint: that holds only if host %d has converted its data; try again once it answers", silent)
 }
 
-// dropFruitless ends an upgrade between other versions than the target, if all hosts run the one that it set out from.
-func (f *Folder) dropFruitless(ctx context.Context, target *version, o UpgradeOptions) error {
+// endEarlier ends an upgrade between other versions than the target, if it is clear which way: all hosts
+// run one of them, or the target is the design that they were going to, compiled by another release.
+func (f *Folder) endEarlier(ctx context.Context, target *version, o UpgradeOptions) error {
 	from, to := f.versions().UnderWay()
-	if from == "" || from == target.hash() || to == target.hash() || o.CheckOnly ||
-		slices.ContainsFunc(f.Status(ctx).reports, func(r *admin.Report) bool { return r == nil || r.Design != from }) {
+	if from == "" || from == target.hash() || to == target.hash() || from == target.replaces || o.CheckOnly {
 		return nil
 	}
 	origin, err := f.storedVersion(ctx, from)
 	if err != nil {
 		return err
 	}
-	other, err := f.storedVersion(ctx, to)
+	later, err := f.storedVersion(ctx, to)
 	if err != nil {
 		return err
 	}
-	o.progress("ending an earlier upgrade, which no host has taken")
-	return newRoller(f, other, origin, o).run(ctx)
+	reports := f.Status(ctx).reports
+	allRun := func(hash string) bool {
+		return !slices.ContainsFunc(reports, func(r *admin.Report) bool { return r == nil || r.Design != hash })
+	}
+	switch {
+	case allRun(from):
+		o.progress("ending an earlier upgrade, which no host has taken")
+		err = newRoller(f, later, origin, o).run(ctx)
+	case allRun(to) || target.isBuildOf(later) && !target.isBuildOf(origin):
+		o.progress("finishing an earlier upgrade first")
+		_, err = f.rollTo(ctx, later, o)
+	}
+	return err
+}
+
+// isBuildOf reports whether a new build has the modules, the constants and the migrations of a stored version.
+func (v *version) isBuildOf(stored *version) bool {
+	return versions.SameModules(v.design, stored.design) && maps.Equal(v.Constants, stored.Project.Constants) &&
+		len(v.Schema.Migrations) == len(stored.Schema.Migrations)
 }

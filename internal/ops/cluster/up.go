@@ -125,7 +125,7 @@ func (f *Folder) refuseRevival() error {
 		return nil
 	}
 	for _, h := range f.Hosts {
-		if h.Forgetful && !h.Embedded && f.HasRun(h.ID) && !f.Running(h.ID) {
+		if f.Forgetful(h.ID) && !h.Embedded && f.HasRun(h.ID) && !f.Running(h.ID) {
 			return fmt.Errorf("host %d is down, and its design keeps nothing on disk, so it would come back in its initial state; "+
 				"use --revive if the design allows that, or else \"instep down\" first, to start all nodes afresh", h.ID)
 		}

@@ -66,6 +66,8 @@ type version struct {
 	readsLogs bool
 	// undoesSafely says that it undoes migrations only if no data is lost.
 	undoesSafely bool
+	// replaces is the version from which the upgrade under way set out, if this is its design compiled again.
+	replaces string
 }
 
 func (v *version) hash() string { return v.Schema.Hash }
@@ -79,8 +81,12 @@ func Upgrade(ctx context.Context, o UpgradeOptions) (*Upgraded, error) {
 	if err != nil {
 		return nil, err
 	}
-	if f.Local() && !o.CheckOnly && o.Build.Project != nil && (o.Stop || !slices.ContainsFunc(f.allHosts(), f.Running)) {
-		return f.changeAtOnce(ctx, o.Options)
+	if f.Local() && !o.CheckOnly && (o.Stop || !slices.ContainsFunc(f.allHosts(), f.Running)) {
+		if o.Build.Project != nil {
+			return f.changeAtOnce(ctx, o.Options)
+		} else if f.embeds() {
+			return f.reverseAtOnce(ctx, o.Options)
+		}
 	}
 	target, err := f.targetOf(ctx, o.Options)
 	if err != nil {
@@ -94,9 +100,14 @@ func Upgrade(ctx context.Context, o UpgradeOptions) (*Upgraded, error) {
 	if err := f.resolveChange(); err != nil {
 		return nil, err
 	}
-	if err := f.dropFruitless(ctx, target, o); err != nil {
+	if err := f.endEarlier(ctx, target, o); err != nil {
 		return nil, err
 	}
+	return f.rollTo(ctx, target, o)
+}
+
+// rollTo checks the change to a version, and makes it. Its caller holds the tool's lock.
+func (f *Folder) rollTo(ctx context.Context, target *version, o UpgradeOptions) (*Upgraded, error) {
 	source, err := f.sourceFor(ctx, target)
 	if err != nil {
 		return nil, err
@@ -128,6 +139,11 @@ func Upgrade(ctx context.Context, o UpgradeOptions) (*Upgraded, error) {
 	if o.CheckOnly {
 		result.Message = "No violation was found in the change from the old design to the new. Nothing was changed."
 		return result, nil
+	}
+	if converts {
+		if err := f.supplyInitialStates(ctx, source, target, o.Options); err != nil {
+			return nil, err
+		}
 	}
 	r := newRoller(f, source, target, o)
 	if err := r.run(ctx); err != nil {
@@ -193,6 +209,9 @@ func (f *Folder) changeAtOnce(ctx context.Context, o Options) (*Upgraded, error)
 		}
 		return nil, err
 	}
+	if from, _ := f.versions().UnderWay(); from != "" {
+		return nil, errors.New("the cluster keeps its design, since a program that embeds one of its hosts still runs; stop that first")
+	}
 	result.Message = describeUpgrade(len(f.Hosts), result.Hosts, "stopped and started")
 	return result, nil
 }
@@ -200,25 +219,12 @@ func (f *Folder) changeAtOnce(ctx context.Context, o Options) (*Upgraded, error)
 // targetOf builds the design to go to. Without one, it is the version that the last upgrade set out from.
 func (f *Folder) targetOf(ctx context.Context, o Options) (*version, error) {
 	if o.Build.Project == nil {
-		hash := f.versions().Origin()
-		if hash == "" {
-			return nil, errors.New("this folder knows of no upgrade to reverse; name the design to go back to")
-		}
-		origin, err := f.storedVersion(ctx, hash)
-		if err != nil {
-			return nil, err
-		}
-		lack, err := f.lackOf(ctx, origin)
-		if err != nil || lack == "" {
-			return origin, err
-		}
-		if from, _ := f.versions().UnderWay(); from != "" {
-			return nil, fmt.Errorf("the earlier release %s; finish the upgrade, and then reverse it\n"+
-				"    hint: on one machine, a full stop also undoes it: instep upgrade %s --stop --dir %s", lack, f.VersionDesign(from), f.Dir)
-		}
-		o.progress("the earlier release %s, so its design is compiled again", lack)
-		o.Build.Project = origin.Project
+		return f.reversalTarget(ctx, o)
 	}
+	return f.buildVersion(ctx, o)
+}
+
+func (f *Folder) buildVersion(ctx context.Context, o Options) (*version, error) {
 	o.Plan.Replicas = f.Replicas
 	o.Build.Installed = f.DesignDir()
 	built, err := compile(ctx, o)
@@ -226,21 +232,6 @@ func (f *Folder) targetOf(ctx context.Context, o Options) (*version, error) {
 		return nil, err
 	}
 	return builtVersion(o, built)
-}
-
-// lackOf says why a reversal cannot use the binary that the folder has kept, if it cannot.
-func (f *Folder) lackOf(ctx context.Context, origin *version) (string, error) {
-	if !origin.readsLogs {
-		return "cannot read the logs that upgraded hosts have written", nil
-	}
-	if origin.undoesSafely {
-		return "", nil
-	}
-	later, err := f.sourceFor(ctx, origin)
-	if err != nil || !later.Schema.IsAfter(origin.Schema) {
-		return "", err
-	}
-	return "does not see whether undoing a migration loses data", nil
 }
 
 func builtVersion(o Options, built *build.Result) (v *version, err error) {
@@ -267,12 +258,17 @@ func (f *Folder) sourceFor(ctx context.Context, target *version) (*version, erro
 	case from == "":
 	case target.hash() == to:
 		hash = from
-	case target.hash() == from:
+	case target.hash() == from || target.replaces == from:
 		hash = to
 	default:
 		return nil, fmt.Errorf("an upgrade to another design is under way; finish it, or undo it with: instep upgrade --reverse --dir %s", f.Dir)
 	}
 	return f.storedVersion(ctx, hash)
+}
+
+// isRecent reports whether a node binary is of a release that locks its witness and tests what it undoes. Those can tell an initial state.
+func isRecent(ctx context.Context, binary string) bool {
+	return exec.CommandContext(ctx, binary, host.InitialCommand, "0").Run() == nil
 }
 
 // storedVersion reads a version that the folder has, installed or not.
@@ -294,7 +290,7 @@ func (f *Folder) storedVersion(ctx context.Context, hash string) (v *version, er
 	}
 	format, _ := exec.CommandContext(ctx, binary, "format").Output() // one that cannot tell reads an earlier one
 	v.readsLogs = strings.TrimSpace(string(format)) == strconv.Itoa(record.Version)
-	v.undoesSafely = exec.CommandContext(ctx, binary, host.InitialCommand, "0").Run() == nil
+	v.undoesSafely = isRecent(ctx, binary)
 	described, err := exec.CommandContext(ctx, binary, "schema").Output()
 	v.early = err != nil || json.Unmarshal(described, &v.Schema) != nil
 	if v.early {
@@ -308,10 +304,17 @@ func (f *Folder) storedVersion(ctx context.Context, hash string) (v *version, er
 	return v, err
 }
 
+func (f *Folder) embeds() bool {
+	return slices.ContainsFunc(f.Hosts, func(h deploy.Host) bool { return h.Embedded })
+}
+
 // requireFit refuses what can be seen to fail before any host is touched.
 func (f *Folder) requireFit(source, target *version, stop bool) error {
-	if slices.ContainsFunc(f.Hosts, func(h deploy.Host) bool { return h.Embedded }) {
-		return &NeedsStop{Reason: "some hosts are embedded in other programs, which instep cannot replace"}
+	const embedded = "some hosts are embedded in other programs, which instep cannot replace"
+	if f.embeds() && f.Local() {
+		return &NeedsStop{Reason: embedded}
+	} else if f.embeds() {
+		return errors.New(embedded + "; stop every machine, and give each the design with instep plan. To go back, add a migration that undoes the last")
 	} else if source.early || target.early {
 		return &NeedsStop{Reason: "the cluster is of an earlier release, whose hosts cannot run beside this one's"}
 	} else if host := f.firstRemembered(f.allHosts()); host >= 0 && !stop {

@@ -13,10 +13,7 @@ import (
 
 // requireRoundTrip refuses the result of undoing migrations unless running them again gives the stored data.
 func (t transfer) requireRoundTrip(stored, undone []variable) error {
-	again := slices.Clone(stored)
-	for i := range again {
-		again[i].encoded = ""
-	}
+	again := emptied(stored)
 	if err := (transfer{t.to, t.from, t.index, t.versions}).carry(undone, again); err != nil {
 		return fmt.Errorf("going back would lose data, since it could not be migrated again: %w", err)
 	}
@@ -32,19 +29,38 @@ func (t transfer) requireRoundTrip(stored, undone []variable) error {
 			continue
 		}
 		if initial == nil {
-			state, err := t.versions.Initial(t.from, t.index)
-			if err == nil {
-				initial, err = split(varsOf(t.from, t.index), state)
-			}
-			if err != nil {
+			initial = emptied(stored)
+			if err := t.fillInitial(initial); err != nil {
 				return fmt.Errorf("going back would give up %s, which may hold data: %w", v.Name, err)
 			}
 		}
-		if !isSame(t.from, v.Type, v.encoded, initial[i].encoded) {
+		if initial[i].encoded == "" || !isSame(t.from, v.Type, v.encoded, initial[i].encoded) {
 			return fmt.Errorf("going back would lose data: %s no longer has its initial value, and this design has no place for it", v.Name)
 		}
 	}
 	return nil
+}
+
+// emptied gives the variables without their values.
+func emptied(vars []variable) []variable {
+	vars = slices.Clone(vars)
+	for i := range vars {
+		vars[i].encoded = ""
+	}
+	return vars
+}
+
+// fillInitial gives the source's durable variables their initial values.
+func (t transfer) fillInitial(vars []variable) error {
+	build, state, err := t.versions.Initial(t.from, t.index)
+	if err != nil {
+		return err
+	}
+	initial, err := split(varsOf(build, t.index), state)
+	if err != nil {
+		return err
+	}
+	return transfer{build, t.from, t.index, t.versions}.carry(initial, vars)
 }
 
 func isSame(s *schema.Schema, t *schema.Type, a, b string) bool {

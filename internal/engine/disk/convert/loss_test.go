@@ -17,7 +17,9 @@ func (cents) Rule(_ *schema.Schema, rule int, read string) (string, error) {
 	return string(wire.AppendInt([]byte{byte(schema.TagInt)}, []int64{100 * n, n / 100}[rule])), nil
 }
 
-func (cents) Initial(*schema.Schema, int) (string, error) { return ints(0, 0), nil }
+func (cents) Initial(s *schema.Schema, _ int) (*schema.Schema, string, error) {
+	return s, ints(0, 0), nil
+}
 
 func ints(all ...int64) string {
 	var b []byte

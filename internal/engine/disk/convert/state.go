@@ -19,8 +19,8 @@ import (
 type Versions interface {
 	// Rule takes the boxed record of what a rule reads, and gives a boxed value.
 	Rule(design *schema.Schema, rule int, read string) (string, error)
-	// Initial is what the function of that name gives in that binary.
-	Initial(design *schema.Schema, index int) (string, error)
+	// Initial is what the function of that name gives in a build of that design, whose schema it also gives.
+	Initial(design *schema.Schema, index int) (*schema.Schema, string, error)
 }
 
 // variable is a stored value on its way to another design.

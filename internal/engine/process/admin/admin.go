@@ -56,6 +56,9 @@ const (
 	Stopping State = "stopping"
 )
 
+// Stranded is the Problem of a host that is Stopping, or about to, because its folder is no longer at its path.
+const Stranded = "its folder has been moved or deleted"
+
 // ErrHung says that a host took a connection, and then gave no answer.
 var ErrHung = errors.New("it takes connections, and did not answer in " + AskTimeout.String())
 

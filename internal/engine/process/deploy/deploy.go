@@ -82,7 +82,7 @@ type Host struct {
 	Data       string `toml:"data"` // its folder, relative to the cluster folder
 	// Embedded says that a program of the user's is this host. The tools neither start nor stop it.
 	Embedded bool `toml:"embedded,omitempty"`
-	// Forgetful says that it has a node with nothing durable. If it fails, the tools start it again only when told to.
+	// Forgetful says that it has a node with nothing durable under the first design. Machine.Forgetful follows later ones.
 	Forgetful bool `toml:"forgetful,omitempty"`
 }
 

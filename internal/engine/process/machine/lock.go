@@ -122,8 +122,11 @@ func (h *Held) ObeyStop() { h.obeys.Store(true) }
 // Stranded reports whether the cluster's folder has left its path. What is there now may be another cluster's.
 func (h *Held) Stranded() bool { return kernel.HasMoved(h.folder) }
 
+// Leaving reports whether this process is Stranded, and will stop for that.
+func (h *Held) Leaving() bool { return h.obeys.Load() && h.Stranded() }
+
 func (h *Held) watch() {
-	for {
+	for halted := false; ; {
 		select {
 		case <-h.released:
 			return
@@ -134,7 +137,8 @@ func (h *Held) watch() {
 		if _, err := os.Stat(filepath.Join(h.folder.Name(), deploy.FileName)); err == nil && !stranded {
 			_ = h.lockFile() // the mark holds meanwhile
 		}
-		if (stranded || kernel.ByteIsTaken(h.file, stopByte)) && h.obeys.CompareAndSwap(true, false) {
+		if (stranded || kernel.ByteIsTaken(h.file, stopByte)) && h.obeys.Load() && !halted {
+			halted = true
 			if stranded {
 				slog.Warn("stopping, because the cluster's folder has been moved or deleted", "dir", h.folder.Name())
 			}

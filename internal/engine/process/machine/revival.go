@@ -44,7 +44,7 @@ func (m Machine) awaitForgotten(ctx context.Context, host int, log *slog.Logger)
 
 // RequireForgotten names a peer that remembers a Forgetful host, or may. A Ticket or a Consent makes it pass.
 func (m Machine) RequireForgotten(ctx context.Context, host int) error {
-	if !m.Hosts[host].Forgetful || exists(m.Ticket(host)) || exists(m.Consent(host)) {
+	if !m.Forgetful(host) || exists(m.Ticket(host)) || exists(m.Consent(host)) {
 		return nil
 	}
 	m, err := Open(m.Dir) // a peer may have moved

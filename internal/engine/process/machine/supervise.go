@@ -93,7 +93,7 @@ func (m Machine) keep(ctx context.Context, host int, args []string, log *slog.Lo
 				return
 			}
 			err = p.Err
-			if m.Hosts[host].Forgetful && !exists(m.Ticket(host)) {
+			if m.Forgetful(host) && !exists(m.Ticket(host)) {
 				log.Error("not restarting a host whose design keeps nothing on disk", "host", host, "reason", err)
 				return
 			}

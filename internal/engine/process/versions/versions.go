@@ -169,10 +169,10 @@ type Upgrade struct {
 	Rolling bool `json:"rolling"`
 }
 
-// Begin notes that an upgrade is under way.
+// Begin notes that an upgrade is under way. Another build of the design that it set out from may take that one's place.
 func (f Folder) Begin(u Upgrade) error {
 	from, to := f.UnderWay()
-	if same := from == u.From.Hash && to == u.To.Hash || from == u.To.Hash && to == u.From.Hash; from != "" && !same {
+	if same := to == u.To.Hash && f.isBuildOf(from, u.From.Hash) || from == u.To.Hash && to == u.From.Hash; from != "" && !same {
 		return errors.New("an upgrade between other versions is under way")
 	}
 	for _, s := range []*schema.Schema{u.From, u.To} {
@@ -213,13 +213,19 @@ func (f Folder) RequireMigrations(data, design *schema.Schema) error {
 
 // isBuildOf reports whether two versions have the same modules, as when a later release has compiled a design again.
 func (f Folder) isBuildOf(a, b string) bool {
-	modules := func(hash string) map[string][]byte {
-		files, _ := ReadFiles(f.VersionDesign(hash)) // what cannot be read differs
+	first, _ := ReadFiles(f.VersionDesign(a)) // what cannot be read differs
+	second, _ := ReadFiles(f.VersionDesign(b))
+	return a == b || SameModules(first, second)
+}
+
+// SameModules reports whether the files of two designs have some modules, and the same ones.
+func SameModules(a, b map[string][]byte) bool {
+	modules := func(files map[string][]byte) map[string][]byte {
+		files = maps.Clone(files)
 		maps.DeleteFunc(files, func(name string, _ []byte) bool { return filepath.Ext(name) != ".tla" })
 		return files
 	}
-	first := modules(a)
-	return a == b || len(first) > 0 && maps.EqualFunc(first, modules(b), bytes.Equal)
+	return len(modules(a)) > 0 && maps.EqualFunc(modules(a), modules(b), bytes.Equal)
 }
 
 // MayRunBeside reports whether an upgrade has allowed hosts to run beside a version.

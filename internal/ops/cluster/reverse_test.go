@@ -1,0 +1,181 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"instep/internal/compile/build"
+	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
+	"instep/internal/model/project"
+	"instep/internal/selftest/porttest"
+)
+
+// age makes a stored version look like one of an earlier release: its binary
+// cannot tell an initial state, and its sources compile to another hash.
+func age(t *testing.T, binary, design string) {
+	real := filepath.Join(t.TempDir(), "node")
+	noError(t, exec.Command("cp", binary, real).Run())
+	script := filepath.Join(t.TempDir(), "script")
+	noError(t, os.WriteFile(script, fmt.Appendf(nil, "#!/bin/sh\n[ \"$1\" != initial ] && exec '%s' \"$@\"\n", real), 0o600))
+	noError(t, exec.Command("install", script, binary).Run())
+	module := filepath.Join(design, "purse.tla")
+	noError(t, os.WriteFile(module, append(must(os.ReadFile(module)), "Of another release.\n"...), 0o600))
+}
+
+func TestARefusedReversalToAnEarlierReleaseStaysAReversal(t *testing.T) {
+	p := newPurse(t)
+	age(t, p.Binary(), p.DesignDir())
+	p.change(purseDesign(t, inCents), false, "")
+	p.pay(99, "<<99, {0, 99}, FALSE, 1>>")
+	p.change(nil, false, "would lose data")
+	p.change(nil, false, "would lose data")
+	p.pay(1, "<<100, {0, 1}, FALSE, 2>>")
+	p.change(nil, false, "")
+	p.pay(0, "<<1, {0, 1}, FALSE, 2>>")
+	p.change(nil, false, "no upgrade to reverse")
+}
+
+func TestAnEarlierReleasesMigrationGivesUpOnlyUnusedVariables(t *testing.T) {
+	t.Parallel()
+	for amount, refusal := range map[int]string{100: "", 200: "no longer has its initial value"} {
+		t.Run(fmt.Sprint(amount), func(t *testing.T) {
+			p := newPurse(t)
+			edits := []string{"last = 0, ", "big = 7, \\* @durable\n last = 0, ", "last := r.body;", "last := r.body; if (r.body > 100) { big := big + 1; };"}
+			p.change(purseDesign(t, inCents, edits...), false, "")
+			later := p.versions().Installed()
+			age(t, p.VersionBinary(later), p.VersionDesign(later))
+			p.pay(amount, fmt.Sprintf("<<%d, {0, %[1]d}, FALSE, 1>>", amount))
+			p.change(nil, false, refusal)
+			if refusal == "" {
+				p.pay(0, "<<1, {0, 100}, FALSE, 1>>")
+				return
+			}
+			// The later design now has another hash.
+			p.change(must(project.Open(p.VersionDesign(later))), false, "")
+			p.pay(0, "<<200, {0, 200}, FALSE, 1>>")
+		})
+	}
+}
+
+// purses is two groups of a design, each on a machine of its own. The first is the tool's folder as one of node 0, the second as one of node 1.
+func purses(t *testing.T, design *project.Project, prepare func(*Folder)) (nodes [2]purse, machines []*Folder) {
+	t.Parallel()
+	o := Options{Dir: t.TempDir(), Build: build.Options{Project: design, Unchecked: true}, Plan: deploy.Plan{Groups: 2}}
+	port := porttest.Reserve(t)
+	for m := range nodes {
+		o.Plan.Machines = append(o.Plan.Machines, deploy.Machine{Name: fmt.Sprint("m", m), Address: "127.0.0.1", Port: port + 10*m})
+	}
+	f := must(Prepare(t.Context(), o))
+	prepare(f)
+	for m := range nodes {
+		dir := filepath.Join(t.TempDir(), "own")
+		noError(t, exec.Command("cp", "-a", f.Dir, dir).Run())
+		own := must(Open(dir))
+		t.Cleanup(func() { _ = own.Remove(context.Background()) })
+		machines = append(machines, own)
+		supervise(own, fmt.Sprint("m", m), "--found")
+		nodes[m] = purse{f, t, m}
+	}
+	eventually(t, "both served", func() bool { return f.Status(t.Context()).Serving == 2 })
+	return nodes, machines
+}
+
+func TestAFirstUpgradeThatAHostRefusesIsReversed(t *testing.T) {
+	p, _ := purses(t, purseDesign(t, ""), func(f *Folder) { age(t, f.Binary(), f.DesignDir()) })
+	p[0].pay(5, "<<5, {0, 5}, FALSE, 1>>")
+	p[1].pay(7, "<<7, {0, 7}, FALSE, 1>>")
+	cents := purseDesign(t, strings.Replace(inCents, "100 * old.total", `IF old.total = 7 THEN old.total \\div 0 ELSE 100 * old.total`, 1))
+	p[0].change(cents, false, "--reverse")
+	eventually(t, "both served", func() bool { return p[0].Status(t.Context()).Serving == 2 })
+	p[0].pay(99, "<<599, {0, 99}, FALSE, 2>>")
+	p[0].change(nil, false, "would lose data")
+	p[0].pay(1, "<<600, {0, 1}, FALSE, 3>>")
+	p[0].change(nil, false, "")
+	p[0].pay(0, "<<6, {0, 1}, FALSE, 3>>")
+	p[1].pay(1, "<<8, {0, 1}, FALSE, 2>>")
+	p[0].change(cents, false, "")
+	p[1].pay(0, "<<800, {0, 1}, FALSE, 2>>")
+}
+
+func TestAnEmbeddedNodesMigrationIsReversed(t *testing.T) {
+	t.Parallel()
+	design := func(settings string) *project.Project {
+		p := purseDesign(t, settings)
+		p.Embedded = []string{"Machine"}
+		return p
+	}
+	o := Options{Dir: t.TempDir(), Build: build.Options{Project: design(""), Unchecked: true}, Plan: deploy.Plan{Port: porttest.Reserve(t)}}
+	p := purse{must(Up(t.Context(), o)), t, 0}
+	t.Cleanup(func() { _ = p.Remove(context.Background()) })
+	// The folder's binary stands for the user's program.
+	run := func(do func()) {
+		noError(t, p.Start(0))
+		defer func() { noError(t, p.Stop(context.Background(), machine.Halt, machine.HostLock(0))) }()
+		eventually(t, "the node ran", func() bool { return p.Status(t.Context()).Nodes[0].Up() })
+		do()
+	}
+	run(func() { p.pay(1, "<<1, {0, 1}, FALSE, 1>>") })
+	p.change(design(inCents), false, "")
+	run(func() { p.pay(99, "<<199, {0, 99}, FALSE, 2>>") })
+	p.change(nil, false, "would lose data")
+	p.change(design(""), false, "keep earlier migrations")
+	run(func() {
+		p.pay(1, "<<200, {0, 1}, FALSE, 3>>")
+		p.change(nil, true, "still runs")
+	})
+	p.change(nil, false, "")
+	run(func() { p.pay(0, "<<2, {0, 1}, FALSE, 3>>") })
+}
+
+func TestWhetherAHostIsForgetfulFollowsItsDesign(t *testing.T) {
+	forgetful := purseDesign(t, "", `\* @durable`, "")
+	p, machines := purses(t, forgetful, func(*Folder) {})
+	require := func(want bool) {
+		t.Helper()
+		for host, own := range machines {
+			if p[0].Forgetful(host) != want || own.Forgetful(host) != want {
+				t.Errorf("host %d is forgetful: %v for the tool, %v for its machine", host, p[0].Forgetful(host), own.Forgetful(host))
+			}
+		}
+	}
+	require(true)
+	p[0].change(purseDesign(t, ""), false, "")
+	require(false)
+	p[0].change(purseDesign(t, "[[migration]]\nname = 'gone'\ndrop = ['total', 'last', 'seen', 'paid']\n", `\* @durable`, ""), false, "")
+	require(true)
+}
+
+func TestACopyOfAnEarlierReleasesFolderLeavesItsHostsAlone(t *testing.T) {
+	p := newPurse(t)
+	must(p.Down(t.Context()))
+	age(t, p.Binary(), p.DesignDir())
+	before := p.versions().Installed()
+	// All that shows of such a host is that it listens.
+	live := must(net.Listen("tcp", p.Hosts[0].Admin))
+	p.change(purseDesign(t, inCents), false, "another copy")
+	if p.versions().Installed() != before {
+		t.Error("the design was changed")
+	}
+	noError(t, live.Close())
+	p.change(purseDesign(t, inCents), false, "")
+}
+
+func TestUpJustAfterAMoveStartsTheHostsAgain(t *testing.T) {
+	p := newPurse(t)
+	p.pay(1, "<<1, {0, 1}, FALSE, 1>>")
+	stranded, dir := p.Pid(0), filepath.Join(t.TempDir(), "moved")
+	noError(t, os.Rename(p.Dir, dir))
+	p.Folder = must(Up(t.Context(), Options{Dir: dir}))
+	t.Cleanup(func() { _ = p.Remove(context.Background()) })
+	if p.Pid(0) == stranded {
+		t.Fatal("it left the host that is about to stop")
+	}
+	p.pay(0, "<<1, {0, 1}, FALSE, 1>>")
+}
