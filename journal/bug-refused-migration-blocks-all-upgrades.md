@@ -4,6 +4,6 @@
 
 **Cause.** The way back was judged from the two designs, without asking what data the hosts have.
 
-**Fix.** If every host is known to have data of the target, nothing is converted, so no migration and no check is needed. Waiting hosts report which version wrote their data. An upgrade to a third design first ends one that no host has taken.
+**Fix.** If every host is known to have data of the target, nothing is converted, so no migration and no check is needed. Waiting hosts report which version wrote their data. An upgrade to a third design first ends one that no host has taken, and on one machine so do `up` and a full stop.
 
-**Test.** `TestAMigrationThatNoHostHasTakenBlocksNothing` in `ops/cluster`. **Cost.** One more field in a host's answer about its versions.
+**Test.** `TestAMigrationThatNoHostHasTakenBlocksNothing` and `TestAMigrationThatNoHostHasTakenBlocksNoFullStop` in `ops/cluster`. **Cost.** One more field in a host's answer about its versions.

@@ -71,7 +71,9 @@ func prepare(ctx context.Context, o Options) (f *Folder, unlock func(), err erro
 		err = errors.Join(f.resolveChange(), f.setChecking(ctx, o))
 	}
 	if err == nil && built != nil && !slices.ContainsFunc(f.allHosts(), f.Running) {
-		_, err = f.approveRestart(ctx, o, built)
+		if err = f.forgetFruitless(ctx); err == nil {
+			_, err = f.approveRestart(ctx, o, built)
+		}
 	}
 	if err == nil && built != nil {
 		err = f.install(ctx, o, built)

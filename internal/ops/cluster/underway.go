@@ -89,3 +89,11 @@ func (v *version) isBuildOf(stored *version) bool {
 	return versions.SameModules(v.design, stored.design) && maps.Equal(v.Constants, stored.Project.Constants) &&
 		len(v.Schema.Migrations) == len(stored.Schema.Migrations)
 }
+
+// forgetFruitless ends an upgrade on this machine, if all data is still of the installed design. Its caller holds the tool's lock.
+func (f *Folder) forgetFruitless(ctx context.Context) error {
+	if from, _ := f.versions().UnderWay(); !f.Local() || from == "" || from != f.versions().Installed() || !f.hasOnlyDataOf(ctx, f.Status(ctx), from) {
+		return nil
+	}
+	return f.versions().Abandon()
+}

@@ -229,3 +229,19 @@ func TestForgetfulHostsChangeOnlyByAFullStop(t *testing.T) {
 		t.Error(done)
 	}
 }
+
+func TestAMigrationThatNoHostHasTakenBlocksNoFullStop(t *testing.T) {
+	p := newPurse(t)
+	p.pay(2, "<<2, {0, 2}, FALSE, 1>>")
+	overflows := purseDesign(t, "[[migration]]\nname = 'huge'\nforward.total = '9223372036854775807 * old.total'\n")
+	own := Options{Dir: p.Dir, Build: build.Options{Project: purseDesign(t, "")}}
+	noError(t, os.WriteFile(own.Build.Project.Config(), []byte("CHECK_DEADLOCK FALSE"), 0o600))
+	p.change(overflows, false, "keeps its design")
+	_, err := Upgrade(t.Context(), UpgradeOptions{Options: own, Stop: true})
+	noError(t, err)
+	p.change(overflows, false, "keeps its design")
+	must(p.Down(t.Context()))
+	_, err = Up(t.Context(), own)
+	noError(t, err)
+	p.pay(0, "<<2, {0, 2}, FALSE, 1>>")
+}

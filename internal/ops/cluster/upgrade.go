@@ -190,6 +190,15 @@ func (f *Folder) changeAtOnce(ctx context.Context, o Options) (*Upgraded, error)
 	if err != nil {
 		return nil, err
 	}
+	unlock, err := f.lock()
+	if err != nil {
+		return nil, err
+	}
+	err = f.forgetFruitless(ctx)
+	unlock()
+	if err != nil {
+		return nil, err
+	}
 	result := &Upgraded{Result: "ok", From: f.versions().Installed(), To: built.Schema.Hash, Hosts: len(f.Hosts)}
 	result.Checks, err = f.approveRestart(ctx, o, built)
 	if err != nil {
