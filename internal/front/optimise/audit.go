@@ -55,9 +55,11 @@ func (r *rewriter) audit(s *ir.Assign, changes []change) {
 		r.begin()
 		r.emit(&ir.Assert{At: s.At, Cond: apply(s.Pos, ir.OpAgrees, apply(s.Pos, ir.OpTuple, now), written)})
 	})
+	// A path outside the domain changes nothing. The fast form has no such statement, and both must see the same writes.
+	outside := new(*s)
+	r.idle[outside] = true
+	choice.Else = []ir.Stmt{outside}
 	r.emit(choice)
-	// A path outside the domain changes nothing, so emit must not count this as a write.
-	choice.Else = []ir.Stmt{s}
 }
 
 // result is the value that an edit gives to its target.

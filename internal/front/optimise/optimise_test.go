@@ -203,3 +203,14 @@ process (P = 1) == instance A(); } *)
 		t.Error("the step has no filter")
 	}
 }
+
+func TestBothFormsMakeTheSameEditsAfterAnAssignmentThatChangesNothing(t *testing.T) {
+	_, step := load(t, `with (after = Put(t, k, 2)) { if (k > 50) { t := LET u == t IN u; }; t := after; }`)
+	forms := optimise.Step(step)
+	fast := assignments(forms.Fast)
+	// Each audit ends with the assignment as it is written, for a path outside the domain.
+	audited := assignments(forms.Audited)
+	if got := audited[len(audited)-2].Edit; len(fast) != 1 || fast[0].Edit != ir.EditPut || got != ir.EditPut {
+		t.Errorf("the fast form has %d edits, and the audited form ends with %v", len(fast), got)
+	}
+}

@@ -15,6 +15,7 @@ type schedule struct {
 	versions map[*ir.Var]int
 	writes   int
 	names    map[snapshot]*ir.Bound
+	idle     map[*ir.Assign]bool // those that never change their variable
 }
 
 // point is a place between two statements.
@@ -25,7 +26,7 @@ type point struct {
 }
 
 func newSchedule(t *terms) *schedule {
-	return &schedule{known: t, versions: map[*ir.Var]int{}, names: map[snapshot]*ir.Bound{}}
+	return &schedule{known: t, versions: map[*ir.Var]int{}, names: map[snapshot]*ir.Bound{}, idle: map[*ir.Assign]bool{}}
 }
 
 // begin starts a statement.
@@ -42,7 +43,7 @@ func (s *schedule) emit(stmt ir.Stmt) {
 func (s *schedule) overwrite(stmt ir.Stmt) {
 	s.versions = maps.Clone(s.versions)
 	ir.WalkModels([]ir.Stmt{stmt}, func(stmt ir.Stmt) {
-		if write, ok := stmt.(*ir.Assign); ok {
+		if write, ok := stmt.(*ir.Assign); ok && !s.idle[write] {
 			s.writes++
 			s.versions[write.Var] = s.writes
 		}
