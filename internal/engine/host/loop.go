@@ -141,6 +141,7 @@ func (h *Host) gather() error {
 func (h *Host) tick() {
 	h.log.Tick(h.now)
 	h.watchDisk()
+	h.catchUpClock()
 	if h.Copy != nil {
 		h.Copy.Tick(max(h.log.Clock(), h.wallClock()-1))
 	}
@@ -294,6 +295,20 @@ func (h *Host) record(members []*member) error {
 	}
 	return h.log.End()
 }
+
+// maxLag is how far, in microseconds, a host's clock may be behind one that it has heard of.
+const maxLag = 10_000
+
+// catchUpClock has the host's clock go on from the highest that it knows. After any host has had a fast time of day,
+// the logs' clock would otherwise stand still until real time got there, and no checker could move on.
+func (h *Host) catchUpClock() {
+	if lag := int64(h.Clock() - h.wallClock()); lag > maxLag {
+		h.epoch += lag
+	}
+}
+
+// Clock is at least that of each block which the host has written or heard of. It goes on while the host is idle.
+func (h *Host) Clock() uint64 { return max(h.wallClock(), h.log.Clock(), h.mesh.Clock()) }
 
 // wallClock is the least clock that the next block can have.
 func (h *Host) wallClock() uint64 { return uint64(h.epoch + h.now.Microseconds()) }
