@@ -164,11 +164,11 @@ func (c *verifyCmd) check(ctx context.Context, out *Output, design *verify.Desig
 		return watch.Await(ctx, c.cluster, showProgress(out))
 	}
 	result, err := c.replay(ctx, out, design, opts)
-	if err != nil || result.Result != verify.Gaps || opts.Foreign {
+	if err != nil || opts.Foreign {
 		return result, err
 	}
 	// Hosts may have deleted what the running checker had passed only after this check began.
-	if !c.Follow && c.machines.AreHere() && watch.MayClose(c.cluster, result.Gaps) {
+	if result.Result == verify.Gaps && !c.Follow && c.machines.AreHere() && watch.MayClose(c.cluster, result.Gaps) {
 		if _, err := watch.Await(ctx, c.cluster, showProgress(out)); err != nil {
 			return nil, err
 		}
@@ -176,12 +176,18 @@ func (c *verifyCmd) check(ctx context.Context, out *Output, design *verify.Desig
 			return nil, err
 		}
 	}
-	// A bad event may lie in what has since become a gap.
-	if bad := watch.Remembered(c.cluster); bad != nil && result.Result == verify.Gaps && !c.Redact && !c.SkipMacros {
-		result.Result = verify.Fail
-		result.FirstBad = bad
+	return watch.Remembered(context.WithoutCancel(ctx), c.machines.Client, c.cluster, result, c.admit), nil
+}
+
+// admit gives a checker's failure as the flags want it, or nil if they leave it out.
+func (c *verifyCmd) admit(bad *verify.Failure) *verify.Failure {
+	switch {
+	case c.SkipMacros && bad.IsOfMacro():
+		return nil
+	case c.Redact:
+		return bad.Redacted()
 	}
-	return result, nil
+	return bad
 }
 
 // replay checks one share at a time, which needs only about one machine's memory. A follower checks all at once.

@@ -47,6 +47,13 @@ func (s *server) handleChecking(mux *http.ServeMux) {
 	mux.Handle("POST "+admin.ReportsPath, endpoint(func(_ context.Context, query admin.ReportsQuery) ([]*verdict.Report, error) {
 		return query.Answer(c), nil
 	}))
+	mux.Handle("POST "+admin.ClockPath, endpoint(func(ctx context.Context, _ struct{}) (uint64, error) {
+		var clock uint64
+		if err := s.do(ctx, func() { clock = s.host.Clock() }); err != nil {
+			return 0, err
+		}
+		return clock, nil
+	}))
 }
 
 // checking adds the metrics of the copy, and of the verdict on the groups that have nodes on this host.

@@ -117,7 +117,10 @@ func (q *backlog) take(clock uint64, batches []batch) (ends []place) {
 		q.bytes -= next.size
 		order = next.order
 	}
-	q.blocks = append(q.blocks[:0], blocks...)
+	if len(blocks) <= len(q.blocks)/2 {
+		blocks = append(q.blocks[:0], blocks...)
+	}
+	q.blocks = blocks
 	for slot, queue := range q.queues {
 		if queue != nil {
 			batches[slot].reset()

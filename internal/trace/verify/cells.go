@@ -112,16 +112,12 @@ type use struct {
 	key cellKey
 }
 
+// cellKey names a cell in any version of the design, and in the marks.
 type cellKey struct {
-	variable *ir.Var
-	owner    *ir.Process // of a variable of processes; it is in this node
-	node     int
-	index    uint64 // its digest
-}
-
-type cell struct {
-	states []value.Value // that it may be in
-	gaveUp bool
+	Variable string `json:"variable"`
+	Owner    string `json:"owner,omitempty"` // of a variable of processes; it is in this node
+	Node     int    `json:"node,omitempty"`
+	Index    uint64 `json:"index,omitempty"` // its digest
 }
 
 // noteUse queues an access for checkCells.
@@ -130,13 +126,14 @@ func (n *node) noteUse(s *site, how execution, index, v value.Value) {
 		return
 	}
 	_, isRead := s.stmt.(*ir.Read)
-	u := use{access{read: isRead, node: n, at: n.now(), site: s, index: value.Keep(index), message: value.Keep(v)}, how, cellKey{variable: s.view.Var}}
+	a := access{read: isRead, node: n, at: n.now(), isVouched: n.isVouched(), site: s, index: value.Keep(index), message: value.Keep(v)}
+	u := use{a, how, cellKey{Variable: s.view.Var.Name}}
 	if s.view.Var.PerSelf {
-		u.key.owner = s.process
-		u.key.node = n.index
+		u.key.Owner = s.process.Name
+		u.key.Node = n.index
 	}
 	if how != stateless {
-		u.key.index = index.Digest()
+		u.key.Index = index.Digest()
 	}
 	n.uses = append(n.uses, u)
 }
@@ -148,11 +145,15 @@ func (g *group) checkCells() {
 		all = append(all, n.uses...)
 		n.uses = n.uses[:0]
 	}
+	if g.macros == nil && len(all) > 0 {
+		g.startMacros()
+	}
+	all = slices.DeleteFunc(all, func(u use) bool { return u.isVouched && g.isRestored })
 	slices.SortStableFunc(all, func(a, b use) int { return a.at.compare(b.at) })
 	for i := range all {
 		u := &all[i]
 		if g.cells[u.key] == nil {
-			g.cells[u.key] = new(cell)
+			g.cells[u.key] = new(candidates)
 		}
 		if c := g.cells[u.key]; !c.gaveUp && !g.apply(c, u) {
 			return
@@ -161,7 +162,7 @@ func (g *group) checkCells() {
 }
 
 // apply reports false if the macro rules a use out.
-func (g *group) apply(c *cell, u *use) bool {
+func (g *group) apply(c *candidates, u *use) bool {
 	giveUp := func(reason string) bool {
 		c.gaveUp = true
 		u.node.unheld(&u.access, reason)
@@ -169,15 +170,14 @@ func (g *group) apply(c *cell, u *use) bool {
 	}
 	if u.execution == stateless {
 		c.states = []value.Value{value.None}
-	} else if c.states == nil {
-		start, ok := g.initial(&u.access)
-		if !ok {
-			return giveUp("the state in which the resource starts is not known")
-		}
-		c.states = []value.Value{start}
+	} else if !g.begin(c, &u.access) {
+		return giveUp("the state in which the resource starts is not known")
 	}
 	after, yields, err := g.advance(c.states, &u.access)
 	c.states = after
+	if u.execution == stateless {
+		c.states = nil
+	}
 	switch {
 	case err != nil:
 		return giveUp(err.Error())
@@ -185,14 +185,16 @@ func (g *group) apply(c *cell, u *use) bool {
 		return giveUp(fmt.Sprintf("more than %d states of the resource fit the recording", maxCandidates))
 	case len(after) > 0:
 		return true
+	case c.isMixed:
+		return giveUp(mixedMacros)
 	case u.execution == shared:
 		return giveUp("it is ambiguous: the macro does not allow the accesses of several nodes in the clock's order, and their real order is not recorded")
 	case u.execution == private && len(u.node.gaps) > 0:
 		return giveUp("it is ambiguous: the macro does not allow this access, but earlier ones may be in a gap")
 	}
 	f := u.node.failureAt(LayerResource, u.at)
-	f.Reason = fmt.Sprintf("the macro %s cannot %s this value: it promises more than the real resource gives (--skip-macros checks the rest)",
-		u.site.view.Macro, map[bool]string{true: "yield", false: "take"}[u.read])
+	f.Reason = fmt.Sprintf("the macro %s cannot %s this value: it promises more than the real resource gives %s",
+		u.site.view.Macro, map[bool]string{true: "yield", false: "take"}[u.read], macroHint)
 	f.Pos, f.Values, f.Recorded = u.site.stmt.Position(), true, u.message.Brief(brief)
 	if u.read {
 		f.Allowed = u.site.view.Param + " yields " + cmp.Or(alternatives(yields), "no such value")

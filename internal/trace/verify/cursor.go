@@ -44,6 +44,7 @@ type cursor struct {
 	part      *part          // the last that was entered
 	reader    *record.Reader // nil between parts
 	hasStates bool           // each node has a state at the place `at`
+	isKnown   bool           // a round has told the nodes of the part in which they got those
 	pending   backlog
 	at        place // the end of what has been handed out
 	stuck     stuck
@@ -155,6 +156,7 @@ func (c *cursor) open() error {
 		first := c.reader.First()
 		c.at = place{Log: first.Log, Branch: first.BranchID(), Place: first.Start, Clock: first.Clock}
 		c.horizon = first.Clock
+		c.isKnown = false
 		c.hasStates = !slices.Contains(p.bases, -1)
 	}
 	return nil

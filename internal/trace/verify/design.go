@@ -54,21 +54,23 @@ func (d *Design) Sources() []ir.Source { return d.loaded.Design.Sources }
 
 // model is a design matched, by names, with the schema of a recording.
 type model struct {
-	design        *Design
-	program       *replay.Program
-	layout        *layout.Layout
-	schema        *schema.Schema
-	format        int  // of the recording
-	withBytes     bool // the recording has digests of the bytes of outputs
-	symbols       []value.Value
-	members       []member // by index in a group
-	invariants    []invariant
-	invariantVars []*ir.Var               // that any of them needs
-	parts         map[*ir.Var]value.Value // the Parts of those that have them
-	judges        judges
-	executed      map[*ir.Var]bool       // links whose mapping macros are the design's own
-	executions    map[*ir.View]execution // of those on other resources
-	unexecuted    []string               // the design's other macros on resources
+	design         *Design
+	program        *replay.Program
+	layout         *layout.Layout
+	schema         *schema.Schema
+	format         int  // of the recording
+	withBytes      bool // the recording has digests of the bytes of outputs
+	symbols        []value.Value
+	members        []member                // by index in a group
+	wanted         []string                // the invariants that its cuts must satisfy
+	invariants     []invariant             // those of them that are formulas about it
+	invariantVars  []*ir.Var               // that any of them needs
+	parts          map[*ir.Var]value.Value // the Parts of those that have them
+	judges         judges
+	executed       map[*ir.Var]bool       // links whose mapping macros are the design's own
+	executions     map[*ir.View]execution // of those on other resources
+	executedMacros []string               // the names of both kinds
+	unexecuted     []string               // the design's other macros on resources
 
 	// These relate it to the recording's other versions of the design.
 	lineage  *lineage

@@ -25,6 +25,9 @@ const (
 	wentBack     = "it had been checked up to here, and its log has since lost some of that"
 )
 
+// instant is the most, in microseconds, by which a live stream is taken to be behind its host.
+const instant = 1e6
+
 // ending is what is known of the end of a recording that breaks off.
 type ending struct {
 	last place // the last that has been read, by this check or by an earlier one
@@ -39,7 +42,7 @@ type ending struct {
 // loss describes the events that may follow, for no node in particular.
 // flushedToo says that the host's disk has not kept what was flushed to it.
 func (e ending) loss(reason string, flushedToo bool) *Gap {
-	g := &Gap{Reason: reason, Lost: true, Clock: e.last.Clock}
+	g := &Gap{Reason: reason, Lost: true, Flushed: flushedToo, Clock: e.last.Clock}
 	isCurrent := e.clock >= e.last.Clock
 	switch {
 	case isCurrent && e.unread > 0:
@@ -79,6 +82,22 @@ func (p *part) lossAfter(at record.Place, clock uint64, next *record.Segment, re
 	return e.loss(reason, isRefuted || at.Position == 0 || e.last.Log != p.first().Log || e.last.Flushed > at.Position)
 }
 
+// wasUnwatched reports whether a host had a copy that was not live when its log broke off, at a clock.
+// Nothing then shows that the log ended there, and is not an old one.
+func (p *part) wasUnwatched(clock uint64) bool {
+	if p.before.wasLive && p.before.clock+instant >= clock {
+		return false
+	}
+	hasCopy := !p.isOwn()
+	for _, s := range p.copies {
+		if s.WasLive && s.Clock+instant >= clock && s.Clock <= clock+instant {
+			return false
+		}
+		hasCopy = hasCopy || s.Rank >= 0 && s.End.Clock > 0 && s.End.Clock <= clock+instant
+	}
+	return hasCopy
+}
+
 // isOver reports whether the cursor is done with a copy once it has read what that holds.
 func (c *cursor) isOver(status mirror.Status) bool { return status.State.Ended() || c.Dir != nil }
 
@@ -87,6 +106,9 @@ func (c *cursor) lookAtCopy(limit int) error {
 	status, err := c.part.Status()
 	if errors.Is(err, record.ErrDamaged) && c.Dir == nil {
 		status = mirror.Status{State: mirror.Behind} // its keeper is about to write it again
+	} else if errors.Is(err, record.ErrDamaged) {
+		c.leave() // its keeper may be deleting it; if not, it is measured when it is listed again
+		return nil
 	} else if err != nil {
 		return err
 	}
@@ -149,6 +171,11 @@ func (c *cursor) endOf(status mirror.Status) ending {
 		e.clock = status.Clock
 		e.wasLive = status.WasLive
 		e.unread = 0
+	case status.WasLive && status.Branch == e.last.Branch && status.Clock+instant >= e.last.Clock:
+		// The host's own folder had the last events, which its stream had no time to bring.
+		e.clock = e.last.Clock
+		e.wasLive = true
+		e.unread = 0
 	}
 	if !status.WasLive && status.Heard > e.heard {
 		e.heard = status.Heard
@@ -194,7 +221,12 @@ func (c *cursor) lookAtOwn(limit int) error {
 		c.dry = false // the host is starting
 	case isLeftBehind || !c.follows:
 		c.supply = ended
-		return c.judgeEnd(w)
+		if err := c.judgeEnd(w); err != nil {
+			return err
+		}
+		if c.failure != "" && c.isReplaced() {
+			c.leave() // the host has started again meanwhile
+		}
 	case c.stopped:
 		c.pause(nil)
 	default:
@@ -233,7 +265,12 @@ func (c *cursor) conclude() error {
 	if c.supply == written && (w == nil || w.Place != c.reader.Place) || c.isReplaced() && c.supply != written {
 		return nil // the host has gone on
 	}
+	feared := c.loss
 	switch err := c.judgeEnd(w); {
+	case err == nil && c.failure != "" && c.isReplaced():
+		c.failure = "" // the host has started again meanwhile
+		c.loss = feared
+		return nil
 	case errors.Is(err, fs.ErrNotExist):
 		now, err := record.List(c.Dir)
 		if err == nil && len(now.Segments) > 0 && w != nil && w.Log == now.Segments[0].Log {
@@ -261,6 +298,21 @@ func (c *cursor) forgiveWriter(before *record.Witness) {
 		c.failure = ""
 		c.loss = nil
 	}
+}
+
+// isBeingDeleted reports whether a failure is of a host's folder that is losing its files, or has lost its whole log
+// since the check began. That is a disk on its way out, and no damage.
+func (r *run) isBeingDeleted(f *Failure) bool {
+	h := r.hosts[slices.IndexFunc(r.hosts, func(h *host) bool { return h.id == f.Host })]
+	if f.Layer != LayerLog || h.Dir == nil {
+		return false
+	}
+	before, _ := fs.ReadDir(h.Dir, ".") // a folder that is gone has no files
+	time.Sleep(growthTime)
+	after, _ := fs.ReadDir(h.Dir, ".")
+	folder, err := record.List(h.Dir)
+	hasNoLog := isGone(err) || err == nil && len(folder.Numbers) == 0
+	return len(after) < len(before) || hasNoLog && r.attempts == 0
 }
 
 // judgeEnd notes the failure or the loss at the end of the host's own log, given its witness, which may be nil.

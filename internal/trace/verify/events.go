@@ -132,6 +132,7 @@ type tracer struct {
 	event   Event
 	from    *Peer
 	guard   *replay.Guard
+	mayGoOn func() bool      // if set, it is asked before each event
 	written map[string]int64 // by variable: the last event that wrote it
 }
 
@@ -293,12 +294,18 @@ func trace(ctx context.Context, d *Design, recording Recording, q Query, visit f
 	}
 	n.tracer = t
 	n.state.Trace = t.effect
-	p.chooseBases([]int{n.slot}, p.lastBefore(n.slot, q)+record.Overlap)
-	n.enter()
+	n.enterBefore(q)
 	if err := n.replayPart(ctx); err != nil {
 		return nil, err
 	}
 	return n, cmp.Or(n.err, t.err)
+}
+
+// enterBefore starts a node that is replayed alone at its last checkpoint before the events of q.
+func (n *node) enterBefore(q Query) {
+	p := n.host.part
+	p.chooseBases([]int{n.slot}, p.lastBefore(n.slot, q)+record.Overlap)
+	n.enter()
 }
 
 // replayPart replays a node that has a tracer, for as long as that wants.

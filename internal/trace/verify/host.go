@@ -92,11 +92,6 @@ func (h *host) conclude(c *cursor) error {
 	return nil
 }
 
-// maxBacklog is how much of a live log an interrupted follower may leave unchecked, and still pass.
-const maxBacklog = 64 << 20
-
-func (h *host) isFarBehind() bool { return h.unread > maxBacklog }
-
 // pin is the place of the host's saved mark, which may be nil, or the place that is being replayed if that is earlier.
 func (h *host) pin(saved *mark) mirror.Pin {
 	if saved == nil {

@@ -2,8 +2,6 @@ package verify
 
 import (
 	"cmp"
-	"fmt"
-	"math"
 	"slices"
 	"sync"
 
@@ -19,6 +17,8 @@ type invariant struct {
 	text string
 	expr *ir.Expr
 	vars []*ir.Var
+	// sparesMixtures says that it asks InMixedModel, so that it may be false while several versions run.
+	sparesMixtures bool
 }
 
 // judge is the invariants, compiled, with room for a state. One goroutine uses it at a time, for any group.
@@ -66,6 +66,38 @@ func (m *model) lower(origin, text string) (*ir.Expr, error) {
 	return m.design.loaded.Expr(origin, text)
 }
 
+// bindInvariants gives each version those of its own settings, and those that only this check asks for.
+// d is the design whose settings the options were taken from.
+func (r *run) bindInvariants(d *Design) error {
+	r.extras = slices.Clone(r.Invariants)
+	var unwanted []string
+	for _, text := range d.Settings.Invariants {
+		if i := slices.Index(r.extras, text); i >= 0 {
+			r.extras = slices.Delete(r.extras, i, i+1)
+		} else {
+			unwanted = append(unwanted, text)
+		}
+	}
+	for _, m := range r.model.lineage.models {
+		own := slices.Clone(m.design.Settings.Invariants)
+		m.wanted = union(slices.DeleteFunc(own, func(text string) bool { return slices.Contains(unwanted, text) }), r.extras)
+		if m == r.model && (m.design == d || r.recording.Installed != nil && r.recording.Installed() == m.schema.Hash) {
+			m.wanted = union(nil, r.Invariants)
+		}
+		for _, text := range m.wanted {
+			// An earlier version may lack a formula's names. Its cuts are then a gap.
+			if err := m.addInvariants([]string{text}); err != nil && m == r.model {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (v *lineage) hasInvariants() bool {
+	return slices.ContainsFunc(v.models, func(m *model) bool { return len(m.wanted) > 0 })
+}
+
 func (m *model) addInvariants(texts []string) error {
 	for _, text := range texts {
 		e, err := m.lower("invariant", text)
@@ -79,6 +111,7 @@ func (m *model) addInvariants(texts []string) error {
 			return diag.Errorf(e.Pos, "the invariant %s uses TLCGet or TLCSet, which mean nothing in a recording", text)
 		}
 		inv := invariant{text: text, expr: e}
+		inv.sparesMixtures = ir.Reaches(e, func(e *ir.Expr) bool { return e.Op == ir.OpCall && e.Def.Name == "InMixedModel" })
 		for _, v := range ir.Mentions(e) {
 			// Cutting steps copies the design, and keeps each variable's index.
 			v = m.program.Design.Vars[v.Index]
@@ -106,12 +139,12 @@ func (m *model) recorded(v *ir.Var) bool {
 	})
 }
 
-// slotsOf lists the places of v among the Slots of a node that runs the group's version.
-func (g *group) slotsOf(n *node, v *ir.Var) []int {
+// slotsOf lists the places of v among the node's Slots.
+func (n *node) slotsOf(v *ir.Var) []int {
 	if n.slotsByVar == nil {
-		n.slotsByVar = make([][]int, len(g.model.program.Design.Vars))
+		n.slotsByVar = make([][]int, len(n.model.program.Design.Vars))
 		for at, s := range n.state.Slots {
-			if held := cmp.Or(s.Var, g.model.program.Design.PC); held != nil {
+			if held := cmp.Or(s.Var, n.model.program.Design.PC); held != nil {
 				n.slotsByVar[held.Index] = append(n.slotsByVar[held.Index], at)
 			}
 		}
@@ -119,11 +152,11 @@ func (g *group) slotsOf(n *node, v *ir.Var) []int {
 	return n.slotsByVar[v.Index]
 }
 
-// assemble is v's value in the group's present state.
-func (g *group) assemble(a *value.Arena, v *ir.Var) value.Value {
+// assemble is v's value in the states of a group's nodes, which are of its version.
+func assemble(a *value.Arena, nodes []*node, v *ir.Var) value.Value {
 	whole := value.None
-	for _, n := range g.nodes {
-		for _, at := range g.slotsOf(n, v) {
+	for _, n := range nodes {
+		for _, at := range n.slotsOf(v) {
 			s := n.state.Slots[at]
 			if s.Process != nil && s.Process.Beside != nil {
 				continue // the design's text has no such process
@@ -136,7 +169,7 @@ func (g *group) assemble(a *value.Arena, v *ir.Var) value.Value {
 			} else if whole.IsNone() {
 				whole = s.Value
 			} else if v.Parts != nil {
-				whole = withPartsOf(a, whole, s.Value, g.model.parts[v], n.ids)
+				whole = withPartsOf(a, whole, s.Value, n.model.parts[v], n.ids)
 			} else if whole.IsFunc() && n.role.HoldsPart(v) {
 				for _, id := range n.ids {
 					if own, ok := s.Value.Get(id); ok {
@@ -147,83 +180,4 @@ func (g *group) assemble(a *value.Arena, v *ir.Var) value.Value {
 		}
 	}
 	return whole
-}
-
-// lastMover is the node whose event ends the round, if the nodes' states are those of a consistent cut and are new.
-func (g *group) lastMover() (last *node) {
-	if g.judgedUpTo() != math.MaxUint64 {
-		return nil
-	}
-	for _, n := range g.nodes {
-		// A node is behind the cut while it waits for its checkpoint, or stands before a gap in which it has sent.
-		isBehind := !n.started || n.host.at.Position < n.from || n.item.clock < n.unrecordedUntil
-		if n.failure != nil || n.model != g.model || isBehind {
-			return nil
-		}
-		if n.moved && (last == nil || n.item.clock > last.item.clock) {
-			last = n
-		}
-	}
-	return last
-}
-
-// hasLostAMajority reports whether half of the nodes or more have lost events. No design can promise much after that.
-func (g *group) hasLostAMajority() bool {
-	losers := 0
-	for _, n := range g.nodes {
-		if slices.ContainsFunc(n.gaps, func(gap *Gap) bool { return gap.Lost }) {
-			losers++
-		}
-	}
-	return 2*losers >= len(g.nodes)
-}
-
-// checkInvariants evaluates the invariants at the cut that ends a round.
-func (g *group) checkInvariants() {
-	if len(g.model.invariants) == 0 || g.excused {
-		return
-	}
-	last := g.lastMover()
-	if last == nil {
-		return
-	}
-	g.cuts++
-	j := g.model.judges.take(g.model)
-	defer g.model.judges.put(j)
-	state := j.state
-	for _, v := range g.model.invariantVars {
-		state[v.Index] = g.assemble(j.arena, v)
-	}
-	for i, inv := range g.model.invariants {
-		if g.cuts < g.retryAt[inv.text] {
-			continue
-		}
-		holds, err := j.formulas[i].Holds(state, nil)
-		if holds || g.passOverLimit(last, inv, err) {
-			continue
-		}
-		if g.excused = g.hasLostAMajority(); g.excused {
-			last.gap(fmt.Sprintf("the invariant %s is false, after half of the group or more had lost events", inv.text))
-			return
-		}
-		f := last.failureAt(LayerInvariant, last.now())
-		f.Reason = fmt.Sprintf("the invariant %s is false at the cut after this event", inv.text)
-		f.Pos = inv.expr.Pos
-		f.Values = true
-		if failure, ok := err.(*eval.Error); ok {
-			f.Reason = fmt.Sprintf("the invariant %s has no value at the cut after this event: %s", inv.text, failure.Msg)
-			f.Pos = failure.Pos
-		} else if inv.expr.Op == ir.OpCall {
-			f.Pos = inv.expr.Def.Pos
-		}
-		for _, v := range inv.vars {
-			f.Recorded += fmt.Sprintf("%s = %s; ", v.Name, state[v.Index].Brief(brief))
-		}
-		for _, n := range g.nodes {
-			f.Recorded += fmt.Sprintf("node %d is after event %d; ", n.id, n.events)
-		}
-		f.Recorded = f.Recorded[:len(f.Recorded)-2]
-		last.failure = f
-		return
-	}
 }

@@ -17,7 +17,7 @@ func notJudged(what string, limit *eval.Error) string {
 // noteLimit notes a gap at the first event at which something could not be judged.
 func (n *node) noteLimit(what string, limit *eval.Error) {
 	reason := notJudged(what, limit)
-	if !slices.ContainsFunc(n.gaps, func(gap *Gap) bool { return gap.Reason == reason }) {
+	if !n.hasGap(reason) {
 		n.gap(reason).Limit = true
 	}
 }
@@ -32,21 +32,24 @@ func (n *node) unauditedGaps() (gaps []Gap) {
 	return gaps
 }
 
-// passOverLimit reports whether an invariant's error is a limit, and then notes the gap. No node computes an
+// passOverLimit notes the gap of an invariant that could not be judged at a cut. No node computes an
 // invariant, so an overflow in one is a limit too. Reaching a limit is slow, so the tries become ever rarer.
-func (g *group) passOverLimit(last *node, inv invariant, err error) bool {
-	limit, ok := errors.AsType[*eval.Error](err)
+func (g *group) passOverLimit(b *breach) {
+	limit, ok := errors.AsType[*eval.Error](b.cause)
 	if !ok || !limit.Limit && !limit.Overflow {
-		return false
+		reason := invariantName(b.text) + " could not be evaluated on another version of the design"
+		if !slices.ContainsFunc(g.nodes, func(n *node) bool { return n.hasGap(reason) }) {
+			g.mover.gap(reason).Unjudged = true
+		}
+		return
 	}
 	if g.retryAt == nil {
 		g.retryAt = map[string]int64{}
 	}
-	if g.retryAt[inv.text] == 0 {
-		last.noteLimit("the invariant "+inv.text, limit)
+	if g.retryAt[b.text] == 0 {
+		g.mover.noteLimit(invariantName(b.text), limit)
 	}
-	g.retryAt[inv.text] = 2 * g.cuts
-	return true
+	g.retryAt[b.text] = 2 * g.cuts
 }
 
 // BeyondLimit gives the result of a check that ended with err because a node's initial state is beyond a limit, or nil.

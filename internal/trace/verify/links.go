@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxUnread is how many messages of one stream are remembered while nobody reads them.
+	// maxUnread is how many of a stream's oldest messages are remembered while nobody reads them, and of its newest.
 	// It is well above what the runtime's queues hold.
 	maxUnread = 1 << 18
 	// trimPeriod is how many rounds pass between two looks at a stream that nobody reads.
@@ -28,6 +28,7 @@ const (
 type boot struct {
 	number   int
 	nonce    uint64
+	model    *model
 	state    value.Value // None if the replay began after the boot
 	outboxes []outbox    // by resource, receiver and lane
 	// before and lost are the gaps that took its first and its last events, if any.
@@ -41,13 +42,18 @@ type outbox struct {
 	first    uint64 // of messages[0]
 	left     uint64 // the messages before this number have left the node
 	messages []message
+	// early has the oldest unread messages, from earlyFirst on, once those after them have had to be forgotten.
+	// A link whose queue is full keeps what it has, so they are what a paused node reads first.
+	early      []message
+	earlyFirst uint64
 }
 
 type message struct {
-	digest    uint64
-	converted uint64 // the digest that it has for a receiver of another version
-	event     int64
-	left      uint64 // when, as stamp gives it
+	digest       uint64
+	converted    uint64 // the digest that it has for a receiver of another version
+	convertedFor *model // that version, if any
+	event        int64
+	left         uint64 // when, as stamp gives it
 }
 
 // position is a message's place in a stream.
@@ -67,6 +73,7 @@ type inbox struct {
 type receipt struct {
 	position
 	digest uint64
+	reader *model // the version that read it; nil if that is from the marks, and the check lacks it
 	at     moment
 	owed   bool // it comes from the node's mark
 }
@@ -87,7 +94,7 @@ func (m *model) sharedStream(resource, peer int, lane wire.Lane) int {
 
 // beginBoot begins a life of the node. One that is only repeated is kept apart, so that layer 2 does not see it.
 func (n *node) beginBoot(nonce uint64, state value.Value) {
-	n.boot = &boot{number: len(n.boots) + 1, nonce: nonce, state: state, outboxes: make([]outbox, len(n.inboxes))}
+	n.boot = &boot{number: len(n.boots) + 1, nonce: nonce, model: n.model, state: state, outboxes: make([]outbox, len(n.inboxes))}
 	if !n.repeating {
 		n.boots = append(n.boots, n.boot)
 	}
@@ -119,9 +126,7 @@ func (n *node) send(to mailbox, lane wire.Lane, body uint64) {
 	if n.isNoted() {
 		box.to = to.node
 		box.messages = append(box.messages, message{digest: body + n.model.salt, event: n.events})
-		if len(n.model.executed) > 0 {
-			n.accesses = append(n.accesses, access{path: path{to, n.index, lane}, position: next, node: n, at: n.now()})
-		}
+		n.noteAccess(path{to, n.index, lane}, next, false)
 	} else {
 		box.first++
 	}
@@ -145,6 +150,16 @@ func (b *outbox) leave(n *node) {
 
 // forget drops the messages before a number.
 func (b *outbox) forget(seq uint64) {
+	if seq >= b.earlyFirst+uint64(len(b.early)) {
+		b.early = nil
+	} else if seq > b.earlyFirst {
+		b.early = b.early[seq-b.earlyFirst:]
+		b.earlyFirst = seq
+	}
+	b.dropBefore(seq)
+}
+
+func (b *outbox) dropBefore(seq uint64) {
 	seq = min(seq, b.next())
 	if seq > b.first {
 		b.messages = slices.Delete(b.messages, 0, int(seq-b.first))
@@ -152,31 +167,76 @@ func (b *outbox) forget(seq uint64) {
 	}
 }
 
+// trim bounds the unread messages. It keeps the oldest that have left, and the newest.
+func (b *outbox) trim() {
+	if len(b.messages) <= 2*maxUnread {
+		return
+	}
+	if b.early == nil && b.left > b.first {
+		b.early = slices.Clone(b.messages[:min(maxUnread, b.left-b.first)])
+		b.earlyFirst = b.first
+	}
+	b.dropBefore(b.next() - maxUnread)
+}
+
+// oldest is the number of the first message that is remembered.
+func (b *outbox) oldest() uint64 {
+	if b.early != nil {
+		return b.earlyFirst
+	}
+	return b.first
+}
+
+// find gives the message of a number, or nil if that is not remembered.
+func (b *outbox) find(seq uint64) *message {
+	if at := seq - b.earlyFirst; at < uint64(len(b.early)) {
+		return &b.early[at]
+	}
+	if at := seq - b.first; at < uint64(len(b.messages)) {
+		return &b.messages[at]
+	}
+	return nil
+}
+
+// hasForgotten reports whether the sending of a message was replayed, and is no longer remembered.
+func (b *outbox) hasForgotten(seq uint64) bool {
+	return seq >= b.origin && seq < b.first && b.find(seq) == nil
+}
+
 // group is layers 2 and 3 for one group.
 type group struct {
-	id       int
-	model    *model
-	nodes    []*node
-	hosts    []int // of each node
-	rounds   int
-	messages int64
-	nonces   map[int64]bool
-	macros   *macros
-	cells    map[cellKey]*cell
-	machine  *eval.Machine // that runs macros
-	compiled map[placed]*eval.Macro
-	tables   eval.SharedTables
+	id         int
+	model      *model
+	nodes      []*node
+	hosts      []int // of each node
+	rounds     int
+	messages   int64
+	nonces     map[int64]nonceReading
+	macros     *macros
+	cells      map[cellKey]*candidates
+	isRestored bool // the states of both come from the marks
+	runners    map[*model]*eval.Machine
+	compiled   map[placed]*eval.Macro
+	tables     eval.SharedTables
 
-	cuts    int64
-	retryAt map[string]int64 // by invariant: the next cut at which it is evaluated, after it has reached a limit
-	excused bool             // an invariant was false after great losses, and none is evaluated any more
+	cuts     int64
+	retryAt  map[string]int64 // by invariant: the next cut at which it is evaluated, after it has reached a limit
+	mover    *node            // whose event is the last since a cut was evaluated, or nil
+	lastGood []station        // the nodes at that cut
+	broken   *broken          // the invariant that has failed, if one has
+
+	debt, overdue debt // the present one, and one that the round's cut was too late for
+	isWrittenOff  bool // the present one is a gap, so the marks may go past it
 }
 
 // newGroups makes the groups that are to be checked, with no nodes yet.
 func newGroups(m *model, recording *Recording, opts *Options) []*group {
 	groups := make([]*group, recording.Groups)
 	for id := range groups {
-		groups[id] = &group{id: id, model: m, nodes: make([]*node, recording.Replicas), hosts: make([]int, recording.Replicas), cells: map[cellKey]*cell{}}
+		groups[id] = &group{
+			id: id, model: m, nodes: make([]*node, recording.Replicas), hosts: make([]int, recording.Replicas),
+			cells: map[cellKey]*candidates{}, runners: map[*model]*eval.Machine{}, compiled: map[placed]*eval.Macro{},
+		}
 	}
 	for id, h := range recording.Hosts {
 		for _, n := range h.Nodes {
@@ -264,13 +324,13 @@ func (g *group) checkLinks() {
 				if b.nonce == in.last.nonce {
 					box.forget(in.last.seq + 1)
 				}
-				if len(box.messages) > 2*maxUnread {
-					box.forget(box.next() - maxUnread)
-				}
+				box.trim()
 			}
 		}
 	}
 }
+
+const otherVersion = "a message could not be compared in the version of the design that read it"
 
 // judge reports whether a read is good, or lies in a gap.
 func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *receipt) bool {
@@ -303,7 +363,8 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *recei
 		return false
 	}
 
-	if n.wasCarried(in, read) {
+	isCarried, differs := in.compareCarried(read)
+	if isCarried {
 		g.messages++
 		in.last = read.position
 		if b != nil {
@@ -315,16 +376,19 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *recei
 	gap := sender.lost
 	var sent *message
 	problem := "which that node never sent"
-	if b != nil && (b.outboxes == nil || read.seq >= b.outboxes[out].origin && read.seq < b.outboxes[out].first) {
+	if b != nil && (b.outboxes == nil || b.outboxes[out].hasForgotten(read.seq)) {
 		gap = sender.unreported("a message was read too long after it was sent to be compared")
 	} else if b != nil {
 		box := &b.outboxes[out]
 		gap = b.lost
 		if read.seq < box.origin {
 			gap = b.before
-		} else if read.seq-box.first < uint64(len(box.messages)) {
-			sent = &box.messages[read.seq-box.first]
+		} else if sent = box.find(read.seq); sent != nil {
 			problem = "before that node let it leave"
+		}
+		if sent != nil && (read.reader == nil || read.reader != b.model && read.reader != sent.convertedFor) {
+			gap = sender.unreported(otherVersion)
+			sent = nil
 		}
 		if sent != nil && sent.digest != read.digest && sent.converted != read.digest {
 			fail("and it is not what that node sent").Sent = &Sending{sender.id, sent.event, sent.digest}
@@ -339,6 +403,10 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *recei
 				return true
 			}
 		}
+	}
+	if differs && sent == nil {
+		fail("and it is not what that node sent")
+		return false
 	}
 	// If the sender's log has not come as far as the read, it may yet bring the message or its boot.
 	hasPassed := sender.host.horizon >= read.at.clock
@@ -356,9 +424,18 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *recei
 		}
 		return false
 	}
-	sender.unrecordedUntil = max(sender.unrecordedUntil, read.at.clock)
+	if !sender.isFollowed() {
+		sender.unrecordedUntil = max(sender.unrecordedUntil, read.at.clock)
+	}
 	in.last = read.position
 	return true
+}
+
+// nonceReading names the event that has read a nonce. A log that forks may bring that event a second time.
+type nonceReading struct {
+	node  int
+	event int64
+	clock uint64
 }
 
 func (g *group) checkNonces() {
@@ -376,13 +453,14 @@ func (g *group) checkNonces() {
 	slices.SortStableFunc(reads, func(a, b owned) int { return int(int64(a.at.clock - b.at.clock)) })
 	for _, read := range reads {
 		if g.nonces == nil || len(g.nonces) >= maxNonces {
-			g.nonces = map[int64]bool{}
+			g.nonces = map[int64]nonceReading{}
 		}
-		if g.nonces[read.nonce] {
+		reading := nonceReading{read.node.index, read.at.event, read.at.clock}
+		if first, ok := g.nonces[read.nonce]; ok && first != reading {
 			f := read.node.failureAt(LayerResource, read.at)
 			f.Reason = fmt.Sprintf("it reads the nonce %d, which has been read before", read.nonce)
 			read.node.failure = earlier(f, read.node.failure)
 		}
-		g.nonces[read.nonce] = true
+		g.nonces[read.nonce] = reading
 	}
 }

@@ -33,6 +33,11 @@ type losses struct {
 	past            uint64 // the highest clock in the parts that this check has left
 	// uncomparedUntil is the clock of the last read of the node's that this check has not compared with its sending.
 	uncomparedUntil uint64
+	// former is the node as it left a part, while it lags: while its state in the next is not its latest.
+	former    *node
+	isLagging bool
+	// hasForgotten says that the node has lost flushed events since the invariants last held.
+	hasForgotten bool
 }
 
 // isVouched reports whether the current item has been judged before, by this check or by an earlier one.
@@ -52,6 +57,11 @@ func (n *node) passOverRead(read *receipt) {
 	if !n.wasJudged(read) {
 		n.gapAfter(0, "its disk went back to an earlier log, and some reads in that could not be compared")
 	}
+}
+
+// hasGap reports whether the node has a gap for a reason, other than one that this check may close.
+func (n *node) hasGap(reason string) bool {
+	return slices.ContainsFunc(n.gaps, func(gap *Gap) bool { return gap.Reason == reason && !gap.mayClose() })
 }
 
 func (n *node) gap(reason string) *Gap { return n.gapAfter(n.events, reason) }
@@ -80,6 +90,7 @@ func (n *node) keep(g *Gap) *Gap {
 		case known == g, g.Resumes > 0 && known.Resumes == g.Resumes && known.After <= g.After:
 			return known
 		case known.After == g.After && known.Reason == g.Reason && (!g.Lost || known.Clock == g.Clock):
+			known.isRecalled = false
 			return known
 		}
 	}
@@ -105,7 +116,9 @@ func (n *node) closeLoss() {
 
 func (n *node) allGaps() (gaps []Gap) {
 	for _, g := range n.gaps {
-		gaps = append(gaps, *g)
+		plain := *g
+		plain.isRecalled = false
+		gaps = append(gaps, plain)
 	}
 	return gaps
 }
@@ -124,12 +137,12 @@ func (g *Gap) count(messages int, clock uint64) {
 
 const uncompared = "its older segments were deleted before all their messages had been compared"
 
-// enter starts the node at its base in its host's new part. Its state in the part before is dropped first.
+// enter starts the node at its base in its host's new part.
 func (n *node) enter() {
 	p := n.host.part
 	base := p.bases[n.slot]
+	n.keepFormer()
 	n.origin = origin{isLate: base != 0, started: base == 0, repeating: base == 0 && p.repeated > 0}
-	n.unrecordedUntil = max(n.unrecordedUntil, n.past+1)
 	n.events = 0
 	n.uncompared = nil
 	n.opened = nil
@@ -183,13 +196,14 @@ func (n *node) skippedGap(outcome string, resumes int64) *Gap {
 	reason := "its older segments were deleted before they were checked"
 	switch {
 	case p.floor.Position > 0:
-		reason = "its events around a failure were skipped"
+		reason = skippedFailure
 	case p.lostAt(n.slot, p.trusted) > 0:
 		reason = "damage to its host's disk took its state"
 	case p.isUpgraded():
 		reason = "its older events were recorded by another design"
 	}
-	return n.ownGap(&Gap{Reason: reason + outcome, Clock: p.before.last.Clock, Resumes: resumes}, n.last)
+	gap := &Gap{Reason: reason + outcome, Clock: p.before.last.Clock, Resumes: resumes, Acknowledged: reason == skippedFailure}
+	return n.ownGap(gap, n.last)
 }
 
 // passOver notes that an item is not replayed, since the node has no state.
@@ -252,6 +266,7 @@ func (n *node) hostBoot(s *record.Segment) {
 	}
 	if n.isVouched() {
 		n.lose(n.knownLoss())
+		n.hasForgotten = n.lost.tookFlushed()
 		return
 	}
 	after := n.events
@@ -260,7 +275,9 @@ func (n *node) hostBoot(s *record.Segment) {
 	}
 	g := n.ownGap(p.lossAfter(s.Start, s.Clock, s, reason), after)
 	g.Damaged = g.Damaged || b.End == record.Damaged || b.End == record.Shortened || b.Salvaged
+	g.Unwatched = g.isHarmless() && b.End != record.Stopped && p.wasUnwatched(s.Clock)
 	n.lose(n.keep(g))
+	n.hasForgotten = n.hasForgotten || g.tookFlushed()
 }
 
 // knownLoss is the last loss that an earlier check found.

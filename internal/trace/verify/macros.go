@@ -2,6 +2,7 @@ package verify
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,6 +25,9 @@ import (
 
 // maxCandidates bounds those states. Beyond it the mailbox is reported as ambiguous.
 const maxCandidates = 512
+
+// macroHint ends the reason of each failure of a macro.
+const macroHint = "(--skip-macros checks the rest)"
 
 // findMacros sorts the design's own macros on resources into those that are executed and the rest.
 func (m *model) findMacros(execute bool) {
@@ -49,13 +53,16 @@ func (m *model) findMacros(execute bool) {
 			link := carries(m.layout.ViewOf(v))
 			if link && simple {
 				m.executed[r.Var] = true
+				m.executedMacros = union(m.executedMacros, []string{v.Macro})
 				continue
 			}
 			if !link && execute {
 				m.executions[v] = m.executionOf(r, v, used)
 			}
-			if m.executions[v] == unexecuted && !slices.Contains(m.unexecuted, v.Macro) {
-				m.unexecuted = append(m.unexecuted, v.Macro)
+			if m.executions[v] == unexecuted {
+				m.unexecuted = union(m.unexecuted, []string{v.Macro})
+			} else {
+				m.executedMacros = union(m.executedMacros, []string{v.Macro})
 			}
 		}
 	}
@@ -76,9 +83,10 @@ type path struct {
 type access struct {
 	path
 	position
-	read bool
-	node *node
-	at   moment
+	read      bool
+	node      *node
+	at        moment
+	isVouched bool // an earlier check has judged it
 	// The rest is set if this link's macros are executed.
 	site           *site
 	index, message value.Value
@@ -90,12 +98,25 @@ type site struct {
 	stmt    ir.Stmt
 	view    *ir.View
 	process *ir.Process
+	model   *model
+}
+
+// noteAccess notes a send or a read of the running step, if the design has macros on links to execute.
+func (n *node) noteAccess(p path, at position, isRead bool) {
+	if len(n.model.executed) > 0 {
+		p.to.resource = n.model.streams[p.to.resource]
+		n.accesses = append(n.accesses, access{path: p, position: at, read: isRead, node: n, at: n.now(), isVouched: n.isVouched()})
+	}
+}
+
+func (v *lineage) hasMacros() bool {
+	return slices.ContainsFunc(v.models, func(m *model) bool { return len(m.executedMacros) > 0 })
 }
 
 // noter gives what notes an access of s for its macro, or nil if that is not executed.
 func (n *seat) noter(step *ir.Step, s ir.Stmt) func(index, v value.Value) {
 	view, _ := viewOf(s)
-	at := &site{stmt: s, view: view, process: step.Process}
+	at := &site{stmt: s, view: view, process: step.Process, model: n.model}
 	how := n.model.executions[view]
 	_, isRead := s.(*ir.Read)
 	switch {
@@ -115,8 +136,9 @@ func (n *seat) noter(step *ir.Step, s ir.Stmt) func(index, v value.Value) {
 
 // macros is the model's side of a group's links.
 type macros struct {
-	pasts [][]int64 // each node's vector clock
-	boxes map[mailbox]*modelBox
+	pasts   [][]int64             // each node's vector clock
+	boxes   map[mailbox]*modelBox // whose resources are those of lineage.links
+	isWhole bool                  // they come from marks that list each resource which has been used
 }
 
 // placed is a statement in one node of a group.
@@ -125,12 +147,49 @@ type placed struct {
 	index int
 }
 
+// candidates is the states that a mailbox or a cell may be in.
+type candidates struct {
+	states  []value.Value // nil before its macro has run
+	start   value.Value
+	version string // the hash of the one that it started in
+	// isMixed says that another version's macro has run on it since, which may mean something else by it.
+	isMixed   bool
+	gaveUp    bool
+	isUnknown bool // the marks lack its state
+}
+
+// begin gets some candidates ready for an access, and reports whether their states are known.
+// Those that are back at their start begin anew, in the access's version.
+func (g *group) begin(c *candidates, a *access) bool {
+	version := a.site.model.schema.Hash
+	isBack := len(c.states) == 1 && (c.isMixed || c.version != version) && value.Equal(c.states[0], c.start)
+	switch {
+	case c.isUnknown || c.states == nil && !g.knowsStarts():
+		return false
+	case c.states == nil || isBack:
+		start, ok := initialOf(a)
+		*c = candidates{states: []value.Value{start}, start: start, version: version}
+		return ok
+	}
+	c.isMixed = c.isMixed || c.version != version
+	return true
+}
+
+// knowsStarts reports whether a resource of which the check has seen no use is in its initial state.
+func (g *group) knowsStarts() bool {
+	if g.isRestored {
+		return g.macros.isWhole && !g.hasSkipped()
+	}
+	return !g.isLate()
+}
+
+const mixedMacros = "it is ambiguous: the macro does not allow this access, but its state is from another version of the design"
+
 // modelBox is one mailbox.
 type modelBox struct {
-	states  []value.Value // that it may be in
-	waiting [][]*access   // by sender: the sends that the model has not been given, in order
-	given   []*access     // those that it has, and that have not been read
-	gaveUp  bool
+	candidates
+	waiting [][]*access // by sender: the sends that the model has not been given, in order
+	given   []*access   // those that it has, and that have not been read
 }
 
 // checkMacros goes through the accesses up to a clock in a causal order. The later ones wait for their turn.
@@ -144,11 +203,9 @@ func (g *group) checkMacros(upTo uint64) {
 		n.accesses = slices.Delete(n.accesses, 0, due)
 	}
 	if g.macros == nil && len(all) > 0 {
-		g.macros = &macros{boxes: map[mailbox]*modelBox{}}
-		for range g.nodes {
-			g.macros.pasts = append(g.macros.pasts, make([]int64, len(g.nodes)))
-		}
+		g.startMacros()
 	}
+	all = slices.DeleteFunc(all, func(a *access) bool { return a.isVouched && g.isRestored })
 	slices.SortStableFunc(all, func(a, b *access) int { return a.at.compare(b.at) })
 	for _, a := range all {
 		box := g.macros.boxes[a.to]
@@ -181,7 +238,7 @@ func (g *group) giveUp(box *modelBox, a *access, reason string) {
 
 // unheld notes the gap that begins where an access's macro is given up.
 func (n *node) unheld(a *access, reason string) {
-	n.gapAfter(a.at.event-1, fmt.Sprintf("its reads are no longer held against the macro %s: %s", a.site.view.Macro, reason))
+	n.gapAfter(a.at.event-1, fmt.Sprintf("its reads are no longer held against the macro %s: %s", a.site.view.Macro, reason)).Unjudged = true
 }
 
 // receive reports false if the model could not have yielded the message.
@@ -224,17 +281,18 @@ func (g *group) receive(box *modelBox, read *access, past []int64) bool {
 
 // execute gives the model some writes and then a read.
 func (g *group) execute(box *modelBox, due [][]*access, read *access) bool {
-	if box.states == nil {
-		start, ok := g.initial(read)
-		if !ok {
-			g.giveUp(box, read, "the state in which the mailbox starts is not known")
-			return true
-		}
-		box.states = []value.Value{start}
+	writes := slices.Concat(due...)
+	if !g.begin(&box.candidates, read) || slices.ContainsFunc(writes, func(a *access) bool { return a.site == nil }) {
+		g.giveUp(box, read, "the state in which the mailbox starts is not known")
+		return true
 	}
+	box.isMixed = box.isMixed || slices.ContainsFunc(writes, func(a *access) bool { return a.site.model != read.site.model })
 	before, err := g.deliver(box.states, due)
 	after, yields, readErr := g.advance(before, read)
 	err = cmp.Or(err, readErr)
+	if err == nil && len(after) == 0 && box.isMixed {
+		err = errors.New(mixedMacros)
+	}
 	if box.states = after; err != nil {
 		g.giveUp(box, read, err.Error())
 	}
@@ -242,7 +300,7 @@ func (g *group) execute(box *modelBox, due [][]*access, read *access) bool {
 		return true
 	}
 	f := read.node.failureAt(LayerResource, read.at)
-	f.Reason = fmt.Sprintf("the macro %s cannot yield this message: it promises more than the real link gives (--skip-macros checks the rest)", read.site.view.Macro)
+	f.Reason = fmt.Sprintf("the macro %s cannot yield this message: it promises more than the real link gives %s", read.site.view.Macro, macroHint)
 	f.Allowed = fmt.Sprintf("%s[%v] yields %s", read.site.view.Param, read.index, cmp.Or(alternatives(yields), "no message"))
 	f.Values = true
 	if len(box.given) > 0 {
@@ -253,11 +311,19 @@ func (g *group) execute(box *modelBox, due [][]*access, read *access) bool {
 	return false
 }
 
-// initial is the value with which an access's variable starts, on the access's index alone if it can be.
-func (g *group) initial(a *access) (value.Value, bool) {
+// initialOf is the value with which an access's variable starts, on the access's index alone if it can be.
+func initialOf(a *access) (value.Value, bool) {
 	v := a.site.view.Var
-	whole, err := a.node.state.Initial(v)
-	if err != nil || slices.ContainsFunc(g.nodes, func(n *node) bool { return n.isLate }) {
+	m := a.site.model
+	state := a.node.state
+	var err error
+	if a.node.model != m {
+		if state, err = m.initial(&m.members[a.node.index], nil); err != nil {
+			return value.None, false
+		}
+	}
+	whole, err := state.Initial(v)
+	if err != nil {
 		return value.None, false
 	}
 	if a.index.IsNone() || v.PerSelf {
@@ -306,17 +372,22 @@ func withValue(values []value.Value, v value.Value) []value.Value {
 func (g *group) run(a *access, state value.Value, yield func(after, yielded value.Value)) error {
 	s := a.site
 	at := placed{a.site.stmt, a.node.index}
-	if g.machine == nil {
-		g.machine = g.model.program.Machine()
-		g.compiled = map[placed]*eval.Macro{}
-	}
 	if g.compiled[at] == nil {
-		g.compiled[at] = g.machine.Macro(s.stmt, s.process, a.node.ids[slices.Index(a.node.role.Processes, s.process)])
+		member := &s.model.members[a.node.index]
+		g.compiled[at] = g.runnerOf(s.model).Macro(s.stmt, s.process, member.ids[slices.Index(member.role.Processes, s.process)])
 	}
 	if err, ok := g.compiled[at].Run(a.index, state, a.message, yield).(*eval.Error); ok && !err.Assertion {
 		return fmt.Errorf("it has no value at %s", err.Pos)
 	}
 	return nil
+}
+
+// runnerOf is the machine that runs a version's macros for the group.
+func (g *group) runnerOf(m *model) *eval.Machine {
+	if g.runners[m] == nil {
+		g.runners[m] = m.program.Machine()
+	}
+	return g.runners[m]
 }
 
 // deliver gives the states after all the writes in due, in each order that causality allows.

@@ -18,7 +18,7 @@ const (
 	// marksFile, in the checker's cluster folder, holds the marks. It is in no host's data
 	// folder, so it outlives their disks and does not go back in time with them.
 	marksFile    = "checked.json"
-	marksVersion = 2
+	marksVersion = 3
 )
 
 // mark is how far one host has been checked, and what was found on the way. It is never changed once made.
@@ -43,6 +43,8 @@ type nodeMark struct {
 	// Owed and Sightings are the reads that wait for more of another host's log.
 	Owed      []owedReads `json:"owed,omitempty"`
 	Sightings []byte      `json:"sightings,omitempty"`
+	// Macros is only in the mark of a group's first node.
+	Macros *keptMacros `json:"macros,omitempty"`
 
 	Floor int64 `json:"floor,omitempty"` // only in version 1
 }
@@ -52,9 +54,12 @@ type marks struct {
 	Version int     `json:"version"`
 	Cluster string  `json:"cluster"`
 	Hosts   []*mark `json:"hosts"` // by id; nil if nothing was checked
+	// JudgedBy has an empty list for the hash "" if some events were marked in an earlier version of this file.
+	JudgedBy judgedBy `json:"judged_by,omitempty"`
 
-	file  string // empty if they are not to be saved
-	moved time.Time
+	file   string // empty if they are not to be saved
+	moved  time.Time
+	repaid uint64 // the clock up to which the check has gone back for cuts
 }
 
 // loadMarks reads what earlier checks left. A file that is not this cluster's marks vouches for nothing.
@@ -73,6 +78,10 @@ func loadMarks(recording *Recording, opts *Options) (*marks, error) {
 	var old marks
 	if json.Unmarshal(text, &old) != nil || old.Version > m.Version || old.Cluster != m.Cluster {
 		return m, nil
+	}
+	m.JudgedBy = old.JudgedBy
+	if old.Version < 3 {
+		m.JudgedBy = judgedBy{"": {}}
 	}
 	for id, h := range old.Hosts[:min(len(old.Hosts), len(m.Hosts))] {
 		nodes := recording.Hosts[id].Nodes
@@ -104,13 +113,15 @@ func (m *mark) convert(nodes []record.NodeID, opts *Options) bool {
 
 // advanceMarks moves a follower's marks to the last round, and saves them. They move together, so that they stay a cut.
 func (r *run) advanceMarks() error {
-	if !r.Follow || r.Foreign || r.model == nil || r.awaitsVersion() {
+	if !r.Follow || r.Foreign || r.model == nil || r.awaitsVersion() || r.awaitsCuts() {
 		return nil
 	}
 	// A floor is known once its host's part has been entered.
 	if r.SkipFailure && slices.ContainsFunc(r.hosts, func(h *host) bool { return h.part == nil && h.loss == nil }) {
 		return nil
 	}
+	r.noteAcknowledged()
+	r.marks.JudgedBy = r.vouched.and(r.model.lineage)
 	var reached uint64
 	for _, h := range r.hosts {
 		reached = max(reached, h.at.Clock)
@@ -130,18 +141,14 @@ func (r *run) advanceMarks() error {
 	return deploy.WriteFile(r.marks.file, text, 0o600)
 }
 
-// awaitsVersion reports whether an upgrade has a host of which no log has come, though its messages have lately been
-// read. What it is sent cannot be converted for it yet, so the next check must replay those sendings.
+// awaitsVersion reports whether an upgrade has a host whose log lacks messages that have lately been read. Those, and
+// what it is sent, may have to be converted for versions that only the log since the marks shows.
 func (r *run) awaitsVersion() (awaits bool) {
-	lineage := r.model.lineage
 	patience := uint64(cmp.Or(r.Patience, defaultPatience).Microseconds())
 	for _, g := range r.groups {
-		g.undecided(func(sender *node, reads []receipt) {
-			isRunning := reads[len(reads)-1].at.clock+patience > r.clock
-			awaits = awaits || isRunning && len(lineage.spans[sender.host.id]) == 0
-		})
+		g.undecided(func(_ *node, reads []receipt) { awaits = awaits || reads[len(reads)-1].at.clock+patience > r.clock })
 	}
-	return awaits && len(lineage.models) > 1
+	return awaits && len(r.model.lineage.models) > 1
 }
 
 // mark is that of the last round.
@@ -160,6 +167,9 @@ func (h *host) mark(room *transitRoom) *mark {
 			Events: n.last, Earlier: n.checkedBefore() + n.replayed - n.last,
 			Gaps: n.allGaps(), Transits: n.transits(room), Owed: n.owedReads(), Sightings: n.owedSightings(),
 		}
+		if n.index == 0 {
+			m.Nodes[n.slot].Macros = n.group.keptMacros()
+		}
 	}
 	return m
 }
@@ -173,6 +183,7 @@ func (n *node) recall() {
 	n.last = m.Events
 	n.recallMessages(m)
 	for _, g := range m.Gaps {
+		g.isRecalled = true
 		n.gaps = append(n.gaps, &g)
 	}
 }

@@ -68,6 +68,7 @@ type life struct {
 	published   publication
 	clock       int64 // the last reading of a Clock
 	stopped     bool  // by a step that failed
+	hasQuit     bool  // its host has stopped on purpose
 }
 
 // tally counts what a check has replayed of a node. No event counts twice.
@@ -203,6 +204,10 @@ func (n *node) note(s *seat, e record.Event) bool {
 
 // event checks one event, and reports whether it is good.
 func (n *node) event(s *seat, e record.Event) bool {
+	if t := n.tracer; t != nil && t.mayGoOn != nil && !t.mayGoOn() {
+		t.stopped = true
+		return false
+	}
 	n.events++
 	n.replayed++
 	n.step = nil
@@ -282,6 +287,7 @@ func (n *node) runtimeEvent(e record.Event) {
 	case record.TagRelease:
 		n.release(e.Value)
 	default:
+		n.hasQuit = n.hasQuit || e.Tag == record.TagStop
 		if e.Value != n.state.Chain {
 			f := n.fail("the digest of the node's steps so far is not the design's")
 			f.Allowed, f.Recorded = fmt.Sprintf("digest %016x", n.state.Chain), fmt.Sprintf("digest %016x", e.Value)

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"slices"
 
 	"instep/runtime/wire"
@@ -14,6 +15,8 @@ type owedReads struct {
 	stream
 	// Reads has each read's differences from the one before, and its digest without the salt of the receiver's version.
 	Reads []byte `json:"reads"`
+	// Version is the hash of the one that read them. Without it, that is the cluster's own.
+	Version string `json:"version,omitempty"`
 }
 
 func appendMoment(packed []byte, at, before moment) []byte {
@@ -24,20 +27,27 @@ func readMoment(in *wire.Reader, before moment) moment {
 	return moment{event: before.event + in.Int(), clock: before.clock + uint64(in.Int())}
 }
 
+// lackedVersion stands for the hash of a version that the check does not have.
+const lackedVersion = "-"
+
 // owedReads packs the node's reads of links that have not been judged.
 func (n *node) owedReads() (all []owedReads) {
 	for i := range n.inboxes {
-		var packed []byte
 		var before receipt
-		for _, read := range n.inboxes[i].reads {
-			packed = wire.AppendUint(packed, read.nonce^before.nonce)
+		for at, read := range n.inboxes[i].reads {
+			version, salt := lackedVersion, uint64(0)
+			if read.reader != nil {
+				version, salt = read.reader.schema.Hash, read.reader.salt
+			}
+			if at == 0 || read.reader != before.reader {
+				all = append(all, owedReads{stream: n.streamOf(i), Version: version})
+				before = receipt{}
+			}
+			packed := wire.AppendUint(all[len(all)-1].Reads, read.nonce^before.nonce)
 			packed = wire.AppendInt(packed, int64(read.seq-before.seq))
-			packed = wire.AppendWord(packed, read.digest-n.model.salt)
-			packed = appendMoment(packed, read.at, before.at)
+			packed = wire.AppendWord(packed, read.digest-salt)
+			all[len(all)-1].Reads = appendMoment(packed, read.at, before.at)
 			before = read
-		}
-		if packed != nil {
-			all = append(all, owedReads{n.streamOf(i), packed})
 		}
 	}
 	return all
@@ -49,11 +59,15 @@ func (n *node) recallReads(owed owedReads) {
 		return
 	}
 	box.owes = true
-	read := receipt{owed: true}
+	read := receipt{owed: true, reader: n.model.lineage.named(cmp.Or(owed.Version, n.model.schema.Hash))}
+	var salt uint64
+	if read.reader != nil {
+		salt = read.reader.salt
+	}
 	for in := wire.NewReader(string(owed.Reads)); in.Left() > 0; {
 		read.nonce ^= in.Uint()
 		read.seq += uint64(in.Int())
-		read.digest = wire.ReadWord(&in) + n.model.salt
+		read.digest = wire.ReadWord(&in) + salt
 		read.at = readMoment(&in, read.at)
 		if in.Bad() {
 			return
@@ -101,14 +115,17 @@ func (n *node) excuses(read *receipt, sender *node) bool {
 
 func (n *node) noteUncompared(clock uint64) { n.uncomparedUntil = max(n.uncomparedUntil, clock) }
 
-// closeUncompared drops each gap that an earlier check left because it gave up on a host or had forgotten a sending,
-// if this check has had those events, and has compared all the reads again. It is for the end of a check.
-func (g *group) closeUncompared() {
+// closeUncompared drops each gap that an earlier check left because it gave up on a host or had forgotten something,
+// if this check has had those events, and has judged them all again. It is for the end of a check.
+func (g *group) closeUncompared(skipsMacros bool) {
 	if slices.ContainsFunc(g.nodes, func(n *node) bool { return n.host.prior == nil || n.checkedBefore() > 0 }) {
 		return
 	}
 	for _, n := range g.nodes {
 		n.gaps = slices.DeleteFunc(n.gaps, func(gap *Gap) bool {
+			if gap.Unjudged {
+				return gap.isRecalled && !skipsMacros && !g.isRestored
+			}
 			mayClose := gap.Abandoned || gap.Reason == uncompared
 			return mayClose && n.uncomparedUntil <= gap.Clock && n.host.at.Clock > gap.Clock
 		})

@@ -18,6 +18,7 @@ type part struct {
 	listed mirror.Status  // of a copy, as it was listed
 	folder *record.Folder // as it was listed
 	spans  []span
+	copies []mirror.Status // of the others, if this is the host's own folder
 	// refusal says why the folder is not a log of this host. It then has no segments.
 	refusal string
 	// isUnreached says that the folder's machine did not answer.

@@ -31,6 +31,8 @@ type Result struct {
 	LostTails []LostTail `json:"lost_tails"`
 	// Clock is that up to which the run has been judged, in microseconds since 1970.
 	Clock uint64 `json:"clock"`
+	// Latest is the highest clock that any log was known to have reached by then.
+	Latest uint64 `json:"-"`
 	// Stopped has, for each node that a step of the design has stopped, the last time that one did.
 	Stopped []Stop `json:"stopped,omitempty"`
 	// Unrecorded counts the messages that were read, but whose sending is in a gap.
@@ -75,6 +77,14 @@ type Gap struct {
 	Damaged bool `json:"damaged,omitempty"`
 	// Unbounded says that events which had been flushed may be missing. That is never a lost tail either.
 	Unbounded bool `json:"unbounded,omitempty"`
+	// Flushed says that the host's disk has not kept what was flushed to it.
+	Flushed bool `json:"flushed,omitempty"`
+	// Unwatched says that the host's copy was not live, so that only AtMost bounds the loss.
+	Unwatched bool `json:"unwatched,omitempty"`
+	// Unjudged says that the events were replayed, but not held against an invariant or a macro.
+	Unjudged bool `json:"unjudged,omitempty"`
+	// Acknowledged says that an operator has had the check go past a failure here.
+	Acknowledged bool `json:"acknowledged,omitempty"`
 	// Abandoned says that a follower gave up waiting for the host, which may still have the events.
 	Abandoned bool `json:"abandoned,omitempty"`
 	// Clock is that of the host's last checked events before the gap. Milliseconds is how long it is at least:
@@ -85,6 +95,18 @@ type Gap struct {
 	AtMost float64 `json:"at_most_milliseconds,omitempty"`
 	// Resumes is the event from which the node is followed again, if that comes from a checkpoint.
 	Resumes int64 `json:"resumes_at_event,omitempty"`
+
+	isRecalled bool // it comes from the marks, and this check has not found it again
+}
+
+// isHarmless reports whether the gap is a loss that nothing depends on.
+func (g *Gap) isHarmless() bool { return g.Lost && !g.Damaged && !g.Unbounded && g.Messages == 0 }
+
+func (g *Gap) tookFlushed() bool { return g.Lost && (g.Flushed || g.Damaged || g.Unbounded) }
+
+// mayClose reports whether an earlier check left the gap, and a replay of the whole recording would make up for that.
+func (g *Gap) mayClose() bool {
+	return g.isRecalled && (g.Unjudged || g.Abandoned || g.Reason == uncompared)
 }
 
 // millisecondsTo is the time from the gap's start to a clock, or 0 if that is not known.
@@ -168,6 +190,17 @@ type Failure struct {
 	Values bool     `json:"-"` // Reason may quote recorded values
 	Limit  bool     `json:"-"` // the event is not bad, but beyond the evaluator
 }
+
+// Redacted is the failure without anything that may quote a recorded value.
+func (f Failure) Redacted() *Failure {
+	f.Values = true
+	f.Trail = nil
+	f.redact()
+	return &f
+}
+
+// IsOfMacro reports whether the failure is one that Options.SkipMacros leaves out.
+func (f *Failure) IsOfMacro() bool { return strings.HasSuffix(f.Reason, macroHint) }
 
 // Sending names a write to a link.
 type Sending struct {

@@ -155,6 +155,7 @@ type recorded struct {
 	*deploy.Cluster
 	t      *testing.T
 	design string
+	next   string // the design to which the run was upgraded, if it was
 	output string // the driver's
 }
 
@@ -190,6 +191,9 @@ func simulate(t *testing.T, scenario string, bug ...string) *recorded {
 	} else if scenario == "zoo" {
 		r.design = "testdata/zoo"
 	}
+	if strings.Contains(scenario, "upgrade") {
+		r.next = r.design
+	}
 	dir := t.TempDir()
 	check(os.CopyFS(dir, os.DirFS(run.dir)))
 	r.Cluster = must(deploy.Load(dir))
@@ -200,6 +204,10 @@ func (r *recorded) witness(host int) string { return r.DataDir(host) + ".witness
 
 func (r *recorded) recording() verify.Recording {
 	recording := verify.OfCluster(r.Cluster)
+	if r.next != "" {
+		recording.Installed = func() string { return "next" }
+		recording.Sources = func(hash string) string { return map[bool]string{true: r.next, false: r.design}[hash == "next"] }
+	}
 	for id := range recording.Hosts {
 		recording.Hosts[id].Witness = func() []byte {
 			data, _ := os.ReadFile(r.witness(id))
@@ -209,7 +217,9 @@ func (r *recorded) recording() verify.Recording {
 	return recording
 }
 
-func (r *recorded) open() *verify.Design { return must(verify.Open(r.design, r.Replicas)) }
+func (r *recorded) open() *verify.Design {
+	return must(verify.Open(cmp.Or(r.next, r.design), r.Replicas))
+}
 
 // expect verifies, and requires a verdict whose text has the given parts.
 func (r *recorded) expect(opts verify.Options, verdict verify.Verdict, parts ...string) *verify.Result {

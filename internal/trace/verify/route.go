@@ -40,6 +40,11 @@ func (c *cursor) list() (parts []*part, err error) {
 		return nil, err
 	}
 	own.refuseHeadless(hasWitness)
+	for _, source := range copies {
+		if status, err := source.Status(); err == nil { // one that cannot be read shows nothing
+			own.copies = append(own.copies, status)
+		}
+	}
 	return append(parts, own), nil
 }
 
@@ -170,7 +175,7 @@ func (c *cursor) enter(p *part) *record.Reader {
 			lost = append(lost, slot)
 		}
 	}
-	if c.hasStates && lost == nil {
+	if c.hasStates && c.isKnown && lost == nil {
 		if r := p.seek(c.at); r != nil {
 			p.continues = true
 			return r

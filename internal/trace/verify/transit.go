@@ -37,6 +37,8 @@ type transit struct {
 	Nonce   uint64 `json:"nonce"`
 	First   uint64 `json:"first"`
 	Digests []byte `json:"digests,omitempty"` // without the salt of the receiver's version
+	// Version is the hash of the one that sent the messages, if the receiver ran it too.
+	Version string `json:"version,omitempty"`
 }
 
 func (t *transit) len() int { return len(t.Digests) / digestSize }
@@ -45,12 +47,20 @@ func (t *transit) end() uint64 { return t.First + uint64(t.len()) }
 
 // inboxOf finds a node's inbox, or gives nil if it has no such stream.
 func (n *node) inboxOf(s stream) *inbox {
-	for inbox := range n.inboxes {
-		if n.streamOf(inbox) == s {
-			return &n.inboxes[inbox]
-		}
+	if at := n.indexOf(s); at >= 0 {
+		return &n.inboxes[at]
 	}
 	return nil
+}
+
+// indexOf is the place of a stream among the node's inboxes, or -1.
+func (n *node) indexOf(s stream) int {
+	for inbox := range n.inboxes {
+		if n.streamOf(inbox) == s {
+			return inbox
+		}
+	}
+	return -1
 }
 
 // streamOf names one of the node's inboxes.
@@ -79,12 +89,16 @@ func (n *node) recallMessages(m *nodeMark) {
 	n.recallSightings(m.Sightings)
 }
 
-// wasCarried reports whether a read is of a message that the node's mark has.
-func (n *node) wasCarried(in *inbox, read *receipt) bool {
-	return slices.ContainsFunc(in.carried, func(t transit) bool {
-		return t.Nonce == read.nonce && t.First <= read.seq && read.seq < t.end() &&
-			binary.LittleEndian.Uint64(t.Digests[(read.seq-t.First)*digestSize:]) == read.digest-n.model.salt
-	})
+// compareCarried reports whether a read is of a message that the node's mark has, or whether it differs from that.
+// Neither is so if the mark lacks the message, or has a digest of it for another version.
+func (in *inbox) compareCarried(read *receipt) (isSame, differs bool) {
+	for _, t := range in.carried {
+		if read.reader != nil && t.Nonce == read.nonce && t.First <= read.seq && read.seq < t.end() {
+			isSame = binary.LittleEndian.Uint64(t.Digests[(read.seq-t.First)*digestSize:]) == read.digest-read.reader.salt
+			return isSame, !isSame && t.Version == read.reader.schema.Hash
+		}
+	}
+	return false, false
 }
 
 // transits lists the messages that are on their way to the node, as far as there is room.
@@ -122,18 +136,25 @@ func (n *node) transitsOf(inbox, limit int) []transit {
 		box := &b.outboxes[n.model.sharedStream(resource, n.index, blank.Lane)]
 		next := blank
 		next.Nonce = b.nonce
-		next.First = box.first
+		next.First = box.oldest()
+		if b.model == n.model {
+			next.Version = b.model.schema.Hash
+		}
 		for _, t := range runs {
 			if t.Nonce == b.nonce {
 				next.First = max(next.First, t.end())
 			}
 		}
 		for ; next.end() < box.left && limit > 0; limit-- {
-			sent := box.messages[next.end()-box.first]
-			if sent.converted != 0 && sender.model != n.model {
-				sent.digest = sent.converted
+			known := box.find(next.end())
+			if known == nil {
+				break
 			}
-			next.Digests = binary.LittleEndian.AppendUint64(next.Digests, sent.digest-n.model.salt)
+			digest := known.digest - b.model.salt
+			if known.converted != 0 && b.model != n.model {
+				digest = known.converted - known.convertedFor.salt
+			}
+			next.Digests = binary.LittleEndian.AppendUint64(next.Digests, digest)
 		}
 		if last := len(runs) - 1; last >= 0 && runs[last].len() == 0 && runs[last].Nonce == next.Nonce && next.len() > 0 {
 			runs[last] = next

@@ -51,6 +51,13 @@ func TestAMarkVouchesOnlyForTheMessagesThatWereSent(t *testing.T) {
 		t.Fatal("the marks have been broken")
 	}
 	check(os.WriteFile(name, other, 0o600))
+	for _, opts := range []verify.Options{defaults, following} {
+		if bad := r.expect(opts, verify.Fail, "it is not what that node sent").FirstBad; bad.Node != 1 {
+			t.Error(bad)
+		}
+	}
+	// A mark of another version says nothing about the message.
+	check(os.WriteFile(name, regexp.MustCompile(`,"version":"[^"]*"`).ReplaceAll(other, nil), 0o600))
 	r.expect(defaults, verify.Gaps, "before all their messages had been compared")
 	// A follower puts that gap in its marks. It goes when a check has the sendings.
 	r.expect(following, verify.Gaps, "before all their messages had been compared")

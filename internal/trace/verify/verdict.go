@@ -24,7 +24,12 @@ func (r *run) conclude(cursors []*cursor, failed bool) (*Result, error) {
 		g.checkSightings()
 		g.checkLinks()
 		g.checkMacros(g.judgedUpTo())
-		g.closeUncompared()
+		if !failed {
+			g.checkInvariants()
+			g.writeOff(g.overdue)
+			g.writeOff(g.debt)
+		}
+		g.closeUncompared(r.SkipMacros)
 		r.behind = r.behind || !failed && g.judgedUpTo() != math.MaxUint64
 	}
 	return r.verdict(), nil
@@ -34,7 +39,7 @@ func (r *run) conclude(cursors []*cursor, failed bool) (*Result, error) {
 func (r *run) verdict() *Result {
 	result := &Result{
 		Result: Pass, Gaps: []Gap{}, LostTails: []LostTail{}, Invariants: r.Invariants,
-		Clock: r.clock, Seconds: time.Since(r.began).Seconds(), Pins: map[int]mirror.Pin{},
+		Clock: r.clock, Latest: r.latest, Seconds: time.Since(r.began).Seconds(), Pins: map[int]mirror.Pin{},
 	}
 	for _, h := range r.hosts {
 		r.addHost(result, h)
@@ -42,7 +47,16 @@ func (r *run) verdict() *Result {
 	for _, g := range r.groups {
 		result.Messages += g.messages
 		result.Cuts += g.cuts
-		result.Unexecuted = r.model.unexecuted
+		if g.debt.isSuspect && !g.isWrittenOff && !r.concluded {
+			result.Clock = min(result.Clock, g.debt.from-1)
+		}
+	}
+	if r.model != nil {
+		result.Invariants = nil
+		for _, m := range r.model.lineage.models {
+			result.Invariants = union(result.Invariants, m.wanted)
+			result.Unexecuted = union(result.Unexecuted, m.unexecuted)
+		}
 	}
 	feared, judged := r.fearedGaps()
 	result.Clock = min(result.Clock, judged)
@@ -58,6 +72,7 @@ func (r *run) verdict() *Result {
 		result.Gaps = append(result.Gaps, Gap{Host: f.Host, Node: f.Node, After: f.Event - 1, Reason: reason, Limit: true})
 	}
 	r.sortGaps(result)
+	result.Gaps = append(result.Gaps, r.unvouchedGaps(result.CheckedBefore)...)
 	if r.behind {
 		result.Gaps = append(result.Gaps, Gap{Host: -1, Node: -1, Reason: "the check was interrupted before it had caught up with the logs"})
 	}
@@ -155,13 +170,29 @@ func (r *run) sortGaps(result *Result) {
 			result.FirstBad = r.unexplained(gap)
 		}
 		group := gap.Node / r.recording.Replicas
-		isHarmless := gap.Lost && !gap.Damaged && !gap.Unbounded && gap.Messages == 0
-		if isHarmless && gap.Node >= 0 && r.group(group).hasEvents() {
+		if gap.Unwatched && !gap.Unbounded && gap.AtMost > maxUnwatched && !r.isBlackout(gap, all) {
+			gap.Reason += ", and its copy was not live"
+			gap.Unbounded = true
+		}
+		if gap.isHarmless() && gap.Node >= 0 && r.group(group).hasEvents() {
 			result.LostTails = append(result.LostTails, gap.tail(group))
 		} else {
 			result.Gaps = append(result.Gaps, gap)
 		}
 	}
+}
+
+// maxUnwatched is the longest loss, in milliseconds, that is a lost tail although no live copy shows where it began.
+const maxUnwatched = 2000
+
+// isBlackout reports whether each node of a loss's group lost its tail at that time, as when all lose their power.
+func (r *run) isBlackout(loss Gap, all []Gap) bool {
+	outlasts := func(a, b Gap) bool { return a.AtMost == 0 || a.millisecondsTo(b.Clock) <= a.AtMost }
+	return !slices.ContainsFunc(r.group(loss.Node/r.recording.Replicas).nodes, func(n *node) bool {
+		return !slices.ContainsFunc(all, func(other Gap) bool {
+			return other.Lost && other.Node == n.id && outlasts(other, loss) && outlasts(loss, other)
+		})
+	})
 }
 
 func (r *run) unexplained(gap Gap) *Failure {

@@ -86,10 +86,14 @@ type run struct {
 	groups    []*group
 
 	began, reported time.Time
+	attempts        int // how many times the check has begun again because a host's folder was being deleted
 
-	clock     uint64 // of the last round
-	behind    bool   // it was interrupted, well short of the logs' ends
-	concluded bool   // the logs' ends have been judged
+	extras  []string // the invariants that are not in the design's settings
+	vouched judgedBy // by the marks at which the check began
+
+	clock, latest uint64 // of the last round
+	behind        bool   // it was interrupted, short of the logs' ends
+	concluded     bool   // the logs' ends have been judged
 }
 
 // Run checks a recording. An error means that it could not: the design does
@@ -101,17 +105,22 @@ func Run(ctx context.Context, d *Design, recording Recording, opts Options) (*Re
 	if err != nil {
 		return nil, err
 	}
-	for {
-		r := &run{Options: opts, recording: recording, marks: marks, began: began}
+	for attempts := 0; ; {
+		r := &run{Options: opts, recording: recording, marks: marks, vouched: marks.JudgedBy, began: began, attempts: attempts}
 		result, err := r.check(ctx, d)
-		if errors.Is(err, errNewVersion) {
+		if errors.Is(err, errNewVersion) || errors.Is(err, errUncut) {
 			opts.SkipFailure = opts.SkipFailure && marks.moved.IsZero() // the marks have the floors
 			continue
 		}
 		if err != nil {
 			return nil, err
 		}
+		if result.FirstBad != nil && attempts < maxAttempts && r.isBeingDeleted(result.FirstBad) {
+			attempts++
+			continue
+		}
 		if result.FirstBad != nil {
+			r.blame(ctx, result)
 			if opts.Alert != nil {
 				opts.Alert(result)
 			}
@@ -122,6 +131,9 @@ func Run(ctx context.Context, d *Design, recording Recording, opts Options) (*Re
 		return result, nil
 	}
 }
+
+// maxAttempts bounds run.attempts.
+const maxAttempts = 10
 
 // parallel calls do(worker, i) for each i below n.
 func parallel(workers, n int, do func(worker, i int)) {
@@ -147,7 +159,12 @@ func (r *run) check(ctx context.Context, d *Design) (*Result, error) {
 			c.close()
 		}
 	}()
-	reading, cancel := context.WithCancel(ctx)
+	lifetime := ctx
+	if r.Follow && !r.Endless {
+		lifetime = context.WithoutCancel(ctx)
+		logs.interrupted = ctx.Done()
+	}
+	reading, cancel := context.WithCancel(lifetime)
 	defer cancel()
 	rounds := make(chan *round)
 	var readErr error
@@ -156,12 +173,10 @@ func (r *run) check(ctx context.Context, d *Design) (*Result, error) {
 		readErr = logs.read(reading, rounds)
 	}()
 	failed := false
-	owing := true
 	for next := range rounds {
 		if failed || err != nil {
 			continue
 		}
-		owing = next.owing
 		failed, err = r.checkRound(next)
 		if failed || err != nil {
 			cancel()
@@ -180,7 +195,7 @@ func (r *run) check(ctx context.Context, d *Design) (*Result, error) {
 	if ctx.Err() != nil && !r.Follow {
 		return nil, ctx.Err()
 	}
-	r.behind = ctx.Err() != nil && r.model != nil && (owing || slices.ContainsFunc(r.hosts, (*host).isFarBehind))
+	r.behind = ctx.Err() != nil && r.model != nil && !failed && !logs.isWhole
 	return r.conclude(logs.cursors, failed)
 }
 
@@ -206,17 +221,18 @@ func (r *run) prepare(d *Design) (logs *source, err error) {
 	if r.model, err = bindVersions(d, parts, &r.recording); r.model == nil || err != nil {
 		return logs, err
 	}
-	if err := r.model.addInvariants(r.Invariants); err != nil {
+	if err := r.bindInvariants(d); err != nil {
 		return nil, err
 	}
 	r.model.program.Entered = r.Entered
-	r.model.findMacros(!r.SkipMacros && len(r.model.lineage.models) == 1) // a macro's state is that of one version
 	if r.RoundBytes == 0 {
 		r.RoundBytes = r.roundBytes(logs.cursors, parts)
 	}
 	for _, m := range r.model.lineage.models {
+		m.findMacros(!r.SkipMacros)
 		m.workers = make([]worker, r.Workers)
 	}
+	logs.isCut = r.model.lineage.hasInvariants()
 	return logs, r.makeNodes(logs.cursors)
 }
 
@@ -256,11 +272,9 @@ const (
 	leastOfALog     = 256 << 10
 	mostOfALog      = 4 << 20
 	bytesForAWorker = 8 << 20
-	// With invariants, a recording is cut about sampledCuts times. Each round finds the nodes'
-	// states outside the cache, so unless the recording is short, a node gets at least leastOfANode.
-	sampledCuts    = 200
-	shortRecording = 16 << 20
-	leastOfANode   = 64 << 10
+	// With invariants, a recording is cut at least sampledCuts times, unless it is too short for rounds of leastRound.
+	sampledCuts = 200
+	leastRound  = 256
 )
 
 // roundBytes is how much of each log a round takes at most. A follower has a round for each poll in any case.
@@ -269,20 +283,14 @@ func (r *run) roundBytes(cursors []*cursor, parts map[int][]*part) int {
 	if r.Follow {
 		return size
 	}
-	var longest, total int64
+	var longest int64
 	for _, c := range cursors {
-		var length int64
 		for _, p := range parts[c.id] {
-			length = max(length, p.length(c.witness()))
+			longest = max(longest, p.length(c.witness()))
 		}
-		longest = max(longest, length)
-		total += length
 	}
-	least := 256
-	if total > shortRecording {
-		least = leastOfANode * len(cursors[0].Nodes)
-	}
-	if len(r.model.invariants) == 0 {
+	least := leastRound
+	if !r.model.lineage.hasInvariants() {
 		least = size
 	}
 	most := max(size, r.Workers*bytesForAWorker/len(cursors))
@@ -311,6 +319,7 @@ func (r *run) workersFor(next *round, jobs []job) int {
 // checkRound reports whether anything failed.
 func (r *run) checkRound(next *round) (failed bool, err error) {
 	r.clock = next.clock
+	r.latest = next.latest
 	var jobs []job
 	for i, h := range r.hosts {
 		if h.part != nil && next.stretches[i].part != h.part {
@@ -331,6 +340,9 @@ func (r *run) checkRound(next *round) (failed bool, err error) {
 	}
 	if failed, err := r.outcome(); failed || err != nil {
 		return failed, err
+	}
+	if err := r.collectDebts(); err != nil {
+		return false, err
 	}
 	r.limitWaiting()
 	r.showProgress()
@@ -429,7 +441,8 @@ func (r *run) report() error {
 	if err := r.advanceMarks(); err != nil {
 		return err
 	}
-	if r.Report != nil {
+	// The gap that a skipped failure leaves must be in the marks before anyone hears that the check has gone on.
+	if r.Report != nil && (!r.SkipFailure || !r.marks.moved.IsZero()) {
 		r.Report(r.verdict())
 	}
 	return nil

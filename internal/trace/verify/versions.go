@@ -75,6 +75,14 @@ func (v *lineage) modelOf(s *schema.Schema) *model {
 	return nil
 }
 
+// named gives the version whose schema has a hash, or nil.
+func (v *lineage) named(hash string) *model {
+	if i := slices.IndexFunc(v.models, func(m *model) bool { return m.schema.Hash == hash }); i >= 0 {
+		return v.models[i]
+	}
+	return nil
+}
+
 // add numbers the streams of one more version.
 func (v *lineage) add(m *model) {
 	m.lineage = v
@@ -213,7 +221,6 @@ func (v *lineage) bindStored(s span, recording *Recording) error {
 	}
 	m.format = s.format
 	m.withBytes = s.format >= firstWithBytes
-	m.findMacros(false)
 	v.add(m)
 	return nil
 }
@@ -303,55 +310,100 @@ func (t *tracer) adapt(m *model) {
 
 // migrate takes the node's durable variables to another version.
 func (n *node) migrate(to *model) {
-	type key struct {
-		name, process string
-		nth           int
-	}
-	// each visits the stored variables. Namesakes are told apart by their order.
-	each := func(visit func(key, schema.Var, *value.Value)) {
-		counts := map[key]int{}
-		for k, v := range n.stored.Vars {
-			if _, held := n.place(k); v.Durable && held != nil {
-				first := key{v.Name, v.Process, 0}
-				visit(key{v.Name, v.Process, counts[first]}, v, held)
-				counts[first]++
-			}
-		}
-	}
-	n.state.PutDeferred()
-	stored := map[key]value.Value{}
-	byName := map[string]value.Value{}
-	each(func(k key, _ schema.Var, held *value.Value) {
-		stored[k] = *held
-		byName[k.name] = *held
-	})
-	passage := n.model.passages[to]
-	route, err := schema.RouteBetween(passage.From, passage.To)
-	owner := to
-	if route.Back {
-		owner = n.model
-	}
-	var made map[string]value.Value
-	if err == nil {
-		made, err = owner.history.Made(route, byName)
-	}
+	values, err := n.valuesFor(to, false)
 	if err != nil {
 		n.fail("the node changes its design, and its migration has no value here: %v", err).Values = true
 		return
 	}
-	n.err = n.become(to)
-	if n.err != nil {
-		return
+	if n.err = n.become(to); n.err == nil {
+		n.take(values, value.Keep)
 	}
-	each(func(k key, v schema.Var, held *value.Value) {
-		before, has := made[k.name]
+}
+
+// seenBy gives the node as a version would hold its state. One that has stopped is seen as it would start again.
+func (n *node) seenBy(m *model) (seen *node, err error) {
+	if n.model == m {
+		return n, nil
+	}
+	values, err := n.valuesFor(m, !n.hasQuit)
+	if err != nil {
+		return nil, err
+	}
+	seen = &node{member: &m.members[n.index], model: m}
+	if seen.state, err = m.initial(seen.member, nil); err != nil {
+		return nil, err
+	}
+	seen.take(values, func(v value.Value) value.Value { return v })
+	return seen, nil
+}
+
+// variableKey names a stored variable in any version. Namesakes are told apart by their order.
+type variableKey struct {
+	name, process string
+	nth           int
+}
+
+// keysOf gives the key of each of a role's variables.
+func keysOf(role *schema.Role) (keys []variableKey) {
+	counts := map[variableKey]int{}
+	for _, v := range role.Vars {
+		first := variableKey{v.Name, v.Process, 0}
+		keys = append(keys, variableKey{v.Name, v.Process, counts[first]})
+		counts[first]++
+	}
+	return keys
+}
+
+// valuesFor gives what the node's durable variables, and perhaps its others, come to in another version.
+// The list is by that version's stored variables, and has None for one that starts anew.
+func (n *node) valuesFor(to *model, withVolatile bool) ([]value.Value, error) {
+	n.state.PutDeferred()
+	stored := map[variableKey]value.Value{}
+	byName := map[string]value.Value{}
+	for k, key := range keysOf(n.stored) {
+		_, held := n.place(k)
+		isDurable := n.stored.Vars[k].Durable
+		if held != nil && (isDurable || withVolatile) {
+			stored[key] = *held
+		}
+		if held != nil && isDurable {
+			byName[key.name] = *held
+		}
+	}
+	passage := n.model.passages[to]
+	route, err := schema.RouteBetween(passage.From, passage.To)
+	if err != nil {
+		return nil, err
+	}
+	owner := to
+	if route.Back {
+		owner = n.model
+	}
+	made, err := owner.history.Made(route, byName)
+	if err != nil {
+		return nil, err
+	}
+	role := to.members[n.index].stored
+	values := slices.Repeat([]value.Value{value.None}, len(role.Vars))
+	for k, key := range keysOf(role) {
+		before, has := made[key.name]
 		if !has {
-			before, has = stored[k]
+			before, has = stored[key]
 		}
-		if has {
-			*held = value.Keep(passage.Fit(before, v.Type))
+		if v := role.Vars[k]; has && (v.Durable || withVolatile) {
+			values[k] = passage.Fit(before, v.Type)
 		}
-	})
+	}
+	return values, nil
+}
+
+// take gives the node's variables what hold makes of some values from valuesFor.
+func (n *node) take(values []value.Value, hold func(value.Value) value.Value) {
+	for k, v := range values {
+		if _, held := n.place(k); held != nil && !v.IsNone() {
+			*held = hold(v)
+		}
+	}
 }
 
 // inFlight is the longest, in microseconds, that a message on a lossy link is taken to wait for its receiver to
@@ -378,6 +430,8 @@ func (n *seat) noteConversion(to mailbox, lane wire.Lane, body value.Value) {
 		if reader == nil {
 			continue
 		}
+		sent := n.boot.outboxes[n.model.stream(to.resource, to.node, lane)].messages
+		sent[len(sent)-1].convertedFor = reader
 		res := n.model.schema.Counterpart(to.resource, reader.schema)
 		if res < 0 || !reader.withBytes {
 			return
@@ -386,7 +440,6 @@ func (n *seat) noteConversion(to mailbox, lane wire.Lane, body value.Value) {
 		var e encoding
 		reader.encoderOf(t)(&e, n.model.passages[reader].Fit(body, t))
 		if !e.unfit {
-			sent := n.boot.outboxes[n.model.stream(to.resource, to.node, lane)].messages
 			sent[len(sent)-1].converted = digest.Bytes(e.bytes) + reader.salt
 		}
 		return

@@ -229,13 +229,11 @@ func (n *seat) receive(s *ir.Read) func(value.Value) value.Value {
 			in.expected = position{from.Nonce, from.Seq}
 		}
 		if n.isNoted() {
-			in.reads = append(in.reads, receipt{position: in.expected, digest: digest, at: n.now()})
+			in.reads = append(in.reads, receipt{position: in.expected, digest: digest, reader: n.model, at: n.now()})
+			n.noteAccess(path{box, from.Sender, from.Lane}, in.expected, true)
 		}
 		if n.tracer != nil {
 			n.tracer.from = new(n.peer(from.Sender, box.resource, from.Lane, in.expected))
-		}
-		if n.isNoted() && len(n.model.executed) > 0 {
-			n.accesses = append(n.accesses, access{path: path{box, from.Sender, from.Lane}, position: in.expected, read: true, node: n.node, at: n.now()})
 		}
 		in.expected.seq++
 		return m

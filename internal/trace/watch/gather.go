@@ -31,6 +31,39 @@ func patienceWith(behind []*verdict.Report) time.Duration {
 	return startPatience
 }
 
+// goals has, by share, the clock that its hosts had reached when they were asked. No time of day comes into that.
+type goals map[int]time.Time
+
+func goalsOf(ctx context.Context, client *admin.Client, c *deploy.Cluster, shares []verdict.Share) goals {
+	hosts := make([]int, len(c.Hosts))
+	for host := range hosts {
+		hosts[host] = host
+	}
+	clocks := make([]uint64, len(hosts))
+	admin.Each(hosts, func(host int) (err error) {
+		clocks[host], err = client.Clock(ctx, host)
+		return err
+	})
+	all := goals{}
+	for _, share := range shares {
+		for _, host := range share.Hosts {
+			if reached := time.UnixMicro(int64(clocks[host])); clocks[host] > 0 && reached.After(all[share.ID]) {
+				all[share.ID] = reached
+			}
+		}
+	}
+	return all
+}
+
+// isReached reports whether a report is final, or covers all that its share had recorded by a time.
+func (g goals) isReached(r *verdict.Report, began time.Time) bool {
+	goal, ok := g[r.Share]
+	if !ok {
+		goal = began.Add(r.Ahead) // no host has said, so the checker's reckoning must do
+	}
+	return r.Result == verdict.Fail || !r.Until.Before(goal)
+}
+
 // Await gives the checkers' verdict on the whole run up to now. It waits for as long as they are catching up,
 // and calls progress meanwhile. What they have not reached is a gap.
 func Await(ctx context.Context, c *deploy.Cluster, progress func(verdict.Summary)) (*verify.Result, error) {
@@ -40,7 +73,8 @@ func Await(ctx context.Context, c *deploy.Cluster, progress func(verdict.Summary
 	}
 	began := time.Now()
 	shares := verdict.Shares(c)
-	isBehind := func(r *verdict.Report) bool { return r == nil || r.Result != verdict.Fail && r.Until.Before(began) }
+	goals := goalsOf(ctx, client, c, shares)
+	isBehind := func(r *verdict.Report) bool { return r == nil || !goals.isReached(r, began) }
 	var reports []*verdict.Report
 	var reached time.Time // by the share that is furthest behind
 	var behind []*verdict.Report
@@ -51,7 +85,7 @@ func Await(ctx context.Context, c *deploy.Cluster, progress func(verdict.Summary
 			break
 		}
 		progress(verdict.Summarise(reports))
-		if now := earliest(reports); now.After(reached) {
+		if now := earliest(behind); now.After(reached) {
 			reached = now
 			moved = time.Now()
 		}
@@ -112,13 +146,12 @@ func MayClose(c *deploy.Cluster, gaps []verify.Gap) bool {
 
 func isFresh(r *verdict.Report) bool { return r != nil && time.Since(r.Sent) < patience }
 
-func earliest(reports []*verdict.Report) time.Time {
-	until := time.Now()
-	for _, r := range reports {
+func earliest(reports []*verdict.Report) (until time.Time) {
+	for i, r := range reports {
 		if r == nil {
 			return time.Time{}
 		}
-		if r.Until.Before(until) {
+		if i == 0 || r.Until.Before(until) {
 			until = r.Until
 		}
 	}
@@ -129,7 +162,7 @@ func earliest(reports []*verdict.Report) time.Time {
 func lag(share verdict.Share, r *verdict.Report) string {
 	text := fmt.Sprintf("no checker has reported on groups %v", share.Groups)
 	if r != nil && !r.Until.IsZero() {
-		text = fmt.Sprintf("the last %.0f s of groups %v have not been checked", time.Since(r.Until).Seconds(), share.Groups)
+		text = fmt.Sprintf("the last %.0f s of groups %v have not been checked", r.Behind(time.Now()).Seconds(), share.Groups)
 	}
 	if r != nil && r.Problem != "" {
 		text += ": " + r.Problem
@@ -137,13 +170,27 @@ func lag(share verdict.Share, r *verdict.Report) string {
 	return text
 }
 
-// Remembered gives the bad event that the checker in this folder has found, or nil. Its log may have been deleted since.
-func Remembered(c *deploy.Cluster) *verify.Failure {
-	for _, r := range verdict.LoadAll(c) {
-		var result verify.Result
-		if r.Result == verdict.Fail && json.Unmarshal(r.Detail, &result) == nil && result.FirstBad != nil && result.FirstBad.Layer != verify.LayerLog {
-			return result.FirstBad
+// Remembered adds to the result of a replay what the cluster's checkers have found in events that may since have been
+// deleted, or between that replay's cuts: a bad event, unless admits turns it down, or the gap of an acknowledged one.
+func Remembered(ctx context.Context, client *admin.Client, c *deploy.Cluster, result *verify.Result, admits func(*verify.Failure) *verify.Failure) *verify.Result {
+	var found verify.Result
+	for _, share := range verdict.Shares(c) {
+		r := bestReport(ctx, client, c, share)
+		if r == nil {
+			continue
+		}
+		if r.Skips {
+			found.Gaps = append(found.Gaps, verify.Gap{Host: -1, Node: -1, Reason: verify.AcknowledgedFailure, Acknowledged: true})
+		}
+		var detail verify.Result
+		if r.Result != verdict.Fail || result.FirstBad != nil || found.FirstBad != nil || json.Unmarshal(r.Detail, &detail) != nil {
+			continue
+		}
+		// Damage to the checker's copy says nothing about the logs that the replay has read.
+		if bad := detail.FirstBad; bad != nil && bad.Layer != verify.LayerLog {
+			found.FirstBad = admits(bad)
 		}
 	}
-	return nil
+	found.Clock = result.Clock
+	return verify.Merge(result, &found)
 }

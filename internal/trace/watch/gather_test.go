@@ -34,3 +34,37 @@ func TestACheckerThatHasJustStoppedClosesNoGap(t *testing.T) {
 		t.Error("verify would wait for it")
 	}
 }
+
+func TestACheckerHasCaughtUpOnlyAtItsHostsClock(t *testing.T) {
+	now := time.Now()
+	r := &verdict.Report{Findings: verdict.Findings{Result: verdict.Pass, Until: now.Add(time.Hour), Ahead: time.Hour + time.Second}}
+	for name, g := range map[string]goals{"hosts that answer": {0: r.Until.Add(time.Microsecond)}, "none that does": {}} {
+		if g.isReached(r, now) {
+			t.Errorf("with %s, a clock in the future counts as having caught up", name)
+		}
+	}
+	if !(goals{0: r.Until}).isReached(r, now.Add(2*time.Hour)) {
+		t.Error("the tool's time of day decides")
+	}
+}
+
+func TestAReplayThatPassesDoesNotOutrankTheChecker(t *testing.T) {
+	c, err := deploy.Place(deploy.Plan{Groups: 1, Replicas: 3, Layout: deploy.NodeLayout, Port: 7000})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Dir = t.TempDir()
+	failed := verdict.Findings{Result: verdict.Fail, Detail: []byte(`{"first_bad": {"event": 7, "layer": "invariant"}}`)}
+	for _, step := range []struct {
+		report verdict.Report
+		want   verify.Verdict
+	}{{verdict.Report{}, verify.Pass}, {verdict.Report{Findings: failed}, verify.Fail}, {verdict.Report{Acknowledged: 1, Skips: true}, verify.Gaps}} {
+		if err := verdict.Store(c, &step.report); err != nil {
+			t.Fatal(err)
+		}
+		got := Remembered(t.Context(), nil, c, &verify.Result{Result: verify.Pass}, func(f *verify.Failure) *verify.Failure { return f })
+		if got.Result != step.want {
+			t.Errorf("got %v, want %s", got, step.want)
+		}
+	}
+}

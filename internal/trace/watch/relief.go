@@ -22,7 +22,7 @@ func (c *checker) behind(r *verdict.Report) time.Duration {
 	if r == nil || r.Result == verdict.Fail {
 		return 0
 	}
-	return min(r.Sent.Sub(r.Until), time.Since(c.started))
+	return min(r.Behind(r.Sent), time.Since(c.started))
 }
 
 // keepsUp reports whether the machine is on time with the shares that it is the first to check.

@@ -104,7 +104,7 @@ func (w *worker) progress(result *verify.Result) {
 	if result.Result != verify.Fail {
 		_ = w.out.Encode(w.describe(result)) // without a reader, the worker is about to be killed
 	}
-	w.cores.follow(time.Since(w.until))
+	w.cores.follow(time.Since(w.until) + aheadOf(result))
 }
 
 func (w *worker) describe(result *verify.Result) update {
@@ -125,6 +125,7 @@ func (w *worker) describe(result *verify.Result) update {
 		w.until = time.UnixMicro(int64(result.Clock))
 	}
 	u.Until = w.until
+	u.Ahead = aheadOf(result)
 	if result.FirstBad != nil {
 		u.Evidence = w.evidenceDir(result.FirstBad)
 		u.FirstBad, _, _ = strings.Cut(result.FirstBad.String(), "\n")
@@ -134,4 +135,9 @@ func (w *worker) describe(result *verify.Result) update {
 	}
 	u.Detail, _ = json.Marshal(result) // its types cannot fail
 	return u
+}
+
+// aheadOf is how far the logs' clock is ahead of this machine's time of day, if it is.
+func aheadOf(result *verify.Result) time.Duration {
+	return max(time.Until(time.UnixMicro(int64(result.Latest))), 0)
 }

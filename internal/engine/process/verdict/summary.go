@@ -53,7 +53,7 @@ func Summarise(reports []*Report) Summary {
 		s.LostTails += r.LostTails
 		unjudged = unjudged || r.Until.IsZero()
 		if !r.Until.IsZero() {
-			s.BehindSeconds = max(s.BehindSeconds, time.Since(r.Until).Round(100*time.Millisecond).Seconds())
+			s.BehindSeconds = max(s.BehindSeconds, r.Behind(time.Now()).Round(100*time.Millisecond).Seconds())
 		}
 		if r.Result == Fail && s.FirstBad == "" {
 			s.FirstBad = r.FirstBad

@@ -50,11 +50,13 @@ type Report struct {
 // Findings is what a check has found so far.
 type Findings struct {
 	Result string `json:"result"`
-	// Until is the time up to which the run has been judged.
-	Until     time.Time `json:"until"`
-	Events    int64     `json:"events"`
-	Gaps      int       `json:"gaps"`
-	LostTails int       `json:"lost_tails"`
+	// Until is the reading of the logs' clock up to which the run has been judged. That clock follows the fastest
+	// that any host has had, so it is Ahead of the checker's time of day.
+	Until     time.Time     `json:"until"`
+	Ahead     time.Duration `json:"ahead,omitempty"`
+	Events    int64         `json:"events"`
+	Gaps      int           `json:"gaps"`
+	LostTails int           `json:"lost_tails"`
 	// FirstBad names the bad event in one line, and Evidence is the folder on Machine that has the rest.
 	FirstBad string `json:"first_bad,omitempty"`
 	Evidence string `json:"evidence,omitempty"`
@@ -63,6 +65,9 @@ type Findings struct {
 	// Detail is the result as `instep verify --json` gives it.
 	Detail json.RawMessage `json:"detail,omitempty"`
 }
+
+// Behind is how much of the run has not been judged at a time of day.
+func (f *Findings) Behind(now time.Time) time.Duration { return now.Add(f.Ahead).Sub(f.Until) }
 
 // Pin is a place in a host's recording, up to which that has been checked.
 type Pin struct {
@@ -154,11 +159,11 @@ func Offer(c *deploy.Cluster, r *Report) (kept bool, err error) {
 	if old != nil && !r.replaces(old, age) {
 		return false, nil
 	}
-	return true, write(c, r, old)
+	return true, write(c, r)
 }
 
-// write puts a report in the place of an old one, which may be nil.
-func write(c *deploy.Cluster, r, old *Report) error {
+// write puts a report in the place of the last. A failure and its acknowledgement outlast a power cut.
+func write(c *deploy.Cluster, r *Report) error {
 	text, err := json.Marshal(r)
 	if err != nil {
 		return err
@@ -166,10 +171,10 @@ func write(c *deploy.Cluster, r, old *Report) error {
 		return err
 	}
 	lastParsed.Store(r.Share, parsedReport{text, *r.clone()})
-	if r.Result == Fail && (old == nil || old.Result != Fail) {
+	if r.Result == Fail || r.Skips {
 		return deploy.WriteFile(fileOf(c, r.Share), text, 0o600)
 	}
-	// Other machines have the report too, so it is not worth a flush each second.
+	// Any other report can be made again from the marks, so it is not worth a flush each second.
 	temporary := filepath.Join(Dir(c), fmt.Sprint(".arriving-", os.Getpid()))
 	return errors.Join(os.WriteFile(temporary, text, 0o600), os.Rename(temporary, fileOf(c, r.Share)))
 }

@@ -2,6 +2,8 @@ package verdict_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -63,5 +65,32 @@ func TestWhichReportAMachineKeeps(t *testing.T) {
 		if got, _ := verdict.Load(c, 0); (got.Machine == step.what) != step.kept {
 			t.Errorf("after %s, the machine has %s", step.what, got.Machine)
 		}
+	}
+}
+
+func TestAFailureAndItsAcknowledgementAreNeverWrittenWithoutAFlush(t *testing.T) {
+	c := fleet(t, 5, 5)
+	store := func(r *verdict.Report) error {
+		// This is in the way of a write that is not flushed.
+		if err := os.MkdirAll(filepath.Join(verdict.Dir(c), fmt.Sprint(".arriving-", os.Getpid())), 0o700); err != nil {
+			t.Fatal(err)
+		}
+		return verdict.Store(c, r)
+	}
+	if store(&verdict.Report{Share: 1}) == nil {
+		t.Fatal("the test no longer tells the two kinds of write apart")
+	}
+	failed := &verdict.Report{Findings: verdict.Findings{Result: verdict.Fail}}
+	for i, r := range []*verdict.Report{failed, failed, {Acknowledged: 1, Skips: true}} {
+		if err := store(r); err != nil {
+			t.Errorf("report %d: %v", i, err)
+		}
+	}
+}
+
+func TestAClockThatIsAheadHidesNoLag(t *testing.T) {
+	findings := verdict.Findings{Result: verdict.Pass, Until: time.Now().Add(50 * time.Minute), Ahead: time.Hour}
+	if s := verdict.Summarise([]*verdict.Report{{Sent: time.Now(), Findings: findings}}); s.BehindSeconds < 600 {
+		t.Error(s)
 	}
 }

@@ -68,8 +68,10 @@ func check(err error) {
 func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 	groups, design, options := 1, lab.Design, host.Options{}
 	switch scenario {
-	case "fifo", "fifo-cut":
+	case "fifo", "fifo-cut", "fifo-upgrade", "fifo-upgrade-cut":
 		design = fifo.Design
+	case "fifo-long", "fifo-long-before":
+		design, options.Retain = fifo.Design, 640<<10
 	case "zoo":
 		design = zoo.Design
 	case "paused-before", "paused-after":
@@ -82,8 +84,14 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 	file, err := deploy.Place(deploy.Plan{Groups: groups, Replicas: 3, Layout: deploy.HostLayout, Hosts: 3, Port: 10000})
 	check(err)
 	file.ID, file.Secret = "test-"+strings.Split(scenario, "-")[0], "secret"
+	next, isUpgraded := *design, map[int]bool{}
+	next.Schema = new(*design.Schema)
+	next.Schema.Hash = "next"
 	c := sim.NewWorld(1).NewCluster(file, func(cfg *host.Config) {
 		cfg.Design, cfg.Options, cfg.Log = design, options, slog.New(slog.DiscardHandler)
+		if isUpgraded[cfg.Host] {
+			cfg.Design = &next
+		}
 		if miscompiled[plant.Bug] != nil && armed && cfg.Host == plant.Victim {
 			cfg.Design = miscompiled[plant.Bug]
 			cfg.Design.Schema.Hash = design.Schema.Hash // or the hosts would refuse each other
@@ -98,6 +106,12 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 		plant.Recovering = true
 		m.Start()
 		plant.Recovering = false
+		pass()
+	}
+	overtake := func() {
+		c.Cut(0, 2, true)
+		c.Run(30 * time.Millisecond)
+		c.Cut(0, 2, false)
 		pass()
 	}
 	first, second, third := c.Machines[0], c.Machines[1], c.Machines[2]
@@ -118,9 +132,50 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 	switch scenario {
 	case "fifo", "zoo":
 	case "fifo-cut":
-		c.Cut(0, 2, true)
-		c.Run(30 * time.Millisecond)
-		c.Cut(0, 2, false)
+		overtake()
+	case "fifo-upgrade", "fifo-upgrade-cut":
+		for id, m := range c.Machines {
+			m.Stop()
+			isUpgraded[id] = true
+			pass()
+		}
+		for _, m := range []*sim.Machine{third, second, first} {
+			m.Start()
+			pass()
+		}
+		if scenario == "fifo-upgrade-cut" {
+			overtake()
+		}
+	case "fifo-long", "fifo-long-before":
+		if c.Run(12 * time.Second); scenario == "fifo-long" {
+			pass()
+		}
+	case "upgrade":
+		for id, m := range c.Machines {
+			isUpgraded[id] = true
+			restart(m, m.Stop)
+		}
+	case "reboots":
+		for _, m := range c.Machines[:2] {
+			restart(m, func() { m.Stop(); m.PowerCut() })
+		}
+	case "wipes":
+		for _, m := range c.Machines[:2] {
+			restart(m, func() { m.Kill(); m.Disk.Restore(nil) })
+		}
+	case "long":
+		c.Run(4 * time.Second)
+	case "power-down":
+		second.PowerCut()
+		c.Run(2 * time.Second)
+	case "power-long", "power-all":
+		for _, m := range c.Machines {
+			if m == second || scenario == "power-all" {
+				m.PowerCut()
+			}
+		}
+		c.Run(3 * time.Second)
+		c.StartAll()
 		pass()
 	case "power":
 		restart(second, second.PowerCut)
@@ -156,6 +211,10 @@ func run(scenario string, armed bool) (*deploy.Cluster, *sim.Cluster) {
 			end = second.PowerCut
 		}
 		restart(second, func() { end(); second.Disk.Restore(old) })
+	case "wipe-alone-before":
+		c.Cut(1, 0, true)
+		c.Cut(1, 2, true)
+		pass()
 	case "rollback-before":
 		pass()
 	case "wipe-before", "power-before":

@@ -1,0 +1,191 @@
+package verify
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+)
+
+// This file is the account of what the invariants and the macros have judged. Each round's events are owed a cut
+// until one has been evaluated, whatever kept it from that. The marks say by what their events were judged.
+
+// maxUncut is the longest stretch of the clock, in microseconds, that may lie between two evaluated cuts.
+const maxUncut = 1e6
+
+// debt is a stretch of a group's events after which no cut has been evaluated.
+type debt struct {
+	from, to uint64 // the clocks of its first round and its last; 0 if nothing is owed
+	node     *node  // for whose sake a cut was last left out, if one was
+	// awaitsLog says that a log has been behind what was read from it. The cuts can be had once that has come.
+	awaitsLog bool
+	isSuspect bool // an invariant was false, but the state of a node was not known
+}
+
+func (d *debt) isLong() bool { return d.isSuspect || d.node != nil && d.to > d.from+maxUncut }
+
+// errUncut says that a log has come without which cuts were left out. The check begins again from its marks.
+var errUncut = errors.New("a late log allows the cuts that were left out")
+
+// owe notes the events of a round, but for those that an earlier check has judged.
+func (g *group) owe() {
+	var marked uint64
+	for _, n := range g.nodes {
+		if n.host.prior != nil {
+			marked = max(marked, n.host.prior.Clock)
+		}
+	}
+	var latest uint64
+	for _, n := range g.nodes {
+		if n.moved && !n.repeating {
+			latest = max(latest, n.item.clock)
+		}
+	}
+	if latest > marked {
+		g.debt.from = cmp.Or(g.debt.from, latest)
+		g.debt.to = max(g.debt.to, latest)
+	}
+}
+
+// leaveOut notes that a round ends in no consistent cut, because of a node.
+func (g *group) leaveOut(laggard *node) {
+	if g.debt.from > 0 {
+		g.debt.node = laggard
+		g.debt.awaitsLog = g.debt.awaitsLog || g.judgedUpTo() != math.MaxUint64
+	}
+}
+
+// suspect notes that an invariant is false at a cut, unless that is for want of a node's state.
+func (g *group) suspect(unknown *node) {
+	if g.debt.from > 0 {
+		g.debt.node = unknown
+		g.debt.awaitsLog = g.debt.awaitsLog || unknown.host.part == nil
+		g.debt.isSuspect = true
+	}
+}
+
+// settle notes that a cut has been evaluated. That pays for a short stretch only.
+func (g *group) settle() {
+	if g.debt.isLong() {
+		g.overdue = g.debt
+	}
+	g.debt = debt{}
+}
+
+// writeOff makes a gap of a debt, unless one of the group's gaps already explains it.
+func (g *group) writeOff(d debt) {
+	if d.node == nil || g.hasGap() {
+		return
+	}
+	gap := d.node.gap("the invariants were not evaluated while its recording was missing, or behind the others")
+	gap.Unjudged = true
+	gap.Clock = d.from
+	gap.Milliseconds = gap.millisecondsTo(d.to)
+}
+
+// hasGap reports whether the group has a gap that no lost tail will come of, and that this check will not close.
+func (g *group) hasGap() bool {
+	return slices.ContainsFunc(g.nodes, func(n *node) bool {
+		return slices.ContainsFunc(n.gaps, func(gap *Gap) bool { return !gap.isHarmless() && !gap.mayClose() })
+	})
+}
+
+// collectDebts follows a round. It gives errUncut if that lets the check make up for a debt.
+func (r *run) collectDebts() error {
+	for _, g := range r.groups {
+		if d := g.overdue; d.awaitsLog && r.Follow && !r.Foreign && d.from > r.marks.repaid && !g.hasGap() && !g.isWrittenOff {
+			r.marks.repaid = d.to
+			return errUncut
+		}
+		g.writeOff(g.overdue)
+		g.overdue = debt{}
+		patience := uint64(cmp.Or(r.Patience, defaultPatience).Microseconds())
+		g.isWrittenOff = g.debt.isLong() && (g.isWrittenOff || !g.debt.awaitsLog || r.latest > g.debt.from+patience)
+		if g.isWrittenOff {
+			g.writeOff(g.debt)
+		}
+	}
+	return nil
+}
+
+// awaitsCuts reports whether the marks must stay before cuts that a late log may yet allow.
+func (r *run) awaitsCuts() bool {
+	return slices.ContainsFunc(r.groups, func(g *group) bool { return g.debt.awaitsLog && !g.isWrittenOff && !g.hasGap() })
+}
+
+// judgedBy has, by the hash of a version, the invariants and the macros that have judged all its marked events.
+type judgedBy map[string][]string
+
+// criteria names what judges the events of a version in this check.
+func (m *model) criteria() []string {
+	names := []string{}
+	for _, inv := range m.invariants {
+		names = append(names, invariantName(inv.text))
+	}
+	for _, macro := range m.executedMacros {
+		names = append(names, "the macro "+macro)
+	}
+	return names
+}
+
+func invariantName(text string) string { return "the invariant " + text }
+
+// and gives what has judged the marked events once a check's are among them.
+func (j judgedBy) and(v *lineage) judgedBy {
+	both := judgedBy{}
+	maps.Copy(both, j)
+	for _, m := range v.models {
+		names := m.criteria()
+		if earlier, ok := j[m.schema.Hash]; ok {
+			names = slices.DeleteFunc(names, func(name string) bool { return !slices.Contains(earlier, name) })
+		}
+		both[m.schema.Hash] = names
+	}
+	return both
+}
+
+// unvouched lists the criteria of this check by which some of the marked events were not judged.
+func (r *run) unvouched() (names []string) {
+	for hash, earlier := range r.vouched {
+		var wanted []string
+		for _, text := range r.extras {
+			wanted = append(wanted, invariantName(text))
+		}
+		if m := r.model.lineage.named(hash); m != nil {
+			wanted = m.criteria()
+		}
+		names = union(names, slices.DeleteFunc(wanted, func(name string) bool { return slices.Contains(earlier, name) }))
+	}
+	slices.Sort(names)
+	return names
+}
+
+// unvouchedGaps has a gap for each criterion for which a number of events that were not replayed lack a verdict.
+func (r *run) unvouchedGaps(events int64) (gaps []Gap) {
+	if events == 0 {
+		return nil
+	}
+	for _, name := range r.unvouched() {
+		reason := fmt.Sprintf("%d older events were not replayed, and the check that passed them did not have %s", events, name)
+		gaps = append(gaps, Gap{Host: -1, Node: -1, Reason: reason, Unjudged: true})
+	}
+	return gaps
+}
+
+const skippedFailure = "its events around a failure were skipped"
+
+// noteAcknowledged makes sure that going on after a failure leaves a gap, even if no event has to be skipped.
+func (r *run) noteAcknowledged() {
+	isNoted := slices.ContainsFunc(r.nodes, func(n *node) bool {
+		return slices.ContainsFunc(n.gaps, func(gap *Gap) bool { return gap.Acknowledged && !gap.isRecalled })
+	})
+	if r.SkipFailure && !isNoted {
+		first := r.nodes[0]
+		first.gapAfter(first.last, AcknowledgedFailure).Acknowledged = true
+	}
+}
+
+// AcknowledgedFailure is the reason of the gap that a failure leaves once the check may go past it.
+const AcknowledgedFailure = "a failure was found in these groups, and acknowledged"

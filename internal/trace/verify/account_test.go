@@ -1,0 +1,279 @@
+package verify_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"instep/internal/engine/disk/mirror"
+	"instep/internal/trace/verify"
+)
+
+func asking(invariants ...string) verify.Options { return verify.Options{Invariants: invariants} }
+
+func followingWith(invariants ...string) verify.Options {
+	return verify.Options{Follow: true, Invariants: invariants}
+}
+
+// between is an invariant that is false while a node's n is within a range. That grows by about 200 in a second.
+func between(node, low, high int) string {
+	return fmt.Sprintf(`n[%d] < %d \/ n[%d] > %d`, node+1, low, node+1, high)
+}
+
+// lastN is a node's n at the end of a run.
+func (r *recorded) lastN(node int) int {
+	events := r.events(verify.Query{Node: node, From: 1, Expr: "n"})
+	return must(strconv.Atoi(events[len(events)-1].Value))
+}
+
+// requireCulprit requires the failure of an invariant at the first event at which a node's n reaches a value.
+func (r *recorded) requireCulprit(got *verify.Result, node, value int) {
+	r.t.Helper()
+	events := r.events(verify.Query{Node: node, From: 1, Expr: "n"})
+	want := events[slices.IndexFunc(events, func(e verify.Event) bool { return must(strconv.Atoi(e.Value)) >= value })]
+	if bad := got.FirstBad; bad == nil || bad.Layer != verify.LayerInvariant || bad.Node != node || bad.Event != want.Event {
+		r.t.Fatalf("want a failure at event %d of node %d, got %v", want.Event, node, got)
+	}
+}
+
+func TestAFollowerThatIsBehindSeesEachStateThatLasted(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "long")
+	got := r.run(keeperOf(r).alone(r), followingWith(between(0, 300, 400)))
+	r.requireCulprit(got, 0, 300)
+}
+
+func TestTheEventThatBrokeAnInvariantIsNamed(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "long")
+	for node := range 3 {
+		for _, value := range []int{1, 333} {
+			opts := asking(fmt.Sprintf("n[%d] < %d", node+1, value))
+			opts.RoundBytes = 1 << 20
+			r.requireCulprit(r.run(r.recording(), opts), node, value)
+		}
+	}
+}
+
+func TestAHostThatStaysDownLeavesTheInvariantsOn(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "power-down")
+	k := keeperOf(r, 1)
+	k.add(simulate(t, "power-before"), 1, whole, mirror.Unavailable)
+	r.requireCulprit(r.run(k.beside(r), asking("n[1] < 300")), 0, 300)
+	if got := r.run(k.beside(r), asking("Behind")); got.Result != verify.Pass || len(got.LostTails) != 1 {
+		t.Error(got)
+	}
+}
+
+// The keeper is cut off from host 1, whose messages the others go on reading.
+func TestCutsThatWaitedForALogAreMadeUpFor(t *testing.T) {
+	t.Parallel()
+	for invariant, want := range map[string]verify.Verdict{"Behind": verify.Pass, between(0, 400, 500): verify.Fail} {
+		r := simulate(t, "long")
+		k := keeperOf(r, 1)
+		cutOff := k.add(r, 1, r.clockAt(1, 0.2), mirror.Unavailable)
+		opts := followingWith(invariant)
+		opts.Report = func(sofar *verify.Result) {
+			if sofar.Latest >= r.clockAt(0, 1) && sofar.Unrecorded > 0 {
+				cutOff.grow(whole, mirror.Unavailable)
+			}
+		}
+		if got := r.run(k.alone(r), opts); got.Result != want {
+			t.Errorf("%s: %v", invariant, got)
+		}
+	}
+}
+
+func TestInvariantsGoOnWithoutANodeWhoseStateIsNotKnown(t *testing.T) {
+	t.Parallel()
+	for invariant, want := range map[string]verify.Verdict{"n[1] >= 0": verify.Pass, "n[1] < 300": verify.Gaps} {
+		before := simulate(t, "power-before")
+		whole := before.run(before.recording(), defaults).Events
+		opts := asking(invariant)
+		opts.Endless = true
+		before.followUntil(keeperOf(before).alone(before), opts, func(sofar *verify.Result) bool { return sofar.Events == whole })
+		// Another keeper takes over, which has no copy of the host that is down.
+		r := simulate(t, "power-down")
+		check(os.Rename(verify.MarksFile(before.Cluster), verify.MarksFile(r.Cluster)))
+		others := int64(len(r.events(verify.Query{Node: 0, From: 1})) + len(r.events(verify.Query{Node: 2, From: 1})))
+		got := r.followUntil(keeperOf(r, 1).alone(r), opts, func(sofar *verify.Result) bool { return sofar.Events == others })
+		if isUnjudged := slices.ContainsFunc(got.Gaps, func(g verify.Gap) bool { return g.Unjudged }); isUnjudged != (want == verify.Gaps) {
+			t.Errorf("%s: %v", invariant, got)
+		}
+	}
+}
+
+func TestCutsThatWereGivenUpAreAGapUntilAReplayHasThem(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "long")
+	k := keeperOf(r, 1)
+	cutOff := k.add(r, 1, r.clockAt(1, 0.2), mirror.Unavailable)
+	opts := followingWith("Behind")
+	opts.Patience = 1
+	opts.Report = func(sofar *verify.Result) {
+		if sofar.Clock >= r.clockAt(0, 1) && sofar.Unrecorded > 0 {
+			cutOff.grow(whole, mirror.Unavailable)
+		}
+	}
+	if got := r.run(k.alone(r), opts); got.Result != verify.Gaps || !got.Gaps[0].Unjudged {
+		t.Error(got)
+	}
+	r.expect(asking("Behind"), verify.Pass)
+}
+
+func TestMarksVouchOnlyForWhatTheirCheckEvaluated(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "restarts")
+	r.expect(followingWith("Behind"), verify.Pass)
+	r.expect(asking("n[1] >= 0"), verify.Pass)
+	r.trim(1)
+	r.expect(asking("Behind"), verify.Pass)
+	r.expect(asking("Behind", "n[1] >= 0"), verify.Gaps, "did not have the invariant n[1] >= 0")
+	// A follower cannot make the marks vouch for the past.
+	r.expect(followingWith("Behind", "n[1] >= 0"), verify.Gaps)
+	r.expect(asking("n[1] >= 0"), verify.Gaps)
+	r.expect(asking("Behind"), verify.Pass)
+}
+
+func TestMarksOfACheckWithoutMacrosDoNotVouchForThem(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "fifo-long")
+	r.edit("via Queue", "via PerSender")
+	r.expect(verify.Options{Follow: true, SkipMacros: true}, verify.Pass)
+	r.trim(2)
+	r.expect(defaults, verify.Gaps, "did not have the macro PerSender")
+}
+
+func TestGoingOnAfterAFailureLeavesAGapEvenIfNothingIsSkipped(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "wipe-before")
+	r.followUntil(r.recording(), verify.Options{SkipFailure: true}, func(*verify.Result) bool { return true })
+	r.expect(defaults, verify.Gaps, "acknowledged")
+}
+
+func TestAnInterruptedFollowerChecksWhatWasRecordedByThen(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "wipe-before")
+	early := r.run(r.recording(), defaults).Events
+	later := simulate(t, "wipe")
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	opts := followingWith("n[1] < " + strconv.Itoa(later.lastN(0)))
+	opts.Progress = func(events, _ int64) {
+		if events == early && ctx.Err() == nil {
+			r.become(later)
+			interrupt()
+		}
+	}
+	if got := must(verify.Run(ctx, r.open(), r.recording(), opts)); got.Result == verify.Pass {
+		t.Error(got)
+	}
+}
+
+// withInvariant is a copy of a design's folder whose settings name an invariant.
+func withInvariant(t *testing.T, design, invariant string) string {
+	dir := t.TempDir()
+	check(os.CopyFS(dir, os.DirFS(design)))
+	change(filepath.Join(dir, "instep.toml"), func(b []byte) []byte { return fmt.Appendf(nil, "invariants = ['%s']\n%s", invariant, b) })
+	return dir
+}
+
+func TestInvariantsAreEvaluatedBeforeDuringAndAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "upgrade")
+	r.expect(asking("Behind"), verify.Pass)
+	for low := 10; low < r.lastN(2)-10; low += 20 {
+		r.requireCulprit(r.run(r.recording(), asking(between(2, low, low+5))), 2, low)
+	}
+}
+
+func TestEachVersionIsHeldToItsOwnInvariants(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "upgrade")
+	lab := r.design
+	early := between(0, 10, 20)
+	r.next = withInvariant(t, lab, early)
+	r.expect(asking(early), verify.Pass)
+	r.design, r.next = r.next, lab
+	r.requireCulprit(r.run(r.recording(), defaults), 0, 10)
+
+	r.design = lab
+	r.edit("Level ==", "Added == TRUE\nLevel ==")
+	r.design, r.next = lab, r.design
+	r.expect(asking("Added"), verify.Gaps, "could not be evaluated on another version")
+}
+
+func TestMacrosAreRunAcrossAnUpgrade(t *testing.T) {
+	t.Parallel()
+	r := simulate(t, "fifo-upgrade")
+	r.edit("via Queue", "via PerSender")
+	r.next = r.design
+	if got := r.expect(defaults, verify.Pass); got.Unexecuted != nil {
+		t.Error(got)
+	}
+	simulate(t, "fifo-upgrade-cut").expect(defaults, verify.Fail, "macro Queue cannot yield")
+}
+
+func TestAFollowerThatStartsAgainGoesOnWithTheMacros(t *testing.T) {
+	t.Parallel()
+	// The marks are at about message 2400.
+	for guard, want := range map[string]verify.Verdict{"TRUE": verify.Pass, "m.n # 2420": verify.Fail} {
+		r := simulate(t, "fifo-long-before")
+		r.edit("via Queue", "via PerSender")
+		r.edit("$variable := SubSeq(", "await "+guard+"; $variable := SubSeq(")
+		whole := r.expect(defaults, verify.Pass).Events
+		r.followUntil(r.recording(), defaults, func(sofar *verify.Result) bool { return sofar.Events == whole })
+		// A host keeps the checkpoints that its checker needs. The simulated one had no checker.
+		later := simulate(t, "fifo-long")
+		for _, name := range r.files(2, "*.checkpoint") {
+			check(os.Rename(name, filepath.Join(later.DataDir(2), filepath.Base(name))))
+		}
+		r.become(later)
+		r.trim(2)
+		r.expect(defaults, want)
+		if got := r.expect(following, want); got.CheckedBefore == 0 {
+			t.Error(got)
+		}
+	}
+}
+
+func TestOnlyALossThatBreaksAnInvariantExcusesIt(t *testing.T) {
+	t.Parallel()
+	for _, scenario := range []string{"reboots", "wipes"} {
+		r := simulate(t, scenario)
+		last := r.lastN(2) - 5
+		r.requireCulprit(r.run(r.recording(), asking(fmt.Sprint("n[3] < ", last))), 2, last)
+	}
+	// The second of these is false from the second wipe on.
+	r := simulate(t, "wipes")
+	r.expect(asking(`n[3] < 70 \/ n[2] > 30`), verify.Gaps, "half of the group or more had lost events")
+	r.expect(asking(`n[3] < 70 \/ n[2] > 30`, fmt.Sprint("n[3] < ", r.lastN(2))), verify.Fail)
+}
+
+func TestALongLossNeedsALiveCopyUnlessAllLostTheirPower(t *testing.T) {
+	t.Parallel()
+	before := simulate(t, "power-before")
+	for _, c := range []struct {
+		scenario string
+		wasLive  bool
+		want     verify.Verdict
+	}{{"power-long", true, verify.Pass}, {"power-long", false, verify.Gaps}, {"power-all", false, verify.Pass}} {
+		r := simulate(t, c.scenario)
+		k := newKeeper(t)
+		for host := range r.Hosts {
+			if host == 1 || c.scenario == "power-all" {
+				k.add(before, host, whole, mirror.Sealed).set(func(s *mirror.Status) { s.WasLive = c.wasLive })
+			}
+			k.add(r, host, whole, mirror.Unavailable)
+		}
+		k.eachWay(r, defaults, func(got *verify.Result) bool {
+			return got.Result == c.want && strings.Contains(got.String(), "copy was not live") == (c.want == verify.Gaps)
+		})
+	}
+}

@@ -1,0 +1,264 @@
+package verify
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"instep/internal/front/ir"
+	"instep/internal/model/eval"
+)
+
+// This file is layer 3: it evaluates the invariants at the cut that ends a round.
+//
+// Each version of the design has its own invariants. While a group's nodes run several, those that all of them have
+// are due. Each version reads the cut in its own terms, and an invariant holds if it does in any of those readings.
+
+// cut is one state of each node of a group.
+type cut struct {
+	nodes    []*node
+	versions []*model
+	readings []*reading // by version; nil until it is needed
+}
+
+// reading is a cut as one version sees it.
+type reading struct {
+	*judge // nil if there is an error
+	model  *model
+	err    error
+}
+
+func newCut(nodes []*node) *cut {
+	c := &cut{nodes: nodes}
+	for _, m := range nodes[0].model.lineage.models {
+		if slices.ContainsFunc(nodes, func(n *node) bool { return n.model == m }) {
+			c.versions = append(c.versions, m)
+		}
+	}
+	c.readings = make([]*reading, len(c.versions))
+	return c
+}
+
+func (c *cut) close() {
+	for _, r := range c.readings {
+		if r != nil && r.judge != nil {
+			r.model.judges.put(r.judge)
+		}
+	}
+}
+
+// due lists the invariants that each of the cut's versions has.
+func (c *cut) due() []string {
+	return slices.DeleteFunc(slices.Clone(c.versions[0].wanted), func(text string) bool {
+		return slices.ContainsFunc(c.versions, func(m *model) bool { return !slices.Contains(m.wanted, text) })
+	})
+}
+
+func (c *cut) reading(version int) *reading {
+	if r := c.readings[version]; r != nil {
+		return r
+	}
+	m := c.versions[version]
+	r := &reading{model: m}
+	c.readings[version] = r
+	nodes := slices.Clone(c.nodes)
+	for i, n := range nodes {
+		if nodes[i], r.err = n.seenBy(m); r.err != nil {
+			return r
+		}
+	}
+	r.judge = m.judges.take(m)
+	for _, v := range m.invariantVars {
+		r.state[v.Index] = assemble(r.arena, nodes, v)
+	}
+	return r
+}
+
+// breach is an invariant that was not found to hold at a cut.
+type breach struct {
+	*reading
+	invariant
+	cause error // why it has no value; nil if it is false
+}
+
+var errUnbound = errors.New("it is no formula about that version of the design")
+
+// test gives nil if an invariant holds. The breach is valid until the cut is closed.
+func (c *cut) test(text string) (found *breach) {
+	for version, m := range c.versions {
+		b := &breach{invariant: invariant{text: text}, cause: errUnbound}
+		if i := slices.IndexFunc(m.invariants, func(inv invariant) bool { return inv.text == text }); i >= 0 {
+			b.reading = c.reading(version)
+			b.invariant = m.invariants[i]
+			holds := len(c.versions) > 1 && b.sparesMixtures
+			if b.cause = b.err; b.cause == nil && !holds {
+				holds, b.cause = b.formulas[i].Holds(b.state, nil)
+			}
+			if holds {
+				return nil
+			}
+		}
+		if found == nil || b.cause == nil && found.cause != nil {
+			found = b
+		}
+	}
+	return found
+}
+
+// isViolation reports whether a breach shows that the run is wrong. Otherwise the invariant could not be judged.
+func (c *cut) isViolation(b *breach) bool {
+	failure, ok := errors.AsType[*eval.Error](b.cause)
+	return b.cause == nil || ok && len(c.versions) == 1 && !failure.Limit && !failure.Overflow
+}
+
+// failure lays a violation on a node's last event.
+func (c *cut) failure(b *breach, n *node) *Failure {
+	f := n.failureAt(LayerInvariant, n.now())
+	f.Reason = fmt.Sprintf("the invariant %s is false at the cut after this event", b.text)
+	f.Pos = b.expr.Pos
+	f.Values = true
+	if failure, ok := errors.AsType[*eval.Error](b.cause); ok {
+		f.Reason = fmt.Sprintf("the invariant %s has no value at the cut after this event: %s", b.text, failure.Msg)
+		f.Pos = failure.Pos
+	} else if b.expr.Op == ir.OpCall {
+		f.Pos = b.expr.Def.Pos
+	}
+	for _, v := range b.vars {
+		f.Recorded += fmt.Sprintf("%s = %s; ", v.Name, b.state[v.Index].Brief(brief))
+	}
+	for _, n := range c.nodes {
+		f.Recorded += fmt.Sprintf("node %d is after event %d; ", n.id, n.events)
+	}
+	f.Recorded = f.Recorded[:len(f.Recorded)-2]
+	return f
+}
+
+// isCurrent reports whether the node's state is its latest so far. It is not while the node waits for its
+// checkpoint, or goes through the past again in another part.
+func (n *node) isCurrent() bool {
+	return n.started && n.host.at.Position >= n.from && (n.past == 0 || n.item.clock > n.past)
+}
+
+// isFollowed reports whether the node's state has sent all that other nodes can have read of it so far.
+func (n *node) isFollowed() bool { return n.isCurrent() && n.boot != nil && !n.host.hasEnded }
+
+// keepFormer saves the node's state as it leaves a part. That stands for the node until it is current again.
+func (n *node) keepFormer() {
+	if n.started && n.former == nil && !n.isLagging && n.group != nil && n.model.lineage.hasInvariants() {
+		former := *n
+		n.former = &former
+	}
+}
+
+// atCut gives the node as the round's cut has it, or nil if that has no state which has sent all that was read.
+// A node of which the check has no state at all counts as having lost its disk.
+func (n *node) atCut() *node {
+	n.isLagging = !n.isCurrent()
+	if !n.isLagging {
+		n.former = nil
+	}
+	switch {
+	case !n.isLagging && n.host.at.Clock >= n.unrecordedUntil:
+		return n
+	case n.former != nil && n.former.item.clock >= n.unrecordedUntil:
+		return n.former
+	case !n.started:
+		return n
+	}
+	return nil
+}
+
+// consistentCut gives the nodes' states at the end of the round, or else a node that has none which fits the others.
+func (g *group) consistentCut() (nodes []*node, laggard *node) {
+	for _, n := range g.nodes {
+		state := n.atCut()
+		if state == nil {
+			laggard = n
+		}
+		nodes = append(nodes, state)
+	}
+	g.undecided(func(sender *node, _ []receipt) { laggard = sender })
+	return nodes, laggard
+}
+
+// checkInvariants evaluates the invariants at the cut that ends a round, if that is new.
+func (g *group) checkInvariants() {
+	hasFailed := func(n *node) bool { return n.failure != nil || n.err != nil }
+	if !g.model.lineage.hasInvariants() || slices.ContainsFunc(g.nodes, hasFailed) {
+		return
+	}
+	g.owe()
+	for _, n := range g.nodes {
+		if n.moved && (g.mover == nil || n.item.clock > g.mover.item.clock) {
+			g.mover = n
+		}
+		n.moved = false
+	}
+	nodes, laggard := g.consistentCut()
+	if laggard != nil {
+		g.leaveOut(laggard)
+		return
+	}
+	if g.mover == nil {
+		return
+	}
+	c := newCut(nodes)
+	defer c.close()
+	g.cuts++
+	for _, text := range c.due() {
+		if g.cuts >= g.retryAt[text] && !g.admits(c, text) {
+			return
+		}
+	}
+	g.mover = nil
+	g.settle()
+	g.lastGood = g.lastGood[:0]
+	for _, n := range nodes {
+		g.lastGood = append(g.lastGood, n.station())
+		n.hasForgotten = n.hasForgotten && n.boot == nil
+	}
+}
+
+// admits reports whether an invariant holds at a cut, or has made a gap.
+func (g *group) admits(c *cut, text string) bool {
+	b := c.test(text)
+	if b == nil {
+		return true
+	}
+	if !c.isViolation(b) {
+		g.passOverLimit(b)
+		return true
+	}
+	if g.excusesBreach(text) {
+		return true
+	}
+	if at := slices.IndexFunc(c.nodes, func(n *node) bool { return !n.started }); at >= 0 {
+		g.suspect(c.nodes[at])
+		return false
+	}
+	g.mover.failure = c.failure(b, g.mover)
+	g.broken = &broken{text, c.nodes}
+	return false
+}
+
+// excusesBreach reports whether an invariant became false as a node came back without flushed events, after half of
+// the group or more had lost some. No design can promise much after that, so it is a gap.
+func (g *group) excusesBreach(text string) bool {
+	reason := fmt.Sprintf("the invariant %s is false, after half of the group or more had lost events", text)
+	losers := 0
+	isRecent := false
+	for _, n := range g.nodes {
+		if n.hasGap(reason) {
+			return true
+		}
+		if slices.ContainsFunc(n.gaps, (*Gap).tookFlushed) {
+			losers++
+		}
+		isRecent = isRecent || n.hasForgotten
+	}
+	if !isRecent || 2*losers < len(g.nodes) {
+		return false
+	}
+	g.mover.gap(reason)
+	return true
+}
