@@ -25,6 +25,7 @@ import (
 // whose data is of another design rehearses the conversion, saves its promise, and then says in its status
 // that it is fit. It converts only when it has heard the same from every other host. A host that has promised
 // runs no design, not even its old one, until all hosts are fit for that: some other host may have converted.
+// A rolling upgrade frees it of the promise, since the two versions may then run side by side.
 
 // promiseFile, in a data folder, says that other hosts may be counting on this data to stay as it is.
 const promiseFile = "changing-design"
@@ -62,7 +63,7 @@ func (s *server) takeOver(ctx context.Context) error {
 	}
 	changed := written != nil && !record.SameSchema(written, s.config.Design.Schema)
 	folder := versions.Folder{Cluster: c}
-	rolling := changed && folder.MayRunBeside(written.Hash)
+	rolling := written != nil && folder.MayRunBeside(written.Hash)
 	if changed && folder.Chosen(id).Hash == "" { // or else becomeChosen has rehearsed
 		try := rehearse
 		if c.Hosts[id].Machine == "" && (!c.Hosts[id].Embedded || folder.Installed() == s.config.Design.Schema.Hash) {
@@ -75,7 +76,8 @@ func (s *server) takeOver(ctx context.Context) error {
 	// On one machine, the tool has rehearsed all hosts. Embedded hosts come and go as their programs please.
 	promise := filepath.Join(c.DataDir(id), promiseFile)
 	_, missing := os.Stat(promise)
-	agrees := c.Hosts[id].Machine != "" && !c.Hosts[id].Embedded && !rolling && (changed || !errors.Is(missing, fs.ErrNotExist))
+	promised := !errors.Is(missing, fs.ErrNotExist)
+	agrees := c.Hosts[id].Machine != "" && !c.Hosts[id].Embedded && !rolling && (changed || promised)
 	if agrees {
 		if err := deploy.WriteFile(promise, nil, 0o600); err != nil {
 			return err
@@ -98,7 +100,7 @@ func (s *server) takeOver(ctx context.Context) error {
 			return err
 		}
 	}
-	if !agrees {
+	if !agrees && !promised {
 		return nil
 	}
 	return errors.Join(os.Remove(promise), deploy.SyncDir(c.DataDir(id)))

@@ -37,6 +37,7 @@ type roller struct {
 	pinned   map[int]bool      // the hosts that had the target already, and have been told to keep it
 	stopped  bool              // some host waits in a full stop
 	undoing  bool              // it undoes a full stop that a host has refused
+	ahead    []int             // the hosts that a rolling upgrade had changed before a full stop began; undoing that leaves them
 	advanced time.Time         // when the upgrade last got further
 	waitsFor string
 }
@@ -63,6 +64,9 @@ func (r *roller) run(ctx context.Context) error {
 		toChange := slices.DeleteFunc(r.allHosts(), func(host int) bool { return r.hasTarget(s, host) })
 		if err := r.checkRestart(ctx, toChange); err != nil {
 			return err
+		}
+		if r.versions().MayRunBeside(r.source.hash()) {
+			r.ahead = slices.DeleteFunc(r.allHosts(), func(host int) bool { return slices.Contains(toChange, host) })
 		}
 	}
 	if err := r.renewTool(ctx, r.Tool); err != nil {
@@ -181,7 +185,7 @@ func (r *roller) look(ctx context.Context, s *Status) (bool, error) {
 	}
 	var pending, lost []int
 	for host := range r.Hosts {
-		if r.Hosts[host].Embedded {
+		if r.Hosts[host].Embedded || r.undoing && slices.Contains(r.ahead, host) {
 			continue
 		} else if r.isLost(host) {
 			lost = append(lost, host)
@@ -316,8 +320,13 @@ func (r *roller) refused(ctx context.Context, c versions.Choice) error {
 		return errors.New(why)
 	}
 	back := newRoller(r.Folder, r.target, r.source, r.UpgradeOptions)
-	back.undoing, back.bundles, back.upgrade = true, r.bundles, r.upgrade
-	if err := back.drive(ctx); err != nil {
+	back.undoing, back.bundles, back.upgrade, back.ahead = true, r.bundles, r.upgrade, r.ahead
+	back.upgrade.Rolling = len(r.ahead) > 0
+	err := r.versions().Begin(back.upgrade)
+	if err == nil {
+		err = back.drive(ctx)
+	}
+	if err != nil {
 		return &Unfinished{fmt.Sprintf("%s\nNot all the others have gone back: %v.\nUndo the change with: %s --stop", why, err, r.undoCommand())}
 	}
 	return errors.New(why)
@@ -337,7 +346,7 @@ func (r *roller) isComplete(s *Status) bool {
 		if !r.fit(n) && !n.Embedded {
 			r.waitsFor = fmt.Sprintf("node %d has not caught up; %s", n.ID, cmp.Or(n.Problem, s.summary()))
 			return false
-		} else if s.awaitsLevel(n) {
+		} else if s.awaitsLevel(n) && !r.undoing {
 			r.waitsFor = fmt.Sprintf("node %d does not use the design's new features yet", n.ID)
 			return false
 		}

@@ -19,7 +19,7 @@ import (
 	"instep/internal/selftest/porttest"
 )
 
-// duo is the design v1 of switches on two machines.
+// duo is the design v1 of switches, with a machine for each node, and a group for each two.
 type duo struct {
 	switches
 	machines []*Folder
@@ -28,6 +28,7 @@ type duo struct {
 func newDuo(t *testing.T, modes ...string) duo {
 	t.Parallel()
 	o := switchOptions(t.TempDir(), "v1")
+	o.Plan.Groups = len(modes) / 2
 	port := porttest.Reserve(t)
 	for m := range modes {
 		o.Plan.Machines = append(o.Plan.Machines, deploy.Machine{Name: fmt.Sprint("m", m), Address: "127.0.0.1", Port: port + 10*m})
@@ -41,7 +42,7 @@ func newDuo(t *testing.T, modes ...string) duo {
 		f.machines = append(f.machines, own)
 		supervise(own, fmt.Sprint("m", m), "--found")
 	}
-	f.awaitRoles(RoleRunning, RoleRunning)
+	f.awaitRoles(slices.Repeat([]string{RoleRunning}, len(modes))...)
 	for id, mode := range modes {
 		f.ask(id, mode)
 	}
@@ -148,6 +149,28 @@ func TestAFullStopThatAHostRefusesIsUndone(t *testing.T) {
 		t.Errorf("it gave %v", err)
 	}
 	f.requireServes(f.versions().Installed(), "on", "legacy")
+}
+
+func TestARefusedFullStopLeavesAMixedClusterAsItWas(t *testing.T) {
+	f := newDuo(t, "legacy", "on", "on", "on")
+	o := UpgradeOptions{Options: switchOptions(f.Dir, "v2")}
+	if _, err := Upgrade(t.Context(), o); err == nil || !strings.Contains(err.Error(), "legacy") {
+		t.Fatalf("the rolling change gave %v", err)
+	}
+	var before *Status
+	eventually(t, "all hosts ran, and one had changed", func() bool {
+		before = f.Status(t.Context())
+		return before.isMixed() && before.isUp()
+	})
+	if err := f.stopFor(t.Context(), "v2", nil); err == nil || !strings.Contains(err.Error(), "legacy") {
+		t.Errorf("the full stop gave %v", err)
+	}
+	if after := f.Status(t.Context()); !slices.EqualFunc(before.Nodes, after.Nodes, func(a, b Node) bool { return a.Design == b.Design }) {
+		t.Fatal(after)
+	}
+	f.ask(0, "on")
+	must(Upgrade(t.Context(), o))
+	f.requireServes(f.versions().Installed(), "on", "on", "on", "on")
 }
 
 func TestAMigrationThatNoHostHasTakenBlocksNothing(t *testing.T) {
