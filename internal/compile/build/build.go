@@ -116,6 +116,8 @@ func (r *Result) approve(ctx context.Context, o Options) error {
 			return err
 		} else if err := gate(ctx, o); err != nil {
 			return err
+		} else if err := r.tryCommands(ctx, o); err != nil {
+			return err
 		}
 	}
 	if o.Emit == "" {

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"instep/internal/checker/check"
+	"instep/internal/checker/commands"
 	"instep/internal/checker/coverage"
 	"instep/internal/checker/explore"
 	"instep/internal/checker/split"
@@ -65,6 +66,11 @@ func gate(ctx context.Context, o Options) error {
 		return err
 	}
 	return &Refusal{Split: err}
+}
+
+// tryCommands requires that no declared command fails a step.
+func (r *Result) tryCommands(ctx context.Context, o Options) error {
+	return commands.Check(ctx, commands.Design{Project: o.Project, Lib: o.Lib, Deployed: r.compiled.Design, Schema: r.Schema, Declared: r.Declared()})
 }
 
 // beginSplits gives the function that has the verdict on the splits. With enough cores they are judged meanwhile, in silence.

@@ -52,7 +52,7 @@ type Options struct {
 	Outgoing *Outgoing
 	// Kills is allowed to a configuration that has no faults of its own.
 	Kills int
-	// Stranger, if set, takes the place of the design's clients. It needs Observe.
+	// Stranger, if set, takes the place of the design's clients.
 	Stranger *Stranger
 }
 
@@ -95,7 +95,7 @@ func Apply(d *ir.Design, settings project.Settings, opts Options) (*ir.Design, e
 		bounds.Kills = opts.Kills
 		bounds.Faults = opts.Kills
 	}
-	addsSteps := opts.Observe || opts.Outgoing != nil || bounds.Faults > 0 || len(bounds.Urgent) > 0 || maySplit(d)
+	addsSteps := opts.Observe || opts.Stranger != nil || opts.Outgoing != nil || bounds.Faults > 0 || len(bounds.Urgent) > 0 || maySplit(d)
 	if !addsSteps && !mayHaveResources(d, settings) {
 		return d, nil
 	}

@@ -14,6 +14,8 @@ import (
 type Stranger struct {
 	Requests int // in all
 	Ports    []Menu
+	// KeepsOwnGhosts leaves the nodes their own ghosts, and their assertions about those.
+	KeepsOwnGhosts bool
 }
 
 // Menu is what a Stranger may send to one port.
@@ -34,7 +36,7 @@ func (m *model) addStranger(s *Stranger) {
 			if isClient {
 				step.Body = disabled(step)
 			} else if m.layout.RoleOf(p) != nil {
-				step.Body = withoutGhosts(step.Body)
+				step.Body = withoutGhosts(step.Body, func(v *ir.Var) bool { return v.Ghost && (!s.KeepsOwnGhosts || v.Process != p) })
 			}
 		}
 	}
@@ -55,10 +57,10 @@ func (m *model) addStranger(s *Stranger) {
 }
 
 // withoutGhosts leaves out what a node's step does with ghosts, which the design's own clients keep up.
-func withoutGhosts(body stmts) stmts {
+func withoutGhosts(body stmts, isGhost func(*ir.Var) bool) stmts {
 	haunted := map[*ir.Bound]bool{}
 	isHaunted := func(e *ir.Expr) bool {
-		return ir.Reaches(e, func(e *ir.Expr) bool { return e.Var != nil && e.Var.Ghost || haunted[e.Bound] })
+		return ir.Reaches(e, func(e *ir.Expr) bool { return e.Var != nil && isGhost(e.Var) || haunted[e.Bound] })
 	}
 	ir.WalkStmts(body, func(s ir.Stmt) {
 		if let, ok := s.(*ir.Let); ok && isHaunted(let.Value) {
@@ -68,7 +70,7 @@ func withoutGhosts(body stmts) stmts {
 	return ir.Rewrite(body, func(s ir.Stmt) stmts {
 		_, isLet := s.(*ir.Let)
 		assign, isAssign := s.(*ir.Assign)
-		if !isLet && ir.OnlyObserves(s) && (isAssign && assign.Var.Ghost || slices.ContainsFunc(ir.Operands(s), isHaunted)) {
+		if !isLet && ir.OnlyObserves(s) && (isAssign && isGhost(assign.Var) || slices.ContainsFunc(ir.Operands(s), isHaunted)) {
 			return nil
 		}
 		return stmts{s}
