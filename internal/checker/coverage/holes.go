@@ -232,7 +232,7 @@ func (f *finder) waive() *Report {
 	for _, w := range f.project.Waivers {
 		if i := slices.IndexFunc(f.holes, func(h Hole) bool { return h.Name == w.Name }); i >= 0 {
 			f.holes = slices.Delete(f.holes, i, i+1)
-		} else {
+		} else if !strings.HasPrefix(w.Name, project.EditsWaiver) {
 			f.notes = append(f.notes, fmt.Sprintf("%s waives what needs no waiver: %s", project.FileName, w.Name))
 		}
 	}

@@ -199,7 +199,9 @@ type changes struct {
 	all        []change
 	limits     *limits
 	scales     *scales
-	replicated bool // so a model of one node shows nothing
+	verdicts   *verdicts
+	since      string // the name of the waiver for the edits
+	replicated bool   // so a model of one node shows nothing
 	carried    map[pair[string]]bool
 }
 
@@ -237,6 +239,10 @@ func changesBetween(versions pair[Version], deployed pair[*nodeCode]) *changes {
 	unfolded := unfoldBoth(deployed, cs.all)
 	cs.limits = limitsBetween(unfolded)
 	cs.scales = scalesBetween(unfolded)
+	cs.verdicts = &verdicts{unseen: map[edit]bool{}}
+	for _, e := range cs.merge(deployed).edits {
+		cs.verdicts.unseen[e] = true
+	}
 	return cs
 }
 
@@ -248,6 +254,7 @@ type carriage struct {
 	// counts says that the models have enough nodes to show what the changes do.
 	counts    bool
 	sightings []*sighting
+	witness   *witness // or nil
 	// isUnscaled says that the exposed constants have their deployed values.
 	isUnscaled bool
 	overrides  []ir.Override // of both configurations
@@ -282,6 +289,7 @@ func (cs *changes) carry(models pair[*nodeCode], at scale) carriage {
 			to.shown = append(to.shown, c)
 		}
 	}
+	to.witness = cs.witnessOf(models, at == asConfigured, to.counts)
 	if at == asConfigured {
 		to.sightings = cs.limits.watch(models)
 	}
@@ -336,6 +344,9 @@ func (n *nodeCode) replace(name string, v value.Value) bool {
 // record notes what a search that found no violation has shown.
 func (cs *changes) record(c carriage) {
 	cs.limits.record(c.sightings, c.counts)
+	if c.witness != nil {
+		cs.verdicts.note(c.witness.seen...)
+	}
 	if !c.counts {
 		return
 	}
@@ -369,13 +380,19 @@ func (cs *changes) unjudged() (reasons []string) {
 		reasons = append(reasons, fmt.Sprintf("%s or a call of it changes, but no %s has it as it is deployed", name, models))
 	}
 	unreached := cs.limits.unreached()
-	if reasons != nil || unreached == nil {
+	if unseen := cs.verdicts.places(); reasons == nil && unreached == nil && unseen != nil {
+		return []string{fmt.Sprintf("%s, but no %s came to a state in which the versions store or send different things because of %s\n%s",
+			strings.Join(append(changed, "code changes"), ", "), models, strings.Join(unseen, ",\n  nor because of "), fmt.Sprintf(editAdvice, cs.since))}
+	} else if reasons != nil || unreached == nil {
 		return reasons
 	}
 	what := strings.Join(append(changed, "code that has a limit changes"), ", ")
 	return []string{fmt.Sprintf("%s, but no %s came to a state in which that matters at %s\n%s",
 		what, models, strings.Join(unreached, ",\n  nor at "), advice)}
 }
+
+const editAdvice = "let a client of the model send a request for which the change matters, or give the model's constants values " +
+	"for which it does; or give more --effort. If it can never matter, keep the old spelling, or waive %q"
 
 const advice = "make each limit a constant, and let a .cfg file scale it down until the model goes beyond it, " +
 	"with the limits in their deployed order; or give more --effort"

@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"instep/internal/front/diag"
 	"instep/internal/front/ir"
 	"instep/internal/front/lower"
 	"instep/internal/model/fault"
@@ -21,6 +22,15 @@ type model struct {
 	mixed *ir.Design
 	alone pair[*nodeCode]
 	carriage
+}
+
+// isOfNodes reports whether an error is in code that nodes run, and not only in the model.
+func (m *model) isOfNodes(e *diag.Error) bool {
+	steps := slices.Concat(m.alone[0].steps, m.alone[1].steps)
+	for _, r := range slices.Concat(m.alone[0].rules, m.alone[1].rules) {
+		steps = append(steps, &ir.Step{Body: []ir.Stmt{&ir.Await{Cond: r.def.Body}}})
+	}
+	return ir.RunsAt(steps, e.Pos)
 }
 
 // load gives the model for one of the new design's checks.
@@ -58,11 +68,15 @@ func (s *survey) load(c project.Check, at scale) (*model, error) {
 		}
 	}
 	m.carriage = s.changes.carry(m.alone, at)
-	m.mixed, err = fault.Apply(now.Design, next.Project.Settings, fault.Options{Kills: 1, Outgoing: &fault.Outgoing{
+	outgoing := &fault.Outgoing{
 		Design: before.Design, Settings: old.Project.Settings, Stop: s.opts.Stop,
 		Route: s.route, Rules: history.Rules,
 		Forward: migrate.NewPassage(old.Schema, next.Schema), Backward: migrate.NewPassage(next.Schema, old.Schema),
-	}})
+	}
+	m.mixed, err = fault.Apply(now.Design, next.Project.Settings, fault.Options{Kills: 1, Outgoing: outgoing})
+	if err == nil && m.witness != nil {
+		m.witness.watch(m.mixed, outgoing.Versions)
+	}
 	return m, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -41,6 +42,8 @@ type Options struct {
 	Effort float64
 	// Stop checks a full stop: all nodes are old at first, and they change in one step.
 	Stop bool
+	// Reverses says that the opposite change has passed, so that each difference of the versions is known to be in a model.
+	Reverses bool
 }
 
 // A mixed model has many times the states of its design's own, so the search is bounded. These are for all configurations together.
@@ -102,20 +105,10 @@ func Check(ctx context.Context, old, next Version, opts Options) (*Report, error
 		return &s.Report, nil // a restart
 	}
 	s.changes = changesBetween(s.versions, pair[*nodeCode]{before, now})
-	checks := slices.DeleteFunc(check.Plan(next.Project), func(c project.Check) bool { return c.Replay != "" })
-	// The mistakes of a mixed cluster need several nodes and many steps, and walks find those soonest.
-	slices.SortStableFunc(checks, func(a, b project.Check) int { return cmp.Compare(min(b.Walks, 1), min(a.Walks, 1)) })
-	s.share = cmp.Or(opts.Effort, 1) / float64(len(checks))
-	all, ctx := errgroup.WithContext(ctx)
-	// Each worker compiles the model for itself, which costs as much as a short search. So the configurations share the cores out.
-	workers := cmp.Or(opts.Workers, runtime.GOMAXPROCS(0))
-	atOnce := max(min(workers, maxAtOnce, len(checks)), 1)
-	s.opts.Workers = max(workers/atOnce, 1)
-	all.SetLimit(atOnce)
-	for _, c := range checks {
-		all.Go(func() error { return s.check(ctx, c, asConfigured) })
+	if s.changes.since = waiverFor(before); opts.Reverses || isWaived(next.Project, s.changes.since) {
+		clear(s.changes.verdicts.unseen)
 	}
-	if err := all.Wait(); err != nil && !errors.Is(err, errFailed) {
+	if err := s.checkAll(ctx); err != nil {
 		return nil, err
 	}
 	for _, o := range s.doubted {
@@ -131,7 +124,65 @@ func Check(ctx context.Context, old, next Version, opts Options) (*Report, error
 	case !s.upgraded:
 		return s.conclude([]string{"in no check did MayFail let a node restart as the new version"}), nil
 	}
+	if err := s.askConverse(ctx, opts, pair[*nodeCode]{now, before}); err != nil {
+		return nil, err
+	}
 	return s.conclude(append(s.changes.unjudged(), changedReads(old.Project.Settings, next.Project.Settings)...)), nil
+}
+
+// checkAll searches the mixed model of each of the new version's checks, up to the first that fails.
+func (s *survey) checkAll(ctx context.Context) error {
+	checks := slices.DeleteFunc(check.Plan(s.versions[1].Project), func(c project.Check) bool { return c.Replay != "" })
+	// The mistakes of a mixed cluster need several nodes and many steps, and walks find those soonest. The first check
+	// stays in its place: it is the one most likely to see the edits, after which the others need not look for them.
+	slices.SortStableFunc(checks[min(len(checks), 1):], func(a, b project.Check) int { return cmp.Compare(min(b.Walks, 1), min(a.Walks, 1)) })
+	s.share = cmp.Or(s.opts.Effort, 1) / float64(len(checks))
+	all, ctx := errgroup.WithContext(ctx)
+	// Each worker compiles the model for itself, which costs as much as a short search. So the configurations share the cores out.
+	workers := cmp.Or(s.opts.Workers, runtime.GOMAXPROCS(0))
+	atOnce := max(min(workers, maxAtOnce, len(checks)), 1)
+	s.opts.Workers = max(workers/atOnce, 1)
+	all.SetLimit(atOnce)
+	for _, c := range checks {
+		all.Go(func() error {
+			if s.isConverse && s.changes.verdicts.places() == nil {
+				return nil
+			}
+			return s.check(ctx, c, asConfigured)
+		})
+	}
+	if err := all.Wait(); !errors.Is(err, errFailed) {
+		return err
+	}
+	return nil
+}
+
+// askConverse looks for the edits that no search has seen in the models of the opposite change.
+// Those have the old version's clients, which alone may ask for what the new one has lost.
+func (s *survey) askConverse(ctx context.Context, opts Options, deployed pair[*nodeCode]) (err error) {
+	own := s.changes.verdicts
+	if own.places() == nil {
+		return nil
+	}
+	opts.Progress, opts.NoTrace = nil, true
+	converse := &survey{versions: pair[Version]{s.versions[1], s.versions[0]}, opts: opts, isConverse: true}
+	converse.Result = &explore.Result{Verdict: explore.OK}
+	if converse.route, err = schema.RouteBetween(s.versions[1].Schema, s.versions[0].Schema); err != nil {
+		return nil // there is no opposite change
+	}
+	converse.changes = changesBetween(converse.versions, deployed)
+	sought := converse.changes.verdicts
+	maps.DeleteFunc(sought.unseen, func(e edit, _ bool) bool { return !own.unseen[e.reversed()] })
+	asked := slices.Collect(maps.Keys(sought.unseen))
+	if err := converse.checkAll(ctx); err != nil || converse.Verdict != explore.OK || converse.doubted != nil {
+		return err
+	}
+	for _, e := range asked {
+		if !sought.lacks(e) {
+			own.note(e.reversed())
+		}
+	}
+	return nil
 }
 
 // changedReads names the variables whose reads the settings replace differently. No model has those texts.
@@ -159,6 +210,8 @@ type survey struct {
 	opts     Options
 	share    float64 // of the states and steps, for each configuration
 	changes  *changes
+	// isConverse says that it is only to see some edits, for a survey of the opposite change.
+	isConverse bool
 
 	mu sync.Mutex
 	Report
@@ -184,6 +237,7 @@ var errFailed = errors.New("another configuration has failed")
 // These multiply a configuration's share of the states and steps.
 const (
 	rescaledShare = 0.25 // for its searches at other scales
+	sightedShare  = 4    // for a second search, if the first has seen an edit: here its harm is likeliest to show
 	controlShare  = 4    // for that of one version alone, which must find what a mixed one found by luck
 )
 
@@ -262,8 +316,15 @@ func (s *survey) judge(
 	quiet := s.opts.Options
 	quiet.Progress = nil
 	result, err := run.search(ctx, m.mixed, c, share, quiet)
+	if err == nil && result.Verdict == explore.OK && !run.Exhaustive && m.witness != nil && m.witness.seen != nil {
+		result, err = run.search(ctx, m.mixed, c, share*sightedShare, quiet)
+	}
 	if err != nil {
 		return nil, err
+	}
+	if result.Verdict == explore.Error && !slices.ContainsFunc(result.Errors, m.isOfNodes) {
+		result = &explore.Result{Verdict: explore.Incomplete, Reason: fmt.Sprintf(
+			"%s cannot judge the change, since its properties or clients fail on what old nodes leave: %v", run.Config, result.Errors)}
 	}
 	quiet.NoTrace = true
 	var standIns []string

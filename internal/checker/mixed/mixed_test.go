@@ -258,14 +258,14 @@ func TestEditedLimitsAreJudged(t *testing.T) {
 		{before: `applied < 900 /\ known < 900`, after: `known < 900 /\ applied < 900`, want: explore.OK},
 		{before: "Least(granted, 1) = 0", after: "Least(Least(granted, 500), 1) = 0", want: explore.Incomplete},
 		{before: "Least(Least(granted, 500), 1) = 0", after: "Least(granted, 1) = 0", want: explore.Incomplete},
-		{before: "granted < 1", after: `(Least(applied, 2) = 1 \/ applied > 1) /\ granted < 1`, want: explore.OK},
+		{before: "granted < 1", after: `(Least(applied, 2) = 1 \/ applied > 1) /\ granted < 1`, want: explore.Incomplete},
 		{before: "granted < 1000", after: "granted < 1", want: explore.Invariant},
 		{before: "granted < Cap", after: "granted <= Cap", want: explore.Invariant},
 		{before: "granted < 1000", after: "1000 > granted", want: explore.OK},
 		{before: "granted < 1000", after: "granted < Limits.most", want: explore.OK},
 		{before: "granted < 2", after: "granted <= 1", want: explore.Incomplete},
 		{before: "applied < 2", after: "applied <= 1", want: explore.OK},
-		{before: "granted < 1", after: "granted = 0", want: explore.OK},
+		{before: "granted < 1", after: "granted = 0", want: explore.Incomplete},
 	} {
 		t.Run(test.before+" to "+test.after, func(t *testing.T) {
 			t.Parallel()

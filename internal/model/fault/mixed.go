@@ -36,6 +36,8 @@ type Outgoing struct {
 	Rules []*ir.Def
 	// Stop says that all nodes change at once.
 	Stop bool
+	// Versions is set by Apply: it is the model's variable that says which version each process runs.
+	Versions *ir.Var
 }
 
 // resumes reports whether the change is a full stop of durable plain processes, which go on as if nothing had happened.
@@ -79,10 +81,17 @@ func (m *model) requireSameState() error {
 
 const oldVersion, newVersion = "old", "new"
 
+// RunsOld reports whether a process runs the outgoing version, given the value of Outgoing.Versions.
+func RunsOld(versions, id value.Value) bool {
+	version, ok := versions.Get(id)
+	return ok && version.Text() == oldVersion
+}
+
 // mixing is what a model knows of the version that it replaces.
 type mixing struct {
 	*Outgoing
-	layout  *layout.Layout // of Design
+	next    project.Settings // of the new design
+	layout  *layout.Layout   // of Design
 	cloner  *cloner
 	version *ir.Var
 	copies  []*ir.Var           // the variables that only old code has
@@ -100,7 +109,7 @@ func (m *model) mixIn(out *Outgoing, settings project.Settings) error {
 	if err != nil {
 		return err
 	}
-	x := &mixing{Outgoing: out, cloner: newCloner(), mirrors: map[*ir.Var]*ir.Var{}}
+	x := &mixing{Outgoing: out, next: settings, cloner: newCloner(), mirrors: map[*ir.Var]*ir.Var{}}
 	x.layout, err = layoutOf(out.Design, out.Settings)
 	if err != nil {
 		return err
@@ -109,6 +118,7 @@ func (m *model) mixIn(out *Outgoing, settings project.Settings) error {
 	needPC(m.Design)
 	x.version = addVar(m.Design, "version", nil)
 	x.version.Ghost = true
+	out.Versions = x.version
 	pairs, err := m.pairProcesses(own)
 	if err != nil {
 		return err

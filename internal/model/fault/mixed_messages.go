@@ -177,8 +177,12 @@ func (m *model) keepRequestsReadable() {
 		if port.Kind != layout.KindPort || own == nil || other == nil {
 			continue
 		}
+		before, now := commandsOf(x.Settings.Resources[port.Var.Name]), commandsOf(x.next.Resources[port.Var.Name])
+		isNewCommand := func(request value.Value) bool {
+			return before != nil && now.mayMake(request.Field("body")) && !before.mayMake(request.Field("body"))
+		}
 		refused := func(request value.Value) bool {
-			return r.misfit(request, own, other) != "" || r.other.Fit(r.own.Fit(request, own), other).Digest() != request.Digest()
+			return isNewCommand(request) || r.misfit(request, own, other) != "" || r.other.Fit(r.own.Fit(request, own), other).Digest() != request.Digest()
 		}
 		readable := func(end value.Value) value.Value {
 			return value.Bool(!end.IsFunc() || end.Field("requests").IsNone() || !slices.ContainsFunc(end.Field("requests").Items(), refused))

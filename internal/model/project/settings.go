@@ -59,6 +59,9 @@ type Waiver struct {
 	Reason string `toml:"reason"`
 }
 
+// EditsWaiver begins the name of a waiver that is for upgrades from one version, and not for `build`.
+const EditsWaiver = "edits since "
+
 // Check is one run of the model checker. Its files are named relative to the settings file.
 type Check struct {
 	// Config is the .cfg file, and Module its root module if that is not the design's.

@@ -1,0 +1,155 @@
+package mixed_test
+
+import (
+	"regexp"
+	"slices"
+	"testing"
+
+	"instep/internal/checker/explore"
+	"instep/internal/checker/mixed"
+	"instep/internal/model/project"
+)
+
+// The statement of testdata/bank that charges the fee, and an edit that doubles the rate.
+const charge = "balance := balance + log[applied] - Fee(log[applied]);"
+
+var doubled = []string{`Den = "100"`, `Den = "50"`}
+
+func bank(t *testing.T, edits ...[]string) mixed.Version {
+	t.Helper()
+	return versionOf(t, "testdata/bank", "", slices.Concat(edits...)...)
+}
+
+func withVariable(declaration string) []string {
+	return []string{"log = <<>>, ", declaration + "\n log = <<>>, "}
+}
+
+// The model's deposits of up to 3 get the same fee from both versions. With one of 1000, the replicas disagree.
+func TestAChangeThatNoSearchSeesIsNotPassed(t *testing.T) {
+	const fee = `Max(Floor, n \div Den)`
+	for name, test := range map[string]struct{ both, old, next []string }{
+		"a rate": {next: doubled},
+		"a rounding": {
+			both: []string{`Den = "100"`, `Den = "23"`, `Floor = "5"`, `Floor = "0"`, "Floor = 1", "Floor = 0"},
+			old:  []string{fee, `Floor + (n + Den \div 2) \div Den`}, next: []string{fee, `Floor + (n + (Den + 1) \div 2) \div Den`},
+		},
+		"a comparison": {old: []string{fee, "IF n > 2 THEN 1 ELSE 0"}, next: []string{fee, "IF n = 3 THEN 1 ELSE 0"}},
+		"a polynomial": {
+			old: []string{fee, "n"}, next: []string{fee, "n + n * (n - 1) * (n - 2) * (n - 3)"},
+		},
+		"a rate in an if": {
+			both: []string{charge, `if (Floor > log[applied] \div Den) { balance := balance - Floor; } else { balance := balance - log[applied] \div Den; };`},
+			next: doubled,
+		},
+		"a rate in a name": {
+			both: []string{charge, `with (part = log[applied] \div Den) { balance := balance - Max(Floor, part); };`},
+			next: doubled,
+		},
+		"a rate in a volatile variable": {
+			both: append(withVariable("part = 0,"), charge, `part := log[applied] \div Den; balance := balance - Max(Floor, part);`),
+			next: doubled,
+		},
+		"a rate in an initial value": {
+			both: append(withVariable("den = Den,"), charge, `balance := balance - Max(Floor, log[applied] \div den);`),
+			next: doubled,
+		},
+		"a rate beside a change that is seen": {
+			both: withVariable("total = 0, \\* @durable"),
+			next: append([]string{charge, charge + " total := total + 1;"}, doubled...),
+		},
+		"a rate and another reply": {
+			next: append([]string{"applied |-> applied,", "applied |-> applied + 1,"}, doubled...),
+		},
+		"edits that cancel in the model": {
+			old:  []string{charge, "balance := balance + log[applied]; balance := balance - log[applied];"},
+			next: []string{charge, "balance := balance + 2 * log[applied]; balance := balance - log[applied] - Max(log[applied], log[applied] * (log[applied] - 2));"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			requireVerdict(t, bank(t, test.old, test.both), bank(t, test.next, test.both), explore.Incomplete, " bank.tla:")
+			wider := []string{"{0, 1, 2, 3}", "{0, 1, 2, 3, 1000}"}
+			requireVerdict(t, bank(t, test.old, test.both, wider), bank(t, test.next, test.both, wider), explore.Invariant, "")
+		})
+	}
+}
+
+func TestAnotherSpellingIsPassed(t *testing.T) {
+	for name, edits := range map[string][]string{
+		"other names":     {"Fee(", "Charge(", "r.body", "request.body", "(r =", "(request =", "r.conn", "request.conn", "r.seq", "request.seq", "serve:", "work:"},
+		"another order":   {charge, "balance := log[applied] - Fee(log[applied]) + balance;"},
+		"a name":          {charge, "with (n = log[applied]) { balance := balance + n - Fee(n); };"},
+		"two statements":  {charge, "balance := balance + log[applied]; balance := balance - Fee(log[applied]);"},
+		"an operator":     {charge, "balance := balance + Net(log[applied]);", "(*\n--mpcal", "Net(n) == LET fee == Fee(n) IN n - fee\n(*\n--mpcal"},
+		"a denial":        {"IF a > b THEN a ELSE b", "CASE a <= b -> b [] OTHER -> a"},
+		"a bound":         {"r.body > 0", "1 <= r.body"},
+		"a count to show": append(withVariable("most = 0, \\* @status"), charge, charge+" if (balance > most) { most := balance; };"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			requireVerdict(t, bank(t), bank(t, edits), explore.OK, "")
+		})
+	}
+}
+
+func TestAChangeThatIsSeenAndBreaksNothingIsPassed(t *testing.T) {
+	const reply = "balance |-> balance]"
+	for name, edits := range map[string][]string{
+		"a reply":                {reply, "balance |-> balance + 1]"},
+		"a new stored variable":  append(withVariable("total = 0, \\* @durable"), charge, charge+" total := total + 1;"),
+		"a new volatile one":     append(withVariable("asks = 0,"), "if (self = 1 /\\", "asks := 1 - asks; if (self = 1 /\\", reply, "balance |-> balance + asks]"),
+		"a local name's reply":   {reply, "balance |-> LET shown == balance + 1 IN IF shown > 1 THEN shown ELSE 0]"},
+		"a request that it bars": {"r.body > 0", "r.body > 1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			requireVerdict(t, bank(t), bank(t, edits), explore.OK, "")
+		})
+	}
+}
+
+func TestAWaiverIsForOneOldVersion(t *testing.T) {
+	t.Parallel()
+	respelt := []string{"r.body > 0", `r.body > 0 /\ applied >= 0`}
+	old, next := bank(t), bank(t, respelt)
+	name := regexp.MustCompile(`edits since \w+`).FindString(upgrade(t, old, next, false).Reason)
+	next.Project.Waivers = []project.Waiver{{Name: name, Reason: "no count is negative"}}
+	requireVerdict(t, old, next, explore.OK, "")
+	requireVerdict(t, bank(t, []string{"Either node", "Each node"}), next, explore.Incomplete, "because of bank.tla")
+}
+
+// An old node would fail its assertion on "empty", but its gateway has no such command.
+func TestOldNodesGetOnlyWhatTheirCommandsMake(t *testing.T) {
+	t.Parallel()
+	const declared = "[[resource.clients.command]]\nsyntax = \"EMPTY\"\nrequest = '[op |-> \"empty\"]'"
+	unknown := []string{"else if (b.op = Op) { balance := 0; }", "", ", O(Op, 0)}", "}"}
+	next := versionOf(t, "testdata/till", "")
+	requireVerdict(t, versionOf(t, "testdata/till", "", append(unknown, declared, "")...), next, explore.OK, "")
+	requireVerdict(t, versionOf(t, "testdata/till", "", unknown...), next, explore.Assertion, "")
+}
+
+// Old nodes fill a ghost in a form that the new invariant cannot read. That says nothing of their data.
+func TestAnErrorInAPropertyIsNoViolation(t *testing.T) {
+	t.Parallel()
+	with := func(field string) mixed.Version {
+		return bank(t, withVariable("notes = <<>>, \\* @ghost"), []string{
+			charge, charge + " notes := Append(notes, [" + field + " |-> applied]);",
+			"applied[1] = applied[2] =>", `(\A i \in DOMAIN notes[1] : notes[1][i].` + field + ` > 0) /\ applied[1] = applied[2] =>`,
+		})
+	}
+	requireVerdict(t, with("n"), with("at"), explore.Incomplete, "cannot judge the change")
+}
+
+// A search of the new command stands for all the code that only it can reach.
+func TestTheTestsForANewStringAreOneEdit(t *testing.T) {
+	t.Parallel()
+	const pays = `if (self = 1 /\ r.body.op = "pay") {`
+	with := func(ops, rarely string) mixed.Version {
+		return version(t, "", `{"pay"}`, ops, pays, `if (self = 1 /\ (r.body.op = "pay" \/ r.body.op = "tip")) {`,
+			"body |-> total \\div Unit", "body |-> IF "+rarely+` /\ total < 0 THEN 1 ELSE total \div Unit`)
+	}
+	old := version(t, "")
+	requireVerdict(t, old, with(`{"pay", "tip"}`, `r.body.op = "tip"`), explore.OK, "")
+	requireVerdict(t, old, with(`{"pay"}`, `r.body.op = "tip"`), explore.Incomplete, `the tests for "tip"`)
+	requireVerdict(t, old, with(`{"pay", "tip"}`, `r.body.op = "pay"`), explore.Incomplete, "because of mirror.tla")
+}
