@@ -9,6 +9,14 @@ UpToDate(m, log, baseTerm) ==
     \/ m.logTerm > LastTerm(log, baseTerm)
     \/ m.logTerm = LastTerm(log, baseTerm) /\ m.index >= LogLast(log)
 
+(* Whether a leader's log, which has term t at index i, lacks the entry at `commit`. Only `trust` can bring that about. *)
+Contradicts(i, t, log, baseTerm, commit) ==
+    IF i = commit THEN t # TermAt(log, baseTerm, commit) ELSE i < commit /\ t > TermAt(log, baseTerm, commit)
+AppendContradicts(m, log, baseTerm, commit) ==
+    /\ m.index <= commit
+    /\ LET n == Min(commit - m.index, Len(m.entries))
+       IN Contradicts(m.index + n, IF n = 0 THEN m.logTerm ELSE m.entries[n].term, log, baseTerm, commit)
+
 (* An entry is [term, cmd], or [term, cmd, more, bytes] if it has several commands or an MSET. It is applied in one step. *)
 Entry(t, cmds, bytes) ==
     IF Len(cmds) = 1 /\ cmds[1].op # "mset" THEN [term |-> t, cmd |-> cmds[1]]
@@ -21,12 +29,24 @@ SetAll(words) == [op |-> "mset", key |-> words[1], args |-> Tail(words), id |-> 
 
 Join(nonces, change) == [op |-> "join", key |-> "", args |-> [p \in Node |-> FromInt(nonces[p])], id |-> "", ticket |-> change]
 
+(* The keys that command c may have left as they are in table t. It did not change the others, or a later one did so again. *)
+(* These commands store only what they carry, or a number. Any other may have made any value.                              *)
+Carries(c) == c.op \in {"set", "setif", "mset", "incrby", "decrby", "del"}
+LeftBy(t, c) ==
+    LET Has(k, value) == k \in DOMAIN t /\ t[k] = value
+    IN CASE c.op \in {"set", "setif"} -> {k \in {c.key} : Has(k, c.args[1])}
+         [] c.op = "mset" -> {Word(c, 2 * i - 1) : i \in {j \in 1..Words(c) \div 2 : Has(Word(c, 2 * j - 1), Word(c, 2 * j))}}
+         [] c.op \in {"incrby", "decrby"} -> {k \in {c.key} : k \in DOMAIN t /\ IsInt(t[k])}
+         [] c.op = "del" -> {k \in Keys(c) : k \notin DOMAIN t}
+         [] OTHER -> Written(c)
+LeftByEntry(t, e) == UNION {LeftBy(t, Command(e, i)) : i \in 1..Count(e)}
+
 RECURSIVE BytesChanged(_, _, _, _)
 BytesChanged(t, e, lo, hi) ==
-    IF lo = hi THEN BytesWritten(t, Command(e, lo))
+    IF lo = hi THEN IF Carries(Command(e, lo)) THEN 0 ELSE BytesWritten(t, Command(e, lo))
     ELSE BytesChanged(t, e, lo, (lo + hi) \div 2) + BytesChanged(t, e, (lo + hi) \div 2 + 1, hi)
 
-(* The bytes that it takes to send the entries lo..hi, or the values that their keys have in table t. *)
+(* The bytes that it takes to send the entries lo..hi, or the values that they have left in table t. *)
 RECURSIVE Cost(_, _, _, _)
 Cost(log, t, lo, hi) ==
     IF lo > hi THEN 0

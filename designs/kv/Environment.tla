@@ -150,7 +150,8 @@ Variants(m) ==
     macro GiveOrder() {
         await Stormy /\ MayOrder(Len(ordered) + 1);
         with (op \in Orders, n \in IF op \in Advice THEN Leaders ELSE Node,
-              to \in IF op \in Advice THEN Named(Node) ELSE IF op = "limit" THEN 0..Level ELSE {0}) {
+              to \in IF op \in Advice THEN Named(Node) ELSE IF op = "limit" THEN 0..Level
+                     ELSE IF op = "trust" THEN {(Len(ordered) + 1) * EraTerms} ELSE {0}) {
             await op = "drain" => \A i \in DOMAIN ordered : ordered[i] # "drain";
             ordered := Append(ordered, op);
             operator[n] := PortSend(operator[n], Len(ordered), 0, [op |-> op, n |-> to]);

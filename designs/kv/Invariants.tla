@@ -9,6 +9,8 @@ VARIABLES clients, operator, boots, monitor, chosen, owed, node, ordered,
           role, serving, sure, nonce, commit, nonces, blanks, match, round, confirmed, served, reads, later, writes, conns,
           cursor, kept, older, backup, saved, added, gathered, words
 
+EraTerms == 1000000  \* the terms that `instep trust` gives are multiples of this
+
 Leaders == {n \in Node : role[n] = "leader"}
 Started == {n \in Node : role[n] # "new" \/ sure[n] \/ nonce[n] # 0}
 Whole == {n \in Node : applied[n] >= 0}  \* the others are taking a snapshot
@@ -122,6 +124,12 @@ TablesFollowTheLog ==
 (* verify evaluates these on a running cluster. So they use no ghost, and      *)
 (* each looks at one entry of a log, or at the digest of a table.              *)
 
+(* Each `trust` begins an era of terms, and may give up committed entries. So nodes must agree only *)
+(* once they are in one era, and have committed an entry of it.                                     *)
+Era(t) == t \div EraTerms
+IsOfEra(n, i, era) == Era(term[n]) = era /\ Era(TermOf(n, i)) = era
+ShareEra(a, b, index) == IsOfEra(a, index[a], Era(term[a])) /\ IsOfEra(b, index[b], Era(term[a]))
+
 BothHold(a, b, i) == i \in Held(a) /\ i \in Held(b)
 
 LastEntriesMatch ==
@@ -132,19 +140,24 @@ LastEntriesMatch ==
 LastCommitsAgree ==
     \A a, b \in Node :
         LET i == Lesser(commit[a], commit[b])
-        IN (a < b /\ BothHold(a, b, i)) => LogAt(log[a], i) = LogAt(log[b], i)
+        IN (a < b /\ BothHold(a, b, i) /\ ShareEra(a, b, commit)) => LogAt(log[a], i) = LogAt(log[b], i)
 
 (* A leader has the last entry that a node of no later term knows to be committed. *)
 LeadersHoldCommits ==
-    \A a \in Leaders : \A b \in Node : term[b] <= term[a] =>
+    \A a \in Leaders : \A b \in Node : (term[b] <= term[a] /\ IsOfEra(b, commit[b], Era(term[a]))) =>
         /\ commit[b] <= LogLast(log[a])
         /\ BothHold(a, b, commit[b]) => TermOf(a, commit[b]) = TermOf(b, commit[b])
 
 TablesAgree ==
-    \A a, b \in Whole : (a < b /\ applied[a] = applied[b]) =>
+    \A a, b \in Whole : (a < b /\ applied[a] = applied[b] /\ ShareEra(a, b, applied)) =>
         Fingerprint(table[a]) = Fingerprint(table[b]) /\ LogLast(ids[a]) = LogLast(ids[b])
 
 (********************************* Old disks *********************************)
+
+(* A follower that its leader counts has the leader's history, whatever `trust` has given up. *)
+FollowersShareTheHistory ==
+    \A a \in Leaders : \A b \in Whole \ {a} :
+        (match[a][b] > 0 /\ sure[b] /\ nonces[a][b] = 0 /\ term[b] = term[a] /\ applied[a] = applied[b]) => table[a] = table[b]
 
 (* A node counts itself as it would count another, and its witness vouches only for a sure one. *)
 UnsureNodesKnowIt ==

@@ -76,6 +76,16 @@ EXTENDS Entries
         boot[self] := TRUE;
     }
 
+    \* The node may have forgotten votes and entries, so it goes on in a term beyond all that absent nodes have used.
+    \* Whoever it helps to elect then has a term of its own, and entries that are newer than any which were given up.
+    macro Trust(unusedTerm) {
+        if (~sure) {
+            if (role # "outdated") { Follow(term); };
+            EnterTerm(Max(term + 1, unusedTerm));
+            BecomeSure();
+        };
+    }
+
     \* Whether a node is sure or blank is noted together with what it said.
     macro Note(m) {
         if (nonces[m.from] # m.nonce) { nonces[m.from] := m.nonce; };

@@ -42,14 +42,15 @@ Notes(n, m) == nonces'[n][m.from] = m.nonce /\ (m.blank => m.from \in blanks'[n]
 (* How far a message shows its sender's log. *)
 Extent(m) == IF m.type = "append" THEN m.index + Len(m.entries) ELSE m.index
 
-(* A piece has every key that changed since the follower's last one. The final piece leaves nothing to come. *)
+(* A piece has every key that changed since the follower's last one, unless a later piece must have it. The final piece leaves nothing to come. *)
 IsWholePiece(m) ==
     LET before == StoreAt(chosen, m.cursor.at).data
         after == StoreAt(chosen, m.last).data
+        now == StoreAt(chosen, m.index).data
         Value(data, key) == GET(data, <<key>>).reply
     IN /\ m.cursor.term = m.term
        /\ \A key \in DOMAIN before \cup DOMAIN after :
-            Value(before, key) # Value(after, key) => key \in DOMAIN m.changed \cup m.gone
+            (Value(before, key) # Value(after, key) /\ Value(after, key) = Value(now, key)) => key \in DOMAIN m.changed \cup m.gone
        /\ m.once # <<>> => m.last = m.index /\ m.cursor.i + 1 >= m.cursor.n
 
 (* What a message says of its sender is true. *)
@@ -248,7 +249,7 @@ FullMemoryRefuses ==
                     refused == \/ \E a \in clients'[n].replies : Own(a) /\ IsOutOfMemory(a.body)
                                \/ \E q \in Taken(n)' : Own(q) /\ ~OnlyReads(r.body) /\ (q.cmd # r.body \/ q \in Waiting(n)')
                     logged == UNION {Queued(CommandsOf(LogAt(log'[n], i))) : i \in LogLast(log[n]) + 1..LogLast(log'[n])}
-                IN IF full THEN Runs(n) => \A c \in logged : c.op = "del" \/ c.id # "" ELSE ~refused \/ IsDisabled(r.body, 0)
+                IN IF full THEN Runs(n) => \A c \in logged : c.op = "del" \/ c.id # "" ELSE ~refused \/ IsDisabled(r.body, 0) \/ Strays(r.body)
       ]_<<clients, crowded>>
 
 (********************************** Backups **********************************)

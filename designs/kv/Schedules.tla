@@ -5,7 +5,7 @@ EXTENDS Workload
 CONSTANTS Replicas, Node, Majority, Leaders
 VARIABLES links, pulseLinks, clients, operator, boots, electionTimer, beatTimer,
           apart, weather, plot, script, faultsBefore, issued, owed, node, monitor, chosen, answered,
-          term, log, commit, served, applied, ids, role, serving, sure, cursor, writes, blank, sweep, restore, saved, added, resting, level,
+          term, log, baseTerm, commit, served, applied, ids, role, serving, sure, cursor, writes, blank, sweep, restore, saved, added, resting, level,
           draining, holding, laggards, relayed, skips
 
 Stormy == weather.lull = 0
@@ -64,9 +64,19 @@ MostlyBlank(nodes) == [n \in nodes |-> [state |-> IF n = 1 THEN "founded" ELSE "
 FirstOrder(i) == i = 1
 TwoOrders(i) == i <= 2
 
+(* Disks are lost however few copies are left, and the operator trusts what remains. An older version does not bear that. *)
+RecklessFaults(n) == Stormy /\ ~InMixedModel /\ 3 * FaultsSoFar < Len(chosen) /\ n \notin apart /\ apart # {}
+WhileUnsure(i) == ~InMixedModel /\ i <= 3 * FaultsSoFar /\ \E n \in Node : ~sure[n]
+
 (*********************************** Lulls ***********************************)
 
 PacedLulls == Silent /\ Len(chosen) % 8 = 7
+(* A hollow node votes as if it had the snapshot that it began. If `trust` has given that up, the operator must empty its disk. *)
+NoHollowNodeIsAhead ==
+    LET Last(n) == IF LogLast(log[n]) > LogBase(log[n]) THEN LogAt(log[n], LogLast(log[n])).term ELSE baseTerm[n]
+    IN \A n, p \in Node : (applied[n] < 0 /\ applied[p] >= 0) =>
+        Last(p) > Last(n) \/ (Last(p) = Last(n) /\ LogLast(log[p]) >= LogLast(log[n]))
+LullsAfterTrust == PacedLulls /\ NoHollowNodeIsAhead /\ Cardinality({n \in Node : applied[n] < 0}) < Majority
 SomeNodeIsHollow == \E n \in Node : applied[n] < 0
 InStorms(n) == Stormy
 StepsSoFar == TLCGet("level")
@@ -148,6 +158,8 @@ Rejoined == \E n \in Node : sure[n] /\ boots[n].state = "unknown"
 Rebuilt == \E n \in Node : sure[n] /\ boots[n].state = "blank" /\ LogBase(log[n]) > 0
 (* A step that completes a snapshot of several pieces. *)
 Installed == \E n \in Node : cursor[n].i > 0 /\ applied'[n] > applied[n]
+(* A step in which a node gives up entries that it had applied. *)
+GaveUpHistory == \E n \in Node : applied[n] > 1 /\ applied'[n] < 0 /\ LogLast(log'[n]) = 0 /\ role'[n] = "follower"
 (* A step that learns of a level and of a restore together. *)
 LearntFromSnapshot == \E n \in Node : level'[n] > level[n] /\ restore'[n] # restore[n]
 Obeyed == \E n \in Node : operator[n].replies # {}

@@ -159,6 +159,14 @@ ServeBlurred(store, request) == [Serve(store, request) EXCEPT !.reply = Blurred(
 Returned(monitor, id, reply) ==
     IF InMixedModel THEN LinReturn(monitor, id, Blurred(reply), ServeBlurred) ELSE LinReturn(monitor, id, reply, Serve)
 
+(* Whether a request has a key of another slot than its first. The keys of an added write are its author's to say. *)
+SpansSlots(request) ==
+    LET keys == CASE request.op = "mset" -> {request.args[2 * i] : i \in 1..Len(request.args) \div 2}
+                  [] request.op = "del"  -> {request.args[i] : i \in DOMAIN request.args}
+                  [] SingleKey(request)  -> {}
+                  [] OTHER -> {request.args[i] : i \in DOMAIN request.args} \cup Written(request)
+    IN \E k \in keys : (RealSlots \/ k = "far") /\ ClusterSlot(k) # ClusterSlot(request.key)
+
 Judge(monitor, id, reply, session) ==
     LET request == monitor.pending[id].op
     IN CASE IsRedirect(reply)    -> LinRefuse(monitor, id)
@@ -167,7 +175,7 @@ Judge(monitor, id, reply, session) ==
          [] IsNotEnabled(reply)  -> IF IsDisabled(request, 0) /\ ~session.redirected THEN LinRefuse(monitor, id) ELSE Impossible(monitor)
          [] IsInterrupted(reply) -> IF OnlyReads(request) THEN LinRefuse(monitor, id) ELSE Impossible(monitor)
          [] IsUnknown(reply)     -> IF OnlyReads(request) \/ session.redirected THEN Impossible(monitor) ELSE LinUnknown(monitor, id, FALSE)
-         [] reply = CrossSlot    -> IF \E i \in DOMAIN request.args : request.args[i] = "far" THEN LinRefuse(monitor, id) ELSE Impossible(monitor)
+         [] reply = CrossSlot    -> IF SpansSlots(request) THEN LinRefuse(monitor, id) ELSE Impossible(monitor)
          [] OTHER                -> IF session.redirected THEN Impossible(monitor) ELSE Returned(monitor, id, reply)
 
 RECURSIVE Abandoned(_, _, _)

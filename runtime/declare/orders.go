@@ -34,8 +34,11 @@ func NewOrderBook(s *schema.Schema, port schema.Resource, o Orders) (*OrderBook,
 			continue
 		}
 		scope := &Syntax{Params: []Param{{Name: "node", Kind: Int}}, Fixed: 1}
-		if name == Limit {
+		switch name {
+		case Limit:
 			scope.Params[0].Name = "level"
+		case Trust:
+			scope.Params[0].Name = "term"
 		}
 		term, err := ParseTerm(text, scope)
 		if err != nil {
@@ -57,7 +60,7 @@ func NewOrderBook(s *schema.Schema, port schema.Resource, o Orders) (*OrderBook,
 	return book, err
 }
 
-// Request is the body of an order, if the design takes it. Limit takes a level, and Move, Sick and Well a node's id.
+// Request is the body of an order, if the design takes it. Limit takes a level, Trust a term, and Move, Sick and Well a node's id.
 func (b *OrderBook) Request(order string, node int64) (body string, ok bool) {
 	t := b.templates[order]
 	if t == nil {

@@ -86,13 +86,19 @@ func (p port) declarations() (declare.Port, error) {
 	}
 	own.Orders = usual.Orders
 	own.Orders.Limit = "" // it goes with a [level] of the design's own
-	for _, order := range []*string{&own.Orders.Drain, &own.Orders.Sick, &own.Orders.Well, &own.Orders.Trust} {
+	for _, order := range []*string{&own.Orders.Drain, &own.Orders.Sick, &own.Orders.Well} {
 		if !fits(declare.Port{Orders: declare.Orders{Drain: *order}}) {
 			*order = ""
 		}
 	}
 	if !fits(declare.Port{Orders: declare.Orders{Move: own.Orders.Move}}) {
 		own.Orders.Move = ""
+	}
+	own.Orders.Trust = ""
+	for _, order := range []string{`[op |-> "trust"]`, usual.Orders.Trust} { // with its term, if the design has a place for that
+		if usual.Orders.Trust != "" && fits(declare.Port{Orders: declare.Orders{Trust: order}}) {
+			own.Orders.Trust = order
+		}
 	}
 	if p.settings.TakesCommands() && !slices.ContainsFunc(own.Commands, func(c declare.Command) bool { return c.Request != "" }) {
 		return own, diag.Errorf(settingsFile(p.project), "port %s declares no commands", p.resource.Name).

@@ -3,17 +3,28 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"instep/internal/engine/process/admin"
+	"instep/internal/engine/process/deploy"
 	"instep/runtime/declare"
 )
 
-// trustTimeout is how long the groups that have a sure majority again may take to serve.
-const trustTimeout = time.Minute
+const (
+	// trustTimeout is how long the groups that have a sure majority again may take to serve.
+	trustTimeout = time.Minute
+	// eraTerms is how many terms an era has. Each run of Trust begins one, and eraFile has the number of the last.
+	eraTerms = 1_000_000
+	eraFile  = "trust-era"
+)
 
 // Trust tells unsure nodes of groups that do not serve that their disks are good enough, and waits for the groups
 // that can then serve. It never makes more than a bare majority of a group sure. An election then needs the vote of
@@ -39,8 +50,12 @@ func (f *Folder) Trust(ctx context.Context, nodes []int) error {
 		}
 		trusted = append(trusted, chosen...)
 	}
+	term, err := f.unusedTerm(s.Nodes, time.Now())
+	if err != nil {
+		return err
+	}
 	for _, n := range trusted {
-		if accepted, err := f.admin.Order(ctx, admin.Order{Node: n.ID, Op: declare.Trust}); err != nil {
+		if accepted, err := f.admin.Order(ctx, admin.Order{Node: n.ID, Op: declare.Trust, N: term}); err != nil {
 			return err
 		} else if !accepted {
 			return fmt.Errorf("node %d refused the order", n.ID)
@@ -52,6 +67,25 @@ func (f *Folder) Trust(ctx context.Context, nodes []int) error {
 		return !slices.ContainsFunc(opened, func(g int) bool { return !compare(s.Nodes[g*f.Replicas : (g+1)*f.Replicas]) }), nil
 	})
 	return err
+}
+
+// unusedTerm begins an era, and gives its first term. Absent nodes may be in any era that a node which answers or this
+// folder knows of. The clock only orders runs from different folders, of which no node that answers has heard.
+func (f *Folder) unusedTerm(nodes []Node, now time.Time) (int64, error) {
+	name := filepath.Join(f.Dir, eraFile)
+	var era int64
+	if text, err := os.ReadFile(name); err == nil {
+		if era, err = strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err != nil {
+			return 0, fmt.Errorf("%s: %w", name, err)
+		}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	for _, n := range nodes {
+		era = max(era, n.term/eraTerms)
+	}
+	era = max(era+1, now.Unix())
+	return era * eraTerms, deploy.WriteFile(name, fmt.Appendln(nil, era), 0o600)
 }
 
 func (s *Status) requireUnsure(nodes []int) error {

@@ -6,8 +6,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"instep/internal/engine/process/admin"
 	"instep/internal/engine/process/deploy"
+	"instep/internal/engine/process/machine"
 	"instep/runtime/declare"
 )
 
@@ -44,6 +47,63 @@ func TestTrustKeepsWhatANamedNodeHolds(t *testing.T) {
 	client = connect(t, f)
 	for i := range 64 {
 		expect(t, client, fmt.Sprint("get k", i), fmt.Sprint(i))
+	}
+}
+
+// A node is away while its group gives up writes that it holds, in later terms than any other node remembers.
+func TestANodeThatMissedTrustTakesTheNewHistory(t *testing.T) {
+	for name, givenUp := range map[string]int{"longer": 300, "shorter": 3} {
+		t.Run(name, func(t *testing.T) {
+			f, _ := store(t, deploy.Plan{Groups: 1, Replicas: 3})
+			for range 3 {
+				must(f.Down(t.Context()))
+				succeed(t, f.Start(0), f.Start(1), f.Start(2))
+				awaitLevel(t, f)
+			}
+			client := connect(t, f)
+			for i := range givenUp {
+				expect(t, client, fmt.Sprint("set given-up ", i), "OK")
+			}
+			awaitLevel(t, f)
+			must(f.Down(t.Context()))
+			succeed(t, os.RemoveAll(f.DataDir(1)), os.RemoveAll(f.DataDir(2)), f.Start(1), f.Start(2))
+			eventually(t, "two were unsure", func() bool {
+				nodes := f.Status(t.Context()).Nodes
+				return nodes[1].Unsure && nodes[2].Unsure
+			})
+			succeed(t, f.Trust(t.Context(), []int{1, 2}))
+			client = connect(t, f)
+			for i := range 30 {
+				expect(t, client, "incr after", fmt.Sprint(i+1))
+			}
+			succeed(t, f.Start(0))
+			awaitLevel(t, f)
+			eventually(t, "the node that was away led", func() bool {
+				for _, n := range f.Status(t.Context()).Nodes[1:] {
+					_, _ = f.admin.Order(t.Context(), admin.Order{Node: n.ID, Op: declare.Move, N: 1}) // only a leader obeys
+				}
+				return f.Status(t.Context()).Nodes[0].Serving
+			})
+			client = connect(t, f)
+			expect(t, client, "get after", "30")
+			expect(t, client, "exists given-up", "0")
+		})
+	}
+}
+
+func TestEachTrustHasALaterTerm(t *testing.T) {
+	blank := func() *Folder { return &Folder{Machine: machine.Machine{Cluster: &deploy.Cluster{Dir: t.TempDir()}}} }
+	f := blank()
+	now := time.Now()
+	first := must(f.unusedTerm(nil, now))
+	for what, term := range map[string]int64{
+		"the folder": must(f.unusedTerm(nil, now.Add(-time.Hour))),
+		"a node":     must(blank().unusedTerm([]Node{{term: first + 7}}, now.Add(-time.Hour))),
+		"the clock":  must(blank().unusedTerm(nil, now.Add(time.Second))),
+	} {
+		if term < first+eraTerms {
+			t.Errorf("with only %s to go by, term %d followed %d", what, term, first)
+		}
 	}
 }
 

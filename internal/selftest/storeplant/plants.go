@@ -121,6 +121,25 @@ var assorted = []Plant{
 		Config: "catchup.cfg",
 	},
 	{
+		Name:   "snapshot-misses-an-increment",
+		Edits:  []Edit{{`k \in DOMAIN t /\ IsInt(t[k])`, "FALSE"}},
+		Config: "catchup.cfg",
+	},
+	{
+		Name:   "trust-keeps-its-term",
+		Edits:  []Edit{{"EnterTerm(Max(term + 1, unusedTerm));", ""}},
+		Config: "trust.cfg",
+	},
+	{
+		Name: "given-up-history-is-kept",
+		Edits: []Edit{
+			{"if (AppendContradicts(m, log, baseTerm, commit))", "if (FALSE)"},
+			{"if (Contradicts(m.index, m.logTerm, log, baseTerm, commit))", "if (FALSE)"},
+			{`last >= commit \/ TermAt(log, baseTerm, commit) = term`, "TRUE"},
+		},
+		Config: "trust.cfg",
+	},
+	{
 		Name:   "commit-an-older-term",
 		Edits:  []Edit{{`stored[p] > commit /\ stored[p] >= first`, "stored[p] > commit"}},
 		Config: "walk3.cfg",
