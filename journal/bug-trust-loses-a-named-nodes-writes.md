@@ -10,4 +10,4 @@ Found by an independent tester (a model). With five nodes named, the three empty
 
 **Cost.** Four nodes of five that all have data cannot be named together: the status does not say whose log is newest, and `applied` may lag the log.
 
-**Not fixed.** A sure node that the tool cannot reach may still take part in that election. And a node that returns later with the history that was given up can overwrite later writes. Both need a change of the design, such as a quorum of the named nodes and a number for each history. That was not tried.
+**Not fixed.** A sure node that the tool cannot reach may still take part in that election. That needs a change of the design, such as a quorum of the named nodes, which was not tried. A node that returns later [is safe](bug-trust-returning-node-takes-the-lead.md).
