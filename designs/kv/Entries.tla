@@ -9,13 +9,13 @@ UpToDate(m, log, baseTerm) ==
     \/ m.logTerm > LastTerm(log, baseTerm)
     \/ m.logTerm = LastTerm(log, baseTerm) /\ m.index >= LogLast(log)
 
-(* Whether a leader's log, which has term t at index i, lacks the entry at `commit`. Only `trust` can bring that about. *)
-Contradicts(i, t, log, baseTerm, commit) ==
-    IF i = commit THEN t # TermAt(log, baseTerm, commit) ELSE i < commit /\ t > TermAt(log, baseTerm, commit)
-AppendContradicts(m, log, baseTerm, commit) ==
+(* Whether an append shows that its leader lacks the entry at `commit`. Only `trust` can bring that about. *)
+Contradicts(m, log, baseTerm, commit) ==
     /\ m.index <= commit
     /\ LET n == Min(commit - m.index, Len(m.entries))
-       IN Contradicts(m.index + n, IF n = 0 THEN m.logTerm ELSE m.entries[n].term, log, baseTerm, commit)
+           theirs == IF n = 0 THEN m.logTerm ELSE m.entries[n].term
+           own == TermAt(log, baseTerm, commit)
+       IN IF m.index + n = commit THEN theirs # own ELSE theirs > own
 
 (* An entry is [term, cmd], or [term, cmd, more, bytes] if it has several commands or an MSET. It is applied in one step. *)
 Entry(t, cmds, bytes) ==

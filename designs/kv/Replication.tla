@@ -50,19 +50,19 @@ EXTENDS Entries
                         nonce |-> nonces[self], blank |-> blank];
     }
 
-    \* The leader has the last committed entry if it made it, or if its message, which ends at `last`, shows it.
-    macro AckCommitted(m, last) {
-        Ack(m, last >= commit \/ TermAt(log, baseTerm, commit) = term, commit);
+    \* The leader has the last committed entry if it made it, or has sent it. Otherwise it is asked to send from there.
+    macro AckCommitted(m, isSent) {
+        Ack(m, isSent \/ TermAt(log, baseTerm, commit) = term, commit);
     }
 
     macro OnAppend(m) {
         HearLeader(m);
-        if (AppendContradicts(m, log, baseTerm, commit)) { GiveUpHistory(m); }
+        if (Contradicts(m, log, baseTerm, commit)) { GiveUpHistory(m); }
         else if (applied = Hollow) {
             \* The leader will take this node's word for its commit index, so it must first show that entry.
             if (m.commit >= commit \/ commit \in m.index..m.index + Len(m.entries)) { AskForPiece(m); }
             else { Ack(m, FALSE, commit); };
-        } else if (m.index < commit) { AckCommitted(m, m.index + Len(m.entries)); }
+        } else if (m.index < commit) { AckCommitted(m, m.index + Len(m.entries) >= commit); }
         else if (m.index > LogLast(log)) { Ack(m, FALSE, LogLast(log)); }
         else if (TermAt(log, baseTerm, m.index) # m.logTerm) { Ack(m, FALSE, commit); }
         else {

@@ -80,7 +80,7 @@ EXTENDS Entries
     \* Whoever it helps to elect then has a term of its own, and entries that are newer than any which were given up.
     macro Trust(unusedTerm) {
         if (~sure) {
-            if (role # "outdated") { Follow(term); };
+            if (role \notin {"new", "outdated"}) { Follow(term); };
             EnterTerm(Max(term + 1, unusedTerm));
             BecomeSure();
         };

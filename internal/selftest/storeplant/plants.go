@@ -133,9 +133,8 @@ var assorted = []Plant{
 	{
 		Name: "given-up-history-is-kept",
 		Edits: []Edit{
-			{"if (AppendContradicts(m, log, baseTerm, commit))", "if (FALSE)"},
-			{"if (Contradicts(m.index, m.logTerm, log, baseTerm, commit))", "if (FALSE)"},
-			{`last >= commit \/ TermAt(log, baseTerm, commit) = term`, "TRUE"},
+			{"if (Contradicts(m, log, baseTerm, commit))", "if (FALSE)"},
+			{`isSent \/ TermAt(log, baseTerm, commit) = term`, "TRUE"},
 		},
 		Config: "trust.cfg",
 	},
