@@ -72,10 +72,11 @@ type inbox struct {
 
 type receipt struct {
 	position
-	digest uint64
-	reader *model // the version that read it; nil if that is from the marks, and the check lacks it
-	at     moment
-	owed   bool // it comes from the node's mark
+	digest    uint64
+	reader    *model // the version that read it; nil if that is from the marks, and the check lacks it
+	at        moment
+	owed      bool // it comes from the node's mark
+	isUndated bool // which did not say what version read it
 }
 
 type nonceRead struct {
@@ -390,7 +391,7 @@ func (g *group) judge(n, sender *node, resource, out int, in *inbox, read *recei
 			gap = sender.unreported(otherVersion)
 			sent = nil
 		}
-		if sent != nil && sent.digest != read.digest && sent.converted != read.digest {
+		if sent != nil && !read.matches(sent.digest) && !read.matches(sent.converted) {
 			fail("and it is not what that node sent").Sent = &Sending{sender.id, sent.event, sent.digest}
 			return false
 		}

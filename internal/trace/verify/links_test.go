@@ -43,13 +43,27 @@ func TestAnOwedReadKeepsTheVersionThatMadeIt(t *testing.T) {
 	const body = 1000
 	first := pair("old")
 	reader := first.nodes[1]
-	reader.inboxes[0].reads = []receipt{{position: position{nonce: 7}, digest: body, reader: first.model, at: moment{event: 1, clock: 9}}}
+	reader.inboxes[0].reads = []receipt{{position: position{nonce: 7}, reader: first.model, at: moment{event: 1, clock: 9}}}
 	for name, c := range map[string]struct {
-		group          *group
+		group *group
+		// isUndated says that the marks are of version 2, whose checker may have taken off one salt too many.
+		isUndated      bool
+		excess         uint64
 		messages, gaps int
-	}{"with that version": {pair("next", "old"), 1, 0}, "without it": {pair("next"), 0, 1}} {
+	}{
+		"with that version": {pair("next", "old"), false, 0, 1, 0},
+		"without it":        {pair("next"), false, 0, 0, 1},
+		"in old marks":      {pair("next", "old"), true, 0, 1, 0},
+		"in old marks of a reader that had changed": {pair("next", "old"), true, 1, 1, 0},
+	} {
 		g := c.group
-		g.nodes[1].recallReads(reader.owedReads()[0])
+		reader.inboxes[0].reads[0].digest = body - c.excess
+		owed := reader.owedReads()[0]
+		if v := g.model.lineage; c.isUndated {
+			owed.Version = ""
+			v.spans = map[int][]span{1: timeline([]span{{schema: v.models[1].schema, from: 1}, {schema: v.models[0].schema, from: 20}})}
+		}
+		g.nodes[1].recallReads(owed)
 		sent := message{digest: body + 500}
 		if old := g.model.lineage.named("old"); old != nil {
 			sent.converted = body + old.salt

@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"cmp"
 	"slices"
 
 	"instep/runtime/wire"
@@ -15,7 +14,7 @@ type owedReads struct {
 	stream
 	// Reads has each read's differences from the one before, and its digest without the salt of the receiver's version.
 	Reads []byte `json:"reads"`
-	// Version is the hash of the one that read them. Without it, that is the cluster's own.
+	// Version is the hash of the one that read them. Marks before version 3 have none.
 	Version string `json:"version,omitempty"`
 }
 
@@ -39,7 +38,10 @@ func (n *node) owedReads() (all []owedReads) {
 			if read.reader != nil {
 				version, salt = read.reader.schema.Hash, read.reader.salt
 			}
-			if at == 0 || read.reader != before.reader {
+			if read.isUndated {
+				version = ""
+			}
+			if at == 0 || read.reader != before.reader || read.isUndated != before.isUndated {
 				all = append(all, owedReads{stream: n.streamOf(i), Version: version})
 				before = receipt{}
 			}
@@ -59,21 +61,33 @@ func (n *node) recallReads(owed owedReads) {
 		return
 	}
 	box.owes = true
-	read := receipt{owed: true, reader: n.model.lineage.named(cmp.Or(owed.Version, n.model.schema.Hash))}
-	var salt uint64
-	if read.reader != nil {
-		salt = read.reader.salt
-	}
+	v := n.model.lineage
+	read := receipt{owed: true, reader: v.named(owed.Version), isUndated: owed.Version == ""}
 	for in := wire.NewReader(string(owed.Reads)); in.Left() > 0; {
 		read.nonce ^= in.Uint()
 		read.seq += uint64(in.Int())
-		read.digest = wire.ReadWord(&in) + salt
+		read.digest = wire.ReadWord(&in)
 		read.at = readMoment(&in, read.at)
 		if in.Bad() {
 			return
 		}
+		if read.isUndated {
+			read.reader = v.runBy(n.host.id, read.at.clock)
+		}
+		if read.reader != nil {
+			read.digest += read.reader.salt
+		}
 		box.reads = append(box.reads, read)
 	}
+}
+
+// maxSalt bounds the number of versions in a check that wrote marks before version 3.
+const maxSalt = 16
+
+// matches reports whether a read is of a message with a digest. Marks before version 3 may have taken the salt of
+// another version off.
+func (r *receipt) matches(digest uint64) bool {
+	return r.digest == digest || r.isUndated && r.digest-digest+maxSalt < 2*maxSalt
 }
 
 // owedSightings packs the answers of the node's fence that have not been judged.

@@ -83,6 +83,19 @@ func (v *lineage) named(hash string) *model {
 	return nil
 }
 
+// runBy gives the version that a host ran at a clock, or nil if the check does not know it.
+func (v *lineage) runBy(host int, clock uint64) *model {
+	if len(v.models) == 1 {
+		return v.models[0]
+	}
+	for _, s := range v.spans[host] {
+		if s.from <= clock && clock <= s.until {
+			return v.modelOf(s.schema)
+		}
+	}
+	return nil
+}
+
 // add numbers the streams of one more version.
 func (v *lineage) add(m *model) {
 	m.lineage = v
