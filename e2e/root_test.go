@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -41,6 +42,13 @@ func TestRootGivesNothingAwayAndRunsNothingAsItself(t *testing.T) {
 	instep(t, 2, "up", "--dir", c.Dir)
 	if ids := strings.Fields(string(must1(os.ReadFile(marker)))); len(ids) == 0 || slices.Contains(ids, "0") {
 		t.Errorf("the user's program ran with the ids %v", ids)
+	}
+
+	status := exec.Command(tool, "status", "--dir", filepath.Join("..", filepath.Base(c.Dir)))
+	status.Dir = filepath.Join(parent, "private")
+	must(t, os.Mkdir(status.Dir, 0o700))
+	if said, _ := status.CombinedOutput(); status.ProcessState.ExitCode() != 3 {
+		t.Errorf("from a folder that the user cannot enter, status said: %s", said)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"slices"
 	"syscall"
 
@@ -92,7 +93,14 @@ func main() {
 func actForUser(call *kong.Context) error {
 	for _, flag := range call.Flags() {
 		if flag.Name == "dir" && flag.Set {
-			return deploy.ActForUser(flag.Target.String())
+			dir, err := filepath.Abs(flag.Target.String())
+			if err == nil {
+				err = deploy.ActForUser(dir)
+			}
+			if deploy.ActsForUser() {
+				flag.Target.SetString(dir) // That user may be unable to enter the current folder.
+			}
+			return err
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package split
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"path/filepath"
@@ -141,6 +142,7 @@ func TestSafeSplitsPass(t *testing.T) {
 }
 
 func TestBoundsThatMissTheHardCaseDoNotPass(t *testing.T) {
+	missing := map[string]string{"no pipeline": "two open requests"}
 	for name, edits := range map[string][]edit{
 		"no crash":         {earlyAdd, {"MaxCrashes = 1", "MaxCrashes = 0"}},
 		"only kills":       {earlyAdd, {"MaxCrashes = 1", "MaxKills = 1"}},
@@ -152,6 +154,10 @@ func TestBoundsThatMissTheHardCaseDoNotPass(t *testing.T) {
 			r := judged(t, variant(t, "testdata/counter", edits...), small)
 			if r.Verdict != Incomplete || r.Splits[0].Status != NotReached || r.Err() == nil {
 				t.Fatalf("got\n%s", r)
+			}
+			// The lack of a pipeline must not hide that another hard case is no longer asked for.
+			if want := cmp.Or(missing[name], "a client then gets a reply"); !strings.Contains(r.Splits[0].Missing, want) {
+				t.Fatalf("the bounds miss %q, and not %q", r.Splits[0].Missing, want)
 			}
 		})
 	}

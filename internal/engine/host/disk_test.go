@@ -66,7 +66,7 @@ func TestWitnessIsArmedOnlyByAFlush(t *testing.T) {
 func TestNoReplyBeforeItsFlush(t *testing.T) {
 	r, m := single(t)
 	m.Hang(true)
-	r.clients[0].add(1)
+	r.clients[0].addOn(2, 1) // A read on the same connection would wait for this reply.
 	r.Run(time.Second)
 	if got := r.add(0, 0); got != 5 || len(r.clients[0].answers) != 2 {
 		t.Fatalf("with a hung disk the answers are %v", r.clients[0].answers)

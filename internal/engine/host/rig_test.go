@@ -24,9 +24,11 @@ type client struct {
 	shut    bool
 }
 
-func (c *client) add(amount int64) {
+func (c *client) add(amount int64) { c.addOn(1, amount) }
+
+func (c *client) addOn(conn, amount int64) {
 	c.sent++
-	c.queue = append(c.queue, port.Request{Conn: 1, Seq: c.sent, Body: string(wire.AppendInt(nil, amount))})
+	c.queue = append(c.queue, port.Request{Conn: conn, Seq: c.sent, Body: string(wire.AppendInt(nil, amount))})
 	c.net.Wake()
 }
 
