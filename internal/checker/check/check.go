@@ -100,7 +100,8 @@ func Load(p *project.Project, c project.Check, lib []string) (*ir.Design, error)
 
 // LoadEdited is Load, but lets edit change the design before faults and splits are added to it.
 func LoadEdited(p *project.Project, c project.Check, lib []string, edit func(*ir.Design)) (*ir.Design, error) {
-	loaded, err := lower.Open(lower.Options{Module: c.Module, Config: c.Config, Lib: append(slices.Clip(lib), p.Dir), ModelValues: p.ModelValues})
+	loaded, err := lower.Open(lower.Options{Module: c.Module, Config: c.Config, Lib: append(slices.Clip(lib), p.Dir),
+		ModelValues: p.ModelValues, Vet: true})
 	if err != nil {
 		return nil, err
 	}

@@ -76,6 +76,7 @@ func (o *Options) progress(format string, args ...any) {
 func (o *Options) production() lower.Options {
 	production := o.Project.Production(o.Lib)
 	maps.Copy(production.Constants, o.Constants)
+	production.Vet = true
 	return production
 }
 

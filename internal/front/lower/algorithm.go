@@ -85,6 +85,9 @@ func (l *lowerer) declareAlgorithm(m *module) {
 		bodies: map[*syntax.Routine]*body{}, procedures: map[string]*procedure{},
 	}
 	m.algorithm = a
+	if l.opts.Vet && a.Unsupported != nil {
+		l.report(a.Unsupported)
+	}
 	if a.SpareBrace.Line > 0 && m.world == l.top {
 		l.warn("%s: this `}` follows the end of the algorithm; does an earlier one close its block too soon?", a.SpareBrace)
 	}

@@ -28,7 +28,7 @@ func writeChunk(t testing.TB, chunk string) (Options, []txtar.File) {
 	dir := t.TempDir()
 	archive := txtar.Parse([]byte(chunk))
 	files := append(archive.Files, txtar.File{Name: "M.tla", Data: []byte(chunkHeader + string(archive.Comment) + chunkFooter)})
-	opts := Options{Module: filepath.Join(dir, "M.tla")}
+	opts := Options{Module: filepath.Join(dir, "M.tla"), Vet: true}
 	for _, f := range files {
 		path := filepath.Join(dir, filepath.Base(f.Name))
 		if f.Name == "M.cfg" {

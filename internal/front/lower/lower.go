@@ -27,6 +27,9 @@ type Options struct {
 	Lib    []string // folders to search for modules, after the root module's
 	// Borrowed says that Config is another version's, so its formulas, and the names that this one lacks, are left out.
 	Borrowed bool
+	// Vet also refuses text that is ignored, but that its author probably wants obeyed. It is for a design that is being
+	// checked or built. One that a cluster already runs is loaded without it, since nobody can edit that any more.
+	Vet bool
 	// Constants gives constants and definitions values, as TLA+ text in the
 	// root module's scope. They take precedence over Config.
 	Constants map[string]string

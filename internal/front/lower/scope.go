@@ -235,7 +235,7 @@ var strayMark = regexp.MustCompile("(?:^|[^`\\w])@(durable|lazy)\\b")
 // variableMarks is marks for a variable. To pass over a mark that is out of place would lose its data silently.
 func (l *lowerer) variableMarks(name syntax.Name, notes syntax.Notes) ir.Marks {
 	m := l.marks(name, notes)
-	if found := strayMark.FindStringSubmatch(m.Doc + " " + m.Type); found != nil && !m.Durable && !m.Lazy {
+	if found := strayMark.FindStringSubmatch(m.Doc + " " + m.Type); l.opts.Vet && found != nil && !m.Durable && !m.Lazy {
 		l.errorf(name.Pos, "the comment on `%s` has @%s where it does not count", name.Text, found[1]).
 			Notef(diag.Pos{}, "start the comment with the mark and a space, or put it in backquotes if it is only mentioned")
 	}

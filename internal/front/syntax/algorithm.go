@@ -46,10 +46,7 @@ func parseAlgorithm(file, src string) (a *Algorithm, err error) {
 	}); err != nil {
 		return nil, err
 	}
-	a.Options, err = parseOptions(file, src)
-	if err != nil {
-		return nil, err
-	}
+	a.Options, a.Unsupported = parseOptions(file, src)
 	return a, nil
 }
 

@@ -149,20 +149,22 @@ const (
 
 // Algorithm is a PlusCal or MPCal algorithm.
 type Algorithm struct {
-	Name       Name
-	Modular    bool     // it began with --mpcal
-	Fair       bool     // --fair algorithm, or a fair main block
-	Options    []string // the words in `PlusCal options (...)`, without dashes
-	Vars       []*VarDecl
-	Defs       []*Decl
-	Macros     []*Routine
-	Procedures []*Routine
-	Archetypes []*Routine
-	Parts      []*Routine // of archetypes
-	Mappings   []*MappingMacro
-	Processes  []*Process
-	Body       []*Stmt  // of an algorithm without processes
-	SpareBrace diag.Pos // of a `}` after its end, if there is one
+	Name    Name
+	Modular bool     // it began with --mpcal
+	Fair    bool     // --fair algorithm, or a fair main block
+	Options []string // the words in `PlusCal options (...)`, without dashes
+	// Unsupported describes the first of them that is not obeyed, if there is one.
+	Unsupported *diag.Error
+	Vars        []*VarDecl
+	Defs        []*Decl
+	Macros      []*Routine
+	Procedures  []*Routine
+	Archetypes  []*Routine
+	Parts       []*Routine // of archetypes
+	Mappings    []*MappingMacro
+	Processes   []*Process
+	Body        []*Stmt  // of an algorithm without processes
+	SpareBrace  diag.Pos // of a `}` after its end, if there is one
 }
 
 // VarDecl declares a variable or a parameter of an algorithm.

@@ -17,8 +17,8 @@ var (
 	valuedOptions = []string{"labelRoot", "lineWidth", "version"}
 )
 
-// parseOptions gives the words of the file's line of PlusCal options.
-func parseOptions(file, src string) ([]string, error) {
+// parseOptions gives the words of the file's line of PlusCal options, and an error for the first that is not supported.
+func parseOptions(file, src string) ([]string, *diag.Error) {
 	m := optionsLine.FindStringSubmatchIndex(src)
 	if m == nil {
 		return nil, nil
@@ -29,8 +29,8 @@ func parseOptions(file, src string) ([]string, error) {
 			i++
 		} else if !slices.Contains(plainOptions, words[i]) {
 			pos := diag.Pos{File: file, Line: 1 + strings.Count(src[:m[0]], "\n"), Col: m[0] - strings.LastIndexByte(src[:m[0]], '\n')}
-			return nil, diag.List{diag.Errorf(pos, "the PlusCal option %q is not supported", words[i]).
-				Notef(diag.Pos{}, "these are: %s", strings.Join(slices.Concat(plainOptions, valuedOptions), ", "))}
+			return words, diag.Errorf(pos, "the PlusCal option %q is not supported", words[i]).
+				Notef(diag.Pos{}, "these are: %s", strings.Join(slices.Concat(plainOptions, valuedOptions), ", "))
 		}
 	}
 	return words, nil
