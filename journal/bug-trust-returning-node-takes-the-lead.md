@@ -15,3 +15,5 @@ beyond the last that the folder gave, and no less than the clock's seconds. The 
 **Cost.** After `trust`, terms have 16 digits, in `status`, messages and entries.
 
 **Left.** Two runs from different folders, where no node that answers the second has heard of the first, are ordered by the clock alone. Nothing else connects them.
+
+**The tester's script** follows no redirect. In 1 of 56 runs without the trigger, its last `GET` got `MOVED`, as the lead went back to the first node, and it called that the bug.
